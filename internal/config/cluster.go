@@ -1,0 +1,92 @@
+package config
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// ClusterFileName is the name of the file that `dev` and `init` write for administrators.
+const ClusterFileName = "cluster.json"
+
+// Cluster is the content of cluster.json: addresses and secrets that give full access to a cluster.
+type Cluster struct {
+	// TSIG may change any name.
+	TSIG     TSIG   `json:"tsig"`
+	APIToken string `json:"api_token"`
+	Nodes    []Node `json:"nodes"`
+	Gateways []Node `json:"gateways"`
+	// CACertificate is the PEM certificate that signs those of the HTTP and peer listeners.
+	CACertificate string `json:"ca_certificate,omitempty"`
+	// Credentials is the content of a credentials file with the admin role.
+	Credentials json.RawMessage `json:"credentials,omitempty"`
+	// Authority is the file with the key that signs certificates. Only commands that issue a
+	// certificate read it. LoadCluster resolves it relative to cluster.json.
+	Authority string `json:"authority,omitempty"`
+}
+
+// TSIG is a shared key that signs DNS messages.
+type TSIG struct {
+	Name      string `json:"name"`
+	Algorithm string `json:"algorithm"`
+	// Secret is in base64.
+	Secret string `json:"secret"`
+}
+
+// Node is a server or a gateway. Only `dev` fills in PID, DataDir, Command and Log.
+type Node struct {
+	ID            model.ServerID `json:"id"`
+	PID           int            `json:"pid,omitempty"`
+	FailureDomain string         `json:"failure_domain,omitempty"`
+	DNS           string         `json:"dns"`
+	HTTP          string         `json:"http"`
+	Peer          string         `json:"peer,omitempty"`
+	DataDir       string         `json:"data_dir,omitempty"`
+	// Command restarts the process, from any working directory and with any environment.
+	Command []string `json:"command,omitempty"`
+	// Log is the file that receives the output of the process that `dev` started.
+	Log string `json:"log,omitempty"`
+}
+
+// LoadCluster reads the cluster.json at path. It ignores fields that it does not know.
+func LoadCluster(path string) (*Cluster, error) {
+	content, err := readText(path)
+	if err != nil {
+		return nil, err
+	}
+	var cluster Cluster
+	if err := json.Unmarshal(content, &cluster); err != nil {
+		return nil, &FileError{Path: path, Err: fmt.Errorf("not a cluster file: %w", err)}
+	}
+	if len(cluster.Nodes) == 0 {
+		return nil, &FileError{Path: path, Err: errors.New(`not a cluster file: "nodes" is missing or empty`)}
+	}
+	cluster.Authority = resolvePath(filepath.Dir(path), cluster.Authority)
+	return &cluster, nil
+}
+
+// Save replaces the file at path atomically, with mode 0600.
+func (c *Cluster) Save(path string) error {
+	saved := *c
+	if relative, err := filepath.Rel(filepath.Dir(path), c.Authority); err == nil && filepath.IsLocal(relative) {
+		saved.Authority = relative
+	}
+	if saved.Gateways == nil {
+		saved.Gateways = []Node{}
+	}
+	content, err := json.MarshalIndent(saved, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteSecretFile(path, append(content, '\n'))
+}
+
+// WriteSecretFile replaces the file at path atomically, with mode 0600.
+func WriteSecretFile(path string, content []byte) error {
+	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.IgnoreUmask())
+}

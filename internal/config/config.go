@@ -1,0 +1,170 @@
+// Package config defines the files that configure a deployment: the TOML configuration of one
+// server or gateway, and cluster.json, which gives commands access to a cluster.
+package config
+
+import (
+	"log/slog"
+	"net/netip"
+	"path/filepath"
+	"time"
+)
+
+// Role says whether a process stores records.
+type Role string
+
+// The roles of a process.
+const (
+	RoleServer  Role = "server"
+	RoleGateway Role = "gateway"
+)
+
+// Config is the configuration of one server or gateway. After Load, every path is absolute.
+type Config struct {
+	// Role must match the command that starts the process.
+	Role Role `toml:"role"`
+	// ID is the model.ServerID of a server. Gateways are numbered separately, also from 1.
+	ID uint32 `toml:"id"`
+	// DNS lists the addresses on which queries and updates are served, over UDP and TCP.
+	DNS []netip.AddrPort `toml:"dns"`
+	// HTTP is the listen address of the API, the dashboard, the metrics and the health checks.
+	HTTP netip.AddrPort `toml:"http"`
+	// Peer is the listen address, UDP and TCP, for the rest of the cluster. A gateway has none.
+	Peer netip.AddrPort `toml:"peer"`
+	// Seeds lists peer addresses to ask for the cluster map, besides those in the cached metadata.
+	Seeds []netip.AddrPort `toml:"seeds"`
+	// DataDir holds the Raft logs and the fragments. A gateway has none.
+	DataDir string `toml:"data_dir"`
+	// StateDir holds the disk marker, the cached metadata and the genesis metadata. It lies
+	// outside DataDir, so that an emptied or restored DataDir is detected.
+	StateDir string `toml:"state_dir"`
+	// Credentials is the file with the certificate and keys of this process.
+	Credentials string `toml:"credentials"`
+	// Threads sets GOMAXPROCS; 0 uses every core.
+	Threads int `toml:"threads"`
+	// Pprof serves Go profiles under /debug/pprof/ on the HTTP address.
+	Pprof bool `toml:"pprof"`
+
+	Storage Storage `toml:"storage"`
+	Limits  Limits  `toml:"limits"`
+	TLS     TLS     `toml:"tls"`
+	Log     Log     `toml:"log"`
+}
+
+// Storage configures the stored shards of a server.
+type Storage struct {
+	// CacheMiB is the memory budget of the disk cache. Lookups never read the disk.
+	CacheMiB int `toml:"cache_mib"`
+	// ElectionTimeout is how long a follower goes without a heartbeat before it campaigns.
+	ElectionTimeout Duration `toml:"election_timeout"`
+	// RebuildThrottle makes rebuilds yield to lookups.
+	RebuildThrottle bool `toml:"rebuild_throttle"`
+	// DeadServerTimeout is how long a server stays unreachable before its slots move; 0 means never.
+	DeadServerTimeout Duration `toml:"dead_server_timeout"`
+}
+
+// Limits protects the DNS port.
+type Limits struct {
+	// ResponsesPerSecond limits UDP responses to one client prefix without a valid cookie; 0 means no limit.
+	ResponsesPerSecond int `toml:"responses_per_second"`
+	// ExemptLoopback applies no per-client limit to loopback clients.
+	ExemptLoopback bool `toml:"exempt_loopback"`
+	// LookupsPerSecond is the flood budget: the most lookups that this front end passes on to the
+	// cluster; 0 means that only congestion limits them.
+	LookupsPerSecond int `toml:"lookups_per_second"`
+	// TCPConnections limits open DNS connections.
+	TCPConnections int `toml:"tcp_connections"`
+	// TCPConnectionsPerClient limits open DNS connections from one client.
+	TCPConnectionsPerClient int `toml:"tcp_connections_per_client"`
+	// TCPIdleTimeout closes a DNS connection that sends no complete request for this long.
+	TCPIdleTimeout Duration `toml:"tcp_idle_timeout"`
+}
+
+// TLS configures the HTTP listener.
+type TLS struct {
+	// Certificate and Key are PEM files. If unset, the certificate in Credentials is used.
+	Certificate string `toml:"certificate"`
+	Key         string `toml:"key"`
+	// AllowPlaintext also accepts HTTP without TLS. It is valid only on a loopback address.
+	AllowPlaintext bool `toml:"allow_plaintext"`
+}
+
+// Log configures the log, which goes to standard error.
+type Log struct {
+	Level  slog.Level `toml:"level"`
+	Format LogFormat  `toml:"format"`
+}
+
+// LogFormat selects a log/slog handler.
+type LogFormat string
+
+// The log formats.
+const (
+	LogText LogFormat = "text"
+	LogJSON LogFormat = "json"
+)
+
+// Default returns the value of every key that a file may omit. Its paths are relative.
+func Default() Config {
+	return Config{
+		Role:        RoleServer,
+		StateDir:    "state",
+		Credentials: "credentials.json",
+		Storage: Storage{
+			CacheMiB:          8,
+			ElectionTimeout:   Duration{500 * time.Millisecond},
+			RebuildThrottle:   true,
+			DeadServerTimeout: Duration{10 * time.Minute},
+		},
+		Limits: Limits{
+			ResponsesPerSecond:      1000,
+			TCPConnections:          4096,
+			TCPConnectionsPerClient: 64,
+			TCPIdleTimeout:          Duration{10 * time.Second},
+		},
+		Log: Log{Level: slog.LevelInfo, Format: LogText},
+	}
+}
+
+// GenesisPath returns the file that holds the metadata with which this process was provisioned.
+func (c *Config) GenesisPath() string { return filepath.Join(c.StateDir, "genesis") }
+
+// MetadataPath returns the file in which the newest known metadata is cached.
+func (c *Config) MetadataPath() string { return filepath.Join(c.StateDir, "metadata") }
+
+// MarkerPath returns the file that holds the disk marker.
+func (c *Config) MarkerPath() string { return filepath.Join(c.StateDir, "marker") }
+
+// Load reads and validates the configuration file at path.
+func Load(path string) (Config, error) {
+	config := Default()
+	if err := DecodeTOMLFile(path, &config); err != nil {
+		return Config{}, err
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return Config{}, err
+	}
+	config.ResolvePaths(directory)
+	if err := config.Validate(); err != nil {
+		return Config{}, &FileError{Path: path, Err: err}
+	}
+	return config, nil
+}
+
+// ResolvePaths makes each relative path relative to directory.
+func (c *Config) ResolvePaths(directory string) {
+	for _, path := range []*string{&c.DataDir, &c.StateDir, &c.Credentials, &c.TLS.Certificate, &c.TLS.Key} {
+		*path = resolvePath(directory, *path)
+	}
+}
+
+func resolvePath(directory, path string) string {
+	switch {
+	case path == "":
+		return ""
+	case filepath.IsAbs(path):
+		return filepath.Clean(path)
+	default:
+		return filepath.Join(directory, path)
+	}
+}
