@@ -88,5 +88,5 @@ func (c *Cluster) Save(path string) error {
 
 // WriteSecretFile replaces the file at path atomically, with mode 0600.
 func WriteSecretFile(path string, content []byte) error {
-	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.IgnoreUmask())
+	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
 }

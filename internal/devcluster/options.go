@@ -1,0 +1,81 @@
+package devcluster
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"net/netip"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+const (
+	// PortsPerProcess is the distance between the first ports of two processes: DNS, HTTP, peer
+	// and one unused.
+	PortsPerProcess = 4
+	// MaxNodeCount is the largest number of servers, and of gateways.
+	MaxNodeCount = 1000
+	// DefaultBasePort is the DNS port of the first server.
+	DefaultBasePort = 15300
+
+	pollInterval = 20 * time.Millisecond
+)
+
+// Loopback is the address on which every process listens.
+var Loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// Options describes a cluster on this machine.
+type Options struct {
+	// Directory holds cluster.json and one directory per process. It is created if necessary.
+	Directory string
+	// NodeCount is the number of servers. 0 selects that of an earlier run, or model.GroupSize.
+	NodeCount int
+	// GatewayCount is the number of gateways.
+	GatewayCount int
+	// BasePort is the first port. 0 selects that of an earlier run, or DefaultBasePort.
+	BasePort int
+	// ZoneFiles are imported unless their zone exists.
+	ZoneFiles []string
+	// Threads is GOMAXPROCS for each process. 0 divides this machine's cores among the processes.
+	Threads int
+	// Settings override configuration keys. Each is a line of TOML, such as `log.level="debug"`.
+	Settings []string
+	// Executable is the stripedns binary. "" selects the running one.
+	Executable string
+	// Progress receives one line per step. It may be nil.
+	Progress io.Writer
+}
+
+func (o *Options) validate() error {
+	lastPort := o.BasePort + (o.NodeCount+o.GatewayCount)*PortsPerProcess - 1
+	switch {
+	case o.NodeCount < model.GroupSize || o.NodeCount > MaxNodeCount:
+		return fmt.Errorf("--nodes is %d, expected %d to %d", o.NodeCount, model.GroupSize, MaxNodeCount)
+	case o.GatewayCount < 0 || o.GatewayCount > MaxNodeCount:
+		return fmt.Errorf("--gateways is %d, expected 0 to %d", o.GatewayCount, MaxNodeCount)
+	case o.BasePort < 1 || o.BasePort > math.MaxUint16 || lastPort > math.MaxUint16:
+		return fmt.Errorf("--base-port %d gives ports %d to %d, expected 1 to %d", o.BasePort, o.BasePort, lastPort, math.MaxUint16)
+	}
+	return nil
+}
+
+// chooseThreadCount shares the cores among the processes. Each gets at least 2 threads, so that
+// work on its DNS port does not delay the fragment reads that it serves.
+func (o *Options) chooseThreadCount() int {
+	return cmp.Or(o.Threads, max(2, runtime.GOMAXPROCS(0)/o.NodeCount))
+}
+
+// FormatDomain returns the name of the failure domain with the given index.
+func FormatDomain(index int) string { return fmt.Sprintf("fd%d", index) }
+
+// DescribeProcess sets the fields of node that say how to run the process on this machine.
+func DescribeProcess(node *config.Node, executable, configPath string, loaded *config.Config) {
+	node.DataDir = loaded.DataDir
+	node.Command = []string{executable, string(loaded.Role), "--config", configPath}
+	node.Log = filepath.Join(filepath.Dir(configPath), "stripedns.log")
+}

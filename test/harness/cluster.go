@@ -1,0 +1,256 @@
+package harness
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/devcluster"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// ExampleZone is a small master file for the zone "example.".
+const ExampleZone = `$ORIGIN example.
+$TTL 300
+@         SOA ns1 hostmaster 1 7200 3600 1209600 300
+@         NS  ns1
+ns1       A   192.0.2.53
+www       A   192.0.2.1
+child     NS  ns.child
+ns.child  A   192.0.2.54
+`
+
+// Options selects the cluster that Start runs. The zero value is 5 servers, 1 gateway and no zone.
+type Options struct {
+	NodeCount    int
+	GatewayCount int
+	// Zones holds the text of master files to import.
+	Zones []string
+	// Arguments are appended to the `dev` command, such as "--set", `storage.dead_server_timeout="2s"`.
+	Arguments []string
+}
+
+// Cluster is a set of processes that is stopped when its test ends.
+type Cluster struct {
+	// Directory holds cluster.json and one directory per process.
+	Directory string
+	// File is the content of cluster.json when the cluster became ready.
+	File *config.Cluster
+	// Nodes[i] is the server with ID i+1. After Start, it is in failure domain i%5.
+	Nodes    []*Process
+	Gateways []*Process
+
+	t          testing.TB
+	devCommand []string
+	dev        *devcluster.Child
+	// restarted supervises every process that the test itself started.
+	restarted *devcluster.Supervisor
+}
+
+// Start runs `stripedns dev` on free ports and returns once the cluster is ready.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	nodeCount, gatewayCount := cmp.Or(options.NodeCount, model.GroupSize), cmp.Or(options.GatewayCount, 1)
+	basePort := ReservePorts(t, (nodeCount+gatewayCount)*devcluster.PortsPerProcess)
+	command := []string{
+		"--nodes", strconv.Itoa(nodeCount), "--gateways", strconv.Itoa(gatewayCount), "--base-port", strconv.Itoa(basePort),
+	}
+	for _, zone := range options.Zones {
+		command = append(command, "--zone", WriteFile(t, "test.zone", zone))
+	}
+	cluster := newCluster(t, t.TempDir())
+	cluster.devCommand = slices.Concat([]string{Binary(t), "dev", "--dir", cluster.Directory}, command, options.Arguments)
+	cluster.StartDev()
+	return cluster
+}
+
+// StartDeployment starts every process that `stripedns init` provisioned in directory, and returns
+// once the cluster is healthy.
+func StartDeployment(t testing.TB, directory string) *Cluster {
+	t.Helper()
+	cluster := newCluster(t, directory)
+	cluster.loadFile()
+	configPaths, _ := filepath.Glob(filepath.Join(directory, "*", "config.toml"))
+	for _, configPath := range configPaths {
+		cluster.StartProcess(configPath)
+	}
+	slices.SortFunc(cluster.Nodes, func(a, b *Process) int { return cmp.Compare(a.ID, b.ID) })
+	cluster.WaitUntilHealthy()
+	return cluster
+}
+
+func newCluster(t testing.TB, directory string) *Cluster {
+	cluster := &Cluster{t: t, Directory: directory, restarted: devcluster.NewSupervisor()}
+	t.Cleanup(func() {
+		cluster.Stop()
+		for _, process := range cluster.Processes() {
+			process.checkLog()
+		}
+	})
+	return cluster
+}
+
+// Path returns the path of cluster.json.
+func (c *Cluster) Path() string { return filepath.Join(c.Directory, config.ClusterFileName) }
+
+// DevPID returns the process ID of `stripedns dev`.
+func (c *Cluster) DevPID() int { return c.dev.PID() }
+
+// StartDev runs the `dev` command of Start again, after Stop. It replaces Nodes and Gateways.
+func (c *Cluster) StartDev() {
+	c.t.Helper()
+	if err := os.Remove(c.Path()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.t.Fatal(err)
+	}
+	logPath := filepath.Join(c.Directory, "dev.log")
+	var err error
+	if c.dev, err = c.restarted.Start(c.devCommand, logPath); err != nil {
+		c.t.Fatal(err)
+	}
+	WaitUntil(c.t, "dev has written cluster.json", func() error {
+		if c.dev.HasExited() {
+			c.t.Fatalf("dev exited:\n%s", devcluster.ReadLogTail(logPath))
+		}
+		if _, err := os.Stat(c.Path()); err != nil {
+			return errors.New(devcluster.ReadLogTail(logPath))
+		}
+		return nil
+	})
+	c.loadFile()
+	c.Nodes, c.Gateways = c.wrapNodes(c.File.Nodes), c.wrapNodes(c.File.Gateways)
+}
+
+func (c *Cluster) loadFile() {
+	c.t.Helper()
+	var err error
+	if c.File, err = config.LoadCluster(c.Path()); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *Cluster) wrapNodes(nodes []config.Node) []*Process {
+	processes := make([]*Process, len(nodes))
+	for i, node := range nodes {
+		processes[i] = &Process{Node: node, cluster: c}
+	}
+	return processes
+}
+
+// StartProcess starts a server or gateway that `init` or `node add` provisioned, and appends it to
+// Nodes or Gateways.
+func (c *Cluster) StartProcess(configPath string) *Process {
+	c.t.Helper()
+	loaded, err := config.Load(configPath)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	process := &Process{cluster: c, Node: config.Node{ID: model.ServerID(loaded.ID), DNS: loaded.DNS[0].String(), HTTP: loaded.HTTP.String()}}
+	if loaded.Role == config.RoleGateway {
+		c.Gateways = append(c.Gateways, process)
+	} else {
+		process.Peer = loaded.Peer.String()
+		c.loadFile()
+		if i := slices.IndexFunc(c.File.Nodes, func(node config.Node) bool { return node.ID == process.ID }); i >= 0 {
+			process.FailureDomain = c.File.Nodes[i].FailureDomain
+		}
+		c.Nodes = append(c.Nodes, process)
+	}
+	devcluster.DescribeProcess(&process.Node, Binary(c.t), configPath, &loaded)
+	process.Restart()
+	return process
+}
+
+// Stop ends every process of the cluster, with SIGTERM first. The directories stay.
+func (c *Cluster) Stop() {
+	c.restarted.Stop()
+	c.restarted = devcluster.NewSupervisor()
+	for _, process := range c.Processes() {
+		process.PID = 0
+	}
+}
+
+// Processes returns the servers, then the gateways.
+func (c *Cluster) Processes() []*Process { return slices.Concat(c.Nodes, c.Gateways) }
+
+// Node returns the server with the given ID.
+func (c *Cluster) Node(id model.ServerID) *Process {
+	c.t.Helper()
+	for _, process := range slices.Backward(c.Nodes) {
+		if process.ID == id {
+			return process
+		}
+	}
+	c.t.Fatalf("no server has ID %d", id)
+	return nil
+}
+
+// Domains returns the servers in the failure domains "fd0" to "fd4" that have the given indexes.
+func (c *Cluster) Domains(indexes ...int) []*Process {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(process *Process) bool {
+		return !slices.ContainsFunc(indexes, func(index int) bool { return process.FailureDomain == devcluster.FormatDomain(index) })
+	})
+}
+
+// Execute runs a stripedns command with --cluster. Any goroutine may call it.
+func (c *Cluster) Execute(arguments ...string) Result {
+	c.t.Helper()
+	return Execute(c.t, "", slices.Concat(arguments, []string{"--cluster", c.Path()})...)
+}
+
+// Run runs a stripedns command with --cluster and returns its standard output. It must succeed.
+func (c *Cluster) Run(arguments ...string) string {
+	c.t.Helper()
+	return Run(c.t, slices.Concat(arguments, []string{"--cluster", c.Path()})...)
+}
+
+// ImportZone imports a master file with the given text.
+func (c *Cluster) ImportZone(text string, extraArguments ...string) {
+	c.t.Helper()
+	c.Run(append([]string{"zone", "import", WriteFile(c.t, "test.zone", text)}, extraArguments...)...)
+}
+
+// Locate returns the servers that hold name.
+func (c *Cluster) Locate(name string) []*Process {
+	c.t.Helper()
+	var location struct{ Nodes []model.ServerID }
+	if err := json.Unmarshal([]byte(c.Run("locate", "--json", name)), &location); err != nil {
+		c.t.Fatalf("locate %s: %v", name, err)
+	}
+	holders := make([]*Process, len(location.Nodes))
+	for i, id := range location.Nodes {
+		holders[i] = c.Node(id)
+	}
+	return holders
+}
+
+// CheckHealthy returns nil if `stripedns status` reports a healthy cluster.
+func (c *Cluster) CheckHealthy() error {
+	result := c.Execute("status", "--json")
+	var status struct{ Healthy bool }
+	if err := json.Unmarshal([]byte(result.Stdout), &status); err != nil || !status.Healthy {
+		return fmt.Errorf("status: %.3000s%s", result.Stdout, result.Stderr)
+	}
+	return nil
+}
+
+// WaitUntilHealthy waits until `stripedns status` reports a healthy cluster.
+func (c *Cluster) WaitUntilHealthy() {
+	c.t.Helper()
+	WaitUntil(c.t, "the cluster is healthy", c.CheckHealthy)
+}
+
+// ReplaceDirectory makes destination a copy of the directory source.
+func ReplaceDirectory(t testing.TB, destination, source string) {
+	t.Helper()
+	if err := cmp.Or(os.RemoveAll(destination), os.CopyFS(destination, os.DirFS(source))); err != nil {
+		t.Fatalf("copy %s to %s: %v", source, destination, err)
+	}
+}

@@ -1,0 +1,65 @@
+package harness
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stripedns/stripedns/internal/devcluster"
+)
+
+// Tests use ports below the ephemeral range, so that no outgoing connection takes the port of a
+// killed process. Test processes reserve blocks of them with file locks.
+const (
+	firstTestPort  = 5440
+	portBlockSize  = 32
+	portBlockCount = 140
+)
+
+// ReservePorts returns the first of portCount consecutive loopback ports that are free for UDP and
+// TCP. No other test, in any process, receives them until this test ends.
+func ReservePorts(t testing.TB, portCount int) int {
+	t.Helper()
+	blockCount := (portCount + portBlockSize - 1) / portBlockSize
+	for _, firstBlock := range rand.Perm(max(0, portBlockCount-blockCount+1)) {
+		locks, err := lockPortBlocks(firstBlock, blockCount)
+		release := func() {
+			for _, lock := range locks {
+				_ = lock.Close()
+			}
+		}
+		if err == nil {
+			t.Cleanup(release)
+			return firstTestPort + firstBlock*portBlockSize
+		}
+		release()
+	}
+	t.Fatalf("found no %d consecutive free ports from %d upward", portCount, firstTestPort)
+	return 0
+}
+
+// lockPortBlocks returns the locks that it took, with an error too.
+func lockPortBlocks(firstBlock, blockCount int) ([]*os.File, error) {
+	directory := filepath.Join(os.TempDir(), fmt.Sprintf("stripedns-test-ports-%d", os.Getuid()))
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	var locks []*os.File
+	for block := firstBlock; block < firstBlock+blockCount; block++ {
+		lock, err := devcluster.LockFile(filepath.Join(directory, fmt.Sprint(block)))
+		if err != nil {
+			return locks, err
+		}
+		locks = append(locks, lock)
+		for offset := range portBlockSize {
+			port := uint16(firstTestPort + block*portBlockSize + offset)
+			if err := devcluster.CheckAddressFree(netip.AddrPortFrom(devcluster.Loopback, port)); err != nil {
+				return locks, err
+			}
+		}
+	}
+	return locks, nil
+}

@@ -1,0 +1,174 @@
+package harness
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/devcluster"
+)
+
+// Process is a server or a gateway. Its PID is 0 while it is known not to run.
+type Process struct {
+	config.Node
+	cluster *Cluster
+}
+
+// ConfigPath returns the path of the process's configuration file.
+func (p *Process) ConfigPath() string { return p.Command[slices.Index(p.Command, "--config")+1] }
+
+// Signal sends signal to the process, which must be running.
+func (p *Process) Signal(signal syscall.Signal) {
+	p.cluster.t.Helper()
+	if p.PID == 0 {
+		p.cluster.t.Fatalf("send %v to %s: not running", signal, p.ConfigPath())
+	}
+	if err := syscall.Kill(p.PID, signal); err != nil {
+		p.cluster.t.Fatalf("send %v to %s: %v", signal, p.ConfigPath(), err)
+	}
+}
+
+// Kill sends SIGKILL and waits until the process has exited.
+func (p *Process) Kill() { p.cluster.t.Helper(); KillAll(p) }
+
+// KillAll sends SIGKILL to every process, then waits until all have exited.
+func KillAll(processes ...*Process) {
+	for _, process := range processes {
+		process.Signal(syscall.SIGKILL)
+	}
+	for _, process := range processes {
+		process.WaitUntilExited()
+	}
+}
+
+// Stop sends SIGTERM and waits until the process has exited.
+func (p *Process) Stop() {
+	p.cluster.t.Helper()
+	p.Signal(syscall.SIGTERM)
+	p.WaitUntilExited()
+}
+
+// WaitUntilExited waits until the process has exited and its parent has reaped it.
+func (p *Process) WaitUntilExited() {
+	p.cluster.t.Helper()
+	WaitUntil(p.cluster.t, p.ConfigPath()+" has exited", func() error {
+		if p.IsRunning() {
+			return fmt.Errorf("process %d exists", p.PID)
+		}
+		return nil
+	})
+	p.PID = 0
+}
+
+// IsRunning reports whether the process exists; it may be paused.
+func (p *Process) IsRunning() bool {
+	if p.PID == 0 {
+		return false
+	}
+	_, err := os.Stat("/proc/" + strconv.Itoa(p.PID))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Pause sends SIGSTOP and waits until the process has stopped.
+func (p *Process) Pause() {
+	p.cluster.t.Helper()
+	p.Signal(syscall.SIGSTOP)
+	WaitUntil(p.cluster.t, p.ConfigPath()+" is paused", func() error {
+		threads, err := procfs.AllThreads(p.PID)
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err == nil && stat.State != "T" {
+				return fmt.Errorf("thread %d is in state %s", thread.PID, stat.State)
+			}
+		}
+		return err
+	})
+}
+
+// Resume sends SIGCONT.
+func (p *Process) Resume() { p.cluster.t.Helper(); p.Signal(syscall.SIGCONT) }
+
+// Restart runs Command with extraArguments, after killing the process if it still runs. It does
+// not wait until the process serves.
+func (p *Process) Restart(extraArguments ...string) {
+	p.cluster.t.Helper()
+	if p.IsRunning() {
+		p.Kill()
+	}
+	child, err := p.cluster.restarted.Start(slices.Concat(p.Command, extraArguments), p.Log)
+	if err != nil {
+		p.cluster.t.Fatal(err)
+	}
+	p.PID = child.PID()
+}
+
+// EmptyDataDir removes the content of the data directory. The process must not be running.
+func (p *Process) EmptyDataDir() {
+	p.cluster.t.Helper()
+	p.RestoreDataDir(p.cluster.t.TempDir())
+}
+
+// CopyDataDir returns the path of a copy of the data directory. The process must be paused or not
+// running.
+func (p *Process) CopyDataDir() string {
+	p.cluster.t.Helper()
+	copyPath := p.cluster.t.TempDir()
+	ReplaceDirectory(p.cluster.t, copyPath, p.DataDir)
+	return copyPath
+}
+
+// RestoreDataDir replaces the data directory with a copy of copyPath. The process must not be running.
+func (p *Process) RestoreDataDir(copyPath string) {
+	p.cluster.t.Helper()
+	if p.IsRunning() {
+		p.cluster.t.Fatalf("replace %s: process %d is running", p.DataDir, p.PID)
+	}
+	ReplaceDirectory(p.cluster.t, p.DataDir, copyPath)
+}
+
+// LoadConfig returns the process's configuration.
+func (p *Process) LoadConfig() config.Config {
+	p.cluster.t.Helper()
+	loaded, err := config.Load(p.ConfigPath())
+	if err != nil {
+		p.cluster.t.Fatal(err)
+	}
+	return loaded
+}
+
+// EditConfig rewrites the configuration file. The change takes effect at the next start.
+func (p *Process) EditConfig(edit func(*config.Config)) {
+	p.cluster.t.Helper()
+	edited := p.LoadConfig()
+	edit(&edited)
+	content, err := edited.Marshal()
+	if err == nil {
+		err = config.WriteSecretFile(p.ConfigPath(), content)
+	}
+	if err != nil {
+		p.cluster.t.Fatal(err)
+	}
+}
+
+// checkLog reports a crash of the process as a test error, and prints the end of the log if the
+// test has failed.
+func (p *Process) checkLog() {
+	t := p.cluster.t
+	content, _ := os.ReadFile(p.Log)
+	for _, marker := range []string{"\npanic: ", "\nfatal error: ", "WARNING: DATA RACE"} {
+		if _, trace, found := strings.Cut("\n"+string(content), marker); found {
+			t.Errorf("%s: %s%.3000s", p.Log, marker, trace)
+			return
+		}
+	}
+	if t.Failed() {
+		t.Logf("%s:\n%s", p.Log, devcluster.ReadLogTail(p.Log))
+	}
+}
