@@ -1,0 +1,80 @@
+package stripe
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// Recover returns the verified sealed value of one version of key from records, which is indexed
+// by slot, and the slots whose record of that version differs from it. Records of other versions
+// are ignored. The result may alias a full copy in records. The error wraps ErrTooFewFragments if
+// nothing could be decoded, and ErrCorrupt if nothing that could be decoded verifies.
+func Recover(key model.Key, version model.Index, records [model.GroupSize]model.Record) (sealed []byte, corrupt []model.Slot, err error) {
+	sealed, err = findVerified(key, version, &records)
+	if err != nil {
+		return nil, nil, fmt.Errorf("recover key %v version %d: %w", key, version, err)
+	}
+	var buffer []byte
+	for slot, record := range records {
+		if record.Version != version || record.Kind == model.Absent {
+			continue
+		}
+		expected := sealed
+		if record.Kind == model.Fragment {
+			buffer = AppendFragment(buffer[:0], sealed, key.FragmentIndex(model.Slot(slot)))
+			expected = buffer
+		}
+		if !bytes.Equal(record.Data, expected) {
+			corrupt = append(corrupt, model.Slot(slot))
+		}
+	}
+	return sealed, corrupt, nil
+}
+
+// findVerified tries each full copy, then each subset of the fragments. A full copy that does not
+// verify still contributes its member's fragment, which may be intact.
+func findVerified(key model.Key, version model.Index, records *[model.GroupSize]model.Record) ([]byte, error) {
+	var fragments [model.GroupSize][]byte
+	var available fragmentSet
+	failure := ErrTooFewFragments
+	for slot, record := range records {
+		if record.Version != version || record.Kind != model.Full && record.Kind != model.Fragment {
+			continue
+		}
+		fragmentIndex := key.FragmentIndex(model.Slot(slot))
+		fragments[fragmentIndex] = record.Data
+		available |= 1 << fragmentIndex
+		if record.Kind == model.Full {
+			if _, failure = Open(key, version, record.Data); failure == nil {
+				return record.Data, nil
+			}
+			fragments[fragmentIndex] = AppendFragment(nil, record.Data, fragmentIndex)
+		}
+	}
+	for set := range fragmentSetCount {
+		if set&^available != 0 || set.count() != model.DataFragments {
+			continue
+		}
+		if sealed, ok := decodeSubset(key, version, fragments, set); ok {
+			return sealed, nil
+		}
+		failure = ErrCorrupt
+	}
+	return nil, failure
+}
+
+func decodeSubset(key model.Key, version model.Index, fragments [model.GroupSize][]byte, set fragmentSet) ([]byte, bool) {
+	for i := range fragments {
+		if !set.contains(i) {
+			fragments[i] = nil
+		}
+	}
+	sealed, err := Decode(nil, &fragments)
+	if err != nil {
+		return nil, false
+	}
+	_, err = Open(key, version, sealed)
+	return sealed, err == nil
+}

@@ -1,0 +1,65 @@
+// Package stripe seals values with a checksum and codes them into Reed-Solomon fragments.
+// It performs no I/O.
+//
+// A sealed value is the plain value, 1 to DataFragments bytes of padding that each hold the
+// padding's length, and a 4-byte checksum. Its length is a multiple of DataFragments, so the data
+// fragments are its plain thirds.
+package stripe
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+const checksumSize = 4
+
+// MaxSealedSize bounds the sealed length of a value of model.MaxValueSize bytes.
+const MaxSealedSize = model.MaxValueSize + model.DataFragments + checksumSize
+
+var (
+	// ErrCorrupt means that bytes do not match their checksum, or that fragments do not match each other.
+	ErrCorrupt = errors.New("corrupt stripe")
+	// ErrTooFewFragments means that there is neither a full copy nor model.DataFragments fragments.
+	ErrTooFewFragments = errors.New("too few fragments")
+)
+
+// Seal returns a new sealed copy of value, which opens only under the same key and version.
+func Seal(key model.Key, version model.Index, value []byte) []byte {
+	paddingSize := model.DataFragments - (len(value)+checksumSize)%model.DataFragments
+	sealed := append(make([]byte, 0, len(value)+paddingSize+checksumSize), value...)
+	for range paddingSize {
+		sealed = append(sealed, byte(paddingSize))
+	}
+	return binary.LittleEndian.AppendUint32(sealed, computeChecksum(key, version, sealed))
+}
+
+// Open verifies sealed and returns the plain value, which aliases it. The error wraps ErrCorrupt.
+func Open(key model.Key, version model.Index, sealed []byte) ([]byte, error) {
+	if len(sealed) <= checksumSize || len(sealed)%model.DataFragments != 0 {
+		return nil, fmt.Errorf("open key %v version %d: invalid length %d: %w", key, version, len(sealed), ErrCorrupt)
+	}
+	padded := sealed[:len(sealed)-checksumSize]
+	actual, expected := computeChecksum(key, version, padded), binary.LittleEndian.Uint32(sealed[len(padded):])
+	if actual != expected {
+		return nil, fmt.Errorf("open key %v version %d: checksum %#x, expected %#x: %w", key, version, actual, expected, ErrCorrupt)
+	}
+	paddingSize := int(padded[len(padded)-1])
+	if paddingSize == 0 || paddingSize > min(model.DataFragments, len(padded)) {
+		return nil, fmt.Errorf("open key %v version %d: invalid padding length %d: %w", key, version, paddingSize, ErrCorrupt)
+	}
+	valueSize := len(padded) - paddingSize
+	return padded[:valueSize:valueSize], nil
+}
+
+func computeChecksum(key model.Key, version model.Index, padded []byte) uint32 {
+	var input [model.KeySize + 16]byte
+	copy(input[:], key[:])
+	binary.LittleEndian.PutUint64(input[model.KeySize:], uint64(version))
+	binary.LittleEndian.PutUint64(input[model.KeySize+8:], xxhash.Sum64(padded))
+	return uint32(xxhash.Sum64(input[:]))
+}
