@@ -29,11 +29,11 @@ type Config struct {
 	// HTTP is the listen address of the API, the dashboard, the metrics and the health checks.
 	HTTP netip.AddrPort `toml:"http"`
 	// Peer is the listen address, UDP and TCP, for the rest of the cluster. A gateway has none.
-	Peer netip.AddrPort `toml:"peer"`
+	Peer netip.AddrPort `toml:"peer,omitempty"`
 	// Seeds lists peer addresses to ask for the cluster map, besides those in the cached metadata.
 	Seeds []netip.AddrPort `toml:"seeds"`
 	// DataDir holds the Raft logs and the fragments. A gateway has none.
-	DataDir string `toml:"data_dir"`
+	DataDir string `toml:"data_dir,omitempty"`
 	// StateDir holds the disk marker, the cached metadata and the genesis metadata. It lies
 	// outside DataDir, so that an emptied or restored DataDir is detected.
 	StateDir string `toml:"state_dir"`
@@ -64,12 +64,12 @@ type Storage struct {
 
 // Limits protects the DNS port.
 type Limits struct {
-	// ResponsesPerSecond limits UDP responses to one client prefix without a valid cookie; 0 means no limit.
+	// ResponsesPerSecond limits identical UDP responses to one network without a valid cookie; 0 means no limit.
 	ResponsesPerSecond int `toml:"responses_per_second"`
 	// ExemptLoopback applies no per-client limit to loopback clients.
 	ExemptLoopback bool `toml:"exempt_loopback"`
 	// LookupsPerSecond is the flood budget: the most lookups that this front end passes on to the
-	// cluster; 0 means that only congestion limits them.
+	// cluster; 0 adapts the limit during a flood.
 	LookupsPerSecond int `toml:"lookups_per_second"`
 	// TCPConnections limits open DNS connections.
 	TCPConnections int `toml:"tcp_connections"`
@@ -82,8 +82,8 @@ type Limits struct {
 // TLS configures the HTTP listener.
 type TLS struct {
 	// Certificate and Key are PEM files. If unset, the certificate in Credentials is used.
-	Certificate string `toml:"certificate"`
-	Key         string `toml:"key"`
+	Certificate string `toml:"certificate,omitempty"`
+	Key         string `toml:"key,omitempty"`
 	// AllowPlaintext also accepts HTTP without TLS. It is valid only on a loopback address.
 	AllowPlaintext bool `toml:"allow_plaintext"`
 }
@@ -116,8 +116,8 @@ func Default() Config {
 			DeadServerTimeout: Duration{10 * time.Minute},
 		},
 		Limits: Limits{
-			ResponsesPerSecond:      1000,
-			TCPConnections:          4096,
+			ResponsesPerSecond:      200,
+			TCPConnections:          2048,
 			TCPConnectionsPerClient: 64,
 			TCPIdleTimeout:          Duration{10 * time.Second},
 		},
