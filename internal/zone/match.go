@@ -1,0 +1,64 @@
+package zone
+
+import "github.com/miekg/dns"
+
+// match is what one stripe says about a name. An RRset that was not found has the type 0.
+type match struct {
+	// encloserLength is the length of the closest encloser's labels before the stripe's name.
+	encloserLength int
+	// exists says whether the name has records or descendants.
+	exists bool
+	// redirection is the highest zone cut at or above the name, or DNAME above it.
+	redirection rrset
+	cname       rrset
+	// answerType is the type to return, if the name has data for the query type.
+	answerType  uint16
+	isMalformed bool
+}
+
+// matchName scans the stripe for the name whose labels before the stripe's name are labels.
+func (v *stripeView) matchName(labels []byte, queryType uint16) match {
+	var result match
+	reader := v.readRRsets()
+	for reader.next() {
+		shared := measureCommonSuffix(reader.owner, labels)
+		result.encloserLength = max(result.encloserLength, shared)
+		if shared < len(reader.owner) {
+			continue
+		}
+		isExact := shared == len(labels)
+		if result.redirection.recordType == 0 && v.isRedirection(&reader.rrset, isExact, queryType) {
+			result.redirection = reader.rrset // Ancestors are stored first.
+		}
+		switch {
+		case !isExact:
+		case reader.recordType == queryType, queryType == dns.TypeANY && result.answerType == 0:
+			result.answerType = reader.recordType // RFC 8482, section 4.1: ANY gets one RRset.
+		case reader.recordType == typeCNAME:
+			result.cname = reader.rrset
+		}
+	}
+	result.exists, result.isMalformed = result.encloserLength == len(labels), reader.isMalformed
+	return result
+}
+
+// isRedirection reports whether set, at the query name or an ancestor, ends the search in this zone.
+func (v *stripeView) isRedirection(set *rrset, isExact bool, queryType uint16) bool {
+	switch set.recordType {
+	case typeNS:
+		isApex := len(set.owner) == 0 && len(v.name) == len(v.apex)
+		return !isApex && (!isExact || queryType != dns.TypeDS)
+	case typeDNAME:
+		return !isExact
+	default:
+		return false
+	}
+}
+
+// getLabels returns the labels of name before the stripe's name.
+func (v *stripeView) getLabels(name []byte) []byte { return name[:len(name)-len(v.name)] }
+
+// getOwner returns the owner of set, which is name or one of its ancestors.
+func (v *stripeView) getOwner(set *rrset, name []byte) []byte {
+	return name[len(name)-len(v.name)-len(set.owner):]
+}

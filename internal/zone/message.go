@@ -1,0 +1,161 @@
+package zone
+
+import (
+	"encoding/binary"
+
+	"github.com/miekg/dns"
+)
+
+// Offsets and bits of the message header (RFC 1035, section 4.1.1).
+const (
+	headerSize  = 12
+	flagsOffset = 2
+	rcodeOffset = 3
+	flagAA      = 0x04
+	flagTC      = 0x02
+	rcodeMask   = 0x0f
+
+	pointerMark      = 0xc000
+	maxPointerOffset = 0x3fff
+)
+
+// section is the header offset of a section's record count.
+type section int
+
+const (
+	sectionQuestion   section = 4
+	sectionAnswer     section = 6
+	sectionAuthority  section = 8
+	sectionAdditional section = 10
+)
+
+// compressionTarget is a name in the message that later names can point to.
+type compressionTarget struct {
+	offset uint16
+	// length is the uncompressed length.
+	length uint8
+}
+
+// messageWriter appends records to a message, with name compression.
+type messageWriter struct {
+	message     []byte
+	sizeLimit   int
+	questionEnd int
+	// targets fills up in large responses, whose later names are then compressed against these only.
+	targets     [64]compressionTarget
+	targetCount int
+}
+
+// checkpoint is a state of a messageWriter to which it can roll back.
+type checkpoint struct {
+	length, targetCount int
+	counts              [headerSize - sectionAnswer]byte
+}
+
+func (w *messageWriter) reset(message []byte, sizeLimit int) {
+	w.message, w.sizeLimit, w.questionEnd, w.targetCount = message, sizeLimit, len(message), 0
+	clear(message[sectionAnswer:headerSize])
+	name := message[headerSize : len(message)-4]
+	w.addTargets(headerSize, name, len(name)-1)
+}
+
+func (w *messageWriter) getCheckpoint() checkpoint {
+	return checkpoint{len(w.message), w.targetCount, [headerSize - sectionAnswer]byte(w.message[sectionAnswer:])}
+}
+
+func (w *messageWriter) rollBack(to checkpoint) {
+	w.message, w.targetCount = w.message[:to.length], to.targetCount
+	copy(w.message[sectionAnswer:], to.counts[:])
+}
+
+// addTargets registers the suffixes of name that start in its first literalLength bytes, written at offset.
+func (w *messageWriter) addTargets(offset int, name []byte, literalLength int) {
+	for index := 0; index < literalLength; index += 1 + int(name[index]) {
+		if w.targetCount == len(w.targets) || offset+index > maxPointerOffset {
+			return
+		}
+		w.targets[w.targetCount] = compressionTarget{uint16(offset + index), uint8(len(name) - index)}
+		w.targetCount++
+	}
+}
+
+// matchesTarget compares name with the name at offset. Only the question matches in any letter case,
+// so that owners repeat the case of the query and record data otherwise keeps its own.
+func (w *messageWriter) matchesTarget(name []byte, offset int) bool {
+	for len(name) > 1 {
+		if w.message[offset] > MaxLabelLength {
+			offset = int(binary.BigEndian.Uint16(w.message[offset:]) &^ pointerMark)
+		}
+		size := 1 + int(name[0])
+		if w.message[offset] != name[0] {
+			return false
+		}
+		label := w.message[offset : offset+size]
+		if string(label) != string(name[:size]) && (offset >= w.questionEnd || compareFolded(label, name[:size]) != 0) {
+			return false
+		}
+		name, offset = name[size:], offset+size
+	}
+	return true
+}
+
+func (w *messageWriter) writeName(name []byte) {
+	start := len(w.message)
+	for suffix := name; len(suffix) > 1; suffix = TrimLabel(suffix) {
+		for _, target := range w.targets[:w.targetCount] {
+			if int(target.length) == len(suffix) && w.matchesTarget(suffix, int(target.offset)) {
+				literalLength := len(name) - len(suffix)
+				w.message = binary.BigEndian.AppendUint16(append(w.message, name[:literalLength]...), pointerMark|target.offset)
+				w.addTargets(start, name, literalLength)
+				return
+			}
+		}
+	}
+	w.message = append(w.message, name...)
+	w.addTargets(start, name, len(name)-1)
+}
+
+func appendFixedFields(dst []byte, recordType uint16, ttl uint32, dataLength int) []byte {
+	return append(dst, byte(recordType>>8), byte(recordType), 0, dns.ClassINET,
+		byte(ttl>>24), byte(ttl>>16), byte(ttl>>8), byte(ttl), byte(dataLength>>8), byte(dataLength))
+}
+
+// writeRecord appends a record and reports whether the message still fits. If not, the caller rolls back.
+func (w *messageWriter) writeRecord(to section, record *Record) bool {
+	w.writeName(record.Name)
+	w.message = appendFixedFields(w.message, record.Type, record.TTL, 0)
+	dataStart := len(w.message)
+	data := w.writeDataNames(record)
+	if len(w.message)+len(data) > w.sizeLimit {
+		return false
+	}
+	w.message = append(w.message, data...)
+	binary.BigEndian.PutUint16(w.message[dataStart-2:], uint16(len(w.message)-dataStart))
+	binary.BigEndian.PutUint16(w.message[to:], binary.BigEndian.Uint16(w.message[to:])+1)
+	return true
+}
+
+// writeDataNames appends the data up to the end of its compressible names (RFC 3597, section 4), and
+// returns the rest.
+func (w *messageWriter) writeDataNames(record *Record) []byte {
+	data := record.Data
+	switch record.Type {
+	case typeNS, typeCNAME, dns.TypePTR:
+		w.writeName(data)
+		return nil
+	case typeSOA, dns.TypeMX:
+		start, end, isValid := getDataLayout(record.Type).findNames(data)
+		if !isValid {
+			return data
+		}
+		w.message = append(w.message, data[:start]...)
+		for start < end {
+			length := MeasureName(data[start:])
+			w.writeName(data[start : start+length])
+			start += length
+		}
+		return data[end:]
+	default:
+		return data
+	}
+}

@@ -1,0 +1,86 @@
+package zone
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/miekg/dns"
+)
+
+// Reason says why an operation failed. The values are part of the disk and wire formats.
+type Reason uint8
+
+// The reasons; Accepted is success.
+const (
+	Accepted Reason = iota
+	ReasonNameAbsent
+	ReasonNameInUse
+	ReasonRRsetAbsent
+	ReasonRRsetExists
+	ReasonRRsetDiffers
+	ReasonVersionDiffers
+	ReasonConflict
+	ReasonApexRecords
+	ReasonTooLarge
+	ReasonMalformed
+)
+
+var reasons = [...]struct {
+	rcode int
+	text  string
+}{
+	Accepted:             {dns.RcodeSuccess, "accepted"},
+	ReasonNameAbsent:     {dns.RcodeNameError, "prerequisite failed: the name has no records"},
+	ReasonNameInUse:      {dns.RcodeYXDomain, "prerequisite failed: the name has records"},
+	ReasonRRsetAbsent:    {dns.RcodeNXRrset, "prerequisite failed: the RRset does not exist"},
+	ReasonRRsetExists:    {dns.RcodeYXRrset, "prerequisite failed: the RRset exists"},
+	ReasonRRsetDiffers:   {dns.RcodeNXRrset, "prerequisite failed: the RRset has other data"},
+	ReasonVersionDiffers: {dns.RcodeNXRrset, "prerequisite failed: the name has another version"},
+	ReasonConflict:       {dns.RcodeRefused, "a CNAME, DNAME or SOA record conflicts with other data or with its position"},
+	ReasonApexRecords:    {dns.RcodeRefused, "the zone apex must keep its SOA record and an NS record"},
+	ReasonTooLarge:       {dns.RcodeRefused, "the RRset or the name's stripe would exceed its size limit"},
+	ReasonMalformed:      {dns.RcodeServerFailure, "the operation or the stored stripe is malformed"},
+}
+
+// String describes the reason for a user.
+func (r Reason) String() string { return reasons[min(r, ReasonMalformed)].text }
+
+// Verdict is the result of evaluating one operation.
+type Verdict struct {
+	// RCode is NOERROR if the operation was applied.
+	RCode  int
+	Reason Reason
+	// Rank orders the failures of an update's operations: the lowest is the one that a server holding
+	// the whole zone meets first. Success has the highest rank.
+	Rank uint32
+}
+
+// RFC 2136, section 3.2.5, tests prerequisites in order, but those with data after all others.
+const (
+	rankRRsetEquals = 1 << 30
+	rankChange      = 1 << 31
+	rankAccepted    = math.MaxUint32
+)
+
+func newVerdict(reason Reason, rank uint32) Verdict {
+	return Verdict{RCode: reasons[reason].rcode, Reason: reason, Rank: rank}
+}
+
+func (v Verdict) encode() []byte {
+	if v.Reason == Accepted {
+		return nil
+	}
+	return binary.BigEndian.AppendUint32([]byte{byte(v.Reason)}, v.Rank)
+}
+
+// ParseVerdict decodes the Output of Evaluate, which is empty on success.
+func ParseVerdict(output []byte) Verdict {
+	switch {
+	case len(output) == 0:
+		return newVerdict(Accepted, rankAccepted)
+	case len(output) != 5 || Reason(output[0]) == Accepted || Reason(output[0]) > ReasonMalformed:
+		return newVerdict(ReasonMalformed, 0)
+	default:
+		return newVerdict(Reason(output[0]), binary.BigEndian.Uint32(output[1:]))
+	}
+}
