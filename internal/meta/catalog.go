@@ -1,0 +1,237 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+const (
+	// pollInterval separates the attempts of a caller that waits for another process.
+	pollInterval = 10 * time.Millisecond
+	// limitedRefreshInterval bounds the reads that unauthenticated clients cause to 50 a second.
+	limitedRefreshInterval = 20 * time.Millisecond
+	// followInterval is the mean time between the refreshes of an idle process.
+	followInterval = 30 * time.Second
+	// publishAttempts is the number of times that a shard is asked to apply a version.
+	publishAttempts = 3
+)
+
+// Source fetches metadata from other servers, for when the metadata group is unreachable.
+type Source interface {
+	// FetchState returns the result of State.EncodeSince(knownVersion) on some server. It prefers
+	// a server whose State has at least minimumVersion.
+	FetchState(ctx context.Context, knownVersion, minimumVersion model.CatalogVersion) ([]byte, error)
+}
+
+// Options configures a Catalog. The zero value is valid.
+type Options struct {
+	// Source is optional.
+	Source Source
+	// Now returns the time from which deadlines are computed; the default is time.Now.
+	Now func() time.Time
+	// DisableSharing makes every caller perform its own reads and publications. The Catalog then
+	// starts no goroutine and blocks only in the Store, as the simulator requires.
+	DisableSharing bool
+}
+
+// Catalog reads and changes the metadata. It is safe for concurrent use.
+// An error that wraps model.ErrUnknownOutcome leaves open whether the change takes effect.
+type Catalog struct {
+	store   model.Store
+	cache   *Cache
+	options Options
+	// publishedVersion is the highest version that this process has published.
+	publishedVersion atomic.Uint64
+	// requestedVersion is the highest version that a caller of WaitForVersion has asked for.
+	requestedVersion atomic.Uint64
+
+	refreshes, limitedRefreshes, fetches, publications sharedRounds
+	counters                                           counters
+}
+
+// NewCatalog returns a Catalog that installs whatever it reads in cache.
+func NewCatalog(store model.Store, cache *Cache, options Options) *Catalog {
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	c := &Catalog{store: store, cache: cache, options: options}
+	c.refreshes = sharedRounds{execute: c.readLatest, isDisabled: options.DisableSharing}
+	c.limitedRefreshes = sharedRounds{execute: c.readLatest, isDisabled: options.DisableSharing, interval: limitedRefreshInterval}
+	c.fetches = sharedRounds{execute: c.fetchRequested, isDisabled: options.DisableSharing}
+	c.publications = sharedRounds{execute: c.publishCached, isDisabled: options.DisableSharing}
+	return c
+}
+
+// GetState returns the cached State, without I/O.
+func (c *Catalog) GetState() *State { return c.cache.GetState() }
+
+// GetCache returns the Cache that was passed to NewCatalog.
+func (c *Catalog) GetCache() *Cache { return c.cache }
+
+// Refresh returns a State that includes every change that completed before the call.
+func (c *Catalog) Refresh(ctx context.Context) (*State, error) {
+	return c.getStateAfter(c.refreshes.join(ctx))
+}
+
+// RefreshLimited is Refresh with a bounded rate of reads; it waits up to 20 ms for the next one.
+// Use it where an unauthenticated client causes the read, as with an unknown key.
+func (c *Catalog) RefreshLimited(ctx context.Context) (*State, error) {
+	return c.getStateAfter(c.limitedRefreshes.join(ctx))
+}
+
+func (c *Catalog) getStateAfter(err error) (*State, error) {
+	if err != nil {
+		return nil, err
+	}
+	return c.GetState(), nil
+}
+
+func (c *Catalog) readLatest(ctx context.Context) error {
+	_, _, err := c.readLog(ctx)
+	return err
+}
+
+// WaitForVersion returns a State of at least version, which a reply or a peer has shown. It reads
+// the metadata group, and asks other servers if that fails.
+func (c *Catalog) WaitForVersion(ctx context.Context, version model.CatalogVersion) (*State, error) {
+	if state := c.GetState(); state.Version >= version {
+		return state, nil
+	}
+	raiseVersion(&c.requestedVersion, version)
+	err := c.fetches.join(ctx)
+	state := c.GetState()
+	if state.Version >= version {
+		return state, nil
+	}
+	if err == nil {
+		err = fmt.Errorf("the newest version available is %d: %w", state.Version, model.ErrNoQuorum)
+	}
+	return nil, fmt.Errorf("fetch catalog version %d: %w", version, err)
+}
+
+func (c *Catalog) fetchRequested(ctx context.Context) error {
+	if c.GetState().Version >= model.CatalogVersion(c.requestedVersion.Load()) {
+		return nil
+	}
+	return c.fetchLatest(ctx)
+}
+
+func (c *Catalog) fetchLatest(ctx context.Context) error {
+	readErr := c.readLatest(ctx)
+	if readErr == nil {
+		return nil
+	}
+	if err := c.FetchFromPeers(ctx); err != nil {
+		return errors.Join(readErr, err)
+	}
+	return nil
+}
+
+// FetchFromPeers installs the cached State of another server, if it is newer. It needs neither the
+// metadata group nor a current datagram secret, so a process calls it when it starts.
+func (c *Catalog) FetchFromPeers(ctx context.Context) error {
+	if c.options.Source == nil {
+		return nil
+	}
+	c.counters.peerFetches.Add(1)
+	encoded, err := c.options.Source.FetchState(ctx, c.GetState().Version, model.CatalogVersion(c.requestedVersion.Load()))
+	if err != nil {
+		return fmt.Errorf("fetch metadata from a server: %w", err)
+	}
+	_, err = c.cache.InstallEncoded(encoded)
+	return err
+}
+
+// Follow refreshes the cache about twice a minute until ctx is done, so that an idle process learns
+// of new datagram secrets and revoked certificates. Lookups and updates do not depend on it.
+func (c *Catalog) Follow(ctx context.Context) {
+	for c.store.Sleep(ctx, followInterval/2+rand.N(followInterval)) == nil { //nolint:gosec // Jitter.
+		fetchContext, cancel := context.WithTimeout(ctx, roundTimeout)
+		if c.fetchLatest(fetchContext) != nil {
+			c.counters.followFailures.Add(1)
+		}
+		cancel()
+	}
+}
+
+// IsPublished reports whether version is known to be published, without I/O.
+func (c *Catalog) IsPublished(version model.CatalogVersion) bool {
+	return version <= c.GetState().PublishedVersion || uint64(version) <= c.publishedVersion.Load()
+}
+
+// Publish returns once a quorum of every data shard has applied at least version, which must not
+// exceed the version of the cached State.
+func (c *Catalog) Publish(ctx context.Context, version model.CatalogVersion) error {
+	if c.IsPublished(version) {
+		return nil
+	}
+	return c.publications.join(ctx)
+}
+
+func (c *Catalog) publishCached(ctx context.Context) error {
+	version := c.GetState().Version
+	if c.IsPublished(version) {
+		return nil
+	}
+	c.counters.publications.Add(1)
+	if err := c.writeEveryShard(ctx, model.Write{Kind: model.WritePublish, CatalogVersion: version}); err != nil {
+		return fmt.Errorf("publish catalog version %d: %w", version, err)
+	}
+	raiseVersion(&c.publishedVersion, version)
+	return nil
+}
+
+// writeEveryShard submits an idempotent write to every data shard.
+func (c *Catalog) writeEveryShard(ctx context.Context, template model.Write) error {
+	writes := make([]model.Write, c.GetState().ShardCount)
+	for index := range writes {
+		writes[index] = template
+		writes[index].Shard = model.ShardID(index + 1)
+	}
+	for attempt := 1; ; attempt++ {
+		var failed []model.Write
+		var cause error
+		for index, result := range c.store.Write(ctx, writes...) {
+			if result.Err != nil {
+				failed, cause = append(failed, writes[index]), result.Err
+			}
+		}
+		if len(failed) == 0 {
+			return nil
+		}
+		if attempt == publishAttempts || c.store.Sleep(ctx, pollInterval) != nil {
+			return fmt.Errorf("%d shards did not acknowledge, among them shard %d: %w", len(failed), failed[0].Shard, cause)
+		}
+		writes = failed
+	}
+}
+
+// submitAndPublish applies entry and returns once no front end can read or write without seeing it.
+func (c *Catalog) submitAndPublish(ctx context.Context, entry command) (model.CatalogVersion, *State, error) {
+	version, state, err := c.submit(ctx, entry)
+	if err != nil {
+		return 0, nil, err
+	}
+	if err := c.Publish(ctx, version); err != nil {
+		return 0, nil, fmt.Errorf("the change is recorded but not yet in force on every shard: %w", err)
+	}
+	return version, state, nil
+}
+
+func (c *Catalog) getDeadline(timeout time.Duration) UnixMilli {
+	return UnixMilli(c.options.Now().Add(timeout).UnixMilli())
+}
+
+func (c *Catalog) isExpired(deadline UnixMilli) bool { return deadline < c.getDeadline(0) }
+
+func raiseVersion(maximum *atomic.Uint64, version model.CatalogVersion) {
+	for current := maximum.Load(); current < uint64(version) && !maximum.CompareAndSwap(current, uint64(version)); {
+		current = maximum.Load()
+	}
+}

@@ -1,0 +1,100 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// Zone is the catalog entry of one import of a zone.
+type Zone struct {
+	Name Name
+	// ID is the catalog version at which the import was staged.
+	ID model.ZoneID
+	// Version is the catalog version at which the import became visible.
+	Version model.CatalogVersion
+	// ApexFlag is the catalog version that flagged the apex, or 0. A lookup below a flagged anchor
+	// (the apex or a split point) also reads the anchor's stripe, for a wildcard, DNAME or cut.
+	ApexFlag model.CatalogVersion `cbor:",omitempty"`
+	// SplitPoints maps each split point to the catalog version that flagged it, or 0.
+	SplitPoints map[Name]model.CatalogVersion `cbor:",omitempty"`
+	// SOA is the cached SOA record in the format of package zone. If it is empty, read the apex stripe.
+	SOA []byte `cbor:",omitempty"`
+	// SOAVersion is the catalog version that last changed SOA or IsSOALocked.
+	SOAVersion model.CatalogVersion `cbor:",omitempty"`
+	// IsSOALocked is set while the SOA is read into the cache. Invariant: SOA is then empty.
+	IsSOALocked bool `cbor:",omitempty"`
+	// Barriers lists the exports that are pinning shards. While there is one, no transaction of the
+	// zone commits and no status record is deleted.
+	Barriers []Barrier `cbor:",omitempty"`
+}
+
+// Barrier is held by one export.
+type Barrier struct {
+	// Version is the catalog version that raised the barrier.
+	Version model.CatalogVersion
+	// Deadline is the time after which anyone may remove the barrier.
+	Deadline UnixMilli
+}
+
+// UnixMilli is a wall-clock time in milliseconds. It affects liveness only.
+type UnixMilli int64
+
+// Staging is the lease of an import on its zone ID.
+type Staging struct {
+	ID       model.ZoneID
+	Name     Name
+	Deadline UnixMilli
+}
+
+// PendingChange is a creation, replacement or deletion of a zone that is not yet committed.
+type PendingChange struct {
+	Name Name
+	// Version is the catalog version that proposed the change.
+	Version  model.CatalogVersion
+	Deadline UnixMilli
+	// Zone is the new entry; nil for a deletion.
+	Zone *Zone `cbor:",omitempty"`
+}
+
+// deletedZone keeps the versions of names from decreasing when they return to an enclosing zone.
+// It is dropped when that zone is replaced or deleted.
+type deletedZone struct {
+	Name    Name
+	Version model.CatalogVersion
+}
+
+// FindZone returns the served zone whose apex is name, or nil.
+func (s *State) FindZone(name Name) *Zone { return s.zones.get(name) }
+
+// FindZoneByID returns the served zone with this ID, or nil.
+func (s *State) FindZoneByID(id model.ZoneID) *Zone { return s.zonesByID.get(id) }
+
+// ListZones returns the served zones, sorted by wire-format name.
+func (s *State) ListZones() []*Zone { return s.zones.listValues() }
+
+// FindPendingChange returns the pending change of the zone whose apex is name, or nil.
+func (s *State) FindPendingChange(name Name) *PendingChange { return s.changes.get(name) }
+
+// ListPendingChanges returns the pending changes, sorted by wire-format name.
+func (s *State) ListPendingChanges() []*PendingChange { return s.changes.listValues() }
+
+// IsZoneDead reports whether the ID will never be served again, so that its data can be purged.
+// It is false for MetaZone, and for an ID that was assigned after this State.
+func (s *State) IsZoneDead(id model.ZoneID) bool {
+	return id != model.MetaZone && model.CatalogVersion(id) <= s.Version &&
+		s.FindZoneByID(id) == nil && s.findStaging(id) < 0
+}
+
+func (s *State) findStaging(id model.ZoneID) int {
+	return slices.IndexFunc(s.Stagings, func(staging Staging) bool { return staging.ID == id })
+}
+
+// GetAnchorFlag returns the version that flagged name, or 0, and whether name is an anchor of the zone.
+func (z *Zone) GetAnchorFlag(name Name) (flag model.CatalogVersion, isAnchor bool) {
+	if name == z.Name {
+		return z.ApexFlag, true
+	}
+	flag, isAnchor = z.SplitPoints[name]
+	return flag, isAnchor
+}

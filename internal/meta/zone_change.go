@@ -1,0 +1,169 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+const (
+	// StagingLease is how long a staged zone ID stays reserved without a renewal.
+	StagingLease = 2 * time.Minute
+	// changeTimeout is how long a change stays pending before the controller aborts it.
+	changeTimeout = 20 * time.Second
+	// cleanupTimeout bounds the cleanup after an operation whose context is done.
+	cleanupTimeout = 2 * time.Second
+)
+
+// ZoneContent describes the stripes that an import has loaded.
+type ZoneContent struct {
+	// SOA is the SOA record to cache, in the format of package zone; it may be empty.
+	SOA []byte
+	// SplitPoints lists names below the apex.
+	SplitPoints []Name
+	// FlaggedAnchors lists the apex and split points whose stripe has a wildcard, DNAME or cut.
+	FlaggedAnchors []Name
+}
+
+// StagedZone is an import in progress. Load its stripes under ID, then commit or abort it.
+type StagedZone struct {
+	ID   model.ZoneID
+	Name Name
+
+	catalog    *Catalog
+	mayReplace bool
+}
+
+// StageZone reserves a new zone ID for StagingLease. Unless mayReplace is set, it and Commit return
+// ErrExists if the zone is served. A staged zone does not block other commands on the same name.
+func (c *Catalog) StageZone(ctx context.Context, name Name, mayReplace bool) (*StagedZone, error) {
+	version, _, err := c.submit(ctx, &stageZone{Name: name, MayReplace: mayReplace, Deadline: c.getDeadline(StagingLease)})
+	if err != nil {
+		return nil, err
+	}
+	return &StagedZone{ID: model.ZoneID(version), Name: name, catalog: c, mayReplace: mayReplace}, nil
+}
+
+// KeepAlive renews the lease until ctx is done and then returns nil. It returns ErrAborted if the
+// lease was lost. Run it in a goroutine during an import.
+func (z *StagedZone) KeepAlive(ctx context.Context) error {
+	for z.catalog.store.Sleep(ctx, StagingLease/6) == nil {
+		_, _, err := z.catalog.submit(ctx, &renewStaging{ID: z.ID, Deadline: z.catalog.getDeadline(StagingLease)})
+		if errors.Is(err, ErrAborted) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Abort releases the ID, so that the servers purge what was loaded. It works when ctx is done, and
+// has no effect after a successful Commit.
+func (z *StagedZone) Abort(ctx context.Context) error {
+	return z.catalog.submitCleanup(ctx, &abortStaging{ID: z.ID})
+}
+
+// Commit makes the zone visible, all at once, through every front end.
+func (z *StagedZone) Commit(ctx context.Context, content ZoneContent) error {
+	zone := &Zone{Name: z.Name, ID: z.ID, SOA: content.SOA, SplitPoints: map[Name]model.CatalogVersion{}}
+	for _, name := range content.SplitPoints {
+		zone.SplitPoints[name] = 0
+	}
+	// Every State that has the zone has these flags, so they count as published from the start.
+	if err := zone.flagAnchors(content.FlaggedAnchors, GenesisVersion); err != nil {
+		return err
+	}
+	return z.catalog.changeZone(ctx, &proposeChange{Name: z.Name, Zone: zone, MayReplace: z.mayReplace})
+}
+
+// DeleteZone stops serving a zone through every front end. It returns ErrNotFound if there is none.
+func (c *Catalog) DeleteZone(ctx context.Context, name Name) error {
+	return c.changeZone(ctx, &proposeChange{Name: name})
+}
+
+// changeZone proposes, publishes and commits a change. It first completes any change that is
+// pending on the same name, so a command that crashed blocks nothing.
+func (c *Catalog) changeZone(ctx context.Context, proposal *proposeChange) error {
+	for {
+		proposal.Deadline = c.getDeadline(changeTimeout)
+		version, _, err := c.submit(ctx, proposal)
+		if err == nil {
+			return c.completeOrAbortChange(ctx, proposal.Name, version)
+		}
+		if !errors.Is(err, ErrConflict) {
+			return err
+		}
+		if blocking := c.GetState().FindPendingChange(proposal.Name); blocking != nil {
+			if err := c.completeChange(ctx, blocking.Name, blocking.Version); err != nil && !errors.Is(err, ErrAborted) {
+				return fmt.Errorf("complete an earlier change of zone %s: %w", proposal.Name, err)
+			}
+		}
+	}
+}
+
+func (c *Catalog) completeChange(ctx context.Context, name Name, version model.CatalogVersion) error {
+	if err := c.Publish(ctx, version); err != nil {
+		return err
+	}
+	_, _, err := c.submit(ctx, &commitChange{Name: name, Version: version})
+	return err
+}
+
+func (c *Catalog) completeOrAbortChange(ctx context.Context, name Name, version model.CatalogVersion) error {
+	err := c.completeChange(ctx, name, version)
+	if err == nil || errors.Is(err, ErrAborted) {
+		return err
+	}
+	if c.submitCleanup(ctx, &abortChange{Name: name, Version: version}) != nil {
+		return fmt.Errorf("change of zone %s: %w: %w", name, model.ErrUnknownOutcome, err)
+	}
+	// The change is decided now, and another process may have committed it.
+	if result := c.GetState().getCommandResult(version); !errors.Is(result, ErrAborted) {
+		return result
+	}
+	return fmt.Errorf("change of zone %s: %w: %s", name, ErrAborted, err.Error())
+}
+
+// submitCleanup is submit for a command that should run even if ctx is done.
+func (c *Catalog) submitCleanup(ctx context.Context, entry command) error {
+	if !c.options.DisableSharing {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+	}
+	_, _, err := c.submit(ctx, entry)
+	return err
+}
+
+// AbortExpired aborts the pending changes, staged imports and export barriers of the cached State
+// whose deadline has passed.
+func (c *Catalog) AbortExpired(ctx context.Context) error {
+	state := c.GetState()
+	var commands []command
+	for _, change := range state.ListPendingChanges() {
+		if c.isExpired(change.Deadline) {
+			commands = append(commands, &abortChange{Name: change.Name, Version: change.Version})
+		}
+	}
+	for _, staging := range state.Stagings {
+		if c.isExpired(staging.Deadline) {
+			commands = append(commands, &abortStaging{ID: staging.ID, IfDeadline: staging.Deadline})
+		}
+	}
+	for _, zone := range state.ListZones() {
+		commands = append(commands, c.listExpiredBarriers(zone)...)
+	}
+	return c.submitReleases(ctx, commands)
+}
+
+// submitReleases submits commands for which ErrAborted means that another process was first.
+func (c *Catalog) submitReleases(ctx context.Context, commands []command) error {
+	for _, entry := range commands {
+		if _, _, err := c.submit(ctx, entry); err != nil && !errors.Is(err, ErrAborted) {
+			return err
+		}
+	}
+	return nil
+}
