@@ -16,10 +16,11 @@ const (
 	// DefaultMaxUDPSize fits the minimum IPv6 MTU, so responses are never fragmented.
 	DefaultMaxUDPSize = 1232
 	// DefaultResponsesPerSecond is far above the rate at which a caching resolver repeats a query.
-	DefaultResponsesPerSecond = 200
-	// DefaultSlip sends every second limited response truncated, so real clients retry over TCP.
-	DefaultSlip                       = 2
-	DefaultMaxTCPConnections          = 2048
+	DefaultResponsesPerSecond = 1000
+	// DefaultSlip sends every limited response truncated. That amplifies nothing, real clients retry
+	// over TCP, and no dropped response lengthens the window for cache poisoning.
+	DefaultSlip                       = 1
+	DefaultMaxTCPConnections          = 4096
 	DefaultMaxTCPConnectionsPerClient = 64
 	DefaultTCPIdleTimeout             = 10 * time.Second
 	DefaultMaxConcurrentUpdates       = 4096

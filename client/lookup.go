@@ -1,0 +1,239 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/dnswire"
+)
+
+// maxAttempts bounds the queries of one lookup, and so the extra load during an outage.
+const maxAttempts = 8
+
+// Result is the answer to a lookup.
+type Result struct {
+	// Message is the response. Its Rcode is dns.RcodeSuccess or dns.RcodeNameError. A referral has
+	// its NS records in Message.Ns.
+	Message *dns.Msg
+	// Version is the version of the name. It is zero for NXDOMAIN.
+	Version Version
+	// Server is the front end that answered.
+	Server netip.AddrPort
+}
+
+// Lookup returns the records of one type, such as dns.TypeA, at name. The result is at least as
+// new as every update acknowledged before the call. A response other than NOERROR and NXDOMAIN
+// gives an error that wraps a *RcodeError.
+func (c *Client) Lookup(ctx context.Context, name string, recordType uint16) (Result, error) {
+	var buffer [dnswire.MaxNameLength + 1]byte
+	length, err := dns.PackDomainName(dns.Fqdn(name), buffer[:], 0, nil, false)
+	if err != nil || length > dnswire.MaxNameLength || name == "" {
+		return Result{}, fmt.Errorf("look up %q: not a valid domain name", name)
+	}
+	query := dnswire.AppendStart(make([]byte, 0, length+32), 0, 0, buffer[:length], recordType, dns.ClassINET)
+	lookup := hedgedLookup{client: c, question: query[dnswire.HeaderSize:], replies: make(chan reply, maxAttempts)}
+	lookup.query = dnswire.AppendOPT(query, &dnswire.OPT{UDPSize: udpSize, RequestsVersion: true})
+	c.lookupCount.Add(1)
+	result, err := lookup.run(ctx)
+	if err != nil {
+		return Result{}, fmt.Errorf("look up %s %s: %w", name, dns.Type(recordType), err)
+	}
+	return result, nil
+}
+
+// hedgedLookup is the state of one call of Lookup.
+type hedgedLookup struct {
+	client          *Client
+	query, question []byte
+	replies         chan reply
+	deadline        time.Time
+	// used lists the front end of each attempt, in order.
+	used []*endpoint
+	// exchanges lists the UDP attempts, which must be cancelled.
+	exchanges []*exchange
+	// pendingCount is the number of attempts without a reply.
+	pendingCount int
+	// streamCtx is set once a response was truncated. Later attempts use TCP and end with it.
+	streamCtx    context.Context
+	cancelStream context.CancelFunc
+	lastErr      error
+}
+
+var timerPool = sync.Pool{New: func() any { return time.NewTimer(time.Hour) }}
+
+func (l *hedgedLookup) run(ctx context.Context) (Result, error) {
+	now := time.Now()
+	l.deadline = now.Add(l.client.config.LookupTimeout)
+	timer := timerPool.Get().(*time.Timer)
+	defer l.release(timer)
+	l.client.maybeProbe(l.query, len(l.question), now)
+	l.startAttempt(ctx, l.client.selectEndpoint(nil), now)
+	for {
+		timer.Reset(l.getWaitTime(now))
+		select {
+		case <-ctx.Done():
+			return Result{}, ctx.Err()
+		case received := <-l.replies:
+			now = time.Now()
+			if result, isFinal, err := l.handleReply(ctx, received, now); isFinal {
+				return result, err
+			}
+		case <-timer.C:
+			if now = time.Now(); !now.Before(l.deadline) {
+				return Result{}, errors.Join(context.DeadlineExceeded, l.lastErr)
+			}
+			if len(l.replies) == 0 {
+				l.used[len(l.used)-1].addPenalty(1)
+				l.maybeHedge(ctx, now)
+			}
+		}
+	}
+}
+
+func (l *hedgedLookup) release(timer *time.Timer) {
+	timer.Stop()
+	timerPool.Put(timer)
+	for _, request := range l.exchanges {
+		request.cancel()
+	}
+	if l.cancelStream != nil {
+		l.cancelStream()
+	}
+}
+
+// getWaitTime returns the hedge delay for three attempts, since two front ends of five may be
+// attacked at once, and then quadruples it for each further one.
+func (l *hedgedLookup) getWaitTime(now time.Time) time.Duration {
+	if len(l.used) >= maxAttempts {
+		return l.deadline.Sub(now)
+	}
+	return min(l.client.getHedgeDelay()<<(2*max(len(l.used)-3, 0)), l.deadline.Sub(now))
+}
+
+func (l *hedgedLookup) maybeHedge(ctx context.Context, now time.Time) {
+	if len(l.used) < maxAttempts {
+		l.client.hedgeCount.Add(1)
+		l.startAttempt(ctx, l.client.selectEndpoint(l.used), now)
+	}
+}
+
+func (l *hedgedLookup) startAttempt(ctx context.Context, target *endpoint, now time.Time) {
+	l.used = append(l.used, target)
+	l.pendingCount++
+	request := &exchange{endpoint: target, question: l.question, replies: l.replies, sentAt: now}
+	if l.streamCtx != nil {
+		go request.runUntilDone(l.streamCtx, target.tcp, append([]byte(nil), l.query...))
+	} else if request.start(ctx, target.udp, l.query) {
+		l.exchanges = append(l.exchanges, request)
+	}
+}
+
+func (l *hedgedLookup) handleReply(ctx context.Context, received reply, now time.Time) (result Result, isFinal bool, err error) {
+	l.pendingCount--
+	source := received.exchange.endpoint
+	if received.err == nil && dnswire.GetFlags(received.message)&dnswire.FlagTruncated != 0 {
+		received.err = errors.New("response is truncated")
+		if l.streamCtx == nil && len(l.used) < maxAttempts {
+			l.streamCtx, l.cancelStream = context.WithCancel(ctx)
+			l.client.tcpRetryCount.Add(1)
+			l.startAttempt(ctx, source, now)
+		}
+		if l.pendingCount > 0 {
+			return Result{}, false, nil
+		}
+	}
+	if result, err = parseResult(received); err == nil {
+		l.recordSuccess(received.exchange, now)
+		return result, true, nil
+	}
+	l.lastErr = fmt.Errorf("server %s: %w", source.address, err)
+	if failure, ok := errors.AsType[*RcodeError](err); ok && failure.Rcode != dns.RcodeServerFailure || l.client.isClosed.Load() {
+		return Result{}, true, l.lastErr
+	}
+	source.addPenalty(1)
+	// A failure is hedged at once, but only to front ends that this lookup has not asked.
+	if len(l.used) < len(l.client.endpoints) {
+		l.maybeHedge(ctx, now)
+	}
+	return Result{}, l.pendingCount == 0, l.lastErr
+}
+
+func (l *hedgedLookup) recordSuccess(request *exchange, now time.Time) {
+	if l.streamCtx != nil {
+		return
+	}
+	request.endpoint.addPenalty(-1)
+	l.client.roundTrip.addSample(now.Sub(request.sentAt))
+}
+
+func parseResult(received reply) (Result, error) {
+	if received.err != nil {
+		return Result{}, received.err
+	}
+	result := Result{Message: new(dns.Msg), Server: received.exchange.endpoint.address}
+	if err := result.Message.Unpack(received.message); err != nil {
+		return Result{}, fmt.Errorf("malformed response: %w", err)
+	}
+	if !isAnswer(result.Message.Rcode) {
+		return Result{}, newRcodeError(result.Message)
+	}
+	if option, ok := findOption(result.Message, dnswire.OptionVersion).(*dns.EDNS0_LOCAL); ok {
+		result.Version, _ = dnswire.ParseVersion(option.Data)
+	}
+	return result, nil
+}
+
+func isAnswer(rcode int) bool { return rcode == dns.RcodeSuccess || rcode == dns.RcodeNameError }
+
+// start sends query, or delivers the failure as the reply. If it returns true, the caller must cancel.
+func (e *exchange) start(ctx context.Context, transport *transport, query []byte) bool {
+	connected, err := transport.getSocket(ctx, e.sentAt)
+	if err == nil {
+		err = connected.register(e)
+	}
+	if err != nil {
+		e.replies <- reply{exchange: e, err: err}
+		return false
+	}
+	e.send(query)
+	return true
+}
+
+func (e *exchange) runUntilDone(ctx context.Context, transport *transport, query []byte) {
+	if e.start(ctx, transport, query) {
+		context.AfterFunc(ctx, e.cancel)
+	}
+}
+
+// maybeProbe sends a copy of query to an avoided front end, and lowers its penalty if it answers
+// within the hedge delay. No lookup waits for a probe.
+func (c *Client) maybeProbe(query []byte, questionSize int, now time.Time) {
+	target := c.endpoints[c.lookupCount.Load()%uint64(len(c.endpoints))]
+	if len(c.endpoints) == 1 || !target.claimProbe(now) {
+		return
+	}
+	c.probeCount.Add(1)
+	query = append([]byte(nil), query...)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), c.getHedgeDelay())
+		defer cancel()
+		replies := make(chan reply, 1)
+		request := &exchange{endpoint: target, question: query[dnswire.HeaderSize:][:questionSize], replies: replies, sentAt: now}
+		request.runUntilDone(ctx, target.udp, query)
+		delta := int32(1)
+		select {
+		case received := <-replies:
+			if received.err == nil && dnswire.GetFlags(received.message).Rcode() != dns.RcodeServerFailure {
+				delta = -1
+			}
+		case <-ctx.Done():
+		}
+		target.addPenalty(delta)
+	}()
+}

@@ -1,0 +1,79 @@
+package dnsserver
+
+import (
+	"hash/maphash"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// rateLimitBucketCount makes the table 512 KiB. Responses that collide share a bucket, so an
+	// unrelated response is limited with probability (limited responses) / rateLimitBucketCount.
+	rateLimitBucketCount = 1 << 16
+	rateLimitIPv4Bits    = 24
+	rateLimitIPv6Bits    = 56
+)
+
+type rateLimitAction uint8
+
+const (
+	actionSend rateLimitAction = iota
+	actionTruncate
+	actionDrop
+)
+
+// responseClass identifies responses that count as identical for one client network.
+type responseClass struct {
+	// name is the stripe that answered, or the zone for a response that any name can produce.
+	name       []byte
+	recordType uint16
+	rcode      uint8
+}
+
+// rateLimiter is a table of token buckets that hold one second of responses. All workers share it.
+type rateLimiter struct {
+	config RateLimit
+	seed   maphash.Seed
+	// getBuckets allocates on first use. A bucket holds the time at which it is full again, in
+	// nanoseconds of the monotonic clock (the generic cell rate algorithm).
+	getBuckets   func() *[rateLimitBucketCount]atomic.Int64
+	limitedCount atomic.Uint64
+}
+
+func newRateLimiter(config RateLimit) *rateLimiter {
+	return &rateLimiter{config: config, seed: maphash.MakeSeed(), getBuckets: sync.OnceValue(
+		func() *[rateLimitBucketCount]atomic.Int64 { return new([rateLimitBucketCount]atomic.Int64) })}
+}
+
+// appliesTo reports whether responses to client are limited.
+func (l *rateLimiter) appliesTo(client netip.Addr) bool {
+	return !l.config.Disabled && !l.config.isExempt(client)
+}
+
+// admit takes one token. Concurrent calls on one bucket may take the same token.
+func (l *rateLimiter) admit(client netip.Addr, class responseClass, now time.Duration) rateLimitAction {
+	type identity struct {
+		network           [8]byte
+		nameHash          uint64
+		recordType, rcode uint32
+	}
+	key := identity{nameHash: maphash.Bytes(l.seed, class.name), recordType: uint32(class.recordType), rcode: uint32(class.rcode)}
+	if address := client.As16(); client.Is4() {
+		copy(key.network[:], address[12:12+rateLimitIPv4Bits/8])
+		key.network[7] = 4
+	} else {
+		copy(key.network[:], address[:rateLimitIPv6Bits/8])
+	}
+	bucket := &l.getBuckets()[maphash.Comparable(l.seed, key)%rateLimitBucketCount]
+	fullAt := max(time.Duration(bucket.Load()), now) + time.Second/time.Duration(l.config.ResponsesPerSecond)
+	if fullAt <= now+time.Second {
+		bucket.Store(int64(fullAt))
+		return actionSend
+	}
+	if l.limitedCount.Add(1)%uint64(l.config.Slip) == 0 {
+		return actionTruncate
+	}
+	return actionDrop
+}
