@@ -1,0 +1,225 @@
+package quorum
+
+import (
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/stripe"
+)
+
+func hasValue(record *model.Record) bool {
+	return record.Kind == model.Full || record.Kind == model.Fragment
+}
+
+// isComplete reports whether record describes its version without other members' help.
+func isComplete(record *model.Record) bool {
+	return record.Kind == model.Full || record.Kind == model.Tombstone
+}
+
+// countResponse adds a usable response to the round of r.
+func (q *Reader) countResponse(now Time, r *read, slot model.Slot, response *Response) {
+	r.counted |= makeSlotSet(slot)
+	r.catalogVersion = max(r.catalogVersion, response.CatalogVersion)
+	if !r.isWriteBack {
+		reply := &r.replies[slot]
+		reply.View, reply.Kind, reply.Version = response.View, response.Kind, response.Version
+		reply.Data = append(reply.Data[:0], response.Data...)
+	}
+	if r.counted.count() < model.Quorum {
+		return
+	}
+	if response.SentAt > 0 && response.SentAt <= now {
+		q.hedge.addSample(now, response.SentAt)
+	}
+	if r.isWriteBack {
+		q.succeedWithWinner(r)
+	} else {
+		q.decide(now, r)
+	}
+}
+
+// getHolders returns the counted members that replied with version.
+func (r *read) getHolders(version model.Index) (holders slotSet) {
+	for slot := range r.counted.all {
+		if r.replies[slot].Version == version {
+			holders |= makeSlotSet(slot)
+		}
+	}
+	return holders
+}
+
+// decide applies the read rules to at least a quorum of replies.
+func (q *Reader) decide(now Time, r *read) {
+	for slot := range r.counted.all {
+		if holders := r.getHolders(r.replies[slot].Version); holders.count() >= model.Quorum {
+			if !q.trySucceedWithHolders(r, holders) {
+				q.widen(now, r)
+			}
+			return
+		}
+	}
+	r.winner = q.findWinner(r)
+	switch winner := &r.replies[r.winner]; {
+	case isComplete(&winner.Record):
+		q.writeBackWinner(now, r)
+	case winner.Kind == model.Absent && (r.getValueSlots() == 0 || !q.isEnforced(RuleHighestAsOf)):
+		q.succeed(r, nil, 0)
+	case r.rereadCount == 0 && !r.isWidened:
+		// A fragment, or the absence of a key that another member still had, shows that all members
+		// have applied that change by now. If they still disagree, one has lost a record.
+		q.reread(now, r, r.route)
+	default:
+		q.widen(now, r)
+	}
+}
+
+func (r *read) getValueSlots() (slots slotSet) {
+	for slot := range r.counted.all {
+		if hasValue(&r.replies[slot].Record) {
+			slots |= makeSlotSet(slot)
+		}
+	}
+	return slots
+}
+
+// findWinner returns the reply with the highest AsOf and, on a tie, a complete one.
+func (q *Reader) findWinner(r *read) model.Slot {
+	winner := r.counted.first()
+	for slot := range r.counted.all {
+		rank, winnerRank := r.replies[slot].AsOf, r.replies[winner].AsOf
+		if !q.isEnforced(RuleHighestAsOf) {
+			rank, winnerRank = r.replies[slot].Version, r.replies[winner].Version
+		}
+		if rank > winnerRank || rank == winnerRank && isComplete(&r.replies[slot].Record) {
+			winner = slot
+		}
+	}
+	return winner
+}
+
+// widen asks all members, because the replies so far contradict each other or their checksum.
+// If no quorum agrees by the timeout, the read starts again.
+func (q *Reader) widen(now Time, r *read) {
+	if !r.isWidened {
+		r.isWidened = true
+		q.setTimeout(r, now+q.getBackoffDelay(r.rereadCount+fastTimeoutCount))
+		q.sendHedges(now, r, q.getUnaskedSlots(r))
+	}
+}
+
+func (q *Reader) writeBackWinner(now Time, r *read) {
+	winner := &r.replies[r.winner]
+	if winner.Kind == model.Full {
+		if _, err := stripe.Open(r.key, winner.Version, winner.Data); err != nil {
+			// The reply is treated as lost.
+			q.reportCorruption(r, r.winner)
+			if r.counted &^= makeSlotSet(r.winner); r.counted.count() >= model.Quorum {
+				q.decide(now, r)
+			} else {
+				q.widen(now, r)
+			}
+			return
+		}
+	}
+	if !q.isEnforced(RuleWriteBack) {
+		q.succeedWithWinner(r)
+		return
+	}
+	q.startRound(now, r, round{isWriteBack: true, counted: r.getHolders(winner.Version)})
+}
+
+// succeedWithWinner completes r with its winner, which writeBackWinner has verified.
+func (q *Reader) succeedWithWinner(r *read) {
+	winner := &r.replies[r.winner]
+	if winner.Kind == model.Tombstone {
+		q.succeed(r, nil, 0)
+	} else if value, err := stripe.Open(r.key, winner.Version, winner.Data); err == nil {
+		q.succeed(r, value, winner.Version)
+	} else {
+		q.fail(r, CountNoQuorum, model.ErrNoQuorum)
+	}
+}
+
+// trySucceedWithHolders completes r with the version that a quorum holds, unless it fails to verify.
+func (q *Reader) trySucceedWithHolders(r *read, holders slotSet) bool {
+	version := r.replies[holders.first()].Version
+	var value []byte
+	if valueSlots := holders & r.getValueSlots(); (holders &^ valueSlots).count() < model.Quorum {
+		var ok bool
+		if !r.isWidened {
+			value, ok = q.decodeValue(r, valueSlots, version)
+		}
+		if !ok {
+			if value, ok = q.recoverValue(r, valueSlots, version); !ok {
+				return false
+			}
+		}
+	}
+	if r.isWidened {
+		q.reportDissenters(r, holders)
+	}
+	if value == nil {
+		version = 0
+	}
+	q.succeed(r, value, version)
+	return true
+}
+
+// decodeValue is the allocation-free path for replies that are intact.
+func (q *Reader) decodeValue(r *read, holders slotSet, version model.Index) ([]byte, bool) {
+	var fragments [model.GroupSize][]byte
+	for slot := range holders.all {
+		reply := &r.replies[slot]
+		if reply.Kind == model.Full {
+			value, err := stripe.Open(r.key, version, reply.Data)
+			return value, err == nil
+		}
+		fragments[r.key.FragmentIndex(slot)] = reply.Data
+	}
+	sealed, err := stripe.Decode(q.sealed[:0], &fragments)
+	if err != nil {
+		return nil, false
+	}
+	q.sealed = sealed
+	for _, fragment := range fragments[:model.DataFragments] {
+		if len(fragment) == 0 {
+			q.counters[CountParityDecodes]++
+			break
+		}
+	}
+	value, err := stripe.Open(r.key, version, sealed)
+	return value, err == nil
+}
+
+// recoverValue tries every subset of the replies, and reports those that are damaged.
+func (q *Reader) recoverValue(r *read, holders slotSet, version model.Index) ([]byte, bool) {
+	var records [model.GroupSize]model.Record
+	for slot := range holders.all {
+		records[slot] = r.replies[slot].Record
+	}
+	sealed, corruptSlots, err := stripe.Recover(r.key, version, records)
+	if err != nil {
+		return nil, false
+	}
+	for _, slot := range corruptSlots {
+		q.reportCorruption(r, slot)
+	}
+	value, err := stripe.Open(r.key, version, sealed)
+	return value, err == nil
+}
+
+// reportDissenters reports the members whose reply lag does not explain: they have applied the
+// holders' version, and hold a version that the holders have applied too.
+func (q *Reader) reportDissenters(r *read, holders slotSet) {
+	agreed := &r.replies[holders.first()]
+	for slot := range (r.counted &^ holders).all {
+		reply := &r.replies[slot]
+		isExplained := reply.AsOf < agreed.Version || reply.Version > agreed.AsOf && isComplete(&reply.Record)
+		if !isExplained && (hasValue(&reply.Record) || hasValue(&agreed.Record)) {
+			q.reportCorruption(r, slot)
+		}
+	}
+}
+
+func (q *Reader) reportCorruption(r *read, slot model.Slot) {
+	q.counters[CountCorruptions]++
+	q.config.Output.ReportCorruption(r.route.shard, r.key, r.route.group.Servers[slot])
+}

@@ -1,0 +1,158 @@
+package quorum
+
+import (
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+const (
+	// minHedgeDelay keeps scheduling jitter from causing hedges.
+	minHedgeDelay     = 2 * time.Millisecond
+	initialHedgeDelay = 4 * time.Millisecond
+	maxHedgeDelay     = 250 * time.Millisecond
+
+	// lossGain weighs one datagram in lossRate, which is a fraction of lossScale. One loss makes a
+	// peer unhealthy until it responds again, and a loss rate above 1/lossGain keeps it so.
+	lossGain  = 8
+	lossScale = 1024
+
+	// An unhealthy peer is probed at a quarter of the time since it became so, within these bounds.
+	minProbeInterval = 10 * time.Millisecond
+	maxProbeInterval = time.Second
+
+	// pressureDuration is how long one signal of pressure lasts.
+	pressureDuration = 100 * time.Millisecond
+
+	// A member that is not serving a shard is avoided for a time that doubles within these bounds.
+	minAvoidDuration = 20 * time.Millisecond
+	maxAvoidDuration = 2 * time.Second
+	// avoidedCost ranks such a member after every one that responds.
+	avoidedCost = 50 * time.Millisecond
+)
+
+// peer is what a Reader has measured of one server. Requests with the same send time usually share
+// a datagram, so they count as one sample.
+type peer struct {
+	server model.ServerID
+	// pendingCount counts the requests of active rounds that have no response.
+	pendingCount int
+	roundTrip    time.Duration
+	lossRate     int
+	// answeredSentAt and lostSentAt are the latest send times with a response and with a timeout.
+	answeredSentAt, lostSentAt Time
+	// silentSince is the send time of the first request that timed out with no later one answered, or 0.
+	silentSince Time
+	// unhealthySince is 0 while the peer is not being probed.
+	unhealthySince, probedAt Time
+	pressureUntil            Time
+}
+
+func (p *peer) recordResponse(now, sentAt Time) {
+	if sentAt <= p.answeredSentAt {
+		return
+	}
+	// The estimate falls at once, so that one probe ends the effect of a past delay.
+	sample := now - sentAt
+	p.roundTrip = min(sample, (p.roundTrip+sample)/2)
+	p.lossRate -= (p.lossRate + lossGain - 1) / lossGain
+	p.answeredSentAt, p.silentSince = sentAt, 0
+}
+
+func (p *peer) recordTimeout(sentAt Time) {
+	if sentAt <= p.lostSentAt {
+		return
+	}
+	p.lostSentAt = sentAt
+	p.lossRate += (lossScale - p.lossRate) / lossGain
+	if p.silentSince == 0 && sentAt > p.answeredSentAt {
+		p.silentSince = sentAt
+	}
+}
+
+// getCost estimates the delay of a request. All healthy peers cost 0, so that jitter does not
+// decide the choice among them.
+func (p *peer) getCost(now Time, hedgeDelay time.Duration) time.Duration {
+	cost := p.roundTrip + hedgeDelay*time.Duration(p.lossRate*lossGain)/lossScale
+	if p.silentSince != 0 {
+		return cost + now - p.silentSince
+	}
+	if cost < hedgeDelay {
+		return 0
+	}
+	return cost
+}
+
+// route is one epoch's group of a shard.
+type route struct {
+	shard model.ShardID
+	group model.Group
+	peers [model.GroupSize]*peer
+	// avoidDuration is 0 for a member that serves the shard.
+	avoidDuration [model.GroupSize]time.Duration
+	avoidUntil    [model.GroupSize]Time
+}
+
+func (r *route) recordUnavailable(now Time, slot model.Slot) {
+	if now >= r.avoidUntil[slot] {
+		r.avoidDuration[slot] = min(max(2*r.avoidDuration[slot], minAvoidDuration), maxAvoidDuration)
+		r.avoidUntil[slot] = now + r.avoidDuration[slot]
+	}
+}
+
+func (r *route) recordAvailable(slot model.Slot) { r.avoidDuration[slot], r.avoidUntil[slot] = 0, 0 }
+
+func (r *route) isUnderPressure(now Time) bool {
+	for _, p := range &r.peers {
+		if now < p.pressureUntil {
+			return true
+		}
+	}
+	return false
+}
+
+// hedgeEstimator derives the hedge delay from the round trips of the replies that complete a
+// quorum, as RFC 6298 derives a timeout. It covers all peers, because in a large fleet each one
+// has few samples, and because a slow member must not extend its own timeout.
+type hedgeEstimator struct {
+	mean, deviation, delay time.Duration
+	lastSentAt             Time
+}
+
+func makeHedgeEstimator() hedgeEstimator {
+	return hedgeEstimator{deviation: initialHedgeDelay / 4, delay: initialHedgeDelay}
+}
+
+func (e *hedgeEstimator) addSample(now, sentAt Time) {
+	if sentAt == e.lastSentAt {
+		return
+	}
+	e.lastSentAt = sentAt
+	// The cap keeps one stall of this process from delaying the hedges that follow it.
+	difference := min(now-sentAt, 2*e.delay) - e.mean
+	e.mean += difference / 16
+	e.deviation += (difference.Abs() - e.deviation) / 16
+	e.delay = min(max(2*e.mean+4*e.deviation, minHedgeDelay), maxHedgeDelay)
+}
+
+// budget is a token bucket that fills with lookups and, for light load, with time.
+type budget struct {
+	// lookupsPerToken and timePerToken are the two rates; credit is in units of time.
+	lookupsPerToken, capacity int
+	timePerToken              time.Duration
+	credit                    time.Duration
+	updatedAt                 Time
+	updatedLookupCount        uint64
+}
+
+// take spends one token if there is one. lookupCount is the total number of lookups so far.
+func (b *budget) take(now Time, lookupCount uint64) bool {
+	earned := now - b.updatedAt + time.Duration(lookupCount-b.updatedLookupCount)*b.timePerToken/time.Duration(b.lookupsPerToken)
+	b.credit = min(b.credit+earned, time.Duration(b.capacity)*b.timePerToken)
+	b.updatedAt, b.updatedLookupCount = now, lookupCount
+	if b.credit < b.timePerToken {
+		return false
+	}
+	b.credit -= b.timePerToken
+	return true
+}

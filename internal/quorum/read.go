@@ -1,0 +1,137 @@
+package quorum
+
+import (
+	"math/bits"
+
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// slotSet is a bit mask of slots.
+type slotSet uint8
+
+const allSlots slotSet = 1<<model.GroupSize - 1
+
+func makeSlotSet(slot model.Slot) slotSet       { return 1 << slot }
+func (s slotSet) contains(slot model.Slot) bool { return s>>slot&1 != 0 }
+func (s slotSet) count() int                    { return bits.OnesCount8(uint8(s)) }
+func (s slotSet) first() model.Slot             { return model.Slot(bits.TrailingZeros8(uint8(s))) }
+
+// all iterates over the slots in ascending order.
+func (s slotSet) all(yield func(model.Slot) bool) {
+	for ; s != 0 && yield(s.first()); s &= s - 1 {
+	}
+}
+
+// round is one exchange of requests, all reads or all write-backs, under one RequestID.
+type round struct {
+	// id is 0 while the read is queued or free.
+	id RequestID
+	// asked members were sent a request. Of those, pending ones have not responded, and streaming
+	// ones were last asked with UseStream.
+	asked, pending, streaming slotSet
+	// counted members gave a usable reply or, in a write-back, hold the winner's version.
+	counted      slotSet
+	isWriteBack  bool
+	isWidened    bool
+	timeoutCount int
+}
+
+// read is a quorum read of one key on behalf of one or more lookups.
+type read struct {
+	round
+	key   model.Key
+	route *route
+	// tokens is empty once the read is free.
+	tokens    []uint64
+	isSent    bool
+	startedAt Time
+	// dueAt is the next timeout of a sent read, and the earliest send time of a queued one.
+	dueAt       Time
+	rereadCount int
+	// activeIndex is the read's index in readSet.active.
+	activeIndex    int
+	catalogVersion model.CatalogVersion
+	winner         model.Slot
+	sentAt         [model.GroupSize]Time
+	// replies[slot] is valid for counted slots; in a write-back only for winner. Buffers are reused.
+	replies [model.GroupSize]model.Reply
+}
+
+const (
+	// maxRetainedBufferSize and maxFreeReads bound the memory that a past burst keeps.
+	maxRetainedBufferSize = 512
+	maxFreeReads          = 2048
+)
+
+// readSet allocates reads and finds the sent ones by RequestID.
+type readSet struct {
+	active []*read
+	free   []*read
+	// byID is indexed by the low bits of the ID. Its length is a power of two and at least twice
+	// that of active; IDs whose cell is occupied are skipped.
+	byID   []*read
+	lastID RequestID
+}
+
+func (s *readSet) allocate() *read {
+	if len(s.free) == 0 {
+		return &read{}
+	}
+	r := s.free[len(s.free)-1]
+	s.free = s.free[:len(s.free)-1]
+	return r
+}
+
+func (s *readSet) release(r *read) {
+	if len(s.free) == maxFreeReads {
+		return
+	}
+	for slot := range r.replies {
+		if cap(r.replies[slot].Data) > maxRetainedBufferSize {
+			r.replies[slot].Data = nil
+		}
+	}
+	s.free = append(s.free, r)
+}
+
+func (s *readSet) getCell(id RequestID) **read { return &s.byID[int(id)&(len(s.byID)-1)] }
+
+func (s *readSet) find(id RequestID) *read {
+	if len(s.byID) == 0 {
+		return nil
+	}
+	if r := *s.getCell(id); r != nil && r.id == id {
+		return r
+	}
+	return nil
+}
+
+// activate gives an inactive read a new ID.
+func (s *readSet) activate(r *read) {
+	if 2*len(s.active) >= len(s.byID) {
+		s.byID = make([]*read, max(16, 2*len(s.byID)))
+		for _, other := range s.active {
+			*s.getCell(other.id) = other
+		}
+	}
+	for s.lastID++; *s.getCell(s.lastID) != nil; s.lastID++ {
+	}
+	r.id, r.activeIndex = s.lastID, len(s.active)
+	*s.getCell(r.id) = r
+	s.active = append(s.active, r)
+}
+
+// deactivate ends the round of r, if any, so that its responses are ignored.
+func (s *readSet) deactivate(r *read) {
+	if r.id == 0 {
+		return
+	}
+	for slot := range r.pending.all {
+		r.route.peers[slot].pendingCount--
+	}
+	last := s.active[len(s.active)-1]
+	s.active[r.activeIndex], last.activeIndex = last, r.activeIndex
+	s.active = s.active[:len(s.active)-1]
+	*s.getCell(r.id) = nil
+	r.round = round{}
+}
