@@ -1,0 +1,170 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/pki"
+)
+
+const (
+	// connectTimeout allows one retransmitted SYN; a new attempt is faster than further back-off.
+	connectTimeout   = 1500 * time.Millisecond
+	handshakeTimeout = 10 * time.Second
+	// redialDelay is how long one-way messages are dropped after a failed connection attempt.
+	redialDelay = 50 * time.Millisecond
+)
+
+// protocol is the ALPN name of a connection's purpose. Separate connections keep a scan or a bulk
+// load from delaying Raft messages.
+type protocol string
+
+const (
+	protocolStream protocol = "stripedns-stream/1"
+	protocolWrite  protocol = "stripedns-write/1"
+	protocolRPC    protocol = "stripedns-rpc/1"
+)
+
+// getAckTimeout returns how long sent data may stay unacknowledged before the connection is
+// replaced. It bounds TCP's exponential back-off, and so the delay after a partition heals.
+func (p protocol) getAckTimeout() time.Duration {
+	if p == protocolStream {
+		return 2 * time.Second
+	}
+	return 5 * time.Second
+}
+
+type connectionKey struct {
+	target   Target
+	protocol protocol
+	// writeClient receives the replies under protocolWrite.
+	writeClient *WriteClient
+}
+
+var errIdle = errors.New("idle timeout")
+
+// SendMessage queues a copy of message for the Handlers.Message of target; only a server may send.
+// It never blocks, and returns false if it dropped the message because the queue is full or the
+// last connection attempt just failed. Messages arrive in order, except that when a connection
+// fails its messages can be lost, or arrive after those of the next one.
+func (p *Peer) SendMessage(target Target, message []byte) bool {
+	return p.getConnection(connectionKey{target: target, protocol: protocolStream}).trySend(frame{kind: frameMessage, body: message})
+}
+
+// getConnection returns the pooled connection for key, and starts to dial if there is none.
+func (p *Peer) getConnection(key connectionKey) *connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	c := p.outbound[key]
+	if c == nil || key.protocol == protocolRPC && c.ctx.Err() != nil {
+		c = newConnection(p)
+		if p.isClosed {
+			c.close(net.ErrClosed)
+			return c
+		}
+		p.outbound[key] = c
+		go p.runOutbound(key, c)
+	}
+	c.wasUsed = true
+	return c
+}
+
+func (p *Peer) runOutbound(key connectionKey, c *connection) {
+	conn, remote, err := p.dial(c.ctx, key)
+	if err != nil {
+		c.close(err)
+		p.counters.add(dialFailures, 1)
+		p.logger.Debug("cannot connect to a peer", "target", key.target, "protocol", key.protocol, "error", err)
+		time.Sleep(redialDelay)
+	} else {
+		p.scheduleIdleCheck(key, c)
+		c.serve(conn, remote, func(f frame) {
+			if key.writeClient != nil {
+				key.writeClient.onReply(model.ServerID(remote.ID), f.body)
+			} else {
+				c.calls.complete(f)
+			}
+		})
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.outbound[key] == c {
+		delete(p.outbound, key)
+	}
+}
+
+// scheduleIdleCheck closes c after a whole idle timeout without use.
+func (p *Peer) scheduleIdleCheck(key connectionKey, c *connection) {
+	timeout := p.timeouts.idleRPC
+	if key.protocol == protocolStream {
+		timeout = p.timeouts.idleStream
+	}
+	time.AfterFunc(timeout, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if c.ctx.Err() != nil || !c.wasUsed && c.calls.isEmpty() {
+			c.close(errIdle)
+			return
+		}
+		c.wasUsed = false
+		p.scheduleIdleCheck(key, c)
+	})
+}
+
+func (p *Peer) dial(ctx context.Context, key connectionKey) (*tls.Conn, pki.Identity, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
+		return setTCPOption(raw, unix.TCP_USER_TIMEOUT, int(key.protocol.getAckTimeout().Milliseconds()))
+	}}
+	socket, err := dialer.DialContext(ctx, "tcp", key.target.Address.String())
+	if err != nil {
+		return nil, pki.Identity{}, err
+	}
+	var remote pki.Identity
+	config := p.credentials.NewPeerConfig(func(identity pki.Identity) error {
+		remote = identity
+		if identity.Role != pki.RoleServer || key.target.ID != 0 && model.ServerID(identity.ID) != key.target.ID {
+			return fmt.Errorf("the certificate is that of %s", identity)
+		}
+		return p.checkRevocation(identity)
+	})
+	config.NextProtos = []string{string(key.protocol)}
+	conn := tls.Client(socket, config)
+	if _, err = socket.Write(p.preamble[:]); err == nil {
+		err = p.runHandshake(ctx, conn)
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+		err = fmt.Errorf("closed during the TLS handshake; the credentials may belong to another cluster: %w", err)
+	}
+	if err != nil {
+		_ = socket.Close()
+	}
+	return conn, remote, err
+}
+
+func (p *Peer) runHandshake(ctx context.Context, conn *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	p.counters.add(handshakes, 1)
+	return conn.HandshakeContext(ctx)
+}
+
+func setTCPOption(raw syscall.RawConn, option, value int) error {
+	var optionErr error
+	err := raw.Control(func(fd uintptr) { optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value) })
+	return errors.Join(err, optionErr)
+}
+
+// getCloseError returns why the connection closed. The cause is text only, so that a dial timeout
+// is not mistaken for the end of the caller's context.
+func (c *connection) getCloseError() error {
+	return fmt.Errorf("%w: %s", ErrUnreachable, context.Cause(c.ctx).Error())
+}

@@ -1,0 +1,112 @@
+package transport
+
+import (
+	"encoding/binary"
+	"sync"
+)
+
+const (
+	// maxOutboxBytes bounds an outbox; at capacity a message is dropped and counted.
+	maxOutboxBytes = 8 << 20
+	// lengthPrefixSize precedes each message that is packed into a datagram.
+	lengthPrefixSize = 2
+)
+
+// outbox packs the messages that are queued for one destination into shared datagrams. Its
+// goroutine sends as soon as it runs, so messages wait only while it is busy.
+type outbox[Destination comparable] struct {
+	peer   *Peer
+	sender datagramSender[Destination]
+	wake   chan struct{}
+	done   chan struct{}
+
+	mutex       sync.Mutex // guards the fields below
+	queued      map[Destination][]byte
+	queuedBytes int
+}
+
+// datagramSender is used only by the outbox's goroutine.
+type datagramSender[Destination any] struct {
+	getPayloadLimit func(Destination) int
+	send            func(Destination, []byte)
+	flush           func()
+}
+
+func newOutbox[Destination comparable](peer *Peer, sender datagramSender[Destination]) *outbox[Destination] {
+	return &outbox[Destination]{peer: peer, sender: sender, wake: make(chan struct{}, 1), done: make(chan struct{}), queued: map[Destination][]byte{}}
+}
+
+// add queues a copy of message and reports whether there was capacity.
+func (o *outbox[Destination]) add(to Destination, message []byte) bool {
+	if len(message) > MaxPayloadLimit-lengthPrefixSize {
+		o.peer.counters.add(oversizeDrops, 1)
+		return false
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.queuedBytes > maxOutboxBytes {
+		o.peer.counters.add(queueDrops, 1)
+		return false
+	}
+	o.queued[to] = append(binary.BigEndian.AppendUint16(o.queued[to], uint16(len(message))), message...)
+	o.queuedBytes += lengthPrefixSize + len(message)
+	signal(o.wake)
+	return true
+}
+
+// signal wakes the receiver of a channel of capacity 1 without blocking.
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+func (o *outbox[Destination]) run() {
+	batch := map[Destination][]byte{}
+	for {
+		select {
+		case <-o.done:
+			return
+		case <-o.wake:
+		}
+		o.mutex.Lock()
+		batch, o.queued, o.queuedBytes = o.queued, batch, 0
+		o.mutex.Unlock()
+		for to, packed := range batch {
+			for limit := o.sender.getPayloadLimit(to); len(packed) > 0; {
+				size := measurePrefix(packed, limit)
+				o.sender.send(to, packed[:size])
+				packed = packed[size:]
+			}
+		}
+		o.sender.flush()
+		clear(batch)
+	}
+}
+
+// measurePrefix returns the size of the leading messages that fit in limit bytes, at least one.
+func measurePrefix(packed []byte, limit int) int {
+	size := 0
+	for size < len(packed) {
+		next := size + lengthPrefixSize + int(binary.BigEndian.Uint16(packed[size:]))
+		if next > limit && size > 0 {
+			break
+		}
+		size = next
+	}
+	return size
+}
+
+// visitPacked calls visit with each message in packed. It returns false if the last is truncated.
+func visitPacked(packed []byte, visit func(message []byte)) bool {
+	for len(packed) >= lengthPrefixSize {
+		end := lengthPrefixSize + int(binary.BigEndian.Uint16(packed))
+		if end > len(packed) {
+			return false
+		}
+		visit(packed[lengthPrefixSize:end:end])
+		packed = packed[end:]
+	}
+	return len(packed) == 0
+}
