@@ -45,7 +45,7 @@ const (
 	kindRead datagramKind = iota + 1
 	kindWrite
 	kindReply
-	// kindStaleSecret answers a request under a retired generation with the newest one's number.
+	// kindStaleSecret answers a request under a retired generation. It has no payload.
 	kindStaleSecret
 )
 

@@ -20,6 +20,10 @@ const (
 	// connectTimeout allows one retransmitted SYN; a new attempt is faster than further back-off.
 	connectTimeout   = 1500 * time.Millisecond
 	handshakeTimeout = 10 * time.Second
+	// An unused outbound connection closes after one to two idle timeouts. Message connections
+	// stay longer, because a server has few and an election should not wait for a handshake.
+	defaultIdleTimeout = 20 * time.Second
+	streamIdleTimeout  = 10 * time.Minute
 	// redialDelay is how long one-way messages are dropped after a failed connection attempt.
 	redialDelay = 50 * time.Millisecond
 )
@@ -104,9 +108,9 @@ func (p *Peer) runOutbound(key connectionKey, c *connection) {
 
 // scheduleIdleCheck closes c after a whole idle timeout without use.
 func (p *Peer) scheduleIdleCheck(key connectionKey, c *connection) {
-	timeout := p.timeouts.idleRPC
+	timeout := p.idleTimeout
 	if key.protocol == protocolStream {
-		timeout = p.timeouts.idleStream
+		timeout = streamIdleTimeout
 	}
 	time.AfterFunc(timeout, func() {
 		p.mutex.Lock()

@@ -8,14 +8,13 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxGenerationCount bounds the keyring. A process that is further behind gets no notice that its
-// secret is stale, and refreshes its metadata when its reads fail.
-const maxGenerationCount = 4
+// maxRetiredCount bounds the retired generations that a keyring keeps, to tell their users that they
+// are stale. A process that is further behind refreshes its metadata when its reads fail.
+const maxRetiredCount = 3
 
 // Secret is one generation of the cluster's datagram secret.
 type Secret struct {
@@ -30,14 +29,17 @@ type filterTag [8]byte
 type generation struct {
 	Secret
 	tag filterTag
-	// sendFrom is when requests start to use this generation.
-	sendFrom time.Time
-	// acceptUntil is zero for the newest generation.
-	acceptUntil time.Time
 }
 
-// keyring is an immutable, non-empty list of generations, newest first.
-type keyring []generation
+// keyring is an immutable set of generations.
+type keyring struct {
+	// generations is in descending order.
+	generations []generation
+	// send seals requests.
+	send generation
+	// minGeneration is the oldest generation that is not retired.
+	minGeneration uint32
+}
 
 func newGeneration(secret Secret) generation {
 	return generation{Secret: secret, tag: deriveTag(secret.Value, "stripedns datagram filter 1")}
@@ -66,49 +68,44 @@ func mustSucceed[T any](value T, err error) T {
 	return value
 }
 
-func (g *generation) isRetired(now time.Time) bool {
-	return !g.acceptUntil.IsZero() && !now.Before(g.acceptUntil)
-}
-
-// addSecrets returns a keyring that also has the secrets newer than k's newest.
-func (k keyring) addSecrets(secrets []Secret, sendDelay, grace time.Duration) (updated keyring, changed bool) {
-	now := time.Now()
-	updated = slices.Clone(k)
-	byGeneration := func(a, b Secret) int { return cmp.Compare(a.Generation, b.Generation) }
-	for _, secret := range slices.SortedFunc(slices.Values(secrets), byGeneration) {
-		if secret.Generation <= updated[0].Generation {
-			continue
-		}
-		added := newGeneration(secret)
-		added.sendFrom, updated[0].acceptUntil = now.Add(sendDelay), now.Add(grace)
-		updated, changed = slices.Insert(updated, 0, added), true
+// applyAccess returns the keyring that follows k.
+func (k *keyring) applyAccess(access *Access) *keyring {
+	updated := &keyring{send: k.send, minGeneration: access.MinGeneration}
+	for _, secret := range access.Secrets {
+		updated.generations = append(updated.generations, newGeneration(secret))
 	}
-	return updated[:min(len(updated), maxGenerationCount)], changed
+	retiredCount := 0
+	for _, g := range k.generations {
+		isRetired := g.Generation < access.MinGeneration
+		if isRetired {
+			retiredCount++
+		}
+		if isRetired && retiredCount <= maxRetiredCount || !isRetired && g.Generation == 0 {
+			updated.generations = append(updated.generations, g)
+		}
+	}
+	slices.SortFunc(updated.generations, func(a, b generation) int { return cmp.Compare(b.Generation, a.Generation) })
+	for _, g := range updated.generations {
+		if g.Generation == access.SendGeneration {
+			updated.send = g
+		}
+	}
+	return updated
 }
 
 // findGeneration returns nil for an unknown tag.
-func (k keyring) findGeneration(tag filterTag) *generation {
-	for i := range k {
-		if k[i].tag == tag {
-			return &k[i]
+func (k *keyring) findGeneration(tag filterTag) *generation {
+	for i := range k.generations {
+		if k.generations[i].tag == tag {
+			return &k.generations[i]
 		}
 	}
 	return nil
 }
 
-// selectSendGeneration returns the newest generation whose delay has passed or that a server demanded.
-func (k keyring) selectSendGeneration(minGeneration uint32) *generation {
-	for i := range len(k) - 1 {
-		if k[i+1].Generation < minGeneration || time.Until(k[i].sendFrom) <= 0 {
-			return &k[i]
-		}
-	}
-	return &k[len(k)-1]
-}
-
 // buildFilter returns a socket filter that passes only datagrams with one of the keyring's tags.
 // The kernel also drops a datagram that is too short for a load.
-func (k keyring) buildFilter() []unix.SockFilter {
+func (k *keyring) buildFilter() []unix.SockFilter {
 	const (
 		udpHeaderSize = 8
 		load          = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
@@ -116,7 +113,7 @@ func (k keyring) buildFilter() []unix.SockFilter {
 		acceptLength  = unix.BPF_RET | unix.BPF_K
 	)
 	var program []unix.SockFilter
-	for _, g := range k {
+	for _, g := range k.generations {
 		program = append(program,
 			unix.SockFilter{Code: load, K: udpHeaderSize + tagOffset},
 			unix.SockFilter{Code: jumpIfEqual, K: binary.BigEndian.Uint32(g.tag[:]), Jf: 3},

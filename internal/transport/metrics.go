@@ -43,7 +43,7 @@ var (
 	streamBytesMetric = describe("stream_bytes_total", "Bytes of frames on TLS connections.", "direction")
 	dropsMetric       = describe("drops_total", "Dropped datagrams and messages. Reason kernel is junk, or overflow of the peer port's buffer.", "reason")
 	connectionsMetric = describe("connections", "Open TLS connections.", "direction")
-	generationMetric  = describe("secret_generation", "Newest known generation of the datagram secret.")
+	generationMetric  = describe("secret_generation", "Generation of the datagram secret that seals requests.")
 	expiryMetric      = describe("certificate_expiry_timestamp_seconds", "End of the validity of this process's certificate.")
 
 	counterMetrics = [counterCount]struct {
@@ -81,7 +81,7 @@ func (p *Peer) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(dropsMetric, prometheus.CounterValue, float64(p.countKernelDrops()), "kernel")
 	metrics <- prometheus.MustNewConstMetric(connectionsMetric, prometheus.GaugeValue, float64(inboundCount), "in")
 	metrics <- prometheus.MustNewConstMetric(connectionsMetric, prometheus.GaugeValue, float64(outboundCount), "out")
-	metrics <- prometheus.MustNewConstMetric(generationMetric, prometheus.GaugeValue, float64((*p.keyring.Load())[0].Generation))
+	metrics <- prometheus.MustNewConstMetric(generationMetric, prometheus.GaugeValue, float64(p.keyring.Load().send.Generation))
 	metrics <- prometheus.MustNewConstMetric(expiryMetric, prometheus.GaugeValue, float64(p.credentials.ExpiresAt().Unix()))
 }
 

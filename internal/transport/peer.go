@@ -41,8 +41,10 @@ func (t Target) String() string {
 
 // Access is the part of the metadata that says who belongs to the cluster.
 type Access struct {
-	// Secrets are the datagram secrets of the latest generations after 0, in any order.
+	// Secrets are the accepted generations after 0, whose secret is in the credentials.
 	Secrets []Secret
+	// SendGeneration seals requests. Requests under a generation below MinGeneration are refused.
+	SendGeneration, MinGeneration uint32
 	// IsRevoked reports whether a certificate has lost access; nil revokes none.
 	IsRevoked func(pki.Identity) bool
 }
@@ -55,31 +57,20 @@ type Peer struct {
 	serverID model.ServerID
 	logger   *slog.Logger
 	// preamble precedes the TLS handshake, so that junk connections cost no handshake.
-	preamble      filterTag
-	timeouts      timeouts
+	preamble filterTag
+	// idleTimeout closes an unused RPC or write connection.
+	idleTimeout   time.Duration
 	counters      counters
 	keyring       atomic.Pointer[keyring]
 	isRevoked     atomic.Pointer[func(pki.Identity) bool]
 	onStaleSecret atomic.Pointer[func(Target)]
-	// minSendGeneration is the highest generation that a server has demanded.
-	minSendGeneration atomic.Uint32
-	methods           sync.Map // method name to rpcHandler
+	methods       sync.Map // method name to rpcHandler
 
 	mutex     sync.Mutex // guards the fields below
 	outbound  map[connectionKey]*connection
 	inbound   map[*connection]struct{}
 	listeners map[*Listener]struct{}
-	hasAccess bool
 	isClosed  bool
-}
-
-// timeouts holds the durations that tests shorten.
-type timeouts struct {
-	// idleRPC and idleStream close an unused outbound connection.
-	idleRPC, idleStream time.Duration
-	// A process sends under a new secret secretSendDelay after it learns it, which gives the others
-	// time to learn it, and accepts the older secrets for secretGrace.
-	secretSendDelay, secretGrace time.Duration
 }
 
 // NewPeer returns a peer that uses the datagram secret of generation 0 until SetAccess.
@@ -88,7 +79,7 @@ func NewPeer(credentials *pki.Credentials, logger *slog.Logger) *Peer {
 		credentials: credentials,
 		logger:      logger,
 		preamble:    deriveTag(credentials.DatagramSecret(), "stripedns stream preamble 1"),
-		timeouts:    timeouts{idleRPC: 30 * time.Second, idleStream: 10 * time.Minute, secretSendDelay: 5 * time.Second, secretGrace: 15 * time.Second},
+		idleTimeout: defaultIdleTimeout,
 		outbound:    map[connectionKey]*connection{},
 		inbound:     map[*connection]struct{}{},
 		listeners:   map[*Listener]struct{}{},
@@ -96,28 +87,21 @@ func NewPeer(credentials *pki.Credentials, logger *slog.Logger) *Peer {
 	if identity := credentials.Identity(); identity.Role == pki.RoleServer {
 		p.serverID = model.ServerID(identity.ID)
 	}
-	p.keyring.Store(&keyring{newGeneration(Secret{Value: credentials.DatagramSecret()})})
+	first := newGeneration(Secret{Value: credentials.DatagramSecret()})
+	p.keyring.Store(&keyring{generations: []generation{first}, send: first})
 	return p
 }
 
 // SetAccess adopts new datagram secrets and closes the connections of revoked certificates.
-// The first call, with the metadata found at startup, retires older secrets at once.
 func (p *Peer) SetAccess(access Access) {
 	p.mutex.Lock()
 	if access.IsRevoked != nil {
 		p.isRevoked.Store(&access.IsRevoked)
 	}
-	var sendDelay, grace time.Duration
-	if p.hasAccess {
-		sendDelay, grace = p.timeouts.secretSendDelay, p.timeouts.secretGrace
-	}
-	p.hasAccess = true
-	if updated, changed := p.keyring.Load().addSecrets(access.Secrets, sendDelay, grace); changed {
-		p.keyring.Store(&updated)
-		for listener := range p.listeners {
-			if err := listener.updateFilter(); err != nil {
-				p.logger.Error("cannot update the peer port's socket filter", "error", err)
-			}
+	p.keyring.Store(p.keyring.Load().applyAccess(&access))
+	for listener := range p.listeners {
+		if err := listener.updateFilter(); err != nil {
+			p.logger.Error("cannot update the peer port's socket filter", "error", err)
 		}
 	}
 	connections := p.listConnectionsLocked()
@@ -158,4 +142,16 @@ func (p *Peer) checkRevocation(identity pki.Identity) error {
 		return fmt.Errorf("%s: %w", identity, errRevoked)
 	}
 	return nil
+}
+
+// IsLocal reports whether target is this process.
+func (p *Peer) IsLocal(target Target) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for listener := range p.listeners {
+		if listener.Address() == target.Address {
+			return true
+		}
+	}
+	return target.ID != 0 && target.ID == p.serverID
 }

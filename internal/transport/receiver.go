@@ -68,7 +68,7 @@ func (r *receiver) run() {
 }
 
 func (r *receiver) handleBatch(messages []udp.Message) {
-	now, keys := time.Now(), *r.peer.keyring.Load()
+	now, keys := time.Now(), r.peer.keyring.Load()
 	r.requests = r.requests[:0]
 	var invalidCount uint64
 	for i := range messages {
@@ -85,7 +85,7 @@ func (r *receiver) handleBatch(messages []udp.Message) {
 }
 
 // handleDatagram returns false for an invalid datagram.
-func (r *receiver) handleDatagram(message *udp.Message, keys keyring, now time.Time) bool {
+func (r *receiver) handleDatagram(message *udp.Message, keys *keyring, now time.Time) bool {
 	h, ok := parseHeader(message.Data)
 	if !ok || h.kind != kindRead && h.kind != kindWrite {
 		return false
@@ -100,9 +100,9 @@ func (r *receiver) handleDatagram(message *udp.Message, keys keyring, now time.T
 	}
 	from := route{session: opened, remote: message.Remote, local: message.Local, payloadLimit: h.payloadLimit}
 	switch {
-	case g.isRetired(now):
+	case g.Generation < keys.minGeneration:
 		r.peer.counters.add(staleSecretDrops, 1)
-		r.sealer.send(kindStaleSecret, &from, binary.BigEndian.AppendUint32(nil, keys[0].Generation))
+		r.sealer.send(kindStaleSecret, &from, nil)
 	case h.kind == kindRead && r.handleReads != nil:
 		r.requests = append(r.requests, Request{Payload: payload, Age: message.GetAge(now), route: from})
 	case h.kind == kindWrite && r.handleWrite != nil:

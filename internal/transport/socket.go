@@ -2,7 +2,6 @@ package transport
 
 import (
 	"crypto/rand"
-	"encoding/binary"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -88,7 +87,7 @@ func (s *Socket) send(kind datagramKind, address netip.AddrPort, payload []byte)
 func (s *Socket) Flush() { s.sealer.flush() }
 
 func (s *Socket) maybeRotateSession() {
-	g := s.peer.keyring.Load().selectSendGeneration(s.peer.minSendGeneration.Load())
+	g := &s.peer.keyring.Load().send
 	current := s.current.Load()
 	if current != nil && current.key.getTag() == g.tag && s.sessionDatagramCount < maxSessionDatagrams {
 		return
@@ -143,19 +142,12 @@ func (s *Socket) openReply(message *udp.Message) bool {
 	switch {
 	case ok && h.kind == kindReply:
 		s.replies = append(s.replies, Reply{Server: h.server, Payload: payload})
-	case ok && h.kind == kindStaleSecret && len(payload) == 4:
-		s.peer.handleStaleSecret(Target{ID: h.server, Address: message.Remote}, binary.BigEndian.Uint32(payload))
+	case ok && h.kind == kindStaleSecret:
+		if callback := s.peer.onStaleSecret.Load(); callback != nil {
+			(*callback)(Target{ID: h.server, Address: message.Remote})
+		}
 	default:
 		return false
 	}
 	return true
-}
-
-func (p *Peer) handleStaleSecret(server Target, newestGeneration uint32) {
-	if newestGeneration > p.minSendGeneration.Load() {
-		p.minSendGeneration.Store(newestGeneration)
-	}
-	if callback := p.onStaleSecret.Load(); callback != nil && newestGeneration > (*p.keyring.Load())[0].Generation {
-		(*callback)(server)
-	}
 }

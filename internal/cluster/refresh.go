@@ -1,0 +1,120 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/transport"
+)
+
+const (
+	// groupRefreshInterval separates the refreshes of a shard that is known to have a newer epoch.
+	groupRefreshInterval = 10 * time.Millisecond
+	// stateRefreshInterval separates the metadata refreshes for a stale secret or an unknown server.
+	stateRefreshInterval = 50 * time.Millisecond
+	// silenceRefreshInterval separates the refreshes, over all shards, for members that are silent or
+	// not serving. That is nearly always an outage, and every process sees it at once.
+	silenceRefreshInterval = time.Second
+	refreshTimeout         = 2 * time.Second
+)
+
+// getGroupMethod returns the newest group of a shard that the server knows.
+var getGroupMethod = transport.Method[model.ShardID, model.Group]{Name: "cluster.GetGroup"}
+
+// Serve makes a server answer other processes' requests for groups and metadata.
+func (r *Routes) Serve() {
+	transport.Handle(r.peer, getGroupMethod, func(_ context.Context, shard model.ShardID) (model.Group, error) {
+		group, ok := r.GetGroup(shard)
+		if !ok {
+			return group, fmt.Errorf("shard %d exceeds the shard count %d", shard, r.GetShardCount())
+		}
+		return group, nil
+	})
+	transport.Handle(r.peer, fetchStateMethod, func(_ context.Context, knownVersion model.CatalogVersion) (encodedState, error) {
+		state := r.cache.GetState()
+		return encodedState{Version: state.Version, Data: state.EncodeSince(knownVersion)}, nil
+	})
+}
+
+// ReportStaleRoute refreshes the group of shard in the background; it is cheap to call often.
+// server replied with epoch; if epoch is 0 it is not serving the shard, and if server is 0 too the
+// group is silent.
+func (r *Routes) ReportStaleRoute(shard model.ShardID, server model.ServerID, epoch model.Epoch) {
+	group, ok := r.GetGroup(shard)
+	switch {
+	case !ok:
+	case epoch > group.Epoch:
+		if limit := &r.groupLimits[shard]; limit.tryAcquire() {
+			r.startRefresh(limit, groupRefreshInterval, func(ctx context.Context) error { return r.refreshGroup(ctx, shard, server, epoch) })
+		}
+	case epoch == 0 && r.silenceLimit.tryAcquire():
+		r.startRefresh(&r.silenceLimit, silenceRefreshInterval, func(ctx context.Context) error {
+			// If every member has left, or the datagram secret is stale, only the metadata helps.
+			r.maybeRefreshState(0)
+			return r.refreshGroup(ctx, shard, server, 0)
+		})
+	}
+}
+
+// refreshGroup asks server, then the known members, until one knows minEpoch.
+func (r *Routes) refreshGroup(ctx context.Context, shard model.ShardID, server model.ServerID, minEpoch model.Epoch) error {
+	known, _ := r.GetGroup(shard)
+	rand.Shuffle(model.GroupSize, func(i, j int) { known.Servers[i], known.Servers[j] = known.Servers[j], known.Servers[i] })
+	targets := r.appendTargets(r.appendTargets(nil, server), known.Servers[:]...)
+	return callHedged(ctx, r.peer, targets, getGroupMethod, shard, func(source transport.Target, group model.Group) bool {
+		r.UpdateGroup(shard, group)
+		for _, member := range group.Servers {
+			if member > r.cache.GetState().MaxServerID {
+				r.maybeRefreshState(source.ID)
+			}
+		}
+		return group.Epoch >= minEpoch
+	})
+}
+
+func (r *Routes) handleStaleSecret(server transport.Target) { r.maybeRefreshState(server.ID) }
+
+// maybeRefreshState fetches metadata in the background. source, if not 0, has a newer version.
+func (r *Routes) maybeRefreshState(source model.ServerID) {
+	if source != 0 {
+		r.PreferStateSource(source)
+	}
+	if !r.stateLimit.tryAcquire() {
+		return
+	}
+	r.startRefresh(&r.stateLimit, stateRefreshInterval, func(ctx context.Context) error {
+		encoded, err := r.FetchState(ctx, r.cache.GetState().Version, 0)
+		if err == nil {
+			_, err = r.cache.InstallEncoded(encoded)
+		}
+		return err
+	})
+}
+
+// refreshLimit admits one refresh at a time.
+type refreshLimit struct{ isBusy atomic.Bool }
+
+func (l *refreshLimit) tryAcquire() bool {
+	return !l.isBusy.Load() && l.isBusy.CompareAndSwap(false, true)
+}
+
+// startRefresh runs refresh in the background, and releases limit an interval after it ends.
+func (r *Routes) startRefresh(limit *refreshLimit, interval time.Duration, refresh func(context.Context) error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
+		return
+	}
+	r.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+		defer cancel()
+		if err := refresh(ctx); err != nil {
+			r.logger.Debug("cannot refresh routes", "error", err)
+		}
+		time.AfterFunc(interval, func() { limit.isBusy.Store(false) })
+	})
+}
