@@ -62,7 +62,7 @@ type Request struct {
 	// SentAt is returned in the response, so that retransmissions give exact round-trip times.
 	SentAt Time
 	// UseStream selects the reliable transport, for data that does not fit a datagram.
-	// A failure of the stream must be reported as StatusUnavailable.
+	// A failure of the stream must be reported as StatusStreamFailed.
 	UseStream bool
 }
 
@@ -77,6 +77,8 @@ const (
 	StatusUnavailable
 	// StatusTooLarge means that the reply must be requested with UseStream.
 	StatusTooLarge
+	// StatusStreamFailed is not sent by a member: it reports that a request with UseStream was lost.
+	StatusStreamFailed
 )
 
 // Response is a member's message for one Request.

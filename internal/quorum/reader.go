@@ -89,11 +89,11 @@ func (q *Reader) GetDeadline() Time {
 	if len(q.reads.active) == 0 {
 		return q.retryAt
 	}
-	return getEarlier(q.timeoutAt, q.retryAt)
+	return GetEarlier(q.timeoutAt, q.retryAt)
 }
 
-// getEarlier treats 0 as never.
-func getEarlier(a, b Time) Time {
+// GetEarlier returns the earlier of two deadlines, where 0 means none.
+func GetEarlier(a, b Time) Time {
 	if a == 0 || b != 0 && b < a {
 		return b
 	}
@@ -156,7 +156,7 @@ func (q *Reader) Flush(now Time) {
 		default:
 			q.queue[keptCount] = r
 			keptCount++
-			q.retryAt = getEarlier(q.retryAt, max(r.dueAt, now+minHedgeDelay))
+			q.retryAt = GetEarlier(q.retryAt, max(r.dueAt, now+minHedgeDelay))
 		}
 	}
 	clear(q.queue[keptCount:])
@@ -234,6 +234,8 @@ func (q *Reader) HandleResponse(now Time, server model.ServerID, response *Respo
 	}
 	r.streaming &^= makeSlotSet(slot)
 	switch {
+	case response.Status == StatusStreamFailed:
+		q.failOver(now, r)
 	case response.Status != StatusOK:
 		r.route.recordUnavailable(now, slot)
 		q.config.Router.ReportStaleRoute(r.route.shard, server, 0)
@@ -268,7 +270,7 @@ func (q *Reader) Tick(now Time) {
 	for i := len(q.reads.active) - 1; i >= 0; i-- {
 		switch r := q.reads.active[i]; {
 		case now < r.dueAt:
-			q.timeoutAt = getEarlier(q.timeoutAt, r.dueAt)
+			q.timeoutAt = GetEarlier(q.timeoutAt, r.dueAt)
 		case now-r.startedAt >= q.config.Timeout:
 			q.fail(r, CountNoQuorum, model.ErrNoQuorum)
 		default:
@@ -285,7 +287,7 @@ func (q *Reader) setTimeout(r *read, dueAt Time) {
 	if len(q.reads.active) == 1 {
 		q.timeoutAt = 0
 	}
-	q.timeoutAt = getEarlier(q.timeoutAt, r.dueAt)
+	q.timeoutAt = GetEarlier(q.timeoutAt, r.dueAt)
 }
 
 func (q *Reader) fail(r *read, counter Counter, err error) {

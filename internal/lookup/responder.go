@@ -1,0 +1,101 @@
+package lookup
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/quorum"
+	"github.com/stripedns/stripedns/internal/store"
+	"github.com/stripedns/stripedns/internal/transport"
+)
+
+const operationCount = quorum.OperationProbe + 1
+
+// Responder answers the requests of front ends from a server's tables. It is a prometheus.Collector.
+type Responder struct {
+	tables         *store.Tables
+	requestCounts  [operationCount]atomic.Uint64
+	shedCount      atomic.Uint64
+	malformedCount atomic.Uint64
+	// queueDelay is the latest standing queue delay of a socket, measured at queueDelayAt (Unix nanoseconds).
+	queueDelay, queueDelayAt atomic.Int64
+}
+
+// NewResponder returns a responder for tables.
+func NewResponder(tables *store.Tables) *Responder { return &Responder{tables: tables} }
+
+// Register makes peer answer the requests that are too large for a datagram.
+// Datagrams need NewReadHandler in the transport.Handlers of the peer port.
+func (r *Responder) Register(peer *transport.Peer) {
+	transport.Handle(peer, streamMethod, r.serveStream)
+}
+
+// NewReadHandler returns the handler for one socket of the peer port.
+func (r *Responder) NewReadHandler() transport.ReadHandler {
+	return (&socketResponder{responder: r}).handleBatch
+}
+
+// GetQueueDelay returns the mean time that requests recently waited in the peer port; 0 when idle.
+// Background work, such as a rebuild, slows down when it rises.
+func (r *Responder) GetQueueDelay() time.Duration {
+	if time.Now().UnixNano()-r.queueDelayAt.Load() > int64(4*admissionInterval) {
+		return 0
+	}
+	return time.Duration(r.queueDelay.Load())
+}
+
+// socketResponder is the state of one socket's goroutine.
+type socketResponder struct {
+	responder *Responder
+	admission admission
+	items     encoder
+	request   quorum.Request
+	response  quorum.Response
+	counts    [operationCount]uint64
+}
+
+func (s *socketResponder) handleBatch(datagrams []transport.Request, replier transport.Replier) {
+	if now := time.Now(); s.admission.advance(now) {
+		s.responder.queueDelay.Store(int64(s.admission.meanAge))
+		s.responder.queueDelayAt.Store(now.UnixNano())
+	}
+	for i := range datagrams {
+		datagram := &datagrams[i]
+		if !s.admission.admit(datagram.GetRequester(), len(datagram.Payload), datagram.Age) {
+			s.responder.shedCount.Add(1)
+			continue
+		}
+		s.servePayload(datagram.Payload, datagram.GetPayloadLimit(), func(payload []byte) { replier.Send(datagram, payload) })
+	}
+	for operation, count := range s.counts {
+		if count != 0 {
+			s.responder.requestCounts[operation].Add(count)
+		}
+	}
+	clear(s.counts[:])
+}
+
+// servePayload passes the responses to send, in payloads of at most payloadLimit bytes.
+func (s *socketResponder) servePayload(payload []byte, payloadLimit int, send func([]byte)) {
+	requests := makeDecoder(payload)
+	for requests.readRequest(&s.request) {
+		s.counts[s.request.Operation]++
+		quorum.Serve(s.responder.tables, &s.request, &s.response)
+		s.response.IsUnderPressure = s.admission.isUnderPressure()
+		if headerSize+maxItemOverhead+len(s.response.Data) > payloadLimit {
+			s.response.Status, s.response.Data = quorum.StatusTooLarge, s.response.Data[:0]
+		}
+		if !s.items.hasRoom(len(s.response.Data), payloadLimit) {
+			send(s.items.payload)
+			s.items.reset()
+		}
+		s.items.appendResponse(&s.response)
+	}
+	if !s.items.isEmpty() {
+		send(s.items.payload)
+		s.items.reset()
+	}
+	if requests.err != nil {
+		s.responder.malformedCount.Add(1)
+	}
+}
