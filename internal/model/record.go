@@ -50,8 +50,8 @@ type Reply struct {
 
 // Item is a key with its plain value.
 type Item struct {
-	Key   Key
-	Value []byte
+	Key   Key    `cbor:"1,keyasint"`
+	Value []byte `cbor:"2,keyasint"`
 }
 
 // ValueTag is the first byte of every value outside MetaZone.
@@ -66,3 +66,6 @@ const (
 	// TagStatus marks the status record of a multi-stripe update (package update).
 	TagStatus ValueTag = 3
 )
+
+// HasValue reports whether the record is a full copy or a fragment.
+func (r Record) HasValue() bool { return r.Kind == Full || r.Kind == Fragment }

@@ -65,18 +65,18 @@ const AnyCatalog CatalogVersion = math.MaxUint64
 
 // Write is one request to a shard's leader. It is acknowledged once Quorum members have applied it.
 type Write struct {
-	Kind WriteKind
+	Kind WriteKind `cbor:"1,keyasint,omitzero"`
 	// Shard is the target of WriteLoad, WritePublish and WritePin; the others go to the shard of Key.
-	Shard ShardID
+	Shard ShardID `cbor:"2,keyasint,omitzero"`
 	// CatalogVersion is, for WriteEvaluate and WriteCompareAndSwap, the catalog under which the
 	// write was routed. A shard with a newer one answers StaleCatalog.
-	CatalogVersion CatalogVersion
-	Key            Key
+	CatalogVersion CatalogVersion `cbor:"3,keyasint,omitzero"`
+	Key            Key            `cbor:"4,keyasint,omitzero"`
 	// ExpectedVersion is 0 for a key that must not exist.
-	ExpectedVersion Index
-	Data            []byte
-	Items           []Item
-	Pin             PinID
+	ExpectedVersion Index  `cbor:"5,keyasint,omitzero"`
+	Data            []byte `cbor:"6,keyasint,omitzero"`
+	Items           []Item `cbor:"7,keyasint,omitzero"`
+	Pin             PinID  `cbor:"8,keyasint,omitzero"`
 }
 
 // Outcome is the acknowledged result of a Write.

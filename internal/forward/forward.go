@@ -1,0 +1,236 @@
+// Package forward delivers a front end's writes to the leaders of their shards. It resends a write
+// under one request ID until it is acknowledged, so that a change of leader neither fails it nor
+// applies it twice. It performs no I/O: time and the network are inputs.
+package forward
+
+import (
+	"container/heap"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/shard"
+)
+
+const (
+	// firstResendDelay grows by half with each resend, up to maxResendFactor times.
+	firstResendDelay = 60 * time.Millisecond
+	maxResendFactor  = 3
+	// timeout ends a write. A shard remembers request IDs for longer than timeout plus hintLifetime.
+	timeout = 4 * time.Second
+	// hintLifetime is how long a leader's applied index may serve as shard.Request.Since.
+	hintLifetime = time.Second
+	// bulkFactor stretches the resend delay and the timeout of a WriteLoad, which queues behind others of its size.
+	bulkFactor = 10
+	// MaxPending bounds the writes in flight. Further ones fail with model.ErrOverloaded.
+	MaxPending = 65536
+)
+
+// Options connects a Forwarder to the world.
+type Options struct {
+	ShardCount int
+	// GetGroup returns the newest known group of a shard.
+	GetGroup func(model.ShardID) model.Group
+	// Send hands an encoded shard.Request to the network, which may lose or duplicate it.
+	Send func(to model.ServerID, payload []byte)
+	// OnStaleGroup is called when server shows that the known group of a shard is old. It must
+	// not block or call the Forwarder.
+	OnStaleGroup func(shard model.ShardID, server model.ServerID, epoch model.Epoch)
+	// Random must be seeded unpredictably: request IDs have to be unique in the cluster.
+	Random *rand.Rand
+}
+
+// Forwarder holds the writes in flight. It is not safe for concurrent use.
+type Forwarder struct {
+	options Options
+	pending map[model.RequestID]*pendingWrite
+	timers  timerHeap
+	hints   map[model.ShardID]*hint
+}
+
+// hint is what the last responses said of a shard.
+type hint struct {
+	leader model.ServerID
+	// applied was the leader's index at heardAt; 0 if no leader has responded.
+	applied model.Index
+	heardAt time.Duration
+}
+
+type pendingWrite struct {
+	id    model.RequestID
+	shard model.ShardID
+	write model.Write
+	done  func(model.WriteResult)
+	// payload is nil until the shard's applied index is known. Until then only probes are sent.
+	payload []byte
+	// target is the presumed leader at the last send.
+	target      model.ServerID
+	resendCount int
+	// redirectCount is the number of immediate resends since the last timer.
+	redirectCount      int
+	resendAt, deadline time.Duration
+	heapIndex          int
+}
+
+// New returns an idle Forwarder.
+func New(options Options) *Forwarder {
+	return &Forwarder{options: options, pending: map[model.RequestID]*pendingWrite{}, hints: map[model.ShardID]*hint{}}
+}
+
+// Submit starts write. done is called exactly once, during this or a later call, and must not call
+// the Forwarder. The data of write must stay unchanged until then.
+func (f *Forwarder) Submit(now time.Duration, write model.Write, done func(model.WriteResult)) {
+	if err := shard.ValidateWrite(&write); err != nil {
+		done(model.WriteResult{Err: err})
+		return
+	}
+	if len(f.pending) >= MaxPending {
+		done(model.WriteResult{Err: fmt.Errorf("%d writes are in flight: %w", MaxPending, model.ErrOverloaded)})
+		return
+	}
+	w := &pendingWrite{id: NewID(f.options.Random), shard: write.Shard, write: write, done: done}
+	w.deadline = now + w.stretch(timeout)
+	if write.Kind == model.WriteEvaluate || write.Kind == model.WriteCompareAndSwap {
+		w.shard = write.Key.Shard(f.options.ShardCount)
+	}
+	f.pending[w.id] = w
+	w.resendAt = now + w.getResendDelay()
+	heap.Push(&f.timers, w)
+	f.sendToLeader(now, w)
+}
+
+// NewID draws a request ID from random.
+func NewID(random *rand.Rand) (id model.RequestID) {
+	for i := 0; i < len(id); i += 8 {
+		for j, bits := 0, random.Uint64(); j < 8; j, bits = j+1, bits>>8 {
+			id[i+j] = byte(bits)
+		}
+	}
+	return id
+}
+
+// Receive handles an encoded shard.Response from server. It fails only if that is malformed.
+func (f *Forwarder) Receive(now time.Duration, server model.ServerID, payload []byte) error {
+	response, err := shard.DecodeResponse(payload)
+	if err != nil {
+		return err
+	}
+	w := f.pending[response.ID]
+	if w == nil {
+		return nil
+	}
+	if response.Epoch > f.options.GetGroup(w.shard).Epoch || (response.Applied == 0 && w.resendCount > 0) {
+		f.options.OnStaleGroup(w.shard, server, response.Epoch)
+	}
+	h := f.getHint(w.shard)
+	if response.Kind != shard.NotLeader {
+		h.leader, h.applied, h.heardAt = server, max(h.applied, response.Applied), now
+	}
+	switch result := response.Result; response.Kind {
+	case shard.Acknowledged:
+		f.finish(w, model.WriteResult{Outcome: result.Outcome, Version: result.Version, CatalogVersion: result.CatalogVersion, Output: result.Output})
+	case shard.Leading:
+		if w.payload == nil || w.target != server {
+			f.sendToLeader(now, w)
+		}
+	case shard.NotLeader:
+		f.redirect(now, w, server, response.Leader)
+	default:
+		f.finish(w, model.WriteResult{Err: fmt.Errorf("shard %d, response kind %d: %w", w.shard, response.Kind, model.ErrUnknownOutcome)})
+	}
+	return nil
+}
+
+// redirect follows a member's hint, but only a few times between two timers, because members that
+// disagree during an election point at each other.
+func (f *Forwarder) redirect(now time.Duration, w *pendingWrite, server, leader model.ServerID) {
+	if leader == 0 || leader == server || leader == w.target || w.redirectCount >= 2 {
+		return
+	}
+	w.redirectCount++
+	f.getHint(w.shard).leader = leader
+	f.sendToLeader(now, w)
+}
+
+// Tick resends and expires the writes that are due.
+func (f *Forwarder) Tick(now time.Duration) {
+	for len(f.timers) > 0 && f.timers[0].resendAt <= now {
+		w := f.timers[0]
+		if now >= w.deadline {
+			f.expire(w)
+			continue
+		}
+		w.resendCount++
+		w.resendAt, w.redirectCount = min(now+w.getResendDelay(), w.deadline), 0
+		heap.Fix(&f.timers, 0)
+		f.sendToLeader(now, w)
+		// Other members know a new leader, or wake up and elect one. Of any three, one is up.
+		servers := f.options.GetGroup(w.shard).Servers
+		for i := range model.ParityFragments {
+			if other := servers[(int(w.id[0])+w.resendCount*model.ParityFragments+i)%model.GroupSize]; other != w.target {
+				f.sendProbe(other, w)
+			}
+		}
+	}
+}
+
+// GetDeadline returns when Tick is due; math.MaxInt64 if no write is in flight.
+func (f *Forwarder) GetDeadline() time.Duration {
+	if len(f.timers) == 0 {
+		return math.MaxInt64
+	}
+	return f.timers[0].resendAt
+}
+
+func (f *Forwarder) expire(w *pendingWrite) {
+	if w.payload == nil {
+		f.finish(w, model.WriteResult{Err: fmt.Errorf("shard %d has no leader: %w", w.shard, model.ErrOverloaded)})
+	} else {
+		f.finish(w, model.WriteResult{Err: fmt.Errorf("shard %d: %w", w.shard, model.ErrUnknownOutcome)})
+	}
+}
+
+func (f *Forwarder) finish(w *pendingWrite, result model.WriteResult) {
+	delete(f.pending, w.id)
+	heap.Remove(&f.timers, w.heapIndex)
+	w.done(result)
+}
+
+func (f *Forwarder) getHint(id model.ShardID) *hint {
+	h := f.hints[id]
+	if h == nil {
+		h = &hint{leader: f.options.GetGroup(id).Servers[shard.GetPreferredSlot(id)]}
+		f.hints[id] = h
+	}
+	return h
+}
+
+func (f *Forwarder) sendToLeader(now time.Duration, w *pendingWrite) {
+	h := f.getHint(w.shard)
+	w.target = h.leader
+	if w.payload == nil {
+		if h.applied == 0 || now-h.heardAt > hintLifetime {
+			f.sendProbe(w.target, w)
+			return
+		}
+		w.payload = (&shard.Request{ID: w.id, Shard: w.shard, Since: h.applied, Write: &w.write}).Encode()
+	}
+	f.options.Send(w.target, w.payload)
+}
+
+func (f *Forwarder) sendProbe(to model.ServerID, w *pendingWrite) {
+	f.options.Send(to, (&shard.Request{ID: w.id, Shard: w.shard}).Encode())
+}
+
+func (w *pendingWrite) getResendDelay() time.Duration {
+	return w.stretch(min(firstResendDelay+time.Duration(w.resendCount)*firstResendDelay/2, maxResendFactor*firstResendDelay))
+}
+
+func (w *pendingWrite) stretch(delay time.Duration) time.Duration {
+	if w.write.Kind == model.WriteLoad {
+		return delay * bulkFactor
+	}
+	return delay
+}

@@ -1,0 +1,140 @@
+package rebuild
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/stripe"
+)
+
+// ErrUndecided means that no quorum of the given pages agrees on a key and passes its checksum.
+// A page from another member may decide it.
+var ErrUndecided = errors.New("no quorum of members holds a valid version")
+
+// AnyVersion as the base of Merge takes every version. It suits pages of one pinned state.
+const AnyVersion model.Index = math.MaxUint64
+
+// Pages holds the pages that start at one key, indexed by slot; nil where a member sent none.
+type Pages [model.GroupSize]*Page
+
+// Count returns the number of pages.
+func (p *Pages) Count() int {
+	count := 0
+	for _, page := range p {
+		if page != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// Stripe is the state of one key that a quorum of members agrees on.
+type Stripe struct {
+	Key model.Key
+	// Record is Absent, a Tombstone, or Full with the verified sealed value.
+	model.Record
+	// Reduced means that some member holds only a fragment, so all have applied this version.
+	Reduced bool
+	// Superseded means that the key was written after the base; Record is then empty.
+	Superseded bool
+}
+
+// Merge returns the state at index base of every key that any page holds, up to and including
+// last. All pages must come from members that have applied base.
+func Merge(pages *Pages, base model.Index) (stripes []Stripe, last model.Key, err error) {
+	last, err = Align(pages, func(key model.Key, records [model.GroupSize]model.Record) error {
+		merged, err := resolve(key, records, pages, base)
+		stripes = append(stripes, merged)
+		return err
+	})
+	return stripes, last, err
+}
+
+// Align calls visit, in key order, with the members' records of each key in the range that all
+// pages cover, and returns the last key of that range.
+func Align(pages *Pages, visit func(model.Key, [model.GroupSize]model.Record) error) (model.Key, error) {
+	last := model.MaxKey
+	var remaining [model.GroupSize][]model.KeyedRecord
+	for slot, page := range pages {
+		if page == nil {
+			continue
+		}
+		records, err := page.Records.Unpack()
+		if err != nil {
+			return last, fmt.Errorf("page of slot %d: %w", slot, err)
+		}
+		remaining[slot] = records
+		if page.Last.Compare(last) < 0 {
+			last = page.Last
+		}
+	}
+	for {
+		key, found := last, false
+		for _, records := range remaining {
+			if len(records) > 0 && records[0].Key.Compare(key) <= 0 {
+				key, found = records[0].Key, true
+			}
+		}
+		if !found {
+			return last, nil
+		}
+		var aligned [model.GroupSize]model.Record
+		for slot, records := range remaining {
+			if len(records) > 0 && records[0].Key == key {
+				aligned[slot], remaining[slot] = records[0].Record, records[1:]
+			}
+		}
+		if err := visit(key, aligned); err != nil {
+			return last, err
+		}
+	}
+}
+
+func resolve(key model.Key, records [model.GroupSize]model.Record, pages *Pages, base model.Index) (Stripe, error) {
+	merged := Stripe{Key: key}
+	for _, record := range records {
+		if record.Version > base {
+			merged.Superseded = true
+			return merged, nil
+		}
+	}
+	for slot, candidate := range records {
+		if pages[slot] == nil {
+			continue
+		}
+		agreeing, dropped, reduced := 0, false, false
+		for other, record := range records {
+			if pages[other] != nil && areSameState(candidate, record) {
+				agreeing++
+				dropped = dropped || record.Kind == model.Absent
+				reduced = reduced || record.Kind == model.Fragment
+			}
+		}
+		switch {
+		case agreeing < model.Quorum:
+			continue
+		case dropped:
+			return merged, nil
+		case candidate.Kind == model.Tombstone:
+			merged.Record = candidate
+			return merged, nil
+		}
+		sealed, _, err := stripe.Recover(key, candidate.Version, records)
+		if err != nil {
+			return merged, fmt.Errorf("key %s version %d: %w: %w", key, candidate.Version, ErrUndecided, err)
+		}
+		merged.Record, merged.Reduced = model.Record{Kind: model.Full, Version: candidate.Version, Data: sealed}, reduced
+		return merged, nil
+	}
+	return merged, fmt.Errorf("key %s: %w", key, ErrUndecided)
+}
+
+// areSameState ignores the differences that reduction makes.
+func areSameState(a, b model.Record) bool {
+	if !a.HasValue() || !b.HasValue() {
+		return a.HasValue() == b.HasValue()
+	}
+	return a.Version == b.Version
+}

@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/rebuild"
+	"github.com/stripedns/stripedns/internal/stripe"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// command is the content of a log entry: a write that the leader has already evaluated. A refusal
+// is a command that changes nothing.
+type command struct {
+	_      struct{} `cbor:",toarray"`
+	ID     model.RequestID
+	Result Result
+	// Values holds plain values as Full records and deletions as Tombstones, without versions.
+	Values rebuild.Packed
+	// Pin is 0 unless the command pins the shard's state.
+	Pin model.PinID
+}
+
+func (r *replica) applyEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		index := model.Index(entry.GetIndex())
+		switch {
+		case entry.GetType() == raftpb.EntryConfChangeV2:
+			r.applyMembershipChange(index, entry.GetData())
+		case len(entry.GetData()) > 0:
+			r.applyCommand(index, entry.GetData())
+		default:
+			r.changeTable(func() { r.Applied = index })
+		}
+		r.isUnsaved = true
+	}
+	if !r.isServing {
+		// The read barrier may have been answered.
+		r.changeTable(func() {})
+	}
+}
+
+func (r *replica) applyCommand(index model.Index, data []byte) {
+	c, err := decode[command](data)
+	requireNoError(err)
+	values, err := c.Values.Unpack()
+	requireNoError(err)
+	for i := range values {
+		value := &values[i]
+		if value.Version = index; value.Kind == model.Full {
+			value.Data = stripe.Seal(value.Key, index, value.Data)
+		}
+	}
+	hasNewCatalog := c.Result.CatalogVersion > r.CatalogVersion
+	values = r.keepLive(values)
+	r.changeTable(func() {
+		r.putNewerLocked(values)
+		r.Applied, r.CatalogVersion = index, max(r.CatalogVersion, c.Result.CatalogVersion)
+	})
+	r.requests.add(appliedRequest{ID: c.ID, Index: index, Result: c.Result}, r.host.now)
+	r.host.Counters.AppliedWrites.Add(1)
+	if hasNewCatalog {
+		r.host.options.OnCatalogVersion(r.CatalogVersion)
+	}
+	if c.Pin != 0 && r.highestVersion <= index {
+		r.isUnsaved = true
+		r.save()
+		r.host.commit(false)
+		r.host.Pins.add(pinKey{r.shard, c.Pin}, r.host.disk.NewSnapshot(), r.host.state.CatalogFloor)
+	}
+}
+
+func (r *replica) applyMembershipChange(index model.Index, data []byte) {
+	change := &raftpb.ConfChangeV2{}
+	requireNoError(proto.Unmarshal(data, change))
+	membership, err := decode[Membership](change.GetContext())
+	requireNoError(err)
+	membership.Version = index
+	r.raft.ApplyConfChange(change)
+	r.changeTable(func() { r.Applied, r.Membership = index, *membership })
+	r.saveDurably()
+	r.wake()
+}

@@ -1,0 +1,162 @@
+package shard
+
+import (
+	"fmt"
+	"sort"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/rebuild"
+	"github.com/stripedns/stripedns/internal/stripe"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// catchUp brings a member past a truncated log. Everything that it lacks is above Striped, so the
+// leader has it as full copies and tombstones. The member pulls those in version order. The page
+// that reaches the end of the list leaves it with exactly the leader's applied state, and carries
+// the Raft snapshot of that state.
+type catchUp struct {
+	source RaftID
+	term   uint64
+	// request is the one in flight.
+	request changesRequest
+	sentAt  time.Duration
+}
+
+// snapshotState is the part of a shard's state that is not records.
+type snapshotState struct {
+	_              struct{} `cbor:",toarray"`
+	Membership     Membership
+	CatalogVersion model.CatalogVersion
+	RequestFloor   model.Index
+	Requests       []*appliedRequest
+}
+
+// maxSnapshotRequests keeps a snapshot under about 1 MiB.
+const maxSnapshotRequests = 16384
+
+func (r *replica) startCatchUp(source RaftID, term uint64) {
+	if r.Phase == Following && (r.catchUp == nil || r.catchUp.term != term) {
+		r.catchUp = &catchUp{source: source, term: term}
+		r.requestChanges(max(r.Applied, r.Base))
+	}
+}
+
+func (r *replica) requestChanges(after model.Index) {
+	r.catchUp.request = changesRequest{Nonce: r.host.newNonce(), After: after}
+	r.sendChangesRequest()
+}
+
+func (r *replica) sendChangesRequest() {
+	c := r.catchUp
+	c.sentAt = r.host.now
+	r.sendToMember(c.source, message{ChangesRequest: new(c.request)}, true)
+}
+
+func (r *replica) tickCatchUp() (isBusy bool) {
+	switch c := r.catchUp; {
+	case c == nil:
+	case c.term != r.getRaftTerm():
+		r.catchUp = nil
+	case r.host.now-c.sentAt >= r.host.tuning.getSlowTick()/2:
+		r.sendChangesRequest()
+	}
+	return r.catchUp != nil
+}
+
+func (r *replica) handleChangesRequest(from RaftID, request *changesRequest) {
+	l := r.leader
+	// A member holds Striped at or below what it has, so anyone else would be missing fragments.
+	if !l.isLeading() || r.Applied < l.firstIndex || !r.Membership.hasMember(from) || request.After < min(r.Striped, r.reducible) {
+		return
+	}
+	l.wake()
+	reply := &changes{Nonce: request.Nonce, Term: l.term, Last: request.After, CatalogFloor: r.host.state.CatalogFloor}
+	list := r.getUnreduced()
+	list = list[sort.Search(len(list), func(i int) bool { return list[i].version > request.After }):]
+	// A page ends between two versions, because one entry can write many keys.
+	for ; len(list) > 0 && (len(reply.Records) < rebuild.PageBytes || list[0].version == reply.Last); list = list[1:] {
+		write := list[0]
+		reply.Last = write.version
+		if record := r.table.Get(write.key); record.Version == write.version {
+			reply.Records = reply.Records.Append(write.key, r.verifyFullCopy(write.key, record))
+		}
+	}
+	if len(list) == 0 {
+		reply.Snapshot = r.encodeSnapshot()
+	}
+	r.host.Counters.CatchUpBytesSent.Add(uint64(len(reply.Records)))
+	r.sendToMember(from, message{Changes: reply}, true)
+}
+
+// verifyFullCopy keeps a full copy that was damaged in RAM from spreading to another member.
+func (r *replica) verifyFullCopy(key model.Key, record model.Record) model.Record {
+	if record.Kind != model.Full {
+		return record
+	}
+	if _, err := stripe.Open(key, record.Version, record.Data); err != nil {
+		r.reloadRange(key, key)
+		return r.table.Get(key)
+	}
+	return record
+}
+
+func (r *replica) encodeSnapshot() []byte {
+	state := snapshotState{Membership: r.Membership, CatalogVersion: r.CatalogVersion, RequestFloor: r.requests.floor, Requests: r.requests.queue}
+	if excess := len(state.Requests) - maxSnapshotRequests; excess > 0 {
+		state.RequestFloor, state.Requests = state.Requests[excess-1].Index, state.Requests[excess:]
+	}
+	encoded, err := proto.Marshal(&raftpb.Snapshot{Metadata: r.log.getSnapshotMetadata(), Data: encode(&state)})
+	requireNoError(err)
+	return encoded
+}
+
+func (r *replica) handleChanges(from RaftID, page *changes) error {
+	c := r.catchUp
+	if c == nil || page.Nonce != c.request.Nonce || page.Term != c.term || c.term != r.getRaftTerm() {
+		return nil
+	}
+	received, err := page.Records.Unpack()
+	if err != nil {
+		return err
+	}
+	r.host.raiseCatalogFloor(page.CatalogFloor)
+	// The log may have overtaken the page; a deletion from it may even be reduced by now.
+	for len(received) > 0 && received[0].Version <= r.Applied {
+		received = received[1:]
+	}
+	received = r.keepLive(received)
+	r.changeTable(func() { r.putNewerLocked(received) })
+	if page.Snapshot == nil {
+		r.requestChanges(page.Last)
+		return nil
+	}
+	r.catchUp = nil
+	snapshot := &raftpb.Snapshot{}
+	if err := proto.Unmarshal(page.Snapshot, snapshot); err != nil {
+		return fmt.Errorf("%w: snapshot: %w", ErrFormat, err)
+	}
+	if _, err := decode[snapshotState](snapshot.GetData()); err != nil {
+		return err
+	}
+	return r.raft.Step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(uint64(from)), To: new(uint64(r.ID)), Term: new(page.Term), Snapshot: snapshot})
+}
+
+// installSnapshot adopts the state that the records already have.
+func (r *replica) installSnapshot(snapshot *raftpb.Snapshot) {
+	state, err := decode[snapshotState](snapshot.GetData())
+	requireNoError(err)
+	index := model.Index(snapshot.GetMetadata().GetIndex())
+	r.log.reset(index, snapshot.GetMetadata().GetTerm())
+	r.requests.reset(state.RequestFloor)
+	for _, request := range state.Requests {
+		r.requests.add(*request, r.host.now)
+	}
+	r.changeTable(func() {
+		r.Applied, r.Membership, r.CatalogVersion, r.RetiredAt = index, state.Membership, state.CatalogVersion, 0
+	})
+	r.saveDurably()
+	r.host.Counters.CatchUps.Add(1)
+	r.host.options.OnCatalogVersion(r.CatalogVersion)
+}

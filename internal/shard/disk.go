@@ -1,0 +1,144 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/rebuild"
+)
+
+// Reader reads an ordered key-value store.
+type Reader interface {
+	// Scan calls visit for each key from lower up to but excluding upper, until it returns false.
+	// The arguments of visit are valid only during the call.
+	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
+}
+
+// Snapshot is a point-in-time view of a Disk. It is safe for concurrent use.
+type Snapshot interface {
+	Reader
+	Close() error
+}
+
+// Disk is a server's data directory and its marker. Changes collect in one batch, which reads do
+// not see. A crash keeps a prefix of the committed batches that includes every synced one.
+type Disk interface {
+	Reader
+	// Set, Delete and DeleteRange copy their arguments.
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteRange(lower, upper []byte)
+	// Commit applies the batch atomically.
+	Commit(sync bool) error
+	NewSnapshot() Snapshot
+	// ReadMarker returns the zero Marker if there is no valid one.
+	ReadMarker() (Marker, error)
+	// WriteMarker returns once the marker is durable.
+	WriteMarker(Marker) error
+}
+
+// Incarnation identifies a disk's history. It changes whenever the disk is found stale.
+type Incarnation uint64
+
+// Marker is the position of a disk in its history. It is stored in every synced batch and, after
+// it, outside the data directory, so that an emptied or restored directory is behind its marker.
+type Marker struct {
+	Incarnation Incarnation `cbor:"1,keyasint"`
+	Counter     uint64      `cbor:"2,keyasint"`
+}
+
+// The first byte of a disk key. Integers in keys are big-endian.
+const (
+	// prefixServer: serverState.
+	prefixServer = 'a'
+	// prefixReplica, shard: replicaState.
+	prefixReplica = 'b'
+	// prefixWitness, incarnation: witnessed.
+	prefixWitness = 'c'
+	// prefixLog, shard, index: raftpb.Entry.
+	prefixLog = 'l'
+	// prefixRecord, shard, key: rebuild.AppendRecord.
+	prefixRecord = 'r'
+
+	shardPrefixSize = 5
+)
+
+// serverState is the record that describes the whole disk.
+type serverState struct {
+	Server model.ServerID `cbor:"1,keyasint"`
+	Marker Marker         `cbor:"2,keyasint"`
+	// CatalogFloor is a catalog version at which every purged zone was dead.
+	CatalogFloor model.CatalogVersion `cbor:"3,keyasint"`
+}
+
+func makeShardKey(prefix byte, shard model.ShardID) []byte {
+	return appendShardKey(make([]byte, 0, shardPrefixSize+model.KeySize+1), prefix, shard)
+}
+
+func appendShardKey(buffer []byte, prefix byte, shard model.ShardID) []byte {
+	return binary.BigEndian.AppendUint32(append(buffer, prefix), uint32(shard))
+}
+
+func makeLogKey(shard model.ShardID, index model.Index) []byte {
+	return binary.BigEndian.AppendUint64(makeShardKey(prefixLog, shard), uint64(index))
+}
+
+// makeRecordRange returns the disk key bounds of the records from first to last, inclusive.
+func makeRecordRange(shard model.ShardID, first, last model.Key) (lower, upper []byte) {
+	return append(makeShardKey(prefixRecord, shard), first[:]...), append(append(makeShardKey(prefixRecord, shard), last[:]...), 0)
+}
+
+// scanEntries is Reader.Scan with a visitor that can fail.
+func scanEntries(reader Reader, lower, upper []byte, visit func(key, value []byte) (more bool, err error)) error {
+	var visitErr error
+	err := reader.Scan(lower, upper, func(key, value []byte) (more bool) {
+		if more, visitErr = visit(key, value); visitErr != nil {
+			visitErr = fmt.Errorf("disk key %x: %w", key, visitErr)
+		}
+		return more && visitErr == nil
+	})
+	if err != nil {
+		return err
+	}
+	return visitErr
+}
+
+// scanStates decodes each value under prefix.
+func scanStates[T any](reader Reader, prefix byte, visit func(keySuffix []byte, state *T)) error {
+	return scanEntries(reader, []byte{prefix}, []byte{prefix + 1}, func(key, value []byte) (bool, error) {
+		state, err := decode[T](value)
+		if err == nil {
+			visit(key[1:], state)
+		}
+		return true, err
+	})
+}
+
+func scanRecords(reader Reader, shard model.ShardID, first, last model.Key, visit func(model.Key, model.Record) bool) error {
+	lower, upper := makeRecordRange(shard, first, last)
+	return scanEntries(reader, lower, upper, func(key, value []byte) (bool, error) {
+		record, err := rebuild.ParseRecord(value)
+		if err != nil {
+			return false, err
+		}
+		return visit(model.Key(key[shardPrefixSize:]), record), nil
+	})
+}
+
+// ReadPage returns the page of shard that starts at first and ends at last or at the page limit.
+// scale multiplies that limit.
+func ReadPage(reader Reader, shard model.ShardID, first, last model.Key, scale int) (*rebuild.Page, error) {
+	page := &rebuild.Page{Last: last}
+	recordCount := 0
+	err := scanRecords(reader, shard, first, last, func(key model.Key, record model.Record) bool {
+		page.Records = page.Records.Append(key, record)
+		recordCount++
+		isFull := recordCount >= scale*rebuild.PageRecords || len(page.Records) >= scale*rebuild.PageBytes
+		if isFull {
+			page.Last = key
+		}
+		return !isFull
+	})
+	return page, err
+}

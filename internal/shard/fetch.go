@@ -1,0 +1,170 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/rebuild"
+	"github.com/stripedns/stripedns/internal/stripe"
+)
+
+// fetchAttempts is the number of requests after which a fetch and its writes are dropped.
+const fetchAttempts = 20
+
+// fetch collects the fragments of exactly the version that the leader holds. A quorum read would
+// not do: it may return an older version.
+type fetch struct {
+	versionedKey
+	records [model.GroupSize]model.Record
+	// value is nil until enough fragments have arrived.
+	value        []byte
+	waiting      []*write
+	sentAt       time.Duration
+	attemptCount int
+}
+
+type fetches struct {
+	byKey map[model.Key]*fetch
+	// queue holds the same fetches, and replaced ones, in order of creation.
+	queue []*fetch
+	// unsent lists the keys and versions to ask for in this flush.
+	unsent rebuild.Packed
+}
+
+// getLatestValue returns the value that w's key has at version, the latest. If that needs other
+// members' fragments, it returns false, and w is queued again when they have arrived.
+func (l *leader) getLatestValue(w *write, version model.Index) (value []byte, found bool) {
+	key := w.Write.Key
+	if proposed, found := l.proposed[key]; found || version == 0 {
+		return proposed.value, true
+	}
+	own := l.table.Get(key)
+	if own.Kind == model.Full {
+		if value, err := stripe.Open(key, version, own.Data); err == nil {
+			// The evaluator's result may alias its input, and the table may move.
+			return bytes.Clone(value), true
+		}
+	}
+	f := l.fetches.byKey[key]
+	if f == nil || f.version != version {
+		f = &fetch{versionedKey: versionedKey{version, key}}
+		own.Data = bytes.Clone(own.Data)
+		f.records[l.host.options.Slot] = own
+		l.fetches.byKey[key], l.fetches.queue = f, append(l.fetches.queue, f)
+		l.requestFetch(f)
+	}
+	if f.value == nil {
+		f.waiting = append(f.waiting, w)
+	}
+	return f.value, f.value != nil
+}
+
+func (l *leader) requestFetch(f *fetch) {
+	f.sentAt = l.host.now
+	f.attemptCount++
+	l.fetches.unsent = l.fetches.unsent.Append(f.key, model.Record{Version: f.version})
+}
+
+// sendFetches asks all other voters, so that two slow ones delay no write.
+func (l *leader) sendFetches() {
+	if len(l.fetches.unsent) == 0 {
+		return
+	}
+	for _, voter := range l.Membership.Voters {
+		l.host.sendImmediately(voter.Server, message{Shard: l.shard, Fetch: l.fetches.unsent})
+	}
+	l.fetches.unsent = nil
+}
+
+// retryFetches resends the overdue fetches, and forgets the finished ones.
+func (l *leader) retryFetches() {
+	l.fetches.queue = slices.DeleteFunc(l.fetches.queue, func(f *fetch) bool {
+		if l.host.now-f.sentAt < l.host.tuning.getRetryDelay() {
+			return false
+		}
+		isLatest := l.getLatestVersion(f.key) == f.version
+		if f.value == nil && isLatest && f.attemptCount < fetchAttempts {
+			l.requestFetch(f)
+			return false
+		}
+		if l.fetches.byKey[f.key] == f {
+			delete(l.fetches.byKey, f.key)
+		}
+		if !isLatest {
+			l.queue = append(l.queue, f.waiting...)
+			return true
+		}
+		for _, w := range f.waiting {
+			l.host.Counters.DroppedWrites.Add(1)
+			l.release(w)
+		}
+		return true
+	})
+}
+
+// handleFetch needs no current disk: a version of a key has the same content wherever it is found.
+func (r *replica) handleFetch(from model.ServerID, requested rebuild.Packed) error {
+	keys, err := requested.Unpack()
+	if err != nil {
+		return err
+	}
+	reply := &fetched{Slot: r.host.options.Slot}
+	flush := func() {
+		r.host.sendImmediately(from, message{Shard: r.shard, Fetched: reply})
+		reply = &fetched{Slot: reply.Slot}
+	}
+	for _, key := range keys {
+		if record := r.table.Get(key.Key); record.Version == key.Version && record.HasValue() {
+			if reply.Records = reply.Records.Append(key.Key, record); len(reply.Records) >= maxEnvelopeSize {
+				flush()
+			}
+		}
+	}
+	if len(reply.Records) > 0 {
+		flush()
+	}
+	return nil
+}
+
+func (r *replica) handleFetched(reply *fetched) error {
+	received, err := reply.Records.Unpack()
+	l := r.leader
+	if err != nil || l == nil || reply.Slot >= model.GroupSize {
+		return err
+	}
+	for _, record := range received {
+		f := l.fetches.byKey[record.Key]
+		if f == nil || f.version != record.Version || f.value != nil {
+			continue
+		}
+		f.records[reply.Slot] = record.Record
+		if f.value = f.decode(); f.value != nil {
+			l.queue, f.waiting = append(l.queue, f.waiting...), nil
+		}
+	}
+	return nil
+}
+
+// decode returns nil until the records give a value that passes its checksum.
+func (f *fetch) decode() []byte {
+	weight := 0
+	for _, record := range f.records {
+		if record.Kind == model.Full {
+			weight += model.DataFragments
+		} else if record.Kind == model.Fragment {
+			weight++
+		}
+	}
+	if weight < model.DataFragments {
+		return nil
+	}
+	sealed, _, err := stripe.Recover(f.key, f.version, f.records)
+	if err != nil {
+		return nil
+	}
+	value, err := stripe.Open(f.key, f.version, sealed)
+	requireNoError(err)
+	return value
+}

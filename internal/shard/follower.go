@@ -1,0 +1,130 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxElectionBackoff limits how far failed campaigns lengthen the election timeout.
+const maxElectionBackoff = 4
+
+// follower holds the election timer and the state of reporting to the leader.
+//
+// An idle group is quiet: its leader sends almost no heartbeats and its followers expect none.
+// Whoever needs the group wakes a member, which asks the leader for a heartbeat and campaigns if
+// none comes.
+type follower struct {
+	heardAt    time.Duration
+	campaignAt time.Duration
+	// campaignCount is the number of campaigns since a leader was last heard.
+	campaignCount int
+	isQuiet       bool
+	// next holds the Echo and Wake of the next report, last the state that was reported.
+	next, last report
+	// currentCount is the leader's count of voters that are up to date.
+	currentCount int
+}
+
+// GetPreferredSlot returns the slot that leads shard while all is well. It spreads the leaders
+// evenly over the failure domains.
+func GetPreferredSlot(shard model.ShardID) model.Slot { return model.Slot(shard % model.GroupSize) }
+
+func (r *replica) startFollowing() {
+	r.follower = follower{heardAt: r.host.now, next: report{Wake: true}}
+	r.resetElectionTimer()
+	if r.Term == 1 && r.host.options.Slot == GetPreferredSlot(r.shard) {
+		// A new group has no leader to wait for.
+		r.follower.campaignAt = r.host.now
+	}
+}
+
+func (r *replica) resetElectionTimer() {
+	timeout := r.host.tuning.ElectionTimeout
+	if count := r.follower.campaignCount; count > 0 {
+		// A split vote is retried quickly; only repeated failure suggests overload.
+		timeout = timeout / 2 * time.Duration(min(count, 2*maxElectionBackoff))
+	}
+	r.follower.campaignAt = r.host.now + timeout + r.getJitter(timeout)
+}
+
+func (r *replica) hearLeader(m *raftpb.Message) {
+	if m.GetTerm() >= r.getRaftTerm() {
+		f := &r.follower
+		f.heardAt, f.campaignCount, f.isQuiet = r.host.now, 0, false
+		r.resetElectionTimer()
+	}
+}
+
+// forgetSilentLeader ends the lease under which a follower refuses to vote.
+func (r *replica) forgetSilentLeader() {
+	if tuning := r.host.tuning; r.host.now-r.follower.heardAt >= tuning.ElectionTimeout-tuning.getTick() {
+		requireNoError(r.raft.ForgetLeader())
+	}
+}
+
+// wake ends a quiet period.
+func (r *replica) wake() {
+	if r.leader != nil {
+		r.leader.activeAt = r.host.now
+	} else if f := &r.follower; f.isQuiet {
+		f.isQuiet, f.next.Wake = false, true
+		r.resetElectionTimer()
+	}
+}
+
+func (r *replica) tickFollower() (isBusy bool) {
+	f, now, tuning := &r.follower, r.host.now, r.host.tuning
+	if f.isQuiet && now-f.heardAt < 3*tuning.IdleHeartbeat {
+		return false
+	}
+	r.wake()
+	if now-f.heardAt >= tuning.getRetryDelay() {
+		f.next.Wake = true
+	}
+	if now >= f.campaignAt {
+		if f.campaignCount > 0 {
+			// The silence may mean that this member was removed.
+			r.sendJoin(0)
+		}
+		f.campaignCount++
+		r.resetElectionTimer()
+		requireNoError(r.raft.Campaign())
+	}
+	return true
+}
+
+func (r *replica) handleNotice(from RaftID, n *notice) {
+	for _, seen := range n.Sightings {
+		r.host.witness.observe(seen)
+	}
+	r.raiseStriped(n.Striped)
+	if n.Term != r.getRaftTerm() || r.leader != nil {
+		return
+	}
+	f := &r.follower
+	f.isQuiet, f.currentCount = n.Quiet && r.isServing, n.CurrentCount
+	f.next.Echo = max(f.next.Echo, n.SentAt)
+	if n.NeedsCatchUp {
+		r.startCatchUp(from, n.Term)
+	}
+}
+
+// sendReport tells the leader what has changed, or answers its heartbeat.
+func (r *replica) sendReport() {
+	f := &r.follower
+	current := r.getReport()
+	if r.leader != nil || (current == f.last && f.next == report{}) {
+		return
+	}
+	if leaderID := RaftID(r.raft.BasicStatus().Lead); leaderID != 0 {
+		f.last = current
+		current.Echo, current.Wake, f.next = f.next.Echo, f.next.Wake, report{}
+		r.sendToMember(leaderID, message{Report: &current}, false)
+	}
+}
+
+func (r *replica) getReport() report {
+	return report{Applied: r.Applied, Durable: r.durable, Counted: r.Membership.isCounted(r.ID, r.host.options.Slot), Serving: r.isServing}
+}

@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// appliedRequest is what a member remembers of a write, to answer its resends.
+type appliedRequest struct {
+	_      struct{} `cbor:",toarray"`
+	ID     model.RequestID
+	Index  model.Index
+	Result Result
+	// appliedAt is local, and is not transferred.
+	appliedAt time.Duration
+}
+
+// requestHistory remembers every write with an index above floor.
+type requestHistory struct {
+	floor model.Index
+	// queue is in index order.
+	queue []*appliedRequest
+	byID  map[model.RequestID]*appliedRequest
+}
+
+func (h *requestHistory) reset(floor model.Index) { *h = requestHistory{floor: floor} }
+
+func (h *requestHistory) add(request appliedRequest, now time.Duration) {
+	if h.byID == nil {
+		h.byID = map[model.RequestID]*appliedRequest{}
+	}
+	request.appliedAt = now
+	h.queue = append(h.queue, &request)
+	h.byID[request.ID] = &request
+}
+
+// expire forgets the writes that were applied before deadline, and returns the new floor.
+func (h *requestHistory) expire(deadline time.Duration, applied model.Index) model.Index {
+	for len(h.queue) > 0 && h.queue[0].appliedAt < deadline {
+		h.floor = h.queue[0].Index
+		delete(h.byID, h.queue[0].ID)
+		h.queue[0], h.queue = nil, h.queue[1:]
+	}
+	if len(h.queue) == 0 {
+		// A map keeps its memory when it empties.
+		h.reset(min(h.floor, applied))
+	}
+	return h.floor
+}

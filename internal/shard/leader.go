@@ -1,0 +1,262 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// slowLeaderDivisor: a leader is slow when its round trip to a quorum exceeds this fraction of
+	// the election timeout, 75 ms by default.
+	slowLeaderDivisor = 4
+	// returnSlowTicks is how long the preferred leader must respond quickly to get the shard back.
+	returnSlowTicks = 10
+	// maxHandOverSlowTicks limits the wait between two hand-overs by a server that stays slow.
+	maxHandOverSlowTicks = 30
+)
+
+// peerProgress is what a leader knows of one member.
+type peerProgress struct {
+	// report holds the highest indexes that the member has reported.
+	report
+	heardAt   time.Duration
+	roundTrip time.Duration
+	// quickSince is when the member was last silent, slow or not serving.
+	quickSince time.Duration
+}
+
+// leader is the state of one term of leadership.
+type leader struct {
+	*replica
+	writes
+	term uint64
+	// firstIndex is the first entry of the term. Until it is applied, the table may lack writes.
+	firstIndex model.Index
+	peers      map[RaftID]*peerProgress
+	// changeIndex is the last proposed membership change.
+	changeIndex model.Index
+	// candidate is the last server that asked to join.
+	candidate *candidate
+
+	// activeAt is the last time that something happened which the members must hear of.
+	activeAt    time.Duration
+	heartbeatAt time.Duration
+	isQuiet     bool
+	// isHeartbeatDue says that the next notices accompany a heartbeat.
+	isHeartbeatDue bool
+	// noticedCommit is the commit index at the last notice.
+	noticedCommit model.Index
+	// A member is current if it has applied settled, the applied index of about a slow tick ago.
+	settled, settling model.Index
+	settlingSince     time.Duration
+	// quickAt is the last time that the round trip to a quorum was short.
+	quickAt time.Duration
+}
+
+func newLeader(r *replica, term uint64) *leader {
+	now := r.host.now
+	r.logger.Debug("leading", "term", term)
+	r.host.Counters.Elections.Add(1)
+	// The term's empty entry is the last of the log, which the pending Ready holds.
+	firstIndex := r.log.getLastIndex()
+	if entries := r.ready.Entries; len(entries) > 0 {
+		firstIndex = model.Index(entries[len(entries)-1].GetIndex())
+	}
+	return &leader{
+		replica: r, writes: newWrites(), term: term, firstIndex: firstIndex, peers: map[RaftID]*peerProgress{},
+		activeAt: now, quickAt: now, settled: firstIndex, settling: firstIndex,
+	}
+}
+
+func (l *leader) getPeer(id RaftID) *peerProgress {
+	peer := l.peers[id]
+	if peer == nil {
+		peer = &peerProgress{heardAt: l.host.now, quickSince: l.host.now}
+		l.peers[id] = peer
+	}
+	if id == l.ID {
+		peer.report, peer.heardAt = l.getReport(), l.host.now
+	}
+	return peer
+}
+
+func (l *leader) handleReport(from RaftID, received *report) {
+	if !l.Membership.hasMember(from) {
+		return
+	}
+	peer, now := l.getPeer(from), l.host.now
+	before := peer.report
+	if received.Applied >= peer.Applied {
+		peer.Applied, peer.Counted = received.Applied, received.Counted
+	}
+	peer.Durable, peer.Serving, peer.heardAt = max(peer.Durable, received.Durable), received.Serving, now
+	if received.Echo > 0 && received.Echo <= now {
+		peer.roundTrip = now - received.Echo
+	}
+	if received.Wake || peer.report != before {
+		l.activeAt = now
+	}
+}
+
+// isLeading reports whether Raft still agrees, since it may have stepped down after the last Ready.
+func (l *leader) isLeading() bool {
+	status := l.raft.BasicStatus()
+	return status.RaftState == raft.StateLeader && status.GetTerm() == l.term
+}
+
+// canPropose reports whether the table is complete and Raft would accept an entry.
+func (l *leader) canPropose() bool {
+	return l.Applied >= l.firstIndex && l.isLeading() && l.raft.BasicStatus().LeadTransferee == 0
+}
+
+func (l *leader) tick() (isBusy bool) {
+	if !l.isLeading() {
+		return true
+	}
+	now, tuning := l.host.now, l.host.tuning
+	l.updateStriped()
+	l.retryFetches()
+	if now-l.settlingSince >= tuning.getSlowTick() {
+		l.settled, l.settling, l.settlingSince = l.settling, l.Applied, now
+	}
+	if l.hasPendingWrites() || !l.canPropose() || l.Membership.isJoint() {
+		l.activeAt = now
+	}
+	isQuiet := now-l.activeAt >= tuning.ElectionTimeout
+	if !isQuiet && l.isQuiet {
+		// Nothing was measured during the quiet period.
+		l.quickAt = now
+		for _, peer := range l.peers {
+			peer.roundTrip = 0
+		}
+	}
+	if !isQuiet || !l.isQuiet || now-l.heartbeatAt >= l.getQuietInterval() {
+		l.considerHandOver()
+		l.isQuiet, l.heartbeatAt = isQuiet, now
+		l.raft.Tick()
+		l.isHeartbeatDue = true
+	}
+	return !isQuiet
+}
+
+func (l *leader) getQuietInterval() time.Duration {
+	if l.Membership.IsChanging() || l.Striped < l.Applied || l.countCurrent() < model.GroupSize {
+		return l.host.tuning.getSlowTick()
+	}
+	return l.host.tuning.IdleHeartbeat
+}
+
+func (l *leader) updateStriped() {
+	striped := l.durable
+	for member := range l.Membership.listMembers {
+		striped = min(striped, l.getPeer(member.ID).Durable)
+	}
+	if striped > l.Striped {
+		l.raiseStriped(striped)
+		l.activeAt = l.host.now
+	}
+}
+
+// isResponsive reports whether the member answered one of the last heartbeats.
+func (l *leader) isResponsive(peer *peerProgress) bool {
+	return peer.heardAt >= l.heartbeatAt-l.host.tuning.ElectionTimeout
+}
+
+// countCurrent returns the number of voters that serve and keep up with the log.
+func (l *leader) countCurrent() int {
+	count := 0
+	for _, voter := range l.Membership.Voters {
+		peer := l.getPeer(voter.ID)
+		isAwaited := l.host.now-l.heartbeatAt < l.host.tuning.ElectionTimeout && l.isQuiet
+		if peer.Serving && peer.Counted && peer.Applied >= l.settled && (isAwaited || l.isResponsive(peer)) {
+			count++
+		}
+	}
+	return count
+}
+
+// sendNotices follows the Raft messages of a heartbeat or a commit.
+func (l *leader) sendNotices() {
+	if !l.isHeartbeatDue && l.noticedCommit == l.Commit {
+		return
+	}
+	common := notice{Term: l.term, Striped: l.Striped, CurrentCount: l.countCurrent()}
+	if l.isHeartbeatDue {
+		common.SentAt, common.Quiet = l.host.now, l.isQuiet
+	}
+	l.isHeartbeatDue, l.noticedCommit = false, l.Commit
+	for member := range l.Membership.listMembers {
+		if seen, found := l.host.witness.latest[member.Server]; found {
+			common.Sightings = append(common.Sightings, seen)
+		}
+	}
+	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if RaftID(id) != l.ID {
+			addressed := common
+			addressed.NeedsCatchUp = progress.State == tracker.StateSnapshot
+			l.sendToMember(RaftID(id), message{Notice: &addressed}, true)
+		}
+	})
+}
+
+// considerHandOver passes the shard on when this leader is slow, or when the preferred leader has
+// been quick for long. A slow leader is never voted out, because its heartbeats still arrive.
+func (l *leader) considerHandOver() {
+	h, now := l.host, l.host.now
+	limit := h.tuning.ElectionTimeout / slowLeaderDivisor
+	var roundTrips []time.Duration
+	for _, voter := range l.Membership.Voters {
+		peer := l.getPeer(voter.ID)
+		if voter.ID != l.ID && l.isResponsive(peer) {
+			roundTrips = append(roundTrips, peer.roundTrip)
+		}
+		if !l.isResponsive(peer) || !peer.Serving || peer.roundTrip > limit {
+			peer.quickSince = now
+		}
+	}
+	slices.Sort(roundTrips)
+	if len(roundTrips) < model.Quorum-1 || roundTrips[model.Quorum-2] <= limit {
+		l.quickAt = now
+	}
+	if !l.canPropose() || l.Membership.IsChanging() {
+		return
+	}
+	preferred := l.Membership.Voters[GetPreferredSlot(l.shard)].ID
+	switch {
+	case now-l.quickAt >= h.tuning.ElectionTimeout && now >= l.handOverAt:
+		// If every server is slow, handing over does not help, so each try waits longer.
+		if now-l.handOverAt > maxHandOverSlowTicks*h.tuning.getSlowTick() {
+			l.handOverDelay = 0
+		}
+		l.handOverDelay = min(2*l.handOverDelay+h.tuning.getSlowTick(), maxHandOverSlowTicks*h.tuning.getSlowTick())
+		l.handOverAt = now + l.handOverDelay
+		l.handOver(l.findQuickestVoter())
+	case preferred != l.ID && now-l.getPeer(preferred).quickSince >= returnSlowTicks*h.tuning.getSlowTick():
+		l.getPeer(preferred).quickSince = now
+		l.handOver(preferred)
+	}
+}
+
+// findQuickestVoter returns 0 if no other voter can lead.
+func (l *leader) findQuickestVoter() (quickest RaftID) {
+	for _, voter := range l.Membership.Voters {
+		peer := l.getPeer(voter.ID)
+		if voter.ID != l.ID && peer.Serving && l.isResponsive(peer) && (quickest == 0 || peer.roundTrip < l.getPeer(quickest).roundTrip) {
+			quickest = voter.ID
+		}
+	}
+	return quickest
+}
+
+func (l *leader) handOver(to RaftID) {
+	if to != 0 {
+		l.logger.Debug("handing over leadership", "server", l.findServer(to))
+		l.host.Counters.HandOvers.Add(1)
+		l.activeAt = l.host.now
+		l.raft.TransferLeader(uint64(to))
+	}
+}

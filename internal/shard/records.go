@@ -1,0 +1,186 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/rebuild"
+	"github.com/stripedns/stripedns/internal/store"
+	"github.com/stripedns/stripedns/internal/stripe"
+)
+
+// reductionsPerFlush bounds how long a flush holds a table's lock for reduction: about 0.2 ms.
+const reductionsPerFlush = 512
+
+// versionedKey names one write of one key.
+type versionedKey struct {
+	version model.Index
+	key     model.Key
+}
+
+// records is a replica's data. Every change goes to the table and to the disk's batch together.
+type records struct {
+	table *store.Table
+	// zones holds every zone that has had a record here since it was last purged.
+	zones map[model.ZoneID]struct{}
+	// highestVersion is at least the version of every record.
+	highestVersion model.Index
+	// unreduced lists every full copy and tombstone, and may list superseded ones. In version
+	// order it is both the queue for reduction and the change feed for a member that catches up.
+	unreduced  []versionedKey
+	isUnsorted bool
+	// reducible is the Striped of a grace period ago. graceIndex replaces it at graceEnd.
+	reducible, graceIndex model.Index
+	graceEnd              time.Duration
+}
+
+func (r *replica) loadRecords() error {
+	r.table.Lock()
+	defer r.table.Unlock()
+	return scanRecords(r.host.disk, r.shard, model.Key{}, model.MaxKey, func(key model.Key, record model.Record) bool {
+		r.putInMemoryLocked(key, record)
+		return true
+	})
+}
+
+func (r *replica) putInMemoryLocked(key model.Key, record model.Record) {
+	r.table.Put(key, record)
+	r.zones[key.Zone()] = struct{}{}
+	r.highestVersion = max(r.highestVersion, record.Version)
+	if record.Kind != model.Fragment {
+		count := len(r.unreduced)
+		r.isUnsorted = r.isUnsorted || (count > 0 && r.unreduced[count-1].version > record.Version)
+		r.unreduced = append(r.unreduced, versionedKey{record.Version, key})
+	}
+}
+
+// putLocked stores record, or deletes the key if it is Absent.
+func (r *replica) putLocked(key model.Key, record model.Record) {
+	h := r.host
+	h.keyBuffer = append(appendShardKey(h.keyBuffer[:0], prefixRecord, r.shard), key[:]...)
+	if record.Kind == model.Absent {
+		h.disk.Delete(h.keyBuffer)
+		r.table.Delete(key)
+		return
+	}
+	h.valueBuffer = rebuild.AppendRecord(h.valueBuffer[:0], record)
+	h.disk.Set(h.keyBuffer, h.valueBuffer)
+	r.putInMemoryLocked(key, record)
+}
+
+// putNewerLocked stores the records, except over newer ones from an unfinished catch-up.
+func (r *replica) putNewerLocked(updates []model.KeyedRecord) {
+	for _, update := range updates {
+		if update.Version >= r.highestVersion || update.Version >= r.table.Get(update.Key).Version {
+			r.putLocked(update.Key, update.Record)
+		}
+	}
+}
+
+// getFragment returns this member's fragment of a full copy, valid until the next call.
+func (r *replica) getFragment(key model.Key, full model.Record) model.Record {
+	h := r.host
+	h.fragmentBuffer = stripe.AppendFragment(h.fragmentBuffer[:0], full.Data, key.FragmentIndex(h.options.Slot))
+	return model.Record{Kind: model.Fragment, Version: full.Version, Data: h.fragmentBuffer}
+}
+
+func (r *replica) getUnreduced() []versionedKey {
+	if r.isUnsorted {
+		slices.SortStableFunc(r.unreduced, func(a, b versionedKey) int { return cmp.Compare(a.version, b.version) })
+		r.isUnsorted = false
+	}
+	return r.unreduced
+}
+
+func (r *replica) raiseStriped(index model.Index) {
+	if index > r.Striped {
+		r.Striped, r.isUnsaved = index, true
+	}
+}
+
+func (r *replica) tickReduction() (isBusy bool) {
+	if r.host.now >= r.graceEnd {
+		r.reducible = r.graceIndex
+		r.graceIndex, r.graceEnd = min(r.Striped, r.Applied), r.host.now+r.host.tuning.ReductionGrace
+	}
+	if len(r.unreduced) > 2*r.table.FullCount()+2*r.table.Len()+reductionsPerFlush {
+		// A member is away and a few keys are written over and over.
+		r.unreduced = slices.DeleteFunc(r.unreduced, func(write versionedKey) bool { return r.table.Get(write.key).Version != write.version })
+	}
+	return r.reducible < min(r.Striped, r.Applied)
+}
+
+// hasReducible is false while a page is being verified: a dropped tombstone would let the page
+// bring its key back.
+func (r *replica) hasReducible() bool {
+	return r.scan == nil && r.reducible > 0 && len(r.unreduced) > 0 && r.getUnreduced()[0].version <= r.reducible
+}
+
+// reduce replaces full copies by fragments, and drops tombstones, once every member has them.
+func (r *replica) reduce() {
+	if !r.hasReducible() {
+		return
+	}
+	r.changeTable(func() {
+		for count := 0; count < reductionsPerFlush && r.hasReducible(); count++ {
+			write := r.unreduced[0]
+			r.unreduced = r.unreduced[1:]
+			switch record := r.table.Get(write.key); {
+			case record.Version != write.version:
+			case record.Kind == model.Full:
+				r.putLocked(write.key, r.getFragment(write.key, record))
+			case record.Kind == model.Tombstone:
+				r.putLocked(write.key, model.Record{})
+			}
+		}
+	})
+	if len(r.unreduced) == 0 {
+		r.unreduced = nil
+	}
+}
+
+// PurgeZones deletes the records of the zones that are dead at catalog version, now and whenever
+// they arrive later. isDead must stay valid.
+func (h *Host) PurgeZones(version model.CatalogVersion, isDead func(model.ZoneID) bool) {
+	if h.err != nil || version < h.deadZonesVersion {
+		return
+	}
+	h.isZoneDead, h.deadZonesVersion = func(zone model.ZoneID) bool { return zone != model.MetaZone && isDead(zone) }, version
+	for _, r := range h.replicas {
+		zoneCount := len(r.zones)
+		for _, zone := range slices.Sorted(maps.Keys(r.zones)) {
+			if h.isZoneDead(zone) {
+				h.raiseCatalogFloor(version)
+				h.disk.DeleteRange(makeRecordRange(r.shard, model.FirstKey(zone), model.LastKey(zone)))
+				delete(r.zones, zone)
+			}
+		}
+		if len(r.zones) < zoneCount {
+			r.changeTable(func() { r.table.DeleteZones(h.isZoneDead) })
+		}
+	}
+}
+
+// keepLive removes the records of dead zones from updates.
+func (r *replica) keepLive(updates []model.KeyedRecord) []model.KeyedRecord {
+	h := r.host
+	live := slices.DeleteFunc(updates, func(update model.KeyedRecord) bool { return h.isZoneDead(update.Key.Zone()) })
+	if len(live) < len(updates) {
+		h.raiseCatalogFloor(h.deadZonesVersion)
+	}
+	return live
+}
+
+// raiseCatalogFloor must precede the loss of a dead zone's record. From then on every reply tells
+// a front end that still routes to that zone to refresh its catalog, and not to trust the reply.
+func (h *Host) raiseCatalogFloor(version model.CatalogVersion) {
+	if version > h.state.CatalogFloor {
+		h.state.CatalogFloor = version
+		h.disk.Set([]byte{prefixServer}, encode(&h.state))
+		h.options.Tables.RaiseCatalogFloor(version)
+		h.options.OnCatalogVersion(version)
+	}
+}

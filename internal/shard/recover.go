@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/rebuild"
+)
+
+// The methods of this file serve an operator's recovery of a shard that has lost its quorum of
+// disks: Freeze on all five servers, ReadFrozen and WriteFrozen for each page, then Restart.
+
+// FrozenState describes what a frozen replica holds.
+type FrozenState struct {
+	// Applied is the index whose state the records have; 0 if the disk was empty.
+	Applied model.Index
+	// HighestIndex is at least every version and every committed index that the replica knows.
+	HighestIndex   model.Index
+	Epoch          model.Epoch
+	CatalogVersion model.CatalogVersion
+}
+
+// Freeze retires the Raft ID of shard, and keeps the replica from joining or serving.
+func (h *Host) Freeze(shard model.ShardID) (FrozenState, error) {
+	if h.err != nil {
+		return FrozenState{}, h.err
+	}
+	h.beginCall()
+	r := h.addReplica(shard)
+	highestIndex := max(r.log.getLastIndex(), r.highestVersion, r.Membership.Version, r.RetiredAt)
+	r.Phase = Frozen
+	r.retire(r.Membership)
+	r.save()
+	h.commit(true)
+	return FrozenState{Applied: r.RetiredAt, HighestIndex: highestIndex, Epoch: r.Membership.Epoch, CatalogVersion: max(r.CatalogVersion, h.state.CatalogFloor)}, h.err
+}
+
+func (h *Host) findFrozen(shard model.ShardID) (*replica, error) {
+	r := h.findReplica(shard)
+	if h.err == nil && (r == nil || r.Phase != Frozen) {
+		return nil, fmt.Errorf("shard %d is not frozen on server %d", shard, h.options.Server)
+	}
+	return r, h.err
+}
+
+// ReadFrozen returns the page of a frozen shard that starts at first.
+func (h *Host) ReadFrozen(shard model.ShardID, first model.Key) (*rebuild.Page, error) {
+	if _, err := h.findFrozen(shard); err != nil {
+		return nil, err
+	}
+	return ReadPage(h.disk, shard, first, model.MaxKey, 1)
+}
+
+// WriteFrozen durably stores records in a frozen shard. An Absent record deletes its key.
+func (h *Host) WriteFrozen(shard model.ShardID, packed rebuild.Packed) error {
+	r, err := h.findFrozen(shard)
+	if err != nil {
+		return err
+	}
+	updates, err := packed.Unpack()
+	if err != nil {
+		return err
+	}
+	updates = r.keepLive(updates)
+	r.changeTable(func() {
+		for _, update := range updates {
+			r.putLocked(update.Key, update.Record)
+		}
+	})
+	h.commit(true)
+	return h.err
+}
+
+// Restart makes a frozen replica a member of a new Raft group. Its records must equal those of the
+// other members, and the version of membership must be above all of theirs.
+func (h *Host) Restart(shard model.ShardID, membership Membership, catalogVersion model.CatalogVersion) error {
+	r, err := h.findFrozen(shard)
+	if err != nil {
+		return err
+	}
+	if holder := membership.Voters[h.options.Slot].Server; holder != h.options.Server {
+		return fmt.Errorf("slot %d of shard %d is given to server %d, not to server %d", h.options.Slot, shard, holder, h.options.Server)
+	}
+	h.beginCall()
+	r.replicaState = makeInitialState(membership, h.options.Slot)
+	r.CatalogVersion = catalogVersion
+	r.log.reset(r.LogStart, r.LogStartTerm)
+	r.requests.reset(r.LogStart)
+	r.saveDurably()
+	r.save()
+	h.commit(true)
+	r.startRaft()
+	return h.err
+}

@@ -1,0 +1,165 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// sighting says that one run of a server's process had synced its disk up to Counter.
+type sighting struct {
+	_           struct{} `cbor:",toarray"`
+	Server      model.ServerID
+	Incarnation Incarnation
+	Run         uint64
+	Counter     uint64
+}
+
+// witnessed holds the highest sighting of one incarnation, and the highest from any other run.
+// One of the two is always from a run other than the one that asks.
+type witnessed [2]sighting
+
+// witness catches a machine that was rolled back together with its marker. Each server remembers
+// how far its peers' disks got, and a starting server asks them before it uses its Raft IDs.
+type witness struct {
+	records map[Incarnation]*witnessed
+	// latest is the last sighting of each server, which a leader relays to the other members.
+	latest map[model.ServerID]sighting
+	// unsaved lists the records that the next synced batch stores.
+	unsaved []Incarnation
+
+	// own is this run's identity, with the counter that the disk had at the start.
+	own       sighting
+	startedAt time.Duration
+	queryAt   time.Duration
+	// unanswered lists the peers that have not yet confirmed own.
+	unanswered []model.ServerID
+}
+
+func (w *witness) load(disk Disk) error {
+	w.records, w.latest = map[Incarnation]*witnessed{}, map[model.ServerID]sighting{}
+	return scanStates(disk, prefixWitness, func(_ []byte, record *witnessed) { w.records[record[0].Incarnation] = record })
+}
+
+func (w *witness) start(h *Host) {
+	w.own.Run = h.newNonce()
+	w.own, w.startedAt = h.getOwnSighting(), h.now
+	peers := slices.Clone(h.options.Peers)
+	for _, r := range h.replicas {
+		for member := range r.Membership.listMembers {
+			peers = append(peers, member.Server)
+		}
+	}
+	slices.Sort(peers)
+	w.unanswered = slices.DeleteFunc(slices.Compact(peers), func(peer model.ServerID) bool { return peer == w.own.Server })
+}
+
+func (w *witness) observe(seen sighting) {
+	record := w.records[seen.Incarnation]
+	if record == nil {
+		record = &witnessed{}
+		w.records[seen.Incarnation] = record
+	}
+	switch {
+	case seen.Counter > record[0].Counter:
+		if seen.Run != record[0].Run {
+			record[1] = record[0]
+		}
+		record[0], w.latest[seen.Server] = seen, seen
+	case seen.Run != record[0].Run && seen.Counter > record[1].Counter:
+		record[1] = seen
+	default:
+		return
+	}
+	if !slices.Contains(w.unsaved, seen.Incarnation) {
+		w.unsaved = append(w.unsaved, seen.Incarnation)
+	}
+}
+
+func (w *witness) save(disk Disk) {
+	for _, incarnation := range w.unsaved {
+		disk.Set(binary.BigEndian.AppendUint64([]byte{prefixWitness}, uint64(incarnation)), encode(w.records[incarnation]))
+	}
+	w.unsaved = w.unsaved[:0]
+}
+
+func (h *Host) getOwnSighting() sighting {
+	return sighting{Server: h.state.Server, Incarnation: h.state.Marker.Incarnation, Run: h.witness.own.Run, Counter: h.state.Marker.Counter}
+}
+
+// queryCounters asks the peers that have not answered, and lets the replicas start whose peers
+// have. It reports whether any replica still waits.
+func (h *Host) queryCounters() bool {
+	w := &h.witness
+	isWaiting := h.startConfirmedReplicas()
+	// A late answer still counts, so silent peers are asked on, ever less often.
+	if len(w.unanswered) > 0 && h.now >= w.queryAt {
+		for _, peer := range w.unanswered {
+			h.send(peer, message{CounterQuery: true})
+		}
+		w.queryAt = h.now + h.tuning.getRetryDelay()
+		if !isWaiting {
+			w.queryAt += min(h.now-w.startedAt, h.tuning.IdleHeartbeat)
+		}
+	}
+	return isWaiting
+}
+
+// startConfirmedReplicas waits for all other voters, or after a slow tick for enough of them to
+// form a quorum with this one.
+func (h *Host) startConfirmedReplicas() (isWaiting bool) {
+	required := model.GroupSize
+	if h.now-h.witness.startedAt >= h.tuning.getSlowTick() {
+		required = model.Quorum
+	}
+	for _, r := range h.replicas {
+		if !r.hasRaftID() || r.raft != nil {
+			continue
+		}
+		confirmed := 0
+		for _, voter := range r.Membership.Voters {
+			if !slices.Contains(h.witness.unanswered, voter.Server) {
+				confirmed++
+			}
+		}
+		if confirmed >= required {
+			r.startRaft()
+		} else {
+			isWaiting = true
+		}
+	}
+	return isWaiting
+}
+
+func (h *Host) handleCounterQuery(from model.ServerID, sender sighting) {
+	record := h.witness.records[sender.Incarnation]
+	earlier := record[0]
+	if earlier.Run == sender.Run {
+		earlier = record[1]
+	}
+	sender.Counter = earlier.Counter
+	h.send(from, message{CounterReply: &sender})
+	if slices.Contains(h.witness.unanswered, from) {
+		h.witness.queryAt = 0
+	}
+	for _, r := range h.replicas {
+		if r.Membership.hasServer(from) {
+			r.wake()
+		}
+	}
+}
+
+func (h *Host) handleCounterReply(from model.ServerID, reply sighting) {
+	w := &h.witness
+	if reply.Run != w.own.Run {
+		return
+	}
+	if reply.Counter > w.own.Counter && reply.Incarnation == h.state.Marker.Incarnation {
+		h.retireDisk(fmt.Sprintf("the disk had counter %d at the start, but server %d saw %d", w.own.Counter, from, reply.Counter), reply.Counter)
+	}
+	w.unanswered = slices.DeleteFunc(w.unanswered, func(peer model.ServerID) bool { return peer == from })
+	h.startConfirmedReplicas()
+}
