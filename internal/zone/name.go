@@ -3,11 +3,13 @@ package zone
 import (
 	"errors"
 	"fmt"
+
+	"github.com/stripedns/stripedns/internal/dnswire"
 )
 
 // The limits of RFC 1035, section 2.3.4, in bytes of wire format.
 const (
-	MaxNameLength  = 255
+	MaxNameLength  = dnswire.MaxNameLength
 	MaxLabelLength = 63
 )
 
@@ -30,14 +32,7 @@ func MeasureName(data []byte) int {
 func TrimLabel(name []byte) []byte { return name[1+int(name[0]):] }
 
 // AppendLowerName appends name with its ASCII letters in lower case.
-func AppendLowerName(dst, name []byte) []byte {
-	start := len(dst)
-	dst = append(dst, name...)
-	for index, character := range dst[start:] {
-		dst[start+index] = toLower(character)
-	}
-	return dst
-}
+func AppendLowerName(dst, name []byte) []byte { return dnswire.AppendLower(dst, name) }
 
 // toLower leaves length bytes alone, because they are at most 63.
 func toLower(character byte) byte {

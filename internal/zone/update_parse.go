@@ -1,7 +1,6 @@
 package zone
 
 import (
-	"encoding/binary"
 	"errors"
 
 	"github.com/miekg/dns"
@@ -87,93 +86,4 @@ func (u *Update) addChange(record Record, class uint16) error {
 	}
 	u.Changes = append(u.Changes, Change{Kind: kind, Record: record})
 	return nil
-}
-
-func getCount(message []byte, of section) int { return int(binary.BigEndian.Uint16(message[of:])) }
-
-// messageReader reads the entries of a message and decompresses their names.
-type messageReader struct {
-	message []byte
-	offset  int
-}
-
-var (
-	errTruncatedMessage = errors.New("the message ends inside an entry")
-	errInvalidName      = errors.New("invalid name or compression pointer")
-)
-
-// appendName appends the name at the reader's offset, and advances past it.
-func (r *messageReader) appendName(dst []byte) ([]byte, error) {
-	// A pointer must lead before the labels that it ends, so that every name terminates.
-	start, offset, pointerLimit, hasJumped := len(dst), r.offset, r.offset, false
-	for pointerCount := 0; offset < len(r.message) && len(dst)-start < MaxNameLength && pointerCount < MaxNameLength; {
-		length := int(r.message[offset])
-		switch {
-		case length == 0:
-			if !hasJumped {
-				r.offset = offset + 1
-			}
-			return append(dst, 0), nil
-		case length <= MaxLabelLength && offset+1+length <= len(r.message):
-			dst, offset = append(dst, r.message[offset:offset+1+length]...), offset+1+length
-		case length >= pointerMark>>8 && offset+2 <= len(r.message):
-			if !hasJumped {
-				r.offset, hasJumped = offset+2, true
-			}
-			if offset = int(binary.BigEndian.Uint16(r.message[offset:]) &^ pointerMark); offset >= pointerLimit {
-				return nil, errInvalidName
-			}
-			pointerLimit, pointerCount = offset, pointerCount+1
-		default:
-			return nil, errInvalidName
-		}
-	}
-	return nil, errInvalidName
-}
-
-func (r *messageReader) readQuestion() (name []byte, recordType, class uint16, err error) {
-	if name, err = r.appendName(make([]byte, 0, 64)); err != nil {
-		return nil, 0, 0, err
-	}
-	fields := r.message[r.offset:]
-	if len(fields) < 4 {
-		return nil, 0, 0, errTruncatedMessage
-	}
-	r.offset += 4
-	return AppendLowerName(name[:0], name), binary.BigEndian.Uint16(fields), binary.BigEndian.Uint16(fields[2:]), nil
-}
-
-func (r *messageReader) readRecord() (record Record, class uint16, err error) {
-	if record.Name, record.Type, class, err = r.readQuestion(); err != nil {
-		return Record{}, 0, err
-	}
-	fields := r.message[r.offset:]
-	if len(fields) < 6 || len(fields)-6 < int(binary.BigEndian.Uint16(fields[4:])) {
-		return Record{}, 0, errTruncatedMessage
-	}
-	start := r.offset + 6
-	r.offset = start + int(binary.BigEndian.Uint16(fields[4:]))
-	record.TTL = binary.BigEndian.Uint32(fields)
-	record.Data, err = decompressData(r.message[:r.offset], start, record.Type)
-	return record, class, err
-}
-
-// decompressData copies the record data that runs from start to the end of message.
-func decompressData(message []byte, start int, recordType uint16) ([]byte, error) {
-	if start == len(message) {
-		return nil, nil
-	}
-	layout := getDataLayout(recordType)
-	reader := messageReader{message: message, offset: start + layout.findNameStart(message[start:])}
-	if reader.offset > len(message) {
-		return nil, errDataFormat
-	}
-	data := append(make([]byte, 0, len(message)-start), message[start:reader.offset]...)
-	for range layout.nameCount {
-		var err error
-		if data, err = reader.appendName(data); err != nil {
-			return nil, err
-		}
-	}
-	return append(data, message[reader.offset:]...), nil
 }
