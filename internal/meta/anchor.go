@@ -3,9 +3,9 @@ package meta
 import (
 	"context"
 	"fmt"
-	"maps"
 
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/zone"
 )
 
 // WriteRequirements lists what every front end must know before an update is written to a zone.
@@ -16,25 +16,24 @@ type WriteRequirements struct {
 	ChangesSOA bool
 }
 
-// getVersion returns the catalog version since which zone meets the requirements, if it does.
-func (r *WriteRequirements) getVersion(zone *Zone) (version model.CatalogVersion, isMet bool) {
+// getVersion returns the catalog version since which entry meets the requirements, if it does.
+func (r *WriteRequirements) getVersion(entry *Zone) (version model.CatalogVersion, isMet bool) {
 	for _, anchor := range r.FlaggedAnchors {
-		flag, _ := zone.GetAnchorFlag(anchor)
-		if flag == 0 {
+		if !entry.Layout.Anchors[string(anchor)] {
 			return 0, false
 		}
-		version = max(version, flag)
+		version = entry.FlagVersion
 	}
 	if !r.ChangesSOA {
 		return version, true
 	}
-	return max(version, zone.SOAVersion), len(zone.SOA) == 0 && !zone.IsSOALocked
+	return max(version, entry.SOAVersion), entry.SOA == nil && !entry.IsSOALocked
 }
 
-// IsWritable reports, without I/O, whether zone meets the requirements and this is published.
-// The write must carry the version of the State that zone came from.
-func (c *Catalog) IsWritable(zone *Zone, requirements *WriteRequirements) bool {
-	version, isMet := requirements.getVersion(zone)
+// IsWritable reports, without I/O, whether entry meets the requirements and this is published.
+// The write must carry the version of the State that entry came from.
+func (c *Catalog) IsWritable(entry *Zone, requirements *WriteRequirements) bool {
+	version, isMet := requirements.getVersion(entry)
 	return isMet && c.IsPublished(version)
 }
 
@@ -45,7 +44,7 @@ func (c *Catalog) PrepareWrite(ctx context.Context, id model.ZoneID, requirement
 	if err != nil {
 		return err
 	}
-	if zone := state.FindZoneByID(id); zone == nil || c.IsWritable(zone, requirements) {
+	if entry := state.FindZoneByID(id); entry == nil || c.IsWritable(entry, requirements) {
 		return nil
 	}
 	if err := c.Publish(ctx, version); err != nil {
@@ -59,7 +58,7 @@ func (c *Catalog) PrepareWrite(ctx context.Context, id model.ZoneID, requirement
 // CacheSOA puts a zone's SOA record back into the catalog. It publishes a lock, which fences the
 // updates that were routed while the SOA was uncached, and then calls readSOA for a linearizable
 // read of the record. It returns ErrConflict if an update of the SOA broke the lock meanwhile.
-func (c *Catalog) CacheSOA(ctx context.Context, id model.ZoneID, readSOA func(context.Context) ([]byte, error)) error {
+func (c *Catalog) CacheSOA(ctx context.Context, id model.ZoneID, readSOA func(context.Context) (zone.SOA, error)) error {
 	lockVersion, _, err := c.submitAndPublish(ctx, &lockSOA{ID: id})
 	if err != nil {
 		return err
@@ -78,25 +77,21 @@ func (s *State) modifyZone(id model.ZoneID, modify func(*Zone) error) error {
 	if served == nil {
 		return fmt.Errorf("zone with ID %d %w", id, ErrNotFound)
 	}
-	zone := *served
-	if err := modify(&zone); err != nil {
+	entry := *served
+	if err := modify(&entry); err != nil {
 		return err
 	}
-	s.putZone(&zone)
+	s.putZone(&entry)
 	return nil
 }
 
 func (z *Zone) flagAnchors(anchors []Name, version model.CatalogVersion) error {
-	z.SplitPoints = maps.Clone(z.SplitPoints)
 	for _, anchor := range anchors {
-		switch flag, isAnchor := z.GetAnchorFlag(anchor); {
-		case !isAnchor:
+		if !z.IsAnchor(anchor) {
 			return fmt.Errorf("%s is not the apex or a split point of zone %s: %w", anchor, z.Name, ErrInvalid)
-		case flag != 0:
-		case anchor == z.Name:
-			z.ApexFlag = version
-		default:
-			z.SplitPoints[anchor] = version
+		}
+		if !z.Layout.Anchors[string(anchor)] {
+			z.Layout, z.FlagVersion = z.Layout.WithFlag([]byte(anchor)), version
 		}
 	}
 	return nil
@@ -108,25 +103,25 @@ type prepareWrite struct {
 }
 
 func (c *prepareWrite) apply(state *State) error {
-	return state.modifyZone(c.ID, func(zone *Zone) error {
-		if _, isMet := c.Requirements.getVersion(zone); isMet {
+	return state.modifyZone(c.ID, func(entry *Zone) error {
+		if _, isMet := c.Requirements.getVersion(entry); isMet {
 			return errUnchanged
 		}
 		if c.Requirements.ChangesSOA {
-			zone.SOA, zone.IsSOALocked, zone.SOAVersion = nil, false, state.Version
+			entry.SOA, entry.IsSOALocked, entry.SOAVersion = nil, false, state.Version
 		}
-		return zone.flagAnchors(c.Requirements.FlaggedAnchors, state.Version)
+		return entry.flagAnchors(c.Requirements.FlaggedAnchors, state.Version)
 	})
 }
 
 type lockSOA struct{ ID model.ZoneID }
 
 func (c *lockSOA) apply(state *State) error {
-	return state.modifyZone(c.ID, func(zone *Zone) error {
-		if len(zone.SOA) > 0 {
-			return fmt.Errorf("cached SOA of zone %s %w", zone.Name, ErrExists)
+	return state.modifyZone(c.ID, func(entry *Zone) error {
+		if entry.SOA != nil {
+			return fmt.Errorf("cached SOA of zone %s %w", entry.Name, ErrExists)
 		}
-		zone.IsSOALocked, zone.SOAVersion = true, state.Version
+		entry.IsSOALocked, entry.SOAVersion = true, state.Version
 		return nil
 	})
 }
@@ -134,15 +129,15 @@ func (c *lockSOA) apply(state *State) error {
 type cacheSOA struct {
 	ID          model.ZoneID
 	LockVersion model.CatalogVersion
-	SOA         []byte
+	SOA         zone.SOA
 }
 
 func (c *cacheSOA) apply(state *State) error {
-	return state.modifyZone(c.ID, func(zone *Zone) error {
-		if !zone.IsSOALocked || zone.SOAVersion != c.LockVersion {
-			return fmt.Errorf("caching the SOA of zone %s %w", zone.Name, ErrConflict)
+	return state.modifyZone(c.ID, func(entry *Zone) error {
+		if !entry.IsSOALocked || entry.SOAVersion != c.LockVersion {
+			return fmt.Errorf("caching the SOA of zone %s %w", entry.Name, ErrConflict)
 		}
-		zone.SOA, zone.IsSOALocked, zone.SOAVersion = c.SOA, false, state.Version
-		return nil
+		entry.SOA, entry.IsSOALocked, entry.SOAVersion = &c.SOA, false, state.Version
+		return entry.validate()
 	})
 }

@@ -94,6 +94,11 @@ func DecodeState(encoded []byte) (*State, error) {
 	if err := state.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
+	for _, served := range decoded.Zones {
+		if err := served.validate(); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+	}
 	indexName := func(name Name) Name {
 		state.nameSizes.add(len(name))
 		return name

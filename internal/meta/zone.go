@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/zone"
 )
 
 // Zone is the catalog entry of one import of a zone.
@@ -13,16 +14,15 @@ type Zone struct {
 	ID model.ZoneID
 	// Version is the catalog version at which the import became visible.
 	Version model.CatalogVersion
-	// ApexFlag is the catalog version that flagged the apex, or 0. A lookup below a flagged anchor
-	// (the apex or a split point) also reads the anchor's stripe, for a wildcard, DNAME or cut.
-	ApexFlag model.CatalogVersion `cbor:",omitempty"`
-	// SplitPoints maps each split point to the catalog version that flagged it, or 0.
-	SplitPoints map[Name]model.CatalogVersion `cbor:",omitempty"`
-	// SOA is the cached SOA record in the format of package zone. If it is empty, read the apex stripe.
-	SOA []byte `cbor:",omitempty"`
+	// Layout has Name as its apex.
+	Layout zone.Layout
+	// FlagVersion is the catalog version that last flagged an anchor of Layout; 0 if only the import did.
+	FlagVersion model.CatalogVersion `cbor:",omitempty"`
+	// SOA is the cached SOA record. If it is nil, read the apex stripe.
+	SOA *zone.SOA `cbor:",omitempty"`
 	// SOAVersion is the catalog version that last changed SOA or IsSOALocked.
 	SOAVersion model.CatalogVersion `cbor:",omitempty"`
-	// IsSOALocked is set while the SOA is read into the cache. Invariant: SOA is then empty.
+	// IsSOALocked is set while the SOA is read into the cache. Invariant: SOA is then nil.
 	IsSOALocked bool `cbor:",omitempty"`
 	// Barriers lists the exports that are pinning shards. While there is one, no transaction of the
 	// zone commits and no status record is deleted.
@@ -90,11 +90,8 @@ func (s *State) findStaging(id model.ZoneID) int {
 	return slices.IndexFunc(s.Stagings, func(staging Staging) bool { return staging.ID == id })
 }
 
-// GetAnchorFlag returns the version that flagged name, or 0, and whether name is an anchor of the zone.
-func (z *Zone) GetAnchorFlag(name Name) (flag model.CatalogVersion, isAnchor bool) {
-	if name == z.Name {
-		return z.ApexFlag, true
-	}
-	flag, isAnchor = z.SplitPoints[name]
-	return flag, isAnchor
+// IsAnchor reports whether name is the apex or a split point.
+func (z *Zone) IsAnchor(name Name) bool {
+	_, isSplitPoint := z.Layout.Anchors[string(name)]
+	return isSplitPoint || name == z.Name
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/zone"
 )
 
 const (
@@ -14,19 +15,11 @@ const (
 	StagingLease = 2 * time.Minute
 	// changeTimeout is how long a change stays pending before the controller aborts it.
 	changeTimeout = 20 * time.Second
+	// outcomePollCount bounds the delay that a crashed command causes to 20 times pollInterval.
+	outcomePollCount = 20
 	// cleanupTimeout bounds the cleanup after an operation whose context is done.
 	cleanupTimeout = 2 * time.Second
 )
-
-// ZoneContent describes the stripes that an import has loaded.
-type ZoneContent struct {
-	// SOA is the SOA record to cache, in the format of package zone; it may be empty.
-	SOA []byte
-	// SplitPoints lists names below the apex.
-	SplitPoints []Name
-	// FlaggedAnchors lists the apex and split points whose stripe has a wildcard, DNAME or cut.
-	FlaggedAnchors []Name
-}
 
 // StagedZone is an import in progress. Load its stripes under ID, then commit or abort it.
 type StagedZone struct {
@@ -65,17 +58,10 @@ func (z *StagedZone) Abort(ctx context.Context) error {
 	return z.catalog.submitCleanup(ctx, &abortStaging{ID: z.ID})
 }
 
-// Commit makes the zone visible, all at once, through every front end.
-func (z *StagedZone) Commit(ctx context.Context, content ZoneContent) error {
-	zone := &Zone{Name: z.Name, ID: z.ID, SOA: content.SOA, SplitPoints: map[Name]model.CatalogVersion{}}
-	for _, name := range content.SplitPoints {
-		zone.SplitPoints[name] = 0
-	}
-	// Every State that has the zone has these flags, so they count as published from the start.
-	if err := zone.flagAnchors(content.FlaggedAnchors, GenesisVersion); err != nil {
-		return err
-	}
-	return z.catalog.changeZone(ctx, &proposeChange{Name: z.Name, Zone: zone, MayReplace: z.mayReplace})
+// Commit makes the zone visible, all at once, through every front end. soa may be nil.
+func (z *StagedZone) Commit(ctx context.Context, layout zone.Layout, soa *zone.SOA) error {
+	entry := &Zone{Name: z.Name, ID: z.ID, Layout: layout, SOA: soa}
+	return z.catalog.changeZone(ctx, &proposeChange{Name: z.Name, Zone: entry, MayReplace: z.mayReplace})
 }
 
 // DeleteZone stops serving a zone through every front end. It returns ErrNotFound if there is none.
@@ -83,8 +69,8 @@ func (c *Catalog) DeleteZone(ctx context.Context, name Name) error {
 	return c.changeZone(ctx, &proposeChange{Name: name})
 }
 
-// changeZone proposes, publishes and commits a change. It first completes any change that is
-// pending on the same name, so a command that crashed blocks nothing.
+// changeZone proposes, publishes and commits a change. It first waits for the outcome of any
+// change that is pending on the same name.
 func (c *Catalog) changeZone(ctx context.Context, proposal *proposeChange) error {
 	for {
 		proposal.Deadline = c.getDeadline(changeTimeout)
@@ -96,11 +82,32 @@ func (c *Catalog) changeZone(ctx context.Context, proposal *proposeChange) error
 			return err
 		}
 		if blocking := c.GetState().FindPendingChange(proposal.Name); blocking != nil {
-			if err := c.completeChange(ctx, blocking.Name, blocking.Version); err != nil && !errors.Is(err, ErrAborted) {
-				return fmt.Errorf("complete an earlier change of zone %s: %w", proposal.Name, err)
+			if err := c.WaitForOutcome(ctx, blocking); err != nil {
+				return err
 			}
 		}
 	}
+}
+
+// WaitForOutcome returns once the cached State shows change as committed or aborted. If the change's
+// author does not complete it within a fraction of a second, WaitForOutcome does.
+func (c *Catalog) WaitForOutcome(ctx context.Context, change *PendingChange) error {
+	for range outcomePollCount {
+		state, err := c.Refresh(ctx)
+		if err != nil {
+			return err
+		}
+		if current := state.FindPendingChange(change.Name); current == nil || current.Version != change.Version {
+			return nil
+		}
+		if err := c.store.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+	if err := c.completeChange(ctx, change.Name, change.Version); err != nil && !errors.Is(err, ErrAborted) {
+		return fmt.Errorf("complete an earlier change of zone %s: %w", change.Name, err)
+	}
+	return nil
 }
 
 func (c *Catalog) completeChange(ctx context.Context, name Name, version model.CatalogVersion) error {
@@ -152,8 +159,8 @@ func (c *Catalog) AbortExpired(ctx context.Context) error {
 			commands = append(commands, &abortStaging{ID: staging.ID, IfDeadline: staging.Deadline})
 		}
 	}
-	for _, zone := range state.ListZones() {
-		commands = append(commands, c.listExpiredBarriers(zone)...)
+	for _, served := range state.ListZones() {
+		commands = append(commands, c.listExpiredBarriers(served)...)
 	}
 	return c.submitReleases(ctx, commands)
 }

@@ -6,7 +6,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/miekg/dns"
+
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/zone"
 )
 
 // stageZone reserves its own version as a zone ID.
@@ -108,10 +111,29 @@ func (c *proposeChange) validateZone(state *State) error {
 	if state.Stagings[index].Name != c.Name || c.Zone.Name != c.Name {
 		return fmt.Errorf("zone ID %d was not staged for %s: %w", c.Zone.ID, c.Name, ErrInvalid)
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.Zone.SplitPoints)) {
-		if name.validate() != nil || name == c.Name || !name.IsWithin(c.Name) {
-			return fmt.Errorf("split point %s is not a name below %s: %w", name, c.Name, ErrInvalid)
+	return c.Zone.validate()
+}
+
+// validate checks what routing and negative answers rely on.
+func (z *Zone) validate() error {
+	if err := z.Name.validate(); err != nil {
+		return err
+	}
+	if Name(z.Layout.Apex) != z.Name {
+		return fmt.Errorf("zone %s has a layout for %s: %w", z.Name, Name(z.Layout.Apex), ErrInvalid)
+	}
+	for _, anchor := range slices.Sorted(maps.Keys(z.Layout.Anchors)) {
+		name := Name(anchor)
+		if name.validate() != nil || !name.IsWithin(z.Name) || name != z.Name && !z.IsAnchor(Name(zone.TrimLabel([]byte(name)))) {
+			return fmt.Errorf("split point %s is not the child of an anchor of zone %s: %w", name, z.Name, ErrInvalid)
 		}
+	}
+	if z.SOA == nil {
+		return nil
+	}
+	record := zone.Record{Name: z.Layout.Apex, Type: dns.TypeSOA, TTL: z.SOA.TTL, Data: z.SOA.Data}
+	if err := record.Validate(); err != nil {
+		return fmt.Errorf("SOA of zone %s: %w: %w", z.Name, err, ErrInvalid)
 	}
 	return nil
 }
@@ -143,27 +165,27 @@ func (c *commitChange) apply(state *State) error {
 		}
 		return nil
 	}
-	zone := *change.Zone
-	zone.Version = state.Version
+	created := *change.Zone
+	created.Version = state.Version
 	state.deletedZones.remove(c.Name)
-	state.removeStaging(zone.ID)
-	state.putZone(&zone)
+	state.removeStaging(created.ID)
+	state.putZone(&created)
 	return nil
 }
 
-// dropDeletedZones removes the entries whose names zone answers for. The version that replaces or
-// deletes zone is higher than theirs.
-func (s *State) dropDeletedZones(zone *Zone) {
-	for _, deleted := range s.deletedZones.listValuesWhere(func(name Name) bool { return name.IsWithin(zone.Name) }) {
-		if s.Route([]byte(deleted.Name)).Zone == zone {
+// dropDeletedZones removes the entries whose names enclosing answers for. The version that replaces
+// or deletes enclosing is higher than theirs.
+func (s *State) dropDeletedZones(enclosing *Zone) {
+	for _, deleted := range s.deletedZones.listValuesWhere(func(name Name) bool { return name.IsWithin(enclosing.Name) }) {
+		if s.Route([]byte(deleted.Name)).Zone == enclosing {
 			s.deletedZones.remove(deleted.Name)
 		}
 	}
 }
 
-func (s *State) putZone(zone *Zone) {
-	s.zones.put(zone.Name, zone)
-	s.zonesByID.put(zone.ID, zone)
+func (s *State) putZone(served *Zone) {
+	s.zones.put(served.Name, served)
+	s.zonesByID.put(served.ID, served)
 }
 
 // abortChange records ErrAborted as the result of the proposal, which tells its author the outcome.
