@@ -1,0 +1,172 @@
+// Package flood saturates the ports of servers that are listed in a cluster file. It takes no
+// other address, and every flood has a bounded rate and duration.
+package flood
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stripedns/stripedns/internal/bench/load"
+	"github.com/stripedns/stripedns/internal/bench/registry"
+	"github.com/stripedns/stripedns/internal/bench/report"
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// Kind is the traffic of a flood.
+type Kind string
+
+// The kinds of flood.
+const (
+	// Reference is Subdomains and Junk at once, each at the full rate.
+	Reference Kind = "reference"
+	// Subdomains sends queries for random nonexistent names to the DNS port.
+	Subdomains Kind = "subdomains"
+	// OneName sends queries for the most popular name to the DNS port.
+	OneName Kind = "one-name"
+	// Junk sends random datagrams to the peer port.
+	Junk Kind = "junk"
+	// Connections opens TCP connections to the DNS and peer ports and leaves them idle.
+	Connections Kind = "tcp"
+)
+
+// Kinds lists every Kind.
+var Kinds = []Kind{Reference, Subdomains, OneName, Junk, Connections}
+
+const (
+	// MaxDuration and MaxRate bound a flood.
+	MaxDuration = time.Hour
+	MaxRate     = 1e8
+
+	maxThreadCount = 256
+)
+
+// Options describes a flood.
+type Options struct {
+	Cluster *config.Cluster
+	// Targets are the IDs of servers in Cluster.
+	Targets []model.ServerID
+	Kind    Kind
+	Zone    *registry.Zone
+	// Rate is the number of datagrams or connections per second for each port. The flood is slower
+	// if its threads cannot send that many.
+	Rate     float64
+	Duration time.Duration
+	// ThreadCount is the number of threads that send datagrams. 0 selects one per core.
+	ThreadCount int
+}
+
+// port is one destination of a flood.
+type port struct {
+	address netip.AddrPort
+	kind    Kind
+	// sentCount and dropCount become those of report.Flood.
+	sentCount, dropCount atomic.Uint64
+}
+
+func (o *Options) validate() error {
+	switch {
+	case !slices.Contains(Kinds, o.Kind):
+		return fmt.Errorf("flood kind is %q, expected one of %v", o.Kind, Kinds)
+	case len(o.Targets) == 0:
+		return errors.New("flood has no target")
+	case !(o.Rate > 0 && o.Rate <= MaxRate):
+		return fmt.Errorf("flood rate is %v, expected more than 0 and at most %.0f", o.Rate, MaxRate)
+	case o.Duration <= 0 || o.Duration > MaxDuration:
+		return fmt.Errorf("flood duration is %v, expected more than 0 and at most %v", o.Duration, MaxDuration)
+	case o.ThreadCount < 0 || o.ThreadCount > maxThreadCount:
+		return fmt.Errorf("flood thread count is %d, expected 0 to %d", o.ThreadCount, maxThreadCount)
+	}
+	return nil
+}
+
+func (o *Options) listPorts() (ports []*port, err error) {
+	for _, id := range o.Targets {
+		i := slices.IndexFunc(o.Cluster.Nodes, func(node config.Node) bool { return node.ID == id })
+		if i < 0 {
+			return nil, fmt.Errorf("server %d is not in the cluster file", id)
+		}
+		dnsAddress, dnsErr := load.ResolveAddress(o.Cluster.Nodes[i].DNS)
+		peerAddress, peerErr := load.ResolveAddress(o.Cluster.Nodes[i].Peer)
+		if err := errors.Join(dnsErr, peerErr); err != nil {
+			return nil, err
+		}
+		switch o.Kind {
+		case Reference:
+			ports = append(ports, &port{address: dnsAddress, kind: Subdomains}, &port{address: peerAddress, kind: Junk})
+		case Connections:
+			ports = append(ports, &port{address: dnsAddress, kind: o.Kind}, &port{address: peerAddress, kind: o.Kind})
+		case Junk:
+			ports = append(ports, &port{address: peerAddress, kind: o.Kind})
+		default:
+			ports = append(ports, &port{address: dnsAddress, kind: o.Kind})
+		}
+	}
+	return ports, nil
+}
+
+// Run floods until Duration has passed or ctx ends, and returns one result per port. The drops of
+// datagrams are known only for a port on a loopback address.
+func Run(ctx context.Context, options Options) ([]report.Flood, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	ports, err := options.listPorts()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, options.Duration)
+	defer cancel()
+	start, dropsBefore := time.Now(), readSocketDrops()
+	group, ctx := errgroup.WithContext(ctx)
+	if options.Kind == Connections {
+		for _, p := range ports {
+			group.Go(func() error { return openConnections(ctx, p, options.Rate, len(ports)) })
+		}
+	} else {
+		threadCount := cmp.Or(options.ThreadCount, runtime.GOMAXPROCS(0))
+		for range threadCount {
+			group.Go(func() error { return sendDatagrams(ctx, ports, options.Zone, options.Rate/float64(threadCount)) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	seconds, dropsAfter := time.Since(start).Seconds(), readSocketDrops()
+	var results []report.Flood
+	for _, p := range ports {
+		if number := p.address.Port(); p.kind != Connections && p.address.Addr().IsLoopback() && dropsAfter[number] > dropsBefore[number] {
+			p.dropCount.Store(dropsAfter[number] - dropsBefore[number])
+		}
+		results = append(results, report.Flood{Address: p.address.String(), Seconds: seconds, SentCount: p.sentCount.Load(), DropCount: p.dropCount.Load()})
+	}
+	return results, nil
+}
+
+// readSocketDrops returns the kernel's drop count for each UDP port of this network namespace.
+func readSocketDrops() map[uint16]uint64 {
+	drops := map[uint16]uint64{}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return drops
+	}
+	// A table is missing if the kernel lacks that protocol.
+	ipv4, _ := proc.NetUDP()
+	ipv6, _ := proc.NetUDP6()
+	for _, socket := range slices.Concat(ipv4, ipv6) {
+		if socket.Drops != nil {
+			drops[uint16(socket.LocalPort)] += *socket.Drops
+		}
+	}
+	return drops
+}

@@ -1,0 +1,236 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/bench/registry"
+	"github.com/stripedns/stripedns/internal/bench/report"
+	"github.com/stripedns/stripedns/internal/bench/verify"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+const (
+	// ratePerWorker is about half of what one thread can send.
+	ratePerWorker = 80_000
+	// minUDPChannelCount gives a server with several SO_REUSEPORT sockets enough flows to spread.
+	minUDPChannelCount = 8
+	// readBackQueueLength bounds Generator.acknowledged. At capacity a name is not read back.
+	readBackQueueLength = 8
+	// setupTime separates the default start from the opening of the sockets.
+	setupTime = 50 * time.Millisecond
+	// finalCheckWindow is the number of lookups in flight during the final check.
+	finalCheckWindow = 64
+)
+
+// Generator is one process's part of a run. Call Run, optionally CheckUpdatedNames, then Close.
+type Generator struct {
+	config Config
+	// start is config.Start on the monotonic clock.
+	start   time.Time
+	history *verify.History
+	// acknowledged holds the names of recently acknowledged updates.
+	acknowledged chan uint32
+	workers      []*worker
+	// loops holds each worker's sending loop.
+	loops []func(context.Context)
+
+	exampleMutex  sync.Mutex
+	wrongExamples []string
+}
+
+// NewGenerator validates config and opens the sockets.
+func NewGenerator(config Config) (*Generator, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	now := time.Now()
+	if config.Start.IsZero() {
+		config.Start = now.Add(setupTime)
+	}
+	if lateness := now.Sub(config.Start); lateness > 0 {
+		return nil, fmt.Errorf("start time %s is %v in the past", config.Start.Format(time.RFC3339), lateness)
+	}
+	// Run 0 is the master file.
+	run := 1 + crc32.ChecksumIEEE(strconv.AppendInt(nil, config.Start.UnixNano(), 10))%registry.MaxStampField
+	g := &Generator{
+		config: config, start: now.Add(config.Start.Sub(now)), acknowledged: make(chan uint32, readBackQueueLength),
+		history: verify.NewHistory(config.Zone.Spec().NameCount, verify.Writer{Run: run, Index: config.GeneratorIndex, Count: config.GeneratorCount}),
+	}
+	var err error
+	for i := range config.Lookups {
+		err = cmp.Or(err, g.addStream(&config.Lookups[i], func() protocol { return g.newLookupProtocol(g.newLookupDrawer()) }))
+	}
+	if err = cmp.Or(err, g.addStream(&config.Updates, g.newUpdateProtocol)); err != nil {
+		g.Close()
+		return nil, err
+	}
+	return g, nil
+}
+
+func (g *Generator) addStream(stream *Stream, newProtocol func() protocol) error {
+	if len(stream.Schedule) == 0 {
+		return nil
+	}
+	workerCount := cmp.Or(stream.WorkerCount, min(1+int(stream.Schedule.GetPeakRate()/ratePerWorker), runtime.GOMAXPROCS(0)))
+	if stream.Outstanding > 0 {
+		workerCount = min(cmp.Or(stream.WorkerCount, runtime.GOMAXPROCS(0)), stream.Outstanding)
+	}
+	requestLimit := math.MaxInt
+	if g.config.UpdatePattern == HotName && stream.Name == report.SeriesUpdates {
+		requestLimit = registry.MaxStampField / workerCount
+	}
+	for number := range workerCount {
+		w, err := g.addWorker(stream, newProtocol(), stream.Schedule.GetPeakRate()/float64(workerCount))
+		if err != nil {
+			return err
+		}
+		g.loops = append(g.loops, func(ctx context.Context) {
+			if stream.Outstanding > 0 {
+				w.runClosedLoop(ctx, (stream.Outstanding+number)/workerCount, stream.Schedule.GetDuration(), requestLimit)
+			} else {
+				w.runOpenLoop(ctx, number, workerCount)
+			}
+			w.drain(ctx)
+		})
+	}
+	return nil
+}
+
+// addWorker opens enough channels that no message ID is reused within the timeout at rate.
+func (g *Generator) addWorker(stream *Stream, p protocol, rate float64) (*worker, error) {
+	w := &worker{generator: g, stream: stream, protocol: p, completed: make(chan struct{}, 1)}
+	w.recorder.series.Name = stream.Name
+	g.workers = append(g.workers, w)
+	channelCount := 1 + int(rate*g.config.Timeout.Seconds()/idCount)
+	if stream.Transport == UDP {
+		channelCount = max(channelCount, minUDPChannelCount)
+	}
+	for range channelCount {
+		c := &channel{nextServer: len(w.channels) + len(g.workers)}
+		var err error
+		c.link, err = openLink(stream, g.config.Timeout, func(responses [][]byte) { w.receiveResponses(c, responses) })
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", stream.Name, err)
+		}
+		w.channels = append(w.channels, c)
+	}
+	return w, nil
+}
+
+// Start returns the time at which the first request is scheduled.
+func (g *Generator) Start() time.Time { return g.start }
+
+func (g *Generator) readClock() time.Duration { return time.Since(g.start) }
+
+func (g *Generator) findShard(name []byte) model.ShardID {
+	if g.config.FindShard == nil {
+		return 0
+	}
+	return g.config.FindShard(name)
+}
+
+// Run sends all streams, and returns when every request has a response or has timed out.
+func (g *Generator) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, loop := range g.loops {
+		group.Go(func() { loop(ctx) })
+	}
+	group.Wait()
+}
+
+// CheckUpdatedNames looks up each name that Run updated once more, through the servers of the
+// first lookup stream, or else those of the updates. It finds updates that were lost in the end.
+func (g *Generator) CheckUpdatedNames(ctx context.Context) error {
+	indexes := g.history.ListUpdatedNames()
+	if len(indexes) == 0 {
+		return nil
+	}
+	stream := &Stream{Name: report.SeriesFinalCheck, Transport: UDP, Servers: g.config.Updates.Servers}
+	if len(g.config.Lookups) > 0 {
+		stream.Servers = g.config.Lookups[0].Servers
+	}
+	w, err := g.addWorker(stream, g.newLookupProtocol(func() (index uint32) {
+		index, indexes = indexes[0], indexes[1:]
+		return index
+	}), 0)
+	if err != nil {
+		return err
+	}
+	w.recorder.origin = g.readClock()
+	// The deadline bounds the check if the servers are down. Names that it skips count as lost.
+	w.runClosedLoop(ctx, finalCheckWindow, w.recorder.origin+g.config.GetDuration()+g.config.Timeout, len(indexes))
+	for range indexes {
+		w.skipRequest(w.recorder.origin)
+	}
+	w.drain(ctx)
+	return nil
+}
+
+// Close closes the sockets.
+func (g *Generator) Close() {
+	for _, w := range g.workers {
+		for _, c := range w.channels {
+			c.link.close()
+		}
+	}
+}
+
+// Snapshot returns the timelines between two offsets from the start. It may be called during Run.
+// A request that has no response yet counts as lost.
+func (g *Generator) Snapshot(from, to time.Duration) *report.Result {
+	result := &report.Result{}
+	for _, w := range g.workers {
+		w.mutex.Lock()
+		result.AddSeries(w.recorder.series.Slice(from, to))
+		w.mutex.Unlock()
+	}
+	return result
+}
+
+// BuildResult returns the measurements. Call it after Run and before Close.
+func (g *Generator) BuildResult() *report.Result {
+	result := &report.Result{Start: g.config.Start, Duration: g.config.GetDuration()}
+	for _, w := range g.workers {
+		w.mutex.Lock()
+		series := w.recorder.series
+		if g.config.FindShard == nil {
+			series.Shards = nil
+		}
+		result.AddSeries(series)
+		result.Generator.MaxSendDelay = max(result.Generator.MaxSendDelay, w.recorder.maxSendDelay)
+		result.Generator.DropCount += w.recorder.skippedCount
+		w.mutex.Unlock()
+		for _, c := range w.channels {
+			result.Generator.DropCount += c.link.getDropCount()
+		}
+	}
+	g.exampleMutex.Lock()
+	defer g.exampleMutex.Unlock()
+	result.WrongExamples = slices.Clone(g.wrongExamples)
+	return result
+}
+
+func (g *Generator) recordWrongExample(index uint32, receivedAt time.Duration, cause error, response []byte) {
+	g.exampleMutex.Lock()
+	defer g.exampleMutex.Unlock()
+	if len(g.wrongExamples) == report.MaxExampleCount {
+		return
+	}
+	content := fmt.Sprintf("%x", response)
+	if message := new(dns.Msg); message.Unpack(response) == nil {
+		content = strings.Join(strings.Fields(message.String()), " ")
+	}
+	g.wrongExamples = append(g.wrongExamples, fmt.Sprintf("%s at %v: %v; response: %s", g.config.Zone.FormatName(index), receivedAt, cause, content))
+}

@@ -1,0 +1,75 @@
+package load
+
+import (
+	"time"
+
+	"github.com/stripedns/stripedns/internal/bench/report"
+)
+
+// recorder accumulates one worker's measurements.
+type recorder struct {
+	// origin is the start of series.Intervals, as an offset from the start of the run.
+	origin time.Duration
+	series report.Series
+	// waitingSince[s] is the send time of the first request to shard s since its last correct
+	// response, or 0 if there is none.
+	waitingSince []time.Duration
+	maxSendDelay time.Duration
+	skippedCount uint64
+}
+
+// getElement returns the element at index, after extending the slice to hold it.
+func getElement[T any](slice *[]T, index int) *T {
+	if index >= len(*slice) {
+		*slice = append(*slice, make([]T, index+1-len(*slice))...)
+	}
+	return &(*slice)[index]
+}
+
+func (r *recorder) getInterval(scheduledAt time.Duration) *report.Histogram {
+	return getElement(&r.series.Intervals, int((scheduledAt-r.origin)/report.IntervalDuration))
+}
+
+func (r *recorder) recordSkipped(scheduledAt time.Duration) {
+	r.getInterval(scheduledAt).Scheduled++
+	r.skippedCount++
+}
+
+func (r *recorder) recordSent(sent *request) {
+	r.getInterval(sent.scheduledAt).Scheduled++
+	getElement(&r.series.Shards, int(sent.shard)).Scheduled++
+	r.maxSendDelay = max(r.maxSendDelay, sent.sentAt-sent.scheduledAt)
+	if since := getElement(&r.waitingSince, int(sent.shard)); *since == 0 {
+		*since = sent.sentAt
+	}
+}
+
+func (r *recorder) recordOutcome(sent *request, result outcome, receivedAt time.Duration) {
+	for _, histogram := range [...]*report.Histogram{r.getInterval(sent.scheduledAt), &r.series.Shards[sent.shard]} {
+		switch result {
+		case outcomeCorrect:
+			histogram.RecordLatency(receivedAt - sent.scheduledAt)
+		case outcomeFailed:
+			histogram.Failed++
+		default:
+			histogram.Wrong++
+		}
+	}
+	if result == outcomeCorrect {
+		r.endPause(int(sent.shard), receivedAt)
+	}
+}
+
+func (r *recorder) endPause(shard int, now time.Duration) {
+	if since := r.waitingSince[shard]; since != 0 {
+		r.series.LongestPause = max(r.series.LongestPause, now-since)
+	}
+	r.waitingSince[shard] = 0
+}
+
+// finish counts the pauses that last until the end.
+func (r *recorder) finish(now time.Duration) {
+	for shard := range r.waitingSince {
+		r.endPause(shard, now)
+	}
+}

@@ -1,0 +1,253 @@
+package load
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stripedns/stripedns/internal/dnswire"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+const (
+	// idCount is the number of DNS message IDs, and so of requests in flight on one link.
+	idCount = 1 << 16
+	// maxBatchSize bounds the requests of one system call.
+	maxBatchSize = 64
+	// minSleep bounds the sender's wake-ups. It adds up to that much to each latency.
+	minSleep = 50 * time.Microsecond
+	// pollInterval is how often a waiting worker checks for cancellation and expired requests.
+	pollInterval = 10 * time.Millisecond
+)
+
+// request is one lookup or update. Times are offsets from the start of the run.
+type request struct {
+	scheduledAt, sentAt time.Duration
+	// sequence counts the requests of a link. Its low 16 bits are the message ID.
+	sequence      uint32
+	index         uint32
+	shard         model.ShardID
+	state         requestState
+	pendingUpdate *pendingUpdate
+}
+
+type requestState uint8
+
+const (
+	stateFree requestState = iota
+	stateOutstanding
+	// stateExpired is a lost request. A late response is still verified.
+	stateExpired
+)
+
+type outcome uint8
+
+const (
+	outcomeCorrect outcome = iota
+	outcomeFailed
+	outcomeWrong
+	// outcomeUnrelated is a response to an older request with the same ID.
+	outcomeUnrelated
+)
+
+// protocol builds and checks one worker's messages. The two methods run concurrently with each
+// other, but neither with itself.
+type protocol interface {
+	// appendRequest completes r and appends its message to dst, which is empty.
+	appendRequest(dst []byte, r *request) []byte
+	checkResponse(r *request, response []byte, receivedAt time.Duration) outcome
+}
+
+// channel is a link with the requests that were sent on it.
+type channel struct {
+	link link
+	// requests is indexed by message ID. It grows to idCount.
+	requests []request
+	// Requests from oldestSequence up to nextSequence may be outstanding.
+	oldestSequence, nextSequence uint32
+	nextServer                   int
+}
+
+// worker sends its share of a stream from one goroutine. Responses arrive on the links' goroutines.
+type worker struct {
+	generator   *Generator
+	stream      *Stream
+	protocol    protocol
+	channels    []*channel
+	nextChannel int
+	batch       [maxBatchSize]request
+	messages    [maxBatchSize][]byte
+	// completed is signaled when outstandingCount decreases.
+	completed        chan struct{}
+	outstandingCount atomic.Int64
+
+	// mutex guards recorder, the channels' requests and calls of protocol.checkResponse.
+	mutex    sync.Mutex
+	recorder recorder
+}
+
+// runOpenLoop sends each request at its scheduled time, whatever happened to the earlier ones.
+func (w *worker) runOpenLoop(ctx context.Context, first, stride int) {
+	// The runtime's timers round short sleeps up to a millisecond, so the thread sleeps itself.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	count, now := 0, w.generator.readClock()
+	for scheduledAt := range w.stream.Schedule.listTimes(first, stride) {
+		if count == maxBatchSize || scheduledAt > now {
+			w.sendBatch(count)
+			count = 0
+			if now = w.sleepUntil(ctx, scheduledAt); ctx.Err() != nil {
+				return
+			}
+		}
+		if now-scheduledAt > w.generator.config.Timeout {
+			w.skipRequest(scheduledAt)
+			continue
+		}
+		w.batch[count] = request{scheduledAt: scheduledAt}
+		count++
+	}
+	w.sendBatch(count)
+}
+
+func (w *worker) sleepUntil(ctx context.Context, deadline time.Duration) (now time.Duration) {
+	for now = w.generator.readClock(); now < deadline && ctx.Err() == nil; now = w.generator.readClock() {
+		duration := unix.NsecToTimespec(int64(min(max(deadline-now, minSleep), pollInterval)))
+		_ = unix.Nanosleep(&duration, nil) // An interrupted sleep is repeated.
+	}
+	return now
+}
+
+// skipRequest counts a request as lost that timed out before the worker could send it.
+func (w *worker) skipRequest(scheduledAt time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.recorder.recordSkipped(scheduledAt)
+}
+
+// runClosedLoop keeps window requests in flight until deadline, or until it has sent requestCount.
+func (w *worker) runClosedLoop(ctx context.Context, window int, deadline time.Duration, requestCount int) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for now := w.sleepUntil(ctx, 0); now < deadline && requestCount > 0 && ctx.Err() == nil; now = w.generator.readClock() {
+		count := min(window-int(w.outstandingCount.Load()), maxBatchSize, requestCount)
+		if count <= 0 {
+			w.waitForCompletion(ticker)
+			continue
+		}
+		for i := range count {
+			w.batch[i] = request{scheduledAt: now}
+		}
+		w.sendBatch(count)
+		requestCount -= count
+	}
+}
+
+func (w *worker) waitForCompletion(ticker *time.Ticker) {
+	select {
+	case <-w.completed:
+	case <-ticker.C:
+		w.expireRequests()
+	}
+}
+
+// drain waits until every request has a response or has timed out.
+func (w *worker) drain(ctx context.Context) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for w.outstandingCount.Load() > 0 && ctx.Err() == nil {
+		w.waitForCompletion(ticker)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.recorder.finish(w.generator.readClock())
+}
+
+// sendBatch sends the first count requests of w.batch on one channel to one server.
+func (w *worker) sendBatch(count int) {
+	if count == 0 {
+		return
+	}
+	c := w.channels[w.nextChannel%len(w.channels)]
+	w.nextChannel++
+	sentAt := w.generator.readClock()
+	for i := range count {
+		r := &w.batch[i]
+		r.sentAt, r.sequence, r.state = sentAt, c.nextSequence+uint32(i), stateOutstanding
+		w.messages[i] = w.protocol.appendRequest(w.messages[i][:0], r)
+	}
+	w.mutex.Lock()
+	for i := range count {
+		if len(c.requests) < idCount {
+			c.requests = append(c.requests, request{})
+		}
+		slot := &c.requests[uint16(w.batch[i].sequence)]
+		if slot.state != stateOutstanding {
+			w.outstandingCount.Add(1)
+		}
+		*slot = w.batch[i]
+		w.recorder.recordSent(slot)
+	}
+	c.nextSequence += uint32(count)
+	w.mutex.Unlock()
+	c.link.send(w.messages[:count], c.nextServer%len(w.stream.Servers))
+	c.nextServer++
+}
+
+// receiveResponses handles messages that arrived on c.
+func (w *worker) receiveResponses(c *channel, responses [][]byte) {
+	receivedAt := w.generator.readClock()
+	w.mutex.Lock()
+	for _, response := range responses {
+		if len(response) < dnswire.HeaderSize || int(dnswire.GetID(response)) >= len(c.requests) {
+			continue
+		}
+		r := &c.requests[dnswire.GetID(response)]
+		// A request that was sent after receivedAt, while this call waited for the mutex, is unrelated.
+		if r.state == stateFree || r.sentAt > receivedAt {
+			continue
+		}
+		result := w.protocol.checkResponse(r, response, receivedAt)
+		if result == outcomeUnrelated {
+			continue
+		}
+		if result == outcomeWrong || receivedAt-r.scheduledAt <= w.generator.config.Timeout {
+			w.recorder.recordOutcome(r, result, receivedAt)
+		}
+		if r.state == stateOutstanding {
+			w.outstandingCount.Add(-1)
+		}
+		*r = request{}
+	}
+	w.mutex.Unlock()
+	select {
+	case w.completed <- struct{}{}:
+	default:
+	}
+}
+
+func (w *worker) expireRequests() {
+	threshold := w.generator.readClock() - w.generator.config.Timeout
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, c := range w.channels {
+		if c.nextSequence-c.oldestSequence > idCount {
+			c.oldestSequence = c.nextSequence - idCount
+		}
+		for ; c.oldestSequence != c.nextSequence; c.oldestSequence++ {
+			r := &c.requests[uint16(c.oldestSequence)]
+			if r.state != stateOutstanding {
+				continue
+			}
+			if r.scheduledAt > threshold {
+				break
+			}
+			r.state = stateExpired
+			w.outstandingCount.Add(-1)
+		}
+	}
+}

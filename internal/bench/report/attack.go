@@ -1,0 +1,46 @@
+package report
+
+import (
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// Attack describes what was done to the cluster during a run. Times are offsets from its start.
+type Attack struct {
+	// Capacity is the measured rate of correct lookups per second; 0 if the rate was given.
+	Capacity float64 `json:"capacity"`
+	// Rounds has one element for each set of targets.
+	Rounds []Round `json:"rounds"`
+	// Groups[s] lists the servers of shard s.
+	Groups [][model.GroupSize]model.ServerID `json:"groups"`
+	// Before is the period before the first round. Steady is the attack without its onset.
+	Before Period  `json:"before"`
+	Steady Period  `json:"steady"`
+	Floods []Flood `json:"floods,omitempty"`
+}
+
+// Round is the time for which a set of servers was attacked.
+type Round struct {
+	From    time.Duration    `json:"from_ns"`
+	To      time.Duration    `json:"to_ns"`
+	Targets []model.ServerID `json:"targets"`
+}
+
+// Period is the usage of the server processes in part of a run.
+type Period struct {
+	From      time.Duration  `json:"from_ns"`
+	To        time.Duration  `json:"to_ns"`
+	Processes []ProcessUsage `json:"processes"`
+}
+
+// Flood is the traffic that one port received.
+type Flood struct {
+	Address string  `json:"address"`
+	Seconds float64 `json:"seconds"`
+	// SentCount counts datagrams, or TCP connection attempts.
+	SentCount uint64 `json:"sent_count"`
+	// DropCount counts the datagrams that the port's sockets dropped, those of other senders too,
+	// or the connections that were refused, timed out or closed by the server.
+	DropCount uint64 `json:"drop_count"`
+}
