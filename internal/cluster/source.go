@@ -28,10 +28,11 @@ func (r *Routes) PreferStateSource(server model.ServerID) { r.stateSource.Store(
 // FetchState implements meta.Source. If no server has minimumVersion it returns the newest found.
 func (r *Routes) FetchState(ctx context.Context, knownVersion, minimumVersion model.CatalogVersion) ([]byte, error) {
 	targets := r.appendTargets(nil, model.ServerID(r.stateSource.Load()))
-	seeds := sampleSeeds(r.seeds)
-	for _, server := range sample(r.cache.GetState().Servers) {
+	seeds, servers := shuffleSeeds(r.seeds), r.cache.GetState().Servers
+	seeds = seeds[:min(len(seeds), maxSampledTargets)]
+	for _, index := range rand.Perm(len(servers))[:min(len(servers), maxSampledTargets)] {
 		// Seeds alternate with known servers, since either list may be wholly outdated.
-		if targets = r.appendTargets(targets, server.ID); len(seeds) > 0 {
+		if targets = r.appendTargets(targets, servers[index].ID); len(seeds) > 0 {
 			targets, seeds = append(targets, seeds[0]), seeds[1:]
 		}
 	}
@@ -69,17 +70,10 @@ func (r *Routes) appendTargets(targets []transport.Target, servers ...model.Serv
 	return targets
 }
 
-func sampleSeeds(seeds []netip.AddrPort) (targets []transport.Target) {
-	for _, address := range sample(seeds) {
-		targets = append(targets, transport.Target{Address: address})
+// shuffleSeeds returns the seeds in random order.
+func shuffleSeeds(seeds []netip.AddrPort) (targets []transport.Target) {
+	for _, index := range rand.Perm(len(seeds)) {
+		targets = append(targets, transport.Target{Address: seeds[index]})
 	}
 	return targets
-}
-
-// sample returns up to maxSampledTargets random elements.
-func sample[T any](elements []T) (chosen []T) {
-	for _, index := range rand.Perm(len(elements))[:min(len(elements), maxSampledTargets)] {
-		chosen = append(chosen, elements[index])
-	}
-	return chosen
 }

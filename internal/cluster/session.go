@@ -1,0 +1,88 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+
+	"github.com/stripedns/stripedns/internal/lookup"
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/pki"
+	"github.com/stripedns/stripedns/internal/transport"
+)
+
+// Session is one process's access to a cluster. The embedded Client is its model.Store and model.Scanner.
+type Session struct {
+	*Client
+	Peer    *transport.Peer
+	Routes  *Routes
+	Engine  *lookup.Engine
+	Catalog *meta.Catalog
+}
+
+// Options configures Open.
+type Options struct {
+	Peer *transport.Peer
+	// State is any metadata of the cluster, however old.
+	State *meta.State
+	// Seeds are peer addresses to ask for metadata, besides those in State.
+	Seeds []netip.AddrPort
+	// Lookup configures the engine; Open sets its Transport and Router.
+	Lookup lookup.Options
+	Logger *slog.Logger
+}
+
+// Open assembles a session, which owns options.Peer from then on. It sends nothing.
+func Open(options Options) (*Session, error) {
+	cache := meta.NewCache(options.State)
+	routes := NewRoutes(options.Peer, cache, options.Seeds, options.Logger)
+	engineOptions := options.Lookup
+	engineOptions.Transport, engineOptions.Router = options.Peer, routes
+	engineOptions.OnCatalog = func(version model.CatalogVersion, server model.ServerID) {
+		if version > cache.GetState().Version {
+			routes.PreferStateSource(server)
+		}
+		if options.Lookup.OnCatalog != nil {
+			options.Lookup.OnCatalog(version, server)
+		}
+	}
+	engine := lookup.NewEngine(engineOptions)
+	client, err := NewClient(routes, engine)
+	if err != nil {
+		options.Peer.Close()
+		return nil, err
+	}
+	catalog := meta.NewCatalog(client, cache, meta.Options{Source: routes})
+	return &Session{Client: client, Peer: options.Peer, Routes: routes, Engine: engine, Catalog: catalog}, nil
+}
+
+// Connect opens a session for a process with no stored metadata, which it fetches from one of the
+// servers at seeds. That copy can be slightly old; Catalog.Refresh returns a current one.
+func Connect(ctx context.Context, credentials *pki.Credentials, seeds []netip.AddrPort, logger *slog.Logger) (*Session, error) {
+	if len(seeds) == 0 {
+		return nil, errors.New("connect to the cluster: no server address")
+	}
+	peer := transport.NewPeer(credentials, logger)
+	encoded, _, err := fetchNewestState(ctx, peer, shuffleSeeds(seeds), 0, 0)
+	var state *meta.State
+	if err == nil {
+		state, err = meta.DecodeState(encoded)
+	}
+	if err != nil {
+		peer.Close()
+		return nil, fmt.Errorf("connect to the cluster: %w", err)
+	}
+	return Open(Options{Peer: peer, State: state, Seeds: seeds, Logger: logger})
+}
+
+// Close closes everything that the session holds.
+func (s *Session) Close() error {
+	err := s.Client.Close()
+	s.Engine.Close()
+	s.Routes.Close()
+	s.Peer.Close()
+	return err
+}
