@@ -4,9 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
+	"os"
 	"path/filepath"
-
-	"github.com/google/renameio/v2"
+	"syscall"
 
 	"github.com/stripedns/stripedns/internal/model"
 )
@@ -28,14 +29,6 @@ type Cluster struct {
 	// Authority is the file with the key that signs certificates. Only commands that issue a
 	// certificate read it. LoadCluster resolves it relative to cluster.json.
 	Authority string `json:"authority,omitempty"`
-}
-
-// TSIG is a shared key that signs DNS messages.
-type TSIG struct {
-	Name      string `json:"name"`
-	Algorithm string `json:"algorithm"`
-	// Secret is in base64.
-	Secret string `json:"secret"`
 }
 
 // Node is a server or a gateway. Only `dev` fills in PID, DataDir, Command and Log.
@@ -86,15 +79,40 @@ func (c *Cluster) Save(path string) error {
 	return WriteSecretFile(path, append(content, '\n'))
 }
 
-// WriteSecretFile replaces the file at path atomically, with mode 0600.
-func WriteSecretFile(path string, content []byte) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+// AllNodes iterates over the servers, then the gateways.
+func (c *Cluster) AllNodes() iter.Seq2[Role, *Node] {
+	return func(yield func(Role, *Node) bool) {
+		for i := range c.Nodes {
+			if !yield(RoleServer, &c.Nodes[i]) {
+				return
+			}
+		}
+		for i := range c.Gateways {
+			if !yield(RoleGateway, &c.Gateways[i]) {
+				return
+			}
+		}
+	}
+}
+
+// EditCluster applies edit to the cluster file at path and saves the result. Concurrent edits are
+// serialized.
+func EditCluster(path string, edit func(*Cluster) error) error {
+	// The lock is on the directory, because the file is replaced.
+	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Cleanup() }()
-	if _, err := file.Write(content); err != nil {
+	defer directory.Close()
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", directory.Name(), err)
+	}
+	cluster, err := LoadCluster(path)
+	if err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := edit(cluster); err != nil {
+		return err
+	}
+	return cluster.Save(path)
 }

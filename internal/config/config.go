@@ -140,22 +140,23 @@ func Load(path string) (Config, error) {
 	if err := DecodeTOMLFile(path, &config); err != nil {
 		return Config{}, err
 	}
+	return config.resolve(path)
+}
+
+// resolve returns a validated copy whose relative paths are resolved against the file at path.
+func (c *Config) resolve(path string) (Config, error) {
 	directory, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return Config{}, err
 	}
-	config.ResolvePaths(directory)
-	if err := config.Validate(); err != nil {
+	resolved := *c
+	for _, field := range []*string{&resolved.DataDir, &resolved.StateDir, &resolved.Credentials, &resolved.TLS.Certificate, &resolved.TLS.Key} {
+		*field = resolvePath(directory, *field)
+	}
+	if err := resolved.Validate(); err != nil {
 		return Config{}, &FileError{Path: path, Err: err}
 	}
-	return config, nil
-}
-
-// ResolvePaths makes each relative path relative to directory.
-func (c *Config) ResolvePaths(directory string) {
-	for _, path := range []*string{&c.DataDir, &c.StateDir, &c.Credentials, &c.TLS.Certificate, &c.TLS.Key} {
-		*path = resolvePath(directory, *path)
-	}
+	return resolved, nil
 }
 
 func resolvePath(directory, path string) string {

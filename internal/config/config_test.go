@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -42,7 +43,7 @@ func TestLoadAppliesDefaultsInEveryEncoding(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	marshaled, err := expected.Marshal()
+	marshaled, err := toml.Marshal(&expected)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -124,7 +125,7 @@ func FuzzDecodeTOML(f *testing.F) {
 		if decodeTOML("fuzz", content, &decoded) != nil || decoded.Validate() != nil {
 			return
 		}
-		marshaled, err := decoded.Marshal()
+		marshaled, err := toml.Marshal(&decoded)
 		if err != nil {
 			t.Fatal(err)
 		}

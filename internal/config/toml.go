@@ -4,31 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
-
-// FileError locates a problem in a file.
-type FileError struct {
-	Path string
-	// Line counts from 1; it is 0 if the problem has no single line.
-	Line int
-	Err  error
-}
-
-func (e *FileError) Error() string {
-	if e.Line == 0 {
-		return fmt.Sprintf("%s: %v", e.Path, e.Err)
-	}
-	return fmt.Sprintf("%s:%d: %v", e.Path, e.Line, e.Err)
-}
-
-func (e *FileError) Unwrap() error { return e.Err }
 
 // Duration is a time.Duration that is written with its unit, such as "500ms".
 type Duration struct{ time.Duration }
@@ -42,16 +23,6 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 		return fmt.Errorf("%q is not a duration with a unit, such as \"500ms\" or \"10m\"", text)
 	}
 	return nil
-}
-
-// readText returns the content of the file at path as UTF-8, without a byte order mark.
-func readText(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	return content, err
 }
 
 // DecodeTOMLFile decodes the file at path into the struct that target points to. Keys that the
@@ -85,5 +56,37 @@ func decodeTOML(path string, content []byte, target any) error {
 	return &FileError{Path: path, Err: err}
 }
 
-// Marshal returns the configuration as a TOML file.
-func (c *Config) Marshal() ([]byte, error) { return toml.Marshal(c) }
+// ApplySetting applies one line of TOML, such as `log.level="debug"`.
+func (c *Config) ApplySetting(setting string) error {
+	if err := decodeTOML("", []byte(setting), c); err != nil {
+		return fmt.Errorf("setting %s: %w", setting, errors.Unwrap(err))
+	}
+	return nil
+}
+
+// Save validates the configuration and writes it to path. Relative paths stay relative.
+func (c *Config) Save(path string) error {
+	if _, err := c.resolve(path); err != nil {
+		return err
+	}
+	var content bytes.Buffer
+	if err := c.Encode(&content); err != nil {
+		return err
+	}
+	return WriteSecretFile(path, content.Bytes())
+}
+
+// Encode writes every key as TOML.
+func (c *Config) Encode(output io.Writer) error { return toml.NewEncoder(output).Encode(c) }
+
+// Edit rewrites the configuration file at path, without its comments.
+func Edit(path string, edit func(*Config) error) error {
+	config := Default()
+	if err := DecodeTOMLFile(path, &config); err != nil {
+		return err
+	}
+	if err := edit(&config); err != nil {
+		return err
+	}
+	return config.Save(path)
+}

@@ -40,6 +40,12 @@ func (c *Child) HasExited() bool {
 	}
 }
 
+// Kill sends SIGKILL and waits until the process has exited.
+func (c *Child) Kill() {
+	_ = c.command.Process.Kill() // It fails only if the process has exited.
+	<-c.exited
+}
+
 // Supervisor starts processes and stops them together. It never restarts one. If this process
 // dies, the kernel kills them.
 type Supervisor struct {
@@ -51,8 +57,9 @@ type Supervisor struct {
 // NewSupervisor returns a supervisor with no children.
 func NewSupervisor() *Supervisor { return &Supervisor{} }
 
-// Start runs arguments as a command whose output is appended to the file at logPath.
-func (s *Supervisor) Start(arguments []string, logPath string) (*Child, error) {
+// Start runs arguments as a command whose output is appended to the file at logPath. Each function
+// in prepare may change the command before it starts.
+func (s *Supervisor) Start(arguments []string, logPath string, prepare ...func(*exec.Cmd)) (*Child, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -61,6 +68,9 @@ func (s *Supervisor) Start(arguments []string, logPath string) (*Child, error) {
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	for _, change := range prepare {
+		change(command)
+	}
 	child := &Child{command: command, logPath: logPath, exited: make(chan struct{})}
 
 	s.mutex.Lock()

@@ -146,13 +146,7 @@ func (p *Process) LoadConfig() config.Config {
 // EditConfig rewrites the configuration file. The change takes effect at the next start.
 func (p *Process) EditConfig(edit func(*config.Config)) {
 	p.cluster.t.Helper()
-	edited := p.LoadConfig()
-	edit(&edited)
-	content, err := edited.Marshal()
-	if err == nil {
-		err = config.WriteSecretFile(p.ConfigPath(), content)
-	}
-	if err != nil {
+	if err := config.Edit(p.ConfigPath(), func(edited *config.Config) error { edit(edited); return nil }); err != nil {
 		p.cluster.t.Fatal(err)
 	}
 }
