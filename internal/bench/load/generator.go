@@ -110,7 +110,7 @@ func (g *Generator) addStream(stream *Stream, newProtocol func() protocol) error
 
 // addWorker opens enough channels that no message ID is reused within the timeout at rate.
 func (g *Generator) addWorker(stream *Stream, p protocol, rate float64) (*worker, error) {
-	w := &worker{generator: g, stream: stream, protocol: p, completed: make(chan struct{}, 1)}
+	w := &worker{generator: g, stream: stream, protocol: p}
 	w.recorder.series.Name = stream.Name
 	g.workers = append(g.workers, w)
 	channelCount := 1 + int(rate*g.config.Timeout.Seconds()/idCount)
@@ -120,7 +120,7 @@ func (g *Generator) addWorker(stream *Stream, p protocol, rate float64) (*worker
 	for range channelCount {
 		c := &channel{nextServer: len(w.channels) + len(g.workers)}
 		var err error
-		c.link, err = openLink(stream, g.config.Timeout, func(responses [][]byte) { w.receiveResponses(c, responses) })
+		c.link, err = openLink(stream, g.config.Timeout, func(responses []response) { w.receiveResponses(c, responses) })
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", stream.Name, err)
 		}

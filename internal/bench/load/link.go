@@ -13,14 +13,22 @@ type link interface {
 	// send transmits messages to the server at serverIndex without blocking. It may reorder the
 	// slice, and does not retain the messages.
 	send(messages [][]byte, serverIndex int)
+	// poll delivers the queued responses, unless the link's own goroutines do that.
+	poll()
 	// getDropCount returns the number of messages that the link's own queues dropped.
 	getDropCount() uint64
 	// close returns once the link's goroutines have ended.
 	close()
 }
 
+// response is a received message and the time for which it has been queued.
+type response struct {
+	message []byte
+	age     time.Duration
+}
+
 // receiveFunc is called with responses, from any goroutine. It does not retain them.
-type receiveFunc func(responses [][]byte)
+type receiveFunc func(responses []response)
 
 func openLink(stream *Stream, timeout time.Duration, receive receiveFunc) (link, error) {
 	switch stream.Transport {
@@ -35,38 +43,39 @@ func openLink(stream *Stream, timeout time.Duration, receive receiveFunc) (link,
 
 const socketBufferBytes = 4 << 20
 
-// udpLink is one socket.
+// udpLink is one socket. The worker polls it between sends and the kernel records arrival times,
+// so a response wakes no thread: a wake-up costs both sides more than a lookup.
 type udpLink struct {
-	conn    *udp.Conn
-	writer  *udp.Writer
-	servers []netip.AddrPort
-	done    chan struct{}
+	conn      *udp.Conn
+	reader    *udp.Reader
+	writer    *udp.Writer
+	servers   []netip.AddrPort
+	receive   receiveFunc
+	responses []response
 }
 
 func openUDPLink(servers []netip.AddrPort, receive receiveFunc) (link, error) {
-	conn, err := udp.Listen(netip.AddrPort{}, udp.Options{ReceiveBufferBytes: socketBufferBytes, SendBufferBytes: socketBufferBytes, Segmentation: true})
+	conn, err := udp.Listen(netip.AddrPort{}, udp.Options{
+		ReceiveBufferBytes: socketBufferBytes, SendBufferBytes: socketBufferBytes, Segmentation: true, Timestamps: true,
+	})
 	if err != nil {
 		return nil, err
 	}
-	l := &udpLink{conn: conn, writer: conn.NewWriter(), servers: servers, done: make(chan struct{})}
-	go l.readResponses(receive)
-	return l, nil
+	return &udpLink{conn: conn, reader: conn.NewReader(maxBatchSize, udpPayloadSize), writer: conn.NewWriter(), servers: servers, receive: receive}, nil
 }
 
-func (l *udpLink) readResponses(receive receiveFunc) {
-	defer close(l.done)
-	reader := l.conn.NewReader(maxBatchSize, udpPayloadSize)
-	var responses [][]byte
-	for {
-		messages, err := reader.Read()
-		if err != nil {
+func (l *udpLink) poll() {
+	for isBacklogged := true; isBacklogged; isBacklogged = l.reader.IsBacklogged() {
+		messages, err := l.reader.TryRead()
+		if err != nil || len(messages) == 0 {
 			return
 		}
-		responses = responses[:0]
+		now := time.Now()
+		l.responses = l.responses[:0]
 		for i := range messages {
-			responses = append(responses, messages[i].Data)
+			l.responses = append(l.responses, response{messages[i].Data, messages[i].GetAge(now)})
 		}
-		receive(responses)
+		l.receive(l.responses)
 	}
 }
 
@@ -84,7 +93,4 @@ func (l *udpLink) getDropCount() uint64 {
 	return stats.ReceiveDropCount + stats.SendDropCount
 }
 
-func (l *udpLink) close() {
-	_ = l.conn.Close()
-	<-l.done
-}
+func (l *udpLink) close() { _ = l.conn.Close() }

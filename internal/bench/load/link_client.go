@@ -56,12 +56,14 @@ func (l *clientLink) lookUp(query *dns.Msg) error {
 		return err
 	}
 	result.Message.Id, result.Message.Question = query.Id, query.Question
-	response, err := result.Message.Pack()
+	packed, err := result.Message.Pack()
 	if err == nil {
-		l.receive([][]byte{response})
+		l.receive([]response{{message: packed}})
 	}
 	return err
 }
+
+func (l *clientLink) poll() {}
 
 func (l *clientLink) getDropCount() uint64 { return l.dropCount.Load() }
 

@@ -81,7 +81,7 @@ func (l *tcpLink) readResponses(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	reader := bufio.NewReaderSize(conn, dnswire.MaxMessageSize+2)
-	responses := make([][]byte, 1)
+	responses := make([]response, 1)
 	for {
 		prefix, err := reader.Peek(2)
 		if err != nil {
@@ -91,11 +91,13 @@ func (l *tcpLink) readResponses(ctx context.Context, conn net.Conn) {
 		if err != nil {
 			return
 		}
-		responses[0] = frame[2:]
+		responses[0].message = frame[2:]
 		l.receive(responses)
 		_, _ = reader.Discard(len(frame)) // The bytes are buffered.
 	}
 }
+
+func (l *tcpLink) poll() {}
 
 func (l *tcpLink) getDropCount() uint64 { return l.dropCount.Load() }
 

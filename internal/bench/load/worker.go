@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,9 +18,10 @@ const (
 	// maxBatchSize bounds the requests of one system call.
 	maxBatchSize = 64
 	// minSleep bounds the sender's wake-ups. It adds up to that much to each latency.
-	minSleep = 50 * time.Microsecond
-	// pollInterval is how often a waiting worker checks for cancellation and expired requests.
-	pollInterval = 10 * time.Millisecond
+	minSleep = 150 * time.Microsecond
+	// maxSleep bounds the time for which a response is not read.
+	maxSleep       = 2 * time.Millisecond
+	expiryInterval = 10 * time.Millisecond
 )
 
 // request is one lookup or update. Times are offsets from the start of the run.
@@ -70,9 +70,11 @@ type channel struct {
 	// Requests from oldestSequence up to nextSequence may be outstanding.
 	oldestSequence, nextSequence uint32
 	nextServer                   int
+	outstandingCount             atomic.Int64
 }
 
-// worker sends its share of a stream from one goroutine. Responses arrive on the links' goroutines.
+// worker sends its share of a stream from one goroutine, which also polls for UDP responses.
+// Other links deliver responses from their own goroutines.
 type worker struct {
 	generator   *Generator
 	stream      *Stream
@@ -81,9 +83,7 @@ type worker struct {
 	nextChannel int
 	batch       [maxBatchSize]request
 	messages    [maxBatchSize][]byte
-	// completed is signaled when outstandingCount decreases.
-	completed        chan struct{}
-	outstandingCount atomic.Int64
+	nextExpiry  time.Duration
 
 	// mutex guards recorder, the channels' requests and calls of protocol.checkResponse.
 	mutex    sync.Mutex
@@ -92,15 +92,12 @@ type worker struct {
 
 // runOpenLoop sends each request at its scheduled time, whatever happened to the earlier ones.
 func (w *worker) runOpenLoop(ctx context.Context, first, stride int) {
-	// The runtime's timers round short sleeps up to a millisecond, so the thread sleeps itself.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	count, now := 0, w.generator.readClock()
 	for scheduledAt := range w.stream.Schedule.listTimes(first, stride) {
 		if count == maxBatchSize || scheduledAt > now {
 			w.sendBatch(count)
 			count = 0
-			if now = w.sleepUntil(ctx, scheduledAt); ctx.Err() != nil {
+			if now = w.pollUntil(ctx, scheduledAt); ctx.Err() != nil {
 				return
 			}
 		}
@@ -114,12 +111,45 @@ func (w *worker) runOpenLoop(ctx context.Context, first, stride int) {
 	w.sendBatch(count)
 }
 
-func (w *worker) sleepUntil(ctx context.Context, deadline time.Duration) (now time.Duration) {
-	for now = w.generator.readClock(); now < deadline && ctx.Err() == nil; now = w.generator.readClock() {
-		duration := unix.NsecToTimespec(int64(min(max(deadline-now, minSleep), pollInterval)))
-		_ = unix.Nanosleep(&duration, nil) // An interrupted sleep is repeated.
+// pollUntil handles responses at least once, and until deadline.
+func (w *worker) pollUntil(ctx context.Context, deadline time.Duration) (now time.Duration) {
+	w.pollChannels()
+	for now = w.generator.readClock(); now < deadline && ctx.Err() == nil; {
+		sleepThread(min(max(deadline-now, minSleep), maxSleep))
+		if now = w.generator.readClock(); now < deadline {
+			w.pollChannels()
+		}
 	}
 	return now
+}
+
+// sleepThread is time.Sleep without the runtime's timers, which round up to a millisecond.
+func sleepThread(duration time.Duration) {
+	timespec := unix.NsecToTimespec(int64(duration))
+	_ = unix.Nanosleep(&timespec, nil) // Callers read the clock afterwards.
+}
+
+// pollChannels reads the links that have requests outstanding. Once per expiryInterval it reads
+// all, for late responses, and expires requests.
+func (w *worker) pollChannels() {
+	now := w.generator.readClock()
+	isExpiryDue := now >= w.nextExpiry
+	for _, c := range w.channels {
+		if isExpiryDue || c.outstandingCount.Load() > 0 {
+			c.link.poll()
+		}
+	}
+	if isExpiryDue {
+		w.expireRequests(now - w.generator.config.Timeout)
+		w.nextExpiry = now + expiryInterval
+	}
+}
+
+func (w *worker) countOutstanding() (count int) {
+	for _, c := range w.channels {
+		count += int(c.outstandingCount.Load())
+	}
+	return count
 }
 
 // skipRequest counts a request as lost that timed out before the worker could send it.
@@ -131,12 +161,10 @@ func (w *worker) skipRequest(scheduledAt time.Duration) {
 
 // runClosedLoop keeps window requests in flight until deadline, or until it has sent requestCount.
 func (w *worker) runClosedLoop(ctx context.Context, window int, deadline time.Duration, requestCount int) {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	for now := w.sleepUntil(ctx, 0); now < deadline && requestCount > 0 && ctx.Err() == nil; now = w.generator.readClock() {
-		count := min(window-int(w.outstandingCount.Load()), maxBatchSize, requestCount)
+	for now := w.pollUntil(ctx, 0); now < deadline && requestCount > 0 && ctx.Err() == nil; now = w.pollUntil(ctx, 0) {
+		count := min(window-w.countOutstanding(), maxBatchSize, requestCount)
 		if count <= 0 {
-			w.waitForCompletion(ticker)
+			sleepThread(minSleep)
 			continue
 		}
 		for i := range count {
@@ -147,20 +175,10 @@ func (w *worker) runClosedLoop(ctx context.Context, window int, deadline time.Du
 	}
 }
 
-func (w *worker) waitForCompletion(ticker *time.Ticker) {
-	select {
-	case <-w.completed:
-	case <-ticker.C:
-		w.expireRequests()
-	}
-}
-
 // drain waits until every request has a response or has timed out.
 func (w *worker) drain(ctx context.Context) {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	for w.outstandingCount.Load() > 0 && ctx.Err() == nil {
-		w.waitForCompletion(ticker)
+	for w.pollChannels(); w.countOutstanding() > 0 && ctx.Err() == nil; w.pollChannels() {
+		sleepThread(maxSleep)
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -187,7 +205,7 @@ func (w *worker) sendBatch(count int) {
 		}
 		slot := &c.requests[uint16(w.batch[i].sequence)]
 		if slot.state != stateOutstanding {
-			w.outstandingCount.Add(1)
+			c.outstandingCount.Add(1)
 		}
 		*slot = w.batch[i]
 		w.recorder.recordSent(slot)
@@ -199,10 +217,12 @@ func (w *worker) sendBatch(count int) {
 }
 
 // receiveResponses handles messages that arrived on c.
-func (w *worker) receiveResponses(c *channel, responses [][]byte) {
+func (w *worker) receiveResponses(c *channel, responses []response) {
 	receivedAt := w.generator.readClock()
 	w.mutex.Lock()
-	for _, response := range responses {
+	defer w.mutex.Unlock()
+	for _, received := range responses {
+		response := received.message
 		if len(response) < dnswire.HeaderSize || int(dnswire.GetID(response)) >= len(c.requests) {
 			continue
 		}
@@ -215,23 +235,20 @@ func (w *worker) receiveResponses(c *channel, responses [][]byte) {
 		if result == outcomeUnrelated {
 			continue
 		}
-		if result == outcomeWrong || receivedAt-r.scheduledAt <= w.generator.config.Timeout {
-			w.recorder.recordOutcome(r, result, receivedAt)
+		// The age comes from the wall clock, so it affects the latency but never the verification.
+		arrivedAt := max(r.sentAt, receivedAt-max(0, received.age))
+		if result == outcomeWrong || arrivedAt-r.scheduledAt <= w.generator.config.Timeout {
+			w.recorder.recordOutcome(r, result, arrivedAt)
 		}
 		if r.state == stateOutstanding {
-			w.outstandingCount.Add(-1)
+			c.outstandingCount.Add(-1)
 		}
 		*r = request{}
 	}
-	w.mutex.Unlock()
-	select {
-	case w.completed <- struct{}{}:
-	default:
-	}
 }
 
-func (w *worker) expireRequests() {
-	threshold := w.generator.readClock() - w.generator.config.Timeout
+// expireRequests stops waiting for the requests that were scheduled before threshold.
+func (w *worker) expireRequests(threshold time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, c := range w.channels {
@@ -247,7 +264,7 @@ func (w *worker) expireRequests() {
 				break
 			}
 			r.state = stateExpired
-			w.outstandingCount.Add(-1)
+			c.outstandingCount.Add(-1)
 		}
 	}
 }

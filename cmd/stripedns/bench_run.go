@@ -1,0 +1,200 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/stripedns/stripedns/internal/bench"
+	"github.com/stripedns/stripedns/internal/bench/load"
+	"github.com/stripedns/stripedns/internal/bench/monitor"
+	"github.com/stripedns/stripedns/internal/bench/report"
+	"github.com/stripedns/stripedns/internal/config"
+)
+
+// benchKeyVariable holds a TSIG key. A flag would show the secret in the process list.
+const benchKeyVariable = "STRIPEDNS_BENCH_TSIG"
+
+// registerWorkloadFlags adds the flags that `bench run` and `bench attack` share.
+func registerWorkloadFlags(flags *pflag.FlagSet, workload *load.Config) {
+	*workload = load.NewConfig(nil)
+	flags.Float64Var(&workload.ZipfExponent, "zipf", workload.ZipfExponent, "Zipf exponent of the names' popularity; 0 is uniform")
+	flags.Float64Var(&workload.NonexistentPercent, "nonexistent", workload.NonexistentPercent, "percentage of lookups for names that do not exist")
+	flags.StringVar((*string)(&workload.UpdatePattern), "update-pattern", string(workload.UpdatePattern), "one-name, two-name or hot-name")
+	flags.StringVar((*string)(&workload.Updates.Transport), "update-transport", string(load.UDP), "udp or tcp")
+	flags.DurationVar(&workload.Timeout, "timeout", workload.Timeout, "latency above which a request counts as lost")
+}
+
+type benchRunFlags struct {
+	zone                     benchZoneFlags
+	output                   benchOutputFlags
+	workload                 load.Config
+	lookups                  load.Stream
+	clusterPath, frontEnds   string
+	servers                  []string
+	pids                     []int
+	rate, updateRate, start  string
+	duration                 time.Duration
+	skipFinalCheck, showLive bool
+}
+
+func newBenchRunCommand() *cobra.Command {
+	var f benchRunFlags
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Send lookups and updates to DNS servers and verify every answer",
+		Long: `Send lookups and updates to DNS servers that serve a zone from "bench generate".
+
+Latency counts from the scheduled send time. A lost, failed or wrong answer counts as infinite.
+The exit status is not 0 if any answer is wrong. Without --cluster, updates are signed with the key
+in the environment variable ` + benchKeyVariable + `, as ALGORITHM:NAME:SECRET.`,
+		Example: `  stripedns bench run --cluster dev/cluster.json --zone bench.zone --rate 50000 --update-rate 500
+  stripedns bench run --server 127.0.0.1:5353 --pid 4211 --zone bench.zone --outstanding 256
+  stripedns bench run --cluster dev/cluster.json --zone bench.zone --rate 600000:10s,90000:10s`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },
+	}
+	flags := command.Flags()
+	f.zone.register(command)
+	f.output.register(flags)
+	registerWorkloadFlags(flags, &f.workload)
+	flags.StringVar(&f.clusterPath, "cluster", "", "take addresses, the TSIG key and the processes to observe from this cluster.json `FILE`")
+	flags.StringVar(&f.frontEnds, "front-ends", "servers", "which processes of --cluster receive the requests: servers, gateways or all")
+	flags.StringSliceVar(&f.servers, "server", nil, "send the requests to these `HOST:PORT` addresses instead")
+	flags.IntSliceVar(&f.pids, "pid", nil, "also count the CPU time and memory of these processes")
+	flags.StringVar(&f.rate, "rate", "10000", "lookups per second, or phases as RATE:DURATION,...")
+	flags.IntVar(&f.lookups.Outstanding, "outstanding", 0, "measure capacity: keep this many lookups in flight instead of following --rate")
+	flags.StringVar((*string)(&f.lookups.Transport), "transport", string(load.UDP), "udp, tcp, or client for the hedging Go client")
+	flags.IntVar(&f.lookups.WorkerCount, "workers", 0, "threads that send lookups; 0 follows the rate and the cores")
+	flags.StringVar(&f.updateRate, "update-rate", "0", "updates per second, or phases as RATE:DURATION,...")
+	flags.IntVar(&f.workload.Updates.Outstanding, "update-outstanding", 0, "keep this many updates in flight instead of following --update-rate")
+	flags.DurationVar(&f.duration, "duration", 10*time.Second, "duration of a rate without phases")
+	flags.StringVar(&f.start, "start", "", "start at this `TIME`, in RFC 3339 or Unix seconds; the generators of a run need the same")
+	flags.IntVar(&f.workload.GeneratorIndex, "generator-index", 0, "position of this process among the generators of the run, from 0")
+	flags.IntVar(&f.workload.GeneratorCount, "generator-count", 1, "number of generator processes in the run; rates are per process")
+	flags.BoolVar(&f.skipFinalCheck, "no-final-check", false, "do not look up every updated name after the load")
+	flags.BoolVar(&f.showLive, "live", false, "print each second's figures to standard error")
+	command.MarkFlagsOneRequired("cluster", "server")
+	command.MarkFlagsMutuallyExclusive("rate", "outstanding")
+	command.MarkFlagsMutuallyExclusive("update-rate", "update-outstanding")
+	command.MarkFlagsMutuallyExclusive("server", "front-ends")
+	return command
+}
+
+func (f *benchRunFlags) run(command *cobra.Command) (err error) {
+	var cluster *config.Cluster
+	if f.clusterPath != "" {
+		if cluster, err = config.LoadCluster(f.clusterPath); err != nil {
+			return err
+		}
+	}
+	if err := f.completeWorkload(cluster); err != nil {
+		return err
+	}
+	benchmark := bench.Benchmark{Load: f.workload, Monitor: monitor.New(cluster, f.pids), SkipFinalCheck: f.skipFinalCheck}
+	defer benchmark.Monitor.Close()
+	if f.showLive {
+		benchmark.During = func(ctx context.Context, generator *load.Generator) error {
+			bench.PrintLiveFigures(ctx, command.ErrOrStderr(), generator, f.workload.GetDuration(), nil)
+			return nil
+		}
+	}
+	result, err := benchmark.Run(command.Context())
+	if err != nil {
+		return err
+	}
+	if err := f.output.writeResult(command, result); err != nil {
+		return err
+	}
+	for _, series := range result.Series {
+		if total := report.MergeHistograms(series.Intervals); total.Correct == 0 {
+			return fmt.Errorf("%s: none of %d requests succeeded: check the addresses, the zone and the key", series.Name, total.Scheduled)
+		}
+	}
+	return nil
+}
+
+func (f *benchRunFlags) completeWorkload(cluster *config.Cluster) (err error) {
+	workload := &f.workload
+	if workload.Zone, err = f.zone.loadZone(); err != nil {
+		return err
+	}
+	if f.lookups.Servers, err = f.listServers(cluster); err != nil {
+		return err
+	}
+	if workload.Start, err = parseStartTime(f.start); err != nil {
+		return err
+	}
+	if err := scheduleStream(&f.lookups, f.rate, f.duration); err != nil {
+		return fmt.Errorf("--rate: %w", err)
+	}
+	f.lookups.Name = report.SeriesLookups
+	workload.Lookups = []load.Stream{f.lookups}
+	// A constant update rate lasts as long as the lookups, whose phases may replace --duration.
+	if err := scheduleStream(&workload.Updates, f.updateRate, cmp.Or(workload.GetDuration(), f.duration)); err != nil {
+		return fmt.Errorf("--update-rate: %w", err)
+	}
+	workload.Updates.Servers = f.lookups.Servers
+	if cluster != nil {
+		workload.TSIG = cluster.TSIG
+	} else if len(workload.Updates.Schedule) > 0 {
+		parts := strings.Split(os.Getenv(benchKeyVariable), ":")
+		if len(parts) != 3 {
+			return errors.New("updates need --cluster, or " + benchKeyVariable + "=ALGORITHM:NAME:SECRET in the environment")
+		}
+		workload.TSIG = config.TSIG{Algorithm: parts[0], Name: parts[1], Secret: parts[2]}
+	}
+	return workload.Validate()
+}
+
+// scheduleStream sets the schedule of stream, unless that would send nothing.
+func scheduleStream(stream *load.Stream, rate string, duration time.Duration) error {
+	schedule, err := load.ParseSchedule(rate, duration)
+	if err == nil && (schedule.GetPeakRate() > 0 || stream.Outstanding != 0) {
+		stream.Schedule = schedule
+	}
+	return err
+}
+
+func (f *benchRunFlags) listServers(cluster *config.Cluster) ([]netip.AddrPort, error) {
+	var nodes []config.Node
+	switch {
+	case len(f.servers) > 0 || cluster == nil:
+		for _, server := range f.servers {
+			nodes = append(nodes, config.Node{DNS: server})
+		}
+	case f.frontEnds == "servers":
+		nodes = cluster.Nodes
+	case f.frontEnds == "gateways":
+		nodes = cluster.Gateways
+	case f.frontEnds == "all":
+		nodes = slices.Concat(cluster.Nodes, cluster.Gateways)
+	default:
+		return nil, fmt.Errorf("--front-ends is %q, expected servers, gateways or all", f.frontEnds)
+	}
+	return load.ResolveDNSAddresses(nodes)
+}
+
+func parseStartTime(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	start, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return start, fmt.Errorf("--start is %q, expected RFC 3339 or Unix seconds", text)
+	}
+	return start, nil
+}
