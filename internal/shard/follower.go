@@ -74,6 +74,16 @@ func (r *replica) wake() {
 	}
 }
 
+// Suspect wakes the shards that server is a member of, because it has started or may have stopped.
+func (h *Host) Suspect(server model.ServerID) {
+	h.beginCall()
+	for _, r := range h.replicas {
+		if r.Membership.hasServer(server) {
+			r.wake()
+		}
+	}
+}
+
 func (r *replica) tickFollower() (isBusy bool) {
 	f, now, tuning := &r.follower, r.host.now, r.host.tuning
 	if f.isQuiet && now-f.heardAt < 3*tuning.IdleHeartbeat {

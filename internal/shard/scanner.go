@@ -32,6 +32,9 @@ type scanner struct {
 	nextPageAt time.Duration
 	// isWaiting says that a page is due at nextPageAt.
 	isWaiting bool
+	// rebuiltCount records were rebuilt since rebuildStart, when no replica was rebuilding.
+	rebuiltCount int
+	rebuildStart time.Duration
 
 	nextScrubAt time.Duration
 	scrubShard  model.ShardID
@@ -59,6 +62,9 @@ func (s *scanner) advance() {
 	s.isWaiting = false
 	isPageInFlight := false
 	var mostDegraded *replica
+	if !slices.ContainsFunc(h.replicas, func(r *replica) bool { return r.Phase == Rebuilding }) {
+		s.rebuiltCount, s.rebuildStart = 0, h.now
+	}
 	for _, r := range h.replicas {
 		if r.scan != nil && h.now-r.scan.sentAt >= h.tuning.getRetryDelay() {
 			r.retryScan()
@@ -86,7 +92,9 @@ func (s *scanner) advance() {
 }
 
 func (r *replica) rebuildNextPage() {
+	countBefore := r.storedCount
 	r.startScan(r.Base, r.Cursor, model.MaxKey, func(last model.Key) {
+		r.host.scanner.rebuiltCount += r.storedCount - countBefore
 		r.Cursor, r.isUnsaved = last.Next(), true
 		r.host.Counters.RebuiltPages.Add(1)
 		if last == model.MaxKey {

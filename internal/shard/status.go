@@ -70,10 +70,11 @@ func (r *replica) getStatus() ReplicaStatus {
 	return status
 }
 
-// Wake ends the quiet period of shard, so that a dead leader is noticed and replaced.
-func (h *Host) Wake(shard model.ShardID) {
-	h.beginCall()
-	if r := h.findReplica(shard); r != nil {
-		r.wake()
+// GetRebuildRate returns the records per second since the present rebuild began; 0 without one.
+func (h *Host) GetRebuildRate() float64 {
+	s := &h.scanner
+	if s.rebuiltCount == 0 || h.now <= s.rebuildStart {
+		return 0
 	}
+	return float64(s.rebuiltCount) / (h.now - s.rebuildStart).Seconds()
 }

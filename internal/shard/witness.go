@@ -145,11 +145,7 @@ func (h *Host) handleCounterQuery(from model.ServerID, sender sighting) {
 	if slices.Contains(h.witness.unanswered, from) {
 		h.witness.queryAt = 0
 	}
-	for _, r := range h.replicas {
-		if r.Membership.hasServer(from) {
-			r.wake()
-		}
-	}
+	h.Suspect(from)
 }
 
 func (h *Host) handleCounterReply(from model.ServerID, reply sighting) {

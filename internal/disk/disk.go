@@ -1,0 +1,154 @@
+// Package disk implements shard.Disk with one Pebble instance and a marker file.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stripedns/stripedns/internal/shard"
+)
+
+// The subdirectories of the data directory.
+const (
+	databaseName   = "pebble"
+	quarantineName = "corrupt"
+)
+
+// Options locates a disk.
+type Options struct {
+	DataDirectory string
+	// MarkerPath must lie outside DataDirectory.
+	MarkerPath string
+	// MemoryBytes is the size of one write buffer. Lookups never read the disk.
+	MemoryBytes int
+	Logger      *slog.Logger
+	// OnFailure is called, from any goroutine, when a write fails or corruption is found. After a
+	// failed write, calls on the Disk may block forever.
+	OnFailure func(error)
+}
+
+// Disk is a server's stored state. One goroutine may use it; its snapshots are concurrent.
+type Disk struct {
+	reader
+	*markerFile
+	database *pebble.DB
+	batch    *pebble.Batch
+}
+
+// Open opens the disk, and creates it if it is missing.
+func Open(options Options) (*Disk, error) {
+	if err := os.MkdirAll(options.DataDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	database, err := pebble.Open(filepath.Join(options.DataDirectory, databaseName), getPebbleOptions(options))
+	if err != nil {
+		return nil, fmt.Errorf("open data directory %s: %w", options.DataDirectory, err)
+	}
+	marker, err := openMarker(options.MarkerPath)
+	if err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return &Disk{reader: reader{database}, markerFile: marker, database: database, batch: database.NewBatch()}, nil
+}
+
+func getPebbleOptions(options Options) *pebble.Options {
+	result := &pebble.Options{
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		Logger:             logger(options),
+		MemTableSize:       uint64(options.MemoryBytes),
+		CacheSize:          1 << 20,
+		// The only reads are rare scans, so more levels of L0 cost little and save rewriting.
+		L0CompactionThreshold: 8, L0StopWritesThreshold: 1000, MemTableStopWritesThreshold: 4,
+		DisableTableStats: true,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					options.OnFailure(err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { options.OnFailure(info.Details) },
+		},
+	}
+	result.Experimental.FileCacheShards = 1
+	// Hashed keys and fragments hardly compress.
+	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	for level := range result.Levels {
+		result.Levels[level].BlockSize = 32 << 10
+	}
+	return result
+}
+
+// IsCorruption reports whether err says that stored bytes have changed.
+func IsCorruption(err error) bool { return pebble.IsCorruptionError(err) }
+
+// Quarantine sets the database of a closed disk aside, in place of the last one that was, so that
+// the disk opens empty. It returns the new location.
+func Quarantine(dataDirectory string) (string, error) {
+	target := filepath.Join(dataDirectory, quarantineName)
+	if err := os.RemoveAll(target); err != nil {
+		return "", err
+	}
+	return target, os.Rename(filepath.Join(dataDirectory, databaseName), target)
+}
+
+// Set implements shard.Disk. Changes to a batch without an index cannot fail.
+func (d *Disk) Set(key, value []byte) { _ = d.batch.Set(key, value, nil) }
+
+// Delete implements shard.Disk.
+func (d *Disk) Delete(key []byte) { _ = d.batch.Delete(key, nil) }
+
+// DeleteRange implements shard.Disk.
+func (d *Disk) DeleteRange(lower, upper []byte) { _ = d.batch.DeleteRange(lower, upper, nil) }
+
+// Commit implements shard.Disk.
+func (d *Disk) Commit(sync bool) error {
+	if d.batch.Empty() {
+		return nil
+	}
+	err := errors.Join(d.batch.Commit(&pebble.WriteOptions{Sync: sync}), d.batch.Close())
+	d.batch = d.database.NewBatch()
+	return err
+}
+
+// NewSnapshot implements shard.Disk.
+func (d *Disk) NewSnapshot() shard.Snapshot { return reader{d.database.NewSnapshot()} }
+
+// Close discards the uncommitted batch. All snapshots must be closed.
+func (d *Disk) Close() error { return errors.Join(d.batch.Close(), d.database.Close(), d.file.Close()) }
+
+type reader struct{ pebble.Reader }
+
+// Scan implements shard.Reader.
+func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	iterator, err := r.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			return errors.Join(err, iterator.Close())
+		}
+	}
+	return iterator.Close()
+}
+
+// logger implements pebble.Logger.
+type logger Options
+
+func (l logger) Infof(format string, arguments ...any) {
+	l.Logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l logger) Errorf(format string, arguments ...any) {
+	l.Logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return, because Pebble would then report a failed write as done.
+func (l logger) Fatalf(format string, arguments ...any) {
+	l.OnFailure(fmt.Errorf(format, arguments...))
+	select {}
+}

@@ -1,0 +1,72 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/stripedns/stripedns/internal/shard"
+	"golang.org/x/sys/unix"
+)
+
+// A marker is its magic with the format version, the incarnation, the counter and a CRC-32. It is
+// overwritten in place, within one sector, which costs less than half of an append.
+const (
+	markerMagic = "sdm1"
+	markerSize  = len(markerMagic) + 8 + 8 + 4
+)
+
+type markerFile struct{ file *os.File }
+
+func openMarker(path string) (*markerFile, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err == nil {
+		err = errors.Join(directory.Sync(), directory.Close())
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &markerFile{file}, nil
+}
+
+func encodeMarker(marker shard.Marker) []byte {
+	encoded := binary.BigEndian.AppendUint64(append(make([]byte, 0, markerSize), markerMagic...), uint64(marker.Incarnation))
+	encoded = binary.BigEndian.AppendUint64(encoded, marker.Counter)
+	return binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
+}
+
+// ReadMarker implements shard.Disk.
+func (m *markerFile) ReadMarker() (shard.Marker, error) {
+	encoded := make([]byte, markerSize)
+	if _, err := m.file.ReadAt(encoded, 0); err != nil && !errors.Is(err, io.EOF) {
+		return shard.Marker{}, err
+	}
+	fields := encoded[len(markerMagic):]
+	marker := shard.Marker{Incarnation: shard.Incarnation(binary.BigEndian.Uint64(fields)), Counter: binary.BigEndian.Uint64(fields[8:])}
+	if string(encodeMarker(marker)) != string(encoded) {
+		return shard.Marker{}, nil
+	}
+	return marker, nil
+}
+
+// WriteMarker implements shard.Disk.
+func (m *markerFile) WriteMarker(marker shard.Marker) error {
+	if _, err := m.file.WriteAt(encodeMarker(marker), 0); err != nil {
+		return err
+	}
+	if err := unix.Fdatasync(int(m.file.Fd())); err != nil {
+		return fmt.Errorf("sync %s: %w", m.file.Name(), err)
+	}
+	return nil
+}

@@ -1,0 +1,226 @@
+// Package node runs a shard.Host on a real disk, clock and network.
+package node
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/disk"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/shard"
+)
+
+const (
+	// maxQueuedTasks bounds the input of the loop. At the limit, Raft connections wait and write
+	// requests are dropped.
+	maxQueuedTasks = 4096
+	// maxBatchDuration ends the input of one flush, so that timers and syncs are not starved.
+	maxBatchDuration = 5 * time.Millisecond
+)
+
+// errStopped means that the storage loop has ended.
+var errStopped = errors.New("the server is stopping")
+
+// Options configures a Node.
+type Options struct {
+	// Host is completed by the Node with Disk, Now and Random.
+	Host shard.Options
+	// Disk is completed by the Node with OnFailure.
+	Disk disk.Options
+}
+
+// Node owns the goroutine that drives the Host.
+type Node struct {
+	options Options
+	logger  *slog.Logger
+	tasks   chan func(*shard.Host)
+	stopped chan struct{}
+	// host is nil until the disk is loaded. Only its Pins and Counters may be used outside the loop.
+	host atomic.Pointer[shard.Host]
+	// purge is the newest call of PurgeZones, which a reopened Host needs too.
+	purge         atomic.Pointer[func(*shard.Host)]
+	droppedWrites atomic.Uint64
+}
+
+// New returns a Node that queues its input until Run.
+func New(options Options) *Node {
+	return &Node{options: options, logger: options.Host.Logger, tasks: make(chan func(*shard.Host), maxQueuedTasks), stopped: make(chan struct{})}
+}
+
+// Run serves until ctx is done or the disk fails. A corrupt disk is set aside and rebuilt.
+func (n *Node) Run(ctx context.Context) error {
+	defer close(n.stopped)
+	for {
+		err := n.runUntilFailure(ctx)
+		if !disk.IsCorruption(err) {
+			return err
+		}
+		location, moveErr := disk.Quarantine(n.options.Disk.DataDirectory)
+		if moveErr != nil {
+			return errors.Join(err, moveErr)
+		}
+		n.logger.Error("the data directory is corrupt; starting with an empty one", "moved_to", location, "error", err)
+	}
+}
+
+func (n *Node) runUntilFailure(ctx context.Context) error {
+	loopContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancel(nil)
+	defer context.AfterFunc(ctx, func() { cancel(errStopped) })()
+	done := make(chan error, 1)
+	go func() { done <- n.runHost(loopContext, cancel) }()
+	var err error
+	select {
+	case err = <-done:
+	case <-loopContext.Done():
+		// After a failed write the loop may be blocked in the disk for good, and is left behind.
+		if err = context.Cause(loopContext); errors.Is(err, errStopped) {
+			err = <-done
+		} else if disk.IsCorruption(err) {
+			<-done
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("storage: %w", err)
+	}
+	return nil
+}
+
+func (n *Node) runHost(ctx context.Context, onFailure func(error)) (err error) {
+	diskOptions := n.options.Disk
+	diskOptions.OnFailure = onFailure
+	opened, err := disk.Open(diskOptions)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, opened.Close()) }()
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	options, start := n.options.Host, time.Now()
+	options.Disk, options.Random = opened, rand.New(rand.NewChaCha8(seed))
+	options.Now = func() time.Duration { return time.Since(start) }
+	host, err := shard.Open(options)
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	n.host.Store(host)
+	n.logger.Info("loaded the data directory", "duration", time.Since(start).Round(time.Millisecond))
+	return n.loop(ctx, host, options.Now)
+}
+
+// loop is the group commit: whatever arrives during one flush shares the next.
+func (n *Node) loop(ctx context.Context, host *shard.Host, now func() time.Duration) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var purged *func(*shard.Host)
+	for {
+		if purge := n.purge.Load(); purge != purged {
+			(*purge)(host)
+			purged = purge
+		}
+		next, err := host.Flush()
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		if delay := next - now(); delay <= 0 {
+			// Lookups go before the backlog.
+			runtime.Gosched()
+		} else if len(n.tasks) == 0 {
+			timer.Reset(delay)
+			select {
+			case task := <-n.tasks:
+				task(host)
+			case <-timer.C:
+			case <-ctx.Done():
+			}
+		}
+		for end := now() + maxBatchDuration; len(n.tasks) > 0 && now() < end; {
+			(<-n.tasks)(host)
+		}
+	}
+}
+
+// enqueue blocks while the queue is full.
+func (n *Node) enqueue(ctx context.Context, task func(*shard.Host)) error {
+	select {
+	case n.tasks <- task:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.stopped:
+		return errStopped
+	}
+}
+
+// tryEnqueue reports whether the queue had room.
+func (n *Node) tryEnqueue(task func(*shard.Host)) bool {
+	select {
+	case n.tasks <- task:
+		return true
+	default:
+		return false
+	}
+}
+
+// call runs task in the loop and returns its result.
+func call[T any](ctx context.Context, n *Node, task func(*shard.Host) (T, error)) (value T, err error) {
+	type result struct {
+		value T
+		err   error
+	}
+	done := make(chan result, 1)
+	err = n.enqueue(ctx, func(host *shard.Host) {
+		value, err := task(host)
+		done <- result{value, err}
+	})
+	if err != nil {
+		return value, err
+	}
+	select {
+	case r := <-done:
+		return r.value, r.err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	case <-n.stopped:
+		return value, errStopped
+	}
+}
+
+// HandleMessage is the transport's handler of messages from other servers.
+func (n *Node) HandleMessage(from model.ServerID, payload []byte) {
+	// It fails only when the server is stopping.
+	_ = n.enqueue(context.Background(), func(host *shard.Host) {
+		if err := host.Receive(from, payload); err != nil {
+			n.logger.Warn("discarded a malformed message", "server", from, "error", err)
+		}
+	})
+}
+
+// HandleWrite is the transport's handler of write requests.
+func (n *Node) HandleWrite(payload []byte, reply func([]byte)) {
+	request, err := shard.DecodeRequest(payload)
+	if err != nil || !n.tryEnqueue(func(host *shard.Host) {
+		host.Submit(request, func(response *shard.Response) { reply(response.Encode()) })
+	}) {
+		n.droppedWrites.Add(1)
+	}
+}
+
+// HandleDisconnect takes the end of a server's connection as a sign that it may have stopped.
+func (n *Node) HandleDisconnect(from model.ServerID) {
+	n.tryEnqueue(func(host *shard.Host) { host.Suspect(from) })
+}
+
+// PurgeZones is shard.Host.PurgeZones. It does not block.
+func (n *Node) PurgeZones(version model.CatalogVersion, isDead func(model.ZoneID) bool) {
+	n.purge.Store(new(func(host *shard.Host) { host.PurgeZones(version, isDead) }))
+	n.tryEnqueue(func(*shard.Host) {})
+}

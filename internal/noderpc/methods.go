@@ -1,0 +1,88 @@
+// Package noderpc declares the RPCs that a storage server answers on its peer port.
+package noderpc
+
+import (
+	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/pki"
+	"github.com/stripedns/stripedns/internal/rebuild"
+	"github.com/stripedns/stripedns/internal/shard"
+	"github.com/stripedns/stripedns/internal/transport"
+)
+
+var (
+	controllers = []pki.Role{pki.RoleServer, pki.RoleAdmin}
+	operators   = []pki.Role{pki.RoleAdmin}
+)
+
+var (
+	// GetStatus describes the server and its replicas.
+	GetStatus = transport.Method[struct{}, Status]{Name: "node.status"}
+	// ScanPinned returns one page of a pinned state. It fails with shard.ErrNotPinned on a member
+	// that has not applied the pin yet, or never will. Pass the pages of a quorum to rebuild.Merge.
+	ScanPinned = transport.Method[ScanRequest, *rebuild.Page]{Name: "node.scan"}
+	// ReleasePin frees a pinned state before its timeout.
+	ReleasePin = transport.Method[Pin, struct{}]{Name: "node.release"}
+	// Adopt makes the server take its slot of a shard over from the present holder. It returns at
+	// once, and may be repeated.
+	Adopt = transport.Method[AdoptRequest, struct{}]{Name: "node.adopt", Roles: controllers}
+	// Repair makes the server verify its record of one key against the other members.
+	Repair = transport.Method[RepairRequest, struct{}]{Name: "node.repair"}
+
+	// Freeze is shard.Host.Freeze.
+	Freeze = transport.Method[model.ShardID, shard.FrozenState]{Name: "node.freeze", Roles: operators}
+	// ReadFrozen is shard.Host.ReadFrozen. It ignores the request's ID and Last.
+	ReadFrozen = transport.Method[ScanRequest, *rebuild.Page]{Name: "node.frozen.read", Roles: operators}
+	// WriteFrozen is shard.Host.WriteFrozen.
+	WriteFrozen = transport.Method[WriteFrozenRequest, struct{}]{Name: "node.frozen.write", Roles: operators}
+	// Restart is shard.Host.Restart.
+	Restart = transport.Method[RestartRequest, struct{}]{Name: "node.frozen.restart", Roles: operators}
+)
+
+// Status describes one storage server.
+type Status struct {
+	Server   model.ServerID
+	Replicas []shard.ReplicaStatus
+	// RebuildRate is the records per second of the present rebuild; 0 without one.
+	RebuildRate float64
+	// LookupDelay is how long fragment reads currently wait at the server.
+	LookupDelay time.Duration
+}
+
+// Pin names the pinned state of one shard.
+type Pin struct {
+	Shard model.ShardID
+	ID    model.PinID
+}
+
+// ScanRequest asks for the page that starts at First and ends at Last or earlier.
+type ScanRequest struct {
+	Pin
+	First, Last model.Key
+}
+
+// AdoptRequest names a shard with its last known group.
+type AdoptRequest struct {
+	Shard model.ShardID
+	Group model.Group
+}
+
+// RepairRequest names a record that failed its checksum.
+type RepairRequest struct {
+	Shard model.ShardID
+	Key   model.Key
+}
+
+// WriteFrozenRequest carries recovered records.
+type WriteFrozenRequest struct {
+	Shard   model.ShardID
+	Records rebuild.Packed
+}
+
+// RestartRequest describes the new Raft group of a recovered shard.
+type RestartRequest struct {
+	Shard          model.ShardID
+	Membership     shard.Membership
+	CatalogVersion model.CatalogVersion
+}
