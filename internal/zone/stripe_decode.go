@@ -29,6 +29,12 @@ func parseHeader(value []byte) (labels []byte, view stripeView, isValid bool) {
 	return labels, view, tag == model.TagStripe && !reader.isMalformed
 }
 
+// IsApexStripe reports whether value is the stripe of its zone's apex.
+func IsApexStripe(value []byte) bool {
+	labels, _, isValid := parseHeader(value)
+	return isValid && len(labels) == 0
+}
+
 // openStripe checks that value, unless it is empty, belongs to name.
 func openStripe(value, name, apex []byte) (view stripeView, isValid bool) {
 	if len(value) == 0 {
@@ -155,10 +161,13 @@ type Decoder struct {
 	target nameBuffer
 }
 
-// Decode returns the content of value, which stays valid until the next call or a change to value.
+// Reset invalidates the stripes decoded so far, and reuses their memory.
+func (d *Decoder) Reset() { d.records, d.names = d.records[:0], d.names[:0] }
+
+// Decode returns the content of value, which stays valid until Reset or a change to value.
 // The SOA record has its stored serial.
 func (d *Decoder) Decode(value, apex []byte) (Stripe, error) {
-	d.records, d.names = d.records[:0], d.names[:0]
+	start := len(d.records)
 	labels, view, isValid := parseHeader(value)
 	view.name, view.apex = d.joinName(labels, apex), apex
 	reader := view.readRRsets()
@@ -168,7 +177,7 @@ func (d *Decoder) Decode(value, apex []byte) (Stripe, error) {
 	if !isValid || reader.isMalformed || len(view.name) > MaxNameLength {
 		return Stripe{}, fmt.Errorf("decode a value of %d bytes in zone %s: %w", len(value), FormatName(apex), ErrCorruptStripe)
 	}
-	return Stripe{Name: view.name, Records: d.records, StoredAt: view.storedAt}, nil
+	return Stripe{Name: view.name, Records: d.records[start:], StoredAt: view.storedAt}, nil
 }
 
 func (d *Decoder) decodeRRset(view *stripeView, set *rrset) (isValid bool) {

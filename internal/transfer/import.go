@@ -1,0 +1,121 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/zone"
+	"github.com/stripedns/stripedns/internal/zonefile"
+)
+
+// loadAttempts is the number of zone IDs under which an import tries to load its stripes.
+const loadAttempts = 3
+
+// Options configures Import and Check. The zero value is valid.
+type Options struct {
+	// Origin is the zone's name; nil takes it from the source.
+	Origin []byte
+	// Replace allows the import to replace a zone that is served.
+	Replace bool
+	// Progress, if set, is called once a second from another goroutine, and not after the return.
+	Progress func(Progress)
+}
+
+// Summary describes a valid zone.
+type Summary struct {
+	Apex                     []byte
+	RecordCount, StripeCount int64
+	SplitPointCount          int
+	// AdjustedTTLCount is the number of records whose TTL was lowered to the lowest of their RRset.
+	AdjustedTTLCount int64
+}
+
+func summarize(content *zonefile.Zone) Summary {
+	splitPointCount := len(content.Layout.Anchors)
+	if _, hasApex := content.Layout.Anchors[string(content.Layout.Apex)]; hasApex {
+		splitPointCount--
+	}
+	return Summary{content.Layout.Apex, content.RecordCount, content.StripeCount, splitPointCount, content.AdjustedTTLCount}
+}
+
+// Check validates a zone exactly as Import does, without a cluster.
+func Check(ctx context.Context, source Source, options Options) (Summary, error) {
+	var counters progressCounters
+	defer counters.startReporting(options.Progress)()
+	content, err := source(ctx, zonefile.Options{Origin: options.Origin, StoredAt: time.Now().Unix(), Progress: &counters.Counters})
+	if err != nil {
+		return Summary{}, err
+	}
+	return summarize(content), content.Close()
+}
+
+// Import validates the whole zone, stores it, and makes it visible all at once. After an error nothing
+// has changed, unless it wraps model.ErrUnknownOutcome: then the zone is served wholly or not at all.
+// Without Options.Replace, the error for a served zone wraps meta.ErrExists.
+func (c *Cluster) Import(ctx context.Context, source Source, options Options) (Summary, error) {
+	var counters progressCounters
+	defer counters.startReporting(options.Progress)()
+	readOptions := zonefile.Options{Origin: options.Origin, StoredAt: time.Now().Unix(), Progress: &counters.Counters}
+	if !options.Replace {
+		readOptions.CheckApex = func(apex []byte) error { return c.checkAbsent(ctx, apex) }
+	}
+	content, err := source(ctx, readOptions)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer content.Close()
+	counters.stripeCount.Store(content.StripeCount)
+	for attempt := 1; ; attempt++ {
+		counters.loadedStripes.Store(0)
+		err := c.storeZone(ctx, content, options.Replace, &counters)
+		if err == nil {
+			return summarize(content), nil
+		}
+		if !errors.Is(err, ErrLoadFailed) || attempt == loadAttempts {
+			return Summary{}, fmt.Errorf("import zone %s: %w", zone.FormatName(content.Layout.Apex), err)
+		}
+	}
+}
+
+// checkAbsent refuses a served zone before a large file is read. The catalog repeats the check.
+func (c *Cluster) checkAbsent(ctx context.Context, apex []byte) error {
+	state, err := c.Catalog.Refresh(ctx)
+	if err != nil {
+		return fmt.Errorf("read the zone catalog: %w", err)
+	}
+	if state.FindZone(meta.Name(apex)) != nil {
+		return fmt.Errorf("zone %s %w", zone.FormatName(apex), meta.ErrExists)
+	}
+	return nil
+}
+
+func (c *Cluster) storeZone(ctx context.Context, content *zonefile.Zone, mayReplace bool, counters *progressCounters) error {
+	staged, err := c.Catalog.StageZone(ctx, meta.Name(content.Layout.Apex), mayReplace)
+	if err != nil {
+		return err
+	}
+	if err = c.loadStaged(ctx, staged, content, counters); err == nil {
+		err = staged.Commit(ctx, content.Layout, &content.SOA)
+	}
+	if err != nil && !errors.Is(err, model.ErrUnknownOutcome) {
+		_ = staged.Abort(ctx) // If this fails too, the lease expires, with the same effect.
+	}
+	return err
+}
+
+func (c *Cluster) loadStaged(ctx context.Context, staged *meta.StagedZone, content *zonefile.Zone, counters *progressCounters) error {
+	group, ctx := errgroup.WithContext(ctx)
+	leaseContext, stopRenewing := context.WithCancel(ctx)
+	group.Go(func() error { return staged.KeepAlive(leaseContext) })
+	group.Go(func() error {
+		defer stopRenewing()
+		return loadStripes(ctx, c.Store, c.Catalog.GetState(), staged.ID, content, &counters.loadedStripes)
+	})
+	return group.Wait()
+}

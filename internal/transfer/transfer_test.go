@@ -1,0 +1,206 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/meta/metatest"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/model/modeltest"
+	"github.com/stripedns/stripedns/internal/update"
+	"github.com/stripedns/stripedns/internal/zone"
+	"github.com/stripedns/stripedns/internal/zone/zonetest"
+	"github.com/stripedns/stripedns/internal/zonefile"
+)
+
+const smallZone = "$ORIGIN test.\n$TTL 300\n@ SOA ns hostmaster 1 2 3 4 5\na TXT old\nb TXT old\n"
+
+var apex = []byte("\x04test\x00")
+
+type fixture struct {
+	*Cluster
+	t     *testing.T
+	store *modeltest.Store
+}
+
+func newFixture(t *testing.T) *fixture {
+	state := metatest.NewGenesis(t, 5)
+	store := modeltest.NewStore(state.ShardCount, update.Evaluate)
+	return &fixture{&Cluster{Store: store, Scanner: store, Catalog: meta.NewCatalog(store, meta.NewCache(state), meta.Options{})}, t, store}
+}
+
+func (f *fixture) importText(text string, options Options) (Summary, error) {
+	return f.Import(f.t.Context(), FromReader(strings.NewReader(text)), options)
+}
+
+func (f *fixture) requireImport(text string) {
+	f.t.Helper()
+	if _, err := f.importText(text, Options{Replace: true}); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// exportLines returns the SOA record's last field, then the other records, sorted, as "name data".
+func (f *fixture) exportLines() []string {
+	f.t.Helper()
+	var text strings.Builder
+	if err := f.ExportText(f.t.Context(), apex, &text); err != nil {
+		f.t.Fatal(err)
+	}
+	var lines []string
+	for line := range strings.Lines(text.String()) {
+		fields := strings.Fields(line)
+		if isFirst := len(lines) == 0; isFirst != (fields[3] == "SOA") {
+			f.t.Fatalf("line %d is %q; the SOA record must be first, and only there", len(lines)+1, line)
+		}
+		lines = append(lines, strings.TrimSuffix(fields[0], ".test.")+" "+fields[len(fields)-1])
+	}
+	slices.Sort(lines[1:])
+	return lines
+}
+
+func (f *fixture) expectExport(expected string) {
+	f.t.Helper()
+	if actual := strings.Join(f.exportLines(), ", "); actual != expected {
+		f.t.Errorf("export = %s, expected %s", actual, expected)
+	}
+}
+
+func TestLargeZoneRoundTrip(t *testing.T) {
+	f := newFixture(t)
+	summary, err := f.importText(smallZone+"$GENERATE 1-60000 n$ NS ns$.example.\n$GENERATE 1-1000 n$.co A 192.0.2.1\n", Options{})
+	if err != nil || summary.RecordCount != 61003 || summary.StripeCount != 61003 || summary.SplitPointCount != 1 {
+		t.Fatalf("summary %+v, error %v", summary, err)
+	}
+	expected := []string{`a "old"`, `b "old"`}
+	for index := 1; index <= 60000; index++ {
+		if expected = append(expected, fmt.Sprintf("n%d ns%d.example.", index, index)); index <= 1000 {
+			expected = append(expected, fmt.Sprintf("n%d.co 192.0.2.1", index))
+		}
+	}
+	slices.Sort(expected)
+	if actual := f.exportLines()[1:]; !slices.Equal(actual, expected) {
+		t.Errorf("the export of %d records differs from the %d imported", len(actual), len(expected))
+	}
+}
+
+func TestReplacement(t *testing.T) {
+	f := newFixture(t)
+	f.requireImport(smallZone)
+	replacement := strings.Replace(smallZone, "b TXT old", "c TXT new", 1)
+	if _, err := f.importText(replacement, Options{}); !errors.Is(err, meta.ErrExists) {
+		t.Errorf("import without Replace: error %v", err)
+	}
+	writeCount := f.store.WriteCalls.Load()
+	_, err := f.importText(replacement+"a CNAME c\n", Options{Replace: true})
+	if _, isContentError := errors.AsType[*zonefile.Error](err); !isContentError || f.store.WriteCalls.Load() != writeCount {
+		t.Errorf("invalid zone: error %v after %d writes, expected none", err, f.store.WriteCalls.Load()-writeCount)
+	}
+	f.expectExport(`test. 5, a "old", b "old"`)
+	f.requireImport(replacement)
+	f.expectExport(`test. 5, a "old", c "new"`)
+}
+
+func TestLoadFaults(t *testing.T) {
+	for _, c := range []struct {
+		fault      modeltest.Fault
+		faultCount int64
+		// isIDKept says whether the first zone ID may be committed.
+		isIDKept    bool
+		expectedErr error
+	}{
+		{modeltest.Shed, 5, true, nil},
+		{modeltest.LoseRequest, 1, false, nil},
+		{modeltest.LoseResponse, 1, false, nil},
+		{modeltest.LoseResponse, 1000, false, ErrLoadFailed},
+	} {
+		f := newFixture(t)
+		var loadCount, firstID atomic.Int64
+		f.store.WriteHook = func(write model.Write) modeltest.Fault {
+			if write.Kind != model.WriteLoad || loadCount.Add(1) > c.faultCount {
+				return modeltest.NoFault
+			}
+			firstID.CompareAndSwap(0, int64(write.Items[0].Key.Zone()))
+			return c.fault
+		}
+		_, err := f.importText(smallZone, Options{})
+		state := f.Catalog.GetState()
+		if !errors.Is(err, c.expectedErr) || errors.Is(err, model.ErrUnknownOutcome) || len(state.Stagings) > 0 || state.IsZoneDead(model.ZoneID(firstID.Load())) == c.isIDKept {
+			t.Errorf("%+v: error %v, stagings %v", c, err, state.Stagings)
+		}
+		if err == nil {
+			f.expectExport(`test. 5, a "old", b "old"`)
+		} else if len(state.ListZones()) > 0 {
+			t.Errorf("%+v: a zone is served after the error", c)
+		}
+	}
+}
+
+// The coordinator stops after each of its writes in turn. Every export holds all changes or none.
+func TestExportDuringTransaction(t *testing.T) {
+	const before, after = `test. 5, a "old", b "old"`, `test. 9, a "new"`
+	for writeLimit, isApplied := int64(0), false; !isApplied; writeLimit++ {
+		f := newFixture(t)
+		f.requireImport(smallZone)
+		ctx, stopCoordinator := context.WithCancel(t.Context())
+		view := f.store.NewView()
+		var writeCount atomic.Int64
+		view.WriteHook = func(model.Write) modeltest.Fault {
+			if writeCount.Add(1) <= writeLimit {
+				return modeltest.NoFault
+			}
+			stopCoordinator()
+			return modeltest.LoseRequest
+		}
+		state := f.Catalog.GetState()
+		coordinator := update.NewCoordinator(view, meta.NewCatalog(view, meta.NewCache(state), meta.Options{DisableSharing: true}), update.Options{})
+		request := update.Request{
+			Update:     parseUpdate(t, "delete a", "add a 1 TXT new", "delete b", "add @ 1 SOA ns hostmaster 1000 2 3 4 9"),
+			Credential: state.ListCredentials()[0],
+		}
+		result, _ := coordinator.Execute(ctx, request)
+		stopCoordinator()
+		isApplied = result.RCode == dns.RcodeSuccess
+		if actual := strings.Join(f.exportLines(), ", "); actual != after && (isApplied || actual != before) || writeLimit > 100 {
+			t.Fatalf("after %d writes with result %+v: export = %s", writeLimit, result, actual)
+		}
+	}
+}
+
+func parseUpdate(t *testing.T, commands ...string) *zone.Update {
+	message, err := zonetest.MakeUpdate("test.", commands...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	packed, err := message.Pack()
+	parsed, parseErr := zone.ParseUpdate(packed)
+	if err = errors.Join(err, parseErr); err != nil {
+		t.Fatal(err)
+	}
+	return parsed
+}
+
+func TestExportErrors(t *testing.T) {
+	f := newFixture(t)
+	if err := f.ExportText(t.Context(), apex, new(strings.Builder)); !errors.Is(err, meta.ErrNotFound) {
+		t.Errorf("missing zone: error %v", err)
+	}
+	f.requireImport(smallZone)
+	err := f.ExportRecords(t.Context(), apex, func(records []zone.Record) error {
+		if records[0].Type == dns.TypeSOA {
+			f.requireImport(smallZone)
+		}
+		return nil
+	})
+	if !errors.Is(err, meta.ErrConflict) {
+		t.Errorf("zone replaced during the export: error %v", err)
+	}
+}
