@@ -1,0 +1,256 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/meta/metatest"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/pki"
+	"github.com/stripedns/stripedns/internal/shard"
+	"github.com/stripedns/stripedns/internal/transport"
+)
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+// fakeServer serves routes and metadata, and acknowledges writes as the leader of every shard.
+type fakeServer struct {
+	peer     *transport.Peer
+	listener *transport.Listener
+	cache    *meta.Cache
+	routes   *Routes
+	// ignoresWrites makes the server answer probes only.
+	ignoresWrites atomic.Bool
+	// writeIDs is the set of the received writes' request IDs.
+	writeIDs sync.Map
+}
+
+func (s *fakeServer) handleWrite(encoded []byte, reply func([]byte)) {
+	request := requireValue(shard.DecodeRequest(encoded))
+	response := shard.Response{ID: request.ID, Shard: request.Shard, Kind: shard.Leading, Applied: 1}
+	if request.Write != nil {
+		if s.writeIDs.Store(request.ID, true); s.ignoresWrites.Load() {
+			return
+		}
+		response.Kind, response.Result = shard.Acknowledged, shard.Result{Outcome: model.Applied, Output: request.Write.Data}
+	}
+	reply(response.Encode())
+}
+
+type fakeCluster struct {
+	authority *pki.Authority
+	state     *meta.State
+	servers   []*fakeServer
+	seeds     []netip.AddrPort
+}
+
+func newFakeCluster(t testing.TB, serverCount int) *fakeCluster {
+	c := &fakeCluster{authority: requireValue(pki.NewAuthority()), state: metatest.NewGenesis(t, serverCount)}
+	for i := range serverCount {
+		s := &fakeServer{peer: transport.NewPeer(requireValue(c.authority.Issue(pki.RoleServer, uint32(i+1))), discardLogger)}
+		s.listener = requireValue(s.peer.Listen(netip.MustParseAddrPort("127.0.0.1:0"), 1, transport.Handlers{Write: s.handleWrite}))
+		c.state.Servers[i].Peer = s.listener.Address().String()
+		c.servers, c.seeds = append(c.servers, s), append(c.seeds, s.listener.Address())
+	}
+	for _, s := range c.servers {
+		s.cache = meta.NewCache(c.state)
+		s.routes = NewRoutes(s.peer, s.cache, nil, discardLogger)
+		s.routes.Serve()
+		t.Cleanup(func() {
+			_ = s.listener.Close()
+			s.routes.Close()
+			s.peer.Close()
+		})
+	}
+	return c
+}
+
+func (c *fakeCluster) connect(t testing.TB) *Session {
+	t.Helper()
+	session, err := Connect(t.Context(), requireValue(c.authority.Issue(pki.RoleAdmin, 1)), c.seeds, discardLogger)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = session.Close() })
+	return session
+}
+
+// installChange gives servers the next version of the metadata.
+func (c *fakeCluster) installChange(servers []*fakeServer, change func(*meta.State)) {
+	c.state = requireValue(meta.DecodeState(c.state.Encode()))
+	c.state.Version++
+	change(c.state)
+	for _, s := range servers {
+		s.cache.Install(c.state)
+	}
+}
+
+func TestConnectSkipsStoppedAndSilentServers(t *testing.T) {
+	c := newFakeCluster(t, 5)
+	_ = c.servers[0].listener.Close()
+	silent := requireValue(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0"))))
+	defer silent.Close()
+	c.seeds = []netip.AddrPort{c.seeds[0], silent.Addr().(*net.TCPAddr).AddrPort(), c.seeds[2]}
+	for range 10 {
+		if actual := c.connect(t).Catalog.GetState(); actual.HashSecret != c.state.HashSecret {
+			t.Fatal("Connect returned the metadata of another cluster")
+		}
+	}
+	_, err := Connect(t.Context(), requireValue(c.authority.Issue(pki.RoleAdmin, 1)), c.seeds[:1], discardLogger)
+	if !errors.Is(err, transport.ErrUnreachable) {
+		t.Errorf("error = %v, expected ErrUnreachable", err)
+	}
+}
+
+func TestFetchStateFindsTheMinimumVersion(t *testing.T) {
+	c := newFakeCluster(t, 5)
+	session := c.connect(t)
+	c.installChange(c.servers[3:4], func(*meta.State) {})
+	for _, minimumVersion := range []model.CatalogVersion{c.state.Version, c.state.Version + 1} {
+		encoded := requireValue(session.Routes.FetchState(t.Context(), meta.GenesisVersion, minimumVersion))
+		if actual := requireValue(meta.DecodeState(encoded)).Version; actual != c.state.Version {
+			t.Errorf("version for minimum %d = %d, expected %d", minimumVersion, actual, c.state.Version)
+		}
+	}
+}
+
+func TestRoutesFollowANewEpochWithANewServer(t *testing.T) {
+	c := newFakeCluster(t, 5)
+	routes := c.connect(t).Routes
+	original := c.state.Groups[1]
+	moved, address := original, netip.MustParseAddrPort("127.0.0.1:1")
+	moved.Epoch, moved.Servers[0] = original.Epoch+1, 6
+	c.installChange(c.servers[2:3], func(state *meta.State) {
+		state.Servers, state.MaxServerID = append(state.Servers, meta.Server{ID: 6, Peer: address.String()}), 6
+	})
+	c.servers[2].routes.UpdateGroup(1, moved)
+	waitUntil(t, "the new group and address are known", func() bool {
+		routes.ReportStaleRoute(1, 3, moved.Epoch)
+		group, _ := routes.GetGroup(1)
+		actual, _ := routes.GetAddress(6)
+		return group == moved && actual == address
+	})
+	routes.UpdateGroup(1, original)
+	if group, _ := routes.GetGroup(1); group != moved {
+		t.Errorf("group after an older epoch = %v, expected %v", group, moved)
+	}
+}
+
+func TestRouteDoesNotAllocate(t *testing.T) {
+	routes := newFakeCluster(t, 5).servers[0].routes
+	allocationCount := testing.AllocsPerRun(100, func() {
+		shard, group, _ := routes.Route(model.FirstKey(1))
+		routes.UpdateGroup(shard, group)
+		routes.GetAddress(group.Servers[0])
+	})
+	if allocationCount != 0 {
+		t.Errorf("allocation count = %v, expected 0", allocationCount)
+	}
+}
+
+func TestRemovedServerLosesAccess(t *testing.T) {
+	c := newFakeCluster(t, 6)
+	removed, target := c.servers[5], transport.Target{ID: 1, Address: c.seeds[0]}
+	requireValue(transport.Call(t.Context(), removed.peer, target, getGroupMethod, 1))
+	c.installChange(c.servers[:5], func(state *meta.State) { state.Servers = state.Servers[:5] })
+	if _, err := transport.Call(t.Context(), removed.peer, target, fetchStateMethod, 0); !errors.Is(err, transport.ErrUnreachable) {
+		t.Errorf("error = %v, expected ErrUnreachable", err)
+	}
+}
+
+func makeWrite(number int) model.Write {
+	data := fmt.Appendf(nil, "write %d", number)
+	return model.Write{Kind: model.WriteEvaluate, Key: new(model.HashSecret).MakeKey(1, data), Data: data}
+}
+
+func TestWritesSurviveAMissedSecretRotation(t *testing.T) {
+	c := newFakeCluster(t, 5)
+	session := c.connect(t)
+	c.installChange(c.servers, func(state *meta.State) {
+		state.Datagram = meta.DatagramSecrets{Secrets: []meta.DatagramSecret{{Generation: 1, Secret: newSeed()}}, SendGeneration: 1, MinGeneration: 1}
+	})
+	writes := make([]model.Write, 200)
+	for i := range writes {
+		writes[i] = makeWrite(i)
+	}
+	for i, result := range session.Write(t.Context(), writes...) {
+		if result.Err != nil || string(result.Output) != string(writes[i].Data) {
+			t.Fatalf("result %d = %+v, expected output %q", i, result, writes[i].Data)
+		}
+	}
+}
+
+func TestLoadsWaitForTheBudgetAndCancellationIsUnknown(t *testing.T) {
+	c := newFakeCluster(t, 5)
+	for _, s := range c.servers {
+		s.ignoresWrites.Store(true)
+	}
+	session := c.connect(t)
+	load := model.Write{Kind: model.WriteLoad, Shard: 1, Items: []model.Item{{Value: make([]byte, maxLoadBytesPerShard/4-model.KeySize)}}}
+	ctx, cancel := context.WithCancel(t.Context())
+	results := make(chan []model.WriteResult)
+	go func() { results <- session.Write(ctx, load, load, load, load, load) }()
+	waitUntil(t, "4 loads have arrived", func() bool {
+		count := 0
+		for _, s := range c.servers {
+			for range s.writeIDs.Range {
+				count++
+			}
+		}
+		return count >= 4
+	})
+	cancel()
+	for i, result := range <-results {
+		expected := model.ErrUnknownOutcome
+		if i == 4 {
+			expected = model.ErrOverloaded
+		}
+		if !errors.Is(result.Err, expected) {
+			t.Errorf("error of load %d = %v, expected %v", i, result.Err, expected)
+		}
+	}
+}
+
+func TestWriteToUnknownShardFails(t *testing.T) {
+	session := newFakeCluster(t, 5).connect(t)
+	if result := session.Write(t.Context(), model.Write{Kind: model.WritePublish, Shard: 1000})[0]; result.Err == nil {
+		t.Errorf("result = %+v, expected an error", result)
+	}
+}
+
+func BenchmarkWrite(b *testing.B) {
+	session, write := newFakeCluster(b, 5).connect(b), makeWrite(1)
+	b.SetParallelism(64)
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			if err := session.Write(b.Context(), write)[0].Err; err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}
