@@ -27,9 +27,8 @@ const (
 // responseClass identifies responses that count as identical for one client network.
 type responseClass struct {
 	// name is the stripe that answered, or the zone for a response that any name can produce.
-	name       []byte
-	recordType uint16
-	rcode      uint8
+	name  []byte
+	rcode uint8
 }
 
 // rateLimiter is a table of token buckets that hold one second of responses. All workers share it.
@@ -55,11 +54,10 @@ func (l *rateLimiter) appliesTo(client netip.Addr) bool {
 // admit takes one token. Concurrent calls on one bucket may take the same token.
 func (l *rateLimiter) admit(client netip.Addr, class responseClass, now time.Duration) rateLimitAction {
 	type identity struct {
-		network           [8]byte
-		nameHash          uint64
-		recordType, rcode uint32
+		network         [8]byte
+		nameHash, rcode uint64
 	}
-	key := identity{nameHash: maphash.Bytes(l.seed, class.name), recordType: uint32(class.recordType), rcode: uint32(class.rcode)}
+	key := identity{nameHash: maphash.Bytes(l.seed, class.name), rcode: uint64(class.rcode)}
 	if address := client.As16(); client.Is4() {
 		copy(key.network[:], address[12:12+rateLimitIPv4Bits/8])
 		key.network[7] = 4

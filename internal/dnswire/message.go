@@ -68,6 +68,11 @@ func SetFlags(message []byte, flags Flags) {
 	binary.BigEndian.PutUint16(message[flagsOffset:], uint16(flags))
 }
 
+// SetAnswerCount replaces the number of records in the answer section.
+func SetAnswerCount(message []byte, count uint16) {
+	binary.BigEndian.PutUint16(message[answerCountOffset:], count)
+}
+
 // AddAdditionalCount adds delta to the number of records in the additional section.
 func AddAdditionalCount(message []byte, delta int) {
 	binary.BigEndian.PutUint16(message[additionalCountOffset:], uint16(readUint16(message, additionalCountOffset)+delta))

@@ -1,0 +1,151 @@
+package dnsserver
+
+import (
+	"sync/atomic"
+
+	"github.com/miekg/dns"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// rcodeCounters is indexed by the RCODEs that the server sends.
+type rcodeCounters [dns.RcodeBadVers + 1]atomic.Uint64
+
+// The reasons for which a request gets no response.
+const (
+	dropNotRequest = iota
+	dropExpired
+	dropFlood
+	dropRateLimit
+	dropReceiveBuffer
+	dropSendBuffer
+	dropReasonCount
+)
+
+var dropReasons = [dropReasonCount]string{"not_request", "expired", "flood", "rate_limit", "receive_buffer", "send_buffer"}
+
+// The reasons for which the server ends or refuses a connection, besides the idle timeout.
+const (
+	closeLimit = iota
+	closeEvicted
+	closeSlowReader
+	closeAcceptError
+	closeReasonCount
+)
+
+var closeReasons = [closeReasonCount]string{"limit", "evicted", "slow_reader", "accept_error"}
+
+// workerCounters are written by one worker, so their cache lines are not contended.
+type workerCounters struct {
+	responses                 rcodeCounters
+	drops                     [dropReasonCount]atomic.Uint64
+	shedCount, truncatedCount atomic.Uint64
+	latency                   latencyHistogram
+}
+
+// counters covers the events that are rare or happen outside a worker.
+type counters struct {
+	updates, transfers                                  rcodeCounters
+	updateLatency                                       latencyHistogram
+	rejectedCount, shedUpdateCount, replayedUpdateCount atomic.Uint64
+	closedConnections                                   [closeReasonCount]atomic.Uint64
+	blockedBytes                                        atomic.Int64
+	// overloadedAt is the time since Server.startedAt of the last overload; 0 if there was none.
+	overloadedAt atomic.Int64
+}
+
+// totals is the sum over all workers and sockets.
+type totals struct {
+	responses                           [len(rcodeCounters{})]uint64
+	drops                               [dropReasonCount]uint64
+	shedCount, truncatedCount           uint64
+	extraReads, blockingSteps, lateGlue uint64
+	latency, updateLatency              latencyTotals
+}
+
+func (s *Server) getTotals() (sum totals) {
+	for _, w := range s.workers {
+		for rcode := range sum.responses {
+			sum.responses[rcode] += w.counters.responses[rcode].Load()
+		}
+		for reason := range sum.drops {
+			sum.drops[reason] += w.counters.drops[reason].Load()
+		}
+		sum.shedCount += w.counters.shedCount.Load()
+		sum.truncatedCount += w.counters.truncatedCount.Load()
+		sum.extraReads += w.driver.Counters.ExtraReads.Load()
+		sum.blockingSteps += w.driver.Counters.BlockingSteps.Load()
+		sum.lateGlue += w.driver.Counters.LateOptionalReads.Load()
+		sum.latency.add(&w.counters.latency)
+	}
+	for _, listener := range s.udpListeners {
+		stats := listener.conn.GetStats()
+		sum.drops[dropReceiveBuffer] += stats.ReceiveDropCount
+		sum.drops[dropSendBuffer] += stats.SendDropCount
+	}
+	sum.updateLatency.add(&s.counters.updateLatency)
+	return sum
+}
+
+// Describe implements prometheus.Collector.
+func (s *Server) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(s, descriptions)
+}
+
+// Collect implements prometheus.Collector.
+func (s *Server) Collect(metrics chan<- prometheus.Metric) {
+	sum, out := s.getTotals(), metricWriter(metrics)
+	for rcode := range sum.responses {
+		label := dns.RcodeToString[rcode]
+		if rcode == dns.RcodeBadVers {
+			label = "BADVERS"
+		} else if rcode > dns.RcodeNotZone {
+			continue
+		}
+		out.writeLabeled("responses_total", "Responses, except those of updates and transfers that were started.", "rcode", label, sum.responses[rcode])
+		out.writeLabeled("updates_total", "Authenticated RFC 2136 updates.", "rcode", label, s.counters.updates[rcode].Load())
+	}
+	for _, rcode := range []int{dns.RcodeSuccess, dns.RcodeServerFailure, dns.RcodeRefused, dns.RcodeNotAuth} {
+		out.writeLabeled("transfers_total", "Authorized outgoing zone transfers.", "rcode", dns.RcodeToString[rcode], s.counters.transfers[rcode].Load())
+	}
+	for reason, label := range dropReasons {
+		out.writeLabeled("dropped_total", "Messages that got no response.", "reason", label, sum.drops[reason])
+	}
+	for reason, label := range closeReasons {
+		out.writeLabeled("tcp_closed_total", "Connections refused or closed early.", "reason", label, s.counters.closedConnections[reason].Load())
+	}
+	out.writeCounter("shed_total", "Lookups answered with SERVFAIL because of overload.", sum.shedCount)
+	out.writeCounter("rate_limited_total", "Responses truncated or dropped by the rate limit.", sum.truncatedCount+sum.drops[dropRateLimit])
+	out.writeCounter("rejected_total", "Requests without a valid signature or permission.", s.counters.rejectedCount.Load())
+	out.writeCounter("updates_shed_total", "Updates answered with SERVFAIL at the concurrency limit.", s.counters.shedUpdateCount.Load())
+	out.writeCounter("updates_replayed_total", "Copies of an update that were not applied again.", s.counters.replayedUpdateCount.Load())
+	out.writeCounter("extra_reads_total", "Stripe reads after the first of a lookup.", sum.extraReads)
+	out.writeCounter("blocking_steps_total", "Waits of a lookup for the catalog or an intent.", sum.blockingSteps)
+	out.writeCounter("late_glue_total", "Reads of sibling glue that were too late for their response.", sum.lateGlue)
+	out.writeHistogram("lookup_duration_seconds", "Time from the arrival of a query to its response.", &sum.latency)
+	out.writeHistogram("update_duration_seconds", "Time from the arrival of an update to its response.", &sum.updateLatency)
+	metrics <- prometheus.MustNewConstMetric(describeMetric("tcp_connections", "Open connections."), prometheus.GaugeValue, float64(s.connections.getCount()))
+}
+
+type metricWriter chan<- prometheus.Metric
+
+func describeMetric(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("stripedns_dns_"+name, help, labels, nil)
+}
+
+func (w metricWriter) writeCounter(name, help string, value uint64) {
+	w <- prometheus.MustNewConstMetric(describeMetric(name, help), prometheus.CounterValue, float64(value))
+}
+
+func (w metricWriter) writeLabeled(name, help, label, labelValue string, value uint64) {
+	w <- prometheus.MustNewConstMetric(describeMetric(name, help, label), prometheus.CounterValue, float64(value), labelValue)
+}
+
+func (w metricWriter) writeHistogram(name, help string, latency *latencyTotals) {
+	buckets := map[float64]uint64{}
+	var cumulative uint64
+	for index, count := range latency.buckets[:latencyBucketCount-1] {
+		cumulative += count
+		buckets[getBucketBound(index).Seconds()] = cumulative
+	}
+	w <- prometheus.MustNewConstHistogram(describeMetric(name, help), latency.count, latency.seconds, buckets)
+}
