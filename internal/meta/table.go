@@ -67,19 +67,32 @@ func (t *table[K, V]) cloneBucket(key K) map[K]V {
 	return bucket
 }
 
-// listValues returns the values in key order.
-func (t table[K, V]) listValues() []V {
-	return t.listValuesWhere(func(K) bool { return true })
+func (t table[K, V]) visitValues(yield func(V) bool) {
+	if t.buckets == nil {
+		return
+	}
+	for _, bucket := range t.buckets {
+		for _, value := range bucket {
+			if !yield(value) {
+				return
+			}
+		}
+	}
 }
 
-func (t table[K, V]) listValuesWhere(isSelected func(K) bool) []V {
+// listValues returns the values in key order.
+func (t table[K, V]) listValues() []V {
+	return t.listValuesWhere(func(V) bool { return true })
+}
+
+func (t table[K, V]) listValuesWhere(isSelected func(V) bool) []V {
 	if t.buckets == nil {
 		return nil
 	}
 	var keys []K
 	for _, bucket := range t.buckets {
-		for key := range bucket {
-			if isSelected(key) {
+		for key, value := range bucket {
+			if isSelected(value) {
 				keys = append(keys, key)
 			}
 		}

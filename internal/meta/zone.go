@@ -73,6 +73,17 @@ func (s *State) FindZoneByID(id model.ZoneID) *Zone { return s.zonesByID.get(id)
 // ListZones returns the served zones, sorted by wire-format name.
 func (s *State) ListZones() []*Zone { return s.zones.listValues() }
 
+// VisitZones yields the served zones in no particular order, without allocating.
+func (s *State) VisitZones(yield func(*Zone) bool) { s.zones.visitValues(yield) }
+
+// CountZones returns the number of served zones.
+func (s *State) CountZones() (count int) {
+	for range s.VisitZones {
+		count++
+	}
+	return count
+}
+
 // FindPendingChange returns the pending change of the zone whose apex is name, or nil.
 func (s *State) FindPendingChange(name Name) *PendingChange { return s.changes.get(name) }
 

@@ -159,7 +159,7 @@ func (c *Catalog) AbortExpired(ctx context.Context) error {
 			commands = append(commands, &abortStaging{ID: staging.ID, IfDeadline: staging.Deadline})
 		}
 	}
-	for _, served := range state.ListZones() {
+	for _, served := range state.zones.listValuesWhere(func(served *Zone) bool { return len(served.Barriers) > 0 }) {
 		commands = append(commands, c.listExpiredBarriers(served)...)
 	}
 	return c.submitReleases(ctx, commands)

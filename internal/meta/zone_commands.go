@@ -176,7 +176,7 @@ func (c *commitChange) apply(state *State) error {
 // dropDeletedZones removes the entries whose names enclosing answers for. The version that replaces
 // or deletes enclosing is higher than theirs.
 func (s *State) dropDeletedZones(enclosing *Zone) {
-	for _, deleted := range s.deletedZones.listValuesWhere(func(name Name) bool { return name.IsWithin(enclosing.Name) }) {
+	for _, deleted := range s.deletedZones.listValuesWhere(func(deleted deletedZone) bool { return deleted.Name.IsWithin(enclosing.Name) }) {
 		if s.Route([]byte(deleted.Name)).Zone == enclosing {
 			s.deletedZones.remove(deleted.Name)
 		}

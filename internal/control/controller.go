@@ -1,0 +1,132 @@
+// Package control supervises a cluster: it reports its status, expires abandoned catalog changes,
+// and moves slots between servers.
+//
+// The controller runs on the leader of the metadata group. Leadership is only a hint. Two controllers
+// at once are safe, because catalog commands are conditional and each shard's own Raft configuration
+// serializes the replacement of its members.
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/update"
+	"github.com/stripedns/stripedns/internal/zone"
+)
+
+const (
+	// idleInterval separates the steps of a controller, each one read of the metadata group, and
+	// busyInterval does while slots move.
+	idleInterval = time.Second
+	busyInterval = 100 * time.Millisecond
+	stepTimeout  = 30 * time.Second
+	// soaQuietPeriod is how long an SOA stays uncached, so that a burst of changes publishes once.
+	soaQuietPeriod = 2 * time.Second
+	// defaultRotationInterval is more than twice the longest interval of meta.Catalog.Follow.
+	defaultRotationInterval = 2 * time.Minute
+)
+
+// Options configures a Controller.
+type Options struct {
+	// IsLeader reports whether this server leads the metadata group. It is called once a second.
+	IsLeader func(context.Context) bool
+	// DeadTimeout is how long a server stays unreachable or flooded before its slots move;
+	// 0 means never.
+	DeadTimeout time.Duration
+	// MaxMoves limits the concurrent moves of the cluster; 0 selects a tenth of the servers, at least 4.
+	MaxMoves int
+	// RotationInterval separates the steps of a datagram secret rotation; 0 selects 2 minutes.
+	RotationInterval time.Duration
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Controller maintains the catalog and the placement.
+type Controller struct {
+	catalog *meta.Catalog
+	store   model.Store
+	options Options
+	mover   *mover
+	// uncachedSince maps an SOAVersion to the time at which the controller first saw it uncached.
+	uncachedSince map[model.CatalogVersion]time.Time
+}
+
+// NewController returns a Controller; Run starts it.
+func NewController(fleet Fleet, catalog *meta.Catalog, store model.Store, options Options) *Controller {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	if options.RotationInterval == 0 {
+		options.RotationInterval = defaultRotationInterval
+	}
+	return &Controller{catalog: catalog, store: store, options: options, mover: &mover{fleet: fleet, catalog: catalog, options: options}}
+}
+
+// Run acts whenever this server leads the metadata group, until ctx is done.
+func (c *Controller) Run(ctx context.Context) {
+	for interval := idleInterval; c.store.Sleep(ctx, interval) == nil; {
+		interval = idleInterval
+		if !c.options.IsLeader(ctx) {
+			c.mover.observations = observations{}
+			continue
+		}
+		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		if err := c.runStep(stepContext, time.Now()); err != nil && ctx.Err() == nil {
+			c.options.Logger.Warn("controller step failed", "error", err)
+		}
+		cancel()
+		if len(c.mover.started) > 0 {
+			interval = busyInterval
+		}
+	}
+}
+
+func (c *Controller) runStep(ctx context.Context, now time.Time) error {
+	state, err := c.catalog.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		c.mover.runStep(ctx, state, now),
+		c.catalog.AbortExpired(ctx),
+		c.catalog.AdvanceDatagramRotation(ctx, c.options.RotationInterval),
+		c.cacheSOAs(ctx, state, now),
+	)
+}
+
+// cacheSOAs caches the SOA records that have been uncached, or locked, for soaQuietPeriod.
+func (c *Controller) cacheSOAs(ctx context.Context, state *meta.State, now time.Time) error {
+	previous := c.uncachedSince
+	c.uncachedSince = map[model.CatalogVersion]time.Time{}
+	var due []*meta.Zone
+	for served := range state.VisitZones {
+		if served.SOA != nil {
+			continue
+		}
+		since, isKnown := previous[served.SOAVersion]
+		if !isKnown {
+			since = now
+		}
+		if c.uncachedSince[served.SOAVersion] = since; now.Sub(since) >= soaQuietPeriod {
+			due = append(due, served)
+		}
+	}
+	for _, served := range due {
+		err := c.catalog.CacheSOA(ctx, served.ID, func(ctx context.Context) (zone.SOA, error) {
+			apex, err := update.ReadStripe(ctx, c.store, state.MakeKey(served.ID, served.Layout.Apex))
+			if err != nil {
+				return zone.SOA{}, err
+			}
+			return zone.ExtractSOA(apex.Value, served.Layout.Apex)
+		})
+		if err != nil && !errors.Is(err, meta.ErrConflict) && !errors.Is(err, meta.ErrNotFound) {
+			return fmt.Errorf("cache the SOA of zone %s: %w", served.Name, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/noderpc"
+	"github.com/stripedns/stripedns/internal/placement"
+)
+
+const (
+	// maxSurveyInterval is the interval of an idle controller's surveys with the default DeadTimeout.
+	maxSurveyInterval = time.Minute
+	// surveyIntervalPerServer bounds the controller's polls to 500 a second in any fleet.
+	surveyIntervalPerServer = 2 * time.Millisecond
+	// maxMovesPerReceiver bounds the rebuild traffic into one server.
+	maxMovesPerReceiver = 4
+	// joinTimeout is how long a receiver may take to become a learner before the move is planned anew.
+	joinTimeout  = 30 * time.Second
+	adoptTimeout = 2 * time.Second
+)
+
+// mover records groups and moves slots.
+type mover struct {
+	fleet   Fleet
+	catalog *meta.Catalog
+	options Options
+	observations
+}
+
+// observations is what a controller remembers. A new controller starts without any, which only
+// restarts the timeouts.
+type observations struct {
+	surveyedAt      time.Time
+	surveyedServers []meta.Server
+	// hasBacklog says that the last survey found work that is not finished.
+	hasBacklog       bool
+	unavailableSince map[model.ServerID]time.Time
+	started          map[model.ShardID]startedMove
+	isSuspended      bool
+}
+
+type startedMove struct {
+	placement.Move
+	startedAt time.Time
+}
+
+func (m *mover) runStep(ctx context.Context, state *meta.State, now time.Time) error {
+	if now.Sub(m.surveyedAt) < m.getSurveyInterval(state) {
+		return nil
+	}
+	s := takeSurvey(ctx, m.fleet, state)
+	m.surveyedAt, m.surveyedServers = now, state.Servers
+	m.forgetFinishedMoves(s, now)
+	moves := s.planMoves(m.findDeadServers(s, now), m.started)
+	m.hasBacklog = len(moves)+len(m.started) > 0 || s.isWaitingForServer()
+	m.startMoves(ctx, s, m.selectMoves(s, moves), now)
+	if groups := s.listNewGroups(); len(groups) > 0 {
+		return m.catalog.RecordGroups(ctx, groups)
+	}
+	return nil
+}
+
+func (m *mover) getSurveyInterval(state *meta.State) time.Duration {
+	shortest := surveyIntervalPerServer * time.Duration(len(state.Servers))
+	if m.hasBacklog || !slices.Equal(state.Servers, m.surveyedServers) {
+		return shortest
+	}
+	return max(shortest, min(cmp.Or(m.options.DeadTimeout/10, maxSurveyInterval), maxSurveyInterval))
+}
+
+// isWaitingForServer reports whether a server that was never given a slot has yet to start, or
+// whether a membership change is under way.
+func (s *survey) isWaitingForServer() bool {
+	holders := map[model.ServerID]bool{}
+	for _, view := range s.shards {
+		if view.membership.IsChanging() {
+			return true
+		}
+		for _, server := range view.group.Servers {
+			holders[server] = true
+		}
+	}
+	return slices.ContainsFunc(s.state.Servers, func(server meta.Server) bool {
+		return !holders[server.ID] && !server.IsDraining && !s.reports[server.ID].isAvailable()
+	})
+}
+
+func (m *mover) forgetFinishedMoves(s *survey, now time.Time) {
+	maps.DeleteFunc(m.started, func(id model.ShardID, move startedMove) bool {
+		view := &s.shards[id]
+		if view.group.Servers[move.Slot] == move.To {
+			return !view.membership.IsChanging()
+		}
+		return view.membership.Learner.Server != move.To && now.Sub(move.startedAt) > joinTimeout
+	})
+}
+
+// findDeadServers returns the servers whose slots move because they stay unavailable. It returns none
+// if over a quarter of the fleet is unavailable, and none of a domain that has lost over half of its
+// servers: such a failure is likely a partition or an attack, and moving would overload the rest.
+func (m *mover) findDeadServers(s *survey, now time.Time) map[model.ServerID]bool {
+	previous := m.unavailableSince
+	m.unavailableSince = map[model.ServerID]time.Time{}
+	var domainSizes, unavailableCounts [model.GroupSize]int
+	for _, server := range s.state.Servers {
+		domainSizes[server.Domain]++
+		if !s.reports[server.ID].isAvailable() {
+			unavailableCounts[server.Domain]++
+			m.unavailableSince[server.ID] = cmp.Or(previous[server.ID], now)
+		}
+	}
+	if isSuspended := 4*len(m.unavailableSince) > len(s.state.Servers); isSuspended != m.isSuspended {
+		m.isSuspended = isSuspended
+		m.options.Logger.Warn("automatic moves", "suspended", isSuspended, "unavailable", len(m.unavailableSince), "servers", len(s.state.Servers))
+	}
+	if m.isSuspended {
+		// The timeouts start again when the fleet is back, so that late servers are not evacuated at once.
+		m.unavailableSince = nil
+	}
+	dead := map[model.ServerID]bool{}
+	for id, since := range m.unavailableSince {
+		domain := s.state.FindServer(id).Domain
+		dead[id] = m.options.DeadTimeout > 0 && now.Sub(since) >= m.options.DeadTimeout && 2*unavailableCounts[domain] <= domainSizes[domain]
+	}
+	return dead
+}
+
+// selectMoves returns the moves to start now: most degraded shard first, one per shard, within the limits.
+func (m *mover) selectMoves(s *survey, moves []placement.Move) (selected []placement.Move) {
+	budget := cmp.Or(m.options.MaxMoves, max(maxMovesPerReceiver, len(s.state.Servers)/10)) - len(m.started)
+	isMoving, receivedCounts := map[model.ShardID]bool{}, map[model.ServerID]int{}
+	for id, move := range m.started {
+		isMoving[id] = true
+		receivedCounts[move.To]++
+	}
+	slices.SortStableFunc(moves, func(a, b placement.Move) int {
+		return cmp.Compare(s.shards[a.Shard].countServing(), s.shards[b.Shard].countServing())
+	})
+	for _, move := range moves {
+		view := &s.shards[move.Shard]
+		canMove := view.countServing() >= model.Quorum && !view.membership.IsChanging()
+		if canMove && len(selected) < budget && !isMoving[move.Shard] && receivedCounts[move.To] < maxMovesPerReceiver {
+			isMoving[move.Shard] = true
+			receivedCounts[move.To]++
+			selected = append(selected, move)
+		}
+	}
+	return selected
+}
+
+func (m *mover) startMoves(ctx context.Context, s *survey, moves []placement.Move, now time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, adoptTimeout)
+	defer cancel()
+	if m.started == nil {
+		m.started = map[model.ShardID]startedMove{}
+	}
+	var calls sync.WaitGroup
+	for _, move := range moves {
+		// A call that fails may have taken effect, so the move counts as started until joinTimeout.
+		m.started[move.Shard] = startedMove{move, now}
+		calls.Go(func() {
+			logger := m.options.Logger.With("shard", move.Shard, "from", move.From, "to", move.To)
+			if err := m.fleet.Adopt(ctx, move.To, noderpc.AdoptRequest{Shard: move.Shard, Group: s.shards[move.Shard].group}); err != nil {
+				logger.Warn("cannot start moving a slot", "error", err)
+			} else {
+				logger.Info("moving a slot")
+			}
+		})
+	}
+	calls.Wait()
+}
