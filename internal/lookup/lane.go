@@ -130,7 +130,8 @@ func (l *Lane) sendRequests() {
 		return
 	}
 	l.now = time.Since(l.origin)
-	if !l.linger.shouldWait(l.now, l.reader.GetQueueLength()) {
+	dueAt := l.reader.GetDeadline()
+	if isDue := dueAt != 0 && dueAt <= l.now; isDue || !l.linger.shouldWait(l.now, l.reader.GetQueueLength()) {
 		l.linger.recordFlush()
 		l.reader.Flush(l.now)
 	}

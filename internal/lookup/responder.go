@@ -49,7 +49,7 @@ type socketResponder struct {
 	responder *Responder
 	admission admission
 	items     encoder
-	request   quorum.Request
+	requests  [quorum.PrefetchBatchSize]quorum.Request
 	response  quorum.Response
 	counts    [operationCount]uint64
 }
@@ -78,18 +78,13 @@ func (s *socketResponder) handleBatch(datagrams []transport.Request, replier tra
 // servePayload passes the responses to send, in payloads of at most payloadLimit bytes.
 func (s *socketResponder) servePayload(payload []byte, payloadLimit int, send func([]byte)) {
 	requests := makeDecoder(payload)
-	for requests.readRequest(&s.request) {
-		s.counts[s.request.Operation]++
-		quorum.Serve(s.responder.tables, &s.request, &s.response)
-		s.response.IsUnderPressure = s.admission.isUnderPressure()
-		if headerSize+maxItemOverhead+len(s.response.Data) > payloadLimit {
-			s.response.Status, s.response.Data = quorum.StatusTooLarge, s.response.Data[:0]
+	for count := len(s.requests); count == len(s.requests); {
+		for count = 0; count < len(s.requests) && requests.readRequest(&s.requests[count]); count++ {
 		}
-		if !s.items.hasRoom(len(s.response.Data), payloadLimit) {
-			send(s.items.payload)
-			s.items.reset()
+		quorum.Prefetch(s.responder.tables, s.requests[:count])
+		for i := range count {
+			s.serveRequest(&s.requests[i], payloadLimit, send)
 		}
-		s.items.appendResponse(&s.response)
 	}
 	if !s.items.isEmpty() {
 		send(s.items.payload)
@@ -98,4 +93,18 @@ func (s *socketResponder) servePayload(payload []byte, payloadLimit int, send fu
 	if requests.err != nil {
 		s.responder.malformedCount.Add(1)
 	}
+}
+
+func (s *socketResponder) serveRequest(request *quorum.Request, payloadLimit int, send func([]byte)) {
+	s.counts[request.Operation]++
+	quorum.Serve(s.responder.tables, request, &s.response)
+	s.response.IsUnderPressure = s.admission.isUnderPressure()
+	if headerSize+maxItemOverhead+len(s.response.Data) > payloadLimit {
+		s.response.Status, s.response.Data = quorum.StatusTooLarge, s.response.Data[:0]
+	}
+	if !s.items.hasRoom(len(s.response.Data), payloadLimit) {
+		send(s.items.payload)
+		s.items.reset()
+	}
+	s.items.appendResponse(&s.response)
 }

@@ -119,6 +119,9 @@ func (s *sender) serveLocalRequests() {
 	queueLength := s.lane.reader.GetQueueLength()
 	// A response can cause a further local request.
 	for i := 0; i < len(s.localRequests); i++ {
+		if i%quorum.PrefetchBatchSize == 0 {
+			quorum.Prefetch(options.Tables, s.localRequests[i:min(i+quorum.PrefetchBatchSize, len(s.localRequests))])
+		}
 		quorum.Serve(options.Tables, &s.localRequests[i], &s.localResponse)
 		s.localRequests[i].WriteBack.Data = nil
 		s.lane.handleResponse(options.LocalServer, &s.localResponse)

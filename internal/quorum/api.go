@@ -99,21 +99,6 @@ type Result struct {
 	Err error
 }
 
-// Rule names a safety rule that the simulator removes, to show that its checks then fail.
-type Rule uint8
-
-// The rules form a bit mask.
-const (
-	// RuleWriteBack writes a winner back to a quorum before it is returned.
-	RuleWriteBack Rule = 1 << iota
-	// RuleHighestAsOf chooses the winner by AsOf and not by version.
-	RuleHighestAsOf
-	// RuleNoJoinInFlight lets a lookup share a read only until that is sent.
-	RuleNoJoinInFlight
-	// RuleEpoch counts no response from an epoch newer than the route's.
-	RuleEpoch
-)
-
 // Config configures a Reader.
 type Config struct {
 	Router Router
@@ -124,8 +109,6 @@ type Config struct {
 	Timeout time.Duration
 	// MaxDatagramDataSize is the largest write-back sent without UseStream; 0 means no limit.
 	MaxDatagramDataSize int
-	// DisabledRules must be 0 outside tests.
-	DisabledRules Rule
 }
 
 // DefaultTimeout is the default of Config.Timeout.

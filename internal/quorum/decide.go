@@ -56,11 +56,11 @@ func (q *Reader) decide(now Time, r *read) {
 			return
 		}
 	}
-	r.winner = q.findWinner(r)
+	r.winner = r.findWinner()
 	switch winner := &r.replies[r.winner]; {
 	case isComplete(&winner.Record):
 		q.writeBackWinner(now, r)
-	case winner.Kind == model.Absent && (r.getValueSlots() == 0 || !q.isEnforced(RuleHighestAsOf)):
+	case winner.Kind == model.Absent && r.getValueSlots() == 0:
 		q.succeed(r, nil, 0)
 	case r.rereadCount == 0 && !r.isWidened:
 		// A fragment, or the absence of a key that another member still had, shows that all members
@@ -81,14 +81,11 @@ func (r *read) getValueSlots() (slots slotSet) {
 }
 
 // findWinner returns the reply with the highest AsOf and, on a tie, a complete one.
-func (q *Reader) findWinner(r *read) model.Slot {
+func (r *read) findWinner() model.Slot {
 	winner := r.counted.first()
 	for slot := range r.counted.all {
-		rank, winnerRank := r.replies[slot].AsOf, r.replies[winner].AsOf
-		if !q.isEnforced(RuleHighestAsOf) {
-			rank, winnerRank = r.replies[slot].Version, r.replies[winner].Version
-		}
-		if rank > winnerRank || rank == winnerRank && isComplete(&r.replies[slot].Record) {
+		asOf, winnerAsOf := r.replies[slot].AsOf, r.replies[winner].AsOf
+		if asOf > winnerAsOf || asOf == winnerAsOf && isComplete(&r.replies[slot].Record) {
 			winner = slot
 		}
 	}
@@ -118,10 +115,6 @@ func (q *Reader) writeBackWinner(now Time, r *read) {
 			}
 			return
 		}
-	}
-	if !q.isEnforced(RuleWriteBack) {
-		q.succeedWithWinner(r)
-		return
 	}
 	q.startRound(now, r, round{isWriteBack: true, counted: r.getHolders(winner.Version)})
 }

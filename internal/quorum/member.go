@@ -1,6 +1,26 @@
 package quorum
 
-import "github.com/stripedns/stripedns/internal/store"
+import (
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/store"
+)
+
+// PrefetchBatchSize is the number of requests whose cache misses a processor can overlap.
+const PrefetchBatchSize = 32
+
+// Prefetch makes the following calls of Serve for up to PrefetchBatchSize requests faster.
+func Prefetch(tables *store.Tables, requests []Request) {
+	if len(requests) < 2 {
+		return
+	}
+	for _, stage := range [...]func(*store.Table, model.Key){(*store.Table).PrefetchIndex, (*store.Table).PrefetchEntry} {
+		for i := range requests {
+			if table := tables.Get(requests[i].Shard); table != nil {
+				stage(table, requests[i].Key)
+			}
+		}
+	}
+}
 
 // Serve is the member's side of the protocol: it fills response from tables. Data is copied into
 // the capacity of response.Data, so a reused response does not allocate.

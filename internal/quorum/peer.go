@@ -29,6 +29,12 @@ const (
 	maxAvoidDuration = 2 * time.Second
 	// avoidedCost ranks such a member after every one that responds.
 	avoidedCost = 50 * time.Millisecond
+
+	// A failure domain is suspected for domainSuspicionDuration once domainFailureThreshold of its
+	// servers fail in a row. Its servers then rank after those whose failure is older news.
+	domainFailureThreshold  = 3
+	domainSuspicionDuration = 100 * time.Millisecond
+	suspectedDomainCost     = 10 * time.Second
 )
 
 // peer is what a Reader has measured of one server. Requests with the same send time usually share
@@ -81,6 +87,35 @@ func (p *peer) getCost(now Time, hedgeDelay time.Duration) time.Duration {
 		return 0
 	}
 	return cost
+}
+
+// domain is what a Reader has measured of one failure domain. In a large fleet a front end reads
+// from each server only a few times a second, too rarely to learn of a correlated failure server by server.
+type domain struct {
+	// failedServers are the distinct servers that failed since the last success; 0 is none.
+	failedServers [domainFailureThreshold - 1]model.ServerID
+	suspectedAt   Time
+}
+
+func (d *domain) recordFailure(now Time, server model.ServerID) {
+	for i, failed := range d.failedServers {
+		if failed == server || failed == 0 {
+			d.failedServers[i] = server
+			return
+		}
+	}
+	d.suspectedAt = now
+}
+
+// recordSuccess ignores a response to a request from before the suspicion.
+func (d *domain) recordSuccess(sentAt Time) {
+	if sentAt > d.suspectedAt {
+		*d = domain{}
+	}
+}
+
+func (d *domain) isSuspected(now Time) bool {
+	return d.suspectedAt != 0 && now < d.suspectedAt+domainSuspicionDuration
 }
 
 // route is one epoch's group of a shard.

@@ -45,8 +45,9 @@ type Reader struct {
 	timeoutAt, retryAt Time
 
 	// routes is indexed by shard.
-	routes []*route
-	peers  map[model.ServerID]*peer
+	routes  []*route
+	peers   map[model.ServerID]*peer
+	domains [model.GroupSize]domain
 	// preferredSlot starts the order in which healthy members are chosen.
 	preferredSlot                 model.Slot
 	hedge                         hedgeEstimator
@@ -100,8 +101,6 @@ func GetEarlier(a, b Time) Time {
 	return a
 }
 
-func (q *Reader) isEnforced(rule Rule) bool { return q.config.DisabledRules&rule == 0 }
-
 func (q *Reader) getRecentKey(key model.Key) (*recentKey, uint64) {
 	tag := binary.BigEndian.Uint64(key[8:])
 	return &q.recentKeys[tag%recentKeyCount], tag
@@ -116,7 +115,7 @@ func (q *Reader) Start(now Time, key model.Key, token uint64) bool {
 	q.lookupCount++
 	q.counters[CountLookups]++
 	recent, tag := q.getRecentKey(key)
-	if r := recent.read; recent.tag == tag && r != nil && r.key == key && len(r.tokens) > 0 && (!r.isSent || !q.isEnforced(RuleNoJoinInFlight)) {
+	if r := recent.read; recent.tag == tag && r != nil && r.key == key && len(r.tokens) > 0 && !r.isSent {
 		r.tokens = append(r.tokens, token)
 		q.counters[CountShared]++
 		return true
@@ -238,14 +237,16 @@ func (q *Reader) HandleResponse(now Time, server model.ServerID, response *Respo
 		q.failOver(now, r)
 	case response.Status != StatusOK:
 		r.route.recordUnavailable(now, slot)
+		q.domains[slot].recordFailure(now, server)
 		q.config.Router.ReportStaleRoute(r.route.shard, server, 0)
 		q.failOver(now, r)
-	case response.Epoch > r.route.group.Epoch && q.isEnforced(RuleEpoch):
+	case response.Epoch > r.route.group.Epoch:
 		// The response is treated as lost, so all counted ones are from members of the highest epoch.
 		q.config.Router.ReportStaleRoute(r.route.shard, server, response.Epoch)
 		q.failOver(now, r)
 	default:
 		r.route.recordAvailable(slot)
+		q.domains[slot].recordSuccess(response.SentAt)
 		q.countResponse(now, r, slot, response)
 	}
 }

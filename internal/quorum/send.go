@@ -32,6 +32,9 @@ func (q *Reader) rankMembers(now Time, route *route) (rank ranking) {
 		if now < route.avoidUntil[slot] {
 			cost += avoidedCost
 		}
+		if q.domains[slot].isSuspected(now) && p.server != q.config.LocalServer {
+			cost += suspectedDomainCost
+		}
 		if rank.costs[slot] = cost; cost == 0 {
 			rank.healthy |= makeSlotSet(model.Slot(slot))
 		}
@@ -160,6 +163,7 @@ func (q *Reader) handleTimeout(now Time, r *read) {
 	for slot := range (r.pending &^ r.streaming).all {
 		if now-r.sentAt[slot] >= q.hedge.delay/2 {
 			r.route.peers[slot].recordTimeout(r.sentAt[slot])
+			q.domains[slot].recordFailure(now, r.route.group.Servers[slot])
 		}
 	}
 	if q.maybeReroute(now, r) {

@@ -14,11 +14,13 @@ import (
 //	uvarint  Version
 //	         Data
 const (
-	kindBits        = 2
-	kindMask        = 1<<kindBits - 1
-	zoneIDSize      = 4
-	keyHashSize     = model.KeySize - zoneIDSize
-	maxEntryPrelude = keyHashSize + 3*binary.MaxVarintLen64
+	kindBits    = 2
+	kindMask    = 1<<kindBits - 1
+	zoneIDSize  = 4
+	keyHashSize = model.KeySize - zoneIDSize
+	// typicalEntrySize covers the fragment of a delegation, which often spans two cache lines.
+	typicalEntrySize = 48
+	maxEntryPrelude  = keyHashSize + 3*binary.MaxVarintLen64
 )
 
 // arena is an append-only sequence of entries, with an incremental sliding compaction.

@@ -129,6 +129,28 @@ func (t *Table) Read(key model.Key, buffer []byte) (reply model.Reply, ok bool) 
 	return reply, ok
 }
 
+// PrefetchIndex starts loading the index bucket of key into the processor's cache. A reader with
+// a batch of keys calls it for all, then PrefetchEntry for all, so that the cache misses overlap.
+func (t *Table) PrefetchIndex(key model.Key) {
+	t.mutex.RLock()
+	if x := &t.records.current; len(x.buckets) > 0 {
+		prefetch(&x.buckets[x.getHomeBucket(hashKey(key))].tags[0])
+	}
+	t.mutex.RUnlock()
+}
+
+// PrefetchEntry starts loading the record of key into the processor's cache.
+func (t *Table) PrefetchEntry(key model.Key) {
+	t.mutex.RLock()
+	t.records.current.find(hashKey(key), func(l location) bool {
+		entry := t.records.arenas[l.getArenaIndex()].bytes[l.getOffset():]
+		prefetch(&entry[0])
+		prefetch(&entry[min(typicalEntrySize, len(entry))-1])
+		return true
+	})
+	t.mutex.RUnlock()
+}
+
 // readLocked fills reply, whose Data aliases the table.
 func (t *Table) readLocked(key model.Key, reply *model.Reply) {
 	if t.writeBacks.maxAsOf > t.view.AsOf && t.writeBacks.replies[key].AsOf > t.view.AsOf {

@@ -1,0 +1,285 @@
+package lookup
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/pki"
+	"github.com/stripedns/stripedns/internal/quorum"
+	"github.com/stripedns/stripedns/internal/store"
+	"github.com/stripedns/stripedns/internal/stripe"
+	"github.com/stripedns/stripedns/internal/transport"
+)
+
+// testGroup is one shard on real sockets; server s is in slot s-1.
+type testGroup struct {
+	tb        testing.TB
+	peers     [model.GroupSize]*transport.Peer
+	tables    [model.GroupSize]*store.Tables
+	listeners [model.GroupSize]*transport.Listener
+	addresses [model.GroupSize]netip.AddrPort
+}
+
+func checkNoError(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+func startTestGroup(tb testing.TB) *testGroup {
+	authority, err := pki.NewAuthority()
+	checkNoError(tb, err)
+	g := &testGroup{tb: tb}
+	for slot := range model.GroupSize {
+		credentials, err := authority.Issue(pki.RoleServer, uint32(slot+1))
+		checkNoError(tb, err)
+		g.peers[slot], g.tables[slot] = transport.NewPeer(credentials, slog.New(slog.DiscardHandler)), store.NewTables()
+		g.tables[slot].Create(1)
+		g.apply(slot, model.Key{}, model.Record{}, 1)
+		responder := NewResponder(g.tables[slot])
+		responder.Register(g.peers[slot])
+		checkNoError(tb, prometheus.NewPedanticRegistry().Register(responder))
+		g.listeners[slot], err = g.peers[slot].Listen(netip.MustParseAddrPort("127.0.0.1:0"), 1, transport.Handlers{NewReadHandler: responder.NewReadHandler})
+		checkNoError(tb, err)
+		g.addresses[slot] = g.listeners[slot].Address()
+		tb.Cleanup(func() {
+			_ = g.listeners[slot].Close()
+			g.peers[slot].Close()
+			g.tables[slot].Drop(1)
+		})
+	}
+	return g
+}
+
+func (*testGroup) Route(model.Key) (model.ShardID, model.Group, bool) {
+	return 1, model.Group{Servers: [model.GroupSize]model.ServerID{1, 2, 3, 4, 5}}, true
+}
+
+func (*testGroup) ReportStaleRoute(model.ShardID, model.ServerID, model.Epoch) {}
+
+func (g *testGroup) GetAddress(server model.ServerID) (netip.AddrPort, bool) {
+	return g.addresses[server-1], true
+}
+
+func (g *testGroup) apply(slot int, key model.Key, record model.Record, asOf model.Index) {
+	table := g.tables[slot].Get(1)
+	table.Lock()
+	defer table.Unlock()
+	table.Put(key, record)
+	table.SetView(model.View{CatalogVersion: 2, AsOf: asOf}, true)
+}
+
+func (g *testGroup) stopServing(slot int) {
+	table := g.tables[slot].Get(1)
+	table.Lock()
+	defer table.Unlock()
+	table.SetView(model.View{}, false)
+}
+
+func (g *testGroup) storeFragments(key model.Key, value []byte) {
+	sealed := stripe.Seal(key, 5, value)
+	for slot := range model.GroupSize {
+		g.apply(slot, key, model.Record{Kind: model.Fragment, Version: 5, Data: stripe.AppendFragment(nil, sealed, key.FragmentIndex(model.Slot(slot)))}, 5)
+	}
+}
+
+// newEngine returns the engine of server 1, which reads its own tables if isMember.
+func (g *testGroup) newEngine(isMember bool) *Engine {
+	options := Options{Transport: g.peers[0], Router: g}
+	if isMember {
+		options.LocalServer, options.Tables = 1, g.tables[0]
+	}
+	engine := NewEngine(options)
+	checkNoError(g.tb, prometheus.NewPedanticRegistry().Register(engine))
+	g.tb.Cleanup(engine.Close)
+	return engine
+}
+
+func makeKeys(count int) []model.Key {
+	keys := make([]model.Key, count)
+	for i := range keys {
+		keys[i] = new(model.HashSecret).MakeKey(1, binary.AppendUvarint(nil, uint64(i)))
+	}
+	return keys
+}
+
+func TestReadsEverySizeWithTwoMembersOut(t *testing.T) {
+	g := startTestGroup(t)
+	keys := makeKeys(1200)
+	values := make([][]byte, len(keys))
+	for i := 1; i < len(keys); i++ {
+		values[i] = bytes.Repeat([]byte{byte(i)}, i*25)
+		g.storeFragments(keys[i], values[i])
+	}
+	engines := []*Engine{g.newEngine(true), g.newEngine(false)}
+	for _, fault := range []func(){func() {}, func() { g.stopServing(1) }, func() { _ = g.listeners[3].Close() }} {
+		fault()
+		for _, engine := range engines {
+			results, err := engine.Read(t.Context(), keys...)
+			checkNoError(t, err)
+			for i, result := range results {
+				if !bytes.Equal(result.Value, values[i]) || result.CatalogVersion != 2 {
+					t.Fatalf("key %d: %d bytes at catalog version %d, expected %d bytes at 2", i, len(result.Value), result.CatalogVersion, len(values[i]))
+				}
+			}
+		}
+	}
+	if engines[0].GetCount(quorum.CountStreamRequests) == 0 || engines[0].GetCount(quorum.CountParityDecodes) == 0 {
+		t.Error("expected stream requests and parity decodes")
+	}
+}
+
+func TestWriteBackOfEverySize(t *testing.T) {
+	for _, size := range []int{10, 2000, model.MaxValueSize} {
+		g, key, value := startTestGroup(t), makeKeys(1)[0], bytes.Repeat([]byte{7}, size)
+		g.stopServing(3)
+		g.stopServing(4)
+		g.apply(1, key, model.Record{Kind: model.Full, Version: 9, Data: stripe.Seal(key, 9, value)}, 9)
+		results, err := g.newEngine(true).Read(t.Context(), key)
+		checkNoError(t, err)
+		if !bytes.Equal(results[0].Value, value) {
+			t.Errorf("size %d: read %d bytes", size, len(results[0].Value))
+		}
+		for slot := range model.Quorum {
+			if reply, _ := g.tables[slot].Get(1).Read(key, nil); reply.Version != 9 {
+				t.Errorf("size %d: slot %d serves version %d, expected 9", size, slot, reply.Version)
+			}
+		}
+	}
+}
+
+func TestReadErrors(t *testing.T) {
+	g, keys := startTestGroup(t), makeKeys(1)
+	for slot := range 3 {
+		g.stopServing(slot)
+	}
+	engine := g.newEngine(true)
+	if _, err := engine.Read(t.Context(), keys...); !errors.Is(err, model.ErrNoQuorum) {
+		t.Errorf("error = %v, expected ErrNoQuorum", err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := engine.Read(ctx, keys...); !errors.Is(err, context.Canceled) {
+		t.Errorf("error = %v, expected context.Canceled", err)
+	}
+	engine.Close()
+	if _, err := engine.Read(t.Context(), keys...); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("error = %v, expected net.ErrClosed", err)
+	}
+}
+
+// countingHandler signals done when remainingCount lookups have completed, or at the next Flush if that is 0.
+type countingHandler struct {
+	remainingCount, failureCount int
+	isWaiting                    bool
+	done                         chan struct{}
+}
+
+func (h *countingHandler) Complete(_ uint64, result *Result) {
+	h.remainingCount--
+	if result.Value == nil {
+		h.failureCount++
+	}
+}
+
+func (h *countingHandler) Flush() {
+	if h.isWaiting && h.remainingCount == 0 {
+		h.isWaiting = false
+		h.done <- struct{}{}
+	}
+}
+
+func (g *testGroup) startLane(keys []model.Key) (*Lane, *countingHandler) {
+	for _, key := range keys {
+		g.storeFragments(key, make([]byte, 60))
+	}
+	handler := &countingHandler{done: make(chan struct{}, 1)}
+	lane, err := g.newEngine(true).NewLane(handler)
+	checkNoError(g.tb, err)
+	g.tb.Cleanup(lane.Close)
+	return lane, handler
+}
+
+func (h *countingHandler) runBatch(lane *Lane, keys []model.Key) {
+	lane.WaitForCapacity()
+	lane.Lock()
+	h.remainingCount, h.isWaiting = len(keys), true
+	for _, key := range keys {
+		lane.Start(key, 0)
+	}
+	lane.Unlock()
+	<-h.done
+}
+
+func TestLookupsDoNotAllocate(t *testing.T) {
+	keys := makeKeys(300)
+	lane, handler := startTestGroup(t).startLane(keys)
+	for range 50 {
+		handler.runBatch(lane, keys)
+	}
+	goroutineCount := runtime.NumGoroutine()
+	if count := testing.AllocsPerRun(200, func() { handler.runBatch(lane, keys) }); count != 0 || handler.failureCount != 0 {
+		t.Errorf("allocations per batch = %v, failures = %d; expected 0", count, handler.failureCount)
+	}
+	if count := runtime.NumGoroutine(); count > goroutineCount {
+		t.Errorf("goroutine count = %d, expected at most %d", count, goroutineCount)
+	}
+}
+
+func TestScheduleFlushWakesIdleLane(t *testing.T) {
+	lane, handler := startTestGroup(t).startLane(nil)
+	lane.Lock()
+	lane.ScheduleFlush(100 * time.Millisecond)
+	lane.Unlock()
+	lane.mutex.Lock()
+	handler.isWaiting = true
+	lane.mutex.Unlock()
+	select {
+	case <-handler.done:
+	case <-time.After(10 * time.Second):
+		t.Fatal("Handler.Flush was not called")
+	}
+}
+
+func TestAdmissionShedsHeavyRequesterOnlyInOverload(t *testing.T) {
+	for age, expectsShedding := range map[time.Duration]bool{overloadAge / 2: false, 2 * overloadAge: true} {
+		var a admission
+		var shedCounts [10]int
+		for step := range 1000 {
+			a.advance(time.Unix(1, 0).Add(time.Duration(step) * time.Millisecond))
+			for requester, size := range [len(shedCounts)]int{9000, 100, 100, 100, 100, 100, 100, 100, 100, 100} {
+				if !a.admit(uint64(requester), size, age) {
+					shedCounts[requester]++
+				}
+			}
+		}
+		if shedCounts != [len(shedCounts)]int{shedCounts[0]} || shedCounts[0] > 500 != expectsShedding || !a.isUnderPressure() {
+			t.Errorf("age %v: shed counts = %v, pressure = %v", age, shedCounts, a.isUnderPressure())
+		}
+		if a.admit(1, 100, 2*maxRequestAge) {
+			t.Error("a datagram older than maxRequestAge was admitted")
+		}
+	}
+}
+
+func BenchmarkLane(b *testing.B) {
+	const batchSize = 128
+	keys := makeKeys(batchSize << 13)
+	lane, handler := startTestGroup(b).startLane(keys)
+	b.ResetTimer()
+	for i := 0; i < b.N; i += batchSize {
+		handler.runBatch(lane, keys[i%len(keys):][:batchSize])
+	}
+}
