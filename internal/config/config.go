@@ -60,6 +60,8 @@ type Storage struct {
 	RebuildThrottle bool `toml:"rebuild_throttle"`
 	// DeadServerTimeout is how long a server stays unreachable before its slots move; 0 means never.
 	DeadServerTimeout Duration `toml:"dead_server_timeout"`
+	// ScrubPause is the wait between two pages of the background verification of fragments.
+	ScrubPause Duration `toml:"scrub_pause"`
 }
 
 // Limits protects the DNS port.
@@ -111,7 +113,8 @@ func Default() Config {
 		Credentials: "credentials.json",
 		Storage: Storage{
 			CacheMiB:          8,
-			ElectionTimeout:   Duration{500 * time.Millisecond},
+			ElectionTimeout:   Duration{300 * time.Millisecond},
+			ScrubPause:        Duration{30 * time.Second},
 			RebuildThrottle:   true,
 			DeadServerTimeout: Duration{10 * time.Minute},
 		},

@@ -56,10 +56,12 @@ func decodeTOML(path string, content []byte, target any) error {
 	return &FileError{Path: path, Err: err}
 }
 
-// ApplySetting applies one line of TOML, such as `log.level="debug"`.
-func (c *Config) ApplySetting(setting string) error {
-	if err := decodeTOML("", []byte(setting), c); err != nil {
-		return fmt.Errorf("setting %s: %w", setting, errors.Unwrap(err))
+// ApplySettings applies lines of TOML, such as `log.level="debug"`.
+func (c *Config) ApplySettings(settings []string) error {
+	for _, setting := range settings {
+		if err := decodeTOML("", []byte(setting), c); err != nil {
+			return fmt.Errorf("setting %s: %w", setting, errors.Unwrap(err))
+		}
 	}
 	return nil
 }

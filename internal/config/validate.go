@@ -102,6 +102,7 @@ func (c *Config) validateNumbers() error {
 		checkRange("threads", c.Threads, 0, maxThreads),
 		checkRange("storage.cache_mib", c.Storage.CacheMiB, 1, maxCacheMiB),
 		checkRange("storage.election_timeout", c.Storage.ElectionTimeout.Duration, minElectionTimeout, time.Minute),
+		checkRange("storage.scrub_pause", c.Storage.ScrubPause.Duration, time.Millisecond, 24*time.Hour),
 		checkRange("storage.dead_server_timeout", c.Storage.DeadServerTimeout.Duration, 0, 365*24*time.Hour),
 		checkRange("limits.responses_per_second", c.Limits.ResponsesPerSecond, 0, maxCount),
 		checkRange("limits.lookups_per_second", c.Limits.LookupsPerSecond, 0, maxCount),

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"net/netip"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -35,7 +36,7 @@ type Options struct {
 	Directory string
 	// NodeCount is the number of servers. 0 selects that of an earlier run, or model.GroupSize.
 	NodeCount int
-	// GatewayCount is the number of gateways.
+	// GatewayCount is the number of gateways. Those of an earlier run are always started.
 	GatewayCount int
 	// BasePort is the first port. 0 selects that of an earlier run, or DefaultBasePort.
 	BasePort int
@@ -47,6 +48,8 @@ type Options struct {
 	Settings []string
 	// Executable is the stripedns binary. "" selects the running one.
 	Executable string
+	// PrepareCommand, if set, may change each command before it starts. SysProcAttr is not nil.
+	PrepareCommand func(role config.Role, id model.ServerID, command *exec.Cmd)
 	// Progress receives one line per step. It may be nil.
 	Progress io.Writer
 }
@@ -68,6 +71,18 @@ func (o *Options) validate() error {
 // work on its DNS port does not delay the fragment reads that it serves.
 func (o *Options) chooseThreadCount() int {
 	return cmp.Or(o.Threads, max(2, runtime.GOMAXPROCS(0)/o.NodeCount))
+}
+
+// applySettings sets the keys that the options control.
+func (o *Options) applySettings(target *config.Config) error {
+	target.Threads = o.chooseThreadCount()
+	return target.ApplySettings(o.Settings)
+}
+
+func (o *Options) report(format string, arguments ...any) {
+	if o.Progress != nil {
+		fmt.Fprintf(o.Progress, format+"\n", arguments...)
+	}
 }
 
 // FormatDomain returns the name of the failure domain with the given index.

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stripedns/stripedns/internal/admin"
+	"github.com/stripedns/stripedns/internal/backup"
+	"github.com/stripedns/stripedns/internal/config"
+)
+
+func newBackupCommand() *cobra.Command {
+	return withSession(&cobra.Command{
+		Use:   "backup ARCHIVE",
+		Short: "Save every zone, TSIG key and API token to one archive",
+		Long: `Save every zone, TSIG key and API token to one ZIP archive, with mode 0600.
+
+Each zone is a consistent snapshot, and updates continue meanwhile. ARCHIVE is
+replaced only when the backup is complete.`,
+		Example: "  stripedns backup --cluster cluster.json backup.zip",
+		Args:    cobra.ExactArgs(1),
+	}, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		var summary backup.Summary
+		err := config.StreamSecretFile(arguments[0], func(file io.Writer) (err error) {
+			summary, err = backup.Write(ctx, session.Zones, file)
+			return err
+		})
+		return printOnSuccess(err, "saved %d zones and %d keys and tokens to %s", summary.ZoneCount, summary.CredentialCount, arguments[0])
+	})
+}
+
+func newRestoreCommand() *cobra.Command {
+	var options backup.RestoreOptions
+	command := &cobra.Command{
+		Use:   "restore ARCHIVE",
+		Short: "Load a backup into a running cluster of any size",
+		Long: `Load a backup into a running cluster of any size.
+
+The archive is verified before anything changes. Zones, keys and tokens that it
+does not hold stay, and so do the key and the token in cluster.json.`,
+		Example: "  stripedns restore --cluster cluster.json backup.zip",
+		Args:    cobra.ExactArgs(1),
+	}
+	command.Flags().BoolVar(&options.Replace, "replace", false, "replace the zones, keys and tokens that exist")
+	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		options.IsKept = session.IsOwnCredential
+		summary, err := backup.Restore(ctx, session.Zones, arguments[0], options)
+		return printOnSuccess(suggestReplace(err), "restored %d zones and %d keys and tokens", summary.ZoneCount, summary.CredentialCount)
+	})
+}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stripedns/stripedns/internal/devcluster"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+func newDevCommand() *cobra.Command {
+	options := devcluster.Options{Progress: os.Stderr}
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a whole cluster on this machine",
+		Long: `Run a whole cluster on this machine, as one process per server and gateway.
+
+DIR/cluster.json appears when the cluster is ready. It lists the addresses, the
+secrets, the logs and the command that restarts each process; dev itself
+restarts none. SIGINT or SIGTERM stops the processes. A second run on the same
+DIR reopens the stored data, and skips the zone files whose zone exists.`,
+		Example: `  stripedns dev --zone example.zone
+  stripedns dev --dir /tmp/fleet --nodes 100 --set 'log.level="debug"'`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := adoptUnsetFlags(command, &options); err != nil {
+				return err
+			}
+			ctx := command.Context()
+			cluster, err := devcluster.Start(ctx, options)
+			if err != nil {
+				return err
+			}
+			defer cluster.Stop()
+			host, port, _ := strings.Cut(cluster.File.Nodes[0].DNS, ":")
+			fmt.Printf("ready: %s\n  query:   dig @%s -p %s NAME\n  inspect: stripedns status --cluster %[1]s\n  stop:    Ctrl-C\n", cluster.Path, host, port)
+			<-ctx.Done()
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "dir", "stripedns-dev", "`DIR` for cluster.json and the files of each process")
+	flags.IntVar(&options.NodeCount, "nodes", model.GroupSize, fmt.Sprintf("number of servers, from %d to %d", model.GroupSize, devcluster.MaxNodeCount))
+	flags.IntVar(&options.GatewayCount, "gateways", 1, "number of gateways")
+	flags.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, fmt.Sprintf("first `PORT`; each process takes %d", devcluster.PortsPerProcess))
+	flags.StringArrayVar(&options.ZoneFiles, "zone", nil, "master `FILE` to import; repeatable")
+	flags.IntVar(&options.Threads, "threads", 0, "threads per process (default: the cores divided by --nodes, at least 2)")
+	flags.StringArrayVar(&options.Settings, "set", nil, "configuration `KEY=VALUE` in TOML for every process; repeatable")
+	return command
+}
+
+// adoptUnsetFlags makes the flags that were not given follow an earlier run in the same directory.
+func adoptUnsetFlags(command *cobra.Command, options *devcluster.Options) error {
+	if options.NodeCount == 0 || options.BasePort == 0 {
+		return errors.New("--nodes and --base-port must not be 0")
+	}
+	if !command.Flags().Changed("nodes") {
+		options.NodeCount = 0
+	}
+	if !command.Flags().Changed("base-port") {
+		options.BasePort = 0
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stripedns/stripedns/internal/admin"
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/deploy"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+func newNodeCommand() *cobra.Command {
+	return newParentCommand("node", "Add, replace, drain and remove servers while the cluster runs",
+		newNodeAddCommand(), newNodeReplaceCommand(), newNodeDrainCommand(), newNodeRemoveCommand())
+}
+
+// additionFlags holds the flags that `node add` and `node replace` share.
+type additionFlags struct {
+	deploy.Addition
+	dns, settings []string
+}
+
+func addAdditionFlags(command *cobra.Command) *additionFlags {
+	addition := &additionFlags{Addition: deploy.Addition{Role: config.RoleServer, Config: config.Default()}}
+	flags, member := command.Flags(), &addition.Member
+	flags.TextVar(&member.Address, "address", netip.Addr{}, fmt.Sprintf("`IP` of the machine, with the ports %d (DNS), %d (HTTP) and %d (peer)",
+		deploy.DefaultDNSPort, deploy.DefaultHTTPPort, deploy.DefaultPeerPort))
+	flags.StringArrayVar(&addition.dns, "dns", nil, "DNS listen address `IP:PORT`; repeatable")
+	flags.TextVar(&member.HTTP, "http", netip.AddrPort{}, "HTTP listen address `IP:PORT`")
+	flags.TextVar(&member.Peer, "peer", netip.AddrPort{}, "peer listen address `IP:PORT`")
+	flags.StringVar(&addition.ParentDirectory, "dir", "", "`DIR` that receives the new directory (default: that of cluster.json)")
+	flags.StringArrayVar(&addition.settings, "set", nil, "configuration `KEY=VALUE` in TOML; repeatable")
+	return addition
+}
+
+func (f *additionFlags) run(ctx context.Context, session *admin.Session) error {
+	for _, text := range f.dns {
+		address, err := netip.ParseAddrPort(text)
+		if err != nil {
+			return fmt.Errorf("--dns %s: %w", text, err)
+		}
+		f.Member.DNS = append(f.Member.DNS, address)
+	}
+	if err := f.Config.ApplySettings(f.settings); err != nil {
+		return err
+	}
+	if f.ParentDirectory == "" {
+		f.ParentDirectory = filepath.Dir(session.Path)
+	}
+	id, directory, err := session.AddNode(ctx, f.Addition)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("added %s %d: %s\n", f.Role, id, directory)
+	printNote("Move that directory to its machine and run `stripedns %s` on its %s.", f.Role, deploy.ConfigFileName)
+	return nil
+}
+
+func newNodeAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add --address IP (--failure-domain NAME | --gateway)",
+		Short: "Create the files of a new server or gateway",
+		Long: `Create the files of a new server or gateway.
+
+Once a new server runs, it takes its share of the shards from the other servers
+of its failure domain.`,
+		Example: `  stripedns node add --cluster cluster.json --address 192.0.2.6 --failure-domain paris
+  stripedns node add --cluster cluster.json --address 192.0.2.101 --gateway`,
+		Args: cobra.NoArgs,
+	}
+	addition := addAdditionFlags(command)
+	command.Flags().StringVar(&addition.Member.FailureDomain, "failure-domain", "", "`NAME` of one of the 5 failure domains")
+	isGateway := command.Flags().Bool("gateway", false, "add a gateway")
+	command.MarkFlagsOneRequired("failure-domain", "gateway")
+	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, _ []string) error {
+		if *isGateway {
+			addition.Role = config.RoleGateway
+		}
+		return addition.run(ctx, session)
+	})
+}
+
+func newNodeReplaceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replace ID --address IP",
+		Short: "Create the files of a new server that takes over the shards of server ID",
+		Long: `Create the files of a new server that takes over the shards of server ID, which
+may be dead. Start the new server, then run "node remove ID".
+
+A server that has only lost its disk needs no command: restart it with an empty
+data_dir.`,
+		Example: "  stripedns node replace --cluster cluster.json 3 --address 192.0.2.7",
+		Args:    cobra.ExactArgs(1),
+	}
+	addition := addAdditionFlags(command)
+	return withServerID(command, shortTimeout, func(ctx context.Context, session *admin.Session, id model.ServerID) error {
+		addition.Replaces = id
+		err := addition.run(ctx, session)
+		if err == nil {
+			printNote("Then: stripedns node remove --cluster %s %d", session.Path, id)
+		}
+		return err
+	})
+}
+
+func newNodeDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain ID",
+		Short: "Move every shard off a server, and wait until that is done",
+		Long: `Move every shard off a server, to others of its failure domain, and wait until
+that is done. The drain continues if the command is interrupted.`,
+		Example: "  stripedns node drain --cluster cluster.json 3",
+		Args:    cobra.ExactArgs(1),
+	}
+	isCanceled := command.Flags().Bool("cancel", false, "end the drain, so that the server takes shards again")
+	return withServerID(command, noTimeout, func(ctx context.Context, session *admin.Session, id model.ServerID) error {
+		if *isCanceled {
+			return printOnSuccess(session.Catalog.SetDraining(ctx, id, false), "server %d takes shards again", id)
+		}
+		return printOnSuccess(session.DrainServer(ctx, id, printDrainProgress), "drained server %d", id)
+	})
+}
+
+func newNodeRemoveCommand() *cobra.Command {
+	return withServerID(&cobra.Command{
+		Use:     "remove ID",
+		Short:   "Drain a server, running or dead, remove it and revoke its access",
+		Example: "  stripedns node remove --cluster cluster.json 3",
+		Args:    cobra.ExactArgs(1),
+	}, noTimeout, func(ctx context.Context, session *admin.Session, id model.ServerID) error {
+		return printOnSuccess(session.RemoveServer(ctx, id, printDrainProgress), "removed server %d: stop its process and delete its directory", id)
+	})
+}
+
+// withServerID is withSession for a command whose argument is the ID of a server.
+func withServerID(command *cobra.Command, defaultTimeout time.Duration, run func(context.Context, *admin.Session, model.ServerID) error) *cobra.Command {
+	return withSession(command, defaultTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		id, err := parseID("server", arguments[0])
+		if err != nil {
+			return err
+		}
+		if id == 0 {
+			return errors.New("server IDs start at 1")
+		}
+		return run(ctx, session, model.ServerID(id))
+	})
+}
+
+func printDrainProgress(shardCount int) { printNote("draining: %d shards left", shardCount) }

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stripedns/stripedns/internal/admin"
+	"github.com/stripedns/stripedns/internal/meta"
+)
+
+const (
+	// clusterVariable names the environment variable that supplies the default of --cluster.
+	clusterVariable = "STRIPEDNS_CLUSTER"
+	// shortTimeout is the default of --timeout for a command whose work does not grow with the data.
+	shortTimeout = 30 * time.Second
+	noTimeout    = time.Duration(0)
+)
+
+// sessionFunc is the body of a command that talks to a cluster.
+type sessionFunc func(ctx context.Context, session *admin.Session, arguments []string) error
+
+// addClusterFlag adds --cluster, which is required unless the environment supplies it.
+func addClusterFlag(command *cobra.Command) *string {
+	path := command.Flags().String("cluster", os.Getenv(clusterVariable), "cluster.json `FILE` from dev or init (default $"+clusterVariable+")")
+	if *path == "" {
+		cobra.CheckErr(command.MarkFlagRequired("cluster"))
+	}
+	return path
+}
+
+// withSession adds --cluster and --timeout to command, and makes it connect and call run.
+func withSession(command *cobra.Command, defaultTimeout time.Duration, run sessionFunc) *cobra.Command {
+	path := addClusterFlag(command)
+	timeout := command.Flags().Duration("timeout", defaultTimeout, "fail after this `DURATION`; 0 means no limit")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx := command.Context()
+		if *timeout != noTimeout {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, *timeout)
+			defer cancel()
+		}
+		session, err := admin.Connect(ctx, *path)
+		if err == nil {
+			defer session.Close()
+			err = run(ctx, session, arguments)
+		}
+		if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return fmt.Errorf("--timeout %v expired: %w", *timeout, err)
+		}
+		return err
+	}
+	return command
+}
+
+func addJSONFlag(command *cobra.Command, isJSON *bool) {
+	command.Flags().BoolVar(isJSON, "json", false, "print JSON")
+}
+
+func printJSON(value any) error {
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// newTable returns a writer that aligns tab-separated columns on standard output when it is flushed.
+func newTable(header string) *tabwriter.Writer {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, header)
+	return table
+}
+
+// printNote writes one line for a person to standard error, which keeps standard output for data.
+func printNote(format string, arguments ...any) { fmt.Fprintf(os.Stderr, format+"\n", arguments...) }
+
+// suggestReplace adds the remedy to an error that reports something that exists.
+func suggestReplace(err error) error {
+	if errors.Is(err, meta.ErrExists) {
+		return fmt.Errorf("%w: use --replace to overwrite it", err)
+	}
+	return err
+}
+
+// printOnSuccess prints one line if err is nil, and returns err.
+func printOnSuccess(err error, format string, arguments ...any) error {
+	if err == nil {
+		fmt.Printf(format+"\n", arguments...)
+	}
+	return err
+}

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stripedns/stripedns/internal/admin"
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/transfer"
+)
+
+func newZoneCommand() *cobra.Command {
+	return newParentCommand("zone", "Import, export, delete, list and check zones",
+		newZoneImportCommand(), newZoneExportCommand(), newZoneDeleteCommand(), newZoneListCommand(), newZoneCheckCommand())
+}
+
+func newZoneImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import [--origin NAME] ZONEFILE",
+		Short: "Create a zone from a master file, standard input or a primary server",
+		Long: `Create a zone from an RFC 1035 master file, from standard input (ZONEFILE "-"),
+or from a primary server by AXFR.
+
+The zone becomes visible all at once. Exit code 0 means that every record is
+saved and served; after exit code 1 nothing has changed.`,
+		Example: `  stripedns zone import --cluster cluster.json example.zone
+  zcat big.zone.gz | stripedns zone import --cluster cluster.json --replace -
+  stripedns zone import --cluster cluster.json --origin example. --from-primary 192.0.2.1 --key-file transfer.key`,
+	}
+	input := addZoneInput(command)
+	mayReplace := command.Flags().Bool("replace", false, "replace the zone if it exists")
+	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		source, options, err := input.open(arguments)
+		if err != nil {
+			return err
+		}
+		options.Replace = *mayReplace
+		summary, err := session.Zones.Import(ctx, source, options)
+		if err != nil {
+			return suggestReplace(err)
+		}
+		printSummary("imported zone %s: %d records\n", summary)
+		return nil
+	})
+}
+
+func newZoneCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "check [--origin NAME] ZONEFILE",
+		Short:   "Validate a zone exactly as import does, without a cluster",
+		Example: "  stripedns zone check example.zone",
+	}
+	input := addZoneInput(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		source, options, err := input.open(arguments)
+		if err != nil {
+			return err
+		}
+		summary, err := transfer.Check(command.Context(), source, options)
+		if err == nil {
+			printSummary("zone %s is valid: %d records\n", summary)
+		}
+		return err
+	}
+	return command
+}
+
+func printSummary(format string, summary transfer.Summary) {
+	if summary.AdjustedTTLCount > 0 {
+		printNote("warning: the TTL of %d records was lowered to the lowest TTL of their RRset", summary.AdjustedTTLCount)
+	}
+	fmt.Printf(format, meta.Name(summary.Apex), summary.RecordCount)
+}
+
+func newZoneExportCommand() *cobra.Command {
+	return withSession(&cobra.Command{
+		Use:   "export NAME",
+		Short: "Write a zone as a master file to standard output",
+		Long: `Write a zone as a master file to standard output.
+
+The file holds every update that was acknowledged before the command began, and
+no partial update. It is complete only if the exit code is 0.`,
+		Example: "  stripedns zone export --cluster cluster.json example. > example.zone",
+		Args:    cobra.ExactArgs(1),
+	}, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		name, err := meta.ParseName(arguments[0])
+		if err != nil {
+			return err
+		}
+		return session.Zones.ExportText(ctx, []byte(name), os.Stdout)
+	})
+}
+
+func newZoneDeleteCommand() *cobra.Command {
+	return withSession(&cobra.Command{
+		Use:     "delete NAME",
+		Short:   "Delete a zone and all its records",
+		Example: "  stripedns zone delete --cluster cluster.json example.",
+		Args:    cobra.ExactArgs(1),
+	}, shortTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		name, err := meta.ParseName(arguments[0])
+		if err != nil {
+			return err
+		}
+		return printOnSuccess(session.Catalog.DeleteZone(ctx, name), "deleted zone %s", name)
+	})
+}
+
+func newZoneListCommand() *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use: "list", Short: "Print the names of the served zones", Args: cobra.NoArgs,
+		Example: "  stripedns zone list --cluster cluster.json",
+	}
+	addJSONFlag(command, &isJSON)
+	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, _ []string) error {
+		state, err := session.Catalog.Refresh(ctx)
+		if err != nil {
+			return err
+		}
+		names := []string{}
+		for _, zone := range state.ListZones() {
+			names = append(names, zone.Name.String())
+		}
+		slices.Sort(names)
+		if isJSON {
+			return printJSON(names)
+		}
+		_, err = fmt.Print(strings.Join(append(names, ""), "\n"))
+		return err
+	})
+}
+
+func newLocateCommand() *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:     "locate NAME",
+		Short:   "Print the shard and the servers that hold a name",
+		Example: "  stripedns locate --cluster cluster.json --json www.example.",
+		Args:    cobra.ExactArgs(1),
+	}
+	addJSONFlag(command, &isJSON)
+	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		name, err := meta.ParseName(arguments[0])
+		if err != nil {
+			return err
+		}
+		location, err := session.Locate(ctx, name)
+		if err != nil {
+			return err
+		}
+		if isJSON {
+			return printJSON(location)
+		}
+		_, err = fmt.Printf("%s is stored with %s in zone %s, in shard %d on servers %v\n", name, location.Stripe, location.Zone, location.Shard, location.Nodes)
+		return err
+	})
+}

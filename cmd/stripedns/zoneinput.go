@@ -1,0 +1,84 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/transfer"
+	"github.com/stripedns/stripedns/internal/zone"
+)
+
+// zoneInput holds the flags that say where `zone import` and `zone check` read a zone.
+type zoneInput struct {
+	origin, primary, keyFile string
+	isQuiet                  bool
+}
+
+func addZoneInput(command *cobra.Command) *zoneInput {
+	input := &zoneInput{}
+	flags := command.Flags()
+	flags.StringVar(&input.origin, "origin", "", "`NAME` of the zone and first $ORIGIN (default: the owner of the SOA record)")
+	flags.StringVar(&input.primary, "from-primary", "", "read the zone --origin by AXFR from `HOST[:PORT]` in place of a file")
+	flags.StringVar(&input.keyFile, "key-file", "", "sign the AXFR with the BIND key statement in `FILE`")
+	flags.BoolVarP(&input.isQuiet, "quiet", "q", false, "print no progress")
+	command.Args = input.checkArguments
+	return input
+}
+
+func (i *zoneInput) checkArguments(_ *cobra.Command, arguments []string) error {
+	switch {
+	case i.primary == "" && len(arguments) != 1:
+		return errors.New(`expected one zone file, "-" for standard input, or --from-primary`)
+	case i.primary == "" && i.keyFile != "":
+		return errors.New("--key-file needs --from-primary")
+	case i.primary != "" && (len(arguments) != 0 || i.origin == ""):
+		return errors.New("--from-primary needs --origin and takes no zone file")
+	}
+	return nil
+}
+
+func (i *zoneInput) open(arguments []string) (source transfer.Source, options transfer.Options, err error) {
+	if !i.isQuiet {
+		options.Progress = printProgress
+	}
+	if i.origin != "" {
+		if options.Origin, err = zone.ParseName(i.origin); err != nil {
+			return nil, options, err
+		}
+	}
+	switch {
+	case i.primary != "":
+		source, err = i.openPrimary()
+	case arguments[0] == "-":
+		source = transfer.FromReader(os.Stdin)
+	default:
+		source = transfer.FromFile(arguments[0])
+	}
+	return source, options, err
+}
+
+func (i *zoneInput) openPrimary() (transfer.Source, error) {
+	if i.keyFile == "" {
+		return transfer.FromPrimary(transfer.Primary{Address: i.primary}), nil
+	}
+	key, err := config.LoadKeyFile(i.keyFile)
+	if err != nil {
+		return nil, err
+	}
+	secret, err := key.DecodeSecret()
+	return transfer.FromPrimary(transfer.Primary{Address: i.primary, KeyName: key.Name, Algorithm: key.Algorithm, Secret: secret}), err
+}
+
+func printProgress(progress transfer.Progress) {
+	switch {
+	case progress.StripeCount > 0:
+		printNote("storing: %d of %d names (%d%%)", progress.LoadedStripes, progress.StripeCount, 100*progress.LoadedStripes/progress.StripeCount)
+	case progress.CheckedRecords > 0:
+		printNote("checking: %d records", progress.CheckedRecords)
+	default:
+		printNote("reading: %d MiB", progress.ParsedBytes>>20)
+	}
+}

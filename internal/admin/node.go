@@ -1,0 +1,37 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/control"
+	"github.com/stripedns/stripedns/internal/deploy"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// AddNode provisions a server or gateway and lists it in the cluster file. It returns the ID and
+// the directory of the new process.
+func (s *Session) AddNode(ctx context.Context, addition deploy.Addition) (id model.ServerID, directory string, err error) {
+	err = config.EditCluster(s.Path, func(file *config.Cluster) (err error) {
+		id, directory, err = deploy.Add(ctx, s.Catalog, file, addition)
+		return err
+	})
+	return id, directory, err
+}
+
+// DrainServer returns once the server holds no slot. onProgress receives the number of slots left.
+func (s *Session) DrainServer(ctx context.Context, id model.ServerID, onProgress func(int)) error {
+	return control.DrainServer(ctx, s.fleet, s.Catalog, id, onProgress)
+}
+
+// RemoveServer drains a server, revokes its access, and removes it from the cluster file.
+func (s *Session) RemoveServer(ctx context.Context, id model.ServerID, onProgress func(int)) error {
+	if err := control.RemoveServer(ctx, s.fleet, s.Catalog, id, onProgress); err != nil {
+		return err
+	}
+	return config.EditCluster(s.Path, func(file *config.Cluster) error {
+		file.Nodes = slices.DeleteFunc(file.Nodes, func(node config.Node) bool { return node.ID == id })
+		return nil
+	})
+}

@@ -1,0 +1,111 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/control"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// maxListedRows is the number of rows above which a table leaves out the least important ones.
+const maxListedRows = 25
+
+// SummarizeStatus returns one line that says whether the cluster is healthy, and why not.
+func SummarizeStatus(status *control.Status) string {
+	if status.Healthy {
+		return "healthy"
+	}
+	var problems []string
+	for _, problem := range []struct {
+		count       int
+		description string
+	}{
+		{status.UnavailableCount, "shards unavailable"},
+		{status.AtRiskCount, "shards at risk (3 of 5 members)"},
+		{status.DegradedCount, "shards degraded (4 of 5 members)"},
+		{status.PendingMoveCount, "moves pending"},
+	} {
+		if problem.count > 0 {
+			problems = append(problems, fmt.Sprintf("%d %s", problem.count, problem.description))
+		}
+	}
+	if status.Rebuild != nil {
+		problems = append(problems, "rebuilding "+formatRebuild(status.Rebuild))
+	}
+	if len(problems) == 0 {
+		problems = append(problems, fmt.Sprintf("%d shards are electing a leader or catching up", len(status.UnhealthyShards)))
+	}
+	return "not healthy: " + strings.Join(problems, ", ")
+}
+
+func formatRebuild(progress *control.RebuildProgress) string {
+	if progress == nil {
+		return ""
+	}
+	text := fmt.Sprintf("%d shards, %d of %d records", progress.ShardCount, progress.RebuiltCount, progress.ExpectedCount)
+	if progress.SecondsLeft != nil {
+		text += fmt.Sprintf(", %v left", time.Duration(*progress.SecondsLeft*float64(time.Second)).Round(time.Second))
+	}
+	return text
+}
+
+// WriteStatus writes status for a person. Unless isComplete is set, it lists of a large cluster
+// only the servers that are not up and the most degraded shards.
+func WriteStatus(output io.Writer, status *control.Status, isComplete bool) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%s\n%d servers, %d shards, %d zones, %d stripes\n",
+		SummarizeStatus(status), len(status.Servers), status.ShardCount, status.ZoneCount, status.StripeCount)
+	writeServers(table, status.Servers, isComplete || len(status.Servers) <= maxListedRows)
+	shards := status.UnhealthyShards
+	if !isComplete {
+		shards = shards[:min(len(shards), maxListedRows)]
+	}
+	writeShards(table, shards)
+	if omittedCount := len(status.UnhealthyShards) - len(shards); omittedCount > 0 {
+		fmt.Fprintf(table, "and %d more shards (list them with --all)\n", omittedCount)
+	}
+	return table.Flush()
+}
+
+func writeServers(table io.Writer, servers []control.ServerStatus, isComplete bool) {
+	fmt.Fprintln(table, "\nSERVER\tDOMAIN\tPEER\tSTATE\tSERVING\tLEADING\tRECORDS\tDETAIL")
+	omittedCount := 0
+	for _, server := range servers {
+		if server.State == control.ServerUp && !isComplete {
+			omittedCount++
+			continue
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d/%d\t%d\t%d\t%s%s\n", server.ID, server.FailureDomain, server.Peer, server.State,
+			server.ServingCount, server.ShardCount, server.LeadingCount, server.RecordCount, formatRebuild(server.Rebuild), server.Error)
+	}
+	if omittedCount > 0 {
+		fmt.Fprintf(table, "%d servers are up (list them with --all)\n", omittedCount)
+	}
+}
+
+func writeShards(table io.Writer, shards []control.ShardStatus) {
+	if len(shards) > 0 {
+		fmt.Fprintln(table, "\nSHARD\tSERVERS\tMISSING\tLEADER\tLEARNER")
+	}
+	formatID := func(id model.ServerID) string {
+		if id == 0 {
+			return "-"
+		}
+		return fmt.Sprint(id)
+	}
+	for _, shard := range shards {
+		fmt.Fprintf(table, "%s\t%v\t%v\t%s\t%s\n", FormatShard(shard.Shard), shard.Nodes, shard.Missing, formatID(shard.Leader), formatID(shard.Learner))
+	}
+}
+
+// FormatShard returns the number of a shard, and marks the metadata group.
+func FormatShard(id model.ShardID) string {
+	if id == model.MetaShard {
+		return fmt.Sprintf("%d (metadata)", id)
+	}
+	return fmt.Sprint(id)
+}
