@@ -34,6 +34,8 @@ type Options struct {
 	Host shard.Options
 	// Disk is completed by the Node with OnFailure.
 	Disk disk.Options
+	// IsFlooded is reported in the status.
+	IsFlooded func() bool
 }
 
 // Node owns the goroutine that drives the Host.
@@ -47,6 +49,7 @@ type Node struct {
 	// purge is the newest call of PurgeZones, which a reopened Host needs too.
 	purge         atomic.Pointer[func(*shard.Host)]
 	droppedWrites atomic.Uint64
+	leadsMetadata atomic.Bool
 }
 
 // New returns a Node that queues its input until Run.
@@ -127,6 +130,7 @@ func (n *Node) loop(ctx context.Context, host *shard.Host, now func() time.Durat
 			purged = purge
 		}
 		next, err := host.Flush()
+		n.leadsMetadata.Store(host.IsLeading(model.MetaShard))
 		if err != nil || ctx.Err() != nil {
 			return err
 		}

@@ -18,10 +18,13 @@ func (n *Node) GetStatus(ctx context.Context) (noderpc.Status, error) {
 	return call(ctx, n, func(host *shard.Host) (noderpc.Status, error) {
 		return noderpc.Status{
 			Server: n.options.Host.Server, Replicas: host.GetStatus(),
-			RebuildRate: host.GetRebuildRate(), LookupDelay: n.options.Host.GetLookupDelay(),
+			RebuildRate: host.GetRebuildRate(), LookupDelay: n.options.Host.GetLookupDelay(), IsFlooded: n.options.IsFlooded(),
 		}, nil
 	})
 }
+
+// LeadsMetadata reports whether the server led the metadata group at its last flush.
+func (n *Node) LeadsMetadata() bool { return n.leadsMetadata.Load() }
 
 func describe(name, help string) *prometheus.Desc {
 	return prometheus.NewDesc("stripedns_"+name, help, nil, nil)

@@ -48,6 +48,8 @@ type Status struct {
 	RebuildRate float64
 	// LookupDelay is how long fragment reads currently wait at the server.
 	LookupDelay time.Duration
+	// IsFlooded says that the server sheds a large share of its lookups or fragment reads.
+	IsFlooded bool
 }
 
 // Pin names the pinned state of one shard.

@@ -80,7 +80,8 @@ type replica struct {
 	// routes locates senders that are missing from Membership, because it lags.
 	routes map[RaftID]model.ServerID
 
-	isUnsaved bool
+	isUnsaved      bool
+	announcedEpoch model.Epoch
 	// saved and durable are Applied as of the last batch and the last synced batch.
 	saved, durable model.Index
 	requests       requestHistory
@@ -277,6 +278,10 @@ func (r *replica) prepare() {
 		r.reduce()
 	}
 	r.save()
+	if onGroup := r.host.options.OnGroup; onGroup != nil && r.Membership.Epoch > r.announcedEpoch {
+		r.announcedEpoch = r.Membership.Epoch
+		onGroup(r.shard, r.Membership.GetGroup())
+	}
 }
 
 func (r *replica) handleReady() {

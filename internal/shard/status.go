@@ -78,3 +78,9 @@ func (h *Host) GetRebuildRate() float64 {
 	}
 	return float64(s.rebuiltCount) / (h.now - s.rebuildStart).Seconds()
 }
+
+// IsLeading reports whether this server believes that it leads shard.
+func (h *Host) IsLeading(shard model.ShardID) bool {
+	r := h.findReplica(shard)
+	return r != nil && r.leader != nil
+}
