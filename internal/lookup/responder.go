@@ -78,8 +78,10 @@ func (s *socketResponder) handleBatch(datagrams []transport.Request, replier tra
 // servePayload passes the responses to send, in payloads of at most payloadLimit bytes.
 func (s *socketResponder) servePayload(payload []byte, payloadLimit int, send func([]byte)) {
 	requests := makeDecoder(payload)
-	for count := len(s.requests); count == len(s.requests); {
-		for count = 0; count < len(s.requests) && requests.readRequest(&s.requests[count]); count++ {
+	for len(requests.remaining) > 0 {
+		count := 0
+		for count < len(s.requests) && requests.readRequest(&s.requests[count]) {
+			count++
 		}
 		quorum.Prefetch(s.responder.tables, s.requests[:count])
 		for i := range count {

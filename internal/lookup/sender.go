@@ -118,7 +118,7 @@ func (s *sender) serveLocalRequests() {
 	options := &s.lane.engine.options
 	queueLength := s.lane.reader.GetQueueLength()
 	// A response can cause a further local request.
-	for i := 0; i < len(s.localRequests); i++ {
+	for i := 0; i < len(s.localRequests); i++ { //nolint:intrange // The slice grows during the loop.
 		if i%quorum.PrefetchBatchSize == 0 {
 			quorum.Prefetch(options.Tables, s.localRequests[i:min(i+quorum.PrefetchBatchSize, len(s.localRequests))])
 		}

@@ -80,7 +80,8 @@ func (e *encoder) appendReply(reply *model.Reply) {
 	payload = binary.AppendUvarint(payload, uint64(reply.AsOf))
 	payload = binary.AppendUvarint(payload, uint64(reply.Version))
 	payload = binary.AppendUvarint(payload, uint64(len(reply.Data))<<kindBits|uint64(reply.Kind))
-	e.payload = append(payload, reply.Data...)
+	payload = append(payload, reply.Data...)
+	e.payload = payload
 }
 
 // decoder reads the items of one payload. After an error, err is set and no item remains.

@@ -18,7 +18,8 @@ func (s slotSet) first() model.Slot             { return model.Slot(bits.Trailin
 
 // all iterates over the slots in ascending order.
 func (s slotSet) all(yield func(model.Slot) bool) {
-	for ; s != 0 && yield(s.first()); s &= s - 1 {
+	for s != 0 && yield(s.first()) {
+		s &= s - 1
 	}
 }
 
@@ -114,7 +115,9 @@ func (s *readSet) activate(r *read) {
 			*s.getCell(other.id) = other
 		}
 	}
-	for s.lastID++; *s.getCell(s.lastID) != nil; s.lastID++ {
+	s.lastID++
+	for *s.getCell(s.lastID) != nil {
+		s.lastID++
 	}
 	r.id, r.activeIndex = s.lastID, len(s.active)
 	*s.getCell(r.id) = r
