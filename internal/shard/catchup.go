@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
-	"github.com/stripedns/stripedns/internal/rebuild"
 	"github.com/stripedns/stripedns/internal/stripe"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -76,7 +75,7 @@ func (r *replica) handleChangesRequest(from RaftID, request *changesRequest) {
 	list := r.getUnreduced()
 	list = list[sort.Search(len(list), func(i int) bool { return list[i].version > request.After }):]
 	// A page ends between two versions, because one entry can write many keys.
-	for ; len(list) > 0 && (len(reply.Records) < rebuild.PageBytes || list[0].version == reply.Last); list = list[1:] {
+	for ; len(list) > 0 && (len(reply.Records) < r.host.tuning.PageBytes || list[0].version == reply.Last); list = list[1:] {
 		write := list[0]
 		reply.Last = write.version
 		if record := r.table.Get(write.key); record.Version == write.version {

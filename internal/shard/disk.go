@@ -129,12 +129,16 @@ func scanRecords(reader Reader, shard model.ShardID, first, last model.Key, visi
 // ReadPage returns the page of shard that starts at first and ends at last or at the page limit.
 // scale multiplies that limit.
 func ReadPage(reader Reader, shard model.ShardID, first, last model.Key, scale int) (*rebuild.Page, error) {
+	return readLimitedPage(reader, shard, first, last, scale*rebuild.PageRecords, scale*rebuild.PageBytes)
+}
+
+func readLimitedPage(reader Reader, shard model.ShardID, first, last model.Key, maxRecords, maxBytes int) (*rebuild.Page, error) {
 	page := &rebuild.Page{Last: last}
 	recordCount := 0
 	err := scanRecords(reader, shard, first, last, func(key model.Key, record model.Record) bool {
 		page.Records = page.Records.Append(key, record)
 		recordCount++
-		isFull := recordCount >= scale*rebuild.PageRecords || len(page.Records) >= scale*rebuild.PageBytes
+		isFull := recordCount >= maxRecords || len(page.Records) >= maxBytes
 		if isFull {
 			page.Last = key
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/rebuild"
 	"github.com/stripedns/stripedns/internal/store"
 )
 
@@ -59,6 +60,8 @@ type Tuning struct {
 	LearnerTimeout time.Duration
 	// ScrubPause is the wait between two pages of the scrub.
 	ScrubPause time.Duration
+	// PageBytes ends a page of a rebuild, scrub or catch-up.
+	PageBytes int
 	// UnthrottledRebuild ignores lookup latency during a rebuild. That shortens a rebuild under
 	// load and lengthens the lookup tail, so it is off; turn it on when redundancy matters more
 	// than latency. See journal/rebuild.md.
@@ -75,6 +78,7 @@ func GetDefaultTuning() Tuning {
 		MinLogEntries:   64,
 		MaxLogBytes:     8 << 20,
 		LearnerTimeout:  time.Minute,
+		PageBytes:       rebuild.PageBytes,
 		// 1,024 records a page: the 333,000 fragments of a typical server take under 3 hours.
 		ScrubPause: 30 * time.Second,
 	}

@@ -66,7 +66,7 @@ func (r *replica) handlePageRequest(from model.ServerID, request *pageRequest) {
 	reply := &pageReply{Nonce: request.Nonce, Slot: h.options.Slot, RecordCount: r.table.Len()}
 	if r.raft != nil && r.Applied >= request.Base {
 		h.commit(false)
-		page, err := ReadPage(h.disk, r.shard, request.First, request.Last, 1)
+		page, err := readLimitedPage(h.disk, r.shard, request.First, request.Last, rebuild.PageRecords, h.tuning.PageBytes)
 		if h.fail(err) {
 			return
 		}

@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"reflect"
+	"strings"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// StoredState is the decoded content of a disk.
+type StoredState struct {
+	Marker   Marker
+	Replicas map[model.ShardID]*StoredReplica
+	// Witnessed holds the highest counter that this server saw of each other disk.
+	Witnessed map[Incarnation]uint64
+}
+
+// StoredReplica is what a disk holds of one shard.
+type StoredReplica struct {
+	Phase      Phase
+	ID         RaftID
+	Membership Membership
+	Applied    model.Index
+	Records    map[model.Key]model.Record
+	// Logged lists the writes of the log entries after Applied, without their data.
+	Logged []model.KeyedRecord
+}
+
+// InspectDisk decodes a whole disk into memory, without a Host. The simulator checks its
+// durability invariants on the result.
+func InspectDisk(reader Reader) (*StoredState, error) {
+	stored := &StoredState{Replicas: map[model.ShardID]*StoredReplica{}, Witnessed: map[Incarnation]uint64{}}
+	if err := scanStates(reader, prefixServer, func(_ []byte, state *serverState) { stored.Marker = state.Marker }); err != nil {
+		return nil, err
+	}
+	err := scanStates(reader, prefixWitness, func(_ []byte, record *witnessed) { stored.Witnessed[record[0].Incarnation] = record[0].Counter })
+	if err != nil {
+		return nil, err
+	}
+	err = scanStates(reader, prefixReplica, func(suffix []byte, state *replicaState) {
+		stored.Replicas[model.ShardID(binary.BigEndian.Uint32(suffix))] = &StoredReplica{
+			Phase: state.Phase, ID: state.ID, Membership: state.Membership, Applied: state.Applied, Records: map[model.Key]model.Record{},
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	for shard, replica := range stored.Replicas {
+		if err := replica.load(reader, shard); err != nil {
+			return nil, fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
+	return stored, nil
+}
+
+func (s *StoredReplica) load(reader Reader, shard model.ShardID) error {
+	err := scanRecords(reader, shard, model.Key{}, model.MaxKey, func(key model.Key, record model.Record) bool {
+		record.Data = bytes.Clone(record.Data)
+		s.Records[key] = record
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return scanEntries(reader, makeLogKey(shard, s.Applied+1), makeLogKey(shard, math.MaxUint64), func(_, value []byte) (bool, error) {
+		entry := &raftpb.Entry{}
+		if err := proto.Unmarshal(value, entry); err != nil || entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
+			return true, err
+		}
+		c, err := decode[command](entry.GetData())
+		if err != nil {
+			return false, err
+		}
+		writes, err := c.Values.Unpack()
+		for _, write := range writes {
+			write.Version, write.Data = model.Index(entry.GetIndex()), nil
+			s.Logged = append(s.Logged, write)
+		}
+		return true, err
+	})
+}
+
+// DescribePayload returns one line of text for each message in a payload of Options.Send.
+func DescribePayload(payload []byte) ([]string, error) {
+	received, err := decode[envelope](payload)
+	if err != nil {
+		return nil, err
+	}
+	lines := make([]string, len(received.Messages))
+	for i := range received.Messages {
+		lines[i] = received.Messages[i].describe()
+	}
+	return lines, nil
+}
+
+func (m *message) describe() string {
+	if raftMessage := (&raftpb.Message{}); m.Raft != nil && proto.Unmarshal(m.Raft, raftMessage) == nil {
+		text := raft.DescribeMessage(raftMessage, func(data []byte) string { return fmt.Sprintf("%d bytes", len(data)) })
+		return fmt.Sprintf("shard %d %s", m.Shard, strings.Join(strings.Fields(text), " "))
+	}
+	fields := reflect.ValueOf(m).Elem()
+	for i := fields.NumField() - 1; i > 0; i-- {
+		if field := fields.Field(i); !field.IsZero() {
+			text := strings.ReplaceAll(fmt.Sprintf("%+v", field), "_:{} ", "")
+			return fmt.Sprintf("shard %d %s %.320s", m.Shard, fields.Type().Field(i).Name, text)
+		}
+	}
+	return "empty"
+}

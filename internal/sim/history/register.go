@@ -1,0 +1,112 @@
+// Package history checks recorded client operations for linearizability.
+package history
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/anishathalye/porcupine"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// ErrNotLinearizable means that no sequential order explains a history.
+var ErrNotLinearizable = errors.New("history is not linearizable")
+
+// ValueID identifies one written value; 0 is the absence of a value.
+type ValueID uint64
+
+// Interval holds the logical times of an operation's call and return.
+type Interval struct {
+	Call int64
+	// Return is 0 while the outcome is unknown. The operation may then take effect at any later time.
+	Return int64
+}
+
+// IsComplete reports whether the outcome is known.
+func (i Interval) IsComplete() bool { return i.Return != 0 }
+
+// GetInterval returns i. It lets a struct that embeds an Interval be checked by Check.
+func (i Interval) GetInterval() Interval { return i }
+
+// Check verifies that operations are linearizable. step returns whether an operation is legal in a
+// state, and the next state.
+func Check[State comparable, Operation interface{ GetInterval() Interval }](
+	initial State, operations []Operation, step func(State, Operation) (bool, State),
+) error {
+	converted := make([]porcupine.Operation, len(operations))
+	for index, operation := range operations {
+		interval := operation.GetInterval()
+		if !interval.IsComplete() {
+			interval.Return = math.MaxInt64
+		}
+		converted[index] = porcupine.Operation{Input: index, Call: interval.Call, Return: interval.Return}
+	}
+	specification := porcupine.Model{
+		Init: func() any { return initial },
+		Step: func(state, input, _ any) (bool, any) { return step(state.(State), operations[input.(int)]) },
+	}
+	if porcupine.CheckOperations(specification, converted) {
+		return nil
+	}
+	var text strings.Builder
+	for _, operation := range operations {
+		fmt.Fprintf(&text, "\n  %+v", operation)
+	}
+	return fmt.Errorf("%w:%s", ErrNotLinearizable, text.String())
+}
+
+// Kind is the type of an operation on a register.
+type Kind string
+
+// The operations on a register. A write of ValueID 0 is a deletion.
+const (
+	// Read observes the value.
+	Read Kind = "read"
+	// Swap observes the value and writes New, so that a lost or repeated write shows.
+	Swap Kind = "swap"
+	// CompareAndSwap writes New if the value is Observed.
+	CompareAndSwap Kind = "compare-and-swap"
+	// Store writes New.
+	Store Kind = "store"
+)
+
+// Operation is one client operation on one key.
+type Operation struct {
+	Interval
+	Kind          Kind
+	Observed, New ValueID
+	// IsRejected says that a CompareAndSwap changed nothing.
+	IsRejected bool
+	// Version is the key's version after the operation; 0 if the response has none.
+	Version model.Index
+}
+
+type register struct {
+	value ValueID
+	// version is that of value, or 0 if not known yet. highestVersion is the highest so far.
+	version, highestVersion model.Index
+}
+
+// CheckRegister verifies the history of one key: the values are linearizable, each has one version,
+// and versions increase.
+func CheckRegister(operations []*Operation) error {
+	return Check(register{}, operations, func(state register, operation *Operation) (bool, register) {
+		isMatch := state.value == operation.Observed
+		if operation.IsComplete() && operation.Kind != Store && isMatch == operation.IsRejected {
+			return false, state
+		}
+		if operation.Kind != Read && (operation.Kind != CompareAndSwap || isMatch) {
+			state.value, state.version = operation.New, 0
+		}
+		switch version := operation.Version; {
+		case version == 0 || version == state.version:
+			return true, state
+		case state.value == 0 || state.version != 0 || version <= state.highestVersion:
+			return false, state
+		default:
+			return true, register{state.value, version, version}
+		}
+	})
+}

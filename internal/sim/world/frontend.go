@@ -1,0 +1,202 @@
+package world
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/forward"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/quorum"
+	"github.com/stripedns/stripedns/internal/shard"
+	"github.com/stripedns/stripedns/internal/sim/event"
+)
+
+const (
+	readTimeout = 250 * time.Millisecond
+	// refreshInterval separates the refreshes of one shard's group.
+	refreshInterval = 20 * time.Millisecond
+	// maxDatagramDataSize is the largest record that a fragment read returns without a stream.
+	maxDatagramDataSize = 1200
+)
+
+// FrontEnd is a gateway. It implements model.Store for the tasks of its process.
+type FrontEnd struct {
+	Node Node
+	// IsMapFrozen keeps the front end from learning of newer groups.
+	IsMapFrozen bool
+
+	world     *World
+	process   *event.Process
+	reader    *quorum.Reader
+	forwarder *forward.Forwarder
+	// groups and refreshAt are indexed by shard.
+	groups    []model.Group
+	refreshAt []time.Duration
+	// lookups holds the completion callbacks, indexed by token.
+	lookups []func(*quorum.Result)
+	// timerAt is the time of the earliest scheduled timer.
+	timerAt time.Duration
+}
+
+// Restart kills the front end's tasks, and starts a process that knows only the initial groups.
+func (f *FrontEnd) Restart() {
+	w := f.world
+	if f.process != nil {
+		f.stop()
+	}
+	f.process, f.lookups, f.timerAt = w.NewProcess(), nil, math.MaxInt64
+	f.groups, f.refreshAt = slices.Clone(w.Config.Groups), make([]time.Duration, len(w.Config.Groups))
+	ports := &readerPorts{f, f.process}
+	f.reader = quorum.NewReader(quorum.Config{Router: ports, Output: ports, Timeout: readTimeout, MaxDatagramDataSize: maxDatagramDataSize})
+	f.forwarder = forward.New(forward.Options{
+		ShardCount: w.GetShardCount(), GetGroup: f.GetGroup, Send: f.sendWrite, OnStaleGroup: ports.ReportStaleRoute, Random: w.NewRandom(),
+	})
+}
+
+func (f *FrontEnd) stop() {
+	if f.process.IsKilled() {
+		return
+	}
+	f.process.Kill()
+	for name, counter := range map[string]quorum.Counter{
+		"write-backs": quorum.CountWriteBacks, "repeated reads": quorum.CountRereads, "parity decodes": quorum.CountParityDecodes,
+		"corruptions found by reads": quorum.CountCorruptions, "shared reads": quorum.CountShared,
+	} {
+		f.world.Counts[name] += f.reader.GetCounters()[counter]
+	}
+}
+
+// GetProcess returns the process in which the users of the Store must run.
+func (f *FrontEnd) GetProcess() *event.Process { return f.process }
+
+// GetGroup returns the front end's view of the members of id.
+func (f *FrontEnd) GetGroup(id model.ShardID) model.Group { return f.groups[id] }
+
+// UpdateGroup adopts group if its epoch is newer.
+func (f *FrontEnd) UpdateGroup(id model.ShardID, group model.Group) {
+	if group.Epoch > f.groups[id].Epoch && !f.IsMapFrozen {
+		f.world.Tracef("node %d: shard %d has group %v", f.Node, id, group)
+		f.groups[id] = group
+	}
+}
+
+// getTime is positive, as quorum.Time requires.
+func (f *FrontEnd) getTime() time.Duration { return f.world.Now() + time.Second }
+
+// flush sends the queued reads and schedules the next timer.
+func (f *FrontEnd) flush() {
+	now := f.getTime()
+	f.reader.Flush(now)
+	deadline := quorum.GetEarlier(f.forwarder.GetDeadline(), f.reader.GetDeadline())
+	if deadline >= f.timerAt {
+		return
+	}
+	f.timerAt = deadline
+	f.process.After(deadline-now+time.Microsecond, func() {
+		if f.timerAt == deadline {
+			f.timerAt = math.MaxInt64
+			f.reader.Tick(f.getTime())
+			f.forwarder.Tick(f.getTime())
+			f.flush()
+		}
+	})
+}
+
+func (f *FrontEnd) sendWrite(to model.ServerID, payload []byte) {
+	w, server, process := f.world, f.world.GetServer(to), f.process
+	reply := func(response *shard.Response) {
+		if w.IsTracing() {
+			w.Tracef("node %d -> %d: write response %x kind %d leader %d %+v", to, f.Node, response.ID[:4], response.Kind, response.Leader, response.Result)
+		}
+		encoded := response.Encode()
+		f.receive(server, process, encoded, func() { w.Fail(f.forwarder.Receive(f.getTime(), to, encoded)) })
+	}
+	w.Network.send(f.Node, server.GetNode(), payload, func() {
+		request, err := shard.DecodeRequest(payload)
+		if w.Fail(err); err == nil {
+			server.Call(func(host *shard.Host) { host.Submit(request, reply) })
+		}
+	})
+}
+
+// receive carries a response from server to process, which sent the request.
+func (f *FrontEnd) receive(server *Server, process *event.Process, content []byte, handle func()) {
+	f.world.Network.send(server.GetNode(), f.Node, content, func() {
+		process.Run(func() {
+			handle()
+			f.flush()
+		})
+	})
+}
+
+// readerPorts is the quorum.Router and quorum.Output of one process of a front end.
+type readerPorts struct {
+	*FrontEnd
+	owner *event.Process
+}
+
+func (p *readerPorts) Route(key model.Key) (model.ShardID, model.Group, bool) {
+	id := key.Shard(p.world.GetShardCount())
+	return id, p.groups[id], true
+}
+
+// ReportStaleRoute asks the server that showed a newer epoch, or else any server, for its group.
+func (p *readerPorts) ReportStaleRoute(id model.ShardID, from model.ServerID, epoch model.Epoch) {
+	w := p.world
+	if w.Now() < p.refreshAt[id] {
+		return
+	}
+	p.refreshAt[id] = w.Now() + refreshInterval
+	server := event.Choose(w.Random, w.Servers...)
+	if epoch > p.groups[id].Epoch {
+		w.Counts["reads and writes with an old map"]++
+		server = w.GetServer(from)
+	}
+	p.callServer(server, nil, func() {
+		if replica := server.GetStored().Replicas[id]; replica != nil {
+			p.receive(server, p.owner, nil, func() { p.UpdateGroup(id, replica.Membership.GetGroup()) })
+		}
+	})
+}
+
+func (p *readerPorts) callServer(server *Server, content []byte, handle func()) {
+	p.world.Network.send(p.Node, server.GetNode(), content, func() { server.process.Run(handle) })
+}
+
+func (p *readerPorts) Send(to model.ServerID, borrowed *quorum.Request) {
+	w, server, request := p.world, p.world.GetServer(to), *borrowed
+	request.WriteBack.Data = bytes.Clone(request.WriteBack.Data)
+	isAnswered := false
+	p.callServer(server, request.Key[:], func() {
+		response := &quorum.Response{}
+		quorum.Serve(server.tables, &request, response)
+		if len(response.Data) > maxDatagramDataSize && !request.UseStream {
+			response.Status, response.Reply = quorum.StatusTooLarge, model.Reply{}
+		}
+		if w.IsTracing() && request.Operation != quorum.OperationProbe {
+			w.Tracef("node %d -> %d: read response %x operation %d key %s status %d %+v kind %d version %d",
+				to, p.Node, request.ID, request.Operation, request.Key, response.Status, response.View, response.Kind, response.Version)
+		}
+		p.receive(server, p.owner, response.Data, func() {
+			isAnswered = true
+			p.reader.HandleResponse(p.getTime(), to, response)
+		})
+	})
+	if request.UseStream {
+		p.owner.After(readTimeout/4, func() {
+			if !isAnswered {
+				p.reader.HandleResponse(p.getTime(), to, &quorum.Response{ID: request.ID, Status: quorum.StatusStreamFailed})
+				p.flush()
+			}
+		})
+	}
+}
+
+func (p *readerPorts) Complete(token uint64, result *quorum.Result) { p.lookups[token](result) }
+
+func (p *readerPorts) ReportCorruption(id model.ShardID, key model.Key, to model.ServerID) {
+	server := p.world.GetServer(to)
+	p.callServer(server, key[:], func() { server.Call(func(host *shard.Host) { host.Repair(id, key) }) })
+}
