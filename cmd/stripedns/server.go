@@ -38,7 +38,7 @@ func newGatewayCommand() *cobra.Command {
 func withProcess(command *cobra.Command, role config.Role, options *server.Options) *cobra.Command {
 	path := addConfigFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		loaded, err := config.Load(*path)
+		loaded, _, err := deploy.LoadProcess(*path)
 		if err != nil {
 			return err
 		}
@@ -66,13 +66,9 @@ func newConfigCommand() *cobra.Command {
 	path := addConfigFlag(check)
 	isPrinted := check.Flags().Bool("print", false, "print the value of every key, including defaults")
 	check.RunE = func(command *cobra.Command, _ []string) error {
-		loaded, err := config.Load(*path)
+		loaded, credentials, err := deploy.LoadProcess(*path)
 		if err != nil {
 			return err
-		}
-		credentials, err := deploy.CheckFiles(&loaded)
-		if err != nil {
-			return fmt.Errorf("%s: %w", *path, err)
 		}
 		if *isPrinted {
 			return loaded.Encode(command.OutOrStdout())

@@ -6,13 +6,24 @@ import (
 
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/meta"
-	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/pki"
 )
 
-// CheckFiles verifies that the files which a configuration names are readable and belong to it.
-// It returns the credentials.
-func CheckFiles(loaded *config.Config) (*pki.Credentials, error) {
+// LoadProcess reads the configuration at path, and verifies that the files which it names are
+// readable and belong to it. It also returns the credentials.
+func LoadProcess(path string) (config.Config, *pki.Credentials, error) {
+	loaded, err := config.Load(path)
+	if err != nil {
+		return config.Config{}, nil, err
+	}
+	credentials, err := checkFiles(&loaded)
+	if err != nil {
+		return config.Config{}, nil, &config.FileError{Path: path, Err: err}
+	}
+	return loaded, credentials, nil
+}
+
+func checkFiles(loaded *config.Config) (*pki.Credentials, error) {
 	credentials, err := pki.LoadCredentials(loaded.Credentials)
 	if err != nil {
 		return nil, fmt.Errorf("credentials: %w", err)
@@ -25,13 +36,8 @@ func CheckFiles(loaded *config.Config) (*pki.Credentials, error) {
 			return nil, fmt.Errorf("tls.certificate and tls.key: %w", err)
 		}
 	}
-	state, err := meta.ReadStateFile(loaded.GenesisPath())
-	if err != nil {
+	if _, err := meta.ReadStateFile(loaded.GenesisPath()); err != nil {
 		return nil, fmt.Errorf("state_dir: %w", err)
-	}
-	server := state.FindServer(model.ServerID(loaded.ID))
-	if loaded.Role == config.RoleServer && server != nil && !loaded.Peer.Addr().IsUnspecified() && server.Peer != loaded.Peer.String() {
-		return nil, fmt.Errorf("peer is %s, but the cluster reaches server %d at %s: use `stripedns node replace` to move it", loaded.Peer, loaded.ID, server.Peer)
 	}
 	return credentials, nil
 }

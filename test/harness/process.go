@@ -1,12 +1,9 @@
 package harness
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -56,7 +53,7 @@ func (p *Process) Stop() {
 	p.WaitUntilExited()
 }
 
-// WaitUntilExited waits until the process has exited and its parent has reaped it.
+// WaitUntilExited waits until the process has exited.
 func (p *Process) WaitUntilExited() {
 	p.cluster.t.Helper()
 	WaitUntil(p.cluster.t, p.ConfigPath()+" has exited", func() error {
@@ -73,8 +70,13 @@ func (p *Process) IsRunning() bool {
 	if p.PID == 0 {
 		return false
 	}
-	_, err := os.Stat("/proc/" + strconv.Itoa(p.PID))
-	return !errors.Is(err, fs.ErrNotExist)
+	process, err := procfs.NewProc(p.PID)
+	if err != nil {
+		return false
+	}
+	// A zombie holds its sockets and files until its last thread has ended.
+	stat, err := process.Stat()
+	return err == nil && (stat.State != "Z" || stat.NumThreads > 1)
 }
 
 // Pause sends SIGSTOP and waits until the process has stopped.
