@@ -59,7 +59,7 @@ func (c *Cluster) exportZone(ctx context.Context, apex []byte, visit func([]zone
 	if err != nil {
 		return err
 	}
-	defer snapshot.release(ctx)
+	defer c.Scanner.ReleasePin(ctx, snapshot.pin)
 	soa, err := snapshot.readSOA(ctx)
 	if err == nil {
 		err = visit([]zone.Record{soa.ToRecord(apex, time.Now().Unix())})

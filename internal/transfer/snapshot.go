@@ -33,9 +33,6 @@ func (c *Cluster) takeSnapshot(ctx context.Context, apex []byte) (*snapshot, err
 	return &snapshot{cluster: c, entry: entry, pin: pin}, err
 }
 
-// release lets the servers drop the pinned views before they expire.
-func (s *snapshot) release(context.Context) {}
-
 // refreshEntry returns the zone's present catalog entry. Its success also proves that no server has
 // purged the zone's data so far.
 func (s *snapshot) refreshEntry(ctx context.Context) (*meta.Zone, error) {

@@ -32,7 +32,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	state := metatest.NewGenesis(t, 5)
+	state := metatest.NewGenesis(t, 5, meta.NewTSIGKey("admin.", meta.Scope{}))
 	store := modeltest.NewStore(state.ShardCount, update.Evaluate)
 	return &fixture{&Cluster{Store: store, Scanner: store, Catalog: meta.NewCatalog(store, meta.NewCache(state), meta.Options{})}, t, store}
 }

@@ -90,7 +90,7 @@ func (a *Answerer) Answer(message []byte, query *Query, source Source) ([]byte, 
 	a.query, a.source = *query, source
 	a.status, a.rcode, a.flags, a.isOverflowed = Complete, dns.RcodeSuccess, flagAA, false
 	a.chain, a.dnames = a.chain[:0], a.dnames[:0]
-	a.writer.reset(message, query.SizeLimit)
+	a.writer.reset(message, query.Name, query.SizeLimit)
 	empty := a.writer.getCheckpoint()
 
 	a.followChain()

@@ -55,7 +55,14 @@ func (a *Answerer) writeReferral(cut []byte, stripe *stripeView, servers *rrset)
 	if len(a.chain) == 1 {
 		a.flags &^= flagAA
 	}
-	if a.checkFit(a.writeRRset(sectionAuthority, cut, stripe, servers)); a.isOverflowed {
+	mayHaveGlue := false
+	reader := servers.readData()
+	for !a.isOverflowed && reader.next(stripe, &a.dataBuffer) {
+		a.checkFit(a.writer.writeRecord(sectionAuthority, &Record{Name: cut, Type: typeNS, TTL: servers.ttl, Data: reader.data}))
+		apexStart := len(reader.data) - len(a.query.Apex)
+		mayHaveGlue = mayHaveGlue || apexStart >= 0 && compareFolded(reader.data[apexStart:], a.query.Apex) == 0
+	}
+	if a.checkFormat(reader.isMalformed); a.isOverflowed || !mayHaveGlue {
 		return
 	}
 	hasSiblings, fits := a.writeGlue(cut, stripe, servers, Required)
@@ -71,10 +78,6 @@ func (a *Answerer) writeReferral(cut []byte, stripe *stripeView, servers *rrset)
 func (a *Answerer) writeGlue(cut []byte, stripe *stripeView, servers *rrset, need Need) (hasOthers, fits bool) {
 	serverCount := 0
 	for reader := servers.readData(); reader.next(stripe, &a.serverBuffer); {
-		apexStart := len(reader.data) - len(a.query.Apex)
-		if apexStart < 0 || compareFolded(reader.data[apexStart:], a.query.Apex) != 0 {
-			continue
-		}
 		server := AppendLowerName(a.glueBuffer[:0], reader.data)
 		switch {
 		case !IsSubdomain(server, a.query.Apex):

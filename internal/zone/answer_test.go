@@ -217,7 +217,7 @@ func FuzzStripe(f *testing.F) {
 	served := zonetest.Load(f, answerZone, 0)
 	const stripe = "\x05child\x04test\x00"
 	for _, value := range served.Values {
-		f.Add(value, uint16(dns.TypeA))
+		f.Add(value, dns.TypeA)
 	}
 	operation := splitUpdate(f, served, "add x.child 60 A 192.0.2.1", "delete child NS")[0]
 	f.Fuzz(func(t *testing.T, value []byte, queryType uint16) {

@@ -41,6 +41,8 @@ type messageWriter struct {
 	message     []byte
 	sizeLimit   int
 	questionEnd int
+	// queryName is the name of the question in lower case.
+	queryName []byte
 	// targets fills up in large responses, whose later names are then compressed against these only.
 	targets     [64]compressionTarget
 	targetCount int
@@ -52,11 +54,10 @@ type checkpoint struct {
 	counts              [headerSize - sectionAnswer]byte
 }
 
-func (w *messageWriter) reset(message []byte, sizeLimit int) {
-	w.message, w.sizeLimit, w.questionEnd, w.targetCount = message, sizeLimit, len(message), 0
+func (w *messageWriter) reset(message, queryName []byte, sizeLimit int) {
+	w.message, w.queryName, w.sizeLimit, w.questionEnd, w.targetCount = message, queryName, sizeLimit, len(message), 0
 	clear(message[sectionAnswer:headerSize])
-	name := message[headerSize : len(message)-4]
-	w.addTargets(headerSize, name, len(name)-1)
+	w.addTargets(headerSize, queryName, len(queryName)-1)
 }
 
 func (w *messageWriter) getCheckpoint() checkpoint {
@@ -82,6 +83,9 @@ func (w *messageWriter) addTargets(offset int, name []byte, literalLength int) {
 // matchesTarget compares name with the name at offset. Only the question matches in any letter case,
 // so that owners repeat the case of the query and record data otherwise keeps its own.
 func (w *messageWriter) matchesTarget(name []byte, offset int) bool {
+	if offset < w.questionEnd && string(name) == string(w.queryName[offset-headerSize:]) {
+		return true
+	}
 	for len(name) > 1 {
 		if w.message[offset] > MaxLabelLength {
 			offset = int(binary.BigEndian.Uint16(w.message[offset:]) &^ pointerMark)

@@ -256,3 +256,22 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkRead reports the time for one name of a registry zone.
+func BenchmarkRead(b *testing.B) {
+	var text strings.Builder
+	text.WriteString(fileHeader)
+	for index := range b.N {
+		if label := rand.Uint64() >> 16; index%10 < 7 {
+			fmt.Fprintf(&text, "n%[1]x IN NS ns1.provider%[2]d.example.\nn%[1]x IN NS ns2.provider%[2]d.example.\n", label, index%1000)
+		} else {
+			fmt.Fprintf(&text, "n%[1]x IN A 192.0.2.%[2]d\nn%[1]x IN AAAA 2001:db8::%[2]x\n", label, index%256)
+		}
+	}
+	b.ResetTimer()
+	content, err := Read(b.Context(), strings.NewReader(text.String()), Options{})
+	if err != nil {
+		b.Fatal(err)
+	}
+	_ = content.Close()
+}

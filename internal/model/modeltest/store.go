@@ -239,3 +239,12 @@ func listItems(values map[model.Key]model.ReadResult, zone model.ZoneID) (items 
 	slices.SortFunc(items, func(a, b model.Item) int { return a.Key.Compare(b.Key) })
 	return items
 }
+
+// ReleasePin implements model.Scanner.
+func (s *Store) ReleasePin(_ context.Context, pin model.PinID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range s.shards {
+		delete(s.shards[index].pins, pin)
+	}
+}
