@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
 )
 
 // persistInterval is the minimum time between two writes of the cache file.
@@ -15,6 +17,8 @@ const persistInterval = time.Second
 // Cache holds the newest State that a process knows. It is safe for concurrent use.
 type Cache struct {
 	state atomic.Pointer[State]
+	// initialVersion is the version that the process started with, which needs no persisting.
+	initialVersion model.CatalogVersion
 	// mutex serializes installations and guards subscribers.
 	mutex       sync.Mutex
 	subscribers []func(*State)
@@ -22,7 +26,7 @@ type Cache struct {
 
 // NewCache returns a Cache that holds state.
 func NewCache(state *State) *Cache {
-	cache := &Cache{}
+	cache := &Cache{initialVersion: state.Version}
 	cache.state.Store(state)
 	return cache
 }
@@ -72,7 +76,7 @@ func (c *Cache) InstallEncoded(encoded []byte) (*State, error) {
 // Persist writes newer States to path until ctx is done. The file may lag behind: any State of the
 // cluster is a correct starting point.
 func (c *Cache) Persist(ctx context.Context, path string, logger *slog.Logger) {
-	persistedVersion := c.GetState().Version
+	persistedVersion := c.initialVersion
 	changed := make(chan *State, 1)
 	c.Subscribe(func(state *State) {
 		select {

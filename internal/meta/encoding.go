@@ -18,7 +18,9 @@ const (
 
 // Strings are encoded as byte strings because wire-format names are not UTF-8.
 var (
-	encodingMode = requireMode(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, String: cbor.StringToByteString, FieldName: cbor.FieldNameToTextString}.EncMode())
+	encodingMode = requireMode(cbor.EncOptions{
+		Sort: cbor.SortCoreDeterministic, String: cbor.StringToByteString, FieldName: cbor.FieldNameToTextString, NilContainers: cbor.NilContainerAsEmpty,
+	}.EncMode())
 	decodingMode = requireMode(cbor.DecOptions{ByteStringToString: cbor.ByteStringToStringAllowed, MaxArrayElements: 1 << 24}.DecMode())
 )
 

@@ -100,15 +100,19 @@ func (s *State) IsCertificateRevoked(serialNumber *big.Int) bool {
 	return isRevoked
 }
 
-// RevokeCertificate makes every process reject the peer certificate with this serial number.
+// RevokeCertificate makes every process reject the peer certificate with this serial number. It
+// starts a rotation of the datagram secret, which the holder of the certificate knows too.
 func (c *Catalog) RevokeCertificate(ctx context.Context, serialNumber *big.Int) error {
 	if serialNumber.Sign() <= 0 {
 		return fmt.Errorf("certificate serial number %d is not positive: %w", serialNumber, ErrInvalid)
 	}
-	return c.announce(ctx, &revokeCertificate{SerialNumber: serialNumber.Text(16)})
+	return c.announce(ctx, &revokeCertificate{SerialNumber: serialNumber.Text(16), Rotation: c.newRotation()})
 }
 
-type revokeCertificate struct{ SerialNumber string }
+type revokeCertificate struct {
+	SerialNumber string
+	Rotation     addDatagramSecret
+}
 
 func (c *revokeCertificate) apply(state *State) error {
 	index, isRevoked := slices.BinarySearch(state.RevokedCertificates, c.SerialNumber)
@@ -116,5 +120,5 @@ func (c *revokeCertificate) apply(state *State) error {
 		return errUnchanged
 	}
 	state.RevokedCertificates = slices.Insert(slices.Clone(state.RevokedCertificates), index, c.SerialNumber)
-	return nil
+	return c.Rotation.apply(state)
 }

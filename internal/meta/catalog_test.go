@@ -1,0 +1,397 @@
+package meta_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/meta/metatest"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/model/modeltest"
+	"github.com/stripedns/stripedns/internal/zone"
+)
+
+// fixture is a cluster with a manual clock.
+type fixture struct {
+	*testing.T
+	genesis *meta.State
+	store   *modeltest.Store
+	now     time.Time
+}
+
+// process is one process of a fixture.
+type process struct {
+	*meta.Catalog
+	store *modeltest.Store
+}
+
+func newFixture(t *testing.T) *fixture {
+	genesis := metatest.NewGenesis(t, 10)
+	return &fixture{T: t, genesis: genesis, store: modeltest.NewStore(genesis.ShardCount, meta.Evaluate), now: time.Unix(1e9, 0)}
+}
+
+func (f *fixture) startProcess() process {
+	store := f.store.NewView()
+	store.SleepHook = func(time.Duration) {}
+	return process{meta.NewCatalog(store, meta.NewCache(f.genesis), meta.Options{Now: func() time.Time { return f.now }}), store}
+}
+
+func (f *fixture) parseName(text string) meta.Name { return metatest.ParseName(f, text) }
+
+func (f *fixture) readState() *meta.State {
+	f.Helper()
+	state, err := f.startProcess().Refresh(f.Context())
+	f.requireError(err, nil)
+	return state
+}
+
+func (f *fixture) requireError(actual, expected error) {
+	f.Helper()
+	if !errors.Is(actual, expected) {
+		f.Fatalf("error = %v, expected %v", actual, expected)
+	}
+}
+
+func (f *fixture) createZone(p process, name string, mayReplace bool) error {
+	staged, err := p.StageZone(f.Context(), f.parseName(name), mayReplace)
+	if err != nil {
+		return err
+	}
+	return staged.Commit(f.Context(), zone.Layout{Apex: []byte(staged.Name)}, makeSOA(1))
+}
+
+func makeSOA(serial byte) *zone.SOA {
+	data := make([]byte, 22)
+	data[5] = serial
+	return &zone.SOA{TTL: 60, Data: data}
+}
+
+// getLowestShardVersion returns the version that is published.
+func (f *fixture) getLowestShardVersion() model.CatalogVersion {
+	lowest := model.AnyCatalog
+	for shard := range f.genesis.ShardCount {
+		result := f.store.Write(f.Context(), model.Write{Kind: model.WritePublish, Shard: model.ShardID(shard + 1)})[0]
+		lowest = min(lowest, result.CatalogVersion)
+	}
+	return lowest
+}
+
+// crashAtPublication makes every write of the process fail from its first publication on.
+func crashAtPublication(p process) {
+	isCrashed := false
+	p.store.WriteHook = func(write model.Write) modeltest.Fault {
+		if isCrashed = isCrashed || write.Kind == model.WritePublish; isCrashed {
+			return modeltest.LoseRequest
+		}
+		return modeltest.NoFault
+	}
+}
+
+func TestZoneLifecycle(t *testing.T) {
+	f := newFixture(t)
+	p, name := f.startProcess(), f.parseName("Example.")
+	f.requireError(p.DeleteZone(t.Context(), name), meta.ErrNotFound)
+	f.requireError(f.createZone(p, "example.", false), nil)
+	first := f.readState().FindZone(name)
+	f.requireError(f.createZone(f.startProcess(), "example.", false), meta.ErrExists)
+	f.requireError(f.createZone(f.startProcess(), "example.", true), nil)
+	state := f.readState()
+	second := state.FindZone(name)
+	if second.Version <= first.Version || !state.IsZoneDead(first.ID) || state.IsZoneDead(second.ID) || f.genesis.IsZoneDead(first.ID) {
+		t.Fatalf("zone %+v replaced %+v, expected a higher version and only the first ID dead", second, first)
+	}
+	f.requireError(p.DeleteZone(t.Context(), name), nil)
+	if state := f.readState(); state.CountZones() != 0 || !state.IsZoneDead(second.ID) || len(state.Stagings) != 0 {
+		t.Fatalf("state after deletion has %d zones and stagings %v", state.CountZones(), state.Stagings)
+	}
+}
+
+func TestChangeIsPendingUntilPublished(t *testing.T) {
+	f := newFixture(t)
+	p, name := f.startProcess(), []byte(f.parseName("www.example."))
+	var pendingVersion model.CatalogVersion
+	p.store.WriteHook = func(write model.Write) modeltest.Fault {
+		if write.Kind == model.WritePublish {
+			state := f.readState()
+			if route := state.Route(name); !route.IsPending || route.Zone != nil || state.Route([]byte(f.parseName("other."))).IsPending {
+				t.Errorf("route during publication = %+v, expected pending without a zone, for this zone only", route)
+			}
+			pendingVersion = state.Version
+		}
+		return modeltest.NoFault
+	}
+	f.requireError(f.createZone(p, "example.", false), nil)
+	if route := f.readState().Route(name); route.IsPending || route.Zone == nil || pendingVersion == 0 || f.getLowestShardVersion() < pendingVersion {
+		t.Errorf("route = %+v with version %d published, expected a zone and version %d", route, f.getLowestShardVersion(), pendingVersion)
+	}
+}
+
+func TestUnavailableShardAbortsChange(t *testing.T) {
+	f := newFixture(t)
+	p := f.startProcess()
+	p.store.WriteHook = func(write model.Write) modeltest.Fault {
+		if write.Kind == model.WritePublish && write.Shard == 3 {
+			return modeltest.LoseRequest
+		}
+		return modeltest.NoFault
+	}
+	f.requireError(f.createZone(p, "example.", false), meta.ErrAborted)
+	if state := f.readState(); state.CountZones()+len(state.Stagings)+len(state.ListPendingChanges()) != 0 {
+		t.Errorf("an aborted import left %+v", state)
+	}
+}
+
+func TestCrashedCommandDoesNotBlockTheNext(t *testing.T) {
+	f := newFixture(t)
+	crashed := f.startProcess()
+	crashAtPublication(crashed)
+	f.requireError(f.createZone(crashed, "example.", false), model.ErrUnknownOutcome)
+	f.requireError(f.createZone(f.startProcess(), "example.", true), nil)
+	if state := f.readState(); state.CountZones() != 1 || len(state.Stagings)+len(state.ListPendingChanges()) != 0 {
+		t.Errorf("state = %+v, expected one zone and nothing in progress", state)
+	}
+}
+
+func TestAbortExpired(t *testing.T) {
+	f := newFixture(t)
+	crashed, controller := f.startProcess(), f.startProcess()
+	crashAtPublication(crashed)
+	f.requireError(f.createZone(crashed, "pending.", false), model.ErrUnknownOutcome)
+	staged, err := controller.StageZone(t.Context(), f.parseName("staged."), false)
+	f.requireError(err, nil)
+	f.requireError(controller.AbortExpired(t.Context()), nil)
+	if state := f.readState(); len(state.Stagings) != 2 || state.IsZoneDead(staged.ID) {
+		t.Fatalf("stagings before the deadline = %v, expected 2", state.Stagings)
+	}
+	f.now = f.now.Add(meta.StagingLease + time.Second)
+	f.requireError(controller.AbortExpired(t.Context()), nil)
+	if state := f.readState(); len(state.Stagings)+len(state.ListPendingChanges()) != 0 || !state.IsZoneDead(staged.ID) {
+		t.Fatalf("state after the deadline = %+v, expected nothing in progress", state)
+	}
+	f.requireError(staged.KeepAlive(t.Context()), meta.ErrAborted)
+	f.requireError(staged.Commit(t.Context(), zone.Layout{Apex: []byte(staged.Name)}, nil), meta.ErrAborted)
+}
+
+func TestCommitReportsAConcurrentAbort(t *testing.T) {
+	f := newFixture(t)
+	slow, controller := f.startProcess(), f.startProcess()
+	slow.store.WriteHook = func(write model.Write) modeltest.Fault {
+		if write.Kind == model.WritePublish && write.Shard == 1 {
+			f.now = f.now.Add(time.Minute)
+			_, err := controller.Refresh(t.Context())
+			if err := errors.Join(err, controller.AbortExpired(t.Context())); err != nil {
+				t.Error(err)
+			}
+		}
+		return modeltest.NoFault
+	}
+	f.requireError(f.createZone(slow, "example.", false), meta.ErrAborted)
+}
+
+func TestOneOfConcurrentCreationsSucceeds(t *testing.T) {
+	f := newFixture(t)
+	errs := make([]error, 16)
+	var group sync.WaitGroup
+	for index := range errs {
+		group.Go(func() { errs[index] = f.createZone(f.startProcess(), "example.", false) })
+	}
+	group.Wait()
+	successCount := 0
+	for _, err := range errs {
+		if err == nil {
+			successCount++
+		} else {
+			f.requireError(err, meta.ErrExists)
+		}
+	}
+	if successCount != 1 {
+		t.Errorf("%d creations succeeded, expected 1", successCount)
+	}
+}
+
+// TestManyZones compacts the log many times under concurrent writers.
+func TestManyZones(t *testing.T) {
+	const processCount, zonesPerProcess = 32, 40
+	f := newFixture(t)
+	lagging := f.startProcess()
+	var group sync.WaitGroup
+	for index := range processCount {
+		group.Go(func() {
+			p := f.startProcess()
+			for number := range zonesPerProcess {
+				if err := f.createZone(p, fmt.Sprintf("z%d.p%d.", number, index), false); err != nil {
+					t.Error(err)
+				}
+				if index == 0 && number%10 == 0 {
+					_, _ = lagging.Refresh(t.Context())
+				}
+			}
+		})
+	}
+	group.Wait()
+	state := f.readState()
+	replayed, err := lagging.Refresh(t.Context())
+	f.requireError(err, nil)
+	if state.CountZones() != processCount*zonesPerProcess || !bytes.Equal(state.Encode(), replayed.Encode()) {
+		t.Errorf("a new process has %d zones and a lagging one %d, expected equal States", state.CountZones(), replayed.CountZones())
+	}
+	storedSize := 0
+	for _, item := range f.store.ListItems(model.MetaZone) {
+		storedSize += len(item.Value)
+	}
+	if limit := 3 * len(state.Encode()); storedSize > limit {
+		t.Errorf("the log takes %d bytes, expected at most %d", storedSize, limit)
+	}
+}
+
+func TestVersionsOfNestedZonesNeverDecrease(t *testing.T) {
+	f := newFixture(t)
+	p, name := f.startProcess(), []byte(f.parseName("www.a.b.test."))
+	var previous model.CatalogVersion
+	for _, step := range []struct{ create, remove, expectedZone string }{
+		{create: "test.", expectedZone: "test."},
+		{create: "b.test.", expectedZone: "b.test."},
+		{create: "a.b.test.", expectedZone: "a.b.test."},
+		{remove: "a.b.test.", expectedZone: "b.test."},
+		{remove: "b.test.", expectedZone: "test."},
+		{create: "test.", expectedZone: "test."},
+	} {
+		if step.create != "" {
+			f.requireError(f.createZone(p, step.create, true), nil)
+		} else {
+			f.requireError(p.DeleteZone(t.Context(), f.parseName(step.remove)), nil)
+		}
+		state, err := meta.DecodeState(p.GetState().Encode())
+		f.requireError(err, nil)
+		route := state.Route(name)
+		if route.Zone.Name.String() != step.expectedZone || route.Version <= previous {
+			t.Fatalf("%+v: zone %s at version %d, expected a version above %d", step, route.Zone.Name, route.Version, previous)
+		}
+		previous = route.Version
+	}
+}
+
+func TestRoute(t *testing.T) {
+	f := newFixture(t)
+	p := f.startProcess()
+	f.requireError(errors.Join(f.createZone(p, ".", false), f.createZone(p, "example.", false)), nil)
+	state, apex, name := p.GetState(), []byte(f.parseName("example.")), []byte(f.parseName("a.b.example."))
+	if route := state.Route(name); meta.Name(route.Stripe).String() != "b.example." {
+		t.Errorf("stripe = %s, expected b.example.", meta.Name(route.Stripe))
+	}
+	if state.RouteToParent(apex).Zone.Name.String() != "." || state.RouteToParent([]byte{0}).Zone != nil {
+		t.Error("RouteToParent does not skip exactly the zone at the name")
+	}
+	if count := testing.AllocsPerRun(100, func() { state.Route(name) }); count != 0 {
+		t.Errorf("Route allocation count = %v, expected 0", count)
+	}
+}
+
+func TestRecordedFlagIsNotWritableUntilPublished(t *testing.T) {
+	f := newFixture(t)
+	crashed, writer, name := f.startProcess(), f.startProcess(), f.parseName("example.")
+	f.requireError(f.createZone(crashed, "example.", false), nil)
+	id, requirements := crashed.GetState().FindZone(name).ID, &meta.WriteRequirements{FlaggedAnchors: []meta.Name{name}}
+	crashAtPublication(crashed)
+	f.requireError(crashed.PrepareWrite(t.Context(), id, requirements), model.ErrUnknownOutcome)
+	state, err := writer.Refresh(t.Context())
+	f.requireError(err, nil)
+	flagged := state.FindZone(name)
+	if !flagged.Layout.Anchors[string(name)] || writer.IsWritable(flagged, requirements) {
+		t.Fatalf("zone = %+v, expected a recorded flag that is not writable", flagged)
+	}
+	f.requireError(writer.PrepareWrite(t.Context(), id, requirements), nil)
+	if !writer.IsWritable(flagged, requirements) || f.getLowestShardVersion() < flagged.FlagVersion || f.readState().PublishedVersion < flagged.FlagVersion {
+		t.Fatalf("flag of version %d is not published and recorded as such", flagged.FlagVersion)
+	}
+}
+
+func TestSOAChangeBreaksTheLock(t *testing.T) {
+	f := newFixture(t)
+	controller, writer, name := f.startProcess(), f.startProcess(), f.parseName("example.")
+	f.requireError(f.createZone(writer, "example.", false), nil)
+	id, requirements := writer.GetState().FindZone(name).ID, &meta.WriteRequirements{ChangesSOA: true}
+	f.requireError(writer.PrepareWrite(t.Context(), id, requirements), nil)
+	f.requireError(controller.CacheSOA(t.Context(), id, func(ctx context.Context) (zone.SOA, error) {
+		if f.getLowestShardVersion() <= writer.GetState().Version {
+			t.Error("the SOA is read before the writer's State is fenced")
+		}
+		return *makeSOA(1), writer.PrepareWrite(ctx, id, requirements)
+	}), meta.ErrConflict)
+	f.requireError(controller.CacheSOA(t.Context(), id, func(context.Context) (zone.SOA, error) { return *makeSOA(2), nil }), nil)
+	if cached := f.readState().FindZone(name); cached.SOA.GetSerial(0) != 2 || controller.IsWritable(cached, requirements) {
+		t.Errorf("zone = %+v, expected serial 2 and no permission to change the SOA", cached)
+	}
+}
+
+func TestPinRestartsIfTheBarrierExpires(t *testing.T) {
+	f := newFixture(t)
+	exporter, writer, name := f.startProcess(), f.startProcess(), f.parseName("example.")
+	f.requireError(f.createZone(writer, "example.", false), nil)
+	var expiredPin model.PinID
+	exporter.store.WriteHook = func(write model.Write) modeltest.Fault {
+		if write.Kind == model.WritePin && expiredPin == 0 {
+			expiredPin, f.now = write.Pin, f.now.Add(time.Minute)
+			f.requireError(writer.WaitForBarriers(t.Context(), f.readState().FindZone(name)), nil)
+		}
+		return modeltest.NoFault
+	}
+	_, pin, err := exporter.PinZone(t.Context(), name)
+	f.requireError(err, nil)
+	if barriers := f.readState().FindZone(name).Barriers; pin == expiredPin || len(barriers) != 0 {
+		t.Errorf("pin %d with barriers %v, expected a second pin and no barrier", pin, barriers)
+	}
+}
+
+type cacheSource struct{ process }
+
+func (s cacheSource) FetchState(_ context.Context, knownVersion, _ model.CatalogVersion) ([]byte, error) {
+	return s.GetState().EncodeSince(knownVersion), nil
+}
+
+func TestWaitForVersionWithoutTheMetadataGroup(t *testing.T) {
+	f := newFixture(t)
+	server, store := f.startProcess(), f.store.NewView()
+	store.ReadHook = func(model.Key) error { return model.ErrNoQuorum }
+	gateway := meta.NewCatalog(store, meta.NewCache(f.genesis), meta.Options{Source: cacheSource{server}})
+	// The first fetch transfers commands and the second a snapshot.
+	for _, zoneCount := range []int{1, 100} {
+		for index := range zoneCount {
+			f.requireError(f.createZone(server, fmt.Sprintf("z%d.", index), true), nil)
+		}
+		state, err := gateway.WaitForVersion(t.Context(), server.GetState().Version)
+		f.requireError(err, nil)
+		if !bytes.Equal(state.Encode(), server.GetState().Encode()) {
+			t.Fatalf("fetched State with %d zones differs from the server's", state.CountZones())
+		}
+	}
+	_, err := gateway.WaitForVersion(t.Context(), server.GetState().Version+1)
+	f.requireError(err, model.ErrNoQuorum)
+}
+
+func TestRefreshDoesNotJoinAnEarlierRead(t *testing.T) {
+	f := newFixture(t)
+	p := f.startProcess()
+	f.requireError(f.createZone(f.startProcess(), "first.", false), nil)
+	// The first read stalls after it has read the head.
+	isReading, resume := make(chan struct{}), make(chan struct{})
+	p.GetCache().Subscribe(func(state *meta.State) {
+		if state.CountZones() == 1 {
+			close(isReading)
+			<-resume
+		}
+	})
+	go func() { _, _ = p.Refresh(t.Context()) }()
+	<-isReading
+	f.requireError(f.createZone(f.startProcess(), "second.", false), nil)
+	time.AfterFunc(10*time.Millisecond, func() { close(resume) })
+	state, err := p.Refresh(t.Context())
+	if err != nil || state.CountZones() != 2 {
+		t.Fatalf("Refresh = %+v, %v, expected 2 zones", state, err)
+	}
+}
