@@ -23,7 +23,7 @@ func (e *FileError) Error() string {
 	if e.Line == 0 {
 		return fmt.Sprintf("%s: %v", e.Path, e.Err)
 	}
-	return fmt.Sprintf("%s:%d: %v", e.Path, e.Line, e.Err)
+	return fmt.Sprintf("%s: line %d: %v", e.Path, e.Line, e.Err)
 }
 
 func (e *FileError) Unwrap() error { return e.Err }

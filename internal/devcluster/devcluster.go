@@ -23,10 +23,10 @@ type Cluster struct {
 	// Path is the absolute path of cluster.json.
 	Path string
 
-	options     Options
-	pendingPath string
-	lock        *os.File
-	supervisor  *Supervisor
+	options    Options
+	storedPath string
+	lock       *os.File
+	supervisor *Supervisor
 
 	mutex    sync.Mutex // guards children
 	children map[processKey]*Child
@@ -53,9 +53,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{
-		Path:        filepath.Join(options.Directory, config.ClusterFileName),
-		pendingPath: filepath.Join(options.Directory, PendingFileName),
-		options:     options, supervisor: NewSupervisor(), children: map[processKey]*Child{},
+		Path:       filepath.Join(options.Directory, config.ClusterFileName),
+		storedPath: filepath.Join(options.Directory, storedFileName),
+		options:    options, supervisor: NewSupervisor(), children: map[processKey]*Child{},
 	}
 	if cluster.lock, err = LockFile(filepath.Join(options.Directory, "dev.lock")); errors.Is(err, ErrLocked) {
 		return nil, fmt.Errorf("another `stripedns dev` is running in %s", options.Directory)
@@ -88,7 +88,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.waitUntilServing(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(c.File.Save(c.Path), os.Remove(c.pendingPath))
+	return c.File.Save(c.Path)
 }
 
 func (c *Cluster) startProcesses(ctx context.Context) error {

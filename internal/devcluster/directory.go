@@ -16,15 +16,16 @@ import (
 	"github.com/stripedns/stripedns/internal/model"
 )
 
-// PendingFileName is the name of the cluster file while the cluster is not ready.
-const PendingFileName = "cluster.pending.json"
+// storedFileName is the name of the copy of cluster.json that exists whether or not the cluster is
+// ready. Commands edit cluster.json, so a start takes that file over if it is there.
+const storedFileName = "dev.json"
 
 // openDirectory returns the cluster file of an earlier run, or provisions a new cluster.
 func (c *Cluster) openDirectory(ctx context.Context) (*config.Cluster, error) {
-	if err := os.Rename(c.Path, c.pendingPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Rename(c.Path, c.storedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	file, err := config.LoadCluster(c.pendingPath)
+	file, err := config.LoadCluster(c.storedPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c.provision(ctx)
 	} else if err != nil {
@@ -74,7 +75,7 @@ func (c *Cluster) removeDeployment(file *config.Cluster) error {
 			return err
 		}
 	}
-	return cmp.Or(os.RemoveAll(filepath.Join(c.options.Directory, deploy.AuthorityFileName)), os.Remove(c.pendingPath))
+	return cmp.Or(os.RemoveAll(filepath.Join(c.options.Directory, deploy.AuthorityFileName)), os.Remove(c.storedPath))
 }
 
 // reconfigure applies the options that were given explicitly; other edits of the files stay.
@@ -120,7 +121,7 @@ func (c *Cluster) provision(ctx context.Context) (*config.Cluster, error) {
 	if err := waitUntilFree(ctx, addresses); err != nil {
 		return nil, fmt.Errorf("%w: choose another --base-port", err)
 	}
-	return deploy.Provision(ctx, inventory, options.Directory, PendingFileName)
+	return deploy.Provision(ctx, inventory, options.Directory, storedFileName)
 }
 
 func (c *Cluster) getConfigPath(role config.Role, id model.ServerID) string {

@@ -27,7 +27,7 @@ const (
 func (c *Cluster) waitUntilServing(ctx context.Context) error {
 	var session *admin.Session
 	err := c.waitUntil(ctx, func() (err error) {
-		session, err = admin.Connect(ctx, c.pendingPath)
+		session, err = admin.Connect(ctx, c.storedPath)
 		return err
 	})
 	if err != nil {
@@ -64,7 +64,7 @@ func (c *Cluster) waitUntil(ctx context.Context, check func() error) error {
 			return err
 		}
 		if time.Now().After(nextReport) {
-			c.options.report("waiting: %v (details: stripedns status --cluster %s)", checkErr, c.pendingPath)
+			c.options.report("waiting: %v (details: stripedns status --cluster %s)", checkErr, c.storedPath)
 			nextReport = time.Now().Add(reportInterval)
 		}
 		select {
