@@ -17,14 +17,8 @@ import (
 const defaultBenchNameCount = 200_000
 
 func newBenchCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "bench",
-		Short: "Generate zones, run verified load and apply attacks",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(newBenchGenerateCommand(), newBenchRunCommand(), newBenchMergeCommand(), newBenchPlotCommand())
-	return command
+	return newParentCommand("bench", "Generate zones, run verified load and apply attacks", newBenchGenerateCommand(),
+		newBenchRunCommand(), newBenchAttackCommand(), newBenchFloodCommand(), newBenchMergeCommand(), newBenchPlotCommand())
 }
 
 // benchZoneFlags selects a generated zone by its parameters, or by the file that records them.

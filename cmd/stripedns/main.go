@@ -43,7 +43,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addGroup(root, "Try it:", newDevCommand(), newBenchCommand())
+	addGroup(root, "Try it:", newDemoCommand(), newDevCommand(), newBenchCommand())
 	addGroup(root, "Run a process:", newServerCommand(), newGatewayCommand(), newConfigCommand())
 	addGroup(root, "Manage data:", newZoneCommand(), newLocateCommand(), newKeyCommand(), newTokenCommand(), newBackupCommand(), newRestoreCommand())
 	addGroup(root, "Manage a cluster:", newInitCommand(), newStatusCommand(), newNodeCommand(), newShardCommand(), newCertCommand())

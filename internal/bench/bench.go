@@ -61,12 +61,3 @@ func (b *Benchmark) Run(ctx context.Context) (*report.Result, error) {
 	result.Processes, result.Generator.CPUSeconds = usages, ownCPUSeconds
 	return result, nil
 }
-
-// SleepUntil waits for deadline and reports whether ctx is still active.
-func SleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
-	return ctx.Err() == nil
-}

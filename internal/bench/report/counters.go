@@ -2,10 +2,12 @@ package report
 
 // The servers' Prometheus counters from which a UsageSummary is computed.
 var (
-	requestedReadCounters = []string{"stripedns_lookup_fragment_reads_total"}
-	servedReadCounters    = []string{"stripedns_responder_reads_total"}
-	parityDecodeCounters  = []string{"stripedns_lookup_parity_decodes_total"}
-	shedCounters          = []string{"stripedns_dns_dropped_total"}
+	requestedReadCounters = []string{"stripedns_fragment_reads_total"}
+	servedReadCounters    = []string{"stripedns_member_requests_total{operation=read}", "stripedns_local_reads_total"}
+	parityDecodeCounters  = []string{"stripedns_parity_decodes_total"}
+	shedCounters          = []string{
+		"stripedns_dns_shed_total", "stripedns_dns_dropped_total", "stripedns_dns_updates_shed_total", "stripedns_member_shed_datagrams_total",
+	}
 )
 
 func (p ProcessUsage) sumCounters(names []string) (sum float64) {
@@ -14,6 +16,3 @@ func (p ProcessUsage) sumCounters(names []string) (sum float64) {
 	}
 	return sum
 }
-
-// CountParityDecodes returns the number of values that the process decoded with a parity fragment.
-func (p ProcessUsage) CountParityDecodes() float64 { return p.sumCounters(parityDecodeCounters) }

@@ -129,7 +129,7 @@ func (r *Result) summarizeUsage(period Period) UsageSummary {
 		}
 		summary.MetricsProcessCount++
 		readCount += process.sumCounters(requestedReadCounters)
-		summary.ParityDecodes += process.CountParityDecodes()
+		summary.ParityDecodes += process.sumCounters(parityDecodeCounters)
 		if shedCount := process.sumCounters(shedCounters); shedCount > 0 {
 			summary.ShedRequests[process.Name] = shedCount
 		}

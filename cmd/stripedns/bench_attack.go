@@ -1,0 +1,129 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stripedns/stripedns/internal/bench/attack"
+	"github.com/stripedns/stripedns/internal/bench/flood"
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+func newBenchAttackCommand() *cobra.Command {
+	var zoneFlags benchZoneFlags
+	var output benchOutputFlags
+	options := attack.NewOptions()
+	command := &cobra.Command{
+		Use:   "attack",
+		Short: "Start a cluster and attack some of its servers under verified load",
+		Long: `Start a cluster, measure its capacity, load it, and attack some of its servers.
+
+Everything runs in namespaces of its own, which needs root, and the programs ip, nft and taskset.
+The series "lookups" and "updates" go to front ends that are not attacked, "client" goes through the
+Go client with the addresses of all servers, and "via-targets" goes to the attacked servers.`,
+		Example: `  stripedns bench attack --attack pause --domains 1,3 --plot pause.png
+  stripedns bench attack --attack drop --drop 20 --direction out --targets leaders --move 1s
+  stripedns bench attack --attack flood-reference --nodes 50 --targets random`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Workload.Zone, err = zoneFlags.loadZone(); err != nil {
+				return err
+			}
+			if err := options.Validate(); err != nil {
+				return err
+			}
+			if !attack.IsIsolated() {
+				return attack.Isolate(command.Context())
+			}
+			options.Progress = command.ErrOrStderr()
+			result, err := attack.Run(command.Context(), options)
+			if result != nil {
+				err = errors.Join(err, output.writeResult(command, result))
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	zoneFlags.register(command)
+	output.register(flags)
+	registerWorkloadFlags(flags, &options.Workload)
+	flags.StringVar((*string)(&options.Kind), "attack", string(options.Kind), fmt.Sprintf("one of %v", attack.ListKinds()))
+	flags.StringVar((*string)(&options.Direction), "direction", string(options.Direction), "drop, delay: the packets affected, as seen from a target: in, out or both")
+	flags.Float64Var(&options.DropPercent, "drop", options.DropPercent, "drop: percentage of packets")
+	flags.DurationVar(&options.Delay, "delay", options.Delay, "delay: time added in each affected direction")
+	flags.IntVar(&options.CPUPercent, "cpu", options.CPUPercent, "cpu: percentage of one core that a target keeps")
+	flags.IntVar(&options.DiskIOPS, "disk-iops", options.DiskIOPS, "slow-disk: writes per second that a target keeps")
+	flags.Float64Var(&options.FloodRate, "flood-rate", 0, "flood: datagrams or connections per port and second; 0 is 100 times a server's load, or 10,000 connections")
+	flags.StringVar((*string)(&options.Targets), "targets", string(options.Targets), "domains, random, holders (of the most popular names) or leaders")
+	flags.IntSliceVar(&options.Domains, "domains", options.Domains, "domains: the failure domains, from 0 to 4")
+	flags.Float64Var(&options.RandomPercent, "random", options.RandomPercent, "random: percentage of the servers")
+	flags.Uint64Var(&options.Seed, "target-seed", options.Seed, "random, holders: seed of the choice")
+	flags.IntVar(&options.GroupLimit, "group-limit", options.GroupLimit, "holders, leaders: targets per group; 5 takes all holders of the most popular name")
+	flags.DurationVar(&options.MoveInterval, "move", 0, "choose new targets after this time; the load then goes to gateways")
+	flags.DurationVar(&options.Before, "before", options.Before, "time under load before the attack")
+	flags.DurationVar(&options.Duration, "duration", options.Duration, "duration of the attack")
+	flags.DurationVar(&options.After, "after", options.After, "time under load after the attack")
+	flags.Float64Var(&options.Capacity, "capacity", 0, "the cluster's peak lookups per second; 0 measures it")
+	flags.Float64Var(&options.LoadPercent, "load", options.LoadPercent, "lookup rate as a percentage of the capacity")
+	flags.Float64Var(&options.UpdateRate, "update-rate", options.UpdateRate, "updates per second")
+	flags.IntVar(&options.Cluster.NodeCount, "nodes", options.Cluster.NodeCount, "number of servers")
+	flags.IntVar(&options.Cluster.GatewayCount, "gateways", 0, "number of gateways; if there are any, they receive the load (default 2 with --move)")
+	flags.StringArrayVar(&options.Cluster.Settings, "set", nil, "override a configuration key of every process, as a line of TOML")
+	flags.IntVar(&options.CoresPerDomain, "cores-per-domain", 0, "cores reserved for each failure domain; 0 is a tenth of the cores, if there are 8 or more")
+	flags.IntVar(&options.MTU, "mtu", options.MTU, "MTU between the processes")
+	return command
+}
+
+func newBenchFloodCommand() *cobra.Command {
+	var zoneFlags benchZoneFlags
+	var options flood.Options
+	var clusterPath string
+	var nodeIDs []uint
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "flood",
+		Short: "Flood servers of your own cluster",
+		Long: `Flood servers of your own cluster. The targets are servers in the cluster file, by ID;
+no other address can be given. The flood ends after --duration, or on SIGINT or SIGTERM.`,
+		Example: "  stripedns bench flood --cluster cluster.json --node 1,2 --kind reference --rate 1000000 --duration 1m",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Cluster, err = config.LoadCluster(clusterPath); err != nil {
+				return err
+			}
+			if options.Zone, err = zoneFlags.loadZone(); err != nil {
+				return err
+			}
+			for _, id := range nodeIDs {
+				options.Targets = append(options.Targets, model.ServerID(min(id, math.MaxUint32)))
+			}
+			floods, err := flood.Run(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			if isJSON {
+				return printJSON(floods)
+			}
+			for _, result := range floods {
+				fmt.Fprintln(command.OutOrStdout(), result)
+			}
+			return nil
+		},
+	}
+	flags := command.Flags()
+	zoneFlags.register(command)
+	flags.StringVar(&clusterPath, "cluster", "", "the cluster.json `FILE` that lists the servers")
+	flags.UintSliceVar(&nodeIDs, "node", nil, "`IDs` of the servers to flood")
+	flags.StringVar((*string)(&options.Kind), "kind", string(flood.Reference), fmt.Sprintf("one of %v", flood.Kinds))
+	flags.Float64Var(&options.Rate, "rate", 100_000, "datagrams or connections per port and second")
+	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "duration, at most "+flood.MaxDuration.String())
+	flags.IntVar(&options.ThreadCount, "threads", 0, "threads that send datagrams; 0 is one per core")
+	addJSONFlag(command, &isJSON)
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("cluster"), command.MarkFlagRequired("node")))
+	return command
+}

@@ -1,0 +1,123 @@
+package attack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/deploy"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+const (
+	// cpuPeriodMicroseconds is the kernel's default for cpu.cfs_period_us.
+	cpuPeriodMicroseconds = 100_000
+	// diskImageBytes is the size of each server's sparse file system image.
+	diskImageBytes = 16 << 30
+)
+
+// cgroupAttack moves each target into a new control group (version 1) below this process's own.
+type cgroupAttack struct {
+	fleet *fleet
+	// parent is the directory of this process's group.
+	parent string
+	// limitFile receives the result of formatLimit.
+	limitFile   string
+	formatLimit func(id model.ServerID) (string, error)
+}
+
+func newCPUAttack(f *fleet, percent int) (*cgroupAttack, error) {
+	parent, err := findOwnCgroup("cpu")
+	return &cgroupAttack{f, parent, "cpu.cfs_quota_us", func(model.ServerID) (string, error) {
+		return strconv.Itoa(cpuPeriodMicroseconds * percent / 100), nil
+	}}, err
+}
+
+// newDiskAttack needs the file systems of mountServerDisks.
+func newDiskAttack(f *fleet, iops int) (*cgroupAttack, error) {
+	parent, err := findOwnCgroup("blkio")
+	return &cgroupAttack{f, parent, "blkio.throttle.write_iops_device", func(id model.ServerID) (string, error) {
+		var stat unix.Stat_t
+		err := unix.Stat(f.cluster.File.Nodes[id-1].DataDir, &stat)
+		return fmt.Sprintf("%d:%d %d", unix.Major(stat.Dev), unix.Minor(stat.Dev), iops), err
+	}}, err
+}
+
+// mountServerDisks gives each server a file system of its own. On a shared one, journal commits
+// would wait for the throttled writes and stall every other process too.
+func mountServerDisks(directory string, serverCount int) error {
+	for index := range serverCount {
+		mountPoint := filepath.Join(directory, deploy.FormatDirectoryName(config.RoleServer, model.ServerID(index+1)))
+		image := mountPoint + ".img"
+		if err := os.MkdirAll(mountPoint, 0o700); err != nil {
+			return err
+		}
+		if err := runProgram("", "mkfs.ext4", "-q", "-J", "size=16", "-N", "4096", "-E", "lazy_itable_init,lazy_journal_init", image, strconv.Itoa(diskImageBytes>>10)+"k"); err != nil {
+			return err
+		}
+		if err := runProgram("", "mount", "-o", "loop", image, mountPoint); err != nil {
+			return err
+		}
+		if err := os.Remove(filepath.Join(mountPoint, "lost+found")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func findOwnCgroup(controller string) (string, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return "", err
+	}
+	groups, err := self.Cgroups()
+	if err != nil {
+		return "", err
+	}
+	for _, group := range groups {
+		if slices.Contains(group.Controllers, controller) {
+			return filepath.Join("/sys/fs/cgroup", controller, group.Path), nil
+		}
+	}
+	return "", fmt.Errorf("this attack needs the %s controller of cgroup version 1, which is not mounted", controller)
+}
+
+func (a *cgroupAttack) getDirectory(id model.ServerID) string {
+	return filepath.Join(a.parent, fmt.Sprintf("%s-%d", filepath.Base(os.Getenv(directoryVariable)), id))
+}
+
+func (a *cgroupAttack) moveServer(id model.ServerID, directory string) error {
+	pid, err := a.fleet.getPID(id)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(directory, "cgroup.procs"), []byte(strconv.Itoa(pid)), 0)
+}
+
+func (a *cgroupAttack) apply(_ context.Context, targets []model.ServerID) error {
+	return forEachTarget(targets, func(id model.ServerID) error {
+		limit, err := a.formatLimit(id)
+		if err != nil {
+			return err
+		}
+		directory := a.getDirectory(id)
+		if err := os.Mkdir(directory, 0o755); err != nil {
+			return err
+		}
+		return errors.Join(os.WriteFile(filepath.Join(directory, a.limitFile), []byte(limit), 0), a.moveServer(id, directory))
+	})
+}
+
+func (a *cgroupAttack) release(_ context.Context, targets []model.ServerID) error {
+	return forEachTarget(targets, func(id model.ServerID) error {
+		return errors.Join(a.moveServer(id, a.parent), os.Remove(a.getDirectory(id)))
+	})
+}

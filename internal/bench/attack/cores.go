@@ -1,0 +1,79 @@
+package attack
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// minHarnessCoreCount is one core each for the load, the flood and the gateways.
+const minHarnessCoreCount = 3
+
+// corePlan gives each failure domain its own cores, as if it had its own machines: otherwise a
+// flooded server would take CPU time from the others. The zero plan shares all cores.
+type corePlan struct {
+	domains               [model.GroupSize][]int
+	gateways, flood, load []int
+}
+
+// planCores divides the available cores. coresPerDomain 0 gives half of them to the servers, or
+// returns the zero plan if there are too few.
+func planCores(available []int, coresPerDomain int, hasGateways bool) (plan corePlan, err error) {
+	perDomain := cmp.Or(coresPerDomain, max(1, len(available)/(2*model.GroupSize)))
+	if requiredCount := perDomain*model.GroupSize + minHarnessCoreCount; len(available) < requiredCount {
+		if coresPerDomain > 0 {
+			err = fmt.Errorf("--cores-per-domain %d needs %d cores, but %d are available", coresPerDomain, requiredCount, len(available))
+		}
+		return plan, err
+	}
+	take := func(count int) (cores []int) {
+		cores, available = available[:count], available[count:]
+		return cores
+	}
+	for domain := range plan.domains {
+		plan.domains[domain] = take(perDomain)
+	}
+	if hasGateways {
+		plan.gateways = take(len(available) / 3)
+	}
+	plan.flood = take(len(available) / 2)
+	plan.load = available
+	return plan, nil
+}
+
+func listAvailableCores() (cores []int, err error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, fmt.Errorf("read the CPU affinity: %w", err)
+	}
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores, nil
+}
+
+// pinOwnProcess restricts this process to cores, unless that is empty.
+func pinOwnProcess(cores []int) error {
+	if len(cores) == 0 {
+		return nil
+	}
+	runtime.GOMAXPROCS(max(2, len(cores)))
+	return runProgram("", "taskset", "--all-tasks", "--pid", "--cpu-list", joinNumbers(cores), strconv.Itoa(os.Getpid()))
+}
+
+// pinCommand makes command run on cores, unless that is empty. taskset keeps the PID.
+func pinCommand(command *exec.Cmd, cores []int) {
+	if len(cores) > 0 {
+		pinned := exec.Command("taskset", append([]string{"--cpu-list", joinNumbers(cores)}, command.Args...)...)
+		command.Path, command.Args, command.Err = pinned.Path, pinned.Args, pinned.Err
+	}
+}

@@ -1,0 +1,137 @@
+package attack
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/admin"
+	"github.com/stripedns/stripedns/internal/bench"
+	"github.com/stripedns/stripedns/internal/bench/registry"
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/devcluster"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// leaderPollTimeout keeps a server that still recovers from delaying the next round.
+const leaderPollTimeout = 500 * time.Millisecond
+
+// fleet is the cluster under attack.
+type fleet struct {
+	cluster  *devcluster.Cluster
+	session  *admin.Session
+	cores    corePlan
+	zonePath string
+	// placement is that at the start.
+	placement placement
+	findShard func(name []byte) model.ShardID
+}
+
+// startFleet returns once the zone is imported and reduced to fragments.
+func startFleet(ctx context.Context, options *Options) (f *fleet, err error) {
+	directory := os.Getenv(directoryVariable)
+	f = &fleet{zonePath: filepath.Join(directory, "bench.zone")}
+	available, err := listAvailableCores()
+	if err != nil {
+		return nil, err
+	}
+	if f.cores, err = planCores(available, options.CoresPerDomain, options.Cluster.GatewayCount > 0); err != nil {
+		return nil, err
+	}
+	if err := options.Workload.Zone.SaveMasterFile(f.zonePath); err != nil {
+		return nil, err
+	}
+	cluster := options.Cluster
+	cluster.Directory, cluster.ZoneFiles = filepath.Join(directory, "cluster"), []string{f.zonePath}
+	cluster.PrepareCommand, cluster.Progress = f.prepareCommand, options.Progress
+	if options.Kind == SlowDisk {
+		if err := mountServerDisks(cluster.Directory, cluster.NodeCount); err != nil {
+			return nil, err
+		}
+	}
+	if coreCount := len(f.cores.domains[0]); coreCount > 0 {
+		cluster.Threads = cmp.Or(cluster.Threads, max(2, coreCount*model.GroupSize/cluster.NodeCount))
+		fmt.Fprintf(options.Progress, "cores: domains %v, gateways %v, flood %v, load %v\n", f.cores.domains, f.cores.gateways, f.cores.flood, f.cores.load)
+	} else {
+		fmt.Fprintf(options.Progress, "cores: all processes share %d, so an attack that uses CPU time also slows the other servers\n", len(available))
+	}
+	if f.cluster, err = devcluster.Start(ctx, cluster); err != nil {
+		return nil, err
+	}
+	if f.session, err = admin.Connect(ctx, f.cluster.Path); err != nil {
+		f.cluster.Stop()
+		return nil, err
+	}
+	if err := errors.Join(bench.WaitUntilReduced(ctx, f.session), pinOwnProcess(f.cores.load), f.loadPlacement(options.Workload.Zone)); err != nil {
+		f.stop()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *fleet) prepareCommand(role config.Role, id model.ServerID, command *exec.Cmd) {
+	if role == config.RoleGateway {
+		pinCommand(command, f.cores.gateways)
+		return
+	}
+	command.SysProcAttr.Credential = &syscall.Credential{Gid: baseGroupID + uint32(id), NoSetGroups: true}
+	pinCommand(command, f.cores.domains[getDomain(id)])
+}
+
+func (f *fleet) loadPlacement(zone *registry.Zone) error {
+	state := f.session.Catalog.GetState()
+	served := state.Route(zone.AppendName(nil, 0)).Zone
+	if served == nil {
+		return fmt.Errorf("zone %s is not in catalog version %d", zone.Spec().Origin, state.Version)
+	}
+	// Each generated name is directly below the apex, and so the name of its stripe.
+	f.findShard = func(name []byte) model.ShardID { return state.MakeKey(served.ID, name).Shard(state.ShardCount) }
+	f.placement.serverCount = len(f.cluster.File.Nodes)
+	for _, group := range state.Groups {
+		f.placement.groups = append(f.placement.groups, group.Servers)
+	}
+	for index := range uint32(hotNameCount) {
+		f.placement.hotShards = append(f.placement.hotShards, f.findShard(zone.AppendName(nil, index)))
+	}
+	return nil
+}
+
+func (f *fleet) stop() {
+	f.session.Close()
+	f.cluster.Stop()
+}
+
+func (f *fleet) getPID(id model.ServerID) (int, error) {
+	if pid := f.cluster.GetPID(config.RoleServer, id); pid != 0 {
+		return pid, nil
+	}
+	return 0, fmt.Errorf("server %d has exited; its log ends with:\n%s", id, devcluster.ReadLogTail(f.cluster.File.Nodes[id-1].Log))
+}
+
+// checkRunning returns an error if a process has exited by itself.
+func (f *fleet) checkRunning() (err error) {
+	for role, node := range f.cluster.File.AllNodes() {
+		if f.cluster.GetPID(role, node.ID) == 0 {
+			err = errors.Join(err, fmt.Errorf("%s %d has exited; its log ends with:\n%s", role, node.ID, devcluster.ReadLogTail(node.Log)))
+		}
+	}
+	return err
+}
+
+func (f *fleet) countLeads(ctx context.Context) map[model.ServerID]int {
+	ctx, cancel := context.WithTimeout(ctx, leaderPollTimeout)
+	defer cancel()
+	counts := map[model.ServerID]int{}
+	for _, server := range f.session.GetStatus(ctx).Servers {
+		if server.LeadingCount > 0 {
+			counts[server.ID] = server.LeadingCount
+		}
+	}
+	return counts
+}

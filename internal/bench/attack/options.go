@@ -1,0 +1,198 @@
+// Package attack starts a cluster on this machine, loads it, and attacks some of its servers from
+// outside their processes. It runs in network, mount and PID namespaces of its own, so it can reach
+// only processes that it started, and no packet rule or mount outlives it.
+package attack
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/bench/flood"
+	"github.com/stripedns/stripedns/internal/bench/load"
+	"github.com/stripedns/stripedns/internal/devcluster"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// Kind is what is done to a target.
+type Kind string
+
+// The kinds of attack other than floods, which are floodPrefix and a flood.Kind.
+const (
+	// None changes nothing. It is the control run.
+	None Kind = "none"
+	// Kill sends SIGKILL, and restarts the server afterwards.
+	Kill Kind = "kill"
+	// Pause sends SIGSTOP, and SIGCONT afterwards.
+	Pause Kind = "pause"
+	// Drop discards Options.DropPercent of the packets.
+	Drop Kind = "drop"
+	// Delay holds each packet for Options.Delay.
+	Delay Kind = "delay"
+	// StarveCPU limits the server to Options.CPUPercent of one core.
+	StarveCPU Kind = "cpu"
+	// SlowDisk limits the server to Options.DiskIOPS writes per second.
+	SlowDisk Kind = "slow-disk"
+
+	floodPrefix = "flood-"
+)
+
+// ListKinds returns every Kind.
+func ListKinds() []Kind {
+	kinds := []Kind{None, Kill, Pause, Drop, Delay, StarveCPU, SlowDisk}
+	for _, kind := range flood.Kinds {
+		kinds = append(kinds, Kind(floodPrefix+kind))
+	}
+	return kinds
+}
+
+func (k Kind) getFloodKind() (kind flood.Kind, isFlood bool) {
+	name, isFlood := strings.CutPrefix(string(k), floodPrefix)
+	return flood.Kind(name), isFlood
+}
+
+// Direction selects packets, as seen from a target.
+type Direction string
+
+// The directions.
+const (
+	Inbound  Direction = "in"
+	Outbound Direction = "out"
+	Both     Direction = "both"
+)
+
+// Selection is the rule that chooses the targets.
+type Selection string
+
+// The selections.
+const (
+	// Domains is every server in Options.Domains.
+	Domains Selection = "domains"
+	// Random is Options.RandomPercent of the servers, whatever their groups.
+	Random Selection = "random"
+	// Holders is the holders of the most popular names, up to Options.GroupLimit in any group.
+	Holders Selection = "holders"
+	// Leaders is the servers that lead the most shards, up to Options.GroupLimit in any group.
+	Leaders Selection = "leaders"
+)
+
+// Options describes one run.
+type Options struct {
+	Kind        Kind
+	Direction   Direction
+	DropPercent float64
+	Delay       time.Duration
+	CPUPercent  int
+	DiskIOPS    int
+	// FloodRate is per port and second. 0 selects 100 times a server's share of the lookups.
+	FloodRate float64
+
+	Targets       Selection
+	Domains       []int
+	RandomPercent float64
+	GroupLimit    int
+	// MoveInterval, if positive, is the time after which new targets are chosen.
+	MoveInterval time.Duration
+	// Seed selects random targets.
+	Seed uint64
+
+	// Before, Duration and After are the times under load before, during and after the attack.
+	Before, Duration, After time.Duration
+	// Capacity is the cluster's peak rate of lookups per second. 0 measures it.
+	Capacity    float64
+	LoadPercent float64
+	UpdateRate  float64
+	// Workload holds the zone and the distributions. Run adds the streams.
+	Workload load.Config
+
+	// Cluster selects the fleet. With gateways, only they receive the main load.
+	Cluster devcluster.Options
+	// CoresPerDomain is the number of cores reserved for each failure domain; see planCores.
+	CoresPerDomain int
+	// MTU is that of the loopback interface.
+	MTU int
+	// Progress receives one line per step and per second.
+	Progress io.Writer
+}
+
+// NewOptions returns the defaults: two domains of 5 servers are paused for a minute at 45% load.
+func NewOptions() Options {
+	return Options{
+		Kind: Pause, Direction: Both, DropPercent: 100, Delay: 100 * time.Millisecond, CPUPercent: 5, DiskIOPS: 10,
+		Targets: Domains, Domains: []int{0, 1}, RandomPercent: 5, GroupLimit: model.ParityFragments, Seed: 1,
+		Before: 5 * time.Second, Duration: time.Minute, After: 5 * time.Second, LoadPercent: 45, UpdateRate: 500,
+		Cluster: devcluster.Options{NodeCount: model.GroupSize}, MTU: 65536, Progress: io.Discard,
+	}
+}
+
+func checkRange[T cmp.Ordered](flag string, value, minimum, maximum T) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("--%s is %v, expected %v to %v", flag, value, minimum, maximum)
+}
+
+func checkChoice[T comparable](flag string, value T, choices ...T) error {
+	if slices.Contains(choices, value) {
+		return nil
+	}
+	return fmt.Errorf("--%s is %v, expected one of %v", flag, value, choices)
+}
+
+// Validate returns an error for each invalid option, named as on the command line.
+func (o *Options) Validate() error {
+	errs := []error{
+		checkChoice("attack", o.Kind, ListKinds()...),
+		checkChoice("direction", o.Direction, Inbound, Outbound, Both),
+		checkChoice("targets", o.Targets, Domains, Random, Holders, Leaders),
+		checkRange("drop", o.DropPercent, 0.01, 100),
+		checkRange("delay", o.Delay, time.Millisecond, 10*time.Second),
+		checkRange("cpu", o.CPUPercent, 1, 100),
+		checkRange("disk-iops", o.DiskIOPS, 1, 100_000),
+		checkRange("flood-rate", o.FloodRate, 0, flood.MaxRate),
+		checkRange("random", o.RandomPercent, 0.01, 100),
+		checkRange("group-limit", o.GroupLimit, 1, model.GroupSize),
+		checkRange("before", o.Before, time.Second, time.Hour),
+		checkRange("duration", o.Duration, time.Second, flood.MaxDuration),
+		checkRange("after", o.After, 0, time.Hour),
+		checkRange("capacity", o.Capacity, 0, 1e7),
+		checkRange("load", o.LoadPercent, 0.1, 1000),
+		checkRange("update-rate", o.UpdateRate, 0, 1e6),
+		checkRange("nodes", o.Cluster.NodeCount, model.GroupSize, devcluster.MaxNodeCount),
+		checkRange("cores-per-domain", o.CoresPerDomain, 0, 1024),
+		checkRange("mtu", o.MTU, 1280, 65536),
+	}
+	if o.MoveInterval != 0 {
+		errs = append(errs, checkRange("move", o.MoveInterval, 100*time.Millisecond, o.Duration))
+	}
+	for _, domain := range o.Domains {
+		errs = append(errs, checkRange("domains", domain, 0, model.GroupSize-1))
+	}
+	return errors.Join(errs...)
+}
+
+// formatTitle describes the run in one line.
+func (o *Options) formatTitle(rate float64) string {
+	attack := string(o.Kind)
+	switch o.Kind {
+	case Drop:
+		attack += fmt.Sprintf(" %g%% %s", o.DropPercent, o.Direction)
+	case Delay:
+		attack += fmt.Sprintf(" %v %s", o.Delay, o.Direction)
+	case StarveCPU:
+		attack += fmt.Sprintf(" %d%%", o.CPUPercent)
+	case SlowDisk:
+		attack += fmt.Sprintf(" %d IOPS", o.DiskIOPS)
+	}
+	targets := string(o.Targets)
+	if o.MoveInterval > 0 {
+		targets += fmt.Sprintf(" moving every %v", o.MoveInterval)
+	} else if o.Targets == Domains {
+		targets += fmt.Sprint(" ", o.Domains)
+	}
+	return fmt.Sprintf("%s; %s; %d servers; %.0f lookups/s", attack, targets, o.Cluster.NodeCount, rate)
+}

@@ -1,0 +1,262 @@
+package attack
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stripedns/stripedns/internal/bench"
+	"github.com/stripedns/stripedns/internal/bench/flood"
+	"github.com/stripedns/stripedns/internal/bench/load"
+	"github.com/stripedns/stripedns/internal/bench/monitor"
+	"github.com/stripedns/stripedns/internal/bench/report"
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+// The series that an attack adds to those of the main load.
+const (
+	// SeriesClient is lookups through the Go client, which has the addresses of all servers.
+	SeriesClient = "client"
+	// SeriesTargets is lookups sent directly to the targets. It shows the attack's effect on them.
+	SeriesTargets = "via-targets"
+)
+
+const (
+	clientRate, targetProbeRate = 1000, 100
+	capacityDuration            = 4 * time.Second
+	// capacityWindow is the number of lookups in flight for each front end, up to maxCapacityWindow.
+	capacityWindow, maxCapacityWindow = 512, 8192
+	// floodFactor is the rate of the reference flood, relative to a server's normal load.
+	floodFactor = 100
+	// connectRate is the default rate of a TCP connection flood.
+	connectRate = 10_000
+	// onsetDuration is excluded from the steady period, up to half of the attack.
+	onsetDuration = 2 * time.Second
+)
+
+// run is the state of one call of Run.
+type run struct {
+	options  *Options
+	fleet    *fleet
+	attacker attacker
+	monitor  *monitor.Monitor
+	record   report.Attack
+}
+
+// Run performs one attack. The process must have been started by Isolate.
+func Run(ctx context.Context, options Options) (*report.Result, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	if err := prepareNamespaces(options.MTU); err != nil {
+		return nil, err
+	}
+	if options.MoveInterval > 0 {
+		// Every server is a target at some time, so only gateways are front ends that are not attacked.
+		options.Cluster.GatewayCount = cmp.Or(options.Cluster.GatewayCount, 2)
+	}
+	started, err := startFleet(ctx, &options)
+	if err != nil {
+		return nil, err
+	}
+	defer started.stop()
+	r := &run{options: &options, fleet: started, monitor: monitor.New(started.cluster.File, nil)}
+	defer r.monitor.Close()
+	if r.record.Capacity = options.Capacity; options.Capacity == 0 {
+		if r.record.Capacity, err = r.measureCapacity(ctx); err != nil {
+			return nil, err
+		}
+	}
+	var delayRelay *relay
+	if options.Kind == Delay {
+		if delayRelay, err = startRelay(options.Delay); err != nil {
+			return nil, err
+		}
+		defer delayRelay.stop()
+	}
+	result, err := r.runUnderLoad(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if delayRelay != nil {
+		result.Generator.DropCount += delayRelay.dropCount.Load()
+	}
+	return result, started.checkRunning()
+}
+
+func (r *run) getRate() float64 { return r.record.Capacity * r.options.LoadPercent / 100 }
+
+func (r *run) newAttacker() (attacker, error) {
+	options := r.options
+	if kind, isFlood := options.Kind.getFloodKind(); isFlood {
+		rate := min(flood.MaxRate, floodFactor*r.getRate()/float64(options.Cluster.NodeCount))
+		if kind == flood.Connections {
+			rate = connectRate
+		}
+		return &floodAttack{fleet: r.fleet, kind: kind, rate: cmp.Or(options.FloodRate, rate)}, nil
+	}
+	switch options.Kind {
+	case Kill:
+		return killAttack{r.fleet}, nil
+	case Pause:
+		return pauseAttack{r.fleet}, nil
+	case Drop:
+		return &networkAttack{options.Direction, formatDropAction(options.DropPercent)}, nil
+	case Delay:
+		return &networkAttack{options.Direction, "fwd to " + relayDevice}, nil
+	case StarveCPU:
+		return newCPUAttack(r.fleet, options.CPUPercent)
+	case SlowDisk:
+		return newDiskAttack(r.fleet, options.DiskIOPS)
+	default:
+		return noAttack{}, nil
+	}
+}
+
+// buildWorkload returns the main lookups and the updates, through the front ends that are not targets.
+func (r *run) buildWorkload(targets []model.ServerID, rate float64, duration time.Duration) (load.Config, error) {
+	workload, file := r.options.Workload, r.fleet.cluster.File
+	frontEnds := file.Gateways
+	if len(frontEnds) == 0 {
+		frontEnds = slices.DeleteFunc(slices.Clone(file.Nodes), func(node config.Node) bool { return slices.Contains(targets, node.ID) })
+	}
+	if len(frontEnds) == 0 {
+		return workload, errors.New("every server is a target: add --gateways")
+	}
+	addresses, err := load.ResolveDNSAddresses(frontEnds)
+	workload.Lookups = []load.Stream{{Name: report.SeriesLookups, Transport: load.UDP, Servers: addresses, Schedule: load.Schedule{{Rate: rate, Duration: duration}}}}
+	workload.TSIG, workload.Updates.Servers, workload.FindShard = file.TSIG, addresses, r.fleet.findShard
+	if r.options.UpdateRate > 0 {
+		workload.Updates.Schedule = load.Schedule{{Rate: r.options.UpdateRate, Duration: duration}}
+	}
+	return workload, err
+}
+
+// measureCapacity returns the rate of correct lookups in a closed loop, with updates flowing.
+func (r *run) measureCapacity(ctx context.Context) (float64, error) {
+	workload, err := r.buildWorkload(nil, 0, capacityDuration)
+	if err != nil {
+		return 0, err
+	}
+	workload.Lookups[0].Outstanding = min(maxCapacityWindow, capacityWindow*len(workload.Lookups[0].Servers))
+	result, err := (&bench.Benchmark{Load: workload, Monitor: r.monitor, SkipFinalCheck: true}).Run(ctx)
+	if err != nil {
+		return 0, err
+	}
+	warm := result.FindSeries(report.SeriesLookups).Slice(time.Second, capacityDuration)
+	capacity := warm.Summarize().CorrectPerSecond
+	if err := result.CheckAnswers(); err != nil || capacity == 0 {
+		return 0, fmt.Errorf("the capacity measurement has wrong answers or no answer:\n%s", result.FormatText())
+	}
+	fmt.Fprintf(r.options.Progress, "capacity: %.0f lookups/s\n", capacity)
+	return capacity, nil
+}
+
+func (r *run) runUnderLoad(ctx context.Context) (result *report.Result, err error) {
+	options := r.options
+	if r.attacker, err = r.newAttacker(); err != nil {
+		return nil, err
+	}
+	targets, err := r.findTargets(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	duration := options.Before + options.Duration + options.After
+	workload, err := r.buildWorkload(targets, r.getRate(), duration)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.addSideStreams(&workload, targets); err != nil {
+		return nil, err
+	}
+	benchmark := bench.Benchmark{Load: workload, Monitor: r.monitor, During: func(ctx context.Context, generator *load.Generator) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return r.applyRounds(ctx, generator.Start(), targets) })
+		group.Go(func() error { r.samplePeriods(ctx, generator.Start()); return nil })
+		bench.PrintLiveFigures(ctx, options.Progress, generator, duration, nil)
+		return group.Wait()
+	}}
+	if result, err = benchmark.Run(ctx); err != nil {
+		return nil, err
+	}
+	if flooder, ok := r.attacker.(*floodAttack); ok {
+		r.record.Floods = flooder.floods
+	}
+	r.record.Groups = r.fleet.placement.groups
+	result.Title, result.Attack = options.formatTitle(r.getRate()), &r.record
+	return result, nil
+}
+
+func (r *run) addSideStreams(workload *load.Config, targets []model.ServerID) error {
+	addresses, err := load.ResolveDNSAddresses(r.fleet.cluster.File.Nodes)
+	if err != nil {
+		return err
+	}
+	duration := workload.GetDuration()
+	workload.Lookups = append(workload.Lookups,
+		load.Stream{Name: SeriesClient, Transport: load.Client, Servers: addresses, Schedule: load.Schedule{{Rate: clientRate, Duration: duration}}})
+	if r.options.MoveInterval == 0 {
+		probes := load.Stream{Name: SeriesTargets, Transport: load.UDP, Schedule: load.Schedule{{Rate: targetProbeRate, Duration: duration}}}
+		for _, id := range targets {
+			probes.Servers = append(probes.Servers, addresses[id-1])
+		}
+		workload.Lookups = append(workload.Lookups, probes)
+	}
+	return nil
+}
+
+func (r *run) findTargets(ctx context.Context, round int) ([]model.ServerID, error) {
+	current := r.fleet.placement
+	if r.options.Targets == Leaders {
+		current.leadCounts = r.fleet.countLeads(ctx)
+	}
+	targets := chooseTargets(r.options, current, round)
+	if len(targets) == 0 {
+		return nil, fmt.Errorf("--targets %s selects no server", r.options.Targets)
+	}
+	return targets, nil
+}
+
+// applyRounds attacks one set of targets after another. Each is released before the next is hit.
+func (r *run) applyRounds(ctx context.Context, start time.Time, targets []model.ServerID) (err error) {
+	end := r.options.Before + r.options.Duration
+	for bench.SleepUntil(ctx, start.Add(r.options.Before)) {
+		round := report.Round{From: time.Since(start), Targets: targets}
+		if err = r.attacker.apply(ctx, targets); err == nil {
+			bench.SleepUntil(ctx, start.Add(min(end, time.Since(start)+cmp.Or(r.options.MoveInterval, end))))
+		}
+		if err = errors.Join(err, r.attacker.release(ctx, targets)); err != nil {
+			return err
+		}
+		round.To = time.Since(start)
+		r.record.Rounds = append(r.record.Rounds, round)
+		if round.To >= end {
+			break
+		}
+		if targets, err = r.findTargets(ctx, len(r.record.Rounds)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// samplePeriods measures the processes before the attack and while it is steady.
+func (r *run) samplePeriods(ctx context.Context, start time.Time) {
+	// A period ends one interval early, so that its sample precedes the next change.
+	measure := func(from, to time.Duration) report.Period {
+		to -= report.IntervalDuration
+		bench.SleepUntil(ctx, start.Add(from))
+		first := r.monitor.TakeSample(ctx)
+		bench.SleepUntil(ctx, start.Add(to))
+		return report.Period{From: from, To: to, Processes: r.monitor.TakeSample(ctx).Subtract(first)}
+	}
+	options := r.options
+	r.record.Before = measure(options.Before/5, options.Before)
+	r.record.Steady = measure(options.Before+min(onsetDuration, options.Duration/2), options.Before+options.Duration)
+}
