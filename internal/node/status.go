@@ -61,6 +61,7 @@ var gauges = []struct {
 	}},
 	{describe("shard_records", "Fragments, full copies and tombstones."), func(s *shard.ReplicaStatus) int { return s.RecordCount }},
 	{describe("shard_full_copies", "Records that are not reduced to a fragment yet."), func(s *shard.ReplicaStatus) int { return s.UnreducedCount }},
+	{describe("shard_log_entries", "Retained Raft log entries."), func(s *shard.ReplicaStatus) int { return s.LogEntryCount }},
 	{describe("rebuild_backlog_shards", "Replicas that are rebuilding or waiting to."), func(s *shard.ReplicaStatus) int { return countIf(s.Phase != shard.Following) }},
 	{describe("rebuild_backlog_records", "Records that the started rebuilds still lack."), func(s *shard.ReplicaStatus) int { return s.ExpectedCount - s.RebuiltCount }},
 }

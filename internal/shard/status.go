@@ -37,6 +37,8 @@ type ReplicaStatus struct {
 	CatalogVersion   model.CatalogVersion
 	// RecordCount counts all records, and UnreducedCount the full copies among them.
 	RecordCount, UnreducedCount int
+	// LogEntryCount is the length of the retained log.
+	LogEntryCount int
 	// RebuiltCount of ExpectedCount records are done, while the replica is Rebuilding.
 	// ExpectedCount is 0 until a source has replied.
 	RebuiltCount, ExpectedCount int
@@ -56,7 +58,7 @@ func (r *replica) getStatus() ReplicaStatus {
 	status := ReplicaStatus{
 		Shard: r.shard, Phase: r.Phase, ID: r.ID, Membership: r.Membership, Serving: r.isServing, Term: r.Term,
 		CurrentCount: r.follower.currentCount, Applied: r.Applied, Striped: r.Striped, CatalogVersion: r.CatalogVersion,
-		RecordCount: r.table.Len(), UnreducedCount: r.table.FullCount(),
+		RecordCount: r.table.Len(), UnreducedCount: r.table.FullCount(), LogEntryCount: int(r.log.getLastIndex() - r.LogStart),
 	}
 	if r.raft != nil {
 		status.Leader = r.findServer(RaftID(r.raft.BasicStatus().Lead))
