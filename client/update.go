@@ -199,7 +199,7 @@ func checkUpdateResponse(message []byte, secret, requestMAC string) error {
 		return failure
 	}
 	if err := dns.TsigVerify(message, secret, requestMAC, false); err != nil {
-		return fmt.Errorf("%w: signature of the %s response: %w", ErrUnknownOutcome, failure, err)
+		return fmt.Errorf("%w: signature of the %s response: %w", ErrUnknownOutcome, dns.RcodeToString[response.Rcode], err)
 	}
 	switch response.Rcode {
 	case dns.RcodeSuccess:

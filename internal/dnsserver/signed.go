@@ -139,7 +139,7 @@ func (s *Server) applyUpdate(ctx context.Context, message []byte, credential *me
 		return newFailure(rcode, dns.ExtendedErrorCodeOther, err.Error()), ""
 	}
 	if len(parsed.Changes) > 0 {
-		firstName = zone.FormatName(parsed.Changes[0].Record.Name)
+		firstName = zone.FormatName(parsed.Changes[0].Name)
 	}
 	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()

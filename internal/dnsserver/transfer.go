@@ -127,9 +127,9 @@ func (t *transferStream) addRecord(record *zone.Record) error {
 		t.previousOwner, t.previousOwnerOffset = append(t.previousOwner[:0], t.apex...), dnswire.HeaderSize
 	}
 	t.appendOwner(record.Name)
-	message := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(t.message, record.Type), dns.ClassINET)
-	message = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(message, record.TTL), uint16(len(record.Data)))
-	t.message = append(message, record.Data...)
+	t.message = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(t.message, record.Type), dns.ClassINET)
+	t.message = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(t.message, record.TTL), uint16(len(record.Data)))
+	t.message = append(t.message, record.Data...)
 	t.answerCount++
 	if len(t.message) > transferMessageSize && len(t.message) > t.server.getSizeLimit(&t.exchange) {
 		return fmt.Errorf("%s record of %s has %d bytes and does not fit a signed message", dns.Type(record.Type), zone.FormatName(record.Name), len(record.Data))

@@ -10,6 +10,7 @@ import (
 	"github.com/stripedns/stripedns/internal/lookup"
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/prefetch"
 	"github.com/stripedns/stripedns/internal/zone"
 )
 
@@ -98,7 +99,17 @@ type slot[T any] struct {
 	// startedAt is in Unix nanoseconds.
 	startedAt  int64
 	resolution resolution
-	request    T
+	// The initial arrays of the resolution's buffers, so that a typical lookup is one block of memory.
+	inlineStripes [1]stripeRead
+	inlineStart   [96]byte
+	inlineValue   [96]byte
+	request       T
+}
+
+func newSlot[T any](index int) *slot[T] {
+	s := &slot[T]{token: uint64(index) << tokenSlotShift}
+	s.resolution.start, s.resolution.stripes, s.inlineStripes[0].value = s.inlineStart[:0], s.inlineStripes[:0], s.inlineValue[:0]
+	return s
 }
 
 type optionalWait[T any] struct {
@@ -130,10 +141,11 @@ func (d *Driver[T]) GetLookupCount() int { return len(d.slots) - len(d.free) }
 // name's stripe. The Driver must be locked. Sink.Respond may be called before Start returns.
 func (d *Driver[T]) Start(question Question, request *T, admit func(model.Key) bool) (isAdmitted bool) {
 	if len(d.free) == 0 {
-		d.free = append(d.free, &slot[T]{token: uint64(len(d.slots)) << tokenSlotShift})
+		d.free = append(d.free, newSlot[T](len(d.slots)))
 		d.slots = append(d.slots, d.free[0])
 	}
 	s := d.free[len(d.free)-1]
+	prefetch.Value(d.free[max(len(d.free)-2, 0)])
 	s.resolution.begin(d.cluster.Catalog.GetState(), question, &d.work)
 	if !admit(s.resolution.stripes[0].key) {
 		return false
@@ -162,10 +174,17 @@ func (d *Driver[T]) startReads(s *slot[T]) {
 	}
 }
 
+func (d *Driver[T]) getSlot(token uint64) *slot[T] {
+	return d.slots[token&(1<<tokenGenerationShift-1)>>tokenSlotShift]
+}
+
+// Prefetch implements lookup.Prefetcher.
+func (d *Driver[T]) Prefetch(token uint64) { prefetch.Value(d.getSlot(token)) }
+
 // Complete implements lookup.Handler.
 func (d *Driver[T]) Complete(token uint64, result *lookup.Result) {
-	const indexMask, slotMask = 1<<tokenSlotShift - 1, 1<<tokenGenerationShift - 1
-	s, index := d.slots[token&slotMask>>tokenSlotShift], int(token&indexMask)
+	const indexMask = 1<<tokenSlotShift - 1
+	s, index := d.getSlot(token), int(token&indexMask)
 	if s.token != token&^indexMask {
 		return
 	}

@@ -107,9 +107,9 @@ type resolution struct {
 
 // begin resets the lookup, which then needs stepRead.
 func (r *resolution) begin(state *meta.State, question Question, work *workspace) {
-	start := append(r.start[:0], question.Start...)
+	start := question.Start
 	nameEnd := len(start) - questionFieldsSize
-	buffer := dnswire.AppendLower(start, start[dnswire.HeaderSize:nameEnd])
+	buffer := dnswire.AppendLower(append(r.start[:0], start...), start[dnswire.HeaderSize:nameEnd])
 	r.start, r.name = buffer[:len(start)], buffer[len(start):]
 	r.sizeLimit, r.recordType = question.SizeLimit, uint16(start[nameEnd])<<8|uint16(start[nameEnd+1])
 	r.round, r.confirmedRound, r.seenCatalog, r.err = 1, 0, 0, nil

@@ -77,7 +77,7 @@ func Parse(message []byte, offset int) (Record, error) {
 	if err != nil || fields.Type != dns.TypeTSIG || fields.Class != dns.ClassANY || fields.TTL != 0 {
 		return Record{}, ErrMalformed
 	}
-	keyName, _, err := dnswire.AppendName(make([]byte, 0, next-offset), message, offset)
+	keyName, _, err := dnswire.AppendName(make([]byte, 0, next-offset-len(fields.Data)+16), message, offset)
 	if err != nil {
 		return Record{}, ErrMalformed
 	}
@@ -85,7 +85,7 @@ func Parse(message []byte, offset int) (Record, error) {
 	if err != nil || next-offset < timeSize+10 {
 		return Record{}, ErrMalformed
 	}
-	data := append(algorithm[len(algorithm):], message[offset:next]...)
+	data := bytes.Clone(message[offset:next])
 	macEnd := timeSize + 4 + int(binary.BigEndian.Uint16(data[timeSize+2:]))
 	if macEnd+6 > len(data) || macEnd+6+int(binary.BigEndian.Uint16(data[macEnd+4:])) != len(data) {
 		return Record{}, ErrMalformed
