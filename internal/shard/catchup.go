@@ -49,7 +49,8 @@ func (r *replica) requestChanges(after model.Index) {
 
 func (r *replica) sendChangesRequest() {
 	c := r.catchUp
-	c.sentAt = r.host.now
+	// The log may have advanced Applied, and Striped with it, past a request that is being resent.
+	c.sentAt, c.request.After = r.host.now, max(c.request.After, r.Applied)
 	r.sendToMember(c.source, message{ChangesRequest: new(c.request)}, true)
 }
 
@@ -67,19 +68,27 @@ func (r *replica) tickCatchUp() (isBusy bool) {
 func (r *replica) handleChangesRequest(from RaftID, request *changesRequest) {
 	l := r.leader
 	// A member holds Striped at or below what it has, so anyone else would be missing fragments.
-	if !l.isLeading() || r.Applied < l.firstIndex || !r.Membership.hasMember(from) || request.After < min(r.Striped, r.reducible) {
+	// The leader does not wait for its term's first entry: committing that may need this member.
+	if !l.isLeading() || !r.Membership.hasMember(from) || request.After < min(r.Striped, r.reducible) {
 		return
 	}
 	l.wake()
 	reply := &changes{Nonce: request.Nonce, Term: l.term, Last: request.After, CatalogFloor: r.host.state.CatalogFloor}
 	list := r.getUnreduced()
 	list = list[sort.Search(len(list), func(i int) bool { return list[i].version > request.After }):]
-	// A page ends between two versions, because one entry can write many keys.
-	for ; len(list) > 0 && (len(reply.Records) < r.host.tuning.PageBytes || list[0].version == reply.Last); list = list[1:] {
+	// A page ends between two versions, because one entry can write many keys. It does not end above
+	// Applied, among the records of this member's own unfinished catch-up, where the list has gaps.
+	for ; len(list) > 0 && (len(reply.Records) < r.host.tuning.PageBytes || list[0].version == reply.Last || reply.Last > r.Applied); list = list[1:] {
 		write := list[0]
 		reply.Last = write.version
 		if record := r.table.Get(write.key); record.Version == write.version {
-			reply.Records = reply.Records.Append(write.key, r.verifyFullCopy(write.key, record))
+			if isCorruptFullCopy(write.key, record) {
+				// It must not spread. The member asks again, and by then the fetch has replaced it.
+				l.startFetch(write.key, record.Version)
+				l.sendFetches()
+				return
+			}
+			reply.Records = reply.Records.Append(write.key, record)
 		}
 	}
 	if len(list) == 0 {
@@ -89,16 +98,12 @@ func (r *replica) handleChangesRequest(from RaftID, request *changesRequest) {
 	r.sendToMember(from, message{Changes: reply}, true)
 }
 
-// verifyFullCopy keeps a full copy that was damaged in RAM from spreading to another member.
-func (r *replica) verifyFullCopy(key model.Key, record model.Record) model.Record {
+func isCorruptFullCopy(key model.Key, record model.Record) bool {
 	if record.Kind != model.Full {
-		return record
+		return false
 	}
-	if _, err := stripe.Open(key, record.Version, record.Data); err != nil {
-		r.reloadRange(key, key)
-		return r.table.Get(key)
-	}
-	return record
+	_, err := stripe.Open(key, record.Version, record.Data)
+	return err != nil
 }
 
 func (r *replica) encodeSnapshot() []byte {

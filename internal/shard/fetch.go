@@ -47,18 +47,25 @@ func (l *leader) getLatestValue(w *write, version model.Index) (value []byte, fo
 			return bytes.Clone(value), true
 		}
 	}
+	f := l.startFetch(key, version)
+	if f.value == nil {
+		f.waiting = append(f.waiting, w)
+	}
+	return f.value, f.value != nil
+}
+
+// startFetch returns the fetch of the version of key that the table holds, which may exist already.
+func (l *leader) startFetch(key model.Key, version model.Index) *fetch {
 	f := l.fetches.byKey[key]
 	if f == nil || f.version != version {
 		f = &fetch{versionedKey: versionedKey{version, key}}
+		own := l.table.Get(key)
 		own.Data = bytes.Clone(own.Data)
 		f.records[l.host.options.Slot] = own
 		l.fetches.byKey[key], l.fetches.queue = f, append(l.fetches.queue, f)
 		l.requestFetch(f)
 	}
-	if f.value == nil {
-		f.waiting = append(f.waiting, w)
-	}
-	return f.value, f.value != nil
+	return f
 }
 
 func (l *leader) requestFetch(f *fetch) {
@@ -142,9 +149,21 @@ func (r *replica) handleFetched(reply *fetched) error {
 		f.records[reply.Slot] = record.Record
 		if f.value = f.decode(); f.value != nil {
 			l.queue, f.waiting = append(l.queue, f.waiting...), nil
+			r.repairFullCopy(f)
 		}
 	}
 	return nil
+}
+
+// repairFullCopy replaces a corrupt full copy by the result of f. The scrub cannot do that while a
+// member that needs the copy for its catch-up holds Striped below it.
+func (r *replica) repairFullCopy(f *fetch) {
+	if own := r.table.Get(f.key); own.Version == f.version && isCorruptFullCopy(f.key, own) {
+		r.logger.Warn("repaired a corrupt full copy", "key", f.key)
+		r.host.Counters.RepairedRecords.Add(1)
+		own.Data = stripe.Seal(f.key, f.version, f.value)
+		r.changeTable(func() { r.putLocked(f.key, own) })
+	}
 }
 
 // decode returns nil until the records give a value that passes its checksum.

@@ -147,6 +147,9 @@ func (h *Host) tick() {
 	for _, r := range h.replicas {
 		isBusy = r.tick() || isBusy
 	}
+	if position := slices.IndexFunc(h.replicas, (*replica).isUnclaimed); position >= 0 {
+		h.dropReplica(h.replicas[position])
+	}
 	h.Pins.tick(h.now)
 	h.nextTick = h.now + h.tuning.getSlowTick()
 	if isBusy {

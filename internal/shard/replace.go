@@ -64,6 +64,12 @@ func (r *replica) shouldJoin() bool {
 	return r.Adopting || r.Membership.Voters[r.host.options.Slot].Server == r.host.options.Server
 }
 
+// isUnclaimed reports whether the replica stems from a late notice whose sender no longer answers.
+// It holds nothing, and the next notice of a leader creates it again.
+func (r *replica) isUnclaimed() bool {
+	return r.Phase == Joining && r.Membership == Membership{} && r.table.Len() == 0 && r.joinCount >= slowTicks
+}
+
 func (r *replica) tickJoiner() (isBusy bool) {
 	if r.host.now >= r.joinAt {
 		if r.joinID == 0 && r.shouldJoin() {

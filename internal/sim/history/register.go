@@ -2,6 +2,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -22,6 +23,8 @@ type Interval struct {
 	Call int64
 	// Return is 0 while the outcome is unknown. The operation may then take effect at any later time.
 	Return int64
+	// Deadline, unless 0, is a time by which an operation with an unknown outcome had taken effect.
+	Deadline int64
 }
 
 // IsComplete reports whether the outcome is known.
@@ -38,8 +41,9 @@ func Check[State comparable, Operation interface{ GetInterval() Interval }](
 	converted := make([]porcupine.Operation, len(operations))
 	for index, operation := range operations {
 		interval := operation.GetInterval()
-		if !interval.IsComplete() {
-			interval.Return = math.MaxInt64
+		interval.Return = cmp.Or(interval.Return, interval.Deadline, math.MaxInt64)
+		if interval.Return < interval.Call {
+			return fmt.Errorf("%w: %+v was observed before its call", ErrNotLinearizable, operation)
 		}
 		converted[index] = porcupine.Operation{Input: index, Call: interval.Call, Return: interval.Return}
 	}
@@ -89,10 +93,36 @@ type register struct {
 	version, highestVersion model.Index
 }
 
+// reduceUnknown bounds the search, which is exponential in the writes with an unknown outcome.
+// Such a write precedes the first observation of its value. If there is none it is left out, with
+// any rejection whose version no other operation explains.
+func reduceUnknown(operations []*Operation) (reduced []Operation) {
+	firstObservations, isExplained := map[ValueID]int64{}, map[model.Index]bool{0: true}
+	for _, operation := range operations {
+		if operation.IsComplete() && !operation.IsRejected {
+			isExplained[operation.Version] = true
+			if first := firstObservations[operation.Observed]; first == 0 || operation.Return < first {
+				firstObservations[operation.Observed] = operation.Return
+			}
+		}
+	}
+	for _, operation := range operations {
+		copied := *operation
+		if !copied.IsComplete() && copied.New != 0 {
+			copied.Deadline = firstObservations[copied.New]
+		}
+		isDeletion := copied.Kind != Read && copied.New == 0
+		if isExplained[copied.Version] && (copied.IsComplete() || copied.Deadline != 0 || isDeletion) {
+			reduced = append(reduced, copied)
+		}
+	}
+	return reduced
+}
+
 // CheckRegister verifies the history of one key: the values are linearizable, each has one version,
 // and versions increase.
 func CheckRegister(operations []*Operation) error {
-	return Check(register{}, operations, func(state register, operation *Operation) (bool, register) {
+	return Check(register{}, reduceUnknown(operations), func(state register, operation Operation) (bool, register) {
 		isMatch := state.value == operation.Observed
 		if operation.IsComplete() && operation.Kind != Store && isMatch == operation.IsRejected {
 			return false, state

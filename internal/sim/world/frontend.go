@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	readTimeout = 250 * time.Millisecond
+	// streamTimeout is the time after which an unanswered request on a stream counts as failed.
+	streamTimeout = 60 * time.Millisecond
 	// refreshInterval separates the refreshes of one shard's group.
 	refreshInterval = 20 * time.Millisecond
 	// maxDatagramDataSize is the largest record that a fragment read returns without a stream.
@@ -49,7 +50,7 @@ func (f *FrontEnd) Restart() {
 	f.process, f.lookups, f.timerAt = w.NewProcess(), nil, math.MaxInt64
 	f.groups, f.refreshAt = slices.Clone(w.Config.Groups), make([]time.Duration, len(w.Config.Groups))
 	ports := &readerPorts{f, f.process}
-	f.reader = quorum.NewReader(quorum.Config{Router: ports, Output: ports, Timeout: readTimeout, MaxDatagramDataSize: maxDatagramDataSize})
+	f.reader = quorum.NewReader(quorum.Config{Router: ports, Output: ports, MaxDatagramDataSize: maxDatagramDataSize})
 	f.forwarder = forward.New(forward.Options{
 		ShardCount: w.GetShardCount(), GetGroup: f.GetGroup, Send: f.sendWrite, OnStaleGroup: ports.ReportStaleRoute, Random: w.NewRandom(),
 	})
@@ -185,7 +186,7 @@ func (p *readerPorts) Send(to model.ServerID, borrowed *quorum.Request) {
 		})
 	})
 	if request.UseStream {
-		p.owner.After(readTimeout/4, func() {
+		p.owner.After(streamTimeout, func() {
 			if !isAnswered {
 				p.reader.HandleResponse(p.getTime(), to, &quorum.Response{ID: request.ID, Status: quorum.StatusStreamFailed})
 				p.flush()

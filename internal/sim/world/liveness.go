@@ -107,8 +107,9 @@ func (w *World) CheckQuiet() {
 func (w *World) DescribeShard(id model.ShardID) (text string) {
 	for _, server := range w.Servers {
 		if s, found := server.GetStatus(id); found {
-			text += fmt.Sprintf("\n  server %d: %s ID %x term %d leader %d applied %d striped %d serving %t membership %x",
-				server.ID, s.Phase, s.ID, s.Term, s.Leader, s.Applied, s.Striped, s.Serving, s.Membership)
+			text += fmt.Sprintf("\n  server %d: %s ID %x term %d leader %d applied %d striped %d serving %t, membership %d: %x",
+				server.ID, s.Phase, s.ID, s.Term, s.Leader, s.Applied, s.Striped, s.Serving, s.Membership.Version,
+				append(s.Membership.Voters[:], s.Membership.Learner, s.Membership.Outgoing))
 		}
 	}
 	return text

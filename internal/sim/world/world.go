@@ -107,8 +107,8 @@ func (w *World) GetShardCount() int { return len(w.Config.Groups) - 1 }
 // Fail records a violation, which stops the run. Only the first is kept; nil is ignored.
 func (w *World) Fail(err error) {
 	if w.err == nil && err != nil {
-		w.err = fmt.Errorf("at %v: %w", w.Now(), err)
 		w.Tracef("FAILED %v", err)
+		w.err = fmt.Errorf("at %v: %w", w.Now(), err)
 	}
 }
 
@@ -144,7 +144,7 @@ func (w *World) RunUntil(timeout time.Duration, isDone func() bool) bool {
 func (w *World) RunFor(duration time.Duration) { w.RunUntil(duration, func() bool { return false }) }
 
 // IsTracing reports whether Tracef has any effect.
-func (w *World) IsTracing() bool { return w.Config.Trace != nil }
+func (w *World) IsTracing() bool { return w.Config.Trace != nil && w.err == nil }
 
 // Tracef writes a line to the trace.
 func (w *World) Tracef(format string, arguments ...any) {
