@@ -65,6 +65,8 @@ type pendingWrite struct {
 	done  func(model.WriteResult)
 	// payload is nil until the shard's applied index is known. Until then only probes are sent.
 	payload []byte
+	// since and fence are the fields of the shard.Request in payload.
+	since, fence model.Index
 	// target is the presumed leader at the last send.
 	target      model.ServerID
 	resendCount int
@@ -138,9 +140,22 @@ func (f *Forwarder) Receive(now time.Duration, server model.ServerID, payload []
 	case shard.NotLeader:
 		f.redirect(now, w, server, response.Leader)
 	default:
+		if response.Kind == shard.Expired && w.write.Kind == model.WriteLoad {
+			f.renew(now, w)
+			return nil
+		}
 		f.finish(w, model.WriteResult{Err: fmt.Errorf("shard %d, response kind %d: %w", w.shard, response.Kind, model.ErrUnknownOutcome)})
 	}
 	return nil
+}
+
+// renew sends an expired load as a new request. Loading twice is harmless, as long as no copy is
+// applied after the acknowledgement.
+func (f *Forwarder) renew(now time.Duration, w *pendingWrite) {
+	delete(f.pending, w.id)
+	w.id, w.payload, w.fence = NewID(f.options.Random), nil, w.since+1
+	f.pending[w.id] = w
+	f.sendToLeader(now, w)
 }
 
 // redirect follows a member's hint, but only a few times between two timers, because members that
@@ -185,7 +200,7 @@ func (f *Forwarder) GetDeadline() time.Duration {
 }
 
 func (f *Forwarder) expire(w *pendingWrite) {
-	if w.payload == nil {
+	if w.since == 0 {
 		f.finish(w, model.WriteResult{Err: fmt.Errorf("shard %d has no leader: %w", w.shard, model.ErrOverloaded)})
 	} else {
 		f.finish(w, model.WriteResult{Err: fmt.Errorf("shard %d: %w", w.shard, model.ErrUnknownOutcome)})
@@ -215,7 +230,8 @@ func (f *Forwarder) sendToLeader(now time.Duration, w *pendingWrite) {
 			f.sendProbe(w.target, w)
 			return
 		}
-		w.payload = (&shard.Request{ID: w.id, Shard: w.shard, Since: h.applied, Write: &w.write}).Encode()
+		w.since = h.applied
+		w.payload = (&shard.Request{ID: w.id, Shard: w.shard, Since: w.since, Fence: w.fence, Write: &w.write}).Encode()
 	}
 	f.options.Send(w.target, w.payload)
 }

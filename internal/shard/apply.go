@@ -18,6 +18,8 @@ type command struct {
 	Values rebuild.Packed
 	// Pin is 0 unless the command pins the shard's state.
 	Pin model.PinID
+	// Fence is that of the Request.
+	Fence model.Index
 }
 
 func (r *replica) applyEntries(entries []*raftpb.Entry) {
@@ -56,7 +58,7 @@ func (r *replica) applyCommand(index model.Index, data []byte) {
 		r.putNewerLocked(values)
 		r.Applied, r.CatalogVersion = index, max(r.CatalogVersion, c.Result.CatalogVersion)
 	})
-	r.requests.add(appliedRequest{ID: c.ID, Index: index, Result: c.Result}, r.host.now)
+	r.requests.addCommand(c, index, r.host.now)
 	r.host.Counters.AppliedWrites.Add(1)
 	if hasNewCatalog {
 		r.host.options.OnCatalogVersion(r.CatalogVersion)

@@ -35,10 +35,15 @@ func (h *requestHistory) add(request appliedRequest, now time.Duration) {
 	h.byID[request.ID] = &request
 }
 
+func (h *requestHistory) addCommand(c *command, index model.Index, now time.Duration) {
+	h.add(appliedRequest{ID: c.ID, Index: index, Result: c.Result}, now)
+	h.floor = max(h.floor, min(c.Fence, index))
+}
+
 // expire forgets the writes that were applied before deadline, and returns the new floor.
 func (h *requestHistory) expire(deadline time.Duration, applied model.Index) model.Index {
 	for len(h.queue) > 0 && h.queue[0].appliedAt < deadline {
-		h.floor = h.queue[0].Index
+		h.floor = max(h.floor, h.queue[0].Index)
 		delete(h.byID, h.queue[0].ID)
 		h.queue[0], h.queue = nil, h.queue[1:]
 	}

@@ -123,7 +123,7 @@ func (r *replica) load() error {
 			if err != nil {
 				return fmt.Errorf("log index %d: %w", entry.GetIndex(), err)
 			}
-			r.requests.add(appliedRequest{ID: command.ID, Index: model.Index(entry.GetIndex()), Result: command.Result}, r.host.now)
+			r.requests.addCommand(command, model.Index(entry.GetIndex()), r.host.now)
 		}
 	}
 	return r.loadRecords()

@@ -17,6 +17,9 @@ type Request struct {
 	// Since is an index that the shard had applied before the first send. A leader that no longer
 	// remembers every request ID after it cannot tell a resend from a new request.
 	Since model.Index
+	// Fence, once the write is applied, expires every request with a lower Since. A load that is
+	// sent anew uses it, so that no copy of its first request can follow it.
+	Fence model.Index
 	// Write is nil in a probe, which only finds the leader and its applied index.
 	Write *model.Write
 }

@@ -155,7 +155,7 @@ func (l *leader) admit(w *write, index model.Index) *command {
 		return nil
 	}
 	l.proposedCatalog = max(l.proposedCatalog, l.CatalogVersion, l.host.state.CatalogFloor)
-	c := &command{ID: w.ID, Result: Result{Outcome: model.Applied}}
+	c := &command{ID: w.ID, Fence: w.Fence, Result: Result{Outcome: model.Applied}}
 	switch w.Write.Kind {
 	case model.WriteEvaluate, model.WriteCompareAndSwap:
 		if w.Write.CatalogVersion < l.proposedCatalog && l.shard != model.MetaShard {
