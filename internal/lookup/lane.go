@@ -26,6 +26,12 @@ type Handler interface {
 	Flush()
 }
 
+// Prefetcher is an optional interface of a Handler.
+type Prefetcher interface {
+	// Prefetch announces that the lookup of token is probably about to complete.
+	Prefetch(token uint64)
+}
+
 const (
 	// WaitForCapacity blocks after maxUnpolledCount lookups, for at most maxPollDelay.
 	maxUnpolledCount = 256
@@ -37,9 +43,10 @@ const (
 // Lane is a quorum.Reader with a socket and one goroutine, which handles replies and timeouts.
 // Any goroutine may start lookups between Lock and Unlock.
 type Lane struct {
-	engine  *Engine
-	handler Handler
-	socket  *transport.Socket
+	engine         *Engine
+	handler        Handler
+	prefetchLookup func(token uint64)
+	socket         *transport.Socket
 	// origin is time 0 of the reader.
 	origin     time.Time
 	context    context.Context
@@ -61,7 +68,7 @@ type Lane struct {
 	wakeAt, armedAt quorum.Time
 	// published is the part of the reader's counters that the engine has.
 	published quorum.Counters
-	response  quorum.Response
+	responses [quorum.PrefetchBatchSize]quorum.Response
 }
 
 // NewLane opens a socket and starts the lane's goroutine.
@@ -72,6 +79,10 @@ func (e *Engine) NewLane(handler Handler) (*Lane, error) {
 	}
 	l := &Lane{engine: e, handler: handler, socket: socket, origin: time.Now().Add(-time.Second)}
 	l.context, l.cancel = context.WithCancel(context.Background())
+	l.prefetchLookup = func(uint64) {}
+	if prefetcher, ok := handler.(Prefetcher); ok {
+		l.prefetchLookup = prefetcher.Prefetch
+	}
 	l.polled.L = &l.mutex
 	l.sender = sender{lane: l, destinations: make(map[model.ServerID]*destination)}
 	l.reader = quorum.NewReader(quorum.Config{
@@ -225,8 +236,12 @@ func (l *Lane) handleTimer() {
 func (l *Lane) handleReplies(replies []transport.Reply) {
 	for i := range replies {
 		items := makeDecoder(replies[i].Payload)
-		for items.readResponse(&l.response) {
-			l.handleResponse(replies[i].Server, &l.response)
+		for len(items.remaining) > 0 {
+			responses := readBatch(l.responses[:], items.readResponse)
+			l.reader.Prefetch(responses, l.prefetchLookup)
+			for j := range responses {
+				l.handleResponse(replies[i].Server, &responses[j])
+			}
 		}
 		if items.err != nil {
 			l.engine.malformedCount.Add(1)

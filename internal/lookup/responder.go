@@ -79,13 +79,10 @@ func (s *socketResponder) handleBatch(datagrams []transport.Request, replier tra
 func (s *socketResponder) servePayload(payload []byte, payloadLimit int, send func([]byte)) {
 	requests := makeDecoder(payload)
 	for len(requests.remaining) > 0 {
-		count := 0
-		for count < len(s.requests) && requests.readRequest(&s.requests[count]) {
-			count++
-		}
-		quorum.Prefetch(s.responder.tables, s.requests[:count])
-		for i := range count {
-			s.serveRequest(&s.requests[i], payloadLimit, send)
+		batch := readBatch(s.requests[:], requests.readRequest)
+		quorum.Prefetch(s.responder.tables, batch)
+		for i := range batch {
+			s.serveRequest(&batch[i], payloadLimit, send)
 		}
 	}
 	if !s.items.isEmpty() {

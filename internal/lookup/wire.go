@@ -165,6 +165,16 @@ func (d *decoder) readResponse(response *quorum.Response) bool {
 	return d.err == nil
 }
 
+// readBatch returns the prefix of items that readItem fills.
+func readBatch[Item any](items []Item, readItem func(*Item) bool) []Item {
+	for i := range items {
+		if !readItem(&items[i]) {
+			return items[:i]
+		}
+	}
+	return items
+}
+
 func (d *decoder) readReply(reply *model.Reply) {
 	reply.Epoch = model.Epoch(d.readUvarint(math.MaxUint32))
 	reply.CatalogVersion = model.CatalogVersion(d.readUvarint(math.MaxUint64))

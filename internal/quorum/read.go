@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/prefetch"
 )
 
 // slotSet is a bit mask of slots.
@@ -56,11 +57,15 @@ type read struct {
 	sentAt         [model.GroupSize]Time
 	// replies[slot] is valid for counted slots; in a write-back only for winner. Buffers are reused.
 	replies [model.GroupSize]model.Reply
+	// The initial arrays of tokens and of the replies' data, so that a typical read is one block of memory.
+	inlineTokens [2]uint64
+	inlineData   [model.GroupSize][inlineDataSize]byte
 }
 
 const (
+	inlineDataSize = 32
 	// maxRetainedBufferSize and maxFreeReads bound the memory that a past burst keeps.
-	maxRetainedBufferSize = 512
+	maxRetainedBufferSize = 8 << 10
 	maxFreeReads          = 2048
 )
 
@@ -76,23 +81,28 @@ type readSet struct {
 
 func (s *readSet) allocate() *read {
 	if len(s.free) == 0 {
-		return &read{}
+		r := &read{}
+		r.tokens = r.inlineTokens[:0]
+		for slot := range r.replies {
+			r.replies[slot].Data = r.inlineData[slot][:0]
+		}
+		return r
 	}
 	r := s.free[len(s.free)-1]
-	s.free = s.free[:len(s.free)-1]
+	if s.free = s.free[:len(s.free)-1]; len(s.free) > 0 {
+		prefetch.Value(s.free[len(s.free)-1])
+	}
 	return r
 }
 
 func (s *readSet) release(r *read) {
-	if len(s.free) == maxFreeReads {
-		return
-	}
+	bufferSize := 8 * cap(r.tokens)
 	for slot := range r.replies {
-		if cap(r.replies[slot].Data) > maxRetainedBufferSize {
-			r.replies[slot].Data = nil
-		}
+		bufferSize += cap(r.replies[slot].Data)
 	}
-	s.free = append(s.free, r)
+	if bufferSize <= maxRetainedBufferSize && len(s.free) < maxFreeReads {
+		s.free = append(s.free, r)
+	}
 }
 
 func (s *readSet) getCell(id RequestID) **read { return &s.byID[int(id)&(len(s.byID)-1)] }

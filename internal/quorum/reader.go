@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/prefetch"
 )
 
 const (
@@ -205,6 +206,26 @@ func (q *Reader) findRoute(key model.Key) *route {
 	return created
 }
 
+// Prefetch makes the following calls of HandleResponse for up to PrefetchBatchSize responses faster.
+// It passes to prefetchLookup the tokens of the lookups that they are likely to complete.
+func (q *Reader) Prefetch(responses []Response, prefetchLookup func(token uint64)) {
+	if len(responses) < 2 || len(q.reads.active) == 0 {
+		return
+	}
+	for i := range responses {
+		if r := *q.reads.getCell(responses[i].ID); r != nil {
+			prefetch.Value(r)
+		}
+	}
+	for i := range responses {
+		if r := q.reads.find(responses[i].ID); r != nil && r.counted.count() == model.Quorum-1 {
+			for _, token := range r.tokens[:min(len(r.tokens), PrefetchBatchSize)] {
+				prefetchLookup(token)
+			}
+		}
+	}
+}
+
 // HandleResponse processes a response from server. It copies what it keeps.
 // Late, duplicate and unsolicited responses have no effect on any result.
 func (q *Reader) HandleResponse(now Time, server model.ServerID, response *Response) {
@@ -310,9 +331,6 @@ func (q *Reader) finish(r *read) {
 	q.lookupCount -= len(tokens)
 	for _, token := range tokens {
 		q.config.Output.Complete(token, &q.result)
-	}
-	if cap(tokens) > maxRetainedBufferSize/8 {
-		r.tokens = nil
 	}
 	r.route = nil
 	q.reads.release(r)

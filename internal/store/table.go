@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/prefetch"
 )
 
 // The maintenance work of one critical section, which bounds a reader's wait to about 100 microseconds.
@@ -134,7 +135,7 @@ func (t *Table) Read(key model.Key, buffer []byte) (reply model.Reply, ok bool) 
 func (t *Table) PrefetchIndex(key model.Key) {
 	t.mutex.RLock()
 	if x := &t.records.current; len(x.buckets) > 0 {
-		prefetch(&x.buckets[x.getHomeBucket(hashKey(key))].tags[0])
+		prefetch.Value(&x.buckets[x.getHomeBucket(hashKey(key))])
 	}
 	t.mutex.RUnlock()
 }
@@ -144,8 +145,7 @@ func (t *Table) PrefetchEntry(key model.Key) {
 	t.mutex.RLock()
 	t.records.current.find(hashKey(key), func(l location) bool {
 		entry := t.records.arenas[l.getArenaIndex()].bytes[l.getOffset():]
-		prefetch(&entry[0])
-		prefetch(&entry[min(typicalEntrySize, len(entry))-1])
+		prefetch.Bytes(entry[:min(typicalEntrySize, len(entry))])
 		return true
 	})
 	t.mutex.RUnlock()
