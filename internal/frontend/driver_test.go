@@ -1,0 +1,137 @@
+package frontend_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/frontend"
+	"github.com/stripedns/stripedns/internal/frontend/frontendtest"
+	"github.com/stripedns/stripedns/internal/lookup"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+func TestLateGlueIsLeftOut(t *testing.T) {
+	process := frontendtest.NewCluster(t, exampleZone).NewProcess()
+	glueKey, release := process.GetKey("host.example."), make(chan struct{})
+	process.Store.ReadHook = func(key model.Key) error {
+		if key == glueKey {
+			<-release
+		}
+		return nil
+	}
+	reader := newDriverFrontEnd(t, process)
+	reader.expect("child.example.", dns.TypeA, "NOERROR NS ns.host.example.")
+	// The late read completes while its slot serves other lookups.
+	close(release)
+	for range 100 {
+		reader.expect("www.example.", dns.TypeA, "NOERROR A 192.0.2.1")
+	}
+}
+
+// memoryLane completes its reads from a map in Unlock, without allocating.
+type memoryLane struct {
+	sync.Mutex
+	handler lookup.Handler
+	results map[model.Key]model.ReadResult
+	isFull  bool
+	started []startedRead
+	result  lookup.Result
+}
+
+type startedRead struct {
+	key   model.Key
+	token uint64
+}
+
+func (l *memoryLane) Start(key model.Key, token uint64) bool {
+	if !l.isFull {
+		l.started = append(l.started, startedRead{key, token})
+	}
+	return !l.isFull
+}
+
+func (l *memoryLane) Unlock() {
+	for index := 0; index < len(l.started); index++ {
+		l.result.ReadResult = l.results[l.started[index].key]
+		l.handler.Complete(l.started[index].token, &l.result)
+	}
+	l.started = l.started[:0]
+	l.handler.Flush()
+	l.Mutex.Unlock()
+}
+
+func (*memoryLane) ScheduleFlush(time.Duration) {}
+func (*memoryLane) WaitForCapacity()            {}
+func (*memoryLane) Close()                      {}
+
+type countingSink struct {
+	answerCount int
+	lastErr     error
+}
+
+func (s *countingSink) Respond(_ *struct{}, _ *frontend.Answer, err error) {
+	if s.lastErr = err; err == nil {
+		s.answerCount++
+	}
+}
+
+func (*countingSink) Flush() {}
+
+func newMemoryDriver(t testing.TB, zoneText string) (resolve func(frontend.Question), lane *memoryLane, sink *countingSink) {
+	process := frontendtest.NewCluster(t, zoneText)
+	lane, sink = &memoryLane{results: map[model.Key]model.ReadResult{}}, new(countingSink)
+	for _, item := range process.Store.ListItems(process.GetKey("example.").Zone()) {
+		lane.results[item.Key] = model.ReadResult{Value: item.Value, Version: 1}
+	}
+	cluster := process.GetCluster()
+	cluster.NewLane = func(handler lookup.Handler) (frontend.Lane, error) {
+		lane.handler = handler
+		return lane, nil
+	}
+	driver, err := frontend.NewDriver(cluster, sink)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return func(question frontend.Question) {
+		lane.Lock()
+		defer lane.Unlock()
+		driver.Start(question, &struct{}{}, admitAll)
+	}, lane, sink
+}
+
+func TestLookupsDoNotAllocate(t *testing.T) {
+	for _, zoneText := range []string{exampleZone, exampleZone + "* A 192.0.2.9\n"} {
+		resolve, _, sink := newMemoryDriver(t, zoneText)
+		for _, name := range []string{"www.example.", "absent.example.", "alias.example.", "child.example.", "www.invalid."} {
+			question := makeQuestion(t, name, dns.TypeA)
+			sink.answerCount = 0
+			if count := testing.AllocsPerRun(1000, func() { resolve(question) }); count != 0 || sink.answerCount != 1001 {
+				t.Errorf("%s: %v allocations and %d answers, expected 0 and 1001", name, count, sink.answerCount)
+			}
+		}
+	}
+}
+
+func TestFullLaneFailsTheLookup(t *testing.T) {
+	resolve, lane, sink := newMemoryDriver(t, exampleZone)
+	lane.isFull = true
+	if resolve(makeQuestion(t, "www.example.", dns.TypeA)); !errors.Is(sink.lastErr, model.ErrOverloaded) {
+		t.Errorf("error = %v, expected ErrOverloaded", sink.lastErr)
+	}
+}
+
+func BenchmarkDriver(b *testing.B) {
+	for _, name := range []string{"www.example.", "absent.example.", "alias.example.", "child.example."} {
+		b.Run(name, func(b *testing.B) {
+			resolve, _, _ := newMemoryDriver(b, exampleZone)
+			question := makeQuestion(b, name, dns.TypeA)
+			for b.Loop() {
+				resolve(question)
+			}
+		})
+	}
+}

@@ -1,0 +1,171 @@
+// Package frontendtest provides an in-memory cluster for the tests of front ends and clients.
+package frontendtest
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/frontend"
+	"github.com/stripedns/stripedns/internal/lookup"
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/meta/metatest"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/model/modeltest"
+	"github.com/stripedns/stripedns/internal/transfer"
+	"github.com/stripedns/stripedns/internal/update"
+	"github.com/stripedns/stripedns/internal/zone"
+)
+
+// Process is one process's view of the cluster: its own hooks and its own cached catalog.
+type Process struct {
+	Store       *modeltest.Store
+	Catalog     *meta.Catalog
+	Coordinator *update.Coordinator
+	Transfer    *transfer.Cluster
+	// Key is a TSIG key without limits.
+	Key meta.Credential
+
+	t testing.TB
+}
+
+// NewCluster returns the first process of a cluster that serves the given master files.
+func NewCluster(t testing.TB, zoneTexts ...string) *Process {
+	t.Helper()
+	key := meta.NewTSIGKey("admin.", meta.Scope{})
+	state := metatest.NewGenesis(t, model.GroupSize, key)
+	process := newProcess(t, modeltest.NewStore(state.ShardCount, update.Evaluate), state, key)
+	for _, text := range zoneTexts {
+		process.Import(text)
+	}
+	return process
+}
+
+// NewProcess returns another process, whose cache starts with the present state of p.
+func (p *Process) NewProcess() *Process {
+	return newProcess(p.t, p.Store.NewView(), p.Catalog.GetState(), p.Key)
+}
+
+func newProcess(t testing.TB, store *modeltest.Store, state *meta.State, key meta.Credential) *Process {
+	catalog := meta.NewCatalog(store, meta.NewCache(state), meta.Options{})
+	return &Process{
+		Store: store, Catalog: catalog, Coordinator: update.NewCoordinator(store, catalog, update.Options{}),
+		Transfer: &transfer.Cluster{Store: store, Scanner: store, Catalog: catalog}, Key: key, t: t,
+	}
+}
+
+// Import creates or replaces the zone of a master file.
+func (p *Process) Import(text string) {
+	p.t.Helper()
+	if _, err := p.Transfer.Import(p.t.Context(), transfer.FromReader(strings.NewReader(text)), transfer.Options{Replace: true}); err != nil {
+		p.t.Fatalf("import zone: %v", err)
+	}
+}
+
+// TryUpdate applies changes of the forms "add RECORD" and "delete NAME", and returns the RCODE.
+func (p *Process) TryUpdate(apex string, changes ...string) int {
+	p.t.Helper()
+	message := new(dns.Msg).SetUpdate(apex)
+	for _, change := range changes {
+		if name, isDeletion := strings.CutPrefix(change, "delete "); isDeletion {
+			message.RemoveName([]dns.RR{&dns.ANY{Hdr: dns.RR_Header{Name: name}}})
+		} else {
+			message.Insert([]dns.RR{ParseRecord(p.t, strings.TrimPrefix(change, "add "))})
+		}
+	}
+	packed, err := message.Pack()
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	parsed, err := zone.ParseUpdate(packed)
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(p.t.Context(), time.Minute)
+	defer cancel()
+	credential := p.Catalog.GetState().FindCredential(meta.TSIGKey, p.Key.Name)
+	return p.Coordinator.Apply(ctx, update.Request{Update: parsed, Credential: credential}).RCode
+}
+
+// Update is TryUpdate that must succeed.
+func (p *Process) Update(apex string, changes ...string) {
+	p.t.Helper()
+	if rcode := p.TryUpdate(apex, changes...); rcode != dns.RcodeSuccess {
+		p.t.Fatalf("update %q: %s, expected NOERROR", changes, dns.RcodeToString[rcode])
+	}
+}
+
+// GetKey returns the key of a stripe of the served zone that holds it.
+func (p *Process) GetKey(stripeName string) model.Key {
+	p.t.Helper()
+	name, state := []byte(metatest.ParseName(p.t, stripeName)), p.Catalog.GetState()
+	return state.MakeKey(state.Route(name).Zone.ID, name)
+}
+
+// GetCluster returns the process's access to the cluster. Each read of a lane runs in a goroutine,
+// so Store.ReadHook may block it.
+func (p *Process) GetCluster() frontend.Cluster {
+	return frontend.Cluster{Store: p.Store, Catalog: p.Catalog, NewLane: func(handler lookup.Handler) (frontend.Lane, error) {
+		return &lane{store: p.Store, handler: handler}, nil
+	}}
+}
+
+// ParseRecord parses one record in master file format.
+func ParseRecord(t testing.TB, text string) dns.RR {
+	t.Helper()
+	record, err := dns.NewRR(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return record
+}
+
+// lane implements frontend.Lane on a model.Store.
+type lane struct {
+	sync.Mutex
+	store    model.Store
+	handler  lookup.Handler
+	isClosed bool
+}
+
+func (l *lane) Unlock() {
+	defer l.Mutex.Unlock()
+	if !l.isClosed {
+		l.handler.Flush()
+	}
+}
+
+func (l *lane) Start(key model.Key, token uint64) bool {
+	go func() {
+		results, err := l.store.Read(context.Background(), key)
+		result := lookup.Result{Err: err}
+		if err == nil {
+			result.ReadResult = results[0]
+		}
+		l.Lock()
+		defer l.Unlock()
+		if !l.isClosed {
+			l.handler.Complete(token, &result)
+		}
+	}()
+	return true
+}
+
+func (l *lane) ScheduleFlush(delay time.Duration) {
+	time.AfterFunc(delay, func() {
+		l.Lock()
+		defer l.Unlock()
+	})
+}
+
+func (l *lane) WaitForCapacity() {}
+
+func (l *lane) Close() {
+	l.Lock()
+	defer l.Unlock()
+	l.isClosed = true
+}

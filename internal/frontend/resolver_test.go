@@ -1,0 +1,283 @@
+package frontend_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/dnswire"
+	"github.com/stripedns/stripedns/internal/frontend"
+	"github.com/stripedns/stripedns/internal/frontend/frontendtest"
+	"github.com/stripedns/stripedns/internal/meta/metatest"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/model/modeltest"
+)
+
+func makeZone(origin string, records ...string) string {
+	return fmt.Sprintf("$ORIGIN %s\n$TTL 300\n@ SOA ns.invalid. hostmaster 1 7200 3600 1209600 60\n@ NS ns.invalid.\n%s\n",
+		origin, strings.Join(records, "\n"))
+}
+
+var exampleZone = makeZone("example.", "www A 192.0.2.1", "alias CNAME www", "child NS ns.host", "child DS 1 13 2 "+strings.Repeat("ab", 32), "ns.host A 192.0.2.53")
+
+func makeQuestion(t testing.TB, name string, recordType uint16) frontend.Question {
+	start := dnswire.AppendStart(nil, 1, dnswire.FlagResponse, []byte(metatest.ParseName(t, name)), recordType, dns.ClassINET)
+	return frontend.Question{Start: start, SizeLimit: 1232}
+}
+
+// outcome is an answer as text: the RCODE, then the type and data of each record but SOA.
+type outcome struct {
+	text    string
+	version dnswire.Version
+	err     error
+}
+
+func describeAnswer(answer *frontend.Answer, err error) outcome {
+	var message dns.Msg
+	if err == nil {
+		err = message.Unpack(answer.Message)
+	}
+	if err != nil {
+		return outcome{err: err}
+	}
+	words := []string{dns.RcodeToString[message.Rcode]}
+	for _, record := range slices.Concat(message.Answer, message.Ns, message.Extra) {
+		if fields := strings.Fields(record.String()); fields[3] != "SOA" {
+			words = append(words, fields[3], fields[4])
+		}
+	}
+	return outcome{text: strings.Join(words, " "), version: answer.Version}
+}
+
+// frontEnd resolves through a Resolver or a Driver.
+type frontEnd struct {
+	*frontendtest.Process
+	t       *testing.T
+	resolve func(name string, recordType uint16) outcome
+}
+
+type channelSink struct{}
+
+func (channelSink) Respond(results *chan outcome, answer *frontend.Answer, err error) {
+	*results <- describeAnswer(answer, err)
+}
+
+func (channelSink) Flush() {}
+
+func admitAll(model.Key) bool { return true }
+
+func newDriverFrontEnd(t *testing.T, process *frontendtest.Process) *frontEnd {
+	driver, err := frontend.NewDriver(process.GetCluster(), channelSink{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(driver.Lane.Close)
+	return &frontEnd{process, t, func(name string, recordType uint16) outcome {
+		results := make(chan outcome, 1)
+		driver.Lane.Lock()
+		driver.Start(makeQuestion(t, name, recordType), &results, admitAll)
+		driver.Lane.Unlock()
+		return <-results
+	}}
+}
+
+// runBothWays runs test with a writer and a separate front end, once for each way of driving lookups.
+func runBothWays(t *testing.T, zoneText string, test func(t *testing.T, writer *frontendtest.Process, reader *frontEnd)) {
+	t.Run("resolver", func(t *testing.T) {
+		writer := frontendtest.NewCluster(t, zoneText)
+		process := writer.NewProcess()
+		resolver := frontend.NewResolver(process.Store, process.Catalog)
+		test(t, writer, &frontEnd{process, t, func(name string, recordType uint16) outcome {
+			return describeAnswer(resolver.Resolve(t.Context(), makeQuestion(t, name, recordType), 0))
+		}})
+	})
+	t.Run("driver", func(t *testing.T) {
+		writer := frontendtest.NewCluster(t, zoneText)
+		test(t, writer, newDriverFrontEnd(t, writer.NewProcess()))
+	})
+}
+
+func (f *frontEnd) expect(name string, recordType uint16, expected string) outcome {
+	f.t.Helper()
+	actual := f.resolve(name, recordType)
+	if actual.err != nil || actual.text != expected {
+		f.t.Fatalf("%s %s = %q, %v, expected %q", name, dns.Type(recordType), actual.text, actual.err, expected)
+	}
+	return actual
+}
+
+func (f *frontEnd) expectReadCount(name, expected string, expectedCount int64) {
+	f.t.Helper()
+	before := f.Store.ReadCalls.Load()
+	f.expect(name, dns.TypeA, expected)
+	if actual := f.Store.ReadCalls.Load() - before; actual != expectedCount {
+		f.t.Errorf("%s took %d reads, expected %d", name, actual, expectedCount)
+	}
+}
+
+func TestReadCounts(t *testing.T) {
+	runBothWays(t, exampleZone, func(_ *testing.T, _ *frontendtest.Process, reader *frontEnd) {
+		reader.expectReadCount("www.example.", "NOERROR A 192.0.2.1", 1)
+		reader.expectReadCount("absent.example.", "NXDOMAIN", 1)
+		reader.expectReadCount("www.invalid.", "REFUSED", 1)
+		reader.expectReadCount("alias.example.", "NOERROR CNAME www.example. A 192.0.2.1", 2)
+	})
+	runBothWays(t, makeZone("example.", "* A 192.0.2.9", "www A 192.0.2.1"), func(_ *testing.T, _ *frontendtest.Process, reader *frontEnd) {
+		reader.expectReadCount("first.example.", "NOERROR A 192.0.2.9", 4)
+		reader.expectReadCount("second.example.", "NOERROR A 192.0.2.9", 2)
+		reader.expectReadCount("www.example.", "NOERROR A 192.0.2.1", 2)
+	})
+}
+
+func TestNoAnswerWithoutQuorum(t *testing.T) {
+	runBothWays(t, exampleZone, func(t *testing.T, _ *frontendtest.Process, reader *frontEnd) {
+		reader.expect("www.example.", dns.TypeA, "NOERROR A 192.0.2.1")
+		reader.Store.ReadHook = func(model.Key) error { return model.ErrNoQuorum }
+		for _, name := range []string{"www.example.", "absent.example.", "www.invalid."} {
+			if actual := reader.resolve(name, dns.TypeA); !errors.Is(actual.err, model.ErrNoQuorum) {
+				t.Errorf("%s = %+v, expected ErrNoQuorum", name, actual)
+			}
+		}
+	})
+}
+
+func TestStaleCatalogIsRefreshed(t *testing.T) {
+	runBothWays(t, exampleZone, func(t *testing.T, writer *frontendtest.Process, reader *frontEnd) {
+		first := reader.expect("www.example.", dns.TypeA, "NOERROR A 192.0.2.1")
+		writer.Import(makeZone("other.", "www A 192.0.2.2"))
+		reader.expect("www.other.", dns.TypeA, "NOERROR A 192.0.2.2")
+		writer.Update("example.", "add *.example. 60 A 192.0.2.9")
+		reader.expect("absent.example.", dns.TypeA, "NOERROR A 192.0.2.9")
+		writer.Import(makeZone("example.", "www A 192.0.2.3"))
+		if second := reader.expect("www.example.", dns.TypeA, "NOERROR A 192.0.2.3"); second.version.Compare(first.version) <= 0 {
+			t.Errorf("version after the import = %s, expected above %s", second.version, first.version)
+		}
+		if err := writer.Catalog.DeleteZone(t.Context(), metatest.ParseName(t, "example.")); err != nil {
+			t.Fatal(err)
+		}
+		reader.expect("www.example.", dns.TypeA, "REFUSED")
+	})
+}
+
+// The commit of a deletion is not published, so only the catalog itself shows it.
+func TestPendingChangeIsConfirmed(t *testing.T) {
+	runBothWays(t, exampleZone, func(t *testing.T, writer *frontendtest.Process, reader *frontEnd) {
+		var once sync.Once
+		var isPublishingCommit bool
+		apex := metatest.ParseName(t, "example.")
+		writer.Store.WriteHook = func(write model.Write) modeltest.Fault {
+			if write.Kind != model.WritePublish {
+				return modeltest.NoFault
+			}
+			once.Do(func() { reader.Catalog.GetCache().Install(writer.Catalog.GetState()) })
+			if isPublishingCommit = writer.Catalog.GetState().FindZone(apex) == nil; isPublishingCommit {
+				return modeltest.LoseRequest
+			}
+			reader.expect("www.example.", dns.TypeA, "NOERROR A 192.0.2.1")
+			return modeltest.NoFault
+		}
+		_ = writer.Catalog.DeleteZone(t.Context(), apex) // The lost publication may fail it after the commit.
+		if writer.Catalog.GetState().FindZone(apex) != nil || reader.Catalog.GetState().FindPendingChange(apex) == nil {
+			t.Fatal("expected a committed deletion that the reader knows as pending")
+		}
+		reader.expect("www.example.", dns.TypeA, "REFUSED")
+	})
+}
+
+func TestParentAnswersDS(t *testing.T) {
+	runBothWays(t, exampleZone, func(_ *testing.T, writer *frontendtest.Process, reader *frontEnd) {
+		writer.Import(makeZone("child.example.", "@ A 192.0.2.7"))
+		reader.expect("child.example.", dns.TypeDS, "NOERROR DS 1")
+		reader.expect("child.example.", dns.TypeA, "NOERROR A 192.0.2.7")
+		reader.expect("example.", dns.TypeDS, "NOERROR")
+	})
+}
+
+func TestVersions(t *testing.T) {
+	runBothWays(t, exampleZone, func(t *testing.T, writer *frontendtest.Process, reader *frontEnd) {
+		before := reader.expect("www.example.", dns.TypeA, "NOERROR A 192.0.2.1").version
+		writer.Update("example.", "add www.example. 60 TXT text")
+		if after := reader.expect("www.example.", dns.TypeAAAA, "NOERROR").version; before.IsZero() || after.Compare(before) <= 0 {
+			t.Errorf("versions = %s then %s, expected them to rise", before, after)
+		}
+		if version := reader.expect("absent.www.example.", dns.TypeA, "NXDOMAIN").version; !version.IsZero() {
+			t.Errorf("NXDOMAIN has version %s, expected none", version)
+		}
+	})
+}
+
+func TestSiblingGlueIsOptional(t *testing.T) {
+	runBothWays(t, exampleZone, func(_ *testing.T, _ *frontendtest.Process, reader *frontEnd) {
+		for reader.resolve("child.example.", dns.TypeA).text == "NOERROR NS ns.host.example." {
+			reader.t.Log("the glue was late")
+		}
+		glueKey := reader.GetKey("host.example.")
+		failing := reader.NewProcess()
+		failing.Store.ReadHook = func(key model.Key) error {
+			if key == glueKey {
+				return model.ErrNoQuorum
+			}
+			return nil
+		}
+		resolver := frontend.NewResolver(failing.Store, failing.Catalog)
+		if actual := describeAnswer(resolver.Resolve(t.Context(), makeQuestion(t, "child.example.", dns.TypeA), 0)); actual.text != "NOERROR NS ns.host.example." {
+			t.Errorf("referral without a quorum for its glue = %+v", actual)
+		}
+	})
+}
+
+func TestIntentsAreResolved(t *testing.T) {
+	runBothWays(t, exampleZone, func(t *testing.T, writer *frontendtest.Process, reader *frontEnd) {
+		var mutex sync.Mutex
+		var observed []string
+		writer.Store.WriteHook = func(model.Write) modeltest.Fault {
+			mutex.Lock()
+			defer mutex.Unlock()
+			observed = append(observed, reader.resolve("www.example.", dns.TypeA).text+", "+reader.resolve("new.example.", dns.TypeA).text)
+			return modeltest.NoFault
+		}
+		writer.Update("example.", "delete www.example.", "add new.example. 60 A 192.0.2.2")
+		writer.Coordinator.WaitForCleanups()
+		expected := []string{"NOERROR A 192.0.2.1, NXDOMAIN", "NXDOMAIN, NOERROR A 192.0.2.2"}
+		if actual := slices.Compact(observed); !slices.Equal(actual, expected) {
+			t.Errorf("states during the update = %q, expected %q", actual, expected)
+		}
+	})
+}
+
+// The writer cycles through states in which the name or the wildcard always exists, and in which the
+// wildcard has the value 192.0.2.66 only while the name hides it. It advances between any two reads.
+func TestAnchorAndNameAreReadAtOneInstant(t *testing.T) {
+	cycle := [][]string{
+		{"add host.example. 60 A 192.0.2.1"},
+		{"delete *.example."},
+		{"add *.example. 60 A 192.0.2.66"},
+		{"delete *.example.", "add *.example. 60 A 192.0.2.9"},
+		{"delete host.example."},
+	}
+	runBothWays(t, makeZone("example.", "* A 192.0.2.9"), func(t *testing.T, writer *frontendtest.Process, reader *frontEnd) {
+		random, position := rand.New(rand.NewPCG(1, 2)), 0
+		reader.Store.ReadHook = func(key model.Key) error {
+			for range random.IntN(2) * random.IntN(len(cycle)+1) {
+				if key.Zone() != model.MetaZone {
+					writer.Update("example.", cycle[position%len(cycle)]...)
+					position++
+				}
+			}
+			return nil
+		}
+		counts := map[string]int{}
+		for range 1000 {
+			counts[reader.resolve("host.example.", dns.TypeA).text]++
+		}
+		if len(counts) != 2 || counts["NOERROR A 192.0.2.1"] == 0 || counts["NOERROR A 192.0.2.9"] == 0 {
+			t.Errorf("answers = %v, expected only the name's address and the visible wildcard", counts)
+		}
+	})
+}
