@@ -10,7 +10,10 @@ const (
 	// minHedgeDelay keeps scheduling jitter from causing hedges.
 	minHedgeDelay     = 2 * time.Millisecond
 	initialHedgeDelay = 4 * time.Millisecond
-	maxHedgeDelay     = 250 * time.Millisecond
+	// maxHedgeDelay leaves room for two hedges within the promised 200 ms.
+	maxHedgeDelay = 64 * time.Millisecond
+	// While the latest round trip is short, the delay is at most maxFastHedgeDelay whatever came before.
+	maxFastHedgeDelay = 8 * time.Millisecond
 
 	// lossGain weighs one datagram in lossRate, which is a fraction of lossScale. One loss makes a
 	// peer unhealthy until it responds again, and a loss rate above 1/lossGain keeps it so.
@@ -167,7 +170,7 @@ func (e *hedgeEstimator) addSample(now, sentAt Time) {
 	difference := min(now-sentAt, 2*e.delay) - e.mean
 	e.mean += difference / 16
 	e.deviation += (difference.Abs() - e.deviation) / 16
-	e.delay = min(max(2*e.mean+4*e.deviation, minHedgeDelay), maxHedgeDelay)
+	e.delay = min(max(2*e.mean+4*e.deviation, minHedgeDelay), max(4*(now-sentAt), maxFastHedgeDelay), maxHedgeDelay)
 }
 
 // budget is a token bucket that fills with lookups and, for light load, with time.
