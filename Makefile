@@ -1,4 +1,4 @@
-.PHONY: build test lint check release clean
+.PHONY: build test lint check release verify-release clean
 
 build:
 	go build -o bin/stripedns ./cmd/stripedns
@@ -18,6 +18,9 @@ check: lint test
 # Writes a static binary and a Debian package to dist/.
 release:
 	packaging/release
+
+verify-release:
+	packaging/verify
 
 clean:
 	rm -rf bin dist

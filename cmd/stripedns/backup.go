@@ -27,7 +27,7 @@ replaced only when the backup is complete.`,
 			summary, err = backup.Write(ctx, session.Zones, file)
 			return err
 		})
-		return printOnSuccess(err, "saved %d zones and %d keys and tokens to %s", summary.ZoneCount, summary.CredentialCount, arguments[0])
+		return printOnSuccess(err, "saved %s to %s", summary, arguments[0])
 	})
 }
 
@@ -47,6 +47,6 @@ does not hold stay, and so do the key and the token in cluster.json.`,
 	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
 		options.IsKept = session.IsOwnCredential
 		summary, err := backup.Restore(ctx, session.Zones, arguments[0], options)
-		return printOnSuccess(suggestReplace(err), "restored %d zones and %d keys and tokens", summary.ZoneCount, summary.CredentialCount)
+		return printOnSuccess(suggestReplace(err), "restored %s", summary)
 	})
 }

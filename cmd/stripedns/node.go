@@ -153,4 +153,6 @@ func withServerID(command *cobra.Command, defaultTimeout time.Duration, run func
 	})
 }
 
-func printDrainProgress(shardCount int) { printNote("draining: %d shards left", shardCount) }
+func printDrainProgress(shardCount int) {
+	printNote("draining: %s left", admin.FormatCount(shardCount, "shard"))
+}

@@ -29,6 +29,9 @@ func generateCredential(kind meta.CredentialKind, name string, scope meta.Scope)
 
 // CreateCredential stores a credential with a random secret.
 func (s *Session) CreateCredential(ctx context.Context, kind meta.CredentialKind, name string, scope meta.Scope) (Secret, error) {
+	if _, err := meta.ParseName(name); err != nil && kind == meta.TSIGKey {
+		return Secret{}, err
+	}
 	credential, secret := generateCredential(kind, name, scope)
 	return secret, s.Catalog.CreateCredential(ctx, credential)
 }

@@ -63,12 +63,12 @@ func (s *Session) Recover(ctx context.Context, groups []*recovery.Group, output 
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(output, "shard %s: recovered %d records as of index %d\n", FormatShard(group.Shard), report.RecoveredCount, report.Applied)
+		fmt.Fprintf(output, "shard %s: recovered %s as of index %d\n", FormatShard(group.Shard), FormatCount(report.RecoveredCount, "record"), report.Applied)
 		for _, id := range slices.Sorted(maps.Keys(report.LostByZone)) {
 			if zone := s.Catalog.GetState().FindZoneByID(id); zone != nil {
-				fmt.Fprintf(output, "  lost %d names of zone %s: import it again, or restore a backup\n", report.LostByZone[id], zone.Name)
+				fmt.Fprintf(output, "  lost %s of zone %s: import it again, or restore a backup\n", FormatCount(report.LostByZone[id], "name"), zone.Name)
 			} else if id == model.MetaZone {
-				fmt.Fprintf(output, "  lost %d metadata records\n", report.LostByZone[id])
+				fmt.Fprintf(output, "  lost %s\n", FormatCount(report.LostByZone[id], "metadata record"))
 			}
 		}
 	}

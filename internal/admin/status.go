@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -24,20 +25,20 @@ func SummarizeStatus(status *control.Status) string {
 		count       int
 		description string
 	}{
-		{status.UnavailableCount, "shards unavailable"},
-		{status.AtRiskCount, "shards at risk (3 of 5 members)"},
-		{status.DegradedCount, "shards degraded (4 of 5 members)"},
-		{status.PendingMoveCount, "moves pending"},
+		{status.UnavailableCount, "unavailable"},
+		{status.AtRiskCount, "at risk (3 of 5 members)"},
+		{status.DegradedCount, "degraded (4 of 5 members)"},
+		{status.PendingMoveCount, "due to move"},
 	} {
 		if problem.count > 0 {
-			problems = append(problems, fmt.Sprintf("%d %s", problem.count, problem.description))
+			problems = append(problems, FormatCount(problem.count, "shard")+" "+problem.description)
 		}
 	}
 	if status.Rebuild != nil {
 		problems = append(problems, "rebuilding "+formatRebuild(status.Rebuild))
 	}
 	if len(problems) == 0 {
-		problems = append(problems, fmt.Sprintf("%d shards are electing a leader or catching up", len(status.UnhealthyShards)))
+		problems = append(problems, FormatCount(len(status.UnhealthyShards), "shard")+" electing a leader or catching up")
 	}
 	return "not healthy: " + strings.Join(problems, ", ")
 }
@@ -46,7 +47,7 @@ func formatRebuild(progress *control.RebuildProgress) string {
 	if progress == nil {
 		return ""
 	}
-	text := fmt.Sprintf("%d shards, %d of %d records", progress.ShardCount, progress.RebuiltCount, progress.ExpectedCount)
+	text := fmt.Sprintf("%s, %d of %d records", FormatCount(progress.ShardCount, "shard"), progress.RebuiltCount, progress.ExpectedCount)
 	if progress.SecondsLeft != nil {
 		text += fmt.Sprintf(", %v left", time.Duration(*progress.SecondsLeft*float64(time.Second)).Round(time.Second))
 	}
@@ -57,8 +58,8 @@ func formatRebuild(progress *control.RebuildProgress) string {
 // only the servers that are not up and the most degraded shards.
 func WriteStatus(output io.Writer, status *control.Status, isComplete bool) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%s\n%d servers, %d shards, %d zones, %d stripes\n",
-		SummarizeStatus(status), len(status.Servers), status.ShardCount, status.ZoneCount, status.StripeCount)
+	fmt.Fprintf(table, "%s\n%d servers, %d shards, %s, %s\n",
+		SummarizeStatus(status), len(status.Servers), status.ShardCount, FormatCount(status.ZoneCount, "zone"), FormatCount(status.StripeCount, "stripe"))
 	writeServers(table, status.Servers, isComplete || len(status.Servers) <= maxListedRows)
 	shards := status.UnhealthyShards
 	if !isComplete {
@@ -72,18 +73,18 @@ func WriteStatus(output io.Writer, status *control.Status, isComplete bool) erro
 }
 
 func writeServers(table io.Writer, servers []control.ServerStatus, isComplete bool) {
-	fmt.Fprintln(table, "\nSERVER\tDOMAIN\tPEER\tSTATE\tSERVING\tLEADING\tRECORDS\tDETAIL")
-	omittedCount := 0
-	for _, server := range servers {
-		if server.State == control.ServerUp && !isComplete {
-			omittedCount++
-			continue
-		}
+	listed := slices.DeleteFunc(slices.Clone(servers), func(server control.ServerStatus) bool {
+		return server.State == control.ServerUp && !isComplete
+	})
+	if len(listed) > 0 {
+		fmt.Fprintln(table, "\nSERVER\tDOMAIN\tPEER\tSTATE\tSERVING\tLEADING\tRECORDS\tDETAIL")
+	}
+	for _, server := range listed {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d/%d\t%d\t%d\t%s%s\n", server.ID, server.FailureDomain, server.Peer, server.State,
 			server.ServingCount, server.ShardCount, server.LeadingCount, server.RecordCount, formatRebuild(server.Rebuild), server.Error)
 	}
-	if omittedCount > 0 {
-		fmt.Fprintf(table, "%d servers are up (list them with --all)\n", omittedCount)
+	if omittedCount := len(servers) - len(listed); omittedCount > 0 {
+		fmt.Fprintf(table, "%s up (list them with --all)\n", FormatCount(omittedCount, "server"))
 	}
 }
 
@@ -108,4 +109,12 @@ func FormatShard(id model.ShardID) string {
 		return fmt.Sprintf("%d (metadata)", id)
 	}
 	return fmt.Sprint(id)
+}
+
+// FormatCount returns count with a noun whose plural ends in "s".
+func FormatCount[T int | int64](count T, noun string) string {
+	if count == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", count, noun)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/klauspost/compress/zip"
 
+	"github.com/stripedns/stripedns/internal/admin"
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/transfer"
 )
@@ -39,6 +40,10 @@ type zoneEntry struct {
 
 // Summary counts what was saved or restored.
 type Summary struct{ ZoneCount, CredentialCount int }
+
+func (s Summary) String() string {
+	return admin.FormatCount(s.ZoneCount, "zone") + " and " + admin.FormatCount(s.CredentialCount, "credential")
+}
 
 // Write saves every zone and credential to output. A zone that is deleted meanwhile is left out.
 func Write(ctx context.Context, cluster *transfer.Cluster, output io.Writer) (Summary, error) {

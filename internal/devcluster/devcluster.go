@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/stripedns/stripedns/internal/admin"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/model"
 )
@@ -105,7 +106,7 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 	if err := waitUntilFree(ctx, addresses); err != nil {
 		return fmt.Errorf("%w: stop the process that uses this port", err)
 	}
-	c.options.report("starting %d servers and %d gateways in %s", len(c.File.Nodes), len(c.File.Gateways), c.options.Directory)
+	c.options.report("starting %d servers and %s in %s", len(c.File.Nodes), admin.FormatCount(len(c.File.Gateways), "gateway"), c.options.Directory)
 	for role, node := range c.File.AllNodes() {
 		var err error
 		if node.PID, err = c.Restart(role, node.ID); err != nil || ctx.Err() != nil {

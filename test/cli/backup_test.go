@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/test/harness"
+)
+
+func TestBackupAndRestore(t *testing.T) {
+	source := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone, renameExample(`a/\.\.b.example.`)}})
+	source.Nodes[0].SetRecords("example.", "www.example. 60 A 192.0.2.2")
+	key := parseKey(t, source.Run("key", "create", "owner", "--json", "--zone", "example.", "--type", "A", "--type", "TYPE65280"))
+	source.Run("token", "create", "reader", "--read-only")
+	path := filepath.Join(t.TempDir(), "backup.zip")
+	source.Run("backup", path)
+	archive, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	target := harness.Start(t, harness.Options{NodeCount: 6})
+	damaged := []byte(string(archive))
+	damaged[strings.Index(string(archive), "zones/2.zone")+40] ^= 1
+	expectFailure(t, target.Execute("restore", harness.WriteFile(t, "damaged.zip", string(damaged))), 1, "zones/2.zone")
+	expectFailure(t, target.Execute("restore", harness.WriteFile(t, "short.zip", string(archive[:len(archive)/2]))), 1, "not a valid zip file")
+	expectEqual(t, "zones after failed restores", target.Run("zone", "list"), "")
+
+	target.Run("restore", path)
+	for _, command := range []string{"zone", "key", "token"} {
+		expectEqual(t, command+" list", target.Run(command, "list"), source.Run(command, "list"))
+	}
+	for name := range strings.FieldsSeq(source.Run("zone", "list")) {
+		expectEqual(t, name, listRecords(t, target.Run("zone", "export", name)), listRecords(t, source.Run("zone", "export", name)))
+	}
+	expectUpdate(t, target, key, "www.example. 60 A 192.0.2.3", dns.RcodeSuccess)
+
+	expectFailure(t, target.Execute("restore", path), 1, "use --replace")
+	target.Nodes[0].ExpectAnswer("www.example.", dns.TypeA, "192.0.2.3")
+	target.Run("restore", "--replace", path)
+	target.Nodes[0].ExpectAnswer("www.example.", dns.TypeA, "192.0.2.2")
+	expectUpdate(t, target, target.File.TSIG, "www.example. 60 A 192.0.2.4", dns.RcodeSuccess)
+}

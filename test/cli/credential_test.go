@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/test/harness"
+)
+
+func parseKey(t *testing.T, text string) (key config.TSIG) {
+	t.Helper()
+	if err := json.Unmarshal([]byte(text), &key); err != nil {
+		t.Fatal(err)
+	}
+	return key
+}
+
+// expectUpdate checks that every process returns one of the expected RCODEs for an update signed with key.
+func expectUpdate(t *testing.T, cluster *harness.Cluster, key config.TSIG, record string, expected ...int) {
+	t.Helper()
+	for _, process := range cluster.Processes() {
+		// A response that rejects the key is unsigned, which the client reports as an error.
+		response, err := harness.Exchange("tcp", process.DNS, harness.NewReplacement(t, "example.", record), &key)
+		if response == nil || !slices.Contains(expected, response.Rcode) {
+			t.Fatalf("update %q with key %s at %s = %v, %v, expected an RCODE in %v", record, key.Name, process.DNS, response, err, expected)
+		}
+	}
+}
+
+func TestKeyLifeCycle(t *testing.T) {
+	const allowed = `_acme-challenge.example. 60 TXT "proof"`
+	cluster := startExample(t)
+	key := parseKey(t, cluster.Run("key", "create", "ACME", "--json", "--subtree", "_acme-challenge.example", "--type", "txt"))
+	expectUpdate(t, cluster, key, allowed, dns.RcodeSuccess)
+	expectUpdate(t, cluster, key, `www.example. 60 TXT "proof"`, dns.RcodeRefused)
+	expectFailure(t, cluster.Execute("key", "create", "acme."), 1, "already exists")
+	expectFailure(t, cluster.Execute("key", "create", "other", "--type", "TEXT"), 1, "TEXT")
+	expectFailure(t, cluster.Execute("key", "create", "other", "--zone", ""), 1, "name")
+	if list := cluster.Run("key", "list"); !regexp.MustCompile(`acme\. +all +_acme-challenge\.example\. +TXT +false`).MatchString(list) {
+		t.Errorf("key list = %q, expected a row for acme.", list)
+	}
+
+	rotated := parseKey(t, cluster.Run("key", "rotate", "acme", "--json"))
+	// A front end that still has the old secret verifies the signature, and then refuses the write.
+	expectUpdate(t, cluster, key, allowed, dns.RcodeNotAuth, dns.RcodeRefused)
+	expectUpdate(t, cluster, rotated, allowed, dns.RcodeSuccess)
+	expectUpdate(t, cluster, rotated, "_acme-challenge.example. 60 A 192.0.2.9", dns.RcodeRefused)
+	cluster.Run("key", "revoke", "acme")
+	expectUpdate(t, cluster, rotated, allowed, dns.RcodeNotAuth, dns.RcodeRefused)
+	expectFailure(t, cluster.Execute("key", "rotate", "acme"), 1, "not found")
+
+	key.Algorithm = "hmac-sha512"
+	cluster.Run("key", "import", harness.WriteFile(t, "acme.key", key.FormatKeyFile()))
+	expectUpdate(t, cluster, key, allowed, dns.RcodeSuccess)
+}
+
+func TestRotationUpdatesTheClusterFile(t *testing.T) {
+	cluster := startExample(t)
+	key, token := parseKey(t, cluster.Run("key", "rotate", "admin", "--json")), strings.TrimSpace(cluster.Run("token", "rotate", "admin"))
+	file, err := config.LoadCluster(cluster.Path())
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectEqual(t, "key in cluster.json", file.TSIG, key)
+	expectEqual(t, "token in cluster.json", file.APIToken, token)
+	expectUpdate(t, cluster, file.TSIG, "www.example. 60 A 192.0.2.2", dns.RcodeSuccess)
+}
+
+func TestCertificateRotation(t *testing.T) {
+	cluster := startExample(t)
+	oldFile, err := os.ReadFile(cluster.Path())
+	if err != nil {
+		t.Fatal(err)
+	}
+	rotate, revoke := []string{"cert", "rotate", "--admin"}, []string{"cert", "revoke"}
+	for _, process := range cluster.Processes() {
+		rotate = append(rotate, process.LoadConfig().Credentials)
+	}
+	rotations := regexp.MustCompile(`old serial (\w+), new serial (\w+)`).FindAllStringSubmatch(cluster.Run(rotate...), -1)
+	if len(rotations) != 7 {
+		t.Fatalf("rotation count = %d, expected 7", len(rotations))
+	}
+	for _, rotation := range rotations {
+		revoke = append(revoke, rotation[1])
+	}
+	expectFailure(t, cluster.Execute("cert", "revoke", rotations[6][2]), 1, "first run `stripedns cert rotate --admin`")
+	cluster.Run(revoke...)
+
+	cluster.WaitUntilHealthy()
+	cluster.Gateways[0].SetRecords("example.", "www.example. 60 A 192.0.2.2")
+	cluster.Nodes[0].ExpectAnswer("www.example.", dns.TypeA, "192.0.2.2")
+	oldPath := harness.WriteFile(t, "cluster.json", string(oldFile))
+	harness.WaitUntil(t, "every server rejects the old certificate", func() error {
+		if result := harness.Execute(t, "", "zone", "list", "--cluster", oldPath); !strings.Contains(result.Stderr, "connect to the cluster") {
+			return fmt.Errorf("result is %+v", result)
+		}
+		return nil
+	})
+}
