@@ -45,6 +45,7 @@ type Engine struct {
 	catalogVersion atomic.Uint64
 	counters       [quorum.CounterCount]atomic.Uint64
 	malformedCount atomic.Uint64
+	localReadCount atomic.Uint64
 	blocking       blockingReader
 }
 

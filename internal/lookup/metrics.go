@@ -29,6 +29,7 @@ var readerDescriptions = [quorum.CounterCount]*prometheus.Desc{
 
 var (
 	malformedResponsesDescription = describe("malformed_responses_total", "Authenticated response payloads that could not be decoded.")
+	localReadsDescription         = describe("local_reads_total", "Requests that this front end served from its own tables.")
 	malformedRequestsDescription  = describe("member_malformed_requests_total", "Authenticated request payloads that could not be decoded.")
 	requestsDescription           = describe("member_requests_total", "Requests served for other processes.", "operation")
 	shedDescription               = describe("member_shed_datagrams_total", "Request datagrams shed for their age or their sender's share.")
@@ -55,6 +56,7 @@ func (e *Engine) Collect(metrics chan<- prometheus.Metric) {
 	for counter, description := range readerDescriptions {
 		metrics <- makeCounter(description, e.counters[counter].Load())
 	}
+	metrics <- makeCounter(localReadsDescription, e.localReadCount.Load())
 	metrics <- makeCounter(malformedResponsesDescription, e.malformedCount.Load())
 }
 

@@ -126,6 +126,7 @@ func (s *sender) serveLocalRequests() {
 		s.localRequests[i].WriteBack.Data = nil
 		s.lane.handleResponse(options.LocalServer, &s.localResponse)
 	}
+	s.lane.engine.localReadCount.Add(uint64(len(s.localRequests)))
 	s.localRequests = s.localRequests[:0]
 	responses := s.localResponses
 	s.localResponses = nil
