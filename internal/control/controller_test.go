@@ -84,12 +84,13 @@ func (f *fakeFleet) describeServer(server model.ServerID) (status noderpc.Status
 		replica := shard.ReplicaStatus{Shard: model.ShardID(id), ID: shard.RaftID(server), Membership: membership}
 		group := membership.GetGroup()
 		running := slices.DeleteFunc(group.Servers[:], func(member model.ServerID) bool { return f.paused[member] })
-		if slices.Contains(running, server) {
+		switch {
+		case slices.Contains(running, server):
 			replica.Phase, replica.Serving, replica.RecordCount = shard.Following, true, 100
 			replica.Leader, replica.Leading, replica.CurrentCount = running[0], running[0] == server, len(running)
-		} else if membership.Learner.Server == server {
+		case membership.Learner.Server == server:
 			replica.Phase, replica.RebuiltCount, status.RebuildRate = shard.Rebuilding, 40, 10
-		} else {
+		default:
 			continue
 		}
 		status.Replicas = append(status.Replicas, replica)

@@ -59,7 +59,7 @@ func (c *Catalog) PrepareWrite(ctx context.Context, id model.ZoneID, requirement
 // updates that were routed while the SOA was uncached, and then calls readSOA for a linearizable
 // read of the record. It returns ErrConflict if an update of the SOA broke the lock meanwhile.
 func (c *Catalog) CacheSOA(ctx context.Context, id model.ZoneID, readSOA func(context.Context) (zone.SOA, error)) error {
-	lockVersion, _, err := c.submitAndPublish(ctx, &lockSOA{ID: id})
+	lockVersion, err := c.submitAndPublish(ctx, &lockSOA{ID: id})
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (c *Catalog) CacheSOA(ctx context.Context, id model.ZoneID, readSOA func(co
 	if err != nil {
 		return err
 	}
-	_, _, err = c.submitAndPublish(ctx, &cacheSOA{ID: id, LockVersion: lockVersion, SOA: record})
+	_, err = c.submitAndPublish(ctx, &cacheSOA{ID: id, LockVersion: lockVersion, SOA: record})
 	return err
 }
 

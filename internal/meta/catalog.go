@@ -213,15 +213,15 @@ func (c *Catalog) writeEveryShard(ctx context.Context, template model.Write) err
 }
 
 // submitAndPublish applies entry and returns once no front end can read or write without seeing it.
-func (c *Catalog) submitAndPublish(ctx context.Context, entry command) (model.CatalogVersion, *State, error) {
-	version, state, err := c.submit(ctx, entry)
+func (c *Catalog) submitAndPublish(ctx context.Context, entry command) (model.CatalogVersion, error) {
+	version, _, err := c.submit(ctx, entry)
 	if err != nil {
-		return 0, nil, err
+		return 0, err
 	}
 	if err := c.Publish(ctx, version); err != nil {
-		return 0, nil, fmt.Errorf("the change is recorded but not yet in force on every shard: %w", err)
+		return 0, fmt.Errorf("the change is recorded but not yet in force on every shard: %w", err)
 	}
-	return version, state, nil
+	return version, nil
 }
 
 func (c *Catalog) getDeadline(timeout time.Duration) UnixMilli {

@@ -142,14 +142,14 @@ func (s *State) IsCredentialCurrent(credential *Credential) bool {
 
 // CreateCredential stores a new credential. It returns ErrExists if the name is in use.
 func (c *Catalog) CreateCredential(ctx context.Context, credential Credential) error {
-	_, _, err := c.submitAndPublish(ctx, &putCredential{Credential: credential})
+	_, err := c.submitAndPublish(ctx, &putCredential{Credential: credential})
 	return err
 }
 
 // ReplaceCredential rotates a credential: it replaces the secret and scope stored under the same
 // name. When it returns, the previous secret cannot write through any front end.
 func (c *Catalog) ReplaceCredential(ctx context.Context, credential Credential) error {
-	_, _, err := c.submitAndPublish(ctx, &putCredential{Credential: credential, IsReplacement: true})
+	_, err := c.submitAndPublish(ctx, &putCredential{Credential: credential, IsReplacement: true})
 	return err
 }
 

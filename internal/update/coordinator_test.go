@@ -36,9 +36,9 @@ func TestRefusalsChangeNothing(t *testing.T) {
 	f.requireRCode(front, dns.RcodeNameError, append(setText("1", "a", "b"), "yxdomain missing", "nxdomain c")...)
 	f.requireRCode(front, dns.RcodeYXDomain, append(setText("1", "a", "b"), `yxrrset a TXT "9"`, "nxdomain c")...)
 	f.requireRCode(front, dns.RcodeNotZone, setText("1", "a", "www.example.")...)
-	tooMany := parseUpdate(t, testOrigin, setText("1", "a")...)
+	tooMany := parseUpdate(t, setText("1", "a")...)
 	for index := range MaxStripes {
-		tooMany.Changes = append(tooMany.Changes, parseUpdate(t, testOrigin, fmt.Sprintf("delete n%d", index)).Changes...)
+		tooMany.Changes = append(tooMany.Changes, parseUpdate(t, fmt.Sprintf("delete n%d", index)).Changes...)
 	}
 	if result := front.Apply(t.Context(), Request{Update: tooMany, Credential: front.credential}); !errors.Is(result.Err, ErrTooManyStripes) {
 		t.Errorf("result for %d stripes = %+v", MaxStripes+1, result)
@@ -144,10 +144,10 @@ func TestCatalogChangeIsPublishedFirst(t *testing.T) {
 func TestConditionalWriteAfterTransaction(t *testing.T) {
 	f := newFixture(t)
 	front := f.startFrontEnd()
-	request := Request{Update: parseUpdate(t, testOrigin, setText("1", "a", "b")...), Credential: front.credential, NeedsStableVersions: true}
+	request := Request{Update: parseUpdate(t, setText("1", "a", "b")...), Credential: front.credential, NeedsStableVersions: true}
 	written := front.Apply(t.Context(), request).Versions[0]
 	front.WaitForCleanups()
-	request.Update = parseUpdate(t, testOrigin, setText("2", "a")...)
+	request.Update = parseUpdate(t, setText("2", "a")...)
 	request.Update.Prerequisites = []zone.Prerequisite{
 		{Kind: zone.VersionEquals, Record: zone.Record{Name: written.Stripe}, Version: model.Index(written.Version.Index)},
 	}
@@ -160,7 +160,7 @@ func TestConditionalWriteAfterTransaction(t *testing.T) {
 
 func FuzzEvaluate(f *testing.F) {
 	apex := []byte(metatest.ParseName(f, testOrigin))
-	operations, err := parseUpdate(f, testOrigin, setText("1", "a")...).Split(&zone.Layout{Apex: apex}, 0)
+	operations, err := parseUpdate(f, setText("1", "a")...).Split(&zone.Layout{Apex: apex}, 0)
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -87,9 +87,9 @@ func (f *fixture) startFrontEnd() *frontEnd {
 }
 
 // parseUpdate takes commands in the syntax of nsupdate.
-func parseUpdate(t testing.TB, origin string, commands ...string) *zone.Update {
+func parseUpdate(t testing.TB, commands ...string) *zone.Update {
 	t.Helper()
-	message, err := zonetest.MakeUpdate(origin, commands...)
+	message, err := zonetest.MakeUpdate(testOrigin, commands...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -105,11 +105,11 @@ func parseUpdate(t testing.TB, origin string, commands ...string) *zone.Update {
 }
 
 func (f *fixture) execute(front *frontEnd, commands ...string) (Result, func(context.Context) error) {
-	return front.Execute(f.Context(), Request{Update: parseUpdate(f, testOrigin, commands...), Credential: front.credential})
+	return front.Execute(f.Context(), Request{Update: parseUpdate(f, commands...), Credential: front.credential})
 }
 
 // requireRCode performs an update and its cleanup.
-func (f *fixture) requireRCode(front *frontEnd, expected int, commands ...string) Result {
+func (f *fixture) requireRCode(front *frontEnd, expected int, commands ...string) {
 	f.Helper()
 	result, cleanup := f.execute(front, commands...)
 	if result.RCode != expected {
@@ -118,7 +118,6 @@ func (f *fixture) requireRCode(front *frontEnd, expected int, commands ...string
 	if cleanup != nil {
 		f.requireSuccess(cleanup(f.Context()))
 	}
-	return result
 }
 
 // setText returns the commands that give each label one TXT record.
