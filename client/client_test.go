@@ -35,7 +35,7 @@ type testServer struct {
 	stop                                func()
 }
 
-func startServer(t *testing.T, process *frontendtest.Process) *testServer {
+func startServer(t testing.TB, process *frontendtest.Process) *testServer {
 	t.Helper()
 	s := new(testServer)
 	process.Store.ReadHook = func(model.Key) error {
