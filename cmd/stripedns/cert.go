@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/stripedns/stripedns/internal/admin"
-	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/deploy"
 )
 
@@ -37,12 +36,8 @@ stays valid until "cert revoke" is given the serial number that this prints.`,
 	path := addClusterFlag(command)
 	command.Flags().BoolVar(&isAdmin, "admin", false, "rotate the certificate in cluster.json")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		cluster, err := config.LoadCluster(*path)
-		if err != nil {
-			return err
-		}
 		for _, credentialsPath := range arguments {
-			if err := printRotation(deploy.RotateCertificate(cluster, credentialsPath)); err != nil {
+			if err := printRotation(deploy.RotateCertificate(*path, credentialsPath)); err != nil {
 				return err
 			}
 		}

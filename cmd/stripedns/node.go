@@ -129,13 +129,19 @@ that is done. The drain continues if the command is interrupted.`,
 }
 
 func newNodeRemoveCommand() *cobra.Command {
-	return withServerID(&cobra.Command{
-		Use:     "remove ID",
+	command := &cobra.Command{
+		Use:     "remove [--gateway] ID",
 		Short:   "Drain a server, running or dead, remove it and revoke its access",
 		Example: "  stripedns node remove --cluster cluster.json 3",
 		Args:    cobra.ExactArgs(1),
-	}, noTimeout, func(ctx context.Context, session *admin.Session, id model.ServerID) error {
-		return printOnSuccess(session.RemoveServer(ctx, id, printDrainProgress), "removed server %d: stop its process and delete its directory", id)
+	}
+	isGateway := command.Flags().Bool("gateway", false, "remove the gateway with this ID")
+	return withServerID(command, noTimeout, func(ctx context.Context, session *admin.Session, id model.ServerID) error {
+		const message = "removed %s %d: stop its process and delete its directory"
+		if *isGateway {
+			return printOnSuccess(session.RemoveGateway(ctx, id), message, config.RoleGateway, id)
+		}
+		return printOnSuccess(session.RemoveServer(ctx, id, printDrainProgress), message, config.RoleServer, id)
 	})
 }
 

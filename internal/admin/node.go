@@ -2,11 +2,13 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/control"
 	"github.com/stripedns/stripedns/internal/deploy"
+	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
 )
 
@@ -32,6 +34,23 @@ func (s *Session) RemoveServer(ctx context.Context, id model.ServerID, onProgres
 	}
 	return config.EditCluster(s.Path, func(file *config.Cluster) error {
 		file.Nodes = slices.DeleteFunc(file.Nodes, func(node config.Node) bool { return node.ID == id })
+		return nil
+	})
+}
+
+// RemoveGateway revokes every certificate of a gateway, and removes it from the cluster file.
+func (s *Session) RemoveGateway(ctx context.Context, id model.ServerID) error {
+	return config.EditCluster(s.Path, func(file *config.Cluster) error {
+		gateway := file.FindNode(config.RoleGateway, id)
+		if gateway == nil {
+			return fmt.Errorf("gateway %d in %s: %w", id, s.Path, meta.ErrNotFound)
+		}
+		for _, serial := range gateway.Serials {
+			if err := s.RevokeCertificate(ctx, serial); err != nil {
+				return err
+			}
+		}
+		file.Gateways = slices.DeleteFunc(file.Gateways, func(node config.Node) bool { return node.ID == id })
 		return nil
 	})
 }

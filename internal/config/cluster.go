@@ -44,6 +44,9 @@ type Node struct {
 	Command []string `json:"command,omitempty"`
 	// Log is the file that receives the output of the process that `dev` started.
 	Log string `json:"log,omitempty"`
+	// Serials lists the certificates issued to a gateway, so that they can be revoked when it is
+	// lost. A server's are revoked by its ID.
+	Serials []string `json:"certificate_serials,omitempty"`
 }
 
 // LoadCluster reads the cluster.json at path. It ignores fields that it does not know.
@@ -93,6 +96,16 @@ func (c *Cluster) AllNodes() iter.Seq2[Role, *Node] {
 			}
 		}
 	}
+}
+
+// FindNode returns the server or gateway with this ID, or nil.
+func (c *Cluster) FindNode(role Role, id model.ServerID) *Node {
+	for candidateRole, node := range c.AllNodes() {
+		if candidateRole == role && node.ID == id {
+			return node
+		}
+	}
+	return nil
 }
 
 // EditCluster applies edit to the cluster file at path and saves the result. Concurrent edits are

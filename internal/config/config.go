@@ -120,7 +120,7 @@ func Default() Config {
 		},
 		Limits: Limits{
 			ResponsesPerSecond:      200,
-			TCPConnections:          2048,
+			TCPConnections:          4096,
 			TCPConnectionsPerClient: 64,
 			TCPIdleTimeout:          Duration{10 * time.Second},
 		},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/pki"
 )
 
@@ -57,19 +58,29 @@ func RotateAdminCertificate(path string) (rotation Rotation, err error) {
 	return rotation, err
 }
 
-// RotateCertificate replaces the key and certificate in the credentials file at path. The old ones
-// stay valid.
-func RotateCertificate(cluster *config.Cluster, path string) (Rotation, error) {
-	old, err := pki.LoadCredentials(path)
+// RotateCertificate replaces the key and certificate in the file at credentialsPath, with the
+// authority of the cluster file at clusterPath. The old ones stay valid.
+func RotateCertificate(clusterPath, credentialsPath string) (Rotation, error) {
+	old, err := pki.LoadCredentials(credentialsPath)
 	if err != nil {
 		return Rotation{}, err
 	}
-	rotated, err := reissue(cluster, old)
+	var rotated *pki.Credentials
+	err = config.EditCluster(clusterPath, func(cluster *config.Cluster) (err error) {
+		if rotated, err = reissue(cluster, old); err != nil {
+			return fmt.Errorf("%s: %w", credentialsPath, err)
+		}
+		identity := rotated.Identity()
+		if gateway := cluster.FindNode(config.RoleGateway, model.ServerID(identity.ID)); gateway != nil && identity.Role == pki.RoleGateway {
+			gateway.Serials = append(gateway.Serials, identity.Serial)
+		}
+		return nil
+	})
 	if err != nil {
-		return Rotation{}, fmt.Errorf("%s: %w", path, err)
+		return Rotation{}, err
 	}
 	rotation := Rotation{Old: old.Identity(), New: rotated.Identity()}
-	return rotation, rotated.Save(path)
+	return rotation, rotated.Save(credentialsPath)
 }
 
 // reissue returns new credentials with the role, ID and hosts of old.

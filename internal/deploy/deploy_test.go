@@ -117,11 +117,11 @@ func TestCredentialsMustMatch(t *testing.T) {
 	if _, err := provisionText(t.Context(), t, fiveServers, directory); err != nil {
 		t.Fatal(err)
 	}
-	other, err := provisionText(t.Context(), t, fiveServers, t.TempDir())
-	if err != nil {
+	other := t.TempDir()
+	if _, err := provisionText(t.Context(), t, fiveServers, other); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := RotateCertificate(other, directory+"/node1/credentials.json"); err == nil || !strings.Contains(err.Error(), "another cluster") {
+	if _, err := RotateCertificate(other+"/cluster.json", directory+"/node1/credentials.json"); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("RotateCertificate error = %v, expected another cluster", err)
 	}
 	if err := os.Rename(directory+"/node1/credentials.json", directory+"/node2/credentials.json"); err != nil {
@@ -129,5 +129,17 @@ func TestCredentialsMustMatch(t *testing.T) {
 	}
 	if _, _, err := LoadProcess(directory + "/node2/config.toml"); err == nil || !strings.Contains(err.Error(), "belong to server 1, expected server 2") {
 		t.Errorf("LoadProcess error = %v, expected the credentials of server 1", err)
+	}
+}
+
+func TestDocumentedInventory(t *testing.T) {
+	page, err := os.ReadFile("../../docs/operations.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, text, _ := strings.Cut(string(page), "```toml")
+	text, _, _ = strings.Cut(text, "```")
+	if _, err := provisionText(t.Context(), t, text, t.TempDir()); err != nil {
+		t.Error(err)
 	}
 }

@@ -86,10 +86,13 @@ func Provision(ctx context.Context, inventory *Inventory, directory, clusterFile
 	if err := cmp.Or(group.Wait(), authority.Save(authorityPath), issueAdminCredentials(cluster, authority)); err != nil {
 		return nil, err
 	}
+	for _, planned := range processes {
+		planned.addTo(cluster)
+	}
 	return cluster, cluster.Save(clusterPath)
 }
 
-// createGenesis returns the first metadata, and the cluster file without its certificates.
+// createGenesis returns the first metadata, and the cluster file without its processes and certificates.
 func createGenesis(processes []*process, domains [model.GroupSize]string, plannedServers int) (*config.Cluster, *meta.State, error) {
 	key := meta.NewTSIGKey(AdminName, meta.Scope{})
 	tokenCredential, token := meta.NewAPIToken(AdminName, meta.Scope{})
@@ -100,7 +103,6 @@ func createGenesis(processes []*process, domains [model.GroupSize]string, planne
 		Credentials:    []meta.Credential{key, tokenCredential},
 	}
 	for _, planned := range processes {
-		planned.addTo(cluster)
 		if planned.config.Role == config.RoleServer {
 			genesis.Servers = append(genesis.Servers, planned.describeServer(domains))
 		}
@@ -162,6 +164,9 @@ func (p *process) write(directory string, authority *pki.Authority, state *meta.
 	credentials, err := authority.Issue(pki.Role(loaded.Role), loaded.ID, p.hosts...)
 	if err != nil {
 		return nil, err
+	}
+	if loaded.Role == config.RoleGateway {
+		p.node.Serials = []string{credentials.Identity().Serial}
 	}
 	return &loaded, cmp.Or(
 		credentials.Save(loaded.Credentials),

@@ -118,25 +118,23 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 
 // Restart starts a process, after killing it if it runs, and returns its new PID.
 func (c *Cluster) Restart(role config.Role, id model.ServerID) (int, error) {
-	for candidateRole, node := range c.File.AllNodes() {
-		if candidateRole != role || node.ID != id {
-			continue
-		}
-		c.Kill(role, id)
-		child, err := c.supervisor.Start(node.Command, node.Log, func(command *exec.Cmd) {
-			if c.options.PrepareCommand != nil {
-				c.options.PrepareCommand(role, id, command)
-			}
-		})
-		if err != nil {
-			return 0, err
-		}
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.children[processKey{role, id}] = child
-		return child.PID(), nil
+	node := c.File.FindNode(role, id)
+	if node == nil {
+		return 0, fmt.Errorf("the cluster has no %s %d", role, id)
 	}
-	return 0, fmt.Errorf("the cluster has no %s %d", role, id)
+	c.Kill(role, id)
+	child, err := c.supervisor.Start(node.Command, node.Log, func(command *exec.Cmd) {
+		if c.options.PrepareCommand != nil {
+			c.options.PrepareCommand(role, id, command)
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.children[processKey{role, id}] = child
+	return child.PID(), nil
 }
 
 // GetPID returns the PID of a process, or 0 if it is not running.

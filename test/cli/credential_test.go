@@ -3,7 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
-	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -76,10 +76,6 @@ func TestRotationUpdatesTheClusterFile(t *testing.T) {
 
 func TestCertificateRotation(t *testing.T) {
 	cluster := startExample(t)
-	oldFile, err := os.ReadFile(cluster.Path())
-	if err != nil {
-		t.Fatal(err)
-	}
 	rotate, revoke := []string{"cert", "rotate", "--admin"}, []string{"cert", "revoke"}
 	for _, process := range cluster.Processes() {
 		rotate = append(rotate, process.LoadConfig().Credentials)
@@ -97,9 +93,18 @@ func TestCertificateRotation(t *testing.T) {
 	cluster.WaitUntilHealthy()
 	cluster.Gateways[0].SetRecords("example.", "www.example. 60 A 192.0.2.2")
 	cluster.Nodes[0].ExpectAnswer("www.example.", dns.TypeA, "192.0.2.2")
-	oldPath := harness.WriteFile(t, "cluster.json", string(oldFile))
-	harness.WaitUntil(t, "every server rejects the old certificate", func() error {
-		if result := harness.Execute(t, "", "zone", "list", "--cluster", oldPath); !strings.Contains(result.Stderr, "connect to the cluster") {
+	waitUntilRejected(t, cluster.File)
+}
+
+// waitUntilRejected waits until no server accepts the credentials in file.
+func waitUntilRejected(t *testing.T, file *config.Cluster) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), config.ClusterFileName)
+	if err := file.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	harness.WaitUntil(t, "every server rejects the certificate", func() error {
+		if result := harness.Execute(t, "", "zone", "list", "--cluster", path); !strings.Contains(result.Stderr, "connect to the cluster") {
 			return fmt.Errorf("result is %+v", result)
 		}
 		return nil

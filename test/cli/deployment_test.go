@@ -134,6 +134,15 @@ func TestFleetChanges(t *testing.T) {
 	added.ExpectAnswer("www.example.", dns.TypeA, "192.0.2.2")
 	startLookups(t, gateway)()
 	stopLookups()
+
+	cluster.Run("cert", "rotate", gateway.LoadConfig().Credentials)
+	cluster.Run("node", "remove", "--gateway", "2")
+	revoked := *cluster.File
+	var err error
+	if revoked.Credentials, err = os.ReadFile(gateway.LoadConfig().Credentials); err != nil {
+		t.Fatal(err)
+	}
+	waitUntilRejected(t, &revoked)
 }
 
 func TestRollingUpgradeFailsNoLookup(t *testing.T) {

@@ -158,8 +158,8 @@ func (c *Cluster) StartProcess(configPath string) *Process {
 	} else {
 		process.Peer = loaded.Peer.String()
 		c.loadFile()
-		if i := slices.IndexFunc(c.File.Nodes, func(node config.Node) bool { return node.ID == process.ID }); i >= 0 {
-			process.FailureDomain = c.File.Nodes[i].FailureDomain
+		if node := c.File.FindNode(loaded.Role, process.ID); node != nil {
+			process.FailureDomain = node.FailureDomain
 		}
 		c.Nodes = append(c.Nodes, process)
 	}
