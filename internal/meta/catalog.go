@@ -2,9 +2,9 @@ package meta
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +20,10 @@ const (
 	followInterval = 30 * time.Second
 	// publishAttempts is the number of times that a shard is asked to apply a version.
 	publishAttempts = 3
+	// maxAttachmentSize bounds the commands that a publication carries to every data shard.
+	maxAttachmentSize = 16 << 10
+	// maxQueuedAttachments exceeds the number of shards of a server. Further ones are dropped.
+	maxQueuedAttachments = 64
 )
 
 // Source fetches metadata from other servers, for when the metadata group is unreachable.
@@ -50,6 +54,8 @@ type Catalog struct {
 	publishedVersion atomic.Uint64
 	// requestedVersion is the highest version that a caller of WaitForVersion has asked for.
 	requestedVersion atomic.Uint64
+	// attachments leads from DeliverAttachment to Follow.
+	attachments chan []byte
 
 	refreshes, limitedRefreshes, fetches, publications sharedRounds
 	counters                                           counters
@@ -60,7 +66,7 @@ func NewCatalog(store model.Store, cache *Cache, options Options) *Catalog {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	c := &Catalog{store: store, cache: cache, options: options}
+	c := &Catalog{store: store, cache: cache, options: options, attachments: make(chan []byte, maxQueuedAttachments)}
 	c.refreshes = sharedRounds{execute: c.readLatest, isDisabled: options.DisableSharing}
 	c.limitedRefreshes = sharedRounds{execute: c.readLatest, isDisabled: options.DisableSharing, interval: limitedRefreshInterval}
 	c.fetches = sharedRounds{execute: c.fetchRequested, isDisabled: options.DisableSharing}
@@ -94,6 +100,10 @@ func (c *Catalog) getStateAfter(err error) (*State, error) {
 
 func (c *Catalog) readLatest(ctx context.Context) error {
 	_, _, err := c.readLog(ctx)
+	if err != nil {
+		// A peer may know the outcome of a pending change, which spares the next caller this read.
+		_ = c.FetchFromPeers(ctx)
+	}
 	return err
 }
 
@@ -119,18 +129,7 @@ func (c *Catalog) fetchRequested(ctx context.Context) error {
 	if c.GetState().Version >= model.CatalogVersion(c.requestedVersion.Load()) {
 		return nil
 	}
-	return c.fetchLatest(ctx)
-}
-
-func (c *Catalog) fetchLatest(ctx context.Context) error {
-	readErr := c.readLatest(ctx)
-	if readErr == nil {
-		return nil
-	}
-	if err := c.FetchFromPeers(ctx); err != nil {
-		return errors.Join(readErr, err)
-	}
-	return nil
+	return c.readLatest(ctx)
 }
 
 // FetchFromPeers installs the cached State of another server, if it is newer. It needs neither the
@@ -148,15 +147,38 @@ func (c *Catalog) FetchFromPeers(ctx context.Context) error {
 	return err
 }
 
-// Follow refreshes the cache about twice a minute until ctx is done, so that an idle process learns
-// of new datagram secrets and revoked certificates. Lookups and updates do not depend on it.
+// DeliverAttachment takes the Data of a model.WritePublish that a local shard has applied. It holds
+// the published commands, so that a version which replies show can be fetched from servers while the
+// metadata group is unavailable. It does not block; Follow installs the commands.
+func (c *Catalog) DeliverAttachment(data []byte) {
+	select {
+	case c.attachments <- data:
+	default:
+		c.counters.skippedAttachments.Add(1)
+	}
+}
+
+// Follow installs delivered attachments until ctx is done. It also refreshes the cache about twice a
+// minute, so that an idle process learns of new datagram secrets and revoked certificates.
 func (c *Catalog) Follow(ctx context.Context) {
-	for c.store.Sleep(ctx, followInterval/2+rand.N(followInterval)) == nil { //nolint:gosec // Jitter.
-		fetchContext, cancel := context.WithTimeout(ctx, roundTimeout)
-		if c.fetchLatest(fetchContext) != nil {
-			c.counters.followFailures.Add(1)
+	var refresher sync.WaitGroup
+	defer refresher.Wait()
+	refresher.Go(func() {
+		for c.store.Sleep(ctx, followInterval/2+rand.N(followInterval)) == nil { //nolint:gosec // Jitter.
+			if _, err := c.Refresh(ctx); err != nil {
+				c.counters.followFailures.Add(1)
+			}
 		}
-		cancel()
+	})
+	for {
+		select {
+		case data := <-c.attachments:
+			if _, err := c.cache.InstallEncoded(data); err != nil {
+				c.counters.skippedAttachments.Add(1)
+			}
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
@@ -175,12 +197,15 @@ func (c *Catalog) Publish(ctx context.Context, version model.CatalogVersion) err
 }
 
 func (c *Catalog) publishCached(ctx context.Context) error {
-	version := c.GetState().Version
+	state := c.GetState()
+	version := state.Version
 	if c.IsPublished(version) {
 		return nil
 	}
 	c.counters.publications.Add(1)
-	if err := c.writeEveryShard(ctx, model.Write{Kind: model.WritePublish, CatalogVersion: version}); err != nil {
+	commands := state.listCommandsSince(max(state.PublishedVersion, model.CatalogVersion(c.publishedVersion.Load())))
+	write := model.Write{Kind: model.WritePublish, CatalogVersion: version, Data: encodeTagged(commandsFormat, commands)}
+	if err := c.writeEveryShard(ctx, write); err != nil {
 		return fmt.Errorf("publish catalog version %d: %w", version, err)
 	}
 	raiseVersion(&c.publishedVersion, version)

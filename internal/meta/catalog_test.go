@@ -395,3 +395,55 @@ func TestRefreshDoesNotJoinAnEarlierRead(t *testing.T) {
 		t.Fatalf("Refresh = %+v, %v, expected 2 zones", state, err)
 	}
 }
+
+func TestPublicationCarriesItsCommands(t *testing.T) {
+	f := newFixture(t)
+	server := meta.NewCache(f.genesis)
+	for index := range 200 {
+		// Like the command line, each process starts from a snapshot.
+		snapshot, err := meta.DecodeState(f.readState().Encode())
+		f.requireError(err, nil)
+		p := f.startProcess()
+		p.GetCache().Install(snapshot)
+		p.store.WriteHook = func(write model.Write) modeltest.Fault {
+			if write.Kind == model.WritePublish {
+				if state, err := server.InstallEncoded(write.Data); err != nil || state.Version != write.CatalogVersion {
+					t.Errorf("attachment of version %d: %v", write.CatalogVersion, err)
+				}
+			}
+			return modeltest.NoFault
+		}
+		f.requireError(f.createZone(p, fmt.Sprintf("z%d.", index), false), nil)
+	}
+}
+
+func TestReseed(t *testing.T) {
+	for _, isHeadLost := range []bool{false, true} {
+		f := newFixture(t)
+		server, crashed := f.startProcess(), f.startProcess()
+		for index := range 50 {
+			f.requireError(f.createZone(server, fmt.Sprintf("z%d.", index), false), nil)
+		}
+		crashAtPublication(crashed)
+		f.requireError(f.createZone(crashed, "pending.", false), model.ErrUnknownOutcome)
+		cached, err := server.Refresh(t.Context())
+		f.requireError(err, nil)
+		lost, err := f.startProcess().StageZone(t.Context(), f.parseName("lost."), false)
+		f.requireError(err, nil)
+		detector, items := f.startProcess(), f.store.ListItems(model.MetaZone)
+		lostKey := items[1].Key
+		if isHeadLost {
+			detector, lostKey = server, items[0].Key
+		}
+		f.store.Write(t.Context(), model.Write{Kind: model.WriteLoad, Items: []model.Item{{Key: lostKey}}})
+		f.requireError(f.createZone(detector, "refused.", false), meta.ErrLogLost)
+
+		f.requireError(server.Reseed(t.Context()), nil)
+		outdated := f.startProcess()
+		outdated.GetCache().Install(cached)
+		f.requireError(f.createZone(outdated, "new.", false), nil)
+		if state := f.readState(); state.CountZones() != 52 || state.FindZone(f.parseName("new.")).ID <= lost.ID {
+			t.Errorf("%d zones after the reseed, expected 52 and a new zone ID above %d", state.CountZones(), lost.ID)
+		}
+	}
+}

@@ -58,6 +58,8 @@ type snapshot struct {
 	Credentials    []*Credential
 	Rejections     []rejection
 	RejectionFloor model.CatalogVersion
+	// UnpublishedCommands lets a process that starts from the snapshot attach them to a publication.
+	UnpublishedCommands [][]byte
 }
 
 // commandRange is a contiguous part of the log.
@@ -73,13 +75,14 @@ func (r *commandRange) getNextVersion() model.CatalogVersion {
 // Encode returns the whole State, including its secrets.
 func (s *State) Encode() []byte {
 	return encodeTagged(snapshotFormat, &snapshot{
-		State:          *s,
-		Zones:          s.zones.listValues(),
-		Changes:        s.changes.listValues(),
-		DeletedZones:   s.deletedZones.listValues(),
-		Credentials:    s.credentials.listValues(),
-		Rejections:     s.rejections,
-		RejectionFloor: s.rejectionFloor,
+		State:               *s,
+		Zones:               s.zones.listValues(),
+		Changes:             s.changes.listValues(),
+		DeletedZones:        s.deletedZones.listValues(),
+		Credentials:         s.credentials.listValues(),
+		Rejections:          s.rejections,
+		RejectionFloor:      s.rejectionFloor,
+		UnpublishedCommands: s.listCommandsSince(s.PublishedVersion).Commands,
 	})
 }
 
@@ -113,6 +116,9 @@ func DecodeState(encoded []byte) (*State, error) {
 	tokens := slices.DeleteFunc(decoded.Credentials, func(credential *Credential) bool { return credential.Kind != APIToken })
 	state.tokensByHash = newTable(tokens, func(token *Credential) string { return string(token.Secret) })
 	state.rejections, state.rejectionFloor = decoded.Rejections, decoded.RejectionFloor
+	if model.CatalogVersion(len(decoded.UnpublishedCommands)) < state.Version {
+		state.recentCommands = decoded.UnpublishedCommands
+	}
 	return &state, nil
 }
 
@@ -128,6 +134,18 @@ func (s *State) EncodeSince(knownVersion model.CatalogVersion) []byte {
 	}
 	commands := s.recentCommands[len(s.recentCommands)-int(missingCount):]
 	return encodeTagged(commandsFormat, &commandRange{FirstVersion: knownVersion + 1, Commands: commands})
+}
+
+// listCommandsSince returns the newest commands after version, up to maxAttachmentSize bytes.
+func (s *State) listCommandsSince(version model.CatalogVersion) *commandRange {
+	commands := &commandRange{FirstVersion: s.Version + 1}
+	for start, size := len(s.recentCommands)-1, 0; start >= 0 && commands.FirstVersion > version+1; start-- {
+		if size += len(s.recentCommands[start]); size > maxAttachmentSize {
+			break
+		}
+		commands.FirstVersion, commands.Commands = commands.FirstVersion-1, s.recentCommands[start:]
+	}
+	return commands
 }
 
 // applyEncoded returns the State after an encoded snapshot or commandRange.

@@ -24,6 +24,9 @@ var (
 // ErrCorrupt means that stored or received metadata cannot be decoded by this version of the program.
 var ErrCorrupt = errors.New("metadata is corrupt or has an unsupported format")
 
+// ErrLogLost means that the metadata group has lost part of the log. Catalog.Reseed repairs it.
+var ErrLogLost = errors.New("the metadata group has lost part of its log: run `stripedns shard recover`")
+
 // errUnchanged is returned by a command whose effect is already part of the State.
 var errUnchanged = errors.New("already applied")
 

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -22,15 +23,13 @@ const (
 	compactionStride = 16
 )
 
-var (
-	errBlobDeleted = errors.New("a newer checkpoint replaced part of the metadata log")
-	errNotAppended = errors.New("the metadata group did not accept the command")
-)
+var errNotAppended = errors.New("the metadata group did not accept the command")
 
 // readLog performs a linearizable read of the log and installs the result.
 func (c *Catalog) readLog(ctx context.Context) (*State, *head, error) {
-	for {
+	for incompleteVersion := model.Index(0); ; {
 		c.counters.logReads.Add(1)
+		knownVersion := c.GetState().Version
 		results, err := c.store.Read(ctx, headKey)
 		if err != nil {
 			return nil, nil, fmt.Errorf("read the metadata group: %w", err)
@@ -39,13 +38,18 @@ func (c *Catalog) readLog(ctx context.Context) (*State, *head, error) {
 		if err != nil {
 			return nil, nil, err
 		}
+		if lastVersion := log.Tail.getNextVersion() - 1; lastVersion < knownVersion {
+			return nil, nil, fmt.Errorf("the log ends at version %d, but version %d is cached: %w", lastVersion, knownVersion, ErrLogLost)
+		}
 		state, err := c.replayLog(ctx, log)
 		if err == nil {
 			return c.cache.Install(state), log, nil
 		}
-		if !errors.Is(err, errBlobDeleted) || c.store.Sleep(ctx, pollInterval) != nil {
+		// A blob is deleted only after a checkpoint has changed the head.
+		if !errors.Is(err, ErrLogLost) || results[0].Version == incompleteVersion {
 			return nil, nil, err
 		}
+		incompleteVersion = results[0].Version
 	}
 }
 
@@ -82,7 +86,7 @@ func (c *Catalog) readBlobs(ctx context.Context, blobs []blob) ([][]byte, error)
 	values := make([][]byte, len(results))
 	for index, result := range results {
 		if result.Value == nil {
-			return nil, errBlobDeleted
+			return nil, ErrLogLost
 		}
 		values[index] = result.Value
 	}
@@ -147,21 +151,15 @@ func (c *Catalog) compactLog(ctx context.Context, state *State, log *head) {
 		return
 	}
 	operation := &headOperation{FirstVersion: log.Tail.FirstVersion}
-	chunks, lastVersion := [][]byte{tail}, log.Tail.getNextVersion()-1
 	var obsolete []blob
+	var err error
 	if len(log.Segments) >= maxSegmentCount || sumSizes(log.Segments) > max(sumSizes(log.Checkpoint), minCheckpointInterval) {
 		operation.IsCheckpoint, obsolete = true, slices.Concat(log.Checkpoint, log.Segments)
-		chunks, lastVersion = slices.Collect(slices.Chunk(state.Encode(), checkpointChunkSize)), state.Version
+		operation.Blobs, err = c.writeCheckpoint(ctx, state)
+	} else {
+		operation.Blobs, err = c.writeBlobs(ctx, [][]byte{tail}, log.Tail.getNextVersion()-1)
 	}
-	writes := make([]model.Write, len(chunks))
-	for index, chunk := range chunks {
-		key := model.Key(c.store.NewID())
-		binary.BigEndian.PutUint32(key[:], uint32(model.MetaZone))
-		operation.Blobs = append(operation.Blobs, blob{Key: key, Size: len(chunk), LastVersion: lastVersion})
-		writes[index] = model.Write{Kind: model.WriteCompareAndSwap, CatalogVersion: model.AnyCatalog, Key: key, Data: chunk}
-	}
-	if slices.ContainsFunc(c.store.Write(ctx, writes...), func(result model.WriteResult) bool { return result.Outcome != model.Applied }) {
-		c.deleteBlobs(ctx, operation.Blobs)
+	if err != nil {
 		return
 	}
 	if _, err := c.modifyHead(ctx, operation); err == nil {
@@ -169,6 +167,27 @@ func (c *Catalog) compactLog(ctx context.Context, state *State, log *head) {
 	} else if errors.Is(err, errNotAppended) {
 		c.deleteBlobs(ctx, operation.Blobs)
 	}
+}
+
+func (c *Catalog) writeCheckpoint(ctx context.Context, state *State) ([]blob, error) {
+	return c.writeBlobs(ctx, slices.Collect(slices.Chunk(state.Encode(), checkpointChunkSize)), state.Version)
+}
+
+func (c *Catalog) writeBlobs(ctx context.Context, values [][]byte, lastVersion model.CatalogVersion) ([]blob, error) {
+	blobs, writes := make([]blob, len(values)), make([]model.Write, len(values))
+	for index, value := range values {
+		key := model.Key(c.store.NewID())
+		binary.BigEndian.PutUint32(key[:], uint32(model.MetaZone))
+		blobs[index] = blob{Key: key, Size: len(value), LastVersion: lastVersion}
+		writes[index] = model.Write{Kind: model.WriteCompareAndSwap, CatalogVersion: model.AnyCatalog, Key: key, Data: value}
+	}
+	for _, result := range c.store.Write(ctx, writes...) {
+		if result.Outcome != model.Applied {
+			c.deleteBlobs(ctx, blobs)
+			return nil, fmt.Errorf("write to the metadata group: %w", cmp.Or(result.Err, ErrConflict))
+		}
+	}
+	return blobs, nil
 }
 
 func (c *Catalog) deleteBlobs(ctx context.Context, blobs []blob) {

@@ -7,7 +7,7 @@ import (
 )
 
 type counters struct {
-	logReads, commands, publications, peerFetches, followFailures atomic.Uint64
+	logReads, commands, publications, peerFetches, followFailures, skippedAttachments atomic.Uint64
 }
 
 // RegisterMetrics exposes the Catalog's counters and the cached version.
@@ -21,6 +21,7 @@ func (c *Catalog) RegisterMetrics(registerer prometheus.Registerer) {
 	registerCounter("stripedns_catalog_publications_total", "Rounds of writes to every data shard.", &c.counters.publications)
 	registerCounter("stripedns_catalog_peer_fetches_total", "Requests for another server's cached metadata.", &c.counters.peerFetches)
 	registerCounter("stripedns_catalog_follow_failures_total", "Background refreshes that failed.", &c.counters.followFailures)
+	registerCounter("stripedns_catalog_skipped_attachments_total", "Publications whose commands had to be fetched separately.", &c.counters.skippedAttachments)
 	registerer.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "stripedns_catalog_version", Help: "Version of the cached metadata."},
 		func() float64 { return float64(c.GetState().Version) }))
