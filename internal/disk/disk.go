@@ -31,7 +31,7 @@ type Options struct {
 	OnFailure func(error)
 }
 
-// Disk is a server's stored state. One goroutine may use it; its snapshots are concurrent.
+// Disk is a server's stored state. One goroutine may use it; Sync and its snapshots are concurrent.
 type Disk struct {
 	reader
 	*markerFile
@@ -105,13 +105,21 @@ func (d *Disk) Delete(key []byte) { _ = d.batch.Delete(key, nil) }
 func (d *Disk) DeleteRange(lower, upper []byte) { _ = d.batch.DeleteRange(lower, upper, nil) }
 
 // Commit implements shard.Disk.
-func (d *Disk) Commit(sync bool) error {
+func (d *Disk) Commit() error {
 	if d.batch.Empty() {
 		return nil
 	}
-	err := errors.Join(d.batch.Commit(&pebble.WriteOptions{Sync: sync}), d.batch.Close())
+	err := errors.Join(d.batch.Commit(pebble.NoSync), d.batch.Close())
 	d.batch = d.database.NewBatch()
 	return err
+}
+
+// Sync implements shard.Disk.
+func (d *Disk) Sync(marker shard.Marker) error {
+	if err := d.database.LogData(nil, pebble.Sync); err != nil {
+		return err
+	}
+	return d.writeMarker(marker)
 }
 
 // NewSnapshot implements shard.Disk.

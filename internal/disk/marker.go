@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/stripedns/stripedns/internal/shard"
 	"golang.org/x/sys/unix"
@@ -20,7 +21,12 @@ const (
 	markerSize  = len(markerMagic) + 8 + 8 + 4
 )
 
-type markerFile struct{ file *os.File }
+type markerFile struct {
+	file *os.File
+	// mutex orders the writes, and guards counter, the last one written.
+	mutex   sync.Mutex
+	counter uint64
+}
 
 func openMarker(path string) (*markerFile, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
@@ -37,7 +43,7 @@ func openMarker(path string) (*markerFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &markerFile{file}, nil
+	return &markerFile{file: file}, nil
 }
 
 func encodeMarker(marker shard.Marker) []byte {
@@ -60,8 +66,13 @@ func (m *markerFile) ReadMarker() (shard.Marker, error) {
 	return marker, nil
 }
 
-// WriteMarker implements shard.Disk.
-func (m *markerFile) WriteMarker(marker shard.Marker) error {
+func (m *markerFile) writeMarker(marker shard.Marker) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if marker.Counter < m.counter {
+		return nil
+	}
+	m.counter = marker.Counter
 	if _, err := m.file.WriteAt(encodeMarker(marker), 0); err != nil {
 		return err
 	}

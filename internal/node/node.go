@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +20,6 @@ const (
 	// maxQueuedTasks bounds the input of the loop. At the limit, Raft connections wait and write
 	// requests are dropped.
 	maxQueuedTasks = 4096
-	// maxBatchDuration ends the input of one flush, so that timers and syncs are not starved.
-	maxBatchDuration = 5 * time.Millisecond
 )
 
 // errStopped means that the storage loop has ended.
@@ -30,7 +27,7 @@ var errStopped = errors.New("the server is stopping")
 
 // Options configures a Node.
 type Options struct {
-	// Host is completed by the Node with Disk, Now and Random.
+	// Host is completed by the Node with Disk, StartSync, Now and Random.
 	Host shard.Options
 	// Disk is completed by the Node with OnFailure.
 	Disk disk.Options
@@ -109,6 +106,9 @@ func (n *Node) runHost(ctx context.Context, onFailure func(error)) (err error) {
 	options, start := n.options.Host, time.Now()
 	options.Disk, options.Random = opened, rand.New(rand.NewChaCha8(seed))
 	options.Now = func() time.Duration { return time.Since(start) }
+	syncs := newSyncWorker(opened)
+	defer syncs.stop()
+	options.StartSync = syncs.start
 	host, err := shard.Open(options)
 	if err != nil {
 		return err
@@ -116,40 +116,7 @@ func (n *Node) runHost(ctx context.Context, onFailure func(error)) (err error) {
 	defer host.Close()
 	n.host.Store(host)
 	n.logger.Info("loaded the data directory", "duration", time.Since(start).Round(time.Millisecond))
-	return n.loop(ctx, host, options.Now)
-}
-
-// loop is the group commit: whatever arrives during one flush shares the next.
-func (n *Node) loop(ctx context.Context, host *shard.Host, now func() time.Duration) error {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var purged *func(*shard.Host)
-	for {
-		if purge := n.purge.Load(); purge != purged {
-			(*purge)(host)
-			purged = purge
-		}
-		next, err := host.Flush()
-		n.leadsMetadata.Store(host.IsLeading(model.MetaShard))
-		if err != nil || ctx.Err() != nil {
-			return err
-		}
-		if delay := next - now(); delay <= 0 {
-			// Lookups go before the backlog.
-			runtime.Gosched()
-		} else if len(n.tasks) == 0 {
-			timer.Reset(delay)
-			select {
-			case task := <-n.tasks:
-				task(host)
-			case <-timer.C:
-			case <-ctx.Done():
-			}
-		}
-		for end := now() + maxBatchDuration; len(n.tasks) > 0 && now() < end; {
-			(<-n.tasks)(host)
-		}
-	}
+	return (&loop{Node: n, host: host, syncs: syncs, now: options.Now}).run(ctx)
 }
 
 // enqueue blocks while the queue is full.

@@ -66,7 +66,7 @@ func (r *replica) applyCommand(index model.Index, data []byte) {
 	if c.Pin != 0 && r.highestVersion <= index {
 		r.isUnsaved = true
 		r.save()
-		r.host.commit(false)
+		r.host.commit()
 		r.host.Pins.add(pinKey{r.shard, c.Pin}, r.host.disk.NewSnapshot(), r.host.state.CatalogFloor)
 	}
 }

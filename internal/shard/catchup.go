@@ -51,7 +51,7 @@ func (r *replica) sendChangesRequest() {
 	c := r.catchUp
 	// The log may have advanced Applied, and Striped with it, past a request that is being resent.
 	c.sentAt, c.request.After = r.host.now, max(c.request.After, r.Applied)
-	r.sendToMember(c.source, message{ChangesRequest: new(c.request)}, true)
+	r.sendToMember(c.source, message{ChangesRequest: new(c.request)})
 }
 
 func (r *replica) tickCatchUp() (isBusy bool) {
@@ -95,7 +95,7 @@ func (r *replica) handleChangesRequest(from RaftID, request *changesRequest) {
 		reply.Snapshot = r.encodeSnapshot()
 	}
 	r.host.Counters.CatchUpBytesSent.Add(uint64(len(reply.Records)))
-	r.sendToMember(from, message{Changes: reply}, true)
+	r.sendToMember(from, message{Changes: reply})
 }
 
 func isCorruptFullCopy(key model.Key, record model.Record) bool {

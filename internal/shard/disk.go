@@ -30,12 +30,13 @@ type Disk interface {
 	Delete(key []byte)
 	DeleteRange(lower, upper []byte)
 	// Commit applies the batch atomically.
-	Commit(sync bool) error
+	Commit() error
 	NewSnapshot() Snapshot
 	// ReadMarker returns the zero Marker if there is no valid one.
 	ReadMarker() (Marker, error)
-	// WriteMarker returns once the marker is durable.
-	WriteMarker(Marker) error
+	// Sync makes every committed batch durable, and then marker, unless a marker with a higher
+	// counter is. It may run concurrently with any method.
+	Sync(marker Marker) error
 }
 
 // Incarnation identifies a disk's history. It changes whenever the disk is found stale.

@@ -80,7 +80,7 @@ func (l *leader) sendFetches() {
 		return
 	}
 	for _, voter := range l.Membership.Voters {
-		l.host.sendImmediately(voter.Server, message{Shard: l.shard, Fetch: l.fetches.unsent})
+		l.host.send(voter.Server, message{Shard: l.shard, Fetch: l.fetches.unsent})
 	}
 	l.fetches.unsent = nil
 }
@@ -119,7 +119,7 @@ func (r *replica) handleFetch(from model.ServerID, requested rebuild.Packed) err
 	}
 	reply := &fetched{Slot: r.host.options.Slot}
 	flush := func() {
-		r.host.sendImmediately(from, message{Shard: r.shard, Fetched: reply})
+		r.host.send(from, message{Shard: r.shard, Fetched: reply})
 		reply = &fetched{Slot: reply.Slot}
 	}
 	for _, key := range keys {

@@ -131,7 +131,7 @@ func (r *replica) sendReport() {
 	if leaderID := RaftID(r.raft.BasicStatus().Lead); leaderID != 0 {
 		f.last = current
 		current.Echo, current.Wake, f.next = f.next.Echo, f.next.Wake, report{}
-		r.sendToMember(leaderID, message{Report: &current}, false)
+		r.sendToMember(leaderID, message{Report: &current})
 	}
 }
 

@@ -3,7 +3,7 @@
 // disks, and the replacement of holders.
 //
 // A Host has no goroutine, clock or socket. Its owner calls Receive and Submit as input arrives,
-// then Flush, which persists the work of all shards in one batch and sends what depends on it.
+// then Flush, which writes the work of all shards in one batch and sends the resulting messages.
 package shard
 
 import (
@@ -40,10 +40,8 @@ type Host struct {
 	// now is the time of the current call.
 	now      time.Duration
 	nextTick time.Duration
-	// outbox holds the messages that wait for the batch, immediate those that do not depend on it.
-	outbox, immediate map[model.ServerID][]message
-	// mustSync says that something in outbox depends on the batch.
-	mustSync bool
+	outbox   map[model.ServerID][]message
+	syncer   syncer
 	// err is the first disk error. After it the host neither sends nor acknowledges.
 	err error
 
@@ -96,34 +94,31 @@ func (h *Host) Submit(request *Request, reply func(*Response)) {
 	r.submit(&write{Request: request, reply: reply})
 }
 
-// Flush runs the timers that are due, commits the batch and sends the messages. It returns the
+// Flush runs the timers that are due, sends the messages and commits the batch. It returns the
 // time by which it must be called again, even without input. An error is final: the disk has
 // failed, and the host has stopped serving.
 func (h *Host) Flush() (next time.Duration, err error) {
 	h.now = h.options.Now()
+	hasMoreWork := false
 	if h.err == nil {
 		if h.now >= h.nextTick {
 			h.tick()
 		}
 		h.scanner.advance()
 		for _, r := range h.replicas {
-			r.prepare()
+			hasMoreWork = r.flush() || hasMoreWork
 		}
-		h.sendAll(h.immediate)
-		h.commit(h.mustSync)
+		h.sendOutbox()
+		h.commitAndStartSync()
 	}
-	if h.err != nil {
+	switch {
+	case h.err != nil:
 		h.Close()
 		return 0, h.err
+	case hasMoreWork:
+		return h.now, nil
 	}
-	next = min(h.nextTick, h.scanner.getDeadline())
-	for _, r := range h.replicas {
-		if r.finish() {
-			next = h.now
-		}
-	}
-	h.sendAll(h.outbox)
-	return next, nil
+	return min(h.nextTick, h.scanner.getDeadline()), nil
 }
 
 // Close stops serving and releases the tables and pins. It leaves the disk open.
@@ -157,49 +152,21 @@ func (h *Host) tick() {
 	}
 }
 
-// commit applies the batch. A synced one advances the disk counter, and then the marker.
-func (h *Host) commit(sync bool) {
-	if h.err != nil {
-		return
-	}
-	if !sync {
-		h.fail(h.disk.Commit(false))
-		return
-	}
-	state := h.state
-	state.Marker.Counter++
-	h.disk.Set([]byte{prefixServer}, encode(&state))
-	h.witness.save(h.disk)
-	if h.fail(h.disk.Commit(true)) || h.fail(h.disk.WriteMarker(state.Marker)) {
-		return
-	}
-	h.state, h.mustSync = state, false
-	h.Counters.Syncs.Add(1)
-	for _, r := range h.replicas {
-		r.durable = r.saved
-	}
-}
-
 // fail records a disk error, and reports whether there was one.
 func (h *Host) fail(err error) bool {
 	h.err = cmp.Or(h.err, err)
 	return err != nil
 }
 
-// send queues m until the batch is committed.
+// send queues m for the next flush. It must not depend on a write that is not durable yet.
 func (h *Host) send(to model.ServerID, m message) { h.outbox[to] = append(h.outbox[to], m) }
 
-// sendImmediately queues m, which must not depend on the batch, to leave before the commit.
-func (h *Host) sendImmediately(to model.ServerID, m message) {
-	h.immediate[to] = append(h.immediate[to], m)
-}
-
-func (h *Host) sendAll(queues map[model.ServerID][]message) {
-	if len(queues) == 0 {
+func (h *Host) sendOutbox() {
+	if len(h.outbox) == 0 {
 		return
 	}
-	for _, to := range slices.Sorted(maps.Keys(queues)) {
-		for messages := queues[to]; len(messages) > 0 && to != h.options.Server && h.err == nil; {
+	for _, to := range slices.Sorted(maps.Keys(h.outbox)) {
+		for messages := h.outbox[to]; len(messages) > 0 && to != h.options.Server && h.err == nil; {
 			count, size := 0, 0
 			for ; count < len(messages) && size < maxEnvelopeSize; count++ {
 				size += messages[count].getSize()
@@ -208,7 +175,7 @@ func (h *Host) sendAll(queues map[model.ServerID][]message) {
 			messages = messages[count:]
 		}
 	}
-	clear(queues)
+	clear(h.outbox)
 }
 
 func (h *Host) searchReplica(shard model.ShardID) (int, bool) {
@@ -237,7 +204,7 @@ func (h *Host) dropReplica(r *replica) {
 	h.disk.DeleteRange(makeRecordRange(r.shard, model.Key{}, model.MaxKey))
 	h.options.Tables.Drop(r.shard)
 	h.replicas = slices.DeleteFunc(h.replicas, func(other *replica) bool { return other == r })
-	h.mustSync = true
+	h.syncer.isRequested = true
 }
 
 // newNonce returns a random number that is not 0.

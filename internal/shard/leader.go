@@ -61,11 +61,7 @@ func newLeader(r *replica, term uint64) *leader {
 	now := r.host.now
 	r.logger.Debug("leading", "term", term)
 	r.host.Counters.Elections.Add(1)
-	// The term's empty entry is the last of the log, which the pending Ready holds.
 	firstIndex := r.log.getLastIndex()
-	if entries := r.ready.Entries; len(entries) > 0 {
-		firstIndex = model.Index(entries[len(entries)-1].GetIndex())
-	}
 	return &leader{
 		replica: r, writes: newWrites(), term: term, firstIndex: firstIndex, peers: map[RaftID]*peerProgress{},
 		activeAt: now, quickAt: now, settled: firstIndex, settling: firstIndex,
@@ -198,7 +194,7 @@ func (l *leader) sendNotices() {
 		if RaftID(id) != l.ID {
 			addressed := common
 			addressed.NeedsCatchUp = progress.State == tracker.StateSnapshot
-			l.sendToMember(RaftID(id), message{Notice: &addressed}, true)
+			l.sendToMember(RaftID(id), message{Notice: &addressed})
 		}
 	})
 }

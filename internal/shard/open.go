@@ -35,10 +35,10 @@ func Bootstrap(disk Disk, server model.ServerID, incarnation Incarnation, groups
 	}
 	state := serverState{Server: server, Marker: Marker{Incarnation: incarnation, Counter: 1}}
 	disk.Set([]byte{prefixServer}, encode(&state))
-	if err := disk.Commit(true); err != nil {
+	if err := disk.Commit(); err != nil {
 		return err
 	}
-	return disk.WriteMarker(state.Marker)
+	return disk.Sync(state.Marker)
 }
 
 // makeInitialState returns the state of a member of a new Raft group whose log starts after the
@@ -61,7 +61,7 @@ func Open(options Options) (*Host, error) {
 	h := &Host{
 		options: options, disk: options.Disk, now: options.Now(),
 		isZoneDead: func(model.ZoneID) bool { return false },
-		outbox:     map[model.ServerID][]message{}, immediate: map[model.ServerID][]message{},
+		outbox:     map[model.ServerID][]message{},
 	}
 	h.tuning = &h.options.Tuning
 	h.scanner = scanner{host: h, nextScrubAt: h.now + h.tuning.ScrubPause}
@@ -112,8 +112,9 @@ func (h *Host) checkMarker() error {
 		h.retireDisk("the disk marker is missing", 0)
 	case stored.Incarnation != marker.Incarnation || stored.Counter < marker.Counter:
 		h.retireDisk(fmt.Sprintf("the data directory has counter %d, its marker %d", stored.Counter, marker.Counter), marker.Counter)
-	case stored != marker:
-		return h.disk.WriteMarker(stored)
+	default:
+		h.syncer.synced = stored
+		return h.disk.Sync(stored)
 	}
 	return h.err
 }
@@ -128,7 +129,6 @@ func (h *Host) retireDisk(reason string, knownCounter uint64) {
 		r.save()
 	}
 	clear(h.outbox)
-	clear(h.immediate)
 	h.state.Marker = Marker{Incarnation: Incarnation(h.newNonce()), Counter: max(h.state.Marker.Counter, knownCounter)}
-	h.commit(true)
+	h.commitDurably()
 }

@@ -26,6 +26,9 @@ type Options struct {
 	Evaluate model.Evaluator
 	// Send hands payload to the network, which may lose, delay, duplicate or reorder it.
 	Send func(to model.ServerID, payload []byte)
+	// StartSync must run Disk.Sync(marker) without blocking the caller, and pass its result to
+	// Host.FinishSync.
+	StartSync func(marker Marker)
 	// Now returns the time since any fixed instant in the past. Safety does not depend on it.
 	Now    func() time.Duration
 	Random *rand.Rand

@@ -31,7 +31,7 @@ func (h *Host) Freeze(shard model.ShardID) (FrozenState, error) {
 	r.Phase = Frozen
 	r.retire(r.Membership)
 	r.save()
-	h.commit(true)
+	h.commitDurably()
 	return FrozenState{Applied: r.RetiredAt, HighestIndex: highestIndex, Epoch: r.Membership.Epoch, CatalogVersion: max(r.CatalogVersion, h.state.CatalogFloor)}, h.err
 }
 
@@ -67,7 +67,7 @@ func (h *Host) WriteFrozen(shard model.ShardID, packed rebuild.Packed) error {
 			r.putLocked(update.Key, update.Record)
 		}
 	})
-	h.commit(true)
+	h.commitDurably()
 	return h.err
 }
 
@@ -88,7 +88,7 @@ func (h *Host) Restart(shard model.ShardID, membership Membership, catalogVersio
 	r.requests.reset(r.LogStart)
 	r.saveDurably()
 	r.save()
-	h.commit(true)
+	h.commitDurably()
 	r.startRaft()
 	return h.err
 }

@@ -75,18 +75,20 @@ type replica struct {
 	// raft is nil without a Raft ID, and until the peers have confirmed the disk (witness.go).
 	raft *raft.RawNode
 	log  raftLog
-	// ready is the Ready between prepare and finish.
-	ready *raft.Ready
+	// held waits for syncs. requiredCounter is the sync that covers the last write that must be durable.
+	held            []heldMessage
+	requiredCounter uint64
 	// routes locates senders that are missing from Membership, because it lags.
 	routes map[RaftID]model.ServerID
 
 	isUnsaved      bool
 	announcedEpoch model.Epoch
-	// saved and durable are Applied as of the last batch and the last synced batch.
-	saved, durable model.Index
-	requests       requestHistory
-	barrier        readBarrier
-	isServing      bool
+	// saved, syncing and durable are Applied as of the last batch, the start of the last sync, and
+	// the last finished sync.
+	saved, syncing, durable model.Index
+	requests                requestHistory
+	barrier                 readBarrier
+	isServing               bool
 
 	follower follower
 	// leader is nil unless this member leads.
@@ -111,7 +113,7 @@ func newReplica(h *Host, shard model.ShardID) *replica {
 }
 
 func (r *replica) load() error {
-	r.saved, r.durable = r.Applied, r.Applied
+	r.saved, r.syncing, r.durable = r.Applied, r.Applied, r.Applied
 	entries, err := r.log.load()
 	if err != nil {
 		return err
@@ -137,7 +139,7 @@ func (r *replica) startRaft() {
 		ID: uint64(r.ID), Storage: &r.log, Applied: uint64(r.Applied), Logger: newRaftLogger(r.logger),
 		// Only leaders are ticked: elections run on this package's seeded timers (follower.go).
 		HeartbeatTick: 1, ElectionTick: 2 * ticksPerElection,
-		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true, AsyncStorageWrites: true,
 		MaxSizePerMsg: 256 << 10, MaxCommittedSizePerReady: 256 << 10, MaxInflightMsgs: 256, MaxInflightBytes: 1 << 20,
 	})
 	requireNoError(err)
@@ -157,12 +159,14 @@ func (r *replica) retire(known Membership) {
 	r.raft, r.catchUp, r.scan, r.joiner, r.follower = nil, nil, nil, joiner{}, follower{}
 	r.log.reset(0, 0)
 	r.requests.reset(0)
-	r.saved, r.durable, r.reducible, r.graceIndex = 0, 0, 0, 0
+	r.saved, r.syncing, r.durable, r.reducible, r.graceIndex, r.held = 0, 0, 0, 0, 0, nil
 	r.saveDurably()
 }
 
-// saveDurably makes the queued messages wait until the state is synced.
-func (r *replica) saveDurably() { r.isUnsaved, r.host.mustSync = true, true }
+func (r *replica) saveDurably() {
+	r.isUnsaved = true
+	r.requestSync()
+}
 
 func (r *replica) save() {
 	if r.isUnsaved {
@@ -253,114 +257,22 @@ func (r *replica) tick() (isBusy bool) {
 		isBusy = r.tickFollower()
 	}
 	r.log.truncate(r.requests.expire(r.host.now-r.host.tuning.Retention, r.Applied))
-	if r.durable < r.Applied {
+	if r.syncing < r.Applied {
 		// Striped waits for durable applies.
-		r.host.mustSync = true
+		r.host.syncer.isRequested = true
 	}
 	isBusy = r.tickBarrier() || isBusy
 	isBusy = r.tickCatchUp() || isBusy
 	return r.tickReduction() || isBusy || r.scan != nil
 }
 
-// prepare puts the replica's pending work into the host's batch and queues.
-func (r *replica) prepare() {
-	if r.raft != nil {
-		if r.leader != nil {
-			r.leader.propose()
-		}
-		if r.raft.HasReady() {
-			r.handleReady()
-		}
-		if r.leader != nil {
-			r.leader.acknowledge()
-			r.leader.sendNotices()
-		}
-		r.reduce()
-	}
-	r.save()
-	if onGroup := r.host.options.OnGroup; onGroup != nil && r.Membership.Epoch > r.announcedEpoch {
-		r.announcedEpoch = r.Membership.Epoch
-		onGroup(r.shard, r.Membership.GetGroup())
-	}
-}
-
-func (r *replica) handleReady() {
-	ready := r.raft.Ready()
-	r.ready = &ready
-	if ready.HardState != nil {
-		r.Term, r.Vote, r.Commit = ready.GetTerm(), RaftID(ready.GetVote()), model.Index(ready.GetCommit())
-		r.isUnsaved = true
-	}
-	r.host.mustSync = r.host.mustSync || ready.MustSync
-	r.updateRole()
-	if !raft.IsEmptySnap(ready.Snapshot) {
-		r.installSnapshot(ready.Snapshot)
-	}
-	r.log.store(ready.Entries)
-	for _, m := range ready.Messages {
-		r.sendRaftMessage(m)
-	}
-	for _, state := range ready.ReadStates {
-		r.barrier.handleReadState(state)
-	}
-	r.applyEntries(ready.CommittedEntries)
-}
-
-// finish runs after the batch is committed, and reports whether more work is ready.
-func (r *replica) finish() bool {
-	if r.raft == nil {
-		return false
-	}
-	if r.ready != nil {
-		r.raft.Advance(*r.ready)
-		r.ready = nil
-	}
-	if !r.Membership.hasMember(r.ID) {
-		r.logger.Info("replaced by another holder")
-		r.retire(r.Membership)
-		return true
-	}
-	r.sendReport()
-	return r.raft.HasReady() || r.hasReducible() || (r.leader != nil && r.leader.hasWork())
-}
-
-// updateRole starts or stops leading when Raft has.
-func (r *replica) updateRole() {
-	status := r.raft.BasicStatus()
-	isLeader := status.RaftState == raft.StateLeader
-	if r.leader != nil && (!isLeader || r.leader.term != status.GetTerm()) {
-		r.stopLeading()
-		r.startFollowing()
-	}
-	if isLeader && r.leader == nil {
-		r.leader, r.catchUp = newLeader(r, status.GetTerm()), nil
-	}
-}
-
-func (r *replica) sendRaftMessage(m *raftpb.Message) {
-	if m.GetType() == raftpb.MsgSnap {
-		r.wake()
-		return
-	}
-	encoded, err := proto.Marshal(m)
-	requireNoError(err)
-	// A leader's term was synced before it won, and it counts its own entries only once they are
-	// synced, so its followers can write in parallel with it.
-	isIndependent := m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat
-	r.sendToMember(RaftID(m.GetTo()), message{Raft: encoded}, isIndependent)
-}
-
-func (r *replica) sendToMember(to RaftID, m message, immediately bool) {
+func (r *replica) sendToMember(to RaftID, m message) {
 	server := r.findServer(to)
 	if server == 0 {
 		return
 	}
 	m.Shard, m.From, m.To = r.shard, r.ID, to
-	if immediately {
-		r.host.sendImmediately(server, m)
-	} else {
-		r.host.send(server, m)
-	}
+	r.host.send(server, m)
 }
 
 // findServer returns 0 for an unknown id.

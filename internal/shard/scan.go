@@ -42,7 +42,7 @@ func (r *replica) askSources(count int) {
 		if server := r.Membership.Voters[slot].Server; count > 0 && !s.asked[slot] && server != h.options.Server {
 			s.asked[slot] = true
 			r.missedPages[slot]++
-			h.sendImmediately(server, message{Shard: r.shard, PageRequest: new(s.request)})
+			h.send(server, message{Shard: r.shard, PageRequest: new(s.request)})
 			count--
 		}
 	}
@@ -65,7 +65,7 @@ func (r *replica) handlePageRequest(from model.ServerID, request *pageRequest) {
 	h := r.host
 	reply := &pageReply{Nonce: request.Nonce, Slot: h.options.Slot, RecordCount: r.table.Len()}
 	if r.raft != nil && r.Applied >= request.Base {
-		h.commit(false)
+		h.commit()
 		page, err := readLimitedPage(h.disk, r.shard, request.First, request.Last, rebuild.PageRecords, h.tuning.PageBytes)
 		if h.fail(err) {
 			return
@@ -74,7 +74,7 @@ func (r *replica) handlePageRequest(from model.ServerID, request *pageRequest) {
 		reply.Page = page
 		h.Counters.PageBytesSent.Add(uint64(len(page.Records)))
 	}
-	h.sendImmediately(from, message{Shard: r.shard, Page: reply})
+	h.send(from, message{Shard: r.shard, Page: reply})
 }
 
 func (r *replica) handlePage(reply *pageReply) {
@@ -156,7 +156,7 @@ func (r *replica) storeStripes(base model.Index, first, last model.Key, stripes 
 // The disk has checksums of its own.
 func (r *replica) reloadRange(first, last model.Key) (stored []model.KeyedRecord) {
 	h := r.host
-	h.commit(false)
+	h.commit()
 	h.fail(scanRecords(h.disk, r.shard, first, last, func(key model.Key, record model.Record) bool {
 		record.Data = bytes.Clone(record.Data)
 		stored = append(stored, model.KeyedRecord{Key: key, Record: record})

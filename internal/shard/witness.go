@@ -87,7 +87,7 @@ func (w *witness) save(disk Disk) {
 }
 
 func (h *Host) getOwnSighting() sighting {
-	return sighting{Server: h.state.Server, Incarnation: h.state.Marker.Incarnation, Run: h.witness.own.Run, Counter: h.state.Marker.Counter}
+	return sighting{Server: h.state.Server, Incarnation: h.syncer.synced.Incarnation, Run: h.witness.own.Run, Counter: h.syncer.synced.Counter}
 }
 
 // queryCounters asks the peers that have not answered, and lets the replicas start whose peers

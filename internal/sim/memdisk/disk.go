@@ -88,6 +88,7 @@ type Disk struct {
 	current, synced Image
 	unsynced        [][]change
 	batch           []change
+	syncedCount     int
 	generation      uint64
 }
 
@@ -123,7 +124,7 @@ func (d *Disk) DeleteRange(lower, upper []byte) {
 }
 
 // Commit implements shard.Disk.
-func (d *Disk) Commit(sync bool) error {
+func (d *Disk) Commit() error {
 	if len(d.batch) > 0 {
 		if err := d.reachStep(BeforeCommit); err != nil {
 			return err
@@ -131,22 +132,16 @@ func (d *Disk) Commit(sync bool) error {
 		d.current = d.current.applyBatch(d.batch)
 		d.unsynced, d.batch = append(d.unsynced, d.batch), nil
 	}
-	if !sync {
-		return nil
-	}
-	if err := d.reachStep(BeforeSync); err != nil {
-		return err
-	}
-	d.syncBatches(len(d.unsynced))
 	return nil
 }
 
-// syncBatches makes the first batchCount unsynced batches durable and forgets the others.
+// syncBatches makes the first batchCount unsynced batches durable.
 func (d *Disk) syncBatches(batchCount int) {
 	for _, batch := range d.unsynced[:batchCount] {
 		d.synced = d.synced.applyBatch(batch)
 	}
-	d.unsynced = nil
+	d.unsynced = d.unsynced[batchCount:]
+	d.syncedCount += batchCount
 	d.generation++
 }
 
@@ -156,12 +151,19 @@ func (d *Disk) NewSnapshot() shard.Snapshot { return slices.Clone(d.current) }
 // ReadMarker implements shard.Disk.
 func (d *Disk) ReadMarker() (shard.Marker, error) { return d.Marker, nil }
 
-// WriteMarker implements shard.Disk.
-func (d *Disk) WriteMarker(marker shard.Marker) error {
+// Sync implements shard.Disk. Batches that are committed while it blocks stay unsynced.
+func (d *Disk) Sync(marker shard.Marker) error {
+	committedCount := d.syncedCount + len(d.unsynced)
+	if err := d.reachStep(BeforeSync); err != nil {
+		return err
+	}
+	d.syncBatches(max(committedCount-d.syncedCount, 0))
 	if err := d.reachStep(BeforeMarker); err != nil {
 		return err
 	}
-	d.Marker = marker
+	if marker.Counter >= d.Marker.Counter {
+		d.Marker = marker
+	}
 	return d.reachStep(AfterMarker)
 }
 
@@ -174,7 +176,7 @@ func (d *Disk) IsSynced() bool { return len(d.unsynced) == 0 && len(d.batch) == 
 // Crash keeps the first keptCount unsynced batches, and drops the others and the open batch.
 func (d *Disk) Crash(keptCount int) {
 	d.syncBatches(keptCount)
-	d.current, d.batch = slices.Clone(d.synced), nil
+	d.current, d.batch, d.unsynced = slices.Clone(d.synced), nil, nil
 }
 
 // GetSynced returns what a power loss would leave. It is valid until the generation changes.

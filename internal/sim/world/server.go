@@ -21,8 +21,8 @@ const minFlushInterval = 10 * time.Microsecond
 // ErrDisk is the injected disk error.
 var ErrDisk = errors.New("injected disk error")
 
-// Server is a machine with a disk, and at most one process. Its host runs as a task that blocks in
-// the disk's syncs, while fragment reads are served from its tables.
+// Server is a machine with a disk, and at most one process. Its host and its syncs run as
+// tasks, while fragment reads are served from its tables.
 type Server struct {
 	ID   model.ServerID
 	Slot model.Slot
@@ -198,7 +198,7 @@ func (s *Server) runHost() {
 func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 	w := s.world
 	options := shard.Options{
-		Server: s.ID, Slot: s.Slot, Stale: s.isStale, Disk: &s.Disk, Tables: s.tables, Evaluate: w.Config.Evaluate, Send: s.sendToPeer,
+		Server: s.ID, Slot: s.Slot, Stale: s.isStale, Disk: &s.Disk, Tables: s.tables, Evaluate: w.Config.Evaluate, Send: s.sendToPeer, StartSync: s.startSync,
 		Now: getTime, Random: w.NewRandom(), Logger: slog.New(slog.DiscardHandler), Tuning: w.Config.Tuning,
 		GetLookupDelay:   func() time.Duration { return w.DrawDuration(time.Millisecond) },
 		OnCatalogVersion: func(model.CatalogVersion) {},
@@ -221,6 +221,13 @@ func (l logWriter) Write(line []byte) (int, error) {
 	_, text, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
 	l.server.world.Tracef("node %d: log %s", l.server.ID, text)
 	return len(line), nil
+}
+
+func (s *Server) startSync(marker shard.Marker) {
+	s.process.Go(func() {
+		err := s.Disk.Sync(marker)
+		s.Call(func(host *shard.Host) { host.FinishSync(marker, err) })
+	})
 }
 
 func (s *Server) handleDiskStep(step memdisk.Step) error {

@@ -1,0 +1,99 @@
+package shard
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// syncer is the group commit of a server. One sync is in flight at a time, outside the host's
+// loop, and covers the batches of all shards since the last. Only votes and the acknowledgements
+// of log entries wait for it, so a write meets one sync on its way, not one at every hop.
+type syncer struct {
+	// synced is the newest marker that is durable. The host's state holds the newest one written.
+	synced Marker
+	// isRequested says that something was written, since the last sync began, which must be durable.
+	isRequested bool
+}
+
+// heldMessage is a Raft message that vouches for a write, and waits until counter is synced.
+type heldMessage struct {
+	counter uint64
+	message *raftpb.Message
+}
+
+// commit applies the batch without waiting for it to be durable.
+func (h *Host) commit() {
+	if h.err == nil {
+		h.fail(h.disk.Commit())
+	}
+}
+
+// commitWithCounter commits the batch with the next disk counter.
+func (h *Host) commitWithCounter() {
+	h.state.Marker.Counter++
+	h.disk.Set([]byte{prefixServer}, encode(&h.state))
+	h.witness.save(h.disk)
+	h.commit()
+	h.syncer.isRequested = false
+	for _, r := range h.replicas {
+		r.syncing = r.saved
+	}
+}
+
+// commitAndStartSync commits the batch, and starts a sync if one is requested and none is running.
+func (h *Host) commitAndStartSync() {
+	if !h.syncer.isRequested || h.syncer.synced != h.state.Marker {
+		h.commit()
+		return
+	}
+	if h.commitWithCounter(); h.err == nil {
+		h.options.StartSync(h.state.Marker)
+	}
+}
+
+// commitDurably blocks until the batch is durable.
+func (h *Host) commitDurably() {
+	if h.commitWithCounter(); h.err == nil {
+		h.FinishSync(h.state.Marker, h.disk.Sync(h.state.Marker))
+	}
+}
+
+// FinishSync takes the result of the Disk.Sync that Options.StartSync asked for.
+func (h *Host) FinishSync(marker Marker, err error) {
+	if h.fail(err); h.err != nil || marker != h.state.Marker {
+		return
+	}
+	h.beginCall()
+	h.syncer.synced = marker
+	h.Counters.Syncs.Add(1)
+	for _, r := range h.replicas {
+		r.durable = r.syncing
+		r.releaseHeld()
+	}
+}
+
+// requestSync holds the replica's later votes and acknowledgements until its writes are durable.
+func (r *replica) requestSync() {
+	r.requiredCounter, r.host.syncer.isRequested = r.host.state.Marker.Counter+1, true
+}
+
+// hold delivers m once everything that the replica has written so far is durable.
+func (r *replica) hold(m *raftpb.Message) {
+	r.held = append(r.held, heldMessage{r.requiredCounter, m})
+	r.releaseHeld()
+}
+
+func (r *replica) releaseHeld() {
+	for len(r.held) > 0 && r.held[0].counter <= r.host.syncer.synced.Counter {
+		m := r.held[0].message
+		r.held[0].message, r.held = nil, r.held[1:]
+		r.deliver(m)
+	}
+}
+
+func (r *replica) deliver(m *raftpb.Message) {
+	if RaftID(m.GetTo()) == r.ID {
+		r.step(m)
+	} else {
+		r.sendRaftMessage(m)
+	}
+}
