@@ -79,15 +79,11 @@ func (p *peer) recordTimeout(sentAt Time) {
 	}
 }
 
-// getCost estimates the delay of a request. All healthy peers cost 0, so that jitter does not
-// decide the choice among them.
+// getCost estimates the delay of a request.
 func (p *peer) getCost(now Time, hedgeDelay time.Duration) time.Duration {
 	cost := p.roundTrip + hedgeDelay*time.Duration(p.lossRate*lossGain)/lossScale
 	if p.silentSince != 0 {
-		return cost + now - p.silentSince
-	}
-	if cost < hedgeDelay {
-		return 0
+		cost += now - p.silentSince
 	}
 	return cost
 }

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
@@ -21,11 +22,26 @@ type ranking struct {
 	healthy slotSet
 }
 
+// getHealthyLimit returns the cost below which a member is healthy. It is relative to the group's
+// fastest quorum, because the hedge delay rises with the latency of whichever members are in use.
+func (q *Reader) getHealthyLimit(costs [model.GroupSize]time.Duration) time.Duration {
+	if slices.Max(costs[:]) < minHedgeDelay {
+		return minHedgeDelay
+	}
+	slices.Sort(costs[:])
+	return min(q.hedge.delay, minHedgeDelay+2*costs[model.Quorum-1])
+}
+
+// rankMembers gives all healthy members cost 0, so that jitter does not decide among them.
 func (q *Reader) rankMembers(now Time, route *route) (rank ranking) {
 	for slot, p := range &route.peers {
-		cost := p.getCost(now, q.hedge.delay)
-		if cost == 0 {
-			p.unhealthySince = 0
+		rank.costs[slot] = p.getCost(now, q.hedge.delay)
+	}
+	healthyLimit := q.getHealthyLimit(rank.costs)
+	for slot, p := range &route.peers {
+		cost := rank.costs[slot]
+		if cost < healthyLimit && p.silentSince == 0 {
+			cost, p.unhealthySince = 0, 0
 		} else if p.unhealthySince == 0 {
 			p.unhealthySince = now
 		}

@@ -151,3 +151,15 @@ func TestServiceResumesAfterQuorumLoss(t *testing.T) {
 		t.Errorf("p99 from 200ms after the return = %v, expected at most 5ms", p99)
 	}
 }
+
+func TestGraduallySlowerMembersAreAvoided(t *testing.T) {
+	n := newTestNetwork(t, 5)
+	for delay := time.Duration(0); delay < 50*time.Millisecond; delay += time.Millisecond / 2 {
+		n.members[1].delay, n.members[2].delay = delay, delay
+		n.runLoad(5000, 40*time.Millisecond, 1<<20, nil)
+	}
+	n.runFor(time.Second)
+	if p99 := getP99(n.lookups); p99 > 5*time.Millisecond {
+		t.Errorf("p99 = %v, expected at most 5ms", p99)
+	}
+}
