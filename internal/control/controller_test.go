@@ -37,6 +37,8 @@ type fakeFleet struct {
 	memberships                  []shard.Membership
 	paused, flooded              map[model.ServerID]bool
 	moveCount, maxChangingShards int
+	// ignoredCount is the number of further Adopt requests that have no effect.
+	ignoredCount int
 }
 
 func runWithFleet(t *testing.T, serverCount int, test func(*fakeFleet)) {
@@ -101,6 +103,9 @@ func (f *fakeFleet) describeServer(server model.ServerID) (status noderpc.Status
 func (f *fakeFleet) Adopt(_ context.Context, server model.ServerID, request noderpc.AdoptRequest) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.ignoredCount--; f.ignoredCount >= 0 {
+		return nil
+	}
 	membership := &f.memberships[request.Shard]
 	if membership.IsChanging() {
 		f.Errorf("shard %d is adopted during another move", request.Shard)
@@ -160,6 +165,9 @@ func TestAddedServerTakesItsShare(t *testing.T) {
 		f.setFault(f.paused, true, 21)
 		f.requireSuccess(f.catalog.AddServer(f.Context(), meta.Server{ID: 21, Peer: "192.0.2.1:1"}))
 		f.requireMovesAfter(time.Minute, 0)
+		f.mutex.Lock()
+		f.ignoredCount = 6
+		f.mutex.Unlock()
 		f.setFault(f.paused, false, 21)
 		f.requireMovesAfter(5*time.Second, 4)
 		if status := f.getStatus(); status.Healthy || status.PendingMoveCount != 4 || *status.Rebuild.SecondsLeft != 24 || status.Servers[20].State != ServerRebuilding {

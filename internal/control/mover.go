@@ -57,10 +57,17 @@ func (m *mover) runStep(ctx context.Context, state *meta.State, now time.Time) e
 	}
 	s := takeSurvey(ctx, m.fleet, state)
 	m.surveyedAt, m.surveyedServers = now, state.Servers
+	if m.started == nil {
+		m.started = map[model.ShardID]startedMove{}
+	}
 	m.forgetFinishedMoves(s, now)
 	moves := s.planMoves(m.findDeadServers(s, now), m.started)
 	m.hasBacklog = len(moves)+len(m.started) > 0 || s.isWaitingForServer()
-	m.startMoves(ctx, s, m.selectMoves(s, moves), now)
+	for _, move := range m.selectMoves(s, moves) {
+		m.options.Logger.Info("moving a slot", "shard", move.Shard, "from", move.From, "to", move.To)
+		m.started[move.Shard] = startedMove{move, now}
+	}
+	m.requestAdoptions(ctx, s)
 	if groups := s.listNewGroups(); len(groups) > 0 {
 		return m.catalog.RecordGroups(ctx, groups)
 	}
@@ -155,22 +162,20 @@ func (m *mover) selectMoves(s *survey, moves []placement.Move) (selected []place
 	return selected
 }
 
-func (m *mover) startMoves(ctx context.Context, s *survey, moves []placement.Move, now time.Time) {
+// requestAdoptions asks each receiver that is not yet a member. The request is repeated because a
+// server ignores it while it holds an outdated replica of the shard, as after a long absence.
+func (m *mover) requestAdoptions(ctx context.Context, s *survey) {
 	ctx, cancel := context.WithTimeout(ctx, adoptTimeout)
 	defer cancel()
-	if m.started == nil {
-		m.started = map[model.ShardID]startedMove{}
-	}
 	var calls sync.WaitGroup
-	for _, move := range moves {
-		// A call that fails may have taken effect, so the move counts as started until joinTimeout.
-		m.started[move.Shard] = startedMove{move, now}
+	for id, move := range m.started {
+		view := &s.shards[id]
+		if view.hasMember(move.To) || view.membership.IsChanging() || s.reports[move.To] == nil || !s.reports[move.To].isAvailable() {
+			continue
+		}
 		calls.Go(func() {
-			logger := m.options.Logger.With("shard", move.Shard, "from", move.From, "to", move.To)
-			if err := m.fleet.Adopt(ctx, move.To, noderpc.AdoptRequest{Shard: move.Shard, Group: s.shards[move.Shard].group}); err != nil {
-				logger.Warn("cannot start moving a slot", "error", err)
-			} else {
-				logger.Info("moving a slot")
+			if err := m.fleet.Adopt(ctx, move.To, noderpc.AdoptRequest{Shard: id, Group: view.group}); err != nil {
+				m.options.Logger.Warn("cannot start moving a slot", "shard", id, "to", move.To, "error", err)
 			}
 		})
 	}
