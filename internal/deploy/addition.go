@@ -62,8 +62,10 @@ func Add(ctx context.Context, catalog *meta.Catalog, cluster *config.Cluster, ad
 func (a Addition) plan(state *meta.State, cluster *config.Cluster) (*process, error) {
 	owners, id := addressOwners{}, state.MaxServerID+1
 	for _, server := range state.Servers {
-		owners[server.HTTP] = fmt.Sprintf("server %d", server.ID)
-		owners[server.Peer] = owners[server.HTTP]
+		if server.ID != a.Replaces { // A reinstalled machine keeps its addresses.
+			owners[server.HTTP] = fmt.Sprintf("server %d", server.ID)
+			owners[server.Peer] = owners[server.HTTP]
+		}
 	}
 	if a.Role == config.RoleGateway {
 		id = 1

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 
 	"github.com/stripedns/stripedns/internal/config"
@@ -97,11 +98,11 @@ func (c *Cluster) provision(ctx context.Context) (*config.Cluster, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	inventory := &deploy.Inventory{Config: config.Default()}
-	inventory.Config.Limits.ExemptLoopback, inventory.Config.TLS.AllowPlaintext, inventory.Config.Pprof = true, true, true
-	if err := options.applySettings(&inventory.Config); err != nil {
+	template, err := options.newTemplate(runtime.GOMAXPROCS(0))
+	if err != nil {
 		return nil, err
 	}
+	inventory := &deploy.Inventory{Config: template}
 	var addresses []netip.AddrPort
 	allocate := func(processIndex, offset int) netip.AddrPort {
 		address := netip.AddrPortFrom(Loopback, uint16(options.BasePort+processIndex*PortsPerProcess+offset))

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/config"
@@ -23,6 +22,11 @@ const (
 	MaxNodeCount = 1000
 	// DefaultBasePort is the DNS port of the first server.
 	DefaultBasePort = 15300
+
+	// electionTimeoutPerServer is multiplied by the number of servers per core. With a shorter
+	// timeout, servers wait for a core for longer than it, and elections never end; see
+	// journal/dev-cluster.md.
+	electionTimeoutPerServer = 20 * time.Millisecond
 
 	pollInterval = 20 * time.Millisecond
 )
@@ -67,15 +71,22 @@ func (o *Options) validate() error {
 	return nil
 }
 
-// chooseThreadCount shares the cores among the processes. Each gets at least 2 threads, so that
-// work on its DNS port does not delay the fragment reads that it serves.
-func (o *Options) chooseThreadCount() int {
-	return cmp.Or(o.Threads, max(2, runtime.GOMAXPROCS(0)/o.NodeCount))
+// newTemplate returns the configuration that the processes of a new cluster share, on a machine
+// with coreCount cores.
+func (o *Options) newTemplate(coreCount int) (config.Config, error) {
+	template := config.Default()
+	template.Limits.ExemptLoopback, template.TLS.AllowPlaintext, template.Pprof = true, true, true
+	// With at least 2 threads, work on the DNS port does not delay the fragment reads that a server serves.
+	template.Threads = max(2, coreCount/o.NodeCount)
+	timeout := &template.Storage.ElectionTimeout.Duration
+	*timeout = max(*timeout, electionTimeoutPerServer*time.Duration(o.NodeCount/coreCount))
+	err := o.applySettings(&template)
+	return template, err
 }
 
-// applySettings sets the keys that the options control.
+// applySettings sets the keys that the options give explicitly.
 func (o *Options) applySettings(target *config.Config) error {
-	target.Threads = o.chooseThreadCount()
+	target.Threads = cmp.Or(o.Threads, target.Threads)
 	return target.ApplySettings(o.Settings)
 }
 

@@ -56,11 +56,6 @@ func (p *addressPlan) allocate() (dnsAddress, httpAddress, peerAddress string) {
 	return fmt.Sprint("127.0.0.1:", p.nextPort-3), fmt.Sprint("127.0.0.1:", p.nextPort-2), fmt.Sprint("127.0.0.1:", p.nextPort-1)
 }
 
-func (p *addressPlan) allocateFlags() []string {
-	dnsAddress, httpAddress, peerAddress := p.allocate()
-	return []string{"--dns", dnsAddress, "--http", httpAddress, "--peer", peerAddress}
-}
-
 // startDeployment runs `init` for 5 servers and a gateway, moves the result and starts it.
 func startDeployment(t *testing.T) (*harness.Cluster, *addressPlan) {
 	plan := &addressPlan{harness.ReservePorts(t, 32)}
@@ -102,7 +97,7 @@ func TestFleetChanges(t *testing.T) {
 	cluster, plan := startDeployment(t)
 	stopLookups := startLookups(t, cluster.Gateways[0])
 	addServer := func(directoryName string, arguments ...string) *harness.Process {
-		cluster.Run(append(arguments, plan.allocateFlags()...)...)
+		cluster.Run(arguments...)
 		return cluster.StartProcess(filepath.Join(cluster.Directory, directoryName, "config.toml"))
 	}
 	expectFailure(t, cluster.Execute("node", "add", "--address", "192.0.2.1", "--failure-domain", "rome"), 1, `expected one of ["paris"`)
@@ -110,7 +105,8 @@ func TestFleetChanges(t *testing.T) {
 	expectFailure(t, cluster.Execute("node", "drain", "1"), 1, "paris")
 	expectFailure(t, cluster.Execute("node", "remove", "99"), 1, "not found")
 
-	added := addServer("node6", "node", "add", "--failure-domain", "paris")
+	dnsAddress, httpAddress, peerAddress := plan.allocate()
+	added := addServer("node6", "node", "add", "--failure-domain", "paris", "--dns", dnsAddress, "--http", httpAddress, "--peer", peerAddress)
 	cluster.Run("node", "drain", "1")
 	expectEqual(t, "hosts on the drained server", countHeldHosts(cluster, cluster.Node(1)), 0)
 	expectEqual(t, "hosts on the added server", countHeldHosts(cluster, added), 20)
@@ -118,15 +114,16 @@ func TestFleetChanges(t *testing.T) {
 	cluster.Node(1).Kill()
 	cluster.WaitUntilHealthy()
 
-	cluster.Node(2).Kill()
-	replacement := addServer("node7", "node", "replace", "2")
+	dead := cluster.Node(2)
+	dead.Kill()
+	replacement := addServer("node7", "node", "replace", "2", "--dns", dead.DNS, "--http", dead.HTTP, "--peer", dead.Peer)
 	cluster.Run("node", "remove", "2")
 	cluster.WaitUntilHealthy()
 	expectEqual(t, "hosts on the replacement", countHeldHosts(cluster, replacement), 20)
 
 	// Every quorum now includes both new servers.
 	harness.KillAll(cluster.Node(3), cluster.Node(4))
-	dnsAddress, httpAddress, _ := plan.allocate()
+	dnsAddress, httpAddress, _ = plan.allocate()
 	cluster.Run("node", "add", "--gateway", "--dns", dnsAddress, "--http", httpAddress)
 	gateway := cluster.StartProcess(filepath.Join(cluster.Directory, "gateway2", "config.toml"))
 	gateway.WaitUntilAnswer("www.example.", dns.TypeA, "192.0.2.1")
