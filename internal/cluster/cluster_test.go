@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -158,6 +159,33 @@ func TestRoutesFollowANewEpochWithANewServer(t *testing.T) {
 	routes.UpdateGroup(1, original)
 	if group, _ := routes.GetGroup(1); group != moved {
 		t.Errorf("group after an older epoch = %v, expected %v", group, moved)
+	}
+}
+
+func TestOnlyAQuorumOfRefusalsRefreshesTheGroup(t *testing.T) {
+	c := newFakeCluster(t, 5)
+	routes := c.connect(t).Routes
+	moved := c.state.Groups[1]
+	moved.Epoch++
+	for _, s := range c.servers {
+		s.routes.UpdateGroup(1, moved)
+	}
+	routes.ReportStaleRoute(1, 1, 0)
+	routes.ReportStaleRoute(1, 2, 0)
+	if routes.silenceLimit.isBusy.Load() {
+		t.Error("2 refusals started a refresh")
+	}
+	routes.ReportStaleRoute(1, 3, 0)
+	waitUntil(t, "the new group is known", func() bool {
+		group, _ := routes.GetGroup(1)
+		return group == moved
+	})
+}
+
+func TestRepeatedFetchesAskTheSameFewServers(t *testing.T) {
+	routes := newFakeCluster(t, 30).connect(t).Routes
+	if first, second := routes.listStateSources(), routes.listStateSources(); !slices.Equal(first, second) || len(first) > 2*model.GroupSize {
+		t.Errorf("sources = %v, then %v, expected one list of at most %d", first, second, 2*model.GroupSize)
 	}
 }
 

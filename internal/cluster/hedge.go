@@ -10,19 +10,30 @@ import (
 )
 
 const (
-	// The delay before a further server is asked starts above a local TLS handshake and grows by half.
-	firstHedgeDelay = 20 * time.Millisecond
+	// commandHedgeDelay is a little above a local TLS handshake.
+	commandHedgeDelay = 20 * time.Millisecond
+	// backgroundHedgeDelay is longer, because a whole fleet refreshes at once when it is overloaded,
+	// and each further server costs a handshake.
+	backgroundHedgeDelay = 250 * time.Millisecond
 	// lastCallTimeout is how long the calls may take after the last has started.
 	lastCallTimeout = 5 * time.Second
 )
 
 var errNoUsableResponse = errors.New("no usable response")
 
-// callHedged calls targets in order, each after the previous one failed or was slow, and passes the
+// hedgedCall is one request that any of several servers can answer.
+type hedgedCall[Request, Response any] struct {
+	peer    *transport.Peer
+	method  transport.Method[Request, Response]
+	request Request
+	targets []transport.Target
+	// delay is how long the first target may take before the second is asked. It grows by half.
+	delay time.Duration
+}
+
+// run calls the targets in order, each after the previous one failed or was slow, and passes the
 // responses to accept, in the caller's goroutine, until that returns true.
-func callHedged[Request, Response any](ctx context.Context, peer *transport.Peer, targets []transport.Target,
-	method transport.Method[Request, Response], request Request, accept func(transport.Target, Response) bool,
-) error {
+func (c hedgedCall[Request, Response]) run(ctx context.Context, accept func(transport.Target, Response) bool) error {
 	type outcome struct {
 		target   transport.Target
 		response Response
@@ -30,17 +41,17 @@ func callHedged[Request, Response any](ctx context.Context, peer *transport.Peer
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcomes := make(chan outcome, len(targets))
-	lastErr, delay := errNoUsableResponse, firstHedgeDelay
-	for startedCount, finishedCount := 0, 0; finishedCount < len(targets); {
-		if startedCount < len(targets) {
+	outcomes := make(chan outcome, len(c.targets))
+	lastErr, delay := errNoUsableResponse, c.delay
+	for startedCount, finishedCount := 0, 0; finishedCount < len(c.targets); {
+		if startedCount < len(c.targets) {
 			go func(target transport.Target) {
-				response, err := transport.Call(ctx, peer, target, method, request)
+				response, err := transport.Call(ctx, c.peer, target, c.method, c.request)
 				outcomes <- outcome{target, response, err}
-			}(targets[startedCount])
+			}(c.targets[startedCount])
 			startedCount++
 		}
-		if startedCount == len(targets) {
+		if startedCount == len(c.targets) {
 			delay = lastCallTimeout
 		}
 		select {
@@ -52,10 +63,10 @@ func callHedged[Request, Response any](ctx context.Context, peer *transport.Peer
 				return nil
 			}
 		case <-time.After(delay):
-			if delay += delay / 2; startedCount == len(targets) {
-				return fmt.Errorf("%d of %d servers did not respond: %w", len(targets)-finishedCount, len(targets), context.DeadlineExceeded)
+			if delay += delay / 2; startedCount == len(c.targets) {
+				return fmt.Errorf("%d of %d servers did not respond: %w", len(c.targets)-finishedCount, len(c.targets), context.DeadlineExceeded)
 			}
 		}
 	}
-	return fmt.Errorf("asked %d servers: %w", len(targets), lastErr)
+	return fmt.Errorf("asked %d servers: %w", len(c.targets), lastErr)
 }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,13 @@ func (r *Routes) Serve() {
 	})
 }
 
+// groupRefresh is the refresh state of one shard.
+type groupRefresh struct {
+	limit refreshLimit
+	// refusingSlots is the bit set of the members that were not serving since the last refresh.
+	refusingSlots atomic.Uint32
+}
+
 // ReportStaleRoute refreshes the group of shard in the background; it is cheap to call often.
 // server replied with epoch; if epoch is 0 it is not serving the shard, and if server is 0 too the
 // group is silent.
@@ -47,25 +55,45 @@ func (r *Routes) ReportStaleRoute(shard model.ShardID, server model.ServerID, ep
 	group, ok := r.GetGroup(shard)
 	switch {
 	case !ok:
-	case epoch > group.Epoch:
-		if limit := &r.groupLimits[shard]; limit.tryAcquire() {
-			r.startRefresh(limit, groupRefreshInterval, func(ctx context.Context) error { return r.refreshGroup(ctx, shard, server, epoch) })
-		}
-	case epoch == 0 && r.silenceLimit.tryAcquire():
-		r.startRefresh(&r.silenceLimit, silenceRefreshInterval, func(ctx context.Context) error {
-			// If every member has left, or the datagram secret is stale, only the metadata helps.
-			r.maybeRefreshState(0)
-			return r.refreshGroup(ctx, shard, server, 0)
+	case epoch == 0:
+		r.handleUnavailable(shard, group, server)
+	case epoch > group.Epoch && r.refreshes[shard].limit.tryAcquire():
+		r.startRefresh(&r.refreshes[shard].limit, groupRefreshInterval, func(ctx context.Context) error {
+			return r.refreshGroup(ctx, shard, append([]model.ServerID{server}, group.Servers[:]...), epoch)
 		})
 	}
 }
 
-// refreshGroup asks server, then the known members, until one knows minEpoch.
-func (r *Routes) refreshGroup(ctx context.Context, shard model.ShardID, server model.ServerID, minEpoch model.Epoch) error {
-	known, _ := r.GetGroup(shard)
-	rand.Shuffle(model.GroupSize, func(i, j int) { known.Servers[i], known.Servers[j] = known.Servers[j], known.Servers[i] })
-	targets := r.appendTargets(r.appendTargets(nil, server), known.Servers[:]...)
-	return callHedged(ctx, r.peer, targets, getGroupMethod, shard, func(source transport.Target, group model.Group) bool {
+// handleUnavailable does nothing while a quorum may be serving, because any serving member shows a
+// new epoch by itself. It never connects to silent members: they are down or overloaded.
+func (r *Routes) handleUnavailable(shard model.ShardID, group model.Group, server model.ServerID) {
+	refusingSlots := &r.refreshes[shard].refusingSlots
+	if slot, isMember := group.FindSlot(server); isMember {
+		refusingSlots.Or(1 << slot)
+	}
+	if server != 0 && bits.OnesCount32(refusingSlots.Load()) <= model.GroupSize-model.Quorum || !r.silenceLimit.tryAcquire() {
+		return
+	}
+	r.startRefresh(&r.silenceLimit, silenceRefreshInterval, func(ctx context.Context) error {
+		// If every member is gone, or the datagram secret is stale, only the metadata helps.
+		r.maybeRefreshState(0)
+		var refusing []model.ServerID
+		for slots := refusingSlots.Swap(0); slots != 0; slots &= slots - 1 {
+			refusing = append(refusing, group.Servers[bits.TrailingZeros32(slots)])
+		}
+		if len(refusing) == 0 {
+			return nil
+		}
+		return r.refreshGroup(ctx, shard, []model.ServerID{refusing[rand.IntN(len(refusing))]}, 0)
+	})
+}
+
+// refreshGroup asks servers until one knows minEpoch.
+func (r *Routes) refreshGroup(ctx context.Context, shard model.ShardID, servers []model.ServerID, minEpoch model.Epoch) error {
+	call := hedgedCall[model.ShardID, model.Group]{
+		peer: r.peer, method: getGroupMethod, request: shard, targets: r.appendTargets(nil, servers...), delay: backgroundHedgeDelay,
+	}
+	return call.run(ctx, func(source transport.Target, group model.Group) bool {
 		r.UpdateGroup(shard, group)
 		for _, member := range group.Servers {
 			if member > r.cache.GetState().MaxServerID {

@@ -5,11 +5,13 @@ package cluster
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
@@ -30,11 +32,14 @@ type Routes struct {
 	addresses atomic.Pointer[map[model.ServerID]netip.AddrPort]
 	// stateSource is the server that last showed or supplied new metadata.
 	stateSource atomic.Uint32
+	// sourceOffset and createdAt select the other servers that are asked for metadata.
+	sourceOffset int
+	createdAt    time.Time
 	// appliedState is used only by applyState, which the cache serializes.
 	appliedState *meta.State
 
-	// groupLimits is indexed by shard.
-	groupLimits              []refreshLimit
+	// refreshes is indexed by shard.
+	refreshes                []groupRefresh
 	silenceLimit, stateLimit refreshLimit
 	// ctx ends at Close.
 	ctx    context.Context
@@ -50,8 +55,9 @@ func NewRoutes(peer *transport.Peer, cache *meta.Cache, seeds []netip.AddrPort, 
 	groupCount := len(cache.GetState().Groups)
 	r := &Routes{
 		peer: peer, cache: cache, logger: logger, seeds: seeds,
-		groups:      make([]atomic.Pointer[model.Group], groupCount),
-		groupLimits: make([]refreshLimit, groupCount),
+		groups:       make([]atomic.Pointer[model.Group], groupCount),
+		refreshes:    make([]groupRefresh, groupCount),
+		sourceOffset: rand.IntN(1 << 30), createdAt: time.Now(),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	cache.Subscribe(r.applyState)

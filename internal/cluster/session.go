@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 
 	"github.com/stripedns/stripedns/internal/lookup"
@@ -66,7 +67,11 @@ func Connect(ctx context.Context, credentials *pki.Credentials, seeds []netip.Ad
 		return nil, errors.New("connect to the cluster: no server address")
 	}
 	peer := transport.NewPeer(credentials, logger)
-	encoded, _, err := fetchNewestState(ctx, peer, shuffleSeeds(seeds), 0, 0)
+	call := stateCall{peer: peer, method: fetchStateMethod, delay: commandHedgeDelay}
+	for _, index := range rand.Perm(len(seeds)) {
+		call.targets = append(call.targets, transport.Target{Address: seeds[index]})
+	}
+	encoded, _, err := fetchNewestState(ctx, call, 0)
 	var state *meta.State
 	if err == nil {
 		state, err = meta.DecodeState(encoded)

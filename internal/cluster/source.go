@@ -2,19 +2,21 @@ package cluster
 
 import (
 	"context"
-	"math/rand/v2"
-	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/transport"
 )
 
-// maxSampledTargets bounds how many servers, and how many seeds, one fetch asks.
-const maxSampledTargets = 12
+// stateSourcePeriod is how long a process keeps asking the same servers for metadata. Repeated
+// fetches then reuse their connections, and still reach other servers in the end.
+const stateSourcePeriod = time.Minute
 
 // fetchStateMethod returns what the caller, at the given version, lacks of the server's metadata.
 var fetchStateMethod = transport.Method[model.CatalogVersion, encodedState]{Name: "cluster.FetchState"}
+
+type stateCall = hedgedCall[model.CatalogVersion, encodedState]
 
 type encodedState struct {
 	Version model.CatalogVersion
@@ -27,28 +29,37 @@ func (r *Routes) PreferStateSource(server model.ServerID) { r.stateSource.Store(
 
 // FetchState implements meta.Source. If no server has minimumVersion it returns the newest found.
 func (r *Routes) FetchState(ctx context.Context, knownVersion, minimumVersion model.CatalogVersion) ([]byte, error) {
-	targets := r.appendTargets(nil, model.ServerID(r.stateSource.Load()))
-	seeds, servers := shuffleSeeds(r.seeds), r.cache.GetState().Servers
-	seeds = seeds[:min(len(seeds), maxSampledTargets)]
-	for _, index := range rand.Perm(len(servers))[:min(len(servers), maxSampledTargets)] {
-		// Seeds alternate with known servers, since either list may be wholly outdated.
-		if targets = r.appendTargets(targets, servers[index].ID); len(seeds) > 0 {
-			targets, seeds = append(targets, seeds[0]), seeds[1:]
-		}
-	}
-	// A server's own copy is what it is trying to replace.
-	targets = slices.DeleteFunc(append(targets, seeds...), r.peer.IsLocal)
-	newest, source, err := fetchNewestState(ctx, r.peer, targets, knownVersion, minimumVersion)
+	call := stateCall{peer: r.peer, method: fetchStateMethod, request: knownVersion, targets: r.listStateSources(), delay: backgroundHedgeDelay}
+	newest, source, err := fetchNewestState(ctx, call, minimumVersion)
 	if err == nil {
 		r.PreferStateSource(source.ID)
 	}
 	return newest, err
 }
 
-func fetchNewestState(ctx context.Context, peer *transport.Peer, targets []transport.Target, knownVersion, minimumVersion model.CatalogVersion) ([]byte, transport.Target, error) {
+// listStateSources returns the preferred server, the members of one group, which span the failure
+// domains, and as many seeds, in case the known servers are all gone.
+func (r *Routes) listStateSources() []transport.Target {
+	offset := r.sourceOffset + int(time.Since(r.createdAt)/stateSourcePeriod)
+	group, _ := r.GetGroup(model.ShardID(offset % len(r.groups)))
+	targets := r.appendTargets(nil, model.ServerID(r.stateSource.Load()))
+	for i := range model.GroupSize {
+		targets = r.appendTargets(targets, group.Servers[(offset+i)%model.GroupSize])
+	}
+	for i := range min(len(r.seeds), model.GroupSize) {
+		seed := r.seeds[(offset+i)%len(r.seeds)]
+		if !slices.ContainsFunc(targets, func(target transport.Target) bool { return target.Address == seed }) {
+			targets = append(targets, transport.Target{Address: seed})
+		}
+	}
+	// A server's own copy is what it is trying to replace.
+	return slices.DeleteFunc(targets, r.peer.IsLocal)
+}
+
+func fetchNewestState(ctx context.Context, call stateCall, minimumVersion model.CatalogVersion) ([]byte, transport.Target, error) {
 	var newest *encodedState
 	var source transport.Target
-	err := callHedged(ctx, peer, targets, fetchStateMethod, knownVersion, func(target transport.Target, state encodedState) bool {
+	err := call.run(ctx, func(target transport.Target, state encodedState) bool {
 		if newest == nil || state.Version > newest.Version {
 			newest, source = &state, target
 		}
@@ -66,14 +77,6 @@ func (r *Routes) appendTargets(targets []transport.Target, servers ...model.Serv
 		if target, ok := r.GetTarget(server); ok && !slices.Contains(targets, target) {
 			targets = append(targets, target)
 		}
-	}
-	return targets
-}
-
-// shuffleSeeds returns the seeds in random order.
-func shuffleSeeds(seeds []netip.AddrPort) (targets []transport.Target) {
-	for _, index := range rand.Perm(len(seeds)) {
-		targets = append(targets, transport.Target{Address: seeds[index]})
 	}
 	return targets
 }
