@@ -54,7 +54,8 @@ const (
 	WriteCompareAndSwap
 	// WriteLoad stores Items unconditionally. They must all belong to Shard.
 	WriteLoad
-	// WritePublish raises the catalog version of Shard to CatalogVersion.
+	// WritePublish raises the catalog version of Shard to CatalogVersion. Data, the metadata
+	// commands that lead to that version, is handed to the server of each member.
 	WritePublish
 	// WritePin makes the members of Shard keep their present state readable under Pin.
 	WritePin

@@ -53,6 +53,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 			Server: id, Slot: entry.Domain, Peers: listPeers(state, id), Stale: options.Stale,
 			Tables: p.tables, Evaluate: update.Evaluate, Send: s.send, Logger: p.logger, Tuning: p.getTuning(),
 			GetLookupDelay: responder.GetQueueDelay, OnCatalogVersion: s.noteCatalogVersion, OnGroup: p.session.Routes.UpdateGroup,
+			OnAttachment: p.session.Catalog.DeliverAttachment,
 		},
 		Disk: disk.Options{
 			DataDirectory: p.config.DataDir, MarkerPath: p.config.MarkerPath(), MemoryBytes: p.config.Storage.CacheMiB << 20, Logger: p.logger,

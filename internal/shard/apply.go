@@ -20,6 +20,8 @@ type command struct {
 	Pin model.PinID
 	// Fence is that of the Request.
 	Fence model.Index
+	// Attachment is the Data of a model.WritePublish.
+	Attachment []byte
 }
 
 func (r *replica) applyEntries(entries []*raftpb.Entry) {
@@ -53,6 +55,9 @@ func (r *replica) applyCommand(index model.Index, data []byte) {
 		}
 	}
 	hasNewCatalog := c.Result.CatalogVersion > r.CatalogVersion
+	if deliver := r.host.options.OnAttachment; deliver != nil && len(c.Attachment) > 0 {
+		deliver(c.Attachment)
+	}
 	values = r.keepLive(values)
 	r.changeTable(func() {
 		r.putNewerLocked(values)

@@ -37,6 +37,8 @@ type Options struct {
 	GetLookupDelay func() time.Duration
 	// OnCatalogVersion is called when a shard applies a newer catalog version. It must not block.
 	OnCatalogVersion func(model.CatalogVersion)
+	// OnAttachment, unless nil, receives the Data of each applied model.WritePublish. It must not block.
+	OnAttachment func([]byte)
 	// OnGroup, unless nil, is called when a replica learns of a newer epoch. It must not block.
 	OnGroup func(model.ShardID, model.Group)
 

@@ -169,6 +169,7 @@ func (l *leader) admit(w *write, index model.Index) *command {
 		}
 	case model.WritePublish:
 		l.proposedCatalog = max(l.proposedCatalog, w.Write.CatalogVersion)
+		c.Attachment = w.Write.Data
 	case model.WritePin:
 		c.Pin = w.Write.Pin
 	}

@@ -182,3 +182,14 @@ func FuzzEvaluate(f *testing.F) {
 		}
 	})
 }
+
+// TestUpdateWaitsForAPendingChange would otherwise write to a zone that the change then discards.
+func TestUpdateWaitsForAPendingChange(t *testing.T) {
+	f := newFixture(t)
+	crashed, front := f.startFrontEnd(), f.startFrontEnd()
+	crashAtWrite(crashed, 2+f.admin.GetState().ShardCount, modeltest.LoseRequest)
+	if err := crashed.catalog.DeleteZone(t.Context(), f.apex); !errors.Is(err, model.ErrUnknownOutcome) {
+		t.Fatalf("error = %v, expected an unknown outcome", err)
+	}
+	f.requireRCode(front, dns.RcodeNotAuth, setText("1", "a")...)
+}
