@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -21,12 +20,12 @@ const (
 
 func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
 
-// acceptConnections returns when the listener's deadline passes.
-func (s *Server) acceptConnections(listener *net.TCPListener) {
+// acceptConnections returns nil when the listener's deadline passes.
+func (s *Server) acceptConnections(listener *net.TCPListener, yielder *yielder) error {
 	for index := 0; ; index++ {
 		conn, err := listener.AcceptTCP()
 		if isTimeout(err) || errors.Is(err, net.ErrClosed) {
-			return
+			return nil
 		}
 		if err != nil {
 			s.counters.closedConnections[closeAcceptError].Add(1)
@@ -43,7 +42,7 @@ func (s *Server) acceptConnections(listener *net.TCPListener) {
 				connection.serve()
 			}()
 		}
-		runtime.Gosched() // A flood of connections must not hold the processor.
+		yielder.yieldIfDue(time.Now())
 	}
 }
 

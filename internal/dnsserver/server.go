@@ -17,11 +17,11 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -168,21 +168,21 @@ func (s *Server) BeginDrain() { s.isDraining.Store(true) }
 // Run serves until ctx is done or a socket fails. It then takes no more requests, waits up to
 // 3 seconds for those in progress, and closes the server. The Backend must work until it returns.
 func (s *Server) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	var listeners sync.WaitGroup
-	var failure error
-	var failOnce sync.Once
-	for _, listener := range s.udpListeners {
-		listeners.Go(func() {
-			if err := listener.serve(); err != nil {
-				failOnce.Do(func() { failure = err })
-				cancel(err)
+	listeners, ctx := errgroup.WithContext(ctx)
+	startListener := func(serve func(*yielder) error) {
+		listeners.Go(func() error {
+			yielder, err := newYielder()
+			if err != nil {
+				return err
 			}
+			return errors.Join(serve(yielder), yielder.Close())
 		})
 	}
+	for _, listener := range s.udpListeners {
+		startListener(listener.serve)
+	}
 	for _, listener := range s.tcpListeners {
-		listeners.Go(func() { s.acceptConnections(listener) })
+		startListener(func(yielder *yielder) error { return s.acceptConnections(listener, yielder) })
 	}
 	<-ctx.Done()
 	s.BeginDrain()
@@ -192,7 +192,7 @@ func (s *Server) Run(ctx context.Context) error {
 	for _, listener := range s.udpListeners {
 		_ = listener.conn.SetReadDeadline(time.Now())
 	}
-	listeners.Wait()
+	failure := listeners.Wait()
 	s.connections.forEach((*tcpConnection).stopReading)
 	s.waitUntilIdle()
 	return errors.Join(failure, s.close())

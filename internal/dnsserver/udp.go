@@ -50,7 +50,7 @@ func listenUDP(owner *worker, address netip.AddrPort) (*udpListener, error) {
 }
 
 // serve returns nil when the read deadline ends it.
-func (l *udpListener) serve() error {
+func (l *udpListener) serve(yielder *yielder) error {
 	reader := l.conn.NewReader(udpBatchSize, maxConfiguredUDPSize)
 	for {
 		l.worker.driver.Lane.WaitForCapacity()
@@ -61,7 +61,9 @@ func (l *udpListener) serve() error {
 		if err != nil {
 			return fmt.Errorf("receive on %s: %w", l.conn.LocalAddress(), err)
 		}
-		l.handleBatch(messages)
+		if l.handleBatch(messages); reader.IsBacklogged() {
+			yielder.yieldIfDue(time.Now())
+		}
 	}
 }
 

@@ -1,0 +1,68 @@
+package dnsserver
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// yieldInterval is the longest that a busy listener delays the other sockets of the process.
+const yieldInterval = 500 * time.Microsecond
+
+// yielder lets one goroutine that always has work give way to those that wait for the network.
+//
+// The Go runtime polls the network when no goroutine is runnable, or else every 10 ms, and
+// runtime.Gosched leaves the caller runnable. So the caller waits for an event that it has just
+// signalled: the poll that delivers it also wakes the peer port and the Raft streams.
+type yielder struct {
+	event *os.File
+	raw   syscall.RawConn
+	// busySince is when the caller last blocked.
+	busySince   time.Time
+	isSignalled bool
+	// onPoll is bound once, because a method value allocates.
+	onPoll func(fd uintptr) bool
+}
+
+func newYielder() (*yielder, error) {
+	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	y := &yielder{event: os.NewFile(uintptr(fd), "eventfd")}
+	y.onPoll = y.signalOnce
+	if y.raw, err = y.event.SyscallConn(); err != nil {
+		return nil, errors.Join(err, y.event.Close())
+	}
+	return y, nil
+}
+
+// yieldIfDue yields if the last yield was at least yieldInterval ago.
+func (y *yielder) yieldIfDue(now time.Time) {
+	if now.Sub(y.busySince) >= yieldInterval {
+		y.isSignalled = false
+		_ = y.raw.Read(y.onPoll) // It fails only after Close.
+		y.busySince = time.Now()
+	}
+}
+
+// signalOnce makes its first call wait. Each write to an eventfd is a new edge for the poller, and
+// the 64-bit counter cannot fill, so it is never read.
+func (y *yielder) signalOnce(fd uintptr) (isDone bool) {
+	if y.isSignalled {
+		return true
+	}
+	var increment [8]byte
+	binary.NativeEndian.PutUint64(increment[:], 1)
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&increment)), uintptr(len(increment)))
+	y.isSignalled = true
+	return errno != 0
+}
+
+// Close releases the event.
+func (y *yielder) Close() error { return y.event.Close() }
