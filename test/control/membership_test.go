@@ -1,0 +1,116 @@
+package control_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/control"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/test/harness"
+)
+
+const fillerCount = 2000
+
+// startNewServer runs a `node add` or `node replace` command and starts the server.
+func startNewServer(t *testing.T, cluster *harness.Cluster, arguments ...string) *harness.Process {
+	t.Helper()
+	port, directory := harness.ReservePorts(t, 3), t.TempDir()
+	for index, flag := range []string{"--dns", "--http", "--peer"} {
+		arguments = append(arguments, flag, fmt.Sprintf("127.0.0.1:%d", port+index))
+	}
+	cluster.Run(append(arguments, "--dir", directory)...)
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "config.toml"))
+	if err != nil || len(paths) != 1 {
+		t.Fatalf("configuration files = %v, %v", paths, err)
+	}
+	return cluster.StartProcess(paths[0])
+}
+
+func waitForShardCount(t *testing.T, cluster *harness.Cluster, server model.ServerID, minimum, maximum int) {
+	t.Helper()
+	start := time.Now()
+	harness.WaitUntil(t, "the slots have moved", func() error {
+		status := getStatus(t, cluster)
+		var described control.ServerStatus
+		for _, candidate := range status.Servers {
+			if candidate.ID == server {
+				described = candidate
+			}
+		}
+		if !status.Healthy || described.ShardCount < minimum || described.ShardCount > maximum {
+			return fmt.Errorf("server %d is %+v; %d moves due; unhealthy: %+v", server, described, status.PendingMoveCount, status.UnhealthyShards)
+		}
+		return nil
+	})
+	t.Logf("server %d has %d to %d shards after %v", server, minimum, maximum, time.Since(start))
+}
+
+func checkFillers(process *harness.Process) {
+	for index := range fillerCount {
+		process.ExpectAnswer(fmt.Sprintf("filler%d.%s", index, origin), dns.TypeTXT, fmt.Sprintf(`"%d"`, index))
+	}
+}
+
+func TestAddDrainAndRemoveUnderLoad(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Zones: []string{makeCounterZone(fillerCount)}})
+	load := startCounterLoad(t, cluster.Processes()[1:])
+	added := startNewServer(t, cluster, "node", "add", "--failure-domain", "fd0")
+	waitForShardCount(t, cluster, added.ID, 5, 5)
+	load.checkExport(cluster)
+	cluster.Run("node", "remove", "1")
+	waitForShardCount(t, cluster, added.ID, 11, 11)
+	if failedLookupCount, unknownCount := load.finish(cluster); failedLookupCount+unknownCount > 0 {
+		t.Errorf("%d lookups and %d updates failed, expected none", failedLookupCount, unknownCount)
+	}
+	harness.KillAll(cluster.Nodes[:3]...)
+	checkFillers(added)
+}
+
+// TestReplaceEveryServer leaves a paused gateway with a map in which only one server still exists.
+func TestReplaceEveryServer(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{GatewayCount: 2, Zones: []string{makeCounterZone(fillerCount)}})
+	outdated := cluster.Gateways[1]
+	outdated.Pause()
+	load := startCounterLoad(t, cluster.Gateways[:1])
+	for index, replaced := range cluster.Nodes[:5] {
+		if index%2 == 1 {
+			replaced.Kill()
+		}
+		replacement := startNewServer(t, cluster, "node", "replace", fmt.Sprint(replaced.ID))
+		waitForShardCount(t, cluster, replacement.ID, 11, 11)
+		if index < 4 {
+			cluster.Run("node", "remove", fmt.Sprint(replaced.ID))
+			if replaced.IsRunning() {
+				replaced.Kill()
+			}
+		}
+	}
+	if failedLookupCount, _ := load.finish(cluster); failedLookupCount > 0 {
+		t.Errorf("%d lookups failed, expected none", failedLookupCount)
+	}
+	outdated.Resume()
+	outdated.WaitUntilAnswer("www.example.", dns.TypeA, "192.0.2.1")
+	checkFillers(outdated)
+}
+
+func TestSlotsLeaveADeadServerAndReturn(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{
+		NodeCount: 10, Zones: []string{makeCounterZone(fillerCount)}, Arguments: []string{"--set", `storage.dead_server_timeout="2s"`},
+	})
+	load := startCounterLoad(t, cluster.Gateways)
+	dead := cluster.Node(connect(t, cluster).Catalog.GetState().Groups[model.MetaShard].Servers[0])
+	dead.Kill()
+	waitForShardCount(t, cluster, dead.ID, 0, 0)
+	load.checkExport(cluster)
+	dead.Restart()
+	waitForShardCount(t, cluster, dead.ID, 10, 10)
+	if failedLookupCount, _ := load.finish(cluster); failedLookupCount > 0 {
+		t.Errorf("%d lookups failed, expected none", failedLookupCount)
+	}
+	harness.KillAll(cluster.Domains(1, 2)...)
+	checkFillers(cluster.Gateways[0])
+}
