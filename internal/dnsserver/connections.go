@@ -20,12 +20,12 @@ const (
 
 func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
 
-// acceptConnections returns nil when the listener's deadline passes.
-func (s *Server) acceptConnections(listener *net.TCPListener, yielder *yielder) error {
+// acceptConnections returns when the listener's deadline passes.
+func (s *Server) acceptConnections(listener *net.TCPListener) {
 	for index := 0; ; index++ {
 		conn, err := listener.AcceptTCP()
 		if isTimeout(err) || errors.Is(err, net.ErrClosed) {
-			return nil
+			return
 		}
 		if err != nil {
 			s.counters.closedConnections[closeAcceptError].Add(1)
@@ -42,7 +42,7 @@ func (s *Server) acceptConnections(listener *net.TCPListener, yielder *yielder) 
 				connection.serve()
 			}()
 		}
-		yielder.yieldIfDue(time.Now())
+		s.connectionYielder.yieldIfDue()
 	}
 }
 

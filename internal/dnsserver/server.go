@@ -69,6 +69,8 @@ type Server struct {
 	udpListeners []*udpListener
 	tcpListeners []*net.TCPListener
 	connections  connectionTable
+	// connectionYielder paces accepts and closes.
+	connectionYielder *yielder
 
 	cookieSecret cookieSecret
 	rateLimiter  *rateLimiter
@@ -117,10 +119,13 @@ func (s *Server) open() error {
 		return fmt.Errorf("derive the cookie secret: %w", err)
 	}
 	s.cookieSecret = cookieSecret(secret)
+	if s.connectionYielder, err = newYielder(); err != nil {
+		return err
+	}
 	for range s.config.UDPWorkers {
 		created, err := newWorker(s)
 		if err != nil {
-			return fmt.Errorf("create a lookup lane: %w", err)
+			return fmt.Errorf("create a DNS worker: %w", err)
 		}
 		s.workers = append(s.workers, created)
 	}
@@ -169,20 +174,14 @@ func (s *Server) BeginDrain() { s.isDraining.Store(true) }
 // 3 seconds for those in progress, and closes the server. The Backend must work until it returns.
 func (s *Server) Run(ctx context.Context) error {
 	listeners, ctx := errgroup.WithContext(ctx)
-	startListener := func(serve func(*yielder) error) {
-		listeners.Go(func() error {
-			yielder, err := newYielder()
-			if err != nil {
-				return err
-			}
-			return errors.Join(serve(yielder), yielder.Close())
-		})
-	}
 	for _, listener := range s.udpListeners {
-		startListener(listener.serve)
+		listeners.Go(listener.serve)
 	}
 	for _, listener := range s.tcpListeners {
-		startListener(func(yielder *yielder) error { return s.acceptConnections(listener, yielder) })
+		listeners.Go(func() error {
+			s.acceptConnections(listener)
+			return nil
+		})
 	}
 	<-ctx.Done()
 	s.BeginDrain()
@@ -215,10 +214,14 @@ func (s *Server) waitUntilIdle() {
 func (s *Server) close() error {
 	s.cancelTasks()
 	s.connections.forEach((*tcpConnection).abort)
+	var closers []io.Closer
+	if s.connectionYielder != nil {
+		closers = append(closers, s.connectionYielder)
+	}
 	for _, w := range s.workers {
 		w.driver.Lane.Close()
+		closers = append(closers, w.yielder)
 	}
-	var closers []io.Closer
 	for _, listener := range s.tcpListeners {
 		closers = append(closers, listener)
 	}

@@ -75,6 +75,8 @@ func (c *tcpConnection) serve() {
 			message, err = c.handleBatch(reader, message)
 		}
 	}
+	// A flood may end thousands of connections at once, and each close costs tens of microseconds.
+	c.worker.server.connectionYielder.yieldIfDue()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for !c.isAborted && c.isBusyLocked() {

@@ -50,7 +50,7 @@ func listenUDP(owner *worker, address netip.AddrPort) (*udpListener, error) {
 }
 
 // serve returns nil when the read deadline ends it.
-func (l *udpListener) serve(yielder *yielder) error {
+func (l *udpListener) serve() error {
 	reader := l.conn.NewReader(udpBatchSize, maxConfiguredUDPSize)
 	for {
 		l.worker.driver.Lane.WaitForCapacity()
@@ -62,7 +62,7 @@ func (l *udpListener) serve(yielder *yielder) error {
 			return fmt.Errorf("receive on %s: %w", l.conn.LocalAddress(), err)
 		}
 		if l.handleBatch(messages); reader.IsBacklogged() {
-			yielder.yieldIfDue(time.Now())
+			l.worker.yielder.yieldIfDue()
 		}
 	}
 }

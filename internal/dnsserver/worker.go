@@ -13,12 +13,13 @@ import (
 	"github.com/stripedns/stripedns/internal/model"
 )
 
-// worker handles requests in batches. Every field but counters is guarded by the lock of driver.Lane.
+// worker handles requests in batches. Every field but counters and yielder is guarded by the lock of driver.Lane.
 type worker struct {
 	server    *Server
 	driver    *frontend.Driver[exchange]
 	admission admission
 	counters  workerCounters
+	yielder   *yielder
 	// admitDatagram and admitStream are bound once, because a method value allocates.
 	admitDatagram, admitStream func(model.Key) bool
 
@@ -36,8 +37,13 @@ func newWorker(server *Server) (*worker, error) {
 	w.admitDatagram = func(key model.Key) bool { return w.admission.admit(key, true, w.driver.GetTime()) }
 	w.admitStream = func(key model.Key) bool { return w.admission.admit(key, false, w.driver.GetTime()) }
 	var err error
-	w.driver, err = frontend.NewDriver(server.backend.Cluster, w)
-	return w, err
+	if w.yielder, err = newYielder(); err != nil {
+		return nil, err
+	}
+	if w.driver, err = frontend.NewDriver(server.backend.Cluster, w); err != nil {
+		return nil, errors.Join(err, w.yielder.Close())
+	}
+	return w, nil
 }
 
 // handleMessage dispatches a message whose origin is in w.current. It returns false if the

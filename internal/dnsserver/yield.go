@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -14,7 +15,7 @@ import (
 // yieldInterval is the longest that a busy listener delays the other sockets of the process.
 const yieldInterval = 500 * time.Microsecond
 
-// yielder lets one goroutine that always has work give way to those that wait for the network.
+// yielder lets goroutines that always have work give way to those that wait for the network.
 //
 // The Go runtime polls the network when no goroutine is runnable, or else every 10 ms, and
 // runtime.Gosched leaves the caller runnable. So the caller waits for an event that it has just
@@ -22,8 +23,9 @@ const yieldInterval = 500 * time.Microsecond
 type yielder struct {
 	event *os.File
 	raw   syscall.RawConn
-	// busySince is when the caller last blocked.
-	busySince   time.Time
+	// mutex also makes other callers wait for a yield in progress.
+	mutex       sync.Mutex
+	yieldedAt   time.Time
 	isSignalled bool
 	// onPoll is bound once, because a method value allocates.
 	onPoll func(fd uintptr) bool
@@ -43,11 +45,13 @@ func newYielder() (*yielder, error) {
 }
 
 // yieldIfDue yields if the last yield was at least yieldInterval ago.
-func (y *yielder) yieldIfDue(now time.Time) {
-	if now.Sub(y.busySince) >= yieldInterval {
+func (y *yielder) yieldIfDue() {
+	y.mutex.Lock()
+	defer y.mutex.Unlock()
+	if time.Since(y.yieldedAt) >= yieldInterval {
 		y.isSignalled = false
 		_ = y.raw.Read(y.onPoll) // It fails only after Close.
-		y.busySince = time.Now()
+		y.yieldedAt = time.Now()
 	}
 }
 
