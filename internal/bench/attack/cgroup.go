@@ -12,16 +12,14 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/stripedns/stripedns/internal/config"
-	"github.com/stripedns/stripedns/internal/deploy"
 	"github.com/stripedns/stripedns/internal/model"
 )
 
 const (
 	// cpuPeriodMicroseconds is the kernel's default for cpu.cfs_period_us.
 	cpuPeriodMicroseconds = 100_000
-	// diskImageBytes is the size of each server's sparse file system image.
-	diskImageBytes = 16 << 30
+	// diskImageSize is the size of each server's sparse file system image.
+	diskImageSize = "16G"
 )
 
 // cgroupAttack moves each target into a new control group (version 1) below this process's own.
@@ -41,7 +39,7 @@ func newCPUAttack(f *fleet, percent int) (*cgroupAttack, error) {
 	}}, err
 }
 
-// newDiskAttack needs the file systems of mountServerDisks.
+// newDiskAttack needs the file systems of mountOwnDisk.
 func newDiskAttack(f *fleet, iops int) (*cgroupAttack, error) {
 	parent, err := findOwnCgroup("blkio")
 	return &cgroupAttack{f, parent, "blkio.throttle.write_iops_device", func(id model.ServerID) (string, error) {
@@ -51,26 +49,15 @@ func newDiskAttack(f *fleet, iops int) (*cgroupAttack, error) {
 	}}, err
 }
 
-// mountServerDisks gives each server a file system of its own. On a shared one, journal commits
-// would wait for the throttled writes and stall every other process too.
-func mountServerDisks(directory string, serverCount int) error {
-	for index := range serverCount {
-		mountPoint := filepath.Join(directory, deploy.FormatDirectoryName(config.RoleServer, model.ServerID(index+1)))
-		image := mountPoint + ".img"
-		if err := os.MkdirAll(mountPoint, 0o700); err != nil {
-			return err
-		}
-		if err := runProgram("", "mkfs.ext4", "-q", "-J", "size=16", "-N", "4096", "-E", "lazy_itable_init,lazy_journal_init", image, strconv.Itoa(diskImageBytes>>10)+"k"); err != nil {
-			return err
-		}
-		if err := runProgram("", "mount", "-o", "loop", image, mountPoint); err != nil {
-			return err
-		}
-		if err := os.Remove(filepath.Join(mountPoint, "lost+found")); err != nil {
-			return err
-		}
+// mountOwnDisk covers directory with a new file system that has the same content. On a shared one,
+// journal commits would wait for the throttled writes and stall every other process too.
+func mountOwnDisk(directory string) error {
+	image := directory + ".img"
+	if err := runProgram("", "mkfs.ext4", "-q", "-d", directory, "-J", "size=16", "-N", "4096",
+		"-E", "lazy_itable_init,lazy_journal_init", image, diskImageSize); err != nil {
+		return err
 	}
-	return nil
+	return runProgram("", "mount", "-o", "loop", image, directory)
 }
 
 func findOwnCgroup(controller string) (string, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/stripedns/stripedns/internal/bench"
 	"github.com/stripedns/stripedns/internal/bench/registry"
 	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/deploy"
 	"github.com/stripedns/stripedns/internal/devcluster"
 	"github.com/stripedns/stripedns/internal/model"
 )
@@ -49,10 +50,12 @@ func startFleet(ctx context.Context, options *Options) (f *fleet, err error) {
 	}
 	cluster := options.Cluster
 	cluster.Directory, cluster.ZoneFiles = filepath.Join(directory, "cluster"), []string{f.zonePath}
-	cluster.PrepareCommand, cluster.Progress = f.prepareCommand, options.Progress
-	if options.Kind == SlowDisk {
-		if err := mountServerDisks(cluster.Directory, cluster.NodeCount); err != nil {
-			return nil, err
+	cluster.Progress = options.Progress
+	cluster.PrepareCommand = func(role config.Role, id model.ServerID, command *exec.Cmd) {
+		f.prepareCommand(role, id, command)
+		// This attack restarts no server, so each disk is mounted once.
+		if options.Kind == SlowDisk && role == config.RoleServer {
+			command.Err = errors.Join(command.Err, mountOwnDisk(filepath.Join(cluster.Directory, deploy.FormatDirectoryName(role, id))))
 		}
 	}
 	if coreCount := len(f.cores.domains[0]); coreCount > 0 {

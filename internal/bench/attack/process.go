@@ -127,6 +127,7 @@ func (a *floodAttack) release(context.Context, []model.ServerID) error {
 		a.floods[i].Seconds += added.Seconds
 		a.floods[i].SentCount += added.SentCount
 		a.floods[i].DropCount += added.DropCount
+		a.floods[i].ResponseCount += added.ResponseCount
 	}
 	return nil
 }

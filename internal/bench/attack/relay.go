@@ -55,7 +55,7 @@ func startRelay(delay time.Duration) (*relay, error) {
 	r := &relay{tap: tap, rawSocket: rawSocket, queue: make(chan delayedPacket, relayQueueLength), cancel: cancel}
 	if err := errors.Join(
 		unix.SetsockoptInt(rawSocket, unix.SOL_SOCKET, unix.SO_MARK, relayedMark),
-		runProgram("", "ip", "link", "set", relayDevice, "up", "mtu", "65521", "txqueuelen", "100000"),
+		runProgram("", "ip", "link", "set", relayDevice, "up", "mtu", "65521", "txqueuelen", "32767"),
 	); err != nil {
 		r.stop()
 		return nil, err

@@ -70,8 +70,8 @@ type Options struct {
 type port struct {
 	address netip.AddrPort
 	kind    Kind
-	// sentCount and dropCount become those of report.Flood.
-	sentCount, dropCount atomic.Uint64
+	// The counts become those of report.Flood.
+	sentCount, dropCount, responseCount atomic.Uint64
 }
 
 func (o *Options) validate() error {
@@ -148,7 +148,10 @@ func Run(ctx context.Context, options Options) ([]report.Flood, error) {
 		if number := p.address.Port(); p.kind != Connections && p.address.Addr().IsLoopback() && dropsAfter[number] > dropsBefore[number] {
 			p.dropCount.Store(dropsAfter[number] - dropsBefore[number])
 		}
-		results = append(results, report.Flood{Address: p.address.String(), Seconds: seconds, SentCount: p.sentCount.Load(), DropCount: p.dropCount.Load()})
+		results = append(results, report.Flood{
+			Address: p.address.String(), Kind: string(p.kind), Seconds: seconds, HasQueries: p.kind == Subdomains || p.kind == OneName,
+			SentCount: p.sentCount.Load(), DropCount: p.dropCount.Load(), ResponseCount: p.responseCount.Load(),
+		})
 	}
 	return results, nil
 }

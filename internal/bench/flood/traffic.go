@@ -21,7 +21,7 @@ const (
 	// burstSize datagrams of one size go to a port in one system call.
 	burstSize = 44
 	// socketCount gives a thread enough source ports to reach every SO_REUSEPORT socket of a target.
-	socketCount = 32
+	socketCount = 16
 	// subdomainLength makes a collision with an existing name impossible: those have at most 16 letters.
 	subdomainLength = 17
 	minJunkSize     = 32
@@ -31,24 +31,29 @@ const (
 	connectTimeout     = time.Second
 )
 
-// sendDatagrams sends to each port at portRate. It never reads the responses.
+// sendDatagrams sends to each port at portRate. Responses are counted without being read: they
+// overflow the smallest receive buffer, and the kernel counts its drops.
 func sendDatagrams(ctx context.Context, ports []*port, zone *registry.Zone, portRate float64) error {
-	var writers []*udp.Writer
-	for range socketCount {
-		conn, err := udp.Listen(netip.AddrPort{}, udp.Options{Segmentation: true, ReceiveBufferBytes: 1, SendBufferBytes: 1 << 20})
-		if err != nil {
-			return err
+	writers := make([][socketCount]*udp.Writer, len(ports))
+	for i, p := range ports {
+		for j := range socketCount {
+			conn, err := udp.Listen(netip.AddrPort{}, udp.Options{Segmentation: true, ReceiveBufferBytes: 1, SendBufferBytes: 1 << 20})
+			if err != nil {
+				return err
+			}
+			defer func() {
+				p.responseCount.Add(conn.GetStats().ReceiveDropCount)
+				_ = conn.Close()
+			}()
+			writers[i][j] = conn.NewWriter()
 		}
-		defer conn.Close()
-		writers = append(writers, conn.NewWriter())
 	}
 	source := newDatagramSource(zone)
 	// The limiter's burst covers the granularity of the runtime's timers.
 	limiter := rate.NewLimiter(rate.Limit(portRate), burstSize+int(portRate/200))
 	for round := 0; limiter.WaitN(ctx, burstSize) == nil; round++ {
-		writer := writers[round%socketCount]
-		for _, p := range ports {
-			junkSize := minJunkSize + rand.IntN(maxJunkSize-minJunkSize+1)
+		for i, p := range ports {
+			writer, junkSize := writers[i][round%socketCount], minJunkSize+rand.IntN(maxJunkSize-minJunkSize+1)
 			for range burstSize {
 				writer.Add(source.buildDatagram(p.kind, junkSize), p.address, netip.Addr{})
 			}

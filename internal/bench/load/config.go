@@ -58,7 +58,8 @@ type Stream struct {
 	// Outstanding, if positive, makes the loop closed: that many requests are kept in flight, and
 	// only the duration of Schedule counts.
 	Outstanding int
-	// WorkerCount is the number of sending threads. 0 selects one per 80,000 requests a second.
+	// WorkerCount is the number of sending threads. 0 selects one per 80,000 requests a second, or
+	// per 512 outstanding, and at most one per core.
 	WorkerCount int
 }
 

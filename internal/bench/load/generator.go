@@ -24,6 +24,8 @@ import (
 const (
 	// ratePerWorker is about half of what one thread can send.
 	ratePerWorker = 80_000
+	// outstandingPerWorker is the window of a closed loop that justifies another thread.
+	outstandingPerWorker = 512
 	// minUDPChannelCount gives a server with several SO_REUSEPORT sockets enough flows to spread.
 	minUDPChannelCount = 8
 	// readBackQueueLength bounds Generator.acknowledged. At capacity a name is not read back.
@@ -85,7 +87,7 @@ func (g *Generator) addStream(stream *Stream, newProtocol func() protocol) error
 	}
 	workerCount := cmp.Or(stream.WorkerCount, min(1+int(stream.Schedule.GetPeakRate()/ratePerWorker), runtime.GOMAXPROCS(0)))
 	if stream.Outstanding > 0 {
-		workerCount = min(cmp.Or(stream.WorkerCount, runtime.GOMAXPROCS(0)), stream.Outstanding)
+		workerCount = min(cmp.Or(stream.WorkerCount, min(1+(stream.Outstanding-1)/outstandingPerWorker, runtime.GOMAXPROCS(0))), stream.Outstanding)
 	}
 	requestLimit := math.MaxInt
 	if g.config.UpdatePattern == HotName && stream.Name == report.SeriesUpdates {

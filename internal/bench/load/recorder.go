@@ -18,16 +18,8 @@ type recorder struct {
 	skippedCount uint64
 }
 
-// getElement returns the element at index, after extending the slice to hold it.
-func getElement[T any](slice *[]T, index int) *T {
-	if index >= len(*slice) {
-		*slice = append(*slice, make([]T, index+1-len(*slice))...)
-	}
-	return &(*slice)[index]
-}
-
 func (r *recorder) getInterval(scheduledAt time.Duration) *report.Histogram {
-	return getElement(&r.series.Intervals, int((scheduledAt-r.origin)/report.IntervalDuration))
+	return r.series.GetInterval(scheduledAt - r.origin)
 }
 
 func (r *recorder) recordSkipped(scheduledAt time.Duration) {
@@ -37,10 +29,11 @@ func (r *recorder) recordSkipped(scheduledAt time.Duration) {
 
 func (r *recorder) recordSent(sent *request) {
 	r.getInterval(sent.scheduledAt).Scheduled++
-	getElement(&r.series.Shards, int(sent.shard)).Scheduled++
+	r.series.GetShard(sent.shard).Scheduled++
 	r.maxSendDelay = max(r.maxSendDelay, sent.sentAt-sent.scheduledAt)
-	if since := getElement(&r.waitingSince, int(sent.shard)); *since == 0 {
-		*since = sent.sentAt
+	r.waitingSince = append(r.waitingSince, make([]time.Duration, len(r.series.Shards)-len(r.waitingSince))...)
+	if r.waitingSince[sent.shard] == 0 {
+		r.waitingSince[sent.shard] = sent.sentAt
 	}
 }
 

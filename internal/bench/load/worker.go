@@ -161,12 +161,16 @@ func (w *worker) skipRequest(scheduledAt time.Duration) {
 
 // runClosedLoop keeps window requests in flight until deadline, or until it has sent requestCount.
 func (w *worker) runClosedLoop(ctx context.Context, window int, deadline time.Duration, requestCount int) {
+	sleep := minSleep
 	for now := w.pollUntil(ctx, 0); now < deadline && requestCount > 0 && ctx.Err() == nil; now = w.pollUntil(ctx, 0) {
 		count := min(window-w.countOutstanding(), maxBatchSize, requestCount)
 		if count <= 0 {
-			sleepThread(minSleep)
+			// Slow responses, such as those of updates, do not need frequent polling.
+			sleepThread(sleep)
+			sleep = min(sleep+sleep/2, maxSleep/2)
 			continue
 		}
+		sleep = max(minSleep, sleep/2)
 		for i := range count {
 			w.batch[i] = request{scheduledAt: now}
 		}

@@ -53,16 +53,19 @@ type Monitor struct {
 func New(cluster *config.Cluster, pids []int) *Monitor {
 	m := &Monitor{}
 	if cluster != nil {
-		roots, scheme := x509.NewCertPool(), "http"
-		if roots.AppendCertsFromPEM([]byte(cluster.CACertificate)) {
-			scheme = "https"
-		}
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM([]byte(cluster.CACertificate))
 		m.client = &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
 		m.apiToken = cluster.APIToken
 		for i, node := range slices.Concat(cluster.Nodes, cluster.Gateways) {
 			name := fmt.Sprintf("node%d", node.ID)
 			if i >= len(cluster.Nodes) {
 				name = fmt.Sprintf("gateway%d", node.ID)
+			}
+			// Only `dev` records PIDs, and its processes accept plain HTTP, which costs them less.
+			scheme := "https"
+			if node.PID != 0 {
+				scheme = "http"
 			}
 			m.Processes = append(m.Processes, Process{name, node.PID, node.Command, scheme + "://" + node.HTTP + "/metrics"})
 		}

@@ -74,15 +74,19 @@ func (z *Zone) appendRecordText(dst []byte, record Record) []byte {
 	dst = appendNameText(dst, record.Owner)
 	// The owner is relative to the origin.
 	dst = dst[:len(dst)-len(z.wireOrigin)]
-	switch data := record.Data; record.Type {
+	dst = append(append(append(dst, ' '), dns.TypeToString[record.Type]...), ' ')
+	return append(record.AppendDataText(dst), '\n')
+}
+
+// AppendDataText appends the data of a generated record in presentation format.
+func (r Record) AppendDataText(dst []byte) []byte {
+	switch r.Type {
 	case dns.TypeNS:
-		dst = appendNameText(append(dst, " NS "...), data)
-	case dns.TypeA:
-		dst = netip.AddrFrom4([4]byte(data)).AppendTo(append(dst, " A "...))
-	case dns.TypeAAAA:
-		dst = netip.AddrFrom16([16]byte(data)).AppendTo(append(dst, " AAAA "...))
+		return appendNameText(dst, r.Data)
 	case dns.TypeDS:
-		dst = hex.AppendEncode(fmt.Appendf(dst, " DS %d %d %d ", binary.BigEndian.Uint16(data), data[2], data[3]), data[4:])
+		return hex.AppendEncode(fmt.Appendf(dst, "%d %d %d ", binary.BigEndian.Uint16(r.Data), r.Data[2], r.Data[3]), r.Data[4:])
+	default:
+		address, _ := netip.AddrFromSlice(r.Data)
+		return address.AppendTo(dst)
 	}
-	return append(dst, '\n')
 }

@@ -37,10 +37,14 @@ type Period struct {
 // Flood is the traffic that one port received.
 type Flood struct {
 	Address string  `json:"address"`
+	Kind    string  `json:"kind"`
 	Seconds float64 `json:"seconds"`
 	// SentCount counts datagrams, or TCP connection attempts.
 	SentCount uint64 `json:"sent_count"`
 	// DropCount counts the datagrams that the port's sockets dropped, those of other senders too,
 	// or the connections that were refused, timed out or closed by the server.
 	DropCount uint64 `json:"drop_count"`
+	// ResponseCount counts the responses, of any RCODE, if the flood HasQueries.
+	HasQueries    bool   `json:"has_queries"`
+	ResponseCount uint64 `json:"response_count"`
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
 )
 
 const (
@@ -87,11 +89,28 @@ func (s *Series) Merge(other Series) {
 }
 
 func mergeElements(dst, source []Histogram) []Histogram {
-	dst = append(dst, make([]Histogram, max(0, len(source)-len(dst)))...)
+	dst = extendHistograms(dst, len(source))
 	for i := range source {
 		dst[i].Merge(source[i])
 	}
 	return dst
+}
+
+// GetInterval returns the histogram of the requests scheduled at an offset from the start.
+func (s *Series) GetInterval(offset time.Duration) *Histogram {
+	index := int(offset / IntervalDuration)
+	s.Intervals = extendHistograms(s.Intervals, index+1)
+	return &s.Intervals[index]
+}
+
+// GetShard returns the histogram of a shard's requests.
+func (s *Series) GetShard(shard model.ShardID) *Histogram {
+	s.Shards = extendHistograms(s.Shards, int(shard)+1)
+	return &s.Shards[shard]
+}
+
+func extendHistograms(histograms []Histogram, count int) []Histogram {
+	return append(histograms, make([]Histogram, max(0, count-len(histograms)))...)
 }
 
 // Slice returns the timeline of the requests scheduled between two offsets from the start.

@@ -32,6 +32,14 @@ type SeriesSummary struct {
 	// WorstSecondP99 is the highest p99 of any window of one second.
 	WorstSecondP99 Milliseconds `json:"worst_second_p99_ms"`
 	LongestPause   Milliseconds `json:"longest_pause_ms"`
+	// Seconds has one element for each whole second.
+	Seconds []SecondSummary `json:"seconds,omitempty"`
+}
+
+// SecondSummary describes the requests that were scheduled in one second.
+type SecondSummary struct {
+	Correct uint64       `json:"correct"`
+	P99     Milliseconds `json:"p99_ms"`
 }
 
 // UsageSummary relates the server processes' usage to the lookups of the same period.
@@ -92,7 +100,11 @@ func (s *Series) Summarize() SeriesSummary {
 	width := min(IntervalsPerSecond, len(s.Intervals))
 	for end := width; end <= len(s.Intervals); end++ {
 		window := MergeHistograms(s.Intervals[end-width : end])
-		summary.WorstSecondP99 = max(summary.WorstSecondP99, window.GetQuantile(0.99))
+		p99 := window.GetQuantile(0.99)
+		summary.WorstSecondP99 = max(summary.WorstSecondP99, p99)
+		if end > 0 && end%IntervalsPerSecond == 0 {
+			summary.Seconds = append(summary.Seconds, SecondSummary{window.Correct, p99})
+		}
 	}
 	return summary
 }

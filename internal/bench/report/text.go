@@ -105,6 +105,11 @@ func (r *Result) writeAttack(w io.Writer, summary *AttackSummary) {
 
 // String returns the flood's rate and drop share.
 func (f Flood) String() string {
-	return fmt.Sprintf("flood of %s: %.0f per second, %.1f%% dropped", f.Address,
-		divideOrZero(float64(f.SentCount), f.Seconds), divideOrZero(100*float64(f.DropCount), float64(f.SentCount)))
+	sentCount := float64(f.SentCount)
+	text := fmt.Sprintf("%s flood of %s: %.0f per second, %.1f%% dropped at the socket", f.Kind, f.Address,
+		divideOrZero(sentCount, f.Seconds), divideOrZero(100*float64(f.DropCount), sentCount))
+	if f.HasQueries {
+		text += fmt.Sprintf(", %.1f%% unanswered", 100-divideOrZero(100*float64(f.ResponseCount), sentCount))
+	}
+	return text
 }

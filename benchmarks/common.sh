@@ -1,0 +1,149 @@
+# shellcheck shell=bash
+# Settings and functions that the benchmark scripts share. docs/benchmarking.md lists the settings.
+set -euo pipefail
+
+repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+: "${OUTPUT_DIRECTORY:=$repository/bin/results/$(basename "$0" .sh)}"
+: "${REPEATS:=3}" "${NODES:=5}" "${BASE_PORT:=27000}"
+
+work_directory=$(mktemp -d)
+started_pids=()
+trap 'stop_processes; rm -rf "$work_directory"' EXIT
+trap 'exit 130' INT TERM
+mkdir -p "$OUTPUT_DIRECTORY"
+
+log() { echo "$*" >&2; }
+
+require_programs() {
+  local program
+  for program in "$@"; do
+    command -v "$program" >/dev/null || { log "$0 needs $program on PATH"; exit 1; }
+  done
+}
+
+require_programs jq taskset
+if [[ -z ${STRIPEDNS:-} ]]; then
+  STRIPEDNS=$work_directory/stripedns
+  (cd "$repository" && go build -o "$STRIPEDNS" ./cmd/stripedns)
+fi
+
+# split_cores COUNT gives up to COUNT of this process's cores, but at most half, to the servers and
+# others to the load generator. SERVER_CORES and LOAD_CORES override the choice.
+split_cores() {
+  local range cores=() count
+  for range in $(taskset --cpu-list --pid $$ | sed 's/.*: //; s/,/ /g'); do
+    mapfile -t -O "${#cores[@]}" cores < <(seq "${range%-*}" "${range#*-}")
+  done
+  count=$((${#cores[@]} / 2 < $1 ? ${#cores[@]} / 2 : $1))
+  local IFS=,
+  : "${SERVER_CORES:=${cores[*]:0:count}}" "${LOAD_CORES:=${cores[*]:count:8 + count}}"
+  server_core_count=$(taskset --cpu-list "$SERVER_CORES" nproc)
+  log "servers on $server_core_count cores ($SERVER_CORES), load on cores $LOAD_CORES"
+}
+
+# start_process NAME COMMAND... runs COMMAND on the servers' cores and sets last_pid.
+start_process() {
+  local name=$1
+  shift
+  taskset --cpu-list "$SERVER_CORES" "$@" >"$OUTPUT_DIRECTORY/$name.log" 2>&1 &
+  last_pid=$!
+  started_pids+=("$last_pid")
+}
+
+stop_processes() {
+  local pid
+  for pid in "${started_pids[@]}"; do
+    kill -CONT "$pid" 2>/dev/null && kill "$pid" 2>/dev/null || true
+    wait "$pid" 2>/dev/null || true
+  done
+  started_pids=()
+}
+
+# wait_until COMMAND... polls COMMAND for up to an hour, while the last started process runs.
+wait_until() {
+  local deadline=$((SECONDS + 3600))
+  until "$@" >/dev/null 2>&1; do
+    if ! kill -0 "$last_pid" 2>/dev/null || ((SECONDS > deadline)); then
+      log "gave up waiting for: $*; see the logs in $OUTPUT_DIRECTORY"
+      exit 1
+    fi
+    sleep 0.05
+  done
+}
+
+get_seconds_since() { jq -n "(now - $1) * 100 | round / 100"; }
+
+is_reduced() { "$1" status --cluster "$cluster_file" --json | jq -e '.healthy and .full_copy_count == 0'; }
+
+# start_cluster ZONE_FILE [BINARY] starts a new cluster, imports the zone, and waits until it is
+# reduced to fragments. It sets cluster_file and load_seconds.
+start_cluster() {
+  local binary=${2:-$STRIPEDNS} start
+  cluster_file=$work_directory/cluster/cluster.json
+  rm -rf "$work_directory/cluster"
+  start_process stripedns "$binary" dev --dir "$work_directory/cluster" --nodes "$NODES" --gateways 0 --base-port "$BASE_PORT"
+  wait_until test -e "$cluster_file"
+  start=$EPOCHREALTIME
+  taskset --cpu-list "$LOAD_CORES" "$binary" zone import --cluster "$cluster_file" "$1" >>"$OUTPUT_DIRECTORY/import.log" 2>&1
+  # shellcheck disable=SC2034 # The calling scripts read it.
+  load_seconds=$(get_seconds_since "$start")
+  wait_until is_reduced "$binary"
+}
+
+# run_load NAME ARGUMENT... runs `bench run` and saves NAME.json and NAME.txt.
+run_load() {
+  local name=$1
+  shift
+  taskset --cpu-list "$LOAD_CORES" "$STRIPEDNS" bench run --json "$OUTPUT_DIRECTORY/$name.json" "$@" >"$OUTPUT_DIRECTORY/$name.txt"
+}
+
+# read_summary NAME FILTER applies a jq filter to the summary in NAME.json.
+read_summary() {
+  jq -r 'def fixed: if type == "number" then . * 100 | round / 100 else . end; .summary | '"$2" "$OUTPUT_DIRECTORY/$1.json"
+}
+
+# print_row CELL... prints one row of a Markdown table and appends it to table.md.
+print_row() { { printf '| %s ' "$@" && echo '|'; } | tee -a "$OUTPUT_DIRECTORY/table.md"; }
+
+print_header() {
+  : >"$OUTPUT_DIRECTORY/table.md"
+  print_row "$@"
+  print_row "${@/*/---}"
+}
+
+# print_result_row NAME FILTER CELL... prints the cells, then the values of the jq filter.
+print_result_row() {
+  local values
+  mapfile -t values < <(read_summary "$1" "($2) | fixed")
+  print_row "${@:3}" "${values[@]}"
+}
+
+print_attack_header() {
+  print_header attack 'p99 ms' 'worst-second p99 ms' 'unanswered %' wrong 'client p99 ms' 'reads per lookup' \
+    'highest read load, relative to before' 'parity decodes' 'updates acknowledged %' 'update p99 ms' 'longest update pause ms' \
+    'unanswered by the targets %'
+}
+
+# run_attack ARGUMENT... runs `bench attack` and prints a row about the time under attack. The first
+# call measures the capacity, unless CAPACITY is set. A failure sets exit_status.
+exit_status=0
+run_attack() {
+  local name
+  name=$(tr -cs 'a-z0-9.\n' - <<<"${*#--}")
+  rm -f "$OUTPUT_DIRECTORY/$name.json"
+  # shellcheck disable=SC2086 # ATTACK_FLAGS is a list of words.
+  if ! "$STRIPEDNS" bench attack --nodes "$NODES" --names "${NAMES:-200000}" --capacity "${CAPACITY:-0}" --duration "$DURATION" \
+    --json "$OUTPUT_DIRECTORY/$name.json" --plot "$OUTPUT_DIRECTORY/$name.png" ${ATTACK_FLAGS:-} "$@" >"$OUTPUT_DIRECTORY/$name.txt" 2>&1; then
+    log "FAILED: see $OUTPUT_DIRECTORY/$name.txt"
+    # shellcheck disable=SC2034 # The calling scripts read it.
+    exit_status=1
+    [[ -e $OUTPUT_DIRECTORY/$name.json ]] || return 0
+  fi
+  CAPACITY=$(jq .result.attack.capacity "$OUTPUT_DIRECTORY/$name.json")
+  # shellcheck disable=SC2016 # $before is a jq variable.
+  print_result_row "$name" '([.series[].wrong] | add) as $wrong | .attack | .before.served_reads_per_second as $before |
+    (.series.lookups | .p99_ms, .worst_second_p99_ms, ((100 - .correct_percent) * 1e4 | round / 1e4 | tostring)), $wrong, .series.client.p99_ms,
+    (.steady | .reads_per_lookup, (.served_reads_per_second | [to_entries[] | .value / ($before[.key] // infinite)] | max), .parity_decodes),
+    (.series.updates | .correct_percent, .p99_ms, .longest_pause_ms), (.series["via-targets"] | if . then 100 - .correct_percent else "" end)' \
+    "$(jq -r .result.title "$OUTPUT_DIRECTORY/$name.json")"
+}

@@ -1,0 +1,58 @@
+package attack
+
+import (
+	"encoding/json"
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stripedns/stripedns/internal/bench/report"
+	"github.com/stripedns/stripedns/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func requirePrivileges(t *testing.T) {
+	t.Helper()
+	var capabilities [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0])
+	if err != nil || os.Geteuid() != 0 || capabilities[0].Effective&(1<<unix.CAP_SYS_ADMIN) == 0 {
+		t.Skip("attacks need root with CAP_SYS_ADMIN")
+	}
+	harness.RequireProgram(t, "nft")
+	harness.RequireProgram(t, "ip")
+}
+
+// An attack that does nothing would make every benchmark pass, so this checks the targets too.
+func TestAttacksAffectOnlyTheirTargets(t *testing.T) {
+	requirePrivileges(t)
+	for _, test := range []struct {
+		arguments string
+		// minLatency is a lower bound on the median of the lookups that are sent to the targets.
+		minLatency report.Milliseconds
+	}{
+		{"kill", 1000},
+		{"drop --direction in", 1000},
+		{"drop --direction out", 1000},
+		// The query, a fragment read, its reply and the response are each delayed.
+		{"delay --delay 50ms", 200},
+	} {
+		t.Run(test.arguments, func(t *testing.T) {
+			output := harness.Run(t, strings.Fields("bench attack --json - --names 1000 --capacity 1000 --update-rate 20 "+
+				"--before 1s --duration 2s --after 0s --attack "+test.arguments)...)
+			var document struct{ Summary report.Summary }
+			if err := json.Unmarshal([]byte(output), &document); err != nil {
+				t.Fatal(err)
+			}
+			series := document.Summary.Attack.Series
+			if actual := series[SeriesTargets].P50; actual < test.minLatency {
+				t.Errorf("median through the targets = %v ms, expected at least %v", actual, test.minLatency)
+			}
+			if actual := series[report.SeriesLookups]; actual.P50.IsInfinite() || actual.Correct == 0 {
+				t.Errorf("lookups through the other servers = %+v, expected answers", actual)
+			}
+		})
+	}
+}

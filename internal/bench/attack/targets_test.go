@@ -1,0 +1,79 @@
+package attack
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stripedns/stripedns/internal/bench/report"
+	"github.com/stripedns/stripedns/internal/model"
+)
+
+var testPlacement = placement{
+	serverCount: 10,
+	groups:      [][model.GroupSize]model.ServerID{{1, 2, 3, 4, 5}, {6, 7, 8, 9, 10}, {1, 7, 3, 9, 5}},
+	hotShards:   []model.ShardID{2, 1},
+	leadCounts:  map[model.ServerID]int{1: 4, 3: 3, 5: 2, 8: 1},
+}
+
+func TestChooseTargets(t *testing.T) {
+	for _, test := range []struct {
+		targets           Selection
+		groupLimit, round int
+		expected          []model.ServerID
+	}{
+		{Domains, 2, 0, []model.ServerID{1, 2, 6, 7}},
+		{Domains, 2, 2, []model.ServerID{1, 5, 6, 10}},
+		{Leaders, 2, 0, []model.ServerID{1, 3, 8}},
+		{Holders, 5, 0, []model.ServerID{1, 3, 5, 7, 9}},
+	} {
+		options := NewOptions()
+		options.Targets, options.GroupLimit = test.targets, test.groupLimit
+		if actual := chooseTargets(&options, testPlacement, test.round); !slices.Equal(actual, test.expected) {
+			t.Errorf("%s in round %d = %v, expected %v", test.targets, test.round, actual, test.expected)
+		}
+	}
+}
+
+func TestHoldersLeaveEveryGroupAQuorum(t *testing.T) {
+	options := NewOptions()
+	options.Targets = Holders
+	for round := range 100 {
+		targets := chooseTargets(&options, testPlacement, round)
+		for shard, group := range testPlacement.groups {
+			if count := report.CountMembers(group, targets); count > 2 || shard == 2 && count != 2 {
+				t.Fatalf("targets %v include %d members of shard %d", targets, count, shard)
+			}
+		}
+	}
+}
+
+func TestRandomSelectionRoundsUp(t *testing.T) {
+	options := NewOptions()
+	options.Targets = Random
+	if actual := chooseTargets(&options, placement{serverCount: 50}, 0); len(slices.Compact(actual)) != 3 {
+		t.Errorf("5%% of 50 servers = %v, expected 3 distinct servers", actual)
+	}
+}
+
+func TestCorePlanUsesEachCoreOnce(t *testing.T) {
+	var available []int
+	for core := range 64 {
+		available = append(available, core)
+		plan, err := planCores(available, 0, true)
+		parts := append(plan.domains[:], plan.gateways, plan.flood, plan.load)
+		if len(available) < 8 {
+			if err != nil || len(slices.Concat(parts...)) > 0 {
+				t.Errorf("plan for %d cores = %v, %v, expected the zero plan", len(available), plan, err)
+			}
+		} else if !slices.Equal(slices.Concat(parts...), available) || slices.ContainsFunc(parts, func(part []int) bool { return len(part) == 0 }) {
+			t.Errorf("plan for %d cores = %v, expected a partition into non-empty sets", len(available), plan)
+		}
+	}
+}
+
+func TestRunRefusesToStartOutsideItsNamespaces(t *testing.T) {
+	if _, err := Run(t.Context(), NewOptions()); err == nil || !strings.Contains(err.Error(), "namespaces") {
+		t.Errorf("error = %v, expected one about namespaces", err)
+	}
+}
