@@ -205,7 +205,8 @@ func (m *recordMap) collapseHugePages() {
 		m.arenas[i].collapseHugePage(m.arenas[i].end)
 	}
 	if !m.isResizing() {
-		m.current.collapseHugePage(len(m.current.buckets) * bucketSize)
+		// Every probe reads the index, so a huge page for its last extent is worth up to half of one.
+		m.current.collapseHugePage(min(len(m.current.buckets)*bucketSize+hugePageSize/2, len(m.current.bytes)))
 	}
 }
 

@@ -55,7 +55,7 @@ func (r *region) grow(size int) {
 }
 
 // collapseHugePage backs the next extent that lies wholly within usedSize with a huge page.
-// A partly used extent keeps small pages, so huge pages cost no memory. It does not change the
+// A partly used extent keeps small pages, so the huge pages cost no memory. It does not change the
 // contents, so it needs no lock.
 func (r *region) collapseHugePage(usedSize int) {
 	if r.hugeSize+hugePageSize <= usedSize {
