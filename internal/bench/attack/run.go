@@ -21,7 +21,8 @@ import (
 
 // The series that an attack adds to those of the main load.
 const (
-	// SeriesClient is lookups through the Go client, which has the addresses of all servers.
+	// SeriesClient is lookups through the Go client, which has the addresses of all servers, and
+	// those of the gateways only if every server is a target.
 	SeriesClient = "client"
 	// SeriesTargets is lookups sent directly to the targets. It shows the attack's effect on them.
 	SeriesTargets = "via-targets"
@@ -194,7 +195,11 @@ func (r *run) runUnderLoad(ctx context.Context) (result *report.Result, err erro
 }
 
 func (r *run) addSideStreams(workload *load.Config, targets []model.ServerID) error {
-	addresses, err := load.ResolveDNSAddresses(r.fleet.cluster.File.Nodes)
+	frontEnds := r.fleet.cluster.File.Nodes
+	if len(targets) == len(frontEnds) {
+		frontEnds = slices.Concat(frontEnds, r.fleet.cluster.File.Gateways)
+	}
+	addresses, err := load.ResolveDNSAddresses(frontEnds)
 	if err != nil {
 		return err
 	}

@@ -44,9 +44,10 @@ const (
 var Kinds = []Kind{Reference, Subdomains, OneName, Junk, Connections}
 
 const (
-	// MaxDuration and MaxRate bound a flood.
+	// MaxDuration bounds Options.Duration.
 	MaxDuration = time.Hour
-	MaxRate     = 1e8
+	// MaxRate bounds Options.Rate.
+	MaxRate = 1e8
 
 	maxThreadCount = 256
 )

@@ -127,7 +127,7 @@ func (b *Builder) addAAAA(owner []byte, index uint32) {
 
 func (b *Builder) addDS(owner []byte, index uint32) {
 	random := b.zone.hashIndex(index, propertyDS)
-	data := append(b.buffer, byte(random>>8), byte(random>>16), dns.ECDSAP256SHA256, dns.SHA256)
+	data := append(binary.BigEndian.AppendUint16(b.buffer, uint16(random>>8)), dns.ECDSAP256SHA256, dns.SHA256)
 	for range 4 {
 		random = mixBits(random)
 		data = binary.BigEndian.AppendUint64(data, random)
