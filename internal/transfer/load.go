@@ -3,9 +3,9 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +42,6 @@ type loader struct {
 }
 
 type batch struct {
-	mutex sync.Mutex
 	items []model.Item
 	// values holds the items' values. When it grows, earlier items keep the old array.
 	values []byte
@@ -55,7 +54,13 @@ func loadStripes(ctx context.Context, store model.Store, state *meta.State, id m
 	l.batchSize = min(max(batchBudget/state.ShardCount, minBatchSize), maxBatchSize)
 	l.writes, ctx = errgroup.WithContext(ctx)
 	l.writes.SetLimit(min(writesPerShard*state.ShardCount, maxWriteCount))
-	err := content.VisitStripes(ctx, func(name, value []byte) error {
+	// The rank is a key's position within its shard's hash range. All shards then receive their keys
+	// at the same time and in ascending order, which spares their disks most compactions.
+	getRank := func(name []byte) uint32 {
+		key := state.HashSecret.MakeKey(id, name)
+		return binary.BigEndian.Uint32(key[4:]) * uint32(state.ShardCount)
+	}
+	err := content.VisitStripes(ctx, getRank, func(name, value []byte) error {
 		key := state.HashSecret.MakeKey(id, name)
 		shard := key.Shard(state.ShardCount)
 		l.startWrite(ctx, shard, l.batches[shard-1].add(key, value, l.batchSize))
@@ -69,8 +74,6 @@ func loadStripes(ctx context.Context, store model.Store, state *meta.State, id m
 
 // add returns the batch's items, and empties it, once it holds batchSize bytes.
 func (b *batch) add(key model.Key, value []byte, batchSize int) (full []model.Item) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	b.values = append(b.values, value...)
 	b.items = append(b.items, model.Item{Key: key, Value: b.values[len(b.values)-len(value) : len(b.values) : len(b.values)]})
 	if len(b.values)+model.KeySize*len(b.items) >= batchSize {

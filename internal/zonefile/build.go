@@ -96,9 +96,9 @@ func (b *builder) encodeLargeBucket(ctx context.Context, parent *partition, buck
 	child := b.newPartition(layout)
 	defer child.close()
 	err = runParallel(ctx, runtime.GOMAXPROCS(0), parent.countBlocks(bucketIndex), func(blockIndexes iter.Seq[int]) error {
-		writer := partitionWriter{partition: child}
+		writer := child.newWriter()
 		err := parent.visitRecords(bucketIndex, blockIndexes, func(record *positionedRecord) error {
-			return writer.add(ctx, &record.Record, record.at)
+			return writer.addRecord(ctx, &record.Record, record.at)
 		})
 		return cmp.Or(err, writer.flush(ctx))
 	})

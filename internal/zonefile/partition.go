@@ -48,36 +48,20 @@ func (r *positionedRecord) decode(data []byte) []byte {
 	return data[end:]
 }
 
-// writerBufferSize makes the average append to a bucket 512 bytes, which amortizes its lock.
-const writerBufferSize = 512 * bucketCount
-
 // partitionWriter buffers the records that one goroutine adds to a partition.
 type partitionWriter struct {
-	partition    *partition
-	buffers      [bucketCount][]byte
-	bufferedSize int
+	spoolWriter
+	partition *partition
+	encoded   []byte
 }
 
-// add stores a valid record of the zone.
-func (w *partitionWriter) add(ctx context.Context, record *zone.Record, at position) error {
+func (p *partition) newWriter() *partitionWriter {
+	return &partitionWriter{spoolWriter: spoolWriter{spool: p.spool}, partition: p}
+}
+
+// addRecord stores a valid record of the zone.
+func (w *partitionWriter) addRecord(ctx context.Context, record *zone.Record, at position) error {
 	stripe := w.partition.layout.Route(record.Name).Stripe
-	buffer := &w.buffers[maphash.Bytes(w.partition.seed, stripe)%bucketCount]
-	*buffer = (&positionedRecord{*record, at, len(stripe)}).appendEncoded(*buffer)
-	if w.bufferedSize += recordHeaderSize + len(record.Name) + len(record.Data); w.bufferedSize >= writerBufferSize {
-		return w.flush(ctx)
-	}
-	return nil
-}
-
-func (w *partitionWriter) flush(ctx context.Context) error {
-	for index, buffer := range &w.buffers {
-		if len(buffer) > 0 {
-			if err := w.partition.append(index, buffer); err != nil {
-				return err
-			}
-			w.buffers[index] = buffer[:0]
-		}
-	}
-	w.bufferedSize = 0
-	return context.Cause(ctx)
+	w.encoded = (&positionedRecord{*record, at, len(stripe)}).appendEncoded(w.encoded[:0])
+	return w.add(ctx, int(maphash.Bytes(w.partition.seed, stripe)%bucketCount), w.encoded)
 }

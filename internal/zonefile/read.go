@@ -77,19 +77,22 @@ func Read(ctx context.Context, reader io.Reader, options Options) (*Zone, error)
 // ReadRecords is ReadFile for a sequence of records. It retains none of them.
 func ReadRecords(ctx context.Context, records iter.Seq2[zone.Record, error], options Options) (*Zone, error) {
 	return buildZone(ctx, options, func(b *builder) error {
-		var writer partitionWriter
+		var writer *partitionWriter
 		at := position(0)
 		for record, err := range records {
 			if at++; err == nil && at == 1 {
 				err = b.setApex(zone.AppendLowerName(nil, record.Name))
-				writer.partition = b.records
+				writer = b.records.newWriter()
 			}
 			if err == nil {
-				err = b.addRecord(ctx, &writer, &record, at)
+				err = b.addRecord(ctx, writer, &record, at)
 			}
 			if err != nil {
 				return err
 			}
+		}
+		if writer == nil {
+			return nil
 		}
 		return writer.flush(ctx)
 	})
@@ -118,7 +121,7 @@ func (b *builder) addRecord(ctx context.Context, writer *partitionWriter, record
 	if err := record.Validate(); err != nil {
 		return &fault{at: at, err: err}
 	}
-	return writer.add(ctx, record, at)
+	return writer.addRecord(ctx, record, at)
 }
 
 func (b *builder) readText(ctx context.Context, reader io.Reader, fileName string, includeRoot *os.Root) error {
@@ -135,7 +138,7 @@ func (b *builder) readText(ctx context.Context, reader io.Reader, fileName strin
 	c.dispatch = func(next chunk) ([]byte, error) {
 		worker := <-idleWorkers
 		if worker == nil {
-			worker = &chunkWorker{builder: b, writer: partitionWriter{partition: b.records}}
+			worker = &chunkWorker{builder: b, writer: b.records.newWriter()}
 		}
 		freeBuffer := worker.chunk.text
 		worker.chunk = next
@@ -158,7 +161,7 @@ func (b *builder) readText(ctx context.Context, reader io.Reader, fileName strin
 // chunkWorker parses one chunk at a time.
 type chunkWorker struct {
 	builder *builder
-	writer  partitionWriter
+	writer  *partitionWriter
 	chunk   chunk
 }
 
@@ -166,7 +169,7 @@ func (w *chunkWorker) parseChunk(ctx context.Context) error {
 	at := w.chunk.start
 	var emitErr error
 	p := parser{parserState: w.chunk.state, emit: func(record *zone.Record) error {
-		emitErr = w.builder.addRecord(ctx, &w.writer, record, at)
+		emitErr = w.builder.addRecord(ctx, w.writer, record, at)
 		return emitErr
 	}}
 	for text := w.chunk.text; len(text) > 0; {

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
@@ -30,10 +30,13 @@ var smallLimits = limits{chunkSize: 1, blockSize: 16, bucketSize: 1 << 20}
 func listRecords(t testing.TB, content *Zone) (lines []string) {
 	t.Helper()
 	defer content.Close()
-	var mutex sync.Mutex
-	err := content.VisitStripes(t.Context(), func(name, value []byte) error {
-		mutex.Lock()
-		defer mutex.Unlock()
+	var previousRank uint32
+	err := content.VisitStripes(t.Context(), crc32.ChecksumIEEE, func(name, value []byte) error {
+		rank := crc32.ChecksumIEEE(name)
+		if rank < previousRank {
+			return fmt.Errorf("rank %d follows %d", rank, previousRank)
+		}
+		previousRank = rank
 		records, err := zone.ListRecords(value, content.Layout.Apex)
 		for _, record := range records {
 			if actual := content.Layout.Route(record.Name).Stripe; string(actual) != string(name) {

@@ -1,6 +1,7 @@
 package zonefile
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +16,7 @@ const bucketCount = 1024
 // spool holds bucketCount sequences of bytes, each in memory up to blockSize and beyond that in a
 // shared temporary file. Data appended in one call stays in one block.
 type spool struct {
+	directory string
 	blockSize int
 	// openFile creates the file when the first block is written.
 	openFile func() (*os.File, error)
@@ -36,7 +38,7 @@ type block struct {
 }
 
 func newSpool(directory string, blockSize int) *spool {
-	return &spool{blockSize: blockSize, openFile: sync.OnceValues(func() (*os.File, error) {
+	return &spool{directory: directory, blockSize: blockSize, openFile: sync.OnceValues(func() (*os.File, error) {
 		file, err := os.CreateTemp(directory, "stripedns-import-")
 		if err != nil {
 			return nil, err
@@ -114,4 +116,38 @@ func (s *spool) close() error {
 	}
 	file, err := s.openFile()
 	return errors.Join(err, file.Close())
+}
+
+// writerBufferSize makes the average append to a bucket 512 bytes, which amortizes its lock.
+const writerBufferSize = 512 * bucketCount
+
+// spoolWriter buffers what one goroutine appends to a spool.
+type spoolWriter struct {
+	spool        *spool
+	buffers      [bucketCount][]byte
+	bufferedSize int
+}
+
+func (w *spoolWriter) add(ctx context.Context, bucketIndex int, data []byte) error {
+	w.buffers[bucketIndex] = append(w.buffers[bucketIndex], data...)
+	if w.bufferedSize += len(data); w.bufferedSize >= writerBufferSize {
+		return w.flush(ctx)
+	}
+	return nil
+}
+
+func (w *spoolWriter) flush(ctx context.Context) error {
+	for index, buffer := range &w.buffers {
+		if len(buffer) > 0 {
+			if err := w.spool.append(index, buffer); err != nil {
+				return err
+			}
+			// A bucket that was once hot must not keep its memory.
+			if w.buffers[index] = buffer[:0]; cap(buffer) > 8*writerBufferSize/bucketCount {
+				w.buffers[index] = nil
+			}
+		}
+	}
+	w.bufferedSize = 0
+	return context.Cause(ctx)
 }

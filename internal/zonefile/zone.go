@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/stripedns/stripedns/internal/zone"
@@ -34,38 +35,63 @@ type Counters struct {
 // Close releases the temporary file.
 func (z *Zone) Close() error { return z.stripes.close() }
 
-// VisitStripes calls visit for every stripe, from several goroutines at once, until it returns an error.
-// The arguments are valid only during the call.
-func (z *Zone) VisitStripes(ctx context.Context, visit func(name, value []byte) error) error {
-	return runParallel(ctx, runtime.GOMAXPROCS(0), bucketCount, func(bucketIndexes iter.Seq[int]) (err error) {
-		var buffer []byte
-		for bucketIndex := range bucketIndexes {
-			for blockIndex := range z.stripes.countBlocks(bucketIndex) {
-				if buffer, err = z.stripes.readBlock(buffer[:0], bucketIndex, blockIndex); err != nil {
-					return err
-				}
-				if err := visitBlock(buffer, visit); err != nil {
-					return err
-				}
+// VisitStripes calls visit for every stripe in ascending order of rank, until it returns an error.
+// The arguments are valid only during the call. getRank runs concurrently, and its results must be
+// spread evenly, because 1/1,024 of the range is sorted in memory at a time.
+func (z *Zone) VisitStripes(ctx context.Context, getRank func(name []byte) uint32, visit func(name, value []byte) error) error {
+	ranked := newSpool(z.stripes.directory, z.stripes.blockSize)
+	defer ranked.close()
+	err := z.distributeStripes(ctx, ranked, getRank)
+	var buffer []byte
+	var sortKeys []uint64
+	for bucketIndex := 0; bucketIndex < bucketCount && err == nil; bucketIndex++ {
+		if buffer, err = ranked.readBucket(buffer[:0], bucketIndex); err != nil {
+			return err
+		}
+		sortKeys = sortKeys[:0]
+		for offset := 0; offset < len(buffer); {
+			name, _, size := parseStripe(buffer[offset:])
+			sortKeys, offset = append(sortKeys, uint64(getRank(name))<<32|uint64(offset)), offset+size
+		}
+		slices.Sort(sortKeys)
+		for _, key := range sortKeys {
+			name, value, _ := parseStripe(buffer[uint32(key):])
+			if err := visit(name, value); err != nil {
+				return err
 			}
 		}
-		return nil
+		err = context.Cause(ctx)
+	}
+	return err
+}
+
+// distributeStripes copies each stripe to the bucket of its rank.
+func (z *Zone) distributeStripes(ctx context.Context, ranked *spool, getRank func(name []byte) uint32) error {
+	return runParallel(ctx, runtime.GOMAXPROCS(0), bucketCount, func(bucketIndexes iter.Seq[int]) (err error) {
+		writer := spoolWriter{spool: ranked}
+		var buffer []byte
+		for bucketIndex := range bucketIndexes {
+			buffer, err = z.stripes.readBucket(buffer[:0], bucketIndex)
+			for rest := buffer; len(rest) > 0 && err == nil; {
+				name, _, size := parseStripe(rest)
+				err, rest = writer.add(ctx, int(uint64(getRank(name))*bucketCount>>32), rest[:size]), rest[size:]
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return writer.flush(ctx)
 	})
 }
 
-func visitBlock(block []byte, visit func(name, value []byte) error) error {
-	for len(block) > 0 {
-		nameLength := zone.MeasureName(block)
-		end := nameLength + 4 + int(binary.LittleEndian.Uint32(block[nameLength:]))
-		if err := visit(block[:nameLength], block[nameLength+4:end]); err != nil {
-			return err
-		}
-		block = block[end:]
-	}
-	return nil
+// parseStripe reads the entry at the start of data, and returns its size too.
+func parseStripe(data []byte) (name, value []byte, size int) {
+	nameLength := zone.MeasureName(data)
+	size = nameLength + 4 + int(binary.LittleEndian.Uint32(data[nameLength:]))
+	return data[:nameLength], data[nameLength+4 : size], size
 }
 
-// appendStripe appends what visitBlock reads. On an error it appends nothing.
+// appendStripe appends what parseStripe reads. On an error it appends nothing.
 func appendStripe(block []byte, stripe *zone.Stripe, apex []byte) (result, value []byte, err error) {
 	start := len(block)
 	block = append(append(block, stripe.Name...), 0, 0, 0, 0)

@@ -3,10 +3,10 @@ package zonetest
 
 import (
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -38,10 +38,7 @@ func Load(t testing.TB, text string, splitSize int) *Zone {
 	}
 	defer content.Close()
 	z := &Zone{Layout: content.Layout, Values: map[string][]byte{}}
-	var mutex sync.Mutex
-	err = content.VisitStripes(t.Context(), func(name, value []byte) error {
-		mutex.Lock()
-		defer mutex.Unlock()
+	err = content.VisitStripes(t.Context(), crc32.ChecksumIEEE, func(name, value []byte) error {
 		z.Values[string(name)] = slices.Clone(value)
 		return nil
 	})
