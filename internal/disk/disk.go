@@ -74,6 +74,9 @@ func getPebbleOptions(options Options) *pebble.Options {
 		},
 	}
 	result.Experimental.FileCacheShards = 1
+	// The default scheduler wakes ten times a second, which was most of an idle server's CPU time.
+	// It does so only to follow changes of the compaction concurrency, which is fixed here.
+	result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	// Hashed keys and fragments hardly compress.
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	for level := range result.Levels {

@@ -35,6 +35,14 @@ func (r *Responder) NewReadHandler() transport.ReadHandler {
 	return (&socketResponder{responder: r}).handleBatch
 }
 
+// GetReadCount returns the number of requests served, of every operation.
+func (r *Responder) GetReadCount() (count uint64) {
+	for operation := range r.requestCounts {
+		count += r.requestCounts[operation].Load()
+	}
+	return count
+}
+
 // GetQueueDelay returns the mean time that requests recently waited in the peer port; 0 when idle.
 // Background work, such as a rebuild, slows down when it rises.
 func (r *Responder) GetQueueDelay() time.Duration {

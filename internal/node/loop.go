@@ -12,12 +12,14 @@ import (
 const (
 	// maxBatchDuration ends the input of one flush, so that timers are not starved.
 	maxBatchDuration = 5 * time.Millisecond
-	// A flush costs several wake-ups and system calls however little it carries. So once the server
-	// applies more than lingerRate writes a second, which one client in sequence cannot cause, it
-	// flushes at most once per linger.
-	linger     = time.Millisecond
-	lingerRate = 1000
-	rateWindow = 100 * time.Millisecond
+	// A flush costs several wake-ups and system calls however little it carries, so a busy server
+	// spaces its flushes: by writeLinger above busyWriteRate, which one client in sequence cannot
+	// reach, and by lookupLinger above busyReadRate, where lookups need the CPU.
+	writeLinger   = time.Millisecond
+	busyWriteRate = 1000
+	lookupLinger  = 3 * time.Millisecond
+	busyReadRate  = 5000
+	rateWindow    = 100 * time.Millisecond
 )
 
 // loop drives one Host: whatever arrives during one flush shares the next.
@@ -29,10 +31,10 @@ type loop struct {
 	// purged is the last PurgeZones that host has run.
 	purged *func(*shard.Host)
 
-	// windowCount is the count of applied writes at windowStart.
-	windowStart time.Duration
-	windowCount uint64
-	isLingering bool
+	// writeCount and readCount are the totals at windowStart.
+	windowStart           time.Duration
+	writeCount, readCount uint64
+	linger                time.Duration
 }
 
 func (l *loop) run(ctx context.Context) error {
@@ -53,9 +55,7 @@ func (l *loop) run(ctx context.Context) error {
 			// Lookups go before the backlog.
 			runtime.Gosched()
 		} else {
-			if l.shouldLinger() {
-				time.Sleep(flushedAt + linger - l.now())
-			}
+			time.Sleep(min(flushedAt+l.getLinger(), next) - l.now())
 			timer.Reset(next - l.now())
 			l.waitForInput(ctx, timer)
 		}
@@ -63,13 +63,20 @@ func (l *loop) run(ctx context.Context) error {
 	}
 }
 
-func (l *loop) shouldLinger() bool {
+func (l *loop) getLinger() time.Duration {
 	if elapsed := l.now() - l.windowStart; elapsed >= rateWindow {
-		count := l.host.Counters.AppliedWrites.Load()
-		l.isLingering = float64(count-l.windowCount) > lingerRate*elapsed.Seconds()
-		l.windowStart, l.windowCount = l.windowStart+elapsed, count
+		writeCount, readCount := l.host.Counters.AppliedWrites.Load(), l.options.GetReadCount()
+		switch {
+		case float64(readCount-l.readCount) > busyReadRate*elapsed.Seconds():
+			l.linger = lookupLinger
+		case float64(writeCount-l.writeCount) > busyWriteRate*elapsed.Seconds():
+			l.linger = writeLinger
+		default:
+			l.linger = 0
+		}
+		l.windowStart, l.writeCount, l.readCount = l.windowStart+elapsed, writeCount, readCount
 	}
-	return l.isLingering
+	return l.linger
 }
 
 func (l *loop) waitForInput(ctx context.Context, timer *time.Timer) {

@@ -31,6 +31,8 @@ type Options struct {
 	Host shard.Options
 	// Disk is completed by the Node with OnFailure.
 	Disk disk.Options
+	// GetReadCount returns the number of fragment reads that the server has served.
+	GetReadCount func() uint64
 	// IsFlooded is reported in the status.
 	IsFlooded func() bool
 }

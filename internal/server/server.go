@@ -4,7 +4,6 @@ package server
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -67,7 +66,7 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 		}
 		group.Go(func() error { return storage.run(backContext) })
 	}
-	for _, task := range []func(context.Context){p.persistMetadata, p.followMetadata, p.sendRepairs} {
+	for _, task := range []func(context.Context){p.persistMetadata, p.followMetadata, p.sendRepairs, releaseMemoryAfterBursts} {
 		group.Go(func() error { task(backContext); return nil })
 	}
 	group.Go(func() error {
@@ -81,12 +80,10 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 func openProcess(settings config.Config) (*process, error) {
 	p := &process{config: settings, metrics: prometheus.NewRegistry(), repairs: newRepairQueue()}
 	p.logger = settings.Log.NewLogger(os.Stderr).With(string(settings.Role), settings.ID)
+	slog.SetDefault(p.logger)
 	var err error
 	if p.credentials, err = pki.LoadCredentials(settings.Credentials); err != nil {
 		return nil, err
-	}
-	if identity := p.credentials.Identity(); string(identity.Role) != string(settings.Role) || uint32(identity.ID) != settings.ID {
-		return nil, fmt.Errorf("%s holds the credentials of %s %d, not of %s %d", settings.Credentials, identity.Role, identity.ID, settings.Role, settings.ID)
 	}
 	state, err := p.readMetadata()
 	if err != nil {

@@ -58,7 +58,8 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 		Disk: disk.Options{
 			DataDirectory: p.config.DataDir, MarkerPath: p.config.MarkerPath(), MemoryBytes: p.config.Storage.CacheMiB << 20, Logger: p.logger,
 		},
-		IsFlooded: func() bool { return isDNSFlooded() || responder.GetQueueDelay() > floodedLookupDelay },
+		GetReadCount: responder.GetReadCount,
+		IsFlooded:    func() bool { return isDNSFlooded() || responder.GetQueueDelay() > floodedLookupDelay },
 	})
 	p.session.Catalog.GetCache().Subscribe(func(state *meta.State) { s.node.PurgeZones(state.Version, state.IsZoneDead) })
 	p.metrics.MustRegister(s.node, responder)

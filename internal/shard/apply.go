@@ -29,7 +29,7 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) {
 		index := model.Index(entry.GetIndex())
 		switch {
 		case entry.GetType() == raftpb.EntryConfChangeV2:
-			r.applyMembershipChange(index, entry.GetData())
+			r.applyMembershipChange(index, entry.GetTerm(), entry.GetData())
 		case len(entry.GetData()) > 0:
 			r.applyCommand(index, entry.GetData())
 		default:
@@ -76,12 +76,12 @@ func (r *replica) applyCommand(index model.Index, data []byte) {
 	}
 }
 
-func (r *replica) applyMembershipChange(index model.Index, data []byte) {
+func (r *replica) applyMembershipChange(index model.Index, term uint64, data []byte) {
 	change := &raftpb.ConfChangeV2{}
 	requireNoError(proto.Unmarshal(data, change))
 	membership, err := decode[Membership](change.GetContext())
 	requireNoError(err)
-	membership.Version = index
+	membership.Version, membership.Term = index, term
 	r.raft.ApplyConfChange(change)
 	r.changeTable(func() { r.Applied, r.Membership = index, *membership })
 	r.saveDurably()

@@ -34,9 +34,11 @@ func GetPreferredSlot(shard model.ShardID) model.Slot { return model.Slot(shard 
 func (r *replica) startFollowing() {
 	r.follower = follower{heardAt: r.host.now, next: report{Wake: true}}
 	r.resetElectionTimer()
+	// A new group has no leader to wait for, and should elect the preferred one.
 	if r.Term == 1 && r.host.options.Slot == GetPreferredSlot(r.shard) {
-		// A new group has no leader to wait for.
 		r.follower.campaignAt = r.host.now
+	} else if r.Term == 1 {
+		r.follower.campaignAt += r.host.tuning.getSlowTick()
 	}
 }
 
@@ -93,7 +95,7 @@ func (r *replica) tickFollower() (isBusy bool) {
 	if now-f.heardAt >= tuning.getRetryDelay() {
 		f.next.Wake = true
 	}
-	if now >= f.campaignAt {
+	if now >= f.campaignAt+lagFactor*r.host.lag {
 		if f.campaignCount > 0 {
 			// The silence may mean that this member was removed.
 			r.sendJoin(0)
@@ -125,12 +127,16 @@ func (r *replica) handleNotice(from RaftID, n *notice) {
 func (r *replica) sendReport() {
 	f := &r.follower
 	current := r.getReport()
+	if !r.Membership.IsChanging() {
+		// No write waits for Durable, so it goes with the next report that is due anyway.
+		f.last.Durable = current.Durable
+	}
 	if r.leader != nil || (current == f.last && f.next == report{}) {
 		return
 	}
 	if leaderID := RaftID(r.raft.BasicStatus().Lead); leaderID != 0 {
 		f.last = current
-		current.Echo, current.Wake, f.next = f.next.Echo, f.next.Wake, report{}
+		current.Echo, current.Wake, current.Lag, f.next = f.next.Echo, f.next.Wake, r.host.lag, report{}
 		r.sendToMember(leaderID, message{Report: &current})
 	}
 }

@@ -40,8 +40,11 @@ type Host struct {
 	// now is the time of the current call.
 	now      time.Duration
 	nextTick time.Duration
-	outbox   map[model.ServerID][]message
-	syncer   syncer
+	// lag is the average lateness of the ticks. A server that lacks CPU hears its leaders late, and
+	// would only make things worse with elections.
+	lag    time.Duration
+	outbox map[model.ServerID][]message
+	syncer syncer
 	// err is the first disk error. After it the host neither sends nor acknowledges.
 	err error
 
@@ -138,6 +141,7 @@ func (h *Host) beginCall() {
 }
 
 func (h *Host) tick() {
+	h.lag += (min(h.now-h.nextTick, h.tuning.ElectionTimeout) - h.lag) / lagSmoothing
 	isBusy := h.queryCounters()
 	for _, r := range h.replicas {
 		isBusy = r.tick() || isBusy

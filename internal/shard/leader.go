@@ -91,7 +91,7 @@ func (l *leader) handleReport(from RaftID, received *report) {
 	}
 	peer.Durable, peer.Serving, peer.heardAt = max(peer.Durable, received.Durable), received.Serving, now
 	if received.Echo > 0 && received.Echo <= now {
-		peer.roundTrip = now - received.Echo
+		peer.roundTrip = max(now-received.Echo-2*received.Lag, 0)
 	}
 	if received.Wake || peer.report != before {
 		l.activeAt = now

@@ -23,8 +23,10 @@ type Membership struct {
 	_ struct{} `cbor:",toarray"`
 	// Version is the index of the last change; 0 means that the membership is unknown.
 	Version model.Index
-	Epoch   model.Epoch
-	Voters  [model.GroupSize]Member
+	// Term is that of the log entry at Version.
+	Term   uint64
+	Epoch  model.Epoch
+	Voters [model.GroupSize]Member
 	// ChangingSlot is the slot of Learner or Outgoing. At most one of the two is set.
 	ChangingSlot model.Slot
 	// Learner is rebuilding, and counts toward no read or acknowledgement.

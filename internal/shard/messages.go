@@ -109,6 +109,8 @@ type report struct {
 	Counted bool
 	Serving bool
 	Echo    time.Duration
+	// Lag is the part of the round trip that the member blames on its own lack of CPU.
+	Lag time.Duration
 	// Wake asks a quiet leader for heartbeats.
 	Wake bool
 }

@@ -63,7 +63,7 @@ func Open(options Options) (*Host, error) {
 		isZoneDead: func(model.ZoneID) bool { return false },
 		outbox:     map[model.ServerID][]message{},
 	}
-	h.tuning = &h.options.Tuning
+	h.tuning, h.nextTick = &h.options.Tuning, h.now
 	h.scanner = scanner{host: h, nextScrubAt: h.now + h.tuning.ScrubPause}
 	if h.fail(h.load()) || h.fail(h.checkMarker()) {
 		h.Close()

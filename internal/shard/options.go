@@ -55,7 +55,8 @@ type Tuning struct {
 	// ReductionGrace is how long a full copy stays after every member has applied it, so that
 	// lookups in flight rarely need a second round.
 	ReductionGrace time.Duration
-	// Retention is how long request IDs and log entries are kept after they are applied.
+	// Retention is how long request IDs are kept after they are applied, and log entries for a
+	// member that lacks them.
 	Retention time.Duration
 	// MinLogEntries is the fewest entries worth a truncation.
 	MinLogEntries int
@@ -96,6 +97,11 @@ const (
 	slowTicks = 20
 	// retryTicks is the number of ticks before an unanswered request is sent again.
 	retryTicks = 3
+	// syncTicks is how long an apply waits for some other write's sync before it gets its own.
+	syncTicks = 4
+	// lagSmoothing is the number of ticks over which Host.lag averages, and lagFactor the multiple
+	// of it that lengthens the election timeout.
+	lagSmoothing, lagFactor = 8, 6
 )
 
 func (t *Tuning) getTick() time.Duration       { return t.ElectionTimeout / ticksPerElection }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A holder is replaced in four steps. The new holder draws a Raft ID and asks to join, so that no
@@ -118,6 +119,7 @@ func (r *replica) handleRoster(from model.ServerID, received *roster) {
 	if m.Version > r.Membership.Version {
 		switch {
 		case r.hasRaftID() && m.hasMember(r.ID):
+			r.commitMembership(&m)
 			return
 		case r.hasRaftID():
 			r.logger.Info("removed from the shard")
@@ -132,6 +134,19 @@ func (r *replica) handleRoster(from model.ServerID, received *roster) {
 	if r.Phase == Joining && !r.shouldJoin() && received.Counted && m.Voters[r.host.options.Slot].Server == from {
 		r.logger.Info("deleting the records of a shard that another server now holds", "holder", from)
 		r.host.dropReplica(r)
+	}
+}
+
+// commitMembership commits the log up to m, which another server has applied, while there is no
+// leader to do so. Otherwise the voters could wait forever for the vote of an outgoing holder that
+// has seen the end of the joint configuration and retired.
+func (r *replica) commitMembership(m *Membership) {
+	if r.raft == nil || r.raft.BasicStatus().Lead != 0 {
+		return
+	}
+	if term, err := r.log.Term(uint64(m.Version)); err == nil && term == m.Term {
+		// A heartbeat without a sender moves the commit index, and names no leader.
+		requireNoError(r.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(r.getRaftTerm()), Commit: new(uint64(m.Version))}))
 	}
 }
 

@@ -78,6 +78,8 @@ type replica struct {
 	// held waits for syncs. requiredCounter is the sync that covers the last write that must be durable.
 	held            []heldMessage
 	requiredCounter uint64
+	// unsyncedTicks counts the ticks since syncing fell behind Applied.
+	unsyncedTicks int
 	// routes locates senders that are missing from Membership, because it lags.
 	routes map[RaftID]model.ServerID
 
@@ -256,11 +258,9 @@ func (r *replica) tick() (isBusy bool) {
 	} else {
 		isBusy = r.tickFollower()
 	}
-	r.log.truncate(r.requests.expire(r.host.now-r.host.tuning.Retention, r.Applied))
-	if r.syncing < r.Applied {
-		// Striped waits for durable applies.
-		r.host.syncer.isRequested = true
-	}
+	// No member needs the entries up to reducible. Deleted this early, they never reach a table file.
+	r.log.truncate(max(r.requests.expire(r.host.now-r.host.tuning.Retention, r.Applied), r.reducible))
+	isBusy = r.tickSync() || isBusy
 	isBusy = r.tickBarrier() || isBusy
 	isBusy = r.tickCatchUp() || isBusy
 	return r.tickReduction() || isBusy || r.scan != nil

@@ -35,7 +35,7 @@ func (h *Host) commitWithCounter() {
 	h.commit()
 	h.syncer.isRequested = false
 	for _, r := range h.replicas {
-		r.syncing = r.saved
+		r.syncing, r.unsyncedTicks = r.saved, 0
 	}
 }
 
@@ -74,6 +74,17 @@ func (h *Host) FinishSync(marker Marker, err error) {
 // requestSync holds the replica's later votes and acknowledgements until its writes are durable.
 func (r *replica) requestSync() {
 	r.requiredCounter, r.host.syncer.isRequested = r.host.state.Marker.Counter+1, true
+}
+
+// tickSync makes the applied index durable in the end, because Striped waits for that.
+func (r *replica) tickSync() (isBusy bool) {
+	if r.syncing >= r.Applied {
+		return false
+	}
+	if r.unsyncedTicks++; r.unsyncedTicks >= syncTicks {
+		r.host.syncer.isRequested = true
+	}
+	return true
 }
 
 // hold delivers m once everything that the replica has written so far is durable.
