@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
@@ -72,7 +73,7 @@ func (l *hedgedLookup) run(ctx context.Context) (Result, error) {
 	l.deadline = now.Add(l.client.config.LookupTimeout)
 	timer := timerPool.Get().(*time.Timer)
 	defer l.release(timer)
-	l.client.maybeProbe(l.query, len(l.question), now)
+	l.client.maybeProbe(l.query, now)
 	l.startAttempt(ctx, l.client.selectEndpoint(nil), now)
 	for {
 		timer.Reset(l.getWaitTime(now))
@@ -213,8 +214,8 @@ func (e *exchange) runUntilDone(ctx context.Context, transport *transport, query
 
 // maybeProbe sends a copy of query to an avoided front end, and lowers its penalty if it answers
 // within the hedge delay. No lookup waits for a probe.
-func (c *Client) maybeProbe(query []byte, questionSize int, now time.Time) {
-	target := c.endpoints[c.lookupCount.Load()%uint64(len(c.endpoints))]
+func (c *Client) maybeProbe(query []byte, now time.Time) {
+	target := c.endpoints[rand.IntN(len(c.endpoints))]
 	if len(c.endpoints) == 1 || !target.claimProbe(now) {
 		return
 	}
@@ -224,7 +225,7 @@ func (c *Client) maybeProbe(query []byte, questionSize int, now time.Time) {
 		ctx, cancel := context.WithTimeout(context.Background(), c.getHedgeDelay())
 		defer cancel()
 		replies := make(chan reply, 1)
-		request := &exchange{endpoint: target, question: query[dnswire.HeaderSize:][:questionSize], replies: replies, sentAt: now}
+		request := &exchange{endpoint: target, replies: replies, sentAt: now}
 		request.runUntilDone(ctx, target.udp, query)
 		delta := int32(1)
 		select {

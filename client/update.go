@@ -13,8 +13,11 @@ import (
 	"github.com/stripedns/stripedns/internal/tsig"
 )
 
-// connectTimeout is the least time that an update waits for one front end to accept a connection.
-const connectTimeout = 250 * time.Millisecond
+// minConnectTimeout is the least time that an update waits for one front end to accept a connection.
+const minConnectTimeout = 250 * time.Millisecond
+
+// rootQuery is the probe of a client that only sends updates. Even REFUSED needs a quorum read.
+var rootQuery = dnswire.AppendStart(nil, 0, 0, []byte{0}, dns.TypeSOA, dns.ClassINET)
 
 var (
 	// ErrUnknownOutcome means that an update was sent and is applied wholly, possibly later, or not
@@ -144,6 +147,9 @@ func (c *Client) sendUpdate(ctx context.Context, message dns.Msg) error {
 		return fmt.Errorf("message has %d bytes, the limit is %d", len(signed), dnswire.MaxMessageSize)
 	}
 	request.send(signed)
+	c.maybeProbe(rootQuery, time.Now())
+	// Later updates avoid a front end that is late, long before this one times out.
+	defer time.AfterFunc(c.getConnectTimeout(), func() { request.endpoint.addPenalty(1) }).Stop()
 	var received reply
 	select {
 	case received = <-replies:
@@ -151,11 +157,13 @@ func (c *Client) sendUpdate(ctx context.Context, message dns.Msg) error {
 		received.err = ctx.Err()
 	}
 	if received.err != nil {
-		request.endpoint.addPenalty(1)
 		return fmt.Errorf("%w: server %s: %w", ErrUnknownOutcome, request.endpoint.address, received.err)
 	}
-	request.endpoint.addPenalty(-1)
 	return checkUpdateResponse(received.message, key.Secret, requestMAC)
+}
+
+func (c *Client) getConnectTimeout() time.Duration {
+	return max(minConnectTimeout, 2*c.getHedgeDelay())
 }
 
 // connectAny registers request on a TCP connection to the first front end that accepts one.
@@ -163,7 +171,7 @@ func (c *Client) connectAny(ctx context.Context, request *exchange) (err error) 
 	var used []*endpoint
 	for len(used) < maxAttempts && ctx.Err() == nil {
 		request.endpoint = c.selectEndpoint(used)
-		dialCtx, cancel := context.WithTimeout(ctx, max(connectTimeout, 2*c.getHedgeDelay())<<(len(used)/2))
+		dialCtx, cancel := context.WithTimeout(ctx, c.getConnectTimeout()<<(len(used)/2))
 		var connected *socket
 		if connected, err = request.endpoint.tcp.getSocket(dialCtx, time.Now()); err == nil {
 			err = connected.register(request)

@@ -19,6 +19,8 @@ const (
 	budgetBurst = 100 * time.Millisecond
 	// knownNameCount makes the table of known names 128 KiB.
 	knownNameCount = 1 << 16
+	// learnedAnswerCount bounds the cache misses on that table per interval while nothing is shed.
+	learnedAnswerCount = 1024
 )
 
 // admission decides which lookups one worker passes on to the cluster.
@@ -57,9 +59,11 @@ func (a *admission) getKnownEntry(key model.Key) (entry *uint16, tag uint16) {
 	return &a.knownNames[binary.BigEndian.Uint16(key[8:])], binary.BigEndian.Uint16(key[10:]) | 1
 }
 
+func (a *admission) isShedding() bool { return a.isFlooded || a.limit.rate > 0 }
+
 // admit takes the tokens for one lookup. The flood budget applies only to datagrams.
 func (a *admission) admit(key model.Key, isDatagram bool, now time.Time) bool {
-	if !a.isFlooded && a.limit.rate == 0 {
+	if !a.isShedding() {
 		return true
 	}
 	entry, tag := a.getKnownEntry(key)
@@ -75,12 +79,15 @@ func (a *admission) admit(key model.Key, isDatagram bool, now time.Time) bool {
 
 func (a *admission) recordAnswer(key model.Key, exists bool) {
 	a.answerCount++
-	if !exists {
+	switch {
+	case !exists:
 		a.missCount++
 		a.unknownCount++
-	} else if entry, tag := a.getKnownEntry(key); *entry != tag {
-		*entry = tag
-		a.unknownCount++
+	case a.answerCount <= learnedAnswerCount || a.isShedding():
+		if entry, tag := a.getKnownEntry(key); *entry != tag {
+			*entry = tag
+			a.unknownCount++
+		}
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	maxBlockedBytes = 64 << 20
 	tcpBatchSize    = 128
 	tcpReadSize     = 4 << 10
+	// maxRetainedBytes is the largest buffer that a connection keeps between messages.
+	maxRetainedBytes = 32 << 10
 )
 
 // tcpConnection serves pipelined requests, and responds in the order of completion (RFC 7766).
@@ -72,7 +74,9 @@ func (c *tcpConnection) serve() {
 		if _, err = reader.Peek(1); isTimeout(err) && c.isBusy() {
 			err = nil
 		} else if err == nil {
-			message, err = c.handleBatch(reader, message)
+			if message, err = c.handleBatch(reader, message); cap(message) > maxRetainedBytes {
+				message = nil
+			}
 		}
 	}
 	// A flood may end thousands of connections at once, and each close costs tens of microseconds.
@@ -190,6 +194,8 @@ func (c *tcpConnection) flushLocked() {
 		c.isBlocked = true
 		c.worker.server.counters.blockedBytes.Add(int64(len(c.output)))
 		go c.writeBlocked()
+	} else if cap(c.output) > maxRetainedBytes {
+		c.output = nil
 	}
 }
 
