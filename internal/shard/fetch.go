@@ -170,10 +170,12 @@ func (r *replica) repairFullCopy(f *fetch) {
 func (f *fetch) decode() []byte {
 	weight := 0
 	for _, record := range f.records {
-		if record.Kind == model.Full {
+		switch record.Kind {
+		case model.Full:
 			weight += model.DataFragments
-		} else if record.Kind == model.Fragment {
+		case model.Fragment:
 			weight++
+		default:
 		}
 	}
 	if weight < model.DataFragments {

@@ -1,0 +1,29 @@
+# Catch-up, rebuild, scrub and repair as two mechanisms
+
+**Problem.** Raft's snapshot assumes that the leader holds the follower's state. Ours holds other fragments.
+
+**Rejected: step the snapshot first and fill in the records while following the log** (the design's order for a rebuild). For a
+voter it loses data. A and B commit an entry with C and fail. D, still filling in, leads and sends C a snapshot past that entry.
+C drops its log, and nobody has the value. Records must come first, the snapshot last. Once catch-up had to work that way, a
+learner could too, and nothing needs to follow the log while incomplete.
+
+**Catch-up in version order.** The queue of full copies that waits for reduction is already a compacted log. A member pulls it from
+its applied index to the end. Stopping at the leader's snapshot index is wrong: a key rewritten after that index would be skipped,
+and the member would count for a version that it does not hold. Pulling to the end gives exactly the leader's state at the last
+page, so that page carries the snapshot. `TestCatchUpBytesFollowTheChanges` makes 2,000 updates of 50 names and requires at most
+200 bytes a name.
+
+**One scan for three jobs.** "Make this key range equal to what 3 others held at index B, and leave newer keys to the log" is a
+rebuild with B = the learner's entry, the scrub with B = the striped index, and a repair with a range of one key. The scrub had one
+race: pages read before a delete, arriving after the local tombstone is dropped, would restore the key. Reduction waits while a
+page is in flight.
+
+**The new holder draws its own Raft ID.** If the leader chose it and its messages created the replica, a second loss of the disk
+would bring the same ID back with an empty log. A join is also conditional on the membership version, so a removed learner, whose
+partial scan is void, cannot be added again.
+
+**Peers remember two runs.** "Compare with records from earlier runs only" needs the highest counter that is not from the asking
+run. Keeping "this run" and "earlier" flips on a delayed message and declares a good disk stale. Keeping the two highest counters
+from distinct runs does not.
+
+The simulator's counterexamples to the first version are in `simulator.md`.

@@ -1,0 +1,34 @@
+# What an update costs
+
+All figures: 5 servers, a gateway and the generator on one 8-core VM, 200,000 names, 7 s per run, one run each. A wake-up costs
+about 100 us there, and a sync of batch and marker 2 to 6 ms under load.
+
+**Problem.** The first loop synced in line: input, Ready, sync, send. At 20,000 updates/s it had p50 86 ms and p99 434 ms with the
+loop under half busy. An update crosses six loops (request, fetch, fragments, append, commit, report), and waited at each for
+someone else's sync. The profile was flat: nothing above 8%.
+
+| Change, cumulative | p50 / p99 ms at 20,000/s | CPU-s in 7 s |
+| --- | --- | --- |
+| Sync in the loop | 86 / 434 | 37.0 |
+| Sync beside the loop; only votes and append acknowledgements wait; 1 ms between flushes above 1,000 writes/s | 48 / 188 | 38.4 |
+| Truncate the log as soon as all members have it; sync applies lazily | 32 / 84 | 37.1 |
+| The same with 4 threads a process, not 2 | 31 / 86 | 39.5 |
+| The same with GOGC=400 | 36 / 100 | 38.9 |
+
+Early truncation matters because entries that are deleted within a second never leave the memtable. It also cut PSS during the run
+from 831 to 545 MiB. More threads and less garbage collection were wrong guesses.
+
+**Two details of asynchronous syncs.** Raft is told at once that entries are stored, so it may apply committed ones; their effects
+follow them in the write-ahead log. And a vote request waits for the sync, although the library would send it: with 5 voters a
+candidate can win on 3 other votes, crash before its term is durable, and lead the same term twice.
+
+**Low rates are the expensive ones.** 500 updates/s cost 3.2 cores, because each update is about 24 messages and 10 syncs that
+share nothing. On a server with one core that tripled the lookup p99, so flushes are 3 ms apart while lookups are busy. A plain
+cap on the flush rate was rejected: one client in sequence needs 4 flushes per update and would fall to 60 updates/s.
+
+**Idle cost.** Groups go quiet, which left Pebble's 100 ms compaction ticker as the main waker: 0.5% of a core with it, 0.11%
+without (600 servers on one machine).
+
+**Elections under starvation.** 600 servers on 4 cores never became healthy with a 300 ms timeout. The timeout now grows with the
+lateness of the server's own ticks. A maximum was rejected for an average, because under a moving pause attack every server would
+have been late once, and none would campaign.
