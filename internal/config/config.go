@@ -41,6 +41,8 @@ type Config struct {
 	Credentials string `toml:"credentials"`
 	// Threads sets GOMAXPROCS; 0 uses every core.
 	Threads int `toml:"threads"`
+	// DNSWorkers is the number of event loops that answer queries; 0 selects half of the threads.
+	DNSWorkers int `toml:"dns_workers"`
 	// Pprof serves Go profiles under /debug/pprof/ on the HTTP address.
 	Pprof bool `toml:"pprof"`
 
@@ -70,6 +72,10 @@ type Limits struct {
 	ResponsesPerSecond int `toml:"responses_per_second"`
 	// ExemptLoopback applies no per-client limit to loopback clients.
 	ExemptLoopback bool `toml:"exempt_loopback"`
+	// ExemptNetworks lists further clients without a per-client limit.
+	ExemptNetworks []netip.Prefix `toml:"exempt_networks,omitempty"`
+	// MaxUDPSize is the largest UDP response in bytes.
+	MaxUDPSize int `toml:"max_udp_size"`
 	// LookupsPerSecond is the flood budget: the most lookups that this front end passes on to the
 	// cluster; 0 adapts the limit during a flood.
 	LookupsPerSecond int `toml:"lookups_per_second"`
@@ -119,7 +125,8 @@ func Default() Config {
 			DeadServerTimeout: Duration{10 * time.Minute},
 		},
 		Limits: Limits{
-			ResponsesPerSecond:      200,
+			ResponsesPerSecond:      1000,
+			MaxUDPSize:              1232,
 			TCPConnections:          4096,
 			TCPConnectionsPerClient: 64,
 			TCPIdleTimeout:          Duration{10 * time.Second},

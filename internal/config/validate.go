@@ -100,11 +100,13 @@ func (c *Config) validateNumbers() error {
 	const maxCount = 1 << 30
 	return cmp.Or(
 		checkRange("threads", c.Threads, 0, maxThreads),
+		checkRange("dns_workers", c.DNSWorkers, 0, maxThreads),
 		checkRange("storage.cache_mib", c.Storage.CacheMiB, 1, maxCacheMiB),
 		checkRange("storage.election_timeout", c.Storage.ElectionTimeout.Duration, minElectionTimeout, time.Minute),
 		checkRange("storage.scrub_pause", c.Storage.ScrubPause.Duration, time.Millisecond, 24*time.Hour),
 		checkRange("storage.dead_server_timeout", c.Storage.DeadServerTimeout.Duration, 0, 365*24*time.Hour),
 		checkRange("limits.responses_per_second", c.Limits.ResponsesPerSecond, 0, maxCount),
+		checkRange("limits.max_udp_size", c.Limits.MaxUDPSize, 512, 4096),
 		checkRange("limits.lookups_per_second", c.Limits.LookupsPerSecond, 0, maxCount),
 		checkRange("limits.tcp_connections", c.Limits.TCPConnections, 1, maxCount),
 		checkRange("limits.tcp_connections_per_client", c.Limits.TCPConnectionsPerClient, 1, maxCount),

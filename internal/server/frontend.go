@@ -63,13 +63,14 @@ func (p *process) getDNSConfig() dnsserver.Config {
 	limits := p.config.Limits
 	result := dnsserver.Config{
 		Addresses: p.config.DNS, NSID: fmt.Sprintf("%s%d", p.config.Role, p.config.ID),
-		RateLimit:           dnsserver.RateLimit{Disabled: limits.ResponsesPerSecond == 0, ResponsesPerSecond: limits.ResponsesPerSecond},
-		MaxLookupsPerSecond: limits.LookupsPerSecond,
-		MaxTCPConnections:   limits.TCPConnections, MaxTCPConnectionsPerClient: limits.TCPConnectionsPerClient, TCPIdleTimeout: limits.TCPIdleTimeout.Duration,
+		RateLimit:  dnsserver.RateLimit{Disabled: limits.ResponsesPerSecond == 0, ResponsesPerSecond: limits.ResponsesPerSecond},
+		UDPWorkers: p.config.DNSWorkers, MaxUDPSize: limits.MaxUDPSize, MaxLookupsPerSecond: limits.LookupsPerSecond,
+		MaxTCPConnections: limits.TCPConnections, MaxTCPConnectionsPerClient: limits.TCPConnectionsPerClient, TCPIdleTimeout: limits.TCPIdleTimeout.Duration,
 	}
 	if limits.ExemptLoopback {
 		result.RateLimit.Exempt = dnsserver.LoopbackPrefixes()
 	}
+	result.RateLimit.Exempt = append(result.RateLimit.Exempt, limits.ExemptNetworks...)
 	return result
 }
 
