@@ -184,7 +184,11 @@ func (c *Catalog) Follow(ctx context.Context) {
 
 // IsPublished reports whether version is known to be published, without I/O.
 func (c *Catalog) IsPublished(version model.CatalogVersion) bool {
-	return version <= c.GetState().PublishedVersion || uint64(version) <= c.publishedVersion.Load()
+	return version <= c.getPublishedVersion()
+}
+
+func (c *Catalog) getPublishedVersion() model.CatalogVersion {
+	return max(c.GetState().PublishedVersion, model.CatalogVersion(c.publishedVersion.Load()))
 }
 
 // Publish returns once a quorum of every data shard has applied at least version, which must not
@@ -203,7 +207,7 @@ func (c *Catalog) publishCached(ctx context.Context) error {
 		return nil
 	}
 	c.counters.publications.Add(1)
-	commands := state.listCommandsSince(max(state.PublishedVersion, model.CatalogVersion(c.publishedVersion.Load())))
+	commands := state.listCommandsSince(c.getPublishedVersion())
 	write := model.Write{Kind: model.WritePublish, CatalogVersion: version, Data: encodeTagged(commandsFormat, commands)}
 	if err := c.writeEveryShard(ctx, write); err != nil {
 		return fmt.Errorf("publish catalog version %d: %w", version, err)

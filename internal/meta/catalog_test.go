@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/meta"
@@ -446,4 +448,32 @@ func TestReseed(t *testing.T) {
 			t.Errorf("%d zones after the reseed, expected 52 and a new zone ID above %d", state.CountZones(), lost.ID)
 		}
 	}
+}
+
+func TestConcurrentProcessesSharePublications(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		var publicationCount atomic.Int64
+		var group sync.WaitGroup
+		for index := range 32 {
+			p := f.startProcess()
+			p.store.SleepHook = time.Sleep
+			p.store.WriteHook = func(write model.Write) modeltest.Fault {
+				if write.Kind == model.WritePublish && write.Shard == 1 {
+					publicationCount.Add(1)
+					time.Sleep(100 * time.Millisecond)
+				}
+				return modeltest.NoFault
+			}
+			group.Go(func() {
+				if err := f.createZone(p, fmt.Sprintf("z%d.", index), false); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		group.Wait()
+		if count := publicationCount.Load(); count > 2 {
+			t.Errorf("%d publications for 32 concurrent changes, expected at most 2", count)
+		}
+	})
 }

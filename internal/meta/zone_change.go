@@ -17,6 +17,10 @@ const (
 	changeTimeout = 20 * time.Second
 	// outcomePollCount bounds the delay that a crashed command causes to 20 times pollInterval.
 	outcomePollCount = 20
+	// A change waits turnTimeout for each older one that is unpublished, up to maxTurnRank of them.
+	turnTimeout      = 250 * time.Millisecond
+	maxTurnRank      = 8
+	turnPollInterval = 20 * time.Millisecond
 	// cleanupTimeout bounds the cleanup after an operation whose context is done.
 	cleanupTimeout = 2 * time.Second
 )
@@ -114,11 +118,35 @@ func (c *Catalog) completeChange(ctx context.Context, name Name, version model.C
 	if err := c.Publish(ctx, version); err != nil {
 		return err
 	}
-	_, _, err := c.submit(ctx, &commitChange{Name: name, Version: version})
+	_, _, err := c.submit(ctx, &commitChange{Name: name, Version: version, PublishedVersion: c.getPublishedVersion()})
 	return err
 }
 
+// waitForPublicationTurn lets the commands of several processes share a publication. The author of
+// the oldest unpublished change publishes the newest version, and its commit records that. The others
+// wait for this, each a little longer than the one before it, in case that one has crashed.
+func (c *Catalog) waitForPublicationTurn(ctx context.Context, version model.CatalogVersion) {
+	for waited := time.Duration(0); !c.IsPublished(version); waited += turnPollInterval {
+		rank, publishedVersion := 0, c.getPublishedVersion()
+		for change := range c.GetState().changes.visitValues {
+			if publishedVersion < change.Version && change.Version < version {
+				rank++
+			}
+		}
+		if waited >= time.Duration(min(rank, maxTurnRank))*turnTimeout || c.store.Sleep(ctx, turnPollInterval) != nil {
+			return
+		}
+		if _, err := c.Refresh(ctx); err != nil {
+			return
+		}
+		if c.getPublishedVersion() > publishedVersion {
+			waited = 0
+		}
+	}
+}
+
 func (c *Catalog) completeOrAbortChange(ctx context.Context, name Name, version model.CatalogVersion) error {
+	c.waitForPublicationTurn(ctx, version)
 	err := c.completeChange(ctx, name, version)
 	if err == nil || errors.Is(err, ErrAborted) {
 		return err

@@ -142,6 +142,8 @@ func (z *Zone) validate() error {
 type commitChange struct {
 	Name    Name
 	Version model.CatalogVersion
+	// PublishedVersion is the highest version that the author knows to be published.
+	PublishedVersion model.CatalogVersion
 }
 
 func (c *commitChange) apply(state *State) error {
@@ -153,7 +155,7 @@ func (c *commitChange) apply(state *State) error {
 		return errUnchanged
 	}
 	state.changes.remove(c.Name)
-	state.PublishedVersion = max(state.PublishedVersion, c.Version)
+	state.PublishedVersion = max(state.PublishedVersion, min(c.PublishedVersion, state.Version))
 	if previous := state.FindZone(c.Name); previous != nil {
 		state.dropDeletedZones(previous)
 		state.zones.remove(previous.Name)
