@@ -34,17 +34,17 @@ All 5 servers of each shard must run, if need be on an empty data_dir. Without
 			}
 			ids = append(ids, model.ShardID(id))
 		}
-		groups, err := session.PlanRecovery(ctx, ids, os.Stdout)
+		plan, err := session.PlanRecovery(ctx, ids, os.Stdout)
 		switch {
 		case err != nil:
 			return err
-		case len(groups) == 0:
+		case plan.IsEmpty():
 			fmt.Println("nothing to recover: each shard has 3 or more intact disks, and rebuilds the others by itself")
 			return nil
 		case !*isConfirmed:
 			return errors.New("nothing was changed: if the lost disks cannot return, repeat the command with --accept-data-loss")
 		}
-		return session.Recover(ctx, groups, os.Stdout)
+		return session.Recover(ctx, plan, os.Stdout)
 	})
 	return newParentCommand("shard", "Recover shards after a disaster", command)
 }

@@ -8,15 +8,53 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/control"
+	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/recovery"
 )
 
-// PlanRecovery returns the shards among ids that have lost a quorum of their disks, and writes what
+// reseedTimeout bounds the wait for the recovered shards to elect their leaders.
+const reseedTimeout = time.Minute
+
+// RecoveryPlan lists what Recover does.
+type RecoveryPlan struct {
+	groups []*recovery.Group
+	// needsReseed says that the metadata log restarts from the newest copy that a server has cached.
+	needsReseed bool
+}
+
+// IsEmpty reports whether nothing needs a recovery.
+func (p RecoveryPlan) IsEmpty() bool { return len(p.groups) == 0 && !p.needsReseed }
+
+// PlanRecovery finds the shards among ids that have lost a quorum of their disks, and writes what
 // their recovery may lose to output. An empty ids selects every shard. It changes nothing.
-func (s *Session) PlanRecovery(ctx context.Context, ids []model.ShardID, output io.Writer) ([]*recovery.Group, error) {
+func (s *Session) PlanRecovery(ctx context.Context, ids []model.ShardID, output io.Writer) (RecoveryPlan, error) {
+	for _, server := range s.Catalog.GetState().Servers {
+		s.Routes.PreferStateSource(server.ID)
+		if err := s.Catalog.FetchFromPeers(ctx); err != nil {
+			return RecoveryPlan{}, err
+		}
+	}
+	groups, err := s.assessShards(ctx, ids, output)
+	if err != nil {
+		return RecoveryPlan{}, err
+	}
+	plan := RecoveryPlan{groups: groups, needsReseed: len(groups) > 0 && groups[0].Shard == model.MetaShard}
+	if !plan.needsReseed { // An earlier recovery may have been interrupted.
+		_, err := s.Catalog.Refresh(ctx)
+		plan.needsReseed = errors.Is(err, meta.ErrLogLost)
+	}
+	if plan.needsReseed {
+		fmt.Fprintf(output, "metadata: servers have cached version %d; later changes of zones, keys and servers may be lost\n", s.Catalog.GetState().Version)
+	}
+	return plan, nil
+}
+
+// assessShards returns the groups that need a recovery, in the order of their shards.
+func (s *Session) assessShards(ctx context.Context, ids []model.ShardID, output io.Writer) ([]*recovery.Group, error) {
 	status := s.GetStatus(ctx)
 	if len(ids) > 0 && int(slices.Max(ids)) > status.ShardCount {
 		return nil, fmt.Errorf("shard %d does not exist, expected 0 to %d", slices.Max(ids), status.ShardCount)
@@ -56,9 +94,9 @@ func (s *Session) findRecoveryGroup(shard control.ShardStatus, version model.Cat
 	return group, nil
 }
 
-// Recover restarts the shards that PlanRecovery returned, and writes what each has lost to output.
-func (s *Session) Recover(ctx context.Context, groups []*recovery.Group, output io.Writer) error {
-	for _, group := range groups {
+// Recover restarts the shards of plan, and writes what each has lost to output.
+func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writer) error {
+	for _, group := range plan.groups {
 		report, err := group.Recover(ctx)
 		if err != nil {
 			return err
@@ -67,10 +105,24 @@ func (s *Session) Recover(ctx context.Context, groups []*recovery.Group, output 
 		for _, id := range slices.Sorted(maps.Keys(report.LostByZone)) {
 			if zone := s.Catalog.GetState().FindZoneByID(id); zone != nil {
 				fmt.Fprintf(output, "  lost %s of zone %s: import it again, or restore a backup\n", FormatCount(report.LostByZone[id], "name"), zone.Name)
-			} else if id == model.MetaZone {
-				fmt.Fprintf(output, "  lost %s\n", FormatCount(report.LostByZone[id], "metadata record"))
 			}
 		}
 	}
+	if !plan.needsReseed {
+		return nil
+	}
+	if err := s.reseedMetadata(ctx); err != nil {
+		return fmt.Errorf("restore the metadata: %w", err)
+	}
+	fmt.Fprintf(output, "metadata: restored with %s\n", FormatCount(s.Catalog.GetState().CountZones(), "zone"))
 	return nil
+}
+
+// reseedMetadata retries while the metadata group has no quorum; each attempt waits for one.
+func (s *Session) reseedMetadata(ctx context.Context) error {
+	for deadline := time.Now().Add(reseedTimeout); ; {
+		if err := s.Catalog.Reseed(ctx); !errors.Is(err, model.ErrNoQuorum) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }

@@ -5,14 +5,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
+	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zip"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/admin"
 	"github.com/stripedns/stripedns/internal/meta"
@@ -22,6 +26,11 @@ import (
 const (
 	formatVersion = 1
 	manifestName  = "manifest.json"
+	// concurrency limits the exports or imports in progress. A small zone waits mostly for catalog
+	// changes, which concurrent commands share; a large one has its own buffers.
+	concurrency = 16
+	// maxExportAttempts limits the exports of a zone that imports keep replacing.
+	maxExportAttempts = 5
 )
 
 type manifest struct {
@@ -51,35 +60,97 @@ func Write(ctx context.Context, cluster *transfer.Cluster, output io.Writer) (Su
 	if err != nil {
 		return Summary{}, err
 	}
-	archive := zip.NewWriter(output)
-	contents := manifest{Format: formatVersion, CreatedAt: time.Now().UTC()}
-	create := func(name string) (io.Writer, error) {
-		return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: contents.CreatedAt})
-	}
+	w := &writer{cluster: cluster, archive: zip.NewWriter(output), contents: manifest{Format: formatVersion, CreatedAt: time.Now().UTC()}}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
 	for index, zone := range state.ListZones() {
 		// A zone's name can hold any byte, so it is not used as a file name.
-		entry := zoneEntry{Name: zone.Name.String(), File: fmt.Sprintf("zones/%d.zone", index+1)}
-		file, err := create(entry.File)
-		if err == nil {
-			err = cluster.ExportText(ctx, []byte(zone.Name), file)
-		}
-		if err == nil {
-			contents.Zones = append(contents.Zones, entry)
-		} else if !errors.Is(err, meta.ErrNotFound) {
-			return Summary{}, fmt.Errorf("back up zone %s: %w", entry.Name, err)
-		}
+		group.Go(func() error { return w.addCurrentZone(ctx, zone, fmt.Sprintf("zones/%d.zone", index+1)) })
+	}
+	if err := group.Wait(); err != nil {
+		return Summary{}, err
 	}
 	for _, credential := range state.ListCredentials() {
-		contents.Credentials = append(contents.Credentials, encodeCredential(credential))
+		w.contents.Credentials = append(w.contents.Credentials, encodeCredential(credential))
 	}
-	file, err := create(manifestName)
+	return Summary{len(w.contents.Zones), len(w.contents.Credentials)}, w.finish()
+}
+
+type writer struct {
+	cluster *transfer.Cluster
+
+	mutex    sync.Mutex // guards archive and contents.Zones
+	archive  *zip.Writer
+	contents manifest
+}
+
+// addCurrentZone repeats the export when an import has replaced the zone during it.
+func (w *writer) addCurrentZone(ctx context.Context, zone *meta.Zone, fileName string) error {
+	for attempt := 1; ; attempt++ {
+		err := w.addZone(ctx, zone.Name, fileName)
+		if err == nil {
+			return nil
+		}
+		state, refreshErr := w.cluster.Catalog.Refresh(ctx)
+		if refreshErr != nil {
+			return err
+		}
+		current := state.FindZone(zone.Name)
+		if current == nil {
+			return nil
+		}
+		if current.ID == zone.ID || attempt == maxExportAttempts {
+			return err
+		}
+		zone = current
+	}
+}
+
+// addZone compresses a zone into a temporary archive and then copies it, so that zones are exported
+// in parallel and a failed export leaves nothing.
+func (w *writer) addZone(ctx context.Context, name meta.Name, fileName string) error {
+	spool, err := os.CreateTemp("", "stripedns-backup-")
 	if err != nil {
-		return Summary{}, err
+		return err
+	}
+	defer spool.Close()
+	if err := os.Remove(spool.Name()); err != nil {
+		return err
+	}
+	spooled := zip.NewWriter(spool)
+	file, err := w.createFile(spooled, fileName)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(w.cluster.ExportText(ctx, []byte(name), file), spooled.Close()); err != nil {
+		return err
+	}
+	size, err := spool.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	reader, err := zip.NewReader(spool, size)
+	if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.contents.Zones = append(w.contents.Zones, zoneEntry{Name: name.String(), File: fileName})
+	return w.archive.Copy(reader.File[0])
+}
+
+func (w *writer) createFile(archive *zip.Writer, name string) (io.Writer, error) {
+	return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: w.contents.CreatedAt})
+}
+
+// finish writes the manifest and the end of the archive.
+func (w *writer) finish() error {
+	slices.SortFunc(w.contents.Zones, func(a, b zoneEntry) int { return cmp.Compare(a.Name, b.Name) })
+	file, err := w.createFile(w.archive, manifestName)
+	if err != nil {
+		return err
 	}
 	encoder := json.NewEncoder(file)
 	encoder.SetIndent("", "  ")
-	if err := encoder.Encode(contents); err != nil {
-		return Summary{}, err
-	}
-	return Summary{len(contents.Zones), len(contents.Credentials)}, archive.Close()
+	return cmp.Or(encoder.Encode(w.contents), w.archive.Close())
 }

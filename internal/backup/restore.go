@@ -14,11 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/transfer"
 )
 
-const (
-	// restoreConcurrency limits the imports in progress. Each has its own sort buffers.
-	restoreConcurrency = 8
-	maxManifestSize    = 1 << 30
-)
+const maxManifestSize = 1 << 30
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
@@ -142,7 +138,7 @@ type zoneStep func(context.Context, transfer.Source, transfer.Options) (transfer
 
 func (r *restoration) forEachZone(ctx context.Context, step zoneStep) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(restoreConcurrency)
+	group.SetLimit(concurrency)
 	for name, file := range r.zones {
 		group.Go(func() error {
 			text, err := file.Open()

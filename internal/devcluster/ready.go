@@ -19,7 +19,7 @@ const (
 	reportInterval = 5 * time.Second
 	probeTimeout   = time.Second
 	// concurrency limits the probes, and the imports, in progress.
-	concurrency = 8
+	concurrency = 16
 )
 
 // waitUntilServing returns once the cluster is healthy, the zone files are imported and every

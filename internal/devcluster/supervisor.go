@@ -40,6 +40,12 @@ func (c *Child) HasExited() bool {
 	}
 }
 
+// Wait waits until the process has exited and returns its exit code, or -1 if a signal ended it.
+func (c *Child) Wait() int {
+	<-c.exited
+	return c.command.ProcessState.ExitCode()
+}
+
 // Kill sends SIGKILL and waits until the process has exited.
 func (c *Child) Kill() {
 	_ = c.command.Process.Kill() // It fails only if the process has exited.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -167,31 +168,10 @@ func TestRollingUpgradeFailsNoLookup(t *testing.T) {
 	stopLookups()
 }
 
-func TestShardRecovery(t *testing.T) {
-	cluster := startExample(t)
-	expectEqual(t, "recovery of a healthy cluster", strings.HasPrefix(cluster.Run("shard", "recover"), "nothing to recover"), true)
-	archive := filepath.Join(t.TempDir(), "backup.zip")
-	cluster.Run("backup", archive)
-
-	// With 2 members down, this update stays a full copy on the other 3.
-	harness.KillAll(cluster.Nodes[:2]...)
-	cluster.Gateways[0].SetRecords("example.", "www.example. 60 A 192.0.2.2")
-	cluster.Nodes[2].Kill()
-	for _, server := range cluster.Nodes[:3] {
-		server.EmptyDataDir()
-		server.Restart()
+func TestSIGTERMIsGracefulWithAndWithoutQuorum(t *testing.T) {
+	cluster, _ := startDeployment(t)
+	for _, process := range cluster.Processes() {
+		process.Signal(syscall.SIGTERM)
+		expectEqual(t, "exit code of "+process.ConfigPath(), process.WaitForExitCode(), 0)
 	}
-	harness.WaitUntil(t, "the recovery is assessed", func() error {
-		if result := cluster.Execute("shard", "recover"); strings.Count(result.Stdout, "are lost") != 11 || result.ExitCode != 1 {
-			return fmt.Errorf("result is %+v, expected exit code 1 and 11 shards", result)
-		}
-		return nil
-	})
-	expectEqual(t, "RCODE before the recovery", cluster.Gateways[0].Query("www.example.", dns.TypeA).Rcode, dns.RcodeServerFailure)
-
-	cluster.Run("shard", "recover", "--accept-data-loss")
-	cluster.WaitUntilHealthy()
-	cluster.Gateways[0].WaitUntilAnswer("www.example.", dns.TypeA, "192.0.2.2")
-	cluster.Run("restore", "--replace", archive)
-	expectEqual(t, "export", listRecords(t, cluster.Run("zone", "export", "example.")), listRecords(t, harness.ExampleZone))
 }

@@ -17,6 +17,8 @@ import (
 type Process struct {
 	config.Node
 	cluster *Cluster
+	// child is set by Restart.
+	child *devcluster.Child
 }
 
 // ConfigPath returns the path of the process's configuration file.
@@ -108,7 +110,15 @@ func (p *Process) Restart(extraArguments ...string) {
 	if err != nil {
 		p.cluster.t.Fatal(err)
 	}
-	p.PID = child.PID()
+	p.child, p.PID = child, child.PID()
+}
+
+// WaitForExitCode waits until a process that Restart started has exited, and returns its exit
+// code, or -1 if a signal ended it.
+func (p *Process) WaitForExitCode() int {
+	p.cluster.t.Helper()
+	p.WaitUntilExited()
+	return p.child.Wait()
 }
 
 // EmptyDataDir removes the content of the data directory. The process must not be running.

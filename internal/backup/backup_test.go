@@ -1,0 +1,112 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/meta/metatest"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/model/modeltest"
+	"github.com/stripedns/stripedns/internal/transfer"
+	"github.com/stripedns/stripedns/internal/update"
+)
+
+const apex = "\x04test\x00"
+
+func newCluster(t *testing.T, credentials ...meta.Credential) (*transfer.Cluster, *modeltest.Store) {
+	state := metatest.NewGenesis(t, 5, credentials...)
+	store := modeltest.NewStore(state.ShardCount, update.Evaluate)
+	return &transfer.Cluster{Store: store, Scanner: store, Catalog: meta.NewCatalog(store, meta.NewCache(state), meta.Options{})}, store
+}
+
+func importZone(t *testing.T, cluster *transfer.Cluster, address string) error {
+	text := "$ORIGIN test.\n@ 60 SOA ns. admin. 1 1 1 1 1\n@ 60 NS ns.\nwww 60 A " + address
+	_, err := cluster.Import(t.Context(), transfer.FromReader(strings.NewReader(text)), transfer.Options{Replace: true})
+	return err
+}
+
+func writeArchive(t *testing.T, cluster *transfer.Cluster) (string, Summary) {
+	t.Helper()
+	file, err := os.Create(filepath.Join(t.TempDir(), "backup.zip"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	summary, err := Write(t.Context(), cluster, file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file.Name(), summary
+}
+
+// backUpDuring runs change while the export of the only zone scans its first shard.
+func backUpDuring(t *testing.T, change func(*transfer.Cluster) error) (string, Summary) {
+	cluster, store := newCluster(t)
+	if err := importZone(t, cluster, "192.0.2.1"); err != nil {
+		t.Fatal(err)
+	}
+	var hasRun atomic.Bool
+	exporter := *cluster
+	exporter.Scanner = hookedScanner{store, func() {
+		if !hasRun.Swap(true) {
+			if err := change(cluster); err != nil {
+				t.Error(err)
+			}
+		}
+	}}
+	return writeArchive(t, &exporter)
+}
+
+type hookedScanner struct {
+	model.Scanner
+	beforeScan func()
+}
+
+func (s hookedScanner) ScanPinned(ctx context.Context, shard model.ShardID, pin model.PinID, zone model.ZoneID, visit func([]model.Item) error) error {
+	s.beforeScan()
+	return s.Scanner.ScanPinned(ctx, shard, pin, zone, visit)
+}
+
+func TestZoneReplacedDuringBackupIsSaved(t *testing.T) {
+	path, _ := backUpDuring(t, func(cluster *transfer.Cluster) error { return importZone(t, cluster, "192.0.2.2") })
+	target, _ := newCluster(t)
+	if _, err := Restore(t.Context(), target, path, RestoreOptions{}); err != nil {
+		t.Fatal(err)
+	}
+	var text strings.Builder
+	if err := target.ExportText(t.Context(), []byte(apex), &text); err != nil || !strings.Contains(text.String(), "192.0.2.2") {
+		t.Errorf("export = %q, %v, expected the new address", &text, err)
+	}
+}
+
+func TestZoneDeletedDuringBackupIsLeftOut(t *testing.T) {
+	_, summary := backUpDuring(t, func(cluster *transfer.Cluster) error { return cluster.Catalog.DeleteZone(t.Context(), apex) })
+	if summary.ZoneCount != 0 {
+		t.Errorf("zone count = %d, expected 0", summary.ZoneCount)
+	}
+}
+
+func TestConflictingKeyChangesNothing(t *testing.T) {
+	savedKey := meta.NewTSIGKey("owner.", meta.Scope{IsReadOnly: true})
+	source, _ := newCluster(t, savedKey)
+	if err := importZone(t, source, "192.0.2.1"); err != nil {
+		t.Fatal(err)
+	}
+	path, _ := writeArchive(t, source)
+	target, _ := newCluster(t, meta.NewTSIGKey("owner.", meta.Scope{}))
+	if _, err := Restore(t.Context(), target, path, RestoreOptions{}); !errors.Is(err, meta.ErrExists) || target.Catalog.GetState().CountZones() != 0 {
+		t.Fatalf("Restore error = %v, expected ErrExists and no zone", err)
+	}
+	if _, err := Restore(t.Context(), target, path, RestoreOptions{Replace: true}); err != nil {
+		t.Fatal(err)
+	}
+	if actual := target.Catalog.GetState().FindCredential(meta.TSIGKey, "owner."); string(actual.Secret) != string(savedKey.Secret) || !actual.Scope.IsReadOnly {
+		t.Errorf("restored key = %+v, expected %+v", actual, savedKey)
+	}
+}
