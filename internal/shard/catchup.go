@@ -133,6 +133,7 @@ func (r *replica) handleChanges(from RaftID, page *changes) error {
 	received = r.keepLive(received)
 	r.changeTable(func() { r.putNewerLocked(received) })
 	if page.Snapshot == nil {
+		r.host.Counters.CatchUpPages.Add(1)
 		r.requestChanges(page.Last)
 		return nil
 	}

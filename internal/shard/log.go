@@ -122,6 +122,7 @@ func (l *raftLog) truncate(expired model.Index) {
 	if last <= r.LogStart {
 		return
 	}
+	r.host.Counters.Truncations.Add(1)
 	l.forget(r.LogStart+1, last)
 	r.LogStart, r.LogStartTerm, r.isUnsaved = last, l.getTerm(last), true
 	requireNoError(l.Compact(uint64(last)))

@@ -181,6 +181,9 @@ func (l *leader) advanceReplacement(index model.Index) {
 	case next != nil:
 		kind, learner, slot = addLearner, Member{ID: next.ID, Server: next.server}, next.Slot
 	}
+	if kind == removeLearner {
+		l.host.Counters.RemovedLearners.Add(1)
+	}
 	if kind != 0 {
 		l.changeIndex, l.activeAt = index, l.host.now
 		requireNoError(l.raft.ProposeConfChange(m.makeChange(kind, learner, slot)))

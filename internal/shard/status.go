@@ -11,6 +11,8 @@ type Counters struct {
 	AppliedWrites, DroppedWrites, Syncs atomic.Uint64
 	Elections, HandOvers, StaleDisks    atomic.Uint64
 	CatchUps, CatchUpBytesSent          atomic.Uint64
+	CatchUpPages, Truncations           atomic.Uint64
+	RemovedLearners                     atomic.Uint64
 	RebuiltPages, PageBytesSent         atomic.Uint64
 	ScrubbedPages, RepairedRecords      atomic.Uint64
 }

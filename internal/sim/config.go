@@ -11,11 +11,6 @@ import (
 	"github.com/stripedns/stripedns/internal/sim/world"
 )
 
-// disabledScrubPause is longer than any run.
-const disabledScrubPause = 24 * time.Hour
-
-func isScrubEnabled(w *world.World) bool { return w.Config.Tuning.ScrubPause < disabledScrubPause }
-
 // drawConfig returns a small cluster, with limits so low that truncation, catch-up, scrub and the
 // removal of learners happen within seconds.
 func drawConfig(random *rand.Rand) world.Config {
@@ -43,7 +38,7 @@ func drawTuning(random *rand.Rand) shard.Tuning {
 	return shard.Tuning{
 		ElectionTimeout: timeout, IdleHeartbeat: drawTimeouts(10, 50), ReductionGrace: drawTimeouts(0, 1),
 		Retention: drawTimeouts(1, 4, 20), MinLogEntries: event.Choose(random, 1, 4, 64), MaxLogBytes: event.Choose(random, 256, 4<<10, 8<<20),
-		LearnerTimeout: drawTimeouts(4, 10, 100), ScrubPause: event.Choose(random, disabledScrubPause, timeout/2, 2*timeout),
+		LearnerTimeout: drawTimeouts(4, 10, 100), ScrubPause: event.Choose(random, world.DisabledScrubPause, timeout, 4*timeout),
 		PageBytes: event.Choose(random, 1, 200, rebuild.PageBytes), UnthrottledRebuild: random.IntN(4) == 0,
 	}
 }

@@ -9,12 +9,15 @@ import (
 
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/sim/event"
+	"github.com/stripedns/stripedns/internal/sim/fault"
+	"github.com/stripedns/stripedns/internal/sim/workload"
 	"github.com/stripedns/stripedns/internal/sim/world"
+	"github.com/stripedns/stripedns/internal/update"
 )
 
 const (
-	// faultPhaseTimeouts is the length of the fault phase, in election timeouts.
-	faultPhaseTimeouts = 30
+	// The shares of the seeds that use the DNS layers, large values, and a phase with 2 domains down.
+	zoneWorkloadRate, largeValueRate, degradedPhaseRate = 0.2, 0.01, 0.3
 	// progressTimeout is the virtual time in which a cluster with a quorum must serve a probe.
 	progressTimeout = 2 * time.Minute
 )
@@ -29,23 +32,10 @@ type Result struct {
 	Counts map[string]uint64
 }
 
-// workload drives the cluster and records what its clients see. A method with a front end runs in
-// a task of that front end.
-type workload interface {
-	// prepare writes the initial data, and reports whether it succeeded.
-	prepare(*world.FrontEnd) bool
-	// runOperation performs one random operation.
-	runOperation(f *world.FrontEnd, isWrite bool)
-	// probe reads all data and writes some, and reports whether every operation succeeded.
-	probe(*world.FrontEnd) bool
-	// check verifies the recorded history.
-	check() error
-}
-
 // simulation is one run of a workload on a world.
 type simulation struct {
 	*world.World
-	workload workload
+	workload workload.Workload
 	// readPause and writePause are the longest waits of a client between two operations.
 	readPause, writePause time.Duration
 	areClientsStopped     bool
@@ -54,10 +44,10 @@ type simulation struct {
 // Run simulates seed. trace, if not nil, receives a line for each message, fault and operation.
 func Run(seed uint64, trace io.Writer) Result {
 	s := newSimulation(seed, trace)
-	s.requireProgress("preparation", s.workload.prepare)
+	s.requireProgress("preparation", s.workload.Prepare)
 	s.runFaultPhase()
 	s.Heal()
-	if s.DrawChance(0.3) {
+	if s.DrawChance(degradedPhaseRate) {
 		s.runDegradedPhase()
 	}
 	s.finish()
@@ -68,16 +58,25 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	scheduler := event.NewScheduler(seed)
 	random := scheduler.Random
 	config := drawConfig(random)
-	config.Trace, config.Evaluate = trace, evaluateRegister
+	config.Trace, config.Evaluate = trace, workload.EvaluateRegister
+	usesZones := scheduler.DrawChance(zoneWorkloadRate)
+	if usesZones {
+		config.Evaluate = update.Evaluate
+	} else {
+		config.Groups[model.MetaShard] = model.Group{}
+	}
 	s := &simulation{World: world.New(scheduler, config)}
 	s.Tracef("seed %d: %d servers, groups %v, tuning %+v", seed, config.ServerCount, config.Groups, config.Tuning)
 	s.readPause = config.Tuning.ElectionTimeout / event.Choose[time.Duration](random, 1, 4)
-	s.writePause = config.Tuning.ElectionTimeout * event.Choose[time.Duration](random, 1, 4, 16)
-	if s.DrawChance(0.02) {
+	s.writePause = config.Tuning.ElectionTimeout * event.Choose[time.Duration](random, 1, 2, 12) / 2
+	switch {
+	case usesZones:
+		s.workload = workload.NewZones(s.World)
+	case s.DrawChance(largeValueRate):
 		// Enough data for several pages of the production size.
-		s.workload = newRegisterWorkload(s.World, 24, 48<<10)
-	} else {
-		s.workload = newRegisterWorkload(s.World, event.Choose(random, 2, 6, 12), event.Choose(random, 2, 100, 2000))
+		s.workload = workload.NewRegisters(s.World, 16, 48<<10)
+	default:
+		s.workload = workload.NewRegisters(s.World, event.Choose(random, 1, 3, 8), event.Choose(random, 2, 100, 2000))
 	}
 	return s
 }
@@ -94,8 +93,8 @@ func (s *simulation) requireProgress(phase string, attempt func(*world.FrontEnd)
 	})
 	if !s.RunUntil(progressTimeout, func() bool { return isDone }) {
 		var shards string
-		for index := range s.Config.Groups {
-			shards += fmt.Sprintf("\n shard %d:%s", index, s.DescribeShard(model.ShardID(index)))
+		for _, id := range s.Shards {
+			shards += fmt.Sprintf("\n shard %d:%s", id, s.DescribeShard(id))
 		}
 		s.Fail(fmt.Errorf("%w: %s does not finish in %v%s", world.ErrLiveness, phase, progressTimeout, shards))
 	}
@@ -107,7 +106,7 @@ func (s *simulation) startClients(f *world.FrontEnd) {
 			for s.GetTask().Sleep(s.DrawDuration(pause)); !s.areClientsStopped; s.GetTask().Sleep(s.DrawDuration(pause)) {
 				// Bursts make operations overlap, and pauses let groups go quiet.
 				for more := true; more; more = s.DrawChance(0.5) {
-					s.workload.runOperation(f, isWrite)
+					s.workload.RunOperation(f, isWrite)
 				}
 			}
 		})
@@ -124,12 +123,12 @@ func (s *simulation) runFaultPhase() {
 	for _, f := range s.FrontEnds {
 		s.startClients(f)
 	}
-	injector := startInjector(s.World, s.startClients)
-	for range 2 * faultPhaseTimeouts {
+	injector := fault.Start(s.World, s.startClients)
+	for range event.Choose(s.Random, 12, 24, 24, 60) {
 		s.RunFor(s.DrawDuration(s.Config.Tuning.ElectionTimeout))
 		s.CheckDurability()
 	}
-	injector.stop()
+	injector.Stop()
 	s.areClientsStopped = true
 }
 
@@ -137,8 +136,8 @@ func (s *simulation) runFaultPhase() {
 // with an unrepaired loss.
 func (s *simulation) runDegradedPhase() {
 	var down world.SlotSet
-	for index := range s.Config.Groups {
-		down |= s.GetLostSlots(model.ShardID(index))
+	for _, id := range s.Shards {
+		down |= s.GetLostSlots(id)
 	}
 	for down.Count() < model.ParityFragments {
 		down = down.With(model.Slot(s.Random.IntN(model.GroupSize)))
@@ -151,7 +150,7 @@ func (s *simulation) runDegradedPhase() {
 			server.Crash()
 		}
 	}
-	s.requireProgress(fmt.Sprintf("service without the slots %05b", down), s.workload.probe)
+	s.requireProgress(fmt.Sprintf("service without the slots %05b", down), s.workload.Probe)
 	s.Counts["probes with 2 domains down"]++
 	s.CheckDurability()
 	s.Heal()
@@ -161,13 +160,13 @@ func (s *simulation) runDegradedPhase() {
 func (s *simulation) finish() {
 	s.AwaitConvergence()
 	s.CheckDurability()
-	if !isScrubEnabled(s.World) {
+	if !s.IsScrubEnabled() {
 		s.CheckQuiet()
 	}
-	s.requireProgress("service after the faults", s.workload.probe)
+	s.requireProgress("service after the faults", s.workload.Probe)
 	s.CheckDurability()
 	s.Close()
 	if s.Err() == nil {
-		s.Fail(s.workload.check())
+		s.Fail(s.workload.Check())
 	}
 }

@@ -38,8 +38,7 @@ func (w *World) isPurged(key model.Key) bool {
 func (w *World) CheckDurability() {
 	holders := make([][]holder, len(w.Config.Groups))
 	lostSlots := make([]SlotSet, len(w.Config.Groups))
-	for index := range holders {
-		id := model.ShardID(index)
+	for _, id := range w.Shards {
 		lostSlots[id] = w.GetLostSlots(id)
 		for _, server := range w.Servers {
 			replica := server.GetStored().Replicas[id]

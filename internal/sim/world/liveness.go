@@ -1,7 +1,10 @@
 package world
 
 import (
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
@@ -32,14 +35,12 @@ func (w *World) Heal() {
 func (w *World) AwaitConvergence() {
 	interval := w.Config.Tuning.ElectionTimeout / 2
 	for deadline := w.Now() + convergenceTimeout*w.Config.Tuning.ElectionTimeout; w.err == nil; w.RunFor(interval) {
-		var err error
-		for index := 0; index < len(w.Config.Groups) && err == nil; index++ {
-			if err = w.checkConverged(model.ShardID(index)); err != nil && w.Now() >= deadline {
-				w.Fail(fmt.Errorf("%w: shard %d: %w%s", ErrLiveness, index, err, w.DescribeShard(model.ShardID(index))))
-			}
-		}
-		if err == nil {
+		position := slices.IndexFunc(w.Shards, func(id model.ShardID) bool { return w.checkConverged(id) != nil })
+		if position < 0 {
 			return
+		}
+		if id := w.Shards[position]; w.Now() >= deadline {
+			w.Fail(fmt.Errorf("%w: shard %d: %w%s", ErrLiveness, id, w.checkConverged(id), w.DescribeShard(id)))
 		}
 	}
 }
@@ -78,10 +79,17 @@ func (s *Server) checkConverged(id model.ShardID, leader *shard.ReplicaStatus) e
 		return fmt.Errorf("keeps %d full copies or tombstones", status.UnreducedCount)
 	case status.RecordCount != leader.RecordCount:
 		return fmt.Errorf("has %d records, the leader %d", status.RecordCount, leader.RecordCount)
+	case s.hasDeadRecords(id):
+		return errors.New("keeps records of a dead zone")
 	case s.isDamaged(id):
 		return fmt.Errorf("has unrepaired data in slot %d", s.Slot)
 	}
 	return nil
+}
+
+func (s *Server) hasDeadRecords(id model.ShardID) bool {
+	stored, err := shard.InspectDisk(s.Disk.NewSnapshot())
+	return err != nil || slices.ContainsFunc(slices.Collect(maps.Keys(stored.Replicas[id].Records)), s.world.isPurged)
 }
 
 // CheckQuiet verifies that a converged cluster stops syncing and sends at most idle heartbeats.
@@ -90,7 +98,7 @@ func (w *World) CheckQuiet() {
 	tuning := w.Config.Tuning
 	window := 4 * tuning.ElectionTimeout
 	// Each heartbeat takes a request and a response for each follower.
-	limit := uint64(len(w.Config.Groups)*2*(model.GroupSize-1)) * uint64(window/tuning.IdleHeartbeat+1)
+	limit := uint64(len(w.Shards)*2*(model.GroupSize-1)) * uint64(window/tuning.IdleHeartbeat+1)
 	var messageCount uint64
 	for deadline := w.Now() + convergenceTimeout*tuning.ElectionTimeout; w.Now() < deadline && w.err == nil; {
 		before := w.Counts["peer messages"]

@@ -49,9 +49,9 @@ func (w *World) GetLostSlots(id model.ShardID) (slots SlotSet) {
 // CanLoseDisk reports whether the promises cover the loss of the server's disk now.
 func (s *Server) CanLoseDisk() bool {
 	w := s.world
-	for index := range w.Config.Groups {
+	for _, id := range w.Shards {
 		// Any shard counts, because the server may be about to join it.
-		if w.GetLostSlots(model.ShardID(index)).With(s.Slot).Count() > model.ParityFragments {
+		if w.GetLostSlots(id).With(s.Slot).Count() > model.ParityFragments {
 			return false
 		}
 	}
@@ -69,7 +69,8 @@ func (w *World) GetMembership(id model.ShardID) (newest shard.Membership) {
 }
 
 // isRemoved reports whether every intact voter of shard id has durably applied a membership
-// without raftID that is newer than version.
+// of at least version without raftID. A raftID of 0 stands for a retired member, which may be the
+// last to know that version is committed.
 func (w *World) isRemoved(id model.ShardID, raftID shard.RaftID, version model.Index) bool {
 	intactCount := 0
 	for _, voter := range w.GetMembership(id).Voters {
@@ -79,7 +80,7 @@ func (w *World) isRemoved(id model.ShardID, raftID shard.RaftID, version model.I
 		}
 		m := &replica.Membership
 		isVoter := slices.ContainsFunc(m.Voters[:], func(member shard.Member) bool { return member.ID == raftID })
-		if m.Version <= version || isVoter || m.Learner.ID == raftID || m.Outgoing.ID == raftID {
+		if m.Version < version || (raftID != 0 && (isVoter || m.Learner.ID == raftID || m.Outgoing.ID == raftID)) {
 			return false
 		}
 		intactCount++
@@ -139,10 +140,9 @@ func (s *Server) CanRestore(backup *Backup, restoration Restoration) bool {
 func (s *Server) Restore(backup *Backup, restoration Restoration) {
 	w := s.world
 	s.Crash()
-	for index := range w.Config.Groups {
-		id := model.ShardID(index)
+	for _, id := range w.Shards {
 		added := &loss{shard: id, slot: s.Slot, isRestored: func() bool { return true }}
-		if replica := s.GetStored().Replicas[id]; replica != nil && replica.ID != 0 {
+		if replica := s.GetStored().Replicas[id]; replica != nil {
 			raftID, version := replica.ID, replica.Membership.Version
 			added.isRestored = func() bool { return w.isRemoved(id, raftID, version) }
 		}

@@ -98,8 +98,8 @@ func (s *Server) crash(keptCount int) {
 	if s.host != nil {
 		s.collectCounters(&s.host.Counters)
 	}
-	for index := range s.world.Config.Groups {
-		s.tables.Drop(model.ShardID(index))
+	for _, id := range s.world.Shards {
+		s.tables.Drop(id)
 	}
 	s.host, s.inbox, s.idleTask, s.OnDiskStep = nil, nil, nil, nil
 }
@@ -119,6 +119,7 @@ func (s *Server) collectCounters(c *shard.Counters) {
 	for name, counter := range map[string]*atomic.Uint64{
 		"elections": &c.Elections, "leader hand-overs": &c.HandOvers, "stale disks detected": &c.StaleDisks, "catch-ups": &c.CatchUps,
 		"rebuilt pages": &c.RebuiltPages, "scrubbed pages": &c.ScrubbedPages, "repaired records": &c.RepairedRecords,
+		"catch-up pages before the last": &c.CatchUpPages, "log truncations": &c.Truncations, "removed learners": &c.RemovedLearners,
 	} {
 		s.world.Counts[name] += counter.Load()
 	}
@@ -236,8 +237,8 @@ func (s *Server) handleDiskStep(step memdisk.Step) error {
 			return err
 		}
 	}
-	if w := s.world; step == memdisk.BeforeSync {
-		w.GetTask().Sleep(w.DrawDuration(w.Config.SyncDelay))
+	if w := s.world; step == memdisk.BeforeSync || step == memdisk.BeforeMarker {
+		w.GetTask().Sleep(w.DrawDuration(w.Config.SyncDelay / 2))
 	}
 	return nil
 }

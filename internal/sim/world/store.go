@@ -11,6 +11,7 @@ import (
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/quorum"
 	"github.com/stripedns/stripedns/internal/rebuild"
+	"github.com/stripedns/stripedns/internal/shard"
 	"github.com/stripedns/stripedns/internal/stripe"
 )
 
@@ -103,6 +104,17 @@ func (f *FrontEnd) ScanPinned(_ context.Context, id model.ShardID, pin model.Pin
 			return err
 		}
 		first = last.Next()
+	}
+}
+
+// ReleasePin implements model.Scanner.
+func (f *FrontEnd) ReleasePin(_ context.Context, pin model.PinID) {
+	for _, server := range f.world.Servers {
+		server.Call(func(host *shard.Host) {
+			for _, id := range f.world.Shards {
+				host.Pins.Release(id, pin)
+			}
+		})
 	}
 }
 

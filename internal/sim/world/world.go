@@ -19,6 +19,9 @@ import (
 // maxEventCount ends a run that makes no progress in virtual time.
 const maxEventCount = 3_000_000
 
+// DisabledScrubPause, as Tuning.ScrubPause, is longer than any run.
+const DisabledScrubPause = 24 * time.Hour
+
 // The classes of violation. A failed run's error wraps one of them, or an error of its workload.
 var (
 	ErrPanic      = errors.New("panic")
@@ -31,7 +34,8 @@ type Config struct {
 	// ServerCount is at least model.GroupSize. Servers are assigned to failure domains in turn.
 	ServerCount   int
 	FrontEndCount int
-	// Groups holds the initial members, indexed by shard. The first is the metadata group.
+	// Groups holds the initial members, indexed by shard. The first is the metadata group; if it is
+	// the zero Group, the cluster has none.
 	Groups   []model.Group
 	Tuning   shard.Tuning
 	Evaluate model.Evaluator
@@ -46,8 +50,10 @@ type Config struct {
 // World is one simulated cluster.
 type World struct {
 	*event.Scheduler
-	Config    Config
-	Network   Network
+	Config  Config
+	Network Network
+	// Shards lists the shards that have members.
+	Shards    []model.ShardID
 	Servers   []*Server
 	FrontEnds []*FrontEnd
 	// Counts counts events by name, so that a set of seeds can show what it covered.
@@ -75,6 +81,11 @@ func New(scheduler *event.Scheduler, config Config) *World {
 		confirmed: map[model.Key]model.Index{}, purge: purge{isDead: func(model.ZoneID) bool { return false }},
 	}
 	w.Network = Network{world: w, Conditions: Conditions{Delay: time.Millisecond}}
+	for index, group := range config.Groups {
+		if group != (model.Group{}) {
+			w.Shards = append(w.Shards, model.ShardID(index))
+		}
+	}
 	for index := range config.ServerCount {
 		w.Servers = append(w.Servers, newServer(w, model.ServerID(index+1)))
 	}
@@ -103,6 +114,9 @@ func (w *World) GetServer(id model.ServerID) *Server { return w.Servers[id-1] }
 
 // GetShardCount returns the number of data shards.
 func (w *World) GetShardCount() int { return len(w.Config.Groups) - 1 }
+
+// IsScrubEnabled reports whether the servers scrub during the run.
+func (w *World) IsScrubEnabled() bool { return w.Config.Tuning.ScrubPause < DisabledScrubPause }
 
 // Fail records a violation, which stops the run. Only the first is kept; nil is ignored.
 func (w *World) Fail(err error) {

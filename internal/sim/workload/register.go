@@ -1,4 +1,4 @@
-package sim
+package workload
 
 import (
 	"bytes"
@@ -47,8 +47,8 @@ func parseValue(value []byte) history.ValueID {
 	return invalidValueID
 }
 
-// evaluateRegister outputs the ID of the old value. operation is the new ID, or empty for a read.
-func evaluateRegister(value []byte, _ model.Index, operation []byte) model.Evaluation {
+// EvaluateRegister outputs the ID of the old value. operation is the new ID, or empty for a read.
+func EvaluateRegister(value []byte, _ model.Index, operation []byte) model.Evaluation {
 	evaluation := model.Evaluation{Output: binary.BigEndian.AppendUint64(nil, uint64(parseValue(value)))}
 	if len(operation) > 0 {
 		evaluation.Changed, evaluation.Value = true, makeValue(history.ValueID(binary.BigEndian.Uint64(operation)))
@@ -56,40 +56,40 @@ func evaluateRegister(value []byte, _ model.Index, operation []byte) model.Evalu
 	return evaluation
 }
 
-// registerWorkload uses the cluster as a key-value store, and records each key's history.
+// Registers uses the cluster as a key-value store, and records each key's history.
 // Its operations must be called in a task of the front end that they are given.
-type registerWorkload struct {
-	world          *world.World
-	keys           []model.Key
-	maxPaddingSize int
-	valueCount     uint32
-	operations     map[model.Key][]*history.Operation
-	scans          []map[model.Key]history.ValueID
+type Registers struct {
+	world *world.World
+	// Keys lists the registers whose load is acknowledged.
+	Keys            []model.Key
+	initialKeyCount int
+	maxPaddingSize  int
+	valueCount      uint32
+	operations      map[model.Key][]*history.Operation
+	scans           []map[model.Key]history.ValueID
 }
 
-func newRegisterWorkload(w *world.World, keyCount, maxPaddingSize int) *registerWorkload {
-	r := &registerWorkload{world: w, maxPaddingSize: maxPaddingSize, operations: map[model.Key][]*history.Operation{}}
-	var secret model.HashSecret
-	for range keyCount {
-		r.keys = append(r.keys, secret.MakeKey(registerZone, binary.BigEndian.AppendUint64(nil, w.Random.Uint64())))
-	}
-	return r
+// NewRegisters returns a workload that starts with keyCount keys in each data shard. The world must
+// evaluate with EvaluateRegister.
+func NewRegisters(w *world.World, keyCount, maxPaddingSize int) *Registers {
+	return &Registers{world: w, initialKeyCount: keyCount, maxPaddingSize: maxPaddingSize, operations: map[model.Key][]*history.Operation{}}
 }
 
-func (r *registerWorkload) newValueID() history.ValueID {
+// NewValueID returns an ID that no write has used.
+func (r *Registers) NewValueID() history.ValueID {
 	r.valueCount++
 	return history.ValueID(r.world.Random.IntN(r.maxPaddingSize+1))<<32 | history.ValueID(r.valueCount)
 }
 
-func (r *registerWorkload) listKeys(id model.ShardID) []model.Key {
-	return slices.DeleteFunc(slices.Clone(r.keys), func(key model.Key) bool { return key.Shard(r.world.GetShardCount()) != id })
+func (r *Registers) listKeys(id model.ShardID) []model.Key {
+	return slices.DeleteFunc(slices.Clone(r.Keys), func(key model.Key) bool { return key.Shard(r.world.GetShardCount()) != id })
 }
 
-func (r *registerWorkload) record(key model.Key, operation *history.Operation) {
+func (r *Registers) record(key model.Key, operation *history.Operation) {
 	r.operations[key] = append(r.operations[key], operation)
 }
 
-func (r *registerWorkload) complete(f *world.FrontEnd, key model.Key, operation *history.Operation) {
+func (r *Registers) complete(f *world.FrontEnd, key model.Key, operation *history.Operation) {
 	operation.Return = r.world.NextSequence()
 	r.world.Counts["completed "+string(operation.Kind)]++
 	if r.world.IsTracing() {
@@ -97,8 +97,8 @@ func (r *registerWorkload) complete(f *world.FrontEnd, key model.Key, operation 
 	}
 }
 
-// read returns nil if the read fails.
-func (r *registerWorkload) read(f *world.FrontEnd, key model.Key) *history.Operation {
+// Read returns nil if the read fails.
+func (r *Registers) Read(f *world.FrontEnd, key model.Key) *history.Operation {
 	operation := &history.Operation{Kind: history.Read, Interval: history.Interval{Call: r.world.NextSequence()}}
 	results, err := f.Read(context.Background(), key)
 	if err != nil {
@@ -112,7 +112,7 @@ func (r *registerWorkload) read(f *world.FrontEnd, key model.Key) *history.Opera
 }
 
 // write submits the write that performs operations on keys, and reports whether it was acknowledged.
-func (r *registerWorkload) write(f *world.FrontEnd, write model.Write, keys []model.Key, operations ...*history.Operation) bool {
+func (r *Registers) write(f *world.FrontEnd, write model.Write, keys []model.Key, operations ...*history.Operation) bool {
 	for index, operation := range operations {
 		operation.Call = r.world.NextSequence()
 		r.record(keys[index], operation)
@@ -137,34 +137,44 @@ func (r *registerWorkload) write(f *world.FrontEnd, write model.Write, keys []mo
 	return result.Err == nil
 }
 
-// swap replaces the value of key at the leader; an id of 0 deletes it.
-func (r *registerWorkload) swap(f *world.FrontEnd, key model.Key, id history.ValueID) bool {
+// Swap replaces the value of key at the leader; an id of 0 deletes it.
+func (r *Registers) Swap(f *world.FrontEnd, key model.Key, id history.ValueID) bool {
 	write := model.Write{Kind: model.WriteEvaluate, Key: key, Data: binary.BigEndian.AppendUint64(nil, uint64(id))}
 	return r.write(f, write, []model.Key{key}, &history.Operation{Kind: history.Swap, New: id})
 }
 
-func (r *registerWorkload) compareAndSwap(f *world.FrontEnd, key model.Key, id history.ValueID) {
-	if before := r.read(f, key); before != nil {
+func (r *Registers) compareAndSwap(f *world.FrontEnd, key model.Key, id history.ValueID) {
+	if before := r.Read(f, key); before != nil {
 		write := model.Write{Kind: model.WriteCompareAndSwap, Key: key, ExpectedVersion: before.Version, Data: makeValue(id)}
 		r.write(f, write, []model.Key{key}, &history.Operation{Kind: history.CompareAndSwap, Observed: before.Observed, New: id})
 	}
 }
 
-// load stores keys, which belong to one shard, in one log entry.
-func (r *registerWorkload) load(f *world.FrontEnd, keys []model.Key) bool {
-	write := model.Write{Kind: model.WriteLoad, Shard: keys[0].Shard(r.world.GetShardCount())}
-	operations := make([]*history.Operation, len(keys))
-	for index, key := range keys {
-		operations[index] = &history.Operation{Kind: history.Store, New: r.newValueID()}
-		write.Items = append(write.Items, model.Item{Key: key, Value: makeValue(operations[index].New)})
+// load stores keyCount new keys of shard id in one log entry. As in an import, they are used only
+// after the acknowledgement, because until then a load may be applied more than once.
+func (r *Registers) load(f *world.FrontEnd, id model.ShardID, keyCount int) bool {
+	write := model.Write{Kind: model.WriteLoad, Shard: id}
+	var keys []model.Key
+	var operations []*history.Operation
+	for len(keys) < keyCount {
+		var secret model.HashSecret
+		if key := secret.MakeKey(registerZone, binary.BigEndian.AppendUint64(nil, r.world.Random.Uint64())); key.Shard(r.world.GetShardCount()) == id {
+			operation := &history.Operation{Kind: history.Store, New: r.NewValueID()}
+			keys, operations = append(keys, key), append(operations, operation)
+			write.Items = append(write.Items, model.Item{Key: key, Value: makeValue(operation.New)})
+		}
 	}
-	return r.write(f, write, keys, operations...)
+	if !r.write(f, write, keys, operations...) {
+		return false
+	}
+	r.Keys = slices.Insert(r.Keys, r.world.Random.IntN(len(r.Keys)+1), keys...)
+	return true
 }
 
 // scan pins shard id, and records the scan as a read of each key during the write of the pin.
-func (r *registerWorkload) scan(f *world.FrontEnd, id model.ShardID) {
+func (r *Registers) scan(f *world.FrontEnd, id model.ShardID) {
 	ctx, pin := context.Background(), model.PinID(r.world.Random.Uint64()|1)
-	interval := history.Interval{Call: r.world.NextSequence()}
+	keys, interval := r.listKeys(id), history.Interval{Call: r.world.NextSequence()}
 	if f.Write(ctx, model.Write{Kind: model.WritePin, Shard: id, Pin: pin})[0].Err != nil {
 		return
 	}
@@ -172,71 +182,74 @@ func (r *registerWorkload) scan(f *world.FrontEnd, id model.ShardID) {
 	scanned := map[model.Key]history.ValueID{}
 	err := f.ScanPinned(ctx, id, pin, registerZone, func(items []model.Item) error {
 		for _, item := range items {
-			scanned[item.Key] = parseValue(item.Value)
+			if slices.Contains(keys, item.Key) {
+				scanned[item.Key] = parseValue(item.Value)
+			}
 		}
 		return nil
 	})
 	if err == nil {
 		r.world.Counts["pinned scans"]++
 		r.scans = append(r.scans, scanned)
-		for _, key := range r.listKeys(id) {
+		for _, key := range keys {
 			r.record(key, &history.Operation{Kind: history.Read, Interval: interval, Observed: scanned[key]})
 		}
 	}
 }
 
-func (r *registerWorkload) prepare(f *world.FrontEnd) bool {
+// Prepare implements Workload.
+func (r *Registers) Prepare(f *world.FrontEnd) bool {
 	for index := range r.world.GetShardCount() {
-		for keys := range slices.Chunk(r.listKeys(model.ShardID(index+1)), 8) {
-			if !r.load(f, keys) {
-				return false
-			}
+		if !r.load(f, model.ShardID(index+1), r.initialKeyCount) {
+			return false
 		}
 	}
 	return true
 }
 
-func (r *registerWorkload) runOperation(f *world.FrontEnd, isWrite bool) {
+// RunOperation implements Workload.
+func (r *Registers) RunOperation(f *world.FrontEnd, isWrite bool) {
 	random := r.world.Random
 	// The first keys are the busiest.
-	key := r.keys[random.IntN(1+random.IntN(1+random.IntN(len(r.keys))))]
+	key := r.Keys[random.IntN(1+random.IntN(1+random.IntN(len(r.Keys))))]
 	if !isWrite {
-		r.read(f, key)
+		r.Read(f, key)
 		return
 	}
-	id := event.Choose(random, r.newValueID(), r.newValueID(), r.newValueID(), 0)
+	id := event.Choose(random, r.NewValueID(), r.NewValueID(), r.NewValueID(), 0)
 	switch choice, shardID := random.IntN(16), key.Shard(r.world.GetShardCount()); {
 	case choice == 0:
 		r.scan(f, shardID)
 	case choice == 1:
-		keys := r.listKeys(shardID)
-		r.load(f, keys[random.IntN(len(keys)):])
+		r.load(f, shardID, 1+random.IntN(3))
 	case choice == 2:
 		r.write(f, model.Write{Kind: model.WriteEvaluate, Key: key}, []model.Key{key}, &history.Operation{Kind: history.Read})
 	case choice < 6:
 		r.compareAndSwap(f, key, id)
 	default:
-		r.swap(f, key, id)
+		r.Swap(f, key, id)
 	}
 }
 
-func (r *registerWorkload) probe(f *world.FrontEnd) bool {
-	for _, key := range r.keys {
-		if r.read(f, key) == nil {
+// Probe implements Workload.
+func (r *Registers) Probe(f *world.FrontEnd) bool {
+	for _, key := range r.Keys {
+		if r.Read(f, key) == nil {
 			return false
 		}
 	}
 	for index := range r.world.GetShardCount() {
-		if keys := r.listKeys(model.ShardID(index + 1)); len(keys) > 0 && !r.swap(f, keys[0], r.newValueID()) {
+		if keys := r.listKeys(model.ShardID(index + 1)); len(keys) > 0 && !r.Swap(f, keys[0], r.NewValueID()) {
 			return false
 		}
 	}
 	return true
 }
 
-func (r *registerWorkload) check() error {
+// Check implements Workload.
+func (r *Registers) Check() error {
 	versions := map[history.ValueID]model.Index{}
-	for _, key := range r.keys {
+	for _, key := range r.Keys {
 		if err := history.CheckRegister(r.operations[key]); err != nil {
 			return fmt.Errorf("key %s: %w", key, err)
 		}
@@ -257,12 +270,12 @@ func (r *registerWorkload) check() error {
 }
 
 // checkScan verifies that no scanned value was overwritten before another scanned value was written.
-func (r *registerWorkload) checkScan(scanned map[model.Key]history.ValueID, versions map[history.ValueID]model.Index) error {
+func (r *Registers) checkScan(scanned map[model.Key]history.ValueID, versions map[history.ValueID]model.Index) error {
 	var newest model.Index
 	for _, id := range scanned {
 		newest = max(newest, versions[id])
 	}
-	for _, key := range r.keys {
+	for _, key := range r.Keys {
 		version := versions[scanned[key]]
 		for _, operation := range r.operations[key] {
 			if version != 0 && version < operation.Version && operation.Version <= newest {

@@ -1,4 +1,5 @@
-package sim
+// Package fault injects random faults into a simulated cluster, within the limits that its promises cover.
+package fault
 
 import (
 	"time"
@@ -10,61 +11,71 @@ import (
 	"github.com/stripedns/stripedns/internal/sim/world"
 )
 
-// fault injects one fault at server, or returns false if the promises do not cover it now.
-type fault struct {
+// kind injects one fault at server, or returns false if the promises do not cover it now.
+type kind struct {
 	name   string
-	inject func(*injector, *world.Server) bool
+	inject func(*Injector, *world.Server) bool
 }
 
-// faults lists every kind of fault. Safety must hold under any number of the transient ones; the
+// kinds lists every kind of fault. Safety must hold under any number of the transient ones; the
 // world limits the faults that lose data to model.ParityFragments for each shard.
-var faults = []fault{
-	{"crashes", (*injector).crash},
-	{"crashes in a flush", (*injector).crashInFlush},
-	{"power losses of all servers", (*injector).cutAllPower},
-	{"disk errors", (*injector).failDisk},
-	{"disk stalls", (*injector).stallDisk},
-	{"pauses", (*injector).pause},
-	{"partitions", (*injector).partition},
-	{"link faults", (*injector).breakLinks},
-	{"emptied disks", func(i *injector, s *world.Server) bool { return i.restore(s, &world.Backup{}, world.DirectoryOnly) }},
-	{"new machines", func(i *injector, s *world.Server) bool {
+var kinds = []kind{
+	{"crashes", (*Injector).crash},
+	{"crashes in a flush", (*Injector).crashInFlush},
+	{"power losses of all servers", (*Injector).cutAllPower},
+	{"disk errors", (*Injector).failDisk},
+	{"disk stalls", (*Injector).stallDisk},
+	{"pauses", (*Injector).pause},
+	{"partitions", (*Injector).partition},
+	{"partitions in a flush", (*Injector).partitionInFlush},
+	{"link faults", (*Injector).breakLinks},
+	{"emptied disks", func(i *Injector, s *world.Server) bool { return i.restore(s, &world.Backup{}, world.DirectoryOnly) }},
+	{"new machines", func(i *Injector, s *world.Server) bool {
 		return i.restore(s, &world.Backup{}, world.MachineWithoutStale)
 	}},
-	{"older disks", func(i *injector, s *world.Server) bool { return i.restoreBackup(s, world.DirectoryOnly) }},
-	{"machines restored with --stale", func(i *injector, s *world.Server) bool { return i.restoreBackup(s, world.MachineWithStale) }},
-	{"machines restored without --stale", func(i *injector, s *world.Server) bool { return i.restoreBackup(s, world.MachineWithoutStale) }},
-	{"slot moves", (*injector).moveSlot},
-	{"corrupt records", (*injector).corrupt},
-	{"front end crashes", (*injector).restartFrontEnd},
-	{"front end pauses", (*injector).pauseFrontEnd},
-	{"frozen maps", (*injector).freezeMap},
+	{"older disks", func(i *Injector, s *world.Server) bool { return i.restoreBackup(s, world.DirectoryOnly) }},
+	{"machines restored with --stale", func(i *Injector, s *world.Server) bool { return i.restoreBackup(s, world.MachineWithStale) }},
+	{"machines restored without --stale", func(i *Injector, s *world.Server) bool { return i.restoreBackup(s, world.MachineWithoutStale) }},
+	{"slot moves", (*Injector).moveSlot},
+	{"corrupt records", (*Injector).corrupt},
+	{"front end crashes", (*Injector).restartFrontEnd},
+	{"front end pauses", (*Injector).pauseFrontEnd},
+	{"frozen maps", (*Injector).freezeMap},
 }
 
-// injector draws faults from a subset of the kinds, which differs by seed, so that some seeds
+// ListNames returns the names under which World.Counts counts the faults.
+func ListNames() (names []string) {
+	for _, listed := range kinds {
+		names = append(names, listed.name)
+	}
+	return names
+}
+
+// Injector draws faults from a subset of the kinds, which differs by seed, so that some seeds
 // concentrate on each combination.
-type injector struct {
+type Injector struct {
 	*world.World
 	// process holds the timers that start and end faults.
 	process *event.Process
 	// enabled may list a kind several times, as its weight.
-	enabled      []fault
+	enabled      []kind
 	maxGap       time.Duration
 	maxDuration  time.Duration
 	backups      map[model.ServerID][]*world.Backup
 	startClients func(*world.FrontEnd)
 }
 
-func startInjector(w *world.World, startClients func(*world.FrontEnd)) *injector {
+// Start begins to inject faults. startClients is called for each front end that it restarts.
+func Start(w *world.World, startClients func(*world.FrontEnd)) *Injector {
 	timeout := w.Config.Tuning.ElectionTimeout
-	i := &injector{
+	i := &Injector{
 		World: w, process: w.NewProcess(), backups: map[model.ServerID][]*world.Backup{}, startClients: startClients,
 		maxGap: timeout * event.Choose[time.Duration](w.Random, 1, 2, 4, 8), maxDuration: timeout * event.Choose[time.Duration](w.Random, 2, 8, 24),
 	}
 	for len(i.enabled) == 0 {
-		for _, kind := range faults {
+		for _, candidate := range kinds {
 			for range event.Choose(w.Random, 0, 0, 0, 1, 1, 4) {
-				i.enabled = append(i.enabled, kind)
+				i.enabled = append(i.enabled, candidate)
 			}
 		}
 	}
@@ -75,29 +86,27 @@ func startInjector(w *world.World, startClients func(*world.FrontEnd)) *injector
 	return i
 }
 
-// stop ends the injection. Faults in progress stay until World.Heal.
-func (i *injector) stop() {
+// Stop ends the injection. Faults in progress stay until World.Heal.
+func (i *Injector) Stop() {
 	i.process.Kill()
 	for _, server := range i.Servers {
 		server.OnExit = server.Start
 	}
 }
 
-func (i *injector) injectNext() {
+func (i *Injector) injectNext() {
 	copied := event.Choose(i.Random, i.Servers...)
 	i.backups[copied.ID] = append(i.backups[copied.ID], copied.TakeBackup())
-	if kind, server := event.Choose(i.Random, i.enabled...), i.drawServer(); kind.inject(i, server) {
-		i.Count(kind.name, server.GetNode())
+	if drawn, server := event.Choose(i.Random, i.enabled...), i.drawServer(); drawn.inject(i, server) {
+		i.Count(drawn.name, server.GetNode())
 	}
 	i.process.After(i.DrawDuration(i.DrawDuration(i.maxGap)), i.injectNext)
 }
 
-func (i *injector) drawShard() model.ShardID {
-	return model.ShardID(i.Random.IntN(len(i.Config.Groups)))
-}
+func (i *Injector) drawShard() model.ShardID { return event.Choose(i.Random, i.Shards...) }
 
 // drawServer prefers leaders and the parties of a replacement.
-func (i *injector) drawServer() *world.Server {
+func (i *Injector) drawServer() *world.Server {
 	server := event.Choose(i.Random, i.Servers...)
 	status, _ := server.GetStatus(i.drawShard())
 	if id := event.Choose(i.Random, 0, 0, status.Leader, status.Membership.Learner.Server, status.Membership.Outgoing.Server); id != 0 {
@@ -106,19 +115,19 @@ func (i *injector) drawServer() *world.Server {
 	return server
 }
 
-func (i *injector) drawFaultDuration() time.Duration {
+func (i *Injector) drawFaultDuration() time.Duration {
 	return i.DrawDuration(i.DrawDuration(i.maxDuration))
 }
 
-func (i *injector) afterFault(undo func()) { i.process.After(i.drawFaultDuration(), undo) }
+func (i *Injector) afterFault(undo func()) { i.process.After(i.drawFaultDuration(), undo) }
 
-func (i *injector) crash(server *world.Server) bool {
+func (i *Injector) crash(server *world.Server) bool {
 	server.Crash()
 	i.afterFault(server.Start)
 	return true
 }
 
-func (i *injector) cutAllPower(*world.Server) bool {
+func (i *Injector) cutAllPower(*world.Server) bool {
 	if i.DrawChance(0.7) {
 		return false
 	}
@@ -130,7 +139,7 @@ func (i *injector) cutAllPower(*world.Server) bool {
 }
 
 // interceptDiskStep runs action at one of the server's next disk steps.
-func (i *injector) interceptDiskStep(server *world.Server, action func(memdisk.Step) error) bool {
+func (i *Injector) interceptDiskStep(server *world.Server, action func(memdisk.Step) error) bool {
 	remaining := i.Random.IntN(16)
 	server.OnDiskStep = func(step memdisk.Step) error {
 		if remaining--; remaining >= 0 {
@@ -142,7 +151,7 @@ func (i *injector) interceptDiskStep(server *world.Server, action func(memdisk.S
 	return true
 }
 
-func (i *injector) crashInFlush(server *world.Server) bool {
+func (i *Injector) crashInFlush(server *world.Server) bool {
 	return i.interceptDiskStep(server, func(step memdisk.Step) error {
 		if step == memdisk.BeforeMarker {
 			i.Count("crashes between batch and marker", server.GetNode())
@@ -152,11 +161,11 @@ func (i *injector) crashInFlush(server *world.Server) bool {
 	})
 }
 
-func (i *injector) failDisk(server *world.Server) bool {
+func (i *Injector) failDisk(server *world.Server) bool {
 	return i.interceptDiskStep(server, func(memdisk.Step) error { return world.ErrDisk })
 }
 
-func (i *injector) stallDisk(server *world.Server) bool {
+func (i *Injector) stallDisk(server *world.Server) bool {
 	end := i.Now() + i.drawFaultDuration()
 	server.OnDiskStep = func(step memdisk.Step) error {
 		if step == memdisk.BeforeSync && i.Now() < end {
@@ -167,22 +176,22 @@ func (i *injector) stallDisk(server *world.Server) bool {
 	return true
 }
 
-func (i *injector) pause(server *world.Server) bool { return i.pauseProcess(server.GetProcess()) }
+func (i *Injector) pause(server *world.Server) bool { return i.pauseProcess(server.GetProcess()) }
 
-func (i *injector) pauseFrontEnd(*world.Server) bool {
+func (i *Injector) pauseFrontEnd(*world.Server) bool {
 	return i.pauseProcess(event.Choose(i.Random, i.FrontEnds...).GetProcess())
 }
 
-func (i *injector) pauseProcess(process *event.Process) bool {
+func (i *Injector) pauseProcess(process *event.Process) bool {
 	process.Pause()
 	i.afterFault(process.Resume)
 	return true
 }
 
-func (i *injector) getNodeCount() int { return len(i.Servers) + len(i.FrontEnds) }
+func (i *Injector) getNodeCount() int { return len(i.Servers) + len(i.FrontEnds) }
 
 // setLinks drops or delays the messages on the selected links for the duration of one fault.
-func (i *injector) setLinks(isSelected func(from, to world.Node) bool) bool {
+func (i *Injector) setLinks(isSelected func(from, to world.Node) bool) bool {
 	state, duration := event.Choose(i.Random, world.Disconnected, world.Disconnected, world.Buffering), i.drawFaultDuration()
 	for from := world.Node(1); int(from) <= i.getNodeCount(); from++ {
 		for to := world.Node(1); int(to) <= i.getNodeCount(); to++ {
@@ -197,7 +206,7 @@ func (i *injector) setLinks(isSelected func(from, to world.Node) bool) bool {
 }
 
 // partition separates server and up to 2 other nodes from the rest, in one or both directions.
-func (i *injector) partition(server *world.Server) bool {
+func (i *Injector) partition(server *world.Server) bool {
 	var isInside [world.MaxNodeCount + 1]bool
 	isInside[server.GetNode()] = true
 	for range i.Random.IntN(3) {
@@ -211,16 +220,24 @@ func (i *injector) partition(server *world.Server) bool {
 	})
 }
 
-func (i *injector) breakLinks(*world.Server) bool {
+// partitionInFlush cuts server off just after it has changed its state, often before its peers hear of that.
+func (i *Injector) partitionInFlush(server *world.Server) bool {
+	return i.interceptDiskStep(server, func(memdisk.Step) error {
+		i.partition(server)
+		return nil
+	})
+}
+
+func (i *Injector) breakLinks(*world.Server) bool {
 	return i.setLinks(func(_, _ world.Node) bool { return i.DrawChance(0.2) })
 }
 
-func (i *injector) restoreBackup(server *world.Server, restoration world.Restoration) bool {
+func (i *Injector) restoreBackup(server *world.Server, restoration world.Restoration) bool {
 	backups := i.backups[server.ID]
 	return len(backups) > 0 && i.restore(server, event.Choose(i.Random, backups...), restoration)
 }
 
-func (i *injector) restore(server *world.Server, backup *world.Backup, restoration world.Restoration) bool {
+func (i *Injector) restore(server *world.Server, backup *world.Backup, restoration world.Restoration) bool {
 	if !server.CanRestore(backup, restoration) {
 		return false
 	}
@@ -234,26 +251,26 @@ func (i *injector) restore(server *world.Server, backup *world.Backup, restorati
 }
 
 // moveSlot tells server to adopt its slot, with the group that some front end knows.
-func (i *injector) moveSlot(*world.Server) bool {
+func (i *Injector) moveSlot(*world.Server) bool {
 	server, id := event.Choose(i.Random, i.Servers...), i.drawShard()
 	group := event.Choose(i.Random, i.FrontEnds...).GetGroup(id)
 	server.Call(func(host *shard.Host) { _ = host.Adopt(id, group) }) // It fails only after a disk error.
 	return i.GetMembership(id).Voters[server.Slot].Server != server.ID
 }
 
-func (i *injector) corrupt(server *world.Server) bool {
+func (i *Injector) corrupt(server *world.Server) bool {
 	keys := i.ListConfirmedKeys()
-	return isScrubEnabled(i.World) && len(keys) > 0 && server.Corrupt(event.Choose(i.Random, keys...), i.DrawChance(0.5))
+	return i.IsScrubEnabled() && len(keys) > 0 && server.Corrupt(event.Choose(i.Random, keys...), i.DrawChance(0.5))
 }
 
-func (i *injector) restartFrontEnd(*world.Server) bool {
+func (i *Injector) restartFrontEnd(*world.Server) bool {
 	frontEnd := event.Choose(i.Random, i.FrontEnds...)
 	frontEnd.Restart()
 	i.startClients(frontEnd)
 	return true
 }
 
-func (i *injector) freezeMap(*world.Server) bool {
+func (i *Injector) freezeMap(*world.Server) bool {
 	frontEnd := event.Choose(i.Random, i.FrontEnds...)
 	frontEnd.IsMapFrozen = true
 	i.process.After(4*i.drawFaultDuration(), func() { frontEnd.IsMapFrozen = false })

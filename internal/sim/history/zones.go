@@ -1,0 +1,125 @@
+package history
+
+// The modelled name space is a parent zone and a child zone below it, without a delegation.
+const (
+	ParentZone = iota
+	ChildZone
+	ZoneCount
+)
+
+// The positions in a ZoneContent. Those below NameCount are ordinary names, one stripe each.
+const (
+	NameCount = 3
+	// Wildcard answers for the names that do not exist. It shares the apex stripe with SOA.
+	Wildcard = NameCount
+	// SOA only ever rises, as the serial of an SOA update must.
+	SOA           = NameCount + 1
+	PositionCount = NameCount + 2
+)
+
+// ZoneContent holds a zone's values by position. It is zero if the zone is not served.
+type ZoneContent [PositionCount]ValueID
+
+// The operations on zones.
+const (
+	// Lookup observes the answer for the name at Position of Zone, from the closest served zone.
+	Lookup Kind = "lookup"
+	// LookupSOA observes the SOA of Zone.
+	LookupSOA Kind = "SOA lookup"
+	// Update stores the Changed positions of Content, if Position holds Observed.
+	Update Kind = "update"
+	// Replace sets the zone to Content: an import or a deletion.
+	Replace Kind = "zone change"
+	// Export observes the Changed positions of Content. An export pins its shards at different
+	// times, so it has one such operation for each, and no transaction may commit between them.
+	Export Kind = "export"
+)
+
+// ZoneOperation is one DNS query, RFC 2136 update or catalog operation.
+type ZoneOperation struct {
+	Interval
+	Kind Kind
+	Zone int
+	// Position is negative for an Update without a prerequisite.
+	Position int
+	Observed ValueID
+	Content  ZoneContent
+	Changed  [PositionCount]bool
+	// Part is the bit of one shard of an Export, and AllParts holds the bits of all its shards.
+	Part, AllParts uint64
+	// IsRefused says that no zone was served for a Lookup, or that the zone of an Update was not.
+	IsRefused bool
+	// IsRejected says that the prerequisite of an Update failed.
+	IsRejected bool
+}
+
+type nameSpace [ZoneCount]ZoneContent
+
+type zonesState struct {
+	zones nameSpace
+	// pinned holds, by zone, the parts of the exports that have not pinned all their shards yet.
+	pinned [ZoneCount]uint64
+}
+
+// CheckZones verifies that lookups, multi-name updates, imports, deletions and exports are
+// linearizable together, so that each is also atomic.
+func CheckZones(operations []ZoneOperation) error {
+	return Check(zonesState{}, operations, func(state zonesState, operation ZoneOperation) (bool, zonesState) {
+		isLegal := true
+		switch content, pinned := &state.zones[operation.Zone], &state.pinned[operation.Zone]; operation.Kind {
+		case Lookup:
+			value, isServed := state.zones.lookUp(operation.Zone, operation.Position)
+			isLegal = value == operation.Observed && isServed != operation.IsRefused
+		case LookupSOA:
+			isLegal = content[SOA] == operation.Observed
+		case Export:
+			for position, value := range operation.Content {
+				isLegal = isLegal && (!operation.Changed[position] || content[position] == value)
+			}
+			if *pinned |= operation.Part; *pinned&operation.AllParts == operation.AllParts {
+				*pinned &^= operation.AllParts
+			}
+		case Replace:
+			*content = operation.Content
+		default:
+			before := *content
+			isLegal = content.applyUpdate(&operation) && (*pinned == 0 || content.countChangedStripes(&before) <= 1)
+		}
+		return isLegal, state
+	})
+}
+
+func (c *ZoneContent) countChangedStripes(before *ZoneContent) (count int) {
+	for position := range NameCount {
+		if c[position] != before[position] {
+			count++
+		}
+	}
+	if c[Wildcard] != before[Wildcard] || c[SOA] != before[SOA] {
+		count++
+	}
+	return count
+}
+
+func (n *nameSpace) lookUp(zone, position int) (value ValueID, isServed bool) {
+	if n[zone][position] != 0 {
+		return n[zone][position], true
+	}
+	if n[zone][SOA] == 0 {
+		zone = ParentZone
+	}
+	return n[zone][Wildcard], n[zone][SOA] != 0
+}
+
+func (c *ZoneContent) applyUpdate(operation *ZoneOperation) (isLegal bool) {
+	isRefused := c[SOA] == 0
+	isRejected := !isRefused && operation.Position >= 0 && c[operation.Position] != operation.Observed
+	if !isRefused && !isRejected {
+		for position, value := range operation.Content {
+			if operation.Changed[position] && (position != SOA || value > c[SOA]) {
+				c[position] = value
+			}
+		}
+	}
+	return !operation.IsComplete() || (isRefused == operation.IsRefused && isRejected == operation.IsRejected)
+}

@@ -1,0 +1,81 @@
+package scenario
+
+// insertAfter adds statements after the text anchor.
+func insertAfter(file, anchor, statements string) patch {
+	return patch{file, anchor, anchor + "\n" + statements + "\n"}
+}
+
+// insertBefore adds statements before the text anchor.
+func insertBefore(file, anchor, statements string) patch {
+	return patch{file, anchor, statements + "\n" + anchor}
+}
+
+// weaken makes condition true while the rule is removed.
+func weaken(file, condition string) patch {
+	return patch{file, condition, "(REMOVED || " + condition + ")"}
+}
+
+// suppress makes condition false while the rule is removed.
+func suppress(file, condition string) patch {
+	return patch{file, condition, "!REMOVED && (" + condition + ")"}
+}
+
+var mutations = []mutation{
+	{"TestAcknowledgeAfterThreeApplies", []patch{
+		insertBefore("shard/writes.go", "for len(l.logged) > 0 &&", "if REMOVED { acknowledged = l.Applied }"),
+	}},
+	{"TestWriteBack", []patch{
+		insertBefore("quorum/decide.go", "q.startRound(now, r, round{isWriteBack: true", "if REMOVED { q.succeedWithWinner(r); return }"),
+	}},
+	{"TestTombstones", []patch{
+		insertAfter("shard/records.go", "putLocked(key model.Key, record model.Record) {", "if REMOVED && record.Kind == model.Tombstone { record = model.Record{} }"),
+	}},
+	{"TestHighestAsOfWins", []patch{
+		insertBefore("quorum/decide.go", "switch winner := &r.replies[r.winner]; {", `
+			for slot := range r.counted.all {
+				if REMOVED && r.replies[slot].Version > r.replies[r.winner].Version { r.winner = slot }
+			}`),
+	}},
+	{"TestCatchUpAfterRestart", []patch{
+		insertAfter("shard/replica.go", "r.barrier = readBarrier{nonce: r.host.newNonce()}", "if REMOVED { r.barrier.index = 1; r.changeTable(func() {}) }"),
+	}},
+	{"TestNoJoiningOfReadInFlight", []patch{weaken("quorum/reader.go", "!r.isSent")}},
+	{"TestLeaderEvaluatesItsOwnVersion", []patch{
+		// The leader ignores its own record, and takes the version on which 3 other members agree.
+		suppress("shard/fetch.go", "own.Kind == model.Full"),
+		weaken("shard/fetch.go", "record.Version == key.Version"),
+		suppress("shard/fetch.go", "f.version != record.Version"),
+		insertAfter("shard/fetch.go", "f.records[reply.Slot] = record.Record", `
+			if REMOVED {
+				older := *f
+				older.version, older.records[r.host.options.Slot] = record.Version, model.Record{}
+				if f.value = older.decode(); f.value != nil { l.queue, f.waiting = append(l.queue, f.waiting...), nil }
+				continue
+			}`),
+	}},
+	{"TestNewHolderWaitsForEndOfJointConfiguration", []patch{weaken("shard/membership.go", "!m.isJoint() || m.ChangingSlot != slot")}},
+	{"TestWriteBackCarriesItsEpoch", []patch{
+		insertAfter("store/table.go", "WriteBack(key model.Key, reply model.Reply) (view model.View, ok bool) {",
+			"if REMOVED { reply.Epoch = 0; defer func() { view.Epoch = 0 }() }"),
+	}},
+	{"TestOldHolderStopsCounting", []patch{suppress("quorum/reader.go", "response.Epoch > r.route.group.Epoch")}},
+	{"TestAddBeforeRemove", []patch{
+		insertAfter("shard/replace.go", "getLearnerStep(next *candidate) changeKind {", "if REMOVED { return swapHolder }"),
+		weaken("shard/replace.go", "received.Counted"),
+	}},
+	{"TestStaleDiskRetiresItsID", []patch{
+		insertAfter("shard/open.go", "retireDisk(reason string, knownCounter uint64) {", "if REMOVED { return }"),
+	}},
+	{"TestPeersDetectRestoredMachine", []patch{suppress("shard/witness.go", "reply.Counter > w.own.Counter")}},
+
+	// The remaining mutations bring back bugs that the simulator has found.
+	{"TestNewLeaderServesCatchUp", []patch{
+		insertBefore("shard/catchup.go", "reply := &changes{", "if REMOVED && r.Applied < l.firstIndex { return }"),
+	}},
+	{"TestResentCatchUpRequestFollowsTheLog", []patch{
+		insertAfter("shard/catchup.go", "sendChangesRequest() {", "if REMOVED { defer func(applied model.Index) { r.Applied = applied }(r.Applied); r.Applied = 0 }"),
+	}},
+	{"TestCorruptFullCopyDoesNotSpread", []patch{suppress("shard/catchup.go", "isCorruptFullCopy(write.key, record)")}},
+	{"TestEndOfJointConfigurationSurvivesItsLeader", []patch{insertAfter("shard/replace.go", "commitMembership(m *Membership) {", "if REMOVED { return }")}},
+	{"TestLateNoticeLeavesNoReplica", []patch{insertAfter("shard/replace.go", "isUnclaimed() bool {", "if REMOVED { return false }")}},
+}
