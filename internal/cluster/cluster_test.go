@@ -162,6 +162,19 @@ func TestRoutesFollowANewEpochWithANewServer(t *testing.T) {
 	}
 }
 
+func TestUnknownServerIsFoundDespiteAStaleSource(t *testing.T) {
+	c := newFakeCluster(t, 5)
+	routes := c.connect(t).Routes
+	c.installChange(c.servers[2:3], func(state *meta.State) {
+		state.Servers, state.MaxServerID = append(state.Servers, meta.Server{ID: 6, Peer: "127.0.0.1:1"}), 6
+	})
+	routes.PreferStateSource(1)
+	waitUntil(t, "the address is known", func() bool {
+		_, ok := routes.GetAddress(6)
+		return ok
+	})
+}
+
 func TestOnlyAQuorumOfRefusalsRefreshesTheGroup(t *testing.T) {
 	c := newFakeCluster(t, 5)
 	routes := c.connect(t).Routes

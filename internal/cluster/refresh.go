@@ -97,25 +97,30 @@ func (r *Routes) refreshGroup(ctx context.Context, shard model.ShardID, servers 
 		r.UpdateGroup(shard, group)
 		for _, member := range group.Servers {
 			if member > r.cache.GetState().MaxServerID {
-				r.maybeRefreshState(source.ID)
+				r.requestNewerState(source.ID)
 			}
 		}
 		return group.Epoch >= minEpoch
 	})
 }
 
-func (r *Routes) handleStaleSecret(server transport.Target) { r.maybeRefreshState(server.ID) }
+func (r *Routes) handleStaleSecret(server transport.Target) { r.requestNewerState(server.ID) }
 
-// maybeRefreshState fetches metadata in the background. source, if not 0, has a newer version.
-func (r *Routes) maybeRefreshState(source model.ServerID) {
+// requestNewerState fetches metadata that is known to exist. source, if not 0, probably has it.
+func (r *Routes) requestNewerState(source model.ServerID) {
 	if source != 0 {
 		r.PreferStateSource(source)
 	}
+	r.maybeRefreshState(r.cache.GetState().Version + 1)
+}
+
+// maybeRefreshState fetches metadata in the background, from the first server with minimumVersion.
+func (r *Routes) maybeRefreshState(minimumVersion model.CatalogVersion) {
 	if !r.stateLimit.tryAcquire() {
 		return
 	}
 	r.startRefresh(&r.stateLimit, stateRefreshInterval, func(ctx context.Context) error {
-		encoded, err := r.FetchState(ctx, r.cache.GetState().Version, 0)
+		encoded, err := r.FetchState(ctx, r.cache.GetState().Version, minimumVersion)
 		if err == nil {
 			_, err = r.cache.InstallEncoded(encoded)
 		}

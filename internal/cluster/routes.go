@@ -107,7 +107,7 @@ func (r *Routes) UpdateGroup(shard model.ShardID, group model.Group) {
 func (r *Routes) GetAddress(server model.ServerID) (netip.AddrPort, bool) {
 	address, ok := (*r.addresses.Load())[server]
 	if !ok && server > r.cache.GetState().MaxServerID {
-		r.maybeRefreshState(0)
+		r.requestNewerState(0)
 	}
 	return address, ok
 }

@@ -29,10 +29,12 @@ func (r *Routes) PreferStateSource(server model.ServerID) { r.stateSource.Store(
 
 // FetchState implements meta.Source. If no server has minimumVersion it returns the newest found.
 func (r *Routes) FetchState(ctx context.Context, knownVersion, minimumVersion model.CatalogVersion) ([]byte, error) {
+	preferred := r.stateSource.Load()
 	call := stateCall{peer: r.peer, method: fetchStateMethod, request: knownVersion, targets: r.listStateSources(), delay: backgroundHedgeDelay}
 	newest, source, err := fetchNewestState(ctx, call, minimumVersion)
 	if err == nil {
-		r.PreferStateSource(source.ID)
+		// A preference that was set during the call is newer.
+		r.stateSource.CompareAndSwap(preferred, uint32(source.ID))
 	}
 	return newest, err
 }
