@@ -27,6 +27,8 @@ type Options struct {
 	// ReceiveBufferBytes and SendBufferBytes limit the kernel's queues, which use memory only
 	// while occupied. 0 keeps the default; net.core.rmem_max and wmem_max cap the values.
 	ReceiveBufferBytes, SendBufferBytes int
+	// IgnorePathMTU uses the interface's MTU, so that a forged ICMP message cannot cause fragmentation.
+	IgnorePathMTU bool
 	// Timestamps fills Message.ReceivedAt.
 	Timestamps bool
 	// Segmentation passes consecutive datagrams of one size and destination through the network
@@ -87,6 +89,8 @@ func (c *Conn) configure(fd int) error {
 		{"SO_RCVBUF", c.options.ReceiveBufferBytes > 0, unix.SOL_SOCKET, unix.SO_RCVBUF, c.options.ReceiveBufferBytes},
 		{"SO_SNDBUF", c.options.SendBufferBytes > 0, unix.SOL_SOCKET, unix.SO_SNDBUF, c.options.SendBufferBytes},
 		{"SO_TIMESTAMPNS", c.options.Timestamps, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1},
+		{"IP_MTU_DISCOVER", c.options.IgnorePathMTU, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT},
+		{"IPV6_MTU_DISCOVER", c.options.IgnorePathMTU && c.isIPv6, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_OMIT},
 		{"IP_PKTINFO", c.reportsLocal && !c.isIPv6, unix.IPPROTO_IP, unix.IP_PKTINFO, 1},
 		{"IPV6_RECVPKTINFO", c.reportsLocal && c.isIPv6, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1},
 	} {

@@ -56,7 +56,7 @@ func TestReplyComesFromRequestedAddress(t *testing.T) {
 		t.Run(test.bind+" "+test.target, func(t *testing.T) {
 			host := netip.MustParseAddr(test.target)
 			listenForTest(t, netip.AddrPortFrom(host, 0), Options{})
-			server := listenForTest(t, netip.MustParseAddrPort(test.bind), Options{Timestamps: true})
+			server := listenForTest(t, netip.MustParseAddrPort(test.bind), Options{Timestamps: true, IgnorePathMTU: true})
 			client := listenForTest(t, netip.AddrPort{}, Options{})
 			target := netip.AddrPortFrom(host, server.LocalAddress().Port())
 			sendOne(t, client, "long request", target, netip.Addr{})
