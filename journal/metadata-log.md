@@ -1,0 +1,34 @@
+# The metadata log and its publication
+
+**Problem.** 32 or more processes change the catalog at once, three changes per import. 1,000 processes follow it. It may hold thousands of zones.
+
+## How a change is recorded
+
+- *Compare-and-swap of a head value with deltas* was the plan. Not built: 96 changes serialize on read + fsync, with one winner per round and 31 losers that each cost a log entry.
+- *Chosen: a log of commands, appended by the leader's evaluator.* Appends chain without waiting for fsync and never retry. Every process applies the commands, and the author finds its result in a bounded list of rejections. The price is that `apply` must stay deterministic across releases.
+
+The tail is compacted into segments at 2 KiB, and into a checkpoint when the segments outgrow the last one. With 10,000 zones an import submits 1.8 KB, checkpoints included, for a State of 1.26 MB that decodes in 23 ms. A State of 1,000 servers is 92 KB and decodes in 1.3 ms (`BenchmarkDecodeState`).
+
+Routing took 91 ns with 128-bucket copy-on-write tables everywhere, and 67 ns (1,000 zones) once small and empty tables stopped hashing twice.
+
+## A wrong guess: servers can fetch a published version later
+
+Servers fetched a new version 500 ms after their shards applied it. A test that killed 3 metadata members right after an import then got SERVFAIL for the whole outage, from a zone that had not changed: replies showed a version that no running process had. On a busy cluster that window is always open, so flooding 3 servers would have stopped every lookup. A publication now carries its commands (up to 16 KiB) through each shard's log. The same test passes. Beyond 16 KiB, or on a server that missed an earlier publication, the fetch remains.
+
+Still open: the commit of a zone change is not published, so if the group fails within about 0.5 s of it, that one zone stays pending. Publishing it would double the cost of every zone command.
+
+## Sharing publications between processes
+
+A publication costs about 0.7 CPU-s on 40 idle servers (80 shards, 400 replicas). With 32 concurrent command lines each published separately. Now the author of the oldest unpublished change publishes for all, and the others poll the log.
+
+| 32 callers, everything on 3 cores | Before | After |
+| --- | --- | --- |
+| 40 servers: server CPU per command | 329 and 523 ms | 163 to 200 ms |
+| 40 servers: median latency | 5.2 s | 3.7 s |
+| 5 servers: median latency | 0.84 s | 0.77 s |
+
+These runs are CPU-bound: 32 command-line processes alone need about 2 CPU-s. A single command takes 0.2 to 0.3 s on the 40 servers. The latency rows are one run each, on a loaded machine.
+
+## Versions of names under a deleted nested zone
+
+A name's catalog version was to be that of its zone's import. When a nested zone is deleted, its names return to the older parent, and their version would decrease. Raising the parent's version instead makes front ends disagree about all its other names, because they learn of the commit at different times. The catalog keeps a small entry for the deleted zone until the parent changes.

@@ -1,0 +1,15 @@
+# Multi-stripe updates
+
+The protocol is the designed one: status, intents, decision, then resolution. Two names take 3.0 and 3.1 times as long as one at the median (12.4 against 4.2 ms, 14.1 against 4.5 ms), against a target of 4. These points were left open. The alternatives were reasoned about, not built.
+
+**The version of an intent.** Showing the stored version for both values gives one version two values. Before the commit a reader gets the old value with its old version, and after it the new value with the intent's. The resolution raises the version once more without changing the value, which would fail a conditional write based on the transaction's own result. Storing a logical version in every stripe would tax each lookup, so callers that need it (the HTTP API) wait for the resolution.
+
+**Refusals.** A failed prerequisite also writes an intent, and the abort is a compare-and-swap from pending. Otherwise the verdicts of different stripes hold at different times, and the RCODE can be one that no serial order gives.
+
+**Livelock.** Intents are written in parallel, so lock ordering is unavailable. Wound-wait by arrival time, kept across restarts, lets the oldest update finish. A pending record older than 1 s may be aborted by anyone.
+
+**Garbage.** A status record without intents is met by nobody, and finding it would need a scan of every shard. Status keys are drawn from 65,536 per zone instead, so the garbage is bounded and a later transaction meets and deletes it. A collision costs two round trips, with probability (transactions in flight) / 65,536.
+
+**Pending zone changes.** Refreshing the catalog before the write is not enough: the write can arrive after the commit, when the old zone is purged, and be evaluated against nothing. Updates wait for the outcome.
+
+**Checks.** `TestRandomInterleavings` runs 300 seeds of competing transactions, readers and exports, half with lost writes. Ten rules were removed one at a time (the reader's second read, each use of the barrier, the commit's catalog version, the old version of an intent, and others). The tests caught nine; the wait for a pending change survived and got its own test.
