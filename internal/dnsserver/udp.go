@@ -27,8 +27,8 @@ const (
 type udpListener struct {
 	worker *worker
 	conn   *udp.Conn
-	// writer is guarded by the worker's lock.
-	writer *udp.Writer
+	// queue is guarded by the worker's lock.
+	queue responseQueue
 
 	taskMutex  sync.Mutex
 	taskWriter *udp.Writer
@@ -36,13 +36,13 @@ type udpListener struct {
 
 func listenUDP(owner *worker, address netip.AddrPort) (*udpListener, error) {
 	conn, err := udp.Listen(address, udp.Options{
-		ReusePort: owner.server.config.UDPWorkers > 1, IPv6Only: true, Timestamps: true,
+		ReusePort: owner.server.config.UDPWorkers > 1, IPv6Only: true, Timestamps: true, Segmentation: true,
 		ReceiveBufferBytes: udpReceiveBufferBytes, SendBufferBytes: udpSendBufferBytes,
 	})
 	if err != nil {
 		return nil, err
 	}
-	listener := &udpListener{worker: owner, conn: conn, writer: conn.NewWriter(), taskWriter: conn.NewWriter()}
+	listener := &udpListener{worker: owner, conn: conn, queue: responseQueue{writer: conn.NewWriter()}, taskWriter: conn.NewWriter()}
 	owner.driver.Lane.Lock()
 	defer owner.driver.Lane.Unlock()
 	owner.udpListeners = append(owner.udpListeners, listener)

@@ -160,7 +160,7 @@ func (w *worker) checkRateLimit(e *exchange, source []byte, rcode int) bool {
 		w.counters.truncatedCount.Add(1)
 		w.buffer = s.buildFailure(w.buffer, e, failure{}, now)
 		dnswire.SetFlags(w.buffer, dnswire.GetFlags(w.buffer)|dnswire.FlagTruncated)
-		e.udp.writer.Add(w.buffer, e.client, e.local)
+		e.udp.queue.add(w.buffer, e.client, e.local)
 	case actionDrop:
 		w.counters.drops[dropRateLimit].Add(1)
 	}
@@ -171,7 +171,7 @@ func (w *worker) checkRateLimit(e *exchange, source []byte, rcode int) bool {
 func (w *worker) send(e *exchange, message []byte, rcode int) {
 	w.counters.responses[rcode].Add(1)
 	if e.udp != nil {
-		e.udp.writer.Add(message, e.client, e.local)
+		e.udp.queue.add(message, e.client, e.local)
 		return
 	}
 	e.tcp.enqueue(message, 1)
@@ -184,7 +184,7 @@ func (w *worker) send(e *exchange, message []byte, rcode int) {
 // Flush implements frontend.Sink.
 func (w *worker) Flush() {
 	for _, listener := range w.udpListeners {
-		listener.writer.Flush()
+		listener.queue.flush()
 	}
 	for _, connection := range w.unflushed {
 		connection.isUnflushed = false
