@@ -70,8 +70,10 @@ func (r *resolution) deliver(index int, result *model.ReadResult, err error) {
 }
 
 func (r *stripeRead) setValue(result *model.ReadResult, round uint16) {
-	// Two reads that find no value do not show that there was none between them.
-	if r.lastRound == 0 || len(result.Value) == 0 || result.Version != r.version || !bytes.Equal(result.Value, r.value) {
+	// Two reads that find no value do not show that there was none between them, except for an
+	// anchor, whose stripe is never deleted.
+	mayHaveChanged := len(result.Value) == 0 && !r.isFlaggedAnchor
+	if r.lastRound == 0 || mayHaveChanged || result.Version != r.version || !bytes.Equal(result.Value, r.value) {
 		r.value, r.version, r.firstRound = append(r.value[:0], result.Value...), result.Version, round
 	}
 	r.lastRound = round
@@ -101,7 +103,7 @@ func (r *resolution) hasRequests() bool {
 // or name, anchor, name, which also ends while the anchor keeps changing.
 func (r *resolution) requestUnvalidated(history *anchorHistory) {
 	for index := range r.stripes {
-		if read := &r.stripes[index]; read.isFlaggedAnchor && !read.isFromIntent && read.version != 0 &&
+		if read := &r.stripes[index]; read.isFlaggedAnchor && !read.isFromIntent &&
 			history.checkAndRecord(read.key, read.version, r.historyPosition) {
 			read.firstRound = 0
 		}
