@@ -21,8 +21,9 @@ import (
 
 const (
 	panelWidth, panelHeight = 1200, 420
-	// The vertical axis is the decimal logarithm of milliseconds. Infinite latency is at the top.
-	minExponent, maxExponent, infiniteExponent = -1, 3, 4
+	// The vertical axis is the decimal logarithm of the latency divided by baseLatency, in ms.
+	// Infinite latency is at the top.
+	baseLatency, infiniteExponent = 0.1, 5
 	// A point covers enough intervals to hold minPointRequests, but at most a second.
 	minPointRequests = 200
 	maxTickCount     = 15
@@ -102,8 +103,8 @@ func listTimeTicks(duration time.Duration) (ticks []chart.Tick) {
 }
 
 func listLatencyTicks() (ticks []chart.Tick) {
-	for exponent := minExponent; exponent <= maxExponent; exponent++ {
-		ticks = append(ticks, chart.Tick{Value: float64(exponent), Label: fmt.Sprintf("%g ms", math.Pow10(exponent))})
+	for exponent := range infiniteExponent {
+		ticks = append(ticks, chart.Tick{Value: float64(exponent), Label: fmt.Sprintf("%g ms", baseLatency*math.Pow10(exponent))})
 	}
 	return append(ticks, chart.Tick{Value: infiniteExponent, Label: "no answer"})
 }
@@ -114,7 +115,7 @@ func buildAttackArea(rounds []report.Round, duration time.Duration) chart.Series
 	for _, round := range rounds {
 		from, to := min(round.From, duration).Seconds(), min(round.To, duration).Seconds()
 		area.XValues = append(area.XValues, from, from, to, to)
-		area.YValues = append(area.YValues, minExponent, infiniteExponent, infiniteExponent, minExponent)
+		area.YValues = append(area.YValues, 0, infiniteExponent, infiniteExponent, 0)
 	}
 	return area
 }
@@ -131,9 +132,9 @@ func buildLine(series *report.Series, fraction float64, color string) chart.Seri
 			continue
 		}
 		if point.Scheduled > 0 {
-			exponent := math.Log10(float64(point.GetQuantile(fraction)))
+			exponent := math.Log10(float64(point.GetQuantile(fraction)) / baseLatency)
 			line.XValues = append(line.XValues, float64(first+i+1)/2*report.IntervalDuration.Seconds())
-			line.YValues = append(line.YValues, min(max(exponent, minExponent), infiniteExponent))
+			line.YValues = append(line.YValues, min(max(exponent, 0), infiniteExponent))
 		}
 		point, first = report.Histogram{}, i+1
 	}

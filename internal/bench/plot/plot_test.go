@@ -25,8 +25,8 @@ func newTestSeries() report.Series {
 func TestUnansweredRequestsAreDrawnAtTheTop(t *testing.T) {
 	series := newTestSeries()
 	line := buildLine(&series, 0.99, lineColors[0]).(chart.ContinuousSeries)
-	if !slices.Equal(line.XValues, []float64{0.5, 1.5}) || line.YValues[0] < 1 || line.YValues[0] > 1.02 || line.YValues[1] != infiniteExponent {
-		t.Errorf("points = %v, %v, expected (0.5, 1) and (1.5, %d)", line.XValues, line.YValues, infiniteExponent)
+	if !slices.Equal(line.XValues, []float64{0.5, 1.5}) || line.YValues[0] < 2 || line.YValues[0] > 2.02 || line.YValues[1] != infiniteExponent {
+		t.Errorf("points = %v, %v, expected (0.5, 2) and (1.5, %d)", line.XValues, line.YValues, infiniteExponent)
 	}
 }
 

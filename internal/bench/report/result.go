@@ -78,7 +78,7 @@ type ProcessUsage struct {
 	PSSBytes uint64 `json:"pss_bytes"`
 	// Counters holds the increase of each Prometheus counter, as NAME and as NAME{LABELS}.
 	// It is nil if the process did not serve its metrics.
-	Counters map[string]float64 `json:"counters,omitempty"`
+	Counters map[string]float64 `json:"counters"`
 }
 
 // Merge adds the requests of other.
