@@ -17,7 +17,7 @@ import (
 const (
 	// firstResendDelay grows by half with each resend, up to maxResendFactor times.
 	firstResendDelay = 60 * time.Millisecond
-	maxResendFactor  = 3
+	maxResendFactor  = 2
 	// timeout ends a write. A shard remembers request IDs for longer than timeout plus hintLifetime.
 	timeout = 4 * time.Second
 	// hintLifetime is how long a leader's applied index may serve as shard.Request.Since.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
@@ -9,22 +8,13 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-const (
-	// slowLeaderDivisor: a leader is slow when its round trip to a quorum exceeds this fraction of
-	// the election timeout, 75 ms by default.
-	slowLeaderDivisor = 4
-	// returnSlowTicks is how long the preferred leader must respond quickly to get the shard back.
-	returnSlowTicks = 10
-	// maxHandOverSlowTicks limits the wait between two hand-overs by a server that stays slow.
-	maxHandOverSlowTicks = 30
-)
-
 // peerProgress is what a leader knows of one member.
 type peerProgress struct {
 	// report holds the highest indexes that the member has reported.
 	report
 	heardAt   time.Duration
-	roundTrip time.Duration
+	// echoedAt is when the last heartbeat that the member answered was sent.
+	echoedAt time.Duration
 	// quickSince is when the member was last silent, slow or not serving.
 	quickSince time.Duration
 }
@@ -53,8 +43,8 @@ type leader struct {
 	// A member is current if it has applied settled, the applied index of about a slow tick ago.
 	settled, settling model.Index
 	settlingSince     time.Duration
-	// quickAt is the last time that the round trip to a quorum was short.
-	quickAt time.Duration
+	// slowness rises with each heartbeat at which a quorum is late, and falls with the others.
+	slowness int
 }
 
 func newLeader(r *replica, term uint64) *leader {
@@ -64,14 +54,14 @@ func newLeader(r *replica, term uint64) *leader {
 	firstIndex := r.log.getLastIndex()
 	return &leader{
 		replica: r, writes: newWrites(), term: term, firstIndex: firstIndex, peers: map[RaftID]*peerProgress{},
-		activeAt: now, quickAt: now, settled: firstIndex, settling: firstIndex,
+		activeAt: now, settled: firstIndex, settling: firstIndex,
 	}
 }
 
 func (l *leader) getPeer(id RaftID) *peerProgress {
 	peer := l.peers[id]
 	if peer == nil {
-		peer = &peerProgress{heardAt: l.host.now, quickSince: l.host.now}
+		peer = &peerProgress{heardAt: l.host.now, echoedAt: l.host.now, quickSince: l.host.now}
 		l.peers[id] = peer
 	}
 	if id == l.ID {
@@ -86,13 +76,12 @@ func (l *leader) handleReport(from RaftID, received *report) {
 	}
 	peer, now := l.getPeer(from), l.host.now
 	before := peer.report
+	before.Lag = received.Lag
 	if received.Applied >= peer.Applied {
 		peer.Applied, peer.Counted = received.Applied, received.Counted
 	}
 	peer.Durable, peer.Serving, peer.heardAt = max(peer.Durable, received.Durable), received.Serving, now
-	if received.Echo > 0 && received.Echo <= now {
-		peer.roundTrip = max(now-received.Echo-2*received.Lag, 0)
-	}
+	peer.echoedAt, peer.Lag = max(peer.echoedAt, min(received.Echo, now)), received.Lag
 	if received.Wake || peer.report != before {
 		l.activeAt = now
 	}
@@ -125,9 +114,8 @@ func (l *leader) tick() (isBusy bool) {
 	isQuiet := now-l.activeAt >= tuning.ElectionTimeout
 	if !isQuiet && l.isQuiet {
 		// Nothing was measured during the quiet period.
-		l.quickAt = now
 		for _, peer := range l.peers {
-			peer.roundTrip = 0
+			peer.echoedAt = now
 		}
 	}
 	if !isQuiet || !l.isQuiet || now-l.heartbeatAt >= l.getQuietInterval() {
@@ -197,62 +185,4 @@ func (l *leader) sendNotices() {
 			l.sendToMember(RaftID(id), message{Notice: &addressed})
 		}
 	})
-}
-
-// considerHandOver passes the shard on when this leader is slow, or when the preferred leader has
-// been quick for long. A slow leader is never voted out, because its heartbeats still arrive.
-func (l *leader) considerHandOver() {
-	h, now := l.host, l.host.now
-	limit := h.tuning.ElectionTimeout / slowLeaderDivisor
-	var roundTrips []time.Duration
-	for _, voter := range l.Membership.Voters {
-		peer := l.getPeer(voter.ID)
-		if voter.ID != l.ID && l.isResponsive(peer) {
-			roundTrips = append(roundTrips, peer.roundTrip)
-		}
-		if !l.isResponsive(peer) || !peer.Serving || peer.roundTrip > limit {
-			peer.quickSince = now
-		}
-	}
-	slices.Sort(roundTrips)
-	if len(roundTrips) < model.Quorum-1 || roundTrips[model.Quorum-2] <= limit {
-		l.quickAt = now
-	}
-	if !l.canPropose() || l.Membership.IsChanging() {
-		return
-	}
-	preferred := l.Membership.Voters[GetPreferredSlot(l.shard)].ID
-	switch {
-	case now-l.quickAt >= h.tuning.ElectionTimeout && now >= l.handOverAt:
-		// If every server is slow, handing over does not help, so each try waits longer.
-		if now-l.handOverAt > maxHandOverSlowTicks*h.tuning.getSlowTick() {
-			l.handOverDelay = 0
-		}
-		l.handOverDelay = min(2*l.handOverDelay+h.tuning.getSlowTick(), maxHandOverSlowTicks*h.tuning.getSlowTick())
-		l.handOverAt = now + l.handOverDelay
-		l.handOver(l.findQuickestVoter())
-	case preferred != l.ID && now-l.getPeer(preferred).quickSince >= returnSlowTicks*h.tuning.getSlowTick():
-		l.getPeer(preferred).quickSince = now
-		l.handOver(preferred)
-	}
-}
-
-// findQuickestVoter returns 0 if no other voter can lead.
-func (l *leader) findQuickestVoter() (quickest RaftID) {
-	for _, voter := range l.Membership.Voters {
-		peer := l.getPeer(voter.ID)
-		if voter.ID != l.ID && peer.Serving && l.isResponsive(peer) && (quickest == 0 || peer.roundTrip < l.getPeer(quickest).roundTrip) {
-			quickest = voter.ID
-		}
-	}
-	return quickest
-}
-
-func (l *leader) handOver(to RaftID) {
-	if to != 0 {
-		l.logger.Debug("handing over leadership", "server", l.findServer(to))
-		l.host.Counters.HandOvers.Add(1)
-		l.activeAt = l.host.now
-		l.raft.TransferLeader(uint64(to))
-	}
 }
