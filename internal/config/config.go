@@ -43,6 +43,8 @@ type Config struct {
 	Threads int `toml:"threads"`
 	// DNSWorkers is the number of event loops that answer queries; 0 selects half of the threads.
 	DNSWorkers int `toml:"dns_workers"`
+	// DelegateLookups sets lookup.Options.Delegate, which says what it gains and why it is off.
+	DelegateLookups bool `toml:"delegate_lookups"`
 	// Pprof serves Go profiles under /debug/pprof/ on the HTTP address.
 	Pprof bool `toml:"pprof"`
 

@@ -32,6 +32,10 @@ type Options struct {
 	// LocalServer is read from Tables without a datagram. Both are zero on a gateway.
 	LocalServer model.ServerID
 	Tables      *store.Tables
+	// Delegate passes lookups to one member, which reads from two partners. In a large fleet it
+	// saves a third of the datagrams. It is off because it saved no CPU time in any run and adds
+	// about 3 ms; turn it on where the packet rate is the limit. See journal/fan-out.md.
+	Delegate bool
 	// OnCorruption reports that the record of key at server is probably damaged or lost.
 	OnCorruption func(shard model.ShardID, key model.Key, server model.ServerID)
 	// OnCatalog reports the first server that replied with a higher catalog version than any before.
@@ -47,6 +51,11 @@ type Engine struct {
 	malformedCount atomic.Uint64
 	localReadCount atomic.Uint64
 	blocking       blockingReader
+
+	// mutex guards the lanes that Close closes.
+	mutex      sync.Mutex
+	ownedLanes []*Lane
+	isClosed   bool
 }
 
 // NewEngine returns an engine with no socket or goroutine.
@@ -92,13 +101,26 @@ func (e *Engine) Read(ctx context.Context, keys ...model.Key) ([]model.ReadResul
 	return results, nil
 }
 
-// Close ends the calls of Read. Lanes from NewLane are closed by their owners.
+func (e *Engine) newOwnedLane(handler Handler, policy lingerPolicy) (*Lane, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isClosed {
+		return nil, fmt.Errorf("open lookup socket: %w", net.ErrClosed)
+	}
+	lane, err := e.newLane(handler, policy)
+	if err == nil {
+		e.ownedLanes = append(e.ownedLanes, lane)
+	}
+	return lane, err
+}
+
+// Close ends the calls of Read and the delegated lookups. Lanes from NewLane are closed by their owners.
 func (e *Engine) Close() {
-	e.blocking.mutex.Lock()
-	defer e.blocking.mutex.Unlock()
-	e.blocking.isClosed = true
-	if e.blocking.lane != nil {
-		e.blocking.lane.Close()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isClosed = true
+	for _, lane := range e.ownedLanes {
+		lane.Close()
 	}
 }
 
@@ -118,10 +140,9 @@ type blockingLookup struct {
 
 // blockingReader is the Handler of the lane behind Engine.Read.
 type blockingReader struct {
-	// mutex guards lane and isClosed; the lane's lock guards the rest.
+	// mutex guards lane; the lane's lock guards the rest.
 	mutex     sync.Mutex
 	lane      *Lane
-	isClosed  bool
 	lookups   map[uint64]blockingLookup
 	lastToken uint64
 }
@@ -129,13 +150,10 @@ type blockingReader struct {
 func (b *blockingReader) getLane(engine *Engine) (*Lane, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.isClosed {
-		return nil, fmt.Errorf("read: %w", net.ErrClosed)
-	}
 	var err error
 	if b.lane == nil {
 		b.lookups = make(map[uint64]blockingLookup)
-		b.lane, err = engine.NewLane(b)
+		b.lane, err = engine.newOwnedLane(b, frontEndLinger)
 	}
 	return b.lane, err
 }
@@ -146,7 +164,10 @@ func (b *blockingReader) start(lane *Lane, call *blockingCall) {
 	for keyIndex, key := range call.keys {
 		b.lastToken++
 		b.lookups[b.lastToken] = blockingLookup{call, keyIndex}
-		if !lane.Start(key, b.lastToken) {
+		switch {
+		case lane.isClosed:
+			b.Complete(b.lastToken, &Result{Err: net.ErrClosed})
+		case !lane.Start(key, b.lastToken):
 			b.Complete(b.lastToken, &Result{Err: model.ErrOverloaded})
 		}
 	}

@@ -72,7 +72,9 @@ type Lane struct {
 }
 
 // NewLane opens a socket and starts the lane's goroutine.
-func (e *Engine) NewLane(handler Handler) (*Lane, error) {
+func (e *Engine) NewLane(handler Handler) (*Lane, error) { return e.newLane(handler, frontEndLinger) }
+
+func (e *Engine) newLane(handler Handler, policy lingerPolicy) (*Lane, error) {
 	socket, err := e.options.Transport.NewSocket()
 	if err != nil {
 		return nil, fmt.Errorf("open lookup socket: %w", err)
@@ -83,6 +85,7 @@ func (e *Engine) NewLane(handler Handler) (*Lane, error) {
 	if prefetcher, ok := handler.(Prefetcher); ok {
 		l.prefetchLookup = prefetcher.Prefetch
 	}
+	l.linger.lingerPolicy = policy
 	l.polled.L = &l.mutex
 	l.sender = sender{lane: l, destinations: make(map[model.ServerID]*destination)}
 	l.reader = quorum.NewReader(quorum.Config{
@@ -141,12 +144,18 @@ func (l *Lane) sendRequests() {
 		return
 	}
 	l.now = time.Since(l.origin)
+	l.reader.SetDelegation(l.shouldDelegate())
 	dueAt := l.reader.GetDeadline()
 	if isDue := dueAt != 0 && dueAt <= l.now; isDue || !l.linger.shouldWait(l.now, l.reader.GetQueueLength()) {
 		l.linger.recordFlush()
 		l.reader.Flush(l.now)
 	}
 	l.sender.flush()
+}
+
+// shouldDelegate is false for a delegate's lane, so a lookup is passed on at most once.
+func (l *Lane) shouldDelegate() bool {
+	return l.engine.options.Delegate && l.linger.lingerPolicy == frontEndLinger && l.linger.rate >= minDelegationRate
 }
 
 // armTimer moves the socket's read deadline only to an earlier time, or clears it when idle,

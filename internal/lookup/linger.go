@@ -7,40 +7,54 @@ import (
 )
 
 const (
-	// maxLinger is the longest that a read waits for others to share its datagrams.
-	maxLinger = time.Millisecond
-	// A lane lingers only while it starts at least minLingerLookups per rateInterval (8 per
-	// maxLinger); below that, waiting adds latency and saves little.
-	rateInterval     = 16 * maxLinger
-	minLingerLookups = 16 * 8
+	// rateInterval is the period over which a lane counts its lookups.
+	rateInterval = 16 * time.Millisecond
 	// lingerBatchSize is the queue length at which a larger batch saves under 1% of a lookup's cost.
 	lingerBatchSize = 128
+
+	// minDelegationRate is the lookups a second from which a delegate's datagrams begin to be shared.
+	minDelegationRate = 400
+)
+
+// lingerPolicy says how long a read waits for others to share its datagrams, and from how many
+// lookups a second. Below that rate, waiting adds latency and saves little.
+type lingerPolicy struct {
+	duration time.Duration
+	minRate  int
+}
+
+var (
+	frontEndLinger = lingerPolicy{duration: time.Millisecond, minRate: 8000}
+	delegateLinger = lingerPolicy{duration: quorum.MaxDelegateLinger, minRate: minDelegationRate}
 )
 
 // linger delays reads under load, because the number of datagrams sets the cost of a lookup.
 type linger struct {
-	// lookupCount counts the lookups since intervalStart; isLoaded describes the interval before.
-	intervalStart quorum.Time
-	lookupCount   int
-	isLoaded      bool
+	lingerPolicy
+	// lookupCount counts the lookups since intervalStart; rate is a moving average per second before it.
+	intervalStart     quorum.Time
+	lookupCount, rate int
 	// dueAt is when the waiting reads must be sent; 0 if none wait.
 	dueAt quorum.Time
 }
 
 func (l *linger) recordLookup(now quorum.Time) {
 	if elapsed := now - l.intervalStart; elapsed >= rateInterval {
-		l.isLoaded = l.lookupCount >= minLingerLookups && elapsed < 2*rateInterval
+		// An interval weighs more the longer it is, so that the rate is low again after a pause.
+		const averagingPeriod = 4 * rateInterval
+		sample := l.lookupCount * int(time.Second) / int(elapsed)
+		l.rate += (sample - l.rate) * int(min(elapsed, averagingPeriod)) / int(averagingPeriod)
 		l.intervalStart, l.lookupCount = now, 0
 	}
 	l.lookupCount++
 }
 
 func (l *linger) shouldWait(now quorum.Time, queueLength int) bool {
-	if !l.isLoaded || queueLength == 0 || queueLength >= lingerBatchSize {
+	if l.rate < l.minRate || queueLength == 0 || queueLength >= lingerBatchSize {
 		return false
 	}
 	if l.dueAt == 0 {
-		l.dueAt = now + maxLinger
+		l.dueAt = now + l.duration
 	}
 	return now < l.dueAt
 }

@@ -50,12 +50,15 @@ func startTestGroup(tb testing.TB) *testGroup {
 		g.apply(slot, model.Key{}, model.Record{}, 1)
 		responder := NewResponder(g.tables[slot])
 		responder.Register(g.peers[slot])
+		engine := NewEngine(Options{Transport: g.peers[slot], Router: g, LocalServer: model.ServerID(slot + 1), Tables: g.tables[slot]})
+		responder.AcceptDelegation(engine)
 		checkNoError(tb, prometheus.NewPedanticRegistry().Register(responder))
 		g.listeners[slot], err = g.peers[slot].Listen(netip.MustParseAddrPort("127.0.0.1:0"), 1, transport.Handlers{NewReadHandler: responder.NewReadHandler})
 		checkNoError(tb, err)
 		g.addresses[slot] = g.listeners[slot].Address()
 		tb.Cleanup(func() {
 			_ = g.listeners[slot].Close()
+			engine.Close()
 			g.peers[slot].Close()
 			g.tables[slot].Drop(1)
 		})
@@ -138,6 +141,37 @@ func TestReadsEverySizeWithTwoMembersOut(t *testing.T) {
 	}
 	if engines[0].GetCount(quorum.CountStreamRequests) == 0 || engines[0].GetCount(quorum.CountParityDecodes) == 0 {
 		t.Error("expected stream requests and parity decodes")
+	}
+	if count := engines[1].GetCount(quorum.CountDelegations); count != 0 {
+		t.Errorf("delegations without Options.Delegate = %d, expected 0", count)
+	}
+}
+
+func TestDelegatedLookupsSurviveMemberFailures(t *testing.T) {
+	g, keys := startTestGroup(t), makeKeys(200)
+	values := make([][]byte, len(keys))
+	for i := 1; i < len(keys); i++ {
+		values[i] = bytes.Repeat([]byte{byte(i)}, i*50)
+		g.storeFragments(keys[i], values[i])
+	}
+	engine := g.newEngine(false)
+	engine.options.Delegate = true
+	countAnswered := func() int {
+		return int(engine.GetCount(quorum.CountDelegations)) - int(engine.GetCount(quorum.CountDelegationFallbacks))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for _, fault := range []func(){func() {}, func() { g.stopServing(1) }, func() { _ = g.listeners[3].Close() }} {
+		fault()
+		for expected := countAnswered() + 10*len(keys); countAnswered() < expected; {
+			results, err := engine.Read(ctx, keys...)
+			checkNoError(t, err)
+			for i, result := range results {
+				if !bytes.Equal(result.Value, values[i]) || result.CatalogVersion != 2 || (result.Version == 5) != (i > 0) {
+					t.Fatalf("key %d: %d bytes of version %d at catalog version %d", i, len(result.Value), result.Version, result.CatalogVersion)
+				}
+			}
+		}
 	}
 }
 

@@ -11,20 +11,22 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var readerDescriptions = [quorum.CounterCount]*prometheus.Desc{
-	quorum.CountLookups:         describe("quorum_lookups_total", "Quorum lookups started."),
-	quorum.CountShared:          describe("quorum_shared_lookups_total", "Lookups that shared the read of another lookup."),
-	quorum.CountReads:           describe("fragment_reads_total", "Read requests to members, including local ones, hedges and retransmissions."),
-	quorum.CountHedges:          describe("hedges_total", "Requests to a further member after a timeout or a refusal."),
-	quorum.CountRetransmissions: describe("retransmissions_total", "Repeated requests to a member."),
-	quorum.CountProbes:          describe("probes_total", "Probes of unhealthy members."),
-	quorum.CountWriteBacks:      describe("write_backs_total", "Write-back requests to members."),
-	quorum.CountRereads:         describe("rereads_total", "Quorum reads that started again."),
-	quorum.CountStreamRequests:  describe("stream_reads_total", "Requests sent over TLS because their data does not fit a datagram."),
-	quorum.CountParityDecodes:   describe("parity_decodes_total", "Values decoded with at least one parity fragment."),
-	quorum.CountCorruptions:     describe("corrupt_replies_total", "Replies that were found damaged and reported for repair."),
-	quorum.CountPaced:           describe("paced_reads_total", "Reads of a hot name that were delayed because its members are under pressure."),
-	quorum.CountNoQuorum:        describe("quorum_failures_total", "Lookups that did not hear a quorum in time."),
-	quorum.CountShed:            describe("quorum_shed_total", "Lookups shed because the front end's queue was full or too old."),
+	quorum.CountLookups:             describe("quorum_lookups_total", "Quorum lookups started."),
+	quorum.CountShared:              describe("quorum_shared_lookups_total", "Lookups that shared the read of another lookup."),
+	quorum.CountReads:               describe("fragment_reads_total", "Read requests to members, including local ones, hedges and retransmissions."),
+	quorum.CountHedges:              describe("hedges_total", "Requests to a further member after a timeout or a refusal."),
+	quorum.CountRetransmissions:     describe("retransmissions_total", "Repeated requests to a member."),
+	quorum.CountProbes:              describe("probes_total", "Probes of unhealthy members."),
+	quorum.CountWriteBacks:          describe("write_backs_total", "Write-back requests to members."),
+	quorum.CountRereads:             describe("rereads_total", "Quorum reads that started again."),
+	quorum.CountStreamRequests:      describe("stream_reads_total", "Requests sent over TLS because their data does not fit a datagram."),
+	quorum.CountParityDecodes:       describe("parity_decodes_total", "Values decoded with at least one parity fragment."),
+	quorum.CountCorruptions:         describe("corrupt_replies_total", "Replies that were found damaged and reported for repair."),
+	quorum.CountPaced:               describe("paced_reads_total", "Reads of a hot name that were delayed because its members are under pressure."),
+	quorum.CountDelegations:         describe("delegated_reads_total", "Quorum reads passed to one member."),
+	quorum.CountDelegationFallbacks: describe("delegation_fallbacks_total", "Delegated reads that failed or timed out, and were read directly."),
+	quorum.CountNoQuorum:            describe("quorum_failures_total", "Lookups that did not hear a quorum in time."),
+	quorum.CountShed:                describe("quorum_shed_total", "Lookups shed because the front end's queue was full or too old."),
 }
 
 var (
@@ -39,6 +41,7 @@ var (
 var operationNames = [operationCount]string{
 	quorum.OperationRead:      "read",
 	quorum.OperationWriteBack: "write_back",
+	quorum.OperationLookup:    "lookup",
 	quorum.OperationProbe:     "probe",
 }
 

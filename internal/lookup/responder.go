@@ -9,11 +9,12 @@ import (
 	"github.com/stripedns/stripedns/internal/transport"
 )
 
-const operationCount = quorum.OperationProbe + 1
+const operationCount = quorum.OperationLookup + 1
 
 // Responder answers the requests of front ends from a server's tables. It is a prometheus.Collector.
 type Responder struct {
 	tables         *store.Tables
+	engine         *Engine
 	requestCounts  [operationCount]atomic.Uint64
 	shedCount      atomic.Uint64
 	malformedCount atomic.Uint64
@@ -29,6 +30,10 @@ func NewResponder(tables *store.Tables) *Responder { return &Responder{tables: t
 func (r *Responder) Register(peer *transport.Peer) {
 	transport.Handle(peer, streamMethod, r.serveStream)
 }
+
+// AcceptDelegation makes the responder perform whole quorum reads on engine, for front ends that
+// ask it to; otherwise it refuses, and they read directly. It must precede NewReadHandler.
+func (r *Responder) AcceptDelegation(engine *Engine) { r.engine = engine }
 
 // NewReadHandler returns the handler for one socket of the peer port.
 func (r *Responder) NewReadHandler() transport.ReadHandler {
@@ -59,7 +64,11 @@ type socketResponder struct {
 	items     encoder
 	requests  [quorum.PrefetchBatchSize]quorum.Request
 	response  quorum.Response
-	counts    [operationCount]uint64
+	// delegate is created by the first delegated lookup. lookups are those of the current datagram.
+	delegate         *delegate
+	isDelegateLocked bool
+	lookups          []quorum.Request
+	counts           [operationCount]uint64
 }
 
 func (s *socketResponder) handleBatch(datagrams []transport.Request, replier transport.Replier) {
@@ -74,6 +83,11 @@ func (s *socketResponder) handleBatch(datagrams []transport.Request, replier tra
 			continue
 		}
 		s.servePayload(datagram.Payload, datagram.GetPayloadLimit(), func(payload []byte) { replier.Send(datagram, payload) })
+		s.startLookups(datagram, replier)
+	}
+	if s.isDelegateLocked {
+		s.isDelegateLocked = false
+		s.delegate.lane.Unlock()
 	}
 	for operation, count := range s.counts {
 		if count != 0 {
@@ -104,14 +118,36 @@ func (s *socketResponder) servePayload(payload []byte, payloadLimit int, send fu
 
 func (s *socketResponder) serveRequest(request *quorum.Request, payloadLimit int, send func([]byte)) {
 	s.counts[request.Operation]++
+	if request.Operation == quorum.OperationLookup && s.responder.engine != nil && s.responder.tables.Get(request.Shard) != nil {
+		s.lookups = append(s.lookups, *request)
+		return
+	}
 	quorum.Serve(s.responder.tables, request, &s.response)
 	s.response.IsUnderPressure = s.admission.isUnderPressure()
-	if headerSize+maxItemOverhead+len(s.response.Data) > payloadLimit {
-		s.response.Status, s.response.Data = quorum.StatusTooLarge, s.response.Data[:0]
+	s.items.addResponse(&s.response, payloadLimit, send)
+}
+
+// startLookups starts the delegated lookups of datagram, and leaves the delegate locked.
+// If it has no socket they are dropped, and the front end reads directly after its timeout.
+func (s *socketResponder) startLookups(datagram *transport.Request, replier transport.Replier) {
+	lookups := s.lookups
+	if s.lookups = s.lookups[:0]; len(lookups) == 0 {
+		return
 	}
-	if !s.items.hasRoom(len(s.response.Data), payloadLimit) {
-		send(s.items.payload)
-		s.items.reset()
+	if s.delegate == nil {
+		created, err := s.responder.engine.newDelegate(replier)
+		if err != nil {
+			s.responder.shedCount.Add(1)
+			return
+		}
+		s.delegate = created
 	}
-	s.items.appendResponse(&s.response)
+	if !s.isDelegateLocked {
+		s.delegate.lane.Lock()
+		s.isDelegateLocked, s.delegate.isUnderPressure = true, s.admission.isUnderPressure()
+	}
+	source := s.delegate.addOrigin(datagram, lookups[0].SentAt)
+	for i := range lookups {
+		s.delegate.start(source, &lookups[i])
+	}
 }

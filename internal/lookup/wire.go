@@ -74,6 +74,19 @@ func (e *encoder) appendResponse(response *quorum.Response) {
 	}
 }
 
+// addResponse first passes the payload to send if it is full, and replaces a response that no
+// payload of maxSize bytes can hold with StatusTooLarge.
+func (e *encoder) addResponse(response *quorum.Response, maxSize int, send func(payload []byte)) {
+	if headerSize+maxItemOverhead+len(response.Data) > maxSize {
+		response.Status, response.Data = quorum.StatusTooLarge, response.Data[:0]
+	}
+	if !e.hasRoom(len(response.Data), maxSize) {
+		send(e.payload)
+		e.reset()
+	}
+	e.appendResponse(response)
+}
+
 func (e *encoder) appendReply(reply *model.Reply) {
 	payload := binary.AppendUvarint(e.payload, uint64(reply.Epoch))
 	payload = binary.AppendUvarint(payload, uint64(reply.CatalogVersion))
@@ -138,7 +151,7 @@ func (d *decoder) readRequest(request *quorum.Request) bool {
 	if len(d.remaining) == 0 {
 		return false
 	}
-	*request = quorum.Request{Operation: quorum.Operation(d.readUvarint(uint64(quorum.OperationProbe))), SentAt: d.sentAt}
+	*request = quorum.Request{Operation: quorum.Operation(d.readUvarint(uint64(quorum.OperationLookup))), SentAt: d.sentAt}
 	request.ID = d.readID()
 	if request.Operation != quorum.OperationProbe {
 		request.Shard = model.ShardID(d.readUvarint(math.MaxUint32))

@@ -50,6 +50,9 @@ const (
 	OperationWriteBack
 	// OperationProbe asks for an empty response, which measures the member's latency.
 	OperationProbe
+	// OperationLookup asks the member to perform the quorum read of Key. The response is Absent, or
+	// Full with the plain value.
+	OperationLookup
 )
 
 // Request is a message to one member.
@@ -143,6 +146,10 @@ const (
 	CountCorruptions
 	// CountPaced counts reads of a hot key that were delayed.
 	CountPaced
+	// CountDelegations counts reads that were passed to one member.
+	CountDelegations
+	// CountDelegationFallbacks counts those of them that were then read directly.
+	CountDelegationFallbacks
 	// CountNoQuorum counts lookups that ended with model.ErrNoQuorum.
 	CountNoQuorum
 	// CountShed counts lookups that Start refused or that ended with model.ErrOverloaded.

@@ -26,9 +26,7 @@ func (q *Reader) countResponse(now Time, r *read, slot model.Slot, response *Res
 	if r.counted.count() < model.Quorum {
 		return
 	}
-	if response.SentAt > 0 && response.SentAt <= now {
-		q.hedge.addSample(now, response.SentAt)
-	}
+	q.hedge.addSample(now, response.SentAt)
 	if r.isWriteBack {
 		q.succeedWithWinner(r)
 	} else {

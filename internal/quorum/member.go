@@ -33,7 +33,7 @@ func Serve(tables *store.Tables, request *Request, response *Response) {
 	}
 	ok := false
 	switch table := tables.Get(request.Shard); {
-	case table == nil:
+	case table == nil || request.Operation == OperationLookup:
 	case request.Operation == OperationWriteBack:
 		response.View, ok = table.WriteBack(request.Key, request.WriteBack)
 	default:

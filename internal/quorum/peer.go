@@ -158,7 +158,7 @@ func makeHedgeEstimator() hedgeEstimator {
 }
 
 func (e *hedgeEstimator) addSample(now, sentAt Time) {
-	if sentAt == e.lastSentAt {
+	if sentAt <= 0 || sentAt > now || sentAt == e.lastSentAt {
 		return
 	}
 	e.lastSentAt = sentAt

@@ -24,7 +24,7 @@ func (s slotSet) all(yield func(model.Slot) bool) {
 	}
 }
 
-// round is one exchange of requests, all reads or all write-backs, under one RequestID.
+// round is one exchange of requests, all of one Operation, under one RequestID.
 type round struct {
 	// id is 0 while the read is queued or free.
 	id RequestID
@@ -34,6 +34,7 @@ type round struct {
 	// counted members gave a usable reply or, in a write-back, hold the winner's version.
 	counted      slotSet
 	isWriteBack  bool
+	isDelegated  bool
 	isWidened    bool
 	timeoutCount int
 }

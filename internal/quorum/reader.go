@@ -51,6 +51,8 @@ type Reader struct {
 	domains [model.GroupSize]domain
 	// preferredSlot starts the order in which healthy members are chosen.
 	preferredSlot                 model.Slot
+	flushCount                    int
+	isDelegating                  bool
 	hedge                         hedgeEstimator
 	retransmitBudget, probeBudget budget
 
@@ -69,8 +71,8 @@ func NewReader(config Config) *Reader {
 		hedge:  makeHedgeEstimator(),
 		// 20% of lookups plus 500 a second; the capacity covers the loss of a whole window.
 		retransmitBudget: budget{lookupsPerToken: 5, timePerToken: 2 * time.Millisecond, capacity: peerWindow, credit: 100 * time.Millisecond},
-		// 5% of lookups plus 200 a second.
-		probeBudget: budget{lookupsPerToken: 20, timePerToken: 5 * time.Millisecond, capacity: 64},
+		// 5% of lookups plus 50 a second.
+		probeBudget: budget{lookupsPerToken: 20, timePerToken: 20 * time.Millisecond, capacity: 64},
 	}
 }
 
@@ -143,6 +145,7 @@ func (q *Reader) Flush(now Time) {
 	// The oldest read prefers its data fragments. The others prefer the same members, which keeps
 	// datagrams few and full, while the load still rotates over the group.
 	q.preferredSlot = model.Slot((model.GroupSize - q.queue[0].key.FragmentIndex(0)) % model.GroupSize)
+	q.flushCount++
 	keptCount := 0
 	// Output.Complete may append to the queue.
 	for i := 0; i < len(q.queue); i++ {
@@ -179,7 +182,9 @@ func (q *Reader) trySend(now Time, r *read) bool {
 		recent.sentAt = now
 	}
 	r.isSent = true
-	q.startRound(now, r, round{})
+	if !q.isDelegating || !q.tryDelegate(now, r) {
+		q.startRound(now, r, round{})
+	}
 	return true
 }
 
@@ -218,7 +223,7 @@ func (q *Reader) Prefetch(responses []Response, prefetchLookup func(token uint64
 		}
 	}
 	for i := range responses {
-		if r := q.reads.find(responses[i].ID); r != nil && r.counted.count() == model.Quorum-1 {
+		if r := q.reads.find(responses[i].ID); r != nil && (r.isDelegated || r.counted.count() == model.Quorum-1) {
 			for _, token := range r.tokens[:min(len(r.tokens), PrefetchBatchSize)] {
 				prefetchLookup(token)
 			}
@@ -240,6 +245,10 @@ func (q *Reader) HandleResponse(now Time, server model.ServerID, response *Respo
 	}
 	q.measureResponse(now, r.route.peers[slot], response)
 	if !(r.asked &^ r.counted).contains(slot) {
+		return
+	}
+	if r.isDelegated {
+		q.handleDelegateResponse(now, r, slot, response)
 		return
 	}
 	if response.Status == StatusTooLarge {

@@ -128,11 +128,15 @@ func (q *Reader) maybeReroute(now Time, r *read) bool {
 func (q *Reader) send(now Time, r *read, slot model.Slot, useStream bool) {
 	request := &q.request
 	request.ID, request.Shard, request.Key, request.SentAt = r.id, r.route.shard, r.key, now
-	if r.isWriteBack {
+	switch {
+	case r.isDelegated:
+		request.Operation = OperationLookup
+		q.counters[CountDelegations]++
+	case r.isWriteBack:
 		request.Operation, request.WriteBack = OperationWriteBack, r.replies[r.winner]
 		useStream = q.config.MaxDatagramDataSize != 0 && len(request.WriteBack.Data) > q.config.MaxDatagramDataSize
 		q.counters[CountWriteBacks]++
-	} else {
+	default:
 		request.Operation = OperationRead
 		q.counters[CountReads]++
 	}
@@ -183,6 +187,10 @@ func (q *Reader) handleTimeout(now Time, r *read) {
 		}
 	}
 	if q.maybeReroute(now, r) {
+		return
+	}
+	if r.isDelegated {
+		q.readDirectly(now, r)
 		return
 	}
 	if r.isWidened && r.streaming == 0 {

@@ -89,7 +89,7 @@ func openProcess(settings config.Config) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	reads := lookup.Options{OnCorruption: p.repairs.add}
+	reads := lookup.Options{Delegate: settings.DelegateLookups, OnCorruption: p.repairs.add}
 	if settings.Role == config.RoleServer {
 		p.tables = store.NewTables()
 		reads.LocalServer, reads.Tables = model.ServerID(settings.ID), p.tables

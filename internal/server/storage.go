@@ -66,6 +66,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	peer := p.session.Peer
 	s.node.Serve(peer)
 	responder.Register(peer)
+	responder.AcceptDelegation(p.session.Engine)
 	p.session.Routes.Serve()
 	var err error
 	s.listener, err = peer.Listen(p.config.Peer, max(runtime.GOMAXPROCS(0)/threadsPerPeerSocket, 1), transport.Handlers{

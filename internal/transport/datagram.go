@@ -109,6 +109,7 @@ type route struct {
 // sealer seals datagrams and queues them on a socket. It is not safe for concurrent use.
 type sealer struct {
 	peer   *Peer
+	conn   *udp.Conn
 	writer *udp.Writer
 	// header holds the nonce between calls: a 96-bit counter with a random start, so that the
 	// sealers that share a session never use the same value.
@@ -118,7 +119,7 @@ type sealer struct {
 }
 
 func newSealer(peer *Peer, conn *udp.Conn) *sealer {
-	s := &sealer{peer: peer, writer: conn.NewWriter()}
+	s := &sealer{peer: peer, conn: conn, writer: conn.NewWriter()}
 	s.header[0] = datagramVersion
 	binary.BigEndian.PutUint32(s.header[serverOffset:], uint32(peer.serverID))
 	_, _ = rand.Read(s.header[nonceOffset:])

@@ -40,6 +40,13 @@ func (r Replier) Send(request *Request, payload []byte) {
 	r.sealer.send(kindReply, &request.route, payload)
 }
 
+// Clone returns a replier for use after the ReadHandler call, by one goroutine at a time, with
+// copies of requests. Its replies are sent by Flush.
+func (r Replier) Clone() Replier { return Replier{newSealer(r.sealer.peer, r.sealer.conn)} }
+
+// Flush sends the queued replies. It never blocks.
+func (r Replier) Flush() { r.sealer.flush() }
+
 // ReadHandler answers a batch of requests. It must not block.
 type ReadHandler func(requests []Request, replier Replier)
 
