@@ -10,6 +10,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/update"
 	"github.com/stripedns/stripedns/internal/zone"
 	"github.com/stripedns/stripedns/internal/zonefile"
 )
@@ -62,9 +63,7 @@ func (c *Cluster) Import(ctx context.Context, source Source, options Options) (S
 	var counters progressCounters
 	defer counters.startReporting(options.Progress)()
 	readOptions := zonefile.Options{Origin: options.Origin, StoredAt: time.Now().Unix(), Progress: &counters.Counters}
-	if !options.Replace {
-		readOptions.CheckApex = func(apex []byte) error { return c.checkAbsent(ctx, apex) }
-	}
+	readOptions.FindReplaced = func(apex []byte) (*zone.SOA, error) { return c.findReplaced(ctx, apex, options.Replace) }
 	content, err := source(ctx, readOptions)
 	if err != nil {
 		return Summary{}, err
@@ -83,16 +82,30 @@ func (c *Cluster) Import(ctx context.Context, source Source, options Options) (S
 	}
 }
 
-// checkAbsent refuses a served zone before a large file is read. The catalog repeats the check.
-func (c *Cluster) checkAbsent(ctx context.Context, apex []byte) error {
+// findReplaced returns the SOA record of the served zone, if any. Unless mayReplace is set, it refuses
+// that zone before a large file is read; the catalog repeats the check.
+func (c *Cluster) findReplaced(ctx context.Context, apex []byte, mayReplace bool) (*zone.SOA, error) {
 	state, err := c.Catalog.Refresh(ctx)
 	if err != nil {
-		return fmt.Errorf("read the zone catalog: %w", err)
+		return nil, fmt.Errorf("read the zone catalog: %w", err)
 	}
-	if state.FindZone(meta.Name(apex)) != nil {
-		return fmt.Errorf("zone %s %w", zone.FormatName(apex), meta.ErrExists)
+	entry := state.FindZone(meta.Name(apex))
+	switch {
+	case entry == nil:
+		return nil, nil
+	case !mayReplace:
+		return nil, fmt.Errorf("zone %s %w", zone.FormatName(apex), meta.ErrExists)
+	case entry.SOA != nil:
+		return entry.SOA, nil
 	}
-	return nil
+	result, err := update.ReadStripe(ctx, c.Store, state.HashSecret.MakeKey(entry.ID, apex))
+	if err != nil {
+		return nil, fmt.Errorf("read the SOA record of zone %s: %w", zone.FormatName(apex), err)
+	}
+	if soa, err := zone.ExtractSOA(result.Value, apex); err == nil {
+		return &soa, nil
+	}
+	return nil, nil // A replacement must be able to repair a zone that has lost its apex.
 }
 
 func (c *Cluster) storeZone(ctx context.Context, content *zonefile.Zone, mayReplace bool, counters *progressCounters) error {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -107,6 +108,20 @@ func TestReplacement(t *testing.T) {
 	f.expectExport(`test. 5, a "old", b "old"`)
 	f.requireImport(replacement)
 	f.expectExport(`test. 5, a "old", c "new"`)
+}
+
+func TestReplacementNeverLowersSerial(t *testing.T) {
+	f := newFixture(t)
+	now := time.Now().Unix() + 1000
+	var previous uint32
+	for _, serial := range []uint32{2_000_000_000, 2_000_000_000, 1, 2_100_000_000} {
+		f.requireImport(strings.Replace(smallZone, " 1 2 ", fmt.Sprintf(" %d 2 ", serial), 1))
+		actual := f.Catalog.GetState().FindZone(meta.Name(apex)).SOA.GetSerial(now)
+		if actual <= previous || actual > max(previous+1, serial+1000) {
+			t.Errorf("serial %d after an import with %d, and %d before it", actual, serial, previous)
+		}
+		previous = actual
+	}
 }
 
 func TestLoadFaults(t *testing.T) {

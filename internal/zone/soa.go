@@ -39,6 +39,16 @@ func (s *SOA) ToRecord(apex []byte, now int64) Record {
 	return Record{Name: apex, Type: typeSOA, TTL: s.TTL, Data: copyWithSerial(s.Data, s.GetSerial(now))}
 }
 
+// GetSuccessorTime returns the StoredAt, at most now, with which a new SOA record with the given data
+// is served with a higher serial than s, so that secondaries transfer the zone that replaces this one.
+func (s *SOA) GetSuccessorTime(data []byte, now int64) int64 {
+	serial, served := readSerial(data), s.GetSerial(now)
+	if isSerialNewer(serial, served) {
+		return now
+	}
+	return now - int64(served+1-serial)
+}
+
 // getNegativeTTL implements RFC 2308, section 3.
 func (s *SOA) getNegativeTTL() uint32 {
 	return min(s.TTL, binary.BigEndian.Uint32(s.Data[len(s.Data)-4:]))

@@ -135,7 +135,11 @@ func (e *bucketEncoder) checkRecords() error {
 // encodeStripe writes the records as one stripe, or makes name a split point.
 func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isAnchor bool) error {
 	apex, start := e.partition.layout.Apex, len(e.output)
-	output, value, err := appendStripe(e.output, &zone.Stripe{Name: name, Records: records, StoredAt: e.builder.options.StoredAt}, apex)
+	stripe := zone.Stripe{Name: name, Records: records}
+	if len(name) == len(apex) {
+		stripe.StoredAt = e.builder.getStoredAt(records)
+	}
+	output, value, err := appendStripe(e.output, &stripe, apex)
 	if !isAnchor && (err != nil || len(value) > e.builder.options.SplitSize) && e.isWorthSplitting(name, records, err != nil) {
 		e.output = output[:start]
 		return e.splitStripe(name, records)

@@ -8,7 +8,10 @@ import (
 	"iter"
 	"maps"
 	"runtime"
+	"slices"
 	"sync"
+
+	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/zone"
 )
@@ -29,8 +32,10 @@ type builder struct {
 	limits  limits
 	// records is nil until the apex is known.
 	records *partition
-	lines   lineMap
-	faults  faultTracker
+	// replacedSOA is nil unless the zone replaces another.
+	replacedSOA *zone.SOA
+	lines       lineMap
+	faults      faultTracker
 
 	// mutex guards result during the second pass, except for its apex and its spool.
 	mutex  sync.Mutex
@@ -173,4 +178,13 @@ func (b *builder) getSplitSize() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.options.SplitSize << (len(b.result.Layout.Anchors) / splitPointsPerDoubling)
+}
+
+// getStoredAt returns zone.Stripe.StoredAt for the records of the apex stripe.
+func (b *builder) getStoredAt(records []zone.Record) int64 {
+	index := slices.IndexFunc(records, func(record zone.Record) bool { return record.Type == dns.TypeSOA })
+	if index < 0 || b.replacedSOA == nil {
+		return b.options.StoredAt
+	}
+	return b.replacedSOA.GetSuccessorTime(records[index].Data, b.options.StoredAt)
 }

@@ -33,8 +33,9 @@ type Options struct {
 	// SplitSize is the stripe size in bytes above which a subtree becomes a split point; the default is
 	// DefaultSplitSize.
 	SplitSize int
-	// CheckApex, if set, is called once the zone's name is known. Its error ends the reading.
-	CheckApex func(apex []byte) error
+	// FindReplaced, if set, is called once the zone's name is known. It returns the SOA record of the
+	// zone that this one replaces, or nil; the served serial continues above it. An error ends the reading.
+	FindReplaced func(apex []byte) (*zone.SOA, error)
 	// Progress, if set, receives running counts.
 	Progress *Counters
 
@@ -99,7 +100,7 @@ func ReadRecords(ctx context.Context, records iter.Seq2[zone.Record, error], opt
 }
 
 // setApex takes the name that the content implies, which may be nil.
-func (b *builder) setApex(apex []byte) error {
+func (b *builder) setApex(apex []byte) (err error) {
 	if b.options.Origin != nil {
 		apex = b.options.Origin
 	}
@@ -108,10 +109,10 @@ func (b *builder) setApex(apex []byte) error {
 	}
 	b.result.Layout.Apex = apex
 	b.records = b.newPartition(zone.Layout{Apex: apex})
-	if b.options.CheckApex != nil {
-		return b.options.CheckApex(apex)
+	if b.options.FindReplaced != nil {
+		b.replacedSOA, err = b.options.FindReplaced(apex)
 	}
-	return nil
+	return err
 }
 
 func (b *builder) addRecord(ctx context.Context, writer *partitionWriter, record *zone.Record, at position) error {

@@ -35,8 +35,18 @@ func TestOperations(t *testing.T) { runCases(t, loadSharedCases(t, "operations.j
 
 func TestOwnCases(t *testing.T) { runCases(t, loadCases(t, "testdata/cases.json")) }
 
-func runCases(t *testing.T, cases []testCase) {
+func TestOwnCasesWithTwoDomainsDown(t *testing.T) {
+	runCases(t, loadCases(t, "testdata/cases.json"), 0, 3)
+}
+
+func TestOperationsWithTwoDomainsDown(t *testing.T) {
+	runCases(t, loadSharedCases(t, "operations.jsonl"), 1, 2)
+}
+
+func runCases(t *testing.T, cases []testCase, killedDomains ...int) {
 	r := runner{cluster: harness.Start(t, harness.Options{}), directory: t.TempDir()}
+	harness.KillAll(r.cluster.Domains(killedDomains...)...)
+	r.entryPoints = slices.DeleteFunc(r.cluster.Processes(), func(process *harness.Process) bool { return !process.IsRunning() })
 	var group errgroup.Group
 	group.SetLimit(concurrentCaseCount)
 	for _, next := range cases {
@@ -55,14 +65,14 @@ func runCases(t *testing.T, cases []testCase) {
 // runner drives a cluster only through its commands and DNS ports. It is safe for concurrent use.
 type runner struct {
 	cluster      *harness.Cluster
+	entryPoints  []*harness.Process
 	directory    string
 	requestCount atomic.Int64
 }
 
-// getAddress returns the servers and gateways in turn.
+// getAddress returns the running servers and gateways in turn.
 func (r *runner) getAddress() string {
-	processes := r.cluster.Processes()
-	return processes[int(r.requestCount.Add(1))%len(processes)].DNS
+	return r.entryPoints[int(r.requestCount.Add(1))%len(r.entryPoints)].DNS
 }
 
 func (r *runner) runCase(c *testCase) error {
