@@ -33,3 +33,16 @@ costs one blocked thread per child, which `Cmd.Wait` would block anyway.
 Ports are checked before anything is written, because they become part of the metadata. Tests reserve
 ports below the ephemeral range with file locks: a port from `:0` can be taken by an outgoing connection
 while its server is killed.
+
+## Start times
+
+Measured on 3 cores of a machine that other work kept busy, one run each.
+
+| Servers | Zone | Ready |
+| --- | --- | --- |
+| 40 | 200,000 names | 8.6 s |
+| 300 | 6 records | 18 s |
+| 1,000 | 6 records | Healthy after about 80 s, of which provisioning took 7 s. The import then missed its deadline. |
+
+A catalog change is a synced write on every replica. At 300 servers it cost 4.5 to 5.5 CPU-seconds, about
+15 ms per server, so 1,000 servers need more than 3 cores to publish one in time.
