@@ -42,7 +42,7 @@ func (s *Server) acceptConnections(listener *net.TCPListener) {
 				connection.serve()
 			}()
 		}
-		s.connectionYielder.yieldIfDue()
+		s.connectionYielder.YieldIfDue()
 	}
 }
 

@@ -27,6 +27,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/frontend"
 	"github.com/stripedns/stripedns/internal/update"
+	"github.com/stripedns/stripedns/internal/yield"
 	"github.com/stripedns/stripedns/internal/zone"
 )
 
@@ -69,8 +70,8 @@ type Server struct {
 	udpListeners []*udpListener
 	tcpListeners []*net.TCPListener
 	connections  connectionTable
-	// connectionYielder paces accepts and closes.
-	connectionYielder *yielder
+	// connectionYielder paces accepts, closes and transfers.
+	connectionYielder *yield.Yielder
 
 	cookieSecret cookieSecret
 	rateLimiter  *rateLimiter
@@ -119,7 +120,7 @@ func (s *Server) open() error {
 		return fmt.Errorf("derive the cookie secret: %w", err)
 	}
 	s.cookieSecret = cookieSecret(secret)
-	if s.connectionYielder, err = newYielder(); err != nil {
+	if s.connectionYielder, err = yield.New(); err != nil {
 		return err
 	}
 	for range s.config.UDPWorkers {

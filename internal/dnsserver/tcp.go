@@ -80,7 +80,7 @@ func (c *tcpConnection) serve() {
 		}
 	}
 	// A flood may end thousands of connections at once, and each close costs tens of microseconds.
-	c.worker.server.connectionYielder.yieldIfDue()
+	c.worker.server.connectionYielder.YieldIfDue()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for !c.isAborted && c.isBusyLocked() {

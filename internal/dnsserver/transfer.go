@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"time"
 
 	"github.com/miekg/dns"
@@ -165,6 +164,6 @@ func (t *transferStream) sendMessage() error {
 	if t.server.isOverloaded(time.Now()) {
 		time.Sleep(overloadedTransferDelay)
 	}
-	runtime.Gosched()
+	t.server.connectionYielder.YieldIfDue()
 	return connection.waitForOutputSpace()
 }

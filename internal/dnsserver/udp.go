@@ -36,7 +36,7 @@ type udpListener struct {
 
 func listenUDP(owner *worker, address netip.AddrPort) (*udpListener, error) {
 	conn, err := udp.Listen(address, udp.Options{
-		ReusePort: owner.server.config.UDPWorkers > 1, IPv6Only: true, Timestamps: true, Segmentation: true,
+		ReusePort: owner.server.config.UDPWorkers > 1, IPv6Only: true, Timestamps: true, Segmentation: true, IgnorePathMTU: true,
 		ReceiveBufferBytes: udpReceiveBufferBytes, SendBufferBytes: udpSendBufferBytes,
 	})
 	if err != nil {
@@ -62,7 +62,7 @@ func (l *udpListener) serve() error {
 			return fmt.Errorf("receive on %s: %w", l.conn.LocalAddress(), err)
 		}
 		if l.handleBatch(messages); reader.IsBacklogged() {
-			l.worker.yielder.yieldIfDue()
+			l.worker.yielder.YieldIfDue()
 		}
 	}
 }

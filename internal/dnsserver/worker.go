@@ -11,6 +11,7 @@ import (
 	"github.com/stripedns/stripedns/internal/frontend"
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/yield"
 )
 
 // worker handles requests in batches. Every field but counters and yielder is guarded by the lock of driver.Lane.
@@ -19,7 +20,7 @@ type worker struct {
 	driver    *frontend.Driver[exchange]
 	admission admission
 	counters  workerCounters
-	yielder   *yielder
+	yielder   *yield.Yielder
 	// admitDatagram and admitStream are bound once, because a method value allocates.
 	admitDatagram, admitStream func(model.Key) bool
 
@@ -37,7 +38,7 @@ func newWorker(server *Server) (*worker, error) {
 	w.admitDatagram = func(key model.Key) bool { return w.admission.admit(key, true, w.driver.GetTime()) }
 	w.admitStream = func(key model.Key) bool { return w.admission.admit(key, false, w.driver.GetTime()) }
 	var err error
-	if w.yielder, err = newYielder(); err != nil {
+	if w.yielder, err = yield.New(); err != nil {
 		return nil, err
 	}
 	if w.driver, err = frontend.NewDriver(server.backend.Cluster, w); err != nil {

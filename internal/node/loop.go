@@ -2,11 +2,11 @@ package node
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/shard"
+	"github.com/stripedns/stripedns/internal/yield"
 )
 
 const (
@@ -38,6 +38,11 @@ type loop struct {
 }
 
 func (l *loop) run(ctx context.Context) error {
+	yielder, err := yield.New()
+	if err != nil {
+		return err
+	}
+	defer yielder.Close()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -53,7 +58,7 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		if delay := next - l.now(); delay <= 0 {
 			// Lookups go before the backlog.
-			runtime.Gosched()
+			yielder.YieldIfDue()
 		} else {
 			time.Sleep(min(flushedAt+l.getLinger(), next) - l.now())
 			timer.Reset(next - l.now())

@@ -1,4 +1,9 @@
-package dnsserver
+// Package yield lets a goroutine that always has work give way to those that wait for the network.
+//
+// The Go runtime polls the network when no goroutine is runnable, or else every 10 ms, and
+// runtime.Gosched leaves the caller runnable. So the caller waits for an event that it has just
+// signalled: the poll that delivers it also wakes the readers of every other ready socket.
+package yield
 
 import (
 	"encoding/binary"
@@ -12,15 +17,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// yieldInterval is the longest that a busy listener delays the other sockets of the process.
-const yieldInterval = 500 * time.Microsecond
+// interval is the longest that a busy caller delays the other sockets of the process.
+const interval = 500 * time.Microsecond
 
-// yielder lets goroutines that always have work give way to those that wait for the network.
-//
-// The Go runtime polls the network when no goroutine is runnable, or else every 10 ms, and
-// runtime.Gosched leaves the caller runnable. So the caller waits for an event that it has just
-// signalled: the poll that delivers it also wakes the peer port and the Raft streams.
-type yielder struct {
+// Yielder is safe for concurrent use.
+type Yielder struct {
 	event *os.File
 	raw   syscall.RawConn
 	// mutex also makes other callers wait for a yield in progress.
@@ -31,12 +32,13 @@ type yielder struct {
 	onPoll func(fd uintptr) bool
 }
 
-func newYielder() (*yielder, error) {
+// New returns a Yielder, which holds a file descriptor until Close.
+func New() (*Yielder, error) {
 	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	y := &yielder{event: os.NewFile(uintptr(fd), "eventfd")}
+	y := &Yielder{event: os.NewFile(uintptr(fd), "eventfd")}
 	y.onPoll = y.signalOnce
 	if y.raw, err = y.event.SyscallConn(); err != nil {
 		return nil, errors.Join(err, y.event.Close())
@@ -44,11 +46,11 @@ func newYielder() (*yielder, error) {
 	return y, nil
 }
 
-// yieldIfDue yields if the last yield was at least yieldInterval ago.
-func (y *yielder) yieldIfDue() {
+// YieldIfDue yields if the last yield was at least 0.5 ms ago.
+func (y *Yielder) YieldIfDue() {
 	y.mutex.Lock()
 	defer y.mutex.Unlock()
-	if time.Since(y.yieldedAt) >= yieldInterval {
+	if time.Since(y.yieldedAt) >= interval {
 		y.isSignalled = false
 		_ = y.raw.Read(y.onPoll) // It fails only after Close.
 		y.yieldedAt = time.Now()
@@ -57,7 +59,7 @@ func (y *yielder) yieldIfDue() {
 
 // signalOnce makes its first call wait. Each write to an eventfd is a new edge for the poller, and
 // the 64-bit counter cannot fill, so it is never read.
-func (y *yielder) signalOnce(fd uintptr) (isDone bool) {
+func (y *Yielder) signalOnce(fd uintptr) (isDone bool) {
 	if y.isSignalled {
 		return true
 	}
@@ -69,4 +71,4 @@ func (y *yielder) signalOnce(fd uintptr) (isDone bool) {
 }
 
 // Close releases the event.
-func (y *yielder) Close() error { return y.event.Close() }
+func (y *Yielder) Close() error { return y.event.Close() }
