@@ -200,7 +200,7 @@ func (a *Answerer) searchStripe(name []byte, stripe *stripeView) (target []byte)
 	case result.redirection.recordType != 0:
 		return a.redirect(name, stripe, &result.redirection)
 	case result.exists:
-		return a.writeNode(name, stripe, labels, &result)
+		return a.writeNode(name, stripe, &result)
 	default:
 		return a.expandWildcard(name, stripe, labels[len(labels)-result.encloserLength:])
 	}
@@ -214,11 +214,11 @@ func (a *Answerer) expandWildcard(name []byte, stripe *stripeView, encloser []by
 		a.writeNegative(dns.RcodeNameError)
 		return nil
 	}
-	return a.writeNode(name, stripe, labels, &result)
+	return a.writeNode(name, stripe, &result)
 }
 
-// writeNode answers for name with the records that the stripe has at labels.
-func (a *Answerer) writeNode(name []byte, stripe *stripeView, labels []byte, result *match) (target []byte) {
+// writeNode answers for name with the records of a match.
+func (a *Answerer) writeNode(name []byte, stripe *stripeView, result *match) (target []byte) {
 	switch {
 	case result.answerType == typeSOA:
 		soa, isFound := stripe.findSOA()
@@ -226,7 +226,7 @@ func (a *Answerer) writeNode(name []byte, stripe *stripeView, labels []byte, res
 			a.writeSOA(sectionAnswer, &soa, soa.TTL)
 		}
 	case result.answerType != 0:
-		a.checkFit(a.writeType(sectionAnswer, name, stripe, labels, result.answerType))
+		a.checkFit(a.writeType(sectionAnswer, name, stripe, result.node, result.answerType))
 	case result.cname.recordType != 0:
 		a.checkFit(a.writeRRset(sectionAnswer, name, stripe, &result.cname))
 		return a.readTarget(stripe, &result.cname, &a.chainBuffers[len(a.chain)-1])

@@ -17,15 +17,13 @@ func (a *Answerer) writeRRset(to section, owner []byte, stripe *stripeView, set 
 	return true
 }
 
-// writeType writes the records of one type at labels under the given owner, and reports whether they fit.
-func (a *Answerer) writeType(to section, owner []byte, stripe *stripeView, labels []byte, recordType uint16) bool {
-	reader := stripe.readRRsets()
-	for reader.next() {
-		if reader.recordType == recordType && string(reader.owner) == string(labels) && !a.writeRRset(to, owner, stripe, &reader.rrset) {
+// writeType writes the records of one type in match.node under the given owner, and reports whether they fit.
+func (a *Answerer) writeType(to section, owner []byte, stripe *stripeView, node []byte, recordType uint16) bool {
+	for reader := newRRsetReader(node); reader.next(); {
+		if reader.recordType == recordType && !a.writeRRset(to, owner, stripe, &reader.rrset) {
 			return false
 		}
 	}
-	a.checkFormat(reader.isMalformed)
 	return true
 }
 
@@ -103,8 +101,8 @@ func (a *Answerer) writeAddresses(server []byte, cutStripe *stripeView, need Nee
 	} else if !IsSubdomain(server, stripe.name) {
 		return true
 	}
-	before, labels := a.writer.getCheckpoint(), stripe.getLabels(server)
-	fits = a.writeType(sectionAdditional, server, &stripe, labels, typeA) && a.writeType(sectionAdditional, server, &stripe, labels, typeAAAA)
+	before, node := a.writer.getCheckpoint(), a.matchName(&stripe, stripe.getLabels(server)).node
+	fits = a.writeType(sectionAdditional, server, &stripe, node, typeA) && a.writeType(sectionAdditional, server, &stripe, node, typeAAAA)
 	if !fits {
 		a.writer.rollBack(before)
 	}

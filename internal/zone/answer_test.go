@@ -238,12 +238,12 @@ func FuzzStripe(f *testing.F) {
 }
 
 func BenchmarkAnswer(b *testing.B) {
-	served := zonetest.Load(b, answerZone+"registered NS ns1.provider.example.\nregistered NS ns2.provider.example.\n", 0)
+	served := zonetest.Load(b, answerZone+"$GENERATE 1-200 h$.large A 192.0.2.1\nregistered NS ns1.provider.example.\nregistered NS ns2.provider.example.\n", 0)
 	soa, err := zone.ExtractSOA(served.Values[string(served.Layout.Apex)], served.Layout.Apex)
 	if err != nil {
 		b.Fatal(err)
 	}
-	for _, name := range []string{"www.test.", "registered.test.", "missing.test.", "child.test."} {
+	for _, name := range []string{"www.test.", "registered.test.", "missing.test.", "child.test.", "h100.large.test.", "x.large.test."} {
 		b.Run(name, func(b *testing.B) {
 			message, query := served.MakeQuery(b, newQuery(name, dns.TypeA), 512)
 			message, query.SOA = slices.Grow(message, 2048), &soa

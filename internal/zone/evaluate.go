@@ -34,7 +34,7 @@ func evaluateOperation(value []byte, version model.Index, data []byte) ([]byte, 
 	if verdict := e.checkPrerequisites(operation.prerequisites, version); verdict.Reason != Accepted {
 		return nil, verdict
 	}
-	newValue, reason := e.applyChanges(operation.changes)
+	newValue, reason := e.applyChanges(operation.changes, len(value) > 0)
 	return newValue, newVerdict(reason, rankChange)
 }
 
@@ -118,7 +118,7 @@ func (e *editor) checkPrerequisite(prerequisite *Prerequisite, version model.Ind
 }
 
 // applyChanges implements RFC 2136, section 3.4.2, and returns the new value.
-func (e *editor) applyChanges(changes []Change) ([]byte, Reason) {
+func (e *editor) applyChanges(changes []Change, hadValue bool) ([]byte, Reason) {
 	hadApexNS := e.countApexNS() > 0
 	for index := range changes {
 		if change := &changes[index]; change.Kind != AddRecord {
@@ -130,7 +130,9 @@ func (e *editor) applyChanges(changes []Change) ([]byte, Reason) {
 	if hadApexNS && e.countApexNS() == 0 {
 		return nil, ReasonApexRecords
 	}
-	if len(e.Records) == 0 {
+	// An emptied anchor keeps a value, and so a version. A lookup that reads it before and after
+	// another stripe could not otherwise tell that it was written and emptied in between.
+	if len(e.Records) == 0 && (!e.isAnchor || !hadValue) {
 		return nil, Accepted
 	}
 	value, err := e.AppendValue(make([]byte, 0, 128), e.apex)

@@ -34,11 +34,6 @@ func (r *fieldReader) readByte() byte {
 }
 
 func (r *fieldReader) readVarint() uint64 {
-	if len(r.rest) > 0 && r.rest[0] < 0x80 {
-		value := r.rest[0]
-		r.rest = r.rest[1:]
-		return uint64(value)
-	}
 	value, length := binary.Uvarint(r.rest)
 	if length <= 0 {
 		r.fail()

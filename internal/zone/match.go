@@ -10,7 +10,9 @@ type match struct {
 	exists bool
 	// redirection is the highest zone cut at or above the name, or DNAME above it.
 	redirection rrset
-	cname       rrset
+	// node holds the encoded RRsets of the name itself.
+	node  []byte
+	cname rrset
 	// answerType is the type to return, if the name has data for the query type.
 	answerType  uint16
 	isMalformed bool
@@ -19,27 +21,48 @@ type match struct {
 // matchName scans the stripe for the name whose labels before the stripe's name are labels.
 func (v *stripeView) matchName(labels []byte, queryType uint16) match {
 	var result match
-	reader := v.readRRsets()
-	for reader.next() {
-		shared := measureCommonSuffix(reader.owner, labels)
-		result.encloserLength = max(result.encloserLength, shared)
-		if shared < len(reader.owner) {
+	reader := newRRsetReader(v.rrsets)
+	var nodeStart []byte
+	for rest := reader.rest; reader.next(); rest = reader.rest {
+		shared := measureSharedLabels(reader.owner, labels)
+		isExact := shared == len(labels) && shared == len(reader.owner)
+		if nodeStart != nil && !isExact {
+			break // Ancestors are stored first, so nothing later concerns the name.
+		}
+		if result.encloserLength = max(result.encloserLength, shared); shared < len(reader.owner) {
 			continue
 		}
-		isExact := shared == len(labels)
 		if result.redirection.recordType == 0 && v.isRedirection(&reader.rrset, isExact, queryType) {
-			result.redirection = reader.rrset // Ancestors are stored first.
+			result.redirection = reader.rrset
 		}
-		switch {
-		case !isExact:
-		case reader.recordType == queryType, queryType == dns.TypeANY && result.answerType == 0:
-			result.answerType = reader.recordType // RFC 8482, section 4.1: ANY gets one RRset.
-		case reader.recordType == typeCNAME:
-			result.cname = reader.rrset
+		if isExact {
+			if nodeStart == nil {
+				nodeStart = rest
+			}
+			result.node = nodeStart[:len(nodeStart)-len(reader.rest)]
+			result.addRRset(&reader.rrset, queryType)
 		}
 	}
 	result.exists, result.isMalformed = result.encloserLength == len(labels), reader.isMalformed
 	return result
+}
+
+// measureSharedLabels is measureCommonSuffix for labels, most pairs of which differ in the last byte.
+func measureSharedLabels(a, b []byte) int {
+	if len(a) == 0 || len(b) == 0 || a[len(a)-1] != b[len(b)-1] {
+		return 0
+	}
+	return measureCommonSuffix(a, b)
+}
+
+// addRRset notes an RRset of the name itself.
+func (m *match) addRRset(set *rrset, queryType uint16) {
+	switch {
+	case set.recordType == queryType, queryType == dns.TypeANY && m.answerType == 0:
+		m.answerType = set.recordType // RFC 8482, section 4.1: ANY gets one RRset.
+	case set.recordType == typeCNAME:
+		m.cname = *set
+	}
 }
 
 // isRedirection reports whether set, at the query name or an ancestor, ends the search in this zone.

@@ -9,19 +9,22 @@ import (
 
 // The operation format. Integers are unsigned varints.
 //
-//	operation    = version is_strict now apex labels(stripe) 0 (prerequisite | change)...
+//	operation    = version flags now apex labels(stripe) 0 (prerequisite | change)...
 //	prerequisite = kind record rank version
 //	change       = 0x80+kind record
 //	record       = labels(owner) 0 type ttl data_length data
 const (
 	operationVersion = 1
 	changeMark       = 0x80
+
+	flagStrict = 1 << 0
+	flagAnchor = 1 << 1
 )
 
 type operationHeader struct {
-	isStrict     bool
-	now          int64
-	apex, stripe []byte
+	isStrict, isAnchor bool
+	now                int64
+	apex, stripe       []byte
 }
 
 // rankedPrerequisite has its position in the whole update.
@@ -39,7 +42,10 @@ type decodedOperation struct {
 func (h *operationHeader) encode() []byte {
 	data := append(make([]byte, 0, 128), operationVersion, 0)
 	if h.isStrict {
-		data[1] = 1
+		data[1] |= flagStrict
+	}
+	if h.isAnchor {
+		data[1] |= flagAnchor
 	}
 	data = append(binary.AppendUvarint(data, uint64(h.now)), h.apex...)
 	return appendRelativeName(data, h.stripe, h.apex)
@@ -66,7 +72,9 @@ func decodeOperation(data []byte) (operation decodedOperation, isValid bool) {
 	if reader.readByte() != operationVersion {
 		return operation, false
 	}
-	operation.isStrict, operation.now, operation.apex = reader.readByte() != 0, int64(reader.readVarint()), reader.readName()
+	flags := reader.readByte()
+	operation.isStrict, operation.isAnchor = flags&flagStrict != 0, flags&flagAnchor != 0
+	operation.now, operation.apex = int64(reader.readVarint()), reader.readName()
 	operation.stripe = reader.readNameBelow(operation.apex)
 	for len(reader.rest) > 0 {
 		kind := reader.readByte()

@@ -60,22 +60,36 @@ type rrsetReader struct {
 	rrset
 }
 
-func (v *stripeView) readRRsets() rrsetReader {
-	return rrsetReader{fieldReader: fieldReader{rest: v.rrsets}}
+func newRRsetReader(rrsets []byte) rrsetReader {
+	return rrsetReader{fieldReader: fieldReader{rest: rrsets}}
 }
 
 func (r *rrsetReader) next() bool {
-	if len(r.rest) == 0 {
+	data := r.rest
+	if len(data) == 0 {
 		return false
 	}
-	head := r.readByte()
+	head, offset := data[0], 1
 	if head&headHasOwner != 0 {
-		r.owner = r.readLabels()
+		length := MeasureName(data[1:])
+		if length == 0 {
+			r.fail()
+			return false
+		}
+		r.owner, offset = data[1:length], 1+length
 	}
-	if r.recordType = commonTypes[head&headTypeMask]; r.recordType == 0 {
+	r.recordType, r.ttl = commonTypes[head&headTypeMask], commonTTLs[head>>headTTLShift&headTTLMask]
+	// Scans spend their time here, so the usual short form is decoded without calls.
+	if r.recordType != 0 && r.ttl != 0 && offset < len(data) {
+		if end := offset + 1 + int(data[offset]); data[offset] < 0x80 && end <= len(data) {
+			r.body, r.rest = data[offset+1:end], data[end:]
+			return true
+		}
+	}
+	if r.rest = data[offset:]; r.recordType == 0 {
 		r.recordType = uint16(r.readVarint())
 	}
-	if r.ttl = commonTTLs[head>>headTTLShift&headTTLMask]; r.ttl == 0 {
+	if r.ttl == 0 {
 		r.ttl = uint32(r.readVarint())
 	}
 	r.body = r.readField()
@@ -83,7 +97,7 @@ func (r *rrsetReader) next() bool {
 }
 
 func (v *stripeView) findSOA() (SOA, bool) {
-	for reader := v.readRRsets(); reader.next(); {
+	for reader := newRRsetReader(v.rrsets); reader.next(); {
 		if reader.recordType == typeSOA {
 			data := (&fieldReader{rest: reader.body}).readField()
 			_, _, isValid := getDataLayout(typeSOA).findNames(data)
@@ -170,7 +184,7 @@ func (d *Decoder) Decode(value, apex []byte) (Stripe, error) {
 	start := len(d.records)
 	labels, view, isValid := parseHeader(value)
 	view.name, view.apex = d.joinName(labels, apex), apex
-	reader := view.readRRsets()
+	reader := newRRsetReader(view.rrsets)
 	for isValid && reader.next() {
 		isValid = d.decodeRRset(&view, &reader.rrset)
 	}

@@ -132,6 +132,7 @@ func (s *splitter) getOperation(stripe []byte) *Operation {
 	index, isKnown := s.indexes[string(stripe)]
 	if !isKnown {
 		index, s.header.stripe = len(s.operations), stripe
+		_, s.header.isAnchor = s.layout.Anchors[string(stripe)]
 		s.indexes[string(stripe)] = index
 		s.operations = append(s.operations, Operation{Stripe: stripe, Data: s.header.encode()})
 	}

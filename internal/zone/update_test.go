@@ -143,6 +143,23 @@ func TestSplitReportsCatalogChanges(t *testing.T) {
 	}
 }
 
+func TestEmptiedSplitPointKeepsItsValue(t *testing.T) {
+	served := zonetest.Load(t, zoneHeader+"a.co A 192.0.2.1\n", 1)
+	before := served.ListRecords(t)
+	for _, c := range []struct {
+		command  string
+		hasValue bool
+	}{{"delete co", false}, {"add co 1 TXT x", true}, {"delete co", true}} {
+		applyUpdate(t, served, false, c.command)
+		if hasValue := len(served.Values["\x02co\x04test\x00"]) > 0; hasValue != c.hasValue {
+			t.Errorf("after %s: the split point has a value: %t, expected %t", c.command, hasValue, c.hasValue)
+		}
+	}
+	if after := served.ListRecords(t); !slices.Equal(after, before) {
+		t.Errorf("records = %q, expected %q", after, before)
+	}
+}
+
 func TestVersionPrerequisite(t *testing.T) {
 	served := zonetest.Load(t, updateZone, 0)
 	update := parseUpdate(t, "delete www")
