@@ -281,3 +281,46 @@ func TestAnchorAndNameAreReadAtOneInstant(t *testing.T) {
 		}
 	})
 }
+
+// makeSplitZone returns a zone in which co.example. is large enough to be a split point.
+func makeSplitZone(records ...string) string {
+	for index := range 500 {
+		records = append(records, fmt.Sprintf("name%d.co A 192.0.2.1", index))
+	}
+	return makeZone("example.", records...)
+}
+
+func TestFlaggedSplitPointWithoutRecords(t *testing.T) {
+	runBothWays(t, makeSplitZone("* A 192.0.2.8"), func(t *testing.T, writer *frontendtest.Process, reader *frontEnd) {
+		apex, splitPoint := metatest.ParseName(t, "example."), metatest.ParseName(t, "co.example.")
+		if _, isSplitPoint := writer.Catalog.GetState().FindZone(apex).Layout.Anchors[string(splitPoint)]; !isSplitPoint {
+			t.Fatal("co.example. is not a split point")
+		}
+		reader.expect("absent.co.example.", dns.TypeA, "NXDOMAIN")
+		writer.Update("example.", "add *.co.example. 60 A 192.0.2.9")
+		reader.expect("absent.co.example.", dns.TypeA, "NOERROR A 192.0.2.9")
+		writer.Update("example.", "delete *.co.example.")
+		reader.expect("absent.co.example.", dns.TypeA, "NXDOMAIN")
+		reader.expect("co.example.", dns.TypeA, "NOERROR")
+	})
+}
+
+// The name or the wildcard exists at every instant, yet each read finds its own stripe empty.
+func TestEmptiedSplitPointIsNotMistakenForUnchanged(t *testing.T) {
+	runBothWays(t, makeSplitZone("*.co A 192.0.2.9"), func(t *testing.T, writer *frontendtest.Process, reader *frontEnd) {
+		anchorKey, nameKey, changeCount := writer.GetKey("co.example."), writer.GetKey("host.co.example."), 0
+		reader.Store.ReadHook = func(key model.Key) error {
+			switch changeCount++; {
+			case changeCount > 10:
+			case key == nameKey:
+				writer.Update("example.", "add *.co.example. 60 A 192.0.2.9")
+				writer.Update("example.", "delete host.co.example.")
+			case key == anchorKey:
+				writer.Update("example.", "add host.co.example. 60 A 192.0.2.9")
+				writer.Update("example.", "delete *.co.example.")
+			}
+			return nil
+		}
+		reader.expect("host.co.example.", dns.TypeA, "NOERROR A 192.0.2.9")
+	})
+}
