@@ -4,12 +4,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/quorum"
 	"github.com/stripedns/stripedns/internal/store"
 	"github.com/stripedns/stripedns/internal/transport"
 )
 
-const operationCount = quorum.OperationLookup + 1
+const (
+	operationCount = quorum.OperationLookup + 1
+	// maxAmplification bounds the data in the responses to a datagram, beyond one full payload, as a
+	// multiple of its size. That is about 1 KiB per read, so that the responses to a full window fit
+	// the requester's socket buffer. The rest is fetched over the stream, which has flow control.
+	maxAmplification = 48
+)
 
 // Responder answers the requests of front ends from a server's tables. It is a prometheus.Collector.
 type Responder struct {
@@ -68,7 +75,9 @@ type socketResponder struct {
 	delegate         *delegate
 	isDelegateLocked bool
 	lookups          []quorum.Request
-	counts           [operationCount]uint64
+	// dataAllowance is the data that responses to the current datagram may still carry.
+	dataAllowance int
+	counts        [operationCount]uint64
 }
 
 func (s *socketResponder) handleBatch(datagrams []transport.Request, replier transport.Replier) {
@@ -100,6 +109,7 @@ func (s *socketResponder) handleBatch(datagrams []transport.Request, replier tra
 // servePayload passes the responses to send, in payloads of at most payloadLimit bytes.
 func (s *socketResponder) servePayload(payload []byte, payloadLimit int, send func([]byte)) {
 	requests := makeDecoder(payload)
+	s.dataAllowance = payloadLimit + maxAmplification*len(payload)
 	for len(requests.remaining) > 0 {
 		batch := readBatch(s.requests[:], requests.readRequest)
 		quorum.Prefetch(s.responder.tables, batch)
@@ -124,7 +134,12 @@ func (s *socketResponder) serveRequest(request *quorum.Request, payloadLimit int
 	}
 	quorum.Serve(s.responder.tables, request, &s.response)
 	s.response.IsUnderPressure = s.admission.isUnderPressure()
+	// Small responses always pass, so that large ones do not displace them to the stream.
+	if len(s.response.Data) > max(s.dataAllowance, maxAmplification*model.KeySize) {
+		s.response.Status, s.response.Data = quorum.StatusTooLarge, s.response.Data[:0]
+	}
 	s.items.addResponse(&s.response, payloadLimit, send)
+	s.dataAllowance -= len(s.response.Data)
 }
 
 // startLookups starts the delegated lookups of datagram, and leaves the delegate locked.

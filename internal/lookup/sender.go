@@ -20,7 +20,7 @@ type destination struct {
 	address      netip.AddrPort
 	payloadLimit int
 	isQueued     bool
-	streamCount  int
+	streams      streamQueue
 }
 
 type serverResponse struct {
@@ -37,7 +37,6 @@ type sender struct {
 	localResponses []serverResponse
 	localRequests  []quorum.Request
 	localResponse  quorum.Response
-	streamCount    int
 }
 
 // Complete implements quorum.Output.

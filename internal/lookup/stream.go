@@ -8,41 +8,80 @@ import (
 	"github.com/stripedns/stripedns/internal/transport"
 )
 
-// maxStreamRequests bounds the running RPCs of a lane, and maxStreamRequestsPerServer those that
-// one unresponsive server can hold. A request beyond them is dropped.
 const (
-	maxStreamRequests          = 1024
-	maxStreamRequestsPerServer = 256
+	// maxRunningStreamRequests bounds the RPCs of a lane to one server. Further requests queue.
+	maxRunningStreamRequests = 32
+	// maxStreamQueueSize bounds the queued bytes per server; a request beyond it fails.
+	maxStreamQueueSize = 8 << 20
+	// streamRequestOverhead is the queue's memory per request.
+	streamRequestOverhead = 128
 )
 
 // streamMethod carries a payload of one request, or one response, that does not fit a datagram.
 var streamMethod = transport.Method[[]byte, []byte]{Name: "lookup.Serve"}
 
-// sendOnStream starts an RPC, whose goroutine passes the response to the lane.
+type streamRequest struct {
+	id      quorum.RequestID
+	payload []byte
+}
+
+func (r *streamRequest) getSize() int { return len(r.payload) + streamRequestOverhead }
+
+// streamQueue holds a lane's stream requests for one server. The lane's lock guards it.
+type streamQueue struct {
+	requests           []streamRequest
+	size, runningCount int
+}
+
+// takeNext returns the oldest request whose read still needs it.
+func (q *streamQueue) takeNext(reader *quorum.Reader) (streamRequest, bool) {
+	for len(q.requests) > 0 {
+		request := q.requests[0]
+		q.requests[0] = streamRequest{}
+		q.requests, q.size = q.requests[1:], q.size-request.getSize()
+		if reader.IsActive(request.id) {
+			return request, true
+		}
+	}
+	return streamRequest{}, false
+}
+
 func (s *sender) sendOnStream(server model.ServerID, request *quorum.Request) {
 	d := s.getDestination(server)
-	response := quorum.Response{ID: request.ID, Status: quorum.StatusStreamFailed}
-	if !d.address.IsValid() || s.streamCount == maxStreamRequests || d.streamCount == maxStreamRequestsPerServer {
-		s.localResponses = append(s.localResponses, serverResponse{server, response})
+	if !d.address.IsValid() || d.streams.size >= maxStreamQueueSize {
+		s.localResponses = append(s.localResponses, serverResponse{server, quorum.Response{ID: request.ID, Status: quorum.StatusStreamFailed}})
 		return
 	}
-	s.streamCount++
-	d.streamCount++
 	var items encoder
 	items.appendRequest(request)
-	target, l := transport.Target{ID: server, Address: d.address}, s.lane
-	l.goroutines.Go(func() {
-		if received, ok := l.callStream(target, items.payload); ok {
-			response = received
+	queued := streamRequest{request.ID, items.payload}
+	if d.streams.runningCount == maxRunningStreamRequests {
+		d.streams.requests = append(d.streams.requests, queued)
+		d.streams.size += queued.getSize()
+		return
+	}
+	d.streams.runningCount++
+	target := transport.Target{ID: server, Address: d.address}
+	s.lane.goroutines.Go(func() { s.lane.runStreamRequests(target, &d.streams, queued) })
+}
+
+// runStreamRequests performs request and then those of queue, and passes the responses to the reader.
+func (l *Lane) runStreamRequests(target transport.Target, queue *streamQueue, request streamRequest) {
+	for hasRequest := true; hasRequest; {
+		response, ok := l.callStream(target, request.payload)
+		if !ok {
+			response = quorum.Response{ID: request.id, Status: quorum.StatusStreamFailed}
 		}
 		l.Lock()
-		defer l.Unlock()
-		s.streamCount--
-		d.streamCount--
-		if !l.isClosed {
-			l.handleResponse(server, &response)
+		if hasRequest = !l.isClosed; hasRequest {
+			l.handleResponse(target.ID, &response)
+			request, hasRequest = queue.takeNext(l.reader)
 		}
-	})
+		if !hasRequest {
+			queue.runningCount--
+		}
+		l.Unlock()
+	}
 }
 
 func (l *Lane) callStream(target transport.Target, payload []byte) (response quorum.Response, ok bool) {

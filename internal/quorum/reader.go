@@ -85,8 +85,8 @@ func (q *Reader) GetLookupCount() int { return q.lookupCount }
 // GetQueueLength returns the number of reads that wait for Flush.
 func (q *Reader) GetQueueLength() int { return len(q.queue) }
 
-// GetHedgeDelay returns the time after which an unanswered request is hedged.
-func (q *Reader) GetHedgeDelay() time.Duration { return q.hedge.delay }
+// IsActive reports whether a response to the request with id can still have an effect.
+func (q *Reader) IsActive(id RequestID) bool { return q.reads.find(id) != nil }
 
 // GetDeadline returns when Tick and Flush must next be called, or 0 if the Reader is idle.
 func (q *Reader) GetDeadline() Time {
