@@ -119,15 +119,11 @@ func (w *messageWriter) writeName(name []byte) {
 	w.addTargets(start, name, len(name)-1)
 }
 
-func appendFixedFields(dst []byte, recordType uint16, ttl uint32, dataLength int) []byte {
-	return append(dst, byte(recordType>>8), byte(recordType), 0, dns.ClassINET,
-		byte(ttl>>24), byte(ttl>>16), byte(ttl>>8), byte(ttl), byte(dataLength>>8), byte(dataLength))
-}
-
 // writeRecord appends a record and reports whether the message still fits. If not, the caller rolls back.
 func (w *messageWriter) writeRecord(to section, record *Record) bool {
 	w.writeName(record.Name)
-	w.message = appendFixedFields(w.message, record.Type, record.TTL, 0)
+	w.message = binary.BigEndian.AppendUint64(w.message, uint64(record.Type)<<48|dns.ClassINET<<32|uint64(record.TTL))
+	w.message = append(w.message, 0, 0)
 	dataStart := len(w.message)
 	data := w.writeDataNames(record)
 	if len(w.message)+len(data) > w.sizeLimit {

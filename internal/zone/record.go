@@ -71,11 +71,6 @@ func (r *Record) ToRR() (dns.RR, error) {
 	return rr, err
 }
 
-// AppendWire appends the record in uncompressed wire format.
-func (r *Record) AppendWire(dst []byte) []byte {
-	return append(appendFixedFields(append(dst, r.Name...), r.Type, r.TTL, len(r.Data)), r.Data...)
-}
-
 // Validate checks that the record's type can be stored, and that its TTL and data are valid.
 func (r *Record) Validate() error {
 	switch {
