@@ -6,7 +6,7 @@ The protocol is the designed one: status, intents, decision, then resolution. Tw
 
 **Refusals.** A failed prerequisite also writes an intent, and the abort is a compare-and-swap from pending. Otherwise the verdicts of different stripes hold at different times, and the RCODE can be one that no serial order gives.
 
-**Livelock.** Intents are written in parallel, so lock ordering is unavailable. Wound-wait by arrival time, kept across restarts, lets the oldest update finish. A pending record older than 1 s may be aborted by anyone.
+**Livelock.** Intents are written in parallel, so lock ordering is unavailable. Wound-wait by arrival time, kept across restarts, lets the oldest update finish. A pending record older than 1 s may be aborted by anyone. That rule alone would let two writers abort each other forever when a transaction takes over 1 s, so the timeout grows by the time that the update has already spent.
 
 **Garbage.** A status record without intents is met by nobody, and finding it would need a scan of every shard. Status keys are drawn from 65,536 per zone instead, so the garbage is bounded and a later transaction meets and deletes it. A collision costs two round trips, with probability (transactions in flight) / 65,536.
 

@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// abandonTimeout is the age at which any writer aborts a pending transaction. It bounds the delay
-	// that a crashed front end causes, and affects no safety property.
+	// abandonTimeout is the age at which any writer aborts an update's first transaction. It bounds
+	// the delay that a crashed front end causes, and affects no safety property.
 	abandonTimeout = time.Second
+	// maxTimeoutExtension bounds what getAbandonTimeout adds.
+	maxTimeoutExtension = 10 * time.Second
 	// A blocked writer polls the blocker's status with a delay that doubles within these bounds.
 	minPollDelay = time.Millisecond
 	maxPollDelay = 16 * time.Millisecond
@@ -148,7 +150,7 @@ func (e *execution) waitForBlocker(ctx context.Context, blocker transactionRef) 
 			return nil, err
 		}
 		if record.phase != phasePending || !record.isOlderThan(e.startedAt.UnixNano(), e.transactionID) ||
-			waited > abandonTimeout || e.isAbandoned(record) {
+			waited > record.getAbandonTimeout() || e.isAbandoned(record) {
 			return record, nil
 		}
 		if err := e.store.Sleep(ctx, delay); err != nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
@@ -75,6 +76,12 @@ func parseStatus(key model.Key, value []byte) (*status, error) {
 // isOlderThan orders transactions totally.
 func (s *status) isOlderThan(startedAt int64, id model.RequestID) bool {
 	return s.startedAt < startedAt || s.startedAt == startedAt && bytes.Compare(s.id[:], id[:]) < 0
+}
+
+// getAbandonTimeout grows with the time that earlier attempts of the update took. Otherwise, on a
+// cluster where a transaction takes longer than abandonTimeout, two writers would abort each other forever.
+func (s *status) getAbandonTimeout() time.Duration {
+	return abandonTimeout + min(max(time.Duration(s.createdAt-s.startedAt), 0), maxTimeoutExtension)
 }
 
 // readStatusKey returns the record that key holds now, or nil, and the catalog version of the read.

@@ -153,5 +153,5 @@ func (c *Coordinator) CleanStripe(ctx context.Context, key model.Key) error {
 
 // isAbandoned is true for a deleted record. A clock that is far ahead counts like one far behind.
 func (c *Coordinator) isAbandoned(record *status) bool {
-	return c.now().Sub(time.Unix(0, record.createdAt)).Abs() > abandonTimeout
+	return c.now().Sub(time.Unix(0, record.createdAt)).Abs() > record.getAbandonTimeout()
 }

@@ -132,7 +132,9 @@ func TestReaderRereadsAfterTheStatusIsDeleted(t *testing.T) {
 // scheduler interleaves processes at random, before each read, write and sleep.
 type scheduler struct {
 	random *rand.Rand
-	steps  []func() (struct{}, bool)
+	// stepDuration is how far each step advances the clock.
+	stepDuration time.Duration
+	steps        []func() (struct{}, bool)
 }
 
 // start runs body as a coroutine. One of faultPeriod writes of its front end fails, unless that is 0.
@@ -142,7 +144,7 @@ func (s *scheduler) start(f *fixture, faultPeriod int, body func(*frontEnd)) {
 		pause := func() {
 			// Rare long pauses let whole transactions pass between two steps.
 			for count := 1 + 60*(s.random.IntN(30)/29); count > 0 && yield(struct{}{}); count-- {
-				f.advanceClock(10 * time.Microsecond)
+				f.advanceClock(s.stepDuration)
 			}
 		}
 		front.view.ReadHook = func(model.Key) error { pause(); return nil }
@@ -232,7 +234,10 @@ func TestRandomInterleavings(t *testing.T) {
 	for seed := range uint64(300) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			h := &counterHistory{fixture: newFixture(t), lastVersions: map[string]model.Index{}, valuesByVersion: map[string]int{}}
-			s := &scheduler{random: rand.New(rand.NewPCG(seed, 0))}
+			s := &scheduler{random: rand.New(rand.NewPCG(seed, 0)), stepDuration: 10 * time.Microsecond}
+			if seed%5 == 0 {
+				s.stepDuration = abandonTimeout / 20
+			}
 			faultPeriod := int(seed%2) * 25
 			repeat := func(count int, operation func(*frontEnd)) {
 				s.start(h.fixture, faultPeriod, func(front *frontEnd) {
@@ -258,4 +263,25 @@ func TestRandomInterleavings(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TestSlowTransactionCompletes has a younger writer meet the intents of each attempt after 1.2 s.
+func TestSlowTransactionCompletes(t *testing.T) {
+	f := newFixture(t)
+	slow, younger := f.startFrontEnd(), f.startFrontEnd()
+	younger.view.SleepHook = func(time.Duration) { younger.view.ReadHook = func(model.Key) error { return model.ErrNoQuorum } }
+	attemptCount := 0
+	slow.view.WriteHook = func(write model.Write) modeltest.Fault {
+		if record, err := parseStatus(write.Key, write.Data); err == nil && record.phase == phaseCommitted {
+			if attemptCount++; attemptCount > 2 {
+				t.Fatal("the second attempt was aborted too")
+			}
+			f.advanceClock(abandonTimeout * 6 / 5)
+			// The younger writer gives up as soon as it has to wait.
+			f.execute(younger, setText("2", "a")...)
+		}
+		return modeltest.NoFault
+	}
+	f.requireRCode(slow, dns.RcodeSuccess, setText("1", "a", "b")...)
+	f.requireText("1", "a", "b")
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -26,6 +27,8 @@ const (
 	// counterCount counters exist. Each has replicaCount names, which every update changes together.
 	counterCount = 8
 	replicaCount = 3
+	// lookupTimeout ends a query that was in flight when its front end was killed.
+	lookupTimeout = 3 * time.Second
 )
 
 func getCounterName(counter, replica int) string {
@@ -120,7 +123,8 @@ func (l *counterLoad) record(counter int, observed counterHistory) {
 // readCounter fails the test if one name lags behind what any name of the counter has shown.
 func (l *counterLoad) readCounter(counter, replica int) (value int, isRead bool) {
 	floor, name := l.getHistory(counter).floor, getCounterName(counter, replica)
-	response, err := l.chooseFrontEnd().TryQuery(name, dns.TypeTXT)
+	client := dns.Client{Timeout: lookupTimeout}
+	response, _, err := client.Exchange(new(dns.Msg).SetQuestion(name, dns.TypeTXT), l.chooseFrontEnd().DNS)
 	if err != nil || response.Rcode == dns.RcodeServerFailure {
 		l.failedLookupCount.Add(1)
 		return 0, false
