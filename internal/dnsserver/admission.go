@@ -15,6 +15,9 @@ const (
 	// During a flood, unknown names get floodBudgetFactor times the earlier rate of all lookups.
 	floodBudgetFactor = 2
 	minFloodBudget    = 1000
+	// floodTestInterval is how often a worker that loses no requests lifts the flood budget for one
+	// interval. A stall of the process can look like a flood, and shedding would hide that it is over.
+	floodTestInterval = 2 * time.Second
 	// budgetBurst is the capacity of a token bucket, as a time at its rate.
 	budgetBurst = 100 * time.Millisecond
 	// knownNameCount makes the table of known names 128 KiB.
@@ -26,7 +29,7 @@ const (
 // admission decides which lookups one worker passes on to the cluster.
 //
 // Random subdomains hash to every shard, so a flooded front end would load the whole cluster.
-// A flood is an overload in which most names do not exist. Names that existed in a recent lookup
+// A flood is an overload of two intervals in which most names do not exist. Names that existed in a recent lookup
 // then pass freely, and the others share a budget.
 type admission struct {
 	// limit is the configured budget for all lookups; its rate is 0 if there is none.
@@ -36,6 +39,9 @@ type admission struct {
 
 	// isOverloaded says that requests were lost in the last interval.
 	isOverloaded, isFlooded bool
+	// wasBusy says that the interval before was overloaded or flooded.
+	wasBusy   bool
+	floodedAt time.Time
 	// baselineRate is the rate of lookups outside overloads, and capacityRate that at the flood's onset.
 	baselineRate, capacityRate float64
 
@@ -97,11 +103,14 @@ func (a *admission) endInterval(lossTotal uint64, now time.Time) {
 	answerRate, arrivalRate := float64(a.answerCount)/elapsed.Seconds(), float64(a.arrivalCount)/elapsed.Seconds()
 	// Losses after a pause of the process or of the traffic say nothing about the present.
 	a.isOverloaded = lossTotal != a.lossTotal && elapsed < 5*controlInterval
+	wasBusy := a.wasBusy
+	a.wasBusy = a.isOverloaded || a.isFlooded
 	switch {
 	case a.isFlooded:
-		a.isFlooded = 2*a.missCount >= a.unknownCount && (a.isOverloaded || arrivalRate > 0.8*a.capacityRate)
+		exceedsCapacity := arrivalRate > 0.8*a.capacityRate && now.Sub(a.floodedAt) < floodTestInterval
+		a.isFlooded = 2*a.missCount >= a.unknownCount && (a.isOverloaded || exceedsCapacity)
 	case a.isOverloaded:
-		a.isFlooded, a.capacityRate = 2*a.missCount > a.answerCount, answerRate
+		a.isFlooded, a.capacityRate, a.floodedAt = wasBusy && 2*a.missCount > a.answerCount, answerRate, now
 		a.floodBudget.setRate(max(floodBudgetFactor*a.baselineRate, minFloodBudget))
 	default:
 		a.baselineRate += (answerRate - a.baselineRate) * min(elapsed.Seconds()/baselineTimeConstant.Seconds(), 1)

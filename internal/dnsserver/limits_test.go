@@ -160,13 +160,28 @@ func TestFloodIsShedBeforeKnownNames(t *testing.T) {
 	}
 	m = newTrafficModel(0)
 	m.run(5*time.Second, 0)
-	m.run(300*time.Millisecond, 500_000)
+	m.run(400*time.Millisecond, 500_000)
 	if existingCount, floodCount := m.run(time.Second, 500_000); existingCount < 9900 || floodCount > 20_000 {
 		t.Errorf("admitted %d existing and %d random names, expected about 10000 and at most twice that", existingCount, floodCount)
 	}
 	m.run(300*time.Millisecond, 20_000)
 	if _, floodCount := m.run(time.Second, 20_000); floodCount != 20_000 {
 		t.Errorf("%d of 20000 nonexistent names were admitted after the flood", floodCount)
+	}
+}
+
+func TestStallDoesNotStartALastingFlood(t *testing.T) {
+	m := newTrafficModel(0)
+	for range 5 {
+		m.lossTotal++
+		m.run(controlInterval, 30_000)
+	}
+	if !m.isFlooded {
+		t.Fatal("losses among mostly nonexistent names did not start a flood")
+	}
+	m.run(floodTestInterval, 30_000)
+	if _, floodCount := m.run(time.Second, 30_000); floodCount != 30_000 {
+		t.Errorf("%d of 30000 nonexistent names were admitted below capacity", floodCount)
 	}
 }
 
