@@ -105,6 +105,10 @@ func (m *message) describe() string {
 		text := raft.DescribeMessage(raftMessage, func(data []byte) string { return fmt.Sprintf("%d bytes", len(data)) })
 		return fmt.Sprintf("shard %d %s", m.Shard, strings.Join(strings.Fields(text), " "))
 	}
+	if reply := m.Page; reply != nil {
+		// Formatting the reply would print the address of its page, which differs between runs.
+		return fmt.Sprintf("shard %d Page {Nonce:%d Slot:%d} %.320s", m.Shard, reply.Nonce, reply.Slot, fmt.Sprintf("%+v", reply.Page))
+	}
 	fields := reflect.ValueOf(m).Elem()
 	for i := fields.NumField() - 1; i > 0; i-- {
 		if field := fields.Field(i); !field.IsZero() {

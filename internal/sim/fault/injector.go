@@ -2,6 +2,7 @@
 package fault
 
 import (
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
@@ -16,6 +17,8 @@ type kind struct {
 	name   string
 	inject func(*Injector, *world.Server) bool
 }
+
+var slotMove = kind{"slot moves", (*Injector).moveSlot}
 
 // kinds lists every kind of fault. Safety must hold under any number of the transient ones; the
 // world limits the faults that lose data to model.ParityFragments for each shard.
@@ -36,7 +39,7 @@ var kinds = []kind{
 	{"older disks", func(i *Injector, s *world.Server) bool { return i.restoreBackup(s, world.DirectoryOnly) }},
 	{"machines restored with --stale", func(i *Injector, s *world.Server) bool { return i.restoreBackup(s, world.MachineWithStale) }},
 	{"machines restored without --stale", func(i *Injector, s *world.Server) bool { return i.restoreBackup(s, world.MachineWithoutStale) }},
-	{"slot moves", (*Injector).moveSlot},
+	slotMove,
 	{"corrupt records", (*Injector).corrupt},
 	{"front end crashes", (*Injector).restartFrontEnd},
 	{"front end pauses", (*Injector).pauseFrontEnd},
@@ -78,6 +81,10 @@ func Start(w *world.World, startClients func(*world.FrontEnd)) *Injector {
 				i.enabled = append(i.enabled, candidate)
 			}
 		}
+	}
+	// Replacements are the most intricate part of the protocol, so some seeds have many.
+	for range event.Choose(w.Random, 0, len(i.enabled)/3) {
+		i.enabled = append(i.enabled, slotMove)
 	}
 	for _, server := range w.Servers {
 		server.OnExit = func() { i.afterFault(server.Start) }
@@ -250,12 +257,18 @@ func (i *Injector) restore(server *world.Server, backup *world.Backup, restorati
 	return true
 }
 
-// moveSlot tells server to adopt its slot, with the group that some front end knows.
+// moveSlot tells a server that is no member to adopt its slot, with the group that some front end knows.
 func (i *Injector) moveSlot(*world.Server) bool {
-	server, id := event.Choose(i.Random, i.Servers...), i.drawShard()
+	id := i.drawShard()
+	voters := i.GetMembership(id).Voters
+	spares := slices.DeleteFunc(slices.Clone(i.Servers), func(server *world.Server) bool { return voters[server.Slot].Server == server.ID })
+	if len(spares) == 0 {
+		return false
+	}
+	server := event.Choose(i.Random, spares...)
 	group := event.Choose(i.Random, i.FrontEnds...).GetGroup(id)
 	server.Call(func(host *shard.Host) { _ = host.Adopt(id, group) }) // It fails only after a disk error.
-	return i.GetMembership(id).Voters[server.Slot].Server != server.ID
+	return true
 }
 
 func (i *Injector) corrupt(server *world.Server) bool {

@@ -79,3 +79,25 @@ var mutations = []mutation{
 	{"TestEndOfJointConfigurationSurvivesItsLeader", []patch{insertAfter("shard/replace.go", "commitMembership(m *Membership) {", "if REMOVED { return }")}},
 	{"TestLateNoticeLeavesNoReplica", []patch{insertAfter("shard/replace.go", "isUnclaimed() bool {", "if REMOVED { return false }")}},
 }
+
+// unscriptedMutations have no scenario. They show that the random seeds check these rules.
+var unscriptedMutations = []mutation{
+	{"DeduplicateRequests", []patch{suppress("shard/writes.go", "earlier != nil")}},
+	{"RefuseExpiredRequests", []patch{suppress("shard/writes.go", "w.Since < l.requests.floor")}},
+	{"SyncBeforeAppendResponse", []patch{insertAfter("shard/ready.go", "dispatch(m *raftpb.Message) {", "if REMOVED { r.deliver(m); return }")}},
+	{"StripeOnlyDurableApplies", []patch{
+		{"shard/leader.go", "striped = min(striped, l.getPeer(member.ID).Durable)", "if REMOVED { striped = min(striped, l.getPeer(member.ID).Applied) } else { striped = min(striped, l.getPeer(member.ID).Durable) }"},
+	}},
+	{"LearnerHoldsStripedIndex", []patch{
+		insertAfter("shard/leader.go", "striped := l.durable\n\tfor member := range l.Membership.listMembers {", "if REMOVED && member == l.Membership.Learner { continue }"),
+	}},
+	{"ServeOnlyExactState", []patch{weaken("shard/serving.go", "r.Applied >= r.highestVersion")}},
+	{"RefuseStaleCatalog", []patch{suppress("shard/writes.go", "w.Write.CatalogVersion < l.proposedCatalog")}},
+	{"RaiseCatalogFloorBeforePurge", []patch{suppress("shard/records.go", "version > h.state.CatalogFloor")}},
+	{"PublishBeforeCommit", []patch{insertAfter("meta/catalog.go", "Publish(ctx context.Context, version model.CatalogVersion) error {", "if REMOVED { raiseVersion(&c.publishedVersion, version); return nil }")}},
+	{"ConfirmPendingChange", []patch{suppress("frontend/resolution.go", "r.isPending && r.confirmedRound < r.round")}},
+	{"ValidateFlaggedAnchor", []patch{insertAfter("frontend/stripes.go", "requestUnvalidated(history *anchorHistory) {", "if REMOVED { return }")}},
+	{"ReadStatusOfIntent", []patch{{"update/read.go", "held.getVisible(result.Version, record.phase == phaseCommitted)", "held.getVisible(result.Version, REMOVED || record.phase == phaseCommitted)"}}},
+	{"RereadIntentWithoutStatus", []patch{weaken("update/read.go", "record.phase != phaseDeleted")}},
+	{"WaitForExportBarrier", []patch{suppress("update/plan.go", "len(routed.zone.Barriers) > 0")}},
+}

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	registerZone model.ZoneID = 1
-	valueIDSize               = 8
+	valueIDSize  = 8
+	registerZone = model.ZoneID(1)
 	// invalidValueID stands for bytes that no client wrote. No history that contains it is linearizable.
 	invalidValueID history.ValueID = math.MaxUint64
 )

@@ -35,8 +35,10 @@ var ErrWrongAnswer = errors.New("wrong answer")
 
 // Zones drives the catalog, the update coordinator and the lookup core on two nested zones.
 type Zones struct {
-	world       *world.World
-	genesis     *meta.State
+	world   *world.World
+	genesis *meta.State
+	// states lists, oldest first, the states that have been the newest in any cache.
+	states      []*meta.State
 	gateways    map[*event.Process]*gateway
 	valueCount  history.ValueID
 	exportCount int
@@ -68,23 +70,40 @@ func NewZones(w *world.World) *Zones {
 	state := require(meta.NewGenesis(genesis))
 	state.ShardCount, state.Groups, state.HashSecret = w.GetShardCount(), w.Config.Groups, model.HashSecret(w.FrontEnds[0].NewID())
 	return &Zones{
-		world: w, genesis: state, gateways: map[*event.Process]*gateway{}, versions: map[string]dnswire.Version{},
+		world: w, genesis: state, states: []*meta.State{state}, gateways: map[*event.Process]*gateway{}, versions: map[string]dnswire.Version{},
 		catalogChangeRate: event.Choose(w.Random, 0.05, 0.2, 0.5),
 	}
 }
 
-// getGateway starts a new process with the genesis catalog and its own clock.
+// getGateway returns the gateway of the front end's process, which starts with the genesis catalog.
 func (z *Zones) getGateway(f *world.FrontEnd) *gateway {
-	if existing := z.gateways[f.GetProcess()]; existing != nil {
-		return existing
+	if z.gateways[f.GetProcess()] == nil {
+		z.gateways[f.GetProcess()] = z.newGateway(f, z.genesis)
 	}
-	w, cache := z.world, meta.NewCache(z.genesis)
-	cache.Subscribe(func(state *meta.State) { w.PurgeZones(state.Version, state.IsZoneDead) })
+	return z.gateways[f.GetProcess()]
+}
+
+// drawGateway sometimes returns a gateway that has missed the last catalog changes.
+func (z *Zones) drawGateway(f *world.FrontEnd) *gateway {
+	if z.world.DrawChance(0.7) {
+		return z.getGateway(f)
+	}
+	return z.newGateway(f, z.states[max(len(z.states)-1-z.world.Random.IntN(6), 0)])
+}
+
+// newGateway returns a gateway with its own clock, whose cache holds state.
+func (z *Zones) newGateway(f *world.FrontEnd, state *meta.State) *gateway {
+	w, cache := z.world, meta.NewCache(state)
+	cache.Subscribe(func(installed *meta.State) {
+		if installed.Version > z.states[len(z.states)-1].Version {
+			z.states = append(z.states, installed)
+			w.PurgeZones(installed.Version, installed.IsZoneDead)
+		}
+	})
 	origin := time.Unix(startTime, 0).Add(event.Choose(w.Random, 0, w.DrawDuration(maxClockSkew)))
 	g := &gateway{Zones: z, store: f, getTime: func() time.Time { return origin.Add(w.Now()) }}
 	g.catalog = meta.NewCatalog(f, cache, meta.Options{Now: g.getTime, DisableSharing: true})
 	g.coordinator = update.NewCoordinator(f, g.catalog, update.Options{Now: g.getTime})
-	z.gateways[f.GetProcess()] = g
 	return g
 }
 
@@ -239,7 +258,7 @@ func (z *Zones) Prepare(f *world.FrontEnd) bool {
 
 // RunOperation implements Workload.
 func (z *Zones) RunOperation(f *world.FrontEnd, isWrite bool) {
-	w, g := z.world, z.getGateway(f)
+	w, g := z.world, z.drawGateway(f)
 	switch zoneIndex := event.Choose(w.Random, history.ParentZone, history.ParentZone, history.ChildZone); {
 	case !isWrite || z.countOpenWrites() >= maxOpenWrites:
 		g.lookUp(zoneIndex, w.Random.IntN(history.NameCount))

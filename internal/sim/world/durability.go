@@ -16,10 +16,33 @@ type holder struct {
 	server *Server
 }
 
-// confirm records that a client has seen version of key, so that it must never be lost.
+// isLearner reports whether the holder may still lack a key that was written during its rebuild.
+func (h *holder) isLearner() bool { return h.Membership.Learner.ID == h.ID }
+
+// confirm records that a client has seen version of key, so that it must never be lost or hidden.
 func (w *World) confirm(key model.Key, version model.Index) {
 	if version > w.confirmed[key] {
 		w.confirmed[key] = version
+		w.checkVisible(key)
+	}
+}
+
+// checkVisible verifies that no group of any epoch has a quorum of members that would answer a read
+// of key from before its confirmed version. A front end with any map could be reading from them.
+func (w *World) checkVisible(key model.Key) {
+	id, version := key.Shard(w.GetShardCount()), w.confirmed[key]
+	for _, group := range w.groups[id] {
+		var stale []model.ServerID
+		for _, member := range group.Servers {
+			if table := w.GetServer(member).tables.Get(id); table != nil {
+				if reply, ok := table.Read(key, nil); ok && reply.Epoch <= group.Epoch && reply.AsOf < version {
+					stale = append(stale, member)
+				}
+			}
+		}
+		if len(stale) >= model.Quorum {
+			w.Fail(fmt.Errorf("%w: servers %v of epoch %d serve key %s from before version %d", ErrStaleQuorum, stale, group.Epoch, key, version))
+		}
 	}
 }
 
@@ -49,6 +72,7 @@ func (w *World) CheckDurability() {
 	}
 	for _, key := range w.ListConfirmedKeys() {
 		id := key.Shard(w.GetShardCount())
+		w.checkVisible(key)
 		err := checkAgreement(key, holders[id])
 		if err == nil {
 			err = checkRecoverable(key, w.confirmed[key], holders[id], lostSlots[id])
@@ -67,7 +91,7 @@ func checkAgreement(key model.Key, holders []holder) error {
 	for _, ahead := range holders {
 		kept := ahead.Records[key]
 		for _, behind := range holders {
-			if kept.HasValue() && kept.Version <= behind.Applied && behind.Applied <= ahead.Applied {
+			if kept.HasValue() && !ahead.isLearner() && !behind.isLearner() && kept.Version <= behind.Applied && behind.Applied <= ahead.Applied {
 				if record := behind.Records[key]; record.Version != kept.Version && record.Version <= ahead.Applied {
 					return fmt.Errorf("servers %d and %d disagree", ahead.server.ID, behind.server.ID)
 				}
@@ -85,7 +109,7 @@ func checkRecoverable(key model.Key, version model.Index, holders []holder, lost
 		record, slot := h.Records[key], h.server.Slot
 		isLogged := slices.ContainsFunc(h.Logged, func(write model.KeyedRecord) bool { return write.Key == key && write.Version == version })
 		switch {
-		case isLogged, record.Kind == model.Absent && h.Applied > version, record.Kind == model.Tombstone && record.Version > version:
+		case isLogged, record.Kind == model.Absent && h.Applied > version && !h.isLearner(), record.Kind == model.Tombstone && record.Version > version:
 			// checkAgreement has verified that an absent key was deleted.
 			complete = complete.With(slot)
 		case record.Version < version:

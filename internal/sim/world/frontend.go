@@ -2,6 +2,7 @@ package world
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -173,6 +174,9 @@ func (p *readerPorts) Send(to model.ServerID, borrowed *quorum.Request) {
 	p.callServer(server, request.Key[:], func() {
 		response := &quorum.Response{}
 		quorum.Serve(server.tables, &request, response)
+		if response.Version > response.AsOf {
+			w.Fail(fmt.Errorf("%w: server %d serves version %d of key %s as of index %d", ErrInexactReply, to, response.Version, request.Key, response.AsOf))
+		}
 		if len(response.Data) > maxDatagramDataSize && !request.UseStream {
 			response.Status, response.Reply = quorum.StatusTooLarge, model.Reply{}
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -49,7 +50,7 @@ type Server struct {
 }
 
 func newServer(w *World, id model.ServerID) *Server {
-	s := &Server{world: w, ID: id, Slot: model.Slot((id - 1) % model.GroupSize), process: w.NewProcess()}
+	s := &Server{world: w, ID: id, Slot: model.Slot((id - 1) % model.GroupSize), process: w.NewProcess(), tables: store.NewTables()}
 	s.process.Kill()
 	groups := map[model.ShardID]model.Group{}
 	for index, group := range w.Config.Groups {
@@ -203,6 +204,12 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 		Now: getTime, Random: w.NewRandom(), Logger: slog.New(slog.DiscardHandler), Tuning: w.Config.Tuning,
 		GetLookupDelay:   func() time.Duration { return w.DrawDuration(time.Millisecond) },
 		OnCatalogVersion: func(model.CatalogVersion) {},
+		OnGroup: func(id model.ShardID, group model.Group) {
+			if !slices.Contains(w.groups[id], group) {
+				w.groups[id] = append(w.groups[id], group)
+				w.Counts["new epochs"]++
+			}
+		},
 	}
 	for _, group := range w.Config.Groups {
 		if group.Servers[s.Slot] == s.ID {

@@ -19,14 +19,16 @@ import (
 // maxEventCount ends a run that makes no progress in virtual time.
 const maxEventCount = 3_000_000
 
-// DisabledScrubPause, as Tuning.ScrubPause, is longer than any run.
+// DisabledScrubPause is a Tuning.ScrubPause that is longer than any run.
 const DisabledScrubPause = 24 * time.Hour
 
 // The classes of violation. A failed run's error wraps one of them, or an error of its workload.
 var (
-	ErrPanic      = errors.New("panic")
-	ErrDurability = errors.New("durability violation")
-	ErrLiveness   = errors.New("liveness violation")
+	ErrPanic        = errors.New("panic")
+	ErrDurability   = errors.New("durability violation")
+	ErrStaleQuorum  = errors.New("stale quorum")
+	ErrInexactReply = errors.New("reply from beyond the applied index")
+	ErrLiveness     = errors.New("liveness violation")
 )
 
 // Config describes a cluster.
@@ -64,8 +66,10 @@ type World struct {
 	digest     *xxhash.Digest
 	// confirmed holds the highest version of each key that was acknowledged or read.
 	confirmed map[model.Key]model.Index
-	losses    []*loss
-	purge     purge
+	// groups lists, by shard, the group of every epoch so far.
+	groups [][]model.Group
+	losses []*loss
+	purge  purge
 }
 
 // purge is the newest knowledge of which zones are dead.
@@ -82,6 +86,7 @@ func New(scheduler *event.Scheduler, config Config) *World {
 	}
 	w.Network = Network{world: w, Conditions: Conditions{Delay: time.Millisecond}}
 	for index, group := range config.Groups {
+		w.groups = append(w.groups, []model.Group{group})
 		if group != (model.Group{}) {
 			w.Shards = append(w.Shards, model.ShardID(index))
 		}

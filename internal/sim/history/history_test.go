@@ -1,0 +1,68 @@
+package history
+
+import "testing"
+
+func during(call, end int64) Interval { return Interval{Call: call, Return: end} }
+
+func TestCheckRegister(t *testing.T) {
+	first := &Operation{Interval: during(1, 2), Kind: Swap, New: 1, Version: 10}
+	unknown := &Operation{Interval: during(3, 0), Kind: Swap, New: 2}
+	for name, test := range map[string]struct {
+		operations     []*Operation
+		isLinearizable bool
+	}{
+		"read of the last write":       {[]*Operation{{Interval: during(3, 4), Kind: Read, Observed: 1, Version: 10}}, true},
+		"stale read":                   {[]*Operation{{Interval: during(3, 4), Kind: Read}}, false},
+		"value that was never written": {[]*Operation{{Interval: during(3, 4), Kind: Read, Observed: 9, Version: 11}}, false},
+		"two versions of one value":    {[]*Operation{{Interval: during(3, 4), Kind: Read, Observed: 1, Version: 11}}, false},
+		"version that goes back":       {[]*Operation{{Interval: during(3, 4), Kind: Swap, Observed: 1, New: 2, Version: 9}}, false},
+		"write that is applied twice":  {[]*Operation{{Interval: during(3, 4), Kind: Swap, Observed: 2, New: 2, Version: 12}}, false},
+		"wrong rejection":              {[]*Operation{{Interval: during(3, 4), Kind: CompareAndSwap, Observed: 1, New: 2, IsRejected: true, Version: 10}}, false},
+		"lost update": {[]*Operation{
+			{Interval: during(3, 6), Kind: Swap, Observed: 1, New: 2, Version: 11}, {Interval: during(4, 5), Kind: Swap, Observed: 1, New: 3, Version: 12},
+		}, false},
+		"unknown write that is applied late": {[]*Operation{
+			unknown, {Interval: during(4, 5), Kind: Read, Observed: 1, Version: 10}, {Interval: during(6, 7), Kind: Read, Observed: 2, Version: 11},
+		}, true},
+		"unknown write that is seen and then lost": {[]*Operation{
+			unknown, {Interval: during(4, 5), Kind: Read, Observed: 2, Version: 11}, {Interval: during(6, 7), Kind: Read, Observed: 1, Version: 10},
+		}, false},
+		"unknown write that only causes a rejection": {[]*Operation{
+			unknown, {Interval: during(4, 5), Kind: CompareAndSwap, Observed: 1, New: 3, IsRejected: true, Version: 11},
+		}, true},
+	} {
+		if err := CheckRegister(append([]*Operation{first}, test.operations...)); (err == nil) != test.isLinearizable {
+			t.Errorf("%s: error = %v, expected linearizable = %t", name, err, test.isLinearizable)
+		}
+	}
+}
+
+func TestCheckZones(t *testing.T) {
+	imported := ZoneOperation{Interval: during(1, 2), Kind: Replace, Content: ZoneContent{0: 1, 1: 2, Wildcard: 3, SOA: 4}}
+	transaction := ZoneOperation{Interval: during(3, 20), Kind: Update, Position: -1, Content: ZoneContent{5, 6}, Changed: [PositionCount]bool{true, true}}
+	lookUp := func(call int64, zone, position int, observed ValueID) ZoneOperation {
+		return ZoneOperation{Interval: during(call, call+1), Kind: Lookup, Zone: zone, Position: position, Observed: observed}
+	}
+	export := func(content ZoneContent) []ZoneOperation {
+		return []ZoneOperation{
+			transaction,
+			{Interval: during(4, 9), Kind: Export, Content: content, Changed: [PositionCount]bool{0: true}, Part: 1, AllParts: 3},
+			{Interval: during(4, 9), Kind: Export, Content: content, Changed: [PositionCount]bool{1: true}, Part: 2, AllParts: 3},
+		}
+	}
+	for name, test := range map[string]struct {
+		operations     []ZoneOperation
+		isLinearizable bool
+	}{
+		"atomic transaction":                  {[]ZoneOperation{transaction, lookUp(4, ParentZone, 0, 1), lookUp(6, ParentZone, 1, 6)}, true},
+		"half-applied transaction":            {[]ZoneOperation{transaction, lookUp(4, ParentZone, 0, 5), lookUp(6, ParentZone, 1, 2)}, false},
+		"parent's wildcard without the child": {[]ZoneOperation{lookUp(4, ChildZone, 0, 3)}, true},
+		"missed wildcard":                     {[]ZoneOperation{lookUp(4, ParentZone, 2, 0)}, false},
+		"export after a transaction":          {export(ZoneContent{5, 6}), true},
+		"export of half a transaction":        {export(ZoneContent{5, 2}), false},
+	} {
+		if err := CheckZones(append([]ZoneOperation{imported}, test.operations...)); (err == nil) != test.isLinearizable {
+			t.Errorf("%s: error = %v, expected linearizable = %t", name, err, test.isLinearizable)
+		}
+	}
+}
