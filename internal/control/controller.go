@@ -27,8 +27,9 @@ const (
 	stepTimeout  = 30 * time.Second
 	// soaQuietPeriod is how long an SOA stays uncached, so that a burst of changes publishes once.
 	soaQuietPeriod = 2 * time.Second
-	// defaultRotationInterval is more than twice the longest interval of meta.Catalog.Follow.
-	defaultRotationInterval = 2 * time.Minute
+	// rotationInterval separates the steps of a datagram secret rotation. It is more than twice the
+	// longest interval of meta.Catalog.Follow.
+	rotationInterval = 2 * time.Minute
 )
 
 // Options configures a Controller.
@@ -38,10 +39,6 @@ type Options struct {
 	// DeadTimeout is how long a server stays unreachable or flooded before its slots move;
 	// 0 means never.
 	DeadTimeout time.Duration
-	// MaxMoves limits the concurrent moves of the cluster; 0 selects a tenth of the servers, at least 4.
-	MaxMoves int
-	// RotationInterval separates the steps of a datagram secret rotation; 0 selects 2 minutes.
-	RotationInterval time.Duration
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -60,9 +57,6 @@ type Controller struct {
 func NewController(fleet Fleet, catalog *meta.Catalog, store model.Store, options Options) *Controller {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
-	}
-	if options.RotationInterval == 0 {
-		options.RotationInterval = defaultRotationInterval
 	}
 	return &Controller{catalog: catalog, store: store, options: options, mover: &mover{fleet: fleet, catalog: catalog, options: options}}
 }
@@ -94,7 +88,7 @@ func (c *Controller) runStep(ctx context.Context, now time.Time) error {
 	return errors.Join(
 		c.mover.runStep(ctx, state, now),
 		c.catalog.AbortExpired(ctx),
-		c.catalog.AdvanceDatagramRotation(ctx, c.options.RotationInterval),
+		c.catalog.AdvanceDatagramRotation(ctx, rotationInterval),
 		c.cacheSOAs(ctx, state, now),
 	)
 }

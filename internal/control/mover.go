@@ -21,6 +21,8 @@ const (
 	surveyIntervalPerServer = 2 * time.Millisecond
 	// maxMovesPerReceiver bounds the rebuild traffic into one server.
 	maxMovesPerReceiver = 4
+	// serversPerMove bounds the concurrent moves of a large fleet.
+	serversPerMove = 10
 	// joinTimeout is how long a receiver may take to become a learner before the move is planned anew.
 	joinTimeout  = 30 * time.Second
 	adoptTimeout = 2 * time.Second
@@ -141,7 +143,7 @@ func (m *mover) findDeadServers(s *survey, now time.Time) map[model.ServerID]boo
 
 // selectMoves returns the moves to start now: most degraded shard first, one per shard, within the limits.
 func (m *mover) selectMoves(s *survey, moves []placement.Move) (selected []placement.Move) {
-	budget := cmp.Or(m.options.MaxMoves, max(maxMovesPerReceiver, len(s.state.Servers)/10)) - len(m.started)
+	budget := max(maxMovesPerReceiver, len(s.state.Servers)/serversPerMove) - len(m.started)
 	isMoving, receivedCounts := map[model.ShardID]bool{}, map[model.ServerID]int{}
 	for id, move := range m.started {
 		isMoving[id] = true

@@ -2,6 +2,7 @@ package meta_test
 
 import (
 	"math/big"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,7 +109,7 @@ func TestServerLifecycle(t *testing.T) {
 	f.requireError(p.RemoveServer(ctx, 1), nil)
 	f.requireError(p.RevokeCertificate(ctx, big.NewInt(77)), nil)
 	state := f.readState()
-	if !state.IsServerRemoved(1) || state.IsServerRemoved(12) || state.Datagram.GetNewestGeneration() != 2 || !state.IsCertificateRevoked(big.NewInt(77)) {
+	if !state.IsServerRemoved(1) || state.IsServerRemoved(12) || state.Datagram.GetNewestGeneration() != 2 || !slices.Equal(state.RevokedCertificates, []string{"4d"}) {
 		t.Errorf("state = %+v, expected server 1 removed, two rotations and a revoked certificate", state)
 	}
 	if f.genesis.FindServer(1).IsDraining || f.genesis.FindServer(2).IsDraining || len(f.genesis.ListShards(11)) != 0 {
@@ -126,7 +127,7 @@ func TestRotationLosesNoDatagram(t *testing.T) {
 	for step, isNewRotation := range []bool{true, false, true, false, false} {
 		before := p.GetState().Datagram
 		if isNewRotation {
-			f.requireError(p.RotateDatagramSecret(t.Context()), nil)
+			f.requireError(p.RevokeCertificate(t.Context(), big.NewInt(int64(step+1))), nil)
 		} else {
 			f.requireError(p.AdvanceDatagramRotation(t.Context(), time.Minute), nil)
 			if p.GetState().Datagram.ChangedAt != before.ChangedAt {

@@ -39,12 +39,6 @@ func (d *DatagramSecrets) GetNewestGeneration() uint32 {
 // IsRotating reports whether more than one generation is accepted.
 func (d *DatagramSecrets) IsRotating() bool { return d.MinGeneration != d.GetNewestGeneration() }
 
-// RotateDatagramSecret starts a rotation, which the controller completes.
-func (c *Catalog) RotateDatagramSecret(ctx context.Context) error {
-	rotation := c.newRotation()
-	return c.announce(ctx, &rotation)
-}
-
 // AdvanceDatagramRotation performs the next step of a rotation, if the last step is older than
 // stepInterval. The interval must be long enough for Follow to reach every process.
 func (c *Catalog) AdvanceDatagramRotation(ctx context.Context, stepInterval time.Duration) error {
@@ -92,12 +86,6 @@ func (c *advanceDatagramSecrets) apply(state *State) error {
 	}
 	secrets.ChangedAt = max(c.Now, secrets.ChangedAt+1)
 	return nil
-}
-
-// IsCertificateRevoked reports whether the peer certificate with this serial number is revoked.
-func (s *State) IsCertificateRevoked(serialNumber *big.Int) bool {
-	_, isRevoked := slices.BinarySearch(s.RevokedCertificates, serialNumber.Text(16))
-	return isRevoked
 }
 
 // RevokeCertificate makes every process reject the peer certificate with this serial number. It
