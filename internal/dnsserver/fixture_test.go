@@ -33,7 +33,7 @@ huge TXT ` + strings.Repeat(`"`+strings.Repeat("x", 200)+`" `, 250) + "\n"
 // fixture is a Server on an in-memory cluster.
 type fixture struct {
 	*Server
-	t *testing.T
+	t testing.TB
 	// process backs the server, and admin is another process of the cluster.
 	process, admin *frontendtest.Process
 	address        string
@@ -63,7 +63,7 @@ func (b *lockedBuffer) contains(text string) bool {
 	return strings.Contains(b.buffer.String(), text)
 }
 
-func startServer(t *testing.T, config Config, editBackend ...func(*Backend)) *fixture {
+func startServer(t testing.TB, config Config, editBackend ...func(*Backend)) *fixture {
 	t.Helper()
 	f := &fixture{t: t, admin: frontendtest.NewCluster(t, testZone)}
 	f.process = f.admin.NewProcess()

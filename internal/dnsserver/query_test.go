@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 	"github.com/prometheus/client_golang/prometheus"
@@ -188,4 +189,27 @@ func TestListenErrors(t *testing.T) {
 			t.Errorf("Listen = %v, expected %q", err, expected)
 		}
 	}
+}
+
+// FuzzRequest checks that every request gets one well-formed response within its size limit.
+func FuzzRequest(fuzzer *testing.F) {
+	f := startServer(fuzzer, Config{NSID: "node1", RateLimit: RateLimit{Disabled: true}})
+	signed, _ := f.sign(f.newAddition("new.example."), f.admin.Key, time.Unix(1, 0))
+	fuzzer.Add(signed)
+	fuzzer.Add(f.pack(newQuery("big.example.", dns.TypeANY, &dns.EDNS0_NSID{}, &dns.EDNS0_COOKIE{Cookie: "0123456789abcdef"})))
+	conn := f.dial("udp")
+	fuzzer.Fuzz(func(t *testing.T, message []byte) {
+		var request dnswire.Request
+		if errors.Is(request.Parse(message), dnswire.ErrNotRequest) || len(message) > maxConfiguredUDPSize {
+			return
+		}
+		client := fixture{t: t}
+		_ = conn.SetDeadline(time.Now().Add(testTimeout))
+		client.write(conn, message)
+		response, raw := client.read(conn)
+		sizeLimit := max(min(int(request.EDNS.UDPSize), DefaultMaxUDPSize), dnswire.MinUDPSize, len(message))
+		if !response.Response || response.Id != request.ID || len(raw) > sizeLimit {
+			t.Fatalf("response to %x has %d bytes: %v", message, len(raw), response)
+		}
+	})
 }

@@ -55,11 +55,11 @@ func (l *memoryLane) Start(key model.Key, token uint64) bool {
 }
 
 func (l *memoryLane) Unlock() {
-	for index := 0; index < len(l.started); index++ {
-		l.result.ReadResult = l.results[l.started[index].key]
-		l.handler.Complete(l.started[index].token, &l.result)
+	for len(l.started) > 0 {
+		read := l.started[len(l.started)-1]
+		l.started, l.result.ReadResult = l.started[:len(l.started)-1], l.results[read.key]
+		l.handler.Complete(read.token, &l.result)
 	}
-	l.started = l.started[:0]
 	l.handler.Flush()
 	l.Mutex.Unlock()
 }

@@ -307,7 +307,7 @@ func TestFlaggedSplitPointWithoutRecords(t *testing.T) {
 
 // The name or the wildcard exists at every instant, yet each read finds its own stripe empty.
 func TestEmptiedSplitPointIsNotMistakenForUnchanged(t *testing.T) {
-	runBothWays(t, makeSplitZone("*.co A 192.0.2.9"), func(t *testing.T, writer *frontendtest.Process, reader *frontEnd) {
+	runBothWays(t, makeSplitZone("*.co A 192.0.2.9"), func(_ *testing.T, writer *frontendtest.Process, reader *frontEnd) {
 		anchorKey, nameKey, changeCount := writer.GetKey("co.example."), writer.GetKey("host.co.example."), 0
 		reader.Store.ReadHook = func(key model.Key) error {
 			switch changeCount++; {
