@@ -32,3 +32,11 @@ without (600 servers on one machine).
 **Elections under starvation.** 600 servers on 4 cores never became healthy with a 300 ms timeout. The timeout now grows with the
 lateness of the server's own ticks. A maximum was rejected for an average, because under a moving pause attack every server would
 have been late once, and none would campaign.
+
+**Slow leaders.** The first rule used the last measured round trip and Raft's own transfer. Longest pause of updates with two
+domains attacked, before and after measuring the age of the last echoed heartbeat instead, and sending the order to campaign
+without waiting for the successor's acknowledgement (different machines, one run each): 200 ms delay 1.6 s, then 0.74 s; 50% loss
+1.09 s, then 0.72 s; 10% loss 0.88 s, then 0.30 s. Halving the election jitter and ignoring a single late tick made no clear
+difference to a moving pause (0.68 and 0.70 s against 0.88 and 0.56 s), and a small one under CPU starvation (0.49 and 0.49 s against
+0.44 and 0.36 s). A moving kill stays at 0.9 to 1.25 s: a restarted server waits 1 s for the confirmation of its disk when 2 peers
+are down.

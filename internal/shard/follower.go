@@ -44,11 +44,13 @@ func (r *replica) startFollowing() {
 
 func (r *replica) resetElectionTimer() {
 	timeout := r.host.tuning.ElectionTimeout
+	jitter := timeout / 2
 	if count := r.follower.campaignCount; count > 0 {
 		// A split vote is retried quickly; only repeated failure suggests overload.
 		timeout = timeout / 2 * time.Duration(min(count, 2*maxElectionBackoff))
+		jitter = timeout
 	}
-	r.follower.campaignAt = r.host.now + timeout + r.getJitter(timeout)
+	r.follower.campaignAt = r.host.now + timeout + r.getJitter(jitter)
 }
 
 func (r *replica) hearLeader(m *raftpb.Message) {

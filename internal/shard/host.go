@@ -42,9 +42,9 @@ type Host struct {
 	nextTick time.Duration
 	// lag is the average lateness of the ticks. A server that lacks CPU hears its leaders late, and
 	// would only make things worse with elections.
-	lag    time.Duration
-	outbox map[model.ServerID][]message
-	syncer syncer
+	lag, lastLateness time.Duration
+	outbox            map[model.ServerID][]message
+	syncer            syncer
 	// err is the first disk error. After it the host neither sends nor acknowledges.
 	err error
 
@@ -141,7 +141,10 @@ func (h *Host) beginCall() {
 }
 
 func (h *Host) tick() {
-	h.lag += (min(h.now-h.nextTick, h.tuning.ElectionTimeout) - h.lag) / lagSmoothing
+	lateness := min(h.now-h.nextTick, h.tuning.ElectionTimeout)
+	// One late tick is a pause that has ended; it takes two in a row to count.
+	h.lag += (min(lateness, h.lastLateness) - h.lag) / lagSmoothing
+	h.lastLateness = lateness
 	isBusy := h.queryCounters()
 	for _, r := range h.replicas {
 		isBusy = r.tick() || isBusy
