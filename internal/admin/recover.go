@@ -111,10 +111,25 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 	if !plan.needsReseed {
 		return nil
 	}
-	if err := s.reseedMetadata(ctx); err != nil {
-		return fmt.Errorf("restore the metadata: %w", err)
+	return s.restoreMetadata(ctx, output)
+}
+
+// restoreMetadata succeeds once the log has restarted, even if a data shard that still awaits its
+// own recovery keeps the result from being published: that recovery gives it the new version.
+func (s *Session) restoreMetadata(ctx context.Context, output io.Writer) error {
+	cachedVersion := s.Catalog.GetState().Version
+	reseedErr := s.reseedMetadata(ctx)
+	state, err := s.Catalog.Refresh(ctx)
+	if err != nil || state.Version <= cachedVersion {
+		return fmt.Errorf("restore the metadata: %w", cmp.Or(reseedErr, err))
 	}
-	fmt.Fprintf(output, "metadata: restored with %s\n", FormatCount(s.Catalog.GetState().CountZones(), "zone"))
+	fmt.Fprintf(output, "metadata: restored with %s\n", FormatCount(state.CountZones(), "zone"))
+	if reseedErr != nil {
+		fmt.Fprintf(output, "  the cluster still needs a repair, see `stripedns status`: %v\n", reseedErr)
+	}
+	for _, change := range state.ListPendingChanges() {
+		fmt.Fprintf(output, "  the last import or deletion of zone %s may be lost: repeat it\n", change.Name)
+	}
 	return nil
 }
 
