@@ -121,7 +121,7 @@ print_result_row() {
 print_attack_header() {
   print_header attack 'p99 ms' 'worst-second p99 ms' 'unanswered %' wrong 'client p99 ms' 'reads per lookup' \
     'highest read load, relative to before' 'parity decodes' 'updates acknowledged %' 'update p99 ms' 'longest update pause ms' \
-    'unanswered by the targets %'
+    'longest fsync outside the cluster ms' 'unanswered by the targets %'
 }
 
 # run_attack ARGUMENT... runs `bench attack` and prints a row about the time under attack. The first
@@ -144,6 +144,7 @@ run_attack() {
   print_result_row "$name" '([.series[].wrong] | add) as $wrong | .attack | .before.served_reads_per_second as $before |
     (.series.lookups | .p99_ms, .worst_second_p99_ms, ((100 - .correct_percent) * 1e4 | round / 1e4 | tostring)), $wrong, .series.client.p99_ms,
     (.steady | .reads_per_lookup, (.served_reads_per_second | [to_entries[] | .value / ($before[.key] // infinite)] | max), .parity_decodes),
-    (.series.updates | .correct_percent, .p99_ms, .longest_pause_ms), (.series["via-targets"] | if . then 100 - .correct_percent else "" end)' \
+    (.series.updates | .correct_percent, .p99_ms, .longest_pause_ms), '"$(jq '.result.attack.longest_sync_ns / 1e6' "$OUTPUT_DIRECTORY/$name.json")"',
+    (.series["via-targets"] | if . then 100 - .correct_percent else "" end)' \
     "$(jq -r .result.title "$OUTPUT_DIRECTORY/$name.json")"
 }

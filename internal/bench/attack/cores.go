@@ -13,8 +13,12 @@ import (
 	"github.com/stripedns/stripedns/internal/model"
 )
 
-// minHarnessCoreCount is one core each for the load, the flood and the gateways.
-const minHarnessCoreCount = 3
+const (
+	// minHarnessCoreCount is one core each for the load, the flood and the gateways.
+	minHarnessCoreCount = 3
+	// priorityBoost is how much lower this process's nice value is than that of its children.
+	priorityBoost = 15
+)
 
 // corePlan gives each failure domain its own cores, as if it had its own machines: otherwise a
 // flooded server would take CPU time from the others. The zero plan shares all cores.
@@ -70,10 +74,22 @@ func pinOwnProcess(cores []int) error {
 	return runProgram("", "taskset", "--all-tasks", "--pid", "--cpu-list", joinNumbers(cores), strconv.Itoa(os.Getpid()))
 }
 
-// pinCommand makes command run on cores, unless that is empty. taskset keeps the PID.
-func pinCommand(command *exec.Cmd, cores []int) {
-	if len(cores) > 0 {
-		pinned := exec.Command("taskset", append([]string{"--cpu-list", joinNumbers(cores)}, command.Args...)...)
-		command.Path, command.Args, command.Err = pinned.Path, pinned.Args, pinned.Err
+// raiseOwnPriority keeps busy servers on the same cores from delaying the load, which would count
+// as their latency. Isolate made this process a process group of its own, so all threads change.
+func raiseOwnPriority() error {
+	if err := unix.Setpriority(unix.PRIO_PGRP, 0, -priorityBoost); err != nil {
+		return fmt.Errorf("raise the load generator's priority: %w", err)
 	}
+	return nil
+}
+
+// pinCommand makes command run at normal priority, and on cores unless that is empty.
+// nice and taskset keep the PID.
+func pinCommand(command *exec.Cmd, cores []int) {
+	prefix := []string{"-n", strconv.Itoa(priorityBoost)}
+	if len(cores) > 0 {
+		prefix = append(prefix, "taskset", "--cpu-list", joinNumbers(cores))
+	}
+	pinned := exec.Command("nice", append(prefix, command.Args...)...)
+	command.Path, command.Args, command.Err = pinned.Path, pinned.Args, pinned.Err
 }

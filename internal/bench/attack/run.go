@@ -58,6 +58,9 @@ func Run(ctx context.Context, options Options) (*report.Result, error) {
 	if err := prepareNamespaces(options.MTU); err != nil {
 		return nil, err
 	}
+	if err := raiseOwnPriority(); err != nil {
+		return nil, err
+	}
 	if options.MoveInterval > 0 {
 		// Every server is a target at some time, so only gateways are front ends that are not attacked.
 		options.Cluster.GatewayCount = cmp.Or(options.Cluster.GatewayCount, 2)
@@ -180,6 +183,10 @@ func (r *run) runUnderLoad(ctx context.Context) (result *report.Result, err erro
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return r.applyRounds(ctx, generator.Start(), targets) })
 		group.Go(func() error { r.samplePeriods(ctx, generator.Start()); return nil })
+		group.Go(func() (err error) {
+			r.record.LongestSync, err = measureLongestSync(ctx, generator.Start().Add(duration))
+			return err
+		})
 		bench.PrintLiveFigures(ctx, options.Progress, generator, duration, nil)
 		return group.Wait()
 	}}

@@ -18,6 +18,8 @@ type Attack struct {
 	Before Period  `json:"before"`
 	Steady Period  `json:"steady"`
 	Floods []Flood `json:"floods,omitempty"`
+	// LongestSync is the slowest fsync of a process that was not attacked, on the servers' disk.
+	LongestSync time.Duration `json:"longest_sync_ns"`
 }
 
 // Round is the time for which a set of servers was attacked.

@@ -2,6 +2,7 @@ package report
 
 // The servers' Prometheus counters from which a UsageSummary is computed.
 var (
+	lookupCounters        = []string{"stripedns_quorum_lookups_total"}
 	requestedReadCounters = []string{"stripedns_fragment_reads_total"}
 	servedReadCounters    = []string{"stripedns_member_requests_total{operation=read}", "stripedns_local_reads_total"}
 	parityDecodeCounters  = []string{"stripedns_parity_decodes_total"}

@@ -44,7 +44,7 @@ func TestLostRequestsHaveInfiniteLatency(t *testing.T) {
 
 func TestMergeAddsRequestsAndCountsEachProcessOnce(t *testing.T) {
 	first, second := newTestResult(0), newTestResult(5)
-	counters := map[string]float64{requestedReadCounters[0]: 3 * 20_005}
+	counters := map[string]float64{requestedReadCounters[0]: 30, lookupCounters[0]: 10}
 	first.Processes = []ProcessUsage{{Name: "node1", Counters: counters}}
 	second.Processes = []ProcessUsage{{Name: "node1", HasCPU: true, CPUSeconds: 2, Counters: counters}}
 	if err := first.Merge(second); err != nil {

@@ -50,7 +50,8 @@ type UsageSummary struct {
 	CPUSeconds          float64 `json:"cpu_seconds"`
 	LookupsPerCPUSecond float64 `json:"lookups_per_cpu_second"`
 	PSSBytes            uint64  `json:"pss_bytes"`
-	// ReadsPerLookup is the number of fragment reads requested for each lookup that was scheduled.
+	// ReadsPerLookup is the number of fragment reads requested for each quorum lookup that the
+	// processes started, those of a flood too.
 	ReadsPerLookup float64 `json:"reads_per_lookup"`
 	ParityDecodes  float64 `json:"parity_decodes"`
 	// ShedRequests and ServedReadsPerSecond are by process name, without zeros.
@@ -129,7 +130,7 @@ func (r *Result) summarizeUsage(period Period) UsageSummary {
 		}
 	}
 	summary := UsageSummary{ShedRequests: map[string]float64{}, ServedReadsPerSecond: map[string]float64{}}
-	var readCount float64
+	var readCount, lookupCount float64
 	for _, process := range period.Processes {
 		if process.HasCPU {
 			summary.CPUProcessCount++
@@ -140,6 +141,7 @@ func (r *Result) summarizeUsage(period Period) UsageSummary {
 			continue
 		}
 		summary.MetricsProcessCount++
+		lookupCount += process.sumCounters(lookupCounters)
 		readCount += process.sumCounters(requestedReadCounters)
 		summary.ParityDecodes += process.sumCounters(parityDecodeCounters)
 		if shedCount := process.sumCounters(shedCounters); shedCount > 0 {
@@ -150,7 +152,7 @@ func (r *Result) summarizeUsage(period Period) UsageSummary {
 		}
 	}
 	summary.LookupsPerCPUSecond = divideOrZero(float64(lookups.Correct), summary.CPUSeconds)
-	summary.ReadsPerLookup = divideOrZero(readCount, float64(lookups.Scheduled))
+	summary.ReadsPerLookup = divideOrZero(readCount, lookupCount)
 	return summary
 }
 

@@ -93,6 +93,7 @@ func (r *Result) writeAttack(w io.Writer, summary *AttackSummary) {
 		ratios[name] = divideOrZero(rate, summary.Before.ServedReadsPerSecond[name])
 	}
 	fmt.Fprintf(w, "  reads served, relative to before: %s\n", formatHighest(ratios, "%.2fx"))
+	fmt.Fprintf(w, "longest fsync outside the cluster: %v ms\n", ConvertDuration(attack.LongestSync))
 	for _, flood := range attack.Floods {
 		fmt.Fprintln(w, flood)
 	}
