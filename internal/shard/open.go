@@ -112,6 +112,11 @@ func (h *Host) checkMarker() error {
 		h.retireDisk("the disk marker is missing", 0)
 	case stored.Incarnation != marker.Incarnation || stored.Counter < marker.Counter:
 		h.retireDisk(fmt.Sprintf("the data directory has counter %d, its marker %d", stored.Counter, marker.Counter), marker.Counter)
+	case !slices.ContainsFunc(h.replicas, (*replica).hasRaftID):
+		// No peer is asked whether this disk was rolled back. Their records of its later states must
+		// not retire, at some later start, the Raft IDs that it takes from now on.
+		h.state.Marker.Incarnation = Incarnation(h.newNonce())
+		h.commitDurably()
 	default:
 		h.syncer.synced = stored
 		return h.disk.Sync(stored)
