@@ -23,6 +23,9 @@ import (
 // gcPercent trades memory for speed: a run keeps a few megabytes and allocates many more.
 const gcPercent = 1000
 
+// progressInterval is the number of seeds between two progress lines.
+const progressInterval = 5000
+
 type options struct {
 	firstSeed, seedCount uint64
 	maxFailures          int
@@ -71,7 +74,9 @@ func runSeeds(ctx context.Context, output io.Writer, o options) error {
 	startedAt, totals := time.Now(), map[string]uint64{}
 	runCount, failureCount := 0, 0
 	sim.RunSeeds(ctx, o.firstSeed, o.seedCount, runtime.GOMAXPROCS(0), func(seed uint64, result sim.Result) {
-		runCount++
+		if runCount++; runCount%progressInterval == 0 {
+			_, _ = fmt.Fprintf(output, "%d of %d seeds done\n", runCount, o.seedCount)
+		}
 		for name, count := range result.Counts {
 			totals[name] += count
 		}

@@ -14,6 +14,12 @@ import (
 // ErrNotLinearizable means that no sequential order explains a history.
 var ErrNotLinearizable = errors.New("history is not linearizable")
 
+// ErrUndecided means that the search for an order reached its limit.
+var ErrUndecided = errors.New("history is too concurrent to check")
+
+// maxStepCount limits the search to a few seconds. Unlike a timeout, it gives the same result in every run.
+const maxStepCount = 2_000_000
+
 // ValueID identifies one written value; 0 is the absence of a value.
 type ValueID uint64
 
@@ -46,16 +52,26 @@ func Check[State comparable, Operation interface{ GetInterval() Interval }](
 		}
 		converted[index] = porcupine.Operation{Input: index, Call: interval.Call, Return: interval.Return}
 	}
+	stepCount := 0
 	specification := porcupine.Model{
 		Init: func() any { return initial },
-		Step: func(state, input, _ any) (bool, any) { return step(state.(State), operations[input.(int)]) },
+		Step: func(state, input, _ any) (bool, any) {
+			if stepCount++; stepCount > maxStepCount {
+				return false, state
+			}
+			return step(state.(State), operations[input.(int)])
+		},
 	}
 	if porcupine.CheckOperations(specification, converted) {
 		return nil
+	}
+	cause := ErrNotLinearizable
+	if stepCount > maxStepCount {
+		cause = ErrUndecided
 	}
 	var text strings.Builder
 	for _, operation := range operations {
 		fmt.Fprintf(&text, "\n  %+v", operation)
 	}
-	return fmt.Errorf("%w:%s", ErrNotLinearizable, text.String())
+	return fmt.Errorf("%w:%s", cause, text.String())
 }

@@ -1,5 +1,7 @@
 package history
 
+import "slices"
+
 // The modelled name space is a parent zone and a child zone below it, without a delegation.
 const (
 	ParentZone = iota
@@ -64,29 +66,39 @@ type zonesState struct {
 // CheckZones verifies that lookups, multi-name updates, imports, deletions and exports are
 // linearizable together, so that each is also atomic.
 func CheckZones(operations []ZoneOperation) error {
-	return Check(zonesState{}, operations, func(state zonesState, operation ZoneOperation) (bool, zonesState) {
-		isLegal := true
-		switch content, pinned := &state.zones[operation.Zone], &state.pinned[operation.Zone]; operation.Kind {
-		case Lookup:
-			value, isServed := state.zones.lookUp(operation.Zone, operation.Position)
-			isLegal = value == operation.Observed && isServed != operation.IsRefused
-		case LookupSOA:
-			isLegal = content[SOA] == operation.Observed
-		case Export:
-			for position, value := range operation.Content {
-				isLegal = isLegal && (!operation.Changed[position] || content[position] == value)
-			}
-			if *pinned |= operation.Part; *pinned&operation.AllParts == operation.AllParts {
-				*pinned &^= operation.AllParts
-			}
-		case Replace:
-			*content = operation.Content
-		default:
-			before := *content
-			isLegal = content.applyUpdate(&operation) && (*pinned == 0 || content.countChangedStripes(&before) <= 1)
+	operations = slices.DeleteFunc(slices.Clone(operations), func(o ZoneOperation) bool { return !o.IsComplete() && !o.IsMutation() })
+	shortenIntervals(operations)
+	operations = dropImpliedLookups(operations)
+	// Most writes that nobody observed had no effect, and the search is far cheaper without them.
+	observed := slices.DeleteFunc(slices.Clone(operations), func(o ZoneOperation) bool { return !o.IsComplete() && o.Deadline == 0 })
+	if Check(zonesState{}, observed, stepZones) == nil {
+		return nil
+	}
+	return Check(zonesState{}, operations, stepZones)
+}
+
+func stepZones(state zonesState, operation ZoneOperation) (bool, zonesState) {
+	isLegal := true
+	switch content, pinned := &state.zones[operation.Zone], &state.pinned[operation.Zone]; operation.Kind {
+	case Lookup:
+		value, isServed := state.zones.lookUp(operation.Zone, operation.Position)
+		isLegal = value == operation.Observed && isServed != operation.IsRefused
+	case LookupSOA:
+		isLegal = content[SOA] == operation.Observed
+	case Export:
+		for position, value := range operation.Content {
+			isLegal = isLegal && (!operation.Changed[position] || content[position] == value)
 		}
-		return isLegal, state
-	})
+		if *pinned |= operation.Part; *pinned&operation.AllParts == operation.AllParts {
+			*pinned &^= operation.AllParts
+		}
+	case Replace:
+		*content = operation.Content
+	default:
+		before := *content
+		isLegal = content.applyUpdate(&operation) && (*pinned == 0 || content.countChangedStripes(&before) <= 1)
+	}
+	return isLegal, state
 }
 
 func (c *ZoneContent) countChangedStripes(before *ZoneContent) (count int) {
@@ -120,6 +132,10 @@ func (c *ZoneContent) applyUpdate(operation *ZoneOperation) (isLegal bool) {
 				c[position] = value
 			}
 		}
+	}
+	if operation.Deadline != 0 {
+		// One of its values was observed.
+		return !isRefused && !isRejected
 	}
 	return !operation.IsComplete() || (isRefused == operation.IsRefused && isRejected == operation.IsRejected)
 }

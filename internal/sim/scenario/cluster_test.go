@@ -59,6 +59,10 @@ func newCluster(t *testing.T, adjustments ...func(*shard.Tuning)) *cluster {
 	}
 	c.await("the load", c.start(c.writer, func() bool { return c.registers.Prepare(c.writer) }))
 	c.key = c.registers.Keys[0]
+	for _, key := range c.registers.Keys {
+		// The durability check covers the versions that a client has seen, and a load returns none.
+		c.await("the first read", c.start(c.writer, func() bool { return c.registers.Read(c.writer, key) != nil }))
+	}
 	c.AwaitConvergence()
 	c.await("the leadership of A", func() bool { return getStatus(c.A).Leading })
 	return c

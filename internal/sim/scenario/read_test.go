@@ -3,7 +3,6 @@ package scenario
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/sim/world"
@@ -106,19 +105,11 @@ func TestLeaderEvaluatesItsOwnVersion(t *testing.T) {
 	isLeading := func(server *world.Server) bool { return getStatus(server).Leading }
 	c.await("a new leader", func() bool { return slices.ContainsFunc(others, isLeading) })
 	c.restrict(c.reader, others...)
-	followers := slices.DeleteFunc(others, isLeading)
 	// The followers get the commit of v2 together with the leader's request for the value.
-	c.setLinks(followers, c.Servers, world.Buffering)
-	for _, follower := range followers {
-		follower.GetProcess().Pause()
-	}
+	c.setLinks(slices.DeleteFunc(others, isLeading), c.Servers, world.Buffering)
 	isAcknowledged := c.startSwap(c.reader, c.registers.NewValueID())
-	c.RunFor(400 * time.Millisecond)
+	c.RunFor(3 * roundTrips)
 	c.connect(c.B, c.C, c.D, c.E)
-	c.RunFor(0)
-	for _, follower := range followers {
-		follower.GetProcess().Resume()
-	}
 	c.await("the acknowledgement of v3", isAcknowledged)
 	c.verify()
 }

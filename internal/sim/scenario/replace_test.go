@@ -148,3 +148,27 @@ func TestEndOfJointConfigurationSurvivesItsLeader(t *testing.T) {
 	c.emptyDisks(c.A, c.B)
 	c.verify()
 }
+
+// The machine of F is rolled back to when it held nothing, which nobody detects. F takes a slot and
+// restarts, and its peers' records of its earlier states make it discard a current disk.
+func TestRestoredSpareKeepsItsLaterID(t *testing.T) {
+	c := newCluster(t)
+	moveTo := func(server *world.Server) {
+		c.startMove(server)
+		c.await("the new holder to serve", func() bool { return getStatus(server).Serving })
+		c.AwaitConvergence()
+	}
+	backup := c.F.TakeBackup()
+	moveTo(c.F)
+	for range 20 {
+		c.write()
+	}
+	moveTo(c.E)
+	c.F.Restore(backup, world.MachineWithoutStale)
+	c.F.Start()
+	moveTo(c.F)
+	c.F.Crash()
+	c.F.Start()
+	c.RunFor(roundTrips)
+	c.verify()
+}

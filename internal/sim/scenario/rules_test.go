@@ -64,7 +64,7 @@ var mutations = []mutation{
 		weaken("shard/replace.go", "received.Counted"),
 	}},
 	{"TestStaleDiskRetiresItsID", []patch{
-		insertAfter("shard/open.go", "retireDisk(reason string, knownCounter uint64) {", "if REMOVED { return }"),
+		insertAfter("shard/open.go", "retireDisk(reason string, knownCounter uint64) {", "if REMOVED { h.syncer.synced = h.state.Marker; return }"),
 	}},
 	{"TestPeersDetectRestoredMachine", []patch{suppress("shard/witness.go", "reply.Counter > w.own.Counter")}},
 
@@ -77,6 +77,7 @@ var mutations = []mutation{
 	}},
 	{"TestCorruptFullCopyDoesNotSpread", []patch{suppress("shard/catchup.go", "isCorruptFullCopy(write.key, record)")}},
 	{"TestEndOfJointConfigurationSurvivesItsLeader", []patch{insertAfter("shard/replace.go", "commitMembership(m *Membership) {", "if REMOVED { return }")}},
+	{"TestRestoredSpareKeepsItsLaterID", []patch{suppress("shard/open.go", "!slices.ContainsFunc(h.replicas, (*replica).hasRaftID)")}},
 	{"TestLateNoticeLeavesNoReplica", []patch{insertAfter("shard/replace.go", "isUnclaimed() bool {", "if REMOVED { return false }")}},
 }
 

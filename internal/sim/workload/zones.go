@@ -134,13 +134,9 @@ func (g *gateway) fail(operation *history.ZoneOperation, err error) {
 	}
 }
 
-func isMutation(operation *history.ZoneOperation) bool {
-	return operation.Kind == history.Update || operation.Kind == history.Replace
-}
-
 func (z *Zones) countOpenWrites() (count int) {
 	for _, operation := range z.operations {
-		if isMutation(operation) && !operation.IsComplete() {
+		if operation.IsMutation() && !operation.IsComplete() {
 			count++
 		}
 	}
@@ -286,9 +282,7 @@ func (z *Zones) Probe(f *world.FrontEnd) bool {
 func (z *Zones) Check() error {
 	var operations []history.ZoneOperation
 	for _, operation := range z.operations {
-		if operation.IsComplete() || isMutation(operation) {
-			operations = append(operations, *operation)
-		}
+		operations = append(operations, *operation)
 	}
 	return history.CheckZones(operations)
 }

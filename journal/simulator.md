@@ -1,0 +1,71 @@
+# The simulator
+
+## Problem
+
+The exhaustive search behind the design covered one key, without elections, old disks, the rebuild
+scan, the catalog or transactions. Those parts were only reasoned. A fault test on real processes
+tries a few interleavings a minute and cannot replay one.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How does blocking code run? | Goroutines under `testing/synctest`; coroutines | `iter.Pull`. The order of runnable goroutines is not seeded. A server's loop and its syncs are coroutines too, so that reads and crashes land in the middle of a flush. |
+| How is a rule removed? | A switch in production code; one overlay build for each rule; one overlay build for all | One build, in which an environment variable selects the mutation: about 5 s for all of them, and no switch in the product. |
+| How are several pages reached? | Large values only; a page size in `Tuning` | Both. `Tuning.PageBytes` of 1 gives one record a page at no cost; 1% of the key-value seeds use values of up to 48 KiB. |
+| How is durability checked? | Fork the cluster and lose each pair; decode the disks | Decode the synced image (`shard.InspectDisk`), about 30 times a seed for 5% of the time. The seeds and `TestWriteHole` also lose disks for real. |
+
+## Counterexamples
+
+Each of the first six is a scenario in `internal/sim/scenario`, with a mutation that brings the bug
+back. Seeds are not listed, because any change of the code changes what a seed does. None of the six
+returned a wrong answer. Three stop a shard for good with only 2 failures.
+
+1. **A new leader served no catch-up** (`TestNewLeaderServesCatchUp`; 12 of the first 200 seeds failed).
+   It waited until it had applied its term's first entry. With 2 members down, that commit needs the
+   member that needs the catch-up. The leader now serves its applied state at once. A page must then
+   not end above the applied index, where the leader's own unfinished catch-up may have left gaps.
+2. **A resent catch-up request fell below the striped index**
+   (`TestResentCatchUpRequestFollowsTheLog`; about 1 seed in 1,000). A late notice starts a catch-up,
+   the request is lost, and the log moves the member on. The leader ignores the old position for the
+   rest of the term, and the member never starts another catch-up. A resend now starts at the applied index.
+3. **The end of a joint configuration could be lost with its leader**
+   (`TestEndOfJointConfigurationSurvivesItsLeader`; found by `TestWriteHole` at one step of a move,
+   and by none of the first 3,000 seeds). Only the leader and the old holder apply the last step, and
+   the old holder retires its ID. The leader and one more member lose their disks. The others are
+   still joint and need 3 of the old votes, of which 2 are left. This is a gap in the design: Raft
+   assumes that a removed member keeps voting until the others know. Keeping the ID longer was
+   rejected, because the old holder cannot learn when enough members know. A membership now carries
+   the term of its entry, and a member without a leader commits its log up to any membership that
+   another server has applied, if its own entry there has that term.
+4. **A corrupt full copy spread** (`TestCorruptFullCopyDoesNotSpread`; about 1 seed in 1,500). The
+   leader reloaded a bad copy from disk and sent it without verifying it again, so one corrupt record
+   became two. The scrub cannot repair it first, because the lagging member holds the striped index
+   below it. The leader now fetches that version from the other members and repairs its own copy.
+5. **A restored spare discarded a current disk later** (`TestRestoredSpareKeepsItsLaterID`; about
+   1 seed in 3,000). A machine without Raft IDs asks no peer, so its rollback goes unnoticed. It takes
+   a slot, restarts, and a peer's record from before the rollback retires the new ID: a loss of
+   redundancy at an arbitrary later time. A disk that starts without IDs now draws a new incarnation.
+6. **A late notice left an empty replica forever** (`TestLateNoticeLeavesNoReplica`; about 1 seed in
+   700), which kept asking a server that had left the shard. It is now dropped after 20 unanswered requests.
+7. **The hedge delay could reach 250 ms** after a pause of the front end, above the promised p99. With
+   2 members down and a read timeout of 250 ms it never recovered. Its limit is now 64 ms.
+
+## Wrong guesses
+
+- *Loads are applied once.* An expired load is sent anew, so it may be applied twice before its
+  acknowledgement. The workload now loads only new keys, as an import does.
+- *An export is linearizable.* It pins its shards at different times, so it can hold a later
+  single-name update and miss an earlier one of another shard. It promises only the updates that
+  were acknowledged before the call, and whole transactions. The model checks exactly that.
+- *A learner's state is exact at its applied index.* Its rebuild skips keys that were written after
+  its base, and its snapshot may come from a leader that has not applied those writes yet. This is
+  harmless: the swap follows them in the log. The agreement check skips learners.
+- *Porcupine is cheap on 100 operations.* About 2% of the DNS histories took more than 2 million steps,
+  because up to 12 lookups overlap for seconds during an outage. Dropping each lookup that contains an
+  equal one, ending a write at its first observation, and trying first without the unobserved writes
+  took that from 9 of 2,123 seeds to 0 of 2,964. The three were not measured separately.
+- *Client histories are enough.* In 400 seeds they found 20 of 32 mutations, but none of the three
+  that concern epochs: a client has to read from the one stale quorum in the few milliseconds that it
+  exists. So the world now inspects every quorum of every epoch at each acknowledgement, and more
+  seeds move slots or use old catalogs.
