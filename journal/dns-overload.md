@@ -31,8 +31,13 @@ per answer would leave 79% of the goodput. So the socket buffer is small enough 
 for the kernel to drop most of the excess, and the age limit of 100 ms is the fallback for a slow
 worker. That limit applies only while requests are being lost, so a short stall drops nothing.
 
-Five servers on one core, offered 3 times their capacity for 3 s, then 45%: goodput was 88% to 119% of
-the closed-loop capacity in each second, and 91% of the drops were the kernel's.
+Five servers on one core, offered 3 times their capacity for 3 s, then 45%: in four runs the goodput of
+each second was 88% to 155% of the closed-loop capacity measured just before, except in one run with
+72% to 82%. That capacity itself varied from 79,000 to 113,000 a second with the machine's other
+work, so the figures cannot separate the two effects. About 90% of the drops were the kernel's. Losses
+ended within the first second after the overload. In the next second p99 was 5, 30, 74 and 78 ms. A
+fifth, longer run had 2.9 ms there and 35 to 46 ms two seconds later, which fits the release of
+memory that follows a burst, and not a queue that drains.
 
 ## Random subdomains
 

@@ -39,7 +39,6 @@ func TestCookieMatchesRFC9018(t *testing.T) {
 func TestRateLimiter(t *testing.T) {
 	limiter, class := newRateLimiter(RateLimit{ResponsesPerSecond: 10, Slip: 2}), responseClass{name: []byte("a")}
 	for _, clients := range [][2]string{{"192.0.2.1", "192.0.2.200"}, {"2001:db8::1", "2001:db8:0:ff::1"}} {
-		limiter.seed = newRateLimiter(limiter.config).seed
 		clear(limiter.getBuckets()[:])
 		var counts [3]int
 		for index := range 30 {

@@ -119,7 +119,7 @@ func (s *Server) serveUpdate(ctx context.Context, e *exchange, message []byte, c
 	s.counters.updates[rcode].Add(1)
 	s.counters.updateLatency.record(time.Duration(now.UnixNano() - e.receivedAt))
 	s.sendFromTask(e, s.buildFailure(message, e, outcome, now))
-	if logger := s.backend.Logger; logger.Enabled(ctx, slog.LevelInfo) {
+	if logger := s.backend.Logger; logger.Enabled(ctx, slog.LevelInfo) && (!isReplay || s.rejectionLogs.Allow()) {
 		attributes := append(describeExchange(e), slog.String("name", firstName), slog.String("result", dns.RcodeToString[rcode]))
 		if outcome.reason.Text != "" {
 			attributes = append(attributes, slog.String("reason", outcome.reason.Text))

@@ -213,9 +213,13 @@ func TestVersions(t *testing.T) {
 }
 
 func TestSiblingGlueIsOptional(t *testing.T) {
-	runBothWays(t, exampleZone, func(_ *testing.T, _ *frontendtest.Process, reader *frontEnd) {
-		for reader.resolve("child.example.", dns.TypeA).text == "NOERROR NS ns.host.example." {
-			reader.t.Log("the glue was late")
+	runBothWays(t, exampleZone, func(t *testing.T, _ *frontendtest.Process, reader *frontEnd) {
+		// A driver leaves the glue out whenever the test is descheduled for a few milliseconds.
+		const withGlue, attemptCount = "NOERROR NS ns.host.example. A 192.0.2.53", 100
+		for attempt := 1; reader.resolve("child.example.", dns.TypeA).text != withGlue; attempt++ {
+			if attempt == attemptCount {
+				t.Fatalf("no referral in %d was %q", attemptCount, withGlue)
+			}
 		}
 		glueKey := reader.GetKey("host.example.")
 		failing := reader.NewProcess()
@@ -229,6 +233,7 @@ func TestSiblingGlueIsOptional(t *testing.T) {
 		if actual := describeAnswer(resolver.Resolve(t.Context(), makeQuestion(t, "child.example.", dns.TypeA), 0)); actual.text != "NOERROR NS ns.host.example." {
 			t.Errorf("referral without a quorum for its glue = %+v", actual)
 		}
+		newDriverFrontEnd(t, failing).expect("child.example.", dns.TypeA, "NOERROR NS ns.host.example.")
 	})
 }
 
