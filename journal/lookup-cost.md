@@ -36,3 +36,5 @@ With 4 threads per server on the same 5 cores, the rate per CPU-second was 23% l
 At 1,000 lookups/s the median is 0.4 to 0.6 ms (Knot: 0.24). p99 was 0.66, 0.80 and 0.85 ms in three runs, and
 2.8 to 8.7 ms in eight others on the shared machine; the cause of those was not isolated. Such a lookup costs about
 400 us of CPU, nearly all in four process wake-ups.
+
+One run of 70 s at that rate had a p99 of 1.76 ms, and 0.6 to 12.5 ms per second. The slow seconds showed no extra server CPU time, and most showed time stolen by the host.
