@@ -62,7 +62,7 @@ func getPebbleOptions(options Options) *pebble.Options {
 		MemTableSize:       uint64(options.MemoryBytes),
 		CacheSize:          1 << 20,
 		// The only reads are rare scans, so more levels of L0 cost little and save rewriting.
-		L0CompactionThreshold: 8, L0StopWritesThreshold: 1000, MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold: 32, L0StopWritesThreshold: 1000, MemTableStopWritesThreshold: 4,
 		DisableTableStats: true,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
