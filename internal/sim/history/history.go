@@ -17,8 +17,8 @@ var ErrNotLinearizable = errors.New("history is not linearizable")
 // ErrUndecided means that the search for an order reached its limit.
 var ErrUndecided = errors.New("history is too concurrent to check")
 
-// maxStepCount limits the search to a few seconds. Unlike a timeout, it gives the same result in every run.
-const maxStepCount = 2_000_000
+// maxStepCount limits the search to about a minute. Unlike a timeout, it gives the same result in every run.
+const maxStepCount = 50_000_000
 
 // ValueID identifies one written value; 0 is the absence of a value.
 type ValueID uint64
