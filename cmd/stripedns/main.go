@@ -45,7 +45,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addGroup(root, "Try it:", newDemoCommand(), newDevCommand(), newBenchCommand())
 	addGroup(root, "Run a process:", newServerCommand(), newGatewayCommand(), newConfigCommand())
-	addGroup(root, "Manage data:", newZoneCommand(), newLocateCommand(), newKeyCommand(), newTokenCommand(), newBackupCommand(), newRestoreCommand())
+	addGroup(root, "Manage data:", newZoneCommand(), newRecordCommand(), newLocateCommand(), newKeyCommand(), newTokenCommand(), newBackupCommand(), newRestoreCommand())
 	addGroup(root, "Manage a cluster:", newInitCommand(), newStatusCommand(), newNodeCommand(), newShardCommand(), newCertCommand())
 	root.AddCommand(newVersionCommand())
 	markRunErrors(root)

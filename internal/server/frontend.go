@@ -3,12 +3,9 @@ package server
 import (
 	"context"
 	"fmt"
-	"net"
-	"net/http"
-	_ "net/http/pprof"
-	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/stripedns/stripedns/internal/api"
+	"github.com/stripedns/stripedns/internal/api/httpserver"
 	"github.com/stripedns/stripedns/internal/dnsserver"
 	"github.com/stripedns/stripedns/internal/frontend"
 	"github.com/stripedns/stripedns/internal/transfer"
@@ -23,8 +20,7 @@ const floodedShedShare = 0.25
 type frontEnd struct {
 	dns         *dnsserver.Server
 	coordinator *update.Coordinator
-	http        *http.Server
-	listener    net.Listener
+	http        *httpserver.Server
 }
 
 func (p *process) listenFrontEnd() (*frontEnd, error) {
@@ -44,19 +40,32 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	}
 	p.metrics.MustRegister(f.dns)
 	f.coordinator.RegisterMetrics(p.metrics)
-	mux := http.NewServeMux()
-	mux.Handle("/metrics", promhttp.HandlerFor(p.metrics, promhttp.HandlerOpts{}))
-	mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := f.dns.CheckReady(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		}
-	})
-	if p.config.Pprof {
-		mux.Handle("/debug/", http.DefaultServeMux)
+	api.ServeTraffic(session.Peer, f.dns.Snapshot)
+	f.http, err = p.listenHTTP(api.NewHandler(api.Backend{
+		Name: fmt.Sprintf("%s %d", p.config.Role, p.config.ID), Zones: zones, Coordinator: f.coordinator,
+		Fleet: api.NewFleet(session.Peer, session.Routes), CheckReady: f.dns.CheckReady, GetTraffic: f.dns.Snapshot,
+		Metrics: p.metrics, ServesProfiles: p.config.Pprof, Logger: p.logger,
+	}))
+	if err != nil {
+		return nil, err
 	}
-	f.http = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	f.listener, err = net.Listen("tcp", p.config.HTTP.String())
-	return f, err
+	p.metrics.MustRegister(f.http)
+	return f, nil
+}
+
+func (p *process) listenHTTP(handler *api.Handler) (*httpserver.Server, error) {
+	settings := httpserver.Config{
+		Address: p.config.HTTP, GetCertificate: p.credentials.GetCertificate, AllowPlaintext: p.config.TLS.AllowPlaintext,
+		Limits: httpserver.GetDefaultLimits(), Logger: p.logger,
+	}
+	if p.config.TLS.Certificate != "" {
+		files, err := httpserver.LoadCertificateFiles(p.config.TLS.Certificate, p.config.TLS.Key, p.logger)
+		if err != nil {
+			return nil, err
+		}
+		settings.GetCertificate = files.GetCertificate
+	}
+	return httpserver.Listen(settings, handler)
 }
 
 func (p *process) getDNSConfig() dnsserver.Config {
@@ -78,8 +87,11 @@ func (f *frontEnd) isFlooded() bool { return f.dns.Snapshot().ShedShare > floode
 
 func (f *frontEnd) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { _ = f.http.Serve(f.listener); return nil })
-	group.Go(func() error { defer f.http.Close(); return f.dns.Run(ctx) })
+	// The HTTP port stays open while the DNS port drains, so that /readyz reports the shutdown.
+	httpContext, stopHTTP := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopHTTP()
+	group.Go(func() error { return f.http.Run(httpContext) })
+	group.Go(func() error { defer stopHTTP(); return f.dns.Run(ctx) })
 	err := group.Wait()
 	f.coordinator.WaitForCleanups()
 	return err

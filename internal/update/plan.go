@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/miekg/dns"
 
@@ -57,7 +58,7 @@ func (e *execution) makePlan(ctx context.Context) (*plan, error) {
 }
 
 func (e *execution) route(state *meta.State) (*plan, error) {
-	update := e.request.Update
+	update := e.request.mergeConditions()
 	served := state.FindZone(meta.Name(update.Zone))
 	if served == nil {
 		return nil, fmt.Errorf("%s: %w", zone.FormatName(update.Zone), ErrZoneNotServed)
@@ -73,6 +74,12 @@ func (e *execution) route(state *meta.State) (*plan, error) {
 		return nil, fmt.Errorf("%w: %d, the limit is %d", ErrTooManyStripes, len(operations), MaxStripes)
 	}
 	routed := &plan{state: state, zone: served, operations: operations, keys: make([]model.Key, len(operations))}
+	// The shard compares only the index, which a replaced zone can repeat.
+	for _, condition := range e.request.Conditions {
+		if routed.makeVersion(condition.Name, model.Index(condition.Version.Index)) != condition.Version {
+			return nil, &VerdictError{Verdict: zone.Verdict{RCode: dns.RcodeNXRrset, Reason: zone.ReasonVersionDiffers}, Stripe: condition.Name}
+		}
+	}
 	for index, operation := range operations {
 		routed.keys[index] = state.MakeKey(served.ID, operation.Stripe)
 		// A flag that is only recorded is not enough, so one that the layout has is required too.
@@ -82,6 +89,21 @@ func (e *execution) route(state *meta.State) (*plan, error) {
 		routed.requirements.ChangesSOA = routed.requirements.ChangesSOA || operation.AltersSOA
 	}
 	return routed, nil
+}
+
+// mergeConditions returns the update with a prerequisite for each condition.
+func (r *Request) mergeConditions() *zone.Update {
+	if len(r.Conditions) == 0 {
+		return r.Update
+	}
+	merged := *r.Update
+	merged.Prerequisites = slices.Clone(merged.Prerequisites)
+	for _, condition := range r.Conditions {
+		merged.Prerequisites = append(merged.Prerequisites, zone.Prerequisite{
+			Kind: zone.VersionEquals, Record: zone.Record{Name: condition.Name}, Version: model.Index(condition.Version.Index),
+		})
+	}
+	return &merged
 }
 
 // authorize checks the changes against the scope. Prerequisites may name anything in the zone,
@@ -166,7 +188,7 @@ func (p *plan) findFailure(results []model.WriteResult) error {
 
 // newSuccess builds the result from the version of each operation's stripe.
 func (p *plan) newSuccess(update *zone.Update, versions []model.Index) Result {
-	result := Result{Versions: make([]StripeVersion, len(versions))}
+	result := Result{Versions: make([]StripeVersion, len(versions)), routed: p}
 	for index, operation := range p.operations {
 		result.Versions[index] = StripeVersion{Stripe: operation.Stripe, Version: p.makeVersion(operation.Stripe, versions[index])}
 		if len(update.Changes) > 0 && string(p.zone.Layout.Route(update.Changes[0].Name).Stripe) == string(operation.Stripe) {
@@ -177,11 +199,16 @@ func (p *plan) newSuccess(update *zone.Update, versions []model.Index) Result {
 }
 
 func (p *plan) makeVersion(name []byte, index model.Index) dnswire.Version {
+	return MakeVersion(p.state, p.zone, name, index)
+}
+
+// MakeVersion returns the version that clients see for a name of served, whose stripe was written at index.
+func MakeVersion(state *meta.State, served *meta.Zone, name []byte, index model.Index) dnswire.Version {
 	if index == 0 {
 		return dnswire.Version{}
 	}
-	version := dnswire.Version{Catalog: uint64(p.zone.Version), Index: uint64(index)}
-	if route := p.state.Route(name); route.Zone == p.zone {
+	version := dnswire.Version{Catalog: uint64(served.Version), Index: uint64(index)}
+	if route := state.Route(name); route.Zone == served {
 		version.Catalog = uint64(route.Version)
 	}
 	return version

@@ -1,12 +1,15 @@
 package update
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/dnswire"
 	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/zone"
 )
 
@@ -27,9 +30,17 @@ type Request struct {
 	Update *zone.Update
 	// Credential is what the client proved possession of, as found in a meta.State.
 	Credential *meta.Credential
+	// Conditions are further prerequisites. One that fails gives zone.ReasonVersionDiffers.
+	Conditions []Condition
 	// NeedsStableVersions makes a multi-stripe update resolve its intents before it returns, at the
 	// cost of one round, so that Result.Versions can be the condition of the next update.
 	NeedsStableVersions bool
+}
+
+// Condition requires that a name has a version; the zero version requires that its stripe does not exist.
+type Condition struct {
+	Name    []byte
+	Version dnswire.Version
 }
 
 // Result is the outcome of an update.
@@ -46,6 +57,15 @@ type Result struct {
 	Version dnswire.Version
 	// Versions lists every stripe that the update names, after a success.
 	Versions []StripeVersion
+
+	routed *plan
+}
+
+// GetVersion returns the version of a name of the update, after a success.
+func (r *Result) GetVersion(name []byte) dnswire.Version {
+	stripe := r.routed.zone.Layout.Route(name).Stripe
+	index := slices.IndexFunc(r.Versions, func(version StripeVersion) bool { return bytes.Equal(version.Stripe, stripe) })
+	return r.routed.makeVersion(name, model.Index(r.Versions[index].Version.Index))
 }
 
 // StripeVersion is the version of a stripe; zero if it does not exist. A lookup that starts later

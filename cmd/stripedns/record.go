@@ -1,0 +1,170 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/miekg/dns"
+	"github.com/spf13/cobra"
+
+	"github.com/stripedns/stripedns/internal/admin"
+	"github.com/stripedns/stripedns/internal/api/rrset"
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/update"
+	"github.com/stripedns/stripedns/internal/zonefile"
+)
+
+func newRecordCommand() *cobra.Command {
+	return newParentCommand("record", "Read and change the records of one name", newRecordGetCommand(), newRecordSetCommand(), newRecordDeleteCommand())
+}
+
+// recordOptions holds the flags of the record commands.
+type recordOptions struct {
+	zone, ifVersion  string
+	ifAbsent, isJSON bool
+}
+
+// recordOutput is the JSON output. A change prints no RRsets.
+type recordOutput struct {
+	Zone    string        `json:"zone"`
+	Version string        `json:"version"`
+	RRsets  []rrset.RRset `json:"rrsets,omitzero"`
+}
+
+func (o *recordOptions) register(command *cobra.Command) {
+	command.Flags().StringVar(&o.zone, "zone", "", "the zone's `NAME` (default the closest served zone; for DS, the closest above the name)")
+	addJSONFlag(command, &o.isJSON)
+}
+
+func newRecordGetCommand() *cobra.Command {
+	var options recordOptions
+	command := &cobra.Command{
+		Use: "get NAME [TYPE]", Short: "Print the stored records of a name, and its version", Args: cobra.RangeArgs(1, 2),
+		Example: "  stripedns record get www.example A",
+	}
+	options.register(command)
+	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		target, err := options.findTarget(ctx, session, arguments[0], append(arguments, "ANY")[1])
+		if err != nil {
+			return err
+		}
+		stripe, err := rrset.Reader{Store: session, Catalog: session.Catalog}.ReadStripe(ctx, target.apex, target.name)
+		if err != nil {
+			return err
+		}
+		records := stripe.Select(target.name, target.recordType)
+		if options.isJSON {
+			return printJSON(recordOutput{target.apex.String(), stripe.Version.String(), slices.AppendSeq([]rrset.RRset{}, rrset.Group(records))})
+		}
+		var text []byte
+		for index := range records {
+			text = zonefile.AppendRecord(text, &records[index])
+		}
+		fmt.Printf("; zone %s version %s\n%s", target.apex, stripe.Version, text)
+		return nil
+	})
+}
+
+func newRecordSetCommand() *cobra.Command {
+	var options recordOptions
+	command := &cobra.Command{
+		Use: "set NAME TYPE DATA...", Short: "Replace an RRset; each DATA is one record in master file syntax", Args: cobra.MinimumNArgs(3),
+		Example: `  stripedns record set www.example A 192.0.2.1 192.0.2.2 --ttl 60
+  stripedns record set example MX '10 mail.example.' --if-absent
+  stripedns record set www.example TXT '"two words"' --if-version 3.17`,
+	}
+	ttl := command.Flags().Uint32("ttl", 3600, "time to live in `SECONDS`")
+	command.Flags().BoolVar(&options.ifAbsent, "if-absent", false, "fail if the RRset exists")
+	return options.withEdit(command, func([]string) rrset.Edit { return rrset.Edit{ChangeType: rrset.Replace, TTL: ttl} })
+}
+
+func newRecordDeleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "delete NAME TYPE [DATA...]", Short: "Delete the given records, or else the RRset; type ANY deletes every record of the name", Args: cobra.MinimumNArgs(2),
+		Example: "  stripedns record delete www.example A 192.0.2.2\n  stripedns record delete www.example ANY --if-version 3.17",
+	}
+	return new(recordOptions).withEdit(command, func(contents []string) rrset.Edit {
+		if len(contents) > 0 {
+			return rrset.Edit{ChangeType: rrset.Prune}
+		}
+		return rrset.Edit{ChangeType: rrset.Delete}
+	})
+}
+
+// withEdit makes command complete the result of newEdit from NAME TYPE DATA... and the flags, and apply it.
+func (o *recordOptions) withEdit(command *cobra.Command, newEdit func(contents []string) rrset.Edit) *cobra.Command {
+	o.register(command)
+	command.Flags().StringVar(&o.ifVersion, "if-version", "", "fail unless the name has this `VERSION`, as record get prints it")
+	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		target, err := o.findTarget(ctx, session, arguments[0], arguments[1])
+		if err != nil {
+			return err
+		}
+		edit := newEdit(arguments[2:])
+		edit.Name, edit.Type, edit.IfAbsent = target.name.String(), arguments[1], o.ifAbsent
+		for _, content := range arguments[2:] {
+			edit.Records = append(edit.Records, rrset.Record{Content: content})
+		}
+		if command.Flags().Changed("if-version") {
+			edit.IfVersion = &o.ifVersion
+		}
+		version, err := applyEdit(ctx, session, target.apex, edit)
+		if err == nil && o.isJSON {
+			return printJSON(recordOutput{Zone: target.apex.String(), Version: version})
+		}
+		return printOnSuccess(err, "%s has version %s", target.name, version)
+	})
+}
+
+func applyEdit(ctx context.Context, session *admin.Session, apex meta.Name, edit rrset.Edit) (version string, err error) {
+	request, err := rrset.BuildRequest(apex, []rrset.Edit{edit})
+	if err != nil {
+		return "", err
+	}
+	if request.Credential = session.Catalog.GetState().FindAPIToken(session.File.APIToken); request.Credential == nil {
+		return "", fmt.Errorf("the api_token of %s is unknown or revoked", session.Path)
+	}
+	coordinator := update.NewCoordinator(session, session.Catalog, update.Options{})
+	defer coordinator.WaitForCleanups()
+	result := coordinator.Apply(ctx, request)
+	if result.RCode == dns.RcodeServerFailure && !errors.Is(result.Err, model.ErrUnknownOutcome) {
+		return "", fmt.Errorf("%w: %w", model.ErrUnknownOutcome, result.Err)
+	}
+	return result.Version.String(), result.Err
+}
+
+type recordTarget struct {
+	apex, name meta.Name
+	recordType uint16
+}
+
+func (o *recordOptions) findTarget(ctx context.Context, session *admin.Session, nameText, typeText string) (target recordTarget, err error) {
+	if target.name, err = meta.ParseName(nameText); err != nil {
+		return target, err
+	}
+	if target.recordType, err = rrset.ParseType(typeText); err != nil {
+		return target, err
+	}
+	state, err := session.Catalog.Refresh(ctx)
+	if err != nil {
+		return target, err
+	}
+	if o.zone != "" {
+		if target.apex, err = meta.ParseName(o.zone); err == nil && !target.name.IsWithin(target.apex) {
+			err = fmt.Errorf("name %s is out of zone %s", target.name, target.apex)
+		}
+		return target, err
+	}
+	served := state.Route([]byte(target.name)).Zone
+	if parent := state.RouteToParent([]byte(target.name)).Zone; parent != nil && target.recordType == dns.TypeDS {
+		served = parent
+	}
+	if served == nil {
+		return target, fmt.Errorf("zone that contains %s %w", target.name, meta.ErrNotFound)
+	}
+	target.apex = served.Name
+	return target, nil
+}

@@ -1,0 +1,72 @@
+// Shows the traffic of all servers, with its history since the page was opened.
+import { createElement, formatCount, formatLatency, formatShare, getElement } from "./format.js";
+
+const historyLength = 60;
+const svgNamespace = "http://www.w3.org/2000/svg";
+
+const sum = (traffic, getValue) => traffic.reduce((total, each) => total + getValue(each), 0);
+const findMaximum = (traffic, field) => Math.max(0, ...traffic.map((each) => each[field]));
+
+function findMedian(traffic, field) {
+  const values = traffic.map((each) => each[field]).filter((value) => value > 0).sort((a, b) => a - b);
+  return values[Math.floor(values.length / 2)] ?? 0;
+}
+
+function getFailedShare(traffic) {
+  const failedRate = sum(traffic, (each) => each.failed_share * each.lookups_per_second);
+  return failedRate / Math.max(sum(traffic, (each) => each.lookups_per_second), 1);
+}
+
+const figures = [
+  {
+    id: "lookup-rate", title: "Lookups per second", format: formatCount,
+    getValue: (traffic) => sum(traffic, (each) => each.lookups_per_second),
+    getNote: (traffic) => `${formatCount(traffic.filter((each) => each.lookups_per_second > 0).length)} of ${formatCount(traffic.length)} front ends have traffic`,
+  },
+  {
+    id: "lookup-latency", title: "Lookup p99, median server", format: formatLatency,
+    getValue: (traffic) => findMedian(traffic, "lookup_p99_ns"),
+    getNote: (traffic) => `p50 ${formatLatency(findMedian(traffic, "lookup_p50_ns"))} · slowest p99 ${formatLatency(findMaximum(traffic, "lookup_p99_ns"))}`,
+  },
+  {
+    id: "failed-share", title: "Failed lookups", format: formatShare, getValue: getFailedShare,
+    getNote: (traffic) => `most shed by one server: ${formatShare(findMaximum(traffic, "shed_share"))}`,
+  },
+  {
+    id: "update-rate", title: "RFC 2136 updates per second", format: formatCount,
+    getValue: (traffic) => sum(traffic, (each) => each.updates_per_second),
+    getNote: (traffic) => `p99 ${formatLatency(findMedian(traffic, "update_p99_ns"))} on the median server`,
+  },
+].map(createFigure);
+
+function createFigure(figure) {
+  const [svg, area, line] = ["svg", "polygon", "polyline"].map((tag) => document.createElementNS(svgNamespace, tag));
+  svg.setAttribute("viewBox", "0 0 100 100");
+  svg.setAttribute("preserveAspectRatio", "none");
+  svg.setAttribute("aria-hidden", "true");
+  svg.append(area, line);
+  const value = createElement("strong", "", "–");
+  const note = createElement("p", "muted");
+  value.id = figure.id;
+  getElement("figures").append(createElement("div", "panel figure", createElement("h2", "", figure.title), value, note, svg));
+  return { ...figure, value, note, area, line, history: [] };
+}
+
+function drawHistory({ history, area, line }) {
+  const maximum = Math.max(...history) * 1.15 || 1;
+  const points = history.map((value, index) => `${(100 * index) / Math.max(history.length - 1, 1)},${97 - (97 * value) / maximum}`).join(" ");
+  line.setAttribute("points", points);
+  area.setAttribute("points", `0,100 ${points} ${history.length > 1 ? 100 : 0},100`);
+}
+
+export function renderFigures(status) {
+  const traffic = status.servers.filter((server) => server.state !== "unreachable").map((server) => server.traffic);
+  if (status.process.startsWith("gateway")) traffic.push(status.traffic);
+  for (const figure of figures) {
+    const value = figure.getValue(traffic);
+    figure.history = [...figure.history, value].slice(-historyLength);
+    figure.value.textContent = figure.format(value);
+    figure.note.textContent = figure.getNote(traffic);
+    drawHistory(figure);
+  }
+}

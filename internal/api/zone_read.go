@@ -1,0 +1,298 @@
+package api
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/api/rrset"
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/zone"
+	"github.com/stripedns/stripedns/internal/zonefile"
+)
+
+// soaFieldsSize covers the serial and the four timers that end the data of an SOA record.
+const soaFieldsSize = 20
+
+// zoneDescription is a PowerDNS zone without its RRsets. The settings that stripedns lacks have the
+// values of an unsigned native zone.
+type zoneDescription struct {
+	ID             string    `json:"id"`
+	Name           string    `json:"name"`
+	Type           string    `json:"type"`
+	URL            string    `json:"url"`
+	Kind           string    `json:"kind"`
+	Serial         uint32    `json:"serial"`
+	EditedSerial   uint32    `json:"edited_serial"`
+	NotifiedSerial uint32    `json:"notified_serial"`
+	Masters        [0]string `json:"masters"`
+	DNSSEC         bool      `json:"dnssec"`
+	Account        string    `json:"account"`
+	// Version is that of rrset_name, if the request has that parameter.
+	Version string `json:"version,omitempty"`
+}
+
+// recordSource passes records to visit, with the records of each name in one call. visit may reorder them.
+type recordSource func(visit func([]zone.Record) error) error
+
+func describeZone(apex meta.Name, serial uint32) zoneDescription {
+	id := formatZoneID(apex)
+	return zoneDescription{ID: id, Name: apex.String(), Type: "Zone", URL: zonesPath + "/" + id, Kind: "Native", Serial: serial, EditedSerial: serial}
+}
+
+// readStripe also confirms the token, since the read shows every published revocation.
+func (h *Handler) readStripe(e *exchange, apex, name meta.Name) (*rrset.Stripe, error) {
+	ctx, cancel := e.startRead()
+	defer cancel()
+	stripe, err := h.reader.ReadStripe(ctx, apex, name)
+	if err == nil && !stripe.State.IsCredentialCurrent(e.credential) {
+		return nil, errUnknownToken
+	}
+	return stripe, err
+}
+
+// readDescription reads the apex only if the catalog does not cache the SOA record.
+func (h *Handler) readDescription(e *exchange, served *meta.Zone) (zoneDescription, error) {
+	if served.SOA != nil {
+		return describeZone(served.Name, served.SOA.GetSerial(time.Now().Unix())), nil
+	}
+	stripe, err := h.readStripe(e, served.Name, served.Name)
+	if err != nil {
+		return zoneDescription{}, err
+	}
+	records := stripe.Select(served.Name, dns.TypeSOA)
+	if len(records) == 0 {
+		return zoneDescription{}, fmt.Errorf("zone %s has no SOA record: %w", served.Name, zone.ErrCorruptStripe)
+	}
+	data := records[0].Data
+	return describeZone(served.Name, binary.BigEndian.Uint32(data[len(data)-soaFieldsSize:])), nil
+}
+
+// readZone returns the current catalog entry of a zone, and its description.
+func (h *Handler) readZone(e *exchange, apex meta.Name) (*meta.Zone, zoneDescription, error) {
+	stripe, err := h.readStripe(e, apex, apex)
+	if err != nil {
+		return nil, zoneDescription{}, err
+	}
+	description, err := h.readDescription(e, stripe.Zone)
+	return stripe.Zone, description, err
+}
+
+func (h *Handler) listZones(e *exchange) error {
+	state, err := h.refreshState(e)
+	if err != nil {
+		return err
+	}
+	var zones []*meta.Zone
+	if text := e.request.URL.Query().Get("zone"); text == "" {
+		zones = state.ListZones()
+	} else if apex, err := meta.ParseName(text); err != nil {
+		return err
+	} else if served := state.FindZone(apex); served != nil {
+		zones = append(zones, served)
+	}
+	body := newStream(e, http.StatusOK, jsonType)
+	body.writeText("[")
+	for _, served := range zones {
+		if !isZoneVisible(&e.credential.Scope, served.Name) {
+			continue
+		}
+		description, err := h.readDescription(e, served)
+		if err == nil {
+			err = body.writeElement(description)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return body.finish("]\n")
+}
+
+func (h *Handler) getZone(e *exchange) error {
+	apex, err := e.getApex()
+	if err != nil {
+		return err
+	}
+	hasRRsets, err := e.parseBoolParameter("rrsets", true)
+	if err != nil {
+		return err
+	}
+	if query := e.request.URL.Query(); hasRRsets && (query.Has("rrset_name") || query.Has("rrset_type")) {
+		return h.getName(e, apex)
+	}
+	served, description, err := h.readZone(e, apex)
+	if err != nil {
+		return err
+	}
+	if !hasRRsets {
+		return e.writeJSON(http.StatusOK, description)
+	}
+	return writeZone(e, http.StatusOK, description, h.selectSource(e, served))
+}
+
+// getName answers a request with rrset_name from one stripe.
+func (h *Handler) getName(e *exchange, apex meta.Name) error {
+	name, recordType, err := parseFilter(e, apex)
+	if err != nil {
+		return rejectInput(err)
+	}
+	if scope := &e.credential.Scope; !scope.AllowsName(apex, name) || recordType != dns.TypeANY && !scope.AllowsRRset(apex, name, recordType) {
+		return e.forbid(fmt.Sprintf("read %s %s", name, dns.Type(recordType)))
+	}
+	stripe, err := h.readStripe(e, apex, name)
+	if err != nil {
+		return err
+	}
+	description, err := h.readDescription(e, stripe.Zone)
+	if err != nil {
+		return err
+	}
+	description.Version = stripe.Version.String()
+	return writeZone(e, http.StatusOK, description, func(visit func([]zone.Record) error) error {
+		return visit(e.filterRecords(apex, stripe.Select(name, recordType)))
+	})
+}
+
+func parseFilter(e *exchange, apex meta.Name) (name meta.Name, recordType uint16, err error) {
+	query := e.request.URL.Query()
+	if name, err = meta.ParseName(query.Get("rrset_name")); err != nil {
+		return "", 0, fmt.Errorf("parameter rrset_name: %w", err)
+	}
+	if !name.IsWithin(apex) {
+		return "", 0, fmt.Errorf("rrset_name %s is out of zone %s", name, apex)
+	}
+	if query.Get("rrset_type") == "" {
+		return name, dns.TypeANY, nil
+	}
+	recordType, err = rrset.ParseType(query.Get("rrset_type"))
+	return name, recordType, err
+}
+
+// filterRecords removes, in place, the records outside the token's scope.
+func (e *exchange) filterRecords(apex meta.Name, records []zone.Record) []zone.Record {
+	scope := &e.credential.Scope
+	if scope.AllowsWholeZone(apex) {
+		return records
+	}
+	return slices.DeleteFunc(records, func(record zone.Record) bool { return !scope.AllowsRRset(apex, meta.Name(record.Name), record.Type) })
+}
+
+// selectSource returns every record of the zone that the token may read. If its subtrees each lie within
+// one stripe, it reads only those: ACME clients get the whole zone to see their one TXT RRset.
+func (h *Handler) selectSource(e *exchange, served *meta.Zone) recordSource {
+	apex, scope := served.Name, &e.credential.Scope
+	subtrees := listSubtrees(scope, apex)
+	if scope.AllowsName(apex, apex) || slices.ContainsFunc(subtrees, served.IsAnchor) {
+		return func(visit func([]zone.Record) error) error {
+			return h.runZoneOperation(e, func() error {
+				return h.backend.Zones.ExportRecords(e.request.Context(), []byte(apex), func(records []zone.Record) error {
+					return visit(e.filterRecords(apex, records))
+				})
+			})
+		}
+	}
+	var stripeNames []meta.Name
+	for _, subtree := range subtrees {
+		stripeNames = append(stripeNames, meta.Name(served.Layout.Route([]byte(subtree)).Stripe))
+	}
+	slices.Sort(stripeNames)
+	return func(visit func([]zone.Record) error) error {
+		for _, name := range slices.Compact(stripeNames) {
+			stripe, err := h.readStripe(e, apex, name)
+			if err != nil {
+				return err
+			}
+			if stripe.Zone.ID != served.ID {
+				return fmt.Errorf("zone %s was replaced during the read: %w", apex, meta.ErrConflict)
+			}
+			if err := visit(e.filterRecords(apex, stripe.Records)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// runZoneOperation waits up to clusterTimeout until fewer than maxZoneOperations run.
+func (h *Handler) runZoneOperation(e *exchange, run func() error) error {
+	ctx, cancel := e.startRead()
+	defer cancel()
+	if h.zoneOperations.Acquire(ctx, 1) != nil {
+		e.Header().Set("Retry-After", "5")
+		return newError(http.StatusTooManyRequests, "%d imports or exports are in progress, which is the limit", maxZoneOperations)
+	}
+	defer h.zoneOperations.Release(1)
+	return run()
+}
+
+func writeZone(e *exchange, statusCode int, description zoneDescription, source recordSource) error {
+	body := newStream(e, statusCode, jsonType)
+	body.writeText(strings.TrimSuffix(encodeJSON(description), "}") + `,"rrsets":[`)
+	err := source(func(records []zone.Record) error {
+		for set := range rrset.Group(records) {
+			if err := body.writeElement(set); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return body.finish("]}\n")
+}
+
+// exportZone writes a master file. Like PowerDNS, it wraps the text in an object if the client accepts JSON.
+func (h *Handler) exportZone(e *exchange) error {
+	apex, err := e.getApex()
+	if err != nil {
+		return err
+	}
+	stripe, err := h.readStripe(e, apex, apex)
+	if err != nil {
+		return err
+	}
+	contentType, prefix, suffix := "text/plain; charset=us-ascii", "", ""
+	isJSON := strings.Contains(e.request.Header.Get("Accept"), jsonType)
+	if isJSON {
+		contentType, prefix, suffix = jsonType, `{"zone":"`, "\"}\n"
+	}
+	body := newStream(e, http.StatusOK, contentType)
+	body.writeText(prefix)
+	var text []byte
+	err = h.selectSource(e, stripe.Zone)(func(records []zone.Record) error {
+		text = text[:0]
+		for index := range records {
+			text = zonefile.AppendRecord(text, &records[index])
+		}
+		if isJSON {
+			quoted := encodeJSON(string(text))
+			text = append(text[:0], quoted[1:len(quoted)-1]...)
+		}
+		_, err := body.Write(text)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return body.finish(suffix)
+}
+
+// confirmZone answers the calls that clients make after a change, and that have no work here.
+func (h *Handler) confirmZone(result string) func(*exchange) error {
+	return func(e *exchange) error {
+		apex, err := e.getApex()
+		if err == nil {
+			_, err = h.readStripe(e, apex, apex)
+		}
+		if err != nil {
+			return err
+		}
+		return e.writeJSON(http.StatusOK, resultResponse{result})
+	}
+}

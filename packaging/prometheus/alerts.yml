@@ -1,0 +1,108 @@
+# Alert rules for a stripedns cluster that is scraped as the job "stripedns". docs/monitoring.md
+# describes each alert. With several clusters in one Prometheus, add their label to each aggregation.
+groups:
+  - name: stripedns-availability
+    rules:
+      - alert: StripednsProcessDown
+        expr: up{job="stripedns"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: StripednsGroupsAtRisk
+        expr: sum(stripedns_shard_groups_at_risk) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards have a member that is down or behind."
+      - alert: StripednsQuorumFailures
+        expr: sum(rate(stripedns_quorum_failures_total[1m])) / sum(rate(stripedns_quorum_lookups_total[1m])) > 0.001
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of reads reach fewer than 3 members."
+      - alert: StripednsRebuildBacklog
+        expr: stripedns_rebuild_backlog_shards > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} still has {{ $value }} shards to rebuild."
+      - alert: StripednsCorruptRecords
+        expr: increase(stripedns_repaired_records_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} repaired corrupt records: check its disk and memory."
+      - alert: StripednsCertificateExpiring
+        expr: stripedns_peer_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+
+  - name: stripedns-lookups
+    rules:
+      - alert: StripednsLookupFailures
+        expr: sum(rate(stripedns_dns_responses_total{rcode="SERVFAIL"}[1m])) / sum(rate(stripedns_dns_responses_total[1m])) > 0.001
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of responses are SERVFAIL."
+      - alert: StripednsRefusedQueries
+        expr: sum(rate(stripedns_dns_responses_total{rcode="REFUSED"}[5m])) / sum(rate(stripedns_dns_responses_total[5m])) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of responses are REFUSED: a zone may be missing."
+      - alert: StripednsLookupLatencyHigh
+        expr: histogram_quantile(0.99, sum by (le) (rate(stripedns_dns_lookup_duration_seconds_bucket[1m]))) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of lookups is {{ $value | humanizeDuration }}."
+      - alert: StripednsLookupLatencyCritical
+        expr: histogram_quantile(0.99, sum by (le) (rate(stripedns_dns_lookup_duration_seconds_bucket[1m]))) > 0.2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The p99 of lookups is {{ $value | humanizeDuration }}."
+      # A healthy cluster decodes from parity too, because it spreads reads over all 5 members.
+      - alert: StripednsServingFromParity
+        expr: sum(rate(stripedns_parity_decodes_total[1m])) > 0 and sum(stripedns_shard_groups_at_risk) > 0
+        for: 5m
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $value | humanize }} values a second are decoded from parity while members are missing."
+      - alert: StripednsHedgesHigh
+        expr: sum(rate(stripedns_hedges_total[1m])) / sum(rate(stripedns_quorum_lookups_total[1m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Reads need {{ $value | humanize }} hedges each: members are slow or lose packets."
+      - alert: StripednsSheddingQueries
+        expr: >-
+          rate(stripedns_dns_shed_total[1m])
+          + sum without (reason) (rate(stripedns_dns_dropped_total{reason=~"expired|flood|receive_buffer"}[1m])) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sheds {{ $value | humanize }} queries a second."
+      - alert: StripednsSheddingReads
+        expr: rate(stripedns_member_shed_datagrams_total[1m]) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sheds {{ $value | humanize }} datagrams of fragment reads a second."
+
+  - name: stripedns-updates
+    rules:
+      - alert: StripednsUpdateFailures
+        expr: sum(rate(stripedns_dns_updates_total{rcode="SERVFAIL"}[5m])) / sum(rate(stripedns_dns_updates_total[5m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of RFC 2136 updates get SERVFAIL."
+      - alert: StripednsAPIFailures
+        expr: sum(rate(stripedns_http_responses_total{code="503"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} API requests a second get status 503."
