@@ -65,6 +65,11 @@ func (c *Coordinator) Apply(ctx context.Context, request Request) Result {
 	if cleanup == nil {
 		return result
 	}
+	// The cleanup raises the versions that the client reads for its next attempt.
+	if _, isRejected := errors.AsType[*VerdictError](result.Err); isRejected && len(request.Conditions) > 0 {
+		c.runCleanup(cleanup)
+		return result
+	}
 	select {
 	case c.cleanupSlots <- struct{}{}:
 		c.cleanups.Go(func() {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/miekg/dns"
 
@@ -77,7 +76,7 @@ func (e *execution) route(state *meta.State) (*plan, error) {
 	// The shard compares only the index, which a replaced zone can repeat.
 	for _, condition := range e.request.Conditions {
 		if routed.makeVersion(condition.Name, model.Index(condition.Version.Index)) != condition.Version {
-			return nil, &VerdictError{Verdict: zone.Verdict{RCode: dns.RcodeNXRrset, Reason: zone.ReasonVersionDiffers}, Stripe: condition.Name}
+			return nil, condition.newFailure()
 		}
 	}
 	for index, operation := range operations {
@@ -89,21 +88,6 @@ func (e *execution) route(state *meta.State) (*plan, error) {
 		routed.requirements.ChangesSOA = routed.requirements.ChangesSOA || operation.AltersSOA
 	}
 	return routed, nil
-}
-
-// mergeConditions returns the update with a prerequisite for each condition.
-func (r *Request) mergeConditions() *zone.Update {
-	if len(r.Conditions) == 0 {
-		return r.Update
-	}
-	merged := *r.Update
-	merged.Prerequisites = slices.Clone(merged.Prerequisites)
-	for _, condition := range r.Conditions {
-		merged.Prerequisites = append(merged.Prerequisites, zone.Prerequisite{
-			Kind: zone.VersionEquals, Record: zone.Record{Name: condition.Name}, Version: model.Index(condition.Version.Index),
-		})
-	}
-	return &merged
 }
 
 // authorize checks the changes against the scope. Prerequisites may name anything in the zone,

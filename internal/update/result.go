@@ -37,12 +37,6 @@ type Request struct {
 	NeedsStableVersions bool
 }
 
-// Condition requires that a name has a version; the zero version requires that its stripe does not exist.
-type Condition struct {
-	Name    []byte
-	Version dnswire.Version
-}
-
 // Result is the outcome of an update.
 type Result struct {
 	// RCode is NOERROR if the update is applied, and SERVFAIL if it is applied wholly or not at all.

@@ -12,6 +12,9 @@ import (
 // applyTransaction changes several stripes atomically in three sequential rounds: the pending status
 // record, every intent, and the decision. It returns errRestart if another writer aborted it.
 func (e *execution) applyTransaction(ctx context.Context, routed *plan) ([]model.Index, error) {
+	if err := e.findStaleCondition(ctx, routed); err != nil {
+		return nil, err
+	}
 	e.counters.transactions.Add(1)
 	record, err := e.createStatus(ctx, routed)
 	if err != nil {
