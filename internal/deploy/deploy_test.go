@@ -6,11 +6,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/placement"
 )
 
@@ -80,6 +82,27 @@ format = "json"
 	}
 }
 
+func TestGroupsPerServerSetsGroupCount(t *testing.T) {
+	servers := formatServers(slices.Repeat([]string{"a", "b", "c", "d", "e"}, 10)...)
+	for setting, expected := range map[string]int{"": 20, "groups_per_server = 1\n": 10, "groups_per_server = 10\n": 100} {
+		directory := t.TempDir()
+		if _, err := provisionText(t.Context(), t, setting+servers, directory); err != nil {
+			t.Fatal(err)
+		}
+		state, err := meta.ReadStateFile(filepath.Join(directory, "node1/state/genesis"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		distinct := map[[model.GroupSize]model.ServerID]bool{}
+		for _, group := range state.Groups {
+			distinct[group.Servers] = true
+		}
+		if len(distinct) != expected {
+			t.Errorf("%q gives %d distinct groups, expected %d", setting, len(distinct), expected)
+		}
+	}
+}
+
 func TestBadInventoryWritesNothing(t *testing.T) {
 	for text, expected := range map[string]string{
 		formatServers("a", "b", "c", "d", "a"):                  "name 4 failure domains",
@@ -91,6 +114,7 @@ func TestBadInventoryWritesNothing(t *testing.T) {
 		fiveServers + "[config]\nid = 3":                        "takes no id",
 		fiveServers + "[config]\ndata_dir = \"../shared\"":      "outside the directory of the process",
 		fiveServers + "[config.tls]\nallow_plaintext = true":    "needs a loopback http address",
+		"groups_per_server = 11\n" + fiveServers:                "groups_per_server is 11",
 		"planned_servers = 4\n" + fiveServers:                   "planned_servers is 4",
 		strings.Replace(fiveServers, "192.0.2.2", "ns2.net", 1): "line 6: server.address",
 	} {

@@ -29,6 +29,10 @@ type Inventory struct {
 	// PlannedServers is the size that the fleet will grow to. It fixes the number of shards.
 	// The default is the number of Servers.
 	PlannedServers int `toml:"planned_servers"`
+	// GroupsPerServer sets placement.Options.GroupsPerServer; 0 selects its default. More groups
+	// spread a failed server's load wider, but random failures take a quorum more often. Raise it
+	// only if a server's partners lack the capacity for that load; see journal/placement.md.
+	GroupsPerServer int `toml:"groups_per_server"`
 	// Servers receive the IDs 1, 2, ... in this order. So do Gateways.
 	Servers  []Member `toml:"server"`
 	Gateways []Member `toml:"gateway"`
@@ -66,6 +70,9 @@ func (i *Inventory) planProcesses() (processes []*process, domains [model.GroupS
 	}
 	if i.PlannedServers != 0 && (i.PlannedServers < len(i.Servers) || i.PlannedServers > maxPlannedServers) {
 		return nil, domains, fmt.Errorf("planned_servers is %d, expected %d to %d", i.PlannedServers, len(i.Servers), maxPlannedServers)
+	}
+	if i.GroupsPerServer < 0 || i.GroupsPerServer > placement.ShardsPerServer {
+		return nil, domains, fmt.Errorf("groups_per_server is %d, expected 1 to %d", i.GroupsPerServer, placement.ShardsPerServer)
 	}
 	owners := addressOwners{}
 	for index, member := range slices.Concat(i.Servers, i.Gateways) {

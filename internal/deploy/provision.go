@@ -68,7 +68,10 @@ func Provision(ctx context.Context, inventory *Inventory, directory, clusterFile
 	if err != nil {
 		return nil, err
 	}
-	cluster, genesis, err := createGenesis(processes, domains, cmp.Or(inventory.PlannedServers, len(inventory.Servers)))
+	cluster, genesis, err := createGenesis(processes, domains, placement.Options{
+		ShardCount:      placement.ChooseShardCount(cmp.Or(inventory.PlannedServers, len(inventory.Servers))),
+		GroupsPerServer: inventory.GroupsPerServer,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -93,13 +96,13 @@ func Provision(ctx context.Context, inventory *Inventory, directory, clusterFile
 }
 
 // createGenesis returns the first metadata, and the cluster file without its processes and certificates.
-func createGenesis(processes []*process, domains [model.GroupSize]string, plannedServers int) (*config.Cluster, *meta.State, error) {
+func createGenesis(processes []*process, domains [model.GroupSize]string, options placement.Options) (*config.Cluster, *meta.State, error) {
 	key := meta.NewTSIGKey(AdminName, meta.Scope{})
 	tokenCredential, token := meta.NewAPIToken(AdminName, meta.Scope{})
 	cluster := &config.Cluster{TSIG: DescribeKey(&key), APIToken: token}
 	genesis := meta.Genesis{
 		FailureDomains: domains,
-		Placement:      placement.Options{ShardCount: placement.ChooseShardCount(plannedServers)},
+		Placement:      options,
 		Credentials:    []meta.Credential{key, tokenCredential},
 	}
 	for _, planned := range processes {

@@ -36,6 +36,9 @@ func (c *Cluster) openDirectory(ctx context.Context) (*config.Cluster, error) {
 		return nil, err
 	}
 	if slices.ContainsFunc(file.Nodes, c.hasData) {
+		if c.options.GroupsPerServer != 0 {
+			c.options.report("--groups-per-server is ignored: the stored cluster keeps its groups")
+		}
 		return file, c.reconfigure(file)
 	}
 	c.options.report("every data directory is empty: creating a new cluster")
@@ -102,7 +105,7 @@ func (c *Cluster) provision(ctx context.Context) (*config.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	inventory := &deploy.Inventory{Config: template}
+	inventory := &deploy.Inventory{Config: template, GroupsPerServer: options.GroupsPerServer}
 	var addresses []netip.AddrPort
 	allocate := func(processIndex, offset int) netip.AddrPort {
 		address := netip.AddrPortFrom(Loopback, uint16(options.BasePort+processIndex*PortsPerProcess+offset))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/placement"
 )
 
 const (
@@ -42,6 +43,8 @@ type Options struct {
 	NodeCount int
 	// GatewayCount is the number of gateways. Those of an earlier run are always started.
 	GatewayCount int
+	// GroupsPerServer is deploy.Inventory.GroupsPerServer. It applies only to a new cluster.
+	GroupsPerServer int
 	// BasePort is the first port. 0 selects that of an earlier run, or DefaultBasePort.
 	BasePort int
 	// ZoneFiles are imported unless their zone exists.
@@ -65,6 +68,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--nodes is %d, expected %d to %d", o.NodeCount, model.GroupSize, MaxNodeCount)
 	case o.GatewayCount < 0 || o.GatewayCount > MaxNodeCount:
 		return fmt.Errorf("--gateways is %d, expected 0 to %d", o.GatewayCount, MaxNodeCount)
+	case o.GroupsPerServer < 0 || o.GroupsPerServer > placement.ShardsPerServer:
+		return fmt.Errorf("--groups-per-server is %d, expected 1 to %d", o.GroupsPerServer, placement.ShardsPerServer)
 	case o.BasePort < 1 || o.BasePort > math.MaxUint16 || lastPort > math.MaxUint16:
 		return fmt.Errorf("--base-port %d gives ports %d to %d, expected 1 to %d", o.BasePort, o.BasePort, lastPort, math.MaxUint16)
 	}

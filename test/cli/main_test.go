@@ -51,6 +51,7 @@ func TestBadInvocations(t *testing.T) {
 		{[]string{"server", "--config", harness.WriteFile(t, "config.toml", "\nport = 53")}, 1, `config.toml: line 2: unknown key "port"`},
 		{[]string{"init", harness.WriteFile(t, "inventory.toml", "")}, 1, "expected exactly 5"},
 		{[]string{"dev", "--dir", directory, "--nodes", "4"}, 1, "--nodes is 4, expected 5 to 1000"},
+		{[]string{"dev", "--dir", directory, "--groups-per-server", "11"}, 1, "--groups-per-server is 11, expected 1 to 10"},
 		{[]string{"dev", "--dir", directory, "--nodes", "1001"}, 1, "--nodes is 1001"},
 		{[]string{"dev", "--dir", directory, "--base-port", "65530"}, 1, "ports 65530 to 65553"},
 		{[]string{"dev", "--dir", directory, "--zone", "missing.zone"}, 1, "missing.zone: no such file"},
