@@ -195,18 +195,36 @@ func BenchmarkTradeoff(b *testing.B) {
 					servers[index].IsExcluded = false
 					groups = applyMoves(groups, Rebalance(servers, groups))
 				}
-				lossCount, lostShardCount := 0, 0
-				for b.Loop() {
-					count := countLostShards(groups, random.Perm(len(servers))[:30])
-					lossCount, lostShardCount = lossCount+min(count, 1), lostShardCount+count
-				}
-				b.ReportMetric(float64(len(listCopysets(groups))), "groups")
-				b.ReportMetric(100*float64(lossCount)/float64(b.N), "%any-loss")
-				b.ReportMetric(100*float64(lostShardCount)/float64(b.N*len(groups)), "%shards-lost")
-				b.ReportMetric(100*getMaxAddedLoad(groups), "%partner-load")
+				reportLosses(b, groups, len(servers), 30)
 			})
 		}
 	}
+}
+
+// BenchmarkRandomFailures reports the losses of a fleet of 50 servers when a random 6% or 20% fail.
+func BenchmarkRandomFailures(b *testing.B) {
+	for _, groupsPerServer := range []int{1, 2, 10} {
+		for _, failedCount := range []int{3, 10} {
+			b.Run(fmt.Sprintf("groups=%d/failed=%d", groupsPerServer, failedCount), func(b *testing.B) {
+				groups := planGroups(b, makeEvenServers(50), Options{GroupsPerServer: groupsPerServer})
+				reportLosses(b, groups, 50, failedCount)
+			})
+		}
+	}
+}
+
+// reportLosses draws failedCount of serverCount servers in each iteration of b.
+func reportLosses(b *testing.B, groups []model.Group, serverCount, failedCount int) {
+	random := rand.New(rand.NewPCG(3, 4))
+	lossCount, lostShardCount := 0, 0
+	for b.Loop() {
+		count := countLostShards(groups, random.Perm(serverCount)[:failedCount])
+		lossCount, lostShardCount = lossCount+min(count, 1), lostShardCount+count
+	}
+	b.ReportMetric(float64(len(listCopysets(groups))), "groups")
+	b.ReportMetric(100*float64(lossCount)/float64(b.N), "%any-loss")
+	b.ReportMetric(100*float64(lostShardCount)/float64(b.N*len(groups)), "%shards-lost")
+	b.ReportMetric(100*getMaxAddedLoad(groups), "%partner-load")
 }
 
 func countLostShards(groups []model.Group, failedIndexes []int) (count int) {
