@@ -81,7 +81,8 @@ start_cluster() {
   local binary=${2:-$STRIPEDNS} start
   cluster_file=$work_directory/cluster/cluster.json
   rm -rf "$work_directory/cluster"
-  start_process stripedns "$binary" dev --dir "$work_directory/cluster" --nodes "$NODES" --gateways 0 --base-port "$BASE_PORT"
+  # shellcheck disable=SC2086 # DEV_FLAGS is a list of words.
+  start_process stripedns "$binary" dev --dir "$work_directory/cluster" --nodes "$NODES" --gateways 0 --base-port "$BASE_PORT" ${DEV_FLAGS:-}
   wait_until test -e "$cluster_file"
   start=$EPOCHREALTIME
   taskset --cpu-list "$LOAD_CORES" "$binary" zone import --cluster "$cluster_file" "$1" >>"$OUTPUT_DIRECTORY/import.log" 2>&1
