@@ -1,7 +1,7 @@
 // Shows one tile per server, the selected server, and those that are not up.
 import {
   createElement, createStateLabel, formatCount, formatLatency, formatPlural, formatRebuild, formatShare,
-  getElement, getRebuiltShare, getState, stateLabels,
+  getElement, getState, stateLabels,
 } from "./format.js";
 
 const maxProblemRows = 50;
@@ -57,14 +57,11 @@ function renderSelection() {
 function describeProblem(server) {
   switch (getState(server)) {
     case "unreachable":
-      return server.error;
+      return `peer port ${server.peer}: ${server.error.split(": ").at(-1)}`;
     case "flooded":
-      return `sheds ${formatShare(server.traffic.shed_share)} of queries; reads wait ${formatLatency(server.lookup_delay_seconds * 1e9 || 1)}`;
-    case "rebuilding": {
-      const progress = createElement("progress", "");
-      progress.value = getRebuiltShare(server.rebuild);
-      return createElement("span", "", progress, formatRebuild(server.rebuild));
-    }
+      return `sheds ${formatShare(server.traffic.shed_share)} of queries; reads wait ${formatLatency(server.lookup_delay_seconds * 1e9)}`;
+    case "rebuilding":
+      return formatRebuild(server.rebuild);
     default:
       return `serves ${server.serving_count} of ${formatPlural(server.shard_count, "shard")}`;
   }

@@ -25,11 +25,10 @@ function formatDuration(seconds) {
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
-export const getRebuiltShare = (rebuild) => Math.min(rebuild.rebuilt_count / Math.max(rebuild.expected_count, 1), 1);
-
 export function formatRebuild(rebuild) {
   const timeLeft = rebuild.seconds_left === undefined ? "time left unknown" : `${formatDuration(rebuild.seconds_left)} left`;
-  return `${formatPlural(rebuild.shard_count, "shard")} to go, ${timeLeft}`;
+  const recordCount = Math.max(rebuild.expected_count - rebuild.rebuilt_count, 0);
+  return `${timeLeft}: ${formatPlural(recordCount, "record")} in ${formatPlural(rebuild.shard_count, "shard")}`;
 }
 
 // The states of a server, from the most severe.

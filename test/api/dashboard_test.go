@@ -1,0 +1,110 @@
+package api_test
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/miekg/dns"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/stripedns/stripedns/internal/api"
+	"github.com/stripedns/stripedns/internal/api/apitest"
+	"github.com/stripedns/stripedns/internal/dnsserver"
+	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/meta/metatest"
+	"github.com/stripedns/stripedns/internal/model/modeltest"
+	"github.com/stripedns/stripedns/internal/noderpc"
+	"github.com/stripedns/stripedns/internal/shard"
+	"github.com/stripedns/stripedns/internal/transfer"
+	"github.com/stripedns/stripedns/internal/update"
+	"github.com/stripedns/stripedns/test/harness"
+)
+
+// markup is a valid DNS label. Parsed as HTML, it would add an element.
+const markup = "<img/src=x/id=injected><b>"
+
+func (b *browser) openDashboard(address, token string) {
+	b.call("Page.navigate", fields{"url": fmt.Sprintf("http://viewer:%s@%s/", token, address)})
+}
+
+func TestDashboardShowsARealCluster(t *testing.T) {
+	page := startBrowser(t)
+	cluster := harness.Start(t, harness.Options{NodeCount: 10, Zones: []string{harness.ExampleZone}})
+	gateway := cluster.Gateways[0]
+	page.openDashboard(gateway.HTTP, cluster.File.APIToken)
+	page.waitForText("#health", "Healthy")
+	page.waitForCount(".domain", 5)
+	page.waitForCount(".domain .tile.up", 10)
+	harness.WaitUntil(t, "the page shows a server's latency", func() error {
+		cluster.Nodes[3].Query("www.example.", dns.TypeA)
+		if page.evaluate(`document.getElementById("lookup-latency").textContent.endsWith(" ms")`) != "true" {
+			return errors.New("no latency")
+		}
+		return nil
+	})
+
+	page.submitName("www.example")
+	holders := cluster.Locate("www.example.")
+	for _, holder := range holders {
+		page.waitForCount(fmt.Sprintf(`#fragments [data-server="%d"], .tile[data-holder][data-server="%[1]d"]`, holder.ID), 2)
+	}
+	holders[0].Kill()
+	holders[1].Pause()
+	page.waitForCount(".domain .tile.unreachable[data-holder]", 2)
+	page.waitForCount("#fragments .unreachable", 2)
+	page.waitForText("#health", "Degraded")
+
+	page.submitName(markup + ".example.")
+	page.waitForText("#location", "Stripe "+markup+".example.")
+	page.submitName(markup + ".other.")
+	page.waitForText("#location", markup+".other. not found")
+	page.waitForCount("#injected, #location *, #fragments li", 0)
+	page.waitForValue(`performance.getEntriesByType("resource").every((entry) => new URL(entry.name).origin === location.origin)`, true)
+	gateway.Kill()
+	page.waitForText("#error:not([hidden])", "out of date")
+	page.expectNoProblems()
+}
+
+func TestDashboardShowsAThousandServers(t *testing.T) {
+	page := startBrowser(t)
+	credential, token := meta.NewAPIToken("viewer", meta.Scope{IsReadOnly: true})
+	state := metatest.NewGenesis(t, 1000, credential)
+	state.FailureDomains[4] = markup
+	store := modeltest.NewStore(state.ShardCount, update.Evaluate)
+	server := httptest.NewServer(api.NewHandler(api.Backend{
+		Name: "server 3", Zones: &transfer.Cluster{Store: store, Catalog: meta.NewCatalog(store, meta.NewCache(state), meta.Options{})},
+		Fleet: &apitest.Fleet{State: state, Edit: injectFaults}, GetTraffic: func() dnsserver.Snapshot { return dnsserver.Snapshot{} },
+		Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
+	}))
+	defer server.Close()
+	page.openDashboard(server.Listener.Addr().String(), token)
+	for selector, expected := range map[string]int{".tile": 1000, ".unreachable": 200, ".flooded": 200, ".rebuilding": 1} {
+		page.waitForCount(".domain "+selector, expected)
+	}
+	page.waitForText("#lookup-rate", "800,000")
+	page.waitForText("#problem-rows tr:first-child", "90 s left: 900 records in 1 shard")
+	page.waitForText("#problem-note", "and 351 more")
+	page.waitForText("h3", markup)
+	page.waitForCount("#injected", 0)
+	page.waitForValue(`document.getElementById("domains").offsetHeight < 400 && document.body.scrollWidth <= innerWidth`, true)
+	page.evaluate(`document.querySelector('.tile[data-server="1000"]').click()`)
+	page.waitForText("#server-details", "Server 1000")
+	page.expectNoProblems()
+}
+
+func injectFaults(status *noderpc.Status) error {
+	switch {
+	case status.Server%5 == 1:
+		return errors.New(markup)
+	case status.Server%5 == 2:
+		status.IsFlooded = true
+	case status.Server == 998:
+		replica := &status.Replicas[0]
+		replica.Phase, replica.Serving, replica.RebuiltCount, replica.ExpectedCount = shard.Rebuilding, false, 100, 1000
+		status.RebuildRate = 10
+	}
+	return nil
+}

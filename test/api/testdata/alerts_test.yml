@@ -1,0 +1,33 @@
+# Input for `promtool test rules`. Every series is normal for 20 minutes, and then abnormal for 20.
+rule_files: [../../../packaging/prometheus/alerts.yml]
+evaluation_interval: 30s
+tests:
+  - interval: 30s
+    input_series:
+      - {series: 'up{job="stripedns"}', values: 1x40 0x40}
+      - {series: stripedns_shard_groups_at_risk, values: 0x40 3x40}
+      - {series: stripedns_rebuild_backlog_shards, values: 0x40 3x40}
+      - {series: stripedns_repaired_records_total, values: 0x40 1x40}
+      - {series: stripedns_peer_certificate_expiry_timestamp_seconds, values: 2593500x80}
+      - {series: stripedns_quorum_lookups_total, values: 0+30000x80}
+      - {series: stripedns_parity_decodes_total, values: 0+27000x80}
+      - {series: stripedns_quorum_failures_total, values: 0x40 0+300x40}
+      - {series: stripedns_hedges_total, values: 0+300x40 12000+9000x40}
+      - {series: stripedns_member_shed_datagrams_total, values: 0x40 0+3000x40}
+      - {series: stripedns_dns_shed_total, values: 0x80}
+      - {series: 'stripedns_dns_dropped_total{reason="flood"}', values: 0x40 0+3000x40}
+      - {series: 'stripedns_dns_dropped_total{reason="rate_limit"}', values: 0+3000x80}
+      - {series: 'stripedns_dns_responses_total{rcode="NOERROR"}', values: 0+30000x80}
+      - {series: 'stripedns_dns_responses_total{rcode="SERVFAIL"}', values: 0x40 0+300x40}
+      - {series: 'stripedns_dns_responses_total{rcode="REFUSED"}', values: 0+300x40 12000+30000x40}
+      - {series: 'stripedns_dns_lookup_duration_seconds_bucket{le="0.01"}', values: 0+30000x40 1200000+20000x39}
+      - {series: 'stripedns_dns_lookup_duration_seconds_bucket{le="0.5"}', values: 0+30000x80}
+      - {series: 'stripedns_dns_lookup_duration_seconds_bucket{le="+Inf"}', values: 0+30000x80}
+      - {series: 'stripedns_dns_updates_total{rcode="NOERROR"}', values: 0+300x80}
+      - {series: 'stripedns_dns_updates_total{rcode="SERVFAIL"}', values: 0x40 0+30x40}
+      - {series: 'stripedns_http_responses_total{code="503"}', values: 0x40 0+1x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 39m
+        exp_samples: [{value: 16}]
