@@ -31,7 +31,7 @@ func registerWorkloadFlags(flags *pflag.FlagSet, workload *load.Config) {
 	flags.Float64Var(&workload.ZipfExponent, "zipf", workload.ZipfExponent, "Zipf exponent of the names' popularity; 0 is uniform")
 	flags.Float64Var(&workload.NonexistentPercent, "nonexistent", workload.NonexistentPercent, "percentage of lookups for names that do not exist")
 	flags.StringVar((*string)(&workload.UpdatePattern), "update-pattern", string(workload.UpdatePattern), "one-name, two-name or hot-name")
-	flags.StringVar((*string)(&workload.Updates.Transport), "update-transport", string(load.UDP), "udp or tcp")
+	flags.StringVar((*string)(&workload.Updates.Transport), "update-transport", string(load.UDP), "udp, tcp, or api for HTTPS (bench run only)")
 	flags.DurationVar(&workload.Timeout, "timeout", workload.Timeout, "latency above which a request counts as lost")
 }
 
@@ -146,7 +146,7 @@ func (f *benchRunFlags) completeWorkload(cluster *config.Cluster) (err error) {
 	}
 	workload.Updates.Servers = f.lookups.Servers
 	if cluster != nil {
-		workload.TSIG = cluster.TSIG
+		workload.TSIG, workload.Updates.Cluster = cluster.TSIG, cluster
 	} else if len(workload.Updates.Schedule) > 0 {
 		parts := strings.Split(os.Getenv(benchKeyVariable), ":")
 		if len(parts) != 3 {

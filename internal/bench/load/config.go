@@ -26,6 +26,8 @@ const (
 	TCP Transport = "tcp"
 	// Client sends lookups through the public Go client, which hedges across the servers.
 	Client Transport = "client"
+	// API sends updates as PATCH requests over TLS.
+	API Transport = "api"
 )
 
 // UpdatePattern selects the names that updates change.
@@ -53,6 +55,8 @@ type Stream struct {
 	Transport Transport
 	// Servers receive the requests in turn.
 	Servers []netip.AddrPort
+	// Cluster gives the API transport the HTTP addresses of Servers, the token and the authority.
+	Cluster *config.Cluster
 	// Schedule gives the rate of an open loop. An empty schedule disables the stream.
 	Schedule Schedule
 	// Outstanding, if positive, makes the loop closed: that many requests are kept in flight, and
@@ -122,7 +126,9 @@ func (c *Config) Validate() error {
 	case !slices.Contains([]UpdatePattern{OneName, TwoNames, HotName}, c.UpdatePattern):
 		return fmt.Errorf("update pattern is %q, expected %s, %s or %s", c.UpdatePattern, OneName, TwoNames, HotName)
 	case hasUpdates && c.Updates.Transport == Client:
-		return fmt.Errorf("update transport is %s, expected %s or %s", Client, UDP, TCP)
+		return fmt.Errorf("update transport is %s, expected %s, %s or %s", Client, UDP, TCP, API)
+	case slices.ContainsFunc(c.Lookups, func(stream Stream) bool { return stream.Transport == API }):
+		return fmt.Errorf("lookup transport is %s, which carries only updates", API)
 	case c.UpdatePattern == HotName && c.Updates.Schedule.GetPeakRate()*c.Updates.Schedule.GetDuration().Seconds() > registry.MaxStampField:
 		return fmt.Errorf("update rate times duration exceeds %d, the limit for one name", registry.MaxStampField)
 	case hasUpdates && c.Zone.Spec().NameCount < 2*c.GeneratorCount:
@@ -148,8 +154,8 @@ func (s *Stream) validate() error {
 	switch {
 	case len(s.Schedule) == 0:
 		return nil
-	case !slices.Contains([]Transport{UDP, TCP, Client}, s.Transport):
-		return fmt.Errorf("transport is %q, expected %s, %s or %s", s.Transport, UDP, TCP, Client)
+	case !slices.Contains([]Transport{UDP, TCP, Client, API}, s.Transport):
+		return fmt.Errorf("transport is %q, expected %s, %s, %s or %s", s.Transport, UDP, TCP, Client, API)
 	case len(s.Servers) == 0:
 		return errors.New("no server address")
 	case s.Outstanding < 0 || s.Outstanding > maxOutstanding:

@@ -34,6 +34,8 @@ func openLink(stream *Stream, timeout time.Duration, receive receiveFunc) (link,
 	switch stream.Transport {
 	case TCP:
 		return openTCPLink(stream.Servers, timeout, receive), nil
+	case API:
+		return openAPILink(stream, timeout, receive)
 	case Client:
 		return openClientLink(stream.Servers, timeout, receive)
 	default:

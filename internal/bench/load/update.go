@@ -104,8 +104,9 @@ func (p *updateProtocol) appendRequest(dst []byte, r *request) []byte {
 func (p *updateProtocol) checkResponse(r *request, response []byte, receivedAt time.Duration) outcome {
 	g, update := p.generator, r.pendingUpdate.update
 	rcode := dnswire.GetFlags(response).Rcode()
-	// Only the signature ties a response to this request. Without it the outcome is unknown.
-	if rcode == dns.RcodeServerFailure || dns.TsigVerify(slices.Clone(response), g.config.TSIG.Secret, r.pendingUpdate.mac, false) != nil {
+	// Only the signature, or the TLS connection, ties a response to this request. Without it the outcome is unknown.
+	if rcode == dns.RcodeServerFailure ||
+		g.config.Updates.Transport != API && dns.TsigVerify(slices.Clone(response), g.config.TSIG.Secret, r.pendingUpdate.mac, false) != nil {
 		return outcomeFailed
 	}
 	var err error
