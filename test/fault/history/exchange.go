@@ -1,0 +1,124 @@
+package history
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/miekg/dns"
+)
+
+const (
+	versionOptionCode = 65353
+	udpSize           = 1232
+	tsigFudge         = 300
+	lookupTimeout     = 3 * time.Second
+	// updateTimeout exceeds a server's deadline for an update, so that its SERVFAIL is recorded.
+	updateTimeout = 7 * time.Second
+)
+
+// exchange sends request once and sets the operation's times. If it returns nil, it has set the
+// outcome too.
+func (r *Recorder) exchange(operation *Operation, request *dns.Msg, timeout time.Duration) *dns.Msg {
+	// A server treats two identical signed messages as one, so IDs do not repeat within a second.
+	request.Id = uint16(r.messageCount.Add(1))
+	client := dns.Client{Net: operation.Network, Timeout: timeout}
+	if key := r.options.Key; !operation.IsRead() {
+		client.TsigSecret = map[string]string{key.Name: key.Secret}
+		request.SetTsig(key.Name, dns.Fqdn(key.Algorithm), tsigFudge, time.Now().Unix())
+	}
+	operation.Call = r.GetElapsed()
+	response, err := exchangeOnce(&client, operation.Address, request)
+	operation.Return = r.GetElapsed()
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		operation.Outcome = NotDelivered
+	case err != nil:
+		operation.Outcome, operation.Detail = Unknown, err.Error()
+	case response.Rcode == dns.RcodeServerFailure || response.Truncated:
+		operation.Outcome, operation.Detail = Unknown, describeFailure(response)
+	default:
+		return response
+	}
+	return nil
+}
+
+func exchangeOnce(client *dns.Client, address string, request *dns.Msg) (*dns.Msg, error) {
+	connection, err := client.Dial(address)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	if stream, isTCP := connection.Conn.(*net.TCPConn); isTCP {
+		// Sockets in TIME_WAIT would exhaust the ephemeral ports.
+		_ = stream.SetLinger(0)
+	}
+	response, _, err := client.ExchangeWithConn(request, connection)
+	return response, err
+}
+
+func listOptions(response *dns.Msg) []dns.EDNS0 {
+	if opt := response.IsEdns0(); opt != nil {
+		return opt.Option
+	}
+	return nil
+}
+
+func describeFailure(response *dns.Msg) string {
+	return fmt.Sprintf("%s, truncated=%t %v", dns.RcodeToString[response.Rcode], response.Truncated, listOptions(response))
+}
+
+func (r *Recorder) sendLookup(target *register, question view, address, network string) Operation {
+	if question.queryType == dns.TypeTXT {
+		network = "tcp"
+	}
+	operation := Operation{Register: target.name, Kind: Lookup, Question: question.name, Address: address, Network: network}
+	request := new(dns.Msg).SetQuestion(question.name, question.queryType).SetEdns0(udpSize, false)
+	request.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_LOCAL{Code: versionOptionCode}}
+	response := r.exchange(&operation, request, lookupTimeout)
+	if response == nil {
+		return operation
+	}
+	for _, option := range listOptions(response) {
+		if local, isLocal := option.(*dns.EDNS0_LOCAL); isLocal && local.Code == versionOptionCode {
+			operation.Version = hex.EncodeToString(local.Data)
+		}
+	}
+	value, err := target.decodeResponse(question, response)
+	if err == nil && value != Absent && target.shape != wildcard && operation.Version == "" {
+		err = errors.New("the answer has no version option")
+	}
+	operation.setReadResult(value, err)
+	return operation
+}
+
+func (o *Operation) setReadResult(value Value, err error) {
+	o.Value, o.Outcome = value, Succeeded
+	if err != nil {
+		o.Outcome, o.Detail = Invalid, err.Error()
+	}
+}
+
+func (r *Recorder) sendUpdate(target *register, operation Operation) Operation {
+	if target.shape == largeName {
+		operation.Network = "tcp"
+	}
+	response := r.exchange(&operation, target.buildUpdate(operation).SetEdns0(udpSize, false), updateTimeout)
+	rejection := dns.RcodeNXRrset
+	if operation.Expected == Absent {
+		rejection = dns.RcodeYXDomain
+	}
+	switch {
+	case response == nil:
+	case response.Rcode == dns.RcodeSuccess:
+		operation.Outcome = Succeeded
+	case response.Rcode == rejection && operation.Kind == CompareAndSwap:
+		operation.Outcome = Rejected
+	default:
+		operation.Outcome, operation.Detail = Invalid, describeFailure(response)
+	}
+	return operation
+}

@@ -1,0 +1,213 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/miekg/dns"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stripedns/stripedns/internal/config"
+)
+
+const (
+	hotRegisterCount = 40
+	// The search for a linearization is exponential in the concurrent operations of a register.
+	maxLookupsPerRegister = 6
+	maxUpdatesPerRegister = 3
+	// A front end that does not respond must not occupy every register.
+	maxRequestsPerAddress = 24
+	rereadConcurrency     = 16
+	rereadInterval        = 20 * time.Millisecond
+)
+
+// Options configures a Recorder.
+type Options struct {
+	// Addresses are the DNS addresses of the front ends.
+	Addresses []string
+	Key       config.TSIG
+	// Zone is a served zone with no wildcard at its apex.
+	Zone string
+	// WildcardZone, if set, is a served zone with nothing below its apex. It gets an apex wildcard.
+	WildcardZone string
+	// Prefix starts every name. No name of Zone may have it yet.
+	Prefix string
+	Seed   uint64
+	// LookupRate and UpdateRate are requests per second.
+	LookupRate, UpdateRate int
+}
+
+// Recorder generates load and records it. Hot registers change all the time. Cold registers are
+// written once, so a lost update is not hidden by the next one.
+type Recorder struct {
+	options      Options
+	start        time.Time
+	messageCount atomic.Uint32
+
+	mutex         sync.Mutex
+	random        *rand.Rand
+	hot, cold     []*register
+	lastValue     Value
+	requestCounts map[string]int
+	operations    []Operation
+}
+
+// NewRecorder returns a Recorder with an empty history.
+func NewRecorder(options Options) *Recorder {
+	r := &Recorder{options: options, start: time.Now(), random: rand.New(rand.NewPCG(options.Seed, 0)), requestCounts: map[string]int{}}
+	if options.WildcardZone != "" {
+		r.hot = append(r.hot, newRegister("*", options.WildcardZone, wildcard))
+	}
+	for i := range hotRegisterCount {
+		r.hot = append(r.hot, newRegister(fmt.Sprintf("%shot%d", options.Prefix, i), options.Zone, shape(i)%shapeCount))
+	}
+	return r
+}
+
+// GetElapsed returns the time on the history's clock.
+func (r *Recorder) GetElapsed() time.Duration { return time.Since(r.start) }
+
+// ListOperations returns the completed operations. The caller must not modify them.
+func (r *Recorder) ListOperations() []Operation {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clip(r.operations)
+}
+
+// Run sends requests until ctx ends, then waits for the outstanding ones. It skips a request whose
+// register or front end is at its limit.
+func (r *Recorder) Run(ctx context.Context) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	totalRate := r.options.LookupRate + r.options.UpdateRate
+	ticker := time.NewTicker(time.Second / time.Duration(totalRate))
+	defer ticker.Stop()
+	for ; ctx.Err() == nil; <-ticker.C {
+		r.mutex.Lock()
+		address := r.options.Addresses[r.random.IntN(len(r.options.Addresses))]
+		network := []string{"udp", "udp", "tcp"}[r.random.IntN(3)]
+		switch {
+		case r.requestCounts[address] >= maxRequestsPerAddress:
+		case r.random.IntN(totalRate) < r.options.UpdateRate:
+			r.startUpdate(&requests, address, network)
+		default:
+			r.startLookup(&requests, address, network)
+		}
+		r.mutex.Unlock()
+	}
+}
+
+// chooseHotRegister prefers low indexes.
+func (r *Recorder) chooseHotRegister() *register {
+	return r.hot[min(r.random.IntN(len(r.hot)), r.random.IntN(len(r.hot)))]
+}
+
+func (r *Recorder) startLookup(requests *sync.WaitGroup, address, network string) {
+	target := r.chooseHotRegister()
+	if len(r.cold) > 0 && r.random.IntN(3) == 0 {
+		target = r.cold[r.random.IntN(len(r.cold))]
+	}
+	views := target.listViews()
+	question := views[r.random.IntN(len(views))]
+	if target.lookupCount < maxLookupsPerRegister {
+		r.startRequest(requests, target, &target.lookupCount, address, func() Operation { return r.sendLookup(target, question, address, network) })
+	}
+}
+
+func (r *Recorder) startUpdate(requests *sync.WaitGroup, address, network string) {
+	r.lastValue++
+	target, operation := r.chooseHotRegister(), Operation{Kind: Set, Value: r.lastValue, Address: address, Network: network}
+	switch choice := r.random.IntN(10); {
+	case choice < 3:
+		target = newRegister(fmt.Sprintf("%scold%d", r.options.Prefix, len(r.cold)), r.options.Zone, shape(len(r.cold))%shapeCount)
+		r.cold = append(r.cold, target)
+	case choice < 6:
+		operation.Kind, operation.Expected = CompareAndSwap, target.lastSeen
+	case choice < 7:
+		operation.Kind, operation.Value = Delete, Absent
+	}
+	operation.Register = target.name
+	if target.updateCount < maxUpdatesPerRegister {
+		r.startRequest(requests, target, &target.updateCount, address, func() Operation { return r.sendUpdate(target, operation) })
+	}
+}
+
+// startRequest runs send on a goroutine and counts it as outstanding. The caller holds the mutex.
+func (r *Recorder) startRequest(requests *sync.WaitGroup, target *register, outstandingCount *int, address string, send func() Operation) {
+	*outstandingCount++
+	r.requestCounts[address]++
+	requests.Go(func() {
+		operation := send()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		*outstandingCount--
+		r.requestCounts[address]--
+		if operation.Outcome == Succeeded {
+			target.lastSeen = operation.Value
+		}
+		r.operations = append(r.operations, operation)
+	})
+}
+
+func (r *Recorder) appendOperation(operation Operation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.operations = append(r.operations, operation)
+}
+
+func (r *Recorder) listRegisters() []*register {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Concat(r.hot, r.cold)
+}
+
+// ReadAll records a lookup of every name through addresses. It retries each until ctx ends.
+func (r *Recorder) ReadAll(ctx context.Context, addresses []string) error {
+	var group errgroup.Group
+	group.SetLimit(rereadConcurrency)
+	for i, target := range r.listRegisters() {
+		for j, question := range target.listViews() {
+			group.Go(func() error {
+				for attempt := i + j; ; attempt++ {
+					operation := r.sendLookup(target, question, addresses[attempt%len(addresses)], "udp")
+					r.appendOperation(operation)
+					if operation.Outcome == Succeeded || operation.Outcome == Invalid {
+						return nil
+					}
+					if ctx.Err() != nil {
+						return fmt.Errorf("no answer for %s: %+v", question.name, operation)
+					}
+					time.Sleep(rereadInterval)
+				}
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// RecordSnapshot records the result of readZone, which returns all records of Options.Zone, as one
+// read of each register. It records nothing if readZone fails.
+func (r *Recorder) RecordSnapshot(readZone func() ([]dns.RR, error)) error {
+	callTime := r.GetElapsed()
+	records, err := readZone()
+	if err != nil {
+		return err
+	}
+	returnTime, recordsByOwner := r.GetElapsed(), map[string][]dns.RR{}
+	for _, record := range records {
+		recordsByOwner[record.Header().Name] = append(recordsByOwner[record.Header().Name], record)
+	}
+	for _, target := range r.listRegisters() {
+		if target.zone == r.options.Zone {
+			operation := Operation{Register: target.name, Kind: Snapshot, Call: callTime, Return: returnTime}
+			operation.setReadResult(target.decodeSnapshot(recordsByOwner))
+			r.appendOperation(operation)
+		}
+	}
+	return nil
+}

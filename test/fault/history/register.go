@@ -1,0 +1,167 @@
+package history
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+)
+
+// shape selects the records of a register.
+type shape int
+
+const (
+	singleName shape = iota
+	// multiName has three names in different stripes.
+	multiName
+	// delegation has NS, DS and glue records.
+	delegation
+	// largeName has a value that does not fit one datagram between servers.
+	largeName
+	wildcard
+	shapeCount
+)
+
+type register struct {
+	// name is the first owner name. That of a wildcard starts with "*.".
+	name, zone string
+	shape      shape
+
+	// The Recorder's mutex guards these fields.
+	lastSeen                 Value
+	lookupCount, updateCount int
+}
+
+func newRegister(label, zone string, shape shape) *register {
+	name := label + "." + zone
+	if shape == wildcard && label != "*" {
+		name = "*." + name
+	}
+	return &register{name: name, zone: zone, shape: shape}
+}
+
+// buildRecords returns the records of value. The first is the only one of its RRset.
+func (r *register) buildRecords(value Value) []dns.RR {
+	newHeader := func(name string, recordType uint16) dns.RR_Header {
+		return dns.RR_Header{Name: name, Rrtype: recordType, Class: dns.ClassINET, Ttl: uint32(value)}
+	}
+	newAddress := func(name string) dns.RR {
+		return &dns.A{Hdr: newHeader(name, dns.TypeA), A: net.IPv4(10, byte(value>>16), byte(value>>8), byte(value))}
+	}
+	switch r.shape {
+	case multiName:
+		return []dns.RR{newAddress(r.name), newAddress("second-" + r.name), newAddress("third-" + r.name)}
+	case delegation:
+		return []dns.RR{
+			&dns.DS{Hdr: newHeader(r.name, dns.TypeDS), KeyTag: 1, Algorithm: dns.ED25519, DigestType: dns.SHA256, Digest: fmt.Sprintf("%064d", value)},
+			&dns.NS{Hdr: newHeader(r.name, dns.TypeNS), Ns: "ns." + r.name},
+			&dns.NS{Hdr: newHeader(r.name, dns.TypeNS), Ns: fmt.Sprintf("ns%d.invalid.", value)},
+			newAddress("ns." + r.name),
+		}
+	case largeName:
+		text := slices.Repeat([]string{strings.Repeat(fmt.Sprintf("%010d", value), 25)}, 1+int(value%40))
+		return []dns.RR{newAddress(r.name), &dns.TXT{Hdr: newHeader(r.name, dns.TypeTXT), Txt: text}}
+	default:
+		return []dns.RR{newAddress(r.name)}
+	}
+}
+
+// listOwners returns the owner names of the register's records.
+func (r *register) listOwners() []string {
+	var owners []string
+	for _, record := range r.buildRecords(1) {
+		owners = append(owners, record.Header().Name)
+	}
+	return slices.Compact(owners)
+}
+
+// view is a question that reads a register, and the range of buildRecords that answers it.
+type view struct {
+	name       string
+	queryType  uint16
+	start, end int
+}
+
+func (r *register) listViews() []view {
+	switch r.shape {
+	case multiName:
+		owners := r.listOwners()
+		return []view{{owners[0], dns.TypeA, 0, 1}, {owners[1], dns.TypeA, 1, 2}, {owners[2], dns.TypeA, 2, 3}}
+	case delegation:
+		return []view{{r.name, dns.TypeDS, 0, 1}, {"www." + r.name, dns.TypeA, 1, 4}}
+	case largeName:
+		return []view{{r.name, dns.TypeA, 0, 1}, {r.name, dns.TypeTXT, 1, 2}}
+	case wildcard:
+		return []view{{"a" + r.name[1:], dns.TypeA, 0, 1}, {"b.c" + r.name[1:], dns.TypeA, 0, 1}}
+	default:
+		return []view{{r.name, dns.TypeA, 0, 1}}
+	}
+}
+
+func (r *register) buildUpdate(operation Operation) *dns.Msg {
+	update := new(dns.Msg).SetUpdate(r.zone)
+	if operation.Kind == CompareAndSwap {
+		if prerequisite := r.buildRecords(operation.Expected)[:1]; operation.Expected == Absent {
+			update.NameNotUsed(prerequisite)
+		} else {
+			update.Used(prerequisite)
+		}
+	}
+	for _, owner := range r.listOwners() {
+		update.RemoveName([]dns.RR{&dns.ANY{Hdr: dns.RR_Header{Name: owner}}})
+	}
+	if operation.Value != Absent {
+		update.Insert(r.buildRecords(operation.Value))
+	}
+	return update
+}
+
+// decodeResponse returns the value in a response whose RCODE is not SERVFAIL.
+func (r *register) decodeResponse(question view, response *dns.Msg) (Value, error) {
+	if response.Rcode == dns.RcodeNameError && len(response.Answer) == 0 {
+		return Absent, nil
+	}
+	records := slices.DeleteFunc(slices.Concat(response.Answer, response.Ns, response.Extra), func(record dns.RR) bool {
+		return record.Header().Rrtype == dns.TypeOPT
+	})
+	if response.Rcode != dns.RcodeSuccess || len(records) == 0 {
+		return Absent, fmt.Errorf("unexpected response: %v", response)
+	}
+	value := Value(records[0].Header().Ttl)
+	expected := r.buildRecords(value)[question.start:question.end]
+	if r.shape == wildcard {
+		expected[0].Header().Name = question.name
+	}
+	return value, compareRecords(records, expected)
+}
+
+// decodeSnapshot returns the value in a zone's records, which are indexed by owner name.
+func (r *register) decodeSnapshot(recordsByOwner map[string][]dns.RR) (Value, error) {
+	var records []dns.RR
+	for _, owner := range r.listOwners() {
+		records = append(records, recordsByOwner[owner]...)
+	}
+	if len(records) == 0 {
+		return Absent, nil
+	}
+	value := Value(records[0].Header().Ttl)
+	return value, compareRecords(records, r.buildRecords(value))
+}
+
+func compareRecords(actual, expected []dns.RR) error {
+	if actualText, expectedText := formatRecords(actual), formatRecords(expected); actualText != expectedText {
+		return fmt.Errorf("records are %.500q, expected %.500q", actualText, expectedText)
+	}
+	return nil
+}
+
+func formatRecords(records []dns.RR) string {
+	lines := make([]string, len(records))
+	for i, record := range records {
+		lines[i] = record.String()
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "; ")
+}
