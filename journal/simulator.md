@@ -69,3 +69,27 @@ returned a wrong answer. Three stop a shard for good with only 2 failures.
   that concern epochs: a client has to read from the one stale quorum in the few milliseconds that it
   exists. So the world now inspects every quorum of every epoch at each acknowledgement, and more
   seeds move slots or use old catalogs.
+
+## Results
+
+- **100,000 seeds** (100001 to 200000, the protocol code of 5be2e4f): no violation. One history
+  reached the search limit, then 2 million steps; it is linearizable, and the limit is now 50 million.
+  The run took 17.6 minutes on 8 shared cores, about 70 ms of CPU time a seed, and most of that is the
+  production code. It had 304,743 lost or restored disks, 356,318 new epochs, 464,245 catch-ups,
+  46,017 removed learners, 11,906 crashes between a batch and its marker, and 149,586 committed transactions.
+- **The write hole** with `-all-pairs`: 26 steps of an update, 31 of a reduction, 166 of a rebuild and
+  188 of a move, each with every pair that the promises cover: 3,114 runs, all pass.
+- **Strength of the seeds** (`-search-seeds 2000`): they find 25 of 33 mutations, 19 of them within
+  50 seeds. Six of the other 8 fail their scripted scenario: highest `as_of`, the three rules about
+  epochs, and counterexamples 3 and 4. Inspecting every quorum did not make the seeds find the epoch
+  rules, because they need a commit that 3 old members miss at one exact step. **Nothing in the
+  simulator fails without the catalog floor or without the export barrier**, so it says nothing about
+  those two rules. Faults that are triggered by protocol events, such as the commit of a swap, are
+  the next thing to try.
+
+## Known limits
+
+- An old holder finds out that it was replaced by asking the members that it knew. If all of them
+  have left the shard meanwhile, nothing in `shard` deletes its data. With at most 3 spare servers the
+  seeds cannot reach that state.
+- Operator recovery of a shard, and the deadlines of contexts, are not simulated.
