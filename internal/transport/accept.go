@@ -115,10 +115,8 @@ func (l *Listener) serveProtocol(c *connection, conn *tls.Conn, remote pki.Ident
 		reply := func(response []byte) { c.trySend(frame{kind: frameMessage, body: response}) }
 		c.serve(conn, remote, func(f frame) { l.handlers.Write(f.body, reply) })
 	case negotiated == protocolStream && l.handlers.Message != nil && remote.Role == pki.RoleServer:
-		c.serve(conn, remote, func(f frame) { l.handlers.Message(model.ServerID(remote.ID), f.body) })
-		if l.handlers.Disconnect != nil && l.ctx.Err() == nil {
-			l.handlers.Disconnect(model.ServerID(remote.ID))
-		}
+		defer l.peer.shareStream(c, conn, model.ServerID(remote.ID))()
+		l.serveMessages(c, conn, remote)
 	default:
 		return false
 	}

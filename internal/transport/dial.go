@@ -47,6 +47,10 @@ func (p protocol) getAckTimeout() time.Duration {
 	return 5 * time.Second
 }
 
+func (p protocol) setAckTimeout(raw syscall.RawConn) error {
+	return setTCPOption(raw, unix.TCP_USER_TIMEOUT, int(p.getAckTimeout().Milliseconds()))
+}
+
 type connectionKey struct {
 	target   Target
 	protocol protocol
@@ -55,14 +59,6 @@ type connectionKey struct {
 }
 
 var errIdle = errors.New("idle timeout")
-
-// SendMessage queues a copy of message for the Handlers.Message of target; only a server may send.
-// It never blocks, and returns false if it dropped the message because the queue is full or the
-// last connection attempt just failed. Messages arrive in order, except that when a connection
-// fails its messages can be lost, or arrive after those of the next one.
-func (p *Peer) SendMessage(target Target, message []byte) bool {
-	return p.getConnection(connectionKey{target: target, protocol: protocolStream}).trySend(frame{kind: frameMessage, body: message})
-}
 
 // getConnection returns the pooled connection for key, and starts to dial if there is none.
 func (p *Peer) getConnection(key connectionKey) *connection {
@@ -91,18 +87,23 @@ func (p *Peer) runOutbound(key connectionKey, c *connection) {
 		time.Sleep(redialDelay)
 	} else {
 		p.scheduleIdleCheck(key, c)
-		c.serve(conn, remote, func(f frame) {
-			if key.writeClient != nil {
-				key.writeClient.onReply(model.ServerID(remote.ID), f.body)
-			} else {
-				c.calls.complete(f)
-			}
-		})
+		p.serveOutbound(key, c, conn, remote)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.outbound[key] == c {
 		delete(p.outbound, key)
+	}
+}
+
+func (p *Peer) serveOutbound(key connectionKey, c *connection, conn *tls.Conn, remote pki.Identity) {
+	switch listener := p.findMessageListener(); {
+	case key.protocol == protocolStream && listener != nil:
+		listener.serveMessages(c, conn, remote)
+	case key.writeClient != nil:
+		c.serve(conn, remote, func(f frame) { key.writeClient.onReply(model.ServerID(remote.ID), f.body) })
+	default:
+		c.serve(conn, remote, func(f frame) { c.calls.complete(f) })
 	}
 }
 
@@ -126,7 +127,7 @@ func (p *Peer) scheduleIdleCheck(key connectionKey, c *connection) {
 
 func (p *Peer) dial(ctx context.Context, key connectionKey) (*tls.Conn, pki.Identity, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
-		return setTCPOption(raw, unix.TCP_USER_TIMEOUT, int(key.protocol.getAckTimeout().Milliseconds()))
+		return key.protocol.setAckTimeout(raw)
 	}}
 	socket, err := dialer.DialContext(ctx, "tcp", key.target.Address.String())
 	if err != nil {

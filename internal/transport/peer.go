@@ -70,19 +70,22 @@ type Peer struct {
 	outbound  map[connectionKey]*connection
 	inbound   map[*connection]struct{}
 	listeners map[*Listener]struct{}
-	isClosed  bool
+	// sharedStreams holds the newest accepted message connection of each server with a lower ID.
+	sharedStreams map[model.ServerID]*connection
+	isClosed      bool
 }
 
 // NewPeer returns a peer that uses the datagram secret of generation 0 until SetAccess.
 func NewPeer(credentials *pki.Credentials, logger *slog.Logger) *Peer {
 	p := &Peer{
-		credentials: credentials,
-		logger:      logger,
-		preamble:    deriveTag(credentials.DatagramSecret(), "stripedns stream preamble 1"),
-		idleTimeout: defaultIdleTimeout,
-		outbound:    map[connectionKey]*connection{},
-		inbound:     map[*connection]struct{}{},
-		listeners:   map[*Listener]struct{}{},
+		credentials:   credentials,
+		logger:        logger,
+		preamble:      deriveTag(credentials.DatagramSecret(), "stripedns stream preamble 1"),
+		idleTimeout:   defaultIdleTimeout,
+		outbound:      map[connectionKey]*connection{},
+		inbound:       map[*connection]struct{}{},
+		listeners:     map[*Listener]struct{}{},
+		sharedStreams: map[model.ServerID]*connection{},
 	}
 	if identity := credentials.Identity(); identity.Role == pki.RoleServer {
 		p.serverID = model.ServerID(identity.ID)

@@ -14,6 +14,7 @@ import (
 // do not wake the runtime's monitor thread; see journal/peer-transport.md.
 type rawTCPConn struct {
 	net.Conn
+	raw            syscall.RawConn
 	reader, writer rawCall
 }
 
@@ -36,6 +37,7 @@ func newRawTCPConn(socket net.Conn) net.Conn {
 	raw := mustSucceed(socket.(syscall.Conn).SyscallConn())
 	c := &rawTCPConn{
 		Conn:   socket,
+		raw:    raw,
 		reader: rawCall{name: "recvfrom", number: unix.SYS_RECVFROM, wait: raw.Read},
 		writer: rawCall{name: "sendto", number: unix.SYS_SENDTO, flags: unix.MSG_NOSIGNAL, wait: raw.Write},
 	}
