@@ -2,6 +2,8 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +33,10 @@ type fetches struct {
 	queue []*fetch
 	// unsent lists the keys and versions to ask for in this flush.
 	unsent rebuild.Packed
+	// unhedged holds the fetches that were sent to only the quickest voters, oldest first.
+	unhedged []*fetch
+	// askAllUntil is the time until which fetches go to all voters, because one needed a hedge.
+	askAllUntil time.Duration
 }
 
 // getLatestValue returns the value that w's key has at version, the latest. If that needs other
@@ -64,22 +70,57 @@ func (l *leader) startFetch(key model.Key, version model.Index) *fetch {
 		f.records[l.host.options.Slot] = own
 		l.fetches.byKey[key], l.fetches.queue = f, append(l.fetches.queue, f)
 		l.requestFetch(f)
+		if l.host.now >= l.fetches.askAllUntil {
+			l.fetches.unhedged = append(l.fetches.unhedged, f)
+		}
 	}
 	return f
 }
 
 func (l *leader) requestFetch(f *fetch) {
 	f.sentAt = l.host.now
-	f.attemptCount++
+	if f.attemptCount++; f.attemptCount > 1 {
+		l.fetches.askAllUntil = l.host.now + l.host.tuning.getSlowTick()
+	}
 	l.fetches.unsent = l.fetches.unsent.Append(f.key, model.Record{Version: f.version})
 }
 
-// sendFetches asks all other voters, so that two slow ones delay no write.
+// hedgeFetches requests the fetches again that the quickest voters have not answered in time, and
+// returns when the next one is due.
+func (l *leader) hedgeFetches() (next time.Duration) {
+	for ; len(l.fetches.unhedged) > 0; l.fetches.unhedged = l.fetches.unhedged[1:] {
+		if f := l.fetches.unhedged[0]; f.value == nil && f.attemptCount == 1 {
+			if due := f.sentAt + l.host.tuning.getFetchHedgeDelay(); l.host.now < due {
+				return due
+			}
+			l.requestFetch(f)
+		}
+	}
+	l.fetches.unhedged = nil
+	return math.MaxInt64
+}
+
+// listFetchSources returns the other voters with the shortest round trips, as many as complete the
+// leader's own fragment. After a hedge it returns all, so that two slow ones delay no further write.
+func (l *leader) listFetchSources() []Member {
+	sources := slices.DeleteFunc(slices.Clone(l.Membership.Voters[:]), func(voter Member) bool { return voter.ID == l.ID })
+	if l.host.now < l.fetches.askAllUntil {
+		return sources
+	}
+	getDelay := func(voter Member) time.Duration {
+		peer := l.getPeer(voter.ID)
+		return peer.roundTrip + l.heartbeatAt - peer.echoedAt
+	}
+	slices.SortStableFunc(sources, func(a, b Member) int { return cmp.Compare(getDelay(a), getDelay(b)) })
+	return sources[:model.DataFragments-1]
+}
+
 func (l *leader) sendFetches() {
+	l.host.hedgeAt = min(l.host.hedgeAt, l.hedgeFetches())
 	if len(l.fetches.unsent) == 0 {
 		return
 	}
-	for _, voter := range l.Membership.Voters {
+	for _, voter := range l.listFetchSources() {
 		l.host.send(voter.Server, message{Shard: l.shard, Fetch: l.fetches.unsent})
 	}
 	l.fetches.unsent = nil

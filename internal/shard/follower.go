@@ -94,7 +94,8 @@ func (r *replica) tickFollower() (isBusy bool) {
 		return false
 	}
 	r.wake()
-	if now-f.heardAt >= tuning.getRetryDelay() {
+	// An active leader's heartbeats are under 3 ticks apart; the fourth tolerates their delay.
+	if now-f.heardAt >= tuning.getRetryDelay()+tuning.getTick() {
 		f.next.Wake = true
 	}
 	if now >= f.campaignAt+lagFactor*r.host.lag {

@@ -9,6 +9,7 @@ package shard
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ type Host struct {
 	// now is the time of the current call.
 	now      time.Duration
 	nextTick time.Duration
+	// hedgeAt is the earliest time at which a fetch is due for a hedge, as of the last flush.
+	hedgeAt time.Duration
 	// lag is the average lateness of the ticks. A server that lacks CPU hears its leaders late, and
 	// would only make things worse with elections.
 	lag, lastLateness time.Duration
@@ -101,7 +104,7 @@ func (h *Host) Submit(request *Request, reply func(*Response)) {
 // time by which it must be called again, even without input. An error is final: the disk has
 // failed, and the host has stopped serving.
 func (h *Host) Flush() (next time.Duration, err error) {
-	h.now = h.options.Now()
+	h.now, h.hedgeAt = h.options.Now(), math.MaxInt64
 	hasMoreWork := false
 	if h.err == nil {
 		if h.now >= h.nextTick {
@@ -121,7 +124,7 @@ func (h *Host) Flush() (next time.Duration, err error) {
 	case hasMoreWork:
 		return h.now, nil
 	}
-	return min(h.nextTick, h.scanner.getDeadline()), nil
+	return min(h.nextTick, h.hedgeAt, h.scanner.getDeadline()), nil
 }
 
 // Close stops serving and releases the tables and pins. It leaves the disk open.

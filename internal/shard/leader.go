@@ -8,13 +8,18 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
+// roundTripSmoothing is the number of heartbeats over which peerProgress.roundTrip averages.
+const roundTripSmoothing = 4
+
 // peerProgress is what a leader knows of one member.
 type peerProgress struct {
 	// report holds the highest indexes that the member has reported.
 	report
-	heardAt   time.Duration
+	heardAt time.Duration
 	// echoedAt is when the last heartbeat that the member answered was sent.
 	echoedAt time.Duration
+	// roundTrip is the moving average of the time from a heartbeat to the member's answer.
+	roundTrip time.Duration
 	// quickSince is when the member was last silent, slow or not serving.
 	quickSince time.Duration
 }
@@ -81,6 +86,9 @@ func (l *leader) handleReport(from RaftID, received *report) {
 		peer.Applied, peer.Counted = received.Applied, received.Counted
 	}
 	peer.Durable, peer.Serving, peer.heardAt = max(peer.Durable, received.Durable), received.Serving, now
+	if received.Echo > peer.echoedAt {
+		peer.roundTrip += (now - received.Echo - peer.roundTrip) / roundTripSmoothing
+	}
 	peer.echoedAt, peer.Lag = max(peer.echoedAt, min(received.Echo, now)), received.Lag
 	if received.Wake || peer.report != before {
 		l.activeAt = now
@@ -112,26 +120,46 @@ func (l *leader) tick() (isBusy bool) {
 		l.activeAt = now
 	}
 	isQuiet := now-l.activeAt >= tuning.ElectionTimeout
-	if !isQuiet && l.isQuiet {
-		// Nothing was measured during the quiet period.
-		for _, peer := range l.peers {
-			peer.echoedAt = now
-		}
-	}
-	if !isQuiet || !l.isQuiet || now-l.heartbeatAt >= l.getQuietInterval() {
-		l.considerHandOver()
-		l.isQuiet, l.heartbeatAt = isQuiet, now
-		l.raft.Tick()
-		l.isHeartbeatDue = true
+	if isQuiet != l.isQuiet || now-l.heartbeatAt >= l.getHeartbeatInterval() {
+		l.startHeartbeat(isQuiet)
 	}
 	return !isQuiet
 }
 
-func (l *leader) getQuietInterval() time.Duration {
-	if l.Membership.IsChanging() || l.Striped < l.Applied || l.countCurrent() < model.GroupSize {
-		return l.host.tuning.getSlowTick()
+func (l *leader) startHeartbeat(isQuiet bool) {
+	if !isQuiet && l.isQuiet {
+		// Nothing was measured during the quiet period.
+		for _, peer := range l.peers {
+			peer.echoedAt = l.host.now
+		}
 	}
-	return l.host.tuning.IdleHeartbeat
+	l.considerHandOver()
+	l.isQuiet, l.heartbeatAt = isQuiet, l.host.now
+	l.raft.Tick()
+	l.isHeartbeatDue = true
+}
+
+// piggybackHeartbeat sends a heartbeat with the messages of a commit, where it costs no packet.
+func (l *leader) piggybackHeartbeat() {
+	if !l.isQuiet && l.host.now-l.heartbeatAt >= l.host.tuning.getMinHeartbeatInterval() &&
+		model.Index(l.raft.BasicStatus().GetCommit()) > l.noticedCommit && l.isLeading() {
+		l.startHeartbeat(false)
+	}
+}
+
+// getHeartbeatInterval returns the time since the last heartbeat after which a tick sends the next.
+func (l *leader) getHeartbeatInterval() time.Duration {
+	switch tuning := l.host.tuning; {
+	case !l.isQuiet && (l.hasPendingWrites() || l.slowness > 0 || !l.canPropose()):
+		return tuning.getMinHeartbeatInterval()
+	case !l.isQuiet:
+		// Every second tick, which gives piggybackHeartbeat time to come first.
+		return tuning.getTick() * 3 / 2
+	case l.Membership.IsChanging() || l.Striped < l.Applied || l.countCurrent() < model.GroupSize:
+		return tuning.getSlowTick()
+	default:
+		return tuning.IdleHeartbeat
+	}
 }
 
 func (l *leader) updateStriped() {

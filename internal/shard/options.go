@@ -48,7 +48,7 @@ type Options struct {
 // Tuning holds timers and limits. They affect speed and availability, never safety.
 type Tuning struct {
 	// ElectionTimeout is the silence after which a member may replace the leader. Heartbeats go
-	// ticksPerElection times as often.
+	// up to ticksPerElection times as often.
 	ElectionTimeout time.Duration
 	// IdleHeartbeat is the heartbeat interval of a group without updates or lagging members.
 	IdleHeartbeat time.Duration
@@ -107,3 +107,9 @@ const (
 func (t *Tuning) getTick() time.Duration       { return t.ElectionTimeout / ticksPerElection }
 func (t *Tuning) getSlowTick() time.Duration   { return t.getTick() * slowTicks }
 func (t *Tuning) getRetryDelay() time.Duration { return t.getTick() * retryTicks }
+
+// getFetchHedgeDelay returns how long a fetch waits for the quickest voters before it asks all.
+func (t *Tuning) getFetchHedgeDelay() time.Duration { return t.getTick() / 5 }
+
+// getMinHeartbeatInterval is under a tick, so that jitter does not make a heartbeat skip one.
+func (t *Tuning) getMinHeartbeatInterval() time.Duration { return t.getTick() * 4 / 5 }

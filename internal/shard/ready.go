@@ -26,6 +26,7 @@ func (r *replica) flush() (hasMoreWork bool) {
 
 func (r *replica) flushRaft() (hasMoreWork bool) {
 	if r.leader != nil {
+		r.leader.piggybackHeartbeat()
 		r.leader.propose()
 	}
 	for count := 0; count < readiesPerFlush && r.raft.HasReady(); count++ {

@@ -41,7 +41,8 @@ func TestResentCatchUpRequestFollowsTheLog(t *testing.T) {
 	c.await("C to catch up", func() bool { return getStatus(c.C).Applied == getStatus(c.A).Applied })
 	c.setLink(c.C, c.A, world.Buffering)
 	c.setLink(c.A, c.C, world.Buffering)
-	c.RunFor(3 * roundTrips)
+	// This includes a heartbeat, whose notice is the late one.
+	c.RunFor(4 * roundTrips)
 	c.setLink(c.C, c.A, world.Connected)
 	c.RunFor(roundTrips)
 	c.setLink(c.C, c.A, world.Disconnected)
