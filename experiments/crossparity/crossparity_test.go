@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/bench/load"
+	"github.com/stripedns/stripedns/internal/bench/registry"
+	"github.com/stripedns/stripedns/internal/bench/report"
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/test/harness"
+)
+
+func TestDecodeColumnRejectsMixedVersions(t *testing.T) {
+	lists := [model.DataFragments][]byte{appendEntry(nil, 1, []byte("first")), nil, appendEntry(nil, 2, []byte("a longer value"))}
+	var decoder rowDecoder
+	for column := range decoder.cells {
+		decoder.cells[column].data = slices.Clone(encodeCell(lists, column))
+	}
+	for _, columns := range [][]int{{1, 2, 3}, {1, 2, 4}, {1, 3, 4}, {2, 3, 4}} {
+		list, ok := decoder.decodeColumn(columns, 0)
+		if value, _, _ := findEntry(list, 1); !ok || string(value) != "first" {
+			t.Errorf("columns %v give %q, %t, expected \"first\"", columns, value, ok)
+		}
+	}
+	decoder.cells[3].versions[1]++
+	for _, columns := range [][]int{{1, 2, 3}, {2, 3, 4}} {
+		if _, ok := decoder.decodeColumn(columns, 0); ok {
+			t.Errorf("columns %v were decoded, expected a version mismatch", columns)
+		}
+	}
+}
+
+// startServers returns 5 running servers and a function to stop each.
+func startServers(t *testing.T, source *registry.Zone, key config.TSIG) (servers []*server, stops []func()) {
+	t.Helper()
+	cluster := &config.Cluster{TSIG: key}
+	basePort := harness.ReservePorts(t, 2*model.GroupSize)
+	formatAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", basePort+offset) }
+	for index := range model.GroupSize {
+		cluster.Nodes = append(cluster.Nodes, config.Node{DNS: formatAddress(2 * index), Peer: formatAddress(2*index + 1), HTTP: "127.0.0.1:0"})
+	}
+	for index := range model.GroupSize {
+		s, err := newServer(cluster, source, index)
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		result := make(chan error)
+		go func() { result <- s.serve(ctx) }()
+		stop := sync.OnceFunc(func() {
+			cancel()
+			if err := <-result; err != nil {
+				t.Errorf("server %d: %v", index, err)
+			}
+		})
+		t.Cleanup(stop)
+		servers, stops = append(servers, s), append(stops, stop)
+	}
+	return servers, stops
+}
+
+func waitUntilLive(t *testing.T, servers []*server, expected liveness) {
+	t.Helper()
+	deadline := time.Now().Add(time.Minute)
+	for slices.ContainsFunc(servers, func(s *server) bool { return s.member.getLiveness(readClock()) != expected }) {
+		if time.Now().After(deadline) {
+			t.Fatalf("liveness did not become %v", expected)
+		}
+		time.Sleep(timerInterval)
+	}
+}
+
+func TestUpdatesSurviveTwoFailures(t *testing.T) {
+	source, err := registry.NewZone(registry.NewSpec(2000))
+	if err != nil {
+		t.Fatal(err)
+	}
+	workload := load.NewConfig(source)
+	workload.TSIG = config.TSIG{Algorithm: "hmac-sha256", Name: "test", Secret: "c2VjcmV0"}
+	servers, stops := startServers(t, source, workload.TSIG)
+	waitUntilLive(t, servers, liveness{true, true, true, true, true})
+	entry := servers[0].frontEnd
+	addresses := []netip.AddrPort{entry.dnsConn.LocalAddress()}
+	schedule := load.Schedule{{Rate: 300, Duration: time.Second}}
+	workload.Lookups = []load.Stream{{Name: report.SeriesLookups, Transport: load.UDP, Servers: addresses, Schedule: schedule}}
+	workload.Updates.Transport, workload.Updates.Servers, workload.Updates.Schedule = load.UDP, addresses, schedule
+	generator, err := load.NewGenerator(workload)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer generator.Close()
+	generator.Run(t.Context())
+
+	stops[3]()
+	stops[4]()
+	waitUntilLive(t, servers[:3], liveness{true, true, true})
+	if err := generator.CheckUpdatedNames(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	result := generator.BuildResult()
+	for _, name := range []string{report.SeriesLookups, report.SeriesUpdates, report.SeriesFinalCheck} {
+		if summary := result.FindSeries(name).Summarize(); summary.Correct == 0 || summary.Correct != summary.Scheduled {
+			t.Errorf("%s: %d of %d correct, expected all; wrong answers: %q", name, summary.Correct, summary.Scheduled, result.WrongExamples)
+		}
+	}
+	if entry.decodeCount.Load() == 0 {
+		t.Error("decodeCount is 0 with 2 servers stopped, expected degraded reads")
+	}
+}
