@@ -34,6 +34,9 @@ const (
 	clusterTimeout = 5 * time.Second
 	// maxZoneOperations bounds the concurrent imports and exports, which need memory and scan every shard.
 	maxZoneOperations = 4
+	// anonymousBodyTimeout limits the wait of net/http for the unused body of a request without a token,
+	// during which the connection counts as busy and cannot be evicted.
+	anonymousBodyTimeout = 100 * time.Millisecond
 	// rejectionLogRate bounds the log lines per second that clients without a token can cause.
 	rejectionLogRate = 10
 
@@ -170,6 +173,10 @@ func (h *Handler) register(route route) {
 		header.Set("Cache-Control", "no-store")
 		e := &exchange{ResponseWriter: writer, request: request}
 		err := h.authorize(e, route.access)
+		if e.credential == nil && request.ContentLength != 0 {
+			// It fails only on a closed connection.
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(anonymousBodyTimeout))
+		}
 		if err == nil {
 			err = route.handle(e)
 		}

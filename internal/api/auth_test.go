@@ -2,6 +2,9 @@ package api
 
 import (
 	"encoding/base64"
+	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -25,6 +28,22 @@ func TestOnlyHealthChecksWorkWithoutAToken(t *testing.T) {
 	}
 	f.expectStatus(http.StatusNotFound, http.MethodGet, "/absent", "")
 	f.expectStatus(http.StatusMethodNotAllowed, http.MethodPut, examplePath, "")
+}
+
+func TestAnonymousClientCannotHoldARequestOpen(t *testing.T) {
+	f := newFixture(t)
+	for _, start := range []string{"GET /healthz", "POST " + zonesPath} {
+		conn, err := net.Dial("tcp", f.server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = conn.SetDeadline(time.Now().Add(20 * time.Second))
+		fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: test\r\nContent-Length: 100\r\n\r\n", start)
+		if response, err := io.ReadAll(conn); err != nil || !strings.HasPrefix(string(response), "HTTP/1.1 ") {
+			t.Errorf("%s: read %q with error %v, expected a response and a closed connection", start, response, err)
+		}
+		_ = conn.Close()
+	}
 }
 
 func TestBasicAuthenticationReachesOnlyTheDashboard(t *testing.T) {

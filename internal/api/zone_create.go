@@ -46,16 +46,20 @@ func (h *Handler) createZone(e *exchange) error {
 	if scope := &e.credential.Scope; scope.IsReadOnly || len(scope.Types) > 0 {
 		return e.forbid("create a zone")
 	}
-	var body createRequest
-	if err := e.readJSON(&body, maxCreateBytes); err != nil {
-		return err
-	}
-	apex, err := rrset.ParseName(body.Name)
+	var apex meta.Name
+	// The body is read within the operation, so that maxZoneOperations bounds its memory too.
+	err = h.runZoneOperation(e, func() (err error) {
+		var body createRequest
+		if err = e.readJSON(&body, maxCreateBytes); err != nil {
+			return err
+		}
+		if apex, err = rrset.ParseName(body.Name); err != nil {
+			return rejectInput(err)
+		}
+		e.noteZone(apex)
+		return h.importZone(e, apex, &body)
+	})
 	if err != nil {
-		return rejectInput(err)
-	}
-	e.noteZone(apex)
-	if err := h.runZoneOperation(e, func() error { return h.importZone(e, apex, &body) }); err != nil {
 		return err
 	}
 	// The zone exists, so a failure to read it back must not turn the response into an error.
