@@ -151,3 +151,13 @@ func TestEchoDoesNotAllocate(t *testing.T) {
 		t.Errorf("allocation count = %v, expected 0", allocationCount)
 	}
 }
+
+func TestPortZeroKeepsSegmentationOn(t *testing.T) {
+	writer := listenForTest(t, loopback, Options{Segmentation: true}).NewWriter()
+	for range 2 {
+		writer.Add([]byte("data"), loopback, netip.Addr{})
+	}
+	if dropCount := writer.Flush(); dropCount != 2 || !writer.segments {
+		t.Errorf("drop count = %d and segments = %t, expected 2 and true", dropCount, writer.segments)
+	}
+}

@@ -72,8 +72,10 @@ func (w *Writer) Add(data []byte, remote netip.AddrPort, local netip.Addr) {
 	w.packets = append(w.packets, packet{remote, local, start, len(w.data), len(data), 1})
 }
 
+// acceptsSegment excludes port 0, which a forged request can name: the kernel answers it with
+// EINVAL, which would turn segmentation off for every destination.
 func (p *packet) acceptsSegment(size int) bool {
-	return size > 0 && size <= p.segmentSize && p.segmentSize <= maxSegmentSize &&
+	return p.remote.Port() != 0 && size > 0 && size <= p.segmentSize && p.segmentSize <= maxSegmentSize &&
 		p.segmentCount < maxSegmentCount && p.end-p.start == p.segmentCount*p.segmentSize
 }
 
