@@ -4,9 +4,11 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stripedns/stripedns/internal/shard"
@@ -37,22 +39,41 @@ type Disk struct {
 	*markerFile
 	database *pebble.DB
 	batch    *pebble.Batch
+	// sequence is the number of the last committed batch.
+	sequence uint64
 }
 
 // Open opens the disk, and creates it if it is missing.
 func Open(options Options) (*Disk, error) {
-	if err := os.MkdirAll(options.DataDirectory, 0o700); err != nil {
+	path := filepath.Join(options.DataDirectory, databaseName)
+	if err := createDirectory(path); err != nil {
 		return nil, err
 	}
-	database, err := pebble.Open(filepath.Join(options.DataDirectory, databaseName), getPebbleOptions(options))
-	if err != nil {
-		return nil, fmt.Errorf("open data directory %s: %w", options.DataDirectory, err)
+	// Pebble's files are readable by everyone, and those of the metadata group hold keys.
+	if err := os.Chmod(path, 0o700); err != nil { //nolint:gosec // A directory needs its search permission.
+		return nil, err
 	}
-	marker, err := openMarker(options.MarkerPath)
+	database, err := pebble.Open(path, getPebbleOptions(options))
+	if err != nil {
+		return nil, fmt.Errorf("open data directory %s: %w", options.DataDirectory, markLostFile(err))
+	}
+	d := &Disk{reader: reader{database}, database: database}
+	if d.sequence, err = d.readSequence(); err == nil {
+		d.markerFile, err = openMarker(options.MarkerPath)
+	}
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
-	return &Disk{reader: reader{database}, markerFile: marker, database: database, batch: database.NewBatch()}, nil
+	d.batch = database.NewBatch()
+	return d, nil
+}
+
+// markLostFile marks as corruption the errors of pebble.Open for a missing or truncated file.
+func markLostFile(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
+		return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
+	}
+	return err
 }
 
 func getPebbleOptions(options Options) *pebble.Options {
@@ -112,6 +133,7 @@ func (d *Disk) Commit() error {
 	if d.batch.Empty() {
 		return nil
 	}
+	d.advanceSequence()
 	err := errors.Join(d.batch.Commit(pebble.NoSync), d.batch.Close())
 	d.batch = d.database.NewBatch()
 	return err

@@ -29,18 +29,14 @@ type markerFile struct {
 }
 
 func openMarker(path string) (*markerFile, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := createDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
-	}
-	if err != nil {
+	if err := syncDirectory(filepath.Dir(path)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &markerFile{file: file}, nil
@@ -58,12 +54,14 @@ func (m *markerFile) ReadMarker() (shard.Marker, error) {
 	if _, err := m.file.ReadAt(encoded, 0); err != nil && !errors.Is(err, io.EOF) {
 		return shard.Marker{}, err
 	}
-	fields := encoded[len(markerMagic):]
-	marker := shard.Marker{Incarnation: shard.Incarnation(binary.BigEndian.Uint64(fields)), Counter: binary.BigEndian.Uint64(fields[8:])}
-	if string(encodeMarker(marker)) != string(encoded) {
+	if content := encoded[:markerSize-crc32.Size]; crc32.ChecksumIEEE(content) != binary.BigEndian.Uint32(encoded[len(content):]) {
 		return shard.Marker{}, nil
 	}
-	return marker, nil
+	magic, fields := encoded[:len(markerMagic)], encoded[len(markerMagic):]
+	if string(magic) != markerMagic {
+		return shard.Marker{}, fmt.Errorf("marker %s has format %q, expected %q", m.file.Name(), magic, markerMagic)
+	}
+	return shard.Marker{Incarnation: shard.Incarnation(binary.BigEndian.Uint64(fields)), Counter: binary.BigEndian.Uint64(fields[8:])}, nil
 }
 
 func (m *markerFile) writeMarker(marker shard.Marker) error {

@@ -49,7 +49,7 @@ type Marker struct {
 	Counter     uint64      `cbor:"2,keyasint"`
 }
 
-// The first byte of a disk key. Integers in keys are big-endian.
+// The first byte of a disk key; 0 is left to the Disk. Integers in keys are big-endian.
 const (
 	// prefixServer: serverState.
 	prefixServer = 'a'
