@@ -90,6 +90,9 @@ func (l *leader) handleReport(from RaftID, received *report) {
 		peer.roundTrip += (now - received.Echo - peer.roundTrip) / roundTripSmoothing
 	}
 	peer.echoedAt, peer.Lag = max(peer.echoedAt, min(received.Echo, now)), received.Lag
+	if !l.isStripingUrgent() && before.Applied >= l.settled {
+		before.Applied, before.Durable = peer.Applied, peer.Durable
+	}
 	if received.Wake || peer.report != before {
 		l.activeAt = now
 	}
@@ -116,22 +119,30 @@ func (l *leader) tick() (isBusy bool) {
 	if now-l.settlingSince >= tuning.getSlowTick() {
 		l.settled, l.settling, l.settlingSince = l.settling, l.Applied, now
 	}
-	if l.hasPendingWrites() || !l.canPropose() || l.Membership.isJoint() {
+	if !l.canPropose() || l.Membership.isJoint() {
 		l.activeAt = now
 	}
-	isQuiet := now-l.activeAt >= tuning.ElectionTimeout
+	isQuiet := now-l.activeAt >= tuning.ElectionTimeout && !l.hasPendingWrites()
 	if isQuiet != l.isQuiet || now-l.heartbeatAt >= l.getHeartbeatInterval() {
 		l.startHeartbeat(isQuiet)
 	}
 	return !isQuiet
 }
 
-func (l *leader) startHeartbeat(isQuiet bool) {
-	if !isQuiet && l.isQuiet {
+// endQuiet makes a tick send heartbeats again, or else tell the members that the group is quiet again.
+func (l *leader) endQuiet() {
+	if l.isQuiet {
+		l.isQuiet = false
 		// Nothing was measured during the quiet period.
 		for _, peer := range l.peers {
 			peer.echoedAt = l.host.now
 		}
+	}
+}
+
+func (l *leader) startHeartbeat(isQuiet bool) {
+	if !isQuiet {
+		l.endQuiet()
 	}
 	l.considerHandOver()
 	l.isQuiet, l.heartbeatAt = isQuiet, l.host.now
@@ -155,7 +166,7 @@ func (l *leader) getHeartbeatInterval() time.Duration {
 	case !l.isQuiet:
 		// Every second tick, which gives piggybackHeartbeat time to come first.
 		return tuning.getTick() * 3 / 2
-	case l.Membership.IsChanging() || l.Striped < l.Applied || l.countCurrent() < model.GroupSize:
+	case l.Membership.IsChanging() || (l.Striped < l.Applied && l.isStripingUrgent()) || l.countCurrent() < model.GroupSize:
 		return tuning.getSlowTick()
 	default:
 		return tuning.IdleHeartbeat
@@ -168,8 +179,9 @@ func (l *leader) updateStriped() {
 		striped = min(striped, l.getPeer(member.ID).Durable)
 	}
 	if striped > l.Striped {
-		l.raiseStriped(striped)
-		l.activeAt = l.host.now
+		if l.raiseStriped(striped); l.isStripingUrgent() {
+			l.activeAt = l.host.now
+		}
 	}
 }
 

@@ -101,6 +101,10 @@ func (r *replica) raiseStriped(index model.Index) {
 	}
 }
 
+// isStripingUrgent reports whether anything waits for Striped to advance. Nothing does after a
+// catalog publication or a pin, which reach every shard and so must not keep the fleet awake.
+func (r *replica) isStripingUrgent() bool { return len(r.unreduced) > 0 || r.Membership.IsChanging() }
+
 func (r *replica) tickReduction() (isBusy bool) {
 	if r.host.now >= r.graceEnd {
 		r.reducible = r.graceIndex
@@ -110,7 +114,7 @@ func (r *replica) tickReduction() (isBusy bool) {
 		// A member is away and a few keys are written over and over.
 		r.unreduced = slices.DeleteFunc(r.unreduced, func(write versionedKey) bool { return r.table.Get(write.key).Version != write.version })
 	}
-	return r.reducible < min(r.Striped, r.Applied)
+	return r.reducible < min(r.Striped, r.Applied) && r.isStripingUrgent()
 }
 
 // hasReducible is false while a page is being verified: a dropped tombstone would let the page

@@ -84,7 +84,7 @@ func (r *replica) tickSync() (isBusy bool) {
 	if r.unsyncedTicks++; r.unsyncedTicks >= syncTicks {
 		r.host.syncer.isRequested = true
 	}
-	return true
+	return r.isStripingUrgent()
 }
 
 // hold delivers m once everything that the replica has written so far is durable.

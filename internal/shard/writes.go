@@ -55,8 +55,11 @@ func newWrites() writes {
 func (w *writes) hasPendingWrites() bool { return len(w.pending) > 0 }
 
 func (r *replica) submit(w *write) {
-	r.wake()
 	l := r.leader
+	// After a probe, a publication or a pin, an idle group is quiet again at the next tick.
+	if l == nil || (w.Write != nil && w.Write.Kind != model.WritePublish && w.Write.Kind != model.WritePin) {
+		r.wake()
+	}
 	switch {
 	case l == nil:
 		r.respond(w, NotLeader)
@@ -135,6 +138,7 @@ func (l *leader) propose() {
 	l.queue = l.queue[:0]
 	l.sendFetches()
 	if len(entries) > 0 {
+		l.endQuiet()
 		requireNoError(l.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(l.ID)), Entries: entries}))
 	}
 	l.advanceReplacement(nextIndex)
