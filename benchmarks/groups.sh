@@ -4,7 +4,7 @@
 : "${NODES:=50}"
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
-: "${NAMES:=300000}" "${DURATION:=3s}" "${RATE:=8000}" "${UPDATE_RATE:=500}" "${GROUP_COUNTS:=1 2 10}"
+: "${NAMES:=300000}" "${DURATION:=3s}" "${RATE:=5000}" "${UPDATE_RATE:=150}" "${GROUP_COUNTS:=1 2 10}"
 split_cores 16
 
 zone_file=$work_directory/bench.zone

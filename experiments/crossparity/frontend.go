@@ -90,6 +90,7 @@ func (f *frontEnd) receiveBatches(reader *udp.Reader, handle func(*udp.Message, 
 				handle(&messages[i], now)
 			}
 		})
+		f.member.yielder.YieldIfDue()
 	}
 }
 

@@ -32,6 +32,7 @@ import (
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/udp"
+	"github.com/stripedns/stripedns/internal/yield"
 )
 
 const (
@@ -100,10 +101,11 @@ func newServer(cluster *config.Cluster, source *registry.Zone, index int) (*serv
 	options.Timestamps, options.Segmentation = true, true
 	dnsConn, dnsErr := udp.Listen(dnsAddress, options)
 	rpcListener, rpcErr := net.Listen("tcp", peers[index].String())
-	if err := errors.Join(peerErr, requestErr, dnsErr, rpcErr); err != nil {
+	yielder, yieldErr := yield.New()
+	if err := errors.Join(peerErr, requestErr, dnsErr, rpcErr, yieldErr); err != nil {
 		return nil, err
 	}
-	m := &member{table: cells, index: index, peers: peers, conn: peerConn}
+	m := &member{table: cells, index: index, peers: peers, conn: peerConn, yielder: yielder}
 	return &server{m, newFrontEnd(m, dnsConn, requestConn, cluster.TSIG), rpcListener, cluster.Nodes[index].HTTP}, nil
 }
 
@@ -122,7 +124,7 @@ func (s *server) serve(ctx context.Context) error {
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
-	return closeErr
+	return errors.Join(closeErr, s.member.yielder.Close())
 }
 
 // newMetricsHandler exports the counters under the names that `stripedns bench run` reads.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/udp"
+	"github.com/stripedns/stripedns/internal/yield"
 )
 
 const (
@@ -50,6 +51,8 @@ type member struct {
 	index int
 	peers [model.GroupSize]netip.AddrPort
 	conn  *udp.Conn
+	// yielder keeps the DNS port from delaying the peer sockets, as in stripedns.
+	yielder *yield.Yielder
 	// probedAt holds, for each peer, the send time of the latest probe that it answered.
 	probedAt    [model.GroupSize]atomic.Int64
 	servedCount atomic.Uint64
