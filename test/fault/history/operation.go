@@ -5,7 +5,10 @@
 // value. A lookup of any of them reads the register, so a half-applied update is not linearizable.
 package history
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // Value identifies the records that one update writes. It is also their TTL.
 type Value uint32
@@ -65,3 +68,6 @@ type Operation struct {
 
 // IsRead reports whether the operation is a Lookup or a Snapshot.
 func (o Operation) IsRead() bool { return o.Kind == Lookup || o.Kind == Snapshot }
+
+// IsServerFailure reports whether the response was SERVFAIL.
+func (o Operation) IsServerFailure() bool { return strings.HasPrefix(o.Detail, "SERVFAIL") }

@@ -1,0 +1,172 @@
+package fault_test
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stripedns/stripedns/test/harness"
+)
+
+const (
+	// namespaceVariable tells a test that it runs in the network namespace of runInNamespace.
+	namespaceVariable = "STRIPEDNS_FAULT_NAMESPACE"
+	// All processes share one address and use ephemeral ports, so a packet is identified by the
+	// group ID of its socket: baseGroupID plus the index of the process.
+	baseGroupID = 61_000
+)
+
+// runInNamespace runs the calling test again in a new network namespace, and there runs the scenario.
+func runInNamespace(t *testing.T, options scenarioOptions, injectFaults func(*scenario)) {
+	if os.Geteuid() != 0 && os.Getenv("CI") != "true" {
+		t.Skip("a network namespace needs root")
+	}
+	for _, program := range []string{"ip", "nft", "setpriv"} {
+		harness.RequireProgram(t, program)
+	}
+	if os.Getenv(namespaceVariable) != "" {
+		interfaces, err := net.Interfaces()
+		if err != nil || slices.ContainsFunc(interfaces, func(i net.Interface) bool { return i.Flags&net.FlagUp != 0 }) {
+			t.Fatalf("%s is set, but the network namespace is not new (error: %v)", namespaceVariable, err)
+		}
+		runProgram(t, "", "ip", "link", "set", "lo", "up", "mtu", "1500")
+		runScenario(t, options, func(s *scenario) { s.trackFlows(); injectFaults(s); s.healNetwork() })
+		return
+	}
+	t.Parallel()
+	command := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), namespaceVariable+"=1", "STRIPEDNS_BINARY="+harness.Binary(t))
+	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+	if os.Geteuid() != 0 {
+		t.Fatal("a network namespace needs root, and CI=true requires this test")
+	}
+	output, err := command.CombinedOutput()
+	if t.Logf("%s", output); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func runProgram(t *testing.T, stdin, name string, arguments ...string) string {
+	t.Helper()
+	command := exec.Command(harness.RequireProgram(t, name), arguments...)
+	command.Stdin = strings.NewReader(stdin)
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s %v: %v: %s", name, arguments, err, output)
+	}
+	return string(output)
+}
+
+// trackFlows restarts each process with its own group ID, and keeps a set of the flows it sends on.
+// Packets are dropped on input, because a drop on output gives the sender an error.
+func (s *scenario) trackFlows() {
+	var sets, rules strings.Builder
+	for i := range s.Processes() {
+		fmt.Fprintf(&sets, "set flows%d { type inet_proto . inet_service . inet_service; flags dynamic; size 1000000; }\n", i)
+		fmt.Fprintf(&rules, "meta skgid %d add @flows%d { meta l4proto . th sport . th dport }\n", baseGroupID+i, i)
+	}
+	runProgram(s.t, fmt.Sprintf(`table ip fault {
+%s
+counter dropped {}
+chain output { type filter hook output priority 0; meta l4proto != { tcp, udp } accept
+%s}
+chain input { type filter hook input priority 0; }
+}
+`, &sets, &rules), "nft", "-f", "-")
+	for i, process := range s.Processes() {
+		prefix := []string{harness.RequireProgram(s.t, "setpriv"), "--regid", fmt.Sprint(baseGroupID + i), "--clear-groups", "--pdeathsig", "keep"}
+		process.Command = slices.Concat(prefix, process.Command)
+		process.Restart()
+	}
+	s.WaitUntilHealthy()
+}
+
+// dropPackets drops percent of the packets that senders send to receivers. Clients are not affected.
+func (s *scenario) dropPackets(senders, receivers []*harness.Process, percent int) {
+	s.logFault(fmt.Sprintf("drop %d%% from %v to", percent, listAddresses(senders)), receivers...)
+	var rules strings.Builder
+	for _, sender := range senders {
+		for _, receiver := range receivers {
+			matches := []string{fmt.Sprintf("meta l4proto . th dport . th sport @flows%d", slices.Index(s.Processes(), receiver))}
+			if receiver.Peer != "" {
+				matches = append(matches, fmt.Sprintf("th dport %d", netip.MustParseAddrPort(receiver.Peer).Port()))
+			}
+			for _, match := range matches {
+				fmt.Fprintf(&rules, "add rule ip fault input meta l4proto . th sport . th dport @flows%d %s numgen random mod 100 <= %d counter name dropped drop\n",
+					slices.Index(s.Processes(), sender), match, percent-1)
+			}
+		}
+	}
+	runProgram(s.t, rules.String(), "nft", "-f", "-")
+}
+
+func (s *scenario) healNetwork() {
+	runProgram(s.t, "", "nft", "flush", "chain", "ip", "fault", "input")
+	if counter := runProgram(s.t, "", "nft", "list", "counter", "ip", "fault", "dropped"); !regexp.MustCompile(`packets [1-9]`).MatchString(counter) {
+		s.t.Fatalf("the rules dropped no packet: %s", counter)
+	}
+}
+
+// splitProcesses returns two failure domains with one gateway, and the other processes.
+func (s *scenario) splitProcesses() (minority, majority []*harness.Process) {
+	minority = append(s.chooseDomains(2), s.Gateways[0])
+	return minority, slices.DeleteFunc(s.Processes(), func(process *harness.Process) bool { return slices.Contains(minority, process) })
+}
+
+func TestMinorityPartition(t *testing.T) {
+	runInNamespace(t, scenarioOptions{}, func(s *scenario) {
+		for round := range s.scaleRounds(3) {
+			minority, majority := s.splitProcesses()
+			// Both directions, then each alone.
+			if round%3 != 1 {
+				s.dropPackets(minority, majority, 100)
+			}
+			if round%3 != 2 {
+				s.dropPackets(majority, minority, 100)
+			}
+			if round%3 == 0 {
+				s.expectNoService(minority)
+			}
+			s.waitForUpdates()
+			origin := fmt.Sprintf("zone%d.test.", round)
+			s.runZoneLifecycle(origin, listAddresses(s.Processes()))
+			s.healNetwork()
+			s.WaitUntilHealthy()
+		}
+	})
+}
+
+func injectRandomPartitions(s *scenario) {
+	for range s.scaleRounds(3) {
+		images := s.copyMachines()
+		for range 1 + s.random.IntN(4) {
+			order := s.random.Perm(domainCount)
+			senders := append(s.Domains(order[:1+s.random.IntN(2)]...), s.Gateways[0])
+			receivers := append(s.Domains(order[2:3+s.random.IntN(3)]...), s.Gateways[1])
+			percent := []int{100, 100, 30}[s.random.IntN(3)]
+			if s.dropPackets(senders, receivers, percent); s.random.IntN(2) == 0 {
+				s.dropPackets(receivers, senders, percent)
+			}
+			s.sleepUpTo(2 * time.Second)
+		}
+		s.injectRandomFaults(8, images)
+		s.healNetwork()
+		s.WaitUntilHealthy()
+	}
+}
+
+func TestRandomPartitionsOf5Servers(t *testing.T) {
+	runInNamespace(t, scenarioOptions{}, injectRandomPartitions)
+}
+
+func TestRandomPartitionsOf15Servers(t *testing.T) {
+	runInNamespace(t, scenarioOptions{nodeCount: 15}, injectRandomPartitions)
+}
