@@ -39,6 +39,7 @@ func newWriter(routes *Routes) (*writer, error) {
 			return group
 		},
 		Send:         w.send,
+		SendMetadata: w.sendOverTLS,
 		OnStaleGroup: routes.ReportStaleRoute,
 		Random:       rand.New(rand.NewChaCha8(newSeed())),
 	})
@@ -55,6 +56,12 @@ func (w *writer) submit(write model.Write, done func(model.WriteResult)) {
 func (w *writer) send(server model.ServerID, payload []byte) {
 	if target, ok := w.routes.GetTarget(server); ok {
 		w.transport.Send(target, payload)
+	}
+}
+
+func (w *writer) sendOverTLS(server model.ServerID, payload []byte) {
+	if target, ok := w.routes.GetTarget(server); ok {
+		w.transport.SendOverTLS(target, payload)
 	}
 }
 

@@ -27,9 +27,6 @@ const (
 	stepTimeout  = 30 * time.Second
 	// soaQuietPeriod is how long an SOA stays uncached, so that a burst of changes publishes once.
 	soaQuietPeriod = 2 * time.Second
-	// rotationInterval separates the steps of a datagram secret rotation. It is more than twice the
-	// longest interval of meta.Catalog.Follow.
-	rotationInterval = 2 * time.Minute
 )
 
 // Options configures a Controller.
@@ -39,6 +36,8 @@ type Options struct {
 	// DeadTimeout is how long a server stays unreachable or flooded before its slots move;
 	// 0 means never.
 	DeadTimeout time.Duration
+	// ConfirmVersion, unless nil, returns once server has fetched the metadata of version.
+	ConfirmVersion func(ctx context.Context, server model.ServerID, version model.CatalogVersion) error
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -88,7 +87,7 @@ func (c *Controller) runStep(ctx context.Context, now time.Time) error {
 	return errors.Join(
 		c.mover.runStep(ctx, state, now),
 		c.catalog.AbortExpired(ctx),
-		c.catalog.AdvanceDatagramRotation(ctx, rotationInterval),
+		c.advanceRotation(ctx, state),
 		c.cacheSOAs(ctx, state, now),
 	)
 }

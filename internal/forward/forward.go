@@ -35,6 +35,8 @@ type Options struct {
 	GetGroup func(model.ShardID) model.Group
 	// Send hands an encoded shard.Request to the network, which may lose or duplicate it.
 	Send func(to model.ServerID, payload []byte)
+	// SendMetadata, unless nil, replaces Send for the writes to the metadata group.
+	SendMetadata func(to model.ServerID, payload []byte)
 	// OnStaleGroup is called when server shows that the known group of a shard is old. It must
 	// not block or call the Forwarder.
 	OnStaleGroup func(shard model.ShardID, server model.ServerID, epoch model.Epoch)
@@ -233,7 +235,11 @@ func (f *Forwarder) sendToLeader(now time.Duration, w *pendingWrite) {
 		w.since = h.applied
 		w.payload = (&shard.Request{ID: w.id, Shard: w.shard, Since: w.since, Fence: w.fence, Write: &w.write}).Encode()
 	}
-	f.options.Send(w.target, w.payload)
+	if w.shard == model.MetaShard && f.options.SendMetadata != nil {
+		f.options.SendMetadata(w.target, w.payload)
+	} else {
+		f.options.Send(w.target, w.payload)
+	}
 }
 
 func (f *Forwarder) sendProbe(to model.ServerID, w *pendingWrite) {

@@ -27,6 +27,7 @@ type Responder struct {
 	malformedCount atomic.Uint64
 	// queueDelay is the latest standing queue delay of a socket, measured at queueDelayAt (Unix nanoseconds).
 	queueDelay, queueDelayAt atomic.Int64
+	allowsMetadataDatagram   func(version model.Index) bool
 }
 
 // NewResponder returns a responder for tables.
@@ -128,11 +129,15 @@ func (s *socketResponder) servePayload(payload []byte, payloadLimit int, send fu
 
 func (s *socketResponder) serveRequest(request *quorum.Request, payloadLimit int, send func([]byte)) {
 	s.counts[request.Operation]++
-	if request.Operation == quorum.OperationLookup && s.responder.engine != nil && s.responder.tables.Get(request.Shard) != nil {
+	switch {
+	case isMetadataRequest(request):
+		s.responder.serveMetadataDatagram(request, &s.response)
+	case request.Operation == quorum.OperationLookup && s.responder.engine != nil && s.responder.tables.Get(request.Shard) != nil:
 		s.lookups = append(s.lookups, *request)
 		return
+	default:
+		quorum.Serve(s.responder.tables, request, &s.response)
 	}
-	quorum.Serve(s.responder.tables, request, &s.response)
 	s.response.IsUnderPressure = s.admission.isUnderPressure()
 	// Small responses always pass, so that large ones do not displace them to the stream.
 	if len(s.response.Data) > max(s.dataAllowance, maxAmplification*model.KeySize) {

@@ -54,6 +54,8 @@ type Catalog struct {
 	publishedVersion atomic.Uint64
 	// requestedVersion is the highest version that a caller of WaitForVersion has asked for.
 	requestedVersion atomic.Uint64
+	// settledIndex is the result of GetSettledIndex.
+	settledIndex atomic.Uint64
 	// attachments leads from DeliverAttachment to Follow.
 	attachments chan []byte
 
@@ -173,12 +175,19 @@ func (c *Catalog) Follow(ctx context.Context) {
 	for {
 		select {
 		case data := <-c.attachments:
-			if _, err := c.cache.InstallEncoded(data); err != nil {
-				c.counters.skippedAttachments.Add(1)
-			}
+			c.installAttachment(data)
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// installAttachment ignores data during a rotation, when a withdrawn peer can still send datagrams.
+func (c *Catalog) installAttachment(data []byte) {
+	if c.GetState().Datagram.IsRotating() {
+		c.counters.skippedAttachments.Add(1)
+	} else if _, err := c.cache.InstallEncoded(data); err != nil {
+		c.counters.skippedAttachments.Add(1)
 	}
 }
 
@@ -207,8 +216,11 @@ func (c *Catalog) publishCached(ctx context.Context) error {
 		return nil
 	}
 	c.counters.publications.Add(1)
-	commands := state.listCommandsSince(c.getPublishedVersion())
-	write := model.Write{Kind: model.WritePublish, CatalogVersion: version, Data: encodeTagged(commandsFormat, commands)}
+	write := model.Write{Kind: model.WritePublish, CatalogVersion: version}
+	// During a rotation the commands hold the new secret, and a datagram is sealed with the old one.
+	if !state.Datagram.IsRotating() {
+		write.Data = encodeTagged(commandsFormat, state.listCommandsSince(c.getPublishedVersion()))
+	}
 	if err := c.writeEveryShard(ctx, write); err != nil {
 		return fmt.Errorf("publish catalog version %d: %w", version, err)
 	}
@@ -259,7 +271,7 @@ func (c *Catalog) getDeadline(timeout time.Duration) UnixMilli {
 
 func (c *Catalog) isExpired(deadline UnixMilli) bool { return deadline < c.getDeadline(0) }
 
-func raiseVersion(maximum *atomic.Uint64, version model.CatalogVersion) {
+func raiseVersion[Version ~uint64](maximum *atomic.Uint64, version Version) {
 	for current := maximum.Load(); current < uint64(version) && !maximum.CompareAndSwap(current, uint64(version)); {
 		current = maximum.Load()
 	}

@@ -43,7 +43,10 @@ func (c *Catalog) readLog(ctx context.Context) (*State, *head, error) {
 		}
 		state, err := c.replayLog(ctx, log)
 		if err == nil {
-			return c.cache.Install(state), log, nil
+			if state = c.cache.Install(state); !state.Datagram.IsRotating() {
+				raiseVersion(&c.settledIndex, results[0].Version)
+			}
+			return state, log, nil
 		}
 		// A blob is deleted only after a checkpoint has changed the head.
 		if !errors.Is(err, ErrLogLost) || results[0].Version == incompleteVersion {

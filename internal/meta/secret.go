@@ -7,6 +7,8 @@ import (
 	"math/big"
 	"slices"
 	"time"
+
+	"github.com/stripedns/stripedns/internal/model"
 )
 
 // DatagramSecrets is the state of the secrets that seal peer datagrams. A rotation first makes every
@@ -40,7 +42,7 @@ func (d *DatagramSecrets) GetNewestGeneration() uint32 {
 func (d *DatagramSecrets) IsRotating() bool { return d.MinGeneration != d.GetNewestGeneration() }
 
 // AdvanceDatagramRotation performs the next step of a rotation, if the last step is older than
-// stepInterval. The interval must be long enough for Follow to reach every process.
+// stepInterval. A server that lacks the last step drops datagrams until it has fetched it.
 func (c *Catalog) AdvanceDatagramRotation(ctx context.Context, stepInterval time.Duration) error {
 	secrets := c.GetState().Datagram
 	if !secrets.IsRotating() || secrets.ChangedAt > c.getDeadline(-stepInterval) {
@@ -48,6 +50,10 @@ func (c *Catalog) AdvanceDatagramRotation(ctx context.Context, stepInterval time
 	}
 	return c.announce(ctx, &advanceDatagramSecrets{IfChangedAt: secrets.ChangedAt, Now: c.getDeadline(0)})
 }
+
+// GetSettledIndex returns an index of the metadata group up to which its records hold no secret
+// newer than the only one that the cached State accepts.
+func (c *Catalog) GetSettledIndex() model.Index { return model.Index(c.settledIndex.Load()) }
 
 func (c *Catalog) newRotation() addDatagramSecret {
 	rotation := addDatagramSecret{Now: c.getDeadline(0)}

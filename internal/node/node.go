@@ -178,9 +178,17 @@ func (n *Node) HandleMessage(from model.ServerID, payload []byte) {
 }
 
 // HandleWrite is the transport's handler of write requests.
-func (n *Node) HandleWrite(payload []byte, reply func([]byte)) {
+func (n *Node) HandleWrite(payload []byte, reply func([]byte)) { n.submit(payload, reply, true) }
+
+// HandleDatagramWrite is HandleWrite for a sender that showed no certificate, and so may be a
+// withdrawn peer. It drops writes to the metadata group.
+func (n *Node) HandleDatagramWrite(payload []byte, reply func([]byte)) {
+	n.submit(payload, reply, false)
+}
+
+func (n *Node) submit(payload []byte, reply func([]byte), hasCertificate bool) {
 	request, err := shard.DecodeRequest(payload)
-	if err != nil || !n.tryEnqueue(func(host *shard.Host) {
+	if err != nil || (request.Shard == model.MetaShard && request.Write != nil && !hasCertificate) || !n.tryEnqueue(func(host *shard.Host) {
 		host.Submit(request, func(response *shard.Response) { reply(response.Encode()) })
 	}) {
 		n.droppedWrites.Add(1)

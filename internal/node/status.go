@@ -69,7 +69,7 @@ var gauges = []struct {
 	{describe("rebuild_backlog_records", "Records that the started rebuilds still lack."), func(s *shard.ReplicaStatus) int { return s.ExpectedCount - s.RebuiltCount }},
 }
 
-var queueDrops = describe("node_dropped_writes_total", "Write requests that were malformed or found the storage queue full.")
+var queueDrops = describe("node_dropped_writes_total", "Write requests that were malformed or not allowed, or found the storage queue full.")
 
 func countIf(condition bool) int {
 	if condition {

@@ -27,6 +27,8 @@ var (
 	// Adopt makes the server take its slot of a shard over from the present holder. It returns at
 	// once, and may be repeated.
 	Adopt = transport.Method[AdoptRequest, struct{}]{Name: "node.adopt", Roles: controllers}
+	// ConfirmVersion returns once the server has fetched the metadata of a version.
+	ConfirmVersion = transport.Method[model.CatalogVersion, struct{}]{Name: "node.confirm", Roles: controllers}
 	// Repair makes the server verify its record of one key against the other members.
 	Repair = transport.Method[RepairRequest, struct{}]{Name: "node.repair"}
 

@@ -134,7 +134,9 @@ func (q *Reader) send(now Time, r *read, slot model.Slot, useStream bool) {
 		q.counters[CountDelegations]++
 	case r.isWriteBack:
 		request.Operation, request.WriteBack = OperationWriteBack, r.replies[r.winner]
-		useStream = q.config.MaxDatagramDataSize != 0 && len(request.WriteBack.Data) > q.config.MaxDatagramDataSize
+		// Metadata can hold a secret that an observer with the present one must not learn.
+		limit := q.config.MaxDatagramDataSize
+		useStream = limit != 0 && (len(request.WriteBack.Data) > limit || request.Shard == model.MetaShard)
 		q.counters[CountWriteBacks]++
 	default:
 		request.Operation = OperationRead

@@ -15,6 +15,7 @@ import (
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/node"
+	"github.com/stripedns/stripedns/internal/noderpc"
 	"github.com/stripedns/stripedns/internal/shard"
 	"github.com/stripedns/stripedns/internal/transport"
 	"github.com/stripedns/stripedns/internal/update"
@@ -38,6 +39,8 @@ type storage struct {
 	// appliedCatalog is the highest catalog version that a local shard has applied.
 	appliedCatalog atomic.Uint64
 	catalogChanged chan struct{}
+	// metadataUnsettled leads from allowsMetadataDatagram to settleMetadata.
+	metadataUnsettled chan struct{}
 }
 
 func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*storage, error) {
@@ -46,7 +49,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	if entry == nil {
 		return nil, fmt.Errorf("server %d is not a member of the cluster at catalog version %d", id, state.Version)
 	}
-	s := &storage{process: p, catalogChanged: make(chan struct{}, 1)}
+	s := &storage{process: p, catalogChanged: make(chan struct{}, 1), metadataUnsettled: make(chan struct{}, 1)}
 	responder := lookup.NewResponder(p.tables)
 	s.node = node.New(node.Options{
 		Host: shard.Options{
@@ -65,12 +68,15 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	p.metrics.MustRegister(s.node, responder)
 	peer := p.session.Peer
 	s.node.Serve(peer)
+	transport.Handle(peer, noderpc.ConfirmVersion, s.handleConfirmVersion)
 	responder.Register(peer)
+	responder.RestrictMetadata(s.allowsMetadataDatagram)
 	responder.AcceptDelegation(p.session.Engine)
 	p.session.Routes.Serve()
 	var err error
 	s.listener, err = peer.Listen(p.config.Peer, max(runtime.GOMAXPROCS(0)/threadsPerPeerSocket, 1), transport.Handlers{
-		NewReadHandler: responder.NewReadHandler, Write: s.node.HandleWrite, Message: s.node.HandleMessage, Disconnect: s.node.HandleDisconnect,
+		NewReadHandler: responder.NewReadHandler, Write: s.node.HandleWrite, DatagramWrite: s.node.HandleDatagramWrite,
+		Message: s.node.HandleMessage, Disconnect: s.node.HandleDisconnect,
 	})
 	return s, err
 }
@@ -101,9 +107,11 @@ func (s *storage) run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	controller := control.NewController(control.NewFleet(s.session.Peer, s.session.Routes), s.session.Catalog, s.session, control.Options{
 		IsLeader: func(context.Context) bool { return s.node.LeadsMetadata() }, DeadTimeout: s.config.Storage.DeadServerTimeout.Duration, Logger: s.logger,
+		ConfirmVersion: s.confirmVersion,
 	})
 	tasks.Go(func() { controller.Run(ctx) })
 	tasks.Go(func() { s.followShards(ctx) })
+	tasks.Go(func() { s.settleMetadata(ctx) })
 	err := s.node.Run(ctx)
 	cancel()
 	tasks.Wait()

@@ -21,6 +21,8 @@ type Handlers struct {
 	// NewReadHandler is called once per UDP socket; its result is used by one goroutine.
 	NewReadHandler func() ReadHandler
 	Write          WriteHandler
+	// DatagramWrite, unless nil, replaces Write for the requests that arrive in datagrams.
+	DatagramWrite WriteHandler
 	// Message receives what another server passed to SendMessage, and may retain it. It is called
 	// from one goroutine per connection; blocking applies backpressure to that sender alone.
 	Message func(from model.ServerID, message []byte)
@@ -108,6 +110,9 @@ func (l *Listener) startReceivers() {
 		r := &receiver{
 			peer: l.peer, conn: socket, sealer: newSealer(l.peer, socket), sessions: map[sessionKey]*session{},
 			handleWrite: l.handlers.Write, writeReplies: writeReplies,
+		}
+		if l.handlers.DatagramWrite != nil {
+			r.handleWrite = l.handlers.DatagramWrite
 		}
 		if l.handlers.NewReadHandler != nil {
 			r.handleReads = l.handlers.NewReadHandler()

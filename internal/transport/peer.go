@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/pki"
 )
@@ -65,6 +67,7 @@ type Peer struct {
 	isRevoked     atomic.Pointer[func(pki.Identity) bool]
 	onStaleSecret atomic.Pointer[func(Target)]
 	methods       sync.Map // method name to rpcHandler
+	rejectionLog  rate.Sometimes
 
 	mutex     sync.Mutex // guards the fields below
 	outbound  map[connectionKey]*connection
@@ -82,6 +85,7 @@ func NewPeer(credentials *pki.Credentials, logger *slog.Logger) *Peer {
 		logger:        logger,
 		preamble:      deriveTag(credentials.DatagramSecret(), "stripedns stream preamble 1"),
 		idleTimeout:   defaultIdleTimeout,
+		rejectionLog:  rate.Sometimes{Interval: time.Minute},
 		outbound:      map[connectionKey]*connection{},
 		inbound:       map[*connection]struct{}{},
 		listeners:     map[*Listener]struct{}{},

@@ -52,6 +52,11 @@ func (c *WriteClient) Send(target Target, request []byte) bool {
 	if len(request) <= MaxDatagramWriteSize {
 		return c.outbox.add(target.Address, request)
 	}
+	return c.SendOverTLS(target, request)
+}
+
+// SendOverTLS is Send for a request that must not travel in a datagram.
+func (c *WriteClient) SendOverTLS(target Target, request []byte) bool {
 	return c.peer.getConnection(connectionKey{target: target, protocol: protocolWrite, writeClient: c}).trySend(frame{kind: frameMessage, body: request})
 }
 

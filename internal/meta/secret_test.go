@@ -1,0 +1,32 @@
+package meta_test
+
+import (
+	"bytes"
+	"math/big"
+	"testing"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/model/modeltest"
+)
+
+func TestNewSecretIsNeitherSettledNorPublishedDuringItsRotation(t *testing.T) {
+	f := newFixture(t)
+	p := f.startProcess()
+	var published []byte
+	p.store.WriteHook = func(write model.Write) modeltest.Fault {
+		if write.Kind == model.WritePublish {
+			published = append(published, write.Data...)
+		}
+		return modeltest.NoFault
+	}
+	f.requireError(p.RevokeCertificate(t.Context(), big.NewInt(1)), nil)
+	for secret := p.GetState().Datagram.Secrets[0].Secret; p.GetState().Datagram.IsRotating(); {
+		if isPublished := bytes.Contains(published, secret[:]); isPublished || p.GetSettledIndex() != 0 {
+			t.Fatalf("published = %t and settled index = %d during the rotation, expected false and 0", isPublished, p.GetSettledIndex())
+		}
+		f.requireError(p.AdvanceDatagramRotation(t.Context(), -1e9), nil)
+	}
+	if p.GetSettledIndex() == 0 {
+		t.Error("settled index = 0 after the rotation, expected the version of the head")
+	}
+}

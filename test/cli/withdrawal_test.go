@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/pki"
+	"github.com/stripedns/stripedns/internal/shard"
+	"github.com/stripedns/stripedns/internal/transport"
+	"github.com/stripedns/stripedns/test/harness"
+)
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestRevokedGatewayLosesAccess(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}})
+	gateway := cluster.Gateways[0]
+	cluster.Run("cert", "revoke", requireValue(pki.LoadCredentials(gateway.LoadConfig().Credentials)).Identity().Serial)
+	harness.WaitUntil(t, "the gateway fails its lookups", func() error {
+		response, err := harness.Exchange("udp", gateway.DNS, new(dns.Msg).SetQuestion("example.", dns.TypeSOA), nil)
+		if err != nil || response.Rcode != dns.RcodeServerFailure {
+			return fmt.Errorf("response is %v and error %w", response, err)
+		}
+		return nil
+	})
+	harness.WaitUntil(t, "the gateway logs the cause", func() error {
+		if !strings.Contains(string(requireValue(os.ReadFile(gateway.Log))), "rejects this process's certificate") {
+			return errors.New("the log has no such line")
+		}
+		return nil
+	})
+	cluster.Nodes[0].SetRecords("example.", "www.example. 60 A 192.0.2.2")
+	for _, node := range cluster.Nodes {
+		node.ExpectAnswer("www.example.", dns.TypeA, "192.0.2.2")
+		expectEqual(t, "secret generation of a server", node.ReadMetric("stripedns_peer_secret_generation"), 1)
+	}
+	expectEqual(t, "secret generation of the gateway", gateway.ReadMetric("stripedns_peer_secret_generation"), 0)
+}
+
+func TestMetadataWriteInADatagramIsDropped(t *testing.T) {
+	cluster := startExample(t)
+	peer := transport.NewPeer(requireValue(pki.ParseCredentials(cluster.File.Credentials)), slog.New(slog.DiscardHandler))
+	defer peer.Close()
+	answeredShards := make(chan model.ShardID, 2)
+	client := requireValue(peer.NewWriteClient(func(_ model.ServerID, response []byte) {
+		answeredShards <- requireValue(shard.DecodeResponse(response)).Shard
+	}))
+	defer func() { _ = client.Close() }()
+	// Any member answers an invalid write at once, and in order.
+	for _, id := range []model.ShardID{model.MetaShard, 1} {
+		client.Send(transport.Target{Address: netip.MustParseAddrPort(cluster.File.Nodes[0].Peer)}, (&shard.Request{Shard: id, Write: &model.Write{}}).Encode())
+	}
+	select {
+	case id := <-answeredShards:
+		expectEqual(t, "shard of the first response", id, 1)
+	case <-time.After(20 * time.Second):
+		t.Error("no response within 20 s")
+	}
+}
+
+func TestServerWithoutPeersReportsItsStatus(t *testing.T) {
+	cluster := startExample(t)
+	harness.KillAll(cluster.Nodes...)
+	cluster.Nodes[0].Restart()
+	harness.WaitUntil(t, "the server reports that it is catching up", func() error {
+		if result := cluster.Execute("status"); !strings.Contains(result.Stdout, "catching_up") {
+			return fmt.Errorf("result is %+v", result)
+		}
+		return nil
+	})
+}
