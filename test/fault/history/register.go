@@ -13,7 +13,8 @@ import (
 type shape int
 
 const (
-	singleName shape = iota
+	// The zero shape has one name.
+	_ shape = iota
 	// multiName has three names in different stripes.
 	multiName
 	// delegation has NS, DS and glue records.
