@@ -1,6 +1,7 @@
 package fault_test
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -9,16 +10,19 @@ import (
 )
 
 func (s *scenario) logFault(action string, processes ...*harness.Process) {
-	s.t.Helper()
 	if len(processes) == 0 {
 		return
 	}
+	s.faultCount++
+	s.logEvent(action, processes...)
+}
+
+func (s *scenario) logEvent(action string, processes ...*harness.Process) {
 	var numbers []int
 	for _, process := range processes {
 		numbers = append(numbers, slices.Index(s.Processes(), process)+1)
 	}
-	s.faultCount++
-	s.t.Logf("%v: %s %v", s.recorder.GetElapsed().Round(time.Millisecond), action, numbers)
+	s.events = append(s.events, fmt.Sprintf("%s %v: %s %v", time.Now().UTC().Format("15:04:05.000"), s.recorder.GetElapsed().Round(time.Millisecond), action, numbers))
 }
 
 func listRunning(processes []*harness.Process) []*harness.Process {
@@ -45,6 +49,7 @@ func (s *scenario) pause(processes ...*harness.Process) {
 
 // restore resumes the paused processes and starts the killed ones.
 func (s *scenario) restore(processes ...*harness.Process) {
+	s.logEvent("restore", processes...)
 	for _, process := range processes {
 		if process.PID == 0 {
 			process.Restart()

@@ -17,30 +17,29 @@ func TestSlotMovesDuringFaults(t *testing.T) {
 	options := scenarioOptions{nodeCount: 15, settings: []string{`storage.dead_server_timeout="2s"`}}
 	runScenario(t, options, func(s *scenario) {
 		var drainCount atomic.Int32
-		stopDrains := s.startBackground(3, func(_ context.Context, workerIndex int) {
-			id := fmt.Sprint(1 + workerIndex + domainCount*int(drainCount.Load()%3))
-			// Commands may fail while there is no quorum.
-			if s.Execute("node", "drain", id).ExitCode == 0 {
-				drainCount.Add(1)
-			}
-			s.Execute("node", "drain", "--cancel", id)
-			time.Sleep(time.Second)
-		})
 		for range s.scaleRounds(2) {
+			stopDrains := s.startBackground(3, func(_ context.Context, workerIndex int) {
+				id := fmt.Sprint(1 + workerIndex + domainCount*int(drainCount.Load()%3))
+				// Commands may fail while there is no quorum.
+				if s.Execute("node", "drain", id).ExitCode == 0 {
+					drainCount.Add(1)
+				}
+				s.Execute("node", "drain", "--cancel", id)
+				time.Sleep(time.Second)
+			})
 			s.injectRandomFaults(18, s.copyMachines())
-			stopCount := drainCount.Load() + 1
-			harness.WaitUntil(s.t, "a drain has completed", func() error {
-				if drainCount.Load() < stopCount {
-					return s.CheckHealthy()
+			previousCount := drainCount.Load()
+			harness.WaitUntil(s.t, "a drain has completed after the faults", func() error {
+				if drainCount.Load() == previousCount {
+					return fmt.Errorf("drain count is still %d (health: %w)", previousCount, s.CheckHealthy())
 				}
 				return nil
 			})
+			// A cluster is not healthy while a drain has moves pending.
+			stopDrains()
 			s.WaitUntilHealthy()
 		}
-		stopDrains()
-		if s.t.Logf("%d completed drains", drainCount.Load()); drainCount.Load() == 0 {
-			s.t.Error("no drain completed")
-		}
+		s.t.Logf("%d completed drains", drainCount.Load())
 	})
 }
 

@@ -37,7 +37,7 @@ func (s *scenario) waitUntilReduced() {
 }
 
 func TestEveryPairOfDomainsDown(t *testing.T) {
-	const parityMetric = "stripedns_lookup_parity_decodes_total"
+	const parityMetric = "stripedns_parity_decodes_total"
 	runForEachOutage(t, func(s *scenario, takeDown outage) {
 		var liveOperations []history.Operation
 		for first := range domainCount {

@@ -4,6 +4,7 @@ package fault_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -41,7 +42,9 @@ type scenario struct {
 	random     *rand.Rand
 	isLongRun  bool
 	faultCount int
-	stopLoad   func()
+	// events lists the faults and restarts, with their times.
+	events   []string
+	stopLoad func()
 	// paused holds the processes that have received SIGSTOP.
 	paused map[*harness.Process]bool
 }
@@ -128,7 +131,11 @@ func (s *scenario) checkHistory() {
 		content, _ := os.ReadFile(process.Log)
 		_ = os.WriteFile(fmt.Sprintf("%s/process%d.log", directory, i+1), content, 0o600)
 	}
-	s.t.Logf("the history and the logs are in %s (error: %v)", directory, history.Save(directory+"/history.jsonl", operations))
+	err = errors.Join(
+		history.Save(directory+"/history.jsonl", operations),
+		os.WriteFile(directory+"/events.log", []byte(strings.Join(s.events, "\n")+"\n"), 0o600),
+	)
+	s.t.Logf("the history, the faults and the logs are in %s (error: %v)", directory, err)
 }
 
 // scaleRounds returns roundCount, or a multiple of it in a long run.

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/control"
 	"github.com/stripedns/stripedns/internal/devcluster"
 	"github.com/stripedns/stripedns/internal/model"
 )
@@ -234,11 +235,19 @@ func (c *Cluster) Locate(name string) []*Process {
 // CheckHealthy returns nil if `stripedns status` reports a healthy cluster.
 func (c *Cluster) CheckHealthy() error {
 	result := c.Execute("status", "--json")
-	var status struct{ Healthy bool }
-	if err := json.Unmarshal([]byte(result.Stdout), &status); err != nil || !status.Healthy {
-		return fmt.Errorf("status: %.3000s%s", result.Stdout, result.Stderr)
+	var status control.Status
+	if err := json.Unmarshal([]byte(result.Stdout), &status); err != nil {
+		return fmt.Errorf("status: %.300s%s", result.Stdout, result.Stderr)
 	}
-	return nil
+	if status.Healthy {
+		return nil
+	}
+	states := map[control.ServerState][]model.ServerID{}
+	for _, server := range status.Servers {
+		states[server.State] = append(states[server.State], server.ID)
+	}
+	return fmt.Errorf("servers: %v; %d pending moves; %d unhealthy shards, starting with %+v",
+		states, status.PendingMoveCount, len(status.UnhealthyShards), status.UnhealthyShards[:min(3, len(status.UnhealthyShards))])
 }
 
 // WaitUntilHealthy waits until `stripedns status` reports a healthy cluster.

@@ -23,8 +23,11 @@ func (p *Process) TryReadMetric(name string) (float64, error) {
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(prometheusmodel.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
-	if err != nil || families[name] == nil {
-		return 0, fmt.Errorf("GET %s: %s has no metric %s (parse error: %w)", request.URL, response.Status, name, err)
+	if err != nil {
+		return 0, fmt.Errorf("GET %s: %s: %w", request.URL, response.Status, err)
+	}
+	if families[name] == nil {
+		return 0, fmt.Errorf("GET %s: %s has no metric %s", request.URL, response.Status, name)
 	}
 	var sum float64
 	for _, metric := range families[name].GetMetric() {

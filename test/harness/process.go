@@ -3,6 +3,7 @@ package harness
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,6 +13,9 @@ import (
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/devcluster"
 )
+
+// loggedLineCount limits the lines of each process's log that a failed test prints.
+const loggedLineCount = 2
 
 // Process is a server or a gateway. Its PID is 0 while it is known not to run.
 type Process struct {
@@ -163,8 +167,8 @@ func (p *Process) EditConfig(edit func(*config.Config)) {
 	}
 }
 
-// checkLog reports a crash of the process as a test error, and prints the end of the log if the
-// test has failed.
+// checkLog reports a crash of the process as a test error, and prints its last warnings and errors
+// if the test has failed.
 func (p *Process) checkLog() {
 	t := p.cluster.t
 	content, _ := os.ReadFile(p.Log)
@@ -174,7 +178,13 @@ func (p *Process) checkLog() {
 			return
 		}
 	}
-	if t.Failed() {
-		t.Logf("%s:\n%s", p.Log, devcluster.ReadLogTail(p.Log))
+	if !t.Failed() {
+		return
+	}
+	lines := slices.DeleteFunc(strings.Split(string(content), "\n"), func(line string) bool {
+		return line == "" || strings.Contains(line, "INFO") || strings.Contains(line, "DEBUG")
+	})
+	for _, line := range lines[max(0, len(lines)-loggedLineCount):] {
+		t.Logf("%s: %.300s", filepath.Base(filepath.Dir(p.Log)), line)
 	}
 }

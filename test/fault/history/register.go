@@ -13,8 +13,7 @@ import (
 type shape int
 
 const (
-	// The zero shape has one name.
-	_ shape = iota
+	singleName shape = iota
 	// multiName has three names in different stripes.
 	multiName
 	// delegation has NS, DS and glue records.
@@ -64,8 +63,10 @@ func (r *register) buildRecords(value Value) []dns.RR {
 	case largeName:
 		text := slices.Repeat([]string{strings.Repeat(fmt.Sprintf("%010d", value), 25)}, 1+int(value%40))
 		return []dns.RR{newAddress(r.name), &dns.TXT{Hdr: newHeader(r.name, dns.TypeTXT), Txt: text}}
-	default:
+	case singleName, wildcard:
 		return []dns.RR{newAddress(r.name)}
+	default:
+		panic(fmt.Sprintf("shape of %s is %d", r.name, r.shape))
 	}
 }
 
