@@ -105,7 +105,7 @@ func (f *benchRunFlags) run(command *cobra.Command) (err error) {
 	defer benchmark.Monitor.Close()
 	if f.showLive {
 		benchmark.During = func(ctx context.Context, generator *load.Generator) error {
-			bench.PrintLiveFigures(ctx, command.ErrOrStderr(), generator, f.workload.GetDuration(), nil)
+			bench.PrintLiveStats(ctx, command.ErrOrStderr(), generator, f.workload.GetDuration(), nil)
 			return nil
 		}
 	}

@@ -51,7 +51,7 @@ The inventory is TOML. It needs servers in exactly 5 failure domains:
 				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", path, node.FailureDomain, node.DNS, node.HTTP, node.Peer)
 			}
 			err = table.Flush()
-			printNote("Move each directory to its machine and run `stripedns server` or `stripedns gateway` on its %s.\nThen: stripedns status --cluster %s",
+			printMessage("Move each directory to its machine and run `stripedns server` or `stripedns gateway` on its %s.\nThen: stripedns status --cluster %s",
 				deploy.ConfigFileName, filepath.Join(directory, config.ClusterFileName))
 			return err
 		},

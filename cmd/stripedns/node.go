@@ -59,7 +59,7 @@ func (f *additionFlags) run(ctx context.Context, session *admin.Session) error {
 		return err
 	}
 	fmt.Printf("added %s %d: %s\n", f.Role, id, directory)
-	printNote("Move that directory to its machine and run `stripedns %s` on its %s.", f.Role, deploy.ConfigFileName)
+	printMessage("Move that directory to its machine and run `stripedns %s` on its %s.", f.Role, deploy.ConfigFileName)
 	return nil
 }
 
@@ -104,7 +104,7 @@ data_dir.`,
 		addition.Replaces = id
 		err := addition.run(ctx, session)
 		if err == nil {
-			printNote("Then: stripedns node remove --cluster %s %d", session.Path, id)
+			printMessage("Then: stripedns node remove --cluster %s %d", session.Path, id)
 		}
 		return err
 	})
@@ -160,5 +160,5 @@ func withServerID(command *cobra.Command, defaultTimeout time.Duration, run func
 }
 
 func printDrainProgress(shardCount int) {
-	printNote("draining: %s left", admin.FormatCount(shardCount, "shard"))
+	printMessage("draining: %s left", admin.FormatCount(shardCount, "shard"))
 }

@@ -77,8 +77,8 @@ func newTable(header string) *tabwriter.Writer {
 	return table
 }
 
-// printNote writes one line for a person to standard error, which keeps standard output for data.
-func printNote(format string, arguments ...any) { fmt.Fprintf(os.Stderr, format+"\n", arguments...) }
+// printMessage writes one line for a person to standard error, which keeps standard output for data.
+func printMessage(format string, arguments ...any) { fmt.Fprintf(os.Stderr, format+"\n", arguments...) }
 
 // suggestReplace adds the remedy to an error that reports something that exists.
 func suggestReplace(err error) error {

@@ -72,7 +72,7 @@ func newZoneCheckCommand() *cobra.Command {
 
 func printSummary(format string, summary transfer.Summary) {
 	if summary.AdjustedTTLCount > 0 {
-		printNote("warning: the TTL of %d records was lowered to the lowest TTL of their RRset", summary.AdjustedTTLCount)
+		printMessage("warning: the TTL of %d records was lowered to the lowest TTL of their RRset", summary.AdjustedTTLCount)
 	}
 	fmt.Printf(format, meta.Name(summary.Apex), summary.RecordCount)
 }

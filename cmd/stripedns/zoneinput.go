@@ -75,10 +75,10 @@ func (i *zoneInput) openPrimary() (transfer.Source, error) {
 func printProgress(progress transfer.Progress) {
 	switch {
 	case progress.StripeCount > 0:
-		printNote("storing: %d of %d names (%d%%)", progress.LoadedStripes, progress.StripeCount, 100*progress.LoadedStripes/progress.StripeCount)
+		printMessage("storing: %d of %d names (%d%%)", progress.LoadedStripes, progress.StripeCount, 100*progress.LoadedStripes/progress.StripeCount)
 	case progress.CheckedRecords > 0:
-		printNote("checking: %d records", progress.CheckedRecords)
+		printMessage("checking: %d records", progress.CheckedRecords)
 	default:
-		printNote("reading: %d MiB", progress.ParsedBytes>>20)
+		printMessage("reading: %d MiB", progress.ParsedBytes>>20)
 	}
 }

@@ -82,7 +82,7 @@ func TestScopeLimitsReadsAndWrites(t *testing.T) {
 	f.withScope("delegations", admin.Scope{Types: []string{"NS"}}).expectRecords(examplePath, "child.example. 300 NS ns.child.example.", "example. 300 NS ns1.example.")
 
 	// The owner's subtrees lie in one stripe, so its reads need no export.
-	f.occupyZoneOperations()
+	f.exhaustZoneOperations()
 	owner.expectRecords(examplePath, `a.www.example. 60 TXT "new"`, `www.example. 300 TXT "public"`)
 	owner.expectRecords(formatNamePath("www.example."), `www.example. 300 TXT "public"`)
 	if text := owner.expectStatus(http.StatusOK, http.MethodGet, examplePath+"/export", ""); strings.Count(text, "\n") != 2 {

@@ -56,7 +56,7 @@ func (h *Handler) createZone(e *exchange) error {
 		if apex, err = rrset.ParseName(body.Name); err != nil {
 			return rejectInput(err)
 		}
-		e.noteZone(apex)
+		e.recordZone(apex)
 		return h.importZone(e, apex, &body)
 	})
 	if err != nil {

@@ -29,7 +29,7 @@ type patchResponse struct {
 	Versions map[string]string `json:"versions"`
 }
 
-func (e *exchange) noteZone(apex meta.Name) {
+func (e *exchange) recordZone(apex meta.Name) {
 	e.logAttributes = append(e.logAttributes, slog.String("zone", apex.String()))
 }
 

@@ -77,7 +77,7 @@ func TestInvalidZoneIsNotCreated(t *testing.T) {
 
 func TestNameIsReadWithoutAnExport(t *testing.T) {
 	f := newFixture(t)
-	f.occupyZoneOperations()
+	f.exhaustZoneOperations()
 	f.expectRecords(formatNamePath("ns.child.example."), "ns.child.example. 300 A 192.0.2.54")
 	f.expectRecords(formatNamePath("www.example.&rrset_type=TXT"), `www.example. 300 TXT "public"`)
 	f.other.Import(strings.Replace(exampleZone, "public", "replaced", 1))
@@ -90,13 +90,13 @@ func TestNameIsReadWithoutAnExport(t *testing.T) {
 func TestExportsBeyondTheLimitAreRejected(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.occupyZoneOperations()
+	f.exhaustZoneOperations()
 	f.expectStatus(http.StatusTooManyRequests, http.MethodGet, examplePath, "")
 	f.handler.zoneOperations.Release(1)
 	f.expectStatus(http.StatusOK, http.MethodGet, examplePath, "")
 }
 
-func (f *fixture) occupyZoneOperations() {
+func (f *fixture) exhaustZoneOperations() {
 	if !f.handler.zoneOperations.TryAcquire(maxZoneOperations) {
 		f.t.Fatal("a zone operation is still running")
 	}

@@ -40,7 +40,7 @@ func (e *exchange) getApex() (meta.Name, error) {
 	if err != nil {
 		return "", &statusError{err, http.StatusBadRequest}
 	}
-	e.noteZone(apex)
+	e.recordZone(apex)
 	if !isZoneVisible(&e.credential.Scope, apex) {
 		return "", e.forbid("access zone " + apex.String())
 	}

@@ -13,9 +13,9 @@ import (
 // liveDelay is how long the live figures wait for a response: the promised p99 latency.
 const liveDelay = 200 * time.Millisecond
 
-// PrintLiveFigures writes one line for each second of a run. annotate, if not nil, returns text to
+// PrintLiveStats writes one line for each second of a run. annotate, if not nil, returns text to
 // append to the line of the second that ends at the given offset.
-func PrintLiveFigures(ctx context.Context, w io.Writer, generator *load.Generator, duration time.Duration, annotate func(time.Duration) string) {
+func PrintLiveStats(ctx context.Context, w io.Writer, generator *load.Generator, duration time.Duration, annotate func(time.Duration) string) {
 	fmt.Fprintf(w, "%6s %10s %7s %7s %10s %6s %10s %7s\n", "second", "lookups/s", "p50 ms", "p99 ms", "unanswered", "wrong", "updates/s", "p99 ms")
 	for end := time.Second; end <= duration && SleepUntil(ctx, generator.Start().Add(end+liveDelay)); end += time.Second {
 		snapshot := generator.Snapshot(end-time.Second, end)

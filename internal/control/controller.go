@@ -25,8 +25,8 @@ const (
 	idleInterval = time.Second
 	busyInterval = 100 * time.Millisecond
 	stepTimeout  = 30 * time.Second
-	// soaQuietPeriod is how long an SOA stays uncached, so that a burst of changes publishes once.
-	soaQuietPeriod = 2 * time.Second
+	// soaIdlePeriod is how long an SOA stays uncached, so that a burst of changes publishes once.
+	soaIdlePeriod = 2 * time.Second
 )
 
 // Options configures a Controller.
@@ -105,7 +105,7 @@ func (c *Controller) cacheSOAs(ctx context.Context, state *meta.State, now time.
 		if !isKnown {
 			since = now
 		}
-		if c.uncachedSince[served.SOAVersion] = since; now.Sub(since) >= soaQuietPeriod {
+		if c.uncachedSince[served.SOAVersion] = since; now.Sub(since) >= soaIdlePeriod {
 			due = append(due, served)
 		}
 	}

@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// maxSurveyInterval is the interval of an idle controller's surveys with the default DeadTimeout.
-	maxSurveyInterval = time.Minute
-	// surveyIntervalPerServer bounds the controller's polls to 500 a second in any fleet.
-	surveyIntervalPerServer = 2 * time.Millisecond
+	// maxPollInterval is the interval of an idle controller's status polls with the default DeadTimeout.
+	maxPollInterval = time.Minute
+	// pollIntervalPerServer bounds the controller's polls to 500 a second in any fleet.
+	pollIntervalPerServer = 2 * time.Millisecond
 	// maxMovesPerReceiver bounds the rebuild traffic into one server.
 	maxMovesPerReceiver = 4
 	// serversPerMove bounds the concurrent moves of a large fleet.
@@ -39,9 +39,9 @@ type mover struct {
 // observations is what a controller remembers. A new controller starts without any, which only
 // restarts the timeouts.
 type observations struct {
-	surveyedAt      time.Time
-	surveyedServers []meta.Server
-	// hasBacklog says that the last survey found work that is not finished.
+	collectedAt   time.Time
+	polledServers []meta.Server
+	// hasBacklog says that the last poll found work that is not finished.
 	hasBacklog       bool
 	unavailableSince map[model.ServerID]time.Time
 	started          map[model.ShardID]startedMove
@@ -54,11 +54,11 @@ type startedMove struct {
 }
 
 func (m *mover) runStep(ctx context.Context, state *meta.State, now time.Time) error {
-	if now.Sub(m.surveyedAt) < m.getSurveyInterval(state) {
+	if now.Sub(m.collectedAt) < m.getPollInterval(state) {
 		return nil
 	}
-	s := takeSurvey(ctx, m.fleet, state)
-	m.surveyedAt, m.surveyedServers = now, state.Servers
+	s := collectStatuses(ctx, m.fleet, state)
+	m.collectedAt, m.polledServers = now, state.Servers
 	if m.started == nil {
 		m.started = map[model.ShardID]startedMove{}
 	}
@@ -76,17 +76,17 @@ func (m *mover) runStep(ctx context.Context, state *meta.State, now time.Time) e
 	return nil
 }
 
-func (m *mover) getSurveyInterval(state *meta.State) time.Duration {
-	shortest := surveyIntervalPerServer * time.Duration(len(state.Servers))
-	if m.hasBacklog || !slices.Equal(state.Servers, m.surveyedServers) {
+func (m *mover) getPollInterval(state *meta.State) time.Duration {
+	shortest := pollIntervalPerServer * time.Duration(len(state.Servers))
+	if m.hasBacklog || !slices.Equal(state.Servers, m.polledServers) {
 		return shortest
 	}
-	return max(shortest, min(cmp.Or(m.options.DeadTimeout/10, maxSurveyInterval), maxSurveyInterval))
+	return max(shortest, min(cmp.Or(m.options.DeadTimeout/10, maxPollInterval), maxPollInterval))
 }
 
 // isWaitingForServer reports whether a server that was never given a slot has yet to start, or
 // whether a membership change is under way.
-func (s *survey) isWaitingForServer() bool {
+func (s *clusterView) isWaitingForServer() bool {
 	holders := map[model.ServerID]bool{}
 	for _, view := range s.shards {
 		if view.membership.IsChanging() {
@@ -101,7 +101,7 @@ func (s *survey) isWaitingForServer() bool {
 	})
 }
 
-func (m *mover) forgetFinishedMoves(s *survey, now time.Time) {
+func (m *mover) forgetFinishedMoves(s *clusterView, now time.Time) {
 	maps.DeleteFunc(m.started, func(id model.ShardID, move startedMove) bool {
 		view := &s.shards[id]
 		if view.group.Servers[move.Slot] == move.To {
@@ -114,7 +114,7 @@ func (m *mover) forgetFinishedMoves(s *survey, now time.Time) {
 // findDeadServers returns the servers whose slots move because they stay unavailable. It returns none
 // if over a quarter of the fleet is unavailable, and none of a domain that has lost over half of its
 // servers: such a failure is likely a partition or an attack, and moving would overload the rest.
-func (m *mover) findDeadServers(s *survey, now time.Time) map[model.ServerID]bool {
+func (m *mover) findDeadServers(s *clusterView, now time.Time) map[model.ServerID]bool {
 	previous := m.unavailableSince
 	m.unavailableSince = map[model.ServerID]time.Time{}
 	var domainSizes, unavailableCounts [model.GroupSize]int
@@ -142,7 +142,7 @@ func (m *mover) findDeadServers(s *survey, now time.Time) map[model.ServerID]boo
 }
 
 // selectMoves returns the moves to start now: most degraded shard first, one per shard, within the limits.
-func (m *mover) selectMoves(s *survey, moves []placement.Move) (selected []placement.Move) {
+func (m *mover) selectMoves(s *clusterView, moves []placement.Move) (selected []placement.Move) {
 	budget := max(maxMovesPerReceiver, len(s.state.Servers)/serversPerMove) - len(m.started)
 	isMoving, receivedCounts := map[model.ShardID]bool{}, map[model.ServerID]int{}
 	for id, move := range m.started {
@@ -166,7 +166,7 @@ func (m *mover) selectMoves(s *survey, moves []placement.Move) (selected []place
 
 // requestAdoptions asks each receiver that is not yet a member. The request is repeated because a
 // server ignores it while it holds an outdated replica of the shard, as after a long absence.
-func (m *mover) requestAdoptions(ctx context.Context, s *survey) {
+func (m *mover) requestAdoptions(ctx context.Context, s *clusterView) {
 	ctx, cancel := context.WithTimeout(ctx, adoptTimeout)
 	defer cancel()
 	var calls sync.WaitGroup

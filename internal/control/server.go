@@ -26,7 +26,7 @@ func DrainServer(ctx context.Context, fleet Fleet, catalog *meta.Catalog, id mod
 		if server := state.FindServer(id); server == nil || !server.IsDraining {
 			return fmt.Errorf("drain of server %d %w", id, meta.ErrConflict)
 		}
-		shardCount := takeSurvey(ctx, fleet, state).countMemberships(id)
+		shardCount := collectStatuses(ctx, fleet, state).countMemberships(id)
 		if shardCount != reportedCount && onProgress != nil {
 			onProgress(shardCount)
 		}
@@ -34,7 +34,7 @@ func DrainServer(ctx context.Context, fleet Fleet, catalog *meta.Catalog, id mod
 			return nil
 		}
 		select {
-		case <-time.After(max(drainPollInterval, surveyIntervalPerServer*time.Duration(len(state.Servers)))):
+		case <-time.After(max(drainPollInterval, pollIntervalPerServer*time.Duration(len(state.Servers)))):
 		case <-ctx.Done():
 			return fmt.Errorf("server %d is still draining, with %d shards left: %w", id, shardCount, ctx.Err())
 		}
@@ -42,7 +42,7 @@ func DrainServer(ctx context.Context, fleet Fleet, catalog *meta.Catalog, id mod
 }
 
 // countMemberships counts the shards whose actual or recorded group includes the server.
-func (s *survey) countMemberships(id model.ServerID) (count int) {
+func (s *clusterView) countMemberships(id model.ServerID) (count int) {
 	for index := range s.shards {
 		if _, isRecorded := s.state.Groups[index].FindSlot(id); isRecorded || s.shards[index].hasMember(id) {
 			count++

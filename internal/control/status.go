@@ -101,7 +101,7 @@ type RebuildProgress struct {
 // GetStatus polls every server. It needs no quorum, and takes about 0.7 s if a server is paused.
 func GetStatus(ctx context.Context, fleet Fleet, catalog *meta.Catalog) *Status {
 	state := getRecentState(ctx, catalog)
-	s := takeSurvey(ctx, fleet, state)
+	s := collectStatuses(ctx, fleet, state)
 	status := &Status{
 		CatalogVersion: state.Version, ZoneCount: state.CountZones(), ShardCount: state.ShardCount,
 		FailureDomains: state.FailureDomains, PendingMoveCount: len(s.planMoves(nil, nil)), UnhealthyShards: []ShardStatus{},
@@ -149,7 +149,7 @@ func (s *Status) addShard(id model.ShardID, view *shardView) {
 	s.UnhealthyShards = append(s.UnhealthyShards, described)
 }
 
-func (s *survey) describeServer(server *meta.Server) ServerStatus {
+func (s *clusterView) describeServer(server *meta.Server) ServerStatus {
 	reported := s.reports[server.ID]
 	status := ServerStatus{
 		ID: server.ID, FailureDomain: s.state.FailureDomains[server.Domain], Peer: server.Peer, DNS: server.DNS, HTTP: server.HTTP,
@@ -196,7 +196,7 @@ func classifyServer(status *ServerStatus, reported *report) ServerState {
 }
 
 // sumRebuilds counts the replicas that are learners, or that must become one to hold their slot again.
-func (s *survey) sumRebuilds(server *meta.Server, reported *report) *RebuildProgress {
+func (s *clusterView) sumRebuilds(server *meta.Server, reported *report) *RebuildProgress {
 	var progress RebuildProgress
 	for _, replica := range reported.Replicas {
 		if int(replica.Shard) >= len(s.shards) {

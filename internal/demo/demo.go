@@ -101,7 +101,7 @@ func Run(ctx context.Context, options Options, output io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	return printConclusion(output, result, options.PhaseDuration)
+	return printSummary(output, result, options.PhaseDuration)
 }
 
 func findFreePorts() (basePort int, err error) {
@@ -141,13 +141,13 @@ func runPhases(ctx context.Context, cluster *devcluster.Cluster, zone *registry.
 				return err
 			})
 		}
-		bench.PrintLiveFigures(ctx, output, generator, duration, func(end time.Duration) string { return phaseLabels[(end-1)/phase] })
+		bench.PrintLiveStats(ctx, output, generator, duration, func(end time.Duration) string { return phaseLabels[(end-1)/phase] })
 		return group.Wait()
 	}
 	return benchmark.Run(ctx)
 }
 
-func printConclusion(output io.Writer, result *report.Result, phase time.Duration) error {
+func printSummary(output io.Writer, result *report.Result, phase time.Duration) error {
 	degradedSeries := result.FindSeries(report.SeriesLookups).Slice(phase, 2*phase)
 	degraded, summary := degradedSeries.Summarize(), result.Summarize()
 	lookups, updates, final := summary.Series[report.SeriesLookups], summary.Series[report.SeriesUpdates], summary.Series[report.SeriesFinalCheck]

@@ -39,7 +39,7 @@ func TestDemoDecodesParityAndCleansUp(t *testing.T) {
 func TestWrongAnswerFailsTheDemo(t *testing.T) {
 	series := report.Series{Name: report.SeriesLookups}
 	*series.GetInterval(time.Second) = report.Histogram{Scheduled: 2, Correct: 1, Wrong: 1}
-	if err := printConclusion(new(strings.Builder), &report.Result{Series: []report.Series{series}}, time.Second); err == nil {
+	if err := printSummary(new(strings.Builder), &report.Result{Series: []report.Series{series}}, time.Second); err == nil {
 		t.Error("a result with a wrong answer gave no error")
 	}
 }

@@ -77,8 +77,8 @@ type RateLimit struct {
 	Exempt []netip.Prefix
 }
 
-// LoopbackPrefixes returns the value of RateLimit.Exempt for a development cluster.
-func LoopbackPrefixes() []netip.Prefix {
+// ListLoopbackPrefixes returns the value of RateLimit.Exempt for a development cluster.
+func ListLoopbackPrefixes() []netip.Prefix {
 	return []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}
 }
 

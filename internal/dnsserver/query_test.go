@@ -127,7 +127,7 @@ func TestRateLimitAndCookies(t *testing.T) {
 }
 
 func TestExemptClientIsNotLimited(t *testing.T) {
-	f := startServer(t, Config{RateLimit: RateLimit{ResponsesPerSecond: 1, Exempt: LoopbackPrefixes()}})
+	f := startServer(t, Config{RateLimit: RateLimit{ResponsesPerSecond: 1, Exempt: ListLoopbackPrefixes()}})
 	for range 10 {
 		f.expectRcode("udp", f.pack(newQuery("absent.example.", dns.TypeA)), dns.RcodeNameError)
 	}

@@ -56,8 +56,8 @@ type Forwarder struct {
 type hint struct {
 	leader model.ServerID
 	// applied was the leader's index at heardAt; 0 if no leader has responded.
-	applied model.Index
-	heardAt time.Duration
+	applied     model.Index
+	respondedAt time.Duration
 }
 
 type pendingWrite struct {
@@ -95,7 +95,7 @@ func (f *Forwarder) Submit(now time.Duration, write model.Write, done func(model
 		return
 	}
 	w := &pendingWrite{id: NewID(f.options.Random), shard: write.Shard, write: write, done: done}
-	w.deadline = now + w.stretch(timeout)
+	w.deadline = now + w.scaleDelay(timeout)
 	if write.Kind == model.WriteEvaluate || write.Kind == model.WriteCompareAndSwap {
 		w.shard = write.Key.Shard(f.options.ShardCount)
 	}
@@ -130,7 +130,7 @@ func (f *Forwarder) Receive(now time.Duration, server model.ServerID, payload []
 	}
 	h := f.getHint(w.shard)
 	if response.Kind != shard.NotLeader {
-		h.leader, h.applied, h.heardAt = server, max(h.applied, response.Applied), now
+		h.leader, h.applied, h.respondedAt = server, max(h.applied, response.Applied), now
 	}
 	switch result := response.Result; response.Kind {
 	case shard.Acknowledged:
@@ -228,7 +228,7 @@ func (f *Forwarder) sendToLeader(now time.Duration, w *pendingWrite) {
 	h := f.getHint(w.shard)
 	w.target = h.leader
 	if w.payload == nil {
-		if h.applied == 0 || now-h.heardAt > hintLifetime {
+		if h.applied == 0 || now-h.respondedAt > hintLifetime {
 			f.sendProbe(w.target, w)
 			return
 		}
@@ -247,10 +247,10 @@ func (f *Forwarder) sendProbe(to model.ServerID, w *pendingWrite) {
 }
 
 func (w *pendingWrite) getResendDelay() time.Duration {
-	return w.stretch(min(firstResendDelay+time.Duration(w.resendCount)*firstResendDelay/2, maxResendFactor*firstResendDelay))
+	return w.scaleDelay(min(firstResendDelay+time.Duration(w.resendCount)*firstResendDelay/2, maxResendFactor*firstResendDelay))
 }
 
-func (w *pendingWrite) stretch(delay time.Duration) time.Duration {
+func (w *pendingWrite) scaleDelay(delay time.Duration) time.Duration {
 	if w.write.Kind == model.WriteLoad {
 		return delay * bulkFactor
 	}

@@ -76,9 +76,9 @@ type socketResponder struct {
 	delegate         *delegate
 	isDelegateLocked bool
 	lookups          []quorum.Request
-	// dataAllowance is the data that responses to the current datagram may still carry.
-	dataAllowance int
-	counts        [operationCount]uint64
+	// dataBudget is the data that responses to the current datagram may still carry.
+	dataBudget int
+	counts     [operationCount]uint64
 }
 
 func (s *socketResponder) handleBatch(datagrams []transport.Request, replier transport.Replier) {
@@ -110,7 +110,7 @@ func (s *socketResponder) handleBatch(datagrams []transport.Request, replier tra
 // servePayload passes the responses to send, in payloads of at most payloadLimit bytes.
 func (s *socketResponder) servePayload(payload []byte, payloadLimit int, send func([]byte)) {
 	requests := makeDecoder(payload)
-	s.dataAllowance = payloadLimit + maxAmplification*len(payload)
+	s.dataBudget = payloadLimit + maxAmplification*len(payload)
 	for len(requests.remaining) > 0 {
 		batch := readBatch(s.requests[:], requests.readRequest)
 		quorum.Prefetch(s.responder.tables, batch)
@@ -140,11 +140,11 @@ func (s *socketResponder) serveRequest(request *quorum.Request, payloadLimit int
 	}
 	s.response.IsUnderPressure = s.admission.isUnderPressure()
 	// Small responses always pass, so that large ones do not displace them to the stream.
-	if len(s.response.Data) > max(s.dataAllowance, maxAmplification*model.KeySize) {
+	if len(s.response.Data) > max(s.dataBudget, maxAmplification*model.KeySize) {
 		s.response.Status, s.response.Data = quorum.StatusTooLarge, s.response.Data[:0]
 	}
 	s.items.addResponse(&s.response, payloadLimit, send)
-	s.dataAllowance -= len(s.response.Data)
+	s.dataBudget -= len(s.response.Data)
 }
 
 // startLookups starts the delegated lookups of datagram, and leaves the delegate locked.

@@ -62,7 +62,7 @@ func (s *sender) Send(server model.ServerID, request *quorum.Request) {
 		s.sendOnStream(server, request)
 	default:
 		d := s.getDestination(server)
-		if !d.hasRoom(len(request.WriteBack.Data), d.payloadLimit) {
+		if !d.hasCapacity(len(request.WriteBack.Data), d.payloadLimit) {
 			s.sendPayload(d)
 		}
 		d.appendRequest(request)

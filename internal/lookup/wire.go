@@ -37,8 +37,8 @@ func (e *encoder) reset() { e.payload, e.lastID = e.payload[:0], 0 }
 
 func (e *encoder) isEmpty() bool { return len(e.payload) == 0 }
 
-// hasRoom reports whether an item with dataSize bytes of Data keeps the payload within maxSize.
-func (e *encoder) hasRoom(dataSize, maxSize int) bool {
+// hasCapacity reports whether an item with dataSize bytes of Data keeps the payload within maxSize.
+func (e *encoder) hasCapacity(dataSize, maxSize int) bool {
 	return max(len(e.payload), headerSize)+maxItemOverhead+dataSize <= maxSize
 }
 
@@ -80,7 +80,7 @@ func (e *encoder) addResponse(response *quorum.Response, maxSize int, send func(
 	if headerSize+maxItemOverhead+len(response.Data) > maxSize {
 		response.Status, response.Data = quorum.StatusTooLarge, response.Data[:0]
 	}
-	if !e.hasRoom(len(response.Data), maxSize) {
+	if !e.hasCapacity(len(response.Data), maxSize) {
 		send(e.payload)
 		e.reset()
 	}

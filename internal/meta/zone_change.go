@@ -18,9 +18,9 @@ const (
 	// outcomePollCount bounds the delay that a crashed command causes to 20 times pollInterval.
 	outcomePollCount = 20
 	// A change waits turnTimeout for each older one that is unpublished, up to maxTurnRank of them.
-	turnTimeout      = 250 * time.Millisecond
-	maxTurnRank      = 8
-	turnPollInterval = 20 * time.Millisecond
+	publicationWaitTimeout  = 250 * time.Millisecond
+	maxPublicationRank      = 8
+	publicationPollInterval = 20 * time.Millisecond
 	// cleanupTimeout bounds the cleanup after an operation whose context is done.
 	cleanupTimeout = 2 * time.Second
 )
@@ -122,18 +122,18 @@ func (c *Catalog) completeChange(ctx context.Context, name Name, version model.C
 	return err
 }
 
-// waitForPublicationTurn lets the commands of several processes share a publication. The author of
+// waitForEarlierPublications lets the commands of several processes share a publication. The author of
 // the oldest unpublished change publishes the newest version, and its commit records that. The others
 // wait for this, each a little longer than the one before it, in case that one has crashed.
-func (c *Catalog) waitForPublicationTurn(ctx context.Context, version model.CatalogVersion) {
-	for waited := time.Duration(0); !c.IsPublished(version); waited += turnPollInterval {
+func (c *Catalog) waitForEarlierPublications(ctx context.Context, version model.CatalogVersion) {
+	for waited := time.Duration(0); !c.IsPublished(version); waited += publicationPollInterval {
 		rank, publishedVersion := 0, c.getPublishedVersion()
 		for change := range c.GetState().changes.visitValues {
 			if publishedVersion < change.Version && change.Version < version {
 				rank++
 			}
 		}
-		if waited >= time.Duration(min(rank, maxTurnRank))*turnTimeout || c.store.Sleep(ctx, turnPollInterval) != nil {
+		if waited >= time.Duration(min(rank, maxPublicationRank))*publicationWaitTimeout || c.store.Sleep(ctx, publicationPollInterval) != nil {
 			return
 		}
 		if _, err := c.Refresh(ctx); err != nil {
@@ -146,7 +146,7 @@ func (c *Catalog) waitForPublicationTurn(ctx context.Context, version model.Cata
 }
 
 func (c *Catalog) completeOrAbortChange(ctx context.Context, name Name, version model.CatalogVersion) error {
-	c.waitForPublicationTurn(ctx, version)
+	c.waitForEarlierPublications(ctx, version)
 	err := c.completeChange(ctx, name, version)
 	if err == nil || errors.Is(err, ErrAborted) {
 		return err

@@ -37,7 +37,7 @@ var counters = []struct {
 	{describe("shard_applied_writes_total", "Log entries of writes that were applied."), func(c *shard.Counters) *atomic.Uint64 { return &c.AppliedWrites }},
 	{describe("shard_dropped_writes_total", "Write requests that a leader dropped at a limit."), func(c *shard.Counters) *atomic.Uint64 { return &c.DroppedWrites }},
 	{describe("shard_elections_total", "Terms of leadership that this server began."), func(c *shard.Counters) *atomic.Uint64 { return &c.Elections }},
-	{describe("shard_hand_overs_total", "Leadership transfers that this server requested."), func(c *shard.Counters) *atomic.Uint64 { return &c.HandOvers }},
+	{describe("shard_leadership_transfers_total", "Leadership transfers that this server requested."), func(c *shard.Counters) *atomic.Uint64 { return &c.LeadershipTransfers }},
 	{describe("shard_catch_ups_total", "Catch-ups past a truncated log."), func(c *shard.Counters) *atomic.Uint64 { return &c.CatchUps }},
 	{describe("shard_catch_up_pages_total", "Pages received in catch-ups, without the last of each."), func(c *shard.Counters) *atomic.Uint64 { return &c.CatchUpPages }},
 	{describe("shard_log_truncations_total", "Truncations of a Raft log."), func(c *shard.Counters) *atomic.Uint64 { return &c.Truncations }},

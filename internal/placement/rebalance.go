@@ -37,7 +37,7 @@ func Rebalance(servers []Server, groups []model.Group) []Move {
 			}
 		}
 		if len(plan.eligible) > 0 {
-			plan.evacuate(isKept)
+			plan.drainServers(isKept)
 			plan.equalize()
 		}
 	}
@@ -53,8 +53,8 @@ type rebalancePlan struct {
 	eligible []Server
 }
 
-// evacuate moves every slot whose holder is not kept to its replacement or a least loaded server.
-func (p *rebalancePlan) evacuate(isKept map[model.ServerID]bool) {
+// drainServers moves every slot whose holder is not kept to its replacement or a least loaded server.
+func (p *rebalancePlan) drainServers(isKept map[model.ServerID]bool) {
 	for index := range p.groups {
 		shard, holder := model.ShardID(index), p.groups[index].Servers[p.slot]
 		if isKept[holder] {

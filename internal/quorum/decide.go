@@ -28,7 +28,7 @@ func (q *Reader) countResponse(now Time, r *read, slot model.Slot, response *Res
 	}
 	q.hedge.addSample(now, response.SentAt)
 	if r.isWriteBack {
-		q.succeedWithWinner(r)
+		q.succeedWithNewest(r)
 	} else {
 		q.decide(now, r)
 	}
@@ -54,11 +54,11 @@ func (q *Reader) decide(now Time, r *read) {
 			return
 		}
 	}
-	r.winner = r.findWinner()
-	switch winner := &r.replies[r.winner]; {
-	case isComplete(&winner.Record):
-		q.writeBackWinner(now, r)
-	case winner.Kind == model.Absent && r.getValueSlots() == 0:
+	r.newest = r.findNewest()
+	switch newest := &r.replies[r.newest]; {
+	case isComplete(&newest.Record):
+		q.writeBackNewest(now, r)
+	case newest.Kind == model.Absent && r.getValueSlots() == 0:
 		q.succeed(r, nil, 0)
 	case r.rereadCount == 0 && !r.isWidened:
 		// A fragment, or the absence of a key that another member still had, shows that all members
@@ -78,16 +78,16 @@ func (r *read) getValueSlots() (slots slotSet) {
 	return slots
 }
 
-// findWinner returns the reply with the highest AsOf and, on a tie, a complete one.
-func (r *read) findWinner() model.Slot {
-	winner := r.counted.first()
+// findNewest returns the reply with the highest AsOf and, on a tie, a complete one.
+func (r *read) findNewest() model.Slot {
+	newest := r.counted.first()
 	for slot := range r.counted.all {
-		asOf, winnerAsOf := r.replies[slot].AsOf, r.replies[winner].AsOf
-		if asOf > winnerAsOf || asOf == winnerAsOf && isComplete(&r.replies[slot].Record) {
-			winner = slot
+		asOf, newestAsOf := r.replies[slot].AsOf, r.replies[newest].AsOf
+		if asOf > newestAsOf || asOf == newestAsOf && isComplete(&r.replies[slot].Record) {
+			newest = slot
 		}
 	}
-	return winner
+	return newest
 }
 
 // widen asks all members, because the replies so far contradict each other or their checksum.
@@ -96,17 +96,17 @@ func (q *Reader) widen(now Time, r *read) {
 	if !r.isWidened {
 		r.isWidened = true
 		q.setTimeout(r, now+q.getBackoffDelay(r.rereadCount+fastTimeoutCount))
-		q.sendHedges(now, r, q.getUnaskedSlots(r))
+		q.sendHedges(now, r, q.getUnrequestedSlots(r))
 	}
 }
 
-func (q *Reader) writeBackWinner(now Time, r *read) {
-	winner := &r.replies[r.winner]
-	if winner.Kind == model.Full {
-		if _, err := stripe.Open(r.key, winner.Version, winner.Data); err != nil {
+func (q *Reader) writeBackNewest(now Time, r *read) {
+	newest := &r.replies[r.newest]
+	if newest.Kind == model.Full {
+		if _, err := stripe.Open(r.key, newest.Version, newest.Data); err != nil {
 			// The reply is treated as lost.
-			q.reportCorruption(r, r.winner)
-			if r.counted &^= makeSlotSet(r.winner); r.counted.count() >= model.Quorum {
+			q.reportCorruption(r, r.newest)
+			if r.counted &^= makeSlotSet(r.newest); r.counted.count() >= model.Quorum {
 				q.decide(now, r)
 			} else {
 				q.widen(now, r)
@@ -114,16 +114,16 @@ func (q *Reader) writeBackWinner(now Time, r *read) {
 			return
 		}
 	}
-	q.startRound(now, r, round{isWriteBack: true, counted: r.getHolders(winner.Version)})
+	q.startRound(now, r, round{isWriteBack: true, counted: r.getHolders(newest.Version)})
 }
 
-// succeedWithWinner completes r with its winner, which writeBackWinner has verified.
-func (q *Reader) succeedWithWinner(r *read) {
-	winner := &r.replies[r.winner]
-	if winner.Kind == model.Tombstone {
+// succeedWithNewest completes r with its newest reply, which writeBackNewest has verified.
+func (q *Reader) succeedWithNewest(r *read) {
+	newest := &r.replies[r.newest]
+	if newest.Kind == model.Tombstone {
 		q.succeed(r, nil, 0)
-	} else if value, err := stripe.Open(r.key, winner.Version, winner.Data); err == nil {
-		q.succeed(r, value, winner.Version)
+	} else if value, err := stripe.Open(r.key, newest.Version, newest.Data); err == nil {
+		q.succeed(r, value, newest.Version)
 	} else {
 		q.fail(r, CountNoQuorum, model.ErrNoQuorum)
 	}
@@ -145,7 +145,7 @@ func (q *Reader) trySucceedWithHolders(r *read, holders slotSet) bool {
 		}
 	}
 	if r.isWidened {
-		q.reportDissenters(r, holders)
+		q.reportMismatches(r, holders)
 	}
 	if value == nil {
 		version = 0
@@ -197,9 +197,9 @@ func (q *Reader) recoverValue(r *read, holders slotSet, version model.Index) ([]
 	return value, err == nil
 }
 
-// reportDissenters reports the members whose reply lag does not explain: they have applied the
+// reportMismatches reports the members whose reply lag does not explain: they have applied the
 // holders' version, and hold a version that the holders have applied too.
-func (q *Reader) reportDissenters(r *read, holders slotSet) {
+func (q *Reader) reportMismatches(r *read, holders slotSet) {
 	agreed := &r.replies[holders.first()]
 	for slot := range (r.counted &^ holders).all {
 		reply := &r.replies[slot]

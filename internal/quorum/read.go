@@ -28,10 +28,10 @@ func (s slotSet) all(yield func(model.Slot) bool) {
 type round struct {
 	// id is 0 while the read is queued or free.
 	id RequestID
-	// asked members were sent a request. Of those, pending ones have not responded, and streaming
+	// requested members were sent a request. Of those, pending ones have not responded, and streaming
 	// ones were last asked with UseStream.
-	asked, pending, streaming slotSet
-	// counted members gave a usable reply or, in a write-back, hold the winner's version.
+	requested, pending, streaming slotSet
+	// counted members gave a usable reply or, in a write-back, hold the newest reply's version.
 	counted      slotSet
 	isWriteBack  bool
 	isDelegated  bool
@@ -54,9 +54,9 @@ type read struct {
 	// activeIndex is the read's index in readSet.active.
 	activeIndex    int
 	catalogVersion model.CatalogVersion
-	winner         model.Slot
+	newest         model.Slot
 	sentAt         [model.GroupSize]Time
-	// replies[slot] is valid for counted slots; in a write-back only for winner. Buffers are reused.
+	// replies[slot] is valid for counted slots; in a write-back only for newest. Buffers are reused.
 	replies [model.GroupSize]model.Reply
 	// The initial arrays of tokens and of the replies' data, so that a typical read is one block of memory.
 	inlineTokens [2]uint64

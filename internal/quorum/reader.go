@@ -244,7 +244,7 @@ func (q *Reader) HandleResponse(now Time, server model.ServerID, response *Respo
 		return
 	}
 	q.measureResponse(now, r.route.peers[slot], response)
-	if !(r.asked &^ r.counted).contains(slot) {
+	if !(r.requested &^ r.counted).contains(slot) {
 		return
 	}
 	if r.isDelegated {

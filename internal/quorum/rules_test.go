@@ -45,7 +45,7 @@ func (n *testNetwork) setReachable(letters string) {
 	}
 }
 
-func (n *testNetwork) lookUp(reachable string) testLookup {
+func (n *testNetwork) runLookup(reachable string) testLookup {
 	n.setReachable(reachable)
 	token := n.startLookup(scenarioKey)
 	n.runFor(2 * DefaultTimeout)
@@ -72,13 +72,13 @@ func TestReadRules(t *testing.T) {
 		{name: "lost record", states: "absent:0@10 fragment:5@9 fragment:5@9 fragment:5@9", steps: []step{{"ABC", failed}, {"ABCD", 5}}},
 		{name: "corrupt fragment", states: "fragment:5@9! fragment:5@9 fragment:5@9 fragment:5@9", steps: []step{{"ABC", failed}, {"ABCD", 5}}},
 		{name: "corrupt full copy", states: "full:5@9! full:5@9 fragment:5@9", steps: []step{{"ABC", 5}}},
-		{name: "corrupt winner", states: "full:6@6! full:5@5 full:5@5 full:6@6", steps: []step{{"ABC", failed}, {"BCD", 6}}},
+		{name: "corrupt newest reply", states: "full:6@6! full:5@5 full:5@5 full:6@6", steps: []step{{"ABC", failed}, {"BCD", 6}}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			n := newTestNetwork(t, 5)
 			n.setStates(test.states)
 			for _, step := range test.steps {
-				actual := n.lookUp(step.reachable)
+				actual := n.runLookup(step.reachable)
 				if errors.Is(actual.Err, model.ErrNoQuorum) {
 					actual.Version = failed
 				}
@@ -90,35 +90,35 @@ func TestReadRules(t *testing.T) {
 	}
 }
 
-// lookUpAcrossChange lets the members in first reply, changes the states, and lets those in second reply.
-func (n *testNetwork) lookUpAcrossChange(first, states, second string) (earlier, later testLookup) {
+// runLookupAcrossChange lets the members in first reply, changes the states, and lets those in second reply.
+func (n *testNetwork) runLookupAcrossChange(first, states, second string) (earlier, later testLookup) {
 	n.setReachable(first)
 	n.startLookup(scenarioKey)
 	n.runFor(50 * time.Millisecond)
 	n.setStates(states)
-	later = n.lookUp(second)
+	later = n.runLookup(second)
 	return n.lookups[0], later
 }
 
 func TestHighestAsOfWins(t *testing.T) {
 	n := newTestNetwork(t, 5)
 	n.setStates("- - - full:5@5 full:5@5")
-	if actual, _ := n.lookUpAcrossChange("DE", "absent:0@7 - - tombstone:6@6 tombstone:6@6", "ADE"); actual.Err != nil || actual.Version != 0 {
+	if actual, _ := n.runLookupAcrossChange("DE", "absent:0@7 - - tombstone:6@6 tombstone:6@6", "ADE"); actual.Err != nil || actual.Version != 0 {
 		t.Errorf("result = %+v, expected version 0", actual)
 	}
 }
 
-func TestFragmentWinnerIsReadAgain(t *testing.T) {
+func TestNewestFragmentIsReadAgain(t *testing.T) {
 	n := newTestNetwork(t, 5)
 	n.setStates("fragment:3@4 fragment:3@4")
-	if actual, _ := n.lookUpAcrossChange("AB", "fragment:5@6 fragment:5@6 fragment:5@6", "ABC"); actual.Version != 5 || len(n.corrupt) != 0 {
+	if actual, _ := n.runLookupAcrossChange("AB", "fragment:5@6 fragment:5@6 fragment:5@6", "ABC"); actual.Version != 5 || len(n.corrupt) != 0 {
 		t.Errorf("result = %+v, reported = %v; expected version 5 and no report", actual, n.corrupt)
 	}
 }
 
 func TestLookupDoesNotJoinSentRead(t *testing.T) {
 	n := newTestNetwork(t, 5)
-	if _, actual := n.lookUpAcrossChange("C", "full:5@5 full:5@5 full:5@5", "CDE"); actual.Err != nil || actual.Version != 5 {
+	if _, actual := n.runLookupAcrossChange("C", "full:5@5 full:5@5 full:5@5", "CDE"); actual.Err != nil || actual.Version != 5 {
 		t.Errorf("result = %+v, expected version 5", actual)
 	}
 }
@@ -127,7 +127,7 @@ func TestNewerEpochCountsOnlyItsMembers(t *testing.T) {
 	n := newTestNetwork(t, 5)
 	n.setStates("fragment:5@9 fragment:5@9 fragment:5@9 fragment:5@9 fragment:5@9")
 	n.setView(4, model.View{Epoch: 1, CatalogVersion: 3, AsOf: 9}, true)
-	if actual := n.lookUp("CDE"); !errors.Is(actual.Err, model.ErrNoQuorum) {
+	if actual := n.runLookup("CDE"); !errors.Is(actual.Err, model.ErrNoQuorum) {
 		t.Fatalf("result with the old route = %+v, expected ErrNoQuorum", actual)
 	}
 	const newHolder = 10
@@ -139,7 +139,7 @@ func TestNewerEpochCountsOnlyItsMembers(t *testing.T) {
 			n.groups[0].Epoch, n.groups[0].Servers[4] = 1, newHolder
 		}
 	}
-	if actual := n.lookUp("CDEJ"); actual.Version != 12 || actual.CatalogVersion != 3 {
+	if actual := n.runLookup("CDEJ"); actual.Version != 12 || actual.CatalogVersion != 3 {
 		t.Errorf("result with the new route = %+v, expected version 12 and catalog version 3", actual)
 	}
 }
@@ -149,7 +149,7 @@ func TestDamagedMemberIsReported(t *testing.T) {
 		n := newTestNetwork(t, 5)
 		n.setStates(damaged + " fragment:5@9 fragment:5@9 fragment:5@9")
 		n.members[4].delay = time.Millisecond
-		if actual := n.lookUp("ABCD"); actual.Version != 5 || n.corrupt[1] == 0 || len(n.corrupt) != 1 {
+		if actual := n.runLookup("ABCD"); actual.Version != 5 || n.corrupt[1] == 0 || len(n.corrupt) != 1 {
 			t.Errorf("%s: result = %+v, reported = %v; expected version 5 and server 1", damaged, actual, n.corrupt)
 		}
 	}

@@ -133,7 +133,7 @@ func (q *Reader) send(now Time, r *read, slot model.Slot, useStream bool) {
 		request.Operation = OperationLookup
 		q.counters[CountDelegations]++
 	case r.isWriteBack:
-		request.Operation, request.WriteBack = OperationWriteBack, r.replies[r.winner]
+		request.Operation, request.WriteBack = OperationWriteBack, r.replies[r.newest]
 		// Metadata can hold a secret that an observer with the present one must not learn.
 		limit := q.config.MaxDatagramDataSize
 		useStream = limit != 0 && (len(request.WriteBack.Data) > limit || request.Shard == model.MetaShard)
@@ -150,7 +150,7 @@ func (q *Reader) send(now Time, r *read, slot model.Slot, useStream bool) {
 	if !r.pending.contains(slot) {
 		r.route.peers[slot].pendingCount++
 	}
-	r.asked |= makeSlotSet(slot)
+	r.requested |= makeSlotSet(slot)
 	r.pending |= makeSlotSet(slot)
 	r.sentAt[slot] = now
 	q.config.Output.Send(r.route.group.Servers[slot], request)
@@ -159,9 +159,9 @@ func (q *Reader) send(now Time, r *read, slot model.Slot, useStream bool) {
 	}
 }
 
-// getUnaskedSlots returns the members that r may still ask without a budget.
-func (q *Reader) getUnaskedSlots(r *read) slotSet {
-	return q.getOpenSlots(r.route) &^ (r.asked | r.counted)
+// getUnrequestedSlots returns the members that r may still ask without a budget.
+func (q *Reader) getUnrequestedSlots(r *read) slotSet {
+	return q.getOpenSlots(r.route) &^ (r.requested | r.counted)
 }
 
 func (q *Reader) sendHedges(now Time, r *read, slots slotSet) {
@@ -175,7 +175,7 @@ func (q *Reader) sendHedges(now Time, r *read, slots slotSet) {
 func (q *Reader) failOver(now Time, r *read) {
 	if !q.maybeReroute(now, r) {
 		rank := q.rankMembers(now, r.route)
-		q.sendHedges(now, r, q.chooseMembers(r.route, &rank, q.getUnaskedSlots(r), model.Quorum-(r.counted|r.pending).count()))
+		q.sendHedges(now, r, q.chooseMembers(r.route, &rank, q.getUnrequestedSlots(r), model.Quorum-(r.counted|r.pending).count()))
 	}
 }
 
@@ -204,12 +204,12 @@ func (q *Reader) handleTimeout(now Time, r *read) {
 	if r.timeoutCount > fastTimeoutCount {
 		q.config.Router.ReportStaleRoute(r.route.shard, 0, 0)
 	}
-	hedges, retransmissions := q.getUnaskedSlots(r), r.asked&^(r.counted|r.streaming)
+	hedges, retransmissions := q.getUnrequestedSlots(r), r.requested&^(r.counted|r.streaming)
 	rank := q.rankMembers(now, r.route)
 	missingCount := model.Quorum - r.counted.count()
 	if r.timeoutCount == 1 {
 		// A member that is overdue for this read ranks after the healthy ones that were not asked.
-		rank.healthy &^= r.asked
+		rank.healthy &^= r.requested
 		chosen := q.chooseMembers(r.route, &rank, hedges|retransmissions, missingCount)
 		hedges, retransmissions = hedges&chosen, retransmissions&chosen
 		q.probeMembers(now, r, retransmissions != 0)
@@ -235,7 +235,7 @@ func (q *Reader) getBackoffDelay(attemptCount int) time.Duration {
 // probeMembers probes the unhealthy members that r has not asked, when their interval has passed.
 // isUrgent shortens the interval, because there are too few healthy members.
 func (q *Reader) probeMembers(now Time, r *read, isUrgent bool) {
-	for slot := range (allSlots &^ r.asked).all {
+	for slot := range (allSlots &^ r.requested).all {
 		p := r.route.peers[slot]
 		if p.unhealthySince == 0 {
 			continue

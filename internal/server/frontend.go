@@ -30,7 +30,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	var err error
 	f.dns, err = dnsserver.Listen(p.getDNSConfig(), dnsserver.Backend{
 		Cluster: frontend.Cluster{
-			Store: session, Catalog: session.Catalog, OnIntent: f.coordinator.NoteIntent,
+			Store: session, Catalog: session.Catalog, OnIntent: f.coordinator.RecordIntent,
 			NewLane: frontend.NewLaneFactory(session.Engine),
 		},
 		Updater: f.coordinator, Exporter: zones, Logger: p.logger,
@@ -77,7 +77,7 @@ func (p *process) getDNSConfig() dnsserver.Config {
 		MaxTCPConnections: limits.TCPConnections, MaxTCPConnectionsPerClient: limits.TCPConnectionsPerClient, TCPIdleTimeout: limits.TCPIdleTimeout.Duration,
 	}
 	if limits.ExemptLoopback {
-		result.RateLimit.Exempt = dnsserver.LoopbackPrefixes()
+		result.RateLimit.Exempt = dnsserver.ListLoopbackPrefixes()
 	}
 	result.RateLimit.Exempt = append(result.RateLimit.Exempt, limits.ExemptNetworks...)
 	return result

@@ -55,7 +55,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 		Host: shard.Options{
 			Server: id, Slot: entry.Domain, Peers: listPeers(state, id), Stale: options.Stale,
 			Tables: p.tables, Evaluate: update.Evaluate, Send: s.send, Logger: p.logger, Tuning: p.getTuning(),
-			GetLookupDelay: responder.GetQueueDelay, OnCatalogVersion: s.noteCatalogVersion, OnGroup: p.session.Routes.UpdateGroup,
+			GetLookupDelay: responder.GetQueueDelay, OnCatalogVersion: s.recordCatalogVersion, OnGroup: p.session.Routes.UpdateGroup,
 			OnAttachment: p.session.Catalog.DeliverAttachment,
 		},
 		Disk: disk.Options{
@@ -118,8 +118,8 @@ func (s *storage) run(ctx context.Context) error {
 	return errors.Join(err, s.listener.Close())
 }
 
-// noteCatalogVersion is called only by the storage loop.
-func (s *storage) noteCatalogVersion(version model.CatalogVersion) {
+// recordCatalogVersion is called only by the storage loop.
+func (s *storage) recordCatalogVersion(version model.CatalogVersion) {
 	s.appliedCatalog.Store(max(s.appliedCatalog.Load(), uint64(version)))
 	select {
 	case s.catalogChanged <- struct{}{}:

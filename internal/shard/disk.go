@@ -55,8 +55,8 @@ const (
 	prefixServer = 'a'
 	// prefixReplica, shard: replicaState.
 	prefixReplica = 'b'
-	// prefixWitness, incarnation: witnessed.
-	prefixWitness = 'c'
+	// prefixPeerPosition, incarnation: highestPositions.
+	prefixPeerPosition = 'c'
 	// prefixLog, shard, index: raftpb.Entry.
 	prefixLog = 'l'
 	// prefixRecord, shard, key: rebuild.AppendRecord.

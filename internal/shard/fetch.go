@@ -33,10 +33,10 @@ type fetches struct {
 	queue []*fetch
 	// unsent lists the keys and versions to ask for in this flush.
 	unsent rebuild.Packed
-	// unhedged holds the fetches that were sent to only the quickest voters, oldest first.
+	// unhedged holds the fetches that were sent to only the fastest voters, oldest first.
 	unhedged []*fetch
-	// askAllUntil is the time until which fetches go to all voters, because one needed a hedge.
-	askAllUntil time.Duration
+	// broadcastUntil is the time until which fetches go to all voters, because one needed a hedge.
+	broadcastUntil time.Duration
 }
 
 // getLatestValue returns the value that w's key has at version, the latest. If that needs other
@@ -70,7 +70,7 @@ func (l *leader) startFetch(key model.Key, version model.Index) *fetch {
 		f.records[l.host.options.Slot] = own
 		l.fetches.byKey[key], l.fetches.queue = f, append(l.fetches.queue, f)
 		l.requestFetch(f)
-		if l.host.now >= l.fetches.askAllUntil {
+		if l.host.now >= l.fetches.broadcastUntil {
 			l.fetches.unhedged = append(l.fetches.unhedged, f)
 		}
 	}
@@ -80,12 +80,12 @@ func (l *leader) startFetch(key model.Key, version model.Index) *fetch {
 func (l *leader) requestFetch(f *fetch) {
 	f.sentAt = l.host.now
 	if f.attemptCount++; f.attemptCount > 1 {
-		l.fetches.askAllUntil = l.host.now + l.host.tuning.getSlowTick()
+		l.fetches.broadcastUntil = l.host.now + l.host.tuning.getSlowTick()
 	}
 	l.fetches.unsent = l.fetches.unsent.Append(f.key, model.Record{Version: f.version})
 }
 
-// hedgeFetches requests the fetches again that the quickest voters have not answered in time, and
+// hedgeFetches requests the fetches again that the fastest voters have not answered in time, and
 // returns when the next one is due.
 func (l *leader) hedgeFetches() (next time.Duration) {
 	for ; len(l.fetches.unhedged) > 0; l.fetches.unhedged = l.fetches.unhedged[1:] {
@@ -104,7 +104,7 @@ func (l *leader) hedgeFetches() (next time.Duration) {
 // leader's own fragment. After a hedge it returns all, so that two slow ones delay no further write.
 func (l *leader) listFetchSources() []Member {
 	sources := slices.DeleteFunc(slices.Clone(l.Membership.Voters[:]), func(voter Member) bool { return voter.ID == l.ID })
-	if l.host.now < l.fetches.askAllUntil {
+	if l.host.now < l.fetches.broadcastUntil {
 		return sources
 	}
 	getDelay := func(voter Member) time.Duration {

@@ -12,15 +12,15 @@ const maxElectionBackoff = 4
 
 // follower holds the election timer and the state of reporting to the leader.
 //
-// An idle group is quiet: its leader sends almost no heartbeats and its followers expect none.
+// An idle group is quiescent: its leader sends almost no heartbeats and its followers expect none.
 // Whoever needs the group wakes a member, which asks the leader for a heartbeat and campaigns if
 // none comes.
 type follower struct {
-	heardAt    time.Duration
-	campaignAt time.Duration
+	lastContactAt time.Duration
+	campaignAt    time.Duration
 	// campaignCount is the number of campaigns since a leader was last heard.
 	campaignCount int
-	isQuiet       bool
+	isQuiescent   bool
 	// next holds the Echo and Wake of the next report, last the state that was reported.
 	next, last report
 	// currentCount is the leader's count of voters that are up to date.
@@ -32,7 +32,7 @@ type follower struct {
 func GetPreferredSlot(shard model.ShardID) model.Slot { return model.Slot(shard % model.GroupSize) }
 
 func (r *replica) startFollowing() {
-	r.follower = follower{heardAt: r.host.now, next: report{Wake: true}}
+	r.follower = follower{lastContactAt: r.host.now, next: report{Wake: true}}
 	r.resetElectionTimer()
 	// A new group has no leader to wait for, and should elect the preferred one.
 	if r.Term == 1 && r.host.options.Slot == GetPreferredSlot(r.shard) {
@@ -53,27 +53,27 @@ func (r *replica) resetElectionTimer() {
 	r.follower.campaignAt = r.host.now + timeout + r.getJitter(jitter)
 }
 
-func (r *replica) hearLeader(m *raftpb.Message) {
+func (r *replica) recordLeaderContact(m *raftpb.Message) {
 	if m.GetTerm() >= r.getRaftTerm() {
 		f := &r.follower
-		f.heardAt, f.campaignCount, f.isQuiet = r.host.now, 0, false
+		f.lastContactAt, f.campaignCount, f.isQuiescent = r.host.now, 0, false
 		r.resetElectionTimer()
 	}
 }
 
-// forgetSilentLeader ends the lease under which a follower refuses to vote.
-func (r *replica) forgetSilentLeader() {
-	if tuning := r.host.tuning; r.host.now-r.follower.heardAt >= tuning.ElectionTimeout-tuning.getTick() {
+// expireLeaderLease ends the lease under which a follower refuses to vote.
+func (r *replica) expireLeaderLease() {
+	if tuning := r.host.tuning; r.host.now-r.follower.lastContactAt >= tuning.ElectionTimeout-tuning.getTick() {
 		requireNoError(r.raft.ForgetLeader())
 	}
 }
 
-// wake ends a quiet period.
+// wake ends a quiescent period.
 func (r *replica) wake() {
 	if r.leader != nil {
 		r.leader.activeAt = r.host.now
-	} else if f := &r.follower; f.isQuiet {
-		f.isQuiet, f.next.Wake = false, true
+	} else if f := &r.follower; f.isQuiescent {
+		f.isQuiescent, f.next.Wake = false, true
 		r.resetElectionTimer()
 	}
 }
@@ -90,12 +90,12 @@ func (h *Host) Suspect(server model.ServerID) {
 
 func (r *replica) tickFollower() (isBusy bool) {
 	f, now, tuning := &r.follower, r.host.now, r.host.tuning
-	if f.isQuiet && now-f.heardAt < 3*tuning.IdleHeartbeat {
+	if f.isQuiescent && now-f.lastContactAt < 3*tuning.IdleHeartbeat {
 		return false
 	}
 	r.wake()
 	// An active leader's heartbeats are under 3 ticks apart; the fourth tolerates their delay.
-	if now-f.heardAt >= tuning.getRetryDelay()+tuning.getTick() {
+	if now-f.lastContactAt >= tuning.getRetryDelay()+tuning.getTick() {
 		f.next.Wake = true
 	}
 	if now >= f.campaignAt+lagFactor*r.host.lag {
@@ -111,15 +111,15 @@ func (r *replica) tickFollower() (isBusy bool) {
 }
 
 func (r *replica) handleNotice(from RaftID, n *notice) {
-	for _, seen := range n.Sightings {
-		r.host.witness.observe(seen)
+	for _, seen := range n.DiskPositions {
+		r.host.rollbackDetector.observe(seen)
 	}
 	r.raiseStriped(n.Striped)
 	if n.Term != r.getRaftTerm() || r.leader != nil {
 		return
 	}
 	f := &r.follower
-	f.isQuiet, f.currentCount = n.Quiet && r.isServing, n.CurrentCount
+	f.isQuiescent, f.currentCount = n.Quiescent && r.isServing, n.CurrentCount
 	f.next.Echo = max(f.next.Echo, n.SentAt)
 	if n.NeedsCatchUp {
 		r.startCatchUp(from, n.Term)

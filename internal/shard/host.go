@@ -31,9 +31,9 @@ type Host struct {
 	disk    Disk
 	state   serverState
 	// replicas is sorted by shard, so that the order of work does not depend on a map's.
-	replicas []*replica
-	witness  witness
-	scanner  scanner
+	replicas         []*replica
+	rollbackDetector rollbackDetector
+	scanner          scanner
 	// isZoneDead reports the zones that were deleted by catalog version deadZonesVersion.
 	isZoneDead       func(model.ZoneID) bool
 	deadZonesVersion model.CatalogVersion
@@ -61,7 +61,7 @@ func (h *Host) Receive(from model.ServerID, payload []byte) error {
 		return err
 	}
 	h.beginCall()
-	h.witness.observe(received.Sender)
+	h.rollbackDetector.observe(received.Sender)
 	for i := range received.Messages {
 		if err := h.handleMessage(from, received.Sender, &received.Messages[i]); err != nil {
 			return err
@@ -70,7 +70,7 @@ func (h *Host) Receive(from model.ServerID, payload []byte) error {
 	return nil
 }
 
-func (h *Host) handleMessage(from model.ServerID, sender sighting, m *message) error {
+func (h *Host) handleMessage(from model.ServerID, sender diskPosition, m *message) error {
 	r := h.findReplica(m.Shard)
 	switch {
 	case m.CounterQuery:
@@ -152,7 +152,7 @@ func (h *Host) tick() {
 	for _, r := range h.replicas {
 		isBusy = r.tick() || isBusy
 	}
-	if position := slices.IndexFunc(h.replicas, (*replica).isUnclaimed); position >= 0 {
+	if position := slices.IndexFunc(h.replicas, (*replica).isOrphaned); position >= 0 {
 		h.dropReplica(h.replicas[position])
 	}
 	h.Pins.tick(h.now)
@@ -181,7 +181,7 @@ func (h *Host) sendOutbox() {
 			for ; count < len(messages) && size < maxEnvelopeSize; count++ {
 				size += messages[count].getSize()
 			}
-			h.options.Send(to, encode(&envelope{Sender: h.getOwnSighting(), Messages: messages[:count]}))
+			h.options.Send(to, encode(&envelope{Sender: h.getOwnPosition(), Messages: messages[:count]}))
 			messages = messages[count:]
 		}
 	}

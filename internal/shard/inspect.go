@@ -18,8 +18,8 @@ import (
 type StoredState struct {
 	Marker   Marker
 	Replicas map[model.ShardID]*StoredReplica
-	// Witnessed holds the highest counter that this server saw of each other disk.
-	Witnessed map[Incarnation]uint64
+	// ObservedCounters holds the highest counter that this server saw of each other disk.
+	ObservedCounters map[Incarnation]uint64
 }
 
 // StoredReplica is what a disk holds of one shard.
@@ -36,11 +36,13 @@ type StoredReplica struct {
 // InspectDisk decodes a whole disk into memory, without a Host. The simulator checks its
 // durability invariants on the result.
 func InspectDisk(reader Reader) (*StoredState, error) {
-	stored := &StoredState{Replicas: map[model.ShardID]*StoredReplica{}, Witnessed: map[Incarnation]uint64{}}
+	stored := &StoredState{Replicas: map[model.ShardID]*StoredReplica{}, ObservedCounters: map[Incarnation]uint64{}}
 	if err := scanStates(reader, prefixServer, func(_ []byte, state *serverState) { stored.Marker = state.Marker }); err != nil {
 		return nil, err
 	}
-	err := scanStates(reader, prefixWitness, func(_ []byte, record *witnessed) { stored.Witnessed[record[0].Incarnation] = record[0].Counter })
+	err := scanStates(reader, prefixPeerPosition, func(_ []byte, record *highestPositions) {
+		stored.ObservedCounters[record[0].Incarnation] = record[0].Counter
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -15,13 +15,13 @@ const roundTripSmoothing = 4
 type peerProgress struct {
 	// report holds the highest indexes that the member has reported.
 	report
-	heardAt time.Duration
+	lastContactAt time.Duration
 	// echoedAt is when the last heartbeat that the member answered was sent.
 	echoedAt time.Duration
 	// roundTrip is the moving average of the time from a heartbeat to the member's answer.
 	roundTrip time.Duration
-	// quickSince is when the member was last silent, slow or not serving.
-	quickSince time.Duration
+	// fastSince is when the member was last silent, slow or not serving.
+	fastSince time.Duration
 }
 
 // leader is the state of one term of leadership.
@@ -40,16 +40,16 @@ type leader struct {
 	// activeAt is the last time that something happened which the members must hear of.
 	activeAt    time.Duration
 	heartbeatAt time.Duration
-	isQuiet     bool
+	isQuiescent bool
 	// isHeartbeatDue says that the next notices accompany a heartbeat.
 	isHeartbeatDue bool
 	// noticedCommit is the commit index at the last notice.
 	noticedCommit model.Index
-	// A member is current if it has applied settled, the applied index of about a slow tick ago.
-	settled, settling model.Index
-	settlingSince     time.Duration
-	// slowness rises with each heartbeat at which a quorum is late, and falls with the others.
-	slowness int
+	// A member is current if it has applied requiredIndex, the applied index of about a slow tick ago.
+	requiredIndex, nextRequiredIndex model.Index
+	requiredIndexAt                  time.Duration
+	// latePenalty rises with each heartbeat at which a quorum is late, and falls with the others.
+	latePenalty int
 }
 
 func newLeader(r *replica, term uint64) *leader {
@@ -59,18 +59,18 @@ func newLeader(r *replica, term uint64) *leader {
 	firstIndex := r.log.getLastIndex()
 	return &leader{
 		replica: r, writes: newWrites(), term: term, firstIndex: firstIndex, peers: map[RaftID]*peerProgress{},
-		activeAt: now, settled: firstIndex, settling: firstIndex,
+		activeAt: now, requiredIndex: firstIndex, nextRequiredIndex: firstIndex,
 	}
 }
 
 func (l *leader) getPeer(id RaftID) *peerProgress {
 	peer := l.peers[id]
 	if peer == nil {
-		peer = &peerProgress{heardAt: l.host.now, echoedAt: l.host.now, quickSince: l.host.now}
+		peer = &peerProgress{lastContactAt: l.host.now, echoedAt: l.host.now, fastSince: l.host.now}
 		l.peers[id] = peer
 	}
 	if id == l.ID {
-		peer.report, peer.heardAt = l.getReport(), l.host.now
+		peer.report, peer.lastContactAt = l.getReport(), l.host.now
 	}
 	return peer
 }
@@ -85,12 +85,12 @@ func (l *leader) handleReport(from RaftID, received *report) {
 	if received.Applied >= peer.Applied {
 		peer.Applied, peer.Counted = received.Applied, received.Counted
 	}
-	peer.Durable, peer.Serving, peer.heardAt = max(peer.Durable, received.Durable), received.Serving, now
+	peer.Durable, peer.Serving, peer.lastContactAt = max(peer.Durable, received.Durable), received.Serving, now
 	if received.Echo > peer.echoedAt {
 		peer.roundTrip += (now - received.Echo - peer.roundTrip) / roundTripSmoothing
 	}
 	peer.echoedAt, peer.Lag = max(peer.echoedAt, min(received.Echo, now)), received.Lag
-	if !l.isStripingUrgent() && before.Applied >= l.settled {
+	if !l.isStripingUrgent() && before.Applied >= l.requiredIndex {
 		before.Applied, before.Durable = peer.Applied, peer.Durable
 	}
 	if received.Wake || peer.report != before {
@@ -116,43 +116,43 @@ func (l *leader) tick() (isBusy bool) {
 	now, tuning := l.host.now, l.host.tuning
 	l.updateStriped()
 	l.retryFetches()
-	if now-l.settlingSince >= tuning.getSlowTick() {
-		l.settled, l.settling, l.settlingSince = l.settling, l.Applied, now
+	if now-l.requiredIndexAt >= tuning.getSlowTick() {
+		l.requiredIndex, l.nextRequiredIndex, l.requiredIndexAt = l.nextRequiredIndex, l.Applied, now
 	}
 	if !l.canPropose() || l.Membership.isJoint() {
 		l.activeAt = now
 	}
-	isQuiet := now-l.activeAt >= tuning.ElectionTimeout && !l.hasPendingWrites()
-	if isQuiet != l.isQuiet || now-l.heartbeatAt >= l.getHeartbeatInterval() {
-		l.startHeartbeat(isQuiet)
+	isQuiescent := now-l.activeAt >= tuning.ElectionTimeout && !l.hasPendingWrites()
+	if isQuiescent != l.isQuiescent || now-l.heartbeatAt >= l.getHeartbeatInterval() {
+		l.startHeartbeat(isQuiescent)
 	}
-	return !isQuiet
+	return !isQuiescent
 }
 
-// endQuiet makes a tick send heartbeats again, or else tell the members that the group is quiet again.
-func (l *leader) endQuiet() {
-	if l.isQuiet {
-		l.isQuiet = false
-		// Nothing was measured during the quiet period.
+// endQuiescence makes a tick send heartbeats again, or else tell the members that the group is quiescent again.
+func (l *leader) endQuiescence() {
+	if l.isQuiescent {
+		l.isQuiescent = false
+		// Nothing was measured during the quiescent period.
 		for _, peer := range l.peers {
 			peer.echoedAt = l.host.now
 		}
 	}
 }
 
-func (l *leader) startHeartbeat(isQuiet bool) {
-	if !isQuiet {
-		l.endQuiet()
+func (l *leader) startHeartbeat(isQuiescent bool) {
+	if !isQuiescent {
+		l.endQuiescence()
 	}
-	l.considerHandOver()
-	l.isQuiet, l.heartbeatAt = isQuiet, l.host.now
+	l.maybeTransferLeadership()
+	l.isQuiescent, l.heartbeatAt = isQuiescent, l.host.now
 	l.raft.Tick()
 	l.isHeartbeatDue = true
 }
 
 // piggybackHeartbeat sends a heartbeat with the messages of a commit, where it costs no packet.
 func (l *leader) piggybackHeartbeat() {
-	if !l.isQuiet && l.host.now-l.heartbeatAt >= l.host.tuning.getMinHeartbeatInterval() &&
+	if !l.isQuiescent && l.host.now-l.heartbeatAt >= l.host.tuning.getMinHeartbeatInterval() &&
 		model.Index(l.raft.BasicStatus().GetCommit()) > l.noticedCommit && l.isLeading() {
 		l.startHeartbeat(false)
 	}
@@ -161,9 +161,9 @@ func (l *leader) piggybackHeartbeat() {
 // getHeartbeatInterval returns the time since the last heartbeat after which a tick sends the next.
 func (l *leader) getHeartbeatInterval() time.Duration {
 	switch tuning := l.host.tuning; {
-	case !l.isQuiet && (l.hasPendingWrites() || l.slowness > 0 || !l.canPropose()):
+	case !l.isQuiescent && (l.hasPendingWrites() || l.latePenalty > 0 || !l.canPropose()):
 		return tuning.getMinHeartbeatInterval()
-	case !l.isQuiet:
+	case !l.isQuiescent:
 		// Every second tick, which gives piggybackHeartbeat time to come first.
 		return tuning.getTick() * 3 / 2
 	case l.Membership.IsChanging() || (l.Striped < l.Applied && l.isStripingUrgent()) || l.countCurrent() < model.GroupSize:
@@ -187,7 +187,7 @@ func (l *leader) updateStriped() {
 
 // isResponsive reports whether the member answered one of the last heartbeats.
 func (l *leader) isResponsive(peer *peerProgress) bool {
-	return peer.heardAt >= l.heartbeatAt-l.host.tuning.ElectionTimeout
+	return peer.lastContactAt >= l.heartbeatAt-l.host.tuning.ElectionTimeout
 }
 
 // countCurrent returns the number of voters that serve and keep up with the log.
@@ -195,8 +195,8 @@ func (l *leader) countCurrent() int {
 	count := 0
 	for _, voter := range l.Membership.Voters {
 		peer := l.getPeer(voter.ID)
-		isAwaited := l.host.now-l.heartbeatAt < l.host.tuning.ElectionTimeout && l.isQuiet
-		if peer.Serving && peer.Counted && peer.Applied >= l.settled && (isAwaited || l.isResponsive(peer)) {
+		isAwaited := l.host.now-l.heartbeatAt < l.host.tuning.ElectionTimeout && l.isQuiescent
+		if peer.Serving && peer.Counted && peer.Applied >= l.requiredIndex && (isAwaited || l.isResponsive(peer)) {
 			count++
 		}
 	}
@@ -210,12 +210,12 @@ func (l *leader) sendNotices() {
 	}
 	common := notice{Term: l.term, Striped: l.Striped, CurrentCount: l.countCurrent()}
 	if l.isHeartbeatDue {
-		common.SentAt, common.Quiet = l.host.now, l.isQuiet
+		common.SentAt, common.Quiescent = l.host.now, l.isQuiescent
 	}
 	l.isHeartbeatDue, l.noticedCommit = false, l.Commit
 	for member := range l.Membership.listMembers {
-		if seen, found := l.host.witness.latest[member.Server]; found {
-			common.Sightings = append(common.Sightings, seen)
+		if seen, found := l.host.rollbackDetector.latest[member.Server]; found {
+			common.DiskPositions = append(common.DiskPositions, seen)
 		}
 	}
 	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

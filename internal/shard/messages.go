@@ -40,7 +40,7 @@ func decode[T any](encoded []byte) (*T, error) {
 type envelope struct {
 	_ struct{} `cbor:",toarray"`
 	// Sender is the sender's synced disk counter.
-	Sender   sighting
+	Sender   diskPosition
 	Messages []message
 }
 
@@ -52,21 +52,21 @@ type message struct {
 	To   RaftID `cbor:"3,keyasint,omitzero"`
 
 	// Raft is a raftpb.Message.
-	Raft           []byte          `cbor:"4,keyasint,omitzero"`
-	Notice         *notice         `cbor:"5,keyasint,omitzero"`
-	Report         *report         `cbor:"6,keyasint,omitzero"`
-	Fetch          rebuild.Packed  `cbor:"7,keyasint,omitzero"`
-	Fetched        *fetched        `cbor:"8,keyasint,omitzero"`
-	Join           *join           `cbor:"9,keyasint,omitzero"`
-	Roster         *roster         `cbor:"10,keyasint,omitzero"`
-	ChangesRequest *changesRequest `cbor:"11,keyasint,omitzero"`
-	Changes        *changes        `cbor:"12,keyasint,omitzero"`
-	PageRequest    *pageRequest    `cbor:"13,keyasint,omitzero"`
-	Page           *pageReply      `cbor:"14,keyasint,omitzero"`
+	Raft           []byte           `cbor:"4,keyasint,omitzero"`
+	Notice         *notice          `cbor:"5,keyasint,omitzero"`
+	Report         *report          `cbor:"6,keyasint,omitzero"`
+	Fetch          rebuild.Packed   `cbor:"7,keyasint,omitzero"`
+	Fetched        *fetched         `cbor:"8,keyasint,omitzero"`
+	Join           *join            `cbor:"9,keyasint,omitzero"`
+	Membership     *membershipReply `cbor:"10,keyasint,omitzero"`
+	ChangesRequest *changesRequest  `cbor:"11,keyasint,omitzero"`
+	Changes        *changes         `cbor:"12,keyasint,omitzero"`
+	PageRequest    *pageRequest     `cbor:"13,keyasint,omitzero"`
+	Page           *pageReply       `cbor:"14,keyasint,omitzero"`
 	// CounterQuery asks for the highest counter that the receiver saw in the sender's earlier runs.
 	CounterQuery bool `cbor:"15,keyasint,omitzero"`
 	// CounterReply names the asking run, with that counter.
-	CounterReply *sighting `cbor:"16,keyasint,omitzero"`
+	CounterReply *diskPosition `cbor:"16,keyasint,omitzero"`
 }
 
 // getSize approximates the encoded size of m.
@@ -90,14 +90,14 @@ type notice struct {
 	Striped model.Index
 	// SentAt is echoed by the member's next report; 0 asks for no report.
 	SentAt time.Duration
-	// Quiet means that the group is idle and the next heartbeat may be many seconds away.
-	Quiet bool
+	// Quiescent means that the group is idle and the next heartbeat may be many seconds away.
+	Quiescent bool
 	// NeedsCatchUp means that the leader's log no longer reaches the member's.
 	NeedsCatchUp bool
 	// CurrentCount is the number of voters that are up to date.
 	CurrentCount int
-	// Sightings relays the disk counters of the members.
-	Sightings []sighting
+	// DiskPositions relays the disk counters of the members.
+	DiskPositions []diskPosition
 }
 
 // report goes from a member to the leader.
@@ -111,7 +111,7 @@ type report struct {
 	Echo    time.Duration
 	// Lag is the part of the round trip that the member blames on its own lack of CPU.
 	Lag time.Duration
-	// Wake asks a quiet leader for heartbeats.
+	// Wake asks a quiescent leader for heartbeats.
 	Wake bool
 }
 
@@ -122,7 +122,7 @@ type fetched struct {
 	Records rebuild.Packed
 }
 
-// join asks for the receiver's roster. If ID is set, it also asks the leader to add a learner,
+// join asks for the receiver's membership. If ID is set, it also asks the leader to add a learner,
 // provided that the membership still has the version Known.
 type join struct {
 	_     struct{} `cbor:",toarray"`
@@ -131,8 +131,8 @@ type join struct {
 	Known model.Index
 }
 
-// roster is a member's applied membership.
-type roster struct {
+// membershipReply is a member's applied membership.
+type membershipReply struct {
 	_          struct{} `cbor:",toarray"`
 	Membership Membership
 	// Counted is Membership.isCounted for the sender.

@@ -69,7 +69,7 @@ func Open(options Options) (*Host, error) {
 		h.Close()
 		return nil, h.err
 	}
-	h.witness.start(h)
+	h.rollbackDetector.start(h)
 	return h, nil
 }
 
@@ -82,7 +82,7 @@ func (h *Host) load() (err error) {
 	}
 	h.state.Server = h.options.Server
 	h.options.Tables.RaiseCatalogFloor(h.state.CatalogFloor)
-	if err := h.witness.load(h.disk); err != nil {
+	if err := h.rollbackDetector.load(h.disk); err != nil {
 		return err
 	}
 	err = scanStates(h.disk, prefixReplica, func(suffix []byte, state *replicaState) {

@@ -108,7 +108,7 @@ func (t *Tuning) getTick() time.Duration       { return t.ElectionTimeout / tick
 func (t *Tuning) getSlowTick() time.Duration   { return t.getTick() * slowTicks }
 func (t *Tuning) getRetryDelay() time.Duration { return t.getTick() * retryTicks }
 
-// getFetchHedgeDelay returns how long a fetch waits for the quickest voters before it asks all.
+// getFetchHedgeDelay returns how long a fetch waits for the fastest voters before it asks all.
 func (t *Tuning) getFetchHedgeDelay() time.Duration { return t.getTick() / 5 }
 
 // getMinHeartbeatInterval is under a tick, so that jitter does not make a heartbeat skip one.

@@ -65,9 +65,9 @@ func (r *replica) shouldJoin() bool {
 	return r.Adopting || r.Membership.Voters[r.host.options.Slot].Server == r.host.options.Server
 }
 
-// isUnclaimed reports whether the replica stems from a late notice whose sender no longer answers.
+// isOrphaned reports whether the replica stems from a late notice whose sender no longer answers.
 // It holds nothing, and the next notice of a leader creates it again.
-func (r *replica) isUnclaimed() bool {
+func (r *replica) isOrphaned() bool {
 	return r.Phase == Joining && r.Membership == Membership{} && r.table.Len() == 0 && r.joinCount >= slowTicks
 }
 
@@ -83,7 +83,7 @@ func (r *replica) tickJoiner() (isBusy bool) {
 	return r.joinCount < slowTicks
 }
 
-// sendJoin asks every known member for its roster and, unless id is 0, to add id as a learner.
+// sendJoin asks every known member for its membership and, unless id is 0, to add id as a learner.
 func (r *replica) sendJoin(id RaftID) {
 	m := message{Shard: r.shard, Join: &join{ID: id, Slot: r.host.options.Slot, Known: r.Membership.Version}}
 	for member := range r.Membership.listMembers {
@@ -98,7 +98,7 @@ func (r *replica) handleJoin(from model.ServerID, request *join) {
 	if r.Membership.Version == 0 || request.Slot >= model.GroupSize {
 		return
 	}
-	r.sendRoster(from)
+	r.sendMembership(from)
 	if request.ID != 0 {
 		r.wake()
 		if r.leader != nil && request.Known == r.Membership.Version {
@@ -107,11 +107,11 @@ func (r *replica) handleJoin(from model.ServerID, request *join) {
 	}
 }
 
-func (r *replica) sendRoster(to model.ServerID) {
-	r.host.send(to, message{Shard: r.shard, Roster: &roster{Membership: r.Membership, Counted: r.getReport().Counted}})
+func (r *replica) sendMembership(to model.ServerID) {
+	r.host.send(to, message{Shard: r.shard, Membership: &membershipReply{Membership: r.Membership, Counted: r.getReport().Counted}})
 }
 
-func (r *replica) handleRoster(from model.ServerID, received *roster) {
+func (r *replica) handleMembership(from model.ServerID, received *membershipReply) {
 	m := received.Membership
 	if r.Phase == Frozen || m.Version < r.Membership.Version {
 		return
@@ -194,17 +194,17 @@ func (l *leader) advanceReplacement(index model.Index) {
 func (l *leader) getLearnerStep(next *candidate) changeKind {
 	m, tuning := &l.Membership, l.host.tuning
 	peer := l.getPeer(m.Learner.ID)
-	silence := l.host.now - peer.heardAt
+	silence := l.host.now - peer.lastContactAt
 	switch {
 	case silence >= tuning.LearnerTimeout:
 		return removeLearner
 	case next != nil && (next.server == m.Learner.Server || silence >= learnerPreemptionSlowTicks*tuning.getSlowTick()):
 		return removeLearner
-	case peer.Durable < m.Version || peer.Applied < l.settled || !l.isResponsive(peer):
+	case peer.Durable < m.Version || peer.Applied < l.requiredIndex || !l.isResponsive(peer):
 		return 0
 	case m.Voters[m.ChangingSlot].ID == l.ID:
-		if successor := l.findQuickestVoter(); successor != 0 {
-			l.handOver(successor)
+		if successor := l.findFastestVoter(); successor != 0 {
+			l.transferLeadership(successor)
 			return 0
 		}
 	}

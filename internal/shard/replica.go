@@ -72,7 +72,7 @@ type replica struct {
 	shard  model.ShardID
 	logger *slog.Logger
 
-	// raft is nil without a Raft ID, and until the peers have confirmed the disk (witness.go).
+	// raft is nil without a Raft ID, and until the peers have confirmed the disk (rollback.go).
 	raft *raft.RawNode
 	log  raftLog
 	// held waits for syncs. requiredCounter is the sync that covers the last write that must be durable.
@@ -95,8 +95,8 @@ type replica struct {
 	follower follower
 	// leader is nil unless this member leads.
 	leader *leader
-	// handOverAt is the earliest time that this member gives up leading for being slow again.
-	handOverAt, handOverDelay time.Duration
+	// transferAt is the earliest time that this member gives up leading for being slow again.
+	transferAt, transferDelay time.Duration
 
 	joiner
 	catchUp *catchUp
@@ -185,8 +185,8 @@ func (r *replica) handleMessage(from model.ServerID, m *message) error {
 		return r.handleFetched(m.Fetched)
 	case m.Join != nil:
 		r.handleJoin(from, m.Join)
-	case m.Roster != nil:
-		r.handleRoster(from, m.Roster)
+	case m.Membership != nil:
+		r.handleMembership(from, m.Membership)
 	case m.PageRequest != nil:
 		r.handlePageRequest(from, m.PageRequest)
 	case m.Page != nil:
@@ -229,11 +229,11 @@ func (r *replica) step(m *raftpb.Message) {
 			r.host.retireDisk(fmt.Sprintf("the log of shard %d ends before index %d, which its leader saw it store", r.shard, commit), 0)
 			return
 		}
-		r.hearLeader(m)
+		r.recordLeaderContact(m)
 	case raftpb.MsgApp:
-		r.hearLeader(m)
+		r.recordLeaderContact(m)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.forgetSilentLeader()
+		r.expireLeaderLease()
 		r.wake()
 	case raftpb.MsgReadIndex:
 		r.wake()

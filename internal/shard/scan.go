@@ -19,8 +19,8 @@ const scanAttempts = 10
 type scan struct {
 	request pageRequest
 	pages   rebuild.Pages
-	// asked marks the slots that have been sent the request.
-	asked        [model.GroupSize]bool
+	// isRequested marks the slots that have been sent the request.
+	isRequested  [model.GroupSize]bool
 	sentAt       time.Duration
 	attemptCount int
 	// onDone receives the last key that the page covered.
@@ -29,18 +29,18 @@ type scan struct {
 
 func (r *replica) startScan(base model.Index, first, last model.Key, onDone func(model.Key)) {
 	r.scan = &scan{request: pageRequest{Nonce: r.host.newNonce(), Base: base, First: first, Last: last}, onDone: onDone}
-	r.askSources(model.Quorum)
+	r.sendPageRequests(model.Quorum)
 }
 
-// askSources sends the request to count more voters, the ones that answered last time first.
-func (r *replica) askSources(count int) {
+// sendPageRequests sends the request to count more voters, the ones that answered last time first.
+func (r *replica) sendPageRequests(count int) {
 	s, h := r.scan, r.host
 	slots := h.options.Random.Perm(model.GroupSize)
 	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(r.missedPages[a], r.missedPages[b]) })
 	s.sentAt = h.now
 	for _, slot := range slots {
-		if server := r.Membership.Voters[slot].Server; count > 0 && !s.asked[slot] && server != h.options.Server {
-			s.asked[slot] = true
+		if server := r.Membership.Voters[slot].Server; count > 0 && !s.isRequested[slot] && server != h.options.Server {
+			s.isRequested[slot] = true
 			r.missedPages[slot]++
 			h.send(server, message{Shard: r.shard, PageRequest: new(s.request)})
 			count--
@@ -56,9 +56,9 @@ func (r *replica) retryScan() {
 		return
 	}
 	for slot, page := range s.pages {
-		s.asked[slot] = page != nil
+		s.isRequested[slot] = page != nil
 	}
-	r.askSources(model.GroupSize)
+	r.sendPageRequests(model.GroupSize)
 }
 
 func (r *replica) handlePageRequest(from model.ServerID, request *pageRequest) {
@@ -83,7 +83,7 @@ func (r *replica) handlePage(reply *pageReply) {
 		return
 	}
 	if reply.Page == nil {
-		r.askSources(1)
+		r.sendPageRequests(1)
 		return
 	}
 	s.pages[reply.Slot], r.missedPages[reply.Slot], r.expectedCount = reply.Page, 0, reply.RecordCount
@@ -93,7 +93,7 @@ func (r *replica) handlePage(reply *pageReply) {
 	stripes, last, err := rebuild.Merge(&s.pages, s.request.Base)
 	if err != nil {
 		r.logger.Warn("the members' records disagree; asking another member", "error", err)
-		r.askSources(1)
+		r.sendPageRequests(1)
 		return
 	}
 	for _, page := range s.pages {

@@ -8,13 +8,13 @@ import (
 
 // Counters counts a Host's work since its start.
 type Counters struct {
-	AppliedWrites, DroppedWrites, Syncs atomic.Uint64
-	Elections, HandOvers, StaleDisks    atomic.Uint64
-	CatchUps, CatchUpBytesSent          atomic.Uint64
-	CatchUpPages, Truncations           atomic.Uint64
-	RemovedLearners                     atomic.Uint64
-	RebuiltPages, PageBytesSent         atomic.Uint64
-	ScrubbedPages, RepairedRecords      atomic.Uint64
+	AppliedWrites, DroppedWrites, Syncs        atomic.Uint64
+	Elections, LeadershipTransfers, StaleDisks atomic.Uint64
+	CatchUps, CatchUpBytesSent                 atomic.Uint64
+	CatchUpPages, Truncations                  atomic.Uint64
+	RemovedLearners                            atomic.Uint64
+	RebuiltPages, PageBytesSent                atomic.Uint64
+	ScrubbedPages, RepairedRecords             atomic.Uint64
 }
 
 // ReplicaStatus describes one server's member of one shard.

@@ -31,7 +31,7 @@ func (h *Host) commit() {
 func (h *Host) commitWithCounter() {
 	h.state.Marker.Counter++
 	h.disk.Set([]byte{prefixServer}, encode(&h.state))
-	h.witness.save(h.disk)
+	h.rollbackDetector.save(h.disk)
 	h.commit()
 	h.syncer.isRequested = false
 	for _, r := range h.replicas {

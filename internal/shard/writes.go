@@ -56,7 +56,7 @@ func (w *writes) hasPendingWrites() bool { return len(w.pending) > 0 }
 
 func (r *replica) submit(w *write) {
 	l := r.leader
-	// After a probe, a publication or a pin, an idle group is quiet again at the next tick.
+	// After a probe, a publication or a pin, an idle group is quiescent again at the next tick.
 	if l == nil || (w.Write != nil && w.Write.Kind != model.WritePublish && w.Write.Kind != model.WritePin) {
 		r.wake()
 	}
@@ -138,7 +138,7 @@ func (l *leader) propose() {
 	l.queue = l.queue[:0]
 	l.sendFetches()
 	if len(entries) > 0 {
-		l.endQuiet()
+		l.endQuiescence()
 		requireNoError(l.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(l.ID)), Entries: entries}))
 	}
 	l.advanceReplacement(nextIndex)

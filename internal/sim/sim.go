@@ -104,7 +104,7 @@ func (s *simulation) startClients(f *world.FrontEnd) {
 	start := func(isWrite bool, pause time.Duration) {
 		f.GetProcess().Go(func() {
 			for s.GetTask().Sleep(s.DrawDuration(pause)); !s.areClientsStopped; s.GetTask().Sleep(s.DrawDuration(pause)) {
-				// Bursts make operations overlap, and pauses let groups go quiet.
+				// Bursts make operations overlap, and pauses let groups go quiescent.
 				for more := true; more; more = s.DrawChance(0.5) {
 					s.workload.RunOperation(f, isWrite)
 				}
@@ -161,7 +161,7 @@ func (s *simulation) finish() {
 	s.AwaitConvergence()
 	s.CheckDurability()
 	if !s.IsScrubEnabled() {
-		s.CheckQuiet()
+		s.CheckQuiescent()
 	}
 	s.requireProgress("service after the faults", s.workload.Probe)
 	s.CheckDurability()

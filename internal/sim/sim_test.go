@@ -18,11 +18,11 @@ const quickSeedCount = 400
 // requiredEvents lists what the quick seeds must reach, besides every kind of fault.
 var requiredEvents = []string{
 	"log truncations", "catch-ups", "catch-up pages before the last", "rebuilt pages", "scrubbed pages", "repaired records",
-	"removed learners", "new epochs", "elections", "leader hand-overs", "stale disks detected", "two lost disks in one group",
+	"removed learners", "new epochs", "elections", "leadership transfers", "stale disks detected", "two lost disks in one group",
 	"crashes between batch and marker", "dropped unsynced batches", "writes with an unknown outcome",
 	"write-backs", "repeated reads", "shared reads", "parity decodes", "corruptions found by reads", "reads and writes with an old map",
 	"pinned scans", "committed transactions", "completed zone change", "completed export", "transaction records in exports",
-	"probes with 2 domains down", "quiet clusters", "durability checks",
+	"probes with 2 domains down", "quiescent clusters", "durability checks",
 }
 
 func TestQuickSeeds(t *testing.T) {

@@ -19,8 +19,8 @@ const (
 	zoneIDSize  = 4
 	keyHashSize = model.KeySize - zoneIDSize
 	// typicalEntrySize covers the fragment of a delegation, which often spans two cache lines.
-	typicalEntrySize = 48
-	maxEntryPrelude  = keyHashSize + 3*binary.MaxVarintLen64
+	typicalEntrySize   = 48
+	maxEntryHeaderSize = keyHashSize + 3*binary.MaxVarintLen64
 )
 
 // arena is an append-only sequence of entries, with an incremental sliding compaction.
@@ -38,7 +38,7 @@ type arena struct {
 // appendEntry returns the offset of the new entry.
 func (a *arena) appendEntry(key model.Key, record model.Record) int {
 	offset := a.end
-	a.grow(offset + maxEntryPrelude + len(record.Data))
+	a.grow(offset + maxEntryHeaderSize + len(record.Data))
 	entry := binary.AppendUvarint(a.bytes[offset:offset], uint64(len(record.Data))<<kindBits|uint64(record.Kind))
 	entry = append(entry, key[zoneIDSize:]...)
 	entry = binary.AppendUvarint(entry, uint64(key.Zone()))

@@ -64,9 +64,9 @@ func TestEchoAtEverySizeWithoutAllocation(t *testing.T) {
 
 func TestKernelDiscardsDatagramsWithoutTheTag(t *testing.T) {
 	f := newEchoFixture(t)
-	stranger := newTestSocket(t, newTestPeer(t, newTestAuthority(), pki.RoleServer, 1))
-	writer := stranger.conn.NewWriter()
-	for _, junk := range [][]byte{nil, []byte("short"), make([]byte, 500), sealForTest(stranger, kindRead, nil)} {
+	unknownPeer := newTestSocket(t, newTestPeer(t, newTestAuthority(), pki.RoleServer, 1))
+	writer := unknownPeer.conn.NewWriter()
+	for _, junk := range [][]byte{nil, []byte("short"), make([]byte, 500), sealForTest(unknownPeer, kindRead, nil)} {
 		writer.Add(junk, f.target.Address, netip.Addr{})
 		writer.Flush()
 	}

@@ -93,17 +93,17 @@ func TestCancellationReachesTheHandler(t *testing.T) {
 
 func TestHandshakeRejectsWrongIdentities(t *testing.T) {
 	f := newRPCFixture(t)
-	outsider := newTestPeer(t, newTestAuthority(), pki.RoleAdmin, 1)
-	outsiderWithPreamble := newTestPeer(t, newTestAuthority(), pki.RoleAdmin, 1)
-	outsiderWithPreamble.preamble = f.server.preamble
+	foreignPeer := newTestPeer(t, newTestAuthority(), pki.RoleAdmin, 1)
+	foreignPeerWithPreamble := newTestPeer(t, newTestAuthority(), pki.RoleAdmin, 1)
+	foreignPeerWithPreamble.preamble = f.server.preamble
 	_, gateway := startListener(t, newTestPeer(t, f.authority, pki.RoleGateway, 2), anyLoopbackPort, Handlers{})
 	for _, test := range []struct {
 		client   *Peer
 		target   Target
 		expected string
 	}{
-		{outsider, f.target, "another cluster"},
-		{outsiderWithPreamble, f.target, "unknown authority"},
+		{foreignPeer, f.target, "another cluster"},
+		{foreignPeerWithPreamble, f.target, "unknown authority"},
 		{f.client, Target{ID: 2, Address: f.target.Address}, "that of server-1"},
 		{f.client, gateway, "that of gateway-2"},
 	} {

@@ -101,9 +101,9 @@ func (c *Coordinator) Execute(ctx context.Context, request Request) (result Resu
 	}
 }
 
-// NoteIntent tells the Coordinator that a lookup met an intent at key. If the intent is still there
+// RecordIntent tells the Coordinator that a lookup met an intent at key. If the intent is still there
 // when its transaction counts as abandoned, the Coordinator finishes that transaction. It does not block.
-func (c *Coordinator) NoteIntent(key model.Key) {
+func (c *Coordinator) RecordIntent(key model.Key) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if _, isNoted := c.notedIntents[key]; isNoted || len(c.notedIntents) >= maxNotedIntents {

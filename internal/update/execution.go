@@ -90,15 +90,15 @@ func (e *execution) evaluateAll(ctx context.Context, routed *plan, encode func([
 			_, isBlocked := parseBlocked(results[index].Output)
 			return results[index].Outcome == model.Applied && !isBlocked
 		})
-		if err := e.removeObstacles(ctx, routed, results, remaining); err != nil {
+		if err := e.resolveConflicts(ctx, routed, results, remaining); err != nil {
 			return nil, err
 		}
 	}
 	return results, nil
 }
 
-// removeObstacles deals with whatever made the operations at the given indexes fail.
-func (e *execution) removeObstacles(ctx context.Context, routed *plan, results []model.WriteResult, indexes []int) error {
+// resolveConflicts deals with whatever made the operations at the given indexes fail.
+func (e *execution) resolveConflicts(ctx context.Context, routed *plan, results []model.WriteResult, indexes []int) error {
 	var blockers []transactionRef
 	blockedKeys := map[transactionRef][]model.Key{}
 	var catalogVersion model.CatalogVersion

@@ -90,7 +90,7 @@ func (e *bucketEncoder) encodeRun() {
 			err = e.encodeStripe(name, e.records, len(e.partition.layout.Route(name).Anchor) == len(name))
 		}
 		if err != nil {
-			_ = e.builder.faults.absorb(err) // Both methods return only faults.
+			_ = e.builder.faults.merge(err) // Both methods return only faults.
 		}
 		run = run[count:]
 	}
@@ -140,7 +140,7 @@ func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isAncho
 		stripe.StoredAt = e.builder.getStoredAt(records)
 	}
 	output, value, err := appendStripe(e.output, &stripe, apex)
-	if !isAnchor && (err != nil || len(value) > e.builder.options.SplitSize) && e.isWorthSplitting(name, records, err != nil) {
+	if !isAnchor && (err != nil || len(value) > e.builder.options.SplitSize) && e.shouldSplit(name, records, err != nil) {
 		e.output = output[:start]
 		return e.splitStripe(name, records)
 	}
@@ -159,9 +159,9 @@ func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isAncho
 	return nil
 }
 
-// isWorthSplitting reports whether enough data would leave the stripe. A delegation stays whole
+// shouldSplit reports whether enough data would leave the stripe. A delegation stays whole
 // unless it is too large, because every lookup below it needs its NS records.
-func (e *bucketEncoder) isWorthSplitting(name []byte, records []zone.Record, isTooLarge bool) bool {
+func (e *bucketEncoder) shouldSplit(name []byte, records []zone.Record, isTooLarge bool) bool {
 	movedSize, isDelegation := 0, false
 	for index := range records {
 		if record := &records[index]; len(zone.GetStripeName(record.Name, len(name))) > len(name) {

@@ -169,7 +169,7 @@ func (c *chunker) skipPending() {
 			tokens = tokens[1:]
 		}
 		if fields, _ := parseHeader(tokens); needsTTL && fields.hasTTL {
-			p.noteExplicitTTL(fields.ttl)
+			p.recordExplicitTTL(fields.ttl)
 			needsTTL = false
 		}
 	}

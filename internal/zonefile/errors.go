@@ -72,8 +72,8 @@ type faultTracker struct {
 	earliest *fault
 }
 
-// absorb records err and returns nil if it is a fault. It returns any other error.
-func (t *faultTracker) absorb(err error) error {
+// merge records err and returns nil if it is a fault. It returns any other error.
+func (t *faultTracker) merge(err error) error {
 	candidate, isFault := errors.AsType[*fault](err)
 	if !isFault {
 		return err

@@ -113,7 +113,7 @@ func (p *parser) setOwner(token []byte) error {
 	return err
 }
 
-func (p *parser) noteExplicitTTL(ttl uint32) {
+func (p *parser) recordExplicitTTL(ttl uint32) {
 	if p.ttlSource != ttlFromDirective {
 		p.ttl, p.ttlSource = ttl, ttlFromRecord
 	}
@@ -122,7 +122,7 @@ func (p *parser) noteExplicitTTL(ttl uint32) {
 func (p *parser) resolveTTL(fields *header) (uint32, error) {
 	switch data := p.record.Data; {
 	case fields.hasTTL:
-		p.noteExplicitTTL(fields.ttl)
+		p.recordExplicitTTL(fields.ttl)
 		return fields.ttl, nil
 	case p.ttlSource != ttlUnknown:
 	case fields.recordType == dns.TypeSOA && len(data) >= 4:

@@ -145,14 +145,14 @@ func (b *builder) readText(ctx context.Context, reader io.Reader, fileName strin
 		worker.chunk = next
 		group.Go(func() error {
 			defer func() { idleWorkers <- worker }()
-			return b.faults.absorb(worker.parseChunk(ctx))
+			return b.faults.merge(worker.parseChunk(ctx))
 		})
 		return freeBuffer, cmp.Or(context.Cause(ctx), b.faults.getError())
 	}
 	// The text before a fault is still parsed, because it may hold an earlier one.
-	err := b.faults.absorb(c.readFile(reader, fileName))
+	err := b.faults.merge(c.readFile(reader, fileName))
 	if err == nil {
-		err = b.faults.absorb(c.flush())
+		err = b.faults.merge(c.flush())
 	}
 	b.lines = c.lines
 	workerErr := group.Wait()

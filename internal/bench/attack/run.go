@@ -187,7 +187,7 @@ func (r *run) runUnderLoad(ctx context.Context) (result *report.Result, err erro
 			r.record.LongestSync, err = measureLongestSync(ctx, generator.Start().Add(duration))
 			return err
 		})
-		bench.PrintLiveFigures(ctx, options.Progress, generator, duration, nil)
+		bench.PrintLiveStats(ctx, options.Progress, generator, duration, nil)
 		return group.Wait()
 	}}
 	if result, err = benchmark.Run(ctx); err != nil {

@@ -41,14 +41,14 @@ func openClientLink(servers []netip.AddrPort, timeout time.Duration, receive rec
 func (l *clientLink) send(messages [][]byte, _ int) {
 	for _, message := range messages {
 		query := new(dns.Msg)
-		if query.Unpack(message) != nil || !l.calls.TryGo(func() error { return l.lookUp(query) }) {
+		if query.Unpack(message) != nil || !l.calls.TryGo(func() error { return l.runLookup(query) }) {
 			l.dropCount.Add(1)
 		}
 	}
 }
 
-// lookUp delivers the client's result as the response to query. After an error, the lookup is lost.
-func (l *clientLink) lookUp(query *dns.Msg) error {
+// runLookup delivers the client's result as the response to query. After an error, the lookup is lost.
+func (l *clientLink) runLookup(query *dns.Msg) error {
 	result, err := l.client.Lookup(context.Background(), query.Question[0].Name, query.Question[0].Qtype)
 	if rcodeError, ok := errors.AsType[*client.RcodeError](err); ok {
 		result.Message = new(dns.Msg).SetRcode(query, rcodeError.Rcode)

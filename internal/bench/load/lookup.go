@@ -35,9 +35,9 @@ func (g *Generator) newLookupProtocol(drawIndex func() uint32) protocol {
 	return &lookupProtocol{generator: g, drawIndex: drawIndex, checker: verify.NewChecker(g.config.Zone, g.history)}
 }
 
-// newLookupDrawer returns the source of one worker's names. It prefers names whose update was just
+// newLookupSampler returns the source of one worker's names. It prefers names whose update was just
 // acknowledged: those are the lookups that can be stale, and few would be drawn otherwise.
-func (g *Generator) newLookupDrawer() func() uint32 {
+func (g *Generator) newLookupSampler() func() uint32 {
 	picker := newPicker(&g.config)
 	var drawCount uint
 	return func() uint32 {

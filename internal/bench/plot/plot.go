@@ -38,19 +38,19 @@ func SaveTimeline(path string, results ...*report.Result) error {
 	for _, result := range results {
 		duration = max(duration, result.Duration)
 	}
-	picture := image.NewRGBA(image.Rect(0, 0, panelWidth, panelHeight*len(results)))
+	encoded := image.NewRGBA(image.Rect(0, 0, panelWidth, panelHeight*len(results)))
 	for i, result := range results {
 		panel, err := renderPanel(result, duration)
 		if err != nil {
 			return fmt.Errorf("draw %q: %w", result.Title, err)
 		}
-		draw.Draw(picture, panel.Bounds().Add(image.Pt(0, i*panelHeight)), panel, image.Point{}, draw.Src)
+		draw.Draw(encoded, panel.Bounds().Add(image.Pt(0, i*panelHeight)), panel, image.Point{}, draw.Src)
 	}
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(png.Encode(file, picture), file.Close())
+	return errors.Join(png.Encode(file, encoded), file.Close())
 }
 
 func renderPanel(result *report.Result, duration time.Duration) (image.Image, error) {

@@ -40,7 +40,7 @@ func TestCheckRegister(t *testing.T) {
 func TestCheckZones(t *testing.T) {
 	imported := ZoneOperation{Interval: during(1, 2), Kind: Replace, Content: ZoneContent{0: 1, 1: 2, Wildcard: 3, SOA: 4}}
 	transaction := ZoneOperation{Interval: during(3, 20), Kind: Update, Position: -1, Content: ZoneContent{5, 6}, Changed: [PositionCount]bool{true, true}}
-	lookUp := func(call int64, zone, position int, observed ValueID) ZoneOperation {
+	lookup := func(call int64, zone, position int, observed ValueID) ZoneOperation {
 		return ZoneOperation{Interval: during(call, call+1), Kind: Lookup, Zone: zone, Position: position, Observed: observed}
 	}
 	export := func(content ZoneContent) []ZoneOperation {
@@ -54,10 +54,10 @@ func TestCheckZones(t *testing.T) {
 		operations     []ZoneOperation
 		isLinearizable bool
 	}{
-		"atomic transaction":                  {[]ZoneOperation{transaction, lookUp(4, ParentZone, 0, 1), lookUp(6, ParentZone, 1, 6)}, true},
-		"half-applied transaction":            {[]ZoneOperation{transaction, lookUp(4, ParentZone, 0, 5), lookUp(6, ParentZone, 1, 2)}, false},
-		"parent's wildcard without the child": {[]ZoneOperation{lookUp(4, ChildZone, 0, 3)}, true},
-		"missed wildcard":                     {[]ZoneOperation{lookUp(4, ParentZone, 2, 0)}, false},
+		"atomic transaction":                  {[]ZoneOperation{transaction, lookup(4, ParentZone, 0, 1), lookup(6, ParentZone, 1, 6)}, true},
+		"half-applied transaction":            {[]ZoneOperation{transaction, lookup(4, ParentZone, 0, 5), lookup(6, ParentZone, 1, 2)}, false},
+		"parent's wildcard without the child": {[]ZoneOperation{lookup(4, ChildZone, 0, 3)}, true},
+		"missed wildcard":                     {[]ZoneOperation{lookup(4, ParentZone, 2, 0)}, false},
 		"export after a transaction":          {export(ZoneContent{5, 6}), true},
 		"export of half a transaction":        {export(ZoneContent{5, 2}), false},
 	} {

@@ -81,7 +81,7 @@ func stepZones(state zonesState, operation ZoneOperation) (bool, zonesState) {
 	isLegal := true
 	switch content, pinned := &state.zones[operation.Zone], &state.pinned[operation.Zone]; operation.Kind {
 	case Lookup:
-		value, isServed := state.zones.lookUp(operation.Zone, operation.Position)
+		value, isServed := state.zones.lookup(operation.Zone, operation.Position)
 		isLegal = value == operation.Observed && isServed != operation.IsRefused
 	case LookupSOA:
 		isLegal = content[SOA] == operation.Observed
@@ -113,7 +113,7 @@ func (c *ZoneContent) countChangedStripes(before *ZoneContent) (count int) {
 	return count
 }
 
-func (n *nameSpace) lookUp(zone, position int) (value ValueID, isServed bool) {
+func (n *nameSpace) lookup(zone, position int) (value ValueID, isServed bool) {
 	if n[zone][position] != 0 {
 		return n[zone][position], true
 	}

@@ -25,15 +25,15 @@ var mutations = []mutation{
 		insertBefore("shard/writes.go", "for len(l.logged) > 0 &&", "if REMOVED { acknowledged = l.Applied }"),
 	}},
 	{"TestWriteBack", []patch{
-		insertBefore("quorum/decide.go", "q.startRound(now, r, round{isWriteBack: true", "if REMOVED { q.succeedWithWinner(r); return }"),
+		insertBefore("quorum/decide.go", "q.startRound(now, r, round{isWriteBack: true", "if REMOVED { q.succeedWithNewest(r); return }"),
 	}},
 	{"TestTombstones", []patch{
 		insertAfter("shard/records.go", "putLocked(key model.Key, record model.Record) {", "if REMOVED && record.Kind == model.Tombstone { record = model.Record{} }"),
 	}},
 	{"TestHighestAsOfWins", []patch{
-		insertBefore("quorum/decide.go", "switch winner := &r.replies[r.winner]; {", `
+		insertBefore("quorum/decide.go", "switch newest := &r.replies[r.newest]; {", `
 			for slot := range r.counted.all {
-				if REMOVED && r.replies[slot].Version > r.replies[r.winner].Version { r.winner = slot }
+				if REMOVED && r.replies[slot].Version > r.replies[r.newest].Version { r.newest = slot }
 			}`),
 	}},
 	{"TestCatchUpAfterRestart", []patch{
@@ -66,7 +66,7 @@ var mutations = []mutation{
 	{"TestStaleDiskRetiresItsID", []patch{
 		insertAfter("shard/open.go", "retireDisk(reason string, knownCounter uint64) {", "if REMOVED { h.syncer.synced = h.state.Marker; return }"),
 	}},
-	{"TestPeersDetectRestoredMachine", []patch{suppress("shard/witness.go", "reply.Counter > w.own.Counter")}},
+	{"TestPeersDetectRestoredMachine", []patch{suppress("shard/rollback.go", "reply.Counter > w.own.Counter")}},
 
 	// The remaining mutations bring back bugs that the simulator has found.
 	{"TestNewLeaderServesCatchUp", []patch{
@@ -78,7 +78,7 @@ var mutations = []mutation{
 	{"TestCorruptFullCopyDoesNotSpread", []patch{suppress("shard/catchup.go", "isCorruptFullCopy(write.key, record)")}},
 	{"TestEndOfJointConfigurationSurvivesItsLeader", []patch{insertAfter("shard/replace.go", "commitMembership(m *Membership) {", "if REMOVED { return }")}},
 	{"TestRestoredSpareKeepsItsLaterID", []patch{suppress("shard/open.go", "!slices.ContainsFunc(h.replicas, (*replica).hasRaftID)")}},
-	{"TestLateNoticeLeavesNoReplica", []patch{insertAfter("shard/replace.go", "isUnclaimed() bool {", "if REMOVED { return false }")}},
+	{"TestLateNoticeLeavesNoReplica", []patch{insertAfter("shard/replace.go", "isOrphaned() bool {", "if REMOVED { return false }")}},
 }
 
 // unscriptedMutations have no scenario. They show that the random seeds check these rules.

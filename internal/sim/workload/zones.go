@@ -171,8 +171,8 @@ func (g *gateway) resolve(name string) (*dns.Msg, dnswire.Version, error) {
 	return response, answer.Version, nil
 }
 
-// lookUp returns nil if the lookup fails.
-func (g *gateway) lookUp(zoneIndex, position int) *history.ZoneOperation {
+// lookup returns nil if the lookup fails.
+func (g *gateway) lookup(zoneIndex, position int) *history.ZoneOperation {
 	name := getOwner(zoneIndex, position)
 	operation, earlier := g.begin(&history.ZoneOperation{Kind: history.Lookup, Zone: zoneIndex, Position: position}), g.versions[name]
 	response, version, err := g.resolve(name)
@@ -203,7 +203,7 @@ func (g *gateway) lookUp(zoneIndex, position int) *history.ZoneOperation {
 func (g *gateway) drawUpdate(zoneIndex int) *history.ZoneOperation {
 	w, operation := g.world, &history.ZoneOperation{Kind: history.Update, Zone: zoneIndex, Position: -1}
 	if w.DrawChance(0.5) {
-		if before := g.lookUp(zoneIndex, w.Random.IntN(history.NameCount)); before != nil {
+		if before := g.lookup(zoneIndex, w.Random.IntN(history.NameCount)); before != nil {
 			operation.Position, operation.Observed = before.Position, before.Observed
 		}
 	}
@@ -257,7 +257,7 @@ func (z *Zones) RunOperation(f *world.FrontEnd, isWrite bool) {
 	w, g := z.world, z.drawGateway(f)
 	switch zoneIndex := event.Choose(w.Random, history.ParentZone, history.ParentZone, history.ChildZone); {
 	case !isWrite || z.countOpenWrites() >= maxOpenWrites:
-		g.lookUp(zoneIndex, w.Random.IntN(history.NameCount))
+		g.lookup(zoneIndex, w.Random.IntN(history.NameCount))
 	case w.DrawChance(z.catalogChangeRate):
 		g.runCatalogOperation(w.Random.IntN(history.ZoneCount))
 	default:
@@ -270,7 +270,7 @@ func (z *Zones) Probe(f *world.FrontEnd) bool {
 	g := z.getGateway(f)
 	for zoneIndex := range history.ZoneCount {
 		for position := range history.NameCount {
-			if g.lookUp(zoneIndex, position) == nil {
+			if g.lookup(zoneIndex, position) == nil {
 				return false
 			}
 		}

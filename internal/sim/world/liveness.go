@@ -92,9 +92,9 @@ func (s *Server) hasDeadRecords(id model.ShardID) bool {
 	return err != nil || slices.ContainsFunc(slices.Collect(maps.Keys(stored.Replicas[id].Records)), s.world.isPurged)
 }
 
-// CheckQuiet verifies that a converged cluster stops syncing and sends at most idle heartbeats.
+// CheckQuiescent verifies that a converged cluster stops syncing and sends at most idle heartbeats.
 // The scrub must be off, because its pages would count as messages.
-func (w *World) CheckQuiet() {
+func (w *World) CheckQuiescent() {
 	tuning := w.Config.Tuning
 	window := 4 * tuning.ElectionTimeout
 	// Each heartbeat takes a request and a response for each follower.
@@ -104,7 +104,7 @@ func (w *World) CheckQuiet() {
 		before := w.Counts["peer messages"]
 		w.RunFor(window)
 		if messageCount = w.Counts["peer messages"] - before; messageCount <= limit {
-			w.Counts["quiet clusters"]++
+			w.Counts["quiescent clusters"]++
 			return
 		}
 	}

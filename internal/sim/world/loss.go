@@ -29,7 +29,7 @@ type loss struct {
 	shard      model.ShardID
 	slot       model.Slot
 	isRestored func() bool
-	// isUndetected, if set, reports that the peers' witness records are still needed.
+	// isUndetected, if set, reports that the peers' recorded disk positions are still needed.
 	isUndetected func() bool
 	// isDamaged, if set, reports that a corrupt record is still visible to the server.
 	isDamaged func() bool
@@ -123,13 +123,13 @@ func (s *Server) CanRestore(backup *Backup, restoration Restoration) bool {
 	}
 	// A starting member may hear from only 2 of its 4 peers, and one of them must have seen a later state.
 	for _, replica := range backup.stored.Replicas {
-		witnessCount := 0
+		observerCount := 0
 		for _, voter := range replica.Membership.Voters {
-			if voter.Server != s.ID && voter.Server != 0 && s.world.GetServer(voter.Server).GetStored().Witnessed[old.Incarnation] > old.Counter {
-				witnessCount++
+			if voter.Server != s.ID && voter.Server != 0 && s.world.GetServer(voter.Server).GetStored().ObservedCounters[old.Incarnation] > old.Counter {
+				observerCount++
 			}
 		}
-		if replica.ID != 0 && witnessCount < model.Quorum {
+		if replica.ID != 0 && observerCount < model.Quorum {
 			return false
 		}
 	}

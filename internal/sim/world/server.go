@@ -118,7 +118,7 @@ func (s *Server) CrashFromTask() {
 
 func (s *Server) collectCounters(c *shard.Counters) {
 	for name, counter := range map[string]*atomic.Uint64{
-		"elections": &c.Elections, "leader hand-overs": &c.HandOvers, "stale disks detected": &c.StaleDisks, "catch-ups": &c.CatchUps,
+		"elections": &c.Elections, "leadership transfers": &c.LeadershipTransfers, "stale disks detected": &c.StaleDisks, "catch-ups": &c.CatchUps,
 		"rebuilt pages": &c.RebuiltPages, "scrubbed pages": &c.ScrubbedPages, "repaired records": &c.RepairedRecords,
 		"catch-up pages before the last": &c.CatchUpPages, "log truncations": &c.Truncations, "removed learners": &c.RemovedLearners,
 	} {

@@ -9,8 +9,8 @@ import (
 	"github.com/stripedns/stripedns/internal/model"
 )
 
-// sighting says that one run of a server's process had synced its disk up to Counter.
-type sighting struct {
+// diskPosition says that one run of a server's process had synced its disk up to Counter.
+type diskPosition struct {
 	_           struct{} `cbor:",toarray"`
 	Server      model.ServerID
 	Incarnation Incarnation
@@ -18,35 +18,35 @@ type sighting struct {
 	Counter     uint64
 }
 
-// witnessed holds the highest sighting of one incarnation, and the highest from any other run.
+// highestPositions holds the highest position of one incarnation, and the highest from any other run.
 // One of the two is always from a run other than the one that asks.
-type witnessed [2]sighting
+type highestPositions [2]diskPosition
 
-// witness catches a machine that was rolled back together with its marker. Each server remembers
+// rollbackDetector catches a machine that was rolled back together with its marker. Each server remembers
 // how far its peers' disks got, and a starting server asks them before it uses its Raft IDs.
-type witness struct {
-	records map[Incarnation]*witnessed
-	// latest is the last sighting of each server, which a leader relays to the other members.
-	latest map[model.ServerID]sighting
+type rollbackDetector struct {
+	records map[Incarnation]*highestPositions
+	// latest is the last position of each server, which a leader relays to the other members.
+	latest map[model.ServerID]diskPosition
 	// unsaved lists the records that the next synced batch stores.
 	unsaved []Incarnation
 
 	// own is this run's identity, with the counter that the disk had at the start.
-	own       sighting
+	own       diskPosition
 	startedAt time.Duration
 	queryAt   time.Duration
 	// unanswered lists the peers that have not yet confirmed own.
 	unanswered []model.ServerID
 }
 
-func (w *witness) load(disk Disk) error {
-	w.records, w.latest = map[Incarnation]*witnessed{}, map[model.ServerID]sighting{}
-	return scanStates(disk, prefixWitness, func(_ []byte, record *witnessed) { w.records[record[0].Incarnation] = record })
+func (w *rollbackDetector) load(disk Disk) error {
+	w.records, w.latest = map[Incarnation]*highestPositions{}, map[model.ServerID]diskPosition{}
+	return scanStates(disk, prefixPeerPosition, func(_ []byte, record *highestPositions) { w.records[record[0].Incarnation] = record })
 }
 
-func (w *witness) start(h *Host) {
+func (w *rollbackDetector) start(h *Host) {
 	w.own.Run = h.newNonce()
-	w.own, w.startedAt = h.getOwnSighting(), h.now
+	w.own, w.startedAt = h.getOwnPosition(), h.now
 	peers := slices.Clone(h.options.Peers)
 	for _, r := range h.replicas {
 		for member := range r.Membership.listMembers {
@@ -57,10 +57,10 @@ func (w *witness) start(h *Host) {
 	w.unanswered = slices.DeleteFunc(slices.Compact(peers), func(peer model.ServerID) bool { return peer == w.own.Server })
 }
 
-func (w *witness) observe(seen sighting) {
+func (w *rollbackDetector) observe(seen diskPosition) {
 	record := w.records[seen.Incarnation]
 	if record == nil {
-		record = &witnessed{}
+		record = &highestPositions{}
 		w.records[seen.Incarnation] = record
 	}
 	switch {
@@ -79,21 +79,21 @@ func (w *witness) observe(seen sighting) {
 	}
 }
 
-func (w *witness) save(disk Disk) {
+func (w *rollbackDetector) save(disk Disk) {
 	for _, incarnation := range w.unsaved {
-		disk.Set(binary.BigEndian.AppendUint64([]byte{prefixWitness}, uint64(incarnation)), encode(w.records[incarnation]))
+		disk.Set(binary.BigEndian.AppendUint64([]byte{prefixPeerPosition}, uint64(incarnation)), encode(w.records[incarnation]))
 	}
 	w.unsaved = w.unsaved[:0]
 }
 
-func (h *Host) getOwnSighting() sighting {
-	return sighting{Server: h.state.Server, Incarnation: h.syncer.synced.Incarnation, Run: h.witness.own.Run, Counter: h.syncer.synced.Counter}
+func (h *Host) getOwnPosition() diskPosition {
+	return diskPosition{Server: h.state.Server, Incarnation: h.syncer.synced.Incarnation, Run: h.rollbackDetector.own.Run, Counter: h.syncer.synced.Counter}
 }
 
 // queryCounters asks the peers that have not answered, and lets the replicas start whose peers
 // have. It reports whether any replica still waits.
 func (h *Host) queryCounters() bool {
-	w := &h.witness
+	w := &h.rollbackDetector
 	isWaiting := h.startConfirmedReplicas()
 	// A late answer still counts, so silent peers are asked on, ever less often.
 	if len(w.unanswered) > 0 && h.now >= w.queryAt {
@@ -112,7 +112,7 @@ func (h *Host) queryCounters() bool {
 // form a quorum with this one.
 func (h *Host) startConfirmedReplicas() (isWaiting bool) {
 	required := model.GroupSize
-	if h.now-h.witness.startedAt >= h.tuning.getSlowTick() {
+	if h.now-h.rollbackDetector.startedAt >= h.tuning.getSlowTick() {
 		required = model.Quorum
 	}
 	for _, r := range h.replicas {
@@ -121,7 +121,7 @@ func (h *Host) startConfirmedReplicas() (isWaiting bool) {
 		}
 		confirmed := 0
 		for _, voter := range r.Membership.Voters {
-			if !slices.Contains(h.witness.unanswered, voter.Server) {
+			if !slices.Contains(h.rollbackDetector.unanswered, voter.Server) {
 				confirmed++
 			}
 		}
@@ -134,22 +134,22 @@ func (h *Host) startConfirmedReplicas() (isWaiting bool) {
 	return isWaiting
 }
 
-func (h *Host) handleCounterQuery(from model.ServerID, sender sighting) {
-	record := h.witness.records[sender.Incarnation]
+func (h *Host) handleCounterQuery(from model.ServerID, sender diskPosition) {
+	record := h.rollbackDetector.records[sender.Incarnation]
 	earlier := record[0]
 	if earlier.Run == sender.Run {
 		earlier = record[1]
 	}
 	sender.Counter = earlier.Counter
 	h.send(from, message{CounterReply: &sender})
-	if slices.Contains(h.witness.unanswered, from) {
-		h.witness.queryAt = 0
+	if slices.Contains(h.rollbackDetector.unanswered, from) {
+		h.rollbackDetector.queryAt = 0
 	}
 	h.Suspect(from)
 }
 
-func (h *Host) handleCounterReply(from model.ServerID, reply sighting) {
-	w := &h.witness
+func (h *Host) handleCounterReply(from model.ServerID, reply diskPosition) {
+	w := &h.rollbackDetector
 	if reply.Run != w.own.Run {
 		return
 	}

@@ -65,8 +65,8 @@ func pollServers(ctx context.Context, fleet Fleet, servers []meta.Server, suffic
 	return reports
 }
 
-// survey is the state of the cluster according to one poll of every server.
-type survey struct {
+// clusterView is the state of the cluster according to one poll of every server.
+type clusterView struct {
 	state   *meta.State
 	reports map[model.ServerID]*report
 	// shards is indexed by ShardID.
@@ -87,8 +87,8 @@ type shardView struct {
 	recordCount int
 }
 
-func takeSurvey(ctx context.Context, fleet Fleet, state *meta.State) *survey {
-	s := &survey{state: state, reports: pollServers(ctx, fleet, state.Servers, len(state.Servers)), shards: make([]shardView, len(state.Groups))}
+func collectStatuses(ctx context.Context, fleet Fleet, state *meta.State) *clusterView {
+	s := &clusterView{state: state, reports: pollServers(ctx, fleet, state.Servers, len(state.Servers)), shards: make([]shardView, len(state.Groups))}
 	s.visitReplicas(func(_ *meta.Server, replica *shard.ReplicaStatus, view *shardView) {
 		if replica.Membership.Version > view.membership.Version {
 			view.membership = replica.Membership
@@ -112,7 +112,7 @@ func takeSurvey(ctx context.Context, fleet Fleet, state *meta.State) *survey {
 	return s
 }
 
-func (s *survey) visitReplicas(visit func(*meta.Server, *shard.ReplicaStatus, *shardView)) {
+func (s *clusterView) visitReplicas(visit func(*meta.Server, *shard.ReplicaStatus, *shardView)) {
 	for index := range s.state.Servers {
 		server := &s.state.Servers[index]
 		replicas := s.reports[server.ID].Replicas
@@ -143,7 +143,7 @@ func (v *shardView) hasMember(server model.ServerID) bool {
 }
 
 // listNewGroups returns the groups whose epoch exceeds the recorded one.
-func (s *survey) listNewGroups() map[model.ShardID]model.Group {
+func (s *clusterView) listNewGroups() map[model.ShardID]model.Group {
 	groups := map[model.ShardID]model.Group{}
 	for id, view := range s.shards {
 		if view.group.Epoch > s.state.Groups[id].Epoch {
@@ -155,7 +155,7 @@ func (s *survey) listNewGroups() map[model.ShardID]model.Group {
 
 // planMoves returns the moves that remain after those in progress: the ones that a membership shows,
 // and started. Servers that are draining or in dead give up their slots.
-func (s *survey) planMoves(dead map[model.ServerID]bool, started map[model.ShardID]startedMove) []placement.Move {
+func (s *clusterView) planMoves(dead map[model.ServerID]bool, started map[model.ShardID]startedMove) []placement.Move {
 	servers := make([]placement.Server, len(s.state.Servers))
 	for index, server := range s.state.Servers {
 		servers[index] = placement.Server{
