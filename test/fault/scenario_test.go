@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stripedns/stripedns/client"
 	"github.com/stripedns/stripedns/test/fault/history"
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -52,6 +53,8 @@ type scenario struct {
 type scenarioOptions struct {
 	nodeCount  int
 	updateRate int
+	// networks selects the interfaces of the load. The default is DNS alone.
+	networks []history.Network
 	// settings are configuration keys with their values.
 	settings []string
 }
@@ -77,7 +80,7 @@ func runScenario(t *testing.T, options scenarioOptions, injectFaults func(*scena
 	}
 	s := &scenario{Cluster: harness.Start(t, clusterOptions), t: t, isLongRun: isLongRun, paused: map[*harness.Process]bool{}}
 	s.random = rand.New(rand.NewPCG(seed, uint64(options.nodeCount)))
-	s.startLoad(seed, max(options.updateRate, 150))
+	s.startLoad(seed, options)
 	defer s.checkHistory()
 	s.waitForUpdates()
 	injectFaults(s)
@@ -89,10 +92,21 @@ func runScenario(t *testing.T, options scenarioOptions, injectFaults func(*scena
 	s.readAll()
 }
 
-func (s *scenario) startLoad(seed uint64, updateRate int) {
+func (s *scenario) startLoad(seed uint64, options scenarioOptions) {
+	key := s.File.TSIG
+	goClient, err := client.New(client.Config{Servers: listAddresses(s.Processes()), Key: client.Key{Name: key.Name, Secret: key.Secret}})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(func() { _ = goClient.Close() })
+	httpAddresses := map[string]string{}
+	for _, process := range s.Processes() {
+		httpAddresses[process.DNS] = process.HTTP
+	}
 	s.recorder = history.NewRecorder(history.Options{
-		Addresses: listAddresses(s.Processes()), Key: s.File.TSIG, Zone: loadZone, WildcardZone: wildcardZone,
-		Seed: seed, LookupRate: 600, UpdateRate: updateRate,
+		Addresses: listAddresses(s.Processes()), Key: key, Zone: loadZone, WildcardZone: wildcardZone,
+		Networks: options.networks, HTTPAddresses: httpAddresses, APIToken: s.File.APIToken, Client: goClient,
+		Seed: seed, LookupRate: 600, UpdateRate: max(options.updateRate, 150),
 	})
 	s.stopLoad = s.startBackground(1, func(ctx context.Context, _ int) { s.recorder.Run(ctx) })
 }
@@ -116,7 +130,7 @@ func (s *scenario) startBackground(workerCount int, work func(ctx context.Contex
 func (s *scenario) checkHistory() {
 	s.stopLoad()
 	operations := s.recorder.ListOperations()
-	s.t.Logf("%d faults, %s", s.faultCount, history.Summarize(operations))
+	s.t.Logf("%s: %d faults, %s", s.t.Name(), s.faultCount, history.Summarize(operations))
 	if err := history.Check(operations); err != nil {
 		s.t.Error(err)
 	}
@@ -176,10 +190,16 @@ func (s *scenario) listOperationsSince(start time.Duration) []history.Operation 
 // waitForUpdates waits until progressUpdateCount updates that start from now on are acknowledged.
 func (s *scenario) waitForUpdates() {
 	s.t.Helper()
+	s.waitForAcknowledgements(func(history.Operation) bool { return true })
+}
+
+// waitForAcknowledgements is waitForUpdates for the updates that isCounted accepts.
+func (s *scenario) waitForAcknowledgements(isCounted func(history.Operation) bool) {
+	s.t.Helper()
 	start := s.recorder.GetElapsed()
 	harness.WaitUntil(s.t, "updates are acknowledged", func() error {
 		acknowledged := slices.DeleteFunc(s.listOperationsSince(start), func(operation history.Operation) bool {
-			return operation.IsRead() || operation.Outcome != history.Succeeded
+			return operation.IsRead() || operation.Outcome != history.Succeeded || !isCounted(operation)
 		})
 		if len(acknowledged) < progressUpdateCount {
 			return fmt.Errorf("%d acknowledgements, expected %d", len(acknowledged), progressUpdateCount)

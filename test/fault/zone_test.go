@@ -30,8 +30,12 @@ func (s *scenario) exportZone(origin string) ([]dns.RR, error) {
 	if result.ExitCode != 0 {
 		return nil, fmt.Errorf("export %s: %s", origin, result.Stderr)
 	}
+	return s.parseExport(origin, result.Stdout)
+}
+
+func (s *scenario) parseExport(origin, text string) ([]dns.RR, error) {
 	var records []dns.RR
-	parser := dns.NewZoneParser(strings.NewReader(result.Stdout), "", "")
+	parser := dns.NewZoneParser(strings.NewReader(text), "", "")
 	for record, ok := parser.Next(); ok; record, ok = parser.Next() {
 		records = append(records, record)
 	}
@@ -55,35 +59,39 @@ func (s *scenario) transferZone(address string) ([]dns.RR, error) {
 	return records, err
 }
 
+// readSnapshotsDuringFaults records what each of readers returns for loadZone, in a loop. Each must
+// then succeed with two failure domains down.
+func (s *scenario) readSnapshotsDuringFaults(readers ...func() ([]dns.RR, error)) {
+	successCounts := make([]int, len(readers))
+	stopReaders := s.startBackground(len(readers), func(_ context.Context, workerIndex int) {
+		if s.recorder.RecordSnapshot(readers[workerIndex]) == nil {
+			successCounts[workerIndex]++
+		}
+		time.Sleep(200 * time.Millisecond)
+	})
+	for range s.scaleRounds(2) {
+		s.injectRandomFaults(18, s.copyMachines())
+		s.WaitUntilHealthy()
+	}
+	stopReaders()
+	s.t.Logf("completed snapshots of each reader: %v", successCounts)
+	s.kill(s.chooseDomains(2)...)
+	for _, readZone := range readers {
+		harness.WaitUntil(s.t, "the zone is read with 2 domains down", func() error { return s.recorder.RecordSnapshot(readZone) })
+	}
+}
+
 func TestExportsAndTransfersDuringFaults(t *testing.T) {
 	runForEachSize(t, func(s *scenario) {
 		addresses := listAddresses(s.Processes())
 		var transferCount int
-		readers := []func() ([]dns.RR, error){
+		s.readSnapshotsDuringFaults(
 			func() ([]dns.RR, error) { return s.exportZone(loadZone) },
 			func() ([]dns.RR, error) {
 				transferCount++
 				return s.transferZone(addresses[transferCount%len(addresses)])
 			},
-		}
-		successCounts := make([]int, len(readers))
-		stopReaders := s.startBackground(len(readers), func(_ context.Context, workerIndex int) {
-			if s.recorder.RecordSnapshot(readers[workerIndex]) == nil {
-				successCounts[workerIndex]++
-			}
-			time.Sleep(200 * time.Millisecond)
-		})
-		for range s.scaleRounds(2) {
-			s.injectRandomFaults(18, s.copyMachines())
-			s.WaitUntilHealthy()
-		}
-		stopReaders()
-		s.t.Logf("completed exports and transfers: %v", successCounts)
-		s.kill(s.chooseDomains(2)...)
-		addresses = listAddresses(s.listLive())
-		for _, readZone := range readers {
-			harness.WaitUntil(s.t, "the zone is read with 2 domains down", func() error { return s.recorder.RecordSnapshot(readZone) })
-		}
+		)
 	})
 }
 

@@ -47,6 +47,8 @@ func TestCheck(t *testing.T) {
 		"unwritten":                    {[]Operation{newLookup(30, 7, "")}, ErrUnwrittenValue},
 		"read before its update":       {[]Operation{newLookup(20, 2, ""), newSet(30, 2, Unknown)}, ErrUnwrittenValue},
 		"rejected but applied":         {[]Operation{newSwap(20, 5, 2, Rejected), newLookup(30, 2, "")}, ErrUnwrittenValue},
+		"not applied but read":         {[]Operation{newSet(20, 2, NotApplied), newLookup(30, 2, "")}, ErrUnwrittenValue},
+		"not applied but deleted":      {[]Operation{newOperation(20, Delete, Absent, NotApplied), newLookup(30, Absent, "")}, ErrNotLinearizable},
 		"unknown applies late":         {[]Operation{newSet(20, 2, Unknown), newLookup(30, 1, ""), newLookup(40, 2, "")}, nil},
 		"unknown applies twice":        {[]Operation{newSet(20, 2, Unknown), newLookup(30, 2, ""), newSet(40, 3, Succeeded), newLookup(50, 2, "")}, ErrNotLinearizable},
 		"half-applied":                 {[]Operation{newSet(20, 2, Unknown), newLookup(30, 2, ""), otherName}, ErrNotLinearizable},

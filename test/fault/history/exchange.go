@@ -25,7 +25,7 @@ const (
 func (r *Recorder) exchange(operation *Operation, request *dns.Msg, timeout time.Duration) *dns.Msg {
 	// A server treats two identical signed messages as one, so IDs do not repeat within a second.
 	request.Id = uint16(r.messageCount.Add(1))
-	client := dns.Client{Net: operation.Network, Timeout: timeout}
+	client := dns.Client{Net: string(operation.Network), Timeout: timeout}
 	if key := r.options.Key; !operation.IsRead() {
 		client.TsigSecret = map[string]string{key.Name: key.Secret}
 		request.SetTsig(key.Name, dns.Fqdn(key.Algorithm), tsigFudge, time.Now().Unix())
@@ -71,31 +71,54 @@ func describeFailure(response *dns.Msg) string {
 	return fmt.Sprintf("%s, truncated=%t %v", dns.RcodeToString[response.Rcode], response.Truncated, listOptions(response))
 }
 
-func (r *Recorder) sendLookup(target *register, question view, address, network string) Operation {
-	if question.queryType == dns.TypeTXT {
-		network = "tcp"
-	}
-	operation := Operation{Register: target.name, Kind: Lookup, Question: question.name, Address: address, Network: network}
-	request := new(dns.Msg).SetQuestion(question.name, question.queryType).SetEdns0(udpSize, false)
+// Query sends the operation's Question once, and sets its times and Version. If it returns nil, it
+// has set the outcome too.
+func (r *Recorder) Query(operation *Operation, queryType uint16) *dns.Msg {
+	request := new(dns.Msg).SetQuestion(operation.Question, queryType).SetEdns0(udpSize, false)
 	request.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_LOCAL{Code: versionOptionCode}}
-	response := r.exchange(&operation, request, lookupTimeout)
-	if response == nil {
-		return operation
+	response := r.exchange(operation, request, lookupTimeout)
+	if response != nil {
+		operation.Version = getVersion(response)
 	}
+	return response
+}
+
+func getVersion(response *dns.Msg) string {
 	for _, option := range listOptions(response) {
 		if local, isLocal := option.(*dns.EDNS0_LOCAL); isLocal && local.Code == versionOptionCode {
-			operation.Version = hex.EncodeToString(local.Data)
+			return hex.EncodeToString(local.Data)
 		}
+	}
+	return ""
+}
+
+func (r *Recorder) sendLookup(target *register, question view, address string, network Network) Operation {
+	operation := Operation{Register: target.name, Kind: Lookup, Question: question.name, Address: address, Network: network}
+	var response *dns.Msg
+	switch {
+	case network == HTTP:
+		r.readOverHTTP(&operation, target, question)
+	case network == GoClient:
+		response = r.queryWithClient(&operation, question.queryType)
+	case question.queryType == dns.TypeTXT:
+		operation.Network = TCP
+		fallthrough
+	default:
+		response = r.Query(&operation, question.queryType)
+	}
+	if response == nil {
+		return operation
 	}
 	value, err := target.decodeResponse(question, response)
 	if err == nil && value != Absent && target.shape != wildcard && operation.Version == "" {
 		err = errors.New("the answer has no version option")
 	}
-	operation.setReadResult(value, err)
+	operation.SetReadResult(value, err)
 	return operation
 }
 
-func (o *Operation) setReadResult(value Value, err error) {
+// SetReadResult completes a read with value, or as Invalid if err is not nil.
+func (o *Operation) SetReadResult(value Value, err error) {
 	o.Value, o.Outcome = value, Succeeded
 	if err != nil {
 		o.Outcome, o.Detail = Invalid, err.Error()
@@ -103,8 +126,13 @@ func (o *Operation) setReadResult(value Value, err error) {
 }
 
 func (r *Recorder) sendUpdate(target *register, operation Operation) Operation {
-	if target.shape == largeName {
-		operation.Network = "tcp"
+	switch {
+	case operation.Network == HTTP:
+		return r.patchOverHTTP(target, operation)
+	case operation.Network == GoClient:
+		return r.updateWithClient(target, operation)
+	case target.shape == largeName:
+		operation.Network = TCP
 	}
 	response := r.exchange(&operation, target.buildUpdate(operation).SetEdns0(udpSize, false), updateTimeout)
 	rejection := dns.RcodeNXRrset

@@ -82,7 +82,7 @@ func checkLinearizable(operations []Operation) error {
 		switch {
 		case operation.Outcome == Succeeded || operation.Outcome == Rejected:
 			decided = append(decided, operation)
-		case operation.IsRead() || operation.Outcome == NotDelivered:
+		case operation.IsRead() || operation.Outcome == NotDelivered || operation.Outcome == NotApplied:
 		case isObserved:
 			operation.Return = firstReadTime
 			decided = append(decided, operation)

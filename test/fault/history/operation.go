@@ -1,5 +1,5 @@
-// Package history records what DNS clients send to a cluster and receive from it, and checks the
-// record against the promises. It uses only standard DNS and shares no code with the servers.
+// Package history records what clients send to a cluster and receive from it, and checks the record
+// against the promises. It uses only the public interfaces: DNS, the HTTP API and the Go client.
 //
 // A register is a set of records that every update replaces as a whole with those of one unique
 // value. A lookup of any of them reads the register, so a half-applied update is not linearizable.
@@ -29,6 +29,17 @@ const (
 	CompareAndSwap Kind = "compare_and_swap"
 )
 
+// Network is the interface that carries an operation.
+type Network string
+
+// The interfaces of a cluster.
+const (
+	UDP      Network = "udp"
+	TCP      Network = "tcp"
+	HTTP     Network = "http"
+	GoClient Network = "go_client"
+)
+
 // Outcome is what a client can conclude from a response.
 type Outcome string
 
@@ -42,6 +53,8 @@ const (
 	Unknown Outcome = "unknown"
 	// NotDelivered means that the port was closed.
 	NotDelivered Outcome = "not_delivered"
+	// NotApplied is an error that promises that nothing changed, and says nothing about the value.
+	NotApplied Outcome = "not_applied"
 	// Invalid is a response that is wrong in every state, such as records of two values.
 	Invalid Outcome = "invalid"
 )
@@ -53,7 +66,7 @@ type Operation struct {
 	// Question is the name that a lookup read.
 	Question string        `json:"question,omitempty"`
 	Address  string        `json:"address,omitempty"`
-	Network  string        `json:"network,omitempty"`
+	Network  Network       `json:"network,omitempty"`
 	Call     time.Duration `json:"call"`
 	Return   time.Duration `json:"return"`
 	Outcome  Outcome       `json:"outcome"`

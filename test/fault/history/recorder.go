@@ -12,6 +12,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stripedns/stripedns/client"
 	"github.com/stripedns/stripedns/internal/config"
 )
 
@@ -31,6 +32,13 @@ type Options struct {
 	// Addresses are the DNS addresses of the front ends.
 	Addresses []string
 	Key       config.TSIG
+	// Networks are chosen from at random. The default is UDP twice and TCP.
+	Networks []Network
+	// HTTPAddresses maps each of Addresses to its front end's plain HTTP port. It and APIToken are
+	// needed only for HTTP, and Client only for GoClient.
+	HTTPAddresses map[string]string
+	APIToken      string
+	Client        *client.Client
 	// Zone is a served zone with no wildcard at its apex.
 	Zone string
 	// WildcardZone, if set, is a served zone with nothing below its apex. It gets an apex wildcard.
@@ -59,6 +67,9 @@ type Recorder struct {
 
 // NewRecorder returns a Recorder with an empty history.
 func NewRecorder(options Options) *Recorder {
+	if options.Networks == nil {
+		options.Networks = []Network{UDP, UDP, TCP}
+	}
 	r := &Recorder{options: options, start: time.Now(), random: rand.New(rand.NewPCG(options.Seed, 0)), requestCounts: map[string]int{}}
 	if options.WildcardZone != "" {
 		r.hot = append(r.hot, newRegister("*", options.WildcardZone, wildcard))
@@ -90,7 +101,7 @@ func (r *Recorder) Run(ctx context.Context) {
 	for ; ctx.Err() == nil; <-ticker.C {
 		r.mutex.Lock()
 		address := r.options.Addresses[r.random.IntN(len(r.options.Addresses))]
-		network := []string{"udp", "udp", "tcp"}[r.random.IntN(3)]
+		network := r.options.Networks[r.random.IntN(len(r.options.Networks))]
 		switch {
 		case r.requestCounts[address] >= maxRequestsPerAddress:
 		case r.random.IntN(totalRate) < r.options.UpdateRate:
@@ -107,7 +118,7 @@ func (r *Recorder) chooseHotRegister() *register {
 	return r.hot[min(r.random.IntN(len(r.hot)), r.random.IntN(len(r.hot)))]
 }
 
-func (r *Recorder) startLookup(requests *sync.WaitGroup, address, network string) {
+func (r *Recorder) startLookup(requests *sync.WaitGroup, address string, network Network) {
 	target := r.chooseHotRegister()
 	if len(r.cold) > 0 && r.random.IntN(3) == 0 {
 		target = r.cold[r.random.IntN(len(r.cold))]
@@ -119,7 +130,7 @@ func (r *Recorder) startLookup(requests *sync.WaitGroup, address, network string
 	}
 }
 
-func (r *Recorder) startUpdate(requests *sync.WaitGroup, address, network string) {
+func (r *Recorder) startUpdate(requests *sync.WaitGroup, address string, network Network) {
 	r.lastValue++
 	target, operation := r.chooseHotRegister(), Operation{Kind: Set, Value: r.lastValue, Address: address, Network: network}
 	switch choice := r.random.IntN(10); {
@@ -154,7 +165,8 @@ func (r *Recorder) startRequest(requests *sync.WaitGroup, target *register, outs
 	})
 }
 
-func (r *Recorder) appendOperation(operation Operation) {
+// AppendOperation adds a completed operation to the history.
+func (r *Recorder) AppendOperation(operation Operation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.operations = append(r.operations, operation)
@@ -174,8 +186,8 @@ func (r *Recorder) ReadAll(ctx context.Context, addresses []string) error {
 		for j, question := range target.listViews() {
 			group.Go(func() error {
 				for attempt := i + j; ; attempt++ {
-					operation := r.sendLookup(target, question, addresses[attempt%len(addresses)], "udp")
-					r.appendOperation(operation)
+					operation := r.sendLookup(target, question, addresses[attempt%len(addresses)], UDP)
+					r.AppendOperation(operation)
 					if operation.Outcome == Succeeded || operation.Outcome == Invalid {
 						return nil
 					}
@@ -205,8 +217,8 @@ func (r *Recorder) RecordSnapshot(readZone func() ([]dns.RR, error)) error {
 	for _, target := range r.listRegisters() {
 		if target.zone == r.options.Zone {
 			operation := Operation{Register: target.name, Kind: Snapshot, Call: callTime, Return: returnTime}
-			operation.setReadResult(target.decodeSnapshot(recordsByOwner))
-			r.appendOperation(operation)
+			operation.SetReadResult(target.decodeSnapshot(recordsByOwner))
+			r.AppendOperation(operation)
 		}
 	}
 	return nil
