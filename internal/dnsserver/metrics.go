@@ -4,7 +4,8 @@ import (
 	"sync/atomic"
 
 	"github.com/miekg/dns"
-	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/stripedns/stripedns/internal/metrics"
 )
 
 // rcodeCounters is indexed by the RCODEs that the server sends.
@@ -86,66 +87,49 @@ func (s *Server) getTotals() (sum totals) {
 	return sum
 }
 
-// Describe implements prometheus.Collector.
-func (s *Server) Describe(descriptions chan<- *prometheus.Desc) {
-	prometheus.DescribeByCollect(s, descriptions)
-}
-
-// Collect implements prometheus.Collector.
-func (s *Server) Collect(metrics chan<- prometheus.Metric) {
-	sum, out := s.getTotals(), metricWriter(metrics)
-	for rcode := range sum.responses {
+// WriteMetrics implements metrics.Source.
+func (s *Server) WriteMetrics(out metrics.Writer) {
+	sum := s.getTotals()
+	responses := map[string]uint64{"BADVERS": sum.responses[dns.RcodeBadVers]}
+	updates := map[string]uint64{"BADVERS": s.counters.updates[dns.RcodeBadVers].Load()}
+	for rcode := range dns.RcodeNotZone + 1 {
 		label := dns.RcodeToString[rcode]
-		if rcode == dns.RcodeBadVers {
-			label = "BADVERS"
-		} else if rcode > dns.RcodeNotZone {
-			continue
-		}
-		out.writeLabeled("responses_total", "Responses, except those of updates and transfers that were started.", "rcode", label, sum.responses[rcode])
-		out.writeLabeled("updates_total", "Authenticated RFC 2136 updates.", "rcode", label, s.counters.updates[rcode].Load())
+		responses[label], updates[label] = sum.responses[rcode], s.counters.updates[rcode].Load()
 	}
+	transfers, drops, closes := map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
 	for _, rcode := range []int{dns.RcodeSuccess, dns.RcodeServerFailure, dns.RcodeRefused, dns.RcodeNotAuth} {
-		out.writeLabeled("transfers_total", "Authorized outgoing zone transfers.", "rcode", dns.RcodeToString[rcode], s.counters.transfers[rcode].Load())
+		transfers[dns.RcodeToString[rcode]] = s.counters.transfers[rcode].Load()
 	}
 	for reason, label := range dropReasons {
-		out.writeLabeled("dropped_total", "Messages that got no response.", "reason", label, sum.drops[reason])
+		drops[label] = sum.drops[reason]
 	}
 	for reason, label := range closeReasons {
-		out.writeLabeled("tcp_closed_total", "Connections refused or closed early.", "reason", label, s.counters.closedConnections[reason].Load())
+		closes[label] = s.counters.closedConnections[reason].Load()
 	}
-	out.writeCounter("shed_total", "Lookups answered with SERVFAIL because of overload.", sum.shedCount)
-	out.writeCounter("rate_limited_total", "Responses truncated or dropped by the rate limit.", sum.truncatedCount+sum.drops[dropRateLimit])
-	out.writeCounter("rejected_total", "Requests without a valid signature or permission.", s.counters.rejectedCount.Load())
-	out.writeCounter("updates_shed_total", "Updates answered with SERVFAIL at the concurrency limit.", s.counters.shedUpdateCount.Load())
-	out.writeCounter("updates_replayed_total", "Copies of an update that were not applied again.", s.counters.replayedUpdateCount.Load())
-	out.writeCounter("extra_reads_total", "Stripe reads after the first of a lookup.", sum.extraReads)
-	out.writeCounter("blocking_steps_total", "Waits of a lookup for the catalog or an intent.", sum.blockingSteps)
-	out.writeCounter("late_glue_total", "Reads of sibling glue that were too late for their response.", sum.lateGlue)
-	out.writeHistogram("lookup_duration_seconds", "Time from the arrival of a query to its response.", &sum.latency)
-	out.writeHistogram("update_duration_seconds", "Time from the arrival of an update to its response.", &sum.updateLatency)
-	metrics <- prometheus.MustNewConstMetric(describeMetric("tcp_connections", "Open connections."), prometheus.GaugeValue, float64(s.connections.getCount()))
+	out.WriteCounters("dns_responses_total", "Responses, except those of updates and transfers that were started.", "rcode", responses)
+	out.WriteCounters("dns_updates_total", "Authenticated RFC 2136 updates.", "rcode", updates)
+	out.WriteCounters("dns_transfers_total", "Authorized outgoing zone transfers.", "rcode", transfers)
+	out.WriteCounters("dns_dropped_total", "Messages that got no response.", "reason", drops)
+	out.WriteCounters("dns_tcp_closed_total", "Connections refused or closed early.", "reason", closes)
+	out.WriteCounter("dns_shed_total", "Lookups answered with SERVFAIL because of overload.", sum.shedCount)
+	out.WriteCounter("dns_rate_limited_total", "Responses truncated or dropped by the rate limit.", sum.truncatedCount+sum.drops[dropRateLimit])
+	out.WriteCounter("dns_rejected_total", "Requests without a valid signature or permission.", s.counters.rejectedCount.Load())
+	out.WriteCounter("dns_updates_shed_total", "Updates answered with SERVFAIL at the concurrency limit.", s.counters.shedUpdateCount.Load())
+	out.WriteCounter("dns_updates_replayed_total", "Copies of an update that were not applied again.", s.counters.replayedUpdateCount.Load())
+	out.WriteCounter("dns_extra_reads_total", "Stripe reads after the first of a lookup.", sum.extraReads)
+	out.WriteCounter("dns_blocking_steps_total", "Waits of a lookup for the catalog or an intent.", sum.blockingSteps)
+	out.WriteCounter("dns_late_glue_total", "Reads of sibling glue that were too late for their response.", sum.lateGlue)
+	out.WriteGauge("dns_tcp_connections", "Open connections.", float64(s.connections.getCount()))
+	sum.latency.writeHistogram(out, "dns_lookup_duration_seconds", "Time from the arrival of a query to its response.")
+	sum.updateLatency.writeHistogram(out, "dns_update_duration_seconds", "Time from the arrival of an update to its response.")
 }
 
-type metricWriter chan<- prometheus.Metric
-
-func describeMetric(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("stripedns_dns_"+name, help, labels, nil)
-}
-
-func (w metricWriter) writeCounter(name, help string, value uint64) {
-	w <- prometheus.MustNewConstMetric(describeMetric(name, help), prometheus.CounterValue, float64(value))
-}
-
-func (w metricWriter) writeLabeled(name, help, label, labelValue string, value uint64) {
-	w <- prometheus.MustNewConstMetric(describeMetric(name, help, label), prometheus.CounterValue, float64(value), labelValue)
-}
-
-func (w metricWriter) writeHistogram(name, help string, latency *latencyTotals) {
+func (t *latencyTotals) writeHistogram(out metrics.Writer, name, help string) {
 	buckets := map[float64]uint64{}
 	var cumulative uint64
-	for index, count := range latency.buckets[:latencyBucketCount-1] {
+	for index, count := range t.buckets[:latencyBucketCount-1] {
 		cumulative += count
 		buckets[getBucketBound(index).Seconds()] = cumulative
 	}
-	w <- prometheus.MustNewConstHistogram(describeMetric(name, help), latency.count, latency.seconds, buckets)
+	out.WriteHistogram(name, help, t.count, t.seconds, buckets)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/stripedns/stripedns/internal/dnswire"
+	"github.com/stripedns/stripedns/internal/metrics"
 	"github.com/stripedns/stripedns/internal/model"
 )
 
@@ -155,7 +156,7 @@ func TestMetricsAndSnapshot(t *testing.T) {
 	f := startServer(t, Config{})
 	f.expectRcode("udp", f.pack(newQuery("absent.example.", dns.TypeA)), dns.RcodeNameError)
 	registry := prometheus.NewPedanticRegistry()
-	registry.MustRegister(f.Server)
+	registry.MustRegister(metrics.NewCollector(f.Server))
 	families, err := registry.Gather()
 	if err != nil {
 		t.Fatal(err)

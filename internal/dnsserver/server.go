@@ -59,7 +59,7 @@ type Backend struct {
 	Logger   *slog.Logger
 }
 
-// Server is a DNS front end. It is also a prometheus.Collector.
+// Server is a DNS front end. It is also a metrics.Source.
 type Server struct {
 	config    Config
 	backend   Backend

@@ -43,7 +43,7 @@ type Options struct {
 }
 
 // Engine holds what the lanes of one process share. It is safe for concurrent use, and is a
-// prometheus.Collector.
+// metrics.Source.
 type Engine struct {
 	options        Options
 	catalogVersion atomic.Uint64

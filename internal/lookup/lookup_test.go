@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/stripedns/stripedns/internal/metrics"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/pki"
 	"github.com/stripedns/stripedns/internal/quorum"
@@ -52,7 +53,7 @@ func startTestGroup(tb testing.TB) *testGroup {
 		responder.Register(g.peers[slot])
 		engine := NewEngine(Options{Transport: g.peers[slot], Router: g, LocalServer: model.ServerID(slot + 1), Tables: g.tables[slot]})
 		responder.AcceptDelegation(engine)
-		checkNoError(tb, prometheus.NewPedanticRegistry().Register(responder))
+		checkNoError(tb, prometheus.NewPedanticRegistry().Register(metrics.NewCollector(responder)))
 		g.listeners[slot], err = g.peers[slot].Listen(netip.MustParseAddrPort("127.0.0.1:0"), 1, transport.Handlers{NewReadHandler: responder.NewReadHandler})
 		checkNoError(tb, err)
 		g.addresses[slot] = g.listeners[slot].Address()
@@ -105,7 +106,7 @@ func (g *testGroup) newEngine(isMember bool) *Engine {
 		options.LocalServer, options.Tables = 1, g.tables[0]
 	}
 	engine := NewEngine(options)
-	checkNoError(g.tb, prometheus.NewPedanticRegistry().Register(engine))
+	checkNoError(g.tb, prometheus.NewPedanticRegistry().Register(metrics.NewCollector(engine)))
 	g.tb.Cleanup(engine.Close)
 	return engine
 }

@@ -18,7 +18,7 @@ const (
 	maxAmplification = 48
 )
 
-// Responder answers the requests of front ends from a server's tables. It is a prometheus.Collector.
+// Responder answers the requests of front ends from a server's tables. It is a metrics.Source.
 type Responder struct {
 	tables         *store.Tables
 	engine         *Engine

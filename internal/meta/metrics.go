@@ -3,26 +3,20 @@ package meta
 import (
 	"sync/atomic"
 
-	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stripedns/stripedns/internal/metrics"
 )
 
 type counters struct {
 	logReads, commands, publications, peerFetches, followFailures, skippedAttachments atomic.Uint64
 }
 
-// RegisterMetrics exposes the Catalog's counters and the cached version.
-func (c *Catalog) RegisterMetrics(registerer prometheus.Registerer) {
-	registerCounter := func(name, help string, counter *atomic.Uint64) {
-		registerer.MustRegister(prometheus.NewCounterFunc(
-			prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(counter.Load()) }))
-	}
-	registerCounter("stripedns_catalog_reads_total", "Linearizable reads of the metadata group.", &c.counters.logReads)
-	registerCounter("stripedns_catalog_commands_total", "Commands appended to the metadata log.", &c.counters.commands)
-	registerCounter("stripedns_catalog_publications_total", "Rounds of writes to every data shard.", &c.counters.publications)
-	registerCounter("stripedns_catalog_peer_fetches_total", "Requests for another server's cached metadata.", &c.counters.peerFetches)
-	registerCounter("stripedns_catalog_follow_failures_total", "Background refreshes that failed.", &c.counters.followFailures)
-	registerCounter("stripedns_catalog_skipped_attachments_total", "Publications whose commands had to be fetched separately.", &c.counters.skippedAttachments)
-	registerer.MustRegister(prometheus.NewGaugeFunc(
-		prometheus.GaugeOpts{Name: "stripedns_catalog_version", Help: "Version of the cached metadata."},
-		func() float64 { return float64(c.GetState().Version) }))
+// WriteMetrics implements metrics.Source.
+func (c *Catalog) WriteMetrics(out metrics.Writer) {
+	out.WriteCounter("catalog_reads_total", "Linearizable reads of the metadata group.", c.counters.logReads.Load())
+	out.WriteCounter("catalog_commands_total", "Commands appended to the metadata log.", c.counters.commands.Load())
+	out.WriteCounter("catalog_publications_total", "Rounds of writes to every data shard.", c.counters.publications.Load())
+	out.WriteCounter("catalog_peer_fetches_total", "Requests for another server's cached metadata.", c.counters.peerFetches.Load())
+	out.WriteCounter("catalog_follow_failures_total", "Background refreshes that failed.", c.counters.followFailures.Load())
+	out.WriteCounter("catalog_skipped_attachments_total", "Publications whose commands had to be fetched separately.", c.counters.skippedAttachments.Load())
+	out.WriteGauge("catalog_version", "Version of the cached metadata.", float64(c.GetState().Version))
 }

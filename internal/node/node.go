@@ -205,3 +205,6 @@ func (n *Node) PurgeZones(version model.CatalogVersion, isDead func(model.ZoneID
 	n.purge.Store(new(func(host *shard.Host) { host.PurgeZones(version, isDead) }))
 	n.tryEnqueue(func(*shard.Host) {})
 }
+
+// LeadsMetadata reports whether the server led the metadata group at its last flush.
+func (n *Node) LeadsMetadata() bool { return n.leadsMetadata.Load() }

@@ -62,3 +62,13 @@ func (n *Node) scanPinned(_ context.Context, request noderpc.ScanRequest) (*rebu
 	}
 	return page, err
 }
+
+// GetStatus describes the server and its replicas.
+func (n *Node) GetStatus(ctx context.Context) (noderpc.Status, error) {
+	return call(ctx, n, func(host *shard.Host) (noderpc.Status, error) {
+		return noderpc.Status{
+			Server: n.options.Host.Server, Replicas: host.GetStatus(),
+			RebuildRate: host.GetRebuildRate(), LookupDelay: n.options.Host.GetLookupDelay(), IsFlooded: n.options.IsFlooded(),
+		}, nil
+	})
+}

@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/stripedns/stripedns/internal/api"
 	"github.com/stripedns/stripedns/internal/api/httpserver"
 	"github.com/stripedns/stripedns/internal/dnsserver"
 	"github.com/stripedns/stripedns/internal/frontend"
 	"github.com/stripedns/stripedns/internal/transfer"
 	"github.com/stripedns/stripedns/internal/update"
-	"golang.org/x/sync/errgroup"
 )
 
 // floodedShedShare is the share of queries shed at which a front end reports that it is flooded.
@@ -38,18 +39,16 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.metrics.MustRegister(f.dns)
-	f.coordinator.RegisterMetrics(p.metrics)
 	api.ServeTraffic(session.Peer, f.dns.Snapshot)
 	f.http, err = p.listenHTTP(api.NewHandler(api.Backend{
 		Name: fmt.Sprintf("%s %d", p.config.Role, p.config.ID), Zones: zones, Coordinator: f.coordinator,
 		Fleet: api.NewFleet(session.Peer, session.Routes), CheckReady: f.dns.CheckReady, GetTraffic: f.dns.Snapshot,
-		Metrics: p.metrics, ServesProfiles: p.config.Pprof, Logger: p.logger,
+		Metrics: p.registry, ServesProfiles: p.config.Pprof, Logger: p.logger,
 	}))
 	if err != nil {
 		return nil, err
 	}
-	p.metrics.MustRegister(f.http)
+	p.registerMetrics(f.dns, f.coordinator, f.http)
 	return f, nil
 }
 

@@ -11,15 +11,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/stripedns/stripedns/internal/cluster"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/lookup"
 	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/metrics"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/pki"
 	"github.com/stripedns/stripedns/internal/store"
 	"github.com/stripedns/stripedns/internal/transport"
-	"golang.org/x/sync/errgroup"
 )
 
 // Options holds what the command line adds to the configuration.
@@ -34,7 +36,7 @@ type process struct {
 	logger      *slog.Logger
 	credentials *pki.Credentials
 	session     *cluster.Session
-	metrics     *prometheus.Registry
+	registry    *prometheus.Registry
 	// tables is nil on a gateway.
 	tables  *store.Tables
 	repairs *repairQueue
@@ -78,7 +80,7 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 }
 
 func openProcess(settings config.Config) (*process, error) {
-	p := &process{config: settings, metrics: prometheus.NewRegistry(), repairs: newRepairQueue()}
+	p := &process{config: settings, registry: prometheus.NewRegistry(), repairs: newRepairQueue()}
 	p.logger = settings.Log.NewLogger(os.Stderr).With(string(settings.Role), settings.ID)
 	slog.SetDefault(p.logger)
 	var err error
@@ -100,9 +102,15 @@ func openProcess(settings config.Config) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), p.session.Peer, p.session.Engine)
-	p.session.Catalog.RegisterMetrics(p.metrics)
+	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	p.registerMetrics(p.session.Peer, p.session.Engine, p.session.Catalog)
 	return p, nil
+}
+
+func (p *process) registerMetrics(sources ...metrics.Source) {
+	for _, source := range sources {
+		p.registry.MustRegister(metrics.NewCollector(source))
+	}
 }
 
 // readMetadata prefers the cached metadata. Any version of it is a correct start.

@@ -65,7 +65,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 		IsFlooded:    func() bool { return isDNSFlooded() || responder.GetQueueDelay() > floodedLookupDelay },
 	})
 	p.session.Catalog.GetCache().Subscribe(func(state *meta.State) { s.node.PurgeZones(state.Version, state.IsZoneDead) })
-	p.metrics.MustRegister(s.node, responder)
+	p.registerMetrics(s.node, responder)
 	peer := p.session.Peer
 	s.node.Serve(peer)
 	transport.Handle(peer, noderpc.ConfirmVersion, s.handleConfirmVersion)

@@ -3,7 +3,7 @@ package transport
 import (
 	"sync/atomic"
 
-	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stripedns/stripedns/internal/metrics"
 )
 
 type counter int
@@ -34,55 +34,26 @@ func (c *counters) add(name counter, delta uint64) {
 	}
 }
 
-func describe(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("stripedns_peer_"+name, help, labels, nil)
-}
+// WriteMetrics implements metrics.Source.
+func (p *Peer) WriteMetrics(out metrics.Writer) {
+	load := func(name counter) uint64 { return p.counters[name].Load() }
+	out.WriteCounters("peer_datagrams_total", "Sealed datagrams.", "direction", map[string]uint64{"in": load(datagramsReceived), "out": load(datagramsSent)})
+	out.WriteCounters("peer_stream_bytes_total", "Bytes of frames on TLS connections.", "direction",
+		map[string]uint64{"in": load(streamBytesReceived), "out": load(streamBytesSent)})
+	out.WriteCounters("peer_drops_total", "Dropped datagrams and messages. Reason kernel is junk, or overflow of the peer port's buffer.", "reason",
+		map[string]uint64{
+			"invalid": load(invalidDrops), "stale_secret": load(staleSecretDrops), "oversize": load(oversizeDrops), "send_failed": load(sendDrops),
+			"queue_full": load(queueDrops), "unreachable": load(unreachableDrops), "kernel": p.countKernelDrops(),
+		})
+	out.WriteCounter("peer_session_derivations_total", "Datagram keys derived on a cache miss.", load(sessionDerivations))
+	out.WriteCounter("peer_handshakes_total", "TLS handshakes started, in both directions.", load(handshakes))
+	out.WriteCounter("peer_dial_failures_total", "Failed connection attempts.", load(dialFailures))
+	out.WriteCounter("peer_rejected_connections_total", "Inbound connections closed before they were served.", load(rejectedConnections))
 
-var (
-	datagramsMetric   = describe("datagrams_total", "Sealed datagrams.", "direction")
-	streamBytesMetric = describe("stream_bytes_total", "Bytes of frames on TLS connections.", "direction")
-	dropsMetric       = describe("drops_total", "Dropped datagrams and messages. Reason kernel is junk, or overflow of the peer port's buffer.", "reason")
-	connectionsMetric = describe("connections", "Open TLS connections.", "direction")
-	generationMetric  = describe("secret_generation", "Generation of the datagram secret that seals requests.")
-	expiryMetric      = describe("certificate_expiry_timestamp_seconds", "End of the validity of this process's certificate.")
-
-	counterMetrics = [counterCount]struct {
-		description *prometheus.Desc
-		labels      []string
-	}{
-		datagramsSent:       {datagramsMetric, []string{"out"}},
-		datagramsReceived:   {datagramsMetric, []string{"in"}},
-		streamBytesSent:     {streamBytesMetric, []string{"out"}},
-		streamBytesReceived: {streamBytesMetric, []string{"in"}},
-		invalidDrops:        {dropsMetric, []string{"invalid"}},
-		staleSecretDrops:    {dropsMetric, []string{"stale_secret"}},
-		oversizeDrops:       {dropsMetric, []string{"oversize"}},
-		sendDrops:           {dropsMetric, []string{"send_failed"}},
-		queueDrops:          {dropsMetric, []string{"queue_full"}},
-		unreachableDrops:    {dropsMetric, []string{"unreachable"}},
-		sessionDerivations:  {describe("session_derivations_total", "Datagram keys derived on a cache miss."), nil},
-		handshakes:          {describe("handshakes_total", "TLS handshakes started, in both directions."), nil},
-		dialFailures:        {describe("dial_failures_total", "Failed connection attempts."), nil},
-		rejectedConnections: {describe("rejected_connections_total", "Inbound connections closed before they were served."), nil},
-	}
-)
-
-// Describe implements prometheus.Collector.
-func (p *Peer) Describe(descriptions chan<- *prometheus.Desc) {
-	prometheus.DescribeByCollect(p, descriptions)
-}
-
-// Collect implements prometheus.Collector.
-func (p *Peer) Collect(metrics chan<- prometheus.Metric) {
-	for name, metric := range counterMetrics {
-		metrics <- prometheus.MustNewConstMetric(metric.description, prometheus.CounterValue, float64(p.counters[name].Load()), metric.labels...)
-	}
 	inboundCount, outboundCount := p.countConnections()
-	metrics <- prometheus.MustNewConstMetric(dropsMetric, prometheus.CounterValue, float64(p.countKernelDrops()), "kernel")
-	metrics <- prometheus.MustNewConstMetric(connectionsMetric, prometheus.GaugeValue, float64(inboundCount), "in")
-	metrics <- prometheus.MustNewConstMetric(connectionsMetric, prometheus.GaugeValue, float64(outboundCount), "out")
-	metrics <- prometheus.MustNewConstMetric(generationMetric, prometheus.GaugeValue, float64(p.keyring.Load().send.Generation))
-	metrics <- prometheus.MustNewConstMetric(expiryMetric, prometheus.GaugeValue, float64(p.credentials.ExpiresAt().Unix()))
+	out.WriteGauges("peer_connections", "Open TLS connections.", "direction", map[string]int{"in": inboundCount, "out": outboundCount})
+	out.WriteGauge("peer_secret_generation", "Generation of the datagram secret that seals requests.", float64(p.keyring.Load().send.Generation))
+	out.WriteGauge("peer_certificate_expiry_timestamp_seconds", "End of the validity of this process's certificate.", float64(p.credentials.ExpiresAt().Unix()))
 }
 
 func (p *Peer) countConnections() (inboundCount, outboundCount int) {

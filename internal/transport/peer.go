@@ -52,7 +52,7 @@ type Access struct {
 }
 
 // Peer is one process's end of all peer traffic. It is safe for concurrent use, and is a
-// prometheus.Collector. It has no socket or goroutine until it is used.
+// metrics.Source. It has no socket or goroutine until it is used.
 type Peer struct {
 	credentials *pki.Credentials
 	// serverID is 0 unless the process is a server.

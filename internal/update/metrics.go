@@ -3,26 +3,18 @@ package update
 import (
 	"sync/atomic"
 
-	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stripedns/stripedns/internal/metrics"
 )
 
 type counters struct {
 	transactions, conflicts, restarts, staleCatalogs, failedCleanups atomic.Uint64
 }
 
-// RegisterMetrics exposes the Coordinator's counters.
-func (c *Coordinator) RegisterMetrics(registerer prometheus.Registerer) {
-	for _, counter := range []struct {
-		name, help string
-		value      *atomic.Uint64
-	}{
-		{"transactions", "Attempts of multi-stripe updates.", &c.counters.transactions},
-		{"conflicts", "Writes that met an intent of another transaction.", &c.counters.conflicts},
-		{"restarts", "Attempts that were aborted by another writer or by a zone replacement.", &c.counters.restarts},
-		{"stale_catalogs", "Writes that were resent under a newer catalog.", &c.counters.staleCatalogs},
-		{"failed_cleanups", "Transactions whose cleanup was left to a later reader or writer.", &c.counters.failedCleanups},
-	} {
-		options := prometheus.CounterOpts{Name: "stripedns_update_" + counter.name + "_total", Help: counter.help}
-		registerer.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(counter.value.Load()) }))
-	}
+// WriteMetrics implements metrics.Source.
+func (c *Coordinator) WriteMetrics(out metrics.Writer) {
+	out.WriteCounter("update_transactions_total", "Attempts of multi-stripe updates.", c.counters.transactions.Load())
+	out.WriteCounter("update_conflicts_total", "Writes that met an intent of another transaction.", c.counters.conflicts.Load())
+	out.WriteCounter("update_restarts_total", "Attempts that were aborted by another writer or by a zone replacement.", c.counters.restarts.Load())
+	out.WriteCounter("update_stale_catalogs_total", "Writes that were resent under a newer catalog.", c.counters.staleCatalogs.Load())
+	out.WriteCounter("update_failed_cleanups_total", "Transactions whose cleanup was left to a later reader or writer.", c.counters.failedCleanups.Load())
 }

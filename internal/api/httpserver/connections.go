@@ -7,12 +7,7 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/prometheus/client_golang/prometheus"
-)
-
-var (
-	openDescription    = prometheus.NewDesc("stripedns_http_connections", "Open connections of the HTTP port.", nil, nil)
-	evictedDescription = prometheus.NewDesc("stripedns_http_evicted_connections_total", "Connections closed at the connection limit.", nil, nil)
+	"github.com/stripedns/stripedns/internal/metrics"
 )
 
 // connectionTable enforces the connection limit. At the limit it closes the connection that has been
@@ -84,16 +79,11 @@ func (t *connectionTable) closeInactive() {
 	}
 }
 
-// Describe implements prometheus.Collector.
-func (t *connectionTable) Describe(descriptions chan<- *prometheus.Desc) {
-	prometheus.DescribeByCollect(t, descriptions)
-}
-
-// Collect implements prometheus.Collector.
-func (t *connectionTable) Collect(metrics chan<- prometheus.Metric) {
+// WriteMetrics implements metrics.Source.
+func (t *connectionTable) WriteMetrics(out metrics.Writer) {
 	t.mutex.Lock()
 	openCount, evictedCount := len(t.elements), t.evictedCount
 	t.mutex.Unlock()
-	metrics <- prometheus.MustNewConstMetric(openDescription, prometheus.GaugeValue, float64(openCount))
-	metrics <- prometheus.MustNewConstMetric(evictedDescription, prometheus.CounterValue, float64(evictedCount))
+	out.WriteGauge("http_connections", "Open connections of the HTTP port.", float64(openCount))
+	out.WriteCounter("http_evicted_connections_total", "Connections closed at the connection limit.", evictedCount)
 }

@@ -46,7 +46,7 @@ type Config struct {
 	Logger         *slog.Logger
 }
 
-// Server is one listening port. It is a prometheus.Collector.
+// Server is one listening port. It is a metrics.Source.
 type Server struct {
 	*connectionTable
 	listener        net.Listener
