@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stripedns/stripedns/internal/shard"
 )
 
@@ -79,6 +80,7 @@ func markLostFile(err error) error {
 func getPebbleOptions(options Options) *pebble.Options {
 	result := &pebble.Options{
 		FormatMajorVersion: pebble.FormatTableFormatV6,
+		FS:                 yieldingFS{vfs.Default},
 		Logger:             logger(options),
 		MemTableSize:       uint64(options.MemoryBytes),
 		CacheSize:          1 << 20,

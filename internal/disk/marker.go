@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"github.com/stripedns/stripedns/internal/shard"
-	"golang.org/x/sys/unix"
+	"github.com/stripedns/stripedns/internal/yield"
 )
 
 // A marker is its magic with the format version, the incarnation, the counter and a CRC-32. It is
@@ -74,7 +74,7 @@ func (m *markerFile) writeMarker(marker shard.Marker) error {
 	if _, err := m.file.WriteAt(encodeMarker(marker), 0); err != nil {
 		return err
 	}
-	if err := unix.Fdatasync(int(m.file.Fd())); err != nil {
+	if err := yield.SyncData(m.file.Fd()); err != nil {
 		return fmt.Errorf("sync %s: %w", m.file.Name(), err)
 	}
 	return nil
