@@ -3,15 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
-	"math"
-	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/stripedns/stripedns/internal/bench/attack"
-	"github.com/stripedns/stripedns/internal/bench/flood"
-	"github.com/stripedns/stripedns/internal/config"
-	"github.com/stripedns/stripedns/internal/model"
 )
 
 func newBenchAttackCommand() *cobra.Command {
@@ -48,9 +44,13 @@ Go client with the addresses of all servers, and "via-targets" goes to the attac
 			return err
 		},
 	}
-	flags := command.Flags()
 	zoneFlags.register(command)
-	output.register(flags)
+	output.register(command.Flags())
+	registerAttackFlags(command.Flags(), &options)
+	return command
+}
+
+func registerAttackFlags(flags *pflag.FlagSet, options *attack.Options) {
 	registerWorkloadFlags(flags, &options.Workload)
 	flags.StringVar((*string)(&options.Kind), "attack", string(options.Kind), fmt.Sprintf("one of %v", attack.ListKinds()))
 	flags.StringVar((*string)(&options.Direction), "direction", string(options.Direction), "drop, delay: the packets affected, as seen from a target: in, out or both")
@@ -76,54 +76,4 @@ Go client with the addresses of all servers, and "via-targets" goes to the attac
 	flags.StringArrayVar(&options.Cluster.Settings, "set", nil, "override a configuration key of every process, as a line of TOML")
 	flags.IntVar(&options.CoresPerDomain, "cores-per-domain", 0, "cores reserved for each failure domain; 0 is a tenth of the cores, if there are 8 or more")
 	flags.IntVar(&options.MTU, "mtu", options.MTU, "MTU between the processes")
-	return command
-}
-
-func newBenchFloodCommand() *cobra.Command {
-	var zoneFlags benchZoneFlags
-	var options flood.Options
-	var clusterPath string
-	var nodeIDs []uint
-	var isJSON bool
-	command := &cobra.Command{
-		Use:   "flood",
-		Short: "Flood servers of your own cluster",
-		Long: `Flood servers of your own cluster. The targets are servers in the cluster file, by ID;
-no other address can be given. The flood ends after --duration, or on SIGINT or SIGTERM.`,
-		Example: "  stripedns bench flood --cluster cluster.json --node 1,2 --kind reference --rate 1000000 --duration 1m",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Cluster, err = config.LoadCluster(clusterPath); err != nil {
-				return err
-			}
-			if options.Zone, err = zoneFlags.loadZone(); err != nil {
-				return err
-			}
-			for _, id := range nodeIDs {
-				options.Targets = append(options.Targets, model.ServerID(min(id, math.MaxUint32)))
-			}
-			floods, err := flood.Run(command.Context(), options)
-			if err != nil {
-				return err
-			}
-			if isJSON {
-				return printJSON(floods)
-			}
-			for _, result := range floods {
-				fmt.Fprintln(command.OutOrStdout(), result)
-			}
-			return nil
-		},
-	}
-	flags := command.Flags()
-	zoneFlags.register(command)
-	flags.StringVar(&clusterPath, "cluster", "", "the cluster.json `FILE` that lists the servers")
-	flags.UintSliceVar(&nodeIDs, "node", nil, "`IDs` of the servers to flood")
-	flags.StringVar((*string)(&options.Kind), "kind", string(flood.Reference), fmt.Sprintf("one of %v", flood.Kinds))
-	flags.Float64Var(&options.Rate, "rate", 100_000, "datagrams or connections per port and second")
-	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "duration, at most "+flood.MaxDuration.String())
-	flags.IntVar(&options.ThreadCount, "threads", 0, "threads that send datagrams; 0 is one per core")
-	addJSONFlag(command, &isJSON)
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("cluster"), command.MarkFlagRequired("node")))
-	return command
 }
