@@ -16,10 +16,7 @@ const (
 	// DefaultMaxUDPSize fits the minimum IPv6 MTU, so responses are never fragmented.
 	DefaultMaxUDPSize = 1232
 	// DefaultResponsesPerSecond is far above the rate at which a caching resolver repeats a query.
-	DefaultResponsesPerSecond = 1000
-	// DefaultSlip sends every limited response truncated. That amplifies nothing, real clients retry
-	// over TCP, and no dropped response lengthens the window for cache poisoning.
-	DefaultSlip                       = 1
+	DefaultResponsesPerSecond         = 1000
 	DefaultMaxTCPConnections          = 4096
 	DefaultMaxTCPConnectionsPerClient = 64
 	DefaultTCPIdleTimeout             = 10 * time.Second
@@ -66,13 +63,14 @@ type Config struct {
 
 // RateLimit limits identical UDP responses to one network, so that the server is of no use for
 // reflection attacks. TCP, valid server cookies and valid TSIG signatures are exempt.
+//
+// A limited response is sent empty with TC set, and never dropped. That amplifies nothing, real
+// clients retry over TCP, and no lost response lengthens the window for cache poisoning.
 type RateLimit struct {
 	// Disabled turns response rate limiting off.
 	Disabled bool
 	// ResponsesPerSecond applies to each response and IPv4 /24 or IPv6 /56.
 	ResponsesPerSecond int
-	// Slip sends one in Slip limited responses empty with TC set, and drops the others.
-	Slip int
 	// Exempt lists clients with no rate limit and no per-client connection limit.
 	Exempt []netip.Prefix
 }
@@ -93,7 +91,7 @@ func (c Config) Validate() error {
 	case len(c.NSID) > maxNSIDLength:
 		return fmt.Errorf("NSID has %d bytes, the limit is %d", len(c.NSID), maxNSIDLength)
 	case min(c.UDPWorkers, c.MaxLookupsPerSecond, c.MaxTCPConnections, c.MaxTCPConnectionsPerClient, int(c.TCPIdleTimeout),
-		c.MaxConcurrentUpdates, c.MaxConcurrentTransfers, c.RateLimit.ResponsesPerSecond, c.RateLimit.Slip) < 0:
+		c.MaxConcurrentUpdates, c.MaxConcurrentTransfers, c.RateLimit.ResponsesPerSecond) < 0:
 		return fmt.Errorf("a DNS limit is negative in %+v", c)
 	}
 	return nil
@@ -103,7 +101,6 @@ func (c Config) withDefaults() Config {
 	c.UDPWorkers = cmp.Or(c.UDPWorkers, min(max(runtime.GOMAXPROCS(0)/2, 1), maxDefaultUDPWorkers))
 	c.MaxUDPSize = cmp.Or(c.MaxUDPSize, DefaultMaxUDPSize)
 	c.RateLimit.ResponsesPerSecond = cmp.Or(c.RateLimit.ResponsesPerSecond, DefaultResponsesPerSecond)
-	c.RateLimit.Slip = cmp.Or(c.RateLimit.Slip, DefaultSlip)
 	c.MaxTCPConnections = cmp.Or(c.MaxTCPConnections, DefaultMaxTCPConnections)
 	c.MaxTCPConnectionsPerClient = cmp.Or(c.MaxTCPConnectionsPerClient, DefaultMaxTCPConnectionsPerClient)
 	c.TCPIdleTimeout = cmp.Or(c.TCPIdleTimeout, DefaultTCPIdleTimeout)

@@ -37,23 +37,25 @@ func TestCookieMatchesRFC9018(t *testing.T) {
 }
 
 func TestRateLimiter(t *testing.T) {
-	limiter, class := newRateLimiter(RateLimit{ResponsesPerSecond: 10, Slip: 2}), responseClass{name: []byte("a")}
+	limiter, class := newRateLimiter(RateLimit{ResponsesPerSecond: 10}), responseClass{name: []byte("a")}
 	for _, clients := range [][2]string{{"192.0.2.1", "192.0.2.200"}, {"2001:db8::1", "2001:db8:0:ff::1"}} {
 		clear(limiter.getBuckets()[:])
-		var counts [3]int
+		sentCount := 0
 		for index := range 30 {
-			counts[limiter.admit(netip.MustParseAddr(clients[index%2]), class, time.Minute)]++
+			if limiter.admit(netip.MustParseAddr(clients[index%2]), class, time.Minute) {
+				sentCount++
+			}
 		}
-		if expected := [3]int{actionSend: 10, actionTruncate: 10, actionDrop: 10}; counts != expected {
-			t.Errorf("%v: actions = %v, expected %v", clients, counts, expected)
+		if sentCount != 10 {
+			t.Errorf("%v: %d of 30 responses were admitted, expected 10", clients, sentCount)
 		}
-		if limiter.admit(netip.MustParseAddr(clients[0]), class, time.Minute+100*time.Millisecond) != actionSend {
+		if !limiter.admit(netip.MustParseAddr(clients[0]), class, time.Minute+100*time.Millisecond) {
 			t.Errorf("%v: no token after 100 ms", clients)
 		}
 	}
 	sentCount := 0
 	for index := range byte(100) {
-		if limiter.admit(netip.AddrFrom4([4]byte{198, 18, index, 1}), class, time.Minute) == actionSend {
+		if limiter.admit(netip.AddrFrom4([4]byte{198, 18, index, 1}), class, time.Minute) {
 			sentCount++
 		}
 	}

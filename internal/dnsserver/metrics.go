@@ -16,13 +16,12 @@ const (
 	dropNotRequest = iota
 	dropExpired
 	dropFlood
-	dropRateLimit
 	dropReceiveBuffer
 	dropSendBuffer
 	dropReasonCount
 )
 
-var dropReasons = [dropReasonCount]string{"not_request", "expired", "flood", "rate_limit", "receive_buffer", "send_buffer"}
+var dropReasons = [dropReasonCount]string{"not_request", "expired", "flood", "receive_buffer", "send_buffer"}
 
 // The reasons for which the server ends or refuses a connection, besides the idle timeout.
 const (
@@ -112,7 +111,7 @@ func (s *Server) WriteMetrics(out metrics.Writer) {
 	out.WriteCounters("dns_dropped_total", "Messages that got no response.", "reason", drops)
 	out.WriteCounters("dns_tcp_closed_total", "Connections refused or closed early.", "reason", closes)
 	out.WriteCounter("dns_shed_total", "Lookups answered with SERVFAIL because of overload.", sum.shedCount)
-	out.WriteCounter("dns_rate_limited_total", "Responses truncated or dropped by the rate limit.", sum.truncatedCount+sum.drops[dropRateLimit])
+	out.WriteCounter("dns_rate_limited_total", "Responses truncated by the rate limit.", sum.truncatedCount)
 	out.WriteCounter("dns_rejected_total", "Requests without a valid signature or permission.", s.counters.rejectedCount.Load())
 	out.WriteCounter("dns_updates_shed_total", "Updates answered with SERVFAIL at the concurrency limit.", s.counters.shedUpdateCount.Load())
 	out.WriteCounter("dns_updates_replayed_total", "Copies of an update that were not applied again.", s.counters.replayedUpdateCount.Load())

@@ -16,14 +16,6 @@ const (
 	rateLimitIPv6Bits    = 56
 )
 
-type rateLimitAction uint8
-
-const (
-	actionSend rateLimitAction = iota
-	actionTruncate
-	actionDrop
-)
-
 // responseClass identifies responses that count as identical for one client network.
 type responseClass struct {
 	// name is the stripe that answered, or the zone for a response that any name can produce.
@@ -37,8 +29,7 @@ type rateLimiter struct {
 	seed   maphash.Seed
 	// getBuckets allocates on first use. A bucket holds the time at which it is full again, in
 	// nanoseconds of the monotonic clock (the generic cell rate algorithm).
-	getBuckets   func() *[rateLimitBucketCount]atomic.Int64
-	limitedCount atomic.Uint64
+	getBuckets func() *[rateLimitBucketCount]atomic.Int64
 }
 
 func newRateLimiter(config RateLimit) *rateLimiter {
@@ -51,8 +42,8 @@ func (l *rateLimiter) appliesTo(client netip.Addr) bool {
 	return !l.config.Disabled && !l.config.isExempt(client)
 }
 
-// admit takes one token. Concurrent calls on one bucket may take the same token.
-func (l *rateLimiter) admit(client netip.Addr, class responseClass, now time.Duration) rateLimitAction {
+// admit takes one token, if there is one. Concurrent calls on one bucket may take the same token.
+func (l *rateLimiter) admit(client netip.Addr, class responseClass, now time.Duration) bool {
 	type identity struct {
 		network         [8]byte
 		nameHash, rcode uint64
@@ -66,12 +57,9 @@ func (l *rateLimiter) admit(client netip.Addr, class responseClass, now time.Dur
 	}
 	bucket := &l.getBuckets()[maphash.Comparable(l.seed, key)%rateLimitBucketCount]
 	fullAt := max(time.Duration(bucket.Load()), now) + time.Second/time.Duration(l.config.ResponsesPerSecond)
-	if fullAt <= now+time.Second {
-		bucket.Store(int64(fullAt))
-		return actionSend
+	if fullAt > now+time.Second {
+		return false
 	}
-	if l.limitedCount.Add(1)%uint64(l.config.Slip) == 0 {
-		return actionTruncate
-	}
-	return actionDrop
+	bucket.Store(int64(fullAt))
+	return true
 }

@@ -154,17 +154,13 @@ func (w *worker) checkRateLimit(e *exchange, source []byte, rcode int) bool {
 	if s.cookieSecret.isValid(e.request.Cookie(), client, now.Unix()) {
 		return true
 	}
-	switch s.rateLimiter.admit(client, responseClass{source, uint8(rcode)}, now.Sub(s.startedAt)) {
-	case actionSend:
+	if s.rateLimiter.admit(client, responseClass{source, uint8(rcode)}, now.Sub(s.startedAt)) {
 		return true
-	case actionTruncate:
-		w.counters.truncatedCount.Add(1)
-		w.buffer = s.buildFailure(w.buffer, e, failure{}, now)
-		dnswire.SetFlags(w.buffer, dnswire.GetFlags(w.buffer)|dnswire.FlagTruncated)
-		e.udp.queue.add(w.buffer, e.client, e.local)
-	case actionDrop:
-		w.counters.drops[dropRateLimit].Add(1)
 	}
+	w.counters.truncatedCount.Add(1)
+	w.buffer = s.buildFailure(w.buffer, e, failure{}, now)
+	dnswire.SetFlags(w.buffer, dnswire.GetFlags(w.buffer)|dnswire.FlagTruncated)
+	e.udp.queue.add(w.buffer, e.client, e.local)
 	return false
 }
 

@@ -16,7 +16,7 @@ tests:
       - {series: stripedns_member_shed_datagrams_total, values: 0x40 0+3000x40}
       - {series: stripedns_dns_shed_total, values: 0x80}
       - {series: 'stripedns_dns_dropped_total{reason="flood"}', values: 0x40 0+3000x40}
-      - {series: 'stripedns_dns_dropped_total{reason="rate_limit"}', values: 0+3000x80}
+      - {series: 'stripedns_dns_dropped_total{reason="not_request"}', values: 0+3000x80}
       - {series: 'stripedns_dns_responses_total{rcode="NOERROR"}', values: 0+30000x80}
       - {series: 'stripedns_dns_responses_total{rcode="SERVFAIL"}', values: 0x40 0+300x40}
       - {series: 'stripedns_dns_responses_total{rcode="REFUSED"}', values: 0+300x40 12000+30000x40}
