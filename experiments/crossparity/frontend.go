@@ -134,7 +134,7 @@ func (f *frontEnd) handleQuery(message *udp.Message, now time.Time) {
 		f.startUpdate(slices.Clone(message.Data), q.client)
 		return
 	}
-	f.name = zone.AppendLowerName(f.name[:0], q.request.Name())
+	f.name = dnswire.AppendLower(f.name[:0], q.request.Name())
 	layout := &f.member.layout
 	if len(f.name) == len(layout.Apex) || !zone.IsSubdomain(f.name, layout.Apex) {
 		f.sendError(&q, dns.RcodeRefused)
@@ -154,7 +154,7 @@ func (f *frontEnd) sendError(q *query, rcode int) {
 
 func (f *frontEnd) sendAnswer(q *query, value []byte) {
 	layout := &f.member.layout
-	f.name = zone.AppendLowerName(f.name[:0], q.request.Name())
+	f.name = dnswire.AppendLower(f.name[:0], q.request.Name())
 	question := zone.Query{
 		Name: f.name, Type: q.request.Type, Apex: layout.Apex, Route: layout.Route(f.name), SOA: &negativeSOA, SizeLimit: dnswire.MinUDPSize,
 	}

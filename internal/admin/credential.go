@@ -52,9 +52,6 @@ func (s *Session) FindCredential(ctx context.Context, kind meta.CredentialKind, 
 	if err != nil {
 		return nil, err
 	}
-	if kind == meta.TSIGKey {
-		name = dns.CanonicalName(name)
-	}
 	if credential := state.FindCredential(kind, name); credential != nil {
 		return credential, nil
 	}

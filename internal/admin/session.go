@@ -52,7 +52,7 @@ func Connect(ctx context.Context, path string) (*Session, error) {
 	return &Session{
 		Session: session, File: file, Path: path,
 		Zones: &transfer.Cluster{Store: session, Scanner: session, Catalog: session.Catalog},
-		fleet: control.NewFleet(session.Peer, session.Routes), serial: credentials.Identity().Serial,
+		fleet: control.NewFleet(session.Routes), serial: credentials.Identity().Serial,
 	}, nil
 }
 

@@ -2,9 +2,9 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"sync"
 
+	"github.com/stripedns/stripedns/internal/cluster"
 	"github.com/stripedns/stripedns/internal/control"
 	"github.com/stripedns/stripedns/internal/dnsserver"
 	"github.com/stripedns/stripedns/internal/meta"
@@ -27,22 +27,15 @@ func ServeTraffic(peer *transport.Peer, getTraffic func() dnsserver.Snapshot) {
 }
 
 // NewFleet returns a Fleet that uses RPCs.
-func NewFleet(peer *transport.Peer, directory control.Directory) Fleet {
-	return &rpcFleet{control.NewFleet(peer, directory), peer, directory}
-}
+func NewFleet(routes *cluster.Routes) Fleet { return rpcFleet{control.NewFleet(routes), routes} }
 
 type rpcFleet struct {
 	control.Fleet
-	peer      *transport.Peer
-	directory control.Directory
+	routes *cluster.Routes
 }
 
-func (f *rpcFleet) GetTraffic(ctx context.Context, server model.ServerID) (dnsserver.Snapshot, error) {
-	target, isKnown := f.directory.GetTarget(server)
-	if !isKnown {
-		return dnsserver.Snapshot{}, fmt.Errorf("address of server %d %w", server, meta.ErrNotFound)
-	}
-	return transport.Call(ctx, f.peer, target, getTrafficMethod, struct{}{})
+func (f rpcFleet) GetTraffic(ctx context.Context, server model.ServerID) (dnsserver.Snapshot, error) {
+	return cluster.Call(ctx, f.routes, server, getTrafficMethod, struct{}{})
 }
 
 type serverLoad struct {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/admin"
+	"github.com/stripedns/stripedns/internal/timeutil"
 )
 
 const (
@@ -15,11 +16,7 @@ const (
 
 // SleepUntil waits for deadline and reports whether ctx is still active.
 func SleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
-	return ctx.Err() == nil
+	return timeutil.Sleep(ctx, time.Until(deadline)) == nil
 }
 
 // WaitUntilHealthy waits until every member of every group is up and caught up.

@@ -14,6 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/lookup"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/shard"
+	"github.com/stripedns/stripedns/internal/timeutil"
 )
 
 // maxLoadBytesPerShard bounds the WriteLoad data in flight to one shard. At capacity Write waits.
@@ -125,12 +126,7 @@ func markUnknown(results []model.WriteResult, cause error) {
 
 // Sleep implements model.Store.
 func (*Client) Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return timeutil.Sleep(ctx, duration)
 }
 
 // NewID implements model.Store.

@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -116,6 +117,18 @@ func (r *Routes) GetAddress(server model.ServerID) (netip.AddrPort, bool) {
 func (r *Routes) GetTarget(server model.ServerID) (transport.Target, bool) {
 	address, ok := r.GetAddress(server)
 	return transport.Target{ID: server, Address: address}, ok
+}
+
+// Call is transport.Call for a server that routes locates. The error wraps meta.ErrNotFound if its
+// address is unknown.
+func Call[Request, Response any](
+	ctx context.Context, routes *Routes, server model.ServerID, method transport.Method[Request, Response], request Request,
+) (response Response, err error) {
+	target, isKnown := routes.GetTarget(server)
+	if !isKnown {
+		return response, fmt.Errorf("address of server %d %w", server, meta.ErrNotFound)
+	}
+	return transport.Call(ctx, routes.peer, target, method, request)
 }
 
 func (r *Routes) applyState(state *meta.State) {

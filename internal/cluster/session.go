@@ -31,7 +31,7 @@ type Options struct {
 	State *meta.State
 	// Seeds are peer addresses to ask for metadata, besides those in State.
 	Seeds []netip.AddrPort
-	// Lookup configures the engine; Open sets its Transport and Router.
+	// Lookup configures the engine; Open sets its Transport, Router and OnCatalog.
 	Lookup lookup.Options
 	Logger *slog.Logger
 }
@@ -45,9 +45,6 @@ func Open(options Options) (*Session, error) {
 	engineOptions.OnCatalog = func(version model.CatalogVersion, server model.ServerID) {
 		if version > cache.GetState().Version {
 			routes.PreferStateSource(server)
-		}
-		if options.Lookup.OnCatalog != nil {
-			options.Lookup.OnCatalog(version, server)
 		}
 	}
 	engine := lookup.NewEngine(engineOptions)

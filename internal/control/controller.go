@@ -92,7 +92,7 @@ func (c *Controller) runStep(ctx context.Context, now time.Time) error {
 	)
 }
 
-// cacheSOAs caches the SOA records that have been uncached, or locked, for soaQuietPeriod.
+// cacheSOAs caches the SOA records that have been uncached, or locked, for soaIdlePeriod.
 func (c *Controller) cacheSOAs(ctx context.Context, state *meta.State, now time.Time) error {
 	previous := c.uncachedSince
 	c.uncachedSince = map[model.CatalogVersion]time.Time{}

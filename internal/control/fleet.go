@@ -2,12 +2,10 @@ package control
 
 import (
 	"context"
-	"fmt"
 
-	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/cluster"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/noderpc"
-	"github.com/stripedns/stripedns/internal/transport"
 )
 
 // Fleet calls the storage servers.
@@ -18,34 +16,16 @@ type Fleet interface {
 	Adopt(ctx context.Context, server model.ServerID, request noderpc.AdoptRequest) error
 }
 
-// Directory resolves server IDs; *cluster.Routes implements it.
-type Directory interface {
-	GetTarget(server model.ServerID) (transport.Target, bool)
-}
-
 // NewFleet returns a Fleet that uses the RPCs of package noderpc.
-func NewFleet(peer *transport.Peer, directory Directory) Fleet { return &rpcFleet{peer, directory} }
+func NewFleet(routes *cluster.Routes) Fleet { return rpcFleet{routes} }
 
-type rpcFleet struct {
-	peer      *transport.Peer
-	directory Directory
+type rpcFleet struct{ routes *cluster.Routes }
+
+func (f rpcFleet) GetServerStatus(ctx context.Context, server model.ServerID) (noderpc.Status, error) {
+	return cluster.Call(ctx, f.routes, server, noderpc.GetStatus, struct{}{})
 }
 
-func (f *rpcFleet) GetServerStatus(ctx context.Context, server model.ServerID) (noderpc.Status, error) {
-	return callServer(ctx, f, server, noderpc.GetStatus, struct{}{})
-}
-
-func (f *rpcFleet) Adopt(ctx context.Context, server model.ServerID, request noderpc.AdoptRequest) error {
-	_, err := callServer(ctx, f, server, noderpc.Adopt, request)
+func (f rpcFleet) Adopt(ctx context.Context, server model.ServerID, request noderpc.AdoptRequest) error {
+	_, err := cluster.Call(ctx, f.routes, server, noderpc.Adopt, request)
 	return err
-}
-
-func callServer[Request, Response any](
-	ctx context.Context, fleet *rpcFleet, server model.ServerID, method transport.Method[Request, Response], request Request,
-) (response Response, err error) {
-	target, isKnown := fleet.directory.GetTarget(server)
-	if !isKnown {
-		return response, fmt.Errorf("address of server %d %w", server, meta.ErrNotFound)
-	}
-	return transport.Call(ctx, fleet.peer, target, method, request)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/timeutil"
 )
 
 const drainPollInterval = 200 * time.Millisecond
@@ -33,10 +34,8 @@ func DrainServer(ctx context.Context, fleet Fleet, catalog *meta.Catalog, id mod
 		if reportedCount = shardCount; shardCount == 0 {
 			return nil
 		}
-		select {
-		case <-time.After(max(drainPollInterval, pollIntervalPerServer*time.Duration(len(state.Servers)))):
-		case <-ctx.Done():
-			return fmt.Errorf("server %d is still draining, with %d shards left: %w", id, shardCount, ctx.Err())
+		if err := timeutil.Sleep(ctx, max(drainPollInterval, pollIntervalPerServer*time.Duration(len(state.Servers)))); err != nil {
+			return fmt.Errorf("server %d is still draining, with %d shards left: %w", id, shardCount, err)
 		}
 	}
 }

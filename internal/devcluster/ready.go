@@ -11,6 +11,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/admin"
 	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/timeutil"
 	"github.com/stripedns/stripedns/internal/transfer"
 )
 
@@ -67,10 +68,8 @@ func (c *Cluster) waitUntil(ctx context.Context, check func() error) error {
 			c.options.report("waiting: %v (details: stripedns status --cluster %s)", checkErr, c.storedPath)
 			nextReport = time.Now().Add(reportInterval)
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(max(pollInterval, min(time.Since(start), probeTimeout/4))):
+		if err := timeutil.Sleep(ctx, max(pollInterval, min(time.Since(start), probeTimeout/4))); err != nil {
+			return err
 		}
 	}
 }

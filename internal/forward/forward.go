@@ -55,7 +55,7 @@ type Forwarder struct {
 // hint is what the last responses said of a shard.
 type hint struct {
 	leader model.ServerID
-	// applied was the leader's index at heardAt; 0 if no leader has responded.
+	// applied was the leader's index at respondedAt; 0 if no leader has responded.
 	applied     model.Index
 	respondedAt time.Duration
 }

@@ -12,6 +12,7 @@
 package frontend
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -111,7 +112,7 @@ func (r *resolution) begin(state *meta.State, question Question, work *workspace
 	nameEnd := len(start) - questionFieldsSize
 	buffer := dnswire.AppendLower(append(r.start[:0], start...), start[dnswire.HeaderSize:nameEnd])
 	r.start, r.name = buffer[:len(start)], buffer[len(start):]
-	r.sizeLimit, r.recordType = question.SizeLimit, uint16(start[nameEnd])<<8|uint16(start[nameEnd+1])
+	r.sizeLimit, r.recordType = question.SizeLimit, binary.BigEndian.Uint16(start[nameEnd:])
 	r.round, r.confirmedRound, r.seenCatalog, r.err = 1, 0, 0, nil
 	r.historyPosition = work.anchors.getPosition()
 	r.state = state

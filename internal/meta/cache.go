@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/timeutil"
 )
 
 // persistInterval is the minimum time between two writes of the cache file.
@@ -99,10 +100,7 @@ func (c *Cache) Persist(ctx context.Context, path string, logger *slog.Logger) {
 		select {
 		case state := <-changed:
 			persist(state)
-			select {
-			case <-time.After(persistInterval):
-			case <-ctx.Done():
-			}
+			_ = timeutil.Sleep(ctx, persistInterval)
 		case <-ctx.Done():
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"unsafe"
 
+	"github.com/stripedns/stripedns/internal/dnswire"
 	"github.com/stripedns/stripedns/internal/zone"
 )
 
@@ -31,7 +32,7 @@ func (n Name) String() string {
 func (n Name) IsWithin(ancestor Name) bool { return zone.IsSubdomain([]byte(n), []byte(ancestor)) }
 
 func (n Name) validate() error {
-	if name := []byte(n); n == "" || zone.MeasureName(name) != len(n) || Name(zone.AppendLowerName(nil, name)) != n {
+	if name := []byte(n); n == "" || zone.MeasureName(name) != len(n) || Name(dnswire.AppendLower(nil, name)) != n {
 		return fmt.Errorf("name %q is not in lower-case wire format: %w", string(n), ErrInvalid)
 	}
 	return nil

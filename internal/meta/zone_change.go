@@ -17,7 +17,7 @@ const (
 	changeTimeout = 20 * time.Second
 	// outcomePollCount bounds the delay that a crashed command causes to 20 times pollInterval.
 	outcomePollCount = 20
-	// A change waits turnTimeout for each older one that is unpublished, up to maxTurnRank of them.
+	// A change waits publicationWaitTimeout for each older unpublished one, up to maxPublicationRank of them.
 	publicationWaitTimeout  = 250 * time.Millisecond
 	maxPublicationRank      = 8
 	publicationPollInterval = 20 * time.Millisecond

@@ -16,11 +16,9 @@ import (
 	"github.com/stripedns/stripedns/internal/shard"
 )
 
-const (
-	// maxQueuedTasks bounds the input of the loop. At the limit, Raft connections wait and write
-	// requests are dropped.
-	maxQueuedTasks = 4096
-)
+// maxQueuedTasks bounds the input of the loop. At the limit, Raft connections wait and write
+// requests are dropped.
+const maxQueuedTasks = 4096
 
 // errStopped means that the storage loop has ended.
 var errStopped = errors.New("the server is stopping")
@@ -188,9 +186,11 @@ func (n *Node) HandleDatagramWrite(payload []byte, reply func([]byte)) {
 
 func (n *Node) submit(payload []byte, reply func([]byte), hasCertificate bool) {
 	request, err := shard.DecodeRequest(payload)
-	if err != nil || (request.Shard == model.MetaShard && request.Write != nil && !hasCertificate) || !n.tryEnqueue(func(host *shard.Host) {
+	isAllowed := err == nil && (hasCertificate || request.Shard != model.MetaShard || request.Write == nil)
+	task := func(host *shard.Host) {
 		host.Submit(request, func(response *shard.Response) { reply(response.Encode()) })
-	}) {
+	}
+	if !isAllowed || !n.tryEnqueue(task) {
 		n.droppedWrites.Add(1)
 	}
 }

@@ -42,7 +42,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	api.ServeTraffic(session.Peer, f.dns.Snapshot)
 	f.http, err = p.listenHTTP(api.NewHandler(api.Backend{
 		Name: fmt.Sprintf("%s %d", p.config.Role, p.config.ID), Zones: zones, Coordinator: f.coordinator,
-		Fleet: api.NewFleet(session.Peer, session.Routes), CheckReady: f.dns.CheckReady, GetTraffic: f.dns.Snapshot,
+		Fleet: api.NewFleet(session.Routes), CheckReady: f.dns.CheckReady, GetTraffic: f.dns.Snapshot,
 		Metrics: p.registry, ServesProfiles: p.config.Pprof, Logger: p.logger,
 	}))
 	if err != nil {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/cluster"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/noderpc"
-	"github.com/stripedns/stripedns/internal/transport"
 )
 
 const (
@@ -38,12 +38,10 @@ func (p *process) sendRepairs(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case report := <-p.repairs.reports:
-			if target, found := p.session.Routes.GetTarget(report.server); found {
-				callContext, cancel := context.WithTimeout(ctx, repairTimeout)
-				_, err := transport.Call(callContext, p.session.Peer, target, noderpc.Repair, report.request)
-				cancel()
-				p.logger.Debug("asked a member to verify a record", "member", report.server, "key", report.request.Key, "error", err)
-			}
+			callContext, cancel := context.WithTimeout(ctx, repairTimeout)
+			_, err := cluster.Call(callContext, p.session.Routes, report.server, noderpc.Repair, report.request)
+			cancel()
+			p.logger.Debug("asked a member to verify a record", "member", report.server, "key", report.request.Key, "error", err)
 		}
 	}
 }

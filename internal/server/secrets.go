@@ -2,12 +2,10 @@ package server
 
 import (
 	"context"
-	"fmt"
 
-	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/cluster"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/noderpc"
-	"github.com/stripedns/stripedns/internal/transport"
 )
 
 // allowsMetadataDatagram reports whether a metadata record of version holds no secret that the
@@ -43,10 +41,6 @@ func (s *storage) handleConfirmVersion(ctx context.Context, version model.Catalo
 }
 
 func (s *storage) confirmVersion(ctx context.Context, server model.ServerID, version model.CatalogVersion) error {
-	target, found := s.session.Routes.GetTarget(server)
-	if !found {
-		return fmt.Errorf("address of server %d %w", server, meta.ErrNotFound)
-	}
-	_, err := transport.Call(ctx, s.session.Peer, target, noderpc.ConfirmVersion, version)
+	_, err := cluster.Call(ctx, s.session.Routes, server, noderpc.ConfirmVersion, version)
 	return err
 }

@@ -105,7 +105,7 @@ func (s *storage) send(to model.ServerID, payload []byte) {
 func (s *storage) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	controller := control.NewController(control.NewFleet(s.session.Peer, s.session.Routes), s.session.Catalog, s.session, control.Options{
+	controller := control.NewController(control.NewFleet(s.session.Routes), s.session.Catalog, s.session, control.Options{
 		IsLeader: func(context.Context) bool { return s.node.LeadsMetadata() }, DeadTimeout: s.config.Storage.DeadServerTimeout.Duration, Logger: s.logger,
 		ConfirmVersion: s.confirmVersion,
 	})

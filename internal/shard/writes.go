@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
-	"github.com/stripedns/stripedns/internal/model"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/stripedns/stripedns/internal/model"
 )
 
 const (
@@ -149,7 +151,7 @@ func (l *leader) admit(w *write, index model.Index) *command {
 	if earlier := l.requests.byID[w.ID]; earlier != nil {
 		w.index, w.result = earlier.Index, earlier.Result
 		position, _ := slices.BinarySearchFunc(l.logged, w.index, func(other *write, index model.Index) int {
-			return int(int64(other.index) - int64(index))
+			return cmp.Compare(other.index, index)
 		})
 		l.logged = slices.Insert(l.logged, position, w)
 		return nil

@@ -67,8 +67,7 @@ func (s *Tables) RaiseCatalogFloor(version model.CatalogVersion) {
 
 // Usage sums the contents of all tables.
 type Usage struct {
-	// KeyCount counts all records, and FullCount the full copies and tombstones among them.
-	KeyCount, FullCount int
+	KeyCount int
 	// MemoryBytes is the size of the arenas, indexes and write-backs.
 	MemoryBytes int
 }
@@ -80,7 +79,6 @@ func (s *Tables) GetUsage() Usage {
 		if table != nil {
 			table.mutex.RLock()
 			usage.KeyCount += table.records.keyCount
-			usage.FullCount += table.records.fullCount
 			usage.MemoryBytes += table.records.getMemorySize() + table.writeBacks.size
 			table.mutex.RUnlock()
 		}

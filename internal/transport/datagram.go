@@ -14,13 +14,12 @@ import (
 const (
 	datagramVersion = 1
 
-	kindOffset    = 1
-	limitOffset   = 2
-	serverOffset  = 4
-	tagOffset     = 8
-	sessionOffset = 16
-	nonceOffset   = 32
-	headerSize    = 44
+	kindOffset   = 1
+	limitOffset  = 2
+	serverOffset = 4
+	tagOffset    = 8
+	nonceOffset  = 32
+	headerSize   = 44
 	// datagramOverhead adds the GCM tag.
 	datagramOverhead = headerSize + 16
 )

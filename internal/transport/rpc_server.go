@@ -35,20 +35,12 @@ func Handle[Request, Response any](peer *Peer, method Method[Request, Response],
 		if err := rpcDecoding.Unmarshal(encoded, &request); err != nil {
 			return nil, fmt.Errorf("decode request: %w", err)
 		}
-		response, err := handler(context.WithValue(ctx, callerKey{}, caller), request)
+		response, err := handler(ctx, request)
 		if err != nil {
 			return nil, err
 		}
 		return rpcEncoding.Marshal(response)
 	}))
-}
-
-type callerKey struct{}
-
-// GetCaller returns the authenticated caller, given the context of an RPC handler.
-func GetCaller(ctx context.Context) pki.Identity {
-	caller, _ := ctx.Value(callerKey{}).(pki.Identity)
-	return caller
 }
 
 // rpcServer runs the calls of one inbound connection.

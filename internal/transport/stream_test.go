@@ -60,15 +60,15 @@ func TestCallErrors(t *testing.T) {
 	if _, err := Call(t.Context(), f.client, f.target, adminMethod, struct{}{}); !errors.Is(err, ErrUnknownMethod) {
 		t.Errorf("error = %v, expected ErrUnknownMethod", err)
 	}
-	Handle(f.server, adminMethod, func(ctx context.Context, _ struct{}) (string, error) {
-		return "", fmt.Errorf("caller %s: %w", GetCaller(ctx), model.ErrNoQuorum)
+	Handle(f.server, adminMethod, func(context.Context, struct{}) (string, error) {
+		return "", fmt.Errorf("shard 9: %w", model.ErrNoQuorum)
 	})
 	if _, err := Call(t.Context(), f.client, f.target, adminMethod, struct{}{}); !errors.Is(err, ErrForbidden) {
 		t.Errorf("error = %v, expected ErrForbidden", err)
 	}
 	_, err := Call(t.Context(), newTestPeer(t, f.authority, pki.RoleAdmin, 9), f.target, adminMethod, struct{}{})
-	if !errors.Is(err, model.ErrNoQuorum) || errors.Is(err, model.ErrOverloaded) || !strings.Contains(err.Error(), "admin-9") {
-		t.Errorf("error = %v, expected ErrNoQuorum for admin-9", err)
+	if !errors.Is(err, model.ErrNoQuorum) || errors.Is(err, model.ErrOverloaded) || !strings.Contains(err.Error(), "shard 9") {
+		t.Errorf("error = %v, expected ErrNoQuorum for shard 9", err)
 	}
 	if _, err := Call(t.Context(), f.client, f.target, echoMethod, strings.Repeat("x", MaxMessageSize)); err == nil || !strings.Contains(err.Error(), "exceeds the limit") {
 		t.Errorf("error = %v, expected the size limit", err)

@@ -137,8 +137,8 @@ type Stats struct {
 	ReceiveDropCount uint64
 	// SendDropCount counts datagrams that the kernel refused to send.
 	SendDropCount uint64
-	// QueuedBytes is the used part of ReceiveBufferBytes; both include the kernel's overhead.
-	QueuedBytes, ReceiveBufferBytes int
+	// QueuedBytes is the used part of the receive buffer, including the kernel's overhead.
+	QueuedBytes int
 }
 
 // GetStats returns the current counters in one system call. The kernel's are 0 after Close.
@@ -150,10 +150,9 @@ func (c *Conn) GetStats() Stats {
 			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	})
 	return Stats{
-		ReceiveDropCount:   uint64(info[unix.SK_MEMINFO_DROPS]),
-		SendDropCount:      c.sendDropCount.Load(),
-		QueuedBytes:        int(info[unix.SK_MEMINFO_RMEM_ALLOC]),
-		ReceiveBufferBytes: int(info[unix.SK_MEMINFO_RCVBUF]),
+		ReceiveDropCount: uint64(info[unix.SK_MEMINFO_DROPS]),
+		SendDropCount:    c.sendDropCount.Load(),
+		QueuedBytes:      int(info[unix.SK_MEMINFO_RMEM_ALLOC]),
 	}
 }
 

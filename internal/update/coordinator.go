@@ -22,8 +22,8 @@ const (
 	cleanupTimeout = 10 * time.Second
 	// maxCleanups bounds the background cleanups; beyond it Apply cleans up before it returns.
 	maxCleanups = 4096
-	// maxNotedIntents bounds the keys that wait for CleanStripe; further ones are noted by a later lookup.
-	maxNotedIntents = 256
+	// maxRecordedIntents bounds the keys that wait for CleanStripe; further ones are recorded by a later lookup.
+	maxRecordedIntents = 256
 )
 
 // Options configures a Coordinator. The zero value is valid.
@@ -42,9 +42,9 @@ type Coordinator struct {
 	// cleanupSlots is a semaphore of maxCleanups.
 	cleanupSlots chan struct{}
 	cleanups     sync.WaitGroup
-	// mutex guards notedIntents.
-	mutex        sync.Mutex
-	notedIntents map[model.Key]struct{}
+	// mutex guards recordedIntents.
+	mutex           sync.Mutex
+	recordedIntents map[model.Key]struct{}
 }
 
 // NewCoordinator returns a Coordinator that writes to store and routes by catalog.
@@ -54,7 +54,7 @@ func NewCoordinator(store model.Store, catalog *meta.Catalog, options Options) *
 	}
 	return &Coordinator{
 		store: store, catalog: catalog, now: options.Now,
-		cleanupSlots: make(chan struct{}, maxCleanups), notedIntents: map[model.Key]struct{}{},
+		cleanupSlots: make(chan struct{}, maxCleanups), recordedIntents: map[model.Key]struct{}{},
 	}
 }
 
@@ -106,15 +106,15 @@ func (c *Coordinator) Execute(ctx context.Context, request Request) (result Resu
 func (c *Coordinator) RecordIntent(key model.Key) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if _, isNoted := c.notedIntents[key]; isNoted || len(c.notedIntents) >= maxNotedIntents {
+	if _, isRecorded := c.recordedIntents[key]; isRecorded || len(c.recordedIntents) >= maxRecordedIntents {
 		return
 	}
-	c.notedIntents[key] = struct{}{}
+	c.recordedIntents[key] = struct{}{}
 	time.AfterFunc(abandonTimeout, func() {
 		c.runCleanup(func(ctx context.Context) error { return c.CleanStripe(ctx, key) })
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		delete(c.notedIntents, key)
+		delete(c.recordedIntents, key)
 	})
 }
 

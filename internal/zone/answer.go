@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/dnswire"
 )
 
 // MaxChainLength is the number of CNAME and DNAME redirections that one response follows.
@@ -117,7 +119,7 @@ func (a *Answerer) followChain() {
 		if target == nil || a.isOverflowed || a.status >= Incomplete || len(a.chain) > MaxChainLength {
 			return
 		}
-		name = AppendLowerName(target[:0], target)
+		name = dnswire.AppendLower(target[:0], target)
 		if !IsSubdomain(name, a.query.Apex) || containsName(a.chain, name) {
 			return
 		}

@@ -1,5 +1,7 @@
 package zone
 
+import "github.com/stripedns/stripedns/internal/dnswire"
+
 // maxSiblingGlueCount limits the name servers of one referral for which other stripes are read.
 const maxSiblingGlueCount = 8
 
@@ -76,7 +78,7 @@ func (a *Answerer) writeReferral(cut []byte, stripe *stripeView, servers *rrset)
 func (a *Answerer) writeGlue(cut []byte, stripe *stripeView, servers *rrset, need Need) (hasOthers, fits bool) {
 	serverCount := 0
 	for reader := servers.readData(); reader.next(stripe, &a.serverBuffer); {
-		server := AppendLowerName(a.glueBuffer[:0], reader.data)
+		server := dnswire.AppendLower(a.glueBuffer[:0], reader.data)
 		switch {
 		case !IsSubdomain(server, a.query.Apex):
 		case IsSubdomain(server, cut) != (need == Required):

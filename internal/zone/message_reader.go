@@ -45,7 +45,7 @@ type messageReader struct {
 
 func (r *messageReader) readName() (name []byte, next int, err error) {
 	name, next, err = dnswire.AppendName(make([]byte, 0, 48), r.message, r.offset)
-	return AppendLowerName(name[:0], name), next, err
+	return dnswire.AppendLower(name[:0], name), next, err
 }
 
 func (r *messageReader) readQuestion() (name []byte, recordType, class uint16, err error) {

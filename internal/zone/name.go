@@ -31,9 +31,6 @@ func MeasureName(data []byte) int {
 // TrimLabel returns name without its first label. The root gives an empty slice.
 func TrimLabel(name []byte) []byte { return name[1+int(name[0]):] }
 
-// AppendLowerName appends name with its ASCII letters in lower case.
-func AppendLowerName(dst, name []byte) []byte { return dnswire.AppendLower(dst, name) }
-
 // toLower leaves length bytes alone, because they are at most 63.
 func toLower(character byte) byte {
 	if character-'A' < 26 {
@@ -91,7 +88,7 @@ func ParseName(text string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("name %q: %w", text, err)
 	}
-	return AppendLowerName(name[:0], name), nil
+	return dnswire.AppendLower(name[:0], name), nil
 }
 
 // Errors of AppendParsedName.

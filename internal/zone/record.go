@@ -8,6 +8,8 @@ import (
 	"math"
 
 	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/dnswire"
 )
 
 const (
@@ -56,7 +58,7 @@ func NewRecord(rr dns.RR) (Record, error) {
 		return Record{}, fmt.Errorf("invalid owner name %q", header.Name)
 	}
 	record := Record{
-		Name: AppendLowerName(buffer[:0:nameLength], buffer[:nameLength]),
+		Name: dnswire.AppendLower(buffer[:0:nameLength], buffer[:nameLength]),
 		Type: header.Rrtype, TTL: header.Ttl, Data: buffer[nameLength+10 : end],
 	}
 	return record, record.Validate()

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/stripedns/stripedns/internal/dnswire"
 	"github.com/stripedns/stripedns/internal/zone"
 )
 
@@ -150,7 +151,7 @@ func (c *chunker) inferApex(first *zone.Record) []byte {
 	if first.Type == dns.TypeSOA {
 		return slices.Clone(first.Name)
 	}
-	return zone.AppendLowerName(nil, c.parser.origin)
+	return dnswire.AppendLower(nil, c.parser.origin)
 }
 
 // skipPending gives the parser the owner and the TTL that the pending records leave behind. It

@@ -10,6 +10,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/dnswire"
 	"github.com/stripedns/stripedns/internal/zone"
 )
 
@@ -109,7 +110,7 @@ func (p *parser) parseRecord(tokens [][]byte, startsWithOwner bool) error {
 
 func (p *parser) setOwner(token []byte) error {
 	owner, err := appendName(p.owner[:0], token, p.origin)
-	p.ownerLength = len(zone.AppendLowerName(p.owner[:0], owner))
+	p.ownerLength = len(dnswire.AppendLower(p.owner[:0], owner))
 	return err
 }
 

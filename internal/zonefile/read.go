@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stripedns/stripedns/internal/dnswire"
 	"github.com/stripedns/stripedns/internal/zone"
 )
 
@@ -82,7 +83,7 @@ func ReadRecords(ctx context.Context, records iter.Seq2[zone.Record, error], opt
 		at := position(0)
 		for record, err := range records {
 			if at++; err == nil && at == 1 {
-				err = b.setApex(zone.AppendLowerName(nil, record.Name))
+				err = b.setApex(dnswire.AppendLower(nil, record.Name))
 				writer = b.records.newWriter()
 			}
 			if err == nil {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/timeutil"
 )
 
 // Fault is what a WriteHook does to a write.
@@ -187,11 +188,7 @@ func (s *Store) Sleep(ctx context.Context, duration time.Duration) error {
 		s.SleepHook(duration)
 		return ctx.Err()
 	}
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+	return timeutil.Sleep(ctx, duration)
 }
 
 // NewID implements model.Store with a reproducible sequence.

@@ -77,7 +77,7 @@ func (z *Zone) MakeQuery(t testing.TB, request *dns.Msg, sizeLimit int) (message
 	if err != nil {
 		t.Fatal(err)
 	}
-	name := zone.AppendLowerName(nil, message[dnswire.HeaderSize:len(message)-4])
+	name := dnswire.AppendLower(nil, message[dnswire.HeaderSize:len(message)-4])
 	return message, &zone.Query{
 		Name: name, Type: request.Question[0].Qtype, Apex: z.Layout.Apex, Route: z.Layout.Route(name), SizeLimit: sizeLimit, Now: z.Now,
 	}

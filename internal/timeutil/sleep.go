@@ -1,0 +1,16 @@
+// Package timeutil adds cancellation to the waits of package time.
+package timeutil
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for duration or until ctx is done, and returns the error of ctx.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
