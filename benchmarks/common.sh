@@ -8,6 +8,7 @@ repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 
 work_directory=$(mktemp -d)
 started_pids=()
+declare -A node_pids
 trap 'stop_processes; rm -rf "$work_directory"' EXIT
 trap 'exit 130' INT TERM
 mkdir -p "$OUTPUT_DIRECTORY"
@@ -83,12 +84,53 @@ start_cluster() {
   rm -rf "$work_directory/cluster"
   # shellcheck disable=SC2086 # DEV_FLAGS is a list of words.
   start_process stripedns "$binary" dev --dir "$work_directory/cluster" --nodes "$NODES" --gateways 0 --base-port "$BASE_PORT" ${DEV_FLAGS:-}
+  dev_pid=$last_pid node_pids=()
   wait_until test -e "$cluster_file"
   start=$EPOCHREALTIME
   taskset --cpu-list "$LOAD_CORES" "$binary" zone import --cluster "$cluster_file" "$1" >>"$OUTPUT_DIRECTORY/import.log" 2>&1
   # shellcheck disable=SC2034 # The calling scripts read it.
   load_seconds=$(get_seconds_since "$start")
   wait_until is_reduced "$binary"
+}
+
+read_node() { jq -r ".nodes[$1] | $2" "$cluster_file"; }
+is_healthy() { "$STRIPEDNS" status --cluster "$cluster_file" --json | jq -e .healthy; }
+is_stopped() { [[ ! -e /proc/$1/fd/0 ]]; }
+
+# stop_node INDEX and start_node INDEX kill and restart a server.
+stop_node() {
+  local pid=${node_pids[$1]:-$(read_node "$1" .pid)}
+  kill -KILL "$pid"
+  until is_stopped "$pid"; do sleep 0.01; done
+  last_pid=$dev_pid
+}
+start_node() {
+  local command
+  mapfile -t command < <(read_node "$1" '.command[]')
+  start_process "node$1" "${command[@]}"
+  node_pids[$1]=$last_pid
+}
+
+is_knot_serving() { dig @127.0.0.1 -p "$BASE_PORT" +tries=1 +time=1 bench.test. SOA | grep 'status: NOERROR'; }
+
+# start_knot ZONE_FILE starts Knot DNS, waits until it serves the zone, and sets load_seconds.
+start_knot() {
+  local start=$EPOCHREALTIME
+  cat >"$work_directory/knot.conf" <<CONFIG
+server:
+  listen: 127.0.0.1@$BASE_PORT
+  rundir: $work_directory
+  udp-workers: $server_core_count
+database:
+  storage: $work_directory
+zone:
+  - domain: bench.test.
+    file: $1
+CONFIG
+  start_process knot knotd --config "$work_directory/knot.conf"
+  wait_until is_knot_serving
+  # shellcheck disable=SC2034 # The calling scripts read it.
+  load_seconds=$(get_seconds_since "$start")
 }
 
 # run_load NAME ARGUMENT... runs `bench run` and saves NAME.json and NAME.txt.

@@ -11,19 +11,6 @@ log "$(knotd --version)"
 zone_file=$work_directory/bench.zone
 # shellcheck disable=SC2086 # ZONE_FLAGS is a list of words.
 "$STRIPEDNS" bench generate --names "$NAMES" ${ZONE_FLAGS:-} --output "$zone_file"
-cat >"$work_directory/knot.conf" <<CONFIG
-server:
-  listen: 127.0.0.1@$BASE_PORT
-  rundir: $work_directory
-  udp-workers: $server_core_count
-database:
-  storage: $work_directory
-zone:
-  - domain: bench.test.
-    file: $zone_file
-CONFIG
-
-is_knot_serving() { dig @127.0.0.1 -p "$BASE_PORT" +tries=1 +time=1 bench.test. SOA | grep 'status: NOERROR'; }
 
 # measure NAME OUTSTANDING ARGUMENT... runs the workloads that both systems share.
 measure() {
@@ -50,10 +37,7 @@ print_measurements() {
 
 print_header server run 'lookups/s' 'per CPU-s, Zipf' 'per CPU-s, uniform' 'per CPU-s, 2 domains killed' 'p99 ms at 1,000/s' 'PSS bytes per name' 'load s'
 for repeat in $(seq "$REPEATS"); do
-  start=$EPOCHREALTIME
-  start_process knot knotd --config "$work_directory/knot.conf"
-  wait_until is_knot_serving
-  load_seconds=$(get_seconds_since "$start")
+  start_knot "$zone_file"
   # A larger window overflows Knot's socket buffers.
   measure "knot-$repeat" $((128 * server_core_count)) --server "127.0.0.1:$BASE_PORT" --pid "$last_pid"
   print_measurements Knot "knot-$repeat" ''

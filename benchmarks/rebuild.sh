@@ -9,25 +9,6 @@ split_cores 10
 zone_file=$work_directory/bench.zone
 "$STRIPEDNS" bench generate --names "$NAMES" --output "$zone_file"
 
-read_node() { jq -r ".nodes[$1] | $2" "$cluster_file"; }
-is_healthy() { "$STRIPEDNS" status --cluster "$cluster_file" --json | jq -e .healthy; }
-is_stopped() { [[ ! -e /proc/$1/fd/0 ]]; }
-
-# stop_node INDEX and start_node INDEX kill and restart a server.
-declare -A node_pids
-stop_node() {
-  local pid=${node_pids[$1]:-$(read_node "$1" .pid)}
-  kill -KILL "$pid"
-  until is_stopped "$pid"; do sleep 0.01; done
-  last_pid=$dev_pid
-}
-start_node() {
-  local command
-  mapfile -t command < <(read_node "$1" '.command[]')
-  start_process "node$1" "${command[@]}"
-  node_pids[$1]=$last_pid
-}
-
 # load NAME DURATION sends the load through the three servers that are never stopped.
 load() {
   run_load "$1" --cluster "$cluster_file" --zone "$zone_file" --duration "$2" --rate "$rate" --update-rate "$UPDATE_RATE" \
@@ -62,9 +43,7 @@ set_throttle() { sed -i "s/^rebuild_throttle = .*/rebuild_throttle = $1/" "$(rea
 
 print_header event run 'lookups/s' 'healthy after s' 'p99 ms' 'worst-second p99 ms' 'correct %'
 for repeat in $(seq "$REPEATS"); do
-  node_pids=()
   start_cluster "$zone_file"
-  dev_pid=$last_pid
   run_load capacity --cluster "$cluster_file" --zone "$zone_file" --duration 3s --outstanding $((512 * NODES))
   rate=$(read_summary capacity '.series.lookups.correct_per_second * 0.45 | round')
   measure 'no event'
