@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/stripe"
@@ -42,10 +43,16 @@ type Stripe struct {
 }
 
 // Merge returns the state at index base of every key that any page holds, up to and including
-// last. All pages must come from members that have applied base.
+// last. All pages must come from members that have applied base. With ErrUndecided, the last
+// stripe has the key that is undecided.
 func Merge(pages *Pages, base model.Index) (stripes []Stripe, last model.Key, err error) {
+	for _, page := range pages {
+		if page != nil {
+			stripes = slices.Grow(stripes, page.Records.estimateCount())
+		}
+	}
 	last, err = Align(pages, func(key model.Key, records [model.GroupSize]model.Record) error {
-		merged, err := resolve(key, records, pages, base)
+		merged, err := resolve(key, &records, pages, base)
 		stripes = append(stripes, merged)
 		return err
 	})
@@ -92,7 +99,7 @@ func Align(pages *Pages, visit func(model.Key, [model.GroupSize]model.Record) er
 	}
 }
 
-func resolve(key model.Key, records [model.GroupSize]model.Record, pages *Pages, base model.Index) (Stripe, error) {
+func resolve(key model.Key, records *[model.GroupSize]model.Record, pages *Pages, base model.Index) (Stripe, error) {
 	merged := Stripe{Key: key}
 	for _, record := range records {
 		if record.Version > base {
@@ -121,7 +128,7 @@ func resolve(key model.Key, records [model.GroupSize]model.Record, pages *Pages,
 			merged.Record = candidate
 			return merged, nil
 		}
-		sealed, _, err := stripe.Recover(key, candidate.Version, records)
+		sealed, err := stripe.RecoverValue(key, candidate.Version, records)
 		if err != nil {
 			return merged, fmt.Errorf("key %s version %d: %w: %w", key, candidate.Version, ErrUndecided, err)
 		}

@@ -11,6 +11,9 @@ import (
 	"github.com/stripedns/stripedns/internal/model"
 )
 
+// typicalRecordSize is the packed size of a small fragment. It only sizes an allocation.
+const typicalRecordSize = 40
+
 // ErrMalformed means that packed records cannot be parsed.
 var ErrMalformed = errors.New("malformed records")
 
@@ -37,9 +40,11 @@ func (p Packed) Append(key model.Key, record model.Record) Packed {
 	return append(append(p, header...), record.Data...)
 }
 
+func (p Packed) estimateCount() int { return len(p) / typicalRecordSize }
+
 // Unpack parses the sequence. The data of the results aliases p.
 func (p Packed) Unpack() ([]model.KeyedRecord, error) {
-	var records []model.KeyedRecord
+	records := make([]model.KeyedRecord, 0, p.estimateCount())
 	for len(p) > 0 {
 		if len(p) <= model.KeySize {
 			return nil, fmt.Errorf("%w: %d trailing bytes", ErrMalformed, len(p))

@@ -154,7 +154,7 @@ func recoverRecord(key model.Key, records [model.GroupSize]model.Record, newest 
 	if !latest.HasValue() {
 		return latest
 	}
-	sealed, _, err := stripe.Recover(key, latest.Version, records)
+	sealed, err := stripe.RecoverValue(key, latest.Version, &records)
 	if err != nil {
 		report.LostByZone[key.Zone()]++
 		return model.Record{}

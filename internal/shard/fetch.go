@@ -222,7 +222,7 @@ func (f *fetch) decode() []byte {
 	if weight < model.DataFragments {
 		return nil
 	}
-	sealed, _, err := stripe.Recover(f.key, f.version, f.records)
+	sealed, err := stripe.RecoverValue(f.key, f.version, &f.records)
 	if err != nil {
 		return nil
 	}

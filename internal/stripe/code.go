@@ -104,6 +104,7 @@ func Decode(dst []byte, fragments *[model.GroupSize][]byte) ([]byte, error) {
 	if sourceCount < model.DataFragments {
 		return nil, fmt.Errorf("decode: %d fragments, expected %d: %w", sourceCount, model.DataFragments, ErrTooFewFragments)
 	}
+	dst = slices.Grow(dst, model.DataFragments*len(sources[0]))
 	for i := range model.DataFragments {
 		if set.contains(i) {
 			dst = append(dst, fragments[i]...)

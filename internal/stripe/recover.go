@@ -7,14 +7,22 @@ import (
 	"github.com/stripedns/stripedns/internal/model"
 )
 
-// Recover returns the verified sealed value of one version of key from records, which is indexed
-// by slot, and the slots whose record of that version differs from it. Records of other versions
-// are ignored. The result may alias a full copy in records. The error wraps ErrTooFewFragments if
-// nothing could be decoded, and ErrCorrupt if nothing that could be decoded verifies.
-func Recover(key model.Key, version model.Index, records [model.GroupSize]model.Record) (sealed []byte, corrupt []model.Slot, err error) {
-	sealed, err = findVerified(key, version, &records)
+// RecoverValue returns the verified sealed value of one version of key from records, which is
+// indexed by slot. Records of other versions are ignored. The result may alias a full copy in
+// records. The error wraps ErrTooFewFragments if nothing could be decoded, and ErrCorrupt if nothing
+// that could be decoded verifies.
+func RecoverValue(key model.Key, version model.Index, records *[model.GroupSize]model.Record) ([]byte, error) {
+	sealed, err := findVerified(key, version, records)
 	if err != nil {
-		return nil, nil, fmt.Errorf("recover key %v version %d: %w", key, version, err)
+		return nil, fmt.Errorf("recover key %v version %d: %w", key, version, err)
+	}
+	return sealed, nil
+}
+
+// Recover is RecoverValue, and also returns the slots whose record of version differs from the value.
+func Recover(key model.Key, version model.Index, records [model.GroupSize]model.Record) (sealed []byte, corrupt []model.Slot, err error) {
+	if sealed, err = RecoverValue(key, version, &records); err != nil {
+		return nil, nil, err
 	}
 	var buffer []byte
 	for slot, record := range records {
