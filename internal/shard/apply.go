@@ -24,6 +24,22 @@ type command struct {
 	Attachment []byte
 }
 
+// decodeCommand parses the data of the log entry at index, and returns the records that it stores.
+func decodeCommand(index model.Index, data []byte) (*command, []model.KeyedRecord, error) {
+	c, err := decode[command](data)
+	if err != nil {
+		return nil, nil, err
+	}
+	values, err := c.Values.Unpack()
+	for i := range values {
+		value := &values[i]
+		if value.Version = index; value.Kind == model.Full {
+			value.Data = stripe.Seal(value.Key, index, value.Data)
+		}
+	}
+	return c, values, err
+}
+
 func (r *replica) applyEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		index := model.Index(entry.GetIndex())
@@ -44,15 +60,10 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) {
 }
 
 func (r *replica) applyCommand(index model.Index, data []byte) {
-	c, err := decode[command](data)
-	requireNoError(err)
-	values, err := c.Values.Unpack()
+	c, values, err := decodeCommand(index, data)
 	requireNoError(err)
 	for i := range values {
-		value := &values[i]
-		if value.Version = index; value.Kind == model.Full {
-			value.Data = stripe.Seal(value.Key, index, value.Data)
-		}
+		r.table.PrefetchIndex(values[i].Key)
 	}
 	hasNewCatalog := c.Result.CatalogVersion > r.CatalogVersion
 	if deliver := r.host.options.OnAttachment; deliver != nil && len(c.Attachment) > 0 {
@@ -60,7 +71,7 @@ func (r *replica) applyCommand(index model.Index, data []byte) {
 	}
 	values = r.keepLive(values)
 	r.changeTable(func() {
-		r.putNewerLocked(values)
+		r.putEntryLocked(index, values)
 		r.Applied, r.CatalogVersion = index, max(r.CatalogVersion, c.Result.CatalogVersion)
 	})
 	r.requests.addCommand(c, index, r.host.now)
@@ -70,8 +81,7 @@ func (r *replica) applyCommand(index model.Index, data []byte) {
 	}
 	if c.Pin != 0 && r.highestVersion <= index {
 		r.isUnsaved = true
-		r.save()
-		r.host.commit()
+		r.commitRecords()
 		r.host.Pins.add(pinKey{r.shard, c.Pin}, r.host.disk.NewSnapshot(), r.host.state.CatalogFloor)
 	}
 }

@@ -28,7 +28,8 @@ type StoredReplica struct {
 	ID         RaftID
 	Membership Membership
 	Applied    model.Index
-	Records    map[model.Key]model.Record
+	// Records includes the writes that a restart would replay from the log.
+	Records map[model.Key]model.Record
 	// Logged lists the writes of the log entries after Applied, without their data.
 	Logged []model.KeyedRecord
 }
@@ -71,19 +72,21 @@ func (s *StoredReplica) load(reader Reader, shard model.ShardID) error {
 	if err != nil {
 		return err
 	}
-	return scanEntries(reader, makeLogKey(shard, s.Applied+1), makeLogKey(shard, math.MaxUint64), func(_, value []byte) (bool, error) {
+	isReplaying := false
+	return scanEntries(reader, makeLogKey(shard, 0), makeLogKey(shard, math.MaxUint64), func(_, value []byte) (bool, error) {
 		entry := &raftpb.Entry{}
 		if err := proto.Unmarshal(value, entry); err != nil || entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
 			return true, err
 		}
-		c, err := decode[command](entry.GetData())
-		if err != nil {
-			return false, err
-		}
-		writes, err := c.Values.Unpack()
+		_, writes, err := decodeCommand(model.Index(entry.GetIndex()), entry.GetData())
+		isReplaying = isReplaying || isDeferrable(writes)
 		for _, write := range writes {
-			write.Version, write.Data = model.Index(entry.GetIndex()), nil
-			s.Logged = append(s.Logged, write)
+			if write.Version > s.Applied {
+				write.Data = nil
+				s.Logged = append(s.Logged, write)
+			} else if isReplaying && write.Version > s.Records[write.Key].Version {
+				s.Records[write.Key] = write.Record
+			}
 		}
 		return true, err
 	})

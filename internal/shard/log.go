@@ -51,6 +51,7 @@ func (l *raftLog) clear() {
 // reset deletes every entry, so that the log starts after index.
 func (l *raftLog) reset(index model.Index, term uint64) {
 	r := l.replica
+	r.writeDeferred(math.MaxUint64)
 	r.LogStart, r.LogStartTerm = index, term
 	r.host.disk.DeleteRange(makeLogKey(r.shard, 0), makeLogKey(r.shard, math.MaxUint64))
 	l.clear()
@@ -123,8 +124,11 @@ func (l *raftLog) truncate(expired model.Index) {
 		return
 	}
 	r.host.Counters.Truncations.Add(1)
+	r.writeDeferred(last)
 	l.forget(r.LogStart+1, last)
 	r.LogStart, r.LogStartTerm, r.isUnsaved = last, l.getTerm(last), true
+	// The batch may be committed before the replica is flushed.
+	r.save()
 	requireNoError(l.Compact(uint64(last)))
 }
 

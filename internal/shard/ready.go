@@ -29,6 +29,7 @@ func (r *replica) flushRaft() (hasMoreWork bool) {
 		r.leader.piggybackHeartbeat()
 		r.leader.propose()
 	}
+	unreducedCount := len(r.unreduced)
 	for count := 0; count < readiesPerFlush && r.raft.HasReady(); count++ {
 		r.handleReady(r.raft.Ready())
 	}
@@ -41,7 +42,7 @@ func (r *replica) flushRaft() (hasMoreWork bool) {
 		r.retire(r.Membership)
 		return false
 	}
-	r.reduce()
+	r.reduce(max(len(r.unreduced)-unreducedCount, 0))
 	r.sendReport()
 	return r.raft.HasReady() || r.hasReducible() || (r.leader != nil && r.leader.hasWork())
 }

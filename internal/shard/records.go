@@ -12,8 +12,8 @@ import (
 	"github.com/stripedns/stripedns/internal/stripe"
 )
 
-// reductionsPerFlush bounds how long a flush holds a table's lock for reduction: about 0.2 ms.
-const reductionsPerFlush = 512
+// reductionsPerStep bounds how long a reduction holds a table's lock: about 0.2 ms.
+const reductionsPerStep = 512
 
 // versionedKey names one write of one key.
 type versionedKey struct {
@@ -21,7 +21,8 @@ type versionedKey struct {
 	key     model.Key
 }
 
-// records is a replica's data. Every change goes to the table and to the disk's batch together.
+// records is a replica's data. Every change goes to the table and to the disk's batch together,
+// except for the entries in deferred.
 type records struct {
 	table *store.Table
 	// zones holds every zone that has had a record here since it was last purged.
@@ -32,6 +33,8 @@ type records struct {
 	// order it is both the queue for reduction and the change feed for a member that catches up.
 	unreduced  []versionedKey
 	isUnsorted bool
+	// deferred lists, in order, the retained log entries whose records may be missing from the disk.
+	deferred []model.Index
 	// reducible is the Striped of a grace period ago. graceIndex replaces it at graceEnd.
 	reducible, graceIndex model.Index
 	graceEnd              time.Duration
@@ -59,16 +62,23 @@ func (r *replica) putInMemoryLocked(key model.Key, record model.Record) {
 
 // putLocked stores record, or deletes the key if it is Absent.
 func (r *replica) putLocked(key model.Key, record model.Record) {
+	if r.writeRecord(key, record); record.Kind == model.Absent {
+		r.table.Delete(key)
+	} else {
+		r.putInMemoryLocked(key, record)
+	}
+}
+
+// writeRecord is the part of putLocked that changes the disk's batch.
+func (r *replica) writeRecord(key model.Key, record model.Record) {
 	h := r.host
 	h.keyBuffer = append(appendShardKey(h.keyBuffer[:0], prefixRecord, r.shard), key[:]...)
 	if record.Kind == model.Absent {
 		h.disk.Delete(h.keyBuffer)
-		r.table.Delete(key)
 		return
 	}
 	h.valueBuffer = rebuild.AppendRecord(h.valueBuffer[:0], record)
 	h.disk.Set(h.keyBuffer, h.valueBuffer)
-	r.putInMemoryLocked(key, record)
 }
 
 // putNewerLocked stores the records, except over newer ones from an unfinished catch-up.
@@ -110,11 +120,19 @@ func (r *replica) tickReduction() (isBusy bool) {
 		r.reducible = r.graceIndex
 		r.graceIndex, r.graceEnd = min(r.Striped, r.Applied), r.host.now+r.host.tuning.ReductionGrace
 	}
-	if len(r.unreduced) > 2*r.table.FullCount()+2*r.table.Len()+reductionsPerFlush {
+	if len(r.unreduced) > 2*r.table.FullCount()+2*r.table.Len()+reductionsPerStep {
 		// A member is away and a few keys are written over and over.
 		r.unreduced = slices.DeleteFunc(r.unreduced, func(write versionedKey) bool { return r.table.Get(write.key).Version != write.version })
 	}
 	return r.reducible < min(r.Striped, r.Applied) && r.isStripingUrgent()
+}
+
+// getReducedIndex returns an index up to which no full copy or tombstone is left.
+func (r *replica) getReducedIndex() model.Index {
+	if list := r.getUnreduced(); len(list) > 0 {
+		return min(r.reducible, list[0].version-1)
+	}
+	return r.reducible
 }
 
 // hasReducible is false while a page is being verified: a dropped tombstone would let the page
@@ -123,13 +141,23 @@ func (r *replica) hasReducible() bool {
 	return r.scan == nil && r.reducible > 0 && len(r.unreduced) > 0 && r.getUnreduced()[0].version <= r.reducible
 }
 
-// reduce replaces full copies by fragments, and drops tombstones, once every member has them.
-func (r *replica) reduce() {
-	if !r.hasReducible() {
-		return
+// reduce replaces full copies by fragments, and drops tombstones, once every member has them. It
+// handles more than the addedCount records that the flush has applied, so that no backlog grows.
+func (r *replica) reduce(addedCount int) {
+	for count := 0; count <= addedCount && r.hasReducible(); count += reductionsPerStep {
+		r.runReductionStep()
+	}
+}
+
+func (r *replica) runReductionStep() {
+	for _, write := range r.unreduced[:min(len(r.unreduced), reductionsPerStep)] {
+		if write.version > r.reducible {
+			break
+		}
+		r.table.PrefetchIndex(write.key)
 	}
 	r.changeTable(func() {
-		for count := 0; count < reductionsPerFlush && r.hasReducible(); count++ {
+		for count := 0; count < reductionsPerStep && r.hasReducible(); count++ {
 			write := r.unreduced[0]
 			r.unreduced = r.unreduced[1:]
 			switch record := r.table.Get(write.key); {

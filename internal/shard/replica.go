@@ -120,17 +120,31 @@ func (r *replica) load() error {
 	if err != nil {
 		return err
 	}
+	if err := r.loadRecords(); err != nil {
+		return err
+	}
+	return r.replayLog(entries[:r.Applied-r.LogStart])
+}
+
+// replayLog restores the request IDs and the deferred records of the applied entries.
+func (r *replica) replayLog(applied []*raftpb.Entry) error {
 	r.requests.reset(r.LogStart)
-	for _, entry := range entries[:r.Applied-r.LogStart] {
-		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
-			command, err := decode[command](entry.GetData())
-			if err != nil {
-				return fmt.Errorf("log index %d: %w", entry.GetIndex(), err)
-			}
-			r.requests.addCommand(command, model.Index(entry.GetIndex()), r.host.now)
+	isReplaying := false
+	for _, entry := range applied {
+		if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
+			continue
+		}
+		index := model.Index(entry.GetIndex())
+		c, updates, err := decodeCommand(index, entry.GetData())
+		if err != nil {
+			return fmt.Errorf("log index %d: %w", index, err)
+		}
+		r.requests.addCommand(c, index, r.host.now)
+		if isReplaying = isReplaying || isDeferrable(updates); isReplaying {
+			r.replayEntry(index, updates)
 		}
 	}
-	return r.loadRecords()
+	return nil
 }
 
 func (r *replica) hasRaftID() bool { return r.ID != 0 }
@@ -258,8 +272,8 @@ func (r *replica) tick() (isBusy bool) {
 	} else {
 		isBusy = r.tickFollower()
 	}
-	// No member needs the entries up to reducible. Deleted this early, they never reach a table file.
-	r.log.truncate(max(r.requests.expire(r.host.now-r.host.tuning.Retention, r.Applied), r.reducible))
+	// No member needs the entries that are reduced. Deleted this early, they never reach a table file.
+	r.log.truncate(max(r.requests.expire(r.host.now-r.host.tuning.Retention, r.Applied), r.getReducedIndex()))
 	isBusy = r.tickSync() || isBusy
 	isBusy = r.tickBarrier() || isBusy
 	isBusy = r.tickCatchUp() || isBusy

@@ -65,7 +65,7 @@ func (r *replica) handlePageRequest(from model.ServerID, request *pageRequest) {
 	h := r.host
 	reply := &pageReply{Nonce: request.Nonce, Slot: h.options.Slot, RecordCount: r.table.Len()}
 	if r.raft != nil && r.Applied >= request.Base {
-		h.commit()
+		r.commitRecords()
 		page, err := readLimitedPage(h.disk, r.shard, request.First, request.Last, rebuild.PageRecords, h.tuning.PageBytes)
 		if h.fail(err) {
 			return
@@ -92,7 +92,9 @@ func (r *replica) handlePage(reply *pageReply) {
 	}
 	stripes, last, err := rebuild.Merge(&s.pages, s.request.Base)
 	if err != nil {
-		r.logger.Warn("the members' records disagree; asking another member", "error", err)
+		if len(stripes) == 0 || !h.mayBePurged(stripes[len(stripes)-1].Key.Zone(), &s.pages) {
+			r.logger.Warn("the members' records disagree; asking another member", "error", err)
+		}
 		r.sendPageRequests(1)
 		return
 	}
@@ -107,6 +109,12 @@ func (r *replica) handlePage(reply *pageReply) {
 		h.scanner.nextPageAt = h.now + rebuild.GetPause(&s.pages, h.options.GetLookupDelay())
 	}
 	s.onDone(last)
+}
+
+// mayBePurged reports whether a source of pages may have purged zone, which members do at
+// different times: the zone is dead, or a source knows of deletions that this server does not.
+func (h *Host) mayBePurged(zone model.ZoneID, pages *rebuild.Pages) bool {
+	return h.isZoneDead(zone) || slices.ContainsFunc(pages[:], func(page *rebuild.Page) bool { return page != nil && page.CatalogFloor > h.deadZonesVersion })
 }
 
 // storeStripes makes the records from first to last that are not newer than base match stripes.
@@ -156,7 +164,7 @@ func (r *replica) storeStripes(base model.Index, first, last model.Key, stripes 
 // The disk has checksums of its own.
 func (r *replica) reloadRange(first, last model.Key) (stored []model.KeyedRecord) {
 	h := r.host
-	h.commit()
+	r.commitRecords()
 	h.fail(scanRecords(h.disk, r.shard, first, last, func(key model.Key, record model.Record) bool {
 		record.Data = bytes.Clone(record.Data)
 		stored = append(stored, model.KeyedRecord{Key: key, Record: record})

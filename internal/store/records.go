@@ -1,6 +1,9 @@
 package store
 
-import "github.com/stripedns/stripedns/internal/model"
+import (
+	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/prefetch"
+)
 
 // Full copies and tombstones are short-lived and fragments are long-lived. Separate arenas keep the
 // reduction of full copies from moving fragments.
@@ -24,6 +27,8 @@ const (
 	// migrationSpeed is the buckets rehashed per write. The new index must not fill up meanwhile:
 	// shrinking from B buckets leaves 1.6 B free cells, and lasts B/migrationSpeed writes.
 	migrationSpeed = 8
+	// migrationPrefetchDistance is how many buckets ahead a resize prefetches the keys to rehash.
+	migrationPrefetchDistance = 2
 )
 
 // recordMap maps keys to records. No operation on one key does work in proportion to the map's
@@ -182,6 +187,9 @@ func (m *recordMap) advanceResize(bucketCount int) {
 	}
 	var entry model.KeyedRecord
 	for limit := min(m.migratedCount+bucketCount, len(m.previous.buckets)); m.migratedCount < limit; m.migratedCount++ {
+		if ahead := m.migratedCount + migrationPrefetchDistance; ahead < len(m.previous.buckets) {
+			m.prefetchKeys(&m.previous.buckets[ahead])
+		}
 		b := &m.previous.buckets[m.migratedCount]
 		for position, tag := range &b.tags {
 			if tag != 0 {
@@ -199,11 +207,18 @@ func (m *recordMap) advanceResize(bucketCount int) {
 	}
 }
 
+func (m *recordMap) prefetchKeys(b *bucket) {
+	for position, tag := range &b.tags {
+		if l := (cell{b, position}).getLocation(); tag != 0 {
+			prefetch.Bytes(m.arenas[l.getArenaIndex()].bytes[l.getOffset():][:keyHashSize])
+		}
+	}
+}
+
 // collapseHugePages needs no lock.
 func (m *recordMap) collapseHugePages() {
-	for i := range m.arenas {
-		m.arenas[i].collapseHugePage(m.arenas[i].end)
-	}
+	// The arena of full copies is left out: it shrinks too often to repay the copying.
+	m.arenas[fragmentArena].collapseHugePage(m.arenas[fragmentArena].end)
 	if !m.isResizing() {
 		// Every probe reads the index, so a huge page for its last extent is worth up to half of one.
 		m.current.collapseHugePage(min(len(m.current.buckets)*bucketSize+hugePageSize/2, len(m.current.bytes)))

@@ -39,6 +39,8 @@ var mutations = []mutation{
 	{"TestCatchUpAfterRestart", []patch{
 		insertAfter("shard/replica.go", "r.barrier = readBarrier{nonce: r.host.newNonce()}", "if REMOVED { r.barrier.index = 1; r.changeTable(func() {}) }"),
 	}},
+	{"TestRestartReplaysLoad", []patch{insertBefore("shard/replica.go", "r.replayEntry(index, updates)", "if REMOVED { continue }")}},
+	{"TestTruncationWritesLoad", []patch{insertBefore("shard/log.go", "r.writeDeferred(last)", "if REMOVED { r.deferred = nil }")}},
 	{"TestNoJoiningOfReadInFlight", []patch{weaken("quorum/reader.go", "!r.isSent")}},
 	{"TestLeaderEvaluatesItsOwnVersion", []patch{
 		// The leader ignores its own record, and takes the version on which 3 other members agree.
