@@ -8,16 +8,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/http/pprof"
 	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/stripedns/stripedns/internal/api/dashboard"
 	"github.com/stripedns/stripedns/internal/api/rrset"
 	"github.com/stripedns/stripedns/internal/dnsserver"
 	"github.com/stripedns/stripedns/internal/meta"
@@ -78,13 +75,6 @@ type Handler struct {
 	updateDuration prometheus.Histogram
 }
 
-// route is one method and path, in the syntax of http.ServeMux.
-type route struct {
-	method, path string
-	access       access
-	handle       func(*exchange) error
-}
-
 // NewHandler returns the handler of backend, and registers its metrics.
 func NewHandler(backend Backend) *Handler {
 	catalog := backend.Zones.Catalog
@@ -122,42 +112,6 @@ func NewHandler(backend Backend) *Handler {
 		return newError(http.StatusNotFound, "path %q not found", e.request.URL.Path)
 	}})
 	return h
-}
-
-// listAPIRoutes returns the routes that openapi.json describes.
-func (h *Handler) listAPIRoutes() []route {
-	metrics := promhttp.HandlerFor(h.backend.Metrics, promhttp.HandlerOpts{})
-	return []route{
-		{http.MethodGet, "/healthz", accessPublic, reportHealth(func() error { return nil })},
-		{http.MethodGet, "/readyz", accessPublic, reportHealth(h.backend.CheckReady)},
-		{http.MethodGet, "/metrics", accessCluster, adaptHandler(metrics)},
-		{http.MethodGet, "/api", accessToken, serveJSON([]apiVersion{{URL: "/api/v1", Version: 1}})},
-		{http.MethodGet, "/api/docs", accessToken, serveOpenAPI},
-		{http.MethodGet, "/api/v1/servers", accessToken, serveJSON([]serverDescription{describeServer()})},
-		{http.MethodGet, serverPath, accessToken, serveJSON(describeServer())},
-		{http.MethodGet, zonesPath, accessToken, h.listZones},
-		{http.MethodPost, zonesPath, accessToken, h.logChange("create zone", h.createZone)},
-		{http.MethodGet, zonePath, accessToken, h.getZone},
-		{http.MethodPatch, zonePath, accessToken, h.logChange("update", h.patchZone)},
-		{http.MethodDelete, zonePath, accessToken, h.logChange("delete zone", h.deleteZone)},
-		{http.MethodGet, zonePath + "/export", accessToken, h.exportZone},
-		{http.MethodPut, zonePath + "/notify", accessToken, h.confirmZone("No NOTIFY was sent: secondaries poll the SOA record")},
-		{http.MethodPut, zonePath + "/rectify", accessToken, h.confirmZone("Rectified")},
-		{http.MethodGet, "/api/v1/cluster/status", accessDashboard, h.getStatus},
-		{http.MethodGet, "/api/v1/cluster/locate", accessDashboard, h.locateName},
-	}
-}
-
-// listPageRoutes returns the routes for people: the dashboard's files and the profiles.
-func (h *Handler) listPageRoutes() []route {
-	files := adaptHandler(http.FileServerFS(dashboard.GetFiles()))
-	routes := []route{{http.MethodGet, "/{$}", accessDashboard, files}, {http.MethodGet, "/assets/{file}", accessDashboard, files}}
-	if h.backend.ServesProfiles {
-		for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace, "symbol": pprof.Symbol} {
-			routes = append(routes, route{http.MethodGet, "/debug/pprof/" + name, accessCluster, adaptHandler(handler)})
-		}
-	}
-	return routes
 }
 
 // ServeHTTP implements http.Handler.
@@ -206,12 +160,5 @@ func (h *Handler) logChange(message string, handle func(*exchange) error) func(*
 		}
 		h.backend.Logger.LogAttrs(e.request.Context(), slog.LevelInfo, message, attributes...)
 		return err
-	}
-}
-
-func adaptHandler(handler http.Handler) func(*exchange) error {
-	return func(e *exchange) error {
-		handler.ServeHTTP(e, e.request)
-		return nil
 	}
 }

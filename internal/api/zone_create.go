@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -112,7 +113,7 @@ func (r *createRequest) buildSource(apex meta.Name) (transfer.Source, error) {
 		for index := range records {
 			text = zonefile.AppendRecord(text, &records[index])
 		}
-		return transfer.FromReader(strings.NewReader(string(text))), nil
+		return transfer.FromReader(bytes.NewReader(text)), nil
 	}
 	if records, err = addDefaultSOA(records, apex); err != nil {
 		return nil, err

@@ -17,10 +17,6 @@ import (
 // short when some servers are paused, and long enough when 1,000 handshakes share a few cores.
 const replyTimeout = 700 * time.Millisecond
 
-// floodedDelay is the wait of fragment reads at which a server counts as flooded: the latency goal of
-// a whole lookup. A flood of the DNS port alone does not cause it.
-const floodedDelay = 20 * time.Millisecond
-
 var errNoReply = errors.New("no reply in time")
 
 // report is one server's answer to a poll.
@@ -30,7 +26,9 @@ type report struct {
 }
 
 // isAvailable reports whether the server can hold shards.
-func (r *report) isAvailable() bool { return r.err == nil && r.LookupDelay < floodedDelay }
+func (r *report) isAvailable() bool {
+	return r.err == nil && r.LookupDelay < noderpc.FloodedLookupDelay
+}
 
 // pollServers asks the servers in parallel, and returns a report for each. It stops waiting once
 // sufficientCount servers have replied.

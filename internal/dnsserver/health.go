@@ -9,7 +9,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/stripedns/stripedns/internal/frontend"
+	"github.com/stripedns/stripedns/internal/model"
 )
 
 const (
@@ -112,7 +112,7 @@ func (s *Server) probeQuorum() (err error) {
 	for range quorumProbeCount {
 		name := cluster.Store.NewID()
 		ctx, cancel := context.WithTimeout(s.taskCtx, quorumProbeTimeout)
-		_, err = cluster.Store.Read(ctx, cluster.Catalog.GetState().MakeKey(frontend.ProbeZone, name[:]))
+		_, err = cluster.Store.Read(ctx, cluster.Catalog.GetState().MakeKey(model.ProbeZone, name[:]))
 		cancel()
 		if err == nil {
 			return nil

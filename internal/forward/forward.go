@@ -5,6 +5,7 @@ package forward
 
 import (
 	"container/heap"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -108,9 +109,7 @@ func (f *Forwarder) Submit(now time.Duration, write model.Write, done func(model
 // NewID draws a request ID from random.
 func NewID(random *rand.Rand) (id model.RequestID) {
 	for i := 0; i < len(id); i += 8 {
-		for j, bits := 0, random.Uint64(); j < 8; j, bits = j+1, bits>>8 {
-			id[i+j] = byte(bits)
-		}
+		binary.LittleEndian.PutUint64(id[i:], random.Uint64())
 	}
 	return id
 }

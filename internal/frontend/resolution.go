@@ -28,8 +28,6 @@ const (
 	// maxRounds bounds the sequential reads of one lookup: 4 for each link of the longest chain
 	// under a flagged anchor, and as many again for retries.
 	maxRounds = 8 * zone.MaxChainLength
-	// ProbeZone makes the key for a read that only has to reach some data shard. Any ID but MetaZone would do.
-	ProbeZone model.ZoneID = 1
 	// questionFieldsSize covers the type and class after a question's name.
 	questionFieldsSize = 4
 )
@@ -138,7 +136,7 @@ func (r *resolution) locate(route *meta.Route) {
 func (r *resolution) restart() {
 	r.stripes = r.stripes[:0]
 	if r.route.Zone == nil {
-		r.addStripe(r.state.MakeKey(ProbeZone, r.name), zone.Required)
+		r.addStripe(r.state.MakeKey(model.ProbeZone, r.name), zone.Required)
 	} else {
 		r.addStripe(r.state.MakeKey(r.route.Zone.ID, r.route.Stripe), zone.Required)
 	}

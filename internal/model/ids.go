@@ -39,6 +39,8 @@ const (
 	MetaShard ShardID = 0
 	// MetaZone is the zone of every key in MetaShard.
 	MetaZone ZoneID = 0
+	// ProbeZone makes the key for a read that only has to reach some data shard. Any ID but MetaZone would do.
+	ProbeZone ZoneID = 1
 )
 
 // Group lists the servers that hold a shard in one epoch, indexed by Slot.

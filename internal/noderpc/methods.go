@@ -42,6 +42,10 @@ var (
 	Restart = transport.Method[RestartRequest, struct{}]{Name: "node.frozen.restart", Roles: operators}
 )
 
+// FloodedLookupDelay is the wait of fragment reads at which a server counts as flooded: the latency
+// goal of a whole lookup. A flood of the DNS port alone does not cause it.
+const FloodedLookupDelay = 20 * time.Millisecond
+
 // Status describes one storage server.
 type Status struct {
 	Server   model.ServerID

@@ -25,8 +25,6 @@ const (
 	// catalogDelay separates a shard's news of a catalog change from the refresh that it causes.
 	// By then the change is normally committed, and a burst of changes costs one read.
 	catalogDelay = 500 * time.Millisecond
-	// floodedLookupDelay is the wait of fragment reads at which a server reports that it is flooded.
-	floodedLookupDelay = 20 * time.Millisecond
 	// threadsPerPeerSocket leaves most threads to the DNS port, which costs more per lookup.
 	threadsPerPeerSocket = 4
 )
@@ -62,7 +60,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 			DataDirectory: p.config.DataDir, MarkerPath: p.config.MarkerPath(), MemoryBytes: p.config.Storage.CacheMiB << 20, Logger: p.logger,
 		},
 		GetReadCount: responder.GetReadCount,
-		IsFlooded:    func() bool { return isDNSFlooded() || responder.GetQueueDelay() > floodedLookupDelay },
+		IsFlooded:    func() bool { return isDNSFlooded() || responder.GetQueueDelay() > noderpc.FloodedLookupDelay },
 	})
 	p.session.Catalog.GetCache().Subscribe(func(state *meta.State) { s.node.PurgeZones(state.Version, state.IsZoneDead) })
 	p.registerMetrics(s.node, responder)

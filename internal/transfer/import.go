@@ -38,11 +38,7 @@ type Summary struct {
 }
 
 func summarize(content *zonefile.Zone) Summary {
-	splitPointCount := len(content.Layout.Anchors)
-	if _, hasApex := content.Layout.Anchors[string(content.Layout.Apex)]; hasApex {
-		splitPointCount--
-	}
-	return Summary{content.Layout.Apex, content.RecordCount, content.StripeCount, splitPointCount, content.AdjustedTTLCount}
+	return Summary{content.Layout.Apex, content.RecordCount, content.StripeCount, content.Layout.CountSplitPoints(), content.AdjustedTTLCount}
 }
 
 // Check validates a zone exactly as Import does, without a cluster.
@@ -98,7 +94,7 @@ func (c *Cluster) findReplaced(ctx context.Context, apex []byte, mayReplace bool
 	case entry.SOA != nil:
 		return entry.SOA, nil
 	}
-	result, err := update.ReadStripe(ctx, c.Store, state.HashSecret.MakeKey(entry.ID, apex))
+	result, err := update.ReadStripe(ctx, c.Store, state.MakeKey(entry.ID, apex))
 	if err != nil {
 		return nil, fmt.Errorf("read the SOA record of zone %s: %w", zone.FormatName(apex), err)
 	}

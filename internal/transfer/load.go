@@ -57,11 +57,11 @@ func loadStripes(ctx context.Context, store model.Store, state *meta.State, id m
 	// The rank is a key's position within its shard's hash range. All shards then receive their keys
 	// at the same time and in ascending order, which spares their disks most compactions.
 	getRank := func(name []byte) uint32 {
-		key := state.HashSecret.MakeKey(id, name)
+		key := state.MakeKey(id, name)
 		return binary.BigEndian.Uint32(key[4:]) * uint32(state.ShardCount)
 	}
 	err := content.VisitStripes(ctx, getRank, func(name, value []byte) error {
-		key := state.HashSecret.MakeKey(id, name)
+		key := state.MakeKey(id, name)
 		shard := key.Shard(state.ShardCount)
 		l.startWrite(ctx, shard, l.batches[shard-1].add(key, value, l.batchSize))
 		return nil

@@ -116,7 +116,7 @@ func authorize(state *meta.State, credential *meta.Credential, update *zone.Upda
 // confirmState reports whether state includes every published change. It reads a data shard, so that
 // a refusal does not depend on the metadata group.
 func (e *execution) confirmState(ctx context.Context, state *meta.State) (isCurrent bool, err error) {
-	results, err := e.store.Read(ctx, state.MakeKey(model.MetaZone+1, e.request.Update.Zone))
+	results, err := e.store.Read(ctx, state.MakeKey(model.ProbeZone, e.request.Update.Zone))
 	if err != nil {
 		return false, fmt.Errorf("confirm the catalog version: %w", err)
 	}

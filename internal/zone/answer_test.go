@@ -130,8 +130,8 @@ func TestChangesAtSplitPoint(t *testing.T) {
 		{"delete co", "co.test.", "NOERROR aa [] [SOA ttl 60 serial 100] []"},
 	} {
 		served := zonetest.Load(t, zoneHeader+"co TXT x\na.co A 192.0.2.1\nns.co A 192.0.2.2\n", 1)
-		if verdict := applyUpdate(t, served, false, c.change); served.CountSplitPoints() != 1 || verdict.Reason != zone.Accepted {
-			t.Fatalf("%s: verdict %v with %d split points", c.change, verdict, served.CountSplitPoints())
+		if verdict := applyUpdate(t, served, false, c.change); served.Layout.CountSplitPoints() != 1 || verdict.Reason != zone.Accepted {
+			t.Fatalf("%s: verdict %v with %d split points", c.change, verdict, served.Layout.CountSplitPoints())
 		}
 		if actual := describe(served.Answer(t, newQuery(c.name, dns.TypeA), 512)); actual != c.expected {
 			t.Errorf("after %s: actual %s, expected %s", c.change, actual, c.expected)

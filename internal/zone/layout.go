@@ -71,3 +71,11 @@ func NeedsFlag(record *Record, anchor, apex []byte) bool {
 	isWildcard := len(record.Name) > len(anchor)
 	return isWildcard || record.Type == typeDNAME || record.Type == typeNS && len(anchor) > len(apex)
 }
+
+// CountSplitPoints returns the number of anchors other than the apex.
+func (l *Layout) CountSplitPoints() int {
+	if _, hasApex := l.Anchors[string(l.Apex)]; hasApex {
+		return len(l.Anchors) - 1
+	}
+	return len(l.Anchors)
+}

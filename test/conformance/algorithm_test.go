@@ -20,7 +20,7 @@ func TestAnswerAlgorithm(t *testing.T) {
 			splitPointCount := 0
 			for _, next := range cases {
 				served := zonetest.Load(t, "$ORIGIN "+strings.ToLower(next.Origin)+"\n"+next.Zone, splitSize)
-				splitPointCount += served.CountSplitPoints()
+				splitPointCount += served.Layout.CountSplitPoints()
 				request := next.Query.makeRequest()
 				if err := next.Expected.checkResponse(request, served.Answer(t, request, dns.MaxMsgSize)); err != nil {
 					t.Errorf("%s: %v\n%s", next.ID, err, next.Zone)

@@ -9,7 +9,6 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/dnswire"
-	"github.com/stripedns/stripedns/internal/frontend"
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/update"
@@ -39,7 +38,7 @@ type Stripe struct {
 func (r Reader) ReadStripe(ctx context.Context, apex, name meta.Name) (*Stripe, error) {
 	for {
 		state := r.Catalog.GetState()
-		served, key := state.FindZone(apex), state.MakeKey(frontend.ProbeZone, []byte(apex))
+		served, key := state.FindZone(apex), state.MakeKey(model.ProbeZone, []byte(apex))
 		if served != nil {
 			key = state.MakeKey(served.ID, served.Layout.Route([]byte(name)).Stripe)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/stripedns/stripedns/internal/transfer"
 	"github.com/stripedns/stripedns/internal/update"
 	"github.com/stripedns/stripedns/internal/zone"
+	"github.com/stripedns/stripedns/internal/zone/zonetest"
 )
 
 // Process is one process's view of the cluster: its own hooks and its own cached catalog.
@@ -66,16 +67,12 @@ func (p *Process) Import(text string) {
 	}
 }
 
-// TryUpdate applies changes of the forms "add RECORD" and "delete NAME", and returns the RCODE.
+// TryUpdate applies changes in the syntax of zonetest.MakeUpdate, and returns the RCODE.
 func (p *Process) TryUpdate(apex string, changes ...string) int {
 	p.t.Helper()
-	message := new(dns.Msg).SetUpdate(apex)
-	for _, change := range changes {
-		if name, isDeletion := strings.CutPrefix(change, "delete "); isDeletion {
-			message.RemoveName([]dns.RR{&dns.ANY{Hdr: dns.RR_Header{Name: name}}})
-		} else {
-			message.Insert([]dns.RR{ParseRecord(p.t, strings.TrimPrefix(change, "add "))})
-		}
+	message, err := zonetest.MakeUpdate(apex, changes...)
+	if err != nil {
+		p.t.Fatal(err)
 	}
 	packed, err := message.Pack()
 	if err != nil {

@@ -97,7 +97,7 @@ var unscriptedMutations = []mutation{
 	{"ServeOnlyExactState", []patch{weaken("shard/serving.go", "r.Applied >= r.highestVersion")}},
 	{"RefuseStaleCatalog", []patch{suppress("shard/writes.go", "w.Write.CatalogVersion < l.proposedCatalog")}},
 	{"RaiseCatalogFloorBeforePurge", []patch{suppress("shard/records.go", "version > h.state.CatalogFloor")}},
-	{"PublishBeforeCommit", []patch{insertAfter("meta/catalog.go", "Publish(ctx context.Context, version model.CatalogVersion) error {", "if REMOVED { raiseVersion(&c.publishedVersion, version); return nil }")}},
+	{"PublishBeforeCommit", []patch{insertAfter("meta/publication.go", "Publish(ctx context.Context, version model.CatalogVersion) error {", "if REMOVED { raiseVersion(&c.publishedVersion, version); return nil }")}},
 	{"ConfirmPendingChange", []patch{suppress("frontend/resolution.go", "r.isPending && r.confirmedRound < r.round")}},
 	{"ValidateFlaggedAnchor", []patch{insertAfter("frontend/stripes.go", "requestUnvalidated(history *anchorHistory) {", "if REMOVED { return }")}},
 	{"ReadStatusOfIntent", []patch{{"update/read.go", "held.getVisible(result.Version, record.phase == phaseCommitted)", "held.getVisible(result.Version, REMOVED || record.phase == phaseCommitted)"}}},

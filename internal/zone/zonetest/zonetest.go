@@ -48,16 +48,6 @@ func Load(t testing.TB, text string, splitSize int) *Zone {
 	return z
 }
 
-// CountSplitPoints returns the number of anchors other than the apex.
-func (z *Zone) CountSplitPoints() (count int) {
-	for name := range z.Layout.Anchors {
-		if name != string(z.Layout.Apex) {
-			count++
-		}
-	}
-	return count
-}
-
 // Route implements zone.Source.
 func (z *Zone) Route(name []byte) (zone.Route, bool) { return z.Layout.Route(name), true }
 
