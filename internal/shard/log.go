@@ -74,6 +74,9 @@ func (l *raftLog) load() ([]*raftpb.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
+	if count := model.Index(len(entries)); r.LogStart+count < r.Commit || (count > 0 && model.Index(entries[count-1].GetIndex()) != r.LogStart+count) {
+		return nil, fmt.Errorf("%w: the log has %d entries after index %d, expected all up to %d", ErrFormat, count, r.LogStart, r.Commit)
+	}
 	return entries, l.Append(entries)
 }
 

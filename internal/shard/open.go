@@ -131,7 +131,6 @@ func (h *Host) retireDisk(reason string, knownCounter uint64) {
 	h.Counters.StaleDisks.Add(1)
 	for _, r := range h.replicas {
 		r.retire(r.Membership)
-		r.save()
 	}
 	clear(h.outbox)
 	h.state.Marker = Marker{Incarnation: Incarnation(h.newNonce()), Counter: max(h.state.Marker.Counter, knownCounter)}

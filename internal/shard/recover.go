@@ -30,7 +30,6 @@ func (h *Host) Freeze(shard model.ShardID) (FrozenState, error) {
 	highestIndex := max(r.log.getLastIndex(), r.highestVersion, r.Membership.Version, r.RetiredAt)
 	r.Phase = Frozen
 	r.retire(r.Membership)
-	r.save()
 	h.commitDurably()
 	return FrozenState{Applied: r.RetiredAt, HighestIndex: highestIndex, Epoch: r.Membership.Epoch, CatalogVersion: max(r.CatalogVersion, h.state.CatalogFloor)}, h.err
 }
@@ -87,7 +86,6 @@ func (h *Host) Restart(shard model.ShardID, membership Membership, catalogVersio
 	r.log.reset(r.LogStart, r.LogStartTerm)
 	r.requests.reset(r.LogStart)
 	r.saveDurably()
-	r.save()
 	h.commitDurably()
 	r.startRaft()
 	return h.err

@@ -20,8 +20,12 @@ type heldMessage struct {
 	message *raftpb.Message
 }
 
-// commit applies the batch without waiting for it to be durable.
+// commit applies the batch without waiting for it to be durable. A crash can end the disk after any
+// batch, so each one holds the state of every replica whose log it changes.
 func (h *Host) commit() {
+	for _, r := range h.replicas {
+		r.save()
+	}
 	if h.err == nil {
 		h.fail(h.disk.Commit())
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/shard"
+	"github.com/stripedns/stripedns/internal/sim/memdisk"
 	"github.com/stripedns/stripedns/internal/sim/world"
 	"github.com/stripedns/stripedns/internal/stripe"
 )
@@ -91,6 +92,34 @@ func TestLateNoticeLeavesNoReplica(t *testing.T) {
 	c.await("a notice at E", func() bool { return !hasNoReplica() })
 	if !c.RunUntil(stepTimeout, hasNoReplica) {
 		c.Fail(world.ErrLiveness)
+	}
+	c.verify()
+}
+
+// A repair commits the batch in the middle of the flush whose tick has truncated the log, and the
+// server crashes before the next batch.
+func TestTruncationIsSavedWithItsState(t *testing.T) {
+	c := newCluster(t, shortenLog)
+	c.write()
+	c.RunFor(roundTrips)
+	for c.B.IsUp() {
+		c.B.Call(func(host *shard.Host) {
+			truncationCount := host.Counters.Truncations.Load()
+			c.GetTask().Sleep(3 * roundTrips)
+			host.Repair(dataShard, c.key)
+			c.B.OnDiskStep = func(step memdisk.Step) error {
+				if step == memdisk.BeforeScan && host.Counters.Truncations.Load() > truncationCount {
+					c.B.Disk.Crash(c.B.Disk.GetUnsyncedCount())
+					c.B.CrashFromTask()
+				}
+				return nil
+			}
+		})
+		c.RunFor(4 * roundTrips)
+		if c.Now() > time.Hour {
+			t.Fatal("no repair started in the flush of a truncation")
+		}
+		c.write()
 	}
 	c.verify()
 }

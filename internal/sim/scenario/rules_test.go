@@ -77,6 +77,10 @@ var mutations = []mutation{
 	{"TestResentCatchUpRequestFollowsTheLog", []patch{
 		insertAfter("shard/catchup.go", "sendChangesRequest() {", "if REMOVED { defer func(applied model.Index) { r.Applied = applied }(r.Applied); r.Applied = 0 }"),
 	}},
+	{"TestTruncationIsSavedWithItsState", []patch{
+		insertAfter("shard/sync.go", "package shard", `import "github.com/stripedns/stripedns/internal/model"`),
+		insertBefore("shard/sync.go", "r.save()", "if REMOVED { break }"),
+	}},
 	{"TestCorruptFullCopyDoesNotSpread", []patch{suppress("shard/catchup.go", "isCorruptFullCopy(write.key, record)")}},
 	{"TestEndOfJointConfigurationSurvivesItsLeader", []patch{insertAfter("shard/replace.go", "commitMembership(m *Membership) {", "if REMOVED { return }")}},
 	{"TestRestoredSpareKeepsItsLaterID", []patch{suppress("shard/open.go", "!slices.ContainsFunc(h.replicas, (*replica).hasRaftID)")}},
