@@ -128,15 +128,15 @@ func (h *History) lockName(index uint32) (*nameHistory, *sync.Mutex) {
 // BeginUpdate records an update of the distinct names at indexes. Call it before sending.
 func (h *History) BeginUpdate(start time.Duration, indexes ...uint32) *Update {
 	update := &Update{Changes: make([]Change, len(indexes))}
+	// Changes is complete before a lookup can reach it through any of its values.
 	for i, index := range indexes {
-		name, mutex := h.lockName(index)
+		update.Changes[i] = Change{Index: index, value: &value{firstEnd: never, lastStart: start, update: update}}
+	}
+	for _, change := range update.Changes {
+		name, mutex := h.lockName(change.Index)
 		name.lastSequence++
-		written := &value{
-			stamp:    registry.Stamp{Run: h.writer.Run, Sequence: name.lastSequence},
-			firstEnd: never, lastStart: start, update: update,
-		}
-		update.Changes[i] = Change{Index: index, value: written}
-		name.insertValue(written)
+		change.value.stamp = registry.Stamp{Run: h.writer.Run, Sequence: name.lastSequence}
+		name.insertValue(change.value)
 		mutex.Unlock()
 	}
 	return update
