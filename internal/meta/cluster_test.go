@@ -109,8 +109,8 @@ func TestServerLifecycle(t *testing.T) {
 	f.requireError(p.RemoveServer(ctx, 1), nil)
 	f.requireError(p.RevokeCertificate(ctx, big.NewInt(77)), nil)
 	state := f.readState()
-	if !state.IsServerRemoved(1) || state.IsServerRemoved(12) || state.Datagram.GetNewestGeneration() != 2 || !slices.Equal(state.RevokedCertificates, []string{"4d"}) {
-		t.Errorf("state = %+v, expected server 1 removed, two rotations and a revoked certificate", state)
+	if !state.IsServerRemoved(1) || state.IsServerRemoved(12) || !state.Datagram.NeedsSecret || !slices.Equal(state.RevokedCertificates, []string{"4d"}) {
+		t.Errorf("state = %+v, expected server 1 removed, a rotation and a revoked certificate", state)
 	}
 	if f.genesis.FindServer(1).IsDraining || f.genesis.FindServer(2).IsDraining || len(f.genesis.ListShards(11)) != 0 {
 		t.Error("a command modified an earlier State")
@@ -124,7 +124,7 @@ func TestRotationLosesNoDatagram(t *testing.T) {
 	isAccepted := func(sender, receiver meta.DatagramSecrets) bool {
 		return sender.SendGeneration >= receiver.MinGeneration && sender.SendGeneration <= receiver.GetNewestGeneration()
 	}
-	for step, isNewRotation := range []bool{true, false, true, false, false} {
+	for step, isNewRotation := range []bool{true, false, false, true, false, false, false} {
 		before := p.GetState().Datagram
 		if isNewRotation {
 			f.requireError(p.RevokeCertificate(t.Context(), big.NewInt(int64(step+1))), nil)

@@ -47,7 +47,6 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[setDraining](),
 	reflect.TypeFor[removeServer](),
 	reflect.TypeFor[recordGroups](),
-	reflect.TypeFor[addDatagramSecret](),
 	reflect.TypeFor[advanceDatagramSecrets](),
 	reflect.TypeFor[revokeCertificate](),
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/stripedns/stripedns/internal/model"
 )
 
-// DatagramSecrets is the state of the secrets that seal peer datagrams. A rotation first makes every
-// process accept a new secret, then send with it, and finally reject the older ones.
+// DatagramSecrets is the state of the secrets that seal peer datagrams. A rotation starts with a
+// withdrawal. It then makes every process accept a new secret, send with it, and reject the older ones.
 type DatagramSecrets struct {
 	// Secrets lists the accepted generations above 0, in ascending order.
 	Secrets []DatagramSecret `cbor:",omitempty"`
@@ -20,6 +20,9 @@ type DatagramSecrets struct {
 	SendGeneration uint32
 	// MinGeneration is the oldest accepted generation. Invariant: at most SendGeneration.
 	MinGeneration uint32
+	// NeedsSecret says that a peer was withdrawn. The new secret is a step of its own, because that
+	// peer can read the metadata from every server that has not yet seen its withdrawal.
+	NeedsSecret bool `cbor:",omitempty"`
 	// ChangedAt is the time of the last step of a rotation.
 	ChangedAt UnixMilli
 }
@@ -38,8 +41,21 @@ func (d *DatagramSecrets) GetNewestGeneration() uint32 {
 	return d.Secrets[len(d.Secrets)-1].Generation
 }
 
-// IsRotating reports whether more than one generation is accepted.
-func (d *DatagramSecrets) IsRotating() bool { return d.MinGeneration != d.GetNewestGeneration() }
+// IsRotating reports whether a withdrawn peer may know an accepted secret.
+func (d *DatagramSecrets) IsRotating() bool {
+	return d.NeedsSecret || d.MinGeneration != d.GetNewestGeneration()
+}
+
+func (d *DatagramSecrets) startRotation(now UnixMilli) {
+	d.NeedsSecret, d.ChangedAt = true, max(now, d.ChangedAt+1)
+}
+
+// addSecret supersedes a generation that nobody sends with yet.
+func (d *DatagramSecrets) addSecret(secret [32]byte) {
+	added := DatagramSecret{Generation: d.GetNewestGeneration() + 1, Secret: secret}
+	d.Secrets = slices.DeleteFunc(slices.Clone(d.Secrets), func(older DatagramSecret) bool { return older.Generation > d.SendGeneration })
+	d.Secrets, d.NeedsSecret = append(d.Secrets, added), false
+}
 
 // AdvanceDatagramRotation performs the next step of a rotation, if the last step is older than
 // stepInterval. A server that lacks the last step drops datagrams until it has fetched it.
@@ -48,46 +64,32 @@ func (c *Catalog) AdvanceDatagramRotation(ctx context.Context, stepInterval time
 	if !secrets.IsRotating() || secrets.ChangedAt > c.getDeadline(-stepInterval) {
 		return nil
 	}
-	return c.announce(ctx, &advanceDatagramSecrets{IfChangedAt: secrets.ChangedAt, Now: c.getDeadline(0)})
+	step := &advanceDatagramSecrets{IfChangedAt: secrets.ChangedAt, Now: c.getDeadline(0)}
+	_, _ = rand.Read(step.Secret[:]) // crypto/rand.Read never returns an error.
+	return c.announce(ctx, step)
 }
 
 // GetSettledIndex returns an index of the metadata group up to which its records hold no secret
 // newer than the only one that the cached State accepts.
 func (c *Catalog) GetSettledIndex() model.Index { return model.Index(c.settledIndex.Load()) }
 
-func (c *Catalog) newRotation() addDatagramSecret {
-	rotation := addDatagramSecret{Now: c.getDeadline(0)}
-	_, _ = rand.Read(rotation.Secret[:]) // crypto/rand.Read never returns an error.
-	return rotation
-}
-
-type addDatagramSecret struct {
+type advanceDatagramSecrets struct {
+	IfChangedAt, Now UnixMilli
+	// Secret is used by the step that adds one.
 	Secret [32]byte
-	Now    UnixMilli
 }
-
-func (c *addDatagramSecret) apply(state *State) error {
-	secrets := &state.Datagram
-	added := DatagramSecret{Generation: secrets.GetNewestGeneration() + 1, Secret: c.Secret}
-	// A generation that nobody sends with yet is superseded.
-	secrets.Secrets = slices.DeleteFunc(slices.Clone(secrets.Secrets), func(secret DatagramSecret) bool {
-		return secret.Generation > secrets.SendGeneration
-	})
-	secrets.Secrets = append(secrets.Secrets, added)
-	secrets.ChangedAt = max(c.Now, secrets.ChangedAt+1)
-	return nil
-}
-
-type advanceDatagramSecrets struct{ IfChangedAt, Now UnixMilli }
 
 func (c *advanceDatagramSecrets) apply(state *State) error {
 	secrets := &state.Datagram
 	if secrets.ChangedAt != c.IfChangedAt || !secrets.IsRotating() {
 		return errUnchanged
 	}
-	if newest := secrets.GetNewestGeneration(); secrets.SendGeneration != newest {
+	switch newest := secrets.GetNewestGeneration(); {
+	case secrets.NeedsSecret:
+		secrets.addSecret(c.Secret)
+	case secrets.SendGeneration != newest:
 		secrets.SendGeneration = newest
-	} else if len(secrets.Secrets) > 0 {
+	case len(secrets.Secrets) > 0:
 		secrets.MinGeneration, secrets.Secrets = newest, secrets.Secrets[len(secrets.Secrets)-1:]
 	}
 	secrets.ChangedAt = max(c.Now, secrets.ChangedAt+1)
@@ -100,12 +102,12 @@ func (c *Catalog) RevokeCertificate(ctx context.Context, serialNumber *big.Int) 
 	if serialNumber.Sign() <= 0 {
 		return fmt.Errorf("certificate serial number %d is not positive: %w", serialNumber, ErrInvalid)
 	}
-	return c.announce(ctx, &revokeCertificate{SerialNumber: serialNumber.Text(16), Rotation: c.newRotation()})
+	return c.announce(ctx, &revokeCertificate{SerialNumber: serialNumber.Text(16), Now: c.getDeadline(0)})
 }
 
 type revokeCertificate struct {
 	SerialNumber string
-	Rotation     addDatagramSecret
+	Now          UnixMilli
 }
 
 func (c *revokeCertificate) apply(state *State) error {
@@ -114,5 +116,6 @@ func (c *revokeCertificate) apply(state *State) error {
 		return errUnchanged
 	}
 	state.RevokedCertificates = slices.Insert(slices.Clone(state.RevokedCertificates), index, c.SerialNumber)
-	return c.Rotation.apply(state)
+	state.Datagram.startRotation(c.Now)
+	return nil
 }

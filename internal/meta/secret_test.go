@@ -20,6 +20,10 @@ func TestNewSecretIsNeitherSettledNorPublishedDuringItsRotation(t *testing.T) {
 		return modeltest.NoFault
 	}
 	f.requireError(p.RevokeCertificate(t.Context(), big.NewInt(1)), nil)
+	if secrets := p.GetState().Datagram.Secrets; len(secrets) != 0 {
+		t.Fatalf("the revocation added %d secrets, expected none before the next step", len(secrets))
+	}
+	f.requireError(p.AdvanceDatagramRotation(t.Context(), -1e9), nil)
 	for secret := p.GetState().Datagram.Secrets[0].Secret; p.GetState().Datagram.IsRotating(); {
 		if isPublished := bytes.Contains(published, secret[:]); isPublished || p.GetSettledIndex() != 0 {
 			t.Fatalf("published = %t and settled index = %d during the rotation, expected false and 0", isPublished, p.GetSettledIndex())

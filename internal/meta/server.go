@@ -75,7 +75,7 @@ func (c *Catalog) SetDraining(ctx context.Context, id model.ServerID, isDraining
 // RemoveServer removes a draining server that is in no recorded group, and starts a rotation of the
 // datagram secret.
 func (c *Catalog) RemoveServer(ctx context.Context, id model.ServerID) error {
-	return c.announce(ctx, &removeServer{ID: id, Rotation: c.newRotation()})
+	return c.announce(ctx, &removeServer{ID: id, Now: c.getDeadline(0)})
 }
 
 // RecordGroups stores the groups whose epoch is higher than the recorded one.
@@ -148,8 +148,8 @@ func (c *setDraining) apply(state *State) error {
 }
 
 type removeServer struct {
-	ID       model.ServerID
-	Rotation addDatagramSecret
+	ID  model.ServerID
+	Now UnixMilli
 }
 
 func (c *removeServer) apply(state *State) error {
@@ -161,7 +161,8 @@ func (c *removeServer) apply(state *State) error {
 		return fmt.Errorf("server %d is not drained (it holds %d shards): %w", c.ID, shardCount, ErrInvalid)
 	}
 	state.Servers = slices.DeleteFunc(slices.Clone(state.Servers), func(other Server) bool { return other.ID == c.ID })
-	return c.Rotation.apply(state)
+	state.Datagram.startRotation(c.Now)
+	return nil
 }
 
 type recordGroups struct{ Groups map[model.ShardID]model.Group }

@@ -1,17 +1,20 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/cluster"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/pki"
 	"github.com/stripedns/stripedns/internal/shard"
@@ -24,6 +27,16 @@ func requireValue[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+func waitForNewSecret(t *testing.T, server *harness.Process) {
+	t.Helper()
+	harness.WaitUntil(t, "the server sends with the new secret", func() error {
+		if generation := server.ReadMetric("stripedns_peer_secret_generation"); generation != 1 {
+			return fmt.Errorf("generation is %v", generation)
+		}
+		return nil
+	})
 }
 
 func TestRevokedGatewayLosesAccess(t *testing.T) {
@@ -45,10 +58,31 @@ func TestRevokedGatewayLosesAccess(t *testing.T) {
 	})
 	cluster.Nodes[0].SetRecords("example.", "www.example. 60 A 192.0.2.2")
 	for _, node := range cluster.Nodes {
+		waitForNewSecret(t, node)
 		node.ExpectAnswer("www.example.", dns.TypeA, "192.0.2.2")
-		expectEqual(t, "secret generation of a server", node.ReadMetric("stripedns_peer_secret_generation"), 1)
 	}
 	expectEqual(t, "secret generation of the gateway", gateway.ReadMetric("stripedns_peer_secret_generation"), 0)
+}
+
+// A peer that keeps reading the metadata gets it from servers that have not yet seen its revocation.
+func TestRevokedPeerThatPollsGetsNoNewSecret(t *testing.T) {
+	running := harness.Start(t, harness.Options{})
+	credentials := requireValue(pki.LoadCredentials(running.Gateways[0].LoadConfig().Credentials))
+	seeds := []netip.AddrPort{netip.MustParseAddrPort(running.File.Nodes[0].Peer)}
+	session := requireValue(cluster.Connect(t.Context(), credentials, seeds, slog.New(slog.DiscardHandler)))
+	defer func() { _ = session.Close() }()
+	ctx, stopPolling := context.WithCancel(t.Context())
+	var poller sync.WaitGroup
+	defer poller.Wait()
+	defer stopPolling()
+	poller.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = session.Catalog.Refresh(ctx) // It fails after the revocation.
+		}
+	})
+	running.Run("cert", "revoke", credentials.Identity().Serial)
+	waitForNewSecret(t, running.Nodes[0])
+	expectEqual(t, "newest generation of the revoked peer", session.Catalog.GetState().Datagram.GetNewestGeneration(), 0)
 }
 
 func TestMetadataWriteInADatagramIsDropped(t *testing.T) {
