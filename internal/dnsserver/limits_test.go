@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
@@ -68,7 +69,9 @@ func makeSignature(keyName string, signedAt int64, fingerprint uint64) *tsig.Rec
 	return &tsig.Record{KeyName: []byte(keyName), TimeSigned: signedAt, Fudge: 300, MAC: binary.BigEndian.AppendUint64(nil, fingerprint)}
 }
 
-func TestConcurrentCopiesRunOnce(t *testing.T) {
+func TestConcurrentCopiesRunOnce(t *testing.T) { synctest.Test(t, runConcurrentCopies) }
+
+func runConcurrentCopies(t *testing.T) {
 	guard := newReplayGuard(10)
 	var runCount atomic.Int32
 	var copies sync.WaitGroup
@@ -86,6 +89,16 @@ func TestConcurrentCopiesRunOnce(t *testing.T) {
 	}
 	if copies.Wait(); runCount.Load() != 1 {
 		t.Errorf("update ran %d times, expected 1", runCount.Load())
+	}
+}
+
+func TestCopyThatMayBeANewUpdateIsNotAcknowledged(t *testing.T) {
+	guard := newReplayGuard(10)
+	for age, expected := range []int{dns.RcodeSuccess, dns.RcodeServerFailure, dns.RcodeServerFailure, dns.RcodeSuccess} {
+		rcode, isReplay := guard.runOnce(makeSignature("a", 1000, 1), 1000+int64(age), func() int { return dns.RcodeSuccess })
+		if rcode != expected || isReplay != (age > 0) {
+			t.Errorf("after %d s: RCODE = %d and isReplay = %t, expected RCODE %d", age, rcode, isReplay, expected)
+		}
 	}
 }
 

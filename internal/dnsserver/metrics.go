@@ -9,7 +9,7 @@ import (
 )
 
 // rcodeCounters is indexed by the RCODEs that the server sends.
-type rcodeCounters [dns.RcodeBadVers + 1]atomic.Uint64
+type rcodeCounters [dns.RcodeBadCookie + 1]atomic.Uint64
 
 // The reasons for which a request gets no response.
 const (
@@ -89,7 +89,7 @@ func (s *Server) getTotals() (sum totals) {
 // WriteMetrics implements metrics.Source.
 func (s *Server) WriteMetrics(out metrics.Writer) {
 	sum := s.getTotals()
-	responses := map[string]uint64{"BADVERS": sum.responses[dns.RcodeBadVers]}
+	responses := map[string]uint64{"BADVERS": sum.responses[dns.RcodeBadVers], "BADCOOKIE": sum.responses[dns.RcodeBadCookie]}
 	updates := map[string]uint64{"BADVERS": s.counters.updates[dns.RcodeBadVers].Load()}
 	for rcode := range dns.RcodeNotZone + 1 {
 		label := dns.RcodeToString[rcode]

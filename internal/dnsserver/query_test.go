@@ -214,3 +214,21 @@ func FuzzRequest(fuzzer *testing.F) {
 		}
 	})
 }
+
+func TestCookieQueryVerifiesTheServerCookie(t *testing.T) {
+	f := startServer(t, Config{})
+	query := newQuery("example.", dns.TypeA, &dns.EDNS0_COOKIE{Cookie: strings.Repeat("01", cookieSize)})
+	query.Question = nil
+	response, _ := f.expectRcode("udp", f.pack(query), dns.RcodeBadCookie)
+	query.IsEdns0().Option[0] = findOption[*dns.EDNS0_COOKIE](response)
+	f.expectRcode("udp", f.pack(query), dns.RcodeSuccess)
+}
+
+func TestMalformedOPTGetsAnOPT(t *testing.T) {
+	f := startServer(t, Config{})
+	query := newQuery("example.", dns.TypeA)
+	query.IsEdns0().Hdr.Name = "example."
+	if response, _ := f.expectRcode("udp", f.pack(query), dns.RcodeFormatError); response.IsEdns0() == nil {
+		t.Errorf("response = %v, expected an OPT record", response)
+	}
+}

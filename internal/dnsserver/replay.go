@@ -13,8 +13,13 @@ import (
 // signatures up to 7,000 updates per second on one front end, and 70 seconds at 30,000.
 const maxReplayEntries = 1 << 21
 
+// minRetransmissionSeconds is the age of a result from which a copy of its message gets that result.
+// Two updates with the same content, ID and second of signing are the same bytes. So an earlier copy
+// may be a new update, which must not be acknowledged without being applied.
+const minRetransmissionSeconds = 3
+
 // replayGuard remembers each signed update until its signature expires, so that a retransmission
-// or a replay gets the first result and is not applied again.
+// or a replay is not applied again.
 type replayGuard struct {
 	maxEntries int
 
@@ -35,9 +40,15 @@ type replayBucketKey struct {
 }
 
 type replayBucket struct {
-	// rcodes is keyed by the first 64 bits of the MAC. It is nil once the bucket is evicted: no
+	// results is keyed by the first 64 bits of the MAC. It is nil once the bucket is evicted: no
 	// message of the bucket is run from then on, because any of them may be a replay.
-	rcodes map[uint64]uint8
+	results map[uint64]replayResult
+}
+
+type replayResult struct {
+	// arrivedAt is the low bits of the Unix second in which the first copy arrived.
+	arrivedAt uint32
+	rcode     uint8
 }
 
 func newReplayGuard(maxEntries int) *replayGuard {
@@ -45,28 +56,29 @@ func newReplayGuard(maxEntries int) *replayGuard {
 }
 
 // runOnce returns the RCODE of apply, which it calls only for the first copy of a verified message.
-// Other copies wait for that result, or get SERVFAIL (outcome unknown) if it was evicted.
+// Concurrent copies and retransmissions get that result, and other copies SERVFAIL (outcome unknown).
 func (g *replayGuard) runOnce(record *tsig.Record, now int64, apply func() int) (rcode int, isReplay bool) {
 	fingerprint := binary.BigEndian.Uint64(record.MAC)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	bucket := g.getBucketLocked(replayBucketKey{string(record.KeyName), record.GetExpiry()}, now)
-	if done := g.inProgress[fingerprint]; done != nil {
+	done, isConcurrent := g.inProgress[fingerprint]
+	if isConcurrent {
 		g.runUnlocked(func() { <-done })
 	}
-	if bucket.rcodes == nil {
+	switch first, found := bucket.results[fingerprint]; {
+	case found && (isConcurrent || int32(uint32(now)-first.arrivedAt) >= minRetransmissionSeconds):
+		return int(first.rcode), true
+	case found || bucket.results == nil:
 		return dns.RcodeServerFailure, true
 	}
-	if rcode, found := bucket.rcodes[fingerprint]; found {
-		return int(rcode), true
-	}
-	done := make(chan struct{})
+	done = make(chan struct{})
 	g.inProgress[fingerprint] = done
 	g.runUnlocked(func() { rcode = apply() })
 	delete(g.inProgress, fingerprint)
 	close(done)
-	if bucket.rcodes != nil {
-		bucket.rcodes[fingerprint] = uint8(rcode)
+	if bucket.results != nil {
+		bucket.results[fingerprint] = replayResult{arrivedAt: uint32(now), rcode: uint8(rcode)}
 		if g.entryCount++; g.entryCount > g.maxEntries {
 			g.evictOldestLocked(string(record.KeyName))
 		}
@@ -95,7 +107,7 @@ func (g *replayGuard) getBucketLocked(key replayBucketKey, now int64) *replayBuc
 	}
 	bucket := g.buckets[key]
 	if bucket == nil {
-		bucket = &replayBucket{rcodes: map[uint64]uint8{}}
+		bucket = &replayBucket{results: map[uint64]replayResult{}}
 		g.buckets[key] = bucket
 	}
 	return bucket
@@ -106,14 +118,14 @@ func (g *replayGuard) getBucketLocked(key replayBucketKey, now int64) *replayBuc
 func (g *replayGuard) evictOldestLocked(keyName string) {
 	entryCounts := map[string]int{}
 	for key, bucket := range g.buckets {
-		entryCounts[key.keyName] += len(bucket.rcodes)
+		entryCounts[key.keyName] += len(bucket.results)
 		if entryCounts[key.keyName] > entryCounts[keyName] {
 			keyName = key.keyName
 		}
 	}
 	var oldest replayBucketKey
 	for key, bucket := range g.buckets {
-		if key.keyName == keyName && len(bucket.rcodes) > 0 && (oldest.keyName == "" || key.expiry < oldest.expiry) {
+		if key.keyName == keyName && len(bucket.results) > 0 && (oldest.keyName == "" || key.expiry < oldest.expiry) {
 			oldest = key
 		}
 	}
@@ -121,6 +133,6 @@ func (g *replayGuard) evictOldestLocked(keyName string) {
 }
 
 func (g *replayGuard) evictLocked(bucket *replayBucket) {
-	g.entryCount -= len(bucket.rcodes)
-	bucket.rcodes = nil
+	g.entryCount -= len(bucket.results)
+	bucket.results = nil
 }

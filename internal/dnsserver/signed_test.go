@@ -89,7 +89,11 @@ func TestReplayIsNotApplied(t *testing.T) {
 	f.expectRcode("udp", message, dns.RcodeSuccess)
 	f.admin.Update("example.", "delete new.example.")
 	message[0]++ // The signature covers the original ID, not that of the header.
-	f.expectRcode("tcp", message, dns.RcodeSuccess)
+	conn := f.dial("tcp")
+	f.write(conn, message)
+	if response, _ := f.read(conn); !strings.Contains(findOption[*dns.EDNS0_EDE](response).ExtraText, "not applied again") {
+		t.Errorf("response = %v, expected one that reports the copy", response)
+	}
 	f.expectRcode("udp", f.pack(newQuery("new.example.", dns.TypeA)), dns.RcodeNameError)
 }
 
@@ -165,4 +169,17 @@ func TestTransferErrors(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.expectSigned("tcp", newQuery("example.", dns.TypeAXFR), f.admin.Key, dns.RcodeRefused)
+}
+
+func TestRateLimitedRejectionIsNoAcknowledgement(t *testing.T) {
+	f := startServer(t, Config{RateLimit: RateLimit{ResponsesPerSecond: 1}})
+	waitUntil(t, "a rejection is truncated", func() bool {
+		response, _ := f.expectRcode("udp", f.pack(f.newAddition("rejected.example.")), dns.RcodeRefused)
+		return response.Truncated
+	})
+}
+
+func TestSignedNotifyGetsASignedResponse(t *testing.T) {
+	f := startServer(t, Config{})
+	f.expectSigned("udp", new(dns.Msg).SetNotify("example."), f.admin.Key, dns.RcodeNotImplemented)
 }

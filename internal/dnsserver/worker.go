@@ -53,11 +53,11 @@ func (w *worker) handleMessage(message []byte) bool {
 	e := &w.current
 	e.signer = nil
 	err := e.request.Parse(message)
-	switch opcode := e.request.Flags.Opcode(); {
+	switch {
 	case err != nil && errors.Is(err, dnswire.ErrNotRequest):
 		w.counters.drops[dropNotRequest].Add(1)
 		return false
-	case opcode != dns.OpcodeQuery && opcode != dns.OpcodeUpdate:
+	case err != nil && !isImplemented(e.request.Flags.Opcode()):
 		w.fail(e, failure{rcode: dns.RcodeNotImplemented})
 	case err != nil:
 		w.fail(e, failure{rcode: dns.RcodeFormatError})
@@ -69,15 +69,19 @@ func (w *worker) handleMessage(message []byte) bool {
 	return true
 }
 
+func isImplemented(opcode int) bool { return opcode == dns.OpcodeQuery || opcode == dns.OpcodeUpdate }
+
 // dispatch handles a well-formed request. credential is the key that signed it, if any.
 func (w *worker) dispatch(e *exchange, message []byte, credential *meta.Credential) {
 	switch request := &e.request; {
 	case request.EDNS.Version != 0:
 		w.fail(e, failure{rcode: dns.RcodeBadVers})
+	case !isImplemented(request.Flags.Opcode()):
+		w.fail(e, failure{rcode: dns.RcodeNotImplemented})
 	case request.Flags.Opcode() == dns.OpcodeUpdate:
 		w.handleUpdate(e, message, credential)
 	case len(request.Name()) == 0:
-		w.fail(e, failure{rcode: dns.RcodeSuccess}) // The client only asks for a server cookie.
+		w.answerCookieQuery(e)
 	case request.Class != dns.ClassINET && request.Class != dns.ClassANY:
 		w.fail(e, newFailure(dns.RcodeRefused, dns.ExtendedErrorCodeNotSupported, "only class IN is served"))
 	case request.Type == dns.TypeOPT || request.Type == dns.TypeTSIG:
@@ -89,6 +93,15 @@ func (w *worker) dispatch(e *exchange, message []byte, credential *meta.Credenti
 	default:
 		w.startLookup(e, request.Type)
 	}
+}
+
+// answerCookieQuery answers a query without a question (RFC 7873, section 5.4).
+func (w *worker) answerCookieQuery(e *exchange) {
+	rcode, cookie := dns.RcodeSuccess, e.request.Cookie()
+	if len(cookie) > dnswire.ClientCookieSize && !w.server.cookieSecret.isValid(cookie, e.client.Addr(), w.driver.GetTime().Unix()) {
+		rcode = dns.RcodeBadCookie
+	}
+	w.fail(e, failure{rcode: rcode})
 }
 
 func (w *worker) startLookup(e *exchange, recordType uint16) {
@@ -158,7 +171,11 @@ func (w *worker) checkRateLimit(e *exchange, source []byte, rcode int) bool {
 		return true
 	}
 	w.counters.truncatedCount.Add(1)
-	w.buffer = s.buildFailure(w.buffer, e, failure{}, now)
+	// An error stays one for a client that ignores TC; NOERROR would acknowledge a rejected update.
+	if rcode == dns.RcodeNameError {
+		rcode = dns.RcodeSuccess
+	}
+	w.buffer = s.buildFailure(w.buffer, e, failure{rcode: rcode}, now)
 	dnswire.SetFlags(w.buffer, dnswire.GetFlags(w.buffer)|dnswire.FlagTruncated)
 	e.udp.queue.add(w.buffer, e.client, e.local)
 	return false

@@ -112,6 +112,7 @@ func (r *Request) parseRecords(message []byte, offset int) error {
 		switch record.Type {
 		case dns.TypeOPT:
 			if index < firstAdditional || r.EDNS.Present || message[offset] != 0 {
+				r.EDNS.Present = true // The FORMERR has an OPT record (RFC 6891, section 7).
 				return ErrBadOPT
 			}
 			if err := r.parseOPT(record); err != nil {
