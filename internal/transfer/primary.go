@@ -3,7 +3,6 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/tsig"
 	"github.com/stripedns/stripedns/internal/zone"
 	"github.com/stripedns/stripedns/internal/zonefile"
 )
@@ -26,7 +26,7 @@ const (
 type Primary struct {
 	// Address is host:port; the port defaults to 53.
 	Address string
-	// KeyName is empty for a transfer without TSIG. With a key, every message must be signed.
+	// KeyName is empty for a transfer without TSIG. With a key, the whole transfer must be signed.
 	KeyName string
 	// Algorithm defaults to "hmac-sha256".
 	Algorithm string
@@ -80,8 +80,8 @@ func (p *Primary) readZone(ctx context.Context, apex []byte, yield func(zone.Rec
 type transferStream struct {
 	connection *dns.Conn
 	id         uint16
-	// secret is in base64, and empty without TSIG. previousMAC starts as the request's.
-	secret, previousMAC string
+	// verifier is nil without TSIG.
+	verifier *transferVerifier
 	// firstSOA is nil before the first message.
 	firstSOA   *zone.Record
 	isComplete bool
@@ -97,9 +97,10 @@ func (s *transferStream) sendRequest(primary *Primary, apex []byte) (err error) 
 	case len(primary.Secret) == 0:
 		err = fmt.Errorf("TSIG key %q has no secret", primary.KeyName)
 	default:
-		s.secret = base64.StdEncoding.EncodeToString(primary.Secret)
-		request.SetTsig(dns.CanonicalName(primary.KeyName), dns.CanonicalName(cmp.Or(primary.Algorithm, dns.HmacSHA256)), tsigFudgeSeconds, time.Now().Unix())
-		message, s.previousMAC, err = dns.TsigGenerate(request, s.secret, "", false)
+		key := tsig.Key{Algorithm: dns.CanonicalName(cmp.Or(primary.Algorithm, dns.HmacSHA256)), Secret: primary.Secret}
+		s.verifier = &transferVerifier{key: key}
+		request.SetTsig(dns.CanonicalName(primary.KeyName), key.Algorithm, tsigFudgeSeconds, time.Now().Unix())
+		message, s.verifier.previousMAC, err = dns.TsigGenerateWithProvider(request, s.verifier, "", false)
 	}
 	if err == nil {
 		_, err = s.connection.Write(message)
@@ -126,6 +127,8 @@ func (s *transferStream) readRecords() ([]zone.Record, error) {
 		case record.Type != dns.TypeSOA:
 		case zone.CompareRecords(record, s.firstSOA) != 0 || index != len(records)-1:
 			return nil, errors.New("the transfer does not end with its first SOA record")
+		case s.verifier != nil && s.verifier.unsignedCount > 0:
+			return nil, errors.New("the last message of the transfer has no TSIG signature")
 		default:
 			s.isComplete = true
 			return records[:index], nil
@@ -152,25 +155,8 @@ func (s *transferStream) readMessage() ([]byte, error) {
 	if rcode := int(header.Bits & 0xf); rcode != dns.RcodeSuccess {
 		return nil, fmt.Errorf("the server answered %s; check that it serves the zone and allows this client and key", dns.RcodeToString[rcode])
 	}
-	if s.secret != "" {
-		err = s.verifySignature(message)
+	if s.verifier != nil {
+		err = s.verifier.addMessage(message, s.firstSOA == nil)
 	}
 	return message, err
-}
-
-func (s *transferStream) verifySignature(message []byte) error {
-	var response dns.Msg
-	if err := response.Unpack(message); err != nil {
-		return err
-	}
-	signature := response.IsTsig()
-	if signature == nil {
-		return errors.New("a response has no TSIG signature")
-	}
-	// TsigVerify changes only the ID and the count of additional records.
-	if err := dns.TsigVerify(message, s.secret, s.previousMAC, s.firstSOA != nil); err != nil {
-		return fmt.Errorf("verify the TSIG signature of a response: %w", err)
-	}
-	s.previousMAC = signature.MAC
-	return nil
 }

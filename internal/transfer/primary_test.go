@@ -57,6 +57,7 @@ func TestImportFromPrimary(t *testing.T) {
 	}{
 		"unsigned":         {Primary{}, 0, complete, ""},
 		"signed":           {signed, 3, complete, ""},
+		"unsigned start":   {signed, 0, complete, "no TSIG signature"},
 		"unsigned ending":  {signed, 2, complete, "no TSIG signature"},
 		"wrong secret":     {Primary{KeyName: "key", Secret: []byte("wrong")}, 3, complete, "NOTAUTH"},
 		"cut off":          {Primary{}, 0, complete[:2], "incomplete"},

@@ -49,13 +49,15 @@ func (k Key) IsSupported() bool {
 	return hashesByAlgorithm[strings.TrimSuffix(k.Algorithm, ".")] != nil
 }
 
-// newMAC returns nil unless wireAlgorithm names the key's algorithm.
-func (k Key) newMAC(wireAlgorithm []byte) hash.Hash {
+// NewMAC returns the HMAC of a supported key.
+func (k Key) NewMAC() hash.Hash {
+	return hmac.New(hashesByAlgorithm[strings.TrimSuffix(k.Algorithm, ".")], k.Secret)
+}
+
+// hasAlgorithm reports whether wireAlgorithm names the key's algorithm, and that is supported.
+func (k Key) hasAlgorithm(wireAlgorithm []byte) bool {
 	name := strings.TrimSuffix(k.Algorithm, ".")
-	if !k.IsSupported() || len(wireAlgorithm) != len(name)+2 || string(wireAlgorithm[1:1+len(name)]) != name {
-		return nil
-	}
-	return hmac.New(hashesByAlgorithm[name], k.Secret)
+	return k.IsSupported() && len(wireAlgorithm) == len(name)+2 && string(wireAlgorithm[1:1+len(name)]) == name
 }
 
 // Record is a TSIG record. Its names are in lower-case wire format.
@@ -117,10 +119,10 @@ type Signer struct {
 // GetError says whether the request is authentic. Checks run in the order of RFC 8945, section 5.2.
 func Verify(unsigned []byte, record Record, key Key, now int64) (*Signer, error) {
 	signer := &Signer{request: record, previousMAC: record.MAC, errorCode: dns.RcodeBadKey}
-	mac := key.newMAC(record.Algorithm)
-	if mac == nil {
+	if !key.hasAlgorithm(record.Algorithm) {
 		return signer, nil
 	}
+	mac := key.NewMAC()
 	if size := len(record.MAC); size > mac.Size() || size < max(minMACSize, mac.Size()/2) {
 		return nil, ErrMalformed
 	}
