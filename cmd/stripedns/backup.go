@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -39,14 +41,24 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Load a backup into a running cluster of any size.
 
 The archive is verified before anything changes. Zones, keys and tokens that it
-does not hold stay, and so do the key and the token in cluster.json.`,
+does not hold stay, and so do the key and the token in cluster.json.
+
+A key or token that the cluster lacks, or has with another secret, may have been
+revoked or rotated since the backup. Unless the cluster is new, restore then
+requires --with-credentials or --without-credentials.`,
 		Example: "  stripedns restore --cluster cluster.json backup.zip",
 		Args:    cobra.ExactArgs(1),
 	}
 	command.Flags().BoolVar(&options.Replace, "replace", false, "replace the zones, keys and tokens that exist")
+	command.Flags().BoolVar(&options.WithCredentials, "with-credentials", false, "restore keys and tokens even if they were revoked or rotated since")
+	command.Flags().BoolVar(&options.WithoutCredentials, "without-credentials", false, "restore only the zones")
+	command.MarkFlagsMutuallyExclusive("with-credentials", "without-credentials")
 	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
 		options.IsKept = session.IsOwnCredential
 		summary, err := backup.Restore(ctx, session.Zones, arguments[0], options)
+		if errors.Is(err, backup.ErrCredentialsDiffer) {
+			return fmt.Errorf("%w: use --with-credentials or --without-credentials", err)
+		}
 		return printOnSuccess(suggestReplace(err), "restored %s", summary)
 	})
 }

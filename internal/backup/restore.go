@@ -3,9 +3,11 @@ package backup
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
 
 	"github.com/klauspost/compress/zip"
 	"golang.org/x/sync/errgroup"
@@ -16,10 +18,16 @@ import (
 
 const maxManifestSize = 1 << 30
 
+// ErrCredentialsDiffer means that restoring a credential may undo its revocation or rotation.
+var ErrCredentialsDiffer = errors.New("may have been revoked or rotated since the backup")
+
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	// Replace overwrites zones and credentials that exist. Without it, one that exists is an error.
 	Replace bool
+	// WithCredentials restores, and WithoutCredentials skips, the credentials that the cluster lacks
+	// or holds with another secret or scope. Unless the cluster is new, one of the two must then be set.
+	WithCredentials, WithoutCredentials bool
 	// IsKept, if set, selects stored credentials that stay as they are.
 	IsKept func(*meta.Credential) bool
 }
@@ -117,21 +125,24 @@ func (r *restoration) resolveConflicts(ctx context.Context) error {
 			return fmt.Errorf("zone %s %w", zone.Name, meta.ErrExists)
 		}
 	}
-	var changed []meta.Credential
+	r.credentials = slices.DeleteFunc(r.credentials, func(credential meta.Credential) bool { return r.isSkipped(state, &credential) })
 	for _, credential := range r.credentials {
-		stored := state.FindCredential(credential.Kind, credential.Name)
-		if stored != nil {
-			if r.options.IsKept != nil && r.options.IsKept(stored) || reflect.DeepEqual(encodeCredential(stored), encodeCredential(&credential)) {
-				continue
-			}
-			if !r.options.Replace {
-				return fmt.Errorf("%s %s %w", stored.Kind, stored.Name, meta.ErrExists)
-			}
+		if !r.options.WithCredentials && state.Version > meta.GenesisVersion {
+			return fmt.Errorf("%s %s %w", credential.Kind, credential.Name, ErrCredentialsDiffer)
 		}
-		changed = append(changed, credential)
+		if !r.options.Replace && state.FindCredential(credential.Kind, credential.Name) != nil {
+			return fmt.Errorf("%s %s %w", credential.Kind, credential.Name, meta.ErrExists)
+		}
 	}
-	r.credentials = changed
 	return nil
+}
+
+func (r *restoration) isSkipped(state *meta.State, credential *meta.Credential) bool {
+	stored := state.FindCredential(credential.Kind, credential.Name)
+	if stored == nil || r.options.WithoutCredentials {
+		return r.options.WithoutCredentials
+	}
+	return r.options.IsKept != nil && r.options.IsKept(stored) || reflect.DeepEqual(encodeCredential(stored), encodeCredential(credential))
 }
 
 type zoneStep func(context.Context, transfer.Source, transfer.Options) (transfer.Summary, error)

@@ -41,7 +41,13 @@ func TestBackupAndRestore(t *testing.T) {
 
 	expectFailure(t, target.Execute("restore", path), 1, "use --replace")
 	target.Nodes[0].ExpectAnswer("www.example.", dns.TypeA, "192.0.2.3")
-	target.Run("restore", "--replace", path)
+	target.Run("token", "revoke", "reader")
+	tokens := target.Run("token", "list")
+	expectFailure(t, target.Execute("restore", "--replace", path), 1, "API token reader may have been revoked")
+	target.Run("restore", "--replace", "--without-credentials", path)
 	target.Nodes[0].ExpectAnswer("www.example.", dns.TypeA, "192.0.2.2")
+	expectEqual(t, "token list without credentials", target.Run("token", "list"), tokens)
+	target.Run("restore", "--replace", "--with-credentials", path)
+	expectEqual(t, "token list with credentials", target.Run("token", "list"), source.Run("token", "list"))
 	expectUpdate(t, target, target.File.TSIG, "www.example. 60 A 192.0.2.4", dns.RcodeSuccess)
 }
