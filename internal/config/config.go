@@ -56,8 +56,8 @@ type Config struct {
 
 // Storage configures the stored shards of a server.
 type Storage struct {
-	// CacheMiB is the memory budget of the disk cache. Lookups never read the disk.
-	CacheMiB int `toml:"cache_mib"`
+	// WriteBufferMiB is the size of one of the up to 4 write buffers of the database.
+	WriteBufferMiB int `toml:"write_buffer_mib"`
 	// ElectionTimeout is how long a follower goes without a heartbeat before it campaigns.
 	ElectionTimeout Duration `toml:"election_timeout"`
 	// RebuildThrottle makes rebuilds yield to lookups.
@@ -120,7 +120,7 @@ func Default() Config {
 		StateDir:    "state",
 		Credentials: "credentials.json",
 		Storage: Storage{
-			CacheMiB:          8,
+			WriteBufferMiB:    8,
 			ElectionTimeout:   Duration{300 * time.Millisecond},
 			ScrubPause:        Duration{30 * time.Second},
 			RebuildThrottle:   true,

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	maxThreads  = 1024
-	maxCacheMiB = 1 << 20
+	maxThreads = 1024
+	// maxWriteBufferMiB is below the 4 GiB at which Pebble refuses to open.
+	maxWriteBufferMiB = 2048
 	// minElectionTimeout leaves room for several heartbeats and one disk sync.
 	minElectionTimeout = 50 * time.Millisecond
 	minTCPIdleTimeout  = 100 * time.Millisecond
@@ -101,7 +102,7 @@ func (c *Config) validateNumbers() error {
 	return cmp.Or(
 		checkRange("threads", c.Threads, 0, maxThreads),
 		checkRange("dns_workers", c.DNSWorkers, 0, maxThreads),
-		checkRange("storage.cache_mib", c.Storage.CacheMiB, 1, maxCacheMiB),
+		checkRange("storage.write_buffer_mib", c.Storage.WriteBufferMiB, 1, maxWriteBufferMiB),
 		checkRange("storage.election_timeout", c.Storage.ElectionTimeout.Duration, minElectionTimeout, time.Minute),
 		checkRange("storage.scrub_pause", c.Storage.ScrubPause.Duration, time.Millisecond, 24*time.Hour),
 		checkRange("storage.dead_server_timeout", c.Storage.DeadServerTimeout.Duration, 0, 365*24*time.Hour),

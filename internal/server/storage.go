@@ -57,7 +57,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 			OnAttachment: p.session.Catalog.DeliverAttachment,
 		},
 		Disk: disk.Options{
-			DataDirectory: p.config.DataDir, MarkerPath: p.config.MarkerPath(), MemoryBytes: p.config.Storage.CacheMiB << 20, Logger: p.logger,
+			DataDirectory: p.config.DataDir, MarkerPath: p.config.MarkerPath(), MemoryBytes: p.config.Storage.WriteBufferMiB << 20, Logger: p.logger,
 		},
 		GetReadCount: responder.GetReadCount,
 		IsFlooded:    func() bool { return isDNSFlooded() || responder.GetQueueDelay() > noderpc.FloodedLookupDelay },
