@@ -46,7 +46,6 @@ func (r *replica) writeDeferred(last model.Index) {
 // commitRecords makes every record of the table visible to reads of the disk.
 func (r *replica) commitRecords() {
 	r.writeDeferred(r.Applied)
-	r.save()
 	r.host.commit()
 }
 

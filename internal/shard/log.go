@@ -130,8 +130,6 @@ func (l *raftLog) truncate(expired model.Index) {
 	r.writeDeferred(last)
 	l.forget(r.LogStart+1, last)
 	r.LogStart, r.LogStartTerm, r.isUnsaved = last, l.getTerm(last), true
-	// The batch may be committed before the replica is flushed.
-	r.save()
 	requireNoError(l.Compact(uint64(last)))
 }
 
