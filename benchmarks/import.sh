@@ -4,7 +4,7 @@
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 : "${NAMES:=2000000}" "${SYSTEMS:=knot stripedns}" "${UPDATE_RATE:=20000}" "${DURATION:=10s}" "${SETTLE_SECONDS:=15}"
-require_programs knotd dig kdig
+require_programs knotd dig
 # The commands do part of the work, so they share all cores with the servers.
 : "${SERVER_CORES:=$(taskset --cpu-list --pid $$ | sed 's/.*: //')}" "${LOAD_CORES:=$SERVER_CORES}"
 split_cores 0
@@ -12,6 +12,8 @@ log "$(knotd --version)"
 
 zone_file=$work_directory/bench.zone
 "$STRIPEDNS" bench generate --names "$NAMES" --output "$zone_file"
+record_count=$(grep -c -v '^[;$]' "$zone_file")
+(cd "$repository" && go build -o "$work_directory/axfrcount" ./benchmarks/axfrcount)
 
 # get_pss_per_name PID... prints the summed proportional set size in bytes per name.
 get_pss_per_name() {
@@ -22,31 +24,18 @@ get_pss_per_name() {
 # get_peak_mib PID prints the highest resident set size so far.
 get_peak_mib() { awk '/^VmHWM:/ { printf "%.0f", $2 / 1024 }' "/proc/$1/status"; }
 
-# time_command COMMAND... prints the wall time of COMMAND, whose output goes to command.txt.
+# time_command COMMAND... prints the wall time of COMMAND.
 time_command() {
   local start=$EPOCHREALTIME
-  "$@" >"$work_directory/command.txt" || return
+  "$@" || return
   get_seconds_since "$start"
 }
 
-count_exported_records() { taskset --cpu-list "$LOAD_CORES" "$1" zone export --cluster "$cluster_file" bench.test. | wc -l; }
-
-# count_transferred_records leaves out the closing SOA record.
-count_transferred_records() {
-  local address
-  address=$(read_node 0 .dns)
-  taskset --cpu-list "$LOAD_CORES" kdig "@${address%:*}" -p "${address##*:}" +noall +stats +timeout=60 \
-    -k <(jq -r '.tsig | "\(.algorithm):\(.name):\(.secret)"' "$cluster_file") bench.test. AXFR |
-    awk '/Received/ { print $(NF - 1) - 1 }'
-}
-
-# time_transfer COMMAND... is time_command for a command that must print record_count.
-time_transfer() {
-  time_command "$@" || return
-  [[ $(<"$work_directory/command.txt") == "$record_count" ]] || {
-    log "$1 printed '$(<"$work_directory/command.txt")', expected $record_count"
-    return 1
-  }
+# export_zone BINARY fails unless the export has as many records as the zone file.
+export_zone() {
+  local count
+  count=$(taskset --cpu-list "$LOAD_CORES" "$1" zone export --cluster "$cluster_file" bench.test. | wc -l)
+  ((count == record_count)) || { log "exported $count records, expected $record_count" && return 1; }
 }
 
 signal_two_servers() { jq '.nodes[3:5][].pid' "$cluster_file" | xargs kill "-$1"; }
@@ -64,11 +53,10 @@ measure_stripedns() {
   peak_mib=$(get_peak_mib "${pids[0]}")
   sleep "$SETTLE_SECONDS"
   imported_pss=$(get_pss_per_name "${pids[@]}")
-  export_seconds=$(time_command count_exported_records "$1")
-  record_count=$(<"$work_directory/command.txt")
-  axfr_seconds=$(time_transfer count_transferred_records)
+  export_seconds=$(time_command export_zone "$1")
+  axfr_seconds=$(time_command taskset --cpu-list "$LOAD_CORES" "$work_directory/axfrcount" --cluster "$cluster_file" --records "$record_count")
   signal_two_servers STOP
-  degraded_seconds=$(time_transfer count_exported_records "$1") || degraded_seconds=failed
+  degraded_seconds=$(time_command export_zone "$1") || degraded_seconds=failed
   signal_two_servers CONT
   wait_until is_reduced "$1"
   run_load "updates-$repeat" --cluster "$cluster_file" --zone "$zone_file" --duration "$DURATION" --rate 1000 --update-rate "$UPDATE_RATE"
