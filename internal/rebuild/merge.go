@@ -44,7 +44,7 @@ type Stripe struct {
 
 // Merge returns the state at index base of every key that any page holds, up to and including
 // last. All pages must come from members that have applied base. With ErrUndecided, the last
-// stripe has the key that is undecided.
+// stripe has the undecided key.
 func Merge(pages *Pages, base model.Index) (stripes []Stripe, last model.Key, err error) {
 	for _, page := range pages {
 		if page != nil {
@@ -59,38 +59,54 @@ func Merge(pages *Pages, base model.Index) (stripes []Stripe, last model.Key, er
 	return stripes, last, err
 }
 
+// cursor reads a page one record at a time.
+type cursor struct {
+	current model.KeyedRecord
+	isValid bool
+	rest    Packed
+}
+
+func (c *cursor) advance() (err error) {
+	if c.isValid = len(c.rest) > 0; c.isValid {
+		c.rest, err = c.rest.parseFirst(&c.current)
+	}
+	return err
+}
+
 // Align calls visit, in key order, with the members' records of each key in the range that all
 // pages cover, and returns the last key of that range.
 func Align(pages *Pages, visit func(model.Key, [model.GroupSize]model.Record) error) (model.Key, error) {
 	last := model.MaxKey
-	var remaining [model.GroupSize][]model.KeyedRecord
+	var cursors [model.GroupSize]cursor
 	for slot, page := range pages {
 		if page == nil {
 			continue
 		}
-		records, err := page.Records.Unpack()
-		if err != nil {
+		cursors[slot].rest = page.Records
+		if err := cursors[slot].advance(); err != nil {
 			return last, fmt.Errorf("page of slot %d: %w", slot, err)
 		}
-		remaining[slot] = records
 		if page.Last.Compare(last) < 0 {
 			last = page.Last
 		}
 	}
 	for {
 		key, found := last, false
-		for _, records := range remaining {
-			if len(records) > 0 && records[0].Key.Compare(key) <= 0 {
-				key, found = records[0].Key, true
+		for slot := range cursors {
+			if c := &cursors[slot]; c.isValid && (c.current.Key == key || c.current.Key.Compare(key) < 0) {
+				key, found = c.current.Key, true
 			}
 		}
 		if !found {
 			return last, nil
 		}
 		var aligned [model.GroupSize]model.Record
-		for slot, records := range remaining {
-			if len(records) > 0 && records[0].Key == key {
-				aligned[slot], remaining[slot] = records[0].Record, records[1:]
+		for slot := range cursors {
+			if c := &cursors[slot]; c.isValid && c.current.Key == key {
+				aligned[slot] = c.current.Record
+				if err := c.advance(); err != nil {
+					return last, fmt.Errorf("page of slot %d: %w", slot, err)
+				}
 			}
 		}
 		if err := visit(key, aligned); err != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 // typicalRecordSize is the packed size of a small fragment. It only sizes an allocation.
-const typicalRecordSize = 40
+const typicalRecordSize = 32
 
 // ErrMalformed means that packed records cannot be parsed.
 var ErrMalformed = errors.New("malformed records")
@@ -43,26 +43,33 @@ func (p Packed) Append(key model.Key, record model.Record) Packed {
 func (p Packed) estimateCount() int { return len(p) / typicalRecordSize }
 
 // Unpack parses the sequence. The data of the results aliases p.
-func (p Packed) Unpack() ([]model.KeyedRecord, error) {
-	records := make([]model.KeyedRecord, 0, p.estimateCount())
+func (p Packed) Unpack() (records []model.KeyedRecord, err error) {
+	records = make([]model.KeyedRecord, 0, p.estimateCount())
 	for len(p) > 0 {
-		if len(p) <= model.KeySize {
-			return nil, fmt.Errorf("%w: %d trailing bytes", ErrMalformed, len(p))
+		var record model.KeyedRecord
+		if p, err = p.parseFirst(&record); err != nil {
+			return nil, err
 		}
-		key, rest := model.Key(p), p[model.KeySize:]
-		length, size := binary.Uvarint(rest)
-		if size <= 0 || length > uint64(len(rest)-size) {
-			return nil, fmt.Errorf("%w: length of key %s exceeds the %d remaining bytes", ErrMalformed, key, len(rest))
-		}
-		end := size + int(length)
-		record, err := ParseRecord(rest[size:end:end])
-		if err != nil {
-			return nil, fmt.Errorf("key %s: %w", key, err)
-		}
-		records = append(records, model.KeyedRecord{Key: key, Record: record})
-		p = rest[end:]
+		records = append(records, record)
 	}
 	return records, nil
+}
+
+// parseFirst fills record, whose data aliases p, and returns the records after it.
+func (p Packed) parseFirst(record *model.KeyedRecord) (rest Packed, err error) {
+	if len(p) <= model.KeySize {
+		return nil, fmt.Errorf("%w: %d trailing bytes", ErrMalformed, len(p))
+	}
+	record.Key, rest = model.Key(p), p[model.KeySize:]
+	length, size := binary.Uvarint(rest)
+	if size <= 0 || length > uint64(len(rest)-size) {
+		return nil, fmt.Errorf("%w: length of key %s exceeds the %d remaining bytes", ErrMalformed, record.Key, len(rest))
+	}
+	end := size + int(length)
+	if record.Record, err = ParseRecord(rest[size:end:end]); err != nil {
+		return nil, fmt.Errorf("key %s: %w", record.Key, err)
+	}
+	return rest[end:], nil
 }
 
 // AppendRecord appends the disk and wire form of record: kind, version, data.

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -92,7 +93,7 @@ func (r *replica) handlePage(reply *pageReply) {
 	}
 	stripes, last, err := rebuild.Merge(&s.pages, s.request.Base)
 	if err != nil {
-		if len(stripes) == 0 || !h.mayBePurged(stripes[len(stripes)-1].Key.Zone(), &s.pages) {
+		if !errors.Is(err, rebuild.ErrUndecided) || !h.mayBePurged(stripes[len(stripes)-1].Key.Zone(), &s.pages) {
 			r.logger.Warn("the members' records disagree; asking another member", "error", err)
 		}
 		r.sendPageRequests(1)
