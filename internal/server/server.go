@@ -68,7 +68,7 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 		}
 		group.Go(func() error { return storage.run(backContext) })
 	}
-	for _, task := range []func(context.Context){p.persistMetadata, p.followMetadata, p.sendRepairs, releaseMemoryAfterBursts} {
+	for _, task := range []func(context.Context){p.persistMetadata, p.followMetadata, p.sendRepairs, manageMemory} {
 		group.Go(func() error { task(backContext); return nil })
 	}
 	group.Go(func() error {
