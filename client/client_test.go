@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/dnsserver"
 	"github.com/stripedns/stripedns/internal/frontend/frontendtest"
@@ -57,9 +58,7 @@ func startServer(t testing.TB, process *frontendtest.Process) *testServer {
 	server, err := dnsserver.Listen(
 		dnsserver.Config{Addresses: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:0")}, RateLimit: dnsserver.RateLimit{Disabled: true}},
 		dnsserver.Backend{Cluster: process.GetCluster(), Updater: process.Coordinator, Exporter: process.Transfer, Logger: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- server.Run(ctx) }()
@@ -86,9 +85,7 @@ func startCluster(t *testing.T, serverCount int, config Config) (*Client, []*tes
 		config.Key = Key{Name: "Admin", Secret: base64.StdEncoding.EncodeToString(cluster.Key.Secret)}
 	}
 	client, err := New(config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	return client, servers
 }

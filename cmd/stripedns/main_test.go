@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
 )
 
 // listLeafCommands returns the commands without subcommands, and `bench`, which has its own page.
@@ -22,9 +23,7 @@ func listLeafCommands(command *cobra.Command) (leaves []*cobra.Command) {
 
 func TestReferenceListsEveryCommand(t *testing.T) {
 	page, err := os.ReadFile("../../docs/reference.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, command := range listLeafCommands(newRootCommand()) {
 		if !strings.Contains(string(page), "`"+command.CommandPath()) {
 			t.Errorf("docs/reference.md lacks `%s`", command.CommandPath())
@@ -37,9 +36,7 @@ func TestDocumentedFlagsExist(t *testing.T) {
 	var text string
 	for _, path := range []string{"../../docs/reference.md", "../../docs/operations.md"} {
 		page, err := os.ReadFile(path)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		text += string(page)
 	}
 	for _, command := range listLeafCommands(root) {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/bench/load"
 	"github.com/stripedns/stripedns/internal/bench/registry"
 	"github.com/stripedns/stripedns/internal/bench/report"
@@ -48,9 +50,7 @@ func startServers(t *testing.T, source *registry.Zone, key config.TSIG) (servers
 	}
 	for index := range model.GroupSize {
 		s, err := newServer(cluster, source, index)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())
 		result := make(chan error)
 		go func() { result <- s.serve(ctx) }()
@@ -79,9 +79,7 @@ func waitUntilLive(t *testing.T, servers []*server, expected liveness) {
 
 func TestUpdatesSurviveTwoFailures(t *testing.T) {
 	source, err := registry.NewZone(registry.NewSpec(2000))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	workload := load.NewConfig(source)
 	workload.TSIG = config.TSIG{Algorithm: "hmac-sha256", Name: "test", Secret: "c2VjcmV0"}
 	servers, stops := startServers(t, source, workload.TSIG)
@@ -92,18 +90,14 @@ func TestUpdatesSurviveTwoFailures(t *testing.T) {
 	workload.Lookups = []load.Stream{{Name: report.SeriesLookups, Transport: load.UDP, Servers: addresses, Schedule: schedule}}
 	workload.Updates.Transport, workload.Updates.Servers, workload.Updates.Schedule = load.UDP, addresses, schedule
 	generator, err := load.NewGenerator(workload)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer generator.Close()
 	generator.Run(t.Context())
 
 	stops[3]()
 	stops[4]()
 	waitUntilLive(t, servers[:3], liveness{true, true, true})
-	if err := generator.CheckUpdatedNames(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, generator.CheckUpdatedNames(t.Context()))
 	result := generator.BuildResult()
 	for _, name := range []string{report.SeriesLookups, report.SeriesUpdates, report.SeriesFinalCheck} {
 		if summary := result.FindSeries(name).Summarize(); summary.Correct == 0 || summary.Correct != summary.Scheduled {

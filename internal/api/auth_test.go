@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/admin"
 	"github.com/stripedns/stripedns/internal/meta"
 )
@@ -34,9 +36,7 @@ func TestAnonymousClientCannotHoldARequestOpen(t *testing.T) {
 	f := newFixture(t)
 	for _, start := range []string{"GET /healthz", "POST " + zonesPath} {
 		conn, err := net.Dial("tcp", f.server.Listener.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		_ = conn.SetDeadline(time.Now().Add(20 * time.Second))
 		fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: test\r\nContent-Length: 100\r\n\r\n", start)
 		if response, err := io.ReadAll(conn); err != nil || !strings.HasPrefix(string(response), "HTTP/1.1 ") {
@@ -106,9 +106,7 @@ func TestRevokedTokenIsRejected(t *testing.T) {
 	} {
 		revoked := f.withScope("revoked", admin.Scope{})
 		revoked.expectStatus(http.StatusOK, http.MethodGet, "/api", "")
-		if err := f.other.Catalog.RevokeCredential(t.Context(), meta.APIToken, "revoked"); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, f.other.Catalog.RevokeCredential(t.Context(), meta.APIToken, "revoked"))
 		time.Sleep(call.delay)
 		revoked.expectStatus(http.StatusUnauthorized, call.method, call.path, call.body)
 	}

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/admin"
 	"github.com/stripedns/stripedns/internal/api/apitest"
@@ -92,9 +93,7 @@ func (f *fixture) withScope(name string, text admin.Scope) *fixture {
 	f.t.Helper()
 	scope, err := text.Parse()
 	credential, token := meta.NewAPIToken(name, scope)
-	if err := errors.Join(err, f.other.Catalog.CreateCredential(f.t.Context(), credential)); err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, errors.Join(err, f.other.Catalog.CreateCredential(f.t.Context(), credential)))
 	return f.withToken(token)
 }
 

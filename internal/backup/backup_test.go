@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/meta/metatest"
 	"github.com/stripedns/stripedns/internal/model"
@@ -34,23 +36,17 @@ func importZone(t *testing.T, cluster *transfer.Cluster, address string) error {
 func writeArchive(t *testing.T, cluster *transfer.Cluster) (string, Summary) {
 	t.Helper()
 	file, err := os.Create(filepath.Join(t.TempDir(), "backup.zip"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer file.Close()
 	summary, err := Write(t.Context(), cluster, file)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return file.Name(), summary
 }
 
 // backUpDuring runs change while the export of the only zone scans its first shard.
 func backUpDuring(t *testing.T, change func(*transfer.Cluster) error) (string, Summary) {
 	cluster, store := newCluster(t)
-	if err := importZone(t, cluster, "192.0.2.1"); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, importZone(t, cluster, "192.0.2.1"))
 	var hasRun atomic.Bool
 	exporter := *cluster
 	exporter.Scanner = hookedScanner{store, func() {
@@ -95,9 +91,7 @@ func TestZoneDeletedDuringBackupIsLeftOut(t *testing.T) {
 func TestConflictingKeyChangesNothing(t *testing.T) {
 	savedKey := meta.NewTSIGKey("owner.", meta.Scope{IsReadOnly: true})
 	source, _ := newCluster(t, savedKey)
-	if err := importZone(t, source, "192.0.2.1"); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, importZone(t, source, "192.0.2.1"))
 	path, _ := writeArchive(t, source)
 	target, _ := newCluster(t, meta.NewTSIGKey("owner.", meta.Scope{}))
 	if _, err := Restore(t.Context(), target, path, RestoreOptions{}); !errors.Is(err, meta.ErrExists) || target.Catalog.GetState().CountZones() != 0 {

@@ -11,33 +11,19 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/meta/metatest"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/pki"
 	"github.com/stripedns/stripedns/internal/shard"
+	"github.com/stripedns/stripedns/internal/testutil"
 	"github.com/stripedns/stripedns/internal/transport"
 )
 
 var discardLogger = slog.New(slog.DiscardHandler)
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
 
 // fakeServer serves routes and metadata, and acknowledges writes as the leader of every shard.
 type fakeServer struct {
@@ -52,7 +38,7 @@ type fakeServer struct {
 }
 
 func (s *fakeServer) handleWrite(encoded []byte, reply func([]byte)) {
-	request := requireValue(shard.DecodeRequest(encoded))
+	request := testutil.RequireValue(shard.DecodeRequest(encoded))
 	response := shard.Response{ID: request.ID, Shard: request.Shard, Kind: shard.Leading, Applied: 1}
 	if request.Write != nil {
 		if s.writeIDs.Store(request.ID, true); s.ignoresWrites.Load() {
@@ -71,10 +57,10 @@ type fakeCluster struct {
 }
 
 func newFakeCluster(t testing.TB, serverCount int) *fakeCluster {
-	c := &fakeCluster{authority: requireValue(pki.NewAuthority()), state: metatest.NewGenesis(t, serverCount)}
+	c := &fakeCluster{authority: testutil.RequireValue(pki.NewAuthority()), state: metatest.NewGenesis(t, serverCount)}
 	for i := range serverCount {
-		s := &fakeServer{peer: transport.NewPeer(requireValue(c.authority.Issue(pki.RoleServer, uint32(i+1))), discardLogger)}
-		s.listener = requireValue(s.peer.Listen(netip.MustParseAddrPort("127.0.0.1:0"), 1, transport.Handlers{Write: s.handleWrite}))
+		s := &fakeServer{peer: transport.NewPeer(testutil.RequireValue(c.authority.Issue(pki.RoleServer, uint32(i+1))), discardLogger)}
+		s.listener = testutil.RequireValue(s.peer.Listen(netip.MustParseAddrPort("127.0.0.1:0"), 1, transport.Handlers{Write: s.handleWrite}))
 		c.state.Servers[i].Peer = s.listener.Address().String()
 		c.servers, c.seeds = append(c.servers, s), append(c.seeds, s.listener.Address())
 	}
@@ -93,17 +79,15 @@ func newFakeCluster(t testing.TB, serverCount int) *fakeCluster {
 
 func (c *fakeCluster) connect(t testing.TB) *Session {
 	t.Helper()
-	session, err := Connect(t.Context(), requireValue(c.authority.Issue(pki.RoleAdmin, 1)), c.seeds, discardLogger)
-	if err != nil {
-		t.Fatal(err)
-	}
+	session, err := Connect(t.Context(), testutil.RequireValue(c.authority.Issue(pki.RoleAdmin, 1)), c.seeds, discardLogger)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = session.Close() })
 	return session
 }
 
 // installChange gives servers the next version of the metadata.
 func (c *fakeCluster) installChange(servers []*fakeServer, change func(*meta.State)) {
-	c.state = requireValue(meta.DecodeState(c.state.Encode()))
+	c.state = testutil.RequireValue(meta.DecodeState(c.state.Encode()))
 	c.state.Version++
 	change(c.state)
 	for _, s := range servers {
@@ -114,7 +98,7 @@ func (c *fakeCluster) installChange(servers []*fakeServer, change func(*meta.Sta
 func TestConnectSkipsStoppedAndSilentServers(t *testing.T) {
 	c := newFakeCluster(t, 5)
 	_ = c.servers[0].listener.Close()
-	silent := requireValue(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0"))))
+	silent := testutil.RequireValue(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0"))))
 	defer silent.Close()
 	c.seeds = []netip.AddrPort{c.seeds[0], silent.Addr().(*net.TCPAddr).AddrPort(), c.seeds[2]}
 	for range 10 {
@@ -122,7 +106,7 @@ func TestConnectSkipsStoppedAndSilentServers(t *testing.T) {
 			t.Fatal("Connect returned the metadata of another cluster")
 		}
 	}
-	_, err := Connect(t.Context(), requireValue(c.authority.Issue(pki.RoleAdmin, 1)), c.seeds[:1], discardLogger)
+	_, err := Connect(t.Context(), testutil.RequireValue(c.authority.Issue(pki.RoleAdmin, 1)), c.seeds[:1], discardLogger)
 	if !errors.Is(err, transport.ErrUnreachable) {
 		t.Errorf("error = %v, expected ErrUnreachable", err)
 	}
@@ -133,8 +117,8 @@ func TestFetchStateFindsTheMinimumVersion(t *testing.T) {
 	session := c.connect(t)
 	c.installChange(c.servers[3:4], func(*meta.State) {})
 	for _, minimumVersion := range []model.CatalogVersion{c.state.Version, c.state.Version + 1} {
-		encoded := requireValue(session.Routes.FetchState(t.Context(), meta.GenesisVersion, minimumVersion))
-		if actual := requireValue(meta.DecodeState(encoded)).Version; actual != c.state.Version {
+		encoded := testutil.RequireValue(session.Routes.FetchState(t.Context(), meta.GenesisVersion, minimumVersion))
+		if actual := testutil.RequireValue(meta.DecodeState(encoded)).Version; actual != c.state.Version {
 			t.Errorf("version for minimum %d = %d, expected %d", minimumVersion, actual, c.state.Version)
 		}
 	}
@@ -150,7 +134,7 @@ func TestRoutesFollowANewEpochWithANewServer(t *testing.T) {
 		state.Servers, state.MaxServerID = append(state.Servers, meta.Server{ID: 6, Peer: address.String()}), 6
 	})
 	c.servers[2].routes.UpdateGroup(1, moved)
-	waitUntil(t, "the new group and address are known", func() bool {
+	testutil.WaitUntil(t, "the new group and address are known", func() bool {
 		routes.ReportStaleRoute(1, 3, moved.Epoch)
 		group, _ := routes.GetGroup(1)
 		actual, _ := routes.GetAddress(6)
@@ -169,7 +153,7 @@ func TestUnknownServerIsFoundDespiteAStaleSource(t *testing.T) {
 		state.Servers, state.MaxServerID = append(state.Servers, meta.Server{ID: 6, Peer: "127.0.0.1:1"}), 6
 	})
 	routes.PreferStateSource(1)
-	waitUntil(t, "the address is known", func() bool {
+	testutil.WaitUntil(t, "the address is known", func() bool {
 		_, ok := routes.GetAddress(6)
 		return ok
 	})
@@ -189,7 +173,7 @@ func TestOnlyAQuorumOfRefusalsRefreshesTheGroup(t *testing.T) {
 		t.Error("2 refusals started a refresh")
 	}
 	routes.ReportStaleRoute(1, 3, 0)
-	waitUntil(t, "the new group is known", func() bool {
+	testutil.WaitUntil(t, "the new group is known", func() bool {
 		group, _ := routes.GetGroup(1)
 		return group == moved
 	})
@@ -217,7 +201,7 @@ func TestRouteDoesNotAllocate(t *testing.T) {
 func TestRemovedServerLosesAccess(t *testing.T) {
 	c := newFakeCluster(t, 6)
 	removed, target := c.servers[5], transport.Target{ID: 1, Address: c.seeds[0]}
-	requireValue(transport.Call(t.Context(), removed.peer, target, getGroupMethod, 1))
+	testutil.RequireValue(transport.Call(t.Context(), removed.peer, target, getGroupMethod, 1))
 	c.installChange(c.servers[:5], func(state *meta.State) { state.Servers = state.Servers[:5] })
 	if _, err := transport.Call(t.Context(), removed.peer, target, fetchStateMethod, 0); !errors.Is(err, transport.ErrUnreachable) {
 		t.Errorf("error = %v, expected ErrUnreachable", err)
@@ -256,7 +240,7 @@ func TestLoadsWaitForTheBudgetAndCancellationIsUnknown(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	results := make(chan []model.WriteResult)
 	go func() { results <- session.Write(ctx, load, load, load, load, load) }()
-	waitUntil(t, "4 loads have arrived", func() bool {
+	testutil.WaitUntil(t, "4 loads have arrived", func() bool {
 		count := 0
 		for _, s := range c.servers {
 			for range s.writeIDs.Range {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -23,9 +24,7 @@ data_dir = "data"
 func writeFile(t *testing.T, directory, content string) string {
 	t.Helper()
 	path := filepath.Join(directory, "config.toml")
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
@@ -40,13 +39,9 @@ func TestLoadAppliesDefaultsInEveryEncoding(t *testing.T) {
 
 	text := minimalServer + "[storage]\nelection_timeout = \"2s\"\n"
 	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	marshaled, err := toml.Marshal(&expected)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for name, content := range map[string]string{
 		"plain": text, "BOM": "\uFEFF" + text, "CRLF": strings.ReplaceAll(text, "\n", "\r\n"),
 		"UTF-16": utf16Text, "marshaled": string(marshaled),
@@ -94,24 +89,16 @@ func TestLoadNamesTheCause(t *testing.T) {
 
 func TestClusterFileIsPrivateAndRelocatable(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "before")
-	if err := os.Mkdir(directory, 0o700); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Mkdir(directory, 0o700))
 	path := writeFile(t, directory, "")
-	if err := os.Chmod(path, 0o644); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Chmod(path, 0o644))
 	cluster := Cluster{Nodes: []Node{{ID: 1}}, Authority: filepath.Join(directory, "authority.json")}
-	if err := cluster.Save(path); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, cluster.Save(path))
 	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
 		t.Fatalf("Stat = %v, %v, expected mode 0600", info, err)
 	}
 	moved := filepath.Join(t.TempDir(), "after")
-	if err := os.Rename(directory, moved); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Rename(directory, moved))
 	loaded, err := LoadCluster(filepath.Join(moved, filepath.Base(path)))
 	if expected := filepath.Join(moved, "authority.json"); err != nil || loaded.Authority != expected {
 		t.Fatalf("LoadCluster = %+v, %v, expected authority %s", loaded, err, expected)
@@ -126,9 +113,7 @@ func FuzzDecodeTOML(f *testing.F) {
 			return
 		}
 		marshaled, err := toml.Marshal(&decoded)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		reloaded := Default()
 		if err := decodeTOML("fuzz", marshaled, &reloaded); err != nil {
 			t.Fatalf("decode %q: %v", marshaled, err)

@@ -7,13 +7,12 @@ import (
 	"testing"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/require"
 )
 
 func TestReferenceListsEveryKeyWithItsDefault(t *testing.T) {
 	page, err := os.ReadFile("../../docs/reference.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(page), "\n## Configuration\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 
@@ -33,9 +32,7 @@ func TestReferenceListsEveryKeyWithItsDefault(t *testing.T) {
 	}
 
 	var tree map[string]any
-	if err := toml.Unmarshal([]byte(expected.String()), &tree); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, toml.Unmarshal([]byte(expected.String()), &tree))
 	for key, value := range tree {
 		table, isTable := value.(map[string]any)
 		if !isTable && !keys[key] {

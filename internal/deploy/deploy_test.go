@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
@@ -28,9 +30,7 @@ var fiveServers = formatServers("a", "b", "c", "d", "e")
 func provisionText(ctx context.Context, t *testing.T, text, directory string) (*config.Cluster, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "inventory.toml")
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	inventory, err := LoadInventory(path)
 	if err != nil {
 		return nil, err
@@ -58,9 +58,7 @@ address = "192.0.2.100"
 [config.log]
 format = "json"
 `, directory)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if node := cluster.Nodes[5]; node.DNS != "[2001:db8::6]:53" || node.Peer != "[2001:db8::6]:9000" || node.HTTP != "[2001:db8::6]:8053" {
 		t.Errorf("server 6 = %+v, expected its address in place of the wildcards", node)
 	}
@@ -90,9 +88,7 @@ func TestGroupsPerServerSetsGroupCount(t *testing.T) {
 			t.Fatal(err)
 		}
 		state, err := meta.ReadStateFile(filepath.Join(directory, "node1/state/genesis"))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		distinct := map[[model.GroupSize]model.ServerID]bool{}
 		for _, group := range state.Groups {
 			distinct[group.Servers] = true
@@ -148,9 +144,7 @@ func TestCredentialsMustMatch(t *testing.T) {
 	if _, err := RotateCertificate(other+"/cluster.json", directory+"/node1/credentials.json"); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("RotateCertificate error = %v, expected another cluster", err)
 	}
-	if err := os.Rename(directory+"/node1/credentials.json", directory+"/node2/credentials.json"); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Rename(directory+"/node1/credentials.json", directory+"/node2/credentials.json"))
 	if _, _, err := LoadProcess(directory + "/node2/config.toml"); err == nil || !strings.Contains(err.Error(), "belong to server 1, expected server 2") {
 		t.Errorf("LoadProcess error = %v, expected the credentials of server 1", err)
 	}
@@ -158,9 +152,7 @@ func TestCredentialsMustMatch(t *testing.T) {
 
 func TestDocumentedInventory(t *testing.T) {
 	page, err := os.ReadFile("../../docs/operations.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	_, text, _ := strings.Cut(string(page), "```toml")
 	text, _, _ = strings.Cut(text, "```")
 	if _, err := provisionText(t.Context(), t, text, t.TempDir()); err != nil {

@@ -6,15 +6,15 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestSupervisorQuotesTheLogOfAnExitedChild(t *testing.T) {
 	supervisor := NewSupervisor()
 	defer supervisor.Stop()
 	child, err := supervisor.Start([]string{"sh", "-c", "seq 10000; echo cause >&2; exit 7"}, filepath.Join(t.TempDir(), "log"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	<-child.exited
 	err = supervisor.CheckRunning()
 	if err == nil || !strings.Contains(err.Error(), "exit status 7") || !strings.HasSuffix(err.Error(), "10000\ncause") || len(err.Error()) > 2*logTailSize {
@@ -25,9 +25,7 @@ func TestSupervisorQuotesTheLogOfAnExitedChild(t *testing.T) {
 func TestSupervisorStopsAPausedChild(t *testing.T) {
 	supervisor, logPath := NewSupervisor(), filepath.Join(t.TempDir(), "log")
 	child, err := supervisor.Start([]string{"sleep", "1000"}, logPath)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if err := syscall.Kill(child.PID(), syscall.SIGSTOP); err != nil {
 		t.Error(err)
 	}
@@ -44,9 +42,7 @@ func TestLockFileExcludesUntilClosed(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "lock")
 	for range 2 {
 		lock, err := LockFile(path)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if _, err := LockFile(path); !errors.Is(err, ErrLocked) {
 			t.Errorf("second LockFile error = %v, expected ErrLocked", err)
 		}

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/shard"
 )
 
@@ -22,12 +24,12 @@ func writeBatches(t *testing.T, directory string) {
 	d := openDisk(t, directory)
 	for index := range storedBatchCount {
 		d.Set(fmt.Appendf(nil, "k%d", index), bytes.Repeat([]byte{1}, 100))
-		requireNoError(t, d.Commit())
+		require.NoError(t, d.Commit())
 		if index%2 == 1 {
-			requireNoError(t, d.database.Flush())
+			require.NoError(t, d.database.Flush())
 		}
 	}
-	requireNoError(t, d.Close())
+	require.NoError(t, d.Close())
 }
 
 // checkPrefixOrCorruption requires a state that a crash could leave, which the marker then judges,
@@ -60,15 +62,15 @@ func TestDamagedFileLeavesNoGap(t *testing.T) {
 	original := t.TempDir()
 	writeBatches(t, original)
 	entries, err := os.ReadDir(filepath.Join(original, "data", databaseName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, entry := range entries {
 		name := filepath.Join("data", databaseName, entry.Name())
 		content, err := os.ReadFile(filepath.Join(original, name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		check := func(damage string, apply func(path string) error) {
 			directory := t.TempDir()
-			requireNoError(t, os.CopyFS(directory, os.DirFS(original)))
-			requireNoError(t, apply(filepath.Join(directory, name)))
+			require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
+			require.NoError(t, apply(filepath.Join(directory, name)))
 			if err := checkPrefixOrCorruption(directory); err != nil {
 				t.Errorf("%s, %s: %v", entry.Name(), damage, err)
 			}
@@ -92,10 +94,10 @@ func TestDamagedFileLeavesNoGap(t *testing.T) {
 func TestDatabaseIsPrivateInAPublicDirectory(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "data", databaseName)
-	requireNoError(t, os.MkdirAll(path, 0o750))
-	requireNoError(t, openDisk(t, directory).Close())
+	require.NoError(t, os.MkdirAll(path, 0o750))
+	require.NoError(t, openDisk(t, directory).Close())
 	info, err := os.Stat(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if mode := info.Mode().Perm(); mode != 0o700 {
 		t.Errorf("mode of %s = %o, expected 700", path, mode)
 	}
@@ -105,9 +107,9 @@ func TestMarkerOfAnotherVersionIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	encoded := encodeMarker(shard.Marker{Incarnation: 1, Counter: 1})[:markerSize-4]
 	encoded[len(markerMagic)-1]++
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "marker"), binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "marker"), binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0o600))
 	d := openDisk(t, directory)
-	defer func() { requireNoError(t, d.Close()) }()
+	defer func() { require.NoError(t, d.Close()) }()
 	if _, err := d.ReadMarker(); err == nil || !strings.Contains(err.Error(), "sdm2") {
 		t.Errorf("error = %v, expected one that names format sdm2", err)
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/shard"
 )
 
@@ -16,21 +18,14 @@ func openDisk(t *testing.T, directory string) *Disk {
 		DataDirectory: filepath.Join(directory, "data"), MarkerPath: filepath.Join(directory, "marker"), MemoryBytes: 1 << 20,
 		Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) },
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return opened
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func expectKeys(t *testing.T, reader shard.Reader, expected ...string) {
 	t.Helper()
 	var actual []string
-	requireNoError(t, reader.Scan([]byte("a"), []byte("z"), func(key, _ []byte) bool {
+	require.NoError(t, reader.Scan([]byte("a"), []byte("z"), func(key, _ []byte) bool {
 		actual = append(actual, string(key))
 		return true
 	}))
@@ -46,24 +41,24 @@ func TestReadsSeeOnlyCommittedBatches(t *testing.T) {
 		d.Set([]byte(key), nil)
 	}
 	expectKeys(t, d)
-	requireNoError(t, d.Commit())
+	require.NoError(t, d.Commit())
 	snapshot := d.NewSnapshot()
 	d.DeleteRange([]byte("a"), []byte("c"))
-	requireNoError(t, d.Commit())
+	require.NoError(t, d.Commit())
 	expectKeys(t, snapshot, "a", "b", "c")
-	requireNoError(t, snapshot.Close())
+	require.NoError(t, snapshot.Close())
 	d.Delete([]byte("c"))
-	requireNoError(t, d.Close())
+	require.NoError(t, d.Close())
 
 	d = openDisk(t, directory)
 	expectKeys(t, d, "c")
-	requireNoError(t, d.Close())
+	require.NoError(t, d.Close())
 }
 
 func TestMarkerNeverGoesBackAndDamageInvalidatesIt(t *testing.T) {
 	directory := t.TempDir()
 	d := openDisk(t, directory)
-	defer func() { requireNoError(t, d.Close()) }()
+	defer func() { require.NoError(t, d.Close()) }()
 	expectMarker := func(expected shard.Marker) {
 		t.Helper()
 		if actual, err := d.ReadMarker(); err != nil || actual != expected {
@@ -72,12 +67,12 @@ func TestMarkerNeverGoesBackAndDamageInvalidatesIt(t *testing.T) {
 	}
 	expectMarker(shard.Marker{})
 	newer := shard.Marker{Incarnation: 2, Counter: 8}
-	requireNoError(t, d.Sync(newer))
-	requireNoError(t, d.Sync(shard.Marker{Incarnation: 1, Counter: 7}))
+	require.NoError(t, d.Sync(newer))
+	require.NoError(t, d.Sync(shard.Marker{Incarnation: 1, Counter: 7}))
 	expectMarker(newer)
 
 	damaged := encodeMarker(newer)
 	damaged[len(markerMagic)+15] = 1
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "marker"), damaged, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "marker"), damaged, 0o600))
 	expectMarker(shard.Marker{})
 }

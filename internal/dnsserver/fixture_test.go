@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/frontend/frontendtest"
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/testutil"
 )
-
-const testTimeout = 20 * time.Second
 
 var testZone = `$ORIGIN example.
 $TTL 300
@@ -126,11 +126,9 @@ func (f *fixture) dial(network string) *dns.Conn {
 	f.t.Helper()
 	conn, err := dns.Dial(network, f.address)
 	if err == nil {
-		err = conn.SetDeadline(time.Now().Add(testTimeout))
+		err = conn.SetDeadline(time.Now().Add(testutil.Timeout))
 	}
-	if err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, err)
 	conn.UDPSize = dns.MaxMsgSize
 	f.t.Cleanup(func() { _ = conn.Close() })
 	return conn
@@ -149,27 +147,21 @@ func (f *fixture) read(conn *dns.Conn) (response *dns.Msg, message []byte) {
 	if response = new(dns.Msg); err == nil {
 		err = response.Unpack(message)
 	}
-	if err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, err)
 	return response, message
 }
 
 func (f *fixture) pack(request *dns.Msg) []byte {
 	f.t.Helper()
 	message, err := request.Pack()
-	if err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, err)
 	return message
 }
 
 func (f *fixture) sign(request *dns.Msg, key meta.Credential, signedAt time.Time) (message []byte, mac string) {
 	f.t.Helper()
 	message, mac, err := dns.TsigGenerate(request.SetTsig(key.Name, key.Algorithm, 300, signedAt.Unix()), encodeSecret(key), "", false)
-	if err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, err)
 	return message, mac
 }
 
@@ -201,13 +193,4 @@ func findOption[T dns.EDNS0](response *dns.Msg) (found T) {
 		}
 	}
 	return found
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
 }

@@ -11,10 +11,12 @@ import (
 
 	"github.com/miekg/dns"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/dnswire"
 	"github.com/stripedns/stripedns/internal/metrics"
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/testutil"
 )
 
 func TestQueryOnEveryTransport(t *testing.T) {
@@ -101,16 +103,16 @@ func TestNoQuorum(t *testing.T) {
 	if actual := findOption[*dns.EDNS0_EDE](response); actual.InfoCode != dns.ExtendedErrorCodeNoReachableAuthority {
 		t.Errorf("extended error = %v", actual)
 	}
-	waitUntil(t, "the server is not ready", func() bool { return errors.Is(f.CheckReady(), model.ErrNoQuorum) })
+	testutil.WaitUntil(t, "the server is not ready", func() bool { return errors.Is(f.CheckReady(), model.ErrNoQuorum) })
 	f.setReadHook(nil)
-	waitUntil(t, "the server is ready", func() bool { return f.CheckReady() == nil })
+	testutil.WaitUntil(t, "the server is ready", func() bool { return f.CheckReady() == nil })
 }
 
 func TestRateLimitAndCookies(t *testing.T) {
 	f := startServer(t, Config{RateLimit: RateLimit{ResponsesPerSecond: 1}})
 	query := newQuery("first.example.", dns.TypeA, &dns.EDNS0_COOKIE{Cookie: "0123456789abcdef"})
 	var limited *dns.Msg
-	waitUntil(t, "random subdomains are limited together", func() bool {
+	testutil.WaitUntil(t, "random subdomains are limited together", func() bool {
 		query.Question[0].Name = "x" + query.Question[0].Name[:min(len(query.Question[0].Name)-9, 50)] + ".example."
 		conn := f.dial("udp")
 		f.write(conn, f.pack(query))
@@ -143,7 +145,7 @@ func TestDrainFinishesLookups(t *testing.T) {
 		<-arrived
 	}
 	go f.stop()
-	waitUntil(t, "the server drains", func() bool { return errors.Is(f.CheckReady(), ErrDraining) })
+	testutil.WaitUntil(t, "the server drains", func() bool { return errors.Is(f.CheckReady(), ErrDraining) })
 	release()
 	for _, conn := range conns {
 		if response, _ := f.read(conn); len(response.Answer) != 1 {
@@ -158,9 +160,7 @@ func TestMetricsAndSnapshot(t *testing.T) {
 	registry := prometheus.NewPedanticRegistry()
 	registry.MustRegister(metrics.NewCollector(f.Server))
 	families, err := registry.Gather()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	values := map[string]float64{}
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
@@ -170,7 +170,7 @@ func TestMetricsAndSnapshot(t *testing.T) {
 	if values["stripedns_dns_responses_total"] != 1 || values["stripedns_dns_lookup_duration_seconds"] != 1 {
 		t.Errorf("metrics = %v, expected one response and one latency", values)
 	}
-	waitUntil(t, "a snapshot shows lookups", func() bool {
+	testutil.WaitUntil(t, "a snapshot shows lookups", func() bool {
 		f.expectRcode("tcp", f.pack(newQuery("www.example.", dns.TypeA)), dns.RcodeSuccess)
 		snapshot := f.Snapshot()
 		return snapshot.LookupsPerSecond > 0 && snapshot.LookupP50 > 0 && snapshot.LookupP99 >= snapshot.LookupP50 && snapshot.ShedShare == 0
@@ -205,7 +205,7 @@ func FuzzRequest(fuzzer *testing.F) {
 			return
 		}
 		client := fixture{t: t}
-		_ = conn.SetDeadline(time.Now().Add(testTimeout))
+		_ = conn.SetDeadline(time.Now().Add(testutil.Timeout))
 		client.write(conn, message)
 		response, raw := client.read(conn)
 		sizeLimit := max(min(int(request.EDNS.UDPSize), DefaultMaxUDPSize), dnswire.MinUDPSize, len(message))

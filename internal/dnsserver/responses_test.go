@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/testutil"
 	"github.com/stripedns/stripedns/internal/udp"
 )
 
@@ -16,17 +19,13 @@ var anyLoopbackPort = netip.MustParseAddrPort("127.0.0.1:0")
 
 func TestSegmentedResponsesArriveUnchanged(t *testing.T) {
 	sender, err := udp.Listen(anyLoopbackPort, udp.Options{Segmentation: true})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer sender.Close()
 	queue, random := responseQueue{writer: sender.NewWriter()}, rand.New(rand.NewPCG(1, 2))
 	expected := map[*net.UDPConn][][]byte{}
 	for range 2 * maxQueuedResponses / 64 {
 		client, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(anyLoopbackPort))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		defer client.Close()
 		for index := range byte(64) {
 			message := bytes.Repeat([]byte{index}, 40+random.IntN(8))
@@ -36,14 +35,12 @@ func TestSegmentedResponsesArriveUnchanged(t *testing.T) {
 	}
 	queue.flush()
 	for client, messages := range expected {
-		_ = client.SetReadDeadline(time.Now().Add(testTimeout))
+		_ = client.SetReadDeadline(time.Now().Add(testutil.Timeout))
 		var actual [][]byte
 		for range messages {
 			buffer := make([]byte, 4096)
 			size, err := client.Read(buffer)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			actual = append(actual, buffer[:size])
 		}
 		if slices.SortFunc(actual, bytes.Compare); !slices.EqualFunc(actual, messages, bytes.Equal) {

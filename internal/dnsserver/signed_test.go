@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/frontend/frontendtest"
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/meta/metatest"
+	"github.com/stripedns/stripedns/internal/testutil"
 	"github.com/stripedns/stripedns/internal/update"
 )
 
@@ -49,7 +51,7 @@ func TestSignedUpdateAndQuery(t *testing.T) {
 			t.Errorf("response = %v, expected the added record", response)
 		}
 	}
-	waitUntil(t, "the update is logged", func() bool {
+	testutil.WaitUntil(t, "the update is logged", func() bool {
 		return f.log.contains("msg=update key=admin. client=127.0.0.1:") && f.log.contains("zone=example. name=tcp.example. result=NOERROR")
 	})
 }
@@ -63,22 +65,18 @@ func TestUnauthenticatedUpdates(t *testing.T) {
 	f.expectTSIGError(meta.NewTSIGKey("unknown.", meta.Scope{}), time.Now(), dns.RcodeBadKey)
 	f.expectTSIGError(meta.NewTSIGKey("admin.", meta.Scope{}), time.Now(), dns.RcodeBadSig)
 	f.expectTSIGError(f.admin.Key, time.Now().Add(-time.Hour), dns.RcodeBadTime)
-	waitUntil(t, "the rejection is logged", func() bool { return f.log.contains("result=BADKEY") })
+	testutil.WaitUntil(t, "the rejection is logged", func() bool { return f.log.contains("result=BADKEY") })
 }
 
 func TestKeysChangeWithoutRestart(t *testing.T) {
 	f := startServer(t, Config{})
 	scope := meta.Scope{Subtrees: []meta.Name{metatest.ParseName(t, "owner.example.")}}
 	created, rotated := meta.NewTSIGKey("owner.", scope), meta.NewTSIGKey("owner.", scope)
-	if err := f.admin.Catalog.CreateCredential(t.Context(), created); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, f.admin.Catalog.CreateCredential(t.Context(), created))
 	f.expectSigned("udp", f.newAddition("a.owner.example."), created, dns.RcodeSuccess)
 	f.expectSigned("udp", f.newAddition("other.example."), created, dns.RcodeRefused)
 	f.expectSigned("tcp", newQuery("example.", dns.TypeAXFR), created, dns.RcodeRefused)
-	if err := f.admin.Catalog.ReplaceCredential(t.Context(), rotated); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, f.admin.Catalog.ReplaceCredential(t.Context(), rotated))
 	f.expectSigned("udp", f.newAddition("b.owner.example."), rotated, dns.RcodeSuccess)
 	f.expectTSIGError(created, time.Now(), dns.RcodeBadSig)
 }
@@ -133,11 +131,9 @@ func TestTransfer(t *testing.T) {
 		expected[record.String()] = true
 	}
 	for _, request := range []*dns.Msg{new(dns.Msg).SetAxfr("example."), new(dns.Msg).SetIxfr("example.", 0, "ns.example.", "hostmaster.example.")} {
-		transfer := dns.Transfer{TsigSecret: map[string]string{"admin.": encodeSecret(f.admin.Key)}, ReadTimeout: testTimeout}
+		transfer := dns.Transfer{TsigSecret: map[string]string{"admin.": encodeSecret(f.admin.Key)}, ReadTimeout: testutil.Timeout}
 		envelopes, err := transfer.In(request.SetTsig("admin.", dns.HmacSHA256, 300, time.Now().Unix()), f.address)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		var records []dns.RR
 		for envelope := range envelopes {
 			if envelope.Error != nil {
@@ -165,9 +161,7 @@ func TestTransferErrors(t *testing.T) {
 	}
 	message, _ := f.sign(newQuery("www.example.", dns.TypeAXFR), f.admin.Key, time.Now())
 	f.expectRcode("tcp", message, dns.RcodeNotAuth)
-	if err := f.admin.Catalog.RevokeCredential(t.Context(), meta.TSIGKey, "admin."); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, f.admin.Catalog.RevokeCredential(t.Context(), meta.TSIGKey, "admin."))
 	f.expectSigned("tcp", newQuery("example.", dns.TypeAXFR), f.admin.Key, dns.RcodeRefused)
 }
 

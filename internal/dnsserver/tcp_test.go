@@ -10,6 +10,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/dnswire"
+	"github.com/stripedns/stripedns/internal/testutil"
 )
 
 func (f *fixture) expectClosed(conn *dns.Conn) {
@@ -54,13 +55,13 @@ func TestSlowReaderGetsEveryResponse(t *testing.T) {
 	conn := f.dial("tcp")
 	const queryCount = 400
 	f.writeStream(conn, bytes.Repeat(dnswire.AppendFrame(nil, f.pack(newQuery("huge.example.", dns.TypeTXT))), queryCount))
-	waitUntil(t, "the socket is full", func() bool { return f.counters.blockedBytes.Load() > 0 })
+	testutil.WaitUntil(t, "the socket is full", func() bool { return f.counters.blockedBytes.Load() > 0 })
 	for index := range queryCount {
 		if response, _ := f.read(conn); len(response.Answer) != 1 {
 			t.Fatalf("response %d has %d answers, expected 1", index, len(response.Answer))
 		}
 	}
-	waitUntil(t, "no bytes are blocked", func() bool { return f.counters.blockedBytes.Load() == 0 })
+	testutil.WaitUntil(t, "no bytes are blocked", func() bool { return f.counters.blockedBytes.Load() == 0 })
 }
 
 func TestStalledClientsAreClosed(t *testing.T) {
@@ -72,7 +73,7 @@ func TestStalledClientsAreClosed(t *testing.T) {
 		f.expectClosed(conn)
 	}
 	f.writeStream(f.dial("tcp"), bytes.Repeat(query, 400))
-	waitUntil(t, "the client that does not read is closed", func() bool {
+	testutil.WaitUntil(t, "the client that does not read is closed", func() bool {
 		return f.counters.closedConnections[closeSlowReader].Load() == 1 && f.connections.getCount() == 0 && f.counters.blockedBytes.Load() == 0
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 )
 
 func packQuery(t testing.TB, edit func(*dns.Msg)) []byte {
@@ -16,9 +17,7 @@ func packQuery(t testing.TB, edit func(*dns.Msg)) []byte {
 	query := new(dns.Msg).SetQuestion("wWw.Example.", dns.TypeAAAA).SetEdns0(1400, true)
 	edit(query)
 	message, err := query.Pack()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return message
 }
 
@@ -85,9 +84,7 @@ func TestAppendOPT(t *testing.T) {
 		Error: &ExtendedError{dns.ExtendedErrorCodeProhibited, "text"},
 	})
 	var response dns.Msg
-	if err := response.Unpack(message); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, response.Unpack(message))
 	opt := response.IsEdns0()
 	actual, _ := ParseVersion(opt.Option[0].(*dns.EDNS0_LOCAL).Data)
 	if response.Rcode != dns.RcodeBadVers || !opt.Do() || opt.UDPSize() != 1232 || actual != version || opt.Option[1].String() != "6964" ||

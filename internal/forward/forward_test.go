@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/shard"
 )
@@ -34,9 +36,7 @@ func newFixture(t *testing.T, kind model.WriteKind) *fixture {
 		OnStaleGroup: func(model.ShardID, model.ServerID, model.Epoch) {},
 		Send: func(to model.ServerID, payload []byte) {
 			request, err := shard.DecodeRequest(payload)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			f.sent = append(f.sent, sentRequest{to, request})
 		},
 	})
@@ -50,9 +50,7 @@ func (f *fixture) respond(response shard.Response) {
 	f.t.Helper()
 	request := f.getLast()
 	response.ID = request.ID
-	if err := f.forwarder.Receive(f.now, request.to, response.Encode()); err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, f.forwarder.Receive(f.now, request.to, response.Encode()))
 }
 
 func (f *fixture) expectErrorAtDeadline(expected error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/frontend"
 	"github.com/stripedns/stripedns/internal/frontend/frontendtest"
@@ -93,9 +94,7 @@ func newMemoryDriver(t testing.TB, zoneText string) (resolve func(frontend.Quest
 		return lane, nil
 	}
 	driver, err := frontend.NewDriver(cluster, sink)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return func(question frontend.Question) {
 		lane.Lock()
 		defer lane.Unlock()

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/dnswire"
 	"github.com/stripedns/stripedns/internal/frontend"
@@ -74,9 +75,7 @@ func admitAll(model.Key) bool { return true }
 
 func newDriverFrontEnd(t *testing.T, process *frontendtest.Process) *frontEnd {
 	driver, err := frontend.NewDriver(process.GetCluster(), channelSink{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(driver.Lane.Close)
 	return &frontEnd{process, t, func(name string, recordType uint16) outcome {
 		results := make(chan outcome, 1)
@@ -158,9 +157,7 @@ func TestStaleCatalogIsRefreshed(t *testing.T) {
 		if second := reader.expect("www.example.", dns.TypeA, "NOERROR A 192.0.2.3"); second.version.Compare(first.version) <= 0 {
 			t.Errorf("version after the import = %s, expected above %s", second.version, first.version)
 		}
-		if err := writer.Catalog.DeleteZone(t.Context(), metatest.ParseName(t, "example.")); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, writer.Catalog.DeleteZone(t.Context(), metatest.ParseName(t, "example.")))
 		reader.expect("www.example.", dns.TypeA, "REFUSED")
 	})
 }

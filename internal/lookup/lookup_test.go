@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/metrics"
 	"github.com/stripedns/stripedns/internal/model"
@@ -32,20 +33,13 @@ type testGroup struct {
 	addresses [model.GroupSize]netip.AddrPort
 }
 
-func checkNoError(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
-}
-
 func startTestGroup(tb testing.TB) *testGroup {
 	authority, err := pki.NewAuthority()
-	checkNoError(tb, err)
+	require.NoError(tb, err)
 	g := &testGroup{tb: tb}
 	for slot := range model.GroupSize {
 		credentials, err := authority.Issue(pki.RoleServer, uint32(slot+1))
-		checkNoError(tb, err)
+		require.NoError(tb, err)
 		g.peers[slot], g.tables[slot] = transport.NewPeer(credentials, slog.New(slog.DiscardHandler)), store.NewTables()
 		g.tables[slot].Create(1)
 		g.apply(slot, model.Key{}, model.Record{}, 1)
@@ -53,9 +47,9 @@ func startTestGroup(tb testing.TB) *testGroup {
 		responder.Register(g.peers[slot])
 		engine := NewEngine(Options{Transport: g.peers[slot], Router: g, LocalServer: model.ServerID(slot + 1), Tables: g.tables[slot]})
 		responder.AcceptDelegation(engine)
-		checkNoError(tb, prometheus.NewPedanticRegistry().Register(metrics.NewCollector(responder)))
+		require.NoError(tb, prometheus.NewPedanticRegistry().Register(metrics.NewCollector(responder)))
 		g.listeners[slot], err = g.peers[slot].Listen(netip.MustParseAddrPort("127.0.0.1:0"), 1, transport.Handlers{NewReadHandler: responder.NewReadHandler})
-		checkNoError(tb, err)
+		require.NoError(tb, err)
 		g.addresses[slot] = g.listeners[slot].Address()
 		tb.Cleanup(func() {
 			_ = g.listeners[slot].Close()
@@ -106,7 +100,7 @@ func (g *testGroup) newEngine(isMember bool) *Engine {
 		options.LocalServer, options.Tables = 1, g.tables[0]
 	}
 	engine := NewEngine(options)
-	checkNoError(g.tb, prometheus.NewPedanticRegistry().Register(metrics.NewCollector(engine)))
+	require.NoError(g.tb, prometheus.NewPedanticRegistry().Register(metrics.NewCollector(engine)))
 	g.tb.Cleanup(engine.Close)
 	return engine
 }
@@ -132,7 +126,7 @@ func TestReadsEverySizeWithTwoMembersOut(t *testing.T) {
 		fault()
 		for _, engine := range engines {
 			results, err := engine.Read(t.Context(), keys...)
-			checkNoError(t, err)
+			require.NoError(t, err)
 			for i, result := range results {
 				if !bytes.Equal(result.Value, values[i]) || result.CatalogVersion != 2 {
 					t.Fatalf("key %d: %d bytes at catalog version %d, expected %d bytes at 2", i, len(result.Value), result.CatalogVersion, len(values[i]))
@@ -166,7 +160,7 @@ func TestDelegatedLookupsSurviveMemberFailures(t *testing.T) {
 		fault()
 		for expected := countAnswered() + 10*len(keys); countAnswered() < expected; {
 			results, err := engine.Read(ctx, keys...)
-			checkNoError(t, err)
+			require.NoError(t, err)
 			for i, result := range results {
 				if !bytes.Equal(result.Value, values[i]) || result.CatalogVersion != 2 || (result.Version == 5) != (i > 0) {
 					t.Fatalf("key %d: %d bytes of version %d at catalog version %d", i, len(result.Value), result.Version, result.CatalogVersion)
@@ -183,7 +177,7 @@ func TestWriteBackOfEverySize(t *testing.T) {
 		g.stopServing(4)
 		g.apply(1, key, model.Record{Kind: model.Full, Version: 9, Data: stripe.Seal(key, 9, value)}, 9)
 		results, err := g.newEngine(true).Read(t.Context(), key)
-		checkNoError(t, err)
+		require.NoError(t, err)
 		if !bytes.Equal(results[0].Value, value) {
 			t.Errorf("size %d: read %d bytes", size, len(results[0].Value))
 		}
@@ -242,7 +236,7 @@ func (g *testGroup) startLane(keys []model.Key) (*Lane, *countingHandler) {
 	}
 	handler := &countingHandler{done: make(chan struct{}, 1)}
 	lane, err := g.newEngine(true).NewLane(handler)
-	checkNoError(g.tb, err)
+	require.NoError(g.tb, err)
 	g.tb.Cleanup(lane.Close)
 	return lane, handler
 }

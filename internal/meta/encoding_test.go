@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/meta/metatest"
 	"github.com/stripedns/stripedns/internal/model"
@@ -53,9 +55,7 @@ func buildCatalog(t testing.TB, genesis *meta.State, zoneCount int, onWrite func
 		if err == nil {
 			err = staged.Commit(t.Context(), zone.Layout{Apex: []byte(staged.Name)}, makeSOA(1))
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 	}
 	return catalog
 }

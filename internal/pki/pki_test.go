@@ -7,44 +7,39 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/stretchr/testify/require"
+)
 
 func newTestAuthority(t testing.TB) *Authority {
 	t.Helper()
 	authority, err := NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return authority
 }
 
 func issueToFile(t *testing.T, authority *Authority, role Role, id uint32, path string) Identity {
 	t.Helper()
 	credentials, err := authority.Issue(role, id)
-	requireNoError(t, err)
-	requireNoError(t, credentials.Save(path))
+	require.NoError(t, err)
+	require.NoError(t, credentials.Save(path))
 	return credentials.Identity()
 }
 
 func TestFilesRoundTripAndArePrivate(t *testing.T) {
 	authorityPath, credentialsPath := filepath.Join(t.TempDir(), "authority"), filepath.Join(t.TempDir(), "credentials")
-	requireNoError(t, newTestAuthority(t).Save(authorityPath))
+	require.NoError(t, newTestAuthority(t).Save(authorityPath))
 	authority, err := LoadAuthority(authorityPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := issueToFile(t, authority, RoleGateway, 7, credentialsPath)
 	credentials, err := LoadCredentials(credentialsPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual := credentials.Identity(); actual != expected || actual.String() != "gateway-7" {
 		t.Errorf("identity = %+v, expected %+v", actual, expected)
 	}
 	for _, path := range []string{authorityPath, credentialsPath} {
 		info, err := os.Stat(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if info.Mode().Perm() != 0o600 {
 			t.Errorf("mode of %s = %v, expected 0600", path, info.Mode())
 		}
@@ -61,7 +56,7 @@ func TestReloadAdoptsOnlyTheSameHolder(t *testing.T) {
 	authority, path := newTestAuthority(t), filepath.Join(t.TempDir(), "credentials")
 	issueToFile(t, authority, RoleServer, 1, path)
 	credentials, err := LoadCredentials(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := issueToFile(t, authority, RoleServer, 1, path)
 	for _, step := range []struct {
 		name        string
@@ -71,8 +66,8 @@ func TestReloadAdoptsOnlyTheSameHolder(t *testing.T) {
 		{"other ID", func() { issueToFile(t, authority, RoleServer, 2, path) }},
 		{"other role", func() { issueToFile(t, authority, RoleAdmin, 1, path) }},
 		{"other cluster", func() { issueToFile(t, newTestAuthority(t), RoleServer, 1, path) }},
-		{"truncation", func() { requireNoError(t, os.Truncate(path, 10)) }},
-		{"removal", func() { requireNoError(t, os.Remove(path)) }},
+		{"truncation", func() { require.NoError(t, os.Truncate(path, 10)) }},
+		{"removal", func() { require.NoError(t, os.Remove(path)) }},
 	} {
 		step.replaceFile()
 		if actual := credentials.Identity(); actual != expected {
@@ -84,9 +79,9 @@ func TestReloadAdoptsOnlyTheSameHolder(t *testing.T) {
 func TestCertificateIsValidForItsHosts(t *testing.T) {
 	authority := newTestAuthority(t)
 	credentials, err := authority.Issue(RoleServer, 1, "192.0.2.1", "ns1.example")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate, err := credentials.GetCertificate(nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(authority.CACertificate()))
 	for host, expected := range map[string]bool{"192.0.2.1": true, "ns1.example": true, "ns2.example": false} {
@@ -104,9 +99,9 @@ func TestIssueRejectsUnknownRole(t *testing.T) {
 
 func FuzzParseCredentials(f *testing.F) {
 	credentials, err := newTestAuthority(f).Issue(RoleAdmin, 1)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	encoded, err := json.Marshal(credentials)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(encoded)
 	f.Add([]byte(`{"format":1}`))
 	f.Fuzz(func(t *testing.T, data []byte) {

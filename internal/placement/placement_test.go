@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/model"
 )
 
@@ -25,9 +27,7 @@ func makeEvenServers(count int) []Server {
 func planGroups(t testing.TB, servers []Server, options Options) []model.Group {
 	t.Helper()
 	groups, err := Plan(servers, options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return groups
 }
 

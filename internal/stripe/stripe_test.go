@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/klauspost/reedsolomon"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/model"
 )
@@ -39,9 +40,7 @@ func makeRecords(sealed []byte) (records [model.GroupSize]model.Record) {
 
 func TestEverySubsetDecodes(t *testing.T) {
 	encoder, err := reedsolomon.New(model.DataFragments, model.ParityFragments)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, size := range []int{0, 1, 2, 3, 43, 44, 45, 95, 200, 4099, model.MaxValueSize} {
 		value := makeValue(size)
 		sealed := Seal(testKey, testVersion, value)

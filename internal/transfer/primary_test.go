@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 )
 
 var primarySecret = []byte("secret of the test primary")
@@ -16,9 +17,7 @@ var primarySecret = []byte("secret of the test primary")
 // It signs the first signedCount messages of a response to a signed request.
 func startPrimary(t *testing.T, signedCount int, messages ...string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	server := &dns.Server{Listener: listener, TsigSecret: map[string]string{"key.": base64.StdEncoding.EncodeToString(primarySecret)}}
 	server.Handler = dns.HandlerFunc(func(writer dns.ResponseWriter, request *dns.Msg) {
 		defer writer.Close()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/meta/metatest"
@@ -53,9 +54,7 @@ func (f *fixture) requireImport(text string) {
 func (f *fixture) exportLines() []string {
 	f.t.Helper()
 	var text strings.Builder
-	if err := f.ExportText(f.t.Context(), apex, &text); err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, f.ExportText(f.t.Context(), apex, &text))
 	var lines []string
 	for line := range strings.Lines(text.String()) {
 		fields := strings.Fields(line)
@@ -192,9 +191,7 @@ func TestExportDuringTransaction(t *testing.T) {
 
 func parseUpdate(t *testing.T, commands ...string) *zone.Update {
 	message, err := zonetest.MakeUpdate("test.", commands...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	packed, err := message.Pack()
 	parsed, parseErr := zone.ParseUpdate(packed)
 	if err = errors.Join(err, parseErr); err != nil {

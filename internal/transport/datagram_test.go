@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/pki"
+	"github.com/stripedns/stripedns/internal/testutil"
 	"github.com/stripedns/stripedns/internal/udp"
 )
 
@@ -17,9 +20,7 @@ func exchangeDatagram(t testing.TB, socket *Socket, target Target, payload []byt
 	socket.Send(target.Address, payload)
 	socket.Flush()
 	replies, err := socket.Read()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return replies
 }
 
@@ -71,7 +72,7 @@ func TestKernelDiscardsDatagramsWithoutTheTag(t *testing.T) {
 		writer.Flush()
 	}
 	requireEcho(t, f.socket, f.target, []byte("request"))
-	waitUntil(t, "the kernel has dropped 4 datagrams", func() bool { return f.server.countKernelDrops() == 4 })
+	testutil.WaitUntil(t, "the kernel has dropped 4 datagrams", func() bool { return f.server.countKernelDrops() == 4 })
 	if count := f.server.counters[invalidDrops].Load(); count != 0 {
 		t.Errorf("%d junk datagrams reached the process, expected 0", count)
 	}

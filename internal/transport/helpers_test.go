@@ -6,10 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stripedns/stripedns/internal/pki"
-)
+	"github.com/stretchr/testify/require"
 
-const testTimeout = 20 * time.Second
+	"github.com/stripedns/stripedns/internal/pki"
+	"github.com/stripedns/stripedns/internal/testutil"
+)
 
 var anyLoopbackPort = netip.MustParseAddrPort("127.0.0.1:0")
 
@@ -25,9 +26,7 @@ func newTestPeer(t testing.TB, authority *pki.Authority, role pki.Role, id uint3
 func startListener(t testing.TB, peer *Peer, address netip.AddrPort, handlers Handlers) (*Listener, Target) {
 	t.Helper()
 	listener, err := peer.Listen(address, 2, handlers)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener, Target{ID: peer.serverID, Address: listener.Address()}
 }
@@ -44,17 +43,8 @@ func newTestSocket(t testing.TB, peer *Peer) *Socket {
 	t.Helper()
 	socket := mustSucceed(peer.NewSocket())
 	t.Cleanup(func() { _ = socket.Close() })
-	_ = socket.SetReadDeadline(time.Now().Add(testTimeout))
+	_ = socket.SetReadDeadline(time.Now().Add(testutil.Timeout))
 	return socket
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
 }
 
 func receiveValue[T any](t *testing.T, channel <-chan T) T {
@@ -62,7 +52,7 @@ func receiveValue[T any](t *testing.T, channel <-chan T) T {
 	select {
 	case value := <-channel:
 		return value
-	case <-time.After(testTimeout):
+	case <-time.After(testutil.Timeout):
 		t.Fatal("timed out waiting for a value")
 		panic("unreachable")
 	}

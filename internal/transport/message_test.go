@@ -5,6 +5,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/pki"
+	"github.com/stripedns/stripedns/internal/testutil"
 )
 
 func TestRepliesShareTheConnectionOfTheLowerServer(t *testing.T) {
@@ -28,7 +29,7 @@ func TestRepliesShareTheConnectionOfTheLowerServer(t *testing.T) {
 	lower.Close()
 	_ = lowerListener.Close()
 	startListener(t, newTestPeer(t, authority, pki.RoleServer, 1), lowerTarget.Address, handlers)
-	waitUntil(t, "a message reaches the restarted server, which has not dialed", func() bool {
+	testutil.WaitUntil(t, "a message reaches the restarted server, which has not dialed", func() bool {
 		higher.SendMessage(lowerTarget, []byte("request"))
 		return len(senders) > 0
 	})

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/pki"
+	"github.com/stripedns/stripedns/internal/testutil"
 )
 
 var (
@@ -131,7 +132,7 @@ func TestIdleConnectionCloses(t *testing.T) {
 	f := newRPCFixture(t)
 	f.client.idleTimeout = 10 * time.Millisecond
 	f.requireEcho(t, "first")
-	waitUntil(t, "both ends have closed", func() bool {
+	testutil.WaitUntil(t, "both ends have closed", func() bool {
 		inboundCount, _ := f.server.countConnections()
 		_, outboundCount := f.client.countConnections()
 		return inboundCount+outboundCount == 0
@@ -147,7 +148,7 @@ func TestSilentConnectionsDoNotExcludeAPeer(t *testing.T) {
 		mustSucceed(socket.Write([]byte{0}))
 	}
 	f.requireEcho(t, "request")
-	waitUntil(t, "the oldest connections are closed", func() bool { return f.server.counters[rejectedConnections].Load() >= 20 })
+	testutil.WaitUntil(t, "the oldest connections are closed", func() bool { return f.server.counters[rejectedConnections].Load() >= 20 })
 	if count := f.server.counters[handshakes].Load(); count != 1 {
 		t.Errorf("handshake count = %d, expected 1", count)
 	}
@@ -172,7 +173,7 @@ func TestMessagesAreOrderedAndResumeAfterRestart(t *testing.T) {
 	}
 	_ = listener.Close()
 	startListener(t, server, target.Address, handlers)
-	waitUntil(t, "a message arrives after the restart", func() bool {
+	testutil.WaitUntil(t, "a message arrives after the restart", func() bool {
 		sender.SendMessage(target, make([]byte, 4))
 		return len(received) > 0
 	})
@@ -187,7 +188,7 @@ func TestOnlyServersSendMessages(t *testing.T) {
 	server := newTestPeer(t, authority, pki.RoleServer, 1)
 	_, target := startListener(t, server, anyLoopbackPort, Handlers{Message: func(model.ServerID, []byte) { t.Error("accepted a gateway's message") }})
 	newTestPeer(t, authority, pki.RoleGateway, 2).SendMessage(target, []byte("message"))
-	waitUntil(t, "the connection is rejected", func() bool { return server.counters[rejectedConnections].Load() == 1 })
+	testutil.WaitUntil(t, "the connection is rejected", func() bool { return server.counters[rejectedConnections].Load() == 1 })
 }
 
 func TestStalledReceiverDoesNotBlockTheSender(t *testing.T) {
@@ -197,7 +198,7 @@ func TestStalledReceiverDoesNotBlockTheSender(t *testing.T) {
 		Message: func(model.ServerID, []byte) { <-t.Context().Done() },
 	})
 	message := make([]byte, 1<<20)
-	waitUntil(t, "the queue is full", func() bool {
+	testutil.WaitUntil(t, "the queue is full", func() bool {
 		return !sender.SendMessage(target, message) && sender.counters[queueDrops].Load() > 0
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/dnswire"
 )
@@ -22,9 +23,7 @@ func signRequest(t testing.TB, algorithm string, fudge uint16, signedAt int64) (
 	t.Helper()
 	request := new(dns.Msg).SetQuestion("example.", dns.TypeSOA).SetTsig("Admin.Example.", algorithm, fudge, signedAt)
 	message, mac, err := dns.TsigGenerate(request, testSecret, "", false)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return message, mac
 }
 
@@ -92,9 +91,7 @@ func TestVerifyErrors(t *testing.T) {
 			t.Fatalf("%s: Verify = %+v, %v, expected TSIG error %d", name, signer, err, test.expected)
 		}
 		var response dns.Msg
-		if err := response.Unpack(signer.Sign(dnswire.AppendStart(nil, 1, dnswire.FlagResponse, nil, 0, 0), now)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, response.Unpack(signer.Sign(dnswire.AppendStart(nil, 1, dnswire.FlagResponse, nil, 0, 0), now)))
 		isUnsigned := test.expected == dns.RcodeBadKey || test.expected == dns.RcodeBadSig
 		if record := response.IsTsig(); int(record.Error) != test.expected || (record.MACSize == 0) != isUnsigned {
 			t.Errorf("%s: response has %v", name, record)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,13 +22,9 @@ func listenForTest(t *testing.T, address netip.AddrPort, options Options) *Conn 
 	if errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.EAFNOSUPPORT) {
 		t.Skipf("host cannot bind %v: %v", address, err)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	if err := conn.SetReadDeadline(time.Now().Add(10 * time.Second)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(10*time.Second)))
 	return conn
 }
 
@@ -43,9 +40,7 @@ func sendOne(t *testing.T, conn *Conn, data string, remote netip.AddrPort, local
 func readOne(t *testing.T, conn *Conn) Message {
 	t.Helper()
 	messages, err := conn.NewReader(1, 8).Read()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return messages[0]
 }
 
@@ -85,9 +80,7 @@ func TestBatchesPreserveDatagrams(t *testing.T) {
 		writer.Flush()
 		for reader := server.NewReader(32, 100); len(expected) > 0; {
 			messages, err := reader.Read()
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			for _, message := range messages {
 				if !bytes.Equal(message.Data, expected[0]) {
 					t.Fatalf("segmentation %v: datagram = %x, expected %x", segmentation, message.Data, expected[0])

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/meta/metatest"
@@ -90,17 +91,11 @@ func (f *fixture) startFrontEnd() *frontEnd {
 func parseUpdate(t testing.TB, commands ...string) *zone.Update {
 	t.Helper()
 	message, err := zonetest.MakeUpdate(testOrigin, commands...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	packed, err := message.Pack()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	update, err := zone.ParseUpdate(packed)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return update
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/zone"
@@ -27,31 +28,23 @@ child NS    ns.example.
 func packUpdate(t testing.TB, commands ...string) []byte {
 	t.Helper()
 	message, err := zonetest.MakeUpdate("test.", commands...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	packed, err := message.Pack()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return packed
 }
 
 func parseUpdate(t testing.TB, commands ...string) *zone.Update {
 	t.Helper()
 	update, err := zone.ParseUpdate(packUpdate(t, commands...))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return update
 }
 
 func splitUpdate(t testing.TB, served *zonetest.Zone, commands ...string) []zone.Operation {
 	t.Helper()
 	operations, err := parseUpdate(t, commands...).Split(&served.Layout, served.Now)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return operations
 }
 
@@ -60,9 +53,7 @@ func applyUpdate(t testing.TB, served *zonetest.Zone, isStrict bool, commands ..
 	update := parseUpdate(t, commands...)
 	update.IsStrict = isStrict
 	verdict, err := served.Apply(update)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return verdict
 }
 
@@ -165,9 +156,7 @@ func TestVersionPrerequisite(t *testing.T) {
 	update := parseUpdate(t, "delete www")
 	update.Prerequisites = []zone.Prerequisite{{Kind: zone.VersionEquals, Record: update.Changes[0].Record, Version: 7}}
 	operations, err := update.Split(&served.Layout, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for version, expected := range map[model.Index]zone.Reason{7: zone.Accepted, 8: zone.ReasonVersionDiffers} {
 		result := zone.Evaluate(served.Values[string(operations[0].Stripe)], version, operations[0].Data)
 		if actual := zone.ParseVerdict(result.Output).Reason; actual != expected || result.Changed != (expected == zone.Accepted) || len(result.Value) != 0 {
@@ -210,9 +199,7 @@ func TestInvalidUpdates(t *testing.T) {
 		"prerequisite with TTL": {dns.Msg{Answer: newRecord("test.", dns.TypeA, dns.ClassANY, 1, "")}, dns.RcodeFormatError},
 	} {
 		packed, err := c.message.SetUpdate("test.").Pack()
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		update, err := zone.ParseUpdate(packed)
 		if err == nil {
 			_, err = update.Split(&layout, 0)

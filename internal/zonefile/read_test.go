@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/stripedns/stripedns/internal/zone"
@@ -75,9 +76,7 @@ func expectLines(t *testing.T, text string, expected ...string) {
 func TestEncodingsAndLineEndings(t *testing.T) {
 	text := fileHeader + "a TXT plain ; comment\n\n\tTXT ( \"é\"\n \"(;\" )\n"
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, variant := range []string{
 		text, utf16, "\ufeff" + text, strings.TrimSuffix(text, "\n"), strings.Replace(text, "a TXT", "\ufeffa TXT", 1),
 		strings.ReplaceAll(text, "\n", "\r\n"), strings.ReplaceAll(text, "\n", "\r"), strings.ReplaceAll(text, "\n", " \t\n"),
@@ -188,9 +187,7 @@ func TestInclude(t *testing.T) {
 		"$INCLUDE " + parent + "/outside":                                 "path escapes",
 	} {
 		path := filepath.Join(directory, "main")
-		if err := os.WriteFile(path, []byte(fileHeader+text), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, []byte(fileHeader+text), 0o600))
 		content, err := ReadFile(t.Context(), path, Options{})
 		actual := fmt.Sprint(err)
 		if err == nil {
@@ -216,9 +213,7 @@ func TestShuffledZoneWithLargeSubtrees(t *testing.T) {
 	for _, sizes := range []*limits{nil, {chunkSize: 4096, blockSize: 256, bucketSize: 4096}} {
 		directory := t.TempDir()
 		content, err := Read(t.Context(), strings.NewReader(text), Options{limits: sizes, TemporaryDirectory: directory})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		expectedAnchors := map[string]bool{"\x02co\x04test\x00": true, "\x03org\x04test\x00": false, "\x04deep\x03org\x04test\x00": false}
 		if anchors := content.Layout.Anchors; !maps.Equal(anchors, expectedAnchors) {
 			t.Errorf("limits %v: anchors %v, expected %v", sizes, anchors, expectedAnchors)

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -33,7 +35,7 @@ func startBrowser(t *testing.T) *browser {
 	program := harness.RequireProgram(t, "chromium")
 	// Child processes may still write to the profile after the kill, which would fail t.TempDir.
 	profile, err := os.MkdirTemp("", "chromium")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(profile) })
 	command := exec.Command(program, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
@@ -43,11 +45,11 @@ func startBrowser(t *testing.T) *browser {
 	}
 	input, commands, inputErr := os.Pipe()
 	responses, output, outputErr := os.Pipe()
-	requireNoError(t, errors.Join(inputErr, outputErr))
+	require.NoError(t, errors.Join(inputErr, outputErr))
 	t.Cleanup(func() { _, _ = commands.Close(), responses.Close() })
 	command.ExtraFiles = []*os.File{input, output}
 	startProgram(t, command)
-	requireNoError(t, errors.Join(input.Close(), output.Close()))
+	require.NoError(t, errors.Join(input.Close(), output.Close()))
 
 	b := &browser{t: t, commands: commands, responses: responses, reader: bufio.NewReader(responses)}
 	target := decodeJSON[struct{ TargetID string }](t, b.call("Target.createTarget", fields{"url": "about:blank"}))
@@ -66,12 +68,12 @@ func (b *browser) call(method string, parameters fields) string {
 		command["sessionId"] = b.sessionID
 	}
 	encoded, err := json.Marshal(command)
-	requireNoError(b.t, err)
+	require.NoError(b.t, err)
 	_, err = b.commands.Write(append(encoded, 0))
-	requireNoError(b.t, errors.Join(err, b.responses.SetReadDeadline(time.Now().Add(browserTimeout))))
+	require.NoError(b.t, errors.Join(err, b.responses.SetReadDeadline(time.Now().Add(browserTimeout))))
 	for {
 		text, err := b.reader.ReadString(0)
-		requireNoError(b.t, err)
+		require.NoError(b.t, err)
 		message := decodeJSON[struct {
 			ID                    int
 			Method                string

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/admin"
 	"github.com/stripedns/stripedns/test/harness"
@@ -61,7 +62,7 @@ func TestLegoObtainsACertificate(t *testing.T) {
 		}
 	}
 	log, err := os.ReadFile(gateway.Log)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, expected := range []string{"token=acme", "key=acme."} {
 		if !strings.Contains(string(log), expected) {
 			t.Errorf("the gateway's log lacks %q:\n%s", expected, log)

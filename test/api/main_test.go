@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/pki"
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -28,13 +30,6 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 func startCluster(t *testing.T) *harness.Cluster {
 	return harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}})
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // client sends requests with a token, each on a new connection.
@@ -70,23 +65,23 @@ func (c client) send(expected int, method, path, body string) (string, error) {
 func (c client) expectStatus(t *testing.T, expected int, method, path, body string) string {
 	t.Helper()
 	content, err := c.send(expected, method, path, body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
 func decodeJSON[T any](t *testing.T, text string) (value T) {
 	t.Helper()
-	requireNoError(t, json.Unmarshal([]byte(text), &value))
+	require.NoError(t, json.Unmarshal([]byte(text), &value))
 	return value
 }
 
 // startProgram runs command and its children until the test ends, and logs their output after a failure.
 func startProgram(t *testing.T, command *exec.Cmd) {
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	command.Stdout, command.Stderr = output, output
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
 		_ = command.Wait()
@@ -100,13 +95,13 @@ func startProgram(t *testing.T, command *exec.Cmd) {
 // writeCertificate writes a certificate for 127.0.0.1 from a new authority, and returns that authority's.
 func writeCertificate(t *testing.T, certificatePath, keyPath string) string {
 	authority, err := pki.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	credentials, err := authority.Issue(pki.RoleServer, 1, "127.0.0.1")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate, err := credentials.GetCertificate(nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
-	requireNoError(t, errors.Join(err,
+	require.NoError(t, errors.Join(err,
 		os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}), 0o600),
 		os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600)))
 	return authority.CACertificate()

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/admin"
 	"github.com/stripedns/stripedns/test/harness"
@@ -32,7 +33,7 @@ scrape_configs:
 
 func readRepositoryFile(t *testing.T, path string) string {
 	content, err := os.ReadFile(filepath.Join(harness.ModuleRoot(t), path))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -19,9 +20,7 @@ func TestBackupAndRestore(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup.zip")
 	source.Run("backup", path)
 	archive, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 
 	target := harness.Start(t, harness.Options{NodeCount: 6})
 	damaged := []byte(string(archive))

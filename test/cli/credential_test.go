@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/test/harness"
@@ -17,9 +18,7 @@ import (
 
 func parseKey(t *testing.T, text string) (key config.TSIG) {
 	t.Helper()
-	if err := json.Unmarshal([]byte(text), &key); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, json.Unmarshal([]byte(text), &key))
 	return key
 }
 
@@ -66,9 +65,7 @@ func TestRotationUpdatesTheClusterFile(t *testing.T) {
 	cluster := startExample(t)
 	key, token := parseKey(t, cluster.Run("key", "rotate", "admin", "--json")), strings.TrimSpace(cluster.Run("token", "rotate", "admin"))
 	file, err := config.LoadCluster(cluster.Path())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	expectEqual(t, "key in cluster.json", file.TSIG, key)
 	expectEqual(t, "token in cluster.json", file.APIToken, token)
 	expectUpdate(t, cluster, file.TSIG, "www.example. 60 A 192.0.2.2", dns.RcodeSuccess)
@@ -100,9 +97,7 @@ func TestCertificateRotation(t *testing.T) {
 func waitUntilRejected(t *testing.T, file *config.Cluster) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), config.ClusterFileName)
-	if err := file.Save(path); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, file.Save(path))
 	harness.WaitUntil(t, "every server rejects the certificate", func() error {
 		if result := harness.Execute(t, "", "zone", "list", "--cluster", path); !strings.Contains(result.Stderr, "connect to the cluster") {
 			return fmt.Errorf("result is %+v", result)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -72,9 +73,7 @@ func startDeployment(t *testing.T) (*harness.Cluster, *addressPlan) {
 	arguments := []string{"init", "--dir", created, harness.WriteFile(t, "inventory.toml", inventory)}
 	harness.Run(t, arguments...)
 	expectFailure(t, harness.Execute(t, "", arguments...), 1, "already exists")
-	if err := os.Rename(created, moved); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Rename(created, moved))
 	harness.Run(t, "config", "check", "--config", moved+"/node1/config.toml")
 	expectFailure(t, harness.Execute(t, "", "server", "--config", moved+"/gateway1/config.toml"), 1, "run it with `stripedns gateway`")
 	cluster := harness.StartDeployment(t, moved)
@@ -146,9 +145,7 @@ func TestFleetChanges(t *testing.T) {
 func TestRollingUpgradeFailsNoLookup(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{NodeCount: 10, Zones: []string{generateHostZone()}})
 	upgraded := filepath.Join(t.TempDir(), "stripedns")
-	if err := os.Symlink(harness.Binary(t), upgraded); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Symlink(harness.Binary(t), upgraded))
 	stopLookups := startLookups(t, cluster.Gateways[0])
 	for domain := range 5 {
 		for _, server := range cluster.Domains(domain) {

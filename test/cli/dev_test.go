@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/devcluster"
 	"github.com/stripedns/stripedns/test/harness"
@@ -49,9 +50,7 @@ func TestDevStopsItsProcesses(t *testing.T) {
 		t.Run(signal.String(), func(t *testing.T) {
 			cluster := harness.Start(t, harness.Options{})
 			cluster.Nodes[2].Pause()
-			if err := syscall.Kill(cluster.DevPID(), signal); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, syscall.Kill(cluster.DevPID(), signal))
 			for _, process := range cluster.Processes() {
 				process.WaitUntilExited()
 			}
@@ -84,9 +83,7 @@ func TestDevReportsWhyItCannotStart(t *testing.T) {
 	arguments := []string{"dev", "--dir", directory, "--base-port", strconv.Itoa(basePort)}
 	busyAddress := fmt.Sprint("127.0.0.1:", basePort+6)
 	socket, err := net.ListenPacket("udp", busyAddress)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	expectFailure(t, harness.Execute(t, "", arguments...), 1, busyAddress+": bind: address already in use")
 	socket.Close()
 

@@ -22,13 +22,6 @@ import (
 	"github.com/stripedns/stripedns/test/harness"
 )
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func waitForNewSecret(t *testing.T, server *harness.Process) {
 	t.Helper()
 	harness.WaitUntil(t, "the server sends with the new secret", func() error {
@@ -42,7 +35,7 @@ func waitForNewSecret(t *testing.T, server *harness.Process) {
 func TestRevokedGatewayLosesAccess(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}})
 	gateway := cluster.Gateways[0]
-	cluster.Run("cert", "revoke", requireValue(pki.LoadCredentials(gateway.LoadConfig().Credentials)).Identity().Serial)
+	cluster.Run("cert", "revoke", testutil.RequireValue(pki.LoadCredentials(gateway.LoadConfig().Credentials)).Identity().Serial)
 	harness.WaitUntil(t, "the gateway fails its lookups", func() error {
 		response, err := harness.Exchange("udp", gateway.DNS, new(dns.Msg).SetQuestion("example.", dns.TypeSOA), nil)
 		if err != nil || response.Rcode != dns.RcodeServerFailure {
@@ -51,7 +44,7 @@ func TestRevokedGatewayLosesAccess(t *testing.T) {
 		return nil
 	})
 	harness.WaitUntil(t, "the gateway logs the cause", func() error {
-		if !strings.Contains(string(requireValue(os.ReadFile(gateway.Log))), "rejects this process's certificate") {
+		if !strings.Contains(string(testutil.RequireValue(os.ReadFile(gateway.Log))), "rejects this process's certificate") {
 			return errors.New("the log has no such line")
 		}
 		return nil
@@ -67,9 +60,9 @@ func TestRevokedGatewayLosesAccess(t *testing.T) {
 // A peer that keeps reading the metadata gets it from servers that have not yet seen its revocation.
 func TestRevokedPeerThatPollsGetsNoNewSecret(t *testing.T) {
 	running := harness.Start(t, harness.Options{})
-	credentials := requireValue(pki.LoadCredentials(running.Gateways[0].LoadConfig().Credentials))
+	credentials := testutil.RequireValue(pki.LoadCredentials(running.Gateways[0].LoadConfig().Credentials))
 	seeds := []netip.AddrPort{netip.MustParseAddrPort(running.File.Nodes[0].Peer)}
-	session := requireValue(cluster.Connect(t.Context(), credentials, seeds, slog.New(slog.DiscardHandler)))
+	session := testutil.RequireValue(cluster.Connect(t.Context(), credentials, seeds, slog.New(slog.DiscardHandler)))
 	defer func() { _ = session.Close() }()
 	ctx, stopPolling := context.WithCancel(t.Context())
 	var poller sync.WaitGroup
@@ -87,11 +80,11 @@ func TestRevokedPeerThatPollsGetsNoNewSecret(t *testing.T) {
 
 func TestMetadataWriteInADatagramIsDropped(t *testing.T) {
 	cluster := startExample(t)
-	peer := transport.NewPeer(requireValue(pki.ParseCredentials(cluster.File.Credentials)), slog.New(slog.DiscardHandler))
+	peer := transport.NewPeer(testutil.RequireValue(pki.ParseCredentials(cluster.File.Credentials)), slog.New(slog.DiscardHandler))
 	defer peer.Close()
 	answeredShards := make(chan model.ShardID, 2)
-	client := requireValue(peer.NewWriteClient(func(_ model.ServerID, response []byte) {
-		answeredShards <- requireValue(shard.DecodeResponse(response)).Shard
+	client := testutil.RequireValue(peer.NewWriteClient(func(_ model.ServerID, response []byte) {
+		answeredShards <- testutil.RequireValue(shard.DecodeResponse(response)).Shard
 	}))
 	defer func() { _ = client.Close() }()
 	// Any member answers an invalid write at once, and in order.

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/dnswire"
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -56,9 +58,7 @@ func startDaemon(t *testing.T, name string, arguments ...string) {
 	var output bytes.Buffer
 	command := exec.CommandContext(t.Context(), harness.RequireProgram(t, name), arguments...)
 	command.Stdout, command.Stderr = &output, &output
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Wait() // The end of the test's context has killed it.
 		if t.Failed() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/client"
 	"github.com/stripedns/stripedns/test/harness"
@@ -18,13 +19,9 @@ func TestGoClientWithTwoServersOut(t *testing.T) {
 		config.Servers = append(config.Servers, fmt.Sprint(process.DNS))
 	}
 	hedging, err := client.New(config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer hedging.Close()
-	if err := hedging.Update(t.Context(), client.NewUpdate("example.").Replace(harness.ParseRecords(t, "www.example. 60 A 192.0.2.2")...)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, hedging.Update(t.Context(), client.NewUpdate("example.").Replace(harness.ParseRecords(t, "www.example. 60 A 192.0.2.2")...)))
 	cluster.Nodes[0].Pause()
 	cluster.Nodes[1].Kill()
 	for index := range 500 {

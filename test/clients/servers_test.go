@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -99,9 +100,7 @@ zone:
 func testKnotSecondary(t *testing.T, cluster *harness.Cluster) {
 	// The path of Knot's control socket must be short, which that of t.TempDir need not be.
 	directory, err := os.MkdirTemp("", "knot")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	port, key := harness.ReservePorts(t, 1), cluster.File.TSIG
 	host, primaryPort := splitAddress(cluster.Gateways[0])

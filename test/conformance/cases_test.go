@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -80,9 +82,7 @@ func loadSharedCases(t *testing.T, fileName string) []testCase {
 func loadCases(t *testing.T, path string) (cases []testCase) {
 	t.Helper()
 	data, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	for decoder.More() {

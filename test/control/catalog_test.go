@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/admin"
 	"github.com/stripedns/stripedns/internal/model"
@@ -107,9 +108,7 @@ func TestPausedFrontEndSeesWildcardAndSOA(t *testing.T) {
 func connect(t *testing.T, cluster *harness.Cluster) *admin.Session {
 	t.Helper()
 	session, err := admin.Connect(t.Context(), cluster.Path())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { session.Close() })
 	return session
 }

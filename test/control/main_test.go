@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/control"
 	"github.com/stripedns/stripedns/internal/zone/zonetest"
@@ -62,9 +63,7 @@ func sendUpdate(process *harness.Process, commands ...string) (rcode int, err er
 
 func getStatus(t testing.TB, cluster *harness.Cluster) (status control.Status) {
 	t.Helper()
-	if err := json.Unmarshal([]byte(cluster.Execute("status", "--json").Stdout), &status); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, json.Unmarshal([]byte(cluster.Execute("status", "--json").Stdout), &status))
 	return status
 }
 

@@ -7,8 +7,10 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
-	"github.com/stripedns/stripedns/test/harness"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/stripedns/stripedns/test/harness"
 )
 
 // corruptTables overwrites bytes in every data block of each of the server's table files.
@@ -20,21 +22,15 @@ func corruptTables(t *testing.T, node *harness.Process) {
 	}
 	for _, path := range paths {
 		file, err := os.OpenFile(path, os.O_RDWR, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		info, err := file.Stat()
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		for offset := int64(100); offset < info.Size()/10*9; offset += 4096 {
 			if _, err := file.WriteAt([]byte("corrupt"), offset); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if err := file.Close(); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, file.Close())
 	}
 }
 
@@ -73,9 +69,7 @@ func TestFailingDiskStopsAcknowledgements(t *testing.T) {
 	harness.KillAll(c.Nodes[3:]...)
 	c.changeNames(1, 20)
 	// From here on, every write of the process to a file fails.
-	if err := unix.Prlimit(failing.PID, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, unix.Prlimit(failing.PID, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 	message := harness.NewReplacement(t, origin, "new."+origin+" 300 A 192.0.2.1")
 	if response, err := c.Gateways[0].TryUpdate(message); err == nil && response.Rcode != dns.RcodeServerFailure {
 		t.Fatalf("update with 2 working disks: RCODE %s, expected SERVFAIL", dns.RcodeToString[response.Rcode])

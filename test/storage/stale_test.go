@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -111,9 +113,7 @@ func TestRecoveryAfterThreeLostDisks(t *testing.T) {
 	}
 
 	shardCount, err := strconv.Atoi(regexp.MustCompile(`"shard_count": ?(\d+)`).FindStringSubmatch(c.Execute("status", "--json").Stdout)[1])
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if result := c.Execute("shard", "recover", "1"); result.ExitCode == 0 {
 		t.Fatalf("recovery ran without --accept-data-loss: %s", result.Stdout)
 	}

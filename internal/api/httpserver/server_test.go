@@ -17,10 +17,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stripedns/stripedns/internal/pki"
-)
+	"github.com/stretchr/testify/require"
 
-const testTimeout = 20 * time.Second
+	"github.com/stripedns/stripedns/internal/pki"
+	"github.com/stripedns/stripedns/internal/testutil"
+)
 
 // testServer answers at once, except for /block, which waits for release or a disconnection.
 type testServer struct {
@@ -34,9 +35,9 @@ type testServer struct {
 
 func startServer(t *testing.T, edit func(*Config)) *testServer {
 	authority, err := pki.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	credentials, err := authority.Issue(pki.RoleServer, 1, "127.0.0.1")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s := &testServer{t: t, tlsConfig: &tls.Config{RootCAs: x509.NewCertPool()}, started: make(chan struct{}, 8), release: make(chan struct{}), stopped: make(chan struct{})}
 	s.tlsConfig.RootCAs.AppendCertsFromPEM([]byte(authority.CACertificate()))
 	config := Config{
@@ -45,7 +46,7 @@ func startServer(t *testing.T, edit func(*Config)) *testServer {
 	}
 	edit(&config)
 	server, err := Listen(config, s)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(t.Context())
 	s.address = server.GetAddress().String()
@@ -69,19 +70,12 @@ func (s *testServer) ServeHTTP(_ http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // connect opens a connection without TLS and writes text.
 func (s *testServer) connect(text string) net.Conn {
 	conn, err := net.Dial("tcp", s.address)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = conn.Close() })
-	_ = conn.SetDeadline(time.Now().Add(testTimeout))
+	_ = conn.SetDeadline(time.Now().Add(testutil.Timeout))
 	_, _ = io.WriteString(conn, text) // The server may have closed the connection, which a read shows.
 	return conn
 }
@@ -99,7 +93,7 @@ func formatRequest(path string) string {
 func expectStatus(t *testing.T, conn net.Conn, expected int) {
 	t.Helper()
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if response.StatusCode != expected {
 		t.Errorf("status = %d, expected %d", response.StatusCode, expected)
@@ -119,13 +113,13 @@ func TestPlaintextNeedsItsSetting(t *testing.T) {
 		s.connect("")
 		expectStatus(t, s.connect(formatRequest("/")), expected)
 		conn, err := tls.Dial("tcp", s.address, s.tlsConfig)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for range 2 {
 			_, err = io.WriteString(conn, formatRequest("/"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			expectStatus(t, conn, http.StatusOK)
 		}
-		requireNoError(t, conn.Close())
+		require.NoError(t, conn.Close())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/stripedns/stripedns/internal/bench/report"
@@ -43,9 +44,7 @@ func TestAttacksAffectOnlyTheirTargets(t *testing.T) {
 			output := harness.Run(t, strings.Fields("bench attack --json - --names 1000 --capacity 1000 --update-rate 20 "+
 				"--before 1s --duration 2s --after 0s --attack "+test.arguments)...)
 			var document struct{ Summary report.Summary }
-			if err := json.Unmarshal([]byte(output), &document); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, json.Unmarshal([]byte(output), &document))
 			series := document.Summary.Attack.Series
 			if actual := series[SeriesTargets].P50; actual < test.minLatency {
 				t.Errorf("median through the targets = %v ms, expected at least %v", actual, test.minLatency)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/bench/registry"
 	"github.com/stripedns/stripedns/internal/config"
@@ -17,9 +18,7 @@ import (
 func newTestOptions(t *testing.T, kind Kind, dnsAddress, peerAddress net.Addr) Options {
 	t.Helper()
 	zone, err := registry.NewZone(registry.NewSpec(10))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	cluster := &config.Cluster{Nodes: []config.Node{{ID: 1, DNS: dnsAddress.String(), Peer: peerAddress.String()}}}
 	return Options{Cluster: cluster, Targets: []model.ServerID{1}, Kind: kind, Zone: zone, Rate: 1000, Duration: time.Second, ThreadCount: 1}
 }
@@ -27,13 +26,9 @@ func newTestOptions(t *testing.T, kind Kind, dnsAddress, peerAddress net.Addr) O
 func listenUDP(t *testing.T) *net.UDPConn {
 	t.Helper()
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	if err := errors.Join(conn.SetReadBuffer(8192), conn.SetReadDeadline(time.Now().Add(time.Minute))); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(conn.SetReadBuffer(8192), conn.SetReadDeadline(time.Now().Add(time.Minute))))
 	return conn
 }
 
@@ -63,9 +58,7 @@ func TestReferenceFloodReachesBothPortsAndCountsDrops(t *testing.T) {
 
 func TestConnectionFloodCountsClosedConnections(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer listener.Close()
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/bench/registry"
 	"github.com/stripedns/stripedns/internal/bench/report"
@@ -75,9 +76,7 @@ func TestGeneratorsOfOneRunAcceptEachOthersUpdates(t *testing.T) {
 		group.Go(func() { results[own.GeneratorIndex] = runGenerator(t, own) })
 	}
 	group.Wait()
-	if err := results[0].Merge(results[1]); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, results[0].Merge(results[1]))
 	expectAllCorrect(t, results[0], 2)
 }
 
@@ -132,9 +131,7 @@ func TestClosedLoopKeepsItsWindow(t *testing.T) {
 
 func TestScheduleYieldsEachSendTimeOnce(t *testing.T) {
 	schedule, err := ParseSchedule("2:2s,0:1s,4", time.Second)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var actual []float64
 	for worker := range 3 {
 		for offset := range schedule.listTimes(worker, 3) {
@@ -161,9 +158,7 @@ func FuzzParseSchedule(f *testing.F) {
 func TestPopularityFollowsZipf(t *testing.T) {
 	const nameCount, drawCount = 1000, 400_000
 	zone, err := registry.NewZone(registry.NewSpec(nameCount))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	config := NewConfig(zone)
 	picker, counts, harmonicSum := newPicker(&config), [nameCount]float64{}, 0.0
 	for range drawCount {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/bench/benchtest"
 	"github.com/stripedns/stripedns/internal/bench/registry"
@@ -36,9 +37,7 @@ func startMockServer(t *testing.T) *mockServer {
 	spec := registry.NewSpec(100)
 	spec.GluePercent = 30
 	zone, err := registry.NewZone(spec)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	s := &mockServer{
 		zone: zone, address: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(harness.ReservePorts(t, 1))),
 		indexes: map[string]uint32{}, updated: map[string][]dns.RR{}, editResponse: func(*dns.Msg) bool { return true },
@@ -59,9 +58,7 @@ func startMockServer(t *testing.T) *mockServer {
 			started <- nil
 		}
 		go func() { started <- server.ListenAndServe() }()
-		if err := <-started; err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, <-started)
 		t.Cleanup(func() { _ = server.Shutdown() })
 	}
 	return s

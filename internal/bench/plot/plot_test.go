@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"github.com/wcharczuk/go-chart/v2"
 
 	"github.com/stripedns/stripedns/internal/bench/report"
@@ -35,13 +36,9 @@ func TestEachResultHasAPanel(t *testing.T) {
 	attacked := *plain
 	attacked.Attack = &report.Attack{Rounds: []report.Round{{From: time.Second, To: 3 * time.Second}}}
 	path := filepath.Join(t.TempDir(), "timeline.png")
-	if err := SaveTimeline(path, plain, &attacked); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, SaveTimeline(path, plain, &attacked))
 	file, err := os.Open(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer file.Close()
 	if actual, err := png.DecodeConfig(file); err != nil || actual.Height != 2*panelHeight {
 		t.Errorf("height = %d, %v, expected %d", actual.Height, err, 2*panelHeight)

@@ -8,14 +8,13 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 )
 
 func newTestZone(t *testing.T, spec Spec) *Zone {
 	t.Helper()
 	zone, err := NewZone(spec)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return zone
 }
 
@@ -51,16 +50,12 @@ func TestDefaultZoneHasDistinctLabelsAndStatedShares(t *testing.T) {
 func TestMasterFileHoldsTheComputedRecords(t *testing.T) {
 	zone := newTestZone(t, newMixedSpec())
 	var text bytes.Buffer
-	if err := zone.WriteMasterFile(&text); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, zone.WriteMasterFile(&text))
 	parser, parsed := dns.NewZoneParser(&text, "", ""), map[string]bool{}
 	for record, ok := parser.Next(); ok; record, ok = parser.Next() {
 		parsed[record.String()] = true
 	}
-	if err := parser.Err(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, parser.Err())
 	expectParsed := func(records []Record) {
 		for _, record := range records {
 			header := dns.RR_Header{Name: string(appendNameText(nil, record.Owner)), Rrtype: record.Type, Class: dns.ClassINET, Ttl: TTL, Rdlength: uint16(len(record.Data))}
@@ -86,9 +81,7 @@ func TestMasterFileHoldsTheComputedRecords(t *testing.T) {
 func TestLoadZoneRestoresTheSpec(t *testing.T) {
 	expected, path := newMixedSpec(), filepath.Join(t.TempDir(), "zone")
 	expected.Seed = math.MaxUint64
-	if err := newTestZone(t, expected).SaveMasterFile(path); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, newTestZone(t, expected).SaveMasterFile(path))
 	if actual, err := LoadZone(path); err != nil || actual.Spec() != expected {
 		t.Errorf("LoadZone = %+v, %v, expected %+v", actual, err, expected)
 	}

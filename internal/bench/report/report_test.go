@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/model"
 )
 
@@ -47,9 +49,7 @@ func TestMergeAddsRequestsAndCountsEachProcessOnce(t *testing.T) {
 	counters := map[string]float64{requestedReadCounters[0]: 30, lookupCounters[0]: 10}
 	first.Processes = []ProcessUsage{{Name: "node1", Counters: counters}}
 	second.Processes = []ProcessUsage{{Name: "node1", HasCPU: true, CPUSeconds: 2, Counters: counters}}
-	if err := first.Merge(second); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, first.Merge(second))
 	if actual := first.Summarize(); actual.Series[SeriesLookups].Lost != 5 || actual.Usage.LookupsPerCPUSecond != 10_000 || actual.Usage.ReadsPerLookup != 3 {
 		t.Errorf("summary = %+v, expected 5 lost, 10,000 lookups per CPU-second and 3 reads per lookup", actual)
 	}
@@ -62,12 +62,8 @@ func TestMergeAddsRequestsAndCountsEachProcessOnce(t *testing.T) {
 func TestResultSurvivesJSON(t *testing.T) {
 	expected, path := newTestResult(500), filepath.Join(t.TempDir(), "result.json")
 	content, err := expected.EncodeJSON()
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := os.WriteFile(path, content, 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	if actual, err := Load(path); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("Load returned a different result; error: %v", err)
 	}

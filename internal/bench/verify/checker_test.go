@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/bench/benchtest"
 	"github.com/stripedns/stripedns/internal/bench/registry"
@@ -17,9 +18,7 @@ func newTestChecker(t testing.TB) *Checker {
 	spec := registry.NewSpec(1000)
 	spec.GluePercent, spec.SiblingGluePercent = 30, 30
 	zone, err := registry.NewZone(spec)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return NewChecker(zone, NewHistory(spec.NameCount, Writer{Run: testRun, Count: 1}))
 }
 
@@ -33,9 +32,7 @@ func findIndex(zone *registry.Zone, kind registry.Kind) (index uint32) {
 func packMessage(t testing.TB, message *dns.Msg) []byte {
 	t.Helper()
 	packed, err := message.Pack()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return packed
 }
 
@@ -81,9 +78,7 @@ func TestVersionOptionIsChecked(t *testing.T) {
 		response := packMessage(t, benchtest.BuildResponse(checker.zone, 0, stamp))
 		return checker.CheckResponse(0, dnswire.AppendOPT(response, &dnswire.OPT{NSID: "a", Version: dnswire.Version{Index: index}}), lookup)
 	}
-	if err := errors.Join(check(5, Interval{2, 3}), check(6, Interval{4, 5})); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(check(5, Interval{2, 3}), check(6, Interval{4, 5})))
 	if err := check(5, Interval{6, 7}); !errors.Is(err, ErrVersionDecreased) {
 		t.Errorf("error = %v, expected %v", err, ErrVersionDecreased)
 	}

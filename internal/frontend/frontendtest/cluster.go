@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/frontend"
 	"github.com/stripedns/stripedns/internal/lookup"
@@ -71,17 +72,11 @@ func (p *Process) Import(text string) {
 func (p *Process) TryUpdate(apex string, changes ...string) int {
 	p.t.Helper()
 	message, err := zonetest.MakeUpdate(apex, changes...)
-	if err != nil {
-		p.t.Fatal(err)
-	}
+	require.NoError(p.t, err)
 	packed, err := message.Pack()
-	if err != nil {
-		p.t.Fatal(err)
-	}
+	require.NoError(p.t, err)
 	parsed, err := zone.ParseUpdate(packed)
-	if err != nil {
-		p.t.Fatal(err)
-	}
+	require.NoError(p.t, err)
 	ctx, cancel := context.WithTimeout(p.t.Context(), time.Minute)
 	defer cancel()
 	credential := p.Catalog.GetState().FindCredential(meta.TSIGKey, p.Key.Name)
@@ -115,9 +110,7 @@ func (p *Process) GetCluster() frontend.Cluster {
 func ParseRecord(t testing.TB, text string) dns.RR {
 	t.Helper()
 	record, err := dns.NewRR(text)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return record
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/meta"
 	"github.com/stripedns/stripedns/internal/model"
 )
@@ -19,9 +21,7 @@ func NewGenesis(t testing.TB, serverCount int, credentials ...meta.Credential) *
 		})
 	}
 	state, err := meta.NewGenesis(genesis)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return state
 }
 
@@ -29,8 +29,6 @@ func NewGenesis(t testing.TB, serverCount int, credentials ...meta.Credential) *
 func ParseName(t testing.TB, text string) meta.Name {
 	t.Helper()
 	name, err := meta.ParseName(text)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return name
 }

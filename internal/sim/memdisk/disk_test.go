@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/shard"
 )
 
@@ -24,18 +26,14 @@ func commitKeys(t *testing.T, disk *Disk, keys string) {
 	for _, key := range []byte(keys) {
 		disk.Set([]byte{key}, []byte{key})
 	}
-	if err := disk.Commit(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, disk.Commit())
 }
 
 func TestCrashKeepsSyncedBatchesAndAPrefixOfTheOthers(t *testing.T) {
 	for keptCount, expected := range []string{"ab", "abc", "cd"} {
 		disk := &Disk{}
 		commitKeys(t, disk, "ba")
-		if err := disk.Sync(shard.Marker{Counter: 1}); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, disk.Sync(shard.Marker{Counter: 1}))
 		commitKeys(t, disk, "c")
 		snapshot := disk.NewSnapshot()
 		disk.DeleteRange([]byte("a"), []byte("c"))

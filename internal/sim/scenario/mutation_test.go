@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // ruleVariable names, in the environment of the patched binary, the mutation that is in effect.
@@ -91,9 +93,7 @@ func writeOverlay(t *testing.T, mutations []mutation) string {
 	t.Helper()
 	directory := t.TempDir()
 	root, err := filepath.Abs("../..")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	sources := map[string]string{
 		"model/removed_rule.go": fmt.Sprintf("package model\nimport \"os\"\nvar RemovedRule = os.Getenv(%q)\n", ruleVariable),
 	}
@@ -101,9 +101,7 @@ func writeOverlay(t *testing.T, mutations []mutation) string {
 		for _, p := range m.patches {
 			if sources[p.file] == "" {
 				source, err := os.ReadFile(filepath.Join(root, p.file))
-				if err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, err)
 				sources[p.file] = string(source)
 			}
 			if count := strings.Count(sources[p.file], p.original); count != 1 {
@@ -118,17 +116,13 @@ func writeOverlay(t *testing.T, mutations []mutation) string {
 		replacements[filepath.Join(root, file)] = writeFile(t, directory, strings.ReplaceAll(file, "/", "_"), []byte(source))
 	}
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return writeFile(t, directory, "overlay.json", overlay)
 }
 
 func writeFile(t *testing.T, directory, name string, content []byte) string {
 	t.Helper()
 	path := filepath.Join(directory, name)
-	if err := os.WriteFile(path, content, 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	return path
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/dnswire"
 	"github.com/stripedns/stripedns/internal/zone"
@@ -42,9 +43,7 @@ func Load(t testing.TB, text string, splitSize int) *Zone {
 		z.Values[string(name)] = slices.Clone(value)
 		return nil
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return z
 }
 
@@ -64,9 +63,7 @@ func (z *Zone) GetStripe(name []byte, _ zone.Need) (value []byte, isRead bool) {
 func (z *Zone) MakeQuery(t testing.TB, request *dns.Msg, sizeLimit int) (message []byte, query *zone.Query) {
 	t.Helper()
 	message, err := new(dns.Msg).SetReply(request).Pack()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	name := dnswire.AppendLower(nil, message[dnswire.HeaderSize:len(message)-4])
 	return message, &zone.Query{
 		Name: name, Type: request.Question[0].Qtype, Apex: z.Layout.Apex, Route: z.Layout.Route(name), SizeLimit: sizeLimit, Now: z.Now,
@@ -130,9 +127,7 @@ func (z *Zone) ListRecords(t testing.TB) (lines []string) {
 	t.Helper()
 	for _, value := range z.Values {
 		records, err := zone.ListRecords(value, z.Layout.Apex)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		for _, record := range records {
 			lines = append(lines, strings.ReplaceAll(strings.TrimSpace(string(zonefile.AppendRecord(nil, &record))), "\t", " "))
 		}
