@@ -18,6 +18,7 @@ import (
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/pki"
 	"github.com/stripedns/stripedns/internal/shard"
+	"github.com/stripedns/stripedns/internal/testutil"
 	"github.com/stripedns/stripedns/internal/transport"
 	"github.com/stripedns/stripedns/test/harness"
 )
