@@ -167,7 +167,7 @@ func TestTransferErrors(t *testing.T) {
 
 func TestRateLimitedRejectionIsNoAcknowledgement(t *testing.T) {
 	f := startServer(t, Config{RateLimit: RateLimit{ResponsesPerSecond: 1}})
-	waitUntil(t, "a rejection is truncated", func() bool {
+	testutil.WaitUntil(t, "a rejection is truncated", func() bool {
 		response, _ := f.expectRcode("udp", f.pack(f.newAddition("rejected.example.")), dns.RcodeRefused)
 		return response.Truncated
 	})
