@@ -24,8 +24,24 @@ The prediction was a gain of 1.5 times or more for B. It sends fewer datagrams, 
 reasons: process wake-ups set the cost, and B's linger timer and extra hop add some; and once cores are
 saturated, queries queue at the front end, so A's datagrams fill by themselves.
 
+## Under attack
+
+[docs/trade-offs.md](../docs/trade-offs.md#who-fans-out) has the method and the figures at about half of the CPU time.
+B delegated 64 to 66% of the lookups, since a member of the group reads directly, and 0.3 to 1.3% of those fell back.
+
+With the cores saturated (20 servers on 4 cores, 12,150 lookups/s, 200 updates/s), p99 in ms of three runs:
+
+| 2 domains | A | B | B's fallbacks |
+| --- | --- | --- | --- |
+| paused | 72, 56, 78 | 92, 48, 106 | 0.6 to 3.7% |
+| drop 20% | 121, 111, 164 | 233, 180, 188 | 7.6 to 9.3% |
+| delayed | 197, 160, 139 | 242, 229, 217 | 7.4 to 8.1% |
+
+A fallback repeats the work after a timeout, and timeouts are most frequent when no CPU time is spare. B exceeded the
+promised 200 ms in 4 of these 9 runs, and A in none. Both answered every lookup, and none wrongly.
+
 **A is the default.** B was not measured where it should do best, with a core per server and over 3,000 lookups/s
-each, nor under attack on a real cluster.
+each, nor under a flood, which needs cores of its own.
 
 ## Full fan-out against Knot
 

@@ -31,7 +31,7 @@ type Inventory struct {
 	PlannedServers int `toml:"planned_servers"`
 	// GroupsPerServer sets placement.Options.GroupsPerServer; 0 selects its default. More groups
 	// spread a failed server's load wider, but random failures take a quorum more often. Raise it
-	// only if a server's partners lack the capacity for that load; see journal/placement.md.
+	// only if a server's partners lack the capacity for that load; see journal/partners-per-server.md.
 	GroupsPerServer int `toml:"groups_per_server"`
 	// Servers receive the IDs 1, 2, ... in this order. So do Gateways.
 	Servers  []Member `toml:"server"`

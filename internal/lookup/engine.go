@@ -31,8 +31,8 @@ type Options struct {
 	LocalServer model.ServerID
 	Tables      *store.Tables
 	// Delegate passes lookups to one member, which reads from two partners. In a large fleet it
-	// saves a third of the datagrams. It is off because it saved no CPU time in any run and adds
-	// about 3 ms; turn it on where the packet rate is the limit. See journal/fan-out.md.
+	// saves up to a third of the datagrams. It is off because it saves no CPU time, adds about 3 ms,
+	// and raises p99 under attack; turn it on where the packet rate is the limit. See journal/fan-out.md.
 	Delegate bool
 	// OnCorruption reports that the record of key at server is probably damaged or lost.
 	OnCorruption func(shard model.ShardID, key model.Key, server model.ServerID)
