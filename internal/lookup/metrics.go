@@ -21,7 +21,7 @@ func (e *Engine) WriteMetrics(out metrics.Writer) {
 	out.WriteCounter("paced_reads_total", "Reads of a hot name that were delayed because its members are under pressure.", e.GetCount(quorum.CountPaced))
 	out.WriteCounter("delegated_reads_total", "Quorum reads passed to one member.", e.GetCount(quorum.CountDelegations))
 	out.WriteCounter("delegation_fallbacks_total", "Delegated reads that failed or timed out, and were read directly.", e.GetCount(quorum.CountDelegationFallbacks))
-	out.WriteCounter("quorum_failures_total", "Lookups that did not hear a quorum in time.", e.GetCount(quorum.CountNoQuorum))
+	out.WriteCounter("quorum_failures_total", "Lookups that did not reach a quorum in time.", e.GetCount(quorum.CountNoQuorum))
 	out.WriteCounter("quorum_shed_total", "Lookups shed because the front end's queue was full or too old.", e.GetCount(quorum.CountShed))
 	out.WriteCounter("local_reads_total", "Requests that this front end served from its own tables.", e.localReadCount.Load())
 	out.WriteCounter("malformed_responses_total", "Authenticated response payloads that could not be decoded.", e.malformedCount.Load())

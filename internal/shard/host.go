@@ -43,7 +43,7 @@ type Host struct {
 	nextTick time.Duration
 	// hedgeAt is the earliest time at which a fetch is due for a hedge, as of the last flush.
 	hedgeAt time.Duration
-	// lag is the average lateness of the ticks. A server that lacks CPU hears its leaders late, and
+	// lag is the average lateness of the ticks. A server that lacks CPU receives its leaders' messages late, and
 	// would only make things worse with elections.
 	lag, lastLateness time.Duration
 	outbox            map[model.ServerID][]message

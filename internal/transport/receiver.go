@@ -130,11 +130,11 @@ func (r *receiver) open(g *generation, key sessionKey, datagram []byte) (*sessio
 		return nil, nil
 	}
 	if !isCached {
-		for victim := range r.sessions {
+		for evicted := range r.sessions {
 			if len(r.sessions) < maxSessionCount {
 				break
 			}
-			delete(r.sessions, victim)
+			delete(r.sessions, evicted)
 		}
 		r.sessions[key] = s
 	}

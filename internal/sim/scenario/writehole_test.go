@@ -96,7 +96,7 @@ func TestWriteHole(t *testing.T) {
 			for isReached := true; isReached && !t.Failed(); stepCount++ {
 				for index, pair := range pairs {
 					if *usesAllPairs || index == stepCount%len(pairs) {
-						isReached = runPartialWrite(t, a, stepCount, pair)
+						isReached = runWriteHole(t, a, stepCount, pair)
 					}
 				}
 			}
@@ -108,7 +108,7 @@ func TestWriteHole(t *testing.T) {
 	}
 }
 
-func runPartialWrite(t *testing.T, a activity, stepIndex int, pair world.SlotSet) (isReached bool) {
+func runWriteHole(t *testing.T, a activity, stepIndex int, pair world.SlotSet) (isReached bool) {
 	t.Run(fmt.Sprintf("step %d slots %05b", stepIndex, pair), func(t *testing.T) {
 		c := newCluster(t, func(tuning *shard.Tuning) { tuning.PageBytes = 1 })
 		isReached = c.crashAtStep(a, stepIndex)
