@@ -47,7 +47,8 @@ DIR reopens the stored data, and skips the zone files whose zone exists.`,
 	flags.StringVar(&options.Directory, "dir", "stripedns-dev", "`DIR` for cluster.json and the files of each process")
 	flags.IntVar(&options.NodeCount, "nodes", model.GroupSize, fmt.Sprintf("number of servers, from %d to %d", model.GroupSize, devcluster.MaxNodeCount))
 	flags.IntVar(&options.GatewayCount, "gateways", 1, "number of gateways")
-	flags.IntVar(&options.GroupsPerServer, "groups-per-server", 0, fmt.Sprintf("distinct groups that each server of a new cluster is in (default %d)", placement.DefaultGroupsPerServer))
+	flags.IntVar(&options.GroupsPerServer, "groups-per-server", 0,
+		fmt.Sprintf("distinct groups that each server of a new cluster is in (default %d)", placement.DefaultGroupsPerServer))
 	flags.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, fmt.Sprintf("first `PORT`; each process takes %d", devcluster.PortsPerProcess))
 	flags.StringArrayVar(&options.ZoneFiles, "zone", nil, "master `FILE` to import; repeatable")
 	flags.IntVar(&options.Threads, "threads", 0, "threads per process (default: the cores divided by --nodes, at least 2)")

@@ -75,8 +75,9 @@ func (s *Session) assessShards(ctx context.Context, ids []model.ShardID, output 
 		} else if err != nil {
 			return nil, err
 		}
-		fmt.Fprintf(output, "shard %s: intact disks on servers %v of %v; updates after index %d are lost; %d of %d records have a full copy, the others need fragments from older disks\n",
-			FormatShard(shard.Shard), assessment.Current, shard.Nodes, assessment.Applied, assessment.FullCopyCount, assessment.RecordCount)
+		fmt.Fprintf(output, "shard %s: intact disks on servers %v of %v; updates after index %d are lost; "+
+			"%d of %d records have a full copy, the others need fragments from older disks\n",
+			formatShard(shard.Shard), assessment.Current, shard.Nodes, assessment.Applied, assessment.FullCopyCount, assessment.RecordCount)
 		groups = append(groups, group)
 	}
 	return groups, nil
@@ -101,7 +102,7 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(output, "shard %s: recovered %s as of index %d\n", FormatShard(group.Shard), FormatCount(report.RecoveredCount, "record"), report.Applied)
+		fmt.Fprintf(output, "shard %s: recovered %s as of index %d\n", formatShard(group.Shard), FormatCount(report.RecoveredCount, "record"), report.Applied)
 		for _, id := range slices.Sorted(maps.Keys(report.LostByZone)) {
 			if zone := s.Catalog.GetState().FindZoneByID(id); zone != nil {
 				fmt.Fprintf(output, "  lost %s of zone %s: import it again, or restore a backup\n", FormatCount(report.LostByZone[id], "name"), zone.Name)

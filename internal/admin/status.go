@@ -99,12 +99,12 @@ func writeShards(table io.Writer, shards []control.ShardStatus) {
 		return fmt.Sprint(id)
 	}
 	for _, shard := range shards {
-		fmt.Fprintf(table, "%s\t%v\t%v\t%s\t%s\n", FormatShard(shard.Shard), shard.Nodes, shard.Missing, formatID(shard.Leader), formatID(shard.Learner))
+		fmt.Fprintf(table, "%s\t%v\t%v\t%s\t%s\n", formatShard(shard.Shard), shard.Nodes, shard.Missing, formatID(shard.Leader), formatID(shard.Learner))
 	}
 }
 
-// FormatShard returns the number of a shard, and marks the metadata group.
-func FormatShard(id model.ShardID) string {
+// formatShard returns the number of a shard, and marks the metadata group.
+func formatShard(id model.ShardID) string {
 	if id == model.MetaShard {
 		return fmt.Sprintf("%d (metadata)", id)
 	}

@@ -30,8 +30,8 @@ type Client struct {
 	closed      chan struct{}
 }
 
-// NewClient returns a client that reads through engine, whose Router should be routes.
-func NewClient(routes *Routes, engine *lookup.Engine) (*Client, error) {
+// newClient returns a client that reads through engine, whose Router should be routes.
+func newClient(routes *Routes, engine *lookup.Engine) (*Client, error) {
 	writer, err := newWriter(routes)
 	if err != nil {
 		return nil, fmt.Errorf("open the socket for writes: %w", err)

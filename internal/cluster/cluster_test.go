@@ -66,7 +66,7 @@ func newFakeCluster(t testing.TB, serverCount int) *fakeCluster {
 	}
 	for _, s := range c.servers {
 		s.cache = meta.NewCache(c.state)
-		s.routes = NewRoutes(s.peer, s.cache, nil, discardLogger)
+		s.routes = newRoutes(s.peer, s.cache, nil, discardLogger)
 		s.routes.Serve()
 		t.Cleanup(func() {
 			_ = s.listener.Close()

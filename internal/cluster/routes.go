@@ -50,9 +50,9 @@ type Routes struct {
 	goroutines sync.WaitGroup
 }
 
-// NewRoutes returns a table that follows cache, and keeps the datagram secrets and revocations of
+// newRoutes returns a table that follows cache, and keeps the datagram secrets and revocations of
 // peer up to date. seeds are addresses to ask for metadata besides those in cache.
-func NewRoutes(peer *transport.Peer, cache *meta.Cache, seeds []netip.AddrPort, logger *slog.Logger) *Routes {
+func newRoutes(peer *transport.Peer, cache *meta.Cache, seeds []netip.AddrPort, logger *slog.Logger) *Routes {
 	groupCount := len(cache.GetState().Groups)
 	r := &Routes{
 		peer: peer, cache: cache, logger: logger, seeds: seeds,

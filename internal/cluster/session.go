@@ -39,7 +39,7 @@ type Options struct {
 // Open assembles a session, which owns options.Peer from then on. It sends nothing.
 func Open(options Options) (*Session, error) {
 	cache := meta.NewCache(options.State)
-	routes := NewRoutes(options.Peer, cache, options.Seeds, options.Logger)
+	routes := newRoutes(options.Peer, cache, options.Seeds, options.Logger)
 	engineOptions := options.Lookup
 	engineOptions.Transport, engineOptions.Router = options.Peer, routes
 	engineOptions.OnCatalog = func(version model.CatalogVersion, server model.ServerID) {
@@ -48,7 +48,7 @@ func Open(options Options) (*Session, error) {
 		}
 	}
 	engine := lookup.NewEngine(engineOptions)
-	client, err := NewClient(routes, engine)
+	client, err := newClient(routes, engine)
 	if err != nil {
 		options.Peer.Close()
 		return nil, err

@@ -118,14 +118,16 @@ func findFreePorts() (basePort int, err error) {
 }
 
 func runPhases(ctx context.Context, cluster *devcluster.Cluster, zone *registry.Zone, phase time.Duration, output io.Writer) (*report.Result, error) {
-	survivors, targets := cluster.File.Nodes[:model.Quorum], cluster.File.Nodes[model.Quorum:]
-	addresses, err := load.ResolveDNSAddresses(survivors)
+	remaining, targets := cluster.File.Nodes[:model.Quorum], cluster.File.Nodes[model.Quorum:]
+	addresses, err := load.ResolveDNSAddresses(remaining)
 	if err != nil {
 		return nil, err
 	}
 	duration := time.Duration(len(phaseLabels)) * phase
 	workload := load.NewConfig(zone)
-	workload.Lookups = []load.Stream{{Name: report.SeriesLookups, Transport: load.UDP, Servers: addresses, Schedule: load.Schedule{{Rate: lookupRate, Duration: duration}}}}
+	workload.Lookups = []load.Stream{{
+		Name: report.SeriesLookups, Transport: load.UDP, Servers: addresses, Schedule: load.Schedule{{Rate: lookupRate, Duration: duration}},
+	}}
 	workload.TSIG, workload.Updates.Servers, workload.Updates.Schedule = cluster.File.TSIG, addresses, load.Schedule{{Rate: updateRate, Duration: duration}}
 	benchmark := bench.Benchmark{Load: workload, Monitor: monitor.New(cluster.File, nil)}
 	defer benchmark.Monitor.Close()

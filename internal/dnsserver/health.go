@@ -48,8 +48,8 @@ type sampler struct {
 	snapshot  Snapshot
 }
 
-// Snapshot returns the recent rates and latencies. It takes no lock that a lookup holds for long.
-func (s *Server) Snapshot() Snapshot { return s.sampleIfDue(time.Now()) }
+// GetSnapshot returns the recent rates and latencies. It takes no lock that a lookup holds for long.
+func (s *Server) GetSnapshot() Snapshot { return s.sampleIfDue(time.Now()) }
 
 func (s *Server) sampleIfDue(now time.Time) Snapshot {
 	state := &s.sampler
@@ -94,7 +94,7 @@ func (s *Server) CheckReady() error {
 	if s.isDraining.Load() {
 		return ErrDraining
 	}
-	if share := s.Snapshot().ShedShare; share > maxReadyShedShare {
+	if share := s.GetSnapshot().ShedShare; share > maxReadyShedShare {
 		return fmt.Errorf("overloaded: %.0f%% of queries are shed", 100*share)
 	}
 	s.quorum.mutex.Lock()

@@ -172,7 +172,7 @@ func TestMetricsAndSnapshot(t *testing.T) {
 	}
 	testutil.WaitUntil(t, "a snapshot shows lookups", func() bool {
 		f.expectRcode("tcp", f.pack(newQuery("www.example.", dns.TypeA)), dns.RcodeSuccess)
-		snapshot := f.Snapshot()
+		snapshot := f.GetSnapshot()
 		return snapshot.LookupsPerSecond > 0 && snapshot.LookupP50 > 0 && snapshot.LookupP99 >= snapshot.LookupP50 && snapshot.ShedShare == 0
 	})
 }

@@ -25,8 +25,8 @@ const (
 	hintLifetime = time.Second
 	// bulkFactor stretches the resend delay and the timeout of a WriteLoad, which queues behind others of its size.
 	bulkFactor = 10
-	// MaxPending bounds the writes in flight. Further ones fail with model.ErrOverloaded.
-	MaxPending = 65536
+	// maxPending bounds the writes in flight. Further ones fail with model.ErrOverloaded.
+	maxPending = 65536
 )
 
 // Options connects a Forwarder to the world.
@@ -91,8 +91,8 @@ func (f *Forwarder) Submit(now time.Duration, write model.Write, done func(model
 		done(model.WriteResult{Err: err})
 		return
 	}
-	if len(f.pending) >= MaxPending {
-		done(model.WriteResult{Err: fmt.Errorf("%d writes are in flight: %w", MaxPending, model.ErrOverloaded)})
+	if len(f.pending) >= maxPending {
+		done(model.WriteResult{Err: fmt.Errorf("%d writes are in flight: %w", maxPending, model.ErrOverloaded)})
 		return
 	}
 	w := &pendingWrite{id: NewID(f.options.Random), shard: write.Shard, write: write, done: done}

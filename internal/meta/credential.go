@@ -18,8 +18,8 @@ const (
 	maxSecretSize = 128
 )
 
-// TSIGAlgorithms lists the algorithms that a key may have.
-var TSIGAlgorithms = []string{dns.HmacSHA256, dns.HmacSHA384, dns.HmacSHA512}
+// tsigAlgorithms lists the algorithms that a key may have.
+var tsigAlgorithms = []string{dns.HmacSHA256, dns.HmacSHA384, dns.HmacSHA512}
 
 var tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
@@ -47,7 +47,7 @@ type Credential struct {
 	Kind CredentialKind
 	// Name is, for a TSIG key, a lower-case domain name in presentation format with the final dot.
 	Name string
-	// Algorithm is one of TSIGAlgorithms; empty for a token.
+	// Algorithm is one of tsigAlgorithms; empty for a token.
 	Algorithm string `cbor:",omitempty"`
 	// Secret is the HMAC key, or the SHA-256 hash of the token.
 	Secret []byte
@@ -170,8 +170,8 @@ func (c *Credential) validate() error {
 		if name, err := ParseName(c.Name); err != nil || name.String() != c.Name {
 			return fmt.Errorf("TSIG key name %q is not a lower-case domain name with a final dot: %w", c.Name, ErrInvalid)
 		}
-		if !slices.Contains(TSIGAlgorithms, c.Algorithm) {
-			return fmt.Errorf("TSIG algorithm %q is not one of %v: %w", c.Algorithm, TSIGAlgorithms, ErrInvalid)
+		if !slices.Contains(tsigAlgorithms, c.Algorithm) {
+			return fmt.Errorf("TSIG algorithm %q is not one of %v: %w", c.Algorithm, tsigAlgorithms, ErrInvalid)
 		}
 	case APIToken:
 		if !tokenNamePattern.MatchString(c.Name) {

@@ -5,10 +5,6 @@ import (
 	"github.com/stripedns/stripedns/internal/stripe"
 )
 
-func hasValue(record *model.Record) bool {
-	return record.Kind == model.Full || record.Kind == model.Fragment
-}
-
 // isComplete reports whether record describes its version without other members' help.
 func isComplete(record *model.Record) bool {
 	return record.Kind == model.Full || record.Kind == model.Tombstone
@@ -71,7 +67,7 @@ func (q *Reader) decide(now Time, r *read) {
 
 func (r *read) getValueSlots() (slots slotSet) {
 	for slot := range r.counted.all {
-		if hasValue(&r.replies[slot].Record) {
+		if r.replies[slot].HasValue() {
 			slots |= makeSlotSet(slot)
 		}
 	}
@@ -204,7 +200,7 @@ func (q *Reader) reportMismatches(r *read, holders slotSet) {
 	for slot := range (r.counted &^ holders).all {
 		reply := &r.replies[slot]
 		isExplained := reply.AsOf < agreed.Version || reply.Version > agreed.AsOf && isComplete(&reply.Record)
-		if !isExplained && (hasValue(&reply.Record) || hasValue(&agreed.Record)) {
+		if !isExplained && (reply.HasValue() || agreed.HasValue()) {
 			q.reportCorruption(r, slot)
 		}
 	}

@@ -104,7 +104,7 @@ func makeTestValue(version model.Index) []byte { return bytes.Repeat([]byte{byte
 
 func makeTestRecord(server model.ServerID, key model.Key, kind model.Kind, version model.Index) model.Record {
 	record := model.Record{Kind: kind, Version: version}
-	if hasValue(&record) {
+	if record.HasValue() {
 		record.Data = stripe.Seal(key, version, makeTestValue(version))
 	}
 	if kind == model.Fragment {

@@ -54,7 +54,9 @@ type Group struct {
 	CatalogVersion model.CatalogVersion
 }
 
-func callAll[Request, Response any](ctx context.Context, g *Group, method transport.Method[Request, Response], request Request) (responses [model.GroupSize]Response, err error) {
+func callAll[Request, Response any](
+	ctx context.Context, g *Group, method transport.Method[Request, Response], request Request,
+) (responses [model.GroupSize]Response, err error) {
 	for slot, target := range g.Targets {
 		if responses[slot], err = transport.Call(ctx, g.Peer, target, method, request); err != nil {
 			return responses, fmt.Errorf("recovery needs all %d servers of shard %d running, if need be on an empty disk: %s: %w", model.GroupSize, g.Shard, target, err)

@@ -39,10 +39,10 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	if err != nil {
 		return nil, err
 	}
-	api.ServeTraffic(session.Peer, f.dns.Snapshot)
+	api.ServeTraffic(session.Peer, f.dns.GetSnapshot)
 	f.http, err = p.listenHTTP(api.NewHandler(api.Backend{
 		Name: fmt.Sprintf("%s %d", p.config.Role, p.config.ID), Zones: zones, Coordinator: f.coordinator,
-		Fleet: api.NewFleet(session.Routes), CheckReady: f.dns.CheckReady, GetTraffic: f.dns.Snapshot,
+		Fleet: api.NewFleet(session.Routes), CheckReady: f.dns.CheckReady, GetTraffic: f.dns.GetSnapshot,
 		Metrics: p.registry, ServesProfiles: p.config.Pprof, Logger: p.logger,
 	}))
 	if err != nil {
@@ -82,7 +82,7 @@ func (p *process) getDNSConfig() dnsserver.Config {
 	return result
 }
 
-func (f *frontEnd) isFlooded() bool { return f.dns.Snapshot().ShedShare > floodedShedShare }
+func (f *frontEnd) isFlooded() bool { return f.dns.GetSnapshot().ShedShare > floodedShedShare }
 
 func (f *frontEnd) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)

@@ -224,7 +224,7 @@ func (b *requestBuilder) addConditions(edit *Edit, header zone.Record) error {
 	if edit.IfVersion == nil {
 		return nil
 	}
-	version, err := ParseVersion(*edit.IfVersion)
+	version, err := parseVersion(*edit.IfVersion)
 	b.request.Conditions = append(b.request.Conditions, update.Condition{Name: header.Name, Version: version})
 	return err
 }

@@ -51,8 +51,8 @@ func Group(records []zone.Record) iter.Seq[RRset] {
 	}
 }
 
-// ParseVersion is the inverse of dnswire.Version.String.
-func ParseVersion(text string) (dnswire.Version, error) {
+// parseVersion is the inverse of dnswire.Version.String.
+func parseVersion(text string) (dnswire.Version, error) {
 	catalogText, indexText, _ := strings.Cut(text, ".")
 	catalog, catalogErr := strconv.ParseUint(catalogText, 10, 64)
 	index, indexErr := strconv.ParseUint(indexText, 10, 64)
