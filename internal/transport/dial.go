@@ -17,13 +17,16 @@ import (
 )
 
 const (
-	// connectTimeout allows one retransmitted SYN; a new attempt is faster than further back-off.
+	// TCP repeats a SYN only after a second, so further attempts start at connectInterval.
+	connectInterval  = 200 * time.Millisecond
 	connectTimeout   = 1500 * time.Millisecond
 	handshakeTimeout = 10 * time.Second
 	// An unused outbound connection closes after one to two idle timeouts. Message connections
 	// stay longer, because a server has few and an election should not wait for a handshake.
 	defaultIdleTimeout = 20 * time.Second
 	streamIdleTimeout  = 10 * time.Minute
+	// minRetransmitTimeout exceeds the 40 ms for which TCP delays an acknowledgement.
+	minRetransmitTimeout = 50 * time.Millisecond
 	// redialDelay is how long one-way messages are dropped after a failed connection attempt.
 	redialDelay = 50 * time.Millisecond
 )
@@ -42,12 +45,14 @@ const (
 // replaced. It bounds TCP's exponential back-off, and so the delay after a partition heals.
 func (p protocol) getAckTimeout() time.Duration {
 	if p == protocolStream {
-		return 2 * time.Second
+		return 700 * time.Millisecond
 	}
 	return 5 * time.Second
 }
 
-func (p protocol) setAckTimeout(raw syscall.RawConn) error {
+func (p protocol) setTimeouts(raw syscall.RawConn) error {
+	// Linux before 6.15 lacks the option and keeps 200 ms, which only lengthens stalls on a lossy link.
+	_ = setTCPOption(raw, unix.TCP_RTO_MIN_US, int(minRetransmitTimeout.Microseconds()))
 	return setTCPOption(raw, unix.TCP_USER_TIMEOUT, int(p.getAckTimeout().Milliseconds()))
 }
 
@@ -126,11 +131,40 @@ func (p *Peer) scheduleIdleCheck(key connectionKey, c *connection) {
 	})
 }
 
-func (p *Peer) dial(ctx context.Context, key connectionKey) (*tls.Conn, pki.Identity, error) {
+// connect returns the first result of overlapping attempts.
+func connect(ctx context.Context, key connectionKey) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	dialer := net.Dialer{Timeout: connectTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
-		return key.protocol.setAckTimeout(raw)
+		return key.protocol.setTimeouts(raw)
 	}}
-	socket, err := dialer.DialContext(ctx, "tcp", key.target.Address.String())
+	type result struct {
+		socket net.Conn
+		err    error
+	}
+	results, finished := make(chan result), make(chan struct{})
+	defer close(finished)
+	for {
+		go func() {
+			socket, err := dialer.DialContext(ctx, "tcp", key.target.Address.String())
+			select {
+			case results <- result{socket, err}:
+			case <-finished:
+				if err == nil {
+					_ = socket.Close()
+				}
+			}
+		}()
+		select {
+		case first := <-results:
+			return first.socket, first.err
+		case <-time.After(connectInterval):
+		}
+	}
+}
+
+func (p *Peer) dial(ctx context.Context, key connectionKey) (*tls.Conn, pki.Identity, error) {
+	socket, err := connect(ctx, key)
 	if err != nil {
 		return nil, pki.Identity{}, err
 	}

@@ -25,7 +25,7 @@ func (p *Peer) SendMessage(target Target, message []byte) bool {
 // until unshare is called. With both directions on one connection, a reply carries the TCP
 // acknowledgement that would otherwise be a packet of its own; see journal/fleet-scale.md.
 func (p *Peer) shareStream(c *connection, conn *tls.Conn, server model.ServerID) (unshare func()) {
-	if server >= p.serverID || protocolStream.setAckTimeout(conn.NetConn().(*rawTCPConn).raw) != nil {
+	if server >= p.serverID || protocolStream.setTimeouts(conn.NetConn().(*rawTCPConn).raw) != nil {
 		return func() {}
 	}
 	p.mutex.Lock()
