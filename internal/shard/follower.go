@@ -21,6 +21,10 @@ type follower struct {
 	// campaignCount is the number of campaigns since a leader was last heard.
 	campaignCount int
 	isQuiescent   bool
+	// bestCandidacy is the one that this member supports. hasDeferred says that it has moved
+	// campaignAt for another's, which it does once so that no member can hold it back for good.
+	bestCandidacy candidacy
+	hasDeferred   bool
 	// next holds the Echo and Wake of the next report, last the state that was reported.
 	next, last report
 	// currentCount is the leader's count of voters that are up to date.
@@ -50,7 +54,7 @@ func (r *replica) resetElectionTimer() {
 		timeout = timeout / 2 * time.Duration(min(count, 2*maxElectionBackoff))
 		jitter = timeout
 	}
-	r.follower.campaignAt = r.host.now + timeout + r.getJitter(jitter)
+	r.follower.campaignAt, r.follower.hasDeferred = r.host.now+timeout+r.getJitter(jitter), false
 }
 
 func (r *replica) recordLeaderContact(m *raftpb.Message) {
@@ -104,6 +108,7 @@ func (r *replica) tickFollower() (isBusy bool) {
 			r.sendJoin(0)
 		}
 		f.campaignCount++
+		f.bestCandidacy = r.getOwnCandidacy()
 		r.resetElectionTimer()
 		requireNoError(r.raft.Campaign())
 	}

@@ -79,6 +79,12 @@ func (l *leader) forceTransfer() {
 	}
 }
 
+// isResigning reports whether a forced transfer is under way. The leader then sends no heartbeats,
+// so that the followers elect another by themselves if the transfer is lost on its slow links.
+func (l *leader) isResigning() bool {
+	return l.latePenalty == maxLatePenalty && l.raft.BasicStatus().LeadTransferee != 0
+}
+
 // findFastestVoter returns 0 if no other voter can lead. Among equals, the choice differs by shard.
 func (l *leader) findFastestVoter() RaftID {
 	var candidates []RaftID

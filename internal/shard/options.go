@@ -108,6 +108,9 @@ func (t *Tuning) getTick() time.Duration       { return t.ElectionTimeout / tick
 func (t *Tuning) getSlowTick() time.Duration   { return t.getTick() * slowTicks }
 func (t *Tuning) getRetryDelay() time.Duration { return t.getTick() * retryTicks }
 
+// getCandidacyDuration covers the two round trips and the two syncs of an election.
+func (t *Tuning) getCandidacyDuration() time.Duration { return t.getTick() * 2 }
+
 // getFetchHedgeDelay returns how long a fetch waits for the fastest voters before it asks all.
 func (t *Tuning) getFetchHedgeDelay() time.Duration { return t.getTick() / 5 }
 

@@ -107,6 +107,9 @@ func (r *replica) sendRaftMessage(m *raftpb.Message) {
 		r.wake()
 		return
 	}
+	if m.GetType() == raftpb.MsgHeartbeat && r.leader != nil && r.leader.isResigning() {
+		return
+	}
 	encoded, err := proto.Marshal(m)
 	requireNoError(err)
 	r.sendToMember(RaftID(m.GetTo()), message{Raft: encoded})

@@ -249,6 +249,9 @@ func (r *replica) step(m *raftpb.Message) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.expireLeaderLease()
 		r.wake()
+		if m.GetType() == raftpb.MsgPreVote && !r.admitPreVote(m) {
+			return
+		}
 	case raftpb.MsgReadIndex:
 		r.wake()
 	default:
