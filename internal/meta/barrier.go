@@ -44,11 +44,13 @@ func (c *Catalog) pinUnderBarrier(ctx context.Context, name Name) (*Zone, model.
 	if err = c.Publish(ctx, version); err == nil {
 		err = c.writeEveryShard(ctx, model.Write{Kind: model.WritePin, Pin: pin})
 	}
-	// The release succeeds only if the barrier stood during all the pins.
-	if releaseErr := c.submitCleanup(ctx, &releaseBarrier{Name: name, Version: version}); err == nil {
-		err = releaseErr
+	release := &releaseBarrier{Name: name, Version: version}
+	if err == nil {
+		// The release succeeds only if the barrier stood during all the pins.
+		_, _, err = c.submit(ctx, release)
 	}
 	if err != nil {
+		_ = c.submitCleanup(ctx, release) // If it fails, the barrier expires.
 		return nil, 0, fmt.Errorf("pin zone %s: %w", name, err)
 	}
 	return zone, pin, nil

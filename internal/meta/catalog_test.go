@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/meta"
@@ -213,6 +214,22 @@ func TestSOAChangeBreaksTheLock(t *testing.T) {
 	if cached := f.readState().FindZone(name); cached.SOA.GetSerial(0) != 2 || controller.IsWritable(cached, requirements) {
 		t.Errorf("zone = %+v, expected serial 2 and no permission to change the SOA", cached)
 	}
+}
+
+func TestPinOutlastsASlowMetadataGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		exporter := f.startProcess()
+		f.requireError(f.createZone(exporter, "example.", false), nil)
+		exporter.store.WriteHook = func(write model.Write) modeltest.Fault {
+			if write.Kind == model.WriteEvaluate {
+				time.Sleep(3 * time.Second)
+			}
+			return modeltest.NoFault
+		}
+		_, _, err := exporter.PinZone(t.Context(), f.parseName("example."))
+		f.requireError(err, nil)
+	})
 }
 
 func TestPinRestartsIfTheBarrierExpires(t *testing.T) {
