@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"path/filepath"
 
 	"github.com/google/renameio/v2"
 )
@@ -13,7 +14,7 @@ import (
 func WriteStateFile(path string, state *State) error {
 	encoded := state.Encode()
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
-	if err := renameio.WriteFile(path, encoded, 0o600, renameio.WithStaticPermissions(0o600)); err != nil {
+	if err := renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600)); err != nil {
 		return fmt.Errorf("write metadata file %s: %w", path, err)
 	}
 	return nil
