@@ -19,6 +19,11 @@ const (
 	// firstResendDelay grows by half with each resend, up to maxResendFactor times.
 	firstResendDelay = 60 * time.Millisecond
 	maxResendFactor  = 2
+	// A publication or a pin goes to every shard at once, and each resend wakes 3 servers. Its resend
+	// delay is at least broadcastResendSpacing for each write in flight, up to maxBroadcastResendDelay,
+	// so that resends do not overload a large fleet that is merely slow.
+	broadcastResendSpacing  = 500 * time.Microsecond
+	maxBroadcastResendDelay = time.Second
 	// timeout ends a write. A shard remembers request IDs for longer than timeout plus hintLifetime.
 	timeout = 4 * time.Second
 	// hintLifetime is how long a leader's applied index may serve as shard.Request.Since.
@@ -101,7 +106,7 @@ func (f *Forwarder) Submit(now time.Duration, write model.Write, done func(model
 		w.shard = write.Key.Shard(f.options.ShardCount)
 	}
 	f.pending[w.id] = w
-	w.resendAt = now + w.getResendDelay()
+	w.resendAt = now + f.getResendDelay(w)
 	heap.Push(&f.timers, w)
 	f.sendToLeader(now, w)
 }
@@ -179,7 +184,7 @@ func (f *Forwarder) Tick(now time.Duration) {
 			continue
 		}
 		w.resendCount++
-		w.resendAt, w.redirectCount = min(now+w.getResendDelay(), w.deadline), 0
+		w.resendAt, w.redirectCount = min(now+f.getResendDelay(w), w.deadline), 0
 		heap.Fix(&f.timers, 0)
 		f.sendToLeader(now, w)
 		// Other members know a new leader, or wake up and elect one. Of any three, one is up.
@@ -245,8 +250,12 @@ func (f *Forwarder) sendProbe(to model.ServerID, w *pendingWrite) {
 	f.options.Send(to, (&shard.Request{ID: w.id, Shard: w.shard}).Encode())
 }
 
-func (w *pendingWrite) getResendDelay() time.Duration {
-	return w.scaleDelay(min(firstResendDelay+time.Duration(w.resendCount)*firstResendDelay/2, maxResendFactor*firstResendDelay))
+func (f *Forwarder) getResendDelay(w *pendingWrite) time.Duration {
+	delay := min(firstResendDelay+time.Duration(w.resendCount)*firstResendDelay/2, maxResendFactor*firstResendDelay)
+	if w.write.Kind == model.WritePublish || w.write.Kind == model.WritePin {
+		delay = max(delay, min(time.Duration(len(f.pending))*broadcastResendSpacing, maxBroadcastResendDelay))
+	}
+	return w.scaleDelay(delay)
 }
 
 func (w *pendingWrite) scaleDelay(delay time.Duration) time.Duration {

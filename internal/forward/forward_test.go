@@ -105,3 +105,18 @@ func TestOnlyLoadsAreRenewedWhenExpired(t *testing.T) {
 		}
 	}
 }
+
+func TestPublicationsAreResentAtABoundedRate(t *testing.T) {
+	const writeCount = 2000
+	f := newFixture(t, model.WritePublish)
+	for range writeCount - 1 {
+		f.forwarder.Submit(0, model.Write{Kind: model.WritePublish, Shard: 1}, func(model.WriteResult) {})
+	}
+	for ; f.now < 2*time.Second; f.now = f.forwarder.GetDeadline() {
+		f.forwarder.Tick(f.now)
+	}
+	// A resend is at most 3 requests.
+	if actual, limit := len(f.sent)-writeCount, 3*int(2*time.Second/broadcastResendSpacing); actual < writeCount || actual > limit {
+		t.Errorf("%d requests were resent in 2 s, expected %d to %d", actual, writeCount, limit)
+	}
+}
