@@ -152,14 +152,16 @@ func mergePages(pages *rebuild.Pages) (mergedPage, error) {
 func (c *Client) ReleasePin(ctx context.Context, pin model.PinID) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
-	var calls sync.WaitGroup
+	targets := map[transport.Target]bool{}
 	for shard := model.ShardID(1); int(shard) <= c.routes.GetShardCount(); shard++ {
 		group, _ := c.routes.GetGroup(shard)
 		for _, target := range c.routes.appendTargets(nil, group.Servers[:]...) {
-			calls.Go(func() {
-				_, _ = transport.Call(ctx, c.routes.peer, target, noderpc.ReleasePin, noderpc.Pin{Shard: shard, ID: pin})
-			})
+			targets[target] = true
 		}
+	}
+	var calls sync.WaitGroup
+	for target := range targets {
+		calls.Go(func() { _, _ = transport.Call(ctx, c.routes.peer, target, noderpc.ReleasePin, pin) })
 	}
 	calls.Wait()
 }

@@ -17,8 +17,8 @@ const exportPageScale = 4
 func (n *Node) Serve(peer *transport.Peer) {
 	transport.Handle(peer, noderpc.GetStatus, func(ctx context.Context, _ struct{}) (noderpc.Status, error) { return n.GetStatus(ctx) })
 	transport.Handle(peer, noderpc.ScanPinned, n.scanPinned)
-	handleCommand(n, peer, noderpc.ReleasePin, func(host *shard.Host, pin noderpc.Pin) error {
-		host.Pins.Release(pin.Shard, pin.ID)
+	handleCommand(n, peer, noderpc.ReleasePin, func(host *shard.Host, pin model.PinID) error {
+		host.Pins.Release(pin)
 		return nil
 	})
 	handleCommand(n, peer, noderpc.Adopt, func(host *shard.Host, request noderpc.AdoptRequest) error {

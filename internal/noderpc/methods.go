@@ -22,8 +22,8 @@ var (
 	// ScanPinned returns one page of a pinned state. It fails with shard.ErrNotPinned on a member
 	// that has not applied the pin yet, or never will. Pass the pages of a quorum to rebuild.Merge.
 	ScanPinned = transport.Method[ScanRequest, *rebuild.Page]{Name: "node.scan"}
-	// ReleasePin frees a pinned state before its timeout.
-	ReleasePin = transport.Method[Pin, struct{}]{Name: "node.release"}
+	// ReleasePin frees the pinned states of all shards of the server before their timeout.
+	ReleasePin = transport.Method[model.PinID, struct{}]{Name: "node.release"}
 	// Adopt makes the server take its slot of a shard over from the present holder. It returns at
 	// once, and may be repeated.
 	Adopt = transport.Method[AdoptRequest, struct{}]{Name: "node.adopt", Roles: controllers}

@@ -73,12 +73,9 @@ func (p *Pins) ReadPage(shard model.ShardID, id model.PinID, first, last model.K
 	return page, err
 }
 
-// Release drops the pin id of shard.
-func (p *Pins) Release(shard model.ShardID, id model.PinID) {
-	p.mutex.Lock()
-	held := p.pins[pinKey{shard, id}]
-	p.mutex.Unlock()
-	p.expire(func(other *pin) bool { return other == held })
+// Release drops the pin id of every shard.
+func (p *Pins) Release(id model.PinID) {
+	p.expire(func(held *pin) bool { return held.id == id })
 }
 
 func (p *Pins) tick(now time.Duration) {

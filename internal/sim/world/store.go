@@ -110,11 +110,7 @@ func (f *FrontEnd) ScanPinned(_ context.Context, id model.ShardID, pin model.Pin
 // ReleasePin implements model.Scanner.
 func (f *FrontEnd) ReleasePin(_ context.Context, pin model.PinID) {
 	for _, server := range f.world.Servers {
-		server.Call(func(host *shard.Host) {
-			for _, id := range f.world.Shards {
-				host.Pins.Release(id, pin)
-			}
-		})
+		server.Call(func(host *shard.Host) { host.Pins.Release(pin) })
 	}
 }
 
