@@ -40,6 +40,8 @@ type Config struct {
 	// UDPWorkers is the number of sockets and event loops per address.
 	// The default is half of GOMAXPROCS, from 1 to 8.
 	UDPWorkers int
+	// ServerCount is the approximate number of servers in the cluster. It affects only batching.
+	ServerCount int
 	// MaxUDPSize is the largest UDP response in bytes, from 512 to 4096.
 	MaxUDPSize int
 	// NSID is the server identifier of RFC 5001, at most 64 bytes. Empty omits the option.

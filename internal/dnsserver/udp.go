@@ -12,7 +12,10 @@ import (
 )
 
 const (
-	udpBatchSize = 64
+	// The queries of a batch share their datagrams to each server, so a larger fleet needs a larger
+	// batch to fill them. A batch fills only under a backlog. See journal/fleet-scale.md.
+	udpBatchSizePerServer            = 4
+	minUDPBatchSize, maxUDPBatchSize = 64, 256
 	// udpReceiveBufferBytes holds about 2,500 queries, which a saturated worker answers in 25 ms.
 	// The kernel drops the excess of an overload, which is cheaper than reading it.
 	udpReceiveBufferBytes = 1 << 20
@@ -51,7 +54,8 @@ func listenUDP(owner *worker, address netip.AddrPort) (*udpListener, error) {
 
 // serve returns nil when the read deadline ends it.
 func (l *udpListener) serve() error {
-	reader := l.conn.NewReader(udpBatchSize, maxConfiguredUDPSize)
+	batchSize := min(max(udpBatchSizePerServer*l.worker.server.config.ServerCount, minUDPBatchSize), maxUDPBatchSize)
+	reader := l.conn.NewReader(batchSize, maxConfiguredUDPSize)
 	for {
 		l.worker.driver.Lane.WaitForCapacity()
 		messages, err := reader.Read()

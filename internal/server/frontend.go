@@ -70,7 +70,7 @@ func (p *process) listenHTTP(handler *api.Handler) (*httpserver.Server, error) {
 func (p *process) getDNSConfig() dnsserver.Config {
 	limits := p.config.Limits
 	result := dnsserver.Config{
-		Addresses: p.config.DNS, NSID: fmt.Sprintf("%s%d", p.config.Role, p.config.ID),
+		Addresses: p.config.DNS, NSID: fmt.Sprintf("%s%d", p.config.Role, p.config.ID), ServerCount: len(p.session.Catalog.GetState().Servers),
 		RateLimit:  dnsserver.RateLimit{Disabled: limits.ResponsesPerSecond == 0, ResponsesPerSecond: limits.ResponsesPerSecond},
 		UDPWorkers: p.config.DNSWorkers, MaxUDPSize: limits.MaxUDPSize, MaxLookupsPerSecond: limits.LookupsPerSecond,
 		MaxTCPConnections: limits.TCPConnections, MaxTCPConnectionsPerClient: limits.TCPConnectionsPerClient, TCPIdleTimeout: limits.TCPIdleTimeout.Duration,
