@@ -3,8 +3,9 @@
 build:
 	go build -o bin/stripedns ./cmd/stripedns
 
+# The fault suite takes most of the default timeout on 2 cores.
 test:
-	go test ./...
+	go test -timeout 30m ./...
 
 lint:
 	@unformatted="$$(gofmt -l .)"; test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }

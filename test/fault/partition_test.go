@@ -1,6 +1,7 @@
 package fault_test
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
@@ -9,9 +10,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -169,4 +173,35 @@ func TestRandomPartitionsOf5Servers(t *testing.T) {
 
 func TestRandomPartitionsOf15Servers(t *testing.T) {
 	runInNamespace(t, scenarioOptions{nodeCount: 15}, injectRandomPartitions)
+}
+
+// Loss separates steps that otherwise coincide: the pins of one transfer, and the members' applies.
+func TestTransfersAndLookupsDuringPacketLoss(t *testing.T) {
+	const transfersPerRound, lossPercent, serverLossDuration = 20, 15, 10 * time.Second
+	runInNamespace(t, scenarioOptions{}, func(s *scenario) {
+		var transferCount atomic.Int32
+		stopTransfers := s.startBackground(len(s.Gateways), func(_ context.Context, workerIndex int) {
+			if s.recorder.RecordSnapshot(func() ([]dns.RR, error) { return s.transferZone(s.Gateways[workerIndex].DNS) }) == nil {
+				transferCount.Add(1)
+			}
+			time.Sleep(200 * time.Millisecond)
+		})
+		for range s.scaleRounds(1) {
+			s.dropPackets(s.Gateways, s.Nodes, lossPercent)
+			stopCount := transferCount.Load() + transfersPerRound
+			harness.WaitUntil(s.t, "transfers complete", func() error {
+				if count := transferCount.Load(); count < stopCount {
+					return fmt.Errorf("transfer count is %d, expected %d", count, stopCount)
+				}
+				return nil
+			})
+			s.healNetwork()
+			// With every server affected, only safety is promised.
+			s.dropPackets(s.Nodes, s.Nodes, lossPercent)
+			time.Sleep(serverLossDuration)
+			s.healNetwork()
+			s.waitForUpdates()
+		}
+		stopTransfers()
+	})
 }

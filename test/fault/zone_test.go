@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -47,7 +48,7 @@ func (s *scenario) parseExport(origin, text string) ([]dns.RR, error) {
 
 func (s *scenario) transferZone(address string) ([]dns.RR, error) {
 	key := s.File.TSIG
-	transfer := dns.Transfer{TsigSecret: map[string]string{key.Name: key.Secret}}
+	transfer := dns.Transfer{ReadTimeout: 5 * time.Second, TsigSecret: map[string]string{key.Name: key.Secret}}
 	envelopes, err := transfer.In(new(dns.Msg).SetAxfr(loadZone).SetTsig(key.Name, dns.Fqdn(key.Algorithm), 300, time.Now().Unix()), address)
 	if err != nil {
 		return nil, err
@@ -103,9 +104,11 @@ func (s *scenario) runZoneLifecycle(origin string, addresses []string) {
 			s.t.Errorf("%v: %v of %s: %+v", s.recorder.GetElapsed(), arguments, origin, result)
 			return false
 		}
+		var queries sync.WaitGroup
 		for i, address := range addresses {
-			s.expectAnswerOrFailure(address, fmt.Sprintf("name%d.%s", i%nameCount, origin), expected)
+			queries.Go(func() { s.expectAnswerOrFailure(address, fmt.Sprintf("name%d.%s", i%nameCount, origin), expected) })
 		}
+		queries.Wait()
 		return true
 	}
 	for generation, arguments := range [][]string{{"zone", "import", "-"}, {"zone", "import", "--replace", "-"}} {
