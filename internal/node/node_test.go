@@ -21,7 +21,7 @@ import (
 
 const (
 	dataShard     model.ShardID = 1
-	restartedSlot               = 4
+	restartedSlot int           = 4
 )
 
 var (
