@@ -89,7 +89,7 @@ func testDig(t *testing.T, cluster *harness.Cluster) {
 		"+header-only":                                                       {`status: NOERROR`, `COOKIE: \w+ \(good\)`},
 		"example AXFR":                                                       {`Transfer failed`},
 		"example AXFR -y " + formatKey(cluster):                              {`XFR size: 10 records`, `ANY\s+TSIG.* NOERROR`},
-		"example IXFR=1 -y " + formatKey(cluster):                            {`XFR size: 10 records`},
+		"example IXFR=0 -y " + formatKey(cluster):                            {`XFR size: 10 records`},
 		"www.example A -y " + formatKey(cluster):                             {`status: NOERROR`, `ANY\s+TSIG.* NOERROR`},
 	} {
 		output, _ := runProgram(t, "", "dig", append([]string{"-r", "@" + host, "-p", port}, strings.Fields(arguments)...)...)
