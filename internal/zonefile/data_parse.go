@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -43,8 +44,10 @@ func appendParsedData(dst []byte, recordType uint16, tokens [][]byte, origin []b
 		result, err = appendGenericData(dst, tokens[1:])
 	case recordType == dns.TypeA || recordType == dns.TypeAAAA:
 		result, err = appendAddress(dst, tokens, recordType == dns.TypeA)
-	case recordType == dns.TypeTXT:
+	case recordType == dns.TypeTXT || recordType == dns.TypeSPF:
 		result, err = appendStrings(dst, tokens)
+	case stringFields[recordType] != "":
+		result, err = appendFields(dst, stringFields[recordType], tokens, origin)
 	case getFields(recordType) != "" && (recordType != dns.TypeDS || len(tokens) < 2 || tokens[1][0] <= '9'):
 		result, err = appendFields(dst, getFields(recordType), tokens, origin)
 	default:
@@ -65,7 +68,14 @@ const (
 	fieldDuration = 't'
 	// fieldHex runs to the end of the data.
 	fieldHex = 'x'
+	// fieldString is a character string, and fieldText one without a length, which ends the data.
+	fieldString = 's'
+	fieldText   = 'T'
 )
+
+// stringFields lists the types whose strings the library splits, joins, limits to 255 bytes or
+// requires in quotes. It still formats them.
+var stringFields = map[uint16]string{dns.TypeHINFO: "ss", dns.TypeNAPTR: "22sssn", dns.TypeURI: "22T", dns.TypeCAA: "1sT"}
 
 // getFields returns the kinds of the fields of a simple type, and otherwise "".
 func getFields(recordType uint16) string {
@@ -95,6 +105,10 @@ func appendFields(dst []byte, fields string, tokens [][]byte, origin []byte) (_ 
 			dst, err = appendName(dst, token, origin)
 		case fieldHex:
 			dst, err = appendHex(dst, tokens[index:])
+		case fieldString:
+			dst, err = appendOnlyString(dst, token, appendString)
+		case fieldText:
+			dst, err = appendOnlyString(dst, token, appendCharacters)
 		case fieldDuration:
 			var seconds uint32
 			seconds, err = parseDuration(token, math.MaxUint32)
@@ -161,11 +175,31 @@ func appendStrings(dst []byte, tokens [][]byte) (_ []byte, err error) {
 	return dst, nil
 }
 
-// appendString parses the character string at the start of a token, which ends at a quote or with the token.
+func appendOnlyString(dst, token []byte, parse func(dst, token []byte) (result, rest []byte, err error)) ([]byte, error) {
+	dst, rest, err := parse(dst, token)
+	if len(rest) > 0 {
+		return nil, fmt.Errorf("%s is more than one string", token)
+	}
+	return dst, err
+}
+
+// appendString is appendCharacters with a length byte first.
 func appendString(dst, token []byte) (result, rest []byte, err error) {
-	token, isQuoted := bytes.CutPrefix(token, []byte{'"'})
 	start := len(dst)
-	dst = append(dst, 0)
+	if dst, rest, err = appendCharacters(append(dst, 0), token); err != nil {
+		return nil, nil, err
+	}
+	length := len(dst) - start - 1
+	if length > math.MaxUint8 {
+		return nil, nil, fmt.Errorf("a string of %d bytes exceeds 255: split it into several quoted strings", length)
+	}
+	dst[start] = byte(length)
+	return dst, rest, nil
+}
+
+// appendCharacters parses the string at the start of a token, which ends at a quote or with the token.
+func appendCharacters(dst, token []byte) (result, rest []byte, err error) {
+	token, isQuoted := bytes.CutPrefix(token, []byte{'"'})
 	for len(token) > 0 && token[0] != '"' {
 		character, width := token[0], 1
 		if character == '\\' {
@@ -175,14 +209,23 @@ func appendString(dst, token []byte) (result, rest []byte, err error) {
 		}
 		dst, token = append(dst, character), token[width:]
 	}
-	length := len(dst) - start - 1
-	if length > math.MaxUint8 {
-		return nil, nil, fmt.Errorf("a string of %d bytes exceeds 255: split it into several quoted strings", length)
-	}
-	if dst[start] = byte(length); isQuoted {
+	if isQuoted {
 		token = token[1:]
 	}
 	return dst, token, nil
+}
+
+// sortTypeBitmap orders the types, which a master file may list in any order but the library packs
+// only in ascending order.
+func sortTypeBitmap(rr dns.RR) {
+	switch rr := rr.(type) {
+	case *dns.NSEC:
+		slices.Sort(rr.TypeBitMap)
+	case *dns.NSEC3:
+		slices.Sort(rr.TypeBitMap)
+	case *dns.CSYNC:
+		slices.Sort(rr.TypeBitMap)
+	}
 }
 
 func appendLibraryData(dst []byte, recordType uint16, tokens [][]byte, origin []byte) ([]byte, error) {
@@ -201,6 +244,7 @@ func appendLibraryData(dst []byte, recordType uint16, tokens [][]byte, origin []
 		cause, _, _ := strings.Cut(fmt.Sprint(parser.Err()), " at line: ")
 		return nil, fmt.Errorf("invalid data: %s", strings.TrimPrefix(cause, "dns: "))
 	}
+	sortTypeBitmap(rr)
 	record, err := zone.NewRecord(rr)
 	return append(dst, record.Data...), err
 }

@@ -123,7 +123,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		"a..b A 192.0.2.1":                     `line 4: name "a..b": empty label`,
 		"a.example. A 192.0.2.1":               "line 4: name a.example. is outside the zone test.",
 		"a MX 10":                              "line 4: MX record: the data has 1 fields, expected 2",
-		"a CAA x issue y":                      "line 4: CAA record: invalid data: bad CAA Flag",
+		"a TLSA x 1 1 ab":                      "line 4: TLSA record: invalid data: bad TLSA Usage",
 		"a DS 1 13 2 abcd":                     "line 4: invalid DS data",
 		`a TYPE999 \# 2 ab`:                    `line 4: TYPE999 record: \# gives the length "2", but 1 bytes follow`,
 		`a NS \# 2 c00c`:                       "line 4: invalid NS data",
