@@ -1,6 +1,8 @@
 package rrset
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -42,6 +44,22 @@ type Edit struct {
 	IfVersion *string `json:"if_version,omitempty"`
 	// IfAbsent requires that the RRset does not exist.
 	IfAbsent bool `json:"if_absent,omitempty"`
+}
+
+// UnmarshalJSON ignores unknown fields, which clients of PowerDNS send, unless they start with "if":
+// a misspelled condition would make the change unconditional.
+func (e *Edit) UnmarshalJSON(data []byte) error {
+	type plainEdit Edit
+	var fields map[string]json.RawMessage
+	if err := cmp.Or(json.Unmarshal(data, (*plainEdit)(e)), json.Unmarshal(data, &fields)); err != nil {
+		return err
+	}
+	for field := range fields {
+		if name := strings.ToLower(field); strings.HasPrefix(name, "if") && name != "if_version" && name != "if_absent" {
+			return fmt.Errorf("unknown condition %q, expected if_version or if_absent", field)
+		}
+	}
+	return nil
 }
 
 // ParseName converts a name that must have its final dot, so that a relative name is never misread.

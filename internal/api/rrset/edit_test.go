@@ -40,3 +40,12 @@ func FuzzBuildRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestMisspelledConditionIsAnError(t *testing.T) {
+	for field, isValid := range map[string]bool{"if_version": true, "kind": true, "ifVersion": false, "if-version": false} {
+		var edit Edit
+		if err := json.Unmarshal([]byte(`{"name": "a.", "`+field+`": "1.2"}`), &edit); (err == nil) != isValid || edit.Name != "a." {
+			t.Errorf("field %s: name = %q and error = %v, expected valid = %t", field, edit.Name, err, isValid)
+		}
+	}
+}
