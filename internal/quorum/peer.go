@@ -169,6 +169,11 @@ func (e *hedgeEstimator) addSample(now, sentAt Time) {
 	e.delay = min(max(2*e.mean+4*e.deviation, minHedgeDelay), max(4*(now-sentAt), maxFastHedgeDelay), maxHedgeDelay)
 }
 
+// fullBudgetPeerCount is the fleet size above which a budget fills more slowly with time. Every
+// server is a front end, so the sum of their budgets would otherwise grow with the fleet whatever
+// the load, and could keep a fleet on shared cores overloaded.
+const fullBudgetPeerCount = 50
+
 // budget is a token bucket that fills with lookups and, for light load, with time.
 type budget struct {
 	// lookupsPerToken and timePerToken are the two rates; credit is in units of time.
@@ -180,8 +185,9 @@ type budget struct {
 }
 
 // take spends one token if there is one. lookupCount is the total number of lookups so far.
-func (b *budget) take(now Time, lookupCount uint64) bool {
-	earned := now - b.updatedAt + time.Duration(lookupCount-b.updatedLookupCount)*b.timePerToken/time.Duration(b.lookupsPerToken)
+func (b *budget) take(now Time, lookupCount uint64, peerCount int) bool {
+	earned := (now - b.updatedAt) * fullBudgetPeerCount / time.Duration(max(peerCount, fullBudgetPeerCount))
+	earned += time.Duration(lookupCount-b.updatedLookupCount) * b.timePerToken / time.Duration(b.lookupsPerToken)
 	b.credit = min(b.credit+earned, time.Duration(b.capacity)*b.timePerToken)
 	b.updatedAt, b.updatedLookupCount = now, lookupCount
 	if b.credit < b.timePerToken {

@@ -215,7 +215,7 @@ func (q *Reader) handleTimeout(now Time, r *read) {
 		q.probeMembers(now, r, retransmissions != 0)
 	}
 	// The budget goes to the cheapest members first.
-	for retransmissions != 0 && q.retransmitBudget.take(now, q.counters[CountLookups]) {
+	for retransmissions != 0 && q.retransmitBudget.take(now, q.counters[CountLookups], len(q.peers)) {
 		best := q.chooseMembers(r.route, &rank, retransmissions, 1)
 		retransmissions &^= best
 		q.counters[CountRetransmissions]++
@@ -244,7 +244,7 @@ func (q *Reader) probeMembers(now Time, r *read, isUrgent bool) {
 		if isRecovering := p.answeredSentAt >= p.probedAt && p.roundTrip < q.hedge.delay; isUrgent || isRecovering {
 			interval = q.hedge.delay
 		}
-		if now-p.probedAt < max(interval, q.hedge.delay) || !q.probeBudget.take(now, q.counters[CountLookups]) {
+		if now-p.probedAt < max(interval, q.hedge.delay) || !q.probeBudget.take(now, q.counters[CountLookups], len(q.peers)) {
 			continue
 		}
 		if p.probedAt > p.answeredSentAt {
