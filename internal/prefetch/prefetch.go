@@ -5,7 +5,9 @@ package prefetch
 import "unsafe"
 
 // Value prefetches all of *value.
-func Value[T any](value *T) { loadRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+func Value[T any](value *T) { loadRange(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value)) }
 
 // Bytes prefetches all of data.
-func Bytes(data []byte) { loadRange(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }
+func Bytes(data []byte) {
+	loadRange(uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+}

@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func loadRange(address unsafe.Pointer, size uintptr)
+// func loadRange(address, size uintptr)
 TEXT ·loadRange(SB), NOSPLIT, $0-16
 	MOVQ address+0(FP), AX
 	MOVQ size+8(FP), BX

@@ -2,6 +2,4 @@
 
 package prefetch
 
-import "unsafe"
-
-func loadRange(unsafe.Pointer, uintptr) {}
+func loadRange(_, _ uintptr) {}

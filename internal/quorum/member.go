@@ -1,7 +1,7 @@
 package quorum
 
 import (
-	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/prefetch"
 	"github.com/stripedns/stripedns/internal/store"
 )
 
@@ -13,13 +13,19 @@ func Prefetch(tables *store.Tables, requests []Request) {
 	if len(requests) < 2 {
 		return
 	}
-	for _, stage := range [...]func(*store.Table, model.Key){(*store.Table).PrefetchIndex, (*store.Table).PrefetchEntry} {
-		for i := range requests {
-			if table := tables.Get(requests[i].Shard); table != nil {
-				stage(table, requests[i].Key)
-			}
+	var batch prefetch.Batch
+	for i := range requests {
+		if table := tables.Get(requests[i].Shard); table != nil {
+			table.PrefetchIndex(requests[i].Key, &batch)
 		}
 	}
+	batch.Flush()
+	for i := range requests {
+		if table := tables.Get(requests[i].Shard); table != nil {
+			table.PrefetchEntry(requests[i].Key, &batch)
+		}
+	}
+	batch.Flush()
 }
 
 // Serve is the member's side of the protocol: it fills response from tables. Data is copied into

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/prefetch"
 	"github.com/stripedns/stripedns/internal/rebuild"
 	"github.com/stripedns/stripedns/internal/stripe"
 	"go.etcd.io/raft/v3/raftpb"
@@ -62,9 +63,11 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) {
 func (r *replica) applyCommand(index model.Index, data []byte) {
 	c, values, err := decodeCommand(index, data)
 	requireNoError(err)
+	var buckets prefetch.Batch
 	for i := range values {
-		r.table.PrefetchIndex(values[i].Key)
+		r.table.PrefetchIndex(values[i].Key, &buckets)
 	}
+	buckets.Flush()
 	hasNewCatalog := c.Result.CatalogVersion > r.CatalogVersion
 	if deliver := r.host.options.OnAttachment; deliver != nil && len(c.Attachment) > 0 {
 		deliver(c.Attachment)

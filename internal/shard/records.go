@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
+	"github.com/stripedns/stripedns/internal/prefetch"
 	"github.com/stripedns/stripedns/internal/rebuild"
 	"github.com/stripedns/stripedns/internal/store"
 	"github.com/stripedns/stripedns/internal/stripe"
@@ -150,12 +151,14 @@ func (r *replica) reduce(addedCount int) {
 }
 
 func (r *replica) runReductionStep() {
+	var buckets prefetch.Batch
 	for _, write := range r.unreduced[:min(len(r.unreduced), reductionsPerStep)] {
 		if write.version > r.reducible {
 			break
 		}
-		r.table.PrefetchIndex(write.key)
+		r.table.PrefetchIndex(write.key, &buckets)
 	}
+	buckets.Flush()
 	r.changeTable(func() {
 		for count := 0; count < reductionsPerStep && r.hasReducible(); count++ {
 			write := r.unreduced[0]

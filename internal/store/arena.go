@@ -19,7 +19,9 @@ const (
 	zoneIDSize  = 4
 	keyHashSize = model.KeySize - zoneIDSize
 	// typicalEntrySize covers the fragment of a delegation, which often spans two cache lines.
-	typicalEntrySize   = 48
+	typicalEntrySize = 48
+	// maxPrefetchSize keeps a prefetched batch of 32 entries within the first-level cache.
+	maxPrefetchSize    = 1 << 10
 	maxEntryHeaderSize = keyHashSize + 3*binary.MaxVarintLen64
 )
 

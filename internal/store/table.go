@@ -130,22 +130,24 @@ func (t *Table) Read(key model.Key, buffer []byte) (reply model.Reply, ok bool) 
 	return reply, ok
 }
 
-// PrefetchIndex starts loading the index bucket of key into the processor's cache. A reader with
-// a batch of keys calls it for all, then PrefetchEntry for all, so that the cache misses overlap.
-func (t *Table) PrefetchIndex(key model.Key) {
+// PrefetchIndex adds the index bucket of key to batch. A reader with several keys calls it for all
+// and flushes batch, then does the same with PrefetchEntry, so that the cache misses overlap.
+func (t *Table) PrefetchIndex(key model.Key, batch *prefetch.Batch) {
 	t.mutex.RLock()
 	if x := &t.records.current; len(x.buckets) > 0 {
-		prefetch.Value(&x.buckets[x.getHomeBucket(hashKey(key))])
+		prefetch.AddValue(batch, &x.buckets[x.getHomeBucket(hashKey(key))])
 	}
 	t.mutex.RUnlock()
 }
 
-// PrefetchEntry starts loading the record of key into the processor's cache.
-func (t *Table) PrefetchEntry(key model.Key) {
+// PrefetchEntry adds the record of key to batch.
+func (t *Table) PrefetchEntry(key model.Key, batch *prefetch.Batch) {
 	t.mutex.RLock()
 	t.records.current.find(hashKey(key), func(l location) bool {
-		entry := t.records.arenas[l.getArenaIndex()].bytes[l.getOffset():]
-		prefetch.Bytes(entry[:min(typicalEntrySize, len(entry))])
+		a := &t.records.arenas[l.getArenaIndex()]
+		// The entry's own size is in the memory to be loaded, so the mean size estimates it.
+		entry, size := a.bytes[l.getOffset():], max(a.liveSize/t.records.keyCount, typicalEntrySize)
+		batch.AddBytes(entry[:min(size, maxPrefetchSize, len(entry))])
 		return true
 	})
 	t.mutex.RUnlock()
