@@ -100,7 +100,8 @@ type slot[T any] struct {
 	startedAt  int64
 	resolution resolution
 	// The initial arrays of the resolution's buffers, so that a typical lookup is one block of memory.
-	inlineStripes [1]stripeRead
+	// The second stripe is that of sibling glue or of a CNAME target.
+	inlineStripes [2]stripeRead
 	inlineStart   [96]byte
 	inlineValue   [96]byte
 	request       T
@@ -108,7 +109,7 @@ type slot[T any] struct {
 
 func newSlot[T any](index int) *slot[T] {
 	s := &slot[T]{token: uint64(index) << tokenSlotShift}
-	s.resolution.start, s.resolution.stripes, s.inlineStripes[0].value = s.inlineStart[:0], s.inlineStripes[:0], s.inlineValue[:0]
+	s.resolution.start, s.resolution.stripes, s.inlineStripes[0].buffer = s.inlineStart[:0], s.inlineStripes[:0], s.inlineValue[:0]
 	return s
 }
 
@@ -195,7 +196,9 @@ func (d *Driver[T]) Complete(token uint64, result *lookup.Result) {
 	}
 	if s.pendingCount--; s.pendingCount == 0 {
 		d.advance(s)
-	} else if isRequired && s.requiredCount == 0 {
+		return
+	}
+	if s.resolution.copyBorrowedValues(); isRequired && s.requiredCount == 0 {
 		d.limitOptionalWait(s)
 	}
 }
@@ -214,10 +217,12 @@ func (d *Driver[T]) advance(s *slot[T]) {
 	s.token += 1 << tokenGenerationShift
 	for now := d.GetTime(); s.pendingCount == 0; {
 		next := s.resolution.advance(d.cluster.Catalog.GetState(), &d.work, now.Unix())
-		switch {
-		case next == stepDone:
+		if next == stepDone {
 			d.finish(s)
 			return
+		}
+		s.resolution.copyBorrowedValues()
+		switch {
 		case time.Duration(now.UnixNano()-s.startedAt) > lookupTimeout:
 			s.resolution.err = context.DeadlineExceeded
 		case next == stepRead:

@@ -33,7 +33,8 @@ func TestLateGlueIsLeftOut(t *testing.T) {
 	}
 }
 
-// memoryLane completes its reads from a map in Unlock, without allocating.
+// memoryLane completes its reads from a map in Unlock, without allocating. As in a lookup.Lane, a
+// value is valid only during Complete.
 type memoryLane struct {
 	sync.Mutex
 	handler lookup.Handler
@@ -41,6 +42,7 @@ type memoryLane struct {
 	isFull  bool
 	started []startedRead
 	result  lookup.Result
+	buffer  []byte
 }
 
 type startedRead struct {
@@ -59,7 +61,10 @@ func (l *memoryLane) Unlock() {
 	for len(l.started) > 0 {
 		read := l.started[len(l.started)-1]
 		l.started, l.result.ReadResult = l.started[:len(l.started)-1], l.results[read.key]
+		l.buffer = append(l.buffer[:0], l.result.Value...)
+		l.result.Value = l.buffer
 		l.handler.Complete(read.token, &l.result)
+		clear(l.buffer)
 	}
 	l.handler.Flush()
 	l.Mutex.Unlock()
@@ -113,6 +118,13 @@ func TestLookupsDoNotAllocate(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestParallelReadsKeepTheirValues(t *testing.T) {
+	resolve, _, sink := newMemoryDriver(t, exampleZone+"pair NS ns.host\npair NS www\n")
+	resolve(makeQuestion(t, "pair.example.", dns.TypeA))
+	require.NoError(t, sink.lastErr)
+	require.Equal(t, 1, sink.answerCount)
 }
 
 func TestFullLaneFailsTheLookup(t *testing.T) {

@@ -15,14 +15,16 @@ const maxRetainedValueSize = 4 << 10
 
 // stripeRead is what a lookup knows about one stripe.
 type stripeRead struct {
-	key     model.Key
-	value   []byte
-	version model.Index
+	key model.Key
+	// value is in buffer, or in the memory of a ReadResult while isBorrowed is set.
+	value, buffer []byte
+	version       model.Index
 	// The stripe is known to have held value from its read in firstRound to its read in lastRound.
 	// lastRound is 0 if it has not been read. firstRound is 0 for a read before the lookup began.
 	firstRound, lastRound uint16
 	need                  zone.Need
 	isRequested           bool
+	isBorrowed            bool
 	isFlaggedAnchor       bool
 	// hasIntent says that the last read returned an intent, which has yet to be resolved.
 	hasIntent bool
@@ -33,7 +35,7 @@ type stripeRead struct {
 func (r *resolution) addStripe(key model.Key, need zone.Need) *stripeRead {
 	r.stripes = slices.Grow(r.stripes, 1)[:len(r.stripes)+1]
 	read := &r.stripes[len(r.stripes)-1]
-	*read = stripeRead{key: key, value: read.value[:0], need: need, isRequested: true}
+	*read = stripeRead{key: key, buffer: read.buffer, need: need, isRequested: true}
 	return read
 }
 
@@ -46,7 +48,8 @@ func (r *resolution) getOrAddStripe(key model.Key, need zone.Need) *stripeRead {
 	return r.addStripe(key, need)
 }
 
-// deliver records the outcome of the read of stripes[index]. It copies result.Value.
+// deliver records the outcome of the read of stripes[index]. It borrows result.Value: an
+// unfinished lookup needs a call of copyBorrowedValues before that memory changes.
 func (r *resolution) deliver(index int, result *model.ReadResult, err error) {
 	read := &r.stripes[index]
 	read.isRequested = false
@@ -74,9 +77,20 @@ func (r *stripeRead) setValue(result *model.ReadResult, round uint16) {
 	// anchor, whose stripe is never deleted.
 	mayHaveChanged := len(result.Value) == 0 && !r.isFlaggedAnchor
 	if r.lastRound == 0 || mayHaveChanged || result.Version != r.version || !bytes.Equal(result.Value, r.value) {
-		r.value, r.version, r.firstRound = append(r.value[:0], result.Value...), result.Version, round
+		r.value, r.isBorrowed, r.version, r.firstRound = result.Value, true, result.Version, round
 	}
 	r.lastRound = round
+}
+
+// copyBorrowedValues makes the lookup independent of the results that were delivered. Most lookups
+// end with their first result, and so never copy it.
+func (r *resolution) copyBorrowedValues() {
+	for index := range r.stripes {
+		if read := &r.stripes[index]; read.isBorrowed {
+			read.buffer = append(read.buffer[:0], read.value...)
+			read.value, read.isBorrowed = read.buffer, false
+		}
+	}
 }
 
 func (r *resolution) findIntent() *stripeRead {
@@ -124,8 +138,9 @@ func (r *resolution) requestUnvalidated(history *anchorHistory) {
 func (r *resolution) release() {
 	r.state, r.route.Zone = nil, nil
 	for index := range r.stripes {
-		if cap(r.stripes[index].value) > maxRetainedValueSize {
-			r.stripes[index].value = nil
+		read := &r.stripes[index]
+		if read.value = nil; cap(read.buffer) > maxRetainedValueSize {
+			read.buffer = nil
 		}
 	}
 }
