@@ -83,12 +83,24 @@ func AppendLower(dst, name []byte) []byte {
 	start := len(dst)
 	dst = append(dst, name...)
 	lower := dst[start:]
+	for ; len(lower) >= 8; lower = lower[8:] {
+		binary.LittleEndian.PutUint64(lower, convertWordToLower(binary.LittleEndian.Uint64(lower)))
+	}
 	for index, character := range lower {
 		if character-'A' < 26 {
 			lower[index] = character + ('a' - 'A')
 		}
 	}
 	return dst
+}
+
+// convertWordToLower converts 8 bytes at once. Adding 0x80 minus a bound to the low 7 bits of a
+// byte sets its high bit if they reach that bound, and never carries into the next byte.
+func convertWordToLower(word uint64) uint64 {
+	const eachByte = 0x0101010101010101
+	lowBits := word & (0x7f * eachByte)
+	upperCaseBits := (lowBits + (0x80-'A')*eachByte) &^ (lowBits + (0x80-'Z'-1)*eachByte) &^ word & (0x80 * eachByte)
+	return word | upperCaseBits>>2
 }
 
 // AppendName appends the name at offset, decompressed, and returns the offset after it.

@@ -55,17 +55,21 @@ func (a *Answerer) writeReferral(cut []byte, stripe *stripeView, servers *rrset)
 	if len(a.chain) == 1 {
 		a.flags &^= flagAA
 	}
-	mayHaveGlue := false
+	mayHaveGlue, mayHaveRequiredGlue := false, false
 	reader := servers.readData()
 	for !a.isOverflowed && reader.next(stripe, &a.dataBuffer) {
 		a.checkFit(a.writer.writeRecord(sectionAuthority, &Record{Name: cut, Type: typeNS, TTL: servers.ttl, Data: reader.data}))
-		apexStart := len(reader.data) - len(a.query.Apex)
-		mayHaveGlue = mayHaveGlue || apexStart >= 0 && compareFolded(reader.data[apexStart:], a.query.Apex) == 0
+		if hasFoldedSuffix(reader.data, a.query.Apex) {
+			mayHaveGlue, mayHaveRequiredGlue = true, mayHaveRequiredGlue || hasFoldedSuffix(reader.data, cut)
+		}
 	}
 	if a.checkFormat(reader.isMalformed); a.isOverflowed || !mayHaveGlue {
 		return
 	}
-	hasSiblings, fits := a.writeGlue(cut, stripe, servers, Required)
+	hasSiblings, fits := true, true
+	if mayHaveRequiredGlue {
+		hasSiblings, fits = a.writeGlue(cut, stripe, servers, Required)
+	}
 	if !fits {
 		a.flags |= flagTC
 	} else if hasSiblings {

@@ -49,6 +49,12 @@ func compareFolded(a, b []byte) int {
 	return 0
 }
 
+// hasFoldedSuffix ignores ASCII case and label boundaries, so it is true of every subdomain of suffix
+// and of a few other names.
+func hasFoldedSuffix(name, suffix []byte) bool {
+	return len(name) >= len(suffix) && compareFolded(name[len(name)-len(suffix):], suffix) == 0
+}
+
 // IsSubdomain reports whether name is at or below ancestor. Letter case is significant.
 func IsSubdomain(name, ancestor []byte) bool {
 	for len(name) > len(ancestor) {
