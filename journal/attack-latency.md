@@ -45,3 +45,13 @@ message connection is now replaced after 0.7 s without an acknowledgement, and c
 
 **Still over 1 s:** 50% loss in one run of three, and the moving delay. A lossy leader sees all of its peers as lossy, so it can
 pass the shard to the other attacked server. I did not find the cause for the moving delay.
+
+## A suspected domain ranked after the dead ones
+
+60 servers on 20 machines, 200,000 lookups/s, two domains paused: p99 was 94 and 84 ms against 28 to 36 ms healthy, for exactly
+10 s. Timeouts are noticed in batches, so the 3 servers of one slow machine "failed in a row", their healthy domain got the 10 s
+penalty, and reads went to servers that had been silent for less than that.
+
+Ignoring a failure when the domain had answered a later request gave 53 and 40 ms, but a domain with 50% loss was then never
+suspected, and the unit test of reads per lookup failed (3.61 against 3.3). The rule that stays keeps the penalty on silent servers
+until their domain responds: 54 and 62 ms.

@@ -113,8 +113,10 @@ func (d *domain) recordSuccess(sentAt Time) {
 	}
 }
 
-func (d *domain) isSuspected(now Time) bool {
-	return d.suspectedAt != 0 && now < d.suspectedAt+domainSuspicionDuration
+// isSuspected reports whether the suspicion covers p. For a silent server it lasts until the domain
+// responds, so that a domain which is suspected by mistake still ranks before one that is down.
+func (d *domain) isSuspected(now Time, p *peer) bool {
+	return d.suspectedAt != 0 && (now < d.suspectedAt+domainSuspicionDuration || p.silentSince != 0)
 }
 
 // route is one epoch's group of a shard.

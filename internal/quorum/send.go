@@ -48,7 +48,7 @@ func (q *Reader) rankMembers(now Time, route *route) (rank ranking) {
 		if now < route.avoidUntil[slot] {
 			cost += avoidedCost
 		}
-		if q.domains[slot].isSuspected(now) && p.server != q.config.LocalServer {
+		if q.domains[slot].isSuspected(now, p) && p.server != q.config.LocalServer {
 			cost += suspectedDomainCost
 		}
 		if rank.costs[slot] = cost; cost == 0 {

@@ -163,3 +163,16 @@ func TestGraduallySlowerMembersAreAvoided(t *testing.T) {
 		t.Errorf("p99 = %v, expected at most 5ms", p99)
 	}
 }
+
+func TestSuspectedSurvivorsRankBeforeDomainsThatAreDown(t *testing.T) {
+	n := newTestNetwork(t, 60)
+	n.attackSlots([]int{0, 1}, testMember{lossPercent: 100}, true)
+	n.runLoad(3125, time.Second, 1<<20, nil)
+	n.reader.domains[2].suspectedAt = n.now
+	start := len(n.lookups)
+	n.runLoad(3125, 50*time.Millisecond, 1<<20, nil)
+	n.runFor(time.Second)
+	if p99 := getP99(n.lookups[start:]); p99 >= minHedgeDelay {
+		t.Errorf("p99 = %v, expected less than the hedge delay of %v", p99, minHedgeDelay)
+	}
+}
