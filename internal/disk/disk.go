@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,6 +39,11 @@ type Options struct {
 type Disk struct {
 	reader
 	*markerFile
+	writeActivity
+	options Options
+	// reopening keeps Sync from using database while it is replaced.
+	reopening sync.RWMutex
+	// database is nil after a reopening has failed.
 	database *pebble.DB
 	batch    *pebble.Batch
 	// sequence is the number of the last committed batch.
@@ -46,27 +52,45 @@ type Disk struct {
 
 // Open opens the disk, and creates it if it is missing.
 func Open(options Options) (*Disk, error) {
-	path := filepath.Join(options.DataDirectory, databaseName)
-	if err := createDirectory(path); err != nil {
+	d := &Disk{options: options}
+	err := d.openDatabase()
+	if err != nil {
 		return nil, err
+	}
+	if d.markerFile, err = openMarker(options.MarkerPath); err != nil {
+		return nil, errors.Join(err, d.closeDatabase())
+	}
+	return d, nil
+}
+
+func (d *Disk) openDatabase() error {
+	path := filepath.Join(d.options.DataDirectory, databaseName)
+	if err := createDirectory(path); err != nil {
+		return err
 	}
 	// Pebble's files are readable by everyone, and those of the metadata group hold keys.
 	if err := os.Chmod(path, 0o700); err != nil { //nolint:gosec // A directory needs its search permission.
-		return nil, err
+		return err
 	}
-	database, err := pebble.Open(path, getPebbleOptions(options))
+	database, err := pebble.Open(path, getPebbleOptions(d.options))
 	if err != nil {
-		return nil, fmt.Errorf("open data directory %s: %w", options.DataDirectory, markLostFile(err))
+		return fmt.Errorf("open data directory %s: %w", d.options.DataDirectory, markLostFile(err))
 	}
-	d := &Disk{reader: reader{database}, database: database}
-	if d.sequence, err = d.readSequence(); err == nil {
-		d.markerFile, err = openMarker(options.MarkerPath)
+	d.reader, d.database, d.batch = reader{database}, database, database.NewBatch()
+	d.writtenBytes, d.checkedBytes = 0, 0
+	if d.sequence, err = d.readSequence(); err != nil {
+		return errors.Join(err, d.closeDatabase())
 	}
-	if err != nil {
-		return nil, errors.Join(err, database.Close())
+	return nil
+}
+
+func (d *Disk) closeDatabase() error {
+	database := d.database
+	if database == nil {
+		return nil
 	}
-	d.batch = database.NewBatch()
-	return d, nil
+	d.database = nil
+	return errors.Join(d.batch.Close(), database.Close())
 }
 
 // markLostFile marks as corruption the errors of pebble.Open for a missing or truncated file.
@@ -136,6 +160,7 @@ func (d *Disk) Commit() error {
 		return nil
 	}
 	d.advanceSequence()
+	d.writtenBytes += d.batch.Len()
 	err := errors.Join(d.batch.Commit(pebble.NoSync), d.batch.Close())
 	d.batch = d.database.NewBatch()
 	return err
@@ -143,6 +168,11 @@ func (d *Disk) Commit() error {
 
 // Sync implements shard.Disk.
 func (d *Disk) Sync(marker shard.Marker) error {
+	d.reopening.RLock()
+	defer d.reopening.RUnlock()
+	if d.database == nil {
+		return errClosed
+	}
 	if err := d.database.LogData(nil, pebble.Sync); err != nil {
 		return err
 	}
@@ -153,7 +183,7 @@ func (d *Disk) Sync(marker shard.Marker) error {
 func (d *Disk) NewSnapshot() shard.Snapshot { return reader{d.database.NewSnapshot()} }
 
 // Close discards the uncommitted batch. All snapshots must be closed.
-func (d *Disk) Close() error { return errors.Join(d.batch.Close(), d.database.Close(), d.file.Close()) }
+func (d *Disk) Close() error { return errors.Join(d.closeDatabase(), d.file.Close()) }
 
 type reader struct{ pebble.Reader }
 

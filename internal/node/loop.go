@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/disk"
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/shard"
 	"github.com/stripedns/stripedns/internal/yield"
@@ -26,6 +27,7 @@ const (
 type loop struct {
 	*Node
 	host  *shard.Host
+	disk  *disk.Disk
 	syncs *syncWorker
 	now   func() time.Duration
 	// purged is the last PurgeZones that host has run.
@@ -53,6 +55,9 @@ func (l *loop) run(ctx context.Context) error {
 		flushedAt := l.now()
 		next, err := l.host.Flush()
 		l.leadsMetadata.Store(l.host.IsLeading(model.MetaShard))
+		if err == nil {
+			err = l.disk.ReleaseIdleMemory(flushedAt)
+		}
 		if err != nil || ctx.Err() != nil {
 			return err
 		}

@@ -116,7 +116,7 @@ func (n *Node) runHost(ctx context.Context, onFailure func(error)) (err error) {
 	defer host.Close()
 	n.host.Store(host)
 	n.logger.Info("loaded the data directory", "duration", time.Since(start).Round(time.Millisecond))
-	return (&loop{Node: n, host: host, syncs: syncs, now: options.Now}).run(ctx)
+	return (&loop{Node: n, host: host, disk: opened, syncs: syncs, now: options.Now}).run(ctx)
 }
 
 // enqueue blocks while the queue is full.
