@@ -32,10 +32,13 @@ func decodeCommand(index model.Index, data []byte) (*command, []model.KeyedRecor
 		return nil, nil, err
 	}
 	values, err := c.Values.Unpack()
+	// A record's key is longer than what sealing adds, so this buffer does not grow.
+	sealed := make([]byte, 0, len(c.Values))
 	for i := range values {
 		value := &values[i]
 		if value.Version = index; value.Kind == model.Full {
-			value.Data = stripe.Seal(value.Key, index, value.Data)
+			value.Data = stripe.AppendSealed(sealed, value.Key, index, value.Data)
+			sealed = value.Data[len(value.Data):]
 		}
 	}
 	return c, values, err

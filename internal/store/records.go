@@ -13,14 +13,16 @@ const (
 	arenaCount
 )
 
-// garbageDivisors says when a compaction starts: garbage above live bytes divided by this number.
-var garbageDivisors = [arenaCount]int{fullArena: 1, fragmentArena: 12}
-
 const (
 	// minGarbageSize keeps small arenas from being compacted on every write.
 	minGarbageSize = 16 << 10
-	// compactionSpeed is the bytes scanned per byte appended or discarded. It exceeds every garbage
-	// divisor, so a compaction ends before the next one is due.
+	// fragmentGarbageDivisor bounds the garbage among fragments, relative to their live size.
+	fragmentGarbageDivisor = 12
+	// Full copies may have their live size in garbage, and extraGarbageFactor times more within
+	// maxExtraGarbageSize. An import then reduces most of them before a compaction moves them.
+	extraGarbageFactor, maxExtraGarbageSize = 3, 4 << 20
+	// compactionSpeed is the bytes scanned per byte appended or discarded. It exceeds
+	// fragmentGarbageDivisor, so a compaction ends before the next one is due.
 	compactionSpeed = 16
 	// The index is resized to targetLoadPercent when its load leaves these bounds.
 	minLoadPercent, targetLoadPercent, maxLoadPercent = 25, 60, 87
@@ -129,10 +131,18 @@ func (m *recordMap) discardEntry(l location) {
 	m.advanceCompaction(l.getArenaIndex(), size*compactionSpeed)
 }
 
+// getGarbageLimit returns the size of the garbage above which a compaction starts.
+func getGarbageLimit(arenaIndex, liveSize int) int {
+	if arenaIndex == fragmentArena {
+		return liveSize / fragmentGarbageDivisor
+	}
+	return liveSize + min(extraGarbageFactor*liveSize, maxExtraGarbageSize)
+}
+
 // advanceCompaction scans about scanSize bytes of an arena, if it has enough garbage.
 func (m *recordMap) advanceCompaction(arenaIndex, scanSize int) {
 	a := &m.arenas[arenaIndex]
-	if !a.isCompacting && a.end-a.liveSize > max(minGarbageSize, a.liveSize/garbageDivisors[arenaIndex]) {
+	if !a.isCompacting && a.end-a.liveSize > max(minGarbageSize, getGarbageLimit(arenaIndex, a.liveSize)) {
 		a.startCompaction()
 	}
 	m.compactArena(arenaIndex, scanSize, nil)

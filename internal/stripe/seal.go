@@ -30,12 +30,17 @@ var (
 
 // Seal returns a new sealed copy of value, which opens only under the same key and version.
 func Seal(key model.Key, version model.Index, value []byte) []byte {
-	paddingSize := model.DataFragments - (len(value)+checksumSize)%model.DataFragments
-	sealed := append(make([]byte, 0, len(value)+paddingSize+checksumSize), value...)
+	return AppendSealed(make([]byte, 0, len(value)+model.DataFragments+checksumSize), key, version, value)
+}
+
+// AppendSealed appends the result of Seal to dst.
+func AppendSealed(dst []byte, key model.Key, version model.Index, value []byte) []byte {
+	start, paddingSize := len(dst), model.DataFragments-(len(value)+checksumSize)%model.DataFragments
+	dst = append(dst, value...)
 	for range paddingSize {
-		sealed = append(sealed, byte(paddingSize))
+		dst = append(dst, byte(paddingSize))
 	}
-	return binary.LittleEndian.AppendUint32(sealed, computeChecksum(key, version, sealed))
+	return binary.LittleEndian.AppendUint32(dst, computeChecksum(key, version, dst[start:]))
 }
 
 // Open verifies sealed and returns the plain value, which aliases it. The error wraps ErrCorrupt.

@@ -22,7 +22,7 @@ const (
 	maxBatchSize = 128 << 10
 	batchBudget  = 64 << 20
 	// writesPerShard keeps each shard busy during a sync, without delaying its updates by much.
-	writesPerShard = 3
+	writesPerShard = 6
 	maxWriteCount  = 256
 
 	loadTimeout     = 45 * time.Second
