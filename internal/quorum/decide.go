@@ -23,6 +23,7 @@ func (q *Reader) countResponse(now Time, r *read, slot model.Slot, response *Res
 		return
 	}
 	q.hedge.addSample(now, response.SentAt)
+	q.window.recordQuorum(q.hedge.mean, len(q.reads.active))
 	if r.isWriteBack {
 		q.succeedWithNewest(r)
 	} else {

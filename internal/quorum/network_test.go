@@ -64,6 +64,9 @@ type testNetwork struct {
 	lookups      []testLookup
 	corrupt      map[model.ServerID]int
 	onStaleRoute func(server model.ServerID, epoch model.Epoch)
+	// All requests share one link with an unbounded queue, which passes one per linkInterval.
+	linkInterval time.Duration
+	linkFreeAt   Time
 }
 
 // newTestNetwork creates serverCount servers; server s is in slot (s-1) % GroupSize.
@@ -144,6 +147,10 @@ func (n *testNetwork) Send(server model.ServerID, request *Request) {
 		return
 	}
 	d := delivery{at: n.now + baseRoundTrip + member.delay + time.Duration(n.random.IntN(100))*time.Microsecond, server: server}
+	if n.linkInterval != 0 {
+		n.linkFreeAt = max(n.linkFreeAt, n.now) + n.linkInterval
+		d.at += n.linkFreeAt - n.now
+	}
 	served := *request
 	served.Shard = testShard
 	Serve(member.tables, &served, &d.response)

@@ -10,7 +10,8 @@ const (
 	// minHedgeDelay keeps scheduling jitter from causing hedges.
 	minHedgeDelay     = 2 * time.Millisecond
 	initialHedgeDelay = 4 * time.Millisecond
-	// maxHedgeDelay leaves room for two hedges within the promised 200 ms.
+	// maxHedgeDelay leaves room for two hedges within the promised 200 ms. It gives way to twice the
+	// mean round trip, since hedging every read would deepen the congestion that slows them.
 	maxHedgeDelay = 64 * time.Millisecond
 	// While the latest round trip is short, the delay is at most maxFastHedgeDelay whatever came before.
 	maxFastHedgeDelay = 8 * time.Millisecond
@@ -168,7 +169,7 @@ func (e *hedgeEstimator) addSample(now, sentAt Time) {
 	difference := min(now-sentAt, 2*e.delay) - e.mean
 	e.mean += difference / 16
 	e.deviation += (difference.Abs() - e.deviation) / 16
-	e.delay = min(max(2*e.mean+4*e.deviation, minHedgeDelay), max(4*(now-sentAt), maxFastHedgeDelay), maxHedgeDelay)
+	e.delay = min(max(2*e.mean+4*e.deviation, minHedgeDelay), max(4*(now-sentAt), maxFastHedgeDelay), max(maxHedgeDelay, 2*e.mean))
 }
 
 // fullBudgetPeerCount is the fleet size above which a budget fills more slowly with time. Every

@@ -18,6 +18,9 @@ const (
 	maxQueueDelay = 100 * time.Millisecond
 	// paceInterval is the least time between reads of one key whose members are under pressure.
 	paceInterval = 3 * time.Millisecond
+	// paceIntervalPerServer limits the interval for a slow group. If every server is a front end,
+	// that bounds the reads of one key in the whole fleet to 20,000 a second.
+	paceIntervalPerServer = 50 * time.Microsecond
 	// timerResolution is the least time between scans for timeouts.
 	timerResolution = 500 * time.Microsecond
 	recentKeyCount  = 512
@@ -54,6 +57,7 @@ type Reader struct {
 	flushCount                    int
 	isDelegating                  bool
 	hedge                         hedgeEstimator
+	window                        congestionWindow
 	retransmitBudget, probeBudget budget
 
 	// request, result and sealed are reused arguments of Output.
@@ -69,6 +73,7 @@ func NewReader(config Config) *Reader {
 		config: config,
 		peers:  make(map[model.ServerID]*peer),
 		hedge:  makeHedgeEstimator(),
+		window: makeCongestionWindow(),
 		// 20% of lookups plus 500 a second; the capacity covers the loss of a whole window.
 		retransmitBudget: budget{lookupsPerToken: 5, timePerToken: 2 * time.Millisecond, capacity: peerWindow, credit: 100 * time.Millisecond},
 		// 5% of lookups plus 50 a second.
@@ -168,16 +173,17 @@ func (q *Reader) Flush(now Time) {
 
 // trySend starts the first round of a queued read, if nothing holds it back.
 func (q *Reader) trySend(now Time, r *read) bool {
-	if r.route = q.findRoute(r.key); r.route == nil || q.getOpenSlots(r.route).count() < model.Quorum {
+	if r.route = q.findRoute(r.key); r.route == nil || q.window.isFull(len(q.reads.active)) || q.getOpenSlots(r.route).count() < model.Quorum {
 		return false
 	}
 	if recent, tag := q.getRecentKey(r.key); recent.tag == tag {
-		if r.dueAt == 0 && recent.sentAt != 0 && now < recent.sentAt+paceInterval && r.route.isUnderPressure(now) {
-			// A send time in the future also protects the cell from eviction.
-			recent.sentAt += paceInterval
-			r.dueAt = recent.sentAt
-			q.counters[CountPaced]++
-			return false
+		if r.dueAt == 0 && recent.sentAt != 0 {
+			if dueAt := recent.sentAt + q.getPaceInterval(now, r.route); now < dueAt {
+				// A send time in the future also protects the cell from eviction.
+				recent.sentAt, r.dueAt = dueAt, dueAt
+				q.counters[CountPaced]++
+				return false
+			}
 		}
 		recent.sentAt = now
 	}
@@ -186,6 +192,20 @@ func (q *Reader) trySend(now Time, r *read) bool {
 		q.startRound(now, r, round{})
 	}
 	return true
+}
+
+// getPaceInterval returns the least time between two reads of one key on route. A congested link
+// signals no pressure, so a group that is much slower than the others gets one read per round trip.
+func (q *Reader) getPaceInterval(now Time, route *route) (interval time.Duration) {
+	if route.isUnderPressure(now) {
+		interval = paceInterval
+	}
+	if limit := time.Duration(len(q.peers)) * paceIntervalPerServer; limit > paceInterval {
+		if cost := getQuorumCost(q.getCosts(now, route)); cost > minHedgeDelay+2*q.hedge.mean {
+			interval = max(interval, min(cost, limit))
+		}
+	}
+	return interval
 }
 
 // findRoute returns the newest route of key, or nil. A route's group never changes.

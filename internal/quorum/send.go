@@ -28,15 +28,25 @@ func (q *Reader) getHealthyLimit(costs [model.GroupSize]time.Duration) time.Dura
 	if slices.Max(costs[:]) < minHedgeDelay {
 		return minHedgeDelay
 	}
+	return min(q.hedge.delay, minHedgeDelay+2*getQuorumCost(costs))
+}
+
+// getQuorumCost returns the cost of the slowest member of the fastest quorum.
+func getQuorumCost(costs [model.GroupSize]time.Duration) time.Duration {
 	slices.Sort(costs[:])
-	return min(q.hedge.delay, minHedgeDelay+2*costs[model.Quorum-1])
+	return costs[model.Quorum-1]
+}
+
+func (q *Reader) getCosts(now Time, route *route) (costs [model.GroupSize]time.Duration) {
+	for slot, p := range &route.peers {
+		costs[slot] = p.getCost(now, q.hedge.delay)
+	}
+	return costs
 }
 
 // rankMembers gives all healthy members cost 0, so that jitter does not decide among them.
 func (q *Reader) rankMembers(now Time, route *route) (rank ranking) {
-	for slot, p := range &route.peers {
-		rank.costs[slot] = p.getCost(now, q.hedge.delay)
-	}
+	rank.costs = q.getCosts(now, route)
 	healthyLimit := q.getHealthyLimit(rank.costs)
 	for slot, p := range &route.peers {
 		cost := rank.costs[slot]

@@ -176,3 +176,22 @@ func TestSuspectedSurvivorsRankBeforeDomainsThatAreDown(t *testing.T) {
 		t.Errorf("p99 = %v, expected less than the hedge delay of %v", p99, minHedgeDelay)
 	}
 }
+
+func TestHotKeyOfSlowGroupIsPacedInLargeFleet(t *testing.T) {
+	const delay = 20 * time.Millisecond
+	n := newTestNetwork(t, 600)
+	n.runLoad(3125, time.Second, 1<<20, nil)
+	_, group, _ := n.Route(makeTestKey(0))
+	for _, server := range group.Servers {
+		n.members[server].delay = delay
+	}
+	before := n.reader.GetCounters()[CountShared]
+	const hotCount = 200
+	for range hotCount {
+		n.startLookup(makeTestKey(0))
+		n.runLoad(3000, 5*time.Millisecond, 1<<20, nil)
+	}
+	if count := n.reader.GetCounters()[CountShared] - before; count < hotCount/2 {
+		t.Errorf("shared lookups = %d, expected at least half of %d", count, hotCount)
+	}
+}
