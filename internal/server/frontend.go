@@ -29,7 +29,9 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	f := &frontEnd{coordinator: update.NewCoordinator(session, session.Catalog, update.Options{})}
 	zones := &transfer.Cluster{Store: session, Scanner: session, Catalog: session.Catalog}
 	var err error
-	f.dns, err = dnsserver.Listen(p.getDNSConfig(), dnsserver.Backend{
+	dnsConfig := p.getDNSConfig()
+	dnsConfig.ServerCount = len(session.Catalog.GetState().Servers)
+	f.dns, err = dnsserver.Listen(dnsConfig, dnsserver.Backend{
 		Cluster: frontend.Cluster{
 			Store: session, Catalog: session.Catalog, OnIntent: f.coordinator.RecordIntent,
 			NewLane: frontend.NewLaneFactory(session.Engine),
@@ -70,7 +72,7 @@ func (p *process) listenHTTP(handler *api.Handler) (*httpserver.Server, error) {
 func (p *process) getDNSConfig() dnsserver.Config {
 	limits := p.config.Limits
 	result := dnsserver.Config{
-		Addresses: p.config.DNS, NSID: fmt.Sprintf("%s%d", p.config.Role, p.config.ID), ServerCount: len(p.session.Catalog.GetState().Servers),
+		Addresses: p.config.DNS, NSID: fmt.Sprintf("%s%d", p.config.Role, p.config.ID),
 		RateLimit:  dnsserver.RateLimit{Disabled: limits.ResponsesPerSecond == 0, ResponsesPerSecond: limits.ResponsesPerSecond},
 		UDPWorkers: p.config.DNSWorkers, MaxUDPSize: limits.MaxUDPSize, MaxLookupsPerSecond: limits.LookupsPerSecond,
 		MaxTCPConnections: limits.TCPConnections, MaxTCPConnectionsPerClient: limits.TCPConnectionsPerClient, TCPIdleTimeout: limits.TCPIdleTimeout.Duration,
