@@ -5,8 +5,6 @@
 source "$(dirname "$0")/common.sh"
 : "${SIZES:=5 20 50 150 300 600 1000}" "${NAMES_PER_SERVER:=500}" "${DURATION:=5s}" "${IDLE_SECONDS:=15}"
 : "${RATE_PER_SERVER:=20}" "${UPDATE_RATE_PER_SERVER:=0.3}" "${OUTSTANDING:=8000}"
-# dev would lengthen the timers of a large fleet, which lowers its idle cost.
-DEV_FLAGS="--set storage.election_timeout=\"300ms\" ${DEV_FLAGS:-}"
 split_cores 24
 
 zone_file=$work_directory/bench.zone
@@ -19,7 +17,7 @@ list_process_files() {
 }
 
 # The tick counts in /proc/PID/stat are too coarse for an idle process.
-get_cpu_nanoseconds() { list_process_files 'task/*/schedstat' | xargs awk '{ sum += $1 } END { printf "%.0f", sum }'; }
+get_cpu_nanoseconds() { list_process_files 'task/*/schedstat' | xargs cat | awk '{ sum += $1 } END { printf "%.0f", sum }'; }
 
 # measure_idle sets idle_percent, and idle_mebibytes to the mean PSS.
 measure_idle() {
