@@ -11,12 +11,16 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/zone"
 	"github.com/stripedns/stripedns/internal/zonefile"
 )
 
-// recordsPerBatch bounds what one scan buffers between calls of the consumer.
-const recordsPerBatch = 1024
+const (
+	// recordsPerBatch bounds what one scan buffers between calls of the consumer.
+	recordsPerBatch  = 1024
+	maxSnapshotCount = 3
+)
 
 // ExportText writes a snapshot of the zone as a master file: the SOA record, then the others in no
 // particular order. The snapshot holds every update that was acknowledged before the call, and no part
@@ -53,25 +57,39 @@ func (c *Cluster) ExportRecords(ctx context.Context, apex []byte, visit func([]z
 	})
 }
 
-// exportZone calls visit with the SOA record, and then from several goroutines.
+// exportZone calls visit with the SOA record, and then from several goroutines. Members lose their
+// pins when they restart, so it takes a new snapshot if a scan finds no quorum before the first call.
 func (c *Cluster) exportZone(ctx context.Context, apex []byte, visit func([]zone.Record) error) error {
-	snapshot, err := c.takeSnapshot(ctx, apex)
-	if err != nil {
-		return err
+	for attempt := 1; ; attempt++ {
+		snapshot, err := c.takeSnapshot(ctx, apex)
+		if err != nil {
+			return err
+		}
+		output := &heldOutput{visit: visit}
+		if err = snapshot.export(ctx, apex, output.add); err == nil {
+			err = output.release()
+		}
+		switch {
+		case err == nil || errors.Is(err, context.Canceled):
+			return err
+		case !errors.Is(err, model.ErrNoQuorum) || output.isReleased || attempt == maxSnapshotCount:
+			return fmt.Errorf("export zone %s: %w", zone.FormatName(apex), err)
+		}
 	}
-	defer c.Scanner.ReleasePin(ctx, snapshot.pin)
-	soa, err := snapshot.readSOA(ctx)
+}
+
+// export is one attempt of exportZone. It releases the snapshot's pins.
+func (s *snapshot) export(ctx context.Context, apex []byte, visit func([]zone.Record) error) error {
+	defer s.cluster.Scanner.ReleasePin(ctx, s.pin)
+	soa, err := s.readSOA(ctx)
 	if err == nil {
 		err = visit([]zone.Record{soa.ToRecord(apex, time.Now().Unix())})
 	}
 	if err == nil {
-		err = snapshot.scanStripes(ctx, func() stripeVisitor { return (&recordBatcher{apex: apex, visit: visit}).addStripes })
+		err = s.scanStripes(ctx, func() stripeVisitor { return (&recordBatcher{apex: apex, visit: visit}).addStripes })
 	}
 	if err == nil {
-		_, err = snapshot.refreshEntry(ctx)
-	}
-	if err != nil && !errors.Is(err, context.Canceled) {
-		return fmt.Errorf("export zone %s: %w", zone.FormatName(apex), err)
+		_, err = s.refreshEntry(ctx)
 	}
 	return err
 }

@@ -25,6 +25,9 @@ import (
 
 const smallZone = "$ORIGIN test.\n$TTL 300\n@ SOA ns hostmaster 1 2 3 4 5\na TXT old\nb TXT old\n"
 
+// streamedZone exceeds maxHeldBytes, so its output starts during the scan.
+var streamedZone = smallZone + "$GENERATE 1-10000 name$ TXT " + strings.Repeat("x", 250) + "\n"
+
 var apex = []byte("\x04test\x00")
 
 type fixture struct {
@@ -205,7 +208,7 @@ func TestExportErrors(t *testing.T) {
 	if err := f.ExportText(t.Context(), apex, new(strings.Builder)); !errors.Is(err, meta.ErrNotFound) {
 		t.Errorf("missing zone: error %v", err)
 	}
-	f.requireImport(smallZone)
+	f.requireImport(streamedZone)
 	err := f.ExportRecords(t.Context(), apex, func(records []zone.Record) error {
 		if records[0].Type == dns.TypeSOA {
 			f.requireImport(smallZone)
@@ -215,4 +218,46 @@ func TestExportErrors(t *testing.T) {
 	if !errors.Is(err, meta.ErrConflict) {
 		t.Errorf("zone replaced during the export: error %v", err)
 	}
+}
+
+// failingScanner fails a scan if getError returns an error after it.
+type failingScanner struct {
+	model.Scanner
+	getError func(model.ShardID) error
+}
+
+func (s failingScanner) ScanPinned(ctx context.Context, shard model.ShardID, pin model.PinID, id model.ZoneID, visit func([]model.Item) error) error {
+	return errors.Join(s.Scanner.ScanPinned(ctx, shard, pin, id, visit), s.getError(shard))
+}
+
+func TestExportRestartsAfterLostPins(t *testing.T) {
+	f := newFixture(t)
+	f.requireImport(smallZone)
+	var attemptCount atomic.Int32
+	f.Scanner = failingScanner{f.store, func(shard model.ShardID) error {
+		if shard == 1 && attemptCount.Add(1) < maxSnapshotCount {
+			return model.ErrNoQuorum
+		}
+		return nil
+	}}
+	f.expectExport(`test. 5, a "old", b "old"`)
+}
+
+func TestExportDoesNotRestartAfterOutput(t *testing.T) {
+	f := newFixture(t)
+	f.requireImport(streamedZone)
+	var soaCount atomic.Int32
+	f.Scanner = failingScanner{f.store, func(model.ShardID) error {
+		if soaCount.Load() > 0 {
+			return model.ErrNoQuorum
+		}
+		return nil
+	}}
+	require.ErrorIs(t, f.ExportRecords(t.Context(), apex, func(records []zone.Record) error {
+		if records[0].Type == dns.TypeSOA {
+			soaCount.Add(1)
+		}
+		return nil
+	}), model.ErrNoQuorum)
+	require.EqualValues(t, 1, soaCount.Load())
 }
