@@ -7,7 +7,6 @@ repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 : "${REPEATS:=3}" "${NODES:=5}" "${BASE_PORT:=27000}"
 
 work_directory=$(mktemp -d)
-started_pids=()
 declare -A node_pids
 trap 'stop_processes; rm -rf "$work_directory"' EXIT
 trap 'exit 130' INT TERM
@@ -48,16 +47,15 @@ start_process() {
   shift
   taskset --cpu-list "$SERVER_CORES" "$@" >"$OUTPUT_DIRECTORY/$name.log" 2>&1 &
   last_pid=$!
-  started_pids+=("$last_pid")
 }
 
+# stop_processes signals only unreaped children, because the ID of any other process may be reused.
 stop_processes() {
   local pid
-  for pid in "${started_pids[@]}"; do
+  for pid in $(jobs -pr); do
     kill -CONT "$pid" 2>/dev/null && kill "$pid" 2>/dev/null || true
     wait "$pid" 2>/dev/null || true
   done
-  started_pids=()
 }
 
 # wait_until COMMAND... polls COMMAND for up to an hour, while the last started process runs.
