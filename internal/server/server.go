@@ -76,6 +76,7 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 		return front.run(frontContext)
 	})
 	p.logger.Info("listening", "role", settings.Role, "dns", settings.DNS, "http", settings.HTTP)
+	defer context.AfterFunc(ctx, func() { p.logger.Info("stopping", "cause", context.Cause(ctx)) })()
 	return group.Wait()
 }
 
