@@ -1,6 +1,7 @@
 # Draws fleet.png from the table.md of fleet.sh: a point for each run, and a line through the means.
 set terminal pngcairo size 1200,760 font ",11"
 set output "fleet.png"
+set encoding utf8
 set datafile separator "|"
 set multiplot layout 2,3
 set logscale x
@@ -15,7 +16,7 @@ unset key
 # The leading "|" makes field 1 empty.
 array fields = [4, 5, 6, 8, 10, 16]
 array titles = ["Idle server, % of a core", "Idle server, MiB", "Lookup at a fixed rate per server, CPU µs", \
-    "Update at a fixed rate per server, CPU ms", "Lookup on saturated cores, CPU µs", "Import of a small zone, s"]
+    "Update at a fixed rate per server, CPU ms", "Lookup in a closed loop, CPU µs", "Import of a small zone, s"]
 do for [index = 1:|fields|] {
     set title titles[index]
     plot "table.md" skip 2 using 2:fields[index] smooth unique with lines linewidth 2 linecolor "#0072b2", \

@@ -46,3 +46,5 @@ Measured on 3 cores of a machine that other work kept busy, one run each.
 
 A catalog change is a synced write on every replica. At 300 servers it cost 4.5 to 5.5 CPU-seconds, about
 15 ms per server, so 1,000 servers need more than 3 cores to publish one in time.
+
+[fleet-scale.md](fleet-scale.md) continues this on 26 to 32 cores.

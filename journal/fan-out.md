@@ -48,3 +48,5 @@ each, nor under a flood, which needs cores of its own.
 A on 100 servers with 8,000 outstanding reached 0.19 / 0.23 / 0.24 times Knot, at a median latency of 65 ms; the target
 is 0.25. With 2,000 outstanding it reached 0.14. In a profile of 30 servers, `sendmmsg` with the wake-ups that it causes
 took 35% of the time and `epoll_pwait` 27%.
+
+[fleet-scale.md](fleet-scale.md) has the later figures, with larger batches.

@@ -1,0 +1,62 @@
+# Costs that grow with the fleet
+
+**Problem.** The target has 600 servers, and `dev` allows 1,000. Any cost per server that grows with their number, or any
+fixed allowance that every server spends at once, shows only there. `benchmarks/fleet.sh` holds names and rates per server
+constant to find them; [docs/sizing.md](../docs/sizing.md) has its results. Unless stated, the runs below shared a busy machine.
+
+## Kept
+
+| Change | Before; after, each change alone |
+| --- | --- |
+| DNS batches of 4 queries per server, from 64 to 256 | 100 servers on 5 cores, 8,000 outstanding, four runs: 19,900 to 25,400; 28,000 to 33,300 lookups per CPU-s. 2.4; 1.2 peer datagrams per lookup. |
+| Retransmission and probe budgets that fill more slowly above 50 servers | 300 servers, 2 domains paused, 5,000 lookups/s, one run: 0.98; 0.49 probes per lookup. Overloaded for 2 s at 12,000/s, two runs: 10.0 and 2.3%; 2.2 and 1.7% of lookups unanswered. |
+| One connection per pair for Raft; fetches from the 2 quickest voters; heartbeats sent with commits | 20 servers, 33 updates/s each: 67; 33 packets per update for the three together. TCP acknowledgements were half of the packets. |
+| One `ReleasePin` call per server, not per replica | A tenth of the calls; not timed alone |
+
+**The batch.** Datagrams per lookup stayed at 2.35 from 8,000 to 32,000 outstanding, so the limit was not the queue but the 64
+queries of one read. On 5 servers a batch of 256 gained nothing, and two of three flood runs had a worse p99 (44 and 54 ms
+against 38 and 42), hence the dependence on the fleet's size.
+
+**The budgets.** The first attack on 1,000 servers, on cores that other work also used, collapsed: 1.02 M retransmissions for
+170,000 lookups, 14 reads per lookup, 27% unanswered. Each front end could retransmit 500 reads a second while it received 15
+lookups. The later run on a quiet machine answered everything under attack, but the machine differed too.
+
+## Kept without a measured gain
+
+| Change | Result |
+| --- | --- |
+| An idle group stays quiescent after a publication or a pin | 40 servers, CPU ms per server in the 3 s from a small import: 41, 29, 37; 29, 34, 28. Within the noise. |
+| Publications are resent at a bounded rate | With 2,000 shards behind, resends and probes fall from 50,000 to about 6,000 datagrams a second, by calculation. An import on 1,000 servers failed before and succeeded after, once each. On 300 servers on 6 cores the duration did not change beyond the noise: 1.9 to 2.7 s; 1.2 and 4.0 s. |
+
+## Tried and dropped
+
+On 100 servers with 8,000 outstanding, one run each, in lookups per CPU-s: unchanged 19,800; `SCHED_BATCH` 19,600; one thread
+per process 18,800; both 21,000. The guess was that preemption at each wake-up keeps batches small. It does with 2,000
+outstanding (11,800; 14,500; 12,800; 15,900), but not at saturation, and it would help only where servers share cores.
+
+## Full fan-out against Knot
+
+`NODES=100 NAMES=200000 DURATION=3s OUTSTANDING=8000 benchmarks/knot.sh` on a quiet machine, 5 cores. The roofline is 7.5 µs
+plus 15.5 µs for each pair of peer datagrams.
+
+| Run | Zipf, relative to Knot | Uniform | CPU µs per lookup | Peer datagrams per lookup | Relative to the roofline | p50 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.22 | 0.27 | 44.6 | 2.28 | 1.77 | 58 ms |
+| 2 | 0.27 | 0.19 | 34.7 | 2.01 | 1.51 | 47 ms |
+| 3 | 0.31 | 0.24 | 37.5 | 2.14 | 1.56 | 50 ms |
+
+The median meets the target of 0.25; the target of 1.5 times the roofline is missed. The profile is flat: `sendmmsg` with its
+wake-ups takes 40%, receiving 10% and the scheduler 11%. This load, from 5 generator threads, reaches smaller batches than that
+of the batch experiment, from one. At 600 servers a lookup costs 169 to 246 µs, far below 0.25 times Knot.
+
+## Still open
+
+- A catalog change is a synced write on every replica. A small import, right after the saturating load, took 0.4 and 4.4 s on
+  600 servers (the latter with default timers) and 4.9 s on 1,000. A window of shards in flight was rejected by calculation: with
+  2 domains paused, 40% of the shards would wait for their elections in sequence.
+- With default timers, 1,000 servers on 26 cores start and idle, but an import failed with "shard 0 has no leader". An import
+  wakes all 2,000 groups, whose heartbeats alone probably need about that many cores.
+- An export pins and scans every shard, so 32 small ones on 40 servers cost 21 CPU-s: 3.5 s on 6 cores.
+- The first update of a quiescent group whose leader is paused waits for an election. At low update rates that sets the update p99.
+- The monitor of `bench` scrapes 256 processes at once with a timeout of 0.5 s. On shared cores it misses many, and it is the
+  likely cause of the latency outside the attack.
