@@ -59,3 +59,9 @@ lifted for 0.1 s every 2 s unless requests are still lost. That raised the looku
 Dropping limited responses lengthens the window for cache poisoning, and one large resolver network
 can ask for hundreds of nonexistent names a second. So the default is 1,000 a second, and every
 limited response is sent empty with TC, which is no larger than the query and its cookie.
+
+## A larger socket buffer
+
+2,500 queries were 34 ms at a survivor's rate with two servers out, and a rebuild delayed them by that much. Three alternating runs
+of `rebuild.sh` (50,000 names, 5 servers on 6 shared cores): with 1 MiB, 6 of the 9 rebuilds lost 0.06% to 1.7% of the lookups; with
+3 MiB none lost any, and the worst p99 was 84 ms. Goodput at 3 times capacity was 81% to 119% before and 93% to 110% after.
