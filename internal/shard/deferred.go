@@ -9,7 +9,7 @@ import (
 // A log entry with several values is part of an import. Its records go to the table only, because
 // the log holds them and their fragments normally reach the disk within a second. Whatever is not
 // reduced yet is written before the log drops the entry and before the disk's records are read, and
-// a restart replays the log. This saves 30% of an import's CPU time; see journal/import.md.
+// a restart replays the log. journal/import.md has the gain.
 
 func isDeferrable(updates []model.KeyedRecord) bool { return len(updates) > 1 }
 

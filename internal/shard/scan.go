@@ -118,6 +118,12 @@ func (h *Host) mayBePurged(zone model.ZoneID, pages *rebuild.Pages) bool {
 	return h.isZoneDead(zone) || slices.ContainsFunc(pages[:], func(page *rebuild.Page) bool { return page != nil && page.CatalogFloor > h.deadZonesVersion })
 }
 
+// isEarlyPurge reports whether updates only delete records while other members know of deleted
+// zones that this server does not. That is no sign of corruption.
+func (h *Host) isEarlyPurge(updates []model.KeyedRecord) bool {
+	return h.state.CatalogFloor > h.deadZonesVersion && !slices.ContainsFunc(updates, func(update model.KeyedRecord) bool { return update.Kind != model.Absent })
+}
+
 // storeStripes makes the records from first to last that are not newer than base match stripes.
 func (r *replica) storeStripes(base model.Index, first, last model.Key, stripes []rebuild.Stripe) {
 	stored := r.reloadRange(first, last)
@@ -150,7 +156,7 @@ func (r *replica) storeStripes(base model.Index, first, last model.Key, stripes 
 		}
 	}
 	updates = r.keepLive(updates)
-	if r.Phase == Following && len(updates) > 0 {
+	if r.Phase == Following && len(updates) > 0 && !r.host.isEarlyPurge(updates) {
 		r.logger.Warn("repaired corrupt records", "record_count", len(updates), "first_key", updates[0].Key)
 		r.host.Counters.RepairedRecords.Add(uint64(len(updates)))
 	}
