@@ -3,7 +3,7 @@
 ## Problem
 
 40 million names must load in linear time and bounded memory whatever the record order, with errors by
-line, at twice Knot's load rate on 32 cores. All figures here are single runs on 4 vCPUs of a machine
+line, at twice Knot's load rate on 32 cores. Unless a section says otherwise, figures are single runs on 4 vCPUs of a machine
 whose load average was 20 to 800, so CPU time and profile shares are more reliable than wall time.
 
 ## Reading the file
@@ -37,14 +37,64 @@ compactions, and 14% its skip list. CPU seconds of all five servers, and the sha
 The guess that cutting tables at shard boundaries would turn compactions into moves was wrong: alone it
 gained nothing. With the higher threshold it saves a further 9% but leaves 558 files for 600 MB, and a file
 and a sync for each shard in every flush, so it was left out. The 2 M totals of the last three rows are
-dominated by noise. The threshold did not slow the export (25 s of server CPU against 27); its cost to a
-restart after sustained updates was not measured.
+dominated by noise. The threshold did not slow the export (25 s of server CPU against 27); a server with
+333,000 fragments is healthy 0.44 / 0.47 / 0.51 s after a restart that follows 25 s of 8,000 updates/s.
 
-What remains for 10 M names: 39% in the shard loop (half of it cache misses in the table; every record is
-put twice, as a full copy and as a fragment) and 38% in Pebble. On 4 cores the import runs at 0.9x Knot's
-rate while writing five durable copies. The loop alone takes 32 s a server, so five servers with enough
-cores are projected at no more than 3x. That was not measured. Writing fragments directly when all five
-members are up would remove the second put and about half of the bytes flushed.
+That left 118 s for 10 M names on 4 cores, 0.9x Knot's rate: every record went to Pebble twice, as a full
+copy and as a fragment, besides its log entry.
+
+## Full copies of a load stay off the disk
+
+The log entry is durable before the acknowledgement and holds the same bytes, so the full copy goes to the
+table only (`shard/deferred.go`). Two scenarios fail if the replay, or the write before a truncation, is
+removed. The change was measured together with index prefetches and a reduction that keeps pace with the
+applies, not alone: for 4 M names on 6 busy cores, 177 to 105 server CPU-s, 2,650 to 1,559 MB written by a
+server, 35 to 22 s.
+
+On an idle machine with 32 vCPUs, five servers, one run each:
+
+| Version | Names | Import | Server CPU-s | Written by one server |
+| --- | --- | --- | --- | --- |
+| Before | 10 M | 54 s (5.4 us a name) | 558 | 6.8 GB |
+| Deferred full copies | 40 M | 151 s (3.8 us) | 1,377 | 17.3 GB |
+| Also 6 writes in flight per shard in place of 3, more garbage allowed among full copies, one buffer for sealing | 40 M | 132 s (3.3 us) | | |
+
+The last two rows ran on different instances of the machine type, so their difference may be partly noise.
+Knot loaded 4 M names in 21.4 s. With 40 M it was stopped after 450 s, so its time is not linear: the
+import is at least 3.4x its rate at 40 M, and 1.6x its rate per name at 4 M.
+
+The bottleneck is each server's one shard loop, which was 75% busy while 22 of the 32 cores idled. Half of
+it is the table (two puts a name, cache misses, resizing), and the rest is flat. More groups should divide
+it; that was not measured.
+
+`MADV_HUGEPAGE` on regions above 16 MiB, in place of collapsing them afterwards, gained nothing in
+`BenchmarkLoadAndReduce` (5.4 and 6.2 s against 5.9 and 6.2) and raised the longest critical section from
+25-30 to 75-100 ms, so it was dropped.
+
+## Memory after a burst
+
+| PSS of five servers, bytes per name, 15 s after the burst | Import | Then 5 s of 10,000 updates/s |
+| --- | --- | --- |
+| 2 M names, with cgo; without | 317; 312 | 330; 333 |
+| The same with the changes below | 259; 260 | 291; 295 |
+| 40 M names with them (12 s after; 10 s of 20,000 updates/s) | 210 | 212 |
+
+- Pebble keeps its current and one recycled write buffer at full size, 16 MB in all, and has no call that
+  shrinks them. An idle server reopens the database (`disk/idle.go`). Smaller buffers would save only half
+  and cost every import more flushes; they were not measured.
+- glibc raises its mmap threshold after the first free, and then keeps freed buffers in arenas. It is fixed
+  at 128 KiB. The two changes were not measured separately.
+- `debug.FreeOSMemory` cannot be preempted while it releases pages, so a process with one thread gets a
+  second for that time. Worst-second p99 of 2,000 lookups/s after an import of 2 M names, one thread a
+  server, alternately on a busy machine: 52 / 56 / 58 ms before all changes on this page, 3 / 16 / 30 after.
+- The collector's headroom is an untouched 32 MiB allocation. A `GOGC` derived from the live heap every 4 s
+  would multiply a heap that grows a hundredfold within that time, as it does in an import.
+
+## Scrub against purge
+
+Members purge a deleted zone at different times. In 40 replacements of a zone with a scrub pause of 1 ms, the
+scrub warned 314 times that members disagree and reported 103 repairs. Both reports are now withheld for
+records that another member may have purged.
 
 ## A load is never repeated after an unknown outcome
 
@@ -53,7 +103,8 @@ acknowledged update. The importer abandons the zone ID and loads again from its 
 
 ## Export
 
-10 M names in 18 to 24 s, 4 to 6 times Knot's load rate. In the command, merging and verifying fragments takes
-44% of the CPU time and formatting 28%. The SOA record must come first but may be in any page of its shard:
+On 32 idle vCPUs, 40 M names take 22 s, 21 s with 2 of 5 servers paused, and 17 s by AXFR. Paused servers
+cost about one second however large the zone is. `dig` parses only 1.5 M records a second and `kdig` 0.6 M, so
+the benchmark has a client that counts. The SOA record must come first but may be in any page of its shard:
 the catalog's cached copy is used when its version is the same before and after the pins, and otherwise the
 snapshot is scanned for it.

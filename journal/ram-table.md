@@ -23,7 +23,7 @@ cells (8-bit tag, 40-bit location), and is rehashed 8 buckets per write. Memory 
 | 4 M keys with 22-byte fragments, after load and reduction (`BenchmarkLoadAndReduce`) | 46.8 bytes per key |
 | The 2 M name benchmark zone | 78 MB per server, 39 bytes per name |
 | All five servers, PSS, after a restart and lookups | 256 bytes per name |
-| The same in the processes that took the import | 355: about 29 MB each stayed in malloc arenas, outside the table |
+| The same in the processes that took the import | 355: about 29 MB each stayed in malloc arenas, outside the table. import.md has the fix. |
 | Longest critical section of 256 writes at 4 M keys | 7 to 9 ms on a busy machine. Timing each write showed none at the end of a resize or a remap; the slow ones (up to 4 ms) fell at arbitrary points. |
 
 ## Huge pages
