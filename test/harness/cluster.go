@@ -91,6 +91,11 @@ func StartDeployment(t testing.TB, directory string) *Cluster {
 func newCluster(t testing.TB, directory string) *Cluster {
 	cluster := &Cluster{t: t, Directory: directory, restarted: devcluster.NewSupervisor()}
 	t.Cleanup(func() {
+		for _, process := range cluster.Processes() {
+			if t.Failed() && process.PID != 0 && process.child != nil && process.child.HasExited() {
+				t.Logf("%s has exited with code %d (0 follows SIGTERM; -1 is a fatal signal)", process.ConfigPath(), process.child.Wait())
+			}
+		}
 		cluster.Stop()
 		for _, process := range cluster.Processes() {
 			process.checkLog()
