@@ -101,7 +101,8 @@ func (s *scenario) runZoneLifecycle(origin string, addresses []string) {
 	const nameCount = 20
 	runCommand := func(stdin, expected string, arguments ...string) bool {
 		if result := harness.Execute(s.t, stdin, append(arguments, "--cluster", s.Path())...); result.ExitCode != 0 {
-			s.t.Errorf("%v: %v of %s: %+v", s.recorder.GetElapsed(), arguments, origin, result)
+			lines := strings.Split(strings.TrimSpace(result.Stderr), "\n")
+			s.t.Errorf("%v: %v of %s: exit code %d: %s", s.recorder.GetElapsed(), arguments, origin, result.ExitCode, lines[len(lines)-1])
 			return false
 		}
 		var queries sync.WaitGroup
@@ -129,9 +130,13 @@ func TestConcurrentZoneCommandsWithTwoDomainsDown(t *testing.T) {
 	runScenario(t, scenarioOptions{}, func(s *scenario) {
 		addresses := listAddresses(s.Processes())
 		var lifecycleCount atomic.Int32
-		stopCommands := s.startBackground(workerCount, func(_ context.Context, workerIndex int) {
+		stopCommands := s.startBackground(workerCount, func(ctx context.Context, workerIndex int) {
 			s.runZoneLifecycle(fmt.Sprintf("zone%d.test.", workerIndex), addresses)
 			lifecycleCount.Add(1)
+			if s.t.Failed() {
+				// The zone may be left over, which would fail every later import too.
+				<-ctx.Done()
+			}
 		})
 		for round := 0; round < s.scaleRounds(6) && !s.t.Failed(); round++ {
 			if nodes := s.chooseDomains(2); round%3 == 2 {
