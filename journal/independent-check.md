@@ -38,7 +38,7 @@ and `test/cli`, but no recorded history.
 2. **An export failed although no more than 2 servers were ever down at once.** Pins live in memory and a rebuilding
    member takes none, so the next outage left 2 holders. Fixed for exports that have read at most 1 MiB, which now
    take a new snapshot; `docs/zones.md` states the limit for larger ones. The checker wrote this fix, and another
-   person reviewed it. Both seeds that had failed no longer show it.
+   person reviewed it. Of the two seeds that had failed, one then passed, and the other ended early on finding 4.
 3. **A paused server exited with no log line.** The first guess, a benchmark script that signalled reused process
    IDs, was wrong. The suite had been started in the background, and stopped processes were killed when the
    starting shell ended; two `sleep` processes reproduce that. Run the suite in the foreground.
