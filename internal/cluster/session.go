@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/lookup"
 	"github.com/stripedns/stripedns/internal/meta"
@@ -14,6 +15,9 @@ import (
 	"github.com/stripedns/stripedns/internal/pki"
 	"github.com/stripedns/stripedns/internal/transport"
 )
+
+// commandReadTimeout lets a command outlast a busy or restarting group. No resolver waits for it.
+const commandReadTimeout = 10 * time.Second
 
 // Session is one process's access to a cluster. The embedded Client is its model.Store and model.Scanner.
 type Session struct {
@@ -77,7 +81,7 @@ func Connect(ctx context.Context, credentials *pki.Credentials, seeds []netip.Ad
 		peer.Close()
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}
-	return Open(Options{Peer: peer, State: state, Seeds: seeds, Logger: logger})
+	return Open(Options{Peer: peer, Lookup: lookup.Options{Timeout: commandReadTimeout}, State: state, Seeds: seeds, Logger: logger})
 }
 
 // Close closes everything that the session holds.

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/model"
 	"github.com/stripedns/stripedns/internal/quorum"
@@ -30,6 +31,8 @@ type Options struct {
 	// LocalServer is read from Tables without a datagram. Both are zero on a gateway.
 	LocalServer model.ServerID
 	Tables      *store.Tables
+	// Timeout is that of quorum.Config.
+	Timeout time.Duration
 	// Delegate passes lookups to one member, which reads from two partners. In a large fleet it
 	// saves up to a third of the datagrams. It is off because it saves no CPU time, adds about 3 ms,
 	// and raises p99 under attack; turn it on where the packet rate is the limit. See journal/fan-out.md.

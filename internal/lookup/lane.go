@@ -92,6 +92,7 @@ func (e *Engine) newLane(handler Handler, policy lingerPolicy) (*Lane, error) {
 		Router:              e.options.Router,
 		Output:              &l.sender,
 		LocalServer:         e.options.LocalServer,
+		Timeout:             e.options.Timeout,
 		MaxDatagramDataSize: transport.MinPayloadLimit - headerSize - maxItemOverhead,
 	})
 	l.goroutines.Go(l.receive)
