@@ -93,3 +93,10 @@ returned a wrong answer. Three stop a shard for good with only 2 failures.
   have left the shard meanwhile, nothing in `shard` deletes its data. With at most 3 spare servers the
   seeds cannot reach that state.
 - Operator recovery of a shard, and the deadlines of contexts, are not simulated.
+
+## One undecided seed in 100,000
+
+Seed 8442 reached the limit of the history search. An unknown outcome of a zone deletion had taken effect, so the first attempt,
+without unobserved writes, failed, and the second had 9 open writes among 900 operations. A separate checker, which tracks the set
+of possible states, found the history linearizable. The search now tries the observed writes plus the open deletions in between,
+and decides that seed in 0.2 s. The seed, the workload and the limit are unchanged.

@@ -69,10 +69,14 @@ func CheckZones(operations []ZoneOperation) error {
 	operations = slices.DeleteFunc(slices.Clone(operations), func(o ZoneOperation) bool { return !o.IsComplete() && !o.IsMutation() })
 	shortenIntervals(operations)
 	operations = dropImpliedLookups(operations)
-	// Most writes that nobody observed had no effect, and the search is far cheaper without them.
-	observed := slices.DeleteFunc(slices.Clone(operations), func(o ZoneOperation) bool { return !o.IsComplete() && o.Deadline == 0 })
-	if Check(zonesState{}, observed, stepZones) == nil {
-		return nil
+	// Most writes whose values nobody observed had no effect, and the search is far cheaper without
+	// them. A deletion has no value to observe, so the second attempt keeps those.
+	isUnobserved := func(o ZoneOperation) bool { return !o.IsComplete() && o.Deadline == 0 }
+	hasUnobservedValue := func(o ZoneOperation) bool { return isUnobserved(o) && o.Content != ZoneContent{} }
+	for _, isOmitted := range []func(ZoneOperation) bool{isUnobserved, hasUnobservedValue} {
+		if Check(zonesState{}, slices.DeleteFunc(slices.Clone(operations), isOmitted), stepZones) == nil {
+			return nil
+		}
 	}
 	return Check(zonesState{}, operations, stepZones)
 }
