@@ -1,0 +1,45 @@
+# The target on 200 virtual machines
+
+600 servers, 3 on each 6-core VM, MTU 1500, 40 M names (imported in 81 s), one generator on each machine. The VMs are joined by
+user-space tunnels that run on their own cores. One run of each row; current figures are in `docs/performance.md`.
+
+**Rehearsal.** 20 machines at the target's rate per machine (200,000 lookups/s, 2,000 updates/s in total): p99 36 ms healthy, 37 ms
+flooded, 94 ms paused, which led to the ranking fix in `attack-latency.md`. A TCP connect took 7 to 8 ms under that load. I
+concluded that 200 machines would carry 2 M lookups/s. That was wrong: a tunnel with 200 peers batches far less than one with 20.
+
+**The first full run collapsed:** 2.6% of the lookups and 1.2% of the updates succeeded. The counters of one server showed 815,000
+datagrams out and 809,000 in, so nothing was lost. It was late: queues in the tunnels held more than the lookup timeout of 1 s.
+Every read then hedged to all 5 members, which added two thirds to the load and kept the queues full. The window of 1,024 requests
+per peer bounds nothing with 600 peers. A ramp showed the onset at 900,000 lookups/s.
+
+Two changes, measured together:
+
+- A lane's reads in flight follow a congestion window that shrinks while quorums take over 100 ms.
+- The hedge delay may exceed its 64 ms limit up to twice the mean round trip.
+
+| | Before | After |
+| --- | --- | --- |
+| Unit model, one bottleneck link, 3 times its capacity: goodput | 8% | 93% |
+| 900,000 lookups/s | p99 infinite after 2 s | p99 100 to 190 ms |
+| 2 M lookups/s and 20,000 updates/s offered: lookups answered | 52,000/s | 1,628,000/s |
+| The same: updates acknowledged | 1.2% | 100% |
+| 400,000/s, two domains paused: p99; failed | 934 ms; 0.92% | 82 ms; 0.007% |
+| 400,000/s, two domains flooded: p99; failed | 221 ms; 0 | 107 ms; 0.05% |
+
+The price is in the last row: shedding turns some slow answers into SERVFAIL.
+
+**Hot names.** The design paces a name at 3 ms when a member signals pressure. With 600 front ends that allows 200,000 reads/s, more
+than the top name gets, and a congested link signals nothing. A slow group now gets one read per round trip. Both builds above
+had this rule, so its own gain on real machines is not measured; in the unit test it merges over half of a hot name's lookups.
+
+**The limit is the network.** The median time of a TCP connect, which no server process takes part in, was 3 ms at 300,000
+lookups/s, 13 ms at 600,000 and 54 ms at 900,000, and the two tunnel processes each took 70% to 95% of a core.
+
+**Not explained.** A rebuild of one server failed 27 and 28 lookups of 9.6 M in two runs. I suspect front ends that waited for the
+new epoch's map. p50 also rises for about 200 ms every 2 s.
+
+# Attacks on 10 virtual machines
+
+At 45% of the summed capacity (447,000/s through 6 front ends), 1.5% of the lookups were lost with no attack, all at one machine,
+and 2% to 12% under attack. The machines differed by 1.7 times, and the generator's 8 source ports spread unevenly over a server's
+2 DNS sockets. The figures in `docs/performance.md` use 64 source ports, and 45% of ten times the slowest machine.
