@@ -43,3 +43,9 @@ new epoch's map. p50 also rises for about 200 ms every 2 s.
 At 45% of the summed capacity (447,000/s through 6 front ends), 1.5% of the lookups were lost with no attack, all at one machine,
 and 2% to 12% under attack. The machines differed by 1.7 times, and the generator's 8 source ports spread unevenly over a server's
 2 DNS sockets. The figures in `docs/performance.md` use 64 source ports, and 45% of ten times the slowest machine.
+
+# Distance is not congestion
+
+The independent check broke the first window: with a quorum 120 ms away and nothing overloaded, it shed 90% of 4,500 lookups/s. The
+threshold is now 200 ms, so no path within the promise meets it, and a delay that persists at the minimum window becomes the path's
+own. The same run now fails no lookup. The runs on 200 machines used the threshold of 100 ms.

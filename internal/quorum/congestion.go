@@ -3,9 +3,13 @@ package quorum
 import "time"
 
 const (
-	// congestedRoundTrip is the mean round trip of quorums above which the window shrinks.
-	congestedRoundTrip  = 100 * time.Millisecond
+	// The window shrinks while the mean round trip of quorums exceeds both promisedRoundTrip and the
+	// path's own round trip plus maxQueueingDelay.
+	promisedRoundTrip   = 200 * time.Millisecond
+	maxQueueingDelay    = 100 * time.Millisecond
 	minCongestionWindow = 16
+	// After drainQuorumCount quorums at the minimum window, the remaining delay is the path's own.
+	drainQuorumCount = 4 * minCongestionWindow
 )
 
 // congestionWindow limits the reads in flight. When the network or the whole fleet is overloaded,
@@ -15,17 +19,27 @@ const (
 type congestionWindow struct {
 	// halfReadCount is the size in units of half a read.
 	halfReadCount int
+	pathRoundTrip time.Duration
+	// minimumCount counts the congested quorums in a row at the minimum size.
+	minimumCount int
 }
 
-func makeCongestionWindow() congestionWindow { return congestionWindow{2 * MaxLookups} }
+func makeCongestionWindow() congestionWindow { return congestionWindow{halfReadCount: 2 * MaxLookups} }
 
 func (w *congestionWindow) isFull(activeCount int) bool { return 2*activeCount >= w.halfReadCount }
 
 // recordQuorum halves the window within one congested round trip, and adds half within any other.
 func (w *congestionWindow) recordQuorum(meanRoundTrip time.Duration, activeCount int) {
-	if meanRoundTrip > congestedRoundTrip {
-		w.halfReadCount = max(min(w.halfReadCount, 2*activeCount)-1, 2*minCongestionWindow)
-	} else {
-		w.halfReadCount = min(w.halfReadCount+1, 2*MaxLookups)
+	w.pathRoundTrip = min(w.pathRoundTrip, meanRoundTrip)
+	if meanRoundTrip <= max(promisedRoundTrip, w.pathRoundTrip+maxQueueingDelay) {
+		w.halfReadCount, w.minimumCount = min(w.halfReadCount+1, 2*MaxLookups), 0
+		return
+	}
+	w.halfReadCount = max(min(w.halfReadCount, 2*activeCount)-1, 2*minCongestionWindow)
+	if w.halfReadCount > 2*minCongestionWindow {
+		return
+	}
+	if w.minimumCount++; w.minimumCount >= drainQuorumCount {
+		w.pathRoundTrip = meanRoundTrip
 	}
 }

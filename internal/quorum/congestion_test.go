@@ -30,3 +30,21 @@ func TestCongestedNetworkKeepsItsGoodputAndRecovers(t *testing.T) {
 		t.Errorf("p99 from 1 s after the overload = %v, expected at most 5ms", p99)
 	}
 }
+
+func TestDistanceIsNotCongestion(t *testing.T) {
+	// Within the promised latency nothing is shed; beyond it, nothing once the window has adapted.
+	for delay, adaptation := range map[time.Duration]time.Duration{180 * time.Millisecond: 0, 300 * time.Millisecond: 8 * time.Second} {
+		n := newTestNetwork(t, 5)
+		n.runLoad(1500, time.Second, 1<<20, nil)
+		for _, member := range n.members {
+			member.delay = delay
+		}
+		n.runLoad(1500, adaptation, 1<<20, nil)
+		start := len(n.lookups)
+		n.runLoad(1500, 2*time.Second, 1<<20, nil)
+		n.runFor(2 * time.Second)
+		if p99 := getP99(n.lookups[start:]); p99 > delay+10*time.Millisecond {
+			t.Errorf("delay %v: p99 = %v, expected at most 10ms more", delay, p99)
+		}
+	}
+}
