@@ -69,3 +69,62 @@ Each mutation was built into a scratch binary, and run with `STRIPEDNS_BINARY` o
 
 The kill, pause and partition scenarios that were tried caught neither the missing write-back nor the missing
 barrier: on loopback, members apply and shards pin at nearly the same instant. The packet loss scenario was added for that.
+
+# The second check, on the final code
+
+Another person, who wrote neither the product nor the suite, repeated the check and added virtual machines. There was **no safety
+violation**, and one violation of promise 4 (finding 5), which is fixed. No campaign or recorder run failed, and none was repeated.
+The server code of `d883980` and `f43d134` differs only by that fix. Finding 4 did not recur after reads were given 10 s.
+
+## One machine
+
+Seeds 3625137659, 1284339413 and 1878455077 on `d883980`, 1418387572 on `d5677fa`, and 1307491872 on `f43d134`, on 16 cores: 145
+scenario runs. The last seed has 1,368,148 of the operations and 1,729 of the faults. The methods are those of the first table.
+
+| Promise | Operations | Faults | Result |
+| --- | --- | --- | --- |
+| 1 | 1,597,543 | 3,092 | Holds |
+| 2 and 3 | 6,612,186 | 8,606 | Holds |
+| 4, with a distant quorum (`bench attack`) | 45,000 lookups a run | 1 a run | **Failed on `d883980`**; holds on `f43d134` |
+| 5 | 554,113 | 215 | Holds |
+| Exports and transfers | 2,232,355 | 1,171 | Holds |
+| Zone changes | 250,808 | 573 | Holds |
+| HTTP API, Go client and backups | 328,820 | 575 | Holds |
+| Revocation | 83,475 | 85 | Holds |
+| Moves and old maps | 395,595 | 568 | Holds |
+| Zone commands with 2 of 5 down | 214,680 | 165 | Holds |
+
+## Virtual machines
+
+10 servers on 10 machines of 2 cores, MTU 1500, and `record` on an eleventh. Three runs used `d883980`. The fourth used `f43d134`,
+with 196,376 operations and 23 faults, and every kind of fault but the pause. A power loss drops the unsynced writes.
+
+The 68 faults: 22 power losses of all servers and 7 of one; 5 times the disks of 2 domains emptied; 3 machines destroyed and
+replaced; 15 partitions (two-way, one-way, three-way, and one with a domain on both sides); 5 settings of delay, loss up to 20%,
+reordering and duplication; 3 slow disks; 7 clock jumps, from seconds to a year; 1 pause.
+
+| Promise | How checked | Operations | Faults | Result |
+| --- | --- | --- | --- | --- |
+| 1 | Every name read again after each run | 131,860 updates | 37 power, disk and machine losses | Holds |
+| 2 and 3 | The history check | 702,906 | 68 | Holds |
+| 4 | `bench run` at 30,000 lookups/s, far below 45% of capacity, while 2 domains are cut off; `f43d134`, one run | 420,000 | 1 | None failed; p99 38 ms |
+| 4 | 5,000 lookups/s, the same partition, and 60 ms added to all that servers send; `f43d134`, one run | 50,000 | 2 | None failed; p99 213 ms, of which 180 ms is the added delay |
+| 5 | Requests to front ends without a quorum, from 1.5 to 4 s after the partition until its end | 5,091 | 9 | None succeeded before the end |
+| An import that exits 0 is saved | Power loss of all, then an export, compared with the file by name, type and data below the apex | 11 imports of 1 M records, 15 exports | 19 power losses of all | All equal, at the first attempt |
+
+The power losses were aimed at the newest code. They came directly after an import, also one made with 2 domains cut off and followed
+by the loss of the disks of 2 others; during an import; during the replay after a restart; and during a rebuild. Twice all 10 servers were
+stopped while they reopened an idle database on a slow disk, before and after the switch to the new MANIFEST, and then lost power.
+
+In the first run a mistake in the checker's script left the emptied servers stopped, twice, for 17 and 100 s. One wait for health
+timed out for that reason. Floods were not repeated in this check.
+
+## Findings
+
+5. **The congestion window took distance for congestion.** It shrank whenever quorums took over 100 ms. With 3 domains 120 ms away
+   and nothing overloaded, 40,549 of 45,000 lookups failed; at 80 ms none did. Found by reading, and fixed (`real-machines.md`). On
+   `f43d134` none fails at 120 or 180 ms (p99 135 and 197 ms). Beyond the promise, a step to 200 or 250 ms sheds most lookups for 3 to 4 s,
+   and then 0.15% or 5% of 4,500 a second. The limit of 1,024 requests per server probably causes the remainder; that is not verified.
+6. **Open, and outside the promises: a partial partition delays updates.** Two pairs of domains could not reach each other, and the
+   fifth domain reached all. Every lookup succeeded, and so did every update through the fifth domain. Of 557 updates through the others,
+   170 ended with an unknown outcome. Their front ends probably could not reach the shard's leader, which kept its quorum.
