@@ -40,3 +40,10 @@ without waiting for the successor's acknowledgement (different machines, one run
 difference to a moving pause (0.68 and 0.70 s against 0.88 and 0.56 s), and a small one under CPU starvation (0.49 and 0.49 s against
 0.44 and 0.36 s). A moving kill stays at 0.9 to 1.25 s: a restarted server waits 1 s for the confirmation of its disk when 2 peers
 are down.
+
+**Twice etcd's rate is not reached.** With the servers on 8 cores of their own, 512 in flight give 0.9 to 1.0 times the Put rate of
+etcd 3.4.16. The cores are 80% to 90% busy, at 220 to 350 us per update over five servers. An update does more than a Put: TSIG,
+a fetch of the old fragments, a second write for the reduction, and a wait for 3 applies. The profile of one server: system calls
+19%, Pebble's memtable 11%, CBOR 9%, allocation 8%, compaction of the RAM table 6%, the log line 4%. One run each, against 17,800 and
+20,600 a second unchanged: no linger 16,300; 4 threads 17,400; no log line 17,200; a 1 MiB memtable 19,700. With 2,048 in flight
+the rate is 28,500 to 32,500.
