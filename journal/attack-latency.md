@@ -55,3 +55,11 @@ penalty, and reads went to servers that had been silent for less than that.
 Ignoring a failure when the domain had answered a later request gave 53 and 40 ms, but a domain with 50% loss was then never
 suspected, and the unit test of reads per lookup failed (3.61 against 3.3). The rule that stays keeps the penalty on silent servers
 until their domain responds: 54 and 62 ms.
+
+## Three passes of the whole matrix
+
+The first two ran on a guest whose host was contended: the control row lost 24.6% once, and the losses followed the steal time
+(at most 2 s per row: 10 rows, p99 5 to 14 ms; 8 to 11 s: 4 rows, 23 to 35 ms; 18 s or more: 11 rows, 0.6% to 40% lost). They
+used 228,000 lookups/s. The third, on another guest that measured a lower capacity and so used 157,000, is the one in the docs. A
+first pass with 50 servers measured its capacity under 310 s of steal, and its floods did not saturate; p99 was 80 to 352 ms, and two
+rows failed 31% and 42%. No pass had a wrong answer. Both 60 s floods were contended, and lost 8% and 40%; a 60 s kill had p99 9 ms.

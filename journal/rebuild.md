@@ -27,3 +27,8 @@ run. Keeping "this run" and "earlier" flips on a delayed message and declares a 
 from distinct runs does not.
 
 The simulator's counterexamples to the first version are in `simulator.md`.
+
+**The throttle does less than intended.** With 333,000 fragments it stretches a rebuild from about 3.3 s to 5.8 s, but lookup p99
+rose with it as much as without (table in `docs/performance.md`). It reads the queue of the peer port. In the one run that I
+examined, the lookups were lost at the DNS socket of the sources, whose single worker ran at 75% of its peak before the rebuild.
+Feeding that queue to the throttle is the next thing to try.
