@@ -13,3 +13,21 @@ The protocol is the designed one: status, intents, decision, then resolution. Tw
 **Pending zone changes.** Refreshing the catalog before the write is not enough: the write can arrive after the commit, when the old zone is purged, and be evaluated against nothing. Updates wait for the outcome.
 
 **Checks.** `TestRandomInterleavings` runs 300 seeds of competing transactions, readers and exports, half with lost writes. Ten rules were removed one at a time (the reader's second read, each use of the barrier, the commit's catalog version, the old version of an intent, and others). The tests caught nine; the wait for a pending change survived and got its own test.
+
+## Open: contended transactions time out on 2 cores
+
+`TestZoneCommandsDoNotDisturbOtherZones` runs 32 zone commands at once beside 16 clients that contend in pairs for three names. On 2
+idle cores, 4 of 8 runs failed with one update at its timeout of 5 s; in a whole `go test ./...` on 2 cores, 54 did. No lookup failed
+and no value was wrong. The test passes on 32 cores and is unchanged.
+
+I blamed the catalog: a leader rejects a write routed under an older version, and 32 commands raise it constantly. Three changes
+built on that guess gained nothing and were dropped:
+
+| Change | Runs that failed |
+| --- | --- |
+| Read the metadata log after a second rejection | 4 of 5 |
+| A leader defers publications for 300 ms after a rejection | 5 of 8 |
+| The same, and purges (which raise the catalog floor) once a second | 6 of 8 |
+
+The latencies are spread broadly from 0.2 to 5 s while the commands run, which looks like a shortage of CPU time: a small import
+costs 34 ms in the command and 90 ms in the servers, and a transaction has many sequential steps. That is not proven either.
