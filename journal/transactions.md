@@ -18,7 +18,8 @@ The protocol is the designed one: status, intents, decision, then resolution. Tw
 
 `TestZoneCommandsDoNotDisturbOtherZones` runs 32 zone commands at once beside 16 clients that contend in pairs for three names. On 2
 idle cores, 4 of 8 runs failed with one update at its timeout of 5 s; in a whole `go test ./...` on 2 cores, 54 did. No lookup failed
-and no value was wrong. The test passes on 32 cores and is unchanged.
+and no value was wrong. On 32 cores it failed in 1 of 3 runs of `.ci/run`, beside the clusters of all other packages. `make test` now
+runs one package at a time. That removes the outside load, not the weakness; the test itself is unchanged.
 
 I blamed the catalog: a leader rejects a write routed under an older version, and 32 commands raise it constantly. Three changes
 built on that guess gained nothing and were dropped:
