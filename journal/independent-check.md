@@ -128,3 +128,9 @@ timed out for that reason. Floods were not repeated in this check.
 6. **Open, and outside the promises: a partial partition delays updates.** Two pairs of domains could not reach each other, and the
    fifth domain reached all. Every lookup succeeded, and so did every update through the fifth domain. Of 557 updates through the others,
    170 ended with an unknown outcome. Their front ends probably could not reach the shard's leader, which kept its quorum.
+
+## A false violation in the last CI run
+
+`TestZoneChangesDuringFaults` reported "value was not written". The import had printed its success, but the test recorded it as not
+applied: its random kill timer ended as the command exited with 0, and `os/exec` then returns the context's error. The test now
+decides by the exit code, so that import must be visible.

@@ -67,10 +67,11 @@ func (z *changingZone) runCommand(value history.Value, stdin string, arguments .
 	command := exec.CommandContext(ctx, harness.Binary(z.t), append(arguments, "--cluster", z.Path())...)
 	command.Stdin = strings.NewReader(stdin)
 	operation := history.Operation{Call: z.recorder.GetElapsed(), Outcome: history.Succeeded}
-	output, err := command.CombinedOutput()
+	// The exit code decides: exec also returns an error if ctx ends just as the command succeeds.
+	output, _ := command.CombinedOutput()
 	operation.Return, operation.Detail = z.recorder.GetElapsed(), string(output)
 	switch {
-	case err == nil:
+	case command.ProcessState.ExitCode() == 0:
 	case command.ProcessState.ExitCode() < 0 || strings.Contains(operation.Detail, "outcome unknown"):
 		operation.Outcome = history.Unknown
 	default:
