@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +21,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dnsserver"
 	"github.com/stripedns/stripedns/internal/frontend/frontendtest"
 	"github.com/stripedns/stripedns/internal/meta"
+	"github.com/stripedns/stripedns/internal/testutil"
 )
 
 const (
@@ -47,31 +46,14 @@ type fixture struct {
 	handler        *Handler
 	fleet          *apitest.Fleet
 	server         *httptest.Server
-	log            *logBuffer
+	log            *testutil.LogBuffer
 	// token is sent with each request.
 	token string
 }
 
-type logBuffer struct {
-	mutex sync.Mutex
-	text  bytes.Buffer
-}
-
-func (b *logBuffer) Write(data []byte) (int, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.text.Write(data)
-}
-
-func (b *logBuffer) String() string {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.text.String()
-}
-
 func newFixture(t *testing.T) *fixture {
 	other := frontendtest.NewCluster(t, exampleZone)
-	f := &fixture{t: t, other: other, process: other.NewProcess(), log: &logBuffer{}, fleet: &apitest.Fleet{State: other.Catalog.GetState()}}
+	f := &fixture{t: t, other: other, process: other.NewProcess(), log: &testutil.LogBuffer{}, fleet: &apitest.Fleet{State: other.Catalog.GetState()}}
 	f.handler = NewHandler(Backend{
 		Name: "gateway 1", Zones: f.process.Transfer, Coordinator: f.process.Coordinator, Fleet: f.fleet,
 		CheckReady: func() error { return errors.New("shutting down") }, GetTraffic: func() dnsserver.Snapshot { return dnsserver.Snapshot{} },

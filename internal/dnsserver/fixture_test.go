@@ -1,7 +1,6 @@
 package dnsserver
 
 import (
-	"bytes"
 	"context"
 	"encoding/base64"
 	"log/slog"
@@ -37,30 +36,13 @@ type fixture struct {
 	// process backs the server, and admin is another process of the cluster.
 	process, admin *frontendtest.Process
 	address        string
-	log            lockedBuffer
+	log            testutil.LogBuffer
 	// stop ends Run and waits for it.
 	stop func()
 
 	// mutex guards the hook, which tests replace while the server runs.
 	mutex    sync.Mutex
 	readHook func(model.Key) error
-}
-
-type lockedBuffer struct {
-	mutex  sync.Mutex
-	buffer bytes.Buffer
-}
-
-func (b *lockedBuffer) Write(data []byte) (int, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.buffer.Write(data)
-}
-
-func (b *lockedBuffer) contains(text string) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return strings.Contains(b.buffer.String(), text)
 }
 
 func startServer(t testing.TB, config Config, editBackend ...func(*Backend)) *fixture {

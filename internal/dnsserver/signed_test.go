@@ -52,7 +52,7 @@ func TestSignedUpdateAndQuery(t *testing.T) {
 		}
 	}
 	testutil.WaitUntil(t, "the update is logged", func() bool {
-		return f.log.contains("msg=update key=admin. client=127.0.0.1:") && f.log.contains("zone=example. name=tcp.example. result=NOERROR")
+		return f.log.Contains("msg=update key=admin. client=127.0.0.1:") && f.log.Contains("zone=example. name=tcp.example. result=NOERROR")
 	})
 }
 
@@ -65,7 +65,7 @@ func TestUnauthenticatedUpdates(t *testing.T) {
 	f.expectTSIGError(meta.NewTSIGKey("unknown.", meta.Scope{}), time.Now(), dns.RcodeBadKey)
 	f.expectTSIGError(meta.NewTSIGKey("admin.", meta.Scope{}), time.Now(), dns.RcodeBadSig)
 	f.expectTSIGError(f.admin.Key, time.Now().Add(-time.Hour), dns.RcodeBadTime)
-	testutil.WaitUntil(t, "the rejection is logged", func() bool { return f.log.contains("result=BADKEY") })
+	testutil.WaitUntil(t, "the rejection is logged", func() bool { return f.log.Contains("result=BADKEY") })
 }
 
 func TestKeysChangeWithoutRestart(t *testing.T) {
