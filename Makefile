@@ -1,4 +1,4 @@
-.PHONY: build test test-quick test-race fuzz lint check release verify-release clean
+.PHONY: build test test-quick test-race test-slow-disk fuzz lint check release verify-release clean
 
 build:
 	go build -o bin/stripedns ./cmd/stripedns
@@ -6,6 +6,7 @@ build:
 # On 2 cores the fault suite takes over 20 minutes, and a package may first wait for others to end.
 test:
 	go test -timeout 60m ./...
+	@test -d "$${STRIPEDNS_CONFORMANCE:-../shared/conformance}" || echo "The external conformance cases are absent, and were skipped."
 
 # The packages whose tests start no cluster of processes and run no simulator seeds.
 unit_packages = $$(go list ./... | grep -Ev '/(test/|internal/testing/sim$$|internal/bench/(attack|demo))')
@@ -18,6 +19,11 @@ test-race:
 	go test -race -timeout 30m $$(echo $(unit_packages) | tr ' ' '\n' | grep -v /testing/sim)
 	go build -race -o bin/stripedns-race ./cmd/stripedns
 	STRIPEDNS_BINARY=$(CURDIR)/bin/stripedns-race go test -count 1 -timeout 30m ./test/clients
+
+# The tests that need the most syncs in a row, with syncs of 80 ms.
+test-slow-disk:
+	STRIPEDNS_TEST_SYNC_DELAY=80ms go test -count 1 -timeout 30m ./test/dnssec ./test/fault \
+		-run 'SignedZoneStaysValid|RebuildKeepsConcurrentUpdates|OverdueSignatures|SignaturesAreRenewed|ContendedUpdates'
 
 # Runs each fuzz target for FUZZ_TIME, a duration or a number of inputs.
 FUZZ_TIME = 2000x
@@ -34,7 +40,7 @@ lint:
 	golangci-lint run ./...
 
 # What CI runs.
-check: lint test test-race fuzz
+check: lint test test-slow-disk test-race fuzz
 
 # Writes a static binary and a Debian package to dist/.
 release:

@@ -8,7 +8,7 @@ require_programs perf curl
 split_cores 15
 
 zone_file=$work_directory/bench.zone
-"$STRIPEDNS" bench generate --names "$NAMES" --output "$zone_file"
+generate_zone "$zone_file"
 DEV_FLAGS="--gateways 1 ${DEV_FLAGS:-}" start_cluster "$zone_file"
 
 # read_metric JQ_PATH NAME prints a metric of one process.

@@ -6,7 +6,7 @@ source "$(dirname "$0")/common.sh"
 split_cores 8
 
 zone_file=$work_directory/bench.zone
-"$STRIPEDNS" bench generate --names "$NAMES" --output "$zone_file"
+generate_zone "$zone_file"
 start_cluster "$zone_file"
 
 print_header transport run 'updates/s' 'ratio to RFC 2136' 'acknowledged %' 'p50 ms' 'p99 ms'

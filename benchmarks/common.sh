@@ -4,7 +4,7 @@ set -euo pipefail
 
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 : "${OUTPUT_DIRECTORY:=$repository/bin/results/$(basename "$0" .sh)}"
-: "${REPEATS:=3}" "${NODES:=5}" "${BASE_PORT:=27000}"
+: "${REPEATS:=3}" "${NODES:=5}" "${BASE_PORT:=27000}" "${WORKLOAD:=registry}"
 
 work_directory=$(mktemp -d)
 declare -A node_pids
@@ -27,14 +27,15 @@ if [[ -z ${STRIPEDNS:-} ]]; then
   (cd "$repository" && go build -o "$STRIPEDNS" ./cmd/stripedns)
 fi
 
-# split_cores COUNT gives up to COUNT of this process's cores, but at most half, to the servers and
-# others to the load generator. SERVER_CORES and LOAD_CORES override the choice.
+expand_cores() { for range in ${1//,/ }; do seq "${range%-*}" "${range#*-}"; done; }
+
+# split_cores COUNT [LOAD_COUNT] gives up to COUNT of this process's cores to the servers, and others to the load generator,
+# which keeps at least LOAD_COUNT or half of them. SERVER_CORES and LOAD_CORES override the choice.
 split_cores() {
-  local range cores=() count
-  for range in $(taskset --cpu-list --pid $$ | sed 's/.*: //; s/,/ /g'); do
-    mapfile -t -O "${#cores[@]}" cores < <(seq "${range%-*}" "${range#*-}")
-  done
-  count=$((${#cores[@]} / 2 < $1 ? ${#cores[@]} / 2 : $1))
+  local cores count
+  mapfile -t cores < <(expand_cores "$(taskset --cpu-list --pid $$ | sed 's/.*: //')")
+  count=$((${#cores[@]} - ${2:-(${#cores[@]} + 1) / 2}))
+  count=$((count < $1 ? count : $1))
   local IFS=,
   : "${SERVER_CORES:=${cores[*]:0:count}}" "${LOAD_CORES:=${cores[*]:count:8 + count}}"
   server_core_count=$(taskset --cpu-list "$SERVER_CORES" nproc)
@@ -74,8 +75,16 @@ get_seconds_since() { jq -n "(now - $1) * 100 | round / 100"; }
 
 is_reduced() { "$1" status --cluster "$cluster_file" --json | jq -e '.healthy and .full_copy_count == 0'; }
 
-# start_cluster ZONE_FILE [BINARY] starts a new cluster, imports the zone, and waits until it is
-# reduced to fragments. It sets cluster_file and load_seconds.
+# generate_zone FILE [FLAG...] writes the zone of WORKLOAD with NAMES names.
+generate_zone() {
+  # shellcheck disable=SC2086 # ZONE_FLAGS is a list of words.
+  "$STRIPEDNS" bench generate --workload "$WORKLOAD" --names "$NAMES" ${ZONE_FLAGS:-} --output "$@"
+}
+
+is_registry_zone() { [[ $(head -n 1 "$1") == *'"workload":"registry"'* ]]; }
+
+# start_cluster ZONE_FILE [BINARY] starts a new cluster, imports the zone, signs it if it is a registry's, and waits
+# until it is reduced to fragments. It sets cluster_file and load_seconds.
 start_cluster() {
   local binary=${2:-$STRIPEDNS} start
   cluster_file=$work_directory/cluster/cluster.json
@@ -88,6 +97,9 @@ start_cluster() {
   taskset --cpu-list "$LOAD_CORES" "$binary" zone import --cluster "$cluster_file" "$1" >>"$OUTPUT_DIRECTORY/import.log" 2>&1
   # shellcheck disable=SC2034 # The calling scripts read it.
   load_seconds=$(get_seconds_since "$start")
+  if is_registry_zone "$1"; then
+    taskset --cpu-list "$LOAD_CORES" "$binary" zone sign --cluster "$cluster_file" bench.test. --denial nsec3-opt-out >>"$OUTPUT_DIRECTORY/import.log" 2>&1
+  fi
   wait_until is_reduced "$binary"
 }
 
@@ -181,7 +193,7 @@ run_attack() {
   name=$(tr -cs 'a-z0-9.\n' - <<<"${*#--}")
   rm -f "$OUTPUT_DIRECTORY/$name.json"
   # shellcheck disable=SC2086 # ATTACK_FLAGS is a list of words.
-  if ! "$STRIPEDNS" bench attack --nodes "$NODES" --names "${NAMES:-200000}" --capacity "${CAPACITY:-0}" --duration "$DURATION" \
+  if ! "$STRIPEDNS" bench attack --workload "$WORKLOAD" --nodes "$NODES" --names "${NAMES:-200000}" --capacity "${CAPACITY:-0}" --duration "$DURATION" \
     --json "$OUTPUT_DIRECTORY/$name.json" --plot "$OUTPUT_DIRECTORY/$name.png" ${ATTACK_FLAGS:-} "$@" >"$OUTPUT_DIRECTORY/$name.txt" 2>&1; then
     log "FAILED: see $OUTPUT_DIRECTORY/$name.txt"
     # shellcheck disable=SC2034 # The calling scripts read it.

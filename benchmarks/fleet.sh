@@ -8,7 +8,7 @@ source "$(dirname "$0")/common.sh"
 split_cores 24
 
 zone_file=$work_directory/bench.zone
-"$STRIPEDNS" bench generate --names 6 --origin small.test. --output "$work_directory/small.zone"
+"$STRIPEDNS" bench generate --workload plain --names 6 --origin small.test. --output "$work_directory/small.zone"
 
 # list_process_files PATTERN prints the paths below /proc/PID of all servers.
 list_process_files() {

@@ -8,7 +8,7 @@ source "$(dirname "$0")/common.sh"
 split_cores 16
 
 zone_file=$work_directory/bench.zone
-"$STRIPEDNS" bench generate --names "$NAMES" --output "$zone_file"
+generate_zone "$zone_file"
 
 read_cluster() { jq -r "$1" "$cluster_file"; }
 get_status() { "$STRIPEDNS" status --cluster "$cluster_file" --json; }

@@ -11,7 +11,7 @@ split_cores 0
 log "$(knotd --version)"
 
 zone_file=$work_directory/bench.zone
-"$STRIPEDNS" bench generate --names "$NAMES" --output "$zone_file"
+generate_zone "$zone_file"
 record_count=$(grep -c -v '^[;$]' "$zone_file")
 (cd "$repository" && go build -o "$work_directory/axfrcount" ./benchmarks/axfrcount)
 

@@ -9,8 +9,12 @@ split_cores 5
 log "$(knotd --version)"
 
 zone_file=$work_directory/bench.zone
-# shellcheck disable=SC2086 # ZONE_FLAGS is a list of words.
-"$STRIPEDNS" bench generate --names "$NAMES" ${ZONE_FLAGS:-} --output "$zone_file"
+generate_zone "$zone_file"
+knot_zone_file=$zone_file
+if is_registry_zone "$zone_file"; then
+  knot_zone_file=$work_directory/signed.zone
+  generate_zone "$knot_zone_file" --sign nsec3-opt-out
+fi
 
 # measure NAME OUTSTANDING ARGUMENT... runs the workloads that both systems share.
 measure() {
@@ -37,7 +41,7 @@ print_measurements() {
 
 print_header server run 'lookups/s' 'per CPU-s, Zipf' 'per CPU-s, uniform' 'per CPU-s, 2 domains killed' 'p99 ms at 1,000/s' 'PSS bytes per name' 'load s'
 for repeat in $(seq "$REPEATS"); do
-  start_knot "$zone_file"
+  start_knot "$knot_zone_file"
   # A larger window overflows Knot's socket buffers.
   measure "knot-$repeat" $((128 * server_core_count)) --server "127.0.0.1:$BASE_PORT" --pid "$last_pid"
   print_measurements Knot "knot-$repeat" ''

@@ -7,7 +7,7 @@ source "$(dirname "$0")/common.sh"
 split_cores 2
 
 zone_file=$work_directory/bench.zone
-"$STRIPEDNS" bench generate --names "$NAMES" --output "$zone_file"
+generate_zone "$zone_file"
 
 print_header run 'capacity/s' 'offered/s' 'goodput, % of capacity' 'p99 ms before' 'p99 ms from 1 s to 2 s after' 'PSS MiB before' 'PSS MiB after' \
   'generator drops' wrong

@@ -10,7 +10,7 @@ last_core=$(($(nproc) - 1))
 : "${SERVER_CORES:=0-$((last_core - 4))}" "${LOAD_CORES:=$((last_core - 3))-$last_core}"
 
 zone_file=$work_directory/bench.zone
-"$STRIPEDNS" bench generate --names "$NAMES" --output "$zone_file"
+generate_zone "$zone_file"
 
 read_targets() { jq -r ".nodes[] | select(.failure_domain <= \"fd1\") | $1" "$cluster_file"; }
 count_busy_ticks() { awk '/^cpu / { print $2 + $3 + $4 + $7 + $8 }' /proc/stat; }

@@ -10,7 +10,7 @@ split_cores 8
 log "$(knotd --version)"
 
 zone_file=$work_directory/bench.zone
-"$STRIPEDNS" bench generate --names "$NAMES" --output "$zone_file"
+generate_zone "$zone_file"
 (cd "$repository" && go build -o "$work_directory/transferlag" ./benchmarks/transferlag)
 secret=$(head -c 32 /dev/urandom | base64)
 echo "key bench. { algorithm hmac-sha256; secret \"$secret\"; };" >"$work_directory/bench.key"

@@ -9,7 +9,7 @@ source "$(dirname "$0")/common.sh"
 split_cores "$NODES"
 
 zone_file=$work_directory/bench.zone
-"$STRIPEDNS" bench generate --names "$NAMES" --output "$zone_file"
+generate_zone "$zone_file"
 
 # read_totals prints the servers' CPU nanoseconds and context switches, and the packets, as a JSON array.
 read_totals() {

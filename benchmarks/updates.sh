@@ -5,10 +5,12 @@ source "$(dirname "$0")/common.sh"
 # shellcheck source=benchmarks/etcd-common.sh
 source "$(dirname "$0")/etcd-common.sh"
 : "${NAMES:=200000}" "${DURATION:=10s}" "${OUTSTANDING:=512}" "${RATE:=20000}"
+# The default gives the shards that `stripedns init` creates.
+: "${DEV_FLAGS=--planned-servers 60}"
 split_cores 8
 
 zone_file=$work_directory/bench.zone
-"$STRIPEDNS" bench generate --names "$NAMES" --output "$zone_file"
+generate_zone "$zone_file"
 
 # print_updates LABEL NAME prints a row with the ratio to this run's etcd rate.
 print_updates() {

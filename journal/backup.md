@@ -20,3 +20,12 @@ copied without recompression, and a replaced zone is exported again.
 The cost still grows with zones × shards, because each export pins every shard. One pin for all zones
 would remove that, and make the archive consistent across zones; it needs a barrier on every zone at once,
 and is not built.
+
+## Encryption
+
+An archive held every TSIG secret in the clear. It is now an age file, which can be read at any offset, so a restore writes no plaintext to disk.
+
+The passphrase is the signing secret. A new key file was the obvious choice, but the first backup after an upgrade would have created it
+unnoticed, and a nightly job would then have written archives that nobody could open after a disaster. Operators were already told to keep
+the signing secret, and its rotation keeps the old versions, so older backups open. The cost is that a signer can decrypt a backup.
+`--recipient` avoids that.

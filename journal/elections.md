@@ -40,6 +40,16 @@ with syncs of up to 4 s in the simulator: every vote arrived after the next camp
 unbounded backoff would delay the recovery from a long partition. But the term rises only after a successful pre-vote, so terms without
 a leader count exactly the failures with a quorum present. The timeout now doubles with each of those from the third.
 
+Syncs of only 80 ms had another failure, which that backoff could not see. A member deferred its campaign by 100 ms, and an election took 160 to 320 ms.
+So a voter campaigned just after its vote, and deposed the winner, whose one heartbeat had already reset the backoff. This repeated for up to 8 s.
+The timers now add four times the member's last sync. Five real servers were restarted in turn, under updates of two names from 20 clients:
+
+| Variant | Restarts | Slowest update of the median restart, s | Of the worst restart, s |
+| --- | --- | --- | --- |
+| Before | 80 | 3.1 | 5.3 |
+| **The timers follow the syncs** | 80 | 1.3 | 1.5 |
+| Also a deferral after each vote, as in the Raft paper; not kept | 80 | 1.3 | 1.5 |
+
 **Removed:** ignoring a single late tick, which had no measured gain (`update-path.md`).
 
 **A stalled learner.** A learner that reached only two sources kept reporting, so it was never removed, and another rebuild waited

@@ -89,3 +89,81 @@ The same change shields the survivors of a restart. With 45 servers on 2 cores a
 | A session each | A session each | 217; 328 |
 
 So the gain in the third row is priority, not less work: the restarted servers share one server's weight until they have started.
+
+## The registry workload collapsed 600 servers
+
+**Problem.** The first run of the whole target with the new registry workload (1e14376, 600 servers on 300 machines of 6 cores, 40 M signed names)
+failed 67% of its lookups without any attack, and 65% to 69% with one. No answer was wrong. Healthy servers were evacuated 1,398 times in 30 s.
+
+A control run had 600 servers on 200 machines, 4 M names and the same 6,667 lookups/s for each machine.
+
+| Build | Failed lookups, healthy | Failed lookups, two domains paused |
+| --- | --- | --- |
+| a6faf98 | 59% | 62% |
+| 8ff1229 | 50% | 53% |
+| 8ff1229 without evacuations | 49% | 51% |
+
+At a tenth of that load, p99 was 94 ms against 127 ms for a6faf98. So the fault was old, and evacuations did not cause it.
+
+**Wrong guesses.** The fleet made about 100,000 TLS connections in 15 s, so I first suspected the handshakes of large writes and of the signers. Counters
+on 60 and 100 local servers showed that 3% to 6% of the updates need such a connection. By calculation the handshakes were about 1% of the packets, and so a symptom.
+Three quarters of those writes had under 1,390 bytes, and now travel in datagrams.
+
+**The cause.** A registry lookup took about 4.5 datagrams there, so each machine sent 30,000 a second. [combiners.md](combiners.md) had found a tunnel's limit
+below that. Its model had only ever run the plain workload on 600 servers. With the registry workload and the same links, it failed 64% of the lookups once two domains were down.
+
+The collapse sustained itself. In a model of 120 servers whose links had 17% more capacity than the load needed, the burst at the start left 75% of the lookups failing. A timeout sends a read
+to a second relay and then to the members, which shares no datagram, and the congestion window acts only above 300 ms.
+
+**The rule** (the setting `pace_by_queueing_delay`, which [grid.md](grid.md) later replaced). The time between two datagrams to one relay follows the queueing delay (`quorumread/queueing.go`). Fewer datagrams then carry the same reads, and nothing is shed.
+
+| Model of 600 servers at 2 M registry lookups/s | Healthy | Two domains down |
+| --- | --- | --- |
+| Links of 36,000 datagrams/s, before | p99 26 ms | 64% failed |
+| The same, after | p99 27 ms | p99 147 ms, none failed |
+| Links of 24,000, after | p99 123 ms, none failed | p99 264 ms, none failed |
+
+Each part was removed alone, in a model of 100 servers whose links were suddenly cut to 60% of the demand. The rates for each pair of servers were those of 600.
+The figures are the failed share in the second that starts 1.5 s after the cut, with a spacing of once the queueing delay.
+
+| Variant | Failed | Kept |
+| --- | --- | --- |
+| All parts | 5.5% | |
+| No rule | 100% | |
+| Ticks do not grow | 99.5% | They grow. |
+| The time between retries does not grow | 70% | It grows. |
+| A loop that does not tick keeps reading directly | 25% | It starts to tick and to relay. |
+| The estimate rises and falls equally fast, in 100 or 300 ms | 22%; 28% | It rises in 50 ms and falls in 500 ms. |
+| A spacing of at most 50 ms | 43% | 100 ms |
+| Twice the queueing delay | 0 | Yes |
+| Silence does not count as delay | 8.8% | It does not count. |
+| The choice of another relay ignores the delay; the combiners' pacing does | 6.2%; 6.1% | Both ignore it. |
+| One pacer for each relay, not for each group | 25%, but better at two other link rates | For each relay |
+
+Letting the reads that share a datagram pass a full congestion window made the recovery slower. A grid of 11 by 11 combiners would halve the datagrams, by calculation,
+but adds a hop to every lookup, and was not built.
+
+**Limits.** In the model, links that suddenly fall to 45% of the demand fail most lookups for about 2 s, and at a third of it the fleet stays collapsed.
+The rule also does nothing for machines that lack CPU time. On 200 servers on 40 such machines of 4 cores, whose loops already woke late, it saved under 5% of the datagrams:
+
+| Lookups; updates a second | Without the rule | With it |
+| --- | --- | --- |
+| 267,000; 2,700 | p99 418 ms, 0.42% failed | p99 369 ms, 0.25% failed |
+| 440,000; 0 | p99 205 ms | p99 197 ms |
+| 440,000; 2,700 | 2.1% and 0.6% failed | 6.0% and 1.2% failed |
+
+In half of those steps, two of the 40 generators started 10 s late by my mistake. The verifier takes the updates of an overlapping run for late ones, and reported 72,620 wrong answers.
+All 900 saved examples are of that kind, and none is a stale read.
+
+**Why it is off.** Commit 5df6a0d then ran on 120 machines of 3 cores, alternately with and without the rule, and with two domains paused.
+
+| Fleet | Without the rule | With it |
+| --- | --- | --- |
+| 120 servers, 400,000 lookups/s, p99 | 94 / 164 / 94 ms | 113 ms / infinite / 606 ms |
+| The same, failed lookups | 0 / 0 / 0% | 0 / 1.8 / 0.5% |
+| 600 servers, 600,000 lookups/s, failed lookups | 53 / 51% | 49 / 48% |
+
+The failures on 120 servers centered on one or two machines that got about half of their usual CPU time, so they may be chance. But no real run showed a gain that would outweigh them.
+The 600 servers had no idle CPU time, and the rule delayed only 390,000 reads for 7 M lookups. I infer that reads went to the relays of other domains, each of which has its own pacer.
+So the model's cause is not confirmed on real machines: none of these runs had a packet limit with CPU time to spare, and the budget did not allow another run of 300 machines.
+The next things to try are one pacer for each group, a bound on retries as a share of first attempts, and a model that charges CPU time.

@@ -1,5 +1,7 @@
 # Telling a flood from ordinary queries
 
+The budgets and shares of this entry were replaced: see [admission-by-delay.md](admission-by-delay.md). The set of names remains.
+
 ## Problem
 
 The first release detected a flood by an overload in which most names did not exist, and then let through only names that it had

@@ -1,3 +1,203 @@
+# The check after narrow zones, renewals without locks and joint updates
+
+A model that wrote none of these changes checked those since `4aeba2a`. **No run showed a wrong answer or a lost update. One showed a
+[signature that was not renewed](#a-signature-that-a-longer-validity-missed),** which is fixed.
+
+All runs used 8 cores of one busy machine, with up to 14 tests at once. Each of the suite's 75 tests passed: 72 on `d18db0e` with the campaign
+seed 123, and the 3 that run alone with seed 122, on the same code without `6ac32fa`. Rows overlap, and a snapshot counts as one operation per register.
+
+| Promise | How checked | Operations | Faults | Result |
+| --- | --- | --- | --- | --- |
+| 1 | Lost and damaged disks; SIGKILL of all | 308,050 | 679 | Holds |
+| 2 and 3 | Every scenario | 2,497,372 | 3,251 | Holds |
+| 5 | Three domains down; minority partitions; groups without a quorum | 341,465 | 94 | Holds |
+| 6 | Spreading failures; outdated gateways | 24,021 | 21 | Holds |
+| Narrow zones are widened, and secondaries follow | Growth of both clusters to 10 servers during random faults | 38,624 | 58 | Holds |
+| No update makes a renewal fail or wrong | Renewals beside contention, a rebuild and a rollover | 78,037 | 82 | Holds after the fix |
+| Contended updates apply once, and continue | Random faults; front ends that fail with their locks | 124,829 | 164 | Holds |
+| A backlog keeps the history | 72 MiB of changes while sequencers fail | 11,587 | 8 | Holds |
+| A serial is one content, and serials continue | Splits, secondaries and failing sequencers | 390,934 | 296 | Holds |
+| Signed answers validate | Rebuilds, rollovers and cached proofs | 230,725 | 395 | Holds |
+| Relayed and combined reads are current | Random faults and packet loss, with up to 60 servers | 128,347 | 218 | Holds |
+| Restored machines form no quorum | Lagging members; returns after an evacuation | 65,691 | 146 | Holds |
+| Flooded front ends answer correctly | Random faults and packet loss | 31,461 | 58 | Holds |
+| Upgrades, and a return to `a6faf98` | Random faults; contended updates | 78,022 | 101 | Holds |
+
+On `307c8f5`, nine scenarios of relays, combiners, floods, cached proofs and growth passed again with seed 124, with 283,373 operations and 321 faults.
+Nine workloads of `benchmarks/interfaces.sh` passed there too, among them those of RFC 2136 and of PATCH. Ten times the clients left at least 87% of
+the usual goodput, and no process exceeded 568 MiB.
+
+**Not checked:** separate machines, power loss, wrong clocks, distant sites, AF_XDP, the grid of 185 servers or more, the new scenarios with slow syncs or on
+2 cores, a backlog of a signed zone or above 256 MiB, the widening of a large zone, and the other 14 overload workloads.
+
+## A signature that a longer validity missed
+
+`TestRenewalsRaceWithUpdatesDuringFaults` makes every signature due by raising the validity. In its first run, one signature kept the old validity. Its update
+began with the policy change, and was acknowledged half a second later, after the kill of a server. The maintainer published the catalog before its scan only after a
+change of keys, so the shards still accepted that signature. The next scan follows a fourteenth of the new validity. After a rise from 14 days to a year,
+the signature would therefore have expired 12 days before that scan, without an alert.
+
+The maintainer now publishes a new policy first. The shards are not pinned at one instant, so a scan can still miss a committed transaction, and a second
+pass follows at once. That second case comes from reading the code; no run showed it. A unit test requires both steps.
+
+The first run of the backlog scenario also failed, because the test read the metrics of a server that was starting. `findSequencer` now polls again.
+
+## Held retries with two domains out
+
+`bench attack` ran 20 servers on 5 cores for 8 s, with 30,000 names and 78,700 registry lookups a second, which is 45% of the capacity of `4aeba2a`. The builds of each
+series ran alternately, and the cells give p99 in ms. No answer was wrong.
+
+| Series | Build | Two domains paused | Two domains cut off |
+| --- | --- | --- | --- |
+| 1 | `4aeba2a` | 44 / 70 / 56 | 176 / 74 / 168 |
+| 1 | `7e8bb36` | 55 / 254 / 74 | 90 / 311 / 201 |
+| 2 | `4aeba2a` | 58 / 152 / 115 | 61 / 201 / 117 |
+| 2 | `1106198` with the fix above | 41 / 48 / 54 | 57 / 65 / 66 |
+| 2 | The same without held retries | 63 / 45 / 58 | 176 / 56 / 57 |
+| 3 | `4aeba2a` | 209 / 102 / 104 | 147 / 66 / 63 |
+| 3 | `307c8f5` | 32 / 59 / 76 | 96 / 279 / 90 |
+
+The first series suggested a regression, which the others did not repeat. The new builds were faster in 11 of 18 pairs, and their medians are 55 and 90 ms, against 102 and
+117 ms. They also had the three worst runs, and missed promise 4 in four runs, against two. The machine's load average was 72 to 203 on 32 cores, so these
+runs cannot decide a small difference. A fourth series had 10 cores of a quieter machine, at the same rate. Paused, `4aeba2a` had 12.3 / 12.0 / 10.2 ms and `307c8f5` 10.2 / 12.8 / 12.5 ms.
+Cut off, they had 15.1 / 12.5 / 11.0 and 18.9 / 13.8 / 11.5 ms. No lookup failed.
+
+## Mutations
+
+| Scenario | Mutation | Caught in the first run |
+| --- | --- | --- |
+| Growth | The rebuild stores the names that were created meanwhile under narrow keys | Yes |
+| Renewal | The leader replaces the signatures of an RRset that has changed | Yes, with both kinds of chain |
+| Contention | A joint transaction does not recognize a copy among its own updates | Yes |
+| Backlog | The sequencer drops the last chunk | Yes |
+
+In a traced run of the backlog scenario, three processes began the same round five times before one ended it.
+
+# The check after the journaled commits and the lock queues
+
+A model that wrote none of the product checked the changes since `a204acc`. **No run showed a wrong answer or a lost update, but the runs
+[missed a loss of log entries](#what-the-check-missed) that a review found.** The contended scenarios [time out on slow disks](#contended-updates-on-slow-disks).
+
+All runs used one machine, with up to 12 clusters on 13 cores. Each of the suite's 70 tests passed on `ec14efb`: 66 with the campaign seed 112, and
+the 4 that run alone with seed 111. The 66 also passed on `5df6a0d` with seed 111, and the table adds those runs. Rows overlap, and a snapshot counts as one
+operation per register.
+
+| Promise | How checked | Operations | Faults | Result |
+| --- | --- | --- | --- | --- |
+| 1 | Lost and damaged disks; SIGKILL of all | 780,836 | 1,435 | Holds |
+| 2 and 3 | Every scenario | 6,568,573 | 6,166 | Holds |
+| 4, at flooded front ends | `test/fault/flooded-latency`, at 200,000 queries a second each | 240,000 | 4 | Holds: p99 of 10, 11, 15 and 16 ms |
+| 5 | Three domains down; minority partitions; groups without a quorum | 648,773 | 188 | Holds |
+| 6 | Spreading failures; outdated front ends | 193,711 | 117 | Holds |
+| General congestion moves nothing | All peer traffic through a queue of 1 Mbit/s | 50,116 | 6 | Holds |
+| Restored machines form no quorum | Lagging members; returns after an evacuation | 156,852 | 177 | Holds |
+| Relayed and combined reads are current | Random faults and packet loss, with up to 60 servers | 241,437 | 347 | Holds |
+| Flooded front ends answer correctly | Random faults and packet loss | 106,411 | 200 | Holds |
+| A serial is one content, and serials continue | Splits, secondaries and failing sequencers | 2,274,235 | 1,155 | Holds |
+| Contended updates apply once, and continue | Random faults; front ends that fail with their locks | 953,033 | 340 | Holds without slow syncs |
+| Signed answers validate, and signatures are renewed | Rebuilds, rollovers, and two servers down for a whole validity | 743,609 | 736 | Holds |
+| Upgrades from `a6faf98` and `6ad9bea`, and a return to `a6faf98` | Random faults; contended updates | 320,838 | 199 | Holds |
+
+`test/upgrade` and 200 concurrent seeds passed on `ec14efb`, and 4,000 simulator seeds on `5df6a0d`, both from seed 700,001.
+
+**Not checked:** promise 4 at 45% load, separate machines, power loss, wrong clocks, distant sites, AF_XDP and VLANs, the lowest rates of paced work, and whether
+the socket filter sampled any of the floods. Slow syncs ran with 8 scenarios on `fdd96a5`, and with 3 on `ec14efb`.
+
+## Contended updates on slow disks
+
+With syncs of 30 and 80 ms, the five scenarios without contention passed. The contended ones need 40 acknowledgements, 40 rejections and 40 answered
+copies within 2 minutes. A cell with numbers is a timeout before the first random fault, and gives the acknowledgements and the answered copies. Each is
+one run, and the load beside it varied.
+
+| Scenario | Sync | `a6faf98` | `a204acc` | `fdd96a5` | `ec14efb` |
+| --- | --- | --- | --- | --- | --- |
+| Random faults | 30 ms | | | Passed | |
+| Random faults | 80 ms | 189, 23 | 204, 38 | 356, 16 | 376, 25 |
+| Packet loss | 30 ms | 233, 37 | | 453, 18 | |
+| Packet loss | 80 ms | 120, 12 | | 290, 16 | 385, 18 |
+| Signed zone | 30 ms | **Passed** | | 192, 17 | 206, 39 |
+| Signed zone | 80 ms | 62, 11 | 68, 10 | 59, 7 | 96, 10 |
+
+Transactions on the same names run one at a time. A copy finds its receipt only in its own decision, so it queues for the names like a new update, and is
+shed like one. In a scratch build, `checkRefusal` also looked for the receipt after `kv.ErrOverloaded`, and the signed zone passed at 30 ms in its one run.
+That change is not in the product, because it adds a write for each shed update and I did not measure it under overload.
+
+Four timeouts on `fdd96a5` also reported seven violations: four wrong RCODEs and three unwritten counters. A timeout skipped the final reads. Each
+response came at least 5 s after the last lookup of its names, and an increment with an unknown outcome can explain it, so those histories decide
+nothing. The final reads now follow a timeout too, and no later timeout reported a violation.
+
+## What the check missed
+
+From `9e79a1c` to `eba554d`, a log that was reset kept its list of disk keys, so a later truncation could delete acknowledged entries. The campaign
+and the 4,000 seeds on `5df6a0d` passed with that fault. `eba554d` added a unit test for it.
+
+| New scenario | Mutation | Caught |
+| --- | --- | --- |
+| Renewal with two servers down | No signature is due | Yes |
+| Return to the previous release | Locks have several waiters at format 2 | Yes |
+| Front ends that fail with their locks | No writer aborts an abandoned older transaction | No. Presumably the sweeps released the locks. |
+| Saturated network | No server detects congestion | In 1 of 10 runs at 1 to 8 Mbit/s, and not at the scenario's own rate |
+
+# The check of format 3, with the mechanisms combined
+
+A model that wrote none of the product started from what the fault suite left out. No register needed a CNAME target or sibling glue, no
+delegation was large enough to split, no scenario took one of several groups out under recorded load, and no front end was busy enough to
+use its page cache. `test/fault/combined_test.go` adds those. **No run showed a wrong answer or a lost update of this build.** Four faults
+of availability were fixed, and two runs [timed out under overload](#two-timeouts).
+
+All runs used one machine, on 6 cores that up to seven clusters and other work shared. Commit A is `9d4d4f3`, with seeds 31 to 33, and B is
+`402d7b0`, with seeds 41 to 43. A snapshot counts as one operation per register.
+
+| Promise | How checked | Commit | Operations | Faults | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Two domains down, then two other disks lost | B | 109,625 | 86 | Holds |
+| 2, 3, and one instant for a CNAME record or sibling glue | Packet loss; relays during evacuations | A, B | 115,383 | 64 | Holds |
+| 2 and 3 through mirrors; `zone undo` | One of three groups down, with rebuilds and 109 undos | A, B | 348,046 | 68 | Holds |
+| 5 | Three domains down; minority partitions | B | 103,472 | 43 | Holds |
+| 6, and former members | Evacuations; restored machines in a signed zone | A, B | 89,330 | 51 | Holds |
+| A serial is one content, also in a secondary | Two sequencers killed or paused | A, B | 187,297 | 34 | Holds |
+| The same, and serials continue | A partitioned sequencer; SIGKILL of all; lost disks | A, B | 245,065 | 84 | Contents hold; 1 of 3 runs timed out |
+| Contended updates apply once | Random faults, packet loss, a signed zone | A, B | 349,562 | 152 | Holds in 3 runs; 1 timed out, undecided |
+| Cached proofs validate | 3,000 signed negative answers a second beside the load | A, B | 24,573 | 25 | Holds |
+| An encrypted backup is one valid state | Each is restored into a second cluster | A | 34,184 | 127 | Holds |
+| The upgrade from `a6faf98` | A signed primary and its secondary | A, B | 86,378 | 75 | Holds |
+| A return to `a6faf98` before the format rises | One scratch run, with a signed zone | `070beed` | 60,506 | 30 | Holds |
+| Answers through AF_XDP | One scratch run of `record` over veth devices | `070beed` | 13,013 | 21 | Holds |
+
+**Not checked:** promise 4, separate machines, power loss, wrong clocks, and the renewal of signatures with two faulty servers.
+
+## Findings
+
+1. **An update could disable the mirrors.** The leaders repeat a change of an unsigned mirrored stripe, so the front end locked all three
+   copies without a read. With the primary's group down, the status record was unreadable, and every name below an apex wildcard got SERVFAIL
+   until the update's deadline. Such an update now reads the home shard first. Other updates of several names still lock without a read.
+1. **A new process split delegations at format 2.** The processes of the previous release then refused to delete such a domain from a signed zone.
+   Delegations are now split only at format 3.
+1. **A rebuild could not follow a zone cut at a split point.** It started again, and after three restarts it refused updates. Split
+   delegations had made that reachable by ordinary registry updates. It now signs the stripes below the split point.
+1. **The parent of a listed split point without a stripe could not be delegated** in a signed zone. The counters include that child and no
+   scan finds it, so the update ran until its deadline. The test of the previous finding showed this.
+
+Two reports were no faults of this build. My first CNAME register repeated its data every third value, so a prerequisite held for another
+value. And a dangling CNAME record during the upgrade from format 1 came from `6ad9bea`, which gives it without any fault; this build did not, at any format.
+
+## Two timeouts
+
+Both happened on B while the most clusters ran, and the median lookup took 39 and 66 ms.
+
+- `TestSerialsDuringPartitionsAndTotalCrashes` got no further transfer in 2 minutes. The faulty server had been evacuated within 8 s. The
+  sequencer then kept losing the apex of the zone whose wildcard is updated most, and moved four times. The same seed passed with fewer clusters beside it.
+- `TestContendedUpdatesOfSignedZone` got 17 of its 40 answered copies before any fault. That skipped the final reads, and the checker then
+  reported a counter that "was never 1". Increments with an unknown outcome were in progress after the last lookup of that counter, so the
+  history decides nothing. The same seed passed on `b3eb401`, with fewer clusters beside it.
+
+## Can the new checks fail?
+
+| Mutation | Caught |
+| --- | --- |
+| Every value counts as stable | Yes, as an invalid response for a CNAME record |
+| The leaders of the mirrors ignore a change | Yes in a campaign run, as an invalid response below a split point. Not in one short run. |
+
 # The check with contended updates and 60 servers
 
 A model that wrote none of the product added scenarios for what the previous check had left out, and repeated the check on the code of

@@ -25,8 +25,8 @@ plan was that the process alone would come near 800,000 a second. The table show
 | Option | Verdict |
 | --- | --- |
 | Classic socket filter | Not built. It has no maps and 4,096 instructions, so it cannot hold the names. A list of networks would help only against forged addresses, and the limit that counts is the lowest over all floods. |
-| AF_XDP | Not built. It costs more than three times the traffic control hook, needs the same privileges, and the server would have to build its own Ethernet and IP headers. |
-| XDP | Not built. In a real driver it would beat every row above, because no socket buffer is allocated. That cannot be measured here, and on a veth pair it is slower. The program would need only other helpers for loading bytes. |
+| AF_XDP | Not used for floods, only [for lookups](af-xdp.md). It costs more than three times the traffic control hook, needs the same privileges, and the server would have to build its own Ethernet and IP headers. |
+| XDP | Used only with AF_XDP. In a real driver it would beat every row above, because no socket buffer is allocated. That cannot be measured here, and on a veth pair it is slower. The program would need only other helpers for loading bytes. |
 | Traffic control | Chosen. It is the fastest that was measured, works on any Ethernet interface, and coexists with other programs. |
 | Attach it when a flood starts | Not built. A flood that needs the filter starves the process that would attach it. |
 | Always attached, and sampling the suspects | Chosen. There is no state to enter or leave. |

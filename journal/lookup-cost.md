@@ -86,3 +86,51 @@ succeeded, and no answer was wrong. The 2 cores were nearly saturated in every r
 | That name, with 83% of the lookups (`--zipf 3 --nonexistent 0`) | 16, 16, 11 | 39, 36, 25 | 10 to 13 |
 
 One busy name costs less than the same updates spread over many, and no read had to be repeated. Nothing was changed.
+
+## The registry workload, with and without AF_XDP
+
+**Method.** `benchmarks/lookup-cost.sh`, 1 M names. The machine was so busy that one build gave 34 k to 88 k lookups per CPU-second within three
+minutes. Each step was therefore judged by its `perf` samples per 100 kernel samples, with AF_XDP, in one run of each build. A whole profile was 390 on that scale.
+
+| Change | Samples before; after | Share of the time saved |
+| --- | --- | --- |
+| The answerer keeps the hashes of anchors, searches the chain once for the stripe's name, and skips suffixes whose length no compression target has | `zone` 66; 51, and SHA-1 5; under 3 | 4% |
+| A batch prefetches its cached pages in two stages | `query` 36; 23, and prefetching 10; 15 with the next row | 2% |
+| The rate limit's buckets are prefetched before the answer is built | `listener` 15; 8 | 1% |
+| The table compares the tags of a bucket in two words | `ramtable` 18; 17 | under 1% |
+| Fragments under 64 bytes are decoded in one pass | `BenchmarkDecodeFromParity` 155 to 252 ns; 89 to 112 ns | under 1% |
+| The signature of a proof repeats its owner; the UDP checksum adds 32 bytes at once | not measured alone | |
+
+On an idle machine, in three alternating runs with Zipf's law, these steps and the other commits of that hour changed the thousands of lookups per CPU-second as follows.
+The others include the hints and the split of providers' stripes.
+
+| Workload | Sockets, before | After | AF_XDP, before | After |
+| --- | --- | --- | --- | --- |
+| Plain | 86 / 97 / 73 | 88 / 72 / 83 | 107 / 124 / 117 | 144 / 119 / 134 |
+| Registry | 45 / 45 / 48 | 61 / 53 / 60 | 58 / 54 / 56 | 72 / 77 / 71 |
+
+At 1,000 registry lookups/s, p99 was 1.9 / 1.5 / 1.7 ms before and 1.8 / 1.4 / 2.2 ms after.
+
+**Tried, and not kept.**
+
+| Idea | Result |
+| --- | --- |
+| One read state for each batch, with promotion of a read that is late or disagrees | No gain in the rate; see [batched-reads.md](batched-reads.md). |
+| Answers stored in wire format | Not built. All of `zone` is 3.4% of a plain lookup on sockets, and 15% of a registry lookup with AF_XDP. Signatures and chain records are copied already. The rest is the choice of records and the check that proofs from different instants agree, which a stored answer needs too. Every fragment would also grow. The shared records of denials were [later kept in wire format](proof-pages.md#denials-in-wire-format). |
+| Profile-guided optimization, again | The kernel's share was 30.6% and 30.2%, against 29.5%, 31.4% and 29.3% without it. |
+| The DF flag on responses, so that the kernel chooses no IP ID | Not built. `__ip_select_ident` is 3% on sockets, but a path with a small MTU would lose responses. |
+
+The profile is now flat. Its largest user-space entries are prefetching (4%) and copying (3%), and no other has 2%.
+
+**Wrong guesses about the benchmark.** Knot lost nine tenths of the window in its default socket buffers, so the generator enlarges them. Waking the client's
+interrupt thread cost Knot 13% of its time, so the client polls. A copied data directory is a rolled-back disk to a server, which then refuses to serve.
+This kernel also runs a tracing program in each UDP send, which takes 8% of both servers' time on sockets, and so favors AF_XDP.
+
+**In a fleet,** 40 servers on 6 cores answered 29 / 30 / 33 k registry lookups per CPU-second at saturation, against 28 / 24 / 26 k for a6faf98, with 0.3 peer datagrams each in place of 0.4. The kernel has 40% of the time, half of it for the
+responses to clients, and the rest is as flat as above.
+
+**A fault that the benchmark found.** With AF_XDP the servers dropped or truncated up to 0.25% of the queries, although 99.5% of the lookups took under 5 ms.
+The frames were divided among the 32 queues that a veth device allocates, and not the one that it uses. A burst then filled a third of the ring, which
+admission takes for an overload. With the whole ring, two runs lost no query. The figures above precede this fix. With Zipf's law, the ratios to Knot were
+1.81 / 1.58 / 1.96 (plain) and 1.20 / 1.39 / 1.17 (registry) before it on an idle machine, and 2.18 / 2.22 / 1.95 and 1.88 / 1.78 / 1.54 after it on a busy one.
+The fix was not measured alone on one machine.

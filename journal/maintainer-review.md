@@ -91,6 +91,48 @@ Two faults were found in those changes, and fixed. A signed update took a permit
 other transactions took the two in the opposite order, which stalled both for 1 s in a test in virtual time. `bench attack --move` could
 start a round after the end of the attack; that was found by reading.
 
+## Narrow zones, renewals, joint updates and the grid
+
+A later review covered these mechanisms, the sequencer's chunks, the last step of a rebuild and the election timers. Most findings came from
+two assumptions that [narrow zones](narrow-zones.md) ended: that names are spread over all shards, and that an operator starts each rebuild.
+Each fix has a test that fails without it.
+
+| Finding | How it showed | Change |
+| --- | --- | --- |
+| A rebuild checked its original only before its freeze. It reverted an acknowledged import, and would revive a deleted zone. A zone that was signed elsewhere had no check at all. | Unit test | The proposal names the original. |
+| An import and a rebuild both took the next serial, so a secondary could ignore the import. | Serial 2 for both | A rebuild yields to a staged import, and an import waits for a proposed change. |
+| Ordinary traffic made all 10 shards of a narrow zone hot, so every query was suspect in an overload. | In the model, resolvers kept 1% to 5% of their answers beside a large flood, and over 99% afterwards | Such queries make no shard hot. |
+| A busy relay without lookups of its own took a partition for a stall of all links, and did not report that it was cut off. | In the model, a gateway's p99 in the first second was 411 ms, and 0.09% of its lookups failed; 72 ms and none afterwards | Requests that arrive for 40 ms without a response end the hold. |
+| A secondary zone whose widening failed began a full transfer after each NOTIFY. | 3 transfers in 3 refreshes | One attempt in 6 hours |
+| Ten servers started the widening, although one could be alone in its domain and then hold both copies. | Unit test | Every domain needs two servers. |
+| `status` gave 0.8% as the share of a narrow zone's failing answers when one of its shards was unavailable. | Unit test | It gives 10%. |
+
+The first test for hot shards passed without the fix, because its flood of unknown names kept the zone below half of the sample. The model's random
+mixes now all have seeds with a narrow zone. For the relay, ending the hold at the first request was rejected: after a real stall, requests can precede the responses.
+
+These were read without a finding:
+
+- **Narrow keys.** Tables, caches and filters hash the last 8 bytes, which do not change. Mirrors, counters and the kernel filter derive the shard from the key.
+  A damaged zone cannot be scanned, so no automatic rebuild hides a loss. A zone that was signed elsewhere kept its serial and valid signatures in a rebuild.
+- **Renewals.** A replacement is conditional on its RRset and its signatures. A copy that it skips stays due, and a rollover advances only after a scan.
+- **The last step of a rebuild.** The journals are read after the freeze is published, and a commit without all its changes makes the step wait.
+- **The sequencer.** Chunks depend only on the stored cursor. A reused head or apex is written conditionally.
+- **Joint updates.** A rejection is committed with checks of the values behind it. Leaders of the previous release store the RCODE of each joined receipt.
+- **The grid** adds no message, and any server may combine. **Election timers** and the **start of services** only delay a step by a bounded time.
+- **The socket filter.** Sockets have one address family, and the largest program has under 3,500 of 4,096 instructions, plus 4 for each exempt prefix. A program that cannot be attached is removed.
+
+| Not fixed | Why it stays |
+| --- | --- |
+| Below storage format 3, a rebuild can still revert a concurrent import. | The previous release does not know the condition. `docs/known-faults.md` lists it. |
+| An automatic rebuild ends the history for `zone undo`, and removes an unsigned zone's ZONEMD record. | Every rebuild does. `docs/placement.md` now says so. |
+| The set of names sizes a shard's filter as if all 120 were as large, so a narrow zone gets the minimum of 10 bits for each name from 4 M names on. | It decides no answer. |
+| A server's first read of the agreed time can hold its signed updates for 15 s. | It needs three silent members of the metadata group. |
+
+Two concurrent imports of one zone could also take the same serial. The proposal now names the zone that it replaces, and the later import fails.
+Below format 3 the command makes both checks itself just before it proposes, which leaves a short window.
+
+`deadcode -test` finds nothing. The 15 new pairs of the duplicate finder are imports, declarations and steps of tests.
+
 ## Structure
 
 `deadcode -test` finds nothing, and no Go file has 600 lines. The duplicate finder reports 277 pairs since the first release. The 200

@@ -35,3 +35,10 @@ No lookup failed or was wrong. Reads per lookup are below 3 because lookups shar
 
 An earlier pause run had a p99 of 30 ms even before the attack. The machine was far busier then, and 500 updates/s
 cost as much CPU as 100,000 lookups/s (two syncs and several wake-ups each); Raft flushes are now spaced under load.
+
+## Queueing taken for distance
+
+On 120 machines at one site, the healthy step after a flood had 2.6 M member reads a second in place of 1.4 M, and a p99 of 205 ms. The counters suggest that
+every quorum had taken 10 ms for a second, so that the members read from all five, and that this load kept the delay. A member now subtracts the mean round trip
+within its own domain, where a delay can only be queueing. In `TestQueueingIsNotTakenForDistance` that lowers the reads of a lookup from 4.0 to 3.0. It was not
+measured on machines again. A long memory of the shortest round was rejected, because a fleet must notice a distance that it did not have at its start.

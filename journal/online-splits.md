@@ -51,3 +51,10 @@ signed split point cannot become a delegation.
 Of the remaining 5.3 µs, about half follow from the 450 bytes of a stripe (kernel, copies, encryption, checksum), 1.2 µs from routing through five
 levels twice, and 0.7 µs from the scan. Free routing and scanning would still leave 1.27. Only a stripe for each record would reach the target.
 Here that takes four more levels and about a million markers, so it needs split points that skip labels or that partition by hash.
+
+## Splits on slow disks
+
+With syncs of 80 ms, 4 to 7 of 800 updates of a growing subtree got SERVFAIL, all during the first split. A split started after the updates that
+needed it, so it was the youngest transaction and any of them could abort it. Competing splits and waiting updates then each locked the parent
+only to learn of the marker. Giving the split priority, and ending the competing splits without a lock, left 0 / 0 / 2 failures. Reading the
+marker after each wait left 0 / 0 / 0.

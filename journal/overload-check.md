@@ -168,3 +168,16 @@ signed before any admission. The servers had 2 cores of a machine with a load av
 added between all processes, 200 two-name updates a second through one gateway completed within 2 s for 32% of a run of 15 s, against 67%
 without a window. The window did not open fully in that time. Single writes were not affected. With a shared prerequisite, the rate
 still varies widely, because a lease expires before it is acquired once writes are slow.
+
+## The repetition at storage format 3
+
+Seven workloads were added: lookups and transfers over TLS, SIGHUP, updates of a mirrored apex, the hosts of one delegation, undo, and restore.
+No process died, no data was wrong, and no rate fell below half. Commit a6faf98 and the new code ran alternately, three times each.
+
+Only signed updates over UDP had regressed, with over twice the lookup p99 and 1.6 times the memory; [update-admission.md](update-admission.md) has the cause.
+IXFR, imports, `PATCH` and monitoring also seemed 20 to 30% slower. That comparison was unfair, because the new code had more workloads and so
+more busy neighbours. Side by side, in one run each, the old and the new code completed 25.2 and 25.7 IXFRs a second, 1.2 and 1.2 imports, 3.5 and 3.5 `PATCH` requests,
+and 3,316 and 3,077 monitoring requests.
+
+Following the manual literally found that `stripedns-pkcs11` could not sign with ECDSA, its default. The conversion from ASN.1 tested the
+type of the private key, which a module's key does not have, and the only test used RSA.

@@ -83,3 +83,12 @@ to a silent member, and ignore up to 2 members that are not serving. The changes
 
 Added connections fell by three quarters. The runs do not show that the publication gains: with 150
 servers on a core it is near its timeout either way.
+
+## The MTU of loopback
+
+`TestEveryKindOfAnswerTakesOneRoundTrip` sometimes failed half of its lookups on busy cores. I first blamed CPU starvation, and gave the test a session of its own.
+With 3 to 8 busy loops on 2 cores, it then failed 5 of 5 runs. Counters showed a stable state of 30,000 retransmissions a second, without a drop in any socket or device that I watched.
+
+The transport assumed jumbo datagrams for every loopback address, but the test's loopback interface has an MTU of 1,500. After a stall, a batch of requests exceeded that and was
+fragmented. The emulated network delays only first fragments, so I infer that reassembly failed. The retransmissions made the next batch as large again.
+The transport now asks for the route's MTU on loopback too, and 3 of 3 such runs pass.

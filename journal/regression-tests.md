@@ -1,4 +1,4 @@
-# Do the regression tests fail on the first release?
+# Do the regression tests fail on the earlier releases?
 
 ## The problem
 
@@ -85,6 +85,47 @@ and fails once its rule is removed.
 
 The second half of B8, responses from an IPv6 local route, has no test, because it needs a network namespace. By hand, `dig`
 times out on the release and is answered by the present build.
+
+## The faults of release a6faf98
+
+Tests of processes ran once with `STRIPEDNS_BINARY` set to that release. Unit tests, marked with an asterisk, were copied into its source.
+
+| Fault | Test | On a6faf98 |
+| --- | --- | --- |
+| SOA prerequisite | `TestSOAPrerequisiteFailsAfterALaterUpdate`\*, `TestSOAPrerequisiteFailsAfterUpdatesThatCancelOut`\* | The update succeeds |
+| NXDOMAIN after a deletion | `TestNameErrorHasNoRecordOfTheDeletedName`\* | The response has the name's record |
+| Unrestorable backup | `TestDNSSECLookalikesRestore`; `TestWhateverIsAcceptedRestores` | `restore` fails; `zone sign` fails |
+| Incomplete signed backup | `TestIncompleteBackupOfSignedZoneRestores` | `restore` fails if the apex is in the backup |
+| Reverted settings | `TestRestoreKeepsLaterSettings` | Unsigned AXFR is open again |
+| Keys in no backup | `TestRestoreUsesTheNewestKeys` | `status` says "healthy" |
+| Takeover | `TestTakeoverKeepsTheChainOfTrustOrRefuses` | 16 cases fail, 5 of them first at a message |
+| ZONEMD | `TestZoneDigestIsCorrectOrAbsent`, `TestSecondaryZoneKeepsItsDigestUntilItChanges` | `ldns-verify-zone` rejects the transfer |
+| Early ZSK; compromised keys | `TestRolloverTiming` | The wait is 1 h; the pending ZSK is published |
+| Pruned history | `TestHistoryKeepsAMassDeletion`\* | The serial is gone |
+| Skipped shard | `TestAssessDescribesALostQuorum`\* | The shard counts as intact |
+| Ignored API settings | `TestSettingIsAppliedOrRefused`\* | 204 |
+| Memory snapshot | `TestPeersDetectAResumedMemorySnapshot`\* | The server keeps its Raft ID |
+| Gateway's certificate | `TestGatewayCertificateCannotAdminister` | `token create` succeeds |
+| Scoped credentials | `TestScopedCredentialsCannotTakeOverTheZone` | The key changes the zone's name server, before the test reaches the token |
+| Transactions on full disks | `TestFullDisksRefuseGrowthAndKeepServing` | NOERROR |
+| One server low on disk | `TestOneServerLowOnDiskDoesNotStopSerials` | No serial in 2 min |
+| Partly connected server | `TestSerialsContinueBesidePartlyConnectedServers` | No serial in 2 min |
+| Partly connected controller | `TestDrainContinuesBesideAPartlyConnectedController` | No shard moves in 3 min, in 1 of 2 runs |
+| Starved serial | `TestUpdatesOfTheApexDoNotStarveTheSerial`\* | The serial stays 1 |
+| Deviating primaries | `TestClusterFollowsDeviatingPrimaries` | All 11 cases fail |
+| Delegation at a split point | `TestSplitPointsOfASignedZoneCanBeDelegated` | REFUSED |
+| EXPIRE option | `TestResponsesHaveTheExpireOption` | No option |
+
+Two tests passed on the release at first, and were changed. The incomplete backup lost the apex in half of its runs, and then did not look
+signed; it now has both cases. A controller that only lacks datagrams still drains a server, so the test now cuts it off from a group.
+
+These show nothing on the release:
+
+- `TestGatewaysWithCutOffRelays` stops at an unknown metric, and `TestGatewayAvoidsCutOffRelaysAndCombiners` does not compile there.
+  [Cut-off relays](cut-off-relays.md) has the latencies before and after the fix.
+- `TestGatewaysLackUnrestrictedKeys` stops at an unknown flag.
+- `TestShardRecoveryGivesNoWrongAnswer` passes unless an idle leader has noticed nothing.
+- `TestIdleLeaderLearnsOfDiskSpace` needs a new method. It fails once that method is empty.
 
 ## Wrong guesses
 

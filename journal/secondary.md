@@ -25,3 +25,8 @@ Knot was the first primary of the benchmark. It took 0.4 s for each update of 1,
 group, but puts a clock comparison and a refreshed value on the path of every lookup.
 
 **Promotion** reuses the freeze of a replacement as its fence. A separate paused state would have stayed behind after a crash of the command.
+
+**Primaries that deviate.** A list of RCODEs decided the fallback to AXFR, and missed SERVFAIL, REFUSED, an empty answer and a closed
+connection. Now any IXFR that delivers no delta is followed by an SOA query, and by AXFR if the serial is newer. One that has delivered a
+delta is repeated instead, so that a brief fault does not transfer a large zone. The first test of expiry passed on the old build too,
+because it matched a label of `zone status`. It now requires SERVFAIL.

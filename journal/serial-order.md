@@ -48,3 +48,27 @@ On CPU-saturated machines with 40 shards, a busy zone got 9 serials in 52 s, and
 followed. The timeout now grows after a failed pause. And a serial needed two pauses, one for the changes and one for the new SOA record,
 so a busy zone now gets its next SOA record ahead of its changes. On 3 saturated cores, 20 pauses gave 11 serials before that, and 24 gave 20
 after it. The price is a serial without a change if the awaited changes cancel out, which can happen only directly after a real one.
+
+## An arbiter instead of a wait for every leader
+
+**Problem.** A pause held all writes until the slowest of up to 1,200 leaders had answered, and for its whole timeout if one was down.
+
+| Option | Verdict |
+| --- | --- |
+| A short limit on the pause | Not built. In a large fleet some leader is always slower, so no pause would succeed. |
+| A paused leader refuses the write, and the front end reads a register and sends it again | Not built. A refusal must be a log entry, so the write would take twice as long. |
+| The sequencer polls each paused leader, and lets the waiting writes pass | Not built. It needs a request in flight to every shard, which the write client takes for a silent leader. |
+| **The leader asks one server whether the instant has passed** | Built. A write waits for one round trip, and neither front ends nor the log change. |
+
+Every write before a shard's cut began before the instant, and every later one is appended after it. The cut is therefore closed under causality. That
+needs releases to be held too: I first wanted to exempt them, but a write could then precede the instant and depend on a transaction that follows it.
+
+Two sequencers share the pause of one period. One whose end of the period has failed must therefore not resume the shards.
+The arbiter's state is only in memory. If its machine is rolled back to a memory snapshot between the end of a period and the resumption,
+it answers wrongly for that one pause. No scenario covers this.
+
+## Several serials ahead of the journal
+
+A transaction is published about a round after its instant, and the sequencer's own change of the serial is held with it. Only one serial
+could be sealed ahead, so in a signed zone every second one became transferable two rounds late: 120 servers got 6 serials from 16 pauses, and 39 from 38
+in an unsigned zone. The head now counts such seals.

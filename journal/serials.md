@@ -115,3 +115,57 @@ old one, so that more events fit. Updates/s with 500,000 names on 8 cores, with 
 
 The last row shows the noise, and that the pauses cost no measurable throughput. Rewriting an open record in place would have been simpler
 than keeping it in the counter, but a leader must fetch a value that has been reduced, which would add a round trip to updates at low rates.
+
+## A backlog in bounded memory
+
+**Problem.** After an outage, one round held every event, its copy in a batch, and that batch's copy in a segment.
+
+| Option | Verdict |
+| --- | --- |
+| A lower limit, beyond which the histories are discarded | Not built. A short outage would cost every secondary a full transfer. |
+| Several rounds without a seal | Not built. The head would have to defer the seals of SOA updates, and a secondary zone has no later event that closes them. |
+| Keep the events without their values | Not enough: at 128 bytes, an event is about as large as its values. |
+| **One round that is read twice** | Built. The cursor, the head and their readers keep their meaning. |
+
+The first reading keeps only the events of incomplete transactions, and the last other event of each shard and zone. Instants ascend within a journal,
+so that event decides for all before it. The second reading appends chunks of 16 MiB to segments, and the head is written once at the end.
+The cursor stores the size of a chunk, because competing sequencers must produce the same segments.
+
+| Backlog of 214 MiB, in the in-memory store | Largest live heap of the sequencer, MiB |
+| --- | --- |
+| Without a limit | 666 |
+| With the limit of 64 MiB | 127 |
+
+Three things still grow: one summary for each changed zone in each shard, one for each event of an incomplete transaction, and 16 bytes for each record.
+While a summary is held, every zone waits. A zone whose changes exceed the limit in every reading would get no serial until its history is discarded.
+That takes several times 20,000 updates a second, by calculation.
+
+## Fewer round trips in a round
+
+A trace of the sequencer's calls at 100 ms showed 11 round trips to read a signed zone: 5 for the pause, and twice 2 for the counters and 1 for the records.
+The writes took 7. An update waits for up to one whole round before its pause, so the length of a round counts twice.
+
+`TestRoundTripsFromACommitToItsSerial` models those durations in virtual time:
+
+| Variant | Longest time from a commit to its seal, s |
+| --- | --- |
+| **All three changes** | 1.85 |
+| Without starting the next pause after the first pass | 2.15 |
+| Without reusing the head and the apex that the last round has written | 2.15 |
+| Without the second pass before the first read of records, in a zone with transactions | 1.95 |
+
+On real processes the first and the third change gave a median of 1.75 s, against 1.80 s, in one run each. The writes had become the bottleneck, and each
+reading waited for them. With the second change the median is 1.44 to 1.53 s; [performance](../docs/performance.md#updates-between-sites) has all runs.
+Half again as many pauses left the median and the p99 of updates within 4%.
+
+| Not built | Reason |
+| --- | --- |
+| Raise the serial directly after the pause | An SOA query would show it 5 round trips earlier, but no secondary would get it sooner. |
+| Three stages in lockstep | On slow disks the reads take no time, and the further stage would add a whole round. |
+| An arbiter on the sequencer's own server | It would save 1.5 round trips, and needs a rule for a partly connected server. |
+| Read the counters without a write-back | It would save 2, but a journal could then appear to shrink. |
+
+The time until the transfer has hardly improved. An IXFR reads the apex twice, polls the cursor and the head, reads both again, and then the segments.
+
+**A race found by reading.** The leader replaced the SOA record's signatures whichever they were, but the delta removed those that the sequencer had read.
+A renewal between the two would have left secondaries with a signature of the old serial. The signatures are now part of the condition.

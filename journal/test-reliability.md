@@ -96,3 +96,147 @@ To find other tests that rely on sibling glue, I built a driver that never waits
 - The 55 acknowledgements of `TestRegroupUnderLoad` can be neither proved nor refuted to come from identical messages, since their IDs were
   not recorded. That mechanism [is reproduced](independent-check.md#two-acknowledgements-of-one-increment), and with distinct IDs the test
   passed all 18 runs here.
+
+## Review of the tests that changed after a6faf98
+
+A reviewer who wrote none of the changes read the difference of every modified or deleted test. The tests that are not listed changed only
+in names or signatures, or became stricter.
+
+These had become looser without need, and were restored:
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `TestSuccessorCompletesTheRound` | It accepted an empty serial in all 14 cases. | Only one case may have it, and not the one without a failure. |
+| `TestSerialWaitsForSecondPass` | It ran only at format 2. | It runs at formats 2 and 3. |
+| `TestTransferUndoesLaterChanges` | It ran only at format 2. | It runs at formats 2 and 3. |
+| The simulator's limit on idle messages | It allowed pings for each shard, although servers ping each partner once. | It counts the pairs of partners. 2,900 seeds pass. |
+| `TestExemptClientIsBudgetedDuringAnOverload` | No test set `Query.IsExempt`. | `TestExemptClientLosesOnlyItsUnknownNamesInAnOverload` fails without the exemption. |
+
+These are looser, because the behaviour was meant to change:
+
+| Test | Difference | Reason |
+| --- | --- | --- |
+| `TestRollingUpgradeFailsNoLookup`, `TestUpgradeDuringFaults`, `TestPartnersShareDatagrams` | No process of 6ad9bea runs beside this build. | The read path no longer holds back the messages of format 2. The upgrade steps did not say so, and now do. `test/upgrade` and `TestUpgradeFromFormat1DuringFaults` still open that release's data. |
+| The tests of `admission` | Ordinary queries need 99%, where several tests required 100%. A flood may take the spare capacity, where it had twice the ordinary rate. | The quotas follow the queueing delay, so the queue must fill first. |
+| `TestFloodedFrontEndAnswersExistingNames`, the flood scenarios of `test/fault` | A capacity of 700 or 1,000 lookups/s replaces a budget of 10 or 200. The first test paces its lookups. | The budget's options are gone. The assertions are the same. |
+| `TestReadCountsWithoutStableIndex` | Below format 3, a wildcard zone takes one more read. | `TestReadCounts` itself allows fewer reads than before. |
+| `TestSplitSubtreeTakesOneRead` | One lookup precedes the counts. | It fetches the catalog that lists the mirrored markers. |
+| `TestSharedProofsAreCachedAndSurviveAnOutage` | It uses opt-out. | Without opt-out a cached proof could deny a new name. `TestCachedProofDeniesNoName` checks that. |
+| `TestSerialChangesOnlyWithTheContent` | Two updates that cancel out were removed. | They now get a serial, which `TestSOAPrerequisiteFailsAfterUpdatesThatCancelOut` requires. |
+| `TestRefusedUpdates` | A delegation at a split point is no longer refused. | `TestOcclusionChangesAtSplitPoints` checks the result. |
+| `TestJournalsAndHistoryAreTrimmed` | A round takes 24 h instead of 10 s. | The history has a retention time. |
+| The mutations of `TestPeersDetectRestoredMachine` and `TestRestoredSpareKeepsItsLaterID` | Each also removes the check of a running server. | That check hides the loss of the check at start. No test now fails if only the latter is removed. |
+| `TestDashboardShowsTheShareOfNames` | Automatic moves are off. | An evacuation would end the state that the page must show. The assertions are the same. |
+
+The four tests of `update/admission_test.go`, `update/key_queue_test.go` and the queue's deadline moved to `kv/transaction`, with the
+invariant of `FuzzEvaluate`. `TestOverloadRefusesOnlyTheSuspectQueries` took the split point's case from `listener/screen_test.go`.
+
+A second pass covered the changes up to 5a8c397, and found no further test of a6faf98 looser. The register checker now tries the deletions with
+an unknown outcome in one order. That can only reject more histories.
+
+A third pass covered a204acc to ec14efb, and 38d52ab. The tests that are not listed changed only in names or signatures, or became stricter.
+
+| Test | Difference | Verdict |
+| --- | --- | --- |
+| `TestPauseFollowsTheSlowestServer` | It was deleted with `GetPause`, and no test required a scan to follow its slowest source. | Restored as `TestLatenessFollowsTheSlowestSourceOfTheLastPage`. |
+| `TestOutgoingTransfers` | It waits until serial 2 can be transferred before it changes the SOA record. | Looser: it no longer requires a delta of its own for a serial that lookups have shown but that is not sealed. RFC 1995, section 6, permits the condensed delta. |
+| `TestOutdatedGatewayFindsTheMovedMetadataGroup` | It was changed to only pause the former members, and to run alone. | That was narrower, so the original is restored. The variant, in which no first lookup may fail, is `TestOutdatedGatewaysFailNoFirstLookup`. |
+| `TestCostQuotaDoesNotApplyWhileTheKernelFilterCausesTheQueue` | It was deleted. | Its mechanism was removed for lack of a measured gain. |
+| The mutations of `TestBlockedTransactionDelaysNoSerial` and `TestTransactionThatHasWaitedKeepsItsOrder` | They were deleted. | The `Wait` event that they patched is gone. Both tests remain. |
+| `TestProgramGivesTheVerdictsOfTheGate` | It clears the hot-key counter of its ordinary name. | As strict: the compared verdicts are the same. |
+| The model of `admission` | Its queries pass the socket filter first. | The limits are the same. The model no longer covers a process that cannot attach the filter. |
+| `TestStatusShowsAnOverloadOfAllServers` | The client has feedback, as the next section describes. | As strict: the loss must be at least 20%, and the status within 10 points of it. |
+| Every test in a network namespace | The test process has a session of its own. | No limit, fault or assertion changed. The clients and the emulated network get more CPU time, as the servers already did. The effect on the failure rate was not measured again. |
+| The simulator's `ErrIntactDiskRetired` | It exempts a restored server, and a start without a voter's ID after a crash before the marker. | Stricter, because the check is new. |
+
+The same review found a loss of log entries that no test or simulator seed had shown. When `logEntries` replaced `raft.MemoryStorage`, `raftLog.reset`
+stopped clearing `keyIndexes`. After a catch-up, a truncation could use a boundary of the discarded log, and delete a disk key that held acknowledged
+entries. They stayed in RAM, so only a restart before the next truncation lost them. `TestTruncationAfterResetKeepsLaterEntriesOnDisk` fails without the fix.
+
+## An overload that the client could not cause
+
+`TestStatusShowsAnOverloadOfAllServers` timed out in 2 of 3 runs on 2 cores. The status was right: the client's one core sent 140,000 queries a second, with
+a system call for each, and the servers' core answered all of them. The client now sends segments, and two queries for each answer. The loss is then
+51% on any machine, and 8 of 8 runs took under 5 s. A client without that feedback was rejected, because near a loss of 100% a wrong status would pass too.
+
+## Two heavy packages at once
+
+CI failed four tests of signing on 4aeba2a, which had passed on the same machine. A sample of the processes every 5 s showed why. `test/fault` and `test/dnssec` each start about 315
+processes, and the first alone has up to 334 runnable threads on 32 cores. The packages take their shares of the cores in a random order, and in CI these two overlapped.
+A lookup over loopback then took a median of 23 ms.
+
+That load exposed faults of the product, and with syncs of 80 ms all four tests fail on 4aeba2a without it. After the fixes, `make test-slow-disk` runs them that way in every CI run.
+The fault suite now also takes as many shares as it uses cores. That lowers the highest load of a run, and changes no test's own load.
+
+## Second campaign: slow syncs and shared cores
+
+Precompiled packages ran in loops for 65 minutes with `-parallel 32`. Three to ten cluster packages and the unit packages shared 5 to 7 cores, at times
+beside compilers. That is several times the load of CI. "Slow syncs" adds `STRIPEDNS_TEST_SYNC_DELAY=80ms`. The table counts failed runs of whole packages.
+"After" has every fix below. "Before" has none, or only that of the elections. So few runs cannot exclude a rare failure.
+
+| Package | Slow syncs, before | Slow syncs, after | Shared cores, before | Shared cores, after |
+| --- | --- | --- | --- | --- |
+| `internal/bench/attack` | 0 of 4 | 0 of 2 | 0 of 3 | 0 of 2 |
+| `internal/bench/demo` | 0 of 3 | 0 of 3 | 0 of 3 | 0 of 3 |
+| `test/api` | 0 of 2 | 0 of 1 | 0 of 5 | |
+| `test/cli` | 1 of 2 | 0 of 3 | 0 of 3 | 0 of 3 |
+| `test/clients` | 0 of 2 | 0 of 3 | 0 of 4 | 0 of 2 |
+| `test/conformance` | 1 of 2 | 0 of 4 | 0 of 3 | 0 of 3 |
+| `test/control` | 0 of 4 | 0 of 1 | 0 of 3 | 0 of 3 |
+| `test/flood` | 0 of 4 | | 0 of 3 | 0 of 2 |
+| `test/overload` | 0 of 2 | 0 of 3 | 0 of 3 | 0 of 2 |
+| `test/reads` | 1 of 4 | | 0 of 4 | 0 of 2 |
+| `test/records` | 0 of 3 | 0 of 2 | 0 of 4 | 0 of 1 |
+| `test/regression` | 0 of 3 | | 0 of 4 | 0 of 2 |
+| `test/storage` | 1 of 1 | | 0 of 4 | 0 of 2 |
+| `test/transfer` | 1 of 3 | 0 of 5 | 2 of 3 | 0 of 3 |
+| `test/upgrade` | 1 of 1 | 0 of 9 | 0 of 3 | 0 of 3 |
+| `test/writes` | 0 of 3 | 0 of 2 | 0 of 3 | 0 of 2 |
+| `test/xdp` | 0 of 1 | 0 of 2 | 0 of 4 | 0 of 1 |
+| Unit packages | | | 0 of 101 | 0 of 29 |
+| Unit packages with the race detector | | | 1 of 101 | 1 of 47 |
+
+With slow syncs, four further runs of `test/storage` reached the loop's own limit of 15 minutes in their last test, without a failure before it.
+`TestCatchUpBytesFollowTheChanges` alone takes 9 minutes. That last test passed when it ran by itself.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| Six tests of `cli`, `conformance`, `storage` and `upgrade`, with slow syncs | A write timed out after servers had stopped. A loop of restarts showed that voters [deposed each new leader](elections.md). | The election timers follow the syncs. None of the six failed again. |
+| `TestOutgoingTransfers`, with a stripe count of 0 | A starved `status` command got no reply within 700 ms, and reported every server as unreachable. | The timeout is 28 consecutive timers, so a stall uses up one. With 12 clusters on one core, 5 of 144 commands were wrong before, and 0 of 144 after. |
+| `TestClusterFollowsDeviatingPrimaries` | The test's primary reset the connection. It does so if it reads no request within 2 s; that cause is inferred. | Its read timeout is a minute. |
+| `TestStalledReceiverDoesNotBlockTheSender`, with the race detector | A stalled connection closes after 700 ms, probably before 16 messages had filled the queue. | One message fills it. The test now first waits until the receiver has stalled. |
+
+The first campaign had tried the same change of `status` and dropped it, because busy loops did not reproduce the stall.
+
+Two failures remain open, and both tests are unchanged:
+
+- `TestEveryKindOfAnswerTakesOneRoundTrip` lost about 15% of its lookups in one run, while eight cluster packages shared 5 cores. It requires 99% on the real clock.
+  Where the packets waited is not traced.
+- `TestPatchLimits` takes 4 s with the race detector on idle cores. In one run it took 29 s, and its largest update exceeded the API's timeout of 5 s.
+
+## Review of the changed tests
+
+A reader who had written none of them compared each test that changed with narrow zones, renewals, joint updates, chunks and the grid with its earlier form.
+No test was deleted, and none had to be restored.
+
+| Change | Judgment |
+| --- | --- |
+| `TestQueuedTransactionsOnTheApexDoNotDelayTheSerial` adds a prerequisite. | As strict. Without it the updates would share transactions, and no queue would form. |
+| The subtests of `TestQueuedUpdatesShareTransactions` have new names. | Stricter. They keep their RCODEs and contents, and also count transactions. |
+| `TestPermitHolderDoesNotWaitForAnUpdateWithoutPermit` reads before its second attempt. | As strict. The product does the same, and no assertion changed. |
+| The concurrent seeds accept NXDOMAIN. | Stricter. Only an update with an unsatisfiable prerequisite may get it, and that one must not succeed. |
+| `TestSaturatedLinksDelayLookupsAndFailNone` has no limit on the size of a datagram. | As strict, because the model had none. It does not show that real datagrams pass those links. |
+| `TestCombinersDependOnTheGroupAndNotOnTheShard` compares servers in place of pointers. | As strict. The pointer belonged to a cache that has moved. |
+| The simulator draws a grid and a memory limit of the sequencer. | It covers more. Its early pause runs synchronously, so only the tests with goroutines overlap one with the reads. |
+| The kernel filter's fixture has a narrow and a wide zone. | Stricter |
+| `TestStalledReceiverDoesNotBlockTheSender` fills the queue with one message. | As strict. It now waits until the receiver has stalled. |
+| The deviating primary has a read timeout of a minute. | As strict. It is the timeout of a mock. |
+| The fault suite takes every share of the cores. | No limit, workload or seed changed. It no longer competes with other harness packages, a load that no test specified. |
+| `make check` includes `test-slow-disk`. | Stricter |
+| The simulator allows a stale disk after a crash before its first marker (seed 20559). | Looser, and needed. It applies only if the marker has another incarnation and the disk has no voter's ID, and only to the count at the start. |
+
+`TestPatchLimits` once exceeded the API's 5 s under the race detector. Virtual time did not work, because the fixture uses sockets. Decoding an edit without a condition
+only once took the test from 4.9 s to between 3.2 and 4.0 s.
+
+`TestSaturatedLinksDelayLookupsAndFailNone` failed with a p99 of 310 ms once the fleet model limited the size of a datagram, because full datagrams then needed all of
+its links. It keeps the unlimited datagrams that it had before, and its limits.

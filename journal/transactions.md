@@ -145,17 +145,3 @@ a failing prerequisite, at 400 a second for 12 s on 3 cores; results per second 
 
 **Signed zones queued too late.** An update read and signed first, so whatever it had waited with was outdated. Queueing before the read took
 64 clients on one name from 43 to 295 updates/s, and on two names from 34 to 41. Those still lose races between front ends, at two attempts for each update.
-
-## Open: contended signed updates hold back the serial
-
-With syncs of 30 ms and stalls of 500 ms, the creations in `TestSignedZoneDuringFaults` exceed what the few pages of its chain can take.
-They wait at the shards for their whole 5 s, with locks on their other keys, and each transfer waits for them. The window stays open,
-because most other updates are fast. Two changes were tried, and neither is in the code.
-
-| Change | Runs that passed | Why it was not kept |
-| --- | --- | --- |
-| A turn in the key queue does not expire while its transaction waits for another | 1 of 3 | It is not enough by itself. |
-| That, and an update that the front end has evaluated gives up its attempt as soon as a blocker has committed | 6 of 6 | Simulator scenarios such as `TestReservationOutlivesItsFrontEnd` time out. |
-
-The timeouts were not traced. By reading, the attempt ends before it releases the committed blocker's lock, so it meets the lock of a
-crashed front end again and again. Giving up only after a wait for a pending blocker should avoid that, and was not tried.

@@ -47,3 +47,23 @@ a fetch of the old fragments, a second write for the reduction, and a wait for 3
 19%, Pebble's memtable 11%, CBOR 9%, allocation 8%, compaction of the RAM table 6%, the log line 4%. One run each, against 17,800 and
 20,600 a second unchanged: no linger 16,300; 4 threads 17,400; no log line 17,200; a 1 MiB memtable 19,700. With 2,048 in flight
 the rate is 28,500 to 32,500.
+
+**Where the bytes go.** Five servers with 120 shards took 33 updates/s each, and a build counted the encoded size of every message. The
+figures are bytes on the peer streams for each update, from one run.
+
+| Part | Plain | Registry |
+| --- | --- | --- |
+| Notices, which accompany each heartbeat and commit | 4,900 | 6,900 |
+| Raft heartbeats, their responses and reports | 1,400 | 1,600 |
+| Journal records in log entries, to four followers | 1,800 | 5,100 |
+| Values and locks in log entries | 1,100 | 6,300 |
+| All traffic | 12,000 | 25,300 |
+
+An update caused 35 to 40 heartbeats, because each shard that was written recently sends its own. A notice took 117 bytes, mostly five disk
+positions that are equal for all shards of a group. From format 3 on, a flag replaces positions that equal those of the envelope's previous
+notice. Three alternating runs, with a few unrelated commits in between: 12.1 / 12.3 / 12.7 KB became 8.1 / 8.1 / 8.2 KB, and for the registry
+27.0 / 26.4 / 26.7 KB became 20.6 / 21.1 / 20.9 KB. The capacity with 120 shards rose from 19,500 / 19,600 / 19,700 to 21,400 / 23,100 / 20,800
+updates/s. The remaining steps are one heartbeat for each group, and a smaller journal.
+
+The profile at capacity with 240 shards is flat: the storage loop takes 61%, system calls 15%, allocation 10%, Raft's `Step` 7% and
+Pebble's memtable 5%. With 512 updates in flight a shard has only a few, so they rarely share a log entry.

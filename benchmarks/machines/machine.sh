@@ -2,10 +2,10 @@
 # Runs one machine's part of a fleet benchmark: its servers and one load generator.
 #
 #   machine.sh INDEX DATA_DIRECTORY OUTPUT_DIRECTORY NAME_COUNT load BUILD...
-#   machine.sh INDEX DATA_DIRECTORY OUTPUT_DIRECTORY NAME_COUNT run START BUILD:SCENARIO:RATE:UPDATE_RATE...
+#   machine.sh INDEX DATA_DIRECTORY OUTPUT_DIRECTORY NAME_COUNT run START BUILD:SCENARIO:RATE:UPDATE_RATE[:SECONDS]...
 #
 # Run the copy in the bundle of prepare.sh, with equal arguments on all machines. INDEX is the line of
-# this machine in the address file, from 0. `load` starts each build's cluster and imports the zone.
+# this machine in the address file, from 0. `load` starts each build's cluster and imports the zone, signed if it is a registry's.
 # The clusters stay up, and are idle during the steps of other builds.
 # `run` performs the steps one after another from START, in Unix seconds. The machines follow their
 # clocks and exchange no control traffic. Rates are per machine of the whole fleet: under attack the
@@ -20,29 +20,37 @@
 #   spread     the lookups of anycast without the flood; run it first, so that the servers know these clients
 #   absent     they receive no lookups; use it while a firewall cuts them off
 #   random     every twentieth machine's servers get SIGSTOP
+#   spreading  one more random machine's servers get SIGSTOP every 5 s, up to half of each domain
 #   hot        Zipf exponent 1.38, which gives the top name 28% of the lookups
 #   rebuild    the last machine's servers restart with empty disks
 #   roundtrip  one bare UDP round trip to a random machine per request, with no lookup
 #
 # PROFILE=1 makes the third machine save a CPU profile of each step.
 # ZIPF (default 1) is the Zipf exponent of the other scenarios.
-# STEP_SECONDS (default 12) is the duration of a step. ZONE_FLAGS go to `bench generate` and `bench run`,
-# and RUN_FLAGS only to the latter. A BUILD whose name contains "signed" has a pre-signed zone, which refuses
-# updates, and gets queries with DO.
+# STEP_SECONDS (default 12) is the default duration of a step. ZONE_FLAGS go to `bench generate` and `bench run`,
+# and RUN_FLAGS only to the latter. A BUILD whose name contains "plain" has the plain workload, and the others
+# have the registry workload.
 set -uo pipefail
 bundle=$(realpath "$(dirname "$0")")
 index=$1 data_directory=$2 output_directory=$3 name_count=$4 action=$5
 shift 5
 mapfile -t addresses <"$bundle/addresses"
 machine_count=${#addresses[@]}
-step_seconds=${STEP_SECONDS:-12}
 # The time for load that is not recorded after a change of the build, and the time between steps, in seconds.
-warm_up_seconds=${WARM_UP_SECONDS:-6} pause_seconds=${PAUSE_SECONDS:-5}
+# The latter exceeds the deadline of an update, because one that took effect during the next step would count as a wrong answer.
+warm_up_seconds=${WARM_UP_SECONDS:-4} pause_seconds=${PAUSE_SECONDS:-6}
 
 sleep_until() { sleep "$(awk -v target="$1" -v now="$EPOCHREALTIME" 'BEGIN { print (target > now ? target - now : 0) }')"; }
 # shellcheck disable=SC2046
 signal_servers() { kill "-$2" $(<"$data_directory/$1/pids"); }
-get_zone_flags() { if [[ $1 == *signed* ]]; then echo --ds 10; else echo "${ZONE_FLAGS:-}"; fi; }
+get_zone_flags() { echo "--workload $([[ $1 == *plain* ]] && echo plain || echo registry) ${ZONE_FLAGS:-}"; }
+
+# spreading_ranks maps each machine of the spreading attack to its position in an order that every machine computes alike.
+declare -A spreading_ranks
+while read -r rank machine; do spreading_ranks[$machine]=$rank; done < <(
+  seq 0 $((machine_count - 1)) | sort --random-sort --random-source="$bundle/addresses" |
+    awk -v count="$machine_count" '++taken[int($1 * 5 / count)] <= count / 10 { print ++rank, $1 }'
+)
 
 # list_servers BUILD prints the numbers of this machine's servers.
 list_servers() {
@@ -85,20 +93,22 @@ load_builds() {
   for build in "$@"; do
     mkdir -p "$data_directory/$build"
     rm -f "$data_directory/$build/history.json"
-    list_servers "$build" | sed 's#^#./node#' | xargs tar -C "$data_directory/$build" -xzf "$bundle/$build/deployment.tar.gz" ./cluster.json
+    list_servers "$build" | sed 's#^#./node#' | xargs tar -C "$data_directory/$build" -xzf "$bundle/$build/deployment.tar.gz" ./cluster.json ./signing-secret
     start_servers "$build"
   done
   # Each build is imported from another machine.
   for build in "$@"; do
     ((index == position++)) || continue
-    local command=("$bundle/$build/stripedns" --cluster "$data_directory/$build/cluster.json") zone=$data_directory/bench.zone
-    local signing=()
-    [[ $build == *signed* ]] && signing=(--sign nsec3-opt-out)
-    # shellcheck disable=SC2046
-    "$bundle/generator" bench generate --names "$name_count" $(get_zone_flags "$build") "${signing[@]}" -o "$zone"
+    local command=("$bundle/$build/stripedns" --cluster "$data_directory/$build/cluster.json")
     until "${command[@]}" status --wait --timeout 20s >/dev/null || ((SECONDS > 120)); do sleep 1; done
-    time "${command[@]}" zone import "$zone" 2>&1 | tail -n 2
-    rm "$zone"
+    # The replacement of a signed zone is signed while it is imported, which saves an export.
+    if [[ $build != *plain* ]]; then
+      "$bundle/generator" bench generate --names 1 | "${command[@]}" zone import -
+      "${command[@]}" zone sign bench.test. --denial nsec3-opt-out
+    fi
+    # shellcheck disable=SC2046
+    time "$bundle/generator" bench generate --names "$name_count" $(get_zone_flags "$build") |
+      "${command[@]}" zone import --replace --force - 2>&1 | tee "$output_directory/import-$build.log" | tail -n 2
   done
 }
 
@@ -107,6 +117,7 @@ is_attacked() {
   case $1 in
   paused | flooded | anycast | spread | absent) (($2 * 5 / machine_count >= 3)) ;;
   random) (($2 % 20 == 7)) ;;
+  spreading) [[ -v spreading_ranks[$2] ]] ;;
   rebuild) (($2 == machine_count - 1)) ;;
   *) false ;;
   esac
@@ -115,7 +126,7 @@ is_attacked() {
 apply_attack() {
   local build=$1 scenario=$2 rate=$3 end=$4
   case $scenario in
-  paused | random)
+  paused | random | spreading)
     signal_servers "$build" STOP
     sleep_until "$end"
     signal_servers "$build" CONT
@@ -166,7 +177,9 @@ run_step() {
   fi
   print_counters "$build" >"$prefix.before"
   if is_attacked "$scenario" "$index"; then
-    sleep_until $((start + step_seconds / 4))
+    local delay_seconds=$((step_seconds / 4))
+    [[ $scenario == spreading ]] && delay_seconds=$((5 * spreading_ranks[$index]))
+    sleep_until $((start + delay_seconds))
     apply_attack "$build" "$scenario" "$rate" $((start + step_seconds + 1)) >"$prefix.attack" 2>&1
     sleep_until $((start + step_seconds))
   else
@@ -187,10 +200,11 @@ run_steps() {
   local next=$1 running='' step build scenario rate update_rate
   shift
   for step in "$@"; do
-    IFS=: read -r build scenario rate update_rate <<<"$step"
+    IFS=: read -r build scenario rate update_rate step_seconds <<<"$step"
+    : "${step_seconds:=${STEP_SECONDS:-12}}"
     if [[ $build != "$running" ]]; then
-      send_load "$build" healthy "$rate" "$update_rate" "$next" $((warm_up_seconds - 3)) --no-final-check >/dev/null 2>&1
-      running=$build next=$((next + warm_up_seconds))
+      send_load "$build" healthy "$rate" "$update_rate" "$next" "$warm_up_seconds" --no-final-check >/dev/null 2>&1
+      running=$build next=$((next + warm_up_seconds + pause_seconds))
     fi
     run_step "$next-${step//:/-}" "$build" "$scenario" "$rate" "$update_rate" "$next"
     next=$((next + step_seconds + pause_seconds))

@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/stripedns/stripedns/internal/base/secretfile"
-	"github.com/stripedns/stripedns/internal/dns/signer"
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 	"github.com/stripedns/stripedns/internal/ops/backup"
@@ -20,16 +21,24 @@ func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup ARCHIVE",
 		Short: "Save every zone, TSIG key and API token to one archive",
-		Long: `Save every zone, TSIG key and API token to one ZIP archive, with mode 0600.
+		Long: `Save every zone, TSIG key and API token to one archive, with mode 0600.
+
+The archive is a ZIP file that is encrypted with age, by default with the
+signing secret. Keep a copy of that file apart from the backups.
 
 Each zone is a consistent snapshot, and updates continue meanwhile. ARCHIVE
 appears only when the backup is complete. While a shard is unavailable, the
 records of the others go to ARCHIVE.incomplete, and the exit code is 1.`,
-		Example: "  stripedns backup --cluster cluster.json backup.zip",
+		Example: "  stripedns backup --cluster cluster.json backup.age",
 		Args:    cobra.ExactArgs(1),
 	}
 	mayReplace := command.Flags().Bool("replace", false, "overwrite ARCHIVE if it exists")
+	getRecipients := addEncryptionFlags(command)
 	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		recipients, encryption, err := getRecipients(session)
+		if err != nil {
+			return err
+		}
 		writeFile := secretfile.Create
 		if *mayReplace {
 			writeFile = secretfile.Stream
@@ -44,14 +53,20 @@ records of the others go to ARCHIVE.incomplete, and the exit code is 1.`,
 			}
 		}
 		var summary backup.Summary
-		err := writeFile(path, func(file io.Writer) (err error) {
-			summary, err = backup.Write(ctx, session.Zones, session.Keys, missingShards, file)
-			return err
+		err = writeFile(path, func(file io.Writer) error {
+			return backup.Encrypt(file, recipients, func(output io.Writer) (err error) {
+				summary, err = backup.Write(ctx, session.Zones, session.Keys, session.TSIGSecrets, missingShards, output)
+				return err
+			})
 		})
 		if err == nil && len(missingShards) > 0 {
 			return fmt.Errorf("shards %v are unavailable, so %w: saved the rest of %s to %s", missingShards, backup.ErrIncomplete, summary, path)
 		}
-		return printOnSuccess(suggestReplace(err), "saved %s to %s", summary, path)
+		if err != nil {
+			return suggestReplace(err)
+		}
+		fmt.Printf("saved %s to %s, %s\n", summary, path, encryption)
+		return session.Catalog.RecordKeyBackups(ctx, summary.KeyBackups)
 	})
 }
 
@@ -65,39 +80,70 @@ func newRestoreCommand() *cobra.Command {
 The archive is verified before anything changes. Zones, keys and tokens that it
 does not hold stay, and so do the key and the token in cluster.json.
 
+A zone that the cluster serves, or has deleted recently, keeps its latest DNSSEC
+keys and settings. The command prints the DS records of each zone that it signs:
+the parent must have one of them.
+
 A key or token that the cluster lacks, or has with another secret, may have been
 revoked or rotated since the backup. Unless the cluster is new, restore then
 requires --with-credentials or --without-credentials.`,
-		Example: "  stripedns restore --cluster cluster.json backup.zip",
+		Example: "  stripedns restore --cluster cluster.json backup.age",
 		Args:    cobra.ExactArgs(1),
 	}
 	command.Flags().BoolVar(&options.Replace, "replace", false, "replace the zones, keys and tokens that exist")
 	command.Flags().BoolVar(&options.WithCredentials, "with-credentials", false, "restore keys and tokens even if they were revoked or rotated since")
 	command.Flags().BoolVar(&options.WithoutCredentials, "without-credentials", false, "restore only the zones")
 	command.Flags().BoolVar(&options.AcceptsIncomplete, "accept-incomplete", false, "restore an archive that lacks the names of unavailable shards")
-	secretPath := command.Flags().String("signing-secret", "", "open the DNSSEC keys with the secret in `FILE`, from the cluster that made the backup")
+	command.Flags().BoolVar(&options.WithSettings, "with-settings", false, "also revert the NOTIFY and access lists of the zones")
+	command.Flags().BoolVar(&options.WithKeys, "with-keys", false, "also revert the DNSSEC keys, which may need an older DS record")
+	zoneNames := command.Flags().StringArray("zone", nil, "restore only the zone `NAME`, and no credential unless --with-credentials; repeatable")
+	loadSecrets := addDecryptionFlags(command, &options)
 	command.MarkFlagsMutuallyExclusive("with-credentials", "without-credentials")
 	confirm := addConfirmation(command)
 	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		for _, text := range *zoneNames {
+			name, err := catalog.ParseName(text)
+			if err != nil {
+				return err
+			}
+			options.Zones, options.WithoutCredentials = append(options.Zones, name), !options.WithCredentials
+		}
 		if options.Replace {
 			if err := confirm("Replace the served zones by those in %s, and discard their later changes?", arguments[0]); err != nil {
 				return err
 			}
 		}
-		if options.IsKept, options.Keys = session.IsOwnCredential, session.Keys; *secretPath != "" {
-			secret, err := signer.ReadSecret(*secretPath)
-			if err != nil {
-				return err
-			}
-			options.SigningSecret = &secret
+		options.IsKept, options.Keys, options.TSIGSecrets = session.IsOwnCredential, session.Keys, session.TSIGSecrets
+		if err := loadSecrets(session); err != nil {
+			return err
 		}
-		summary, err := backup.Restore(ctx, session.Zones, arguments[0], options)
-		if errors.Is(err, backup.ErrIncomplete) {
-			return fmt.Errorf("%w: use --accept-incomplete to restore it anyway", err)
-		}
-		if errors.Is(err, backup.ErrCredentialsDiffer) {
-			return fmt.Errorf("%w: use --with-credentials or --without-credentials", err)
-		}
-		return printOnSuccess(suggestReplace(err), "restored %s", summary)
+		return reportRestore(backup.Restore(ctx, session.Zones, arguments[0], options))
 	})
+}
+
+// reportRestore prints what was restored, and adds the remedy to err.
+func reportRestore(summary backup.Summary, err error) error {
+	if err == nil || summary.ZoneCount+summary.CredentialCount > 0 {
+		fmt.Printf("restored %s\n", summary)
+	}
+	for _, zone := range summary.Zones {
+		if len(zone.DS) > 0 {
+			fmt.Printf("zone %s validates only if its parent has one of these DS records:\n%s\n", zone.Name, strings.Join(zone.DS, "\n"))
+		}
+		for _, note := range zone.Notes {
+			printMessage("zone %s: %s", zone.Name, note)
+		}
+	}
+	switch {
+	case errors.Is(err, backup.ErrNoIdentity):
+		return fmt.Errorf("%w: use --signing-secret with the file of the cluster that made it, or --identity", err)
+	case errors.Is(err, backup.ErrIncomplete):
+		return fmt.Errorf("%w: use --accept-incomplete to restore it anyway", err)
+	case errors.Is(err, backup.ErrCredentialsDiffer):
+		return fmt.Errorf("%w: use --with-credentials or --without-credentials", err)
+	case errors.Is(err, backup.ErrDamaged):
+		return fmt.Errorf("%w: use --zone to restore the other zones", err)
+	default:
+		return suggestReplace(err)
+	}
 }

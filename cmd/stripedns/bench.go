@@ -27,6 +27,8 @@ func newBenchCommand() *cobra.Command {
 type benchZoneFlags struct {
 	spec registry.Spec
 	path string
+	// composition holds the flags that override the shares of the workload.
+	composition *pflag.FlagSet
 }
 
 func (z *benchZoneFlags) registerSpec(flags *pflag.FlagSet) {
@@ -34,6 +36,17 @@ func (z *benchZoneFlags) registerSpec(flags *pflag.FlagSet) {
 	flags.StringVar(&z.spec.Origin, "origin", z.spec.Origin, "name of the zone")
 	flags.Uint64Var(&z.spec.Seed, "seed", z.spec.Seed, "seed of all names and records")
 	flags.IntVar(&z.spec.NameCount, "names", z.spec.NameCount, "number of names")
+	flags.StringVar((*string)(&z.spec.Workload), "workload", "", "registry or plain; the default is registry, or plain with a flag that sets a share")
+	z.composition = pflag.NewFlagSet("composition", pflag.ContinueOnError)
+	z.registerComposition(z.composition)
+	flags.AddFlagSet(z.composition)
+}
+
+func (z *benchZoneFlags) registerComposition(flags *pflag.FlagSet) {
+	flags.IntVar(&z.spec.ProviderCount, "providers", 0, "number of popular providers, which have a fifth of the sibling glue")
+	flags.IntVar(&z.spec.ProviderHostCount, "provider-hosts", 0, "number of name servers below each popular provider")
+	flags.IntVar(&z.spec.SecondLevelPercent, "second-level", 0, "percentage of names below co.ORIGIN")
+	flags.IntVar(&z.spec.ChangingDSPercent, "changing-ds", 0, "percentage of delegations whose updates add and remove a DS record")
 	flags.IntVar(&z.spec.DelegationPercent, "delegations", z.spec.DelegationPercent, "percentage of names that are delegations; the others have A and AAAA")
 	flags.IntVar(&z.spec.GluePercent, "glue", 0, "percentage of delegations with in-domain glue")
 	flags.IntVar(&z.spec.SiblingGluePercent, "sibling-glue", 0, "percentage of delegations with sibling glue")
@@ -53,6 +66,23 @@ func (z *benchZoneFlags) register(command *cobra.Command) {
 func (z *benchZoneFlags) loadZone() (*registry.Zone, error) {
 	if z.path != "" {
 		return registry.LoadZone(z.path)
+	}
+	overrides := map[pflag.Value]string{}
+	z.composition.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			overrides[flag.Value] = flag.Value.String()
+		}
+	})
+	switch {
+	case z.spec.Workload == registry.Registry, z.spec.Workload == "" && len(overrides) == 0:
+		origin, seed := z.spec.Origin, z.spec.Seed
+		z.spec = registry.NewRegistrySpec(z.spec.NameCount)
+		z.spec.Origin, z.spec.Seed = origin, seed
+		for value, text := range overrides {
+			_ = value.Set(text) // The same Value has produced text.
+		}
+	case z.spec.Workload != registry.Plain && z.spec.Workload != "":
+		return nil, fmt.Errorf("--workload is %q, expected %s or %s", z.spec.Workload, registry.Registry, registry.Plain)
 	}
 	return registry.NewZone(z.spec)
 }

@@ -30,6 +30,7 @@ Go client with the addresses of all servers, and "via-targets" goes to the attac
 			if options.Workload.Zone, err = zoneFlags.loadZone(); err != nil {
 				return err
 			}
+			applyTrafficDefaults(command.Flags(), &options.Workload)
 			if err := options.Validate(); err != nil {
 				return err
 			}
@@ -56,9 +57,11 @@ func registerAttackFlags(flags *pflag.FlagSet, options *attack.Options) {
 	flags.StringVar((*string)(&options.Direction), "direction", string(options.Direction), "drop, delay: the packets affected, as seen from a target: in, out or both")
 	flags.Float64Var(&options.DropPercent, "drop", options.DropPercent, "drop: percentage of packets")
 	flags.DurationVar(&options.Delay, "delay", options.Delay, "delay: time added in each affected direction")
+	flags.DurationSliceVar(&options.SiteRoundTrips, "sites", nil, "make each failure domain a site: the 10 round trips between the domains 0-1, 0-2, ... 3-4")
 	flags.IntVar(&options.CPUPercent, "cpu", options.CPUPercent, "cpu: percentage of one core that a target keeps")
 	flags.IntVar(&options.DiskIOPS, "disk-iops", options.DiskIOPS, "slow-disk: writes per second that a target keeps")
 	flags.Float64Var(&options.FloodRate, "flood-rate", 0, "flood: datagrams or connections per port and second; 0 is 100 times a server's load, or 10,000 connections")
+	flags.IntVar(&options.FloodNetworkCount, "flood-networks", 0, "flood: number of resolvers of its own; 0 uses those of the ordinary load")
 	flags.DurationVar(&options.FloodRamp, "flood-ramp", 0, "flood: time in which the rate rises from a thousandth of --flood-rate")
 	flags.Float64Var(&options.TargetRate, "target-rate", options.TargetRate, "lookups per second that are sent to the targets")
 	flags.DurationVar(&options.NewNameAge, "new-name-age", 0, "also create names, and ask the targets for each this long afterwards")

@@ -64,6 +64,7 @@ no other address can be given. The flood ends after --duration, or on SIGINT or 
 	flags.StringVar((*string)(&options.Kind), "kind", string(flood.Reference), fmt.Sprintf("one of %v", flood.Kinds))
 	flags.Float64Var(&options.Rate, "rate", 100_000, "datagrams or connections per port and second")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "duration, at most "+flood.MaxDuration.String())
+	flags.IntVar(&options.NetworkCount, "networks", 0, "number of simulated resolvers of its own; 0 uses those of the ordinary load")
 	flags.DurationVar(&options.Ramp, "ramp", 0, "time in which the rate rises exponentially from a thousandth of --rate")
 	flags.IntVar(&options.ThreadCount, "threads", 0, "threads that send datagrams; 0 is one per core")
 	addJSONFlag(command, &isJSON)

@@ -18,6 +18,7 @@ import (
 	"github.com/stripedns/stripedns/internal/bench"
 	"github.com/stripedns/stripedns/internal/bench/load"
 	"github.com/stripedns/stripedns/internal/bench/monitor"
+	"github.com/stripedns/stripedns/internal/bench/registry"
 	"github.com/stripedns/stripedns/internal/bench/report"
 	"github.com/stripedns/stripedns/internal/config"
 )
@@ -29,11 +30,30 @@ const benchKeyVariable = "STRIPEDNS_BENCH_TSIG"
 func registerWorkloadFlags(flags *pflag.FlagSet, workload *load.Config) {
 	*workload = load.NewConfig(nil)
 	flags.Float64Var(&workload.ZipfExponent, "zipf", workload.ZipfExponent, "Zipf exponent of the names' popularity; 0 is uniform")
-	flags.Float64Var(&workload.NonexistentPercent, "nonexistent", workload.NonexistentPercent, "percentage of lookups for names that do not exist")
-	flags.BoolVar(&workload.IsDNSSECOK, "dnssec", false, "set the DO flag, and require signatures and proofs in every answer")
-	flags.StringVar((*string)(&workload.UpdatePattern), "update-pattern", string(workload.UpdatePattern), "one-name, two-name or hot-name")
+	flags.Float64Var(&workload.NonexistentPercent, "nonexistent", workload.NonexistentPercent,
+		"percentage of lookups for names that do not exist; 30 in the registry workload")
+	flags.BoolVar(&workload.IsDNSSECOK, "dnssec", false, "set the DO flag, and require signatures and proofs in every answer; on in the registry workload")
+	flags.StringVar((*string)(&workload.UpdatePattern), "update-pattern", string(workload.UpdatePattern),
+		"one-name, two-name, hot-name, or registry, which is the default of that workload")
 	flags.StringVar((*string)(&workload.Updates.Transport), "update-transport", string(load.UDP), "udp, tcp, or api for HTTPS (bench run only)")
 	flags.DurationVar(&workload.Timeout, "timeout", workload.Timeout, "latency above which a request counts as lost")
+}
+
+// applyTrafficDefaults gives the flags that were not passed the values of the zone's workload.
+func applyTrafficDefaults(flags *pflag.FlagSet, workload *load.Config) {
+	if workload.Zone.Spec().Workload != registry.Registry {
+		return
+	}
+	if !flags.Changed("nonexistent") {
+		workload.NonexistentPercent = 30
+	}
+	if !flags.Changed("update-pattern") {
+		workload.UpdatePattern = load.RegistryMix
+	}
+	usesClient := slices.ContainsFunc(workload.Lookups, func(stream load.Stream) bool { return stream.Transport == load.Client })
+	if !flags.Changed("dnssec") && !usesClient {
+		workload.IsDNSSECOK, workload.AllowsUnsigned = true, true
+	}
 }
 
 type benchRunFlags struct {
@@ -102,7 +122,7 @@ func (f *benchRunFlags) run(command *cobra.Command) (err error) {
 			return err
 		}
 	}
-	if err := f.completeWorkload(cluster); err != nil {
+	if err := f.completeWorkload(command.Flags(), cluster); err != nil {
 		return err
 	}
 	benchmark := bench.Benchmark{Load: f.workload, Monitor: monitor.New(cluster, f.pids), SkipFinalCheck: f.skipFinalCheck}
@@ -128,7 +148,7 @@ func (f *benchRunFlags) run(command *cobra.Command) (err error) {
 	return nil
 }
 
-func (f *benchRunFlags) completeWorkload(cluster *config.Cluster) (err error) {
+func (f *benchRunFlags) completeWorkload(flags *pflag.FlagSet, cluster *config.Cluster) (err error) {
 	workload := &f.workload
 	if workload.Zone, err = f.zone.loadZone(); err != nil {
 		return err
@@ -158,6 +178,7 @@ func (f *benchRunFlags) completeWorkload(cluster *config.Cluster) (err error) {
 		}
 		workload.TSIG = config.TSIG{Algorithm: parts[0], Name: parts[1], Secret: parts[2]}
 	}
+	applyTrafficDefaults(flags, workload)
 	return workload.Validate()
 }
 

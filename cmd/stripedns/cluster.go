@@ -11,7 +11,8 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	return newParentCommand("cluster", "Change the cluster as a whole", newClusterUpgradeCommand(), newClusterRegroupCommand())
+	return newParentCommand("cluster", "Change the cluster as a whole", newClusterUpgradeCommand(), newClusterRegroupCommand(),
+		newRotateSigningSecretCommand())
 }
 
 func newClusterRegroupCommand() *cobra.Command {

@@ -48,12 +48,21 @@ func addScopeFlags(command *cobra.Command) *admin.Scope {
 	// Not a string slice flag: that would read an empty value as no limit.
 	flags.StringArrayVar(&scope.Types, "type", nil, "allow only this record `TYPE`; repeatable")
 	flags.BoolVar(&scope.IsReadOnly, "read-only", false, "allow no change")
-	flags.BoolFunc("apex", "allow changes at the apex of a zone (default true, unless --type includes NS)", func(text string) error {
-		allowsApex, err := strconv.ParseBool(text)
-		scope.AllowsApex = &allowsApex
+	addOptionalBool(command, &scope.AllowsApex, "apex", "allow changes at the apex of a zone (default true, unless --type includes NS)")
+	return scope
+}
+
+// addOptionalBool adds a flag that leaves *value nil unless it is given.
+func addOptionalBool(command *cobra.Command, value **bool, name, usage string) {
+	command.Flags().BoolFunc(name, usage, func(text string) error {
+		parsed, err := strconv.ParseBool(text)
+		*value = &parsed
 		return err
 	})
-	return scope
+}
+
+func addGatewaysFlag(command *cobra.Command, value **bool) {
+	addOptionalBool(command, value, "gateways", "give the secret to the gateways (default true, unless the key may change every zone)")
 }
 
 func (c credentialCommands) newCreate() *cobra.Command {
@@ -74,6 +83,7 @@ func (c credentialCommands) newCreate() *cobra.Command {
 			command.MarkFlagsMutuallyExclusive("monitoring", limit)
 		}
 	} else {
+		addGatewaysFlag(command, &scopeFlags.AllowsGateways)
 		command.Flags().BoolVar(&allowsUnknownZone, "allow-unknown-zone", false, "accept a --zone that is not served yet")
 	}
 	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
@@ -101,6 +111,7 @@ func newKeyImportCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	scopeFlags := addScopeFlags(command)
+	addGatewaysFlag(command, &scopeFlags.AllowsGateways)
 	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
 		scope, scopeErr := scopeFlags.Parse()
 		key, err := config.LoadKeyFile(arguments[0])
@@ -120,12 +131,16 @@ func (c credentialCommands) newRotate() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	addJSONFlag(command, &isJSON)
+	var allowsGateways *bool
+	if c.kind == catalog.TSIGKey {
+		addGatewaysFlag(command, &allowsGateways)
+	}
 	confirm := addConfirmation(command)
 	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
 		return confirm("Replace the secret of %s %s? Its clients lose their access until they have the new one.", c.name, arguments[0])
 	}
 	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
-		secret, err := session.RotateCredential(ctx, c.kind, arguments[0])
+		secret, err := session.RotateCredential(ctx, c.kind, arguments[0], allowsGateways)
 		return printSecret(secret, err, isJSON)
 	})
 }
@@ -182,7 +197,7 @@ func (c credentialCommands) newList() *cobra.Command {
 		for _, credential := range state.ListCredentials() {
 			if credential.Kind == c.kind {
 				entry := listedCredential{credential.Name, admin.FormatScope(credential.Scope)}
-				entry.AllowsApex = new(credential.Scope.AllowsApex())
+				entry.AllowsApex, entry.AllowsGateways = new(credential.Scope.AllowsApex()), new(!credential.IsWithheld)
 				listed = append(listed, entry)
 			}
 		}
@@ -190,14 +205,14 @@ func (c credentialCommands) newList() *cobra.Command {
 			return printJSON(listed)
 		}
 		formatLimit := func(values []string) string { return cmp.Or(strings.Join(values, ","), "all") }
-		table := newTable("NAME\tZONES\tSUBTREES\tTYPES\tREAD-ONLY\tAPEX")
+		table := newTable("NAME\tZONES\tSUBTREES\tTYPES\tREAD-ONLY\tAPEX\tGATEWAYS")
 		for _, entry := range listed {
 			zones := formatLimit(entry.Zones)
 			if entry.IsMonitoring {
 				zones = "none (monitoring)"
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%t\t%t\n",
-				entry.Name, zones, formatLimit(entry.Subtrees), formatLimit(entry.Types), entry.IsReadOnly, *entry.AllowsApex)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%t\t%t\t%t\n",
+				entry.Name, zones, formatLimit(entry.Subtrees), formatLimit(entry.Types), entry.IsReadOnly, *entry.AllowsApex, *entry.AllowsGateways)
 		}
 		return table.Flush()
 	})

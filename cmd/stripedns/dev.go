@@ -48,6 +48,7 @@ DIR reopens the stored data, and skips the zone files whose zone exists.`,
 	flags.IntVar(&options.NodeCount, "nodes", kv.GroupSize, fmt.Sprintf("number of servers, from %d to %d", kv.GroupSize, devcluster.MaxNodeCount))
 	flags.IntVar(&options.GatewayCount, "gateways", 1, "number of gateways")
 	flags.IntVar(&options.PlannedServers, "planned-servers", 0, "fleet size that sets the number of shards of a new cluster (default: --nodes)")
+	flags.BoolVar(&options.HasNarrowZones, "narrow-zones", false, "store the first zones of a new cluster in 10 shards; needs --planned-servers 60")
 	flags.IntVar(&options.GroupsPerServer, "groups-per-server", 0,
 		fmt.Sprintf("distinct groups that each server of a new cluster is in (default %d)", placement.DefaultGroupsPerServer))
 	flags.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, fmt.Sprintf("first `PORT`; each process takes %d", devcluster.PortsPerProcess))

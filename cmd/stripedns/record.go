@@ -160,10 +160,11 @@ func applyEdit(ctx context.Context, session *admin.Session, target recordTarget,
 	if err != nil {
 		return "", err
 	}
-	if request.Credential = session.Catalog.GetState().FindAPIToken(session.File.APIToken); request.Credential == nil {
-		return "", fmt.Errorf("the api_token of %s is unknown or revoked", session.Path)
+	coordinator, credential, err := session.NewCoordinator()
+	if err != nil {
+		return "", err
 	}
-	coordinator := update.NewCoordinator(session, session.Catalog, update.Options{Signer: session.Zones.Signer})
+	request.Credential = credential
 	defer coordinator.WaitForCleanups()
 	result := coordinator.Apply(ctx, request)
 	if result.RCode == dns.RcodeServerFailure && !errors.Is(result.Err, kv.ErrUnknownOutcome) {

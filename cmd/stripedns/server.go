@@ -19,7 +19,8 @@ func newServerCommand() *cobra.Command {
 		Long: `Run a server: store fragments, answer queries for every name, accept updates.
 
 A server whose data_dir is empty or older than its disk marker rebuilds itself
-from its peers. SIGTERM or SIGINT stops it gracefully.`,
+from its peers. SIGTERM or SIGINT makes /readyz fail, and stops the server after
+drain_delay. SIGHUP reloads the configuration.`,
 		Example: "  stripedns server --config /var/lib/stripedns/node1/config.toml",
 	}, config.RoleServer, &options)
 	command.Flags().BoolVar(&options.Stale, "stale", false, "treat data_dir as outdated; pass it once after restoring the whole machine from a snapshot")
@@ -45,6 +46,7 @@ func withProcess(command *cobra.Command, role config.Role, options *daemon.Optio
 		if loaded.Role != role {
 			return fmt.Errorf("%s configures a %s: run it with `stripedns %[2]s`", *path, loaded.Role)
 		}
+		options.ConfigPath = *path
 		return daemon.Run(command.Context(), loaded, *options)
 	}
 	return command

@@ -47,13 +47,15 @@ All 5 servers of each shard must run, if need be on an empty data_dir. Without
 		switch {
 		case err != nil:
 			return err
+		case plan.IsEmpty() && plan.Undecided != nil:
+			return plan.Undecided
 		case plan.IsEmpty():
 			fmt.Println("nothing to recover: each shard has 3 or more intact disks, and rebuilds the others by itself")
 			return nil
 		case !*acceptsDataLoss:
 			return errors.New("nothing was changed: if the lost disks cannot return, repeat the command with --accept-data-loss")
 		}
-		return session.Recover(ctx, plan, os.Stdout)
+		return errors.Join(session.Recover(ctx, plan, os.Stdout), plan.Undecided)
 	})
 	return newParentCommand("shard", "Recover shards after a disaster", command, newAcceptLossCommand())
 }

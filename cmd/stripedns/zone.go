@@ -19,8 +19,10 @@ import (
 func newZoneCommand() *cobra.Command {
 	return newParentCommand("zone", "Import, export, sign, transfer and delete zones",
 		newZoneImportCommand(), newZoneExportCommand(), newZoneDeleteCommand(), newZoneListCommand(), newZoneCheckCommand(),
+		newZoneProtectCommand(),
 		newZoneSignCommand(), newZoneKeysCommand(), newZoneUnsignCommand(), newZoneRebuildCommand(),
-		newZoneStatusCommand(), newZoneChangesCommand(), newZoneNotifyCommand(), newZoneAccessCommand(), newZonePromoteCommand())
+		newZoneStatusCommand(), newZoneChangesCommand(), newZoneUndoCommand(), newZoneRetentionCommand(),
+		newZoneNotifyCommand(), newZoneAccessCommand(), newZonePromoteCommand())
 }
 
 func newZoneImportCommand() *cobra.Command {
@@ -46,7 +48,7 @@ server's changes, and accepts no update until "zone promote".`,
 	}
 	input := addZoneInput(command)
 	mayReplace := command.Flags().Bool("replace", false, "replace the zone if it exists")
-	isForced := command.Flags().Bool("force", false, "import even if the input may be truncated, or a replacement discards updates")
+	isForced := command.Flags().Bool("force", false, "import even if the input may be truncated or does not validate, or a replacement discards updates")
 	isFollowing := command.Flags().Bool("follow", false, "keep following --from-primary as a secondary")
 	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
 		source, options, err := input.open(arguments)
@@ -58,7 +60,8 @@ server's changes, and accepts no update until "zone promote".`,
 				return err
 			}
 		}
-		if options.Replace = *mayReplace; !*isForced {
+		options.Replace, options.AllowsBogus = *mayReplace, *isForced
+		if !*isForced {
 			options.AcceptRisk = func(risk error) error { return confirmRisk(ctx, risk) }
 		}
 		summary, err := session.Zones.Import(ctx, source, options)
@@ -102,6 +105,9 @@ func printSummary(format string, summary zoneio.Summary) {
 	if summary.ClearedTTLCount > 0 {
 		printMessage("warning: the TTL of %d records exceeds %d and was set to 0 (RFC 2181, section 8)", summary.ClearedTTLCount, zone.MaxTTL)
 	}
+	if summary.SignatureError != nil {
+		printMessage("warning: %v", summary.SignatureError)
+	}
 	if summary.AdjustedTTLCount > 0 {
 		printMessage("warning: the TTL of %d records was lowered to the lowest TTL of their RRset", summary.AdjustedTTLCount)
 	}
@@ -134,6 +140,7 @@ func newZoneDeleteCommand() *cobra.Command {
 		Example: "  stripedns zone delete --cluster cluster.json example.",
 		Args:    cobra.ExactArgs(1),
 	}
+	isForced := command.Flags().Bool("force", false, "delete the zone even if it is protected, as a signed one is by default")
 	confirm := addConfirmation(command)
 	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
 		return confirm("Delete zone %s and all its records?", arguments[0])
@@ -142,6 +149,9 @@ func newZoneDeleteCommand() *cobra.Command {
 		name, err := catalog.ParseName(arguments[0])
 		if err != nil {
 			return err
+		}
+		if *isForced {
+			return printOnSuccess(session.Zones.ForceDeleteZone(ctx, name), "deleted zone %s", name)
 		}
 		return printOnSuccess(session.Zones.DeleteZone(ctx, name), "deleted zone %s", name)
 	})

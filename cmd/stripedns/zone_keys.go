@@ -1,12 +1,12 @@
 package main
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -18,17 +18,53 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/zone"
-	"github.com/stripedns/stripedns/internal/dns/zonefile"
+	"github.com/stripedns/stripedns/internal/ops/admin"
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
+	"github.com/stripedns/stripedns/internal/ops/provision"
 )
-
-// rrsetSeparator starts each RRset of a signing request, in which several have the same name and type.
-const rrsetSeparator = "; RRset\n"
 
 func newZoneKeysCommand() *cobra.Command {
 	return newParentCommand("keys", "Show and roll the DNSSEC keys of a zone",
-		newKeysShowCommand(), newKeysPolicyCommand(), newKeysRollCommand(),
-		newKeysConfirmCommand(), newKeysRequestCommand(), newKeysSignRequestCommand(), newKeysLoadCommand())
+		newKeysShowCommand(), newKeysPolicyCommand(), newKeysRollCommand(), newKeysConfirmCommand(), newKeysStandbyCommand(),
+		newKeysPublishCommand(), newKeysRemoveCommand(), newKeysExportCommand(),
+		newKeysRequestCommand(), newKeysSignRequestCommand(), newKeysLoadCommand())
+}
+
+// withKeyChange is withZone for a command that changes the key records at once, which an offline KSK must sign first.
+func withKeyChange(command *cobra.Command, run func(context.Context, *keymanager.Manager, catalog.Name, []string) error) *cobra.Command {
+	path := command.Flags().String("signatures", "", "load the signatures of an offline KSK from `FILE` together with the change")
+	return withZone(command, shortTimeout, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, args []string) error {
+		var err error
+		if *path != "" {
+			manager.OfflineSignatures, err = signer.ReadSignatures(*path)
+		}
+		if err == nil {
+			err = run(ctx, manager, name, args)
+		}
+		if unsigned, isUnsigned := errors.AsType[*keymanager.UnsignedChangeError](err); isUnsigned {
+			fmt.Printf("%s", unsigned.Request.FormatText())
+			return fmt.Errorf("%w: give the standard output to `stripedns zone keys sign-request`, and repeat this command with --signatures", err)
+		}
+		return err
+	})
+}
+
+// addOfflineKeyFlag returns a function that reads the key, or returns nil without the flag.
+func addOfflineKeyFlag(command *cobra.Command) func(catalog.Name) ([]byte, error) {
+	path := command.Flags().String("offline-key", "", "use the KSK whose DNSKEY record is in `FILE`, and whose private key stays offline")
+	return func(name catalog.Name) ([]byte, error) {
+		if *path == "" {
+			return nil, nil
+		}
+		keys, err := signer.ReadPublicKeys(*path, []byte(name))
+		if err != nil {
+			return nil, err
+		}
+		if len(keys) > 1 {
+			return nil, fmt.Errorf("%s has %d DNSKEY records, expected 1", *path, len(keys))
+		}
+		return keys[0], nil
+	}
 }
 
 func newKeysShowCommand() *cobra.Command {
@@ -39,11 +75,10 @@ func newKeysShowCommand() *cobra.Command {
 	}
 	addJSONFlag(command, &isJSON)
 	return withZone(command, shortTimeout, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, _ []string) error {
-		served, err := manager.FindSignedZone(ctx, name)
+		description, err := manager.DescribeZone(ctx, name)
 		if err != nil {
 			return err
 		}
-		description := keymanager.Describe(served, time.Now())
 		if isJSON {
 			return printJSON(description)
 		}
@@ -54,49 +89,147 @@ func newKeysShowCommand() *cobra.Command {
 		if err := table.Flush(); err != nil {
 			return err
 		}
-		_, err = fmt.Printf("\ndenial: %s\nearliest signature expiry: %s\nnext step: %s\nDS for the parent:\n%s\n",
-			description.Denial, description.EarliestExpiry.Format(time.RFC3339), description.NextStep, strings.Join(description.DS, "\n"))
+		_, err = fmt.Printf("\ndenial: %s\nCDS records: %s\npropagation delay: %v\nearliest signature expiry: %s\nnext step: %s\nDS for the parent:\n%s\n",
+			description.Denial, description.CDS, time.Duration(description.PropagationDelaySeconds)*time.Second,
+			description.EarliestExpiry.Format(time.RFC3339), description.NextStep, strings.Join(description.DS, "\n"))
 		return err
 	})
 }
 
 func newKeysPolicyCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "policy NAME", Short: "Change the durations that are given as flags",
+		Use: "policy NAME", Short: "Change the settings that are given as flags",
 		Example: "  stripedns zone keys policy --cluster cluster.json --zsk-lifetime 720h example.",
 	}
 	applyPolicy := addPolicyFlags(command.Flags())
-	return withZone(command, shortTimeout, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, _ []string) error {
+	return withKeyChange(command, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, _ []string) error {
+		defer warnOfShortValidity(manager, name)
 		return printOnSuccess(manager.SetPolicy(ctx, name, applyPolicy), "changed the policy of zone %s", name)
 	})
 }
 
 func newKeysRollCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "roll NAME zsk|ksk", Short: "Start a key rollover", Args: cobra.ExactArgs(2),
-		Long: `Start a key rollover. A ZSK rollover finishes by itself. A KSK rollover publishes
-CDS and CDNSKEY records, and then waits for "zone keys confirm".`,
+		Use: "roll NAME zsk|ksk|ALGORITHM", Short: "Start the rollover of a key, or of the algorithm", Args: cobra.ExactArgs(2),
+		Long: `Start a rollover. That of the ZSK finishes by itself. That of the KSK or the
+algorithm publishes CDS and CDNSKEY records, and then waits for "zone keys confirm".
+
+ALGORITHM is ` + algorithmNames + ".",
 		Example: `  stripedns zone keys roll --cluster cluster.json example. ksk
+  stripedns zone keys roll --cluster cluster.json example. ED25519
   stripedns zone keys roll --cluster cluster.json --offline-key Kexample.+013+04711.key example. ksk`,
 	}
-	offlinePath := command.Flags().String("offline-key", "",
-		"roll to the KSK whose DNSKEY record is in `FILE`, and whose private key stays offline")
+	readOfflineKey := addOfflineKeyFlag(command)
+	needsNewKey := command.Flags().Bool("new-key", false, "use no key that exists already, as after the compromise of a signer")
 	return withZone(command, shortTimeout, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, args []string) error {
-		var err error
+		offlineKey, err := readOfflineKey(name)
+		if err != nil {
+			return err
+		}
+		options := keymanager.RollOptions{OfflineKey: offlineKey, NeedsNewKey: *needsNewKey}
+		algorithm, algorithmErr := parseAlgorithm(args[0])
 		switch role := strings.ToLower(args[0]); {
-		case role == "zsk" && *offlinePath == "":
-			err = manager.RollZSK(ctx, name)
-		case role != "ksk":
-			return fmt.Errorf("the role is %q, expected ksk, or zsk without --offline-key", args[0])
-		case *offlinePath == "":
-			err = manager.RollKSK(ctx, name, nil)
+		case role == "zsk" && offlineKey == nil:
+			err = manager.RollZSK(ctx, name, options)
+		case role == "ksk":
+			err = manager.RollKSK(ctx, name, options)
+		case algorithmErr == nil:
+			err = manager.RollAlgorithm(ctx, name, algorithm, offlineKey)
 		default:
-			var key []byte
-			if key, err = signer.ReadPublicKey(*offlinePath, []byte(name)); err == nil {
-				err = manager.RollKSK(ctx, name, key)
-			}
+			return fmt.Errorf("the role is %q, expected ksk, or zsk without --offline-key, or %s", args[0], algorithmNames)
 		}
 		return printOnSuccess(err, "started a rollover; `stripedns zone keys show %s` prints its next step", name)
+	})
+}
+
+func newKeysStandbyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "standby NAME", Short: "Publish a further KSK, to which the next KSK rollover moves",
+		Example: "  stripedns zone keys standby --cluster cluster.json example.",
+	}
+	readOfflineKey := addOfflineKeyFlag(command)
+	return withKeyChange(command, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, _ []string) error {
+		offlineKey, err := readOfflineKey(name)
+		if err != nil {
+			return err
+		}
+		return printOnSuccess(manager.AddStandbyKSK(ctx, name, offlineKey), "added a standby KSK to zone %s", name)
+	})
+}
+
+func newKeysPublishCommand() *cobra.Command {
+	return withKeyChange(&cobra.Command{
+		Use: "publish NAME FILE", Short: "Publish another operator's DNSKEY records beside the zone's own", Args: cobra.ExactArgs(2),
+		Example: "  stripedns zone keys publish --cluster cluster.json example. other-operator.key",
+	}, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, arguments []string) error {
+		keys, err := signer.ReadPublicKeys(arguments[0], []byte(name))
+		if err != nil {
+			return err
+		}
+		return printOnSuccess(manager.PublishForeignKeys(ctx, name, keys), "added the keys to zone %s", name)
+	})
+}
+
+func newKeysRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "remove NAME TAG", Short: "Remove a foreign key, a standby KSK or a retired ZSK", Args: cobra.ExactArgs(2),
+		Example: "  stripedns zone keys remove --cluster cluster.json example. 4711",
+	}
+	isForced := command.Flags().Bool("force", false, "remove a retired ZSK although caches may hold its signatures")
+	return withKeyChange(command, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, arguments []string) error {
+		keyTag, err := strconv.ParseUint(arguments[0], 10, 16)
+		if err != nil {
+			return fmt.Errorf("the key tag is %q, expected 0 to 65535", arguments[0])
+		}
+		return printOnSuccess(manager.RemoveKey(ctx, name, uint16(keyTag), *isForced), "removed key %d of zone %s", keyTag, name)
+	})
+}
+
+// addSigningSecretFlag returns a function that gives the path of the cluster's signing secret.
+func addSigningSecretFlag(command *cobra.Command) func(*admin.Session) string {
+	path := command.Flags().String("signing-secret", "", "`FILE` with the signing secret (default: signing-secret beside the cluster file)")
+	return func(session *admin.Session) string {
+		return cmp.Or(*path, filepath.Join(filepath.Dir(session.Path), provision.SigningSecretFileName))
+	}
+}
+
+func newKeysExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "export NAME DIRECTORY", Short: "Write the private keys, unencrypted, as BIND's key files", Args: cobra.ExactArgs(2),
+		Example: "  stripedns zone keys export --cluster cluster.json example. keys",
+	}
+	getSecretPath := addSigningSecretFlag(command)
+	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		name, err := catalog.ParseName(arguments[0])
+		if err != nil {
+			return err
+		}
+		secret, err := signer.ReadSecret(getSecretPath(session))
+		if err != nil {
+			return err
+		}
+		paths, err := session.Keys.ExportKeys(ctx, name, &secret, arguments[1])
+		if err == nil {
+			_, err = fmt.Println(strings.Join(paths, "\n"))
+		}
+		return err
+	})
+}
+
+func newRotateSigningSecretCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "rotate-signing-secret", Short: "Replace the secret that encrypts the DNSSEC keys", Args: cobra.NoArgs,
+		Long: `Replace the secret that encrypts the DNSSEC keys, on every signer and in its file.
+
+The old secret opens no later backup. The file keeps it, so older backups still
+restore. Every signer must be reachable.`,
+		Example: "  stripedns cluster rotate-signing-secret --cluster cluster.json",
+	}
+	getSecretPath := addSigningSecretFlag(command)
+	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, _ []string) error {
+		path := getSecretPath(session)
+		return printOnSuccess(signer.NewClient(session.Routes, session.Catalog, nil).RotateSecret(ctx, path),
+			"rotated the signing secret; replace every copy of %s, since later backups need the new content", path)
 	})
 }
 
@@ -106,7 +239,7 @@ func newKeysConfirmCommand() *cobra.Command {
 		Example: "  stripedns zone keys confirm --cluster cluster.json example. 4711",
 	}
 	parentTTL := command.Flags().Duration("ds-ttl", 2*day, "TTL of the parent's old DS record: the old KSK stays for this `DURATION`")
-	return withZone(command, shortTimeout, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, args []string) error {
+	return withKeyChange(command, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, args []string) error {
 		keyTag, err := strconv.ParseUint(args[0], 10, 16)
 		if err != nil || *parentTTL < 0 || parentTTL.Seconds() > zone.MaxTTL {
 			return fmt.Errorf("the key tag is %q and --ds-ttl is %v, expected 0 to 65535 and a valid TTL", args[0], *parentTTL)
@@ -124,14 +257,7 @@ func newKeysRequestCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var text []byte
-		for _, rrset := range dnssec.ListFutureRRsets(served.Signing, []byte(name)) {
-			text = append(text, rrsetSeparator...)
-			for index := range rrset {
-				text = zonefile.AppendRecord(text, &rrset[index])
-			}
-		}
-		_, err = os.Stdout.Write(text)
+		_, err = os.Stdout.Write(signer.Request(dnssec.ListFutureRRsets(served.Signing, []byte(name))).FormatText())
 		return err
 	})
 }
@@ -141,20 +267,24 @@ func newKeysSignRequestCommand() *cobra.Command {
 		Use: "sign-request REQUEST KEY...", Short: "Sign a request with offline KSKs, without a cluster", Args: cobra.MinimumNArgs(2),
 		Example: "  stripedns zone keys sign-request request.txt Kexample.+013+04711.private > signatures.txt",
 	}
-	validity := command.Flags().Duration("validity", 120*day, "`DURATION` of the signatures, which must outlast the time to the next request")
+	validity := command.Flags().Duration("validity", signer.DefaultOfflineValidity,
+		"`DURATION` of the signatures, which must outlast the time to the next request")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if *validity < minSignatureValidity || *validity > maxSignatureValidity {
-			return fmt.Errorf("--validity is %v, expected %v to %v", *validity, minSignatureValidity, maxSignatureValidity)
-		}
-		rrsets, err := readRecordGroups(arguments[0])
+		request, err := signer.ReadRequest(arguments[0])
 		if err != nil {
 			return err
 		}
 		var text []byte
 		for _, path := range arguments[1:] {
-			if text, err = appendOfflineSignatures(command.Context(), text, rrsets, path, *validity); err != nil {
+			key, err := signer.KeyFile{Path: path}.Read(request.GetApex(), request.ListKeys())
+			if err != nil {
 				return err
 			}
+			signatures, err := request.SignRRsets(command.Context(), key.PrivateKey, *validity)
+			if err != nil {
+				return err
+			}
+			text = append(text, signatures...)
 		}
 		_, err = os.Stdout.Write(text)
 		return err
@@ -162,68 +292,14 @@ func newKeysSignRequestCommand() *cobra.Command {
 	return command
 }
 
-func appendOfflineSignatures(
-	ctx context.Context, text []byte, rrsets [][]zone.Record, keyPath string, validity time.Duration,
-) ([]byte, error) {
-	var candidates [][]byte
-	apex, now := rrsets[0][0].Name, time.Now()
-	for _, rrset := range rrsets {
-		for _, record := range rrset {
-			if !dnssec.IsKeyType(record.Type) || record.Type != rrset[0].Type || !bytes.Equal(record.Name, apex) {
-				return nil, errors.New("the request is not the output of `stripedns zone keys request`")
-			}
-			if record.Type == dns.TypeDNSKEY {
-				candidates = append(candidates, record.Data)
-			}
-		}
-	}
-	key, err := signer.ReadPrivateKey(keyPath, apex, candidates)
-	for index := 0; index < len(rrsets) && err == nil; index++ {
-		var signature zone.Record
-		if signature, err = dnssec.SignOffline(ctx, key, key.Public, rrsets[index], now.Unix(), now.Add(validity).Unix()); err == nil {
-			text = zonefile.AppendRecord(text, &signature)
-		}
-	}
-	return text, err
-}
-
-// readRecordGroups returns the records of a file, grouped by rrsetSeparator. There is at least one.
-func readRecordGroups(path string) (groups [][]zone.Record, err error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	for part := range strings.SplitSeq(strings.NewReplacer("\r", "", "\ufeff", "").Replace(string(text)), rrsetSeparator) {
-		var group []zone.Record
-		parser := dns.NewZoneParser(strings.NewReader(part), "", path)
-		for parsed, isParsed := parser.Next(); isParsed; parsed, isParsed = parser.Next() {
-			record, err := zone.NewRecord(parsed)
-			if err != nil {
-				return nil, fmt.Errorf("%s: %w", path, err)
-			}
-			group = append(group, record)
-		}
-		if err := parser.Err(); err != nil {
-			return nil, err
-		}
-		if len(group) > 0 {
-			groups = append(groups, group)
-		}
-	}
-	if len(groups) == 0 {
-		return nil, fmt.Errorf("%s has no records", path)
-	}
-	return groups, nil
-}
-
 func newKeysLoadCommand() *cobra.Command {
 	return withZone(&cobra.Command{
 		Use: "load NAME SIGNATURES", Short: "Store the output of sign-request", Args: cobra.ExactArgs(2),
 		Example: "  stripedns zone keys load --cluster cluster.json example. signatures.txt",
 	}, shortTimeout, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, arguments []string) error {
-		groups, err := readRecordGroups(arguments[0])
+		signatures, err := signer.ReadSignatures(arguments[0])
 		if err == nil {
-			err = manager.LoadSignatures(ctx, name, slices.Concat(groups...))
+			err = manager.LoadSignatures(ctx, name, signatures)
 		}
 		return printOnSuccess(err, "loaded the signatures for zone %s", name)
 	})

@@ -17,12 +17,23 @@ import (
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
 )
 
-const (
-	day = 24 * time.Hour
-	// minSignatureValidity leaves several seconds between a renewal and the expiry.
-	minSignatureValidity = 10 * time.Second
-	maxSignatureValidity = 366 * day
-)
+const day = 24 * time.Hour
+
+const algorithmNames = "ECDSAP256SHA256, ECDSAP384SHA384, ED25519, RSASHA256 or RSASHA512"
+
+func parseAlgorithm(name string) (uint8, error) {
+	algorithm := dns.StringToAlgorithm[strings.ToUpper(name)]
+	if signer.CheckAlgorithm(algorithm) != nil {
+		return 0, fmt.Errorf("the algorithm is %q, expected %s", name, algorithmNames)
+	}
+	return algorithm, nil
+}
+
+func warnOfShortValidity(manager *keymanager.Manager, name catalog.Name) {
+	if err := manager.CheckValidity(name); err != nil {
+		printMessage("warning: %v", err)
+	}
+}
 
 // addPolicyFlags returns a function that applies the flags that were given to a policy.
 func addPolicyFlags(flags *pflag.FlagSet) func(*catalog.SigningPolicy) error {
@@ -38,13 +49,22 @@ func addPolicyFlags(flags *pflag.FlagSet) func(*catalog.SigningPolicy) error {
 	setValidity := addFlag("signature-validity", defaultPolicy.ValiditySeconds,
 		"`DURATION` of a signature, which is renewed before half of it has passed")
 	setLifetime := addFlag("zsk-lifetime", defaultPolicy.ZSKLifetimeSeconds, "`DURATION` after which the ZSK rolls; 0 means never")
-	setDelay := addFlag("propagation-delay", defaultPolicy.PropagationSeconds, "`DURATION` within which every secondary has a change")
+	setDelay := addFlag("propagation-delay", defaultPolicy.PropagationSeconds,
+		"`DURATION` within which every secondary has a change; from 1h on, it is at least the SOA's REFRESH plus RETRY")
+	cds := flags.String("cds", defaultPolicy.CDS.String(), "`MODE` of the CDS and CDNSKEY records: rollover, always or delete")
 	return func(policy *catalog.SigningPolicy) error {
+		cdsMode, err := catalog.ParseCDSMode(*cds)
+		if err != nil {
+			return err
+		}
+		if flags.Changed("cds") {
+			policy.CDS = cdsMode
+		}
 		setValidity(&policy.ValiditySeconds)
 		setLifetime(&policy.ZSKLifetimeSeconds)
 		setDelay(&policy.PropagationSeconds)
-		if validity := time.Duration(policy.ValiditySeconds) * time.Second; validity < minSignatureValidity || validity > maxSignatureValidity {
-			return fmt.Errorf("--signature-validity is %v, expected %v to %v", validity, minSignatureValidity, maxSignatureValidity)
+		if validity := time.Duration(policy.ValiditySeconds) * time.Second; validity < signer.MinValidity || validity > signer.MaxValidity {
+			return fmt.Errorf("--signature-validity is %v, expected %v to %v", validity, signer.MinValidity, signer.MaxValidity)
 		}
 		if policy.ZSKLifetimeSeconds < 0 || policy.PropagationSeconds < 0 {
 			return fmt.Errorf("--zsk-lifetime is %d s and --propagation-delay %d s, expected neither to be negative",
@@ -85,15 +105,23 @@ To take over a zone that was signed elsewhere, give its private keys with --key.
   stripedns zone sign --cluster cluster.json --denial nsec3-opt-out tld.
   stripedns zone sign --cluster cluster.json --key Kexample.+013+04711.private --key Kexample.+013+31589.private example.`,
 	}
-	options, flags := keymanager.SignOptions{Policy: keymanager.GetDefaultPolicy(), Progress: printProgress}, command.Flags()
-	flags.Var(&options.Denial, "denial", "nsec3 (the default), nsec3-opt-out for a zone of delegations, or nsec")
-	algorithm := flags.String("algorithm", dns.AlgorithmToString[dns.ECDSAP256SHA256],
-		"ECDSAP256SHA256, ECDSAP384SHA384, ED25519, RSASHA256 or RSASHA512")
-	flags.StringArrayVar(&options.KeyPaths, "key", nil, "use the private key in `FILE`, in BIND's or Knot's format; may be repeated")
+	options := keymanager.SignOptions{Policy: keymanager.GetDefaultPolicy(), Progress: printProgress, Notify: printMessage}
+	flags := command.Flags()
+	flags.Var(&options.Denial, "denial", "nsec3, nsec3-opt-out for a zone of delegations, or nsec (default: that of a signed zone, or nsec3)")
+	algorithm := flags.String("algorithm", dns.AlgorithmToString[dns.ECDSAP256SHA256], algorithmNames)
+	addKeyFlag := func(name string, keyFlags uint16, usage string) {
+		flags.Func(name, usage, func(path string) error {
+			options.KeyFiles = append(options.KeyFiles, signer.KeyFile{Path: path, Flags: keyFlags})
+			return nil
+		})
+		command.MarkFlagsMutuallyExclusive(name, "new-keys")
+		command.MarkFlagsMutuallyExclusive(name, "algorithm")
+	}
 	flags.BoolVar(&options.DiscardsKeys, "new-keys", false,
 		"replace the keys of a zone that was signed elsewhere, which breaks its chain of trust")
-	command.MarkFlagsMutuallyExclusive("key", "new-keys")
-	command.MarkFlagsMutuallyExclusive("key", "algorithm")
+	addKeyFlag("key", 0, "use the private key in `FILE`, in BIND's format or in PEM; may be repeated")
+	addKeyFlag("ksk", dns.ZONE|dns.SEP, "as --key, for a KSK in `FILE` that has no DNSKEY record yet")
+	addKeyFlag("zsk", dns.ZONE, "as --key, for a ZSK in `FILE` that has no DNSKEY record yet")
 	confirm := addConfirmation(command)
 	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
 		if !options.DiscardsKeys {
@@ -103,8 +131,10 @@ To take over a zone that was signed elsewhere, give its private keys with --key.
 	}
 	applyPolicy := addPolicyFlags(flags)
 	return withZone(command, noTimeout, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, _ []string) error {
-		if options.Algorithm = dns.StringToAlgorithm[strings.ToUpper(*algorithm)]; signer.CheckAlgorithm(options.Algorithm) != nil {
-			return fmt.Errorf("--algorithm is %q, expected %s", *algorithm, flags.Lookup("algorithm").Usage)
+		var err error
+		options.Algorithm, err = parseAlgorithm(*algorithm)
+		if err != nil {
+			return err
 		}
 		if err := applyPolicy(&options.Policy); err != nil {
 			return err
@@ -113,6 +143,7 @@ To take over a zone that was signed elsewhere, give its private keys with --key.
 		if err != nil {
 			return err
 		}
+		warnOfShortValidity(manager, name)
 		printMessage("signed zone %s; its parent needs this DS record:", name)
 		_, err = fmt.Println(strings.Join(keymanager.FormatDS(signing, name), "\n"))
 		return err

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/secondary"
 	"github.com/stripedns/stripedns/internal/dns/zone"
-	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 )
@@ -35,6 +33,7 @@ type zoneStatus struct {
 	RefreshedAt time.Time            `json:"refreshed_at,omitzero"`
 	Failure     string               `json:"failure,omitempty"`
 	IsExpired   bool                 `json:"expired"`
+	IsProtected bool                 `json:"protected"`
 	Notify      catalog.NotifyList   `json:"notify,omitzero"`
 	Access      catalog.AddressLists `json:"access,omitzero"`
 }
@@ -54,7 +53,7 @@ func newZoneStatusCommand() *cobra.Command {
 		settings := served.GetSettings()
 		status := zoneStatus{
 			Name: served.Name.String(), Role: "primary", Serial: soa.GetSerial(time.Now().Unix()),
-			IsExpired: served.IsExpired, Notify: settings.Notify, Access: settings.Access,
+			IsExpired: served.IsExpired, IsProtected: served.IsProtected(), Notify: settings.Notify, Access: settings.Access,
 		}
 		if served.IsSecondary() {
 			stored, err := secondary.ReadStatus(ctx, session.Zones, served)
@@ -82,6 +81,7 @@ func (s *zoneStatus) print() error {
 	if s.Failure != "" {
 		fmt.Fprintf(table, "last failure\t%s\n", strings.ReplaceAll(s.Failure, "\n", "; "))
 	}
+	fmt.Fprintf(table, "protected from deletion\t%t\n", s.IsProtected)
 	fmt.Fprintf(table, "notify\t%s\n", formatList(s.Notify.Addresses, "none"))
 	fmt.Fprintf(table, "signed transfers from\t%s\n", formatList(s.Access.Transfer, "anywhere"))
 	fmt.Fprintf(table, "unsigned transfers from\t%s\n", formatList(s.Access.UnsignedTransfer, "nowhere"))
@@ -105,8 +105,8 @@ func newZoneChangesCommand() *cobra.Command {
 
 Each step from one serial to the next starts with a comment, which is followed
 by the removed records with "-" and the added ones with "+". The history begins
-when the zone was last imported, and drops its oldest steps when it outgrows the
-zone.`,
+when the zone was last imported, and drops its oldest steps as "zone retention"
+sets.`,
 		Example: "  stripedns zone changes --cluster cluster.json example. --from 2027010801",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -134,10 +134,7 @@ zone.`,
 		} else if *from == *cmp.Or(to, new(soa.GetSerial(0))) {
 			return nil
 		}
-		history, err := log.ReadHistory(ctx, served, from)
-		if err == nil && to != nil {
-			err = history.EndAt(*to)
-		}
+		history, err := log.ReadHistoryRange(ctx, served, from, to)
 		if errors.Is(err, changelog.ErrNoHistory) {
 			return fmt.Errorf("%w: run the command without --from and --to to see those that it has", err)
 		} else if err != nil {
@@ -160,12 +157,7 @@ func printHistory(history *changelog.History) error {
 		if zone.SumHashes(delta.Removed[:1]) == zone.SumHashes(delta.Added[:1]) {
 			delta.Removed, delta.Added = delta.Removed[1:], delta.Added[1:]
 		}
-		for side, records := range [][]zone.Record{delta.Removed, delta.Added} {
-			slices.SortFunc(records, func(a, b zone.Record) int { return zone.CompareRecords(&a, &b) })
-			for position := range records {
-				_, _ = output.Write(zonefile.AppendRecord([]byte{"-+"[side]}, &records[position])) // Flush reports a failure.
-			}
-		}
+		writeDifference(output, delta.Removed, delta.Added)
 	}
 	return output.Flush()
 }

@@ -119,8 +119,8 @@ and may be used from anywhere.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
-	flags.StringSlice("transfer-from", nil, "accept signed transfers only from `NETWORKS`")
-	flags.StringSlice("update-from", nil, "accept signed updates only from `NETWORKS`")
+	flags.StringSlice("transfer-from", nil, "accept transfers with a TSIG key only from `NETWORKS`")
+	flags.StringSlice("update-from", nil, "accept RFC 2136 updates only from `NETWORKS`")
 	flags.StringSlice("unsigned-transfer-from", nil, "also accept transfers without a key from `NETWORKS`")
 	command.MarkFlagsOneRequired("transfer-from", "update-from", "unsigned-transfer-from")
 	return withServedZone(command, shortTimeout, func(ctx context.Context, session *admin.Session, served *catalog.Zone, _ []string) error {

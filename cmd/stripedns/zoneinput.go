@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -16,14 +19,16 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 )
 
 // zoneInput holds the flags that say where `zone import` and `zone check` read a zone.
 type zoneInput struct {
-	origin, keyFile string
-	primaries       []string
-	isQuiet         bool
+	origin, keyFile           string
+	tlsName, tlsAuthorityFile string
+	primaries                 []string
+	isQuiet                   bool
 }
 
 func addZoneInput(command *cobra.Command) *zoneInput {
@@ -32,6 +37,8 @@ func addZoneInput(command *cobra.Command) *zoneInput {
 	flags.StringVar(&input.origin, "origin", "", "`NAME` of the zone and first $ORIGIN (default: the owner of the SOA record)")
 	flags.StringArrayVar(&input.primaries, "from-primary", nil, "read the zone --origin by AXFR from `HOST[:PORT]`; repeat it to add fallbacks for --follow")
 	flags.StringVar(&input.keyFile, "key-file", "", "sign the AXFR with the BIND key statement in `FILE`")
+	flags.StringVar(&input.tlsName, "tls-name", "", "transfer over TLS from a primary whose certificate has this `NAME`; its port defaults to 853")
+	flags.StringVar(&input.tlsAuthorityFile, "tls-ca", "", "trust the PEM certificates in `FILE` instead of the system's")
 	flags.BoolVarP(&input.isQuiet, "quiet", "q", false, "print no progress")
 	command.Args = input.checkArguments
 	return input
@@ -43,6 +50,10 @@ func (i *zoneInput) checkArguments(_ *cobra.Command, arguments []string) error {
 		return errors.New(`expected one zone file, "-" for standard input, or --from-primary`)
 	case i.primaries == nil && i.keyFile != "":
 		return errors.New("--key-file needs --from-primary")
+	case i.primaries == nil && i.tlsName != "":
+		return errors.New("--tls-name needs --from-primary")
+	case i.tlsName == "" && i.tlsAuthorityFile != "":
+		return errors.New("--tls-ca needs --tls-name")
 	case i.primaries != nil && (len(arguments) != 0 || i.origin == ""):
 		return errors.New("--from-primary needs --origin and takes no zone file")
 	}
@@ -89,10 +100,25 @@ func skipOutOfZone(source zoneio.Source) zoneio.Source {
 	}
 }
 
-func (i *zoneInput) loadPrimary() (xfrclient.Server, error) {
-	server := xfrclient.Server{Address: i.primaries[0]}
-	if i.keyFile == "" {
-		return server, nil
+// listPrimaries returns the addresses of --from-primary, with the default port of TLS where it applies.
+func (i *zoneInput) listPrimaries() []string {
+	addresses := slices.Clone(i.primaries)
+	for index, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil && i.tlsName != "" {
+			host, _ := xfrclient.SplitAddress(address)
+			addresses[index] = net.JoinHostPort(host, "853")
+		}
+	}
+	return addresses
+}
+
+func (i *zoneInput) loadPrimary() (server xfrclient.Server, err error) {
+	server = xfrclient.Server{Address: i.listPrimaries()[0], TLSName: i.tlsName}
+	if i.tlsAuthorityFile != "" {
+		server.TLSAuthorities, err = os.ReadFile(i.tlsAuthorityFile)
+	}
+	if err != nil || i.keyFile == "" {
+		return server, err
 	}
 	key, err := config.LoadKeyFile(i.keyFile)
 	if err != nil {
@@ -110,23 +136,29 @@ func (i *zoneInput) makeSecondarySettings(ctx context.Context, session *admin.Se
 		return nil, errors.New("--follow needs --from-primary")
 	}
 	server, err := i.loadPrimary()
-	addresses, resolveErr := resolveAddresses(ctx, i.primaries...)
+	addresses, resolveErr := resolveAddresses(ctx, i.listPrimaries()...)
 	state, refreshErr := session.Catalog.Refresh(ctx)
 	if err = cmp.Or(err, resolveErr, refreshErr); err != nil {
 		return nil, err
+	}
+	if i.tlsName != "" && state.GetFormat() < kv.Format3 {
+		return nil, fmt.Errorf("--tls-name: %w", kv.ErrUpgradeRequired)
 	}
 	var settings catalog.ZoneSettings
 	if served := state.FindZone(catalog.Name(apex)); served != nil {
 		settings = *served.GetSettings()
 	}
-	settings.Primary = &catalog.Primary{Addresses: addresses, KeyName: server.KeyName, Algorithm: server.Algorithm, Secret: server.Secret}
+	settings.Primary = &catalog.Primary{
+		Addresses: addresses, KeyName: server.KeyName, Algorithm: server.Algorithm, Secret: server.Secret,
+		TLSName: server.TLSName, TLSAuthorities: server.TLSAuthorities,
+	}
 	return &settings, nil
 }
 
 func printProgress(progress zoneio.Progress) {
 	switch {
 	case progress.RestartCause != nil:
-		printMessage("starting again with updates paused: %v", progress.RestartCause)
+		printMessage("starting again (the third restart pauses updates): %v", progress.RestartCause)
 	case progress.StripeCount > 0:
 		printMessage("storing: %d of %d names (%d%%)", progress.LoadedStripes, progress.StripeCount, 100*progress.LoadedStripes/progress.StripeCount)
 	case progress.SignedRecords > 0:

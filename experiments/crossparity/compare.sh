@@ -9,7 +9,7 @@ readonly quota_period_us=20000
 split_cores 5
 
 zone_file=$work_directory/bench.zone
-"$STRIPEDNS" bench generate --names "$NAMES" --output "$zone_file"
+"$STRIPEDNS" bench generate --workload plain --names "$NAMES" --output "$zone_file"
 (cd "$repository" && go build -o "$work_directory/crossparity" ./experiments/crossparity)
 cgroup_prefix=/sys/fs/cgroup/cpu$(awk -F: '$2 ~ /(^|,)cpu(,|$)/ { print $3 }' /proc/self/cgroup)/crossparity-$$
 trap 'stop_processes; rm -rf "$work_directory"; rmdir "$cgroup_prefix"-?' EXIT

@@ -39,6 +39,16 @@ func TestDecodeColumnRejectsMixedVersions(t *testing.T) {
 	}
 }
 
+// The first bytes of a row belong to a hash, and can look like the hint of a sealed value.
+func TestParityHasNoTrailer(t *testing.T) {
+	for prefix := range uint64(1 << 16) {
+		lists := [kv.DataFragments][]byte{appendEntry(nil, prefix<<48, make([]byte, 300))}
+		if actual, expected := len(encodeCell(lists, kv.DataFragments)), len(lists[0]); actual != expected {
+			t.Fatalf("the parity for the key prefix %#x has %d bytes, expected %d", prefix, actual, expected)
+		}
+	}
+}
+
 // startServers returns 5 running servers and a function to stop each.
 func startServers(t *testing.T, source *registry.Zone, key config.TSIG) (servers []*server, stops []func()) {
 	t.Helper()

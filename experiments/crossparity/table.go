@@ -149,7 +149,7 @@ func encodeCell(lists [kv.DataFragments][]byte, column int) []byte {
 	for i, list := range lists {
 		joined = padBytes(append(joined, list...), (i+1)*length)
 	}
-	return erasure.AppendFragment(nil, joined, column)
+	return erasure.AppendRawFragment(nil, joined, column)
 }
 
 // rowDecoder collects the cells of a degraded read. Its buffers are reused.
@@ -176,7 +176,7 @@ func (d *rowDecoder) decodeColumn(columns []int, target int) (list []byte, ok bo
 		fragments[column] = d.cells[column].data
 	}
 	var err error
-	if d.decoded, err = erasure.Decode(d.decoded[:0], &fragments); err != nil {
+	if d.decoded, err = erasure.DecodeRaw(d.decoded[:0], &fragments); err != nil {
 		return nil, false
 	}
 	return d.decoded[target*length:][:length], true

@@ -50,8 +50,7 @@ func (o *zoneOperations) PrepareWrite(ctx context.Context, id kv.ZoneID, require
 	if err := o.Publish(ctx, version); err != nil {
 		return err
 	}
-	// The record only saves other front ends from publishing again, so a failure does not matter.
-	_, _, _ = o.submit(ctx, &recordPublication{Version: version, ReceiptExpiry: o.getReceiptExpiry()})
+	o.notePublication(ctx, version)
 	return nil
 }
 

@@ -33,6 +33,8 @@ type Source interface {
 
 // Options configures a Catalog. The zero value is valid.
 type Options struct {
+	// IsGateway says that the process has a gateway's certificate, which allows only some commands.
+	IsGateway bool
 	// Source is optional.
 	Source Source
 	// Now returns the time from which deadlines are computed; the default is time.Now.
@@ -79,3 +81,6 @@ func raiseVersion[Version ~uint64](maximum *atomic.Uint64, version Version) {
 		current = maximum.Load()
 	}
 }
+
+// GetTime returns the result of Options.Now.
+func (c *Catalog) GetTime() time.Time { return c.options.Now() }

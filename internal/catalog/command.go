@@ -66,6 +66,14 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[raiseSigningTime](),
 	reflect.TypeFor[raiseMaxTTL](),
 	reflect.TypeFor[setFirstExpiry](),
+	// Format 3:
+	reflect.TypeFor[recordKeyBackups](),
+	reflect.TypeFor[setHistoryRetention](),
+	reflect.TypeFor[gatewayCommand](),
+	reflect.TypeFor[setProtection](),
+	reflect.TypeFor[unfreezeOriginal](),
+	reflect.TypeFor[recordHints](),
+	reflect.TypeFor[mirrorMarker](),
 }
 
 func getCommandKind(entry command) int {

@@ -50,9 +50,11 @@ type Credential struct {
 	Name string
 	// Algorithm is one of tsigAlgorithms; empty for a token.
 	Algorithm string `cbor:",omitempty"`
-	// Secret is the HMAC key, or the SHA-256 hash of the token.
+	// Secret is the HMAC key, or a hash of the token or of a withheld key.
 	Secret []byte
-	Scope  Scope
+	// IsWithheld says that only the servers have the secret of this TSIG key, in a tsigstore.Store. It needs kv.Format3.
+	IsWithheld bool `cbor:",omitempty"`
+	Scope      Scope
 	// Version is the catalog version that stored the credential; a rotation changes it.
 	Version kv.CatalogVersion
 }
@@ -140,7 +142,8 @@ func (o *credentialOperations) PublishRevocations(ctx context.Context) error {
 	return o.Publish(ctx, o.GetState().CredentialVersion)
 }
 
-func (c *Credential) validate() error {
+// Validate checks the name, the algorithm, the size of the secret and the scope.
+func (c *Credential) Validate() error {
 	switch c.Kind {
 	case TSIGKey:
 		if name, err := ParseName(c.Name); err != nil || name.String() != c.Name {
@@ -174,7 +177,7 @@ type putCredential struct {
 
 func (c *putCredential) apply(state *State) error {
 	credential := c.Credential
-	if err := credential.validate(); err != nil {
+	if err := credential.Validate(); err != nil {
 		return err
 	}
 	if c.IsReplacement {

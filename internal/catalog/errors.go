@@ -36,7 +36,9 @@ var ErrLogLost = errors.New("the metadata group has lost part of its log: run `s
 var errUnchanged = errors.New("already applied")
 
 // rejectionCauses is indexed by rejection.Cause, so its order is part of the disk format.
-var rejectionCauses = []error{ErrInvalid, ErrExists, ErrNotFound, ErrAborted, ErrConflict, kv.ErrUnknownOutcome, ErrRevoked}
+var rejectionCauses = []error{
+	ErrInvalid, ErrExists, ErrNotFound, ErrAborted, ErrConflict, kv.ErrUnknownOutcome, ErrRevoked, ErrForbiddenRole, ErrProtected,
+}
 
 // rejection records a command that was appended to the log and failed when it was applied.
 type rejection struct {

@@ -7,8 +7,11 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// format1CommandCount is the number of leading commandTypes that format 1 has.
-const format1CommandCount = 20
+// These are the numbers of leading commandTypes that each earlier format has.
+const (
+	format1CommandCount = 20
+	format2CommandCount = 36
+)
 
 // GetFormat returns the highest format that processes may write. It never decreases.
 func (s *State) GetFormat() kv.Format { return max(s.Format, kv.Format1) }
@@ -16,12 +19,18 @@ func (s *State) GetFormat() kv.Format { return max(s.Format, kv.Format1) }
 // RaiseFormat irreversibly lets every process write format. The caller has checked that all of them
 // support it. One that does not can no longer read the catalog, and so answers SERVFAIL.
 func (o *fleetOperations) RaiseFormat(ctx context.Context, format kv.Format) error {
-	_, err := o.submitAndPublish(ctx, &raiseFormat{Format: format})
+	version, err := o.submitAndPublish(ctx, &raiseFormat{Format: format})
+	if err == nil && format >= kv.Format3 {
+		o.notePublication(ctx, version)
+	}
 	return err
 }
 
 // checkFormat refuses a command that a process of the cluster's format might apply differently.
 func (s *State) checkFormat(entry command) error {
+	if s.GetFormat() < kv.Format3 && getCommandKind(entry) >= format2CommandCount {
+		return kv.ErrUpgradeRequired
+	}
 	if s.GetFormat() >= kv.Format2 {
 		return nil
 	}
@@ -53,7 +62,9 @@ func (c *raiseFormat) apply(state *State) error {
 			state.putZone(&changed)
 		}
 	}
-	state.Format = c.Format
+	if state.Format = c.Format; c.Format >= kv.Format3 {
+		state.FormatVersion = state.Version
+	}
 	return nil
 }
 

@@ -144,6 +144,9 @@ func (l *commandLog) submit(ctx context.Context, entry command) (kv.CatalogVersi
 		return 0, nil, err
 	}
 	encoded, err := state.prepareCommand(ctx, entry)
+	if err == nil {
+		encoded, err = l.markGatewayCommand(state, encoded)
+	}
 	if err != nil {
 		return 0, nil, err
 	}
@@ -164,6 +167,11 @@ func (l *commandLog) submit(ctx context.Context, entry command) (kv.CatalogVersi
 	l.counters.commands.Add(1)
 	if state, log, err = l.readLog(ctx); err != nil {
 		return 0, nil, fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, err)
+	}
+	switch entry.(type) {
+	case *freezeOriginal, *proposeChange:
+		// Updates now wait for the next command of the caller, which compacts the log instead.
+		return version, state, state.getCommandResult(version)
 	}
 	if (version%compactionStride == 0 || version+1 == log.Tail.getNextVersion()) && l.isCompacting.CompareAndSwap(false, true) {
 		defer l.isCompacting.Store(false)
@@ -189,7 +197,7 @@ func (s *State) prepareCommand(ctx context.Context, entry command) ([]byte, erro
 // state must include log.
 func (l *commandLog) compactLog(ctx context.Context, state *State, log *head) {
 	tail := encodeTagged(commandsFormat, &log.Tail)
-	if len(tail) <= maxTailSize {
+	if len(tail) <= maxTailSize || l.isRestricted(state) {
 		return
 	}
 	operation := &headOperation{FirstVersion: log.Tail.FirstVersion}

@@ -113,6 +113,11 @@ func (p *publisher) submitAndPublish(ctx context.Context, entry command) (kv.Cat
 	return version, nil
 }
 
+// notePublication records that version is published. That only saves other processes from publishing again, so a failure does not matter.
+func (p *publisher) notePublication(ctx context.Context, version kv.CatalogVersion) {
+	_, _, _ = p.submit(ctx, &recordPublication{Version: version, ReceiptExpiry: p.getReceiptExpiry()})
+}
+
 // DeliverAttachment takes the Data of a kv.WritePublish that a local shard has applied. It holds
 // the published commands, so that a version which replies show can be fetched from servers while the
 // metadata group is unavailable. It does not block; Follow installs the commands.

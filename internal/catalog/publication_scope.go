@@ -41,6 +41,8 @@ func (s *State) getScope(since kv.CatalogVersion) *kv.CatalogScope {
 			}
 		case *prepareWrite:
 			scope.Zones = append(scope.Zones, entry.ID)
+		case *mirrorMarker:
+			scope.Zones = append(scope.Zones, entry.ID)
 		case *setSigning:
 			scope.Zones = append(scope.Zones, entry.ID)
 		case *configureZone:

@@ -50,8 +50,11 @@ func (s *State) routeFrom(name, suffix []byte, markers *zone.MarkerCache) (route
 	return route
 }
 
-// MakeKey returns the key of the stripe with this lower-case wire-format name.
+// MakeKey returns the key of the stripe with this lower-case wire-format name. s must not be older than the staging of id.
 func (s *State) MakeKey(id kv.ZoneID, stripe []byte) kv.Key {
+	if s.IsNarrowZone(id) {
+		return s.HashSecret.MakeNarrowKey(id, stripe)
+	}
 	return s.HashSecret.MakeKey(id, stripe)
 }
 
@@ -71,7 +74,8 @@ func (c *Catalog) GetMarkerCache() *zone.MarkerCache { return &c.markers }
 // is for one goroutine, and a name keeps its route in it.
 func (c *Catalog) GetLayout(served *Zone) *zone.Layout {
 	layout := served.Layout
-	layout.Markers = zone.Markers{Zone: served.ID, AllowsSplits: c.GetState().GetFormat() >= kv.Format2 && layout.CountsChildren()}
+	format := c.GetState().GetFormat()
+	layout.Markers = zone.Markers{Zone: served.ID, AllowsSplits: format >= kv.Format2 && layout.CountsChildren(), KeepsDelegations: format < kv.Format3}
 	if !c.markers.IsEmpty() {
 		layout.Markers.Cache, layout.Markers.Known = &c.markers, map[string]zone.Marker{}
 	}

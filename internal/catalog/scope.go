@@ -31,6 +31,8 @@ type Scope struct {
 	Apex       ApexAccess `cbor:",omitempty"`
 	// IsMonitoring allows the metrics and the status, and no zone.
 	IsMonitoring bool `cbor:",omitempty"`
+	// AllowsGateways says whether gateways get the secret of a TSIG key. It is nil for the default of State.WithholdsKey.
+	AllowsGateways *bool `cbor:",omitzero"`
 }
 
 // AllowsZone reports whether the scope includes any part of the zone.
@@ -61,7 +63,23 @@ func (s *Scope) AllowsMonitoring() bool { return s.IsMonitoring || s.AllowsClust
 
 // AllowsChange reports whether the scope allows changing an RRset. Type ANY at the apex stands for the zone as a whole.
 func (s *Scope) AllowsChange(zone, name Name, recordType uint16) bool {
-	return !s.IsReadOnly && s.AllowsRRset(zone, name, recordType) && (name != zone || s.AllowsApex())
+	return !s.IsReadOnly && s.AllowsRRset(zone, name, recordType) && (name != zone || s.AllowsApex()) &&
+		(!s.IsLimitedToDelegations() || !hasWildcardLabel(zone, name))
+}
+
+// IsLimitedToDelegations reports whether the scope manages delegations, and must not redirect the zone itself.
+func (s *Scope) IsLimitedToDelegations() bool {
+	return s.Apex != ApexAllowed && slices.Contains(s.Types, dns.TypeNS)
+}
+
+// hasWildcardLabel also covers a name below a wildcard, which makes the wildcard exist as an empty non-terminal.
+func hasWildcardLabel(zone, name Name) bool {
+	for ; len(name) > len(zone); name = name[1+name[0]:] {
+		if name[:2] == "\x01*" {
+			return true
+		}
+	}
+	return false
 }
 
 // AllowsApex reports whether the scope may change records at the apex, as far as its other limits allow.

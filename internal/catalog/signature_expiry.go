@@ -16,6 +16,11 @@ func (z *Zone) HasStaticSignatures() bool {
 	return z.Layout.Chain != nil && z.Signing == nil && !z.IsSecondary()
 }
 
+// HasForeignSignatures reports whether Zone.FirstExpiry applies to served. Before kv.Format3, that excludes a secondary zone.
+func (s *State) HasForeignSignatures(served *Zone) bool {
+	return served.HasStaticSignatures() || served.Layout.Chain != nil && served.IsSecondary() && s.GetFormat() >= kv.Format3
+}
+
 // SetFirstExpiry sets Zone.FirstExpiry. It has no effect if the zone has been replaced or deleted.
 func (o *zoneOperations) SetFirstExpiry(ctx context.Context, id kv.ZoneID, expiry SignatureExpiry) error {
 	_, _, err := o.submit(ctx, &setFirstExpiry{ID: id, Expiry: expiry})
@@ -28,7 +33,7 @@ type setFirstExpiry struct {
 }
 
 func (c *setFirstExpiry) apply(state *State) error {
-	if served := state.FindZoneByID(c.ID); served == nil || !served.HasStaticSignatures() {
+	if served := state.FindZoneByID(c.ID); served == nil || !state.HasForeignSignatures(served) {
 		return errUnchanged
 	}
 	return state.modifyZone(c.ID, func(entry *Zone) error {
@@ -37,13 +42,17 @@ func (c *setFirstExpiry) apply(state *State) error {
 	})
 }
 
-// SignatureStatus summarizes the signed zones, except the secondary ones.
+// SignatureStatus summarizes the signed zones.
 type SignatureStatus struct {
 	// EarliestExpiry is a lower bound of the expiry of every signature, and EarliestZone the zone that sets it.
 	EarliestExpiry time.Time `json:"earliest_expiry"`
 	EarliestZone   string    `json:"earliest_zone"`
 	// OverdueZoneCount counts the zones with a signature that should have been renewed.
 	OverdueZoneCount int `json:"overdue_zone_count"`
+	// OverdueZone is the one of them that expires first, at OverdueExpiry. ExpiredZoneCount of them have expired.
+	OverdueZone      string    `json:"overdue_zone,omitempty"`
+	OverdueExpiry    time.Time `json:"overdue_expiry,omitzero"`
+	ExpiredZoneCount int       `json:"expired_zone_count"`
 }
 
 // GetSignatureStatus returns nil if there is no such zone.
@@ -63,7 +72,12 @@ func (s *State) GetSignatureStatus(now time.Time) (status *SignatureStatus) {
 			status.EarliestExpiry, status.EarliestZone = time.Unix(expiry.ExpiresAt, 0).UTC(), served.Name.String()
 		}
 		if now.Unix() > expiry.OverdueAt {
-			status.OverdueZoneCount++
+			if status.OverdueZoneCount++; status.OverdueZone == "" || expiry.ExpiresAt < status.OverdueExpiry.Unix() {
+				status.OverdueExpiry, status.OverdueZone = time.Unix(expiry.ExpiresAt, 0).UTC(), served.Name.String()
+			}
+		}
+		if now.Unix() > expiry.ExpiresAt {
+			status.ExpiredZoneCount++
 		}
 	}
 	return status

@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -17,14 +19,18 @@ type Signing struct {
 	Keys    []SigningKey
 	// KeyTTL is the TTL of the DNSKEY records, and ParentTTL that of the parent's DS records.
 	KeyTTL, ParentTTL uint32
-	// MaxTTL bounds the time for which a cache can use any signature that the zone has ever had. It is raised
-	// before such a signature is stored, and never lowered.
+	// MaxTTL bounds the time for which a cache can use any signature of the active keys. It is raised before such a
+	// signature is stored. From kv.Format3 on, a ZSK that retires takes the value with it, and the count starts again.
 	MaxTTL            uint32
 	OfflineSignatures []OfflineSignature `cbor:",omitempty"`
 	// CompletedAt is when a scan first found that the records match Keys; 0 until then.
 	CompletedAt int64 `cbor:",omitempty"`
 	// ScannedAt is when the last scan began, after which no signature expires before EarliestExpiry.
 	ScannedAt, EarliestExpiry int64
+	// RefreshSeconds is the sum of REFRESH and RETRY of the SOA record at the last scan. Until OldRefreshEndsAt, a
+	// secondary may still follow earlier, longer timers. Both are stored from kv.Format3 on.
+	RefreshSeconds   int64 `cbor:",omitempty"`
+	OldRefreshEndsAt int64 `cbor:",omitempty"`
 }
 
 // SigningPolicy holds what the operator chooses.
@@ -36,12 +42,37 @@ type SigningPolicy struct {
 	ZSKLifetimeSeconds int64
 	// PropagationSeconds is the time within which every secondary has a change.
 	PropagationSeconds int64
+	CDS                CDSMode `cbor:",omitempty"`
+}
+
+// CDSMode selects the zone's CDS and CDNSKEY records. The values are part of the disk format.
+type CDSMode uint8
+
+// The modes other than CDSDuringRollover need kv.Format3.
+const (
+	CDSDuringRollover CDSMode = iota
+	CDSAlways
+	// CDSDelete asks the parent to remove the DS records (RFC 8078, section 4).
+	CDSDelete
+)
+
+var cdsModeNames = []string{"rollover", "always", "delete"}
+
+func (m CDSMode) String() string { return cdsModeNames[m] }
+
+// ParseCDSMode is the inverse of CDSMode.String.
+func ParseCDSMode(text string) (CDSMode, error) {
+	index := slices.Index(cdsModeNames, strings.ToLower(text))
+	if index < 0 {
+		return 0, fmt.Errorf("the CDS mode is %q, expected one of %q", text, cdsModeNames)
+	}
+	return CDSMode(index), nil
 }
 
 // KeyState is the stage of a key's life. The values are part of the disk format.
 type KeyState uint8
 
-// A key passes through the states in this order. Only a KSK is ever ready.
+// A key passes through the states up to KeyRetired in this order. Only a KSK is ever ready. The later states need kv.Format3.
 const (
 	// KeyPending is not in the zone yet.
 	KeyPending KeyState = iota + 1
@@ -52,10 +83,19 @@ const (
 	KeyActive
 	// KeyRetired stays in the DNSKEY RRset while resolvers may hold its signatures or its DS record.
 	KeyRetired
+	// KeyStandby is a KSK that is published and signs, but has no DS record.
+	KeyStandby
+	// KeyForeign is only published. It belongs to another operator (RFC 8901). If it is a KSK, the parent should have its DS record.
+	KeyForeign
+	// KeyIntroduced and KeyWithdrawn are ZSKs that sign before and after their algorithm is in the DNSKEY RRset.
+	KeyIntroduced
+	KeyWithdrawn
 )
 
 func (s KeyState) String() string {
-	return [...]string{"unknown", "pending", "published", "ready", "active", "retired", "unknown"}[min(s, KeyRetired+1)]
+	return [...]string{
+		"unknown", "pending", "published", "ready", "active", "retired", "standby", "foreign", "introduced", "withdrawn", "unknown",
+	}[min(s, KeyWithdrawn+1)]
 }
 
 // SigningKey is a public key in one role. A combined signing key is listed once for each.
@@ -68,11 +108,23 @@ type SigningKey struct {
 	State     KeyState
 	// DueAt is when a pending key is to be published.
 	DueAt int64 `cbor:",omitempty"`
+	// CompletedAt is the first Signing.CompletedAt since the key got its state, so that the steps of other keys do not
+	// restart its wait. MaxTTL is the Signing.MaxTTL with which a ZSK retired. Both are stored from kv.Format3 on.
+	CompletedAt int64  `cbor:",omitempty"`
+	MaxTTL      uint32 `cbor:",omitempty"`
 }
 
-// IsSigning reports whether the key signs the RRsets of its role. Every published KSK does.
+// IsSigning reports whether the key signs the RRsets of its role. Every published KSK of this operator does.
 func (k *SigningKey) IsSigning() bool {
-	return k.State == KeyActive || k.IsKSK && k.State != KeyPending
+	if k.IsKSK {
+		return k.State != KeyPending && k.State != KeyForeign
+	}
+	return k.State == KeyActive || k.State == KeyIntroduced || k.State == KeyWithdrawn
+}
+
+// IsPublished reports whether the key is in the DNSKEY RRset.
+func (k *SigningKey) IsPublished() bool {
+	return k.State != KeyPending && k.State != KeyIntroduced && k.State != KeyWithdrawn
 }
 
 // OfflineSignature is the data of an RRSIG record by an offline KSK, with the SHA-256 digest of the RRset that it covers.
@@ -88,27 +140,55 @@ func (s *Signing) Clone() *Signing {
 	return &clone
 }
 
+// HasKey reports whether one of the keys, in any state, has this DNSKEY data.
+func (s *Signing) HasKey(data []byte) bool {
+	return slices.ContainsFunc(s.Keys, func(key SigningKey) bool { return bytes.Equal(key.Data, data) })
+}
+
 // Validate checks what package dnssec relies on.
 func (s *Signing) Validate() error {
 	const minKeySize, minSignatureSize = 5, 19
 	var hasKSK, hasZSK bool
 	for _, key := range s.Keys {
-		if len(key.Data) < minKeySize || key.State < KeyPending || key.State > KeyRetired {
+		if len(key.Data) < minKeySize || key.State < KeyPending || key.State > KeyWithdrawn {
 			return fmt.Errorf("signing key of %d bytes in state %d: %w", len(key.Data), key.State, ErrInvalid)
 		}
 		hasKSK, hasZSK = hasKSK || key.State == KeyActive && key.IsKSK, hasZSK || key.State == KeyActive && !key.IsKSK
 	}
-	if !hasKSK || !hasZSK || s.Policy.ValiditySeconds <= 0 ||
+	if !hasKSK || !hasZSK || s.Policy.ValiditySeconds <= 0 || s.Policy.CDS > CDSDelete ||
 		slices.ContainsFunc(s.OfflineSignatures, func(loaded OfflineSignature) bool { return len(loaded.Data) < minSignatureSize }) {
-		return fmt.Errorf("signing needs an active KSK, an active ZSK, a positive validity and whole signatures: %w", ErrInvalid)
+		return fmt.Errorf("signing needs an active KSK, an active ZSK, a positive validity, a known CDS mode and whole signatures: %w", ErrInvalid)
 	}
 	return nil
+}
+
+// ConvertToFormat returns the state as a cluster of this format stores it, or kv.ErrUpgradeRequired. s may be nil.
+func (s *Signing) ConvertToFormat(format kv.Format) (*Signing, error) {
+	if s == nil || format >= kv.Format3 {
+		return s, nil
+	}
+	if s.Policy.CDS != CDSDuringRollover {
+		return nil, fmt.Errorf("the CDS mode %q: %w", s.Policy.CDS, kv.ErrUpgradeRequired)
+	}
+	converted := s.Clone()
+	converted.RefreshSeconds, converted.OldRefreshEndsAt = 0, 0
+	for index, key := range s.Keys {
+		if key.State > KeyRetired {
+			return nil, fmt.Errorf("a key in the state %q: %w", key.State, kv.ErrUpgradeRequired)
+		}
+		converted.Keys[index].CompletedAt, converted.Keys[index].MaxTTL = 0, 0
+	}
+	return converted, nil
 }
 
 // SetSigning replaces the state that has next.Version, or returns ErrConflict. It does not publish the
 // change, so writes that were signed under the previous state stay possible until Publish.
 func (o *zoneOperations) SetSigning(ctx context.Context, id kv.ZoneID, next *Signing) error {
-	_, _, err := o.submit(ctx, &setSigning{ID: id, Signing: *next})
+	next, err := next.ConvertToFormat(o.GetState().GetFormat())
+	if err != nil {
+		return err
+	}
+	_, _, err = o.submit(ctx, &setSigning{ID: id, Signing: *next})
 	return err
 }
 
@@ -123,9 +203,22 @@ func (c *setSigning) apply(state *State) error {
 		if entry.Signing == nil || entry.Signing.Version != c.Signing.Version || state.IsStaged(entry.Name) {
 			return fmt.Errorf("change of the keys of zone %s %w", entry.Name, ErrConflict)
 		}
-		next := c.Signing
+		next, previous := c.Signing, entry.Signing
 		next.Version, next.MaxTTL, entry.Signing = state.Version, max(next.MaxTTL, entry.Signing.MaxTTL), &next
+		if index := next.findNewlyRetiredZSK(previous); index >= 0 && state.GetFormat() >= kv.Format3 {
+			next.Keys = slices.Clone(next.Keys)
+			next.Keys[index].MaxTTL, next.MaxTTL = next.MaxTTL, c.Signing.MaxTTL
+		}
 		return next.Validate()
+	})
+}
+
+// findNewlyRetiredZSK returns the index of a retired ZSK that is active in previous, or -1.
+func (s *Signing) findNewlyRetiredZSK(previous *Signing) int {
+	return slices.IndexFunc(s.Keys, func(key SigningKey) bool {
+		return !key.IsKSK && key.State == KeyRetired && slices.ContainsFunc(previous.Keys, func(old SigningKey) bool {
+			return !old.IsKSK && old.State == KeyActive && bytes.Equal(old.Data, key.Data)
+		})
 	})
 }
 

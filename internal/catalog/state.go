@@ -29,12 +29,16 @@ type State struct {
 	PublishedVersion kv.CatalogVersion
 	// Format is the cluster's format, or 0 in a State that format 1 created. Use GetFormat.
 	Format kv.Format
+	// FormatVersion is the version that raised Format to kv.Format3 or later; 0 if the cluster was created with it.
+	FormatVersion kv.CatalogVersion `cbor:",omitempty"`
 	// Signers may include removed servers. Use ListSigners.
 	Signers []kv.ServerID `cbor:",omitempty"`
 	// HashSecret derives keys from names. It never changes.
 	HashSecret kv.HashSecret
 	// ShardCount is the number of data shards, numbered from 1. It never changes.
 	ShardCount int
+	// FirstWideZone is the lowest zone ID whose keys use all shards. Use IsNarrowZone. It is 0 below kv.Format3.
+	FirstWideZone kv.ZoneID `cbor:",omitempty"`
 	// GroupsPerServer is the number of distinct groups that the controller keeps each server in. It
 	// is 0 in a State that format 1 created, which did not record it.
 	GroupsPerServer int
@@ -58,6 +62,10 @@ type State struct {
 	Stagings []Staging
 	// AcceptedLosses holds, by zone, the version at which the operator last accepted its lost records.
 	AcceptedLosses map[kv.ZoneID]kv.CatalogVersion
+	// DeletedEntries lists the latest deleted zones, so that a restore continues with their keys and settings.
+	DeletedEntries []Zone `cbor:",omitempty"`
+	// TrustsGateways gives the gateways every TSIG key whose scope does not say otherwise.
+	TrustsGateways bool `cbor:",omitempty"`
 	// Receipts is zero in format 1.
 	Receipts Receipts `cbor:",omitzero"`
 
@@ -81,16 +89,23 @@ type Genesis struct {
 	Servers        []Server
 	Placement      placement.Options
 	// Credentials come from NewTSIGKey and NewAPIToken.
-	Credentials []Credential
+	Credentials    []Credential
+	TrustsGateways bool
+	// HasNarrowZones makes the first zones narrow; see State.IsNarrowZone.
+	HasNarrowZones bool
+}
+
+func listCandidates(servers []Server) []placement.Server {
+	candidates := make([]placement.Server, len(servers))
+	for index, server := range servers {
+		candidates[index] = placement.Server{ID: server.ID, Domain: server.Domain}
+	}
+	return candidates
 }
 
 // NewGenesis returns the first State of a cluster, with its groups planned and a random HashSecret.
 func NewGenesis(genesis Genesis) (*State, error) {
-	candidates := make([]placement.Server, len(genesis.Servers))
-	for index, server := range genesis.Servers {
-		candidates[index] = placement.Server{ID: server.ID, Domain: server.Domain}
-	}
-	groups, err := placement.Plan(candidates, genesis.Placement)
+	groups, err := placement.Plan(listCandidates(genesis.Servers), genesis.Placement)
 	if err != nil {
 		return nil, fmt.Errorf("plan placement: %w", err)
 	}
@@ -103,6 +118,10 @@ func NewGenesis(genesis Genesis) (*State, error) {
 		FailureDomains:   genesis.FailureDomains,
 		Servers:          slices.SortedFunc(slices.Values(genesis.Servers), compareServers),
 		Groups:           groups,
+		TrustsGateways:   genesis.TrustsGateways,
+	}
+	if genesis.HasNarrowZones {
+		state.FirstWideZone = noWideZone
 	}
 	_, _ = rand.Read(state.HashSecret[:]) // crypto/rand.Read never returns an error.
 	for _, server := range state.Servers {
@@ -148,5 +167,5 @@ func (b *byteSet) contains(value int) bool { return b[value>>6&3]&(1<<(value&63)
 // SharesLeaders reports whether all shards of a group prefer the same leader, as they do from two groups
 // on. The first release knows only the other rule, and would pass the shards back.
 func (s *State) SharesLeaders() bool {
-	return len(s.Servers) >= 2*kv.GroupSize && s.GetFormat() >= kv.Format2
+	return s.hasSeveralGroups() && s.GetFormat() >= kv.Format2
 }

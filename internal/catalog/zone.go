@@ -16,7 +16,7 @@ type Zone struct {
 	Version kv.CatalogVersion
 	// Layout has Name as its apex.
 	Layout zone.Layout
-	// FlagVersion is the catalog version that last flagged an anchor of Layout; 0 if only the import did.
+	// FlagVersion is the catalog version that last flagged or mirrored an anchor of Layout; 0 if only the import did.
 	FlagVersion kv.CatalogVersion `cbor:",omitempty"`
 	// SOA is the cached SOA record. If it is nil, read the apex stripe.
 	SOA *zone.SOA `cbor:",omitempty"`
@@ -34,7 +34,9 @@ type Zone struct {
 	NeedsAudit bool `cbor:",omitempty"`
 	// Signing is nil unless the cluster signs the zone. Invariant: Layout.Chain is then set.
 	Signing *Signing `cbor:",omitempty"`
-	// FirstExpiry is set only if HasStaticSignatures, and once the zone has been scanned.
+	// KeyBackup is nil until a backup of the zone's keys is recorded. It survives a replacement of the zone.
+	KeyBackup *KeyBackup `cbor:",omitempty"`
+	// FirstExpiry is set only if State.HasForeignSignatures, and once the zone has been scanned.
 	FirstExpiry *SignatureExpiry `cbor:",omitempty"`
 	// Barriers lists the exports that are pinning shards. While there is one, no update of the
 	// zone takes effect and no status record is deleted.

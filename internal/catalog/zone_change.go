@@ -15,8 +15,9 @@ const (
 	StagingLease = 2 * time.Minute
 	// changeTimeout is how long a change stays pending before the controller aborts it.
 	changeTimeout = 20 * time.Second
-	// outcomePollCount bounds the delay that a crashed command causes to 20 times pollInterval.
-	outcomePollCount = 20
+	// outcomePollCount bounds the delay that a crashed command causes to 100 times pollInterval. That exceeds two rounds of writes on
+	// slow disks. An earlier publication by each waiting front end would end after the command has.
+	outcomePollCount = 100
 	// A change waits publicationWaitTimeout for each older unpublished one, up to maxPublicationRank of them.
 	publicationWaitTimeout  = 250 * time.Millisecond
 	maxPublicationRank      = 8
@@ -35,6 +36,10 @@ type StagedZone struct {
 	Settings *ZoneSettings
 	// RefreshedID, unless 0, makes Commit fail unless that zone is still served as a secondary.
 	RefreshedID kv.ZoneID
+	// OriginalID, unless 0, is the zone that a rebuild has copied. Commit fails if that is or will be replaced.
+	OriginalID kv.ZoneID
+	// ReplacedID, unless nil, makes Commit fail if a zone with another ID is served.
+	ReplacedID *kv.ZoneID
 
 	catalog    *zoneOperations
 	mayReplace bool
@@ -94,12 +99,39 @@ func (z *StagedZone) Abort(ctx context.Context) error {
 
 // Commit makes the zone visible, all at once, through every front end. soa may be nil.
 func (z *StagedZone) Commit(ctx context.Context, layout zone.Layout, soa *zone.SOA) error {
-	entry := &Zone{Name: z.Name, ID: z.ID, Layout: layout, SOA: soa, Signing: z.Signing, Settings: z.Settings}
-	return z.catalog.changeZone(ctx, &proposeChange{Name: z.Name, Zone: entry, MayReplace: z.mayReplace, RefreshedID: z.RefreshedID})
+	signing, err := z.Signing.ConvertToFormat(z.catalog.GetState().GetFormat())
+	if err != nil {
+		return err
+	}
+	entry := &Zone{Name: z.Name, ID: z.ID, Layout: layout, SOA: soa, Signing: signing, Settings: z.Settings}
+	proposal := &proposeChange{Name: z.Name, Zone: entry, MayReplace: z.mayReplace, RefreshedID: z.RefreshedID}
+	proposal.OriginalID, proposal.ReplacedID = z.OriginalID, z.ReplacedID
+	// Before kv.Format3, the log does not check these.
+	if z.catalog.GetState().GetFormat() < kv.Format3 && (z.OriginalID != 0 || z.ReplacedID != nil) {
+		state, err := z.catalog.Refresh(ctx)
+		if err == nil {
+			err = proposal.checkPredecessor(state)
+		}
+		if err != nil {
+			return err
+		}
+		proposal.OriginalID, proposal.ReplacedID = 0, nil
+	}
+	return z.catalog.changeZone(ctx, proposal)
 }
 
-// DeleteZone stops serving a zone through every front end. It returns ErrNotFound if there is none.
+// DeleteZone stops serving a zone through every front end. It returns ErrNotFound if there is none, or ErrProtected.
 func (o *zoneOperations) DeleteZone(ctx context.Context, name Name) error {
+	// Before kv.Format3, the log does not check the protection.
+	if o.GetState().GetFormat() == kv.Format2 {
+		state, err := o.Refresh(ctx)
+		if err == nil {
+			err = state.checkDeletable(name)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return o.changeZone(ctx, &proposeChange{Name: name})
 }
 
@@ -124,7 +156,7 @@ func (o *zoneOperations) changeZone(ctx context.Context, proposal *proposeChange
 }
 
 // WaitForOutcome returns once the cached State shows change as committed or aborted. If the change's
-// author does not complete it within a fraction of a second, WaitForOutcome does.
+// author does not complete it within a second, WaitForOutcome does.
 func (o *zoneOperations) WaitForOutcome(ctx context.Context, change *PendingChange) error {
 	for range outcomePollCount {
 		state, err := o.Refresh(ctx)
@@ -217,6 +249,8 @@ func (o *zoneOperations) AbortExpired(ctx context.Context) error {
 	for _, staging := range state.Stagings {
 		if o.isExpired(staging.Deadline) {
 			commands = append(commands, &abortStaging{ID: staging.ID, IfDeadline: staging.Deadline})
+		} else if state.IsSerialFrozen(staging.Name) && staging.Deadline < o.getDeadline(StagingLease-idleFreezeTimeout) {
+			commands = append(commands, &unfreezeOriginal{ID: staging.ID})
 		}
 	}
 	for _, served := range state.zones.listValuesWhere(func(served *Zone) bool { return len(served.Barriers) > 0 }) {

@@ -31,6 +31,7 @@ func (c *stageZone) apply(state *State) error {
 	if state.Version > math.MaxInt32-2 {
 		return fmt.Errorf("catalog version %d exceeds the range of zone IDs: %w", state.Version, ErrInvalid)
 	}
+	state.maybeEndNarrowZones()
 	state.Stagings = append(slices.Clip(state.Stagings), Staging{ID: kv.ZoneID(state.Version), Name: c.Name, Deadline: c.Deadline, AllowsUpdates: c.AllowsUpdates})
 	return nil
 }
@@ -84,6 +85,12 @@ type proposeChange struct {
 	Deadline   UnixMilli
 	// RefreshedID, unless 0, is the secondary zone of which Zone is a newer copy.
 	RefreshedID kv.ZoneID `cbor:",omitempty"`
+	// OriginalID, unless 0, is the zone of which Zone is a rebuilt copy. It needs kv.Format3.
+	OriginalID kv.ZoneID `cbor:",omitempty"`
+	// ReplacedID, unless nil, is the zone whose serial that of Zone exceeds, or 0 if none was served. It needs kv.Format3.
+	ReplacedID *kv.ZoneID `cbor:",omitzero"`
+	// IgnoresProtection allows the deletion of a protected zone.
+	IgnoresProtection bool `cbor:",omitempty"`
 }
 
 func (c *proposeChange) apply(state *State) error {
@@ -96,6 +103,11 @@ func (c *proposeChange) apply(state *State) error {
 	isServed := state.FindZone(c.Name) != nil
 	if c.Zone == nil && !isServed {
 		return fmt.Errorf("zone %s %w", c.Name, ErrNotFound)
+	}
+	if c.Zone == nil && !c.IgnoresProtection && state.GetFormat() >= kv.Format3 {
+		if err := state.checkDeletable(c.Name); err != nil {
+			return err
+		}
 	}
 	if c.Zone != nil {
 		if isServed && !c.MayReplace {
@@ -118,7 +130,27 @@ func (c *proposeChange) validateZone(state *State) error {
 	if state.Stagings[index].Name != c.Name || state.Stagings[index].AllowsUpdates || c.Zone.Name != c.Name {
 		return fmt.Errorf("zone ID %d was not staged for %s: %w", c.Zone.ID, c.Name, ErrInvalid)
 	}
+	if err := c.checkPredecessor(state); err != nil {
+		return err
+	}
 	return c.Zone.validate()
+}
+
+// checkPredecessor fails if Zone would revert a concurrent change, or repeat its serial.
+func (c *proposeChange) checkPredecessor(state *State) error {
+	if served := state.FindZone(c.Name); c.ReplacedID != nil && served != nil && served.ID != *c.ReplacedID {
+		return fmt.Errorf("another command has replaced zone %s during this one: %w", c.Name, ErrAborted)
+	}
+	if c.OriginalID != 0 {
+		// An import has chosen its serial from that of the original, as the rebuild has.
+		isImporting := slices.ContainsFunc(state.Stagings, func(other Staging) bool {
+			return other.Name == c.Name && other.ID != c.Zone.ID && !other.AllowsUpdates && !other.IsEnding
+		})
+		if isImporting || state.FindZoneByID(c.OriginalID) == nil {
+			return fmt.Errorf("zone %s was deleted during its rebuild, or another command replaces it: %w", c.Name, ErrAborted)
+		}
+	}
+	return nil
 }
 
 // validate checks what routing and negative answers rely on.
@@ -170,9 +202,16 @@ func (c *commitChange) apply(state *State) error {
 	state.raisePublication(c.PublishedVersion, c.ReceiptExpiry)
 	var labels ZoneLabels
 	var settings *ZoneSettings
+	var keyBackup *KeyBackup
 	var maxTTL uint32
-	if previous := state.FindZone(c.Name); previous != nil {
-		if labels, settings = previous.Labels, previous.Settings; previous.Signing != nil {
+	if deleted := state.FindDeletedEntry(c.Name); deleted != nil {
+		keyBackup = deleted.KeyBackup
+	}
+	previous := state.FindZone(c.Name)
+	state.updateDeletedEntries(c.Name, previous, change.Zone)
+	if previous != nil {
+		labels, settings, keyBackup = previous.Labels, previous.Settings, cmp.Or(previous.KeyBackup, keyBackup)
+		if previous.Signing != nil {
 			maxTTL = previous.Signing.MaxTTL
 		}
 		state.Receipts.retireZone(previous, change.Deadline)
@@ -187,6 +226,7 @@ func (c *commitChange) apply(state *State) error {
 	}
 	created := *change.Zone
 	created.Version, created.Labels, created.Settings = state.Version, labels, cmp.Or(created.Settings, settings)
+	created.KeyBackup = keyBackup
 	if created.Signing != nil {
 		created.Signing = created.Signing.withMaxTTL(maxTTL)
 	}

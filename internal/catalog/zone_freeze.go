@@ -16,6 +16,10 @@ const (
 	// freezeTimeout is how long an update waits for such a renewal before it aborts the import.
 	freezeTimeout      = 2 * time.Second
 	freezePollInterval = 20 * time.Millisecond
+	// lastStepTimeout is how long an update waits for the last step of a rebuild. It leaves the update 3 s of its 5 s.
+	lastStepTimeout = 2 * time.Second
+	// idleFreezeTimeout is the time without a renewal after which AbortExpired ends a last step, so that the zone gets serials again.
+	idleFreezeTimeout = 5 * time.Second
 )
 
 // ErrZoneFrozen means that an update is refused because the replacement of its zone would discard it.
@@ -29,6 +33,12 @@ func (s *State) FindFreeze(name Name) *Staging {
 		return nil
 	}
 	return &s.Stagings[index]
+}
+
+// IsSerialFrozen reports whether a rebuild of the zone is in its last step, and so has taken the next serial for its copy.
+func (s *State) IsSerialFrozen(name Name) bool {
+	return s.GetFormat() >= kv.Format3 &&
+		slices.ContainsFunc(s.Stagings, func(staging Staging) bool { return staging.Name == name && staging.IsEnding })
 }
 
 // IsStaged reports whether an import of the zone is in progress, whether or not it has frozen the zone.
@@ -62,6 +72,26 @@ func (c *freezeOriginal) apply(state *State) error {
 	return nil
 }
 
+// unfreezeOriginal undoes freezeOriginal, unless the copy is already proposed.
+type unfreezeOriginal struct{ ID kv.ZoneID }
+
+func (c *unfreezeOriginal) apply(state *State) error {
+	index := state.findStaging(c.ID)
+	if index < 0 || !state.Stagings[index].IsEnding || state.FindPendingChange(state.Stagings[index].Name) != nil {
+		return errUnchanged
+	}
+	state.Stagings = slices.Clone(state.Stagings)
+	state.Stagings[index].AllowsUpdates, state.Stagings[index].IsEnding = true, false
+	return nil
+}
+
+// IsUnfrozen reports whether the cached State lets the original take updates. Commit then fails without an effect.
+func (z *StagedZone) IsUnfrozen() bool {
+	state := z.catalog.GetState()
+	index := state.findStaging(z.ID)
+	return index >= 0 && state.Stagings[index].AllowsUpdates
+}
+
 // Freeze returns once every shard rejects the updates that were routed before the zone was staged.
 // The served zone then keeps its content until the import commits or loses its lease.
 func (z *StagedZone) Freeze(ctx context.Context) error {
@@ -70,8 +100,10 @@ func (z *StagedZone) Freeze(ctx context.Context) error {
 
 // WaitForThaw returns nil once the cached State no longer has freeze. A short import ends meanwhile.
 // If the import renews its lease instead, the result is ErrZoneFrozen, unless it is in its last step.
-// If it does neither, it has probably crashed, and WaitForThaw aborts it.
+// If it does neither, it has probably crashed, and WaitForThaw aborts it. From kv.Format3 on, it also
+// ends the freeze of a last step after lastStepTimeout, and the rebuild repeats that step.
 func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error {
+	lastStepDeadline := o.getDeadline(lastStepTimeout)
 	for waited := time.Duration(0); waited < freezeTimeout; waited += freezePollInterval {
 		state, err := o.Refresh(ctx)
 		if err != nil {
@@ -79,8 +111,11 @@ func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error
 		}
 		index := state.findStaging(freeze.ID)
 		switch {
-		case index < 0 || state.FindPendingChange(freeze.Name) != nil:
+		case index < 0 || state.Stagings[index].AllowsUpdates || state.FindPendingChange(freeze.Name) != nil:
 			return nil
+		case freeze.IsEnding && state.GetFormat() >= kv.Format3 && o.isExpired(lastStepDeadline):
+			_, _, err := o.submit(ctx, &unfreezeOriginal{ID: freeze.ID})
+			return err
 		case waited == 0:
 			freeze = &state.Stagings[index] // The caller's State may predate the last renewal.
 		case state.Stagings[index].Deadline == freeze.Deadline:

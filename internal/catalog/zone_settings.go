@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,10 @@ type ZoneSettings struct {
 	Primary *Primary     `cbor:",omitempty" json:"primary,omitempty"`
 	Notify  NotifyList   `cbor:",omitzero" json:"notify,omitzero"`
 	Access  AddressLists `cbor:",omitzero" json:"access,omitzero"`
+	// History needs kv.Format3.
+	History HistoryRetention `cbor:",omitzero" json:"history,omitzero"`
+	// IsProtected is nil for the default. Use Zone.IsProtected.
+	IsProtected *bool `cbor:",omitzero" json:"protected,omitempty"`
 }
 
 // Primary is the server that a secondary zone follows.
@@ -29,6 +34,10 @@ type Primary struct {
 	KeyName   string `cbor:",omitempty" json:"key_name,omitempty"`
 	Algorithm string `cbor:",omitempty" json:"algorithm,omitempty"`
 	Secret    []byte `cbor:",omitempty" json:"secret,omitempty"`
+	// TLSName, unless empty, selects TLS and is the name in the primary's certificate. It needs kv.Format3.
+	TLSName string `cbor:",omitempty" json:"tls_name,omitempty"`
+	// TLSAuthorities holds the trusted certificates as PEM. If it is empty, each server trusts those of its system.
+	TLSAuthorities []byte `cbor:",omitempty" json:"tls_authorities,omitempty"`
 }
 
 // NotifyList names the secondaries that get NOTIFY.
@@ -59,6 +68,17 @@ func (a *AddressLists) AllowsTransfer(client netip.Addr, isSigned bool) bool {
 // AllowsUpdate reports whether client may send a signed update.
 func (a *AddressLists) AllowsUpdate(client netip.Addr) bool {
 	return len(a.Update) == 0 || containsAddress(a.Update, client)
+}
+
+// IsEqual treats an empty list and a nil one as equal.
+func (s *ZoneSettings) IsEqual(other *ZoneSettings) bool {
+	return bytes.Equal(s.encodeNormalized(), other.encodeNormalized())
+}
+
+func (s *ZoneSettings) encodeNormalized() []byte {
+	rest := *s
+	rest.Notify, rest.Access = NotifyList{}, AddressLists{}
+	return slices.Concat(encodeTagged(0, &rest), encodeTagged(0, &s.Notify), encodeTagged(0, &s.Access))
 }
 
 var defaultSettings ZoneSettings
@@ -125,7 +145,7 @@ func (c *configureZone) apply(state *State) error {
 				return fmt.Errorf("promotion of zone %s %w", entry.Name, ErrAborted)
 			}
 			state.removeStaging(c.PromotingLease)
-			settings.Primary, entry.IsExpired = nil, false
+			settings.Primary, entry.IsExpired, entry.FirstExpiry = nil, false, nil
 		}
 		entry.Settings = &settings
 		return nil

@@ -26,6 +26,12 @@ type Config struct {
 	ID uint32 `toml:"id"`
 	// DNS lists the addresses on which queries and updates are served, over UDP and TCP.
 	DNS []netip.AddrPort `toml:"dns"`
+	// DNSOverTLS lists the addresses on which the same is served over TLS, as transfers by RFC 9103 need.
+	DNSOverTLS []netip.AddrPort `toml:"dns_over_tls,omitempty"`
+	// TransferSources holds the local address, for each address family, of NOTIFY and of requests to primaries and secondaries.
+	TransferSources []netip.Addr `toml:"transfer_sources,omitempty"`
+	// DrainDelay is how long a stopping process keeps serving while /readyz fails.
+	DrainDelay Duration `toml:"drain_delay"`
 	// HTTP is the listen address of the API, the dashboard, the metrics and the health checks.
 	HTTP netip.AddrPort `toml:"http"`
 	// Peer is the listen address, UDP and TCP, for the rest of the cluster. A gateway has none.
@@ -51,6 +57,9 @@ type Config struct {
 	// at about a third of the cost (journal/kernel-filter.md). It is empty by default because the filter
 	// needs privileges. Set it wherever the process may have them.
 	KernelFilterInterfaces []string `toml:"kernel_filter_interfaces,omitempty"`
+	// XDPInterfaces lists the network interfaces whose queries and responses bypass the IP stack, behind the same filter
+	// (journal/af-xdp.md). It is empty by default because it needs privileges and bypasses the firewall. Set it on dedicated servers.
+	XDPInterfaces []string `toml:"xdp_interfaces,omitempty"`
 	// CookieSecrets replaces the cluster's own cookie secret. The first makes cookies, and all validate them.
 	CookieSecrets []CookieSecret `toml:"cookie_secrets,omitempty"`
 	// DelegateLookups has no effect. It is accepted because the first release wrote it into every file.
@@ -85,17 +94,14 @@ type Storage struct {
 type Limits struct {
 	// ResponsesPerSecond limits identical UDP responses to one network without a valid cookie; 0 means no limit.
 	ResponsesPerSecond int `toml:"responses_per_second"`
+	// ResponseBytesPerSecond limits all UDP responses to one network that has not proved its address; 0 selects the default.
+	ResponseBytesPerSecond int `toml:"response_bytes_per_second,omitempty"`
 	// ExemptLoopback applies no per-client limit to loopback clients.
 	ExemptLoopback bool `toml:"exempt_loopback"`
 	// ExemptNetworks lists further clients without a per-client limit.
 	ExemptNetworks []netip.Prefix `toml:"exempt_networks,omitempty"`
 	// MaxUDPSize is the largest UDP response in bytes.
 	MaxUDPSize int `toml:"max_udp_size"`
-	// MinFloodBudget is the lowest rate of queries for unknown names, and from unknown networks, that
-	// are looked up; 0 selects the default.
-	MinFloodBudget int `toml:"min_flood_budget,omitempty"`
-	// MaxFloodBudget is the highest steady rate of queries for unknown names that is looked up; 0 selects the default.
-	MaxFloodBudget int `toml:"max_flood_budget,omitempty"`
 	// LookupsPerSecond is the most lookups that this front end passes on to the cluster; 0 means no limit.
 	LookupsPerSecond int `toml:"lookups_per_second"`
 	// TCPConnections limits open DNS connections.
@@ -106,7 +112,7 @@ type Limits struct {
 	TCPIdleTimeout Duration `toml:"tcp_idle_timeout"`
 }
 
-// TLS configures the HTTP listener.
+// TLS configures the listeners of HTTPS and of DNS over TLS.
 type TLS struct {
 	// Certificate and Key are PEM files. If unset, the certificate in Credentials is used.
 	Certificate string `toml:"certificate,omitempty"`
@@ -136,6 +142,7 @@ func Default() Config {
 		Role:        RoleServer,
 		StateDir:    "state",
 		Credentials: "credentials.json",
+		DrainDelay:  Duration{5 * time.Second},
 		Storage: Storage{
 			WriteBufferMiB:    8,
 			ElectionTimeout:   Duration{300 * time.Millisecond},
@@ -162,8 +169,14 @@ func (c *Config) CatalogPath() string { return filepath.Join(c.StateDir, "metada
 // MarkerPath returns the file that holds the disk marker.
 func (c *Config) MarkerPath() string { return filepath.Join(c.StateDir, "marker") }
 
+// GatewaysPath returns the file in which a server lists the gateways that have reported to it.
+func (c *Config) GatewaysPath() string { return filepath.Join(c.StateDir, "gateways") }
+
 // KeyDirectory returns the directory in which a signer keeps the sealed private keys.
 func (c *Config) KeyDirectory() string { return filepath.Join(c.StateDir, "keys") }
+
+// TSIGDirectory returns the directory in which a server keeps the TSIG secrets that are withheld from gateways.
+func (c *Config) TSIGDirectory() string { return filepath.Join(c.StateDir, "tsig") }
 
 // Load reads and validates the configuration file at path.
 func Load(path string) (Config, error) {

@@ -5,9 +5,9 @@ import (
 	"log/slog"
 )
 
-// NewLogger returns a logger of the configured level and format that writes to output.
-func (l Log) NewLogger(output io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: l.Level}
+// NewLogger returns a logger of the configured format that writes the records of at least level to output.
+func (l Log) NewLogger(output io.Writer, level slog.Leveler) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
 	if l.Format == LogJSON {
 		return slog.New(slog.NewJSONHandler(output, options))
 	}

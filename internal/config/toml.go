@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -96,6 +98,16 @@ func (c *Config) EncodeChanges() (string, error) {
 }
 
 type tomlTable = map[string]any
+
+// ListChangedKeys returns the sorted keys whose values differ in other. A table stands for its keys.
+func (c *Config) ListChangedKeys(other *Config) ([]string, error) {
+	table, err := convertToTable(c)
+	otherTable, otherErr := convertToTable(other)
+	keys := slices.Concat(slices.Collect(maps.Keys(table)), slices.Collect(maps.Keys(otherTable)))
+	keys = slices.DeleteFunc(keys, func(key string) bool { return reflect.DeepEqual(table[key], otherTable[key]) })
+	slices.Sort(keys)
+	return slices.Compact(keys), errors.Join(err, otherErr)
+}
 
 func convertToTable(config *Config) (table tomlTable, err error) {
 	content, err := toml.Marshal(config)

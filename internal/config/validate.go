@@ -54,6 +54,12 @@ func (c *Config) validateAddresses() error {
 	if c.TLS.AllowPlaintext && !c.HTTP.Addr().IsLoopback() {
 		return fmt.Errorf("tls.allow_plaintext needs a loopback http address, not %s: API tokens would cross the network unencrypted", c.HTTP)
 	}
+	for index, source := range c.TransferSources {
+		isSameFamily := func(other netip.Addr) bool { return other.BitLen() == source.BitLen() }
+		if !source.IsValid() || source.Is4In6() || slices.ContainsFunc(c.TransferSources[:index], isSameFamily) {
+			return fmt.Errorf("transfer_sources is %v, expected at most one IPv4 and one IPv6 address", c.TransferSources)
+		}
+	}
 	listeners := c.ListenAddresses()
 	for _, address := range slices.Concat(listeners, c.Seeds) {
 		if !address.IsValid() || address.Port() == 0 {
@@ -72,7 +78,7 @@ func (c *Config) validateAddresses() error {
 
 // ListenAddresses returns the DNS, HTTP and peer addresses.
 func (c *Config) ListenAddresses() []netip.AddrPort {
-	addresses := append(slices.Clone(c.DNS), c.HTTP)
+	addresses := append(slices.Concat(c.DNS, c.DNSOverTLS), c.HTTP)
 	if c.Peer.IsValid() {
 		addresses = append(addresses, c.Peer)
 	}
@@ -102,6 +108,7 @@ func (c *Config) validatePaths() error {
 func (c *Config) validateNumbers() error {
 	const maxCount = 1 << 30
 	return cmp.Or(
+		checkRange("drain_delay", c.DrainDelay.Duration, 0, 10*time.Minute),
 		checkRange("threads", c.Threads, 0, maxThreads),
 		checkRange("dns_workers", c.DNSWorkers, 0, maxThreads),
 		checkRange("storage.write_buffer_mib", c.Storage.WriteBufferMiB, 1, maxWriteBufferMiB),
@@ -111,8 +118,7 @@ func (c *Config) validateNumbers() error {
 		checkRange("limits.responses_per_second", c.Limits.ResponsesPerSecond, 0, maxCount),
 		checkRange("limits.max_udp_size", c.Limits.MaxUDPSize, 512, 4096),
 		checkRange("limits.lookups_per_second", c.Limits.LookupsPerSecond, 0, maxCount),
-		checkRange("limits.min_flood_budget", c.Limits.MinFloodBudget, 0, maxCount),
-		checkRange("limits.max_flood_budget", c.Limits.MaxFloodBudget, 0, maxCount),
+		checkRange("limits.response_bytes_per_second", c.Limits.ResponseBytesPerSecond, 0, maxCount),
 		checkRange("limits.tcp_connections", c.Limits.TCPConnections, 1, maxCount),
 		checkRange("limits.tcp_connections_per_client", c.Limits.TCPConnectionsPerClient, 1, maxCount),
 		checkRange("limits.tcp_idle_timeout", c.Limits.TCPIdleTimeout.Duration, minTCPIdleTimeout, time.Hour),

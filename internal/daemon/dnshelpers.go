@@ -16,13 +16,14 @@ import (
 
 // addDNSHelpers gives backend the kernel filter, the set of existing names and the dnstap log, and returns their tasks.
 func (p *process) addDNSHelpers(settings listener.Config, backend *listener.Backend) (tasks []func(context.Context), err error) {
+	backend.Overload = &p.overload
 	state := p.session.Catalog.GetState()
 	options := keyfilter.FollowerOptions{Router: p.session.Routes, Peer: p.session.Peer}
 	if server := state.FindServer(kv.ServerID(p.config.ID)); server != nil && p.tables != nil {
 		options.Server, options.Slot, options.Publisher = server.ID, server.Domain, keyfilter.NewPublisher(p.tables, state.ShardCount)
 		options.Publisher.Register(p.session.Peer)
 	}
-	if len(p.config.KernelFilterInterfaces) > 0 {
+	if len(p.config.KernelFilterInterfaces)+len(p.config.XDPInterfaces) > 0 {
 		filter, err := p.startKernelFilter(settings)
 		if err != nil {
 			return nil, err
@@ -49,7 +50,7 @@ func (p *process) addDNSHelpers(settings listener.Config, backend *listener.Back
 
 func (p *process) startKernelFilter(settings listener.Config) (*kernelfilter.Filter, error) {
 	filter, err := kernelfilter.Load(kernelfilter.Options{
-		Addresses: settings.Addresses, Exempt: slices.Concat(settings.Unbudgeted, settings.Proxies),
+		Addresses: settings.Addresses, Exempt: slices.Concat(settings.ExemptFromQuotas, settings.Proxies),
 		Catalog: p.session.Catalog.GetCache(), Logger: p.logger,
 	})
 	if err != nil {
@@ -63,9 +64,9 @@ func (p *process) startKernelFilter(settings listener.Config) (*kernelfilter.Fil
 	return filter, nil
 }
 
-// listUnbudgetedNetworks covers the programs of this machine, but not the rest of 127.0.0.0/8, which
+// listQuotaExemptions covers the programs of this machine, but not the rest of 127.0.0.0/8, which
 // only a simulation of other clients uses.
-func (p *process) listUnbudgetedNetworks() (networks []netip.Prefix) {
+func (p *process) listQuotaExemptions() (networks []netip.Prefix) {
 	if p.config.Limits.ExemptLoopback {
 		networks = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32"), netip.MustParsePrefix("::1/128")}
 	}

@@ -2,10 +2,14 @@ package daemon
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/dns/query"
@@ -15,6 +19,7 @@ import (
 	"github.com/stripedns/stripedns/internal/httpapi"
 	"github.com/stripedns/stripedns/internal/httpapi/httpserver"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
+	"github.com/stripedns/stripedns/internal/ops/presence"
 )
 
 // floodedShedShare is the share of queries shed at which a front end reports that it is flooded.
@@ -31,10 +36,14 @@ type frontEnd struct {
 
 func (p *process) listenFrontEnd() (*frontEnd, error) {
 	session := p.session
-	zones := &zoneio.Cluster{Store: session, Scanner: session, Catalog: session.Catalog, Signer: p.signers}
-	f := &frontEnd{coordinator: update.NewCoordinator(session, session.Catalog, update.Options{Signer: p.signers}), zones: zones}
-	var err error
+	zones := &zoneio.Cluster{Store: session, Scanner: session, Catalog: session.Catalog, Signer: p.signers, GetLateness: session.GetLateness}
+	f := &frontEnd{coordinator: update.NewCoordinator(session, session.Catalog, update.Options{Scanner: session, Signer: p.signers}), zones: zones}
+	getCertificate, err := p.loadCertificate()
+	if err != nil {
+		return nil, err
+	}
 	dnsConfig := p.getDNSConfig()
+	dnsConfig.TLSAddresses, dnsConfig.GetCertificate = p.config.DNSOverTLS, getCertificate
 	dnsConfig.ServerCount = len(session.Catalog.GetState().Servers)
 	backend := listener.Backend{
 		Cluster: query.Cluster{
@@ -46,16 +55,24 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	if f.dnsTasks, err = p.addDNSHelpers(dnsConfig, &backend); err != nil {
 		return nil, err
 	}
+	backend.TSIGSecrets = p.tsigSecrets
 	relay := secondary.NewRelay(session.Routes)
+	backend.ReadTimeToExpiry = func(ctx context.Context, served *catalog.Zone) (time.Duration, error) {
+		return secondary.ReadTimeToExpiry(ctx, f.zones, served)
+	}
 	backend.OnNotify, f.dnsTasks = relay.Add, append(f.dnsTasks, relay.Run)
 	if f.dns, err = listener.Listen(dnsConfig, backend); err != nil {
 		return nil, err
 	}
 	clusterstatus.ServeTraffic(session.Peer, f.dns.GetSnapshot)
-	f.http, err = p.listenHTTP(httpapi.NewHandler(httpapi.Backend{
+	var describeGateway func() presence.Report
+	if p.config.Role == config.RoleGateway {
+		describeGateway = func() presence.Report { return p.describeGateway(f) }
+	}
+	f.http, err = p.listenHTTP(getCertificate, httpapi.NewHandler(httpapi.Backend{
 		Name: fmt.Sprintf("%s %d", p.config.Role, p.config.ID), Zones: zones, Coordinator: f.coordinator,
 		Fleet: clusterstatus.NewFleet(session.Routes), Server: p.getServerID(), CheckReady: f.dns.CheckReady, GetTraffic: f.dns.GetSnapshot,
-		Metrics: p.registry, ServesProfiles: p.config.Pprof, Logger: p.logger,
+		Metrics: p.registry, ServesProfiles: p.config.Pprof, Logger: p.logger, RefreshSecondary: relay.Add, DescribeGateway: describeGateway,
 	}))
 	if err != nil {
 		return nil, err
@@ -64,31 +81,35 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	return f, nil
 }
 
-func (p *process) listenHTTP(handler *httpapi.Handler) (*httpserver.Server, error) {
-	settings := httpserver.Config{
-		Address: p.config.HTTP, GetCertificate: p.credentials.GetCertificate, AllowPlaintext: p.config.TLS.AllowPlaintext,
+type certificateFunc = func(*tls.ClientHelloInfo) (*tls.Certificate, error)
+
+// loadCertificate returns the certificate that clients see.
+func (p *process) loadCertificate() (certificateFunc, error) {
+	if p.config.TLS.Certificate == "" {
+		return p.credentials.GetCertificate, nil
+	}
+	files, err := httpserver.LoadCertificateFiles(p.config.TLS.Certificate, p.config.TLS.Key, p.logger)
+	return files.GetCertificate, err
+}
+
+func (p *process) listenHTTP(getCertificate certificateFunc, handler *httpapi.Handler) (*httpserver.Server, error) {
+	return httpserver.Listen(httpserver.Config{
+		Address: p.config.HTTP, GetCertificate: getCertificate, AllowPlaintext: p.config.TLS.AllowPlaintext,
 		Limits: httpserver.GetDefaultLimits(), Logger: p.logger,
-	}
-	if p.config.TLS.Certificate != "" {
-		files, err := httpserver.LoadCertificateFiles(p.config.TLS.Certificate, p.config.TLS.Key, p.logger)
-		if err != nil {
-			return nil, err
-		}
-		settings.GetCertificate = files.GetCertificate
-	}
-	return httpserver.Listen(settings, handler)
+	}, handler)
 }
 
 func (p *process) getDNSConfig() listener.Config {
 	limits := p.config.Limits
 	result := listener.Config{
 		Addresses: p.config.DNS, NSID: fmt.Sprintf("%s%d", p.config.Role, p.config.ID),
-		RateLimit:  listener.RateLimit{Disabled: limits.ResponsesPerSecond == 0, ResponsesPerSecond: limits.ResponsesPerSecond},
-		UDPWorkers: p.config.DNSWorkers, MaxUDPSize: limits.MaxUDPSize, MaxLookupsPerSecond: limits.LookupsPerSecond,
+		RateLimit:     listener.RateLimit{Disabled: limits.ResponsesPerSecond == 0, ResponsesPerSecond: limits.ResponsesPerSecond},
+		XDPInterfaces: p.config.XDPInterfaces,
+		UDPWorkers:    p.config.DNSWorkers, MaxUDPSize: limits.MaxUDPSize, MaxLookupsPerSecond: limits.LookupsPerSecond,
 		MaxTCPConnections: limits.TCPConnections, MaxTCPConnectionsPerClient: limits.TCPConnectionsPerClient, TCPIdleTimeout: limits.TCPIdleTimeout.Duration,
 	}
-	result.Proxies, result.Unbudgeted = p.config.ProxyNetworks, p.listUnbudgetedNetworks()
-	result.MinFloodBudget, result.MaxFloodBudget = limits.MinFloodBudget, limits.MaxFloodBudget
+	result.Proxies, result.ExemptFromQuotas = p.config.ProxyNetworks, p.listQuotaExemptions()
+	result.RateLimit.BytesPerSecond = limits.ResponseBytesPerSecond
 	for _, secret := range p.config.CookieSecrets {
 		result.CookieSecrets = append(result.CookieSecrets, secret)
 	}

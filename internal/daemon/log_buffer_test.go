@@ -21,7 +21,7 @@ func TestOnlyUpdateLinesWaitInTheLogBuffer(t *testing.T) {
 				defer buffer.mutex.Unlock()
 				return strings.Count(output.String(), "\n")
 			}
-			logger := settings.NewLogger(buffer)
+			logger := settings.NewLogger(buffer, settings.Level)
 			logger.Info("update", "name", "first")
 			require.Equal(t, 0, countLines())
 			logger.Warn("request rejected")

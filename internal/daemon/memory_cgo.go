@@ -6,7 +6,7 @@ package daemon
 // #ifdef __GLIBC__
 // #include <malloc.h>
 // #endif
-// // With tdaemonault, adaptive threshold, write buffers come from per-thread arenas and their
+// // With the default, adaptive threshold, write buffers come from per-thread arenas and their
 // // pages stay there, out of the reach of malloc_trim.
 // __attribute__((constructor)) static void fix_mmap_threshold(void) {
 // #ifdef __GLIBC__

@@ -14,16 +14,19 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/base/metrics"
+	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/catalog/clustersession"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/signer"
+	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
 	"github.com/stripedns/stripedns/internal/kv/readclient"
@@ -36,10 +39,19 @@ import (
 type Options struct {
 	// Stale declares that the data directory may have been restored together with its marker.
 	Stale bool
+	// ConfigPath is the file that SIGHUP reads again.
+	ConfigPath string
 }
 
 // process holds what the front end and the storage of one process share.
 type process struct {
+	// overload is the level that the DNS workers record.
+	overload overload.Meter
+
+	// reloaded is config with the changes that SIGHUP has applied.
+	reloaded atomic.Pointer[config.Config]
+	logLevel slog.LevelVar
+
 	logBuffer   *logBuffer
 	config      config.Config
 	logger      *slog.Logger
@@ -50,6 +62,8 @@ type process struct {
 	tables  *ramtable.Tables
 	repairs *repairQueue
 	signers *signer.Client
+	// tsigSecrets is nil on a gateway.
+	tsigSecrets *tsigstore.Store
 }
 
 // Run serves until ctx is done or a part fails. The front end drains before the storage stops, so
@@ -58,6 +72,7 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 	if settings.Threads > 0 {
 		runtime.GOMAXPROCS(settings.Threads)
 	}
+	hangups := catchHangups()
 	p, err := openProcess(settings)
 	if err != nil {
 		return err
@@ -66,11 +81,18 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 	if err := p.openSigners(); err != nil {
 		return err
 	}
+	if settings.Role == config.RoleServer {
+		p.tsigSecrets = &tsigstore.Store{Routes: p.session.Routes, Catalog: p.session.Catalog, Directory: settings.TSIGDirectory()}
+		p.tsigSecrets.Serve(p.session.Peer)
+	}
 	front, err := p.listenFrontEnd()
 	if err != nil {
 		return err
 	}
 
+	ctx, stop := p.delayShutdown(ctx, front)
+	defer stop()
+	go p.reloadOnHangup(ctx, hangups, options.ConfigPath)
 	backContext, stopBack := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBack()
 	group, frontContext := errgroup.WithContext(ctx)
@@ -84,13 +106,14 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 			storage.signers.Run(frontContext, kv.ServerID(storage.config.ID), storage.logger)
 			return nil
 		})
-		group.Go(func() error { storage.runZoneServices(frontContext, front); return nil })
+		group.Go(func() error { p.tsigSecrets.Run(frontContext, p.logger); return nil })
+		group.Go(func() error { storage.runServices(frontContext, front); return nil })
 		group.Go(func() error { front.coordinator.RunSweeps(backContext, storage.runner.ListTransactionKeys); return nil })
 	} else {
 		describe := func() presence.Report { return p.describeGateway(front) }
 		group.Go(func() error { presence.Announce(frontContext, p.session.Routes, describe); return nil })
 	}
-	for _, task := range []func(context.Context){p.persistCatalog, p.followCatalog, p.sendRepairs, manageMemory} {
+	for _, task := range []func(context.Context){p.persistCatalog, p.followCatalog, p.sendRepairs, p.exitAfterSnapshotResume, manageMemory} {
 		group.Go(func() error { task(backContext); return nil })
 	}
 	group.Go(func() error {
@@ -98,7 +121,6 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 		return front.run(frontContext)
 	})
 	p.logger.Info("listening", "role", settings.Role, "dns", settings.DNS, "http", settings.HTTP)
-	defer context.AfterFunc(ctx, func() { p.logger.Info("stopping", "cause", context.Cause(ctx)) })()
 	defer p.logBuffer.flush()
 	return group.Wait()
 }
@@ -106,7 +128,9 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 func openProcess(settings config.Config) (*process, error) {
 	p := &process{config: settings, registry: prometheus.NewRegistry(), repairs: newRepairQueue()}
 	p.logBuffer = &logBuffer{output: os.Stderr}
-	p.logger = settings.Log.NewLogger(p.logBuffer).With(string(settings.Role), settings.ID)
+	p.reloaded.Store(&settings)
+	p.logLevel.Set(settings.Log.Level)
+	p.logger = settings.Log.NewLogger(p.logBuffer, &p.logLevel).With(string(settings.Role), settings.ID)
 	slog.SetDefault(p.logger)
 	var err error
 	if p.credentials, err = pki.LoadCredentials(settings.Credentials); err != nil {

@@ -15,10 +15,12 @@ func (p *process) openSigners() error {
 		if service, err = signer.NewService(secret, p.config.KeyDirectory()); err != nil {
 			return err
 		}
-		service.Serve(p.session.Peer)
 		p.registerMetrics(service)
 	}
 	signer.ServeTime(p.session.Peer)
 	p.signers = signer.NewClient(p.session.Routes, p.session.Catalog, service)
+	if service != nil {
+		service.Serve(p.session.Peer, p.signers)
+	}
 	return nil
 }

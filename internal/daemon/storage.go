@@ -2,11 +2,13 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
@@ -17,7 +19,6 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/storageloop"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/audit"
-	"github.com/stripedns/stripedns/internal/ops/controller"
 	"github.com/stripedns/stripedns/internal/ops/presence"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
@@ -39,6 +40,12 @@ type storage struct {
 	catalogChanged chan struct{}
 	// catalogUnsettled leads from allowsCatalogDatagram to settleCatalog.
 	catalogUnsettled chan struct{}
+	// groupChanged leads from handleGroup to recordJoinedGroups.
+	groupChanged chan struct{}
+	// gatewayCommands leads from handleGatewayWrite to compactGatewayCommands.
+	gatewayCommands chan struct{}
+	// pings sends the datagrams of the failure detector.
+	pings *transport.WriteClient
 }
 
 func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*storage, error) {
@@ -48,12 +55,21 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 		return nil, fmt.Errorf("server %d is not a member of the cluster at catalog version %d", id, state.Version)
 	}
 	s := &storage{process: p, catalogChanged: make(chan struct{}, 1), catalogUnsettled: make(chan struct{}, 1)}
+	s.groupChanged = make(chan struct{}, 1)
+	s.gatewayCommands = make(chan struct{}, 1)
 	responder := readserver.NewResponder(p.tables)
+	responder.Overload = &p.overload
 	s.runner = storageloop.New(storageloop.Options{
 		Host: shard.Options{
 			Server: id, Slot: entry.Domain, ShardCount: state.ShardCount, Peers: listPeers(state, id), Stale: options.Stale,
-			Tables: p.tables, Evaluate: update.Evaluate, Send: s.send, Logger: p.logger, Tuning: p.getTuning(),
-			OnCatalogVersion: s.recordCatalogVersion, OnGroup: p.session.Routes.UpdateGroup,
+			Tables: p.tables, Evaluate: update.Evaluate, MakeHint: update.MakeHint,
+			Send: s.send, SendDatagram: s.sendPing, Logger: p.logger, Tuning: p.getTuning(),
+			OnCatalogVersion: s.recordCatalogVersion, OnGroup: s.handleGroup, ListReceivers: s.followReceivers(),
+			GetBackgroundPause: func(workDuration time.Duration) time.Duration {
+				return overload.GetBackgroundPause(workDuration, p.session.Reads.GetLateness())
+			},
+			HasMemory:     hasMemoryFor,
+			IsOverloaded:  func() bool { return responder.GetQueueDelay() >= storagerpc.FloodedLookupDelay },
 			OnAttachment:  p.session.Catalog.DeliverAttachment,
 			SharesLeaders: func() bool { return p.session.Catalog.GetState().SharesLeaders() },
 			GetFormat:     func() kv.Format { return p.session.Catalog.GetState().GetFormat() },
@@ -61,12 +77,13 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 		Disk: pebbledisk.Options{
 			DataDirectory: p.config.DataDir, MarkerPath: p.config.MarkerPath(), MemoryBytes: p.config.Storage.WriteBufferMiB << 20, Logger: p.logger,
 		},
-		GetLookupDelay: responder.GetQueueDelay,
-		IsFlooded:      func() bool { return isDNSFlooded() || responder.GetQueueDelay() > storagerpc.FloodedLookupDelay },
+		GetLookupDelay: responder.GetQueueDelay, GetLookupLateness: p.session.Reads.GetLateness,
+		IsFlooded: func() bool { return isDNSFlooded() || responder.GetQueueDelay() > storagerpc.FloodedLookupDelay },
 	})
 	p.session.Catalog.GetCache().Subscribe(func(state *catalog.State) { s.runner.PurgeZones(state.Version, state.IsZoneDead) })
 	p.session.Catalog.GetCache().Subscribe(func(state *catalog.State) { p.tables.SetDamageFilter(state.IsZoneDamaged) })
-	s.auditor = audit.NewAuditor(&zoneio.Cluster{Store: s.session, Scanner: s.session, Catalog: s.session.Catalog}, s.logger)
+	zones := &zoneio.Cluster{Store: s.session, Scanner: s.session, Catalog: s.session.Catalog, GetLateness: s.session.GetLateness}
+	s.auditor = audit.NewAuditor(zones, s.logger)
 	p.registerMetrics(s.runner, responder, zoneMetrics{s})
 	peer := p.session.Peer
 	s.runner.Serve(peer)
@@ -74,11 +91,14 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	responder.Register(peer)
 	responder.RestrictCatalog(s.allowsCatalogDatagram)
 	p.session.Routes.Serve()
-	presence.Serve(peer, p.isCertificateRevoked)
+	presence.Serve(peer, p.config.GatewaysPath(), p.isCertificateRevoked, p.logger)
 	var err error
+	if s.pings, err = peer.NewWriteClient(s.runner.HandlePingResponse); err != nil {
+		return nil, err
+	}
 	s.listener, err = peer.Listen(p.config.Peer, p.session.Reads.GetIdleLoopCount(), transport.Handlers{
 		ServeSocket: func(socket *transport.Socket) error { return p.session.Reads.Serve(socket, responder) },
-		Write:       s.runner.HandleWrite, DatagramWrite: s.runner.HandleDatagramWrite,
+		Write:       s.runner.HandleWrite, DatagramWrite: s.runner.HandleDatagramWrite, GatewayWrite: s.handleGatewayWrite,
 		Message: s.runner.HandleMessage, Disconnect: s.runner.HandleDisconnect,
 	})
 	return s, err
@@ -88,6 +108,7 @@ func (p *process) getTuning() shard.Tuning {
 	tuning := shard.GetDefaultTuning()
 	tuning.ElectionTimeout = p.config.Storage.ElectionTimeout.Duration
 	tuning.ScrubPause = p.config.Storage.ScrubPause.Duration
+	tuning.ReturnDelay = p.config.Storage.DeadServerTimeout.Duration
 	return tuning
 }
 
@@ -107,23 +128,19 @@ func (s *storage) send(to kv.ServerID, payload []byte) {
 func (s *storage) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	controller := controller.NewController(controller.NewFleet(s.session.Routes), s.session.Catalog, s.session, controller.Options{
-		IsLeader: func(context.Context) bool { return s.runner.LeadsCatalog() }, DeadTimeout: s.config.Storage.DeadServerTimeout.Duration, Logger: s.logger,
-		ConfirmVersion: s.confirmVersion,
-	})
-	tasks.Go(func() { controller.Run(ctx) })
 	transport.Handle(s.session.Peer, audit.GetReport, s.auditor.GetReport)
-	tasks.Go(func() { s.auditor.Run(ctx, s.runner.LeadsCatalog) })
 	tasks.Go(func() { s.followShards(ctx) })
 	tasks.Go(func() { s.settleCatalog(ctx) })
-	err := s.runner.Run(ctx)
+	tasks.Go(func() { s.recordJoinedGroups(ctx) })
+	tasks.Go(func() { s.compactGatewayCommands(ctx) })
+	err := s.runUntilAnnouncedStop(ctx)
 	cancel()
 	tasks.Wait()
 	if err != nil {
 		// A connection's goroutine may be blocked in the failed disk, and Close would wait for it.
 		return err
 	}
-	return s.listener.Close()
+	return errors.Join(s.pings.Close(), s.listener.Close())
 }
 
 // recordCatalogVersion is called only by the storage loop.

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/stripedns/stripedns/internal/base/metrics"
-	"github.com/stripedns/stripedns/internal/ops/audit"
 )
 
 // zoneMetrics counts the zones that the status reports as problems, so that the alerts agree with it.
@@ -14,10 +13,6 @@ type zoneMetrics struct{ *storage }
 func (z zoneMetrics) WriteMetrics(out metrics.Writer) {
 	damagedZones := z.session.Catalog.GetState().ListDamagedZones(z.tables.GetLatestDamage())
 	out.WriteGauge("damaged_zones", "Zones that may have lost names in the recovery of a shard on this server.", float64(len(damagedZones)))
-	var report audit.Report
-	// The findings of a former leader are outdated.
-	if z.runner.LeadsCatalog() {
-		report, _ = z.auditor.GetReport(context.Background(), struct{}{}) // It returns an error only to fit the type of a handler.
-	}
+	report, _ := z.auditor.GetReport(context.Background(), struct{}{}) // It returns an error only to fit the type of a handler.
 	out.WriteGauge("invalid_zones", "Zones with records that would be refused as input.", float64(report.InvalidZoneCount))
 }

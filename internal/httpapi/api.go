@@ -28,6 +28,7 @@ import (
 	"github.com/stripedns/stripedns/internal/httpapi/rrset"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
+	"github.com/stripedns/stripedns/internal/ops/presence"
 )
 
 const (
@@ -66,6 +67,10 @@ type Backend struct {
 	// CheckReady returns nil if the process should receive DNS traffic.
 	CheckReady func() error
 	GetTraffic func() listener.Snapshot
+	// DescribeGateway is nil unless the process is a gateway.
+	DescribeGateway func() presence.Report
+	// RefreshSecondary asks for a refresh of a secondary zone, and does not block.
+	RefreshSecondary func(catalog.Name)
 	// Metrics is served at /metrics, and receives the metrics of the API.
 	Metrics *prometheus.Registry
 	// ServesProfiles enables /debug/pprof/.

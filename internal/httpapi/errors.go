@@ -53,12 +53,12 @@ func getStatusCode(err error) int {
 		return http.StatusServiceUnavailable
 	case errors.Is(err, catalog.ErrRevoked):
 		return http.StatusUnauthorized
-	case errors.Is(err, update.ErrForbidden):
+	case errors.Is(err, update.ErrForbidden), errors.Is(err, catalog.ErrForbiddenRole):
 		return http.StatusForbidden
 	case errors.Is(err, catalog.ErrNotFound), errors.Is(err, update.ErrZoneNotServed):
 		return http.StatusNotFound
 	case errors.Is(err, catalog.ErrExists), errors.Is(err, catalog.ErrConflict), errors.Is(err, kv.ErrUpgradeRequired),
-		errors.Is(err, catalog.ErrZoneFrozen):
+		errors.Is(err, catalog.ErrZoneFrozen), errors.Is(err, catalog.ErrProtected):
 		return http.StatusConflict
 	case errors.Is(err, catalog.ErrInvalid), errors.Is(err, update.ErrTooManyStripes),
 		errors.As(err, new(*zone.UpdateError)), errors.As(err, new(*zonefile.Error)):

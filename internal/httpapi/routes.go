@@ -50,6 +50,7 @@ func (h *Handler) listAPIRoutes() []route {
 		{http.MethodGet, zonePath + "/cryptokeys", accessToken, h.getCryptokeys},
 		{http.MethodGet, zonePath + "/cryptokeys/{cryptokey_id}", accessToken, h.getCryptokeys},
 		{http.MethodPut, zonePath + "/notify", accessToken, h.confirmZone("Nothing to do: each new serial is sent to the secondaries that `stripedns zone notify` lists")},
+		{http.MethodPut, zonePath + "/axfr-retrieve", accessToken, h.refreshSecondary},
 		{http.MethodPut, zonePath + "/rectify", accessToken, h.confirmZone("Rectified")},
 		{http.MethodGet, "/api/v1/cluster/status", accessDashboard, h.getStatus},
 		{http.MethodGet, "/api/v1/cluster/locate", accessDashboard, h.locateName},

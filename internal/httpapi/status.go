@@ -74,7 +74,11 @@ func (h *Handler) pollStatus() (*encodedStatus, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
 	startedAt := time.Now()
-	status := clusterstatus.GetStatus(ctx, h.backend.Fleet, h.catalog, clusterstatus.Observer{Server: h.backend.Server})
+	observer := clusterstatus.Observer{Server: h.backend.Server}
+	if h.backend.DescribeGateway != nil {
+		observer.Self = new(h.backend.DescribeGateway())
+	}
+	status := clusterstatus.GetStatus(ctx, h.backend.Fleet, h.catalog, observer)
 	interval := max(minStatusInterval, time.Duration(len(status.Servers))*statusIntervalPerServer)
 	plain, err := json.Marshal(statusResponse{status, time.Now(), interval.Seconds(), h.backend.Name, h.backend.GetTraffic()})
 	if err != nil {

@@ -23,6 +23,7 @@ type cryptokey struct {
 	Published bool   `json:"published"`
 	Flags     int    `json:"flags"`
 	Algorithm string `json:"algorithm"`
+	Bits      int    `json:"bits"`
 	DNSKEY    string `json:"dnskey"`
 	// DS is set only for the keys that the parent should refer to.
 	DS []string `json:"ds,omitempty"`
@@ -34,10 +35,13 @@ func describeKeys(served *catalog.Zone) []cryptokey {
 		return keys
 	}
 	for _, key := range served.Signing.Keys {
+		if key.State == catalog.KeyForeign {
+			continue
+		}
 		described := cryptokey{
-			Type: "Cryptokey", ID: dnssec.GetKeyTag(key.Data), KeyType: "zsk", Active: key.IsSigning(), Published: true,
+			Type: "Cryptokey", ID: dnssec.GetKeyTag(key.Data), KeyType: "zsk", Active: key.IsSigning(), Published: key.IsPublished(),
 			Flags: int(key.Data[0])<<8 | int(key.Data[1]), Algorithm: dns.AlgorithmToString[dnssec.GetAlgorithm(key.Data)],
-			DNSKEY: string(rdata.AppendText(nil, dns.TypeDNSKEY, key.Data)),
+			DNSKEY: string(rdata.AppendText(nil, dns.TypeDNSKEY, key.Data)), Bits: dnssec.GetBitCount(key.Data),
 		}
 		if key.IsKSK {
 			described.KeyType = "ksk"

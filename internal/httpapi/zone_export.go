@@ -3,6 +3,7 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -30,6 +31,10 @@ func (h *Handler) selectSource(e *exchange, served *catalog.Zone) recordSource {
 	apex, scope := served.Name, &e.credential.Scope
 	subtrees := listSubtrees(scope, apex)
 	export := func(visit func([]zone.Record) error) error {
+		client, _ := netip.ParseAddrPort(e.request.RemoteAddr) // No network contains the zero address.
+		if !served.GetSettings().Access.AllowsTransfer(client.Addr(), true) {
+			return newError(http.StatusForbidden, "zone %s allows no transfer to %s, so read single names with rrset_name", apex, client.Addr())
+		}
 		return h.runZoneOperation(e, func() error {
 			return h.backend.Zones.ExportRecords(e.request.Context(), []byte(apex), func(records []zone.Record) error {
 				return visit(e.filterRecords(apex, records))

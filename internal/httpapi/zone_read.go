@@ -29,6 +29,7 @@ type zoneDescription struct {
 	Masters        []string `json:"masters"`
 	DNSSEC         bool     `json:"dnssec"`
 	Presigned      bool     `json:"presigned"`
+	NSEC3Param     string   `json:"nsec3param"`
 	Account        string   `json:"account"`
 	SOAEditAPI     string   `json:"soa_edit_api"`
 	// Version is that of rrset_name, if the request has that parameter.
@@ -42,7 +43,7 @@ func describeZone(served *catalog.Zone, serial uint32) zoneDescription {
 	id, labels := formatZoneID(served.Name), served.Labels
 	masters := []string{}
 	if primary := served.GetSettings().Primary; primary != nil {
-		labels.Kind = "Slave"
+		labels.Kind = secondaryKind
 		for _, address := range primary.Addresses {
 			masters = append(masters, address.String())
 		}
@@ -50,7 +51,7 @@ func describeZone(served *catalog.Zone, serial uint32) zoneDescription {
 	return zoneDescription{
 		Masters: masters, ID: id, Name: served.Name.String(), Type: "Zone", URL: zonesPath + "/" + id, Serial: serial, EditedSerial: serial,
 		Kind: cmp.Or(labels.Kind, defaultKind), Account: labels.Account, SOAEditAPI: labels.SOAEditAPI,
-		DNSSEC: served.Layout.Chain != nil, Presigned: served.Layout.Chain != nil && served.Signing == nil,
+		DNSSEC: served.Layout.Chain != nil, Presigned: served.Layout.Chain != nil && served.Signing == nil, NSEC3Param: formatNSEC3Param(served),
 	}
 }
 

@@ -13,8 +13,10 @@ const (
 	Format1 Format = 1
 	// Format2 adds extensible log entries and replica state, and new value tags and catalog commands.
 	Format2 Format = 2
+	// Format3 adds the stored and wire forms that name it in their comments.
+	Format3 Format = 3
 	// LatestFormat is the highest format that this build supports, and that of a new cluster.
-	LatestFormat = Format2
+	LatestFormat = Format3
 )
 
 // ErrUpgradeRequired means that a request needs a higher format than the cluster has.

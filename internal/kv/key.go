@@ -27,6 +27,31 @@ func (s *HashSecret) MakeKey(zone ZoneID, name []byte) Key {
 	return key
 }
 
+// The first 32 bits of a hash select the shard. A narrow key divides their range into NarrowShardCount spans, and shifts the
+// offset within the span right by NarrowShift. With 120 shards, each span thereby shrinks to a part of its first shard.
+const (
+	NarrowShardCount = 2 * GroupSize
+	NarrowSpan       = 1<<32/NarrowShardCount + 1
+	NarrowShift      = 4
+)
+
+// MakeNarrowKey is MakeKey for a zone that uses only NarrowShardCount equally spaced shards.
+func (s *HashSecret) MakeNarrowKey(zone ZoneID, name []byte) Key {
+	key := s.MakeKey(zone, name)
+	hash := binary.BigEndian.Uint32(key[4:])
+	offset := hash % NarrowSpan
+	binary.BigEndian.PutUint32(key[4:], hash-offset+offset>>NarrowShift)
+	return key
+}
+
+// ListNarrowShards returns the shards of the keys that MakeNarrowKey returns.
+func ListNarrowShards(shardCount int) (shards [NarrowShardCount]ShardID) {
+	for index := range shards {
+		shards[index] = ShardID(index*shardCount/NarrowShardCount + 1)
+	}
+	return shards
+}
+
 // FirstKey returns the lowest key of zone.
 func FirstKey(zone ZoneID) Key {
 	var key Key

@@ -48,6 +48,10 @@ type Reply struct {
 	Record
 	// MayBeLost is set, with Absent in place of any record, if the shard has lost writes that may include this key.
 	MayBeLost bool
+	// Applied is the member's applied index, which no write-back raises. It is 0 in a message of a format below Format3.
+	Applied Index
+	// AbsentSince is set with Absent: no write of the key has an index above it and at or below Applied.
+	AbsentSince Index
 }
 
 // Item is a key with its plain value.
@@ -63,11 +67,11 @@ type ValueTag byte
 const (
 	// TagStripe marks the DNS records of one name and its subtree (package zone).
 	TagStripe ValueTag = 1
-	// TagIntent marks a stripe that a multi-stripe update is changing (package update).
+	// TagIntent marks a stripe that a multi-stripe update is changing (package transaction).
 	TagIntent ValueTag = 2
-	// TagStatus marks the status record of a multi-stripe update (package update).
+	// TagStatus marks the status record of a multi-stripe update (package transaction).
 	TagStatus ValueTag = 3
-	// TagLock, TagParticipant and TagAbortFloor replace TagIntent and TagStatus in Format2 (package update).
+	// TagLock, TagParticipant and TagAbortFloor replace TagIntent and TagStatus in Format2 (package transaction).
 	TagLock        ValueTag = 4
 	TagParticipant ValueTag = 5
 	TagAbortFloor  ValueTag = 6
@@ -75,6 +79,8 @@ const (
 	TagPage ValueTag = 8
 	// TagChildCount marks a counter of the children of a split point (package childcount). It needs Format2.
 	TagChildCount ValueTag = 7
+	// TagMirror marks the copy of a stripe or page that lies in another shard (package mirror). It needs Format3.
+	TagMirror ValueTag = 17
 )
 
 // HasValue reports whether the record is a full copy or a fragment.

@@ -46,8 +46,26 @@ const (
 	// it at once, with a token as WriteResult.Version. It needs Format2.
 	WritePause
 	// WriteResume ends the pause whose token is ExpectedVersion. Its Version is the index at which the
-	// log ended throughout the pause. If the log has grown, the outcome is VersionMismatch.
+	// log ended with the pause. If a write has passed the pause after its timeout, the outcome is VersionMismatch.
 	WriteResume
+	// WriteAdvanceArbiter goes to the server that leads Shard, and has no log entry. If ExpectedVersion is the token of that
+	// server's Arbiter, it draws a new one, and otherwise ends with VersionMismatch. ParseArbiter takes either result. It needs Format3.
+	WriteAdvanceArbiter
+)
+
+// WriteClass says on whose behalf a write is made, which decides whether a shard that is short of disk space admits it.
+type WriteClass uint8
+
+// The values are part of the wire format.
+const (
+	// ClassClient is refused if it adds data while a quorum is nearly out of space.
+	ClassClient WriteClass = iota
+	// ClassImport is refused if it stores any value while one member is short of space.
+	ClassImport
+	// ClassCleanup finishes admitted work or frees space, and is never refused.
+	ClassCleanup
+	// ClassSystem is bounded work that keeps zones valid, such as serials and signatures, and is never refused.
+	ClassSystem
 )
 
 // AnyCatalog as Write.CatalogVersion marks a write that is valid under every catalog.
@@ -81,6 +99,10 @@ type Write struct {
 	// JoinedOnces identifies further messages that a WriteBatch applies together with that of Once. The write ends
 	// with Repeated if any of them has a receipt, and otherwise stores a receipt for each.
 	JoinedOnces []Once `cbor:"13,keyasint,omitzero"`
+	// Class is sent from Format3 on. For an earlier format, the leader infers it from Kind and CatalogVersion.
+	Class WriteClass `cbor:"-"`
+	// SkipsArbiter lets a write pass an arbitrated pause. It must change nothing that a journal records. It is sent from Format3 on.
+	SkipsArbiter bool `cbor:"-"`
 	// Deadline, unless zero, shortens the time for which the write is resent and may enter the log.
 	Deadline time.Time `cbor:"-"`
 }
@@ -92,6 +114,9 @@ func (w *Write) GetShard(shardCount int) ShardID {
 	}
 	return w.Shard
 }
+
+// IsLogged reports whether the write becomes a log entry.
+func (w *Write) IsLogged() bool { return w.Kind != WritePause && w.Kind != WriteAdvanceArbiter }
 
 // AllOnces yields Once and each of JoinedOnces, except those that are zero.
 func (w *Write) AllOnces(yield func(*Once) bool) {

@@ -185,3 +185,10 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} secondary zones cannot be refreshed from their primary."
+
+      - alert: StripednsSecondaryLagging
+        expr: stripedns_downstream_lag_seconds > 300
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Secondary {{ $labels.secondary }} is {{ $value | humanizeDuration }} behind in zone {{ $labels.zone }}."

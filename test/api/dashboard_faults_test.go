@@ -109,7 +109,8 @@ func TestDashboardShowsGatewayTrafficAsClientsSeeIt(t *testing.T) {
 }
 
 func TestDashboardShowsTheShareOfNames(t *testing.T) {
-	page, cluster := openCluster(t, harness.Options{NodeCount: 10})
+	// Without automatic moves, each state lasts until the page has shown it.
+	page, cluster := openCluster(t, harness.Options{NodeCount: 10, Arguments: []string{"--set", `storage.dead_server_timeout="0s"`}})
 	state, err := catalog.ReadStateFile(new(cluster.Nodes[0].LoadConfig()).GenesisPath())
 	require.NoError(t, err)
 	// It is indexed by failure domain. The page's server is in domain 0.

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -47,7 +48,18 @@ func findAll(pattern, text string) (matches []string) {
 func TestMetricsAndAlertsAreDocumented(t *testing.T) {
 	cluster := startCluster(t)
 	page, rules := readRepositoryFile(t, "docs/monitoring.md"), readRepositoryFile(t, "packaging/prometheus/alerts.yml")
-	metrics := newClient(cluster, cluster.Nodes[0]).expectStatus(t, http.StatusOK, http.MethodGet, "/metrics", "")
+	// Only the server that runs the zone monitor has the metrics of serials. The gateway stands in for a secondary.
+	cluster.Run("zone", "notify", "example.", cluster.Gateways[0].DNS)
+	var metrics string
+	harness.WaitUntil(t, "a server has every metric", func() error {
+		for _, server := range cluster.Nodes {
+			metrics = newClient(cluster, server).expectStatus(t, http.StatusOK, http.MethodGet, "/metrics", "")
+			if strings.Contains(metrics, "stripedns_downstream_serial") {
+				return nil
+			}
+		}
+		return errors.New("none has the serial of the secondary")
+	})
 	served := findAll(`# TYPE (stripedns_\w+)`, metrics)
 	for _, name := range append(findAll(`alert: (\w+)`, rules), served...) {
 		if !strings.Contains(page, "| `"+name+"`") {

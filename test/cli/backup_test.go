@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"archive/zip"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"filippo.io/age"
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
@@ -21,7 +24,7 @@ func TestBackupAndRestore(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup.zip")
 	source.Run("backup", path)
 	expectFailure(t, source.Execute("backup", path), 1, "already exists: use --replace")
-	source.Run("backup", "--replace", path)
+	source.Run("backup", "--replace", "--unencrypted", path)
 	archive, err := os.ReadFile(path)
 	require.NoError(t, err)
 
@@ -58,12 +61,9 @@ func TestBackupWhileShardsAreUnavailable(t *testing.T) {
 	const nameCount = 300
 	text := harness.ExampleZone + fmt.Sprintf("$GENERATE 1-%d name$ A 192.0.2.7\n", nameCount)
 	source := harness.Start(t, harness.Options{NodeCount: 10, Zones: []string{text}})
-	members := source.Locate("example.")
-	// The killed servers may be the metadata group. The lookup makes one survivor learn that the import is committed.
-	members[3].ExpectAnswer("www.example.", dns.TypeA, "192.0.2.1")
-	harness.KillAll(members[:3]...)
+	harness.KillAll(source.Locate("example.")[:3]...)
 	path := filepath.Join(t.TempDir(), "backup.zip")
-	expectFailure(t, source.Execute("backup", path), 1, "saved the rest of 1 zone")
+	expectFailure(t, source.Execute("backup", "--unencrypted", path), 1, "saved the rest of 1 zone")
 	require.NoFileExists(t, path)
 
 	target := harness.Start(t, harness.Options{})
@@ -71,4 +71,66 @@ func TestBackupWhileShardsAreUnavailable(t *testing.T) {
 	target.Run("restore", "--accept-incomplete", path+".incomplete")
 	restoredCount := strings.Count(target.Run("zone", "export", "example."), "192.0.2.7")
 	require.True(t, 0 < restoredCount && restoredCount < nameCount, "%d of %d names are restored", restoredCount, nameCount)
+}
+
+func TestBackupIsEncrypted(t *testing.T) {
+	source, target := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}}), harness.Start(t, harness.Options{})
+	directory, secretPath := t.TempDir(), filepath.Join(source.Directory, "signing-secret")
+	older, newer, public := filepath.Join(directory, "older"), filepath.Join(directory, "newer"), filepath.Join(directory, "public")
+	require.Contains(t, source.Run("backup", older), "encrypted with "+secretPath)
+	archive, err := os.ReadFile(older)
+	require.NoError(t, err)
+	require.NotContains(t, string(archive), "manifest.json")
+	oldSecret, err := os.ReadFile(secretPath)
+	require.NoError(t, err)
+	source.Run("cluster", "rotate-signing-secret")
+	source.Run("backup", newer)
+	identity, err := age.GenerateHybridIdentity()
+	require.NoError(t, err)
+	source.Run("backup", "--recipient", identity.Recipient().String(), public)
+	expectFailure(t, source.Execute("backup", "--recipient", "age1", public+"2"), 1, "--recipient")
+
+	restore := func(arguments ...string) harness.Result {
+		return target.Execute(append([]string{"restore", "--replace"}, arguments...)...)
+	}
+	expectFailure(t, restore(older), 1, "use --signing-secret")
+	expectFailure(t, restore("--signing-secret", harness.WriteFile(t, "old", string(oldSecret)), newer), 1, "another secret")
+	expectFailure(t, restore("--signing-secret", secretPath, public), 1, "or --identity")
+	expectFailure(t, restore("--signing-secret", secretPath, harness.WriteFile(t, "short", string(archive[:len(archive)-1]))), 1, "truncated")
+	expectEqual(t, "zones after failed restores", target.Run("zone", "list"), "")
+	for _, arguments := range [][]string{
+		{"--signing-secret", secretPath, older},
+		{"--signing-secret", secretPath, newer},
+		{"--identity", harness.WriteFile(t, "identity", identity.String()), public},
+	} {
+		require.Contains(t, restore(arguments...).Stdout, "restored 1 zone")
+		target.Gateways[0].ExpectAnswer("www.example.", dns.TypeA, "192.0.2.1")
+		target.Run("zone", "delete", "example.")
+	}
+	require.NoError(t, os.Remove(secretPath))
+	expectFailure(t, source.Execute("backup", older+"2"), 1, "--recipient or --unencrypted")
+}
+
+func TestBackupWithoutTheMetadataGroupHasTheWithheldKeys(t *testing.T) {
+	source := harness.Start(t, harness.Options{NodeCount: 10, Zones: []string{generateHostZone()}})
+	key := parseKey(t, source.Run("key", "create", "withheld", "--json", "--gateways=false"))
+	status, err := source.TryReadStatus()
+	require.NoError(t, err)
+	for _, server := range source.Nodes {
+		harness.WaitUntil(t, "the server has copied the secret", func() error {
+			_, err := harness.Exchange("tcp", server.DNS, new(dns.Msg).SetQuestion("example.", dns.TypeSOA), &key)
+			return err
+		})
+	}
+	for _, id := range status.MetadataGroup {
+		source.Node(id).Kill()
+	}
+	path := filepath.Join(t.TempDir(), "backup.zip")
+	expectFailure(t, source.Execute("backup", "--unencrypted", path), 1, "saved the rest")
+	archive, err := zip.OpenReader(path + ".incomplete")
+	require.NoError(t, err)
+	defer archive.Close()
+	manifest, err := fs.ReadFile(archive, "manifest.json")
+	require.NoError(t, err)
+	require.Contains(t, string(manifest), key.Secret)
 }

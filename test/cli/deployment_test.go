@@ -131,6 +131,7 @@ func TestFleetChanges(t *testing.T) {
 	cluster.Run("node", "add", "--gateway", "--dns", dnsAddress, "--http", httpAddress)
 	gateway := cluster.StartProcess(filepath.Join(cluster.Directory, "gateway2", "config.toml"))
 	gateway.WaitUntilAnswer("www.example.", dns.TypeA, "192.0.2.1")
+	cluster.File.TSIG = parseKey(t, cluster.Run("key", "create", "owner", "--json", "--zone", "example."))
 	gateway.SetRecords("example.", "www.example. 60 A 192.0.2.2")
 	added.ExpectAnswer("www.example.", dns.TypeA, "192.0.2.2")
 	startLookups(t, gateway)()

@@ -2,7 +2,6 @@ package control_test
 
 import (
 	"fmt"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -15,21 +14,6 @@ import (
 )
 
 const fillerCount = 2000
-
-// startNewServer runs a `node add` or `node replace` command and starts the server.
-func startNewServer(t *testing.T, cluster *harness.Cluster, arguments ...string) *harness.Process {
-	t.Helper()
-	port, directory := harness.ReservePorts(t, 3), t.TempDir()
-	for index, flag := range []string{"--dns", "--http", "--peer"} {
-		arguments = append(arguments, flag, fmt.Sprintf("127.0.0.1:%d", port+index))
-	}
-	cluster.Run(append(arguments, "--dir", directory)...)
-	paths, err := filepath.Glob(filepath.Join(directory, "*", "config.toml"))
-	if err != nil || len(paths) != 1 {
-		t.Fatalf("configuration files = %v, %v", paths, err)
-	}
-	return cluster.StartProcess(paths[0])
-}
 
 func waitForShardCount(t *testing.T, cluster *harness.Cluster, server kv.ServerID, minimum, maximum int) {
 	t.Helper()
@@ -59,7 +43,7 @@ func checkFillers(process *harness.Process) {
 func TestAddDrainAndRemoveUnderLoad(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Zones: []string{makeCounterZone(fillerCount)}})
 	load := startCounterLoad(t, cluster.Processes()[1:])
-	added := startNewServer(t, cluster, "node", "add", "--failure-domain", "fd0")
+	added := cluster.StartNewServer("node", "add", "--failure-domain", "fd0")
 	waitForShardCount(t, cluster, added.ID, 5, 5)
 	load.checkExport(cluster)
 	cluster.Run("node", "remove", "1")
@@ -81,7 +65,7 @@ func TestReplaceEveryServer(t *testing.T) {
 		if index%2 == 1 {
 			replaced.Kill()
 		}
-		replacement := startNewServer(t, cluster, "node", "replace", fmt.Sprint(replaced.ID))
+		replacement := cluster.StartNewServer("node", "replace", fmt.Sprint(replaced.ID))
 		waitForShardCount(t, cluster, replacement.ID, 11, 11)
 		if index < 4 {
 			cluster.Run("node", "remove", fmt.Sprint(replaced.ID))

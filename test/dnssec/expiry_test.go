@@ -11,7 +11,7 @@ import (
 	"github.com/stripedns/stripedns/test/harness"
 )
 
-// formatSignedZone returns a zone whose NS signature expires at expiry, before the others. An import verifies no signature.
+// formatSignedZone returns a zone whose NS signature expires at expiry, before the others. No signature is valid.
 func formatSignedZone(expiry time.Time) string {
 	formatSignature := func(recordType string, expiry time.Time) string {
 		return fmt.Sprintf("@ RRSIG %s 13 1 60 %d %d 1 @ AAAA\n", recordType, expiry.Unix(), expiry.Add(-16*24*time.Hour).Unix())
@@ -38,5 +38,25 @@ func TestExpiryOfAZoneSignedElsewhereIsReported(t *testing.T) {
 			return nil
 		})
 		require.Equal(t, step.isOverdue, strings.Contains(status, "1 zone with overdue signatures"), status)
+	}
+}
+
+// Zone example. expires first but is not overdue, because its signatures have a short validity.
+func TestStatusNamesTheOverdueZone(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Zones: []string{rolloverZone}})
+	cluster.Run("zone", "sign", "--signature-validity", "1h", "example.")
+	for remaining, expected := range map[time.Duration]string{
+		24 * time.Hour: "1 zone with overdue signatures: the first expires at %s in static.",
+		-time.Hour:     "1 zone with expired signatures: the first expired at %s in static.",
+	} {
+		expiry := time.Now().Add(remaining).UTC()
+		cluster.ImportZone(formatSignedZone(expiry), "--replace")
+		harness.WaitUntil(t, "the status names the zone", func() error {
+			if status := cluster.Run("status"); !strings.Contains(status, fmt.Sprintf(expected, expiry.Format(time.RFC3339))) {
+				return fmt.Errorf("the status is %s", status)
+			}
+			return nil
+		})
 	}
 }

@@ -246,7 +246,7 @@ func TestBackupKeepsTheChainOfTrust(t *testing.T) {
 	source, target := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}}), harness.Start(t, harness.Options{})
 	anchor, archive := signZone(t, source, "example."), filepath.Join(t.TempDir(), "backup.zip")
 	source.Run("backup", archive)
-	source.Run("zone", "delete", "example.")
+	source.Run("zone", "delete", "--force", "example.")
 	source.Run("restore", "--without-credentials", archive)
 	requireUpdatable(t, source, anchor, "same")
 

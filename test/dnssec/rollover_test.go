@@ -68,3 +68,52 @@ func TestNoAnswerIsBogusThroughAZSKRollover(t *testing.T) {
 	})
 	verifyZone(t, origin, transferZone(t, cluster, gateway.DNS, origin))
 }
+
+func TestRolloverTiming(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	gateway := cluster.Gateways[0]
+	getNextStepDelay := func(t *testing.T, origin, description string) time.Duration {
+		waitUntilNextStep(t, cluster, origin, description)
+		_, date, _ := strings.Cut(showKeys(t, cluster, origin).NextStep, ", at ")
+		dueAt, err := time.Parse(time.RFC3339, date)
+		require.NoError(t, err)
+		return time.Until(dueAt)
+	}
+
+	t.Run("a new ZSK waits for the refresh of the secondaries", func(t *testing.T) {
+		t.Parallel()
+		const origin = "refresh.example."
+		cluster.ImportZone(strings.Replace(formatSmallZone(origin), " 7200 ", " 86400 ", 1))
+		cluster.Run("zone", "sign", origin)
+		cluster.Run("zone", "keys", "roll", origin, "zsk")
+		require.Greater(t, getNextStepDelay(t, origin, "sign with ZSK"), 24*time.Hour)
+		// The secondaries learn of a lower REFRESH only after the old one.
+		gateway.SetRecords(origin, origin+" 2 SOA ns."+origin+" hostmaster."+origin+" 100000 60 60 1209600 2")
+		require.Greater(t, getNextStepDelay(t, origin, "sign with ZSK"), 24*time.Hour)
+	})
+
+	t.Run("both keys roll after a compromise", func(t *testing.T) {
+		t.Parallel()
+		const origin = "compromise.example."
+		cluster.ImportZone(formatSmallZone(origin))
+		signZone(t, cluster, origin)
+		exposed := listKeyTags(showKeys(t, cluster, origin), "ZSK", "active", "pending")
+		gateway.SetRecords(origin, "high."+origin+" 2000000 A 192.0.2.1")
+		gateway.SetRecords(origin, "high."+origin+" 2 A 192.0.2.1")
+		cluster.Run("zone", "keys", "roll", origin, "zsk")
+		require.Greater(t, getNextStepDelay(t, origin, "remove ZSK"), 13*24*time.Hour)
+		successor := listKeyTags(showKeys(t, cluster, origin), "ZSK", "active")[0]
+		require.NotContains(t, exposed, successor)
+
+		// Neither a KSK rollover nor the next ZSK rollover waits for the high TTL.
+		cluster.Run("zone", "keys", "roll", origin, "ksk")
+		cluster.Run("zone", "keys", "roll", origin, "zsk")
+		anchor := waitUntilReady(t, gateway, origin)
+		waitUntilKeyRemoved(t, gateway, origin, successor)
+		requireRefusal(t, cluster.Execute("zone", "keys", "remove", origin, fmt.Sprint(exposed[0])), "--force")
+		cluster.Run("zone", "keys", "remove", "--force", origin, fmt.Sprint(exposed[0]))
+		waitUntilKeyRemoved(t, gateway, origin, exposed[0])
+		requireUpdatable(t, cluster, anchor, "new")
+	})
+}

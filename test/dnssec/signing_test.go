@@ -259,7 +259,6 @@ func TestRebuildKeepsConcurrentUpdates(t *testing.T) {
 	var isDone atomic.Bool
 	var writers sync.WaitGroup
 	var counts [writerCount]atomic.Int64
-	var timeoutCount atomic.Int64
 	for index := range writerCount {
 		writers.Go(func() {
 			// Each update replaces the name of the previous one, so the loss of any leaves a wrong name or fails the prerequisite.
@@ -272,11 +271,6 @@ func TestRebuildKeepsConcurrentUpdates(t *testing.T) {
 				assert.NoError(t, err)
 				signed := cluster.SignUpdate(message)
 				rcode, err := gateway.TrySend("tcp", signed)
-				// On a slow machine, the pause at the end of a command outlasts an update's timeout.
-				for attempt := 0; err == nil && rcode == dns.RcodeServerFailure && attempt < 5; attempt++ {
-					rcode, err = gateway.TrySend("tcp", signed)
-					timeoutCount.Add(1)
-				}
 				assert.NoError(t, err)
 				assert.Equal(t, dns.RcodeSuccess, rcode, "%q", changes)
 				counts[index].Store(step)
@@ -290,7 +284,7 @@ func TestRebuildKeepsConcurrentUpdates(t *testing.T) {
 		assert.Zero(t, result.ExitCode, result.Stderr)
 		assert.NotContains(t, result.Stderr, "starting again")
 		assert.Greater(t, gateway.ReadSerial(origin), serial)
-		t.Logf("%q: %d updates of one writer, %d timeouts so far", arguments, counts[0].Load()-before, timeoutCount.Load())
+		assert.Greater(t, counts[0].Load(), before, "updates during %q", arguments)
 	}
 	isDone.Store(true)
 	writers.Wait()

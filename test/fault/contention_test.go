@@ -14,7 +14,7 @@ import (
 
 // contendDuring runs injectFaults while every front end gets bursts of updates of a few shared names, some of them resent.
 // The updates must succeed again after each of roundCount calls.
-func (s *scenario) contendDuring(updateRate, roundCount int, injectFaults func()) {
+func (s *scenario) contendDuring(updateRate, roundCount int, injectFaults func(*history.Contention)) {
 	contention := history.NewContention(s.recorder)
 	stop := s.startBackground(1, func(ctx context.Context, _ int) { contention.Run(ctx, updateRate) })
 	s.finalChecks = append(s.finalChecks, func() error {
@@ -27,28 +27,32 @@ func (s *scenario) contendDuring(updateRate, roundCount int, injectFaults func()
 		}
 		return err
 	})
+	// The check needs these reads after a timeout too. Without them, it misses an update that applied after the last lookup.
+	defer func() {
+		stop()
+		ctx, cancel := context.WithTimeout(context.Background(), rereadTimeout)
+		defer cancel()
+		if err := contention.ReadAll(ctx, listAddresses(s.listLive())); err != nil {
+			s.t.Error(err)
+		}
+	}()
 	s.waitForContendedUpdates(contention)
 	for range s.scaleRounds(roundCount) {
-		injectFaults()
+		injectFaults(contention)
 		s.WaitUntilHealthy()
 		s.waitForContendedUpdates(contention)
-	}
-	stop()
-	ctx, cancel := context.WithTimeout(context.Background(), rereadTimeout)
-	defer cancel()
-	if err := contention.ReadAll(ctx, listAddresses(s.Processes())); err != nil {
-		s.t.Fatal(err)
 	}
 }
 
 // waitForContendedUpdates waits for further results of each kind.
 func (s *scenario) waitForContendedUpdates(contention *history.Contention) {
 	s.t.Helper()
+	const minIncrementCount = 5
 	start := contention.CountEvents()
 	harness.WaitUntil(s.t, "updates of the shared names are acknowledged, rejected and repeated", func() error {
 		counts := contention.CountEvents()
-		if counts.Acknowledged < start.Acknowledged+progressUpdateCount ||
-			counts.Increments == start.Increments || counts.Rejected == start.Rejected || counts.Repeated == start.Repeated {
+		if min(counts.Acknowledged-start.Acknowledged, counts.Rejected-start.Rejected, counts.Repeated-start.Repeated) < progressUpdateCount ||
+			counts.Increments-start.Increments < minIncrementCount {
 			return fmt.Errorf("the counts went from %+v to %+v", start, counts)
 		}
 		return nil
@@ -57,15 +61,10 @@ func (s *scenario) waitForContendedUpdates(contention *history.Contention) {
 
 const contendedUpdateRate = 160
 
-// reduceRegisterLoad leaves most of a small machine to the shared names.
-func reduceRegisterLoad(_ *scenario, options *history.Options) {
-	options.LookupRate, options.UpdateRate = 150, 30
-}
-
 // contendDuringRandomFaults begins each round once some updates have shared a transaction. A restart resets that counter.
 func (s *scenario) contendDuringRandomFaults(roundCount int) {
 	const joinedMetric = "stripedns_update_joined_total"
-	s.contendDuring(contendedUpdateRate, roundCount, func() {
+	s.contendDuring(contendedUpdateRate, roundCount, func(*history.Contention) {
 		harness.WaitUntil(s.t, "updates share a transaction", func() error {
 			if s.sumMetric(s.Processes(), joinedMetric) == 0 {
 				return errors.New(joinedMetric + " is 0")
@@ -78,11 +77,11 @@ func (s *scenario) contendDuringRandomFaults(roundCount int) {
 }
 
 func TestContendedUpdatesDuringFaults(t *testing.T) {
-	runScenario(t, scenarioOptions{prepare: reduceRegisterLoad}, func(s *scenario) { s.contendDuringRandomFaults(2) })
+	runScenario(t, scenarioOptions{}, func(s *scenario) { s.contendDuringRandomFaults(2) })
 }
 
 func TestContendedUpdatesDuringPacketLoss(t *testing.T) {
-	runWithPacketLoss(t, scenarioOptions{nodeCount: 10, prepare: reduceRegisterLoad}, func(s *scenario) {
+	runWithPacketLoss(t, scenarioOptions{nodeCount: 10}, func(s *scenario) {
 		s.contendDuringRandomFaults(1)
 	})
 }
@@ -90,11 +89,26 @@ func TestContendedUpdatesDuringPacketLoss(t *testing.T) {
 // The front end evaluates the updates of a signed zone, and each rebuild moves the receipts to a new generation.
 func TestContendedUpdatesOfSignedZone(t *testing.T) {
 	skipUnlessLongRun(t)
-	prepare := func(s *scenario, options *history.Options) { signZone(s, options); reduceRegisterLoad(s, options) }
-	runScenario(t, scenarioOptions{prepare: prepare}, func(s *scenario) {
-		s.contendDuring(contendedUpdateRate/4, 1, func() {
+	runScenario(t, scenarioOptions{prepare: signZone}, func(s *scenario) {
+		s.contendDuring(contendedUpdateRate/4, 1, func(*history.Contention) {
 			s.injectRandomFaults(10, nil)
 			s.runUntilSuccess("zone", "rebuild", loadZone)
+		})
+	})
+}
+
+// The failed front ends leave locks and waiters of the shared names, some of which no record lists. They return only after the updates
+// and the serials have continued.
+func TestContendedUpdatesAndSerialsOutlastTheirFrontEnds(t *testing.T) {
+	skipUnlessLongRun(t)
+	runScenario(t, scenarioOptions{prepare: changeEverything}, func(s *scenario) {
+		s.followSerials(nil, func(serials *history.Serials) {
+			s.contendDuring(contendedUpdateRate, 1, func(contention *history.Contention) {
+				s.killOrPause(append(s.chooseDomains(2), s.Gateways...)...)
+				s.waitForContendedUpdates(contention)
+				s.waitForSerials(serials)
+				s.restoreAll()
+			})
 		})
 	})
 }

@@ -121,19 +121,18 @@ func (s *scenario) recoverShards(isLagging bool) {
 		s.loseDisks(emptiedDisk, images, s.Domains(order[:2]...)...)
 		s.loseDisks(olderDisk, images, s.Domains(order[2])...)
 		s.restoreAll()
-		harness.WaitUntil(s.t, "every shard is recovered", s.recoverUnhealthyShards)
-		s.recorder.ReadEachOnce(listAddresses(s.Processes()))
+		s.runUntilSuccess("shard", "recover", "--accept-data-loss")
+		harness.WaitUntil(s.t, "every shard serves", s.checkShardsServe)
+		require.Positive(s.t, s.recorder.ReadEachOnce(listAddresses(s.Processes())), "no name was lost")
 		s.runUntilSuccess("restore", "--replace", "--without-credentials", archive)
 		s.resumeLoad()
 	}
 }
 
-// recoverUnhealthyShards may need several calls, because the command skips a shard whose leader has not noticed the loss yet.
-func (s *scenario) recoverUnhealthyShards() error {
-	result := s.Execute("shard", "recover", "--accept-data-loss")
+func (s *scenario) checkShardsServe() error {
 	status, err := s.TryReadStatus()
 	if err == nil && len(status.UnhealthyShards) > 0 {
-		return fmt.Errorf("%d unhealthy shards after %+v", len(status.UnhealthyShards), result)
+		return fmt.Errorf("%d unhealthy shards", len(status.UnhealthyShards))
 	}
 	return err
 }

@@ -56,7 +56,7 @@ func TestFloodedFrontEndsDuringPacketLoss(t *testing.T) { runFloodedFrontEnds(t,
 func runRelayedReads(t *testing.T, run runner) {
 	const relayMetric = "stripedns_relayed_reads_total"
 	var frontEnds []*harness.Process
-	options := scenarioOptions{nodeCount: 20, settings: []string{"limits.min_flood_budget=100000"}}
+	options := scenarioOptions{nodeCount: 20}
 	options.prepare = func(s *scenario, options *history.Options) {
 		frontEnds = []*harness.Process{s.Gateways[0], s.Gateways[1], s.Nodes[2]}
 		options.Addresses, options.Networks = listAddresses(frontEnds), []history.Network{history.UDP}
@@ -84,7 +84,7 @@ func runCombinedReads(t *testing.T, run runner) {
 	const combinedMetric, hotCount, hotRate = "stripedns_combined_reads_total", 3, 1500
 	skipUnlessLongRun(t)
 	var frontEnds []*harness.Process
-	options := scenarioOptions{nodeCount: 60, isExclusive: true, settings: []string{"limits.min_flood_budget=100000"}}
+	options := scenarioOptions{nodeCount: 60, isExclusive: true}
 	options.prepare = func(s *scenario, options *history.Options) {
 		frontEnds = slices.Concat(s.Gateways, s.Domains(0)[:1], s.Domains(2)[:1])
 		options.WildcardZone, options.ActiveHotCount, options.UpdateRate = "", hotCount, 60
@@ -121,20 +121,21 @@ func TestCombinedReadsDuringPacketLoss(t *testing.T) {
 }
 
 const (
-	dropMetric       = "stripedns_dns_flood_queries_total"
-	fixedFloodBudget = "limits.max_flood_budget=200"
+	dropMetric = "stripedns_dns_flood_queries_total"
+	// fixedCapacity is a fifth of the flood.
+	fixedCapacity = "limits.lookups_per_second=1000"
 )
 
 // A flooded front end may drop a query, but its set of names must never decide an answer.
 func runFloodedFrontEnds(t *testing.T, run runner) {
-	runFlood(t, run, []string{fixedFloodBudget}, func(s *scenario, frontEnds []*harness.Process) {
+	runFlood(t, run, []string{fixedCapacity}, func(s *scenario, frontEnds []*harness.Process) {
 		s.waitForIncrease(frontEnds, dropMetric, 5000)
 	})
 }
 
 // runFlood calls waitForFlood before and after each round of faults.
 func runFlood(t *testing.T, run runner, settings []string, waitForFlood func(s *scenario, frontEnds []*harness.Process)) {
-	options := scenarioOptions{prepare: growSubtrees, settings: append(settings, "limits.exempt_loopback=false", "limits.min_flood_budget=200")}
+	options := scenarioOptions{prepare: growSubtrees, settings: append(settings, "limits.exempt_loopback=false")}
 	run(t, options, func(s *scenario) {
 		frontEnds := []*harness.Process{s.Gateways[0], s.Nodes[0], s.Nodes[1]}
 		s.logFault("flood", frontEnds...)
@@ -148,8 +149,8 @@ func runFlood(t *testing.T, run runner, settings []string, waitForFlood func(s *
 	})
 }
 
-// The default budget lets a steady flood be looked up, and falls when the lookups are delayed.
-func TestFloodWithDefaultBudgetDuringFaults(t *testing.T) {
+// A flood below the capacity is looked up.
+func TestFloodWithDefaultLimitsDuringFaults(t *testing.T) {
 	skipUnlessLongRun(t)
 	runFlood(t, runScenario, nil, func(s *scenario, frontEnds []*harness.Process) {
 		s.waitForIncrease(frontEnds, "stripedns_dns_zone_nxdomain_total", 5000)
@@ -159,7 +160,7 @@ func TestFloodWithDefaultBudgetDuringFaults(t *testing.T) {
 // The filter of a restarted or paused process must come to pass the names that were added and split meanwhile. The
 // interface is that of the scenario's own network namespace.
 func TestKernelFilterDuringFaults(t *testing.T) {
-	runFlood(t, runWithPacketLoss, []string{fixedFloodBudget, `kernel_filter_interfaces=["lo"]`}, func(s *scenario, frontEnds []*harness.Process) {
+	runFlood(t, runWithPacketLoss, []string{fixedCapacity, `kernel_filter_interfaces=["lo"]`}, func(s *scenario, frontEnds []*harness.Process) {
 		for _, frontEnd := range frontEnds {
 			harness.WaitUntil(s.t, "the kernel drops queries for "+frontEnd.DNS, func() error {
 				dropCount, dropErr := frontEnd.TryReadMetric(dropMetric)
@@ -175,7 +176,7 @@ func TestKernelFilterDuringFaults(t *testing.T) {
 }
 
 // expectExistingNamesAnswered suspends the load, and requires each name with a stripe to be answered several times in a
-// row by each of frontEnds. The budget alone passes too few queries of a flood for that.
+// row by each of frontEnds. The quota of suspect queries alone passes too few queries of a flood for that.
 func (s *scenario) expectExistingNamesAnswered(frontEnds []*harness.Process) {
 	const repeatCount, maxNameCount = 4, 100
 	s.stopLoad()

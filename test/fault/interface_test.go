@@ -49,7 +49,7 @@ func (s *scenario) exportOverHTTP(frontEnd *harness.Process) ([]dns.RR, error) {
 
 // backUpLoadZone returns the records of loadZone in a new backup. There are none if it lacks the zone.
 func (s *scenario) backUpLoadZone(path string) ([]dns.RR, error) {
-	if result := s.Execute("backup", path); result.ExitCode != 0 {
+	if result := s.Execute("backup", "--unencrypted", path); result.ExitCode != 0 {
 		return nil, fmt.Errorf("backup: %s", result.Stderr)
 	}
 	archive, err := zip.OpenReader(path)

@@ -3,15 +3,11 @@ package fault_test
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/netip"
-	"os"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -21,8 +17,6 @@ import (
 )
 
 const (
-	// namespaceVariable tells a test that it runs in the network namespace of runInNamespace.
-	namespaceVariable = "STRIPEDNS_FAULT_NAMESPACE"
 	// All processes share one address and use ephemeral ports, so a packet is identified by the
 	// group ID of its socket: baseGroupID plus the index of the process.
 	baseGroupID = 61_000
@@ -30,45 +24,12 @@ const (
 
 // runInNamespace runs the calling test again in a new network namespace, and there runs the scenario.
 func runInNamespace(t *testing.T, options scenarioOptions, injectFaults func(*scenario)) {
-	if os.Geteuid() != 0 && os.Getenv("CI") != "true" {
-		t.Skip("a network namespace needs root")
-	}
-	for _, program := range []string{"ip", "nft", "setpriv"} {
+	for _, program := range []string{"nft", "setpriv"} {
 		harness.RequireProgram(t, program)
 	}
-	if os.Getenv(namespaceVariable) != "" {
-		interfaces, err := net.Interfaces()
-		if err != nil || slices.ContainsFunc(interfaces, func(i net.Interface) bool { return i.Flags&net.FlagUp != 0 }) {
-			t.Fatalf("%s is set, but the network namespace is not new (error: %v)", namespaceVariable, err)
-		}
-		runProgram(t, "", "ip", "link", "set", "lo", "up", "mtu", "1500")
+	harness.RunInNamespace(t, !options.isExclusive, func() {
 		runScenario(t, options, func(s *scenario) { s.trackFlows(); injectFaults(s); s.healNetwork() })
-		return
-	}
-	if !options.isExclusive {
-		t.Parallel()
-	}
-	command := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
-	command.Env = append(os.Environ(), namespaceVariable+"=1", "STRIPEDNS_BINARY="+harness.Binary(t))
-	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
-	if os.Geteuid() != 0 {
-		t.Fatal("a network namespace needs root, and CI=true requires this test")
-	}
-	output, err := command.CombinedOutput()
-	if t.Logf("%s", output); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func runProgram(t *testing.T, stdin, name string, arguments ...string) string {
-	t.Helper()
-	command := exec.Command(harness.RequireProgram(t, name), arguments...)
-	command.Stdin = strings.NewReader(stdin)
-	output, err := command.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s %v: %v: %s", name, arguments, err, output)
-	}
-	return string(output)
+	})
 }
 
 // trackFlows restarts each process with its own group ID, and keeps a set of the flows it sends on.
@@ -79,7 +40,7 @@ func (s *scenario) trackFlows() {
 		fmt.Fprintf(&sets, "set flows%d { type inet_proto . inet_service . inet_service; flags dynamic; size 1000000; }\n", i)
 		fmt.Fprintf(&rules, "meta skgid %d add @flows%d { meta l4proto . th sport . th dport }\n", baseGroupID+i, i)
 	}
-	runProgram(s.t, fmt.Sprintf(`table ip fault {
+	harness.RunProgram(s.t, fmt.Sprintf(`table ip fault {
 %s
 counter dropped {}
 chain output { type filter hook output priority 0; meta l4proto != { tcp, udp } accept
@@ -111,7 +72,7 @@ func (s *scenario) dropPackets(senders, receivers []*harness.Process, percent in
 			}
 		}
 	}
-	runProgram(s.t, rules.String(), "nft", "-f", "-")
+	harness.RunProgram(s.t, rules.String(), "nft", "-f", "-")
 }
 
 // dropDatagramsToServers needs one rule. Those of dropPackets would take most of the CPU time of a large cluster.
@@ -121,13 +82,13 @@ func (s *scenario) dropDatagramsToServers(percent int) {
 	for _, node := range s.Nodes {
 		ports = append(ports, fmt.Sprint(netip.MustParseAddrPort(node.Peer).Port()))
 	}
-	runProgram(s.t, fmt.Sprintf("add rule ip fault input udp dport { %s } numgen random mod 100 < %d counter name dropped drop\n",
+	harness.RunProgram(s.t, fmt.Sprintf("add rule ip fault input udp dport { %s } numgen random mod 100 < %d counter name dropped drop\n",
 		strings.Join(ports, ", "), percent), "nft", "-f", "-")
 }
 
 func (s *scenario) healNetwork() {
-	runProgram(s.t, "", "nft", "flush", "chain", "ip", "fault", "input")
-	if counter := runProgram(s.t, "", "nft", "list", "counter", "ip", "fault", "dropped"); !regexp.MustCompile(`packets [1-9]`).MatchString(counter) {
+	harness.RunProgram(s.t, "", "nft", "flush", "chain", "ip", "fault", "input")
+	if counter := harness.RunProgram(s.t, "", "nft", "list", "counter", "ip", "fault", "dropped"); !regexp.MustCompile(`packets [1-9]`).MatchString(counter) {
 		s.t.Fatalf("the rules dropped no packet: %s", counter)
 	}
 }

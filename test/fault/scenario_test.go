@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,7 +21,8 @@ import (
 	"github.com/stripedns/stripedns/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+// One scenario runs for each core, and its load keeps that core busy.
+func TestMain(m *testing.M) { harness.MainWithCores(m, runtime.NumCPU()) }
 
 const (
 	// seedVariable selects another seed, and multiplies the number of rounds by longRunFactor.
@@ -59,6 +61,8 @@ type scenarioOptions struct {
 	networks []history.Network
 	// settings are configuration keys with their values.
 	settings []string
+	// hasNarrowZones starts the cluster with harness.NarrowZoneArguments.
+	hasNarrowZones bool
 	// binary is the program that starts the cluster. The default is this build.
 	binary string
 	// isExclusive runs the scenario while no other one runs.
@@ -86,6 +90,9 @@ func runScenario(t *testing.T, options scenarioOptions, injectFaults func(*scena
 	}
 	clusterOptions := harness.Options{
 		NodeCount: options.nodeCount, GatewayCount: 2, Binary: options.binary, Zones: []string{formatZone(loadZone), formatZone(wildcardZone)},
+	}
+	if options.hasNarrowZones {
+		clusterOptions.Arguments = slices.Clone(harness.NarrowZoneArguments)
 	}
 	for _, setting := range options.settings {
 		clusterOptions.Arguments = append(clusterOptions.Arguments, "--set", setting)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/testing/testutil"
 	"github.com/stripedns/stripedns/test/fault/history"
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -47,9 +48,12 @@ func (s *scenario) waitForSerials(serials *history.Serials) {
 }
 
 // startSecondary starts a second cluster that follows loadZone.
-func (s *scenario) startSecondary() *scenario {
+func (s *scenario) startSecondary() *scenario { return s.startSecondaryWith(harness.Options{}) }
+
+// startSecondaryWith is startSecondary for a cluster with options.
+func (s *scenario) startSecondaryWith(options harness.Options) *scenario {
 	secondary := &scenario{
-		Cluster: harness.Start(s.t, harness.Options{}), t: s.t, recorder: s.recorder, random: s.random, paused: map[*harness.Process]bool{},
+		Cluster: harness.Start(s.t, options), t: s.t, recorder: s.recorder, random: s.random, paused: map[*harness.Process]bool{},
 	}
 	key := fmt.Sprintf("key %s { algorithm hmac-sha256; secret %q; };", s.File.TSIG.Name, s.File.TSIG.Secret)
 	secondary.Run("zone", "import", "--origin", loadZone, "--follow", "--key-file", harness.WriteFile(s.t, "transfer.key", key),
@@ -112,8 +116,8 @@ func injectLossWhileFollowing(s *scenario) {
 }
 
 func skipUnlessLongRun(t *testing.T) {
-	if os.Getenv(seedVariable) == "" {
-		t.Skipf("this scenario runs only in a campaign, which sets %s", seedVariable)
+	if os.Getenv(seedVariable) == "" && !testutil.IsCI() {
+		t.Skipf("this scenario runs only with CI=true, or in a campaign, which sets %s", seedVariable)
 	}
 }
 

@@ -54,3 +54,28 @@ func TestSignedZoneDuringFaults(t *testing.T) {
 		s.t.Logf("%s: %d verified transfers, %d rebuilds", s.t.Name(), verifiedCount.Load(), rebuildCount.Load())
 	})
 }
+
+// The two servers on which the services run first stay out for longer than any signature is valid. An expired signature fails
+// the validation of a response or a transfer.
+func TestSignaturesAreRenewedWithTwoServersDown(t *testing.T) {
+	const validity = 40 * time.Second
+	skipUnlessLongRun(t)
+	harness.RequireProgram(t, "dnssec-verify")
+	prepare := func(s *scenario, options *history.Options) {
+		changeEverything(s, options)
+		options.UpdateRate = combinedUpdateRate / 2
+		s.Run("zone", "sign", "--denial", "nsec3-opt-out", "--signature-validity", validity.String(), loadZone)
+		s.validateResponses(options)
+	}
+	runScenario(t, scenarioOptions{prepare: prepare}, func(s *scenario) {
+		s.followSerials(history.VerifyZone, func(serials *history.Serials) {
+			for range 2 {
+				s.killOrPause(s.findSequencer(nil))
+				s.waitForSerials(serials)
+			}
+			time.Sleep(validity)
+			s.waitForSerials(serials)
+			s.readAll()
+		})
+	})
+}

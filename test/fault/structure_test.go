@@ -48,6 +48,14 @@ func (s *scenario) listKeyTags(recordType uint16) (tags []uint16) {
 	return tags
 }
 
+// signWithShortTTLs gives loadZone nameCount further names, and signs it with flags, so that a new key signs within seconds.
+func (s *scenario) signWithShortTTLs(options *history.Options, nameCount int, flags ...string) {
+	zoneText := formatZone(loadZone, fmt.Sprintf("$GENERATE 1-%d name$ A 192.0.2.1", nameCount))
+	s.ImportZone(strings.Replace(zoneText, "$TTL 300", "$TTL 15", 1), "--replace", "--force")
+	s.Run(append([]string{"zone", "sign", "--propagation-delay", "1s", loadZone}, flags...)...)
+	s.validateResponses(options)
+}
+
 // rollKey starts a rollover, injects faults, and returns the tag of the new key once it signs the apex RRset of recordType.
 func (s *scenario) rollKey(role string, recordType uint16) (newTag uint16) {
 	var oldTags []uint16
@@ -80,10 +88,7 @@ func TestKeyRolloversDuringFaults(t *testing.T) {
 		prepare := func(s *scenario, options *history.Options) {
 			// An update of a structure register changes up to 8 records of the chain, so these conflict at the usual rate.
 			options.ChangesStructure, options.UpdateRate = true, 20
-			zoneText := strings.Replace(formatZone(loadZone, "$GENERATE 1-2000 name$ A 192.0.2.1"), "$TTL 300", "$TTL 15", 1)
-			s.ImportZone(zoneText, "--replace", "--force")
-			s.Run("zone", "sign", "--denial", denial, "--propagation-delay", "1s", loadZone)
-			s.validateResponses(options)
+			s.signWithShortTTLs(options, 2000, "--denial", denial)
 		}
 		t.Run(denial, func(t *testing.T) {
 			runScenario(t, scenarioOptions{prepare: prepare}, func(s *scenario) {

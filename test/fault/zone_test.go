@@ -116,11 +116,9 @@ func (s *scenario) runZoneLifecycle(origin string, addresses []string) {
 	runCommand("", "REFUSED []", "zone", "delete", origin)
 }
 
-// A command fails if one of its writes takes 4 s. The commands share the CPU time of one session, and Linux gives as much
-// to each server of every running cluster, so this scenario runs alone.
 func TestConcurrentZoneCommandsWithTwoDomainsDown(t *testing.T) {
 	const workerCount = 32
-	runScenario(t, scenarioOptions{isExclusive: true}, func(s *scenario) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
 		addresses := listAddresses(s.Processes())
 		var lifecycleCount atomic.Int32
 		stopCommands := s.startBackground(workerCount, func(ctx context.Context, workerIndex int) {

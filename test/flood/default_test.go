@@ -16,6 +16,7 @@ import (
 	"github.com/stripedns/stripedns/internal/bench/registry"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/testing/testutil"
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -27,7 +28,7 @@ const (
 	responseTimeout = 5 * time.Second
 )
 
-// No limit is configured, so this flood counts as steady traffic and is looked up.
+// No limit is configured, so this flood is below the capacity and is looked up.
 func TestDefaultLimitsAnswerExistingNamesInASteadyFlood(t *testing.T) {
 	cluster, names := startRegistry(t)
 	for targetIndex, target := range []*harness.Process{cluster.Nodes[0], cluster.Gateways[0]} {
@@ -119,7 +120,7 @@ func measureSocketCapacity(t *testing.T) int {
 	sendRandomNames(t, openSocket(t).NewWriter(), receiver.LocalAddress(), sampleCount)
 	stats := receiver.GetStats()
 	if stats.CapacityBytes < 2*receiveBufferBytes {
-		t.Skipf("net.core.rmem_max is below %d, so a socket holds fewer queries than the burst of a budget", receiveBufferBytes)
+		testutil.SkipOutsideCI(t, fmt.Sprintf("net.core.rmem_max is below %d, so a socket holds too few queries for a burst", receiveBufferBytes))
 	}
 	return sampleCount * stats.CapacityBytes / stats.QueuedBytes
 }

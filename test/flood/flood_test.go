@@ -46,12 +46,9 @@ func checkResponse(response *dns.Msg) error {
 	return nil
 }
 
-// The load is above the minimum budget, and has no existing name that would raise the budget.
 func TestSteadyLoadOfUnknownNamesIsLookedUp(t *testing.T) {
 	const rate, duration = 300, 4 * time.Second
-	cluster := harness.Start(t, harness.Options{Arguments: []string{
-		"--set", "limits.exempt_loopback=false", "--set", "limits.min_flood_budget=50",
-	}})
+	cluster := harness.Start(t, harness.Options{Arguments: []string{"--set", "limits.exempt_loopback=false"}})
 	cluster.ImportZone("$ORIGIN wildcard.test.\n$TTL 60\n@ SOA ns.other. hostmaster 1 60 60 60 60\n@ NS ns.other.\n* A 192.0.2.1\n")
 	target := cluster.Nodes[0]
 	target.WaitUntilAnswer("first.wildcard.test.", dns.TypeA, "192.0.2.1")
@@ -63,7 +60,7 @@ func TestSteadyLoadOfUnknownNamesIsLookedUp(t *testing.T) {
 }
 
 func TestFloodedFrontEndAnswersExistingNames(t *testing.T) {
-	cluster, names := startRegistry(t, "--set", "limits.min_flood_budget=10", "--set", "limits.max_flood_budget=10")
+	cluster, names := startRegistry(t, "--set", "limits.lookups_per_second=700")
 	for targetIndex, target := range []*harness.Process{cluster.Nodes[0], cluster.Gateways[0]} {
 		stopFlood := startFlood(t, target, names)
 		waitForNameSet(t, target, floodMetric)
@@ -118,6 +115,7 @@ func waitForNameSet(t *testing.T, target *harness.Process, counterName string) {
 func checkExistingNames(t *testing.T, cluster *harness.Cluster, target *harness.Process, names *registry.Zone, newNameIndex int) {
 	for index := range uint32(100) {
 		require.NoError(t, lookUp(target, zone.FormatName(names.AppendName(nil, index))))
+		time.Sleep(3 * time.Millisecond) // These lookups alone must stay below a configured capacity.
 	}
 	newName := fmt.Sprintf("new%d.bench.test.", newNameIndex)
 	cluster.Nodes[1].SetRecords("bench.test.", newName+" 60 A 192.0.2.1")

@@ -19,9 +19,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
 // binaryVariable names an environment variable with the path of a binary to test without building.
@@ -31,8 +34,14 @@ const binaryVariable = "STRIPEDNS_BINARY"
 var buildDirectory string
 
 // Main runs the tests of a package and removes the binary afterwards.
-func Main(m *testing.M) {
-	cores, err := waitForCores()
+func Main(m *testing.M) { MainWithCores(m, coresPerPackage) }
+
+// MainWithCores is Main for a package that keeps coreCount cores busy.
+func MainWithCores(m *testing.M, coreCount int) {
+	if os.Getenv(namespaceVariable) != "" {
+		coreCount = coresPerPackage // This process runs one test, and shares the cores with its siblings.
+	}
+	shares, err := waitForCores(coreCount)
 	if err != nil {
 		panic(err)
 	}
@@ -41,7 +50,9 @@ func Main(m *testing.M) {
 	}
 	exitCode := m.Run()
 	_ = os.RemoveAll(buildDirectory)
-	_ = cores.Close()
+	for _, share := range shares {
+		_ = share.Close()
+	}
 	os.Exit(exitCode)
 }
 
@@ -69,7 +80,11 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(buildDirectory, "stripedns")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/stripedns")
+	flags, err := writeSyncDelayOverlay(root)
+	if err != nil {
+		return "", err
+	}
+	build := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, flags, []string{"./cmd/stripedns"})...)
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w\n%s", err, output)
@@ -110,9 +125,6 @@ func RequireProgram(t testing.TB, name string) string {
 			return path
 		}
 	}
-	if os.Getenv("CI") == "true" {
-		t.Fatalf("%s is not installed, and CI=true requires it", name)
-	}
-	t.Skipf("%s is not installed", name)
+	testutil.SkipOutsideCI(t, name+" is not installed")
 	return ""
 }

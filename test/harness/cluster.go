@@ -232,10 +232,7 @@ func (c *Cluster) ImportZone(text string, extraArguments ...string) {
 // Locate returns the servers that hold name.
 func (c *Cluster) Locate(name string) []*Process {
 	c.t.Helper()
-	var location struct{ Nodes []kv.ServerID }
-	if err := json.Unmarshal([]byte(c.Run("locate", "--json", name)), &location); err != nil {
-		c.t.Fatalf("locate %s: %v", name, err)
-	}
+	location := c.readLocation(name)
 	members := make([]*Process, len(location.Nodes))
 	for i, id := range location.Nodes {
 		members[i] = c.Node(id)

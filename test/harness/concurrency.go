@@ -19,8 +19,9 @@ const (
 	minPackageCount = 2
 )
 
-// waitForCores returns once few enough other packages are running. Closing the file admits the next one.
-func waitForCores() (*os.File, error) {
+// waitForCores returns once this package holds the shares of coreCount cores. Closing the files admits other packages.
+// Only one package may ask for several shares, because it keeps those that it has while it waits.
+func waitForCores(coreCount int) (shares []*os.File, err error) {
 	directory := filepath.Join(os.TempDir(), fmt.Sprintf("stripedns-test-cores-%d", os.Getppid()))
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
@@ -28,7 +29,10 @@ func waitForCores() (*os.File, error) {
 	for ; ; time.Sleep(10 * pollInterval) {
 		for index := range max(runtime.NumCPU()/coresPerPackage, minPackageCount) {
 			if lock, err := devcluster.LockFile(filepath.Join(directory, fmt.Sprint(index))); err == nil {
-				return lock, nil
+				shares = append(shares, lock)
+			}
+			if len(shares) >= max(coreCount/coresPerPackage, 1) {
+				return shares, nil
 			}
 		}
 	}

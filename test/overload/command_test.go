@@ -4,11 +4,13 @@ import (
 	"archive/zip"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 
+	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/test/harness"
@@ -65,7 +67,7 @@ func prepareExports(f *fixture) operation {
 			return checkMasterFile(strings.NewReader(text), *largeZoneSize)
 		}
 		path := filepath.Join(directory, strconv.Itoa(clientIndex)+".zip")
-		if _, err := f.execute("backup", path); err != nil {
+		if _, err := f.execute("backup", "--unencrypted", path); err != nil {
 			return err
 		}
 		return errors.Join(checkBackup(path), os.Remove(path))
@@ -84,4 +86,82 @@ func checkBackup(path string) error {
 		}
 	}
 	return fmt.Errorf("%w: no file of the backup holds zone %s", errWrongData, workloadZone)
+}
+
+// ownedZoneCount is the number of clients that each change a zone of their own.
+const ownedZoneCount = 10
+
+func formatOwnedZone(clientIndex int) string { return strconv.Itoa(clientIndex) + "." + workloadZone }
+
+func (f *fixture) importOwnedZones(nameCount int) {
+	for index := range ownedZoneCount {
+		f.cluster.ImportZone(formatZone(formatOwnedZone(index), nameCount))
+	}
+}
+
+// readLatestSerial returns a serial that covers every acknowledged update, and the records of the client's zone.
+func (f *fixture) readLatestSerial(clientIndex int) (string, *inventory, error) {
+	records, err := f.transferZone(clientIndex, new(dns.Msg).SetAxfr(formatOwnedZone(clientIndex)))
+	if err != nil {
+		return "", nil, err
+	}
+	return strconv.Itoa(int(records.serial)), records, nil
+}
+
+// prepareUndos adds 20,000 names to a zone, and reverts their serials.
+func prepareUndos(f *fixture) operation {
+	const batchCount, nameCount = 20, 1000
+	f.importOwnedZones(nameCount)
+	return func(clientIndex int) error {
+		zone := formatOwnedZone(clientIndex)
+		from, before, err := f.readLatestSerial(clientIndex)
+		for index := 0; index < batchCount && err == nil; index++ {
+			err = f.addBatch(clientIndex, "tcp", zone, zone, nameCount)
+		}
+		if err != nil {
+			return err
+		}
+		to, _, err := f.readLatestSerial(clientIndex)
+		if err != nil {
+			return err
+		}
+		if _, err := f.execute("zone", "undo", zone, "--from", from, "--to", to, "--yes"); err != nil {
+			return err
+		}
+		_, after, err := f.readLatestSerial(clientIndex)
+		if err == nil && !maps.Equal(before.batches, after.batches) {
+			return fmt.Errorf("%w: zone %s has the batches %v after the undo, expected %v", errWrongData, zone, after.batches, before.batches)
+		}
+		return err
+	}
+}
+
+// prepareRestores makes an encrypted backup of all zones, adds a batch to one, and restores that zone.
+func prepareRestores(f *fixture) operation {
+	nameCount, directory := *largeZoneSize/ownedZoneCount, f.t.TempDir()
+	f.importOwnedZones(nameCount)
+	return func(clientIndex int) error {
+		zone, path := formatOwnedZone(clientIndex), filepath.Join(directory, strconv.Itoa(clientIndex)+".age")
+		if _, err := f.execute("backup", "--replace", path); err != nil {
+			return err
+		}
+		before, err := f.execute("zone", "export", zone)
+		if err != nil {
+			return err
+		}
+		if err := f.addBatch(clientIndex, "udp", zone, zone, 1); err != nil {
+			return err
+		}
+		if _, err := f.execute("restore", "--replace", "--zone", zone, path); err != nil {
+			return err
+		}
+		after, err := f.execute("zone", "export", zone)
+		if err != nil {
+			return err
+		}
+		if actual, expected := strings.Count(after, "\n"), strings.Count(before, "\n"); actual != expected {
+			return fmt.Errorf("%w: zone %s has %d lines after the restore, expected %d", errWrongData, zone, actual, expected)
+		}
+		return checkMasterFile(strings.NewReader(after), nameCount)
+	}
 }

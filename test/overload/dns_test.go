@@ -2,18 +2,23 @@ package overload_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"os/exec"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/client"
+	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -76,25 +81,47 @@ func prepareGoClient(f *fixture) operation {
 	}
 }
 
+// exchangeUpdate sends a valid RFC 2136 message.
+func (f *fixture) exchangeUpdate(clientIndex int, network string, request *dns.Msg) error {
+	request.SetEdns0(dns.DefaultMsgSize, false).Compress = true
+	response, err := harness.Exchange(network, f.getFrontEnd(clientIndex).DNS, request, &f.cluster.File.TSIG)
+	if err != nil {
+		return removeAddresses(err)
+	}
+	switch response.Rcode {
+	case dns.RcodeSuccess:
+		return nil
+	case dns.RcodeServerFailure:
+		return fmt.Errorf("SERVFAIL %v", response.IsEdns0().Option)
+	default:
+		// Only SERVFAIL tells a client that it may retry.
+		return fmt.Errorf("%w: a valid update got %s %v", errWrongData, dns.RcodeToString[response.Rcode], response.IsEdns0())
+	}
+}
+
+// addBatch adds nameCount names below parent, which is in zone.
+func (f *fixture) addBatch(clientIndex int, network, zone, parent string, nameCount int) error {
+	return f.writeBatch(func(batchID int) error {
+		request := new(dns.Msg).SetUpdate(zone)
+		request.Ns = newBatch(parent, batchID, nameCount)
+		return f.exchangeUpdate(clientIndex, network, request)
+	})
+}
+
 // sendUpdate adds a batch to workloadZone.
 func (f *fixture) sendUpdate(clientIndex int, network string, nameCount int) error {
-	return f.writeBatch(func(batchID int) error {
-		request := new(dns.Msg).SetUpdate(workloadZone).SetEdns0(dns.DefaultMsgSize, false)
-		request.Ns, request.Compress = newBatch(workloadZone, batchID, nameCount), true
-		response, err := harness.Exchange(network, f.getFrontEnd(clientIndex).DNS, request, &f.cluster.File.TSIG)
-		if err != nil {
-			return removeAddresses(err)
-		}
-		switch response.Rcode {
-		case dns.RcodeSuccess:
-			return nil
-		case dns.RcodeServerFailure:
-			return fmt.Errorf("SERVFAIL %v", response.IsEdns0().Option)
-		default:
-			// Only SERVFAIL tells a client that it may retry.
-			return fmt.Errorf("%w: a valid update got %s %v", errWrongData, dns.RcodeToString[response.Rcode], response.IsEdns0())
-		}
-	})
+	return f.addBatch(clientIndex, network, workloadZone, workloadZone, nameCount)
+}
+
+// signZone signs workloadZone. After the overload, dnssec-verify must accept it, and its batches must have nameCount names.
+func (f *fixture) signZone(nameCount int) {
+	verifier := harness.RequireProgram(f.t, "dnssec-verify")
+	f.cluster.Run("zone", "sign", workloadZone)
+	f.verify = func() {
+		path := harness.WriteFile(f.t, "signed.zone", f.verifyBatches(nameCount))
+		output, err := exec.CommandContext(f.t.Context(), verifier, "-o", workloadZone, path).CombinedOutput()
+		require.NoError(f.t, err, "%.2000s", output)
+	}
 }
 
 func prepareUpdates(nameCount int, isSigned bool, network string) func(*fixture) operation {
@@ -102,15 +129,45 @@ func prepareUpdates(nameCount int, isSigned bool, network string) func(*fixture)
 		f.verify = func() { f.verifyBatches(nameCount) }
 		f.cluster.ImportZone(formatZone(workloadZone, lookupNameCount))
 		if isSigned {
-			verifier := harness.RequireProgram(f.t, "dnssec-verify")
-			f.cluster.Run("zone", "sign", workloadZone)
-			f.verify = func() {
-				path := harness.WriteFile(f.t, "signed.zone", f.verifyBatches(nameCount))
-				output, err := exec.CommandContext(f.t.Context(), verifier, "-o", workloadZone, path).CombinedOutput()
-				require.NoError(f.t, err, "%.2000s", output)
-			}
+			f.signZone(nameCount)
 		}
 		return func(clientIndex int) error { return f.sendUpdate(clientIndex, network, nameCount) }
+	}
+}
+
+// prepareMirroredUpdates replaces the TXT record of the apex or the wildcard of a signed zone, whose stripe has mirrors.
+func prepareMirroredUpdates(f *fixture) operation {
+	f.cluster.ImportZone(formatZone(workloadZone, lookupNameCount) + "* 300 TXT initial\n")
+	f.signZone(0)
+	return func(clientIndex int) error {
+		name := []string{workloadZone, "*." + workloadZone}[clientIndex/2%2]
+		header := dns.RR_Header{Name: name, Rrtype: dns.TypeTXT, Class: dns.ClassINET, Ttl: 300}
+		records := []dns.RR{&dns.TXT{Hdr: header, Txt: []string{fmt.Sprint(rand.Uint64())}}}
+		request := new(dns.Msg).SetUpdate(workloadZone)
+		request.RemoveRRset(records)
+		request.Insert(records)
+		return f.exchangeUpdate(clientIndex, "udp", request)
+	}
+}
+
+// prepareHostUpdates adds the hosts of one delegation, which is split meanwhile.
+func prepareHostUpdates(f *fixture) operation {
+	const nameCount = 5
+	f.cluster.ImportZone(formatZone(workloadZone, lookupNameCount) + "provider 300 NS ns.invalid.\n")
+	f.signZone(nameCount)
+	return func(clientIndex int) error {
+		return f.addBatch(clientIndex, "udp", workloadZone, "provider."+workloadZone, nameCount)
+	}
+}
+
+// prepareReloads sends SIGHUP to a front end before each lookup.
+func prepareReloads(f *fixture) operation {
+	lookUp := prepareLookups("udp")(f)
+	return func(clientIndex int) error {
+		if err := syscall.Kill(f.getFrontEnd(clientIndex).PID, syscall.SIGHUP); err != nil {
+			return err
+		}
+		return lookUp(clientIndex)
 	}
 }
 
@@ -118,19 +175,62 @@ func (f *fixture) addSignature(request *dns.Msg) *dns.Msg {
 	return request.SetTsig(f.cluster.File.TSIG.Name, dns.Fqdn(f.cluster.File.TSIG.Algorithm), 300, time.Now().Unix())
 }
 
+// enableTLS makes transfers use TLS. It restarts the two front ends.
+func (f *fixture) enableTLS() {
+	firstPort, authorities := harness.ReservePorts(f.t, 2), x509.NewCertPool()
+	require.True(f.t, authorities.AppendCertsFromPEM([]byte(f.cluster.File.CACertificate)))
+	getAddress := func(clientIndex int) string { return fmt.Sprint("127.0.0.1:", firstPort+clientIndex%2) }
+	for index := range 2 {
+		f.getFrontEnd(index).EditConfig(func(settings *config.Config) {
+			settings.DNSOverTLS = []netip.AddrPort{netip.MustParseAddrPort(getAddress(index))}
+		})
+		f.getFrontEnd(index).Restart()
+	}
+	f.cluster.WaitUntilHealthy()
+	dialer := tls.Dialer{Config: &tls.Config{RootCAs: authorities, NextProtos: []string{"dot"}}}
+	f.dialDNS = func(ctx context.Context, clientIndex int) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", getAddress(clientIndex))
+	}
+}
+
+// prepareTLSLookups makes one handshake for each lookup.
+func prepareTLSLookups(f *fixture) operation {
+	return func(clientIndex int) error {
+		conn, err := f.dialDNS(f.t.Context(), clientIndex)
+		if err != nil {
+			return removeAddresses(err)
+		}
+		defer func() { _ = conn.Close() }()
+		name := pickLookupName()
+		response, _, err := (&dns.Client{Timeout: lookupTimeout}).ExchangeWithConn(new(dns.Msg).SetQuestion(name, dns.TypeA), &dns.Conn{Conn: conn})
+		if err != nil {
+			return removeAddresses(err)
+		}
+		return checkAnswer(response, name, 0)
+	}
+}
+
 func (f *fixture) transferZone(clientIndex int, request *dns.Msg) (*inventory, error) {
 	key, records := f.cluster.File.TSIG, newInventory()
 	transfer := dns.Transfer{ReadTimeout: transferTimeout, TsigSecret: map[string]string{key.Name: key.Secret}}
-	envelopes, err := transfer.In(f.addSignature(request), f.getFrontEnd(clientIndex).DNS)
+	conn, err := f.dialDNS(f.t.Context(), clientIndex)
+	if err != nil {
+		return nil, removeAddresses(err)
+	}
+	transfer.Conn = &dns.Conn{Conn: conn}
+	envelopes, err := transfer.In(f.addSignature(request), "")
 	if err != nil {
 		return nil, removeAddresses(err)
 	}
 	for envelope := range envelopes {
 		err = errors.Join(err, removeAddresses(envelope.Error))
 		for _, record := range envelope.RR {
-			if a, isA := record.(*dns.A); isA {
-				address, _ := netip.AddrFromSlice(a.A.To4())
-				records.add(a.Hdr.Name, address)
+			switch record := record.(type) {
+			case *dns.A:
+				address, _ := netip.AddrFromSlice(record.A.To4())
+				records.add(record.Hdr.Name, address)
+			case *dns.SOA:
+				records.serial = record.Serial
 			}
 		}
 	}
@@ -144,7 +244,9 @@ func (f *fixture) addSlowSecondaries(newRequest func() *dns.Msg) {
 		if err != nil {
 			f.t.Error(err)
 		}
-		readSlowly(ctx, f.getFrontEnd(clientIndex).DNS, dnswire.AppendFrame(nil, message))
+		if conn, err := f.dialDNS(ctx, clientIndex); err == nil {
+			readSlowly(ctx, conn, dnswire.AppendFrame(nil, message))
+		}
 	}
 }
 

@@ -43,6 +43,8 @@ type fixture struct {
 	cluster *harness.Cluster
 	// probePath is the master file of the probe's zone.
 	probePath string
+	// dialDNS opens a TCP or TLS connection to the front end of a client.
+	dialDNS func(ctx context.Context, clientIndex int) (net.Conn, error)
 	// slowOperation is repeated by slowClientCount further clients during the overload. It returns once ctx is done.
 	slowOperation   func(ctx context.Context, clientIndex int)
 	slowClientCount int
@@ -55,9 +57,13 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	probePath := filepath.Join(t.TempDir(), "probe.zone")
-	harness.Run(t, "bench", "generate", "--names", "10000", "--output", probePath)
+	harness.Run(t, "bench", "generate", "--workload", "plain", "--names", "10000", "--output", probePath)
 	options := harness.Options{Zones: []string{formatZone(lookupZone, lookupNameCount)}, Arguments: []string{"--zone", probePath}}
-	return &fixture{t: t, cluster: harness.Start(t, options), probePath: probePath}
+	f := &fixture{t: t, cluster: harness.Start(t, options), probePath: probePath}
+	f.dialDNS = func(ctx context.Context, clientIndex int) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", f.getFrontEnd(clientIndex).DNS)
+	}
+	return f
 }
 
 func (f *fixture) getFrontEnd(clientIndex int) *harness.Process {
@@ -132,7 +138,9 @@ func removeAddresses(err error) error {
 type inventory struct {
 	// batches holds, by batch ID, the number of names and the sum of their indexes.
 	batches map[int][2]int
-	err     error
+	// serial is set by a transfer.
+	serial uint32
+	err    error
 }
 
 func newInventory() *inventory { return &inventory{batches: map[int][2]int{}} }
@@ -216,12 +224,8 @@ func (r slowReader) Read(buffer []byte) (int, error) {
 	return r.reader.Read(buffer[:min(len(buffer), slowChunkBytes)])
 }
 
-// readSlowly sends request, and reads the response at the rate of a slow link until ctx is done.
-func readSlowly(ctx context.Context, address string, request []byte) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return
-	}
+// readSlowly sends request, and reads the response at the rate of a slow link until ctx is done. It closes conn.
+func readSlowly(ctx context.Context, conn net.Conn, request []byte) {
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	if _, err := conn.Write(request); err == nil {

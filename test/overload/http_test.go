@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"time"
 
@@ -97,7 +98,9 @@ func prepareZoneReads(f *fixture) operation {
 	f.slowClientCount = *slowReaderCount
 	f.slowOperation = func(ctx context.Context, clientIndex int) {
 		request := fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: localhost\r\nX-API-Key: %s\r\n\r\n", zonePath, f.cluster.File.APIToken)
-		readSlowly(ctx, f.getFrontEnd(clientIndex).HTTP, request)
+		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", f.getFrontEnd(clientIndex).HTTP); err == nil {
+			readSlowly(ctx, conn, request)
+		}
 	}
 	return func(clientIndex int) error {
 		content, err := api.send(f.t.Context(), clientIndex, http.MethodGet, zonePath, nil)

@@ -66,6 +66,7 @@ type workload struct {
 	shortCapMiB int
 	// usualDuration, unless 0, replaces 2 s. Bulk writes are faster until the disks of a new cluster start to compact.
 	usualDuration time.Duration
+	usesTLS       bool
 }
 
 var workloads = []workload{
@@ -85,6 +86,13 @@ var workloads = []workload{
 	{name: "http-patch", usualClientCount: 16, prepare: preparePatches, shortCapMiB: 1024},
 	{name: "http-create", usualClientCount: 4, prepare: prepareCreations},
 	{name: "monitoring", usualClientCount: 100, prepare: prepareMonitoring},
+	{name: "lookup-tls", usualClientCount: 100, prepare: prepareTLSLookups, usesTLS: true},
+	{name: "axfr-tls", usualClientCount: 4, prepare: prepareFullTransfers, usesTLS: true},
+	{name: "mirrored-apex", usualClientCount: 20, prepare: prepareMirroredUpdates},
+	{name: "delegation-hosts", usualClientCount: 40, prepare: prepareHostUpdates},
+	{name: "reload", usualClientCount: 100, prepare: prepareReloads},
+	{name: "undo", usualClientCount: ownedZoneCount / overloadFactor, prepare: prepareUndos},
+	{name: "backup-restore", usualClientCount: ownedZoneCount / overloadFactor, prepare: prepareRestores},
 }
 
 func TestOverload(t *testing.T) {
@@ -102,6 +110,9 @@ func (w workload) run(t *testing.T) {
 		duration, capMiB = 20*time.Second, *memoryCapMiB
 	}
 	f := newFixture(t)
+	if w.usesTLS {
+		f.enableTLS()
+	}
 	stopWatchdog := startWatchdog(t, f.cluster, capMiB)
 	defer stopWatchdog()
 	send := w.prepare(f)

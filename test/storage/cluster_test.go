@@ -8,6 +8,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -38,7 +39,7 @@ func startCluster(t *testing.T, nameCount int, arguments ...string) *zoneCluster
 // startFormat1Cluster is startCluster for this build on the data of the first release.
 func startFormat1Cluster(t *testing.T, nameCount int, arguments ...string) *zoneCluster {
 	t.Helper()
-	c := startClusterWith(t, nameCount, harness.Options{Binary: harness.BuildRelease(t), Arguments: arguments})
+	c := startClusterWith(t, nameCount, harness.Options{Binary: harness.BuildRelease(t, kv.Format1), Arguments: arguments})
 	for _, process := range c.Processes() {
 		process.Command[0] = harness.Binary(t)
 		process.Restart()

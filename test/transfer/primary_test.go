@@ -76,6 +76,8 @@ func TestOutgoingTransfers(t *testing.T) {
 	t.Run("IXFR and zone changes", func(t *testing.T) {
 		gateway.SetRecords("example.", "www.example. 300 A 192.0.2.2")
 		require.EqualValues(t, 2, gateway.WaitUntilSerialAbove("example.", 1))
+		// Until a serial can be transferred, a later change of the SOA record may share its delta.
+		require.Equal(t, "SOA 2", runDig(t, cluster, "example.", "IXFR=1")[0])
 		gateway.SetRecords("example.", "www.example. 300 A 192.0.2.2")
 		gateway.SetRecords("example.", "example. 300 SOA ns1.example. hostmaster.example. 50 7200 3600 1209600 60")
 		require.Equal(t, "SOA 50", runDig(t, cluster, "example.", "AXFR")[0])

@@ -117,6 +117,7 @@ func TestDataOfKilledReleaseOpensWhole(t *testing.T) {
 	}
 	verify()
 	waitForInvalidRecords(t, cluster, 3)
+	require.Contains(t, cluster.Execute("token", "create", "early", "--monitoring").Stderr, "cluster upgrade")
 	clockSerial := cluster.Gateways[0].ReadSerial("example.")
 	upgradeCluster(t, cluster)
 	verify()

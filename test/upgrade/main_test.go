@@ -1,4 +1,4 @@
-// Package upgrade tests this build with the data, configuration, backups and processes of the first release.
+// Package upgrade tests this build with the data, configuration, backups and processes of the earlier releases.
 package upgrade
 
 import (
@@ -10,6 +10,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -20,25 +21,31 @@ const (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// runRelease runs a command of the release. It must succeed.
+// runRelease runs a command of the release that the first server has. It must succeed.
 func runRelease(t *testing.T, cluster *harness.Cluster, arguments ...string) string {
 	t.Helper()
 	var stderr strings.Builder
-	command := exec.Command(harness.BuildRelease(t), append(arguments, "--cluster", cluster.Path())...)
+	command := exec.Command(cluster.Nodes[0].Command[0], append(arguments, "--cluster", cluster.Path())...)
 	command.Stderr = &stderr
 	output, err := command.Output()
 	require.NoError(t, err, "%v: %s", arguments, stderr.String())
 	return string(output)
 }
 
-// startRelease starts a cluster of the release with 2 gateways. Its zone also has extraLines.
+// startRelease is startReleaseOf for the first release.
 func startRelease(t *testing.T, extraLines string) *harness.Cluster {
+	t.Helper()
+	return startReleaseOf(t, kv.Format1, extraLines)
+}
+
+// startReleaseOf starts a cluster of the release of format, with 2 gateways. Its zone also has extraLines.
+func startReleaseOf(t *testing.T, format kv.Format, extraLines string) *harness.Cluster {
 	t.Helper()
 	zone := harness.ExampleZone + extraLines
 	for index := range hostCount {
 		zone += fmt.Sprintf("host%d A 198.51.100.%[1]d\n", index)
 	}
-	return harness.Start(t, harness.Options{Binary: harness.BuildRelease(t), GatewayCount: 2, Zones: []string{zone}})
+	return harness.Start(t, harness.Options{Binary: harness.BuildRelease(t, format), GatewayCount: 2, Zones: []string{zone}})
 }
 
 func checkHost(process *harness.Process, index int) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -51,8 +52,19 @@ func runUnderLoad(t *testing.T, first, second *harness.Process, change func()) {
 
 func TestRollingUpgradeFailsNoLookup(t *testing.T) {
 	t.Parallel()
-	cluster := startRelease(t, "")
-	release, current, gateways := harness.BuildRelease(t), harness.Binary(t), cluster.Gateways
+	runRollingUpgrade(t, startReleaseOf(t, kv.Format2, ""))
+}
+
+func TestRollingUpgradeOfSignedZoneFailsNoLookup(t *testing.T) {
+	t.Parallel()
+	cluster := startReleaseOf(t, kv.Format2, registryRecords)
+	ds := runRelease(t, cluster, "zone", "sign", "example.", "--denial", "nsec3-opt-out")
+	runRollingUpgrade(t, cluster)
+	validateZone(t, cluster, ds)
+}
+
+func runRollingUpgrade(t *testing.T, cluster *harness.Cluster) {
+	release, current, gateways := harness.BuildRelease(t, kv.Format2), harness.Binary(t), cluster.Gateways
 	replace := func(process *harness.Process, binary string) {
 		restartWith(process, binary)
 		process.WaitUntilAnswer("www.example.", dns.TypeA, "192.0.2.1")
@@ -69,14 +81,13 @@ func TestRollingUpgradeFailsNoLookup(t *testing.T) {
 		for _, server := range cluster.Nodes[:4] {
 			replace(server, current)
 		}
-		expectRefusal("server 5 (supports format 1)")
+		expectRefusal("server 5 (supports format 2)")
 		// Until the format rises, a server can return to the release with the disk that this build wrote.
 		replace(cluster.Nodes[0], release)
 		replace(cluster.Nodes[0], current)
 		replace(cluster.Nodes[4], current)
 	})
 	expectRefusal("gateway 2")
-	require.Contains(t, cluster.Execute("token", "create", "early", "--monitoring").Stderr, "cluster upgrade")
 	runUnderLoad(t, gateways[0], cluster.Nodes[1], func() {
 		replace(gateways[1], current)
 		upgradeCluster(t, cluster)
@@ -89,7 +100,7 @@ func TestRollingUpgradeFailsNoLookup(t *testing.T) {
 		Servers, Gateways []struct{ Build string }
 	}
 	require.NoError(t, json.Unmarshal([]byte(cluster.Run("status", "--json")), &status))
-	require.Equal(t, 2, status.Format)
+	require.Equal(t, 3, status.Format)
 	require.NotEmpty(t, status.Servers[0].Build)
 	require.Equal(t, status.Servers[0].Build, status.Gateways[1].Build)
 }

@@ -10,8 +10,10 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/stripedns/stripedns/internal/testing/testutil"
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -26,7 +28,7 @@ func startOnSmallDisks(t *testing.T, zones ...string) *harness.Cluster {
 		node.Stop()
 		directory, content := node.DataDir, node.CopyDataDir()
 		if err := unix.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprintf("size=%dm", diskMiB)); errors.Is(err, unix.EPERM) {
-			t.Skip("mounting a tmpfs needs CAP_SYS_ADMIN")
+			testutil.SkipOutsideCI(t, "mounting a tmpfs needs CAP_SYS_ADMIN")
 		} else if err != nil {
 			t.Fatal(err)
 		}
@@ -52,9 +54,9 @@ func makeBulkyZone(origin string, sizeMiB int) string {
 	return text.String()
 }
 
-func waitForPressure(t *testing.T, c *harness.Cluster, expected float64) {
+func waitForPressure(t *testing.T, expected float64, nodes ...*harness.Process) {
 	t.Helper()
-	for _, node := range c.Nodes {
+	for _, node := range nodes {
 		harness.WaitUntil(t, fmt.Sprintf("disk pressure %v on server %d", expected, node.ID), func() error {
 			actual, err := node.TryReadMetric("stripedns_disk_pressure")
 			if err == nil && actual != expected {
@@ -94,7 +96,7 @@ func TestImportThatExceedsTheDisksIsRefusedAndReclaimed(t *testing.T) {
 	c.Gateways[0].ExpectAnswer("www.example.", dns.TypeA, "192.0.2.1")
 	// The import was refused at about 16 MiB.
 	waitForTableSize(t, c, 10<<20)
-	waitForPressure(t, c, 0)
+	waitForPressure(t, 0, c.Nodes...)
 	c.ImportZone(makeBulkyZone("small.", 6))
 }
 
@@ -107,13 +109,18 @@ func TestFullDisksRefuseGrowthAndKeepServing(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	waitForPressure(t, c, 2)
-	// The first write wakes the shard, whose members then report their disks.
-	gateway.SetRecords("example.", "www.example. 300 A 192.0.2.2")
+	waitForPressure(t, 2, c.Nodes...)
 	growth := harness.NewReplacement(t, "example.", "www.example. 300 TXT \"a text that makes the stripe larger\"")
 	if rcode := gateway.Update(growth); rcode != dns.RcodeServerFailure {
 		t.Errorf("RCODE %s for an update that adds data, expected SERVFAIL", dns.RcodeToString[rcode])
 	}
+	for index := range 20 {
+		first, second := fmt.Sprintf("a%d.example. 300 A 192.0.2.1", index), fmt.Sprintf("b%d.example. 300 A 192.0.2.1", index)
+		if rcode := gateway.Update(harness.NewReplacement(t, "example.", first, second)); rcode != dns.RcodeServerFailure {
+			t.Fatalf("RCODE %s for a transaction that adds two names, expected SERVFAIL", dns.RcodeToString[rcode])
+		}
+	}
+	gateway.SetRecords("example.", "www.example. 300 A 192.0.2.2")
 	gateway.ExpectAnswer("www.example.", dns.TypeA, "192.0.2.2")
 	c.Run("zone", "delete", "small.")
 	for _, node := range c.Nodes {
@@ -121,8 +128,23 @@ func TestFullDisksRefuseGrowthAndKeepServing(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	waitForPressure(t, c, 0)
-	// Again, the leader of an idle shard has the members' last reports.
-	gateway.SetRecords("example.", "www.example. 300 A 192.0.2.3")
+	waitForPressure(t, 0, c.Nodes...)
 	gateway.SetRecords("example.", "www.example. 300 TXT \"a text that makes the stripe larger\"")
+}
+
+func TestOneServerLowOnDiskDoesNotStopSerials(t *testing.T) {
+	c := startOnSmallDisks(t, harness.ExampleZone)
+	gateway, low := c.Gateways[0], c.Nodes[0]
+	require.NoError(t, os.WriteFile(filepath.Join(low.DataDir, "filler"), make([]byte, diskMiB/2<<20), 0o600))
+	waitForPressure(t, 1, low)
+	// These changes exceed what a history keeps in its head, so it needs segments.
+	for index := range 30 {
+		serial := gateway.ReadSerial("example.")
+		gateway.SetRecords("example.", fmt.Sprintf("name%d.example. 300 TXT %s", index, strings.Repeat("x", 250)))
+		gateway.WaitUntilSerialAbove("example.", serial)
+	}
+	response, err := harness.Exchange("tcp", gateway.DNS, new(dns.Msg).SetAxfr("example."), &c.File.TSIG)
+	require.NoError(t, err)
+	require.Contains(t, response.String(), "name29.example.")
+	waitForPressure(t, 1, low)
 }

@@ -96,7 +96,7 @@ func TestCopyAfterARestoreIsNotApplied(t *testing.T) {
 	source.Nodes[0].SetRecords("example.", "www.example. 60 A 192.0.2.3")
 	path := filepath.Join(t.TempDir(), "backup.zip")
 	source.Run("backup", path)
-	target.Run("restore", "--replace", path)
+	target.Run("restore", "--replace", "--signing-secret", filepath.Join(source.Directory, "signing-secret"), path)
 	later := source.SignUpdate(harness.NewReplacement(t, "example.", "www.example. 60 A 192.0.2.4"))
 	source.Nodes[0].ExpectRCode(later, dns.RcodeSuccess)
 	source.Run("restore", "--replace", path)

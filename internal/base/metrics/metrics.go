@@ -48,6 +48,14 @@ func (w Writer) WriteGauges(name, help, label string, values map[string]int) {
 	}
 }
 
+// WriteGaugeMatrix adds a gauge with two labels. values is keyed by their values.
+func (w Writer) WriteGaugeMatrix(name, help string, labels [2]string, values map[[2]string]float64) {
+	description := describe(name, help, labels[:]...)
+	for labelValues, value := range values {
+		w <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labelValues[:]...)
+	}
+}
+
 // WriteHistogram adds a histogram. buckets maps each upper bound to its cumulative count.
 func (w Writer) WriteHistogram(name, help string, count uint64, sum float64, buckets map[float64]uint64) {
 	w <- prometheus.MustNewConstHistogram(describe(name, help), count, sum, buckets)

@@ -21,7 +21,7 @@ import (
 type Poller struct {
 	epoll, timer       *os.File
 	epollRaw, timerRaw syscall.RawConn
-	conns              []*Conn
+	conns              []Pollable
 	isIgnoringSockets  bool
 	timeout            unix.ItimerSpec
 	pollCount          int
@@ -29,6 +29,14 @@ type Poller struct {
 	onPoll     func(fd uintptr) bool
 	onSetTimer func(fd uintptr)
 }
+
+// Pollable is a socket that is not in the runtime's poller, such as a Conn with Options.Polled.
+type Pollable interface {
+	GetRawConn() syscall.RawConn
+}
+
+// GetRawConn implements Pollable.
+func (c *Conn) GetRawConn() syscall.RawConn { return c.raw }
 
 // NewPoller returns a Poller with no socket and a stopped timer.
 func NewPoller() (*Poller, error) {
@@ -54,8 +62,8 @@ func NewPoller() (*Poller, error) {
 	return p, nil
 }
 
-// Add makes Wait return while conn, which has Options.Polled, has a datagram.
-func (p *Poller) Add(conn *Conn) error {
+// Add makes Wait return while conn has a datagram.
+func (p *Poller) Add(conn Pollable) error {
 	var err error
 	if !p.isIgnoringSockets {
 		err = p.changeRegistration(unix.EPOLL_CTL_ADD, conn)
@@ -67,8 +75,8 @@ func (p *Poller) Add(conn *Conn) error {
 }
 
 // Remove undoes Add. conn may be closed.
-func (p *Poller) Remove(conn *Conn) {
-	p.conns = slices.DeleteFunc(p.conns, func(other *Conn) bool { return other == conn })
+func (p *Poller) Remove(conn Pollable) {
+	p.conns = slices.DeleteFunc(p.conns, func(other Pollable) bool { return other == conn })
 	_ = p.changeRegistration(unix.EPOLL_CTL_DEL, conn) // Closing a descriptor has the same effect.
 }
 
@@ -88,10 +96,10 @@ func (p *Poller) IgnoreSockets(isIgnoring bool) {
 	}
 }
 
-func (p *Poller) changeRegistration(operation int, conn *Conn) error {
+func (p *Poller) changeRegistration(operation int, conn Pollable) error {
 	event := unix.EpollEvent{Events: unix.EPOLLIN}
 	return runWithDescriptor(p.epollRaw, func(epoll int) error {
-		return runWithDescriptor(conn.raw, func(fd int) error {
+		return runWithDescriptor(conn.GetRawConn(), func(fd int) error {
 			return os.NewSyscallError("epoll_ctl", unix.EpollCtl(epoll, operation, fd, &event))
 		})
 	})

@@ -83,9 +83,6 @@ func (r *Reader) TryRead() ([]Message, error) {
 // IsBacklogged reports whether the last read filled its batch, so that more may be queued.
 func (r *Reader) IsBacklogged() bool { return r.count == r.batchSize }
 
-// SetMaxBatchSize changes the limit of NewReader from the next read on.
-func (r *Reader) SetMaxBatchSize(maxBatchSize int) { r.maxBatchSize = maxBatchSize }
-
 func (r *Reader) allocate(batchSize int) {
 	r.headers = make([]messageHeader, batchSize)
 	r.slots = make([]receiveSlot, batchSize)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stripedns/stripedns/internal/bench/report"
+	"github.com/stripedns/stripedns/internal/testing/testutil"
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -20,7 +21,7 @@ func requirePrivileges(t *testing.T) {
 	var capabilities [2]unix.CapUserData
 	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0])
 	if err != nil || os.Geteuid() != 0 || capabilities[0].Effective&(1<<unix.CAP_SYS_ADMIN) == 0 {
-		t.Skip("attacks need root with CAP_SYS_ADMIN")
+		testutil.SkipOutsideCI(t, "attacks need root with CAP_SYS_ADMIN")
 	}
 	harness.RequireProgram(t, "nft")
 	harness.RequireProgram(t, "ip")

@@ -2,6 +2,7 @@ package attack
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/bench"
 	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -33,13 +35,18 @@ zone:
 // replaceWithKnot ends a server and starts Knot DNS at its DNS address and on its cores. Knot ends
 // with this process's PID namespace.
 func (f *fleet) replaceWithKnot(ctx context.Context, id kv.ServerID, origin string) error {
-	f.cluster.Kill(config.RoleServer, id)
 	directory, err := os.MkdirTemp(filepath.Dir(f.zonePath), "knot")
 	if err != nil {
 		return err
 	}
+	// The export has the signatures of a zone that the cluster has signed.
+	zonePath := filepath.Join(directory, "export.zone")
+	if err := f.exportZone(ctx, origin, zonePath); err != nil {
+		return err
+	}
+	f.cluster.Kill(config.RoleServer, id)
 	address, cores, path := f.cluster.File.Nodes[id-1].DNS, f.cores.domains[getDomain(id)], filepath.Join(directory, "knot.conf")
-	text := fmt.Sprintf(knotConfigFormat, strings.Replace(address, ":", "@", 1), directory, max(len(cores), 1), origin, f.zonePath)
+	text := fmt.Sprintf(knotConfigFormat, strings.Replace(address, ":", "@", 1), directory, max(len(cores), 1), origin, zonePath)
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		return err
 	}
@@ -61,4 +68,16 @@ func (f *fleet) replaceWithKnot(ctx context.Context, id kv.ServerID, origin stri
 		}
 	}
 	return fmt.Errorf("wait until Knot DNS serves %s at %s: %w", origin, address, ctx.Err())
+}
+
+func (f *fleet) exportZone(ctx context.Context, origin, path string) error {
+	apex, err := zone.ParseName(origin)
+	if err != nil {
+		return err
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.session.Zones.ExportText(ctx, apex, file), file.Close())
 }

@@ -16,8 +16,8 @@ const (
 	baseGroupID = 60_000
 	// attackedMark is the firewall mark of a packet to or from a target.
 	attackedMark = 1
-	// relayedMark is that of a packet that has been delayed already.
-	relayedMark = 2
+	// RelayedMark is that of a packet that has been delayed already.
+	RelayedMark = 2
 
 	// Packets are marked on output but handled on ingress, because a packet that is dropped on
 	// output gives its sender an error. An inbound packet is one for a listening port of a target,
@@ -74,7 +74,7 @@ func (a *networkAttack) buildRuleset(targets []kv.ServerID) string {
 			"th dport { "+joinNumbers(ports)+" }"+mark,
 			"meta l4proto . th sport . th dport @replies"+mark)
 	}
-	return fmt.Sprintf(rulesetFormat, relayedMark, strings.Join(rules, "\n"), attackedMark, a.action) + "\n"
+	return fmt.Sprintf(rulesetFormat, RelayedMark, strings.Join(rules, "\n"), attackedMark, a.action) + "\n"
 }
 
 func (a *networkAttack) apply(_ context.Context, targets []kv.ServerID) error {

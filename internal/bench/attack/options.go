@@ -97,6 +97,8 @@ type Options struct {
 	FloodRate float64
 	// FloodRamp is flood.Options.Ramp.
 	FloodRamp time.Duration
+	// FloodNetworkCount is flood.Options.NetworkCount.
+	FloodNetworkCount int
 	// TargetRate is the rate of the lookups that are sent to the targets.
 	TargetRate float64
 	// NewNameAge, if positive, adds SeriesNewNames: lookups of names that were created this long before.
@@ -128,6 +130,8 @@ type Options struct {
 	Cluster devcluster.Options
 	// CoresPerDomain is the number of cores reserved for each failure domain; see planCores.
 	CoresPerDomain int
+	// SiteRoundTrips, unless empty, holds the round trip between each pair of failure domains: 0-1, 0-2, ... 3-4.
+	SiteRoundTrips []time.Duration
 	// MTU is that of the loopback interface.
 	MTU int
 	// Progress receives one line per step and per second.
@@ -171,6 +175,7 @@ func (o *Options) Validate() error {
 		checkRange("disk-iops", o.DiskIOPS, 1, 100_000),
 		checkRange("flood-rate", o.FloodRate, 0, flood.MaxRate),
 		checkRange("flood-ramp", o.FloodRamp, 0, o.Duration),
+		checkRange("flood-networks", o.FloodNetworkCount, 0, flood.MaxNetworkCount),
 		checkRange("target-rate", o.TargetRate, 1, 1e6),
 		checkRange("new-name-age", o.NewNameAge, 0, o.Duration),
 		checkRange("random", o.RandomPercent, 0.01, 100),
@@ -194,6 +199,7 @@ func (o *Options) Validate() error {
 	if o.MoveInterval != 0 {
 		errs = append(errs, checkRange("move", o.MoveInterval, 100*time.Millisecond, o.Duration))
 	}
+	errs = append(errs, o.validateSites())
 	for _, domain := range o.Domains {
 		errs = append(errs, checkRange("domains", domain, 0, kv.GroupSize-1))
 	}
@@ -218,6 +224,9 @@ func (o *Options) formatTitle(rate float64) string {
 		targets += fmt.Sprintf(" moving every %v", o.MoveInterval)
 	} else if o.Targets == Domains {
 		targets += fmt.Sprint(" ", o.Domains)
+	}
+	if len(o.SiteRoundTrips) > 0 {
+		targets += "; five sites"
 	}
 	return fmt.Sprintf("%s; %s; %d servers; %.0f lookups/s", attack, targets, o.Cluster.NodeCount, rate)
 }

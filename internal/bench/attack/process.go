@@ -84,10 +84,11 @@ func (a killAttack) release(ctx context.Context, targets []kv.ServerID) error {
 
 // floodAttack runs `stripedns bench flood` as a child, which keeps it off the load's cores.
 type floodAttack struct {
-	fleet *fleet
-	kind  flood.Kind
-	rate  float64
-	ramp  time.Duration
+	fleet        *fleet
+	kind         flood.Kind
+	rate         float64
+	ramp         time.Duration
+	networkCount int
 	// floods has one element for each port, summed over all rounds.
 	floods []report.Flood
 
@@ -102,7 +103,7 @@ func (a *floodAttack) apply(_ context.Context, targets []kv.ServerID) error {
 	}
 	a.command = exec.Command(executable, "bench", "flood", "--json", "--cluster", a.fleet.cluster.Path, "--zone", a.fleet.zonePath,
 		"--node", joinNumbers(targets), "--kind", string(a.kind), "--rate", strconv.FormatFloat(a.rate, 'f', -1, 64),
-		"--ramp", a.ramp.String(), "--duration", flood.MaxDuration.String())
+		"--ramp", a.ramp.String(), "--networks", fmt.Sprint(a.networkCount), "--duration", flood.MaxDuration.String())
 	pinCommand(a.command, a.fleet.cores.flood)
 	a.output.Reset()
 	a.command.Stdout, a.command.Stderr = &a.output, os.Stderr

@@ -18,19 +18,19 @@ import (
 )
 
 const (
-	relayDevice = "delay0"
+	// RelayDevice is the interface to which nftables forwards the packets that are to be delayed.
+	RelayDevice = "delay0"
 	// relayQueueLength and maxRelayBytes bound the delayed packets. At either limit a packet is dropped.
 	relayQueueLength   = 1 << 20
 	maxRelayBytes      = 1 << 30
 	ethernetHeaderSize = 14
 )
 
-// relay delays packets without netem, which not every kernel has. nftables forwards them to a TAP
-// device, and the relay sends them again from a raw socket.
-type relay struct {
+// Relay delays packets without netem, which not every kernel has. nftables forwards them to the TAP
+// device RelayDevice, and the relay sends them again from a raw socket, with the firewall mark RelayedMark.
+type Relay struct {
 	tap         *os.File
 	rawSocket   int
-	queue       chan delayedPacket
 	queuedBytes atomic.Int64
 	dropCount   atomic.Uint64
 	cancel      context.CancelFunc
@@ -42,31 +42,31 @@ type delayedPacket struct {
 	dueAt time.Time
 }
 
-func startRelay(delay time.Duration) (*relay, error) {
+// StartRelay starts a Relay in the current network namespace. getDelay is called from one goroutine with each IPv4 packet.
+func StartRelay(getDelay func(packet []byte) time.Duration) (*Relay, error) {
 	tap, err := openTAP()
 	if err != nil {
-		return nil, fmt.Errorf("create TAP device %s: %w", relayDevice, err)
+		return nil, fmt.Errorf("create TAP device %s: %w", RelayDevice, err)
 	}
 	rawSocket, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open a raw socket: %w", err), tap.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	r := &relay{tap: tap, rawSocket: rawSocket, queue: make(chan delayedPacket, relayQueueLength), cancel: cancel}
+	r := &Relay{tap: tap, rawSocket: rawSocket, cancel: cancel}
 	if err := errors.Join(
-		unix.SetsockoptInt(rawSocket, unix.SOL_SOCKET, unix.SO_MARK, relayedMark),
-		runProgram("", "ip", "link", "set", relayDevice, "up", "mtu", "65521", "txqueuelen", "32767"),
+		unix.SetsockoptInt(rawSocket, unix.SOL_SOCKET, unix.SO_MARK, RelayedMark),
+		runProgram("", "ip", "link", "set", RelayDevice, "up", "mtu", "65521", "txqueuelen", "32767"),
 	); err != nil {
-		r.stop()
+		r.Stop()
 		return nil, err
 	}
-	r.group.Go(func() { r.readPackets(delay) })
-	r.group.Go(func() { r.sendPackets(ctx) })
+	r.group.Go(func() { r.readPackets(ctx, getDelay) })
 	return r, nil
 }
 
 func openTAP() (*os.File, error) {
-	request, err := unix.NewIfreq(relayDevice)
+	request, err := unix.NewIfreq(RelayDevice)
 	if err != nil {
 		return nil, err
 	}
@@ -78,11 +78,17 @@ func openTAP() (*os.File, error) {
 	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
-	return os.NewFile(uintptr(descriptor), relayDevice), nil
+	return os.NewFile(uintptr(descriptor), RelayDevice), nil
 }
 
-func (r *relay) readPackets(delay time.Duration) {
-	defer close(r.queue)
+func (r *Relay) readPackets(ctx context.Context, getDelay func(packet []byte) time.Duration) {
+	// Packets with one delay are due in the order of their arrival.
+	queues := map[time.Duration]chan delayedPacket{}
+	defer func() {
+		for _, queue := range queues {
+			close(queue)
+		}
+	}()
 	frame := make([]byte, 1<<16+ethernetHeaderSize)
 	for {
 		length, err := r.tap.Read(frame)
@@ -93,18 +99,26 @@ func (r *relay) readPackets(delay time.Duration) {
 		if length <= ethernetHeaderSize || binary.BigEndian.Uint16(frame[ethernetHeaderSize-2:]) != unix.ETH_P_IP {
 			continue
 		}
-		if len(r.queue) == relayQueueLength || r.queuedBytes.Load() > maxRelayBytes {
+		packet := frame[ethernetHeaderSize:length]
+		delay := getDelay(packet)
+		queue := queues[delay]
+		if queue == nil {
+			queue = make(chan delayedPacket, relayQueueLength)
+			queues[delay] = queue
+			r.group.Go(func() { r.sendPackets(ctx, queue) })
+		}
+		if len(queue) == relayQueueLength || r.queuedBytes.Load() > maxRelayBytes {
 			r.dropCount.Add(1)
 			continue
 		}
-		r.queuedBytes.Add(int64(length - ethernetHeaderSize))
-		r.queue <- delayedPacket{bytes.Clone(frame[ethernetHeaderSize:length]), time.Now().Add(delay)}
+		r.queuedBytes.Add(int64(len(packet)))
+		queue <- delayedPacket{bytes.Clone(packet), time.Now().Add(delay)}
 	}
 }
 
-func (r *relay) sendPackets(ctx context.Context) {
+func (r *Relay) sendPackets(ctx context.Context, queue <-chan delayedPacket) {
 	destination := &unix.SockaddrInet4{Addr: devcluster.Loopback.As4()}
-	for packet := range r.queue {
+	for packet := range queue {
 		if time.Until(packet.dueAt) > 0 && !bench.SleepUntil(ctx, packet.dueAt) {
 			return
 		}
@@ -115,7 +129,8 @@ func (r *relay) sendPackets(ctx context.Context) {
 	}
 }
 
-func (r *relay) stop() {
+// Stop discards the delayed packets, and removes the device.
+func (r *Relay) Stop() {
 	r.cancel()
 	_ = r.tap.Close()
 	r.group.Wait()

@@ -30,11 +30,13 @@ const (
 	// SeriesNonexistent and SeriesNewNames are those resolvers' lookups of other names.
 	SeriesNonexistent = "nonexistent"
 	SeriesNewNames    = "new-names"
+	// SeriesTCP is lookups over one connection to each target, during a flood over TCP.
+	SeriesTCP = "via-tcp"
 )
 
 const (
-	clientRate       = 1000
-	capacityDuration = 4 * time.Second
+	clientRate, tcpRate = 1000, 100
+	capacityDuration    = 4 * time.Second
 	// capacityWindow is the number of lookups in flight for each front end, up to maxCapacityWindow.
 	capacityWindow, maxCapacityWindow = 512, 8192
 	// floodFactor is the rate of the reference flood, relative to a server's normal load.
@@ -89,12 +91,12 @@ func Run(ctx context.Context, options Options) (*report.Result, error) {
 			return nil, err
 		}
 	}
-	var delayRelay *relay
-	if options.Kind == Delay {
-		if delayRelay, err = startRelay(options.Delay); err != nil {
-			return nil, err
-		}
-		defer delayRelay.stop()
+	delayRelay, err := startDelays(&options)
+	if err != nil {
+		return nil, err
+	}
+	if delayRelay != nil {
+		defer delayRelay.Stop()
 	}
 	result, err := r.runUnderLoad(ctx)
 	if err != nil {
@@ -118,7 +120,9 @@ func (r *run) newAttacker() (attacker, error) {
 		if kind == flood.Connections {
 			rate = connectRate
 		}
-		return &floodAttack{fleet: r.fleet, kind: kind, rate: cmp.Or(options.FloodRate, rate), ramp: options.FloodRamp}, nil
+		return &floodAttack{
+			fleet: r.fleet, kind: kind, rate: cmp.Or(options.FloodRate, rate), ramp: options.FloodRamp, networkCount: options.FloodNetworkCount,
+		}, nil
 	}
 	switch options.Kind {
 	case Kill:
@@ -128,7 +132,7 @@ func (r *run) newAttacker() (attacker, error) {
 	case Drop:
 		return &networkAttack{options.Direction, formatDropAction(options.DropPercent)}, nil
 	case Delay:
-		return &networkAttack{options.Direction, "fwd to " + relayDevice}, nil
+		return &networkAttack{options.Direction, "fwd to " + RelayDevice}, nil
 	case StarveCPU:
 		return newCPUAttack(r.fleet, options.CPUPercent)
 	case SlowDisk:
@@ -145,7 +149,7 @@ func (r *run) buildWorkload(targets []kv.ServerID, rate float64, duration time.D
 	if len(frontEnds) == 0 {
 		frontEnds = slices.DeleteFunc(slices.Clone(file.Nodes), func(node config.Node) bool { return slices.Contains(targets, node.ID) })
 	}
-	if len(frontEnds) == 0 && r.options.Kind == floodPrefix+Kind(flood.Group) {
+	if len(frontEnds) == 0 && r.options.Kind.hasQueries() {
 		frontEnds = file.Nodes
 	}
 	if len(frontEnds) == 0 {
@@ -275,6 +279,11 @@ func (r *run) addSideStreams(workload *load.Config, targets []kv.ServerID) error
 			nonexistent.Name, nonexistent.NonexistentPercent = SeriesNonexistent, new(100.0)
 			nonexistent.Schedule = load.Schedule{{Rate: r.options.TargetRate * workload.NonexistentPercent / 100, Duration: duration}}
 			workload.Lookups = append(workload.Lookups, nonexistent)
+		}
+		if kind, _ := r.options.Kind.getFloodKind(); kind == flood.Pipelined || kind == flood.Connections {
+			workload.Lookups = append(workload.Lookups, load.Stream{
+				Name: SeriesTCP, Transport: load.TCP, Servers: probes.Servers, Schedule: load.Schedule{{Rate: tcpRate, Duration: duration}},
+			})
 		}
 		workload.Lookups = append(workload.Lookups, probes)
 	}

@@ -33,6 +33,12 @@ const (
 	Reference Kind = "reference"
 	// Subdomains sends queries for random nonexistent names to the DNS port.
 	Subdomains Kind = "subdomains"
+	// Below sends queries for random labels below existing names.
+	Below Kind = "below"
+	// Existing sends queries for existing names, which a server cannot tell from ordinary ones.
+	Existing Kind = "existing"
+	// Pipelined sends the queries of Subdomains over 64 TCP connections, or one for each network, as fast as they are read.
+	Pipelined Kind = "pipelined"
 	// OneName sends queries for the most popular name to the DNS port.
 	OneName Kind = "one-name"
 	// Forged sends queries for existing names from addresses outside the resolvers' networks.
@@ -50,7 +56,7 @@ const (
 )
 
 // Kinds lists every Kind.
-var Kinds = []Kind{Reference, Subdomains, OneName, Forged, Mixed, Group, Invalid, Junk, Connections}
+var Kinds = []Kind{Reference, Subdomains, Below, Existing, Pipelined, OneName, Forged, Mixed, Group, Invalid, Junk, Connections}
 
 // HasQueries reports whether the flood sends DNS queries.
 func (k Kind) HasQueries() bool { return k != Junk && k != Connections }
@@ -62,6 +68,8 @@ const (
 	MaxRate = 1e8
 
 	maxThreadCount = 256
+	// MaxNetworkCount bounds Options.NetworkCount.
+	MaxNetworkCount = 2048
 )
 
 // Options describes a flood.
@@ -77,6 +85,8 @@ type Options struct {
 	Duration time.Duration
 	// Ramp is the time in which a flood of datagrams rises exponentially from a thousandth of Rate.
 	Ramp time.Duration
+	// NetworkCount, if positive, replaces the resolvers of the ordinary load by that many others, each in its own network.
+	NetworkCount int
 	// IsInGroup selects the lower-case wire-format names of a Group flood.
 	IsInGroup func(name []byte) bool
 	// ThreadCount is the number of threads that send datagrams. 0 selects one per core.
@@ -103,6 +113,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("flood duration is %v, expected more than 0 and at most %v", o.Duration, MaxDuration)
 	case o.Ramp < 0 || o.Ramp > o.Duration:
 		return fmt.Errorf("flood ramp is %v, expected 0 to the duration %v", o.Ramp, o.Duration)
+	case o.NetworkCount < 0 || o.NetworkCount > MaxNetworkCount:
+		return fmt.Errorf("flood network count is %d, expected 0 to %d", o.NetworkCount, MaxNetworkCount)
 	case o.ThreadCount < 0 || o.ThreadCount > maxThreadCount:
 		return fmt.Errorf("flood thread count is %d, expected 0 to %d", o.ThreadCount, maxThreadCount)
 	}
@@ -120,7 +132,7 @@ func (o *Options) listPorts() (ports []*port, err error) {
 		if err := errors.Join(dnsErr, peerErr); err != nil {
 			return nil, err
 		}
-		if (o.Kind == Forged || o.Kind == Mixed) && !load.CanSimulateClients(dnsAddress) {
+		if (o.Kind == Forged || o.Kind == Mixed || o.NetworkCount > 0) && !load.CanSimulateClients(dnsAddress) {
 			return nil, fmt.Errorf("a %s flood simulates source addresses, so it needs a server in 127.0.0.0/8, not %s", o.Kind, dnsAddress)
 		}
 		switch o.Kind {
@@ -153,13 +165,26 @@ func Run(ctx context.Context, options Options) ([]report.Flood, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, options.Duration)
 	defer cancel()
+	for _, p := range ports {
+		if p.kind.HasQueries() {
+			err = errors.Join(err, proveNetworks(ctx, p, options.NetworkCount, pool[0][0]))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
 	start, dropsBefore := time.Now(), readSocketDrops()
 	group, ctx := errgroup.WithContext(ctx)
-	if options.Kind == Connections {
+	switch options.Kind {
+	case Pipelined:
+		for _, p := range slices.Repeat(ports, max(pipelineCount, options.NetworkCount)) {
+			group.Go(func() error { return pipelineQueries(ctx, p, newDatagramSource(&options, pool)) })
+		}
+	case Connections:
 		for _, p := range ports {
 			group.Go(func() error { return openConnections(ctx, p, options.Rate, len(ports)) })
 		}
-	} else {
+	default:
 		threadCount := cmp.Or(options.ThreadCount, runtime.GOMAXPROCS(0))
 		for range threadCount {
 			group.Go(func() error {

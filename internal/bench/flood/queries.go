@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"github.com/miekg/dns"
 
@@ -31,12 +32,15 @@ func buildQuery(name []byte) []byte {
 // buildNamePool returns the existing names that the flood asks for.
 func buildNamePool(options *Options) (pool namePool, err error) {
 	scanCount := min(options.Zone.Spec().NameCount, maxPoolScan)
-	if options.Kind != Forged && options.Kind != Mixed && options.Kind != Group {
+	if !slices.Contains([]Kind{Forged, Mixed, Group, Below, Existing}, options.Kind) {
 		scanCount = 1
 	}
 	bySize, poolSize := map[int][][]byte{}, 0
 	for index := 0; index < scanCount && poolSize < maxPoolSize; index++ {
 		if name := options.Zone.AppendName(nil, uint32(index)); options.Kind != Group || options.IsInGroup(name) {
+			if options.Kind == Below {
+				name = slices.Concat([]byte{subdomainLength}, make([]byte, subdomainLength), name)
+			}
 			bySize[len(name)] = append(bySize[len(name)], buildQuery(name))
 			poolSize++
 		}
@@ -70,8 +74,12 @@ func newDatagramSource(options *Options, pool namePool) *datagramSource {
 	subdomain[0] = subdomainLength
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], rand.Uint64())
+	drawResolver := load.NewResolverSampler()
+	if options.NetworkCount > 0 {
+		drawResolver = func() netip.Addr { return getNetworkAddress(rand.IntN(options.NetworkCount)) }
+	}
 	return &datagramSource{
-		random: rand.NewChaCha8(seed), pool: pool, drawResolver: load.NewResolverSampler(),
+		random: rand.NewChaCha8(seed), pool: pool, drawResolver: drawResolver,
 		subdomainQuery: buildQuery(subdomain), buffer: make([]byte, dnswire.MinUDPSize),
 	}
 }
@@ -99,7 +107,10 @@ func (s *datagramSource) buildDatagram() []byte {
 	case Junk:
 		_, _ = s.random.Read(s.buffer[:s.junkSize]) // It never fails.
 		return s.buffer[:s.junkSize]
-	case Subdomains:
+	case Below:
+		query = s.buffer[:copy(s.buffer, s.queries[rand.IntN(len(s.queries))])]
+		fallthrough
+	case Subdomains, Pipelined:
 		label := query[dnswire.HeaderSize+1:][:subdomainLength]
 		_, _ = s.random.Read(label)
 		for i := range label {

@@ -41,6 +41,8 @@ const (
 	TwoNames UpdatePattern = "two-name"
 	// HotName changes only the most popular name that this generator owns.
 	HotName UpdatePattern = "hot-name"
+	// RegistryMix creates and deletes delegations, adds and removes DS records, and otherwise acts as OneName.
+	RegistryMix UpdatePattern = "registry"
 )
 
 const (
@@ -83,7 +85,9 @@ type Config struct {
 	NonexistentPercent float64
 	// IsDNSSECOK sets the DO flag. The zone must then be signed.
 	IsDNSSECOK bool
-	Lookups    []Stream
+	// AllowsUnsigned clears IsDNSSECOK if the zone has no DNSKEY record at the start.
+	AllowsUnsigned bool
+	Lookups        []Stream
 
 	Updates       Stream
 	UpdatePattern UpdatePattern
@@ -134,8 +138,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("generator count is %d, which needs a common start time", c.GeneratorCount)
 	case c.GetDuration() == 0:
 		return errors.New("there is no load: expected a positive duration and lookups or updates")
-	case !slices.Contains([]UpdatePattern{OneName, TwoNames, HotName}, c.UpdatePattern):
-		return fmt.Errorf("update pattern is %q, expected %s, %s or %s", c.UpdatePattern, OneName, TwoNames, HotName)
+	case !slices.Contains([]UpdatePattern{OneName, TwoNames, HotName, RegistryMix}, c.UpdatePattern):
+		return fmt.Errorf("update pattern is %q, expected %s, %s, %s or %s", c.UpdatePattern, OneName, TwoNames, HotName, RegistryMix)
 	case hasUpdates && c.Updates.Transport == Client:
 		return fmt.Errorf("update transport is %s, expected %s, %s or %s", Client, UDP, TCP, API)
 	case slices.ContainsFunc(c.Lookups, func(stream Stream) bool { return stream.Transport == API }):

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"net/netip"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -48,6 +50,12 @@ type Generator struct {
 	// loops holds each worker's sending loop.
 	loops []func(context.Context)
 
+	// createdCount counts the names that this process has tried to create.
+	createdCount atomic.Uint32
+	// keys holds the zone's DNSKEY records if config.IsDNSSECOK.
+	keys                   atomic.Pointer[[]*dns.DNSKEY]
+	verifiedSignatureCount atomic.Uint64
+
 	exampleMutex  sync.Mutex
 	wrongExamples []string
 }
@@ -56,6 +64,13 @@ type Generator struct {
 func NewGenerator(config Config) (*Generator, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
+	}
+	g := &Generator{config: config, acknowledged: make(chan uint32, readBackQueueLength)}
+	if config.IsDNSSECOK {
+		if err := g.fetchKeys(); err != nil {
+			return nil, err
+		}
+		config.IsDNSSECOK = len(*g.keys.Load()) > 0 || !config.AllowsUnsigned
 	}
 	now := time.Now()
 	if config.Start.IsZero() {
@@ -66,10 +81,9 @@ func NewGenerator(config Config) (*Generator, error) {
 	}
 	// Run 0 is the master file.
 	run := 1 + crc32.ChecksumIEEE(strconv.AppendInt(nil, config.Start.UnixNano(), 10))%registry.MaxStampField
-	g := &Generator{
-		config: config, start: now.Add(config.Start.Sub(now)), acknowledged: make(chan uint32, readBackQueueLength),
-		history: verify.NewHistory(config.Zone.Spec().NameCount, verify.Writer{Run: run, Index: config.GeneratorIndex, Count: config.GeneratorCount}),
-	}
+	config.Zone = config.Zone.WithCreatedNames(run)
+	writer := verify.Writer{Run: run, Index: config.GeneratorIndex, Count: config.GeneratorCount}
+	g.config, g.start, g.history = config, now.Add(config.Start.Sub(now)), verify.NewHistory(config.Zone.Spec().NameCount, writer)
 	err := g.loadHistory()
 	for i := range config.Lookups {
 		err = cmp.Or(err, g.addStream(&config.Lookups[i], func() protocol { return g.newLookupProtocol(g.newLookupSampler(&config.Lookups[i])) }))
@@ -145,6 +159,8 @@ func (g *Generator) findShard(name []byte) kv.ShardID {
 
 // Run sends all streams, and returns when every request has a response or has timed out.
 func (g *Generator) Run(ctx context.Context) {
+	// A loop keeps its processor during sleepThread, so one that had to share it would wait for up to 20 ms.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(g.loops)+1))
 	var group sync.WaitGroup
 	for _, loop := range g.loops {
 		group.Go(func() { loop(ctx) })
@@ -152,17 +168,21 @@ func (g *Generator) Run(ctx context.Context) {
 	group.Wait()
 }
 
-// CheckUpdatedNames looks up each name that Run updated once more, through the servers of the
-// first lookup stream, or else those of the updates. It finds updates that were lost in the end.
+// listLookupServers returns the servers of the first lookup stream, or else those of the updates.
+func (g *Generator) listLookupServers() []netip.AddrPort {
+	if len(g.config.Lookups) > 0 {
+		return g.config.Lookups[0].Servers
+	}
+	return g.config.Updates.Servers
+}
+
+// CheckUpdatedNames looks up each name that Run updated once more. It finds updates that were lost in the end.
 func (g *Generator) CheckUpdatedNames(ctx context.Context) error {
 	indexes := g.history.ListUpdatedNames()
 	if len(indexes) == 0 {
 		return nil
 	}
-	stream := &Stream{Name: report.SeriesFinalCheck, Transport: UDP, Servers: g.config.Updates.Servers}
-	if len(g.config.Lookups) > 0 {
-		stream.Servers = g.config.Lookups[0].Servers
-	}
+	stream := &Stream{Name: report.SeriesFinalCheck, Transport: UDP, Servers: g.listLookupServers()}
 	w, err := g.addWorker(stream, g.newLookupProtocol(func() (index uint32) {
 		index, indexes = indexes[0], indexes[1:]
 		return index
@@ -213,11 +233,16 @@ func (g *Generator) BuildResult() *report.Result {
 		result.AddSeries(series)
 		result.Generator.MaxSendDelay = max(result.Generator.MaxSendDelay, w.recorder.maxSendDelay)
 		result.Generator.DropCount += w.recorder.skippedCount
+		if lookups, isLookup := w.protocol.(*lookupProtocol); isLookup {
+			result.Generator.SiblingReferralCount += lookups.checker.SiblingReferralCount
+			result.Generator.MissingGlueCount += lookups.checker.MissingGlueCount
+		}
 		w.mutex.Unlock()
 		for _, c := range w.channels {
 			result.Generator.DropCount += c.link.getDropCount()
 		}
 	}
+	result.Generator.VerifiedSignatureCount = g.verifiedSignatureCount.Load()
 	g.exampleMutex.Lock()
 	defer g.exampleMutex.Unlock()
 	result.WrongExamples = slices.Clone(g.wrongExamples)

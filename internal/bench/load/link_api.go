@@ -70,10 +70,11 @@ func encodePatch(update *dns.Msg) ([]byte, error) {
 	for _, record := range update.Ns {
 		header := record.Header()
 		if header.Class == dns.ClassANY {
-			edits = append(edits, rrset.Edit{Name: header.Name, Type: dns.Type(header.Rrtype).String(), ChangeType: rrset.Replace})
+			edits = append(edits, rrset.Edit{Name: header.Name, Type: dns.Type(header.Rrtype).String(), ChangeType: rrset.Delete})
 			continue
 		}
 		edit := &edits[len(edits)-1]
+		edit.ChangeType = rrset.Replace
 		edit.TTL, edit.Records = &header.Ttl, append(edit.Records, rrset.Record{Content: strings.TrimPrefix(record.String(), header.String())})
 	}
 	return json.Marshal(map[string][]rrset.Edit{"rrsets": edits})

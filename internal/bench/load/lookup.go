@@ -28,8 +28,9 @@ type lookupProtocol struct {
 	drawIndex func() uint32
 	sendName  []byte
 
-	checker     *verify.Checker
-	receiveName []byte
+	checker       *verify.Checker
+	receiveName   []byte
+	responseCount uint
 }
 
 func (g *Generator) newLookupProtocol(drawIndex func() uint32) protocol {
@@ -81,7 +82,12 @@ func (p *lookupProtocol) checkResponse(r *request, response []byte, receivedAt t
 	if !bytes.HasPrefix(response[dnswire.HeaderSize:], p.receiveName) {
 		return outcomeUnrelated
 	}
-	switch err := p.checker.CheckResponse(r.index, response, verify.Interval{Start: r.sentAt, End: receivedAt}); {
+	err := p.checker.CheckResponse(r.index, response, verify.Interval{Start: r.sentAt, End: receivedAt})
+	if err == nil && p.checker.RequiresDNSSEC && p.responseCount%signatureSampleInterval == 0 {
+		err = p.generator.verifySignatures(response)
+	}
+	p.responseCount++
+	switch {
 	case err == nil:
 		return outcomeCorrect
 	case errors.Is(err, verify.ErrNoAnswer):

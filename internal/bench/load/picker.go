@@ -2,6 +2,8 @@ package load
 
 import (
 	"math/rand/v2"
+
+	"github.com/stripedns/stripedns/internal/bench/registry"
 )
 
 // minZipfExponent stands in for 1.0, because rand.Zipf needs an exponent above 1. The two
@@ -34,5 +36,7 @@ func (p *picker) drawPopular() uint32 {
 	return uint32(p.zipf.Uint64())
 }
 
-// drawNonexistent draws from nameCount to the highest uint32.
-func (p *picker) drawNonexistent() uint32 { return p.nameCount + p.random.Uint32N(-p.nameCount) }
+// drawNonexistent draws from nameCount up to the names that updates create.
+func (p *picker) drawNonexistent() uint32 {
+	return p.nameCount + p.random.Uint32N(registry.FirstCreatedIndex-p.nameCount)
+}

@@ -13,12 +13,20 @@ import (
 	"github.com/stripedns/stripedns/internal/bench/verify"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
+	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
 const (
 	// popularUpdatePercent of the updates go to popular names, where they race with lookups.
 	popularUpdatePercent = 10
 	tsigFudgeSeconds     = 300
+
+	// These are the shares of RegistryMix. The other updates replace name servers.
+	creationPercent = 25
+	deletionPercent = 25
+	dsChangePercent = 20
+	// maxDSDrawCount ends the search for a name whose DS record changes, since a zone may have none.
+	maxDSDrawCount = 1000
 )
 
 // pendingUpdate is what the response to an update is checked against.
@@ -27,16 +35,21 @@ type pendingUpdate struct {
 	mac    string
 }
 
-// updateProtocol sends RFC 2136 messages that replace one RRset per name. It never resends one,
+// updateProtocol sends RFC 2136 messages that replace whole RRsets. It never resends one,
 // because a duplicate could be applied after a later update.
 type updateProtocol struct {
 	generator *Generator
 	picker    *picker
 	builder   *registry.Builder
+	// created holds the names whose creation is acknowledged and whose deletion is not yet sent, oldest first. At
+	// capacity a name is never deleted.
+	created chan uint32
 }
 
 func (g *Generator) newUpdateProtocol() protocol {
-	return &updateProtocol{generator: g, picker: newPicker(&g.config), builder: g.config.Zone.NewBuilder()}
+	return &updateProtocol{
+		generator: g, picker: newPicker(&g.config), builder: g.config.Zone.NewBuilder(), created: make(chan uint32, maxOutstanding),
+	}
 }
 
 func signMessage(message *dns.Msg, key config.TSIG) (packed []byte, mac string, err error) {
@@ -71,9 +84,51 @@ func (p *updateProtocol) drawOwnIndex() uint32 {
 	}
 }
 
+// drawRegistryIndex draws the name of an update of RegistryMix, which implies the kind of the update.
+func (p *updateProtocol) drawRegistryIndex() uint32 {
+	config, percent := &p.generator.config, p.picker.drawPercent()
+	switch {
+	case percent < deletionPercent && len(p.created) > 0:
+		return <-p.created
+	case percent < deletionPercent+creationPercent:
+		stride := uint32(config.GeneratorCount)
+		return (registry.FirstCreatedIndex/stride+p.generator.createdCount.Add(1))*stride + uint32(config.GeneratorIndex)
+	case percent < deletionPercent+creationPercent+dsChangePercent:
+		for range maxDSDrawCount {
+			if index := p.drawOwnIndex(); config.Zone.ChangesDS(index) {
+				return index
+			}
+		}
+	}
+	return p.drawOwnIndex()
+}
+
+// addChange deletes each RRset that change concerns, and adds the new records.
+func (p *updateProtocol) addChange(message *dns.Msg, change verify.Change) {
+	names, stamp := p.generator.config.Zone, change.Stamp()
+	if names.ChangesDS(change.Index) && !names.HasDS(change.Index, stamp) {
+		message.RemoveRRset([]dns.RR{&dns.ANY{Hdr: dns.RR_Header{Name: names.FormatName(change.Index), Rrtype: dns.TypeDS}}})
+	}
+	var previousType uint16
+	for _, record := range p.builder.BuildUpdate(change.Index, stamp) {
+		header := dns.RR_Header{Name: zone.FormatName(record.Owner), Rrtype: record.Type, Class: dns.ClassINET, Ttl: registry.TTL}
+		if record.Type != previousType {
+			message.RemoveRRset([]dns.RR{&dns.ANY{Hdr: header}})
+		}
+		previousType = record.Type
+		if !change.IsDeletion() {
+			message.Ns = append(message.Ns, &dns.RFC3597{Hdr: header, Rdata: hex.EncodeToString(record.Data)})
+		}
+	}
+}
+
 func (p *updateProtocol) appendRequest(dst []byte, r *request) []byte {
 	g := p.generator
-	r.index = p.drawOwnIndex()
+	if g.config.UpdatePattern == RegistryMix {
+		r.index = p.drawRegistryIndex()
+	} else {
+		r.index = p.drawOwnIndex()
+	}
 	indexes := []uint32{r.index}
 	for g.config.UpdatePattern == TwoNames && len(indexes) < 2 {
 		if second := p.drawOwnIndex(); second != r.index {
@@ -86,12 +141,7 @@ func (p *updateProtocol) appendRequest(dst []byte, r *request) []byte {
 	message := new(dns.Msg).SetUpdate(g.config.Zone.Spec().Origin)
 	message.Id = uint16(r.sequence)
 	for _, change := range r.pendingUpdate.update.Changes {
-		rrset, _ := p.builder.BuildAnswer(change.Index, change.Stamp())
-		header := dns.RR_Header{Name: g.config.Zone.FormatName(change.Index), Rrtype: rrset[0].Type, Class: dns.ClassINET, Ttl: registry.TTL}
-		message.RemoveRRset([]dns.RR{&dns.ANY{Hdr: header}})
-		for _, record := range rrset {
-			message.Ns = append(message.Ns, &dns.RFC3597{Hdr: header, Rdata: hex.EncodeToString(record.Data)})
-		}
+		p.addChange(message, change)
 	}
 	packed, mac, err := signMessage(message, g.config.TSIG)
 	if err != nil {
@@ -114,9 +164,9 @@ func (p *updateProtocol) checkResponse(r *request, response []byte, receivedAt t
 	if rcode == dns.RcodeSuccess {
 		result, err = outcomeCorrect, g.history.ConfirmUpdate(update, receivedAt)
 		for _, change := range update.Changes {
-			select {
-			case g.acknowledged <- change.Index:
-			default:
+			sendUnlessFull(g.acknowledged, change.Index)
+			if g.config.Zone.IsCreated(change.Index) && !change.IsDeletion() {
+				sendUnlessFull(p.created, change.Index)
 			}
 		}
 	} else {
@@ -127,4 +177,11 @@ func (p *updateProtocol) checkResponse(r *request, response []byte, receivedAt t
 		return outcomeWrong
 	}
 	return result
+}
+
+func sendUnlessFull(queue chan<- uint32, index uint32) {
+	select {
+	case queue <- index:
+	default:
+	}
 }

@@ -47,15 +47,14 @@ func (b *Builder) BuildAnswer(index uint32, stamp Stamp) (rrset, glue []Record) 
 		return b.records, nil
 	}
 
-	glueIndex := index
+	glueIndex, hostNumber := index, uint32(1)
 	if kind == SiblingDelegation {
-		providerCount := uint64(b.zone.spec.NameCount / providerInterval)
-		glueIndex = uint32(b.zone.hashIndex(index, propertyProvider)%providerCount)*providerInterval + providerInterval - 1
+		glueIndex, hostNumber = b.zone.chooseProvider(index)
 	}
 	if kind == Delegation {
 		b.add(owner, dns.TypeNS, b.appendOutOfZoneServer(index, '1'))
 	} else {
-		b.add(owner, dns.TypeNS, b.zone.AppendName(append(b.buffer, "\x03ns1"...), glueIndex))
+		b.add(owner, dns.TypeNS, b.zone.AppendName(appendNumberedLabel(b.buffer, "ns", uint64(hostNumber)), glueIndex))
 	}
 	if stamp == (Stamp{}) {
 		b.add(owner, dns.TypeNS, b.appendOutOfZoneServer(index, '2'))
@@ -63,8 +62,7 @@ func (b *Builder) BuildAnswer(index uint32, stamp Stamp) (rrset, glue []Record) 
 		b.add(owner, dns.TypeNS, appendStampServer(b.buffer, b.zone.encodeStamp(index, stamp)))
 	}
 	if kind != Delegation {
-		b.addA(b.records[0].Data, glueIndex)
-		b.addAAAA(b.records[0].Data, glueIndex)
+		b.addGlue(b.records[0].Data, glueIndex, hostNumber)
 	}
 	return b.records[:2], b.records[2:]
 }
@@ -83,10 +81,33 @@ func (b *Builder) BuildSubtree(index uint32) []Record {
 	case SiblingDelegation:
 		b.records = rrset // The glue is in the provider's subtree.
 	}
-	if zone.HasDS(index) {
+	if zone.HasDS(index, Stamp{}) {
 		b.addDS(owner, index)
 	}
+	if zone.isPopularProvider(index) {
+		for number := uint32(2); int(number) <= zone.spec.ProviderHostCount; number++ {
+			b.addGlue(b.retain(append(appendNumberedLabel(b.buffer, "ns", uint64(number)), owner...)), index, number)
+		}
+	}
 	return b.records
+}
+
+// BuildUpdate returns the records that the update with stamp writes. A creation also writes the glue below its name.
+func (b *Builder) BuildUpdate(index uint32, stamp Stamp) []Record {
+	rrset, _ := b.BuildAnswer(index, stamp)
+	isCreated := b.zone.IsCreated(index)
+	if !isCreated || b.zone.GetKind(index) != GlueDelegation {
+		b.records = rrset
+	}
+	if (isCreated || b.zone.ChangesDS(index)) && b.zone.HasDS(index, stamp) {
+		b.addDS(rrset[0].Owner, index)
+	}
+	return b.records
+}
+
+func (b *Builder) addGlue(host []byte, index, hostNumber uint32) {
+	b.addA(host, index+hostNumber-1)
+	b.addAAAA(host, index+hostNumber-1)
 }
 
 // retain adopts extended, which is b.buffer with bytes appended, and returns those bytes.

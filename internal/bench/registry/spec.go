@@ -11,14 +11,18 @@ import (
 )
 
 const (
-	// MaxNameCount leaves the upper half of the 32-bit index space to nonexistent names.
+	// MaxNameCount leaves the upper half of the 32-bit index space to nonexistent and created names.
 	MaxNameCount = 1 << 31
+	// FirstCreatedIndex is the lowest index of the names that updates create.
+	FirstCreatedIndex = 15 << 28
 	// TTL is the time to live of every record, in seconds.
 	TTL = 3600
 	// maxOriginLength keeps the longest generated name and its answer far below the DNS limits.
 	maxOriginLength = 100
 	// providerInterval is the distance between the names whose glue other delegations refer to.
 	providerInterval = 100
+	// popularProviderPercent of the delegations with sibling glue use a popular provider, if the zone has any.
+	popularProviderPercent = 20
 	// headerPrefix starts the first line of a generated master file. The Spec follows as JSON.
 	headerPrefix = "; stripedns bench zone v1 "
 )
@@ -39,9 +43,39 @@ type Spec struct {
 	// LargePercent of the hosts have LargeRecordCount address records below them.
 	LargePercent     int `json:"large_percent"`
 	LargeRecordCount int `json:"large_record_count"`
+	// ProviderCount of the delegations are popular providers, each with glue for ProviderHostCount name servers.
+	ProviderCount     int `json:"provider_count,omitempty"`
+	ProviderHostCount int `json:"provider_host_count,omitempty"`
+	// SecondLevelPercent of the names lie below the label "co" instead of directly below the origin.
+	SecondLevelPercent int `json:"second_level_percent,omitempty"`
+	// ChangingDSPercent of the delegations gain or lose their DS record with each update. Half of them start with one.
+	ChangingDSPercent int `json:"changing_ds_percent,omitempty"`
+	// Workload selects the default lookups and updates. Empty means Plain.
+	Workload Workload `json:"workload,omitempty"`
 }
 
-// NewSpec returns the default zone: 70% delegations to out-of-zone name servers and 30% hosts.
+// Workload names a zone's composition together with its traffic.
+type Workload string
+
+// The workloads.
+const (
+	Plain    Workload = "plain"
+	Registry Workload = "registry"
+)
+
+// NewRegistrySpec returns the zone of the Registry workload. It has a popular provider for every 10,000 names, up to 20.
+func NewRegistrySpec(nameCount int) Spec {
+	s := NewSpec(nameCount)
+	s.Workload, s.DelegationPercent, s.GluePercent, s.SecondLevelPercent = Registry, 98, 3, 5
+	s.DSPercent, s.ChangingDSPercent = 10, 4
+	s.ProviderCount, s.ProviderHostCount = min(20, nameCount/10_000), 500
+	if nameCount >= providerInterval {
+		s.SiblingGluePercent = 30
+	}
+	return s
+}
+
+// NewSpec returns the zone of the Plain workload: 70% delegations to out-of-zone name servers and 30% hosts.
 func NewSpec(nameCount int) Spec {
 	return Spec{Origin: "bench.test.", Seed: 1, NameCount: nameCount, DelegationPercent: 70, LargeRecordCount: 200}
 }
@@ -61,6 +95,10 @@ func (s Spec) validate() error {
 		{"DS percentage", s.DSPercent, 0, 100},
 		{"large stripe percentage", s.LargePercent, 0, 100},
 		{"large stripe record count", s.LargeRecordCount, 0, 100_000},
+		{"provider count", s.ProviderCount, 0, s.NameCount / providerInterval},
+		{"provider host count", s.ProviderHostCount, min(s.ProviderCount, 1), 100_000},
+		{"second-level percentage", s.SecondLevelPercent, 0, 100},
+		{"changing DS percentage", s.ChangingDSPercent, 0, 2 * min(s.DSPercent, 100-s.DSPercent)},
 	} {
 		if limit.value < limit.minimum || limit.value > limit.maximum {
 			return fmt.Errorf("%s is %d, expected %d to %d", limit.name, limit.value, limit.minimum, limit.maximum)

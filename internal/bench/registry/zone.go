@@ -12,7 +12,23 @@ type Zone struct {
 	wireOrigin []byte
 	// key is the mixed seed.
 	key uint64
+	// run, unless 0, selects the names from FirstCreatedIndex upward.
+	run uint32
 }
+
+// WithCreatedNames returns the zone with a delegation at each index from FirstCreatedIndex upward. Those are
+// not in the master file, and their names differ from those of every other run.
+func (z *Zone) WithCreatedNames(run uint32) *Zone {
+	extended := *z
+	extended.run = run
+	return &extended
+}
+
+// IsCreated reports whether the name at index is one of WithCreatedNames.
+func (z *Zone) IsCreated(index uint32) bool { return z.run != 0 && index >= FirstCreatedIndex }
+
+// GetOrigin returns the origin in wire format. The caller must not modify it.
+func (z *Zone) GetOrigin() []byte { return z.wireOrigin }
 
 // NewZone validates spec and returns its zone.
 func NewZone(spec Spec) (*Zone, error) {
@@ -58,6 +74,8 @@ const (
 	propertyProvider
 	propertyAddress
 	propertyChecksum
+	propertyPopularProvider
+	propertySecondLevel
 )
 
 // mixBits is the SplitMix64 step, a bijection with full avalanche.
@@ -74,9 +92,10 @@ func (z *Zone) hashIndex(index uint32, p property) uint64 {
 
 func (z *Zone) drawPercent(index uint32, p property) int { return int(z.hashIndex(index, p) % 100) }
 
-// GetKind returns the kind of the name at index. Indexes from NameCount upward are Nonexistent.
+// GetKind returns the kind of the name at index. Indexes from NameCount upward are Nonexistent, unless IsCreated.
 func (z *Zone) GetKind(index uint32) Kind {
 	switch {
+	case z.IsCreated(index):
 	case int(index) >= z.spec.NameCount:
 		return Nonexistent
 	case z.spec.SiblingGluePercent > 0 && index%providerInterval == providerInterval-1:
@@ -94,7 +113,7 @@ func (z *Zone) GetKind(index uint32) Kind {
 	}
 }
 
-// AppendName appends the wire-format name at index: a label of 8 to 16 letters below the origin.
+// AppendName appends the wire-format name at index: a label of 8 to 16 letters below the origin or its "co".
 // The first 7 letters encode a permutation of index (26^7 > 2^32), so all names are distinct.
 func (z *Zone) AppendName(dst []byte, index uint32) []byte {
 	const uniqueLength = 7
@@ -104,9 +123,15 @@ func (z *Zone) AppendName(dst []byte, index uint32) []byte {
 	}
 	random := z.hashIndex(index, propertyLabel)
 	randomLength := 1 + int(random%9)
+	if z.IsCreated(index) {
+		random, randomLength = mixBits(random^uint64(z.run)), 9
+	}
 	dst = append(dst, byte(uniqueLength+randomLength))
 	dst = appendLetters(dst, uint64(unique^unique>>16), uniqueLength)
 	dst = appendLetters(dst, random/9, randomLength)
+	if z.spec.SecondLevelPercent > 0 && z.drawPercent(index, propertySecondLevel) < z.spec.SecondLevelPercent {
+		dst = append(dst, "\x02co"...)
+	}
 	return append(dst, z.wireOrigin...)
 }
 
@@ -133,5 +158,28 @@ func appendNameText(dst, name []byte) []byte {
 	return dst
 }
 
-// HasDS reports whether the name at index, which is a delegation, has a DS record.
-func (z *Zone) HasDS(index uint32) bool { return z.drawPercent(index, propertyDS) < z.spec.DSPercent }
+// HasDS reports whether the name at index, which is a delegation, has a DS record after the update with stamp.
+func (z *Zone) HasDS(index uint32, stamp Stamp) bool {
+	isInverted := stamp.Sequence%2 == 1 && z.ChangesDS(index)
+	return (z.drawPercent(index, propertyDS) < z.spec.DSPercent) != isInverted
+}
+
+// ChangesDS reports whether the updates of the name at index alternately add and remove a DS record.
+func (z *Zone) ChangesDS(index uint32) bool {
+	offset := z.drawPercent(index, propertyDS) - z.spec.DSPercent + z.spec.ChangingDSPercent/2
+	return offset >= 0 && offset < z.spec.ChangingDSPercent && !z.IsCreated(index) && z.GetKind(index) >= Delegation
+}
+
+// chooseProvider returns the delegation that has the first name server of a SiblingDelegation, and that server's number.
+func (z *Zone) chooseProvider(index uint32) (providerIndex, hostNumber uint32) {
+	providerCount, hostCount := z.spec.NameCount/providerInterval, 1
+	if z.spec.ProviderCount > 0 && z.drawPercent(index, propertyPopularProvider) < popularProviderPercent {
+		providerCount, hostCount = z.spec.ProviderCount, z.spec.ProviderHostCount
+	}
+	random := z.hashIndex(index, propertyProvider)
+	return uint32(random%uint64(providerCount))*providerInterval + providerInterval - 1, 1 + uint32(random>>32)%uint32(hostCount)
+}
+
+func (z *Zone) isPopularProvider(index uint32) bool {
+	return z.spec.SiblingGluePercent > 0 && index%providerInterval == providerInterval-1 && int(index/providerInterval) < z.spec.ProviderCount
+}

@@ -66,6 +66,10 @@ type GeneratorUsage struct {
 	MaxSendDelay time.Duration `json:"max_send_delay_ns"`
 	// DropCount counts the requests and responses that the generator's own queues dropped.
 	DropCount uint64 `json:"drop_count"`
+	// SiblingReferralCount counts the referrals to a name server below another delegation, and MissingGlueCount those without its glue.
+	SiblingReferralCount   uint64 `json:"sibling_referral_count"`
+	MissingGlueCount       uint64 `json:"missing_glue_count"`
+	VerifiedSignatureCount uint64 `json:"verified_signature_count"`
 }
 
 // ProcessUsage is what one server process consumed and counted during a period.
@@ -150,6 +154,9 @@ func (r *Result) Merge(other *Result) error {
 	r.Generator.CPUSeconds += other.Generator.CPUSeconds
 	r.Generator.MaxSendDelay = max(r.Generator.MaxSendDelay, other.Generator.MaxSendDelay)
 	r.Generator.DropCount += other.Generator.DropCount
+	r.Generator.SiblingReferralCount += other.Generator.SiblingReferralCount
+	r.Generator.MissingGlueCount += other.Generator.MissingGlueCount
+	r.Generator.VerifiedSignatureCount += other.Generator.VerifiedSignatureCount
 	for _, process := range other.Processes {
 		i := slices.IndexFunc(r.Processes, func(p ProcessUsage) bool { return p.Name == process.Name })
 		if i < 0 {

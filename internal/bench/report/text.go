@@ -29,6 +29,8 @@ func (r *Result) FormatText() string {
 	writeUsage(&text, "servers", summary.Usage, len(r.Processes))
 	fmt.Fprintf(&text, "generator: %.1f CPU-s, longest send delay %v ms, %d drops in its own queues\n",
 		r.Generator.CPUSeconds, ConvertDuration(r.Generator.MaxSendDelay), r.Generator.DropCount)
+	fmt.Fprintf(&text, "answers: %d signatures verified; %d of %d referrals lack their sibling glue\n",
+		r.Generator.VerifiedSignatureCount, r.Generator.MissingGlueCount, r.Generator.SiblingReferralCount)
 	if summary.Attack != nil {
 		r.writeAttack(&text, summary.Attack)
 	}

@@ -23,6 +23,8 @@ var ErrNoAnswer = errors.New("response has no answer")
 type Checker struct {
 	// RequiresDNSSEC makes a response wrong unless it has the signatures and proofs that a query with DO gets.
 	RequiresDNSSEC bool
+	// SiblingReferralCount counts the referrals to a name server below another delegation, and MissingGlueCount those without its glue.
+	SiblingReferralCount, MissingGlueCount uint64
 
 	zone     *registry.Zone
 	history  *History
@@ -48,6 +50,10 @@ func (c *Checker) CheckResponse(index uint32, message []byte, lookup Interval) e
 		return fmt.Errorf("parse response: %w", err)
 	}
 	kind := c.zone.GetKind(index)
+	isAbsent := c.zone.IsCreated(index) && flags.Rcode() == dns.RcodeNameError
+	if isAbsent {
+		kind = registry.Nonexistent
+	}
 	expectedRcode, rrset := dns.RcodeSuccess, c.response.sections[answerSection]
 	isReferral := kind != registry.Host && kind != registry.Nonexistent
 	if kind == registry.Nonexistent {
@@ -65,6 +71,8 @@ func (c *Checker) CheckResponse(index uint32, message []byte, lookup Interval) e
 		return fmt.Errorf("AA flag is %t, expected %t: %w", isAuthoritative, !isReferral, ErrUnwritten)
 	case kind != registry.Host && len(rrset) > 0:
 		return fmt.Errorf("answer section has %d records, expected 0: %w", len(rrset), ErrUnwritten)
+	case isAbsent:
+		return c.history.checkAbsence(index, lookup)
 	case kind == registry.Nonexistent:
 		return nil
 	case isReferral:
@@ -80,6 +88,12 @@ func (c *Checker) CheckResponse(index uint32, message []byte, lookup Interval) e
 	additional := c.response.sections[additionalSection]
 	if !containsAll(glue, additional) || kind == registry.GlueDelegation && !containsAll(additional, glue) {
 		return fmt.Errorf("additional section does not match the glue: %w", ErrUnwritten)
+	}
+	if kind == registry.SiblingDelegation {
+		c.SiblingReferralCount++
+		if len(additional) < len(glue) {
+			c.MissingGlueCount++
+		}
 	}
 	return c.history.CheckLookup(index, stamp, c.response.version, lookup)
 }

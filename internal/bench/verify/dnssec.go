@@ -12,30 +12,44 @@ import (
 )
 
 // checkProofs checks that the response has the records that a validator needs, and that the chain
-// records concern the right names. Verifying the signatures would cost the generator many times more
-// than the lookup costs the server. NSEC3 must have no salt and no extra iterations.
+// records concern the right names. CheckSignatures verifies the signatures.
+// NSEC3 must have no salt and no extra iterations.
 func (c *Checker) checkProofs(index uint32, kind registry.Kind) error {
 	r := &c.response
 	c.name = c.zone.AppendName(c.name[:0], index)
-	apex := zone.TrimLabel(c.name)
+	apex := c.zone.GetOrigin()
 	var isProven bool
 	switch {
 	case kind == registry.Host:
 		isProven = slices.Contains(r.signedTypes, dns.TypeA)
 	case kind == registry.Nonexistent:
 		var buffer [zone.MaxNameLength]byte
+		nextCloser := c.findNextCloser()
+		wildcard := append(append(buffer[:0], 1, '*'), zone.TrimLabel(nextCloser)...)
 		isProven = slices.Contains(r.signedTypes, dns.TypeSOA) && len(r.signedTypes) == 1+len(r.securing) &&
-			c.findProof(c.name, apex) >= proofCover && c.findProof(append(append(buffer[:0], 1, '*'), apex...), apex) >= proofCover
-	case c.zone.HasDS(index):
+			c.findProof(nextCloser, apex) >= proofCover && c.findProof(wildcard, apex) >= proofCover
+	case c.zone.HasDS(index, registry.ExtractStamp(r.sections[authoritySection])):
 		isProven = slices.Contains(r.signedTypes, dns.TypeDS) && len(r.securing) == 1 && r.securing[0].Type == dns.TypeDS
+	case c.findProof(c.name, apex) == proofMatch:
+		isProven = len(r.signedTypes) >= len(r.securing)
 	default:
-		proof := c.findProof(c.name, apex)
-		isProven = len(r.signedTypes) >= len(r.securing) && (proof == proofMatch || proof == proofOptOut && c.findProof(apex, apex) == proofMatch)
+		nextCloser := c.findNextCloser()
+		isProven = len(r.signedTypes) >= len(r.securing) &&
+			c.findProof(nextCloser, apex) == proofOptOut && c.findProof(zone.TrimLabel(nextCloser), apex) == proofMatch
 	}
 	if !isProven {
 		return fmt.Errorf("the response lacks a signature, a DS record or a proof: %w", ErrUnwritten)
 	}
 	return nil
+}
+
+// findNextCloser returns c.name, or its parent if that is an empty non-terminal which an opt-out chain omits (RFC 5155, section 7.1).
+func (c *Checker) findNextCloser() []byte {
+	parent, apex := zone.TrimLabel(c.name), c.zone.GetOrigin()
+	if len(parent) > len(apex) && c.findProof(parent, apex) == proofOptOut {
+		return parent
+	}
+	return c.name
 }
 
 // proof is what the chain records of a response say about a name.

@@ -28,7 +28,7 @@ func (h *History) Save(start time.Time) (outcomes []Outcome) {
 		p.mutex.Lock()
 		for index, name := range p.names {
 			for _, v := range name.values {
-				if !v.isSaved {
+				if !v.isSaved || index >= registry.FirstCreatedIndex {
 					continue
 				}
 				outcome := Outcome{Index: index, Stamp: v.stamp, CurrentAt: start.Add(v.lastStart), IsRejected: v.rejected}

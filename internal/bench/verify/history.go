@@ -62,7 +62,7 @@ type Writer struct {
 // Only names that were updated use memory. It is safe for concurrent use.
 type History struct {
 	writer Writer
-	// tracked has one bit for each name that is in partitions.
+	// tracked has one bit for each name of the master file that is in partitions.
 	tracked    []atomic.Uint64
 	partitions [partitionCount]partition
 }
@@ -135,7 +135,9 @@ func (h *History) lockName(index uint32) (*nameHistory, *sync.Mutex) {
 	if name == nil {
 		name = &nameHistory{}
 		p.names[index] = name
-		h.tracked[index/64].Or(1 << (index % 64))
+		if index < registry.FirstCreatedIndex {
+			h.tracked[index/64].Or(1 << (index % 64))
+		}
 	}
 	return name, &p.mutex
 }
@@ -183,7 +185,7 @@ func (h *History) RejectUpdate(update *Update) (err error) {
 // CheckLookup records that a lookup of the existing name at index returned stamp, and returns an
 // error if that is wrong. version is zero if the response had none.
 func (h *History) CheckLookup(index uint32, stamp registry.Stamp, version dnswire.Version, lookup Interval) error {
-	if stamp == (registry.Stamp{}) && h.tracked[index/64].Load()&(1<<(index%64)) == 0 {
+	if stamp == (registry.Stamp{}) && index < registry.FirstCreatedIndex && h.tracked[index/64].Load()&(1<<(index%64)) == 0 {
 		return nil
 	}
 	name, mutex := h.lockName(index)
@@ -209,6 +211,9 @@ func (h *History) CheckLookup(index uint32, stamp registry.Stamp, version dnswir
 }
 
 func (h *History) findValue(name *nameHistory, index uint32, stamp registry.Stamp) (*value, error) {
+	if index >= registry.FirstCreatedIndex && stamp.Run != h.writer.Run {
+		return nil, fmt.Errorf("a name of run %d has the value %+v: %w", h.writer.Run, stamp, ErrUnwritten)
+	}
 	isOwn := stamp.Run == h.writer.Run && int(index)%h.writer.Count == h.writer.Index
 	if isOwn && (stamp.Sequence == 0 || stamp.Sequence > name.lastSequence) {
 		return nil, fmt.Errorf("update %+v was not sent: %w", stamp, ErrUnwritten)

@@ -61,7 +61,7 @@ func Open(options Options) (*Session, error) {
 		options.Peer.Close()
 		return nil, err
 	}
-	catalog := catalog.NewCatalog(client, cache, catalog.Options{Source: routes})
+	catalog := catalog.NewCatalog(client, cache, catalog.Options{IsGateway: options.Peer.GetRole() == pki.RoleGateway, Source: routes})
 	return &Session{Client: client, Peer: options.Peer, Routes: routes, Reads: reads, Catalog: catalog}, nil
 }
 

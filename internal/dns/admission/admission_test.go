@@ -1,10 +1,8 @@
 package admission
 
 import (
-	"encoding/binary"
-	"math"
-	"math/rand/v2"
-	"net/netip"
+	"flag"
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,265 +11,324 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-const (
-	shardCount   = 20
-	ordinaryRate = 4000
-	step         = time.Millisecond
-)
+var seedCount = flag.Uint64("seeds", 12, "number of random mixes in each test")
 
-// A key's zone says whether it exists. The set is wrong about the keys of two zones.
-const (
-	existingZone kv.ZoneID = iota + 1
-	absentZone
-	falsePositiveZone
-	newNameZone
-)
+// The first networks of the streams, which do not overlap.
+const resolvers, carriers, forged = 1 << 16, 2 << 16, 3 << 16
 
-type testSet struct{ emptySet }
-
-func (testSet) Covers(key kv.Key) bool { return key.Zone() != newNameZone }
-
-func (testSet) Contains(key kv.Key) bool {
-	return key.Zone() == existingZone || key.Zone() == falsePositiveZone
-}
-
-// model offers a gate ordinary queries and a flood, in virtual time.
-type model struct {
-	gate   *Gate
-	random *rand.Rand
-	now    time.Duration
-	// capacity, if positive, is the rate of lookups above which the worker is overloaded.
-	capacity int
-	// hasNoOrdinaryQueries leaves only the queries of drawFlood.
-	hasNoOrdinaryQueries bool
-	isOverloaded         bool
-	queueDelay, latency  time.Duration
-}
-
-type query struct {
-	key    kv.Key
-	client netip.Addr
-	trust  Trust
-}
-
-// outcome has the share of the ordinary queries that were admitted, and the rate of the flood's.
-type outcome struct{ ordinaryShare, floodRate float64 }
-
-// newIdleModel returns a model that has seen no query, and has no ordinary ones.
-func newIdleModel(options Options) *model {
-	options.ShardCount, options.Names = shardCount, testSet{}
-	policy := NewPolicy(options)
-	policy.options.State.HashSeed = 1
-	return &model{gate: policy.NewGate(), random: rand.New(rand.NewPCG(1, 2)), hasNoOrdinaryQueries: true}
-}
-
-func newModel(options Options) *model {
-	m := newIdleModel(options)
-	m.hasNoOrdinaryQueries = false
-	m.run(10*time.Second, 0, 0, nil)
-	return m
-}
-
-func (m *model) drawKey(zone kv.ZoneID) kv.Key {
-	key := kv.FirstKey(zone)
-	binary.BigEndian.PutUint32(key[4:], m.random.Uint32())
-	binary.BigEndian.PutUint64(key[8:], m.random.Uint64())
-	return key
-}
-
-// drawResolver favors the first of 1,000 networks, so that some are not seen during the bootstrap.
-func (m *model) drawResolver() netip.Addr {
-	index := int(math.Pow(1000, m.random.Float64()))
-	return netip.AddrFrom4([4]byte{10, byte(index >> 8), byte(index), 1})
-}
-
-func (m *model) drawRandomName() query {
-	if m.random.IntN(250) == 0 {
-		return query{m.drawKey(falsePositiveZone), m.drawResolver(), Unproven}
+// forEachSeed starts with ordinary traffic, from a random number of resolvers at up to a third of the capacity.
+// The seeds from seedCount on have a narrow zone.
+func forEachSeed(t *testing.T, test func(t *testing.T, m *model, ordinary *stream)) {
+	for seed := range *seedCount * 5 / 4 {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(seed)
+			m.isNarrow = seed >= *seedCount
+			ordinary := m.addStream(stream{
+				rate: m.drawBetween(0.08, 0.33) * capacity, firstNetwork: resolvers, networkCount: int(m.drawBetween(20, 300)),
+				isSkewed: true, absentShare: 0.4 * m.random.Float64(),
+			})
+			m.run(time.Duration(m.drawBetween(6e9, 15e9)))
+			test(t, m, ordinary)
+		})
 	}
-	return query{m.drawKey(absentZone), m.drawResolver(), Unproven}
 }
 
-func (m *model) drawAbsent() query { return query{m.drawKey(absentZone), m.drawResolver(), Unproven} }
-
-func (m *model) drawForged() query {
-	return query{m.drawKey(existingZone), netip.AddrFrom4([4]byte{11, byte(m.random.IntN(16)), byte(m.random.Uint32()), 1}), Unproven}
-}
-
-func (m *model) drawMixed() query {
-	if m.random.IntN(2) == 0 {
-		return m.drawForged()
+// addFlood adds a flood of a random kind, whose cost would be the given multiple of the capacity.
+func (m *model) addFlood(load float64) *stream {
+	flood := stream{rate: load * capacity, firstNetwork: carriers + 1000*len(m.streams), networkCount: int(m.drawBetween(1, 200))}
+	switch m.random.IntN(7) {
+	case 0:
+		flood.absentShare = 1
+	case 1:
+		flood.firstNetwork, flood.networkCount, flood.absentShare = forged, int(m.drawBetween(1e3, 1e7)), m.random.Float64()
+	case 2:
+		flood.drawKey = func() kv.Key { return makeKey(1, -1) }
+	case 3:
+		flood.networkCount = 1
+	case 4:
+		flood.networkCount, flood.extraCost = 1, int(m.drawBetween(3, 40))
+		flood.rate /= float64(1 + flood.extraCost)
+	case 5:
+		flood.absentShare, flood.isSkewed = 1, true
+	case 6:
+		flood.isRandomBelow = true
 	}
-	return m.drawRandomName()
+	return m.addStream(flood)
 }
 
-func (m *model) offer(q query) bool {
-	verdict, ticket := m.gate.Admit(q.key, false, q.client, q.trust, m.now)
-	if verdict == Admit {
-		m.gate.RecordAnswer(q.key, ticket, q.key.Zone() == existingZone || q.key.Zone() == newNameZone, m.latency, m.now)
-	}
-	return verdict == Admit
-}
-
-// run raises the flood exponentially from firstRate to lastRate. Ordinary queries avoid shard 1.
-func (m *model) run(duration time.Duration, firstRate, lastRate float64, drawFlood func() query) outcome {
-	var ordinaryCount, floodCount int
-	var floodDue float64
-	for start := m.now; m.now < start+duration; m.now += step {
-		m.gate.StartBatch(m.queueDelay, m.isOverloaded, m.now)
-		countBefore := ordinaryCount + floodCount
-		if drawFlood != nil {
-			floodDue += firstRate * math.Pow(lastRate/firstRate, float64(m.now-start)/float64(duration)) * step.Seconds()
+func TestNothingIsRefusedBelowTheCapacity(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, _ *stream) {
+		for range 3 {
+			m.addFlood(0.13)
+			if m.random.IntN(3) == 0 {
+				m.restart()
+			}
+			m.run(time.Second)
+			m.now += time.Duration(m.drawBetween(1e6, 25e6)) // The process stalls.
+			m.run(time.Second)
 		}
-		for ; floodDue >= 1; floodDue-- {
-			if m.offer(drawFlood()) {
-				floodCount++
+		for _, s := range m.streams {
+			require.Equal(t, s.sentCount, s.timelyCount, "%+v", *s)
+		}
+	})
+}
+
+func TestWorkerThatIsScheduledRarelyKeepsItsGoodput(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		ordinary.rate, ordinary.networkCount = 0.1*capacity, 1
+		m.startCounting()
+		for range 100 {
+			m.now += time.Duration(m.drawBetween(2e7, 8e7))
+			m.run(15 * time.Millisecond)
+		}
+		require.Greater(t, ordinary.getTimelyShare(), 0.99)
+	})
+}
+
+func TestOtherResolversKeepTheirAnswersInAMixOfFloods(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		m.startCounting()
+		for range 1 + m.random.IntN(3) {
+			t.Logf("%+v", *m.addFlood(m.drawBetween(1, 3)))
+			m.run(time.Duration(m.drawBetween(1e8, 2e9)))
+		}
+		m.run(5 * time.Second)
+		require.Greater(t, ordinary.getTimelyShare(), 0.99, "%+v", *ordinary)
+
+		m.streams = m.streams[:1]
+		m.run(2 * time.Second)
+		require.False(t, m.gate.policy.IsOverloaded(), "the overload outlasts the floods")
+	})
+}
+
+func TestResolversThatCarryAFloodKeepTheirExistingNames(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		flood := m.addStream(*ordinary)
+		ordinary.absentShare, flood.absentShare, flood.isRandomBelow = 0, float64(m.random.IntN(2)), true
+		m.startCounting()
+		for growth := m.drawBetween(1.2, 100); flood.rate < 8*capacity; m.run(200 * time.Millisecond) {
+			flood.rate = min(growth*flood.rate, 8*capacity)
+		}
+		m.run(3 * time.Second)
+		require.Greater(t, ordinary.getTimelyShare(), 0.99, "%+v, %+v", *ordinary, *flood)
+	})
+}
+
+func TestResolversThatCarryAFloodKeepTheNamesBelowASplitDelegation(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		flood := m.addStream(*ordinary)
+		ordinary.absentShare, ordinary.isBelowDelegation = 1, true
+		flood.absentShare, flood.isRandomBelow, flood.isBelowDelegation, flood.rate = 1, true, m.random.IntN(2) == 0, 3*capacity
+		m.run(time.Second)
+		m.startCounting()
+		m.run(3 * time.Second)
+		require.Greater(t, ordinary.getTimelyShare(), 0.99, "%+v, %+v", *ordinary, *flood)
+	})
+}
+
+func TestLargeFloodOfUnknownNamesIsNotPassedOnToTheMembers(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		const seconds = 10
+		flood := m.addStream(stream{
+			rate: m.drawBetween(3, 8) * capacity, firstNetwork: resolvers + 1000, networkCount: int(m.drawBetween(1, 200)), absentShare: 1,
+		})
+		for network := range flood.networkCount {
+			m.gate.Admit(&Query{Client: makeAddress(flood.firstNetwork + network), IsProven: true})
+		}
+		m.startCounting()
+		m.run(seconds * time.Second)
+		require.Less(t, flood.timelyCount, 0.06*seconds*capacity)
+		require.Greater(t, ordinary.getTimelyShare(), 0.99)
+	})
+}
+
+// The queries of a block list, or for a wildcard at the apex, are unknown names.
+func TestSmallExcessOfUnknownNamesKeepsTheGoodput(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		const seconds = 10
+		ordinary.rate, ordinary.absentShare = m.drawBetween(1, 1.5)*capacity, 1
+		m.startCounting()
+		m.run(seconds * time.Second / 2)
+		m.now += time.Duration(m.drawBetween(1e7, 3e8)) // The process stalls.
+		m.run(seconds * time.Second / 2)
+		require.Greater(t, m.timelyCount, 0.85*seconds*capacity)
+	})
+}
+
+func TestOrdinaryQueriesShareTheCapacityFairly(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		const seconds = 3
+		ordinary.isSkewed = false
+		light := m.addStream(stream{rate: capacity, firstNetwork: carriers, networkCount: int(m.drawBetween(1, 8))})
+		heavy := m.addStream(stream{rate: 2*capacity - ordinary.rate, firstNetwork: carriers + 100, networkCount: light.networkCount})
+		for network := range 200 {
+			m.gate.Admit(&Query{Client: makeAddress(carriers + network), IsProven: true})
+		}
+		m.run(time.Second)
+		m.startCounting()
+		m.run(seconds * time.Second)
+		require.Greater(t, ordinary.getTimelyShare(), 0.99)
+		require.InEpsilon(t, light.timelyCount, heavy.timelyCount, 0.1)
+		require.Greater(t, m.timelyCount, 0.9*seconds*capacity)
+	})
+}
+
+func TestFloodAtOneGroupLeavesTheOtherGroups(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		floodedCount := kv.ShardID(m.drawBetween(4, shardCount/3))
+		var keys [2][]kv.Key
+		for number := range 50_000 {
+			key := makeKey(1, number)
+			side := min((key.Shard(shardCount)-1)/floodedCount, 1)
+			keys[side] = append(keys[side], key)
+		}
+		flood := m.addStream(*ordinary)
+		flood.rate, flood.absentShare = m.drawBetween(2, 6)*capacity, 0
+		flood.drawKey = func() kv.Key { return keys[0][m.random.IntN(len(keys[0]))] }
+		ordinary.absentShare, ordinary.drawKey = 0, func() kv.Key { return keys[1][m.random.IntN(len(keys[1]))] }
+		m.run(time.Second)
+		m.startCounting()
+		m.run(4 * time.Second)
+		require.Greater(t, ordinary.getTimelyShare(), 0.99, "%d shards: %+v, %+v", floodedCount, *ordinary, *flood)
+	})
+}
+
+func TestFloodOfOneNameLeavesTheOtherNamesOfItsShard(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		ordinary.absentShare = 0
+		flood := m.addStream(*ordinary)
+		flood.rate, flood.drawKey = m.drawBetween(2, 6)*capacity, func() kv.Key { return makeKey(1, -1) }
+		ordinary.drawKey = func() kv.Key { return makeKey(1, m.random.Int()) }
+		m.run(2 * time.Second)
+		m.startCounting()
+		m.run(4 * time.Second)
+		require.Greater(t, ordinary.getTimelyShare(), 1-0.5/shardCount, "%+v", *ordinary)
+	})
+}
+
+func TestUnknownNamesAreRefusedBeforeNewNetworks(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		m.addStream(stream{rate: 1.5 * capacity, firstNetwork: resolvers, networkCount: ordinary.networkCount, absentShare: 1})
+		m.run(time.Second)
+		newcomers := m.addStream(stream{rate: 0.1 * capacity, firstNetwork: carriers, networkCount: 100})
+		m.run(3 * time.Second)
+		require.Greater(t, newcomers.getTimelyShare(), 0.99, "%+v", *newcomers)
+	})
+}
+
+func TestRisingFloodOfForgedAddressesStaysBehindTheResolvers(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		flood := m.addStream(stream{rate: 100, firstNetwork: forged, networkCount: int(m.drawBetween(1e3, 1e5))})
+		for ; flood.rate < 3*capacity; flood.rate *= 2 {
+			m.run(500 * time.Millisecond)
+		}
+		newcomer := m.addStream(stream{rate: 100, firstNetwork: carriers, networkCount: 1})
+		m.run(2 * time.Second)
+		require.Less(t, newcomer.getTimelyShare(), 0.5)
+		m.gate.Admit(&Query{Client: makeAddress(carriers), IsProven: true})
+		m.startCounting()
+		m.run(2 * time.Second)
+		require.Greater(t, ordinary.getTimelyShare(), 0.99)
+		require.EqualValues(t, 1, newcomer.getTimelyShare(), "after a proof of the address")
+	})
+}
+
+func TestForgedFloodAtTheHighestLevelLeavesABusyResolverItsQueries(t *testing.T) {
+	gate, resolver := newModel(1).gate, makeAddress(resolvers)
+	for second := range 3 {
+		gate.StartBatch(Queue{Fill: 1}, time.Duration(second)*time.Second)
+		for index := range 100_000 {
+			number := second*100_000 + index
+			verdict, _ := gate.Admit(&Query{Key: makeKey(1, number), Client: makeAddress(forged + number)})
+			if verdict != Admit {
+				require.Equal(t, UnknownSource, verdict, "forged query %d", number)
+			}
+			// The quota of the resolver's cost still applies while the flood uses up MinNewcomerQuota, at the start of each second.
+			if index%100 == 0 && index > 4*MinNewcomerQuota {
+				verdict, _ = gate.Admit(&Query{Key: makeKey(1, -number), Client: resolver, IsProven: true})
+				require.Equal(t, Admit, verdict, "query %d of the resolver", number)
 			}
 		}
-		for index := 0; index < int(ordinaryRate*step.Seconds()) && !m.hasNoOrdinaryQueries; index++ {
-			key := m.drawKey(existingZone)
-			if key[4] = max(key[4], 256/shardCount+1); m.offer(query{key, m.drawResolver(), Unproven}) {
-				ordinaryCount++
+	}
+}
+
+func TestExemptClientLosesOnlyItsUnknownNamesInAnOverload(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		ordinary.absentShare = 0
+		m.addStream(stream{rate: 2 * capacity, firstNetwork: forged, networkCount: 100_000})
+		m.run(time.Second)
+		existing := m.addStream(stream{rate: 0.2 * capacity, firstNetwork: carriers, networkCount: 1, isExempt: true})
+		m.addStream(stream{rate: 2 * capacity, firstNetwork: carriers, networkCount: 1, isExempt: true, absentShare: 1})
+		m.startCounting()
+		m.run(5 * time.Second)
+		require.Greater(t, existing.getTimelyShare(), 0.99, "%+v", *existing)
+		require.Greater(t, ordinary.getTimelyShare(), 0.99, "%+v", *ordinary)
+	})
+}
+
+func TestConfiguredLimitIsSharedLikeTheCapacity(t *testing.T) {
+	m := newModel(1)
+	m.gate.policy.options.MaxLookupsPerSecond = 1000
+	ordinary := m.addStream(stream{rate: 300, firstNetwork: resolvers, networkCount: 1})
+	m.run(time.Second)
+	flood := m.addStream(stream{rate: 1000, firstNetwork: resolvers, networkCount: 1, absentShare: 1})
+	m.startCounting()
+	m.run(10 * time.Second)
+	require.Greater(t, ordinary.getTimelyShare(), 0.999)
+	require.InEpsilon(t, 10_000, ordinary.timelyCount+flood.timelyCount, 0.02)
+}
+
+func TestConnectionWaitsOnlyAboveTheQuotaOfItsNetwork(t *testing.T) {
+	gate, busy, quiet := newModel(1).gate, makeAddress(1), makeAddress(2)
+	gate.StartBatch(Queue{Fill: 0.6}, 0)
+	gate.StartBatch(Queue{}, 0)
+	readCount := 0
+	for ; gate.MayReadStream(busy); readCount++ {
+		verdict, _ := gate.Admit(&Query{Key: makeKey(absentZone, readCount), Client: busy, IsProven: true, IsStream: true})
+		require.Equal(t, Admit, verdict)
+	}
+	require.Equal(t, 256, readCount)
+	require.True(t, gate.MayReadStream(quiet))
+	gate.StartBatch(Queue{}, FullDelay)
+	require.True(t, gate.MayReadStream(busy))
+}
+
+func TestProofAndHistoryExpire(t *testing.T) {
+	gate, client := newModel(1).gate, makeAddress(1)
+	state := gate.policy.state
+	gate.Admit(&Query{Client: client, IsProven: true})
+	require.True(t, gate.IsNetworkProven(client))
+	state.Clock.Store(ticksPerPeriod)
+	require.False(t, gate.IsNetworkProven(client))
+	require.True(t, state.isEstablished(gate.observe(client, 0)))
+	state.Clock.Add(expiryPeriods * ticksPerPeriod)
+	require.False(t, state.isEstablished(gate.observe(client, 0)))
+}
+
+// The worker could not even refuse these floods, because that takes 1/25 of the time of a lookup.
+func TestSamplingKeepsAFloodAboveTheReceiveRateOutOfTheQueue(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		ordinary.isSkewed = false
+		flood := stream{rate: m.drawBetween(30, 50) * capacity, firstNetwork: forged, networkCount: 1e6}
+		if m.random.IntN(2) == 0 {
+			flood.networkCount = int(m.drawBetween(1, 8))
+			for network := range flood.networkCount {
+				m.gate.Admit(&Query{Client: makeAddress(forged + network), IsProven: true})
 			}
 		}
-		m.isOverloaded = m.capacity > 0 && float64(ordinaryCount+floodCount-countBefore) > float64(m.capacity)*step.Seconds()
-	}
-	return outcome{float64(ordinaryCount) / (ordinaryRate * duration.Seconds()), float64(floodCount) / duration.Seconds()}
-}
+		m.addStream(flood)
+		m.run(time.Second)
+		m.startCounting()
+		m.run(2 * time.Second)
+		require.Greater(t, ordinary.getTimelyShare(), 0.99, "%+v, %+v", *ordinary, flood)
 
-func TestFloodCannotRaiseItsBudget(t *testing.T) {
-	for name, draw := range map[string]func(*model) query{
-		"random names": (*model).drawRandomName, "forged addresses": (*model).drawForged, "mixed": (*model).drawMixed,
-	} {
-		for _, firstRate := range []float64{10, 200_000} {
-			m := newModel(Options{})
-			drawFlood := func() query { return draw(m) }
-			rising := m.run(20*time.Second, firstRate, 200_000, drawFlood)
-			steady := m.run(2*time.Second, 200_000, 200_000, drawFlood)
-			require.GreaterOrEqual(t, min(rising.ordinaryShare, steady.ordinaryShare), 0.99, "%s from %v/s", name, firstRate)
-			require.LessOrEqual(t, max(rising.floodRate, steady.floodRate), 2.0*ordinaryRate, "%s from %v/s", name, firstRate)
-		}
-	}
-}
-
-func TestWorkerThatIsBehindSpendsNoTimeOnAFlood(t *testing.T) {
-	m := newModel(Options{})
-	m.queueDelay = 2 * maxQueueDelay
-	drawAbsent := m.drawAbsent
-	require.Equal(t, outcome{1, 1000}, m.run(time.Second, 1000, 1000, drawAbsent), "without a flood")
-	m.run(time.Second, 100_000, 100_000, drawAbsent)
-	require.Equal(t, outcome{1, 0}, m.run(3*time.Second, 100_000, 100_000, drawAbsent))
-	require.False(t, m.gate.MayTruncate(UnknownName, m.now))
-	m.queueDelay = 0
-	require.Zero(t, m.run(overloadHoldTime-step, 100_000, 100_000, drawAbsent).floodRate, "just after catching up")
-	require.Less(t, m.run(time.Second, 100_000, 100_000, drawAbsent).floodRate, 1.2*ordinaryRate, "after catching up")
-
-	m.queueDelay = 2 * maxQueueDelay
-	m.run(time.Second, 100_000, 100_000, drawAbsent)
-	drawUncovered := func() query { return query{m.drawKey(newNameZone), m.drawResolver(), Proven} }
-	require.Greater(t, m.run(100*step, 5000, 5000, drawUncovered).floodRate, 4000.0, "existing names of a shard without a filter")
-	m.run(2*time.Second, 1000, 1000, drawAbsent)
-	require.Equal(t, outcome{1, 1000}, m.run(time.Second, 1000, 1000, drawAbsent), "still behind, after the flood")
-}
-
-func TestForgedNetworksDoNotAgeDuringTheirFlood(t *testing.T) {
-	m := newModel(Options{})
-	m.run(time.Second, 2000, 2000, m.drawForged)
-	m.run(5*time.Second, 20_000, 20_000, m.drawForged)
-	clock := m.gate.policy.options.State.Clock.Load()
-	m.run(20*time.Second, 20_000, 20_000, m.drawForged)
-	require.Equal(t, clock, m.gate.policy.options.State.Clock.Load())
-}
-
-func TestNetworkMaturesOnlyWhileItSends(t *testing.T) {
-	m := newModel(Options{})
-	history, steady, silent := &m.gate.policy.history, netip.MustParseAddr("2001:db8::1"), netip.MustParseAddr("2001:db9::1")
-	history.observe(silent, false)
-	for range 60 {
-		require.Less(t, history.observe(steady, false), MaturityTicks)
-		history.advance(time.Minute, &intervalCounts{establishedCount: 1e6}, false)
-	}
-	require.GreaterOrEqual(t, history.observe(steady.Next(), false), MaturityTicks)
-	require.Zero(t, history.observe(silent, false))
-}
-
-func TestProofEstablishesANetworkDuringAFlood(t *testing.T) {
-	for _, trust := range []Trust{Proven, Connected} {
-		m := newModel(Options{})
-		m.run(time.Second, 100_000, 100_000, m.drawForged)
-		drawNew := func() query { return query{m.drawKey(existingZone), netip.MustParseAddr("192.0.2.1"), Unproven} }
-		require.Less(t, m.run(time.Second, 20_000, 20_000, drawNew).floodRate, 5000.0)
-		require.True(t, m.offer(query{m.drawKey(existingZone), netip.MustParseAddr("192.0.2.2"), trust}))
-		require.EqualValues(t, 20_000, m.run(time.Second, 20_000, 20_000, drawNew).floodRate)
-	}
-}
-
-func TestOrdinaryTrafficIsNotLimited(t *testing.T) {
-	for name, test := range map[string]struct {
-		zone  kv.ZoneID
-		trust Trust
-		rate  float64
-	}{
-		"a surge from known resolvers": {existingZone, Unproven, 10_000},
-		"names that the set lacks":     {newNameZone, Proven, 50_000},
-		"many nonexistent names":       {absentZone, Proven, 3000},
-		"an exempt client":             {absentZone, Exempt, 50_000},
-		"TCP":                          {absentZone, Connected, 50_000},
-	} {
-		m := newModel(Options{})
-		drawQuery := func() query { return query{m.drawKey(test.zone), m.drawResolver(), test.trust} }
-		require.Equal(t, outcome{1, test.rate}, m.run(5*time.Second, test.rate, test.rate, drawQuery), name)
-	}
-}
-
-func TestExemptClientIsBudgetedDuringAnOverload(t *testing.T) {
-	m := newModel(Options{})
-	m.capacity = 50_000
-	actual := m.run(10*time.Second, 100_000, 100_000, func() query { return query{m.drawKey(absentZone), m.drawResolver(), Exempt} })
-	require.Less(t, actual.floodRate, 2.0*ordinaryRate)
-}
-
-func TestBusyShardOrNameIsCappedOnlyDuringAnOverload(t *testing.T) {
-	for _, isOneName := range []bool{false, true} {
-		m := newModel(Options{})
-		drawFlood := func() query {
-			key := kv.FirstKey(existingZone)
-			if isOneName {
-				key[4] = 255 // The shard has ordinary queries too.
-			} else {
-				binary.BigEndian.PutUint64(key[8:], m.random.Uint64())
-			}
-			return query{key, m.drawResolver(), Proven}
-		}
-		require.Equal(t, outcome{1, 100_000}, m.run(time.Second, 100_000, 100_000, drawFlood))
-		m.capacity = 50_000
-		actual := m.run(2*time.Second, 100_000, 100_000, drawFlood)
-		require.Greater(t, actual.ordinaryShare, 0.999)
-		require.Less(t, actual.floodRate, 5000.0)
-		m.capacity = 0
-		m.run(7*time.Second, 100_000, 100_000, drawFlood)
-		require.EqualValues(t, 100_000, m.run(time.Second, 100_000, 100_000, drawFlood).floodRate, "after the overload")
-	}
-}
-
-func TestConfiguredLimitPrefersExistingNames(t *testing.T) {
-	m := newModel(Options{MaxLookupsPerSecond: 5000})
-	actual := m.run(5*time.Second, 30_000, 30_000, func() query { return query{m.drawKey(absentZone), m.drawResolver(), Connected} })
-	require.EqualValues(t, 1, actual.ordinaryShare)
-	require.InDelta(t, 5000-ordinaryRate, actual.floodRate, 100)
-}
-
-func TestKernelSampleShrinksOnlyWhileItsBudgetIsSuspended(t *testing.T) {
-	var dropCounts [VerdictCount]uint64
-	m := newModel(Options{GetKernelDropCounts: func() [VerdictCount]uint64 { return dropCounts }})
-	state := m.gate.policy.options.State
-	drawSample := func() query { dropCounts[UnknownName] += 1000; return m.drawAbsent() }
-	m.run(time.Second, 500, 500, drawSample)
-	require.Equal(t, state.SampleInterval.Load(), state.UnknownNameInterval.Load())
-	m.queueDelay = 2 * maxQueueDelay
-	require.Zero(t, m.run(3*time.Second, 500, 500, drawSample).floodRate)
-	require.Greater(t, state.UnknownNameInterval.Load(), state.SampleInterval.Load())
-	require.Equal(t, state.SampleInterval.Load(), state.UnknownNetworkInterval.Load())
-	m.run(2*time.Second, 500, 500, m.drawAbsent)
-	require.Equal(t, state.SampleInterval.Load(), state.UnknownNameInterval.Load(), "after the flood")
+		remainder := m.streams[1]
+		remainder.rate = 0.4 * capacity
+		m.run(2 * time.Second)
+		m.startCounting()
+		m.run(time.Second)
+		require.Empty(t, m.sampling)
+		require.Equal(t, remainder.sentCount, remainder.timelyCount, "below the capacity")
+	})
 }

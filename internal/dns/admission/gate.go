@@ -4,215 +4,299 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/base/prefetch"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
 const (
-	// overloadHoldTime is how long a worker counts as behind after a long wait, and as overloaded after
-	// a half-full queue. The name budget applies to exempt clients while it is overloaded.
-	overloadHoldTime = 2 * time.Second
-	// maxQueueDelay is the wait of a query above which the worker is behind.
-	maxQueueDelay = 10 * time.Millisecond
+	// bytesPerLookup is the size of stored values and responses that takes as long to handle as one ordinary lookup.
+	bytesPerLookup = 2048
+	// truncationInterval is the mean time between two responses with TC.
+	truncationInterval = time.Millisecond
 )
 
-// Trust is what is known about the origin of a query.
-type Trust uint8
-
-// The levels of trust.
-const (
-	// Unproven is a datagram whose address may be forged.
-	Unproven Trust = iota
-	// Proven is a datagram with a valid cookie.
-	Proven
-	// Exempt is a datagram from a configured network. It is limited only during an overload.
-	Exempt
-	// Connected is a query over TCP, or a signed one. Only Options.MaxLookupsPerSecond limits it.
-	Connected
-)
-
-// Verdict says what to do with a query.
+// Verdict says whether a query is admitted, or why not.
 type Verdict uint8
 
 // The verdicts.
 const (
 	Admit Verdict = iota
-	// UnknownName, UnknownSource and OverShare call for no response, or for TC if Gate.MayTruncate allows it.
+	// UnknownName is a name that does not exist, from a network above its quota of suspect queries.
 	UnknownName
+	// UnknownSource means that the new networks are above their quota.
 	UnknownSource
+	// OverShare is a network above the quota of its cost.
 	OverShare
+	// HotName is a hot name from a network above its quota of suspect queries.
+	HotName
 	// OverLimit means that the query exceeds Options.MaxLookupsPerSecond.
 	OverLimit
-	// Invalid is a request that would get an error without a lookup, and for which the worker has no time.
+	// Invalid is a request that would get an error without a lookup, from a network above its quota of suspect queries.
 	Invalid
 	VerdictCount
 )
 
+// Query describes a query and its origin.
+type Query struct {
+	// Key is that of the name's stripe.
+	Key    kv.Key
+	Client netip.Addr
+	// Prefix has the labels of the name that precede those of its stripe. The set of names cannot confirm them.
+	Prefix []byte
+	// AnchorPrefix, unless empty, has the labels that precede a split point which may answer for a name without a stripe, as a delegation does.
+	AnchorPrefix []byte
+	// IsAnchor says that the name is an apex or a split point. It exists, even if it has no stripe and so is not in the set.
+	IsAnchor bool
+	// IsNarrow says that the zone uses few shards, each of which ordinary traffic would make busy; see catalog.State.IsNarrowZone.
+	IsNarrow bool
+	// IsProven says that the client has shown that it receives responses at its address.
+	IsProven bool
+	// IsExempt leaves only the quota of suspect queries, which then falls as slowly as that of the cost would.
+	IsExempt bool
+	// IsStream says that the query has passed Gate.MayReadStream. It is charged, and no quota refuses it.
+	IsStream bool
+}
+
+func (q *Query) getFlags() identity {
+	if q.IsProven {
+		return provenFlag
+	}
+	return 0
+}
+
 // Ticket goes with an admitted query to Gate.RecordAnswer.
 type Ticket struct {
-	isBudgeted, isPrepaid, isTrusted, isInSet, isAnchor bool
+	// network is nil outside an overload.
+	network    *Network
+	isExcluded bool
+}
+
+// Queue describes the queue that a batch of queries comes from.
+type Queue struct {
+	// Delay is how long the last query of the batch has waited, but at most the time for which the worker has had a backlog. A
+	// worker that the scheduler delays, and that then empties its queue, has capacity.
+	Delay time.Duration
+	// Fill is the used part of the queue's capacity, from 0 to 1.
+	Fill float64
+	// IsStream says that the queue is one of connections, which loses nothing however long it is.
+	IsStream bool
 }
 
 // Gate applies a Policy in one worker. It is not safe for concurrent use.
 type Gate struct {
-	policy                       *Policy
-	shares                       shares
-	counts                       intervalCounts
-	intervalStart                time.Duration
-	overloadedUntil, behindUntil time.Duration
-	isBehind                     bool
+	policy *Policy
+	// These describe the current batch. level is that of its own queue, and highestLevel that of the longest one.
+	now                 time.Duration
+	second              uint32
+	level, highestLevel Level
+	isOverloaded        bool
+	// addedDelay is the integral term of the controller. It grows while the queue of an overload is longer than twice
+	// overload.TargetDelay, and shrinks otherwise, so the level that a flood needs does not take a long queue.
+	addedDelay   time.Duration
+	integratedAt time.Duration
+	// counts start when the policy was updated, at updatedAt.
+	counts    queryCounts
+	updatedAt time.Duration
+	sample    hotSample
+	prefixes  prefixTable
+	sampler   sampler
+	// lookupBalance is the admitted cost, in refusals, less the suspect queries and the refusals of new networks. While it is
+	// low, the lookups are too few to cause the queue, and the quota of a network's cost does not apply.
+	lookupBalance balance
+	// suspectCredit is the admitted cost, less 2 for each suspect query that only MinQuota has admitted. Without that bound, the
+	// start of a flood through thousands of networks would overflow the queue.
+	suspectCredit balance
 }
 
 // NewGate returns a gate for one worker.
 func (p *Policy) NewGate() *Gate {
-	return &Gate{policy: p, shares: shares{state: p.options.State, shardCounts: make([]uint32, p.options.ShardCount)}}
+	p.gateCount.Add(1)
+	return &Gate{policy: p, suspectCredit: MaxBalance, sampler: sampler{sampling: Sampling{}, counts: map[Source]sourceCounts{}}}
 }
 
-// StartBatch precedes the queries that were received together. queueDelay is how long the first has
-// waited, and isOverloaded says that the worker's queue is at least half full.
-func (g *Gate) StartBatch(queueDelay time.Duration, isOverloaded bool, now time.Duration) {
-	if now-g.intervalStart >= controlInterval {
-		g.policy.report(g.counts, now)
-		g.shares.endInterval()
-		g.intervalStart, g.counts = now, intervalCounts{}
+// StartBatch precedes the queries that were taken from queue together.
+func (g *Gate) StartBatch(queue Queue, now time.Duration) {
+	p := g.policy
+	fullness := max(time.Duration(queue.Fill*float64(FullDelay)), p.limit.GetDebt(now))
+	delay := max(queue.Delay, fullness)
+	if !queue.IsStream {
+		delay += g.integrateDelay(max(queue.Delay, p.limit.GetDebt(now)), now)
 	}
-	if queueDelay > maxQueueDelay || isOverloaded {
-		g.shares.hasWaited, g.behindUntil = true, now+overloadHoldTime
-	}
-	if isOverloaded {
-		g.counts.isOverloaded, g.overloadedUntil = true, now+overloadHoldTime
-		g.shares.recordOverload()
-		// The socket would overflow before a flood has used up the burst of the name budget.
-		if int64(g.counts.unknownNameCount) > g.policy.maxOrdinaryNameCount.Load() {
-			g.policy.names.recordRefusal(now)
+	g.now, g.level, g.isOverloaded = now, getLevel(delay), false
+	// Outside an overload, the kernel filter passes every query until the queues would be half full.
+	g.highestLevel = Level(min(queue.Fill-0.5, 0)*float64(FullLevel)) * Level(p.gateCount.Load())
+	// Workers without a queue share no written memory, except once in a tick.
+	if g.level > 0 || p.standingTime.Load() > 0 || now-g.updatedAt >= tick {
+		longestDelay := p.update(delay, 2*fullness >= FullDelay, g.counts, now)
+		g.counts, g.updatedAt = queryCounts{}, now
+		if g.isOverloaded = p.IsOverloaded(); g.isOverloaded {
+			g.highestLevel = max(getLevel(longestDelay), 1)
 		}
 	}
-	g.isBehind = now < g.behindUntil
-	g.counts.isBehind = g.isBehind
+	if p.state.Level.Load() != int64(g.highestLevel) {
+		p.state.Level.Store(int64(g.highestLevel))
+	}
+}
+
+// integrateDelay updates addedDelay and returns it. One stall of the process counts only in part.
+func (g *Gate) integrateDelay(delay, now time.Duration) time.Duration {
+	excess, elapsed := min(delay, FullDelay)-2*overload.TargetDelay, now-g.integratedAt
+	if excess > 0 {
+		elapsed = min(elapsed, overload.TargetDelay)
+	}
+	g.addedDelay, g.integratedAt = min(max(g.addedDelay+excess*min(elapsed, time.Second)/(2*tick), 0), FullDelay), now
+	if !g.isOverloaded {
+		g.addedDelay = 0
+	}
+	return g.addedDelay
 }
 
 // Prefetch starts to load the history of client, which is otherwise a cache miss in each call of Admit.
 func (g *Gate) Prefetch(client netip.Addr) {
-	history := &g.policy.history
-	prefetch.Value(&history.state.History[history.hashNetwork(client, 0)>>48])
+	bucket, _ := g.policy.state.findBucket(client)
+	prefetch.Value(bucket)
+}
+
+// observe also reads the time of the counters, which another worker may have advanced within the batch.
+func (g *Gate) observe(client netip.Addr, flags identity) *Network {
+	g.second = g.policy.state.Second.Load()
+	return g.policy.state.observe(client, flags, g.isOverloaded)
 }
 
 // RecordSigner makes a kernel filter pass the updates of client's network, which has sent a valid signature.
-func (g *Gate) RecordSigner(client netip.Addr) {
-	history := &g.policy.history
-	history.observeHash(history.hashNetwork(client, SignerMark), true)
+func (g *Gate) RecordSigner(client netip.Addr) { g.observe(client, SignerFlag) }
+
+// IsNetworkProven reports whether a client in this network has proved its address within the last period of the history.
+func (g *Gate) IsNetworkProven(client netip.Addr) bool {
+	return identity(g.observe(client, 0).Identity.Load())&provenFlag != 0
 }
 
-// Admit decides on a query from client for the stripe with this key. isAnchor says that the name is an apex or a split
-// point. That counts as existing, although a split point without records has no stripe and so is not in the set.
-func (g *Gate) Admit(key kv.Key, isAnchor bool, client netip.Addr, trust Trust, now time.Duration) (Verdict, Ticket) {
-	p := g.policy
-	g.counts.queryCount++
-	ticket := Ticket{isTrusted: true, isInSet: true, isAnchor: isAnchor}
-	ticket.isBudgeted = trust < Exempt || trust == Exempt && now < g.overloadedUntil
-	// The set is too large for the processor's caches, so it is read only if it can change the verdict.
-	if ticket.isBudgeted && (g.counts.isOverloaded || p.names.isLow(now)) || p.options.MaxLookupsPerSecond > 0 {
-		ticket.isInSet = isAnchor || p.options.Names.Contains(key)
-	}
-	// The name is tested first, so that random names from real resolvers leave the source budget alone.
-	isSuspect := ticket.isBudgeted && !ticket.isInSet
-	if isSuspect && !g.checkNameBudget(key, now) {
-		if trust == Proven {
-			p.history.observe(client, true)
-		}
-		g.counts.unknownNameCount++
-		return UnknownName, ticket
-	}
-	if trust != Exempt {
-		age := p.history.observe(client, trust != Unproven)
-		if ticket.isTrusted = age >= MaturityTicks; ticket.isTrusted {
-			g.counts.establishedCount++
-		} else if !g.takeSourceBudget(age, now) {
-			return UnknownSource, ticket
+// Admit decides on a query of the current batch.
+func (g *Gate) Admit(query *Query) (verdict Verdict, ticket Ticket) {
+	g.counts.total++
+	network := g.observe(query.Client, query.getFlags())
+	if g.isOverloaded {
+		if verdict, ticket = g.applyQuotas(query, network); verdict == UnknownName {
+			g.counts.refusedNames++
 		}
 	}
-	// The name budget limits the names that the set rules out, so they leave the shares to the existing ones.
-	isRuledOut := isSuspect && p.options.Names.Covers(key)
-	if trust != Connected && !isRuledOut && !g.shares.admit(key) {
-		return OverShare, ticket
+	if rate := g.policy.options.MaxLookupsPerSecond; verdict == Admit && rate > 0 {
+		interval := time.Second / time.Duration(rate)
+		hasToken := g.policy.limit.TryTake(interval, FullDelay+interval, g.now)
+		if !hasToken {
+			return OverLimit, Ticket{}
+		}
+		g.level = max(g.level, getLevel(g.policy.limit.GetDebt(g.now)))
 	}
-	if !g.takeLimit(ticket.isInSet, now) {
-		return OverLimit, ticket
-	}
-	// As a rule only the answer is charged, so existing names cost nothing even if the set lacks them.
-	// During a flood that would admit every query of one round trip for each token, and at its start a whole socket.
-	if ticket.isPrepaid = isSuspect && p.names.isExhausted(now) || isRuledOut && g.counts.isOverloaded; ticket.isPrepaid {
-		g.chargeNameBudget(1, now)
-	}
-	g.counts.admittedCount++
-	return Admit, ticket
+	return verdict, ticket
 }
 
-// chargeNameBudget refunds the tokens if count is negative.
-func (g *Gate) chargeNameBudget(count int, now time.Duration) {
-	g.policy.names.take(int64(count), now)
-	g.counts.unknownNameCount += count
-}
-
-// isSuspended reports whether the worker has no time for a budget. A query that is refused for this
-// reason still takes its token, so the budget stays exhausted exactly as long as the flood lasts.
-func (g *Gate) isSuspended(b *budget, now time.Duration) bool {
-	return g.isBehind && b.isExhausted(now)
-}
-
-// checkNameBudget suspends only the names that the set has ruled out.
-func (g *Gate) checkNameBudget(key kv.Key, now time.Duration) bool {
-	names := &g.policy.names
-	if g.isSuspended(names, now) && g.policy.options.Names.Covers(key) {
-		names.tryTake(fullDepth, now)
-		return false
-	}
-	return names.hasToken(fullDepth, now)
-}
-
-// takeSourceBudget suspends only the networks that the history does not know.
-func (g *Gate) takeSourceBudget(age uint64, now time.Duration) bool {
-	sources := &g.policy.sources
-	return sources.tryTake(g.policy.history.getDepth(age), now) && (age > 0 || !g.isSuspended(sources, now))
-}
-
-// takeLimit leaves half of the configured limit's burst to the names in the set.
-func (g *Gate) takeLimit(isInSet bool, now time.Duration) bool {
-	depth := int64(fullDepth)
-	if !isInSet {
-		depth /= 2
-	}
-	return g.policy.options.MaxLookupsPerSecond == 0 || g.policy.limit.tryTake(depth, now)
-}
-
-// RecordAnswer settles the account of an admitted query. A false positive of the set is charged too.
-func (g *Gate) RecordAnswer(key kv.Key, ticket Ticket, exists bool, latency, now time.Duration) {
-	exists = exists || ticket.isAnchor
-	if latency > maxLookupTime {
-		g.counts.slowCount++
+func (g *Gate) applyQuotas(query *Query, network *Network) (Verdict, Ticket) {
+	state, names := g.policy.state, g.policy.options.Names
+	if !state.isEstablished(network) {
+		network = &state.Newcomers
 	}
 	switch {
-	case exists && ticket.isPrepaid:
-		g.chargeNameBudget(-1, now)
-	case !exists && ticket.isBudgeted && !ticket.isPrepaid:
-		g.chargeNameBudget(1, now)
+	case query.IsExempt || query.IsStream:
+	case network == &state.Newcomers && network.Cost.get(g.second) >= max(getQuota(NewcomerWeight*g.level), MinNewcomerQuota):
+		g.advanceSample()
+		g.lookupBalance.add(-1 << g.sampler.sampling[NewNetworks])
+		g.recordSource(query.Client, network, true)
+		return UnknownSource, Ticket{}
+	case g.lookupBalance.isHigh() && g.exceedsCostQuota(network, g.level):
+		// This refusal says nothing about the name, so the sample leaves it out.
+		g.recordSource(query.Client, network, true)
+		return OverShare, Ticket{}
+	default:
+		g.recordSource(query.Client, network, false)
 	}
-	if exists && ticket.isTrusted {
-		g.counts.trustedCount++
+	g.advanceSample()
+	ticket := Ticket{network, !query.IsAnchor && names != nil && names.Excludes(query.Key)}
+	prefix, isAbsent := query.Prefix, ticket.isExcluded
+	if isAbsent && len(query.AnchorPrefix) > 0 {
+		prefix, isAbsent = query.AnchorPrefix, false
 	}
-	if exists && !ticket.isInSet {
+	if g.prefixes.isRandom(prefix, state.HashSeed) || isAbsent {
+		return g.judgeSuspect(query, network, UnknownName), ticket
+	}
+	mark := g.findHotMark(query)
+	if mark == nil {
+		network.Suspects.add(-2, g.second)
+		g.charge(network, 1)
+		return Admit, ticket
+	}
+	verdict := g.judgeSuspect(query, network, HotName)
+	if verdict != Admit {
+		mark.Store(g.second + HotSeconds)
+	}
+	return verdict, ticket
+}
+
+// exceedsCostQuota is false for State.Newcomers, which has its own quota. A refusal by this one would leave lookupBalance high, so
+// a flood of forged addresses would limit every resolver to MinQuota.
+func (g *Gate) exceedsCostQuota(network *Network, level Level) bool {
+	return network != &g.policy.state.Newcomers && network.Cost.get(g.second) >= max(getQuota(level), MinQuota)
+}
+
+// judgeSuspect counts a refused query too, so the networks that carry a flood lose all their suspect queries before others lose one.
+func (g *Gate) judgeSuspect(query *Query, network *Network, refusal Verdict) Verdict {
+	level, count := SuspectWeight*g.level, network.Suspects.get(g.second)
+	if query.IsExempt {
+		level = g.level
+	}
+	if refusal == UnknownName {
+		level = max(level, Level(g.policy.state.MinNameLevel.Load()))
+	}
+	network.Suspects.add(1, g.second)
+	if query.IsStream {
+		g.charge(network, 1)
+		return Admit
+	}
+	g.lookupBalance.add(-1)
+	switch {
+	case count < getQuota(level):
+	case count < MinQuota && g.suspectCredit >= 2:
+		g.suspectCredit.add(-2)
+	default:
+		return refusal
+	}
+	return Admit
+}
+
+func (g *Gate) charge(network *Network, cost int) {
+	g.lookupBalance.add(RefusalsPerLookup * cost)
+	g.suspectCredit.add(cost)
+	network.Cost.add(cost, g.second)
+}
+
+// RecordAnswer charges an admitted query for the byteCount bytes that it has read and sent. exists says that key has a value.
+func (g *Gate) RecordAnswer(key kv.Key, ticket Ticket, exists bool, byteCount int) {
+	if ticket.network != nil && byteCount >= bytesPerLookup {
+		g.second = g.policy.state.Second.Load()
+		g.charge(ticket.network, byteCount/bytesPerLookup)
+	}
+	if exists && ticket.isExcluded {
 		g.policy.options.Names.Add(key)
 	}
 }
 
-// MayTruncate reports whether a refused query gets a response with TC. A retry over TCP then succeeds,
-// so a client is served as long as the excess is small.
-func (g *Gate) MayTruncate(verdict Verdict, now time.Duration) bool {
-	return verdict != OverShare && !g.isBehind && g.policy.emptyResponses.tryTake(fullDepth, now)
+// AdmitInvalid reports whether a request that causes no lookup, such as a malformed one, gets its response.
+func (g *Gate) AdmitInvalid(request *Query) bool {
+	if !g.isOverloaded {
+		return true
+	}
+	g.advanceSample()
+	return g.judgeSuspect(request, g.observe(request.Client, request.getFlags()), Invalid) == Admit
 }
 
-// MayAnswerInvalid reports whether a request that causes no lookup, such as a malformed one, gets its
-// response. Such a response costs no other server anything, so only a worker that is behind limits them.
-func (g *Gate) MayAnswerInvalid(now time.Duration) bool {
-	return !g.isBehind || g.policy.emptyResponses.tryTake(fullDepth, now)
+// MayReadStream reports whether the next query of a connection from client may be read now. A connection loses nothing by
+// waiting, so it gives way to the longest queue of the front end, and leaves half of its network's quota to UDP.
+func (g *Gate) MayReadStream(client netip.Addr) bool {
+	return !g.isOverloaded || !g.exceedsCostQuota(g.observe(client, 0), g.highestLevel+LevelStep)
+}
+
+// MayTruncate reports whether a refused query gets a response with TC. A new network proves its address by the retry.
+func (g *Gate) MayTruncate(verdict Verdict) bool {
+	return verdict == UnknownSource && g.policy.truncations.TryTake(truncationInterval, tick, g.now)
 }

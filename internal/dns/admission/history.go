@@ -2,146 +2,156 @@ package admission
 
 import (
 	"encoding/binary"
-	"math"
 	"net/netip"
 	"sync/atomic"
 	"time"
 )
 
-// The layout of State.History, which the kernel filter repeats. An entry has 16 bits of the network's
-// hash, 16 bits for the period in which it was last seen, and 32 bits for the tick at which it was
-// first seen. That tick is 0 for a network that was established at once.
+// Nothing but time distinguishes a forged address from a new resolver, so the history remembers since when each network has
+// been sending queries. Its clock stops in an overload, and no unproven network is added then. The addresses of a flood
+// therefore never overtake those that preceded it.
+
+// The layout of State.History, which the kernel filter and the socket filter repeat.
 const (
-	// The table has 262,144 entries in 2 MiB.
+	// HistoryBucketCount gives 262,144 networks in 4 MiB.
 	HistoryBucketCount = 1 << 16
-	HistoryBucketSize  = 4
-	HashMultiplier     = 0xbf58476d1ce4e5b9
-	// A network is an IPv4 /24 or an IPv6 /48. The mark keeps the two families apart.
+	HashMultiplier     = 0x9e3779b1
+	// A network is an IPv4 /24 or an IPv6 /48. IPv4Mark keeps the two families apart.
 	IPv4Mark = 1 << 48
-	// A network that has sent a valid signature has a second entry, with SignerMark.
-	SignerMark = 1 << 49
-	// MaturityTicks is the age at which a network is established.
-	MaturityTicks = uint64(time.Hour / tick)
+	// SignerFlag says that the network has sent a valid signature, and provenFlag that it has proved its address in this period.
+	SignerFlag, provenFlag identity = 1 << 32, 1 << 33
 )
 
 const (
-	// A tick is the unit of the history's clock. 32 bits of it last for 13 years.
-	tick = 100 * time.Millisecond
 	// A period is 102 s. A network that is silent for expiryPeriods of them is forgotten.
-	periodShift, expiryPeriods = 10, 18
-
-	// A front end whose established networks send fewer than minEstablishedRate queries a second has no
-	// history to judge by. It establishes all new networks, until bootstrapTime after that changes.
-	minEstablishedRate = 20
-	bootstrapTime      = 2 * time.Second
+	ticksPerPeriod, expiryPeriods = 1 << 10, 18
+	maxMaturity                   = uint32(30 * time.Minute / tick)
 )
 
-// history remembers since when each network has been sending queries.
-//
-// Nothing but time distinguishes a forged address from a new resolver, so networks rank by age. The
-// clock stops while the source budget is exhausted, and no network is added then. A flood's
-// addresses therefore never overtake those that preceded it, however long it lasts. A new resolver
-// still gets in: it retries a truncated response over TCP or with a cookie, which proves its address.
-type history struct {
-	state *State
-	// isFrozen and isBootstrapping select what happens to a new network.
-	isFrozen, isBootstrapping atomic.Bool
-
-	// The fields below are guarded by the mutex of the Policy. origin is the time of the last bootstrap.
-	now, origin     time.Duration
-	establishedRate float64
+// Network is one entry of the history.
+type Network struct {
+	// Identity is an identity, or 0 in an unused entry.
+	Identity atomic.Uint64
+	// Suspects counts the suspect queries, admitted or not, less twice the other lookups. Cost counts those, and all over TCP.
+	// Both count only in an overload.
+	Cost, Suspects Counter
 }
 
-type historyEntry uint64
+// HistoryBucket fills one cache line.
+type HistoryBucket [4]Network
 
-func makeEntry(tag uint16, clock, firstTick uint64) historyEntry {
-	return historyEntry(uint64(tag)<<48 | uint64(uint16(clock>>periodShift))<<32 | firstTick)
-}
+// identity has, from the highest bit, 16 bits of the network's hash, 14 for the period in which it was last seen, 2 flags,
+// and 32 for the tick at which it was first seen. That tick is 0 for a network that has had a flag.
+type identity uint64
 
-func (e historyEntry) getTag() uint16       { return uint16(e >> 48) }
-func (e historyEntry) getFirstTick() uint64 { return uint64(uint32(e)) }
+func (i identity) getTag() uint16 { return uint16(i >> 48) }
 
 // getSilence returns the number of periods since the network was seen, up to expiryPeriods.
-func (e historyEntry) getSilence(clock uint64) uint64 {
-	if e == 0 {
+func (i identity) getSilence(clock uint32) uint32 {
+	if i == 0 {
 		return expiryPeriods
 	}
-	return min(uint64(uint16(clock>>periodShift)-uint16(e>>32)), expiryPeriods)
+	return min((clock/ticksPerPeriod-uint32(i>>34))%(1<<14), expiryPeriods)
 }
 
-func (h *history) init(state *State) {
-	h.state, h.now = state, time.Duration(MaturityTicks)*tick
-	h.origin = h.now
+// getEvictionRank is highest for the longest silence, and then for the youngest network.
+func (i identity) getEvictionRank(clock uint32) uint64 {
+	return uint64(i.getSilence(clock))<<32 | uint64(uint32(i))
 }
 
-func (h *history) advance(elapsed time.Duration, counts *intervalCounts, isExhausted bool) {
-	if h.isFrozen.Store(isExhausted); !isExhausted {
-		h.now += elapsed
-	}
-	h.establishedRate = smoothRate(h.establishedRate, counts.establishedCount, elapsed)
-	if h.establishedRate < minEstablishedRate && !isExhausted {
-		h.origin = h.now
-	}
-	h.isBootstrapping.Store(h.now-h.origin < bootstrapTime && !counts.isOverloaded && !isExhausted)
-	h.state.Clock.Store(uint64(h.now / tick))
-	h.state.AgeWindow.Store(min(uint64((h.now-h.origin)/tick)+1, MaturityTicks))
-}
+// advanceClock lets a network mature after a quarter of the history's time, so a restarted front end knows its resolvers at once.
+func (s *State) advanceClock() { s.Maturity.Store(min((s.Clock.Add(1)+3)/4, maxMaturity)) }
 
-func (h *history) hashNetwork(address netip.Addr, mark uint64) uint64 {
+func (s *State) hashNetwork(address netip.Addr) Source {
 	bytes := address.As16()
 	network := binary.BigEndian.Uint64(bytes[:]) >> 16
 	if address.Is4() {
 		network = uint64(binary.BigEndian.Uint32(bytes[12:])>>8) | IPv4Mark
 	}
-	hash := (network ^ mark ^ h.state.HashSeed) * HashMultiplier
-	return (hash ^ hash>>32) * HashMultiplier
+	network ^= s.HashSeed
+	return Source(mixBits(mixBits(uint32(network))^uint32(network>>32)) | 1)
 }
 
-// observe records a query from address, and returns the age of its network in ticks: 0 for a new one.
-// isProven says that the client has shown that it receives responses at its address.
-func (h *history) observe(address netip.Addr, isProven bool) (age uint64) {
-	return h.observeHash(h.hashNetwork(address, 0), isProven)
+// mixBits uses 32-bit arithmetic, because a socket filter has no other.
+func mixBits(value uint32) uint32 {
+	value *= HashMultiplier
+	return value ^ value>>16
 }
 
-func (h *history) observeHash(hash uint64, isProven bool) (age uint64) {
-	clock := h.state.Clock.Load()
-	bucket, tag := &h.state.History[hash>>48], uint16(hash>>32)|1
-	firstTick, victim := clock, &bucket[0]
-	if isProven || h.isBootstrapping.Load() {
-		firstTick = 0
-	}
+func (s *State) findBucket(address netip.Addr) (bucket *HistoryBucket, tag uint16) {
+	hash := s.hashNetwork(address)
+	return &s.History[hash>>16], uint16(hash)
+}
+
+// observe records a query from address, adds flags to its network, and returns that. The result is State.Newcomers if the history
+// does not take the network: one without flags is added only outside an overload, and replaces no live one.
+func (s *State) observe(address netip.Addr, flags identity, isOverloaded bool) *Network {
+	bucket, tag := s.findBucket(address)
+	clock, victim := s.Clock.Load(), &bucket[0]
+	updated := identity(tag)<<48 | identity(clock/ticksPerPeriod%(1<<14))<<34 | flags
 	for index := range bucket {
-		entry := historyEntry(bucket[index].Load())
-		if entry.getTag() == tag && entry.getSilence(clock) < expiryPeriods {
-			firstTick = min(firstTick, entry.getFirstTick())
-			if updated := makeEntry(tag, clock, firstTick); updated != entry {
-				bucket[index].Store(uint64(updated))
+		network := &bucket[index]
+		stored := identity(network.Identity.Load())
+		if stored.getTag() != tag {
+			if stored.getEvictionRank(clock) > identity(victim.Identity.Load()).getEvictionRank(clock) {
+				victim = network
 			}
-			return clock - firstTick
+			continue
 		}
-		if rankVictim(entry, tag, clock) > rankVictim(historyEntry(victim.Load()), tag, clock) {
-			victim = &bucket[index]
+		silence := stored.getSilence(clock)
+		if silence == expiryPeriods {
+			victim = network
+			break
 		}
+		if silence > 0 || stored&flags != flags {
+			network.Identity.Store(uint64(updated | stored.getKeptBits(flags, silence)))
+		}
+		if flags != 0 && uint32(stored) != 0 {
+			s.ProofCount.Add(1)
+		}
+		return network
 	}
-	// Only a proven network replaces a live one.
-	if isProven || !h.isFrozen.Load() && historyEntry(victim.Load()).getSilence(clock) == expiryPeriods {
-		victim.Store(uint64(makeEntry(tag, clock, firstTick)))
+	if flags == 0 {
+		if isOverloaded || identity(victim.Identity.Load()).getSilence(clock) < expiryPeriods {
+			return &s.Newcomers
+		}
+		updated |= identity(clock)
 	}
-	return clock - firstTick
+	victim.Identity.Store(uint64(updated))
+	victim.Cost.word.Store(0)
+	victim.Suspects.word.Store(0)
+	if flags != 0 {
+		s.ProofCount.Add(1)
+	}
+	return victim
 }
 
-// rankVictim orders entries for replacement: the expired entry with this tag first, so that
-// no tag is there twice, then the longest silence, and then the youngest.
-func rankVictim(entry historyEntry, tag uint16, clock uint64) uint64 {
-	if entry.getTag() == tag {
-		return math.MaxUint64
+// getKeptBits returns the flags and the first tick that survive a query with addedFlags, after silence periods.
+func (i identity) getKeptBits(addedFlags identity, silence uint32) identity {
+	kept := i & SignerFlag
+	if silence == 0 {
+		kept |= i & provenFlag
 	}
-	return entry.getSilence(clock)<<32 | entry.getFirstTick()
+	if addedFlags == 0 {
+		kept |= identity(uint32(i))
+	}
+	return kept
 }
 
-// getDepth returns how much of the source budget a network of this age may use.
-func (h *history) getDepth(age uint64) int64 {
-	const newDepth = fullDepth / 4
-	window := h.state.AgeWindow.Load()
-	return newDepth + (fullDepth-newDepth)*int64(min(age, window))/int64(window)
+// isEstablished reports whether network has reached the age of State.Maturity, or has had a flag.
+func (s *State) isEstablished(network *Network) bool {
+	return network != &s.Newcomers && s.Clock.Load()-uint32(network.Identity.Load()) >= s.Maturity.Load()
+}
+
+// VisitEstablishedNetworks yields each network that is no longer new.
+func (s *State) VisitEstablishedNetworks(yield func(Source) bool) {
+	for bucketIndex := range s.History {
+		for index := range s.History[bucketIndex] {
+			network := &s.History[bucketIndex][index]
+			stored := identity(network.Identity.Load())
+			if stored.getSilence(s.Clock.Load()) < expiryPeriods && s.isEstablished(network) && !yield(Source(bucketIndex)<<16|Source(stored.getTag())) {
+				return
+			}
+		}
+	}
 }

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
-	"github.com/stripedns/stripedns/internal/dns/journal"
-	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -20,12 +18,17 @@ const (
 	// maxBatchSize is exceeded only by a batch of one change, which still fits a value.
 	maxBatchSize  = 256 << 10
 	batchOverhead = 32
-	// A history keeps what is newer than minRetention. Beyond that it keeps the size of its zone, from
-	// which on a full transfer is cheaper, but at least minHistorySize.
+	// A history keeps what is newer than minRetention, and minHistorySize bytes, whatever its catalog.HistoryRetention.
 	minRetention   = time.Minute
 	minHistorySize = 1 << 20
+	// The default size limit is sizeLimitFactor times the largest size that the zone has had, so that it holds the
+	// deletion or the replacement of every record. It is at least minDefaultSizeLimit.
+	sizeLimitFactor     = 4
+	minDefaultSizeLimit = 64 << 20
 	// segmentsPerRead is the number of segments that a trim or a reader fetches at once.
 	segmentsPerRead = 16
+	// maxTrimmedSegments bounds what one round reads for a trim to 32 MiB.
+	maxTrimmedSegments = 128
 )
 
 // A zone's history is a sequence of batches. The newest are in the head, and the others in segments.
@@ -49,6 +52,21 @@ type head struct {
 	Tail         []batch `cbor:"11,keyasint,omitempty"`
 	// TrimTime is the Unix microsecond before which nothing needs to be trimmed.
 	TrimTime int64 `cbor:"12,keyasint,omitempty"`
+	// Growth is the change of the zone's size in bytes during the generation, and PeakGrowth its highest value.
+	Growth     int64 `cbor:"14,keyasint,omitempty"`
+	PeakGrowth int64 `cbor:"15,keyasint,omitempty"`
+	// HasPlainChanges says that an update has changed the content but not the serial, and that no serial is known to have become
+	// visible after it. SerialAfterChanges, unless nil, is one that the apex showed after all such changes were visible.
+	HasPlainChanges    bool    `cbor:"16,keyasint,omitempty"`
+	SerialAfterChanges *uint32 `cbor:"17,keyasint,omitempty"`
+	// IsSerialAmbiguous says that lookups may have shown Serial before one of its changes. Another serial must follow.
+	IsSerialAmbiguous bool `cbor:"18,keyasint,omitempty"`
+	// AheadSealCount is the number of the journal's next changes of the serial that are seals already. It needs kv.Format3.
+	AheadSealCount int `cbor:"29,keyasint,omitempty"`
+	// SignatureDigest is the result of zone.SumSOASignatures for the last change that has any.
+	SignatureDigest uint64 `cbor:"20,keyasint,omitempty"`
+	// IsInterrupted says that changes since the last seal are missing.
+	IsInterrupted bool `cbor:"21,keyasint,omitempty"`
 
 	version kv.Index
 }
@@ -73,10 +91,19 @@ type seal struct {
 
 func (h *head) isSealed() bool { return h.SealedCount == h.BatchCount }
 
-// precedesFirstSeal reports whether the zone is older than the generation, and has got no serial in it. It may
-// then have changes that no history shows.
+// precedesFirstSeal reports whether the zone has got no serial since an interruption, or since the start of a
+// generation that is younger than the zone. It may then have changes that no history shows.
 func (h *head) precedesFirstSeal(served *catalog.Zone, current *cursor) bool {
-	return h.Serial == nil && served.Version <= current.StartVersion
+	return h.IsInterrupted || h.Serial == nil && served.Version <= current.StartVersion
+}
+
+// needsSerial reports whether lookups may have shown the present serial with two contents.
+func (h *head) needsSerial(served *catalog.Zone, current *cursor) bool {
+	return !h.isSealed() || h.IsSerialAmbiguous || h.precedesFirstSeal(served, current)
+}
+
+func (l *Log) makeApexKey(served *catalog.Zone) kv.Key {
+	return l.Catalog.GetState().MakeKey(served.ID, served.Layout.Apex)
 }
 
 func measureBatches(batches []batch) (size int) {
@@ -101,30 +128,45 @@ func (l *Log) makeSegmentKeys(id kv.ZoneID, generation, first, end uint64) (keys
 	return keys
 }
 
-// readHeads returns an empty head for a zone that has none in generation.
-func (l *Log) readHeads(ctx context.Context, generation uint64, ids ...kv.ZoneID) ([]head, error) {
-	keys := make([]kv.Key, len(ids))
-	for index, id := range ids {
-		keys[index] = l.makeHeadKey(id)
-	}
-	results, err := l.getJournals().ReadValues(ctx, keys)
+// readHead returns an empty head for a zone that has none in generation, and together with errMalformed.
+func (l *Log) readHead(ctx context.Context, generation uint64, id kv.ZoneID) (h head, err error) {
+	results, err := l.Store.Read(ctx, l.makeHeadKey(id))
 	if err != nil {
-		return nil, fmt.Errorf("read the zone's history: %w", err)
+		return head{Generation: generation}, fmt.Errorf("read the zone's history: %w", err)
 	}
-	heads := make([]head, len(ids))
-	for index, result := range results {
-		if err := decodeValue(result.Value, &heads[index]); err != nil {
-			return nil, err
-		}
-		if heads[index].Generation != generation {
-			heads[index] = head{Generation: generation}
-		}
-		heads[index].version = result.Version
+	err = decodeValue(results[0].Value, &h)
+	if err != nil || h.Generation != generation {
+		h = head{Generation: generation}
 	}
-	return heads, nil
+	h.version = results[0].Version
+	return h, err
 }
 
-// RecordZoneSize lets the history of a large zone grow to size, the bytes of its stripes.
+// readSizeLimit returns the number of bytes beyond which the history of h drops its oldest changes.
+func (l *Log) readSizeLimit(ctx context.Context, h *head, id kv.ZoneID, retention catalog.HistoryRetention) (int64, error) {
+	if retention.MaxMiB != 0 {
+		return int64(retention.MaxMiB) << 20, nil
+	}
+	results, err := l.Store.Read(ctx, l.makeSizeKey(id))
+	if err != nil {
+		return 0, err
+	}
+	var importedSize int64
+	err = decodeValue(results[0].Value, &importedSize)
+	return max(sizeLimitFactor*(importedSize+h.PeakGrowth), minDefaultSizeLimit), err
+}
+
+// MeasureHistory returns the size of a zone's history and its limit under retention, in bytes.
+func (l *Log) MeasureHistory(ctx context.Context, id kv.ZoneID, retention catalog.HistoryRetention) (size, limit int64, err error) {
+	state, err := l.readCursorAndHead(ctx, id)
+	if err != nil {
+		return 0, 0, err
+	}
+	limit, err = l.readSizeLimit(ctx, state.head, id, retention)
+	return state.head.SegmentsSize + int64(measureBatches(state.head.Tail)), limit, err
+}
+
+// RecordZoneSize stores the bytes of an imported zone's stripes, from which the size limit of its history follows.
 func (l *Log) RecordZoneSize(ctx context.Context, id kv.ZoneID, size int64) error {
 	if size <= minHistorySize {
 		return nil
@@ -136,57 +178,38 @@ func (l *Log) RecordZoneSize(ctx context.Context, id kv.ZoneID, size int64) erro
 func (l *Log) storeItems(ctx context.Context, items []kv.Item) error {
 	writes := make([]kv.Write, len(items))
 	for index, item := range items {
-		writes[index] = kv.Write{Kind: kv.WriteLoad, Shard: item.Key.Shard(l.Catalog.GetState().ShardCount), Items: []kv.Item{item}}
+		writes[index] = kv.Write{
+			Kind: kv.WriteLoad, Class: kv.ClassSystem, Shard: item.Key.Shard(l.Catalog.GetState().ShardCount), Items: []kv.Item{item},
+			SkipsArbiter: true,
+		}
 	}
 	return l.writeInBatches(ctx, writes, func(result *kv.WriteResult) error { return result.Err })
 }
 
-// appendRound adds the zone's events of a round to h, and returns the segments to store before h.
-// The result depends only on the arguments, so competing sequencers store the same segments.
-func (l *Log) appendRound(h *head, round *cursor, served *catalog.Zone, events []journal.Event) ([]kv.Item, error) {
-	var closing *seal
-	var batches []batch
-	var decoder zone.Decoder
-	for index := range events {
-		event := &events[index]
-		if event.Kind != journal.Change {
-			continue
-		}
-		if last := len(batches) - 1; last < 0 || len(batches[last].Changes)+len(event.Old)+len(event.New) > maxBatchSize {
-			batches = append(batches, batch{Number: h.BatchCount, Time: round.Time})
-			h.BatchCount++
-		}
-		batches[len(batches)-1].Changes = event.AppendChange(batches[len(batches)-1].Changes)
-		decoder.Reset()
-		removed, added, err := decodeChange(&decoder, event, served)
-		if err != nil {
-			return nil, err
-		}
-		h.OpenDigest += zone.SumHashes(added) - zone.SumHashes(removed)
-		if from, to := zone.FindSOA(removed), zone.FindSOA(added); from != nil && to != nil && from.GetSerial() != to.GetSerial() {
-			closing = cmp.Or(closing, &seal{From: from.GetSerial(), IsPartial: h.precedesFirstSeal(served, round)})
-			closing.To = to.GetSerial()
-		}
+// storeSegments stores the segments that follow from the head of headVersion. An interrupted attempt may have stored others
+// under the same keys. They are replaced only after storeRound and while that head is current, so no late write changes a segment that a head lists.
+func (l *Log) storeSegments(ctx context.Context, id kv.ZoneID, headVersion kv.Index, segments []kv.Item, storeRound func() error) error {
+	var creations, replacements []kv.Write
+	for _, segment := range segments {
+		creations = append(creations, newSwap(segment.Key, 0, segment.Value))
 	}
-	if h.Round = round.Round; closing != nil {
-		batches[len(batches)-1].Seal, h.Serial, h.OpenDigest, h.SealedRound = closing, &closing.To, 0, round.Round
-	}
-	if h.OpenDigest == 0 {
-		h.SealedCount = h.BatchCount // Changes that cancel out, like those of a split, need no serial.
-	}
-	h.Tail = append(h.Tail, batches...)
-	return l.moveTailToSegments(h, served.ID), nil
-}
-
-// decodeChange returns the records of the old and of the new value. Some may be in both.
-func decodeChange(decoder *zone.Decoder, event *journal.Event, served *catalog.Zone) (removed, added []zone.Record, err error) {
-	var stripes [2]zone.Stripe
-	for index, value := range [][]byte{event.Old, event.New} {
-		if len(value) > 0 && err == nil {
-			stripes[index], err = decoder.Decode(value, served.Layout.Apex)
+	err := l.writeInBatches(ctx, creations, func(result *kv.WriteResult) error {
+		if result.Outcome == kv.VersionMismatch {
+			replacements = append(replacements, newSwap(segments[0].Key, result.Version, segments[0].Value))
 		}
+		segments = segments[1:]
+		return result.Err
+	})
+	if err != nil || len(replacements) == 0 {
+		return err
 	}
-	return slices.Clip(stripes[0].Records), stripes[1].Records, err
+	if err := storeRound(); err != nil {
+		return err
+	}
+	if results, err := l.Store.Read(ctx, l.makeHeadKey(id)); err != nil || results[0].Version != headVersion {
+		return cmp.Or(err, errSuperseded)
+	}
+	return l.writeInBatches(ctx, replacements, checkSwap)
 }
 
 func (l *Log) moveTailToSegments(h *head, id kv.ZoneID) (segments []kv.Item) {
@@ -202,27 +225,37 @@ func (l *Log) moveTailToSegments(h *head, id kv.ZoneID) (segments []kv.Item) {
 		segments = append(segments, kv.Item{Key: key, Value: encodeValue(new(h.Tail[:count]))})
 		h.NextSegment, h.SegmentsSize, h.Tail = h.NextSegment+1, h.SegmentsSize+int64(measureBatches(h.Tail[:count])), h.Tail[count:]
 	}
+	h.Tail = nil // An empty slice would keep the batches in memory.
 	return segments
 }
 
-// trimHistory removes old segments from h, and returns their deletions.
-func (l *Log) trimHistory(ctx context.Context, h *head, id kv.ZoneID, now int64) (deletions []kv.Item, err error) {
+// trimHistory removes old segments from h, and deletes them.
+func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, now int64) error {
 	if h.SegmentsSize <= minHistorySize || now < h.TrimTime {
-		return nil, nil
+		return nil
 	}
-	keys := l.makeSegmentKeys(id, h.Generation, h.FirstSegment, min(h.NextSegment, h.FirstSegment+segmentsPerRead))
-	results, err := l.getJournals().ReadValues(ctx, append(keys, l.makeSizeKey(id)))
-	sizeLimit := int64(minHistorySize)
-	if err == nil {
-		err = decodeValue(results[len(keys)].Value, &sizeLimit)
+	retention := served.GetSettings().History
+	sizeLimit, err := l.readSizeLimit(ctx, h, served.ID, retention)
+	if err != nil {
+		return err
 	}
+	count := uint64(segmentsPerRead)
+	if h.SegmentsSize > sizeLimit && h.TrimTime == 0 {
+		count = maxTrimmedSegments // The last trim was incomplete, so the history grows faster than it removed.
+	} else if h.SegmentsSize <= sizeLimit && h.TrimTime != 0 {
+		count = 1 // The last trim was complete, so this one probably finds nothing.
+	}
+	keys := l.makeSegmentKeys(served.ID, h.Generation, h.FirstSegment, min(h.NextSegment, h.FirstSegment+count))
+	results, err := l.getJournals().ReadValues(ctx, keys)
+	h.TrimTime = 0
+	var deletions []kv.Item
 	for index := 0; index < len(keys) && err == nil; index++ {
 		var batches []batch
 		if err = decodeValue(results[index].Value, &batches); len(batches) == 0 {
 			// An interrupted round has deleted it.
 			h.SegmentsSize -= h.SegmentsSize / int64(h.NextSegment-h.FirstSegment)
-		} else if last := batches[len(batches)-1]; h.SegmentsSize <= sizeLimit || last.Number >= h.SealedCount ||
-			time.Duration(now-last.Time)*time.Microsecond < minRetention {
+		} else if last := batches[len(batches)-1]; last.Number >= h.SealedCount || now-last.Time < minRetention.Microseconds() ||
+			h.SegmentsSize <= minHistorySize || h.SegmentsSize <= sizeLimit && now-last.Time < retention.GetDuration().Microseconds() {
 			h.TrimTime = now + time.Second.Microseconds()
 			break
 		}
@@ -234,7 +267,7 @@ func (l *Log) trimHistory(ctx context.Context, h *head, id kv.ZoneID, now int64)
 		h.FirstSegment, h.SegmentsSize = h.FirstSegment+1, h.SegmentsSize-int64(measureBatches(batches))
 		deletions = append(deletions, kv.Item{Key: keys[index]})
 	}
-	return deletions, err
+	return cmp.Or(err, l.storeItems(ctx, deletions))
 }
 
 // readBackward passes the batches to visit, newest first, until it returns false or one is missing.

@@ -9,7 +9,8 @@
 //  3. It appends the changes to the history of each zone.
 //  4. It raises the serial in the apex stripe of each zone whose content has changed.
 //
-// Step 4 is an ordinary write, so a later round finds it in the journal. A round that contains a change of
+// Step 4 is an ordinary write, so it need not wait for step 2, and a later round finds it in the journal.
+// A round that contains a change of
 // the SOA record seals the zone's history: the new serial names the content up to the end of that round.
 // An update of the SOA record, and each delta of a secondary zone, seal the history in the same way.
 //
@@ -30,9 +31,9 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/journal"
-	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 const (
@@ -40,11 +41,13 @@ const (
 	valueFormat = 1
 	// cursorSuffix is below journal.FirstRecord.
 	cursorSuffix = 1
-	// parallelTaskCount is the number of serials that are raised at once, and of shards that are scanned at once.
-	parallelTaskCount = 64
+	// parallelTaskCount is the number of zones, or of shards, that are processed at once.
+	parallelTaskCount = 256
 	// maxBatchWrites and maxBatchWriteBytes keep the round after a long outage from overloading the shards.
 	maxBatchWrites     = 1024
-	maxBatchWriteBytes = 2 << 20
+	maxBatchWriteBytes = 16 << 20
+	// retryBatchWriteBytes replaces maxBatchWriteBytes after a failure.
+	retryBatchWriteBytes = 2 << 20
 )
 
 // Log reads the changelog. It blocks only in its fields, and is safe for concurrent use.
@@ -79,6 +82,8 @@ type cursor struct {
 	// IsStarting says that a transaction which locked before the generation began may be unfinished. The
 	// journals do not show such locks, so a serial could divide it.
 	IsStarting bool `cbor:"12,keyasint,omitempty"`
+	// ChunkSize, unless 0, says that the round is appended in chunks of that journal.Event.GetMemorySize. It needs kv.Format3.
+	ChunkSize int `cbor:"13,keyasint,omitempty"`
 
 	// version is that of the stored value; 0 if there is none.
 	version kv.Index
@@ -87,6 +92,8 @@ type cursor struct {
 type storedValue interface {
 	cursor | head | []batch | apexCopy | zone.SOA | int64
 }
+
+var errMalformed = errors.New("malformed value in the changelog")
 
 var decodingMode, _ = cbor.DecOptions{MaxArrayElements: kv.MaxValueSize}.DecMode()
 
@@ -104,14 +111,17 @@ func decodeValue[T storedValue](encoded []byte, value *T) error {
 	case len(encoded) == 0:
 		return nil
 	case len(encoded) < 2 || encoded[0] != byte(kv.TagChangelog) || encoded[1] != valueFormat:
-		return fmt.Errorf("decode %T: unknown format %x", value, encoded[:min(len(encoded), 2)])
-	default:
-		return decodingMode.Unmarshal(encoded[2:], value)
+		return fmt.Errorf("%w: %T has the unknown format %x", errMalformed, value, encoded[:min(len(encoded), 2)])
 	}
+	if err := decodingMode.Unmarshal(encoded[2:], value); err != nil {
+		return fmt.Errorf("%w: %T: %w", errMalformed, value, err)
+	}
+	return nil
 }
 
 func (l *Log) getJournals() journal.Journals {
-	return journal.Journals{Store: l.Store, ShardCount: l.Catalog.GetState().ShardCount, MaxBytes: maxHistoryRead}
+	state := l.Catalog.GetState()
+	return journal.Journals{Store: l.Store, ShardCount: state.ShardCount, Format: state.GetFormat(), MaxBytes: maxHistoryRead}
 }
 
 func (l *Log) readCursor(ctx context.Context) (*cursor, error) {
@@ -131,20 +141,30 @@ func (l *Log) writeCursor(ctx context.Context, next *cursor) error {
 }
 
 func newSwap(key kv.Key, version kv.Index, value []byte) kv.Write {
-	return kv.Write{Kind: kv.WriteCompareAndSwap, CatalogVersion: kv.AnyCatalog, Key: key, ExpectedVersion: version, Data: value}
+	return kv.Write{
+		Kind: kv.WriteCompareAndSwap, Class: kv.ClassSystem, CatalogVersion: kv.AnyCatalog, Key: key, ExpectedVersion: version, Data: value,
+		SkipsArbiter: true,
+	}
 }
 
-// writeInBatches bounds the writes in flight, and stops after the first batch with an error of check.
+// writeInBatches bounds the writes in flight, and stops after the first batch with an error of check. It repeats a large batch
+// that has failed in smaller ones, so a compare-and-swap can meet its own value.
 func (l *Log) writeInBatches(ctx context.Context, writes []kv.Write, check func(*kv.WriteResult) error) (err error) {
-	for len(writes) > 0 && err == nil {
-		count := 0
-		for size := 0; count < min(len(writes), maxBatchWrites) && size < maxBatchWriteBytes; count++ {
+	for sizeLimit := maxBatchWriteBytes; len(writes) > 0 && err == nil; {
+		count, size := 0, 0
+		for ; count < min(len(writes), maxBatchWrites) && size < sizeLimit; count++ {
 			size += len(writes[count].Data)
 			for _, item := range writes[count].Items {
 				size += len(item.Value)
 			}
 		}
-		for _, result := range l.Store.Write(ctx, writes[:count]...) {
+		results := l.Store.Write(ctx, writes[:count]...)
+		hasFailed := slices.ContainsFunc(results, func(result kv.WriteResult) bool { return result.Err != nil })
+		if hasFailed && size > retryBatchWriteBytes && sizeLimit > retryBatchWriteBytes {
+			sizeLimit = retryBatchWriteBytes
+			continue
+		}
+		for _, result := range results {
 			err = cmp.Or(err, check(&result))
 		}
 		writes = writes[count:]
@@ -225,7 +245,7 @@ func (l *Log) listParticipants(ctx context.Context) ([]kv.Key, error) {
 	l.runAll(state.ShardCount, func(index int) {
 		errs[index] = l.Scanner.ScanPinned(ctx, kv.ShardID(index+1), pin, kv.TransactionZone, func(items []kv.Item) error {
 			for _, item := range items {
-				if update.IsParticipantKey(item.Key) {
+				if transaction.IsParticipantKey(item.Key) {
 					keys[index] = append(keys[index], item.Key)
 				}
 			}
@@ -252,6 +272,12 @@ func (l *Log) runAll(count int, task func(index int)) {
 // areFinished reports whether none of the participants exists, and the journals show all their changes.
 func (l *Log) areFinished(ctx context.Context, participants []kv.Key) (bool, error) {
 	results, err := l.getJournals().ReadValues(ctx, participants)
+	// Later transactions reuse the keys, so they may never be absent all at once.
+	for index, result := range results {
+		if err == nil && result.Value == nil {
+			participants[index] = transaction.GetUnusedRecordKey(participants[index])
+		}
+	}
 	if err != nil || slices.ContainsFunc(results, func(result kv.ReadResult) bool { return result.Value != nil }) {
 		return false, err
 	}

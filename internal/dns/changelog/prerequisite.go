@@ -3,6 +3,7 @@ package changelog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,15 +33,24 @@ func (u *Updater) Apply(ctx context.Context, request update.Request) update.Resu
 	return u.Coordinator.Apply(ctx, request)
 }
 
-// PrepareSOAPrerequisite closes the three ways in which a change could escape an SOA prerequisite:
+// PrepareSOAPrerequisite closes the four ways in which a change could escape an SOA prerequisite:
 //
-//   - An earlier update has no serial yet. It waits for that serial, so the prerequisite fails.
+//   - An earlier update has no serial yet, even if another has reverted it. It waits for that serial, so the prerequisite fails.
+//   - An earlier update belongs to a serial that lookups showed before it. It waits for the next serial.
 //   - A concurrent update changes one of the request's stripes. It adds a condition on their versions.
 //   - A concurrent update has the same prerequisite. It makes the request raise the serial itself.
 func (l *Log) PrepareSOAPrerequisite(ctx context.Context, request *update.Request) error {
 	if request.Update.FindSOAPrerequisite() == nil {
 		return nil
 	}
+	for {
+		if err := l.tryPrepareSOAPrerequisite(ctx, request); !errors.Is(err, errReplaced) {
+			return err
+		}
+	}
+}
+
+func (l *Log) tryPrepareSOAPrerequisite(ctx context.Context, request *update.Request) error {
 	state, err := l.Catalog.Refresh(ctx)
 	if err != nil {
 		return err
@@ -69,12 +79,24 @@ func (l *Log) PrepareSOAPrerequisite(ctx context.Context, request *update.Reques
 	if err != nil || soa.FollowsClock() {
 		return err
 	}
+	if err := l.waitWhileAmbiguous(ctx, served.ID, &soa); err != nil {
+		return err
+	}
 	for _, name := range names {
 		version := update.MakeVersion(state, served, routed.Layout, name, routed.GetResult(name).Version)
 		request.Conditions = append(request.Conditions, update.Condition{Name: name, Version: version})
 	}
 	request.NextSOA = new(soa.WithSerial(served.Layout.Apex, soa.GetNextSerial(0)))
 	return nil
+}
+
+// waitWhileAmbiguous returns once the serial of soa is replaced, or at once if lookups have shown only one content with it.
+func (l *Log) waitWhileAmbiguous(ctx context.Context, id kv.ZoneID, soa *zone.SOA) error {
+	state, err := l.readCursorAndHead(ctx, id)
+	if err != nil || !state.head.IsSerialAmbiguous {
+		return err
+	}
+	return l.WaitForSeal(ctx, id, soa.GetNextSerial(0), prerequisiteTimeout)
 }
 
 // listNames returns the apex, and then the other names of the zone that the update mentions.

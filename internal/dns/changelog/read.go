@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ const (
 	pollInterval = 10 * time.Millisecond
 	// maxReadAttempts bounds the repetitions of a read that the sequencer has overtaken.
 	maxReadAttempts = 10
-	// maxHistoryRead bounds the memory of one History, and of one round of the sequencer.
+	// maxHistoryRead bounds the memory of one History, and the backlog that the sequencer publishes.
 	maxHistoryRead = 256 << 20
 	// maxUnpublishedRead keeps the transfers from competing with a sequencer that has a backlog. It is about 10 s of 20,000 updates/s.
 	maxUnpublishedRead = 32 << 20
@@ -54,11 +55,11 @@ func (l *Log) readCursorAndHead(ctx context.Context, id kv.ZoneID) (*zoneState, 
 	if err != nil {
 		return nil, err
 	}
-	heads, err := l.readHeads(ctx, current.Generation, id)
+	stored, err := l.readHead(ctx, current.Generation, id)
 	if err != nil {
 		return nil, err
 	}
-	return &zoneState{cursor: current, head: &heads[0]}, nil
+	return &zoneState{cursor: current, head: &stored}, nil
 }
 
 func (l *Log) readZoneState(ctx context.Context, id kv.ZoneID) (state *zoneState, err error) {
@@ -82,18 +83,18 @@ func (l *Log) readUnpublished(ctx context.Context, state *zoneState, id kv.ZoneI
 	}
 	journals := l.getJournals()
 	journals.MaxBytes = maxUnpublishedRead
-	ends, err := journals.ReadEnds(ctx)
-	if err == nil {
-		state.unpublished, err = journals.ReadEvents(ctx, cut, ends)
+	events, err := journals.ReadUnpublished(ctx, cut)
+	state.unpublished = slices.DeleteFunc(events, func(event journal.Event) bool { return event.Key.Zone() != id })
+	if served := l.Catalog.GetState().FindZoneByID(id); served != nil {
+		state.unpublished = state.head.removeSealedEvents(served, state.unpublished)
 	}
-	state.unpublished = slices.DeleteFunc(state.unpublished, func(event journal.Event) bool { return event.Key.Zone() != id })
 	return err
 }
 
 // checkFirstSerial returns ErrNotSealed while the zone may have changed since its serial, before the generation began.
 func (l *Log) checkFirstSerial(ctx context.Context, state *zoneState, id kv.ZoneID) error {
 	current, served := state.cursor, l.Catalog.GetState().FindZoneByID(id)
-	if current.IsStarting {
+	if current.IsStarting || state.head.IsInterrupted {
 		return ErrNotSealed
 	}
 	_, isListed := slices.BinarySearch(current.Unsealed, id)
@@ -114,12 +115,37 @@ func (l *Log) checkFirstSerial(ctx context.Context, state *zoneState, id kv.Zone
 // WaitUntilSealed returns once the zone's serial covers every update that was acknowledged before the
 // call. After about timeout, it returns ErrNotSealed.
 func (l *Log) WaitUntilSealed(ctx context.Context, id kv.ZoneID, timeout time.Duration) error {
+	return l.waitUntilSealed(ctx, id, l.newPoller(timeout))
+}
+
+// poller separates the attempts of a wait, and ends it at a deadline.
+type poller struct {
+	log      *Log
+	deadline time.Time
+	// remaining counts only the sleeps, so that the wait also ends if the clock is set back.
+	remaining time.Duration
+}
+
+func (l *Log) newPoller(timeout time.Duration) *poller {
+	return &poller{log: l, deadline: l.Catalog.GetTime().Add(timeout), remaining: timeout}
+}
+
+// sleep returns ErrNotSealed after the deadline.
+func (p *poller) sleep(ctx context.Context) error {
+	p.remaining -= pollInterval
+	if p.remaining < 0 || !p.log.Catalog.GetTime().Before(p.deadline) {
+		return ErrNotSealed
+	}
+	return p.log.Store.Sleep(ctx, pollInterval)
+}
+
+func (l *Log) waitUntilSealed(ctx context.Context, id kv.ZoneID, poll *poller) error {
 	first, err := l.readZoneState(ctx, id)
-	for ; err == nil; timeout -= pollInterval {
-		if err = l.checkFirstSerial(ctx, first, id); !errors.Is(err, ErrNotSealed) || timeout <= 0 {
+	for err == nil {
+		if err = l.checkFirstSerial(ctx, first, id); !errors.Is(err, ErrNotSealed) {
 			break
 		}
-		if err = l.Store.Sleep(ctx, pollInterval); err == nil {
+		if err = poll.sleep(ctx); err == nil {
 			first, err = l.readZoneState(ctx, id)
 		}
 	}
@@ -127,8 +153,8 @@ func (l *Log) WaitUntilSealed(ctx context.Context, id kv.ZoneID, timeout time.Du
 		return err
 	}
 	awaited, batchCount := first.unpublished, first.head.BatchCount
-	for state, waited := first, time.Duration(0); ; waited += pollInterval {
-		if state.cursor.Generation != first.cursor.Generation || waited > timeout {
+	for state := first; ; {
+		if state.cursor.Generation != first.cursor.Generation {
 			return ErrNotSealed
 		}
 		if len(awaited) > 0 && state.isApplied(id) {
@@ -138,7 +164,7 @@ func (l *Log) WaitUntilSealed(ctx context.Context, id kv.ZoneID, timeout time.Du
 		if len(awaited) == 0 && state.head.SealedCount >= batchCount {
 			return nil
 		}
-		if err := l.Store.Sleep(ctx, pollInterval); err != nil {
+		if err := cmp.Or(l.checkNotRebuilt(ctx, id), poll.sleep(ctx)); err != nil {
 			return err
 		}
 		if state, err = l.readCursorAndHead(ctx, id); err != nil {
@@ -150,22 +176,21 @@ func (l *Log) WaitUntilSealed(ctx context.Context, id kv.ZoneID, timeout time.Du
 // WaitForSeal returns once the history has reached serial, which the zone's apex has shown. The apex shows
 // a serial before it is sealed. After about timeout, it returns ErrNotSealed.
 func (l *Log) WaitForSeal(ctx context.Context, id kv.ZoneID, serial uint32, timeout time.Duration) error {
-	for ; timeout >= 0; timeout -= pollInterval {
+	for poll := l.newPoller(timeout); ; {
 		state, err := l.readCursorAndHead(ctx, id)
 		switch {
 		case err != nil:
 			return err
 		case state.head.Serial == nil:
 			// The serial may be the imported one, which gets no seal.
-			return l.WaitUntilSealed(ctx, id, timeout)
+			return l.waitUntilSealed(ctx, id, poll)
 		case !zone.IsSerialNewer(serial, *state.head.Serial):
 			return nil
 		}
-		if err := l.Store.Sleep(ctx, pollInterval); err != nil {
+		if err := cmp.Or(l.checkNotRebuilt(ctx, id), poll.sleep(ctx)); err != nil {
 			return err
 		}
 	}
-	return ErrNotSealed
 }
 
 // Delta is the difference between two consecutive serials. Each list starts with its SOA record.
@@ -185,30 +210,66 @@ type History struct {
 // ReadHistory returns the deltas from serial to the last seal, or ErrNoHistory. If serial is nil, it
 // returns all that are available.
 func (l *Log) ReadHistory(ctx context.Context, served *catalog.Zone, serial *uint32) (*History, error) {
+	return l.ReadHistoryRange(ctx, served, serial, nil)
+}
+
+// ReadHistoryRange is ReadHistory up to the serial last, unless that is nil. The later deltas take no memory.
+func (l *Log) ReadHistoryRange(ctx context.Context, served *catalog.Zone, serial, last *uint32) (*History, error) {
+	history, size := &History{zone: served}, 0
+	err := l.readDeltas(ctx, served, serial, last, func(batches []*batch) bool {
+		for _, current := range batches {
+			size += len(current.Changes)
+		}
+		history.deltas = append(history.deltas, batches)
+		return size <= maxHistoryRead
+	})
+	slices.Reverse(history.deltas)
+	return history, err
+}
+
+// VisitHistory passes the deltas after serial to visit, newest first, and holds only one in memory. It returns
+// ErrNoHistory, possibly after some calls, if they do not reach back to serial.
+func (l *Log) VisitHistory(ctx context.Context, served *catalog.Zone, serial uint32, visit func(*Delta)) (decodeErr error) {
+	err := l.readDeltas(ctx, served, &serial, nil, func(batches []*batch) bool {
+		var delta Delta
+		if delta, decodeErr = (&History{zone: served, deltas: [][]*batch{batches}}).Decode(0); decodeErr == nil {
+			visit(&delta)
+		}
+		return decodeErr == nil
+	})
+	return cmp.Or(decodeErr, err)
+}
+
+// readDeltas passes the batches of each delta of ReadHistoryRange to add, newest delta first, until it returns false.
+func (l *Log) readDeltas(ctx context.Context, served *catalog.Zone, serial, last *uint32, add func([]*batch) bool) error {
 	state, err := l.readCursorAndHead(ctx, served.ID)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	history, h := &History{zone: served}, state.head
+	h := state.head
 	if serial != nil && h.TrimmedSerial != nil && zone.IsSerialNewer(*h.TrimmedSerial, *serial) {
-		return nil, ErrNoHistory
+		return ErrNoHistory
 	}
 	// open collects, newest first, the batches of the oldest delta so far, until its start is found.
 	var open []*batch
-	var size int
-	isFound := serial != nil && h.Serial != nil && *serial == *h.Serial
+	size, hasRoom := 0, true
+	isFound := serial != nil && h.Serial != nil && *serial == *cmp.Or(last, h.Serial)
 	closeDelta := func() {
 		if len(open) > 0 && !open[0].Seal.IsPartial {
 			isFound = serial != nil && open[0].Seal.From == *serial
 			slices.Reverse(open)
-			history.deltas = append(history.deltas, open)
+			hasRoom = add(open)
 		}
-		open = nil
+		open, size = nil, 0
 	}
 	err = l.readBackward(ctx, h, served.ID, func(current *batch) bool {
+		if last != nil && (current.Seal == nil || current.Seal.To != *last) {
+			return current.Seal == nil || zone.IsSerialNewer(current.Seal.To, *last)
+		}
+		last = nil
 		if current.Seal != nil {
 			closeDelta()
-			if isFound || serial != nil && !zone.IsSerialNewer(current.Seal.To, *serial) {
+			if isFound || !hasRoom || current.Seal.IsPartial || serial != nil && !zone.IsSerialNewer(current.Seal.To, *serial) {
 				return false
 			}
 		}
@@ -220,34 +281,33 @@ func (l *Log) ReadHistory(ctx context.Context, served *catalog.Zone, serial *uin
 		}
 		return size <= maxHistoryRead
 	})
-	if err == nil && serial != nil && !isFound {
+	if err == nil && (last != nil || serial != nil && !isFound) {
 		err = ErrNoHistory
 	}
-	slices.Reverse(history.deltas)
-	return history, err
+	return err
 }
 
 // Len returns the number of deltas.
 func (h *History) Len() int { return len(h.deltas) }
 
-// EndAt drops the deltas after serial, or returns ErrNoHistory.
-func (h *History) EndAt(serial uint32) error {
-	index := slices.IndexFunc(h.deltas, func(batches []*batch) bool { return batches[len(batches)-1].Seal.To == serial })
-	if index < 0 {
-		return ErrNoHistory
+// Decode returns the delta at index, without the changes that cancel out.
+func (h *History) Decode(index int) (Delta, error) {
+	batches := h.deltas[index]
+	delta, err := sumChanges(func(visit recordVisitor) error { return visitChanges(batches, h.zone, visit) })
+	delta.Time = time.UnixMicro(batches[len(batches)-1].Time)
+	if err == nil && (delta.Removed[0].Data == nil || delta.Added[0].Data == nil) {
+		err = fmt.Errorf("a delta of zone %s lacks an SOA record: %w", h.zone.Name, ErrNoHistory)
 	}
-	h.deltas = h.deltas[:index+1]
-	return nil
+	return delta, err
 }
 
-// Decode returns the delta at index, without the changes that cancel out.
-func (h *History) Decode(index int) (delta Delta, err error) {
+// sumChanges returns the changes that visitAll yields, without those that cancel out. An unchanged SOA record is zero in both lists.
+func sumChanges(visitAll func(recordVisitor) error) (Delta, error) {
 	var records []zone.Record
 	var counts []int
 	positions := map[string]int{}
 	var identity []byte
-	batches := h.deltas[index]
-	err = visitChanges(batches, h.zone, func(_ kv.Key, record *zone.Record, increment int) {
+	err := visitAll(func(_ kv.Key, record *zone.Record, increment int) {
 		identity = record.AppendIdentity(identity[:0])
 		if position, isKnown := positions[string(identity)]; isKnown {
 			counts[position] += increment
@@ -255,7 +315,7 @@ func (h *History) Decode(index int) (delta Delta, err error) {
 			positions[string(identity)], records, counts = len(records), append(records, *record), append(counts, increment)
 		}
 	})
-	delta = Delta{Removed: make([]zone.Record, 1), Added: make([]zone.Record, 1), Time: time.UnixMicro(batches[len(batches)-1].Time)}
+	delta := Delta{Removed: make([]zone.Record, 1), Added: make([]zone.Record, 1)}
 	for position, record := range records {
 		list := &delta.Added
 		if counts[position] < 0 {
@@ -269,13 +329,10 @@ func (h *History) Decode(index int) (delta Delta, err error) {
 			*list = append(*list, record)
 		}
 	}
-	if err == nil && (delta.Removed[0].Data == nil || delta.Added[0].Data == nil) {
-		err = fmt.Errorf("a delta of zone %s lacks an SOA record: %w", h.zone.Name, ErrNoHistory)
-	}
 	return delta, err
 }
 
-// recordVisitor receives -1 for a record of a stripe's old value, and then 1 for one of its new value.
+// recordVisitor receives -1 for each record that a change removes, and then 1 for each that it adds.
 type recordVisitor func(key kv.Key, record *zone.Record, increment int)
 
 func visitChanges(batches []*batch, served *catalog.Zone, visit recordVisitor) error {
@@ -293,16 +350,26 @@ func visitChanges(batches []*batch, served *catalog.Zone, visit recordVisitor) e
 
 func visitEvents(events []journal.Event, served *catalog.Zone, visit recordVisitor) error {
 	for index := range events {
-		removed, added, err := decodeChange(new(zone.Decoder), &events[index], served)
+		decoded, err := decodeChange(new(zone.Decoder), &events[index], served)
 		if err != nil {
 			return err
 		}
-		for position := range removed {
-			visit(events[index].Key, &removed[position], -1)
-		}
-		for position := range added {
-			visit(events[index].Key, &added[position], 1)
-		}
+		// A record that both values have is no change. Its presence proves nothing either, because sealAhead reorders the apex's events.
+		visitMissing(decoded.removed, decoded.added, func(record *zone.Record) { visit(events[index].Key, record, -1) })
+		visitMissing(decoded.added, decoded.removed, func(record *zone.Record) { visit(events[index].Key, record, 1) })
 	}
 	return nil
+}
+
+// visitMissing visits each of records that others lacks. Both are sorted.
+func visitMissing(records, others []zone.Record, visit func(*zone.Record)) {
+	for index := range records {
+		record := &records[index]
+		for len(others) > 0 && zone.CompareRecords(&others[0], record) < 0 {
+			others = others[1:]
+		}
+		if len(others) == 0 || zone.CompareRecords(&others[0], record) != 0 || others[0].TTL != record.TTL || !slices.Equal(others[0].Data, record.Data) {
+			visit(record)
+		}
+	}
 }

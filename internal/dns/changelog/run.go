@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/stripedns/stripedns/internal/base/metrics"
+	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -31,7 +33,7 @@ const (
 // Runner runs a Sequencer on the wall clock, and counts what it does.
 type Runner struct {
 	Log *Log
-	// Options needs neither Now nor OnPause.
+	// Options needs none of Now, OnPause and StartTask.
 	Options Options
 	Logger  *slog.Logger
 
@@ -44,6 +46,9 @@ type Runner struct {
 func (r *Runner) Run(ctx context.Context) {
 	options := r.Options
 	options.Now = time.Now
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	options.StartTask = func(task func(context.Context)) { tasks.Go(func() { task(ctx) }) }
 	options.OnSeal = func(id kv.ZoneID) {
 		r.sealCount.Add(1)
 		r.Options.OnSeal(id)
@@ -69,8 +74,10 @@ func (r *Runner) Run(ctx context.Context) {
 		cancel()
 		if err == nil {
 			r.lastSuccess.Store(time.Now().UnixNano())
+			singleton.ReportProgress(ctx, "serials", nil)
 		} else if ctx.Err() == nil && !errors.Is(err, errSuperseded) {
 			r.failureCount.Add(1)
+			singleton.ReportProgress(ctx, "serials", err)
 			warnings.Do(func() { r.Logger.Warn("serials are delayed", "error", err) })
 		}
 		if !isBusy {

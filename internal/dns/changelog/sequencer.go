@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
@@ -25,10 +26,15 @@ const (
 	maxRaisesPerRound = 1024
 	// maxHeldRecords keeps the cursor below kv.MaxValueSize. With more, every zone waits for the held events.
 	maxHeldRecords = 32 << 10
-	// A journal is trimmed when its published records weigh trimWeight, so that one write deletes many.
-	trimWeight  = 32 << 10
-	eventWeight = 64
+	// defaultMaxEventMemory holds the events of several rounds at 20,000 signed updates a second.
+	defaultMaxEventMemory = 64 << 20
+	// defaultTrimWeight lets one write delete many records.
+	defaultTrimWeight = 32 << 10
+	eventWeight       = 64
 )
+
+// ErrZoneDelayed accompanies an error that concerns only one zone.
+var ErrZoneDelayed = errors.New("the serial of a zone is delayed")
 
 // Options configures a Sequencer.
 type Options struct {
@@ -41,8 +47,13 @@ type Options struct {
 	SignSOA func(ctx context.Context, served *catalog.Zone, soa zone.Record) ([]zone.Record, error)
 	// OnSeal is called when a new serial of the zone can be transferred. It must not block.
 	OnSeal func(kv.ZoneID)
-	// OnPause is that of journal.Orderer.
-	OnPause func(hasSucceeded bool)
+	// TrimWeight, unless 0, is about the bytes of published events from which a journal is trimmed.
+	TrimWeight int
+	// MaxEventMemory, unless 0, is journal.Journals.MaxMemory. A larger round is read twice, and appended in chunks.
+	MaxEventMemory int
+	// OnPause and StartTask are those of journal.Orderer.
+	OnPause   func(hasSucceeded bool)
+	StartTask func(task func(context.Context))
 }
 
 // Sequencer publishes the journals' changes. Several may run at once, at the cost of repeated work. It
@@ -56,6 +67,8 @@ type Sequencer struct {
 	// ends is the result of the last pass over the journals, and held has its unpublished events.
 	ends []uint64
 	held []journal.Event
+	// prefetched, unless nil, returns what was read from ends on while the last round was stored.
+	prefetched func() (journal.Reading, error)
 	// unfinished lists the participants that cursor.IsStarting waits for.
 	unfinished []kv.Key
 	// trimmed and weights hold, for each shard, the first record that exists and the weight of the published ones.
@@ -63,22 +76,30 @@ type Sequencer struct {
 	weights []int
 	// unsealed maps each zone that needs a new serial to its present one, or to nil if that is unknown.
 	unsealed map[kv.ZoneID]*uint32
+	// lastResults has the argument of zoneRound.reuseResults for some zones of the last round.
+	lastResults map[kv.ZoneID]*zoneResults
 	// nextRaise holds the time before which a zone gets no serial.
 	nextRaise map[kv.ZoneID]time.Time
 	// inherited lists, in order, the zones that cursor.NextInherited has yet to pass.
 	inherited []kv.ZoneID
 	// hasSkippedZone says that the cursor still promises a serial to a zone whose serial is fixed.
 	hasSkippedZone bool
+	// hasRaised and zoneErr are the result of the running round.
+	hasRaised bool
+	zoneErr   error
 }
 
 // NewSequencer returns a Sequencer whose first round loads the cursor.
 func NewSequencer(log *Log, options Options) *Sequencer {
-	orderer := journal.Orderer{Now: options.Now, OnPause: options.OnPause}
+	options.MaxEventMemory = cmp.Or(options.MaxEventMemory, defaultMaxEventMemory)
+	orderer := journal.Orderer{Now: options.Now, OnPause: options.OnPause, StartTask: options.StartTask}
 	return &Sequencer{log: log, options: options, orderer: orderer, nextRaise: map[kv.ZoneID]time.Time{}}
 }
 
 // RunRound publishes what it can. isBusy says that the next round will probably find more. It needs kv.Format2.
+// After ErrZoneDelayed, the round is complete for all other zones.
 func (s *Sequencer) RunRound(ctx context.Context) (isBusy bool, err error) {
+	s.hasRaised, s.zoneErr = false, nil
 	if s.cursor == nil {
 		if err := s.load(ctx); err != nil {
 			return false, err
@@ -92,9 +113,10 @@ func (s *Sequencer) RunRound(ctx context.Context) (isBusy bool, err error) {
 	if err := s.publishNewEvents(ctx); err != nil {
 		return false, err
 	}
-	isBusy, err = s.raiseSerials(ctx)
-	s.trimJournals(ctx)
-	return isBusy || len(s.held) > 0, err
+	if s.zoneErr != nil {
+		err = fmt.Errorf("%w: %w", ErrZoneDelayed, s.zoneErr)
+	}
+	return s.hasRaised || len(s.held) > 0, err
 }
 
 // finishStart clears cursor.IsStarting once the transactions that may precede the generation have finished. All their
@@ -121,10 +143,6 @@ func (s *Sequencer) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	events, err := s.log.getJournals().ReadEvents(ctx, &round.From, round.To.Ends)
-	if err != nil {
-		return s.handleReadError(ctx, round, err)
-	}
 	state, err := s.log.Catalog.WaitForVersion(ctx, round.StartVersion)
 	if err != nil {
 		return err
@@ -135,7 +153,7 @@ func (s *Sequencer) load(ctx context.Context) error {
 		}
 	}
 	s.ends, s.trimmed, s.weights = round.To.Ends, round.Trimmed, make([]int, len(round.Trimmed))
-	s.unsealed, s.inherited = map[kv.ZoneID]*uint32{}, nil
+	s.unsealed, s.lastResults, s.inherited, s.prefetched = map[kv.ZoneID]*uint32{}, map[kv.ZoneID]*zoneResults{}, nil, nil
 	for index, start := range round.From.GetStarts() {
 		s.weights[index] = int(start-min(start, s.trimmed[index])) * eventWeight
 	}
@@ -145,17 +163,19 @@ func (s *Sequencer) load(ctx context.Context) error {
 		}
 	}
 	slices.Sort(s.inherited)
-	heads, err := s.log.readHeads(ctx, round.Generation, round.Unsealed...)
-	if err != nil {
-		return err
+	for _, id := range round.Unsealed {
+		s.unsealed[id] = nil
 	}
-	for index, id := range round.Unsealed {
-		if s.needsSerial(id, &heads[index], round) {
-			s.unsealed[id] = heads[index].Serial
-		}
+	if round.ChunkSize > 0 {
+		return s.applyRoundInChunks(ctx, round)
+	}
+	events, err := s.log.getJournals().ReadEvents(ctx, &round.From, round.To.Ends)
+	if err != nil {
+		return s.handleReadError(ctx, round, err)
 	}
 	s.held = slices.DeleteFunc(slices.Clone(events), func(event journal.Event) bool { return round.To.Includes(&event) })
-	return s.applyRound(ctx, round, slices.DeleteFunc(events, func(event journal.Event) bool { return !round.To.Includes(&event) }))
+	events = slices.DeleteFunc(events, func(event journal.Event) bool { return !round.To.Includes(&event) })
+	return s.applyRound(ctx, round, events, false, func() error { return nil })
 }
 
 // handleReadError starts a new generation if a record is missing although the cursor has not moved, or if the
@@ -171,27 +191,76 @@ func (s *Sequencer) handleReadError(ctx context.Context, round *cursor, err erro
 	return fmt.Errorf("discarded the history of every zone, so that secondaries make a full transfer: %w", err)
 }
 
+// makeReader returns a function that reads the new events at its first call.
+func (s *Sequencer) makeReader(ctx context.Context) func() (journal.Reading, error) {
+	journals := s.log.getJournals()
+	journals.MaxMemory = s.options.MaxEventMemory
+	return sync.OnceValues(func() (journal.Reading, error) { return s.orderer.ReadEvents(ctx, journals, s.ends, s.held) })
+}
+
+// publishNewEvents overlaps the pause for the next round with the writes of this one, since each takes about seven round trips.
 func (s *Sequencer) publishNewEvents(ctx context.Context) error {
-	reading, err := s.orderer.ReadEvents(ctx, s.log.getJournals(), s.ends, s.held)
-	if err != nil {
+	if s.prefetched == nil {
+		s.prefetched = s.makeReader(ctx)
+	}
+	reading, err := s.prefetched()
+	if s.prefetched = nil; err != nil {
 		return s.handleReadError(ctx, s.cursor, err)
 	}
 	published, held := journal.Select(reading.Events, reading.PreviousEnds)
-	cut := s.cursor.To.Extend(published, held)
-	if s.ends, s.held = reading.Ends, reading.Events; len(published) == 0 && !s.hasSkippedZone || len(cut.Held) > maxHeldRecords {
-		return nil
+	round, storeRound := s.cursor, func() error { return nil }
+	cut := round.To.Extend(published, held)
+	// A cut cannot list the events that a held summary stands for.
+	if len(published) == 0 && !s.hasSkippedZone || len(cut.Held) > maxHeldRecords || slices.ContainsFunc(held, journal.IsSummary) {
+		published, held = nil, reading.Events
+	} else {
+		round, s.hasSkippedZone = s.makeRound(cut, published), false
+		storeRound = shareCall(func() error { return s.log.writeCursor(ctx, round) })
 	}
+	if slices.ContainsFunc(published, journal.IsSummary) {
+		if s.cursor, round.ChunkSize = nil, s.options.MaxEventMemory/chunksPerMaxMemory; storeRound() != nil {
+			return storeRound()
+		}
+		return s.load(ctx)
+	}
+	s.ends, s.held = reading.Ends, held
+	if len(published) == 0 || !s.orderer.NeedsPause(s.log.getJournals(), held) {
+		// A serial that precedes a failed cursor needs a further one, which only a busy zone gets anyway.
+		if s.cursor = nil; storeRound() != nil {
+			return storeRound()
+		}
+		return s.applyRound(ctx, round, published, true, storeRound)
+	}
+	s.prefetched = s.makeReader(ctx)
+	s.log.runAll(2, func(index int) {
+		if index == 0 {
+			err = s.applyRound(ctx, round, published, true, storeRound)
+		} else {
+			_, _ = s.prefetched() // The next round takes the result.
+		}
+	})
+	return err
+}
+
+// shareCall is sync.OnceValue, but its callers wait on a channel. A wait on a mutex would stop the simulator's clock.
+func shareCall(call func() error) func() error {
+	once, semaphore := sync.OnceValue(call), make(chan struct{}, 1)
+	return func() error {
+		semaphore <- struct{}{}
+		defer func() { <-semaphore }()
+		return once()
+	}
+}
+
+// makeRound returns the successor of s.cursor.
+func (s *Sequencer) makeRound(cut journal.Cut, published []journal.Event) *cursor {
 	round := *s.cursor
-	s.cursor, s.held, s.hasSkippedZone = nil, held, false
 	round.Round, round.Time, round.From, round.To, round.Trimmed = round.Round+1, s.options.Now().UnixMicro(), round.To, cut, s.trimmed
 	round.Changed, round.Unsealed, round.NextInherited = listZones(published), slices.Sorted(maps.Keys(s.unsealed)), kv.JournalZone
-	if len(s.inherited) > 0 {
+	if round.ChunkSize = 0; len(s.inherited) > 0 {
 		round.NextInherited = s.inherited[0]
 	}
-	if err := s.log.writeCursor(ctx, &round); err != nil {
-		return err
-	}
-	return s.applyRound(ctx, &round, published)
+	return &round
 }
 
 func listZones(events []journal.Event) []kv.ZoneID {
@@ -202,79 +271,116 @@ func listZones(events []journal.Event) []kv.ZoneID {
 	return slices.Sorted(maps.Keys(zones))
 }
 
-// applyRound appends the events of round to the histories that lack them, and then makes it s.cursor.
-func (s *Sequencer) applyRound(ctx context.Context, round *cursor, events []journal.Event) error {
+// applyRound appends events, those of round or none, to the histories that lack them, and raises the serials
+// that are due if mayRaise. It then makes round s.cursor. storeRound returns once round is the stored cursor.
+func (s *Sequencer) applyRound(ctx context.Context, round *cursor, events []journal.Event, mayRaise bool, storeRound func() error) error {
+	s.cursor = nil
+	parts, err := s.divideRound(ctx, round, s.groupByZone(events), mayRaise, storeRound)
+	if err != nil {
+		return err
+	}
+	return s.runParts(ctx, round, parts, storeRound)
+}
+
+// runParts completes applyRound.
+func (s *Sequencer) runParts(ctx context.Context, round *cursor, parts []*zoneRound, storeRound func() error) (err error) {
+	s.log.runAll(1+len(parts), func(index int) {
+		if index < len(parts) {
+			parts[index].run(ctx)
+		} else if storeRound() == nil {
+			s.trimJournals(ctx, round)
+		}
+	})
+	if err := storeRound(); err != nil {
+		return err
+	}
+	for _, part := range parts {
+		if part.err != nil {
+			err = fmt.Errorf("zone %s: %w", part.zone.Name, part.err)
+		} else {
+			s.recordResult(part)
+		}
+	}
+	if err == nil {
+		s.cursor = round
+	}
+	return err
+}
+
+// groupByZone also adds the events to s.weights.
+func (s *Sequencer) groupByZone(events []journal.Event) map[kv.ZoneID][]journal.Event {
 	byZone := map[kv.ZoneID][]journal.Event{}
 	for _, event := range events {
 		byZone[event.Key.Zone()] = append(byZone[event.Key.Zone()], event)
 		s.weights[event.Shard-1] += eventWeight + len(event.Old) + len(event.New)
 	}
-	heads, err := s.log.readHeads(ctx, round.Generation, round.Changed...)
-	if err != nil {
-		return err
-	}
-	// A head that looks empty may belong to a later generation.
-	if slices.ContainsFunc(heads, func(h head) bool { return h.Round == 0 && h.version != 0 }) {
-		if current, err := s.log.readCursor(ctx); err != nil || current.version != round.version {
-			return cmp.Or(err, errSuperseded)
+	return byZone
+}
+
+// divideRound returns a part for each served zone that is in byZone, or whose serial is due.
+func (s *Sequencer) divideRound(
+	ctx context.Context, round *cursor, byZone map[kv.ZoneID][]journal.Event, mayRaise bool, storeRound func() error,
+) (parts []*zoneRound, _ error) {
+	for ; len(s.inherited) > 0 && len(s.unsealed) < maxRaisesPerRound/4; s.inherited = s.inherited[1:] {
+		if _, isListed := s.unsealed[s.inherited[0]]; !isListed {
+			s.unsealed[s.inherited[0]] = nil
 		}
 	}
-	var items []kv.Item
-	var writes []kv.Write
-	for index, id := range round.Changed {
-		h := &heads[index]
+	now := s.options.Now()
+	maps.DeleteFunc(s.nextRaise, func(_ kv.ZoneID, due time.Time) bool { return !due.After(now) || due.Sub(now) > raiseRetryDelay })
+	ids := slices.Sorted(maps.Keys(byZone))
+	for _, id := range slices.Sorted(maps.Keys(s.unsealed)) {
+		if _, isDelayed := s.nextRaise[id]; !isDelayed && byZone[id] == nil && len(ids) < len(byZone)+maxRaisesPerRound {
+			ids = append(ids, id)
+		}
+	}
+	for _, id := range ids {
 		served, err := s.findZone(ctx, id)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if served == nil || h.Round >= round.Round {
+		if served == nil {
+			delete(s.unsealed, id)
 			continue
 		}
-		deletions, err := s.log.trimHistory(ctx, h, id, round.Time)
-		segments, appendErr := s.log.appendRound(h, round, served, byZone[id])
-		if err = cmp.Or(err, appendErr); err != nil {
-			return fmt.Errorf("zone %s: %w", served.Name, err)
-		}
-		items = append(append(items, segments...), deletions...)
-		writes = append(writes, newSwap(s.log.makeHeadKey(id), h.version, encodeValue(h)))
-	}
-	if err := s.log.storeItems(ctx, items); err != nil {
-		return err
-	}
-	if err := s.log.writeInBatches(ctx, writes, checkSwap); err != nil {
-		return err
-	}
-	isChanging := s.findChangingZones()
-	for index, id := range round.Changed {
-		h := &heads[index]
-		// A busy zone gets its next serial ahead of the held changes, so that one journal.Instant publishes both.
-		if s.unsealed[id] = cmp.Or(h.Serial, s.unsealed[id]); !s.needsSerial(id, h, round) && (h.SealedRound != round.Round || !isChanging[id]) {
-			delete(s.unsealed, id)
-		}
-		if h.SealedRound == round.Round {
-			s.options.OnSeal(id)
+		_, isDelayed := s.nextRaise[id]
+		parts = append(parts, &zoneRound{
+			log: s.log, options: &s.options, round: round, zone: served, hasEvents: byZone[id] != nil, events: byZone[id], startedAt: now,
+			mayRaise: mayRaise && !isDelayed, serial: s.unsealed[id], storeRound: storeRound,
+		})
+		if previous := s.lastResults[id]; previous != nil {
+			parts[len(parts)-1].reuseResults(previous)
 		}
 	}
-	s.cursor = round
-	return nil
+	clear(s.lastResults)
+	return parts, nil
 }
 
-// findChangingZones returns the zones that have a held change outside their apex, which has the serial.
-func (s *Sequencer) findChangingZones() map[kv.ZoneID]bool {
-	state, isChanging := s.log.Catalog.GetState(), map[kv.ZoneID]bool{}
-	for index := range s.held {
-		if event := &s.held[index]; event.Kind == journal.Change && !isChanging[event.Key.Zone()] {
-			served := state.FindZoneByID(event.Key.Zone())
-			isChanging[event.Key.Zone()] = served != nil && event.Key != state.MakeKey(served.ID, served.Layout.Apex)
-		}
+func (s *Sequencer) recordResult(part *zoneRound) {
+	id := part.zone.ID
+	s.unsealed[id], s.zoneErr = part.serial, cmp.Or(s.zoneErr, part.historyErr)
+	if !part.head.needsSerial(part.zone, part.round) {
+		delete(s.unsealed, id)
 	}
-	return isChanging
-}
-
-// needsSerial reports whether the zone may differ from the content of its serial.
-func (s *Sequencer) needsSerial(id kv.ZoneID, h *head, round *cursor) bool {
-	served := s.log.Catalog.GetState().FindZoneByID(id)
-	return !h.isSealed() || served != nil && h.precedesFirstSeal(served, round)
+	switch err := part.raiseErr; {
+	case part.historyErr != nil:
+		s.nextRaise[id] = part.startedAt.Add(raiseRetryDelay)
+	case !part.hasTriedRaise:
+	case errors.Is(err, errFixedSerial):
+		delete(s.unsealed, id)
+		s.hasSkippedZone = true
+	case err == nil || errors.Is(err, update.ErrStaleCatalog) || errors.As(err, new(*update.ConflictError)):
+		s.nextRaise[id], s.hasRaised = part.startedAt.Add(minSerialInterval), s.hasRaised || err == nil
+	default:
+		s.nextRaise[id], s.zoneErr = part.startedAt.Add(raiseRetryDelay), fmt.Errorf("raise the serial of zone %s: %w", part.zone.Name, err)
+	}
+	if part.hasSealed && part.nextApex != nil && part.head.AheadSealCount > 0 && s.prefetched != nil {
+		part.apex.Value = part.nextApex
+		s.lastResults[id] = &zoneResults{head: part.head, apex: part.apex}
+	}
+	if part.hasSealed {
+		s.options.OnSeal(id)
+	}
 }
 
 // findZone returns nil for a zone that has been replaced or deleted.
@@ -290,100 +396,11 @@ func (s *Sequencer) findZone(ctx context.Context, id kv.ZoneID) (*catalog.Zone, 
 	return state.FindZoneByID(id), nil
 }
 
-// raiseSerials reports whether it has raised any.
-func (s *Sequencer) raiseSerials(ctx context.Context) (hasRaised bool, err error) {
-	for ; len(s.inherited) > 0 && len(s.unsealed) < maxRaisesPerRound/4; s.inherited = s.inherited[1:] {
-		if _, isListed := s.unsealed[s.inherited[0]]; !isListed {
-			s.unsealed[s.inherited[0]] = nil
-		}
-	}
-	now := s.options.Now()
-	maps.DeleteFunc(s.nextRaise, func(_ kv.ZoneID, due time.Time) bool { return !due.After(now) || due.Sub(now) > raiseRetryDelay })
-	var raises []serialRaise
-	for _, id := range slices.Sorted(maps.Keys(s.unsealed)) {
-		served, err := s.findZone(ctx, id)
-		if err != nil {
-			return false, err
-		}
-		if _, isDelayed := s.nextRaise[id]; served == nil {
-			delete(s.unsealed, id)
-		} else if !isDelayed && len(raises) < maxRaisesPerRound {
-			raises = append(raises, serialRaise{zone: served, serial: s.unsealed[id]})
-		}
-	}
-	s.log.runAll(len(raises), func(index int) { raises[index].err = s.raiseSerial(ctx, &raises[index]) })
-	for _, raise := range raises {
-		id := raise.zone.ID
-		s.unsealed[id], s.nextRaise[id] = raise.serial, now.Add(minSerialInterval)
-		switch {
-		case raise.err == nil:
-			hasRaised = true
-		case errors.Is(raise.err, errFixedSerial):
-			delete(s.unsealed, id)
-			s.hasSkippedZone = true
-		case !errors.Is(raise.err, update.ErrStaleCatalog) && !errors.As(raise.err, new(*update.ConflictError)):
-			s.nextRaise[id], err = now.Add(raiseRetryDelay), fmt.Errorf("raise the serial of zone %s: %w", raise.zone.Name, raise.err)
-		}
-	}
-	return hasRaised, err
-}
-
-// serialRaise is one attempt to give a zone its next serial.
-type serialRaise struct {
-	zone *catalog.Zone
-	// serial is the one to replace, or nil for whichever the apex has.
-	serial *uint32
-	err    error
-}
-
-var errFixedSerial = errors.New("the zone's serial is set by its primary or its external signer")
-
-func (s *Sequencer) raiseSerial(ctx context.Context, raise *serialRaise) error {
-	state, apex := s.log.Catalog.GetState(), raise.zone.Layout.Apex
-	key := state.MakeKey(raise.zone.ID, apex)
-	results, err := update.ReadStripes(ctx, s.log.Store, key)
-	if err != nil {
-		return err
-	}
-	if state, err = s.log.Catalog.WaitForVersion(ctx, results[0].CatalogVersion); err != nil {
-		return err
-	}
-	served := state.FindZoneByID(raise.zone.ID)
-	if served == nil || served.IsSecondary() || served.Layout.Chain != nil && s.options.SignSOA == nil {
-		return errFixedSerial
-	}
-	soa, err := zone.ExtractSOA(results[0].Value, apex)
-	if err != nil {
-		return err
-	}
-	// Another serial is on its way through the journal, and will seal the history.
-	if raise.serial = cmp.Or(raise.serial, new(soa.GetSerial(0))); *raise.serial != soa.GetSerial(0) {
-		return nil
-	}
-	records := []zone.Record{soa.WithSerial(apex, soa.GetNextSerial(s.options.Now().Unix()))}
-	if served.Layout.Chain != nil {
-		signatures, err := s.options.SignSOA(ctx, served, records[0])
-		if err != nil || len(signatures) == 0 {
-			return cmp.Or(err, errFixedSerial)
-		}
-		records = append(records, signatures...)
-	}
-	value, err := zone.ReplaceSerial(results[0].Value, results[0].Version, apex, records)
-	if err = cmp.Or(err, s.log.copyApex(ctx, served.ID, results[0].Value, s.options.Now())); err != nil {
-		return err
-	}
-	_, err = s.options.Commit(ctx, update.Transaction{
-		Zone: served.ID, CatalogVersion: state.Version, IgnoresFreeze: true,
-		Mutations: []update.Mutation{{Key: key, Kind: update.MutationSwap, Expected: results[0].Value, Value: value}},
-	})
-	return err
-}
-
-// trimJournals keeps the records of the last round, which a successor reads again.
-func (s *Sequencer) trimJournals(ctx context.Context) {
-	ends := s.cursor.From.GetStarts()
+// trimJournals keeps the records of round, which a successor reads again.
+func (s *Sequencer) trimJournals(ctx context.Context, round *cursor) {
+	ends := round.From.GetStarts()
 	for index := range ends {
-		if s.weights[index] < trimWeight {
+		if s.weights[index] < cmp.Or(s.options.TrimWeight, defaultTrimWeight) {
 			ends[index] = s.trimmed[index]
 		}
 	}

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
-	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // View turns the stripes of pinned shards into the content of one serial.
@@ -62,7 +62,7 @@ func (l *Log) OpenView(ctx context.Context, served *catalog.Zone, pin func() err
 	if before.head.precedesFirstSeal(served, before.cursor) && len(view.changed) > 0 {
 		return nil, ErrOvertaken
 	}
-	value, err := update.ReadJournaledValue(ctx, l.Store, apexKey, apex[0].Value)
+	value, err := transaction.ReadJournaledValue(ctx, l.Store, apexKey, apex[0].Value)
 	records, listErr := zone.ListRecords(value, served.Layout.Apex)
 	soa := zone.FindSOA(view.changed[apexKey].undo(records))
 	if err = cmp.Or(err, listErr); err != nil || soa == nil {
@@ -124,7 +124,7 @@ func (s *changedStripe) undo(records []zone.Record) []zone.Record {
 	return kept
 }
 
-// Undo takes the records of update.ReadJournaledValue for what a pin shows at key, and returns those of the
+// Undo takes the records of transaction.ReadJournaledValue for what a pin shows at key, and returns those of the
 // serial. It may run concurrently for different keys.
 func (v *View) Undo(key kv.Key, records []zone.Record) []zone.Record {
 	stripe := v.changed[key]

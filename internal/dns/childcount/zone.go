@@ -30,8 +30,20 @@ func (z Zone) IsCounted(stripe []byte) bool {
 
 // GetShardCounterKey returns the key of the counter that includes child. It is in the shard of child.
 func (z Zone) GetShardCounterKey(child []byte) kv.Key {
-	shard := z.State.MakeKey(z.ID, child).Shard(z.State.ShardCount)
-	return kv.MakeShardKey(z.ID, shard, z.State.ShardCount, getSuffix(z.State.MakeKey(z.ID, zone.TrimLabel(child)))^shardCounterMask)
+	return z.makeShardCounterKey(z.State.MakeKey(z.ID, zone.TrimLabel(child)), z.State.MakeKey(z.ID, child).Shard(z.State.ShardCount))
+}
+
+func (z Zone) makeShardCounterKey(splitPointKey kv.Key, shard kv.ShardID) kv.Key {
+	return kv.MakeShardKey(z.ID, shard, z.State.ShardCount, getSuffix(splitPointKey)^shardCounterMask)
+}
+
+// ListCounterKeys returns the keys of the shard counters and of the total counter of splitPoint.
+func (z Zone) ListCounterKeys(splitPoint []byte) (shardKeys []kv.Key, totalKey kv.Key) {
+	key := z.State.MakeKey(z.ID, splitPoint)
+	for index := range z.State.ShardCount {
+		shardKeys = append(shardKeys, z.makeShardCounterKey(key, kv.ShardID(index+1)))
+	}
+	return shardKeys, z.getTotalCounterKey(splitPoint)
 }
 
 func (z Zone) getTotalCounterKey(splitPoint []byte) kv.Key {

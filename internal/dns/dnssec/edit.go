@@ -15,10 +15,10 @@ import (
 
 var (
 	// ErrInconsistentRead means that the values were read before and after a concurrent change. Read them again.
-	ErrInconsistentRead = errors.New("the chain changed while it was read")
+	ErrInconsistentRead = errors.New("the chain or the keys changed while they were read")
 	// ErrOccludingChange means that a change would move other stripes into or out of the zone's authority.
-	ErrOccludingChange = errors.New("a signed zone cannot gain or lose a DNAME record or a zone cut " +
-		"at its apex or at a split point by an update: import the changed zone")
+	ErrOccludingChange = errors.New("a signed zone cannot gain or lose a DNAME record " +
+		"at its apex by an update: import the changed zone")
 )
 
 // Editor completes the changes of a zone that the cluster signs.
@@ -34,12 +34,20 @@ type Editor struct {
 
 // SignChanges returns the changes that keep the zone valid: first one for each of changes, in order, and then
 // those of other stripes and of pages. It ignores what changes do to records of a managed type, and it
-// renews the signatures that are due in every stripe that it touches.
+// renews the signatures that are due in every stripe that it touches. changes must include every stripe below each
+// split point for which ChangesOcclusion holds.
 func (e *Editor) SignChanges(ctx context.Context, changes []zone.ValueChange) ([]zone.ValueChange, error) {
 	values := zone.NewValueSet(e.Read)
+	anchors := map[string]zone.ValueChange{}
+	for _, change := range changes {
+		if route := e.Layout.Route(change.Name); route.IsAnchor() {
+			anchors[string(change.Name)] = change
+		}
+	}
 	var current *edit
 	err := values.RunUntilComplete(func() error {
 		current = &edit{Editor: e, values: values, stripesByName: map[string]*stripeEdit{}, links: map[string]linkChange{}}
+		current.anchors = anchors
 		for _, change := range changes {
 			if err := current.addChange(change); err != nil {
 				return err
@@ -55,7 +63,7 @@ func (e *Editor) SignChanges(ctx context.Context, changes []zone.ValueChange) ([
 		return nil, err
 	}
 	pages, err := values.IndexChanges(e.Layout, signed)
-	return append(signed, pages...), err
+	return slices.Concat(signed, pages, current.listConditions()), err
 }
 
 // edit is one run of SignChanges over the values that have been read so far.
@@ -67,6 +75,9 @@ type edit struct {
 	stripesByName map[string]*stripeEdit
 	// links maps a chain key to what becomes of its record.
 	links map[string]linkChange
+	// anchors holds the changes of anchors by name, and readAnchors the other split points whose records decided an occlusion.
+	anchors     map[string]zone.ValueChange
+	readAnchors []zone.ValueChange
 }
 
 type stripeEdit struct {
@@ -100,22 +111,55 @@ func (e *edit) listStripe(stripe *stripeEdit) {
 	}
 }
 
-// isOccluded needs no condition on the anchors, because of ErrOccludingChange.
-func (e *edit) isOccluded(route *zone.Route) (bool, error) {
+// ChangesOcclusion reports whether the change of an anchor moves the stripes below it into or out of the zone's authority.
+func ChangesOcclusion(change zone.ValueChange, apex []byte) bool {
+	before, after, err := getOcclusion(change, apex)
+	return err == nil && before != after
+}
+
+// getOcclusion reports whether an anchor occludes its children before and after change.
+func getOcclusion(change zone.ValueChange, apex []byte) (before, after bool, err error) {
+	oldRecords, oldErr := zone.ListRecords(change.Old, apex)
+	newRecords, newErr := zone.ListRecords(change.New, apex)
+	return occludesChildren(oldRecords, change.Name, apex), occludesChildren(newRecords, change.Name, apex), errors.Join(oldErr, newErr)
+}
+
+// findOcclusion reports whether an anchor above the stripe of route occludes it before and after the edit.
+func (e *edit) findOcclusion(route *zone.Route) (wasOccluded, isOccluded bool, err error) {
 	for _, anchor := range route.AppendFlagged(nil) {
-		value, _ := e.values.Get(anchor)
-		if records, err := zone.ListRecords(value, e.Apex); err != nil || occludesChildren(records, anchor, e.Apex) {
-			return true, err
+		change, isChanged := e.anchors[string(anchor)]
+		if !isChanged {
+			value, _ := e.values.Get(anchor)
+			change = zone.ValueChange{Name: anchor, Old: value, New: value}
+			isKnown := slices.ContainsFunc(e.readAnchors, func(read zone.ValueChange) bool { return bytes.Equal(read.Name, anchor) })
+			// The apex needs no condition, because of ErrOccludingChange.
+			if !isKnown && len(anchor) > len(e.Apex) {
+				e.readAnchors = append(e.readAnchors, change)
+			}
 		}
+		before, after, err := getOcclusion(change, e.Apex)
+		if err != nil {
+			return false, false, err
+		}
+		wasOccluded, isOccluded = wasOccluded || before, isOccluded || after
 	}
-	return false, nil
+	return wasOccluded, isOccluded, nil
+}
+
+// listConditions returns the split points that must not change before the edit commits, except those that it writes.
+// An unflagged one needs no condition, because its flag is a change of the catalog, which precedes any zone cut.
+func (e *edit) listConditions() []zone.ValueChange {
+	return slices.DeleteFunc(e.readAnchors, func(read zone.ValueChange) bool {
+		stripe := e.stripesByName[string(read.Name)]
+		return stripe != nil && stripe.isListed
+	})
 }
 
 func (e *edit) addChange(change zone.ValueChange) error {
 	stripe, oldErr := e.openStripe(change.Name, change.Old)
 	updated, newErr := zone.DecodeStripe(change.New, change.Name, e.Apex)
 	route := e.Layout.Route(change.Name)
-	isOccluded, anchorErr := e.isOccluded(&route)
+	wasOccluded, isOccluded, anchorErr := e.findOcclusion(&route)
 	if err := errors.Join(oldErr, newErr, anchorErr); err != nil {
 		return err
 	}
@@ -125,15 +169,23 @@ func (e *edit) addChange(change zone.ValueChange) error {
 	stripe.Stripe, stripe.isOccluded = updated, isOccluded && !holdsNSEC3(chainRecords)
 	stripe.Records = append(e.replaceManaged(&updated, e.Layout.Chain), chainRecords...)
 	sortRecords(stripe.Records)
-	isAnchor := route.IsAnchor()
-	switch {
-	case isOccluded:
-	case isAnchor && occludesChildren(stripe.oldRecords, change.Name, e.Apex) != occludesChildren(stripe.Records, change.Name, e.Apex):
-		return fmt.Errorf("%s: %w", zone.FormatName(change.Name), ErrOccludingChange)
-	default:
-		isParent := isAnchor && len(change.Name) > len(e.Apex) && !occludesChildren(stripe.Records, change.Name, e.Apex)
-		e.compareChainNames(stripe, isParent && !wasChildless, isParent && !stripe.IsChildless)
+	if wasOccluded && isOccluded {
+		return nil
 	}
+	isAnchor, isApex := route.IsAnchor(), len(change.Name) == len(e.Apex)
+	wasParent := isAnchor && !occludesChildren(stripe.oldRecords, change.Name, e.Apex)
+	isParent := isAnchor && !occludesChildren(stripe.Records, change.Name, e.Apex)
+	if wasParent != isParent && isApex {
+		return fmt.Errorf("%s: %w", zone.FormatName(change.Name), ErrOccludingChange)
+	}
+	var before, after map[string][]byte
+	if !wasOccluded {
+		before = e.collectBitmaps(stripe.Name, stripe.oldRecords, wasParent && !isApex && !wasChildless)
+	}
+	if !isOccluded {
+		after = e.collectBitmaps(stripe.Name, stripe.Records, isParent && !isApex && !stripe.IsChildless)
+	}
+	e.compareChainNames(stripe, before, after)
 	return nil
 }
 
@@ -155,23 +207,24 @@ func (k *Keys) replaceManaged(stripe *zone.Stripe, chain *zone.Chain) []zone.Rec
 	return records
 }
 
-// compareChainNames notes how the stripe's change affects the chain. hadChildren and hasChildren say that
+// collectBitmaps returns the bitmap of each name that the records of a stripe put into the chain. hasChildren says that
 // authoritative names lie in other stripes below it. Its name is then in an NSEC3 chain even without records.
-func (e *edit) compareChainNames(stripe *stripeEdit, hadChildren, hasChildren bool) {
-	collectBitmaps := func(records []zone.Record, isParent bool) map[string][]byte {
-		bitmaps := map[string][]byte{}
-		if isParent && e.Layout.Chain.IsHashed {
-			bitmaps[string(stripe.Name)] = nil
-		}
-		visitChainNames(records, e.Layout, e.Signing.Policy.IsOptOut, func(name, bitmap []byte) {
-			if bitmaps[string(name)] == nil {
-				bitmaps[string(name)] = bitmap
-			}
-		})
-		return bitmaps
+func (e *edit) collectBitmaps(stripeName []byte, records []zone.Record, hasChildren bool) map[string][]byte {
+	bitmaps := map[string][]byte{}
+	if hasChildren && e.Layout.Chain.IsHashed {
+		bitmaps[string(stripeName)] = nil
 	}
+	visitChainNames(records, e.Layout, e.Signing.Policy.IsOptOut, func(name, bitmap []byte) {
+		if bitmaps[string(name)] == nil {
+			bitmaps[string(name)] = bitmap
+		}
+	})
+	return bitmaps
+}
+
+// compareChainNames notes how the stripe's change affects the chain, given two results of collectBitmaps.
+func (e *edit) compareChainNames(stripe *stripeEdit, before, after map[string][]byte) {
 	getKey := func(name string) string { return string(e.Layout.Chain.AppendKey(nil, []byte(name), e.Apex)) }
-	before, after := collectBitmaps(stripe.oldRecords, hadChildren), collectBitmaps(stripe.Records, hasChildren)
 	for name, bitmap := range after {
 		if old, wasPresent := before[name]; !wasPresent || !bytes.Equal(old, bitmap) {
 			key, isAncestor := getKey(name), len(name) < len(stripe.Name)
@@ -223,6 +276,7 @@ func (e *edit) loadPredecessor(pages *zone.PageEditor, key []byte, isInChain boo
 	if !isFound {
 		return nil, nil, ErrInconsistentRead
 	}
+	pages.RequestRoots(entry.Key, e.Layout.Chain.GetNextKey(entry, e.Apex))
 	previous, err := e.loadChainRecord(entry.Key)
 	if err != nil {
 		return nil, nil, err
@@ -279,6 +333,9 @@ func (e *edit) loadAffected(pages *zone.PageEditor, key []byte, records map[stri
 	change := e.links[string(key)]
 	if err != nil || own.exists && change.isAncestor {
 		return err
+	}
+	if own.exists {
+		pages.RequestRoots(key, own.nextKey)
 	}
 	if records[string(key)] = own; own.exists && !change.isRemoved {
 		return nil

@@ -87,7 +87,7 @@ func requireEqualToRebuild(t *testing.T, process *querytest.Process) {
 	require.Equal(t, exportVerified(t, fresh), exportVerified(t, process))
 }
 
-func resolveWithDO(ctx context.Context, resolver *query.Resolver, name string, recordType uint16, now int64) (*dns.Msg, error) {
+func resolveWithDO(ctx context.Context, resolver *querytest.Resolver, name string, recordType uint16, now int64) (*dns.Msg, error) {
 	wireName, _ := zone.ParseName(name)
 	start := dnswire.AppendStart(nil, 1, dnswire.FlagResponse, wireName, recordType, dns.ClassINET)
 	answer, err := resolver.Resolve(ctx, query.Question{Start: start, SizeLimit: 4096, IsDNSSECOK: true}, now)
@@ -121,7 +121,7 @@ func TestConcurrentUpdatesKeepTheZoneValid(t *testing.T) {
 			readers.Go(func() {
 				reader, random := first.NewProcess(), rand.New(rand.NewPCG(uint64(seed), 9))
 				// The time stands still, so the cached proofs become outdated.
-				for resolver := query.NewResolver(reader.Store, reader.Catalog); !isDone.Load() && !t.Failed(); runtime.Gosched() {
+				for resolver := reader.NewResolver(); !isDone.Load() && !t.Failed(); runtime.Gosched() {
 					_, err := resolveWithDO(t.Context(), resolver, zonetest.DrawName(random, origin), []uint16{dns.TypeA, dns.TypeDS}[random.IntN(2)], 1)
 					assert.NoError(t, err)
 				}
@@ -140,7 +140,7 @@ func TestChainGrowsAndShrinks(t *testing.T) {
 		process := querytest.NewCluster(t,
 			"example. 300 SOA ns.invalid. hostmaster.example. 1 7200 3600 1209600 60\nexample. 300 NS ns.invalid.\n")
 		process.Sign(origin, denial)
-		resolver := query.NewResolver(process.Store, process.Catalog)
+		resolver := process.NewResolver()
 		for _, format := range []string{"add host%d.example. 60 A 192.0.2.1", "delete host%d.example."} {
 			for batch := range 30 {
 				var changes []string
@@ -171,15 +171,15 @@ func TestContradictingProofIsReadAgain(t *testing.T) {
 			isNameRead = isNameRead || key == nameKey
 			return nil
 		}
-		response, err := resolveWithDO(t.Context(), query.NewResolver(reader.Store, reader.Catalog), "new.example.", dns.TypeA, 1)
+		response, err := resolveWithDO(t.Context(), reader.NewResolver(), "new.example.", dns.TypeA, 1)
 		require.NoError(t, err)
 		require.Len(t, response.Answer, 2, "%s", response)
 	}
 }
 
 func TestSharedProofsAreCachedAndSurviveAnOutage(t *testing.T) {
-	process := newSignedCluster(t, dnssec.NSEC3, 0)
-	resolver, readKeys := query.NewResolver(process.Store, process.Catalog), []kv.Key{}
+	process := newSignedCluster(t, dnssec.NSEC3OptOut, 0)
+	resolver, readKeys := process.NewResolver(), []kv.Key{}
 	countReads := func(now int64, hook func(kv.Key) error) int {
 		readKeys, process.Store.ReadHook = nil, func(key kv.Key) error { readKeys = append(readKeys, key); return hook(key) }
 		response, err := resolveWithDO(t.Context(), resolver, "absent.example.", dns.TypeA, now)
@@ -201,7 +201,7 @@ func TestSharedProofsAreCachedAndSurviveAnOutage(t *testing.T) {
 
 func TestRepeatedPositiveAnswerReadsNoPage(t *testing.T) {
 	process := newSignedCluster(t, dnssec.NSEC3, 0)
-	resolver, readCount := query.NewResolver(process.Store, process.Catalog), 0
+	resolver, readCount := process.NewResolver(), 0
 	process.Store.ReadHook = func(kv.Key) error { readCount++; return nil }
 	for _, expected := range []int{2, 1} {
 		readCount = 0
@@ -246,7 +246,7 @@ func TestRefusedUpdates(t *testing.T) {
 	for expected, updates := range map[int][][]string{
 		dns.RcodeRefused: {
 			{"delete ns.example. RRSIG"}, {"delete example. DNSKEY"}, {"add example. 0 NSEC3PARAM 1 0 5 ab"}, {"add x.example. 60 NSEC example. A"},
-			{"add co.example. 60 NS ns.invalid."}, {"add example. 60 DNAME invalid."},
+			{"add example. 60 DNAME invalid."},
 		},
 		dns.RcodeYXDomain: {{"nxdomain ns.example.", "add other.example. 60 A 192.0.2.1"}},
 		dns.RcodeSuccess:  {{"delete example."}},
@@ -274,7 +274,7 @@ func TestPublishedKeyChangeFencesAnUpdate(t *testing.T) {
 		return kvtest.NoFault
 	}
 	paused.Update(origin, "add ns.example. 300 A 192.0.2.99")
-	response, err := resolveWithDO(t.Context(), query.NewResolver(paused.Store, paused.Catalog), "ns.example.", dns.TypeA, 1)
+	response, err := resolveWithDO(t.Context(), paused.NewResolver(), "ns.example.", dns.TypeA, 1)
 	require.NoError(t, err)
 	require.Len(t, response.Answer, 3)
 	require.Equal(t, dnssec.GetKeyTag(newKey.Data), response.Answer[2].(*dns.RRSIG).KeyTag)

@@ -11,8 +11,10 @@ import (
 )
 
 // IsManagedType reports whether the cluster maintains the records of this type, so that no update may name them.
+// The cluster removes a ZONEMD record, whose digest every new signature would invalidate.
 func IsManagedType(recordType uint16, isApex bool) bool {
-	return recordType == dns.TypeRRSIG || isChainType(recordType) || isApex && (IsKeyType(recordType) || recordType == dns.TypeNSEC3PARAM)
+	return recordType == dns.TypeRRSIG || isChainType(recordType) ||
+		isApex && (IsKeyType(recordType) || recordType == dns.TypeNSEC3PARAM || recordType == dns.TypeZONEMD)
 }
 
 // RemoveManaged returns, in a new slice, the records that are not of a managed type.

@@ -2,6 +2,8 @@ package dnssec
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,20 +17,29 @@ import (
 // An offline KSK signs ahead of time. The keys determine every RRset that it will have to sign until
 // the next ZSK is active, so the operator carries those to the key, and their signatures back.
 
-// ListFutureRRsets returns the distinct DNSKEY, CDS and CDNSKEY RRsets that the zone has until its pending keys are active.
+// ListFutureRRsets returns the distinct DNSKEY, CDS and CDNSKEY RRsets that the zone can have until its pending keys are
+// active, in whichever order the steps become due.
 func ListFutureRRsets(signing *catalog.Signing, apex []byte) (rrsets [][]zone.Record) {
-	for signing != nil {
-		for rrset := range groupRecords(ListKeyRecords(signing, apex), haveSameRRset) {
-			if !slices.ContainsFunc(rrsets, func(listed []zone.Record) bool { return getDigest(listed) == getDigest(rrset) }) {
-				rrsets = append(rrsets, rrset)
+	isVisited, isListed := map[string]bool{}, map[[sha256.Size]byte]bool{}
+	for queue := []*catalog.Signing{signing}; len(queue) > 0; queue = queue[1:] {
+		var keyStates []byte
+		for _, key := range queue[0].Keys {
+			keyStates = append(append(keyStates, key.Data...), byte(key.State))
+		}
+		if isVisited[string(keyStates)] {
+			continue
+		}
+		isVisited[string(keyStates)] = true
+		for rrset := range groupRecords(ListKeyRecords(queue[0], apex), haveSameRRset) {
+			if digest := getDigest(rrset); !isListed[digest] {
+				rrsets, isListed[digest] = append(rrsets, rrset), true
 			}
 		}
-		if confirmed, err := ConfirmDS(signing, 0); err == nil {
-			signing = confirmed
-		} else if step := GetNextStep(signing); step != nil {
-			signing = step.Next
-		} else {
-			signing = nil
+		if confirmed, err := ConfirmDS(queue[0], 0); err == nil {
+			queue = append(queue, confirmed)
+		}
+		for _, step := range ListSteps(queue[0]) {
+			queue = append(queue, step.Next)
 		}
 	}
 	return rrsets
@@ -36,15 +47,27 @@ func ListFutureRRsets(signing *catalog.Signing, apex []byte) (rrsets [][]zone.Re
 
 // CheckOfflineSignatures returns an error unless each offline KSK has signed the key records, with a signature that is not yet due.
 func (k *Keys) CheckOfflineSignatures() error {
+	if key, recordType := k.findUnsignedRRset(k.isDue); key != nil {
+		return fmt.Errorf("the offline KSK %d must sign the %s records: run `stripedns zone keys request`", GetKeyTag(key), dns.Type(recordType))
+	}
+	return nil
+}
+
+// FindKeyWithoutSignature returns an offline KSK for which no signature of one of the key RRsets is loaded, or nil.
+func (k *Keys) FindKeyWithoutSignature() []byte {
+	key, _ := k.findUnsignedRRset(func([]byte) bool { return false })
+	return key
+}
+
+func (k *Keys) findUnsignedRRset(isUnusable func(signature []byte) bool) (key []byte, recordType uint16) {
 	for rrset := range groupRecords(ListKeyRecords(k.Signing, k.Apex), haveSameRRset) {
 		for _, key := range k.listKeys(&rrset[0]) {
-			if signature := k.findOfflineSignature(rrset, key.Data); key.IsOffline && (signature == nil || k.isDue(signature)) {
-				return fmt.Errorf("the offline KSK %d must sign the %s records: run `stripedns zone keys request`", GetKeyTag(key.Data),
-					dns.Type(rrset[0].Type))
+			if signature := k.findOfflineSignature(rrset, key.Data); key.IsOffline && (signature == nil || isUnusable(signature)) {
+				return key.Data, rrset[0].Type
 			}
 		}
 	}
-	return nil
+	return nil, 0
 }
 
 // SignOffline returns the RRSIG record of one key over rrset, valid from now until expiry.
@@ -59,9 +82,9 @@ func SignOffline(ctx context.Context, signer Signer, key []byte, rrset []zone.Re
 }
 
 // Verify returns nil if signature is the RRSIG record of key over rrset, whatever its validity period.
-func Verify(signature zone.Record, key []byte, rrset []zone.Record) error {
+func Verify(signature zone.Record, apex, key []byte, rrset []zone.Record) error {
 	var converted []dns.RR
-	for _, record := range append([]zone.Record{signature, {Name: signature.Name, Type: dns.TypeDNSKEY, Data: key}}, rrset...) {
+	for _, record := range append([]zone.Record{signature, {Name: apex, Type: dns.TypeDNSKEY, Data: key}}, rrset...) {
 		rr, err := record.ToRR()
 		if err != nil {
 			return err
@@ -70,7 +93,7 @@ func Verify(signature zone.Record, key []byte, rrset []zone.Record) error {
 	}
 	rrsig, isSignature := converted[0].(*dns.RRSIG)
 	publicKey, isKey := converted[1].(*dns.DNSKEY)
-	if !isSignature || !isKey || rrsig.OrigTtl != rrset[0].TTL {
+	if !isSignature || !isKey {
 		return dns.ErrSig
 	}
 	return rrsig.Verify(publicKey, converted[2:])
@@ -91,7 +114,8 @@ func (k *Keys) LoadOfflineSignatures(signatures []zone.Record) (*catalog.Signing
 		}
 		for _, signature := range signatures {
 			isValid := slices.ContainsFunc(k.Signing.Keys, func(key catalog.SigningKey) bool {
-				return key.IsOffline && Verify(signature, key.Data, rrset) == nil
+				return key.IsOffline && key.State != catalog.KeyForeign && Verify(signature, k.Apex, key.Data, rrset) == nil &&
+					binary.BigEndian.Uint32(signature.Data[rrsigTTLOffset:]) == rrset[0].TTL
 			})
 			if isValid && GetExpiry(signature.Data, k.Now) > k.Now {
 				next.OfflineSignatures = append(next.OfflineSignatures, catalog.OfflineSignature{Digest: digest, Data: signature.Data})

@@ -1,14 +1,10 @@
 package dnssec
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -16,13 +12,25 @@ import (
 
 // A ZSK rolls by pre-publication, and a KSK by double signature (RFC 6781, section 4.1):
 //
-//	ZSK: pending -> published -> (DNSKEY TTL) -> active -> retired -> (Signing.MaxTTL) -> removed
-//	KSK: pending -> published -> (DNSKEY TTL) -> ready -> (operator) -> active -> retired -> (DS TTL) -> removed
+//	ZSK: pending -> published -> (DNSKEY TTL) -> active -> retired -> (highest TTL) -> removed
+//	KSK: pending or standby -> published -> (DNSKEY TTL) -> ready -> (operator) -> active -> retired -> (DS TTL) -> removed
 //
-// A zone takes one step at a time. Each wait starts at Signing.CompletedAt, when a scan found that the
-// records match the keys, and includes the propagation delay.
+// An algorithm rollover (section 4.1.4) is a KSK rollover during which a ZSK of each algorithm signs:
+//
+//	new ZSK: introduced -> (highest TTL) -> active, when the new KSK is published
+//	old ZSK: withdrawn, when the old KSK is removed -> (DNSKEY TTL) -> removed
+//
+// Each key has its own wait. It starts when a scan has found that the records match the key's state, and includes the
+// propagation delay.
 
-// Step is the next change of a zone's keys.
+// DefaultPropagationSeconds is also the lowest propagation delay that the SOA timers can raise. A lower one states that
+// NOTIFY reaches every secondary.
+const DefaultPropagationSeconds = 3600
+
+// keyRemoved is the target of a step that removes a key.
+const keyRemoved catalog.KeyState = 0
+
+// Step is a change of a zone's keys.
 type Step struct {
 	// Next is the state after the step.
 	Next *catalog.Signing
@@ -43,49 +51,130 @@ func IsSteady(signing *catalog.Signing) bool {
 	})
 }
 
-// rolloverSteps is in order of priority. to is 0 for a removal.
-var rolloverSteps = []struct {
-	isKSK       bool
-	from, to    catalog.KeyState
-	getWait     func(*catalog.Signing) uint32
-	description string
-}{
-	{false, catalog.KeyPublished, catalog.KeyActive, getKeyTTL, "sign with ZSK %d"},
-	{false, catalog.KeyRetired, 0, func(s *catalog.Signing) uint32 { return s.MaxTTL }, "remove ZSK %d"},
-	{true, catalog.KeyPending, catalog.KeyPublished, nil, "publish KSK %d"},
-	{true, catalog.KeyPublished, catalog.KeyReady, getKeyTTL, "publish CDS and CDNSKEY for KSK %d"},
-	{true, catalog.KeyRetired, 0, func(s *catalog.Signing) uint32 { return s.ParentTTL }, "remove KSK %d"},
-	{false, catalog.KeyPending, catalog.KeyPublished, nil, "publish ZSK %d"},
+// HasSeveralAlgorithms reports whether an algorithm rollover is under way.
+func HasSeveralAlgorithms(signing *catalog.Signing) bool {
+	return slices.ContainsFunc(signing.Keys, func(key catalog.SigningKey) bool {
+		return GetAlgorithm(key.Data) != GetAlgorithm(signing.Keys[0].Data)
+	})
 }
 
-func getKeyTTL(signing *catalog.Signing) uint32 { return signing.KeyTTL }
+// HasForeignKey reports whether another operator may sign the zone too.
+func HasForeignKey(signing *catalog.Signing) bool {
+	return slices.ContainsFunc(signing.Keys, func(key catalog.SigningKey) bool { return key.State == catalog.KeyForeign })
+}
 
-// GetNextStep returns nil if there is no step that needs neither the operator nor a new key.
-func GetNextStep(signing *catalog.Signing) *Step {
-	for _, rule := range rolloverSteps {
-		index := FindKey(signing, rule.isKSK, rule.from)
-		if index < 0 {
-			continue
+// RecordSOATimers stores in signing how long a secondary that gets no NOTIFY can lack a change.
+func RecordSOATimers(signing *catalog.Signing, soa *zone.SOA, now int64) {
+	refresh, retry, _ := soa.GetTimers()
+	seconds := int64((refresh + retry).Seconds())
+	if seconds < signing.RefreshSeconds {
+		signing.OldRefreshEndsAt = max(signing.OldRefreshEndsAt, now+getRefreshSeconds(signing))
+	}
+	signing.RefreshSeconds = seconds
+}
+
+// getRefreshSeconds is capped by the validity, after which the signatures at a secondary have expired anyway.
+func getRefreshSeconds(signing *catalog.Signing) int64 {
+	return min(signing.RefreshSeconds, signing.Policy.ValiditySeconds)
+}
+
+// GetPropagationTime returns the Unix time by which every secondary has a change whose serial existed at completedAt.
+func GetPropagationTime(signing *catalog.Signing, completedAt int64) int64 {
+	delay := signing.Policy.PropagationSeconds
+	if delay < DefaultPropagationSeconds {
+		return completedAt + delay
+	}
+	return max(completedAt+max(delay, getRefreshSeconds(signing)), signing.OldRefreshEndsAt)
+}
+
+// SetCompletionTime records that the records have matched the keys since the Unix time completedAt. 0 restarts every wait.
+func SetCompletionTime(signing *catalog.Signing, completedAt int64) {
+	signing.CompletedAt = completedAt
+	for index := range signing.Keys {
+		if key := &signing.Keys[index]; key.CompletedAt == 0 || completedAt == 0 {
+			key.CompletedAt = completedAt
 		}
-		key := &signing.Keys[index]
-		step := &Step{Next: moveKey(signing, index, rule.to), DueAt: key.DueAt, Description: fmt.Sprintf(rule.description, GetKeyTag(key.Data))}
-		if rule.getWait != nil {
-			step.DueAt = signing.CompletedAt + signing.Policy.PropagationSeconds + int64(rule.getWait(signing))
+	}
+}
+
+// ListSteps returns the steps that need neither the operator nor a new key, the earliest first.
+func ListSteps(signing *catalog.Signing) (steps []*Step) {
+	for index := range signing.Keys {
+		if step := findKeyStep(signing, index); step != nil {
+			steps = append(steps, step)
+		}
+	}
+	slices.SortStableFunc(steps, func(a, b *Step) int { return cmp.Compare(a.DueAt, b.DueAt) })
+	return steps
+}
+
+// findKeyStep returns the next step of one key, or nil.
+func findKeyStep(signing *catalog.Signing, index int) *Step {
+	key := &signing.Keys[index]
+	propagatedAt := GetPropagationTime(signing, cmp.Or(key.CompletedAt, signing.CompletedAt))
+	keysExpireAt, signaturesExpireAt := propagatedAt+int64(signing.KeyTTL), propagatedAt+int64(max(key.MaxTTL, signing.MaxTTL))
+	newStep := func(state catalog.KeyState, dueAt int64, format string) *Step {
+		return &Step{Next: moveKey(signing, index, state), DueAt: dueAt, Description: fmt.Sprintf(format, GetKeyTag(key.Data))}
+	}
+	switch {
+	case key.IsKSK && key.State == catalog.KeyPending && FindKey(signing, false, catalog.KeyIntroduced) < 0:
+		return newStep(catalog.KeyPublished, key.DueAt, "publish KSK %d")
+	case key.IsKSK && key.State == catalog.KeyPublished:
+		return newStep(catalog.KeyReady, keysExpireAt, "publish CDS and CDNSKEY for KSK %d")
+	case key.IsKSK && key.State == catalog.KeyRetired:
+		step := newStep(keyRemoved, propagatedAt+int64(signing.ParentTTL), "remove KSK %d")
+		withdrawAlgorithm(step.Next, GetAlgorithm(key.Data))
+		return step
+	case key.IsKSK:
+		return nil
+	case key.State == catalog.KeyPending && key.DueAt != 0 && HasForeignKey(signing):
+		// The other operator must publish a ZSK before it signs (RFC 8901, section 6.2), so only a command starts a rollover.
+		return nil
+	case key.State == catalog.KeyPending:
+		return newStep(catalog.KeyPublished, key.DueAt, "publish ZSK %d")
+	case key.State == catalog.KeyPublished:
+		return newStep(catalog.KeyActive, keysExpireAt, "sign with ZSK %d")
+	case key.State == catalog.KeyRetired:
+		return newStep(keyRemoved, signaturesExpireAt, "remove ZSK %d")
+	case key.State == catalog.KeyIntroduced:
+		step := newStep(catalog.KeyActive, signaturesExpireAt, "publish ZSK %d and the KSK of its algorithm")
+		if ksk := FindKey(signing, true, catalog.KeyPending); ksk >= 0 {
+			step.Next = moveKey(step.Next, ksk, catalog.KeyPublished)
 		}
 		return step
+	case key.State == catalog.KeyWithdrawn:
+		return newStep(keyRemoved, keysExpireAt, "remove the signatures of ZSK %d")
+	default:
+		return nil
 	}
-	return nil
 }
 
-// moveKey returns a copy in which one key has another state, or is removed. A key that becomes active retires the others of its role.
-func moveKey(signing *catalog.Signing, index int, state catalog.KeyState) *catalog.Signing {
-	next := signing.Clone()
-	for other := range next.Keys {
-		if key := &next.Keys[other]; state == catalog.KeyActive && key.State == catalog.KeyActive && key.IsKSK == next.Keys[index].IsKSK {
-			key.State = catalog.KeyRetired
+// withdrawAlgorithm takes the ZSKs of algorithm out of the DNSKEY RRset, if no KSK has that algorithm.
+func withdrawAlgorithm(signing *catalog.Signing, algorithm uint8) {
+	if slices.ContainsFunc(signing.Keys, func(key catalog.SigningKey) bool { return key.IsKSK && GetAlgorithm(key.Data) == algorithm }) {
+		return
+	}
+	for index := range signing.Keys {
+		if key := &signing.Keys[index]; GetAlgorithm(key.Data) == algorithm {
+			key.State, key.CompletedAt = catalog.KeyWithdrawn, 0
 		}
 	}
-	if next.Keys[index].State, next.CompletedAt = state, 0; state == 0 {
+}
+
+// moveKey returns a copy in which one key has another state. A KSK that becomes active retires the other active KSKs,
+// and a ZSK those of its algorithm.
+func moveKey(signing *catalog.Signing, index int, state catalog.KeyState) *catalog.Signing {
+	next := signing.Clone()
+	moved := &next.Keys[index]
+	for other := range next.Keys {
+		key := &next.Keys[other]
+		isReplaced := key.IsKSK == moved.IsKSK && (key.IsKSK || GetAlgorithm(key.Data) == GetAlgorithm(moved.Data))
+		if state == catalog.KeyActive && key.State == catalog.KeyActive && isReplaced {
+			key.State, key.CompletedAt = catalog.KeyRetired, 0
+		}
+	}
+	moved.State, moved.CompletedAt, next.CompletedAt = state, 0, 0
+	if state == keyRemoved {
 		next.Keys = slices.Delete(next.Keys, index, index+1)
 	}
 	return next
@@ -100,42 +189,4 @@ func ConfirmDS(signing *catalog.Signing, parentTTL uint32) (*catalog.Signing, er
 	next := moveKey(signing, index, catalog.KeyActive)
 	next.ParentTTL = parentTTL
 	return next, nil
-}
-
-// MakeDS returns the SHA-256 DS record of a key (RFC 4509).
-func MakeDS(apex, key []byte, ttl uint32) zone.Record {
-	digest := sha256.Sum256(slices.Concat(apex, key))
-	data := append(binary.BigEndian.AppendUint16(nil, GetKeyTag(key)), GetAlgorithm(key), dns.SHA256)
-	return zone.Record{Name: apex, Type: dns.TypeDS, TTL: ttl, Data: append(data, digest[:]...)}
-}
-
-// ListDS returns the DS records that the parent should have: that of the ready KSK, or else those of the active ones.
-func ListDS(signing *catalog.Signing, apex []byte) (records []zone.Record) {
-	state := catalog.KeyActive
-	if FindKey(signing, true, catalog.KeyReady) >= 0 {
-		state = catalog.KeyReady
-	}
-	for _, key := range signing.Keys {
-		if key.IsKSK && key.State == state {
-			records = append(records, MakeDS(apex, key.Data, signing.KeyTTL))
-		}
-	}
-	return records
-}
-
-// ListKeyRecords returns the DNSKEY, CDS and CDNSKEY records of the apex, sorted.
-func ListKeyRecords(signing *catalog.Signing, apex []byte) (records []zone.Record) {
-	for _, key := range signing.Keys {
-		if key.State != catalog.KeyPending {
-			records = append(records, zone.Record{Name: apex, Type: dns.TypeDNSKEY, TTL: signing.KeyTTL, Data: key.Data})
-		}
-		if key.State == catalog.KeyReady {
-			childDS := MakeDS(apex, key.Data, signing.KeyTTL)
-			childDS.Type = dns.TypeCDS
-			records = append(records, childDS, zone.Record{Name: apex, Type: dns.TypeCDNSKEY, TTL: signing.KeyTTL, Data: key.Data})
-		}
-	}
-	sortRecords(records)
-	// A combined signing key is listed once for each role.
-	return slices.CompactFunc(records, func(a, b zone.Record) bool { return a.Type == b.Type && bytes.Equal(a.Data, b.Data) })
 }

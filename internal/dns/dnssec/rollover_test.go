@@ -13,7 +13,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
-	"github.com/stripedns/stripedns/internal/dns/query"
+	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zone/zonetest"
@@ -26,7 +26,7 @@ func getServedZone(process *querytest.Process) *catalog.Zone {
 }
 
 // activateNewZSK retires the active ZSK, and returns the tag of its successor.
-func activateNewZSK(t *testing.T, process *querytest.Process) uint16 {
+func activateNewZSK(t testing.TB, process *querytest.Process) uint16 {
 	t.Helper()
 	served, newKey := getServedZone(process), process.GenerateKey(false)
 	next := served.Signing.Clone()
@@ -43,10 +43,8 @@ func listDueNames(t *testing.T, process *querytest.Process, now int64) (names []
 	version := process.Catalog.GetState().Version
 	scan := (&dnssec.Keys{Apex: apex, Signing: getServedZone(process).Signing, Now: now}).NewScan()
 	require.NoError(t, process.Transfer.ScanRecords(t.Context(), apex, func(records []zone.Record) error {
-		for index := range records {
-			if scan.AddRecord(&records[index]) {
-				names = append(names, bytes.Clone(records[index].Name))
-			}
+		for _, name := range scan.AddRecords(records) {
+			names = append(names, bytes.Clone(name))
 		}
 		return nil
 	}))
@@ -70,7 +68,7 @@ func TestRetiredZSKOutlastsALoweredTTL(t *testing.T) {
 	process := newSignedCluster(t, dnssec.NSEC3, 0)
 	getRemovalDelay := func() int64 {
 		signing := getServedZone(process).Signing
-		step := dnssec.GetNextStep(signing)
+		step := dnssec.ListSteps(signing)[0]
 		require.Contains(t, step.Description, "remove ZSK")
 		return step.DueAt - signing.CompletedAt
 	}
@@ -111,7 +109,7 @@ func TestRisingTTLsRarelyChangeTheCatalog(t *testing.T) {
 // The refresh of a cached proof is optional, so a late reply or a lock leaves the old value in the cache.
 func TestCachedProofsDoNotOutliveTheirKey(t *testing.T) {
 	process := newSignedCluster(t, dnssec.NSEC3, 0)
-	resolver, readCounts := query.NewResolver(process.Store, process.Catalog), map[kv.Key]int{}
+	resolver, readCounts := process.NewResolver(), map[kv.Key]int{}
 	resolveAbsent := func(now int64) (*dns.Msg, error) {
 		return resolveWithDO(t.Context(), resolver, "absent.example.", dns.TypeA, now)
 	}
@@ -126,10 +124,12 @@ func TestCachedProofsDoNotOutliveTheirKey(t *testing.T) {
 	names, _ := listDueNames(t, process, getServedZone(process).Signing.ScannedAt)
 	require.NoError(t, process.Coordinator.RenewSignatures(t.Context(), getServedZone(process).ID, names))
 	process.Coordinator.WaitForCleanups()
-	// Only the cached values were read once.
+	// Only the cached values were read once. Their mirrors fail too.
 	process.Store.ReadHook = func(key kv.Key) error {
-		if readCounts[key] == 1 {
-			return context.DeadlineExceeded
+		for primaryKey, readCount := range readCounts {
+			if readCount == 1 && (key == primaryKey || slices.Contains(mirror.ListKeys(primaryKey), key)) {
+				return context.DeadlineExceeded
+			}
 		}
 		return nil
 	}
@@ -143,4 +143,17 @@ func TestCachedProofsDoNotOutliveTheirKey(t *testing.T) {
 		signature, isSignature := record.(*dns.RRSIG)
 		return isSignature && signature.KeyTag != newTag
 	}), "%s", response)
+}
+
+// A resolver that has the other operator's DNSKEY RRset could not validate the signatures of a new ZSK.
+func TestForeignKeySuspendsScheduledRollovers(t *testing.T) {
+	makeKey := func(id byte, state catalog.KeyState, dueAt int64) catalog.SigningKey {
+		return catalog.SigningKey{Data: []byte{1, 0, 3, dns.ED25519, id}, State: state, DueAt: dueAt}
+	}
+	signing := &catalog.Signing{Keys: []catalog.SigningKey{makeKey(1, catalog.KeyActive, 0), makeKey(2, catalog.KeyPending, 1000)}}
+	require.Len(t, dnssec.ListSteps(signing), 1)
+	signing.Keys = append(signing.Keys, makeKey(3, catalog.KeyForeign, 0))
+	require.Empty(t, dnssec.ListSteps(signing))
+	signing.Keys[1].DueAt = 0
+	require.Len(t, dnssec.ListSteps(signing), 1, "a rollover on request")
 }

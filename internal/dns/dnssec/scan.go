@@ -10,13 +10,17 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
-// Scan examines the records of a zone, in any order, for signatures to renew.
+// Scan examines the records of a zone, in any order of their names, for signatures to renew.
 type Scan struct {
 	keys *Keys
 	// EarliestExpiry is that of the signatures once those that are due have been renewed. It is in Unix seconds.
 	EarliestExpiry int64
-	// HasOtherKeys says that a key which is no longer active has signed a record.
-	HasOtherKeys bool
+	// MaxTTL is the catalog.Signing.MaxTTL that the scanned signatures need.
+	MaxTTL uint32
+	// hasOtherKeys says that a key which no longer signs has signed a record.
+	hasOtherKeys bool
+	// imbalance is 0 if every RRset that one key has signed has the signatures of the other keys too.
+	imbalance int
 }
 
 // NewScan returns an empty scan.
@@ -24,16 +28,40 @@ func (k *Keys) NewScan() *Scan {
 	return &Scan{keys: k, EarliestExpiry: math.MaxInt64}
 }
 
-// AddRecord reports whether record is a signature that the Editor would replace.
-func (s *Scan) AddRecord(record *zone.Record) (isDue bool) {
-	if record.Type != dns.TypeRRSIG {
-		return false
+// MatchesKeys reports whether exactly the signing keys have signed the records.
+func (s *Scan) MatchesKeys() bool { return !s.hasOtherKeys && s.imbalance == 0 }
+
+// AddRecords returns the names whose signatures the Editor would change. That needs all records of a name in one call.
+func (s *Scan) AddRecords(records []zone.Record) (dueNames [][]byte) {
+	s.MaxTTL = max(s.MaxTTL, s.keys.findMaxTTL(records))
+	for run := range groupRecords(records, haveSameName) {
+		isDue, imbalance := false, s.imbalance
+		for index := range run {
+			if run[index].Type == dns.TypeRRSIG {
+				isDue = s.addSignature(&run[index]) || isDue
+			}
+		}
+		if isDue || s.imbalance != imbalance {
+			dueNames = append(dueNames, run[0].Name)
+		}
 	}
+	return dueNames
+}
+
+func (s *Scan) addSignature(record *zone.Record) (isDue bool) {
 	keys := s.keys.listKeys(&zone.Record{Name: record.Name, Type: record.GetCoveredType()})
 	index := slices.IndexFunc(keys, func(key *catalog.SigningKey) bool { return isMadeBy(record.Data, key.Data) })
-	s.HasOtherKeys = s.HasOtherKeys || index < 0
+	switch {
+	case index < 0:
+		s.hasOtherKeys = true
+	case index == 0:
+		s.imbalance += len(keys) - 1
+	default:
+		s.imbalance--
+	}
 	expiry := GetExpiry(record.Data, s.keys.Now)
-	if isDue = index < 0 || !keys[index].IsOffline && s.keys.isDue(record.Data); isDue {
+	isDue = index < 0 || !keys[index].IsOffline && s.keys.isDue(record.Data)
+	if isDue {
 		expiry = s.keys.GetEarliestNewExpiry()
 	}
 	s.EarliestExpiry = min(s.EarliestExpiry, expiry)

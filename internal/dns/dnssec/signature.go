@@ -19,9 +19,11 @@ import (
 
 // The offsets of fields in RRSIG data (RFC 4034, section 3.1).
 const (
+	rrsigTTLOffset        = 4
 	rrsigExpirationOffset = 8
 	rrsigInceptionOffset  = 12
 	rrsigKeyTagOffset     = 16
+	rrsigSignerOffset     = 18
 )
 
 const (
@@ -230,7 +232,7 @@ func (b *batch) addRRset(output *[]zone.Record, rrset, existing []zone.Record) {
 	}
 }
 
-// finish obtains the requested signatures. An error other than a timeout or overload wraps ErrCannotSign.
+// finish obtains the requested signatures. An error other than a timeout, an overload or a change of the keys wraps ErrCannotSign.
 func (b *batch) finish(ctx context.Context) error {
 	for index := 0; index < len(b.Signing.Keys) && b.err == nil; index++ {
 		key := &b.Signing.Keys[index]
@@ -247,9 +249,12 @@ func (b *batch) finish(ctx context.Context) error {
 		if err == nil && len(fields) != len(messages) {
 			err = fmt.Errorf("got %d signatures, expected %d", len(fields), len(messages))
 		}
-		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, kv.ErrOverloaded) || err != nil && ctx.Err() != nil {
+		switch {
+		case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, kv.ErrOverloaded) || err != nil && ctx.Err() != nil:
 			return fmt.Errorf("wait for the signers: %w", err)
-		} else if err != nil {
+		case errors.Is(err, ErrNotAuthorized):
+			return fmt.Errorf("%w: %w", ErrInconsistentRead, err)
+		case err != nil:
 			return fmt.Errorf("%w: %s", ErrCannotSign, err.Error())
 		}
 		for _, pending := range b.requests {

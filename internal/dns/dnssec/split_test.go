@@ -46,7 +46,7 @@ func TestSubtreesOfASignedZoneAreSplit(t *testing.T) {
 			"b.grown": dns.RcodeSuccess, "none.grown2": dns.RcodeSuccess, "none.a.grown": dns.RcodeNameError, "none.grown": dns.RcodeNameError,
 		} {
 			reader := first.NewProcess()
-			response, err := resolveWithDO(t.Context(), query.NewResolver(reader.Store, reader.Catalog), name+".example.", dns.TypeA, 1)
+			response, err := resolveWithDO(t.Context(), reader.NewResolver(), name+".example.", dns.TypeA, 1)
 			require.NoError(t, err, "%s with %s", name, denial)
 			require.Equal(t, expected, response.Rcode, "%s with %s", name, denial)
 		}
@@ -87,7 +87,7 @@ func TestSplitPointsExistOnlyWithDescendants(t *testing.T) {
 			require.Equal(t, "in.co.example.", zone.FormatName(routed.Layout.Route(padded).Anchor))
 
 			// The time stands still for this resolver, so its cached proofs become outdated.
-			rcodes, resolver := map[int]bool{}, query.NewResolver(first.Store, first.Catalog)
+			rcodes, resolver := map[int]bool{}, first.NewResolver()
 			for round := range 24 {
 				changeNestedNames(t, first, uint64(seed<<8+round), []float64{0.5, 0.1, 0}[round%3])
 				rcodes[requireEqualToUnsplit(t, first, resolver)] = true
@@ -128,7 +128,7 @@ func changeNestedNames(t *testing.T, first *querytest.Process, seed uint64, addi
 }
 
 // requireEqualToUnsplit compares answers with and without the DO flag, and returns the RCODE for the outer split point.
-func requireEqualToUnsplit(t *testing.T, process *querytest.Process, resolver *query.Resolver) (rcode int) {
+func requireEqualToUnsplit(t *testing.T, process *querytest.Process, resolver *querytest.Resolver) (rcode int) {
 	var text strings.Builder
 	require.NoError(t, process.Transfer.ExportText(t.Context(), apex, &text))
 	unsplit := zonetest.Load(t, text.String(), kv.MaxValueSize)

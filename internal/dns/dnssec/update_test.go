@@ -12,7 +12,6 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
-	"github.com/stripedns/stripedns/internal/dns/query"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -44,7 +43,7 @@ func TestWrongClockLeavesNoInvalidSignature(t *testing.T) {
 	process := newSignedCluster(t, dnssec.NSEC3, 1)
 	isValidNow := func() bool {
 		process.Coordinator.WaitForCleanups()
-		response, err := resolveWithDO(t.Context(), query.NewResolver(process.Store, process.Catalog), name, dns.TypeA, 1)
+		response, err := resolveWithDO(t.Context(), process.NewResolver(), name, dns.TypeA, 1)
 		require.NoError(t, err)
 		return response.Answer[len(response.Answer)-1].(*dns.RRSIG).ValidityPeriod(time.Now())
 	}

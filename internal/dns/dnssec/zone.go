@@ -55,36 +55,56 @@ func (k *Keys) SignZone(
 	if chain.IsHashed && len(k.Apex)+hashedLabelSize > zone.MaxNameLength {
 		return fmt.Errorf("the name of zone %s leaves no room for NSEC3 hashes: use NSEC", zone.FormatName(k.Apex))
 	}
-	s := &zoneSigner{Keys: k, layout: zone.Layout{Apex: k.Apex, Chain: chain}, serial: serial, occluders: map[string]bool{}, emit: emit}
+	s := &zoneSigner{Keys: k, layout: zone.Layout{Apex: k.Apex, Chain: chain}, serial: serial, emit: emit}
 	s.chainTTL = content.SOA.GetNegativeTTL() // RFC 9077
-	err := content.VisitValues(ctx, func(name, value []byte) error {
-		if route := content.Layout.Route(name); !route.IsAnchor() {
-			return nil
-		}
-		records, err := zone.ListRecords(value, k.Apex)
-		if occludesChildren(records, name, k.Apex) {
-			s.occluders[string(name)] = true
-		}
-		return err
-	})
-	if err == nil {
-		err = s.signStripes(ctx, content)
-	}
+	anchors, err := ReadAnchors(ctx, content)
 	if err != nil {
+		return err
+	}
+	s.occluders = anchors.occluders
+	if err := visitInJobs(ctx, content, s.signJob); err != nil {
 		return err
 	}
 	return s.signChain(ctx)
 }
 
-func (s *zoneSigner) signStripes(ctx context.Context, content *zonefile.Zone) error {
+// Anchors holds what the other stripes of a zone depend on.
+type Anchors struct {
+	// ApexRecords are the sorted records of the apex stripe.
+	ApexRecords []zone.Record
+	// occluders holds the anchors whose children are outside the zone's authority.
+	occluders map[string]bool
+}
+
+// ReadAnchors reads the apex and the split points of content.
+func ReadAnchors(ctx context.Context, content *zonefile.Zone) (*Anchors, error) {
+	anchors, apex := &Anchors{occluders: map[string]bool{}}, content.Layout.Apex
+	return anchors, content.VisitValues(ctx, func(name, value []byte) error {
+		if route := content.Layout.Route(name); !route.IsAnchor() {
+			return nil
+		}
+		records, err := zone.ListRecords(slices.Clone(value), apex)
+		if len(name) == len(apex) {
+			anchors.ApexRecords = records
+		}
+		if occludesChildren(records, name, apex) {
+			anchors.occluders[string(name)] = true
+		}
+		return err
+	})
+}
+
+// visitInJobs passes the stripes of content to concurrent calls of runJob.
+func visitInJobs(ctx context.Context, content *zonefile.Zone, runJob func(context.Context, []zone.Stripe) error) error {
 	jobs, ctx := errgroup.WithContext(ctx)
 	jobs.SetLimit(concurrentJobCount)
 	var stripes []zone.Stripe
 	decoder, recordCount := new(zone.Decoder), 0
-	startJob := func(stripes []zone.Stripe) { jobs.Go(func() error { return s.signJob(ctx, stripes) }) }
+	startJob := func(stripes []zone.Stripe) { jobs.Go(func() error { return runJob(ctx, stripes) }) }
 	err := content.VisitValues(ctx, func(_, value []byte) error {
-		stripe, err := decoder.Decode(slices.Clone(value), s.Apex)
-		if stripes, recordCount = append(stripes, stripe), recordCount+len(stripe.Records); recordCount >= recordsPerJob {
+		stripe, err := decoder.Decode(slices.Clone(value), content.Layout.Apex)
+		stripes, recordCount = append(stripes, stripe), recordCount+len(stripe.Records)
+		if recordCount >= recordsPerJob {
 			startJob(stripes)
 			stripes, decoder, recordCount = nil, new(zone.Decoder), 0
 		}

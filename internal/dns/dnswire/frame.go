@@ -35,3 +35,6 @@ func HasFrame(reader *bufio.Reader) bool {
 func AppendFrame(dst, message []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(dst, uint16(len(message))), message...)
 }
+
+// TLSProtocol is the ALPN identifier of DNS over TLS, which transfers use too (RFC 9103, section 7.1).
+const TLSProtocol = "dot"

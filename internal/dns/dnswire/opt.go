@@ -27,6 +27,9 @@ type OPT struct {
 	NSID            string
 	Cookie          []byte
 	Error           *ExtendedError
+	// RequestsExpire adds an empty EXPIRE option (RFC 7314), as a query does.
+	RequestsExpire bool
+	ExpireSeconds  uint32
 }
 
 // ExtendedError is an Extended DNS Error (RFC 8914).
@@ -49,6 +52,12 @@ func AppendOPT(message []byte, opt *OPT) []byte {
 	}
 	if !opt.Version.IsZero() {
 		message = AppendVersion(appendOptionHeader(message, OptionVersion, VersionSize), opt.Version)
+	}
+	if opt.RequestsExpire {
+		message = appendOptionHeader(message, dns.EDNS0EXPIRE, 0)
+	}
+	if opt.ExpireSeconds != 0 {
+		message = binary.BigEndian.AppendUint32(appendOptionHeader(message, dns.EDNS0EXPIRE, 4), opt.ExpireSeconds)
 	}
 	if opt.NSID != "" {
 		message = append(appendOptionHeader(message, dns.EDNS0NSID, len(opt.NSID)), opt.NSID...)

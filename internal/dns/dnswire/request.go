@@ -31,9 +31,9 @@ type EDNS struct {
 	Present  bool
 	Version  uint8
 	DNSSECOK bool
-	// RequestsNSID and RequestsVersion say that the request has that option.
-	RequestsNSID, RequestsVersion bool
-	UDPSize                       uint16
+	// RequestsNSID, RequestsVersion and RequestsExpire say that the request has that option.
+	RequestsNSID, RequestsVersion, RequestsExpire bool
+	UDPSize                                       uint16
 }
 
 // Request holds what a response needs from a request. It does not refer to the message.
@@ -146,6 +146,8 @@ func (r *Request) parseOPT(record Record) error {
 		switch {
 		case code == dns.EDNS0NSID:
 			r.EDNS.RequestsNSID = true
+		case code == dns.EDNS0EXPIRE:
+			r.EDNS.RequestsExpire = true
 		case code == OptionVersion:
 			r.EDNS.RequestsVersion = true
 		case code == dns.EDNS0COOKIE && r.cookieLength == 0:

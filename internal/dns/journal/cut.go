@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // Cut is a set of events: those before a position of each shard, except for some that are held back.
@@ -70,42 +71,65 @@ func (c *Cut) GetStarts() []uint64 {
 	return starts
 }
 
-// unit is what must be published wholly or not at all: a transaction, or the changes of one log entry.
+// unit is what must be published wholly or not at all: a transaction, or a change outside one.
 type unit struct {
 	zone kv.ZoneID
-	// instant is that of the last lock of a transaction, which precedes its acknowledgement.
-	instant    Instant
-	hasChanges bool
-	// openLocks counts the locks without a release in shard, and hasOpenLock covers the earlier shards.
-	shard       kv.ShardID
-	openLocks   int
-	hasOpenLock bool
-	// isSettled says that all its locks have been read.
-	isSettled bool
+	// instant is the first that the commit is known to precede. In kv.Format2 it is that of the last lock.
+	instant Instant
+	// missingCount is the number of changes that are not read yet. It is negative until the commit is read.
+	missingCount int
+	isFinished   bool
+	// locks is nil except in a transaction of kv.Format2.
+	locks *format2Locks
 }
 
-type unitID struct {
+// format2Locks follows a transaction that has no Commit event. It is complete when each of its locks has a release. All its locks
+// precede its first change, so a pass that began after one of its changes was read has seen them all.
+type format2Locks struct {
+	// openCount counts the locks without a release in shard, and hasOpenLock covers the earlier shards.
+	shard       kv.ShardID
+	openCount   int
+	hasOpenLock bool
+	// isSettled says that a change was read before the last pass.
+	hasChanges, isSettled bool
+}
+
+// UnitID identifies the events that are published together.
+type UnitID struct {
 	zone        kv.ZoneID
 	transaction kv.RequestID
 	shard       kv.ShardID
-	version     kv.Index
+	position    uint64
+}
+
+// GetUnitID returns the ID that e shares with the other events of its transaction, if it has one.
+func (e *Event) GetUnitID() UnitID {
+	if e.Transaction == (kv.RequestID{}) {
+		return UnitID{zone: e.Key.Zone(), shard: e.Shard, position: e.Position}
+	}
+	return UnitID{zone: e.Key.Zone(), transaction: e.Transaction}
+}
+
+func (e *Event) isInFormat2Transaction() bool {
+	return e.Transaction != kv.RequestID{} && !transaction.JournalsCommit(e.Transaction)
 }
 
 func (u *unit) isComplete() bool {
-	return !u.hasOpenLock && u.openLocks == 0 && (u.isSettled || !u.hasChanges)
+	if l := u.locks; l != nil {
+		return !l.hasOpenLock && l.openCount == 0 && (l.isSettled || !l.hasChanges)
+	}
+	return u.isFinished || u.missingCount == 0
 }
 
 // Select divides events, which are sorted by CompareEvents and were read by a pass over every shard,
 // into those that can be published and those that must wait. previousEnds is the result of the pass
 // before that one.
 //
-//  1. A transaction waits until each of its locks has a release. All its locks precede its first change,
-//     so a pass that began after one of its changes was read has seen them all.
+//  1. A transaction waits until all its changes have been read.
 //  2. A unit waits until it has an Instant, and while rule 1 holds a transaction of its zone whose Instant
 //     is not later. That transaction may have been acknowledged before the unit began.
 //
-// Rule 2 also keeps the order of the changes of one key, because the later unit locks or writes it after
-// every lock of the earlier one.
+// Rule 2 also keeps the order of the changes of one key, because the later unit commits after the change of the earlier one.
 func Select(events []Event, previousEnds []uint64) (published, held []Event) {
 	units := groupUnits(events, previousEnds)
 	horizons := map[kv.ZoneID]Instant{}
@@ -124,34 +148,55 @@ func Select(events []Event, previousEnds []uint64) (published, held []Event) {
 	return published, held
 }
 
-// groupUnits returns the unit of each event.
+// AreComplete reports whether events, which are sorted by CompareEvents, have every change of each transaction among them.
+func AreComplete(events []Event) bool {
+	return !slices.ContainsFunc(groupUnits(events, nil), func(current *unit) bool { return !current.isComplete() })
+}
+
+// groupUnits returns the unit of each event. Without previousEnds, no transaction of kv.Format2 is settled.
 func groupUnits(events []Event, previousEnds []uint64) []*unit {
-	units, byID := make([]*unit, len(events)), map[unitID]*unit{}
+	units, byID := make([]*unit, len(events)), map[UnitID]*unit{}
 	for index := range events {
 		event := &events[index]
-		id := unitID{zone: event.Key.Zone(), transaction: event.Transaction}
-		isTransaction := event.Transaction != kv.RequestID{}
-		if !isTransaction {
-			id.shard, id.version = event.Shard, event.Version
+		id, instant := event.GetUnitID(), cmp.Or(event.Instant, noInstant)
+		if event.Transaction == (kv.RequestID{}) {
+			units[index] = &unit{zone: id.zone, instant: instant, isFinished: true}
+			continue
 		}
 		current := byID[id]
 		if current == nil {
-			current = &unit{zone: id.zone, instant: cmp.Or(event.Instant, noInstant), isSettled: !isTransaction}
-			byID[id] = current
+			current = &unit{zone: id.zone, instant: instant}
+			if byID[id] = current; event.isInFormat2Transaction() {
+				current.locks = &format2Locks{}
+			}
 		}
-		if units[index] = current; current.shard != event.Shard {
-			current.shard, current.openLocks, current.hasOpenLock = event.Shard, 0, current.hasOpenLock || current.openLocks > 0
+		if units[index] = current; current.locks != nil {
+			if current.locks.addEvent(event, previousEnds); event.Kind == Lock {
+				current.instant = max(current.instant, instant)
+			}
+			continue
 		}
-		switch event.Kind {
-		case Change:
-			current.hasChanges = true
-			current.isSettled = current.isSettled || event.Position < previousEnds[event.Shard-1]
-		case Lock:
-			current.openLocks, current.instant = current.openLocks+1, max(current.instant, cmp.Or(event.Instant, noInstant))
-		case Release:
-			// The lock may precede the start of the journal.
-			current.openLocks = max(current.openLocks-1, 0)
+		current.instant, current.isFinished = min(current.instant, instant), current.isFinished || event.IsFinished
+		if event.Kind == Commit {
+			current.missingCount += int(event.ChangeCount)
+		} else {
+			current.missingCount--
 		}
 	}
 	return units
+}
+
+func (l *format2Locks) addEvent(event *Event, previousEnds []uint64) {
+	if l.shard != event.Shard {
+		l.shard, l.openCount, l.hasOpenLock = event.Shard, 0, l.hasOpenLock || l.openCount > 0
+	}
+	switch event.Kind {
+	case Lock:
+		l.openCount++
+	case Release:
+		// The lock may precede the start of the journal.
+		l.openCount = max(l.openCount-1, 0)
+	default:
+		l.hasChanges, l.isSettled = true, l.isSettled || previousEnds != nil && event.Position < previousEnds[event.Shard-1]
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // Instant numbers a moment at which the reader knows the state of every journal. An update whose events
@@ -18,8 +19,8 @@ import (
 //
 //   - The reader makes two passes over the counters. For each zone in which the second pass finds no new
 //     update, the moment is between them. This costs the writers nothing, but fails in a busy zone.
-//   - The reader pauses every shard, and resumes them when all have answered (kv.WritePause). This
-//     delays the writes that arrive during one round trip.
+//   - The reader pauses every shard, ends the period of an arbiter, and resumes them (kv.NewArbitratedPause). A write that
+//     arrives meanwhile waits for one round trip to the arbiter. In kv.Format2 it waits until every leader has answered.
 type Instant uint64
 
 const (
@@ -28,14 +29,20 @@ const (
 
 	// eventOverhead is about the size of an event without its values.
 	eventOverhead = 32
+	// maxPassesPerPause is enough for the transactions that commit just before a pause to release their locks.
+	maxPassesPerPause = 3
+	// slowPassDuration is the duration of a pass from which the next pause begins beside the remaining reads.
+	slowPassDuration = 50 * time.Millisecond
 	// minPauseTimeout is how long the other shards wait for a slow leader, if the last pause was short.
 	minPauseTimeout = 50 * time.Millisecond
-	// The time between two pauses is pauseIntervalFactor times the duration of the first, within these limits.
-	// Each pause costs a log entry in every shard, so pauseIntervalPerShard allows about 500 such entries a second.
-	pauseIntervalPerShard = 2 * time.Millisecond
+	// In kv.Format2 the time between two pauses is pauseIntervalFactor times the duration of the first, within these limits.
+	// Each pause costs a log entry in every shard, so pauseIntervalPerShard allows about 2,000 such entries a second.
+	pauseIntervalPerShard = 500 * time.Microsecond
 	pauseIntervalFactor   = 20
 	minPauseInterval      = 200 * time.Millisecond
 	maxPauseInterval      = 2 * time.Second
+	// retryIntervalFactor bounds the share of the time in which writes wait for an arbiter that does not answer.
+	retryIntervalFactor = 4
 )
 
 // Orderer reads the journals, and assigns an Instant to each event. It is not safe for concurrent use.
@@ -44,18 +51,26 @@ type Orderer struct {
 	Now func() time.Time
 	// OnPause, unless nil, is called after each pause.
 	OnPause func(hasSucceeded bool)
+	// StartTask, unless nil, runs a task that may outlast the call of ReadEvents.
+	StartTask func(task func(context.Context))
 
 	lastInstant Instant
+	// nextPause, unless nil, receives the result of a pauseShards in such a task, which owns the following fields until then.
+	nextPause chan []kv.Index
 	// The last pause began at pausedAt, and the last leader answered after pauseDuration.
 	pausedAt      time.Time
 	pauseDuration time.Duration
+	hasFailed     bool
 	// timeoutMargin is added to the next timeout. It grows with each failed pause, and shrinks with each other.
 	timeoutMargin time.Duration
+	// arbiter was last found at the leader of the shard after arbiterOffset. Each failed pause tries the next shard.
+	arbiter       kv.Arbiter
+	arbiterOffset int
 }
 
 // Reading is the result of Orderer.ReadEvents.
 type Reading struct {
-	// Events is sorted by CompareEvents.
+	// Events is sorted by CompareEvents. Beyond Journals.MaxMemory it has summaries; see IsSummary.
 	Events []Event
 	// Ends is the result of the last pass over the counters, and PreviousEnds that of the pass before it.
 	Ends, PreviousEnds []uint64
@@ -65,45 +80,132 @@ type Reading struct {
 func (o *Orderer) ReadEvents(ctx context.Context, journals Journals, starts []uint64, held []Event) (reading Reading, err error) {
 	unorderedBytes := 0
 	for index := range held {
-		if event := &held[index]; event.Instant == 0 {
-			unorderedBytes += eventOverhead + len(event.Old) + len(event.New)
+		if event := &held[index]; event.Instant == 0 || IsSummary(*event) {
+			unorderedBytes += event.getBacklogSize()
 		}
 	}
 	if unorderedBytes > journals.MaxBytes {
 		return Reading{}, fmt.Errorf("%d bytes wait for a pause, limit %d: %w", unorderedBytes, journals.MaxBytes, ErrBacklog)
 	}
-	var pausedIndexes []kv.Index
-	if unorderedBytes > 0 && o.isPauseDue(journals.ShardCount) {
-		if pausedIndexes = o.pauseShards(ctx, journals); o.OnPause != nil {
-			o.OnPause(pausedIndexes != nil)
+	if err := o.markFinished(ctx, journals, held); err != nil {
+		return Reading{}, err
+	}
+	pausedIndexes := o.getPausedIndexes(ctx, journals, held)
+	// The changes of a transaction that commits just before a pause follow the first pass.
+	needsSecondPass := pausedIndexes == nil || journals.Format < kv.Format3 ||
+		slices.ContainsFunc(held, func(event Event) bool { return event.Kind == Commit })
+	reading = Reading{Events: held, Ends: starts}
+	for passCount := 1; ; passCount++ {
+		starts, startedAt := reading.Ends, o.Now()
+		counters, err := reading.readCounters(ctx, journals)
+		if err == nil && pausedIndexes != nil && o.Now().Sub(startedAt) >= slowPassDuration {
+			o.startNextPause(journals)
+		}
+		if err == nil && needsSecondPass && !slices.Equal(reading.Ends, starts) {
+			counters, err = reading.readCounters(ctx, journals)
+		}
+		if needsSecondPass = journals.Format < kv.Format3; err == nil {
+			err = reading.addEvents(ctx, journals, starts, counters)
+		}
+		if err != nil {
+			return Reading{}, err
+		}
+		o.assignInstants(&reading, pausedIndexes)
+		if pausedIndexes == nil || passCount == maxPassesPerPause || len(listIncomplete(reading.Events, noInstant)) == 0 {
+			return reading, nil
 		}
 	}
-	reading.PreviousEnds = starts
-	if reading.Ends, err = journals.ReadEnds(ctx); err == nil && !slices.Equal(reading.Ends, starts) {
-		reading.PreviousEnds = reading.Ends
-		reading.Ends, err = journals.ReadEnds(ctx)
+}
+
+// NeedsPause reports whether ReadEvents would use a pause of the shards.
+func (o *Orderer) NeedsPause(journals Journals, held []Event) bool {
+	return slices.ContainsFunc(held, func(event Event) bool { return event.Instant == 0 }) && (o.nextPause != nil || o.isPauseDue(&journals))
+}
+
+// getPausedIndexes returns the result of pauseShards, or nil if held needs no pause.
+func (o *Orderer) getPausedIndexes(ctx context.Context, journals Journals, held []Event) (indexes []kv.Index) {
+	needsPause := o.NeedsPause(journals, held)
+	if o.nextPause != nil {
+		indexes, o.nextPause = <-o.nextPause, nil
+	} else if needsPause {
+		indexes = o.pauseShards(ctx, journals)
 	}
-	if err != nil {
-		return Reading{}, err
+	// A new generation holds no events, and its shards may have lower indexes than at the pause.
+	if !needsPause {
+		return nil
 	}
-	if reading.Events, err = journals.ReadEvents(ctx, &Cut{Ends: starts}, reading.Ends); err != nil {
-		return Reading{}, err
+	return indexes
+}
+
+// startNextPause may begin a pause for the next ReadEvents. An Instant needs only a pass that follows its pause, however much later.
+func (o *Orderer) startNextPause(journals Journals) {
+	if o.StartTask == nil || o.nextPause != nil || journals.Format < kv.Format3 || o.Now().Sub(o.pausedAt).Abs() < o.getPauseInterval(&journals) {
+		return
 	}
-	if len(held) > 0 {
-		reading.Events = append(reading.Events, held...)
-		slices.SortFunc(reading.Events, CompareEvents)
+	result := make(chan []kv.Index, 1)
+	o.nextPause = result
+	o.StartTask(func(ctx context.Context) { result <- o.pauseShards(ctx, journals) })
+}
+
+// readCounters makes one pass over the counters.
+func (r *Reading) readCounters(ctx context.Context, journals Journals) (counters []kv.ReadResult, err error) {
+	r.PreviousEnds = r.Ends
+	r.Ends, counters, err = journals.readCounters(ctx)
+	return counters, err
+}
+
+// addEvents adds the events from starts up to r.Ends.
+func (r *Reading) addEvents(ctx context.Context, journals Journals, starts []uint64, counters []kv.ReadResult) error {
+	r.Events = slices.Clone(r.Events) // The caller keeps its events after an error.
+	size := 0
+	for _, event := range r.Events {
+		if !IsSummary(event) {
+			size += event.GetMemorySize()
+		}
 	}
-	o.assignInstants(&reading, pausedIndexes)
-	return reading, nil
+	err := journals.visitEvents(ctx, &Cut{Ends: starts}, r.Ends, counters, func(event *Event) error {
+		// A sequencer of kv.Format2 would divide the round into other segments.
+		if r.Events, size = append(r.Events, *event), size+event.GetMemorySize(); size > journals.MaxMemory && journals.Format >= kv.Format3 {
+			r.Events, size = summarize(r.Events), 0
+		}
+		return nil
+	})
+	slices.SortFunc(r.Events, CompareEvents)
+	return err
+}
+
+// listIncomplete returns the index of one event of each transaction that has committed before limit, and lacks an event.
+func listIncomplete(events []Event, limit Instant) (indexes []int) {
+	for index, current := range groupUnits(events, nil) {
+		if current.locks == nil && !current.isComplete() && current.instant < limit && len(indexes) < readBatchSize {
+			indexes, current.isFinished = append(indexes, index), true
+		}
+	}
+	return indexes
+}
+
+// markFinished sets Event.IsFinished in the transactions that have been incomplete for two passes, and have no status
+// record any more. Their missing events precede the first position that was read, or their locks were purged with the zone.
+func (o *Orderer) markFinished(ctx context.Context, journals Journals, held []Event) error {
+	var ids []kv.RequestID
+	indexes := listIncomplete(held, o.lastInstant-1)
+	for _, index := range indexes {
+		ids = append(ids, held[index].Transaction)
+	}
+	isFinished, err := transaction.ReadFinished(ctx, journals.Store, ids)
+	for position := range isFinished {
+		held[indexes[position]].IsFinished = isFinished[position]
+	}
+	return err
 }
 
 // assignInstants uses the pause, unless pausedIndexes is nil, and then the moment between the two passes.
 func (o *Orderer) assignInstants(reading *Reading, pausedIndexes []kv.Index) {
 	isBusy := map[kv.ZoneID]bool{}
 	for index := range reading.Events {
-		// The changes and releases of a transaction can follow its acknowledgement, so only its locks count.
+		// The Instant of a transaction of kv.Format2 depends only on its locks.
 		event := &reading.Events[index]
-		if event.Position >= reading.PreviousEnds[event.Shard-1] && (event.Kind == Lock || event.Transaction == kv.RequestID{}) {
+		if event.Position >= reading.PreviousEnds[event.Shard-1] && (event.Kind == Lock || !event.isInFormat2Transaction()) {
 			isBusy[event.Key.Zone()] = true
 		}
 	}
@@ -119,37 +221,77 @@ func (o *Orderer) assignInstants(reading *Reading, pausedIndexes []kv.Index) {
 	}
 }
 
-func (o *Orderer) isPauseDue(shardCount int) bool {
-	interval := max(pauseIntervalFactor*o.pauseDuration, pauseIntervalPerShard*time.Duration(shardCount), minPauseInterval)
-	return o.Now().Sub(o.pausedAt).Abs() >= min(interval, maxPauseInterval)
+func (o *Orderer) isPauseDue(journals *Journals) bool {
+	return o.Now().Sub(o.pausedAt).Abs() >= o.getPauseInterval(journals)
+}
+
+func (o *Orderer) getPauseInterval(journals *Journals) time.Duration {
+	interval := max(pauseIntervalPerShard*time.Duration(journals.ShardCount), minPauseInterval)
+	if journals.Format < kv.Format3 {
+		interval = max(interval, pauseIntervalFactor*o.pauseDuration)
+	} else if o.hasFailed {
+		interval = max(interval, retryIntervalFactor*o.timeoutMargin)
+	}
+	return min(interval, maxPauseInterval)
+}
+
+// advanceArbiter reports whether it has ended the period of o.arbiter. Either way, o.arbiter then has the next period, or is zero.
+func (o *Orderer) advanceArbiter(ctx context.Context, journals *Journals) bool {
+	shard := kv.ShardID(o.arbiterOffset%journals.ShardCount + 1)
+	result := journals.Store.Write(ctx, kv.Write{Kind: kv.WriteAdvanceArbiter, Shard: shard, ExpectedVersion: o.arbiter.Token})[0]
+	o.arbiter = kv.ParseArbiter(&result)
+	return result.Outcome != kv.VersionMismatch && result.Err == nil
 }
 
 // pauseShards returns the index at which the log of each shard ended at one moment, or nil if a leader
 // has failed or has timed out. The events then wait for a later Instant.
 func (o *Orderer) pauseShards(ctx context.Context, journals Journals) []kv.Index {
-	writes := make([]kv.Write, journals.ShardCount)
-	for index := range writes {
-		writes[index] = kv.NewPause(kv.ShardID(index+1), minPauseTimeout+2*o.pauseDuration+o.timeoutMargin)
-	}
 	o.pausedAt = o.Now()
+	indexes := o.pauseAndResume(ctx, &journals)
+	if o.hasFailed = len(indexes) < journals.ShardCount; o.OnPause != nil {
+		o.OnPause(!o.hasFailed)
+	}
+	if o.hasFailed {
+		o.timeoutMargin = min(2*o.timeoutMargin+minPauseTimeout, kv.MaxPauseTimeout)
+		o.arbiter, o.arbiterOffset = kv.Arbiter{}, o.arbiterOffset+1
+		return nil
+	}
+	o.timeoutMargin -= o.timeoutMargin / 8
+	return indexes
+}
+
+// pauseAndResume returns fewer indexes than there are shards after a failure.
+func (o *Orderer) pauseAndResume(ctx context.Context, journals *Journals) (indexes []kv.Index) {
+	isArbitrated := journals.Format >= kv.Format3
+	if isArbitrated && o.arbiter.Server == 0 {
+		if o.advanceArbiter(ctx, journals); o.arbiter.Server == 0 {
+			return nil
+		}
+		o.pauseDuration = min(max(o.Now().Sub(o.pausedAt), o.pauseDuration), kv.MaxPauseTimeout)
+	}
+	writes, timeout := make([]kv.Write, journals.ShardCount), minPauseTimeout+2*o.pauseDuration+o.timeoutMargin
+	for index := range writes {
+		if writes[index] = kv.NewPause(kv.ShardID(index+1), timeout); isArbitrated {
+			writes[index] = kv.NewArbitratedPause(kv.ShardID(index+1), timeout, o.arbiter)
+		}
+	}
+	startedAt := o.Now()
 	pauses := journals.Store.Write(ctx, writes...)
-	o.pauseDuration = min(o.Now().Sub(o.pausedAt).Abs(), kv.MaxPauseTimeout)
+	o.pauseDuration = min(o.Now().Sub(startedAt).Abs(), kv.MaxPauseTimeout)
+	// A resumption before the end of the period would mislead another reader that shares the pause. The leaders need none.
+	if isArbitrated && !o.advanceArbiter(ctx, journals) {
+		return nil
+	}
 	var resumptions []kv.Write
 	for index, result := range pauses {
 		if result.Err == nil {
 			resumptions = append(resumptions, kv.Write{Kind: kv.WriteResume, Shard: writes[index].Shard, ExpectedVersion: result.Version})
 		}
 	}
-	var indexes []kv.Index
 	for _, result := range journals.Store.Write(ctx, resumptions...) {
 		if result.Outcome == kv.Applied {
 			indexes = append(indexes, result.Version)
 		}
 	}
-	if len(indexes) < journals.ShardCount {
-		o.timeoutMargin = min(2*o.timeoutMargin+minPauseTimeout, kv.MaxPauseTimeout)
-		return nil
-	}
-	o.timeoutMargin -= o.timeoutMargin / 8
 	return indexes
 }

@@ -3,6 +3,7 @@ package journal
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -13,11 +14,12 @@ import (
 const (
 	// readBatchSize bounds the reads in flight, which share their queues with lookups.
 	readBatchSize = 1024
-	// A batch of values starts with firstBatchSize, and doubles while it stays below maxBatchBytes. After a failure it
+	// A batch of values starts with firstBatchSize, and grows by batchGrowthFactor while it stays below maxBatchBytes. After a failure it
 	// shrinks, because large values can overload the reader. Only the failure of a single read is final.
-	firstBatchSize  = 128
-	maxBatchBytes   = 512 << 10
-	batchRetryDelay = 20 * time.Millisecond
+	firstBatchSize    = 128
+	batchGrowthFactor = 4
+	maxBatchBytes     = 4 << 20
+	batchRetryDelay   = 20 * time.Millisecond
 	// maxTrimCount keeps one deletion far below kv.MaxWriteSize.
 	maxTrimCount = 8192
 	// acknowledgementDelay is about the time by which followers apply an entry after their leader.
@@ -30,8 +32,12 @@ const (
 type Journals struct {
 	Store      kv.Store
 	ShardCount int
-	// MaxBytes is the size from which ReadValues and ReadEvents return ErrBacklog.
+	// Format is the cluster's, or an earlier one. It affects only writes.
+	Format kv.Format
+	// MaxBytes is the size from which a read of values or events returns ErrBacklog.
 	MaxBytes int
+	// MaxMemory is the sum of Event.GetMemorySize from which an Orderer keeps only summaries.
+	MaxMemory int
 }
 
 // MakeKey returns the key of a record, or of a suffix below FirstRecord.
@@ -40,35 +46,49 @@ func (j Journals) MakeKey(shard kv.ShardID, suffix uint64) kv.Key {
 }
 
 // ReadValues is kv.Store.Read for any number of keys, of any size. A failed batch costs none of the earlier ones.
-func (j Journals) ReadValues(ctx context.Context, keys []kv.Key) (all []kv.ReadResult, err error) {
-	for batchSize, totalBytes := firstBatchSize, 0; len(all) < len(keys); {
-		batch := keys[len(all):min(len(all)+batchSize, len(keys))]
-		results, err := j.Store.Read(ctx, batch...)
+func (j Journals) ReadValues(ctx context.Context, keys []kv.Key) ([]kv.ReadResult, error) {
+	return (&batchReader{Journals: j, batchSize: firstBatchSize}).readValues(ctx, keys)
+}
+
+// batchReader carries the size of a batch, and the bytes that count toward MaxBytes, from one read to the next.
+type batchReader struct {
+	Journals
+	batchSize, totalBytes int
+}
+
+func (r *batchReader) readValues(ctx context.Context, keys []kv.Key) (all []kv.ReadResult, err error) {
+	for len(all) < len(keys) {
+		batch := keys[len(all):min(len(all)+r.batchSize, len(keys))]
+		results, err := r.Store.Read(ctx, batch...)
 		if err != nil {
-			if len(batch) == 1 || j.Store.Sleep(ctx, batchRetryDelay) != nil {
+			if len(batch) == 1 || r.Store.Sleep(ctx, batchRetryDelay) != nil {
 				return nil, err
 			}
-			batchSize = max(len(batch)/4, 1)
+			r.batchSize = max(len(batch)/4, 1)
 			continue
 		}
 		batchBytes := 1
 		for index := range results {
 			batchBytes += len(results[index].Value)
 		}
-		if totalBytes += batchBytes; totalBytes > j.MaxBytes {
-			return nil, fmt.Errorf("%d of %d records exceed the limit of %d bytes: %w", len(all)+len(batch), len(keys), j.MaxBytes, ErrBacklog)
+		if r.totalBytes += batchBytes; r.totalBytes > r.MaxBytes {
+			return nil, fmt.Errorf("the records exceed the limit of %d bytes: %w", r.MaxBytes, ErrBacklog)
 		}
-		all, batchSize = append(all, results...), min(2*batchSize, readBatchSize, 1+len(batch)*maxBatchBytes/batchBytes)
+		all, r.batchSize = append(all, results...), min(batchGrowthFactor*r.batchSize, readBatchSize, 1+len(batch)*maxBatchBytes/batchBytes)
 	}
 	return all, nil
 }
 
 // Create makes every shard journal its changes, if it does not yet. It needs kv.Format2.
 func (j Journals) Create(ctx context.Context) (err error) {
-	writes := make([]kv.Write, j.ShardCount)
+	writes, counter := make([]kv.Write, j.ShardCount), []byte{byte(kv.TagJournal), counterFormat}
+	counter = binary.BigEndian.AppendUint64(counter, FirstRecord*recordCapacity)
+	if j.Format >= kv.Format3 {
+		counter = makeRingCounter(FirstRecord*recordCapacity, FirstRecord)
+	}
 	for index := range writes {
 		key := j.MakeKey(kv.ShardID(index+1), counterSuffix)
-		writes[index] = kv.Write{Kind: kv.WriteCompareAndSwap, CatalogVersion: kv.AnyCatalog, Key: key, Data: encodeEmptyCounter(FirstRecord)}
+		writes[index] = kv.Write{Kind: kv.WriteCompareAndSwap, Class: kv.ClassSystem, CatalogVersion: kv.AnyCatalog, Key: key, Data: counter}
 	}
 	for _, result := range j.Store.Write(ctx, writes...) {
 		err = cmp.Or(err, result.Err)
@@ -78,6 +98,12 @@ func (j Journals) Create(ctx context.Context) (err error) {
 
 // ReadEnds returns the position of the next event of each shard.
 func (j Journals) ReadEnds(ctx context.Context) ([]uint64, error) {
+	ends, _, err := j.readCounters(ctx)
+	return ends, err
+}
+
+// readCounters is ReadEnds, and also returns the counter of each shard.
+func (j Journals) readCounters(ctx context.Context) ([]uint64, []kv.ReadResult, error) {
 	keys := make([]kv.Key, j.ShardCount)
 	for index := range keys {
 		keys[index] = j.MakeKey(kv.ShardID(index+1), counterSuffix)
@@ -87,7 +113,7 @@ func (j Journals) ReadEnds(ctx context.Context) ([]uint64, error) {
 	for batch := range slices.Chunk(keys, readBatchSize) {
 		part, err := j.Store.Read(ctx, batch...)
 		if err != nil {
-			return nil, fmt.Errorf("read the journals' counters: %w", err)
+			return nil, nil, fmt.Errorf("read the journals' counters: %w", err)
 		}
 		results = append(results, part...)
 	}
@@ -95,49 +121,108 @@ func (j Journals) ReadEnds(ctx context.Context) ([]uint64, error) {
 	for index, result := range results {
 		var isValid bool
 		if ends[index], isValid = parseCounter(result.Value); !isValid {
-			return nil, fmt.Errorf("counter of shard %d: %w", index+1, ErrLost)
+			return nil, nil, fmt.Errorf("counter of shard %d: %w", index+1, ErrLost)
 		}
 	}
-	return ends, nil
+	return ends, results, nil
 }
 
-// ReadEvents returns the events before ends that are not in cut, sorted by CompareEvents.
-func (j Journals) ReadEvents(ctx context.Context, cut *Cut, ends []uint64) (events []Event, err error) {
-	locations, err := j.listRecords(cut, ends)
+// ReadUnpublished returns the events that are not in cut, sorted by CompareEvents.
+func (j Journals) ReadUnpublished(ctx context.Context, cut *Cut) ([]Event, error) {
+	ends, counters, err := j.readCounters(ctx)
 	if err != nil {
 		return nil, err
 	}
-	values, err := j.readRecordsOrCounters(ctx, locations)
+	return j.readEvents(ctx, cut, ends, counters)
+}
+
+// ReadEvents returns the events before ends that are not in cut, sorted by CompareEvents.
+func (j Journals) ReadEvents(ctx context.Context, cut *Cut, ends []uint64) ([]Event, error) {
+	_, counters, err := j.readCounters(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("read the journals: %w", err)
+		return nil, err
 	}
-	for index, location := range locations {
-		if events, err = parseRecord(events, values[index], location); err != nil {
-			return nil, fmt.Errorf("shard %d, record %d: %w", location.Shard, location.Position/recordCapacity, err)
-		}
+	return j.readEvents(ctx, cut, ends, counters)
+}
+
+// readEvents is ReadEvents with counters that have reached ends.
+func (j Journals) readEvents(ctx context.Context, cut *Cut, ends []uint64, counters []kv.ReadResult) (events []Event, err error) {
+	err = j.visitEvents(ctx, cut, ends, counters, func(event *Event) error {
+		events = append(events, *event)
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	events = slices.DeleteFunc(events, func(event Event) bool { return event.Position >= ends[event.Shard-1] || cut.Includes(&event) })
 	slices.SortFunc(events, CompareEvents)
 	return events, nil
 }
 
-// listRecords returns the location of the first event of each record that ReadEvents needs.
-func (j Journals) listRecords(cut *Cut, ends []uint64) (locations []Event, err error) {
+// VisitEvents passes the events of ReadEvents to visit until that fails, and holds only one batch of records in memory. The
+// order depends only on cut and ends, and keeps that of each journal.
+func (j Journals) VisitEvents(ctx context.Context, cut *Cut, ends []uint64, visit func(*Event) error) error {
+	_, counters, err := j.readCounters(ctx)
+	if err != nil {
+		return err
+	}
+	return j.visitEvents(ctx, cut, ends, counters, visit)
+}
+
+// visitEvents is VisitEvents with counters that have reached ends.
+func (j Journals) visitEvents(ctx context.Context, cut *Cut, ends []uint64, counters []kv.ReadResult, visit func(*Event) error) error {
+	locations, err := j.listRecords(cut, ends)
+	if err != nil {
+		return err
+	}
+	var events []Event
+	for reader := (batchReader{Journals: j, batchSize: firstBatchSize}); len(locations) > 0; {
+		values, err := reader.readRecordsOrCounters(ctx, locations, counters)
+		if err != nil {
+			return fmt.Errorf("read the journals: %w", err)
+		}
+		for index, location := range locations[:len(values)] {
+			if events, err = parseRecord(events[:0], values[index], Event{Shard: location.shard, Position: location.number * recordCapacity}); err != nil {
+				return fmt.Errorf("shard %d, record %d: %w", location.shard, location.number, err)
+			}
+			events = slices.DeleteFunc(events, func(event Event) bool { return event.Position >= ends[event.Shard-1] || cut.Includes(&event) })
+			for index := range events {
+				if err := visit(&events[index]); err != nil {
+					return err
+				}
+			}
+		}
+		locations = locations[len(values):]
+	}
+	return nil
+}
+
+type recordLocation struct {
+	shard  kv.ShardID
+	number uint64
+}
+
+// listRecords returns the records that ReadEvents needs.
+func (j Journals) listRecords(cut *Cut, ends []uint64) (locations []recordLocation, err error) {
 	for _, record := range cut.Held {
-		// The next loop has the record in which the cut ends, if that has grown.
+		// The last loop has the record in which the cut ends, if that has grown.
 		if start := cut.Ends[record.Shard-1]; record.Number < start/recordCapacity || start == ends[record.Shard-1] {
-			locations = append(locations, Event{Shard: record.Shard, Position: record.Number * recordCapacity})
+			locations = append(locations, recordLocation{record.Shard, record.Number})
 		}
 	}
-	// Consecutive reads go to different shards, so that one batch spreads over the servers.
-	for step, hasMore := uint64(0), true; hasMore; step++ {
-		hasMore = false
-		for index, start := range cut.Ends {
-			if ends[index] < start {
-				return nil, fmt.Errorf("shard %d ends at position %d, expected at least %d: %w", index+1, ends[index], start, ErrLost)
-			}
-			if first := (start/recordCapacity + step) * recordCapacity; max(first, start) < ends[index] {
-				locations, hasMore = append(locations, Event{Shard: kv.ShardID(index + 1), Position: first}), true
+	counts, stepCount := make([]uint64, len(cut.Ends)), uint64(0)
+	for index, start := range cut.Ends {
+		if ends[index] < start {
+			return nil, fmt.Errorf("shard %d ends at position %d, expected at least %d: %w", index+1, ends[index], start, ErrLost)
+		} else if ends[index] > start {
+			counts[index] = (ends[index]-1)/recordCapacity - start/recordCapacity + 1
+			stepCount = max(stepCount, counts[index])
+		}
+	}
+	// Each step takes the same share of every journal. One batch then spreads over the servers, and the events of a transaction are close together.
+	for step := range stepCount {
+		for index, count := range counts {
+			if offset := step * count / stepCount; offset < (step+1)*count/stepCount {
+				locations = append(locations, recordLocation{kv.ShardID(index + 1), cut.Ends[index]/recordCapacity + offset})
 			}
 		}
 		if len(locations) > j.MaxBytes/maxCounterSize {
@@ -147,66 +232,71 @@ func (j Journals) listRecords(cut *Cut, ends []uint64) (locations []Event, err e
 	return locations, nil
 }
 
-// readRecordsOrCounters returns the record at each location, or the counter that holds its events so far.
-func (j Journals) readRecordsOrCounters(ctx context.Context, locations []Event) ([][]byte, error) {
-	var keys []kv.Key
-	counterIndexes := map[kv.ShardID]int{}
-	for index := range locations {
-		shard := locations[index].Shard
-		if _, isListed := counterIndexes[shard]; !isListed {
-			counterIndexes[shard], keys = len(keys), append(keys, j.MakeKey(shard, counterSuffix))
-		}
-	}
-	counters, err := j.ReadValues(ctx, keys)
-	if err != nil {
-		return nil, err
-	}
-	values, keys := make([][]byte, len(locations)), nil
-	var recordIndexes []int
-	for index := range locations {
-		location := &locations[index]
-		counter, number := counters[counterIndexes[location.Shard]].Value, location.Position/recordCapacity
-		if end, _ := parseCounter(counter); end/recordCapacity == number {
+// readRecordsOrCounters returns, for the first locations that fill a batch, the record or the counter that holds its events so far.
+func (r *batchReader) readRecordsOrCounters(ctx context.Context, locations []recordLocation, counters []kv.ReadResult) (values [][]byte, err error) {
+	var ringIndexes, otherIndexes []int
+	for index := 0; index < len(locations) && len(ringIndexes)+len(otherIndexes) < r.batchSize; index++ {
+		values = append(values, nil)
+		counter, number := counters[locations[index].shard-1].Value, locations[index].number
+		switch end, _ := parseCounter(counter); {
+		case end/recordCapacity == number:
 			values[index] = counter
-		} else {
-			recordIndexes, keys = append(recordIndexes, index), append(keys, j.MakeKey(location.Shard, number))
+		case mayBeInRing(counter, number):
+			ringIndexes = append(ringIndexes, index)
+		default:
+			otherIndexes = append(otherIndexes, index)
 		}
 	}
-	records, err := j.readRecords(ctx, keys)
-	for index, record := range records {
-		values[recordIndexes[index]] = record.Value
-	}
-	return values, err
-}
-
-// readRecords leaves a record absent only if it does not exist. A read can show a counter before the
-// record of the same log entry, for as long as that entry is not acknowledged.
-func (j Journals) readRecords(ctx context.Context, keys []kv.Key) ([]kv.ReadResult, error) {
-	results, err := j.ReadValues(ctx, keys)
-	for attempt := 0; attempt < 2 && err == nil; attempt++ {
-		var indexes []int
-		var absent []kv.Key
-		for index := range results {
-			if results[index].Value == nil {
-				indexes, absent = append(indexes, index), append(absent, keys[index])
-			}
+	// A record stays absent only if it does not exist. A read can show a counter before the record of the same log
+	// entry, for as long as that entry is not acknowledged.
+	for attempt := 0; ; attempt++ {
+		if ringIndexes, err = r.readRecords(ctx, locations, ringIndexes, true, values); err != nil {
+			return nil, err
 		}
-		if len(absent) == 0 {
-			break
+		otherIndexes, err = r.readRecords(ctx, locations, append(otherIndexes, ringIndexes...), false, values)
+		mayRetry := attempt < 2
+		if err != nil || len(otherIndexes) == 0 || !mayRetry {
+			return values, err
 		}
+		ringIndexes, otherIndexes = otherIndexes, nil
 		// A short wait is usually enough, and costs no log entry.
 		if attempt == 0 {
-			err = j.Store.Sleep(ctx, acknowledgementDelay)
+			err = r.Store.Sleep(ctx, acknowledgementDelay)
 		} else {
-			err = j.WaitUntilVisible(ctx, absent)
+			err = r.WaitUntilVisible(ctx, r.makeRecordKeys(locations, ringIndexes, false))
 		}
-		repeated, readErr := j.ReadValues(ctx, absent)
-		for position, result := range repeated {
-			results[indexes[position]] = result
+		if err != nil {
+			return nil, err
 		}
-		err = cmp.Or(err, readErr)
 	}
-	return results, err
+}
+
+// makeRecordKeys returns the key of the record at each of the locations with those indexes, in the ring or outside it.
+func (j Journals) makeRecordKeys(locations []recordLocation, indexes []int, isInRing bool) (keys []kv.Key) {
+	for _, index := range indexes {
+		suffix := locations[index].number
+		if isInRing {
+			suffix = getRingSuffix(suffix)
+		}
+		keys = append(keys, j.MakeKey(locations[index].shard, suffix))
+	}
+	return keys
+}
+
+// readRecords stores the records that it finds at their indexes of values, and returns the other indexes.
+func (r *batchReader) readRecords(
+	ctx context.Context, locations []recordLocation, indexes []int, isInRing bool, values [][]byte,
+) (absent []int, _ error) {
+	results, err := r.readValues(ctx, r.makeRecordKeys(locations, indexes, isInRing))
+	for position, result := range results {
+		index := indexes[position]
+		if result.Value == nil || isInRing && !isRingRecord(result.Value, locations[index].number) {
+			absent = append(absent, index)
+		} else {
+			values[index] = result.Value
+		}
+	}
+	return absent, err
 }
 
 // WaitUntilVisible returns once reads show the whole of every log entry, in the shards of keys, of which an
@@ -219,7 +309,7 @@ func (j Journals) WaitUntilVisible(ctx context.Context, keys []kv.Key) (err erro
 			isListed[shard] = true
 			writes = append(
 				writes,
-				kv.Write{Kind: kv.WriteCompareAndSwap, CatalogVersion: kv.AnyCatalog, Key: j.MakeKey(shard, unusedSuffix)},
+				kv.Write{Kind: kv.WriteCompareAndSwap, Class: kv.ClassSystem, CatalogVersion: kv.AnyCatalog, Key: j.MakeKey(shard, unusedSuffix)},
 			)
 		}
 	}
@@ -234,13 +324,9 @@ func (j Journals) Trim(ctx context.Context, starts, ends []uint64) []uint64 {
 	var writes []kv.Write
 	reached := slices.Clone(starts)
 	for index, start := range starts {
-		write := kv.Write{Kind: kv.WriteLoad, Shard: kv.ShardID(index + 1)}
 		reached[index] = max(start, min(ends[index], start+maxTrimCount*recordCapacity))
-		for number := start / recordCapacity; number < reached[index]/recordCapacity; number++ {
-			write.Items = append(write.Items, kv.Item{Key: j.MakeKey(write.Shard, number)})
-		}
-		if len(write.Items) > 0 {
-			writes = append(writes, write)
+		if first, end := start/recordCapacity, reached[index]/recordCapacity; first < end {
+			writes = append(writes, j.newTrim(kv.ShardID(index+1), first, end))
 		}
 	}
 	for index, result := range j.Store.Write(ctx, writes...) {

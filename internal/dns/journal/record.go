@@ -24,15 +24,21 @@ import (
 // The formats. Integers without a size are unsigned varints.
 //
 //	counter = TagJournal counterFormat end:u64 (log_index event)...
+//	        | TagJournal ringCounterFormat end:u64 ring_start:u64 (log_index event)...
 //	record  = TagJournal recordFormat (log_index event)...
-//	event   = kind key [transaction_id] [old_size old prefix_size suffix_size middle_size middle]
+//	        | TagJournal ringRecordFormat number:u64 (log_index event)...
+//	event   = kind key [transaction_id] [old_size old prefix_size suffix_size middle_size middle | change_count]
 //
 // The new value is the middle between a prefix and a suffix of the old value.
 // The position of an event is recordCapacity times the number of its record, plus its index in that record.
 const (
 	counterFormat     = 1
 	recordFormat      = 2
-	counterHeaderSize = 10
+	ringCounterFormat = 3
+	ringRecordFormat  = 4
+	// counterHeaderSize is also that of a record in the ring.
+	counterHeaderSize     = 10
+	ringCounterHeaderSize = 18
 	// kindHasTransaction is set in the kind byte if a transaction ID follows.
 	kindHasTransaction = 0x80
 
@@ -54,7 +60,7 @@ const (
 // meanwhile, its shard has lost data.
 var ErrLost = errors.New("a journal record is missing or malformed")
 
-// ErrBacklog means that the unpublished records are too large to be read at once.
+// ErrBacklog means that the unpublished records are too large to be published.
 var ErrBacklog = errors.New("too many changes have no serial yet")
 
 // Kind says what an Event records.
@@ -64,20 +70,26 @@ type Kind uint8
 const (
 	// Change means that a stripe's visible value has changed.
 	Change Kind = iota + 1
-	// Lock means that a transaction has begun to hold keys of the shard. A Release ends each Lock.
+	// Lock means that a transaction of kv.Format2 has begun to hold keys of the shard. A Release ends each Lock.
 	Lock
 	Release
+	// Commit is the decision of a later transaction, which has no Lock and no Release. It precedes all its changes.
+	Commit
 )
 
 // Event is one entry of a shard's journal.
 type Event struct {
 	Kind Kind
-	// Key is the changed key. Of a Lock or a Release, only its zone is meaningful.
+	// Key is the changed key. Of the other kinds, only its zone is meaningful.
 	Key kv.Key
-	// Transaction is zero for a change that is atomic with the rest of its log entry only.
+	// Transaction is zero for a change outside a transaction.
 	Transaction kv.RequestID
 	// Old and New are the stripe's values, possibly without common RRsets; empty if it does not exist.
 	Old, New []byte
+	// ChangeCount is, in a Commit, the number of the transaction's Change events in all shards.
+	ChangeCount uint32
+	// IsFinished says that the transaction had released all its locks before the last pass over the journals.
+	IsFinished bool
 
 	// Shard and Position locate the event. The positions of a shard ascend, with gaps.
 	Shard    kv.ShardID
@@ -86,14 +98,19 @@ type Event struct {
 	Version kv.Index
 	// Instant is the first one that the event is known to precede, or 0.
 	Instant Instant
+
+	// summarizedSize, unless 0, is the size of the events that this one stands for; see IsSummary.
+	summarizedSize int
 }
 
-// RecordChange journals the change of the evaluated key, if that holds a stripe. Like RecordLock and
-// RecordRelease, it does nothing until Journals.Create has run, which is never before kv.Format2.
+// RecordChange journals the change of the evaluated key. The event has the values only if they are stripes. Like the
+// following functions, it does nothing until Journals.Create has run, which is never before kv.Format2.
 func RecordChange(entry kv.Entry, oldValue, newValue []byte, transaction kv.RequestID) {
+	event := Event{Kind: Change, Key: entry.GetKey(), Transaction: transaction}
 	if isStripe(oldValue) || isStripe(newValue) {
-		appendEvent(entry, &Event{Kind: Change, Key: entry.GetKey(), Transaction: transaction, Old: oldValue, New: newValue})
+		event.Old, event.New = oldValue, newValue
 	}
+	appendEvent(entry, &event)
 }
 
 // RecordLock journals that a transaction takes keys of the shard. All its locks must be acknowledged
@@ -105,6 +122,11 @@ func RecordLock(entry kv.Entry, zoneID kv.ZoneID, transaction kv.RequestID) {
 // RecordRelease journals that the keys of one RecordLock will get no further change from the transaction.
 func RecordRelease(entry kv.Entry, zoneID kv.ZoneID, transaction kv.RequestID) {
 	appendEvent(entry, &Event{Kind: Release, Key: kv.FirstKey(zoneID), Transaction: transaction})
+}
+
+// RecordCommit journals that a transaction is committed, and will call RecordChange changeCount times.
+func RecordCommit(entry kv.Entry, zoneID kv.ZoneID, transaction kv.RequestID, changeCount uint32) {
+	appendEvent(entry, &Event{Kind: Commit, Key: kv.FirstKey(zoneID), Transaction: transaction, ChangeCount: changeCount})
 }
 
 func isStripe(value []byte) bool { return len(value) > 0 && value[0] == byte(kv.TagStripe) }
@@ -130,23 +152,33 @@ func appendEvent(entry kv.Entry, event *Event) {
 		entry.Put(counterKey, counter)
 		return
 	}
-	record := counter[counterHeaderSize-2:]
+	number := end / recordCapacity
+	_, headerSize := parseRingStart(counter)
+	emptyCounter := slices.Clone(counter[:headerSize])
+	binary.BigEndian.PutUint64(emptyCounter[2:], (number+1)*recordCapacity)
+	entry.Put(counterKey, emptyCounter)
+	if mayBeInRing(counter, number) {
+		record := counter[headerSize-counterHeaderSize:]
+		record[0], record[1] = byte(kv.TagJournal), ringRecordFormat
+		binary.BigEndian.PutUint64(record[2:], number)
+		entry.Put(counterKey.WithSuffix(getRingSuffix(number)), record)
+		return
+	}
+	record := counter[headerSize-2:]
 	record[0], record[1] = byte(kv.TagJournal), recordFormat
-	entry.Put(counterKey.WithSuffix(end/recordCapacity), record)
-	entry.Put(counterKey, encodeEmptyCounter(end/recordCapacity+1))
-}
-
-// encodeEmptyCounter returns the counter whose next event is the first of the record with that number.
-func encodeEmptyCounter(number uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{byte(kv.TagJournal), counterFormat}, number*recordCapacity)
+	entry.Put(counterKey.WithSuffix(number), record)
 }
 
 // parseCounter returns the position of the next event.
 func parseCounter(value []byte) (end uint64, isValid bool) {
-	if len(value) < counterHeaderSize || value[0] != byte(kv.TagJournal) || value[1] != counterFormat {
+	if !hasHeader(value, counterFormat, counterHeaderSize) && !hasHeader(value, ringCounterFormat, ringCounterHeaderSize) {
 		return 0, false
 	}
 	return binary.BigEndian.Uint64(value[2:]), true
+}
+
+func hasHeader(value []byte, format byte, size int) bool {
+	return len(value) >= size && value[0] == byte(kv.TagJournal) && value[1] == format
 }
 
 func (e *Event) appendTo(dst []byte) []byte {
@@ -167,6 +199,9 @@ func (e *Event) appendTo(dst []byte) []byte {
 		middle := e.New[prefixSize : len(e.New)-suffixSize]
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(prefixSize)), uint64(suffixSize))
 		dst = append(binary.AppendUvarint(dst, uint64(len(middle))), middle...)
+	}
+	if e.Kind == Commit {
+		dst = binary.AppendUvarint(dst, uint64(e.ChangeCount))
 	}
 	return dst
 }
@@ -214,7 +249,10 @@ func (e *Event) parse(data []byte) (rest []byte, err error) {
 			isValid = false
 		}
 	}
-	if !isValid || e.Kind < Change || e.Kind > Release {
+	if e.Kind == Commit {
+		e.ChangeCount = uint32(takeSize())
+	}
+	if !isValid || e.Kind < Change || e.Kind > Commit {
 		return nil, ErrLost
 	}
 	return data, nil
@@ -222,11 +260,14 @@ func (e *Event) parse(data []byte) (rest []byte, err error) {
 
 // parseRecord appends the events of a record or a counter, the first of which is at location.
 func parseRecord(events []Event, value []byte, location Event) (_ []Event, err error) {
-	if _, isCounter := parseCounter(value); isCounter {
+	switch {
+	case hasHeader(value, ringCounterFormat, ringCounterHeaderSize):
+		value = value[ringCounterHeaderSize:]
+	case hasHeader(value, counterFormat, counterHeaderSize) || hasHeader(value, ringRecordFormat, counterHeaderSize+1):
 		value = value[counterHeaderSize:]
-	} else if len(value) > 2 && value[0] == byte(kv.TagJournal) && value[1] == recordFormat {
+	case hasHeader(value, recordFormat, 3):
 		value = value[2:]
-	} else {
+	default:
 		return nil, ErrLost
 	}
 	for ; len(value) > 0 && err == nil; location.Position++ {

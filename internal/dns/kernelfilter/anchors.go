@@ -16,6 +16,14 @@ import (
 // updatePauseFactor keeps the updates of the anchors, which visit every zone, to 5% of one core.
 const updatePauseFactor = 20
 
+// unfilteredZone replaces the ID of an anchor at or below a flagged split point, whose names may exist without a stripe.
+const unfilteredZone = anchorValue(kv.CatalogZone)
+
+// anchorValue is the ID of an anchor's zone, with narrowZoneFlag if catalog.State.IsNarrowZone.
+type anchorValue uint32
+
+const narrowZoneFlag = 1 << 31
+
 // Run keeps the program's copy of the zones up to date until ctx is done.
 func (f *Filter) Run(ctx context.Context) {
 	changes := make(chan *catalog.State, 1)
@@ -57,17 +65,24 @@ func (f *Filter) updateAnchors(state *catalog.State) error {
 
 // listAnchors omits the split points that a nested zone hides. The longest anchor that is a suffix of
 // a name then gives its zone and its stripe, as catalog.State.Route does.
-func listAnchors(state *catalog.State) (map[anchorKey]kv.ZoneID, error) {
-	anchors := map[anchorKey]kv.ZoneID{}
+func listAnchors(state *catalog.State) (map[anchorKey]anchorValue, error) {
+	anchors := map[anchorKey]anchorValue{}
 	for served := range state.VisitZones {
+		value := anchorValue(served.ID)
+		if state.IsNarrowZone(served.ID) {
+			value |= narrowZoneFlag
+		}
 		for _, name := range append(slices.Collect(maps.Keys(served.Layout.Anchors)), string(served.Layout.Apex)) {
 			if len(name) > anchorKeySize {
 				return nil, fmt.Errorf("zone or split point %s has %d bytes, the limit is %d",
 					zone.FormatName([]byte(name)), len(name), anchorKeySize)
 			}
 			var key anchorKey
-			if copy(key[:], name); state.Route([]byte(name)).Zone == served {
-				anchors[key] = served.ID
+			if copy(key[:], name); state.Route([]byte(name)).Zone != served {
+				continue
+			}
+			if anchors[key] = value; isWithinFlagged(&served.Layout, []byte(name)) {
+				anchors[key] = unfilteredZone
 			}
 		}
 	}
@@ -77,7 +92,16 @@ func listAnchors(state *catalog.State) (map[anchorKey]kv.ZoneID, error) {
 	return anchors, nil
 }
 
-func (f *Filter) installAnchors(anchors map[anchorKey]kv.ZoneID) error {
+func isWithinFlagged(layout *zone.Layout, name []byte) bool {
+	for ; len(name) > len(layout.Apex); name = zone.TrimLabel(name) {
+		if layout.Anchors[string(name)] {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *Filter) installAnchors(anchors map[anchorKey]anchorValue) error {
 	for key := range f.installedAnchors {
 		if _, isKept := anchors[key]; !isKept {
 			if err := f.anchors.Delete(key); err != nil {
@@ -86,12 +110,12 @@ func (f *Filter) installAnchors(anchors map[anchorKey]kv.ZoneID) error {
 			delete(f.installedAnchors, key)
 		}
 	}
-	for key, id := range anchors {
-		if f.installedAnchors[key] != id {
-			if err := f.anchors.Put(key, uint32(id)); err != nil {
+	for key, value := range anchors {
+		if installed, isInstalled := f.installedAnchors[key]; !isInstalled || installed != value {
+			if err := f.anchors.Put(key, uint32(value)); err != nil {
 				return err
 			}
-			f.installedAnchors[key] = id
+			f.installedAnchors[key] = value
 			f.shared.anchorLengths[key.getLength()].Store(1)
 		}
 	}

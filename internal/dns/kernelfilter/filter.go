@@ -1,15 +1,12 @@
 // Package kernelfilter drops a flood as it arrives on a network interface, before the IP stack.
 //
 // Most of the cost of a dropped datagram is the kernel's work of routing and queueing it. This
-// package avoids that with an eBPF program on the traffic control hook, which repeats the
-// tests of package admission. The program has no policy of its own: it reads the history, the marks
-// and the filters of existing names from memory that it shares with the process. A query that fails
-// a test is a suspect. The program lets suspects pass at the rate that admission.State gives, which
-// is several times their budget, and drops the rest. The process thus sees every ordinary query and
-// a sample of the flood, decides as it does without the filter, and needs no time to react.
+// package avoids that with an eBPF program that repeats the rule of package admission. The program has no
+// policy of its own: it reads the level, the history, the marks and the filters of existing names from
+// memory that it shares with the process, and drops what the process would drop.
 //
 // The program is generated in Go (program.go), so the build needs no C compiler.
-// journal/kernel-filter.md compares the hook with XDP, AF_XDP and a socket filter.
+// journal/kernel-filter.md compares the points at which it can run. At the XDP hook it also redirects queries to AF_XDP sockets.
 package kernelfilter
 
 import (
@@ -46,8 +43,6 @@ type anchorKey [anchorKeySize]byte
 // sharedMemory is the value of the map that the program and the process both address directly.
 type sharedMemory struct {
 	state admission.State
-	// fullAt holds the program's token bucket for each verdict, in the kernel's monotonic time.
-	fullAt [admission.VerdictCount]uint64
 	// hasAnchors is 0 while some anchor is missing from the map. The program then does not test names.
 	hasAnchors atomic.Uint32
 	// anchorLengths[n] is not 0 if an anchor of n bytes was ever in the map.
@@ -70,16 +65,16 @@ type Filter struct {
 	// nameFilters holds one array of blocks per shard, and scratch one scratchMemory per processor.
 	sharedMap, anchors, nameFilters, scratch *ebpf.Map
 	// shared stays mapped for the life of the process, because an admission.Policy refers to it.
-	shared  *sharedMemory
-	program *ebpf.Program
-	closers []io.Closer
+	shared   *sharedMemory
+	programs map[*hook]*ebpf.Program
+	closers  []io.Closer
 	// installedAnchors is the content of anchors.
-	installedAnchors map[anchorKey]kv.ZoneID
+	installedAnchors map[anchorKey]anchorValue
 }
 
-// Load creates the program, which needs CAP_BPF and CAP_PERFMON. The caller must call Run and Close.
+// Load creates the maps, which needs CAP_BPF and CAP_PERFMON. The caller must call Run and Close.
 func Load(options Options) (*Filter, error) {
-	f := &Filter{options: options, installedAnchors: map[anchorKey]kv.ZoneID{}}
+	f := &Filter{options: options, programs: map[*hook]*ebpf.Program{}, installedAnchors: map[anchorKey]anchorValue{}}
 	if err := f.load(options.Catalog.GetState()); err != nil {
 		return nil, errors.Join(fmt.Errorf("load the kernel filter, which needs CAP_BPF and CAP_PERFMON: %w", err), f.Close())
 	}
@@ -105,12 +100,20 @@ func (f *Filter) load(state *catalog.State) (err error) {
 		return err
 	}
 	f.shared = (*sharedMemory)(unsafe.Pointer(&memory[0]))
-	spec := &ebpf.ProgramSpec{Name: "stripedns", Type: ebpf.SchedCLS, Instructions: f.assemble(state)}
-	if f.program, err = ebpf.NewProgram(spec); err != nil {
-		return err
-	}
-	f.closers = append(f.closers, f.program)
 	return nil
+}
+
+// getProgram loads the program for hook at its first use.
+func (f *Filter) getProgram(hook *hook) (*ebpf.Program, error) {
+	if f.programs[hook] == nil {
+		code := f.assemble(hook, f.options.Catalog.GetState())
+		program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: "stripedns", Type: hook.programType, Flags: hook.flags, Instructions: code})
+		if err != nil {
+			return nil, fmt.Errorf("load the kernel filter, which needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN: %w", err)
+		}
+		f.programs[hook], f.closers = program, append(f.closers, program)
+	}
+	return f.programs[hook], nil
 }
 
 func mapMemory(array *ebpf.Map) ([]byte, error) {
@@ -119,20 +122,32 @@ func mapMemory(array *ebpf.Map) ([]byte, error) {
 
 // Attach filters what an interface receives until Close, or until the process ends.
 func (f *Filter) Attach(interfaceName string) error {
-	const ethernetAddressSize = 6
-	device, err := net.InterfaceByName(interfaceName)
+	device, err := findEthernetInterface(interfaceName)
 	if err != nil {
-		return fmt.Errorf("attach the kernel filter to %q: %w", interfaceName, err)
+		return err
 	}
-	if len(device.HardwareAddr) != ethernetAddressSize && device.Flags&net.FlagLoopback == 0 {
-		return fmt.Errorf("attach the kernel filter to %q: it is not an Ethernet interface", interfaceName)
+	program, err := f.getProgram(trafficControlHook)
+	if err != nil {
+		return err
 	}
-	attachment, err := link.AttachTCX(link.TCXOptions{Program: f.program, Interface: device.Index, Attach: ebpf.AttachTCXIngress})
+	attachment, err := link.AttachTCX(link.TCXOptions{Program: program, Interface: device.Index, Attach: ebpf.AttachTCXIngress})
 	if err != nil {
 		return fmt.Errorf("attach the kernel filter to %q, which needs Linux 6.6 and CAP_NET_ADMIN: %w", interfaceName, err)
 	}
 	f.closers = append(f.closers, attachment)
 	return nil
+}
+
+func findEthernetInterface(name string) (*net.Interface, error) {
+	const ethernetAddressSize = 6
+	device, err := net.InterfaceByName(name)
+	if err != nil {
+		return nil, fmt.Errorf("attach the kernel filter to %q: %w", name, err)
+	}
+	if len(device.HardwareAddr) != ethernetAddressSize && device.Flags&net.FlagLoopback == 0 {
+		return nil, fmt.Errorf("attach the kernel filter to %q: it is not an Ethernet interface", name)
+	}
+	return device, nil
 }
 
 // Close detaches the program and releases the maps.

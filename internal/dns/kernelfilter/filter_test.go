@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
@@ -35,11 +37,15 @@ var (
 	server, server6     = netip.MustParseAddrPort("192.0.2.53:53"), netip.MustParseAddrPort("[2001:db8::53]:53")
 )
 
+var halfFull = admission.Queue{Fill: 0.5}
+
 type fixture struct {
 	*Filter
 	t     testing.TB
 	state *catalog.State
 	gate  *admission.Gate
+	// xdpHook has no sockets, so it passes what it would redirect.
+	xdpHook *hook
 }
 
 // localRouter makes server 1 every member of every shard.
@@ -50,22 +56,30 @@ func (localRouter) GetGroup(kv.ShardID) (kv.Group, bool) {
 }
 func (localRouter) GetTarget(kv.ServerID) (transport.Target, bool) { return transport.Target{}, false }
 
-// newFixture returns a filter that samples nothing, and that knows two resolvers and the stripes of names.
+// newFixture returns the filter of an overloaded front end that knows the stripes of names. Two resolvers are above their quota
+// of suspect queries, and the new networks are above theirs.
 func newFixture(t testing.TB, names ...[]byte) *fixture {
 	const apex = "$TTL 1\n@ SOA ns.other. hostmaster 1 1 1 1 1\n@ NS ns.other.\n"
-	process := querytest.NewCluster(t, "$ORIGIN example.\n"+apex+querytest.FormatSplitPoint("co"), "$ORIGIN a.nested.example.\n"+apex)
+	splitPoints := querytest.FormatSplitPoint("co") + "provider NS ns.other.\n" + querytest.FormatSplitPoint("provider")
+	process := querytest.NewCluster(t, "$ORIGIN example.\n"+apex+splitPoints, "$ORIGIN a.nested.example.\n"+apex)
+	// The first zone is narrow, and the second is not.
+	state := new(*process.Catalog.GetState())
+	state.ShardCount, state.FirstWideZone = 120, state.Route(packName("a.nested.example.")).Zone.ID
 	filter, err := Load(Options{
 		Addresses: []netip.AddrPort{server, netip.MustParseAddrPort("[::]:53")},
 		Exempt:    []netip.Prefix{netip.MustParsePrefix("203.0.113.128/25")},
-		Catalog:   process.Catalog.GetCache(), Logger: slog.New(slog.DiscardHandler),
+		Catalog:   catalog.NewCache(state), Logger: slog.New(slog.DiscardHandler),
 	})
 	if errors.Is(err, unix.EPERM) || errors.Is(err, unix.ENOSYS) {
-		t.Skipf("this process may not load eBPF programs: %v", err)
+		testutil.SkipOutsideCI(t, "this process may not load eBPF programs: "+err.Error())
 	}
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, filter.Close()) })
-	f := &fixture{Filter: filter, t: t, state: process.Catalog.GetState()}
+	f := &fixture{Filter: filter, t: t, state: state}
 	require.NoError(t, f.updateAnchors(f.state))
+	socketMap, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.XSKMap, KeySize: 4, ValueSize: 4, MaxEntries: 1})
+	require.NoError(t, err)
+	f.xdpHook, f.closers = newXDPHook(socketMap, nil), append(f.closers, socketMap)
 
 	tables, keys := ramtable.NewTables(), []kv.Key{}
 	for _, name := range names {
@@ -87,11 +101,11 @@ func newFixture(t testing.TB, names ...[]byte) *fixture {
 	testutil.WaitUntil(t, "every shard has a filter", func() bool { follower.RequestRefresh(0); return follower.CountMissingShards() == 0 })
 
 	f.gate = admission.NewPolicy(admission.Options{ShardCount: f.state.ShardCount, Names: follower, State: filter.GetState()}).NewGate()
-	for _, client := range []netip.Addr{resolver, resolver6} {
-		f.gate.Admit(kv.MaxKey, false, client, admission.Connected, 0)
-	}
-	for verdict := range f.shared.fullAt {
-		f.shared.fullAt[verdict] = 1 << 63
+	f.gate.StartBatch(halfFull, 0)
+	for range admission.MinNewcomerQuota + 1 {
+		for _, client := range []netip.Addr{resolver, resolver6, netip.IPv4Unspecified()} {
+			f.gate.AdmitInvalid(&admission.Query{Client: client, IsProven: !client.IsUnspecified(), IsStream: true})
+		}
 	}
 	return f
 }
@@ -120,18 +134,29 @@ func buildFrame(source netip.Addr, destination netip.AddrPort, message []byte) [
 	return slices.Concat(binary.BigEndian.AppendUint16(frame, destination.Port()), make([]byte, 4), message)
 }
 
-// getVerdict returns the verdict that the frame was dropped for, or Admit.
+// getVerdict returns the verdict that the frame was dropped for, or Admit. It must be the same at both hooks, and with a VLAN tag.
 func (f *fixture) getVerdict(frame []byte) admission.Verdict {
+	f.gate.StartBatch(halfFull, 0)
+	verdict := f.runProgram(trafficControlHook, &ebpf.RunOptions{Data: frame})
+	for _, tag := range [][]byte{nil, {0x81, 0, 0, 5}} {
+		require.Equal(f.t, verdict, f.runProgram(f.xdpHook, &ebpf.RunOptions{Data: slices.Concat(frame[:12], tag, frame[12:])}), "tag %v", tag)
+	}
+	return verdict
+}
+
+func (f *fixture) runProgram(hook *hook, options *ebpf.RunOptions) admission.Verdict {
 	before := f.GetDropCounts()
-	result, err := f.program.Run(&ebpf.RunOptions{Data: frame})
+	program, err := f.getProgram(hook)
+	require.NoError(f.t, err)
+	result, err := program.Run(options)
 	require.NoError(f.t, err)
 	for verdict, count := range f.GetDropCounts() {
 		if count != before[verdict] {
-			require.EqualValues(f.t, resultDrop, result)
+			require.Equal(f.t, hook.dropResult, int32(result))
 			return admission.Verdict(verdict)
 		}
 	}
-	require.EqualValues(f.t, resultNext, int32(result))
+	require.Equal(f.t, hook.passResult, int32(result))
 	return admission.Admit
 }
 
@@ -196,74 +221,109 @@ func TestProgramDropsOnlySuspectQueries(t *testing.T) {
 		"split point":        {buildFrame(resolver, server, buildQuery(packName("co.example."))), admission.Admit},
 		"existing child":     {buildFrame(resolver, server, buildQuery(packName("a.host1.co.example."))), admission.Admit},
 		"absent child":       {buildFrame(resolver, server, buildQuery(packName("absent.co.example."))), admission.UnknownName},
+		"split delegation":   {buildFrame(resolver, server, buildQuery(packName("www.provider.example."))), admission.Admit},
 		"compressed label":   {buildFrame(resolver, server, buildQuery([]byte{0xc0, 0x0c})), admission.UnknownName},
 	} {
 		require.Equal(t, test.expected, f.getVerdict(test.frame), name)
 	}
 }
 
-func TestProgramSamplesSuspects(t *testing.T) {
-	f := newFixture(t)
-	f.shared.fullAt[admission.UnknownName] = 0
-	f.shared.state.UnknownNameInterval.Store(uint64(time.Hour))
-	frame := buildFrame(resolver, server, buildQuery(packName("absent.example.")))
-	require.Equal(t, admission.Admit, f.getVerdict(frame))
-	require.Equal(t, admission.UnknownName, f.getVerdict(frame))
-}
-
-func TestEachSegmentOfAPacketTakesAToken(t *testing.T) {
-	const segmentCount, segmentCountField = 44, 164
-	f := newFixture(t)
-	f.shared.fullAt[admission.UnknownName] = 0
-	f.shared.state.UnknownNameInterval.Store(uint64(time.Hour))
-	options := ebpf.RunOptions{
-		Data:    buildFrame(resolver, server, buildQuery(packName("absent.example."))),
+func TestPassedSegmentsFillTheQueueOfAProcessThatDoesNotRun(t *testing.T) {
+	const segmentCount, segmentCountField = 40, 164
+	f := newFixture(t, packName("www.example."))
+	f.shared.state.Level.Store(int64(-admission.FullLevel))
+	f.shared.state.Second.Store(100) // Every counter has decayed.
+	options := &ebpf.RunOptions{
+		Data:    buildFrame(resolver, server, buildQuery(packName("www.example."))),
 		Context: binary.NativeEndian.AppendUint32(make([]byte, segmentCountField), segmentCount),
 	}
-	for range 2 {
-		_, err := f.program.Run(&options)
-		require.NoError(t, err)
+	for range 2 * admission.FullLevel / segmentCount {
+		require.Equal(t, admission.Admit, f.runProgram(trafficControlHook, options))
 	}
-	require.GreaterOrEqual(t, time.Duration(f.shared.fullAt[admission.UnknownName]), segmentCount*time.Hour)
-	require.EqualValues(t, segmentCount, f.GetDropCounts()[admission.UnknownName])
+	require.Equal(t, admission.OverShare, f.runProgram(trafficControlHook, options))
+	require.EqualValues(t, segmentCount, f.GetDropCounts()[admission.OverShare])
+	f.gate.StartBatch(admission.Queue{}, 100*time.Second)
+	require.Equal(t, admission.Admit, f.runProgram(trafficControlHook, options))
 }
 
-func TestProgramFollowsTheCapOfAWorker(t *testing.T) {
+func TestNewNetworksLeaveRoomInTheQueueOfAProcessThatDoesNotRun(t *testing.T) {
+	f, query := newFixture(t, packName("www.example.")), buildQuery(packName("www.example."))
+	f.shared.state.Second.Store(100) // Every counter has decayed.
+	forged := &ebpf.RunOptions{Data: buildFrame(netip.MustParseAddr("203.0.113.1"), server, query)}
+	require.Equal(t, admission.Admit, f.runProgram(trafficControlHook, forged))
+	forged.Repeat = uint32(admission.FullLevel)
+	require.Equal(t, admission.UnknownSource, f.runProgram(trafficControlHook, forged))
+	require.Equal(t, admission.Admit, f.runProgram(trafficControlHook, &ebpf.RunOptions{Data: buildFrame(resolver, server, query)}))
+}
+
+func TestProgramGivesTheVerdictsOfTheGate(t *testing.T) {
+	pinToOneProcessor(t)
 	var names [][]byte
-	for index := range 200 {
+	for index := range 100 {
 		names = append(names, packName(fmt.Sprintf("h%d.example.", index)))
 	}
-	f := newFixture(t, names...)
-	f.gate.StartBatch(0, true, 0)
-	getShard := func(name []byte) kv.ShardID { return f.getKey(name).Shard(f.state.ShardCount) }
-	flood := func(name []byte) {
-		for range 100 {
-			f.gate.Admit(f.getKey(name), false, resolver, admission.Unproven, 0)
+	f, random := newFixture(t, names[:50]...), rand.New(rand.NewPCG(3, 4))
+	state, verdictCounts, now := &f.shared.state, map[admission.Verdict]int{}, time.Duration(0)
+	for network := range byte(10) {
+		now += time.Second
+		f.gate.StartBatch(admission.Queue{}, now)
+		f.gate.Admit(&admission.Query{Client: netip.AddrFrom4([4]byte{10, 0, network, 1})})
+	}
+	state.HotKeys[keyfilter.HashKey(f.getKey(names[0]))%admission.HotSlotCount].Store(20)
+	apex := packName("example.")
+	state.HotShards[1+int(f.getKey(apex).Shard(f.state.ShardCount))%f.state.ShardCount].Store(20)
+	for index := range 30_000 {
+		now += 500 * time.Microsecond
+		f.gate.StartBatch(admission.Queue{Fill: 1}, now)
+		// The program reads the level of the longest queue, and the gate that of its own. A stream has no integral term.
+		level := 4 + random.Int64N(18*int64(admission.LevelStep)/4)*4
+		delay := overload.TargetDelay + time.Duration(level)*overload.TargetDelay/time.Duration(admission.LevelStep)
+		f.gate.StartBatch(admission.Queue{Delay: delay, IsStream: true}, now)
+		// The program and the gate each have a balance. Ordinary queries keep both high, so their name must not become hot.
+		state.HotKeys[keyfilter.HashKey(f.getKey(apex))%admission.HotSlotCount].Store(0)
+		for range 12 {
+			state.Level.Store(1)
+			_, err := testutil.RequireValue(f.getProgram(trafficControlHook)).Run(&ebpf.RunOptions{Data: buildFrame(resolver, server, buildQuery(apex))})
+			require.NoError(t, err)
+			f.gate.Admit(&admission.Query{Key: f.getKey(apex), IsAnchor: true, Client: resolver, IsStream: true})
+			if index > 0 {
+				break
+			}
 		}
-	}
-	flood(names[0])
-	require.Equal(t, admission.OverShare, f.getVerdict(buildFrame(resolver, server, buildQuery(names[0]))))
-	neighbors := slices.DeleteFunc(slices.Clone(names), func(name []byte) bool { return getShard(name) != getShard(names[0]) })
-	for _, name := range neighbors[:min(len(neighbors), 3)] {
-		flood(name)
-	}
-	for _, name := range neighbors {
-		require.Equal(t, admission.OverShare, f.getVerdict(buildFrame(resolver, server, buildQuery(name))))
-	}
-	passedCount := 0
-	for _, name := range names {
-		if f.getVerdict(buildFrame(resolver, server, buildQuery(name))) == admission.Admit {
-			passedCount++
+		state.Level.Store(level)
+		state.MinNameLevel.Store(random.Int64N(2) * 16 * int64(admission.LevelStep))
+		name := names[random.IntN(len(names)/2)+len(names)/2*min(random.IntN(5), 1)]
+		query := admission.Query{Key: f.getKey(name), Client: netip.AddrFrom4([4]byte{10, 0, byte(random.IntN(14)), 1})}
+		if index%3 == 0 {
+			query.Prefix = []byte("\x03www")
+			name = slices.Concat(query.Prefix, name)
 		}
+		actual := f.runProgram(trafficControlHook, &ebpf.RunOptions{Data: buildFrame(query.Client, server, buildQuery(name))})
+		expected, _ := f.gate.Admit(&query)
+		require.Equal(t, expected, actual, "query %d: %+v at level %d", index, query, level)
+		verdictCounts[actual]++
 	}
-	// A name of another shard can share the counter of a flooded name.
-	require.InDelta(t, len(names)-len(neighbors), passedCount, 3)
+	for _, verdict := range []admission.Verdict{admission.Admit, admission.UnknownName, admission.UnknownSource, admission.OverShare} {
+		require.Greater(t, verdictCounts[verdict], 100, "verdict %d", verdict)
+	}
+	require.Positive(t, verdictCounts[admission.HotName])
+}
+
+// pinToOneProcessor makes every run use the same scratchMemory. The thread ends with the test.
+func pinToOneProcessor(t *testing.T) {
+	runtime.LockOSThread()
+	var processors unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &processors))
+	for index := 0; processors.Count() > 1; index++ {
+		processors.Clear(index)
+	}
+	require.NoError(t, unix.SchedSetaffinity(0, &processors))
 }
 
 func BenchmarkProgram(b *testing.B) {
 	f := newFixture(b)
 	frame := buildFrame(resolver, server, buildQuery(packName("abcdefghijklmnopq.example.")))
-	_, perRun, err := f.program.Benchmark(frame, b.N, b.ResetTimer)
+	_, perRun, err := testutil.RequireValue(f.getProgram(trafficControlHook)).Benchmark(frame, b.N, b.ResetTimer)
 	require.NoError(b, err)
 	b.ReportMetric(float64(perRun), "ns/op")
 }

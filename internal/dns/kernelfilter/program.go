@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"net"
 	"net/netip"
-	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -18,15 +17,10 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 )
 
-// The return values of the program. resultNext leaves the packet to the interface's other programs.
-const resultNext, resultDrop = -1, 2
-
 const (
 	ethernetSize, ipv4Size, ipv6Size, udpSize = 14, 20, 40, 8
 	// maxLabelCount bounds the program's loops. It is that of the longest name, with the root.
 	maxLabelCount = 128
-	// sampleBurst is the capacity of the program's token buckets, as a time at their rate.
-	sampleBurst = 200 * time.Millisecond
 )
 
 // scratchMemory holds the variables of one run, and the counters of one processor. The verifier knows
@@ -35,10 +29,12 @@ type scratchMemory struct {
 	DropCounts [admission.VerdictCount]uint64
 	// Source and Destination are IPv6 addresses, or mapped IPv4 ones.
 	Source, Destination [16]byte
-	// Network is the input of the history's hash.
-	Network uint64
-	// Now is the kernel's coarse monotonic time. The precise clock would wait for the outstanding cache misses.
-	Now uint64
+	// Network is the input of the history's hash, and NetworkOffset the position of its entry in admission.State.
+	Network, NetworkOffset uint64
+	// Level is a copy of admission.State.Level. PassedCount counts the queries that have yet to be added to that.
+	Level, PassedCount uint64
+	// LookupBalance repeats that of admission.Gate. SuspectDebt is admission.MaxBalance less its credit, which is full at the start.
+	LookupBalance, SuspectDebt uint64
 	// MessageSize is that of the copied part of the DNS message. The others are offsets in Name.
 	MessageSize, NameEnd, StripeStart, AnchorStart uint64
 	// DatagramCount is above 1 for a packet of segments. The first one decides for all.
@@ -64,7 +60,11 @@ const (
 	atSource        = int16(unsafe.Offsetof(scratchMemory{}.Source))
 	atDestination   = int16(unsafe.Offsetof(scratchMemory{}.Destination))
 	atNetwork       = int16(unsafe.Offsetof(scratchMemory{}.Network))
-	atNow           = int16(unsafe.Offsetof(scratchMemory{}.Now))
+	atNetworkOffset = int16(unsafe.Offsetof(scratchMemory{}.NetworkOffset))
+	atLevel         = int16(unsafe.Offsetof(scratchMemory{}.Level))
+	atPassedCount   = int16(unsafe.Offsetof(scratchMemory{}.PassedCount))
+	atLookupBalance = int16(unsafe.Offsetof(scratchMemory{}.LookupBalance))
+	atSuspectDebt   = int16(unsafe.Offsetof(scratchMemory{}.SuspectDebt))
 	atMessageSize   = int16(unsafe.Offsetof(scratchMemory{}.MessageSize))
 	atNameEnd       = int16(unsafe.Offsetof(scratchMemory{}.NameEnd))
 	atStripeStart   = int16(unsafe.Offsetof(scratchMemory{}.StripeStart))
@@ -81,42 +81,50 @@ const scratch, packet, first, second = asm.R6, asm.R7, asm.R8, asm.R9
 // assembler appends the steps of the program. Each step says what it leaves for the next.
 type assembler struct {
 	*Filter
+	hook *hook
 	code asm.Instructions
 	// layout is only the operand of unsafe.Offsetof.
 	layout *sharedMemory
 }
 
-func (f *Filter) assemble(state *catalog.State) asm.Instructions {
-	a := &assembler{Filter: f}
+func (f *Filter) assemble(hook *hook, state *catalog.State) asm.Instructions {
+	a := &assembler{Filter: f, hook: hook}
 	a.emit(asm.Mov.Reg(packet, asm.R1), asm.Mov.Imm(asm.R0, 0))
 	a.lookUpIndex(f.scratch, "pass")
 	a.emit(asm.Mov.Reg(scratch, asm.R0))
-	a.countDatagrams()
+	hook.parseLink(a)
 	a.parseIPHeader()
-	a.selectDatagrams()
-	a.emit(asm.FnKtimeGetCoarseNs.Call())
-	a.store(atNow, asm.R0)
-	a.testHeader("is a query")
+	a.selectDatagrams("deliver")
+	a.loadLevel("admit")
+	a.findNetwork()
+	a.testHeader("is a query", "admit")
 
 	a.label("is a query")
-	a.dropForgedSourceEarly()
-	a.emit(asm.Mov.Imm(asm.R0, 0))
-	a.store(atShard, asm.R0)
+	a.testNewcomers()
+	a.testCost()
 	a.loadShared(asm.R0, unsafe.Offsetof(a.layout.hasAnchors), asm.Word)
-	a.emit(asm.JEq.Imm(asm.R0, 0, "test source"))
+	a.emit(asm.JEq.Imm(asm.R0, 0, "admit"))
 	a.prepareName("unknown name")
 	a.routeName("unknown name")
+	a.emit(asm.JEq.Imm(asm.R0, int32(unfilteredZone), "admit"))
 	a.hashStripe(state)
-	a.testNameFilter("test source")
+	a.testNameFilter("existing name")
 	a.label("unknown name")
-	a.sampleOrDrop(admission.UnknownName, unsafe.Offsetof(a.layout.state.UnknownNameInterval))
+	a.testSuspect(admission.UnknownName, "admit")
+	a.drop(admission.UnknownName)
 
-	a.label("test source")
-	a.testSource("test share")
-	a.label("test share")
-	a.testShare("pass")
+	a.label("existing name")
+	a.testHotMark(unsafe.Offsetof(a.layout.state.HotKeys), atHash, "admit")
+	a.testHotMark(unsafe.Offsetof(a.layout.state.HotShards), atShard, "admit")
+	a.addToBalance(atLookupBalance, admission.RefusalsPerLookup)
+	a.addToBalance(atSuspectDebt, -1)
+
+	a.label("admit")
+	a.raiseLevel()
+	a.label("deliver")
+	hook.deliver(a)
 	a.label("pass")
-	a.emit(asm.Mov.Imm(asm.R0, resultNext), asm.Return())
+	a.emit(asm.Mov.Imm(asm.R0, hook.passResult), asm.Return())
 	return a.code
 }
 
@@ -171,13 +179,13 @@ func (a *assembler) copyPacket(ipHeaderSize int32) {
 	const size = asm.R4
 	headersSize, copied := ipHeaderSize+udpSize, a.makeLabel()
 	maxSize := headersSize + dnswire.HeaderSize + dnswire.MaxNameLength
-	a.emit(asm.LoadMem(size, packet, 0, asm.Word), asm.Sub.Imm(size, ethernetSize), // The first field of struct __sk_buff is its length.
+	a.emit(asm.Mov.Reg32(size, second), asm.Sub.Reg(size, first),
 		asm.JSLT.Imm(size, headersSize, "pass"), asm.JSLE.Imm(size, maxSize, copied), asm.Mov.Imm(size, maxSize))
 	a.label(copied)
 	a.emit(asm.Mov.Reg(asm.R0, size), asm.Sub.Imm(asm.R0, headersSize))
 	a.store(atMessageSize, asm.R0)
-	a.emit(asm.Mov.Reg(asm.R1, packet), asm.Mov.Imm(asm.R2, ethernetSize), asm.Mov.Reg(asm.R3, scratch),
-		asm.Add.Imm(asm.R3, int32(atUDPHeader)-ipHeaderSize), asm.FnSkbLoadBytes.Call(), asm.JNE.Imm(asm.R0, 0, "pass"))
+	a.emit(asm.Mov.Reg(asm.R1, packet), asm.Mov.Reg(asm.R2, first), asm.Mov.Reg(asm.R3, scratch),
+		asm.Add.Imm(asm.R3, int32(atUDPHeader)-ipHeaderSize), a.hook.loadBytes.Call(), asm.JNE.Imm(asm.R0, 0, "pass"))
 }
 
 // toWire returns the value that a load gives for a big-endian 16-bit field.
@@ -185,20 +193,11 @@ func toWire(value uint16) int32 {
 	return int32(binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, value)))
 }
 
-// countDatagrams sets DatagramCount.
-func (a *assembler) countDatagrams() {
-	const segmentCountField = 164 // The offset in struct __sk_buff.
-	a.emit(asm.LoadMem(asm.R0, packet, segmentCountField, asm.Word), asm.JNE.Imm(asm.R0, 0, "counted"), asm.Mov.Imm(asm.R0, 1))
-	a.label("counted")
-	a.store(atDatagramCount, asm.R0)
-}
-
 // parseIPHeader copies the packet, and sets Source, Destination and Network. Fragments, packets with IP options
 // or extension headers, and other protocols pass.
 func (a *assembler) parseIPHeader() {
-	const protocolField, fragmentMask = 16, 0x3fff // The first is the offset in struct __sk_buff.
-	a.emit(asm.LoadMem(asm.R0, packet, protocolField, asm.Word),
-		asm.JEq.Imm(asm.R0, toWire(unix.ETH_P_IPV6), "IPv6"), asm.JNE.Imm(asm.R0, toWire(unix.ETH_P_IP), "pass"))
+	const fragmentMask = 0x3fff
+	a.emit(asm.JEq.Imm(asm.R0, toWire(unix.ETH_P_IPV6), "IPv6"), asm.JNE.Imm(asm.R0, toWire(unix.ETH_P_IP), "pass"))
 
 	a.copyPacket(ipv4Size)
 	a.requireByte(atIPv4Header, 0x45)
@@ -233,9 +232,13 @@ func (a *assembler) requireByte(offset int16, expected int32) {
 	a.emit(asm.JNE.Imm(asm.R0, expected, "pass"))
 }
 
-// selectDatagrams lets everything pass but the datagrams to a DNS address from a sender that is not exempt.
-func (a *assembler) selectDatagrams() {
-	for _, address := range a.options.Addresses {
+// selectDatagrams lets everything pass but the datagrams to a DNS address.
+func (a *assembler) selectDatagrams(onExempt string) {
+	addresses := a.hook.addresses
+	if addresses == nil {
+		addresses = a.options.Addresses
+	}
+	for _, address := range addresses {
 		next, destination := a.makeLabel(), netip.PrefixFrom(address.Addr(), address.Addr().BitLen())
 		if address.Addr().IsUnspecified() {
 			destination = netip.PrefixFrom(address.Addr(), 0)
@@ -248,21 +251,28 @@ func (a *assembler) selectDatagrams() {
 	a.emit(asm.Ja.Label("pass"))
 	a.label("to a DNS address")
 	for _, prefix := range a.options.Exempt {
-		a.jumpIfInPrefix(atSource, prefix, "pass")
+		a.jumpIfInPrefix(atSource, prefix, onExempt)
 	}
 }
 
-// testHeader samples every message but a query, unless its network has sent a valid signature before.
-func (a *assembler) testHeader(onQuery string) {
+// testHeader takes every message but a query for invalid, unless its network has sent a valid signature before.
+func (a *assembler) testHeader(onQuery, onAdmitted string) {
+	a.jumpIfQuery(onQuery)
+	a.addressNetwork()
+	a.loadConstant(asm.R1, uint64(admission.SignerFlag))
+	a.emit(asm.LoadMem(asm.R0, first, 0, asm.DWord), asm.JSet.Reg(asm.R0, asm.R1, onAdmitted))
+	a.testSuspect(admission.Invalid, onAdmitted)
+	a.drop(admission.Invalid)
+}
+
+func (a *assembler) jumpIfQuery(target string) {
 	const flagsField, responseAndOpcodeBits = atDNSHeader + 2, 0xf8
+	noQuery := a.makeLabel()
 	a.load(asm.R0, atMessageSize, asm.DWord)
-	a.emit(asm.JLT.Imm(asm.R0, dnswire.HeaderSize, "invalid"))
+	a.emit(asm.JLT.Imm(asm.R0, dnswire.HeaderSize, noQuery))
 	a.load(asm.R0, flagsField, asm.Byte)
-	a.emit(asm.And.Imm(asm.R0, responseAndOpcodeBits), asm.JEq.Imm(asm.R0, 0, onQuery))
-	a.findNetwork(admission.SignerMark, "pass")
-	a.label("invalid")
-	a.sampleOrDrop(admission.Invalid, sampleIntervalOffset)
-	a.emit(asm.Ja.Label("pass"))
+	a.emit(asm.And.Imm(asm.R0, responseAndOpcodeBits), asm.JEq.Imm(asm.R0, 0, target))
+	a.label(noQuery)
 }
 
 func (a *assembler) jumpIfInPrefix(addressOffset int16, prefix netip.Prefix, target string) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/keyfilter"
 )
 
@@ -58,10 +59,13 @@ func (a *assembler) lowerName(size asm.Register) {
 	a.emit(asm.Add.Reg(isAboveZ, constant), asm.Or.Reg(isAboveZ, word), asm.Xor.Imm(isAboveZ, -1), asm.And.Reg(isUpper, isAboveZ))
 	a.loadConstant(constant, 0x80*eachByte)
 	a.emit(asm.And.Reg(isUpper, constant), asm.RSh.Imm(isUpper, 2), asm.Or.Reg(word, isUpper),
-		asm.StoreMem(asm.R1, atName, word, asm.DWord), asm.Add.Imm(offset, 8), asm.JLT.Reg(offset, size, "lower word"))
+		asm.StoreMem(asm.R1, atName, word, asm.DWord), asm.Add.Imm(offset, 8))
+	// The verifier of Linux 6.1 does not end the loop by the range of size, so it needs a constant bound too.
+	a.emit(asm.JGT.Imm(offset, dnswire.MaxNameLength, "name is lowered"), asm.JLT.Reg(offset, size, "lower word"))
+	a.label("name is lowered")
 }
 
-// routeName finds the longest anchor. It sets StripeStart and AnchorStart, and leaves the zone's ID in R0.
+// routeName finds the longest anchor. It sets StripeStart and AnchorStart, and leaves its anchorValue in R0.
 func (a *assembler) routeName(onNoZone string) {
 	const offset, remainingLabels = first, second
 	a.emit(asm.Mov.Imm(offset, 0), asm.Mov.Imm(remainingLabels, maxLabelCount))
@@ -88,7 +92,7 @@ func (a *assembler) routeName(onNoZone string) {
 // The state of SipHash.
 const v0, v1, v2, v3 = asm.R1, asm.R2, asm.R3, asm.R4
 
-// hashStripe repeats kv.HashSecret.MakeKey, which is SipHash-2-4 with 128 bits of output, for the zone
+// hashStripe repeats catalog.State.MakeKey, which is SipHash-2-4 with 128 bits of output, for the anchorValue
 // in R0. It sets Shard and Hash.
 func (a *assembler) hashStripe(state *catalog.State) {
 	const word, offset, remaining, length = asm.R5, first, second, packet
@@ -97,7 +101,8 @@ func (a *assembler) hashStripe(state *catalog.State) {
 	a.loadConstant(v1, key1^0x646f72616e646f6d^0xee)
 	a.loadConstant(v2, key0^0x6c7967656e657261)
 	a.loadConstant(v3, key1^0x7465646279746573)
-	a.emit(asm.Xor.Reg(v0, asm.R0), asm.Xor.Reg(v2, asm.R0))
+	a.store(atShard, asm.R0)
+	a.emit(asm.And.Imm(asm.R0, narrowZoneFlag-1), asm.Xor.Reg(v0, asm.R0), asm.Xor.Reg(v2, asm.R0))
 	a.load(offset, atStripeStart, asm.DWord)
 	a.load(length, atNameEnd, asm.DWord)
 	a.emit(asm.Sub.Reg(length, offset), asm.And.Imm(length, 255), asm.Mov.Reg(remaining, length), asm.LSh.Imm(length, 56))
@@ -117,7 +122,12 @@ func (a *assembler) hashStripe(state *catalog.State) {
 	a.squeezeWord(high)
 	a.emit(asm.Xor.Imm(v1, 0xdd))
 	a.squeezeWord(low)
-	a.emit(asm.Mov.Reg(asm.R0, high), asm.RSh.Imm(asm.R0, 32), asm.Mul.Imm(asm.R0, int32(state.ShardCount)), asm.RSh.Imm(asm.R0, 32),
+	a.emit(asm.Mov.Reg(asm.R0, high), asm.RSh.Imm(asm.R0, 32))
+	a.load(asm.R1, atShard, asm.DWord)
+	a.emit(asm.JLE.Imm(asm.R1, narrowZoneFlag-1, "select shard"), asm.Mov.Reg(asm.R1, asm.R0), asm.Mod.Imm(asm.R1, kv.NarrowSpan),
+		asm.Sub.Reg(asm.R0, asm.R1), asm.RSh.Imm(asm.R1, kv.NarrowShift), asm.Add.Reg(asm.R0, asm.R1))
+	a.label("select shard")
+	a.emit(asm.Mul.Imm(asm.R0, int32(state.ShardCount)), asm.RSh.Imm(asm.R0, 32),
 		asm.Add.Imm(asm.R0, 1), asm.LSh.Imm(high, 32), asm.Mov.Reg32(low, low), asm.Or.Reg(high, low))
 	a.store(atShard, asm.R0)
 	a.store(atHash, high)
@@ -153,7 +163,7 @@ func (a *assembler) runSipRounds(count int) {
 	}
 }
 
-// testNameFilter repeats keyfilter.Set.Contains, but takes an anchor, and every name of a shard without a filter, to exist.
+// testNameFilter repeats keyfilter.Set.Excludes, but takes an anchor to exist.
 func (a *assembler) testNameFilter(onExisting string) {
 	const blocks, positions, found = first, asm.R1, asm.R2
 	a.load(asm.R0, atAnchorStart, asm.DWord)

@@ -127,7 +127,7 @@ func TestProxyHeaderWithUndefinedFamilyOrTransportIsRejected(t *testing.T) {
 	header := makeProxyHeader(netip.MustParseAddr("198.51.100.7"))
 	for value, expected := range map[byte]error{0x00: nil, 0x11: nil, 0x32: nil, 0x42: errBadProxyHeader, 0x13: errBadProxyHeader} {
 		header[proxyFamilyOffset] = value
-		_, _, err := cutProxyHeader(header, netip.MustParseAddrPort("192.0.2.1:53"))
+		_, _, err := cutProxyHeader(header, origin{client: netip.MustParseAddrPort("192.0.2.1:53")})
 		require.Equal(t, expected, err, "family and transport %#x", value)
 	}
 }
@@ -137,8 +137,8 @@ func FuzzProxyHeader(f *testing.F) {
 	f.Add([]byte(proxySignature + "\x21\x22\x00\x01x"))
 	f.Add([]byte(proxySignature + "\x20\x00\x00\x00rest"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if client, rest, err := cutProxyHeader(data, netip.MustParseAddrPort("192.0.2.1:53")); err == nil {
-			require.True(t, client.IsValid())
+		if client, rest, err := cutProxyHeader(data, origin{client: netip.MustParseAddrPort("192.0.2.1:53")}); err == nil {
+			require.True(t, client.client.IsValid())
 			require.LessOrEqual(t, len(rest), len(data)-proxyFixedHeaderSize)
 		}
 	})

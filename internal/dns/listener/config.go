@@ -2,13 +2,13 @@ package listener
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/netip"
 	"runtime"
 	"time"
 
-	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 )
 
@@ -17,7 +17,9 @@ const (
 	// DefaultMaxUDPSize fits the minimum IPv6 MTU, so responses are never fragmented.
 	DefaultMaxUDPSize = 1232
 	// DefaultResponsesPerSecond is far above the rate at which a caching resolver repeats a query.
-	DefaultResponsesPerSecond         = 1000
+	DefaultResponsesPerSecond = 1000
+	// DefaultResponseBytesPerSecond is about as many signed referrals.
+	DefaultResponseBytesPerSecond     = 500_000
 	DefaultMaxTCPConnections          = 4096
 	DefaultMaxTCPConnectionsPerClient = 64
 	DefaultTCPIdleTimeout             = 10 * time.Second
@@ -38,9 +40,14 @@ const (
 type Config struct {
 	// Addresses are served over both UDP and TCP. Port 0 selects a free port.
 	Addresses []netip.AddrPort
+	// TLSAddresses serve DNS over TLS (RFC 7858 and 9103), with the certificate of GetCertificate.
+	TLSAddresses   []netip.AddrPort
+	GetCertificate func(*tls.ClientHelloInfo) (*tls.Certificate, error)
 	// UDPWorkers is the number of sockets and event loops per address.
 	// The default is half of GOMAXPROCS, rounded up, and at most 8.
 	UDPWorkers int
+	// XDPInterfaces lists the interfaces whose queries bypass the IP stack. It needs Backend.KernelFilter.
+	XDPInterfaces []string
 	// ServerCount is the approximate number of servers in the cluster. It affects only batching.
 	ServerCount int
 	// MaxUDPSize is the largest UDP response in bytes, from 512 to 4096.
@@ -54,12 +61,9 @@ type Config struct {
 	// RateLimit configures response rate limiting.
 	RateLimit RateLimit
 	// MaxLookupsPerSecond limits the lookups that this front end passes on to the cluster.
-	// By default only the budgets of package admission apply.
 	MaxLookupsPerSecond int
-	// MinFloodBudget and MaxFloodBudget are admission.Options.MinBudget and MaxBudget.
-	MinFloodBudget, MaxFloodBudget int
-	// Unbudgeted lists the clients that are admission.Exempt.
-	Unbudgeted []netip.Prefix
+	// ExemptFromQuotas lists the clients whose queries have admission.Query.IsExempt.
+	ExemptFromQuotas []netip.Prefix
 	// MaxTCPConnections limits open connections. At the limit the longest idle one is closed.
 	MaxTCPConnections int
 	// MaxTCPConnectionsPerClient is that limit for one IPv4 address or IPv6 /64.
@@ -72,16 +76,19 @@ type Config struct {
 	MaxConcurrentTransfers int
 }
 
-// RateLimit limits identical UDP responses to one network, so that the server is of no use for
-// reflection attacks. TCP, valid server cookies and valid TSIG signatures are exempt.
+// RateLimit limits the UDP responses to one IPv4 /24 or IPv6 /56, so that the server is of no use for
+// reflection attacks. TCP and valid server cookies are exempt.
 //
-// A limited response is sent empty with TC set, and never dropped. That amplifies nothing, real
-// clients retry over TCP, and no lost response lengthens the window for cache poisoning.
+// A limited response is sent empty with TC set. That amplifies nothing, real clients retry over TCP,
+// and no lost response lengthens the window for cache poisoning.
 type RateLimit struct {
 	// Disabled turns response rate limiting off.
 	Disabled bool
-	// ResponsesPerSecond applies to each response and IPv4 /24 or IPv6 /56.
+	// ResponsesPerSecond limits identical responses.
 	ResponsesPerSecond int
+	// BytesPerSecond limits all responses to a network that has not proved its address. Those with TC have that
+	// limit once more, and are dropped above it.
+	BytesPerSecond int
 	// Exempt lists clients with no rate limit and no per-client connection limit.
 	Exempt []netip.Prefix
 }
@@ -101,7 +108,7 @@ func (c Config) Validate() error {
 		return fmt.Errorf("maximum UDP size %d is outside %d to %d", c.MaxUDPSize, dnswire.MinUDPSize, maxConfiguredUDPSize)
 	case len(c.NSID) > maxNSIDLength:
 		return fmt.Errorf("NSID has %d bytes, the limit is %d", len(c.NSID), maxNSIDLength)
-	case min(c.UDPWorkers, c.MaxLookupsPerSecond, c.MinFloodBudget, c.MaxFloodBudget, c.MaxTCPConnections, c.MaxTCPConnectionsPerClient,
+	case min(c.UDPWorkers, c.MaxLookupsPerSecond, c.RateLimit.BytesPerSecond, c.MaxTCPConnections, c.MaxTCPConnectionsPerClient,
 		int(c.TCPIdleTimeout), c.MaxConcurrentUpdates, c.MaxConcurrentTransfers, c.RateLimit.ResponsesPerSecond) < 0:
 		return fmt.Errorf("a DNS limit is negative in %+v", c)
 	}
@@ -110,7 +117,7 @@ func (c Config) Validate() error {
 
 func (c Config) withDefaults() Config {
 	c.UDPWorkers = cmp.Or(c.UDPWorkers, min((runtime.GOMAXPROCS(0)+1)/2, maxDefaultUDPWorkers))
-	c.MaxFloodBudget = cmp.Or(c.MaxFloodBudget, c.UDPWorkers*admission.DefaultMaxBudgetPerWorker)
+	c.RateLimit.BytesPerSecond = cmp.Or(c.RateLimit.BytesPerSecond, DefaultResponseBytesPerSecond)
 	c.MaxUDPSize = cmp.Or(c.MaxUDPSize, DefaultMaxUDPSize)
 	c.RateLimit.ResponsesPerSecond = cmp.Or(c.RateLimit.ResponsesPerSecond, DefaultResponsesPerSecond)
 	c.MaxTCPConnections = cmp.Or(c.MaxTCPConnections, DefaultMaxTCPConnections)

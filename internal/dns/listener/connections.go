@@ -1,12 +1,15 @@
 package listener
 
 import (
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
 
 	"github.com/stripedns/stripedns/internal/base/tcp"
+	"github.com/stripedns/stripedns/internal/dns/dnswire"
 )
 
 const clientIPv6Bits = 64
@@ -23,12 +26,38 @@ func (s *Server) newConnectionTable() *tcp.Table[*tcpConnection] {
 	})
 }
 
+// streamListener accepts TCP connections, which carry TLS if tlsConfig is set.
+type streamListener struct {
+	*net.TCPListener
+	tlsConfig *tls.Config
+}
+
+func listenTCP(address netip.AddrPort) (*net.TCPListener, error) {
+	if address.Addr().Unmap().Is4() {
+		return tcp.ListenFreely("tcp4", address)
+	}
+	return tcp.ListenFreely("tcp6", address)
+}
+
+// bindTLS uses the version and the protocol name that RFC 9103, section 7, requires.
+func (s *Server) bindTLS() error {
+	config := &tls.Config{GetCertificate: s.config.GetCertificate, MinVersion: tls.VersionTLS13, NextProtos: []string{dnswire.TLSProtocol}}
+	for _, address := range s.config.TLSAddresses {
+		listener, err := listenTCP(address)
+		if err != nil {
+			return fmt.Errorf("listen for DNS over TLS on %s: %w", address, err)
+		}
+		s.tcpListeners = append(s.tcpListeners, streamListener{listener, config})
+	}
+	return nil
+}
+
 // acceptConnections returns when the listener's deadline passes.
-func (s *Server) acceptConnections(listener *net.TCPListener) {
+func (s *Server) acceptConnections(listener streamListener) {
 	acceptedCount := 0
-	tcp.AcceptConnections(listener, func(conn net.Conn) {
+	tcp.AcceptConnections(listener.TCPListener, func(conn net.Conn) {
 		acceptedCount++
-		connection, err := newTCPConnection(s.workers[acceptedCount%len(s.workers)], conn.(*net.TCPConn))
+		connection, err := newTCPConnection(s.workers[acceptedCount%len(s.workers)], conn.(*net.TCPConn), listener.tlsConfig)
 		if err != nil || !s.connections.Add(connection, s.getLimitedPrefix(connection.client.Addr())) {
 			s.counters.closedConnections[closeLimit].Add(1)
 			_ = conn.Close() // Nothing was written.

@@ -1,12 +1,14 @@
 package listener
 
 import (
-	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dchest/siphash"
@@ -28,29 +30,61 @@ const (
 // cookieSecret is the same on every front end, so a cookie stays valid under anycast.
 type cookieSecret [16]byte
 
-// isValidCookie reports whether the request has a server cookie of one of the secrets.
-func (s *Server) isValidCookie(e *exchange, now time.Time) bool {
-	for index := range s.cookieSecrets {
-		if s.cookieSecrets[index].isValid(e.request.Cookie(), e.client.Addr(), now.Unix()) {
-			return true
-		}
-	}
-	return false
+// cookieSecrets provides the configured secrets, or else one for each day, which it derives from root (RFC 7873, section 7.1).
+type cookieSecrets struct {
+	configured []cookieSecret
+	root       kv.HashSecret
+	// derived is indexed by the parity of the day, since valid cookies are from at most two consecutive days.
+	derived [2]atomic.Pointer[dailySecret]
 }
 
-// listCookieSecrets returns the configured secrets, or else one that is derived from hashSecret.
-func listCookieSecrets(configured [][16]byte, hashSecret kv.HashSecret) (secrets []cookieSecret, err error) {
+type dailySecret struct {
+	day     uint32
+	secrets []cookieSecret
+}
+
+func newCookieSecrets(configured [][16]byte, root kv.HashSecret) *cookieSecrets {
+	secrets := &cookieSecrets{root: root}
 	for _, secret := range configured {
-		secrets = append(secrets, secret)
+		secrets.configured = append(secrets.configured, secret)
 	}
-	if len(secrets) > 0 {
-		return secrets, nil
+	return secrets
+}
+
+// list returns the secrets that validate a cookie with this timestamp. The first also makes it.
+func (c *cookieSecrets) list(timestamp uint32) []cookieSecret {
+	if len(c.configured) > 0 {
+		return c.configured
 	}
-	derived, err := hkdf.Expand(sha256.New, hashSecret[:], "stripedns cookie secret v1", len(cookieSecret{}))
-	if err != nil {
-		return nil, fmt.Errorf("derive the cookie secret: %w", err)
+	day := timestamp / (24 * 3600)
+	cached := c.derived[day%2].Load()
+	if cached == nil || cached.day != day {
+		mac := hmac.New(sha256.New, c.root[:])
+		mac.Write(fmt.Appendf(nil, "stripedns cookie secret of day %d", day))
+		cached = &dailySecret{day, []cookieSecret{cookieSecret(mac.Sum(nil))}}
+		c.derived[day%2].Store(cached)
 	}
-	return []cookieSecret{cookieSecret(derived)}, nil
+	return cached.secrets
+}
+
+// isValid reports whether cookie has a server cookie of one of the secrets.
+func (c *cookieSecrets) isValid(cookie []byte, client netip.Addr, now int64) bool {
+	timestamp, isCurrent := getCookieTimestamp(cookie, now)
+	return isCurrent && slices.ContainsFunc(c.list(timestamp), func(secret cookieSecret) bool { return secret.isValid(cookie, client, now) })
+}
+
+func (s *Server) isValidCookie(e *exchange, now time.Time) bool {
+	return s.cookieSecrets.isValid(e.request.Cookie(), e.client.Addr(), now.Unix())
+}
+
+// getCookieTimestamp returns false unless cookie has a server cookie of the known version that has not expired.
+func getCookieTimestamp(cookie []byte, now int64) (timestamp uint32, isCurrent bool) {
+	if len(cookie) != cookieSize || cookie[dnswire.ClientCookieSize] != cookieVersion {
+		return 0, false
+	}
+	timestamp = binary.BigEndian.Uint32(cookie[cookieHashOffset-4:])
+	age := int32(uint32(now) - timestamp)
+	return timestamp, age <= cookieMaxAgeSeconds && age >= -cookieMaxSkewSeconds
 }
 
 // makeCookie returns clientCookie followed by a new server cookie.
@@ -64,11 +98,7 @@ func (s *cookieSecret) makeCookie(clientCookie []byte, client netip.Addr, now in
 
 // isValid reports whether cookie proves that client receives responses at its address.
 func (s *cookieSecret) isValid(cookie []byte, client netip.Addr, now int64) bool {
-	if len(cookie) != cookieSize || cookie[dnswire.ClientCookieSize] != cookieVersion {
-		return false
-	}
-	age := int32(uint32(now) - binary.BigEndian.Uint32(cookie[cookieHashOffset-4:]))
-	if age > cookieMaxAgeSeconds || age < -cookieMaxSkewSeconds {
+	if _, isCurrent := getCookieTimestamp(cookie, now); !isCurrent {
 		return false
 	}
 	var expected [8]byte

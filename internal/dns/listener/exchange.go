@@ -9,6 +9,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/base/xdp"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
@@ -17,13 +18,23 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
+// origin describes the client of a request.
+type origin struct {
+	client netip.AddrPort
+	// isProven says that client receives responses: it has a connection, to this server or its proxy, or a valid cookie.
+	isProven bool
+}
+
 // exchange is one request, from its arrival to its response.
 type exchange struct {
 	// Exactly one of udp and tcp is set.
 	udp *udpListener
 	tcp *tcpConnection
-	// client is the origin of the request, and remote its sender. They differ behind a load balancer.
-	client, remote netip.AddrPort
+	origin
+	// neighbor takes the response to a datagram that came through AF_XDP.
+	neighbor *xdp.Neighbor
+	// remote is the sender of a datagram. It differs from the client behind a load balancer.
+	remote netip.AddrPort
 	// local is the address that a UDP request was sent to, on a wildcard socket.
 	local netip.Addr
 	// receivedAt is in Unix nanoseconds.
@@ -31,6 +42,8 @@ type exchange struct {
 	// signer is nil unless the request is signed.
 	signer *tsig.Signer
 	ticket admission.Ticket
+	// expireSeconds, unless 0, is the value of the response's EXPIRE option.
+	expireSeconds uint32
 	// isSampled says that the query and its response go to the dnstap log.
 	isSampled bool
 	request   dnswire.Request
@@ -69,27 +82,39 @@ func describeError(err error) failure {
 
 // getSizeLimit returns the largest response, without the space for its OPT and TSIG records.
 func (s *Server) getSizeLimit(e *exchange) int {
-	limit, edns := dnswire.MaxMessageSize, &e.request.EDNS
+	limit := dnswire.MaxMessageSize
 	if e.udp != nil {
-		limit = max(min(int(edns.UDPSize), s.config.MaxUDPSize), dnswire.MinUDPSize)
+		limit = max(min(int(e.request.EDNS.UDPSize), s.config.MaxUDPSize), dnswire.MinUDPSize)
 	}
+	return limit - s.getTrailerSize(e)
+}
+
+// getStartSize returns the size of the header and the question, whose type and class have 4 bytes.
+func (e *exchange) getStartSize() int { return dnswire.HeaderSize + len(e.request.Name()) + 4 }
+
+// getTrailerSize returns the space for the OPT and TSIG records of a response, without an extended error.
+func (s *Server) getTrailerSize(e *exchange) (size int) {
+	edns := &e.request.EDNS
 	if e.signer != nil {
-		limit -= e.signer.GetSize()
+		size += e.signer.GetSize()
 	}
 	if !edns.Present {
-		return limit
+		return size
 	}
-	limit -= dnswire.OPTSize
+	size += dnswire.OPTSize
 	if edns.RequestsVersion {
-		limit -= dnswire.OptionHeaderSize + dnswire.VersionSize
+		size += dnswire.OptionHeaderSize + dnswire.VersionSize
+	}
+	if e.expireSeconds != 0 {
+		size += expireOptionSize
 	}
 	if edns.RequestsNSID {
-		limit -= dnswire.OptionHeaderSize + len(s.config.NSID)
+		size += dnswire.OptionHeaderSize + len(s.config.NSID)
 	}
 	if len(e.request.Cookie()) > 0 {
-		limit -= dnswire.OptionHeaderSize + cookieSize
+		size += dnswire.OptionHeaderSize + cookieSize
 	}
-	return limit
+	return size
 }
 
 // finishResponse appends the OPT and TSIG records. The caller sets the Rcode, Version and Error of opt.
@@ -99,11 +124,14 @@ func (s *Server) finishResponse(e *exchange, message []byte, opt dnswire.OPT, no
 		if !edns.RequestsVersion {
 			opt.Version = dnswire.Version{}
 		}
+		if opt.Rcode == dns.RcodeSuccess {
+			opt.ExpireSeconds = e.expireSeconds
+		}
 		if edns.RequestsNSID {
 			opt.NSID = s.config.NSID
 		}
 		if cookie := e.request.Cookie(); len(cookie) > 0 {
-			renewed := s.cookieSecrets[0].makeCookie(cookie, e.client.Addr(), now.Unix())
+			renewed := s.cookieSecrets.list(uint32(now.Unix()))[0].makeCookie(cookie, e.client.Addr(), now.Unix())
 			opt.Cookie = renewed[:]
 		}
 		message = dnswire.AppendOPT(message, &opt)
@@ -134,7 +162,7 @@ func (s *Server) buildFailure(buffer []byte, e *exchange, outcome failure, now t
 // sendFromTask sends the last response of an exchange from a goroutine that holds no worker.
 func (s *Server) sendFromTask(e *exchange, message []byte) {
 	if e.udp != nil {
-		e.udp.sendNow(message, e.remote, e.local)
+		e.udp.sendNow(message, e.remote, e.local, s.taskCount.Load() >= minBatchedTasks)
 		return
 	}
 	e.tcp.enqueue(message, 1)

@@ -45,9 +45,13 @@ type Snapshot struct {
 	// ShedShare is the share of queries lost in a queue or shed, from 0 to 1.
 	ShedShare float64 `json:"shed_share"`
 	// FailedShare is the share of the other lookups that got SERVFAIL.
-	FailedShare      float64       `json:"failed_share"`
-	UpdatesPerSecond float64       `json:"updates_per_second"`
-	UpdateP99        time.Duration `json:"update_p99_ns"`
+	FailedShare float64 `json:"failed_share"`
+	// RefusedShare is the share of all queries that got REFUSED, as those for a zone that is not served do.
+	RefusedShare float64 `json:"refused_share"`
+	// UpdatesPerSecond counts the acknowledged updates, and FailedUpdatesPerSecond those that got SERVFAIL or were shed.
+	FailedUpdatesPerSecond float64       `json:"failed_updates_per_second"`
+	UpdatesPerSecond       float64       `json:"updates_per_second"`
+	UpdateP99              time.Duration `json:"update_p99_ns"`
 }
 
 // sampler computes snapshots when traffic or a caller asks, so an idle server has no timer.
@@ -82,17 +86,19 @@ func (t *totals) compareWith(earlier *totals, elapsed time.Duration) Snapshot {
 	floodTruncatedCount := float64(t.floodTruncatedCount - earlier.floodTruncatedCount)
 	queryCount := max(lookupCount+shedCount+floodTruncatedCount, 1)
 	return Snapshot{
-		QueriesPerSecond: (lookupCount + shedCount + floodTruncatedCount) / elapsed.Seconds(),
-		UnansweredShare:  min((shedCount+failedCount+countDrops(dropSendBuffer))/queryCount, 1),
-		TruncatedShare:   min((float64(t.truncatedCount-earlier.truncatedCount)+floodTruncatedCount)/queryCount, 1),
-		FloodShare:       countDrops(dropFlood) / queryCount,
-		LookupsPerSecond: lookupCount / elapsed.Seconds(),
-		LookupP50:        t.latency.getQuantileSince(&earlier.latency, 0.5),
-		LookupP99:        t.latency.getQuantileSince(&earlier.latency, 0.99),
-		ShedShare:        shedCount / queryCount,
-		FailedShare:      min(failedCount/max(lookupCount, 1), 1),
-		UpdatesPerSecond: float64(t.updateLatency.count-earlier.updateLatency.count) / elapsed.Seconds(),
-		UpdateP99:        t.updateLatency.getQuantileSince(&earlier.updateLatency, 0.99),
+		QueriesPerSecond:       (lookupCount + shedCount + floodTruncatedCount) / elapsed.Seconds(),
+		UnansweredShare:        min((shedCount+failedCount+countDrops(dropSendBuffer))/queryCount, 1),
+		TruncatedShare:         min((float64(t.truncatedCount-earlier.truncatedCount)+floodTruncatedCount)/queryCount, 1),
+		FloodShare:             countDrops(dropFlood) / queryCount,
+		LookupsPerSecond:       lookupCount / elapsed.Seconds(),
+		LookupP50:              t.latency.getQuantileSince(&earlier.latency, 0.5),
+		LookupP99:              t.latency.getQuantileSince(&earlier.latency, 0.99),
+		ShedShare:              shedCount / queryCount,
+		FailedShare:            min(failedCount/max(lookupCount, 1), 1),
+		RefusedShare:           min(float64(t.responses[dns.RcodeRefused]-earlier.responses[dns.RcodeRefused])/queryCount, 1),
+		UpdatesPerSecond:       float64(t.acknowledgedUpdateCount-earlier.acknowledgedUpdateCount) / elapsed.Seconds(),
+		FailedUpdatesPerSecond: float64(t.failedUpdateCount-earlier.failedUpdateCount) / elapsed.Seconds(),
+		UpdateP99:              t.updateLatency.getQuantileSince(&earlier.updateLatency, 0.99),
 	}
 }
 

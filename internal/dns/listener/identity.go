@@ -19,7 +19,7 @@ func isIdentityQuery(request *dnswire.Request) bool {
 // answerIdentityQuery responds with the NSID in a TXT record.
 func (w *worker) answerIdentityQuery(e *exchange) {
 	const questionPointer = 0xc000 | dnswire.HeaderSize
-	if !w.admitInvalid(e) || !w.checkRateLimit(e, nil, dns.RcodeSuccess) {
+	if !w.admitInvalid(e) {
 		return
 	}
 	identity := w.server.config.NSID
@@ -31,6 +31,9 @@ func (w *worker) answerIdentityQuery(e *exchange) {
 		message = binary.BigEndian.AppendUint16(message, field)
 	}
 	message = append(append(message, byte(len(identity))), identity...)
+	if !w.checkRateLimit(e, nil, dns.RcodeSuccess, len(message)) {
+		return
+	}
 	w.buffer = w.server.finishResponse(e, message, dnswire.OPT{}, w.driver.GetTime())
 	w.send(e, w.buffer, dns.RcodeSuccess)
 }

@@ -37,25 +37,25 @@ func TestCookieMatchesRFC9018(t *testing.T) {
 }
 
 func TestRateLimiter(t *testing.T) {
-	limiter, class := newRateLimiter(RateLimit{ResponsesPerSecond: 10}), responseClass{name: []byte("a")}
+	limiter, source := newRateLimiter(RateLimit{ResponsesPerSecond: 10}), []byte("a")
 	for _, clients := range [][2]string{{"192.0.2.1", "192.0.2.200"}, {"2001:db8::1", "2001:db8:0:ff::1"}} {
 		clear(limiter.getBuckets()[:])
 		sentCount := 0
 		for index := range 30 {
-			if limiter.admit(netip.MustParseAddr(clients[index%2]), class, time.Minute) {
+			if limiter.admitIdentical(netip.MustParseAddr(clients[index%2]), source, 0, time.Minute) {
 				sentCount++
 			}
 		}
 		if sentCount != 10 {
 			t.Errorf("%v: %d of 30 responses were admitted, expected 10", clients, sentCount)
 		}
-		if !limiter.admit(netip.MustParseAddr(clients[0]), class, time.Minute+100*time.Millisecond) {
+		if !limiter.admitIdentical(netip.MustParseAddr(clients[0]), source, 0, time.Minute+100*time.Millisecond) {
 			t.Errorf("%v: no token after 100 ms", clients)
 		}
 	}
 	sentCount := 0
 	for index := range byte(100) {
-		if limiter.admit(netip.AddrFrom4([4]byte{198, 18, index, 1}), class, time.Minute) {
+		if limiter.admitIdentical(netip.AddrFrom4([4]byte{198, 18, index, 1}), source, 0, time.Minute) {
 			sentCount++
 		}
 	}

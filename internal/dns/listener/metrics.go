@@ -21,11 +21,12 @@ const (
 	dropSendBuffer
 	dropRejectedByKernel
 	dropProxyHeader
+	dropRateLimit
 	dropReasonCount
 )
 
 var dropReasons = [dropReasonCount]string{
-	"not_request", "expired", "flood", "receive_buffer", "send_buffer", "checksum", "proxy_header",
+	"not_request", "expired", "flood", "receive_buffer", "send_buffer", "checksum", "proxy_header", "rate_limit",
 }
 
 // The reasons for which the server ends or refuses a connection, besides the idle timeout.
@@ -44,7 +45,7 @@ type workerCounters struct {
 	responses                 rcodeCounters
 	drops                     [dropReasonCount]atomic.Uint64
 	shedCount, truncatedCount atomic.Uint64
-	// refusals is indexed by verdict. floodTruncatedCount counts those that got TC.
+	// refusals counts the dropped requests by verdict, and floodTruncatedCount the refused ones that got TC.
 	refusals            [admission.VerdictCount]atomic.Uint64
 	floodTruncatedCount atomic.Uint64
 	latency             latencyHistogram
@@ -59,20 +60,21 @@ type counters struct {
 	rejectedCount, shedUpdateCount, replayedUpdateCount atomic.Uint64
 	closedConnections                                   [closeReasonCount]atomic.Uint64
 	blockedBytes                                        atomic.Int64
-	// overloadedAt is the time since Server.startedAt of the last overload; 0 if there was none.
-	overloadedAt atomic.Int64
 }
 
 // totals is the sum over all workers and sockets.
 type totals struct {
-	responses                           [len(rcodeCounters{})]uint64
-	drops                               [dropReasonCount]uint64
-	shedCount, truncatedCount           uint64
-	refusals                            [admission.VerdictCount]uint64
-	floodTruncatedCount                 uint64
-	extraReads, blockingSteps, lateGlue uint64
-	unprovenCount                       uint64
-	latency, updateLatency              latencyTotals
+	responses                                  [len(rcodeCounters{})]uint64
+	drops                                      [dropReasonCount]uint64
+	shedCount, truncatedCount                  uint64
+	refusals                                   [admission.VerdictCount]uint64
+	floodTruncatedCount, filteredCount         uint64
+	extraReads, blockingSteps, lateGlue        uint64
+	xdpResponseCount                           uint64
+	multiRoundCount                            uint64
+	unprovenCount                              uint64
+	acknowledgedUpdateCount, failedUpdateCount uint64
+	latency, updateLatency                     latencyTotals
 }
 
 func (s *Server) getTotals() (sum totals) {
@@ -90,21 +92,35 @@ func (s *Server) getTotals() (sum totals) {
 		sum.shedCount += w.counters.shedCount.Load()
 		sum.truncatedCount += w.counters.truncatedCount.Load()
 		sum.extraReads += w.driver.Counters.ExtraReads.Load()
+		sum.multiRoundCount += w.driver.Counters.MultiRoundLookups.Load()
 		sum.blockingSteps += w.driver.Counters.BlockingSteps.Load()
 		sum.unprovenCount += w.driver.Counters.UnprovenAnswers.Load()
 		sum.lateGlue += w.driver.Counters.LateOptionalReads.Load()
 		sum.latency.add(&w.counters.latency)
 	}
 	for _, listener := range s.udpListeners {
-		dropped := listener.overflow.takeSample(listener.conn)
+		dropped, _ := listener.overflow.takeSample(listener.conn)
 		sum.drops[dropReceiveBuffer] += dropped.overflowCount
 		sum.drops[dropRejectedByKernel] += dropped.rejectedCount
+		sum.filteredCount += dropped.filteredCount
 		sum.drops[dropSendBuffer] += listener.conn.GetStats().SendDropCount
+	}
+	for _, listener := range s.xdpListeners {
+		stats := listener.socket.GetStats()
+		sum.drops[dropReceiveBuffer] += stats.OverflowCount
+		sum.drops[dropRejectedByKernel] += stats.InvalidCount
+		sum.xdpResponseCount += stats.SentCount
 	}
 	for verdict, count := range s.backend.KernelFilter.GetDropCounts() {
 		sum.refusals[verdict] += count
+	}
+	sum.drops[dropFlood] += sum.filteredCount
+	for _, count := range sum.refusals {
 		sum.drops[dropFlood] += count
 	}
+	sum.refusals[admission.UnknownSource] += sum.floodTruncatedCount
+	sum.acknowledgedUpdateCount = s.counters.updates[dns.RcodeSuccess].Load()
+	sum.failedUpdateCount = s.counters.updates[dns.RcodeServerFailure].Load() + s.counters.shedUpdateCount.Load()
 	sum.updateLatency.add(&s.counters.updateLatency)
 	return sum
 }
@@ -137,7 +153,8 @@ func (s *Server) WriteMetrics(out metrics.Writer) {
 	out.WriteCounters("dns_tcp_closed_total", "Connections refused or closed early.", "reason", closes)
 	out.WriteCounters("dns_flood_queries_total", "Queries that were taken for a flood, and dropped or truncated.", "reason", map[string]uint64{
 		"unknown_name": sum.refusals[admission.UnknownName], "unknown_source": sum.refusals[admission.UnknownSource],
-		"over_share": sum.refusals[admission.OverShare], "invalid": sum.refusals[admission.Invalid],
+		"over_share": sum.refusals[admission.OverShare] + sum.refusals[admission.HotName], "invalid": sum.refusals[admission.Invalid],
+		"socket_filter": sum.filteredCount,
 	})
 	out.WriteCounter("dns_flood_truncated_total", "Queries that were taken for a flood, and got a response with TC.", sum.floodTruncatedCount)
 	s.writeZoneMetrics(out)
@@ -147,8 +164,10 @@ func (s *Server) WriteMetrics(out metrics.Writer) {
 	out.WriteCounter("dns_updates_shed_total", "Updates answered with SERVFAIL at the concurrency limit.", s.counters.shedUpdateCount.Load())
 	out.WriteCounter("dns_updates_replayed_total", "Copies of an update that were not applied again.", s.counters.replayedUpdateCount.Load())
 	out.WriteCounter("dns_extra_reads_total", "Stripe reads after the first of a lookup.", sum.extraReads)
+	out.WriteCounter("dns_multi_round_lookups_total", "Answers that took more than one round of reads.", sum.multiRoundCount)
 	out.WriteCounter("dns_blocking_steps_total", "Waits of a lookup for the catalog or an intent.", sum.blockingSteps)
 	out.WriteCounter("dns_late_glue_total", "Reads of sibling glue that were too late for their response.", sum.lateGlue)
+	out.WriteCounter("dns_xdp_responses_total", "Responses that were sent through AF_XDP.", sum.xdpResponseCount)
 	out.WriteCounter("dns_unproven_total", "Signed answers that the NSEC3 or NSEC chain of their zone contradicts.", sum.unprovenCount)
 	out.WriteGauge("dns_tcp_connections", "Open connections.", float64(s.connections.Len()))
 	sum.latency.writeHistogram(out, "dns_lookup_duration_seconds", "Time from the arrival of a query to its response.")

@@ -1,86 +1,63 @@
 package listener
 
 import (
-	"time"
+	"context"
+	"math/rand/v2"
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/dns/admission"
+	"github.com/stripedns/stripedns/internal/dns/query"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/quorumread"
 )
-
-// lossInterval is how often a worker with traffic checks whether its queues lose requests.
-const lossInterval = 100 * time.Millisecond
-
-// lossMonitor is a worker's view of its queues.
-type lossMonitor struct {
-	checkedAt time.Time
-	// lossTotal is the count of lost requests at checkedAt, and isLosing says that it had risen.
-	lossTotal uint64
-	isLosing  bool
-}
 
 func (s *Server) newPolicy() *admission.Policy {
 	return admission.NewPolicy(admission.Options{
-		ShardCount: s.backend.Cluster.Catalog.GetState().ShardCount, Names: s.backend.Names, State: s.backend.KernelFilter.GetState(),
-		MinBudget: s.config.MinFloodBudget, MaxBudget: s.config.MaxFloodBudget, MaxLookupsPerSecond: s.config.MaxLookupsPerSecond,
-		GetKernelDropCounts: s.backend.KernelFilter.GetDropCounts,
+		ShardCount: s.backend.Cluster.Catalog.GetState().ShardCount, HashSeed: rand.Uint64(), Names: s.backend.Names,
+		MaxLookupsPerSecond: s.config.MaxLookupsPerSecond,
+		State:               s.backend.KernelFilter.GetState(), GetKernelDrops: s.backend.KernelFilter.GetDropCounts,
 	})
 }
 
-// startBatch runs the periodic work that traffic drives. queueDelay is how long the batch has waited,
-// and isHalfFull describes the queue behind it.
-func (w *worker) startBatch(queueDelay time.Duration, isHalfFull bool) {
+// startBatch precedes the requests that were taken from queue together. The unfinished lookups are a further queue, which
+// fills if the members are short of capacity. Its first half is for the round trips.
+func (w *worker) startBatch(queue admission.Queue) {
 	s, now := w.server, w.driver.GetTime()
-	w.gate.StartBatch(queueDelay, isHalfFull, now.Sub(s.startedAt))
-	elapsed := now.Sub(w.losses.checkedAt)
-	if elapsed < lossInterval {
-		return
+	queue.Fill = max(queue.Fill, 2*float64(w.driver.GetLookupCount())/quorumread.MaxLookups-1)
+	w.gate.StartBatch(queue, now.Sub(s.startedAt))
+	if now.Sub(w.sampledAt) >= sampleInterval/10 {
+		w.sampledAt = now
+		s.sampleIfDue(now)
 	}
-	lossTotal := w.counters.drops[dropExpired].Load()
-	for _, listener := range w.udpListeners {
-		lossTotal += listener.overflow.takeSample(listener.conn).overflowCount
-	}
-	// Losses during a pause of the process or of the traffic say nothing about the present.
-	w.losses = lossMonitor{now, lossTotal, lossTotal != w.losses.lossTotal && elapsed < 5*lossInterval}
-	if w.losses.isLosing {
-		s.counters.overloadedAt.Store(int64(now.Sub(s.startedAt)))
-	}
-	s.sampleIfDue(now)
 }
 
-// isOverloaded reports whether some worker is losing requests.
-func (s *Server) isOverloaded(now time.Time) bool {
-	overloadedAt := time.Duration(s.counters.overloadedAt.Load())
-	return overloadedAt != 0 && now.Sub(s.startedAt)-overloadedAt < 3*lossInterval
+// refreshKernelLevel keeps the level and the time of the kernel filter current while no query reaches a worker.
+func (w *worker) refreshKernelLevel(ctx context.Context) {
+	for timeutil.Sleep(ctx, admission.FullDelay/2) == nil {
+		w.driver.RunBatch(func() { w.startBatch(admission.Queue{}) })
+	}
 }
 
-// admitLookup decides on w.admitting, whose stripe has this key, and leaves the verdict in w.verdict.
-func (w *worker) admitLookup(key kv.Key, isAnchor bool) bool {
-	s, e, now := w.server, w.admitting, w.driver.GetTime()
-	trust := admission.Unproven
-	switch {
-	case e.udp == nil || e.signer != nil:
-		trust = admission.Connected
-	case containsAddress(s.config.Unbudgeted, e.client.Addr()):
-		trust = admission.Exempt
-	case s.isValidCookie(e, now):
-		trust = admission.Proven
-	}
-	w.verdict, e.ticket = w.gate.Admit(key, isAnchor, e.client.Addr(), trust, now.Sub(s.startedAt))
-	w.zoneCounts.recordQuery(key.Zone(), e.request.Type, w.verdict == admission.Admit)
+// admitLookup decides on w.admitting, and leaves the verdict in w.verdict.
+func (w *worker) admitLookup(target query.Target) bool {
+	s, e := w.server, w.admitting
+	w.verdict, e.ticket = w.gate.Admit(&admission.Query{
+		Key: target.Key, IsAnchor: target.IsAnchor, IsNarrow: target.IsNarrow, Prefix: target.Prefix, AnchorPrefix: target.AnchorPrefix,
+		Client: e.client.Addr(), IsProven: e.isProven, IsExempt: containsAddress(s.config.ExemptFromQuotas, e.client.Addr()), IsStream: e.tcp != nil,
+	})
+	w.zoneCounts.recordQuery(target.Key.Zone(), e.request.Type, w.verdict == admission.Admit)
 	return w.verdict == admission.Admit
 }
 
 // admitInvalid reports whether a request that causes no lookup gets its response. If not, it has counted the drop.
 func (w *worker) admitInvalid(e *exchange) bool {
-	s := w.server
-	if e.udp == nil || e.signer != nil && e.signer.GetError() == 0 || containsAddress(s.config.Unbudgeted, e.client.Addr()) ||
-		w.gate.MayAnswerInvalid(w.driver.GetTime().Sub(s.startedAt)) {
+	isExempt := e.signer != nil && e.signer.GetError() == 0 || e.udp != nil && containsAddress(w.server.config.ExemptFromQuotas, e.client.Addr())
+	if isExempt || w.gate.AdmitInvalid(&admission.Query{Client: e.client.Addr(), IsProven: e.isProven, IsStream: e.tcp != nil}) {
 		return true
 	}
 	w.counters.refusals[admission.Invalid].Add(1)
-	w.counters.drops[dropFlood].Add(1)
 	return false
 }
 
@@ -90,11 +67,10 @@ func (w *worker) refuseLookup(e *exchange) {
 		w.Respond(e, nil, kv.ErrOverloaded)
 		return
 	}
-	w.counters.refusals[w.verdict].Add(1)
-	if w.gate.MayTruncate(w.verdict, w.driver.GetTime().Sub(w.server.startedAt)) {
+	if w.gate.MayTruncate(w.verdict) {
 		w.counters.floodTruncatedCount.Add(1)
 		w.sendTruncated(e, dns.RcodeSuccess)
 	} else {
-		w.counters.drops[dropFlood].Add(1)
+		w.counters.refusals[w.verdict].Add(1)
 	}
 }

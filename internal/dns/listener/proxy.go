@@ -24,6 +24,8 @@ const (
 	proxyCommandProxy = 0x21
 	proxyFamilyIPv4   = 1
 	proxyFamilyIPv6   = 2
+	// The transport is that between the client and the load balancer.
+	proxyTransportStream = 1
 	// The specification requires a receiver to reject higher values: the last are AF_UNIX and DGRAM.
 	maxProxyFamily    = 3
 	maxProxyTransport = 2
@@ -32,7 +34,7 @@ const (
 var errBadProxyHeader = errors.New("message has no valid header of the PROXY protocol, version 2")
 
 // cutProxyHeader returns the client that the header names, or else proxy, and the rest of data.
-func cutProxyHeader(data []byte, proxy netip.AddrPort) (client netip.AddrPort, rest []byte, err error) {
+func cutProxyHeader(data []byte, proxy origin) (client origin, rest []byte, err error) {
 	size, isHeader := getProxyHeaderSize(data)
 	if !isHeader || size > len(data) {
 		return proxy, nil, errBadProxyHeader
@@ -56,7 +58,8 @@ func cutProxyHeader(data []byte, proxy netip.AddrPort) (client netip.AddrPort, r
 		return proxy, nil, errBadProxyHeader
 	}
 	source, _ := netip.AddrFromSlice(addresses[:addressSize])
-	return netip.AddrPortFrom(source.Unmap(), binary.BigEndian.Uint16(addresses[2*addressSize:])), data[size:], nil
+	port, isStream := binary.BigEndian.Uint16(addresses[2*addressSize:]), data[proxyFamilyOffset]&0x0f == proxyTransportStream
+	return origin{netip.AddrPortFrom(source.Unmap(), port), isStream}, data[size:], nil
 }
 
 func getProxyHeaderSize(data []byte) (size int, isHeader bool) {
@@ -67,7 +70,7 @@ func getProxyHeaderSize(data []byte) (size int, isHeader bool) {
 }
 
 // readProxyHeader consumes the header at the start of a connection from proxy.
-func readProxyHeader(reader *bufio.Reader, proxy netip.AddrPort) (client netip.AddrPort, err error) {
+func readProxyHeader(reader *bufio.Reader, proxy origin) (client origin, err error) {
 	start, err := reader.Peek(proxyFixedHeaderSize)
 	if err != nil {
 		return proxy, err

@@ -195,7 +195,7 @@ func TestListenErrors(t *testing.T) {
 // FuzzRequest checks that every request gets one well-formed response within its size limit.
 func FuzzRequest(fuzzer *testing.F) {
 	// After a stall, a worker would take the invalid requests of a budgeted client for a flood, and drop some.
-	f := startServer(fuzzer, Config{NSID: "node1", RateLimit: RateLimit{Disabled: true}, Unbudgeted: ListLoopbackPrefixes()})
+	f := startServer(fuzzer, Config{NSID: "node1", RateLimit: RateLimit{Disabled: true}, ExemptFromQuotas: ListLoopbackPrefixes()})
 	signed, _ := f.sign(f.newAddition("new.example."), f.admin.Key, time.Unix(1, 0))
 	fuzzer.Add(signed)
 	fuzzer.Add(f.pack(newQuery("big.example.", dns.TypeANY, &dns.EDNS0_NSID{}, &dns.EDNS0_COOKIE{Cookie: "0123456789abcdef"})))

@@ -10,6 +10,9 @@ import (
 // maxQueuedResponses bounds the memory of a responseQueue, and fits the index in a sort key.
 const maxQueuedResponses = 512
 
+// minBatchedTasks is the number of running tasks from which several usually end together.
+const minBatchedTasks = 16
+
 // responseQueue orders a batch of UDP responses by client and by descending size. The writer then
 // passes each run of equal sizes, and one shorter response, through the network stack as one packet.
 // That saves CPU time for clients that keep their source port, such as load balancers and the Go

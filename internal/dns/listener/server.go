@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/base/sched"
 	"github.com/stripedns/stripedns/internal/base/slots"
 	"github.com/stripedns/stripedns/internal/base/tcp"
@@ -31,6 +33,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/kernelfilter"
 	"github.com/stripedns/stripedns/internal/dns/query"
 	"github.com/stripedns/stripedns/internal/dns/tap"
+	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/update"
 )
 
@@ -40,6 +43,8 @@ const (
 	drainPollInterval = 5 * time.Millisecond
 	// maxKeyRefreshes bounds the requests that wait to learn whether their TSIG key is new.
 	maxKeyRefreshes = 128
+	// maxExpiryReads bounds the SOA queries that wait for their EXPIRE option. Further ones are answered without it.
+	maxExpiryReads = 32
 	// freePortAttempts is how often Listen looks for a port that is free for both UDP and TCP.
 	freePortAttempts = 16
 )
@@ -58,9 +63,13 @@ type Backend struct {
 	// OnNotify is called when a primary announces a change of a secondary zone. It must not block.
 	OnNotify func(catalog.Name)
 	// The remaining fields are optional.
+	TSIGSecrets  *tsigstore.Store
 	KernelFilter *kernelfilter.Filter
 	Names        admission.NameSet
 	Tap          *tap.Tap
+	Overload     *overload.Meter
+	// ReadTimeToExpiry returns the value of the EXPIRE option.
+	ReadTimeToExpiry func(context.Context, *catalog.Zone) (time.Duration, error)
 }
 
 // Server is a DNS front end. It is also a metrics.Source.
@@ -72,24 +81,27 @@ type Server struct {
 
 	workers      []*worker
 	udpListeners []*udpListener
+	xdpListeners []*xdpListener
 	steering     steering
-	tcpListeners []*net.TCPListener
+	tcpListeners []streamListener
 	connections  *tcp.Table[*tcpConnection]
 	// connectionYielder paces accepts and transfers.
 	connectionYielder *sched.Yielder
 
-	cookieSecrets []cookieSecret
+	cookieSecrets *cookieSecrets
 	policy        *admission.Policy
 	rateLimiter   *rateLimiter
 	replayGuard   *replayGuard
 	// rejectionLogs limits the log lines that unauthenticated clients cause.
-	rejectionLogs *rate.Limiter
+	rejectionLogs   *rate.Limiter
+	samplingWarning sync.Once
 
 	// tasks tracks the goroutines of updates, transfers and key refreshes. taskCtx ends them.
 	taskCount                    atomic.Int64
 	taskCtx                      context.Context
 	cancelTasks                  context.CancelFunc
 	updateSlots, keyRefreshSlots *semaphore.Weighted
+	expiryReadSlots              *semaphore.Weighted
 	updateQueue                  updateQueue
 	// An accepted transfer waits for a slot of its kind, so that full ones do not delay incremental ones.
 	acceptedTransferSlots                       *semaphore.Weighted
@@ -118,6 +130,7 @@ func Listen(config Config, backend Backend) (*Server, error) {
 		fullTransferSlots:        slots.NewPool(config.MaxConcurrentTransfers, maxSlowFullTransfers),
 		incrementalTransferSlots: slots.NewPool(config.MaxConcurrentTransfers, maxSlowIncrementalTransfers),
 		keyRefreshSlots:          semaphore.NewWeighted(maxKeyRefreshes),
+		expiryReadSlots:          semaphore.NewWeighted(maxExpiryReads),
 	}
 	s.taskCtx, s.cancelTasks = context.WithCancel(context.Background())
 	s.connections, s.policy = s.newConnectionTable(), s.newPolicy()
@@ -129,9 +142,7 @@ func Listen(config Config, backend Backend) (*Server, error) {
 }
 
 func (s *Server) open() (err error) {
-	if s.cookieSecrets, err = listCookieSecrets(s.config.CookieSecrets, s.backend.Cluster.Catalog.GetState().HashSecret); err != nil {
-		return err
-	}
+	s.cookieSecrets = newCookieSecrets(s.config.CookieSecrets, s.backend.Cluster.Catalog.GetState().HashSecret)
 	if s.connectionYielder, err = sched.New(); err != nil {
 		return err
 	}
@@ -151,6 +162,9 @@ func (s *Server) open() (err error) {
 			return fmt.Errorf("listen for DNS on %s: %w", address, err)
 		}
 	}
+	if err := s.bindTLS(); err != nil {
+		return err
+	}
 	if len(s.workers) > 1 {
 		s.steerQueries(false)
 	}
@@ -158,17 +172,13 @@ func (s *Server) open() (err error) {
 		s.backend.Logger.Warn("the kernel caps the UDP receive buffers, so bursts are dropped: raise the sysctl net.core.rmem_max",
 			"granted_bytes", grantedBytes, "requested_bytes", udpReceiveBufferBytes)
 	}
-	return nil
+	return s.listenXDP()
 }
 
 // bind takes the TCP port first. That fails if another server has the address, whereas
 // SO_REUSEPORT would let the two share its UDP traffic.
 func (s *Server) bind(address netip.AddrPort) error {
-	network := "tcp6"
-	if address.Addr().Unmap().Is4() {
-		network = "tcp4"
-	}
-	listener, err := tcp.ListenFreely(network, address)
+	listener, err := listenTCP(address)
 	if err != nil {
 		return err
 	}
@@ -180,7 +190,7 @@ func (s *Server) bind(address netip.AddrPort) error {
 		}
 		s.udpListeners = append(s.udpListeners, bound)
 	}
-	s.tcpListeners, s.addresses = append(s.tcpListeners, listener), append(s.addresses, address)
+	s.tcpListeners, s.addresses = append(s.tcpListeners, streamListener{TCPListener: listener}), append(s.addresses, address)
 	return nil
 }
 
@@ -195,18 +205,20 @@ func (s *Server) BeginDrain() { s.isDraining.Store(true) }
 func (s *Server) Run(ctx context.Context) error {
 	listeners, ctx := errgroup.WithContext(ctx)
 	for _, listener := range s.udpListeners {
-		listeners.Go(func() error {
-			unwatch, err := listener.worker.driver.Watch(listener.conn, listener.poll)
-			if err == nil {
-				<-ctx.Done()
-				unwatch()
-			}
-			return err
-		})
+		listeners.Go(func() error { return listener.worker.serveSocket(ctx, listener.conn, listener.poll) })
+	}
+	for _, listener := range s.xdpListeners {
+		listeners.Go(func() error { return listener.worker.serveSocket(ctx, listener.socket, listener.poll) })
 	}
 	for _, listener := range s.tcpListeners {
 		listeners.Go(func() error {
 			s.acceptConnections(listener)
+			return nil
+		})
+	}
+	if s.backend.KernelFilter != nil {
+		listeners.Go(func() error {
+			s.workers[0].refreshKernelLevel(ctx)
 			return nil
 		})
 	}
@@ -241,6 +253,7 @@ func (s *Server) close() error {
 		closers = append(closers, s.connectionYielder)
 	}
 	for _, w := range s.workers {
+		w.driver.RunBatch(func() { w.xdpSockets = nil })
 		w.driver.Close()
 		closers = append(closers, w.yielder)
 	}
@@ -249,6 +262,9 @@ func (s *Server) close() error {
 	}
 	for _, listener := range s.udpListeners {
 		closers = append(closers, listener.conn)
+	}
+	for _, listener := range s.xdpListeners {
+		closers = append(closers, listener.socket)
 	}
 	var err error
 	for _, closer := range closers {

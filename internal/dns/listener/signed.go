@@ -38,11 +38,15 @@ func (w *worker) handleSigned(e *exchange, message []byte, mayRefresh bool) {
 	}
 	code := signer.GetError()
 	if mayRefresh && (code == dns.RcodeBadKey || code == dns.RcodeBadSig) {
-		if copied := bytes.Clone(message); w.tryAfterRefresh(*e, func(e *exchange) { w.handleSigned(e, copied, false) }) {
+		if copied := bytes.Clone(message); w.tryAfterKeyRefresh(*e, signer.GetRequest().KeyName, func(e *exchange) { w.handleSigned(e, copied, false) }) {
 			return
 		}
 	}
-	if e.signer = signer; code != 0 {
+	if e.signer = signer; code == dns.RcodeBadKey && credential != nil && w.server.backend.TSIGSecrets.FindSecret(credential) == nil {
+		const reason = "this front end lacks the key: use a server, or a key that was created with --gateways"
+		w.reject(e, newFailure(dns.RcodeNotAuth, dns.ExtendedErrorCodeProhibited, reason), reason)
+		return
+	} else if code != 0 {
 		w.reject(e, failure{rcode: dns.RcodeNotAuth}, dns.RcodeToString[code])
 		return
 	}
@@ -59,7 +63,9 @@ func (w *worker) verify(request *dnswire.Request, message []byte) (*tsig.Signer,
 	var key tsig.Key
 	credential := w.server.backend.Cluster.Catalog.GetState().FindCredential(catalog.TSIGKey, zone.FormatName(record.KeyName))
 	if credential != nil {
-		key = tsig.Key{Algorithm: credential.Algorithm, Secret: credential.Secret}
+		if secret := w.server.backend.TSIGSecrets.FindSecret(credential); secret != nil {
+			key = tsig.Key{Algorithm: credential.Algorithm, Secret: secret}
+		}
 	}
 	// A primary's key is no credential: it signs only that primary's NOTIFY.
 	if served := w.server.findSecondary(request); served != nil && served.Settings.Primary.KeyName == zone.FormatName(record.KeyName) {
@@ -71,10 +77,20 @@ func (w *worker) verify(request *dnswire.Request, message []byte) (*tsig.Signer,
 
 // tryAfterRefresh calls handle with the worker locked, once the cached catalog is current.
 func (w *worker) tryAfterRefresh(e exchange, handle func(*exchange)) bool {
+	return w.tryAfterKeyRefresh(e, nil, handle)
+}
+
+// tryAfterKeyRefresh is tryAfterRefresh that also fetches the secret of keyName, unless that is nil.
+func (w *worker) tryAfterKeyRefresh(e exchange, keyName []byte, handle func(*exchange)) bool {
 	return w.server.tryStartTask(w.server.keyRefreshSlots, func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, keyRefreshTimeout)
 		defer cancel()
 		_, _ = w.server.backend.Cluster.Catalog.RefreshLimited(ctx) // Without a quorum the cached keys decide.
+		if backend := &w.server.backend; keyName != nil {
+			if key := backend.Cluster.Catalog.GetState().FindCredential(catalog.TSIGKey, zone.FormatName(keyName)); key != nil {
+				_, _ = backend.TSIGSecrets.FetchSecret(ctx, key) // Without the secret, handle rejects the request.
+			}
+		}
 		w.driver.RunBatch(func() { handle(&e) })
 	})
 }
@@ -129,7 +145,7 @@ func (s *Server) serveUpdate(ctx context.Context, e *exchange, message []byte, c
 	now := time.Now()
 	s.counters.updates[rcode].Add(1)
 	s.counters.updateLatency.record(time.Duration(now.UnixNano() - e.receivedAt))
-	s.sendFromTask(e, s.buildFailure(message, e, outcome, now))
+	s.sendUpdateResponse(e, s.buildFailure(message, e, outcome, now), isReplay)
 	if logger := s.backend.Logger; logger.Enabled(ctx, slog.LevelInfo) && (!isReplay || s.rejectionLogs.Allow()) {
 		attributes := append(describeExchange(e), slog.String("name", firstName), slog.String("result", dns.RcodeToString[rcode]))
 		if outcome.reason.Text != "" {

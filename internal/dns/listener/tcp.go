@@ -2,7 +2,10 @@ package listener
 
 import (
 	"bufio"
+	"crypto/tls"
 	"errors"
+	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -12,6 +15,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stripedns/stripedns/internal/base/overload"
+	"github.com/stripedns/stripedns/internal/base/timeutil"
+	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 )
 
@@ -24,6 +30,8 @@ const (
 	maxBlockedBytes = 64 << 20
 	tcpBatchSize    = 128
 	tcpReadSize     = 4 << 10
+	// maxQuotaBackoff bounds the wait of a connection whose network is above its quota, before it asks again.
+	maxQuotaBackoff = 500 * time.Millisecond
 	// maxRetainedBytes is the largest buffer that a connection keeps between messages.
 	maxRetainedBytes = 32 << 10
 )
@@ -35,7 +43,10 @@ type tcpConnection struct {
 	worker *worker
 	conn   *net.TCPConn
 	raw    syscall.RawConn
-	client netip.AddrPort
+	// stream carries the messages: it is conn, or TLS over it. TLS is written only by writeBlocked.
+	stream      io.ReadWriter
+	isEncrypted bool
+	origin
 	// isUnflushed is guarded by the worker's lock.
 	isUnflushed bool
 	// onWritable is bound once, because a method value allocates.
@@ -55,24 +66,28 @@ type tcpConnection struct {
 	minWriteTimeout time.Duration
 }
 
-func newTCPConnection(owner *worker, conn *net.TCPConn) (*tcpConnection, error) {
+func newTCPConnection(owner *worker, conn *net.TCPConn, tlsConfig *tls.Config) (*tcpConnection, error) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
 	remote := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
-	c := &tcpConnection{worker: owner, conn: conn, raw: raw, client: netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())}
+	c := &tcpConnection{worker: owner, conn: conn, raw: raw}
+	c.origin = origin{client: netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port()), isProven: true}
+	if c.stream, c.isEncrypted = conn, tlsConfig != nil; c.isEncrypted {
+		c.stream = tls.Server(conn, tlsConfig)
+	}
 	c.changed.L, c.onWritable = &c.mutex, c.writeAvailableLocked
 	return c, nil
 }
 
 // serve reads requests until the client ends, is idle or misbehaves, and then finishes the responses.
 func (c *tcpConnection) serve() {
-	reader := bufio.NewReaderSize(c.conn, tcpReadSize)
+	reader := bufio.NewReaderSize(c.stream, tcpReadSize)
 	var message []byte
 	var err error
 	if server := c.worker.server; containsAddress(server.config.Proxies, c.client.Addr()) && c.waitUntilReadable() {
-		if c.client, err = readProxyHeader(reader, c.client); errors.Is(err, errBadProxyHeader) {
+		if c.origin, err = readProxyHeader(reader, c.origin); errors.Is(err, errBadProxyHeader) {
 			c.worker.counters.drops[dropProxyHeader].Add(1)
 		}
 	}
@@ -101,31 +116,41 @@ func (c *tcpConnection) handleBatch(reader *bufio.Reader, buffer []byte) (messag
 	}
 	w := c.worker
 	w.server.connections.MarkActive(c)
-	w.yielder.YieldIfDue()
-	w.driver.RunBatch(func() { message, err = c.handleBuffered(reader, message) })
+	for backoff := overload.TargetDelay; err == nil; backoff = min(2*backoff, maxQuotaBackoff) {
+		isHandled, queuedAt := false, time.Now()
+		w.streamTurn <- struct{}{}
+		w.yielder.YieldIfDue()
+		w.driver.RunBatch(func() { message, isHandled, err = c.handleBuffered(reader, message, queuedAt) })
+		<-w.streamTurn
+		if isHandled {
+			break
+		}
+		err = timeutil.Sleep(w.server.taskCtx, backoff/2+rand.N(backoff))
+	}
 	return message, err
 }
 
-// handleBuffered handles message and the requests that are buffered in reader. The worker is locked.
-func (c *tcpConnection) handleBuffered(reader *bufio.Reader, message []byte) (_ []byte, err error) {
+// handleBuffered handles message and the requests that are buffered in reader, and returns the last one that it has read.
+// That is not handled if the client's network has reached its quota. The worker is locked.
+func (c *tcpConnection) handleBuffered(reader *bufio.Reader, message []byte, queuedAt time.Time) (_ []byte, isHandled bool, err error) {
 	w := c.worker
-	now := w.driver.GetTime()
-	w.startBatch(0, false)
-	for count := 1; ; count++ {
+	w.startBatch(admission.Queue{Delay: w.driver.GetTime().Sub(queuedAt), IsStream: true})
+	for count := 1; w.gate.MayReadStream(c.client.Addr()); count++ {
 		e := &w.current
-		e.udp, e.tcp, e.client, e.receivedAt = nil, c, c.client, now.UnixNano()
+		e.udp, e.tcp, e.origin, e.receivedAt = nil, c, c.origin, queuedAt.UnixNano()
 		c.addRequests(1)
 		if !w.handleMessage(message) {
 			c.addRequests(-1)
-			return message, dnswire.ErrNotRequest
+			return message, true, dnswire.ErrNotRequest
 		}
 		if count == tcpBatchSize || !dnswire.HasFrame(reader) {
-			return message, nil
+			return message, true, nil
 		}
 		if message, err = dnswire.ReadFrame(reader, message); err != nil {
-			return message, err
+			return message, true, err
 		}
 	}
+	return message, false, nil
 }
 
 func (c *tcpConnection) addRequests(delta int) {
@@ -167,12 +192,12 @@ func (c *tcpConnection) isBusyLocked() bool {
 	return c.requestCount > 0 || len(c.output) > 0 || c.isBlocked
 }
 
-// enqueue adds a response for the next flush. completedCount is 1 for the last one of a request.
+// enqueue adds a response, unless it is nil, for the next flush. completedCount is 1 for the last one of a request.
 func (c *tcpConnection) enqueue(message []byte, completedCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.requestCount -= completedCount
-	if c.isAborted {
+	if c.isAborted || message == nil {
 		return
 	}
 	c.output = dnswire.AppendFrame(c.output, message)
@@ -211,6 +236,9 @@ func (c *tcpConnection) flushLocked() {
 
 // writeAvailableLocked removes from output what the socket accepts at once. It leaves errors to writeBlocked.
 func (c *tcpConnection) writeAvailableLocked(fd uintptr) {
+	if c.isEncrypted {
+		return
+	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&c.output[0])), uintptr(len(c.output)),
 		unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 	if errno == 0 {
@@ -229,7 +257,7 @@ func (c *tcpConnection) writeBlocked() {
 		c.mutex.Unlock()
 		err := c.conn.SetWriteDeadline(time.Now().Add(timeout))
 		if err == nil {
-			_, err = c.conn.Write(chunk)
+			_, err = c.stream.Write(chunk)
 		}
 		c.mutex.Lock()
 		if isTimeout(err) {

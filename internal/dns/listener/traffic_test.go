@@ -16,17 +16,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/base/metrics"
+	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/tap"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
-func TestQueriesAboveTheBudgetAreTruncatedAndSucceedOverTCP(t *testing.T) {
-	f := startServer(t, Config{MinFloodBudget: 1, MaxFloodBudget: 1, RateLimit: RateLimit{Disabled: true}})
-	conn, query := f.dial("udp"), f.pack(newQuery("absent.example.", dns.TypeA))
+func TestRefusedNewNetworkIsTruncatedAndSucceedsOverTCP(t *testing.T) {
+	f := startServer(t, Config{RateLimit: RateLimit{Disabled: true}})
+	query := f.pack(newQuery("absent.example.", dns.TypeA))
+	conn := f.handleBatch(admission.Queue{Fill: 0.5}, admission.MinNewcomerQuota+2, func(int) []byte { return query })
 	var response *dns.Msg
 	for response == nil || !response.Truncated {
-		f.write(conn, query)
 		response, _ = f.read(conn)
 	}
 	require.Equal(t, dns.RcodeSuccess, response.Rcode, "a refused query must make no claim about its name")

@@ -60,7 +60,7 @@ func (w *worker) handleTransfer(e *exchange, message []byte, credential *catalog
 	case credential != nil && !credential.Scope.AllowsWholeZone(apex):
 		w.reject(e, newFailure(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "the key does not cover the whole zone"), "out of scope")
 	case e.udp != nil && isIncremental:
-		w.startLookup(e, dns.TypeSOA) // The SOA alone tells the client to use TCP.
+		w.startSOALookup(e) // The SOA alone tells the client to use TCP.
 	case e.udp != nil:
 		w.fail(e, newFailure(dns.RcodeFormatError, dns.ExtendedErrorCodeNotSupported, "AXFR needs TCP"))
 	case isIncremental && !hasSerial:
@@ -94,6 +94,9 @@ type transferStream struct {
 
 func (t *transferStream) serve(ctx context.Context) {
 	s, e, startedAt := t.server, &t.exchange, time.Now()
+	if served := s.findExpiringZone(&e.request); served != nil {
+		s.readExpireOption(ctx, e, served)
+	}
 	t.startMessage(nil)
 	err := t.addResponse(ctx)
 	outcome := failure{}
@@ -220,7 +223,7 @@ func (t *transferStream) sendMessage() (err error) {
 	connection.enqueue(message, 0)
 	connection.flush()
 	t.startMessage(message)
-	if t.server.isOverloaded(time.Now()) {
+	if t.server.backend.Overload.GetLevel(time.Now()) >= 1 && t.server.policy.IsOverloaded() {
 		time.Sleep(overloadedTransferDelay)
 	}
 	t.server.connectionYielder.YieldIfDue()
@@ -256,7 +259,7 @@ func (w *worker) handleNotify(e *exchange, mayRefresh bool) {
 	w.server.backend.OnNotify(served.Name)
 	w.buffer = e.request.AppendResponseStart(w.buffer[:0], dns.RcodeSuccess)
 	dnswire.SetFlags(w.buffer, dnswire.GetFlags(w.buffer)|dnswire.FlagAuthoritative)
-	if w.checkRateLimit(e, nil, dns.RcodeSuccess) {
+	if w.checkRateLimit(e, nil, dns.RcodeSuccess, e.getStartSize()) {
 		w.buffer = w.server.finishResponse(e, w.buffer, dnswire.OPT{}, w.driver.GetTime())
 		w.send(e, w.buffer, dns.RcodeSuccess)
 	}

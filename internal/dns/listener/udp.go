@@ -1,12 +1,14 @@
 package listener
 
 import (
-	"cmp"
+	"context"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/udp"
+	"github.com/stripedns/stripedns/internal/base/xdp"
 	"github.com/stripedns/stripedns/internal/dns/admission"
 )
 
@@ -19,10 +21,8 @@ const (
 	// The kernel drops the excess of an overload, which is cheaper than reading it.
 	udpReceiveBufferBytes = 4 << 20
 	udpSendBufferBytes    = 1 << 20
-	// A request is dropped unread at maxRequestAge, since its client has retried by then; and at
-	// maxOverloadedRequestAge during an overload, so that the others are answered in time.
-	maxRequestAge           = time.Second
-	maxOverloadedRequestAge = 100 * time.Millisecond
+	// maxRequestAge is the age at which a request is dropped unread, since its client has retried by then.
+	maxRequestAge = time.Second
 )
 
 // udpListener is one socket of one worker.
@@ -31,15 +31,12 @@ type udpListener struct {
 	conn     *udp.Conn
 	reader   *udp.Reader
 	overflow overflowCounter
-	// batchSize applies unless the worker screens its batches, which then hold few lookups.
-	batchSize int
-	// The worker's lock guards the next fields. backlogStart is zero if the last read emptied the socket.
-	queue        responseQueue
-	backlogStart time.Time
-	screened     []screenedQuery
+	// The worker's lock guards the next fields.
+	queue   responseQueue
+	backlog backlog
 
-	taskMutex  sync.Mutex
-	taskWriter *udp.Writer
+	taskMutex sync.Mutex
+	taskQueue responseQueue
 }
 
 func listenUDP(owner *worker, address netip.AddrPort) (*udpListener, error) {
@@ -51,73 +48,94 @@ func listenUDP(owner *worker, address netip.AddrPort) (*udpListener, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener := &udpListener{worker: owner, conn: conn, queue: responseQueue{writer: conn.NewWriter()}, taskWriter: conn.NewWriter()}
-	listener.batchSize = min(max(udpBatchSizePerServer*owner.server.config.ServerCount, minUDPBatchSize), maxUDPBatchSize)
-	listener.reader = conn.NewReader(listener.batchSize, maxConfiguredUDPSize)
+	listener := &udpListener{worker: owner, conn: conn, queue: responseQueue{writer: conn.NewWriter()}}
+	listener.taskQueue.writer = conn.NewWriter()
+	listener.reader = conn.NewReader(owner.getBatchSize(), maxConfiguredUDPSize)
 	owner.driver.RunBatch(func() { owner.udpListeners = append(owner.udpListeners, listener) })
 	return listener, nil
+}
+
+// serveSocket makes the read loop call poll until ctx is done.
+func (w *worker) serveSocket(ctx context.Context, socket udp.Pollable, poll func() (isBacklogged bool)) error {
+	unwatch, err := w.driver.Watch(socket, poll)
+	if err == nil {
+		<-ctx.Done()
+		unwatch()
+	}
+	return err
+}
+
+// backlog follows the queue of one socket.
+type backlog struct {
+	// start is zero if the last batch emptied the queue.
+	start time.Time
+}
+
+// update returns the duration of the backlog, limits the delay of queue to it, and records that delay.
+func (b *backlog) update(w *worker, queue *admission.Queue) (duration time.Duration) {
+	now := w.driver.GetTime()
+	switch {
+	case *queue == admission.Queue{}:
+		b.start = time.Time{}
+	case b.start.IsZero():
+		b.start = now
+	default:
+		duration = now.Sub(b.start)
+		w.server.backend.Overload.Record(min(queue.Delay, duration), now)
+	}
+	queue.Delay = min(queue.Delay, duration)
+	return duration
 }
 
 // poll handles one batch of requests. The worker's read loop calls it, with the worker locked.
 func (l *udpListener) poll() (isBacklogged bool) {
 	// A socket without a peer reports no error of the network, and it stays open while it is watched.
 	messages, _ := l.reader.TryRead()
-	if isBacklogged = l.reader.IsBacklogged(); !isBacklogged {
-		l.backlogStart = time.Time{}
-	} else if l.overflow.takeSample(l.conn); l.backlogStart.IsZero() {
-		l.backlogStart = l.worker.driver.GetTime()
+	if len(messages) == 0 {
+		l.backlog = backlog{}
+		return false
 	}
-	if len(messages) > 0 {
-		l.handleBatch(messages)
+	w, now := l.worker, l.worker.driver.GetTime()
+	var queue admission.Queue
+	if l.reader.IsBacklogged() {
+		queue.Delay = messages[len(messages)-1].GetAge(now)
+		_, queue.Fill = l.overflow.takeSample(l.conn)
 	}
-	return isBacklogged
-}
-
-func (l *udpListener) handleBatch(messages []udp.Message) {
-	w := l.worker
-	now := w.driver.GetTime()
-	w.startBatch(messages[0].GetAge(now), l.overflow.isHalfFull.Swap(false))
+	backlogTime := l.backlog.update(w, &queue)
 	if s := w.server; len(s.workers) > 1 {
-		s.steering.recordBatch(len(messages), now.Sub(cmp.Or(l.backlogStart, now)), now, s.steerQueries)
+		s.steering.recordBatch(len(messages), backlogTime, now, s.steerQueries)
 	}
-	if suspension := w.gate.GetSuspension(now.Sub(w.server.startedAt)); suspension != (admission.Suspension{}) {
-		l.reader.SetMaxBatchSize(maxUDPBatchSize)
-		messages = l.screenBatch(messages, suspension)
-	} else {
-		l.reader.SetMaxBatchSize(l.batchSize)
-	}
+	w.startBatch(queue)
 	for index := range messages {
 		w.gate.Prefetch(messages[index].Remote.Addr())
 	}
-	ageLimit := maxRequestAge
-	if w.losses.isLosing {
-		ageLimit = maxOverloadedRequestAge
-	}
 	for index := range messages {
-		message := &messages[index]
-		switch {
-		case message.GetAge(now) > ageLimit:
-			w.counters.drops[dropExpired].Add(1)
-		case isEchoPort(message.Remote.Port()):
-			w.counters.drops[dropNotRequest].Add(1)
-		default:
-			l.handleDatagram(message)
-		}
+		l.handleDatagram(&messages[index], nil, now)
 	}
+	w.updateSampling(queue)
+	return l.reader.IsBacklogged()
 }
 
-// startExchange sets the origin of the worker's current request.
-func (l *udpListener) startExchange(message *udp.Message) *exchange {
-	e := &l.worker.current
-	e.udp, e.tcp, e.client, e.remote, e.local, e.receivedAt = l, nil, message.Remote, message.Remote, message.Local, message.ReceivedAt
-	return e
+func (w *worker) getBatchSize() int {
+	return min(max(udpBatchSizePerServer*w.server.config.ServerCount, minUDPBatchSize), maxUDPBatchSize)
 }
 
-func (l *udpListener) handleDatagram(message *udp.Message) {
-	w, e, data := l.worker, l.startExchange(message), message.Data
+// handleDatagram takes the neighbor of a datagram that came through AF_XDP.
+func (l *udpListener) handleDatagram(message *udp.Message, neighbor *xdp.Neighbor, now time.Time) {
+	w, e, data := l.worker, &l.worker.current, message.Data
+	switch {
+	case message.GetAge(now) > maxRequestAge:
+		w.counters.drops[dropExpired].Add(1)
+		return
+	case isEchoPort(message.Remote.Port()):
+		w.counters.drops[dropNotRequest].Add(1)
+		return
+	}
+	e.udp, e.tcp, e.remote, e.local, e.receivedAt = l, nil, message.Remote, message.Local, message.ReceivedAt
+	e.neighbor, e.origin = neighbor, origin{client: message.Remote}
 	if containsAddress(w.server.config.Proxies, e.remote.Addr()) {
 		var err error
-		if e.client, data, err = cutProxyHeader(data, e.remote); err != nil {
+		if e.origin, data, err = cutProxyHeader(data, e.origin); err != nil {
 			w.counters.drops[dropProxyHeader].Add(1)
 			return
 		}
@@ -131,10 +149,18 @@ func isEchoPort(port uint16) bool {
 	return port <= 37 && (port == 0 || port == 7 || port == 13 || port == 17 || port == 19 || port == 37)
 }
 
-// sendNow sends one response without the worker's lock.
-func (l *udpListener) sendNow(message []byte, client netip.AddrPort, local netip.Addr) {
+// sendNow sends one response without the worker's lock. If mayYield, the tasks that are runnable add theirs to the same system call.
+func (l *udpListener) sendNow(message []byte, client netip.AddrPort, local netip.Addr, mayYield bool) {
 	l.taskMutex.Lock()
 	defer l.taskMutex.Unlock()
-	l.taskWriter.Add(message, client, local)
-	l.taskWriter.Flush()
+	isFirst := len(l.taskQueue.responses) == 0
+	if l.taskQueue.add(message, client, local); !isFirst {
+		return
+	}
+	if mayYield {
+		l.taskMutex.Unlock()
+		runtime.Gosched()
+		l.taskMutex.Lock()
+	}
+	l.taskQueue.flush()
 }

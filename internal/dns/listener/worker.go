@@ -3,11 +3,13 @@ package listener
 import (
 	"encoding/binary"
 	"errors"
+	"net/netip"
 	"time"
 
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/base/sched"
+	"github.com/stripedns/stripedns/internal/base/xdp"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
@@ -15,36 +17,43 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// worker handles requests in batches. Every field but counters and yielder is guarded by the lock of driver.
+// worker handles requests in batches. Every field but counters, yielder and streamTurn is guarded by the lock of driver.
 type worker struct {
 	server     *Server
 	driver     *query.Driver[exchange]
 	gate       *admission.Gate
-	losses     lossMonitor
 	zoneCounts zoneCounts
 	counters   workerCounters
 	yielder    *sched.Yielder
+	// streamTurn is held by the one TCP connection that competes with the UDP sockets for the worker.
+	streamTurn chan struct{}
+	sampledAt  time.Time
+	// isSamplingScheduled says that a timer will call handleSamplingTimeout.
+	isSamplingScheduled bool
 	// admit is admitLookup, bound once because a method value allocates. It reads admitting and sets verdict.
-	admit     func(key kv.Key, isAnchor bool) bool
+	admit     func(query.Target) bool
 	admitting *exchange
 	verdict   admission.Verdict
 
 	// current is the request being dispatched, and buffer holds a response being built.
 	current exchange
 	buffer  []byte
-	// udpListeners and unflushed have responses that the next Flush sends.
+	// udpListeners, xdpSockets and unflushed have responses that the next Flush sends.
 	udpListeners []*udpListener
+	xdpSockets   []*xdp.Socket
 	unflushed    []*tcpConnection
 }
 
 func newWorker(server *Server) (*worker, error) {
-	w := &worker{server: server, gate: server.policy.NewGate()}
+	w := &worker{server: server, gate: server.policy.NewGate(), streamTurn: make(chan struct{}, 1)}
 	w.admit = w.admitLookup
 	var err error
 	if w.yielder, err = sched.New(); err != nil {
 		return nil, err
 	}
-	if w.driver, err = query.NewDriver(server.backend.Cluster, w); err != nil {
+	cluster := server.backend.Cluster
+	cluster.DriverCount = server.config.UDPWorkers
+	if w.driver, err = query.NewDriver(cluster, w); err != nil {
 		return nil, errors.Join(err, w.yielder.Close())
 	}
 	return w, nil
@@ -54,9 +63,11 @@ func newWorker(server *Server) (*worker, error) {
 // message is not a request, and so gets no response.
 func (w *worker) handleMessage(message []byte) bool {
 	e := &w.current
-	e.signer = nil
+	e.signer, e.expireSeconds = nil, 0
 	err := e.request.Parse(message)
-	if e.isSampled = err == nil && w.server.backend.Tap.DrawSample() && e.request.Flags.Opcode() == dns.OpcodeQuery; e.isSampled {
+	e.isProven = e.isProven || err == nil && len(e.request.Cookie()) == cookieSize && w.server.isValidCookie(e, w.driver.GetTime())
+	e.isSampled = err == nil && w.server.backend.Tap.DrawSample() && e.request.Flags.Opcode() == dns.OpcodeQuery
+	if e.isSampled {
 		w.tapMessage(e, message, false)
 	}
 	switch {
@@ -102,6 +113,8 @@ func (w *worker) dispatch(e *exchange, message []byte, credential *catalog.Crede
 		w.fail(e, failure{rcode: dns.RcodeNotImplemented})
 	case request.Type == dns.TypeAXFR || request.Type == dns.TypeIXFR:
 		w.handleTransfer(e, message, credential, true)
+	case request.Type == dns.TypeSOA:
+		w.startSOALookup(e)
 	default:
 		w.startLookup(e, request.Type)
 	}
@@ -142,7 +155,7 @@ func (w *worker) Respond(e *exchange, answer *query.Answer, err error) {
 		w.sendFailure(e, describeError(err))
 		return
 	}
-	w.gate.RecordAnswer(answer.Key, e.ticket, answer.Exists, latency, now.Sub(w.server.startedAt))
+	w.gate.RecordAnswer(answer.Key, e.ticket, answer.Exists, answer.ReadBytes+len(answer.Message))
 	rcode := dnswire.GetFlags(answer.Message).Rcode()
 	if rcode == dns.RcodeNameError {
 		w.zoneCounts.get(answer.Key.Zone()).nameErrorCount++
@@ -151,7 +164,7 @@ func (w *worker) Respond(e *exchange, answer *query.Answer, err error) {
 		w.sendFailure(e, newFailure(rcode, dns.ExtendedErrorCodeNotAuthoritative, "not authoritative"))
 		return
 	}
-	if !w.checkRateLimit(e, answer.Source, rcode) {
+	if !w.checkRateLimit(e, answer.Source, rcode, len(answer.Message)) {
 		return
 	}
 	setQuestionType(answer.Message, &e.request, e.request.Type) // IXFR over UDP was looked up as SOA.
@@ -167,58 +180,33 @@ func (w *worker) fail(e *exchange, outcome failure) {
 }
 
 func (w *worker) sendFailure(e *exchange, outcome failure) {
-	if w.checkRateLimit(e, nil, outcome.rcode) {
+	if w.checkRateLimit(e, nil, outcome.rcode, e.getStartSize()+len(outcome.reason.Text)) {
 		w.buffer = w.server.buildFailure(w.buffer, e, outcome, w.driver.GetTime())
 		w.send(e, w.buffer, outcome.rcode)
-	}
-}
-
-// checkRateLimit reports whether the response may be sent. If not, it has dealt with the request.
-func (w *worker) checkRateLimit(e *exchange, source []byte, rcode int) bool {
-	s, client := w.server, e.client.Addr()
-	if e.udp == nil || !s.rateLimiter.appliesTo(client) || e.signer != nil && e.signer.GetError() == 0 {
-		return true
-	}
-	now := w.driver.GetTime()
-	if s.isValidCookie(e, now) {
-		return true
-	}
-	if s.rateLimiter.admit(client, responseClass{source, uint8(rcode)}, now.Sub(s.startedAt)) {
-		return true
-	}
-	w.counters.truncatedCount.Add(1)
-	// An error stays one for a client that ignores TC; NOERROR would acknowledge a rejected update.
-	if rcode == dns.RcodeNameError {
-		rcode = dns.RcodeSuccess
-	}
-	w.sendTruncated(e, rcode)
-	return false
-}
-
-// sendTruncated queues a UDP response with TC and no records.
-func (w *worker) sendTruncated(e *exchange, rcode int) {
-	w.buffer = w.server.buildFailure(w.buffer, e, failure{rcode: rcode}, w.driver.GetTime())
-	dnswire.SetFlags(w.buffer, dnswire.GetFlags(w.buffer)|dnswire.FlagTruncated)
-	e.udp.queue.add(w.buffer, e.remote, e.local)
-	if e.isSampled {
-		w.tapMessage(e, w.buffer, true)
 	}
 }
 
 // send queues the only response of an exchange for the next Flush.
 func (w *worker) send(e *exchange, message []byte, rcode int) {
 	w.counters.responses[rcode].Add(1)
-	if e.isSampled {
+	w.enqueue(e, message)
+}
+
+// enqueue ends an exchange with message, or without a response if that is nil.
+func (w *worker) enqueue(e *exchange, message []byte) {
+	if e.isSampled && message != nil {
 		w.tapMessage(e, message, true)
 	}
-	if e.udp != nil {
+	switch {
+	case e.tcp != nil:
+		e.tcp.enqueue(message, 1)
+		if !e.tcp.isUnflushed {
+			e.tcp.isUnflushed = true
+			w.unflushed = append(w.unflushed, e.tcp)
+		}
+	case message == nil:
+	case e.neighbor == nil || !e.neighbor.Send(message, netip.AddrPortFrom(e.local, e.udp.conn.LocalAddress().Port()), e.remote):
 		e.udp.queue.add(message, e.remote, e.local)
-		return
-	}
-	e.tcp.enqueue(message, 1)
-	if !e.tcp.isUnflushed {
-		e.tcp.isUnflushed = true
-		w.unflushed = append(w.unflushed, e.tcp)
 	}
 }
 
@@ -226,6 +214,9 @@ func (w *worker) send(e *exchange, message []byte, rcode int) {
 func (w *worker) Flush() {
 	for _, listener := range w.udpListeners {
 		listener.queue.flush()
+	}
+	for _, socket := range w.xdpSockets {
+		socket.Flush()
 	}
 	for _, connection := range w.unflushed {
 		connection.isUnflushed = false

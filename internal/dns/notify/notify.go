@@ -21,6 +21,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/metrics"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/xfrclient"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -41,8 +42,11 @@ const (
 
 // Notifier sends NOTIFY until each secondary has answered. The zero value of its unexported fields is valid.
 type Notifier struct {
-	Catalog *catalog.Catalog
-	Logger  *slog.Logger
+	Catalog     *catalog.Catalog
+	Logger      *slog.Logger
+	TSIGSecrets *tsigstore.Store
+	// GetSources returns the local addresses of the messages.
+	GetSources func() []netip.Addr
 
 	answeredCount, failedCount atomic.Uint64
 
@@ -160,9 +164,12 @@ func (n *Notifier) sendMessage(ctx context.Context, target destination) (zoneNam
 	if served == nil || !slices.Contains(served.GetSettings().Notify.Addresses, target.address) {
 		return "", nil
 	}
-	server := xfrclient.Server{Address: target.address.String(), KeyName: served.GetSettings().Notify.KeyName}
+	server := xfrclient.Server{Address: target.address.String(), KeyName: served.GetSettings().Notify.KeyName, Sources: n.GetSources()}
 	if key := state.FindCredential(catalog.TSIGKey, server.KeyName); key != nil {
-		server.Algorithm, server.Secret = key.Algorithm, key.Secret
+		server.Algorithm = key.Algorithm
+		if server.Secret, err = n.TSIGSecrets.FetchSecret(ctx, key); err != nil {
+			return served.Name.String(), err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()

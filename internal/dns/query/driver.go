@@ -1,8 +1,8 @@
 package query
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,19 +10,21 @@ import (
 	"github.com/stripedns/stripedns/internal/base/prefetch"
 	"github.com/stripedns/stripedns/internal/base/udp"
 	"github.com/stripedns/stripedns/internal/catalog"
-	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/readclient"
 )
 
 const (
 	// lookupTimeout ends a lookup of several rounds. The loop bounds each single read.
 	lookupTimeout = 2 * time.Second
-	// A lookup waits for sibling glue three times as long as it has taken so far, within these bounds.
-	minOptionalWait = 5 * time.Millisecond
-	maxOptionalWait = 100 * time.Millisecond
+	// optionalTimeout is how long a lookup waits for sibling glue after it has every required value, beyond Driver.roundTime.
+	optionalTimeout = 100 * time.Millisecond
 	// maxBlockedLookups bounds the goroutines of one Driver. Further lookups fail as overloaded.
 	maxBlockedLookups = 4096
+	// maxStagedLookups keeps the prefetched pages within the first-level cache.
+	maxStagedLookups = 16
 
 	// A loop token is a generation (28 bits), a lookup (24 bits) and a stripe index (12 bits).
 	tokenLookupShift     = 12
@@ -32,8 +34,9 @@ const (
 // ReadLoop runs quorum reads asynchronously, as readclient.ReadLoop does.
 type ReadLoop interface {
 	sync.Locker
-	Start(key kv.Key, token uint64) bool
-	Watch(conn *udp.Conn, poll func() (isBacklogged bool)) (unwatch func(), err error)
+	StartWithHint(key kv.Key, token uint64) bool
+	GetSequence() quorumread.Sequence
+	Watch(conn udp.Pollable, poll func() (isBacklogged bool)) (unwatch func(), err error)
 	ScheduleFlush(delay time.Duration)
 	Close()
 }
@@ -53,6 +56,11 @@ type Cluster struct {
 	NewReadLoop ReadLoopFactory
 	// OnIntent, if set, is told of each intent that a lookup has to resolve. It must not block.
 	OnIntent func(kv.Key)
+	// DriverCount is the number of drivers that divide the memory of the page caches among them; 0 counts as 1.
+	DriverCount int
+	// Now and Go, if set, replace time.Now and the go statement.
+	Now func() time.Time
+	Go  func(task func())
 }
 
 // Sink receives the outcomes of a Driver's lookups. Its methods are called with the Driver locked.
@@ -64,10 +72,18 @@ type Sink[T any] interface {
 	Flush()
 }
 
+// PrefetchingSink is a Sink whose Respond reads memory that depends on the request and on Answer.Source.
+type PrefetchingSink[T any] interface {
+	// PrefetchResponse is called before an answer is built, with its probable source and RCODE.
+	PrefetchResponse(request *T, source []byte, rcode int)
+}
+
 // Counters holds the totals of a Driver.
 type Counters struct {
-	// ExtraReads counts reads after the first of a lookup.
+	// ExtraReads counts the reads after the first round of a lookup.
 	ExtraReads atomic.Uint64
+	// MultiRoundLookups counts the answers that took more than one round of reads.
+	MultiRoundLookups atomic.Uint64
 	// BlockingSteps counts waits for a catalog or an intent.
 	BlockingSteps atomic.Uint64
 	// LateOptionalReads counts sibling glue that was left out.
@@ -84,24 +100,36 @@ type Driver[T any] struct {
 	loop    ReadLoop
 	cluster Cluster
 	sink    Sink[T]
-	work    workspace
+	// prefetcher is sink, or nil.
+	prefetcher PrefetchingSink[T]
+	work       workspace
 	// now is zero between batches.
 	now     time.Time
 	lookups []*lookup[T]
 	free    []*lookup[T]
-	// optionalWaits lists the lookups that wait only for optional reads. It is scanned at optionalScanAt.
-	optionalWaits  []optionalWait[T]
-	optionalScanAt time.Time
-	blockedCount   int
+	// activeCount counts the lookups without a response.
+	activeCount int
+	// staged lists the lookups of the current batch that have started no read yet.
+	staged []*lookup[T]
+	// deferred lists the lookups that Flush advances, because their prefetched reads may end in the same batch.
+	deferred []*lookup[T]
+	// optionalWaits[firstWait:] lists the waits for optional reads by deadline. Most end before it.
+	optionalWaits []optionalWait[T]
+	firstWait     int
+	blockedCount  int
+	// roundTime is a moving average of the duration of the lookups that took one round.
+	roundTime time.Duration
 }
 
 type lookup[T any] struct {
 	// token has a stripe index of 0. Its generation changes when the lookup's reads are abandoned.
 	token uint64
-	// pendingCount counts the unfinished reads, and requiredCount those of them that are required.
-	pendingCount, requiredCount int32
-	// startedAt is in Unix nanoseconds.
-	startedAt  int64
+	// inFlightCount counts the unfinished reads of this generation.
+	inFlightCount int32
+	// waitID changes whenever a wait for optional reads ends.
+	waitID     uint32
+	phase      phase
+	startedAt  timestamp
 	resolution resolution
 	// The initial arrays of the resolution's buffers, so that a typical lookup is one block of memory.
 	// The second stripe is that of sibling glue or of a CNAME target.
@@ -111,6 +139,20 @@ type lookup[T any] struct {
 	request       T
 }
 
+// phase says what continues a lookup.
+type phase uint8
+
+const (
+	// phaseReading ends when no read is awaited.
+	phaseReading phase = iota
+	// phaseOptional is phaseReading with a deadline, because no awaited read is required.
+	phaseOptional
+	// phaseSuspended ends with a blocking step or with Flush.
+	phaseSuspended
+	// phaseAnswered lasts until the prefetched reads have ended, whose values are still cached.
+	phaseAnswered
+)
+
 func newLookup[T any](index int) *lookup[T] {
 	s := &lookup[T]{token: uint64(index) << tokenLookupShift}
 	s.resolution.start, s.resolution.stripes, s.inlineStripes[0].buffer = s.inlineStart[:0], s.inlineStripes[:0], s.inlineValue[:0]
@@ -119,13 +161,22 @@ func newLookup[T any](index int) *lookup[T] {
 
 type optionalWait[T any] struct {
 	lookup   *lookup[T]
-	token    uint64
+	waitID   uint32
 	deadline time.Time
 }
 
 // NewDriver creates a read loop and a driver for it.
 func NewDriver[T any](cluster Cluster, sink Sink[T]) (*Driver[T], error) {
-	d := &Driver[T]{cluster: cluster, sink: sink, work: workspace{history: new(versionHistory), markers: cluster.Catalog.GetMarkerCache()}}
+	if cluster.Now == nil {
+		cluster.Now = time.Now
+	}
+	if cluster.Go == nil {
+		cluster.Go = func(task func()) { go task() }
+	}
+	d := &Driver[T]{cluster: cluster, sink: sink}
+	d.work.markers, d.work.failovers = cluster.Catalog.GetMarkerCache(), map[kv.Key]failover{}
+	d.work.pages.maxLogSize = getMaxPageLogSize(cluster.DriverCount)
+	d.prefetcher, _ = sink.(PrefetchingSink[T])
 	var err error
 	d.loop, err = cluster.NewReadLoop(d)
 	return d, err
@@ -136,34 +187,41 @@ func (d *Driver[T]) RunBatch(startLookups func()) {
 	d.loop.Lock()
 	defer d.loop.Unlock()
 	startLookups()
+	d.startStaged()
 }
 
-// Watch makes the read loop call poll, as a batch, whenever conn may have datagrams. conn has udp.Options.Polled.
+// Watch makes the read loop call poll, as a batch, whenever conn may have datagrams.
 // poll must not block, and reports whether more may be queued. Call Watch and unwatch with the Driver unlocked.
-func (d *Driver[T]) Watch(conn *udp.Conn, poll func() (isBacklogged bool)) (unwatch func(), err error) {
+func (d *Driver[T]) Watch(conn udp.Pollable, poll func() (isBacklogged bool)) (unwatch func(), err error) {
 	return d.loop.Watch(conn, func() bool {
 		d.now = time.Time{}
-		return poll()
+		isBacklogged := poll()
+		d.startStaged()
+		return isBacklogged
 	})
 }
 
 // Close abandons the unfinished lookups. The Driver must be unlocked.
-func (d *Driver[T]) Close() { d.loop.Close() }
+func (d *Driver[T]) Close() {
+	d.loop.Close()
+	d.RunBatch(d.work.pages.free)
+}
 
 // GetTime returns the time of the current batch. The Driver must be locked.
 func (d *Driver[T]) GetTime() time.Time {
 	if d.now.IsZero() {
-		d.now = time.Now()
+		d.now = d.cluster.Now()
+		d.work.setTime(timestamp(d.now.UnixNano()))
 	}
 	return d.now
 }
 
 // GetLookupCount returns the number of unfinished lookups. The Driver must be locked.
-func (d *Driver[T]) GetLookupCount() int { return len(d.lookups) - len(d.free) }
+func (d *Driver[T]) GetLookupCount() int { return d.activeCount }
 
 // Start begins a lookup with a copy of request, unless admit returns false for the key of the
 // name's stripe. The Driver must be locked. Sink.Respond may be called before Start returns.
-func (d *Driver[T]) Start(question Question, request *T, admit func(key kv.Key, isAnchor bool) bool) (isAdmitted bool) {
+func (d *Driver[T]) Start(question Question, request *T, admit func(Target) bool) (isAdmitted bool) {
 	if len(d.free) == 0 {
 		d.free = append(d.free, newLookup[T](len(d.lookups)))
 		d.lookups = append(d.lookups, d.free[0])
@@ -171,30 +229,65 @@ func (d *Driver[T]) Start(question Question, request *T, admit func(key kv.Key, 
 	s := d.free[len(d.free)-1]
 	prefetch.Value(d.free[max(len(d.free)-2, 0)])
 	s.resolution.begin(d.cluster.Catalog.GetState(), question, &d.work)
-	if !admit(s.resolution.stripes[0].key, isAnchorRoute(&s.resolution.route)) {
+	if !admit(s.resolution.getTarget()) {
 		return false
 	}
 	d.free = d.free[:len(d.free)-1]
-	s.request, s.startedAt = *request, d.GetTime().UnixNano()
-	if d.startReads(s); s.pendingCount == 0 {
-		d.advance(s)
+	d.activeCount++
+	d.GetTime()
+	s.request, s.startedAt, s.phase = *request, d.work.now, phaseReading
+	s.resolution.startSequence = d.loop.GetSequence()
+	if !s.resolution.locateRootPage() {
+		d.startFirstReads(s)
+	} else if d.staged = append(d.staged, s); len(d.staged) == maxStagedLookups {
+		d.startStaged()
 	}
 	return true
 }
 
-func (d *Driver[T]) startReads(s *lookup[T]) {
+// startStaged continues the lookups that search the page cache, whose cache misses then overlap.
+func (d *Driver[T]) startStaged() {
+	for _, s := range d.staged {
+		d.work.pages.prefetchPage(s.resolution.rootKey)
+	}
+	for _, s := range d.staged {
+		d.startFirstReads(s)
+	}
+	d.staged = d.staged[:0]
+}
+
+func (d *Driver[T]) startFirstReads(s *lookup[T]) {
+	s.resolution.prefetch()
+	d.startReads(s)
+	if s.resolution.err != nil {
+		d.finish(s)
+	}
+}
+
+// startReads starts the requested reads, and returns their number.
+func (d *Driver[T]) startReads(s *lookup[T]) (readCount uint64) {
+	d.abandonDiscardedReads(s)
 	for index := range s.resolution.stripes {
 		read := &s.resolution.stripes[index]
-		switch {
-		case !read.isRequested:
-		case !d.loop.Start(read.key, s.token|uint64(index)):
-			s.resolution.deliver(index, nil, kv.ErrOverloaded)
-		case read.need == zone.Required:
-			s.pendingCount++
-			s.requiredCount++
-		default:
-			s.pendingCount++
+		if !read.isRequested {
+			continue
 		}
+		read.isRequested, read.sentRound = false, s.resolution.round
+		read.isInFlight = d.loop.StartWithHint(read.getStoredKey(), s.token|uint64(index))
+		if read.isInFlight {
+			s.inFlightCount++
+			readCount++
+		} else {
+			s.resolution.deliver(read, &readclient.Result{Err: kv.ErrOverloaded}, 0)
+		}
+	}
+	return readCount
+}
+
+func (d *Driver[T]) abandonDiscardedReads(s *lookup[T]) {
+	if s.resolution.hasRestarted {
+		s.token += 1 << tokenGenerationShift
+		s.inFlightCount, s.resolution.hasRestarted = 0, false
 	}
 }
 
@@ -202,32 +295,69 @@ func (d *Driver[T]) getLookup(token uint64) *lookup[T] {
 	return d.lookups[token&(1<<tokenGenerationShift-1)>>tokenLookupShift]
 }
 
+// findRead returns the lookup and the stripe index of token, or nil if its read was abandoned.
+func (d *Driver[T]) findRead(token uint64) (s *lookup[T], index int) {
+	const indexMask = 1<<tokenLookupShift - 1
+	s = d.getLookup(token)
+	if s.token != token&^indexMask {
+		return nil, 0
+	}
+	return s, int(token & indexMask)
+}
+
 // Prefetch implements readclient.Handler.
 func (d *Driver[T]) Prefetch(token uint64) { prefetch.Value(d.getLookup(token)) }
 
+// HandleHint implements readclient.HintHandler.
+func (d *Driver[T]) HandleHint(token uint64, hint []byte) {
+	if s, index := d.findRead(token); s != nil && s.phase != phaseAnswered {
+		s.resolution.followHint(index, hint)
+		d.startReads(s)
+	}
+}
+
 // Complete implements readclient.Handler.
 func (d *Driver[T]) Complete(token uint64, result *readclient.Result) {
-	const indexMask = 1<<tokenLookupShift - 1
-	s, index := d.getLookup(token), int(token&indexMask)
-	if s.token != token&^indexMask {
+	s, index := d.findRead(token)
+	if s == nil {
 		return
 	}
-	isRequired := s.resolution.stripes[index].need == zone.Required
-	s.resolution.deliver(index, &result.ReadResult, result.Err)
-	if isRequired {
-		s.requiredCount--
+	d.GetTime()
+	s.inFlightCount--
+	if read := &s.resolution.stripes[index]; result.Err != nil || read.location != mirror.Primary || read.isProbe {
+		if result = s.resolution.failOver(read, result); result == nil && d.loop.StartWithHint(read.getStoredKey(), token) {
+			s.inFlightCount++
+			return
+		}
+		result = cmp.Or(result, unavailableResult)
 	}
-	if s.pendingCount--; s.pendingCount == 0 {
+	s.resolution.deliver(&s.resolution.stripes[index], result, d.loop.GetSequence())
+	if read := &s.resolution.stripes[index]; read.lock != nil && d.cluster.OnIntent != nil {
+		d.cluster.OnIntent(read.getStoredKey())
+	}
+	switch isWaiting, isRequired := s.resolution.findAwaited(); {
+	case s.phase == phaseAnswered:
+		d.releaseIfIdle(s)
+		return
+	case s.phase == phaseSuspended:
+	case s.resolution.err != nil || s.inFlightCount == 0:
 		d.advance(s)
 		return
-	}
-	if s.resolution.copyBorrowedValues(); isRequired && s.requiredCount == 0 {
+	case !isWaiting:
+		s.waitID++
+		s.phase, d.deferred = phaseSuspended, append(d.deferred, s)
+	case !isRequired:
 		d.limitOptionalWait(s)
 	}
+	s.resolution.copyBorrowedValues()
 }
 
 // Flush implements readclient.Handler.
 func (d *Driver[T]) Flush() {
+	for _, s := range d.deferred {
+		d.advance(s)
+	}
+	d.deferred = d.deferred[:0]
 	if len(d.optionalWaits) > 0 {
 		d.abandonLateReads()
 	}
@@ -235,87 +365,121 @@ func (d *Driver[T]) Flush() {
 	d.now = time.Time{}
 }
 
-// advance runs a lookup that has no unfinished read, until it has one again or ends.
+// advance runs a lookup that waits for nothing, until it does so again or ends.
 func (d *Driver[T]) advance(s *lookup[T]) {
-	s.token += 1 << tokenGenerationShift
-	for now := d.GetTime(); s.pendingCount == 0; {
-		next := s.resolution.advance(d.cluster.Catalog.GetState(), &d.work, now.Unix())
+	d.GetTime()
+	s.waitID++
+	s.phase = phaseReading
+	if r := &s.resolution; d.prefetcher != nil && r.route.Zone != nil {
+		source, rcode := r.predictSource()
+		d.prefetcher.PrefetchResponse(&s.request, source, rcode)
+	}
+	for r := &s.resolution; ; {
+		next := r.advance(d.cluster.Catalog.GetState())
 		if next == stepDone {
 			d.finish(s)
 			return
 		}
-		s.resolution.copyBorrowedValues()
+		r.copyBorrowedValues()
 		switch {
-		case time.Duration(now.UnixNano()-s.startedAt) > lookupTimeout:
-			s.resolution.err = context.DeadlineExceeded
+		case time.Duration(d.work.now-s.startedAt) > lookupTimeout:
+			r.err = context.DeadlineExceeded
 		case next == stepRead:
-			d.startReads(s)
-			d.Counters.ExtraReads.Add(uint64(s.pendingCount))
+			d.Counters.ExtraReads.Add(d.startReads(s))
+			if isWaiting, isRequired := r.findAwaited(); isWaiting && r.err == nil {
+				if !isRequired {
+					d.limitOptionalWait(s)
+				}
+				return
+			}
 		case d.blockedCount == maxBlockedLookups:
-			s.resolution.err = kv.ErrOverloaded
+			r.err = kv.ErrOverloaded
 		default:
-			d.blockedCount++
-			go d.runBlockingStep(s)
+			d.startBlockingStep(s)
 			return
 		}
 	}
-	if s.requiredCount == 0 {
-		d.limitOptionalWait(s)
-	}
 }
 
-func (d *Driver[T]) runBlockingStep(s *lookup[T]) {
+func (d *Driver[T]) startBlockingStep(s *lookup[T]) {
+	d.abandonDiscardedReads(s)
 	d.Counters.BlockingSteps.Add(1)
-	if intent := s.resolution.findIntent(); intent != nil && d.cluster.OnIntent != nil {
-		d.cluster.OnIntent(intent.key)
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout/2)
-	defer cancel()
-	s.resolution.runBlockingStep(ctx, d.cluster.Store, d.cluster.Catalog)
-	d.RunBatch(func() {
-		d.blockedCount--
-		d.advance(s)
+	d.blockedCount++
+	s.phase = phaseSuspended
+	runStep := s.resolution.makeBlockingStep(&d.cluster)
+	d.cluster.Go(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout/2)
+		defer cancel()
+		apply, err := runStep(ctx)
+		d.RunBatch(func() {
+			d.blockedCount--
+			d.GetTime()
+			// A read that completed during runStep may have set resolution.err, which must be kept.
+			if s.resolution.err = cmp.Or(s.resolution.err, err); s.resolution.err == nil {
+				apply()
+			}
+			d.advance(s)
+		})
 	})
 }
 
 func (d *Driver[T]) finish(s *lookup[T]) {
-	if d.work.answer.IsUnproven && s.resolution.err == nil {
+	r, answer := &s.resolution, &d.work.answer
+	d.abandonDiscardedReads(s)
+	if r.err == nil && len(r.stripes) > 1 {
+		d.startReads(s) // The answer may have found an interior page that is due for a refresh.
+	}
+	if r.err == nil && answer.IsUnproven {
 		d.Counters.UnprovenAnswers.Add(1)
 	}
-	d.sink.Respond(&s.request, &d.work.answer, s.resolution.err)
-	s.resolution.release()
-	d.free = append(d.free, s)
+	answer.ReadBytes = r.countReadBytes()
+	if r.err == nil && r.round > 1 {
+		d.Counters.MultiRoundLookups.Add(1)
+	} else if r.err == nil {
+		d.roundTime += (min(max(time.Duration(d.work.now-s.startedAt), 0), lookupTimeout/4) - d.roundTime) / 64
+	}
+	d.sink.Respond(&s.request, answer, r.err)
+	d.activeCount--
+	s.phase = phaseAnswered
+	d.releaseIfIdle(s)
+}
+
+func (d *Driver[T]) releaseIfIdle(s *lookup[T]) {
+	if s.inFlightCount == 0 {
+		s.resolution.release()
+		s.resolution.stripes[0].buffer = s.inlineValue[:0]
+		d.free = append(d.free, s)
+	}
 }
 
 func (d *Driver[T]) limitOptionalWait(s *lookup[T]) {
-	now := d.GetTime()
-	wait := min(max(3*time.Duration(now.UnixNano()-s.startedAt), minOptionalWait), maxOptionalWait)
-	d.optionalWaits = append(d.optionalWaits, optionalWait[T]{s, s.token, now.Add(wait)})
+	if s.phase != phaseOptional {
+		s.phase = phaseOptional
+		d.optionalWaits = append(d.optionalWaits, optionalWait[T]{s, s.waitID, d.GetTime().Add(d.roundTime + optionalTimeout)})
+	}
 }
 
 // abandonLateReads continues the lookups whose optional reads are late.
 func (d *Driver[T]) abandonLateReads() {
-	now := d.GetTime()
-	var late []*lookup[T]
-	if !now.Before(d.optionalScanAt) {
-		d.optionalScanAt = now.Add(minOptionalWait)
-		d.optionalWaits = slices.DeleteFunc(d.optionalWaits, func(wait optionalWait[T]) bool {
-			if wait.lookup.token == wait.token && !wait.deadline.After(now) {
-				late = append(late, wait.lookup)
-				return true
-			}
-			return wait.lookup.token != wait.token
-		})
-	}
-	for _, s := range late {
-		d.Counters.LateOptionalReads.Add(uint64(s.pendingCount))
-		for index := range s.resolution.stripes {
-			s.resolution.stripes[index].isRequested = false
+	for now := d.GetTime(); d.firstWait < len(d.optionalWaits); d.firstWait++ {
+		wait := d.optionalWaits[d.firstWait]
+		if wait.lookup.waitID != wait.waitID {
+			continue
 		}
-		s.pendingCount = 0
-		d.advance(s)
+		if wait.deadline.After(now) {
+			d.loop.ScheduleFlush(wait.deadline.Sub(now))
+			break
+		}
+		r := &wait.lookup.resolution
+		for index := range r.stripes {
+			if read := &r.stripes[index]; read.isAwaited {
+				d.Counters.LateOptionalReads.Add(1)
+				r.omitValue(read)
+			}
+		}
+		d.advance(wait.lookup)
 	}
-	if len(d.optionalWaits) > 0 {
-		d.loop.ScheduleFlush(d.optionalScanAt.Sub(now))
+	if 2*d.firstWait >= len(d.optionalWaits) {
+		d.optionalWaits, d.firstWait = append(d.optionalWaits[:0], d.optionalWaits[d.firstWait:]...), 0
 	}
 }

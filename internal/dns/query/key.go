@@ -13,13 +13,39 @@ func makeFirstKey(state *catalog.State, route *catalog.Route, name []byte) kv.Ke
 	return state.MakeKey(route.Zone.ID, route.Stripe)
 }
 
-// isAnchorRoute reports whether the name is an apex or a split point. A split point exists even if it has no stripe.
-func isAnchorRoute(route *catalog.Route) bool { return route.Zone != nil && route.IsAnchor() }
+// Target describes the name of a lookup before its first read.
+type Target struct {
+	// Key is that of the name's stripe.
+	Key kv.Key
+	// IsAnchor says that the name is an apex or a split point, which exists even if it has no stripe.
+	IsAnchor bool
+	// IsNarrow is catalog.State.IsNarrowZone for the zone of Key.
+	IsNarrow bool
+	// Prefix has the labels of the name that precede those of its stripe, in lower case.
+	Prefix []byte
+	// AnchorPrefix has the labels that precede the highest flagged split point above the stripe; none if there is no such point.
+	AnchorPrefix []byte
+}
 
-// FindFirstKey returns what Start passes to admit for a lower-case name, unless the type is DS.
-// The Driver must be locked.
-func (d *Driver[T]) FindFirstKey(name []byte) (key kv.Key, isAnchor bool) {
-	state := d.cluster.Catalog.GetState()
-	route := state.RouteThrough(name, d.work.markers)
-	return makeFirstKey(state, &route, name), isAnchorRoute(&route)
+func (r *resolution) getTarget() Target {
+	if r.route.Zone == nil {
+		return Target{Key: r.stripes[0].key}
+	}
+	target := Target{Key: r.stripes[0].key, IsAnchor: r.route.IsAnchor(), Prefix: r.name[:len(r.name)-len(r.route.Stripe)]}
+	target.IsNarrow = r.state.IsNarrowZone(r.route.Zone.ID)
+	r.work.anchors = r.route.AppendFlagged(r.work.anchors[:0])
+	for _, anchor := range r.work.anchors {
+		if len(anchor) > len(r.route.Zone.Layout.Apex) {
+			target.AnchorPrefix = r.name[:len(r.name)-len(anchor)]
+			break
+		}
+	}
+	return target
+}
+
+func (r *resolution) countReadBytes() (byteCount int) {
+	for index := range r.stripes {
+		byteCount += len(r.stripes[index].value)
+	}
+	return byteCount
 }

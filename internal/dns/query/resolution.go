@@ -1,9 +1,11 @@
 // Package query answers one DNS question from the cluster: it routes the name through the
 // catalog, reads the stripes that the answer needs, and checks that they are consistent.
 //
-// The rules are in one state machine, which performs no I/O. A [Resolver] runs it with blocking
-// calls on a kv.Store, as the simulator does. A [Driver] runs many at once on a loop, with no
-// goroutine or allocation per lookup.
+// The rules are in one state machine, which performs no I/O. A [Driver] runs many at once on a loop,
+// with no goroutine or allocation per lookup.
+//
+// Most lookups take one round of reads. They prefetch what the answer will probably need (prefetch.go), and the
+// stable index of each shard shows that those values held at one instant (stripes.go).
 //
 // An answer is built only from reads that were sent after the question arrived, and:
 //   - no read showed a newer catalog than the one that routed the name;
@@ -18,10 +20,13 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/base/bufferpool"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
+	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/quorumread"
 )
 
 const (
@@ -49,7 +54,7 @@ type Question struct {
 type Answer struct {
 	// Message is the whole response. Its RCODE is REFUSED if no zone holds the name.
 	Message []byte
-	// Version is zero for NXDOMAIN, if the name's own stripe does not exist, and for the DS records
+	// Version is zero for NXDOMAIN, if the name's own stripe does not exist or was read from a mirror, and for the DS records
 	// at the apex of a nested zone.
 	Version dnswire.Version
 	// Source names the data that answered: the matched name, else the name's stripe if that exists, else the zone.
@@ -58,6 +63,10 @@ type Answer struct {
 	// Key is the key of the name's stripe, and Exists says whether that has a value.
 	Key    kv.Key
 	Exists bool
+	// ReadBytes is the size of the values that the lookup has read.
+	ReadBytes int
+	// RoundCount is the number of sequential rounds of reads.
+	RoundCount int
 	// IsUnproven says that the zone's chain contradicts its records, so that the response does not validate.
 	IsUnproven bool
 }
@@ -68,9 +77,9 @@ type step uint8
 const (
 	// stepDone means that the lookup has an answer or an error.
 	stepDone step = iota
-	// stepRead needs a quorum read of each stripe that is marked isRequested.
+	// stepRead needs a quorum read of each stripe that is marked isRequested, and the results of those marked isAwaited.
 	stepRead
-	// stepBlock needs a call of runBlockingStep.
+	// stepBlock needs the result of makeBlockingStep to run.
 	stepBlock
 )
 
@@ -80,18 +89,40 @@ type workspace struct {
 	query    zone.Query
 	// answer is valid from stepDone until the next call of advance.
 	answer  Answer
-	history *versionHistory
-	cache   valueCache
 	markers *zone.MarkerCache
-	// pageName is scratch space.
-	pageName           []byte
-	prooflessQuestions prooflessQuestions
+	// now is the time of the current batch. coverCount counts the lookups with a cover in its second, and lastCoverCount those of the second before.
+	now                        timestamp
+	coverCount, lastCoverCount int
+	pages                      pageCache
+	buffers                    bufferpool.Pool
+	// These are scratch space.
+	pageName, chainKey, nameBuffer, entryBody []byte
+	anchors                                   [][]byte
+	hints                                     zone.HintReader
+
+	// shared is indexed by the zone's ID, modulo its length.
+	shared       [4096]*sharedValues
+	history      versionHistory
+	proofHistory proofHistory
+	// failovers is indexed by the key of the primary.
+	failovers  map[kv.Key]failover
+	mirrorSets mirror.SetCache
+}
+
+func (w *workspace) setTime(now timestamp) {
+	switch now.getSeconds() - w.now.getSeconds() {
+	case 0:
+	case 1:
+		w.coverCount, w.lastCoverCount = 0, w.coverCount
+	default:
+		w.coverCount, w.lastCoverCount = 0, 0
+	}
+	w.now = now
 }
 
 // resolution is the state machine of one lookup. Its buffers are reused by the next begin.
 type resolution struct {
 	state *catalog.State
-	// work may be used only during begin and advance.
 	work  *workspace
 	route catalog.Route
 	// start is Question.Start, and name the question's name in lower case. They share one array.
@@ -101,26 +132,43 @@ type resolution struct {
 	isDNSSECOK  bool
 	// isStrict says that a proof has contradicted the answer. Every value is then read, and validated like a stripe.
 	isStrict bool
-	// hasProof says that the answer uses a page.
-	hasProof bool
-	// round counts the sequential steps that read stripes. Reads of one round are unordered.
+	// hasRestarted says that the reads in flight belong to discarded stripes.
+	hasRestarted bool
+	// hasLocks says that stripes includes a status record.
+	hasLocks bool
+	// hintedCount counts the targets of hints.
+	hintedCount uint8
+	// round counts the sequential steps that read stripes. A read that starts in a round follows all that ended in earlier ones.
 	round uint16
-	// confirmedRound is the last round that was followed by a linearizable read of the catalog.
+	// confirmedRound is the round of the last linearizable read of the catalog.
 	confirmedRound uint16
 	// isPending says that a pending catalog change affects a name that the answer uses.
 	isPending bool
 	// isFromParent says that the parent of the name's zone answers. Its versions are unrelated to the name's.
 	isFromParent bool
-	// hasAbsence says that the answer depends on an absent stripe. absentAnchor is the key of the anchor above the first.
-	hasAbsence   bool
-	absentAnchor kv.Key
+	// hasAbsence says that the answer depends on an absent stripe. firstAbsentKey is the key of the first.
+	hasAbsence     bool
+	firstAbsentKey kv.Key
+	// hasUnstableAbsence says that an absent stripe may have existed between two of its reads.
+	hasUnstableAbsence bool
+	// omitsSecondAbsence ends a chain before its second absent stripe.
+	omitsSecondAbsence bool
 	// seenCatalog is the highest catalog version in any read.
 	seenCatalog kv.CatalogVersion
-	// historyPosition is the position of workspace.history before the first read.
+	// historyPosition and startSequence are the positions of workspace.history and of the loop before the first read.
 	historyPosition uint64
+	startSequence   quorumread.Sequence
 	// stripes starts with the name's own stripe, or with a probe if no zone holds the name.
 	stripes []stripeRead
 	err     error
+	// stripeHash and cover are StripeKey and Cover of zone.Query.
+	stripeHash []byte
+	cover      zone.ChainEntry
+	// rootKey is the key of the root page of stripeHash, unless that is empty. expectedProofs is valid with it.
+	rootKey        kv.Key
+	expectedProofs zone.ProofKind
+	// hintedNames holds the CNAME targets to which stripeRead.soughtName refers.
+	hintedNames []byte
 }
 
 // begin resets the lookup, which then needs stepRead.
@@ -132,11 +180,9 @@ func (r *resolution) begin(state *catalog.State, question Question, work *worksp
 	r.sizeLimit, r.recordType = question.SizeLimit, binary.BigEndian.Uint16(start[nameEnd:])
 	r.round, r.confirmedRound, r.seenCatalog, r.err = 1, 0, 0, nil
 	r.historyPosition = work.history.position
-	r.state, r.work, r.isDNSSECOK, r.isStrict, r.hasProof = state, work, question.IsDNSSECOK, false, false
+	r.state, r.work, r.isDNSSECOK, r.isStrict = state, work, question.IsDNSSECOK, false
 	r.locate(&r.route)
-	if r.restart(); r.isDNSSECOK {
-		r.requestFirstPage()
-	}
+	r.restart()
 }
 
 // locate routes the question. The parent answers DS at the apex of a nested zone.
@@ -155,9 +201,18 @@ func (r *resolution) locate(route *catalog.Route) {
 
 // restart discards all reads and requests the name's stripe.
 func (r *resolution) restart() {
-	r.stripes = r.stripes[:0]
-	r.addStripe(makeFirstKey(r.state, &r.route, r.name), zone.Required)
+	r.stripes, r.hasRestarted = r.stripes[:0], true
+	r.hasUnstableAbsence, r.omitsSecondAbsence, r.hasLocks = false, false, false
+	r.stripeHash, r.hintedNames, r.hintedCount = r.stripeHash[:0], r.hintedNames[:0], 0
+	r.discardCover()
+	own := r.addStripe(makeFirstKey(r.state, &r.route, r.name))
+	own.need, own.isAwaited = zone.Required, true
+	if r.route.Zone != nil && r.recordType != dns.TypeDS {
+		own.requestHint(r.name, r.route.Stripe)
+	}
 }
+
+func (r *resolution) discardCover() { r.cover.Key, r.cover.Body = r.cover.Key[:0], r.cover.Body[:0] }
 
 // adopt routes again under a newer state. The reads stay valid if the same zone has answered for
 // the name ever since the previous state.
@@ -174,6 +229,7 @@ func (r *resolution) reroute() {
 	r.locate(&r.route)
 	if getZoneID(&previous) != getZoneID(&r.route) || previous.Version != r.route.Version || len(previous.Stripe) != len(r.route.Stripe) {
 		r.restart()
+		r.prefetch()
 	}
 }
 
@@ -184,8 +240,11 @@ func getZoneID(route *catalog.Route) kv.ZoneID {
 	return route.Zone.ID
 }
 
-// advance runs after each step. latest is the newest cached state, and now is in Unix seconds.
-func (r *resolution) advance(latest *catalog.State, work *workspace, now int64) step {
+// advance runs after each step. latest is the newest cached state.
+func (r *resolution) advance(latest *catalog.State) step {
+	if r.hasLocks {
+		r.resolveLocks()
+	}
 	if r.err != nil {
 		return stepDone
 	}
@@ -198,35 +257,72 @@ func (r *resolution) advance(latest *catalog.State, work *workspace, now int64) 
 	if r.stripes[0].isRequested {
 		return r.startRound()
 	}
-	if r.findIntent() != nil {
+	if r.findIntent() >= 0 {
 		return stepBlock
 	}
-	status := r.buildAnswer(work, now)
+	status := r.buildAnswer()
 	if status == zone.Unproven && !r.isStrict {
 		r.isStrict = true
-		status = r.buildAnswer(work, now)
+		r.discardCover()
+		status = r.buildAnswer()
 	}
-	if name, marker := work.answerer.GetUnknownMarker(); len(name) > 0 && status == zone.Incomplete {
-		work.markers.Add(r.route.Zone.ID, name, marker)
-		if r.reroute(); r.startRound() == stepDone {
-			return stepDone
+	if name, marker := r.work.answerer.GetUnknownMarker(); len(name) > 0 && status == zone.Incomplete {
+		r.work.markers.Add(r.route.Zone.ID, name, marker)
+		r.reroute()
+		r.startRound()
+		return r.advance(latest)
+	}
+	if len(r.stripes) > 1 {
+		if status != zone.Incomplete && r.requestUnvalidated() {
+			return r.advance(latest)
 		}
-		return r.advance(latest, work, now)
-	}
-	if len(r.stripes) > 1 && status != zone.Incomplete {
-		r.requestUnvalidated(work.history)
+		if r.hasLocks {
+			r.awaitStatuses()
+		}
+		if r.needsRound() {
+			return r.startRound()
+		}
+		if isWaiting, _ := r.findAwaited(); isWaiting {
+			return stepRead
+		}
 	}
 	switch {
-	case r.hasRequests():
-		return r.startRound()
-	case r.isPending && r.confirmedRound < r.round:
+	case r.isPending && !r.isCatalogConfirmed():
 		return stepBlock
 	case status >= zone.Incomplete:
 		r.err = fmt.Errorf("answer %s: %w", zone.FormatName(r.name), zone.ErrCorruptStripe)
-	case r.isDNSSECOK && work.query.Chain != nil:
-		work.prooflessQuestions.record(r.stripes[0].key, r.recordType, r.hasProof)
+	case r.isDNSSECOK && r.route.Zone != nil && r.route.Zone.Layout.Chain != nil:
+		r.recordProofUsage()
 	}
 	return stepDone
+}
+
+// needsRound reports whether the lookup waits for a read that has not started.
+func (r *resolution) needsRound() bool {
+	for index := range r.stripes {
+		if read := &r.stripes[index]; read.isAwaited && read.isRequested {
+			return true
+		}
+	}
+	return false
+}
+
+// isCatalogConfirmed reports whether the catalog was read after the stripes that the answer uses.
+func (r *resolution) isCatalogConfirmed() bool {
+	for index := range r.stripes {
+		if read := &r.stripes[index]; (index == 0 || read.isUsed) && read.deliveredRound >= r.confirmedRound {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *resolution) recordProofUsage() {
+	usage := r.work.answerer.GetProofUsage()
+	r.work.proofHistory.record(r.stripes[0].key, r.recordType, usage.Kind)
+	if shared := r.work.findSharedValues(r.route.Zone.ID); shared != nil && usage.Kind == zone.AnchorProofs {
+		shared.lacksOptOut = usage.LacksOptOut
+	}
 }
 
 func (r *resolution) startRound() step {
@@ -238,12 +334,12 @@ func (r *resolution) startRound() step {
 }
 
 // buildAnswer fills work.answer, and requests the stripes that it lacks.
-func (r *resolution) buildAnswer(work *workspace, now int64) (status zone.Status) {
-	answer := &work.answer
-	*answer = Answer{Message: append(answer.Message[:0], r.start...), Key: r.stripes[0].key}
+func (r *resolution) buildAnswer() (status zone.Status) {
+	work, answer := r.work, &r.work.answer
+	*answer = Answer{Message: append(answer.Message[:0], r.start...), Key: r.stripes[0].key, RoundCount: int(r.round)}
 	r.isPending, r.hasAbsence = r.route.IsPending, false
 	for index := range r.stripes {
-		r.stripes[index].isUsed = false
+		r.stripes[index].isUsed, r.stripes[index].isAwaited = false, false
 	}
 	served := r.route.Zone
 	if served == nil {
@@ -255,14 +351,15 @@ func (r *resolution) buildAnswer(work *workspace, now int64) (status zone.Status
 		return zone.Complete
 	}
 	work.query = zone.Query{
-		Name: r.name, Type: r.recordType, Apex: served.Layout.Apex, Route: r.route.Route, SOA: served.SOA, SizeLimit: r.sizeLimit, Now: now,
-		Chain: served.Layout.Chain, IsDNSSECOK: r.isDNSSECOK,
+		Name: r.name, Type: r.recordType, Apex: served.Layout.Apex, Route: r.route.Route, SOA: served.SOA, SizeLimit: r.sizeLimit,
+		Now: work.now.getSeconds(), Chain: served.Layout.Chain, IsDNSSECOK: r.isDNSSECOK, StripeKey: r.stripeHash, Cover: r.cover,
+		Templates: r.getTemplates(),
 	}
 	answer.Message, status = work.answerer.Answer(answer.Message, &work.query, (*stripeSource)(r))
 	answer.Source, answer.IsUnproven = served.Layout.Apex, status == zone.Unproven
 	if own := &r.stripes[0]; len(own.value) > 0 && (!r.route.IsAnchor() || zone.Exists(own.value, true, false)) {
 		answer.Source, answer.Exists = r.route.Stripe, true
-		if dnswire.GetFlags(answer.Message).Rcode() != dns.RcodeNameError && !r.isFromParent {
+		if dnswire.GetFlags(answer.Message).Rcode() != dns.RcodeNameError && !r.isFromParent && own.location == mirror.Primary {
 			answer.Version = dnswire.Version{Catalog: uint64(r.route.Version), Index: r.route.MakeVersionIndex(own.version)}
 		}
 	}
@@ -270,6 +367,14 @@ func (r *resolution) buildAnswer(work *workspace, now int64) (status zone.Status
 		answer.Source = matched
 	}
 	return status
+}
+
+// predictSource returns the Answer.Source and the RCODE of the usual answers.
+func (r *resolution) predictSource() (source []byte, rcode int) {
+	if len(r.stripes[0].value) > 0 {
+		return r.route.Stripe, dns.RcodeSuccess
+	}
+	return r.route.Zone.Layout.Apex, dns.RcodeNameError
 }
 
 // stripeSource is a resolution as a zone.Source.
@@ -281,25 +386,24 @@ func (s *stripeSource) Route(name []byte) (zone.Route, bool) {
 	if route.Zone != s.route.Zone {
 		return zone.Route{}, false
 	}
-	return route.Route, !s.hasAbsence || !(*resolution)(s).isSecondAbsent(&route.Route)
+	return route.Route, !s.hasAbsence || !s.omitsSecondAbsence || !(*resolution)(s).isSecondAbsent(&route.Route)
 }
 
 func (s *stripeSource) GetStripe(name []byte, need zone.Need) (value []byte, isRead bool) {
-	r, index := (*resolution)(s), 0
-	if need >= zone.Proof {
-		return r.getProofValue(name, need)
+	r, read := (*resolution)(s), &s.stripes[0]
+	switch {
+	case need == zone.Proof:
+		return r.getPage(name)
+	case need > zone.Proof:
+		return r.getSharedValue(name, need)
+	case string(name) != string(r.route.Stripe):
+		read = r.getOrAddStripe(r.state.MakeKey(r.route.Zone.ID, name))
 	}
-	if string(name) != string(r.route.Stripe) {
-		index = r.getOrAddStripe(r.state.MakeKey(r.route.Zone.ID, name), need)
-	}
-	read := &r.stripes[index]
-	if need == zone.Required {
-		read.need, read.isRequested = need, read.lastRound == 0
-		if len(r.stripes) > 1 && read.lastRound != 0 && len(read.value) == 0 {
-			r.noteAbsent(index, name)
-		}
+	isRead = read.await(need)
+	if need == zone.Required && len(r.stripes) > 1 && isRead && len(read.value) == 0 {
+		r.noteAbsent(read, name)
 	}
 	// An absent optional stripe adds nothing to the answer.
 	read.isUsed = read.isUsed || need == zone.Required || len(read.value) > 0
-	return read.value, read.lastRound != 0
+	return read.value, isRead
 }

@@ -77,10 +77,14 @@ func (channelSink) Respond(results *chan outcome, answer *query.Answer, err erro
 
 func (channelSink) Flush() {}
 
-func admitAll(kv.Key, bool) bool { return true }
+func admitAll(query.Target) bool { return true }
 
 func newDriverFrontEnd(t *testing.T, process *querytest.Process) *frontEnd {
-	driver, err := query.NewDriver(process.GetCluster(), channelSink{})
+	return newClusterFrontEnd(t, process, process.GetCluster())
+}
+
+func newClusterFrontEnd(t *testing.T, process *querytest.Process, cluster query.Cluster) *frontEnd {
+	driver, err := query.NewDriver(cluster, channelSink{})
 	require.NoError(t, err)
 	t.Cleanup(driver.Close)
 	return &frontEnd{process, t, func(name string, recordType uint16) outcome {
@@ -91,9 +95,9 @@ func newDriverFrontEnd(t *testing.T, process *querytest.Process) *frontEnd {
 }
 
 func newResolverFrontEnd(t *testing.T, process *querytest.Process) *frontEnd {
-	resolver := query.NewResolver(process.Store, process.Catalog)
+	resolver := process.NewResolver()
 	return &frontEnd{process, t, func(name string, recordType uint16) outcome {
-		return describeAnswer(resolver.Resolve(t.Context(), makeQuestion(t, name, recordType), 0))
+		return describeAnswer(resolver.Resolve(t.Context(), makeQuestion(t, name, recordType), 1))
 	}}
 }
 
@@ -142,13 +146,30 @@ func TestReadCounts(t *testing.T) {
 		reader.expectReadCount("www.example.", "NOERROR A 192.0.2.1", 1)
 		reader.expectReadCount("absent.example.", "NXDOMAIN", 1)
 		reader.expectReadCount("www.invalid.", "REFUSED", 1)
+		reader.expectReadCount("alias.example.", "NOERROR CNAME www.example. A 192.0.2.1", 2)
+	})
+	runBothWays(t, wildcardZone, func(_ *testing.T, _ *querytest.Process, reader *frontEnd) {
+		reader.expectReadCount("first.example.", "NOERROR A 192.0.2.9", 2)
+		reader.expectReadCount("second.example.", "NOERROR A 192.0.2.9", 2)
+		reader.expectReadCount("www.example.", "NOERROR A 192.0.2.1", 2)
+	})
+}
+
+var wildcardZone = makeZone("example.", "* A 192.0.2.9", "www A 192.0.2.1")
+
+// Below kv.Format3, further reads validate every answer from several stripes.
+func TestReadCountsWithoutStableIndex(t *testing.T) {
+	runBothWays(t, exampleZone, func(_ *testing.T, _ *querytest.Process, reader *frontEnd) {
+		reader.LacksStableIndex = true
+		reader.expectReadCount("www.example.", "NOERROR A 192.0.2.1", 1)
 		reader.expectReadCount("alias.example.", "NOERROR CNAME www.example. A 192.0.2.1", 3)
 		reader.expectReadCount("alias.example.", "NOERROR CNAME www.example. A 192.0.2.1", 2)
 	})
-	runBothWays(t, makeZone("example.", "* A 192.0.2.9", "www A 192.0.2.1"), func(_ *testing.T, _ *querytest.Process, reader *frontEnd) {
-		reader.expectReadCount("first.example.", "NOERROR A 192.0.2.9", 4)
-		reader.expectReadCount("second.example.", "NOERROR A 192.0.2.9", 2)
-		reader.expectReadCount("www.example.", "NOERROR A 192.0.2.1", 2)
+	runBothWays(t, wildcardZone, func(_ *testing.T, _ *querytest.Process, reader *frontEnd) {
+		reader.LacksStableIndex = true
+		reader.expectReadCount("first.example.", "NOERROR A 192.0.2.9", 5)
+		reader.expectReadCount("second.example.", "NOERROR A 192.0.2.9", 3)
+		reader.expectReadCount("www.example.", "NOERROR A 192.0.2.1", 3)
 	})
 }
 
@@ -244,7 +265,7 @@ func TestSiblingGlueIsOptional(t *testing.T) {
 			}
 			return nil
 		}
-		resolver := query.NewResolver(failing.Store, failing.Catalog)
+		resolver := failing.NewResolver()
 		if actual := describeAnswer(resolver.Resolve(t.Context(), makeQuestion(t, "child.example.", dns.TypeA), 0)); actual.text != "NOERROR NS ns.host.example." {
 			t.Errorf("referral without a quorum for its glue = %+v", actual)
 		}
@@ -288,7 +309,11 @@ func TestAnchorAndNameAreReadAtOneInstant(t *testing.T) {
 	}
 	runBothWays(t, makeZone("example.", "* A 192.0.2.9"), func(t *testing.T, writer *querytest.Process, reader *frontEnd) {
 		random, position := rand.New(rand.NewPCG(1, 2)), 0
+		// The driver reads concurrently, and the updates must keep their order.
+		updateSlot := make(chan struct{}, 1)
 		reader.Store.ReadHook = func(key kv.Key) error {
+			updateSlot <- struct{}{}
+			defer func() { <-updateSlot }()
 			for range random.IntN(2) * random.IntN(len(cycle)+1) {
 				if key.Zone() != kv.CatalogZone {
 					writer.Update("example.", cycle[position%len(cycle)]...)

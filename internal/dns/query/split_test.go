@@ -9,6 +9,9 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
+	"github.com/stripedns/stripedns/internal/dns/dnswire"
+	"github.com/stripedns/stripedns/internal/dns/query"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zone/zonetest"
@@ -31,6 +34,8 @@ func TestSplitSubtreeTakesOneRead(t *testing.T) {
 	runBothWays(t, makeZone("example.", "first.deep.co A 192.0.2.1"), func(t *testing.T, writer *querytest.Process, reader *frontEnd) {
 		before := reader.expect("first.deep.co.example.", dns.TypeA, "NOERROR A 192.0.2.1").version
 		growSubtree(writer, "deep.co.example.")
+		// This fetches the catalog that lists the markers for their mirrors, and reads none of them.
+		reader.expect("absent.example.", dns.TypeA, "NXDOMAIN")
 		reader.expectReadCount("host1.deep.co.example.", "NOERROR A 192.0.2.7", 3)
 		reader.expectReadCount("host2.deep.co.example.", "NOERROR A 192.0.2.7", 1)
 		reader.expectReadCount("other.deep.co.example.", "NXDOMAIN", 1)
@@ -68,4 +73,59 @@ func TestSplitsChangeNoAnswer(t *testing.T) {
 			newDriverFrontEnd(t, writer.NewProcess()).expect(name, dns.TypeA, expected)
 		}
 	})
+}
+
+func TestReferralReadsOnlyItsHostsOfALargeDelegation(t *testing.T) {
+	records := []string{"provider NS host1.provider", "customer NS host2.provider", "customer NS host3.provider"}
+	imported := querytest.NewCluster(t, makeZone("example.", records...)+querytest.FormatSplitPoint("provider"))
+	grown := querytest.NewCluster(t, makeZone("example.", records...))
+	growSubtree(grown, "provider.example.")
+	for _, process := range []*querytest.Process{imported, grown} {
+		resolver := process.NewProcess().NewResolver()
+		for name, glueCount := range map[string]int{"www.customer.example.": 2, "www.provider.example.": 1, "provider.example.": 1} {
+			start := dnswire.AppendStart(nil, 1, dnswire.FlagResponse, []byte(catalogtest.ParseName(t, name)), dns.TypeA, dns.ClassINET)
+			answer, err := resolver.Resolve(t.Context(), query.Question{Start: start, SizeLimit: 1232}, 1)
+			require.NoError(t, err)
+			var response dns.Msg
+			require.NoError(t, response.Unpack(answer.Message))
+			require.Len(t, response.Extra, glueCount, name)
+			require.Less(t, answer.ReadBytes, len(answer.Message)+100, name)
+		}
+	}
+}
+
+// Every referral needs the glue of the delegation's own name servers, so a split would only add reads.
+func TestDelegationStaysWholeWithItsOwnNameServers(t *testing.T) {
+	var records []string
+	for index := range 40 {
+		records = append(records, fmt.Sprintf("child NS server%d.child", index), fmt.Sprintf("server%d.child AAAA 2001:db8::1", index))
+	}
+	process := querytest.NewCluster(t, makeZone("example.", records...))
+	require.Len(t, process.Store.ListItems(process.GetKey("example.").Zone()), 2)
+}
+
+// A new front end has to read the marker of a split point, and every lookup then reads its wildcard.
+func TestNamesResolveWithoutTheShardOfTheirSplitPoint(t *testing.T) {
+	writer := querytest.NewCluster(t, makeZone("example.", "*.co A 192.0.2.1"))
+	growSubtree(writer, "co.example.")
+	shardCount, splitKey := writer.Store.GetShardCount(), writer.GetKey("co.example.")
+	require.NoError(t, writer.Coordinator.RepairMirrors(t.Context(), writer.Catalog.GetState().FindZoneByID(splitKey.Zone())))
+	writer.Update("example.", "delete *.co A", "add *.co 300 A 192.0.2.2")
+	writer.Coordinator.WaitForCleanups()
+
+	process := writer.NewProcess()
+	process.Store.ReadHook = func(key kv.Key) error {
+		if key.Shard(shardCount) == splitKey.Shard(shardCount) {
+			return kv.ErrNoQuorum
+		}
+		return nil
+	}
+	reader := newDriverFrontEnd(t, process)
+	for index := range 20 {
+		for label, expected := range map[string]string{"host": "NOERROR A 192.0.2.7", "absent": "NOERROR A 192.0.2.2"} {
+			if name := fmt.Sprintf("%s%d.co.example.", label, index); process.Store.ReadHook(writer.GetKey(name)) == nil {
+				reader.expect(name, dns.TypeA, expected)
+			}
+		}
+	}
 }

@@ -24,6 +24,8 @@ var errNotSecondary = errors.New("the zone is no longer this secondary")
 type applier struct {
 	Store   kv.Store
 	Catalog *catalog.Catalog
+	// Verify, unless nil, is zoneio.Cluster.VerifyChanges.
+	Verify func(context.Context, *zone.Layout, []zone.ValueChange) error
 	// Commit is update.Coordinator.Commit.
 	Commit func(context.Context, update.Transaction) ([]kv.Index, error)
 }
@@ -86,6 +88,9 @@ func (a *applier) tryDeltas(ctx context.Context, id kv.ZoneID, deltas []*xfrclie
 	)
 	if errors.Is(err, zone.ErrChainChanged) {
 		err = fmt.Errorf("%w: %w", err, zone.ErrDeltaMismatch)
+	}
+	if err == nil && a.Verify != nil {
+		err = a.Verify(ctx, routed.Layout, values)
 	}
 	if err != nil {
 		return err

@@ -27,7 +27,10 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	state := catalogtest.NewGenesis(t, 5)
+	return newFixtureWithGenesis(t, catalogtest.NewGenesis(t, 5))
+}
+
+func newFixtureWithGenesis(t *testing.T, state *catalog.State) *fixture {
 	f := &fixture{t: t, store: kvtest.NewStore(state.ShardCount, update.Evaluate)}
 	f.Cluster = &zoneio.Cluster{Store: f.store, Scanner: f.store, Catalog: catalog.NewCatalog(f.store, catalog.NewCache(state), catalog.Options{})}
 	source := zoneio.FromReader(strings.NewReader("$ORIGIN test.\n@ 60 SOA ns. admin. 1 1 1 1 1\n@ NS ns.\na TXT old\nb TXT old\n"))

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/metrics"
+	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/update"
@@ -40,6 +41,8 @@ type Follower struct {
 	Zones       *zoneio.Cluster
 	Coordinator *update.Coordinator
 	Logger      *slog.Logger
+	// GetSources returns the local addresses of transfers.
+	GetSources func() []netip.Addr
 
 	appliedCount, fullTransferCount, failureCount atomic.Uint64
 
@@ -51,6 +54,8 @@ type Follower struct {
 	runningCount int
 	zones        map[catalog.Name]*followedZone
 	primaries    map[netip.AddrPort]*primaryState
+	// wideningTimes holds the start of the last attempt to widen each narrow zone.
+	wideningTimes map[kv.ZoneID]time.Time
 }
 
 // followedZone is changed only by its running refresh, apart from isRunning and isNotified.
@@ -105,6 +110,7 @@ func (f *Follower) runTick(state *catalog.State, isNewState bool) (outdated []*c
 		served := state.FindZone(name)
 		if served == nil || !served.IsSecondary() {
 			delete(f.zones, name)
+			singleton.ReportProgress(f.ctx, name.String(), nil)
 			continue
 		}
 		if followed.isNotified || !now.Before(followed.dueAt) || followed.id != served.ID {
@@ -139,6 +145,9 @@ func (f *Follower) startLocked(name catalog.Name, followed *followedZone) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		followed.isRunning = false
+		if f.zones[name] == followed {
+			singleton.ReportProgress(ctx, name.String(), err)
+		}
 		if f.runningCount--; followed.isNotified && err == nil {
 			f.startLocked(name, followed)
 		}
@@ -152,13 +161,17 @@ func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed 
 		return errNotSecondary
 	}
 	f.loadStatus(ctx, served, followed)
-	err := f.refreshFromAny(ctx, served)
+	result, err := f.refreshFromAny(ctx, served)
 	if ctx.Err() != nil {
 		return err
 	}
 	// A full transfer gives the zone a new ID.
 	served = cmp.Or(f.Zones.Catalog.GetState().FindZone(name), served)
-	status := Status{RefreshedAt: startedAt}
+	status := Status{RefreshedAt: startedAt.Add(-result.age)}
+	// Only a transfer can bring the expiry forward (RFC 7314, section 4).
+	if !result.hasNewSerial && status.RefreshedAt.Before(followed.status.RefreshedAt) {
+		status.RefreshedAt = followed.status.RefreshedAt
+	}
 	if err != nil {
 		f.failureCount.Add(1)
 		status = Status{RefreshedAt: followed.status.RefreshedAt, Failure: err.Error()}
@@ -193,7 +206,7 @@ func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, follo
 	if err == nil {
 		refresh, retry, expire = soa.GetTimers()
 	}
-	isStale := status.RefreshedAt.Sub(followed.stored.RefreshedAt) > min(statusInterval, expire/8) || followed.id != served.ID
+	isStale := status.RefreshedAt.Sub(followed.stored.RefreshedAt).Abs() > min(statusInterval, expire/8) || followed.id != served.ID
 	if !status.RefreshedAt.IsZero() && (isStale || status.Failure != followed.stored.Failure) &&
 		writeStatus(ctx, f.Zones, served.ID, status) == nil {
 		followed.stored = status
@@ -206,8 +219,7 @@ func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, follo
 	}
 	followed.dueAt = time.Now().Add(cmp.Or(followed.retryDelay, max(refresh, minInterval)))
 	if err == nil && !status.RefreshedAt.IsZero() {
-		// A zone must not expire between two successful refreshes, whatever its timers say.
-		followed.expiresAt = status.RefreshedAt.Add(max(expire, refresh+2*minInterval))
+		followed.expiresAt = status.GetExpiry(&soa)
 	}
 }
 

@@ -37,10 +37,11 @@ func (f *Follower) getPrimaryLocked(address netip.AddrPort) *primaryState {
 
 // refreshFromAny refreshes from the first primary that succeeds, and then from each later one that has a newer
 // serial. A NOTIFY may have come from any of them (RFC 1996, section 3.11), and the first may have stopped changing.
-func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone) (err error) {
+func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone) (_ confirmation, err error) {
 	addresses := served.GetSettings().Primary.Addresses
 	for index, address := range addresses {
-		if attemptErr := f.refreshInSlot(ctx, served, address); attemptErr != nil {
+		result, attemptErr := f.refreshInSlot(ctx, served, address)
+		if attemptErr != nil {
 			err = errors.Join(err, fmt.Errorf("primary %s: %w", address, attemptErr))
 			continue
 		}
@@ -52,24 +53,27 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone) (er
 			if !f.hasNewerSerial(ctx, served, fallback) {
 				continue
 			}
-			if err := f.refreshInSlot(ctx, served, fallback); err != nil && ctx.Err() == nil {
+			newer, err := f.refreshInSlot(ctx, served, fallback)
+			if err == nil {
+				result = newer
+			} else if ctx.Err() == nil {
 				f.Logger.Warn("cannot transfer a newer serial", "zone", served.Name.String(), "primary", fallback, "error", err)
 			}
 		}
-		return nil
+		return result, nil
 	}
-	return err
+	return confirmation{}, err
 }
 
-func (f *Follower) refreshInSlot(ctx context.Context, served *catalog.Zone, address netip.AddrPort) error {
+func (f *Follower) refreshInSlot(ctx context.Context, served *catalog.Zone, address netip.AddrPort) (confirmation, error) {
 	f.mutex.Lock()
 	slots := f.getPrimaryLocked(address).slots
 	f.mutex.Unlock()
 	if err := slots.Acquire(ctx, 1); err != nil {
-		return err
+		return confirmation{}, err
 	}
 	defer slots.Release(1)
-	return f.refreshFrom(ctx, served, NewServer(served.GetSettings().Primary, address))
+	return f.refreshFrom(ctx, served, NewServer(served.GetSettings().Primary, address, f.GetSources()...))
 }
 
 // hasNewerSerial returns false if either serial is unavailable.
@@ -83,7 +87,7 @@ func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, add
 	}
 	queryContext, cancel := context.WithTimeout(ctx, serialQueryTimeout)
 	defer cancel()
-	server := NewServer(served.GetSettings().Primary, address)
+	server := NewServer(served.GetSettings().Primary, address, f.GetSources()...)
 	serial, err := server.QuerySerial(queryContext, served.Layout.Apex)
 	if errors.Is(err, context.DeadlineExceeded) {
 		f.mutex.Lock()

@@ -25,45 +25,90 @@ const (
 	// maxDeltaRecordCount bounds the memory and the locks of one transaction. A larger delta causes a full transfer.
 	maxDeltaRecordCount = 256 << 10
 	applyTimeout        = 2 * time.Minute
+	// wideningRetryInterval is long, because a zone follows no change during a full transfer.
+	wideningRetryInterval = 6 * time.Hour
 )
 
 // NewServer returns one address of a primary as the target of requests.
-func NewServer(primary *catalog.Primary, address netip.AddrPort) xfrclient.Server {
-	return xfrclient.Server{Address: address.String(), KeyName: primary.KeyName, Algorithm: primary.Algorithm, Secret: primary.Secret}
+func NewServer(primary *catalog.Primary, address netip.AddrPort, sources ...netip.Addr) xfrclient.Server {
+	return xfrclient.Server{
+		Address: address.String(), KeyName: primary.KeyName, Algorithm: primary.Algorithm, Secret: primary.Secret,
+		TLSName: primary.TLSName, TLSAuthorities: primary.TLSAuthorities, Sources: sources,
+	}
+}
+
+// errLowerSerial fails a refresh until the zone has expired. Then the primary's copy replaces the zone, as in BIND and Knot.
+var errLowerSerial = errors.New("the primary has a lower serial")
+
+// confirmation is the result of a successful refresh.
+type confirmation struct {
+	// age is the part of the EXPIRE time that the primary has used, if it is a secondary itself (RFC 7314).
+	age          time.Duration
+	hasNewSerial bool
 }
 
 // refreshFrom brings the zone to the serial of one primary.
-func (f *Follower) refreshFrom(ctx context.Context, served *catalog.Zone, server xfrclient.Server) error {
+func (f *Follower) refreshFrom(ctx context.Context, served *catalog.Zone, server xfrclient.Server) (confirmation, error) {
+	result := confirmation{hasNewSerial: true}
 	soa, err := f.Zones.ReadSOA(ctx, served)
 	if err == nil {
-		err = f.transferChanges(ctx, served.ID, soa.ToRecord(served.Layout.Apex, 0), server)
+		var state xfrclient.ZoneState
+		state, err = f.transferChanges(ctx, served.ID, soa.ToRecord(served.Layout.Apex, 0), server)
+		result.hasNewSerial = state.Serial != soa.GetSerial(0)
+		if _, _, expire := soa.GetTimers(); state.TimeToExpiry != nil {
+			result.age = max(expire-*state.TimeToExpiry, 0)
+		}
 	}
-	if !errors.Is(err, xfrclient.ErrNotIncremental) && !errors.Is(err, zone.ErrDeltaMismatch) &&
-		!errors.Is(err, kv.ErrMayBeLost) && !errors.Is(err, zone.ErrCorruptStripe) {
-		return err
+	if errors.Is(err, xfrclient.ErrNotIncremental) || errors.Is(err, zone.ErrDeltaMismatch) || errors.Is(err, kv.ErrMayBeLost) ||
+		errors.Is(err, zone.ErrCorruptStripe) || errors.Is(err, errLowerSerial) && served.IsExpired {
+		err = f.transferZone(ctx, served, server, err)
+	} else if err == nil && f.tryStartWidening(served.ID) {
+		// The zone is current, so a failure must not let it expire.
+		if transferErr := f.transferZone(ctx, served, server, zoneio.ErrNarrowZone); transferErr != nil {
+			f.Logger.Warn("cannot spread a secondary zone over all shards", "zone", served.Name.String(), "error", transferErr)
+		}
 	}
-	f.Logger.Info("transferring the whole zone", "zone", served.Name.String(), "primary", server.Address, "reason", err)
+	return result, err
+}
+
+// tryStartWidening reports whether the zone is due for a full transfer into all shards, and if so postpones the next one.
+func (f *Follower) tryStartWidening(id kv.ZoneID) bool {
+	if !f.Zones.Catalog.GetState().NeedsWidening(id) {
+		return false
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if time.Since(f.wideningTimes[id]) < wideningRetryInterval {
+		return false
+	}
+	if f.wideningTimes == nil {
+		f.wideningTimes = map[kv.ZoneID]time.Time{}
+	}
+	f.wideningTimes[id] = time.Now()
+	return true
+}
+
+func (f *Follower) transferZone(ctx context.Context, served *catalog.Zone, server xfrclient.Server, reason error) error {
+	f.Logger.Info("transferring the whole zone", "zone", served.Name.String(), "primary", server.Address, "reason", reason)
 	source := func(ctx context.Context, options zonefile.Options) (*zonefile.Zone, error) {
 		options.OnOutOfZone = func([]byte) {}
 		return zoneio.FromPrimary(server)(ctx, options)
 	}
-	if _, err = f.Zones.Import(
-		ctx,
-		source,
-		zoneio.Options{Origin: served.Layout.Apex, Replace: true, RefreshedID: served.ID},
-	); err == nil {
+	_, err := f.Zones.Import(ctx, source, zoneio.Options{Origin: served.Layout.Apex, Replace: true, RefreshedID: served.ID})
+	if err == nil {
 		f.fullTransferCount.Add(1)
 	}
 	return err
 }
 
 // transferChanges receives deltas while it applies the earlier ones.
-func (f *Follower) transferChanges(ctx context.Context, id kv.ZoneID, soa zone.Record, server xfrclient.Server) error {
+func (f *Follower) transferChanges(ctx context.Context, id kv.ZoneID, soa zone.Record, server xfrclient.Server) (xfrclient.ZoneState, error) {
+	var state xfrclient.ZoneState
 	group, receiveContext := errgroup.WithContext(ctx)
 	deltas, queued := make(chan *xfrclient.Delta, maxQueuedDeltas), semaphore.NewWeighted(2*maxDeltaRecordCount)
-	group.Go(func() error {
+	group.Go(func() (err error) {
 		defer close(deltas)
-		serial, err := server.TransferChanges(receiveContext, &soa, maxDeltaRecordCount, func(delta *xfrclient.Delta) error {
+		state, err = server.TransferChanges(receiveContext, &soa, maxDeltaRecordCount, func(delta *xfrclient.Delta) error {
 			if err := queued.Acquire(receiveContext, int64(delta.Len())); err != nil {
 				return err
 			}
@@ -74,14 +119,14 @@ func (f *Follower) transferChanges(ctx context.Context, id kv.ZoneID, soa zone.R
 				return receiveContext.Err()
 			}
 		})
-		if err == nil && serial != soa.GetSerial() && !zone.IsSerialNewer(serial, soa.GetSerial()) {
-			return fmt.Errorf("the primary has serial %d, which is lower than %d", serial, soa.GetSerial())
+		if err == nil && state.Serial != soa.GetSerial() && !zone.IsSerialNewer(state.Serial, soa.GetSerial()) {
+			return fmt.Errorf("%w: %d is lower than %d", errLowerSerial, state.Serial, soa.GetSerial())
 		}
 		return err
 	})
 	group.Go(func() error {
 		store := parallelStore{f.Zones.Store, f.Zones.Catalog.GetState().ShardCount}
-		writer := &applier{Store: store, Catalog: f.Zones.Catalog, Commit: f.Coordinator.Commit}
+		writer := &applier{Store: store, Catalog: f.Zones.Catalog, Commit: f.Coordinator.Commit, Verify: f.Zones.VerifyChanges}
 		for first := range deltas {
 			merged, recordCount := []*xfrclient.Delta{first}, first.Len()
 			for len(deltas) > 0 && recordCount < mergedRecordCount {
@@ -98,5 +143,6 @@ func (f *Follower) transferChanges(ctx context.Context, id kv.ZoneID, soa zone.R
 		}
 		return nil
 	})
-	return group.Wait()
+	err := group.Wait()
+	return state, err
 }

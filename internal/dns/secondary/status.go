@@ -8,6 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -21,6 +22,12 @@ type Status struct {
 	RefreshedAt time.Time `cbor:"1,keyasint"`
 	// Failure describes the last attempt, if that failed.
 	Failure string `cbor:"2,keyasint,omitempty"`
+}
+
+// GetExpiry returns when the zone expires without a further refresh. It must not expire between two successful ones, whatever its timers say.
+func (s *Status) GetExpiry(soa *zone.SOA) time.Time {
+	refresh, _, expire := soa.GetTimers()
+	return s.RefreshedAt.Add(max(expire, refresh+2*minInterval))
 }
 
 func makeStatusKey(zones *zoneio.Cluster, id kv.ZoneID) kv.Key {
@@ -40,11 +47,29 @@ func ReadStatus(ctx context.Context, zones *zoneio.Cluster, served *catalog.Zone
 	return status, cbor.Unmarshal(value[2:], &status)
 }
 
+// ReadTimeToExpiry returns the value of the EXPIRE option (RFC 7314): the SOA record's timer, which for a secondary zone
+// has been running since its last refresh.
+func ReadTimeToExpiry(ctx context.Context, zones *zoneio.Cluster, served *catalog.Zone) (time.Duration, error) {
+	soa, err := zones.ReadSOA(ctx, served)
+	if err != nil {
+		return 0, err
+	}
+	_, _, expire := soa.GetTimers()
+	if !served.IsSecondary() {
+		return expire, nil
+	}
+	status, err := ReadStatus(ctx, zones, served)
+	if err != nil || status.RefreshedAt.IsZero() {
+		return expire, err
+	}
+	return expire - max(time.Since(status.RefreshedAt), 0), nil
+}
+
 func writeStatus(ctx context.Context, zones *zoneio.Cluster, id kv.ZoneID, status Status) error {
 	encoded, err := cbor.Marshal(status)
 	if err != nil {
 		return err
 	}
 	item := kv.Item{Key: makeStatusKey(zones, id), Value: append([]byte{byte(kv.TagSecondary), statusFormat}, encoded...)}
-	return zones.Store.Write(ctx, kv.Write{Kind: kv.WriteLoad, Shard: item.Key.Shard(zones.Catalog.GetState().ShardCount), Items: []kv.Item{item}})[0].Err
+	return zones.Store.Write(ctx, kv.Write{Kind: kv.WriteLoad, Class: kv.ClassSystem, Shard: item.Key.Shard(zones.Catalog.GetState().ShardCount), Items: []kv.Item{item}})[0].Err
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/peer/transport"
@@ -27,6 +28,8 @@ const (
 	delayPerSignature = 4 * time.Millisecond
 	// timeoutInDelays gives the last of five signers as much time as the others had together.
 	timeoutInDelays = 10
+	// minCommandTimeout covers the TLS handshakes of a new process on a busy machine.
+	minCommandTimeout = 15 * time.Second
 	// avoidancePeriod is how long a signer that failed or was slow is asked last.
 	avoidancePeriod = 5 * time.Second
 	// keyDelay is hedgeDelay for a request that generates or writes a key.
@@ -75,6 +78,14 @@ func (c *Client) recordFailure(id kv.ServerID) {
 	c.failedAt[id] = time.Now()
 }
 
+// chooseTimeout extends timeout if ctx has no deadline. Such a caller is usually a command, which one failed call ends.
+func chooseTimeout(ctx context.Context, timeout time.Duration) time.Duration {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return timeout
+	}
+	return max(timeout, minCommandTimeout)
+}
+
 // callAny returns the first success. It asks a further signer after each failure, and after each delay.
 func callAny[Request, Response any](
 	ctx context.Context, c *Client, method transport.Method[Request, Response], request Request, delay time.Duration,
@@ -84,7 +95,7 @@ func callAny[Request, Response any](
 		response Response
 		err      error
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeoutInDelays*delay)
+	ctx, cancel := context.WithTimeout(ctx, chooseTimeout(ctx, timeoutInDelays*delay))
 	defer cancel()
 	signers := c.orderSigners()
 	outcomes, last := make(chan outcome, len(signers)), outcome{err: errNoSigners}
@@ -127,9 +138,36 @@ func (c *Client) Sign(ctx context.Context, apex, key []byte, messages [][]byte) 
 	return callAny(ctx, c, signMethod, request, hedgeDelay+time.Duration(len(messages))*delayPerSignature)
 }
 
+// authorizeRequest checks a request against the cached catalog, and against the latest before it refuses.
+func (c *Client) authorizeRequest(ctx context.Context, request signRequest) error {
+	now, err := c.GetTime(ctx)
+	if err != nil || request.checkState(c.catalog.GetState(), now) == nil {
+		return err
+	}
+	state, err := c.catalog.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	return request.checkState(state, now)
+}
+
+func (r *signRequest) checkState(state *catalog.State, now int64) error {
+	served := state.FindZone(catalog.Name(r.Apex))
+	if served == nil || served.Signing == nil {
+		return fmt.Errorf("%s: %w", r.KeyName, dnssec.ErrNotAuthorized)
+	}
+	keys := dnssec.Keys{Apex: r.Apex, Signing: served.Signing, Now: now}
+	for _, message := range r.Messages {
+		if err := keys.AuthorizeMessage(r.Public, message); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // GenerateKey creates and stores a key, and returns the data of its DNSKEY record.
-func (c *Client) GenerateKey(ctx context.Context, apex []byte, algorithm uint8, isKSK bool) ([]byte, error) {
-	key, err := callAny(ctx, c, generateMethod, generateRequest{apex, algorithm, isKSK}, keyDelay)
+func (c *Client) GenerateKey(ctx context.Context, apex []byte, keyType KeyType, isKSK bool) ([]byte, error) {
+	key, err := callAny(ctx, c, generateMethod, generateRequest{keyType, apex, isKSK}, keyDelay)
 	if err != nil {
 		return nil, fmt.Errorf("generate a key: %w", err)
 	}

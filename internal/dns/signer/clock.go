@@ -76,7 +76,11 @@ func (c *agreedClock) readMembersLocked(ctx context.Context) (err error) {
 		atStart time.Time
 		err     error
 	}
-	ctx, cancel := context.WithTimeout(ctx, clockReadTimeout)
+	timeout := clockReadTimeout
+	if c.agreed.IsZero() {
+		timeout = chooseTimeout(ctx, timeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	start, readings := time.Now(), make(chan reading, kv.GroupSize)
 	for slot := range kv.GroupSize {

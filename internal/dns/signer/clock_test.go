@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 )
 
 const (
@@ -61,6 +63,22 @@ func TestAgreedTimeOutlastsTheMetadataGroup(t *testing.T) {
 			require.Equal(t, step.expected, time.Until(actual))
 			time.Sleep(clockReadInterval)
 			synctest.Wait() // The slower members have read offsets.
+		}
+	})
+}
+
+func TestOnlyTheFirstReadOfACommandWaitsForSlowMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const responseDelay = 2 * clockReadTimeout
+		clock := &agreedClock{readMember: func(ctx context.Context, _ int) (time.Time, error) {
+			return time.Now(), timeutil.Sleep(ctx, responseDelay)
+		}}
+		for _, expected := range []time.Duration{responseDelay, clockReadTimeout} {
+			start := time.Now()
+			_, err := clock.getTime(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, expected, time.Since(start))
+			time.Sleep(clockReadInterval)
 		}
 	})
 }

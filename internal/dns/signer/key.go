@@ -7,13 +7,9 @@ import (
 	"crypto/ecdsa"
 	"crypto/rsa"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
-	"slices"
-	"strings"
 
 	"github.com/miekg/dns"
 	"golang.org/x/crypto/cryptobyte"
@@ -52,15 +48,38 @@ func CheckAlgorithm(algorithm uint8) error {
 
 // GenerateKey returns a new key pair.
 func GenerateKey(algorithm uint8, isKSK bool) (*PrivateKey, error) {
+	return KeyType{Algorithm: algorithm}.generateKey(isKSK)
+}
+
+// maxRSABitCount is the limit of RFC 5702, section 2.
+const maxRSABitCount = 4096
+
+// KeyType describes a key to generate.
+type KeyType struct {
+	Algorithm uint8
+	// MinBitCount raises the size of an RSA key above the default.
+	MinBitCount int `cbor:",omitempty"`
+}
+
+// GetKeyType returns the type of a successor of the DNSKEY record with this data.
+func GetKeyType(key []byte) KeyType {
+	return KeyType{dnssec.GetAlgorithm(key), dnssec.GetBitCount(key)}
+}
+
+func (t KeyType) generateKey(isKSK bool) (*PrivateKey, error) {
+	algorithm, bitCount := t.Algorithm, algorithms[t.Algorithm].bitCount
 	if err := CheckAlgorithm(algorithm); err != nil {
 		return nil, err
+	}
+	if dnssec.IsRSA(algorithm) {
+		bitCount = min(max(bitCount, t.MinBitCount), maxRSABitCount)
 	}
 	public := &dns.DNSKEY{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeDNSKEY, Class: dns.ClassINET}, Flags: dns.ZONE, Protocol: 3,
 		Algorithm: algorithm}
 	if isKSK {
 		public.Flags |= dns.SEP
 	}
-	private, err := public.Generate(algorithms[algorithm].bitCount)
+	private, err := public.Generate(bitCount)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +88,7 @@ func GenerateKey(algorithm uint8, isKSK bool) (*PrivateKey, error) {
 		return nil, err
 	}
 	if dnssec.GetKeyTag(record.Data) == 0 {
-		return GenerateKey(algorithm, isKSK) // Some software takes the tag 0 for a missing one.
+		return t.generateKey(isKSK) // Some software takes the tag 0 for a missing one.
 	}
 	return newPrivateKey(record.Data, private)
 }
@@ -95,7 +114,7 @@ func (k *PrivateKey) sign(message []byte) ([]byte, error) {
 		message = digest.Sum(nil)
 	}
 	signature, err := k.private.Sign(nil, message, hash)
-	if _, isECDSA := k.private.(*ecdsa.PrivateKey); err != nil || !isECDSA {
+	if _, isECDSA := k.private.Public().(*ecdsa.PublicKey); err != nil || !isECDSA {
 		return signature, err
 	}
 	// RFC 6605, section 4: two integers of the hash's size.
@@ -134,68 +153,7 @@ func (k *PrivateKey) checkPair(apex []byte) error {
 	if err != nil {
 		return err
 	}
-	return dnssec.Verify(signature, k.Public, rrset)
-}
-
-// ReadPublicKey reads the DNSKEY record of apex from a file such as BIND's Kexample.+013+12345.key.
-func ReadPublicKey(path string, apex []byte) ([]byte, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	parser := dns.NewZoneParser(bytes.NewReader(text), ".", path)
-	parser.SetDefaultTTL(0)
-	parsed, _ := parser.Next()
-	if _, isKey := parsed.(*dns.DNSKEY); !isKey {
-		return nil, errors.Join(fmt.Errorf("%s does not start with a DNSKEY record", path), parser.Err())
-	}
-	record, err := zone.NewRecord(parsed)
-	if err == nil && !bytes.Equal(record.Name, apex) {
-		err = fmt.Errorf("%s is a key of zone %s, expected %s", path, zone.FormatName(record.Name), zone.FormatName(apex))
-	}
-	return record.Data, err
-}
-
-// ReadPrivateKey reads a key of apex from BIND's .private format or from Knot's PEM format. Neither says
-// which DNSKEY record it belongs to, so that must be one of candidates, or be in the .key file beside it.
-func ReadPrivateKey(path string, apex []byte, candidates [][]byte) (*PrivateKey, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	if stem, hasSuffix := strings.CutSuffix(path, ".private"); hasSuffix {
-		if public, err := ReadPublicKey(stem+".key", apex); err == nil {
-			candidates = append(slices.Clone(candidates), public)
-		} else if !errors.Is(err, os.ErrNotExist) {
-			return nil, err
-		}
-	}
-	err = errors.New("the zone has no DNSKEY record, and there is no .key file")
-	for _, public := range candidates {
-		var key *PrivateKey
-		if key, err = parsePrivateKey(text, public); err == nil {
-			if err = key.checkPair(apex); err == nil {
-				return key, nil
-			}
-		}
-	}
-	return nil, fmt.Errorf("%s is not the private key of a DNSKEY record of zone %s: %w", path, zone.FormatName(apex), err)
-}
-
-func parsePrivateKey(text, public []byte) (*PrivateKey, error) {
-	if block, _ := pem.Decode(text); block != nil {
-		return parsePKCS8(block.Bytes, public)
-	}
-	record, err := (&zone.Record{Name: []byte{0}, Type: dns.TypeDNSKEY, Data: public}).ToRR()
-	publicKey, isKey := record.(*dns.DNSKEY)
-	if !isKey {
-		return nil, err
-	}
-	private, err := publicKey.NewPrivateKey(strings.ReplaceAll(string(text), "\r", ""))
-	if err != nil {
-		return nil, err
-	}
-	return newPrivateKey(public, private)
+	return dnssec.Verify(signature, apex, k.Public, rrset)
 }
 
 func parsePKCS8(encoded, public []byte) (*PrivateKey, error) {

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -34,9 +35,9 @@ type signRequest struct {
 }
 
 type generateRequest struct {
-	Apex      []byte
-	Algorithm uint8
-	IsKSK     bool
+	KeyType
+	Apex  []byte
+	IsKSK bool
 }
 
 type importRequest struct {
@@ -46,8 +47,10 @@ type importRequest struct {
 
 // Service is the signer role of a server.
 type Service struct {
-	secret    Secret
-	directory string
+	secret atomic.Pointer[Secret]
+	// rotationMutex orders the changes of secret.
+	rotationMutex sync.Mutex
+	directory     string
 	// keys maps KeyName.encode to the *PrivateKey of each key that has been loaded.
 	keys           sync.Map
 	signatureCount atomic.Uint64
@@ -55,12 +58,23 @@ type Service struct {
 
 // NewService returns a signer that keeps its keys in directory.
 func NewService(secret Secret, directory string) (*Service, error) {
-	return &Service{secret: secret, directory: directory}, os.MkdirAll(directory, 0o700)
+	s := &Service{directory: directory}
+	s.secret.Store(&secret)
+	return s, cmp.Or(os.MkdirAll(directory, 0o700), s.loadRotatedSecret())
 }
 
-// Serve makes peer answer the requests of a Client.
-func (s *Service) Serve(peer *transport.Peer) {
-	transport.Handle(peer, signMethod, s.sign)
+// Serve makes peer answer the requests of other processes. client is that of this process.
+func (s *Service) Serve(peer *transport.Peer, client *Client) {
+	transport.Handle(peer, signMethod, func(ctx context.Context, request signRequest) ([][]byte, error) {
+		// An administrator signs a zone before the catalog lists its keys.
+		if transport.GetCaller(ctx).Role != pki.RoleAdmin {
+			if err := client.authorizeRequest(ctx, request); err != nil {
+				return nil, err
+			}
+		}
+		return s.sign(ctx, request)
+	})
+	transport.Handle(peer, rotateMethod, s.rotateSecret)
 	transport.Handle(peer, generateMethod, s.generateKey)
 	transport.Handle(peer, importMethod, s.importKey)
 	transport.Handle(peer, storeMethod, s.storeKey)
@@ -77,26 +91,29 @@ func (s *Service) getPath(name KeyName) string {
 	return filepath.Join(s.directory, hex.EncodeToString(digest[:]))
 }
 
+// fetchKey seals the key anew, because its file may be older than the secret.
 func (s *Service) fetchKey(_ context.Context, name KeyName) (SealedKey, error) {
-	key, _, err := s.readKey(name)
-	return key, err
+	key, err := s.readKey(name)
+	if err != nil {
+		return SealedKey{}, err
+	}
+	return s.secret.Load().seal(name.Apex, key)
 }
 
 // readKey verifies the file, so that a damaged one is neither used nor handed out.
-func (s *Service) readKey(name KeyName) (SealedKey, *PrivateKey, error) {
+func (s *Service) readKey(name KeyName) (*PrivateKey, error) {
 	sealed, err := os.ReadFile(s.getPath(name))
 	if err != nil {
-		return SealedKey{}, nil, fmt.Errorf("read %s: %w", name, err)
+		return nil, fmt.Errorf("read %s: %w", name, err)
 	}
-	key, err := s.secret.Open(SealedKey{name, sealed})
-	return SealedKey{name, sealed}, key, err
+	return s.secret.Load().Open(SealedKey{name, sealed})
 }
 
 func (s *Service) loadKey(name KeyName) (*PrivateKey, error) {
 	if key, isLoaded := s.keys.Load(string(name.encode())); isLoaded {
 		return key.(*PrivateKey), nil
 	}
-	_, key, err := s.readKey(name)
+	key, err := s.readKey(name)
 	if err == nil {
 		s.keys.Store(string(name.encode()), key)
 	}
@@ -104,18 +121,18 @@ func (s *Service) loadKey(name KeyName) (*PrivateKey, error) {
 }
 
 func (s *Service) storeKey(_ context.Context, key SealedKey) (struct{}, error) {
-	if _, err := s.secret.Open(key); err != nil {
+	if _, err := s.secret.Load().Open(key); err != nil {
 		return struct{}{}, err
 	}
 	return struct{}{}, secretfile.Write(s.getPath(key.KeyName), key.Sealed)
 }
 
 func (s *Service) generateKey(_ context.Context, request generateRequest) (SealedKey, error) {
-	key, err := GenerateKey(request.Algorithm, request.IsKSK)
+	key, err := request.generateKey(request.IsKSK)
 	if err != nil {
 		return SealedKey{}, err
 	}
-	return s.secret.seal(request.Apex, key)
+	return s.secret.Load().seal(request.Apex, key)
 }
 
 func (s *Service) importKey(_ context.Context, request importRequest) (SealedKey, error) {
@@ -123,7 +140,7 @@ func (s *Service) importKey(_ context.Context, request importRequest) (SealedKey
 	if err != nil {
 		return SealedKey{}, err
 	}
-	return s.secret.seal(request.Apex, key)
+	return s.secret.Load().seal(request.Apex, key)
 }
 
 func (s *Service) sign(ctx context.Context, request signRequest) ([][]byte, error) {

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
@@ -16,6 +15,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // A transaction on two shards writes: 1 and 2 locks, 3 decision, 4 and 5 releases, 6 deletion of the status record.
@@ -56,15 +56,30 @@ func TestSweepFinishesACrashAtEachStep(t *testing.T) {
 	}
 }
 
+// The front end crashes after one lock, and before its status record is stored.
+func TestLookupReleasesALockWithoutAStatusRecord(t *testing.T) {
+	f := newFixture(t)
+	labels, crashed := f.addNamesInShards(1, 2), f.startFrontEnd()
+	crashed.replaceInputs(&reversedStore{crashed.view}, f.getTime)
+	crashAtWrite(crashed, 2, kvtest.LoseRequest)
+	f.execute(crashed, setText("1", labels...)...)
+	f.sweep()
+	f.requireText("0", labels...)
+	require.Equal(t, 1, f.countGarbage())
+	f.requireSuccess(f.startFrontEnd().CleanStripe(t.Context(), f.makeKey(labels[1])))
+	f.requireText("0", labels...)
+	require.Zero(t, f.countGarbage())
+}
+
 // TestLateStatusRecordIsRefused delays the home participant until another writer has taken the other key.
 func TestLateStatusRecordIsRefused(t *testing.T) {
 	f := newFixture(t)
 	labels, slow, other := f.addNamesInShards(1, 2), f.startFrontEnd(), f.startFrontEnd()
-	slow.store = &reversedStore{slow.view}
+	slow.replaceInputs(&reversedStore{slow.view}, f.getTime)
 	runBeforeWrite(slow, 2, func() { f.requireRCode(other, dns.RcodeSuccess, setText("2", labels[1])...) })
 	f.requireRCode(slow, dns.RcodeSuccess, setText("1", labels...)...)
 	f.requireText("1", labels...)
-	require.EqualValues(t, 1, slow.counters.restarts.Load())
+	require.EqualValues(t, 1, slow.Counters.Restarts.Load())
 }
 
 // reversedStore performs the writes of a call from last to first.
@@ -111,7 +126,7 @@ func TestSharedPrerequisiteDoesNotBlock(t *testing.T) {
 	})
 	f.requireRCode(first, dns.RcodeSuccess, append(setText("1", labels[1]), prerequisite)...)
 	f.requireText("1", labels[1:]...)
-	require.Zero(t, first.counters.restarts.Load())
+	require.Zero(t, first.Counters.Restarts.Load())
 	require.Zero(t, f.countGarbage())
 }
 
@@ -120,7 +135,7 @@ func TestSharedPrerequisiteDoesNotBlock(t *testing.T) {
 func TestNoWriteSkew(t *testing.T) {
 	for seed := range uint64(200) {
 		f := newFixture(t)
-		s := &scheduler{random: rand.New(rand.NewPCG(seed, 0)), stepDuration: time.Duration(seed%4) * abandonTimeout / 30}
+		s := &scheduler{random: rand.New(rand.NewPCG(seed, 0)), stepDuration: time.Duration(seed%4) * transaction.AbandonTimeout / 30}
 		count, successCount := 2+int(seed%3), 0
 		for index := range count {
 			s.start(f, 0, func(front *frontEnd) {
@@ -198,12 +213,12 @@ func TestFormat1TransactionsOutliveTheUpgrade(t *testing.T) {
 }
 
 func (f *fixture) newTransaction(count int, kind MutationKind, expected, value []byte) Transaction {
-	transaction := Transaction{Zone: f.getZone().ID, CatalogVersion: f.admin.GetState().Version}
+	request := Transaction{Zone: f.getZone().ID, CatalogVersion: f.admin.GetState().Version}
 	for index := range count {
-		key := f.admin.GetState().MakeKey(transaction.Zone, fmt.Append(nil, index))
-		transaction.Mutations = append(transaction.Mutations, Mutation{Key: key, Kind: kind, Expected: expected, Value: value})
+		key := f.admin.GetState().MakeKey(request.Zone, fmt.Append(nil, index))
+		request.Mutations = append(request.Mutations, Mutation{Key: key, Kind: kind, Expected: expected, Value: value})
 	}
-	return transaction
+	return request
 }
 
 func TestGeneralTransaction(t *testing.T) {
@@ -211,10 +226,10 @@ func TestGeneralTransaction(t *testing.T) {
 	for count, size := range map[int]int{1: 10, 30_000: 10, 80: zone.MaxStripeSize} {
 		f := newFixture(t)
 		front, first, second := f.startFrontEnd(), bytes.Repeat([]byte{9}, size), []byte{9}
-		requireValues := func(transaction Transaction, expected []byte) {
+		requireValues := func(request Transaction, expected []byte) {
 			front.WaitForCleanups()
 			require.Zero(t, f.countGarbage())
-			for _, mutation := range transaction.Mutations {
+			for _, mutation := range request.Mutations {
 				result, err := ReadStripe(t.Context(), f.store, mutation.Key)
 				require.True(
 					t,
@@ -226,23 +241,23 @@ func TestGeneralTransaction(t *testing.T) {
 				)
 			}
 		}
-		transaction := f.newTransaction(count, MutationPut, nil, first)
-		_, err := front.Commit(t.Context(), transaction)
+		request := f.newTransaction(count, MutationPut, nil, first)
+		_, err := front.Commit(t.Context(), request)
 		require.NoError(t, err)
-		requireValues(transaction, first)
+		requireValues(request, first)
 
-		transaction = f.newTransaction(count, MutationSwap, first, second)
-		transaction.Mutations[count-1].Kind, transaction.Mutations[count-1].Expected = MutationCheck, nil
-		_, err = front.Commit(t.Context(), transaction)
+		request = f.newTransaction(count, MutationSwap, first, second)
+		request.Mutations[count-1].Kind, request.Mutations[count-1].Expected = MutationCheck, nil
+		_, err = front.Commit(t.Context(), request)
 		require.Equal(t, &ConflictError{Index: count - 1}, err)
-		requireValues(transaction, first)
+		requireValues(request, first)
 
-		transaction = f.newTransaction(count, MutationSwap, first, second)
-		transaction.NeedsResolution = true
-		versions, err := front.Commit(t.Context(), transaction)
+		request = f.newTransaction(count, MutationSwap, first, second)
+		request.NeedsResolution = true
+		versions, err := front.Commit(t.Context(), request)
 		require.NoError(t, err)
-		requireValues(transaction, second)
-		last, _ := ReadStripe(t.Context(), f.store, transaction.Mutations[count-1].Key)
+		requireValues(request, second)
+		last, _ := ReadStripe(t.Context(), f.store, request.Mutations[count-1].Key)
 		require.Equal(t, last.Version, versions[count-1])
 	}
 }
@@ -250,9 +265,9 @@ func TestGeneralTransaction(t *testing.T) {
 func TestTransactionOfAReplacedZoneIsStale(t *testing.T) {
 	for count := 1; count <= 2; count++ {
 		f := newFixture(t)
-		front, transaction := f.startFrontEnd(), f.newTransaction(count, MutationPut, nil, []byte{9})
+		front, request := f.startFrontEnd(), f.newTransaction(count, MutationPut, nil, []byte{9})
 		f.importZone()
-		_, err := front.Commit(t.Context(), transaction)
+		_, err := front.Commit(t.Context(), request)
 		require.ErrorIs(t, err, ErrStaleCatalog)
 		front.WaitForCleanups()
 	}
@@ -264,12 +279,12 @@ func TestAdmissionBoundsLargeTransactionsAndQueuesConflicts(t *testing.T) {
 	front.view.SleepHook = nil
 	var clients sync.WaitGroup
 	for client := range 32 {
-		transaction := f.newTransaction(1000*(client+1), MutationPut, nil, []byte{9})
-		transaction.Mutations = transaction.Mutations[1000*client:]
+		request := f.newTransaction(1000*(client+1), MutationPut, nil, []byte{9})
+		request.Mutations = request.Mutations[1000*client:]
 		clients.Go(func() {
-			_, err := front.Commit(t.Context(), transaction)
+			_, err := front.Commit(t.Context(), request)
 			require.NoError(t, err)
-			require.LessOrEqual(t, f.countGarbage(), admissionCapacity+admissionCapacity/10)
+			require.LessOrEqual(t, f.countGarbage(), transaction.MaxLargeCost+transaction.MaxLargeCost/10)
 		})
 	}
 	clients.Wait()
@@ -279,29 +294,14 @@ func TestAdmissionBoundsLargeTransactionsAndQueuesConflicts(t *testing.T) {
 	}
 	clients.Wait()
 	front.WaitForCleanups()
-	require.Zero(t, front.counters.restarts.Load())
-}
-
-func TestQueuedTransactionThatWouldMissItsDeadlineIsShed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queue := &newAdmission().large
-		queue.lastDuration.Store(int64(time.Second))
-		for waitTime, expected := range map[time.Duration]bool{2 * time.Second: true, 4 * time.Second: false} {
-			require.True(t, queue.acquire(t.Context(), admissionCapacity, time.Time{}))
-			time.AfterFunc(waitTime, func() { queue.capacity.Release(admissionCapacity) })
-			isAdmitted := queue.acquire(t.Context(), 1, time.Now().Add(5*time.Second))
-			if require.Equal(t, expected, isAdmitted); isAdmitted {
-				queue.capacity.Release(1)
-			}
-		}
-	})
+	require.Zero(t, front.Counters.Restarts.Load())
 }
 
 // A front end whose clock is far ahead meets the lock of a transaction that commits a few polls later.
 func TestSkewedClockAbortsNoRunningTransaction(t *testing.T) {
 	f := newFixture(t)
 	first, ahead := f.startFrontEnd(), f.startFrontEnd()
-	ahead.now = func() time.Time { return f.getTime().Add(100 * time.Second) }
+	ahead.replaceInputs(ahead.view, func() time.Time { return f.getTime().Add(100 * time.Second) })
 	firstKey, secondKey := f.makeKey("a"), f.makeKey("b")
 	decisionNumber := 3
 	if shardCount := f.admin.GetState().ShardCount; firstKey.Shard(shardCount) == secondKey.Shard(shardCount) {
@@ -319,5 +319,42 @@ func TestSkewedClockAbortsNoRunningTransaction(t *testing.T) {
 		ahead.Execute(ctx, Request{Update: parseUpdate(t, setText("2", "a")...), Credential: ahead.credential})
 	})
 	f.requireRCode(first, dns.RcodeSuccess, setText("1", "a", "b")...)
-	require.Zero(t, first.counters.restarts.Load())
+	require.Zero(t, first.Counters.Restarts.Load())
+}
+
+// Each distinct key would leave a tombstone while a member is down.
+func TestTransactionsReuseTheKeysOfTheirRecords(t *testing.T) {
+	f := newFixtureWithFormat(t, kv.Format3)
+	front, recordKeys := f.startFrontEnd(), map[kv.Key]bool{}
+	front.view.WriteHook = func(write kv.Write) kvtest.Fault {
+		for _, item := range write.Items {
+			if item.Key.Zone() == kv.TransactionZone {
+				recordKeys[item.Key] = true
+			}
+		}
+		return kvtest.NoFault
+	}
+	for index := range 50 {
+		f.requireRCode(front, dns.RcodeSuccess, setText(fmt.Sprint(index), "a", "b")...)
+	}
+	require.LessOrEqual(t, len(recordKeys), 2)
+}
+
+// Each write takes 400 ms, and the servers sweep after each.
+func TestSweepsAbortNoTransactionBetweenDistantSites(t *testing.T) {
+	f := newFixture(t)
+	labels, front, server := f.addNamesInShards(1, 2), f.startFrontEnd(), f.startFrontEnd()
+	front.view.WriteHook = func(kv.Write) kvtest.Fault {
+		f.advanceClock(400 * time.Millisecond)
+		for _, item := range f.store.ListItems(kv.TransactionZone) {
+			if transaction.IsParticipantKey(item.Key) {
+				f.requireSuccess(server.FinishAbandoned(t.Context(), item.Key))
+			}
+		}
+		return kvtest.NoFault
+	}
+	for index := range 10 {
+		f.requireRCode(front, dns.RcodeSuccess, setText(fmt.Sprint(index), labels...)...)
+	}
+	require.LessOrEqual(t, front.Counters.Restarts.Load(), uint64(1), "only the first transaction has no estimate of a round")
 }

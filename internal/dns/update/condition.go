@@ -11,6 +11,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // Condition requires that a name has a version; the zero version requires that its stripe does not exist.
@@ -82,7 +83,7 @@ func (e *execution) findStaleCondition(ctx context.Context, routed *plan) error 
 		if len(result.Value) == 0 {
 			result.Version = 0
 		}
-		isConclusive := result.CatalogVersion <= routed.state.Version && !IsIntent(result.Value) && !zone.GetMarker(result.Value).Exists
+		isConclusive := result.CatalogVersion <= routed.state.Version && !transaction.IsIntent(result.Value) && !zone.GetMarker(result.Value).Exists
 		if isConclusive && !zone.MatchesVersion(result.Value, result.Version, zone.GetWriteIndex(conditions[index].Version.Index)) {
 			return conditions[index].newFailure()
 		}

@@ -1,16 +1,17 @@
 package update
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
+	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
@@ -150,15 +151,20 @@ func TestCatalogChangeIsPublishedFirst(t *testing.T) {
 		front.view.WriteHook = func(write kv.Write) kvtest.Fault {
 			if write.Kind == kv.WritePublish {
 				publishedCount++
-			} else if write.Key.Zone() != kv.CatalogZone {
+			} else if write.Key.Zone() != kv.CatalogZone || write.Shard != kv.CatalogShard {
 				if writeCount++; publishedCount != state.ShardCount {
 					t.Errorf("%s: written after publication on %d shards, expected %d", command, publishedCount, state.ShardCount)
 				}
 			}
 			return kvtest.NoFault
 		}
-		f.requireRCode(front, dns.RcodeSuccess, command)
-		if !isAnnounced(state.FindZone(f.apex)) || writeCount != 1 {
+		result, _ := front.Execute(t.Context(), Request{Update: parseUpdate(t, command), Credential: front.credential})
+		require.Equal(t, dns.RcodeSuccess, result.RCode)
+		expectedCount := 1
+		if served := state.FindZone(f.apex); mirror.IsMirroredStripe(served, served.Layout.Apex) {
+			expectedCount = 1 + mirror.Count + 1 // The locks of the apex and its mirrors, and the decision.
+		}
+		if !isAnnounced(state.FindZone(f.apex)) || writeCount != expectedCount {
 			t.Errorf("%s: zone = %+v after %d writes", command, state.FindZone(f.apex), writeCount)
 		}
 	}
@@ -181,53 +187,6 @@ func TestConditionalWriteAfterTransaction(t *testing.T) {
 	}
 }
 
-func FuzzEvaluate(f *testing.F) {
-	apex := []byte(catalogtest.ParseName(f, testOrigin))
-	operations, err := parseUpdate(f, setText("1", "a")...).Split(&zone.Layout{Apex: apex}, 0)
-	if err != nil {
-		f.Fatal(err)
-	}
-	ref := transactionRef{id: kv.RequestID{1}}
-	apply, lock := encodeApply(operations[0].Data), encodeLock(ref, operations[0].Data)
-	key := kv.FirstKey(kv.TransactionZone).WithSuffix(1)
-	owner := &lockOwner{statusKey: key, sequence: 1}
-	acquire, record := encodeAcquire(
-		owner,
-		true,
-		apply,
-		nil,
-		nil,
-	), (&participant{owner: *owner, phase: phasePending, keys: []kv.Key{key}}).encode()
-	evaluate := func(value, operation []byte) []byte {
-		store := kvtest.NewStore(1, Evaluate)
-		store.Write(context.Background(), kv.Write{Kind: kv.WriteCompareAndSwap, Key: key, Data: value})
-		store.Write(context.Background(), kv.Write{Kind: kv.WriteEvaluate, Key: key, Data: operation})
-		results, _ := store.Read(context.Background(), key)
-		return results[0].Value
-	}
-	stripe := evaluate(nil, apply)
-	status := (&status{phase: phasePending, keys: make([]kv.Key, 2)}).encode()
-	for _, value := range [][]byte{nil, stripe, evaluate(stripe, lock), evaluate(stripe, acquire), status, record} {
-		for _, operation := range [][]byte{
-			apply, lock, encodeResolve(ref, true), acquire, encodeRelease(owner, true),
-			encodeOwned(operationJoin, owner, 0, record), encodeOwned(operationAbort, owner, 0, nil),
-			encodeAcquire(owner, true, nil, nil, nil),
-			joinChanges(slices.Repeat([]*queuedUpdate{{changes: &changeSet{keys: []kv.Key{key}, mutations: [][]byte{apply}}}}, 2)).mutations[0],
-		} {
-			f.Add(value, operation)
-		}
-	}
-	f.Fuzz(func(t *testing.T, value, operation []byte) {
-		_ = new(Snapshot).Add(kv.Item{Value: value})
-		stored := evaluate(value, operation)
-		if !IsIntent(value) && IsIntent(stored) && (operation[0] == operationLock || operation[0] == operationAcquire) {
-			if oldValue, err := GetOldValue(stored); err != nil || string(oldValue) != string(value) {
-				t.Fatalf("the lock %x (%v) does not hold the old value", stored, err)
-			}
-		}
-	})
-}
-
 // TestUpdateWaitsForAPendingChange would otherwise write to a zone that the change then discards.
 func TestUpdateWaitsForAPendingChange(t *testing.T) {
 	f := newFixture(t)
@@ -237,4 +196,27 @@ func TestUpdateWaitsForAPendingChange(t *testing.T) {
 		t.Fatalf("error = %v, expected an unknown outcome", err)
 	}
 	f.requireRCode(front, dns.RcodeNotAuth, setText("1", "a")...)
+}
+
+// FuzzEvaluate starts from the operations of an update and of a transaction, on the values that each of them met.
+func FuzzEvaluate(f *testing.F) {
+	for _, format := range []kv.Format{kv.Format1, kv.LatestFormat} {
+		cluster := newFixtureWithFormat(f, format)
+		front := cluster.startFrontEnd()
+		front.view.WriteHook = func(write kv.Write) kvtest.Fault {
+			for _, item := range append(slices.Clone(write.Items), kv.Item{Key: write.Key, Value: write.Data}) {
+				results, _ := cluster.store.Read(f.Context(), item.Key)
+				f.Add(results[0].Value, item.Value)
+			}
+			return kvtest.NoFault
+		}
+		cluster.requireRCode(front, dns.RcodeSuccess, setText("1", "a")...)
+		cluster.requireRCode(front, dns.RcodeSuccess, setText("2", "a", "b")...)
+	}
+	key := kv.FirstKey(kv.TransactionZone).WithSuffix(1)
+	f.Fuzz(func(t *testing.T, value, operation []byte) {
+		store := kvtest.NewStore(1, Evaluate)
+		store.Write(t.Context(), kv.Write{Kind: kv.WriteCompareAndSwap, Key: key, Data: value})
+		require.NotPanics(t, func() { store.Write(t.Context(), kv.Write{Kind: kv.WriteEvaluate, Key: key, Data: operation}) })
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/childcount"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // CountChildren is childcount.Zone.Propagate for a Transaction, which must include the returned mutations of the
@@ -13,7 +14,13 @@ import (
 func CountChildren(
 	ctx context.Context, store kv.Store, counted childcount.Zone, changes []zone.ValueChange,
 ) (stripes []zone.ValueChange, counters []Mutation, err error) {
-	stripes, counterChanges, err := counted.Propagate(changes, func(keys []kv.Key) ([][]byte, error) { return ReadValues(ctx, store, keys) })
+	return countChildren(counted, changes, func(keys []kv.Key) ([][]byte, error) { return ReadValues(ctx, store, keys) })
+}
+
+func countChildren(
+	counted childcount.Zone, changes []zone.ValueChange, read childcount.ReadFunc,
+) (stripes []zone.ValueChange, counters []Mutation, err error) {
+	stripes, counterChanges, err := counted.Propagate(changes, read)
 	for _, change := range counterChanges {
 		mutation := Mutation{Key: change.Key, Kind: MutationSwap, Expected: change.Old, Value: change.New}
 		if change.IsReservable {
@@ -47,5 +54,5 @@ func (p *plan) encodeOperation(operation *zone.Operation) []byte {
 	if p.isCounted(*operation) {
 		return encodeApplyCounted(operation, p.getCounted().GetShardCounterKey(operation.Stripe))
 	}
-	return encodeApply(operation.Data)
+	return transaction.EncodeApply(operation.Data)
 }

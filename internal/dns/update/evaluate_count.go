@@ -7,13 +7,18 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/childcount"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // countedHeaderSize is the offset of the zone operation in an operationApplyCounted.
 const countedHeaderSize = 2 + kv.KeySize
 
 func encodeApplyCounted(operation *zone.Operation, counterKey kv.Key) []byte {
-	return slices.Concat([]byte{operationApplyCounted, encodeBool(operation.IsAnchor)}, counterKey[:], operation.Data)
+	var isAnchor byte
+	if operation.IsAnchor {
+		isAnchor = 1
+	}
+	return slices.Concat([]byte{operationApplyCounted, isAnchor}, counterKey[:], operation.Data)
 }
 
 // findCounterKey returns the key of the shard counter that mutation may change besides its own key.
@@ -25,10 +30,10 @@ func findCounterKey(mutation []byte) (key kv.Key, isFound bool) {
 }
 
 // evaluateCounted evaluates an operationApplyCounted. owner is nil outside a transaction.
-func evaluateCounted(entry kv.Entry, value []byte, version kv.Index, mutation []byte, owner *lockOwner) kv.Evaluation {
+func evaluateCounted(entry kv.Entry, value []byte, version kv.Index, mutation []byte, owner *transaction.Owner) kv.Evaluation {
 	key, isFound := findCounterKey(mutation)
 	if !isFound || key != entry.MakeKey(entry.GetKey().Zone(), binary.BigEndian.Uint64(key[8:])) {
-		return newMalformed()
+		return transaction.NewMalformed()
 	}
 	evaluation := zone.Evaluate(value, version, mutation[countedHeaderSize:])
 	if !evaluation.Changed {
@@ -42,61 +47,50 @@ func evaluateCounted(entry kv.Entry, value []byte, version kv.Index, mutation []
 
 // changeCounter adds delta to the counter at key, or reserves it for owner. It changes nothing, and returns false,
 // if the counter is zero or could reach zero, or if another transaction needs it exclusively.
-func changeCounter(entry kv.Entry, key kv.Key, delta int64, owner *lockOwner) bool {
-	value, version := entry.Get(key)
-	held, err := parseLock(value, version)
-	if err != nil || held.isExclusive || held.waiter != nil || len(held.owners) >= maxSharedOwners {
-		return false
-	}
-	if owner != nil {
-		if !held.reserve(owner, delta) {
-			return false
+func changeCounter(entry kv.Entry, key kv.Key, delta int64, owner *transaction.Owner) bool {
+	return transaction.ChangeShared(entry, key, owner, func(value []byte, version kv.Index) []byte {
+		if owner != nil {
+			return reserve(value, owner, delta)
 		}
-		if !slices.Contains(held.owners, *owner) {
-			held.owners = append(held.owners, *owner)
-		}
-	} else {
-		counter := childcount.ParseCounter(held.oldValue)
+		counter := childcount.ParseCounter(value)
 		// Lookups may see a deletion before a creation in an earlier entry that is not acknowledged, so the deletion
 		// must not rely on that child. An entry creates at most one that is not visible yet.
 		unacknowledgedCount := int64(version - min(version, entry.GetAcknowledgedIndex()))
 		if counter.Count == 0 || delta < 0 && counter.GetMinimum()-unacknowledgedCount+delta <= 0 {
-			return false
+			return nil
 		}
 		counter.Count += delta
-		held.oldValue = counter.Encode()
-	}
-	entry.Put(key, held.encode())
-	return true
+		return counter.Encode()
+	})
 }
 
-// evaluateReserve evaluates an operationReserve under the shared lock of owner.
-func evaluateReserve(held *lock, owner *lockOwner, data []byte) kv.Evaluation {
-	switch delta, size := binary.Varint(data); {
-	case size <= 0:
-		return newMalformed()
-	case !held.reserve(owner, delta):
-		return newMismatch()
-	default:
-		return kv.Evaluation{}
+// evaluateReserve evaluates a transaction.OperationReserve, whose data is the delta as a signed varint.
+func evaluateReserve(value []byte, owner *transaction.Owner, data []byte) kv.Evaluation {
+	delta, size := binary.Varint(data)
+	if size <= 0 || owner == nil {
+		return transaction.NewMalformed()
 	}
+	if reserved := reserve(value, owner, delta); reserved != nil {
+		return kv.Evaluation{Changed: true, Value: reserved}
+	}
+	return transaction.NewMismatch()
 }
 
-// reserve records in the locked counter that owner adds delta if it commits. It reports whether that is granted.
-func (l *lock) reserve(owner *lockOwner, delta int64) bool {
-	counter := childcount.ParseCounter(l.oldValue)
-	if !counter.Reserve(owner.statusKey, delta) {
-		return false
+// reserve returns the counter in value with the note that owner adds delta if it commits, or nil if that is not granted.
+func reserve(value []byte, owner *transaction.Owner, delta int64) []byte {
+	counter := childcount.ParseCounter(value)
+	if !counter.Reserve(owner.GetKey(), delta) {
+		return nil
 	}
-	l.oldValue = counter.Encode()
-	return true
+	return counter.Encode()
 }
 
-// releaseReservation does nothing unless the locked value is a counter.
-func (l *lock) releaseReservation(owner *lockOwner, isCommitted bool) {
-	if childcount.IsCounter(l.oldValue) {
-		counter := childcount.ParseCounter(l.oldValue)
-		counter.Release(owner.statusKey, isCommitted)
-		l.oldValue = counter.Encode()
+// releaseReservation changes only a counter.
+func releaseReservation(value []byte, owner *transaction.Owner, isCommitted bool) []byte {
+	if !childcount.IsCounter(value) {
+		return value
 	}
+	counter := childcount.ParseCounter(value)
+	counter.Release(owner.GetKey(), isCommitted)
+	return counter.Encode()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone/zonetest"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 const (
@@ -33,7 +34,7 @@ c 60 TXT "0"
 
 // fixture is a cluster that serves testZone. Its clock advances with each reading and each sleep.
 type fixture struct {
-	*testing.T
+	testing.TB
 	store       *kvtest.Store
 	admin       *catalog.Catalog
 	apex        catalog.Name
@@ -49,10 +50,10 @@ type frontEnd struct {
 
 func newFixture(t *testing.T) *fixture { return newFixtureWithFormat(t, kv.LatestFormat) }
 
-func newFixtureWithFormat(t *testing.T, format kv.Format) *fixture {
+func newFixtureWithFormat(t testing.TB, format kv.Format) *fixture {
 	genesis := catalogtest.NewGenesis(t, 5, catalog.NewTSIGKey("admin.", catalog.Scope{}))
 	genesis.Format, genesis.HashSecret = format, kv.HashSecret{1}
-	f := &fixture{T: t, store: kvtest.NewStore(genesis.ShardCount, Evaluate), apex: catalogtest.ParseName(t, testOrigin)}
+	f := &fixture{TB: t, store: kvtest.NewStore(genesis.ShardCount, Evaluate), apex: catalogtest.ParseName(t, testOrigin)}
 	f.admin = catalog.NewCatalog(f.store, catalog.NewCache(genesis), catalog.Options{Now: f.getTime, DisableSharing: true})
 	f.advanceClock(time.Hour)
 	f.importZone()
@@ -88,6 +89,11 @@ func (f *fixture) startFrontEnd() *frontEnd {
 	view.SleepHook = f.advanceClock
 	zoneCatalog := catalog.NewCatalog(view, catalog.NewCache(state), catalog.Options{Now: f.getTime, DisableSharing: true})
 	return &frontEnd{NewCoordinator(view, zoneCatalog, Options{Now: f.getTime}), view, state.FindCredential(catalog.TSIGKey, "admin.")}
+}
+
+// replaceInputs restarts the front end's Coordinator with another store and clock.
+func (front *frontEnd) replaceInputs(store kv.Store, now func() time.Time) {
+	front.Coordinator = NewCoordinator(store, front.catalog, Options{Now: now})
 }
 
 // parseUpdate takes commands in the syntax of nsupdate.
@@ -167,7 +173,7 @@ func (f *fixture) countGarbage() int {
 	items := slices.Concat(f.store.ListItems(f.getZone().ID), f.store.ListItems(kv.TransactionZone))
 	return len(slices.DeleteFunc(items, func(item kv.Item) bool {
 		tag := kv.ValueTag(item.Value[0])
-		return !IsIntent(item.Value) && tag != kv.TagStatus && tag != kv.TagParticipant
+		return !transaction.IsIntent(item.Value) && tag != kv.TagStatus && tag != kv.TagParticipant
 	}))
 }
 
@@ -176,7 +182,7 @@ func (f *fixture) sweep() {
 	f.advanceClock(time.Minute)
 	front := f.startFrontEnd()
 	for _, item := range f.store.ListItems(kv.TransactionZone) {
-		if IsParticipantKey(item.Key) {
+		if transaction.IsParticipantKey(item.Key) {
 			f.requireSuccess(front.FinishAbandoned(f.Context(), item.Key))
 		}
 	}
@@ -188,7 +194,7 @@ func (f *fixture) exportTexts(front *frontEnd) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	var snapshot Snapshot
+	var snapshot transaction.Snapshot
 	var values [][]byte
 	for shard := range front.catalog.GetState().ShardCount {
 		f.requireSuccess(f.store.ScanPinned(f.Context(), kv.ShardID(shard+1), pin, served.ID, func(items []kv.Item) error {

@@ -1,6 +1,7 @@
 package update
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // In format 1, a transaction on two stripes writes: 1 status, 2 and 3 intents, 4 commit, 5 and 6 resolutions, 7 deletion.
@@ -46,10 +48,10 @@ func testCrash(f *fixture, writeNumber int, fault kvtest.Fault, isCleanedByWrite
 	f.requireText(expected, "a", "b")
 	hasIntent := f.countGarbage() > 1
 	if isCleanedByWriter {
-		f.advanceClock(abandonTimeout / 2)
+		f.advanceClock(transaction.AbandonTimeout / 2)
 		f.requireRCode(survivor, dns.RcodeSuccess, `yxrrset a TXT "`+expected+`"`)
 	}
-	f.advanceClock(2 * abandonTimeout)
+	f.advanceClock(2 * transaction.AbandonTimeout)
 	for _, label := range []string{"a", "b"} {
 		if isCleanedByWriter {
 			f.requireRCode(survivor, dns.RcodeSuccess, "yxdomain "+label)
@@ -80,10 +82,11 @@ func (s *fixedIDStore) NewID() kv.RequestID {
 func TestAbandonedStatusIsDeletedWhenItsKeyIsReused(t *testing.T) {
 	f := newFixtureWithFormat(t, kv.Format1)
 	crashed, survivor := f.startFrontEnd(), f.startFrontEnd()
-	crashed.store, survivor.store = &fixedIDStore{crashed.view, 1}, &fixedIDStore{survivor.view, 1}
+	crashed.replaceInputs(&fixedIDStore{crashed.view, 1}, f.getTime)
+	survivor.replaceInputs(&fixedIDStore{survivor.view, 1}, f.getTime)
 	crashAtWrite(crashed, 3, kvtest.LoseRequest)
 	f.execute(crashed, setText("1", "a", "b")...)
-	f.advanceClock(2 * abandonTimeout)
+	f.advanceClock(2 * transaction.AbandonTimeout)
 	f.requireRCode(survivor, dns.RcodeSuccess, setText("1", "c", "d")...)
 	if count := f.countGarbage(); count != 0 {
 		t.Errorf("%d intents and status records remain", count)
@@ -131,13 +134,13 @@ func TestSlowTransactionCompletes(t *testing.T) {
 	f := newFixtureWithFormat(t, kv.Format1)
 	slow, younger := f.startFrontEnd(), f.startFrontEnd()
 	younger.view.SleepHook = func(time.Duration) { younger.view.ReadHook = func(kv.Key) error { return kv.ErrNoQuorum } }
-	attemptCount := 0
+	attemptCount, committedStatusPrefix := 0, []byte{byte(kv.TagStatus), 1, 2}
 	slow.view.WriteHook = func(write kv.Write) kvtest.Fault {
-		if record, err := parseStatus(write.Key, write.Data); err == nil && record.phase == phaseCommitted {
+		if bytes.HasPrefix(write.Data, committedStatusPrefix) {
 			if attemptCount++; attemptCount > 2 {
 				t.Fatal("the second attempt was aborted too")
 			}
-			f.advanceClock(abandonTimeout * 6 / 5)
+			f.advanceClock(transaction.AbandonTimeout * 6 / 5)
 			// The younger writer gives up as soon as it has to wait.
 			f.execute(younger, setText("2", "a")...)
 		}

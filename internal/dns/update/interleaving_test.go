@@ -13,6 +13,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // scheduler interleaves processes at random, before each read, write and sleep.
@@ -135,7 +136,7 @@ func TestRandomInterleavings(t *testing.T) {
 			}
 			s := &scheduler{random: rand.New(rand.NewPCG(seed, 0)), stepDuration: 10 * time.Microsecond}
 			if seed%5 == 0 {
-				s.stepDuration = abandonTimeout / 20
+				s.stepDuration = transaction.AbandonTimeout / 20
 			}
 			faultPeriod := int(seed%2) * 25
 			repeat := func(count int, operation func(*frontEnd)) {

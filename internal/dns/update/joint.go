@@ -2,193 +2,205 @@ package update
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/evaluation"
 )
 
-// Transactions on the same keys run one at a time, and each takes several disk syncs. The updates that queue for the
-// same keys in one process therefore share a joint transaction, as writes share a group commit. The leaders apply the
-// operations in the order of the queue, and the decision stores the receipt of every message.
-//
-// A joint transaction commits only if all its updates succeed. Otherwise it has no effect, and each update runs by itself.
+// The front end evaluates an update together with its followers (see transaction.Joinable), one after another on the values
+// that it has read. Each gets its own result and receipt, and the sum of their changes is signed and committed once.
 
-const (
-	// maxJointUpdates bounds the time for which a leader evaluates one key.
-	maxJointUpdates = 64
-	// maxJointCost bounds the size of the locks' write, in the unit of changeSet.getCost.
-	maxJointCost = maxParticipantBytes / bytesPerCost / 2
-)
+// An update shares a transaction only within these limits, so that it does not delay the others.
+const maxJoinableStripes, maxJoinableBytes = 16, 16 << 10
 
-var (
-	// errNotJoined means that no joint transaction has applied an update, or can still apply it.
-	errNotJoined = errors.New("the update needs a transaction of its own")
-	// errJoined ends the wait for admission of an update that has its result from a joint transaction.
-	errJoined = errors.New("the update was part of a joint transaction")
-)
+// member is one update of a joint transaction.
+type member struct {
+	request  *Request
+	routed   *plan
+	deadline time.Time
+	// first describes an earlier copy of the message, once a shard has reported its receipt.
+	first *kv.Repetition
 
-// queuedUpdate is an update that waits for admission, and that another one may take into a joint transaction.
-type queuedUpdate struct {
-	changes             *changeSet
-	startedAt, deadline time.Time
-	stopWaiting         context.CancelCauseFunc
-	// versions and err are set before done is closed, which happens only if the update is taken.
-	versions []kv.Index
-	err      error
-	done     chan struct{}
+	// versions and err are the result, which is final once hasResult is set.
+	versions  []kv.Index
+	err       error
+	hasResult bool
 }
 
-// joinQueue holds the queuedUpdates of one process that are not taken yet.
-type joinQueue struct {
-	// mutex guards waiting, which lists the updates of each home key in the order of their arrival.
-	mutex   sync.Mutex
-	waiting map[kv.Key][]*queuedUpdate
-}
-
-// isJoinable excludes clients that use versions, because the updates of a joint transaction get the same one.
-func (c *changeSet) isJoinable() bool {
-	return c.ignoresVersions && c.getCost() <= maxSmallCost &&
-		!slices.ContainsFunc(c.mutations, func(mutation []byte) bool { return mutation[0] != operationApply })
-}
-
-// canJoin reports whether other takes the same locks, and is not a copy of the same message.
-func (c *changeSet) canJoin(other *changeSet) bool {
-	return slices.Equal(c.keys, other.keys) && slices.Equal(c.isExclusive, other.isExclusive) &&
-		(c.once.Expiry == 0 || evaluation.GetMessageID(&c.once) != evaluation.GetMessageID(&other.once))
-}
-
-func (q *joinQueue) add(update *queuedUpdate) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	home := update.changes.keys[update.changes.homeIndex]
-	q.waiting[home] = append(q.waiting[home], update)
-}
-
-// take removes self and further updates that can join it, and returns at most limit of them in the order of their
-// arrival. It returns nil if self is taken already.
-func (q *joinQueue) take(self *queuedUpdate, limit int) (taken []*queuedUpdate) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	home := self.changes.keys[self.changes.homeIndex]
-	if !slices.Contains(q.waiting[home], self) {
-		return nil
+func (m *member) isJoinable() bool {
+	size := 0
+	for _, operation := range m.routed.operations {
+		size += len(operation.Data)
 	}
-	members, cost := []*changeSet{self.changes}, self.changes.getCost()
-	q.waiting[home] = slices.DeleteFunc(q.waiting[home], func(update *queuedUpdate) bool {
-		if update != self {
-			if len(members) == limit || cost > maxJointCost ||
-				slices.ContainsFunc(members, func(member *changeSet) bool { return !member.canJoin(update.changes) }) {
-				return false
-			}
-			members, cost = append(members, update.changes), cost+update.changes.getCost()
+	// The members get the same versions, and no signatures or chain records exist for the values between them.
+	return m.request.ignoresVersions() && len(m.routed.keys) > 0 && len(m.routed.keys) <= maxJoinableStripes && size <= maxJoinableBytes &&
+		!m.routed.requirements.ChangesSOA && !m.deadline.IsZero() &&
+		!slices.ContainsFunc(m.request.Update.Prerequisites, func(p zone.Prerequisite) bool { return dnssec.IsManagedType(p.Type, true) })
+}
+
+// joint is the updates that one execution evaluates. The first is its own.
+type joint struct {
+	members []*member
+	// plans holds the plan of each member under the catalog and the layout of the first.
+	plans []*plan
+	// followerCount is the number of followers that addFollowers has seen.
+	followerCount int
+}
+
+// addFollowers leaves out those that the first member's catalog refuses or routes differently.
+func (e *execution) addFollowers(j *joint) {
+	followers, first := e.writer.ListFollowers(), j.plans[0]
+	for _, request := range followers[j.followerCount:] {
+		follower := getMember(request)
+		routed, err := follower.request.route(first.state, first.zone, first.layout, e.writer.StartedAt)
+		if err == nil && slices.Equal(routed.keys, follower.routed.keys) && e.catalog.IsWritable(routed.zone, &routed.requirements) {
+			j.members, j.plans = append(j.members, follower), append(j.plans, routed)
 		}
-		taken = append(taken, update)
-		return true
+	}
+	j.followerCount = len(followers)
+}
+
+func getMember(request any) *member {
+	return request.(*member) //nolint:forcetypeassert // applyPlan offers nothing else.
+}
+
+func (e *execution) returnFollowers() {
+	e.writer.ReturnFollowers(func(request any) bool { return getMember(request).hasResult })
+}
+
+// limitContext returns ctx with the earliest deadline of the members.
+func (j *joint) limitContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if len(j.members) == 1 {
+		return ctx, func() {}
+	}
+	return context.WithDeadline(ctx, slices.MinFunc(j.members, func(a, b *member) int { return a.deadline.Compare(b.deadline) }).deadline)
+}
+
+// listStripes returns the distinct keys of the members, starting with those of the first, and a change with the name of each.
+// positions holds, for each member, the index of each of its keys.
+func (j *joint) listStripes() (keys []kv.Key, changes []zone.ValueChange, positions [][]int) {
+	indexes, positions := map[kv.Key]int{}, make([][]int, len(j.plans))
+	for number, routed := range j.plans {
+		for index, key := range routed.keys {
+			if _, isListed := indexes[key]; !isListed {
+				indexes[key], keys, changes = len(keys), append(keys, key), append(changes, zone.ValueChange{Name: routed.operations[index].Stripe})
+			}
+			positions[number] = append(positions[number], indexes[key])
+		}
+	}
+	return keys, changes, positions
+}
+
+// evaluate applies the members to changes, and sets the err of each. It returns the receipts to store, and whether any member applies.
+// If a follower cannot be decided on these values, it removes that one and returns a *ConflictError.
+func (j *joint) evaluate(stored []kv.ReadResult, changes []zone.ValueChange, positions [][]int) (receipts []kv.Once, isAnyApplied bool, _ error) {
+	receipts = make([]kv.Once, len(j.members))
+	for number, current := range j.members {
+		values, rejected := j.plans[number].evaluate(stored, changes, positions[number])
+		if rejected != nil && !rejected.isFinal() {
+			if number == 0 {
+				return nil, false, rejected
+			}
+			j.members, j.plans = slices.Delete(j.members, number, number+1), slices.Delete(j.plans, number, number+1)
+			return nil, false, &ConflictError{}
+		}
+		if first, isCopy := current.findFirstCopy(receipts[:number]); isCopy {
+			first.WouldChange = len(values) > 0
+			current.err = newRepetitionError(first)
+			continue
+		}
+		if receipts[number], current.err = current.request.Once, nil; rejected != nil {
+			receipts[number].Code, current.err = rejected.GetCode(), rejected
+		}
+		isAnyApplied = isAnyApplied || rejected == nil
+		for position, value := range values {
+			changes[position].New = value
+		}
+	}
+	return receipts, isAnyApplied, nil
+}
+
+// findFirstCopy takes the receipts of the earlier members.
+func (m *member) findFirstCopy(receipts []kv.Once) (first kv.Repetition, isFound bool) {
+	if m.first != nil {
+		return *m.first, true
+	}
+	once := &m.request.Once
+	for _, receipt := range receipts {
+		if once.Expiry != 0 && evaluation.GetMessageID(&receipt) == evaluation.GetMessageID(once) {
+			return kv.Repetition{Code: receipt.Code, AgeSeconds: uint8(min(max(once.ReceivedAt-receipt.ReceivedAt, 0), minRetransmissionSeconds))}, true
+		}
+	}
+	return first, false
+}
+
+// evaluate applies the operations to the new values of changes at positions. It returns the changed values by position, or a rejection.
+func (p *plan) evaluate(stored []kv.ReadResult, changes []zone.ValueChange, positions []int) (values map[int][]byte, rejected *VerdictError) {
+	values = map[int][]byte{}
+	for index, operation := range p.operations {
+		change := &changes[positions[index]]
+		result := zone.Evaluate(p.removeOutdatedProofs(change), stored[positions[index]].Version, operation.Data)
+		current := &VerdictError{Verdict: zone.ParseVerdict(result.Output), Stripe: operation.Stripe}
+		switch {
+		case result.Changed:
+			values[positions[index]] = result.Value
+		case current.Reason == zone.Accepted:
+		case !current.isFinal():
+			return nil, current
+		case rejected == nil || current.Rank < rejected.Rank:
+			rejected = current
+		}
+	}
+	if rejected != nil {
+		return nil, rejected
+	}
+	return values, nil
+}
+
+// removeOutdatedProofs returns change.New. If an earlier member has changed it, the result has no RRSIG and NSEC records,
+// which would keep an emptied name in use. The signer restores them from change.Old.
+func (p *plan) removeOutdatedProofs(change *zone.ValueChange) []byte {
+	if p.layout.Chain == nil || len(change.New) == 0 || slices.Equal(change.Old, change.New) {
+		return change.New
+	}
+	stripe, decodeErr := zone.DecodeStripe(change.New, change.Name, p.layout.Apex)
+	stripe.Records = slices.DeleteFunc(stripe.Records, func(record zone.Record) bool {
+		return record.Type == dns.TypeRRSIG || record.Type == dns.TypeNSEC
 	})
-	if len(q.waiting[home]) == 0 {
-		delete(q.waiting, home)
+	value, err := stripe.AppendValue(nil, p.layout.Apex)
+	if errors.Join(decodeErr, err) != nil {
+		return change.New // It is a result of zone.Evaluate, so this cannot happen.
 	}
-	return taken
+	return value
 }
 
-// writeJointly waits for admission, and applies changes together with those of other updates. After errNotJoined,
-// the caller runs the transaction by itself.
-func (e *execution) writeJointly(ctx context.Context, changes *changeSet) ([]kv.Index, error) {
-	deadline, hasDeadline := ctx.Deadline()
-	if !e.isConcurrent || e.hasQueued || !hasDeadline || !changes.isJoinable() {
-		return nil, errNotJoined
+// revalidate is the Transaction.Revalidate of the members.
+func (j *joint) revalidate(state *catalog.State) error {
+	first := j.plans[0]
+	if state.GetFormat() != first.state.GetFormat() || !isSameForWriters(first.zone, state.FindZoneByID(first.zone.ID)) ||
+		slices.ContainsFunc(j.members, func(m *member) bool { return authorize(state, m.request.Credential, m.request.Update) != nil }) {
+		return ErrStaleCatalog
 	}
-	queueContext, stopWaiting := context.WithCancelCause(ctx)
-	defer stopWaiting(nil)
-	self := &queuedUpdate{changes: changes, startedAt: e.startedAt, deadline: deadline, stopWaiting: stopWaiting, done: make(chan struct{})}
-	e.joinQueue.add(self)
-	limit, admissionErr := maxJointUpdates, e.waitForAdmission(queueContext, changes)
-	if admissionErr != nil {
-		limit = 1
-	}
-	switch updates := e.joinQueue.take(self, limit); len(updates) {
-	case 0:
-		<-self.done // The joint transaction ends no later than deadline.
-	case 1:
-		self.err = errNotJoined
-	default:
-		e.runJoint(ctx, updates)
-	}
-	if admissionErr != nil && errors.Is(self.err, errNotJoined) {
-		return nil, admissionErr
-	}
-	return self.versions, self.err
+	return nil
 }
 
-// runJoint runs one transaction for updates, with the priority of the oldest and the earliest deadline, and gives each the result.
-func (e *execution) runJoint(ctx context.Context, updates []*queuedUpdate) {
-	startedAt := slices.MinFunc(updates, func(a, b *queuedUpdate) int { return a.startedAt.Compare(b.startedAt) }).startedAt
-	deadline := slices.MinFunc(updates, func(a, b *queuedUpdate) int { return a.deadline.Compare(b.deadline) }).deadline
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	versions, lastPhase, err := e.runAttempts(ctx, joinChanges(updates), startedAt)
-	if lastPhase == phaseAborted {
-		err = errNotJoined
-	} else {
-		e.counters.joinedUpdates.Add(uint64(len(updates)))
-	}
-	for _, update := range updates {
-		update.versions, update.err = versions, err
-		if close(update.done); lastPhase != phaseAborted {
-			update.stopWaiting(errJoined)
+// setResults makes the result of each member final. It takes the result of a commit that is not repeated.
+func (j *joint) setResults(versions []kv.Index, positions [][]int, err error) {
+	for number, current := range j.members {
+		if current.hasResult = true; err != nil {
+			current.err = err
+			continue
+		}
+		for _, position := range positions[number] {
+			current.versions = append(current.versions, versions[position])
 		}
 	}
-}
-
-// joinChanges returns the changeSet that applies all updates, or fails with errNotJoined.
-func joinChanges(updates []*queuedUpdate) *changeSet {
-	first := updates[0].changes
-	joint := &changeSet{
-		keys: first.keys, mutations: make([][]byte, len(first.keys)), isExclusive: first.isExclusive,
-		homeIndex: first.homeIndex, catalogVersion: first.catalogVersion,
-		// Each update must check its own permission under the newer catalog.
-		renew: func(context.Context, kv.CatalogVersion) (kv.CatalogVersion, error) { return 0, errNotJoined },
-		findFailure: func(results []kv.ItemResult) error {
-			if findVerdictError(results, func(int) []byte { return nil }) != nil {
-				return errNotJoined
-			}
-			return nil
-		},
-	}
-	for index := range joint.mutations {
-		joint.mutations[index] = []byte{operationApplyEach}
-	}
-	for _, update := range updates {
-		joint.catalogVersion = min(joint.catalogVersion, update.changes.catalogVersion)
-		joint.joinedOnces = append(joint.joinedOnces, update.changes.once)
-		for index, mutation := range update.changes.mutations {
-			joint.mutations[index] = append(binary.AppendUvarint(joint.mutations[index], uint64(len(mutation)-1)), mutation[1:]...)
-		}
-	}
-	return joint
-}
-
-// evaluateEach evaluates an operationApplyEach. If an operation is rejected, the result is its verdict.
-func evaluateEach(value []byte, version kv.Index, data []byte) kv.Evaluation {
-	var result kv.Evaluation
-	for len(data) > 0 {
-		size, offset := binary.Uvarint(data)
-		if offset <= 0 || size > uint64(len(data)-offset) {
-			return newMalformed()
-		}
-		step := zone.Evaluate(value, version, data[offset:offset+int(size)])
-		if len(step.Output) > 0 {
-			return step
-		}
-		if data = data[offset+int(size):]; step.Changed {
-			result, value = step, step.Value
-		}
-	}
-	return result
 }

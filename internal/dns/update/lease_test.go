@@ -50,7 +50,7 @@ func TestCopyUnderAnAbortedLeaseIsNotAcknowledgedWithoutItsChange(t *testing.T) 
 	for _, text := range []string{"2", "3"} {
 		require.Equal(t, dns.RcodeSuccess, register(text))
 	}
-	require.NotZero(t, front.counters.leasedWrites.Load())
+	require.NotZero(t, front.Counters.LeasedWrites.Load())
 	f.requireRCode(other, dns.RcodeSuccess, setText("4", label)...)
 	f.requireRCode(other, dns.RcodeSuccess, setText("1", "a")...)
 	require.Equal(t, dns.RcodeServerFailure, register("3"))

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // MutationKind selects what a Mutation does.
@@ -28,6 +30,10 @@ const (
 	mutationSplit
 	// mutationReserve adds delta to a counter that stays positive, and takes only a shared lock.
 	mutationReserve
+	// MutationSerial has the leader evaluate Value, a result of zone.EncodeSerialChange. It needs kv.Format3.
+	MutationSerial
+	// mutationRenew has the leader evaluate Value, a result of zone.Layout.EncodeRenewal. It needs kv.Format3.
+	mutationRenew
 )
 
 // Mutation is the part of a Transaction that concerns one key. An empty Expected stands for an absent
@@ -41,16 +47,6 @@ type Mutation struct {
 	version kv.Index
 }
 
-// ConflictError means that a key did not hold the Expected value, and that nothing was changed.
-type ConflictError struct {
-	// Index is the position in Transaction.Mutations.
-	Index int
-}
-
-func (e *ConflictError) Error() string {
-	return fmt.Sprintf("the key of mutation %d was changed concurrently", e.Index)
-}
-
 func (m *Mutation) encode() ([]byte, error) {
 	encoded, err := m.encodeWithoutVersion()
 	if m.version != 0 {
@@ -61,7 +57,13 @@ func (m *Mutation) encode() ([]byte, error) {
 
 func (m *Mutation) encodeWithoutVersion() ([]byte, error) {
 	if m.Kind == MutationOperation {
-		return encodeApply(m.Value), nil
+		return transaction.EncodeApply(m.Value), nil
+	}
+	if m.Kind == MutationSerial {
+		return slices.Concat([]byte{operationSerial}, m.Value), nil
+	}
+	if m.Kind == mutationRenew {
+		return slices.Concat([]byte{operationRenew}, m.Value), nil
 	}
 	if !isStorable(m.Value) {
 		return nil, fmt.Errorf("key %s: a value of %d bytes is a lock or exceeds %d bytes", m.Key, len(m.Value), zone.MaxStripeSize)
@@ -75,7 +77,7 @@ func (m *Mutation) encodeWithoutVersion() ([]byte, error) {
 	case MutationCheck:
 		return slices.Concat([]byte{operationCheck}, digest[:]), nil
 	case mutationReserve:
-		return binary.AppendVarint([]byte{operationReserve}, m.delta), nil
+		return binary.AppendVarint([]byte{transaction.OperationReserve}, m.delta), nil
 	case MutationPut:
 		return slices.Concat([]byte{operationPut}, m.Value), nil
 	default:
@@ -85,24 +87,36 @@ func (m *Mutation) encodeWithoutVersion() ([]byte, error) {
 
 func (m *Mutation) isExclusive() bool { return m.Kind != MutationCheck && m.Kind != mutationReserve }
 
-func isStorable(value []byte) bool { return len(value) <= zone.MaxStripeSize && !IsIntent(value) }
+func isStorable(value []byte) bool {
+	primary, _ := mirror.Decode(value)
+	return len(primary) <= zone.MaxStripeSize && !transaction.IsIntent(value)
+}
 
 // evaluateMutation applies an encoded mutation to a plain value. Its output is empty on success.
 // owner is nil outside a transaction.
-func evaluateMutation(entry kv.Entry, value []byte, version kv.Index, mutation []byte, owner *lockOwner) kv.Evaluation {
+func evaluateMutation(entry kv.Entry, value []byte, version kv.Index, mutation []byte, owner *transaction.Owner) kv.Evaluation {
 	if len(mutation) == 0 {
-		return newMalformed()
+		return transaction.NewMalformed()
 	}
 	switch kind, data := mutation[0], mutation[1:]; {
-	case kind == operationApply:
+	case kind == transaction.OperationApply && zone.IsMirrorOperation(data):
+		return evaluateAtMirror(value, data)
+	case kind == transaction.OperationApply:
 		return zone.Evaluate(value, version, data)
-	case kind == operationApplyEach:
-		return evaluateEach(value, version, data)
+	case kind == operationSerial:
+		if replaced := zone.EvaluateSerialChange(value, version, data); replaced != nil {
+			return kv.Evaluation{Changed: true, Value: replaced}
+		}
+		return transaction.NewMismatch()
+	case kind == operationRenew:
+		return evaluateRenewal(value, data)
+	case kind == transaction.OperationReserve:
+		return evaluateReserve(value, owner, data)
 	case kind == operationApplyCounted:
 		return evaluateCounted(entry, value, version, mutation, owner)
 	case kind == operationAtVersion && len(data) > 8 && data[8] != operationAtVersion:
 		if kv.Index(binary.BigEndian.Uint64(data)) != version {
-			return newMismatch()
+			return transaction.NewMismatch()
 		}
 		return evaluateMutation(entry, value, version, data[8:], owner)
 	case kind == operationPut && isStorable(data):
@@ -110,13 +124,13 @@ func evaluateMutation(entry kv.Entry, value []byte, version kv.Index, mutation [
 	case (kind == operationSwap || kind == operationCheck || kind == operationSplit) &&
 		len(data) >= sha256.Size && isStorable(data[sha256.Size:]):
 		if sha256.Sum256(value) != [sha256.Size]byte(data) {
-			return newMismatch()
+			return transaction.NewMismatch()
 		}
 		if data = data[sha256.Size:]; kind == operationSplit {
 			data = zone.CopyWithReceiptExpiry(data, entry.GetLastReceiptExpiry())
 		}
 		return kv.Evaluation{Changed: kind != operationCheck && !bytes.Equal(value, data), Value: data}
 	default:
-		return newMalformed()
+		return transaction.NewMalformed()
 	}
 }

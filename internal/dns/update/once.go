@@ -12,6 +12,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // minRetransmissionSeconds is the age from which a copy of a message is taken for a retransmission.
@@ -29,12 +30,7 @@ type RepetitionError struct {
 
 func (*RepetitionError) Error() string { return "repeated message, not applied again" }
 
-// checkRepeated returns a *RepetitionError if result has the outcome kv.Repeated.
-func checkRepeated(result kv.WriteResult) error {
-	if result.Outcome != kv.Repeated {
-		return nil
-	}
-	first := result.Repetition
+func newRepetitionError(first kv.Repetition) error {
 	if first.Code == dns.RcodeSuccess && first.WouldChange && first.AgeSeconds < minRetransmissionSeconds {
 		return &RepetitionError{RCode: dns.RcodeServerFailure}
 	}
@@ -71,6 +67,13 @@ func (e *execution) checkEarlierHomes(ctx context.Context, routed *plan) error {
 func (e *execution) checkRefusal(ctx context.Context, refusal error) error {
 	state := e.catalog.GetState()
 	rejected, isVerdict := errors.AsType[*VerdictError](refusal)
+	if e.getOnce(state).Expiry != 0 && errors.Is(refusal, transaction.ErrContended) {
+		// A copy of a decided update needs no lock.
+		home := e.self.routed.keys[e.self.routed.homeIndex]
+		if err := e.checkReceipts(ctx, state, []kv.Key{home}); errors.As(err, new(*RepetitionError)) {
+			return err
+		}
+	}
 	if e.getOnce(state).Expiry == 0 || newFailure(refusal).RCode == dns.RcodeServerFailure ||
 		isVerdict && !rejected.isLocal || errors.As(refusal, new(*RepetitionError)) {
 		return refusal
@@ -122,9 +125,9 @@ func (e *execution) checkReceipts(ctx context.Context, state *catalog.State, key
 		if result.Err != nil {
 			return fmt.Errorf("look for an earlier copy of the message: %w", result.Err)
 		}
-		result.Repetition.WouldChange = true // It is not known, and may be so.
-		if err := checkRepeated(result); err != nil {
-			return err
+		if result.Outcome == kv.Repeated {
+			result.Repetition.WouldChange = true // It is not known, and may be so.
+			return newRepetitionError(result.Repetition)
 		}
 	}
 	return nil

@@ -66,20 +66,42 @@ func TestCopyIsNotRefusedByAFrozenZone(t *testing.T) {
 	require.Equal(t, dns.RcodeSuccess, f.sendMessage(front, "1", expiry).RCode)
 }
 
+// Format 2 cannot end a freeze, so there the update waits longer.
 func TestUpdateWaitsForTheEndOfARebuild(t *testing.T) {
+	for format, duration := range map[kv.Format]time.Duration{kv.Format2: 4 * time.Second, kv.Format3: 1900 * time.Millisecond} {
+		f := newFixtureWithFormat(t, format)
+		front := f.startFrontEnd()
+		staged, err := f.admin.StageCopy(t.Context(), f.apex)
+		require.NoError(t, err)
+		require.NoError(t, staged.FreezeOriginal(t.Context(), f.getZone().ID))
+		hasEnded := false
+		f.renewDuringSleeps(front, staged, func(total time.Duration) {
+			if hasEnded = total > duration; hasEnded {
+				f.requireSuccess(staged.Abort(t.Context()))
+			}
+		})
+		f.requireRCode(front, dns.RcodeSuccess, setText("1", "a")...)
+		require.True(t, hasEnded, "the update did not wait at format %d", format)
+	}
+}
+
+func TestUpdateEndsALongFreezeAndIsNotLost(t *testing.T) {
 	f := newFixture(t)
-	front := f.startFrontEnd()
+	front, original := f.startFrontEnd(), *f.getZone()
 	staged, err := f.admin.StageCopy(t.Context(), f.apex)
 	require.NoError(t, err)
-	require.NoError(t, staged.FreezeOriginal(t.Context(), f.getZone().ID))
-	hasEnded := false
-	f.renewDuringSleeps(front, staged, func(total time.Duration) {
-		if hasEnded = total > 4*time.Second; hasEnded {
-			f.requireSuccess(staged.Abort(t.Context()))
-		}
-	})
+	require.NoError(t, staged.FreezeOriginal(t.Context(), original.ID))
+	var waited time.Duration
+	f.renewDuringSleeps(front, staged, func(total time.Duration) { waited = total })
 	f.requireRCode(front, dns.RcodeSuccess, setText("1", "a")...)
-	require.True(t, hasEnded, "the update did not wait")
+	require.InDelta(t, 2, waited.Seconds(), 0.1)
+
+	require.Error(t, staged.Commit(t.Context(), original.Layout, original.SOA), "the copy lacks the update")
+	require.True(t, staged.IsUnfrozen())
+	require.Equal(t, original.ID, f.getZone().ID)
+	f.requireText("1", "a")
+	require.NoError(t, staged.FreezeOriginal(t.Context(), original.ID))
+	require.NoError(t, staged.Commit(t.Context(), original.Layout, original.SOA))
 }
 
 func TestFrontEndThatMissedTheUpgradeFindsReceipts(t *testing.T) {

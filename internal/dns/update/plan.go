@@ -7,17 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
+	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
-
-// errRestart means that an attempt had no effect and that the update must be planned again.
-var errRestart = errors.New("the update must be restarted")
 
 // plan is an update, routed and authorized under one State. Its writes carry that State's version,
 // so a shard rejects them if any later change was published.
@@ -49,6 +49,9 @@ func (e *execution) makePlan(ctx context.Context) (*plan, error) {
 			return nil, err
 		}
 		routed, refusal := e.route(state)
+		if refusal == nil {
+			refusal = e.checkNameServers(ctx, routed, &e.request)
+		}
 		if freeze := state.FindFreeze(catalog.Name(e.request.Update.Zone)); freeze != nil && refusal == nil {
 			if err := e.catalog.WaitForThaw(ctx, freeze); err != nil {
 				return nil, err
@@ -72,26 +75,31 @@ func (e *execution) makePlan(ctx context.Context) (*plan, error) {
 }
 
 func (e *execution) route(state *catalog.State) (*plan, error) {
-	update := e.request.mergeConditions()
-	served := state.FindZone(catalog.Name(update.Zone))
+	served := state.FindZone(catalog.Name(e.request.Update.Zone))
 	if served == nil {
-		return nil, fmt.Errorf("%s: %w", zone.FormatName(update.Zone), ErrZoneNotServed)
+		return nil, fmt.Errorf("%s: %w", zone.FormatName(e.request.Update.Zone), ErrZoneNotServed)
 	}
 	layout := e.catalog.GetLayout(served)
 	layout.Markers.AllowsSplits = layout.Markers.AllowsSplits && e.splitCount < maxSplitAttempts
-	operations, err := update.Split(layout, e.startedAt.Unix())
+	return e.request.route(state, served, layout, e.writer.StartedAt)
+}
+
+// route takes the entry and a layout of the request's zone. now dates a change of the SOA record.
+func (r *Request) route(state *catalog.State, served *catalog.Zone, layout *zone.Layout, now time.Time) (*plan, error) {
+	update := r.mergeConditions()
+	operations, err := update.Split(layout, now.Unix())
 	if err != nil {
 		return nil, err
 	}
-	if err := authorize(state, e.request.Credential, update); err != nil {
+	if err := authorize(state, r.Credential, update); err != nil {
 		return nil, err
 	}
-	if err := e.request.checkZone(served); err != nil {
+	if err := r.checkZone(served); err != nil {
 		return nil, err
 	}
-	if raised := e.request.addNextSOA(update); raised != nil {
+	if raised := r.addNextSOA(update); raised != nil {
 		// This needs neither the credential's permission nor a change of the catalog's SOA record.
-		if operations, err = raised.Split(layout, e.startedAt.Unix()); err != nil {
+		if operations, err = raised.Split(layout, now.Unix()); err != nil {
 			return nil, err
 		}
 		for index := range operations {
@@ -107,7 +115,7 @@ func (e *execution) route(state *catalog.State) (*plan, error) {
 	}
 	routed := &plan{state: state, zone: served, layout: layout, operations: operations, keys: make([]kv.Key, len(operations))}
 	// The shard compares only the index, which a replaced zone can repeat.
-	for _, condition := range e.request.Conditions {
+	for _, condition := range r.Conditions {
 		if routed.makeVersion(condition.Name, zone.GetWriteIndex(condition.Version.Index)) != condition.Version {
 			return nil, condition.newFailure()
 		}
@@ -176,35 +184,42 @@ func (e *execution) prepareZone(ctx context.Context, routed *plan) (isReady bool
 }
 
 // renewPlan moves the plan to a State of at least version, after a write got kv.StaleCatalog.
-// It returns errRestart if the zone was replaced or a route has changed.
+// It returns transaction.ErrRestart if the zone was replaced, a route has changed, or further stripes are mirrored.
 func (e *execution) renewPlan(ctx context.Context, routed *plan, version kv.CatalogVersion) error {
-	e.counters.staleCatalogs.Add(1)
+	e.Counters.StaleCatalogs.Add(1)
 	if state, err := e.catalog.WaitForVersion(ctx, version); err != nil {
 		return err
 	} else if state.FindFreeze(routed.zone.Name) != nil {
-		return errRestart // The import waits for the zone's serial, which waits for this attempt's locks.
+		return transaction.ErrRestart // The import waits for the zone's serial, which waits for this attempt's locks.
 	}
 	renewed, err := e.makePlan(ctx)
 	if err != nil {
 		return err
 	}
 	// A transaction of format 1 must not commit once the next format is published, because no journal would have it.
-	if !slices.Equal(renewed.keys, routed.keys) || renewed.state.GetFormat() != routed.state.GetFormat() {
-		return errRestart
+	if !slices.Equal(renewed.keys, routed.keys) || renewed.state.GetFormat() != routed.state.GetFormat() ||
+		mirror.GetVersion(renewed.state, renewed.zone) != mirror.GetVersion(routed.state, routed.zone) {
+		return transaction.ErrRestart
 	}
 	*routed = *renewed
 	return nil
 }
 
+// findFailure returns a *ConflictError if the front end has to evaluate the operations.
 func (p *plan) findFailure(results []kv.ItemResult) error {
-	return findVerdictError(results, func(index int) []byte { return p.operations[index].Stripe })
+	err := findVerdictError(results[:min(len(results), len(p.operations))], func(index int) []byte { return p.operations[index].Stripe })
+	if rejected, isRejected := errors.AsType[*VerdictError](err); isRejected && rejected.Reason.NeedsFrontEnd() {
+		return &ConflictError{}
+	}
+	return err
 }
 
 // findVerdictError returns the verdict that a server holding the whole zone would meet first, or nil.
 func findVerdictError(results []kv.ItemResult, getStripe func(index int) []byte) error {
 	var failure *VerdictError
 	for index, result := range results {
-		verdict, _ := parseOutput(result.Output, result.Version)
+		rejection, _ := transaction.ParseOutput(result.Output, result.Version)
+		verdict := zone.ParseVerdict(rejection)
 		if verdict.Reason != zone.Accepted && (failure == nil || verdict.Rank < failure.Rank) {
 			failure = &VerdictError{Verdict: verdict, Stripe: getStripe(index)}
 		}

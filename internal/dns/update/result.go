@@ -51,6 +51,9 @@ type Request struct {
 	SignedAt int64
 }
 
+// ignoresVersions reports whether the client neither requires nor receives a version.
+func (r *Request) ignoresVersions() bool { return !r.NeedsStableVersions && len(r.Conditions) == 0 }
+
 // listNames returns every name of the request.
 func (r *Request) listNames() (names [][]byte) {
 	update := r.mergeConditions()
@@ -113,6 +116,15 @@ type VerdictError struct {
 func (e *VerdictError) Error() string {
 	return e.Reason.String() + " (at or below " + zone.FormatName(e.Stripe) + ")"
 }
+
+// IsRetried implements transaction.Rejection.
+func (e *VerdictError) IsRetried() bool { return e.Reason.NeedsFrontEnd() || e.Reason.NeedsNewRoute() }
+
+// isFinal reports whether the verdict is a result for the client about a well-formed stripe.
+func (e *VerdictError) isFinal() bool { return !e.IsRetried() && e.Reason != zone.ReasonMalformed }
+
+// GetCode implements transaction.Rejection.
+func (e *VerdictError) GetCode() uint8 { return uint8(e.RCode) }
 
 func newFailure(err error) Result {
 	result := Result{RCode: dns.RcodeServerFailure, Reason: err.Error(), Err: err}

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
-	"github.com/stripedns/stripedns/internal/kv"
 )
 
 func checkSignedUpdate(served *catalog.Zone, update *zone.Update) error {
@@ -66,53 +64,4 @@ func (e *execution) signChanges(
 		err = &zone.UpdateError{RCode: dns.RcodeRefused, Err: err}
 	}
 	return newSwaps(state, served, signed), err
-}
-
-// RenewSignatures replaces, in the stripes that hold names, the signatures that are due or by an inactive
-// key. At the apex it also brings the key records in line with the catalog.
-func (c *Coordinator) RenewSignatures(ctx context.Context, id kv.ZoneID, names [][]byte) error {
-	return c.renewUntilCommitted(ctx, id, names, c.now())
-}
-
-// renewUntilCommitted gives every attempt the priority of the first. An attempt that waits for the lock of an older
-// update is certain to lose the race, so in a busy zone one that is always the youngest would keep failing.
-func (c *Coordinator) renewUntilCommitted(ctx context.Context, id kv.ZoneID, names [][]byte, startedAt time.Time) error {
-	for conflictCount := 0; ; conflictCount++ {
-		running := c.newExecution(Request{})
-		running.startedAt = startedAt
-		err := running.renewSignatures(ctx, id, names)
-		// The next attempt would meet the locks of a failed one.
-		running.startCleanup(err != nil)
-		if !isLostRace(err) && !errors.Is(err, ErrStaleCatalog) {
-			return err
-		}
-		if err := running.waitAfterConflict(ctx, conflictCount); err != nil {
-			return err
-		}
-		if half := len(names) / 2; half > 0 && isLostRace(err) && conflictCount > 0 {
-			// One busy name must not hold back the others.
-			return errors.Join(c.renewUntilCommitted(ctx, id, names[:half], startedAt), c.renewUntilCommitted(ctx, id, names[half:], startedAt))
-		}
-	}
-}
-
-func (e *execution) renewSignatures(ctx context.Context, id kv.ZoneID, names [][]byte) error {
-	state := e.catalog.GetState()
-	served := state.FindZoneByID(id)
-	if served == nil || served.Signing == nil {
-		return fmt.Errorf("zone with ID %d: %w", id, ErrZoneNotServed)
-	}
-	routed, err := ReadRouted(ctx, e.store, e.catalog, served, names...)
-	if err != nil {
-		return err
-	}
-	var changes []zone.ValueChange
-	for route, result := range routed.listStripes(names) {
-		changes = append(changes, zone.ValueChange{Name: route.Stripe, Old: result.Value, New: result.Value})
-	}
-	transaction, err := e.signChanges(ctx, state, served, routed.Layout, changes)
-	if err == nil && slices.ContainsFunc(transaction.Mutations, func(mutation Mutation) bool { return mutation.Kind == MutationSwap }) {
-		_, err = e.commit(ctx, transaction)
-	}
-	return err
 }

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
+
+	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/childcount"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // maxSplitAttempts is the number of times that one update tries to split its stripes. It then changes
@@ -90,11 +94,27 @@ func findRoutingFailure(err error) *VerdictError {
 	return nil
 }
 
+// checkForSplit returns transaction.ErrRestart if the only stripe of routed has been split since it was routed. The updates
+// that have waited for a split would otherwise learn of it one at a time, each from a transaction that aborts.
+func (e *execution) checkForSplit(ctx context.Context, routed *plan) error {
+	stripe := routed.operations[0].Stripe
+	if route := routed.layout.Route(stripe); route.IsAnchor() {
+		return nil
+	}
+	// After a failed read, the leader's verdict shows the split.
+	current, err := ReadRouted(ctx, e.store, e.catalog, routed.zone, stripe)
+	if err != nil || !zone.GetMarker(current.Results[string(stripe)].Value).Exists {
+		return nil //nolint:nilerr // See above.
+	}
+	e.writer.ReleaseKeys()
+	return transaction.ErrRestart
+}
+
 // repairRoutes learns the markers above names and splits their oversized stripes, after failure has shown
 // one or the other. The next plan then gets further.
 func (e *execution) repairRoutes(ctx context.Context, served *catalog.Zone, failure *VerdictError, names [][]byte) error {
 	// Those that queue behind this execution may be the ones that it is about to wait for.
-	e.leaveQueue()
+	e.writer.ReleaseKeys()
 	if failure.Reason == zone.ReasonSplit {
 		_, err := ReadRouted(ctx, e.store, e.catalog, served, names...)
 		return err
@@ -103,67 +123,88 @@ func (e *execution) repairRoutes(ctx context.Context, served *catalog.Zone, fail
 		if e.catalog.GetMarkerCache().Find(served.ID, failure.Stripe).Exists {
 			return nil, nil
 		}
-		return nil, e.splitStripes(ctx, served, names)
+		splitPoints, err := e.splitStripes(ctx, served, names)
+		if len(splitPoints) > 0 {
+			e.writer.AddCleanup(func(ctx context.Context) error { return e.mirrorSplitPoints(ctx, served, splitPoints) })
+		}
+		return nil, err
 	}
 	var err error
-	if e.isConcurrent {
+	if e.writer.IsConcurrent {
 		// Every update of a busy stripe gets here at once, and one read of a large value is enough.
 		key := e.catalog.GetState().MakeKey(served.ID, failure.Stripe)
 		_, err, _ = e.splits.Do(string(key[:]), split)
 	} else {
 		_, err = split()
 	}
-	if e.splitCount++; err != nil && !isRetried(err) {
+	if e.splitCount++; err != nil && !transaction.IsRetried(err) {
 		e.splitCount = maxSplitAttempts
 	}
 	return ctx.Err()
 }
 
-// splitStripes splits, in one transaction, the oversized ones among the stripes of names.
-func (c *Coordinator) splitStripes(ctx context.Context, served *catalog.Zone, names [][]byte) error {
+// splitStripes splits, in one transaction, the oversized ones among the stripes of names. It returns the changes of those.
+func (c *Coordinator) splitStripes(ctx context.Context, served *catalog.Zone, names [][]byte) ([]zone.ValueChange, error) {
 	state := c.catalog.GetState()
 	routed, err := ReadRouted(ctx, c.store, c.catalog, served, names...)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var changes []zone.ValueChange
+	var changes, splitPoints []zone.ValueChange
 	var rootIndexes []int
 	for route, result := range routed.listStripes(names) {
 		if route.IsAnchor() {
 			continue
 		}
-		parts, err := zone.SplitValue(result.Value, served.Layout.Apex)
+		parts, err := zone.SplitValue(result.Value, served.Layout.Apex, routed.Layout.Markers.KeepsDelegations)
 		if err != nil {
-			return fmt.Errorf("split %s: %w", zone.FormatName(route.Stripe), err)
+			return nil, fmt.Errorf("split %s: %w", zone.FormatName(route.Stripe), err)
 		}
 		if len(parts) > 0 {
 			rootIndexes, changes = append(rootIndexes, len(changes)), append(changes, parts...)
+			splitPoints = append(splitPoints, parts[0])
 		}
 	}
 	if len(changes) == 0 {
-		return nil
+		return nil, nil
 	}
 	// This reads from the shard of every child, and a read without a quorum fails much sooner than a write.
 	changes, counters, err := CountChildren(ctx, c.store, childcount.Zone{State: state, ID: served.ID, Layout: routed.Layout}, changes)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	transaction := newSwaps(state, served, changes)
+	txn := newSwaps(state, served, changes)
 	for _, index := range rootIndexes {
-		transaction.Mutations[index].Kind = mutationSplit
+		txn.Mutations[index].Kind = mutationSplit
 	}
-	transaction.Mutations = append(transaction.Mutations, counters...)
+	txn.Mutations = append(txn.Mutations, counters...)
 	// A split changes no record, so every catalog that serves the zone permits it.
-	transaction.Revalidate = func(*catalog.State) error { return nil }
-	_, cleanup, err := c.ExecuteTransaction(ctx, transaction)
-	if err == nil {
-		c.counters.splits.Add(1)
+	txn.Revalidate = func(*catalog.State) error { return nil }
+	// Several front ends may split the stripe at once. The others then take no lock after the first has committed.
+	txn.isRepeatable = true
+	// If an update aborted the split, the leader would refuse that update until another split commits.
+	txn.HasPriority = true
+	running := c.newExecution(Request{})
+	if _, err = running.commit(ctx, txn); err == nil {
+		c.Counters.Splits.Add(1)
 	}
-	if cleanup != nil {
-		c.runCleanup(context.WithoutCancel(ctx), cleanup)
+	if cleanup := running.writer.GetCleanup(); cleanup != nil {
+		c.RunCleanup(context.WithoutCancel(ctx), cleanup)
 	}
-	if err == nil {
-		_, err = ReadRouted(ctx, c.store, c.catalog, served, names...)
+	if err != nil {
+		return nil, err
+	}
+	_, err = ReadRouted(ctx, c.store, c.catalog, served, names...)
+	return splitPoints, err
+}
+
+// mirrorSplitPoints has the catalog list new split points, so that they get mirrors. A delegation answers only for itself, and needs none.
+func (c *Coordinator) mirrorSplitPoints(ctx context.Context, served *catalog.Zone, splitPoints []zone.ValueChange) (err error) {
+	for _, change := range splitPoints {
+		records, decodeErr := zone.ListRecords(change.New, served.Layout.Apex)
+		if err = errors.Join(err, decodeErr); !slices.ContainsFunc(records, func(record zone.Record) bool { return record.Type == dns.TypeNS }) {
+			err = errors.Join(err, c.catalog.MirrorMarker(ctx, served.ID, catalog.Name(change.Name)))
+		}
 	}
 	return err
 }
@@ -171,12 +212,12 @@ func (c *Coordinator) splitStripes(ctx context.Context, served *catalog.Zone, na
 // splitLater splits, after the response, the stripes that a write may have made oversized at once.
 func (e *execution) splitLater(served *catalog.Zone, names [][]byte) {
 	if len(names) > 0 && e.splitCount < maxSplitAttempts && e.catalog.GetLayout(served).Markers.AllowsSplits {
-		e.cleanups = append(e.cleanups, func(ctx context.Context) error {
-			// After a conflict, the other writer splits them.
-			if err := e.splitStripes(ctx, served, names); !isRetried(err) {
-				return err
+		e.writer.AddCleanup(func(ctx context.Context) error {
+			splitPoints, err := e.splitStripes(ctx, served, names)
+			if transaction.IsRetried(err) {
+				return nil // After a conflict, the other writer splits them.
 			}
-			return nil
+			return errors.Join(err, e.mirrorSplitPoints(ctx, served, splitPoints))
 		})
 	}
 }

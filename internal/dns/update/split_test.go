@@ -14,6 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // longText makes 16 names an oversized stripe.
@@ -130,4 +131,22 @@ func TestConditionBelowAnUnknownMarker(t *testing.T) {
 		front.WaitForCleanups()
 		require.Equal(t, expected, result.RCode, result.Reason)
 	}
+}
+
+func TestEarlierUpdateWaitsForASplit(t *testing.T) {
+	f := newFixture(t)
+	f.fillSubtree()
+	splitter, other := f.startFrontEnd(), f.startFrontEnd()
+	earlier := other.newExecution(Request{Update: parseUpdate(t, setText("1", "early.sub")...), Credential: other.credential})
+	var waitDuration time.Duration
+	// Write 1 is refused, write 2 takes the first locks of the split, and the split stalls before write 3.
+	runBeforeWrite(splitter, 3, func() {
+		startedAt := f.getTime()
+		require.NoError(t, earlier.getResult(t.Context()).Err)
+		waitDuration = f.getTime().Sub(startedAt)
+	})
+	f.requireRCode(splitter, dns.RcodeSuccess, setText("2", "late.sub")...)
+	require.GreaterOrEqual(t, waitDuration, transaction.AbandonTimeout)
+	f.requireText("1", "early.sub")
+	f.requireText("2", "late.sub")
 }

@@ -3,18 +3,19 @@ package update
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
-// ErrStaleCatalog means that a Transaction had no effect because the zone's catalog entry or layout has
-// changed. The cached catalog is then newer, and the caller routes again.
-var ErrStaleCatalog = errors.New("the transaction was routed under an outdated catalog")
+// priorityOffset is subtracted from the arrival time of a Transaction with HasPriority. It exceeds the deadline of an update.
+const priorityOffset = 10 * time.Second
 
 // Transaction is an atomic change of any number of keys of one served zone. It needs kv.Format2.
 type Transaction struct {
@@ -25,79 +26,100 @@ type Transaction struct {
 	Mutations []Mutation
 	// Once, unless zero, identifies a client's message, so that only its first copy is applied.
 	Once kv.Once
+	// Class decides whether shards that are short of disk space admit the transaction. One that shrinks the zone is always admitted.
+	Class kv.WriteClass
 	// NeedsResolution makes Commit release the locks before it returns, so that the versions are final.
 	NeedsResolution bool
 	// IgnoresFreeze lets the transaction write to a zone that an import is replacing.
 	IgnoresFreeze bool
+	// HasPriority makes the transaction older than every update, and exempts it from the queues of its process.
+	HasPriority bool
 	// Revalidate, unless nil, lets the transaction go on under a newer State that still serves the zone,
 	// if it returns nil. Otherwise every change of the zone's catalog entry causes ErrStaleCatalog.
 	Revalidate func(*catalog.State) error
 
 	// homeIndex, unless 0, is the mutation whose shard holds the decision.
 	homeIndex int
+	// skipsMirrors says that the mirrors of the changed keys stay valid. Otherwise the transaction writes them too.
+	skipsMirrors bool
+	// isRepeatable says that the caller reads the values again after a *ConflictError.
+	isRepeatable bool
+	// joinedOnces and recordRepetition are those of transaction.ChangeSet.
+	joinedOnces      []kv.Once
+	recordRepetition func(index int, first kv.Repetition)
 }
 
 // Commit applies transaction, cleans up in the background, and returns the version of each key. After
 // a *ConflictError, a *VerdictError, a *RepetitionError or ErrStaleCatalog, nothing has changed. It
 // retries conflicts with other transactions until ctx is done.
-func (c *Coordinator) Commit(ctx context.Context, transaction Transaction) ([]kv.Index, error) {
+func (c *Coordinator) Commit(ctx context.Context, txn Transaction) ([]kv.Index, error) {
 	running := c.newExecution(Request{})
-	running.isConcurrent = true
-	defer running.startCleanup(false)
-	defer running.leaveQueue()
-	return running.commit(ctx, transaction)
+	running.writer.IsConcurrent = !txn.HasPriority
+	defer running.writer.StartCleanup(false)
+	defer running.writer.ReleaseKeys()
+	return running.commit(ctx, txn)
 }
 
 // ExecuteTransaction is to Commit as Execute is to Apply.
-func (c *Coordinator) ExecuteTransaction(ctx context.Context, transaction Transaction) ([]kv.Index, func(context.Context) error, error) {
+func (c *Coordinator) ExecuteTransaction(ctx context.Context, txn Transaction) ([]kv.Index, func(context.Context) error, error) {
 	running := c.newExecution(Request{})
-	versions, err := running.commit(ctx, transaction)
-	return versions, running.getCleanup(), err
+	versions, err := running.commit(ctx, txn)
+	return versions, running.writer.GetCleanup(), err
 }
 
-func (e *execution) commit(ctx context.Context, transaction Transaction) ([]kv.Index, error) {
-	if e.catalog.GetState().GetFormat() < kv.Format2 {
+func (e *execution) commit(ctx context.Context, txn Transaction) ([]kv.Index, error) {
+	firstState := e.catalog.GetState()
+	if firstState.GetFormat() < kv.Format2 {
 		return nil, kv.ErrUpgradeRequired
 	}
-	changes, err := transaction.encode()
-	if err != nil || len(changes.keys) == 0 {
+	if txn.HasPriority {
+		e.writer.StartedAt = e.writer.StartedAt.Add(-priorityOffset)
+	}
+	mirrorWrites := e.listMirrorWrites(firstState, &txn)
+	if len(mirrorWrites) > 0 {
+		if err := e.catalog.Publish(ctx, mirror.GetVersion(firstState, firstState.FindZoneByID(txn.Zone))); err != nil {
+			return nil, err
+		}
+	}
+	requestedCount := len(txn.Mutations)
+	txn.Mutations = append(slices.Clip(txn.Mutations), mirrorWrites...)
+	changes, err := txn.encode()
+	if err != nil || len(changes.Keys) == 0 {
 		return nil, err
 	}
-	changes.renew = func(ctx context.Context, minimum kv.CatalogVersion) (kv.CatalogVersion, error) {
-		e.counters.staleCatalogs.Add(1)
+	changes.Renew = func(ctx context.Context, minimum kv.CatalogVersion) (kv.CatalogVersion, error) {
+		e.Counters.StaleCatalogs.Add(1)
 		state, err := e.catalog.WaitForVersion(ctx, minimum)
 		if err != nil {
 			return 0, err
 		}
 		// The locks must be released before a wait for the import, as in renewPlan.
-		if served := state.FindZoneByID(transaction.Zone); served != nil && state.FindFreeze(served.Name) != nil && !transaction.IgnoresFreeze {
+		if served := state.FindZoneByID(txn.Zone); served != nil && state.FindFreeze(served.Name) != nil && !txn.IgnoresFreeze {
 			return 0, ErrStaleCatalog
 		}
-		if state, err = e.waitUntilWritable(ctx, &transaction); err != nil {
+		if state, err = e.waitUntilWritable(ctx, &txn); err != nil {
 			return 0, err
 		}
-		return state.Version, transaction.revalidate(state)
+		if len(e.listMirrorWrites(state, &txn)) != len(mirrorWrites) {
+			return 0, ErrStaleCatalog
+		}
+		return state.Version, txn.revalidate(state)
 	}
-	if _, err := e.waitUntilWritable(ctx, &transaction); err != nil {
+	if _, err := e.waitUntilWritable(ctx, &txn); err != nil {
 		return nil, err
 	}
-	// Signed updates wait for the pages of the chain with a permit. One that is ahead of them must not need another.
-	if !e.hasQueued && changes.getCost() <= maxSmallCost {
-		if err := e.waitForWindow(ctx); err != nil {
-			return nil, err
-		}
-	}
-	versions, err := e.writeChanges(ctx, changes)
-	served := e.catalog.GetState().FindZoneByID(transaction.Zone)
+	changes.IsRepeatable = txn.isRepeatable || e.request.Update != nil
+	versions, err := e.write(ctx, changes)
+	served := e.catalog.GetState().FindZoneByID(txn.Zone)
 	switch failure := findRoutingFailure(err); {
 	case failure != nil && served != nil:
-		return nil, cmp.Or(e.repairRoutes(ctx, served, failure, transaction.listStripes(served, 0)), ErrStaleCatalog)
+		return nil, cmp.Or(e.repairRoutes(ctx, served, failure, txn.listStripes(served, 0)), ErrStaleCatalog)
 	case failure != nil:
 		return nil, ErrStaleCatalog
 	case err == nil && served != nil:
-		e.splitLater(served, transaction.listStripes(served, zone.MinSplitSize))
+		e.splitLater(served, txn.listStripes(served, zone.MinSplitSize))
 	}
-	return versions, err
+	return versions[:min(len(versions), requestedCount)], err
 }
 
 // listStripes returns the names of the stripes other than known anchors whose mutations exceed minSize bytes.
@@ -126,17 +148,19 @@ func (t *Transaction) revalidate(state *catalog.State) error {
 }
 
 // waitUntilWritable returns a State in which the zone has no pending change, barrier or freeze.
-func (e *execution) waitUntilWritable(ctx context.Context, transaction *Transaction) (state *catalog.State, err error) {
+func (e *execution) waitUntilWritable(ctx context.Context, txn *Transaction) (state *catalog.State, err error) {
 	for err == nil {
 		state = e.catalog.GetState()
-		served := state.FindZoneByID(transaction.Zone)
+		served := state.FindZoneByID(txn.Zone)
 		if served == nil {
 			return nil, ErrStaleCatalog
 		}
+		e.releaseKeysOfReplacedZone(state, served)
 		switch change, freeze := state.FindPendingChange(served.Name), state.FindFreeze(served.Name); {
 		case change != nil:
 			err = e.catalog.WaitForOutcome(ctx, change)
-		case freeze != nil && !transaction.IgnoresFreeze:
+		case freeze != nil && !txn.IgnoresFreeze:
+			e.writer.FinishPreviousAttempt(ctx)
 			err = e.catalog.WaitForThaw(ctx, freeze)
 		case len(served.Barriers) > 0:
 			err = e.catalog.WaitForBarriers(ctx, served)
@@ -147,11 +171,12 @@ func (e *execution) waitUntilWritable(ctx context.Context, transaction *Transact
 	return nil, err
 }
 
-func (t *Transaction) encode() (*changeSet, error) {
+func (t *Transaction) encode() (*transaction.ChangeSet, error) {
 	count := len(t.Mutations)
-	changes := &changeSet{
-		keys: make([]kv.Key, count), mutations: make([][]byte, count), isExclusive: make([]bool, count),
-		catalogVersion: t.CatalogVersion, once: t.Once, findFailure: t.findFailure, needsResolution: t.NeedsResolution,
+	changes := &transaction.ChangeSet{
+		Keys: make([]kv.Key, count), Mutations: make([][]byte, count), IsExclusive: make([]bool, count),
+		CatalogVersion: t.CatalogVersion, Once: t.Once, FindFailure: t.findFailure, NeedsResolution: t.NeedsResolution,
+		Class: t.getClass(), JoinedOnces: t.joinedOnces, RecordRepetition: t.recordRepetition,
 	}
 	isListed := make(map[kv.Key]bool, count)
 	for index := range t.Mutations {
@@ -160,21 +185,35 @@ func (t *Transaction) encode() (*changeSet, error) {
 			return nil, fmt.Errorf("mutation %d: key %s is repeated or outside zone %d", index, mutation.Key, t.Zone)
 		}
 		var err error
-		if changes.mutations[index], err = mutation.encode(); err != nil {
+		if changes.Mutations[index], err = mutation.encode(); err != nil {
 			return nil, fmt.Errorf("mutation %d: %w", index, err)
 		}
-		isListed[mutation.Key], changes.keys[index], changes.isExclusive[index] = true, mutation.Key, mutation.isExclusive()
+		isListed[mutation.Key], changes.Keys[index], changes.IsExclusive[index] = true, mutation.Key, mutation.isExclusive()
 	}
-	changes.homeIndex = cmp.Or(t.homeIndex, max(slices.Index(changes.isExclusive, true), 0))
+	changes.HomeIndex = cmp.Or(t.homeIndex, max(slices.Index(changes.IsExclusive, true), 0))
 	return changes, nil
 }
 
 // findFailure prefers a conflict to a verdict, which may follow from what the caller read.
 func (t *Transaction) findFailure(results []kv.ItemResult) error {
 	for index, result := range results {
-		if isOutput(result.Output, outputMismatch) {
+		if transaction.IsMismatch(result) {
 			return &ConflictError{Index: index}
 		}
 	}
 	return findVerdictError(results, func(index int) []byte { return zone.GetOperationStripe(t.Mutations[index].Value) })
+}
+
+// getClass exempts a transaction that adds no data from the disk limit, although its locks briefly do.
+func (t *Transaction) getClass() kv.WriteClass {
+	growth := 0
+	for _, mutation := range t.Mutations {
+		if mutation.isExclusive() {
+			growth += len(mutation.Value) - len(mutation.Expected)
+		}
+	}
+	if growth <= 0 && t.Class == kv.ClassClient {
+		return kv.ClassCleanup
+	}
+	return t.Class
 }

@@ -23,7 +23,8 @@ func offerUpdates(t *testing.T, rate, nameCount int, getDelay func(kv.Write) tim
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		front := f.startFrontEnd()
-		front.now, front.view.SleepHook = time.Now, nil
+		front.replaceInputs(front.view, time.Now)
+		front.view.SleepHook = nil
 		front.view.WriteHook = func(write kv.Write) kvtest.Fault {
 			time.Sleep(getDelay(write))
 			return kvtest.NoFault
@@ -47,7 +48,7 @@ func offerUpdates(t *testing.T, rate, nameCount int, getDelay func(kv.Write) tim
 		}
 		clients.Wait()
 		front.WaitForCleanups()
-		require.Zero(t, front.admission.small.runningCount+front.admission.single.runningCount)
+		require.Zero(t, front.CountAdmitted())
 		goodput = int(successCount.Load()) / offerSeconds
 	})
 	return goodput
@@ -90,4 +91,9 @@ func TestUnavailableShardsDoNotCloseTheWindow(t *testing.T) {
 		return time.Millisecond
 	})
 	require.InDelta(t, 250, goodput, 10)
+}
+
+// A transaction's first round writes to two shards, and takes 750 ms as it does with 250 ms between sites.
+func TestDistantSitesShedNoUpdate(t *testing.T) {
+	require.Equal(t, 45, offerUpdates(t, 45, 2, func(kv.Write) time.Duration { return 375 * time.Millisecond }))
 }

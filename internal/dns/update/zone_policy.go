@@ -20,6 +20,8 @@ func (r *Request) checkZone(served *catalog.Zone) error {
 		return fmt.Errorf("%w: zone %s accepts no update from %s", ErrForbidden, served.Name, r.Client)
 	case r.NextSOA == nil && r.Update.FindSOAPrerequisite() != nil:
 		return fmt.Errorf("%w: until `stripedns cluster upgrade` the serial follows a clock, so it cannot detect a change", ErrForbidden)
+	case slices.ContainsFunc(r.Update.Changes, func(c zone.Change) bool { return c.Kind == zone.AddRecord && c.IsZoneDigest(r.Update.Zone) }):
+		return fmt.Errorf("%w: the next serial of zone %s would invalidate a ZONEMD record at its apex", ErrForbidden, served.Name)
 	case served.Layout.Chain != nil:
 		return checkSignedUpdate(served, r.Update)
 	default:

@@ -7,10 +7,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -36,6 +39,37 @@ type Server struct {
 	// Algorithm defaults to "hmac-sha256".
 	Algorithm string
 	Secret    []byte
+	// TLSName, unless empty, selects TLS (RFC 9103) instead of TCP. The server's certificate must have this name.
+	TLSName string
+	// TLSAuthorities holds the trusted certificates as PEM. If it is empty, the system's are trusted.
+	TLSAuthorities []byte
+	// Sources holds the local address for each address family. For another family the system chooses it.
+	Sources []netip.Addr
+}
+
+func (s *Server) dial(ctx context.Context, network string) (net.Conn, error) {
+	dialer, address := &net.Dialer{Timeout: dialTimeout}, net.JoinHostPort(SplitAddress(s.Address))
+	remote, _ := netip.ParseAddrPort(address) // A host name matches no source.
+	for _, source := range s.Sources {
+		switch {
+		case source.BitLen() != remote.Addr().BitLen():
+		case network == "udp":
+			dialer.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+		default:
+			dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+		}
+	}
+	if s.TLSName == "" {
+		return dialer.DialContext(ctx, network, address)
+	}
+	config := &tls.Config{ServerName: s.TLSName, MinVersion: tls.VersionTLS13, NextProtos: []string{dnswire.TLSProtocol}}
+	if len(s.TLSAuthorities) > 0 {
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM(s.TLSAuthorities) {
+			return nil, errors.New("the TLS authorities hold no PEM certificate")
+		}
+	}
+	return (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, network, address)
 }
 
 // RcodeError is a response with an RCODE other than NOERROR.
@@ -72,11 +106,7 @@ func (s *Server) runExchange(ctx context.Context, network string, request []byte
 	if request, e.verifier, err = s.signRequest(request); err != nil {
 		return err
 	}
-	if e.connection, err = (&net.Dialer{Timeout: dialTimeout}).DialContext(
-		ctx,
-		network,
-		net.JoinHostPort(SplitAddress(s.Address)),
-	); err != nil {
+	if e.connection, err = s.dial(ctx, network); err != nil {
 		return err
 	}
 	defer e.connection.Close()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -43,9 +44,7 @@ func (e *exchange) readTransfer(apex []byte, add func(*zone.Record) (isLast bool
 		switch {
 		case err != nil:
 			return err
-		case len(records) == 0:
-			return errors.New("a message of the transfer has no records")
-		case isFirst && !isZoneSOA(&records[0], apex):
+		case isFirst && (len(records) == 0 || !isZoneSOA(&records[0], apex)):
 			return errors.New("the transfer does not start with the zone's SOA record")
 		}
 		for index := 0; index < len(records) && err == nil; index++ {
@@ -70,32 +69,70 @@ type Delta struct{ Removed, Added []zone.Record }
 // Len returns the number of records.
 func (d *Delta) Len() int { return len(d.Removed) + len(d.Added) }
 
+// ZoneState is what a server reports about its copy of a zone.
+type ZoneState struct {
+	Serial uint32
+	// TimeToExpiry is the value of the EXPIRE option (RFC 7314), or nil.
+	TimeToExpiry *time.Duration
+}
+
 // TransferChanges asks for the changes since soa (RFC 1995), and passes each complete and authentic delta to
-// visit. It returns the server's serial. A delta of more than maxRecordCount records gives ErrNotIncremental.
-func (s *Server) TransferChanges(ctx context.Context, soa *zone.Record, maxRecordCount int, visit func(*Delta) error) (uint32, error) {
+// visit. The error wraps ErrNotIncremental if the server has a newer serial and delivers no delta, whatever the
+// reason, or if a delta has more than maxRecordCount records.
+func (s *Server) TransferChanges(ctx context.Context, soa *zone.Record, maxRecordCount int, visit func(*Delta) error) (ZoneState, error) {
+	var state ZoneState
+	var isConnected, hasVisited bool
 	parser := deltaParser{apex: soa.Name, serial: soa.GetSerial(), maxRecordCount: maxRecordCount}
 	request := zone.AppendAuthority(dnswire.AppendStart(nil, 0, 0, soa.Name, dns.TypeIXFR, dns.ClassINET), soa)
+	request = dnswire.AppendOPT(request, &dnswire.OPT{UDPSize: dnswire.MinUDPSize, RequestsExpire: true})
 	err := s.runExchange(ctx, "tcp", request, func(e *exchange) error {
-		return e.readTransfer(soa.Name, parser.addRecord, func() (err error) {
+		isConnected = true
+		return e.readTransfer(soa.Name, func(record *zone.Record) (bool, error) {
+			if parser.target == nil {
+				state = ZoneState{Serial: record.GetSerial(), TimeToExpiry: findTimeToExpiry(e.buffer)}
+			}
+			return parser.addRecord(record)
+		}, func() (err error) {
 			for ; len(parser.complete) > 0 && err == nil; parser.complete = parser.complete[1:] {
-				err = visit(parser.complete[0])
+				hasVisited, err = true, visit(parser.complete[0])
 			}
 			return err
 		})
 	})
-	if refusal, isRefused := errors.AsType[*RcodeError](err); isRefused && parser.target == nil &&
-		(refusal.Rcode == dns.RcodeNotImplemented || refusal.Rcode == dns.RcodeFormatError) {
-		serial, err := s.QuerySerial(ctx, soa.Name)
-		if err == nil && zone.IsSerialNewer(serial, soa.GetSerial()) {
-			err = ErrNotIncremental
-		}
-		return serial, err
+	if err == nil || errors.Is(err, errNotNewer) {
+		return state, nil
 	}
-	if parser.target == nil {
-		return 0, err
+	if !isConnected || hasVisited || errors.Is(err, ErrNotIncremental) {
+		return state, err
 	}
-	return parser.target.GetSerial(), err
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	serial, queryErr := s.QuerySerial(ctx, soa.Name)
+	switch {
+	case queryErr != nil:
+		return state, err
+	case zone.IsSerialNewer(serial, soa.GetSerial()):
+		return ZoneState{Serial: serial}, fmt.Errorf("%w: IXFR: %w", ErrNotIncremental, err)
+	default:
+		return ZoneState{Serial: serial}, nil
+	}
 }
+
+func findTimeToExpiry(message []byte) *time.Duration {
+	var parsed dns.Msg
+	if parsed.Unpack(message) != nil || parsed.IsEdns0() == nil {
+		return nil
+	}
+	for _, option := range parsed.IsEdns0().Option {
+		if expire, isExpire := option.(*dns.EDNS0_EXPIRE); isExpire && !expire.Empty {
+			return new(time.Duration(expire.Expire) * time.Second)
+		}
+	}
+	return nil
+}
+
+// errNotNewer ends a response after its first record, although some servers send their whole zone after it.
+var errNotNewer = errors.New("the server has no newer serial")
 
 // deltaParser splits the records of an IXFR response.
 type deltaParser struct {
@@ -111,9 +148,10 @@ type deltaParser struct {
 func (p *deltaParser) addRecord(record *zone.Record) (isLast bool, err error) {
 	isSOA := isZoneSOA(record, p.apex)
 	switch current := p.current; {
+	case p.target == nil && !zone.IsSerialNewer(record.GetSerial(), p.serial):
+		return true, errNotNewer
 	case p.target == nil:
 		p.target = record
-		return !zone.IsSerialNewer(record.GetSerial(), p.serial), nil
 	case current == nil && (!isSOA || record.GetSerial() != p.serial):
 		return false, ErrNotIncremental
 	case current == nil:

@@ -58,16 +58,17 @@ func TestTransferChanges(t *testing.T) {
 		"7 5 a 6 b 6 c":           "-2+2 serial 7, error the response is incomplete",
 		"6 5 a b c d e f g h 6 6": "serial 6, error a delta has more than 6 records",
 		"a":                       "serial 0, error the transfer does not start",
+		"7 5 a":                   "serial 7, error the server offers only a full transfer: IXFR: the response is incomplete",
 		"!5":                      "serial 5, error <nil>",
 		"!6":                      "serial 6, error the server offers only a full transfer",
 	} {
 		var actual strings.Builder
 		server := startServer(t, script)
-		serial, err := server.TransferChanges(t.Context(), &soa, 6, func(delta *Delta) error {
+		state, err := server.TransferChanges(t.Context(), &soa, 6, func(delta *Delta) error {
 			fmt.Fprintf(&actual, "-%d+%d ", len(delta.Removed), len(delta.Added))
 			return nil
 		})
-		if fmt.Fprintf(&actual, "serial %d, error %v", serial, err); !strings.HasPrefix(actual.String(), expected) {
+		if fmt.Fprintf(&actual, "serial %d, error %v", state.Serial, err); !strings.HasPrefix(actual.String(), expected) {
 			t.Errorf("response %q: %s, expected %s", script, &actual, expected)
 		}
 	}

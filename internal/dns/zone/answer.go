@@ -21,13 +21,14 @@ const (
 	Required Need = iota
 	// Optional stripes hold sibling glue.
 	Optional
-	// Proof pages must be read, but need not show the same instant as the stripes unless the status is Unproven.
-	Proof
-	// Cached values are shared by many answers and may be about a second old, or older during an outage,
+	// Proof pages must be read unless they are interior. They need not show the same instant as the stripes
 	// unless the status is Unproven.
-	Cached
-	// Hint is like Cached, for a value that the answer can do without.
-	Hint
+	Proof
+	// Shared values are needed by many answers. They may be about a second old, or older during an outage,
+	// unless the status is Unproven.
+	Shared
+	// SharedOptional is like Shared, for a value that the answer can do without.
+	SharedOptional
 )
 
 // Source gives Answer the stripes of one zone. Its arguments are valid only during the call.
@@ -52,6 +53,12 @@ type Query struct {
 	// Chain is nil unless the zone is signed. IsDNSSECOK is the query's DO flag.
 	Chain      *Chain
 	IsDNSSECOK bool
+	// StripeKey, unless empty, is the key of Route.Stripe in a hashed chain. Cover, unless empty, is a record that
+	// Chain.IsReusableCover has accepted for that key.
+	StripeKey []byte
+	Cover     ChainEntry
+	// Templates, unless nil, belongs to this zone. Answer uses it, and adds to it.
+	Templates *DenialTemplates
 	// SizeLimit is the largest message, without the space that the caller reserves for EDNS and TSIG.
 	SizeLimit int
 	// Now is the Unix time in seconds.
@@ -115,7 +122,8 @@ func (a *Answerer) Answer(message []byte, query *Query, source Source) ([]byte, 
 	a.matchedName, a.markedName = nil, a.markedName[:0]
 	a.writer.reset(message, query.Name, query.SizeLimit)
 	empty := a.writer.getCheckpoint()
-	a.isProving, a.proofs = query.IsDNSSECOK && query.Chain != nil, a.proofs[:0]
+	a.isProving, a.proofs, a.signedOwners = query.IsDNSSECOK && query.Chain != nil, a.proofs[:0], a.signedOwners[:0]
+	a.usage, a.stripeMatch.isFound, a.entryBodies = ProofUsage{}, false, a.entryBodies[:0]
 
 	if a.followChain(); len(a.proofs) > 0 {
 		a.writeProofs()
@@ -258,9 +266,12 @@ func (a *Answerer) answerAbsent(name []byte, route *Route) (target []byte) {
 		}
 		break
 	}
-	if a.writeNegative(dns.RcodeNameError); a.isProving {
-		a.proveNameError(name, a.findEncloser(lowest, highest), route)
-	}
+	a.rcode = dns.RcodeNameError
+	a.writeDenial(denyName, func() {
+		if a.writeNegative(dns.RcodeNameError); a.isProving {
+			a.proveNameError(name, a.findEncloser(lowest, highest), route)
+		}
+	})
 	return nil
 }
 
@@ -286,7 +297,7 @@ func (a *Answerer) searchStripe(name []byte, stripe *stripeView, route *Route) (
 // expandWildcard answers for a name that does not exist, given the labels of its closest encloser.
 func (a *Answerer) expandWildcard(name []byte, stripe *stripeView, encloserLabels []byte, route *Route) (target []byte) {
 	encloser := name[len(name)-len(stripe.name)-len(encloserLabels):]
-	wildcard := append(append(a.wildcardBuffer[:0], wildcardLabel...), encloser...)
+	wildcard := AppendWildcard(a.wildcardBuffer[:0], encloser)
 	result := a.matchName(stripe, stripe.getLabels(wildcard))
 	if !result.exists {
 		if a.writeNegative(dns.RcodeNameError); a.isProving {
@@ -313,8 +324,10 @@ func (a *Answerer) writeNode(name, source []byte, stripe *stripeView, result *ma
 			a.writeSOA(sectionAnswer, &soa, soa.TTL, soa.GetSerial(a.query.Now))
 		}
 	case result.answerType != 0:
+		a.addSignedOwner(source)
 		a.checkFit(a.writeSigned(sectionAnswer, name, stripe, result.node, result.answerType))
 	case result.cname.recordType != 0 && a.followsCNAME():
+		a.addSignedOwner(source)
 		a.checkFit(a.writeSigned(sectionAnswer, name, stripe, result.node, typeCNAME))
 		return a.readTarget(stripe, &result.cname, &a.chainBuffers[len(a.chain)-1])
 	default:
@@ -347,6 +360,7 @@ func (a *Answerer) redirect(name []byte, stripe *stripeView, set *rrset, route *
 	}
 	if !containsName(a.dnames, owner) {
 		a.dnames = append(a.dnames, owner)
+		a.addSignedOwner(owner)
 		a.checkFit(a.writeSigned(sectionAnswer, owner, stripe, a.matchName(stripe, stripe.getLabels(owner)).node, typeDNAME))
 	}
 	labels, suffix := name[:len(name)-len(owner)], a.readTarget(stripe, set, &a.dataBuffer)

@@ -43,7 +43,7 @@ func (a *Answerer) writeSOA(to section, soa *SOA, ttl, serial uint32) {
 
 // findRecentSerial prefers the apex stripe, because a new serial does not reach the catalog's copy.
 func (a *Answerer) findRecentSerial(cached *SOA) uint32 {
-	if value, isRead := a.source.GetStripe(a.query.Apex, Hint); isRead {
+	if value, isRead := a.source.GetStripe(a.query.Apex, SharedOptional); isRead {
 		if apex, isValid := openStripe(value, a.query.Apex, a.query.Apex); isValid {
 			if soa, isFound := apex.findSOA(); isFound {
 				return soa.GetSerial(a.query.Now)
@@ -72,7 +72,7 @@ func (a *Answerer) writeNegative(rcode byte) {
 
 // writeSignedSOA writes the SOA record of a negative answer as it is stored, because its signatures cover the serial.
 func (a *Answerer) writeSignedSOA() {
-	apex := a.loadStripe(a.query.Apex, Cached)
+	apex := a.loadStripe(a.query.Apex, Shared)
 	soa, isFound := apex.findSOA()
 	if !isFound {
 		a.checkFormat(a.status < Incomplete)

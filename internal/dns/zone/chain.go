@@ -23,6 +23,8 @@ type Chain struct {
 	Salt       []byte `cbor:",omitempty"`
 	// RootCount is the number of equal ranges of chain keys, each of which has a root page. It is 1 for NSEC.
 	RootCount uint32
+	// HasDeltas lets the leaves of a hashed chain store entries as deltas (page_delta.go). It needs kv.Format3.
+	HasDeltas bool `cbor:",omitempty"`
 }
 
 const (
@@ -111,7 +113,8 @@ func (c *Chain) AppendKey(dst, name, apex []byte) []byte {
 	start := len(dst)
 	if c.IsHashed {
 		for round := 0; round <= int(c.Iterations); round++ {
-			hash := sha1.Sum(append(append(dst[:start], name...), c.Salt...)[start:])
+			dst = append(append(dst[:start], name...), c.Salt...)
+			hash := sha1.Sum(dst[start:])
 			dst = append(dst[:start], hash[:]...)
 			name = dst[start:]
 		}

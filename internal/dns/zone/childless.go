@@ -4,8 +4,6 @@ import (
 	"bytes"
 
 	"github.com/miekg/dns"
-
-	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // childlessMark follows the marker, if any, in the stripe of a split point that has no child. It has the form of an
@@ -17,7 +15,7 @@ func hasChildlessMark(rrsets []byte) bool { return bytes.HasPrefix(rrsets, []byt
 // Exists reports whether the name of a stripe exists, given its value. isAnchor matters only if the value has no
 // marker. isSigned makes signatures and NSEC records not count, because the signer removes them with the last record.
 func Exists(value []byte, isAnchor, isSigned bool) bool {
-	if len(value) == 0 || kv.ValueTag(value[0]) != kv.TagStripe {
+	if !IsStripe(value) {
 		return isAnchor
 	}
 	_, view, _ := parseHeader(value)

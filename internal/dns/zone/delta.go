@@ -29,7 +29,7 @@ func ApplyDelta(value []byte, route *Route, apex []byte, changes []RecordChange)
 	for _, change := range changes {
 		start, end := e.findRecord(change.Record)
 		if change.IsAdded {
-			err = change.ValidateInput(apex)
+			err = change.Validate()
 		} else if start == end {
 			err = errors.New("the removed record is absent")
 		}

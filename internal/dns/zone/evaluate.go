@@ -43,7 +43,7 @@ func evaluateOperation(value []byte, version kv.Index, data []byte) ([]byte, Ver
 	case e.isAnchor:
 	case e.Marker.Exists:
 		return nil, newVerdict(ReasonSplit, 0)
-	case e.allowsSplits && len(operation.changes) > 0 && e.ShouldSplit(len(value), 0):
+	case e.allowsSplits && len(operation.changes) > 0 && e.ShouldSplit(len(value), 0, e.keepsDelegations):
 		return nil, newVerdict(ReasonOversized, 0)
 	}
 	if verdict := e.checkPrerequisites(operation.prerequisites, version); verdict.Reason != Accepted {
@@ -241,7 +241,9 @@ func (e *editor) replaceSOA(record Record) bool {
 	if served := stored.GetSerial(e.now); !IsSerialNewer(serial, served) {
 		record.Data = CopyWithSerial(record.Data, served+1)
 	}
-	if e.Records[start] = record; stored.FollowsClock() {
+	e.Records[start] = record
+	e.RemoveZoneDigest(e.apex)
+	if stored.FollowsClock() {
 		e.StoredAt = e.now
 	}
 	return true

@@ -43,7 +43,14 @@ func (r *fieldReader) readVarint() uint64 {
 	return value
 }
 
-func (r *fieldReader) readField() []byte { return r.readBytes(int(r.readVarint())) }
+func (r *fieldReader) readField() []byte {
+	if data := r.rest; len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
+		end := 1 + int(data[0])
+		r.rest = data[end:]
+		return data[1:end:end]
+	}
+	return r.readBytes(int(r.readVarint()))
+}
 
 // readName returns the root after a fault.
 func (r *fieldReader) readName() []byte {

@@ -41,11 +41,15 @@ type messageWriter struct {
 	message     []byte
 	sizeLimit   int
 	questionEnd int
+	// ownerOffset locates the owner of the last record.
+	ownerOffset int
 	// queryName is the name of the question in lower case.
 	queryName []byte
 	// targets fills up in large responses, whose later names are then compressed against these only.
 	targets     [64]compressionTarget
 	targetCount int
+	// targetLengths has the bit length%64 of every target, so that most suffixes need no search.
+	targetLengths uint64
 }
 
 // checkpoint is a state of a messageWriter to which it can roll back.
@@ -56,6 +60,7 @@ type checkpoint struct {
 
 func (w *messageWriter) reset(message, queryName []byte, sizeLimit int) {
 	w.message, w.queryName, w.sizeLimit, w.questionEnd, w.targetCount = message, queryName, sizeLimit, len(message), 0
+	w.targetLengths = 0
 	clear(message[sectionAnswer:headerSize])
 	w.addTargets(headerSize, queryName, len(queryName)-1)
 }
@@ -77,6 +82,7 @@ func (w *messageWriter) addTargets(offset int, name []byte, literalLength int) {
 		}
 		w.targets[w.targetCount] = compressionTarget{uint16(offset + index), uint8(len(name) - index)}
 		w.targetCount++
+		w.targetLengths |= 1 << (uint(len(name)-index) % 64)
 	}
 }
 
@@ -106,6 +112,9 @@ func (w *messageWriter) matchesTarget(name []byte, offset int) bool {
 func (w *messageWriter) writeName(name []byte) {
 	start := len(w.message)
 	for suffix := name; len(suffix) > 1; suffix = TrimLabel(suffix) {
+		if w.targetLengths>>(uint(len(suffix))%64)&1 == 0 {
+			continue
+		}
 		for _, target := range w.targets[:w.targetCount] {
 			if int(target.length) == len(suffix) && w.matchesTarget(suffix, int(target.offset)) {
 				literalLength := len(name) - len(suffix)
@@ -121,9 +130,27 @@ func (w *messageWriter) writeName(name []byte) {
 
 // writeRecord appends a record and reports whether the message still fits. If not, the caller rolls back.
 func (w *messageWriter) writeRecord(to section, record *Record) bool {
+	w.ownerOffset = len(w.message)
 	w.writeName(record.Name)
-	w.message = binary.BigEndian.AppendUint64(w.message, uint64(record.Type)<<48|dns.ClassINET<<32|uint64(record.TTL))
-	w.message = append(w.message, 0, 0)
+	return w.writeFields(to, record)
+}
+
+// writeWithSameOwner is writeRecord for a record with the owner of the preceding one, which needs no search.
+func (w *messageWriter) writeWithSameOwner(to section, record *Record) bool {
+	switch firstByte := w.message[w.ownerOffset]; {
+	case firstByte > MaxLabelLength:
+		w.message = append(w.message, firstByte, w.message[w.ownerOffset+1])
+	case firstByte > 0 && w.ownerOffset <= maxPointerOffset:
+		w.message = binary.BigEndian.AppendUint16(w.message, pointerMark|uint16(w.ownerOffset))
+	default:
+		w.writeName(record.Name)
+	}
+	return w.writeFields(to, record)
+}
+
+// writeFields appends what follows the owner of a record.
+func (w *messageWriter) writeFields(to section, record *Record) bool {
+	w.message = append(binary.BigEndian.AppendUint64(w.message, uint64(record.Type)<<48|dns.ClassINET<<32|uint64(record.TTL)), 0, 0)
 	dataStart := len(w.message)
 	data := w.writeDataNames(record)
 	if len(w.message)+len(data) > w.sizeLimit {

@@ -16,6 +16,9 @@ const (
 // wildcardLabel is the label "*" with its length byte.
 const wildcardLabel = "\x01*"
 
+// AppendWildcard appends the wildcard whose parent is name.
+func AppendWildcard(dst, name []byte) []byte { return append(append(dst, wildcardLabel...), name...) }
+
 // MeasureName returns the length of the uncompressed name at the start of data, or 0 if there is
 // no valid one.
 func MeasureName(data []byte) int { return rdata.MeasureName(data) }

@@ -20,6 +20,9 @@ const (
 	flagStrict = 1 << 0
 	flagAnchor = 1 << 1
 	flagSplits = 1 << 2
+	flagMirror = 1 << 3
+	// flagSplitsDelegations is the opposite of Markers.KeepsDelegations, so that the operations of kv.Format2 keep their meaning.
+	flagSplitsDelegations = 1 << 4
 	// flagSigned and flagOptOut are those of RestrictToUnsigned.
 	flagSigned = 1 << 6
 	flagOptOut = 1 << 7
@@ -28,6 +31,7 @@ const (
 type operationHeader struct {
 	isStrict, isAnchor bool
 	allowsSplits       bool
+	keepsDelegations   bool
 	isSigned, isOptOut bool
 	now                int64
 	apex, stripe       []byte
@@ -55,6 +59,9 @@ func (h *operationHeader) encode() []byte {
 	}
 	if h.allowsSplits {
 		data[1] |= flagSplits
+	}
+	if h.allowsSplits && !h.keepsDelegations {
+		data[1] |= flagSplitsDelegations
 	}
 	data = append(binary.AppendUvarint(data, uint64(h.now)), h.apex...)
 	return appendRelativeName(data, h.stripe, h.apex)
@@ -84,7 +91,7 @@ func decodeOperation(data []byte) (operation decodedOperation, isValid bool) {
 	flags := reader.readByte()
 	operation.isStrict, operation.isAnchor = flags&flagStrict != 0, flags&flagAnchor != 0
 	operation.isSigned, operation.isOptOut = flags&flagSigned != 0, flags&flagOptOut != 0
-	operation.allowsSplits = flags&flagSplits != 0
+	operation.allowsSplits, operation.keepsDelegations = flags&flagSplits != 0, flags&flagSplitsDelegations == 0
 	operation.now, operation.apex = int64(reader.readVarint()), reader.readName()
 	operation.stripe = reader.readNameBelow(operation.apex)
 	for len(reader.rest) > 0 {

@@ -23,7 +23,7 @@ import (
 //	page  = TagPage height upper_length upper entry...
 //	entry = key_length key body_length body
 //
-// An empty upper bound is infinite. The entries are sorted by key.
+// An empty upper bound is infinite. The entries are sorted by key. page_delta.go defines a shorter form of an entry.
 const (
 	// Page names start with a byte that no domain name starts with.
 	rootPageMark  = 0x88
@@ -32,13 +32,17 @@ const (
 	// maxPageSize keeps a fragment of a page within one datagram.
 	maxPageSize = 3 << 10
 	// entriesPerRoot trades the size of a read against the copies of predecessors, one for each leaf.
-	entriesPerRoot = 2
-	// maxPageVisits bounds a search, which a corrupt page could make circular.
-	maxPageVisits = 64
+	// entriesPerDeltaRoot replaces it with Chain.HasDeltas. See journal/proof-pages.md.
+	entriesPerRoot, entriesPerDeltaRoot = 2, 4
+	// MaxPageVisits bounds a search, which a corrupt page could make circular.
+	MaxPageVisits = 64
 )
 
 // IsPage reports whether a stored value is a page.
 func IsPage(value []byte) bool { return len(value) > 0 && kv.ValueTag(value[0]) == kv.TagPage }
+
+// IsInteriorPage reports whether a stored value is a page that lists other pages.
+func IsInteriorPage(value []byte) bool { return len(value) > 1 && IsPage(value) && value[1] > 0 }
 
 // getRootIndex returns the root whose range holds key.
 func (c *Chain) getRootIndex(key []byte) uint32 {
@@ -68,32 +72,45 @@ func appendChildName(dst []byte, height uint8, lower []byte) []byte {
 type pageView struct {
 	height  uint8
 	upper   []byte
-	entries fieldReader
+	entries entryReader
 }
 
 func openPage(value []byte) (view pageView, isValid bool) {
 	reader := fieldReader{rest: value}
 	reader.readByte()
 	view.height, view.upper = reader.readByte(), reader.readField()
-	view.entries = reader
+	view.entries.fieldReader = reader
 	return view, IsPage(value) && !reader.isMalformed
 }
 
 func isBelowBound(key, upper []byte) bool { return len(upper) == 0 || bytes.Compare(key, upper) < 0 }
 
 // findEntry returns the last entry at or before key, or else the last of all, whose interval wraps around.
-func (v pageView) findEntry(key []byte) (found ChainEntry, isFound bool) {
+func (v *pageView) findEntry(key []byte) (found storedEntry, isFound bool) {
 	isBefore := false
-	for len(v.entries.rest) > 0 {
-		entry := ChainEntry{v.entries.readField(), v.entries.readField()}
-		if bytes.Compare(entry.Key, key) <= 0 {
+	for v.entries.next() {
+		if bytes.Compare(v.entries.current.key, key) <= 0 {
 			isBefore = true
 		} else if isBefore {
 			break
 		}
-		found, isFound = entry, !v.entries.isMalformed
+		found, isFound = v.entries.current, true
 	}
-	return found, isFound
+	return found, isFound && !v.entries.isMalformed
+}
+
+// SearchPage returns the entry of a leaf that matches or covers key. It may append the entry's body to *bodies. If the search
+// continues in another page, it appends the name of that page to dst instead. It reports false if value is no page with entries.
+func SearchPage(value, key, dst []byte, bodies *[]byte) (entry ChainEntry, nextName []byte, isValid bool) {
+	view, isValid := openPage(value)
+	found, hasEntry := view.findEntry(key)
+	switch {
+	case !isBelowBound(key, view.upper):
+		dst = appendChildName(dst, view.height, view.upper)
+	case view.height > 0:
+		dst = appendChildName(dst, view.height-1, found.key)
+	}
+	return found.decode(bodies), dst, isValid && hasEntry
 }
 
 // page is a decoded page.
@@ -116,12 +133,8 @@ func (p *page) getName(chain *Chain) []byte {
 	return appendChildName(nil, p.height, p.lower)
 }
 
-func (p *page) appendValue(dst []byte) []byte {
-	dst = appendField(append(dst, byte(kv.TagPage), p.height), p.upper)
-	for _, entry := range p.entries {
-		dst = appendField(appendField(dst, entry.Key), entry.Body)
-	}
-	return dst
+func (p *page) appendValue(dst []byte, chain *Chain) []byte {
+	return chain.appendPageEntries(appendField(append(dst, byte(kv.TagPage), p.height), p.upper), p.entries)
 }
 
 func (p *page) searchKey(key []byte) (index int, isFound bool) {

@@ -38,12 +38,9 @@ func (e *PageEditor) loadPage(name, lower []byte) *page {
 	if !isRead {
 		return nil
 	}
-	view, isValid := openPage(value)
-	loaded := &page{isRoot: name[0] == rootPageMark, height: view.height, lower: lower, upper: view.upper, stored: value}
-	for len(view.entries.rest) > 0 {
-		loaded.entries = append(loaded.entries, ChainEntry{view.entries.readField(), view.entries.readField()})
-	}
-	if !isValid || view.entries.isMalformed || loaded.height > 0 && len(loaded.entries) == 0 {
+	loaded, isValid := decodePage(value)
+	loaded.isRoot, loaded.lower = name[0] == rootPageMark, lower
+	if !isValid || loaded.height > 0 && len(loaded.entries) == 0 {
 		e.err = fmt.Errorf("page %x of zone %s: %w", name, FormatName(e.apex), ErrCorruptStripe)
 		return nil
 	}
@@ -92,6 +89,15 @@ func (e *PageEditor) FindPredecessor(key []byte) (ChainEntry, bool) {
 	return leaf.entries[leaf.findAtOrBefore(before)], true
 }
 
+// RequestRoots has the ValueSet read the roots from the key start to the key end in one round. visitLeaves would need a round for each.
+func (e *PageEditor) RequestRoots(start, end []byte) {
+	for index, last := e.chain.getRootIndex(start), e.chain.getRootIndex(end); ; index = (index + 1) % e.chain.RootCount {
+		if e.values.Get(e.chain.AppendRootName(nil, e.chain.getRootBound(index))); index == last {
+			return
+		}
+	}
+}
+
 // visitLeaves visits, at least once, each leaf whose range overlaps the interval of entry.
 func (e *PageEditor) visitLeaves(entry ChainEntry, visit func(*page)) {
 	visitRange := func(start, end []byte) {
@@ -103,6 +109,7 @@ func (e *PageEditor) visitLeaves(entry ChainEntry, visit func(*page)) {
 		}
 	}
 	next := e.chain.GetNextKey(entry, e.apex)
+	e.RequestRoots(entry.Key, next)
 	if bytes.Compare(entry.Key, next) < 0 {
 		visitRange(entry.Key, next)
 		return
@@ -184,7 +191,7 @@ func (e *PageEditor) Finish() ([]ValueChange, error) {
 	var changes []ValueChange
 	for _, name := range slices.Sorted(maps.Keys(e.pages)) {
 		if current := e.pages[name]; current.isEdited {
-			changes = append(changes, ValueChange{Name: []byte(name), Old: current.stored, New: current.appendValue(nil)})
+			changes = append(changes, ValueChange{Name: []byte(name), Old: current.stored, New: current.appendValue(nil, e.chain)})
 		}
 	}
 	return changes, e.err

@@ -101,8 +101,8 @@ type stalePages struct{ current, earlier map[string][]byte }
 
 func (stalePages) Route([]byte) (Route, bool) { return Route{}, true }
 
-func (s stalePages) GetStripe(name []byte, need Need) ([]byte, bool) {
-	if value := s.earlier[string(name)]; need == Cached && value != nil {
+func (s stalePages) GetStripe(name []byte, _ Need) ([]byte, bool) {
+	if value := s.earlier[string(name)]; IsInteriorPage(value) {
 		return value, true
 	}
 	return s.current[string(name)], true
@@ -110,9 +110,9 @@ func (s stalePages) GetStripe(name []byte, need Need) ([]byte, bool) {
 
 func TestPagesFindEveryPredecessor(t *testing.T) {
 	const nameCount = 1500
-	for seed := range uint64(4) {
+	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		m := pageModel{Layout: Layout{Apex: []byte("\x01z\x00"), Chain: &Chain{IsHashed: seed%2 == 0}}}
+		m := pageModel{Layout: Layout{Apex: []byte("\x01z\x00"), Chain: &Chain{IsHashed: seed%2 == 0 || seed >= 4, HasDeltas: seed >= 4}}}
 		toggleKey := func(number int) {
 			if index, isFound := slices.BinarySearch(m.keys, m.makeKey(number)); !isFound {
 				m.keys = slices.Insert(m.keys, index, m.makeKey(number))
@@ -120,7 +120,7 @@ func TestPagesFindEveryPredecessor(t *testing.T) {
 				m.keys = slices.Delete(m.keys, index, index+1)
 			}
 		}
-		for range 1 + seed/2*1000 {
+		for range 1 + seed/2%2*1000 {
 			toggleKey(random.IntN(nameCount))
 		}
 		m.buildPages(t)

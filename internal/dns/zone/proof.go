@@ -16,12 +16,58 @@ import (
 type prover struct {
 	// isProving says that the zone is signed and the query has the DO flag.
 	isProving bool
+	usage     ProofUsage
 	// proofs holds the chain records for the authority section, which follows all answers of a chain.
-	proofs []ChainEntry
+	proofs []chainMatch
+	// signedOwners concatenates the names whose records the response shows, or their wildcards.
+	signedOwners []byte
+	// stripeMatch is what the chain says about the name of the query's stripe, once that is found. A referral needs it twice.
+	stripeMatch chainMatch
+	// anchorKeys outlasts an answer. It is indexed by the length of the name, modulo its own.
+	anchorKeys [8]anchorKey
+	// entryBodies holds the entries of this answer that their pages store as deltas.
+	entryBodies []byte
 	// The buffers grow on first use.
-	key, pageName           []byte
+	key, nextKey, pageName  []byte
 	ownerBuffer, starBuffer nameBuffer
 }
+
+// anchorKey holds the hash of an anchor or its wildcard, which most answers of the zone need.
+type anchorKey struct {
+	chain     *Chain
+	name, key []byte
+}
+
+// getAnchorKey returns the key of name in a hashed chain. The result is valid until the next call.
+func (a *Answerer) getAnchorKey(name []byte) []byte {
+	entry, chain := &a.anchorKeys[len(name)%len(a.anchorKeys)], a.query.Chain
+	if entry.chain != chain || string(entry.name) != string(name) {
+		entry.chain, entry.name, entry.key = chain, append(entry.name[:0], name...), chain.AppendKey(entry.key[:0], name, a.query.Apex)
+	}
+	return entry.key
+}
+
+// ProofKind says which chain records an answer has.
+type ProofKind uint8
+
+const (
+	// NoProof is the kind of positive answers, and of referrals with DS records.
+	NoProof ProofKind = iota
+	// OwnProof is the kind of the answers whose records concern no anchor.
+	OwnProof
+	// AnchorProofs is the kind of the answers with a record about an anchor or its wildcard.
+	AnchorProofs
+)
+
+// ProofUsage describes the proofs of an answer, so that later lookups can read the right pages ahead.
+type ProofUsage struct {
+	Kind ProofKind
+	// LacksOptOut says that a record about an anchor has no opt-out flag, and so was needed as Proof.
+	LacksOptOut bool
+}
+
+// GetProofUsage describes the last Answer.
+func (a *Answerer) GetProofUsage() ProofUsage { return a.usage }
 
 // chainMatch is what the chain says about one name.
 type chainMatch struct {
@@ -33,6 +79,8 @@ type chainMatch struct {
 	isExact bool
 	// hasDescendant says that an NSEC record covers the name, and that its next name lies below it.
 	hasDescendant bool
+	// startOffset and endOffset locate the record and its signatures in the message, once they are written.
+	startOffset, endOffset int
 }
 
 func (a *Answerer) checkProof(isConsistent bool) {
@@ -41,43 +89,65 @@ func (a *Answerer) checkProof(isConsistent bool) {
 	}
 }
 
-// searchChain finds the record that matches or covers name. leafNeed is Proof or Cached.
-func (a *Answerer) searchChain(name []byte, leafNeed Need) (result chainMatch) {
-	chain, need := a.query.Chain, leafNeed
-	a.key = chain.AppendKey(a.key[:0], name, a.query.Apex)
-	if a.pageName = chain.AppendRootName(a.pageName[:0], a.key); !chain.IsHashed {
-		need = Cached // The only root is usually an interior page.
+// searchChain finds the record that matches or covers name. need is Proof or Shared.
+func (a *Answerer) searchChain(name []byte, need Need) (result chainMatch) {
+	chain := a.query.Chain
+	a.usage.Kind = max(a.usage.Kind, OwnProof)
+	isStripe := len(a.query.StripeKey) > 0 && string(name) == string(a.query.Route.Stripe)
+	switch {
+	case isStripe && (len(a.query.Cover.Key) > 0 || need == Proof):
+		return *a.searchStripeKey()
+	case need == Shared && chain.IsHashed:
+		// From an outdated record without opt-out, a resolver could deny a new name (RFC 8198, section 5).
+		key := a.getAnchorKey(name)
+		result = a.searchPages(key, Shared)
+		a.usage = ProofUsage{Kind: AnchorProofs, LacksOptOut: a.usage.LacksOptOut || result.isFound && !result.IsOptOut}
+		if !result.isFound || result.IsOptOut {
+			return result
+		}
+		return a.searchPages(key, Proof)
 	}
-	for range maxPageVisits {
+	a.key = chain.AppendKey(a.key[:0], name, a.query.Apex)
+	result = a.searchPages(a.key, Proof)
+	if result.isFound && !result.isExact && !chain.IsHashed {
+		result.hasDescendant = IsSubdomain(dnswire.AppendLower(a.ownerBuffer[:0], result.Next), name)
+	}
+	return result
+}
+
+// searchStripeKey is searchChain for Query.StripeKey.
+func (a *Answerer) searchStripeKey() *chainMatch {
+	switch found := &a.stripeMatch; {
+	case found.isFound:
+	case len(a.query.Cover.Key) > 0:
+		*found = chainMatch{ChainEntry: a.query.Cover}
+		found.Link, found.isFound = a.query.Chain.GetLink(found.ChainEntry)
+	default:
+		*found = a.searchPages(a.query.StripeKey, Proof)
+	}
+	return &a.stripeMatch
+}
+
+func (a *Answerer) searchPages(key []byte, need Need) (result chainMatch) {
+	a.pageName = a.query.Chain.AppendRootName(a.pageName[:0], key)
+	for range MaxPageVisits {
 		value, isRead := a.source.GetStripe(a.pageName, need)
 		if !isRead {
 			a.raiseStatus(Incomplete)
-			return result
+			return chainMatch{}
 		}
-		view, isValid := openPage(value)
-		entry, hasEntry := view.findEntry(a.key)
-		switch {
-		case !isValid || !hasEntry:
-			a.raiseStatus(Unproven)
-			return result
-		case view.height == 0 && need != leafNeed:
-			need = leafNeed
-		case !isBelowBound(a.key, view.upper):
-			a.pageName = appendChildName(a.pageName[:0], view.height, view.upper)
-		case view.height > 0:
-			if a.pageName, need = appendChildName(a.pageName[:0], view.height-1, entry.Key), Cached; view.height == 1 {
-				need = leafNeed
-			}
-		default:
-			result.ChainEntry, result.isExact = entry, bytes.Equal(entry.Key, a.key)
-			result.Link, result.isFound = chain.GetLink(entry)
-			if a.checkProof(result.isFound); result.isFound && !result.isExact && !chain.IsHashed {
-				result.hasDescendant = IsSubdomain(dnswire.AppendLower(a.ownerBuffer[:0], result.Next), name)
-			}
-			return result
+		var isValid bool
+		result.ChainEntry, a.pageName, isValid = SearchPage(value, key, a.pageName[:0], &a.entryBodies)
+		if !isValid {
+			break
+		}
+		if len(a.pageName) == 0 {
+			result.isExact = bytes.Equal(result.Key, key)
+			result.Link, result.isFound = a.query.Chain.GetLink(result.ChainEntry)
+			break
 		}
 	}
-	a.raiseStatus(Corrupt)
+	a.checkProof(result.isFound)
 	return result
 }
 
@@ -88,18 +158,54 @@ func (a *Answerer) addProof(found *chainMatch) {
 	}
 	for _, earlier := range a.proofs {
 		if bytes.Equal(earlier.Key, found.Key) {
-			a.checkProof(bytes.Equal(earlier.Body, found.Body))
+			// Each page may have its own signatures.
+			a.checkProof(bytes.Equal(earlier.Next, found.Next) && bytes.Equal(earlier.Bitmap, found.Bitmap) && earlier.IsOptOut == found.IsOptOut)
 			return
 		}
 	}
-	a.proofs = append(a.proofs, found.ChainEntry)
+	a.proofs = append(a.proofs, *found)
+}
+
+// addSignedOwner notes that the response shows that name exists.
+func (a *Answerer) addSignedOwner(name []byte) {
+	if a.isProving {
+		a.signedOwners = append(a.signedOwners, name...)
+	}
+}
+
+// checkProofsAgree verifies that one chain can hold all the records of the response, which may have been read at different
+// instants: none may cover the owner of another, or a name that the response shows to exist.
+func (a *Answerer) checkProofsAgree() {
+	for index := range a.proofs {
+		a.checkNotCovered(a.proofs[index].Key)
+	}
+	for rest := a.signedOwners; len(rest) > 0 && len(a.proofs) > 0; rest = rest[MeasureName(rest):] {
+		for name := rest[:MeasureName(rest)]; len(name) > len(a.query.Apex); name = TrimLabel(name) {
+			a.key = a.query.Chain.AppendKey(a.key[:0], name, a.query.Apex)
+			a.checkNotCovered(a.key)
+			if !a.query.Chain.IsHashed {
+				break // An NSEC record does cover an empty non-terminal.
+			}
+		}
+	}
+}
+
+func (a *Answerer) checkNotCovered(key []byte) {
+	for index := range a.proofs {
+		next := a.proofs[index].Next
+		if !a.query.Chain.IsHashed {
+			a.nextKey = a.query.Chain.AppendKey(a.nextKey[:0], next, a.query.Apex)
+			next = a.nextKey
+		}
+		a.checkProof(!IsBetween(a.proofs[index].Key, key, next))
+	}
 }
 
 // getSharedNeed returns the need for the proofs about encloser and its wildcard, which the answers
 // for all absent children of an anchor share.
 func getSharedNeed(encloser []byte, route *Route) Need {
 	if len(encloser) <= len(route.Anchor) {
-		return Cached
+		return Shared
 	}
 	return Proof
 }
@@ -120,8 +226,7 @@ func (a *Answerer) proveCover(name, encloser []byte, need Need) chainMatch {
 	a.addProof(&cover)
 	if chain.IsHashed {
 		for ; len(encloser) > len(a.query.Apex); encloser = TrimLabel(encloser) {
-			a.key = chain.AppendKey(a.key[:0], encloser, a.query.Apex)
-			a.checkProof(!IsBetween(cover.Key, a.key, cover.Next))
+			a.checkProof(!IsBetween(cover.Key, a.getAnchorKey(encloser), cover.Next))
 		}
 		return cover
 	}
@@ -161,14 +266,10 @@ func getChildToward(name, ancestor []byte) []byte {
 	return name
 }
 
-func (a *Answerer) makeWildcard(encloser []byte) []byte {
-	return append(append(a.starBuffer[:0], wildcardLabel...), encloser...)
-}
-
 // proveNameError shows that neither name nor the wildcard of its closest encloser exists.
 func (a *Answerer) proveNameError(name, encloser []byte, route *Route) {
 	provable := a.proveEncloser(name, encloser, route)
-	a.proveCover(a.makeWildcard(provable), provable, getSharedNeed(provable, route))
+	a.proveCover(AppendWildcard(a.starBuffer[:0], provable), provable, getSharedNeed(provable, route))
 }
 
 // proveExpansion shows that the wildcard of encloser applies to name.
@@ -199,7 +300,7 @@ func (a *Answerer) proveNoData(name []byte, recordType uint16, isCut bool, route
 // about anchors are cached, whereas their stripes would take a read each.
 func (a *Answerer) findEncloser(lowest, highest []byte) []byte {
 	for ; len(lowest) > len(highest); lowest = TrimLabel(lowest) {
-		if found := a.searchChain(lowest, Cached); !found.isFound || found.isExact || found.IsOptOut || found.hasDescendant {
+		if found := a.searchChain(lowest, Shared); !found.isFound || found.isExact || found.IsOptOut || found.hasDescendant {
 			break
 		}
 	}
@@ -237,27 +338,44 @@ func (a *Answerer) writeSignatures(to section, owner, node []byte, recordType ui
 // writeCutProof writes the DS records of a zone cut, or notes the proof that it has none.
 func (a *Answerer) writeCutProof(cut []byte, stripe *stripeView, route *Route) {
 	result := stripe.matchName(stripe.getLabels(cut), dns.TypeDS)
-	if result.answerType == 0 {
-		a.proveNoData(cut, dns.TypeDS, true, route)
-	} else {
+	switch {
+	case result.answerType != 0:
+		a.addSignedOwner(cut)
 		a.checkFit(a.writeSigned(sectionAuthority, cut, stripe, result.node, dns.TypeDS))
+	case len(cut) == len(route.Stripe):
+		a.writeDenial(denyDS, func() { a.proveNoData(cut, dns.TypeDS, true, route) })
+	default:
+		a.proveNoData(cut, dns.TypeDS, true, route)
 	}
 	a.writeProofs()
 }
 
-// writeProofs writes the chain records that were noted, with at most the negative TTL (RFC 9077). The stored TTL
-// is higher if another signer has ignored that rule, or until the next signature after a change of the SOA record.
+// writeProofs writes the chain records that were noted.
 func (a *Answerer) writeProofs() {
+	a.checkProofsAgree()
+	for index := 0; index < len(a.proofs) && !a.isOverflowed; index++ {
+		a.checkFit(a.writeProof(&a.proofs[index]))
+	}
+	a.proofs = a.proofs[:0]
+}
+
+// writeProof writes a chain record and its signatures with at most the negative TTL (RFC 9077), and reports whether they fit. The stored
+// TTL is higher if another signer has ignored that rule, or until the next signature after a change of the SOA record.
+func (a *Answerer) writeProof(entry *chainMatch) (fits bool) {
 	maxTTL := uint32(MaxTTL)
 	if a.query.SOA != nil {
 		maxTTL = a.query.SOA.GetNegativeTTL()
 	}
-	for _, entry := range a.proofs {
-		record := Record{Name: a.query.Chain.AppendOwner(a.ownerBuffer[:0], entry.Key, a.query.Apex), Type: a.query.Chain.GetType()}
-		for reader := (fieldReader{rest: entry.Body}); len(reader.rest) > 0 && !a.isOverflowed; record.Type = dns.TypeRRSIG {
-			record.TTL, record.Data = min(uint32(reader.readVarint()), maxTTL), reader.readField()
-			a.checkFit(a.writer.writeRecord(sectionAuthority, &record))
+	entry.startOffset, fits = len(a.writer.message), true
+	record := Record{Name: a.query.Chain.AppendOwner(a.ownerBuffer[:0], entry.Key, a.query.Apex), Type: a.query.Chain.GetType()}
+	for reader := (fieldReader{rest: entry.Body}); len(reader.rest) > 0 && fits; record.Type = dns.TypeRRSIG {
+		record.TTL, record.Data = min(uint32(reader.readVarint()), maxTTL), reader.readField()
+		if record.Type == dns.TypeRRSIG {
+			fits = a.writer.writeWithSameOwner(sectionAuthority, &record)
+		} else {
+			fits = a.writer.writeRecord(sectionAuthority, &record)
 		}
 	}
-	a.proofs = a.proofs[:0]
+	entry.endOffset = len(a.writer.message)
+	return fits
 }

@@ -162,13 +162,13 @@ func isSingleton(recordType uint16) bool {
 }
 
 // areConflicting reports whether two different types cannot share a name (RFC 2181, section 10.1;
-// RFC 4035, section 2.5; RFC 6672, section 2.3).
+// RFC 4035, section 2.5; RFC 6672, section 2.3). The hash of one name can equal any other name (RFC 5155, section 7.2.8).
 func areConflicting(a, b uint16, isApex bool) bool {
 	if b == typeCNAME || b == typeDNAME && a != typeCNAME {
 		a, b = b, a
 	}
 	if a == typeCNAME {
-		return b != dns.TypeRRSIG && b != dns.TypeNSEC && b != dns.TypeKEY
+		return b != dns.TypeRRSIG && b != dns.TypeNSEC && b != dns.TypeNSEC3 && b != dns.TypeKEY
 	}
 	return a == typeDNAME && b == typeNS && !isApex
 }

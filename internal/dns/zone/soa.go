@@ -56,7 +56,8 @@ func (s *SOA) GetSerial(now int64) uint32 {
 }
 
 // GetNextSerial returns a serial above all that s has been served with until the Unix time now.
-func (s *SOA) GetNextSerial(now int64) uint32 { return s.GetSerial(now+clockMarginSeconds) + 1 }
+// It is never 0 (RFC 2136, section 7.11).
+func (s *SOA) GetNextSerial(now int64) uint32 { return max(s.GetSerial(now+clockMarginSeconds)+1, 1) }
 
 // ToRecord returns the record to serve at the Unix time now.
 func (s *SOA) ToRecord(apex []byte, now int64) Record { return s.WithSerial(apex, s.GetSerial(now)) }
@@ -87,6 +88,11 @@ func FindSOA(records []Record) *Record {
 	return nil
 }
 
+// IsSOASignature reports whether r is an RRSIG record that covers the type SOA.
+func (r *Record) IsSOASignature() bool {
+	return r.Type == dns.TypeRRSIG && len(r.Data) >= 2 && binary.BigEndian.Uint16(r.Data) == typeSOA
+}
+
 // GetSerial returns the serial of a valid SOA record.
 func (r *Record) GetSerial() uint32 { return readSerial(r.Data) }
 
@@ -113,9 +119,12 @@ func ReplaceSerial(value []byte, version kv.Index, apex []byte, records []Record
 	if err != nil {
 		return nil, err
 	}
+	// In a signed zone only the signer can remove a type, because the chain lists it.
+	if len(records) == 1 {
+		stripe.RemoveZoneDigest(apex)
+	}
 	stripe.Records = append(slices.DeleteFunc(stripe.Records, func(record Record) bool {
-		return record.Type == typeSOA ||
-			len(records) > 1 && record.Type == dns.TypeRRSIG && len(record.Data) >= 2 && binary.BigEndian.Uint16(record.Data) == typeSOA
+		return record.Type == typeSOA || len(records) > 1 && record.IsSOASignature()
 	}), records...)
 	slices.SortFunc(stripe.Records, func(a, b Record) int { return CompareRecords(&a, &b) })
 	if getContentVersion(stripe.StoredAt) == 0 {

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+
+	"github.com/stripedns/stripedns/internal/dns/dnswire"
 )
 
 const (
@@ -78,17 +80,24 @@ func CopyWithReceiptExpiry(value []byte, expiry int64) []byte {
 }
 
 // ShouldSplit reports whether a stripe that is no anchor should become one, given its encoded size. A splitSize other
-// than 0 replaces SplitSize, and is then the only criterion. A delegation stays whole until it nears MaxStripeSize,
-// because every lookup below it needs its NS records.
-func (s *Stripe) ShouldSplit(size, splitSize int) bool {
+// than 0 replaces SplitSize, and is then the only criterion. The glue of a delegation's own name servers does not
+// count until the stripe nears MaxStripeSize, because each referral needs all of it. With keepsDelegations, no name below a
+// delegation does.
+func (s *Stripe) ShouldSplit(size, splitSize int, keepsDelegations bool) bool {
 	if size <= cmp.Or(splitSize, MinSplitSize) {
 		return false
 	}
-	movedSize, nameCount, isDelegation := 0, 0, false
+	isOwnServer := map[string]bool{}
+	hasChildren, movedSize, nameCount := false, 0, 0
 	for index := range s.Records {
 		record := &s.Records[index]
 		if len(GetStripeName(record.Name, len(s.Name))) == len(s.Name) {
-			isDelegation = isDelegation || record.Type == typeNS
+			if record.Type == typeNS {
+				isOwnServer[string(dnswire.AppendLower(nil, record.Data))] = true
+			}
+			continue
+		}
+		if hasChildren = true; isOwnServer[string(record.Name)] {
 			continue
 		}
 		if movedSize += len(record.Name) - len(s.Name) + len(record.Data); index == 0 || !bytes.Equal(record.Name, s.Records[index-1].Name) {
@@ -97,7 +106,7 @@ func (s *Stripe) ShouldSplit(size, splitSize int) bool {
 	}
 	isLarge := min(size, movedSize) > cmp.Or(splitSize, SplitSize) || splitSize == 0 && nameCount > maxUnsplitNames
 	// One message can add 64 KiB.
-	return size > MaxStripeSize/2 && movedSize > 0 || !isDelegation && isLarge
+	return size > MaxStripeSize/2 && hasChildren || isLarge && (!keepsDelegations || len(isOwnServer) == 0)
 }
 
 // HasFlaggedRecord reports whether the stripe, as an anchor, affects names in other stripes.
@@ -129,12 +138,12 @@ func (s *Stripe) Partition() iter.Seq[Stripe] {
 
 // SplitValue returns the changes that give a stripe a marker and its children stripes of their own, which
 // it splits in turn. The first is that of the stripe itself. It returns none unless ShouldSplit.
-func SplitValue(value, apex []byte) (changes []ValueChange, err error) {
+func SplitValue(value, apex []byte, keepsDelegations bool) (changes []ValueChange, err error) {
 	if len(value) <= MinSplitSize {
 		return nil, nil
 	}
 	root, err := new(Decoder).Decode(value, apex)
-	if err != nil || root.Marker.Exists || !root.ShouldSplit(len(value), 0) {
+	if err != nil || root.Marker.Exists || !root.ShouldSplit(len(value), 0, keepsDelegations) {
 		return nil, err
 	}
 	for queue := []Stripe{root}; len(queue) > 0; queue = queue[1:] {
@@ -145,7 +154,7 @@ func SplitValue(value, apex []byte) (changes []ValueChange, err error) {
 			if err != nil {
 				return nil, err
 			}
-			if !isOwn && part.ShouldSplit(len(encoded), 0) {
+			if !isOwn && part.ShouldSplit(len(encoded), 0, keepsDelegations) {
 				queue = append(queue, part)
 			} else {
 				changes = append(changes, ValueChange{Name: part.Name, New: encoded})

@@ -253,3 +253,6 @@ func ListRecords(value, apex []byte) ([]Record, error) {
 	stripe, err := new(Decoder).Decode(value, apex)
 	return stripe.Records, err
 }
+
+// IsStripe reports whether a stored value is a stripe.
+func IsStripe(value []byte) bool { return len(value) > 0 && kv.ValueTag(value[0]) == kv.TagStripe }

@@ -92,7 +92,7 @@ type Operation struct {
 // now is the Unix time in seconds. The error is an *UpdateError.
 func (u *Update) Split(layout *Layout, now int64) ([]Operation, error) {
 	s := splitter{layout: layout, indexes: map[string]int{}, header: operationHeader{isStrict: u.IsStrict, now: now, apex: layout.Apex}}
-	s.header.allowsSplits = layout.Markers.AllowsSplits
+	s.header.allowsSplits, s.header.keepsDelegations = layout.Markers.AllowsSplits, layout.Markers.KeepsDelegations
 	for index := range u.Prerequisites {
 		prerequisite := &u.Prerequisites[index]
 		if err := validateEntry(&prerequisite.Record, layout.Apex, prerequisite.Kind == RRsetEquals); err != nil {

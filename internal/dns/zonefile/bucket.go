@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"math"
 	"slices"
@@ -125,6 +126,9 @@ func (e *bucketEncoder) checkRecords() error {
 	if !isRecordError {
 		return err
 	}
+	if e.builder.options.IsRestore && errors.Is(err, zone.ErrTooLarge) && e.records[cause.Index].Type == dns.TypeRRSIG {
+		return nil // The signatures of a name with several hundred types; a query gets only those of one type.
+	}
 	at, other := e.positions[cause.Index], e.positions[cause.OtherIndex]
 	if at == other {
 		return &fault{at: at, err: err}
@@ -140,8 +144,11 @@ func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isAncho
 		chain, err := zone.FindChain(records, apex)
 		if ignores := e.builder.options.IgnoresSignatures; ignores != nil && ignores() {
 			chain = nil
-		} else if err != nil {
-			return &fault{at: e.positions[0], err: err}
+		} else if err != nil && !e.builder.options.IsRestore {
+			return &fault{at: e.positions[0], err: fmt.Errorf("%w: %w", ErrInvalidChain, err)}
+		}
+		if chain != nil {
+			chain.HasDeltas = chain.IsHashed && !e.builder.options.IsBelowFormat3
 		}
 		// A signature covers the serial.
 		if stripe.StoredAt = zone.FixedSerial; chain == nil {
@@ -159,7 +166,7 @@ func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isAncho
 	if err != nil {
 		size = zone.MaxStripeSize
 	}
-	if !isAnchor && stripe.ShouldSplit(size, min(e.builder.options.SplitSize, zone.MaxStripeSize-1)) {
+	if !isAnchor && stripe.ShouldSplit(size, min(e.builder.options.SplitSize, zone.MaxStripeSize-1), e.builder.options.IsBelowFormat3) {
 		e.output = output[:start]
 		return e.splitStripe(&stripe)
 	}

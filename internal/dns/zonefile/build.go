@@ -220,10 +220,16 @@ func (b *builder) adjustSerial(apex *zone.Stripe) {
 		return
 	}
 	serial := soa.GetSerial() + b.options.SerialIncrement
+	if serial == 0 && b.options.SerialIncrement != 0 {
+		serial = 1 // RFC 2136, section 7.11
+	}
 	if b.replacedSOA != nil {
 		if lowest := b.replacedSOA.GetNextSerial(time.Now().Unix()); !zone.IsSerialNewer(serial, lowest) {
 			serial = lowest
 		}
 	}
-	soa.Data = zone.CopyWithSerial(soa.Data, serial)
+	if serial != soa.GetSerial() || b.options.ClockTime != 0 {
+		soa.Data = zone.CopyWithSerial(soa.Data, serial)
+		apex.RemoveZoneDigest(apex.Name)
+	}
 }

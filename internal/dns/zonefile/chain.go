@@ -30,7 +30,8 @@ func (z *Zone) buildPages(ctx context.Context) error {
 		return err
 	}
 	if summary.count == 0 {
-		return &Error{Err: fmt.Errorf("the zone %s is signed, but has no %s record with the parameters of its apex", zone.FormatName(apex), dns.Type(chain.GetType()))}
+		return &Error{Err: fmt.Errorf("%w: the zone %s is signed, but has no %s record with the parameters of its apex",
+			ErrInvalidChain, zone.FormatName(apex), dns.Type(chain.GetType()))}
 	}
 	slices.SortFunc(summary.samples, bytes.Compare)
 	err = redistribute(ctx, unsorted, sorted, func(key []byte) int {
@@ -64,7 +65,7 @@ func (z *Zone) buildPages(ctx context.Context) error {
 			if err := pages.Add(entry); writeErr != nil {
 				return writeErr
 			} else if err != nil {
-				return &Error{Err: err}
+				return &Error{Err: fmt.Errorf("%w: %w", ErrInvalidChain, err)}
 			}
 		}
 	}

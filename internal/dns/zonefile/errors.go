@@ -6,6 +6,9 @@ import (
 	"sync"
 )
 
+// ErrInvalidChain means that a zone has a signed SOA record, but no complete NSEC or NSEC3 chain.
+var ErrInvalidChain = errors.New("the zone's DNSSEC records are incomplete")
+
 // Error is a fault in the content of a zone.
 type Error struct {
 	// Location is such as "example.zone: line 7" or "record 7"; empty for a fault of the whole zone.

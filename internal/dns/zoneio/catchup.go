@@ -1,6 +1,8 @@
 package zoneio
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/childcount"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
@@ -20,32 +23,74 @@ import (
 
 // Signing a large zone takes minutes, for which its updates must not stop. A rebuild therefore starts from
 // the content of one serial, and then applies the later deltas of the changelog to its new copy. Only the
-// last of them need the zone frozen. Nothing else uses the copy yet, so it is written without transactions.
+// last of them need the zone frozen. An update that has waited too long ends the freeze, and the rebuild then
+// catches up again. Nothing else uses the copy yet, so it is written without transactions.
 
 const (
 	// changesPerStep bounds the reads, signatures and writes that are in progress at once.
 	changesPerStep = 2048
 	// The zone is frozen after a round that took less than shortRound, or after maxRounds, when updates outrun the rebuild.
-	shortRound = 500 * time.Millisecond
-	maxRounds  = 8
-	// finalSealTimeout is generous, because its expiry wastes the whole copy.
+	shortRound       = 500 * time.Millisecond
+	maxRounds        = 8
 	finalSealTimeout = 10 * time.Second
+	// The updates that have waited for a freeze finish within refreezeDelay. A rebuild fails after maxFreezeCount freezes.
+	refreezeDelay  = 3 * time.Second
+	maxFreezeCount = 16
 )
 
-// errCannotFollow means that a rebuild has to be repeated with the zone frozen throughout.
+// errCannotFollow means that a rebuild has to start again from a later serial.
 var errCannotFollow = errors.New("cannot apply the updates that arrived during the rebuild")
 
 // follower is the state of a new copy that follows the served zone.
 type follower struct {
 	*importJob
 	content *zonefile.Zone
-	// serial is the served zone's serial whose content the copy has.
-	serial uint32
+	// The copy has the content of serial in the served zone, and then the changes in unsealed.
+	serial   uint32
+	unsealed changelog.Delta
+	// changedNames holds the stripes below split points that the follower has written, since content may lack them.
+	changedNames map[string]bool
 }
 
-// catchUp applies the updates since j.startSerial to the loaded content, and leaves the zone frozen.
-func (j *importJob) catchUp(ctx context.Context, content *zonefile.Zone) error {
-	c := &follower{importJob: j, content: content, serial: j.startSerial}
+// catchUpAndCommit applies the updates since j.startSerial to the loaded content, and serves the result.
+func (j *importJob) catchUpAndCommit(ctx context.Context, content *zonefile.Zone) error {
+	c := &follower{importJob: j, content: content, serial: j.startSerial, changedNames: map[string]bool{}}
+	// An update that has waited for the previous rebuild has no time for a second freeze.
+	if c.hasUpdates(ctx) {
+		if err := j.Store.Sleep(ctx, max(refreezeDelay-time.Since(j.startedAt), 0)); err != nil {
+			return err
+		}
+	}
+	for range maxFreezeCount {
+		err := c.catchUp(ctx)
+		if errors.Is(err, changelog.ErrNoHistory) {
+			return fmt.Errorf("%w: %w", errCannotFollow, err)
+		}
+		if err == nil {
+			err = j.staged.Commit(ctx, content.Layout, &content.SOA)
+		}
+		isUnfrozen := errors.Is(err, catalog.ErrInvalid) && j.staged.IsUnfrozen()
+		if !isUnfrozen && !errors.Is(err, changelog.ErrNotSealed) {
+			return err
+		}
+		if err := j.Store.Sleep(ctx, refreezeDelay); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%d attempts to apply the last updates took too long: repeat the command when the cluster has less load", maxFreezeCount)
+}
+
+// hasUpdates reports whether the served zone may have changed since c.serial.
+func (c *follower) hasUpdates(ctx context.Context) bool {
+	if c.GetLog().WaitUntilSealed(ctx, c.replaced.ID, 0) != nil {
+		return true
+	}
+	soa, err := c.ReadSOA(ctx, c.replaced)
+	return err != nil || soa.GetSerial(0) != c.serial
+}
+
+// catchUp freezes the zone, and makes the copy equal to it for as long as that freeze lasts.
+func (c *follower) catchUp(ctx context.Context) error {
 	for round, duration := 0, shortRound; round < maxRounds && duration >= shortRound; round++ {
 		start := time.Now()
 		if err := c.applyDeltas(ctx); err != nil {
@@ -53,27 +98,38 @@ func (j *importJob) catchUp(ctx context.Context, content *zonefile.Zone) error {
 		}
 		duration = time.Since(start)
 	}
-	if err := j.staged.FreezeOriginal(ctx, j.replaced.ID); err != nil {
+	freezesSerial := c.Catalog.GetState().GetFormat() >= kv.Format3
+	if err := c.staged.FreezeOriginal(ctx, c.replaced.ID); err != nil {
 		return hideOutcome("pause the updates", err)
+	}
+	if !freezesSerial {
+		if err := c.GetLog().WaitUntilSealed(ctx, c.replaced.ID, finalSealTimeout); err != nil {
+			return err
+		}
 	}
 	return c.applyLastDeltas(ctx)
 }
 
 // applyLastDeltas makes the copy equal the frozen zone, with the next serial.
 func (c *follower) applyLastDeltas(ctx context.Context) error {
-	if err := c.GetLog().WaitUntilSealed(ctx, c.replaced.ID, finalSealTimeout); err != nil {
-		return fmt.Errorf("%w: %s", errCannotFollow, err.Error())
-	}
-	if err := c.applyDeltas(ctx); err != nil {
+	history, unsealed, err := c.GetLog().ReadLastChanges(ctx, c.replaced, c.serial, finalSealTimeout)
+	if err != nil {
 		return err
 	}
 	soa, err := c.ReadSOA(ctx, c.replaced)
 	if err != nil {
 		return err
 	}
+	// Beside updates, unsealed can hold part of a transaction.
+	if _, err := c.Catalog.Refresh(ctx); err != nil || c.staged.IsUnfrozen() {
+		return cmp.Or(err, changelog.ErrNotSealed)
+	}
 	record := soa.WithSerial(c.content.Layout.Apex, soa.GetNextSerial(time.Now().Unix()))
+	if record.GetSerial() == c.content.SOA.GetSerial(0) {
+		return c.advanceCopy(ctx, history, unsealed) // An earlier attempt has stored this record.
+	}
 	c.content.SOA.TTL, c.content.SOA.Data = record.TTL, record.Data
-	return c.applyChanges(ctx, []zone.Change{{Kind: zone.AddRecord, Record: record}})
+	return c.advanceCopy(ctx, history, unsealed, zone.Change{Kind: zone.AddRecord, Record: record})
 }
 
 func (c *follower) applyDeltas(ctx context.Context) error {
@@ -82,23 +138,35 @@ func (c *follower) applyDeltas(ctx context.Context) error {
 		return err
 	}
 	history, err := c.readNewDeltas(ctx, c.replaced, c.serial)
-	if errors.Is(err, changelog.ErrNoHistory) {
-		return fmt.Errorf("%w: %w", errCannotFollow, err)
+	if err != nil {
+		return err
 	}
+	return c.advanceCopy(ctx, history, changelog.Delta{})
+}
+
+// advanceCopy reverts c.unsealed, and then applies history, unsealed and lastChanges.
+func (c *follower) advanceCopy(ctx context.Context, history *changelog.History, unsealed changelog.Delta, lastChanges ...zone.Change) error {
 	var changes []zone.Change
-	for index := 0; err == nil && index < history.Len(); index++ {
-		var delta changelog.Delta
-		if delta, err = history.Decode(index); err == nil {
-			changes = c.appendChanges(c.appendChanges(changes, zone.DeleteRecord, delta.Removed), zone.AddRecord, delta.Added)
-			c.serial = delta.Added[0].GetSerial()
+	addChanges := func(removed, added []zone.Record) {
+		changes = c.appendChanges(c.appendChanges(changes, zone.DeleteRecord, removed), zone.AddRecord, added)
+	}
+	addChanges(c.unsealed.Added, c.unsealed.Removed)
+	for index := range history.Len() {
+		delta, err := history.Decode(index)
+		if err != nil {
+			return err
+		}
+		addChanges(delta.Removed, delta.Added)
+		c.serial = delta.Added[0].GetSerial()
+	}
+	addChanges(unsealed.Removed, unsealed.Added)
+	c.unsealed = unsealed
+	for step := range slices.Chunk(append(changes, lastChanges...), changesPerStep) {
+		if err := c.applyChanges(ctx, step); err != nil {
+			return err
 		}
 	}
-	for step := range slices.Chunk(changes, changesPerStep) {
-		if err == nil {
-			err = c.applyChanges(ctx, step)
-		}
-	}
-	return err
+	return nil
 }
 
 func (c *follower) appendChanges(changes []zone.Change, kind zone.ChangeKind, records []zone.Record) []zone.Change {
@@ -150,6 +218,9 @@ func (c *follower) applyChanges(ctx context.Context, changes []zone.Change) erro
 		if err != nil {
 			return err
 		}
+		if changed, err = c.addOccludedStripes(ctx, changed, read); err != nil {
+			return err
+		}
 		editor := dnssec.Editor{Keys: *keys, Layout: layout, Read: read, RaiseMaxTTL: func(ttl uint32) error {
 			keys.Signing.MaxTTL = ttl
 			return nil
@@ -168,6 +239,51 @@ func (c *follower) applyChanges(ctx context.Context, changes []zone.Change) erro
 		l.addValue(ctx, change.Key, change.New)
 	}
 	return l.finish(ctx)
+}
+
+// addOccludedStripes appends, unchanged, the stripes below each split point that gains or loses a zone cut or a DNAME record.
+// It then scans the temporary file of c.content.
+func (c *follower) addOccludedStripes(ctx context.Context, changed []zone.ValueChange, read zone.ReadFunc) ([]zone.ValueChange, error) {
+	layout, isSplitPoint, isListed := &c.content.Layout, map[string]bool{}, map[string]bool{}
+	for _, change := range changed {
+		if isListed[string(change.Name)] = true; len(change.Name) == len(layout.Apex) {
+			continue
+		}
+		if len(zone.TrimLabel(change.Name)) > len(layout.Apex) {
+			c.changedNames[string(change.Name)] = true
+		}
+		if route := layout.Route(change.Name); route.IsAnchor() && dnssec.ChangesOcclusion(change, layout.Apex) {
+			isSplitPoint[string(change.Name)] = true
+		}
+	}
+	if len(isSplitPoint) == 0 {
+		return changed, nil
+	}
+	var names [][]byte
+	addIfOccluded := func(name []byte) {
+		for parent := name; len(parent) > len(layout.Apex) && !isListed[string(name)]; parent = zone.TrimLabel(parent) {
+			if isSplitPoint[string(parent)] {
+				names, isListed[string(name)] = append(names, bytes.Clone(name)), true
+			}
+		}
+	}
+	if err := c.content.VisitValues(ctx, func(name, _ []byte) error { addIfOccluded(name); return nil }); err != nil {
+		return nil, err
+	}
+	for name := range c.changedNames {
+		addIfOccluded([]byte(name))
+	}
+	// A split point that the catalog lists may have no stripe.
+	for name := range layout.Anchors {
+		addIfOccluded([]byte(name))
+	}
+	values, err := read(names)
+	for index, value := range values {
+		if _, isAnchor := layout.Anchors[string(names[index])]; zone.Exists(value, isAnchor, true) {
+			changed = append(changed, zone.ValueChange{Name: names[index], Old: value, New: value})
+		}
+	}
+	return changed, err
 }
 
 func (c *follower) readCopy(ctx context.Context, keys []kv.Key) (values [][]byte, err error) {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
-	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 const (
@@ -68,14 +68,14 @@ func (c *Cluster) ScanRecords(ctx context.Context, apex []byte, visit func([]zon
 }
 
 // serializeCalls returns a function that calls visit one call at a time, and not after an error.
-func serializeCalls(visit func([]zone.Record) error) func([]zone.Record) error {
+func serializeCalls[T any](visit func([]T) error) func([]T) error {
 	var mutex sync.Mutex
 	var err error
-	return func(records []zone.Record) error {
+	return func(batch []T) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err == nil {
-			err = visit(records)
+			err = visit(batch)
 		}
 		return err
 	}
@@ -86,7 +86,7 @@ func serializeCalls(visit func([]zone.Record) error) func([]zone.Record) error {
 func (c *Cluster) exportZone(ctx context.Context, apex []byte, takeSnapshot snapshotFunc, visit func([]zone.Record) error) (*catalog.Zone, error) {
 	for attempt := 1; ; attempt++ {
 		snapshot, err := takeSnapshot(ctx, apex)
-		if (errors.Is(err, changelog.ErrOvertaken) || errors.Is(err, update.ErrIntentResolved)) && attempt < maxSnapshotCount {
+		if (errors.Is(err, changelog.ErrOvertaken) || errors.Is(err, transaction.ErrIntentResolved)) && attempt < maxSnapshotCount {
 			continue
 		}
 		if err != nil {
@@ -100,7 +100,7 @@ func (c *Cluster) exportZone(ctx context.Context, apex []byte, takeSnapshot snap
 		switch {
 		case err == nil || errors.Is(err, context.Canceled):
 			return snapshot.entry, err
-		case !errors.Is(err, kv.ErrNoQuorum) && !errors.Is(err, update.ErrIntentResolved) || output.isReleased || attempt == maxSnapshotCount:
+		case !errors.Is(err, kv.ErrNoQuorum) && !errors.Is(err, transaction.ErrIntentResolved) || output.isReleased || attempt == maxSnapshotCount:
 			return nil, fmt.Errorf("export zone %s: %w", zone.FormatName(apex), err)
 		}
 	}
@@ -122,7 +122,6 @@ func (s *snapshot) export(ctx context.Context, apex []byte, visit func([]zone.Re
 		if records := s.view.ListUnvisited(); len(records) > 0 {
 			err = visit(records)
 		}
-		_ = s.cluster.GetLog().RecordZoneSize(ctx, s.entry.ID, s.scannedBytes.Load()) // This only lengthens the zone's history.
 	}
 	if err == nil {
 		err = s.checkServed(ctx)

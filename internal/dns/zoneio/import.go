@@ -27,6 +27,8 @@ type Options struct {
 	// AcceptRisk, if set, makes the import check its input, and compare it with a served zone. It is called with
 	// the reason why data may be lost, such as ErrLargeReduction, and its error ends the import.
 	AcceptRisk func(risk error) error
+	// AllowsBogus lets an input with wrong or expired signatures replace a zone that resolvers accept.
+	AllowsBogus bool
 	// ExportedAt, unless zero, is when the source was exported. Secondaries may have seen higher
 	// serials since, so the serial continues above all that the zone can have reached.
 	ExportedAt time.Time
@@ -40,6 +42,8 @@ type Options struct {
 	Progress func(Progress)
 	// FollowsUpdates lets the zone accept updates during Rebuild, except at its end. It needs a running sequencer.
 	FollowsUpdates bool
+	// MustFollowUpdates makes Rebuild fail if it cannot apply them, instead of freezing the zone throughout.
+	MustFollowUpdates bool
 }
 
 func (o *Options) isSecondary() bool {
@@ -55,6 +59,8 @@ type Summary struct {
 	AdjustedTTLCount int64
 	// ClearedTTLCount is the number of records whose TTL exceeded zone.MaxTTL, and so is 0.
 	ClearedTTLCount int64
+	// SignatureError, unless nil, says why the signatures that came with the zone do not validate.
+	SignatureError error
 }
 
 func summarize(content *zonefile.Zone) Summary {
@@ -65,6 +71,7 @@ func summarize(content *zonefile.Zone) Summary {
 		content.Layout.CountSplitPoints(),
 		content.AdjustedTTLCount,
 		content.ClearedTTLCount.Load(),
+		nil,
 	}
 }
 
@@ -76,7 +83,9 @@ func Check(ctx context.Context, source Source, options Options) (Summary, error)
 	if err != nil {
 		return Summary{}, err
 	}
-	return summarize(content), content.Close()
+	summary := summarize(content)
+	summary.SignatureError = verifySignatures(ctx, content)
+	return summary, content.Close()
 }
 
 // Import validates the whole zone, stores it, and makes it visible all at once. After an error nothing
@@ -121,9 +130,15 @@ type importJob struct {
 	replacedSOA *zone.SOA
 	// signing is nil if the input's DNSSEC records stay.
 	signing *Signing
+	// originalID is the ID of replaced if the source has its content, and otherwise 0.
+	originalID kv.ZoneID
+	// replacedID is catalog.StagedZone.ReplacedID.
+	replacedID *kv.ZoneID
 	// isFollowing says that replaced is not frozen, and that the source has the content of startSerial.
 	isFollowing bool
 	startSerial uint32
+	// startedAt is set if isFollowing is.
+	startedAt time.Time
 }
 
 func (j *importJob) run(ctx context.Context, source Source) (Summary, error) {
@@ -149,7 +164,12 @@ func (j *importJob) run(ctx context.Context, source Source) (Summary, error) {
 		return Summary{}, fmt.Errorf("zone %s needs %d split points: %w",
 			zone.FormatName(content.Layout.Apex), content.Layout.CountSplitPoints(), kv.ErrUpgradeRequired)
 	}
-	if j.options.AcceptRisk != nil {
+	summary := summarize(content)
+	if j.signing == nil {
+		summary.SignatureError = verifySignatures(ctx, content)
+		err = j.acceptBogus(ctx, summary.SignatureError)
+	}
+	if err == nil && j.options.AcceptRisk != nil {
 		if risk := j.findRisk(ctx, content); risk != nil {
 			err = j.options.AcceptRisk(risk)
 		}
@@ -160,7 +180,7 @@ func (j *importJob) run(ctx context.Context, source Source) (Summary, error) {
 	if err != nil {
 		return Summary{}, fmt.Errorf("import zone %s: %w", zone.FormatName(content.Layout.Apex), err)
 	}
-	return summarize(content), nil
+	return summary, nil
 }
 
 // prepareCluster starts the changelog if the format has one, and returns how to read the source.
@@ -170,13 +190,19 @@ func (j *importJob) prepareCluster(ctx context.Context) (zonefile.Options, error
 		if j.replacedSOA, err = j.freezeReplaced(ctx, apex); err != nil || j.options.isSecondary() {
 			return nil, err // Only the primary chooses serials and signs.
 		}
+		if j.replacedID = new(kv.ZoneID); j.replaced != nil {
+			*j.replacedID = j.replaced.ID
+		}
 		return j.replacedSOA, j.chooseSigning()
 	}
+	// A secondary stores whatever its primary has, since one refused record would make the whole zone expire.
+	options.IsRestore = j.options.isSecondary()
 	options.IgnoresSignatures = func() bool { return j.signing != nil }
 	state, err := j.Catalog.Refresh(ctx)
 	if err != nil {
 		return options, fmt.Errorf("read the zone catalog: %w", err)
 	}
+	options.IsBelowFormat3 = state.GetFormat() < kv.Format3
 	switch {
 	case state.GetFormat() >= kv.Format2:
 		err = hideOutcome("start the journal", j.GetLog().Start(ctx))
@@ -217,6 +243,10 @@ func (j *importJob) freezeReplaced(ctx context.Context, apex []byte) (*zone.SOA,
 		err := j.stageZone(ctx, name)
 		if err == nil && !j.isFollowing {
 			err = j.staged.Freeze(ctx)
+		}
+		// The serial must exceed that of a replacement that is already proposed.
+		if change := j.Catalog.GetState().FindPendingChange(name); err == nil && change != nil {
+			err = j.Catalog.WaitForOutcome(ctx, change)
 		}
 		if err != nil {
 			return nil, hideOutcome("pause the updates of zone "+name.String(), err)
@@ -279,9 +309,6 @@ func (j *importJob) storeZone(ctx context.Context, content *zonefile.Zone) (err 
 		j.counters.loadedStripes.Store(0)
 		err = loadStripes(ctx, j.Store, j.Catalog.GetState(), j.staged.ID, content, &j.counters)
 	}
-	if err == nil && j.isFollowing {
-		err = j.catchUp(ctx, content)
-	}
 	if err != nil {
 		return err
 	}
@@ -289,8 +316,12 @@ func (j *importJob) storeZone(ctx context.Context, content *zonefile.Zone) (err 
 		// This only lengthens the zone's history, and each full transfer repeats it.
 		_ = j.GetLog().RecordZoneSize(ctx, j.staged.ID, j.counters.loadedBytes.Load())
 	}
-	if j.stopRenewing(); j.signing != nil {
+	if j.staged.OriginalID, j.staged.ReplacedID = j.originalID, j.replacedID; j.signing != nil {
 		j.staged.Signing = j.signing.Keys
 	}
+	if j.isFollowing {
+		return j.catchUpAndCommit(ctx, content)
+	}
+	j.stopRenewing()
 	return j.staged.Commit(ctx, content.Layout, &content.SOA)
 }

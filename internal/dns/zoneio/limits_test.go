@@ -102,3 +102,17 @@ func TestExportsShareTheMemoryOfHeldRecords(t *testing.T) {
 	}
 	require.Equal(t, 2*(maxHeldExports+1), visitCount)
 }
+
+func TestExportPausesOnlyWhileLookupsAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.requireImport(smallZone)
+		measureExport := func(lateness time.Duration) time.Duration {
+			f.GetLateness = func() time.Duration { return lateness }
+			start := time.Now()
+			require.NoError(t, f.ExportRecords(t.Context(), apex, func([]zone.Record) error { return nil }))
+			return time.Since(start)
+		}
+		require.Less(t, measureExport(0), measureExport(time.Millisecond))
+	})
+}

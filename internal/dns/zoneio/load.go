@@ -82,6 +82,7 @@ func loadStripes(ctx context.Context, store kv.Store, state *catalog.State, id k
 		return binary.BigEndian.Uint32(key[4:]) * uint32(state.ShardCount)
 	}
 	content.Layout.HasCounters = state.GetFormat() >= kv.Format2
+	content.Layout.HasHints = state.GetFormat() >= kv.Format3
 	counted := childcount.Zone{State: state, ID: id, Layout: &content.Layout}
 	tally := counted.NewTally(func(key kv.Key, value []byte) { l.addValue(ctx, key, value) })
 	err := content.VisitStripes(ctx, getRank, func(name, value []byte) error {
@@ -127,7 +128,7 @@ func (l *loader) writeBatch(ctx context.Context, shard kv.ShardID, items []kv.It
 	writeContext, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	for ctx.Err() == nil {
-		err := l.store.Write(writeContext, kv.Write{Kind: kv.WriteLoad, Shard: shard, Items: items})[0].Err
+		err := l.store.Write(writeContext, kv.Write{Kind: kv.WriteLoad, Class: kv.ClassImport, Shard: shard, Items: items})[0].Err
 		if err == nil {
 			l.counters.loadedStripes.Add(int64(len(items)))
 			l.counters.loadedBytes.Add(measureItems(items))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -68,6 +69,18 @@ func (c *Cluster) SkipShards(ctx context.Context, unavailable []kv.ShardID) (ski
 	skipping = new(*c)
 	skipping.partial = partial
 	return skipping, release, nil
+}
+
+// ScanValues passes the stripes, pages and mirrors of a zone to visit, one call at a time, except those in the unavailable
+// shards. Like ScanRecords, it pauses no update. The items are valid only during the call.
+func (c *Cluster) ScanValues(ctx context.Context, served *catalog.Zone, unavailable []kv.ShardID, visit func([]kv.Item) error) error {
+	skipping, release, err := c.SkipShards(ctx, unavailable)
+	if err != nil {
+		return err
+	}
+	defer release()
+	scanned, serialized := &snapshot{cluster: skipping, entry: served, pin: skipping.partial.pin, includesCopies: true}, serializeCalls(visit)
+	return scanned.scanStripes(ctx, func() stripeVisitor { return serialized })
 }
 
 // skips is false for a nil partialSnapshot.

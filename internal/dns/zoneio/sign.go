@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/miekg/dns"
+
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -16,6 +18,9 @@ import (
 
 // ErrRemovesSignatures is the risk of replacing a signed zone by an unsigned one.
 var ErrRemovesSignatures = errors.New("the served zone is signed and the input is not, so validation fails while the parent has a DS record")
+
+// followAttempts is the number of copies that a rebuild makes before it freezes the zone throughout.
+const followAttempts = 3
 
 // Signing says how an import replaces the DNSSEC records of its input. The zero value removes them.
 type Signing struct {
@@ -30,13 +35,15 @@ func (c *Cluster) Rebuild(ctx context.Context, apex []byte, options Options) (Su
 	// A zone that was signed elsewhere has no updates.
 	if served := state.FindZone(catalog.Name(apex)); options.FollowsUpdates && state.GetFormat() >= kv.Format2 &&
 		served != nil && (served.Layout.Chain == nil || served.Signing != nil) {
-		job := &importJob{Cluster: c, options: options, isFollowing: true}
-		summary, err := job.runOrAbort(ctx, job.readServed)
-		if !errors.Is(err, errCannotFollow) {
-			return summary, err
-		}
-		if options.Progress != nil {
-			options.Progress(Progress{RestartCause: err})
+		for range followAttempts {
+			job := &importJob{Cluster: c, options: options, isFollowing: true, startedAt: time.Now()}
+			summary, err := job.runOrAbort(ctx, job.readServed)
+			if !errors.Is(err, errCannotFollow) || options.MustFollowUpdates {
+				return summary, err
+			}
+			if options.Progress != nil {
+				options.Progress(Progress{RestartCause: err})
+			}
 		}
 	}
 	job := &importJob{Cluster: c, options: options}
@@ -50,6 +57,9 @@ func (j *importJob) readServed(ctx context.Context, options zonefile.Options) (*
 	}
 	if j.replaced == nil {
 		return nil, fmt.Errorf("zone %s %w", zone.FormatName(options.Origin), catalog.ErrNotFound)
+	}
+	if j.originalID = j.replaced.ID; j.replaced.Layout.Chain == nil {
+		options.IgnoresSignatures = func() bool { return true } // Updates may add any DNSSEC record to an unsigned zone.
 	}
 	if !j.isFollowing {
 		return readBatches(ctx, options, func(emit func([]zone.Record) error) error { return j.ExportRecords(ctx, options.Origin, emit) })
@@ -94,7 +104,7 @@ func (j *importJob) chooseSigning() (err error) {
 func (j *importJob) replaceSignatures(ctx context.Context, content *zonefile.Zone) (*zonefile.Zone, error) {
 	apex, now := content.Layout.Apex, time.Now().Unix()
 	serial := content.SOA.GetSerial(now)
-	options := zonefile.Options{Origin: apex}
+	options := zonefile.Options{Origin: apex, IsBelowFormat3: j.Catalog.GetState().GetFormat() < kv.Format3}
 	if content.SOA.FollowsClock() {
 		options.ClockTime = now
 	}
@@ -105,7 +115,14 @@ func (j *importJob) replaceSignatures(ctx context.Context, content *zonefile.Zon
 	if err != nil {
 		return nil, err
 	}
-	keys.Signing.Version, keys.Signing.CompletedAt, keys.Signing.EarliestExpiry = 0, 0, keys.GetEarliestNewExpiry()
+	if j.options.ChooseSigning == nil && !j.options.FollowsUpdates && j.options.ExportedAt.IsZero() {
+		if err := checkInputKeys(ctx, content, keys.Signing); err != nil {
+			return nil, err
+		}
+	}
+	keys.Signing.Version, keys.Signing.EarliestExpiry = 0, keys.GetEarliestNewExpiry()
+	dnssec.SetCompletionTime(keys.Signing, 0)
+	dnssec.RecordSOATimers(keys.Signing, &content.SOA, keys.Now)
 	if dnssec.IsSteady(keys.Signing) {
 		// The maintainer's first scan would read the whole zone, and find nothing to do.
 		keys.Signing.CompletedAt, keys.Signing.ScannedAt = keys.Now, keys.Now
@@ -121,4 +138,22 @@ func (j *importJob) replaceSignatures(ctx context.Context, content *zonefile.Zon
 		return nil, fmt.Errorf("sign zone %s: %w", zone.FormatName(apex), err)
 	}
 	return signed, nil
+}
+
+// checkInputKeys refuses an input with a DNSKEY record that signing would drop. A key that has signed the input is
+// replaced together with its signatures.
+func checkInputKeys(ctx context.Context, content *zonefile.Zone, signing *catalog.Signing) error {
+	anchors, err := dnssec.ReadAnchors(ctx, content)
+	if err != nil {
+		return err
+	}
+	records, apex := anchors.ApexRecords, content.Layout.Apex
+	signatures := append(dnssec.ListSignatures(records, apex, dns.TypeSOA), dnssec.ListSignatures(records, apex, dns.TypeDNSKEY)...)
+	for _, key := range records {
+		if key.Type == dns.TypeDNSKEY && len(key.Name) == len(apex) && !signing.HasKey(key.Data) && !dnssec.HasSignatureOf(signatures, key.Data) {
+			return fmt.Errorf("the input has DNSKEY %d, which is not a key of zone %s: add it with `stripedns zone keys publish`, "+
+				"or delete it from the input: %w", dnssec.GetKeyTag(key.Data), zone.FormatName(apex), catalog.ErrInvalid)
+		}
+	}
+	return nil
 }

@@ -13,14 +13,19 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
-	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 const sharedScanCount = 16
+
+// valueScanDuration is the time in which a source reads one value. It gives a paced scan at least 100,000 values a second.
+const valueScanDuration = 500 * time.Nanosecond
 
 // sharedScans bounds the scans that the exports of this process run beside the one that each has to itself. A scan holds
 // a page in memory, and its requests compete with lookups, so their total must not grow with the number of exports.
@@ -39,9 +44,10 @@ type snapshot struct {
 	earlierSOA zone.SOA
 	// isUnaligned says that the pins show different instants, and that no view corrects this.
 	isUnaligned bool
+	// includesCopies makes a scan yield pages and mirrors as well as stripes. It requires ignoresLocks.
+	includesCopies bool
 	// view, unless nil, turns pins of different instants into the content of a serial.
-	view         *changelog.View
-	scannedBytes atomic.Int64
+	view *changelog.View
 }
 
 type snapshotFunc func(ctx context.Context, apex []byte) (*snapshot, error)
@@ -156,6 +162,7 @@ func (s *snapshot) ignoresLocks() bool {
 // intents come last, because their status records may be in any shard.
 func (s *snapshot) scanStripes(ctx context.Context, newVisitor func() stripeVisitor) error {
 	var intents intentCollector
+	pacer := &overload.Pacer{GetLateness: s.cluster.GetLateness}
 	group, groupContext := errgroup.WithContext(ctx)
 	var lastShard atomic.Int64
 	shardCount := int64(s.cluster.Catalog.GetState().ShardCount)
@@ -165,7 +172,7 @@ func (s *snapshot) scanStripes(ctx context.Context, newVisitor func() stripeVisi
 	scanShards := func(beforeScan func()) error {
 		for shard := lastShard.Add(1); shard <= shardCount; shard = lastShard.Add(1) {
 			beforeScan()
-			if err := s.scanShard(groupContext, kv.ShardID(shard), &intents, newVisitor()); err != nil {
+			if err := s.scanShard(groupContext, kv.ShardID(shard), pacer, &intents, newVisitor()); err != nil {
 				return err
 			}
 		}
@@ -198,31 +205,33 @@ func (s *snapshot) scanStripes(ctx context.Context, newVisitor func() stripeVisi
 	return newVisitor()(items)
 }
 
-func (s *snapshot) scanShard(ctx context.Context, shard kv.ShardID, intents *intentCollector, visit stripeVisitor) error {
+func (s *snapshot) scanShard(ctx context.Context, shard kv.ShardID, pacer *overload.Pacer, intents *intentCollector, visit stripeVisitor) error {
 	if err := ctx.Err(); err != nil || s.cluster.partial.skips(shard) {
 		return err
 	}
 	var stripes []kv.Item
 	visitItems := func(items []kv.Item) (err error) {
+		if err := pacer.WaitForStep(ctx, time.Duration(len(items))*valueScanDuration); err != nil {
+			return err
+		}
 		stripes = stripes[:0]
 		for _, item := range items {
 			switch {
-			case !update.IsIntent(item.Value):
+			case !transaction.IsIntent(item.Value):
 			case s.view != nil:
-				item.Value, err = update.ReadJournaledValue(ctx, s.cluster.Store, item.Key, item.Value)
+				item.Value, err = transaction.ReadJournaledValue(ctx, s.cluster.Store, item.Key, item.Value)
 			case s.ignoresLocks():
-				item.Value, err = update.GetOldValue(item.Value)
+				item.Value, err = transaction.GetOldValue(item.Value)
 			}
-			if len(item.Value) > 0 && kv.ValueTag(item.Value[0]) == kv.TagStripe {
+			if zone.IsStripe(item.Value) || s.includesCopies && (zone.IsPage(item.Value) || mirror.IsMirror(item.Value)) {
 				stripes = append(stripes, item)
-			} else if !s.ignoresLocks() && !zone.IsPage(item.Value) {
+			} else if !s.ignoresLocks() && !zone.IsPage(item.Value) && !mirror.IsMirror(item.Value) {
 				err = intents.add(item)
 			}
 			if err != nil {
 				return err
 			}
 		}
-		s.scannedBytes.Add(measureItems(stripes))
 		return visit(stripes)
 	}
 	if s.items != nil {
@@ -234,7 +243,7 @@ func (s *snapshot) scanShard(ctx context.Context, shard kv.ShardID, intents *int
 // intentCollector gathers the intents and status records of concurrent scans.
 type intentCollector struct {
 	mutex        sync.Mutex
-	transactions update.Snapshot
+	transactions transaction.Snapshot
 }
 
 func (c *intentCollector) add(item kv.Item) error {

@@ -12,6 +12,7 @@ package zoneio
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
@@ -28,6 +29,8 @@ type Cluster struct {
 	Catalog *catalog.Catalog
 	// Signer is needed only to import a zone that the cluster signs.
 	Signer dnssec.TimedSigner
+	// GetLateness, unless nil, is the signal of the overload.Pacer of each scan of a zone.
+	GetLateness func() time.Duration
 
 	// shared is set by ShareSnapshot.
 	shared *sharedSnapshot

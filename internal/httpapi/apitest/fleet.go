@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -13,6 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/audit"
 	"github.com/stripedns/stripedns/internal/ops/presence"
+	"github.com/stripedns/stripedns/internal/ops/zonemonitor"
 )
 
 // LookupsPerSecond is the rate that each server reports.
@@ -70,3 +72,11 @@ func (*Fleet) GetAuditReport(context.Context, kv.ServerID) (audit.Report, error)
 
 // ListGateways reports no gateway.
 func (*Fleet) ListGateways(context.Context) []presence.Report { return nil }
+
+// ListServices reports no service.
+func (*Fleet) ListServices(context.Context) []singleton.State { return nil }
+
+// GetZoneReport reports no problem.
+func (*Fleet) GetZoneReport(context.Context, kv.ServerID) (zonemonitor.Report, error) {
+	return zonemonitor.Report{}, nil
+}

@@ -1,7 +1,7 @@
 package rrset
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -56,12 +56,19 @@ func (e *Edit) UnmarshalJSON(data []byte) error {
 		*plainEdit
 		TTL json.Number `json:"ttl"`
 	}{plainEdit: (*plainEdit)(e)}
-	var fields map[string]json.RawMessage
-	if err := cmp.Or(json.Unmarshal(data, &decoded), json.Unmarshal(data, &fields)); err != nil {
+	if err := json.Unmarshal(data, &decoded); err != nil {
 		return err
 	}
 	if decoded.TTL != "" && json.Unmarshal([]byte(decoded.TTL), &e.TTL) != nil {
 		return &json.UnmarshalTypeError{Field: "ttl", Value: "number " + decoded.TTL.String(), Type: reflect.TypeOf(e.TTL)}
+	}
+	// The name of a condition may be escaped. Most edits have none, and a second decoding would double their cost.
+	if !bytes.Contains(bytes.ToLower(data), []byte(`"if`)) && !bytes.Contains(data, []byte(`\u`)) {
+		return nil
+	}
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(data, &fields); err != nil {
+		return err
 	}
 	for field := range fields {
 		if name := strings.ToLower(field); strings.HasPrefix(name, "if") && name != "if_version" && name != "if_absent" {

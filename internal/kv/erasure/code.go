@@ -60,12 +60,35 @@ func deriveCoefficients() (result [fragmentSetCount][kv.GroupSize][kv.DataFragme
 
 var galois reedsolomon.LowLevel
 
+// minVectorSize is the fragment size from which the library's three vector passes are faster than one pass over products.
+const minVectorSize = 64
+
+// products[a][b] is the product of a and b.
+var products = func() (table [256][256]byte) {
+	for b := range table[1] {
+		table[1][b] = byte(b)
+	}
+	for a := range table {
+		galois.GalMulSlice(byte(a), table[1][:], table[a][:])
+	}
+	return table
+}()
+
 // appendCombination appends fragment fragmentIndex, computed from the sources of set.
 func appendCombination(dst []byte, sources *sourceFragments, set fragmentSet, fragmentIndex int) []byte {
 	start, size := len(dst), len(sources[0])
 	dst = slices.Grow(dst, size)[:start+size]
+	factors := &coefficients[set][fragmentIndex]
+	if size < minVectorSize {
+		first, second, third := &products[factors[0]], &products[factors[1]], &products[factors[2]]
+		a, b, c := sources[0][:size], sources[1][:size], sources[2][:size]
+		for i := range size {
+			dst[start+i] = first[a[i]] ^ second[b[i]] ^ third[c[i]]
+		}
+		return dst
+	}
 	clear(dst[start:])
-	for i, factor := range coefficients[set][fragmentIndex] {
+	for i, factor := range factors {
 		galois.GalMulSliceXor(factor, sources[i], dst[start:])
 	}
 	return dst
@@ -73,10 +96,15 @@ func appendCombination(dst []byte, sources *sourceFragments, set fragmentSet, fr
 
 // AppendFragment appends the fragment of sealed with index fragmentIndex to dst.
 func AppendFragment(dst, sealed []byte, fragmentIndex int) []byte {
-	size := len(sealed) / kv.DataFragments
+	return appendTrailer(AppendRawFragment(dst, sealed, fragmentIndex), kv.GetHint(sealed))
+}
+
+// AppendRawFragment is AppendFragment for data that is not a sealed value. It adds no trailer, so the code is linear.
+func AppendRawFragment(dst, data []byte, fragmentIndex int) []byte {
+	size := len(data) / kv.DataFragments
 	var sources sourceFragments
 	for i := range sources {
-		sources[i] = sealed[i*size : (i+1)*size]
+		sources[i] = data[i*size : (i+1)*size]
 	}
 	if fragmentIndex < kv.DataFragments {
 		return append(dst, sources[fragmentIndex]...)
@@ -87,6 +115,15 @@ func AppendFragment(dst, sealed []byte, fragmentIndex int) []byte {
 // Decode appends to dst the sealed value that the first kv.DataFragments non-empty fragments
 // encode. fragments is indexed by fragment index. The result is unverified: pass it to Open.
 func Decode(dst []byte, fragments *[kv.GroupSize][]byte) ([]byte, error) {
+	return decodeFragments(dst, fragments, true)
+}
+
+// DecodeRaw is Decode for the results of AppendRawFragment.
+func DecodeRaw(dst []byte, fragments *[kv.GroupSize][]byte) ([]byte, error) {
+	return decodeFragments(dst, fragments, false)
+}
+
+func decodeFragments(dst []byte, fragments *[kv.GroupSize][]byte, mayHaveTrailer bool) ([]byte, error) {
 	var sources sourceFragments
 	var set fragmentSet
 	sourceCount := 0
@@ -104,13 +141,30 @@ func Decode(dst []byte, fragments *[kv.GroupSize][]byte) ([]byte, error) {
 	if sourceCount < kv.DataFragments {
 		return nil, fmt.Errorf("decode: %d fragments, expected %d: %w", sourceCount, kv.DataFragments, ErrTooFewFragments)
 	}
-	dst = slices.Grow(dst, kv.DataFragments*len(sources[0]))
+	if hint := getTrailerHint(sources[0]); mayHaveTrailer && len(hint) > 0 {
+		// Only the start of the value shows whether these bytes are a trailer.
+		decoded := appendDecoded(dst, sources, set, len(sources[0])-len(hint)-trailerOverhead)
+		if len(kv.GetHint(decoded[len(dst):])) == len(hint) {
+			return decoded, nil
+		}
+	}
+	return appendDecoded(dst, sources, set, len(sources[0])), nil
+}
+
+// appendDecoded appends the first size bytes of each data fragment, computed from the sources of set.
+func appendDecoded(dst []byte, sources sourceFragments, set fragmentSet, size int) []byte {
+	for i := range sources {
+		sources[i] = sources[i][:size]
+	}
+	dst = slices.Grow(dst, kv.DataFragments*size)
+	sourceIndex := 0
 	for i := range kv.DataFragments {
 		if set.contains(i) {
-			dst = append(dst, fragments[i]...)
+			dst = append(dst, sources[sourceIndex]...)
+			sourceIndex++
 		} else {
 			dst = appendCombination(dst, &sources, set, i)
 		}
 	}
-	return dst, nil
+	return dst
 }

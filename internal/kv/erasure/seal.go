@@ -3,7 +3,7 @@
 //
 // A sealed value is the plain value, 1 to DataFragments bytes of padding that each hold the
 // padding's length, and a 4-byte checksum. Its length is a multiple of DataFragments, so the data
-// fragments are its plain thirds.
+// fragments are its plain thirds. If the value has a hint (kv.TagHinted), every fragment ends in a copy of it.
 package erasure
 
 import (

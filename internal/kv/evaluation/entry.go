@@ -211,7 +211,7 @@ func (e *Entry) Get(key kv.Key) (value []byte, version kv.Index) {
 		e.isIncomplete = true
 		return nil, 0
 	}
-	return value, version
+	return key.RemoveHint(value), version
 }
 
 // Put implements kv.Entry.

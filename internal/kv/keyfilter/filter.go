@@ -21,7 +21,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stripedns/stripedns/internal/base/prefetch"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -139,17 +138,10 @@ func NewSet(shardCount int) *Set { return &Set{filters: make([]atomic.Pointer[Fi
 
 func (s *Set) getFilter(key kv.Key) *Filter { return s.filters[key.Shard(len(s.filters)-1)].Load() }
 
-// Contains reports whether key probably exists. It is false while the key's shard has no filter.
-func (s *Set) Contains(key kv.Key) bool {
+// Excludes reports whether key did not exist at the last refresh. It is false while the key's shard has no filter.
+func (s *Set) Excludes(key kv.Key) bool {
 	filter := s.getFilter(key)
-	return filter != nil && filter.contains(HashKey(key))
-}
-
-// Prefetch starts to load the block that Contains reads for key.
-func (s *Set) Prefetch(key kv.Key) {
-	if filter := s.getFilter(key); filter != nil {
-		prefetch.Value(filter.getBlock(HashKey(key)))
-	}
+	return filter != nil && !filter.contains(HashKey(key))
 }
 
 // Add records a key that a read has found.
@@ -168,6 +160,3 @@ func (s *Set) CountMissingShards() (count int) {
 	}
 	return count
 }
-
-// Covers reports whether the key's shard has a filter.
-func (s *Set) Covers(key kv.Key) bool { return s.getFilter(key) != nil }

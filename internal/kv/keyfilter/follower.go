@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/metrics"
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
 	"github.com/stripedns/stripedns/internal/peer/transport"
@@ -238,9 +239,20 @@ func (f *Follower) applyAdditions(shard kv.ShardID, added additions) (needsFetch
 	return (!isCurrent || state.header.isOutdated(added.End, added.KeyCount)) && time.Now().After(state.nextFetchAt)
 }
 
+// cancelIfSilent ends a fetch once its member stops answering polls. The build of a filter may take much longer than a poll.
+func cancelIfSilent(ctx context.Context, cancel context.CancelFunc, member publisherClient, shard kv.ShardID) {
+	defer cancel()
+	for timeutil.Sleep(ctx, pollTimeout/4) == nil {
+		if _, isServed := pollMember(ctx, member, pollRequest{shard: {}})[shard]; !isServed {
+			return
+		}
+	}
+}
+
 func (f *Follower) fetchFilter(ctx context.Context, member publisherClient, shard kv.ShardID) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
+	go cancelIfSilent(ctx, cancel, member, shard)
 	state, start := &f.shards[shard], time.Now()
 	first, err := member.readPage(ctx, pageRequest{Shard: shard})
 	if err != nil {

@@ -1,8 +1,10 @@
 package keyfilter
 
 import (
+	"context"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +22,7 @@ func makeKey(number int) kv.Key {
 
 func countContained(set *Set, first, end int) (count int) {
 	for number := first; number < end; number++ {
-		if set.Contains(makeKey(number)) {
+		if set.CountMissingShards() == 0 && !set.Excludes(makeKey(number)) {
 			count++
 		}
 	}
@@ -156,5 +158,41 @@ func TestFollowerTracksAShard(t *testing.T) {
 		group.putKeys(0, keyCount, kv.Absent)
 		refreshFor(demandTime)
 		require.Less(t, countContained(set, 0, keyCount), keyCount/1000, "deleted keys")
+	})
+}
+
+// pausingPublisher answers nothing from the first request for a page on.
+type pausingPublisher struct {
+	*Publisher
+	isPaused atomic.Bool
+}
+
+func (p *pausingPublisher) listAdditions(ctx context.Context, request pollRequest) (pollResponse, error) {
+	if p.isPaused.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return p.Publisher.listAdditions(ctx, request)
+}
+
+func (p *pausingPublisher) readPage(ctx context.Context, _ pageRequest) (page, error) {
+	p.isPaused.Store(true)
+	<-ctx.Done()
+	return page{}, ctx.Err()
+}
+
+func TestFollowerLeavesAMemberThatPausesDuringAFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := newTestGroup()
+		group.putKeys(0, 1000, kv.Full)
+		follower := group.startFollower(t)
+		members := []publisherClient{&pausingPublisher{Publisher: group.publishers[0]}, group.publishers[1]}
+		follower.connect = func(server kv.ServerID) publisherClient { return members[min(server-1, 1)] }
+		for range 3 {
+			follower.RequestRefresh(0)
+			time.Sleep(time.Second)
+			require.False(t, follower.Excludes(makeKey(0)))
+		}
+		require.Equal(t, 1000, countContained(follower.Set, 0, 2000))
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -26,8 +27,9 @@ type Client struct {
 	reads  *readclient.Client
 	writer *writer
 	// loadBudgets maps a kv.ShardID to a *semaphore.Weighted of maxLoadBytesPerShard.
-	loadBudgets sync.Map
-	closed      chan struct{}
+	loadBudgets    sync.Map
+	sourceLateness atomic.Pointer[latenessReport]
+	closed         chan struct{}
 }
 
 // NewClient returns a client that uses reads, whose Router should be routes.

@@ -17,7 +17,7 @@ const (
 	groupRefreshInterval = 10 * time.Millisecond
 	// stateRefreshInterval separates the catalog refreshes for a stale secret or an unknown server.
 	stateRefreshInterval = 50 * time.Millisecond
-	// silenceRefreshInterval separates the refreshes, over all shards, for members that are silent or
+	// silenceRefreshInterval is the longest time between the refreshes, over all shards, for members that are silent or
 	// not serving. That is nearly always an outage, and every process sees it at once.
 	silenceRefreshInterval = time.Second
 	refreshTimeout         = 2 * time.Second
@@ -74,9 +74,12 @@ func (r *Routes) handleUnavailable(shard kv.ShardID, group kv.Group, server kv.S
 	if server != 0 && bits.OnesCount32(refusingSlots.Load()) <= kv.GroupSize-kv.Quorum || !r.silenceLimit.tryAcquire() {
 		return
 	}
-	r.startRefresh(&r.silenceLimit, silenceRefreshInterval, func(ctx context.Context) error {
+	// The first refreshes must end within the timeout of the waiting lookups. Later ones slow down, as an outage needs.
+	duration := r.silence.extend(time.Now())
+	interval := min(max(duration, 2*stateRefreshInterval), silenceRefreshInterval)
+	r.startRefresh(&r.silenceLimit, interval, func(ctx context.Context) error {
 		// If every member is gone, or the datagram secret is stale, only the catalog helps.
-		r.maybeRefreshState(0)
+		r.maybeRefreshState(0, min(max(duration/4, commandHedgeDelay), backgroundHedgeDelay))
 		var refusing []kv.ServerID
 		for slots := refusingSlots.Swap(0); slots != 0; slots &= slots - 1 {
 			refusing = append(refusing, group.Servers[bits.TrailingZeros32(slots)])
@@ -86,6 +89,18 @@ func (r *Routes) handleUnavailable(shard kv.ShardID, group kv.Group, server kv.S
 		}
 		return r.refreshGroup(ctx, shard, []kv.ServerID{refusing[rand.IntN(len(refusing))]}, 0)
 	})
+}
+
+// silencePeriod is a time in which some group has been unavailable without a break. Routes.silenceLimit guards it.
+type silencePeriod struct{ start, end time.Time }
+
+// extend continues the period until now, or starts a new one, and returns its duration.
+func (p *silencePeriod) extend(now time.Time) time.Duration {
+	if now.Sub(p.end) > refreshTimeout+2*silenceRefreshInterval {
+		p.start = now
+	}
+	p.end = now
+	return now.Sub(p.start)
 }
 
 // refreshGroup asks servers until one knows minEpoch.
@@ -111,16 +126,16 @@ func (r *Routes) requestNewerState(source kv.ServerID) {
 	if source != 0 {
 		r.PreferStateSource(source)
 	}
-	r.maybeRefreshState(r.topology.GetVersion() + 1)
+	r.maybeRefreshState(r.topology.GetVersion()+1, backgroundHedgeDelay)
 }
 
 // maybeRefreshState fetches the catalog in the background, from the first server with minimumVersion.
-func (r *Routes) maybeRefreshState(minimumVersion kv.CatalogVersion) {
+func (r *Routes) maybeRefreshState(minimumVersion kv.CatalogVersion, hedgeDelay time.Duration) {
 	if !r.stateLimit.tryAcquire() {
 		return
 	}
 	r.startRefresh(&r.stateLimit, stateRefreshInterval, func(ctx context.Context) error {
-		encoded, err := r.FetchState(ctx, r.topology.GetVersion(), minimumVersion)
+		encoded, err := r.fetchState(ctx, r.topology.GetVersion(), minimumVersion, hedgeDelay)
 		if err == nil {
 			err = r.topology.InstallEncoded(encoded)
 		}

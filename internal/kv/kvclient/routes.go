@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -30,6 +31,7 @@ type Routes struct {
 	// groups is indexed by shard. Invariant: an element's epoch never decreases.
 	groups  []atomic.Pointer[kv.Group]
 	servers atomic.Pointer[map[kv.ServerID]Location]
+	grid    atomic.Pointer[quorumread.Grid]
 	// stateSource is the server that last showed or supplied a newer catalog.
 	stateSource atomic.Uint32
 	// sourceOffset and createdAt select the other servers that are asked for the catalog.
@@ -39,6 +41,7 @@ type Routes struct {
 	// refreshes is indexed by shard.
 	refreshes                []groupRefresh
 	silenceLimit, stateLimit refreshLimit
+	silence                  silencePeriod
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -113,6 +116,9 @@ func (r *Routes) GetDomain(server kv.ServerID) (kv.Slot, bool) {
 // GetServerCount returns the number of servers.
 func (r *Routes) GetServerCount() int { return len(*r.servers.Load()) }
 
+// GetGrid returns the grid of the members that the catalog lists.
+func (r *Routes) GetGrid() *quorumread.Grid { return r.grid.Load() }
+
 // GetFormat returns the cluster's format.
 func (r *Routes) GetFormat() kv.Format { return r.topology.GetFormat() }
 
@@ -138,6 +144,7 @@ func (r *Routes) applyPlacement(placement Placement) {
 	if r.groups == nil {
 		r.groups, r.refreshes = make([]atomic.Pointer[kv.Group], len(placement.Groups)), make([]groupRefresh, len(placement.Groups))
 	}
+	r.grid.Store(quorumread.NewGrid(placement.Groups))
 	r.servers.Store(&placement.Servers)
 	for shard, group := range placement.Groups {
 		r.UpdateGroup(kv.ShardID(shard), group)

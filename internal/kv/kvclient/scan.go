@@ -28,6 +28,8 @@ const (
 	// releaseTimeout is short, because a pin that is not released expires.
 	releaseTimeout = 300 * time.Millisecond
 	maxLargePages  = 32
+	// latenessLifetime exceeds the time between the pages of a paced scan.
+	latenessLifetime = time.Second
 )
 
 // largePages bounds the pages of the full size that the scans of this process hold. A scan holds its page for as long as
@@ -46,8 +48,31 @@ type scan struct {
 type mergedPage struct {
 	items []kv.Item
 	last  kv.Key
-	// pause lets the members' lookups go first.
-	pause time.Duration
+}
+
+// latenessReport is the highest pagemerge.Page.LookupLateness among the sources of one page.
+type latenessReport struct {
+	lateness   time.Duration
+	receivedAt time.Time
+}
+
+// GetLateness returns the time that lookups wait for a processor, in this process or at the sources of its last scanned page.
+func (c *Client) GetLateness() time.Duration {
+	lateness := c.reads.GetLateness()
+	if report := c.sourceLateness.Load(); report != nil && time.Since(report.receivedAt) < latenessLifetime {
+		return max(lateness, report.lateness)
+	}
+	return lateness
+}
+
+func (c *Client) recordLateness(pages *pagemerge.Pages) {
+	report := &latenessReport{receivedAt: time.Now()}
+	for _, page := range pages {
+		if page != nil {
+			report.lateness = max(report.lateness, page.LookupLateness)
+		}
+	}
+	c.sourceLateness.Store(report)
 }
 
 // ScanPinned implements kv.Scanner. Each page is decoded from a quorum of members.
@@ -68,9 +93,6 @@ func (c *Client) ScanPinnedZones(
 			return err
 		}
 		s.request.First = page.last.Next()
-		if err := c.Sleep(ctx, page.pause); err != nil {
-			return err
-		}
 	}
 }
 
@@ -131,6 +153,7 @@ func (s *scan) attemptPage(ctx context.Context) (mergedPage, error) {
 				lastErr = err
 			} else {
 				s.preferSlots(&pages)
+				s.client.recordLateness(&pages)
 				return merged, nil
 			}
 		}
@@ -160,7 +183,7 @@ func mergePages(pages *pagemerge.Pages) (mergedPage, error) {
 	if err != nil {
 		return mergedPage{}, err
 	}
-	merged := mergedPage{items: make([]kv.Item, 0, len(stripes)), last: last, pause: pagemerge.GetPause(pages)}
+	merged := mergedPage{items: make([]kv.Item, 0, len(stripes)), last: last}
 	for _, s := range stripes {
 		if s.Kind != kv.Full {
 			continue
@@ -169,7 +192,7 @@ func mergePages(pages *pagemerge.Pages) (mergedPage, error) {
 		if err != nil {
 			return mergedPage{}, err
 		}
-		merged.items = append(merged.items, kv.Item{Key: s.Key, Value: value})
+		merged.items = append(merged.items, kv.Item{Key: s.Key, Value: s.Key.RemoveHint(value)})
 	}
 	return merged, nil
 }

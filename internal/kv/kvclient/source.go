@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -14,6 +15,10 @@ import (
 // stateSourcePeriod is how long a process keeps asking the same servers for the catalog. Repeated
 // fetches then reuse their connections, and still reach other servers in the end.
 const stateSourcePeriod = time.Minute
+
+// stateSourceCount random servers include a running one with a probability of 99% while half of the fleet is down. The
+// members of one group would not do, because an outdated front end may know only former ones.
+const stateSourceCount = 7
 
 // fetchStateMethod returns what the caller, at the given version, lacks of the server's catalog.
 var fetchStateMethod = transport.Method[kv.CatalogVersion, encodedState]{Name: "cluster.FetchState"}
@@ -32,9 +37,12 @@ func (r *Routes) PreferStateSource(server kv.ServerID) { r.stateSource.Store(uin
 // FetchState returns some server's Topology.EncodeSince(knownVersion).
 // If no server has minimumVersion it returns the newest found.
 func (r *Routes) FetchState(ctx context.Context, knownVersion, minimumVersion kv.CatalogVersion) ([]byte, error) {
+	return r.fetchState(ctx, knownVersion, minimumVersion, backgroundHedgeDelay)
+}
+
+func (r *Routes) fetchState(ctx context.Context, knownVersion, minimumVersion kv.CatalogVersion, hedgeDelay time.Duration) ([]byte, error) {
 	preferred := r.stateSource.Load()
-	call := stateCall{peer: r.peer, method: fetchStateMethod, request: knownVersion, targets: r.listStateSources(),
-		delay: backgroundHedgeDelay}
+	call := stateCall{peer: r.peer, method: fetchStateMethod, request: knownVersion, targets: r.listStateSources(), delay: hedgeDelay}
 	newest, source, err := fetchNewestState(ctx, call, minimumVersion)
 	if err == nil {
 		// A preference that was set during the call is newer.
@@ -53,16 +61,16 @@ func FetchInitialState(ctx context.Context, peer *transport.Peer, seeds []netip.
 	return encoded, err
 }
 
-// listStateSources returns the preferred server, the members of one group, which span the failure
-// domains, and as many seeds, in case the known servers are all gone.
+// listStateSources returns the preferred server and random ones, stateSourceCount in all, and then a few
+// other seeds, in case the known servers are all gone.
 func (r *Routes) listStateSources() []transport.Target {
 	offset := r.sourceOffset + int(time.Since(r.createdAt)/stateSourcePeriod)
-	group, _ := r.GetGroup(kv.ShardID(offset % len(r.groups)))
+	servers := slices.Sorted(maps.Keys(*r.servers.Load()))
+	rand.New(rand.NewPCG(uint64(offset), 0)).Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
 	targets := r.appendTargets(nil, kv.ServerID(r.stateSource.Load()))
-	for i := range kv.GroupSize {
-		targets = r.appendTargets(targets, group.Servers[(offset+i)%kv.GroupSize])
-	}
-	for i := range min(len(r.seeds), kv.GroupSize) {
+	targets = r.appendTargets(targets, servers[:min(len(servers), stateSourceCount)]...)
+	targets = targets[:min(len(targets), stateSourceCount)]
+	for i := 0; i < len(r.seeds) && len(targets) < stateSourceCount+kv.Quorum; i++ {
 		seed := r.seeds[(offset+i)%len(r.seeds)]
 		if !slices.ContainsFunc(targets, func(target transport.Target) bool { return target.Address == seed }) {
 			targets = append(targets, transport.Target{Address: seed})

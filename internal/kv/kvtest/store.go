@@ -52,6 +52,8 @@ type cluster struct {
 	mutex  sync.Mutex
 	shards []shard
 	lastID uint64
+	// advanceCount is the number of periods that the one arbiter has ended.
+	advanceCount kv.Index
 }
 
 type shard struct {
@@ -61,12 +63,35 @@ type shard struct {
 	pins           map[kv.PinID]map[kv.Key]kv.ReadResult
 	fence          evaluation.CatalogFence
 	receipts       map[evaluation.MessageID]evaluation.Receipt
+	// changes is shared by all shards.
+	changes *changeOrder
+}
+
+// changeOrder numbers the changes of all keys from 1.
+type changeOrder struct {
+	count  uint64
+	latest map[kv.Key]uint64
+}
+
+// GetChangeCount returns the number of changes of any key so far.
+func (s *Store) GetChangeCount() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.shards[0].changes.count
+}
+
+// GetLatestChange returns the result of GetChangeCount right after the latest change of key, or 0.
+func (s *Store) GetLatestChange(key kv.Key) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.shards[0].changes.latest[key]
 }
 
 // NewStore returns an empty Store with shardCount data shards. evaluate is usually update.Evaluate.
 func NewStore(shardCount int, evaluate kv.Evaluator) *Store {
-	shards := make([]shard, shardCount+1)
+	shards, changes := make([]shard, shardCount+1), &changeOrder{latest: map[kv.Key]uint64{}}
 	for index := range shards {
+		shards[index].changes = changes
 		shards[index].values = map[kv.Key]kv.ReadResult{}
 		shards[index].receipts = map[evaluation.MessageID]evaluation.Receipt{}
 		shards[index].pins = map[kv.PinID]map[kv.Key]kv.ReadResult{}
@@ -138,6 +163,15 @@ func (c *cluster) applyWrite(write kv.Write) kv.WriteResult {
 	// A pause delays nothing here, so any write during it makes the WriteResume fail.
 	if write.Kind == kv.WritePause {
 		return kv.WriteResult{Outcome: kv.Applied, Version: target.index}
+	}
+	if write.Kind == kv.WriteAdvanceArbiter {
+		result := kv.WriteResult{Outcome: kv.VersionMismatch, Output: []byte{1}}
+		if write.ExpectedVersion == c.advanceCount+1 {
+			result.Outcome = kv.Applied
+			c.advanceCount++
+		}
+		result.Version = c.advanceCount + 1
+		return result
 	}
 	target.index++
 	for _, item := range write.Items {
@@ -216,6 +250,8 @@ func (s *shard) GetLastReceiptExpiry() (expiry int64) {
 }
 
 func (s *shard) put(key kv.Key, value []byte) {
+	s.changes.count++
+	s.changes.latest[key] = s.changes.count
 	switch {
 	case len(value) > kv.MaxValueSize:
 		panic(fmt.Sprintf("value of %d bytes exceeds kv.MaxValueSize", len(value)))

@@ -11,6 +11,14 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
+const (
+	// PageRecords and PageBytes end a page. A page costs its source about half a millisecond, which
+	// is the longest that it can delay a lookup on the same core.
+	PageRecords = 1024
+	// PageBytes is passed by at most one record.
+	PageBytes = 128 << 10
+)
+
 // typicalRecordSize is the packed size of a small fragment. It only sizes an allocation.
 const typicalRecordSize = 32
 
@@ -24,8 +32,8 @@ type Page struct {
 	Last    kv.Key
 	// CatalogFloor is the catalog version by which the member has purged deleted zones.
 	CatalogFloor kv.CatalogVersion
-	// LookupDelay is how long lookups currently wait at the member.
-	LookupDelay time.Duration
+	// LookupLateness is how long the member's lookups currently wait for a processor.
+	LookupLateness time.Duration
 }
 
 // Packed is a sequence of records, each encoded as its key, its length and AppendRecord's bytes.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/erasure"
@@ -95,17 +94,6 @@ func TestMergeStopsAtTheShortestPage(t *testing.T) {
 	stripes, last, err := Merge(pages, 6)
 	if err != nil || len(stripes) != 0 || last != kv.FirstKey(1) {
 		t.Errorf("%d stripes up to %s and error %v, expected none up to %s", len(stripes), last, err, kv.FirstKey(1))
-	}
-}
-
-func TestPauseFollowsTheSlowestServer(t *testing.T) {
-	pages := makePages("fff  ")
-	idle := GetPause(pages)
-	pages[1].LookupDelay = time.Millisecond
-	loaded := GetPause(pages)
-	pages[1].LookupDelay = time.Minute
-	if overloaded := GetPause(pages); idle != 0 || loaded <= idle || loaded >= overloaded || overloaded != maxPause {
-		t.Errorf("pauses %v, %v and %v, expected them to rise from 0 to %v", idle, loaded, overloaded, maxPause)
 	}
 }
 

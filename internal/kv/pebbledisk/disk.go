@@ -41,6 +41,8 @@ type Options struct {
 	// OnFailure is called, from any goroutine, when a write fails or corruption is found. After a
 	// failed write, calls on the Disk may block forever.
 	OnFailure func(error)
+	// OnPressureChange, if set, is called from any goroutine when GetPressure has a new result. It must not block.
+	OnPressureChange func()
 }
 
 // Disk is a server's stored state. One goroutine may use it; Sync and its snapshots are concurrent.

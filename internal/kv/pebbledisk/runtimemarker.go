@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stripedns/stripedns/internal/base/vmgeneration"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 )
@@ -46,6 +47,10 @@ func getRuntimeMarkerPath(markerPath string) (string, error) {
 	}
 	if markerPath, err = filepath.Abs(markerPath); err != nil {
 		return "", err
+	}
+	// A resume from a memory snapshot brings tmpfs back, so it counts as a new boot.
+	if generation, _ := vmgeneration.Read(vmgeneration.DevicePath); generation != 0 {
+		bootID = binary.BigEndian.AppendUint64(bootID, generation)
 	}
 	digest := sha256.Sum256(append(bootID, markerPath...))
 	return filepath.Join(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/dev/shm"), fmt.Sprintf("stripedns-%x", digest[:16])), nil

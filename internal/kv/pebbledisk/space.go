@@ -59,11 +59,6 @@ func (d *Disk) startSpaceManager() {
 			case <-ctx.Done():
 			case <-d.space.checks:
 			case <-time.After(spaceCheckInterval):
-				if d.buffers.startRelease(d.options.MemoryBytes) {
-					if err := d.releaseWriteBuffers(); err != nil {
-						d.options.OnFailure(err)
-					}
-				}
 			}
 			if err := d.flushMarker(); err != nil {
 				d.options.OnFailure(err)
@@ -74,6 +69,7 @@ func (d *Disk) startSpaceManager() {
 		}
 	})
 	d.space.workers.Go(func() { d.reclaimRanges(ctx) })
+	d.space.workers.Go(func() { d.releaseIdleBuffers(ctx) })
 }
 
 func (s *spaceManager) close() {
@@ -124,7 +120,11 @@ func (d *Disk) measurePressure() {
 	case available < required+importMargin:
 		pressure = shard.DiskRefusesImports
 	}
-	if previous := shard.DiskPressure(d.space.pressure.Swap(uint32(pressure))); pressure > previous {
+	previous := shard.DiskPressure(d.space.pressure.Swap(uint32(pressure)))
+	if pressure != previous && d.options.OnPressureChange != nil {
+		d.options.OnPressureChange()
+	}
+	if pressure > previous {
 		d.options.Logger.Warn("the disk is nearly full", "directory", d.options.DataDirectory, "available_bytes", available,
 			"required_bytes", required+importMargin, "refuses_updates", pressure == shard.DiskRefusesGrowth)
 	}

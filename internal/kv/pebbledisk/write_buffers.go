@@ -1,11 +1,16 @@
 package pebbledisk
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 )
 
 const (
+	bufferCheckInterval = 2 * time.Second
 	// idleBytes is the most that an idle server commits between two checks.
 	idleBytes = 16 << 10
 	// releaseFlushCount replaces the two buffers that Pebble keeps, and then the spare one.
@@ -27,6 +32,18 @@ func (u *bufferUsage) startRelease(bufferSize int) bool {
 		u.releasedBytes = committed
 	}
 	return isDue
+}
+
+func (d *Disk) releaseIdleBuffers(ctx context.Context) {
+	for timeutil.Sleep(ctx, bufferCheckInterval) == nil {
+		isDue := d.buffers.startRelease(d.options.MemoryBytes)
+		if !isDue {
+			continue
+		}
+		if err := d.releaseWriteBuffers(); err != nil {
+			d.options.OnFailure(err)
+		}
+	}
 }
 
 // releaseWriteBuffers replaces Pebble's current and spare write buffers by untouched memory. A flush

@@ -20,14 +20,16 @@ type Router interface {
 }
 
 // Output receives a Reader's actions. Pointer arguments are valid only during the call.
-// Complete may call Reader.Start; nothing else may call the Reader.
+// Complete and DeliverHint may call Reader.Start; nothing else may call the Reader.
 type Output interface {
 	// Send transmits request, unreliably. The response is passed to Reader.HandleResponse.
 	Send(server kv.ServerID, request *Request)
 	// Complete is called once for each successful Reader.Start.
 	Complete(token uint64, result *Result)
+	// DeliverHint is called at most once for each Reader.StartWithHint, before Complete. hint is unverified, and may be outdated.
+	DeliverHint(token uint64, hint []byte)
 	// Respond is called once for each successful Reader.StartRelay, and before that possibly with
-	// StatusPending. It may modify response.
+	// notices. It may modify response.
 	Respond(requester uint64, response *Response)
 	// ReportCorruption says that the record of key at server is probably damaged or lost.
 	ReportCorruption(shard kv.ShardID, key kv.Key, server kv.ServerID)
@@ -48,7 +50,7 @@ const (
 	// Full with the plain value.
 	OperationRelay
 	// OperationCombine asks any server to pass the read of Key to a relay, together with those of other
-	// front ends. The response is that of OperationRelay. It needs kv.Format2.
+	// front ends. The response is that of OperationRelay.
 	OperationCombine
 	// OperationCount is the number of operations.
 	OperationCount
@@ -69,6 +71,8 @@ type Request struct {
 	// UseStream selects the reliable transport, for data that does not fit a datagram.
 	// A failure of the stream must be reported as StatusStreamFailed.
 	UseStream bool
+	// NeedsHint asks a relay or a combiner for StatusHint.
+	NeedsHint bool
 }
 
 // Status is the outcome of a Request.
@@ -79,14 +83,17 @@ const (
 	// StatusOK carries the Reply of a read, or the View of a write-back.
 	StatusOK Status = iota
 	// StatusUnavailable means that the member does not serve the shard now, or refused a write-back.
+	// From a relay or a combiner it may also mean that it reaches no quorum; a result may then still follow.
 	StatusUnavailable
 	// StatusTooLarge means that the reply must be requested with UseStream.
 	StatusTooLarge
-	// StatusPending says that a relayed read lacks only one reply, or that a combined read is late.
-	// Its result follows. It needs kv.Format2.
+	// StatusPending says that a relayed or combined read is late, and that no other server would be faster.
+	// Its result follows, or StatusUnavailable.
 	StatusPending
-	// StatusPart carries a part of a relayed value, and StatusOK the last one (parts.go). It needs kv.Format2.
+	// StatusPart carries a part of a relayed value, and StatusOK the last one (parts.go).
 	StatusPart
+	// StatusHint carries the hint of a relayed or combined read as its Data. The result follows.
+	StatusHint
 	// StatusStreamFailed is not sent by a member: it reports that a request with UseStream was lost.
 	StatusStreamFailed
 )
@@ -98,6 +105,8 @@ type Response struct {
 	kv.Reply
 	// SentAt is that of the request, or 0 to leave the response out of latency measurements.
 	SentAt MonotonicTime
+	// IsNotice tells Output.Respond that the final response follows. It is not sent.
+	IsNotice bool
 }
 
 // Result is the outcome of a lookup. Value is valid only during Output.Complete.
@@ -105,6 +114,8 @@ type Result struct {
 	kv.ReadResult
 	// Err is nil, kv.ErrNoQuorum, kv.ErrOverloaded or kv.ErrMayBeLost. With the last, CatalogVersion is valid.
 	Err error
+	// StableAt is a position at which the last change of the key had taken effect, or 0 if none is known.
+	StableAt Sequence
 }
 
 // Config configures a Reader.
@@ -161,6 +172,8 @@ const (
 	CountCombinerHedges
 	// CountRelayFallbacks counts relayed and combined reads that were then performed directly.
 	CountRelayFallbacks
+	// CountCutOffNotices counts the reads whose requesters were told to ask another server.
+	CountCutOffNotices
 	// CountNoQuorum counts lookups that ended with kv.ErrNoQuorum.
 	CountNoQuorum
 	// CountShed counts lookups that Start refused or that ended with kv.ErrOverloaded.

@@ -29,6 +29,14 @@ type route struct {
 	local slotSet
 	// activeCount counts the sent, unfinished reads.
 	activeCount int
+	stable      stableHistory
+	// applied holds the highest applied index that each member has reported in this epoch.
+	applied [kv.GroupSize]kv.Index
+	// writeBacks includes the reads that applied may yet complete.
+	writeBacks []*read
+	// combiners is the result of findCombiners for combinerGrid.
+	combiners    *route
+	combinerGrid *Grid
 }
 
 // ranking is a group's members at one instant. Healthy members have cost 0, so that jitter does not decide among them.
@@ -62,7 +70,8 @@ func (q *Reader) rankMembers(route *route) (rank ranking) {
 	}
 	for slot, p := range &route.peers {
 		isHealthy := rank.costs[slot] < healthyLimit && p.silentSince == 0
-		switch p.setHealthy(q.now, isHealthy); {
+		p.setHealthy(q.now, isHealthy)
+		switch {
 		case q.now < route.avoidUntil[slot]:
 			rank.costs[slot] += avoidedCost
 		case isHealthy:
@@ -71,6 +80,28 @@ func (q *Reader) rankMembers(route *route) (rank ranking) {
 		}
 	}
 	return rank
+}
+
+// chooseFirstMembers returns the members that a round asks at its start, if it has the replies of counted.
+//
+// Across sites a hedge takes a second wide-area round trip, so a member asks all others at once and takes the first
+// replies. Its requests to its partners share datagrams, and so cost little. A delay that its own domain shows too is
+// queueing, which those further reads would sustain.
+func (q *Reader) chooseFirstMembers(route *route, rank *ranking, counted slotSet) slotSet {
+	chosen := q.chooseMembers(route, rank, allSlots&^counted, kv.Quorum-counted.count())
+	if route.local == 0 || q.hedge.getDistance()-q.domains[route.local.first()].meanRoundTrip < siteDistance {
+		return chosen
+	}
+	for slot := range (allSlots &^ counted).all {
+		if q.now >= route.avoidUntil[slot] {
+			chosen |= makeSlotSet(slot)
+		}
+		// These reads end without a timeout, but the direct reads of other groups need to know of a failed domain.
+		if p := route.peers[slot]; q.isUnreachable(p) {
+			q.recordTimeout(route, slot, q.now.Add(-q.hedge.delay))
+		}
+	}
+	return chosen
 }
 
 // chooseMembers returns up to count candidates: healthy ones, and then the cheapest.
@@ -117,6 +148,6 @@ func (q *Reader) probeMembers(route *route, slots slotSet) {
 		q.nextProbeCount = q.counters[CountLookups] + readsPerProbe
 		q.counters[CountProbes]++
 		q.request = Request{Operation: OperationProbe, SentAt: q.now}
-		q.config.Output.Send(p.server, &q.request)
+		q.sendRequest(p)
 	}
 }

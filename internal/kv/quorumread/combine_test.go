@@ -10,7 +10,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-var testCombinePolicy = CombinePolicy{DomainSize: 120, BudgetInterval: 30 * time.Millisecond, CombinerCount: 11, Interval: 4 * time.Millisecond}
+var testCombinePolicy = CombinePolicy{DomainSize: 120, BudgetInterval: 30 * time.Millisecond, Interval: 4 * time.Millisecond}
 
 func newCombineNetwork(t *testing.T) *testNetwork {
 	n := newTestNetwork(t, 600)
@@ -18,7 +18,8 @@ func newCombineNetwork(t *testing.T) *testNetwork {
 	for index := range kv.GroupSize * len(n.groups) {
 		n.groups[index/kv.GroupSize].Servers[index%kv.GroupSize] = kv.ServerID(index + 1)
 	}
-	n.reader.SetRelayPolicy(RelayPolicy{IsEnabled: true, Interval: time.Millisecond, Combine: testCombinePolicy})
+	n.reader.SetRelayPolicy(RelayPolicy{IsEnabled: true, Interval: time.Millisecond, RetryInterval: time.Millisecond, Combine: testCombinePolicy})
+	n.reader.forwarder.policy.Combine.Grid = NewGrid(n.groups)
 	n.runLoad(fleetRate, time.Second, 1<<20, nil)
 	return n
 }
@@ -36,7 +37,7 @@ func TestEvenLoadIsNotCombined(t *testing.T) {
 
 func TestGroupStaysHotWhileDirectReadsWouldExceedTheBudget(t *testing.T) {
 	n := newCombineNetwork(t)
-	n.reader.SetRelayPolicy(RelayPolicy{Combine: testCombinePolicy})
+	n.reader.SetRelayPolicy(RelayPolicy{RetryInterval: time.Millisecond, Combine: n.reader.forwarder.policy.Combine})
 	require.Greater(t, n.measure(func() { n.runLoad(20, 5*time.Second, 1, nil) }).getShare(CountCombined), 0.9)
 }
 
@@ -110,7 +111,9 @@ func TestCombinerSaysThatLateAndShedReadsArePending(t *testing.T) {
 	n.runFor(2 * DefaultTimeout)
 	statusCounts := map[Status]int{}
 	for _, response := range n.relayResponses {
-		statusCounts[response.Status]++
+		if response.Status == StatusPending || !response.IsNotice {
+			statusCounts[response.Status]++
+		}
 	}
 	require.Equal(t, map[Status]int{StatusPending: readCount, StatusUnavailable: readCount}, statusCounts)
 }
@@ -119,10 +122,10 @@ func TestCombinersDependOnTheGroupAndNotOnTheShard(t *testing.T) {
 	n := newCombineNetwork(t)
 	findCombiners := func(shard kv.ShardID) *route {
 		other := *n.reader.findRoute(makeTestKey(0))
-		other.shard = shard
-		return n.reader.findCombiners(&read{key: makeTestKey(int(shard)), route: &other})
+		other.shard, other.combinerGrid = shard, nil
+		return n.reader.forwarder.findCombiners(&other)
 	}
-	require.Same(t, findCombiners(1), findCombiners(2))
+	require.Equal(t, findCombiners(1).group, findCombiners(2).group)
 	require.NotContains(t, n.groups, findCombiners(1).group, "the combiners must not be the members of one group")
 }
 

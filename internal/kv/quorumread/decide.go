@@ -10,26 +10,62 @@ func isComplete(record *kv.Record) bool {
 	return record.Kind == kv.Full || record.Kind == kv.Tombstone
 }
 
+// replySummary is what the counted replies of a read say besides their records.
+type replySummary struct {
+	catalogVersion kv.CatalogVersion
+	// stableIndex is the lowest applied index, or 0 if a reply lacks it. absentSince is the highest index
+	// at which the key may have been written.
+	stableIndex, absentSince kv.Index
+	hasReply, mayBeLost      bool
+}
+
+func (s *replySummary) addReply(reply *kv.Reply) {
+	if !s.hasReply || reply.Applied < s.stableIndex {
+		s.hasReply, s.stableIndex = true, reply.Applied
+	}
+	s.absentSince = max(s.absentSince, reply.AbsentSince, reply.Version)
+	s.catalogVersion, s.mayBeLost = max(s.catalogVersion, reply.CatalogVersion), s.mayBeLost || reply.MayBeLost
+}
+
+// isUsable reports whether a member's response counts toward a quorum of route. One of a newer epoch is treated as
+// lost, so all counted ones are from members of the highest epoch.
+func (r *route) isUsable(response *Response) bool {
+	return response.Status == StatusOK && response.Epoch <= r.group.Epoch
+}
+
+// setResult makes q.result the outcome of a read of route. value is nil if the key does not exist.
+func (q *Reader) setResult(route *route, summary *replySummary, value []byte, version kv.Index) {
+	q.result = Result{ReadResult: kv.ReadResult{Value: value, Version: version, CatalogVersion: summary.catalogVersion}}
+	if value == nil && summary.mayBeLost {
+		q.result.Err = kv.ErrMayBeLost
+	}
+	q.dateResult(route, summary)
+}
+
 // countResponse adds a usable response to the round of r.
 func (q *Reader) countResponse(r *read, slot kv.Slot, response *Response) {
+	q.recordApplied(r, slot, response)
 	r.counted |= makeSlotSet(slot)
-	r.catalogVersion = max(r.catalogVersion, response.CatalogVersion)
-	r.mayBeLost = r.mayBeLost || response.MayBeLost
-	if !r.isWriteBack {
+	if r.phase == phaseWritingBack {
+		r.catalogVersion = max(r.catalogVersion, response.CatalogVersion)
+	} else {
 		reply := &r.replies[slot]
 		reply.View, reply.Kind, reply.Version = response.View, response.Kind, response.Version
-		reply.Data = append(reply.Data[:0], response.Data...)
+		reply.Data = q.reads.buffers.Append(reply.Data[:0], response.Data)
+		r.addReply(&response.Reply)
 	}
 	if r.counted.count() < kv.Quorum {
+		if r.needsHint {
+			q.deliverHint(r, erasure.GetHint(&response.Record))
+		}
 		return
 	}
-	roundTrip := q.now.Sub(response.SentAt)
-	if q.hedge.addSample(response.SentAt, roundTrip); r.relayCount > 0 {
+	q.measureQuorum(r, response.SentAt)
+	if r.attemptCount > 0 {
 		// The relays lost to the fallback. Without this sample, too short a delay for them would never grow.
-		q.relayHedge.addSample(response.SentAt, 2*roundTrip)
+		q.forwarder.hedge.addSample(response.SentAt, 2*q.now.Sub(response.SentAt))
 	}
-	q.window.recordQuorum(q.hedge.mean, len(q.reads.active))
-	if r.isWriteBack {
+	if r.phase == phaseWritingBack {
 		q.completeWithNewest(r)
 	} else {
 		q.decide(r)
@@ -50,7 +86,8 @@ func (r *read) getSlotsWithVersion(version kv.Index) (agreeing slotSet) {
 func (q *Reader) decide(r *read) {
 	for slot := range r.counted.all {
 		if agreeing := r.getSlotsWithVersion(r.replies[slot].Version); agreeing.count() >= kv.Quorum {
-			if !q.tryCompleteWithVersion(r, agreeing) {
+			isCompleted := q.tryCompleteWithVersion(r, agreeing)
+			if !isCompleted {
 				q.requestAllMembers(r)
 			}
 			return
@@ -108,7 +145,8 @@ func (q *Reader) writeBackNewest(r *read) {
 		if _, err := erasure.Open(r.key, newest.Version, newest.Data); err != nil {
 			// The reply is treated as lost.
 			q.reportCorruption(r, r.newest)
-			if r.counted &^= makeSlotSet(r.newest); r.counted.count() >= kv.Quorum {
+			r.counted &^= makeSlotSet(r.newest)
+			if r.counted.count() >= kv.Quorum {
 				q.decide(r)
 			} else {
 				q.requestAllMembers(r)
@@ -116,7 +154,7 @@ func (q *Reader) writeBackNewest(r *read) {
 			return
 		}
 	}
-	q.startRound(r, round{isWriteBack: true, counted: r.getSlotsWithVersion(newest.Version)})
+	q.startWriteBack(r)
 }
 
 // completeWithNewest completes r with its newest reply, which writeBackNewest has verified.
@@ -141,9 +179,10 @@ func (q *Reader) tryCompleteWithVersion(r *read, agreeing slotSet) bool {
 			value, ok = q.decodeValue(r, valueSlots, version)
 		}
 		if !ok {
-			if value, ok = q.recoverValue(r, valueSlots, version); !ok {
-				return false
-			}
+			value, ok = q.recoverValue(r, valueSlots, version)
+		}
+		if !ok {
+			return false
 		}
 	}
 	if r.isContradicted {

@@ -9,11 +9,15 @@
 // hold one version, it is the result. Otherwise the reply with the highest AsOf wins, and is written back until
 // a quorum holds it (decide.go). No leader takes part, and timers affect only latency.
 //
+// Two further rules let the reads of one answer share a round trip. A hint names the dependent keys before the quorum is
+// complete (hint.go), and a stable index shows that a value was already there when the lookup began (stable.go).
+//
 // # Relays
 //
 // In a large fleet a front end sends to each server so rarely that a direct read costs six datagrams of its
 // own. It can instead pass the read to the member in its own failure domain, the relay, which performs the
-// quorum read and returns the value (relay.go). A member has few partners, so its datagrams to them are shared
+// quorum read and returns the value. forward.go is the front end's side, and relay.go the relay's.
+// A member has few partners, so its datagrams to them are shared
 // by many reads, and only those cross domains. The relay's read starts after the request has arrived, so it
 // lies within the front end's lookup, and the result is linearizable for the same reason. At both hops a
 // lookup may share a read only until that read is sent.
@@ -23,11 +27,14 @@
 // The relay of a popular key would get a datagram from every front end of its domain for almost every lookup. So each
 // Reader has a budget of datagrams per group, which hedges and retransmissions use too. Beyond it the group is hot,
 // and its reads go to one of a few combiners, which merge them and ask the relay at a paced rate (combine.go). A
-// combiner is one more hop that shares only unsent reads, so the result is still linearizable.
+// combiner is one more hop that shares only unsent reads, so the result is still linearizable. It lies in the front end's
+// row and the relay's column of a grid (grid.go). A very large fleet can therefore pass every read through one, and each
+// server then exchanges datagrams with few others.
 //
 // # Latency
 //
 // A Reader measures the round trip, the loss and the silence of each server and failure domain (health.go), and
 // asks the members with the lowest expected delay (choice.go). When a response is late it asks further members
-// and retransmits (send.go). A window bounds its reads in flight while the network is congested (congestion.go).
+// and retransmits (send.go), unless all servers are as late (queueing.go). A window bounds its reads in flight while the
+// network is congested (congestion.go).
 package quorumread

@@ -18,6 +18,9 @@ const (
 	lossGain  = 8
 	lossScale = 1024
 
+	// A delay counts as distance once every round of one whole distancePeriod has had it.
+	distancePeriod = time.Second
+
 	// maxRetryInterval is the longest time between two probes of an unhealthy server.
 	maxRetryInterval = time.Second
 )
@@ -25,8 +28,9 @@ const (
 // health is what a Reader has measured of one server, or of all servers of one failure domain.
 // Requests with the same send time usually share a datagram, so they count as one sample.
 type health struct {
-	roundTrip time.Duration
-	lossRate  int
+	// roundTrip follows the shortest recent samples, and meanRoundTrip includes the usual queueing.
+	roundTrip, meanRoundTrip time.Duration
+	lossRate                 int
 	// answeredSentAt and lostSentAt are the latest send times with a response and with a timeout.
 	answeredSentAt, lostSentAt MonotonicTime
 	// silentSince is the send time of the first request that timed out with no later one answered, or 0.
@@ -42,6 +46,7 @@ func (h *health) recordResponse(now, sentAt MonotonicTime) {
 	if h.roundTrip = min(sample, (h.roundTrip+sample)/2); h.answeredSentAt == 0 {
 		h.roundTrip = sample
 	}
+	h.meanRoundTrip += (sample - h.meanRoundTrip) / 64
 	if sentAt <= h.lostSentAt {
 		// The request was late and not lost, and the round trip already shows that.
 		h.lossRate = max(h.lossRate-lossScale/lossGain, 0)
@@ -80,7 +85,9 @@ type peer struct {
 	domain kv.Slot
 	// unhealthySince is 0 for a healthy server. retriedAt is the time of the last probe or retransmission.
 	unhealthySince, retriedAt MonotonicTime
-	pacer                     pacer
+	// heardAt is the time of the last response, and unansweredSince that of the first request after it, or 0.
+	heardAt, unansweredSince MonotonicTime
+	pacer                    pacer
 	// load is used if the server is in the Reader's own domain.
 	load groupLoad
 }
@@ -108,9 +115,29 @@ func (p *peer) setHealthy(now MonotonicTime, isHealthy bool) {
 // responses that complete a read, over all servers, because a slow server must not extend its own timeout.
 type hedgeEstimator struct {
 	mean, deviation, delay time.Duration
-	// lowestMean is the part of the mean that is distance, and not queueing.
-	lowestMean time.Duration
-	lastSentAt MonotonicTime
+	lastSentAt             MonotonicTime
+	// lowest holds the shortest rounds of the current and the previous distancePeriod.
+	lowest    [2]time.Duration
+	periodEnd MonotonicTime
+}
+
+// getDistance returns the part of a round trip that is the distance between sites and not queueing; 0 at one site.
+func (e *hedgeEstimator) getDistance() time.Duration {
+	if distance := min(e.lowest[0], e.lowest[1], e.mean); distance >= siteDistance {
+		return distance
+	}
+	return 0
+}
+
+// addRound takes the duration of a whole round. The round trip of its last response may be that of a hedge to a near member.
+func (e *hedgeEstimator) addRound(now MonotonicTime, duration time.Duration) {
+	if e.periodEnd == 0 {
+		e.lowest[0] = duration
+	}
+	if now >= e.periodEnd {
+		e.lowest, e.periodEnd = [2]time.Duration{duration, e.lowest[0]}, now.Add(distancePeriod)
+	}
+	e.lowest[0] = min(e.lowest[0], duration)
 }
 
 func (e *hedgeEstimator) addSample(sentAt MonotonicTime, roundTrip time.Duration) {
@@ -118,15 +145,14 @@ func (e *hedgeEstimator) addSample(sentAt MonotonicTime, roundTrip time.Duration
 		return
 	}
 	if e.lastSentAt == 0 {
-		e.mean, e.lowestMean = roundTrip, roundTrip
+		e.mean = roundTrip
 	}
 	e.lastSentAt = sentAt
 	// The cap keeps one stall of this process from delaying the hedges that follow it.
 	difference := min(roundTrip-e.mean, 2*e.delay)
 	e.mean += difference / 16
-	e.lowestMean = min(e.lowestMean, e.mean)
 	e.deviation += (difference.Abs() - e.deviation) / 16
-	e.delay = max(2*e.mean+4*e.deviation, minHedgeDelay)
+	e.delay = max(2*e.mean+4*e.deviation-min(e.getDistance(), maxQueueingDelay)/2, minHedgeDelay)
 }
 
 // limitDelay is called for any response. Only completed reads are samples, so a delay that has outgrown the timeout

@@ -59,9 +59,11 @@ func (h *deliveryHeap) Pop() any {
 
 type testLookup struct {
 	Result
-	startedAt MonotonicTime
-	latency   time.Duration
-	isDone    bool
+	startedAt   MonotonicTime
+	latency     time.Duration
+	isDone      bool
+	hint        []byte
+	hintLatency time.Duration
 }
 
 // testNetwork runs one Reader against members in virtual time. A member serves a request when it is sent.
@@ -192,6 +194,14 @@ func (n *testNetwork) Respond(_ uint64, borrowed *Response) {
 	response := *borrowed
 	response.Data = bytes.Clone(response.Data)
 	n.relayResponses = append(n.relayResponses, response)
+}
+
+func (n *testNetwork) DeliverHint(token uint64, hint []byte) {
+	lookup := &n.lookups[token]
+	if lookup.isDone || lookup.hint != nil {
+		n.t.Fatalf("lookup %d got a hint after its result or after another hint", token)
+	}
+	lookup.hint, lookup.hintLatency = bytes.Clone(hint), n.now.Sub(lookup.startedAt)
 }
 
 func (n *testNetwork) Complete(token uint64, result *Result) {

@@ -3,8 +3,8 @@ package quorumread
 import (
 	"math/bits"
 	"time"
-	"unsafe"
 
+	"github.com/stripedns/stripedns/internal/base/bufferpool"
 	"github.com/stripedns/stripedns/internal/base/prefetch"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -42,65 +42,83 @@ func (s slotSet) all(yield func(kv.Slot) bool) {
 	}
 }
 
-// relayBit is set in the ID of a request whose Operation.IsRelayed, and clear in the ID of a round.
-// A response thereby says which of the two it answers.
-const relayBit RequestID = 1
+// The low bits of a RequestID say what a response answers.
+const (
+	// forwardBit is set in the ID of a request whose Operation.IsRelayed, and clear in the ID of a round.
+	forwardBit RequestID = 1
+	idStep     RequestID = 2
+)
 
-type relayAttempt struct {
-	slot   kv.Slot
-	sentAt MonotonicTime
-}
+// role says on whose behalf a read is performed. A read has the highest role of its waiters. A relay passes no read
+// on, and a combiner passes it only to a relay, so requests cannot form a cycle.
+type role uint8
+
+const (
+	// roleFrontEnd reads for the lookups of this process: directly, through a relay or through a combiner.
+	roleFrontEnd role = iota
+	// roleRelay reads directly, as a member.
+	roleRelay
+	// roleCombiner merges the reads of a hot group of which this server is not a member.
+	roleCombiner
+)
+
+// phase says what a read waits for.
+type phase uint8
+
+const (
+	// phaseQueued waits to be sent. It is the only phase in which a further lookup may join.
+	phaseQueued phase = iota
+	// phaseForwarded waits for a relay or a combiner.
+	phaseForwarded
+	// phaseReading waits for the replies of the members. Relays that were asked before may still complete the read.
+	phaseReading
+	// phaseWritingBack waits until a quorum holds the newest reply.
+	phaseWritingBack
+)
 
 // round is one exchange of reads, or of write-backs, under one RequestID.
 type round struct {
 	// id is 0 while the read is queued or free.
-	id RequestID
+	id             RequestID
+	roundStartedAt MonotonicTime
+	phase          phase
 	// requested members were sent a request. Of those, pending ones have not responded, and streaming
 	// ones were last asked with UseStream.
 	requested, pending, streaming slotSet
 	// counted members gave a usable reply or, in a write-back, hold the newest reply's version.
-	counted     slotSet
-	isWriteBack bool
+	counted slotSet
 	// isContradicted says that the replies contradict each other or their checksum.
 	isContradicted bool
 	timeoutCount   int
-	// relayCount relays or combiners, listed in read.relays, were asked to perform the whole read.
-	relayCount int
+	// attemptCount relays or combiners, listed in read.attempts, were asked to perform the whole read.
+	attemptCount int
 }
 
 // waiter is one lookup that waits for a read.
 type waiter struct {
-	// token is the argument of Start, or the requester of StartRelay if isRequester is set.
-	token       uint64
-	isRequester bool
-	// isCombined says that the requester has sent OperationCombine.
-	isCombined bool
-	requestID  RequestID
+	// token is the argument of Start for roleFrontEnd, and else the requester of StartRelay.
+	token     uint64
+	role      role
+	needsHint bool
+	requestID RequestID
 	// clockOffset converts this Reader's time to the requester's.
 	clockOffset time.Duration
 }
 
 // readState is the part of a read that outlasts its rounds, and is reset when the read is reused.
 type readState struct {
+	replySummary
+	forwardState
 	startedAt MonotonicTime
 	// dueAt is the next timeout of a sent read. For a queued one it is 0, or the end of its pacing.
 	dueAt MonotonicTime
-	// noticeAt is when the requesters are told that the read is pending, or 0.
-	noticeAt            MonotonicTime
-	rereadCount         int
-	catalogVersion      kv.CatalogVersion
-	isSent, hasTimedOut bool
-	// isForRequester says that a waiter is a requester. isCombining says that this server is the read's combiner.
-	// A relay passes no read on, and a combiner passes it only to a relay, so requests cannot form a cycle.
-	isForRequester, isCombining bool
-	// combiners lists the servers that get the read in place of the members of route, or is nil.
-	combiners *route
-	// isPending says that a relay or a combiner has sent StatusPending.
-	isPending bool
-	// partsVersion is the version of read.parts, or 0.
-	partsVersion kv.Index
-	// mayBeLost says that a counted reply had kv.Reply.MayBeLost.
-	mayBeLost bool
+	// noticeAt is the time of the next call of notifyRequesters, or 0.
+	noticeAt                        MonotonicTime
+	rereadCount                     int
+	role                            role
+	hasTimedOut, hasReportedPending bool
+	// needsHint says that a waiter needs the hint, and that no reply has arrived.
+	needsHint bool
 	newest    kv.Slot
 }
 
@@ -115,9 +133,9 @@ type read struct {
 	inlineWaiters [1]waiter
 	// activeIndex is the read's index in readSet.active.
 	activeIndex int
-	relays      [maxCombinerCount]relayAttempt
+	attempts    [maxCombinerCount]forwardAttempt
 	sentAt      [kv.GroupSize]MonotonicTime
-	// replies[slot] is valid for counted slots; in a write-back only for newest. Buffers are reused.
+	// replies[slot] is valid for counted slots; in a write-back only for newest.
 	replies [kv.GroupSize]kv.Reply
 	// parts is the prefix of a relayed value that has arrived.
 	parts []byte
@@ -127,9 +145,9 @@ type read struct {
 
 const (
 	inlineDataSize = 32
-	// maxRetainedBufferSize and maxFreeReads bound the memory that a past burst keeps.
-	maxRetainedBufferSize = 8 << 10
-	maxFreeReads          = 2048
+	// maxRetainedWaiters and maxFreeReads bound the memory that a past burst keeps.
+	maxRetainedWaiters = 256
+	maxFreeReads       = 2048
 )
 
 // readSet allocates reads and finds the sent ones by RequestID.
@@ -140,6 +158,8 @@ type readSet struct {
 	// that of active; IDs whose cell is occupied are skipped.
 	byID   []*read
 	lastID RequestID
+	// buffers holds the data that exceeds read.inlineData.
+	buffers bufferpool.Pool
 }
 
 func (s *readSet) allocate() *read {
@@ -152,29 +172,34 @@ func (s *readSet) allocate() *read {
 		return r
 	}
 	r := s.free[len(s.free)-1]
-	if s.free = s.free[:len(s.free)-1]; len(s.free) > 0 {
+	s.free = s.free[:len(s.free)-1]
+	if len(s.free) > 0 {
 		prefetch.Value(s.free[len(s.free)-1])
 	}
 	return r
 }
 
 func (s *readSet) release(r *read) {
-	bufferSize := int(unsafe.Sizeof(waiter{}))*cap(r.waiters) + cap(r.parts)
 	for slot := range r.replies {
-		bufferSize += cap(r.replies[slot].Data)
+		if reply := &r.replies[slot]; cap(reply.Data) > inlineDataSize {
+			s.buffers.Release(reply.Data)
+			reply.Data = r.inlineData[slot][:0]
+		}
 	}
-	if bufferSize <= maxRetainedBufferSize && len(s.free) < maxFreeReads {
+	s.buffers.Release(r.parts)
+	r.parts = nil
+	if cap(r.waiters) <= maxRetainedWaiters && len(s.free) < maxFreeReads {
 		s.free = append(s.free, r)
 	}
 }
 
-func (s *readSet) getCell(id RequestID) **read { return &s.byID[int(id>>1)&(len(s.byID)-1)] }
+func (s *readSet) getCell(id RequestID) **read { return &s.byID[int(id/idStep)&(len(s.byID)-1)] }
 
 func (s *readSet) find(id RequestID) *read {
 	if len(s.byID) == 0 {
 		return nil
 	}
-	if r := *s.getCell(id); r != nil && r.id == id&^relayBit {
+	if r := *s.getCell(id); r != nil && r.id == id&^forwardBit {
 		return r
 	}
 	return nil
@@ -188,9 +213,9 @@ func (s *readSet) activate(r *read) {
 			*s.getCell(other.id) = other
 		}
 	}
-	s.lastID += 2
+	s.lastID += idStep
 	for *s.getCell(s.lastID) != nil {
-		s.lastID += 2
+		s.lastID += idStep
 	}
 	r.id, r.activeIndex = s.lastID, len(s.active)
 	*s.getCell(r.id) = r

@@ -33,11 +33,11 @@ type recentRead struct {
 // Reader runs the quorum reads of one read loop. It is not safe for concurrent use.
 // After any calls of Start, StartRelay, HandleResponse and Tick, the caller calls Flush and then GetDeadline.
 type Reader struct {
-	config      Config
-	relayPolicy RelayPolicy
-	counters    Counters
+	config   Config
+	counters Counters
 	// now is the time that was passed to the current call.
-	now MonotonicTime
+	now      MonotonicTime
+	sequence Sequence
 
 	reads readSet
 	// queue holds the reads that are not sent yet, oldest first.
@@ -53,13 +53,13 @@ type Reader struct {
 	domains [kv.GroupSize]health
 	// preferredSlot starts the order in which a process that is not a member chooses healthy members.
 	preferredSlot kv.Slot
-	// hedge covers the requests of a quorum read, and relayHedge whole relayed reads.
-	hedge, relayHedge hedgeEstimator
-	window            congestionWindow
-	// meanDatagramGap is a moving average of the time between two datagrams that chargeRequest counts.
-	meanDatagramGap time.Duration
-	lastDatagramAt  MonotonicTime
-	retryPacer      pacer
+	// hedge covers the requests of a quorum read.
+	hedge     hedgeEstimator
+	window    congestionWindow
+	queueing  queueingMeter
+	forwarder forwarder
+	// delayLimitedAt is the time of the last response that was passed to hedge.limitDelay.
+	delayLimitedAt MonotonicTime
 	// nextProbeCount is the value of CountLookups from which the next probe may be sent.
 	nextProbeCount uint64
 
@@ -73,14 +73,11 @@ type Reader struct {
 // NewReader returns an idle Reader.
 func NewReader(config Config) *Reader {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	return &Reader{
-		config:          config,
-		meanDatagramGap: time.Millisecond,
-		peers:           make(map[kv.ServerID]*peer),
-		hedge:           hedgeEstimator{delay: initialHedgeDelay},
-		relayHedge:      hedgeEstimator{delay: 2 * initialHedgeDelay},
-		window:          makeCongestionWindow(),
+	q := &Reader{
+		config: config, peers: make(map[kv.ServerID]*peer), hedge: hedgeEstimator{delay: initialHedgeDelay}, window: makeCongestionWindow(),
 	}
+	q.forwarder = forwarder{reader: q, hedge: hedgeEstimator{delay: 2 * initialHedgeDelay}, meanDatagramGap: time.Millisecond}
+	return q
 }
 
 // GetCounters returns the totals since NewReader.
@@ -94,6 +91,8 @@ func (q *Reader) GetQueueLength() int { return len(q.queue) }
 
 // IsActive reports whether a response to the request with id can still have an effect.
 func (q *Reader) IsActive(id RequestID) bool { return q.reads.find(id) != nil }
+
+func (q *Reader) getActiveCount() int { return len(q.reads.active) }
 
 // GetDeadline returns when Tick and Flush must next be called, or 0 if the Reader is idle.
 func (q *Reader) GetDeadline() MonotonicTime {
@@ -121,15 +120,15 @@ func (q *Reader) addWaiter(key kv.Key, w waiter) bool {
 	tag := binary.BigEndian.Uint64(key[8:])
 	recent := &q.recentReads[tag%recentReadCount]
 	r := recent.read
-	if recent.tag == tag && r != nil && r.key == key && len(r.waiters) > 0 && !r.isSent {
+	if recent.tag == tag && r != nil && r.key == key && len(r.waiters) > 0 && r.phase == phaseQueued {
 		q.counters[CountShared]++
 	} else {
 		r = q.reads.allocate()
 		r.key, r.readState = key, readState{startedAt: q.now}
 		q.queue, *recent = append(q.queue, r), recentRead{tag, r}
 	}
-	r.waiters, r.isForRequester = append(r.waiters, w), r.isForRequester || w.isRequester
-	r.isCombining = r.isCombining || w.isCombined
+	r.waiters, r.role = append(r.waiters, w), max(r.role, w.role)
+	r.needsHint = r.needsHint || w.needsHint
 	return true
 }
 
@@ -139,6 +138,10 @@ func (q *Reader) Flush(now MonotonicTime) {
 	if len(q.queue) == 0 {
 		return
 	}
+	if now.Sub(q.delayLimitedAt) >= DefaultTimeout {
+		// With a hedge delay above the timeout, a read asks only its first servers. If those are down, no response limits it.
+		q.hedge.limitDelay(0)
+	}
 	// The oldest read prefers its data fragments. The others prefer the same members, which keeps
 	// datagrams few and full, while the load still rotates over the group.
 	q.preferredSlot = kv.Slot((kv.GroupSize - q.queue[0].key.FragmentIndex(0)) % kv.GroupSize)
@@ -146,12 +149,13 @@ func (q *Reader) Flush(now MonotonicTime) {
 	// Output.Complete may append to the queue.
 	for i := 0; i < len(q.queue); i++ {
 		r := q.queue[i]
-		switch retryAt := q.trySend(r); {
+		retryAt := q.trySend(r)
+		switch {
 		case retryAt == 0:
 		case r.route == nil && now.Sub(r.startedAt) >= q.config.Timeout:
 			q.completeWithError(r, CountNoQuorum, kv.ErrNoQuorum)
 		case r.route != nil && r.dueAt == 0 && now.Sub(r.startedAt) >= max(maxQueueDelay, q.config.Timeout-DefaultTimeout):
-			q.notifyRequesters(r)
+			q.reportPending(r, roleCombiner)
 			q.completeWithError(r, CountShed, kv.ErrOverloaded)
 		default:
 			q.queue[keptCount] = r
@@ -169,29 +173,23 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 		return r.dueAt
 	}
 	r.route, r.dueAt = q.findRoute(r.key), 0
-	if r.route == nil || r.route.activeCount >= shardWindow || q.window.isFull(len(q.reads.active)) {
+	if r.route == nil || r.route.activeCount >= shardWindow || q.window.isFull(q.getActiveCount()) {
 		return q.now.Add(minHedgeDelay)
 	}
-	relay, isRelayed := q.chooseFirstHop(r)
-	if r.dueAt = q.takePacing(r, relay, isRelayed); r.dueAt != 0 {
+	slot, isForwarded := q.forwarder.chooseFirstHop(r)
+	r.dueAt = q.forwarder.takePacing(r, slot, isForwarded)
+	if r.dueAt != 0 {
 		q.counters[CountPaced]++
 		return r.dueAt
 	}
-	if r.isSent = true; r.isForRequester {
-		// The requesters are front ends of this domain, so their delay is about this Reader's.
-		r.noticeAt = q.now.Add(q.relayHedge.delay / 2)
+	if r.role != roleFrontEnd {
+		q.scheduleNotice(r)
 	}
-	switch {
-	case !isRelayed:
-		q.startRound(r, round{})
-		return 0
-	case r.combiners != nil:
-		q.counters[CountCombined]++
-	default:
-		q.counters[CountRelayed]++
+	if isForwarded {
+		q.forwarder.forwardRead(r, slot)
+	} else {
+		q.startRound(r, round{phase: phaseReading})
 	}
-	q.reads.activate(r)
-	q.sendToRelay(r, relay)
 	return 0
 }
 
@@ -207,16 +205,21 @@ func (q *Reader) findRoute(key kv.Key) *route {
 	if known := q.routes[shard]; known != nil && known.group == group {
 		return known
 	}
+	q.routes[shard] = q.newRoute(shard, group)
+	return q.routes[shard]
+}
+
+func (q *Reader) newRoute(shard kv.ShardID, group kv.Group) *route {
 	created := &route{shard: shard, group: group}
 	for slot, server := range group.Servers {
 		if q.peers[server] == nil {
 			q.peers[server] = &peer{server: server, domain: kv.Slot(slot)}
 		}
-		if created.peers[slot] = q.peers[server]; server == q.config.LocalServer {
+		created.peers[slot] = q.peers[server]
+		if server == q.config.LocalServer {
 			created.local = makeSlotSet(kv.Slot(slot))
 		}
 	}
-	q.routes[shard] = created
 	return created
 }
 
@@ -232,9 +235,9 @@ func (q *Reader) Prefetch(responses []Response, prefetchLookup func(token uint64
 		}
 	}
 	for i := range responses {
-		if r := q.reads.find(responses[i].ID); r != nil && (r.relayCount > 0 || r.counted.count() == kv.Quorum-1) {
+		if r := q.reads.find(responses[i].ID); r != nil && (r.attemptCount > 0 || r.counted.count() == kv.Quorum-1) {
 			for j := range min(len(r.waiters), PrefetchBatchSize) {
-				if !r.waiters[j].isRequester {
+				if r.waiters[j].role == roleFrontEnd {
 					prefetchLookup(r.waiters[j].token)
 				}
 			}
@@ -251,18 +254,16 @@ func (q *Reader) HandleResponse(now MonotonicTime, server kv.ServerID, response 
 		q.measureResponse(q.peers[server], response)
 		return
 	}
-	route, isRelayed := r.route, response.ID&relayBit != 0
-	if isRelayed {
-		route = r.getRelayRoute()
+	if response.ID&forwardBit != 0 {
+		q.forwarder.handleResponse(r, server, response)
+		return
 	}
-	slot, isMember := route.group.FindSlot(server)
+	slot, isMember := r.route.group.FindSlot(server)
 	if !isMember {
 		return
 	}
-	q.measureResponse(route.peers[slot], response)
-	if isRelayed {
-		q.handleRelayResponse(r, slot, response)
-	} else if (r.requested &^ r.counted).contains(slot) {
+	q.measureResponse(r.route.peers[slot], response)
+	if (r.requested &^ r.counted).contains(slot) {
 		q.handleMemberResponse(r, slot, response)
 	}
 }
@@ -277,6 +278,9 @@ func (q *Reader) handleMemberResponse(r *read, slot kv.Slot, response *Response)
 	r.pending &^= makeSlotSet(slot)
 	r.streaming &^= makeSlotSet(slot)
 	switch server := r.route.group.Servers[slot]; {
+	case r.route.isUsable(response):
+		r.route.avoidUntil[slot] = 0
+		q.countResponse(r, slot, response)
 	case response.Status == StatusStreamFailed:
 		q.failOver(r)
 	case response.Status != StatusOK:
@@ -284,18 +288,18 @@ func (q *Reader) handleMemberResponse(r *read, slot kv.Slot, response *Response)
 		q.domains[slot].recordTimeout(r.sentAt[slot])
 		q.config.Router.ReportStaleRoute(r.route.shard, server, 0)
 		q.failOver(r)
-	case response.Epoch > r.route.group.Epoch:
-		// The response is treated as lost, so all counted ones are from members of the highest epoch.
+	default:
 		q.config.Router.ReportStaleRoute(r.route.shard, server, response.Epoch)
 		q.failOver(r)
-	default:
-		r.route.avoidUntil[slot] = 0
-		q.countResponse(r, slot, response)
 	}
 }
 
 func (q *Reader) measureResponse(p *peer, response *Response) {
-	if p == nil || response.SentAt <= p.answeredSentAt || response.SentAt > q.now {
+	if p == nil {
+		return
+	}
+	p.heardAt, p.unansweredSince = q.now, 0
+	if response.SentAt <= p.answeredSentAt || response.SentAt > q.now {
 		return
 	}
 	if p.unhealthySince != 0 && p.lossRate != 0 {
@@ -306,7 +310,21 @@ func (q *Reader) measureResponse(p *peer, response *Response) {
 	if response.Status != StatusUnavailable && p.server != q.config.LocalServer {
 		q.domains[p.domain].recordResponse(q.now, response.SentAt)
 		q.hedge.limitDelay(q.now.Sub(response.SentAt))
+		q.delayLimitedAt = q.now
+		policy := &q.forwarder.policy
+		q.queueing.recordResponse(q.now, response.SentAt, policy.IsEnabled || p.domain == policy.Domain)
 	}
+}
+
+// measureQuorum is called for the response that completes a quorum.
+func (q *Reader) measureQuorum(r *read, sentAt MonotonicTime) {
+	// A write-back may need only the local member, and so says nothing about the distance of a quorum.
+	if r.phase == phaseWritingBack {
+		return
+	}
+	q.hedge.addRound(q.now, q.now.Sub(r.roundStartedAt))
+	q.hedge.addSample(sentAt, q.now.Sub(sentAt))
+	q.window.recordQuorum(q.hedge.mean, q.getActiveCount())
 }
 
 // Tick handles the timeouts that are due. Responses that have arrived should be handled first.
@@ -326,7 +344,7 @@ func (q *Reader) Tick(now MonotonicTime) {
 			q.timeoutAt = GetEarlier(q.timeoutAt, GetEarlier(r.dueAt, r.noticeAt))
 		case now.Sub(r.startedAt) >= q.config.Timeout:
 			q.completeWithError(r, CountNoQuorum, kv.ErrNoQuorum)
-		case !q.postponeRetry(r):
+		default:
 			q.handleTimeout(r)
 		}
 	}
@@ -351,10 +369,7 @@ func (q *Reader) completeWithError(r *read, counter Counter, err error) {
 
 // completeWithValue completes r with value, which is nil if the key does not exist.
 func (q *Reader) completeWithValue(r *read, value []byte, version kv.Index) {
-	q.result = Result{ReadResult: kv.ReadResult{Value: value, Version: version, CatalogVersion: r.catalogVersion}}
-	if value == nil && r.mayBeLost {
-		q.result.Err = kv.ErrMayBeLost
-	}
+	q.setResult(r.route, &r.replySummary, value, version)
 	q.releaseRead(r)
 }
 
@@ -365,7 +380,7 @@ func (q *Reader) releaseRead(r *read) {
 	r.waiters = waiters[:0]
 	q.lookupCount -= len(waiters)
 	for i := range waiters {
-		if w := &waiters[i]; w.isRequester {
+		if w := &waiters[i]; w.role != roleFrontEnd {
 			q.respondToRequester(w, r)
 		} else {
 			q.config.Output.Complete(w.token, &q.result)

@@ -165,7 +165,7 @@ func TestRelayDelayFollowsASlowerNetwork(t *testing.T) {
 
 func TestRelayIsReplacedAfterAPeriodOfLongDelays(t *testing.T) {
 	n := newRelayNetwork(t, 120, nil)
-	n.reader.relayHedge.delay = 2 * DefaultTimeout
+	n.reader.forwarder.hedge.delay = 2 * DefaultTimeout
 	n.attackSlots([]int{0}, testMember{lossPercent: 100}, true)
 	token := n.startLookup(scenarioKey)
 	n.runFor(2 * DefaultTimeout)
@@ -208,12 +208,54 @@ func TestRelayRespondsWithTheViewOfItsQuorum(t *testing.T) {
 
 	var statuses []Status
 	for _, response := range n.relayResponses {
-		statuses = append(statuses, response.Status)
+		if !response.IsNotice {
+			statuses = append(statuses, response.Status)
+		}
 	}
-	require.Equal(t, []Status{StatusOK, StatusPending, StatusUnavailable, StatusUnavailable}, statuses)
+	require.Equal(t, []Status{StatusOK, StatusUnavailable, StatusUnavailable}, statuses)
 	expected := kv.Reply{View: kv.View{Epoch: 2, CatalogVersion: 4}, Record: kv.Record{Kind: kv.Full, Version: 5, Data: makeTestValue(5)}}
+	expected.Applied = 9
 	require.Equal(t, expected, n.relayResponses[0].Reply)
 	require.Equal(t, request.ID, n.relayResponses[0].ID)
+}
+
+// runRelayLoad makes member A relay one read a millisecond, and returns the count of each status of its notices.
+func (n *testNetwork) runRelayLoad(duration time.Duration) map[Status]int {
+	n.relayResponses = nil
+	for index := range int(duration / time.Millisecond) {
+		require.True(n.t, n.reader.StartRelay(n.now, 0, &Request{ID: 1, Operation: OperationRelay, Key: makeTestKey(index)}))
+		n.runFor(time.Millisecond)
+	}
+	counts := map[Status]int{}
+	for _, response := range n.relayResponses {
+		if response.IsNotice {
+			counts[response.Status]++
+		}
+	}
+	return counts
+}
+
+func TestRelayTellsAnOverloadedMemberFromAnUnreachableOne(t *testing.T) {
+	newRelay := func() *testNetwork {
+		n := newTestNetwork(t, 5)
+		n.reader = NewReader(Config{Router: n, Output: n, LocalServer: 1})
+		n.setReachable("ABC")
+		n.runRelayLoad(time.Second)
+		return n
+	}
+	n := newRelay()
+	for ; n.members[3].delay < 200*time.Millisecond; n.members[3].delay += 10 * time.Millisecond {
+		require.Zero(t, n.runRelayLoad(10 * time.Millisecond)[StatusUnavailable], "notices at a delay of %v", n.members[3].delay)
+	}
+	counts := n.runRelayLoad(time.Second)
+	require.Zero(t, counts[StatusUnavailable])
+	require.Greater(t, counts[StatusPending], 900)
+
+	for _, lossPercent := range []int{100, 97} {
+		n = newRelay()
+		n.members[3].lossPercent = lossPercent
+		require.Positive(t, n.runRelayLoad(2 * minSilenceLimit)[StatusUnavailable], "notices at a loss of %d%%", lossPercent)
+	}
 }
 
 func TestRelayNeedsOneTimeoutWhenTwoPartnersFail(t *testing.T) {

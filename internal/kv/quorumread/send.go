@@ -15,18 +15,23 @@ const (
 	maxRetransmitDelay = 64 * time.Millisecond
 )
 
-// startRound replaces the round of r with initial under a new ID, and asks enough members for a quorum.
-func (q *Reader) startRound(r *read, initial round) {
+// replaceRound replaces the round of r with initial, under a new ID.
+func (q *Reader) replaceRound(r *read, initial round) {
 	q.reads.deactivate(r)
-	r.round = initial
+	r.round, r.roundStartedAt = initial, q.now
 	q.reads.activate(r)
+}
+
+// startRound is replaceRound, and asks enough members for a quorum.
+func (q *Reader) startRound(r *read, initial round) {
+	q.replaceRound(r, initial)
 	q.requestQuorum(r)
 }
 
 func (q *Reader) requestQuorum(r *read) {
 	q.setTimeout(r, q.now.Add(q.hedge.delay))
 	rank := q.rankMembers(r.route)
-	chosen := q.chooseMembers(r.route, &rank, allSlots&^r.counted, kv.Quorum-r.counted.count())
+	chosen := q.chooseFirstMembers(r.route, &rank, r.counted)
 	for slot := range chosen.all {
 		q.send(r, slot, false)
 	}
@@ -39,7 +44,7 @@ func (q *Reader) reread(r *read, route *route) {
 	q.reads.deactivate(r)
 	r.route = route
 	r.rereadCount++
-	q.startRound(r, round{})
+	q.startRound(r, round{phase: phaseReading})
 }
 
 // maybeReroute restarts r and returns true if its group has changed.
@@ -55,7 +60,8 @@ func (q *Reader) maybeReroute(r *read) bool {
 func (q *Reader) send(r *read, slot kv.Slot, useStream bool) {
 	request := &q.request
 	request.ID, request.Shard, request.Key, request.SentAt = r.id, r.route.shard, r.key, q.now
-	if r.isWriteBack {
+	request.NeedsHint = false
+	if r.phase == phaseWritingBack {
 		request.Operation, request.WriteBack = OperationWriteBack, r.replies[r.newest]
 		// The catalog can hold a secret that an observer with the present one must not learn.
 		limit := q.config.MaxDatagramDataSize
@@ -65,7 +71,8 @@ func (q *Reader) send(r *read, slot kv.Slot, useStream bool) {
 		request.Operation = OperationRead
 		q.counters[CountReads]++
 	}
-	if request.UseStream = useStream; useStream {
+	request.UseStream = useStream
+	if useStream {
 		r.streaming |= makeSlotSet(slot)
 		q.setTimeout(r, q.now.Add(q.hedge.delay+streamDelay))
 		q.counters[CountStreamRequests]++
@@ -73,11 +80,19 @@ func (q *Reader) send(r *read, slot kv.Slot, useStream bool) {
 	r.requested |= makeSlotSet(slot)
 	r.pending |= makeSlotSet(slot)
 	r.sentAt[slot] = q.now
-	q.chargeRequest(r, slot)
-	q.config.Output.Send(r.route.group.Servers[slot], request)
-	if r.isWriteBack {
+	q.forwarder.chargeRequest(r, slot)
+	q.sendRequest(r.route.peers[slot])
+	if r.phase == phaseWritingBack {
 		request.WriteBack = kv.Reply{}
 	}
+}
+
+// sendRequest sends q.request to p.
+func (q *Reader) sendRequest(p *peer) {
+	if p.unansweredSince == 0 {
+		p.unansweredSince = q.now
+	}
+	q.config.Output.Send(p.server, &q.request)
 }
 
 func (r *read) getUnrequestedSlots() slotSet { return allSlots &^ (r.requested | r.counted) }
@@ -91,7 +106,8 @@ func (q *Reader) sendHedges(r *read, slots slotSet) {
 
 // failOver replaces a member whose response does not count.
 func (q *Reader) failOver(r *read) {
-	if !q.maybeReroute(r) {
+	isRerouted := q.maybeReroute(r)
+	if !isRerouted {
 		rank := q.rankMembers(r.route)
 		q.sendHedges(r, q.chooseMembers(r.route, &rank, r.getUnrequestedSlots(), kv.Quorum-(r.counted|r.pending).count()))
 	}
@@ -106,8 +122,12 @@ func (q *Reader) recordTimeout(route *route, slot kv.Slot, sentAt MonotonicTime)
 // complete the quorum; later ones turn to all. So does the first across sites, where a second would take too long,
 // and that of a relay, whose requests to its partners share datagrams and so cost little.
 func (q *Reader) handleTimeout(r *read) {
-	if r.isWaitingForRelay() {
-		q.handleRelayTimeout(r)
+	isPostponed := q.forwarder.postponeRetry(r)
+	if isPostponed {
+		return
+	}
+	if r.phase == phaseForwarded {
+		q.forwarder.handleTimeout(r)
 		return
 	}
 	for slot := range (r.pending &^ r.streaming).all {
@@ -115,7 +135,8 @@ func (q *Reader) handleTimeout(r *read) {
 			q.recordTimeout(r.route, slot, r.sentAt[slot])
 		}
 	}
-	if q.divertRetry(r) || q.maybeReroute(r) {
+	isRedirected := q.forwarder.divertRetry(r) || q.maybeReroute(r)
+	if isRedirected {
 		return
 	}
 	if r.isContradicted && r.streaming == 0 {
@@ -128,7 +149,7 @@ func (q *Reader) handleTimeout(r *read) {
 		q.config.Router.ReportStaleRoute(r.route.shard, 0, 0)
 	}
 	rank, slots := q.rankMembers(r.route), allSlots&^(r.counted|r.streaming)
-	if r.timeoutCount == 1 && q.hedge.lowestMean < siteDistance && (r.route.local == 0 || !r.isForRequester) {
+	if r.timeoutCount == 1 && q.hedge.getDistance() == 0 && r.role != roleRelay {
 		// A member that is overdue for this read ranks after the healthy ones that were not asked.
 		rank.healthy &^= r.requested
 		slots = q.chooseMembers(r.route, &rank, slots, kv.Quorum-r.counted.count())

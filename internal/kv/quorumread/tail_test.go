@@ -260,3 +260,40 @@ func TestSuspectedSurvivorsRankBeforeDomainsThatAreDown(t *testing.T) {
 		t.Errorf("p99 = %v, expected less than the hedge delay of %v", p99, minHedgeDelay)
 	}
 }
+
+func TestLocalWriteBackDoesNotEndReadsFromAllSites(t *testing.T) {
+	n, _ := newHintNetwork(t)
+	n.runLoad(1000, 3*time.Second, 1<<20, nil)
+	n.setStates("fragment:16@20 full:21@21 full:21@21 full:21@21 full:21@21")
+	token := n.startLookup(scenarioKey)
+	n.runFor(100 * time.Millisecond)
+	if lookup := n.lookups[token]; lookup.Version != 21 || n.reader.GetCounters()[CountWriteBacks] == 0 {
+		t.Fatalf("lookup = %+v, expected version 21 after a write-back", lookup)
+	}
+	n.members[2].lossPercent, n.members[5].lossPercent = 100, 100
+	if p99 := n.measureLoad(200 * time.Millisecond).p99; p99 > 42*time.Millisecond {
+		t.Errorf("p99 after the loss of both neighbors = %v, expected one round trip of 40ms", p99)
+	}
+}
+
+// A and B are asked before they apply version 21, and C after it has. D and E are down.
+func TestLaterRepliesReplaceTheWriteBack(t *testing.T) {
+	const farthest = 70 * time.Millisecond
+	// The reply of B to the second lookup arrives before that of C to the first, or during the write-back.
+	for _, delay := range []time.Duration{10 * time.Millisecond, 35 * time.Millisecond} {
+		n, _ := newHintNetwork(t)
+		n.members[3].delay, n.members[4].lossPercent, n.members[5].lossPercent = farthest, 100, 100
+		n.runLoad(1000, 3*time.Second, 1<<20, nil)
+		n.runFor(time.Second)
+		n.setStates("fragment:16@20 fragment:16@20 full:21@21")
+		token := n.startLookup(scenarioKey)
+		n.runFor(delay)
+		n.setStates("full:21@21 full:21@21")
+		n.startLookup(makeTestKey(7))
+		n.runFor(time.Second)
+		if lookup := n.lookups[token]; lookup.Version != 21 || lookup.latency > farthest+7*time.Millisecond {
+			t.Errorf("second lookup after %v: version %d after %v, expected 21 after one round trip", delay, lookup.Version, lookup.latency)
+		}
+		n.checkIdle()
+	}
+}

@@ -32,6 +32,17 @@ type bucket struct {
 	locationsLow  [bucketCapacity]uint32
 }
 
+// matchTag returns a bit for each position that has tag. It has no branch, because the processor could not predict one.
+func (b *bucket) matchTag(tag uint8) uint {
+	const lowBits, ones, gatherFactor = 0x7f7f7f7f7f7f7f7f, 0x0101010101010101, 0x0102040810204080
+	matchWord := func(tags []uint8) uint {
+		difference := binary.LittleEndian.Uint64(tags) ^ ones*uint64(tag)
+		zeroBytes := ^(difference&lowBits + lowBits | difference | lowBits) >> 7
+		return uint(zeroBytes * gatherFactor >> 56)
+	}
+	return matchWord(b.tags[:]) | matchWord(b.tags[bucketCapacity-8:])<<(bucketCapacity-8)
+}
+
 // cell is one position of a bucket.
 type cell struct {
 	bucket   *bucket
@@ -85,8 +96,8 @@ func (x *index) find(hash uint64, isMatch func(location) bool) (cell, bool) {
 	tag, bucketIndex := getTag(hash), x.getHomeBucket(hash)
 	for range x.buckets {
 		b := &x.buckets[bucketIndex]
-		for position, candidate := range &b.tags {
-			if c := (cell{b, position}); candidate == tag && isMatch(c.getLocation()) {
+		for positions := b.matchTag(tag); positions != 0; positions &= positions - 1 {
+			if c := (cell{b, bits.TrailingZeros(positions)}); isMatch(c.getLocation()) {
 				return c, true
 			}
 		}

@@ -29,9 +29,7 @@ type Table struct {
 	view       kv.View
 	isServing  bool
 	writeBacks writeBackSet
-
-	// putBuffer holds a copy of the data of a Put, which may alias memory that the Put moves.
-	putBuffer [256]byte
+	absences   absenceFloors
 }
 
 // Lock begins a critical section of the writer. Readers wait, so it should last under a millisecond.
@@ -53,12 +51,15 @@ func (t *Table) Put(key kv.Key, record kv.Record) {
 		t.Delete(key)
 		return
 	}
-	record.Data = append(t.putBuffer[:0], record.Data...)
+	// record.Data may alias memory that the put moves. Most values fit the stack.
+	var buffer [1024]byte
+	record.Data = append(buffer[:0], record.Data...)
 	t.records.put(key, record)
 }
 
 // Delete removes key. The caller holds the lock.
 func (t *Table) Delete(key kv.Key) {
+	t.absences.recordRemoval(key, t.records.get(key))
 	t.records.delete(key)
 }
 
@@ -87,6 +88,7 @@ func (t *Table) Sweep() (hasMoreWork bool) {
 // SetView sets the state that replies report and whether there are replies at all, and expires
 // the write-backs at or below view.AsOf. The caller holds the lock.
 func (t *Table) SetView(view kv.View, isServing bool) {
+	t.absences.recordView(view.AsOf, t.isServing)
 	t.view, t.isServing = view, isServing
 	t.writeBacks.expire(view.AsOf)
 }
@@ -148,6 +150,10 @@ func (t *Table) readLocked(key kv.Key, reply *kv.Reply) {
 		*reply = t.writeBacks.replies[key]
 	default:
 		reply.View, reply.Record, reply.MayBeLost = t.view, t.records.get(key), false
+	}
+	reply.Applied, reply.AbsentSince = t.view.AsOf, 0
+	if reply.Kind == kv.Absent {
+		reply.AbsentSince = t.absences.getFloor(key, t.view.AsOf)
 	}
 	reply.CatalogVersion = max(reply.CatalogVersion, t.view.CatalogVersion, kv.CatalogVersion(t.catalogFloor.Load()))
 }

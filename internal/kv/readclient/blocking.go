@@ -93,7 +93,7 @@ func (b *blockingReader) Complete(token uint64, result *Result) {
 	call, keyIndex := b.lookups[token].call, b.lookups[token].keyIndex
 	delete(b.lookups, token)
 	call.results[keyIndex] = result.ReadResult
-	call.results[keyIndex].Value = bytes.Clone(result.Value)
+	call.results[keyIndex].Value = bytes.Clone(call.keys[keyIndex].RemoveHint(result.Value))
 	if result.Err != nil && call.err == nil {
 		call.err = fmt.Errorf("read key %v: %w", call.keys[keyIndex], result.Err)
 	}

@@ -37,6 +37,8 @@ type Router interface {
 	GetDomain(server kv.ServerID) (kv.Slot, bool)
 	// GetServerCount returns the size of the fleet.
 	GetServerCount() int
+	// GetGrid returns the grid of the present members.
+	GetGrid() *quorumread.Grid
 	// GetFormat returns the cluster's format.
 	GetFormat() kv.Format
 }
@@ -69,6 +71,8 @@ type Client struct {
 	counters                                                   [quorumread.CounterCount]atomic.Uint64
 	datagramCounts                                             [distanceCount]atomic.Uint64
 	malformedCount, localReadCount, wakeUpCount, exchangeCount atomic.Uint64
+	// lateness is the latest of a ticking loop, which measured it at latenessAt, in Unix nanoseconds.
+	lateness, latenessAt atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	// loops lists all loops. idleLoops lists those of NewReadLoop that serve no socket of the peer port yet.

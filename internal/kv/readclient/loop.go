@@ -30,12 +30,19 @@ type Handler interface {
 	Flush()
 }
 
+// HintHandler is a Handler that calls StartWithHint.
+type HintHandler interface {
+	// HandleHint is called at most once for each StartWithHint, before Complete. It may call Start. hint is unverified,
+	// may be outdated, and is valid only during the call.
+	HandleHint(token uint64, hint []byte)
+}
+
 // maxDrainCount bounds the batches of peer datagrams that are handled ahead of one batch of each source.
 const maxDrainCount = 8
 
 // source is a socket that starts lookups.
 type source struct {
-	conn *udp.Conn
+	conn udp.Pollable
 	poll func() (isBacklogged bool)
 }
 
@@ -69,9 +76,9 @@ type ReadLoop struct {
 	sender     sender
 	requesters requesterTable
 
-	load       loadMeter
-	tick       time.Duration
-	hasFormat2 bool
+	load        loadMeter
+	tick        time.Duration
+	wireVersion readwire.Version
 	// tickAt is the next tick, flushAt the time of a requested Handler.Flush, and timerAt that of the poller's timer.
 	tickAt, flushAt, timerAt quorumread.MonotonicTime
 	counters                 loopCounters
@@ -137,10 +144,10 @@ func (l *ReadLoop) Close() {
 	l.handler = nil
 }
 
-// Watch makes the loop's goroutine call poll, with the lock held, whenever conn may have datagrams. conn has
-// udp.Options.Polled. poll handles one batch without blocking, and reports whether more may be queued.
+// Watch makes the loop's goroutine call poll, with the lock held, whenever conn may have datagrams.
+// poll handles one batch without blocking, and reports whether more may be queued.
 // After unwatch it is not called again. The caller of either holds no lock.
-func (l *ReadLoop) Watch(conn *udp.Conn, poll func() (isBacklogged bool)) (unwatch func(), err error) {
+func (l *ReadLoop) Watch(conn udp.Pollable, poll func() (isBacklogged bool)) (unwatch func(), err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err := l.poller.Add(conn); err != nil {
@@ -175,9 +182,18 @@ func (l *ReadLoop) Lock() {
 // Start queues a lookup of key. It returns false, and Complete is not called, if the loop is closed
 // or has quorumread.MaxLookups unfinished lookups. The caller holds the lock.
 func (l *ReadLoop) Start(key kv.Key, token uint64) bool {
-	l.load.itemCount++
+	l.load.countRead()
 	return l.handler != nil && l.reader.Start(l.now, key, token)
 }
+
+// StartWithHint is Start, and passes the hint of the key's value, if it has one, to HintHandler.HandleHint.
+func (l *ReadLoop) StartWithHint(key kv.Key, token uint64) bool {
+	l.load.countRead()
+	return l.handler != nil && l.reader.StartWithHint(l.now, key, token)
+}
+
+// GetSequence returns the argument of Result.HeldSince for a lookup that begins now. The caller holds the lock.
+func (l *ReadLoop) GetSequence() quorumread.Sequence { return l.reader.GetSequence() }
 
 // ScheduleFlush makes the loop call Handler.Flush once delay has passed, so that the handler can
 // enforce its own deadlines. Only the earliest request is kept. The caller holds the lock.
@@ -294,11 +310,14 @@ func (l *ReadLoop) updateSchedule() {
 	}
 	options := &l.client.options
 	var policy quorumread.RelayPolicy
-	fleet := fleetView{options.Router.GetServerCount(), options.Router.GetFormat(), options.Domain, l.client.frontEndID}
-	l.tick, policy = chooseSchedule(&l.load, fleet)
+	l.tick, policy = chooseSchedule(&l.load, fleetView{
+		serverCount: options.Router.GetServerCount(), grid: options.Router.GetGrid(), domain: options.Domain,
+		frontEndID: l.client.frontEndID, queueingDelay: l.reader.GetQueueingDelay(),
+	})
 	l.reader.SetRelayPolicy(policy)
+	l.publishLateness()
 	l.poller.IgnoreSockets(l.tick != 0)
-	l.hasFormat2 = fleet.format >= kv.Format2
+	l.wireVersion = readwire.ChooseVersion(options.Router.GetFormat())
 }
 
 // drainSocket returns true if datagrams remain. A closed socket has none.

@@ -98,8 +98,12 @@ func (g *testGroup) GetAddress(server kv.ServerID) (netip.AddrPort, bool) {
 func (*testGroup) GetDomain(server kv.ServerID) (kv.Slot, bool) {
 	return kv.Slot(server - 1), server != 0
 }
-func (g *testGroup) GetServerCount() int  { return int(g.serverCount.Load()) }
-func (g *testGroup) GetFormat() kv.Format { return kv.Format(g.format.Load()) }
+
+var testGrid = quorumread.NewGrid([]kv.Group{{Servers: [kv.GroupSize]kv.ServerID{1, 2, 3, 4, 5}}})
+
+func (*testGroup) GetGrid() *quorumread.Grid { return testGrid }
+func (g *testGroup) GetServerCount() int     { return int(g.serverCount.Load()) }
+func (g *testGroup) GetFormat() kv.Format    { return kv.Format(g.format.Load()) }
 
 func (g *testGroup) apply(slot int, key kv.Key, record kv.Record, asOf kv.Index) {
 	table := g.tables[slot].Get(1)
@@ -178,7 +182,7 @@ func TestReadsEverySizeWithTwoMembersOut(t *testing.T) {
 	keys := makeKeys(1200)
 	values := make([][]byte, len(keys))
 	for i := 1; i < len(keys); i++ {
-		values[i] = bytes.Repeat([]byte{byte(i)}, i*25)
+		values[i] = bytes.Repeat([]byte{byte(i) | 0x80}, i*25) // No value starts with kv.TagHinted.
 		g.storeFragments(keys[i], values[i])
 	}
 	clients := []*Client{g.newClient(true), g.newClient(false)}
@@ -207,7 +211,7 @@ func TestRelayedReadsSurviveMemberFailures(t *testing.T) {
 	g, keys := startTestGroup(t), makeKeys(200)
 	values := make([][]byte, len(keys))
 	for i := 1; i < len(keys); i++ {
-		values[i] = bytes.Repeat([]byte{byte(i)}, i*50)
+		values[i] = bytes.Repeat([]byte{byte(i) | 0x80}, i*50) // No value starts with kv.TagHinted.
 		g.storeFragments(keys[i], values[i])
 	}
 	client := g.newRelayingClient()
@@ -353,8 +357,8 @@ func (g *testGroup) runMemberLoad(keys []kv.Key, isDone func() bool) {
 	}
 }
 
-func TestPartnersShareDatagramsFromFormat2(t *testing.T) {
-	for _, format := range []kv.Format{kv.Format1, kv.Format2} {
+func TestPartnersShareDatagrams(t *testing.T) {
+	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
 		g, keys := startTestGroup(t), makeKeys(50)
 		g.format.Store(uint32(format))
 		g.serverCount.Store(600)
@@ -364,9 +368,8 @@ func TestPartnersShareDatagramsFromFormat2(t *testing.T) {
 		g.pinSchedules(highItemRate)
 		client := g.clients[0]
 		g.runMemberLoad(keys, func() bool {
-			return client.GetCount(quorumread.CountLookups) >= 5000 && (format == kv.Format1 || client.exchangeCount.Load() > 0)
+			return client.GetCount(quorumread.CountLookups) >= 5000 && client.exchangeCount.Load() > 0
 		})
-		require.Equal(t, format == kv.Format2, client.exchangeCount.Load() > 0, "format %d", format)
 	}
 }
 
@@ -388,6 +391,25 @@ func TestScheduleFollowsLoadAndFleetSize(t *testing.T) {
 		tick, policy := chooseSchedule(&loadMeter{rate: test.itemRate}, fleetView{serverCount: test.serverCount, domain: test.domain})
 		require.Equal(t, test.expectedTick, tick, "%+v", test)
 		require.Equal(t, test.expectsRelay, policy.IsEnabled, "%+v", test)
+	}
+}
+
+func TestGridIsUsedOnlyWhereItSavesDatagrams(t *testing.T) {
+	for _, test := range []struct {
+		readRate, serverCount int
+		lateness              time.Duration
+		expected              bool
+	}{
+		{5500, 600, 0, true},
+		{5500, 600, 3 * time.Millisecond, true},
+		{5500, 600, 10 * time.Millisecond, false},
+		{3000, 600, 0, false},
+		{100_000, 600, 0, false},
+		{5500, 120, 0, false},
+	} {
+		load := loadMeter{rate: 4 * test.readRate, readRate: test.readRate, lateness: test.lateness}
+		_, policy := chooseSchedule(&load, fleetView{serverCount: test.serverCount, domain: new(kv.Slot)})
+		require.Equal(t, test.expected, policy.Combine.CombinesAll, "%+v", test)
 	}
 }
 

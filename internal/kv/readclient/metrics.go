@@ -47,7 +47,8 @@ func (l *ReadLoop) publishCounters() {
 			l.client.datagramCounts[index].Add(count)
 		}
 	}
-	if clear(l.counters.datagrams[:]); l.worker != nil {
+	clear(l.counters.datagrams[:])
+	if l.worker != nil {
 		l.worker.PublishCounts()
 	}
 }
@@ -75,6 +76,7 @@ func (c *Client) WriteMetrics(out metrics.Writer) {
 		{quorumread.CountCombined, "combined_reads_total", "Quorum reads of a hot group that were passed to a combiner."},
 		{quorumread.CountCombinerHedges, "combiner_hedges_total", "Requests to a further combiner after a timeout or a refusal."},
 		{quorumread.CountRelayFallbacks, "relay_fallbacks_total", "Relayed or combined reads that were then performed directly."},
+		{quorumread.CountCutOffNotices, "cut_off_notices_total", "Reads for other processes for which this server reached no quorum."},
 		{quorumread.CountNoQuorum, "quorum_failures_total", "Lookups that did not reach a quorum in time."},
 		{quorumread.CountShed, "quorum_shed_total", "Lookups shed because the front end's queue was full or too old."},
 	} {

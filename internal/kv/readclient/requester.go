@@ -43,6 +43,7 @@ func (l *ReadLoop) getRequester(datagram *transport.Datagram) *requester {
 		t.inUse[id] = r
 	}
 	r.path, r.server = datagram.ReturnPath, datagram.Server
+	r.responses.Version = readwire.GetVersion(datagram.Requests)
 	r.enqueue()
 	return r
 }
@@ -87,7 +88,7 @@ func (l *ReadLoop) flushResponses() {
 	for _, r := range t.queued {
 		switch d := l.sender.destinations[r.server]; {
 		case r.responses.IsEmpty():
-		case d != nil && l.hasFormat2 && d.socket == l.port && !d.requests.IsEmpty() &&
+		case d != nil && d.socket == l.port && !d.requests.IsEmpty() &&
 			l.port.TrySendExchange(&r.path, r.responses.GetPayload(), d.address, d.requests.GetPayload()):
 			l.countDatagram(r.server)
 			l.client.exchangeCount.Add(1)
@@ -96,7 +97,8 @@ func (l *ReadLoop) flushResponses() {
 		default:
 			r.sendResponses()
 		}
-		if r.isQueued = false; r.relayCount == 0 {
+		r.isQueued = false
+		if r.relayCount == 0 {
 			delete(t.inUse, r.path.GetRequester())
 			t.free = append(t.free, r)
 		}

@@ -45,23 +45,25 @@ func (s *sender) Complete(token uint64, result *Result) {
 	}
 }
 
+// DeliverHint implements quorumread.Output.
+func (s *sender) DeliverHint(token uint64, hint []byte) {
+	if handler, ok := s.loop.handler.(HintHandler); ok {
+		handler.HandleHint(token, hint)
+	}
+}
+
 // Respond implements quorumread.Output.
 func (s *sender) Respond(requesterIndex uint64, response *quorumread.Response) {
 	r := s.loop.requesters.all[requesterIndex]
-	if response.Status != quorumread.StatusPending {
+	if !response.IsNotice {
 		r.relayCount--
-	} else if !s.loop.hasFormat2 {
-		return
 	}
 	if !r.path.IsVerified() && len(response.Data) > readserver.MaxSmallDataSize {
 		// The address may be that of a third party. A real requester then reads from the members.
 		response.Status, response.Data = quorumread.StatusTooLarge, response.Data[:0]
 	}
-	if r.enqueue(); s.loop.hasFormat2 {
-		quorumread.SplitResponse(response, readwire.GetMaxDataSize(r.path.GetPayloadLimit()), r.Respond)
-	} else {
-		r.Respond(response)
-	}
+	r.enqueue()
+	quorumread.SplitResponse(response, readwire.GetMaxDataSize(r.path.GetPayloadLimit()), r.Respond)
 }
 
 // ReportCorruption implements quorumread.Output.
@@ -99,6 +101,7 @@ func (s *sender) getDestination(server kv.ServerID) *destination {
 	}
 	if !d.isQueued {
 		d.isQueued, d.address, d.payloadLimit = true, netip.AddrPort{}, 0
+		d.requests.Version = s.loop.wireVersion
 		if address, ok := s.loop.client.options.Router.GetAddress(server); ok {
 			if d.socket = s.loop.port; d.socket == nil || !d.socket.CanReach(address) {
 				d.socket, s.loop.hasUsedEphemeral = s.loop.ephemeral, true
@@ -119,21 +122,21 @@ func (s *sender) sendPayload(d *destination) {
 	d.requests.Reset()
 }
 
-// flush sends the datagrams, then serves the local requests while those are in flight.
+// flush serves the local requests first, so that the reads that follow from their hints share the datagrams that it then sends.
 func (s *sender) flush() {
-	for l := s.loop; ; s.serveLocalRequests() {
-		l.flushResponses()
-		for _, d := range s.queued {
-			s.sendPayload(d)
-			d.isQueued = false
-		}
-		s.queued = s.queued[:0]
-		if l.ephemeral.Flush(); l.port != nil {
-			l.port.Flush()
-		}
-		if len(s.localRequests) == 0 && len(s.localResponses) == 0 {
-			return
-		}
+	for len(s.localRequests) > 0 || len(s.localResponses) > 0 {
+		s.serveLocalRequests()
+	}
+	l := s.loop
+	l.flushResponses()
+	for _, d := range s.queued {
+		s.sendPayload(d)
+		d.isQueued = false
+	}
+	s.queued = s.queued[:0]
+	l.ephemeral.Flush()
+	if l.port != nil {
+		l.port.Flush()
 	}
 }
 

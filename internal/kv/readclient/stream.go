@@ -12,6 +12,9 @@ import (
 const (
 	// maxRunningStreamRequests bounds the RPCs of a loop to one server. Further requests queue.
 	maxRunningStreamRequests = 32
+	// maxBlockingStreamRequests replaces it for Client.Read. With 40 ms between sites, 32 requests for values of 10 KB
+	// limited the sequencer to 8 MB/s.
+	maxBlockingStreamRequests = 192
 	// maxStreamQueueSize bounds the queued bytes per server; a request beyond it fails.
 	maxStreamQueueSize = 8 << 20
 	// streamRequestOverhead is the queue's memory per request.
@@ -51,10 +54,14 @@ func (s *sender) sendOnStream(server kv.ServerID, request *quorumread.Request) {
 			serverResponse{server, quorumread.Response{ID: request.ID, Status: quorumread.StatusStreamFailed}})
 		return
 	}
-	var items readwire.Encoder
+	items := readwire.Encoder{Version: s.loop.wireVersion}
 	items.AppendRequest(request)
 	queued := streamRequest{request.ID, items.GetPayload()}
-	if d.streams.runningCount == maxRunningStreamRequests {
+	limit := maxRunningStreamRequests
+	if _, isBlocking := s.loop.handler.(*blockingReader); isBlocking {
+		limit = maxBlockingStreamRequests
+	}
+	if d.streams.runningCount >= limit {
 		d.streams.requests = append(d.streams.requests, queued)
 		d.streams.size += queued.getSize()
 		return

@@ -1,7 +1,6 @@
 package readclient
 
 import (
-	"math"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
@@ -33,6 +32,16 @@ const (
 	// grows by latenessFactor times the mean lateness, up to maxTickGrowth times the longest tick of an idle machine.
 	latenessFactor = 2
 	maxTickGrowth  = 4
+	// The tick also grows with the network's queueing delay. That includes a tick at each end of a round trip, so with
+	// fewer than ticksPerQueueingDelay, long ticks would sustain themselves.
+	ticksPerQueueingDelay = 3
+
+	// A loop passes every read through a combiner if that saves minSavedRate datagrams a second, which justifies the latency of
+	// the hop, and one for every readsPerSavedDatagram reads, which justifies its CPU time.
+	minSavedRate          = 2000
+	readsPerSavedDatagram = 4
+	// retryInterval is quorumread.RelayPolicy.RetryInterval.
+	retryInterval = time.Millisecond
 
 	// minRelayServerCount is the fleet size from which a failure domain and the partners are together under
 	// half of the fleet, so that a relay saves more datagrams than its hop adds.
@@ -48,8 +57,15 @@ type loadMeter struct {
 	intervalStart quorumread.MonotonicTime
 	// itemCount counts the items since intervalStart; rate is a moving average per second before it.
 	itemCount, rate int
+	// readCount and readRate are the same for the lookups alone.
+	readCount, readRate int
 	// lateness is a moving average of the time by which a wake-up follows its tick or its datagram.
 	lateness time.Duration
+}
+
+func (m *loadMeter) countRead() {
+	m.itemCount++
+	m.readCount++
 }
 
 func (m *loadMeter) recordLateness(lateness time.Duration) {
@@ -63,47 +79,80 @@ func (m *loadMeter) update(now quorumread.MonotonicTime) bool {
 	if elapsed < rateInterval && (m.itemCount < maxIntervalItemCount || elapsed <= 0) {
 		return false
 	}
-	// An interval weighs more the longer it is, so that the rate is low again after a pause.
-	sample := m.itemCount * int(time.Second) / int(elapsed)
-	m.rate += (sample - m.rate) * int(min(elapsed, rateAveragingPeriod)) / int(rateAveragingPeriod)
-	m.rate = min(m.rate, maxRateExcess*sample)
-	m.intervalStart, m.itemCount = now, 0
+	m.rate, m.readRate = averageRate(m.rate, m.itemCount, elapsed), averageRate(m.readRate, m.readCount, elapsed)
+	m.intervalStart, m.itemCount, m.readCount = now, 0, 0
 	return true
+}
+
+// averageRate adds an interval with count events to rate. It weighs more the longer it is, so that the rate is low again after a pause.
+func averageRate(rate, count int, elapsed time.Duration) int {
+	sample := count * int(time.Second) / int(elapsed)
+	return min(rate+(sample-rate)*int(min(elapsed, rateAveragingPeriod))/int(rateAveragingPeriod), maxRateExcess*sample)
+}
+
+func (l *ReadLoop) publishLateness() {
+	if l.tick != 0 {
+		l.client.lateness.Store(int64(l.load.lateness))
+		l.client.latenessAt.Store(time.Now().UnixNano())
+	}
+}
+
+// GetLateness returns the mean time that the lookups of a busy process have lately waited for a processor, or 0 under light load.
+func (c *Client) GetLateness() time.Duration {
+	if time.Since(time.Unix(0, c.latenessAt.Load())).Abs() > rateAveragingPeriod {
+		return 0
+	}
+	return time.Duration(c.lateness.Load())
 }
 
 // fleetView is what a loop knows of the fleet and of its own position in it.
 type fleetView struct {
 	serverCount int
-	format      kv.Format
+	grid        *quorumread.Grid
 	// domain is nil if it is unknown.
 	domain     *kv.Slot
 	frontEndID uint32
+	// queueingDelay is the result of quorumread.Reader.GetQueueingDelay.
+	queueingDelay time.Duration
 }
 
 // chooseSchedule is the one rule that trades latency for datagrams and wake-ups.
 //
 // Under light load tick is 0: the loop wakes for each datagram and reads directly, which is fastest. Otherwise
 // it wakes once per tick, and sends at most one datagram to each server unless that is full. In a large fleet it
-// then also relays, if its domain is known. The reads of hot groups are combined at any load.
+// then also relays, if its domain is known. In a very large one a busy loop sends only to its row and its column.
+// The reads of hot groups are combined at any load.
 func chooseSchedule(load *loadMeter, fleet fleetView) (tick time.Duration, policy quorumread.RelayPolicy) {
 	domainSize := fleet.serverCount / kv.GroupSize
 	interval := time.Duration(domainSize+kv.GroupSize-1) * timePerDatagram
-	limit := min(interval, maxTick)
-	tick = min(min(time.Duration(load.rate)*tickPerRate, limit)+latenessFactor*load.lateness, maxTickGrowth*limit)
-	if tick*time.Duration(load.rate) < minTickItemCount*time.Second {
-		tick = 0
-	}
 	if fleet.domain == nil || fleet.serverCount < minRelayServerCount {
-		return tick, policy
+		return load.chooseTick(min(interval, maxTick), 0), policy
 	}
-	policy = quorumread.RelayPolicy{IsEnabled: tick != 0, Domain: *fleet.domain, Interval: interval}
-	if fleet.format >= kv.Format2 {
-		// With the square root, a combiner has as many front ends as a relay has combiners.
-		combinerCount := int(math.Round(math.Sqrt(float64(domainSize))))
-		policy.Combine = quorumread.CombinePolicy{
-			DomainSize: domainSize, BudgetInterval: time.Duration(domainSize) * time.Second / groupBudgetRate,
-			CombinerCount: combinerCount, FrontEndID: fleet.frontEndID, Interval: time.Duration(combinerCount) * time.Second / combinedRate,
+	width := quorumread.GetGridWidth(domainSize)
+	combine := quorumread.CombinePolicy{
+		DomainSize: domainSize, BudgetInterval: time.Duration(domainSize) * time.Second / groupBudgetRate,
+		Grid: fleet.grid, FrontEndID: fleet.frontEndID, Interval: time.Duration(width) * time.Second / combinedRate,
+	}
+	tick = load.chooseTick(min(interval, maxTick), fleet.queueingDelay)
+	// A loop that waits longer than the longest tick for a processor has large batches anyway, and would wait as long again at the extra hop.
+	mayUseGrid := combine.Interval > maxTick && load.lateness < maxTickGrowth*maxTick
+	if gridTick := load.chooseTick(combine.Interval, fleet.queueingDelay); gridTick != 0 && mayUseGrid {
+		// Each read takes a request and a response, unless every relay gets a datagram as often as it may.
+		relayRate := min(2*load.readRate, domainSize*int(time.Second)/int(max(tick+load.lateness, interval)))
+		gridRate := 2 * width * int(time.Second) / int(gridTick+load.lateness)
+		if relayRate-gridRate >= max(minSavedRate, load.readRate/readsPerSavedDatagram) {
+			tick, interval, combine.CombinesAll = gridTick, combine.Interval, true
 		}
 	}
-	return tick, policy
+	return tick, quorumread.RelayPolicy{IsEnabled: tick != 0, Domain: *fleet.domain, Interval: interval, RetryInterval: retryInterval, Combine: combine}
+}
+
+// chooseTick returns a tick that exceeds limit only if the machine or the network is busy, or 0.
+func (m *loadMeter) chooseTick(limit, queueingDelay time.Duration) time.Duration {
+	tick := min(min(time.Duration(m.rate)*tickPerRate, limit)+latenessFactor*m.lateness, maxTickGrowth*limit)
+	tick = max(tick, min(queueingDelay/ticksPerQueueingDelay-max(tick, limit), maxTickGrowth*max(limit, maxTick)))
+	if tick*time.Duration(m.rate) < minTickItemCount*time.Second {
+		return 0
+	}
+	return tick
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/metrics"
+	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
@@ -29,7 +30,9 @@ const (
 
 // Responder holds what the workers of one server share. It is a metrics.Source.
 type Responder struct {
-	tables         *ramtable.Tables
+	tables *ramtable.Tables
+	// Overload, if set before NewWorker, gets the standing queueing delay of the peer port.
+	Overload       *overload.Meter
 	requestCounts  [quorumread.OperationCount]atomic.Uint64
 	shedCount      atomic.Uint64
 	malformedCount atomic.Uint64
@@ -55,7 +58,7 @@ func (r *Responder) serveStream(_ context.Context, payload []byte) ([]byte, erro
 	r.requestCounts[request.Operation].Add(1)
 	var response quorumread.Response
 	quorumread.Serve(r.tables, &request, &response)
-	var items readwire.Encoder
+	items := readwire.Encoder{Version: readwire.GetVersion(payload)}
 	items.AppendResponse(&response)
 	return items.GetPayload(), nil
 }
@@ -107,7 +110,9 @@ func (r *Responder) NewWorker() *Worker { return &Worker{responder: r} }
 
 // Admit reports whether to serve a datagram of size bytes, which has waited for age because the server is busy.
 func (w *Worker) Admit(now time.Time, requester uint64, size int, age time.Duration) bool {
-	if w.admission.advance(now) {
+	isNewInterval := w.admission.advance(now)
+	if isNewInterval {
+		w.responder.Overload.Record(w.admission.standingAge, now)
 		w.responder.queueDelay.Store(int64(w.admission.meanAge))
 		w.responder.queueDelayAt.Store(now.UnixNano())
 	}

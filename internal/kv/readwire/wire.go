@@ -17,17 +17,47 @@ import (
 //
 //	header    format version (1 byte), unused (1 byte), SentAt (8 bytes, little-endian)
 //	request   Operation (1 byte), ID; except for a probe: Shard, Key (16 bytes); for a write-back: reply
-//	response  Status (1 byte), ID; for StatusOK and StatusPart: reply
+//	response  Status (1 byte), ID; for StatusOK and StatusPart: reply; for StatusHint: len(Data), Data
 //	reply     Epoch, CatalogVersion, AsOf, Version, len(Data)<<2 | Kind, Data
 //
-// An Absent reply with one byte of Data has MayBeLost set. Format 1 ignores that byte.
+// An Absent reply with one byte of Data has MayBeLost set.
+//
+// In Version2, Operation may have hintFlag set. A reply ends with Applied - AsOf, a signed varint, and an Absent one
+// has AbsentSince in place of Version.
 const (
-	formatVersion = 1
-	headerSize    = 10
-	kindBits      = 2
+	hintFlag   = 0x40
+	headerSize = 10
+	kindBits   = 2
 	// maxItemOverhead bounds the size of a request or response without its Data.
-	maxItemOverhead = 1 + kv.KeySize + 4*binary.MaxVarintLen64 + 3*binary.MaxVarintLen32
+	maxItemOverhead = 1 + kv.KeySize + 5*binary.MaxVarintLen64 + 3*binary.MaxVarintLen32
 )
+
+// Version is the format version of a payload. Responses have the version of their requests.
+type Version uint8
+
+// The values are part of the wire format.
+const (
+	// Version1 is understood at every kv.Format.
+	Version1 Version = 1
+	// Version2 adds hints and applied indexes. It needs kv.Format3.
+	Version2 Version = 2
+)
+
+// ChooseVersion returns the version of the requests in a cluster of format.
+func ChooseVersion(format kv.Format) Version {
+	if format >= kv.Format3 {
+		return Version2
+	}
+	return Version1
+}
+
+// GetVersion returns the version of payload, or 0 if it has no known one.
+func GetVersion(payload []byte) Version {
+	if len(payload) < headerSize || Version(payload[0]) > Version2 {
+		return 0
+	}
+	return Version(payload[0])
+}
 
 // ErrMalformed means that a payload cannot be decoded.
 var ErrMalformed = errors.New("malformed lookup payload, or an unknown format version")
@@ -40,6 +70,8 @@ func GetMaxDataSize(payloadLimit int) int { return payloadLimit - headerSize - m
 
 // Encoder builds one payload.
 type Encoder struct {
+	// Version applies from the next payload on; 0 means Version1.
+	Version Version
 	payload []byte
 	lastID  quorumread.RequestID
 }
@@ -62,8 +94,8 @@ func (e *Encoder) HasCapacity(dataSize, maxSize int) bool {
 func (e *Encoder) beginItem(itemType uint8, id quorumread.RequestID, sentAt quorumread.MonotonicTime) {
 	if e.IsEmpty() {
 		e.payload = append(e.payload, make([]byte, headerSize)...)
+		e.payload[0] = byte(max(e.Version, Version1))
 	}
-	e.payload[0] = formatVersion
 	binary.LittleEndian.PutUint64(e.payload[2:], uint64(sentAt))
 	e.payload = binary.AppendVarint(append(e.payload, itemType), int64(id-e.lastID))
 	e.lastID = id
@@ -71,7 +103,11 @@ func (e *Encoder) beginItem(itemType uint8, id quorumread.RequestID, sentAt quor
 
 // AppendRequest adds request to a payload of requests.
 func (e *Encoder) AppendRequest(request *quorumread.Request) {
+	start := max(len(e.payload), headerSize)
 	e.beginItem(uint8(request.Operation), request.ID, request.SentAt)
+	if request.NeedsHint && Version(e.payload[0]) >= Version2 {
+		e.payload[start] |= hintFlag
+	}
 	if request.Operation != quorumread.OperationProbe {
 		e.payload = append(binary.AppendUvarint(e.payload, uint64(request.Shard)), request.Key[:]...)
 	}
@@ -89,6 +125,8 @@ func (e *Encoder) AppendResponse(response *quorumread.Response) {
 	e.beginItem(uint8(response.Status), response.ID, response.SentAt)
 	if hasReply(response.Status) {
 		e.appendReply(&response.Reply)
+	} else if response.Status == quorumread.StatusHint {
+		e.payload = append(binary.AppendUvarint(e.payload, uint64(len(response.Data))), response.Data...)
 	}
 }
 
@@ -96,18 +134,26 @@ func (e *Encoder) appendReply(reply *kv.Reply) {
 	payload := binary.AppendUvarint(e.payload, uint64(reply.Epoch))
 	payload = binary.AppendUvarint(payload, uint64(reply.CatalogVersion))
 	payload = binary.AppendUvarint(payload, uint64(reply.AsOf))
-	payload = binary.AppendUvarint(payload, uint64(reply.Version))
+	version, hasIndexes := reply.Version, Version(payload[0]) >= Version2
+	if hasIndexes && reply.Kind == kv.Absent {
+		version = reply.AbsentSince
+	}
+	payload = binary.AppendUvarint(payload, uint64(version))
 	data := reply.Data
 	if reply.Kind == kv.Absent && reply.MayBeLost {
 		data = []byte{1}
 	}
 	payload = append(binary.AppendUvarint(payload, uint64(len(data))<<kindBits|uint64(reply.Kind)), data...)
+	if hasIndexes {
+		payload = binary.AppendVarint(payload, int64(reply.Applied-reply.AsOf))
+	}
 	e.payload = payload
 }
 
 // Decoder reads the items of one payload. After an error, err is set and no item remains.
 type Decoder struct {
 	remaining []byte
+	version   Version
 	lastID    quorumread.RequestID
 	sentAt    quorumread.MonotonicTime
 	err       error
@@ -115,10 +161,12 @@ type Decoder struct {
 
 // MakeDecoder reads the header of payload.
 func MakeDecoder(payload []byte) Decoder {
-	if len(payload) < headerSize || payload[0] != formatVersion {
+	version := GetVersion(payload)
+	if version == 0 {
 		return Decoder{err: ErrMalformed}
 	}
-	return Decoder{remaining: payload[headerSize:], sentAt: quorumread.MonotonicTime(binary.LittleEndian.Uint64(payload[2:]))}
+	sentAt := quorumread.MonotonicTime(binary.LittleEndian.Uint64(payload[2:]))
+	return Decoder{remaining: payload[headerSize:], version: version, sentAt: sentAt}
 }
 
 // HasMore reports whether any bytes remain.
@@ -149,14 +197,18 @@ func (d *Decoder) readBytes(size uint64) []byte {
 	return data
 }
 
-func (d *Decoder) readID() quorumread.RequestID {
-	difference, size := binary.Varint(d.remaining)
+func (d *Decoder) readVarint() int64 {
+	value, size := binary.Varint(d.remaining)
 	if size <= 0 {
 		d.fail()
 		return 0
 	}
 	d.remaining = d.remaining[size:]
-	d.lastID += quorumread.RequestID(difference)
+	return value
+}
+
+func (d *Decoder) readID() quorumread.RequestID {
+	d.lastID += quorumread.RequestID(d.readVarint())
 	return d.lastID
 }
 
@@ -165,7 +217,13 @@ func (d *Decoder) ReadRequest(request *quorumread.Request) bool {
 	if len(d.remaining) == 0 {
 		return false
 	}
-	*request = quorumread.Request{Operation: quorumread.Operation(d.readUvarint(uint64(quorumread.OperationCount - 1))), SentAt: d.sentAt}
+	itemType := d.remaining[0]
+	d.remaining = d.remaining[1:]
+	*request = quorumread.Request{Operation: quorumread.Operation(itemType &^ hintFlag), NeedsHint: itemType&hintFlag != 0, SentAt: d.sentAt}
+	if request.Operation >= quorumread.OperationCount {
+		d.fail()
+		return false
+	}
 	request.ID = d.readID()
 	if request.Operation != quorumread.OperationProbe {
 		request.Shard = kv.ShardID(d.readUvarint(math.MaxUint32))
@@ -182,12 +240,15 @@ func (d *Decoder) ReadResponse(response *quorumread.Response) bool {
 	if len(d.remaining) == 0 {
 		return false
 	}
-	response.Status, response.ID = quorumread.Status(d.readUvarint(uint64(quorumread.StatusPart))), d.readID()
+	response.Status, response.ID = quorumread.Status(d.readUvarint(uint64(quorumread.StatusHint))), d.readID()
 	response.SentAt = d.sentAt
 	if hasReply(response.Status) {
 		d.readReply(&response.Reply)
 	} else {
 		response.Reply = kv.Reply{}
+	}
+	if response.Status == quorumread.StatusHint {
+		response.Data = d.readBytes(d.readUvarint(kv.MaxHintSize))
 	}
 	return d.err == nil
 }
@@ -209,7 +270,16 @@ func (d *Decoder) readReply(reply *kv.Reply) {
 	reply.Version = kv.Index(d.readUvarint(math.MaxUint64))
 	sizeAndKind := d.readUvarint(math.MaxUint64)
 	reply.Kind, reply.Data = kv.Kind(sizeAndKind&(1<<kindBits-1)), d.readBytes(sizeAndKind>>kindBits)
-	if reply.MayBeLost = reply.Kind == kv.Absent && len(reply.Data) > 0; reply.MayBeLost {
+	reply.MayBeLost = reply.Kind == kv.Absent && len(reply.Data) > 0
+	if reply.MayBeLost {
 		reply.Data = nil
+	}
+	reply.Applied, reply.AbsentSince = 0, 0
+	if d.version < Version2 {
+		return
+	}
+	reply.Applied = reply.AsOf + kv.Index(d.readVarint())
+	if reply.Kind == kv.Absent {
+		reply.AbsentSince, reply.Version = reply.Version, 0
 	}
 }

@@ -26,8 +26,8 @@ var (
 	}
 )
 
-func encodeAll[Item any](items []Item, appendItem func(*Encoder, *Item)) []byte {
-	var e Encoder
+func encodeAll[Item any](version Version, items []Item, appendItem func(*Encoder, *Item)) []byte {
+	e := Encoder{Version: version}
 	for i := range items {
 		appendItem(&e, &items[i])
 	}
@@ -43,17 +43,19 @@ func decodeAll[Item any](payload []byte, readItem func(*Decoder, *Item) bool) (i
 	return items, d.err
 }
 
-func checkRoundTrip[Item any](t *testing.T, expected []Item, appendItem func(*Encoder, *Item), readItem func(*Decoder, *Item) bool) {
+func checkRoundTrip[Item any](
+	t *testing.T, version Version, expected []Item, appendItem func(*Encoder, *Item), readItem func(*Decoder, *Item) bool,
+) {
 	t.Helper()
-	if actual, err := decodeAll(encodeAll(expected, appendItem), readItem); err != nil || !reflect.DeepEqual(actual, expected) {
+	if actual, err := decodeAll(encodeAll(version, expected, appendItem), readItem); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
 	}
 }
 
 func TestPayloadRoundTrip(t *testing.T) {
-	checkRoundTrip(t, sampleRequests, (*Encoder).AppendRequest, (*Decoder).ReadRequest)
-	checkRoundTrip(t, sampleResponses, (*Encoder).AppendResponse, (*Decoder).ReadResponse)
-	payload := encodeAll(sampleRequests[:1], (*Encoder).AppendRequest)
+	checkRoundTrip(t, Version1, sampleRequests, (*Encoder).AppendRequest, (*Decoder).ReadRequest)
+	checkRoundTrip(t, Version1, sampleResponses, (*Encoder).AppendResponse, (*Decoder).ReadResponse)
+	payload := encodeAll(Version1, sampleRequests[:1], (*Encoder).AppendRequest)
 	if limit := headerSize + maxItemOverhead + len(largestReply.Data); len(payload) > limit {
 		t.Errorf("payload size = %d, expected at most %d", len(payload), limit)
 	}
@@ -62,17 +64,37 @@ func TestPayloadRoundTrip(t *testing.T) {
 			t.Fatalf("a payload truncated to %d bytes was accepted", size)
 		}
 	}
-	payload[0]++
+	payload[0] = byte(Version2) + 1
 	if _, err := decodeAll(payload, (*Decoder).ReadRequest); err == nil {
 		t.Error("an unknown format version was accepted")
 	}
 }
 
+var version2Responses = []quorumread.Response{
+	{ID: 5, Reply: kv.Reply{View: largestReply.View, Record: largestReply.Record, Applied: 1 << 62}},
+	{ID: 6, Reply: kv.Reply{Record: kv.Record{Data: []byte{}}, Applied: 90, AbsentSince: 70}},
+	{ID: 7, Status: quorumread.StatusHint, Reply: kv.Reply{Record: kv.Record{Data: []byte("hint")}}},
+}
+
+func TestOnlyVersion2CarriesHintsAndIndexes(t *testing.T) {
+	requests := []quorumread.Request{{ID: 1, Operation: quorumread.OperationRelay, NeedsHint: true}}
+	checkRoundTrip(t, Version2, requests, (*Encoder).AppendRequest, (*Decoder).ReadRequest)
+	checkRoundTrip(t, Version2, version2Responses, (*Encoder).AppendResponse, (*Decoder).ReadResponse)
+	if payload := encodeAll(Version1, requests, (*Encoder).AppendRequest); payload[headerSize] != byte(quorumread.OperationRelay) {
+		t.Errorf("operation = %#x in Version1, expected no flag", payload[headerSize])
+	}
+	responses, _ := decodeAll(encodeAll(Version1, version2Responses[1:2], (*Encoder).AppendResponse), (*Decoder).ReadResponse)
+	if expected := []quorumread.Response{{ID: 6, Reply: kv.Reply{Record: kv.Record{Data: []byte{}}}}}; !reflect.DeepEqual(responses, expected) {
+		t.Errorf("decoded %+v from Version1, expected %+v", responses, expected)
+	}
+}
+
 func FuzzResponses(f *testing.F) {
-	f.Add(encodeAll(sampleResponses, (*Encoder).AppendResponse))
+	f.Add(encodeAll(Version1, sampleResponses, (*Encoder).AppendResponse))
+	f.Add(encodeAll(Version2, version2Responses, (*Encoder).AppendResponse))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if responses, _ := decodeAll(payload, (*Decoder).ReadResponse); len(responses) > 0 {
-			checkRoundTrip(t, responses, (*Encoder).AppendResponse, (*Decoder).ReadResponse)
+			checkRoundTrip(t, GetVersion(payload), responses, (*Encoder).AppendResponse, (*Decoder).ReadResponse)
 		}
 	})
 }

@@ -24,6 +24,10 @@ const indexGap = 1 << 24
 // ErrNotNeeded means that the shard has a quorum, and rebuilds its other members by itself.
 var ErrNotNeeded = errors.New("the shard has a quorum of current members")
 
+// ErrUndecided means that the shard does not serve, although a quorum of its servers have their Raft IDs. They may be
+// electing a leader, or one may yet find that its disk was restored.
+var ErrUndecided = errors.New("3 or more disks look intact, but the shard does not serve; see `stripedns status`")
+
 // Assessment describes a shard before its recovery.
 type Assessment struct {
 	// Current lists the servers whose disks are intact. The others are empty or older.
@@ -66,14 +70,15 @@ func callAll[Request, Response any](
 	return responses, nil
 }
 
-// Assess changes nothing. It returns ErrNotNeeded for a shard that must not be recovered.
+// Assess changes nothing. It returns ErrNotNeeded or ErrUndecided for a shard that must not be recovered. It counts
+// what each server says of itself, because an idle leader still counts members that have lost their disks.
 func (g *Group) Assess(ctx context.Context) (Assessment, error) {
 	var assessment Assessment
 	statuses, err := callAll(ctx, g, storagerpc.GetStatus, struct{}{})
 	if err != nil {
 		return assessment, err
 	}
-	isInterrupted := false
+	isInterrupted, servingCount := false, 0
 	for _, status := range statuses {
 		for _, replica := range status.Replicas {
 			if replica.Shard != g.Shard {
@@ -85,16 +90,20 @@ func (g *Group) Assess(ctx context.Context) (Assessment, error) {
 			if slices.Contains(replica.Membership.Voters[:], shard.Member{ID: replica.ID, Server: status.Server}) && replica.ID != 0 {
 				assessment.Current = append(assessment.Current, status.Server)
 				assessment.Applied = max(assessment.Applied, replica.Applied)
-			}
-			if replica.Leading && replica.CurrentCount >= kv.Quorum {
-				return assessment, fmt.Errorf("shard %d is led by server %d: %w", g.Shard, status.Server, ErrNotNeeded)
+				if replica.Serving {
+					servingCount++
+				}
 			}
 		}
 	}
-	if len(assessment.Current) >= kv.Quorum && !isInterrupted {
+	switch {
+	case len(assessment.Current) < kv.Quorum || isInterrupted:
+		return assessment, nil
+	case servingCount < kv.Quorum:
+		return assessment, fmt.Errorf("shard %d, servers %v: %w", g.Shard, assessment.Current, ErrUndecided)
+	default:
 		return assessment, fmt.Errorf("shard %d, servers %v: %w", g.Shard, assessment.Current, ErrNotNeeded)
 	}
-	return assessment, nil
 }
 
 // Recover gives all five servers a full copy of every value that can still be decoded, and starts

@@ -54,8 +54,8 @@ func TestRecoverRecord(t *testing.T) {
 }
 
 // startGroup starts 5 servers that answer only GetStatus. The first currentCount have intact disks,
-// and the others are in phase otherPhase.
-func startGroup(t *testing.T, currentCount int, otherPhase shard.Phase) *Group {
+// and the others are in phase otherPhase. The first servingCount serve. The first leads, and has noticed no loss.
+func startGroup(t *testing.T, currentCount, servingCount int, otherPhase shard.Phase) *Group {
 	authority := testutil.RequireValue(pki.NewAuthority())
 	newPeer := func(role pki.Role, id kv.ServerID) *transport.Peer {
 		peer := transport.NewPeer(testutil.RequireValue(authority.Issue(role, uint32(id))), slog.New(slog.DiscardHandler))
@@ -67,6 +67,7 @@ func startGroup(t *testing.T, currentCount int, otherPhase shard.Phase) *Group {
 		server, replica := kv.ServerID(slot+1), shard.ReplicaStatus{Shard: group.Shard, Phase: otherPhase}
 		if slot < currentCount {
 			replica.Phase, replica.ID, replica.Applied, replica.RecordCount = shard.Following, shard.RaftID(server), kv.Index(10+slot), 40
+			replica.Serving, replica.Leading, replica.CurrentCount = slot < servingCount, slot == 0, kv.GroupSize
 			replica.Membership.Voters[slot] = shard.Member{ID: replica.ID, Server: server}
 		}
 		peer := newPeer(pki.RoleServer, server)
@@ -81,24 +82,29 @@ func startGroup(t *testing.T, currentCount int, otherPhase shard.Phase) *Group {
 }
 
 func TestAssessDescribesALostQuorum(t *testing.T) {
-	assessment, err := startGroup(t, 2, shard.Joining).Assess(t.Context())
+	assessment, err := startGroup(t, 2, 2, shard.Joining).Assess(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, Assessment{Current: []kv.ServerID{1, 2}, Applied: 11, RecordCount: 40}, assessment)
 }
 
 func TestRecoverRefusesAShardWithAQuorum(t *testing.T) {
-	_, err := startGroup(t, 3, shard.Joining).Recover(t.Context())
+	_, err := startGroup(t, 3, 3, shard.Joining).Recover(t.Context())
 	require.ErrorIs(t, err, ErrNotNeeded)
 }
 
 func TestInterruptedRecoveryMayBeRepeated(t *testing.T) {
-	_, err := startGroup(t, 3, shard.Frozen).Assess(t.Context())
+	_, err := startGroup(t, 3, 3, shard.Frozen).Assess(t.Context())
 	require.NoError(t, err)
 }
 
 func TestRecoveryNeedsEveryServer(t *testing.T) {
-	group := startGroup(t, 2, shard.Joining)
+	group := startGroup(t, 2, 2, shard.Joining)
 	group.Targets[4].Address = group.Targets[3].Address
 	_, err := group.Recover(t.Context())
 	require.ErrorContains(t, err, "needs all 5 servers")
+}
+
+func TestShardThatDoesNotServeIsNotReportedAsIntact(t *testing.T) {
+	_, err := startGroup(t, 3, 2, shard.Joining).Recover(t.Context())
+	require.ErrorIs(t, err, ErrUndecided)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 )
 
-// command is the content of a log entry: a write that the leader has already evaluated. A refusal
+// command is the content of a log entry: one or more writes that the leader has already evaluated. A refusal
 // is a command that changes nothing.
 type command struct {
 	_      struct{} `cbor:",toarray"`
@@ -29,6 +29,8 @@ type command struct {
 	Attachment []byte
 	// Receipts holds a packed bucket with one receipt for each kv.Once of the write, or is empty.
 	Receipts []byte
+	// Sharing lists further writes, whose values and receipts the command holds too. It needs kv.Format3.
+	Sharing []sharingRequest
 }
 
 // decodedEntry is a parsed log entry. Its buffers are reused by the next call of decode.
@@ -108,7 +110,7 @@ func (s *replicaStore) applyDecoded(index kv.Index, entry *decodedEntry) {
 		s.Applied, s.CatalogVersion = index, max(s.CatalogVersion, c.Result.CatalogVersion)
 	})
 	requireNoError(s.rememberRequest(c, index))
-	s.env.Counters.AppliedWrites.Add(1)
+	s.env.Counters.AppliedWrites.Add(uint64(1 + len(c.Sharing)))
 	if hasNewCatalog {
 		s.env.options.OnCatalogVersion(s.CatalogVersion)
 	}

@@ -28,6 +28,8 @@ type catchUp struct {
 	// request is the one in flight.
 	request changesRequest
 	sentAt  time.Duration
+	// isQueued says that request waits for a slot of the scanner.
+	isQueued bool
 }
 
 // snapshotState is the part of a shard's state that is not records.
@@ -57,10 +59,11 @@ func (c *catchUp) start(source RaftID, term uint64) {
 
 func (c *catchUp) requestChanges(after kv.Index) {
 	c.request.Nonce, c.request.After = c.env.newNonce(), after
-	c.sendChangesRequest()
+	c.isQueued = true
 }
 
 func (c *catchUp) sendChangesRequest() {
+	c.isQueued = false
 	// The log may have advanced Applied, and Striped with it, past a request that is being resent.
 	c.sentAt, c.request.After = c.env.now, max(c.request.After, c.store.Applied)
 	c.raft.sendToMember(c.source, message{ChangesRequest: new(c.request)})
@@ -72,12 +75,17 @@ func (c *catchUp) tick() (isBusy bool) {
 	case c.term != c.raft.getTerm():
 		c.stop()
 	case c.env.now-c.sentAt >= c.env.tuning.getSlowTick()/2:
-		c.sendChangesRequest()
+		c.isQueued = true
 	}
 	return c.isRunning()
 }
 
 func (c *catchUp) isRunning() bool { return c.term != 0 }
+
+// isInFlight is false once the answer is overdue, so that a silent leader does not hold other shards up.
+func (c *catchUp) isInFlight() bool {
+	return c.isRunning() && !c.isQueued && c.env.now-c.sentAt < c.env.tuning.getRetryDelay()
+}
 
 func (c *catchUp) stop() { c.term = 0 }
 
@@ -88,6 +96,16 @@ func (l *leader) handleChangesRequest(from RaftID, request *changesRequest) {
 		return
 	}
 	l.resumeHeartbeats()
+	var reply *changes
+	pause := l.env.runBackground(func() { reply = l.readChanges(request) })
+	if reply != nil {
+		l.env.Counters.CatchUpBytesSent.Add(uint64(len(reply.Records)))
+		l.raft.sendToMember(from, message{Changes: reply, PagePause: pause})
+	}
+}
+
+// readChanges returns nil if the page has a corrupt record.
+func (l *leader) readChanges(request *changesRequest) *changes {
 	reply := &changes{Nonce: request.Nonce, Term: l.term, Last: request.After, CatalogFloor: l.store.server.state.CatalogFloor}
 	list := l.store.getUnreduced()
 	list = list[sort.Search(len(list), func(i int) bool { return list[i].version > request.After }):]
@@ -102,7 +120,7 @@ func (l *leader) handleChangesRequest(from RaftID, request *changesRequest) {
 				// It must not spread. The member asks again, and by then the fetch has replaced it.
 				l.writes.fetcher.startFetch(write.key, record.Version)
 				l.writes.fetcher.sendFetches()
-				return
+				return nil
 			}
 			reply.Records = reply.Records.Append(write.key, record)
 		}
@@ -112,8 +130,7 @@ func (l *leader) handleChangesRequest(from RaftID, request *changesRequest) {
 	if len(list) == 0 && hasAllReceipts {
 		reply.Snapshot = l.store.encodeSnapshot()
 	}
-	l.env.Counters.CatchUpBytesSent.Add(uint64(len(reply.Records)))
-	l.raft.sendToMember(from, message{Changes: reply})
+	return reply
 }
 
 func isCorruptFullCopy(key kv.Key, record kv.Record) bool {
@@ -126,9 +143,9 @@ func isCorruptFullCopy(key kv.Key, record kv.Record) bool {
 
 func (s *replicaStore) encodeSnapshot() []byte {
 	state := snapshotState{Membership: s.Membership, CatalogVersion: s.CatalogVersion, RequestFloor: s.requests.floor,
-		Requests: s.requests.queue}
+		Requests: s.requests.listRequests()}
 	size := 0
-	for position, request := range slices.Backward(s.requests.queue) {
+	for position, request := range slices.Backward(state.Requests) {
 		if size += requestOverhead + len(request.Result.Output); size > maxSnapshotSize {
 			state.RequestFloor, state.Requests = max(state.RequestFloor, request.Index), state.Requests[position+1:]
 			break
@@ -186,9 +203,10 @@ func (s *replicaStore) installSnapshot(snapshot *raftpb.Snapshot) {
 	s.resetLog(index, snapshot.GetMetadata().GetTerm())
 	s.requests.reset(state.RequestFloor)
 	for _, request := range state.Requests {
-		s.requests.add(request, s.env.now)
+		s.requests.addCommand(&command{ID: request.ID, Result: request.Result}, request.Index, s.env.now)
 	}
 	s.changeTable(func() {
+		s.table.SkipEntries()
 		s.Applied, s.Membership, s.CatalogVersion, s.RetiredAt = index, state.Membership, state.CatalogVersion, 0
 	})
 	s.saveDurably()

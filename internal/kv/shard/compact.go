@@ -130,13 +130,17 @@ func (c *command) encode(format kv.Format) []byte {
 	if format < kv.Format2 {
 		return encode(c)
 	}
-	w := newCompactWriter(48 + len(c.Result.Output) + len(c.Values) + len(c.Attachment) + len(c.Receipts))
+	w := newCompactWriter(48*(1+len(c.Sharing)) + len(c.Result.Output) + len(c.Values) + len(c.Attachment) + len(c.Receipts))
 	w.putFixed(c.ID[:])
 	w.putResult(&c.Result)
 	w.putNumbers(uint64(c.Pin), uint64(c.Fence))
 	w.putBytes(c.Values)
 	w.putBytes(c.Attachment)
 	w.putBytes(c.Receipts)
+	for index := range c.Sharing {
+		w.putFixed(c.Sharing[index].ID[:])
+		w.putResult(&c.Sharing[index].Result)
+	}
 	return w
 }
 
@@ -152,6 +156,12 @@ func (c *command) decode(encoded []byte) error {
 	r.readFixed(c.ID[:])
 	c.Result, c.Pin, c.Fence = r.readResult(), kv.PinID(r.readNumber()), kv.Index(r.readNumber())
 	c.Values, c.Attachment, c.Receipts = r.readBytes(), r.readBytes(), r.readBytes()
+	for c.Sharing = c.Sharing[:0]; len(r.rest) > 0; {
+		var request sharingRequest
+		r.readFixed(request.ID[:])
+		request.Result = r.readResult()
+		c.Sharing = append(c.Sharing, request)
+	}
 	return r.finish("log entry")
 }
 
@@ -167,8 +177,13 @@ func (request *Request) Encode(format kv.Format) []byte {
 	w := newCompactWriter(size)
 	w.putFixed(request.ID[:])
 	w.putNumbers(uint64(request.Shard), uint64(request.Since), uint64(request.Fence), uint64(request.Deadline))
-	if w.putFlags(request.NeedsRelay, request.Write != nil); request.Write != nil {
+	hasClass := request.Write != nil && format >= kv.Format3
+	w.putFlags(request.NeedsRelay, request.Write != nil, hasClass, hasClass && request.Write.SkipsArbiter)
+	if request.Write != nil {
 		w.putWrite(request.Write)
+	}
+	if hasClass {
+		w.putNumbers(uint64(request.Write.Class))
 	}
 	return w
 }
@@ -207,19 +222,28 @@ func (w *compactWriter) putOnce(once *kv.Once) {
 // DecodeRequest parses the wire form of a Request. The result may alias encoded.
 func DecodeRequest(encoded []byte) (*Request, error) {
 	if !isCompact(encoded) {
-		return decode[Request](encoded)
+		request, err := decode[Request](encoded)
+		if err == nil && request.Write != nil {
+			request.Write.Class = inferWriteClass(request.Write)
+		}
+		return request, err
 	}
 	decoded := new(struct {
 		Request
 		write kv.Write
 	})
-	r, request, hasWrite := compactReader{rest: encoded[1:]}, &decoded.Request, false
+	r, request, hasWrite, hasClass := compactReader{rest: encoded[1:]}, &decoded.Request, false, false
 	r.readFixed(request.ID[:])
 	request.Shard, request.Since, request.Fence = kv.ShardID(r.readNumber()), kv.Index(r.readNumber()), kv.Index(r.readNumber())
 	request.Deadline = int64(r.readNumber())
-	if r.readFlags(&request.NeedsRelay, &hasWrite); hasWrite {
+	r.readFlags(&request.NeedsRelay, &hasWrite, &hasClass, &decoded.write.SkipsArbiter)
+	if hasWrite {
 		request.Write = &decoded.write
 		r.readWrite(request.Write)
+		decoded.write.Class = inferWriteClass(request.Write)
+	}
+	if hasClass {
+		decoded.write.Class = kv.WriteClass(r.readNumber())
 	}
 	return request, r.finish("request")
 }

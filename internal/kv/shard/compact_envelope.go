@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -42,8 +43,12 @@ func appendEnvelope(buffer []byte, format kv.Format, sender diskPosition, messag
 	w := compactWriter(append(buffer, compactVersion))
 	w.putPosition(sender)
 	w.putNumbers(uint64(len(messages)))
+	var lastPositions []diskPosition
 	for index := range messages {
-		w.putMessage(&messages[index])
+		m := &messages[index]
+		if w.putMessage(m, lastPositions); m.Notice != nil && format >= kv.Format3 {
+			lastPositions = m.Notice.DiskPositions
+		}
 	}
 	return w
 }
@@ -55,9 +60,13 @@ func decodeEnvelope(payload []byte, received *envelope) error {
 	}
 	r := compactReader{rest: payload[1:]}
 	received.Sender, received.Messages = r.readPosition(), received.Messages[:0]
+	var lastPositions []diskPosition
 	for count := r.readCount(1); count > 0 && !r.isInvalid; count-- {
 		received.Messages = append(received.Messages, message{})
-		r.readMessage(&received.Messages[len(received.Messages)-1])
+		m := &received.Messages[len(received.Messages)-1]
+		if r.readMessage(m, lastPositions); m.Notice != nil {
+			lastPositions = m.Notice.DiskPositions
+		}
 	}
 	return r.finish("envelope")
 }
@@ -92,17 +101,23 @@ func (w *compactWriter) putHeader(kind messageKind, m *message) {
 	w.putNumbers(uint64(kind), uint64(m.Shard), uint64(m.From), uint64(m.To))
 }
 
-func (w *compactWriter) putMessage(m *message) {
+// putMessage replaces the DiskPositions of a notice by a flag if they equal lastPositions, those of the envelope's previous
+// notice. They are most of a notice, and the same for all shards of a group.
+func (w *compactWriter) putMessage(m *message, lastPositions []diskPosition) {
 	switch {
 	case m.raft != nil:
 		w.putHeader(kindRaft, m)
 		w.putRaftMessage(m.raft)
 	case m.Notice != nil:
-		n := m.Notice
+		n, positions := m.Notice, m.Notice.DiskPositions
+		repeatsPositions := len(positions) > 0 && slices.Equal(positions, lastPositions)
+		if repeatsPositions {
+			positions = nil
+		}
 		w.putHeader(kindNotice, m)
-		w.putNumbers(n.Term, uint64(n.Striped), uint64(n.SentAt), uint64(n.CurrentCount), uint64(len(n.DiskPositions)))
-		w.putFlags(n.Quiescent, n.NeedsCatchUp)
-		for _, position := range n.DiskPositions {
+		w.putNumbers(n.Term, uint64(n.Striped), uint64(n.SentAt), uint64(n.CurrentCount), uint64(len(positions)))
+		w.putFlags(n.Quiescent, n.NeedsCatchUp, repeatsPositions, n.IsHeartbeat)
+		for _, position := range positions {
 			w.putPosition(position)
 		}
 	case m.Report != nil:
@@ -125,7 +140,7 @@ func (w *compactWriter) putMessage(m *message) {
 	}
 }
 
-func (r *compactReader) readMessage(m *message) {
+func (r *compactReader) readMessage(m *message, lastPositions []diskPosition) {
 	kind := messageKind(r.readNumber())
 	if kind == kindCBOR {
 		if cbor.Unmarshal(r.readBytes(), m) != nil {
@@ -140,9 +155,13 @@ func (r *compactReader) readMessage(m *message) {
 	case kindNotice:
 		n := &notice{Term: r.readNumber(), Striped: kv.Index(r.readNumber()), SentAt: r.readDuration(), CurrentCount: int(r.readNumber())}
 		m.Notice, n.DiskPositions = n, makeSlice[diskPosition](r.readCount(1))
-		r.readFlags(&n.Quiescent, &n.NeedsCatchUp)
+		repeatsPositions := false
+		r.readFlags(&n.Quiescent, &n.NeedsCatchUp, &repeatsPositions, &n.IsHeartbeat)
 		for index := range n.DiskPositions {
 			n.DiskPositions[index] = r.readPosition()
+		}
+		if repeatsPositions {
+			n.DiskPositions = lastPositions
 		}
 	case kindReport:
 		p := &report{Applied: kv.Index(r.readNumber()), Durable: kv.Index(r.readNumber()), Echo: r.readDuration(), Lag: r.readDuration()}

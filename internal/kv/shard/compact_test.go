@@ -79,10 +79,14 @@ func (v *raftEntries) makeMessage() *raftpb.Message {
 }
 
 func TestEveryFieldSurvivesBothFormats(t *testing.T) {
-	for _, format := range []kv.Format{kv.Format1, kv.Format2} {
+	for _, format := range []kv.Format{kv.Format1, kv.Format2, kv.Format3} {
 		request, err := DecodeRequest(makeFilled[Request]().Encode(format))
 		require.NoError(t, err)
-		require.Equal(t, makeFilled[Request](), request)
+		expectedRequest := makeFilled[Request]()
+		if format < kv.Format3 {
+			expectedRequest.Write.Class, expectedRequest.Write.SkipsArbiter = inferWriteClass(expectedRequest.Write), false
+		}
+		require.Equal(t, expectedRequest, request)
 
 		response, err := DecodeResponse(makeFilled[Response]().Encode(format))
 		require.NoError(t, err)
@@ -97,6 +101,7 @@ func TestEveryFieldSurvivesBothFormats(t *testing.T) {
 		require.NoError(t, decodeEnvelope(appendEnvelope(nil, format, sent.Sender, sent.Messages), &actual))
 		require.True(t, proto.Equal(expected.Messages[0].raft, actual.Messages[0].raft), "Raft message %v", actual.Messages[0].raft)
 		expected.Messages[0].raft, actual.Messages[0].raft = nil, nil
+		expected.Messages[1].Notice.IsHeartbeat = format > kv.Format1
 		require.Equal(t, expected, &actual)
 	}
 }
@@ -118,4 +123,22 @@ func FuzzDecodeCompact(f *testing.F) {
 			require.Equal(t, request, again)
 		}
 	})
+}
+
+func TestRepeatedDiskPositionsAreEncodedOnce(t *testing.T) {
+	first, changed := makeFilled[notice](), makeFilled[notice]()
+	changed.DiskPositions[1].Counter++
+	messages := []message{
+		{Notice: first}, {Report: makeFilled[report]()}, {Notice: first}, {Notice: changed}, {Notice: changed}, {Notice: &notice{}}, {Notice: changed},
+	}
+	sizes := map[kv.Format]int{}
+	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
+		var actual envelope
+		encoded := appendEnvelope(nil, format, diskPosition{}, messages)
+		require.NoError(t, decodeEnvelope(encoded, &actual))
+		require.Equal(t, messages, actual.Messages)
+		sizes[format] = len(encoded)
+	}
+	const omittedPositionCount, positionSize = 4, 4
+	require.Equal(t, sizes[kv.Format2]-omittedPositionCount*positionSize, sizes[kv.Format3])
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
@@ -171,8 +172,13 @@ func ReadPage(reader Reader, shard kv.ShardID, first, last kv.Key, scale int) (*
 	return readLimitedPage(reader, shard, first, last, scale*pagemerge.PageRecords, scale*pagemerge.PageBytes)
 }
 
+// pageBuffers spares the garbage of a growing page. Its collections delayed lookups more than the pages did.
+var pageBuffers = sync.Pool{New: func() any { return new(pagemerge.Packed) }}
+
 func readLimitedPage(reader Reader, shard kv.ShardID, first, last kv.Key, maxRecords, maxBytes int) (*pagemerge.Page, error) {
-	page := &pagemerge.Page{Last: last}
+	buffer := pageBuffers.Get().(*pagemerge.Packed)
+	defer pageBuffers.Put(buffer)
+	page := &pagemerge.Page{Last: last, Records: (*buffer)[:0]}
 	recordCount := 0
 	err := scanRecords(reader, shard, first, last, func(key kv.Key, record kv.Record) bool {
 		page.Records = page.Records.Append(key, record)
@@ -183,5 +189,6 @@ func readLimitedPage(reader Reader, shard kv.ShardID, first, last kv.Key, maxRec
 		}
 		return !isFull
 	})
+	*buffer, page.Records = page.Records, append(pagemerge.Packed(nil), page.Records...)
 	return page, err
 }

@@ -21,6 +21,9 @@ const (
 	DiskRefusesGrowth
 )
 
+// ReportDiskPressure makes the next Flush tell the leaders of idle shards too that the disk's pressure has changed.
+func (h *Host) ReportDiskPressure() { h.hasOtherInput = true }
+
 // getReportedPressure returns what a member tells its leader.
 func (s *serverStore) getReportedPressure() DiskPressure {
 	if pressure := s.disk.GetPressure(); pressure != DiskHasRoom && s.env.options.GetFormat() >= kv.Format2 {
@@ -29,31 +32,47 @@ func (s *serverStore) getReportedPressure() DiskPressure {
 	return DiskHasRoom
 }
 
-// hasRoomForLoad admits a load that only deletes, whatever the pressure.
-func (p *writePipeline) hasRoomForLoad(items []kv.Item) bool {
-	return p.store.shard == kv.CatalogShard || p.progress.countUnderPressure(DiskRefusesImports) == 0 ||
-		!slices.ContainsFunc(items, func(item kv.Item) bool { return len(item.Value) > 0 })
-}
-
-// hasRoomForChanges judges an evaluated write by the values of its own zone. A write under kv.AnyCatalog
-// finishes earlier work, and is always admitted.
-func (p *writePipeline) hasRoomForChanges(write *kv.Write, changes []kv.Item) bool {
-	if !p.isShortOfDisk || write.CatalogVersion == kv.AnyCatalog {
-		return true
-	}
-	growth := 0
-	for _, change := range changes {
-		if change.Key.Zone() == getZone(write) {
-			_, size := p.GetVersion(change.Key)
-			growth += len(change.Value) - size
-		}
-	}
-	return growth <= 0
-}
-
 func getZone(write *kv.Write) kv.ZoneID {
 	if len(write.Items) > 0 {
 		return write.Items[0].Key.Zone()
 	}
 	return write.Key.Zone()
+}
+
+// hasRoomForChanges reports whether the disks of the members admit write, which makes changes.
+func (p *writePipeline) hasRoomForChanges(write *kv.Write, changes []kv.Item) bool {
+	switch {
+	case p.store.shard == kv.CatalogShard || write.Class == kv.ClassCleanup || write.Class == kv.ClassSystem:
+		return true
+	case write.Class == kv.ClassImport:
+		return p.progress.countUnderPressure(DiskRefusesImports) == 0 ||
+			!slices.ContainsFunc(changes, func(change kv.Item) bool { return len(change.Value) > 0 })
+	default:
+		return !p.isShortOfDisk || p.getGrowth(getZone(write), changes) <= 0
+	}
+}
+
+// getGrowth returns the number of bytes that changes add to the values of zone.
+func (p *writePipeline) getGrowth(zone kv.ZoneID, changes []kv.Item) (growth int) {
+	for _, change := range changes {
+		if change.Key.Zone() == zone {
+			_, size := p.GetVersion(change.Key)
+			growth += len(change.Value) - size
+		}
+	}
+	return growth
+}
+
+// inferWriteClass returns the class of a write that arrived in a format below kv.Format3.
+func inferWriteClass(write *kv.Write) kv.WriteClass {
+	switch {
+	case getZone(write).IsAuxiliary() && getZone(write) != kv.TransactionZone:
+		return kv.ClassSystem
+	case write.Kind == kv.WriteLoad:
+		return kv.ClassImport
+	case write.CatalogVersion == kv.AnyCatalog:
+		return kv.ClassCleanup
+	default:
+		return kv.ClassClient
+	}
 }

@@ -21,6 +21,7 @@ const minFailedTerms, maxFailedTerms = 3, 9
 type electionTimer struct {
 	tuning *Tuning
 	random *rand.Rand
+	syncer *syncer
 	// lastContactAt is when a leader was last heard, and lastContactTerm its term.
 	lastContactAt   time.Duration
 	lastContactTerm uint64
@@ -91,8 +92,14 @@ func (t *electionTimer) isCampaignSlow(now time.Duration) bool {
 // getSilence returns the time since a leader was last heard.
 func (t *electionTimer) getSilence(now time.Duration) time.Duration { return now - t.lastContactAt }
 
+// getElectionDelay returns what the network and the disks add to an election: two round trips, the candidate's sync and the voters'.
+// Each sync may wait for one in flight. The limit keeps one stalled disk from prolonging the support of a failed candidate.
+func (t *electionTimer) getElectionDelay(roundTrip time.Duration) time.Duration {
+	return 2*roundTrip + 4*min(t.syncer.duration, t.tuning.ElectionTimeout)
+}
+
 // isDue reports whether to campaign. The timeout grows by the round trip in which a woken leader
-// answers, or by the two that an election takes. A server that is late by lag also receives its
+// answers, or by the time that an election takes. A server that is late by lag also receives its
 // leader's heartbeats late, and waits longer for that.
 //
 // The term rises only when a quorum is reachable. If that repeatedly gives no leader, the votes are
@@ -102,7 +109,7 @@ func (t *electionTimer) isDue(now, roundTrip, lag time.Duration, term uint64) bo
 		now -= t.tuning.getTick() << min(failedCount, maxFailedTerms)
 	}
 	if t.campaignCount > 0 || t.hasDeferred {
-		roundTrip *= 2
+		roundTrip = t.getElectionDelay(roundTrip)
 	}
 	return now >= t.campaignAt+roundTrip+lagFactor*lag
 }
@@ -118,7 +125,7 @@ func (t *electionTimer) startCampaign(now, roundTrip time.Duration, own candidac
 }
 
 func (t *electionTimer) support(now, roundTrip time.Duration, supported candidacy) {
-	t.supported, t.supportEnd = supported, now+t.tuning.getCandidacyDuration()+2*roundTrip
+	t.supported, t.supportEnd = supported, now+t.tuning.getCandidacyDuration()+t.getElectionDelay(roundTrip)
 }
 
 // admitCandidacy reports whether received is the best recent candidacy, and if so supports it.

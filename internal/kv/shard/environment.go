@@ -8,6 +8,7 @@ import (
 
 // environment is what every part of a Host may use: the settings, the clock, the counters and the network.
 type environment struct {
+	arbiter  arbiterState
 	Counters Counters
 
 	options Options
@@ -19,6 +20,8 @@ type environment struct {
 	// lag is the average lateness of the ticks. A server that lacks CPU receives its leaders' messages late, and
 	// would only make things worse with elections.
 	lag time.Duration
+	// backgroundAt is when the pause after the last background work ends.
+	backgroundAt time.Duration
 	// slowGroup is the group of a leader that has resigned during this flush, or zero.
 	slowGroup [kv.GroupSize]kv.ServerID
 	// importEnd is the time until which the loads that this server has accepted may delay its peers.

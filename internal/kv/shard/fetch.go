@@ -124,7 +124,7 @@ func (r *fetcher) sendFetches() {
 // retryFetches resends the overdue fetches, and forgets the finished ones.
 func (r *fetcher) retryFetches() {
 	r.queue = slices.DeleteFunc(r.queue, func(f *fetch) bool {
-		if r.env.now-f.sentAt < r.env.tuning.getRetryDelay() {
+		if r.env.now-f.sentAt < max(r.env.tuning.getRetryDelay(), r.client.getHedgeDelay()) {
 			return false
 		}
 		latest, _ := r.client.GetVersion(f.key)

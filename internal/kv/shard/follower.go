@@ -28,11 +28,13 @@ type follower struct {
 	// acknowledged the last that was acknowledged. unsyncedSize measures the entries after awaited.
 	awaited, acknowledged kv.Index
 	unsyncedSize          int
+	// lastAcknowledgement is not sent again. Raft's heartbeat clears it, because the leader may then ask for a lost one.
+	lastAcknowledgement logPosition
 }
 
 func newFollower(node *raftNode) follower {
 	env, store := node.env, node.store
-	timer := electionTimer{tuning: env.tuning, random: env.options.Random}
+	timer := electionTimer{tuning: env.tuning, random: env.options.Random, syncer: store.syncer}
 	timer.recordLeaderContact(env.now, store.Term)
 	// A new group has no leader to wait for, and should elect the preferred one.
 	if store.Term == 1 && store.isPreferredLeader() {
@@ -43,10 +45,10 @@ func newFollower(node *raftNode) follower {
 	return follower{env: env, store: store, raft: node, election: timer, next: report{Wake: true}}
 }
 
-func (f *follower) recordLeaderContact(m *raftpb.Message) {
-	if m.GetTerm() >= f.raft.getTerm() {
+func (f *follower) recordLeaderContact(term uint64) {
+	if term >= f.raft.getTerm() {
 		f.isQuiescent = false
-		f.election.recordLeaderContact(f.env.now, m.GetTerm())
+		f.election.recordLeaderContact(f.env.now, term)
 	}
 }
 
@@ -64,7 +66,7 @@ func (f *follower) getElectionRoundTrip() time.Duration {
 // admitPreVote reports whether Raft should see the request m.
 func (f *follower) admitPreVote(m *raftpb.Message) bool {
 	received := candidacy{logPosition{m.GetLogTerm(), kv.Index(m.GetIndex())}, RaftID(m.GetFrom())}
-	if f.raft.BasicStatus().Lead != 0 || received.last.compare(f.store.getLastPosition()) < 0 {
+	if f.raft.getLeader() != 0 || received.last.compare(f.store.getLastPosition()) < 0 {
 		return true // Raft refuses it.
 	}
 	return f.election.admitCandidacy(f.env.now, f.getElectionRoundTrip(), received)
@@ -120,7 +122,7 @@ func (f *follower) sendReport() {
 	if current == f.last && f.next == (report{}) {
 		return
 	}
-	if leaderID := RaftID(f.raft.BasicStatus().Lead); leaderID != 0 {
+	if leaderID := f.raft.getLeader(); leaderID != 0 {
 		f.last = current
 		current.Echo, current.Wake, current.Lag, f.next = f.next.Echo, f.next.Wake, f.env.lag, report{}
 		m := message{Report: &current}

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"bytes"
+	"slices"
 	"sort"
 	"time"
 
@@ -14,56 +14,99 @@ type appliedRequest struct {
 	ID     kv.RequestID
 	Index  kv.Index
 	Result Result
-	// appliedAt is local, and is not transferred.
+}
+
+// requestBatch holds writes of one log entry. A busy member remembers over 100,000 writes, which as separate structs would
+// be most of the heap that each collection scans.
+type requestBatch struct {
+	index     kv.Index
 	appliedAt time.Duration
+	// packed has the ID and the compact Result of each write.
+	packed compactWriter
+}
+
+func (b *requestBatch) add(id kv.RequestID, result *Result) {
+	b.packed.putFixed(id[:])
+	b.packed.putResult(result)
+}
+
+func (b *requestBatch) listRequests(yield func(appliedRequest) bool) {
+	for r := (compactReader{rest: b.packed}); len(r.rest) > 0; {
+		request := appliedRequest{Index: b.index}
+		r.readFixed(request.ID[:])
+		if request.Result = r.readResult(); !yield(request) {
+			return
+		}
+	}
 }
 
 // requestHistory remembers every write with an index above floor.
 type requestHistory struct {
 	floor kv.Index
 	// queue is in index order.
-	queue []appliedRequest
+	queue []requestBatch
 	// byID indexes queue. It is nil until find is called, which only a leader does.
 	byID map[kv.RequestID]kv.Index
 }
 
 func (h *requestHistory) reset(floor kv.Index) { *h = requestHistory{floor: floor} }
 
-func (h *requestHistory) add(request appliedRequest, now time.Duration) {
-	request.appliedAt = now
-	if h.queue = append(h.queue, request); h.byID != nil {
+func (h *requestHistory) addCommand(c *command, index kv.Index, now time.Duration) {
+	const typicalRequestSize = 24
+	batch := requestBatch{index, now, make(compactWriter, 0, typicalRequestSize*(1+len(c.Sharing))+len(c.Result.Output))}
+	batch.add(c.ID, &c.Result)
+	for position := range c.Sharing {
+		batch.add(c.Sharing[position].ID, &c.Sharing[position].Result)
+	}
+	if h.queue = append(h.queue, batch); h.byID != nil {
+		h.indexBatch(&batch)
+	}
+	h.floor = max(h.floor, min(c.Fence, index))
+}
+
+func (h *requestHistory) indexBatch(batch *requestBatch) {
+	for request := range batch.listRequests {
 		h.byID[request.ID] = request.Index
 	}
 }
 
-func (h *requestHistory) addCommand(c *command, index kv.Index, now time.Duration) {
-	request := appliedRequest{ID: c.ID, Index: index, Result: c.Result}
-	// The output aliases the log entry, which may be large.
-	request.Result.Output = bytes.Clone(c.Result.Output)
-	h.add(request, now)
-	h.floor = max(h.floor, min(c.Fence, index))
-}
-
-// find returns nil for an unknown id. The result is valid until the next change.
+// find returns nil for an unknown id.
 func (h *requestHistory) find(id kv.RequestID) *appliedRequest {
 	if h.byID == nil {
 		h.byID = make(map[kv.RequestID]kv.Index, len(h.queue))
 		for position := range h.queue {
-			h.byID[h.queue[position].ID] = h.queue[position].Index
+			h.indexBatch(&h.queue[position])
 		}
 	}
 	index, found := h.byID[id]
 	if !found {
 		return nil
 	}
-	return &h.queue[sort.Search(len(h.queue), func(position int) bool { return h.queue[position].Index >= index })]
+	for position := sort.Search(len(h.queue), func(position int) bool { return h.queue[position].index >= index }); ; position++ {
+		for request := range h.queue[position].listRequests {
+			if request.ID == id {
+				return new(request)
+			}
+		}
+	}
+}
+
+// listRequests returns the writes in index order.
+func (h *requestHistory) listRequests() (requests []appliedRequest) {
+	for position := range h.queue {
+		requests = slices.AppendSeq(requests, h.queue[position].listRequests)
+	}
+	return requests
 }
 
 // expire forgets the writes that were applied before deadline, and returns the new floor.
 func (h *requestHistory) expire(deadline time.Duration, applied kv.Index) kv.Index {
-	for ; len(h.queue) > 0 && h.queue[0].appliedAt < deadline; h.queue = h.queue[1:] {
-		h.floor = max(h.floor, h.queue[0].Index)
-		delete(h.byID, h.queue[0].ID)
+	for ; len(h.queue) > 0 && h.queue[0].appliedAt < deadline; h.queue[0].packed, h.queue = nil, h.queue[1:] {
+		if h.floor = max(h.floor, h.queue[0].index); h.byID != nil {
+			for request := range h.queue[0].listRequests {
+				delete(h.byID, request.ID)
+			}
+		}
 	}
 	if len(h.queue) == 0 {
 		// A map keeps its memory when it empties.

@@ -21,13 +21,19 @@ type Host struct {
 	provenIDs, provenIDBuffer []ReplicaID
 	// formerMemberships tells a restored peer where the shards went that this server has left.
 	formerMemberships map[kv.ShardID]Membership
-	scanner           scanner
-	relays            relays
+	// startIDs holds the Raft ID of each shard at the start of the process. An entry outlives its replica.
+	startIDs  map[kv.ShardID]RaftID
+	scanner   scanner
+	relays    relays
+	failures  failureDetector
+	evacuator evacuator
 
 	nextTick time.Duration
 	// hasOtherInput makes the next flush visit every replica, and not only those with hasInput.
 	hasOtherInput bool
-	received      envelope
+	// active lists the replicas that the running flush has visited, or that have records left to reduce.
+	active   []*replica
+	received envelope
 }
 
 // Receive handles a payload that another Host sent, and may retain it. It fails only if the payload is malformed.
@@ -39,6 +45,7 @@ func (h *Host) Receive(from kv.ServerID, payload []byte) error {
 	}
 	h.resumeTicks()
 	h.rollbackDetector.observe(received.Sender)
+	h.reportRegression(from, received.Sender)
 	for i := range received.Messages {
 		if err := h.handleMessage(from, received.Sender, &received.Messages[i]); err != nil {
 			return err
@@ -49,7 +56,7 @@ func (h *Host) Receive(from kv.ServerID, payload []byte) error {
 
 func (h *Host) handleMessage(from kv.ServerID, sender diskPosition, m *message) error {
 	r := h.findReplica(m.Shard)
-	if r != nil && m.To != 0 {
+	if r != nil && m.concernsOneReplica() {
 		r.hasInput = true
 	} else {
 		h.hasOtherInput = true
@@ -59,19 +66,41 @@ func (h *Host) handleMessage(from kv.ServerID, sender diskPosition, m *message) 
 		h.handleCounterQuery(from, sender, m.UnprovenShards)
 	case m.CounterReply != nil:
 		h.handleCounterReply(from, *m.CounterReply, m.MemberStates)
+	case m.SeenPosition != nil:
+		h.retireDiskIfBehind(*m.SeenPosition)
 	case m.RelayedRequest != nil:
 		return h.handleRelayedRequest(from, m.RelayedRequest)
 	case m.RelayedResponse != nil:
 		return h.handleRelayedResponse(m.RelayedResponse)
 	case m.Ping != nil:
 		h.send(from, message{Pong: m.Ping})
+	case m.ArbiterQuery != nil:
+		h.send(from, message{Shard: m.Shard, ArbiterReply: h.arbiter.answerQuery(m.ArbiterQuery)})
 	case m.Pong != nil:
-		h.handlePong(from, m.Pong)
+		h.handlePong(from, sender.Run, m.Pong)
+	case m.Suspects != nil:
+		h.failures.recordSuspects(from, m.Suspects, h.now)
+		if slices.Contains(m.Suspects, h.options.Server) {
+			h.failures.accusedAt = h.now
+		}
+	case m.IsStopping:
+		h.failures.getPartner(from).stoppedRun = sender.Run
+	case m.OfferRequest != nil:
+		h.handleOfferRequest(from, m.OfferRequest)
+	case m.Offer != nil && m.Offer.IsWithdrawn:
+		h.handleWithdrawal(from, r, m.Offer.Vacancy)
+	case m.Offer != nil:
+		h.handleOffer(from, *m.Offer)
+	case m.Invitation != nil:
+		h.handleInvitation(from, m.Shard, m.Invitation)
 	case r != nil:
 		return r.handleMessage(from, m)
 	case m.Notice != nil:
 		// The leader takes this server for a member, so its disk was lost.
 		h.addReplica(m.Shard).joiner.contact = from
+	case m.Join != nil && h.formerMemberships[m.Shard].Version > m.Join.Known:
+		// Every member that the sender knows may have left while it was away.
+		h.send(from, message{Shard: m.Shard, Membership: &membershipReply{Membership: h.formerMemberships[m.Shard]}})
 	case m.PageRequest != nil:
 		h.send(from, message{Shard: m.Shard, Page: &pageReply{Nonce: m.PageRequest.Nonce, Slot: h.options.Slot}})
 	}
@@ -105,7 +134,11 @@ func (h *Host) Flush() (next time.Duration, err error) {
 		h.scanner.advance()
 		h.piggybackHeartbeats()
 		for _, r := range h.replicas {
-			if r.hasInput || h.hasOtherInput || isTickDue {
+			isVisited := r.hasInput || h.hasOtherInput || isTickDue
+			if isVisited || r.isReducing {
+				h.active = append(h.active, r)
+			}
+			if isVisited {
 				hasWork := r.flush()
 				hasMoreWork = hasMoreWork || hasWork
 				// Pending writes need the timers of their hedges.
@@ -118,6 +151,7 @@ func (h *Host) Flush() (next time.Duration, err error) {
 		h.sendOutbox()
 		hasMoreWork = h.reduceAll() || hasMoreWork
 		h.commitAndStartSync(isTickDue)
+		h.active = slices.Delete(h.active, 0, len(h.active))
 	}
 	switch {
 	case h.err != nil:
@@ -160,6 +194,7 @@ func (h *Host) tick() {
 	lateness := min(h.now-h.nextTick, h.tuning.ElectionTimeout)
 	h.lag += (lateness - h.lag) / lagSmoothing
 	h.hasWarmedCache = false
+	h.detectFailures()
 	isBusy := h.queryCounters()
 	for _, r := range h.replicas {
 		isBusy = r.tick() || isBusy
@@ -168,6 +203,8 @@ func (h *Host) tick() {
 		h.dropReplica(h.replicas[position])
 	}
 	isBusy = h.advancePurge() || isBusy
+	isBusy = h.advanceEvacuations() || isBusy
+	isBusy = h.sendDatagramPings(isBusy) || isBusy
 	h.relays.expire(h.now)
 	isBusy = h.outbox.expire(h.now-lazyTicks*h.tuning.getTick()) || isBusy
 	h.Pins.tick(h.now)
@@ -213,6 +250,7 @@ func (h *Host) addReplica(shard kv.ShardID) *replica {
 
 // dropReplica deletes everything that the server holds of r's shard, except for its last membership.
 func (h *Host) dropReplica(r *replica) {
+	h.recordDeparture(r)
 	if r.store.Membership.Version > h.formerMemberships[r.store.shard].Version {
 		h.formerMemberships[r.store.shard] = r.store.Membership
 		h.disk.Set(makeShardKey(prefixFormerMembership, r.store.shard), encode(&r.store.Membership))

@@ -20,6 +20,11 @@ type joiner struct {
 	requestCount int
 	// contact is a server that recently led the shard, or 0.
 	contact kv.ServerID
+	// isInvited says that the leader has asked this server to replace a failed member.
+	isInvited bool
+	// domainQueryCount servers of the failure domain were asked for the membership. The next is due at domainQueryAt.
+	domainQueryCount int
+	domainQueryAt    time.Duration
 }
 
 func (j *joiner) reset() { *j = joiner{env: j.env, store: j.store} }
@@ -39,7 +44,7 @@ func (j *joiner) startRequest(now time.Duration, tuning *Tuning) bool {
 func (j *joiner) hasBackedOff() bool { return j.requestCount >= slowTicks }
 
 func (j *joiner) shouldJoin() bool {
-	return j.store.Adopting || j.store.Membership.Voters[j.env.options.Slot].Server == j.env.options.Server
+	return j.isInvited || j.store.Adopting || j.store.Membership.Voters[j.env.options.Slot].Server == j.env.options.Server
 }
 
 // isOrphaned reports whether the replica stems from a late notice whose sender no longer answers.
@@ -55,6 +60,9 @@ func (j *joiner) tick() (isBusy bool) {
 		}
 		j.sendJoin(j.id)
 	}
+	if j.hasBackedOff() {
+		j.queryDomain()
+	}
 	return !j.hasBackedOff()
 }
 
@@ -66,5 +74,23 @@ func (j *joiner) sendJoin(id RaftID) {
 	}
 	if j.contact != 0 && !j.store.Membership.hasServer(j.contact) {
 		j.env.send(j.contact, m)
+	}
+}
+
+// queryDomain asks the next server of this failure domain for its membership, at most once per slow tick. Every
+// known member may be down for good, but the slot of a removed member stays in its domain.
+func (j *joiner) queryDomain() {
+	options := &j.env.options
+	if options.ListReceivers == nil || j.env.now < j.domainQueryAt {
+		return
+	}
+	servers := options.ListReceivers(options.Slot)
+	if len(servers) == 0 {
+		return
+	}
+	server := servers[j.domainQueryCount%len(servers)]
+	j.domainQueryCount, j.domainQueryAt = j.domainQueryCount+1, j.env.now+j.env.tuning.getSlowTick()
+	if server != options.Server {
+		j.env.send(server, message{Shard: j.store.shard, Join: &join{Slot: options.Slot, Known: j.store.Membership.Version}})
 	}
 }

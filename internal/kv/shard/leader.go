@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -22,7 +21,7 @@ type leader struct {
 	// selector is nil while the shard needs all its followers.
 	selector *standbySelector
 	// withheld holds, in order, the appends that the standbys have not been sent yet.
-	withheld []*raftpb.Message
+	withheld []withheldAppend
 	term     uint64
 	// firstIndex is the first entry of the term. Until it is applied, the table may lack writes.
 	firstIndex  kv.Index
@@ -30,11 +29,11 @@ type leader struct {
 
 	// activeAt is the last time that something happened which the members must hear of.
 	activeAt time.Duration
-	// isHeartbeatDue says that the next notices accompany a heartbeat.
-	isHeartbeatDue bool
-	// noticedCommit is the commit index at the last notice.
-	noticedCommit  kv.Index
-	noticedAt      time.Duration
+	// isHeartbeatDue says that the next flush sends notices, and isRaftTicked that Raft's heartbeats precede them.
+	isHeartbeatDue, isRaftTicked bool
+	// sentCommit is the commit index that the followers were sent at commitSentAt.
+	sentCommit     kv.Index
+	commitSentAt   time.Duration
 	lateness       latenessScore
 	resignation    *resignationBackoff
 	resignationEnd time.Duration
@@ -67,6 +66,15 @@ func (l *leader) canPropose() bool {
 	return l.store.Applied >= l.firstIndex && l.isLeading() && l.raft.BasicStatus().LeadTransferee == 0 && !l.isResigning()
 }
 
+// submit also answers the resend of a pending write, unless this leader may be replaced soon. The sender then backs off, and
+// does not turn to the other members, whose relayed copies would add to an overload.
+func (l *leader) submit(w *write) {
+	if w.Write != nil && l.writes.pending[w.ID] != nil && !l.lateness.isRaised() {
+		l.writes.respond(w, Leading)
+	}
+	l.writes.submit(w)
+}
+
 func (l *leader) resumeHeartbeats() { l.activeAt = l.env.now }
 
 func (l *leader) tick() (isBusy bool) {
@@ -85,7 +93,7 @@ func (l *leader) tick() (isBusy bool) {
 	silence := now - l.progress.heartbeatAt
 	if l.hasStandbys() {
 		// A commit also resets the followers' election timers.
-		silence = now - max(l.progress.heartbeatAt, l.noticedAt)
+		silence = now - max(l.progress.heartbeatAt, l.commitSentAt)
 	}
 	if isQuiescent != l.progress.isQuiescent || silence >= l.getHeartbeatInterval() {
 		l.startHeartbeat(isQuiescent)
@@ -110,8 +118,21 @@ func (l *leader) startHeartbeat(isQuiescent bool) {
 	}
 	l.maybeTransferLeadership()
 	l.progress.isQuiescent, l.progress.heartbeatAt = isQuiescent, l.env.now
-	l.raft.Tick()
 	l.isHeartbeatDue = true
+	if isQuiescent || !l.isSteady() {
+		l.raft.Tick()
+		l.isRaftTicked = true
+	}
+}
+
+// isSteady reports whether a notice suffices as a heartbeat. Raft's own heartbeat costs several times as much. It repairs
+// the loss of an append or its acknowledgement, and finds a lost quorum, and either also ends the steady state.
+func (l *leader) isSteady() bool {
+	isSteady := l.env.options.GetFormat() >= kv.Format3 && l.hasStandbys() && !l.lateness.isRaised() && l.canTransfer()
+	l.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isSteady = isSteady && progress.State == tracker.StateReplicate && !progress.MsgAppFlowPaused
+	})
+	return isSteady
 }
 
 // piggybackHeartbeats sends the heartbeats that are nearly due with the messages of a commit in the
@@ -119,7 +140,7 @@ func (l *leader) startHeartbeat(isQuiescent bool) {
 func (h *Host) piggybackHeartbeats() {
 	var committed kv.Group
 	for _, r := range h.replicas {
-		if l := r.leader; l != nil && r.hasInput && kv.Index(r.raft.BasicStatus().GetCommit()) > l.noticedCommit {
+		if l := r.leader; l != nil && r.hasInput && kv.Index(r.raft.BasicStatus().GetCommit()) > l.sentCommit {
 			committed = r.store.Membership.GetGroup()
 			break
 		}
@@ -168,47 +189,58 @@ func (l *leader) updateStriped() {
 	}
 }
 
-// sendNotices follows the Raft messages of a heartbeat or a commit.
-func (l *leader) sendNotices() {
-	if !l.isHeartbeatDue && l.noticedCommit == l.store.Commit {
+// sendCommit sends the appends that carry a new commit index, which wait in the outbox.
+func (l *leader) sendCommit() {
+	if l.sentCommit == l.store.Commit {
 		return
 	}
-	common := notice{Term: l.term, Striped: l.store.Striped, CurrentCount: l.progress.countCurrent()}
-	if l.isHeartbeatDue {
-		common.SentAt, common.Quiescent = l.env.now, l.progress.isQuiescent
+	l.sentCommit, l.commitSentAt = l.store.Commit, l.env.now
+	for member := range l.store.Membership.listMembers {
+		l.env.outbox.makeUrgent(member.Server)
 	}
-	isCommit := l.noticedCommit != l.store.Commit
-	l.isHeartbeatDue, l.noticedCommit, l.noticedAt = false, l.store.Commit, l.env.now
+	if !l.hasStandbys() || l.store.Membership.IsChanging() {
+		l.countCommitForStandbys()
+	}
+}
+
+// sendNotices follows the Raft messages of a heartbeat.
+func (l *leader) sendNotices() {
+	if !l.isHeartbeatDue {
+		return
+	}
+	common := notice{
+		Term: l.term, CurrentCount: l.progress.countCurrent(), SentAt: l.env.now, Quiescent: l.progress.isQuiescent,
+		IsHeartbeat: !l.isRaftTicked,
+	}
+	l.isHeartbeatDue, l.isRaftTicked = false, false
+	// An earlier leader may have raised Striped after it removed a member. Until firstIndex is applied, that member
+	// can still be a recipient, and it would retire an intact disk.
+	if l.store.Applied >= l.firstIndex {
+		common.Striped = l.store.Striped
+	}
+	common.DiskPositions = make([]diskPosition, 0, kv.GroupSize)
 	for member := range l.store.Membership.listMembers {
 		if seen, found := l.store.server.rollbackDetector.latest[member.Server]; found {
 			common.DiskPositions = append(common.DiskPositions, seen)
 		}
 	}
-	var tookPart [kv.GroupSize]bool
 	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if RaftID(id) != l.store.ID {
 			addressed := common
 			addressed.NeedsCatchUp = progress.State == tracker.StateSnapshot
-			peer := l.progress.getPeer(RaftID(id))
-			slot := slices.IndexFunc(l.store.Membership.Voters[:], func(voter Member) bool { return voter.ID == RaftID(id) })
-			if slot >= 0 {
-				tookPart[slot] = kv.Index(progress.Match) >= l.store.Commit
-			}
-			if addressed.SentAt != 0 && !l.needsReport(RaftID(id), peer) {
+			if !l.needsReport(RaftID(id)) {
 				addressed.SentAt = 0
 			}
 			l.raft.sendToMember(RaftID(id), message{Notice: &addressed})
 		}
 	})
-	if isCommit || common.CurrentCount < kv.GroupSize {
-		l.updateStandbys(common.CurrentCount, tookPart)
-	}
+	l.updateSelector(common.CurrentCount)
 }
 
 // needsReport reports whether the heartbeat that is being sent asks the member for a report. A standby
 // that answered the last request is asked twice in a slow tick, and taken to be as fast in between.
-func (l *leader) needsReport(id RaftID, peer *peerProgress) bool {
-	now := l.env.now
+func (l *leader) needsReport(id RaftID) bool {
+	now, peer := l.env.now, l.progress.getPeer(id)
 	if l.isStandby(id) && !l.progress.isQuiescent && peer.echoedAt >= peer.askedAt && now-peer.askedAt < l.env.tuning.getSlowTick()/2 {
 		peer.echoedAt, peer.lastContactAt = now, now
 		return false
@@ -220,6 +252,7 @@ func (l *leader) needsReport(id RaftID, peer *peerProgress) bool {
 // propose evaluates the queue and appends the results to the log, with no Raft input in between.
 // An entry is therefore proposed only in the term, and at the index, that it was evaluated for.
 func (l *leader) propose() {
+	l.writes.queryArbiter()
 	if l.writes.isPaused() || !l.canPropose() {
 		return
 	}

@@ -23,6 +23,8 @@ const (
 	importSlowTicks = 3
 	// maxResignationSlowTicks limits the wait between two resignations of a server that stays slow.
 	maxResignationSlowTicks = 30
+	// leaderLagFactor is how much more a server's ticks may lag because it leads. It was 3 to 8 in an overloaded fleet.
+	leaderLagFactor = 8
 )
 
 // latenessScore follows whether a quorum answers one leader's heartbeats in time.
@@ -50,9 +52,16 @@ func (s *latenessScore) isAtLimit() bool { return s.penalty == maxLatePenalty }
 // slow. It is reset once the member has led without being late.
 type resignationBackoff struct {
 	allowedAt, delay time.Duration
+	// recentUntil is the time until which the last resignation of any member of the shard counts as recent.
+	recentUntil time.Duration
+}
+
+func (b *resignationBackoff) recordRecent(now time.Duration, tuning *Tuning) {
+	b.recentUntil = now + maxResignationSlowTicks*tuning.getSlowTick()
 }
 
 func (b *resignationBackoff) addResignation(now time.Duration, tuning *Tuning) {
+	b.recordRecent(now, tuning)
 	b.allowedAt = now + b.delay
 	b.delay = min(2*b.delay+tuning.getSlowTick(), maxResignationSlowTicks*tuning.getSlowTick())
 }
@@ -61,14 +70,22 @@ func (b *resignationBackoff) addResignation(now time.Duration, tuning *Tuning) {
 // if another member would be faster, so the limit follows the best quorum round trip among them. Its
 // fixed part is between one and two ticks, so that one late answer is tolerated.
 //
+// A leader that lacks CPU time reads the answers late. If the work of leading is the cause, a successor would be as slow, so
+// the limit grows with the leader's lag. That is assumed if the successor lags too, or if a resignation has not helped.
+//
 // An import delays the answers of all members, whoever leads. A resignation would then add an election, whose
 // syncs queue behind the import, so the limit is a slow tick higher.
 func (l *leader) getLatenessLimit() time.Duration {
-	best := l.raft.getQuorumRoundTrip()
-	if successor := l.progress.findFastestVoter(); successor != 0 {
-		best = l.progress.getPeer(successor).quorumRoundTrip
+	best, successorLag := l.raft.getQuorumRoundTrip(), time.Duration(0)
+	if id := l.progress.findFastestVoter(); id != 0 {
+		successor := l.progress.getPeer(id)
+		best, successorLag = successor.quorumRoundTrip, successor.Lag
 	}
-	limit := (l.env.tuning.getTick() + best) * 3 / 2
+	lag := l.env.lag
+	if l.env.now >= l.resignation.recentUntil {
+		lag = min(lag, leaderLagFactor*successorLag)
+	}
+	limit := (l.env.tuning.getTick() + best + lagFactor*lag) * 3 / 2
 	if l.env.now < l.env.importEnd {
 		limit += l.env.tuning.getSlowTick()
 	}
@@ -91,7 +108,7 @@ func (l *leader) maybeTransferLeadership() {
 	}
 	l.lateness.addHeartbeat(now, fastCount < kv.Quorum)
 	if now-l.lateness.zeroSince >= tuning.getSlowTick() {
-		*l.resignation = resignationBackoff{}
+		l.resignation.allowedAt, l.resignation.delay = 0, 0
 	}
 	if !l.canTransfer() {
 		return

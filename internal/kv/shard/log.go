@@ -16,24 +16,17 @@ import (
 
 // raftLog is a replica's retained log, in RAM as on disk.
 type raftLog struct {
-	*raft.MemoryStorage
+	logEntries
 	disk shardDisk
-	// byteCount is the size of the retained entries' data.
-	byteCount int
 	// keyIndexes lists, in order, the index of the first entry under each disk key.
 	keyIndexes []kv.Index
-}
-
-// clear empties the log in RAM, so that it starts after index.
-func (l *raftLog) clear(index kv.Index, term uint64) {
-	l.MemoryStorage, l.byteCount, l.keyIndexes = raft.NewMemoryStorage(), 0, nil
-	requireNoError(l.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(index)), Term: new(term)}}))
 }
 
 // reset is clear, and deletes every entry from the disk.
 func (l *raftLog) reset(index kv.Index, term uint64) {
 	l.disk.DeleteRange(makeLogKey(l.disk.shard, 0), makeLogKey(l.disk.shard, math.MaxUint64))
 	l.clear(index, term)
+	l.keyIndexes = nil
 }
 
 // readLog returns the entries of shard after start, and the index of the first entry under each disk key.
@@ -82,15 +75,8 @@ func (l *raftLog) load(r *replicaState) (entries []*raftpb.Entry, err error) {
 	if count := kv.Index(len(entries)); r.LogStart+count < r.Commit || (count > 0 && kv.Index(entries[count-1].GetIndex()) != r.LogStart+count) {
 		return nil, fmt.Errorf("%w: the log has %d entries after index %d, expected all up to %d", ErrFormat, count, r.LogStart, r.Commit)
 	}
-	l.byteCount = getDataSize(entries)
-	return entries, l.Append(entries)
-}
-
-func getDataSize(entries []*raftpb.Entry) (size int) {
-	for _, entry := range entries {
-		size += len(entry.GetData())
-	}
-	return size
+	l.appendEntries(entries)
+	return entries, nil
 }
 
 // store appends entries, replacing any from their first index on.
@@ -100,7 +86,6 @@ func (l *raftLog) store(entries []*raftpb.Entry, format kv.Format) {
 	}
 	d := l.disk
 	if first, last := kv.Index(entries[0].GetIndex()), l.getLastIndex(); first <= last {
-		l.byteCount -= getDataSize(l.getEntries(first, last))
 		d.DeleteRange(makeLogKey(d.shard, first), makeLogKey(d.shard, last+1))
 		keptCount, _ := slices.BinarySearch(l.keyIndexes, first)
 		l.keyIndexes = l.keyIndexes[:keptCount]
@@ -116,8 +101,7 @@ func (l *raftLog) store(entries []*raftpb.Entry, format kv.Format) {
 			l.writeKey(entry, value)
 		}
 	}
-	l.byteCount += getDataSize(entries)
-	requireNoError(l.Append(entries))
+	l.appendEntries(entries)
 }
 
 func (l *raftLog) writeKey(first *raftpb.Entry, value []byte) {
@@ -160,32 +144,10 @@ func (l *raftLog) chooseTruncation(start, expired, applied kv.Index, tuning *Tun
 	return last
 }
 
-// truncate drops the entries after start up to last.
-func (l *raftLog) truncate(start, last kv.Index) {
-	l.byteCount -= getDataSize(l.getEntries(start+1, last))
+// truncate drops the entries up to last.
+func (l *raftLog) truncate(last kv.Index) {
 	l.deleteKeys(last)
-	requireNoError(l.Compact(uint64(last)))
-}
-
-func (l *raftLog) getEntries(first, last kv.Index) []*raftpb.Entry {
-	if first > last {
-		return nil
-	}
-	entries, err := l.Entries(uint64(first), uint64(last)+1, math.MaxUint64)
-	requireNoError(err)
-	return entries
-}
-
-func (l *raftLog) getLastIndex() kv.Index {
-	index, err := l.LastIndex()
-	requireNoError(err)
-	return kv.Index(index)
-}
-
-func (l *raftLog) getTerm(index kv.Index) uint64 {
-	term, err := l.Term(uint64(index))
-	requireNoError(err)
-	return term
+	l.dropEntries(last)
 }
 
 // requireNoError panics on an error that only a bug in this package can cause.

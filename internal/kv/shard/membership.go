@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -85,6 +86,10 @@ func (m *Membership) hasServer(server kv.ServerID) bool {
 		}
 	}
 	return false
+}
+
+func (m *Membership) hasVoterOrLearner(server kv.ServerID) bool {
+	return m.Learner.Server == server || slices.ContainsFunc(m.Voters[:], func(voter Member) bool { return voter.Server == server })
 }
 
 // isCounted reports whether id counts toward reads and acknowledgements once it has applied m.

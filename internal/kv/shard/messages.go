@@ -85,9 +85,28 @@ type message struct {
 	QuorumRoundTrip time.Duration `cbor:"35,keyasint,omitzero"`
 	// ResignedTerm asks the followers of that term's leader to elect another.
 	ResignedTerm uint64 `cbor:"36,keyasint,omitzero"`
+	// SeenPosition answers an envelope whose sender is behind a position that the receiver saw of the same disk.
+	SeenPosition *diskPosition `cbor:"50,keyasint,omitzero"`
+	// Suspects lists the partners that do not answer the sender. IsStopping says that the sender's run ends on purpose.
+	Suspects   []kv.ServerID `cbor:"51,keyasint,omitzero"`
+	IsStopping bool          `cbor:"52,keyasint,omitzero"`
+	// OfferRequest, Offer and Invitation find the server that replaces a failed one.
+	OfferRequest *offerRequest `cbor:"53,keyasint,omitzero"`
+	Offer        *offer        `cbor:"54,keyasint,omitzero"`
+	Invitation   *invitation   `cbor:"55,keyasint,omitzero"`
+	// ArbiterQuery is returned as ArbiterReply.
+	ArbiterQuery *arbiterQuery `cbor:"70,keyasint,omitzero"`
+	ArbiterReply *arbiterQuery `cbor:"71,keyasint,omitzero"`
+	// PagePause accompanies a Page or Changes. It asks the receiver to wait that long before its next request.
+	PagePause time.Duration `cbor:"56,keyasint,omitzero"`
 	// RelayedRequest is an encoded Request that a follower passes on, and RelayedResponse its Response.
 	RelayedRequest  []byte `cbor:"17,keyasint,omitzero"`
 	RelayedResponse []byte `cbor:"18,keyasint,omitzero"`
+}
+
+// concernsOneReplica reports whether m changes no state that the receiver's other replicas must react to.
+func (m *message) concernsOneReplica() bool {
+	return m.To != 0 || m.Fetch != nil || m.Fetched != nil || m.ArbiterQuery != nil || m.ArbiterReply != nil
 }
 
 // getSize approximates the encoded size of m.
@@ -117,7 +136,7 @@ type ping struct {
 	SentAt time.Duration
 }
 
-// notice goes from the leader to a member with each heartbeat and each commit.
+// notice goes from the leader to a member with each heartbeat.
 type notice struct {
 	_       struct{} `cbor:",toarray"`
 	Term    uint64
@@ -132,6 +151,8 @@ type notice struct {
 	CurrentCount int
 	// DiskPositions relays the disk counters of the members.
 	DiskPositions []diskPosition
+	// IsHeartbeat says that the notice replaces Raft's heartbeat. It needs kv.Format3.
+	IsHeartbeat bool `cbor:"-"`
 }
 
 // report goes from a member to the leader.

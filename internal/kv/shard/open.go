@@ -62,11 +62,13 @@ func Open(options Options) (*Host, error) {
 		environment: environment{
 			options: options, now: options.Now(), standbySelectors: map[[kv.GroupSize]kv.ServerID]*standbySelector{},
 		},
-		formerMemberships: map[kv.ShardID]Membership{},
+		formerMemberships: map[kv.ShardID]Membership{}, startIDs: map[kv.ShardID]RaftID{},
 	}
 	h.serverStore = serverStore{env: &h.environment, disk: options.Disk, zonePurger: newZonePurger()}
 	h.tuning, h.nextTick = &h.options.Tuning, h.now
 	h.roundTrips = roundTripMeter{tuning: h.tuning, peers: map[kv.ServerID]*peerRoundTrip{}}
+	h.failures = failureDetector{tuning: h.tuning, partners: map[kv.ServerID]*partner{}, updatedAt: h.now, connectedSince: h.now}
+	h.evacuator.rounds = map[vacancy]offerRound{}
 	h.scanner = scanner{host: h, nextScrubAt: h.now + h.tuning.ScrubPause}
 	if h.fail(h.load()) || h.fail(h.checkMarker()) {
 		h.Close()

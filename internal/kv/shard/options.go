@@ -26,8 +26,12 @@ type Options struct {
 	Disk     Disk
 	Tables   *ramtable.Tables
 	Evaluate kv.Evaluator
+	// MakeHint, unless nil, is applied to each value that a leader stores, from kv.Format3 on.
+	MakeHint kv.HintMaker
 	// Send hands payload to the network, which may lose, delay, duplicate or reorder it. It must not retain payload.
 	Send func(to kv.ServerID, payload []byte)
+	// SendDatagram, unless nil, sends an encoded Request in a datagram. Its Response must go to Host.ReceiveDatagram.
+	SendDatagram func(to kv.ServerID, payload []byte)
 	// StartSync must run Disk.Sync(marker) without blocking the caller, and pass its result to
 	// Host.FinishSync.
 	StartSync func(marker Marker)
@@ -51,6 +55,13 @@ type Options struct {
 	OnAttachment func([]byte)
 	// OnGroup, unless nil, is called when a replica learns of a newer epoch. It must not block.
 	OnGroup func(kv.ShardID, kv.Group)
+	// GetBackgroundPause, unless nil, returns the pause after background work of that duration. It is 0 while no lookups wait.
+	GetBackgroundPause func(workDuration time.Duration) time.Duration
+	// ListReceivers returns the servers of a failure domain that may replace a failed one. If it is nil, none is replaced.
+	ListReceivers func(kv.Slot) []kv.ServerID
+	// HasMemory reports whether further records fit, and IsOverloaded whether lookups lack CPU time. ListReceivers requires both.
+	HasMemory    func(recordCount int) bool
+	IsOverloaded func() bool
 
 	Tuning Tuning
 }
@@ -74,6 +85,8 @@ type Tuning struct {
 	MaxLogBytes int
 	// LearnerTimeout is the silence after which a learner is removed, and its rebuild with it.
 	LearnerTimeout time.Duration
+	// ReturnDelay is how long after an evacuation its receiver asks that no member be moved for balance.
+	ReturnDelay time.Duration
 	// ScrubPause is the wait between two pages of the scrub.
 	ScrubPause time.Duration
 	// DisableValueCache makes a leader fetch every value that it has reduced. It costs an update a round
@@ -101,6 +114,7 @@ func GetDefaultTuning() Tuning {
 		MinLogEntries:     64,
 		MaxLogBytes:       8 << 20,
 		LearnerTimeout:    time.Minute,
+		ReturnDelay:       10 * time.Minute,
 		PageBytes:         pagemerge.PageBytes,
 		// 1,024 records a page: the 333,000 fragments of a typical server take under 3 hours.
 		ScrubPause: 30 * time.Second,
@@ -134,7 +148,7 @@ func (t *Tuning) getIdleHeartbeat(shard kv.ShardID) time.Duration {
 	return t.IdleHeartbeat
 }
 
-// getCandidacyDuration covers the two round trips and the two syncs of an election.
+// getCandidacyDuration covers the two round trips and the two syncs of an election, if both are fast.
 func (t *Tuning) getCandidacyDuration() time.Duration { return t.getTick() * 2 }
 
 // getMinHedgeDelay is the part of writePipeline.getHedgeDelay that does not follow the network.

@@ -31,7 +31,7 @@ func (s *replicaStore) applyPostponed() {
 // applyLargeEntries applies the postponed entries. The next flush acknowledges and reports them.
 func (h *Host) applyLargeEntries() (hasMoreWork bool) {
 	var stores []*replicaStore
-	for _, r := range h.replicas {
+	for _, r := range h.active {
 		if len(r.store.postponed) > 0 {
 			stores, r.hasInput = append(stores, r.store), true
 		}

@@ -41,6 +41,8 @@ type Pins struct {
 	mutex sync.Mutex
 	pins  map[pinKey]*pin
 	now   time.Duration
+	// localPinCount counts the calls of PinLedShards. Only the Raft loop uses it.
+	localPinCount int
 	// previousApplied holds each shard's applied index at the last PinLedShards. Only the Raft loop uses it.
 	previousApplied map[kv.ShardID]kv.Index
 }
@@ -87,14 +89,19 @@ func (p *Pins) read(key pinKey, use func(*pin) error) error {
 	return use(held)
 }
 
-// PinLedShards pins, on this server only, the shards that it leads. A pin holds the records that were
-// applied before the previous call and have not changed since, and any of the later ones.
-func (h *Host) PinLedShards() (shards []kv.ShardID) {
+// PinLedShards pins, on this server only, the shards that it leads and that have a key of zone. Two consecutive calls of every
+// followedPinPeriod also pin the shards that it follows, because a leader may be unable to reach other shards.
+// A pin holds the records that were applied before the previous call and have not changed since, and any of the later ones.
+func (h *Host) PinLedShards(zone kv.ZoneID) (shards []kv.ShardID) {
+	const followedPinPeriod = 4
+	includesFollowed := h.Pins.localPinCount%followedPinPeriod >= followedPinPeriod-2
+	h.Pins.localPinCount++
 	applied := map[kv.ShardID]kv.Index{}
 	for _, r := range h.replicas {
-		if r.leader != nil && r.store.shard != kv.CatalogShard {
+		applied[r.store.shard] = r.store.Applied
+		if (r.leader != nil || includesFollowed && r.store.isServing) && r.store.table.HasZone(zone) {
 			r.store.writeDeferred(h.Pins.previousApplied[r.store.shard])
-			shards, applied[r.store.shard] = append(shards, r.store.shard), r.store.Applied
+			shards = append(shards, r.store.shard)
 		}
 	}
 	if h.Pins.previousApplied = applied; len(shards) > 0 {

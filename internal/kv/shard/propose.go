@@ -11,7 +11,6 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/erasure"
 	"github.com/stripedns/stripedns/internal/kv/evaluation"
-	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 )
 
 // maxPackedHeaderSize covers the key, length, kind and version of a value in a command.
@@ -32,6 +31,7 @@ type proposals struct {
 	proposedCatalog  kv.CatalogVersion
 	fence            evaluation.CatalogFence
 	entry            evaluation.Entry
+	open             openEntry
 	// evaluating is the write whose evaluation is running.
 	evaluating *write
 	// isShortOfDisk says that a quorum reported DiskRefusesGrowth when the queue was last evaluated.
@@ -53,19 +53,32 @@ func (p *writePipeline) evaluateQueue() (entries []*raftpb.Entry, nextIndex kv.I
 	p.admitLargeWrites()
 	p.isShortOfDisk = len(p.queue) > 0 && p.progress.countUnderPressure(DiskRefusesGrowth) >= kv.Quorum
 	format := p.env.options.GetFormat()
-	nextIndex = p.store.log.getLastIndex() + 1
+	open := &p.open
+	open.index = p.store.log.getLastIndex() + 1
 	for _, w := range p.queue {
-		if c := p.buildCommand(w, nextIndex); c != nil {
-			w.index, w.loggedAt, w.result = nextIndex, p.env.now, c.Result
+		mayShare := format >= kv.Format3 && mayShareEntry(w)
+		if !mayShare {
+			entries = open.finish(entries, format, p.env.options.MakeHint)
+		}
+		c := p.buildCommand(w, open.index)
+		if c == nil && open.hasConflict {
+			entries = open.finish(entries, format, p.env.options.MakeHint)
+			c = p.buildCommand(w, open.index)
+		}
+		if c != nil {
+			w.index, w.loggedAt, w.result = open.index, p.env.now, c.Result
 			p.logged = append(p.logged, w)
-			entries = append(entries, &raftpb.Entry{Data: c.encode(format)})
-			nextIndex++
+			open.add(w, c)
+		}
+		if !mayShare || open.isFull() {
+			entries = open.finish(entries, format, p.env.options.MakeHint)
 		}
 	}
+	entries = open.finish(entries, format, p.env.options.MakeHint)
 	clear(p.queue)
 	p.queue = p.queue[:0]
 	p.fetcher.sendFetches()
-	return entries, nextIndex
+	return entries, open.index
 }
 
 // buildCommand returns the command that w becomes at index, or nil if it needs no new entry now.
@@ -95,11 +108,11 @@ func (p *writePipeline) buildCommand(w *write, index kv.Index) *command {
 			return nil
 		}
 	case kv.WriteLoad:
-		if !p.hasRoomForLoad(w.Write.Items) {
+		if !p.hasRoomForChanges(w.Write, w.Write.Items) {
 			p.complete(w, DiskFull)
 			return nil
 		}
-		p.addValues(w, c, w.Write.Items, index)
+		p.addValues(w, w.Write.Items, index)
 	case kv.WritePublish:
 		p.proposedCatalog = max(p.proposedCatalog, w.Write.CatalogVersion)
 		p.fence.Publish(w.Write.CatalogVersion, w.Write.Scope)
@@ -137,11 +150,14 @@ func (p *writePipeline) isStale(write *kv.Write) bool {
 		(write.CatalogVersion < floor && (floor > server.deadZonesVersion || evaluation.HasZone(write, server.isZoneDead)))
 }
 
-// evaluate fills in c, or returns false if w is refused or has to wait for fragments of a current value.
+// evaluate fills in c, or returns false if w is refused, needs the next entry, or has to wait for fragments of a current value.
 func (p *writePipeline) evaluate(w *write, c *command, index kv.Index) bool {
-	p.evaluating = w
+	p.evaluating, p.open.hasConflict = w, false
 	effect, isComplete := p.entry.Evaluate(w.Write, index)
-	if p.evaluating = nil; !isComplete {
+	p.evaluating = nil
+	// A write that waits for a fetch is evaluated again in any case.
+	p.open.hasConflict = p.open.hasConflict && isComplete
+	if !isComplete || p.open.hasConflict {
 		return false
 	}
 	if !p.hasRoomForChanges(w.Write, effect.Changes) {
@@ -149,7 +165,7 @@ func (p *writePipeline) evaluate(w *write, c *command, index kv.Index) bool {
 		return false
 	}
 	c.Result = Result{Outcome: effect.Outcome, Version: effect.Version, Output: effect.Output}
-	p.addValues(w, c, effect.Changes, index)
+	p.addValues(w, effect.Changes, index)
 	for _, added := range effect.Receipts {
 		c.Receipts = appendPackedBucket(c.Receipts, added.Expiry, index, makeReceipt(added.Fingerprint, added.Receipt))
 		p.proposedReceipts[added.MessageID], w.hasReceipt = added.Receipt, true
@@ -157,19 +173,9 @@ func (p *writePipeline) evaluate(w *write, c *command, index kv.Index) bool {
 	return true
 }
 
-func (p *writePipeline) addValues(w *write, c *command, items []kv.Item, index kv.Index) {
+func (p *writePipeline) addValues(w *write, items []kv.Item, index kv.Index) {
 	w.changes = slices.Clone(items)
-	size := 0
 	for _, item := range items {
-		size += maxPackedHeaderSize + len(item.Value)
-	}
-	c.Values = make(pagemerge.Packed, 0, size)
-	for _, item := range items {
-		record := kv.Record{Kind: kv.Full, Data: item.Value}
-		if len(item.Value) == 0 {
-			record.Kind = kv.Tombstone
-		}
-		c.Values = c.Values.Append(item.Key, record)
 		p.proposed[item.Key] = proposedValue{index, item.Value}
 	}
 }
@@ -192,6 +198,9 @@ func (p *writePipeline) forgetProposal(w *write) {
 // GetVersion implements evaluation.State.
 func (p *writePipeline) GetVersion(key kv.Key) (version kv.Index, size int) {
 	if proposed, found := p.proposed[key]; found {
+		if p.evaluating != nil && proposed.index == p.open.index && key.Zone() != kv.JournalZone {
+			p.open.hasConflict = true
+		}
 		if len(proposed.value) == 0 {
 			return 0, 0
 		}
@@ -233,7 +242,10 @@ func (p *writePipeline) GetLastReceiptExpiry() int64 {
 // GetValue implements evaluation.State. If the value needs other members' fragments, the write that
 // is being evaluated is queued again when they have arrived.
 func (p *writePipeline) GetValue(key kv.Key, version kv.Index) []byte {
-	if proposed, found := p.proposed[key]; found {
+	if proposed, found := p.proposed[key]; found && proposed.index == p.open.index {
+		// The evaluator may modify a value of its own entry, and this evaluation may yet be discarded.
+		return append(make([]byte, 0, len(proposed.value)+len(proposed.value)/4+128), proposed.value...)
+	} else if found {
 		return proposed.value
 	}
 	if value := p.cache.get(key, version); value != nil && !p.env.tuning.DisableValueCache {

@@ -32,6 +32,9 @@ func newRaftNode(store *replicaStore) *raftNode {
 
 func (n *raftNode) getTerm() uint64 { return n.BasicStatus().GetTerm() }
 
+// getLeader returns 0 if the member knows of no leader.
+func (n *raftNode) getLeader() RaftID { return RaftID(n.BasicStatus().Lead) }
+
 // findLeaderServer returns 0 if the member knows of no leader. n may be nil.
 func (n *raftNode) findLeaderServer() kv.ServerID {
 	if n == nil {
@@ -65,7 +68,7 @@ func (n *raftNode) getQuorumRoundTrip() time.Duration {
 // leader to do so. Otherwise the voters could wait forever for the vote of an outgoing member that
 // has seen the end of the joint configuration and retired.
 func (n *raftNode) commitMembership(m *Membership) {
-	if n.BasicStatus().Lead != 0 {
+	if n.getLeader() != 0 {
 		return
 	}
 	if term, err := n.store.log.Term(uint64(m.Version)); err == nil && term == m.Term {

@@ -52,7 +52,7 @@ func (s *replicaStore) truncateLog(expired kv.Index) {
 		s.env.Counters.Truncations.Add(1)
 		s.preserveEntries(last)
 		s.LogStart, s.LogStartTerm, s.isUnsaved = last, s.log.getTerm(last), true
-		s.log.truncate(start, last)
+		s.log.truncate(last)
 	}
 }
 

@@ -36,6 +36,7 @@ func (r *replica) flushRaft() (hasMoreWork bool) {
 		r.leader.writes.acknowledge()
 		r.host.hedgeAt = min(r.host.hedgeAt, r.leader.hedgeReplication())
 		r.leader.releaseAppends()
+		r.leader.sendCommit()
 		r.leader.sendNotices()
 	}
 	if !r.store.Membership.hasMember(r.store.ID) {
@@ -130,7 +131,7 @@ func (r *replica) sendRaftMessage(m *raftpb.Message) {
 	}
 	if m.GetType() == raftpb.MsgApp && r.leader != nil {
 		r.leader.sendAppend(m)
-	} else {
+	} else if !r.follower.isRepetition(m) {
 		r.raft.queueForMember(RaftID(m.GetTo()), &message{raft: m}, r.follower.isUrgent(m))
 	}
 }

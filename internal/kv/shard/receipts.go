@@ -204,6 +204,7 @@ func (p *receiptPage) String() string {
 
 // readPage returns about maxSize bytes of the buckets that changed after the index after, or nil if
 // there is nothing to send. A page does not end above applied, where the log may still add receipts.
+// Nor does it end between buckets with the same lastIndex, because the next request skips that index.
 func (s *receiptSet) readPage(after, applied kv.Index, maxSize int) (page *receiptPage, isLast bool) {
 	changed := slices.DeleteFunc(slices.Clone(s.buckets), func(b *receiptBucket) bool { return b.lastIndex <= after })
 	if len(changed) == 0 && s.floor == 0 {
@@ -211,7 +212,7 @@ func (s *receiptSet) readPage(after, applied kv.Index, maxSize int) (page *recei
 	}
 	slices.SortStableFunc(changed, func(a, b *receiptBucket) int { return cmp.Compare(a.lastIndex, b.lastIndex) })
 	page = &receiptPage{Last: after, Floor: s.floor}
-	for size := 0; len(changed) > 0 && (size < maxSize || page.Last >= applied); changed = changed[1:] {
+	for size := 0; len(changed) > 0 && (size < maxSize || changed[0].lastIndex == page.Last || page.Last >= applied); changed = changed[1:] {
 		packed := appendPackedBucket(nil, changed[0].expiry, changed[0].lastIndex, changed[0].sorted...)
 		page.Buckets, page.Last = append(page.Buckets, packed), min(changed[0].lastIndex, applied)
 		size += len(packed)

@@ -164,16 +164,16 @@ func (s *recordStore) isOldestReducible() bool {
 	return s.reducible > 0 && len(s.unreduced) > 0 && s.getUnreduced()[0].version <= s.reducible
 }
 
-// reduce reduces more than minCount records, if so many are reducible. It uses only s, and reads the purger.
-func (s *recordStore) reduce(minCount int) {
-	for count := 0; count <= minCount && s.isOldestReducible(); count += reductionsPerStep {
-		s.runReductionStep()
+// reduce reduces count records, if so many are reducible. It uses only s, and reads the purger.
+func (s *recordStore) reduce(count int) {
+	for ; count > 0 && s.isOldestReducible(); count -= reductionsPerStep {
+		s.runReductionStep(min(count, reductionsPerStep))
 	}
 }
 
-func (s *recordStore) runReductionStep() {
+func (s *recordStore) runReductionStep(limit int) {
 	var buckets prefetch.Batch
-	for _, write := range s.unreduced[:min(len(s.unreduced), reductionsPerStep)] {
+	for _, write := range s.unreduced[:min(len(s.unreduced), limit)] {
 		if write.version > s.reducible {
 			break
 		}
@@ -182,7 +182,7 @@ func (s *recordStore) runReductionStep() {
 	buckets.Flush()
 	s.table.Lock()
 	defer s.table.Unlock()
-	for count := 0; count < reductionsPerStep && s.isOldestReducible(); count++ {
+	for count := 0; count < limit && s.isOldestReducible(); count++ {
 		write := s.unreduced[0]
 		s.unreduced = s.unreduced[1:]
 		switch record := s.table.Get(write.key); {

@@ -37,16 +37,48 @@ func (w *writeRecorder) replay() {
 }
 
 // reduceAll replaces full copies by fragments, and drops tombstones, once every member has them. Each
-// replica reduces more records than this flush has applied, so that no backlog grows.
+// replica reduces at least as many records as this flush has applied, so that no backlog grows.
 func (h *Host) reduceAll() (hasMoreWork bool) {
+	if h.getBackgroundPause(h.tuning.getTick()) == 0 {
+		h.backgroundAt = 0
+		h.reduceAtFullSpeed()
+	} else {
+		h.reduceInBackground()
+	}
+	for _, r := range h.active {
+		r.store.addedCount, r.isReducing = 0, r.raft != nil && r.hasReducible()
+	}
+	if !slices.ContainsFunc(h.active, func(r *replica) bool { return r.isReducing }) {
+		return false
+	}
+	h.hedgeAt = min(h.hedgeAt, max(h.backgroundAt, h.now))
+	return h.backgroundAt <= h.now
+}
+
+// reduceInBackground keeps up with the writes, and goes beyond that if background work is due.
+func (h *Host) reduceInBackground() {
+	isDue := h.now >= h.backgroundAt
+	for _, r := range h.active {
+		if r.raft == nil || !r.hasReducible() {
+			continue
+		}
+		r.store.reduce(r.store.addedCount)
+		if isDue {
+			// Short steps share a wake-up.
+			isDue = h.runBackground(func() { r.store.reduce(reductionsPerStep) }) < h.tuning.getTick()/10
+		}
+	}
+}
+
+func (h *Host) reduceAtFullSpeed() {
 	var backlogged []*replica
-	for _, r := range h.replicas {
+	for _, r := range h.active {
 		switch {
 		case r.raft == nil || !r.hasReducible():
 		case len(r.store.unreduced) >= h.tuning.ParallelBacklog:
 			backlogged = append(backlogged, r)
 		default:
-			r.store.reduce(r.store.addedCount)
+			r.store.reduce(r.store.addedCount + reductionsPerStep)
 		}
 	}
 	recorders := make([]writeRecorder, len(backlogged))
@@ -55,15 +87,11 @@ func (h *Host) reduceAll() (hasMoreWork bool) {
 			store, shared := &backlogged[index].store.recordStore, backlogged[index].store.disk
 			recorders[index].Disk = shared.Disk
 			store.disk = shardDisk{Disk: &recorders[index], shard: shared.shard, scratch: &scratch{}}
-			store.reduce(max(store.addedCount, parallelReductionCount))
+			store.reduce(max(store.addedCount, parallelReductionCount) + reductionsPerStep)
 			store.disk = shared
 		})
 	}
 	for index := range recorders {
 		recorders[index].replay()
 	}
-	for _, r := range h.replicas {
-		r.store.addedCount = 0
-	}
-	return slices.ContainsFunc(h.replicas, func(r *replica) bool { return r.raft != nil && r.hasReducible() })
 }

@@ -36,7 +36,7 @@ func (h *Host) relayToLeader(w *write, leader kv.ServerID) bool {
 	s.current[w.ID] = w.reply
 	direct := *w.Request
 	direct.NeedsRelay = false
-	h.send(leader, message{Shard: w.Shard, RelayedRequest: direct.Encode(kv.Format2)})
+	h.send(leader, message{Shard: w.Shard, RelayedRequest: direct.Encode(max(h.options.GetFormat(), kv.Format2))})
 	return true
 }
 

@@ -36,6 +36,9 @@ type replacement struct {
 	// so that it does not win the race to join again.
 	preempted     kv.ServerID
 	preemptionEnd time.Duration
+	// No further server is invited against membership invitedVersion until invitationEnd.
+	invitedVersion kv.Index
+	invitationEnd  time.Duration
 }
 
 func (r *replacement) addCandidate(now time.Duration, received *candidate) {
@@ -97,7 +100,9 @@ func (r *replica) sendMembership(to kv.ServerID) {
 
 func (r *replica) handleMembership(from kv.ServerID, received *membershipReply) {
 	m := received.Membership
-	if r.store.Phase == Frozen || m.Version < r.store.Membership.Version {
+	// A late notice can create an empty replica of a shard that this server has left. If that accepted the
+	// sender's outdated membership, it would hide the former one from the sender.
+	if r.store.Phase == Frozen || m.Version < max(r.store.Membership.Version, r.host.formerMemberships[r.store.shard].Version) {
 		return
 	}
 	if m.Version > r.store.Membership.Version {
@@ -127,8 +132,12 @@ func (r *replica) handleMembership(from kv.ServerID, received *membershipReply) 
 func (r *replica) startRebuild(m Membership) {
 	r.store.logger.Info("rebuilding", "base", m.Version)
 	r.store.replicaState = replicaState{Phase: Rebuilding, ID: r.joiner.id, Membership: m, Base: m.Version, RetiredAt: r.store.RetiredAt}
+	r.scan.rebuild = rebuildProgress{isEvacuation: r.joiner.isInvited}
+	if r.joiner.isInvited {
+		// The failed member is the last choice as a source.
+		r.scan.sources[r.host.options.Slot]++
+	}
 	r.joiner.reset()
-	r.scan.rebuild = rebuildProgress{}
 	r.store.saveDurably()
 	r.startRaft()
 }

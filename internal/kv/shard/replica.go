@@ -30,12 +30,10 @@ type replica struct {
 	// restoreCheck is nil unless the Raft ID is unproven. The sync of provenCounter makes its proof durable.
 	restoreCheck  *restoreCheck
 	provenCounter uint64
-	// startID is the Raft ID that the replica had when the process started, or 0.
-	startID RaftID
 
-	// hasInput says that the next flush must visit the replica.
-	hasInput       bool
-	announcedEpoch kv.Epoch
+	// hasInput says that the next flush must visit the replica, and isReducing that the last one has left reducible records.
+	hasInput, isReducing bool
+	announcedEpoch       kv.Epoch
 }
 
 func newReplica(h *Host, shard kv.ShardID) *replica {
@@ -67,6 +65,8 @@ func (r *replica) handleMessage(from kv.ServerID, m *message) error {
 		return r.store.handleFetch(from, m.Fetch)
 	case m.Fetched != nil && r.leader != nil:
 		return r.leader.writes.fetcher.handleFetched(m.Fetched)
+	case m.ArbiterReply != nil && r.leader != nil:
+		r.leader.writes.handleArbiterReply(m.ArbiterReply)
 	case m.Join != nil:
 		r.handleJoin(from, m.Join)
 	case m.Membership != nil:
@@ -75,6 +75,7 @@ func (r *replica) handleMessage(from kv.ServerID, m *message) error {
 		r.store.handlePageRequest(from, m.PageRequest, r.raft != nil)
 	case m.Page != nil:
 		r.store.markDamaged(m.DamagedAt)
+		r.pausePages(m.PagePause)
 		r.scan.handlePage(m.Page)
 	case r.raft != nil && m.To == r.store.ID:
 		r.raft.routes[m.From] = from
@@ -93,8 +94,10 @@ func (r *replica) handleMemberMessage(m *message) error {
 	case m.Notice != nil:
 		r.handleNotice(m.From, m.Notice)
 	case m.ResignedTerm != 0 && r.leader == nil:
+		r.resignation.recordRecent(r.host.now, r.host.tuning)
 		r.follower.handleResignation(m.ResignedTerm)
 	case m.Changes != nil:
+		r.pausePages(m.PagePause)
 		return r.catchUp.handleChanges(m.From, m.Changes)
 	case r.leader == nil:
 	case m.Report != nil:
@@ -123,9 +126,10 @@ func (r *replica) step(m *raftpb.Message) {
 			r.host.retireDisk(reason, 0)
 			return
 		}
-		r.follower.recordLeaderContact(m)
+		r.follower.recordLeaderContact(m.GetTerm())
+		r.follower.lastAcknowledgement = logPosition{}
 	case raftpb.MsgApp:
-		r.follower.recordLeaderContact(m)
+		r.follower.recordLeaderContact(m.GetTerm())
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.follower.expireLeaderLease()
 		r.resumeHeartbeats()
@@ -150,6 +154,9 @@ func (r *replica) tick() (isBusy bool) {
 		return r.joiner.tick()
 	}
 	if r.raft == nil {
+		if r.restoreCheck != nil {
+			r.joiner.queryDomain()
+		}
 		return false
 	}
 	if r.leader != nil {
@@ -159,6 +166,7 @@ func (r *replica) tick() (isBusy bool) {
 		if isBusy, hasLostCampaign = r.follower.tick(r.restoreCheck == nil); hasLostCampaign {
 			// The silence may mean that this member was removed.
 			r.joiner.sendJoin(0)
+			r.joiner.queryDomain()
 		}
 	}
 	r.store.expireHistory()
@@ -181,14 +189,25 @@ func (r *replica) resumeHeartbeats() {
 func (r *replica) handleNotice(from RaftID, n *notice) {
 	for _, seen := range n.DiskPositions {
 		r.host.rollbackDetector.observe(seen)
+		r.host.retireDiskIfBehind(seen)
+	}
+	if r.raft == nil {
+		return
 	}
 	if n.Striped > max(r.store.Applied, r.store.Base) {
 		reason := fmt.Sprintf("shard %d has applied index %d, but its leader saw it store %d", r.store.shard, r.store.Applied, n.Striped)
 		r.host.retireDisk(reason, 0)
 		return
 	}
+	if n.IsHeartbeat {
+		r.handleNoticeAsHeartbeat(from, n.Term)
+	}
+	if r.leader != nil {
+		// The Striped of a later term may not hold for the members to which this leader sends notices.
+		return
+	}
 	r.store.raiseStriped(n.Striped)
-	if n.Term != r.raft.getTerm() || r.leader != nil {
+	if n.Term != r.raft.getTerm() {
 		return
 	}
 	// A learner that answers no heartbeat makes room for another that waits.
@@ -198,12 +217,21 @@ func (r *replica) handleNotice(from RaftID, n *notice) {
 	}
 }
 
+// handleNoticeAsHeartbeat involves Raft only if it does not follow that leader yet.
+func (r *replica) handleNoticeAsHeartbeat(from RaftID, term uint64) {
+	if r.raft.getLeader() != from || r.raft.getTerm() != term {
+		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(from)), To: new(uint64(r.store.ID)), Term: new(term)})
+	} else if !r.follower.election.hasResigned(r.host.now, term) {
+		r.follower.recordLeaderContact(term)
+	}
+}
+
 func (r *replica) submit(w *write) {
 	if r.leader == nil || w.Write != nil {
 		r.resumeHeartbeats()
 	}
 	if r.leader != nil {
-		r.leader.writes.submit(w)
+		r.leader.submit(w)
 	} else if leader := r.raft.findLeaderServer(); !w.NeedsRelay || !r.host.relayToLeader(w, leader) {
 		w.respond(NotLeader, r.store, leader)
 		if w.Write == nil {

@@ -168,7 +168,7 @@ func (s *replicaStore) saveDurably() {
 func (s *replicaStore) save() {
 	if s.isUnsaved {
 		s.server.disk.Set(makeShardKey(prefixReplica, s.shard), encode(&s.replicaState))
-		s.isUnsaved, s.saved = false, s.Applied
+		s.isUnsaved, s.saved, s.unsavedTicks = false, s.Applied, 0
 	}
 }
 

@@ -177,7 +177,7 @@ func (r *replica) listAwaitedServers() []kv.ServerID {
 		return nil
 	case r.raft == nil:
 		return c.listUnanswered()
-	case r.raft.BasicStatus().Lead == 0:
+	case r.raft.getLeader() == 0:
 		return []kv.ServerID{c.floorSource}
 	default:
 		return nil
@@ -207,9 +207,9 @@ func (h *Host) ConfirmNotRestored() (int, error) {
 
 // describeMember returns this server's answer about shard to a starting server.
 func (h *Host) describeMember(shard kv.ShardID) memberState {
-	state := memberState{Shard: shard, Membership: h.formerMemberships[shard]}
+	state := memberState{Shard: shard, Membership: h.formerMemberships[shard], StartID: h.startIDs[shard]}
 	if r := h.findReplica(shard); r != nil {
-		state.ID, state.StartID, state.Term, state.Last = r.store.ID, r.startID, r.store.Term, r.store.getLastPosition()
+		state.ID, state.Term, state.Last = r.store.ID, r.store.Term, r.store.getLastPosition()
 		if r.store.Membership.Version > state.Membership.Version {
 			state.Membership = r.store.Membership
 		}
@@ -237,7 +237,7 @@ func (h *Host) commitProofEntry(shard kv.ShardID, asker diskPosition, reply func
 // startRestoreChecks starts the replicas that have proof 1, and makes the others wait.
 func (h *Host) startRestoreChecks(provenIDs []ReplicaID) {
 	for _, r := range h.replicas {
-		switch r.startID = r.store.ID; {
+		switch h.startIDs[r.store.shard] = r.store.ID; {
 		case !r.store.hasRaftID():
 		case slices.Contains(provenIDs, ReplicaID{r.store.shard, r.store.ID}):
 			r.startRaft()

@@ -171,3 +171,18 @@ func (h *Host) handleCounterReply(from kv.ServerID, reply diskPosition, states *
 		}
 	}
 }
+
+// reportRegression tells a peer the highest position that this server saw of its disk, if the peer is behind that. Its
+// envelope may only have been overtaken, or its machine was resumed from a memory snapshot, which no check at start finds.
+func (h *Host) reportRegression(from kv.ServerID, sender diskPosition) {
+	if highest := h.rollbackDetector.records[sender.Incarnation][0]; sender.Counter < highest.Counter {
+		h.send(from, message{SeenPosition: new(highest)})
+	}
+}
+
+// retireDiskIfBehind retires the disk if a peer saw it at a counter that this process has not written.
+func (h *Host) retireDiskIfBehind(seen diskPosition) {
+	if own := h.state.Marker; seen.Incarnation == own.Incarnation && seen.Counter > own.Counter {
+		h.retireDisk(fmt.Sprintf("the disk has counter %d, but a peer saw %d", own.Counter, seen.Counter), seen.Counter)
+	}
+}

@@ -119,24 +119,27 @@ func selectQuorumRoundTrip(membership *Membership, getRoundTrip func(kv.ServerID
 	return roundTrips[min(len(roundTrips), kv.Quorum-1)-1]
 }
 
-// pingMembers starts a round of pings if one is due. An idle host does not call it.
+// pingMembers starts a round of pings if one is due.
 func (h *Host) pingMembers() {
 	if !h.roundTrips.startRound(h.now) {
 		return
 	}
-	servers := map[kv.ServerID]bool{}
-	for _, r := range h.replicas {
-		for member := range r.store.Membership.listMembers {
-			servers[member.Server] = true
-		}
-	}
-	for server := range servers {
+	partners := h.listPartners()
+	h.failures.startRound(partners)
+	for server := range partners {
 		h.send(server, message{Ping: &ping{Run: h.rollbackDetector.own.Run, SentAt: h.now}})
+		if accused := h.failures.listAccused(); len(accused) > 0 {
+			h.send(server, message{Suspects: accused})
+		}
 	}
 }
 
-func (h *Host) handlePong(from kv.ServerID, pong *ping) {
-	if pong.Run == h.rollbackDetector.own.Run && h.roundTrips.addSample(from, h.now-pong.SentAt) {
+func (h *Host) handlePong(from kv.ServerID, senderRun uint64, pong *ping) {
+	if pong.Run != h.rollbackDetector.own.Run {
+		return
+	}
+	h.failures.recordPong(from, senderRun, h.now-pong.SentAt, h.now)
+	if h.roundTrips.addSample(from, h.now-pong.SentAt) {
 		h.send(from, message{Ping: &ping{Run: pong.Run, SentAt: h.now}})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
@@ -21,13 +22,24 @@ type pageScanner struct {
 	page    *pageFetch
 	sources pageSources
 	rebuild rebuildProgress
+	// resumeAt ends the pause that the sources of the last page asked for, in a scan or a catch-up.
+	resumeAt time.Duration
+	// lastPageDuration is the time from the last request of the previous page to its completion. It includes the wait
+	// behind the pages of other shards, which a retry would lengthen.
+	lastPageDuration time.Duration
 }
 
 func (p *pageScanner) isRunning() bool { return p.page != nil }
 
+// isEvacuating reports whether the replica is a learner that replaces a failed member.
+func (p *pageScanner) isEvacuating() bool {
+	return p.rebuild.isEvacuation && p.store.Membership.Learner.ID == p.store.ID
+}
+
 // isOverdue reports whether the sources of the running scan should have answered.
 func (p *pageScanner) isOverdue() bool {
-	return p.env.now-p.page.sentAt >= p.env.tuning.getRetryDelay()+pageRoundTrips*p.env.roundTrips.getQuorumRoundTrip(&p.store.Membership)
+	expectedDuration := max(pageRoundTrips*p.env.roundTrips.getQuorumRoundTrip(&p.store.Membership), min(2*p.lastPageDuration, p.env.tuning.getSlowTick()))
+	return p.env.now-p.page.sentAt >= p.env.tuning.getRetryDelay()+expectedDuration
 }
 
 func (p *pageScanner) start(base kv.Index, first, last kv.Key, onDone func(kv.Key)) {
@@ -58,11 +70,19 @@ func (p *pageScanner) retry() {
 }
 
 // handlePageRequest answers without a page unless isRunning, which says that the member runs Raft.
+//
+// A removed member gets no page either. Striped does not wait for it, so this member may have dropped the
+// tombstones of keys that still had a value at request.Base.
 func (s *replicaStore) handlePageRequest(from kv.ServerID, request *pageRequest, isRunning bool) {
 	reply := &pageReply{Nonce: request.Nonce, Slot: s.env.options.Slot, RecordCount: s.table.Len()}
-	if isRunning && s.Applied >= request.Base {
+	var pause time.Duration
+	if isRunning && s.Applied >= request.Base && s.Membership.hasVoterOrLearner(from) {
 		s.commitRecords()
-		page, err := readLimitedPage(s.server.disk, s.shard, request.First, request.Last, pagemerge.PageRecords, s.env.tuning.PageBytes)
+		var page *pagemerge.Page
+		var err error
+		pause = s.env.runBackground(func() {
+			page, err = readLimitedPage(s.server.disk, s.shard, request.First, request.Last, pagemerge.PageRecords, s.env.tuning.PageBytes)
+		})
 		if s.server.fail(err) {
 			return
 		}
@@ -70,7 +90,7 @@ func (s *replicaStore) handlePageRequest(from kv.ServerID, request *pageRequest,
 		reply.Page = page
 		s.env.Counters.PageBytesSent.Add(uint64(len(page.Records)))
 	}
-	s.env.send(from, message{Shard: s.shard, Page: reply, DamagedAt: s.damagedAt})
+	s.env.send(from, message{Shard: s.shard, Page: reply, DamagedAt: s.damagedAt, PagePause: pause})
 }
 
 func (p *pageScanner) handlePage(reply *pageReply) {
@@ -99,7 +119,7 @@ func (p *pageScanner) handlePage(reply *pageReply) {
 			p.store.server.raiseCatalogFloor(page.CatalogFloor)
 		}
 	}
-	p.page, p.rebuild.isStalled = nil, false
+	p.page, p.rebuild.isStalled, p.lastPageDuration = nil, false, p.env.now-s.sentAt
 	p.storeStripes(s.request.Base, s.request.First, last, stripes)
 	s.onDone(last)
 }

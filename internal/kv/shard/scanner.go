@@ -13,6 +13,10 @@ const maxQueuedRepairs = 256
 // maxPagesInFlight lets a server decode one page while the sources read the next ones. Each is of another shard.
 const maxPagesInFlight = 4
 
+// maxEvacuationPages replaces maxPagesInFlight for evacuations. A page takes 50 ms between loaded servers, of which
+// 2 ms are work, so all shards of a share must overlap their round trips. See journal/evacuation.md.
+const maxEvacuationPages = 16
+
 // pageRoundTrips is the number of round trips that TCP may take for a page after an idle period.
 const pageRoundTrips = 4
 
@@ -20,6 +24,8 @@ const pageRoundTrips = 4
 type rebuildProgress struct {
 	// isStalled says that the last page of a rebuild was given up for lack of sources.
 	isStalled bool
+	// isEvacuation says that the replica replaces a failed member.
+	isEvacuation bool
 	// storedCount and expectedCount are the records scanned in this run, and held by a source.
 	storedCount, expectedCount int
 }
@@ -29,9 +35,8 @@ type repair struct {
 	key   kv.Key
 }
 
-// scanner schedules a server's scans, one page per shard at a time: repairs first, then the rebuilds of the
-// most degraded shards, then the scrub. A rebuild runs as fast as that allows: its missing member
-// costs the others more than its pages do, so a pause only prolongs their higher load.
+// scanner schedules a server's pages, one per shard at a time: repairs first, then the rebuilds and catch-ups of the
+// most degraded shards, then the scrub. The sources set the pace (background.go).
 type scanner struct {
 	host    *Host
 	repairs []repair
@@ -63,8 +68,12 @@ func (s *scanner) advance() {
 		if r.scan.isRunning() && r.scan.isOverdue() {
 			r.scan.retry()
 		}
+		isPaused := h.now < r.scan.resumeAt
+		if isPaused {
+			h.hedgeAt = min(h.hedgeAt, r.scan.resumeAt)
+		}
 		// A shard whose sources are away must not hold the others up.
-		if r.scan.isRunning() && r.scan.page.attemptCount == 0 {
+		if isPaused || r.catchUp.isInFlight() || (r.scan.isRunning() && r.scan.page.attemptCount == 0) {
 			inFlightCount++
 		}
 	}
@@ -72,12 +81,16 @@ func (s *scanner) advance() {
 		s.startRepair()
 		return
 	}
-	for ; inFlightCount < maxPagesInFlight; inFlightCount++ {
-		r := s.findMostDegraded()
+	for ; inFlightCount < maxEvacuationPages; inFlightCount++ {
+		r := s.findMostDegraded(inFlightCount >= maxPagesInFlight)
 		if r == nil {
 			break
 		}
-		s.rebuildNextPage(r)
+		if r.store.Phase == Rebuilding {
+			s.rebuildNextPage(r)
+		} else {
+			r.catchUp.sendChangesRequest()
+		}
 	}
 	if inFlightCount == 0 && h.now >= s.nextScrubAt {
 		s.scrubNextPage()
@@ -85,10 +98,11 @@ func (s *scanner) advance() {
 }
 
 // findMostDegraded returns the replica with the fewest current members among those that are ready
-// for their next page of a rebuild, or nil.
-func (s *scanner) findMostDegraded() (found *replica) {
+// for their next page of a rebuild or catch-up, or nil.
+func (s *scanner) findMostDegraded(requiresEvacuation bool) (found *replica) {
 	for _, r := range s.host.replicas {
-		isReady := r.store.Phase == Rebuilding && r.raft != nil && !r.scan.isRunning()
+		needsPage := (r.store.Phase == Rebuilding && !r.scan.isRunning()) || (r.catchUp.isRunning() && r.catchUp.isQueued)
+		isReady := needsPage && r.raft != nil && s.host.now >= r.scan.resumeAt && (!requiresEvacuation || r.scan.isEvacuating())
 		if isReady && (found == nil || r.follower.currentCount < found.follower.currentCount) {
 			found = r
 		}

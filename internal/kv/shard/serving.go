@@ -27,7 +27,7 @@ func (b *readBarrier) handleReadState(state raft.ReadState) {
 
 func (n *raftNode) tickBarrier() (isBusy bool) {
 	b := &n.store.barrier
-	if b.index == 0 && n.env.now >= b.retryAt && n.BasicStatus().Lead != 0 {
+	if b.index == 0 && n.env.now >= b.retryAt && n.getLeader() != 0 {
 		b.retryAt = n.env.now + n.env.tuning.getRetryDelay()
 		n.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, b.nonce), n.env.newNonce()))
 	}
@@ -42,7 +42,10 @@ func (s *replicaStore) publishViewLocked() {
 	isExact := s.Applied >= s.highestVersion
 	// The outgoing member's replies are not counted, but they tell front ends of the new epoch.
 	isMember := s.Membership.isCounted(s.ID, s.env.options.Slot) || s.Membership.Outgoing.ID == s.ID
-	s.isServing = hasCaughtUp && isExact && isMember
+	wasServing := s.isServing
+	if s.isServing = hasCaughtUp && isExact && isMember; s.isServing && !wasServing && s.Base != 0 {
+		s.logger.Info("serving a rebuilt shard")
+	}
 	s.table.SetView(kv.View{Epoch: s.Membership.Epoch, CatalogVersion: s.CatalogVersion, AsOf: s.Applied}, s.isServing)
 }
 

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -81,8 +83,8 @@ func (l *leader) activateStandbys() {
 	}
 }
 
-// updateStandbys follows each commit, in which the slots of tookPart had stored the entry.
-func (l *leader) updateStandbys(currentCount int, tookPart [kv.GroupSize]bool) {
+// updateSelector lets the shard have standbys only while all members are current and fast.
+func (l *leader) updateSelector(currentCount int) {
 	if currentCount < kv.GroupSize || l.store.Membership.IsChanging() || l.lateness.isRaised() {
 		l.selector = nil
 		l.releaseAppends()
@@ -90,7 +92,20 @@ func (l *leader) updateStandbys(currentCount int, tookPart [kv.GroupSize]bool) {
 	}
 	group := l.store.Membership.GetGroup()
 	l.selector = l.env.getStandbySelector(group)
-	l.selector.addCommit(group, l.env.options.Slot, tookPart)
+}
+
+// countCommitForStandbys tells the selector which voters had stored the entry that was just committed.
+func (l *leader) countCommitForStandbys() {
+	if l.updateSelector(l.progress.countCurrent()); l.selector == nil {
+		return
+	}
+	var tookPart [kv.GroupSize]bool
+	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if slot := slices.IndexFunc(l.store.Membership.Voters[:], func(voter Member) bool { return voter.ID == RaftID(id) }); slot >= 0 {
+			tookPart[slot] = kv.Index(progress.Match) >= l.store.Commit
+		}
+	})
+	l.selector.addCommit(l.store.Membership.GetGroup(), l.env.options.Slot, tookPart)
 }
 
 // hedgeReplication activates the standbys if the oldest write is late, and else returns when it will be.
@@ -110,32 +125,50 @@ func (l *leader) hedgeReplication() (next time.Duration) {
 	return l.env.now
 }
 
+// withheldAppend is a MsgApp whose entries end at last.
+type withheldAppend struct {
+	message *raftpb.Message
+	to      RaftID
+	last    kv.Index
+}
+
 // sendAppend sends the MsgApp m, or withholds it from a standby. An append without entries carries a
-// commit, whose notice is urgent.
+// commit, which sendCommit makes urgent.
 func (l *leader) sendAppend(m *raftpb.Message) {
-	to, hasEntries := RaftID(m.GetTo()), len(m.GetEntries()) > 0
+	to, entryCount := RaftID(m.GetTo()), len(m.GetEntries())
 	if !l.isStandby(to) {
-		l.raft.queueForMember(to, &message{raft: m}, !l.hasStandbys() || hasEntries)
-	} else if hasEntries || !slices.ContainsFunc(l.withheld, func(other *raftpb.Message) bool { return other.GetTo() == m.GetTo() }) {
+		l.raft.queueForMember(to, &message{raft: m}, !l.hasStandbys() || entryCount > 0)
+	} else if entryCount > 0 || !slices.ContainsFunc(l.withheld, func(other withheldAppend) bool { return other.to == to }) {
 		// An append that is withheld already will carry the commit.
-		l.withheld = append(l.withheld, m)
+		l.withheld = append(l.withheld, withheldAppend{m, to, kv.Index(m.GetIndex()) + kv.Index(entryCount)})
 	}
 }
 
 // releaseAppends sends the withheld appends whose entries are committed, and those of former standbys.
 // In the outbox they would leave with the commit of an earlier entry, and the standby would sync them at once.
 func (l *leader) releaseAppends() {
-	l.withheld = slices.DeleteFunc(l.withheld, func(m *raftpb.Message) bool {
-		to := RaftID(m.GetTo())
-		isStandby := l.isStandby(to)
-		if isStandby && kv.Index(m.GetIndex())+kv.Index(len(m.GetEntries())) > l.store.Commit {
+	l.withheld = slices.DeleteFunc(l.withheld, func(withheld withheldAppend) bool {
+		m, isStandby := withheld.message, l.isStandby(withheld.to)
+		if isStandby && withheld.last > l.store.Commit {
 			return false
 		}
 		// A follower commits no further than the end of the append.
 		m.Commit = new(uint64(l.store.Commit))
-		l.raft.queueForMember(to, &message{raft: m}, !isStandby)
+		l.raft.queueForMember(withheld.to, &message{raft: m}, !isStandby)
 		return true
 	})
+}
+
+// isRepetition reports whether the Raft message m repeats the last acknowledgement, as the response to a commit does.
+func (f *follower) isRepetition(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgAppResp {
+		return false
+	}
+	previous := f.lastAcknowledgement
+	if f.lastAcknowledgement = (logPosition{m.GetTerm(), kv.Index(m.GetIndex())}); m.GetReject() {
+		f.lastAcknowledgement = logPosition{}
+	}
+	return previous.Index != 0 && f.lastAcknowledgement == previous
 }
 
 // isUrgent reports whether the Raft message m needs a packet of its own.

@@ -14,6 +14,7 @@ type Counters struct {
 	CatchUpPages, Truncations                  atomic.Uint64
 	RemovedLearners, ReplicationHedges         atomic.Uint64
 	RebuiltPages, PageBytesSent                atomic.Uint64
+	Evacuations                                atomic.Uint64
 	ScrubbedPages, RepairedRecords             atomic.Uint64
 }
 

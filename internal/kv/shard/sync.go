@@ -21,6 +21,8 @@ type syncer struct {
 	isRequested bool
 	// peersDueAt is the time from which a sync stores the peers' counters again.
 	peersDueAt time.Duration
+	// The last sync began at startedAt, and the last finished one took duration.
+	startedAt, duration time.Duration
 }
 
 // replicaSync tracks which of one replica's writes are durable.
@@ -34,8 +36,8 @@ type replicaSync struct {
 	// saved, syncing and durable are Applied as of the last saved state, the start of the last sync,
 	// and the last finished sync.
 	saved, syncing, durable kv.Index
-	// unsyncedTicks counts the ticks since syncing fell behind Applied.
-	unsyncedTicks int
+	// unsavedTicks and unsyncedTicks count the ticks without a save and without a sync, since those fell behind Applied.
+	unsavedTicks, unsyncedTicks int
 }
 
 // resetSync forgets the held messages, and takes applied for durable.
@@ -61,7 +63,7 @@ func (h *Host) commitWithCounter() {
 		h.rollbackDetector.save(h.disk)
 	}
 	h.commit()
-	h.syncer.isRequested = false
+	h.syncer.isRequested, h.syncer.startedAt = false, h.now
 	for _, r := range h.replicas {
 		r.store.syncing, r.store.unsyncedTicks = r.store.saved, 0
 	}
@@ -95,7 +97,7 @@ func (h *Host) FinishSync(marker Marker, err error) {
 		return
 	}
 	h.resumeTicks()
-	h.syncer.synced = marker
+	h.syncer.synced, h.syncer.duration = marker, h.now-h.syncer.startedAt
 	h.Counters.Syncs.Add(1)
 	h.recordProvenIDs()
 	for _, r := range h.replicas {
@@ -114,9 +116,13 @@ func (s *replicaSync) requestSync() {
 	s.syncer.isRequested = true
 }
 
-// tickSync makes the applied index durable in the end, because Striped waits for that.
+// tickSync makes the applied index durable in the end, because Striped waits for that. Only a change of
+// membership needs it saved at every tick.
 func (s *replicaStore) tickSync() (isBusy bool) {
-	s.isUnsaved = s.isUnsaved || s.saved < s.Applied
+	if s.saved < s.Applied {
+		s.unsavedTicks++
+		s.isUnsaved = s.isUnsaved || max(s.unsavedTicks, s.unsyncedTicks+1) >= syncTicks || s.Membership.IsChanging()
+	}
 	return s.countUnsyncedTick(s.Applied) && (s.isStripingUrgent() || len(s.held) > 0)
 }
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/erasure"
@@ -105,10 +106,15 @@ func (p *writePipeline) cacheWritten(w *write) {
 
 // warmCache fetches the next values of a small shard, once an update has missed the cache. After an
 // import, a restart or a change of leader, most names would otherwise pay for a fetch at their next update.
+// It waits while the server lacks CPU time.
 func (r *fetcher) warmCache() {
 	c := r.cache
 	if !c.hasMissed || c.isWarm || r.env.hasWarmedCache || r.env.tuning.DisableValueCache || r.store.table.Len() > maxWarmedKeys ||
-		r.progress.countCurrent() < kv.GroupSize {
+		r.progress.countCurrent() < kv.GroupSize || lagFactor*r.env.lag > r.env.tuning.getTick()/2 {
+		return
+	}
+	// Without this wait, the batches and their resends would fill the streams to distant sites, and delay the heartbeats.
+	if slices.ContainsFunc(r.queue, func(f *fetch) bool { return f.value == nil && len(f.waiting) == 0 }) {
 		return
 	}
 	r.env.hasWarmedCache = true

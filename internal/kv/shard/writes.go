@@ -50,7 +50,7 @@ type write struct {
 }
 
 // writePipeline takes the requests of one term from their arrival, through their evaluation, to their
-// acknowledgement. A pending write is in queue, in largeQueue, waiting for fetches, or in logged.
+// acknowledgement. A pending write is held by a pause, in queue, in largeQueue, waiting for fetches, or in logged.
 type writePipeline struct {
 	env      *environment
 	store    *replicaStore
@@ -68,8 +68,9 @@ type writePipeline struct {
 	// logged waits for acknowledgement, in index order.
 	logged []*write
 	// latency is the moving average of the time from a proposal to its acknowledgement.
-	latency time.Duration
-	pause   pause
+	latency    time.Duration
+	pause      pause
+	arbitrated arbitratedPause
 }
 
 func (p *writePipeline) init(node *raftNode, progress *progressTracker, cache *valueCache) {
@@ -92,6 +93,8 @@ func (p *writePipeline) submit(w *write) {
 		p.pending[w.ID].reply = w.reply
 	case w.Write.Kind == kv.WritePause:
 		p.startPause(w)
+	case w.Write.Kind == kv.WriteAdvanceArbiter:
+		p.advanceArbiter(w)
 	case p.store.evaluatesLostKey(w.Write):
 		p.respond(w, MayBeLost)
 	case len(p.pending) >= maxPendingWrites || p.pendingBytes >= maxPendingBytes:
@@ -106,7 +109,7 @@ func (p *writePipeline) submit(w *write) {
 		w.size, w.arrivedAt = GetWriteSize(w.Write), p.env.now
 		p.pending[w.ID] = w
 		p.pendingBytes += w.size
-		p.queue = append(p.queue, w)
+		p.enqueue(w)
 	}
 }
 
@@ -185,7 +188,7 @@ func (p *writePipeline) release(w *write) {
 
 // redirectAll sends the writers to the next leader, which finds their request IDs in the log.
 func (p *writePipeline) redirectAll() {
-	waiting := slices.Concat(p.queue, p.largeQueue, p.logged)
+	waiting := slices.Concat(p.queue, p.largeQueue, p.logged, p.arbitrated.held)
 	for _, f := range p.fetcher.queue {
 		waiting = append(waiting, f.waiting...)
 	}

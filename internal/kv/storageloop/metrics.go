@@ -30,7 +30,7 @@ func (r *Runner) WriteMetrics(out metrics.Writer) {
 }
 
 func writeCounters(out metrics.Writer, c *shard.Counters) {
-	out.WriteCounter("shard_applied_writes_total", "Log entries of writes that were applied.", c.AppliedWrites.Load())
+	out.WriteCounter("shard_applied_writes_total", "Writes that were applied.", c.AppliedWrites.Load())
 	out.WriteCounter("shard_dropped_writes_total", "Write requests that a leader dropped at a limit or after their deadline.", c.DroppedWrites.Load())
 	out.WriteCounter("shard_elections_total", "Terms of leadership that this server began.", c.Elections.Load())
 	out.WriteCounter("shard_leadership_transfers_total", "Leadership transfers that this server requested.", c.LeadershipTransfers.Load())
@@ -42,6 +42,7 @@ func writeCounters(out metrics.Writer, c *shard.Counters) {
 	out.WriteCounter("shard_catch_up_sent_bytes_total", "Record bytes sent to members that catch up.", c.CatchUpBytesSent.Load())
 	out.WriteCounter("disk_syncs_total", "Synced batches.", c.Syncs.Load())
 	out.WriteCounter("disk_stale_total", "Times that the disk was found empty or rolled back.", c.StaleDisks.Load())
+	out.WriteCounter("evacuations_total", "Invitations to replace a failed member that this server accepted.", c.Evacuations.Load())
 	out.WriteCounter("rebuild_pages_total", "Pages that a rebuild stored.", c.RebuiltPages.Load())
 	out.WriteCounter("rebuild_sent_bytes_total", "Record bytes sent to members that rebuild or scrub.", c.PageBytesSent.Load())
 	out.WriteCounter("scrub_pages_total", "Pages that the scrub verified.", c.ScrubbedPages.Load())

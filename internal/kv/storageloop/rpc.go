@@ -53,7 +53,7 @@ func handleCommand[Request any](r *Runner, peer *transport.Peer, method transpor
 	handleQuery(r, peer, method, func(host *shard.Host, request Request) (struct{}, error) { return struct{}{}, command(host, request) })
 }
 
-// scanPinned reports the lookup delay, so that the reader can yield to lookups.
+// scanPinned reports the lateness of lookups, so that the reader can yield to lookups.
 func (r *Runner) scanPinned(ctx context.Context, request storagerpc.ScanRequest) (*pagemerge.Page, error) {
 	host := r.host.Load()
 	if host == nil {
@@ -79,7 +79,7 @@ func (r *Runner) scanPinned(ctx context.Context, request storagerpc.ScanRequest)
 	}
 	page, err := host.Pins.ReadPage(request.Shard, request.ID, request.First, request.Last, scale)
 	if err == nil {
-		page.LookupDelay = r.options.GetLookupDelay()
+		page.LookupLateness = r.options.GetLookupLateness()
 	}
 	return page, err
 }
@@ -90,7 +90,10 @@ func (r *Runner) GetStatus(ctx context.Context) (storagerpc.Status, error) {
 		return storagerpc.Status{
 			Server: r.options.Host.Server, Build: buildinfo.GetVersion(), LatestFormat: kv.LatestFormat, Replicas: host.GetStatus(), RoundTrips: host.MeasureRoundTrips(),
 			RebuildRate: host.GetRebuildRate(), LookupDelay: r.options.GetLookupDelay(), IsFlooded: r.options.IsFlooded(),
-			DiskPressure: r.disk.Load().GetPressure(),
+			DiskPressure: r.disk.Load().GetPressure(), HasRecentEvacuation: host.HasRecentEvacuation(),
 		}, nil
 	})
 }
+
+// AnnounceStop is shard.Host.AnnounceStop. It does not block.
+func (r *Runner) AnnounceStop() { r.tryEnqueue((*shard.Host).AnnounceStop) }

@@ -6,6 +6,7 @@
 package storageloop
 
 import (
+	"bytes"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -35,10 +36,12 @@ var errStopped = errors.New("the server is stopping")
 type Options struct {
 	// Host is completed by the Runner with Disk, StartSync, the clocks and Random.
 	Host shard.Options
-	// Disk is completed by the Runner with OnFailure.
+	// Disk is completed by the Runner with OnFailure and OnPressureChange.
 	Disk pebbledisk.Options
 	// GetLookupDelay returns how long fragment reads currently wait at this server.
 	GetLookupDelay func() time.Duration
+	// GetLookupLateness returns how long this server's lookups currently wait for a processor.
+	GetLookupLateness func() time.Duration
 	// IsFlooded is reported in the status.
 	IsFlooded func() bool
 }
@@ -117,6 +120,7 @@ func (r *Runner) runUntilFailure(ctx context.Context) error {
 func (r *Runner) runHost(ctx context.Context, onFailure func(error)) (err error) {
 	diskOptions := r.options.Disk
 	diskOptions.OnFailure = onFailure
+	diskOptions.OnPressureChange = func() { r.tryEnqueue((*shard.Host).ReportDiskPressure) } // The next tick reports it otherwise.
 	opened, err := pebbledisk.Open(diskOptions)
 	if err != nil {
 		return err
@@ -255,6 +259,13 @@ func (r *Runner) runBatch(batch []task) {
 func (r *Runner) enqueueBatch(batch []task) {
 	if !r.tryEnqueue(joinTasks(batch)) {
 		r.droppedWrites.Add(uint64(len(batch)))
+	}
+}
+
+// HandlePingResponse takes the response to a datagram of the Host. It does not block or retain payload.
+func (r *Runner) HandlePingResponse(from kv.ServerID, payload []byte) {
+	if response, err := shard.DecodeResponse(bytes.Clone(payload)); err == nil {
+		r.tryEnqueue(func(host *shard.Host) { host.ReceiveDatagram(from, response) })
 	}
 }
 

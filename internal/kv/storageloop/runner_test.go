@@ -65,7 +65,8 @@ func (c *testCluster) bootstrap(slot int) error {
 func (c *testCluster) newRunner(slot int) *Runner {
 	server := testGroup.Servers[slot]
 	return New(Options{
-		GetLookupDelay: func() time.Duration { return 0 },
+		GetLookupLateness: func() time.Duration { return 0 },
+		GetLookupDelay:    func() time.Duration { return 0 },
 		Host: shard.Options{
 			GetFormat:     func() kv.Format { return kv.LatestFormat },
 			SharesLeaders: func() bool { return false },

@@ -13,7 +13,7 @@ func (r *Runner) ListTransactionKeys(ctx context.Context) ([]kv.Key, error) {
 	var pins *shard.Pins
 	shards, err := call(ctx, r, func(host *shard.Host) ([]kv.ShardID, error) {
 		pins = &host.Pins
-		return host.PinLedShards(), nil
+		return host.PinLedShards(kv.TransactionZone), nil
 	})
 	if err != nil {
 		return nil, err

@@ -63,6 +63,8 @@ type Status struct {
 	LookupDelay time.Duration
 	// IsFlooded says that the server sheds a large share of its lookups or fragment reads.
 	IsFlooded bool
+	// HasRecentEvacuation is shard.Host.HasRecentEvacuation.
+	HasRecentEvacuation bool `cbor:",omitempty"`
 	// DiskPressure says which writes the server lacks disk space for.
 	DiskPressure shard.DiskPressure
 }

@@ -25,9 +25,9 @@ const (
 	firstResendDelay = 60 * time.Millisecond
 	maxResendFactor  = 2
 	// Between distant sites or under load, no resend comes before twice the mean latency of the last
-	// latencySmoothing writes, up to maxFirstResendDelay.
-	latencySmoothing    = 16
-	maxFirstResendDelay = 300 * time.Millisecond
+	// latencySmoothing writes, up to maxAdaptiveResendDelay.
+	latencySmoothing       = 16
+	maxAdaptiveResendDelay = 300 * time.Millisecond
 	// relayResendCount is the resend from which a follower is also asked to relay the write.
 	relayResendCount = 2
 	// A publication or a pin goes to every shard at once, and each resend wakes 3 servers. Its resend
@@ -96,6 +96,9 @@ type Forwarder struct {
 	hints   map[kv.ShardID]*hint
 	// latency is the moving average of the time to an acknowledgement.
 	latency time.Duration
+	// leaderLostAt is when a write last had to time out to find that its leader was replaced, or 0. Other shards have
+	// probably lost their leaders too, so a hint from before then is not trusted.
+	leaderLostAt time.Duration
 }
 
 // hint is what the last responses said of a shard.
@@ -108,6 +111,8 @@ type hint struct {
 	// directly. It last did so at directAt, and was last probed at probedAt.
 	relay              kv.ServerID
 	directAt, probedAt time.Duration
+	// checkedAt is when other members were last asked for the leader without a timeout.
+	checkedAt time.Duration
 }
 
 func (h *hint) getTarget() kv.ServerID { return cmp.Or(h.relay, h.leader) }
@@ -136,6 +141,8 @@ type pendingWrite struct {
 	target      kv.ServerID
 	sentAt      time.Duration
 	resendCount int
+	// silentLeader is the presumed leader at the first timeout, or 0.
+	silentLeader kv.ServerID
 	// redirectCount is the number of immediate resends since the last timer.
 	redirectCount                 int
 	resendAt, deadline, startedAt time.Duration
@@ -158,7 +165,7 @@ func (f *Forwarder) Submit(now time.Duration, write kv.Write, done func(kv.Write
 		done(kv.WriteResult{Err: fmt.Errorf("%d writes are in flight: %w", maxPending, kv.ErrOverloaded)})
 		return
 	}
-	w := &pendingWrite{id: NewID(f.options.Random), shard: write.GetShard(f.options.ShardCount), write: write, done: done}
+	w := &pendingWrite{id: f.newRequestID(), shard: write.GetShard(f.options.ShardCount), write: write, done: done}
 	wallTime, remaining := f.options.GetWallTime(), timeout
 	if write.Kind == kv.WriteLoad {
 		remaining *= bulkFactor
@@ -176,7 +183,7 @@ func (f *Forwarder) Submit(now time.Duration, write kv.Write, done func(kv.Write
 	if w.startedAt, w.deadline = now, now+remaining; f.options.GetFormat() >= kv.Format2 {
 		w.wallDeadline = wallTime.Add(remaining).UnixMilli()
 	}
-	if write.Kind == kv.WriteEvaluate && write.Once.Expiry != 0 && !write.Once.IsCheck || write.Kind == kv.WritePause {
+	if write.Kind == kv.WriteEvaluate && write.Once.Expiry != 0 && !write.Once.IsCheck || !write.IsLogged() {
 		// The receipt outlasts the request ID and recognizes a late resend, so the write needs no probe. A pause is never logged.
 		w.since = math.MaxUint64
 		w.payload = w.makeRequest().Encode(f.options.GetFormat())
@@ -185,6 +192,18 @@ func (f *Forwarder) Submit(now time.Duration, write kv.Write, done func(kv.Write
 	w.resendAt = min(now+f.getResendDelay(w), w.deadline)
 	heap.Push(&f.timers, w)
 	f.sendToLeader(now, w)
+	if h := f.getHint(w.shard); max(h.respondedAt, h.checkedAt) < f.leaderLostAt {
+		h.checkedAt = now
+		f.checkLeader(w)
+	}
+}
+
+// newRequestID mixes the time into a random ID, because a process that is resumed from a memory snapshot draws the
+// same numbers again. A leader would acknowledge a write with a repeated ID without applying it.
+func (f *Forwarder) newRequestID() kv.RequestID {
+	id := NewID(f.options.Random)
+	binary.LittleEndian.PutUint64(id[8:], binary.LittleEndian.Uint64(id[8:])^uint64(f.options.GetWallTime().UnixNano()))
+	return id
 }
 
 // NewID draws a request ID from random.
@@ -211,11 +230,14 @@ func (f *Forwarder) Receive(now time.Duration, server kv.ServerID, payload []byt
 	h := f.getHint(w.shard)
 	if response.Kind != shard.NotLeader {
 		h.recordResponse(now, server, response)
+		if response.Kind == shard.Acknowledged && w.silentLeader != 0 && w.silentLeader != h.leader {
+			f.leaderLostAt = now
+		}
 	}
 	switch result := response.Result; response.Kind {
 	case shard.Acknowledged:
-		if w.write.Kind != kv.WriteLoad && w.write.Kind != kv.WritePause {
-			f.latency += (min(now-w.startedAt, maxFirstResendDelay) - f.latency) / latencySmoothing
+		if w.write.Kind != kv.WriteLoad && w.write.IsLogged() {
+			f.latency += (min(now-w.startedAt, maxAdaptiveResendDelay) - f.latency) / latencySmoothing
 		}
 		f.finish(w, evaluation.ParseResult(w.write.Kind, kv.WriteResult{
 			Outcome: result.Outcome, Version: result.Version, CatalogVersion: result.CatalogVersion, Output: result.Output,
@@ -259,7 +281,7 @@ func (f *Forwarder) adoptLeaderClock(now time.Duration, w *pendingWrite, encoded
 // applied after the acknowledgement.
 func (f *Forwarder) renew(now time.Duration, w *pendingWrite) {
 	delete(f.pending, w.id)
-	w.id, w.payload, w.fence, w.since = NewID(f.options.Random), nil, max(w.fence, w.since+1), 0
+	w.id, w.payload, w.fence, w.since = f.newRequestID(), nil, max(w.fence, w.since+1), 0
 	f.pending[w.id] = w
 	f.sendToLeader(now, w)
 }
@@ -285,6 +307,7 @@ func (f *Forwarder) Tick(now time.Duration) {
 			continue
 		}
 		w.resendCount++
+		w.silentLeader = cmp.Or(w.silentLeader, f.getHint(w.shard).leader)
 		// A leader that answers other writes is probably overloaded, and frequent resends would keep it so.
 		delay, h := f.getResendDelay(w), f.getHint(w.shard)
 		isLeaderBusy := h.respondedAt > w.sentAt && h.getTarget() == w.target
@@ -293,16 +316,29 @@ func (f *Forwarder) Tick(now time.Duration) {
 		}
 		w.resendAt, w.redirectCount = min(now+delay, w.deadline), 0
 		heap.Fix(&f.timers, 0)
-		if f.sendToLeader(now, w); isLeaderBusy {
-			continue
+		f.sendToLeader(now, w)
+		if !isLeaderBusy {
+			f.askOtherMembers(w)
 		}
-		// Other members know a new leader, or wake up and elect one. Of any three, one is up.
-		servers := f.options.GetGroup(w.shard).Servers
-		for i := range kv.ParityFragments {
-			if other := servers[(int(w.id[0])+w.resendCount*kv.ParityFragments+i)%kv.GroupSize]; other != w.target {
-				f.sendToOther(other, w, i == 0 && w.resendCount >= relayResendCount)
-			}
+	}
+}
+
+// askOtherMembers asks two members beside the target. They know a new leader, or wake up and elect one. Of any three, one is up.
+func (f *Forwarder) askOtherMembers(w *pendingWrite) {
+	servers := f.options.GetGroup(w.shard).Servers
+	for i := range kv.ParityFragments {
+		if other := servers[(int(w.id[0])+w.resendCount*kv.ParityFragments+i)%kv.GroupSize]; other != w.target {
+			f.sendToOther(other, w, i == 0 && w.resendCount >= relayResendCount)
 		}
+	}
+}
+
+// checkLeader probes the two members after the target, so that a replaced leader costs w a round trip and no timeout.
+func (f *Forwarder) checkLeader(w *pendingWrite) {
+	group := f.options.GetGroup(w.shard)
+	slot, _ := group.FindSlot(w.target)
+	for i := range kv.ParityFragments {
+		f.sendProbe(group.Servers[(int(slot)+1+i)%kv.GroupSize], w)
 	}
 }
 
@@ -396,9 +432,7 @@ func (w *pendingWrite) makeRequest() *shard.Request {
 
 func (f *Forwarder) getResendDelay(w *pendingWrite) time.Duration {
 	delay := min(firstResendDelay+time.Duration(w.resendCount)*firstResendDelay/2, maxResendFactor*firstResendDelay)
-	if w.resendCount == 0 {
-		delay = max(delay, min(2*f.latency, maxFirstResendDelay))
-	}
+	delay = max(delay, min(2*f.latency, maxAdaptiveResendDelay))
 	if w.write.Kind == kv.WritePublish || w.write.Kind == kv.WritePin {
 		delay = max(delay, min(time.Duration(len(f.pending))*broadcastResendSpacing, maxBroadcastResendDelay))
 	}

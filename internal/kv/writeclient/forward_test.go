@@ -187,3 +187,41 @@ func TestResendsToABusyLeaderBackOff(t *testing.T) {
 	require.InDelta(t, 6, len(resends), 1)
 	require.False(t, slices.ContainsFunc(resends, func(request sentRequest) bool { return request.to != queued.to }))
 }
+
+func TestEqualRandomStatesGiveDistinctRequestIDs(t *testing.T) {
+	original, resumed := newFixture(t, kv.WriteEvaluate), newFixture(t, kv.WriteEvaluate)
+	resumed.now++
+	for _, f := range []*fixture{original, resumed} {
+		f.forwarder.Submit(f.now, kv.Write{Kind: kv.WriteEvaluate, Key: kv.FirstKey(1)}, func(kv.WriteResult) {})
+	}
+	require.NotEqual(t, original.getLast().ID, resumed.getLast().ID)
+}
+
+// Servers 1 and 2 are down, and server 4 leads every shard. Time advances only when no member has a request to answer.
+func TestOneTimeoutFindsTheNewLeadersOfAllShards(t *testing.T) {
+	f := newFixture(t, kv.WritePin)
+	f.forwarder.options.ShardCount = 100
+	for id := kv.ShardID(1); id <= 100; id++ {
+		start := f.now
+		for len(f.results) < int(id) {
+			if len(f.sent) == 0 {
+				f.now = f.forwarder.GetDeadline()
+				f.forwarder.Tick(f.now)
+			}
+			request := f.sent[0]
+			f.sent = f.sent[1:]
+			response := shard.Response{ID: request.ID, Kind: shard.NotLeader, Leader: 4, Applied: 1}
+			switch {
+			case request.to <= 2:
+				continue
+			case request.to == 4 && request.Write == nil:
+				response.Kind = shard.Leading
+			case request.to == 4:
+				response.Kind = shard.Acknowledged
+			}
+			require.NoError(t, f.forwarder.Receive(f.now, request.to, response.Encode(kv.LatestFormat)))
+		}
+		require.Equal(t, id == 1, f.now > start, "whether shard %d needed a timeout", id)
+		f.forwarder.Submit(f.now, kv.Write{Kind: kv.WritePin, Shard: id + 1}, func(r kv.WriteResult) { f.results = append(f.results, r) })
+	}
+}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,7 +58,18 @@ func (s *Session) CreateCredential(ctx context.Context, kind catalog.CredentialK
 		return Secret{}, err
 	}
 	credential, secret := generateCredential(kind, name, scope)
-	return secret, s.Catalog.CreateCredential(ctx, credential)
+	return secret, s.storeCredential(ctx, credential, false)
+}
+
+// storeCredential creates or replaces a credential that has its secret.
+func (s *Session) storeCredential(ctx context.Context, credential catalog.Credential, isReplacement bool) (err error) {
+	if credential, err = s.TSIGSecrets.Prepare(ctx, credential); err != nil {
+		return err
+	}
+	if isReplacement {
+		return s.Catalog.ReplaceCredential(ctx, credential)
+	}
+	return s.Catalog.CreateCredential(ctx, credential)
 }
 
 // ImportKey stores a TSIG key that exists elsewhere.
@@ -67,7 +79,7 @@ func (s *Session) ImportKey(ctx context.Context, key config.TSIG, scope catalog.
 	if credential.Secret, err = key.DecodeSecret(); err != nil {
 		return err
 	}
-	return s.Catalog.CreateCredential(ctx, credential)
+	return s.storeCredential(ctx, credential, false)
 }
 
 // FindCredential returns the stored credential. The final dot of a key's name is optional.
@@ -83,18 +95,18 @@ func (s *Session) FindCredential(ctx context.Context, kind catalog.CredentialKin
 }
 
 // RotateCredential gives a credential a new random secret, and keeps its scope and algorithm. If it
-// is one of the cluster file's own, that file is updated. See MayBeStored.
-func (s *Session) RotateCredential(ctx context.Context, kind catalog.CredentialKind, name string) (Secret, error) {
+// is one of the cluster file's own, that file is updated. allowsGateways, unless nil, replaces that field of the scope. See MayBeStored.
+func (s *Session) RotateCredential(ctx context.Context, kind catalog.CredentialKind, name string, allowsGateways *bool) (Secret, error) {
 	old, err := s.FindCredential(ctx, kind, name)
 	if err != nil {
 		return Secret{}, err
 	}
 	credential, secret := generateCredential(kind, old.Name, old.Scope)
 	if kind == catalog.TSIGKey {
-		credential.Algorithm = old.Algorithm
+		credential.Algorithm, credential.Scope.AllowsGateways = old.Algorithm, cmp.Or(allowsGateways, old.Scope.AllowsGateways)
 		secret.TSIG = provision.DescribeKey(&credential)
 	}
-	err = s.Catalog.ReplaceCredential(ctx, credential)
+	err = s.storeCredential(ctx, credential, true)
 	if isStored := err == nil || errors.Is(err, catalog.ErrUnpublished); !isStored || !s.IsOwnCredential(old) {
 		return secret, err
 	}

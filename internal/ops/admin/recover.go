@@ -26,9 +26,18 @@ const reseedTimeout = time.Minute
 // catalogFetchTimeout bounds the wait for the servers to fetch a catalog change.
 const catalogFetchTimeout = 5 * time.Second
 
+// A shard that does not serve is assessed every assessmentInterval, until it serves, is found lost, or
+// assessmentTimeout has passed for all shards together.
+const (
+	assessmentInterval = 100 * time.Millisecond
+	assessmentTimeout  = 15 * time.Second
+)
+
 // RecoveryPlan lists what Recover does.
 type RecoveryPlan struct {
-	groups []*recovery.Group
+	// Undecided names the selected shards that neither serve nor can be recovered. It is nil if there are none.
+	Undecided error
+	groups    []*recovery.Group
 	// needsReseed says that the catalog log restarts from the newest copy that a server has cached.
 	needsReseed bool
 }
@@ -42,11 +51,11 @@ func (s *Session) PlanRecovery(ctx context.Context, ids []kv.ShardID, output io.
 	if err := s.FetchNewestCatalog(ctx); err != nil {
 		return RecoveryPlan{}, err
 	}
-	groups, err := s.assessShards(ctx, ids, output)
+	plan, err := s.assessShards(ctx, ids, output)
 	if err != nil {
 		return RecoveryPlan{}, err
 	}
-	plan := RecoveryPlan{groups: groups, needsReseed: len(groups) > 0 && groups[0].Shard == kv.CatalogShard}
+	plan.needsReseed = len(plan.groups) > 0 && plan.groups[0].Shard == kv.CatalogShard
 	if !plan.needsReseed { // An earlier recovery may have been interrupted.
 		_, err := s.Catalog.Refresh(ctx)
 		plan.needsReseed = errors.Is(err, catalog.ErrLogLost)
@@ -59,33 +68,41 @@ func (s *Session) PlanRecovery(ctx context.Context, ids []kv.ShardID, output io.
 }
 
 // assessShards returns the groups that need a recovery, in the order of their shards.
-func (s *Session) assessShards(ctx context.Context, ids []kv.ShardID, output io.Writer) ([]*recovery.Group, error) {
+func (s *Session) assessShards(ctx context.Context, ids []kv.ShardID, output io.Writer) (plan RecoveryPlan, err error) {
 	status := s.GetStatus(ctx)
 	if len(ids) > 0 && int(slices.Max(ids)) > status.ShardCount {
-		return nil, fmt.Errorf("shard %d does not exist, expected 0 to %d", slices.Max(ids), status.ShardCount)
+		return plan, fmt.Errorf("shard %d does not exist, expected 0 to %d", slices.Max(ids), status.ShardCount)
 	}
 	slices.SortFunc(status.UnhealthyShards, func(a, b clusterstatus.ShardStatus) int { return cmp.Compare(a.Shard, b.Shard) })
-	var groups []*recovery.Group
+	deadline := time.Now().Add(assessmentTimeout)
 	for _, shard := range status.UnhealthyShards {
 		if kv.GroupSize-len(shard.Missing) >= kv.Quorum || len(ids) > 0 && !slices.Contains(ids, shard.Shard) {
 			continue
 		}
 		group, err := s.findRecoveryGroup(shard, status.CatalogVersion)
 		if err != nil {
-			return nil, err
+			return plan, err
 		}
 		assessment, err := group.Assess(ctx)
-		if errors.Is(err, recovery.ErrNotNeeded) {
+		for errors.Is(err, recovery.ErrUndecided) && time.Now().Before(deadline) {
+			time.Sleep(assessmentInterval)
+			assessment, err = group.Assess(ctx)
+		}
+		switch {
+		case errors.Is(err, recovery.ErrNotNeeded):
 			continue
-		} else if err != nil {
-			return nil, err
+		case errors.Is(err, recovery.ErrUndecided):
+			plan.Undecided = errors.Join(plan.Undecided, err)
+			continue
+		case err != nil:
+			return plan, err
 		}
 		fmt.Fprintf(output, "shard %s: intact disks on servers %v of %v; updates after index %d are lost; "+
 			"%d of %d records have a full copy, the others need fragments from older disks\n",
 			formatShard(shard.Shard), assessment.Current, shard.Nodes, assessment.Applied, assessment.FullCopyCount, assessment.RecordCount)
-		groups = append(groups, group)
+		plan.groups = append(plan.groups, group)
 	}
-	return groups, nil
+	return plan, nil
 }
 
 func (s *Session) findRecoveryGroup(shard clusterstatus.ShardStatus, version kv.CatalogVersion) (*recovery.Group, error) {

@@ -18,16 +18,19 @@ type Scope struct {
 	// AllowsApex is nil for catalog.ApexDefault.
 	AllowsApex   *bool `json:"apex,omitempty"`
 	IsMonitoring bool  `json:"monitoring,omitempty"`
+	// AllowsGateways is nil for the default.
+	AllowsGateways *bool `json:"gateways,omitempty"`
 }
 
 // FormatScope is the inverse of Scope.Parse.
 func FormatScope(scope catalog.Scope) Scope {
 	formatted := Scope{
-		Zones:        formatAll(scope.Zones, catalog.Name.String),
-		Subtrees:     formatAll(scope.Subtrees, catalog.Name.String),
-		Types:        formatAll(scope.Types, func(recordType uint16) string { return dns.Type(recordType).String() }),
-		IsReadOnly:   scope.IsReadOnly,
-		IsMonitoring: scope.IsMonitoring,
+		Zones:          formatAll(scope.Zones, catalog.Name.String),
+		Subtrees:       formatAll(scope.Subtrees, catalog.Name.String),
+		Types:          formatAll(scope.Types, func(recordType uint16) string { return dns.Type(recordType).String() }),
+		IsReadOnly:     scope.IsReadOnly,
+		IsMonitoring:   scope.IsMonitoring,
+		AllowsGateways: scope.AllowsGateways,
 	}
 	if scope.Apex != catalog.ApexDefault {
 		formatted.AllowsApex = new(scope.AllowsApex())
@@ -41,6 +44,7 @@ func (s Scope) Parse() (catalog.Scope, error) {
 	subtrees, subtreesErr := parseAll(s.Subtrees, catalog.ParseName)
 	types, typesErr := parseAll(s.Types, zonefile.ParseType)
 	scope := catalog.Scope{Zones: zones, Subtrees: subtrees, Types: types, IsReadOnly: s.IsReadOnly, IsMonitoring: s.IsMonitoring}
+	scope.AllowsGateways = s.AllowsGateways
 	if s.AllowsApex != nil {
 		scope.Apex = catalog.ApexForbidden
 		if *s.AllowsApex {

@@ -15,6 +15,8 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog/clustersession"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/signer"
+	"github.com/stripedns/stripedns/internal/dns/tsigstore"
+	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
@@ -35,10 +37,11 @@ var ErrNoServer = errors.New("no server is reachable")
 type Session struct {
 	*clustersession.Session
 	// File is the content that the cluster file at Path had when the session began.
-	File  *config.Cluster
-	Path  string
-	Zones *zoneio.Cluster
-	Keys  *keymanager.Manager
+	File        *config.Cluster
+	Path        string
+	Zones       *zoneio.Cluster
+	Keys        *keymanager.Manager
+	TSIGSecrets *tsigstore.Store
 
 	fleet     controller.Fleet
 	serial    string
@@ -62,11 +65,12 @@ func Connect(ctx context.Context, path string) (*Session, error) {
 		return nil, fmt.Errorf("%w: %w", ErrNoServer, err)
 	}
 	signers := signer.NewClient(session.Routes, session.Catalog, nil)
-	zones := &zoneio.Cluster{Store: session, Scanner: session, Catalog: session.Catalog, Signer: signers}
+	zones := &zoneio.Cluster{Store: session, Scanner: session, Catalog: session.Catalog, Signer: signers, GetLateness: session.GetLateness}
 	opened := &Session{
 		Session: session, File: file, Path: path,
 		Zones: zones, Keys: &keymanager.Manager{Zones: zones, Signers: signers},
-		fleet: controller.NewFleet(session.Routes), serial: credentials.Identity().Serial, expiresAt: credentials.ExpiresAt(),
+		TSIGSecrets: &tsigstore.Store{Routes: session.Routes, Catalog: session.Catalog},
+		fleet:       controller.NewFleet(session.Routes), serial: credentials.Identity().Serial, expiresAt: credentials.ExpiresAt(),
 	}
 	opened.recordCertificateExpiry(ctx)
 	return opened, nil
@@ -85,6 +89,15 @@ func parseAccess(file *config.Cluster) (*pki.Credentials, []netip.AddrPort, erro
 	}
 	credentials, err := pki.ParseCredentials(file.Credentials)
 	return credentials, seeds, err
+}
+
+// NewCoordinator returns a Coordinator, and the credential for its requests.
+func (s *Session) NewCoordinator() (*update.Coordinator, *catalog.Credential, error) {
+	credential := s.Catalog.GetState().FindAPIToken(s.File.APIToken)
+	if credential == nil {
+		return nil, nil, fmt.Errorf("the api_token of %s is unknown or revoked", s.Path)
+	}
+	return update.NewCoordinator(s, s.Catalog, update.Options{Scanner: s, Signer: s.Zones.Signer}), credential, nil
 }
 
 // GetStatus polls every server. It needs no quorum. A gateway of the cluster file that has never

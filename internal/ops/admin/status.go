@@ -24,6 +24,12 @@ func WriteStatus(output io.Writer, status *clusterstatus.Status, isComplete bool
 	writeSummary(table, status)
 	writeServers(table, status.Servers, isComplete || len(status.Servers) <= maxListedRows)
 	writeGateways(table, status.Gateways)
+	if isComplete {
+		fmt.Fprintln(table, "\nSERVICE\tSERVER")
+		for _, service := range status.Services {
+			fmt.Fprintf(table, "%s\t%d\n", service.Name, service.Server)
+		}
+	}
 	writeBuilds(table, status)
 	shards := status.UnhealthyShards
 	if !isComplete {
@@ -51,6 +57,14 @@ func writeSummary(output io.Writer, status *clusterstatus.Status) {
 	fmt.Fprintf(output, "%d servers, %s, %d shards, %s, %s\n%.0f queries a second, of which %s fail\n",
 		len(status.Servers), FormatCount(len(status.Gateways), "gateway"), status.ShardCount, FormatCount(status.ZoneCount, "zone"), stripes,
 		status.Totals.QueriesPerSecond, clusterstatus.FormatShare(status.Totals.FailedShare))
+	if totals := status.Totals; totals.RefusedShare > 0 || totals.FloodQueriesPerSecond > 0 {
+		fmt.Fprintf(output, "%s of all queries are unanswered, floods included, and %s are refused\n",
+			clusterstatus.FormatShare(totals.UnansweredShare), clusterstatus.FormatShare(totals.RefusedShare))
+	}
+	if totals := status.Totals; totals.UpdatesPerSecond+totals.FailedUpdatesPerSecond > 0 {
+		fmt.Fprintf(output, "%.0f updates a second are acknowledged, and %.0f fail\n", totals.UpdatesPerSecond, totals.FailedUpdatesPerSecond)
+	}
+	fmt.Fprintf(output, "Metadata group: servers %v. Signers: servers %v.\n", status.MetadataGroup, status.Signers)
 	if signatures := status.Signatures; signatures != nil {
 		fmt.Fprintf(output, "Earliest signature expiry: %s (%s)\n", signatures.EarliestExpiry.Format(time.RFC3339), signatures.EarliestZone)
 	}

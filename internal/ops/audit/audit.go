@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/rdata"
@@ -44,7 +45,10 @@ const (
 	maxListedZones   = 100
 )
 
-// GetReport asks the leader of the metadata group for its findings.
+// ServiceName identifies the Auditor among the background services.
+const ServiceName singleton.Name = "auditor"
+
+// GetReport asks the server that runs the Auditor for its findings.
 var GetReport = transport.Method[struct{}, Report]{Name: "audit.report"}
 
 // Report describes the marked zones.
@@ -94,13 +98,11 @@ func NewAuditor(cluster *zoneio.Cluster, logger *slog.Logger) *Auditor {
 	return &Auditor{cluster: cluster, logger: logger, limiter: rate.NewLimiter(recordsPerSecond, zoneCost), results: map[kv.ZoneID]result{}}
 }
 
-// Run audits while isLeader returns true, until ctx is done.
-func (a *Auditor) Run(ctx context.Context, isLeader func() bool) {
+// Run audits until ctx is done.
+func (a *Auditor) Run(ctx context.Context) {
 	for interval := passInterval; timeutil.Sleep(ctx, interval) == nil; {
 		interval = passInterval
-		if !isLeader() {
-			continue
-		}
+		var failure error
 		state := a.cluster.Catalog.GetState()
 		a.mutex.Lock()
 		maps.DeleteFunc(a.results, func(id kv.ZoneID, _ result) bool {
@@ -109,16 +111,21 @@ func (a *Auditor) Run(ctx context.Context, isLeader func() bool) {
 		})
 		a.mutex.Unlock()
 		for served := range state.VisitZones {
-			if !state.NeedsAudit(served) || ctx.Err() != nil || !isLeader() {
+			if !state.NeedsAudit(served) || ctx.Err() != nil {
 				continue
 			}
 			if err := a.auditZone(ctx, served); err != nil && ctx.Err() == nil && !errors.Is(err, catalog.ErrNotFound) {
 				a.logger.Warn("cannot check the stored records", "zone", served.Name.String(), "error", err)
-				interval = retryInterval
+				interval, failure = retryInterval, err
 				break
 			}
 		}
+		singleton.ReportProgress(ctx, "stored records", failure)
 	}
+	// The findings become outdated once another server audits.
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	clear(a.results)
 }
 
 func (a *Auditor) auditZone(ctx context.Context, served *catalog.Zone) (err error) {

@@ -1,7 +1,7 @@
 // Package backup writes the zones and credentials of a cluster to one archive, and restores them.
 //
-// An archive is a ZIP file with one RFC 1035 master file per zone and a JSON manifest. Each zone is
-// a consistent snapshot; different zones are read at different times.
+// An archive is a ZIP file with one RFC 1035 master file per zone and a JSON manifest, by default encrypted with age.
+// Each zone is a consistent snapshot; different zones are read at different times.
 package backup
 
 import (
@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/admin"
@@ -57,10 +58,26 @@ type zoneEntry struct {
 	Settings *catalog.ZoneSettings `json:"settings,omitempty"`
 	// DNSSEC is nil unless the cluster signs the zone.
 	DNSSEC *keymanager.SavedKeys `json:"dnssec,omitempty"`
+	// IsUnsigned says that the zone's DNSSEC records, if any, are ordinary data. Backups before storage format 3 never set it.
+	IsUnsigned bool `json:"unsigned,omitempty"`
 }
 
-// Summary counts what was saved or restored.
-type Summary struct{ ZoneCount, CredentialCount int }
+func (e *zoneEntry) getSettings() catalog.ZoneSettings {
+	return *cmp.Or(e.Settings, new(catalog.ZoneSettings))
+}
+
+func (m *manifest) describeKeys(name catalog.Name, saved *keymanager.SavedKeys) catalog.KeyBackup {
+	return catalog.KeyBackup{Zone: name, Keys: saved.Signing.ListKeyDigests(), CreatedAt: catalog.UnixMilli(m.CreatedAt.UnixMilli())}
+}
+
+// Summary describes what was saved or restored.
+type Summary struct {
+	ZoneCount, CredentialCount int
+	// KeyBackups is for catalog.Catalog.RecordKeyBackups, once the archive is on disk.
+	KeyBackups []catalog.KeyBackup
+	// Zones is set by Restore.
+	Zones []ZoneResult
+}
 
 func (s Summary) String() string {
 	return admin.FormatCount(s.ZoneCount, "zone") + " and " + admin.FormatCount(s.CredentialCount, "credential")
@@ -68,11 +85,21 @@ func (s Summary) String() string {
 
 // Write saves every zone and credential to output. A zone that is deleted meanwhile is left out. With
 // missingShards, from zoneio.Cluster.FindUnavailableShards, the archive is marked as incomplete.
-func Write(ctx context.Context, cluster *zoneio.Cluster, keys *keymanager.Manager, missingShards []kv.ShardID, output io.Writer) (Summary, error) {
+func Write(
+	ctx context.Context, cluster *zoneio.Cluster, keys *keymanager.Manager, secrets *tsigstore.Store, missingShards []kv.ShardID, output io.Writer,
+) (Summary, error) {
 	if _, err := cluster.Catalog.Refresh(ctx); err != nil && !slices.Contains(missingShards, kv.CatalogShard) {
 		return Summary{}, err
 	}
 	state := cluster.Catalog.GetState()
+	if slices.Contains(missingShards, kv.CatalogShard) {
+		assumed, err := state.AssumeImportsCommitted()
+		if err != nil {
+			return Summary{}, err
+		}
+		state, cluster = assumed, new(*cluster)
+		cluster.Catalog = catalog.NewCatalog(cluster.Store, catalog.NewCache(assumed), catalog.Options{})
+	}
 	if len(missingShards) > 0 {
 		skipping, release, err := cluster.SkipShards(ctx, missingShards)
 		if err != nil {
@@ -91,18 +118,25 @@ func Write(ctx context.Context, cluster *zoneio.Cluster, keys *keymanager.Manage
 		}
 	}
 	for _, credential := range state.ListCredentials() {
-		w.contents.Credentials = append(w.contents.Credentials, encodeCredential(credential))
+		secret, err := secrets.FetchSecret(ctx, credential)
+		if err != nil {
+			return Summary{}, err
+		}
+		entry := encodeCredential(credential)
+		entry.Secret = secret
+		w.contents.Credentials = append(w.contents.Credentials, entry)
 	}
-	return Summary{len(w.contents.Zones), len(w.contents.Credentials)}, w.finish()
+	return Summary{ZoneCount: len(w.contents.Zones), CredentialCount: len(w.contents.Credentials), KeyBackups: w.keyBackups}, w.finish()
 }
 
 type writer struct {
 	cluster *zoneio.Cluster
 	keys    *keymanager.Manager
 
-	mutex    sync.Mutex // guards archive and contents.Zones
-	archive  *zip.Writer
-	contents manifest
+	mutex      sync.Mutex // guards archive, contents.Zones and keyBackups
+	archive    *zip.Writer
+	contents   manifest
+	keyBackups []catalog.KeyBackup
 }
 
 // addZones exports zones, of which the first has the given index, from one snapshot.
@@ -168,13 +202,24 @@ func (w *writer) addZone(ctx context.Context, zone *catalog.Zone, fileName strin
 	if err != nil {
 		return err
 	}
-	keys, err := w.keys.SaveKeys(ctx, w.cluster.Catalog.GetState().FindZone(zone.Name))
+	// The entry must describe the import that was exported, and not one that has signed or unsigned it since.
+	served := w.cluster.Catalog.GetState().FindZoneByID(zone.ID)
+	if served == nil {
+		return fmt.Errorf("zone %s was replaced or deleted during its export: %w", zone.Name, catalog.ErrConflict)
+	}
+	keys, err := w.keys.SaveKeys(ctx, served)
 	if err != nil {
 		return err
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.contents.Zones = append(w.contents.Zones, zoneEntry{Name: zone.Name.String(), File: fileName, Labels: zone.Labels, Settings: zone.Settings, DNSSEC: keys})
+	w.contents.Zones = append(w.contents.Zones, zoneEntry{
+		Name: zone.Name.String(), File: fileName, Labels: served.Labels, Settings: served.Settings,
+		DNSSEC: keys, IsUnsigned: served.Layout.Chain == nil,
+	})
+	if keys != nil {
+		w.keyBackups = append(w.keyBackups, w.contents.describeKeys(zone.Name, keys))
+	}
 	return w.archive.Copy(reader.File[0])
 }
 

@@ -8,7 +8,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/fstest"
 
+	"github.com/klauspost/compress/zip"
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
@@ -38,7 +40,7 @@ func writeArchive(t *testing.T, cluster *zoneio.Cluster) (string, Summary) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "backup.zip"))
 	require.NoError(t, err)
 	defer file.Close()
-	summary, err := Write(t.Context(), cluster, nil, nil, file)
+	summary, err := Write(t.Context(), cluster, nil, nil, nil, file)
 	require.NoError(t, err)
 	return file.Name(), summary
 }
@@ -103,4 +105,40 @@ func TestConflictingKeyChangesNothing(t *testing.T) {
 	if actual := target.Catalog.GetState().FindCredential(catalog.TSIGKey, "owner."); string(actual.Secret) != string(savedKey.Secret) || !actual.Scope.IsReadOnly {
 		t.Errorf("restored key = %+v, expected %+v", actual, savedKey)
 	}
+}
+
+func TestInvalidZoneDoesNotBlockOthers(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "backup.zip"))
+	require.NoError(t, err)
+	archive := zip.NewWriter(file)
+	require.NoError(t, errors.Join(archive.AddFS(fstest.MapFS{
+		manifestName: {Data: []byte(`{"format": 1, "zones": [{"name": "bad.", "file": "1"}, {"name": "test.", "file": "2"}]}`)},
+		"1":          {Data: []byte("www 60 A 192.0.2.1")},
+		"2":          {Data: []byte("@ 60 SOA ns. admin. 1 1 1 1 1")},
+	}), archive.Close(), file.Close()))
+	target, _ := newCluster(t)
+	_, err = Restore(t.Context(), target, file.Name(), RestoreOptions{})
+	require.ErrorContains(t, err, "zone bad.")
+	require.NotNil(t, target.Catalog.GetState().FindZone(apex))
+}
+
+func TestBackupWithoutMetadataGroupHasAcknowledgedImport(t *testing.T) {
+	cluster, store := newCluster(t)
+	var published *catalog.State
+	cluster.Catalog.GetCache().Subscribe(func(state *catalog.State) {
+		if state.FindPendingChange(apex) != nil {
+			published = state
+		}
+	})
+	require.NoError(t, importZone(t, cluster, "192.0.2.1"))
+	cluster.Catalog = catalog.NewCatalog(unreadableStore{store}, catalog.NewCache(published), catalog.Options{})
+	summary, err := Write(t.Context(), cluster, nil, nil, []kv.ShardID{kv.CatalogShard}, new(strings.Builder))
+	require.NoError(t, err)
+	require.Equal(t, 1, summary.ZoneCount)
+}
+
+type unreadableStore struct{ kv.Store }
+
+func (unreadableStore) Read(context.Context, ...kv.Key) ([]kv.ReadResult, error) {
+	return nil, kv.ErrNoQuorum
 }

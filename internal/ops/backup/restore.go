@@ -7,17 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"reflect"
 	"slices"
-	"sync/atomic"
-	"time"
 
+	"filippo.io/age"
 	"github.com/klauspost/compress/zip"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/signer"
-	"github.com/stripedns/stripedns/internal/dns/zonefile"
+	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
@@ -31,6 +31,9 @@ var ErrCredentialsDiffer = errors.New("may have been revoked or rotated since th
 // ErrIncomplete means that an archive lacks the names of some shards, and may hold part of an update.
 var ErrIncomplete = errors.New("the backup is incomplete")
 
+// ErrDamaged means that the file of a zone does not match its checksum.
+var ErrDamaged = errors.New("the archive is damaged")
+
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	// Replace overwrites zones and credentials that exist. Without it, one that exists is an error.
@@ -38,70 +41,72 @@ type RestoreOptions struct {
 	// WithCredentials restores, and WithoutCredentials skips, the credentials that the cluster lacks
 	// or holds with another secret or scope. Unless the cluster is new, one of the two must then be set.
 	WithCredentials, WithoutCredentials bool
+	// Zones, unless empty, lists the only zones to restore.
+	Zones []catalog.Name
+	// WithSettings and WithKeys prefer the archive's settings and DNSSEC keys to the later ones that the cluster knows.
+	WithSettings, WithKeys bool
 	// AcceptsIncomplete allows an archive that was made while a shard was unavailable.
 	AcceptsIncomplete bool
+	// Identities decrypt the archive.
+	Identities []age.Identity
 	// Keys restores the DNSSEC keys. SigningSecret opens them; it is nil if the cluster's own secret does.
 	Keys          *keymanager.Manager
 	SigningSecret *signer.Secret
+	// TSIGSecrets, if set, withholds keys from the gateways.
+	TSIGSecrets *tsigstore.Store
 	// IsKept, if set, selects stored credentials that stay as they are.
 	IsKept func(*catalog.Credential) bool
 }
 
 type restoration struct {
-	entries map[catalog.Name]zoneEntry
-	cluster *zoneio.Cluster
-	options RestoreOptions
-	// zones maps each zone to its master file.
-	zones                 map[catalog.Name]*zip.File
-	keys                  map[catalog.Name]*keymanager.SavedKeys
-	credentials           []catalog.Credential
-	createdAt, finishedAt time.Time
+	cluster     *zoneio.Cluster
+	options     RestoreOptions
+	contents    manifest
+	zones       []*zoneRestoration
+	credentials []catalog.Credential
 }
 
-// Restore imports the zones and credentials of the archive at path. It first verifies the whole
-// archive, so that a damaged or conflicting one changes nothing. Each zone becomes visible
-// atomically; after an interruption, repeat the call with Replace.
+// Restore imports the zones and credentials of the archive at path. It first verifies the archive, so that a damaged or
+// conflicting one changes nothing. A zone that fails for another reason does not stop the rest, and the Summary is then valid
+// beside the error. Each zone becomes visible atomically; after an interruption, repeat the call with Replace.
 func Restore(ctx context.Context, cluster *zoneio.Cluster, path string, options RestoreOptions) (Summary, error) {
-	archive, err := zip.OpenReader(path)
+	file, err := os.Open(path)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer file.Close()
+	archive, err := OpenArchive(file, options.Identities)
 	if err != nil {
 		return Summary{}, fmt.Errorf("open backup %s: %w", path, err)
 	}
-	defer archive.Close()
-	restore := &restoration{cluster: cluster, options: options, zones: map[catalog.Name]*zip.File{},
-		keys: map[catalog.Name]*keymanager.SavedKeys{}, entries: map[catalog.Name]zoneEntry{}}
-	if err := restore.readManifest(&archive.Reader); err != nil {
+	restore := &restoration{cluster: cluster, options: options}
+	if err := restore.readManifest(archive); err != nil {
 		return Summary{}, fmt.Errorf("%s: %s: %w", path, manifestName, err)
 	}
 	if err := restore.resolveConflicts(ctx); err != nil {
 		return Summary{}, err
 	}
-	// A stored key has no effect until a zone uses it.
-	for _, saved := range restore.keys {
-		if err := options.Keys.RestoreKeys(ctx, saved, options.SigningSecret); err != nil {
-			return Summary{}, err
-		}
-	}
-	err = restore.forEachZone(ctx, zoneio.Check)
-	if err == nil && cluster.Catalog.GetState().GetFormat() >= kv.Format2 {
-		// The archive may come from another cluster, which has the receipts of the updates in it.
-		err = cluster.Catalog.RefuseOlderSignatures(ctx, restore.finishedAt)
-	}
-	if err == nil {
-		err = restore.forEachZone(ctx, restore.importZone)
-	}
-	if err != nil {
+	if err := restore.prepareZones(ctx); err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", path, err)
 	}
+	summary, zonesErr := restore.importZones(ctx)
 	for _, credential := range restore.credentials {
 		store := cluster.Catalog.CreateCredential
 		if cluster.Catalog.GetState().FindCredential(credential.Kind, credential.Name) != nil {
 			store = cluster.Catalog.ReplaceCredential
 		}
-		if err := store(ctx, credential); err != nil {
-			return Summary{}, fmt.Errorf("restore %s %s: %w", credential.Kind, credential.Name, err)
+		if options.TSIGSecrets != nil {
+			credential, err = options.TSIGSecrets.Prepare(ctx, credential)
 		}
+		if err == nil {
+			err = store(ctx, credential)
+		}
+		if err != nil {
+			return summary, errors.Join(zonesErr, fmt.Errorf("restore %s %s: %w", credential.Kind, credential.Name, err))
+		}
+		summary.CredentialCount++
 	}
-	return Summary{len(restore.zones), len(restore.credentials)}, nil
+	return summary, zonesErr
 }
 
 func (r *restoration) readManifest(archive *zip.Reader) error {
@@ -115,8 +120,8 @@ func (r *restoration) readManifest(archive *zip.Reader) error {
 	if err != nil {
 		return err
 	}
-	var contents manifest
-	if err := json.Unmarshal(encoded, &contents); err != nil {
+	contents := &r.contents
+	if err := json.Unmarshal(encoded, contents); err != nil {
 		return err
 	}
 	if contents.Format != formatVersion {
@@ -125,30 +130,37 @@ func (r *restoration) readManifest(archive *zip.Reader) error {
 	if len(contents.MissingShards) > 0 && !r.options.AcceptsIncomplete {
 		return fmt.Errorf("shards %v were unavailable: %w", contents.MissingShards, ErrIncomplete)
 	}
-	r.createdAt, r.finishedAt = contents.CreatedAt, cmp.Or(contents.FinishedAt, contents.CreatedAt)
-	files := map[string]*zip.File{}
-	for _, file := range archive.File {
-		files[file.Name] = file
-	}
-	for _, entry := range contents.Zones {
-		name, err := catalog.ParseName(entry.Name)
-		if err != nil {
-			return err
-		}
-		r.entries[name] = entry
-		if entry.DNSSEC != nil {
-			r.keys[name] = entry.DNSSEC
-		}
-		if r.zones[name] = files[entry.File]; r.zones[name] == nil {
-			return fmt.Errorf("the archive lacks %q, the file of zone %s", entry.File, name)
-		}
-	}
 	for _, entry := range contents.Credentials {
 		credential, err := entry.decode()
 		if err != nil {
 			return err
 		}
 		r.credentials = append(r.credentials, credential)
+	}
+	return r.selectZones(archive)
+}
+
+func (r *restoration) selectZones(archive *zip.Reader) error {
+	files := map[string]*zip.File{}
+	for _, file := range archive.File {
+		files[file.Name] = file
+	}
+	for _, entry := range r.contents.Zones {
+		name, err := catalog.ParseName(entry.Name)
+		switch {
+		case err != nil:
+			return err
+		case len(r.options.Zones) > 0 && !slices.Contains(r.options.Zones, name):
+		case files[entry.File] == nil:
+			return fmt.Errorf("%w: it lacks %q, the file of zone %s", ErrDamaged, entry.File, name)
+		default:
+			r.zones = append(r.zones, &zoneRestoration{ZoneResult: ZoneResult{Name: name}, restoration: r, entry: entry, file: files[entry.File]})
+		}
+	}
+	for _, name := range r.options.Zones {
+		if !slices.ContainsFunc(r.zones, func(zone *zoneRestoration) bool { return zone.Name == name }) {
+			return fmt.Errorf("zone %s %w", name, catalog.ErrNotFound)
+		}
 	}
 	return nil
 }
@@ -159,10 +171,12 @@ func (r *restoration) resolveConflicts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, zone := range state.ListZones() {
-		if r.zones[zone.Name] != nil && !r.options.Replace {
+	for _, zone := range r.zones {
+		served := state.FindZone(zone.Name)
+		if served != nil && !r.options.Replace {
 			return fmt.Errorf("zone %s %w", zone.Name, catalog.ErrExists)
 		}
+		zone.present = cmp.Or(served, state.FindDeletedEntry(zone.Name))
 	}
 	r.credentials = slices.DeleteFunc(r.credentials, func(credential catalog.Credential) bool { return r.isSkipped(state, &credential) })
 	for _, credential := range r.credentials {
@@ -181,51 +195,69 @@ func (r *restoration) isSkipped(state *catalog.State, credential *catalog.Creden
 	if stored == nil || r.options.WithoutCredentials {
 		return r.options.WithoutCredentials
 	}
+	if stored.IsWithheld {
+		credential = new(tsigstore.Withhold(*credential))
+	}
 	return r.options.IsKept != nil && r.options.IsKept(stored) || reflect.DeepEqual(encodeCredential(stored), encodeCredential(credential))
 }
 
-type zoneStep func(context.Context, zoneio.Source, zoneio.Options) (zoneio.Summary, error)
-
-// importZone also restores the zone's labels, and requests an audit if it has records that are invalid as input.
-func (r *restoration) importZone(ctx context.Context, source zoneio.Source, options zoneio.Options) (zoneio.Summary, error) {
-	var hasInvalidRecord atomic.Bool
-	summary, err := r.cluster.Import(ctx, func(ctx context.Context, options zonefile.Options) (*zonefile.Zone, error) {
-		options.OnInvalid = func() { hasInvalidRecord.Store(true) }
-		return source(ctx, options)
-	}, options)
-	name, state := catalog.Name(options.Origin), r.cluster.Catalog.GetState()
-	served := state.FindZone(name)
-	if err != nil || served == nil || state.GetFormat() < kv.Format2 {
-		return summary, err
+// forEachZone runs step for each zone that has not failed, and records its error.
+func (r *restoration) forEachZone(step func(*zoneRestoration) error) {
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for _, zone := range r.zones {
+		if zone.err == nil {
+			group.Go(func() error {
+				zone.err = step(zone)
+				return nil
+			})
+		}
 	}
-	if hasInvalidRecord.Load() {
-		err = r.cluster.Catalog.SetAuditNeeded(ctx, served.ID, true)
-	}
-	if err == nil && served.Labels != r.entries[name].Labels {
-		err = r.cluster.Catalog.SetZoneLabels(ctx, name, r.entries[name].Labels)
-	}
-	return summary, err
+	_ = group.Wait() // Each zone holds its own error.
 }
 
-func (r *restoration) forEachZone(ctx context.Context, step zoneStep) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
-	for name, file := range r.zones {
-		group.Go(func() error {
-			text, err := file.Open()
-			if err == nil {
-				defer text.Close()
-				options := zoneio.Options{Origin: []byte(name), Replace: r.options.Replace, ExportedAt: r.createdAt, Settings: r.entries[name].Settings}
-				if saved := r.keys[name]; saved != nil {
-					options.ChooseSigning = saved.ChooseSigning
-				}
-				_, err = step(ctx, zoneio.FromBackup(text), options)
+// prepareZones checks the zones and stores their private keys, which have no effect until a zone uses them. It returns
+// only the errors that concern the whole archive.
+func (r *restoration) prepareZones(ctx context.Context) error {
+	r.forEachZone(func(zone *zoneRestoration) error {
+		if saved := zone.entry.DNSSEC; saved != nil {
+			if err := r.options.Keys.RestoreKeys(ctx, saved, r.options.SigningSecret); err != nil {
+				return err
 			}
-			if err != nil {
-				return fmt.Errorf("zone %s (%s): %w", name, file.Name, err)
-			}
-			return nil
-		})
+		}
+		return zone.checkZone(ctx)
+	})
+	for _, zone := range r.zones {
+		if zone.err == nil {
+			continue
+		}
+		if errors.Is(zone.err, signer.ErrOtherSecret) || ctx.Err() != nil {
+			return zone.err
+		}
+		if err := zone.verifyChecksum(); err != nil {
+			return fmt.Errorf("%w: zone %s (%s): %w", ErrDamaged, zone.Name, zone.file.Name, err)
+		}
 	}
-	return group.Wait()
+	if r.cluster.Catalog.GetState().GetFormat() < kv.Format2 {
+		return nil
+	}
+	// The archive may come from another cluster, which has the receipts of the updates in it.
+	return r.cluster.Catalog.RefuseOlderSignatures(ctx, cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt))
+}
+
+func (r *restoration) importZones(ctx context.Context) (summary Summary, err error) {
+	r.forEachZone(func(zone *zoneRestoration) error { return zone.importZone(ctx) })
+	var errs []error
+	for _, zone := range r.zones {
+		if zone.err != nil {
+			errs = append(errs, fmt.Errorf("zone %s (%s): %w", zone.Name, zone.file.Name, zone.err))
+			continue
+		}
+		summary.Zones = append(summary.Zones, zone.ZoneResult)
+		if zone.entry.DNSSEC != nil {
+			summary.KeyBackups = append(summary.KeyBackups, r.contents.describeKeys(zone.Name, zone.entry.DNSSEC))
+		}
+	}
+	summary.ZoneCount = len(summary.Zones)
+	return summary, errors.Join(append(errs, r.cluster.Catalog.RecordKeyBackups(ctx, summary.KeyBackups))...)
 }

@@ -11,12 +11,14 @@ package clusterstatus
 import (
 	"context"
 
+	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/audit"
 	"github.com/stripedns/stripedns/internal/ops/presence"
+	"github.com/stripedns/stripedns/internal/ops/zonemonitor"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -27,8 +29,11 @@ type Fleet interface {
 	GetServerStatus(ctx context.Context, server kv.ServerID) (storagerpc.Status, error)
 	GetTraffic(ctx context.Context, server kv.ServerID) (listener.Snapshot, error)
 	GetAuditReport(ctx context.Context, server kv.ServerID) (audit.Report, error)
+	GetZoneReport(ctx context.Context, server kv.ServerID) (zonemonitor.Report, error)
 	// ListGateways returns the last report of each gateway.
 	ListGateways(ctx context.Context) []presence.Report
+	// ListServices returns the running instances of the background services.
+	ListServices(ctx context.Context) []singleton.State
 }
 
 // ServeTraffic makes peer answer the calls of Fleet.GetTraffic.
@@ -55,4 +60,12 @@ func (f rpcFleet) GetAuditReport(ctx context.Context, server kv.ServerID) (audit
 
 func (f rpcFleet) ListGateways(ctx context.Context) []presence.Report {
 	return presence.List(ctx, f.routes)
+}
+
+func (f rpcFleet) ListServices(ctx context.Context) []singleton.State {
+	return presence.ListRunningServices(ctx, f.routes)
+}
+
+func (f rpcFleet) GetZoneReport(ctx context.Context, server kv.ServerID) (zonemonitor.Report, error) {
+	return kvclient.Call(ctx, f.routes, server, zonemonitor.GetReport, struct{}{})
 }

@@ -1,11 +1,15 @@
 package clusterstatus
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/rdata"
@@ -21,10 +25,12 @@ const readTimeout = time.Second
 type Location struct {
 	Name string `json:"name"`
 	// Exists says whether records are stored at or below Name. It is nil if the stripe cannot be read.
-	Exists *bool      `json:"exists"`
-	Zone   string     `json:"zone"`
-	Stripe string     `json:"stripe"`
-	Shard  kv.ShardID `json:"shard"`
+	Exists *bool `json:"exists"`
+	// AnsweredBy names the delegation, DNAME record or wildcard that answers for a name that does not exist.
+	AnsweredBy string     `json:"answered_by,omitempty"`
+	Zone       string     `json:"zone"`
+	Stripe     string     `json:"stripe"`
+	Shard      kv.ShardID `json:"shard"`
 	// Nodes is indexed by failure domain.
 	Nodes [kv.GroupSize]kv.ServerID `json:"nodes"`
 	// Fragments holds each server's fragment index; those below kv.DataFragments are data, the others parity.
@@ -53,9 +59,17 @@ func Locate(ctx context.Context, fleet Fleet, store kv.Store, zoneCatalog *catal
 		return nil, fmt.Errorf("zone that contains %s %w", name, catalog.ErrNotFound)
 	}
 	stripe, exists := findStripe(ctx, store, zoneCatalog, served, name)
+	var answeredBy string
+	if exists != nil && !*exists {
+		var err error
+		if answeredBy, err = findAnsweringName(ctx, store, zoneCatalog, served, name); err != nil {
+			exists = nil
+		}
+	}
 	key := state.MakeKey(served.ID, stripe)
 	location := &Location{
-		Name: name.String(), Exists: exists, Zone: served.Name.String(), Stripe: zone.FormatName(stripe), Shard: key.Shard(state.ShardCount),
+		Name: name.String(), Exists: exists, AnsweredBy: answeredBy,
+		Zone: served.Name.String(), Stripe: zone.FormatName(stripe), Shard: key.Shard(state.ShardCount),
 	}
 	location.Nodes = findGroup(ctx, fleet, state, location.Shard).Servers
 	for slot := range location.Fragments {
@@ -75,17 +89,60 @@ func findStripe(ctx context.Context, store kv.Store, zones *catalog.Catalog, ser
 		layout := zones.GetLayout(served)
 		return layout.Route([]byte(name)).Stripe, nil
 	}
-	route := routed.Layout.Route([]byte(name))
-	value := routed.GetResult([]byte(name)).Value
-	if len(route.Anchor) == len(name) {
-		return route.Stripe, new(zone.Exists(value, true, false))
+	if _, isPresent, err := readNode(routed, []byte(name)); err == nil {
+		exists = &isPresent
 	}
-	records, err := zone.ListRecords(value, served.Layout.Apex)
+	return routed.Layout.Route([]byte(name)).Stripe, exists
+}
+
+// readNode returns the types that name has, and whether records are stored at or below it.
+func readNode(routed *update.RoutedStripes, name []byte) (types []uint16, exists bool, err error) {
+	value := routed.GetResult(name).Value
+	records, err := zone.ListRecords(value, routed.Layout.Apex)
+	for _, record := range records {
+		if exists = exists || zone.IsSubdomain(record.Name, name); bytes.Equal(record.Name, name) {
+			types = append(types, record.Type)
+		}
+	}
+	if len(routed.Layout.Route(name).Anchor) == len(name) {
+		exists = zone.Exists(value, true, false)
+	}
+	return types, exists, err
+}
+
+// findAnsweringName describes what answers for a name that does not exist, or returns "" for NXDOMAIN.
+func findAnsweringName(ctx context.Context, store kv.Store, zones *catalog.Catalog, served *catalog.Zone, name catalog.Name) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var ancestors, wildcards [][]byte
+	for ancestor := zone.TrimLabel([]byte(name)); len(ancestor) >= len(served.Name); ancestor = zone.TrimLabel(ancestor) {
+		ancestors, wildcards = append(ancestors, ancestor), append(wildcards, append([]byte("\x01*"), ancestor...))
+		if len(ancestor) == len(served.Name) {
+			break
+		}
+	}
+	routed, err := update.ReadRouted(ctx, store, zones, served, slices.Concat(ancestors, wildcards)...)
 	if err != nil {
-		return route.Stripe, nil
+		return "", err
 	}
-	isAtOrBelow := func(record zone.Record) bool { return catalog.Name(record.Name).IsWithin(name) }
-	return route.Stripe, new(slices.ContainsFunc(records, isAtOrBelow))
+	var description string
+	for index, ancestor := range slices.Backward(ancestors) {
+		types, exists, err := readNode(routed, ancestor)
+		_, hasWildcard, wildcardErr := readNode(routed, wildcards[index])
+		switch {
+		case err != nil || wildcardErr != nil:
+			return "", cmp.Or(err, wildcardErr)
+		case slices.Contains(types, dns.TypeNS) && len(ancestor) > len(served.Name):
+			return "the delegation " + zone.FormatName(ancestor), nil
+		case slices.Contains(types, dns.TypeDNAME):
+			return "the DNAME record of " + zone.FormatName(ancestor), nil
+		case hasWildcard:
+			description = "the wildcard " + zone.FormatName(wildcards[index])
+		case exists:
+			description = "" // Only the wildcard of the closest existing ancestor applies (RFC 4592).
+		}
+	}
+	return description, nil
 }
 
 // findGroup asks the recorded members, because the record lags behind a move. A quorum of replies

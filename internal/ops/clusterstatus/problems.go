@@ -15,6 +15,13 @@ import (
 // maxFailedShare is the share of failed queries above which there is a problem. The alert rules use it too.
 const maxFailedShare = 0.001
 
+const (
+	// maxFailedUpdateShare leaves room for a change of leader.
+	maxFailedUpdateShare = 0.01
+	// maxRefusedShare leaves room for the queries for other zones that every public server gets.
+	maxRefusedShare = 0.25
+)
+
 // Severity classifies a Problem.
 type Severity string
 
@@ -43,9 +50,14 @@ type TrafficTotals struct {
 	FloodQueriesPerSecond float64 `json:"flood_queries_per_second"`
 	// FailedShare is the share of the other queries that got no response or SERVFAIL, and TruncatedShare that of
 	// all queries that got an empty response, which asks the client to use TCP.
-	FailedShare      float64 `json:"failed_share"`
-	TruncatedShare   float64 `json:"truncated_share"`
-	UpdatesPerSecond float64 `json:"updates_per_second"`
+	FailedShare    float64 `json:"failed_share"`
+	TruncatedShare float64 `json:"truncated_share"`
+	// UnansweredShare is FailedShare with the floods, and RefusedShare the share of all queries that got REFUSED.
+	UnansweredShare float64 `json:"unanswered_share"`
+	RefusedShare    float64 `json:"refused_share"`
+	// UpdatesPerSecond counts the acknowledged updates, and FailedUpdatesPerSecond those that got SERVFAIL.
+	UpdatesPerSecond       float64 `json:"updates_per_second"`
+	FailedUpdatesPerSecond float64 `json:"failed_updates_per_second"`
 	// SilentCount counts the unreachable front ends, whose queries are in none of these figures.
 	SilentCount int `json:"silent_count"`
 }
@@ -65,7 +77,7 @@ func (s *Status) visitFrontEnds(yield func(ServerState, *Load) bool) {
 }
 
 func (s *Status) sumTraffic() (totals TrafficTotals) {
-	var failedRate, truncatedRate float64
+	var failedRate, truncatedRate, refusedRate float64
 	for state, load := range s.visitFrontEnds {
 		// A build of format 1 reports only the lookups that it answered.
 		rate := max(load.Traffic.QueriesPerSecond, load.Traffic.LookupsPerSecond)
@@ -73,12 +85,16 @@ func (s *Status) sumTraffic() (totals TrafficTotals) {
 		totals.FloodQueriesPerSecond += rate * load.Traffic.FloodShare
 		totals.UpdatesPerSecond += load.Traffic.UpdatesPerSecond
 		failedRate += rate * (1 - load.Traffic.FloodShare) * load.FailedShare
+		totals.FailedUpdatesPerSecond += load.Traffic.FailedUpdatesPerSecond
+		refusedRate += rate * load.Traffic.RefusedShare
 		truncatedRate += rate * load.Traffic.TruncatedShare
 		if state == ServerUnreachable {
 			totals.SilentCount++
 		}
 	}
 	totals.FailedShare = divide(failedRate, totals.QueriesPerSecond-totals.FloodQueriesPerSecond)
+	totals.UnansweredShare = divide(failedRate+totals.FloodQueriesPerSecond, totals.QueriesPerSecond)
+	totals.RefusedShare = divide(refusedRate, totals.QueriesPerSecond)
 	totals.TruncatedShare = divide(truncatedRate, totals.QueriesPerSecond)
 	return totals
 }
@@ -110,8 +126,11 @@ func (s *Status) listProblems(observer Observer) []Problem {
 	list := problemList{}
 	s.addCriticalProblems(&list)
 	s.addWarnings(&list)
+	s.addPartitionWarning(&list)
+	s.addTransferWarnings(&list)
+	s.addServiceProblems(&list)
 	s.addDistanceWarning(&list)
-	list.addIf(s.Rebuild != nil, Notice, "rebuilding", s.Rebuild.String())
+	list.addIf(s.Rebuild != nil, Notice, "rebuilding", s.describeRebuilds())
 	list.addIf(s.PendingMoveCount > 0, Notice, "rebalancing", FormatCount(s.PendingMoveCount, "shard")+" due to move")
 	laggingCount := len(s.UnhealthyShards) - s.DegradedCount - s.AtRiskCount - s.UnavailableCount
 	list.addIf(laggingCount > 0, Notice, "synchronizing",
@@ -123,6 +142,7 @@ func (s *Status) addCriticalProblems(list *problemList) {
 	unavailableCount, totals := s.countDataShards(0, kv.Quorum-1), s.Totals
 	list.addIf(unavailableCount > 0, Critical, FormatShare(s.UnavailableShare)+" of names unavailable",
 		FormatCount(unavailableCount, "shard")+" with fewer than 3 of 5 members")
+	s.addAnswerProblems(list)
 	list.addIf(s.MetadataServingCount < kv.Quorum, Critical, "metadata group unavailable",
 		fmt.Sprintf("%d of 5 members; zones, credentials and servers cannot be changed", s.MetadataServingCount))
 	list.addIf(totals.FailedShare > maxFailedShare, Critical, FormatShare(totals.FailedShare)+" of queries fail",
@@ -131,10 +151,10 @@ func (s *Status) addCriticalProblems(list *problemList) {
 		"names may have been lost in a recovery: "+formatList(s.DamagedZones))
 	list.addIf(len(s.ExpiredZones) > 0, Critical, FormatCount(len(s.ExpiredZones), "secondary zone")+" expired",
 		"the primary does not answer for "+formatList(s.ExpiredZones))
-	if signatures := s.Signatures; signatures != nil {
-		list.addIf(signatures.OverdueZoneCount > 0, Critical, FormatCount(signatures.OverdueZoneCount, "zone")+" with overdue signatures",
-			fmt.Sprintf("the first expires at %s in %s", signatures.EarliestExpiry.Format(time.RFC3339), signatures.EarliestZone))
-	}
+	failedUpdateShare := divide(totals.FailedUpdatesPerSecond, totals.FailedUpdatesPerSecond+totals.UpdatesPerSecond)
+	list.addIf(failedUpdateShare > maxFailedUpdateShare, Critical, FormatShare(failedUpdateShare)+" of updates fail",
+		fmt.Sprintf("%.0f a second get SERVFAIL, and %.0f are acknowledged", totals.FailedUpdatesPerSecond, totals.UpdatesPerSecond))
+	s.addSignatureProblem(list)
 }
 
 func (s *Status) addWarnings(list *problemList) {
@@ -157,14 +177,18 @@ func (s *Status) addWarnings(list *problemList) {
 	}
 	detail := formatList(flooded)
 	if rate := s.Totals.FloodQueriesPerSecond; rate > 0 {
-		detail += fmt.Sprintf("; %.0f queries a second are dropped as a flood", rate)
+		detail += fmt.Sprintf("; %.0f queries a second are dropped as a flood, so %s of all queries are unanswered", rate, FormatShare(s.Totals.UnansweredShare))
 	}
 	list.addIf(len(flooded) > 0, Warning, FormatCount(len(flooded), "front end")+" flooded", detail)
+	list.addIf(s.Totals.RefusedShare > maxRefusedShare, Warning, FormatShare(s.Totals.RefusedShare)+" of queries refused",
+		"they are for zones that are not served")
 	list.addIf(len(full) > 0, Warning, FormatCount(len(full), "server")+" low on disk space",
 		formatList(full)+"; imports are refused first, and then updates that add data")
 	list.addIf(s.DegradedCount > 0, Warning, "degraded", FormatCount(s.DegradedCount, "shard")+" with 4 of 5 members")
 	list.addIf(len(unreachable) > 0, Warning, FormatCount(len(unreachable), "front end")+" unreachable", formatList(unreachable))
 	list.addIf(len(waiting) > 0, Warning, FormatCount(len(waiting), "server")+" waiting after a reboot", formatList(waiting))
+	list.addIf(len(s.ZonesWithoutKeyBackup) > 0, Warning, FormatCount(len(s.ZonesWithoutKeyBackup), "zone")+" with keys in no backup",
+		"run `stripedns backup`, or a restore into a new cluster will not validate: "+formatList(s.ZonesWithoutKeyBackup))
 	if s.Audit != nil && s.Audit.InvalidZoneCount > 0 {
 		var zones []string
 		for _, finding := range s.Audit.Zones {
@@ -173,6 +197,17 @@ func (s *Status) addWarnings(list *problemList) {
 		list.addIf(true, Warning, FormatCount(s.Audit.InvalidZoneCount, "zone")+" with invalid records",
 			"a secondary may reject "+formatList(zones))
 	}
+}
+
+// describeRebuilds lists each server, because a sum would fall whenever one of them finishes.
+func (s *Status) describeRebuilds() string {
+	var rebuilds []string
+	for _, server := range s.Servers {
+		if server.Rebuild != nil {
+			rebuilds = append(rebuilds, fmt.Sprintf("server %d (%s)", server.ID, server.Rebuild))
+		}
+	}
+	return formatList(rebuilds)
 }
 
 func appendIf(names []string, isIncluded bool, name string) []string {

@@ -13,6 +13,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/ops/audit"
 	"github.com/stripedns/stripedns/internal/ops/presence"
+	"github.com/stripedns/stripedns/internal/ops/zonemonitor"
 )
 
 // refreshTimeout bounds the wait for the metadata group, without which the cached State is used.
@@ -47,12 +48,23 @@ type Status struct {
 	// over the shards by a hash, so they are also the shares of the names.
 	AtRiskShare      float64 `json:"at_risk_share"`
 	UnavailableShare float64 `json:"unavailable_share"`
+	// FailingAnswerShare is the highest share of a zone's answers that need an unavailable shard, without their CNAME targets.
+	FailingAnswerShare float64 `json:"failing_answer_share"`
+	// StoppedZones lists the zones of which a value that most answers need is unavailable together with its mirrors.
+	StoppedZones []string `json:"stopped_zones,omitempty"`
 	// MetadataServingCount counts the serving members of the metadata group.
 	MetadataServingCount int `json:"metadata_serving_count"`
-	// Signatures is nil if no zone is signed, apart from secondary ones.
+	// MetadataGroup is indexed by failure domain. Signers lists the servers that hold the DNSSEC keys.
+	MetadataGroup [kv.GroupSize]kv.ServerID `json:"metadata_group"`
+	Signers       []kv.ServerID             `json:"signers"`
+	// CutOffServers answer the observer, but do not reach a quorum of one of their groups.
+	CutOffServers []kv.ServerID `json:"cut_off_servers,omitempty"`
+	// Transfers lists the secondary zones that fail to refresh, and the secondaries that lag.
+	Transfers zonemonitor.Report `json:"transfers"`
+	// Signatures is nil if no zone is signed.
 	Signatures *catalog.SignatureStatus `json:"signatures,omitempty"`
 	// Audit describes the stored records that are invalid as input. It is nil if no zone may have any, or if
-	// the leader of the metadata group has not answered.
+	// the auditor has not answered.
 	Audit *audit.Report `json:"audit,omitempty"`
 	// DamagedZones lists the zones that may have lost names in a shard's recovery, until each is
 	// restored or its loss is accepted.
@@ -61,6 +73,8 @@ type Status struct {
 	FarthestDomains *DomainDistance `json:"farthest_domains,omitempty"`
 	// ExpiredZones lists the secondary zones that get SERVFAIL, because their primary has not answered for too long.
 	ExpiredZones []string `json:"expired_zones,omitempty"`
+	// ZonesWithoutKeyBackup lists the zones that the cluster signs with a key that is in no backup.
+	ZonesWithoutKeyBackup []string `json:"zones_without_key_backup,omitempty"`
 	// PendingMoveCount counts the moves that balancing and draining have yet to start.
 	PendingMoveCount int `json:"pending_move_count"`
 	// Rebuild sums the rebuilds of all servers; nil if there is none.
@@ -68,6 +82,7 @@ type Status struct {
 	FailureDomains [kv.GroupSize]string `json:"failure_domains"`
 	Servers        []ServerStatus       `json:"servers"`
 	Gateways       []GatewayStatus      `json:"gateways"`
+	Services       []ServiceStatus      `json:"services"`
 	// UnhealthyShards is sorted by the number of serving members, fewest first.
 	UnhealthyShards []ShardStatus `json:"unhealthy_shards"`
 }
@@ -172,19 +187,32 @@ type Observer struct {
 	Server kv.ServerID
 	// Gateways lists gateways that are expected to run. One that has never reported counts as unreachable.
 	Gateways []GatewayStatus
+	// Self is the report of a gateway that asks, which the metadata group may lack.
+	Self *presence.Report
+}
+
+func (o *Observer) addSelf(reports []presence.Report) []presence.Report {
+	if o.Self == nil {
+		return reports
+	}
+	return presence.Merge([]presence.Report{*o.Self}, reports)
 }
 
 // GetStatus polls every server. It needs no quorum, and takes about 1 s if a server is paused.
 func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, observer Observer) *Status {
 	state := getRecentState(ctx, zoneCatalog)
 	gateways := make(chan []GatewayStatus, 1)
-	go func() { gateways <- describeGateways(fleet.ListGateways(ctx), observer.Gateways) }()
+	go func() { gateways <- describeGateways(observer.addSelf(fleet.ListGateways(ctx)), observer.Gateways) }()
+	services := make(chan []ServiceStatus, 1)
+	go func() { services <- describeServices(ctx, fleet) }()
 	s := newView(state, pollServers(ctx, pollWithTraffic(fleet), state.Servers, len(state.Servers)))
 	s.confirmLagging(ctx, fleet)
+	cutOff := s.markCutOffMembers()
 	status := &Status{
-		Format: state.GetFormat(), Gateways: <-gateways,
+		CutOffServers: cutOff,
+		Format:        state.GetFormat(), Gateways: <-gateways,
 		CatalogVersion: state.Version, ZoneCount: state.CountZones(), ShardCount: state.ShardCount,
-		MetadataServingCount: s.Shards[kv.CatalogShard].CountServing(), Audit: s.getAuditReport(ctx, fleet),
+		MetadataServingCount: s.Shards[kv.CatalogShard].CountServing(), Services: <-services,
 		Signatures:      state.GetSignatureStatus(time.Now()),
 		FarthestDomains: s.findFarthestDomains(),
 		FailureDomains:  state.FailureDomains, UnhealthyShards: []ShardStatus{},
@@ -202,32 +230,40 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 			status.FullCopyCount += replica.UnreducedCount
 		}
 	})
+	status.Audit = s.getAuditReport(ctx, fleet, status.Services)
+	status.Transfers = getZoneReport(ctx, fleet, status.Services)
+	status.MetadataGroup, status.Signers = s.Shards[kv.CatalogShard].Group.Servers, state.ListSigners()
 	status.DamagedZones = s.listDamagedZones()
 	for served := range state.VisitZones {
 		if served.IsExpired {
 			status.ExpiredZones = append(status.ExpiredZones, served.Name.String())
 		}
+		if served.LacksKeyBackup() && state.GetFormat() >= kv.Format3 {
+			status.ZonesWithoutKeyBackup = append(status.ZonesWithoutKeyBackup, served.Name.String())
+		}
 	}
 	slices.Sort(status.ExpiredZones)
+	slices.Sort(status.ZonesWithoutKeyBackup)
 	status.Healthy = len(status.DamagedZones) == 0 && len(status.UnhealthyShards) == 0 && status.PendingMoveCount == 0 && status.Rebuild == nil
 	status.AtRiskShare = float64(status.countDataShards(kv.Quorum, kv.Quorum)) / float64(state.ShardCount)
 	status.UnavailableShare = float64(status.countDataShards(0, kv.Quorum-1)) / float64(state.ShardCount)
+	status.addFailingAnswers(s)
 	status.Totals = status.sumTraffic()
 	status.Problems = status.listProblems(observer)
 	return status
 }
 
-func (s *View) getAuditReport(ctx context.Context, fleet Fleet) *audit.Report {
-	leader, isNeeded := s.Shards[kv.CatalogShard].leader, false
+func (s *View) getAuditReport(ctx context.Context, fleet Fleet, services []ServiceStatus) *audit.Report {
+	auditor, isNeeded := slices.IndexFunc(services, func(service ServiceStatus) bool { return service.Name == audit.ServiceName }), false
 	for served := range s.State.VisitZones {
 		isNeeded = isNeeded || s.State.NeedsAudit(served)
 	}
-	if leader == nil || !isNeeded {
+	if auditor < 0 || !isNeeded {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
-	if report, err := fleet.GetAuditReport(ctx, leader.Leader); err == nil {
+	if report, err := fleet.GetAuditReport(ctx, services[auditor].Server); err == nil {
 		return &report
 	}
 	return nil
@@ -348,6 +384,7 @@ func classifyServer(status *ServerStatus, reported *Report) ServerState {
 }
 
 // sumRebuilds counts the replicas that are learners, or that must become one to hold their slot again.
+// The records of the server's other shards count as rebuilt, so that the progress does not fall when a shard is finished.
 func (s *View) sumRebuilds(server *catalog.Server, reported *Report) *RebuildProgress {
 	var progress RebuildProgress
 	for _, replica := range reported.Replicas {
@@ -359,6 +396,9 @@ func (s *View) sumRebuilds(server *catalog.Server, reported *Report) *RebuildPro
 			progress.ShardCount++
 			progress.RebuiltCount += replica.RebuiltCount
 			progress.ExpectedCount += cmp.Or(replica.ExpectedCount, view.recordCount)
+		} else {
+			progress.RebuiltCount += replica.RecordCount
+			progress.ExpectedCount += replica.RecordCount
 		}
 	}
 	if progress.ShardCount == 0 {

@@ -20,15 +20,19 @@ import (
 )
 
 // summarize returns the summary of 5 simulated servers, as server 1 sees them.
-func summarize(t *testing.T, edit func(*storagerpc.Status) error) (summary string) {
+func summarize(t *testing.T, edit func(*storagerpc.Status) error) string {
+	return pollFleet(t, edit).Summarize()
+}
+
+func pollFleet(t *testing.T, edit func(*storagerpc.Status) error) (status *clusterstatus.Status) {
 	synctest.Test(t, func(t *testing.T) {
 		state := catalogtest.NewGenesis(t, kv.GroupSize)
 		cached := catalog.NewCatalog(kvtest.NewStore(state.ShardCount, update.Evaluate), catalog.NewCache(state),
 			catalog.Options{DisableSharing: true})
-		summary = clusterstatus.GetStatus(t.Context(), &apitest.Fleet{State: state, Edit: edit}, cached,
-			clusterstatus.Observer{Server: 1}).Summarize()
+		status = clusterstatus.GetStatus(t.Context(), &apitest.Fleet{State: state, Edit: edit}, cached,
+			clusterstatus.Observer{Server: 1})
 	})
-	return summary
+	return status
 }
 
 func TestSummaryFollowsFailures(t *testing.T) {
@@ -71,5 +75,22 @@ func TestOnlyALastingLagIsReported(t *testing.T) {
 func TestFormatShare(t *testing.T) {
 	for share, expected := range map[float64]string{0: "0%", 0.00123: "0.12%", 0.05: "5%", 0.184: "18%", 0.9991: "99.91%", 1: "100%"} {
 		require.Equal(t, expected, clusterstatus.FormatShare(share))
+	}
+}
+
+func TestRebuildProgressRises(t *testing.T) {
+	const recordsPerShard = 100
+	for finishedCount := range 3 {
+		progress := pollFleet(t, func(status *storagerpc.Status) error {
+			for index := range status.Replicas {
+				replica := &status.Replicas[index]
+				if replica.RecordCount = recordsPerShard; status.Server == 2 && index >= finishedCount {
+					replica.Phase, replica.Serving, replica.RecordCount = shard.Rebuilding, false, 0
+				}
+			}
+			return nil
+		}).Servers[1]
+		require.Equal(t, finishedCount*recordsPerShard, progress.Rebuild.RebuiltCount)
+		require.Equal(t, progress.ShardCount*recordsPerShard, progress.Rebuild.ExpectedCount)
 	}
 }

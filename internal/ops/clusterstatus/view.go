@@ -19,6 +19,10 @@ import (
 // short when some servers are paused, and long enough when 1,000 handshakes share a few cores.
 const replyTimeout = 700 * time.Millisecond
 
+// replyTimeoutSteps divides replyTimeout into consecutive timers. A stall of the polling process then uses up only
+// one of them, and does not make the servers look unreachable.
+const replyTimeoutSteps = 28
+
 // confirmationDelay exceeds the round trip between two sites.
 const confirmationDelay = 150 * time.Millisecond
 
@@ -76,16 +80,17 @@ func pollServers(ctx context.Context, poll pollFunc, servers []catalog.Server, s
 		reports[server.ID] = &Report{err: errNoReply}
 		go func() { replies <- reply{server.ID, poll(ctx, server.ID)} }()
 	}
-	for range servers {
+	for pendingCount, stepCount := len(servers), 0; pendingCount > 0 && stepCount < replyTimeoutSteps; {
 		select {
 		case received := <-replies:
+			pendingCount, stepCount = pendingCount-1, 0
 			if reports[received.server] = &received.Report; received.err == nil {
 				if sufficientCount--; sufficientCount == 0 {
 					return reports
 				}
 			}
-		case <-time.After(replyTimeout):
-			return reports
+		case <-time.After(replyTimeout / replyTimeoutSteps):
+			stepCount++
 		}
 	}
 	return reports
@@ -247,5 +252,22 @@ func (s *View) PlanMoves(planner *placement.Planner, dead map[kv.ServerID]bool, 
 			}
 		}
 	}
-	return planner.PlanMoves(servers, groups, s.State.GroupsPerServer)
+	moves := planner.PlanMoves(servers, groups, s.State.GroupsPerServer)
+	if !s.hasRecentEvacuation() {
+		return moves
+	}
+	// An attack may still be under way, and a flapping server must not get its shards back only to lose them again.
+	return slices.DeleteFunc(moves, func(move placement.Move) bool {
+		from := s.State.FindServer(move.From)
+		return from != nil && !from.IsDraining && !dead[move.From]
+	})
+}
+
+func (s *View) hasRecentEvacuation() bool {
+	for _, report := range s.Reports {
+		if report.HasRecentEvacuation {
+			return true
+		}
+	}
+	return false
 }

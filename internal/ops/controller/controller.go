@@ -1,7 +1,7 @@
 // Package controller supervises a cluster: it expires abandoned catalog changes,
 // and moves slots between servers.
 //
-// The controller runs on the leader of the metadata group. Leadership is only a hint. Two controllers
+// The controller is a singleton.Service. Two controllers
 // at once are safe, because catalog commands are conditional and each shard's own Raft configuration
 // serializes the replacement of its members.
 package controller
@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -31,8 +32,6 @@ const (
 
 // Options configures a Controller.
 type Options struct {
-	// IsLeader reports whether this server leads the metadata group. It is called once a second.
-	IsLeader func(context.Context) bool
 	// DeadTimeout is how long a server stays unreachable or flooded before its slots move;
 	// 0 means never.
 	DeadTimeout time.Duration
@@ -60,19 +59,19 @@ func NewController(fleet Fleet, catalog *catalog.Catalog, store kv.Store, option
 	return &Controller{catalog: catalog, store: store, options: options, mover: &mover{fleet: fleet, catalog: catalog, options: options}}
 }
 
-// Run acts whenever this server leads the metadata group, until ctx is done.
+// Run acts until ctx is done. Each call starts without the observations of earlier ones.
 func (c *Controller) Run(ctx context.Context) {
+	c.mover.observations, c.uncachedSince = observations{}, nil
 	for interval := idleInterval; c.store.Sleep(ctx, interval) == nil; {
 		interval = idleInterval
-		if !c.options.IsLeader(ctx) {
-			c.mover.observations = observations{}
-			continue
-		}
 		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
-		if err := c.runStep(stepContext, time.Now()); err != nil && ctx.Err() == nil {
+		err := c.runStep(stepContext, time.Now())
+		cancel()
+		if err != nil && ctx.Err() == nil {
 			c.options.Logger.Warn("controller step failed", "error", err)
 		}
-		cancel()
+		singleton.ReportProgress(ctx, "catalog", err)
+		singleton.ReportProgress(ctx, "moves", c.mover.quorumErr)
 		if len(c.mover.started) > 0 {
 			interval = busyInterval
 		}

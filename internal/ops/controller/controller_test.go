@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/listener"
@@ -23,6 +24,7 @@ import (
 	"github.com/stripedns/stripedns/internal/ops/audit"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/presence"
+	"github.com/stripedns/stripedns/internal/ops/zonemonitor"
 )
 
 const (
@@ -57,7 +59,7 @@ func runWithFleet(t *testing.T, serverCount int, test func(*fakeFleet)) {
 			}
 			f.memberships = append(f.memberships, membership)
 		}
-		options := Options{IsLeader: func(context.Context) bool { return true }, DeadTimeout: testDeadTimeout, Logger: slog.New(slog.DiscardHandler)}
+		options := Options{DeadTimeout: testDeadTimeout, Logger: slog.New(slog.DiscardHandler)}
 		go NewController(f, f.catalog, f.store, options).Run(t.Context())
 		test(f)
 	})
@@ -263,4 +265,10 @@ func (*fakeFleet) GetTraffic(context.Context, kv.ServerID) (listener.Snapshot, e
 
 func (*fakeFleet) GetAuditReport(context.Context, kv.ServerID) (audit.Report, error) {
 	return audit.Report{}, nil
+}
+
+func (*fakeFleet) ListServices(context.Context) []singleton.State { return nil }
+
+func (*fakeFleet) GetZoneReport(context.Context, kv.ServerID) (zonemonitor.Report, error) {
+	return zonemonitor.Report{}, nil
 }

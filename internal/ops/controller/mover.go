@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -44,7 +45,9 @@ type observations struct {
 	polledServers         []catalog.Server
 	polledGroupsPerServer int
 	// hasBacklog says that the last poll found work that is not finished.
-	hasBacklog       bool
+	hasBacklog bool
+	// quorumErr names a shard of which the last poll reached no quorum, and which this controller therefore cannot move.
+	quorumErr        error
 	unavailableSince map[kv.ServerID]time.Time
 	started          map[kv.ShardID]startedMove
 	isSuspended      bool
@@ -71,7 +74,8 @@ func (m *mover) runStep(ctx context.Context, state *catalog.State, now time.Time
 		started = append(started, move.Move)
 	}
 	moves := s.PlanMoves(&m.planner, m.findDeadServers(s, now), started)
-	m.hasBacklog = len(moves)+len(m.started) > 0 || isWaitingForServer(s)
+	m.quorumErr = checkQuorums(s)
+	m.hasBacklog = len(moves)+len(m.started) > 0 || isWaitingForServer(s) || m.quorumErr != nil
 	for _, move := range m.selectMoves(s, moves) {
 		m.options.Logger.Info("moving a slot", "shard", move.Shard, "from", move.From, "to", move.To)
 		m.started[move.Shard] = startedMove{move, now}
@@ -79,6 +83,15 @@ func (m *mover) runStep(ctx context.Context, state *catalog.State, now time.Time
 	m.requestAdoptions(ctx, s)
 	if groups := s.ListNewGroups(); len(groups) > 0 {
 		return m.catalog.RecordGroups(ctx, groups)
+	}
+	return nil
+}
+
+func checkQuorums(s *clusterstatus.View) error {
+	for id := range s.Shards {
+		if count := s.Shards[id].CountServing(); count < kv.Quorum {
+			return fmt.Errorf("%d serving members of shard %d respond, expected at least %d", count, id, kv.Quorum)
+		}
 	}
 	return nil
 }

@@ -109,6 +109,7 @@ func (c *Cluster) provision(ctx context.Context) (*config.Cluster, error) {
 	inventory := &provision.Inventory{
 		Config: template, GroupsPerServer: options.GroupsPerServer,
 		PlannedServers: cmp.Or(options.PlannedServers, options.NodeCount),
+		HasNarrowZones: options.HasNarrowZones,
 	}
 	var addresses []netip.AddrPort
 	allocate := func(processIndex, offset int) netip.AddrPort {
@@ -129,6 +130,7 @@ func (c *Cluster) provision(ctx context.Context) (*config.Cluster, error) {
 	if err := waitUntilFree(ctx, addresses); err != nil {
 		return nil, fmt.Errorf("%w: choose another --base-port", err)
 	}
+	inventory.TrustsGateways = true // All processes share one directory and one user.
 	return provision.Provision(ctx, inventory, options.Directory, storedFileName)
 }
 

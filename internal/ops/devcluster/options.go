@@ -45,6 +45,8 @@ type Options struct {
 	GatewayCount int
 	// PlannedServers is provision.Inventory.PlannedServers, by default NodeCount. It applies only to a new cluster.
 	PlannedServers int
+	// HasNarrowZones is provision.Inventory.HasNarrowZones.
+	HasNarrowZones bool
 	// GroupsPerServer is provision.Inventory.GroupsPerServer. It applies only to a new cluster.
 	GroupsPerServer int
 	// BasePort is the first port. 0 selects that of an earlier run, or DefaultBasePort.
@@ -82,6 +84,7 @@ func (o *Options) validate() error {
 // with coreCount cores.
 func (o *Options) newTemplate(coreCount int) (config.Config, error) {
 	template := config.Default()
+	template.DrainDelay.Duration = 0 // No load balancer has to notice the stop.
 	template.Limits.ExemptLoopback, template.TLS.AllowPlaintext, template.Pprof = true, true, true
 	// With at least 2 threads, work on the DNS port does not delay the fragment reads that a server serves.
 	template.Threads = max(2, coreCount/o.NodeCount)

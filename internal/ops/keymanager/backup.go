@@ -8,7 +8,6 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/zone"
-	"github.com/stripedns/stripedns/internal/dns/zoneio"
 )
 
 // SavedKeys is what a backup holds of a zone that the cluster signs. Its JSON form is part of the backup format.
@@ -57,13 +56,4 @@ func (m *Manager) RestoreKeys(ctx context.Context, saved *SavedKeys, secret *sig
 		}
 	}
 	return nil
-}
-
-// ChooseSigning is for zoneio.Options. A zone that the cluster still signs keeps its present keys, since
-// its parent's DS record may have followed a rollover since the backup.
-func (s *SavedKeys) ChooseSigning(replaced *catalog.Zone) (*zoneio.Signing, error) {
-	if replaced != nil && replaced.Signing != nil {
-		return &zoneio.Signing{Keys: replaced.Signing, Chain: new(*replaced.Layout.Chain)}, nil
-	}
-	return &zoneio.Signing{Keys: &s.Signing, Chain: new(s.Chain)}, nil
 }

@@ -1,10 +1,13 @@
 package keymanager
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
@@ -22,7 +25,9 @@ type Description struct {
 	EarliestExpiry           time.Time `json:"earliest_signature_expiry"`
 	SignatureValiditySeconds int64     `json:"signature_validity_seconds"`
 	ZSKLifetimeSeconds       int64     `json:"zsk_lifetime_seconds"`
-	PropagationDelaySeconds  int64     `json:"propagation_delay_seconds"`
+	// PropagationDelaySeconds includes the effect of the SOA timers.
+	PropagationDelaySeconds int64  `json:"propagation_delay_seconds"`
+	CDS                     string `json:"cds"`
 }
 
 // Key describes one key in one role.
@@ -34,23 +39,46 @@ type Key struct {
 	IsOffline bool   `json:"offline"`
 }
 
-// Describe returns the description of a zone that the cluster signs.
-func Describe(served *catalog.Zone, now time.Time) *Description {
-	signing, policy := served.Signing, served.Signing.Policy
+// DescribeZone returns the description of a zone that the cluster signs.
+func (m *Manager) DescribeZone(ctx context.Context, name catalog.Name) (*Description, error) {
+	served, err := m.FindSignedZone(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	signing, policy, now := served.Signing.Clone(), served.Signing.Policy, time.Now()
+	// If the apex is unavailable, the timers of the last scan apply.
+	if soa, err := m.Zones.ReadSOA(ctx, served); err == nil {
+		dnssec.RecordSOATimers(signing, &soa, now.Unix())
+	}
 	description := &Description{
-		Denial: dnssec.GetDenial(served.Layout.Chain, policy.IsOptOut), DS: FormatDS(signing, served.Name), NextStep: describeNextStep(served, now),
-		EarliestExpiry:           time.Unix(signing.EarliestExpiry, 0).UTC(),
-		SignatureValiditySeconds: policy.ValiditySeconds, ZSKLifetimeSeconds: policy.ZSKLifetimeSeconds, PropagationDelaySeconds: policy.PropagationSeconds,
+		Denial: dnssec.GetDenial(served.Layout.Chain, policy.IsOptOut), DS: FormatDS(signing, served.Name),
+		NextStep: describeNextStep(served, signing, now), EarliestExpiry: time.Unix(signing.EarliestExpiry, 0).UTC(),
+		SignatureValiditySeconds: policy.ValiditySeconds, ZSKLifetimeSeconds: policy.ZSKLifetimeSeconds,
+		PropagationDelaySeconds: dnssec.GetPropagationTime(signing, now.Unix()) - now.Unix(), CDS: policy.CDS.String(),
 	}
 	for _, key := range signing.Keys {
-		role := "ZSK"
-		if key.IsKSK {
-			role = "KSK"
+		described := Key{dnssec.GetKeyTag(key.Data), "ZSK", dnssec.GetAlgorithm(key.Data), key.State.String(), key.IsOffline}
+		if key.IsKSK || key.State == catalog.KeyForeign && dnssec.HasFlag(key.Data, dns.SEP) {
+			described.Role = "KSK"
 		}
-		description.Keys = append(description.Keys, Key{dnssec.GetKeyTag(key.Data), role, dnssec.GetAlgorithm(key.Data), key.State.String(), key.IsOffline})
+		if dnssec.HasFlag(key.Data, dns.REVOKE) {
+			described.State = "revoked"
+		}
+		description.Keys = append(description.Keys, described)
 	}
 	slices.SortStableFunc(description.Keys, func(a, b Key) int { return strings.Compare(a.Role, b.Role) })
-	return description
+	return description, nil
+}
+
+// CheckValidity returns an error if a cache can hold a record of the zone for longer than its signature is valid.
+func (m *Manager) CheckValidity(name catalog.Name) error {
+	served := m.Zones.Catalog.GetState().FindZone(name)
+	if served == nil || served.Signing == nil || int64(served.Signing.MaxTTL) <= served.Signing.Policy.ValiditySeconds/2 {
+		return nil
+	}
+	return fmt.Errorf("zone %s has a TTL of at least %d s, but a served signature can have only %d s left, so a cache that does not "+
+		"validate can hand out expired ones: raise --signature-validity above twice the highest TTL",
+		name, served.Signing.MaxTTL, served.Signing.Policy.ValiditySeconds/2)
 }
 
 // FormatDS returns the DS records for the parent as lines of a master file.
@@ -61,18 +89,21 @@ func FormatDS(signing *catalog.Signing, name catalog.Name) (lines []string) {
 	return lines
 }
 
-func describeNextStep(served *catalog.Zone, now time.Time) string {
-	signing := served.Signing
+func describeNextStep(served *catalog.Zone, signing *catalog.Signing, now time.Time) string {
 	if ready := dnssec.FindKey(signing, true, catalog.KeyReady); ready >= 0 {
 		return fmt.Sprintf("replace the DS record at the parent, then run `stripedns zone keys confirm %s %d`", served.Name, dnssec.GetKeyTag(signing.Keys[ready].Data))
 	}
 	if signing.CompletedAt == 0 {
 		return "bring the records in line with the keys, now"
 	}
-	step := dnssec.GetNextStep(signing)
-	if step == nil || step.DueAt == never {
+	steps := dnssec.ListSteps(signing)
+	if len(steps) == 0 && signing.Policy.ZSKLifetimeSeconds != 0 && dnssec.HasForeignKey(signing) {
+		return "none, because a foreign key suspends the scheduled ZSK rollovers"
+	}
+	if len(steps) == 0 || steps[0].DueAt == never {
 		return "none"
 	}
+	step := steps[0]
 	dueAt := max(step.DueAt, now.Unix())
 	text := fmt.Sprintf("%s, at %s", step.Description, time.Unix(dueAt, 0).UTC().Format(time.RFC3339))
 	if err := (&dnssec.Keys{Apex: served.Layout.Apex, Signing: step.Next, Now: dueAt}).CheckOfflineSignatures(); err != nil {

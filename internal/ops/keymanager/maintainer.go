@@ -1,17 +1,17 @@
 package keymanager
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/update"
@@ -25,12 +25,6 @@ const (
 	retryDelay = 5 * time.Second
 	// concurrentZoneCount keeps one large zone from delaying the others.
 	concurrentZoneCount = 8
-	// maxDueNames bounds the memory of a pass. If more are due, another pass follows.
-	maxDueNames = 1 << 20
-	// A renewal is one transaction, which locks its names briefly.
-	namesPerRenewal        = 64
-	concurrentRenewalCount = 4
-	renewalTimeout         = 30 * time.Second
 )
 
 // Maintainer renews signatures and rolls keys. Two at once are safe, because every write is conditional, but they
@@ -40,21 +34,26 @@ type Maintainer struct {
 	Coordinator *update.Coordinator
 	Logger      *slog.Logger
 
-	// mutex guards notBefore, which holds for each zone with a running or failed pass when the next may start.
-	mutex     sync.Mutex
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// notBefore holds for each zone with a running or failed pass when the next may start. It is zero after a successful one.
 	notBefore map[kv.ZoneID]time.Time
+	// partialScans holds the last scan of each zone whose passes fail because shards are unavailable.
+	partialScans map[kv.ZoneID]partialScan
 }
 
 // Run returns when ctx is done.
 func (m *Maintainer) Run(ctx context.Context) {
-	m.notBefore = map[kv.ZoneID]time.Time{}
+	m.notBefore, m.partialScans = map[kv.ZoneID]time.Time{}, map[kv.ZoneID]partialScan{}
 	var passes errgroup.Group
 	passes.SetLimit(concurrentZoneCount)
 	for err := ctx.Err(); err == nil; err = m.Zones.Store.Sleep(ctx, pollInterval) {
 		state := m.Zones.Catalog.GetState()
+		m.forgetUnsignedZones(ctx, state)
+		var clockErr error
 		for served := range state.VisitZones {
-			if served.HasStaticSignatures() && served.FirstExpiry == nil && m.reserve(served.ID) {
-				passes.Go(func() error { m.release(served.ID, m.recordFirstExpiry(ctx, served)); return nil })
+			if state.HasForeignSignatures(served) && isExpiryScanDue(served, time.Now().Unix()) && m.reserve(served.ID) {
+				passes.Go(func() error { m.runExpiryScan(ctx, served); return nil })
 			}
 			if served.Signing == nil || state.IsStaged(served.Name) {
 				continue
@@ -64,14 +63,24 @@ func (m *Maintainer) Run(ctx context.Context) {
 				if ctx.Err() == nil {
 					m.Logger.Warn("cannot maintain the signatures", "error", err)
 				}
+				clockErr = err
 				break
 			}
-			if isPassDue(served, now) && m.reserve(served.ID) {
-				passes.Go(func() error { m.release(served.ID, m.runPass(ctx, served.ID)); return nil })
+			if isDue := isPassDue(served, now); (isDue || !m.hasSucceeded(served.ID)) && m.reserve(served.ID) {
+				passes.Go(func() error { m.release(ctx, served.ID, m.runPass(ctx, served.ID, isDue)); return nil })
 			}
 		}
+		singleton.ReportProgress(ctx, "signing time", clockErr)
 	}
 	_ = passes.Wait() // No pass returns an error.
+}
+
+// hasSucceeded reports whether the last pass of a zone in this Run has ended without an error.
+func (m *Maintainer) hasSucceeded(id kv.ZoneID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	notBefore, hasStarted := m.notBefore[id]
+	return hasStarted && notBefore.IsZero()
 }
 
 func (m *Maintainer) reserve(id kv.ZoneID) bool {
@@ -84,10 +93,10 @@ func (m *Maintainer) reserve(id kv.ZoneID) bool {
 	return true
 }
 
-func (m *Maintainer) release(id kv.ZoneID, err error) {
+func (m *Maintainer) release(ctx context.Context, id kv.ZoneID, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	delete(m.notBefore, id)
+	m.notBefore[id] = time.Time{}
 	if served := m.Zones.Catalog.GetState().FindZoneByID(id); served != nil && err != nil && !errors.Is(err, catalog.ErrConflict) && !errors.Is(err, context.Canceled) {
 		delay := retryDelay
 		if served.Signing != nil {
@@ -95,17 +104,40 @@ func (m *Maintainer) release(id kv.ZoneID, err error) {
 		}
 		m.notBefore[id] = time.Now().Add(delay)
 		m.Logger.Warn("cannot maintain the signatures", "zone", served.Name.String(), "error", err)
+		reportPass(ctx, id, fmt.Errorf("zone %s: %w", served.Name, err))
+		return
+	}
+	delete(m.partialScans, id)
+	reportPass(ctx, id, nil)
+}
+
+func reportPass(ctx context.Context, id kv.ZoneID, err error) {
+	singleton.ReportProgress(ctx, fmt.Sprint("zone ID ", id), err)
+}
+
+// forgetUnsignedZones drops the failures of the zones that state has replaced, deleted or made unsigned.
+func (m *Maintainer) forgetUnsignedZones(ctx context.Context, state *catalog.State) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id := range m.notBefore {
+		if served := state.FindZoneByID(id); served == nil || served.Layout.Chain == nil {
+			delete(m.notBefore, id)
+			reportPass(ctx, id, nil)
+		}
 	}
 }
 
 // findDueStep returns the rollover step that may be taken at now, or nil.
 func findDueStep(apex []byte, signing *catalog.Signing, now int64) *dnssec.Step {
-	step := dnssec.GetNextStep(signing)
-	if step == nil || signing.CompletedAt == 0 || now <= step.DueAt ||
-		(&dnssec.Keys{Apex: apex, Signing: step.Next, Now: now}).CheckOfflineSignatures() != nil {
+	if signing.CompletedAt == 0 {
 		return nil
 	}
-	return step
+	for _, step := range dnssec.ListSteps(signing) {
+		if now > step.DueAt && (&dnssec.Keys{Apex: apex, Signing: step.Next, Now: now}).CheckOfflineSignatures() == nil {
+			return step
+		}
+	}
+	return nil
 }
 
 func getScanInterval(signing *catalog.Signing) time.Duration {
@@ -120,50 +152,86 @@ func isPassDue(served *catalog.Zone, now int64) bool {
 
 // runPass makes the zone's records match its keys, and then takes the next rollover step if that is due.
 // It pauses no update, so that neither a pass nor the crash of its server delays the zone's writers.
-func (m *Maintainer) runPass(ctx context.Context, id kv.ZoneID) error {
+// isDue is isPassDue under the cached catalog.
+func (m *Maintainer) runPass(ctx context.Context, id kv.ZoneID, isDue bool) error {
+	if isDue {
+		if unavailable := m.Zones.FindUnavailableShards(ctx); len(unavailable) > 0 {
+			return m.runPartialPass(ctx, id, unavailable)
+		}
+	}
 	state, err := m.Zones.Catalog.Refresh(ctx)
 	if err != nil || state.FindZoneByID(id) == nil {
 		return err
 	}
 	served := state.FindZoneByID(id)
 	keys, err := dnssec.NewKeys(ctx, m.Signers, served.Layout.Apex, served.Signing)
-	if err != nil || !isPassDue(served, keys.Now) {
+	if err != nil {
 		return err
 	}
-	if served.Signing.CompletedAt == 0 {
-		// The publication makes the shards reject what was signed under earlier keys.
+	if !isPassDue(served, keys.Now) {
+		// This removes a ZONEMD record that an earlier release has signed, and otherwise writes nothing that is not due.
+		return m.renewNames(ctx, id, nil, [][]byte{keys.Apex})
+	}
+	isNewPolicy := served.Signing.ScannedAt == 0
+	if served.Signing.CompletedAt == 0 || isNewPolicy {
+		// The publication makes the shards reject what was signed under earlier keys, or with an earlier validity.
 		if err := m.Zones.Catalog.Publish(ctx, served.Signing.Version); err != nil {
 			return err
 		}
 	}
-	if err := m.renewNames(ctx, id, [][]byte{keys.Apex}); err != nil {
-		return fmt.Errorf("sign the apex: %w", err)
+	// A failure to renew some values fails the pass, but only after the other values are renewed.
+	apexErr := m.renewNames(ctx, id, nil, [][]byte{keys.Apex})
+	if apexErr != nil {
+		apexErr = fmt.Errorf("sign the apex: %w", apexErr)
 	}
-	scan, dueNames, err := m.scanZone(ctx, keys)
-	if err != nil {
-		return err
+	if errors.Is(apexErr, dnssec.ErrCannotSign) {
+		return apexErr
 	}
 	var tasks errgroup.Group
-	for _, part := range divideNames(dueNames, keys.Apex) {
-		tasks.Go(func() error { return m.renewNames(ctx, id, part) })
+	if served.Signing.ScannedAt != 0 && served.Signing.EarliestExpiry <= keys.Now+dnssec.GetScanIntervalSeconds(served.Signing.Policy) {
+		// A shard that returns after a long outage can hold expired proofs that most answers need.
+		tasks.Go(func() error { return m.renewMirrored(ctx, served) })
 	}
-	next, step := served.Signing.Clone(), findDueStep(keys.Apex, served.Signing, keys.Now)
+	var soa zone.SOA
+	scan, due, err := m.scanZone(ctx, served, keys, nil)
+	if err == nil {
+		tasks.Go(func() error { return m.renewDue(ctx, served, due, keys.Now) })
+		soa, err = m.Zones.ReadSOA(ctx, served)
+	}
+	if apexErr != nil || err != nil {
+		return cmp.Or(apexErr, err, tasks.Wait())
+	}
+	next := served.Signing.Clone()
+	dnssec.RecordSOATimers(next, &soa, keys.Now)
+	step := findDueStep(keys.Apex, next, keys.Now)
 	switch {
-	case scan.HasOtherKeys:
-		// If the records were complete before, a recovery has brought back old ones, and the waits start again.
-		next.CompletedAt, step = 0, nil
+	case !scan.MatchesKeys():
+		if next.CompletedAt != 0 {
+			// A recovery has brought back old records, so the waits start again.
+			dnssec.SetCompletionTime(next, 0)
+		}
+		step = nil
 	case step != nil:
+		// The catalog lowers the TTL only if the step retires a ZSK.
 		next = step.Next
-	case next.CompletedAt == 0 && len(dueNames) < maxDueNames:
-		tasks.Go(func() (err error) {
-			next.CompletedAt, err = m.findCompletionTime(ctx, served, keys)
+		next.MaxTTL = scan.MaxTTL
+	case next.CompletedAt == 0 && !due.isTruncated():
+		tasks.Go(func() error {
+			completedAt, err := m.findCompletionTime(ctx, served, keys)
+			if err == nil && completedAt != 0 {
+				dnssec.SetCompletionTime(next, completedAt)
+			}
 			return err
 		})
 	}
-	if err := tasks.Wait(); err != nil || len(dueNames) == maxDueNames {
+	if err := tasks.Wait(); err != nil || due.isTruncated() {
 		return err
 	}
 	next.ScannedAt, next.EarliestExpiry = keys.Now, scan.EarliestExpiry
+	if isNewPolicy {
+		// A scan can miss a concurrent update, whose validity may be below the new scan interval. Another pass is therefore due at once.
+		next.ScannedAt -= dnssec.GetScanIntervalSeconds(next.Policy)
+	}
 	if err := m.addNextZSK(ctx, keys.Apex, next, keys.Now); err != nil {
 		return err
 	}
@@ -185,52 +253,11 @@ func (m *Maintainer) findCompletionTime(ctx context.Context, served *catalog.Zon
 	}
 	scan := keys.NewScan()
 	err := m.Zones.TransferZone(ctx, served, func(records []zone.Record) error {
-		for index := range records {
-			scan.AddRecord(&records[index])
-		}
+		scan.AddRecords(records)
 		return nil
 	})
-	if err != nil || scan.HasOtherKeys {
+	if err != nil || !scan.MatchesKeys() {
 		return 0, err
 	}
 	return m.Signers.GetTime(ctx)
-}
-
-func (m *Maintainer) renewNames(ctx context.Context, id kv.ZoneID, names [][]byte) error {
-	for batch := range slices.Chunk(names, namesPerRenewal) {
-		batchContext, cancel := context.WithTimeout(ctx, renewalTimeout)
-		err := m.Coordinator.RenewSignatures(batchContext, id, batch)
-		if cancel(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// scanZone returns the owners of the signatures that are due, up to maxDueNames.
-func (m *Maintainer) scanZone(ctx context.Context, keys *dnssec.Keys) (scan *dnssec.Scan, dueNames [][]byte, err error) {
-	scan = keys.NewScan()
-	err = m.Zones.ScanRecords(ctx, keys.Apex, func(records []zone.Record) error {
-		for index := range records {
-			name := records[index].Name
-			if scan.AddRecord(&records[index]) && len(dueNames) < maxDueNames && (len(dueNames) == 0 || !bytes.Equal(dueNames[len(dueNames)-1], name)) {
-				dueNames = append(dueNames, bytes.Clone(name))
-			}
-		}
-		return nil
-	})
-	return scan, dueNames, err
-}
-
-// divideNames sorts names canonically, which for the owners of NSEC3 records is the order of the chain too, and
-// returns one range for each concurrent renewal. Neighbours in that order share pages and stripes. In any other
-// order each page is written several times, and concurrent renewals keep aborting each other.
-func divideNames(names [][]byte, apex []byte) [][][]byte {
-	var canonical zone.Chain
-	var first, second []byte
-	slices.SortFunc(names, func(a, b []byte) int {
-		first, second = canonical.AppendKey(first[:0], a, apex), canonical.AppendKey(second[:0], b, apex)
-		return bytes.Compare(first, second)
-	})
-	return slices.Collect(slices.Chunk(names, max(len(names)/concurrentRenewalCount+1, namesPerRenewal)))
 }

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
@@ -28,7 +27,25 @@ const never = math.MaxInt64
 // Manager performs the commands on signed zones.
 type Manager struct {
 	Zones   *zoneio.Cluster
-	Signers *signer.Client
+	Signers Signers
+	// OfflineSignatures are loaded together with each change of a zone's keys.
+	OfflineSignatures []zone.Record
+}
+
+// UnsignedChangeError means that a change was not made, because an offline KSK has not signed the resulting records.
+type UnsignedChangeError struct{ Request signer.Request }
+
+func (*UnsignedChangeError) Error() string {
+	return "the offline KSK must first sign the changed key records"
+}
+
+// Signers holds the private keys. signer.Client implements it.
+type Signers interface {
+	dnssec.TimedSigner
+	GenerateKey(ctx context.Context, apex []byte, keyType signer.KeyType, isKSK bool) ([]byte, error)
+	ImportKey(ctx context.Context, apex []byte, key *signer.PrivateKey) error
+	StoreKey(ctx context.Context, key signer.SealedKey) error
+	FetchKey(ctx context.Context, name signer.KeyName) (signer.SealedKey, error)
 }
 
 // FindZone returns the present entry of a zone.
@@ -77,6 +94,10 @@ func (m *Manager) changeSigning(ctx context.Context, name catalog.Name, change f
 		}
 		next, err := change(keys)
 		if err == nil {
+			keys.Signing = next
+			next, err = m.addOfflineSignatures(keys, served.Signing)
+		}
+		if err == nil {
 			err = m.Zones.Catalog.SetSigning(ctx, served.ID, next)
 		}
 		if !errors.Is(err, catalog.ErrConflict) {
@@ -88,14 +109,33 @@ func (m *Manager) changeSigning(ctx context.Context, name catalog.Name, change f
 	}
 }
 
+// addOfflineSignatures returns keys.Signing with m.OfflineSignatures, if its key records are signed or are those of previous.
+func (m *Manager) addOfflineSignatures(keys *dnssec.Keys, previous *catalog.Signing) (_ *catalog.Signing, err error) {
+	if len(m.OfflineSignatures) > 0 {
+		keys.Signing, err = keys.LoadOfflineSignatures(m.OfflineSignatures)
+		if err != nil {
+			return nil, err
+		}
+	}
+	isUnchanged := slices.EqualFunc(dnssec.ListKeyRecords(previous, keys.Apex), dnssec.ListKeyRecords(keys.Signing, keys.Apex), haveSameData)
+	if !isUnchanged && keys.CheckOfflineSignatures() != nil {
+		return nil, &UnsignedChangeError{dnssec.ListFutureRRsets(keys.Signing, keys.Apex)}
+	}
+	return keys.Signing, nil
+}
+
+func haveSameData(a, b zone.Record) bool { return a.Type == b.Type && bytes.Equal(a.Data, b.Data) }
+
 func hasKeyTag(signing *catalog.Signing, public []byte) bool {
 	return slices.ContainsFunc(signing.Keys, func(key catalog.SigningKey) bool { return dnssec.GetKeyTag(key.Data) == dnssec.GetKeyTag(public) })
 }
 
 // addKey generates a key whose tag no other key of the zone has, since signatures name keys only by tag.
-func (m *Manager) addKey(ctx context.Context, apex []byte, signing *catalog.Signing, algorithm uint8, key catalog.SigningKey) (err error) {
+func (m *Manager) addKey(
+	ctx context.Context, apex []byte, signing *catalog.Signing, keyType signer.KeyType, key catalog.SigningKey,
+) (err error) {
 	for key.Data == nil || hasKeyTag(signing, key.Data) {
-		if key.Data, err = m.Signers.GenerateKey(ctx, apex, algorithm, key.IsKSK); err != nil {
+		if key.Data, err = m.Signers.GenerateKey(ctx, apex, keyType, key.IsKSK); err != nil {
 			return err
 		}
 	}
@@ -103,7 +143,10 @@ func (m *Manager) addKey(ctx context.Context, apex []byte, signing *catalog.Sign
 	return nil
 }
 
-func getAlgorithm(signing *catalog.Signing) uint8 { return dnssec.GetAlgorithm(signing.Keys[0].Data) }
+// getKeyType returns the algorithm and size of the active key of a role.
+func getKeyType(signing *catalog.Signing, isKSK bool) signer.KeyType {
+	return signer.GetKeyType(signing.Keys[dnssec.FindKey(signing, isKSK, catalog.KeyActive)].Data)
+}
 
 func getZSKDueTime(policy catalog.SigningPolicy, now int64) int64 {
 	if policy.ZSKLifetimeSeconds == 0 {
@@ -114,55 +157,12 @@ func getZSKDueTime(policy catalog.SigningPolicy, now int64) int64 {
 
 // addNextZSK keeps the successor of the active ZSK ready, so that an offline KSK can sign it ahead of time.
 func (m *Manager) addNextZSK(ctx context.Context, apex []byte, signing *catalog.Signing, now int64) error {
-	if dnssec.FindKey(signing, false, catalog.KeyPending) >= 0 || dnssec.FindKey(signing, false, catalog.KeyPublished) >= 0 {
+	if dnssec.FindKey(signing, false, catalog.KeyPending) >= 0 || dnssec.FindKey(signing, false, catalog.KeyPublished) >= 0 ||
+		dnssec.HasSeveralAlgorithms(signing) {
 		return nil
 	}
-	return m.addKey(ctx, apex, signing, getAlgorithm(signing), catalog.SigningKey{State: catalog.KeyPending, DueAt: getZSKDueTime(signing.Policy, now)})
-}
-
-// RollZSK starts a ZSK rollover now, or when the steps before it are done.
-func (m *Manager) RollZSK(ctx context.Context, name catalog.Name) error {
-	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*catalog.Signing, error) {
-		index := dnssec.FindKey(keys.Signing, false, catalog.KeyPending)
-		if index < 0 {
-			return nil, fmt.Errorf("a ZSK rollover of zone %s is under way", name)
-		}
-		keys.Signing.Keys[index].DueAt = 0
-		return keys.Signing, nil
-	})
-}
-
-// RollKSK starts a KSK rollover: to a new key, or to the offline key with the data of this DNSKEY record.
-func (m *Manager) RollKSK(ctx context.Context, name catalog.Name, offlineKey []byte) error {
-	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*catalog.Signing, error) {
-		signing := keys.Signing
-		// A pending key is in no cache, so another can take its place.
-		signing.Keys = slices.DeleteFunc(signing.Keys, func(key catalog.SigningKey) bool { return key.IsKSK && key.State == catalog.KeyPending })
-		key := catalog.SigningKey{Data: offlineKey, IsKSK: true, IsOffline: offlineKey != nil, State: catalog.KeyPending}
-		switch {
-		case slices.ContainsFunc(signing.Keys, func(key catalog.SigningKey) bool { return key.IsKSK && key.State != catalog.KeyActive }):
-			return nil, fmt.Errorf("a KSK rollover of zone %s is under way", name)
-		case offlineKey != nil && dnssec.GetAlgorithm(offlineKey) != getAlgorithm(signing):
-			return nil, fmt.Errorf("the key has algorithm %d, expected that of the zone, %d", dnssec.GetAlgorithm(offlineKey), getAlgorithm(signing))
-		case offlineKey != nil && hasKeyTag(signing, offlineKey):
-			return nil, fmt.Errorf("zone %s already has a key with the tag %d", name, dnssec.GetKeyTag(offlineKey))
-		}
-		return signing, m.addKey(ctx, keys.Apex, signing, getAlgorithm(signing), key)
-	})
-}
-
-// ConfirmDS ends the wait of a KSK rollover. keyTag names the KSK whose DS record the parent now serves.
-func (m *Manager) ConfirmDS(ctx context.Context, name catalog.Name, keyTag uint16, parentTTL time.Duration) error {
-	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (next *catalog.Signing, err error) {
-		ready := dnssec.FindKey(keys.Signing, true, catalog.KeyReady)
-		if ready >= 0 && dnssec.GetKeyTag(keys.Signing.Keys[ready].Data) != keyTag {
-			return nil, fmt.Errorf("the new KSK of zone %s has the tag %d, not %d", name, dnssec.GetKeyTag(keys.Signing.Keys[ready].Data), keyTag)
-		}
-		if keys.Signing, err = dnssec.ConfirmDS(keys.Signing, uint32(parentTTL.Seconds())); err != nil {
-			return nil, err
-		}
-		return keys.Signing, keys.CheckOfflineSignatures()
-	})
+	key := catalog.SigningKey{State: catalog.KeyPending, DueAt: getZSKDueTime(signing.Policy, now)}
+	return m.addKey(ctx, apex, signing, getKeyType(signing, false), key)
 }
 
 // LoadSignatures stores the signatures that an offline KSK has made over dnssec.ListFutureRRsets.
@@ -171,16 +171,19 @@ func (m *Manager) LoadSignatures(ctx context.Context, name catalog.Name, signatu
 	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*catalog.Signing, error) { return keys.LoadOfflineSignatures(signatures) })
 }
 
-// SetPolicy changes the durations of a zone's policy. Signatures take a new validity when they are renewed.
+// SetPolicy changes a zone's policy. Signatures take a new validity when they are renewed.
 func (m *Manager) SetPolicy(ctx context.Context, name catalog.Name, change func(*catalog.SigningPolicy) error) error {
 	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*catalog.Signing, error) {
 		signing := keys.Signing
-		lifetime := signing.Policy.ZSKLifetimeSeconds
+		lifetime, cdsMode := signing.Policy.ZSKLifetimeSeconds, signing.Policy.CDS
 		if err := change(&signing.Policy); err != nil {
 			return nil, err
 		}
 		if index := dnssec.FindKey(signing, false, catalog.KeyPending); index >= 0 && lifetime != signing.Policy.ZSKLifetimeSeconds {
 			signing.Keys[index].DueAt = getZSKDueTime(signing.Policy, keys.Now)
+		}
+		if signing.Policy.CDS != cdsMode {
+			signing.CompletedAt = 0
 		}
 		signing.ScannedAt = 0 // A longer validity makes the present signatures due at once.
 		return signing, nil

@@ -1,10 +1,7 @@
 package keymanager
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -33,11 +30,13 @@ type SignOptions struct {
 	Policy catalog.SigningPolicy
 	// Algorithm is that of generated keys.
 	Algorithm uint8
-	// KeyPaths lists private keys to import.
-	KeyPaths []string
+	// KeyFiles lists private keys to import.
+	KeyFiles []signer.KeyFile
 	// DiscardsKeys lets new keys replace those of a zone that was signed elsewhere, which breaks its chain of trust.
 	DiscardsKeys bool
 	Progress     func(zoneio.Progress)
+	// Notify, if set, is told what becomes of each key record of the zone that is not of an active key.
+	Notify func(format string, arguments ...any)
 }
 
 // SignZone signs a served zone, and has the cluster keep it signed.
@@ -54,11 +53,12 @@ func (m *Manager) SignZone(ctx context.Context, name catalog.Name, options SignO
 			len(m.Zones.Catalog.GetState().ListSigners()), signer.MinCount)
 	case served.Signing != nil:
 		return nil, fmt.Errorf("the cluster already signs zone %s: use `stripedns zone keys` or `stripedns zone rebuild`", name)
-	case served.Layout.Chain != nil && len(options.KeyPaths) == 0 && !options.DiscardsKeys:
+	case served.Layout.Chain != nil && len(options.KeyFiles) == 0 && !options.DiscardsKeys:
 		return nil, fmt.Errorf("zone %s is signed with other keys, which its parent may refer to: import them with --key, or use --new-keys", name)
 	}
-	apex := &apexRecords{name: served.Layout.Apex}
-	if apex.records, err = m.readRecords(ctx, served, apex.name); err != nil {
+	apex := served.Layout.Apex
+	records, err := m.readRecords(ctx, served, apex)
+	if err != nil {
 		return nil, err
 	}
 	if options.Denial == "" {
@@ -66,29 +66,18 @@ func (m *Manager) SignZone(ctx context.Context, name catalog.Name, options SignO
 			return nil, err
 		}
 	}
-	now, err := m.Signers.GetTime(ctx)
+	options.Policy.IsOptOut = options.Denial == dnssec.NSEC3OptOut
+	signing, err := m.makeFirstKeys(ctx, apex, records, options)
 	if err != nil {
 		return nil, err
 	}
-	signing := &catalog.Signing{Policy: options.Policy}
-	signing.Policy.IsOptOut, signing.KeyTTL = options.Denial == dnssec.NSEC3OptOut, slices.Concat(apex.list(dns.TypeDNSKEY), apex.list(dns.TypeSOA))[0].TTL
-	if len(options.KeyPaths) > 0 {
-		signing, err = m.importKeys(ctx, signing, apex, options.KeyPaths)
-	} else if err = m.addKey(ctx, apex.name, signing, options.Algorithm, catalog.SigningKey{IsKSK: true, State: catalog.KeyActive}); err == nil {
-		err = m.addKey(ctx, apex.name, signing, options.Algorithm, catalog.SigningKey{State: catalog.KeyActive})
-	}
-	if err == nil {
-		err = m.addNextZSK(ctx, apex.name, signing, now)
-	}
-	if err != nil {
-		return nil, err
-	}
-	_, err = m.Zones.Rebuild(ctx, apex.name, zoneio.Options{Progress: options.Progress, FollowsUpdates: true, ChooseSigning: func(replaced *catalog.Zone) (*zoneio.Signing, error) {
+	chooseSigning := func(replaced *catalog.Zone) (*zoneio.Signing, error) {
 		if replaced == nil || replaced.ID != served.ID {
 			return nil, fmt.Errorf("zone %s was replaced or deleted meanwhile: %w", name, catalog.ErrConflict)
 		}
 		return &zoneio.Signing{Keys: signing, Chain: options.Denial.NewChain()}, nil
-	}})
+	}
+	_, err = m.Zones.Rebuild(ctx, apex, zoneio.Options{Progress: options.Progress, FollowsUpdates: true, ChooseSigning: chooseSigning})
 	return signing, err
 }
 
@@ -143,100 +132,4 @@ func (m *Manager) findDenial(ctx context.Context, served *catalog.Zone) (dnssec.
 		link, _ := chain.ParseLink(record.Data)
 		return record.Type == dns.TypeNSEC3 && link.IsOptOut
 	})), err
-}
-
-// apexRecords is the content of a zone's apex stripe.
-type apexRecords struct {
-	name    []byte
-	records []zone.Record
-}
-
-func (a *apexRecords) list(recordType uint16) []zone.Record {
-	return slices.DeleteFunc(slices.Clone(a.records), func(record zone.Record) bool { return record.Type != recordType || len(record.Name) != len(a.name) })
-}
-
-// isSignedBy reports whether key has signed the RRset of this type.
-func (a *apexRecords) isSignedBy(key []byte, recordType uint16) bool {
-	return slices.ContainsFunc(a.list(dns.TypeRRSIG), func(signature zone.Record) bool {
-		return signature.GetCoveredType() == recordType && dnssec.Verify(signature, key, a.list(recordType)) == nil
-	})
-}
-
-// importKeys completes signing from existing keys, such that the zone's DNSKEY RRset stays as it is.
-func (m *Manager) importKeys(ctx context.Context, signing *catalog.Signing, apex *apexRecords, paths []string) (*catalog.Signing, error) {
-	var published, imported [][]byte
-	for _, record := range apex.list(dns.TypeDNSKEY) {
-		published = append(published, record.Data)
-	}
-	isSigned := slices.ContainsFunc(published, func(key []byte) bool { return apex.isSignedBy(key, dns.TypeDNSKEY) })
-	for _, path := range paths {
-		key, err := signer.ReadPrivateKey(path, apex.name, published)
-		if err != nil {
-			return nil, err
-		}
-		if !containsKey(published, key.Public) {
-			if isSigned {
-				return nil, fmt.Errorf("the key in %s is not in the zone's DNSKEY records, so resolvers would not accept its signatures", path)
-			}
-			published = append(published, key.Public)
-		}
-		if err := m.Signers.ImportKey(ctx, apex.name, key); err != nil {
-			return nil, err
-		}
-		imported = append(imported, key.Public)
-	}
-	isKSK := func(key []byte) bool {
-		return isSigned && apex.isSignedBy(key, dns.TypeDNSKEY) || !isSigned && containsKey(imported, key)
-	}
-	if err := assignRoles(signing, apex, published, imported, isKSK); err != nil {
-		return nil, err
-	}
-	if zsk := signing.Keys[dnssec.FindKey(signing, false, catalog.KeyActive)].Data; hasSEP(zsk) {
-		// A combined signing key hands its ZSK role over at once.
-		if err := m.addKey(ctx, apex.name, signing, dnssec.GetAlgorithm(zsk), catalog.SigningKey{State: catalog.KeyPending}); err != nil {
-			return nil, err
-		}
-	}
-	if slices.ContainsFunc(signing.Keys, func(key catalog.SigningKey) bool { return key.IsOffline }) {
-		keys, err := dnssec.NewKeys(ctx, m.Signers, apex.name, signing)
-		if err != nil {
-			return nil, err
-		}
-		return keys.LoadOfflineSignatures(apex.list(dns.TypeRRSIG))
-	}
-	return signing, nil
-}
-
-func containsKey(keys [][]byte, key []byte) bool {
-	return slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(other, key) })
-}
-
-func hasSEP(key []byte) bool { return key[1]&dns.SEP != 0 }
-
-// assignRoles makes the candidates for which mayBeKSK holds the KSKs, preferring those with the SEP flag.
-// One that was not imported is offline. One imported key becomes the ZSK, and all other keys retire.
-func assignRoles(signing *catalog.Signing, apex *apexRecords, published, imported [][]byte, mayBeKSK func([]byte) bool) error {
-	needsSEP := slices.ContainsFunc(published, func(key []byte) bool { return mayBeKSK(key) && hasSEP(key) })
-	getRank := func(key []byte) (rank int) {
-		if !hasSEP(key) {
-			rank += 2
-		}
-		if apex.isSignedBy(key, dns.TypeSOA) {
-			rank++
-		}
-		return rank
-	}
-	zsk := slices.MaxFunc(imported, func(a, b []byte) int { return cmp.Compare(getRank(a), getRank(b)) })
-	signing.Keys = append(signing.Keys, catalog.SigningKey{Data: zsk, State: catalog.KeyActive})
-	for _, key := range published {
-		switch {
-		case dnssec.GetAlgorithm(key) != dnssec.GetAlgorithm(zsk):
-			return errors.New("the zone has keys of several algorithms: finish that rollover at the previous signer first")
-		case mayBeKSK(key) && (hasSEP(key) || !needsSEP):
-			signing.Keys = append(signing.Keys, catalog.SigningKey{Data: key, IsKSK: true, IsOffline: !containsKey(imported, key), State: catalog.KeyActive})
-		case !bytes.Equal(key, zsk):
-			signing.Keys = append(signing.Keys, catalog.SigningKey{Data: key, State: catalog.KeyRetired})
-		}
-	}
-	return nil
 }

@@ -2,17 +2,22 @@
 //
 // The catalog lists the servers, and each has a peer port on which it can be asked for its status.
 // A gateway has neither. It therefore reports itself, once per interval, to the members of the
-// metadata group. They keep the reports in memory only, so reporting needs no quorum and no write.
+// metadata group. They keep the reports in memory, so reporting needs no quorum. Each also keeps a file
+// of the gateways that it knows, so that one that has stopped is still missed after a restart.
 package presence
 
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/secretfile"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -64,7 +69,12 @@ func Announce(ctx context.Context, routes *kvclient.Routes, describe func() Repo
 
 // List returns the newest report of each gateway, sorted by ID. It needs one member of the metadata group.
 func List(ctx context.Context, routes *kvclient.Routes) []Report {
-	reports := slices.Concat(callMetadataGroup(ctx, routes, listMethod, struct{}{}, listTimeout)...)
+	return Merge(callMetadataGroup(ctx, routes, listMethod, struct{}{}, listTimeout)...)
+}
+
+// Merge returns the newest report of each gateway in lists, sorted by ID.
+func Merge(lists ...[]Report) []Report {
+	reports := slices.Concat(lists...)
 	slices.SortFunc(reports, func(a, b Report) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Age, b.Age)) })
 	return slices.CompactFunc(reports, func(a, b Report) bool { return a.ID == b.ID })
 }
@@ -86,17 +96,32 @@ func callMetadataGroup[Request, Response any](
 }
 
 // Serve makes a server store and list reports. It forgets a gateway whose certificate is revoked.
-func Serve(peer *transport.Peer, isRevoked func(serial string) bool) {
+// path is the file of the known gateways.
+func Serve(peer *transport.Peer, path string, isRevoked func(serial string) bool, logger *slog.Logger) {
 	type entry struct {
 		Report
 		receivedAt time.Time
 	}
 	var mutex sync.Mutex
 	entries := map[kv.ServerID]entry{}
+	if content, err := os.ReadFile(path); err == nil && json.Unmarshal(content, &entries) != nil {
+		logger.Warn("ignoring the damaged list of gateways", "path", path)
+		entries = map[kv.ServerID]entry{}
+	}
 	transport.Handle(peer, reportMethod, func(_ context.Context, report Report) (struct{}, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		entries[report.ID] = entry{report, time.Now()}
+		previous := entries[report.ID]
+		if entries[report.ID] = (entry{report, time.Now()}); previous.Serial == report.Serial && previous.Build == report.Build {
+			return struct{}{}, nil
+		}
+		content, err := json.Marshal(entries)
+		if err == nil {
+			err = secretfile.Write(path, content)
+		}
+		if err != nil {
+			logger.Warn("cannot save the list of gateways", "error", err)
+		}
 		return struct{}{}, nil
 	})
 	transport.Handle(peer, listMethod, func(context.Context, struct{}) (reports []Report, _ error) {

@@ -36,10 +36,15 @@ type Inventory struct {
 	// The default is the smallest multiple of the number of Servers that reaches minDefaultPlannedServers,
 	// so that the shards divide evenly.
 	PlannedServers int `toml:"planned_servers"`
+	// HasNarrowZones gives five servers about 1.3 times the update rate. It is off because growth then rebuilds the zones, which ends
+	// their history for undo and IXFR. Turn it on for a busy small cluster that may grow. See journal/narrow-zones.md.
+	HasNarrowZones bool `toml:"narrow_zones"`
 	// GroupsPerServer sets placement.Options.GroupsPerServer; 0 selects its default. More groups
 	// spread a failed server's load wider, but random failures take a quorum more often. Raise it
 	// only if a server's partners lack the capacity for that load; see journal/partners-per-server.md.
 	GroupsPerServer int `toml:"groups_per_server"`
+	// TrustsGateways sets catalog.State.TrustsGateways.
+	TrustsGateways bool `toml:"trust_gateways"`
 	// Servers receive the IDs 1, 2, ... in this order. So do Gateways.
 	Servers  []Member `toml:"server"`
 	Gateways []Member `toml:"gateway"`
@@ -80,6 +85,9 @@ func LoadInventory(path string) (*Inventory, error) {
 func (i *Inventory) planProcesses() (processes []*process, domains [kv.GroupSize]string, err error) {
 	if template := &i.Config; template.ID != 0 || len(template.DNS) > 0 || template.HTTP.IsValid() || template.Peer.IsValid() {
 		return nil, domains, errors.New("[config] applies to every process, so it takes no id, dns, http or peer")
+	}
+	if i.HasNarrowZones && (len(i.Servers) != kv.GroupSize || i.getPlannedServers() != minDefaultPlannedServers) {
+		return nil, domains, fmt.Errorf("narrow_zones needs %d servers and planned_servers = %d", kv.GroupSize, minDefaultPlannedServers)
 	}
 	if i.PlannedServers != 0 && (i.PlannedServers < len(i.Servers) || i.PlannedServers > maxPlannedServers) {
 		return nil, domains, fmt.Errorf("planned_servers is %d, expected %d to %d", i.PlannedServers, len(i.Servers), maxPlannedServers)
@@ -170,8 +178,10 @@ func (o addressOwners) add(role config.Role, node *config.Node) error {
 type process struct {
 	// signingSecret is nil unless the process is a signer.
 	signingSecret *signer.Secret
-	config        config.Config
-	node          config.Node
+	// tsigSecret is the secret of the admin key for a founding server, if the catalog lacks it.
+	tsigSecret []byte
+	config     config.Config
+	node       config.Node
 	// hosts are the addresses under which HTTPS clients reach the process.
 	hosts []string
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog/placement"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/signer"
+	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/storageloop"
 	"github.com/stripedns/stripedns/internal/peer/pki"
@@ -72,10 +73,7 @@ func Provision(ctx context.Context, inventory *Inventory, directory, clusterFile
 	if err != nil {
 		return nil, err
 	}
-	cluster, genesis, err := createGenesis(processes, domains, placement.Options{
-		ShardCount:      placement.ChooseShardCount(inventory.getPlannedServers()),
-		GroupsPerServer: inventory.GroupsPerServer,
-	})
+	cluster, genesis, err := createGenesis(processes, domains, inventory)
 	if err != nil {
 		return nil, err
 	}
@@ -113,17 +111,24 @@ func Provision(ctx context.Context, inventory *Inventory, directory, clusterFile
 }
 
 // createGenesis returns the first catalog, and the cluster file without its processes and certificates.
-func createGenesis(processes []*process, domains [kv.GroupSize]string, options placement.Options) (*config.Cluster, *catalog.State, error) {
+func createGenesis(processes []*process, domains [kv.GroupSize]string, inventory *Inventory) (*config.Cluster, *catalog.State, error) {
 	key := catalog.NewTSIGKey(AdminName, catalog.Scope{})
 	tokenCredential, token := catalog.NewAPIToken(AdminName, catalog.Scope{})
 	cluster := &config.Cluster{TSIG: DescribeKey(&key), APIToken: token}
+	var withheldSecret []byte
+	if !inventory.TrustsGateways {
+		withheldSecret, key = key.Secret, tsigstore.Withhold(key)
+	}
 	genesis := catalog.Genesis{
+		TrustsGateways: inventory.TrustsGateways,
+		HasNarrowZones: inventory.HasNarrowZones,
 		FailureDomains: domains,
-		Placement:      options,
+		Placement:      placement.Options{ShardCount: placement.ChooseShardCount(inventory.getPlannedServers()), GroupsPerServer: inventory.GroupsPerServer},
 		Credentials:    []catalog.Credential{key, tokenCredential},
 	}
 	for _, planned := range processes {
 		if planned.config.Role == config.RoleServer {
+			planned.tsigSecret = withheldSecret
 			genesis.Servers = append(genesis.Servers, planned.describeServer(domains))
 		}
 	}
@@ -164,6 +169,11 @@ func (p *process) provision(directory string, authority *pki.Authority, genesis 
 	loaded, err := p.write(directory, authority, genesis)
 	if err != nil || loaded.Role != config.RoleServer {
 		return err
+	}
+	if p.tsigSecret != nil {
+		if err := tsigstore.WriteSecret(loaded.TSIGDirectory(), p.tsigSecret); err != nil {
+			return err
+		}
 	}
 	return storageloop.Bootstrap(loaded.DataDir, loaded.MarkerPath(), p.node.ID, genesis.Groups)
 }

@@ -85,7 +85,11 @@ func (l *Listener) serveProtocol(c *connection, conn *tls.Conn, remote pki.Ident
 		server.goroutines.Wait()
 	case negotiated == protocolWrite && l.handlers.Write != nil:
 		reply := func(response []byte) { c.trySend(frame{kind: frameMessage, body: response}) }
-		c.serve(conn, remote, func(f frame) { l.handlers.Write(f.body, reply) })
+		handleWrite := l.handlers.Write
+		if remote.Role == pki.RoleGateway && l.handlers.GatewayWrite != nil {
+			handleWrite = l.handlers.GatewayWrite
+		}
+		c.serve(conn, remote, func(f frame) { handleWrite(f.body, reply) })
 	case negotiated == protocolStream && l.handlers.Message != nil && remote.Role == pki.RoleServer:
 		defer l.peer.shareStream(c, conn, kv.ServerID(remote.ID))()
 		l.serveMessages(c, conn, remote)

@@ -253,11 +253,12 @@ func TestWritesAreAnsweredAtEverySize(t *testing.T) {
 		sizes <- int(binary.BigEndian.Uint32(response))
 	}))
 	defer func() { _ = client.Close() }()
-	for _, expected := range []int{0, MaxDatagramWriteSize, MaxDatagramWriteSize + 1, 3 << 20} {
+	for _, expected := range []int{0, maxDatagramWriteSize, maxDatagramWriteSize + 1, 3 << 20} {
 		client.Send(target, make([]byte, expected))
 		if actual := receiveValue(t, sizes); actual != expected {
 			t.Errorf("request size = %d, expected %d", actual, expected)
 		}
+		require.Equal(t, expected > maxDatagramWriteSize, client.peer.counters[handshakes].Load() > 0, "use of TLS for %d bytes", expected)
 	}
 }
 

@@ -25,6 +25,8 @@ type Handlers struct {
 	Write       WriteHandler
 	// DatagramWrite, unless nil, replaces Write for the requests that arrive in datagrams.
 	DatagramWrite WriteHandler
+	// GatewayWrite, unless nil, replaces Write on the connections of gateways.
+	GatewayWrite WriteHandler
 	// Message receives what another server passed to SendMessage, and may retain it. It is called
 	// from one goroutine per connection; blocking applies backpressure to that sender alone.
 	Message func(from kv.ServerID, message []byte)

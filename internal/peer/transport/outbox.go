@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -91,6 +92,8 @@ func (o *outbox[Destination]) run() {
 			return
 		case <-o.wake:
 		}
+		// The runtime runs a woken goroutine next, before the others that are about to add a message.
+		runtime.Gosched()
 		o.sending.Lock()
 		o.mutex.Lock()
 		batch, o.queued, o.queuedBytes = o.queued, batch, 0

@@ -162,3 +162,6 @@ func (p *Peer) IsLocal(target Target) bool {
 	}
 	return target.ID != 0 && target.ID == p.serverID
 }
+
+// GetRole returns the role in the certificate of this process.
+func (p *Peer) GetRole() pki.Role { return p.credentials.Identity().Role }

@@ -35,12 +35,20 @@ func Handle[Request, Response any](peer *Peer, method Method[Request, Response],
 		if err := rpcDecoding.Unmarshal(encoded, &request); err != nil {
 			return nil, fmt.Errorf("decode request: %w", err)
 		}
-		response, err := handler(ctx, request)
+		response, err := handler(context.WithValue(ctx, callerKey{}, caller), request)
 		if err != nil {
 			return nil, err
 		}
 		return rpcEncoding.Marshal(response)
 	}))
+}
+
+type callerKey struct{}
+
+// GetCaller returns the identity of the peer whose call a handler with the context ctx answers.
+func GetCaller(ctx context.Context) pki.Identity {
+	caller, _ := ctx.Value(callerKey{}).(pki.Identity)
+	return caller
 }
 
 // rpcServer runs the calls of one inbound connection.

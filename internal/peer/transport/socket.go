@@ -76,9 +76,6 @@ func (s *Socket) CanReach(address netip.AddrPort) bool {
 // GetPayloadLimit returns the largest payload that reaches address, and returns from it, in one
 // IP packet: between MinPayloadLimit and MaxPayloadLimit, and 1392 at an MTU of 1500.
 func (s *Socket) GetPayloadLimit(address netip.AddrPort) int {
-	if address.Addr().IsLoopback() {
-		return MaxPayloadLimit
-	}
 	limit, ok := s.payloadLimits[address.Addr()]
 	if !ok {
 		mtu, err := udp.GetRouteMTU(address)

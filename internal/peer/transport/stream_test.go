@@ -197,11 +197,14 @@ func TestOnlyServersSendMessages(t *testing.T) {
 
 func TestStalledReceiverDoesNotBlockTheSender(t *testing.T) {
 	authority := newTestAuthority()
-	sender := newTestPeer(t, authority, pki.RoleServer, 1)
+	sender, stalls := newTestPeer(t, authority, pki.RoleServer, 1), make(chan struct{}, 1)
 	_, target := startListener(t, newTestPeer(t, authority, pki.RoleServer, 2), anyLoopbackPort, Handlers{
-		Message: func(kv.ServerID, []byte) { <-t.Context().Done() },
+		Message: func(kv.ServerID, []byte) { signal(stalls); <-t.Context().Done() },
 	})
-	message := make([]byte, 1<<20)
+	sender.SendMessage(target, []byte("first"))
+	receiveValue(t, stalls)
+	// One message fills the queue. Many small ones could take longer than the timeout that closes a stalled connection.
+	message := make([]byte, maxQueuedBytes)
 	testutil.WaitUntil(t, "the queue is full", func() bool {
 		return !sender.SendMessage(target, message) && sender.counters[queueDrops].Load() > 0
 	})

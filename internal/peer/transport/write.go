@@ -9,9 +9,9 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// MaxDatagramWriteSize is the largest write request that travels in a datagram, and the largest
-// reply that is certain to fit one. Larger requests use a TLS connection.
-const MaxDatagramWriteSize = MinPayloadLimit - lengthPrefixSize
+// maxDatagramWriteSize is the largest write request that travels in a datagram, which needs an MTU of 1,500. Larger
+// requests use a TLS connection. In a large fleet that usually costs a handshake, because a front end rarely has one to that leader.
+const maxDatagramWriteSize = 1500 - ipOverhead - datagramOverhead - lengthPrefixSize
 
 // WriteHandler receives a write request, which it may retain. It must not block, and is called
 // from several goroutines. reply copies its argument, never blocks, and may be called from any
@@ -49,10 +49,19 @@ func (p *Peer) NewWriteClient(onReply func(server kv.ServerID, response []byte))
 // Send queues a copy of request for the WriteHandler of target. It never blocks, and returns false
 // if it dropped the request because a queue is full or the last connection attempt just failed.
 func (c *WriteClient) Send(target Target, request []byte) bool {
-	if len(request) <= MaxDatagramWriteSize {
+	if c.fitsDatagram(target.Address, len(request)) {
 		return c.outbox.add(target.Address, request)
 	}
 	return c.SendOverTLS(target, request)
+}
+
+func (c *WriteClient) fitsDatagram(address netip.AddrPort, requestSize int) bool {
+	if requestSize+lengthPrefixSize <= MinPayloadLimit {
+		return true
+	}
+	c.outbox.sending.Lock()
+	defer c.outbox.sending.Unlock()
+	return requestSize <= min(maxDatagramWriteSize, c.socket.GetPayloadLimit(address)-lengthPrefixSize)
 }
 
 // SendOverTLS is Send for a request that must not travel in a datagram.

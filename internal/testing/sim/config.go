@@ -11,6 +11,9 @@ import (
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
+// stormServerCount is the size of the clusters that get an evacuation storm.
+const stormServerCount = 3 * kv.GroupSize
+
 // drawConfig returns a small cluster, with limits so low that truncation, catch-up, scrub and the
 // removal of learners happen within seconds.
 func drawConfig(random *rand.Rand) world.Config {
@@ -20,8 +23,15 @@ func drawConfig(random *rand.Rand) world.Config {
 		ClockDrift: event.Choose(random, 0, 0, 0.3),
 		ClockSkew:  event.Choose(random, 0, 50*time.Millisecond, 3*time.Second),
 	}
+	if config.ServerCount == kv.GroupSize+3 && config.FrontEndCount == 2 {
+		// With a spare in each failure domain, a whole group can move away.
+		config.ServerCount = 2 * kv.GroupSize
+	}
 	// A new cluster, one that is upgraded during the faults, and one that stays at format 1.
 	config.UpgradeAt = event.Choose(random, 0, 0, time.Duration(1+random.IntN(12))*config.Tuning.ElectionTimeout, 24*time.Hour)
+	if config.ServerCount == kv.GroupSize+2 && config.FrontEndCount == 2 && config.UpgradeAt == 0 {
+		config.ServerCount = stormServerCount
+	}
 	config.Groups = make([]kv.Group, 1+event.Choose(random, 1, 1, 2))
 	for index := range config.Groups {
 		for slot := range kv.GroupSize {
@@ -34,6 +44,8 @@ func drawConfig(random *rand.Rand) world.Config {
 	}
 	config.RelayingFrontEndCount = random.IntN(config.FrontEndCount + 1)
 	config.SharesLeaders = config.ServerCount > kv.GroupSize+1
+	config.Evacuates = config.ServerCount > kv.GroupSize && config.FrontEndCount == 2
+	config.BackgroundPause = config.SyncDelay.Truncate(time.Millisecond)
 	return config
 }
 

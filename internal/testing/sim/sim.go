@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
@@ -17,7 +18,9 @@ import (
 
 const (
 	// The shares of the seeds that use the DNS layers, large values, and a phase with 2 domains down.
-	zoneWorkloadRate, largeValueRate, degradedPhaseRate = 0.2, 0.01, 0.3
+	zoneWorkloadRate, largeValueRate, degradedPhaseRate = 0.27, 0.01, 0.3
+	// answerWorkloadShare is the share of the seeds with the DNS layers that compare whole responses.
+	answerWorkloadShare = 0.25
 	// progressTimeout is the virtual time in which a cluster with a quorum must serve a probe.
 	progressTimeout = 2 * time.Minute
 )
@@ -45,6 +48,10 @@ type simulation struct {
 func Run(seed uint64, trace io.Writer) Result {
 	s := newSimulation(seed, trace)
 	s.requireProgress("preparation", s.workload.Prepare)
+	if s.Config.Evacuates {
+		// A server that has just started takes no shard over.
+		s.RunFor(16 * s.Config.Tuning.ElectionTimeout)
+	}
 	s.runFaultPhase()
 	s.Heal()
 	if s.DrawChance(degradedPhaseRate) {
@@ -58,10 +65,10 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	scheduler := event.NewScheduler(seed)
 	random := scheduler.Random
 	config := drawConfig(random)
-	config.Trace, config.Evaluate = trace, workload.EvaluateRegister
+	config.Trace, config.Evaluate, config.MakeHint = trace, workload.EvaluateRegister, workload.MakeRegisterHint
 	usesZones := scheduler.DrawChance(zoneWorkloadRate)
 	if usesZones {
-		config.Evaluate = update.Evaluate
+		config.Evaluate, config.MakeHint = update.Evaluate, update.MakeHint
 	} else {
 		config.Groups[kv.CatalogShard] = kv.Group{}
 	}
@@ -70,6 +77,8 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	s.readPause = config.Tuning.ElectionTimeout / event.Choose[time.Duration](random, 1, 4)
 	s.writePause = config.Tuning.ElectionTimeout * event.Choose[time.Duration](random, 1, 2, 12) / 2
 	switch {
+	case usesZones && s.DrawChance(answerWorkloadShare):
+		s.workload = workload.NewAnswers(s.World, event.Choose(random, "", dnssec.NSEC3OptOut, dnssec.NSEC3, dnssec.NSEC))
 	case usesZones:
 		s.workload = workload.NewZones(s.World)
 	case s.DrawChance(largeValueRate):
@@ -124,7 +133,19 @@ func (s *simulation) runFaultPhase() {
 		s.startClients(f)
 	}
 	injector := fault.Start(s.World, s.startClients)
-	for range event.Choose(s.Random, 12, 24, 24, 60) {
+	stepCount := event.Choose(s.Random, 12, 24, 24, 60)
+	if s.Config.Evacuates {
+		stepCount += 40 // An evacuation takes about half of these.
+	}
+	if s.Config.ServerCount == 2*kv.GroupSize && s.GetFormat() >= kv.Format3 {
+		injector.StartSpreadingAttack()
+		stepCount += 120
+	}
+	if s.Config.ServerCount == stormServerCount {
+		injector.StartEvacuationStorm()
+		stepCount += 200
+	}
+	for range stepCount {
 		s.RunFor(s.DrawDuration(s.Config.Tuning.ElectionTimeout))
 		s.CheckDurability()
 	}

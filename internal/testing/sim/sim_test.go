@@ -19,10 +19,12 @@ const quickSeedCount = 400
 // requiredEvents lists what the quick seeds must reach, besides every kind of fault.
 var requiredEvents = []string{
 	"log truncations", "catch-ups", "catch-up pages before the last", "rebuilt pages", "scrubbed pages", "repaired records",
-	"removed learners", "new epochs", "elections", "leadership transfers", "stale disks detected", "two lost disks in one group",
+	"evacuations", "removed learners", "new epochs", "elections", "leadership transfers", "stale disks detected", "two lost disks in one group",
+	"returns of a former quorum", "restored former members", "stalls in an evacuation storm",
 	"crashes between batch and marker", "dropped unsynced batches", "writes with an unknown outcome",
 	"write-backs", "repeated reads", "shared reads", "parity decodes", "corruptions found by reads", "reads and writes with an old map",
 	"relayed reads", "combined reads", "further combiners", "parts of relayed values", "reads passed on by a combiner",
+	"hints", "stable values", "stable absences", "notices of a cut-off relay",
 	"pinned scans", "committed transactions", "completed zone change", "completed export", "transaction records in exports",
 	"sealed serials", "full transfers", "transferred deltas",
 	"probes with 2 domains down", "quiescent clusters", "durability checks",

@@ -112,7 +112,7 @@ func (c *Contention) startRequest(requests *sync.WaitGroup, address string, dela
 	requests.Go(func() {
 		time.Sleep(delay)
 		defer c.addRequests(address, -1)
-		if c.addRequests(address, 1) <= maxRequestsPerAddress {
+		if c.addRequests(address, 1) <= 2*maxRequestsPerAddress {
 			send()
 		}
 	})
@@ -125,10 +125,10 @@ func (c *Contention) addRequests(address string, difference int) (requestCount i
 	return c.requestCounts[address]
 }
 
-// startBurst skips a front end that is still busy, so that a slow cluster gets less load. The caller holds the mutex.
+// startBurst requires the mutex.
 func (c *Contention) startBurst(requests *sync.WaitGroup) {
 	address := c.chooseAddress()
-	if c.requestCounts[address] >= burstUpdateCount/2 {
+	if c.requestCounts[address] >= maxRequestsPerAddress {
 		return
 	}
 	if c.lastID%updatesPerEpoch == 0 {

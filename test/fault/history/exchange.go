@@ -24,8 +24,8 @@ const (
 	maxResendDelay = 4 * time.Second
 )
 
-// temporaryRefusal matches the reasons for which a signed zone may refuse a valid update: no signer, and the end of a rebuild.
-var temporaryRefusal = regexp.MustCompile("the change cannot be signed|an import is replacing the zone")
+// temporaryRefusal matches the only reason for which a signed zone may refuse a valid update: no signer.
+var temporaryRefusal = regexp.MustCompile("the change cannot be signed")
 
 // exchange sends request once and sets the operation's times. If it returns nil, it has set the
 // outcome too.
@@ -129,8 +129,9 @@ func (r *Recorder) sendLookup(target *register, question view, address string, n
 		return operation
 	}
 	value, err := target.decodeResponse(question, response)
-	operation.IsSplitReferral = target.shape == splitPoint && value%structureCount == cutStructure && question.name != target.getSplitPoint()
-	if err == nil && value != Absent && target.shape != wildcard && target.shape != splitPoint && operation.Version == "" {
+	operation.IsSplitReferral = target.shape == splitPoint && value%structureCount == cutStructure && question.name != target.getSplitPoint() ||
+		target.shape == hostedDelegation && question.name == target.getHost(0)
+	if err == nil && value != Absent && target.shape != wildcard && target.shape != splitPoint && !operation.IsSplitReferral && operation.Version == "" {
 		err = errors.New("the answer has no version option")
 	}
 	if err == nil && r.options.Validate != nil && target.zone == r.options.Zone {
@@ -154,7 +155,7 @@ func (r *Recorder) sendUpdate(target *register, operation Operation) Operation {
 		return r.patchOverHTTP(target, operation)
 	case operation.Network == GoClient:
 		return r.updateWithClient(target, operation)
-	case target.shape == largeName || target.shape == splitPoint:
+	case target.shape == largeName || target.shape == splitPoint || target.shape == hostedDelegation:
 		operation.Network = TCP
 	}
 	response := r.exchange(&operation, target.buildUpdate(operation).SetEdns0(udpSize, false), updateTimeout)

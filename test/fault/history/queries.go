@@ -15,8 +15,13 @@ const BusyRate = 5000
 
 // SendQueries sends up to rate queries a second to address until ctx ends. It records nothing and ignores the responses.
 func SendQueries(ctx context.Context, address string, rate int, chooseName func() string) error {
-	const burstInterval = 2 * time.Millisecond
-	burstSize := rate / int(time.Second/burstInterval)
+	return SendMessages(ctx, address, rate, func() *dns.Msg { return new(dns.Msg).SetQuestion(chooseName(), dns.TypeA) })
+}
+
+// SendMessages is SendQueries for the results of buildQuery.
+func SendMessages(ctx context.Context, address string, rate int, buildQuery func() *dns.Msg) error {
+	// A late burst makes up for up to maxLateness, so that a busy machine keeps the rate.
+	const burstInterval, maxLateness = 2 * time.Millisecond, 20 * time.Millisecond
 	connection, err := net.Dial("udp", address)
 	if err != nil {
 		return err
@@ -24,9 +29,11 @@ func SendQueries(ctx context.Context, address string, rate int, chooseName func(
 	defer connection.Close()
 	ticker := time.NewTicker(burstInterval)
 	defer ticker.Stop()
-	for ; ctx.Err() == nil; <-ticker.C {
-		for range burstSize {
-			query, _ := new(dns.Msg).SetQuestion(chooseName(), dns.TypeA).Pack()
+	for sentAt := time.Now(); ctx.Err() == nil; <-ticker.C {
+		elapsed := time.Since(sentAt).Truncate(burstInterval)
+		sentAt = sentAt.Add(elapsed)
+		for range min(elapsed, maxLateness) * time.Duration(rate) / time.Second {
+			query, _ := buildQuery().Pack()
 			_, _ = connection.Write(query) // It fails while the front end is killed.
 		}
 	}

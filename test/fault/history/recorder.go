@@ -55,6 +55,9 @@ type Options struct {
 	// ChangesStructure adds hot registers that empty a split point, put a wildcard or a zone cut at one, and add and remove
 	// DS records. Networks must then be UDP and TCP.
 	ChangesStructure bool
+	// ChangesReferences adds hot registers with a CNAME record, and with sibling glue below a split delegation. Networks must
+	// then be UDP and TCP.
+	ChangesReferences bool
 	// ActiveHotCount, if positive, limits the load to that many hot registers, so that their lookups follow each update closely.
 	ActiveHotCount int
 	// IsRebuilt allows the refusal of an update at the end of a rebuild. Validate implies it.
@@ -90,6 +93,9 @@ func NewRecorder(options Options) *Recorder {
 	r := &Recorder{options: options, start: time.Now(), random: rand.New(rand.NewPCG(options.Seed, 0)), requestCounts: map[string]int{}}
 	if options.WildcardZone != "" {
 		r.hot = append(r.hot, newRegister("*", options.WildcardZone, wildcard))
+	}
+	if options.ChangesReferences {
+		r.hot = append(r.hot, newReferenceRegisters(options.Prefix, options.Zone)...)
 	}
 	if options.ChangesStructure {
 		r.hot = append(r.hot, newStructureRegisters(options.Prefix, options.Zone)...)
@@ -242,12 +248,18 @@ func (r *Recorder) ReadAll(ctx context.Context, addresses []string) error {
 	})
 }
 
-// ReadEachOnce records one lookup of every name through addresses, whatever its outcome.
-func (r *Recorder) ReadEachOnce(addresses []string) {
+// ReadEachOnce records one lookup of every name through addresses, and returns the number that did not succeed.
+func (r *Recorder) ReadEachOnce(addresses []string) int64 {
+	var failedCount atomic.Int64
 	_ = r.visitNames(func(target *register, question view, index int) error {
-		r.AppendOperation(r.sendLookup(target, question, addresses[index%len(addresses)], UDP))
+		operation := r.sendLookup(target, question, addresses[index%len(addresses)], UDP)
+		r.AppendOperation(operation)
+		if operation.Outcome != Succeeded {
+			failedCount.Add(1)
+		}
 		return nil
 	})
+	return failedCount.Load()
 }
 
 // RecordSnapshot records the result of readZone, which returns all records of Options.Zone, as one

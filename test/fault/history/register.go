@@ -21,10 +21,13 @@ const (
 	// largeName has a value that does not fit one datagram between servers.
 	largeName
 	wildcard
-	// shapeCount counts the shapes above, which every load has. The others need Options.ChangesStructure.
+	// shapeCount counts the shapes above, which every load has. The next two need Options.ChangesStructure.
 	shapeCount
 	splitPoint
 	varyingDelegation
+	// These need Options.ChangesReferences.
+	alias
+	hostedDelegation
 )
 
 type register struct {
@@ -87,6 +90,10 @@ func (r *register) buildRecords(value Value) []dns.RR {
 		return r.buildSplitPointRecords(value)
 	case varyingDelegation:
 		return r.buildDelegationRecords(value)
+	case alias:
+		return r.buildAliasRecords(value)
+	case hostedDelegation:
+		return r.buildHostedRecords(value)
 	default:
 		panic(fmt.Sprintf("shape of %s is %d", r.name, r.shape))
 	}
@@ -94,6 +101,13 @@ func (r *register) buildRecords(value Value) []dns.RR {
 
 // listOwners returns the owner names of the register's records.
 func (r *register) listOwners() []string {
+	if r.shape == alias {
+		owners := []string{r.name}
+		for value := range Value(aliasTargetCount) {
+			owners = append(owners, r.getAliasTarget(value))
+		}
+		return owners
+	}
 	var owners []string
 	for _, record := range r.buildRecords(1) {
 		owners = append(owners, record.Header().Name)
@@ -124,6 +138,10 @@ func (r *register) listViews() []view {
 		return []view{{name, dns.TypeA, 0, 0}, {"child0." + name, dns.TypeA, 0, 0}, {"other." + name, dns.TypeA, 0, 0}}
 	case varyingDelegation:
 		return []view{{"www." + r.name, dns.TypeA, 0, 0}}
+	case alias:
+		return []view{{r.name, dns.TypeA, 0, 2}}
+	case hostedDelegation:
+		return []view{{"www." + r.name, dns.TypeA, 0, 0}, {r.getHost(0), dns.TypeA, 0, 0}}
 	default:
 		return []view{{r.name, dns.TypeA, 0, 1}}
 	}
@@ -135,7 +153,7 @@ func (r *register) buildUpdate(operation Operation) *dns.Msg {
 		if prerequisite := r.buildRecords(operation.Expected)[:1]; operation.Expected == Absent {
 			update.NameNotUsed(prerequisite)
 		} else {
-			update.Used(prerequisite)
+			update.Used(r.buildUniqueRRset(operation.Expected))
 		}
 	}
 	for _, owner := range r.listOwners() {
@@ -163,7 +181,10 @@ func (r *register) decodeResponse(question view, response *dns.Msg) (Value, erro
 		question.start = 0 // A signed referral has the DS record too.
 	}
 	value := Value(records[0].Header().Ttl)
-	if r.shape > shapeCount {
+	if r.shape == hostedDelegation {
+		return value, compareRecords(records, r.buildHostedAnswer(question.name, value, records))
+	}
+	if r.shape == splitPoint || r.shape == varyingDelegation {
 		return value, compareRecords(records, r.buildStructureAnswer(question.name, value, isSigned))
 	}
 	expected := r.buildRecords(value)[question.start:question.end]

@@ -22,6 +22,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
+	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/readclient"
 )
 
@@ -33,6 +34,8 @@ type Process struct {
 	Transfer    *zoneio.Cluster
 	// Key is a TSIG key without limits.
 	Key catalog.Credential
+	// LacksStableIndex makes the read loops behave as below kv.Format3, which has no hints either.
+	LacksStableIndex bool
 
 	t testing.TB
 }
@@ -57,7 +60,7 @@ func (p *Process) NewProcess() *Process {
 func newProcess(t testing.TB, store *kvtest.Store, state *catalog.State, key catalog.Credential) *Process {
 	catalog := catalog.NewCatalog(store, catalog.NewCache(state), catalog.Options{})
 	return &Process{
-		Store: store, Catalog: catalog, Coordinator: update.NewCoordinator(store, catalog, update.Options{Signer: testSigner{}}),
+		Store: store, Catalog: catalog, Coordinator: update.NewCoordinator(store, catalog, update.Options{Scanner: store, Signer: testSigner{}}),
 		Transfer: &zoneio.Cluster{Store: store, Scanner: store, Catalog: catalog, Signer: testSigner{}}, Key: key, t: t,
 	}
 }
@@ -104,7 +107,7 @@ func (p *Process) GetKey(stripeName string) kv.Key {
 // so Store.ReadHook may block it.
 func (p *Process) GetCluster() query.Cluster {
 	return query.Cluster{Store: p.Store, Catalog: p.Catalog, NewReadLoop: func(handler readclient.Handler) (query.ReadLoop, error) {
-		return &loop{store: p.Store, handler: handler}, nil
+		return &loop{process: p, handler: handler}, nil
 	}}
 }
 
@@ -125,10 +128,27 @@ func ParseRecord(t testing.TB, text string) dns.RR {
 	return record
 }
 
+func (p *Process) getSequence() quorumread.Sequence {
+	return quorumread.Sequence(p.Store.GetChangeCount() + 1)
+}
+
+// readKey returns the result of a read loop that learns of each change at once.
+func (p *Process) readKey(ctx context.Context, key kv.Key) *readclient.Result {
+	results, err := p.Store.Read(ctx, key)
+	if err != nil {
+		return &readclient.Result{Err: err}
+	}
+	result := &readclient.Result{ReadResult: results[0]}
+	if !p.LacksStableIndex {
+		result.StableAt = quorumread.Sequence(p.Store.GetLatestChange(key) + 1)
+	}
+	return result
+}
+
 // loop implements query.ReadLoop on a kv.Store.
 type loop struct {
 	sync.Mutex
-	store    kv.Store
+	process  *Process
 	handler  readclient.Handler
 	isClosed bool
 }
@@ -140,21 +160,19 @@ func (l *loop) Unlock() {
 	}
 }
 
-func (l *loop) Start(key kv.Key, token uint64) bool {
+func (l *loop) StartWithHint(key kv.Key, token uint64) bool {
 	go func() {
-		results, err := l.store.Read(context.Background(), key)
-		result := readclient.Result{Err: err}
-		if err == nil {
-			result.ReadResult = results[0]
-		}
+		result := l.process.readKey(context.Background(), key)
 		l.Lock()
 		defer l.Unlock()
 		if !l.isClosed {
-			l.handler.Complete(token, &result)
+			l.handler.Complete(token, result)
 		}
 	}()
 	return true
 }
+
+func (l *loop) GetSequence() quorumread.Sequence { return l.process.getSequence() }
 
 func (l *loop) ScheduleFlush(delay time.Duration) {
 	time.AfterFunc(delay, func() {
@@ -163,7 +181,7 @@ func (l *loop) ScheduleFlush(delay time.Duration) {
 	})
 }
 
-func (l *loop) Watch(conn *udp.Conn, poll func() (isBacklogged bool)) (unwatch func(), err error) {
+func (l *loop) Watch(conn udp.Pollable, poll func() (isBacklogged bool)) (unwatch func(), err error) {
 	poller, err := udp.NewPoller()
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package querytest
 import (
 	"context"
 	"sync"
+	"testing"
 	"time"
 
 	"github.com/miekg/dns"
@@ -25,10 +26,21 @@ func (testSigner) Sign(ctx context.Context, apex, key []byte, messages [][]byte)
 	return private.(*signer.PrivateKey).Sign(ctx, apex, key, messages)
 }
 
-// GenerateKey returns an active key with which every process can sign.
+// usedKeyTags is a set of usedKeyTag.
+var usedKeyTags sync.Map
+
+type usedKeyTag struct {
+	test testing.TB
+	tag  uint16
+}
+
+// GenerateKey returns an active key with which every process can sign. Its tag is unique, as the key manager ensures within a zone.
 func (p *Process) GenerateKey(isKSK bool) catalog.SigningKey {
 	key, err := signer.GenerateKey(dns.ED25519, isKSK)
 	require.NoError(p.t, err)
+	if _, isUsed := usedKeyTags.LoadOrStore(usedKeyTag{p.t, dnssec.GetKeyTag(key.Public)}, true); isUsed {
+		return p.GenerateKey(isKSK)
+	}
 	privateKeys.Store(string(key.Public), key)
 	return catalog.SigningKey{Data: key.Public, IsKSK: isKSK, State: catalog.KeyActive}
 }

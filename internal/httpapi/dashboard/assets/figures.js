@@ -12,9 +12,13 @@ function findMedian(traffic, field) {
 }
 
 function describeFailures(traffic, { totals }) {
-  if (totals.silent_count > 0) return `without ${formatPlural(totals.silent_count, "front end")} that cannot report`;
-  if (totals.flood_queries_per_second > 0) return `without ${formatCount(totals.flood_queries_per_second)} a second dropped as a flood`;
-  return totals.truncated_share > 0 ? `${formatShare(totals.truncated_share)} more truncated by a limit` : "dropped, shed or SERVFAIL";
+  return [
+    totals.silent_count > 0 && `without ${formatPlural(totals.silent_count, "front end")} that cannot report`,
+    totals.flood_queries_per_second > 0 &&
+      `without ${formatCount(totals.flood_queries_per_second)} a second dropped as a flood, with which ${formatShare(totals.unanswered_share)} are unanswered`,
+    totals.refused_share > 0 && `${formatShare(totals.refused_share)} more refused`,
+    totals.truncated_share > 0 && `${formatShare(totals.truncated_share)} more truncated by a limit`,
+  ].filter(Boolean).join(" · ") || "dropped, shed or SERVFAIL";
 }
 
 const figures = [
@@ -33,9 +37,10 @@ const figures = [
     getValue: (traffic, { totals }) => totals.failed_share, getNote: describeFailures,
   },
   {
-    id: "update-rate", title: "RFC 2136 updates per second", format: formatCount,
+    id: "update-rate", title: "Acknowledged updates per second", format: formatCount,
     getValue: (traffic, { totals }) => totals.updates_per_second,
-    getNote: (traffic) => `p99 ${formatLatency(findMedian(traffic, "update_p99_ns"))} on the median front end`,
+    getNote: (traffic, { totals }) =>
+      `${formatCount(totals.failed_updates_per_second)} more fail · median p99 ${formatLatency(findMedian(traffic, "update_p99_ns"))}`,
   },
 ].map(createFigure);
 

@@ -49,7 +49,8 @@ function renderShards() {
   updateChildren(getElement("shard-rows"), ...rows.map(([state, members, meaning, count]) => createElement("tr", "",
     createElement("td", "", createElement("span", `label ${state}`, members)),
     createElement("td", "muted", meaning), createElement("td", "count", formatCount(count)))));
-  updateChildren(getElement("metadata"), `The counts include the metadata group, which has ${status.metadata_serving_count} of 5.`);
+  updateChildren(getElement("metadata"), `The counts include the metadata group, which has ${status.metadata_serving_count} of 5.` +
+    ` Its servers are ${status.metadata_group.join(", ")}. The signers are ${status.signers?.join(", ") || "none"}.`);
   const { signatures } = status;
   updateChildren(getElement("signatures"), signatures ? `Earliest signature expiry: ${signatures.earliest_expiry} (${signatures.earliest_zone})` : "");
 }

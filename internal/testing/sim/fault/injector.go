@@ -33,6 +33,7 @@ var kinds = []kind{
 	{"power losses of all servers", (*Injector).cutAllPower},
 	{"disk errors", (*Injector).failDisk},
 	{"disk stalls", (*Injector).stallDisk},
+	{"disks that fill up", (*Injector).fillDisks},
 	{"pauses", (*Injector).pause},
 	{"partitions", (*Injector).partition},
 	{"partitions in a flush", (*Injector).partitionInFlush},
@@ -46,6 +47,7 @@ var kinds = []kind{
 	{"machines restored without --stale", func(i *Injector, s *world.Server) bool { return i.restoreBackup(s, world.MachineWithoutStale) }},
 	{"machines restored beside lagging members", (*Injector).restoreBesideLaggingMembers},
 	slotMove,
+	{"lasting pauses", (*Injector).pauseUntilEvacuated},
 	{"corrupt records", (*Injector).corrupt},
 	{"front end crashes", (*Injector).restartFrontEnd},
 	{"front end pauses", (*Injector).pauseFrontEnd},
@@ -186,6 +188,18 @@ func (i *Injector) stallDisk(server *world.Server) bool {
 			i.GetTask().Sleep(i.DrawDuration(end - i.Now()))
 		}
 		return nil
+	}
+	return true
+}
+
+// fillDisks affects several servers, because the members of a shard store the same amount.
+func (i *Injector) fillDisks(server *world.Server) bool {
+	pressure := event.Choose(i.Random, shard.DiskRefusesImports, shard.DiskRefusesGrowth)
+	for _, filled := range i.Servers {
+		if filled == server || i.DrawChance(0.5) {
+			filled.Disk.Pressure = pressure
+			i.afterFault(func() { filled.Disk.Pressure = shard.DiskHasRoom })
+		}
 	}
 	return true
 }
@@ -338,5 +352,16 @@ func (i *Injector) freezeMap(*world.Server) bool {
 	frontEnd := event.Choose(i.Random, i.FrontEnds...)
 	frontEnd.IsMapFrozen = true
 	i.process.After(4*i.drawFaultDuration(), func() { frontEnd.IsMapFrozen = false })
+	return true
+}
+
+// pauseUntilEvacuated outlasts the failure timeout, so that the server returns during or after its replacement.
+func (i *Injector) pauseUntilEvacuated(server *world.Server) bool {
+	if !i.Config.Evacuates {
+		return false
+	}
+	process, timeout := server.GetProcess(), i.Config.Tuning.ElectionTimeout
+	process.Pause()
+	i.process.After(10*timeout+i.DrawDuration(10*timeout), process.Resume)
 	return true
 }

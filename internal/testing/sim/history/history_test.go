@@ -1,6 +1,11 @@
 package history
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
 
 func makeInterval(call, end int64) Interval { return Interval{Call: call, Return: end} }
 
@@ -27,12 +32,36 @@ func TestCheckRegister(t *testing.T) {
 		"unknown write that is seen and then lost": {[]*Operation{
 			unknown, {Interval: makeInterval(4, 5), Kind: Read, Observed: 2, Version: 11}, {Interval: makeInterval(6, 7), Kind: Read, Observed: 1, Version: 10},
 		}, false},
+		"unknown deletion that is seen before its call": {[]*Operation{
+			{Interval: makeInterval(3, 4), Kind: Read}, {Interval: makeInterval(5, 0), Kind: Swap},
+		}, false},
+		"unknown deletion that is recorded after a later one": {[]*Operation{
+			{Interval: makeInterval(6, 0), Kind: Swap}, {Interval: makeInterval(3, 0), Kind: Swap}, {Interval: makeInterval(4, 5), Kind: Read},
+		}, true},
 		"unknown write that only causes a rejection": {[]*Operation{
 			unknown, {Interval: makeInterval(4, 5), Kind: CompareAndSwap, Observed: 1, New: 3, IsRejected: true, Version: 11},
 		}, true},
 	} {
 		if err := CheckRegister(append([]*Operation{first}, test.operations...)); (err == nil) != test.isLinearizable {
 			t.Errorf("%s: error = %v, expected linearizable = %t", name, err, test.isLinearizable)
+		}
+	}
+}
+
+// Each write observes an absent value, so each but the first needs one of the unknown deletions.
+func TestCheckRegisterDecidesManyUnknownDeletions(t *testing.T) {
+	const deletionCount = 40
+	for writeCount, expected := range map[int]error{1: nil, deletionCount + 1: nil, deletionCount + 2: ErrNotLinearizable} {
+		var operations []*Operation
+		for call := int64(deletionCount); call > 0; call-- {
+			operations = append(operations, &Operation{Interval: makeInterval(call, 0), Kind: Swap})
+		}
+		for index := 1; index <= writeCount; index++ {
+			call := int64(deletionCount + 2*index)
+			operations = append(operations, &Operation{Interval: makeInterval(call, call+1), Kind: Swap, New: ValueID(index), Version: kv.Index(index)})
+		}
+		if err := CheckRegister(operations); !errors.Is(err, expected) {
+			t.Errorf("%d writes: error = %v, expected %v", writeCount, err, expected)
 		}
 	}
 }

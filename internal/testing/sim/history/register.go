@@ -1,6 +1,11 @@
 package history
 
-import "github.com/stripedns/stripedns/internal/kv"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
 
 // Kind is the type of an operation on a register.
 type Kind string
@@ -32,6 +37,30 @@ type register struct {
 	value ValueID
 	// version is that of value, or 0 if not known yet. highestVersion is the highest so far.
 	version, highestVersion kv.Index
+	// deletionRank is that of the last ranked operation so far.
+	deletionRank int
+}
+
+// rankedOperation has a deletionRank from 1 if it is an unconditional deletion with an unknown outcome, and otherwise 0.
+type rankedOperation struct {
+	Operation
+	deletionRank int
+}
+
+// rankUnknownDeletions numbers the unconditional deletions with an unknown outcome in call order. They have the same effect and no
+// return time, so any linearization stays valid when they are permuted into that order. The search therefore tries only
+// that order: n+1 prefixes of n deletions instead of 2^n subsets.
+func rankUnknownDeletions(operations []Operation) []rankedOperation {
+	slices.SortStableFunc(operations, func(a, b Operation) int { return cmp.Compare(a.Call, b.Call) })
+	ranked, deletionCount := make([]rankedOperation, len(operations)), 0
+	for index, operation := range operations {
+		ranked[index].Operation = operation
+		if !operation.IsComplete() && operation.Kind == Swap && operation.New == 0 {
+			deletionCount++
+			ranked[index].deletionRank = deletionCount
+		}
+	}
+	return ranked
 }
 
 // reduceUnknown bounds the search, which is exponential in the writes with an unknown outcome.
@@ -63,7 +92,13 @@ func reduceUnknown(operations []*Operation) (reduced []Operation) {
 // CheckRegister verifies the history of one key: the values are linearizable, each has one version,
 // and versions increase.
 func CheckRegister(operations []*Operation) error {
-	return Check(register{}, reduceUnknown(operations), func(state register, operation Operation) (bool, register) {
+	return Check(register{}, rankUnknownDeletions(reduceUnknown(operations)), func(state register, operation rankedOperation) (bool, register) {
+		if operation.deletionRank != 0 {
+			if operation.deletionRank != state.deletionRank+1 {
+				return false, state
+			}
+			state.deletionRank++
+		}
 		isMatch := state.value == operation.Observed
 		if operation.IsComplete() && operation.Kind != Store && isMatch == operation.IsRejected {
 			return false, state
@@ -77,7 +112,7 @@ func CheckRegister(operations []*Operation) error {
 		case state.value == 0 || state.version != 0 || version <= state.highestVersion:
 			return false, state
 		default:
-			return true, register{state.value, version, version}
+			return true, register{state.value, version, version, state.deletionRank}
 		}
 	})
 }

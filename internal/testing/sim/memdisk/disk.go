@@ -239,3 +239,11 @@ func (d *Disk) Reclaim(lower, upper []byte) { d.DeleteRange(lower, upper) }
 
 // GetPressure implements shard.Disk.
 func (d *Disk) GetPressure() shard.DiskPressure { return d.Pressure }
+
+// Clone returns a copy that shares no mutable state with d.
+func (d *Disk) Clone() Disk {
+	copied := *d
+	copied.current, copied.synced = slices.Clone(d.current), slices.Clone(d.synced)
+	copied.unsynced, copied.batch = slices.Clone(d.unsynced), slices.Clone(d.batch)
+	return copied
+}

@@ -56,13 +56,14 @@ func newClusterWithGroups(t *testing.T, spareCount int, otherGroups []kv.Group, 
 	t.Helper()
 	config := world.Config{
 		ServerCount: kv.GroupSize + spareCount, FrontEndCount: 3, Groups: append([]kv.Group{dataShard: firstGroup}, otherGroups...),
-		Tuning: shard.GetDefaultTuning(), Evaluate: workload.EvaluateRegister, SyncDelay: time.Millisecond,
+		Tuning: shard.GetDefaultTuning(), Evaluate: workload.EvaluateRegister, MakeHint: workload.MakeRegisterHint, SyncDelay: time.Millisecond,
 	}
 	config.Tuning.ReductionGrace = 50 * time.Millisecond
 	config.Tuning.DisableValueCache = true
 	for _, adjust := range adjustments {
 		adjust(&config.Tuning)
 	}
+	config.Evacuates = spareCount >= kv.GroupSize
 	if os.Getenv("SIM_TRACE") != "" {
 		config.Trace = os.Stdout
 	}

@@ -14,7 +14,7 @@ import (
 func TestFullDisksRefuseLoadsAndThenGrowth(t *testing.T) {
 	c := newCluster(t)
 	key := kv.MakeShardKey(2, dataShard, 1, 0)
-	load := kv.Write{Kind: kv.WriteLoad, Shard: dataShard, Items: []kv.Item{{Key: key, Value: []byte{1}}}}
+	load := kv.Write{Kind: kv.WriteLoad, Class: kv.ClassImport, Shard: dataShard, Items: []kv.Item{{Key: key, Value: []byte{1}}}}
 	growth := kv.Write{Kind: kv.WriteCompareAndSwap, Key: key, Data: make([]byte, 100)}
 	submit := func(write kv.Write, expected error) (result kv.WriteResult) {
 		t.Helper()
@@ -42,5 +42,28 @@ func TestFullDisksRefuseLoadsAndThenGrowth(t *testing.T) {
 	growth.Data = nil
 	if result := submit(growth, nil); result.Outcome != kv.Applied {
 		t.Errorf("outcome %d of a deletion, expected Applied", result.Outcome)
+	}
+}
+
+// No write or heartbeat carries the members' reports here, because the group is quiescent.
+func TestIdleLeaderLearnsOfDiskSpace(t *testing.T) {
+	c := newCluster(t)
+	for index := range 10 {
+		pressure := []shard.DiskPressure{shard.DiskRefusesGrowth, shard.DiskHasRoom}[index%2]
+		c.RunFor(3*time.Second + c.DrawDuration(5*time.Second))
+		for _, server := range []*world.Server{c.B, c.C, c.D} {
+			server.Disk.Pressure = pressure
+			server.Call((*shard.Host).ReportDiskPressure)
+		}
+		c.RunFor(roundTrips)
+		growth := kv.Write{Kind: kv.WriteCompareAndSwap, Key: kv.MakeShardKey(kv.ZoneID(2+index), dataShard, 1, 0), Data: make([]byte, 100)}
+		var err error
+		c.await("a response", c.start(c.writer, func() bool {
+			err = c.writer.Write(context.Background(), growth)[0].Err
+			return true
+		}))
+		if expected := []error{kv.ErrDiskFull, nil}[index%2]; !errors.Is(err, expected) {
+			t.Errorf("pressure %d on three followers: error %v, expected %v", pressure, err, expected)
+		}
 	}
 }

@@ -165,3 +165,18 @@ func TestElectionOutlastsSlowSyncs(t *testing.T) {
 		c.RunFor(20 * time.Second)
 	}
 }
+
+// The syncs of an election take longer than a member defers its campaign on a fast disk. It would depose each new leader.
+func TestSlowSyncsDeposeNoNewLeader(t *testing.T) {
+	c := newCluster(t)
+	c.Config.SyncDelay = 250 * time.Millisecond
+	recorder := c.startWriting()
+	for range 20 {
+		c.RunFor(3 * time.Second)
+		leader := c.getLeader()
+		leader.Crash()
+		c.RunFor(time.Second)
+		leader.Start()
+	}
+	c.finishWriting(recorder, 2500*time.Millisecond)
+}

@@ -33,8 +33,8 @@ func runRoundsExpecting(t *testing.T, c *changelogtest.Cluster, expected string)
 }
 
 // startGenerationInATransaction commits "new" to two names, and releases only one of them before the generation starts.
-func startGenerationInATransaction(t *testing.T) (c *changelogtest.Cluster, finish func()) {
-	c = changelogtest.NewCluster(t)
+func startGenerationInATransaction(t *testing.T, format kv.Format) (c *changelogtest.Cluster, finish func()) {
+	c = changelogtest.NewClusterAtFormat(t, format)
 	result, cleanup := c.Coordinator.Execute(
 		t.Context(), c.NewRequest("add "+c.FindLabel(1)+" 60 TXT new", "add "+c.FindLabel(2)+" 60 TXT new"))
 	require.NoError(t, result.Err)
@@ -51,20 +51,32 @@ func startGenerationInATransaction(t *testing.T) (c *changelogtest.Cluster, fini
 }
 
 func TestGenerationWaitsForEarlierLocks(t *testing.T) {
-	c, finish := startGenerationInATransaction(t)
+	c, finish := startGenerationInATransaction(t, kv.LatestFormat)
 	runRoundsExpecting(t, c, "new new")
 	finish()
 	c.RunRounds(4)
 	expectTransfer(t, c, "new new")
 }
 
-func TestSOAUpdateSealsNoPartOfAnEarlierTransaction(t *testing.T) {
-	c, finish := startGenerationInATransaction(t)
-	require.NoError(t, c.Coordinator.Apply(t.Context(), c.NewRequest("add @ 60 SOA ns. admin. 50 1 1 1 1")).Err)
-	runRoundsExpecting(t, c, "new new")
+// The journals of the generation have one change of the transaction, and not its commit.
+func TestTransactionBeforeTheGenerationDelaysNoSerial(t *testing.T) {
+	c, finish := startGenerationInATransaction(t, kv.LatestFormat)
 	finish()
-	runRoundsExpecting(t, c, "new new")
-	expectTransfer(t, c, "new new")
+	c.RunRounds(4)
+	if err := c.GetLog().WaitUntilSealed(t.Context(), c.Zone.ID, 0); err != nil {
+		t.Fatalf("%s %v", violationPrefix, err)
+	}
+}
+
+func TestSOAUpdateSealsNoPartOfAnEarlierTransaction(t *testing.T) {
+	for _, format := range []kv.Format{kv.Format2, kv.LatestFormat} {
+		c, finish := startGenerationInATransaction(t, format)
+		require.NoError(t, c.Coordinator.Apply(t.Context(), c.NewRequest("add @ 60 SOA ns. admin. 50 1 1 1 1")).Err)
+		runRoundsExpecting(t, c, "new new")
+		finish()
+		runRoundsExpecting(t, c, "new new")
+		expectTransfer(t, c, "new new")
+	}
 }
 
 // The journals are discarded, as after a long outage of a shard, while an update has no serial.

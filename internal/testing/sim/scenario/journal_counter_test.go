@@ -22,11 +22,18 @@ type counterFixture struct {
 
 // newCounterFixture also returns the empty cut.
 func newCounterFixture(t *testing.T) (counterFixture, *journal.Cut) {
-	store := kvtest.NewStore(1, func(entry kv.Entry, _ []byte, _ kv.Index, operation []byte) kv.Evaluation {
+	return newCounterFixtureAtFormat(t, kv.LatestFormat)
+}
+
+func newCounterFixtureAtFormat(t *testing.T, format kv.Format) (counterFixture, *journal.Cut) {
+	store := kvtest.NewStore(1, func(entry kv.Entry, value []byte, _ kv.Index, operation []byte) kv.Evaluation {
+		if len(operation) > 1 {
+			return journal.EvaluateTrim(entry, value, operation)
+		}
 		journal.RecordChange(entry, nil, []byte{byte(kv.TagStripe), operation[0]}, kv.RequestID{})
 		return kv.Evaluation{CancelsWrite: operation[0] == canceledNumber}
 	})
-	f := counterFixture{journal.Journals{Store: store, ShardCount: 1, MaxBytes: math.MaxInt32}, t}
+	f := counterFixture{journal.Journals{Store: store, ShardCount: 1, Format: format, MaxBytes: math.MaxInt32}, t}
 	require.NoError(t, f.Create(t.Context()))
 	return f, &journal.Cut{Ends: f.readEnds()}
 }
@@ -104,4 +111,46 @@ func TestTrimKeepsTheRecordInWhichTheCutEnds(t *testing.T) {
 	}
 	f.Trim(t.Context(), starts, cut.Ends)
 	f.expectChanges(cut, f.readEnds(), numbers...)
+}
+
+// ringEventCount fills more records than the ring of a journal has keys.
+const ringEventCount = 30_000
+
+func (f counterFixture) writeChanges(count int) (numbers []byte) {
+	for index := range count {
+		numbers = append(numbers, byte(index%251))
+		f.writeChange(numbers[index])
+	}
+	return numbers
+}
+
+// A journal of format 2 is upgraded, and then has a backlog beyond its ring. Each trim arrives again after the next changes.
+func TestBacklogOverwritesNoRecordOfTheRing(t *testing.T) {
+	f, cut := newCounterFixtureAtFormat(t, kv.Format2)
+	trimmed, lastStarts := cut.Ends, cut.Ends
+	for _, count := range []int{countedEventCount, countedEventCount, ringEventCount, ringEventCount / 2, ringEventCount} {
+		numbers := f.writeChanges(count)
+		f.Trim(t.Context(), lastStarts, trimmed)
+		f.Format = kv.Format3
+		ends := f.readEnds()
+		f.expectChanges(cut, ends, numbers...)
+		cut.Ends, lastStarts, trimmed = ends, trimmed, f.Trim(t.Context(), trimmed, ends)
+		require.Len(t, f.Store.(*kvtest.Store).ListItems(kv.JournalZone), 1, "only the counter remains")
+	}
+}
+
+// Each distinct key leaves a tombstone while a member is down.
+func TestJournalReusesTheKeysOfItsRecords(t *testing.T) {
+	f, cut := newCounterFixture(t)
+	keys := map[kv.Key]bool{}
+	for range 30 {
+		f.writeChanges(ringEventCount / 10)
+		for _, item := range f.Store.(*kvtest.Store).ListItems(kv.JournalZone) {
+			keys[item.Key] = true
+		}
+		cut.Ends = f.Trim(t.Context(), cut.Ends, f.readEnds())
+	}
+	if len(keys) > 1025 {
+		t.Fatalf("%s the journal has used %d keys, expected at most 1025", violationPrefix, len(keys))
+	}
 }

@@ -12,9 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/journal"
 	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
@@ -30,9 +32,14 @@ func expectTransfer(t *testing.T, c *changelogtest.Cluster, expected string) {
 
 // newSkewedCluster returns a cluster whose sequencer's clock is an hour ahead of the leaders'.
 func newSkewedCluster(t *testing.T) (c *changelogtest.Cluster, low, high string) {
+	return newSkewedClusterAtFormat(t, kv.LatestFormat)
+}
+
+// newSkewedClusterAtFormat is newSkewedCluster for any format. In kv.Format2, every serial is sealed a round after it is raised.
+func newSkewedClusterAtFormat(t *testing.T, format kv.Format) (c *changelogtest.Cluster, low, high string) {
 	// The hash secret is random, and the serial must not share a shard with the names of a scenario.
 	for c == nil || c.Catalog.GetState().MakeKey(c.Zone.ID, c.Zone.Layout.Apex).Shard(c.Memory.GetShardCount()) <= 4 {
-		c = changelogtest.NewCluster(t)
+		c = changelogtest.NewClusterAtFormat(t, format)
 	}
 	c.ClockOffset = time.Hour
 	c.SetText("old", c.FindLabel(1), c.FindLabel(2))()
@@ -40,8 +47,16 @@ func newSkewedCluster(t *testing.T) (c *changelogtest.Cluster, low, high string)
 	return c, c.FindLabel(1), c.FindLabel(2)
 }
 
-func TestSerialWaitsForEveryRelease(t *testing.T) {
-	c, low, high := newSkewedCluster(t)
+func TestSerialWaitsForEveryRelease(t *testing.T) { expectWholeTransaction(t, kv.Format2) }
+
+func TestSerialWaitsForEveryChange(t *testing.T) { expectWholeTransaction(t, kv.LatestFormat) }
+
+func expectWholeTransaction(t *testing.T, format kv.Format) {
+	c, low, high := newSkewedClusterAtFormat(t, format)
+	checkWholeTransaction(t, c, low, high)
+}
+
+func checkWholeTransaction(t *testing.T, c *changelogtest.Cluster, low, high string) {
 	finish := c.SetText("new", low, high, c.FindLabel(3))
 	// This writer changes nothing, but releases the one lock that it meets.
 	c.SetText("new", low)()
@@ -55,7 +70,13 @@ func TestSerialWaitsForEveryRelease(t *testing.T) {
 // A transaction has one lock before a round, and does the rest between the reads of two counters in the last pass.
 // The round sees only its half in shard 2, and also has a new serial.
 func TestSerialWaitsForSecondPass(t *testing.T) {
-	c, low, high := newSkewedCluster(t)
+	expectWaitForSecondPass(t, kv.Format2, "old old")
+	// This format seals the serial of the first round at once.
+	expectWaitForSecondPass(t, kv.Format3, "old old other")
+}
+
+func expectWaitForSecondPass(t *testing.T, format kv.Format, expected string) {
+	c, low, high := newSkewedClusterAtFormat(t, format)
 	c.SetText("other", c.FindLabel(3))()
 	c.RunRounds(1)
 	continueTransaction, stop := iter.Pull(func(yield func(struct{}) bool) {
@@ -80,7 +101,8 @@ func TestSerialWaitsForSecondPass(t *testing.T) {
 		return nil
 	}
 	c.RunRounds(1)
-	expectTransfer(t, c, "old old")
+	require.GreaterOrEqual(t, passCount, 2)
+	expectTransfer(t, c, expected)
 	c.RunRounds(3)
 	expectTransfer(t, c, "new new other")
 }
@@ -92,6 +114,38 @@ func TestChangeWaitsForEarlierChangeOfItsKey(t *testing.T) {
 	c.RunRounds(4)
 	expectTransfer(t, c, "old old")
 	finish()
+	c.RunRounds(3)
+	expectTransfer(t, c, "first second")
+}
+
+// staleKeyStore returns an earlier value of one key, as followers do that have yet to apply a log entry.
+type staleKeyStore struct {
+	kv.Store
+	key    kv.Key
+	result kv.ReadResult
+}
+
+func (s *staleKeyStore) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, error) {
+	results, err := s.Store.Read(ctx, keys...)
+	if index := slices.Index(keys, s.key); index >= 0 && err == nil {
+		results[index] = s.result
+	}
+	return results, err
+}
+
+// A writer has read the status record of a commit whose log entry is not acknowledged, so the journal does not show that commit yet.
+func TestChangeHoldsTheSerialUntilItsCommitIsRead(t *testing.T) {
+	c, low, high := newSkewedCluster(t)
+	store := &staleKeyStore{Store: c.Memory, key: kv.MakeShardKey(kv.JournalZone, 1, c.Memory.GetShardCount(), 0)}
+	results, err := c.Memory.Read(t.Context(), store.key)
+	require.NoError(t, err)
+	store.result, c.Sequencer = results[0], c.NewSequencer(store)
+	finish := c.SetText("first", low, high)
+	c.SetText("second", high)()
+	c.RunRounds(4)
+	expectTransfer(t, c, "old old")
+	finish()
+	store.key = kv.Key{}
 	c.RunRounds(3)
 	expectTransfer(t, c, "first second")
 }
@@ -165,13 +219,15 @@ func TestInterruptedPauseOrdersNothing(t *testing.T) {
 	})
 }
 
-// The first change is in the history but has no serial, and the second is only in a journal.
+// The first change is in the history, and the last is only in a journal. At kv.Format2 the first has no serial yet.
 func TestTransferUndoesLaterChanges(t *testing.T) {
-	c, low, high := newSkewedCluster(t)
-	c.SetText("first", low)()
-	c.RunRounds(1)
-	c.SetText("second", low, high)()
-	expectTransfer(t, c, "old old")
+	for format, expected := range map[kv.Format]string{kv.Format2: "old old", kv.Format3: "first old"} {
+		c, low, high := newSkewedClusterAtFormat(t, format)
+		c.SetText("first", low)()
+		c.RunRounds(1)
+		c.SetText("second", low, high)()
+		expectTransfer(t, c, expected)
+	}
 }
 
 // laggingStore hides the records of the journals until its next write, as followers do that have yet
@@ -211,7 +267,12 @@ func TestJournalRecordFollowsItsCounter(t *testing.T) {
 
 // A registration is blocked in one round, and later finds its prerequisite met by a transaction that is still unfinished.
 func TestSerialKeepsTheOrderOfAPrerequisite(t *testing.T) {
-	c, host, domain := newSkewedCluster(t)
+	expectOrderOfPrerequisite(t, kv.Format2)
+	expectOrderOfPrerequisite(t, kv.LatestFormat)
+}
+
+func expectOrderOfPrerequisite(t *testing.T, format kv.Format) {
+	c, host, domain := newSkewedClusterAtFormat(t, format)
 	c.SetText("old", c.FindLabel(3))()
 	c.RunRounds(1)
 	finishBlocker, finishHost := c.SetText("blocker", host, c.FindLabel(4)), func() {}
@@ -233,4 +294,121 @@ func TestSerialKeepsTheOrderOfAPrerequisite(t *testing.T) {
 	finishHost()
 	c.RunRounds(3)
 	expectTransfer(t, c, "host host old old registered")
+}
+
+// A transaction waits for one of its keys, whose holder then finishes. It keeps its other lock meanwhile.
+func TestBlockedTransactionDelaysNoSerial(t *testing.T) {
+	c, low, high := newSkewedCluster(t)
+	finishBlocker, store, writeCount := c.SetText("blocker", low, c.FindLabel(4)), c.Memory.NewView(), 0
+	store.WriteHook = func(kv.Write) kvtest.Fault {
+		// The third write repeats the blocked lock.
+		if writeCount++; writeCount == 3 {
+			finishBlocker()
+			c.SetText("other", c.FindLabel(3))()
+			c.RunRounds(3)
+			expectTransfer(t, c, "blocker blocker old other")
+			require.NoError(t, c.GetLog().WaitUntilSealed(t.Context(), c.Zone.ID, 0))
+		}
+		return kvtest.NoFault
+	}
+	result, cleanup := update.NewCoordinator(store, c.Catalog, update.Options{}).
+		Execute(t.Context(), c.NewRequest("add "+low+" 60 TXT waiter", "add "+high+" 60 TXT waiter"))
+	require.NoError(t, errors.Join(result.Err, cleanup(t.Context())))
+	c.RunRounds(3)
+	expectTransfer(t, c, "blocker blocker old other waiter waiter")
+}
+
+// A transaction has waited for a lock, and is then acknowledged before another update begins.
+func TestTransactionThatHasWaitedKeepsItsOrder(t *testing.T) {
+	c, low, high := newSkewedCluster(t)
+	finishBlocker := c.SetText("blocker", low, c.FindLabel(4))
+	finish := c.SetText("first", low, high)
+	finishBlocker()
+	c.SetText("second", c.FindLabel(3))()
+	c.RunRounds(3)
+	expectTransfer(t, c, "old old")
+	finish()
+	c.RunRounds(3)
+	expectTransfer(t, c, "blocker first first second")
+}
+
+// A generation starts during two transactions. Their keys are then reused in turn, so that they are never both absent.
+func TestGenerationStartsAlthoughRecordKeysAreReused(t *testing.T) {
+	c, low, high := newSkewedCluster(t)
+	third, fourth := c.FindLabel(3), c.FindLabel(4)
+	finishFirst, finishSecond := c.SetText("a", low, high), c.SetText("b", third, fourth)
+	require.NoError(t, c.GetLog().RepairAfterLoss(t.Context(), nil))
+	c.Sequencer = c.NewSequencer(c.Memory)
+	c.RunRounds(2)
+	require.ErrorIs(t, c.GetLog().WaitUntilSealed(t.Context(), c.Zone.ID, 0), changelog.ErrNotSealed)
+	finishFirst()
+	c.RunRounds(2)
+	require.ErrorIs(t, c.GetLog().WaitUntilSealed(t.Context(), c.Zone.ID, 0), changelog.ErrNotSealed)
+	finishFirst = c.SetText("c", low, high)
+	finishSecond()
+	c.RunRounds(1)
+	finishSecond = c.SetText("d", third, fourth)
+	finishFirst()
+	c.RunRounds(2)
+	finishFirst = c.SetText("e", low, high)
+	finishSecond()
+	c.RunRounds(3)
+	if err := c.TransferZone(t.Context(), c.Zone, func([]zone.Record) error { return nil }); err != nil {
+		t.Fatalf("%s %v", violationPrefix, err)
+	}
+	expectTransfer(t, c, "c c d d")
+	finishFirst()
+}
+
+// Each transaction is released a round after its acknowledgement, so each new serial is held in the journal behind the next one.
+func TestEveryRoundOfOverlappingTransactionsGetsASerial(t *testing.T) {
+	c, low, high := newSkewedCluster(t)
+	labels, finishPrevious := [][]string{{low, high}, {c.FindLabel(3), c.FindLabel(4)}}, func() {}
+	for round := range 8 {
+		finish := c.SetText(fmt.Sprint(round), labels[round%2]...)
+		finishPrevious()
+		finishPrevious = finish
+		c.RunRounds(1)
+		if round >= 2 {
+			expectTransfer(t, c, fmt.Sprint(round-2, round-2, round-1, round-1))
+		}
+	}
+}
+
+// The sequencer of a busy zone writes its cursor beside its other writes, and another has taken that round with more events.
+func TestSupersededSequencerWritesNoHead(t *testing.T) {
+	c, low, high := newSkewedCluster(t)
+	store, updateCount := c.Memory.NewView(), 0
+	updateDuringEachPass(store, func() {
+		updateCount++
+		c.ClockOffset += time.Second // The next pause is due at once.
+		c.SetText(fmt.Sprint("busy-", updateCount), high)()
+	})
+	superseded := c.NewSequencer(store)
+	c.Sequencer = superseded
+	c.RunRounds(4)
+	c.SetText("new", low)()
+	winner := c.Memory.NewView()
+	winner.WriteHook = func(write kv.Write) kvtest.Fault {
+		if write.Key.Zone() == c.Zone.ID.GetChangelogZone() {
+			winner.WriteHook = nil
+			_, err := superseded.RunRound(t.Context())
+			require.Error(t, err)
+		}
+		return kvtest.NoFault
+	}
+	c.Sequencer = c.NewSequencer(winner)
+	_, _ = c.Sequencer.RunRound(t.Context()) // It fails if the other has written the head.
+	require.Nil(t, winner.WriteHook)
+	c.RunRounds(4)
+	history, err := c.GetLog().ReadHistory(t.Context(), c.Zone, nil)
+	require.NoError(t, err)
+	for index := range history.Len() {
+		delta, err := history.Decode(index)
+		require.NoError(t, err)
+		if slices.ContainsFunc(delta.Added, func(record zone.Record) bool { return string(record.Data) == "\x03new" }) {
+			return
+		}
+	}
+	t.Fatalf("%s no delta adds the text new", violationPrefix)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestRemovedMemberAppliesNoPostponedEntry(t *testing.T) {
-	for runTime := time.Millisecond; runTime <= 5*time.Millisecond; runTime += 500 * time.Microsecond {
+	for runTime := time.Millisecond; runTime <= 5*time.Millisecond; runTime += 100 * time.Microsecond {
 		moveWithPausedFollowers(t, runTime)
 	}
 }

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/shard"
+	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
 func (c *cluster) submit(write kv.Write) (result kv.WriteResult) {
@@ -78,4 +81,93 @@ func TestResumeDetectsAnotherLeader(t *testing.T) {
 	c.isolate(c.A)
 	c.write()
 	c.expectFailedResume(token)
+}
+
+func (c *cluster) advanceArbiter(token kv.Index) kv.WriteResult {
+	c.t.Helper()
+	return c.submit(kv.Write{Kind: kv.WriteAdvanceArbiter, Shard: arbiterShard, ExpectedVersion: token})
+}
+
+// expectResumeAt requires that the pause of token ends at the expected index.
+func (c *cluster) expectResumeAt(token, expected kv.Index) {
+	c.t.Helper()
+	if result := c.resume(token); result.Outcome != kv.Applied || result.Version != expected {
+		c.t.Fatalf("%s the result is %+v, expected Applied with version %d", violationPrefix, result, expected)
+	}
+	c.verify()
+}
+
+const arbiterShard kv.ShardID = 2
+
+// startArbitratedPause returns a cluster whose data shard is paused, with another server than its leader as the arbiter.
+func startArbitratedPause(t *testing.T) (c *cluster, arbiter kv.Arbiter, token kv.Index) {
+	c = newClusterWithGroups(t, 1, []kv.Group{firstGroup})
+	arbiter = kv.ParseArbiter(new(c.advanceArbiter(0)))
+	require.NotContains(t, []kv.ServerID{0, c.A.ID}, arbiter.Server)
+	return c, arbiter, c.submit(kv.NewArbitratedPause(dataShard, kv.MaxPauseTimeout, arbiter)).Version
+}
+
+func (c *cluster) expectPromptWrite() {
+	c.t.Helper()
+	if !c.RunUntil(roundTrips, c.startWrite()) {
+		c.t.Fatalf("%s the write is not acknowledged after %v", violationPrefix, roundTrips)
+	}
+}
+
+// The client waits 2 s for another shard's leader.
+func TestWriteDoesNotWaitForTheEndOfAnArbitratedPause(t *testing.T) {
+	c, arbiter, token := startArbitratedPause(t)
+	for range 4 {
+		c.expectPromptWrite()
+		c.RunFor(kv.MaxPauseTimeout)
+	}
+	require.Equal(t, kv.Applied, c.advanceArbiter(arbiter.Token).Outcome)
+	c.expectResumeAt(token, getStatus(c.A).Applied)
+}
+
+// The pause is resent after its end.
+func TestWriteAfterThePeriodEndsThePause(t *testing.T) {
+	c, arbiter, token := startArbitratedPause(t)
+	c.write()
+	lastIndex := getStatus(c.A).Applied
+	require.Equal(t, kv.Applied, c.advanceArbiter(arbiter.Token).Outcome)
+	require.Equal(t, kv.VersionMismatch, c.advanceArbiter(arbiter.Token).Outcome)
+	c.expectPromptWrite()
+	c.submit(kv.NewArbitratedPause(dataShard, kv.MaxPauseTimeout, arbiter))
+	c.expectPromptWrite()
+	c.expectResumeAt(token, lastIndex)
+}
+
+// The arbiter's answer about one write is delayed until the period has ended and a second write has arrived.
+func TestArbiterAnswersOnlyForEarlierWrites(t *testing.T) {
+	c, arbiter, token := startArbitratedPause(t)
+	server := c.GetServer(arbiter.Server)
+	c.setLink(server, c.A, world.Buffering)
+	first := c.startWrite()
+	c.RunFor(roundTrips)
+	require.Equal(t, kv.Applied, c.advanceArbiter(arbiter.Token).Outcome)
+	c.setLink(c.A, server, world.Buffering)
+	lastIndex, second := getStatus(c.A).Applied, c.startSwap(c.otherReader, c.registers.NewValueID())
+	c.RunFor(roundTrips)
+	c.setLink(server, c.A, world.Connected)
+	c.await("the first write", first)
+	c.RunFor(roundTrips)
+	c.connect(c.A, server)
+	c.await("the second write", func() bool { return second() || getStatus(c.A).Applied > lastIndex+1 })
+	c.expectResumeAt(token, lastIndex+1)
+}
+
+func TestWriteWithoutAnAnswerOfTheArbiterFailsThePause(t *testing.T) {
+	c, arbiter, token := startArbitratedPause(t)
+	c.setLink(c.A, c.GetServer(arbiter.Server), world.Disconnected)
+	c.write()
+	c.expectFailedResume(token)
+}
+
+func TestWriteWithSkipsArbiterNeedsNoAnswer(t *testing.T) {
+	c, arbiter, token := startArbitratedPause(t)
+	c.setLink(c.A, c.GetServer(arbiter.Server), world.Disconnected)
+	c.submit(kv.Write{Kind: kv.WritePublish, Shard: dataShard, CatalogVersion: 1, SkipsArbiter: true})
+	c.connect(c.A, c.GetServer(arbiter.Server))
+	c.expectResumeAt(token, getStatus(c.A).Applied)
 }

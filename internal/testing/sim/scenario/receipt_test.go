@@ -101,3 +101,19 @@ func TestEveryJoinedMessageHasAReceipt(t *testing.T) {
 	c.AwaitConvergence()
 	c.requireRecognizedCopies()
 }
+
+// One log entry adds receipts to three buckets, each of which fills a catch-up page. A misses the entry, and then leads again.
+func TestCatchUpTransfersEveryReceiptOfAnEntry(t *testing.T) {
+	c := newCluster(t, truncateEveryEntry)
+	c.A.Crash()
+	c.await("the acknowledgement of the messages", c.start(c.writer, func() bool {
+		return c.registers.SwapJointly(c.writer, dataShard, c.key, 5*time.Minute, 3)
+	}))
+	c.write()
+	c.write()
+	c.RunFor(10 * time.Second)
+	c.Heal()
+	c.AwaitConvergence()
+	c.await("the leadership of A", func() bool { return getStatus(c.A).Leading })
+	c.requireRecognizedCopies()
+}

@@ -63,9 +63,10 @@ func TestRelayStartsANewRead(t *testing.T) {
 
 // newCombiningCluster returns a cluster whose readers reach only F, which combines their reads for the group of E.
 func newCombiningCluster(t *testing.T) *cluster {
-	c := newClusterWithGroups(t, 1, []kv.Group{{Servers: [...]kv.ServerID{6, 2, 3, 4, 5}}})
+	combiners := kv.Group{Servers: [...]kv.ServerID{6, 2, 3, 4, 5}}
+	c := newClusterWithGroups(t, 1, []kv.Group{combiners})
 	for _, f := range []*world.FrontEnd{c.reader, c.otherReader} {
-		f.CombineReads(c.F.Slot)
+		f.CombineReads(c.F.Slot, combiners, false)
 	}
 	for range 30 {
 		c.startRead(c.otherReader)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
@@ -91,4 +92,60 @@ func TestWriteFollowsANewLeaderAtOnce(t *testing.T) {
 		c.AwaitConvergence()
 	}
 	c.verify()
+}
+
+// starveProcess lets the process of server run only every 80 ms, so that its ticks lag.
+func (c *cluster) starveProcess(server *world.Server) {
+	c.reader.GetProcess().Go(func() {
+		for {
+			server.GetProcess().Pause()
+			c.GetTask().Sleep(75 * time.Millisecond)
+			server.GetProcess().Resume()
+			c.GetTask().Sleep(5 * time.Millisecond)
+		}
+	})
+}
+
+// overloadLeader starves leader and delays its messages as a backlog does. It reports whether leader resigns within 3 s.
+func (c *cluster) overloadLeader(leader *world.Server) (hasResigned bool) {
+	transferCount := leader.GetCounters().LeadershipTransfers.Load()
+	c.starveProcess(leader)
+	c.RunFor(time.Second)
+	c.delayLinks(leader, 250*time.Millisecond)
+	return c.RunUntil(3*time.Second, func() bool { return leader.GetCounters().LeadershipTransfers.Load() > transferCount })
+}
+
+func TestLeaderOfAnOverloadedGroupDoesNotResign(t *testing.T) {
+	c := newCluster(t)
+	c.startWriting()
+	for _, follower := range []*world.Server{c.B, c.C, c.D, c.E} {
+		c.starveProcess(follower)
+	}
+	if c.overloadLeader(c.A) {
+		t.Fatalf("%s A has resigned although every member lacks CPU time", violationPrefix)
+	}
+}
+
+func TestOverloadThatFollowsTheLeaderCausesOneResignation(t *testing.T) {
+	c := newCluster(t)
+	c.startWriting()
+	if !c.overloadLeader(c.A) {
+		t.Fatal("A has not resigned although only it lacks CPU time")
+	}
+	c.await("a new leader", func() bool { return c.hasNewLeader(dataShard) && !getStatus(c.A).Leading })
+	if c.overloadLeader(c.getLeader()) {
+		t.Fatalf("%s the successor of A has resigned too", violationPrefix)
+	}
+}
+
+// The syncs take 2 s, so the front end resends its write.
+func TestSlowWriteIsNotResentToTheFollowers(t *testing.T) {
+	c := newCluster(t, func(tuning *shard.Tuning) { tuning.DisableValueCache = false })
+	c.write()
+	c.delaySyncs(c.Servers, 2*time.Second)
+	before := c.Counts["write requests"]
+	c.write()
+	if count := c.Counts["write requests"] - before; count > 15 {
+		t.Fatalf("%s one write took %d requests, expected at most 15", violationPrefix, count)
+	}
 }

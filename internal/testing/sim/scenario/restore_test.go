@@ -269,3 +269,31 @@ func TestUnmountedDataDirectoryStaysCurrent(t *testing.T) {
 	c.requireService()
 	c.verify()
 }
+
+// The resumed process has passed its checks at start, and has forgotten a write that it acknowledged.
+func TestPeersDetectAResumedMemorySnapshot(t *testing.T) {
+	for _, isLeader := range []bool{false, true} {
+		c := newCluster(t)
+		resumed := c.B
+		if isLeader {
+			resumed = c.A
+		}
+		id, resume := getStatus(resumed).ID, resumed.TakeMemorySnapshot()
+		c.isolate(c.D, c.E)
+		c.write()
+		c.RunFor(roundTrips)
+		c.isolate(c.Servers...)
+		c.RunFor(roundTrips)
+		resume()
+		c.connect(resumed, c.C)
+		c.RunFor(time.Minute)
+		if getStatus(resumed).ID == id {
+			t.Fatalf("%s server %d keeps its Raft ID", violationPrefix, resumed.ID)
+		}
+		c.readFromPartition(resumed, c.D, c.E)
+		// The disk is one of the two failures until it is rebuilt.
+		c.Heal()
+		c.AwaitConvergence()
+		c.verify()
+	}
+}

@@ -20,23 +20,58 @@ func suppress(file, condition string) patch {
 	return patch{file, condition, "!REMOVED && (" + condition + ")"}
 }
 
+// allowJoining lets a lookup join a sent read r for which condition is true.
+func allowJoining(condition string) patch {
+	const original = "r.phase == phaseQueued"
+	return patch{"kv/quorumread/reader.go", original, "(REMOVED && " + condition + " || " + original + ")"}
+}
+
+// ignoreRegression removes the check of a running server, which also finds most restores that the checks at start miss.
+var ignoreRegression = suppress("kv/shard/rollback.go", "seen.Counter > own.Counter")
+
 var mutations = []mutation{
-	{"TestSerialWaitsForEveryRelease", []patch{weaken("dns/journal/cut.go", "!u.hasOpenLock && u.openLocks == 0")}},
-	{"TestSerialWaitsForSecondPass", []patch{weaken("dns/journal/cut.go", "u.isSettled || !u.hasChanges")}},
+	{"TestSerialWaitsForEveryRelease", []patch{weaken("dns/journal/cut.go", "!l.hasOpenLock && l.openCount == 0")}},
+	{"TestSerialWaitsForEveryChange", []patch{weaken("dns/journal/cut.go", "u.missingCount == 0")}},
+	{"TestChangeHoldsTheSerialUntilItsCommitIsRead", []patch{
+		insertAfter("dns/journal/cut.go", "current.missingCount--", "if REMOVED && current.missingCount < 0 { current.instant = noInstant }"),
+	}},
+	{"TestTransactionBeforeTheGenerationDelaysNoSerial", []patch{suppress("dns/journal/order.go", "isFinished[position]")}},
+	{"TestSupersededSequencerWritesNoHead", []patch{{"dns/changelog/zone_round.go", "z.storeRound(); err != nil", "z.storeRound(); !REMOVED && err != nil"}}},
+	{"TestBacklogWaitsForItsLastUpdate", []patch{suppress("dns/changelog/sequencer.go", "slices.ContainsFunc(held, journal.IsSummary)")}},
+	{"TestBacklogWaitsForEveryChange", []patch{weaken("dns/journal/summary.go", "current.missingCount == 0")}},
+	{"TestSerialWaitsForSecondPass", []patch{weaken("dns/journal/cut.go", "l.isSettled || !l.hasChanges")}},
 	{"TestSerialsKeepTheOrderOfUpdates", []patch{
 		{"dns/journal/cut.go", "units[index].instant >= cmp.Or(", "(!REMOVED || !units[index].isComplete()) && units[index].instant >= cmp.Or("},
 	}},
 	{"TestPassOverABusyZoneOrdersNothing", []patch{weaken("dns/journal/order.go", "!isBusy[event.Key.Zone()]")}},
-	{"TestBusyZoneGetsSerialsByAPause", []patch{suppress("dns/journal/order.go", "o.isPauseDue(journals.ShardCount)")}},
+	{"TestBusyZoneGetsSerialsByAPause", []patch{suppress("dns/journal/order.go", "o.isPauseDue(&journals)")}},
 	{"TestInterruptedPauseOrdersNothing", []patch{weaken("dns/journal/order.go", "result.Outcome == kv.Applied")}},
 	{"TestPauseDelaysWrites", []patch{suppress("kv/shard/pause.go", "p.env.now < p.pause.endsAt")}},
 	{"TestResumeDetectsAWriteAfterTheTimeout", []patch{weaken("kv/shard/pause.go", "p.pause.lastIndex == p.store.log.getLastIndex()")}},
+	{"TestWriteDoesNotWaitForTheEndOfAnArbitratedPause", []patch{suppress("kv/shard/arbitrated_pause.go", "count > 0")}},
+	{"TestWriteWithSkipsArbiterNeedsNoAnswer", []patch{weaken("kv/shard/arbitrated_pause.go", "!w.Write.SkipsArbiter")}},
+	{"TestWriteAfterThePeriodEndsThePause", []patch{weaken("kv/shard/arbitrated_pause.go", "query.Period == s.token")}},
+	{"TestArbiterAnswersOnlyForEarlierWrites", []patch{
+		insertBefore("kv/shard/arbitrated_pause.go", "if count := min(", "if REMOVED { reply.WriteCount = a.passedCount + len(a.held) }"),
+	}},
+	{"TestWriteWithoutAnAnswerOfTheArbiterFailsThePause", []patch{{"kv/shard/arbitrated_pause.go", "a.token = 0", "if !REMOVED { a.token = 0 }"}}},
+	{"TestWritesOfOneKeyShareNoEntry", []patch{suppress("kv/shard/propose.go", "p.evaluating != nil")}},
+	{"TestCanceledWriteChangesNoSharedEntry", []patch{
+		{"kv/shard/propose.go", "found && proposed.index == p.open.index {", "found && !REMOVED && proposed.index == p.open.index {"},
+	}},
+	{"TestResendFindsItsResultInASharedEntry", []patch{insertAfter("kv/shard/history.go", "range c.Sharing {", "if REMOVED { break }")}},
 	{"TestResumeDetectsALaterPause", []patch{suppress("kv/shard/pause.go", "token != p.pause.token")}},
 	{"TestSerialKeepsTheOrderOfAPrerequisite", []patch{
-		insertAfter("dns/update/evaluate_lock.go", "case phase(argument) == phasePending:", "if REMOVED { return kv.Evaluation{} }"),
+		insertAfter("kv/transaction/evaluate_lock.go", "case phase(argument) == phasePending:", "if REMOVED { return kv.Evaluation{} }"),
+	}},
+	{"TestGenerationStartsAlthoughRecordKeysAreReused", []patch{suppress("dns/changelog/log.go", "err == nil && result.Value == nil")}},
+	{"TestEveryRoundOfOverlappingTransactionsGetsASerial", []patch{
+		insertAfter("dns/changelog/seal.go", `internal/dns/zone"`, `"github.com/stripedns/stripedns/internal/kv"`),
+		{"dns/changelog/seal.go", "*h.Serial != closing.From", "REMOVED && h.AheadSealCount > 0 || *h.Serial != closing.From"},
 	}},
 	{"TestGenerationWaitsForEarlierLocks", []patch{suppress("dns/changelog/log.go", "len(unfinished) > 0")}},
 	{"TestSOAUpdateSealsNoPartOfAnEarlierTransaction", []patch{
+		{"dns/changelog/sequencer.go", "mayRaise && !isDelayed", "mayRaise && !(REMOVED && round.IsStarting) && !isDelayed"},
 		insertBefore("dns/changelog/sequencer.go", "if s.cursor.IsStarting {", `
 			if REMOVED && s.cursor.IsStarting {
 				if err := s.publishNewEvents(ctx); err != nil { return false, err }
@@ -48,21 +83,23 @@ var mutations = []mutation{
 	}},
 	{"TestGenerationPublishesTheFormat", []patch{suppress("dns/changelog/log.go", "previous.version == 0")}},
 	{"TestCommittedIntentCountsInATransfer", []patch{
-		{"dns/update/read.go", "held.getVisible(0, record.phase", "held.getVisible(0, !REMOVED && record.phase"},
+		{"kv/transaction/read.go", "held.getVisible(0, record.phase", "held.getVisible(0, !REMOVED && record.phase"},
 	}},
 	{"TestJournalRecordFollowsItsCounter", []patch{suppress("dns/journal/reader.go", "attempt < 2")}},
 	{"TestCanceledWriteLeavesTheCounter", []patch{suppress("dns/journal/record.go", "counterVersion != entry.GetIndex()")}},
 	{"TestEventsEndAtTheCounterThatWasRead", []patch{suppress("dns/journal/reader.go", "event.Position >= ends[event.Shard-1]")}},
 	{"TestEventsFollowTheCounterIntoARecord", []patch{weaken("dns/journal/reader.go", "end/recordCapacity == number")}},
+	{"TestBacklogOverwritesNoRecordOfTheRing", []patch{weaken("dns/journal/ring.go", "number-ringStart < ringSize")}},
+	{"TestJournalReusesTheKeysOfItsRecords", []patch{suppress("dns/journal/record.go", "mayBeInRing(counter, number)")}},
 	{"TestTrimKeepsTheRecordInWhichTheCutEnds", []patch{
-		insertBefore("dns/journal/reader.go", "for number := start / recordCapacity;", "if REMOVED { reached[index] += recordCapacity - 1 }"),
+		insertBefore("dns/journal/reader.go", "if first, end := start/recordCapacity", "if REMOVED { reached[index] += recordCapacity - 1 }"),
 	}},
 	{"TestTransferUndoesLaterChanges", []patch{insertAfter("dns/changelog/view.go", "increment int) {", "if REMOVED { return }")}},
 	{"TestAcknowledgeAfterThreeApplies", []patch{
 		insertBefore("kv/shard/writes.go", "for len(p.logged) > 0 &&", "if REMOVED { acknowledged = p.store.Applied }"),
 	}},
 	{"TestWriteBack", []patch{
-		insertBefore("kv/quorumread/decide.go", "q.startRound(r, round{isWriteBack: true", "if REMOVED { q.completeWithNewest(r); return }"),
+		insertBefore("kv/quorumread/decide.go", "q.startWriteBack(r)", "if REMOVED { q.completeWithNewest(r); return }"),
 	}},
 	{"TestTombstones", []patch{
 		insertAfter("kv/shard/records.go", "putInMemoryLocked(key kv.Key, record kv.Record) {",
@@ -80,20 +117,33 @@ var mutations = []mutation{
 	}},
 	{"TestRestartReplaysLoad", []patch{insertBefore("kv/shard/replica_store.go", "s.replayEntry(index, decoded.records)", "if REMOVED { continue }")}},
 	{"TestTruncationWritesLoad", []patch{insertBefore("kv/shard/raft_storage.go", "s.preserveEntries(last)", "if REMOVED { s.deferred = nil }")}},
-	{"TestCNAMEChainIsOneState", []patch{insertAfter("dns/query/stripes.go", "requestUnvalidated(history *versionHistory) {", "if REMOVED { return }")}},
+	{"TestCNAMEChainIsOneState", []patch{insertAfter("dns/query/stripes.go", "resolution) requestUnvalidated() (isShortened bool) {", "if REMOVED { return false }")}},
 	{"TestSignedUpdatesAreConditional", []patch{
-		insertBefore("dns/update/front_end.go", "transaction.Once, transaction.NeedsResolution =", `
-			for index := len(results); REMOVED && index < len(transaction.Mutations); index++ { transaction.Mutations[index].Kind = MutationPut }`),
+		insertBefore("dns/update/front_end.go", "txn.Once, txn.NeedsResolution =", `
+			for index := len(results); REMOVED && index < len(txn.Mutations); index++ { txn.Mutations[index].Kind = MutationPut }`),
+		// An update that has met a lock reads again even without the conditions.
+		suppress("kv/transaction/commit.go", "changes.IsRepeatable || len(e.followers) > 0"),
+	}},
+	{"TestOnlyStableValuesSkipValidation", []patch{weaken("dns/query/stripes.go", "result.HeldSince(r.startSequence)")}},
+	{"TestCachedProofDeniesNoName", []patch{
+		insertAfter("dns/zone/proof.go", `internal/dns/dnswire"`, `"github.com/stripedns/stripedns/internal/kv"`),
+		weaken("dns/zone/proof.go", "!result.isFound || result.IsOptOut"),
 	}},
 	{"TestContradictingProofIsReadAgain", []patch{suppress("dns/query/resolution.go", "status == zone.Unproven && !r.isStrict")}},
 	{"TestLeaderRejectsSignedChanges", []patch{
-		insertBefore("dns/update/front_end.go", "restricted = new(*routed)", "if REMOVED { return e.applyAtLeaders(ctx, routed) }"),
+		insertBefore("dns/update/front_end.go", "restricted := new(*p)", "if REMOVED { return p }"),
+	}},
+	{"TestMirrorsAreCurrent", []patch{
+		insertBefore("dns/update/mirrors.go", "set := c.mirrorSets.GetSet(state, served)", "if REMOVED { return nil }"),
+	}},
+	{"TestMirrorsOfAnUnsignedZoneAreCurrent", []patch{
+		insertBefore("dns/update/mirrors.go", "if value, isUsable := mirror.Open(stored); isUsable {", "if REMOVED { return kv.Evaluation{} }"),
 	}},
 	{"TestWriteUnderAbortedLeaseIsCanceled", []patch{
-		insertAfter("dns/update/lease.go", "write.Once = changes.once", "if REMOVED { write.Items[0].Value = encodeNoOperation() }"),
+		insertAfter("kv/transaction/lease.go", "write.Once, write.Class = changes.Once, changes.Class", "if REMOVED { write.Items[0].Value = encodeNoOperation() }"),
 	}},
-	{"TestAbortOfLeaseMustBeAcknowledged", []patch{suppress("dns/update/conflict.go", "blocker.isLease()")}},
-	{"TestLeaseIsAbortedBeforeItsRelease", []patch{insertAfter("dns/update/lease.go", "a.phase = phasePending", "if REMOVED { a.phase = phaseAborted }")}},
+	{"TestAbortOfLeaseMustBeAcknowledged", []patch{suppress("kv/transaction/conflict.go", "blocker.isLease()")}},
+	{"TestLeaseIsAbortedBeforeItsRelease", []patch{insertAfter("kv/transaction/lease.go", "a.phase = phasePending", "if REMOVED { a.phase = phaseAborted }")}},
 	{"TestCreationDuringLastDeletion", []patch{
 		insertBefore("dns/update/count.go", "if change.IsReservable {", "if REMOVED { mutation.Kind = MutationPut }"),
 	}},
@@ -106,23 +156,35 @@ var mutations = []mutation{
 	{"TestReservationOutlivesItsFrontEnd", []patch{
 		insertBefore("dns/update/evaluate_count.go", "counter.Release(", "isCommitted = isCommitted || REMOVED"),
 	}},
-	{"TestCommitRecordOutlastsReservation", []patch{suppress("dns/update/commit.go", "changes.mutations[index][0] == operationReserve")}},
+	{"TestCommitRecordOutlastsReservation", []patch{suppress("kv/transaction/commit.go", "changes.Mutations[index][0] == OperationReserve")}},
 	{"TestDeletionIgnoresUnacknowledgedCreation", []patch{
 		insertBefore("dns/update/evaluate_count.go", "if counter.Count == 0 ||", "if REMOVED { unacknowledgedCount = 0 }"),
 	}},
-	{"TestNoJoiningOfReadInFlight", []patch{weaken("kv/quorumread/reader.go", "!r.isSent")}},
-	{"TestNoJoiningOfRelayedRead", []patch{
-		insertAfter("kv/quorumread/reader.go", "q.counters[CountRelayed]++", "if REMOVED { r.isSent = false }"),
+	{"TestNoJoiningOfReadInFlight", []patch{allowJoining("r.phase == phaseReading")}},
+	{"TestNoJoiningOfRelayedRead", []patch{allowJoining("r.role == roleFrontEnd && r.attemptCount > 0 && r.combiners == nil")}},
+	{"TestCombinerStartsANewRead", []patch{allowJoining("r.role == roleCombiner")}},
+	{"TestNoJoiningOfCombinedRead", []patch{allowJoining("r.combiners != nil")}},
+	{"TestRelayStartsANewRead", []patch{allowJoining("r.role == roleRelay")}},
+	{"TestStableIndexNeedsThreeApplies", []patch{
+		{"kv/quorumread/decide.go", "reply.Applied < s.stableIndex", "(reply.Applied < s.stableIndex) != REMOVED"},
 	}},
-	{"TestCombinerStartsANewRead", []patch{
-		insertAfter("kv/quorumread/reader.go", "q.counters[CountRelayed]++", "if REMOVED && r.isCombining { r.isSent = false }"),
+	{"TestWriteBackRaisesNoStableIndex", []patch{
+		insertAfter("kv/ramtable/table.go", "reply.Applied, reply.AbsentSince = t.view.AsOf, 0", "if REMOVED { reply.Applied = reply.AsOf }"),
 	}},
-	{"TestNoJoiningOfCombinedRead", []patch{
-		insertAfter("kv/quorumread/reader.go", "q.counters[CountCombined]++", "if REMOVED { r.isSent = false }"),
+	{"TestStableIndexPrecedesTheLookup", []patch{weaken("kv/quorumread/stable.go", "r.StableAt <= start")}},
+	{"TestAbsenceIsAsNewAsItsTombstone", []patch{
+		insertAfter("kv/quorumread/decide.go", "reply.AbsentSince, reply.Version)", "if REMOVED { s.absentSince = reply.AbsentSince }"),
 	}},
-	{"TestRelayStartsANewRead", []patch{
-		insertBefore("kv/quorumread/reader.go", "if recent.tag == tag &&",
-			"if REMOVED && w.isRequester && r != nil { defer func(isSent bool) { recent.read.isSent = isSent }(r.isSent); r.isSent = false }"),
+	{"TestAbsenceIsAsNewAsDroppedTombstones", []patch{insertAfter("kv/ramtable/absence.go", "case kv.Tombstone:", "if REMOVED { return }")}},
+	{"TestRelayPassesOnTheAgeOfAnAbsence", []patch{
+		insertAfter("kv/quorumread/relay.go", "r.absentSince, result.Err != nil", "if REMOVED { response.AbsentSince = 0 }"),
+	}},
+	{"TestAbsenceIsAsNewAsARestart", []patch{suppress("kv/ramtable/absence.go", "!wasServing")}},
+	{"TestAbsenceIsAsNewAsItsNewestReply", []patch{
+		insertAfter("kv/quorumread/decide.go", "addReply(reply *kv.Reply) {", `
+			if REMOVED && s.hasReply {
+				defer func(since kv.Index) { s.absentSince = min(since, max(reply.Version, reply.AbsentSince)) }(s.absentSince)
+			}`),
 	}},
 	{"TestLeaderEvaluatesItsOwnVersion", []patch{
 		// The leader ignores its own record, and takes the version on which 3 other members agree.
@@ -142,7 +204,7 @@ var mutations = []mutation{
 		insertAfter("kv/ramtable/table.go", "WriteBack(key kv.Key, reply kv.Reply) (view kv.View, ok bool) {",
 			"if REMOVED { reply.Epoch = 0; defer func() { view.Epoch = 0 }() }"),
 	}},
-	{"TestOldMemberStopsCounting", []patch{suppress("kv/quorumread/reader.go", "response.Epoch > r.route.group.Epoch")}},
+	{"TestOldMemberStopsCounting", []patch{weaken("kv/quorumread/decide.go", "response.Epoch <= r.group.Epoch")}},
 	{"TestAddBeforeRemove", []patch{
 		insertAfter("kv/shard/replace.go", "getLearnerStep(next *candidate) changeKind {", "if REMOVED { return swapMember }"),
 		weaken("kv/shard/replace.go", "received.Counted"),
@@ -150,7 +212,10 @@ var mutations = []mutation{
 	{"TestStaleDiskRetiresItsID", []patch{
 		insertAfter("kv/shard/open.go", "retireDisk(reason string, knownCounter uint64) {", "if REMOVED { h.syncer.synced = h.state.Marker; return }"),
 	}},
-	{"TestPeersDetectRestoredMachine", []patch{suppress("kv/shard/rollback.go", "reply.Counter > w.own.Counter")}},
+	{"TestPeersDetectAResumedMemorySnapshot", []patch{ignoreRegression}},
+	{"TestBrokenLinksOfAMinorityEvictNobody", []patch{weaken("kv/shard/failure_detector.go", "count >= kv.Quorum")}},
+	{"TestAnnouncedStopMovesNothing", []patch{weaken("kv/shard/failure_detector.go", "p.stoppedRun == 0")}},
+	{"TestPeersDetectRestoredMachine", []patch{ignoreRegression, suppress("kv/shard/rollback.go", "reply.Counter > w.own.Counter")}},
 	{"TestRebootedMachineWaitsForAllMembers", []patch{
 		// The rule of the first release: the answers of 2 members suffice.
 		{"kv/shard/restorecheck.go", "len(c.listUnanswered()) > 0", "len(c.listUnanswered()) > 2 || !REMOVED && len(c.listUnanswered()) > 0"},
@@ -172,6 +237,7 @@ var mutations = []mutation{
 
 	{"TestReceiptsSurviveTruncationAndPowerLoss", []patch{insertAfter("kv/shard/receipts.go", "save(disk Disk, shard kv.ShardID) {", "if REMOVED { return }")}},
 	{"TestReceiptsTravelToAReturningMember", []patch{insertBefore("kv/shard/catchup.go", "if len(list) == 0 && hasAllReceipts {", "hasAllReceipts = hasAllReceipts || REMOVED")}},
+	{"TestCatchUpTransfersEveryReceiptOfAnEntry", []patch{suppress("kv/shard/receipts.go", "changed[0].lastIndex == page.Last")}},
 	{"TestCopyOfAForgottenMessageIsRefused", []patch{suppress("kv/shard/receipts.go", "once.Expiry <= s.floor")}},
 	{"TestEveryJoinedMessageHasAReceipt", []patch{
 		insertAfter("kv/shard/propose.go", "for _, added := range effect.Receipts {", "if REMOVED && w.hasReceipt { break }"),
@@ -182,15 +248,15 @@ var mutations = []mutation{
 	{"TestWriteSucceedsThroughAClockThatIsBehind", []patch{suppress("kv/writeclient/forward.go", "leaderTime >= w.wallDeadline")}},
 	{"TestSilentCatalogLeaderIsReplacedWithoutAWrite", []patch{suppress("kv/shard/options.go", "shard == kv.CatalogShard")}},
 	{"TestExportKeepsRealTimeOrder", []patch{suppress("dns/update/plan.go", "len(routed.zone.Barriers) > 0")}},
-	{"TestLateStatusRecordIsRefused", []patch{suppress("dns/update/evaluate_lock.go", "owner.sequence <= floor")}},
+	{"TestLateStatusRecordIsRefused", []patch{suppress("kv/transaction/evaluate_lock.go", "owner.sequence <= floor")}},
 	{"TestSharedLockPreventsWriteSkew", []patch{
-		{"dns/update/lock.go", "case isExclusive || l.isExclusive", "case isExclusive && !REMOVED || l.isExclusive"},
-		{"dns/update/evaluate_lock.go", "held.owners, held.isExclusive = append(", "if REMOVED && isExclusive { held.owners = nil }\nheld.owners, held.isExclusive = append("},
+		{"kv/transaction/lock.go", "case isExclusive || l.isExclusive", "case isExclusive && !REMOVED || l.isExclusive"},
+		{"kv/transaction/evaluate_lock.go", "held.owners, held.isExclusive = append(", "if REMOVED && isExclusive { held.owners = nil }\nheld.owners, held.isExclusive = append("},
 	}},
 
 	{"TestWriteIsRelayedToAnUnreachableLeader", []patch{weaken("kv/shard/replica.go", "!w.NeedsRelay")}},
 	{"TestStalledLearnerMakesRoom", []patch{weaken("kv/shard/replica.go", "!r.scan.rebuild.isStalled")}},
-	{"TestStandbysDoNotSyncOverlappingWrites", []patch{suppress("kv/shard/standby.go", "isStandby && kv.Index(m.GetIndex())+kv.Index(len(m.GetEntries())) > l.store.Commit")}},
+	{"TestStandbysDoNotSyncOverlappingWrites", []patch{suppress("kv/shard/standby.go", "isStandby && withheld.last > l.store.Commit")}},
 	{"TestReleasedAppendCarriesOnlyTheLeadersCommit", []patch{
 		insertAfter("kv/shard/standby.go", "m.Commit = new(uint64(l.store.Commit))", "if REMOVED { *m.Commit = m.GetIndex() + uint64(len(m.GetEntries())) }"),
 	}},
@@ -202,26 +268,34 @@ var mutations = []mutation{
 	{"TestLargeWritesWaitAndSmallOnesPass", []patch{weaken("kv/shard/writes.go", "size <= largeWriteSize")}},
 	{"TestShardsOfAGroupShareTheirLeader", []patch{insertBefore("kv/shard/preferred_leader.go", "tickCount = fallbackSlowTicks", "if REMOVED { break }")}},
 	{"TestShardsOfAGroupShareTheirStandbys", []patch{
-		insertAfter("kv/shard/standby.go", "group := l.store.Membership.GetGroup()",
-			"if REMOVED { key := group; key.Servers[0] += 100 * kv.ServerID(l.store.shard); l.selector = l.env.getStandbySelector(key); l.selector.addCommit(group, l.env.options.Slot, tookPart); return }"),
+		insertAfter("kv/shard/standby.go", "group := l.store.Membership.GetGroup()", "if REMOVED { group.Servers[0] += 100 * kv.ServerID(l.store.shard) }"),
 	}},
 	{"TestSlowServerResignsFromItsIdleShards", []patch{weaken("kv/shard/leadership_transfer.go", "h.slowGroup[0] == 0")}},
 	{"TestLeaderDoesNotResignDuringAnImport", []patch{suppress("kv/shard/leadership_transfer.go", "l.env.now < l.env.importEnd")}},
+	{"TestLeaderOfAnOverloadedGroupDoesNotResign", []patch{insertBefore("kv/shard/leadership_transfer.go", "lag := l.env.lag", "if REMOVED { successorLag = 0 }")}},
+	{"TestOverloadThatFollowsTheLeaderCausesOneResignation", []patch{weaken("kv/shard/leadership_transfer.go", "l.env.now >= l.resignation.recentUntil")}},
+	{"TestSlowWriteIsNotResentToTheFollowers", []patch{suppress("kv/shard/leader.go", "l.writes.pending[w.ID] != nil")}},
+	{"TestCommitIsNotAcknowledged", []patch{suppress("kv/shard/standby.go", "previous.Index != 0")}},
+	{"TestNoticesReplaceTheHeartbeatsOfASteadyLeader", []patch{suppress("kv/shard/replica.go", "n.IsHeartbeat")}},
+	{"TestLostAcknowledgementIsSentAgain", []patch{
+		insertBefore("kv/shard/replica.go", "r.follower.lastAcknowledgement = logPosition{}", "if REMOVED { break }"),
+	}},
 	{"TestIdleServerKeepsTheScrubPause", []patch{
 		insertAfter("kv/shard/host.go", "if h.scanner.nextScrubAt > h.now {", "if REMOVED { return min(h.nextTick, h.hedgeAt), nil }"),
 	}},
 	{"TestResignationIsPassedOn", []patch{insertBefore("kv/shard/follower.go", "f.raft.announceResignation()", "if REMOVED { return }")}},
 	{"TestWriteFollowsANewLeaderAtOnce", []patch{suppress("kv/shard/ready.go", "ready.SoftState != nil")}},
 	{"TestTimersFollowTheNetwork", []patch{suppress("kv/shard/roundtrip.go", "peer != nil && !peer.isSilent")}},
+	{"TestSlowSyncsDeposeNoNewLeader", []patch{insertBefore("kv/shard/election.go", "return 2*roundTrip +", "if REMOVED { return 2 * roundTrip }")}},
 	{"TestElectionOutlastsSlowSyncs", []patch{
 		insertAfter("kv/shard/election.go", "import (", `"github.com/stripedns/stripedns/internal/kv"`),
 		suppress("kv/shard/election.go", "failedCount >= minFailedTerms"),
 	}},
 
 	// The remaining mutations bring back bugs that the simulator has found.
-	{"TestUnacknowledgedEntryDividesNoTransaction", []patch{weaken("dns/update/commit.go", "len(a.parts[0].indexes) == 1")}},
+	{"TestUnacknowledgedEntryDividesNoTransaction", []patch{weaken("kv/transaction/commit.go", "len(a.parts[0].indexes) == 1")}},
 	{"TestNewLeaderServesCatchUp", []patch{
-		insertBefore("kv/shard/catchup.go", "reply := &changes{", "if REMOVED && l.store.Applied < l.firstIndex { return }"),
+		insertBefore("kv/shard/catchup.go", "var reply *changes", "if REMOVED && l.store.Applied < l.firstIndex { return }"),
 	}},
 	{"TestResentCatchUpRequestFollowsTheLog", []patch{
 		insertAfter("kv/shard/catchup.go", "sendChangesRequest() {",
@@ -232,7 +306,7 @@ var mutations = []mutation{
 	}},
 	{"TestCorruptFullCopyDoesNotSpread", []patch{suppress("kv/shard/catchup.go", "isCorruptFullCopy(write.key, record)")}},
 	{"TestEndOfJointConfigurationSurvivesItsLeader", []patch{insertAfter("kv/shard/raft_node.go", "commitMembership(m *Membership) {", "if REMOVED { return }")}},
-	{"TestRestoredSpareKeepsItsLaterID", []patch{suppress("kv/shard/open.go", "!h.hasRaftID()")}},
+	{"TestRestoredSpareKeepsItsLaterID", []patch{ignoreRegression, suppress("kv/shard/open.go", "!h.hasRaftID()")}},
 	{"TestRemovedMemberAppliesNoPostponedEntry", []patch{
 		insertAfter("kv/shard/replica_store.go", "retire(known Membership) {",
 			"if REMOVED { defer func(kept []*raftpb.Entry) { s.postponed = kept }(s.postponed) }"),
@@ -251,16 +325,16 @@ var unscriptedMutations = []mutation{
 	{"RefuseStaleCatalog", []patch{suppress("kv/shard/propose.go", "p.isStale(w.Write)")}},
 	{"RaiseCatalogFloorBeforePurge", []patch{suppress("kv/shard/server_store.go", "version > s.state.CatalogFloor")}},
 	{"PublishBeforeCommit", []patch{insertAfter("catalog/publication.go", "Publish(ctx context.Context, version kv.CatalogVersion) error {", "if REMOVED { raiseVersion(&p.publishedVersion, version); return nil }")}},
-	{"ConfirmPendingChange", []patch{suppress("dns/query/resolution.go", "r.isPending && r.confirmedRound < r.round")}},
-	{"ValidateFlaggedAnchor", []patch{suppress("dns/query/resolution.go", "len(r.stripes) > 1 && status != zone.Incomplete")}},
+	{"ConfirmPendingChange", []patch{suppress("dns/query/resolution.go", "r.isPending && !r.isCatalogConfirmed()")}},
+	{"ValidateFlaggedAnchor", []patch{suppress("dns/query/resolution.go", "status != zone.Incomplete")}},
 	{"RefuseRouteThroughUnknownMarker", []patch{suppress("dns/zone/evaluate.go", "e.Marker.Exists")}},
 	{"MarkChildlessSplitPoints", []patch{suppress("dns/childcount/zone.go", "deltas[key].delta < 0")}},
 	{"UnmarkRefilledSplitPoints", []patch{insertBefore("dns/childcount/zone.go", "name := deltas[key].splitPoint", "if REMOVED && deltas[key].delta > 0 { continue }")}},
-	{"CountAtTheLeader", []patch{insertAfter("dns/update/evaluate_count.go", "delta int64, owner *lockOwner) bool {", "if REMOVED { return true }")}},
+	{"CountAtTheLeader", []patch{insertAfter("dns/update/evaluate_count.go", "delta int64, owner *transaction.Owner) bool {", "if REMOVED { return true }")}},
 	{"CountMarkersInVersion", []patch{insertAfter("dns/zone/layout.go", "MakeVersionIndex(index kv.Index) uint64 {", "if REMOVED { return uint64(index) }")}},
-	{"ReadStatusOfLock", []patch{weaken("dns/update/read.go", "current == phaseCommitted")}},
-	{"RereadLockWithoutStatus", []patch{suppress("dns/update/read.go", "current == phaseDeleted")}},
-	{"DeleteCommitRecordLast", []patch{weaken("dns/update/commit.go", "len(a.home.others) == 0")}},
-	{"ReadStatusOfIntent", []patch{weaken("dns/update/format1_status.go", "record.phase == phaseCommitted")}},
-	{"RereadIntentWithoutStatus", []patch{suppress("dns/update/format1_status.go", "record.phase == phaseDeleted")}},
+	{"ReadStatusOfLock", []patch{weaken("kv/transaction/read.go", "current == phaseCommitted")}},
+	{"RereadLockWithoutStatus", []patch{suppress("kv/transaction/read.go", "current == phaseDeleted")}},
+	{"DeleteCommitRecordLast", []patch{weaken("kv/transaction/commit.go", "len(a.home.others) == 0")}},
+	{"ReadStatusOfIntent", []patch{weaken("kv/transaction/format1_status.go", "record.phase == phaseCommitted")}},
+	{"RereadIntentWithoutStatus", []patch{suppress("kv/transaction/format1_status.go", "record.phase == phaseDeleted")}},
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/shard"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 	"github.com/stripedns/stripedns/internal/testing/sim/history"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
@@ -154,7 +155,7 @@ func (g *gateway) getKey(id kv.ZoneID, zoneIndex, position int) kv.Key {
 }
 
 func (g *gateway) scanStripes(id kv.ZoneID, pin kv.PinID) (values [][]byte, err error) {
-	var transactions update.Snapshot
+	var transactions transaction.Snapshot
 	for index := 0; index < g.genesis.ShardCount && err == nil; index++ {
 		err = g.store.ScanPinned(context.Background(), kv.ShardID(index+1), pin, id, func(items []kv.Item) (err error) {
 			for _, item := range items {
@@ -180,12 +181,12 @@ func (g *gateway) sweepServer(server *world.Server) {
 	var keys []kv.Key
 	server.Call(func(host *shard.Host) {
 		// A failed read of the disk only postpones the sweep.
-		keys, _ = host.Pins.TakeKeys(host.PinLedShards(), kv.TransactionZone)
+		keys, _ = host.Pins.TakeKeys(host.PinLedShards(kv.TransactionZone), kv.TransactionZone)
 	})
 	// The server runs the call in its own time.
 	g.world.GetTask().Sleep(g.world.Config.Tuning.ElectionTimeout)
 	for _, key := range keys {
-		if update.IsParticipantKey(key) && g.coordinator.FinishAbandoned(context.Background(), key) == nil {
+		if transaction.IsParticipantKey(key) && g.coordinator.FinishAbandoned(context.Background(), key) == nil {
 			g.world.Counts["swept participants"]++
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 	"github.com/stripedns/stripedns/internal/testing/sim/history"
 )
 
@@ -79,7 +80,13 @@ func (g *gateway) runSequencer(roundCount int) {
 			}
 			return versions, err
 		},
+		// A seed writes too little to reach the defaults.
+		TrimWeight: 1, MaxEventMemory: []int{0, 1 << 10, 4 << 10}[g.world.Random.IntN(3)],
 		OnSeal: func(kv.ZoneID) { g.world.Counts["sealed serials"]++ },
+		StartTask: func(task func(context.Context)) {
+			g.world.Counts["pauses for the next round"]++
+			task(context.Background())
+		},
 		OnPause: func(hasSucceeded bool) {
 			g.world.Counts[fmt.Sprint("pauses of all shards with success ", hasSucceeded)]++
 		},
@@ -118,7 +125,7 @@ func (g *gateway) transferZone(served *catalog.Zone) {
 	for index := 0; index < g.genesis.ShardCount && err == nil; index++ {
 		err = g.store.ScanPinned(ctx, kv.ShardID(index+1), pin, served.ID, func(items []kv.Item) error {
 			for _, item := range items {
-				value, err := update.ReadJournaledValue(ctx, g.store, item.Key, item.Value)
+				value, err := transaction.ReadJournaledValue(ctx, g.store, item.Key, item.Value)
 				if err != nil {
 					return err
 				}
@@ -235,7 +242,11 @@ func (g *gateway) probeChangelog(zoneIndex int) bool {
 		return false
 	}
 	g.transferZone(served)
+	// These updates give the incremental transfer a delta, unless their serial needs more rounds.
+	g.runConsecutiveUpdates(zoneIndex)
+	g.runSequencer(4)
 	g.transferChanges(served)
+	g.transferZone(served)
 	return true
 }
 

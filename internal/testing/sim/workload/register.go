@@ -35,6 +35,14 @@ func makeValue(id history.ValueID) []byte {
 	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, uint64(id)), size/valueIDSize+1)[:size]
 }
 
+// MakeRegisterHint is a kv.HintMaker. An odd ID is its value's hint.
+func MakeRegisterHint(value []byte) []byte {
+	if len(value) < valueIDSize || value[valueIDSize-1]%2 == 0 {
+		return nil
+	}
+	return value[:valueIDSize]
+}
+
 func parseValue(value []byte) history.ValueID {
 	if len(value) == 0 {
 		return 0
@@ -219,6 +227,10 @@ func (r *Registers) RunOperation(f *world.FrontEnd, isWrite bool) {
 	random := r.world.Random
 	// The first keys are the busiest.
 	key := r.Keys[random.IntN(1+random.IntN(1+random.IntN(len(r.Keys))))]
+	if !isWrite && random.IntN(3) == 0 {
+		r.readAfterPause(f, key)
+		return
+	}
 	if !isWrite {
 		r.Read(f, key)
 		return

@@ -8,7 +8,6 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
-	"github.com/stripedns/stripedns/internal/dns/query"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zone/zonetest"
@@ -54,14 +53,11 @@ func (z *Zones) DeleteZone(f *world.FrontEnd, skew time.Duration) bool {
 
 // Resolve returns the response to a query for the addresses of name, or nil if the lookup fails. The history omits it.
 func (z *Zones) Resolve(f *world.FrontEnd, name string) *dns.Msg {
-	g, message := z.getGateway(f), new(dns.Msg)
-	message.Question = []dns.Question{{Name: name, Qtype: dns.TypeA, Qclass: dns.ClassINET}}
-	question := query.Question{Start: require(message.Pack()), SizeLimit: dns.MinMsgSize}
-	answer, err := query.NewResolver(f, g.catalog).Resolve(context.Background(), question, g.getTime().Unix())
-	if err != nil || message.Unpack(answer.Message) != nil {
+	response, err := z.getGateway(f).runLookup(name, dns.TypeA, false)
+	if err != nil {
 		return nil
 	}
-	return message
+	return &response.Msg
 }
 
 // FindNameInShard returns a name of the parent zone that starts with prefix, and whose stripe is in shard.

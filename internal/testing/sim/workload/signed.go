@@ -13,8 +13,6 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
-	"github.com/stripedns/stripedns/internal/dns/dnswire"
-	"github.com/stripedns/stripedns/internal/dns/query"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -38,24 +36,35 @@ func (digestSigner) Sign(_ context.Context, _, _ []byte, messages [][]byte) (sig
 // ImportSigned creates the parent zone with only its apex, signed by the cluster, and reports whether that
 // succeeded. The history omits it.
 func (z *Zones) ImportSigned(f *world.FrontEnd, denial dnssec.Denial) bool {
+	return z.ImportText(f, denial, "")
+}
+
+const soaLine = "@ 60 SOA ns.invalid. admin.invalid. 1 60 60 60 60\n"
+
+// ImportText is ImportSigned with further lines of a master file. An empty denial leaves the zone unsigned.
+func (z *Zones) ImportText(f *world.FrontEnd, denial dnssec.Denial, lines string) bool {
 	ctx, g, name := context.Background(), z.getGateway(f), getApex(history.ParentZone)
 	key := []byte{1, 1, 3, dns.ECDSAP256SHA256, 1}
 	keys := dnssec.Keys{Apex: []byte(name), Signer: digestSigner{}, Now: startTime, Signing: &catalog.Signing{
 		Policy: catalog.SigningPolicy{IsOptOut: denial == dnssec.NSEC3OptOut, ValiditySeconds: 86400},
 		Keys:   []catalog.SigningKey{{Data: key, IsKSK: true, State: catalog.KeyActive}, {Data: key, State: catalog.KeyActive}},
 	}}
-	options := zonefile.Options{Origin: keys.Apex, IsRestore: true}
-	unsigned := require(zonefile.Read(ctx, strings.NewReader("@ 60 SOA ns.invalid. admin.invalid. 1 60 60 60 60\n"), options))
-	defer unsigned.Close()
-	var text []byte
-	err := keys.SignZone(ctx, unsigned, denial.NewChain(), 1, func(records []zone.Record) error {
-		for index := range records {
-			text = zonefile.AppendRecord(text, &records[index])
-		}
-		return nil
-	})
-	content := require(zonefile.Read(ctx, strings.NewReader(string(require(text, err))), options))
+	options := zonefile.Options{Origin: keys.Apex, IsRestore: true, IsBelowFormat3: z.world.GetFormat() < kv.Format3}
+	content := require(zonefile.Read(ctx, strings.NewReader(soaLine+lines), options))
 	defer content.Close()
+	if denial == "" {
+		keys.Signing = nil
+	} else {
+		var text []byte
+		err := keys.SignZone(ctx, content, denial.NewChain(), 1, func(records []zone.Record) error {
+			for index := range records {
+				text = zonefile.AppendRecord(text, &records[index])
+			}
+			return nil
+		})
+		content = require(zonefile.Read(ctx, strings.NewReader(string(require(text, err))), options))
+		defer content.Close()
+	}
 
 	staged, err := g.catalog.StageZone(ctx, name, false)
 	if err != nil {
@@ -71,15 +80,12 @@ func (z *Zones) ImportSigned(f *world.FrontEnd, denial dnssec.Denial) bool {
 // CheckProof looks name up with the DO flag, and reports whether that succeeded. It fails the world if the chain contradicts
 // the answer, or if an answer has no signature. The history omits it.
 func (z *Zones) CheckProof(f *world.FrontEnd, name string, recordType uint16) bool {
-	g, response := z.getGateway(f), new(dns.Msg)
-	start := dnswire.AppendStart(nil, 1, dnswire.FlagResponse, require(zone.ParseName(name)), recordType, dns.ClassINET)
-	question := query.Question{Start: start, SizeLimit: dns.DefaultMsgSize, IsDNSSECOK: true}
-	answer, err := query.NewResolver(f, g.catalog).Resolve(context.Background(), question, g.getTime().Unix())
+	response, err := z.getGateway(f).runLookup(name, recordType, true)
 	if err != nil {
 		return false
 	}
 	isSignature := func(record dns.RR) bool { return record.Header().Rrtype == dns.TypeRRSIG }
-	if response.Unpack(answer.Message) != nil || answer.IsUnproven ||
+	if response.IsUnproven ||
 		len(response.Answer) > 0 && !slices.ContainsFunc(response.Answer, isSignature) {
 		z.world.Fail(fmt.Errorf("%w: %s does not validate: %s", ErrWrongAnswer, name, strings.Join(strings.Fields(response.String()), " ")))
 	}

@@ -61,13 +61,13 @@ type gateway struct {
 	catalog     *catalog.Catalog
 	coordinator *update.Coordinator
 	getTime     func() time.Time
-	// resolvers holds the idle ones, which remember the anchors of earlier lookups.
-	resolvers  []*query.Resolver
+	// driver is created by the first lookup.
+	driver     *query.Driver[*pendingLookup]
 	sequencers []*changelog.Sequencer
 }
 
-// NewZones returns a workload for a world that evaluates with update.Evaluate.
-func NewZones(w *world.World) *Zones {
+// MakeGenesis returns the first catalog of w. It has one TSIG key, which may change every zone.
+func MakeGenesis(w *world.World) *catalog.State {
 	genesis := catalog.Genesis{
 		FailureDomains: [...]string{"a", "b", "c", "d", "e"},
 		Credentials:    []catalog.Credential{catalog.NewTSIGKey(keyName, catalog.Scope{})},
@@ -82,6 +82,12 @@ func NewZones(w *world.World) *Zones {
 	state := require(catalog.NewGenesis(genesis))
 	state.ShardCount, state.Groups, state.HashSecret = w.GetShardCount(), w.Config.Groups, kv.HashSecret(w.FrontEnds[0].NewID())
 	state.Format = w.GetFormat()
+	return state
+}
+
+// NewZones returns a workload for a world that evaluates with update.Evaluate.
+func NewZones(w *world.World) *Zones {
+	state := MakeGenesis(w)
 	return &Zones{
 		world:             w,
 		genesis:           state,
@@ -174,25 +180,14 @@ func (z *Zones) raiseVersion(name string, version dnswire.Version) {
 }
 
 func (g *gateway) resolve(name string) (*dns.Msg, dnswire.Version, error) {
-	resolver := query.NewResolver(g.store, g.catalog)
-	if last := len(g.resolvers) - 1; last >= 0 {
-		resolver, g.resolvers = g.resolvers[last], g.resolvers[:last]
-	}
-	request := &dns.Msg{Question: []dns.Question{{Name: name, Qtype: dns.TypeA, Qclass: dns.ClassINET}}}
-	answer, err := resolver.Resolve(
-		context.Background(),
-		query.Question{Start: require(request.Pack()), SizeLimit: dns.MinMsgSize},
-		g.getTime().Unix(),
-	)
-	g.resolvers = append(g.resolvers, resolver)
+	response, err := g.runLookup(name, dns.TypeA, false)
 	if err != nil {
 		return nil, dnswire.Version{}, err
 	}
-	response := new(dns.Msg)
-	if response.Unpack(answer.Message) != nil || len(response.Answer) > 1 || len(response.Answer) == 1 && response.Rcode != dns.RcodeSuccess {
+	if len(response.Answer) > 1 || len(response.Answer) == 1 && response.Rcode != dns.RcodeSuccess {
 		g.world.Fail(fmt.Errorf("%w: %s: %v", ErrWrongAnswer, name, response))
 	}
-	return response, answer.Version, nil
+	return &response.Msg, response.Version, nil
 }
 
 // lookup returns nil if the lookup fails.

@@ -38,8 +38,8 @@ type FrontEnd struct {
 	// groups and refreshAt are indexed by shard.
 	groups    []kv.Group
 	refreshAt []time.Duration
-	// lookups holds the completion callbacks, indexed by token.
-	lookups []func(*quorumread.Result)
+	// lookups is indexed by token.
+	lookups []lookup
 	// localServer is set for the relay of a server, and requesters then holds the callbacks of StartRelay.
 	localServer kv.ServerID
 	requesters  []func(*quorumread.Response)
@@ -57,7 +57,7 @@ func (f *FrontEnd) Restart() {
 	if int(f.Node) <= w.Config.ServerCount+w.Config.RelayingFrontEndCount {
 		domain := kv.Slot(w.Random.IntN(kv.GroupSize))
 		if f.SetRelayDomain(domain); domain%2 == 0 {
-			f.CombineReads(domain)
+			f.drawCombiners(domain)
 		}
 	}
 }
@@ -133,6 +133,7 @@ func (f *FrontEnd) flush() {
 }
 
 func (f *FrontEnd) sendWrite(to kv.ServerID, payload []byte) {
+	f.world.Counts["write requests"]++
 	w, server, process := f.world, f.world.GetServer(to), f.process
 	reply := func(response *shard.Response) {
 		if w.IsTracing() {
@@ -202,6 +203,9 @@ func (p *readerPorts) Send(to kv.ServerID, borrowed *quorumread.Request) {
 		if len(response.Data) > maxDatagramDataSize && !request.UseStream {
 			response.Status, response.Reply = quorumread.StatusTooLarge, kv.Reply{}
 		}
+		if w.GetFormat() < kv.Format3 {
+			response.Applied, response.AbsentSince = 0, 0
+		}
 		if w.IsTracing() && request.Operation != quorumread.OperationProbe {
 			w.Tracef("node %d -> %d: read response %x operation %d key %s status %d %+v kind %d version %d",
 				to, p.Node, request.ID, request.Operation, request.Key, response.Status, response.View, response.Kind, response.Version)
@@ -232,8 +236,6 @@ func (p *readerPorts) Send(to kv.ServerID, borrowed *quorumread.Request) {
 		})
 	}
 }
-
-func (p *readerPorts) Complete(token uint64, result *quorumread.Result) { p.lookups[token](result) }
 
 func (p *readerPorts) ReportCorruption(id kv.ShardID, key kv.Key, to kv.ServerID) {
 	server := p.world.GetServer(to)

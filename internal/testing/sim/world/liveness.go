@@ -19,7 +19,7 @@ func (w *World) Heal() {
 	w.Network.Heal()
 	w.Network.Conditions = Conditions{Delay: w.Network.Conditions.Delay}
 	for _, server := range w.Servers {
-		server.OnDiskStep = nil
+		server.OnDiskStep, server.Disk.Pressure = nil, shard.DiskHasRoom
 		server.process.Resume()
 		server.Start()
 	}
@@ -144,6 +144,10 @@ func (w *World) CheckQuiescent() {
 	window := 4 * tuning.ElectionTimeout
 	// Each heartbeat takes a request and a response for each follower.
 	limit := uint64(len(w.Shards)*2*(kv.GroupSize-1)) * uint64(window/tuning.IdleHeartbeat+1)
+	if w.Config.Evacuates {
+		// The window holds up to 2 rounds of the failure detector, with a ping and a pong from each server to each partner.
+		limit += uint64(2 * 2 * w.countPartnerPairs())
+	}
 	var messageCount uint64
 	for deadline := w.Now() + convergenceTimeout*tuning.ElectionTimeout; w.Now() < deadline && w.err == nil; {
 		before := w.Counts["peer messages"]
@@ -155,6 +159,20 @@ func (w *World) CheckQuiescent() {
 	}
 	w.Fail(fmt.Errorf("%w: the idle cluster sends %d messages in %v, limit %d", ErrLiveness, messageCount,
 		window.Round(time.Millisecond), limit))
+}
+
+// countPartnerPairs returns the number of ordered pairs of servers that share a shard.
+func (w *World) countPartnerPairs() int {
+	pairs := map[[2]kv.ServerID]bool{}
+	for _, id := range w.Shards {
+		voters := w.GetMembership(id).Voters
+		for index, first := range voters {
+			for _, second := range voters[:index] {
+				pairs[[2]kv.ServerID{second.Server, first.Server}] = true
+			}
+		}
+	}
+	return 2 * len(pairs)
 }
 
 // DescribeShard returns a line with the state of each server's replica of shard id.

@@ -100,6 +100,24 @@ func (b *Backup) getRaftID(id kv.ShardID) shard.RaftID {
 	return 0
 }
 
+func (b *Backup) hasRaftID() bool {
+	for _, replica := range b.stored.Replicas {
+		if replica.ID != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *Backup) hasVoterID() bool {
+	for _, replica := range b.stored.Replicas {
+		if replica.ID != 0 && replica.ID != replica.Membership.Learner.ID {
+			return true
+		}
+	}
+	return false
+}
+
 // TakeBackup copies what a power loss would leave of the data directory.
 func (s *Server) TakeBackup() *Backup {
 	image, _ := s.Disk.GetSynced()
@@ -129,7 +147,7 @@ func (s *Server) Restore(backup *Backup, restoration Restoration) {
 	w := s.world
 	s.Crash()
 	// A disk with any Raft ID asks its peers about a rollback, and their answer costs it the IDs of all shards.
-	hasRaftID := slices.ContainsFunc(w.Shards, func(id kv.ShardID) bool { return backup.getRaftID(id) != 0 })
+	hasRaftID := backup.hasRaftID()
 	for _, id := range w.Shards {
 		added := &loss{shard: id, slot: s.Slot, isRestored: func() bool { return true }}
 		if replica := s.GetStored().Replicas[id]; replica != nil {
@@ -146,6 +164,7 @@ func (s *Server) Restore(backup *Backup, restoration Restoration) {
 		w.losses = append(w.losses, added)
 	}
 	s.Disk.Restore(backup.image)
+	s.wasRestored = true
 	if restoration != DirectoryOnly {
 		s.Disk.Marker, s.isStale = backup.stored.Marker, restoration == MachineWithStale
 	}
@@ -223,6 +242,7 @@ func (s *Server) UnmountDataDirectory() (remount func()) {
 	s.Crash()
 	backup := s.TakeBackup()
 	s.Disk.Restore(nil)
+	s.wasRestored = true
 	return func() {
 		s.Crash()
 		s.Disk.Restore(backup.image)

@@ -9,7 +9,7 @@ import (
 type Node int
 
 // MaxNodeCount bounds the number of servers and front ends.
-const MaxNodeCount = 15
+const MaxNodeCount = 23
 
 // Conditions describes the treatment of every message. Independent delays reorder messages.
 type Conditions struct {

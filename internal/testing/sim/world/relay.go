@@ -13,12 +13,23 @@ func (f *FrontEnd) SetRelayDomain(domain kv.Slot) {
 	f.reader.SetRelayPolicy(quorumread.RelayPolicy{IsEnabled: true, Domain: domain, Interval: f.world.Network.Conditions.Delay})
 }
 
-// CombineReads is SetRelayDomain, except that a group is hot above 25 datagrams a second.
-func (f *FrontEnd) CombineReads(domain kv.Slot) {
+// CombineReads is SetRelayDomain, except that a group is hot above 25 datagrams a second. The members of combiners
+// get the reads of hot groups, and with combinesAll the others too.
+func (f *FrontEnd) CombineReads(domain kv.Slot, combiners kv.Group, combinesAll bool) {
 	delay := f.world.Network.Conditions.Delay
-	f.reader.SetRelayPolicy(quorumread.RelayPolicy{IsEnabled: true, Domain: domain, Interval: delay, Combine: quorumread.CombinePolicy{
-		DomainSize: 1000, BudgetInterval: 40 * time.Millisecond, CombinerCount: 1, Interval: delay,
-	}})
+	f.reader.SetRelayPolicy(quorumread.RelayPolicy{
+		IsEnabled: true, Domain: domain, Interval: delay, RetryInterval: time.Millisecond,
+		Combine: quorumread.CombinePolicy{
+			DomainSize: 1000, BudgetInterval: 40 * time.Millisecond, Interval: delay,
+			Grid: quorumread.NewGrid([]kv.Group{combiners}), CombinesAll: combinesAll,
+		},
+	})
+}
+
+// drawCombiners gives the front end a grid of its own, because a real one of so few servers would have no combiner but the relay.
+func (f *FrontEnd) drawCombiners(domain kv.Slot) {
+	w := f.world
+	f.CombineReads(domain, w.Config.Groups[w.Shards[w.Random.IntN(len(w.Shards))]], w.Random.IntN(2) == 0)
 }
 
 // getRelay returns the front end that runs in the current process of server, and relays for others.
@@ -27,7 +38,7 @@ func (w *World) getRelay(server *Server) *FrontEnd {
 	if relay == nil || relay.process != server.process {
 		relay = &FrontEnd{world: w, Node: server.GetNode(), localServer: server.ID}
 		relay.start(server.process)
-		relay.CombineReads(server.Slot)
+		relay.drawCombiners(server.Slot)
 		w.relays[server.ID] = relay
 	}
 	return relay
@@ -53,6 +64,9 @@ func (w *World) startRelay(server *Server, request *quorumread.Request, respond 
 func (p *readerPorts) Respond(requester uint64, borrowed *quorumread.Response) {
 	if borrowed.Status == quorumread.StatusOK {
 		p.world.Counts["relayed reads"]++
+	}
+	if borrowed.Status == quorumread.StatusUnavailable && borrowed.IsNotice {
+		p.world.Counts["notices of a cut-off relay"]++
 	}
 	quorumread.SplitResponse(borrowed, maxDatagramDataSize, func(part *quorumread.Response) {
 		response := *part

@@ -34,6 +34,8 @@ type Server struct {
 	OnDiskStep func(memdisk.Step) error
 	// OnExit, if set, is called after a crash from the task and after a disk error.
 	OnExit func()
+	// IsOverloaded makes the server report that lookups leave it no capacity.
+	IsOverloaded bool
 
 	world   *World
 	process *event.Process
@@ -46,6 +48,8 @@ type Server struct {
 	// upgradeAt is the time at which the server learns of kv.LatestFormat.
 	upgradeAt   time.Duration
 	hasRebooted bool
+	// wasRestored says that the data directory has ever been emptied or replaced by a backup.
+	wasRestored bool
 	// restoredIncarnation is that of the last backup that was restored with its marker and without --stale.
 	restoredIncarnation shard.Incarnation
 	// startIDs holds the Raft ID with which the current process started each shard.
@@ -150,7 +154,7 @@ func (s *Server) CrashFromTask() {
 func (s *Server) collectCounters(c *shard.Counters) {
 	for name, counter := range map[string]*atomic.Uint64{
 		"elections": &c.Elections, "leadership transfers": &c.LeadershipTransfers, "stale disks detected": &c.StaleDisks,
-		"catch-ups":     &c.CatchUps,
+		"catch-ups": &c.CatchUps, "evacuations": &c.Evacuations,
 		"rebuilt pages": &c.RebuiltPages, "scrubbed pages": &c.ScrubbedPages, "repaired records": &c.RepairedRecords,
 		"catch-up pages before the last": &c.CatchUpPages, "log truncations": &c.Truncations, "removed learners": &c.RemovedLearners,
 	} {
@@ -209,8 +213,16 @@ func (s *Server) runHost() {
 	clockRate := 1 + w.Config.ClockDrift*(2*w.Random.Float64()-1)
 	startedAt, clockOffset := w.Now(), w.DrawDuration(time.Second)
 	getTime := func() time.Duration { return clockOffset + time.Duration(float64(w.Now()-startedAt)*clockRate) }
+	stored, allowedStaleCount := Backup{stored: *s.GetStored()}, uint64(0)
+	marker, markerErr := s.Disk.ReadMarker()
+	// A stale disk gets its marker after the sync of its first learner IDs. A crash between the two leaves it stale.
+	isStillStale := markerErr == nil && marker.Incarnation != stored.stored.Marker.Incarnation && !stored.hasVoterID()
 	host, err := shard.Open(s.makeOptions(getTime))
 	if err == nil {
+		// A disk without Raft IDs gets a new incarnation at each start. A crash before its marker makes it stale, at no cost.
+		if !stored.hasRaftID() || isStillStale {
+			allowedStaleCount = host.Counters.StaleDisks.Load()
+		}
 		s.host, s.isStale, s.startIDs = host, false, map[kv.ShardID]shard.RaftID{}
 		for _, status := range host.GetStatus() {
 			s.startIDs[status.Shard] = status.ID
@@ -221,6 +233,9 @@ func (s *Server) runHost() {
 		s.inbox = nil
 		for _, operation := range inbox {
 			operation(host)
+		}
+		if !s.wasRestored && host.Counters.StaleDisks.Load() > allowedStaleCount {
+			w.Fail(fmt.Errorf("%w: server %d", ErrIntactDiskRetired, s.ID))
 		}
 		var next time.Duration
 		if next, err = host.Flush(); err == nil && len(s.inbox) == 0 {
@@ -239,7 +254,8 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 	w := s.world
 	getWallTime := w.NewWallClock()
 	options := shard.Options{
-		Server: s.ID, Slot: s.Slot, Stale: s.isStale, Disk: &s.Disk, Tables: s.tables, Evaluate: w.Config.Evaluate, Send: s.sendToPeer,
+		Server: s.ID, Slot: s.Slot, Stale: s.isStale, Disk: &s.Disk, Tables: s.tables, Send: s.sendToPeer,
+		Evaluate: w.Config.Evaluate, MakeHint: w.Config.MakeHint,
 		StartSync: s.startSync,
 		Now:       getTime, Random: w.NewRandom(), Logger: slog.New(slog.DiscardHandler), Tuning: w.Config.Tuning,
 		RunAll: func(count int, task func(int)) {
@@ -258,6 +274,18 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 				w.Counts["new epochs"]++
 			}
 		},
+	}
+	if s.ID%2 == 1 {
+		options.GetBackgroundPause = func(time.Duration) time.Duration { return w.Config.BackgroundPause }
+	}
+	if w.Config.Evacuates {
+		var domains [kv.GroupSize][]kv.ServerID
+		for _, server := range w.Servers {
+			domains[server.Slot] = append(domains[server.Slot], server.ID)
+		}
+		options.ListReceivers = func(slot kv.Slot) []kv.ServerID { return domains[slot] }
+		options.HasMemory = func(int) bool { return true }
+		options.IsOverloaded = func() bool { return s.IsOverloaded }
 	}
 	for _, group := range w.Config.Groups {
 		if group.Servers[s.Slot] == s.ID {
@@ -302,7 +330,9 @@ func (s *Server) handleDiskStep(step memdisk.Step) error {
 
 func (s *Server) sendToPeer(to kv.ServerID, payload []byte) {
 	w := s.world
-	w.Counts["peer messages"]++
+	if w.Counts["peer messages"]++; w.OnPeerPayload != nil {
+		w.OnPeerPayload(payload)
+	}
 	payload = bytes.Clone(payload)
 	receiver := w.GetServer(to)
 	w.Network.send(s.GetNode(), receiver.GetNode(), payload, func() {

@@ -46,12 +46,10 @@ func (f *FrontEnd) Read(_ context.Context, keys ...kv.Key) (results []kv.ReadRes
 	f.awaitAll(len(keys), func(index int, done func()) {
 		complete := func(result *quorumread.Result) {
 			results[index], err = result.ReadResult, cmp.Or(err, result.Err)
-			results[index].Value = bytes.Clone(result.Value)
-			f.world.confirm(keys[index], result.Version)
+			results[index].Value = bytes.Clone(keys[index].RemoveHint(result.Value))
 			done()
 		}
-		f.lookups = append(f.lookups, complete)
-		if !f.reader.Start(f.getReadTime(), keys[index], uint64(len(f.lookups)-1)) {
+		if !f.startLookup(lookup{key: keys[index], complete: complete}) {
 			complete(&quorumread.Result{Err: kv.ErrOverloaded})
 		}
 	})
@@ -106,7 +104,7 @@ func (f *FrontEnd) ScanPinnedZones(
 				if err != nil {
 					return err
 				}
-				items = append(items, kv.Item{Key: merged.Key, Value: value})
+				items = append(items, kv.Item{Key: merged.Key, Value: merged.Key.RemoveHint(value)})
 			}
 		}
 		if err := visit(items); err != nil || last == kv.LastKey(lastZone) {

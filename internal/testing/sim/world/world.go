@@ -25,11 +25,12 @@ const DisabledScrubPause = 24 * time.Hour
 
 // The classes of violation. A failed run's error wraps one of them, or an error of its workload.
 var (
-	ErrPanic        = errors.New("panic")
-	ErrDurability   = errors.New("durability violation")
-	ErrStaleQuorum  = errors.New("stale quorum")
-	ErrInexactReply = errors.New("reply from beyond the applied index")
-	ErrLiveness     = errors.New("liveness violation")
+	ErrPanic             = errors.New("panic")
+	ErrDurability        = errors.New("durability violation")
+	ErrStaleQuorum       = errors.New("stale quorum")
+	ErrInexactReply      = errors.New("reply from beyond the applied index")
+	ErrIntactDiskRetired = errors.New("intact disk retired")
+	ErrLiveness          = errors.New("liveness violation")
 )
 
 // Config describes a cluster.
@@ -44,11 +45,16 @@ type Config struct {
 	Groups   []kv.Group
 	Tuning   shard.Tuning
 	Evaluate kv.Evaluator
+	MakeHint kv.HintMaker
 	// UpgradeAt is the time at which the cluster's format rises from kv.Format1 to kv.LatestFormat.
 	// Each server learns of it a little later. With 0, the cluster starts at kv.LatestFormat.
 	UpgradeAt time.Duration
 	// SharesLeaders gives all shards of a group the same preferred leader.
 	SharesLeaders bool
+	// Evacuates makes the groups replace failed members by themselves.
+	Evacuates bool
+	// BackgroundPause follows each piece of background work on the servers with an odd ID, as if their lookups waited.
+	BackgroundPause time.Duration
 	// SyncDelay is the longest duration of a sync of a healthy disk.
 	SyncDelay time.Duration
 	// ClockDrift is the largest relative deviation of a server's clock rate.
@@ -70,6 +76,8 @@ type World struct {
 	FrontEnds []*FrontEnd
 	// Counts counts events by name, so that a set of seeds can show what it covered.
 	Counts map[string]uint64
+	// OnPeerPayload, unless nil, sees each payload that a server sends to another.
+	OnPeerPayload func(payload []byte)
 
 	err        error
 	eventCount int

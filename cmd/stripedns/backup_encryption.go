@@ -1,0 +1,73 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"filippo.io/age"
+	"github.com/spf13/cobra"
+
+	"github.com/stripedns/stripedns/internal/dns/signer"
+	"github.com/stripedns/stripedns/internal/ops/admin"
+	"github.com/stripedns/stripedns/internal/ops/backup"
+)
+
+// addEncryptionFlags returns a function that gives the recipients of a backup, and the words that describe them.
+func addEncryptionFlags(command *cobra.Command) func(*admin.Session) ([]age.Recipient, string, error) {
+	getSecretPath := addSigningSecretFlag(command)
+	publicKeys := command.Flags().StringArray("recipient", nil, "encrypt to the age public `KEY` instead; repeatable")
+	isUnencrypted := command.Flags().Bool("unencrypted", false, "write a plain ZIP file, which shows the TSIG keys")
+	command.MarkFlagsMutuallyExclusive("signing-secret", "recipient", "unencrypted")
+	return func(session *admin.Session) ([]age.Recipient, string, error) {
+		if *isUnencrypted {
+			return nil, "unencrypted", nil
+		}
+		if len(*publicKeys) > 0 {
+			//nolint:staticcheck // The replacement refuses X25519 keys, the only kind that age-keygen made before version 1.3.
+			recipients, err := age.ParseRecipients(strings.NewReader(strings.Join(*publicKeys, "\n")))
+			if err != nil {
+				return nil, "", fmt.Errorf("--recipient: %w", err)
+			}
+			return recipients, "encrypted to " + admin.FormatCount(len(recipients), "recipient"), nil
+		}
+		path := getSecretPath(session)
+		secret, err := signer.ReadSecret(path)
+		if err != nil {
+			return nil, "", fmt.Errorf("%w: a backup needs --signing-secret, --recipient or --unencrypted", err)
+		}
+		recipient, err := backup.MakeRecipient(&secret)
+		return []age.Recipient{recipient}, "encrypted with " + path + ", without which it cannot be restored", err
+	}
+}
+
+// addDecryptionFlags returns a function that sets the Identities and the SigningSecret of options.
+func addDecryptionFlags(command *cobra.Command, options *backup.RestoreOptions) func(*admin.Session) error {
+	getSecretPath := addSigningSecretFlag(command)
+	identityPath := command.Flags().String("identity", "", "decrypt with the age private keys in `FILE`")
+	return func(session *admin.Session) error {
+		secret, err := signer.ReadSecret(getSecretPath(session))
+		if command.Flags().Changed("signing-secret") {
+			options.SigningSecret = &secret
+		}
+		if err != nil && (options.SigningSecret != nil || !errors.Is(err, fs.ErrNotExist)) {
+			return err
+		}
+		if options.Identities = backup.MakeIdentities(&secret); *identityPath == "" {
+			return nil
+		}
+		file, err := os.Open(*identityPath)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		identities, err := age.ParseIdentities(file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", *identityPath, err)
+		}
+		options.Identities = append(options.Identities, identities...)
+		return nil
+	}
+}

@@ -1,0 +1,198 @@
+// Package singleton runs each background service on one member of a group, and moves it when it makes no progress.
+//
+// A service reports the result of each attempt for each of its subjects, such as zones. A subject that has failed
+// for stallTimeout is stalled. The members exchange their counts of stalled subjects, and each applies the same
+// rule: the service belongs to the member with the lowest count. A member that does not run the service remembers
+// its last count for a while, so a service that fails everywhere tries each member once and then stays.
+//
+// Members with different views can run a service twice. Each service must therefore be safe beside a second instance.
+package singleton
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	stallTimeout = 5 * time.Second
+	// A member forgets its count after a delay that doubles with each stall, since each move interrupts the other subjects.
+	minRetryDelay = time.Minute
+	maxRetryDelay = time.Hour
+)
+
+// Name identifies a service.
+type Name string
+
+// State is what one member says about one service.
+type State struct {
+	Service Name
+	Member  uint32
+	// IsPreferred decides between members that are otherwise equal.
+	IsPreferred  bool
+	IsRunning    bool
+	StalledCount int
+	// Failure describes one stalled subject.
+	Failure string
+	// IsSettled says that the service has run here for minRetryDelay without a stall.
+	IsSettled bool
+}
+
+func compareStates(a, b State) int {
+	preferTrue := func(value bool) int {
+		if value {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(
+		cmp.Compare(a.StalledCount, b.StalledCount),
+		cmp.Compare(preferTrue(a.IsRunning), preferTrue(b.IsRunning)),
+		cmp.Compare(preferTrue(a.IsPreferred), preferTrue(b.IsPreferred)),
+		cmp.Compare(a.Member, b.Member),
+	)
+}
+
+// Service is one member's instance of a service. The zero value of its unexported fields is valid.
+type Service struct {
+	Name Name
+	// Run returns when its context is done. It passes that context to ReportProgress.
+	Run    func(context.Context)
+	Logger *slog.Logger
+	// RunsWithoutQuorum makes every member run the service that has reached no quorum of the group for stallTimeout.
+	RunsWithoutQuorum bool
+
+	// mutex guards the fields below.
+	mutex    sync.Mutex
+	state    State
+	failures map[string]failure
+	// cancel ends the last call of Run, and done is closed when that has returned.
+	cancel context.CancelFunc
+	done   chan struct{}
+	// unstalledSince is when the service was started or last had a stalled subject.
+	unstalledSince time.Time
+	retryAt        time.Time
+	retryDelay     time.Duration
+	// isolatedSince is zero unless the member reaches no quorum of its group.
+	isolatedSince time.Time
+}
+
+type failure struct {
+	since time.Time
+	err   error
+}
+
+type contextKey struct{}
+
+// ReportProgress records the result of an attempt. A subject that ceases to exist must be reported with a nil error.
+// It does nothing if ctx is done, or does not come from a Service.
+func ReportProgress(ctx context.Context, subject string, err error) {
+	s, isService := ctx.Value(contextKey{}).(*Service)
+	if !isService {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case ctx.Err() != nil:
+	case err == nil:
+		delete(s.failures, subject)
+	default:
+		s.failures[subject] = failure{cmp.Or(s.failures[subject].since, time.Now()), err}
+	}
+}
+
+// GetState returns the result of the last Update.
+func (s *Service) GetState() State {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state
+}
+
+// View is what a member knows about its group.
+type View struct {
+	Member      uint32
+	IsPreferred bool
+	// IsEligible says that the member belongs to the group and reaches a quorum of it.
+	IsEligible bool
+	// IsNew says that the member has just become eligible, so Others may lack members that did so too. Only the
+	// preferred member starts the service then.
+	IsNew bool
+	// IsIsolated says that the member belongs to the group and reaches no quorum of it.
+	IsIsolated bool
+	// Others holds the recent states of the other members, for all services.
+	Others []State
+}
+
+// Update starts or stops the service. It does not block.
+func (s *Service) Update(ctx context.Context, view View) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	others := slices.DeleteFunc(slices.Clone(view.Others), func(other State) bool { return other.Service != s.Name })
+	s.state.Service, s.state.Member, s.state.IsPreferred = s.Name, view.Member, view.IsPreferred
+	switch {
+	case s.state.IsRunning:
+		s.countStalledLocked(now)
+	case slices.ContainsFunc(others, func(other State) bool { return other.IsSettled }):
+		s.state.StalledCount, s.retryDelay = 0, 0
+	case !now.Before(s.retryAt):
+		s.state.StalledCount = 0
+	}
+	isChosen := view.IsEligible && !slices.ContainsFunc(others, func(other State) bool { return compareStates(other, s.state) < 0 })
+	if !view.IsIsolated || !s.RunsWithoutQuorum {
+		s.isolatedSince = time.Time{}
+	} else if s.isolatedSince = cmp.Or(s.isolatedSince, now); s.state.IsRunning || now.Sub(s.isolatedSince) >= stallTimeout {
+		isChosen = true
+	}
+	switch {
+	case isChosen && !s.state.IsRunning && (!view.IsNew || view.IsPreferred):
+		s.startLocked(ctx, now)
+	case !isChosen && s.state.IsRunning:
+		s.stopLocked(now)
+	}
+}
+
+func (s *Service) countStalledLocked(now time.Time) {
+	s.state.StalledCount, s.state.Failure = 0, ""
+	for subject, failed := range s.failures {
+		if now.Sub(failed.since) >= stallTimeout {
+			s.state.StalledCount++
+			s.state.Failure, s.unstalledSince = max(s.state.Failure, subject+": "+failed.err.Error()), now
+		}
+	}
+	s.state.IsSettled = now.Sub(s.unstalledSince) >= minRetryDelay
+}
+
+func (s *Service) startLocked(ctx context.Context, now time.Time) {
+	previous, done := s.done, make(chan struct{})
+	ctx, s.cancel = context.WithCancel(context.WithValue(ctx, contextKey{}, s))
+	s.state.IsRunning, s.failures, s.unstalledSince, s.done = true, map[string]failure{}, now, done
+	go func() {
+		defer close(done)
+		if previous != nil {
+			<-previous
+		}
+		s.Run(ctx)
+	}()
+}
+
+func (s *Service) stopLocked(now time.Time) {
+	s.cancel()
+	s.state.IsRunning, s.state.IsSettled = false, false
+	if s.state.StalledCount > 0 {
+		s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
+		s.retryAt = now.Add(s.retryDelay)
+		s.Logger.Warn("moving a stalled service to another server", "service", s.Name, "error", s.state.Failure)
+	}
+}
+
+// Wait returns once the service has ended. Call it after the last Update, whose context must be done.
+func (s *Service) Wait() {
+	if s.done != nil {
+		<-s.done
+	}
+}

@@ -1,0 +1,115 @@
+package catalog
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+const (
+	// maxDeletedEntries bounds State.DeletedEntries.
+	maxDeletedEntries = 128
+	// keyBackupsPerCommand keeps a recordKeyBackups command below maxCommandSize.
+	keyBackupsPerCommand = 512
+)
+
+// KeyDigest identifies a public key.
+type KeyDigest uint64
+
+// KeyBackup describes the newest backup that is known to hold keys of a zone.
+type KeyBackup struct {
+	Zone      Name
+	Keys      []KeyDigest
+	CreatedAt UnixMilli
+}
+
+// ListKeyDigests returns the keys without which a restored zone may fail validation. No resolver knows a pending ZSK.
+func (s *Signing) ListKeyDigests() (digests []KeyDigest) {
+	for _, key := range s.Keys {
+		if key.IsKSK || key.State != KeyPending {
+			digest := sha256.Sum256(key.Data)
+			digests = append(digests, KeyDigest(binary.BigEndian.Uint64(digest[:])))
+		}
+	}
+	return digests
+}
+
+// LacksKeyBackup reports whether the cluster signs the zone with a key that is in no recorded backup.
+func (z *Zone) LacksKeyBackup() bool {
+	return z.Signing != nil && slices.ContainsFunc(z.Signing.ListKeyDigests(), func(digest KeyDigest) bool {
+		return z.KeyBackup == nil || !slices.Contains(z.KeyBackup.Keys, digest)
+	})
+}
+
+// RecordKeyBackups sets Zone.KeyBackup of each zone that has no newer one. It has no effect before kv.Format3.
+func (o *zoneOperations) RecordKeyBackups(ctx context.Context, backups []KeyBackup) error {
+	if o.GetState().GetFormat() < kv.Format3 {
+		return nil
+	}
+	for chunk := range slices.Chunk(backups, keyBackupsPerCommand) {
+		if _, _, err := o.submit(ctx, &recordKeyBackups{Backups: chunk}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type recordKeyBackups struct{ Backups []KeyBackup }
+
+func (c *recordKeyBackups) apply(state *State) error {
+	for _, backup := range c.Backups {
+		if served := state.FindZone(backup.Zone); served != nil && (served.KeyBackup == nil || served.KeyBackup.CreatedAt <= backup.CreatedAt) {
+			changed := *served
+			changed.KeyBackup = &backup
+			state.putZone(&changed)
+		}
+	}
+	return nil
+}
+
+// FindDeletedEntry returns the keys, chain, settings and labels that a primary zone had at its deletion, or nil.
+func (s *State) FindDeletedEntry(name Name) *Zone {
+	index := slices.IndexFunc(s.DeletedEntries, func(entry Zone) bool { return entry.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &s.DeletedEntries[index]
+}
+
+// updateDeletedEntries records a change from previous to next, either of which may be nil. An unsigned zone that takes the
+// name leaves the entry, because it may be a placeholder until the restore.
+func (s *State) updateDeletedEntries(name Name, previous, next *Zone) {
+	if s.GetFormat() < kv.Format3 || next != nil && next.Layout.Chain == nil {
+		return
+	}
+	s.DeletedEntries = slices.DeleteFunc(slices.Clone(s.DeletedEntries), func(entry Zone) bool { return entry.Name == name })
+	if next != nil || previous == nil || previous.IsSecondary() || previous.Signing == nil && previous.Settings == nil {
+		return
+	}
+	entry := Zone{Name: name, Labels: previous.Labels, Settings: previous.Settings}
+	if previous.Signing != nil {
+		entry.Signing, entry.KeyBackup = previous.Signing, previous.KeyBackup
+		entry.Layout = zone.Layout{Apex: previous.Layout.Apex, Chain: previous.Layout.Chain}
+	}
+	s.DeletedEntries = appendBounded(s.DeletedEntries, entry, maxDeletedEntries)
+}
+
+// AssumeImportsCommitted returns a State in which every pending import is served. An import is proposed only after all of
+// its stripes are stored, and every shard learns of the proposal, but perhaps only the metadata group of the commit.
+// The result is not a version of the log, so it must not reach a shared Cache.
+func (s *State) AssumeImportsCommitted() (*State, error) {
+	assumed := *s
+	for _, change := range s.ListPendingChanges() {
+		if change.Zone == nil {
+			continue
+		}
+		if err := (&commitChange{Name: change.Name, Version: change.Version}).apply(&assumed); err != nil {
+			return nil, err
+		}
+	}
+	return &assumed, nil
+}

@@ -1,0 +1,60 @@
+package changelog
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/stripedns/stripedns/internal/dns/journal"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// chunksPerMaxMemory leaves room in Options.MaxEventMemory for the copies of a chunk in batches, segments and writes.
+const chunksPerMaxMemory = 4
+
+// applyRoundInChunks is applyRound for the stored cursor, if that has a ChunkSize. It reads the events itself, and sets s.held.
+func (s *Sequencer) applyRoundInChunks(ctx context.Context, round *cursor) error {
+	changed, storeRound := map[kv.ZoneID][]journal.Event{}, func() error { return nil }
+	for _, id := range round.Changed {
+		changed[id] = []journal.Event{}
+	}
+	parts, err := s.divideRound(ctx, round, changed, false, storeRound)
+	if err != nil {
+		return err
+	}
+	var chunk []journal.Event
+	journals, size := s.log.getJournals(), 0
+	s.held, journals.MaxBytes = nil, math.MaxInt // The sequencer that stored the round has checked its size.
+	err = journals.VisitEvents(ctx, &round.From, round.To.Ends, func(event *journal.Event) (err error) {
+		if !round.To.Includes(event) {
+			s.held = append(s.held, *event)
+		} else if chunk, size = append(chunk, *event), size+event.GetMemorySize(); size >= round.ChunkSize {
+			err = s.appendChunk(ctx, parts, chunk)
+			chunk, size = nil, 0
+		}
+		return err
+	})
+	if err != nil {
+		return s.handleReadError(ctx, round, err)
+	}
+	if err := s.appendChunk(ctx, parts, chunk); err != nil {
+		return err
+	}
+	return s.runParts(ctx, round, parts, storeRound)
+}
+
+// appendChunk passes each of parts its events, and returns an error that fails the round.
+func (s *Sequencer) appendChunk(ctx context.Context, parts []*zoneRound, events []journal.Event) error {
+	byZone := s.groupByZone(events)
+	s.log.runAll(len(parts), func(index int) {
+		if events := byZone[parts[index].zone.ID]; events != nil {
+			parts[index].appendChunk(ctx, events)
+		}
+	})
+	for _, part := range parts {
+		if part.err != nil && !isZoneError(part.err) {
+			return fmt.Errorf("zone %s: %w", part.zone.Name, part.err)
+		}
+	}
+	return nil
+}

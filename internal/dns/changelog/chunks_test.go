@@ -1,0 +1,86 @@
+package changelog_test
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvtest"
+)
+
+// measuringStore records the largest live heap at any of its calls, without the values that it has stored.
+type measuringStore struct {
+	kv.Store
+	storedBytes, peakBytes int
+}
+
+func measureHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func (s *measuringStore) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, error) {
+	s.peakBytes = max(s.peakBytes, measureHeap()-s.storedBytes)
+	return s.Store.Read(ctx, keys...)
+}
+
+func (s *measuringStore) Write(ctx context.Context, writes ...kv.Write) []kv.WriteResult {
+	s.peakBytes = max(s.peakBytes, measureHeap()-s.storedBytes)
+	for index := range writes {
+		s.storedBytes += len(writes[index].Data)
+	}
+	return s.Store.Write(ctx, writes...)
+}
+
+func TestSequencerNeedsLessMemoryThanItsBacklog(t *testing.T) {
+	const nameCount, stringCount, maxEventMemory = 6000, 32, 4 << 20
+	c := changelogtest.NewCluster(t)
+	text := strings.TrimSpace(strings.Repeat(strings.Repeat("x", 250)+" ", stringCount))
+	for index := range nameCount / 2 {
+		c.SetText(text, fmt.Sprint("a", index), fmt.Sprint("b", index))()
+	}
+	store, initialBytes := &measuringStore{Store: c.Memory}, measureHeap()
+	c.MaxEventMemory = maxEventMemory
+	c.Sequencer = c.NewSequencer(store)
+	c.RunRounds(3)
+	t.Logf("%d MiB for a backlog of %d MiB", (store.peakBytes-initialBytes)>>20, nameCount*len(text)>>20)
+	require.Less(t, store.peakBytes-initialBytes, 4*maxEventMemory)
+	actual, err := describeHistory(t, c, 1)
+	require.NoError(t, err)
+	require.Equal(t, []int{nameCount, 1}, []int{strings.Count(actual, "+"), strings.Count(actual, "=")})
+}
+
+// A sequencer stops after each of its writes in turn. Its successor has another limit, and the first chunk changes the serial.
+func TestSuccessorCompletesTheChunks(t *testing.T) {
+	const nameCount = 40
+	text := strings.Repeat("x", 250)
+	for _, fault := range []kvtest.Fault{kvtest.LoseRequest, kvtest.LoseResponse} {
+		for writeLimit, isReached := 0, true; isReached; writeLimit++ {
+			c := changelogtest.NewCluster(t)
+			require.NoError(t, c.Coordinator.Apply(t.Context(), c.NewRequest("add @ 60 SOA ns. admin. 7 1 1 1 1")).Err)
+			for index := range nameCount {
+				c.SetText(text, fmt.Sprint("n", index))()
+			}
+			view, writeCount := c.Memory.NewView(), 0
+			view.WriteHook = newFailingHook(&writeCount, writeLimit, fault)
+			c.MaxEventMemory = 12 << 10
+			predecessor := c.NewSequencer(view)
+			_, _ = predecessor.RunRound(t.Context())
+			c.RunRounds(4)
+			isReached, view.WriteHook = writeCount > writeLimit, nil
+			_, _ = predecessor.RunRound(t.Context())
+			c.RunRounds(2)
+			actual, err := describeHistory(t, c, 1)
+			require.NoError(t, err)
+			require.Equal(t, strings.Repeat("+"+text+" ", nameCount)+"=7 =8", actual, "fault %d after %d writes", fault, writeLimit)
+		}
+	}
+}

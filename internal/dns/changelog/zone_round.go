@@ -1,0 +1,240 @@
+package changelog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/journal"
+	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+var errFixedSerial = errors.New("the zone's serial is set by its primary or its external signer")
+
+// zoneRound is the part of a round that concerns one zone. The parts of a round run concurrently.
+type zoneRound struct {
+	log       *Log
+	options   *Options
+	round     *cursor
+	zone      *catalog.Zone
+	startedAt time.Time
+	// hasEvents says that the round changes the zone. events lacks those of appendChunk.
+	hasEvents bool
+	events    []journal.Event
+	// storeRound must succeed before the head is written. The steps before that do no harm if another sequencer wins the round.
+	storeRound func() error
+	// mayRaise says that the zone's last serial is old enough for another.
+	mayRaise bool
+	// serial is the last one that the history has reached, or nil for whichever the apex has.
+	serial *uint32
+
+	// storedHead is nil until it is read.
+	storedHead *head
+	head       head
+	effect     roundEffect
+	// apex was read after all events were visible, unless apexErr or isApexCached is set.
+	apex         kv.ReadResult
+	apexErr      error
+	isApexCached bool
+	// nextApex, unless nil, is the apex with the new serial. Its content has not changed lately, so the next round can assume it.
+	nextApex []byte
+
+	hasTriedRaise, hasSealed bool
+	// err fails the round. raiseErr and historyErr concern only this zone; the latter has discarded its history.
+	err, raiseErr, historyErr error
+}
+
+// zoneResults is what a zoneRound with a nextApex has written.
+type zoneResults struct {
+	head head
+	apex kv.ReadResult
+}
+
+// isZoneError reports whether err comes from the data of one zone, so that repeating the round would not help.
+func isZoneError(err error) bool {
+	return errors.Is(err, errMalformed) || errors.Is(err, kv.ErrMayBeLost)
+}
+
+// appendChunk stores events in segments, unless the history has the round. No head lists those segments before run.
+func (z *zoneRound) appendChunk(ctx context.Context, events []journal.Event) {
+	if z.loadHead(ctx); z.err != nil || z.head.Round >= z.round.Round {
+		return
+	}
+	if z.err = z.head.appendEvents(z.round, z.zone, events, &z.effect); z.err == nil {
+		z.err = z.log.storeSegments(ctx, z.zone.ID, z.head.version, z.log.moveTailToSegments(&z.head, z.zone.ID), z.storeRound)
+	}
+}
+
+// reuseResults replaces the reads of the head and the apex by what previous, the zone's part of the last round, has written. That
+// saves a busy zone a round trip. Both writes are conditional, and fail if the value has changed.
+func (z *zoneRound) reuseResults(previous *zoneResults) {
+	z.head, z.storedHead, z.apex, z.isApexCached = previous.head, &previous.head, previous.apex, true
+}
+
+func (z *zoneRound) readApex(ctx context.Context) {
+	z.apex, z.apexErr = update.ReadStripe(ctx, z.log.Store, z.log.makeApexKey(z.zone))
+	z.isApexCached = false
+}
+
+func (z *zoneRound) loadHead(ctx context.Context) {
+	if z.storedHead == nil {
+		z.err = z.readHeadAndApex(ctx)
+		z.storedHead = new(z.head)
+	}
+}
+
+func (z *zoneRound) run(ctx context.Context) {
+	if z.loadHead(ctx); z.err == nil {
+		z.err = z.advanceHead(ctx)
+	}
+	if !isZoneError(z.err) {
+		return
+	}
+	z.historyErr = fmt.Errorf("zone %s needs a full transfer: %w", z.zone.Name, z.err)
+	z.head, z.serial, z.hasSealed = *z.storedHead, nil, false
+	z.head.interrupt(z.round)
+	z.err = z.writeHead(ctx)
+	if errors.Is(z.err, kv.ErrMayBeLost) {
+		z.err = nil // No process can read the head until Log.RepairAfterLoss starts a generation.
+	}
+}
+
+func (z *zoneRound) readHeadAndApex(ctx context.Context) (err error) {
+	z.log.runAll(2, func(index int) {
+		if index == 0 {
+			z.head, err = z.log.readHead(ctx, z.round.Generation, z.zone.ID)
+		} else {
+			z.readApex(ctx)
+		}
+	})
+	// A head that looks empty may belong to a later generation.
+	if err == nil && z.head.Round == 0 && z.head.version != 0 {
+		if current, err := z.log.readCursor(ctx); err != nil || current.Generation != z.round.Generation {
+			return cmp.Or(err, errSuperseded)
+		}
+	}
+	return err
+}
+
+// advanceHead appends the events unless the history has them, and raises the serial if that is due.
+func (z *zoneRound) advanceHead(ctx context.Context) (err error) {
+	h := &z.head
+	isChanged := z.hasEvents && h.Round < z.round.Round
+	var segments []kv.Item
+	stored, trimmed := *h, *h
+	if isChanged {
+		if err := h.appendEvents(z.round, z.zone, z.events, &z.effect); err != nil {
+			return err
+		}
+		h.finishRound(z.round, z.effect, z.getVisibleSerial())
+		segments = z.log.moveTailToSegments(h, z.zone.ID)
+	}
+	z.serial, z.hasSealed = cmp.Or(h.Serial, z.serial), z.hasEvents && h.SealedRound == z.round.Round
+	z.hasTriedRaise = z.mayRaise && h.needsSerial(z.zone, z.round)
+	var raised *journal.Event
+	var trimErr error
+	z.log.runAll(3, func(index int) {
+		switch {
+		case index == 0:
+			err = z.log.storeSegments(ctx, z.zone.ID, h.version, segments, z.storeRound)
+		case index == 1 && isChanged:
+			trimErr = z.log.trimHistory(ctx, &trimmed, z.zone, z.round.Time)
+		case index == 2 && z.hasTriedRaise:
+			raised, z.raiseErr = z.raiseSerial(ctx)
+		}
+	})
+	h.FirstSegment, h.TrimTime, h.TrimmedSerial = trimmed.FirstSegment, trimmed.TrimTime, trimmed.TrimmedSerial
+	h.SegmentsSize, err = h.SegmentsSize-stored.SegmentsSize+trimmed.SegmentsSize, cmp.Or(err, trimErr)
+	// A sequencer of format 2 would seal the serial again when it finds the event in the journal.
+	if err == nil && raised != nil && z.log.Catalog.GetState().GetFormat() >= kv.Format3 {
+		isSealed := h.sealAhead(z.round, z.zone, raised, z.options.Now())
+		isChanged, z.hasSealed, z.serial = isChanged || isSealed, z.hasSealed || isSealed, cmp.Or(h.Serial, z.serial)
+	}
+	if err != nil || !isChanged {
+		return err
+	}
+	return z.writeHead(ctx)
+}
+
+func (z *zoneRound) writeHead(ctx context.Context) error {
+	if err := z.storeRound(); err != nil {
+		return err
+	}
+	result := z.log.Store.Write(ctx, newSwap(z.log.makeHeadKey(z.zone.ID), z.head.version, encodeValue(&z.head)))[0]
+	z.head.version = result.Version
+	return checkSwap(&result)
+}
+
+// getVisibleSerial returns the serial of z.apex, or nil if that is unknown.
+func (z *zoneRound) getVisibleSerial() *uint32 {
+	soa, err := zone.ExtractSOA(z.apex.Value, z.zone.Layout.Apex)
+	if err != nil || z.isApexCached {
+		return nil
+	}
+	return new(soa.GetSerial(0))
+}
+
+// raiseSerial returns its change of the SOA record and that record's signatures, or nil if it has made none.
+func (z *zoneRound) raiseSerial(ctx context.Context) (*journal.Event, error) {
+	if z.apexErr != nil {
+		return nil, z.apexErr
+	}
+	state, err := z.log.Catalog.WaitForVersion(ctx, z.apex.CatalogVersion)
+	if err == nil && state.IsSerialFrozen(z.zone.Name) {
+		state, err = z.log.Catalog.Refresh(ctx) // The end of a freeze is not published.
+	}
+	if err != nil || state.IsSerialFrozen(z.zone.Name) {
+		return nil, cmp.Or(err, update.ErrStaleCatalog)
+	}
+	served, apex, key := state.FindZoneByID(z.zone.ID), z.zone.Layout.Apex, z.log.makeApexKey(z.zone)
+	if served == nil || served.IsSecondary() || served.Layout.Chain != nil && z.options.SignSOA == nil {
+		return nil, errFixedSerial
+	}
+	soa, err := zone.ExtractSOA(z.apex.Value, apex)
+	if err != nil {
+		return nil, err
+	}
+	z.serial = cmp.Or(z.serial, new(soa.GetSerial(0)))
+	// Another serial is on its way through the journal, and will seal the history.
+	if *z.serial != soa.GetSerial(0) {
+		return nil, nil
+	}
+	records := []zone.Record{soa.WithSerial(apex, soa.GetNextSerial(z.options.Now().Unix()))}
+	if served.Layout.Chain != nil {
+		signatures, err := z.options.SignSOA(ctx, served, records[0])
+		if err != nil || len(signatures) == 0 {
+			return nil, cmp.Or(err, errFixedSerial)
+		}
+		records = append(records, signatures...)
+	}
+	value, err := zone.ReplaceSerial(z.apex.Value, z.apex.Version, apex, records)
+	if err = cmp.Or(err, z.log.copyApex(ctx, served.ID, z.apex.Value, z.options.Now())); err != nil {
+		return nil, err
+	}
+	mutation := update.Mutation{Key: key, Kind: update.MutationSwap, Expected: z.apex.Value, Value: value}
+	if state.GetFormat() >= kv.Format3 {
+		expected, _ := zone.ListRecords(z.apex.Value, apex) // ReplaceSerial has decoded the value.
+		mutation = update.Mutation{Key: key, Kind: update.MutationSerial, Value: zone.EncodeSerialChange(expected, records, z.isApexCached)}
+	}
+	_, err = z.options.Commit(ctx, update.Transaction{
+		Zone: served.ID, CatalogVersion: state.Version, IgnoresFreeze: true, HasPriority: true, Class: kv.ClassSystem,
+		Mutations: []update.Mutation{mutation},
+	})
+	if z.isApexCached && errors.As(err, new(*update.ConflictError)) {
+		z.readApex(ctx)
+		return z.raiseSerial(ctx)
+	} else if err != nil {
+		return nil, err
+	}
+	if zone.HasOnlyNewSerial(z.apex.Value) {
+		z.nextApex = value
+	}
+	event := &journal.Event{Kind: journal.Change, Key: key}
+	event.Old, event.New = zone.OmitCommonRRsets(z.apex.Value, value)
+	return event, nil
+}

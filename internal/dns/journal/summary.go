@@ -1,0 +1,45 @@
+package journal
+
+import (
+	"slices"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// eventMemorySize is about the size of an Event. The chunks of a stored round depend on it, so it is part of the disk format.
+const eventMemorySize = 128
+
+// GetMemorySize returns about the bytes that e occupies.
+func (e *Event) GetMemorySize() int { return eventMemorySize + len(e.Old) + len(e.New) }
+
+// IsSummary reports whether e is a result of summarize. It then has no values, and can stand for earlier events of its shard and zone.
+func IsSummary(e Event) bool { return e.summarizedSize > 0 }
+
+// getBacklogSize returns what e counts toward Journals.MaxBytes.
+func (e *Event) getBacklogSize() int {
+	return max(e.summarizedSize, eventOverhead+len(e.Old)+len(e.New))
+}
+
+// summarize keeps only what Select needs of events, which are in the order of each journal: the events of incomplete transactions,
+// and the last other event of each shard and zone. No omitted event can get a later Instant than that one. So if Select publishes
+// every summary, it would have published the omitted events too, and Cut.Extend includes them.
+func summarize(events []Event) (summaries []Event) {
+	indexes := map[UnitID]int{}
+	for index, current := range groupUnits(events, nil) {
+		event := events[index]
+		event.Old, event.New, event.summarizedSize = nil, nil, event.getBacklogSize()
+		if current.locks == nil && current.missingCount == 0 {
+			event.Transaction = kv.RequestID{}
+			id := UnitID{zone: current.zone, shard: event.Shard}
+			if previous, isFound := indexes[id]; isFound {
+				event.summarizedSize += summaries[previous].summarizedSize
+				summaries[previous] = event
+				continue
+			}
+			indexes[id] = len(summaries)
+		}
+		summaries = append(summaries, event)
+	}
+	slices.SortFunc(summaries, CompareEvents)
+	return summaries
+}

@@ -1,0 +1,143 @@
+// Package mirror keeps the values that most answers of a zone need readable while their group has no quorum.
+//
+// Such a value has Count *mirrors*: copies in other shards, which a lookup reads if it cannot read the *primary*.
+// The transaction that changes the primary also writes its mirrors, so a mirror that exists has the current
+// records, and reading it is linearizable. Only the signatures and the SOA serial change in one copy alone, which lets
+// the others be renewed while one is unavailable.
+//
+// Set.Contains says which values are mirrored. The package performs no I/O of its own.
+package mirror
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// Count is the number of mirrors of a value.
+const Count = 2
+
+// Location selects the primary or one of its mirrors, which are numbered from 1 to Count.
+type Location uint8
+
+// Primary is the location of the value itself.
+const Primary Location = 0
+
+// GetKey returns the key at which the value of primaryKey lies in this location. The locations are equally spaced
+// over the shards, because package placement gives each group a range of consecutive shards.
+func (l Location) GetKey(primaryKey kv.Key) kv.Key {
+	const spacing = 1 << 32 / (Count + 1)
+	binary.BigEndian.PutUint32(primaryKey[4:], binary.BigEndian.Uint32(primaryKey[4:])+uint32(l)*spacing)
+	return primaryKey
+}
+
+// ListKeys returns the keys of the mirrors of primaryKey.
+func ListKeys(primaryKey kv.Key) (keys []kv.Key) {
+	for location := Primary + 1; location <= Count; location++ {
+		keys = append(keys, location.GetKey(primaryKey))
+	}
+	return keys
+}
+
+// Encode returns what a mirror stores for a primary with this value, which may be empty. A mirror is never deleted,
+// so that a conditional creation cannot succeed after a change of the primary.
+func Encode(value []byte) []byte { return slices.Concat([]byte{byte(kv.TagMirror)}, value) }
+
+// unusedValue is no valid value, because no kv.ValueTag is 0.
+const unusedValue = "\x00"
+
+// EncodeUnused returns what a mirror stores once the changes of its primary no longer reach it.
+func EncodeUnused() []byte { return Encode([]byte(unusedValue)) }
+
+// Open returns the value of the primary, given what the key of a mirror holds. It reports false for an absent or unused mirror.
+func Open(stored []byte) (value []byte, isUsable bool) {
+	value, isMirror := Decode(stored)
+	return value, isMirror && string(value) != unusedValue
+}
+
+// Decode is the inverse of Encode. It returns stored itself, and false, if that is no mirror.
+func Decode(stored []byte) (value []byte, isMirror bool) {
+	if len(stored) == 0 || kv.ValueTag(stored[0]) != kv.TagMirror {
+		return stored, false
+	}
+	return stored[1:], true
+}
+
+// IsMirror reports whether a stored value is a mirror.
+func IsMirror(stored []byte) bool {
+	_, isMirror := Decode(stored)
+	return isMirror
+}
+
+// IsEnabled reports whether the zone has any mirrored value. Within a zone ID, neither this nor IsMirroredStripe becomes false again.
+func IsEnabled(state *catalog.State, served *catalog.Zone) bool {
+	layout := &served.Layout
+	return state.GetFormat() >= kv.Format3 && (layout.Chain != nil || len(layout.Anchors)+len(layout.FlaggedMarkers)+len(layout.MirroredMarkers) > 0)
+}
+
+// GetVersion returns the catalog version that last enlarged the zone's set of mirrored values. It must be
+// published before a mirror is written, because a writer with an older catalog would change the primary alone.
+func GetVersion(state *catalog.State, served *catalog.Zone) kv.CatalogVersion {
+	return max(state.FormatVersion, served.FlagVersion)
+}
+
+// IsMirroredStripe reports whether the catalog lists name as an anchor that the answers for the names below it need:
+// for its flag, for its marker, or to validate them.
+func IsMirroredStripe(served *catalog.Zone, name []byte) bool {
+	layout := &served.Layout
+	return layout.IsFlaggedInCatalog(name) || layout.MirroredMarkers[string(name)] || layout.Chain != nil && served.IsAnchor(catalog.Name(name))
+}
+
+// ListApexNames returns the mirrored values that answers anywhere in the zone need, apart from pages below a root.
+func ListApexNames(served *catalog.Zone) (names [][]byte) {
+	chain, apex := served.Layout.Chain, served.Layout.Apex
+	if IsMirroredStripe(served, apex) {
+		names = append(names, apex)
+	}
+	for _, key := range listChainKeys(chain, apex, names) {
+		names = append(names, chain.AppendRootName(nil, key))
+	}
+	return names
+}
+
+// listChainKeys returns the sorted chain keys of anchors and of their wildcards; none if chain is nil.
+func listChainKeys(chain *zone.Chain, apex []byte, anchors [][]byte) (keys [][]byte) {
+	for index := 0; index < len(anchors) && chain != nil; index++ {
+		keys = append(keys, chain.AppendKey(nil, anchors[index], apex), chain.AppendKey(nil, zone.AppendWildcard(nil, anchors[index]), apex))
+	}
+	slices.SortFunc(keys, slices.Compare)
+	return keys
+}
+
+// listAnchors returns the names for which IsMirroredStripe holds, the apex first.
+func listAnchors(served *catalog.Zone) (names [][]byte) {
+	names = [][]byte{served.Layout.Apex}
+	for _, listed := range []map[string]bool{served.Layout.Anchors, served.Layout.FlaggedMarkers, served.Layout.MirroredMarkers} {
+		for name := range listed {
+			if len(name) > len(served.Layout.Apex) {
+				names = append(names, []byte(name))
+			}
+		}
+	}
+	slices.SortFunc(names[1:], slices.Compare)
+	return slices.DeleteFunc(slices.CompactFunc(names, slices.Equal), func(name []byte) bool { return !IsMirroredStripe(served, name) })
+}
+
+// ListRecords is zone.Layout.ListValueRecords for a value that may be a mirror.
+func ListRecords(decoder *zone.Decoder, stored []byte, layout *zone.Layout) ([]zone.Record, error) {
+	value, _ := Decode(stored)
+	return layout.ListValueRecords(decoder, value)
+}
+
+// ReplaceRecords is zone.Layout.ReplaceValueRecords for a value that may be a mirror.
+func ReplaceRecords(stored []byte, layout *zone.Layout, records []zone.Record) ([]byte, error) {
+	value, isMirror := Decode(stored)
+	replaced, err := layout.ReplaceValueRecords(value, records)
+	if isMirror {
+		replaced = Encode(replaced)
+	}
+	return replaced, err
+}

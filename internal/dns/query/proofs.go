@@ -1,0 +1,158 @@
+package query
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+const (
+	// maxCoverAge bounds the age of a cached record that zone.Chain.IsReusableCover accepts. Its TTL does so too.
+	maxCoverAge = time.Minute
+	// freshCoversPerSecond is the rate up to which lookups read their page although it is cached. At that
+	// rate the reads cost little, and a lightly loaded front end returns only current records.
+	freshCoversPerSecond = 200
+	// interiorRefreshInterval separates the reads of an interior page in use. An outdated one only costs further reads.
+	interiorRefreshInterval = time.Second
+)
+
+// getPage is stripeSource.GetStripe for the need zone.Proof.
+func (r *resolution) getPage(name []byte) (value []byte, isRead bool) {
+	key := r.state.MakeKey(r.route.Zone.ID, name)
+	if !r.isStrict {
+		if page := r.work.pages.findPage(key); page != nil && zone.IsInteriorPage(page.getValue()) {
+			r.refreshInteriorPage(key, page)
+			return page.getValue(), true
+		}
+	}
+	read := r.getOrAddStripe(key)
+	read.isPage = true
+	return r.requireValue(read)
+}
+
+// requireValue awaits a page or a shared value. Only a strict lookup validates it like a stripe.
+func (r *resolution) requireValue(read *stripeRead) (value []byte, isRead bool) {
+	// An absent page is a fault of the zone, which no further read resolves.
+	read.isUsed = read.isUsed || r.isStrict && len(read.value) > 0
+	return read.value, read.await(zone.Required)
+}
+
+func (r *resolution) refreshInteriorPage(key kv.Key, page cachedPage) {
+	if !r.work.now.isWithin(interiorRefreshInterval, page.getReadTime()) {
+		page.setReadTime(r.work.now)
+		r.getOrAddStripe(key).isPage = true
+	}
+}
+
+// cachePage keeps a page that has been read, if later lookups can use it or it replaces a cached one.
+func (r *resolution) cachePage(read *stripeRead) {
+	served, pages := r.route.Zone, &r.work.pages
+	if zone.IsInteriorPage(read.value) || served.Layout.Chain.HasOptOut(read.value) || pages.findPage(read.key) != nil {
+		pages.storePage(read.key, read.value, r.work.now, getSigningVersion(served))
+	}
+}
+
+func (r *resolution) makeRootKey(chainKey []byte) kv.Key {
+	r.work.pageName = r.route.Zone.Layout.Chain.AppendRootName(r.work.pageName[:0], chainKey)
+	return r.state.MakeKey(r.route.Zone.ID, r.work.pageName)
+}
+
+// locateRootPage reports whether the answer will probably have a proof from a hashed chain, and then sets stripeHash and rootKey.
+func (r *resolution) locateRootPage() bool {
+	served := r.route.Zone
+	if len(r.stripeHash) > 0 || !r.isDNSSECOK || served == nil || served.Layout.Chain == nil || !served.Layout.Chain.IsHashed {
+		return len(r.stripeHash) > 0
+	}
+	if r.expectedProofs = r.work.proofHistory.getExpected(r.stripes[0].key, r.recordType); r.expectedProofs == zone.NoProof {
+		return false
+	}
+	r.stripeHash = served.Layout.Chain.AppendKey(r.stripeHash, r.route.Stripe, served.Layout.Apex)
+	r.rootKey = r.makeRootKey(r.stripeHash)
+	r.work.pages.prefetchSet(r.rootKey)
+	return true
+}
+
+// findLeaf follows the cached interior pages from rootKey toward chainKey, and returns the key of the page at which they end.
+// If that one is cached too, it is returned with its entry for chainKey.
+func (r *resolution) findLeaf(rootKey kv.Key, chainKey []byte) (key kv.Key, page cachedPage, entry zone.ChainEntry) {
+	work, key := r.work, rootKey
+	for range zone.MaxPageVisits {
+		page = work.pages.findPage(key)
+		if page == nil {
+			break
+		}
+		var isValid bool
+		work.entryBody = work.entryBody[:0]
+		entry, work.pageName, isValid = zone.SearchPage(page.getValue(), chainKey, work.pageName[:0], &work.entryBody)
+		if !isValid {
+			break
+		}
+		if len(work.pageName) == 0 {
+			return key, page, entry
+		}
+		if zone.IsInteriorPage(page.getValue()) {
+			r.refreshInteriorPage(key, page)
+		}
+		key = r.state.MakeKey(r.route.Zone.ID, work.pageName)
+	}
+	return key, nil, zone.ChainEntry{}
+}
+
+// prefetchProofs lets the usual proofs of a hashed chain arrive in the same round as the stripe: that for the
+// stripe's name and, without opt-out, those for its anchor. shared may be nil.
+func (r *resolution) prefetchProofs(shared *sharedValues) {
+	layout := &r.route.Zone.Layout
+	key, page, entry := r.findLeaf(r.rootKey, r.stripeHash)
+	if page != nil && r.mayReuseCover(page, entry) {
+		r.cover.Key, r.cover.Body = append(r.cover.Key, entry.Key...), append(r.cover.Body, entry.Body...)
+	} else {
+		r.getOrAddStripe(key).isPage = true
+	}
+	r.work.coverCount++
+	if r.expectedProofs == zone.AnchorProofs && shared != nil && shared.lacksOptOut {
+		r.work.nameBuffer = zone.AppendWildcard(r.work.nameBuffer[:0], r.route.Anchor)
+		for _, name := range [...][]byte{r.route.Anchor, r.work.nameBuffer} {
+			r.work.chainKey = layout.Chain.AppendKey(r.work.chainKey[:0], name, layout.Apex)
+			key, _, _ = r.findLeaf(r.makeRootKey(r.work.chainKey), r.work.chainKey)
+			r.getOrAddStripe(key).isPage = true
+		}
+	}
+}
+
+func (r *resolution) mayReuseCover(page cachedPage, entry zone.ChainEntry) bool {
+	served, now, readAt := r.route.Zone, r.work.now, page.getReadTime()
+	return max(r.work.coverCount, r.work.lastCoverCount) >= freshCoversPerSecond && now.isWithin(maxCoverAge, readAt) &&
+		page.getSigningVersion() >= getSigningVersion(served) &&
+		served.Layout.Chain.IsReusableCover(entry, r.stripeHash, readAt.getSeconds(), now.getSeconds())
+}
+
+// proofHistory remembers the stripes and types whose last answer needed fewer proofs than NXDOMAIN, such as positive
+// answers and referrals with DS records. Their lookups read fewer pages ahead. A wrong entry costs a round.
+// An entry is a fingerprint of 14 bits and a zone.ProofKind.
+type proofHistory [16384]uint16
+
+const proofKindMask = 3
+
+// locate returns a fingerprint other than 0.
+func (h *proofHistory) locate(key kv.Key, recordType uint16) (entry *uint16, fingerprint uint16) {
+	hash := binary.BigEndian.Uint64(key[8:]) + uint64(recordType)
+	return &h[hash%uint64(len(h))], max(uint16(hash>>32)&^proofKindMask, proofKindMask+1)
+}
+
+func (h *proofHistory) getExpected(key kv.Key, recordType uint16) zone.ProofKind {
+	if entry, fingerprint := h.locate(key, recordType); *entry&^proofKindMask == fingerprint {
+		return zone.ProofKind(*entry & proofKindMask)
+	}
+	return zone.AnchorProofs
+}
+
+// record evicts nothing for zone.AnchorProofs, so that a flood of absent names leaves the entries.
+func (h *proofHistory) record(key kv.Key, recordType uint16, kind zone.ProofKind) {
+	if entry, fingerprint := h.locate(key, recordType); kind != zone.AnchorProofs {
+		*entry = fingerprint | uint16(kind)
+	} else if *entry&^proofKindMask == fingerprint {
+		*entry = 0
+	}
+}

@@ -1,0 +1,142 @@
+package signer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/stripedns/stripedns/internal/base/secretfile"
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvclient"
+	"github.com/stripedns/stripedns/internal/peer/pki"
+	"github.com/stripedns/stripedns/internal/peer/transport"
+)
+
+// A new signing secret travels over TLS, sealed with the earlier ones. A removed signer has no connection, and a server
+// that only claims to be a signer has no secret, so neither learns it. A signer may be unable to write its configuration,
+// so it keeps the sealed form beside its keys.
+
+// rotatedSecretName names that file, and is the associated data of its content.
+const rotatedSecretName = "rotated-secret"
+
+var rotateMethod = transport.Method[sealedSecret, struct{}]{Name: "signer.rotate", Roles: []pki.Role{pki.RoleAdmin}}
+
+// sealedSecret is a Secret, sealed once with each of its versions.
+type sealedSecret [][]byte
+
+func (s *Secret) sealSelf() (sealed sealedSecret) {
+	for _, version := range s.versions {
+		sealed = append(sealed, newCipher(version).Seal(nil, nil, s.formatText(), []byte(rotatedSecretName)))
+	}
+	return sealed
+}
+
+// openSuccessor returns nil if s is already the sealed secret or one of its successors.
+func (s *Secret) openSuccessor(sealed sealedSecret) (*Secret, error) {
+	for _, ciphertext := range sealed {
+		successor, isValid := parseSecret(string(s.decrypt(ciphertext, []byte(rotatedSecretName))))
+		switch {
+		case !isValid:
+		case slices.Contains(s.versions, successor.versions[0]):
+			return nil, nil
+		case !slices.Contains(successor.versions, s.versions[0]):
+			return nil, errors.New("the signer has a newer signing secret: use the file that the last rotation has written")
+		default:
+			return &successor, nil
+		}
+	}
+	return nil, fmt.Errorf("the new signing secret %w", ErrOtherSecret)
+}
+
+// loadRotatedSecret replaces the configured secret by its stored successor, if there is one.
+func (s *Service) loadRotatedSecret() error {
+	path := filepath.Join(s.directory, rotatedSecretName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	var sealed sealedSecret
+	var successor *Secret
+	if err == nil {
+		err = cbor.Unmarshal(content, &sealed)
+	}
+	if err == nil {
+		successor, err = s.secret.Load().openSuccessor(sealed)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w: copy the present signing secret to this server, and delete that file", path, err)
+	}
+	if successor != nil {
+		s.secret.Store(successor)
+	}
+	return nil
+}
+
+func (s *Service) rotateSecret(_ context.Context, sealed sealedSecret) (struct{}, error) {
+	s.rotationMutex.Lock()
+	defer s.rotationMutex.Unlock()
+	successor, err := s.secret.Load().openSuccessor(sealed)
+	if successor == nil {
+		return struct{}{}, err
+	}
+	content, err := cbor.Marshal(sealed)
+	if err == nil {
+		err = secretfile.Write(filepath.Join(s.directory, rotatedSecretName), content)
+	}
+	if err == nil {
+		s.secret.Store(successor)
+	}
+	return struct{}{}, err
+}
+
+// RotateSecret puts a new secret at the start of the file at path, and has every signer seal with it.
+func (c *Client) RotateSecret(ctx context.Context, path string) error {
+	state, err := c.catalog.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	if state.GetFormat() < kv.Format3 {
+		return kv.ErrUpgradeRequired
+	}
+	secret, err := ReadSecret(path)
+	if err != nil {
+		return err
+	}
+	// This completes an interrupted rotation, and finds an unreachable signer before anything changes.
+	if err := c.sendSecret(ctx, state.ListSigners(), &secret); err != nil {
+		return fmt.Errorf("the secret has not changed: %w", err)
+	}
+	successor := secret.MakeSuccessor()
+	if err := successor.Save(path); err != nil {
+		return err
+	}
+	if err := c.sendSecret(ctx, state.ListSigners(), &successor); err != nil {
+		return fmt.Errorf("not every signer has the new secret, so repeat the command: %w", err)
+	}
+	return nil
+}
+
+func (c *Client) sendSecret(ctx context.Context, signers []kv.ServerID, secret *Secret) error {
+	if len(signers) == 0 {
+		return errNoSigners
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeoutInDelays*keyDelay)
+	defer cancel()
+	errs, sealed := make([]error, len(signers)), secret.sealSelf()
+	var calls sync.WaitGroup
+	for index, id := range signers {
+		calls.Go(func() {
+			if _, err := kvclient.Call(ctx, c.routes, id, rotateMethod, sealed); err != nil {
+				errs[index] = fmt.Errorf("signer %d: %w", id, err)
+			}
+		})
+	}
+	calls.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,96 @@
+package zoneio
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/dns/zonefile"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// Signatures from another signer are verified before they are served. The served zone is protected from bogus ones for as
+// long as its own apex validates, or is unsigned. After that, any content is at least as good.
+
+func verifySignatures(ctx context.Context, content *zonefile.Zone) error {
+	if content.Layout.Chain == nil {
+		return nil
+	}
+	return dnssec.VerifyZone(ctx, content, time.Now().Unix())
+}
+
+func isApexValid(layout *zone.Layout, value []byte) bool {
+	records, err := zone.ListRecords(value, layout.Apex)
+	return err == nil && len(records) > 0 &&
+		(layout.Chain == nil || dnssec.NewVerifier(layout.Apex, records, time.Now().Unix()).VerifyStripe(records, nil) == nil)
+}
+
+// acceptBogus returns nil if the import may go on despite cause, the result of verifySignatures.
+func (j *importJob) acceptBogus(ctx context.Context, cause error) error {
+	if !errors.Is(cause, dnssec.ErrBogus) {
+		return cause
+	}
+	// A rebuild keeps the signatures that are served.
+	if j.replaced == nil || j.options.AllowsBogus || j.options.FollowsUpdates {
+		return nil
+	}
+	apex, err := update.ReadStripe(ctx, j.Store, j.Catalog.GetState().MakeKey(j.replaced.ID, j.replaced.Layout.Apex))
+	switch {
+	case errors.Is(err, kv.ErrMayBeLost) || err == nil && !isApexValid(&j.replaced.Layout, apex.Value):
+		return nil
+	case j.options.AcceptRisk != nil:
+		return j.options.AcceptRisk(cause)
+	default:
+		return cause
+	}
+}
+
+// VerifyChanges returns dnssec.ErrBogus if changes of stripes, of which the first is the apex, would invalidate a served zone.
+func (c *Cluster) VerifyChanges(ctx context.Context, layout *zone.Layout, changes []zone.ValueChange) error {
+	if layout.Chain == nil || !isApexValid(layout, changes[0].Old) {
+		return nil
+	}
+	var verifier *dnssec.Verifier
+	removesKey, isChanged := false, map[string]bool{}
+	for _, change := range changes {
+		oldRecords, oldErr := zone.ListRecords(change.Old, layout.Apex)
+		newRecords, newErr := zone.ListRecords(change.New, layout.Apex)
+		if err := errors.Join(oldErr, newErr); err != nil {
+			return err
+		}
+		if verifier == nil {
+			verifier = dnssec.NewVerifier(layout.Apex, newRecords, time.Now().Unix())
+			removesKey = verifier.LacksKeyOf(oldRecords)
+		}
+		if removesKey {
+			for _, record := range oldRecords {
+				isChanged[string(record.Name)] = true
+			}
+			oldRecords = nil
+		}
+		// A flagged anchor can be a zone cut, below which nothing is signed.
+		route := layout.Route(change.Name)
+		if len(route.AppendFlagged(nil)) > 0 && !slices.ContainsFunc(newRecords, isSignature) {
+			continue
+		}
+		if err := verifier.VerifyStripe(newRecords, oldRecords); err != nil {
+			return err
+		}
+	}
+	if !removesKey {
+		return nil
+	}
+	return c.ScanRecords(ctx, layout.Apex, func(records []zone.Record) error {
+		return verifier.VerifyKeyTags(slices.DeleteFunc(slices.Clone(records), func(record zone.Record) bool {
+			return isChanged[string(record.Name)]
+		}))
+	})
+}
+
+func isSignature(record zone.Record) bool { return record.Type == dns.TypeRRSIG }

@@ -1,0 +1,283 @@
+package quorumread
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+const (
+	// maxRelayCount is the number of members that are asked to relay a read before it is performed directly.
+	maxRelayCount = 2
+	// paceBurstCount is the number of datagrams that a relay gets without pacing. Random arrivals at up to a
+	// third of the paced rate then rarely wait.
+	paceBurstCount = 4
+)
+
+// RelayPolicy says whether a Reader passes its reads to a member. The zero value reads directly.
+type RelayPolicy struct {
+	// IsEnabled relays every read. Without it, only the reads of hot groups are passed on.
+	IsEnabled bool
+	// Domain is the failure domain of this process.
+	Domain kv.Slot
+	// Interval is the least mean time between two datagrams to one relay.
+	Interval time.Duration
+	// RetryInterval is the least mean time between two datagrams with retries, over all groups. When this process's link
+	// is saturated every read times out, no group stands out as hot, and retries would keep the link saturated.
+	RetryInterval time.Duration
+	Combine       CombinePolicy
+}
+
+// SetRelayPolicy applies policy to the reads that are sent from now on.
+func (q *Reader) SetRelayPolicy(policy RelayPolicy) { q.forwarder.policy = policy }
+
+// forwarder passes the reads of a Reader to relays and combiners, and paces them. It judges no member's reply: a
+// forwarded read has the result of the one quorum read that a relay performs for it.
+type forwarder struct {
+	reader *Reader
+	policy RelayPolicy
+	// hedge covers whole forwarded reads.
+	hedge hedgeEstimator
+	// meanDatagramGap is a moving average of the time between two datagrams that chargeRequest counts.
+	meanDatagramGap time.Duration
+	lastDatagramAt  MonotonicTime
+	retryPacer      pacer
+	// probedAt is the time of the last retry that did not wait for getSharedDelay.
+	probedAt MonotonicTime
+}
+
+// forwardAttempt is one request to a relay or a combiner.
+type forwardAttempt struct {
+	sentAt MonotonicTime
+	// The server is in slot of route.
+	route *route
+	slot  kv.Slot
+	// isPending says that the last notice of that server was StatusPending.
+	isPending bool
+}
+
+func (a *forwardAttempt) getPeer() *peer { return a.route.peers[a.slot] }
+
+// forwardState is the forwarder's part of a read.
+type forwardState struct {
+	// combiners lists the servers that get the read in place of the members of its route, or is nil.
+	combiners *route
+	// maySkipCombiner says that the combiner only saves datagrams, so the relay is asked if it fails.
+	maySkipCombiner bool
+	// wasPending says that any server has sent StatusPending.
+	wasPending bool
+	// partsVersion is the version of read.parts, or 0.
+	partsVersion kv.Index
+}
+
+// getForwardRoute returns the group whose members are asked to perform the whole read.
+func (r *read) getForwardRoute() *route { return cmp.Or(r.combiners, r.route) }
+
+// chooseFirstHop returns the slot, in the forward route of r, of the server that gets r, or false for a direct read.
+func (f *forwarder) chooseFirstHop(r *read) (kv.Slot, bool) {
+	r.combiners = nil
+	if r.route.local != 0 && r.role == roleCombiner {
+		r.role = roleRelay
+	}
+	if r.route.local != 0 || r.role == roleRelay || r.route.shard == kv.CatalogShard {
+		return 0, false
+	}
+	slot, isCombined := f.assignCombiner(r)
+	if isCombined {
+		return slot, true
+	}
+	if f.assignOptionalCombiner(r) {
+		return f.policy.Domain, true
+	}
+	if !f.policy.IsEnabled && r.role != roleCombiner {
+		return 0, false
+	}
+	return f.findFirstRelay(r.route)
+}
+
+// takePacing returns 0 if r may be sent to its first hop now, or else the time at which it may.
+func (f *forwarder) takePacing(r *read, slot kv.Slot, isForwarded bool) (dueAt MonotonicTime) {
+	now := f.reader.now
+	if r.combiners != nil || r.role == roleCombiner {
+		return f.getGroupLoad(r.route).readPacer.take(now, f.policy.Combine.Interval, paceBurstCount)
+	}
+	dueAt = f.takeBypass(r)
+	if dueAt != 0 || !isForwarded {
+		return dueAt
+	}
+	return r.route.peers[slot].pacer.take(now, f.policy.Interval, paceBurstCount)
+}
+
+// findFirstRelay returns the member of route that should get a read, or false if a direct read is faster.
+func (f *forwarder) findFirstRelay(route *route) (kv.Slot, bool) {
+	if f.checkNearServer(route) {
+		return f.policy.Domain, true
+	}
+	return f.findOtherRelay(route)
+}
+
+// checkNearServer reports whether the server of route in this process's domain works, and probes it otherwise.
+func (f *forwarder) checkNearServer(route *route) bool {
+	q, slot := f.reader, f.policy.Domain
+	p := route.peers[slot]
+	sharedDelay := q.getSharedDelay()
+	isHealthy := p.getCost(f.hedge.delay) < max(f.hedge.delay, sharedDelay) && p.getSilence(q.now) <= sharedDelay
+	p.setHealthy(q.now, isHealthy)
+	if isHealthy && q.now >= route.avoidUntil[slot] {
+		return true
+	}
+	q.probeMembers(route, makeSlotSet(slot))
+	return false
+}
+
+// findOtherRelay returns the best member outside this process's domain. It returns false if that member is at
+// another site, because a relay there would take two wide-area round trips and a direct read only one.
+func (f *forwarder) findOtherRelay(route *route) (kv.Slot, bool) {
+	q, own := f.reader, f.policy.Domain
+	rank := q.rankMembers(route)
+	slot := q.chooseMembers(route, &rank, allSlots&^makeSlotSet(own), 1).first()
+	return slot, q.domains[slot].roundTrip <= 2*q.domains[own].roundTrip+siteDistance
+}
+
+// forwardRead replaces the round of r, if any, with a request to slot of its forward route.
+func (f *forwarder) forwardRead(r *read, slot kv.Slot) {
+	q := f.reader
+	if r.combiners != nil {
+		q.counters[CountCombined]++
+	} else {
+		q.counters[CountRelayed]++
+	}
+	q.replaceRound(r, round{phase: phaseForwarded})
+	f.sendAttempt(r, slot)
+}
+
+func (f *forwarder) sendAttempt(r *read, slot kv.Slot) {
+	q := f.reader
+	r.attempts[r.attemptCount] = forwardAttempt{sentAt: q.now, route: r.getForwardRoute(), slot: slot}
+	r.attemptCount++
+	q.setTimeout(r, q.now.Add(min(f.hedge.delay, max(q.hedge.delay, recoveryHedgeDelay))))
+	request := &q.request
+	request.ID, request.Shard, request.Key, request.SentAt = r.id|forwardBit, r.route.shard, r.key, q.now
+	request.Operation, request.UseStream, request.NeedsHint = OperationRelay, false, r.needsHint
+	if r.combiners != nil {
+		request.Operation = OperationCombine
+	}
+	f.chargeRequest(r, slot)
+	q.sendRequest(r.getForwardRoute().peers[slot])
+}
+
+func (f *forwarder) handleTimeout(r *read) {
+	last := r.attempts[r.attemptCount-1]
+	f.reader.recordTimeout(last.route, last.slot, last.sentAt)
+	f.replaceRelay(r)
+}
+
+// replaceRelay asks a second relay, and after that the members directly. Earlier relays may still complete r.
+// After an optional combiner it asks the relay of this domain, unless the combiner has shown that it is waiting for that one.
+func (f *forwarder) replaceRelay(r *read) {
+	skipsCombiner := r.combiners != nil
+	if skipsCombiner && !r.maySkipCombiner {
+		f.replaceCombiner(r)
+		return
+	}
+	r.combiners = nil
+	isRedirected := f.divertRetry(r) || f.reader.maybeReroute(r)
+	if isRedirected {
+		return
+	}
+	if r.attemptCount < maxRelayCount {
+		findRelay := f.findOtherRelay
+		if skipsCombiner && !r.wasPending {
+			findRelay = f.findFirstRelay
+		}
+		slot, ok := findRelay(r.route)
+		if ok && r.findAttempt(r.route.group.Servers[slot]) == nil {
+			f.reader.counters[CountRelayHedges]++
+			f.sendAttempt(r, slot)
+			return
+		}
+	}
+	f.readDirectly(r)
+}
+
+func (f *forwarder) readDirectly(r *read) {
+	f.reader.counters[CountRelayFallbacks]++
+	r.phase = phaseReading
+	f.reader.requestQuorum(r)
+}
+
+// findAttempt returns the request of this round to server, or nil.
+func (r *read) findAttempt(server kv.ServerID) *forwardAttempt {
+	for i := range r.attemptCount {
+		if r.attempts[i].getPeer().server == server {
+			return &r.attempts[i]
+		}
+	}
+	return nil
+}
+
+// handleResponse processes the response of a relay or a combiner.
+func (f *forwarder) handleResponse(r *read, server kv.ServerID, response *Response) {
+	q, attempt := f.reader, r.findAttempt(server)
+	if attempt == nil {
+		return
+	}
+	q.measureResponse(attempt.getPeer(), response)
+	isAwaited := r.phase == phaseForwarded && attempt == &r.attempts[r.attemptCount-1]
+	switch response.Status {
+	case StatusHint:
+		if r.needsHint {
+			q.deliverHint(r, response.Data)
+		}
+	case StatusPart:
+		r.addPart(response, &q.reads.buffers)
+	case StatusPending:
+		attempt.isPending, r.wasPending = true, true
+		if isAwaited {
+			q.setTimeout(r, max(r.dueAt, attempt.sentAt.Add(recoveryHedgeDelay)))
+		}
+	case StatusOK, StatusTooLarge:
+		hasValue := response.Status == StatusOK && (response.AsOf == 0 || r.addPart(response, &q.reads.buffers))
+		if hasValue {
+			f.acceptResult(r, attempt, response)
+		} else if isAwaited {
+			// A path that loses or reorders parts would do so again.
+			f.readDirectly(r)
+		}
+	case StatusUnavailable, StatusStreamFailed:
+		attempt.isPending = false
+		if isAwaited {
+			attempt.route.avoidUntil[attempt.slot] = q.now.Add(avoidDuration)
+			q.config.Router.ReportStaleRoute(r.route.shard, server, 0)
+			f.replaceRelay(r)
+		}
+	}
+}
+
+// acceptResult takes a result of any epoch, because the relay has applied the epoch rule to its own quorum.
+func (f *forwarder) acceptResult(r *read, attempt *forwardAttempt, response *Response) {
+	q := f.reader
+	if response.Epoch > r.route.group.Epoch {
+		q.config.Router.ReportStaleRoute(r.route.shard, attempt.getPeer().server, response.Epoch)
+	}
+	f.hedge.addRound(q.now, q.now.Sub(r.roundStartedAt))
+	f.hedge.addSample(attempt.sentAt, q.now.Sub(attempt.sentAt))
+	// A front end that forwards every read has no other measure of the distance to the members.
+	q.hedge.delay = max(q.hedge.delay, f.hedge.getDistance()*3/2)
+	q.window.recordQuorum(f.hedge.mean, q.getActiveCount())
+	r.replySummary = replySummary{}
+	r.addReply(&response.Reply)
+	if response.Epoch != r.route.group.Epoch {
+		// The indexes of another epoch may be those of a recovered shard, which has another log.
+		r.stableIndex = 0
+	}
+	switch {
+	case response.Kind != kv.Full:
+		q.completeWithValue(r, nil, 0)
+	case response.AsOf != 0:
+		q.completeWithValue(r, r.parts, response.Version)
+	default:
+		q.completeWithValue(r, response.Data, response.Version)
+	}
+}

@@ -1,0 +1,193 @@
+package transaction
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// transactionState is what one process knows to remain of a transaction in the store.
+type transactionState struct {
+	owner Owner
+	zone  kv.ZoneID
+	// phase is phasePending while the decision is unknown.
+	phase phase
+	// home is nil once its record is deleted. Its keys are those that are not released yet.
+	home   *participant
+	others []*participant
+	// joinsWrites lets the cleanup share its writes with those of other transactions.
+	joinsWrites bool
+}
+
+// writeCleanup returns no results if state joins its writes.
+func (c *Manager) writeCleanup(ctx context.Context, state *transactionState, writes ...kv.Write) ([][]kv.ItemResult, error) {
+	if state.joinsWrites {
+		return c.writeJoined(ctx, writes...)
+	}
+	return c.writeBatches(ctx, writes...)
+}
+
+func (p *participant) appendReleases(items []kv.Item, isCommitted bool) []kv.Item {
+	operation := encodeRelease(&p.owner, isCommitted)
+	items = slices.Grow(items, len(p.keys)+1)
+	for _, key := range p.keys {
+		items = append(items, kv.Item{Key: key, Value: operation})
+	}
+	return items
+}
+
+// appendLeave appends the deletion of the participant's record, which must follow all its releases.
+func (p *participant) appendLeave(items []kv.Item) []kv.Item {
+	if !p.needsRecord() {
+		return items
+	}
+	return append(items, kv.Item{Key: p.key, Value: encodeOwned(operationLeave, &p.owner, 0, nil)})
+}
+
+// writeBatches evaluates every item of idempotent batches, and returns their results. It goes on after an
+// error, so that one unavailable shard leaves no locks in the others.
+func (c *Manager) writeBatches(ctx context.Context, writes ...kv.Write) (results [][]kv.ItemResult, err error) {
+	results = make([][]kv.ItemResult, len(writes))
+	indexes := make([]int, len(writes))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	for len(writes) > 0 {
+		remainingCount := 0
+		for position, result := range c.store.Write(ctx, writes...) {
+			index, write := indexes[position], writes[position]
+			results[index] = append(results[index], result.Items...)
+			switch {
+			case result.Err != nil:
+				err = cmp.Or(err, fmt.Errorf("release locks in shard %d: %w", write.Shard, result.Err))
+			case result.Outcome == kv.StaleCatalog:
+				fetchErr := c.topology.WaitForVersion(ctx, result.CatalogVersion)
+				err = cmp.Or(err, fetchErr, ErrStaleCatalog)
+			case result.Outcome != kv.Applied || slices.ContainsFunc(result.Items, isMalformedItem):
+				err = cmp.Or(err, fmt.Errorf("release locks in shard %d: %w", write.Shard, ErrCorruptRecord))
+			case len(result.Items) < len(write.Items):
+				write.Items = write.Items[len(result.Items):]
+				writes[remainingCount], indexes[remainingCount] = write, index
+				remainingCount++
+			}
+		}
+		writes = writes[:remainingCount]
+	}
+	return results, err
+}
+
+func isMalformedItem(item kv.ItemResult) bool { return isMalformed(item.Output) }
+
+// releaseLocks releases the keys of a decided transaction, and deletes the record of every participant but
+// its home. The results start with those of the home, if that has keys.
+func (c *Manager) releaseLocks(ctx context.Context, state *transactionState) ([][]kv.ItemResult, error) {
+	var writes []kv.Write
+	isCommitted := state.phase == phaseCommitted
+	if state.home != nil && !isCommitted && len(state.home.others) == 0 {
+		state.home, state.others = nil, append(state.others, state.home)
+	}
+	if home := state.home; home != nil && len(home.keys) > 0 {
+		items := home.appendReleases(nil, isCommitted)
+		if !isCommitted {
+			// The transactions that wait for this one poll its status record.
+			items = append(items, kv.Item{Key: home.key, Value: encodeOwned(operationAbort, &home.owner, 0, nil)})
+		}
+		writes = append(writes, c.makeBatch(kv.AnyCatalog, items))
+	}
+	for _, other := range state.others {
+		write := c.makeBatch(kv.AnyCatalog, other.appendLeave(other.appendReleases(nil, isCommitted)))
+		write.SkipsArbiter = state.owner.hasFormat3() && other.derivedCount == len(other.keys)
+		writes = append(writes, write)
+	}
+	results, err := c.writeCleanup(ctx, state, writes...)
+	if err == nil {
+		if state.others = nil; state.home != nil {
+			state.home.keys = nil
+		}
+	}
+	return results, err
+}
+
+// finish removes everything that a transaction has stored, and aborts it first unless it is decided.
+// Anyone may call it at any time.
+func (c *Manager) finish(ctx context.Context, state *transactionState) error {
+	if state.phase == phasePending {
+		outcomes := map[Owner]phase{}
+		if err := c.abortAll(ctx, []Owner{state.owner}, outcomes); err != nil {
+			return err
+		}
+		state.phase = outcomes[state.owner]
+	}
+	if _, err := c.releaseLocks(ctx, state); err != nil || state.home == nil {
+		return err
+	}
+	return c.deleteStatusRecord(ctx, state)
+}
+
+// deleteStatusRecord requires that every release is acknowledged. It waits for the barriers of exports, whose
+// pinned shards may hold unreleased locks.
+func (c *Manager) deleteStatusRecord(ctx context.Context, state *transactionState) error {
+	// This key never has a value, so the leader has nothing to fetch.
+	zoneKey := state.home.key
+	binary.BigEndian.PutUint32(zoneKey[:], uint32(state.zone))
+	items := state.home.appendLeave([]kv.Item{{Key: zoneKey, Value: encodeNoOperation()}})
+	for {
+		catalogVersion, err := c.topology.WaitForBarriers(ctx, state.zone)
+		if err != nil {
+			return err
+		}
+		write := c.makeBatch(catalogVersion, items)
+		write.SkipsArbiter = state.owner.hasFormat3()
+		if _, err = c.writeCleanup(ctx, state, write); !errors.Is(err, ErrStaleCatalog) {
+			return err
+		}
+	}
+}
+
+// FinishAbandoned finishes the transaction of the participant whose record is at key, if that record
+// exists and the transaction has exceeded its timeout.
+func (c *Manager) FinishAbandoned(ctx context.Context, key kv.Key) error {
+	found, err := readParticipants(ctx, c.store, key)
+	if err != nil || len(found) == 0 || !found[0].owner.isAbandoned(c.now()) {
+		return err
+	}
+	c.Counters.SweptParticipants.Add(1)
+	record := found[0]
+	state := &transactionState{owner: record.owner, zone: record.getZone(), phase: phasePending, others: found}
+	if record.isHome() {
+		// The others must be read after the decision: a committed transaction has created them all by then.
+		outcomes := map[Owner]phase{}
+		if err := c.abortAll(ctx, []Owner{record.owner}, outcomes); err != nil {
+			return err
+		}
+		if state.others, err = c.readOthers(ctx, record); err != nil {
+			return err
+		}
+		state.home, state.phase = record, outcomes[record.owner]
+	}
+	return c.finish(ctx, state)
+}
+
+// readOthers returns a participant for each of home.others.
+func (c *Manager) readOthers(ctx context.Context, home *participant) (others []*participant, _ error) {
+	isLockedKey := func(key kv.Key) bool { return key.Zone() != kv.TransactionZone }
+	found, err := readParticipants(ctx, c.store, slices.DeleteFunc(slices.Clone(home.others), isLockedKey)...)
+	for _, key := range home.others {
+		// If the transaction has finished meanwhile, another may have reused its keys.
+		switch index := slices.IndexFunc(found, func(other *participant) bool { return other.key == key && other.owner == home.owner }); {
+		case index >= 0:
+			others = append(others, found[index])
+		case isLockedKey(key):
+			others = append(others, &participant{owner: home.owner, keys: []kv.Key{key}})
+		default:
+			// The entry that deleted the record may not be acknowledged yet. A write after it waits for that.
+			others = append(others, &participant{key: key, owner: home.owner})
+		}
+	}
+	return others, err
+}

@@ -1,0 +1,51 @@
+package transaction
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvtest"
+)
+
+func FuzzEvaluate(f *testing.F) {
+	ref := transactionRef{id: kv.RequestID{1}}
+	apply, lock := EncodeApply([]byte{9}), encodeLock(ref, []byte{9})
+	key := kv.FirstKey(kv.TransactionZone).WithSuffix(1)
+	owner := &Owner{statusKey: key, sequence: 1}
+	acquire, record := encodeAcquire(
+		owner,
+		true,
+		apply,
+		nil,
+	), (&participant{owner: *owner, phase: phasePending, keys: []kv.Key{key}}).encode()
+	evaluate := func(value, operation []byte) []byte {
+		store := kvtest.NewStore(1, testEvaluator.Evaluate)
+		store.Write(context.Background(), kv.Write{Kind: kv.WriteCompareAndSwap, Key: key, Data: value})
+		store.Write(context.Background(), kv.Write{Kind: kv.WriteEvaluate, Key: key, Data: operation})
+		results, _ := store.Read(context.Background(), key)
+		return results[0].Value
+	}
+	stripe := evaluate(nil, apply)
+	status := (&status{phase: phasePending, keys: make([]kv.Key, 2)}).encode()
+	for _, value := range [][]byte{nil, stripe, evaluate(stripe, lock), evaluate(stripe, acquire), status, record} {
+		for _, operation := range [][]byte{
+			apply, lock, encodeResolve(ref, true), acquire, encodeRelease(owner, true),
+			encodeOwned(operationJoin, owner, 0, record), encodeOwned(operationAbort, owner, 0, nil),
+			encodeAcquire(owner, true, nil, nil),
+			slices.Concat([]byte{operationApplyEach}, slices.Repeat(append([]byte{byte(len(apply) - 1)}, apply[1:]...), 2)),
+		} {
+			f.Add(value, operation)
+		}
+	}
+	f.Fuzz(func(t *testing.T, value, operation []byte) {
+		_ = new(Snapshot).Add(kv.Item{Value: value})
+		stored := evaluate(value, operation)
+		if !IsIntent(value) && IsIntent(stored) && (operation[0] == operationLock || operation[0] == operationAcquire) {
+			if oldValue, err := GetOldValue(stored); err != nil || string(oldValue) != string(value) {
+				t.Fatalf("the lock %x (%v) does not hold the old value", stored, err)
+			}
+		}
+	})
+}

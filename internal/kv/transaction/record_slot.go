@@ -1,0 +1,106 @@
+package transaction
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// A deleted participant record leaves a tombstone until all five members have applied the deletion. From kv.Format3 on, a
+// process therefore reuses the keys of its finished transactions, so that the tombstones of an outage are bounded by its
+// concurrency. Every operation on a record names its owner, whose sequence differs between the users of one key.
+
+// reusedSuffixMask is set in the suffix of every reused key, and of no key of kv.Format2.
+const reusedSuffixMask = 3 << 62
+
+// minSequenceStep separates the sequences of two users of one key.
+const minSequenceStep = 1024
+
+// recordSlot yields the keys of one attempt's participant records.
+type recordSlot struct {
+	// suffix is that of the first record in each shard.
+	suffix uint64
+	// lastSequence is Owner.sequence of the last user.
+	lastSequence uint64
+}
+
+// slotPool holds the slots that no transaction uses.
+type slotPool struct {
+	mutex sync.Mutex
+	slots []recordSlot
+}
+
+// takeSlot returns the slot that was freed last, or a new one.
+func (c *Manager) takeSlot() (slot recordSlot) {
+	pool := &c.slotPool
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if last := len(pool.slots) - 1; last >= 0 {
+		slot, pool.slots = pool.slots[last], pool.slots[:last]
+		return slot
+	}
+	id := c.store.NewID()
+	// Suffix 0 is the abort floor.
+	slot.suffix = binary.BigEndian.Uint64(id[:])>>3 + 1
+	if c.topology.GetFormat() >= kv.Format3 {
+		slot.suffix |= reusedSuffixMask
+	}
+	return slot
+}
+
+// finishAndFreeSlot is the last use of an attempt. It keeps the slot out of the pool if a lock could still arrive.
+func (a *attempt) finishAndFreeSlot(ctx context.Context) error {
+	err := a.finish(ctx, a.transactionState)
+	if err == nil && !a.hasUnknownLocks && isReusedSuffix(a.slot.suffix) {
+		a.slotPool.mutex.Lock()
+		defer a.slotPool.mutex.Unlock()
+		a.slotPool.slots = append(a.slotPool.slots, recordSlot{suffix: a.slot.suffix, lastSequence: a.owner.sequence})
+		a.slot = recordSlot{}
+	}
+	return err
+}
+
+func isReusedSuffix(suffix uint64) bool { return suffix&reusedSuffixMask == reusedSuffixMask }
+
+// hasFormat3 reports whether the attempt began under kv.Format3 or later.
+func (o *Owner) hasFormat3() bool { return isReusedSuffix(binary.BigEndian.Uint64(o.statusKey[8:])) }
+
+// getJournalID returns the ID under which the journals record the attempt. It is the status key. In a reused one, the zone is replaced by
+// a part of the sequence that repeats only after an hour.
+func (o *Owner) getJournalID() kv.RequestID {
+	id := kv.RequestID(o.statusKey)
+	if o.hasFormat3() {
+		binary.BigEndian.PutUint32(id[:], uint32(o.sequence/minSequenceStep))
+	}
+	return id
+}
+
+// JournalsCommit reports whether the transaction with this ID calls Evaluator.RecordCommit, and not RecordLock and RecordRelease.
+func JournalsCommit(id kv.RequestID) bool { return isReusedSuffix(binary.BigEndian.Uint64(id[8:])) }
+
+// ReadFinished reports, for each of some committed transactions, whether all its releases are acknowledged.
+func ReadFinished(ctx context.Context, store kv.Store, ids []kv.RequestID) (isFinished []bool, _ error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	keys := make([]kv.Key, len(ids))
+	for index, id := range ids {
+		keys[index] = kv.FirstKey(kv.TransactionZone)
+		copy(keys[index][4:], id[4:])
+	}
+	results, err := store.Read(ctx, keys...)
+	if err != nil {
+		return nil, fmt.Errorf("read transaction status: %w", err)
+	}
+	for index, result := range results {
+		view, err := viewParticipant(result.Value)
+		isFinished = append(isFinished, err != nil || new(view.getOwner()).getJournalID() != ids[index])
+	}
+	return isFinished, nil
+}
+
+// GetUnusedRecordKey returns a key in the shard of recordKey that no participant record has.
+func GetUnusedRecordKey(recordKey kv.Key) kv.Key { return recordKey.WithSuffix(reusedSuffixMask) }

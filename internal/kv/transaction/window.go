@@ -1,0 +1,158 @@
+package transaction
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// MaxLargeCost bounds the keys and kibibytes of a process's running large transactions. It is a small part of what a
+	// cluster completes within AbandonTimeout, so that they end before anyone aborts them.
+	MaxLargeCost = 4096
+	// An update is slow if its rounds of writes take on average over slowFactor times the base duration, within these bounds.
+	// minSlowDuration bounds the sum of its rounds, so that the queues of a transaction are no longer than those of a single write.
+	// Without congestion a round takes one round trip, or up to three with a remote leader that must fetch fragments.
+	slowFactor      = 4
+	minSlowDuration = 400 * time.Millisecond
+	maxSlowDuration = 3 * time.Second
+	// A slow update takes windowDecrease from the size. Any other adds up to maxWindowIncrease, and less the nearer it is
+	// to being slow. One fast update thus outweighs several that wait for an unavailable shard.
+	maxWindowIncrease, windowDecrease = 2, 0.5
+)
+
+// windowLimits holds sums of costs.
+type windowLimits struct{ minSize, initialSize, maxSize float64 }
+
+var (
+	transactionLimits      = windowLimits{minSize: 8, initialSize: 64, maxSize: 2048}
+	singleWriteLimits      = windowLimits{minSize: 128, initialSize: 512, maxSize: 4096}
+	largeTransactionLimits = windowLimits{minSize: MaxLargeCost, initialSize: MaxLargeCost, maxSize: MaxLargeCost}
+)
+
+// window is a congestion window. No constant suits every cluster: if more updates run than it
+// completes within their deadline, all of them cost writes and time out.
+type window struct {
+	windowLimits
+	// mutex guards the fields below.
+	mutex       sync.Mutex
+	size        float64
+	runningCost int
+	// baseDuration is the duration of a round without congestion. It is the shortest one since an update was slow
+	// although few others were running, which shows that the cause is distance or the disks.
+	baseDuration time.Duration
+	// waiters holds a *windowWaiter for each waiting update.
+	waiters list.List
+}
+
+type windowWaiter struct {
+	cost    int
+	granted chan permit
+}
+
+func newWindow(limits windowLimits) *window {
+	return &window{windowLimits: limits, size: limits.initialSize, baseDuration: maxSlowDuration / slowFactor}
+}
+
+// permit is the right of one update to run. The methods of the zero value do nothing.
+type permit struct {
+	window     *window
+	cost       int
+	admittedAt time.Time
+	// isUncongested says that the running cost was at most minSize at its admission.
+	isUncongested bool
+	// writeDuration is the sum over roundCount rounds of writes.
+	writeDuration time.Duration
+	roundCount    int
+}
+
+// acquire returns the zero permit if the update has waited too long. Otherwise the caller must call release.
+func (w *window) acquire(ctx context.Context, cost int, meanRound time.Duration) permit {
+	cost = min(cost, int(w.minSize))
+	w.mutex.Lock()
+	if w.waiters.Len() == 0 && w.runningCost+cost <= int(w.size) {
+		defer w.mutex.Unlock()
+		return w.issuePermit(cost)
+	}
+	waiter := &windowWaiter{cost: cost, granted: make(chan permit, 1)}
+	element := w.waiters.PushBack(waiter)
+	w.mutex.Unlock()
+	ctx, cancel := newQueueContext(ctx, meanRound)
+	defer cancel()
+	select {
+	case granted := <-waiter.granted:
+		return granted
+	case <-ctx.Done():
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(waiter.granted) > 0 {
+		return <-waiter.granted
+	}
+	w.waiters.Remove(element)
+	w.admitWaiters()
+	return permit{}
+}
+
+func (w *window) issuePermit(cost int) permit {
+	w.runningCost += cost
+	return permit{window: w, cost: cost, admittedAt: time.Now(), isUncongested: w.runningCost <= int(w.minSize)}
+}
+
+func (w *window) admitWaiters() {
+	for w.waiters.Len() > 0 {
+		waiter := w.waiters.Front().Value.(*windowWaiter) //nolint:forcetypeassert // The list holds nothing else.
+		if w.runningCost+waiter.cost > int(w.size) {
+			return
+		}
+		w.waiters.Remove(w.waiters.Front())
+		waiter.granted <- w.issuePermit(waiter.cost)
+	}
+}
+
+// recordRound notes a round of writes that has just ended.
+func (p *permit) recordRound(startedAt time.Time) {
+	p.writeDuration += time.Since(startedAt)
+	p.roundCount++
+}
+
+// recordResponse adapts the window. isDecided says that the update's outcome is known. Only then does its mean round
+// count instead of its whole duration, which depends on how many rounds its kind of update needs.
+func (p *permit) recordResponse(isDecided bool) {
+	w := p.window
+	if w == nil || isDecided && p.roundCount == 0 {
+		return
+	}
+	duration, minDuration := time.Since(p.admittedAt), minSlowDuration
+	if isDecided {
+		duration, minDuration = p.writeDuration/time.Duration(p.roundCount), minSlowDuration/time.Duration(p.roundCount)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	slowDuration := min(max(slowFactor*w.baseDuration, minDuration), w.baseDuration+maxSlowDuration/slowFactor, maxSlowDuration)
+	switch isSlow := duration > slowDuration; {
+	case isSlow && isDecided && p.isUncongested:
+		w.baseDuration = duration
+	case isSlow:
+		w.size = max(w.size-windowDecrease, w.minSize)
+	case isDecided:
+		w.baseDuration = min(w.baseDuration, duration)
+		// A window that is not used would grow without evidence that the cluster can carry it.
+		if 2*w.runningCost >= int(w.size) {
+			w.size = min(w.size+maxWindowIncrease*(1-duration.Seconds()/slowDuration.Seconds()), w.maxSize)
+		}
+	}
+	w.admitWaiters()
+}
+
+// release returns the permit, and makes p the zero value.
+func (p *permit) release() {
+	if w := p.window; w != nil {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.runningCost -= p.cost
+		w.admitWaiters()
+		*p = permit{}
+	}
+}

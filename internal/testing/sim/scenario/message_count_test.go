@@ -1,0 +1,62 @@
+package scenario
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv/shard"
+	"github.com/stripedns/stripedns/internal/testing/sim/world"
+)
+
+// countMessages writes once in each interval, and returns the number of messages for each write whose description contains text.
+func (c *cluster) countMessages(interval time.Duration, text string) float64 {
+	const writeCount = 50
+	c.findActiveFollowers()
+	count := 0
+	c.OnPeerPayload = func(payload []byte) {
+		lines, _ := shard.DescribePayload(payload)
+		for _, line := range lines {
+			if strings.HasPrefix(line, "shard 1 ") && strings.Contains(line, text) {
+				count++
+			}
+		}
+	}
+	for range writeCount {
+		c.write()
+		c.RunFor(interval)
+	}
+	return float64(count) / writeCount
+}
+
+// The simulated network reorders some appends, which adds rejections.
+func TestCommitIsNotAcknowledged(t *testing.T) {
+	if count := newCluster(t).countMessages(5*time.Millisecond, "MsgAppResp"); count < 3 || count > 5 {
+		t.Fatalf("%s %v acknowledgements for each write, expected one of each follower", violationPrefix, count)
+	}
+}
+
+// The writes are further apart than the time after which a follower asks for a heartbeat.
+func TestNoticesReplaceTheHeartbeatsOfASteadyLeader(t *testing.T) {
+	c := newCluster(t)
+	for _, text := range []string{"MsgHeartbeat", "Wake:true"} {
+		if count := c.countMessages(280*time.Millisecond, text); count > 0.5 {
+			t.Fatalf("%s %v messages with %q for each write, expected almost none", violationPrefix, count, text)
+		}
+	}
+}
+
+func TestLostAcknowledgementIsSentAgain(t *testing.T) {
+	c := newCluster(t, func(tuning *shard.Tuning) { tuning.DisableValueCache = false })
+	c.findActiveFollowers()
+	for _, follower := range c.Servers {
+		c.setLink(follower, c.A, world.Disconnected)
+	}
+	isAcknowledged := c.startWrite()
+	c.RunFor(roundTrips)
+	c.connect(c.Servers...)
+	if !c.RunUntil(5*roundTrips, isAcknowledged) {
+		t.Fatalf("%s no acknowledgement within %v of the end of the loss", violationPrefix, 5*roundTrips)
+	}
+	c.verify()
+}
