@@ -1,6 +1,9 @@
 package kv
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // TagHinted marks a value that continues with the size of its hint (1 byte) and the hint. It needs Format3.
 //
@@ -8,6 +11,7 @@ import "slices"
 // beside its fragment, so a reader can start those reads before it has a quorum. The value is part of the disk format.
 //
 // A shard's leader adds the hint when it stores a value. An Evaluator, a Store and a Scanner return values without it.
+// A writer's own value must therefore not start with this tag; see Write.ValidateTags.
 const TagHinted ValueTag = 16
 
 const (
@@ -19,7 +23,7 @@ const (
 
 // GetHint returns the hint of value, which it aliases. It is empty if value has none.
 func GetHint(value []byte) []byte {
-	if len(value) < HintHeaderSize || value[0] != byte(TagHinted) || len(value) < HintHeaderSize+int(value[1]) {
+	if len(value) < HintHeaderSize || !HasHintTag(value) || len(value) < HintHeaderSize+int(value[1]) {
 		return nil
 	}
 	return value[HintHeaderSize:][:value[1]]
@@ -46,4 +50,23 @@ func AddHint(value []byte, makeHint HintMaker) []byte {
 		return value
 	}
 	return slices.Concat([]byte{byte(TagHinted), byte(len(hint))}, hint, value)
+}
+
+// HasHintTag reports whether value starts with TagHinted.
+func HasHintTag(value []byte) bool { return len(value) > 0 && value[0] == byte(TagHinted) }
+
+// ValidateTags returns an error if the write would store a value whose first bytes RemoveHint could take for a hint.
+func (w *Write) ValidateTags() error {
+	stored := w.Items
+	if w.Kind == WriteCompareAndSwap {
+		stored = []Item{{Key: w.Key, Value: w.Data}}
+	} else if w.Kind != WriteLoad {
+		return nil
+	}
+	for _, item := range stored {
+		if HasHintTag(item.Value) && item.Key.Zone() != CatalogZone {
+			return fmt.Errorf("the value of key %s starts with tag %d, which is reserved for hints", item.Key, TagHinted)
+		}
+	}
+	return nil
 }

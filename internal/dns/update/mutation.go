@@ -66,7 +66,7 @@ func (m *Mutation) encodeWithoutVersion() ([]byte, error) {
 		return slices.Concat([]byte{operationRenew}, m.Value), nil
 	}
 	if !isStorable(m.Value) {
-		return nil, fmt.Errorf("key %s: a value of %d bytes is a lock or exceeds %d bytes", m.Key, len(m.Value), zone.MaxStripeSize)
+		return nil, fmt.Errorf("key %s: a value of %d bytes is a lock, has a hint or exceeds %d bytes", m.Key, len(m.Value), zone.MaxStripeSize)
 	}
 	digest := sha256.Sum256(m.Expected)
 	switch m.Kind {
@@ -89,7 +89,7 @@ func (m *Mutation) isExclusive() bool { return m.Kind != MutationCheck && m.Kind
 
 func isStorable(value []byte) bool {
 	primary, _ := mirror.Decode(value)
-	return len(primary) <= zone.MaxStripeSize && !transaction.IsIntent(value)
+	return len(primary) <= zone.MaxStripeSize && !transaction.IsIntent(value) && !kv.HasHintTag(value)
 }
 
 // evaluateMutation applies an encoded mutation to a plain value. Its output is empty on success.

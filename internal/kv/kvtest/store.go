@@ -158,6 +158,9 @@ func (s *Store) Write(ctx context.Context, writes ...kv.Write) []kv.WriteResult 
 func (c *cluster) applyWrite(write kv.Write) kv.WriteResult {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if err := write.ValidateTags(); err != nil {
+		return kv.WriteResult{Err: err}
+	}
 	write.Shard = write.GetShard(len(c.shards) - 1)
 	target := &c.shards[write.Shard]
 	// A pause delays nothing here, so any write during it makes the WriteResume fail.

@@ -19,7 +19,7 @@ func TestLaterFormatVersionIsRefused(t *testing.T) {
 }
 
 func TestWritesPastTheLimitsAreInvalid(t *testing.T) {
-	largest := make([]byte, kv.MaxValueSize)
+	largest, hinted := make([]byte, kv.MaxValueSize), []byte{byte(kv.TagHinted), 0}
 	for name, test := range map[string]struct {
 		write   kv.Write
 		isValid bool
@@ -27,6 +27,9 @@ func TestWritesPastTheLimitsAreInvalid(t *testing.T) {
 		"largest value": {kv.Write{Kind: kv.WriteCompareAndSwap, Data: largest}, true},
 		"large value":   {kv.Write{Kind: kv.WriteCompareAndSwap, Data: make([]byte, kv.MaxValueSize+1)}, false},
 		"large load":    {kv.Write{Kind: kv.WriteLoad, Items: []kv.Item{{Value: largest}, {Value: largest}}}, false},
+		"hinted value":  {kv.Write{Kind: kv.WriteCompareAndSwap, Key: kv.FirstKey(100), Data: hinted}, false},
+		"hinted load":   {kv.Write{Kind: kv.WriteLoad, Items: []kv.Item{{Key: kv.FirstKey(100), Value: hinted}}}, false},
+		"catalog value": {kv.Write{Kind: kv.WriteCompareAndSwap, Key: kv.FirstKey(kv.CatalogZone), Data: hinted}, true},
 		"no kind":       {kv.Write{}, false},
 	} {
 		if err := ValidateWrite(&test.write); (err == nil) != test.isValid {

@@ -107,5 +107,5 @@ func ValidateWrite(write *kv.Write) error {
 	if largest > kv.MaxValueSize {
 		return fmt.Errorf("value has %d bytes, limit %d", largest, kv.MaxValueSize)
 	}
-	return nil
+	return write.ValidateTags()
 }

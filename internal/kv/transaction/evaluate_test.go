@@ -20,9 +20,12 @@ func FuzzEvaluate(f *testing.F) {
 		apply,
 		nil,
 	), (&participant{owner: *owner, phase: phasePending, keys: []kv.Key{key}}).encode()
+	// evaluate returns nil if the store refuses value.
 	evaluate := func(value, operation []byte) []byte {
 		store := kvtest.NewStore(1, testEvaluator.Evaluate)
-		store.Write(context.Background(), kv.Write{Kind: kv.WriteCompareAndSwap, Key: key, Data: value})
+		if store.Write(context.Background(), kv.Write{Kind: kv.WriteCompareAndSwap, Key: key, Data: value})[0].Err != nil {
+			return nil
+		}
 		store.Write(context.Background(), kv.Write{Kind: kv.WriteEvaluate, Key: key, Data: operation})
 		results, _ := store.Read(context.Background(), key)
 		return results[0].Value
@@ -33,7 +36,7 @@ func FuzzEvaluate(f *testing.F) {
 		for _, operation := range [][]byte{
 			apply, lock, encodeResolve(ref, true), acquire, encodeRelease(owner, true),
 			encodeOwned(operationJoin, owner, 0, record), encodeOwned(operationAbort, owner, 0, nil),
-			encodeAcquire(owner, true, nil, nil),
+			encodeAcquire(owner, true, nil, nil), encodeAcquire(owner, false, []byte{OperationReserve, 2}, nil),
 			slices.Concat([]byte{operationApplyEach}, slices.Repeat(append([]byte{byte(len(apply) - 1)}, apply[1:]...), 2)),
 		} {
 			f.Add(value, operation)

@@ -11,10 +11,13 @@ import (
 
 const testZone kv.ZoneID = 100
 
-// testEvaluator stores the data of each mutation as the value.
+// testEvaluator stores the data of each mutation as the value. Its reservations leave no trace in the value.
 var testEvaluator = Evaluator{
 	MaxValueSize: 1024,
-	Mutate: func(_ kv.Entry, _ []byte, _ kv.Index, mutation []byte, _ *Owner) kv.Evaluation {
+	Mutate: func(_ kv.Entry, value []byte, _ kv.Index, mutation []byte, _ *Owner) kv.Evaluation {
+		if mutation[0] == OperationReserve {
+			return kv.Evaluation{Changed: true, Value: value}
+		}
 		return kv.Evaluation{Changed: true, Value: slices.Concat([]byte{byte(kv.TagStripe)}, mutation[1:])}
 	},
 	ReleaseReservation: func(value []byte, _ *Owner, _ bool) []byte { return value },
