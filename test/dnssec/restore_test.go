@@ -226,3 +226,22 @@ func TestDNSSECLookalikesRestore(t *testing.T) {
 	target.Gateways[0].SetRecords("test.", "unsigned.test. 300 A 192.0.2.1")
 	require.Contains(t, runDelv(t, target.Gateways[0], anchor, "later.example."), "; fully validated")
 }
+
+// The signatures of 700 types exceed the size limit of an RRset.
+func TestSignedNameWithManyTypesStaysUpdatable(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}})
+	anchor, gateway := signZone(t, cluster, "example."), cluster.Gateways[0]
+	var texts []string
+	for index := range 700 {
+		texts = append(texts, fmt.Sprintf(`many.example. 300 TYPE%d \# 1 00`, 1000+index))
+	}
+	records := harness.ParseRecords(t, texts...)
+	addition, deletion := new(dns.Msg).SetUpdate("example."), new(dns.Msg).SetUpdate("example.")
+	addition.Insert(records)
+	deletion.RemoveRRset(records[:1])
+	gateway.ExpectRCode(cluster.SignUpdate(addition), dns.RcodeSuccess)
+	require.Equal(t, dns.RcodeSuccess, gateway.Update(deletion))
+	cluster.Run("restore", "--replace", "--without-credentials", writeBackup(t, cluster))
+	requireUpdatable(t, cluster, anchor, "many")
+}

@@ -74,6 +74,14 @@ func (r *Record) ClearExcessiveTTL() bool {
 	return isExcessive
 }
 
+// GetMinEncodedSize returns a lower bound of the bytes that the record takes in a stripe.
+func (r *Record) GetMinEncodedSize() int {
+	if IsNameType(r.Type) {
+		return 1
+	}
+	return max(len(r.Data), 1)
+}
+
 // ToRR converts the record to the DNS library's form.
 func (r *Record) ToRR() (dns.RR, error) {
 	header := dns.RR_Header{
@@ -182,7 +190,7 @@ func CheckRecords(records []Record, apex []byte) error {
 		if !bytes.Equal(record.Name, records[nodeStart].Name) {
 			nodeStart = index
 		}
-		if index == nodeStart || record.Type != records[index-1].Type {
+		if index == nodeStart || !areInSameRRset(record, &records[index-1]) {
 			rrsetSize = 0
 		}
 		rrsetSize += recordOverhead + len(record.Data)
@@ -196,6 +204,12 @@ func CheckRecords(records []Record, apex []byte) error {
 		}
 	}
 	return nil
+}
+
+// areInSameRRset takes two valid records of one name. RRSIG records form no RRset (RFC 4035, section 2.2), so only those that
+// cover the same type count together. Signing therefore makes no valid name exceed MaxRRsetSize.
+func areInSameRRset(a, b *Record) bool {
+	return a.Type == b.Type && (a.Type != dns.TypeRRSIG || bytes.HasPrefix(a.Data, b.Data[:2]))
 }
 
 func checkSingleton(records []Record, nodeStart, index int, isApex bool) error {

@@ -126,9 +126,6 @@ func (e *bucketEncoder) checkRecords() error {
 	if !isRecordError {
 		return err
 	}
-	if e.builder.options.IsRestore && errors.Is(err, zone.ErrTooLarge) && e.records[cause.Index].Type == dns.TypeRRSIG {
-		return nil // The signatures of a name with several hundred types; a query gets only those of one type.
-	}
 	at, other := e.positions[cause.Index], e.positions[cause.OtherIndex]
 	if at == other {
 		return &fault{at: at, err: err}
@@ -166,7 +163,8 @@ func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isAncho
 	if err != nil {
 		size = zone.MaxStripeSize
 	}
-	if !isAnchor && stripe.ShouldSplit(size, min(e.builder.options.SplitSize, zone.MaxStripeSize-1), e.builder.options.IsBelowFormat3) {
+	if !isAnchor && stripe.ShouldSplit(size, min(e.builder.options.SplitSize, zone.MaxStripeSize-1), e.builder.options.IsBelowFormat3) &&
+		(err != nil || canSplit(stripe, apex)) {
 		e.output = output[:start]
 		return e.splitStripe(&stripe)
 	}
@@ -180,6 +178,26 @@ func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isAncho
 		e.builder.result.SOA, _ = zone.ExtractSOA(value, apex)
 	}
 	return nil
+}
+
+// canSplit reports whether every part of stripe is within zone.MaxStripeSize. A part can be larger than the whole, because
+// names are compressed against the name of their stripe. Updates then leave the stripe unsplit too.
+func canSplit(stripe zone.Stripe, apex []byte) bool {
+	uncompressedSize := 0
+	for index := range stripe.Records {
+		uncompressedSize += recordHeaderSize + len(stripe.Records[index].Name) + len(stripe.Records[index].Data)
+	}
+	if uncompressedSize <= zone.MaxStripeSize/2 {
+		return true
+	}
+	stripe.Records = slices.Clone(stripe.Records)
+	for part := range stripe.Partition() {
+		part.Marker.Exists = len(part.Name) == len(stripe.Name)
+		if _, err := part.AppendValue(nil, apex); err != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (e *bucketEncoder) splitStripe(stripe *zone.Stripe) error {

@@ -107,9 +107,12 @@ func (b *builder) encodePartition(ctx context.Context, records *partition) error
 }
 
 func (b *builder) encodeLargeBucket(ctx context.Context, parent *partition, bucketIndex int) error {
-	layout, err := b.splitLargeStripes(ctx, parent, bucketIndex)
+	layout, keptSize, err := b.splitLargeStripes(ctx, parent, bucketIndex)
 	if err != nil {
 		return err
+	}
+	if parent.buckets[bucketIndex].size-keptSize <= b.limits.bucketSize/2 {
+		return (&bucketEncoder{builder: b, partition: parent}).encodeBucket(bucketIndex)
 	}
 	child := b.newPartition(layout)
 	defer child.close()
@@ -126,20 +129,28 @@ func (b *builder) encodeLargeBucket(ctx context.Context, parent *partition, buck
 	return b.encodePartition(ctx, child)
 }
 
-// splitLargeStripes returns the layout in which every stripe that fills half a bucket is a split point.
-func (b *builder) splitLargeStripes(ctx context.Context, records *partition, bucketIndex int) (zone.Layout, error) {
-	layout := zone.Layout{Apex: records.layout.Apex, Anchors: map[string]bool{}}
+// stripeSize describes the records of one stripe, in bytes.
+type stripeSize struct{ uncompressed, minEncoded int }
+
+// splitLargeStripes returns the layout in which every stripe that fills half a bucket is a split point, unless its encoding may
+// be within the limit. keptSize is the uncompressed size of the largest stripe, or 0 if any has become a split point.
+func (b *builder) splitLargeStripes(ctx context.Context, records *partition, bucketIndex int) (layout zone.Layout, keptSize int, err error) {
+	layout = zone.Layout{Apex: records.layout.Apex, Anchors: map[string]bool{}}
 	maps.Copy(layout.Anchors, records.layout.Anchors)
-	sizes := map[string]*int{}
-	err := runParallel(ctx, 1, records.countBlocks(bucketIndex), func(blockIndexes iter.Seq[int]) error {
+	sizes := map[string]*stripeSize{}
+	isKept := func(size *stripeSize) bool {
+		return size.uncompressed <= b.limits.bucketSize/2 || size.minEncoded <= b.limits.stripeSize
+	}
+	err = runParallel(ctx, 1, records.countBlocks(bucketIndex), func(blockIndexes iter.Seq[int]) error {
 		return records.visitRecords(bucketIndex, blockIndexes, func(record *positionedRecord) error {
 			stripe := record.getStripe()
 			size := sizes[string(stripe)]
 			if size == nil {
-				size = new(int)
+				size = new(stripeSize)
 				sizes[string(stripe)] = size
 			}
-			if *size += recordHeaderSize + len(record.Name) + len(record.Data); *size <= b.limits.bucketSize/2 {
+			size.uncompressed += recordHeaderSize + len(record.Name) + len(record.Data)
+			if size.minEncoded += record.GetMinEncodedSize(); isKept(size) {
 				return nil
 			}
 			if len(records.layout.Route(stripe).Anchor) == len(stripe) {
@@ -153,7 +164,13 @@ func (b *builder) splitLargeStripes(ctx context.Context, records *partition, buc
 			return nil
 		})
 	})
-	return layout, err
+	for _, size := range sizes {
+		if !isKept(size) {
+			return layout, 0, err
+		}
+		keptSize = max(keptSize, size.uncompressed)
+	}
+	return layout, keptSize, err
 }
 
 func (p *partition) visitRecords(bucketIndex int, blockIndexes iter.Seq[int], visit func(*positionedRecord) error) (err error) {

@@ -66,13 +66,15 @@ type Options struct {
 // limits holds the sizes, in bytes, that bound the memory.
 type limits struct {
 	chunkSize, blockSize int
-	// bucketSize is the largest bucket that is sorted in memory.
-	bucketSize int
+	// bucketSize is the largest bucket that is sorted in memory, except for one stripe whose encoding may be within stripeSize.
+	bucketSize, stripeSize int
 	// listedSize bounds the names of split points in the catalog.
 	listedSize int
 }
 
-var defaultLimits = limits{chunkSize: 512 << 10, blockSize: 32 << 10, bucketSize: 16 << 20, listedSize: maxListedSize}
+var defaultLimits = limits{
+	chunkSize: 512 << 10, blockSize: 32 << 10, bucketSize: 16 << 20, stripeSize: zone.MaxStripeSize, listedSize: maxListedSize,
+}
 
 // ReadFile compiles the master file at path. The paths of $INCLUDE are relative to its directory.
 // A fault in the content is an *Error.
