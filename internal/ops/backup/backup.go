@@ -220,7 +220,7 @@ func (w *writer) addZone(ctx context.Context, zone *catalog.Zone, fileName strin
 	if keys != nil {
 		w.keyBackups = append(w.keyBackups, w.contents.describeKeys(zone.Name, keys))
 	}
-	return w.archive.Copy(reader.File[0])
+	return copyFile(w.archive, reader.File[0])
 }
 
 func (w *writer) createFile(archive *zip.Writer, name string) (io.Writer, error) {

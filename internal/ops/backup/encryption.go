@@ -65,7 +65,7 @@ func OpenArchive(file *os.File, identities []age.Identity) (*zip.Reader, error) 
 	}
 	prefix := make([]byte, len(agePrefix))
 	if _, err := file.ReadAt(prefix, 0); err != nil || !bytes.Equal(prefix, []byte(agePrefix)) {
-		return zip.NewReader(file, size)
+		return readZIP(file, size)
 	}
 	if len(identities) == 0 {
 		return nil, ErrNoIdentity
@@ -76,5 +76,5 @@ func OpenArchive(file *os.File, identities []age.Identity) (*zip.Reader, error) 
 	} else if err != nil {
 		return nil, fmt.Errorf("decrypt the archive, which may be damaged or truncated: %w", err)
 	}
-	return zip.NewReader(plaintext, size)
+	return readZIP(plaintext, size)
 }
