@@ -21,14 +21,13 @@ type pendingLock struct {
 func (r *resolution) deliverIntent(read *stripeRead, result *readclient.Result, isRequired bool) {
 	change, previous := transaction.ParsePendingChange(&result.ReadResult), read.undecidedLock
 	read.undecidedLock = nil
-	switch {
-	case change == nil && isRequired:
+	// transaction.Read finds out whether a status record that stays missing may have been lost.
+	switch needsBlockingRead := change == nil || previous != nil && previous.HasSameOwner(change); {
+	case needsBlockingRead && isRequired:
 		read.hasIntent = true
-	case change == nil:
-		// Optional data is not worth the blocking step that resolves an intent of format 1.
+	case needsBlockingRead:
+		// Optional data is not worth a blocking step.
 		r.omitValue(read)
-	case previous != nil && previous.HasSameOwner(change):
-		r.setLockedValue(read, previous, transaction.Uncommitted, previous.hasHeld)
 	default:
 		read.lock = &pendingLock{change, result.HeldSince(r.startSequence), read.sentRound}
 		r.requestStatus(change.GetStatusKey(), read.sentRound)

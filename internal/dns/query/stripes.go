@@ -53,9 +53,9 @@ type stripeRead struct {
 	isUsed bool
 	// isAnchor is set for an anchor that was read as absent.
 	isAnchor bool
-	// hasIntent says that the last read returned an intent of format 1, which has yet to be resolved.
+	// hasIntent says that the last read returned an intent of format 1 or a lock without a status record, which has yet to be resolved.
 	hasIntent bool
-	// isFromIntent says that value came from an intent of format 1, so version alone does not identify it.
+	// isFromIntent says that value came from the resolution of hasIntent, so version alone does not identify it.
 	isFromIntent bool
 }
 

@@ -63,6 +63,8 @@ type shard struct {
 	pins           map[kv.PinID]map[kv.Key]kv.ReadResult
 	fence          evaluation.CatalogFence
 	receipts       map[evaluation.MessageID]evaluation.Receipt
+	// isDamaged is nil until DamageShard.
+	isDamaged func(kv.ZoneID) bool
 	// changes is shared by all shards.
 	changes *changeOrder
 }
@@ -118,6 +120,9 @@ func (s *Store) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, erro
 		if err := ctx.Err(); err != nil {
 			return nil, fmt.Errorf("%w: %w", kv.ErrNoQuorum, err)
 		}
+		if s.isKeyDamaged(key) {
+			return nil, kv.ErrMayBeLost
+		}
 		results[index] = s.readKey(key)
 	}
 	return results, nil
@@ -145,6 +150,8 @@ func (s *Store) Write(ctx context.Context, writes ...kv.Write) []kv.WriteResult 
 			results[index].Err = kv.ErrOverloaded
 		case fault == LoseRequest || ctx.Err() != nil:
 			results[index].Err = kv.ErrUnknownOutcome
+		case s.evaluatesDamagedKey(&write):
+			results[index].Err = kv.ErrMayBeLost
 		case fault == LoseResponse:
 			s.applyWrite(write)
 			results[index].Err = kv.ErrUnknownOutcome
@@ -285,7 +292,15 @@ func (s *Store) NewID() (id kv.RequestID) {
 }
 
 // ScanPinned implements kv.Scanner.
-func (s *Store) ScanPinned(_ context.Context, shard kv.ShardID, pin kv.PinID, zone kv.ZoneID, visit func([]kv.Item) error) error {
+func (s *Store) ScanPinned(ctx context.Context, shard kv.ShardID, pin kv.PinID, zone kv.ZoneID, visit func([]kv.Item) error) error {
+	if s.isZoneDamaged(shard, zone) {
+		return kv.ErrMayBeLost
+	}
+	return s.ScanSurvivors(ctx, shard, pin, zone, visit)
+}
+
+// ScanSurvivors is ScanPinned that also reads a damaged zone.
+func (s *Store) ScanSurvivors(_ context.Context, shard kv.ShardID, pin kv.PinID, zone kv.ZoneID, visit func([]kv.Item) error) error {
 	s.mutex.Lock()
 	values, isPinned := s.shards[shard].pins[pin]
 	s.mutex.Unlock()

@@ -14,6 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -170,6 +171,11 @@ func recoverRecord(key kv.Key, records [kv.GroupSize]kv.Record, newest int, repo
 	if err != nil {
 		report.LostByZone[key.Zone()]++
 		return kv.Record{}
+	}
+	if key.Zone() == kv.TransactionZone {
+		if value, err := erasure.Open(key, latest.Version, sealed); err != nil || transaction.IsPendingStatus(key, key.RemoveHint(value)) {
+			return kv.Record{}
+		}
 	}
 	report.RecoveredCount++
 	return kv.Record{Kind: kv.Full, Version: latest.Version, Data: sealed}

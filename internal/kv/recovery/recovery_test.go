@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -107,4 +108,16 @@ func TestRecoveryNeedsEveryServer(t *testing.T) {
 func TestShardThatDoesNotServeIsNotReportedAsIntact(t *testing.T) {
 	_, err := startGroup(t, 3, 2, shard.Joining).Recover(t.Context())
 	require.ErrorIs(t, err, ErrUndecided)
+}
+
+// The lost disks may have held the commit of a transaction that the others have as pending.
+func TestRecoveryKeepsOnlyDecidedStatusRecords(t *testing.T) {
+	const pending, committed, aborted, ownerTimesSize = 1, 2, 3, 28
+	statusKey := kv.FirstKey(kv.TransactionZone).WithSuffix(5)
+	for phase, isKept := range map[byte]bool{pending: false, committed: true, aborted: true} {
+		value := slices.Concat([]byte{byte(kv.TagParticipant), 1, phase}, statusKey[4:], make([]byte, ownerTimesSize), []byte{0, 0, 0, 1}, testKey[:])
+		records := [kv.GroupSize]kv.Record{{Kind: kv.Full, Version: 9, Data: erasure.Seal(statusKey, 9, value)}}
+		recovered := recoverRecord(statusKey, records, 0, &Report{Applied: 10})
+		require.Equal(t, isKept, recovered.HasValue(), "phase %d", phase)
+	}
 }

@@ -3,7 +3,6 @@ package transaction
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -118,7 +117,7 @@ func (c *Manager) releaseLocks(ctx context.Context, state *transactionState) ([]
 func (c *Manager) finish(ctx context.Context, state *transactionState) error {
 	if state.phase == phasePending {
 		outcomes := map[Owner]phase{}
-		if err := c.abortAll(ctx, []Owner{state.owner}, outcomes); err != nil {
+		if err := c.abortAll(ctx, state.zone, []Owner{state.owner}, outcomes); err != nil {
 			return err
 		}
 		state.phase = outcomes[state.owner]
@@ -132,10 +131,7 @@ func (c *Manager) finish(ctx context.Context, state *transactionState) error {
 // deleteStatusRecord requires that every release is acknowledged. It waits for the barriers of exports, whose
 // pinned shards may hold unreleased locks.
 func (c *Manager) deleteStatusRecord(ctx context.Context, state *transactionState) error {
-	// This key never has a value, so the leader has nothing to fetch.
-	zoneKey := state.home.key
-	binary.BigEndian.PutUint32(zoneKey[:], uint32(state.zone))
-	items := state.home.appendLeave([]kv.Item{{Key: zoneKey, Value: encodeNoOperation()}})
+	items := state.home.appendLeave([]kv.Item{{Key: getZoneKey(state.home.key, state.zone), Value: encodeNoOperation()}})
 	for {
 		catalogVersion, err := c.topology.WaitForBarriers(ctx, state.zone)
 		if err != nil {
@@ -162,7 +158,7 @@ func (c *Manager) FinishAbandoned(ctx context.Context, key kv.Key) error {
 	if record.isHome() {
 		// The others must be read after the decision: a committed transaction has created them all by then.
 		outcomes := map[Owner]phase{}
-		if err := c.abortAll(ctx, []Owner{record.owner}, outcomes); err != nil {
+		if err := c.abortAll(ctx, state.zone, []Owner{record.owner}, outcomes); err != nil {
 			return err
 		}
 		if state.others, err = c.readOthers(ctx, record); err != nil {

@@ -43,7 +43,7 @@ func (a *attempt) waitForTurn(ctx context.Context, blockers map[int][]Owner) (ha
 		for _, index := range indexes {
 			allBlockers = append(allBlockers, blockers[index]...)
 		}
-		outcomes, err := a.waitForBlockers(ctx, &a.owner, allBlockers)
+		outcomes, err := a.waitForBlockers(ctx, a.zone, &a.owner, allBlockers)
 		if err != nil {
 			return false, err
 		}
@@ -104,7 +104,7 @@ func (e *Execution) isNearDeadline(ctx context.Context, roundCount int64) bool {
 //
 // This is the wound-wait rule: self waits for older transactions and aborts younger ones, so there is
 // no deadlock. The oldest one completes, because a key admits no younger transaction than its waiter.
-func (e *Execution) waitForBlockers(ctx context.Context, self *Owner, blockers []Owner) (map[Owner]phase, error) {
+func (e *Execution) waitForBlockers(ctx context.Context, zone kv.ZoneID, self *Owner, blockers []Owner) (map[Owner]phase, error) {
 	if len(blockers) == 0 {
 		return nil, nil
 	}
@@ -154,7 +154,7 @@ func (e *Execution) waitForBlockers(ctx context.Context, self *Owner, blockers [
 				e.waitTimes[blocker] += delay
 			}
 		}
-		if err := e.abortAll(ctx, victims, outcomes); err != nil {
+		if err := e.abortAll(ctx, zone, victims, outcomes); err != nil {
 			return nil, err
 		}
 		if len(pending) > 0 && e.isNearDeadline(ctx, attemptRoundCount+1) {
@@ -170,8 +170,8 @@ func (e *Execution) waitForBlockers(ctx context.Context, self *Owner, blockers [
 	return outcomes, nil
 }
 
-// abortAll aborts each of owners unless it is decided, and adds its final phase to outcomes.
-func (c *Manager) abortAll(ctx context.Context, owners []Owner, outcomes map[Owner]phase) error {
+// abortAll aborts each of owners, which are transactions of zone, unless it is decided, and adds its final phase to outcomes.
+func (c *Manager) abortAll(ctx context.Context, zone kv.ZoneID, owners []Owner, outcomes map[Owner]phase) error {
 	if len(owners) == 0 {
 		return nil
 	}
@@ -189,6 +189,11 @@ func (c *Manager) abortAll(ctx context.Context, owners []Owner, outcomes map[Own
 		if len(result.Output) != 1 || isMalformed(result.Output) {
 			return fmt.Errorf("abort transaction %s: %w", owners[index].statusKey, ErrCorruptRecord)
 		}
+		if phase(result.Output[0]) == phaseDeleted {
+			if _, err := checkStatusIntact(ctx, c.store, &owners[index], zone); err != nil {
+				return err
+			}
+		}
 		outcomes[owners[index]] = phase(result.Output[0])
 	}
 	return nil
@@ -196,7 +201,7 @@ func (c *Manager) abortAll(ctx context.Context, owners []Owner, outcomes map[Own
 
 // releaseBlockers waits for the transactions that hold key, on behalf of a writer that takes no lock.
 func (e *Execution) releaseBlockers(ctx context.Context, key kv.Key, blockers []Owner) error {
-	outcomes, err := e.waitForBlockers(ctx, &Owner{startedAt: e.StartedAt.UnixNano()}, blockers)
+	outcomes, err := e.waitForBlockers(ctx, key.Zone(), &Owner{startedAt: e.StartedAt.UnixNano()}, blockers)
 	if err != nil {
 		return err
 	}

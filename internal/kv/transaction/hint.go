@@ -67,8 +67,8 @@ func (c *PendingChange) GetStatusKey() kv.Key { return c.held.owners[0].statusKe
 type Decision uint8
 
 const (
-	// Unknown means that the record has not been written yet, or has been deleted. If a later read finds the
-	// same change again, it was Uncommitted, because the record of a commit outlasts all its locks.
+	// Unknown means that the record has not been written yet, or has been deleted or lost. If a later read finds the
+	// same change again, Read decides.
 	Unknown Decision = iota
 	// Uncommitted means that the old value held when the lock was taken, and until the status was read.
 	Uncommitted

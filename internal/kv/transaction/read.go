@@ -136,7 +136,14 @@ func readResolved(ctx context.Context, store kv.Store, keys []kv.Key, missingOwn
 			}
 		// A lock that is still there was not committed when its status record was missing, because the
 		// record of a commit is deleted only after every release.
-		case !held.hasChange() || missingOwners != nil && missingOwners[index] == held.owners[0]:
+		case held.hasChange() && missingOwners != nil && missingOwners[index] == held.owners[0]:
+			catalogVersion, err := checkStatusIntact(ctx, store, &held.owners[0], keys[index].Zone())
+			if err != nil {
+				return nil, err
+			}
+			result.Value, result.Version = held.getVisible(false)
+			result.CatalogVersion = max(result.CatalogVersion, catalogVersion)
+		case !held.hasChange():
 			result.Value, result.Version = held.getVisible(false)
 		default:
 			if decided, isFound := update.findRelease(keys[index], &held.owners[0]); isFound {

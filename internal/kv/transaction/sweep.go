@@ -53,7 +53,7 @@ func (c *Manager) CleanStripe(ctx context.Context, key kv.Key) error {
 		return err
 	}
 	outcomes := map[Owner]phase{}
-	if err := c.abortAll(ctx, held.owners, outcomes); err != nil {
+	if err := c.abortAll(ctx, key.Zone(), held.owners, outcomes); err != nil {
 		return err
 	}
 	return c.releaseKey(ctx, key, held.owners, outcomes)
