@@ -56,7 +56,7 @@ server's changes, and accepts no update until "zone promote".`,
 			return err
 		}
 		if *isFollowing {
-			if options.Settings, err = input.makeSecondarySettings(ctx, session, options.Origin); err != nil {
+			if options.Primary, err = input.makePrimary(ctx, session); err != nil {
 				return err
 			}
 		}

@@ -124,18 +124,19 @@ and may be used from anywhere.`,
 	flags.StringSlice("unsigned-transfer-from", nil, "also accept transfers without a key from `NETWORKS`")
 	command.MarkFlagsOneRequired("transfer-from", "update-from", "unsigned-transfer-from")
 	return withServedZone(command, shortTimeout, func(ctx context.Context, session *admin.Session, served *catalog.Zone, _ []string) error {
-		var err error
-		lists := served.GetSettings().Access
-		for flag, list := range map[string]*[]netip.Prefix{
-			"transfer-from": &lists.Transfer, "update-from": &lists.Update, "unsigned-transfer-from": &lists.UnsignedTransfer,
+		var change catalog.AddressListChange
+		for flag, list := range map[string]**[]netip.Prefix{
+			"transfer-from": &change.Transfer, "update-from": &change.Update, "unsigned-transfer-from": &change.UnsignedTransfer,
 		} {
 			if texts, _ := flags.GetStringSlice(flag); flags.Changed(flag) {
-				if *list, err = parseNetworks(texts); err != nil {
+				networks, err := parseNetworks(texts)
+				if err != nil {
 					return fmt.Errorf("--%s: %w", flag, err)
 				}
+				*list = &networks
 			}
 		}
-		return printOnSuccess(session.Catalog.SetAddressLists(ctx, served.ID, lists), "changed the address lists of zone %s", served.Name)
+		return printOnSuccess(session.Catalog.ChangeAddressLists(ctx, served.ID, change), "changed the address lists of zone %s", served.Name)
 	})
 }
 

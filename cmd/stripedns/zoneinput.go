@@ -130,8 +130,8 @@ func (i *zoneInput) loadPrimary() (server xfrclient.Server, err error) {
 	return server, cmp.Or(nameErr, err)
 }
 
-// makeSecondarySettings keeps the other settings of a zone that is served.
-func (i *zoneInput) makeSecondarySettings(ctx context.Context, session *admin.Session, apex []byte) (*catalog.ZoneSettings, error) {
+// makePrimary returns the server that --follow stores.
+func (i *zoneInput) makePrimary(ctx context.Context, session *admin.Session) (*catalog.Primary, error) {
 	if i.primaries == nil {
 		return nil, errors.New("--follow needs --from-primary")
 	}
@@ -144,15 +144,10 @@ func (i *zoneInput) makeSecondarySettings(ctx context.Context, session *admin.Se
 	if i.tlsName != "" && state.GetFormat() < kv.Format3 {
 		return nil, fmt.Errorf("--tls-name: %w", kv.ErrUpgradeRequired)
 	}
-	var settings catalog.ZoneSettings
-	if served := state.FindZone(catalog.Name(apex)); served != nil {
-		settings = *served.GetSettings()
-	}
-	settings.Primary = &catalog.Primary{
+	return &catalog.Primary{
 		Addresses: addresses, KeyName: server.KeyName, Algorithm: server.Algorithm, Secret: server.Secret,
 		TLSName: server.TLSName, TLSAuthorities: server.TLSAuthorities,
-	}
-	return &settings, nil
+	}, nil
 }
 
 func printProgress(progress zoneio.Progress) {

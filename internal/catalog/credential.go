@@ -118,8 +118,13 @@ func (o *credentialOperations) CreateCredential(ctx context.Context, credential 
 // ReplaceCredential rotates a credential: it replaces the secret and scope stored under the same
 // name. When it returns nil, the previous secret cannot write through any front end. After
 // ErrUnpublished the new secret is valid, and PublishRevocations withdraws the previous one.
+// Unless credential.Version is 0, the result is ErrConflict if the stored credential has another.
 func (o *credentialOperations) ReplaceCredential(ctx context.Context, credential Credential) error {
-	_, err := o.submitAndPublish(ctx, &putCredential{Credential: credential, IsReplacement: true})
+	entry := &putCredential{Credential: credential, IsReplacement: true}
+	if o.GetState().GetFormat() >= kv.Format3 {
+		entry.ReplacedVersion = credential.Version
+	}
+	_, err := o.submitAndPublish(ctx, entry)
 	return err
 }
 
@@ -173,12 +178,17 @@ func (c *Credential) Validate() error {
 type putCredential struct {
 	Credential    Credential
 	IsReplacement bool
+	// ReplacedVersion, unless 0, is the version from which Credential has its scope. It needs kv.Format3.
+	ReplacedVersion kv.CatalogVersion `cbor:",omitempty"`
 }
 
 func (c *putCredential) apply(state *State) error {
 	credential := c.Credential
 	if err := credential.Validate(); err != nil {
 		return err
+	}
+	if stored := state.credentials.get(credential.getKey()); stored != nil && c.ReplacedVersion != 0 && stored.Version != c.ReplacedVersion {
+		return fmt.Errorf("the rotation of %s %q %w", credential.Kind, credential.Name, ErrConflict)
 	}
 	if c.IsReplacement {
 		if err := (&revokeCredential{Kind: credential.Kind, Name: credential.Name}).apply(state); err != nil {

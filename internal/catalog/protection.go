@@ -42,6 +42,10 @@ type setProtection struct {
 
 func (c *setProtection) apply(state *State) error {
 	return state.modifyNamedZone(c.Name, func(entry *Zone) error {
+		// The proposal of the deletion has checked the protection already.
+		if change := state.FindPendingChange(c.Name); change != nil && change.Zone == nil {
+			return fmt.Errorf("zone %s is being deleted, so its protection %w", c.Name, ErrConflict)
+		}
 		entry.Settings = new(*entry.GetSettings())
 		entry.Settings.IsProtected = &c.IsProtected
 		return nil

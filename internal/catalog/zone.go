@@ -75,6 +75,8 @@ type PendingChange struct {
 	Author Author `cbor:",omitzero"`
 	// Zone is the new entry; nil for a deletion.
 	Zone *Zone `cbor:",omitempty"`
+	// SetsOnlyPrimary says that every setting but Primary is that of the served zone at the commit.
+	SetsOnlyPrimary bool `cbor:",omitempty"`
 }
 
 // deletedZone keeps the versions of names from decreasing when they return to an enclosing zone.

@@ -34,11 +34,13 @@ type StagedZone struct {
 	Signing *Signing
 	// Settings, unless nil, take the place of the replaced zone's. They need kv.Format2.
 	Settings *ZoneSettings
+	// Primary, unless nil, takes the place of Settings.Primary, and the replaced zone's other settings stay. It needs kv.Format2.
+	Primary *Primary
 	// RefreshedID, unless 0, makes Commit fail unless that zone is still served as a secondary.
 	RefreshedID kv.ZoneID
 	// OriginalID, unless 0, is the zone that a rebuild has copied. Commit fails if that is or will be replaced.
 	OriginalID kv.ZoneID
-	// ReplacedID, unless nil, makes Commit fail if a zone with another ID is served.
+	// ReplacedID, unless nil, makes Commit fail unless the served zone has this ID. 0 stands for no zone.
 	ReplacedID *kv.ZoneID
 
 	catalog    *zoneOperations
@@ -106,32 +108,14 @@ func (z *StagedZone) Commit(ctx context.Context, layout zone.Layout, soa *zone.S
 	entry := &Zone{Name: z.Name, ID: z.ID, Layout: layout, SOA: soa, Signing: signing, Settings: z.Settings}
 	proposal := &proposeChange{Name: z.Name, Zone: entry, MayReplace: z.mayReplace, RefreshedID: z.RefreshedID}
 	proposal.OriginalID, proposal.ReplacedID = z.OriginalID, z.ReplacedID
-	// Before kv.Format3, the log does not check these.
-	if z.catalog.GetState().GetFormat() < kv.Format3 && (z.OriginalID != 0 || z.ReplacedID != nil) {
-		state, err := z.catalog.Refresh(ctx)
-		if err == nil {
-			err = proposal.checkPredecessor(state)
-		}
-		if err != nil {
-			return err
-		}
-		proposal.OriginalID, proposal.ReplacedID = 0, nil
+	if z.Primary != nil {
+		entry.Settings, proposal.SetsOnlyPrimary = &ZoneSettings{Primary: z.Primary}, true
 	}
 	return z.catalog.changeZone(ctx, proposal)
 }
 
 // DeleteZone stops serving a zone through every front end. It returns ErrNotFound if there is none, or ErrProtected.
 func (o *zoneOperations) DeleteZone(ctx context.Context, name Name) error {
-	// Before kv.Format3, the log does not check the protection.
-	if o.GetState().GetFormat() == kv.Format2 {
-		state, err := o.Refresh(ctx)
-		if err == nil {
-			err = state.checkDeletable(name)
-		}
-		if err != nil {
-			return err
-		}
-	}
 	return o.changeZone(ctx, &proposeChange{Name: name})
 }
 
@@ -140,7 +124,7 @@ func (o *zoneOperations) DeleteZone(ctx context.Context, name Name) error {
 func (o *zoneOperations) changeZone(ctx context.Context, proposal *proposeChange) error {
 	for {
 		proposal.Deadline = o.getDeadline(changeTimeout)
-		version, _, err := o.submit(ctx, proposal)
+		version, err := o.submitProposal(ctx, proposal)
 		if err == nil {
 			return o.completeOrAbortChange(ctx, proposal.Name, version)
 		}
@@ -153,6 +137,30 @@ func (o *zoneOperations) changeZone(ctx context.Context, proposal *proposeChange
 			}
 		}
 	}
+}
+
+// submitProposal returns the version of the pending change. Before kv.Format3 the log does not check the assumptions of
+// proposal, so this process does: before the proposal, and again while that excludes every other change of the zone.
+func (o *zoneOperations) submitProposal(ctx context.Context, proposal *proposeChange) (kv.CatalogVersion, error) {
+	if o.GetState().GetFormat() >= kv.Format3 {
+		version, _, err := o.submit(ctx, proposal)
+		return version, err
+	}
+	state, err := o.Refresh(ctx)
+	if err == nil {
+		err = proposal.checkAssumptions(state)
+	}
+	if err != nil {
+		return 0, err
+	}
+	version, state, err := o.submit(ctx, proposal.convertToFormat2(state))
+	if change := o.GetState().FindPendingChange(proposal.Name); err != nil || change == nil || change.Version != version {
+		return version, err
+	}
+	if err := proposal.checkAssumptions(state); err != nil {
+		return version, o.abortProposal(ctx, proposal.Name, version, err)
+	}
+	return version, nil
 }
 
 // WaitForOutcome returns once the cached State shows change as committed or aborted. If the change's
@@ -215,6 +223,11 @@ func (o *zoneOperations) completeOrAbortChange(ctx context.Context, name Name, v
 	if err == nil || errors.Is(err, ErrAborted) {
 		return err
 	}
+	return o.abortProposal(ctx, name, version, err)
+}
+
+// abortProposal aborts the pending change of version because of err, and returns its outcome.
+func (o *zoneOperations) abortProposal(ctx context.Context, name Name, version kv.CatalogVersion, err error) error {
 	if o.submitCleanup(ctx, &abortChange{Name: name, Version: version}) != nil {
 		return fmt.Errorf("change of zone %s: %w: %w", name, kv.ErrUnknownOutcome, err)
 	}

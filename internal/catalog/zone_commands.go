@@ -91,6 +91,8 @@ type proposeChange struct {
 	ReplacedID *kv.ZoneID `cbor:",omitzero"`
 	// IgnoresProtection allows the deletion of a protected zone.
 	IgnoresProtection bool `cbor:",omitempty"`
+	// SetsOnlyPrimary is PendingChange.SetsOnlyPrimary. It needs kv.Format3.
+	SetsOnlyPrimary bool `cbor:",omitempty"`
 }
 
 func (c *proposeChange) apply(state *State) error {
@@ -104,11 +106,6 @@ func (c *proposeChange) apply(state *State) error {
 	if c.Zone == nil && !isServed {
 		return fmt.Errorf("zone %s %w", c.Name, ErrNotFound)
 	}
-	if c.Zone == nil && !c.IgnoresProtection && state.GetFormat() >= kv.Format3 {
-		if err := state.checkDeletable(c.Name); err != nil {
-			return err
-		}
-	}
 	if c.Zone != nil {
 		if isServed && !c.MayReplace {
 			return fmt.Errorf("zone %s %w", c.Name, ErrExists)
@@ -117,8 +114,15 @@ func (c *proposeChange) apply(state *State) error {
 			return err
 		}
 	}
+	if state.GetFormat() >= kv.Format3 {
+		if err := c.checkAssumptions(state); err != nil {
+			return err
+		}
+	}
 	state.nameSizes.add(len(c.Name))
-	state.changes.put(c.Name, &PendingChange{Name: c.Name, Version: state.Version, Deadline: c.Deadline, Zone: c.Zone})
+	state.changes.put(c.Name, &PendingChange{
+		Name: c.Name, Version: state.Version, Deadline: c.Deadline, Zone: c.Zone, SetsOnlyPrimary: c.SetsOnlyPrimary,
+	})
 	return nil
 }
 
@@ -130,15 +134,23 @@ func (c *proposeChange) validateZone(state *State) error {
 	if state.Stagings[index].Name != c.Name || state.Stagings[index].AllowsUpdates || c.Zone.Name != c.Name {
 		return fmt.Errorf("zone ID %d was not staged for %s: %w", c.Zone.ID, c.Name, ErrInvalid)
 	}
-	if err := c.checkPredecessor(state); err != nil {
-		return err
-	}
 	return c.Zone.validate()
 }
 
-// checkPredecessor fails if Zone would revert a concurrent change, or repeat its serial.
-func (c *proposeChange) checkPredecessor(state *State) error {
-	if served := state.FindZone(c.Name); c.ReplacedID != nil && served != nil && served.ID != *c.ReplacedID {
+// checkAssumptions fails if the change would revert a concurrent one, repeat its serial, or delete a protected zone.
+func (c *proposeChange) checkAssumptions(state *State) error {
+	served := state.FindZone(c.Name)
+	switch {
+	case c.Zone == nil && !c.IgnoresProtection:
+		return state.checkDeletable(c.Name)
+	case c.Zone == nil:
+		return nil
+	case served != nil && !c.MayReplace:
+		return fmt.Errorf("zone %s %w", c.Name, ErrExists)
+	case c.ReplacedID == nil:
+	case served == nil && *c.ReplacedID != 0:
+		return fmt.Errorf("another command has deleted zone %s during this one: %w", c.Name, ErrAborted)
+	case served != nil && served.ID != *c.ReplacedID:
 		return fmt.Errorf("another command has replaced zone %s during this one: %w", c.Name, ErrAborted)
 	}
 	if c.OriginalID != 0 {
@@ -151,6 +163,17 @@ func (c *proposeChange) checkPredecessor(state *State) error {
 		}
 	}
 	return nil
+}
+
+// convertToFormat2 returns the proposal without the fields that need kv.Format3. It takes the settings to keep from state.
+func (c *proposeChange) convertToFormat2(state *State) *proposeChange {
+	converted := *c
+	converted.OriginalID, converted.ReplacedID, converted.SetsOnlyPrimary = 0, nil, false
+	if served := state.FindZone(c.Name); c.SetsOnlyPrimary && served != nil {
+		converted.Zone = new(*c.Zone)
+		converted.Zone.Settings = served.GetSettings().withPrimary(c.Zone.GetSettings().Primary)
+	}
+	return &converted
 }
 
 // validate checks what routing and negative answers rely on.
@@ -227,6 +250,9 @@ func (c *commitChange) apply(state *State) error {
 	created := *change.Zone
 	created.Version, created.Labels, created.Settings = state.Version, labels, cmp.Or(created.Settings, settings)
 	created.KeyBackup = keyBackup
+	if change.SetsOnlyPrimary && settings != nil {
+		created.Settings = settings.withPrimary(created.Settings.Primary)
+	}
 	if created.Signing != nil {
 		created.Signing = created.Signing.withMaxTTL(maxTTL)
 	}

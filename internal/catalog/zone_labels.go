@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/stripedns/stripedns/internal/kv"
@@ -14,20 +15,47 @@ type ZoneLabels struct {
 	SOAEditAPI string `cbor:",omitempty" json:"soa_edit_api,omitempty"`
 }
 
+// LabelChange replaces each of the ZoneLabels whose field is not nil.
+type LabelChange struct {
+	Kind, Account, SOAEditAPI *string `cbor:",omitempty"`
+}
+
+// ApplyTo returns labels after the change.
+func (c *LabelChange) ApplyTo(labels ZoneLabels) ZoneLabels {
+	return ZoneLabels{
+		Kind: *cmp.Or(c.Kind, &labels.Kind), Account: *cmp.Or(c.Account, &labels.Account), SOAEditAPI: *cmp.Or(c.SOAEditAPI, &labels.SOAEditAPI),
+	}
+}
+
 // SetZoneLabels returns once every front end reads the new labels.
 func (o *zoneOperations) SetZoneLabels(ctx context.Context, name Name, labels ZoneLabels) error {
 	_, err := o.submitAndPublish(ctx, &setZoneLabels{Name: name, Labels: labels})
 	return err
 }
 
+// ChangeZoneLabels is SetZoneLabels for some of the labels. Before kv.Format3 it also stores the others of the cached State.
+func (o *zoneOperations) ChangeZoneLabels(ctx context.Context, name Name, change LabelChange) error {
+	if state := o.GetState(); state.GetFormat() < kv.Format3 {
+		return o.SetZoneLabels(ctx, name, change.ApplyTo(cmp.Or(state.FindZone(name), &Zone{}).Labels))
+	}
+	_, err := o.submitAndPublish(ctx, &setZoneLabels{Name: name, Change: &change})
+	return err
+}
+
 type setZoneLabels struct {
 	Name   Name
 	Labels ZoneLabels
+	// Change, unless nil, applies instead of Labels. It needs kv.Format3.
+	Change *LabelChange `cbor:",omitempty"`
 }
 
 func (c *setZoneLabels) apply(state *State) error {
 	return state.modifyNamedZone(c.Name, func(zone *Zone) error {
-		zone.Labels = c.Labels
+		if c.Change != nil {
+			zone.Labels = c.Change.ApplyTo(zone.Labels)
+		} else {
+			zone.Labels = c.Labels
+		}
 		return nil
 	})
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,6 +82,12 @@ func (s *ZoneSettings) encodeNormalized() []byte {
 	return slices.Concat(encodeTagged(0, &rest), encodeTagged(0, &s.Notify), encodeTagged(0, &s.Access))
 }
 
+func (s *ZoneSettings) withPrimary(primary *Primary) *ZoneSettings {
+	changed := *s
+	changed.Primary = primary
+	return &changed
+}
+
 var defaultSettings ZoneSettings
 
 // GetSettings returns the zone's settings, which the caller must not modify.
@@ -100,9 +107,28 @@ func (o *zoneOperations) SetNotifyList(ctx context.Context, id kv.ZoneID, list N
 	return err
 }
 
-// SetAddressLists returns once no front end accepts an update or begins a transfer that lists excludes.
-func (o *zoneOperations) SetAddressLists(ctx context.Context, id kv.ZoneID, lists AddressLists) error {
-	_, err := o.submitAndPublish(ctx, &configureZone{ID: id, Access: &lists})
+// AddressListChange replaces each of the AddressLists whose field is not nil.
+type AddressListChange struct {
+	Transfer, Update, UnsignedTransfer *[]netip.Prefix `cbor:",omitempty"`
+}
+
+func (c *AddressListChange) applyTo(lists AddressLists) AddressLists {
+	return AddressLists{
+		Transfer:         *cmp.Or(c.Transfer, &lists.Transfer),
+		Update:           *cmp.Or(c.Update, &lists.Update),
+		UnsignedTransfer: *cmp.Or(c.UnsignedTransfer, &lists.UnsignedTransfer),
+	}
+}
+
+// ChangeAddressLists returns once no front end accepts an update or begins a transfer that the new lists exclude.
+// Before kv.Format3 it also stores the other lists of the cached State.
+func (o *zoneOperations) ChangeAddressLists(ctx context.Context, id kv.ZoneID, change AddressListChange) error {
+	entry := &configureZone{ID: id, AccessChange: &change}
+	if state := o.GetState(); state.GetFormat() < kv.Format3 {
+		served := cmp.Or(state.FindZoneByID(id), &Zone{})
+		entry = &configureZone{ID: id, Access: new(change.applyTo(served.GetSettings().Access))}
+	}
+	_, err := o.submitAndPublish(ctx, entry)
 	return err
 }
 
@@ -126,6 +152,8 @@ type configureZone struct {
 	Access         *AddressLists `cbor:",omitempty"`
 	IsExpired      *bool         `cbor:",omitempty"`
 	PromotingLease kv.ZoneID     `cbor:",omitempty"`
+	// AccessChange needs kv.Format3.
+	AccessChange *AddressListChange `cbor:",omitempty"`
 }
 
 func (c *configureZone) apply(state *State) error {
@@ -137,11 +165,15 @@ func (c *configureZone) apply(state *State) error {
 		if c.Access != nil {
 			settings.Access = *c.Access
 		}
+		if c.AccessChange != nil {
+			settings.Access = c.AccessChange.applyTo(settings.Access)
+		}
 		if c.IsExpired != nil {
 			entry.IsExpired = *c.IsExpired && settings.Primary != nil
 		}
 		if c.PromotingLease != 0 {
-			if state.findStaging(c.PromotingLease) < 0 || state.FindPendingChange(entry.Name) != nil {
+			if state.findStaging(c.PromotingLease) < 0 || state.FindPendingChange(entry.Name) != nil ||
+				settings.Primary == nil && state.GetFormat() >= kv.Format3 {
 				return fmt.Errorf("promotion of zone %s %w", entry.Name, ErrAborted)
 			}
 			state.removeStaging(c.PromotingLease)

@@ -77,7 +77,7 @@ func (h *Handler) importZone(e *exchange, apex catalog.Name, body *createRequest
 	if err := h.authorizeZoneChange(e, apex); err != nil {
 		return err
 	}
-	labels, err := body.mergeLabels(&catalog.Zone{})
+	change, err := body.getLabelChange(&catalog.Zone{})
 	if err != nil {
 		return err
 	}
@@ -91,8 +91,8 @@ func (h *Handler) importZone(e *exchange, apex catalog.Name, body *createRequest
 		return err
 	}
 	// Format 1 ignores the settings.
-	if labels != (catalog.ZoneLabels{}) && h.catalog.GetState().GetFormat() >= kv.Format2 {
-		if err := h.catalog.SetZoneLabels(ctx, apex, labels); err != nil {
+	if change.ApplyTo(catalog.ZoneLabels{}) != (catalog.ZoneLabels{}) && h.catalog.GetState().GetFormat() >= kv.Format2 {
+		if err := h.catalog.ChangeZoneLabels(ctx, apex, change); err != nil {
 			return newError(http.StatusServiceUnavailable, "the zone was created, but its settings were not stored: %w", err)
 		}
 	}

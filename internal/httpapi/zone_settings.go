@@ -42,33 +42,27 @@ type zoneSettings struct {
 	SlaveTSIGKeyIDs  []string  `json:"slave_tsig_key_ids"`
 }
 
-// mergeLabels returns the labels of served after the request, or an error if the request changes any other setting.
-func (s *zoneSettings) mergeLabels(served *catalog.Zone) (catalog.ZoneLabels, error) {
-	labels := served.Labels
+// getLabelChange returns the labels that the request sets, or an error if it changes any other setting of served.
+func (s *zoneSettings) getLabelChange(served *catalog.Zone) (catalog.LabelChange, error) {
+	change := catalog.LabelChange{Account: s.Account, SOAEditAPI: s.SOAEditAPI}
 	kind, isKnown := kindsByAlias[strings.ToLower(s.Kind)]
 	switch {
 	case s.Kind == "":
 	case !isKnown || kind == secondaryKind && !served.IsSecondary():
-		return labels, newError(http.StatusUnprocessableEntity,
+		return change, newError(http.StatusUnprocessableEntity,
 			"kind is %q, expected Native or Master: the API does not create secondary or catalog zones", s.Kind)
 	case kind != secondaryKind && served.IsSecondary():
-		return labels, newError(http.StatusUnprocessableEntity,
+		return change, newError(http.StatusUnprocessableEntity,
 			"kind is %q, but only `stripedns zone promote` makes a secondary zone a primary", s.Kind)
 	case kind == defaultKind:
-		labels.Kind = ""
+		change.Kind = new("")
 	case kind != secondaryKind:
-		labels.Kind = kind
+		change.Kind = &kind
 	}
-	if s.Account != nil {
-		labels.Account = *s.Account
+	if labels := change.ApplyTo(catalog.ZoneLabels{}); max(len(labels.Account), len(labels.SOAEditAPI)) > maxLabelSize {
+		return change, newError(http.StatusUnprocessableEntity, "account or soa_edit_api is longer than %d bytes", maxLabelSize)
 	}
-	if s.SOAEditAPI != nil {
-		labels.SOAEditAPI = *s.SOAEditAPI
-	}
-	if max(len(labels.Account), len(labels.SOAEditAPI)) > maxLabelSize {
-		return labels, newError(http.StatusUnprocessableEntity, "account or soa_edit_api is longer than %d bytes", maxLabelSize)
-	}
-	return labels, s.checkReadOnlySettings(describeZone(served, 0))
+	return change, s.checkReadOnlySettings(describeZone(served, 0))
 }
 
 func (s *zoneSettings) checkReadOnlySettings(current zoneDescription) error {
@@ -140,11 +134,11 @@ func (h *Handler) putZone(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	labels, err := body.mergeLabels(stripe.Zone)
-	if err == nil && labels != stripe.Zone.Labels {
+	change, err := body.getLabelChange(stripe.Zone)
+	if err == nil && change.ApplyTo(stripe.Zone.Labels) != stripe.Zone.Labels {
 		ctx, cancel := context.WithTimeout(e.request.Context(), catalogTimeout)
 		defer cancel()
-		err = h.catalog.SetZoneLabels(ctx, apex, labels)
+		err = h.catalog.ChangeZoneLabels(ctx, apex, change)
 	}
 	if err == nil {
 		e.WriteHeader(http.StatusNoContent)

@@ -37,8 +37,8 @@ func TestSettingsOfASignedSecondaryMayOnlyBeRepeated(t *testing.T) {
 		`{"kind":"Native"}`: false, `{"kind":"Master"}`: false, `{"nsec3param":""}`: false, `{"presigned":false}`: false,
 	} {
 		settings := decodeJSON[zoneSettings](t, body)
-		labels, err := settings.mergeLabels(served)
+		change, err := settings.getLabelChange(served)
 		require.Equal(t, isAccepted, err == nil, "body %s, error %v", body, err)
-		require.Equal(t, served.Labels, labels)
+		require.Equal(t, served.Labels, change.ApplyTo(served.Labels))
 	}
 }

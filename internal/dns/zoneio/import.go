@@ -36,6 +36,8 @@ type Options struct {
 	ChooseSigning func(replaced *catalog.Zone) (*Signing, error)
 	// Settings, unless nil, take the place of those of the replaced zone.
 	Settings *catalog.ZoneSettings
+	// Primary, unless nil, makes the zone a secondary that keeps its other settings. It excludes Settings.
+	Primary *catalog.Primary
 	// RefreshedID, unless 0, is the secondary zone of which the source is a newer copy.
 	RefreshedID kv.ZoneID
 	// Progress, if set, is called once a second from another goroutine, and not after the return.
@@ -47,7 +49,7 @@ type Options struct {
 }
 
 func (o *Options) isSecondary() bool {
-	return o.RefreshedID != 0 || o.Settings != nil && o.Settings.Primary != nil
+	return o.RefreshedID != 0 || o.Primary != nil || o.Settings != nil && o.Settings.Primary != nil
 }
 
 // Summary describes a valid zone.
@@ -187,11 +189,14 @@ func (j *importJob) run(ctx context.Context, source Source) (Summary, error) {
 func (j *importJob) prepareCluster(ctx context.Context) (zonefile.Options, error) {
 	options := zonefile.Options{Origin: j.options.Origin, Progress: &j.counters.Counters, OnComment: j.comments.addComment}
 	options.FindReplaced = func(apex []byte) (soa *zone.SOA, err error) {
-		if j.replacedSOA, err = j.freezeReplaced(ctx, apex); err != nil || j.options.isSecondary() {
-			return nil, err // Only the primary chooses serials and signs.
+		if j.replacedSOA, err = j.freezeReplaced(ctx, apex); err != nil {
+			return nil, err
 		}
 		if j.replacedID = new(kv.ZoneID); j.replaced != nil {
 			*j.replacedID = j.replaced.ID
+		}
+		if j.options.isSecondary() {
+			return nil, nil // Only the primary chooses serials and signs.
 		}
 		return j.replacedSOA, j.chooseSigning()
 	}
@@ -206,7 +211,7 @@ func (j *importJob) prepareCluster(ctx context.Context) (zonefile.Options, error
 	switch {
 	case state.GetFormat() >= kv.Format2:
 		err = hideOutcome("start the journal", j.GetLog().Start(ctx))
-	case j.options.Settings != nil:
+	case j.options.Settings != nil || j.options.Primary != nil:
 		err = kv.ErrUpgradeRequired
 	default:
 		// Format 1 allows few split points, so only large stripes get one.
@@ -237,8 +242,8 @@ func (j *importJob) freezeReplaced(ctx context.Context, apex []byte) (*zone.SOA,
 		return nil, nil
 	case !j.options.Replace:
 		return nil, fmt.Errorf("zone %s %w", name, catalog.ErrExists)
-	case served.IsSecondary() && j.options.Settings == nil && j.options.RefreshedID == 0:
-		return nil, fmt.Errorf("zone %s is a secondary: promote it first, or follow a primary again: %w", name, catalog.ErrInvalid)
+	case served.IsSecondary() && !j.options.isSecondary():
+		return nil, newSecondaryError(name)
 	case j.staged == nil:
 		err := j.stageZone(ctx, name)
 		if err == nil && !j.isFollowing {
@@ -252,7 +257,10 @@ func (j *importJob) freezeReplaced(ctx context.Context, apex []byte) (*zone.SOA,
 			return nil, hideOutcome("pause the updates of zone "+name.String(), err)
 		}
 	}
-	if j.replaced = j.Catalog.GetState().FindZone(name); j.replaced == nil || j.isFollowing {
+	if j.replaced = j.Catalog.GetState().FindZone(name); j.replaced != nil && j.replaced.IsSecondary() && !j.options.isSecondary() {
+		return nil, newSecondaryError(name)
+	}
+	if j.replaced == nil || j.isFollowing {
 		return nil, nil
 	}
 	// The last updates still get a serial, which the new zone must not repeat.
@@ -267,6 +275,10 @@ func (j *importJob) freezeReplaced(ctx context.Context, apex []byte) (*zone.SOA,
 	return &soa, err
 }
 
+func newSecondaryError(name catalog.Name) error {
+	return fmt.Errorf("zone %s is a secondary: promote it first, or follow a primary again: %w", name, catalog.ErrInvalid)
+}
+
 // stageZone takes a new zone ID and keeps its lease. It releases the previous lease only afterwards,
 // so that a replaced zone stays frozen.
 func (j *importJob) stageZone(ctx context.Context, name catalog.Name) (err error) {
@@ -279,7 +291,7 @@ func (j *importJob) stageZone(ctx context.Context, name catalog.Name) (err error
 	if err != nil {
 		return err
 	}
-	staged.Settings, staged.RefreshedID = j.options.Settings, j.options.RefreshedID
+	staged.Settings, staged.Primary, staged.RefreshedID = j.options.Settings, j.options.Primary, j.options.RefreshedID
 	previous := j.staged
 	if j.staged = staged; previous != nil {
 		j.stopRenewing()

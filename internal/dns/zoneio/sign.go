@@ -58,6 +58,9 @@ func (j *importJob) readServed(ctx context.Context, options zonefile.Options) (*
 	if j.replaced == nil {
 		return nil, fmt.Errorf("zone %s %w", zone.FormatName(options.Origin), catalog.ErrNotFound)
 	}
+	if j.isFollowing && j.replaced.HasStaticSignatures() {
+		return nil, fmt.Errorf("another command has replaced zone %s during this one: %w", j.replaced.Name, catalog.ErrAborted)
+	}
 	if j.originalID = j.replaced.ID; j.replaced.Layout.Chain == nil {
 		options.IgnoresSignatures = func() bool { return true } // Updates may add any DNSSEC record to an unsigned zone.
 	}

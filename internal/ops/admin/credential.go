@@ -106,6 +106,7 @@ func (s *Session) RotateCredential(ctx context.Context, kind catalog.CredentialK
 		credential.Algorithm, credential.Scope.AllowsGateways = old.Algorithm, cmp.Or(allowsGateways, old.Scope.AllowsGateways)
 		secret.TSIG = provision.DescribeKey(&credential)
 	}
+	credential.Version = old.Version
 	err = s.storeCredential(ctx, credential, true)
 	if isStored := err == nil || errors.Is(err, catalog.ErrUnpublished); !isStored || !s.IsOwnCredential(old) {
 		return secret, err

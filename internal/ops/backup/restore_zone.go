@@ -54,7 +54,7 @@ func (z *zoneRestoration) chooseSettings() *catalog.ZoneSettings {
 		settings := z.entry.getSettings()
 		settings.Primary = z.present.GetSettings().Primary
 		return &settings
-	case z.present.ID == 0 || z.present.IsSecondary():
+	case z.present.ID == 0:
 		return z.present.Settings
 	default:
 		return nil
@@ -137,10 +137,14 @@ func (z *zoneRestoration) importZone(ctx context.Context) error {
 		options.OnInvalid = func() { hasInvalidRecord.Store(true) }
 		return z.readZone(ctx, options)
 	}
-	_, err := z.cluster.Import(ctx, source, zoneio.Options{
+	options := zoneio.Options{
 		Origin: []byte(z.Name), Replace: z.options.Replace, ExportedAt: z.contents.CreatedAt,
 		Settings: z.chooseSettings(), ChooseSigning: z.chooseSigning,
-	})
+	}
+	if z.present != nil && z.present.IsSecondary() {
+		options.RefreshedID = z.present.ID // The import then fails if the zone is promoted meanwhile.
+	}
+	_, err := z.cluster.Import(ctx, source, options)
 	state := z.cluster.Catalog.GetState()
 	served := state.FindZone(z.Name)
 	if err != nil || served == nil || state.GetFormat() < kv.Format2 {
