@@ -29,7 +29,9 @@ func (s *State) getScope(since kv.CatalogVersion) *kv.CatalogScope {
 		case *stageZone:
 			addServed(entry.Name)
 		case *proposeChange:
-			addServed(entry.Name)
+			if addServed(entry.Name); s.FindZone(entry.Name) == nil {
+				scope.Zones = append(scope.Zones, kv.ProbeZone) // It has the receipts of the zones that are not served.
+			}
 		case *raiseBarrier:
 			addServed(entry.Name)
 		case *raiseBarriers:

@@ -23,7 +23,8 @@ const (
 	firstCopyDelay = 3 * time.Second
 )
 
-// RetiredZone is an import of a zone that has been replaced or deleted.
+// RetiredZone is an import of a zone that has been replaced or deleted. From kv.Format3 on, the ID kv.ProbeZone stands for the
+// time in which the zone was not served, and its updates were refused.
 type RetiredZone struct {
 	Name Name
 	ID   kv.ZoneID

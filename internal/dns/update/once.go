@@ -9,10 +9,8 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
-	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // minRetransmissionSeconds is the age from which a copy of a message is taken for a retransmission.
@@ -62,35 +60,11 @@ func (e *execution) checkEarlierHomes(ctx context.Context, routed *plan) error {
 	return e.checkReceipts(ctx, routed.state, keys)
 }
 
-// checkRefusal replaces a refusal that no shard has decided by the result of an earlier copy, if there is one.
-// A refusal would otherwise tell the client that a message was not applied, although it was.
-func (e *execution) checkRefusal(ctx context.Context, refusal error) error {
-	state := e.catalog.GetState()
-	rejected, isVerdict := errors.AsType[*VerdictError](refusal)
-	if e.getOnce(state).Expiry != 0 && errors.Is(refusal, transaction.ErrContended) {
-		// A copy of a decided update needs no lock.
-		home := e.self.routed.keys[e.self.routed.homeIndex]
-		if err := e.checkReceipts(ctx, state, []kv.Key{home}); errors.As(err, new(*RepetitionError)) {
-			return err
-		}
-	}
-	if e.getOnce(state).Expiry == 0 || newFailure(refusal).RCode == dns.RcodeServerFailure ||
-		isVerdict && !rejected.isLocal || errors.As(refusal, new(*RepetitionError)) {
-		return refusal
-	}
-	var keys []kv.Key
-	isTemporary := isVerdict || errors.Is(refusal, catalog.ErrZoneFrozen) || errors.Is(refusal, dnssec.ErrCannotSign)
-	if served := state.FindZone(catalog.Name(e.request.Update.Zone)); served != nil && isTemporary {
-		keys = e.appendPossibleHomes(nil, state, served.ID)
-	}
-	if err := e.checkReceipts(ctx, state, keys); err != nil {
-		return err
-	}
-	return refusal
-}
-
 // appendPossibleHomes appends the key of the request's home stripe under every layout that the zone id can have had.
 func (e *execution) appendPossibleHomes(keys []kv.Key, state *catalog.State, id kv.ZoneID) []kv.Key {
+	if id == kv.ProbeZone {
+		return append(keys, e.makeProbeKey(state))
+	}
 	names, apex := e.request.listNames(), catalog.Name(e.request.Update.Zone)
 	if len(names) == 0 || !catalog.Name(names[0]).IsWithin(apex) {
 		return keys

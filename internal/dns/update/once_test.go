@@ -1,6 +1,7 @@
 package update
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -132,4 +133,95 @@ func TestCopyIsNotRefusedByItsOwnChange(t *testing.T) {
 	// The front end itself refuses a version of another catalog.
 	request.Conditions[0].Version.Catalog++
 	require.Equal(t, []int{dns.RcodeSuccess, dns.RcodeNXRrset}, []int{send(1), send(3)})
+}
+
+// newMessage returns a function that sends a copy of one signed message to a front end, and returns the RCODE.
+func (f *fixture) newMessage(commands ...string) func(*frontEnd) int {
+	once := kv.Once{Fingerprint: uint64(f.getTime().UnixNano()), Expiry: f.getTime().Unix() + 300}
+	return func(front *frontEnd) int {
+		f.advanceClock(minRetransmissionSeconds * time.Second)
+		once.ReceivedAt = f.getTime().Unix()
+		result, cleanup := front.Execute(f.Context(), Request{Update: parseUpdate(f, commands...), Credential: front.credential, Once: once})
+		if cleanup != nil {
+			f.requireSuccess(cleanup(f.Context()))
+		}
+		return result.RCode
+	}
+}
+
+// splitSubtree makes "sub" a split point. It returns a front end that knows the marker, and a label below it in another shard.
+func (f *fixture) splitSubtree() (informed *frontEnd, label string) {
+	f.fillSubtree()
+	informed = f.startFrontEnd()
+	f.requireRCode(informed, dns.RcodeSuccess, setText("0", "last.sub")...)
+	require.True(f, f.isSplit())
+	for index, shardCount := 0, f.store.GetShardCount(); ; index++ {
+		if label = fmt.Sprintf("new%d.sub", index); f.makeKey(label).Shard(shardCount) != f.makeKey("sub").Shard(shardCount) {
+			return informed, label
+		}
+	}
+}
+
+func TestCopiesAgreeWhetherOrNotTheFrontEndKnowsASplit(t *testing.T) {
+	f := newFixture(t)
+	informed, label := f.splitSubtree()
+	applied := f.newMessage("yxdomain a", "add "+label+` 60 TXT "1"`, "delete a")
+	require.Equal(t, dns.RcodeSuccess, applied(informed))
+	require.Equal(t, dns.RcodeSuccess, applied(f.startFrontEnd()))
+
+	rejected := f.newMessage("yxdomain a", "add "+label+` 60 TXT "2"`, "delete a")
+	require.Equal(t, dns.RcodeNameError, rejected(f.startFrontEnd()))
+	f.requireRCode(informed, dns.RcodeSuccess, setText("3", "a")...)
+	require.Equal(t, dns.RcodeNameError, rejected(informed))
+	f.requireText("3", "a")
+}
+
+func TestUpdateThatAFrozenZoneRefusedIsNeverApplied(t *testing.T) {
+	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
+		for _, isReplaced := range []bool{false, true} {
+			f := newFixtureWithFormat(t, format)
+			informed, label := f.splitSubtree()
+			staged, err := f.admin.StageZone(t.Context(), f.apex, true)
+			require.NoError(t, err)
+			require.NoError(t, staged.Freeze(t.Context()))
+			front, send := f.startFrontEnd(), f.newMessage(setText("1", label, "a")...)
+			f.renewDuringSleeps(front, staged, func(time.Duration) {})
+			require.Equal(t, dns.RcodeRefused, send(front))
+			if require.NoError(t, staged.Abort(t.Context())); isReplaced {
+				f.importZone()
+			}
+			require.Equal(t, dns.RcodeRefused, send(informed), "format %d, isReplaced %t", format, isReplaced)
+			f.requireText("0", "a")
+		}
+	}
+}
+
+func TestRefusalWithoutAReceiptIsAnUnknownOutcome(t *testing.T) {
+	f := newFixture(t)
+	staged, err := f.admin.StageZone(t.Context(), f.apex, true)
+	require.NoError(t, err)
+	require.NoError(t, staged.Freeze(t.Context()))
+	front := f.startFrontEnd()
+	f.renewDuringSleeps(front, staged, func(time.Duration) {})
+	front.view.WriteHook = func(write kv.Write) kvtest.Fault {
+		if write.Once.Expiry != 0 && !write.Once.IsCheck {
+			return kvtest.LoseRequest
+		}
+		return kvtest.NoFault
+	}
+	require.Equal(t, dns.RcodeServerFailure, f.newMessage(setText("1", "a")...)(front))
+}
+
+// The zone is created, and a copy is applied, between the first copy's refusal and its receipt.
+func TestRefusalOfAZoneThatIsCreatedMeanwhileFindsTheAppliedCopy(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.admin.DeleteZone(t.Context(), f.apex))
+	front, send := f.startFrontEnd(), f.newMessage(setText("1", "a")...)
+	runBeforeWrite(front, 1, func() {
+		f.importZone()
+		require.Equal(t, dns.RcodeSuccess, send(f.startFrontEnd()))
+	})
+	require.NotEqual(t, dns.RcodeNotAuth, send(front))
+	require.Equal(t, dns.RcodeSuccess, send(f.startFrontEnd()))
+	f.requireText("1", "a")
 }

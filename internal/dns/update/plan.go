@@ -161,12 +161,17 @@ func authorize(state *catalog.State, credential *catalog.Credential, update *zon
 // confirmState reports whether state includes every published change. It reads a data shard, so that
 // a refusal does not depend on the metadata group.
 func (e *execution) confirmState(ctx context.Context, state *catalog.State) (isCurrent bool, err error) {
-	results, err := e.store.Read(ctx, state.MakeKey(kv.ProbeZone, e.request.Update.Zone))
+	results, err := e.store.Read(ctx, e.makeProbeKey(state))
 	if err != nil {
 		return false, fmt.Errorf("confirm the catalog version: %w", err)
 	}
 	_, err = e.catalog.WaitForVersion(ctx, results[0].CatalogVersion)
 	return results[0].CatalogVersion <= state.Version, err
+}
+
+// makeProbeKey returns a key that never has a value. Its shard confirms the catalog, and holds the receipts while the zone is not served.
+func (e *execution) makeProbeKey(state *catalog.State) kv.Key {
+	return state.MakeKey(kv.ProbeZone, e.request.Update.Zone)
 }
 
 // prepareZone reports whether the plan can be written. If not, it changes the catalog or waits.
@@ -214,12 +219,16 @@ func (p *plan) findFailure(results []kv.ItemResult) error {
 	return err
 }
 
-// findVerdictError returns the verdict that a server holding the whole zone would meet first, or nil.
+// findVerdictError returns the verdict that a server holding the whole zone would meet first, or nil. One that asks for a new route
+// precedes all others: its stripe has evaluated nothing, and its shard may be the wrong one for the receipt.
 func findVerdictError(results []kv.ItemResult, getStripe func(index int) []byte) error {
 	var failure *VerdictError
 	for index, result := range results {
 		rejection, _ := transaction.ParseOutput(result.Output, result.Version)
 		verdict := zone.ParseVerdict(rejection)
+		if verdict.Reason.NeedsNewRoute() {
+			return &VerdictError{Verdict: verdict, Stripe: getStripe(index)}
+		}
 		if verdict.Reason != zone.Accepted && (failure == nil || verdict.Rank < failure.Rank) {
 			failure = &VerdictError{Verdict: verdict, Stripe: getStripe(index)}
 		}

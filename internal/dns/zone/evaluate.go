@@ -46,8 +46,8 @@ func evaluateOperation(value []byte, version kv.Index, data []byte) ([]byte, Ver
 	case e.allowsSplits && len(operation.changes) > 0 && e.ShouldSplit(len(value), 0, e.keepsDelegations):
 		return nil, newVerdict(ReasonOversized, 0)
 	}
-	if verdict := e.checkPrerequisites(operation.prerequisites, version); verdict.Reason != Accepted {
-		return nil, verdict
+	if verdict := e.checkPrerequisites(operation.prerequisites, version); verdict.Reason != Accepted || len(operation.changes) == 0 {
+		return value, verdict
 	}
 	if e.isSigned {
 		return e.applyUnsigned(operation.changes, value)

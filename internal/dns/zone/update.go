@@ -116,6 +116,13 @@ func (u *Update) Split(layout *Layout, now int64) ([]Operation, error) {
 	return s.operations, nil
 }
 
+// MakeEmptyOperation returns an operation without prerequisites and changes for the stripe of name. It fails only with ReasonSplit,
+// or on a malformed stripe.
+func (l *Layout) MakeEmptyOperation(name []byte) Operation {
+	s := splitter{layout: l, indexes: map[string]int{}, header: operationHeader{apex: l.Apex}}
+	return *s.getOperation(l.Route(name))
+}
+
 func validateEntry(record *Record, apex []byte, hasData bool) error {
 	if !IsSubdomain(record.Name, apex) {
 		return newUpdateError(dns.RcodeNotZone, "name %s is outside the zone %s", FormatName(record.Name), FormatName(apex))
