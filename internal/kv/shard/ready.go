@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -50,6 +52,8 @@ func (r *replica) flushRaft() (hasMoreWork bool) {
 	return r.raft.HasReady() || (r.leader != nil && r.leader.writes.hasWork() && r.leader.canPropose())
 }
 
+func isMembershipChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 }
+
 func (r *replica) handleReady(ready raft.Ready) {
 	if ready.HardState != nil {
 		// A new commit index is saved with the next tick.
@@ -60,6 +64,9 @@ func (r *replica) handleReady(ready raft.Ready) {
 	}
 	if len(ready.Entries) > 0 {
 		r.follower.syncAppended(ready.Entries)
+		// A membership change is proposed after the previous one is committed. A member that restarted with both entries
+		// and without that commit index could campaign two configurations behind, whose quorums overlap no current one.
+		r.store.isUnsaved = r.store.isUnsaved || slices.ContainsFunc(ready.Entries, isMembershipChange)
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		r.store.applyPostponed()
