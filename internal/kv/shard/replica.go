@@ -153,7 +153,7 @@ func (r *replica) tick() (isBusy bool) {
 	if r.store.Phase == Joining {
 		return r.joiner.tick()
 	}
-	if r.raft == nil {
+	if r.tickWaiver(); r.raft == nil {
 		if r.restoreCheck != nil {
 			r.joiner.queryDomain()
 		}

@@ -3,9 +3,12 @@ package shard
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -23,10 +26,12 @@ import (
 //  3. Every other member has reported its term and its last log position since this start. Any
 //     quorum that included this replica also included one of them that was not restored. A server
 //     that started without its Raft ID is no witness: it may have left the shard before it was erased, and
-//     then it has forgotten the members that hold the later entries.
-//  4. The operator confirms that the machine was not restored.
+//     then it has forgotten the members that hold the later entries. A learner need not answer
+//     if no voter's log holds its swap, because it cannot have become a voter then.
+//  4. The operator confirms that the machine was not restored. That is proof 3 without the members that
+//     do not answer. The others still count, because a disk can also lose a sync in a power loss.
 //
-// Proofs 2 and 3 do not show that the disk is current. They give a term and a log position that
+// Proofs 2 to 4 do not show that the disk is current. They give a term and a log position that
 // cover whatever it may have lost. The replica then runs Raft, but does not vote in that term again.
 // Until its own log reaches that position, it neither campaigns nor votes for a shorter log.
 
@@ -56,6 +61,8 @@ type memberState struct {
 	// StartID is the Raft ID with which the sender's process started. A restore that its peers have detected
 	// since leaves it as much a witness as it was before.
 	StartID RaftID `cbor:"7,keyasint,omitzero"`
+	// LastSwap is at least the index of every entry in the sender's log that makes a learner a voter. It is 0 if unknown.
+	LastSwap kv.Index `cbor:"8,keyasint,omitzero"`
 	// isCounterOnly stands for the answer of a build of format 1, which reports none of the above.
 	isCounterOnly bool
 }
@@ -80,6 +87,15 @@ type restoreCheck struct {
 	floorSource kv.ServerID
 	// isFloorCommitted says that voteFloor is from proof 2, and so is final.
 	isFloorCommitted bool
+	// waiver is the operator's confirmation while it waits for answers, and otherwise nil. isWaived says that one has taken effect.
+	waiver   *waiver
+	isWaived bool
+}
+
+// waiver excludes from a restore check the servers that do not answer until deadline.
+type waiver struct {
+	deadline time.Duration
+	answered map[kv.ServerID]bool
 }
 
 func newRestoreCheck(self kv.ServerID, membership Membership) *restoreCheck {
@@ -89,11 +105,22 @@ func newRestoreCheck(self kv.ServerID, membership Membership) *restoreCheck {
 // listUnanswered returns the members whose answers proof 3 still lacks.
 func (c *restoreCheck) listUnanswered() (servers []kv.ServerID) {
 	for member := range c.membership.listMembers {
+		if c.isWaived || (member == c.membership.Learner && !c.mayHaveSwap()) {
+			continue
+		}
 		if !c.witnesses[member.Server] && member.Server != c.self && !slices.Contains(servers, member.Server) {
 			servers = append(servers, member.Server)
 		}
 	}
 	return servers
+}
+
+// mayHaveSwap reports whether the log of another voter may hold a swap that is newer than the membership.
+func (c *restoreCheck) mayHaveSwap() bool {
+	return slices.ContainsFunc(c.membership.Voters[:], func(voter Member) bool {
+		lastSwap := c.answers[voter.Server].LastSwap
+		return voter.Server != c.self && (lastSwap == 0 || lastSwap > c.membership.Version)
+	})
 }
 
 // addAnswer reports whether the answers now form proof 2 or 3, and returns the term that they
@@ -106,10 +133,17 @@ func (c *restoreCheck) addAnswer(from kv.ServerID, answer memberState, wasSilent
 		c.voteFloor, c.floorSource, c.isFloorCommitted = answer.Last, from, true
 		return answer.Term, true
 	}
-	c.answers[from] = answer
+	if c.answers[from] = answer; c.waiver != nil {
+		c.waiver.answered[from] = true
+	}
 	if c.membership.hasMember(answer.ID) || c.membership.hasMember(answer.StartID) || answer.isCounterOnly {
 		c.witnesses[from] = true
 	}
+	return c.combineAnswers()
+}
+
+// combineAnswers sets the vote floor and returns the highest term, if no further answer is required.
+func (c *restoreCheck) combineAnswers() (term uint64, hasProof bool) {
 	if c.isFloorCommitted || len(c.listUnanswered()) > 0 {
 		return 0, false
 	}
@@ -145,7 +179,12 @@ func (r *replica) handleMemberState(from kv.ServerID, answer memberState) {
 		r.handleMembership(from, &membershipReply{Membership: answer.Membership})
 		return
 	}
-	if term, hasProof := r.restoreCheck.addAnswer(from, answer, r.raft == nil); hasProof && r.raft == nil {
+	r.resumeIfProven(r.restoreCheck.addAnswer(from, answer, r.raft == nil))
+}
+
+// resumeIfProven starts Raft after term, if hasProof.
+func (r *replica) resumeIfProven(term uint64, hasProof bool) {
+	if hasProof && r.raft == nil {
 		if term > r.store.Term || r.store.Vote == 0 {
 			// A vote for itself, in a term in which it never campaigns, stands for any forgotten vote.
 			r.store.Term, r.store.Vote = max(term, r.store.Term), r.store.ID
@@ -154,6 +193,18 @@ func (r *replica) handleMemberState(from kv.ServerID, answer memberState) {
 		r.startRaft()
 	}
 	r.advanceRestoreCheck()
+}
+
+// tickWaiver lets the operator's confirmation take effect once it is due.
+func (r *replica) tickWaiver() {
+	c := r.restoreCheck
+	if c == nil || c.waiver == nil || r.host.now < c.waiver.deadline {
+		return
+	}
+	r.store.logger.Warn("resuming because the operator confirmed that the machine was not restored")
+	maps.DeleteFunc(c.answers, func(server kv.ServerID, _ memberState) bool { return !c.waiver.answered[server] })
+	c.waiver, c.isWaived, c.isFloorCommitted = nil, true, false
+	r.resumeIfProven(c.combineAnswers())
 }
 
 // advanceRestoreCheck ends the check once the replica's own log has reached the vote floor.
@@ -184,8 +235,11 @@ func (r *replica) listAwaitedServers() []kv.ServerID {
 	}
 }
 
-// ConfirmNotRestored ends the restore checks of this run, on the operator's word that the machine
-// was not restored. It returns the number of replicas whose check it has ended.
+// GetWaiverDelay returns how long after Host.ConfirmNotRestored a running member may still answer.
+func (t *Tuning) GetWaiverDelay() time.Duration { return 2 * t.getSlowTick() }
+
+// ConfirmNotRestored ends the wait for the members that do not answer within Tuning.GetWaiverDelay, on the
+// operator's word that the machine was not restored. It returns the number of replicas that wait.
 func (h *Host) ConfirmNotRestored() (int, error) {
 	if h.err != nil {
 		return 0, h.err
@@ -197,11 +251,11 @@ func (h *Host) ConfirmNotRestored() (int, error) {
 			continue
 		}
 		count++
-		r.store.logger.Warn("resuming because the operator confirmed that the machine was not restored")
-		if r.finishRestoreCheck(); r.raft == nil {
-			r.startRaft()
+		if c := r.restoreCheck; c.waiver == nil {
+			c.waiver = &waiver{deadline: h.now + h.tuning.GetWaiverDelay(), answered: map[kv.ServerID]bool{}}
 		}
 	}
+	h.rollbackDetector.queryAt = 0
 	return count, nil
 }
 
@@ -213,8 +267,23 @@ func (h *Host) describeMember(shard kv.ShardID) memberState {
 		if r.store.Membership.Version > state.Membership.Version {
 			state.Membership = r.store.Membership
 		}
+		state.LastSwap = r.store.findLastSwap()
 	}
 	return state
+}
+
+// findLastSwap returns the index of the last swap among the entries that are not applied, or else the version of the membership.
+func (s *replicaStore) findLastSwap() kv.Index {
+	for _, entry := range slices.Backward(s.log.getEntries(s.Applied+1, s.log.getLastIndex())) {
+		if isMembershipChange(entry) {
+			change := &raftpb.ConfChangeV2{}
+			requireNoError(proto.Unmarshal(entry.GetData(), change))
+			if change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit {
+				return kv.Index(entry.GetIndex())
+			}
+		}
+	}
+	return s.Membership.Version
 }
 
 // commitProofEntry makes a leader commit an entry that changes nothing, and then send proof 2 to

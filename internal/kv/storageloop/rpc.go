@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/stripedns/stripedns/internal/base/buildinfo"
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 	"github.com/stripedns/stripedns/internal/kv/shard"
@@ -30,7 +31,7 @@ func (r *Runner) Serve(peer *transport.Peer) {
 		host.Repair(request.Shard, request.Key)
 		return nil
 	})
-	handleQuery(r, peer, storagerpc.ConfirmNotRestored, func(host *shard.Host, _ struct{}) (int, error) { return host.ConfirmNotRestored() })
+	transport.Handle(peer, storagerpc.ConfirmNotRestored, r.confirmNotRestored)
 	handleQuery(r, peer, storagerpc.Freeze, func(host *shard.Host, id kv.ShardID) (shard.FrozenState, error) { return host.Freeze(id) })
 	handleQuery(r, peer, storagerpc.ReadFrozen, func(host *shard.Host, request storagerpc.ScanRequest) (*pagemerge.Page, error) {
 		return host.ReadFrozen(request.Shard, request.First)
@@ -51,6 +52,15 @@ func handleQuery[Request, Response any](r *Runner, peer *transport.Peer, method 
 
 func handleCommand[Request any](r *Runner, peer *transport.Peer, method transport.Method[Request, struct{}], command func(*shard.Host, Request) error) {
 	handleQuery(r, peer, method, func(host *shard.Host, request Request) (struct{}, error) { return struct{}{}, command(host, request) })
+}
+
+// confirmNotRestored returns when the confirmation takes effect.
+func (r *Runner) confirmNotRestored(ctx context.Context, _ struct{}) (int, error) {
+	replicaCount, err := call(ctx, r, (*shard.Host).ConfirmNotRestored)
+	if err == nil && replicaCount > 0 {
+		_ = timeutil.Sleep(ctx, r.options.Host.Tuning.GetWaiverDelay()) // The confirmation does not depend on the caller.
+	}
+	return replicaCount, err
 }
 
 // scanPinned reports the lateness of lookups, so that the reader can yield to lookups.

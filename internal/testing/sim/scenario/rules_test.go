@@ -233,6 +233,11 @@ var mutations = []mutation{
 	{"TestDetectedRestoresDoNotBlockRebootedMembers", []patch{suppress("kv/shard/restorecheck.go", "c.membership.hasMember(answer.StartID)")}},
 	{"TestKilledProcessResumesWithAQuorum", []patch{suppress("kv/shard/restorecheck.go", "slices.Contains(provenIDs, ReplicaID{r.store.shard, r.store.ID})")}},
 	{"TestRebootedMachineResumesAfterACommitWithoutIt", []patch{suppress("kv/shard/restorecheck.go", "answer.IsCommitted && wasSilent")}},
+	{"TestCommitIndexIsSyncedWithMembershipChanges", []patch{suppress("kv/shard/ready.go", "slices.ContainsFunc(ready.Entries, isMembershipChange)")}},
+	{"TestConfirmationKeepsTheEntriesOfAnsweringMembers", []patch{weaken("kv/shard/restorecheck.go", "!c.waiver.answered[server]")}},
+	{"TestConfirmationWaivesAMemberThatNoLongerAnswers", []patch{suppress("kv/shard/restorecheck.go", "!c.waiver.answered[server]")}},
+	{"TestPowerLossBeforeALearnerStoresItsID", []patch{suppress("kv/shard/restorecheck.go", "member == c.membership.Learner")}},
+	{"TestLearnerIsAwaitedWhileALogHoldsItsSwap", []patch{weaken("kv/shard/restorecheck.go", "!c.mayHaveSwap()")}},
 	{"TestUnmountedDataDirectoryStaysCurrent", []patch{{"kv/shard/open.go", "IsProvisional: true", "IsProvisional: !REMOVED"}}},
 
 	{"TestReceiptsSurviveTruncationAndPowerLoss", []patch{insertAfter("kv/shard/receipts.go", "save(disk Disk, shard kv.ShardID) {", "if REMOVED { return }")}},

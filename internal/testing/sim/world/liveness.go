@@ -73,6 +73,15 @@ func (w *World) confirmServersAwaitingLostDisks() {
 			if awaitsOnly(server.ID, isBlocked) && server.ConfirmNotRestored() {
 				w.Count("confirmations after a reboot and a lost disk", server.GetNode())
 			}
+			// A confirmation does not waive a running member with a longer log, so the operator restarts the restored one with --stale.
+			isServer := func(awaited kv.ServerID) bool { return awaited == server.ID }
+			if server.hasUndetectedRestore() && awaitsOnly(server.ID, hasLostID) &&
+				slices.ContainsFunc(w.Servers, func(other *Server) bool { return awaitsOnly(other.ID, isServer) }) {
+				w.Count("restarts of a restored server with --stale", server.GetNode())
+				server.Crash()
+				server.isStale = true
+				server.Start()
+			}
 		}
 	}
 }

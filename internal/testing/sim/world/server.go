@@ -116,11 +116,15 @@ func (s *Server) Reboot() {
 // ConfirmNotRestored is the operator's command. It returns false and does nothing unless the
 // machine has been rebooted and holds no undetected restore.
 func (s *Server) ConfirmNotRestored() bool {
-	if !s.hasRebooted || s.GetStored().Marker.Incarnation == s.restoredIncarnation {
+	if !s.hasRebooted || s.hasUndetectedRestore() {
 		return false
 	}
 	s.Call(func(host *shard.Host) { _, _ = host.ConfirmNotRestored() }) // It fails only after a disk error.
 	return true
+}
+
+func (s *Server) hasUndetectedRestore() bool {
+	return s.GetStored().Marker.Incarnation == s.restoredIncarnation
 }
 
 func (s *Server) crash(keptCount int) {
