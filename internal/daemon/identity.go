@@ -14,6 +14,7 @@ import (
 func (p *process) WriteMetrics(out metrics.Writer) {
 	out.WriteGauges("build_info", "Always 1; the label names the build of the process.", "version", map[string]int{buildinfo.GetVersion(): 1})
 	out.WriteGauge("build_latest_format", "Highest storage format that the build supports.", float64(kv.LatestFormat))
+	out.WriteCounter("log_dropped_lines_total", "Log lines lost because standard error was closed or blocked.", p.logBuffer.droppedCount.Load())
 }
 
 func (p *process) describeGateway(front *frontEnd) presence.Report {

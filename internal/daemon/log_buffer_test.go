@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"io"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -31,4 +32,26 @@ func TestOnlyUpdateLinesWaitInTheLogBuffer(t *testing.T) {
 			require.Equal(t, 3, countLines())
 		})
 	}
+}
+
+func TestBlockedLogDelaysItsWritersOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lineSize, excessCount = 1 << 10, 10
+		reader, writer := io.Pipe()
+		buffer, line, start := &logBuffer{output: writer}, []byte(strings.Repeat("x", lineSize-1)+"\n"), time.Now()
+		for range 1 + maxLogBacklogSize/lineSize + excessCount {
+			_, err := buffer.Write(line)
+			require.NoError(t, err)
+		}
+		require.Equal(t, logWriteTimeout, time.Since(start))
+		require.EqualValues(t, excessCount, buffer.droppedCount.Load())
+
+		_, err := io.CopyN(io.Discard, reader, lineSize+maxLogBacklogSize)
+		require.NoError(t, err, "the backlog follows the blocked line")
+		synctest.Wait()
+		require.NoError(t, reader.Close())
+		_, err = buffer.Write(line)
+		require.NoError(t, err)
+		require.EqualValues(t, excessCount+1, buffer.droppedCount.Load())
+	})
 }

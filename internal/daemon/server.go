@@ -12,9 +12,11 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -73,6 +75,8 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 		runtime.GOMAXPROCS(settings.Threads)
 	}
 	hangups := catchHangups()
+	// The runtime would otherwise end the process when the reader of its log has exited.
+	signal.Ignore(syscall.SIGPIPE)
 	p, err := openProcess(settings)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -69,5 +70,24 @@ func TestSIGHUPReloadsAndSIGTERMDrains(t *testing.T) {
 		}
 		require.Zero(t, process.WaitForExitCode())
 		require.GreaterOrEqual(t, time.Since(signaledAt), drainDelay)
+	}
+}
+
+func TestProcessSurvivesClosedLogPipe(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Zones: []string{generateHostZone()}})
+	for _, process := range []*harness.Process{cluster.Gateways[0], cluster.Nodes[0]} {
+		logPath, pipePath := process.Log, filepath.Join(t.TempDir(), "log")
+		require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
+		reader, err := os.OpenFile(pipePath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+		require.NoError(t, err)
+		process.Log = pipePath
+		process.Restart()
+		process.Log = logPath
+		waitForReadiness(t, process, http.StatusOK)
+		require.NoError(t, reader.Close())
+		process.SetRecords("example.", "www.example. 60 A 192.0.2.2")
+		// The process logs this signal before it exits.
+		process.Signal(syscall.SIGTERM)
+		require.Zero(t, process.WaitForExitCode())
 	}
 }
