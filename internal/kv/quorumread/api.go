@@ -73,6 +73,9 @@ type Request struct {
 	UseStream bool
 	// NeedsHint asks a relay or a combiner for StatusHint.
 	NeedsHint bool
+	// AcceptsFragment allows StatusFragment, with the fragment of FragmentIndex, as the response to OperationRead.
+	AcceptsFragment bool
+	FragmentIndex   int
 }
 
 // Status is the outcome of a Request.
@@ -94,6 +97,8 @@ const (
 	StatusPart
 	// StatusHint carries the hint of a relayed or combined read as its Data. The result follows.
 	StatusHint
+	// StatusFragment is StatusOK with a fragment in place of the member's full copy, which needs UseStream (large.go).
+	StatusFragment
 	// StatusStreamFailed is not sent by a member: it reports that a request with UseStream was lost.
 	StatusStreamFailed
 )
@@ -128,6 +133,8 @@ type Config struct {
 	Timeout time.Duration
 	// MaxDatagramDataSize is the largest write-back sent without UseStream; 0 means no limit.
 	MaxDatagramDataSize int
+	// EstimateStreamWait returns how long a request with UseStream would queue for server. If it is nil, none is shed.
+	EstimateStreamWait func(server kv.ServerID) time.Duration
 }
 
 // DefaultTimeout is the default of Config.Timeout.

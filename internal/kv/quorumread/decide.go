@@ -30,8 +30,10 @@ func (s *replySummary) addReply(reply *kv.Reply) {
 // isUsable reports whether a member's response counts toward a quorum of route. One of a newer epoch is treated as
 // lost, so all counted ones are from members of the highest epoch.
 func (r *route) isUsable(response *Response) bool {
-	return response.Status == StatusOK && response.Epoch <= r.group.Epoch
+	return response.hasMemberReply() && response.Epoch <= r.group.Epoch
 }
+
+func (r *Response) hasMemberReply() bool { return r.Status == StatusOK || r.Status == StatusFragment }
 
 // setResult makes q.result the outcome of a read of route. value is nil if the key does not exist.
 func (q *Reader) setResult(route *route, summary *replySummary, value []byte, version kv.Index) {
@@ -87,11 +89,14 @@ func (q *Reader) decide(r *read) {
 	for slot := range r.counted.all {
 		if agreeing := r.getSlotsWithVersion(r.replies[slot].Version); agreeing.count() >= kv.Quorum {
 			isCompleted := q.tryCompleteWithVersion(r, agreeing)
-			if !isCompleted {
+			if !isCompleted && !q.requestCopies(r) {
 				q.requestAllMembers(r)
 			}
 			return
 		}
+	}
+	if q.requestCopies(r) {
+		return
 	}
 	r.newest = r.findNewest()
 	switch newest := &r.replies[r.newest]; {

@@ -37,6 +37,7 @@ type testMember struct {
 	// readDatagramCount and readAt are the same for requests to read.
 	readDatagramCount int
 	readAt            MonotonicTime
+	streamFreeAt      MonotonicTime
 }
 
 type delivery struct {
@@ -83,13 +84,16 @@ type testNetwork struct {
 	// All requests share one link with an unbounded queue, which passes one per linkInterval.
 	linkInterval time.Duration
 	linkFreeAt   MonotonicTime
+	// maxDataSize, unless 0, bounds the data of a datagram. Each member's stream passes one request per streamInterval.
+	maxDataSize    int
+	streamInterval time.Duration
 }
 
 // newTestNetwork creates serverCount servers; server s is in slot (s-1) % GroupSize.
 func newTestNetwork(t testing.TB, serverCount int) *testNetwork {
 	n := &testNetwork{t: t, random: rand.New(rand.NewPCG(1, 2)), now: MonotonicTime(time.Second),
 		members: map[kv.ServerID]*testMember{}, corrupt: map[kv.ServerID]int{}}
-	n.reader = NewReader(Config{Router: n, Output: n})
+	n.reader = NewReader(Config{Router: n, Output: n, EstimateStreamWait: n.estimateStreamWait})
 	for server := range kv.ServerID(serverCount) {
 		n.addMember(server + 1)
 	}
@@ -186,8 +190,18 @@ func (n *testNetwork) Send(server kv.ServerID, request *Request) {
 	if Serve(member.tables, &served, &d.response); request.Operation.IsRelayed() {
 		d.response.AsOf = 0
 	}
+	if request.UseStream {
+		member.streamFreeAt = max(member.streamFreeAt, n.now).Add(n.streamInterval)
+		d.at, d.response.SentAt = d.at+member.streamFreeAt-n.now, 0
+	} else if n.maxDataSize != 0 {
+		FitResponse(request, &d.response, n.maxDataSize)
+	}
 	d.response.MayBeLost = member.hasLostRecords && d.response.Kind == kv.Absent
 	heap.Push(&n.deliveries, d)
+}
+
+func (n *testNetwork) estimateStreamWait(server kv.ServerID) time.Duration {
+	return max(n.members[server].streamFreeAt.Sub(n.now), 0)
 }
 
 func (n *testNetwork) Respond(_ uint64, borrowed *Response) {

@@ -87,6 +87,9 @@ type round struct {
 	requested, pending, streaming slotSet
 	// counted members gave a usable reply or, in a write-back, hold the newest reply's version.
 	counted slotSet
+	// substituted members last replied with StatusFragment. With needsCopies, such a reply does not count.
+	substituted slotSet
+	needsCopies bool
 	// isContradicted says that the replies contradict each other or their checksum.
 	isContradicted bool
 	timeoutCount   int
@@ -117,6 +120,8 @@ type readState struct {
 	rereadCount                     int
 	role                            role
 	hasTimedOut, hasReportedPending bool
+	// hasStreamed says that the read was admitted to the streams.
+	hasStreamed bool
 	// needsHint says that a waiter needs the hint, and that no reply has arrived.
 	needsHint bool
 	newest    kv.Slot

@@ -269,11 +269,13 @@ func (q *Reader) HandleResponse(now MonotonicTime, server kv.ServerID, response 
 }
 
 func (q *Reader) handleMemberResponse(r *read, slot kv.Slot, response *Response) {
-	if response.Status == StatusTooLarge {
-		if !r.streaming.contains(slot) {
-			q.send(r, slot, true)
-		}
+	if response.Status == StatusTooLarge || response.Status == StatusFragment && r.needsCopies {
+		q.handleTooLarge(r, slot, response.SentAt)
 		return
+	}
+	r.substituted &^= makeSlotSet(slot)
+	if response.Status == StatusFragment {
+		r.substituted |= makeSlotSet(slot)
 	}
 	r.pending &^= makeSlotSet(slot)
 	r.streaming &^= makeSlotSet(slot)
@@ -283,7 +285,7 @@ func (q *Reader) handleMemberResponse(r *read, slot kv.Slot, response *Response)
 		q.countResponse(r, slot, response)
 	case response.Status == StatusStreamFailed:
 		q.failOver(r)
-	case response.Status != StatusOK:
+	case !response.hasMemberReply():
 		r.route.avoidUntil[slot] = q.now.Add(avoidDuration)
 		q.domains[slot].recordTimeout(r.sentAt[slot])
 		q.config.Router.ReportStaleRoute(r.route.shard, server, 0)

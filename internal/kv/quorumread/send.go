@@ -72,6 +72,7 @@ func (q *Reader) send(r *read, slot kv.Slot, useStream bool) {
 		q.counters[CountReads]++
 	}
 	request.UseStream = useStream
+	request.AcceptsFragment, request.FragmentIndex = r.phase == phaseReading && !r.needsCopies, r.key.FragmentIndex(slot)
 	if useStream {
 		r.streaming |= makeSlotSet(slot)
 		q.setTimeout(r, q.now.Add(q.hedge.delay+streamDelay))

@@ -99,6 +99,7 @@ func newReadLoop(client *Client, handler Handler) (*ReadLoop, error) {
 		LocalServer:         client.options.LocalServer,
 		Timeout:             client.options.Timeout,
 		MaxDatagramDataSize: readwire.GetMaxDataSize(transport.MinPayloadLimit),
+		EstimateStreamWait:  l.sender.estimateStreamWait,
 	})
 	l.goroutines.Go(l.run)
 	return l, nil

@@ -2,6 +2,7 @@ package readclient
 
 import (
 	"context"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
@@ -11,10 +12,8 @@ import (
 
 const (
 	// maxRunningStreamRequests bounds the RPCs of a loop to one server. Further requests queue.
-	maxRunningStreamRequests = 32
-	// maxBlockingStreamRequests replaces it for Client.Read. With 40 ms between sites, 32 requests for values of 10 KB
-	// limited the sequencer to 8 MB/s.
-	maxBlockingStreamRequests = 192
+	// It allows 4,800 a second with 40 ms between sites.
+	maxRunningStreamRequests = 192
 	// maxStreamQueueSize bounds the queued bytes per server; a request beyond it fails.
 	maxStreamQueueSize = 8 << 20
 	// streamRequestOverhead is the queue's memory per request.
@@ -32,6 +31,17 @@ func (r *streamRequest) getSize() int { return len(r.payload) + streamRequestOve
 type streamQueue struct {
 	requests           []streamRequest
 	size, runningCount int
+	// meanDuration is the moving average of the RPCs.
+	meanDuration time.Duration
+}
+
+// estimateStreamWait implements quorumread.Config.EstimateStreamWait. Client.Read has time to wait, so its reads are never shed.
+func (s *sender) estimateStreamWait(server kv.ServerID) time.Duration {
+	d := s.destinations[server]
+	if _, isBlocking := s.loop.handler.(*blockingReader); isBlocking || d == nil {
+		return 0
+	}
+	return d.streams.meanDuration * time.Duration(len(d.streams.requests)) / maxRunningStreamRequests
 }
 
 // takeNext returns the oldest request whose read still needs it.
@@ -57,11 +67,7 @@ func (s *sender) sendOnStream(server kv.ServerID, request *quorumread.Request) {
 	items := readwire.Encoder{Version: s.loop.wireVersion}
 	items.AppendRequest(request)
 	queued := streamRequest{request.ID, items.GetPayload()}
-	limit := maxRunningStreamRequests
-	if _, isBlocking := s.loop.handler.(*blockingReader); isBlocking {
-		limit = maxBlockingStreamRequests
-	}
-	if d.streams.runningCount >= limit {
+	if d.streams.runningCount >= maxRunningStreamRequests {
 		d.streams.requests = append(d.streams.requests, queued)
 		d.streams.size += queued.getSize()
 		return
@@ -74,11 +80,13 @@ func (s *sender) sendOnStream(server kv.ServerID, request *quorumread.Request) {
 // runStreamRequests performs request and then those of queue, and passes the responses to the reader.
 func (l *ReadLoop) runStreamRequests(target transport.Target, queue *streamQueue, request streamRequest) {
 	for hasRequest := true; hasRequest; {
+		startedAt := time.Now()
 		response, ok := l.callStream(target, request.payload)
 		if !ok {
 			response = quorumread.Response{ID: request.id, Status: quorumread.StatusStreamFailed}
 		}
 		l.Lock()
+		queue.meanDuration += (time.Since(startedAt) - queue.meanDuration) / 16
 		if hasRequest = l.context.Err() == nil; hasRequest {
 			l.handleResponse(target.ID, &response)
 			request, hasRequest = queue.takeNext(l.reader)

@@ -131,7 +131,7 @@ func (w *Worker) Serve(payload []byte, payloadLimit int, requester Requester) (r
 		batch := readwire.ReadBatch(w.requests[:], requests.ReadRequest)
 		quorumread.Prefetch(w.responder.tables, batch)
 		for i := range batch {
-			w.serveRequest(&batch[i], requester)
+			w.serveRequest(&batch[i], readwire.GetMaxDataSize(payloadLimit), requester)
 		}
 		requestCount += len(batch)
 	}
@@ -141,7 +141,7 @@ func (w *Worker) Serve(payload []byte, payloadLimit int, requester Requester) (r
 	return requestCount
 }
 
-func (w *Worker) serveRequest(request *quorumread.Request, requester Requester) {
+func (w *Worker) serveRequest(request *quorumread.Request, maxDataSize int, requester Requester) {
 	w.counts[request.Operation]++
 	switch {
 	case isCatalogRequest(request):
@@ -152,9 +152,7 @@ func (w *Worker) serveRequest(request *quorumread.Request, requester Requester) 
 		quorumread.Serve(w.responder.tables, request, &w.response)
 	}
 	// Small responses always pass, so that large ones do not displace them to the stream.
-	if len(w.response.Data) > max(w.dataBudget, MaxSmallDataSize) {
-		w.response.Status, w.response.Data = quorumread.StatusTooLarge, w.response.Data[:0]
-	}
+	quorumread.FitResponse(request, &w.response, min(max(w.dataBudget, MaxSmallDataSize), maxDataSize))
 	requester.Respond(&w.response)
 	w.dataBudget -= len(w.response.Data)
 }

@@ -60,6 +60,17 @@ func TestResponsesToOneDatagramAreBounded(t *testing.T) {
 	require.InDelta(t, requestCount<<10, totalSize, requestCount<<8, "data bytes")
 }
 
+func TestFullCopyAboveThePayloadLimitIsServedAsFragment(t *testing.T) {
+	const dataSize = 3000
+	requests := readwire.Encoder{Version: readwire.Version2}
+	requests.AppendRequest(&quorumread.Request{Shard: 1, Key: kv.FirstKey(1), AcceptsFragment: true, FragmentIndex: 4})
+	var requester recordingRequester
+	newTestWorker(t, dataSize).Serve(requests.GetPayload(), transport.MinPayloadLimit, &requester)
+	require.Len(t, requester.responses, 1)
+	require.Equal(t, quorumread.StatusFragment, requester.responses[0].Status)
+	require.Len(t, requester.responses[0].Data, dataSize/kv.DataFragments)
+}
+
 func TestAdmissionShedsHeavyRequesterOnlyInOverload(t *testing.T) {
 	for age, expectsShedding := range map[time.Duration]bool{overloadAge / 2: false, 2 * overloadAge: true} {
 		var a admission

@@ -17,17 +17,19 @@ import (
 //
 //	header    format version (1 byte), unused (1 byte), SentAt (8 bytes, little-endian)
 //	request   Operation (1 byte), ID; except for a probe: Shard, Key (16 bytes); for a write-back: reply
-//	response  Status (1 byte), ID; for StatusOK and StatusPart: reply; for StatusHint: len(Data), Data
+//	response  Status (1 byte), ID; for StatusOK, StatusPart and StatusFragment: reply; for StatusHint: len(Data), Data
 //	reply     Epoch, CatalogVersion, AsOf, Version, len(Data)<<2 | Kind, Data
 //
 // An Absent reply with one byte of Data has MayBeLost set.
 //
-// In Version2, Operation may have hintFlag set. A reply ends with Applied - AsOf, a signed varint, and an Absent one
-// has AbsentSince in place of Version.
+// In Version2, Operation may have hintFlag set, and a read that accepts a fragment has FragmentIndex + 1 in fragmentMask.
+// A reply ends with Applied - AsOf, a signed varint, and an Absent one has AbsentSince in place of Version.
 const (
-	hintFlag   = 0x40
-	headerSize = 10
-	kindBits   = 2
+	fragmentShift = 3
+	fragmentMask  = 7 << fragmentShift
+	hintFlag      = 0x40
+	headerSize    = 10
+	kindBits      = 2
 	// maxItemOverhead bounds the size of a request or response without its Data.
 	maxItemOverhead = 1 + kv.KeySize + 5*binary.MaxVarintLen64 + 3*binary.MaxVarintLen32
 )
@@ -108,6 +110,9 @@ func (e *Encoder) AppendRequest(request *quorumread.Request) {
 	if request.NeedsHint && Version(e.payload[0]) >= Version2 {
 		e.payload[start] |= hintFlag
 	}
+	if request.AcceptsFragment && request.Operation == quorumread.OperationRead && Version(e.payload[0]) >= Version2 {
+		e.payload[start] |= byte(request.FragmentIndex+1) << fragmentShift
+	}
 	if request.Operation != quorumread.OperationProbe {
 		e.payload = append(binary.AppendUvarint(e.payload, uint64(request.Shard)), request.Key[:]...)
 	}
@@ -117,7 +122,7 @@ func (e *Encoder) AppendRequest(request *quorumread.Request) {
 }
 
 func hasReply(status quorumread.Status) bool {
-	return status == quorumread.StatusOK || status == quorumread.StatusPart
+	return status == quorumread.StatusOK || status == quorumread.StatusPart || status == quorumread.StatusFragment
 }
 
 // AppendResponse adds response to a payload of responses.
@@ -219,8 +224,13 @@ func (d *Decoder) ReadRequest(request *quorumread.Request) bool {
 	}
 	itemType := d.remaining[0]
 	d.remaining = d.remaining[1:]
-	*request = quorumread.Request{Operation: quorumread.Operation(itemType &^ hintFlag), NeedsHint: itemType&hintFlag != 0, SentAt: d.sentAt}
-	if request.Operation >= quorumread.OperationCount {
+	*request = quorumread.Request{
+		Operation: quorumread.Operation(itemType &^ (hintFlag | fragmentMask)), NeedsHint: itemType&hintFlag != 0, SentAt: d.sentAt,
+	}
+	if itemType&fragmentMask != 0 && request.Operation == quorumread.OperationRead {
+		request.AcceptsFragment, request.FragmentIndex = true, int(itemType&fragmentMask>>fragmentShift)-1
+	}
+	if request.Operation >= quorumread.OperationCount || request.FragmentIndex >= kv.GroupSize {
 		d.fail()
 		return false
 	}
@@ -240,7 +250,7 @@ func (d *Decoder) ReadResponse(response *quorumread.Response) bool {
 	if len(d.remaining) == 0 {
 		return false
 	}
-	response.Status, response.ID = quorumread.Status(d.readUvarint(uint64(quorumread.StatusHint))), d.readID()
+	response.Status, response.ID = quorumread.Status(d.readUvarint(uint64(quorumread.StatusFragment))), d.readID()
 	response.SentAt = d.sentAt
 	if hasReply(response.Status) {
 		d.readReply(&response.Reply)

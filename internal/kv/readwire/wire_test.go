@@ -89,6 +89,20 @@ func TestOnlyVersion2CarriesHintsAndIndexes(t *testing.T) {
 	}
 }
 
+func TestOnlyVersion2AcceptsFragments(t *testing.T) {
+	for index := range kv.GroupSize {
+		requests := []quorumread.Request{{ID: 1, AcceptsFragment: true, FragmentIndex: index}}
+		checkRoundTrip(t, Version2, requests, (*Encoder).AppendRequest, (*Decoder).ReadRequest)
+		if payload := encodeAll(Version1, requests, (*Encoder).AppendRequest); payload[headerSize] != byte(quorumread.OperationRead) {
+			t.Errorf("operation = %#x in Version1, expected no flag", payload[headerSize])
+		}
+	}
+	payload := encodeAll(Version2, []quorumread.Request{{AcceptsFragment: true, FragmentIndex: kv.GroupSize}}, (*Encoder).AppendRequest)
+	if _, err := decodeAll(payload, (*Decoder).ReadRequest); err == nil {
+		t.Errorf("fragment index %d was accepted", kv.GroupSize)
+	}
+}
+
 func FuzzResponses(f *testing.F) {
 	f.Add(encodeAll(Version1, sampleResponses, (*Encoder).AppendResponse))
 	f.Add(encodeAll(Version2, version2Responses, (*Encoder).AppendResponse))

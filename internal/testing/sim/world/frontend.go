@@ -198,10 +198,14 @@ func (p *readerPorts) callServer(server *Server, content []byte, handle func()) 
 func (p *readerPorts) Send(to kv.ServerID, borrowed *quorumread.Request) {
 	w, server, request := p.world, p.world.GetServer(to), *borrowed
 	request.WriteBack.Data = bytes.Clone(request.WriteBack.Data)
+	request.AcceptsFragment = request.AcceptsFragment && request.Operation == quorumread.OperationRead && w.GetFormat() >= kv.Format3
 	isAnswered := false
 	respond := func(response *quorumread.Response) {
-		if len(response.Data) > maxDatagramDataSize && !request.UseStream {
-			response.Status, response.Reply = quorumread.StatusTooLarge, kv.Reply{}
+		if !request.UseStream {
+			quorumread.FitResponse(&request, response, maxDatagramDataSize)
+		}
+		if response.Status == quorumread.StatusTooLarge {
+			response.Reply = kv.Reply{}
 		}
 		if w.GetFormat() < kv.Format3 {
 			response.Applied, response.AbsentSince = 0, 0

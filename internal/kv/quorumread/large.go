@@ -1,0 +1,78 @@
+package quorumread
+
+import (
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/erasure"
+)
+
+// While a member is down, new values stay full copies, which are three times the size of a fragment. A member therefore
+// sends its fragment of a copy that does not fit a datagram. That suffices if a quorum holds one intact version. In every
+// other case the reader discards those fragments and requests the copies, because only a copy can be written back.
+
+// FitResponse reduces the result of Serve to at most maxDataSize bytes of Data: to StatusFragment, or else to StatusTooLarge.
+func FitResponse(request *Request, response *Response, maxDataSize int) {
+	copySize := len(response.Data)
+	if copySize <= maxDataSize {
+		return
+	}
+	if request.AcceptsFragment && response.Kind == kv.Full && copySize/kv.DataFragments <= maxDataSize {
+		extended := erasure.AppendFragment(response.Data, response.Data, request.FragmentIndex)
+		response.Status, response.Kind = StatusFragment, kv.Fragment
+		response.Data = extended[:copy(extended, extended[copySize:])]
+	}
+	if len(response.Data) > maxDataSize {
+		response.Status, response.Data = StatusTooLarge, response.Data[:0]
+	}
+}
+
+// handleTooLarge requests over its stream what slot did not send in the response to the request of sentAt.
+func (q *Reader) handleTooLarge(r *read, slot kv.Slot, sentAt MonotonicTime) {
+	if r.streaming.contains(slot) {
+		return
+	}
+	if (r.streaming | r.counted).count() == kv.Quorum-1 {
+		// Responses on a stream are not measured. Without this sample, a load of large values would always be hedged.
+		q.measureQuorum(r, sentAt)
+	}
+	q.requestStreams(r, makeSlotSet(slot))
+}
+
+// requestCopies replaces the replies with StatusFragment by stream requests. It returns false if there are none.
+func (q *Reader) requestCopies(r *read) bool {
+	slots := r.substituted & r.counted
+	if slots == 0 {
+		return false
+	}
+	r.counted, r.substituted, r.needsCopies = r.counted&^slots, 0, true
+	q.requestStreams(r, slots)
+	return true
+}
+
+// requestStreams reads from slots over their streams, or sheds r. Without shedding, the queue of a stream would grow
+// until every reply is too late. A read is shed whole, since a share of its replies would only displace those of others.
+func (q *Reader) requestStreams(r *read, slots slotSet) {
+	if !r.hasStreamed && !q.hasStreamCapacity(r.route) {
+		q.completeWithError(r, CountShed, kv.ErrOverloaded)
+		return
+	}
+	r.hasStreamed = true
+	for slot := range slots.all {
+		q.send(r, slot, true)
+	}
+}
+
+// hasStreamCapacity reports false if the streams have backlogs that no quorum of route avoids.
+func (q *Reader) hasStreamCapacity(route *route) bool {
+	if q.config.EstimateStreamWait == nil {
+		return true
+	}
+	var backlogged, silent slotSet
+	for slot, p := range &route.peers {
+		if q.config.EstimateStreamWait(p.server) > maxQueueDelay {
+			backlogged |= makeSlotSet(kv.Slot(slot))
+		} else if p.silentSince != 0 {
+			silent |= makeSlotSet(kv.Slot(slot))
+		}
+	}
+	return backlogged == 0 || (backlogged|silent).count() <= kv.GroupSize-kv.Quorum
+}

@@ -1,0 +1,109 @@
+package quorumread
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+const siteRoundTrip = 40 * time.Millisecond
+
+// newDegradedNetwork returns a group at distant sites whose servers 4 and 5 are down. Server i+1 has a full copy of
+// scenarioKey with versions[i].
+func newDegradedNetwork(t *testing.T, maxDataSize int, versions ...kv.Index) *testNetwork {
+	n := newTestNetwork(t, kv.GroupSize)
+	n.maxDataSize, n.members[4].lossPercent, n.members[5].lossPercent = maxDataSize, 100, 100
+	for i, version := range versions {
+		server := kv.ServerID(i + 1)
+		n.members[server].delay = siteRoundTrip
+		n.putRecord(server, scenarioKey, makeTestRecord(server, scenarioKey, kv.Full, version))
+		n.setView(server, kv.View{AsOf: version}, true)
+	}
+	// The lookups of an absent key measure the round trip, and find the failed servers.
+	for range 100 {
+		n.startLookup(makeTestKey(1000))
+		n.runFor(siteRoundTrip)
+	}
+	n.runFor(DefaultTimeout)
+	n.lookups = nil
+	return n
+}
+
+// fragmentDataSize admits a fragment of makeTestValue, but not its full copy.
+const fragmentDataSize = 20
+
+func TestLargeFullCopiesAreReadInOneRoundTrip(t *testing.T) {
+	n := newDegradedNetwork(t, fragmentDataSize, 5, 5, 5)
+	token := n.startLookup(scenarioKey)
+	n.runFor(DefaultTimeout)
+	require.Equal(t, kv.Index(5), n.lookups[token].Version)
+	require.Less(t, n.lookups[token].latency, 2*siteRoundTrip)
+	require.Zero(t, n.reader.counters[CountStreamRequests])
+	n.checkIdle()
+}
+
+func TestLargeFullCopyIsWrittenBack(t *testing.T) {
+	n := newDegradedNetwork(t, fragmentDataSize, 5, 6, 5)
+	token := n.startLookup(scenarioKey)
+	n.runFor(DefaultTimeout)
+	require.Equal(t, kv.Index(6), n.lookups[token].Version)
+	for server := range kv.ServerID(kv.Quorum) {
+		reply, _ := n.members[server+1].tables.Get(testShard).Read(scenarioKey, nil)
+		require.Equal(t, makeTestRecord(server+1, scenarioKey, kv.Full, 6), reply.Record)
+	}
+	n.checkIdle()
+}
+
+func TestDamagedLargeFullCopyIsReplacedByAnother(t *testing.T) {
+	n := newDegradedNetwork(t, fragmentDataSize, 5, 5, 5)
+	damaged := makeTestRecord(2, scenarioKey, kv.Full, 5)
+	for i := range damaged.Data {
+		damaged.Data[i] ^= byte(i)
+	}
+	n.putRecord(2, scenarioKey, damaged)
+	token := n.startLookup(scenarioKey)
+	n.runFor(DefaultTimeout)
+	require.Equal(t, kv.Index(5), n.lookups[token].Version)
+	n.checkIdle()
+}
+
+func TestLargeValuesAreStreamedFromThreeMembers(t *testing.T) {
+	const lookupCount = 1000
+	n := newTestNetwork(t, kv.GroupSize)
+	n.maxDataSize = 1
+	for server, member := range n.members {
+		member.delay = siteRoundTrip
+		n.putRecord(server, scenarioKey, makeTestRecord(server, scenarioKey, kv.Fragment, 1))
+	}
+	for range lookupCount {
+		n.startLookup(scenarioKey)
+		n.runFor(siteRoundTrip / 4)
+	}
+	n.runFor(DefaultTimeout)
+	require.Less(t, int(n.reader.counters[CountStreamRequests]), lookupCount*kv.Quorum*11/10)
+	n.checkIdle()
+}
+
+func TestOverloadedStreamsKeepTheirRate(t *testing.T) {
+	const offeredRate, streamRate, seconds = 2000, 800, 10
+	n := newDegradedNetwork(t, 1, 5, 5, 5)
+	n.streamInterval = time.Second / streamRate
+	for range offeredRate * seconds {
+		n.startLookup(scenarioKey)
+		n.runFor(time.Second / offeredRate)
+	}
+	n.runFor(2 * DefaultTimeout)
+	answerCount := 0
+	for _, lookup := range n.lookups {
+		if lookup.Err == nil {
+			answerCount++
+		} else {
+			require.ErrorIs(t, lookup.Err, kv.ErrOverloaded)
+		}
+	}
+	require.Greater(t, answerCount, streamRate*seconds*9/10)
+	n.checkIdle()
+}
