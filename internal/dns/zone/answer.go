@@ -105,6 +105,7 @@ type Answerer struct {
 	chain, dnames [][]byte
 	chainBuffers  [MaxChainLength + 1]nameBuffer
 	anchors       [][]byte
+	glue          glueIndex
 
 	dataBuffer, wildcardBuffer, serverBuffer, glueBuffer nameBuffer
 	prover
@@ -119,7 +120,7 @@ func (a *Answerer) Answer(message []byte, query *Query, source Source) ([]byte, 
 	a.query, a.source = *query, source
 	a.status, a.rcode, a.flags, a.isOverflowed = Complete, dns.RcodeSuccess, flagAA, false
 	a.chain, a.dnames = a.chain[:0], a.dnames[:0]
-	a.matchedName, a.markedName = nil, a.markedName[:0]
+	a.matchedName, a.markedName, a.glue.scannedSize = nil, a.markedName[:0], 0
 	a.writer.reset(message, query.Name, query.SizeLimit)
 	empty := a.writer.getCheckpoint()
 	a.isProving, a.proofs, a.signedOwners = query.IsDNSSECOK && query.Chain != nil, a.proofs[:0], a.signedOwners[:0]
@@ -128,6 +129,7 @@ func (a *Answerer) Answer(message []byte, query *Query, source Source) ([]byte, 
 	if a.followChain(); len(a.proofs) > 0 {
 		a.writeProofs()
 	}
+	a.glue.nodes = nil
 
 	if a.isOverflowed || a.status >= Incomplete {
 		a.writer.rollBack(empty)

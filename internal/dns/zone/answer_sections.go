@@ -143,7 +143,7 @@ func (a *Answerer) writeAddresses(server []byte, cutStripe *stripeView, need Nee
 	} else if !IsSubdomain(server, stripe.name) {
 		return true
 	}
-	before, node := a.writer.getCheckpoint(), a.matchName(&stripe, stripe.getLabels(server)).node
+	before, node := a.writer.getCheckpoint(), a.findGlueNode(&stripe, server)
 	fits = a.writeSigned(sectionAdditional, server, &stripe, node, typeA) && a.writeSigned(sectionAdditional, server, &stripe, node, typeAAAA)
 	if !fits {
 		a.writer.rollBack(before)

@@ -1,0 +1,4 @@
+package zone
+
+// GetGlueScanSize returns the stripe bytes that the last Answer scanned for glue.
+func (a *Answerer) GetGlueScanSize() int { return a.glue.scannedSize }
