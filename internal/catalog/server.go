@@ -73,9 +73,19 @@ func (o *fleetOperations) SetDraining(ctx context.Context, id kv.ServerID, isDra
 }
 
 // RemoveServer removes a draining server that is in no recorded group, and starts a rotation of the
-// datagram secret.
+// datagram secret. It returns ErrConflict for a signer while a zone is signed: use RemoveSigner.
 func (o *fleetOperations) RemoveServer(ctx context.Context, id kv.ServerID) error {
 	return o.announce(ctx, &removeServer{ID: id, Now: o.getDeadline(0)})
+}
+
+// RemoveSigner is RemoveServer once the other signers of counted hold its keys. From kv.Format3 on, it returns ErrConflict if a
+// signer has left or a key was added since.
+func (o *fleetOperations) RemoveSigner(ctx context.Context, id kv.ServerID, counted *State) error {
+	command := &removeServer{ID: id, Now: o.getDeadline(0)}
+	if counted.GetFormat() >= kv.Format3 {
+		command.KeysCountedAfter = counted.Version
+	}
+	return o.announce(ctx, command)
 }
 
 // RecordGroups stores the groups whose epoch is higher than the recorded one.
@@ -140,6 +150,8 @@ func (c *setDraining) apply(state *State) error {
 type removeServer struct {
 	ID  kv.ServerID
 	Now UnixMilli
+	// KeysCountedAfter is 0 unless the copies of the private keys were counted.
+	KeysCountedAfter kv.CatalogVersion `cbor:",omitempty"`
 }
 
 func (c *removeServer) apply(state *State) error {
@@ -150,6 +162,10 @@ func (c *removeServer) apply(state *State) error {
 	if shardCount := len(state.ListShards(c.ID)); !server.IsDraining || shardCount > 0 {
 		return fmt.Errorf("server %d is not drained (it holds %d shards): %w", c.ID, shardCount, ErrInvalid)
 	}
+	if err := state.checkKeyCopies(c.ID, c.KeysCountedAfter); err != nil {
+		return err
+	}
+	state.recordSignerRemoval(c.ID)
 	state.Servers = slices.DeleteFunc(slices.Clone(state.Servers), func(other Server) bool { return other.ID == c.ID })
 	state.Datagram.startRotation(c.Now)
 	return nil

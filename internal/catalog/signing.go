@@ -31,6 +31,9 @@ type Signing struct {
 	// secondary may still follow earlier, longer timers. Both are stored from kv.Format3 on.
 	RefreshSeconds   int64 `cbor:",omitempty"`
 	OldRefreshEndsAt int64 `cbor:",omitempty"`
+	// KeysStoredAfter is the catalog version that the author of a change had read before it stored the new private keys, if
+	// any. It is stored from kv.Format3 on, and means nothing in another cluster.
+	KeysStoredAfter kv.CatalogVersion `cbor:",omitempty" json:"-"`
 }
 
 // SigningPolicy holds what the operator chooses.
@@ -171,7 +174,7 @@ func (s *Signing) ConvertToFormat(format kv.Format) (*Signing, error) {
 		return nil, fmt.Errorf("the CDS mode %q: %w", s.Policy.CDS, kv.ErrUpgradeRequired)
 	}
 	converted := s.Clone()
-	converted.RefreshSeconds, converted.OldRefreshEndsAt = 0, 0
+	converted.RefreshSeconds, converted.OldRefreshEndsAt, converted.KeysStoredAfter = 0, 0, 0
 	for index, key := range s.Keys {
 		if key.State > KeyRetired {
 			return nil, fmt.Errorf("a key in the state %q: %w", key.State, kv.ErrUpgradeRequired)
@@ -202,6 +205,9 @@ func (c *setSigning) apply(state *State) error {
 		// An import that replaces the zone has copied its state.
 		if entry.Signing == nil || entry.Signing.Version != c.Signing.Version || state.IsStaged(entry.Name) {
 			return fmt.Errorf("change of the keys of zone %s %w", entry.Name, ErrConflict)
+		}
+		if err := state.admitKeys(entry.Name, &c.Signing, ErrConflict); err != nil {
+			return err
 		}
 		next, previous := c.Signing, entry.Signing
 		next.Version, next.MaxTTL, entry.Signing = state.Version, max(next.MaxTTL, entry.Signing.MaxTTL), &next
@@ -249,7 +255,7 @@ func (s *Signing) withMaxTTL(ttl uint32) *Signing {
 	return &next
 }
 
-// ListSigners returns the servers that hold private keys.
+// ListSigners returns the servers that have the signing secret. A new one may still lack keys.
 func (s *State) ListSigners() []kv.ServerID {
 	return slices.DeleteFunc(slices.Clone(s.Signers), func(id kv.ServerID) bool { return s.FindServer(id) == nil })
 }
@@ -266,6 +272,9 @@ type setSigner struct {
 }
 
 func (c *setSigner) apply(state *State) error {
+	if !c.IsSigner {
+		state.recordSignerRemoval(c.ID)
+	}
 	if state.Signers = slices.DeleteFunc(state.ListSigners(), func(id kv.ServerID) bool { return id == c.ID }); c.IsSigner {
 		state.Signers = append(state.Signers, c.ID)
 	}

@@ -33,6 +33,8 @@ type State struct {
 	FormatVersion kv.CatalogVersion `cbor:",omitempty"`
 	// Signers may include removed servers. Use ListSigners.
 	Signers []kv.ServerID `cbor:",omitempty"`
+	// KeyVersions orders the additions of private keys and the removals of signers.
+	KeyVersions KeyVersions `cbor:",omitzero"`
 	// HashSecret derives keys from names. It never changes.
 	HashSecret kv.HashSecret
 	// ShardCount is the number of data shards, numbered from 1. It never changes.

@@ -113,6 +113,9 @@ func (c *proposeChange) apply(state *State) error {
 		if err := c.validateZone(state); err != nil {
 			return err
 		}
+		if err := state.admitKeys(c.Name, c.Zone.Signing, ErrAborted); err != nil {
+			return err
+		}
 	}
 	if state.GetFormat() >= kv.Format3 {
 		if err := c.checkAssumptions(state); err != nil {

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,9 +16,6 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
-
-// MinCount is the number of signers with which a private key survives as many lost disks as a record does.
-const MinCount = kv.ParityFragments + 1
 
 const (
 	// A request also goes to the next signer after hedgeDelay, plus delayPerSignature for each signature.
@@ -34,11 +30,11 @@ const (
 	avoidancePeriod = 5 * time.Second
 	// keyDelay is hedgeDelay for a request that generates or writes a key.
 	keyDelay = time.Second
-	// replicationInterval is how often a signer looks for keys that it lacks.
-	replicationInterval = 2 * time.Second
 )
 
-var errNoSigners = errors.New("the cluster has no signer: set signing_secret in the configuration of one server in each failure domain")
+const addSignersHint = "set signing_secret in the configuration of one server in each failure domain"
+
+var errNoSigners = errors.New("the cluster has no signer: " + addSignersHint)
 
 // Client reaches the signers. It implements dnssec.TimedSigner, and is safe for concurrent use.
 type Client struct {
@@ -185,87 +181,4 @@ func (c *Client) ImportKey(ctx context.Context, apex []byte, key *PrivateKey) er
 		return fmt.Errorf("import a key: %w", err)
 	}
 	return c.StoreKey(ctx, sealed)
-}
-
-// StoreKey returns once a majority of the signers have synced the key, so that it survives like an update.
-func (c *Client) StoreKey(ctx context.Context, key SealedKey) (err error) {
-	signers := c.catalog.GetState().ListSigners()
-	results := make(chan error, len(signers))
-	for _, id := range signers {
-		go func() {
-			// The slower signers finish after the return.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeoutInDelays*keyDelay)
-			defer cancel()
-			_, err := kvclient.Call(ctx, c.routes, id, storeMethod, key)
-			results <- err
-		}()
-	}
-	err, storedCount := errNoSigners, 0
-	for range signers {
-		if result := <-results; result != nil {
-			err = result
-		} else if storedCount++; storedCount > len(signers)/2 {
-			return nil
-		}
-	}
-	return fmt.Errorf("%d of %d signers stored %s, expected a majority: %w", storedCount, len(signers), key.KeyName, err)
-}
-
-// FetchKey returns a sealed key.
-func (c *Client) FetchKey(ctx context.Context, name KeyName) (SealedKey, error) {
-	return callAny(ctx, c, fetchMethod, name, keyDelay)
-}
-
-// ListKeyNames returns the keys of a zone that the signers hold.
-func ListKeyNames(apex []byte, signing *catalog.Signing) (names []KeyName) {
-	for _, key := range signing.Keys {
-		// A retired ZSK signs nothing more, and may never have been imported.
-		if !key.IsOffline && (key.IsKSK || key.State != catalog.KeyRetired) {
-			names = append(names, KeyName{apex, key.Data})
-		}
-	}
-	return names
-}
-
-// Run keeps the catalog's list of signers right about server id. If that is a signer, it also copies the
-// keys that it lacks from the others. It returns when ctx is done.
-func (c *Client) Run(ctx context.Context, id kv.ServerID, logger *slog.Logger) {
-	var replicated *catalog.State
-	for ticker := time.Tick(replicationInterval); ctx.Err() == nil; {
-		if state := c.catalog.GetState(); state != replicated && state.GetFormat() >= kv.Format2 {
-			if err := c.replicate(ctx, id, state); err == nil {
-				replicated = state
-			} else if ctx.Err() == nil {
-				logger.Warn("cannot update this server's signer role or keys", "error", err)
-			}
-		}
-		select {
-		case <-ticker:
-		case <-ctx.Done():
-		}
-	}
-}
-
-func (c *Client) replicate(ctx context.Context, id kv.ServerID, state *catalog.State) (err error) {
-	if isSigner := c.local != nil; isSigner != slices.Contains(state.Signers, id) {
-		return c.catalog.SetSigner(ctx, id, isSigner)
-	}
-	for served := range state.VisitZones {
-		if c.local == nil || served.Signing == nil {
-			continue
-		}
-		for _, name := range ListKeyNames(served.Layout.Apex, served.Signing) {
-			if _, loadErr := c.local.loadKey(name); loadErr == nil {
-				continue
-			}
-			key, copyErr := c.FetchKey(ctx, name)
-			if copyErr == nil {
-				_, copyErr = c.local.storeKey(ctx, key)
-			}
-			if copyErr != nil {
-				err = copyErr
-			}
-		}
-	}
-	return err
 }

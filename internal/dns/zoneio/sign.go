@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -124,7 +125,13 @@ func (j *importJob) replaceSignatures(ctx context.Context, content *zonefile.Zon
 		}
 	}
 	keys.Signing.Version, keys.Signing.EarliestExpiry = 0, keys.GetEarliestNewExpiry()
-	dnssec.SetCompletionTime(keys.Signing, 0)
+	if j.replaced != nil && j.replaced.Signing != nil && reflect.DeepEqual(j.replaced.Signing.Keys, keys.Signing.Keys) {
+		// The new records match the same keys, so the waits of a rollover continue. A scan is due, for the expiry of offline signatures.
+		keys.Signing.CompletedAt = j.replaced.Signing.CompletedAt
+		keys.Signing.ScannedAt = keys.Now - dnssec.GetScanIntervalSeconds(keys.Signing.Policy)
+	} else {
+		dnssec.SetCompletionTime(keys.Signing, 0)
+	}
 	dnssec.RecordSOATimers(keys.Signing, &content.SOA, keys.Now)
 	if dnssec.IsSteady(keys.Signing) {
 		// The maintainer's first scan would read the whole zone, and find nothing to do.

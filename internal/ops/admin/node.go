@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -34,16 +35,59 @@ func (s *Session) RemoveServer(ctx context.Context, id kv.ServerID, onProgress f
 	if err != nil {
 		return err
 	}
-	if err := checkSignerRemoval(id, state.ListSigners(), state.ListZones()); err != nil {
+	if err := checkSignerRemoval(id, state.ListSigners(), state.ListSignedZones()); err != nil {
 		return err
 	}
-	if err := controller.RemoveServer(ctx, s.fleet, s.Catalog, id, onProgress); err != nil {
+	if err := s.DrainServer(ctx, id, onProgress); err != nil {
+		return err
+	}
+	if err := s.removeDrainedServer(ctx, id); err != nil {
 		return err
 	}
 	return config.EditCluster(s.Path, func(file *config.Cluster) error {
 		file.Nodes = slices.DeleteFunc(file.Nodes, func(node config.Node) bool { return node.ID == id })
 		return nil
 	})
+}
+
+// removeDrainedServer first gives the other signers enough copies of each private key, if the server is a signer.
+func (s *Session) removeDrainedServer(ctx context.Context, id kv.ServerID) error {
+	for {
+		state, err := s.Catalog.Refresh(ctx)
+		if err != nil {
+			return err
+		}
+		if slices.Contains(state.Signers, id) {
+			if err := s.copyKeysOfSigner(ctx, state, id); err != nil {
+				return fmt.Errorf("server %d is drained, but not removed: %w", id, err)
+			}
+			err = s.Catalog.RemoveSigner(ctx, id, state)
+		} else {
+			err = s.Catalog.RemoveServer(ctx, id)
+		}
+		if !errors.Is(err, catalog.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func (s *Session) copyKeysOfSigner(ctx context.Context, state *catalog.State, id kv.ServerID) error {
+	zones := state.ListSignedZones()
+	if err := checkSignerRemoval(id, state.ListSigners(), zones); err != nil {
+		return err
+	}
+	// Below kv.Format3, the log does not order the removals. Each drains its server before it counts, so no draining signer counts.
+	others := slices.DeleteFunc(state.ListSigners(), func(other kv.ServerID) bool {
+		return other == id || state.GetFormat() < kv.Format3 && state.FindServer(other).IsDraining
+	})
+	if len(zones) > 0 && len(others) < signer.MinCount {
+		return fmt.Errorf("%d other signers are not draining, expected at least %d: %w", len(others), signer.MinCount, kv.ErrUpgradeRequired)
+	}
+	if err := s.signers.CopyAllKeys(ctx, others, state); err != nil {
+		return fmt.Errorf("each private key needs a copy on %d other signers: %w; start or add signers, "+
+			"or restore or unsign a zone whose key is lost", signer.MinCount, err)
+	}
+	return nil
 }
 
 // checkSignerRemoval returns an error if a zone is signed, and too few signers would remain without server id.

@@ -44,6 +44,7 @@ type Session struct {
 	TSIGSecrets *tsigstore.Store
 
 	fleet     controller.Fleet
+	signers   *signer.Client
 	serial    string
 	expiresAt time.Time
 }
@@ -70,7 +71,7 @@ func Connect(ctx context.Context, path string) (*Session, error) {
 		Session: session, File: file, Path: path,
 		Zones: zones, Keys: &keymanager.Manager{Zones: zones, Signers: signers},
 		TSIGSecrets: &tsigstore.Store{Routes: session.Routes, Catalog: session.Catalog},
-		fleet:       controller.NewFleet(session.Routes), serial: credentials.Identity().Serial, expiresAt: credentials.ExpiresAt(),
+		fleet:       controller.NewFleet(session.Routes), signers: signers, serial: credentials.Identity().Serial, expiresAt: credentials.ExpiresAt(),
 	}
 	opened.recordCertificateExpiry(ctx)
 	return opened, nil

@@ -62,14 +62,23 @@ func (z *zoneRestoration) chooseSettings() *catalog.ZoneSettings {
 }
 
 // chooseSigning returns the newest keys that the cluster or the archive has, because the parent's DS record follows rollovers.
-func (z *zoneRestoration) chooseSigning(replaced *catalog.Zone) (*zoneio.Signing, error) {
+func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Zone) (*zoneio.Signing, error) {
 	known, saved := replaced, z.entry.DNSSEC
 	if replaced == nil || replaced.Signing == nil && saved != nil {
 		known = z.cluster.Catalog.GetState().FindDeletedEntry(z.Name)
 	}
 	switch {
 	case known != nil && known.Signing != nil && (saved == nil || !z.options.WithKeys && !z.isArchiveNewer(known)):
-		return &zoneio.Signing{Keys: known.Signing, Chain: new(*known.Layout.Chain)}, nil
+		signing := &zoneio.Signing{Keys: known.Signing, Chain: new(*known.Layout.Chain)}
+		if known == replaced {
+			return signing, nil
+		}
+		// Signers may have left since the deletion.
+		var err error
+		if signing.Keys, err = z.options.Keys.CopyKeys(ctx, z.Name, known.Signing); err != nil {
+			return nil, fmt.Errorf("use the keys that the zone had at its deletion: %w; --with-keys uses those of the backup", err)
+		}
+		return signing, nil
 	case saved != nil:
 		return &zoneio.Signing{Keys: &saved.Signing, Chain: new(saved.Chain)}, nil
 	default:
@@ -139,7 +148,8 @@ func (z *zoneRestoration) importZone(ctx context.Context) error {
 	}
 	options := zoneio.Options{
 		Origin: []byte(z.Name), Replace: z.options.Replace, ExportedAt: z.contents.CreatedAt,
-		Settings: z.chooseSettings(), ChooseSigning: z.chooseSigning,
+		Settings:      z.chooseSettings(),
+		ChooseSigning: func(replaced *catalog.Zone) (*zoneio.Signing, error) { return z.chooseSigning(ctx, replaced) },
 	}
 	if z.present != nil && z.present.IsSecondary() {
 		options.RefreshedID = z.present.ID // The import then fails if the zone is promoted meanwhile.

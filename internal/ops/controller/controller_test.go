@@ -195,7 +195,8 @@ func TestReplacementWaitsForItsServer(t *testing.T) {
 		f.requireSuccess(f.catalog.AddServer(f.Context(), catalog.Server{ID: 21, Peer: "192.0.2.1:1", Replaces: 1}))
 		f.requireMovesAfter(time.Minute, 0)
 		f.setFault(f.paused, false, 21)
-		f.requireSuccess(RemoveServer(f.Context(), f, f.catalog, 1, nil))
+		f.requireSuccess(DrainServer(f.Context(), f, f.catalog, 1, nil))
+		f.requireSuccess(f.catalog.RemoveServer(f.Context(), 1))
 		f.requireMovesAfter(time.Hour, len(expected))
 		if state := f.catalog.GetState(); !slices.Equal(state.ListShards(21), expected) || !state.IsServerRemoved(1) || state.Datagram.MinGeneration != 1 {
 			f.Errorf("state = %+v, expected server 21 in place of 1 and a completed rotation", state)

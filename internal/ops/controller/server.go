@@ -50,12 +50,3 @@ func countMemberships(s *clusterstatus.View, id kv.ServerID) (count int) {
 	}
 	return count
 }
-
-// RemoveServer drains a server, removes it from the cluster, revokes its access, and starts a rotation
-// of the datagram secret.
-func RemoveServer(ctx context.Context, fleet Fleet, catalog *catalog.Catalog, id kv.ServerID, onProgress func(shardCount int)) error {
-	if err := DrainServer(ctx, fleet, catalog, id, onProgress); err != nil {
-		return err
-	}
-	return catalog.RemoveServer(ctx, id)
-}

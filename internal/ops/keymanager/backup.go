@@ -33,11 +33,19 @@ func (m *Manager) SaveKeys(ctx context.Context, served *catalog.Zone) (*SavedKey
 	return saved, nil
 }
 
+// CopyKeys returns a copy of the state of zone name for an import, once enough signers have its private keys.
+func (m *Manager) CopyKeys(ctx context.Context, name catalog.Name, signing *catalog.Signing) (*catalog.Signing, error) {
+	state, copied := m.Zones.Catalog.GetState(), signing.Clone()
+	copied.KeysStoredAfter = state.Version
+	return copied, m.Signers.CopyKeys(ctx, state.ListSigners(), signer.ListKeyNames([]byte(name), signing))
+}
+
 // RestoreKeys gives the private keys to the signers. secret opens them; it is nil if the signers' own secret does.
 func (m *Manager) RestoreKeys(ctx context.Context, saved *SavedKeys, secret *signer.Secret) error {
 	if err := saved.Signing.Validate(); err != nil {
 		return err
 	}
+	saved.Signing.KeysStoredAfter = m.Zones.Catalog.GetState().Version
 	for _, sealed := range saved.Sealed {
 		if secret == nil {
 			if err := m.Signers.StoreKey(ctx, sealed); errors.Is(err, signer.ErrOtherSecret) {

@@ -169,6 +169,12 @@ func (m *Maintainer) runPass(ctx context.Context, id kv.ZoneID, isDue bool) erro
 		return err
 	}
 	if !isPassDue(served, keys.Now) {
+		// Each import counts as a scan, so no pass may ever be due for a zone that is imported often.
+		if next := served.Signing.Clone(); m.tryAddNextZSK(ctx, state, keys, next) {
+			if err := m.Zones.Catalog.SetSigning(ctx, id, next); err != nil {
+				return err
+			}
+		}
 		// This removes a ZONEMD record that an earlier release has signed, and otherwise writes nothing that is not due.
 		return m.renewNames(ctx, id, nil, [][]byte{keys.Apex})
 	}
@@ -232,9 +238,7 @@ func (m *Maintainer) runPass(ctx context.Context, id kv.ZoneID, isDue bool) erro
 		// A scan can miss a concurrent update, whose validity may be below the new scan interval. Another pass is therefore due at once.
 		next.ScannedAt -= dnssec.GetScanIntervalSeconds(next.Policy)
 	}
-	if err := m.addNextZSK(ctx, keys.Apex, next, keys.Now); err != nil {
-		return err
-	}
+	m.tryAddNextZSK(ctx, state, keys, next)
 	if err := m.Zones.Catalog.SetSigning(ctx, id, next); err != nil {
 		return err
 	}
@@ -243,6 +247,17 @@ func (m *Maintainer) runPass(ctx context.Context, id kv.ZoneID, isDue bool) erro
 	}
 	// The publication makes the front ends discard the signatures that they have cached.
 	return m.Zones.Catalog.Publish(ctx, m.Zones.Catalog.GetState().Version)
+}
+
+// tryAddNextZSK reports whether it has added a key to next. With too few signers for a new key, the pass still records its
+// scan and its step, and a later one tries again.
+func (m *Maintainer) tryAddNextZSK(ctx context.Context, state *catalog.State, keys *dnssec.Keys, next *catalog.Signing) bool {
+	keyCount := len(next.Keys)
+	next.KeysStoredAfter = state.Version
+	if err := m.addNextZSK(ctx, keys.Apex, next, keys.Now); err != nil && ctx.Err() == nil {
+		m.Logger.Warn("cannot create the next ZSK", "zone", zone.FormatName(keys.Apex), "error", err)
+	}
+	return len(next.Keys) > keyCount
 }
 
 // findCompletionTime returns the present time if a serial has every earlier change, and no signature of an inactive key.

@@ -19,6 +19,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // never is the DueAt of a key that is published only on request.
@@ -46,6 +47,7 @@ type Signers interface {
 	ImportKey(ctx context.Context, apex []byte, key *signer.PrivateKey) error
 	StoreKey(ctx context.Context, key signer.SealedKey) error
 	FetchKey(ctx context.Context, name signer.KeyName) (signer.SealedKey, error)
+	CopyKeys(ctx context.Context, signers []kv.ServerID, names []signer.KeyName) error
 }
 
 // FindZone returns the present entry of a zone.
@@ -92,6 +94,7 @@ func (m *Manager) changeSigning(ctx context.Context, name catalog.Name, change f
 		if err != nil {
 			return err
 		}
+		keys.Signing.KeysStoredAfter = m.Zones.Catalog.GetState().Version
 		next, err := change(keys)
 		if err == nil {
 			keys.Signing = next
@@ -155,6 +158,19 @@ func getZSKDueTime(policy catalog.SigningPolicy, now int64) int64 {
 	return now + policy.ZSKLifetimeSeconds
 }
 
+// rescheduleZSK returns the DueAt of a pending ZSK under policy, given that under the lifetime oldLifetimeSeconds. The lifetime
+// counts from the same time as before. 0 is a requested rollover, which stays due.
+func rescheduleZSK(dueAt, oldLifetimeSeconds int64, policy catalog.SigningPolicy, now int64) int64 {
+	switch dueAt {
+	case 0:
+		return 0
+	case never:
+		return getZSKDueTime(policy, now)
+	default:
+		return max(getZSKDueTime(policy, dueAt-oldLifetimeSeconds), 1)
+	}
+}
+
 // addNextZSK keeps the successor of the active ZSK ready, so that an offline KSK can sign it ahead of time.
 func (m *Manager) addNextZSK(ctx context.Context, apex []byte, signing *catalog.Signing, now int64) error {
 	if dnssec.FindKey(signing, false, catalog.KeyPending) >= 0 || dnssec.FindKey(signing, false, catalog.KeyPublished) >= 0 ||
@@ -180,7 +196,7 @@ func (m *Manager) SetPolicy(ctx context.Context, name catalog.Name, change func(
 			return nil, err
 		}
 		if index := dnssec.FindKey(signing, false, catalog.KeyPending); index >= 0 && lifetime != signing.Policy.ZSKLifetimeSeconds {
-			signing.Keys[index].DueAt = getZSKDueTime(signing.Policy, keys.Now)
+			signing.Keys[index].DueAt = rescheduleZSK(signing.Keys[index].DueAt, lifetime, signing.Policy, keys.Now)
 		}
 		if signing.Policy.CDS != cdsMode {
 			signing.CompletedAt = 0

@@ -33,7 +33,7 @@ type takeover struct {
 
 // makeFirstKeys returns the key state with which the cluster starts to sign a zone. The signers then have its keys.
 func (m *Manager) makeFirstKeys(ctx context.Context, apex []byte, records []zone.Record, options SignOptions) (*catalog.Signing, error) {
-	keys, err := dnssec.NewKeys(ctx, m.Signers, apex, &catalog.Signing{Policy: options.Policy})
+	keys, err := dnssec.NewKeys(ctx, m.Signers, apex, &catalog.Signing{Policy: options.Policy, KeysStoredAfter: m.Zones.Catalog.GetState().Version})
 	if err != nil {
 		return nil, err
 	}
