@@ -35,7 +35,7 @@ func addZoneInput(command *cobra.Command) *zoneInput {
 	input := &zoneInput{}
 	flags := command.Flags()
 	flags.StringVar(&input.origin, "origin", "", "`NAME` of the zone and first $ORIGIN (default: the owner of the SOA record)")
-	flags.StringArrayVar(&input.primaries, "from-primary", nil, "read the zone --origin by AXFR from `HOST[:PORT]`; repeat it to add fallbacks for --follow")
+	flags.StringArrayVar(&input.primaries, "from-primary", nil, "read the zone --origin by AXFR from `HOST[:PORT]`; repeat it to add fallbacks")
 	flags.StringVar(&input.keyFile, "key-file", "", "sign the AXFR with the BIND key statement in `FILE`")
 	flags.StringVar(&input.tlsName, "tls-name", "", "transfer over TLS from a primary whose certificate has this `NAME`; its port defaults to 853")
 	flags.StringVar(&input.tlsAuthorityFile, "tls-ca", "", "trust the PEM certificates in `FILE` instead of the system's")
@@ -73,7 +73,11 @@ func (i *zoneInput) open(arguments []string) (source zoneio.Source, options zone
 	case i.primaries != nil:
 		var server xfrclient.Server
 		server, err = i.loadPrimary()
-		source = zoneio.FromPrimary(server)
+		var servers []xfrclient.Server
+		for _, server.Address = range i.listPrimaries() {
+			servers = append(servers, server)
+		}
+		source = zoneio.FromPrimary(servers...)
 	case arguments[0] == "-":
 		source = zoneio.FromReader(os.Stdin)
 	default:
@@ -112,8 +116,9 @@ func (i *zoneInput) listPrimaries() []string {
 	return addresses
 }
 
+// loadPrimary returns what all primaries have in common, without an address.
 func (i *zoneInput) loadPrimary() (server xfrclient.Server, err error) {
-	server = xfrclient.Server{Address: i.listPrimaries()[0], TLSName: i.tlsName}
+	server = xfrclient.Server{TLSName: i.tlsName}
 	if i.tlsAuthorityFile != "" {
 		server.TLSAuthorities, err = os.ReadFile(i.tlsAuthorityFile)
 	}

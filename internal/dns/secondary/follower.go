@@ -12,6 +12,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -166,7 +167,11 @@ func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed 
 		return err
 	}
 	// A full transfer gives the zone a new ID.
-	served = cmp.Or(f.Zones.Catalog.GetState().FindZone(name), served)
+	current := f.findSuccessor(served)
+	if current == nil || err != nil && current.ID != served.ID {
+		return err // The result says nothing about the zone that a command has imported meanwhile, and runTick refreshes that.
+	}
+	served = current
 	status := Status{RefreshedAt: startedAt.Add(-result.age)}
 	// Only a transfer can bring the expiry forward (RFC 7314, section 4).
 	if !result.hasNewSerial && status.RefreshedAt.Before(followed.status.RefreshedAt) {
@@ -181,6 +186,15 @@ func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed 
 	}
 	f.recordStatus(ctx, served, followed, status)
 	return err
+}
+
+// findSuccessor returns the served zone that has the name and the primary of earlier, or nil.
+func (f *Follower) findSuccessor(earlier *catalog.Zone) *catalog.Zone {
+	current := f.Zones.Catalog.GetState().FindZone(earlier.Name)
+	if current == nil || !reflect.DeepEqual(current.GetSettings().Primary, earlier.GetSettings().Primary) {
+		return nil
+	}
+	return current
 }
 
 // loadStatus sets the time of expiry before the first attempt, which a silent primary can make long.

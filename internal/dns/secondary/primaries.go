@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,7 +26,7 @@ const (
 // primaryState is shared by the zones that have a primary at one address.
 type primaryState struct {
 	slots *semaphore.Weighted
-	// silentUntil is the end of the silentInterval after the last timeout of a serial query.
+	// silentUntil is the end of the silentInterval after the last timeout. It is zero if a later request had none.
 	silentUntil time.Time
 }
 
@@ -35,25 +37,49 @@ func (f *Follower) getPrimaryLocked(address netip.AddrPort) *primaryState {
 	return f.primaries[address]
 }
 
+// recordResponse records whether err, the result of a request to a primary, is a timeout.
+func (f *Follower) recordResponse(address netip.AddrPort, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	primary := f.getPrimaryLocked(address)
+	if primary.silentUntil = (time.Time{}); errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
+		primary.silentUntil = time.Now().Add(silentInterval)
+	}
+}
+
+func (f *Follower) hasTimedOut(address netip.AddrPort) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !f.getPrimaryLocked(address).silentUntil.IsZero()
+}
+
+// errPostponed means that a primary has timed out for another zone, so that the zone asks its other primaries first.
+var errPostponed = errors.New("the primary has not answered an earlier request")
+
 // refreshFromAny refreshes from the first primary that succeeds, and then from each later one that has a newer
 // serial. A NOTIFY may have come from any of them (RFC 1996, section 3.11), and the first may have stopped changing.
 func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone) (_ confirmation, err error) {
-	addresses := served.GetSettings().Primary.Addresses
-	for index, address := range addresses {
-		result, attemptErr := f.refreshInSlot(ctx, served, address)
+	addresses := slices.Clone(served.GetSettings().Primary.Addresses)
+	for index, listedCount := 0, len(addresses); index < len(addresses); index++ {
+		address := addresses[index]
+		result, attemptErr := f.refreshInSlot(ctx, served, address, listedCount > 1 && index < listedCount)
+		if errors.Is(attemptErr, errPostponed) {
+			addresses = append(addresses, address)
+			continue
+		}
 		if attemptErr != nil {
 			err = errors.Join(err, fmt.Errorf("primary %s: %w", address, attemptErr))
 			continue
 		}
 		for _, fallback := range addresses[index+1:] {
 			// A full transfer gives the zone a new ID.
-			if served = f.Zones.Catalog.GetState().FindZone(served.Name); served == nil || !served.IsSecondary() {
+			if served = f.findSuccessor(served); served == nil {
 				break
 			}
 			if !f.hasNewerSerial(ctx, served, fallback) {
 				continue
 			}
-			newer, err := f.refreshInSlot(ctx, served, fallback)
+			newer, err := f.refreshInSlot(ctx, served, fallback, false)
 			if err == nil {
 				result = newer
 			} else if ctx.Err() == nil {
@@ -65,7 +91,10 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone) (_ 
 	return confirmation{}, err
 }
 
-func (f *Follower) refreshInSlot(ctx context.Context, served *catalog.Zone, address netip.AddrPort) (confirmation, error) {
+func (f *Follower) refreshInSlot(ctx context.Context, served *catalog.Zone, address netip.AddrPort, mayPostpone bool) (confirmation, error) {
+	if mayPostpone && f.hasTimedOut(address) {
+		return confirmation{}, errPostponed
+	}
 	f.mutex.Lock()
 	slots := f.getPrimaryLocked(address).slots
 	f.mutex.Unlock()
@@ -73,7 +102,12 @@ func (f *Follower) refreshInSlot(ctx context.Context, served *catalog.Zone, addr
 		return confirmation{}, err
 	}
 	defer slots.Release(1)
-	return f.refreshFrom(ctx, served, NewServer(served.GetSettings().Primary, address, f.GetSources()...))
+	if mayPostpone && f.hasTimedOut(address) {
+		return confirmation{}, errPostponed
+	}
+	result, err := f.refreshFrom(ctx, served, NewServer(served.GetSettings().Primary, address, f.GetSources()...))
+	f.recordResponse(address, err)
+	return result, err
 }
 
 // hasNewerSerial returns false if either serial is unavailable.
@@ -89,12 +123,7 @@ func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, add
 	defer cancel()
 	server := NewServer(served.GetSettings().Primary, address, f.GetSources()...)
 	serial, err := server.QuerySerial(queryContext, served.Layout.Apex)
-	if errors.Is(err, context.DeadlineExceeded) {
-		f.mutex.Lock()
-		primary.silentUntil = time.Now().Add(silentInterval)
-		f.mutex.Unlock()
-	}
-	if err != nil {
+	if f.recordResponse(address, err); err != nil {
 		return false
 	}
 	soa, err := f.Zones.ReadSOA(ctx, served)

@@ -92,13 +92,41 @@ func (f *Follower) transferZone(ctx context.Context, served *catalog.Zone, serve
 	f.Logger.Info("transferring the whole zone", "zone", served.Name.String(), "primary", server.Address, "reason", reason)
 	source := func(ctx context.Context, options zonefile.Options) (*zonefile.Zone, error) {
 		options.OnOutOfZone = func([]byte) {}
-		return zoneio.FromPrimary(server)(ctx, options)
+		content, err := zoneio.FromPrimary(server)(ctx, options)
+		if err != nil || served.IsExpired {
+			return content, err
+		}
+		if err := f.checkSerial(ctx, served, content.SOA.GetSerial(0)); err != nil {
+			return nil, errors.Join(err, content.Close())
+		}
+		return content, nil
 	}
 	_, err := f.Zones.Import(ctx, source, zoneio.Options{Origin: served.Layout.Apex, Replace: true, RefreshedID: served.ID})
 	if err == nil {
 		f.fullTransferCount.Add(1)
 	}
 	return err
+}
+
+// checkSerial fails if a full transfer with serial would take the frozen zone back. The connection of that transfer may
+// have reached another server than the one that announced a newer serial.
+func (f *Follower) checkSerial(ctx context.Context, served *catalog.Zone, serial uint32) error {
+	soa, err := f.Zones.ReadSOA(ctx, served)
+	switch {
+	case errors.Is(err, kv.ErrMayBeLost) || errors.Is(err, zone.ErrCorruptStripe):
+		return nil // The transfer repairs the zone.
+	case err != nil:
+		return err
+	default:
+		return checkNotLower(serial, soa.GetSerial(0))
+	}
+}
+
+func checkNotLower(serial, servedSerial uint32) error {
+	if serial != servedSerial && !zone.IsSerialNewer(serial, servedSerial) {
+		return fmt.Errorf("%w: %d is lower than %d", errLowerSerial, serial, servedSerial)
+	}
+	return nil
 }
 
 // transferChanges receives deltas while it applies the earlier ones.
@@ -119,10 +147,10 @@ func (f *Follower) transferChanges(ctx context.Context, id kv.ZoneID, soa zone.R
 				return receiveContext.Err()
 			}
 		})
-		if err == nil && state.Serial != soa.GetSerial() && !zone.IsSerialNewer(state.Serial, soa.GetSerial()) {
-			return fmt.Errorf("%w: %d is lower than %d", errLowerSerial, state.Serial, soa.GetSerial())
+		if err != nil {
+			return err
 		}
-		return err
+		return checkNotLower(state.Serial, soa.GetSerial())
 	})
 	group.Go(func() error {
 		store := parallelStore{f.Zones.Store, f.Zones.Catalog.GetState().ShardCount}

@@ -76,3 +76,12 @@ func TestImportFromPrimary(t *testing.T) {
 		}
 	}
 }
+
+func TestImportTriesTheNextPrimary(t *testing.T) {
+	const soa = "@ SOA ns hostmaster 1 2 3 4 5"
+	f := newFixture(t)
+	failing, working := startPrimary(t, 0, soa, "a TXT partial"), startPrimary(t, 0, soa, "b TXT complete", soa)
+	_, err := f.Import(t.Context(), FromPrimary(xfrclient.Server{Address: failing}, xfrclient.Server{Address: working}), Options{Origin: apex})
+	require.NoError(t, err)
+	f.expectExport(`test. 5, b "complete"`)
+}

@@ -1,0 +1,110 @@
+package secondary
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/zoneio"
+)
+
+// startPrimary serves "test." without history, at the result of getSerial for each request. It refuses the request if that is 0.
+func startPrimary(t *testing.T, getSerial func(queryType uint16) int) netip.AddrPort {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		_ = dns.ActivateAndServe(listener, nil, dns.HandlerFunc(func(writer dns.ResponseWriter, request *dns.Msg) {
+			response, serial := new(dns.Msg).SetReply(request), getSerial(request.Question[0].Qtype)
+			soa, _ := dns.NewRR(fmt.Sprintf("test. 60 SOA ns. admin. %d 60 60 600 1", serial))
+			text, _ := dns.NewRR("a.test. 60 TXT new")
+			switch response.Authoritative = true; {
+			case serial == 0:
+				response.Rcode = dns.RcodeRefused
+			case request.Question[0].Qtype == dns.TypeSOA:
+				response.Answer = []dns.RR{soa}
+			default:
+				response.Answer = []dns.RR{soa, text, soa}
+			}
+			_ = writer.WriteMsg(response) // The client may have closed the connection.
+		}))
+	}()
+	return netip.MustParseAddrPort(listener.Addr().String())
+}
+
+func (f *fixture) newFollower() *Follower {
+	return &Follower{
+		Zones: f.Cluster, Logger: slog.New(slog.DiscardHandler), GetSources: func() []netip.Addr { return nil },
+		primaries: map[netip.AddrPort]*primaryState{},
+	}
+}
+
+// followPrimaries does what `zone import --follow --replace` does.
+func (f *fixture) followPrimaries(serial int, addresses ...netip.AddrPort) error {
+	source := zoneio.FromReader(strings.NewReader(fmt.Sprintf("test. 60 SOA ns. admin. %d 60 60 600 1\ntest. NS ns.\na.test. TXT old\n", serial)))
+	_, err := f.Import(f.t.Context(), source, zoneio.Options{Replace: true, Primary: &catalog.Primary{Addresses: addresses}})
+	return err
+}
+
+// A load balancer passes the IXFR request to a current primary, and the AXFR request to an outdated one.
+func TestFullTransferDoesNotLowerTheSerial(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.followPrimaries(20, startPrimary(t, func(queryType uint16) int {
+		return map[uint16]int{dns.TypeIXFR: 21, dns.TypeSOA: 21, dns.TypeAXFR: 10}[queryType]
+	})))
+	err := f.newFollower().refreshZone(t.Context(), f.served.Name, &followedZone{})
+	require.Equal(t, "serial 20, 1 old", f.describeZone())
+	require.ErrorIs(t, err, errLowerSerial)
+}
+
+func TestFailureOfAFormerPrimaryDoesNotExpireTheZone(t *testing.T) {
+	f := newFixture(t)
+	moveZone := sync.OnceValue(func() error { return f.followPrimaries(2, startPrimary(t, func(uint16) int { return 2 })) })
+	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { _ = moveZone(); return 0 })))
+	followed := &followedZone{id: f.Catalog.GetState().FindZone(f.served.Name).ID, status: Status{RefreshedAt: time.Now().Add(-time.Hour)}}
+	follower := f.newFollower()
+	follower.zones = map[catalog.Name]*followedZone{f.served.Name: followed}
+	require.Error(t, follower.refreshZone(t.Context(), f.served.Name, followed))
+	require.NoError(t, moveZone())
+	require.Empty(t, follower.runTick(f.Catalog.GetState(), true))
+	status, err := ReadStatus(t.Context(), f.Cluster, f.Catalog.GetState().FindZone(f.served.Name))
+	require.NoError(t, err)
+	require.Empty(t, status.Failure)
+}
+
+func TestFallbackOfAFormerPrimaryIsNotFollowed(t *testing.T) {
+	f := newFixture(t)
+	moveZone := sync.OnceValue(func() error { return f.followPrimaries(2, startPrimary(t, func(uint16) int { return 2 })) })
+	first, fallback := startPrimary(t, func(uint16) int { _ = moveZone(); return 1 }), startPrimary(t, func(uint16) int { return 9 })
+	require.NoError(t, f.followPrimaries(1, first, fallback))
+	require.NoError(t, f.newFollower().refreshZone(t.Context(), f.served.Name, &followedZone{}))
+	require.NoError(t, moveZone())
+	require.Equal(t, "serial 2, 1 old", f.describeZone())
+}
+
+func TestPrimaryThatHasTimedOutIsAskedLast(t *testing.T) {
+	f := newFixture(t)
+	var requestCount atomic.Int32
+	first, fallback := startPrimary(t, func(uint16) int { requestCount.Add(1); return 2 }), startPrimary(t, func(uint16) int { return 2 })
+	require.NoError(t, f.followPrimaries(1, first, fallback))
+	follower := f.newFollower()
+	follower.recordResponse(first, os.ErrDeadlineExceeded)
+	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, &followedZone{}))
+	require.Equal(t, "serial 2, 0 old", f.describeZone())
+	require.Zero(t, requestCount.Load())
+
+	follower.primaries[first].silentUntil = time.Now()
+	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, &followedZone{}))
+	require.False(t, follower.hasTimedOut(first), "a serial query has succeeded")
+}
