@@ -8,6 +8,9 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
+// maxFlaggedMarkers bounds zone.Layout.FlaggedMarkers from kv.Format3 on. Every process copies that map for each command that adds to it.
+const maxFlaggedMarkers = 8192
+
 // WriteRequirements lists what every front end must know before an update is written to a zone.
 type WriteRequirements struct {
 	// FlaggedAnchors lists the anchors that the update may give a wildcard, DNAME or cut.
@@ -94,15 +97,27 @@ func (s *State) modifyNamedZone(name Name, modify func(*Zone) error) error {
 }
 
 func (z *Zone) flagAnchors(anchors []Name, state *State) error {
+	var unflagged [][]byte
+	markerCount := len(z.Layout.FlaggedMarkers)
 	for _, anchor := range anchors {
 		// The catalog does not know which names have markers, and a flag on any other name has no effect.
 		if anchor.validate() != nil || !anchor.IsWithin(z.Name) || !z.IsAnchor(anchor) && state.GetFormat() < kv.Format2 {
 			return fmt.Errorf("%s is not the apex or a split point of zone %s: %w", anchor, z.Name, ErrInvalid)
 		}
+		if z.Layout.IsFlaggedInCatalog([]byte(anchor)) {
+			continue
+		}
+		if z.FlagVersion = state.Version; z.Layout.NeedsMarker([]byte(anchor)) {
+			markerCount++
+		}
+		if markerCount > maxFlaggedMarkers && state.GetFormat() >= kv.Format3 {
+			z.Layout.FlagsAllMarkers = true
+		}
 		if !z.Layout.IsFlaggedInCatalog([]byte(anchor)) {
-			z.Layout, z.FlagVersion = z.Layout.WithFlag([]byte(anchor)), state.Version
+			unflagged = append(unflagged, []byte(anchor))
 		}
 	}
+	z.Layout = z.Layout.WithFlag(unflagged...)
 	return nil
 }
 

@@ -25,7 +25,9 @@ var (
 	encodingMode = requireMode(cbor.EncOptions{
 		Sort: cbor.SortCoreDeterministic, String: cbor.StringToByteString, FieldName: cbor.FieldNameToTextString, NilContainers: cbor.NilContainerAsEmpty,
 	}.EncMode())
-	decodingMode = requireMode(cbor.DecOptions{ByteStringToString: cbor.ByteStringToStringAllowed, MaxArrayElements: 1 << 24}.DecMode())
+	decodingMode = requireMode(cbor.DecOptions{
+		ByteStringToString: cbor.ByteStringToStringAllowed, MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24,
+	}.DecMode())
 )
 
 func requireMode[M any](mode M, err error) M {

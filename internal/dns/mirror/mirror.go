@@ -88,7 +88,7 @@ func GetVersion(state *catalog.State, served *catalog.Zone) kv.CatalogVersion {
 // for its flag, for its marker, or to validate them.
 func IsMirroredStripe(served *catalog.Zone, name []byte) bool {
 	layout := &served.Layout
-	return layout.IsFlaggedInCatalog(name) || layout.MirroredMarkers[string(name)] || layout.Chain != nil && served.IsAnchor(catalog.Name(name))
+	return layout.HasListedFlag(name) || layout.MirroredMarkers[string(name)] || layout.Chain != nil && served.IsAnchor(catalog.Name(name))
 }
 
 // ListApexNames returns the mirrored values that answers anywhere in the zone need, apart from pages below a root.

@@ -18,6 +18,8 @@ type Layout struct {
 	Chain *Chain `cbor:",omitempty"`
 	// FlaggedMarkers holds the split points whose markers were unflagged, and that have needed the flag since.
 	FlaggedMarkers map[string]bool `cbor:",omitempty"`
+	// FlagsAllMarkers says that FlaggedMarkers was full, so that every marker counts as flagged. It needs kv.Format3.
+	FlagsAllMarkers bool `cbor:",omitempty"`
 	// MirroredMarkers holds the split points that updates have created, and that have mirrors (package mirror).
 	MirroredMarkers map[string]bool `cbor:",omitempty"`
 	// HasCounters says that the import has written the counters of package childcount. Use CountsChildren.
@@ -100,7 +102,7 @@ func (l *Layout) RouteThrough(name []byte, markers *Markers) Route {
 			if !marker.Exists {
 				return route
 			}
-			isFlagged, hasMarker = marker.IsFlagged || l.FlaggedMarkers[string(route.Stripe)], true
+			isFlagged, hasMarker = marker.IsFlagged || l.FlagsAllMarkers || l.FlaggedMarkers[string(route.Stripe)], true
 		}
 		route.Anchor = route.Stripe
 	}
@@ -125,19 +127,35 @@ func GetWriteIndex(versionIndex uint64) kv.Index {
 
 // IsFlaggedInCatalog reports whether the flag of anchor comes from the catalog.
 func (l *Layout) IsFlaggedInCatalog(anchor []byte) bool {
+	return l.HasListedFlag(anchor) || l.FlagsAllMarkers && l.NeedsMarker(anchor)
+}
+
+// HasListedFlag is IsFlaggedInCatalog without FlagsAllMarkers.
+func (l *Layout) HasListedFlag(anchor []byte) bool {
 	return l.Anchors[string(anchor)] || l.FlaggedMarkers[string(anchor)]
 }
 
-// WithFlag returns a copy of the layout in which anchor is flagged.
-func (l *Layout) WithFlag(anchor []byte) Layout {
-	flagged := *l
-	flags := &flagged.Anchors
-	if _, isListed := l.Anchors[string(anchor)]; !isListed && len(anchor) > len(l.Apex) {
-		flags = &flagged.FlaggedMarkers
+// NeedsMarker reports whether name is an anchor only if its stripe has a marker.
+func (l *Layout) NeedsMarker(name []byte) bool {
+	_, isListed := l.Anchors[string(name)]
+	return !isListed && len(name) > len(l.Apex)
+}
+
+// WithFlag returns a copy of the layout in which anchors are flagged. It copies each map at most once.
+func (l *Layout) WithFlag(anchors ...[]byte) Layout {
+	flagged, isCopied := *l, map[*map[string]bool]bool{}
+	for _, anchor := range anchors {
+		flags := &flagged.Anchors
+		if l.NeedsMarker(anchor) {
+			flags = &flagged.FlaggedMarkers
+		}
+		if !isCopied[flags] {
+			copied := make(map[string]bool, len(*flags)+len(anchors))
+			maps.Copy(copied, *flags)
+			*flags, isCopied[flags] = copied, true
+		}
+		(*flags)[string(anchor)] = true
 	}
-	copied := make(map[string]bool, len(*flags)+1)
-	maps.Copy(copied, *flags)
-	copied[string(anchor)], *flags = true, copied
 	return flagged
 }
 

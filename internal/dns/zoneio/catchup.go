@@ -188,11 +188,13 @@ func (c *follower) applyChanges(ctx context.Context, changes []zone.Change) erro
 		return fmt.Errorf("%w: %s", errCannotFollow, err.Error())
 	}
 	names := make([][]byte, len(operations))
+	var flagged [][]byte
 	for index, operation := range operations {
 		if names[index] = operation.Stripe; operation.NeedsFlag {
-			*layout = layout.WithFlag(operation.Stripe)
+			flagged = append(flagged, operation.Stripe)
 		}
 	}
+	*layout = layout.WithFlag(flagged...)
 	state := c.Catalog.GetState()
 	readKeys := func(keys []kv.Key) ([][]byte, error) { return c.readCopy(ctx, keys) }
 	read := func(names [][]byte) ([][]byte, error) { return readKeys(state.MakeKeys(c.staged.ID, names)) }

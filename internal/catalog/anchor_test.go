@@ -1,0 +1,45 @@
+package catalog_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// flagMarkers flags batchCount times 10,000 split points of a new zone, and returns the State and the last of them.
+func flagMarkers(t *testing.T, format kv.Format, batchCount int) (state *catalog.State, lastAnchor catalog.Name) {
+	f := newFixture(t)
+	f.genesis.Format = format
+	p := f.startProcess()
+	require.NoError(t, f.createZone(p, "t.", false))
+	for batchIndex := range batchCount {
+		var requirements catalog.WriteRequirements
+		for index := range 10_000 {
+			lastAnchor = catalog.Name(fmt.Sprintf("\x06%06d\x01t\x00", batchIndex*10_000+index))
+			requirements.FlaggedAnchors = append(requirements.FlaggedAnchors, lastAnchor)
+		}
+		require.NoError(t, p.PrepareWrite(t.Context(), p.GetState().ListZones()[0].ID, &requirements))
+		require.True(t, p.IsWritable(p.GetState().ListZones()[0], &requirements))
+	}
+	state, err := catalog.DecodeState(f.readState().Encode())
+	require.NoError(t, err)
+	return state, lastAnchor
+}
+
+func TestCatalogWithManyFlagsStaysReadable(t *testing.T) {
+	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
+		state, anchor := flagMarkers(t, format, 14)
+		layout := state.ListZones()[0].Layout
+		layout.Markers.Add([]byte(anchor), zone.Marker{Exists: true})
+		route := layout.Route([]byte("\x03www" + anchor))
+		require.Equal(t, [][]byte{[]byte(anchor)}, route.AppendFlagged(nil))
+		if format >= kv.Format3 {
+			require.Less(t, len(state.Encode()), 256<<10)
+		}
+	}
+}
