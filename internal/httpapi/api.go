@@ -89,6 +89,7 @@ type Handler struct {
 	zoneOperations    *slots.Pool
 	bufferedBodyBytes *semaphore.Weighted
 	patchCapacity     *semaphore.Weighted
+	spoolFiles        *semaphore.Weighted
 	rejectionLogs     *rate.Limiter
 	responseCounts    *prometheus.CounterVec
 	updateDuration    prometheus.Histogram
@@ -103,6 +104,7 @@ func NewHandler(backend Backend) *Handler {
 		zoneOperations: slots.NewPool(maxZoneOperations, maxSlowExports), bufferedBodyBytes: semaphore.NewWeighted(maxBufferedBodyBytes),
 		rejectionLogs: rate.NewLimiter(rejectionLogRate, rejectionLogRate),
 		patchCapacity: semaphore.NewWeighted(patchCapacityBytes),
+		spoolFiles:    semaphore.NewWeighted(maxSpoolFiles),
 		responseCounts: prometheus.NewCounterVec(
 			prometheus.CounterOpts{Name: "stripedns_http_responses_total", Help: "Responses of the HTTP port, except those of health checks."}, []string{"code"}),
 		updateDuration: prometheus.NewHistogram(prometheus.HistogramOpts{
@@ -146,7 +148,8 @@ func (h *Handler) register(route route) {
 		header.Set("Content-Security-Policy", contentSecurityPolicy)
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Cache-Control", "no-store")
-		e := &exchange{ResponseWriter: writer, request: request}
+		e := &exchange{ResponseWriter: writer, request: request, spool: bodySpool{fileSlots: h.spoolFiles}}
+		defer e.spool.close()
 		defer h.releaseBody(e)
 		err := h.authorize(e, route.access)
 		if e.credential == nil && request.ContentLength != 0 {

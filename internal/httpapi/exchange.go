@@ -35,6 +35,8 @@ type exchange struct {
 	slot *slots.Slot
 	// bodyBytes is the part of Handler.bufferedBodyBytes that the request holds.
 	bodyBytes int64
+	// spool holds a stream to an HTTP/1.0 client until it is complete.
+	spool bodySpool
 }
 
 // Unwrap serves http.ResponseController.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"strconv"
 )
 
 // streamBufferSize is the size up to which a failure still gives an error status instead of a truncated body.
@@ -12,6 +13,7 @@ const streamBufferSize = 32 << 10
 // stream writes a response of any size in bounded memory. After an error, every write fails.
 type stream struct {
 	*bufio.Writer
+	response   deferredResponse
 	hasElement bool
 }
 
@@ -23,15 +25,23 @@ type deferredResponse struct {
 }
 
 func (r deferredResponse) Write(data []byte) (int, error) {
+	if !r.exchange.request.ProtoAtLeast(1, 1) {
+		return r.exchange.spool.Write(data)
+	}
+	r.writeHeader()
+	return r.exchange.Write(data)
+}
+
+func (r deferredResponse) writeHeader() {
 	if r.exchange.statusCode == 0 {
 		r.exchange.Header().Set("Content-Type", r.contentType)
 		r.exchange.WriteHeader(r.statusCode)
 	}
-	return r.exchange.Write(data)
 }
 
 func newStream(e *exchange, statusCode int, contentType string) *stream {
-	return &stream{Writer: bufio.NewWriterSize(deferredResponse{e, statusCode, contentType}, streamBufferSize)}
+	response := deferredResponse{e, statusCode, contentType}
+	return &stream{Writer: bufio.NewWriterSize(response, streamBufferSize), response: response}
 }
 
 // writeText leaves an error to the next write or to finish.
@@ -57,7 +67,13 @@ func (s *stream) writeEncoded(element json.RawMessage) error {
 
 func (s *stream) finish(suffix string) error {
 	s.writeText(suffix)
-	return s.Flush()
+	e := s.response.exchange
+	if err := s.Flush(); err != nil || e.request.ProtoAtLeast(1, 1) {
+		return err
+	}
+	e.Header().Set("Content-Length", strconv.FormatInt(e.spool.size, 10))
+	s.response.writeHeader()
+	return e.spool.copyTo(e)
 }
 
 // encodeJSON encodes a value whose type always has an encoding.
