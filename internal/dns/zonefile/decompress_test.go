@@ -29,9 +29,9 @@ func TestEveryTruncationOfACompressedFileFails(t *testing.T) {
 	text := strings.Repeat("www A 192.0.2.1\n", 8)
 	for format, newWriter := range map[string]func(io.Writer) (io.WriteCloser, error){
 		"gzip": func(w io.Writer) (io.WriteCloser, error) {
-			writer := gzip.NewWriter(w)
+			writer, err := gzip.NewWriterLevel(w, gzip.BestSpeed)
 			writer.Name, writer.Comment, writer.Extra = "example.zone", "comment", []byte("ab\x00\x00")
-			return writer, nil
+			return writer, err
 		},
 		"xz": func(w io.Writer) (io.WriteCloser, error) {
 			return xz.WriterConfig{BlockSize: 32, DictCap: 4096}.NewWriter(w)
