@@ -3,6 +3,7 @@ package writes_test
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -96,14 +97,55 @@ func TestUpdateExpiresAtAPausedFrontEnd(t *testing.T) {
 			assert.NoError(t, conn.Close())
 		}
 	})
-	body := `{"rrsets": [{"name": "late0.example.", "type": "A", "ttl": 60, "changetype": "REPLACE", "records": [{"content": "192.0.2.3"}]}]}`
-	patch, err := http.NewRequest(http.MethodPatch, "https://"+paused.HTTP+"/api/v1/servers/localhost/zones/example.", strings.NewReader(body))
-	require.NoError(t, err)
-	patch.Header.Set("X-API-Key", c.File.APIToken)
-	require.NoError(t, patch.Write(api))
+	require.NoError(t, newLatePatch(t, c, paused).Write(api))
 
 	time.Sleep(updateTimeout)
 	sendToEachName(t, c.Nodes[0], "192.0.2.2", dns.RcodeSuccess)
 	resumeAndCheck(t, c, "192.0.2.2", paused)
 	expectStatus(http.StatusServiceUnavailable)
+}
+
+// The kernel records only the arrival of a connection's newest bytes.
+func TestLaterBytesDoNotReviveAnExpiredUpdate(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}})
+	paused := c.Gateways[0]
+	api, err := tls.Dial("tcp", paused.HTTP, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The test's own process.
+	require.NoError(t, err)
+	defer api.Close()
+	_, err = io.WriteString(api, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(api), nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	accepted, err := dns.Dial("tcp", paused.DNS)
+	require.NoError(t, err)
+	defer accepted.Close()
+	query := new(dns.Msg).SetQuestion("example.", dns.TypeSOA)
+	_, _, err = new(dns.Client).ExchangeWithConn(query, accepted)
+	require.NoError(t, errors.Join(err, accepted.SetDeadline(time.Time{})))
+
+	paused.Pause()
+	queued, err := dns.Dial("tcp", paused.DNS)
+	require.NoError(t, err)
+	defer queued.Close()
+	for index, conn := range []*dns.Conn{accepted, queued} {
+		_, err = conn.Write(c.SignUpdate(harness.NewReplacement(t, "example.", fmt.Sprintf("late%d.example. 60 A 192.0.2.1", index+1))))
+		require.NoError(t, err)
+	}
+	require.NoError(t, newLatePatch(t, c, paused).Write(api))
+
+	time.Sleep(updateTimeout)
+	sendToEachName(t, c.Nodes[0], "192.0.2.2", dns.RcodeSuccess)
+	require.NoError(t, errors.Join(accepted.WriteMsg(query), queued.WriteMsg(query), api.CloseWrite()))
+	resumeAndCheck(t, c, "192.0.2.2", paused)
+}
+
+// newLatePatch returns a request for frontEnd that changes the address of late0.example.
+func newLatePatch(t *testing.T, c *harness.Cluster, frontEnd *harness.Process) *http.Request {
+	body := `{"rrsets": [{"name": "late0.example.", "type": "A", "ttl": 60, "changetype": "REPLACE", "records": [{"content": "192.0.2.3"}]}]}`
+	patch, err := http.NewRequest(http.MethodPatch, "https://"+frontEnd.HTTP+"/api/v1/servers/localhost/zones/example.", strings.NewReader(body))
+	require.NoError(t, err)
+	patch.Header.Set("X-API-Key", c.File.APIToken)
+	return patch
 }

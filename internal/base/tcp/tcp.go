@@ -53,15 +53,3 @@ func AcceptConnections(listener net.Listener, handle func(net.Conn), onError fun
 		}
 	}
 }
-
-// GetLastArrival returns when the kernel last received data on conn, which may be long before a paused or
-// overloaded process reads it. It returns the present time if conn is closed.
-func GetLastArrival(conn syscall.RawConn) time.Time {
-	arrival := time.Now()
-	_ = conn.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			arrival = arrival.Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
-		}
-	})
-	return arrival
-}

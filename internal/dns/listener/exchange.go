@@ -39,6 +39,8 @@ type exchange struct {
 	local netip.Addr
 	// receivedAt is in Unix nanoseconds.
 	receivedAt int64
+	// streamArrival is tcp.TimedConn.GetArrival for the request, in Unix nanoseconds. It is valid only if tcp is set.
+	streamArrival int64
 	// signer is nil unless the request is signed.
 	signer *tsig.Signer
 	ticket admission.Ticket

@@ -10,7 +10,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/stripedns/stripedns/internal/base/tcp"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/tsig"
@@ -125,17 +124,22 @@ func (w *worker) handleUpdate(e *exchange, message []byte, credential *catalog.C
 		w.reject(e, newFailure(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "an update needs a TSIG signature"), "unsigned")
 		return
 	}
-	if e.tcp != nil {
-		e.receivedAt = min(e.receivedAt, tcp.GetLastArrival(e.tcp.raw).UnixNano())
-	}
 	if !w.server.tryStartUpdate(*e, message, credential) {
 		w.server.counters.shedUpdateCount.Add(1)
 		w.fail(e, failureOverloaded)
 	}
 }
 
+// getArrival returns the earliest time at which the request can have reached this machine.
+func (e *exchange) getArrival() time.Time {
+	if e.tcp != nil {
+		return time.Unix(0, e.streamArrival)
+	}
+	return time.Unix(0, e.receivedAt)
+}
+
 func (s *Server) serveUpdate(ctx context.Context, e *exchange, message []byte, credential *catalog.Credential) {
-	ctx, cancel := context.WithDeadline(ctx, time.Unix(0, e.receivedAt).Add(updateTimeout))
+	ctx, cancel := context.WithDeadline(ctx, e.getArrival().Add(updateTimeout))
 	defer cancel()
 	outcome, firstName, isReplay := s.applyUpdateOnce(ctx, e, message, credential)
 	rcode := outcome.rcode

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stripedns/stripedns/internal/base/overload"
+	"github.com/stripedns/stripedns/internal/base/tcp"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
@@ -41,7 +42,7 @@ const (
 // second goroutine only while the client is slow.
 type tcpConnection struct {
 	worker *worker
-	conn   *net.TCPConn
+	conn   *tcp.TimedConn
 	raw    syscall.RawConn
 	// stream carries the messages: it is conn, or TLS over it. TLS is written only by writeBlocked.
 	stream      io.ReadWriter
@@ -72,10 +73,10 @@ func newTCPConnection(owner *worker, conn *net.TCPConn, tlsConfig *tls.Config) (
 		return nil, err
 	}
 	remote := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
-	c := &tcpConnection{worker: owner, conn: conn, raw: raw}
+	c := &tcpConnection{worker: owner, conn: tcp.NewTimedConn(conn), raw: raw}
 	c.origin = origin{client: netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port()), isProven: true}
-	if c.stream, c.isEncrypted = conn, tlsConfig != nil; c.isEncrypted {
-		c.stream = tls.Server(conn, tlsConfig)
+	if c.stream, c.isEncrypted = c.conn, tlsConfig != nil; c.isEncrypted {
+		c.stream = tls.Server(c.conn, tlsConfig)
 	}
 	c.changed.L, c.onWritable = &c.mutex, c.writeAvailableLocked
 	return c, nil
@@ -135,9 +136,10 @@ func (c *tcpConnection) handleBatch(reader *bufio.Reader, buffer []byte) (messag
 func (c *tcpConnection) handleBuffered(reader *bufio.Reader, message []byte, queuedAt time.Time) (_ []byte, isHandled bool, err error) {
 	w := c.worker
 	w.startBatch(admission.Queue{Delay: w.driver.GetTime().Sub(queuedAt), IsStream: true})
+	arrival := c.conn.GetArrival().UnixNano()
 	for count := 1; w.gate.MayReadStream(c.client.Addr()); count++ {
 		e := &w.current
-		e.udp, e.tcp, e.origin, e.receivedAt = nil, c, c.origin, queuedAt.UnixNano()
+		e.udp, e.tcp, e.origin, e.receivedAt, e.streamArrival = nil, c, c.origin, queuedAt.UnixNano(), arrival
 		c.addRequests(1)
 		if !w.handleMessage(message) {
 			c.addRequests(-1)

@@ -45,7 +45,7 @@ func (s *Server) tryStartUpdate(e exchange, message []byte, credential *catalog.
 	copied := bytes.Clone(message)
 	isStarted := s.tryStartTask(s.updateSlots, func(ctx context.Context) {
 		defer queue.acceptedBytes.Release(size)
-		queueContext, cancel := context.WithDeadline(ctx, time.Unix(0, e.receivedAt).Add(maxUpdateWait))
+		queueContext, cancel := context.WithDeadline(ctx, e.getArrival().Add(maxUpdateWait))
 		defer cancel()
 		if queue.runningBytes.Acquire(queueContext, size) != nil {
 			s.counters.shedUpdateCount.Add(1)

@@ -74,6 +74,7 @@ func Listen(config Config, handler http.Handler) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("http address: %w", err)
 	}
+	listener = timedListener{listener}
 	tlsConfig := &tls.Config{GetCertificate: config.GetCertificate, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
 	if config.AllowPlaintext {
 		listener = &mixedListener{listener, tlsConfig}
@@ -83,7 +84,7 @@ func Listen(config Config, handler http.Handler) (*Server, error) {
 	limits := config.Limits
 	connections := newConnectionTracker(limits.MaxConnections)
 	return &Server{connectionTracker: connections, listener: listener, shutdownTimeout: limits.ShutdownTimeout, http: &http.Server{
-		Handler: handler, ConnState: connections.setState, ConnContext: addSocket, MaxHeaderBytes: limits.MaxHeaderBytes,
+		Handler: recordArrivals(handler), ConnState: connections.setState, ConnContext: addSocket, MaxHeaderBytes: limits.MaxHeaderBytes,
 		ReadHeaderTimeout: limits.HeaderTimeout, ReadTimeout: limits.ReadTimeout, WriteTimeout: limits.WriteTimeout, IdleTimeout: limits.IdleTimeout,
 		ErrorLog: slog.NewLogLogger(errorLogHandler{config.Logger.Handler()}, slog.LevelError),
 	}}, nil

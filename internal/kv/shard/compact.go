@@ -300,7 +300,9 @@ func (response *Response) Encode(format kv.Format) []byte {
 	w := newCompactWriter(48 + len(response.Result.Output))
 	w.putFixed(response.ID[:])
 	w.putNumbers(uint64(response.Shard), uint64(response.Kind), uint64(response.Leader), uint64(response.Epoch), uint64(response.Applied))
-	w.putResult(&response.Result)
+	if w.putResult(&response.Result); response.LeaderTime != 0 {
+		w.putNumbers(uint64(response.LeaderTime))
+	}
 	return w
 }
 
@@ -313,6 +315,8 @@ func DecodeResponse(encoded []byte) (*Response, error) {
 	r.readFixed(response.ID[:])
 	response.Shard, response.Kind, response.Leader = kv.ShardID(r.readNumber()), ResponseKind(r.readNumber()), kv.ServerID(r.readNumber())
 	response.Epoch, response.Applied, response.Result = kv.Epoch(r.readNumber()), kv.Index(r.readNumber()), r.readResult()
-	response.Result.Output = bytes.Clone(response.Result.Output)
+	if response.Result.Output = bytes.Clone(response.Result.Output); len(r.rest) > 0 {
+		response.LeaderTime = int64(r.readNumber())
+	}
 	return response, r.finish("response")
 }

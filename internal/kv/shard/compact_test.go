@@ -90,7 +90,11 @@ func TestEveryFieldSurvivesBothFormats(t *testing.T) {
 
 		response, err := DecodeResponse(makeFilled[Response]().Encode(format))
 		require.NoError(t, err)
-		require.Equal(t, makeFilled[Response](), response)
+		expectedResponse := makeFilled[Response]()
+		if format < kv.Format2 {
+			expectedResponse.LeaderTime = 0
+		}
+		require.Equal(t, expectedResponse, response)
 
 		var c command
 		require.NoError(t, c.decode(makeFilled[command]().encode(format)))

@@ -63,6 +63,8 @@ type Response struct {
 	Epoch   kv.Epoch
 	Applied kv.Index
 	Result  Result
+	// LeaderTime, unless 0, is the Unix millisecond on the clock of Leader at which it responded. It needs kv.Format3.
+	LeaderTime int64 `cbor:"-"`
 }
 
 // Result is the outcome of a write, as kv.WriteResult describes it.

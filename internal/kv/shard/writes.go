@@ -166,6 +166,9 @@ func (w *write) respond(kind ResponseKind, store *replicaStore, leader kv.Server
 	if kind == Acknowledged || kind == Late {
 		response.Result = w.result
 	}
+	if options := &store.env.options; leader == options.Server && options.GetFormat() >= kv.Format3 {
+		response.LeaderTime = options.GetWallTime().UnixMilli()
+	}
 	w.reply(response)
 }
 

@@ -94,6 +94,8 @@ type Forwarder struct {
 	pending map[kv.RequestID]*pendingWrite
 	timers  timerHeap
 	hints   map[kv.ShardID]*hint
+	// clockOffsets holds, for each server, a lower bound of the Unix millisecond on its clock at the time 0 of the Forwarder.
+	clockOffsets map[kv.ServerID]int64
 	// latency is the moving average of the time to an acknowledgement.
 	latency time.Duration
 	// leaderLostAt is when a write last had to time out to find that its leader was replaced, or 0. Other shards have
@@ -134,9 +136,14 @@ type pendingWrite struct {
 	done  func(kv.WriteResult)
 	// payload is nil until the shard's applied index is known. Until then only probes are sent.
 	payload []byte
-	// since, fence and wallDeadline are the fields of the shard.Request in payload.
-	since, fence kv.Index
+	// since and fence are the fields of the shard.Request in payload, whose Deadline is for the clock of payloadLeader.
+	since, fence  kv.Index
+	payloadLeader kv.ServerID
+	// wallDeadline is the Unix millisecond of deadline on this process's clock, or 0 in kv.Format1.
 	wallDeadline int64
+	// adoptedDeadline replaces it for adoptedLeader, whose clock is ahead.
+	adoptedDeadline int64
+	adoptedLeader   kv.ServerID
 	// target is the presumed leader at the last send, which was at sentAt.
 	target      kv.ServerID
 	sentAt      time.Duration
@@ -151,7 +158,10 @@ type pendingWrite struct {
 
 // New returns an idle Forwarder.
 func New(options Options) *Forwarder {
-	return &Forwarder{options: options, pending: map[kv.RequestID]*pendingWrite{}, hints: map[kv.ShardID]*hint{}}
+	return &Forwarder{
+		options: options, pending: map[kv.RequestID]*pendingWrite{}, hints: map[kv.ShardID]*hint{},
+		clockOffsets: map[kv.ServerID]int64{},
+	}
 }
 
 // Submit starts write. done is called exactly once, during this or a later call, and must not call
@@ -186,7 +196,6 @@ func (f *Forwarder) Submit(now time.Duration, write kv.Write, done func(kv.Write
 	if write.Kind == kv.WriteEvaluate && write.Once.Expiry != 0 && !write.Once.IsCheck || !write.IsLogged() {
 		// The receipt outlasts the request ID and recognizes a late resend, so the write needs no probe. A pause is never logged.
 		w.since = math.MaxUint64
-		w.payload = w.makeRequest().Encode(f.options.GetFormat())
 	}
 	f.pending[w.id] = w
 	w.resendAt = min(now+f.getResendDelay(w), w.deadline)
@@ -220,6 +229,9 @@ func (f *Forwarder) Receive(now time.Duration, server kv.ServerID, payload []byt
 	if err != nil {
 		return err
 	}
+	if response.LeaderTime != 0 {
+		f.clockOffsets[response.Leader] = response.LeaderTime - now.Milliseconds()
+	}
 	w := f.pending[response.ID]
 	if w == nil {
 		return nil
@@ -249,7 +261,7 @@ func (f *Forwarder) Receive(now time.Duration, server kv.ServerID, payload []byt
 	case shard.DiskFull:
 		f.finish(w, kv.WriteResult{Err: &refusalError{w.shard, kv.ErrDiskFull}})
 	case shard.Late:
-		f.adoptLeaderClock(now, w, result.Output)
+		f.adoptLeaderClock(now, w, h.leader, result.Output)
 	case shard.Leading:
 		if w.payload == nil || w.target != h.getTarget() {
 			f.sendToLeader(now, w)
@@ -264,17 +276,6 @@ func (f *Forwarder) Receive(now time.Duration, server kv.ServerID, payload []byt
 		f.finish(w, kv.WriteResult{Err: fmt.Errorf("shard %d, response kind %d: %w", w.shard, response.Kind, kv.ErrUnknownOutcome)})
 	}
 	return nil
-}
-
-// adoptLeaderClock handles a leader that finds w late while it has time left. The leader's clock is then ahead, so
-// w is sent again with its deadline on that clock. A wrong clock therefore costs a round trip and fails no write.
-func (f *Forwarder) adoptLeaderClock(now time.Duration, w *pendingWrite, encodedTime []byte) {
-	leaderTime, _ := binary.Varint(encodedTime)
-	if remaining := (w.deadline - now).Milliseconds(); remaining > 0 && leaderTime >= w.wallDeadline {
-		w.wallDeadline = leaderTime + remaining
-		w.payload = w.makeRequest().Encode(f.options.GetFormat())
-		f.sendToLeader(now, w)
-	}
 }
 
 // renew sends an expired load as a new request. Loading twice is harmless, as long as no copy is
@@ -377,13 +378,15 @@ func (f *Forwarder) getHint(id kv.ShardID) *hint {
 func (f *Forwarder) sendToLeader(now time.Duration, w *pendingWrite) {
 	h := f.getHint(w.shard)
 	w.target, w.sentAt = h.getTarget(), now
-	if w.payload == nil && h.applied != 0 && now-h.respondedAt <= hintLifetime {
+	if w.since == 0 && h.applied != 0 && now-h.respondedAt <= hintLifetime {
 		w.since = h.applied
-		w.payload = w.makeRequest().Encode(f.options.GetFormat())
+	}
+	if w.since != 0 && (w.payload == nil || w.payloadLeader != h.leader) {
+		w.payload, w.payloadLeader = w.makeRequest(f.getLeaderDeadline(w, h.leader)).Encode(f.options.GetFormat()), h.leader
 	}
 	switch {
 	case h.relay != 0:
-		f.sendThroughRelay(h.relay, w)
+		f.sendThroughRelay(h.relay, w, f.getLeaderDeadline(w, h.leader))
 		if now-h.probedAt >= hintLifetime || w.resendCount > 0 {
 			h.probedAt = now
 			f.sendProbe(h.leader, w)
@@ -398,14 +401,14 @@ func (f *Forwarder) sendToLeader(now time.Duration, w *pendingWrite) {
 // sendToOther asks a member that is not the target for the leader, or to relay the write.
 func (f *Forwarder) sendToOther(to kv.ServerID, w *pendingWrite, mayRelay bool) {
 	if mayRelay && f.options.GetFormat() >= kv.Format2 {
-		f.sendThroughRelay(to, w)
+		f.sendThroughRelay(to, w, f.getGroupDeadline(w))
 	} else {
 		f.sendProbe(to, w)
 	}
 }
 
-func (f *Forwarder) sendThroughRelay(to kv.ServerID, w *pendingWrite) {
-	request := w.makeRequest()
+func (f *Forwarder) sendThroughRelay(to kv.ServerID, w *pendingWrite, deadline int64) {
+	request := w.makeRequest(deadline)
 	request.NeedsRelay = true
 	f.sendWrite(to, w, request.Encode(f.options.GetFormat()))
 }
@@ -423,11 +426,11 @@ func (f *Forwarder) sendProbe(to kv.ServerID, w *pendingWrite) {
 }
 
 // makeRequest returns a probe until since is known.
-func (w *pendingWrite) makeRequest() *shard.Request {
+func (w *pendingWrite) makeRequest(deadline int64) *shard.Request {
 	if w.since == 0 {
 		return &shard.Request{ID: w.id, Shard: w.shard}
 	}
-	return &shard.Request{ID: w.id, Shard: w.shard, Since: w.since, Fence: w.fence, Write: &w.write, Deadline: w.wallDeadline}
+	return &shard.Request{ID: w.id, Shard: w.shard, Since: w.since, Fence: w.fence, Write: &w.write, Deadline: deadline}
 }
 
 func (f *Forwarder) getResendDelay(w *pendingWrite) time.Duration {

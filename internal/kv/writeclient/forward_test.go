@@ -1,6 +1,7 @@
 package writeclient
 
 import (
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -223,5 +224,34 @@ func TestOneTimeoutFindsTheNewLeadersOfAllShards(t *testing.T) {
 		}
 		require.Equal(t, id == 1, f.now > start, "whether shard %d needed a timeout", id)
 		f.forwarder.Submit(f.now, kv.Write{Kind: kv.WritePin, Shard: id + 1}, func(r kv.WriteResult) { f.results = append(f.results, r) })
+	}
+}
+
+func TestDeadlineFollowsTheClockOfALeaderThatIsBehind(t *testing.T) {
+	f := newFixture(t, kv.WriteEvaluate)
+	f.now = time.Hour
+	f.respond(shard.Response{Kind: shard.Acknowledged, Leader: 2, Applied: 10, LeaderTime: (f.now - time.Minute).Milliseconds()})
+	f.forwarder.Submit(f.now, kv.Write{Kind: kv.WriteEvaluate, Key: kv.FirstKey(1)}, func(kv.WriteResult) {})
+	require.Equal(t, (f.now - time.Minute + timeout).Milliseconds(), f.getLast().Deadline)
+	f.respond(shard.Response{Kind: shard.NotLeader, Leader: 4})
+	require.Equal(t, (f.now + timeout).Milliseconds(), f.getLast().Deadline)
+}
+
+func TestLeaderThatIsAheadDoesNotExtendTheDeadlineAtOthers(t *testing.T) {
+	f := newFixture(t, kv.WriteEvaluate)
+	f.respond(shard.Response{Kind: shard.Leading, Applied: 10})
+	f.respond(shard.Response{Kind: shard.Late, Applied: 10, Result: shard.Result{Output: binary.AppendVarint(nil, time.Minute.Milliseconds())}})
+	require.Equal(t, (time.Minute + timeout).Milliseconds(), f.getLast().Deadline)
+	for range relayResendCount + 1 {
+		f.now = f.forwarder.GetDeadline()
+		f.forwarder.Tick(f.now)
+	}
+	f.sent = append(f.sent, sentRequest{2, f.getLast().Request})
+	f.respond(shard.Response{Kind: shard.NotLeader, Leader: 4})
+	require.NotNil(t, f.getLast().Write)
+	for _, request := range f.sent {
+		if request.to != 2 {
+			require.LessOrEqual(t, request.Deadline, timeout.Milliseconds(), "deadline for server %d", request.to)
+		}
 	}
 }
