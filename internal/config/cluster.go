@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/stripedns/stripedns/internal/base/secretfile"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -114,15 +112,11 @@ func (c *Cluster) FindNode(role Role, id kv.ServerID) *Node {
 // EditCluster applies edit to the cluster file at path and saves the result. Concurrent edits are
 // serialized.
 func EditCluster(path string, edit func(*Cluster) error) error {
-	// The lock is on the directory, because the file is replaced.
-	directory, err := os.Open(filepath.Dir(path))
+	lock, err := secretfile.Lock(path)
 	if err != nil {
 		return err
 	}
-	defer directory.Close()
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
-		return fmt.Errorf("lock %s: %w", directory.Name(), err)
-	}
+	defer lock.Close()
 	cluster, err := LoadCluster(path)
 	if err != nil {
 		return err

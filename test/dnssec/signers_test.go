@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,4 +74,34 @@ func TestSignerIsRemovedOnlyAfterThreeOthersHoldTheKeys(t *testing.T) {
 	cluster.Run("node", "remove", "1")
 	require.Len(t, listFiles(t, filepath.Join(directory, "[0-9a-f]*")), 3, "the KSK, the ZSK and the next ZSK")
 	requireUpdatable(t, cluster, anchor, "new")
+}
+
+// Two commands share the cluster's file, and the third has its own copy.
+func TestOverlappingRotationsKeepTheSigningSecret(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}})
+	signZone(t, cluster, "example.")
+	path, copyPath := filepath.Join(cluster.Directory, "signing-secret"), filepath.Join(t.TempDir(), "signing-secret")
+	opensKeys := func(path string) bool {
+		return cluster.Execute("zone", "keys", "export", "--signing-secret", path, "example.", t.TempDir()).ExitCode == 0
+	}
+	for range 5 {
+		require.NoError(t, os.WriteFile(copyPath, []byte(readFile(t, path)), 0o600))
+		var commands sync.WaitGroup
+		for _, secretPath := range []string{path, path, copyPath} {
+			commands.Go(func() { cluster.Execute("cluster", "rotate-signing-secret", "--signing-secret", secretPath) })
+		}
+		commands.Wait()
+		if !opensKeys(path) {
+			require.NoError(t, os.Rename(copyPath, path))
+		}
+		// This needs every signer to have the first secret of the file.
+		cluster.Run("cluster", "rotate-signing-secret")
+	}
+
+	outdated := readFile(t, path)
+	require.NoError(t, os.WriteFile(copyPath, []byte(outdated), 0o600))
+	cluster.Run("cluster", "rotate-signing-secret")
+	requireRefusal(t, cluster.Execute("cluster", "rotate-signing-secret", "--signing-secret", copyPath), "newer signing secret")
+	require.Equal(t, outdated, readFile(t, copyPath))
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -18,6 +19,19 @@ func Write(path string, content []byte) error {
 		_, err := file.Write(content)
 		return err
 	})
+}
+
+// Lock excludes the other processes that call it for a file in the directory of path, until the result is closed. The lock is on
+// the directory, because Write replaces the file.
+func Lock(path string) (io.Closer, error) {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
+	}
+	return directory, nil
 }
 
 // Stream is Write with the content that write produces. If write fails, the

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -27,6 +26,8 @@ const rotatedSecretName = "rotated-secret"
 
 var rotateMethod = transport.Method[sealedSecret, struct{}]{Name: "signer.rotate", Roles: []pki.Role{pki.RoleAdmin}}
 
+var errNewerSecret = errors.New("the signer has a newer signing secret: use the file that the last rotation has written")
+
 // sealedSecret is a Secret, sealed once with each of its versions.
 type sealedSecret [][]byte
 
@@ -37,22 +38,23 @@ func (s *Secret) sealSelf() (sealed sealedSecret) {
 	return sealed
 }
 
-// openSuccessor returns nil if s is already the sealed secret or one of its successors.
-func (s *Secret) openSuccessor(sealed sealedSecret) (*Secret, error) {
+// openRelated returns the sealed secret if that is s, a successor or a predecessor.
+func (s *Secret) openRelated(sealed sealedSecret) (*Secret, error) {
 	for _, ciphertext := range sealed {
-		successor, isValid := parseSecret(string(s.decrypt(ciphertext, []byte(rotatedSecretName))))
+		related, isValid := parseSecret(string(s.decrypt(ciphertext, []byte(rotatedSecretName))))
 		switch {
 		case !isValid:
-		case slices.Contains(s.versions, successor.versions[0]):
-			return nil, nil
-		case !slices.Contains(successor.versions, s.versions[0]):
-			return nil, errors.New("the signer has a newer signing secret: use the file that the last rotation has written")
+		case !s.includes(&related) && !related.includes(s):
+			return nil, errNewerSecret
 		default:
-			return &successor, nil
+			return &related, nil
 		}
 	}
 	return nil, fmt.Errorf("the new signing secret %w", ErrOtherSecret)
 }
+
+// includes reports whether s is other or one of its successors.
+func (s *Secret) includes(other *Secret) bool { return slices.Contains(s.versions, other.versions[0]) }
 
 // loadRotatedSecret replaces the configured secret by its stored successor, if there is one.
 func (s *Service) loadRotatedSecret() error {
@@ -67,12 +69,12 @@ func (s *Service) loadRotatedSecret() error {
 		err = cbor.Unmarshal(content, &sealed)
 	}
 	if err == nil {
-		successor, err = s.secret.Load().openSuccessor(sealed)
+		successor, err = s.secret.Load().openRelated(sealed)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w: copy the present signing secret to this server, and delete that file", path, err)
 	}
-	if successor != nil {
+	if !s.secret.Load().includes(successor) {
 		s.secret.Store(successor)
 	}
 	return nil
@@ -81,9 +83,15 @@ func (s *Service) loadRotatedSecret() error {
 func (s *Service) rotateSecret(_ context.Context, sealed sealedSecret) (struct{}, error) {
 	s.rotationMutex.Lock()
 	defer s.rotationMutex.Unlock()
-	successor, err := s.secret.Load().openSuccessor(sealed)
-	if successor == nil {
+	present := s.secret.Load()
+	successor, err := present.openRelated(sealed)
+	switch {
+	case err != nil:
 		return struct{}{}, err
+	case !successor.includes(present):
+		return struct{}{}, errNewerSecret
+	case present.includes(successor):
+		return struct{}{}, nil
 	}
 	content, err := cbor.Marshal(sealed)
 	if err == nil {
@@ -97,6 +105,11 @@ func (s *Service) rotateSecret(_ context.Context, sealed sealedSecret) (struct{}
 
 // RotateSecret puts a new secret at the start of the file at path, and has every signer seal with it.
 func (c *Client) RotateSecret(ctx context.Context, path string) error {
+	lock, err := secretfile.Lock(path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	state, err := c.catalog.Refresh(ctx)
 	if err != nil {
 		return err
@@ -108,7 +121,7 @@ func (c *Client) RotateSecret(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	// This completes an interrupted rotation, and finds an unreachable signer before anything changes.
+	// This completes an interrupted rotation, and finds an unreachable signer or an outdated file before anything changes.
 	if err := c.sendSecret(ctx, state.ListSigners(), &secret); err != nil {
 		return fmt.Errorf("the secret has not changed: %w", err)
 	}
@@ -122,21 +135,20 @@ func (c *Client) RotateSecret(ctx context.Context, path string) error {
 	return nil
 }
 
+// sendSecret asks one signer at a time, by ascending ID. Of two rotations from different copies of the file, the first signer
+// accepts only one, and the other then reaches no signer.
 func (c *Client) sendSecret(ctx context.Context, signers []kv.ServerID, secret *Secret) error {
 	if len(signers) == 0 {
 		return errNoSigners
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeoutInDelays*keyDelay)
-	defer cancel()
-	errs, sealed := make([]error, len(signers)), secret.sealSelf()
-	var calls sync.WaitGroup
-	for index, id := range signers {
-		calls.Go(func() {
-			if _, err := kvclient.Call(ctx, c.routes, id, rotateMethod, sealed); err != nil {
-				errs[index] = fmt.Errorf("signer %d: %w", id, err)
-			}
-		})
+	sealed := secret.sealSelf()
+	for _, id := range slices.Sorted(slices.Values(signers)) {
+		ctx, cancel := context.WithTimeout(ctx, timeoutInDelays*keyDelay)
+		_, err := kvclient.Call(ctx, c.routes, id, rotateMethod, sealed)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("signer %d: %w", id, err)
+		}
 	}
-	calls.Wait()
-	return errors.Join(errs...)
+	return nil
 }

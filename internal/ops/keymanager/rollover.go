@@ -17,7 +17,7 @@ import (
 type RollOptions struct {
 	// OfflineKey, unless nil, is the data of the DNSKEY record of a KSK that no signer has.
 	OfflineKey []byte
-	// NeedsNewKey rules out a standby KSK, and a pending ZSK that an offline KSK has signed.
+	// NeedsNewKey rules out a standby KSK, and a pending ZSK that an offline KSK has signed. It removes an online standby KSK.
 	NeedsNewKey bool
 }
 
@@ -30,6 +30,18 @@ func deletePendingKeys(signing *catalog.Signing, isKSK bool) {
 	signing.Keys = slices.DeleteFunc(signing.Keys, func(key catalog.SigningKey) bool {
 		return key.IsKSK == isKSK && key.State == catalog.KeyPending
 	})
+}
+
+// removeOnlineStandbyKeys removes those that a compromised signer has, since any published key can sign records. That needs
+// no wait, because a standby key has no DS record. A revoked one validates nothing.
+func removeOnlineStandbyKeys(signing *catalog.Signing) {
+	keyCount := len(signing.Keys)
+	signing.Keys = slices.DeleteFunc(signing.Keys, func(key catalog.SigningKey) bool {
+		return key.State == catalog.KeyStandby && !key.IsOffline && !dnssec.HasFlag(key.Data, dns.REVOKE)
+	})
+	if len(signing.Keys) < keyCount {
+		signing.CompletedAt = 0
+	}
 }
 
 // RollZSK starts a ZSK rollover. It takes a new key, because a compromised signer has the pending one too.
@@ -63,6 +75,9 @@ func (m *Manager) RollKSK(ctx context.Context, name catalog.Name, options RollOp
 			return nil, fmt.Errorf("a KSK rollover of zone %s is under way", name)
 		}
 		deletePendingKeys(signing, true)
+		if options.NeedsNewKey {
+			removeOnlineStandbyKeys(signing)
+		}
 		standby := slices.IndexFunc(signing.Keys, func(key catalog.SigningKey) bool {
 			return key.State == catalog.KeyStandby && !dnssec.HasFlag(key.Data, dns.REVOKE)
 		})

@@ -111,3 +111,13 @@ func TestPassIsRecordedWithoutANewKey(t *testing.T) {
 	require.NoError(t, maintainer.runPass(t.Context(), getZone().ID, false))
 	require.Positive(t, dnssec.FindKey(getZone().Signing, false, catalog.KeyPending))
 }
+
+func TestNewKSKRemovesTheOnlineStandbyKey(t *testing.T) {
+	maintainer, _ := newSignedZone(t)
+	getSigning := func() *catalog.Signing { return maintainer.Zones.Catalog.GetState().FindZone(smallApex).Signing }
+	require.NoError(t, maintainer.AddStandbyKSK(t.Context(), smallApex, nil))
+	standby := getSigning().Keys[dnssec.FindKey(getSigning(), true, catalog.KeyStandby)].Data
+	require.NoError(t, maintainer.RollKSK(t.Context(), smallApex, RollOptions{NeedsNewKey: true}))
+	require.False(t, getSigning().HasKey(standby))
+	require.Positive(t, dnssec.FindKey(getSigning(), true, catalog.KeyPending))
+}
