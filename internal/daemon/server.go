@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -182,18 +181,6 @@ func (p *process) registerMetrics(sources ...metrics.Source) {
 	for _, source := range sources {
 		p.registry.MustRegister(metrics.NewCollector(source))
 	}
-}
-
-// readCatalog prefers the cached catalog. Any version of it is a correct start.
-func (p *process) readCatalog() (*catalog.State, error) {
-	state, err := catalog.ReadStateFile(p.config.CatalogPath())
-	if err == nil {
-		return state, nil
-	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		p.logger.Warn("ignoring the cached catalog", "error", err)
-	}
-	return catalog.ReadStateFile(p.config.GenesisPath())
 }
 
 func (p *process) persistCatalog(ctx context.Context) {

@@ -61,6 +61,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	responder.Overload = &p.overload
 	s.runner = storageloop.New(storageloop.Options{
 		Host: shard.Options{
+			Cluster: state.HashSecret.GetClusterID(), PredatesClusterIDs: p.credentials.GetClusterID() == "",
 			Server: id, Slot: entry.Domain, ShardCount: state.ShardCount, Peers: listPeers(state, id), Stale: options.Stale,
 			Tables: p.tables, Evaluate: update.Evaluate, MakeHint: update.MakeHint,
 			Send: s.send, SendDatagram: s.sendPing, Logger: p.logger, Tuning: p.getTuning(),

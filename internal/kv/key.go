@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 
@@ -17,6 +18,15 @@ type Key [KeySize]byte
 
 // HashSecret keys the hash, so that an outsider cannot choose names that fall in one shard.
 type HashSecret [16]byte
+
+// ClusterID tells the files of different clusters apart. It is not secret.
+type ClusterID string
+
+// GetClusterID returns the ID of the cluster that has this secret.
+func (s *HashSecret) GetClusterID() ClusterID {
+	digest := sha256.Sum256(append([]byte("stripedns cluster ID\x00"), s[:]...))
+	return ClusterID(hex.EncodeToString(digest[:8]))
+}
 
 // MakeKey returns the key of name, a lower-case wire-format name, in zone.
 func (s *HashSecret) MakeKey(zone ZoneID, name []byte) Key {

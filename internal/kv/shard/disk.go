@@ -110,6 +110,8 @@ type serverState struct {
 	Marker Marker      `cbor:"2,keyasint"`
 	// CatalogFloor is a catalog version at which every purged zone was dead.
 	CatalogFloor kv.CatalogVersion `cbor:"3,keyasint"`
+	// Cluster is empty if a build that supports no format above kv.Format2 wrote the record.
+	Cluster kv.ClusterID `cbor:"4,keyasint,omitzero"`
 }
 
 func makeShardKey(prefix byte, shard kv.ShardID) []byte {

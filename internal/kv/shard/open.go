@@ -15,7 +15,7 @@ const initialIndex = 1
 
 // Bootstrap writes the initial Raft state of a new cluster's server to its empty disk. groups
 // holds the shards that the server is a member of.
-func Bootstrap(disk Disk, server kv.ServerID, incarnation Incarnation, groups map[kv.ShardID]kv.Group) error {
+func Bootstrap(disk Disk, cluster kv.ClusterID, server kv.ServerID, incarnation Incarnation, groups map[kv.ShardID]kv.Group) error {
 	if existing, err := readServerState(disk); err != nil {
 		return err
 	} else if existing.Server != 0 {
@@ -33,7 +33,7 @@ func Bootstrap(disk Disk, server kv.ServerID, incarnation Incarnation, groups ma
 		}
 		disk.Set(makeShardKey(prefixReplica, shard), encode(new(makeInitialState(membership, slot))))
 	}
-	state := serverState{Server: server, Marker: Marker{Incarnation: incarnation, Counter: 1}}
+	state := serverState{Cluster: cluster, Server: server, Marker: Marker{Incarnation: incarnation, Counter: 1}}
 	disk.Set([]byte{prefixServer}, encode(&state))
 	if err := disk.Commit(); err != nil {
 		return err
@@ -82,11 +82,6 @@ func (h *Host) load() (err error) {
 	if h.state, err = readServerState(h.disk); err != nil {
 		return err
 	}
-	if h.state.Server != 0 && h.state.Server != h.options.Server {
-		return fmt.Errorf("the data directory belongs to server %d, not to server %d", h.state.Server, h.options.Server)
-	}
-	h.state.Server = h.options.Server
-	h.options.Tables.RaiseCatalogFloor(h.state.CatalogFloor)
 	if err := h.rollbackDetector.load(h.disk); err != nil {
 		return err
 	}
@@ -102,12 +97,45 @@ func (h *Host) load() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := h.checkOwner(); err != nil {
+		return err
+	}
+	h.state.Cluster, h.state.Server = h.options.Cluster, h.options.Server
+	h.options.Tables.RaiseCatalogFloor(h.state.CatalogFloor)
 	for _, r := range h.replicas {
 		if err := r.store.load(); err != nil {
 			return fmt.Errorf("shard %d: %w", r.store.shard, err)
 		}
 	}
 	return h.loadDamage()
+}
+
+// checkOwner refuses the disk of another server or cluster. Retiring it would not be enough: its memberships and
+// its catalog floor would spread to the other servers.
+func (h *Host) checkOwner() error {
+	const remedy = "mount this server's own disk, or empty data_dir"
+	stored, options := &h.state, &h.options
+	switch {
+	case stored.Server == 0:
+		return nil
+	case stored.Server != options.Server:
+		return fmt.Errorf("the data directory belongs to server %d, not to server %d", stored.Server, options.Server)
+	case stored.Cluster == options.Cluster:
+		return nil
+	case stored.Cluster != "":
+		return fmt.Errorf("the data directory belongs to cluster %s, not to cluster %s: %s", stored.Cluster, options.Cluster, remedy)
+	case !options.PredatesClusterIDs:
+		return fmt.Errorf("the data directory belongs to an older cluster than cluster %s: %s", options.Cluster, remedy)
+	}
+	// The incarnations are random, so one that both the marker and the disk know shows that they belong together. A disk
+	// without Raft IDs can have an incarnation that its marker lacks.
+	marker, err := h.disk.ReadMarker()
+	isRelated := marker.Incarnation == stored.Marker.Incarnation || h.rollbackDetector.records[marker.Incarnation] != nil
+	if err == nil && !isRelated && marker != (Marker{}) && h.hasRaftID() && !options.Stale {
+		return fmt.Errorf("the data directory names no cluster and does not match the marker in state_dir, so it may belong to another cluster: "+
+			"%s, or start once with --stale if it is from cluster %s", remedy, options.Cluster)
+	}
+	return err
 }
 
 // maxUnfinishedSyncs is how far a crash can leave the data directory's counter ahead of the

@@ -12,7 +12,10 @@ import (
 
 // Options holds a Host's identity and its connections to the world.
 type Options struct {
-	Server kv.ServerID
+	Cluster kv.ClusterID
+	// PredatesClusterIDs says that the cluster was created by a build whose disks do not name their cluster.
+	PredatesClusterIDs bool
+	Server             kv.ServerID
 	// Slot is the index of the server's failure domain, and so its slot in every group.
 	Slot kv.Slot
 	// ShardCount is the number of data shards of the cluster.

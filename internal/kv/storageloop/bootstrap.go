@@ -12,7 +12,7 @@ import (
 
 // Bootstrap writes the initial Raft state of one server of a new cluster. groups is indexed by
 // shard. A running server never does this, since it cannot tell a new cluster from a lost disk.
-func Bootstrap(dataDirectory, markerPath string, server kv.ServerID, groups []kv.Group) error {
+func Bootstrap(dataDirectory, markerPath string, cluster kv.ClusterID, server kv.ServerID, groups []kv.Group) error {
 	held := map[kv.ShardID]kv.Group{}
 	for id, group := range groups {
 		if _, found := group.FindSlot(server); found {
@@ -32,7 +32,7 @@ func Bootstrap(dataDirectory, markerPath string, server kv.ServerID, groups []kv
 			Logger: slog.New(slog.DiscardHandler), OnFailure: report,
 		})
 		if err == nil {
-			err = errors.Join(shard.Bootstrap(opened, server, shard.Incarnation(rand.Uint64()|1), held), opened.Close())
+			err = errors.Join(shard.Bootstrap(opened, cluster, server, shard.Incarnation(rand.Uint64()|1), held), opened.Close())
 			// The directory is usually copied to another machine, and would leave this file behind.
 			err = errors.Join(err, pebbledisk.RemoveRuntimeMarker(markerPath))
 		}

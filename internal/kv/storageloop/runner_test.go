@@ -33,13 +33,14 @@ var (
 // testCluster is 5 nodes on real disks that pass their messages in memory.
 type testCluster struct {
 	t           *testing.T
+	id          kv.ClusterID
 	directories [kv.GroupSize]string
 	nodes       [kv.GroupSize]atomic.Pointer[Runner]
 	stop        [kv.GroupSize]func()
 }
 
 func startCluster(t *testing.T) *testCluster {
-	c := &testCluster{t: t}
+	c := &testCluster{t: t, id: "first"}
 	for slot := range kv.GroupSize {
 		c.directories[slot] = t.TempDir()
 		require.NoError(t, c.bootstrap(slot))
@@ -59,7 +60,7 @@ func (c *testCluster) getDiskOptions(slot int) pebbledisk.Options {
 
 func (c *testCluster) bootstrap(slot int) error {
 	options := c.getDiskOptions(slot)
-	return Bootstrap(options.DataDirectory, options.MarkerPath, testGroup.Servers[slot], []kv.Group{testGroup, testGroup})
+	return Bootstrap(options.DataDirectory, options.MarkerPath, c.id, testGroup.Servers[slot], []kv.Group{testGroup, testGroup})
 }
 
 func (c *testCluster) newRunner(slot int) *Runner {
@@ -70,6 +71,7 @@ func (c *testCluster) newRunner(slot int) *Runner {
 		Host: shard.Options{
 			GetFormat:     func() kv.Format { return kv.LatestFormat },
 			SharesLeaders: func() bool { return false },
+			Cluster:       c.id,
 			Server:        server, Slot: kv.Slot(slot), Peers: testGroup.Servers[:], Tables: ramtable.NewTables(),
 			Send: func(to kv.ServerID, payload []byte) {
 				if receiver := c.nodes[to-1].Load(); receiver != nil {
@@ -164,6 +166,56 @@ func TestDiskOfAnotherServerIsAnError(t *testing.T) {
 	c.directories[1] = c.directories[0]
 	require.NoError(t, c.bootstrap(0))
 	require.ErrorContains(t, c.newRunner(1).Run(t.Context()), "belongs to server 1")
+}
+
+func TestDiskOfAnotherClusterIsRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		storedID                                    kv.ClusterID
+		predatesClusterIDs, hasOtherMarker, isStale bool
+		expectedError                               string
+	}{
+		"own disk":                          {storedID: "own"},
+		"own disk behind a newer marker":    {storedID: "own", hasOtherMarker: true},
+		"other cluster":                     {storedID: "other", expectedError: "belongs to cluster other, not to cluster own"},
+		"other cluster with --stale":        {storedID: "other", predatesClusterIDs: true, isStale: true, expectedError: "belongs to cluster other"},
+		"no ID in a new cluster":            {isStale: true, expectedError: "belongs to an older cluster"},
+		"no ID after an upgrade":            {predatesClusterIDs: true},
+		"no ID and another marker":          {predatesClusterIDs: true, hasOtherMarker: true, expectedError: "may belong to another cluster"},
+		"no ID, another marker and --stale": {predatesClusterIDs: true, hasOtherMarker: true, isStale: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &testCluster{t: t, id: test.storedID}
+			c.directories[0] = t.TempDir()
+			require.NoError(t, c.bootstrap(0))
+			markerPath := c.getDiskOptions(0).MarkerPath
+			t.Cleanup(func() { require.NoError(t, pebbledisk.RemoveRuntimeMarker(markerPath)) })
+			if test.hasOtherMarker {
+				require.NoError(t, Bootstrap(t.TempDir(), markerPath, "own", testGroup.Servers[0], []kv.Group{testGroup}))
+			}
+			c.id = "own"
+			runner := c.newRunner(0)
+			runner.options.Host.PredatesClusterIDs, runner.options.Host.Stale = test.predatesClusterIDs, test.isStale
+			if err := openAndSync(t.Context(), runner); test.expectedError != "" {
+				require.ErrorContains(t, err, test.expectedError)
+			} else {
+				require.NoError(t, err)
+				c.id = "later"
+				require.ErrorContains(t, openAndSync(t.Context(), c.newRunner(0)), "belongs to cluster own, not to cluster later")
+			}
+		})
+	}
+}
+
+// openAndSync runs runner until it has synced its state once.
+func openAndSync(ctx context.Context, runner *Runner) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		// Run returns any error.
+		_, _ = call(ctx, runner, func(host *shard.Host) (shard.FrozenState, error) { return host.Freeze(dataShard) })
+	}()
+	return runner.Run(ctx)
 }
 
 func TestWriteAdmission(t *testing.T) {

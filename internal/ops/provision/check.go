@@ -36,8 +36,12 @@ func checkFiles(loaded *config.Config) (*pki.Credentials, error) {
 			return nil, fmt.Errorf("tls.certificate and tls.key: %w", err)
 		}
 	}
-	if _, err := catalog.ReadStateFile(loaded.GenesisPath()); err != nil {
+	genesis, err := catalog.ReadStateFile(loaded.GenesisPath())
+	if err != nil {
 		return nil, fmt.Errorf("state_dir: %w", err)
+	}
+	if stored, expected := genesis.HashSecret.GetClusterID(), credentials.GetClusterID(); expected != "" && stored != expected {
+		return nil, fmt.Errorf("state_dir %s belongs to cluster %s, but credentials %s belong to cluster %s", loaded.StateDir, stored, loaded.Credentials, expected)
 	}
 	return credentials, nil
 }

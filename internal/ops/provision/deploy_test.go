@@ -149,6 +149,11 @@ func TestCredentialsMustMatch(t *testing.T) {
 	if _, err := RotateCertificate(other+"/cluster.json", directory+"/node1/credentials.json"); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("RotateCertificate error = %v, expected another cluster", err)
 	}
+	_, err := RotateCertificate(other+"/cluster.json", other+"/node3/credentials.json")
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(other+"/node3/credentials.json", directory+"/node3/credentials.json"))
+	_, _, err = LoadProcess(directory + "/node3/config.toml")
+	require.ErrorContains(t, err, "node3/state belongs to cluster")
 	require.NoError(t, os.Rename(directory+"/node1/credentials.json", directory+"/node2/credentials.json"))
 	if _, _, err := LoadProcess(directory + "/node2/config.toml"); err == nil || !strings.Contains(err.Error(), "belong to server 1, expected server 2") {
 		t.Errorf("LoadProcess error = %v, expected the credentials of server 1", err)

@@ -80,6 +80,7 @@ func Provision(ctx context.Context, inventory *Inventory, directory, clusterFile
 	if cluster.Settings, err = inventory.Config.EncodeChanges(); err != nil {
 		return nil, err
 	}
+	authority = authority.WithClusterID(genesis.HashSecret.GetClusterID())
 	if err := issueAdminCredentials(cluster, authority, genesis); err != nil {
 		return nil, err
 	}
@@ -175,7 +176,7 @@ func (p *process) provision(directory string, authority *pki.Authority, genesis 
 			return err
 		}
 	}
-	return storageloop.Bootstrap(loaded.DataDir, loaded.MarkerPath(), p.node.ID, genesis.Groups)
+	return storageloop.Bootstrap(loaded.DataDir, loaded.MarkerPath(), genesis.HashSecret.GetClusterID(), p.node.ID, genesis.Groups)
 }
 
 // write creates directory with the configuration, the credentials and state, but no Raft state.

@@ -13,6 +13,8 @@ import (
 	"net"
 	"strconv"
 	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 const (
@@ -48,6 +50,13 @@ func NewAuthority() (*Authority, error) {
 		return nil, err
 	}
 	return &Authority{parsed}, nil
+}
+
+// WithClusterID returns a copy of the authority whose file and credentials name the cluster id.
+func (a *Authority) WithClusterID(id kv.ClusterID) *Authority {
+	named := *a.bundle
+	named.content.ClusterID = id
+	return &Authority{&named}
 }
 
 // NewDatagramSecret returns DatagramSecretSize random bytes.
@@ -99,6 +108,7 @@ func (a *Authority) Issue(role Role, id uint32, hosts ...string) (*Credentials, 
 		return nil, fmt.Errorf("issue %s: %w", template.Subject.CommonName, err)
 	}
 	content.CACertificate, content.DatagramSecret = a.CACertificate(), a.bundle.content.DatagramSecret
+	content.ClusterID = a.bundle.content.ClusterID
 	parsed, err := newBundle(content)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/secretfile"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // DatagramSecretSize is the length in bytes of the secret that datagram keys are derived from.
@@ -25,6 +26,8 @@ type fileContent struct {
 	Key           string `json:"key"`
 	// DatagramSecret is that of generation 0.
 	DatagramSecret []byte `json:"datagram_secret"`
+	// ClusterID is empty in a cluster that was created with storage format 1 or 2.
+	ClusterID kv.ClusterID `json:"cluster_id,omitempty"`
 }
 
 // bundle is a parsed fileContent. It is immutable.

@@ -10,6 +10,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // Credentials are the certificate, key and first datagram secret of one process or administrator.
@@ -83,6 +85,9 @@ func (c *Credentials) ExpiresAt() time.Time { return c.getBundle().keyPair.Leaf.
 
 // DatagramSecret returns the secret of generation 0. The caller must not modify it.
 func (c *Credentials) DatagramSecret() []byte { return c.getBundle().content.DatagramSecret }
+
+// GetClusterID returns the empty ID if the cluster was created with storage format 1 or 2.
+func (c *Credentials) GetClusterID() kv.ClusterID { return c.getBundle().content.ClusterID }
 
 // GetCertificate is the tls.Config.GetCertificate of an HTTPS listener.
 func (c *Credentials) GetCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {

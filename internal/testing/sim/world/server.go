@@ -20,6 +20,8 @@ import (
 // minFlushInterval is the virtual time that one iteration of a server's loop takes at least.
 const minFlushInterval = 10 * time.Microsecond
 
+const clusterID kv.ClusterID = "simulated"
+
 // ErrDisk is the injected disk error.
 var ErrDisk = errors.New("injected disk error")
 
@@ -73,7 +75,7 @@ func newServer(w *World, id kv.ServerID) *Server {
 			groups[kv.ShardID(index)] = group
 		}
 	}
-	w.Fail(shard.Bootstrap(&s.Disk, id, shard.Incarnation(id), groups))
+	w.Fail(shard.Bootstrap(&s.Disk, clusterID, id, shard.Incarnation(id), groups))
 	s.Disk.OnStep = s.handleDiskStep
 	return s
 }
@@ -258,7 +260,7 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 	w := s.world
 	getWallTime := w.NewWallClock()
 	options := shard.Options{
-		Server: s.ID, Slot: s.Slot, Stale: s.isStale, Disk: &s.Disk, Tables: s.tables, Send: s.sendToPeer,
+		Cluster: clusterID, Server: s.ID, Slot: s.Slot, Stale: s.isStale, Disk: &s.Disk, Tables: s.tables, Send: s.sendToPeer,
 		Evaluate: w.Config.Evaluate, MakeHint: w.Config.MakeHint,
 		StartSync: s.startSync,
 		Now:       getTime, Random: w.NewRandom(), Logger: slog.New(slog.DiscardHandler), Tuning: w.Config.Tuning,
