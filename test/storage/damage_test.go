@@ -58,7 +58,11 @@ func TestScrubFindsCorruptionOnDisk(t *testing.T) {
 	node.Pause()
 	corruptTables(t, node)
 	node.Resume()
-	waitForMetric(t, node, "stripedns_rebuild_pages_total", isPositive)
+	waitForMetric(t, node, "stripedns_repaired_records_total", isPositive)
+	require.DirExists(t, filepath.Join(node.DataDir, "corrupt"))
+	// The restart reads every record from the new database.
+	c.restartAndWait(node)
+	require.Zero(t, node.ReadMetric("stripedns_disk_stale_total"))
 	c.addresses = c.addresses[:5000]
 	c.expectAllNamesWithoutLastTwo()
 }

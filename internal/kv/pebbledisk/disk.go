@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,8 +25,9 @@ import (
 
 // The subdirectories of the data directory.
 const (
-	databaseName   = "pebble"
-	quarantineName = "corrupt"
+	databaseName    = "pebble"
+	quarantineName  = "corrupt"
+	replacementName = "replacement"
 )
 
 // Options locates a disk.
@@ -89,7 +89,7 @@ func (d *Disk) openDatabase() error {
 	if err != nil {
 		return fmt.Errorf("open data directory %s: %w", d.options.DataDirectory, markLostFile(err))
 	}
-	d.reader, d.database, d.batch = reader{database}, database, database.NewBatch()
+	d.reader, d.database, d.batch = reader{database, d.options.OnFailure}, database, database.NewBatch()
 	if d.sequence, err = d.readSequence(); err != nil {
 		return errors.Join(err, d.closeDatabase())
 	}
@@ -98,14 +98,6 @@ func (d *Disk) openDatabase() error {
 
 func (d *Disk) closeDatabase() error {
 	return errors.Join(d.batch.Close(), d.database.Close())
-}
-
-// markLostFile marks as corruption the errors of pebble.Open for a missing or truncated file.
-func markLostFile(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
-		return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
-	}
-	return err
 }
 
 func getPebbleOptions(options Options, thread *sched.SyncThread) *pebble.Options {
@@ -121,7 +113,7 @@ func getPebbleOptions(options Options, thread *sched.SyncThread) *pebble.Options
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					options.OnFailure(err)
+					options.OnFailure(markShortRead(err))
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { options.OnFailure(info.Details) },
@@ -137,19 +129,6 @@ func getPebbleOptions(options Options, thread *sched.SyncThread) *pebble.Options
 		result.Levels[level].BlockSize = 32 << 10
 	}
 	return result
-}
-
-// IsCorruption reports whether err says that stored bytes have changed.
-func IsCorruption(err error) bool { return pebble.IsCorruptionError(err) }
-
-// Quarantine sets the database of a closed disk aside, in place of the last one that was, so that
-// the disk opens empty. It returns the new location.
-func Quarantine(dataDirectory string) (string, error) {
-	target := filepath.Join(dataDirectory, quarantineName)
-	if err := os.RemoveAll(target); err != nil {
-		return "", err
-	}
-	return target, os.Rename(filepath.Join(dataDirectory, databaseName), target)
 }
 
 // Set implements shard.Disk. Changes to a batch without an index cannot fail.
@@ -197,7 +176,9 @@ func (d *Disk) recoverFromLogFailure() {
 }
 
 // NewSnapshot implements shard.Disk.
-func (d *Disk) NewSnapshot() shard.Snapshot { return reader{d.database.NewSnapshot()} }
+func (d *Disk) NewSnapshot() shard.Snapshot {
+	return reader{d.database.NewSnapshot(), d.options.OnFailure}
+}
 
 // Close discards the uncommitted batch. All snapshots must be closed.
 func (d *Disk) Close() error {
@@ -205,10 +186,21 @@ func (d *Disk) Close() error {
 	return errors.Join(d.closeDatabase(), d.closeMarker(), d.thread.Close())
 }
 
-type reader struct{ pebble.Reader }
+type reader struct {
+	pebble.Reader
+	onFailure func(error)
+}
 
 // Scan implements shard.Reader.
 func (r reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	err := markShortRead(r.iterate(lower, upper, visit))
+	if IsCorruption(err) {
+		r.onFailure(err)
+	}
+	return err
+}
+
+func (r reader) iterate(lower, upper []byte, visit func(key, value []byte) bool) error {
 	iterator, err := r.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err

@@ -82,6 +82,29 @@ func (t *Table) VisitKeys(visit func([]kv.Key) bool) {
 	}
 }
 
+// ListKeys returns every key, also those of auxiliary zones, in no particular order. It blocks the writer meanwhile.
+func (t *Table) ListKeys() []kv.Key {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	m, keys := &t.records, make([]kv.Key, 0, t.Len())
+	keys = m.appendKeys(m.appendKeys(keys, m.previous.buckets), m.current.buckets)
+	return slices.DeleteFunc(keys, m.isDead)
+}
+
+func (m *recordMap) appendKeys(keys []kv.Key, buckets []bucket) []kv.Key {
+	var entry kv.KeyedRecord
+	for index := range buckets {
+		m.prefetchKeys(&buckets[min(index+migrationPrefetchDistance, len(buckets)-1)])
+		for position, tag := range &buckets[index].tags {
+			if tag != 0 {
+				m.decodeEntry(cell{&buckets[index], position}.getLocation(), &entry)
+				keys = append(keys, entry.Key)
+			}
+		}
+	}
+	return keys
+}
+
 // keyScan relies on a key keeping its bucket until a resize moves it from the previous index to the
 // current one. It therefore reads the previous index first, and follows each further resize.
 type keyScan struct {
@@ -108,17 +131,7 @@ func (t *Table) advanceKeyScan(scan *keyScan) (hasKeys bool) {
 		return false
 	}
 	buckets = buckets[scan.bucketIndex:min(scan.bucketIndex+keyScanStepBuckets, len(buckets))]
-	scan.keys, scan.bucketIndex = scan.keys[:0], scan.bucketIndex+len(buckets)
-	var entry kv.KeyedRecord
-	for index := range buckets {
-		m.prefetchKeys(&buckets[min(index+migrationPrefetchDistance, len(buckets)-1)])
-		for position, tag := range &buckets[index].tags {
-			if tag != 0 {
-				m.decodeEntry(cell{&buckets[index], position}.getLocation(), &entry)
-				scan.keys = append(scan.keys, entry.Key)
-			}
-		}
-	}
+	scan.keys, scan.bucketIndex = m.appendKeys(scan.keys[:0], buckets), scan.bucketIndex+len(buckets)
 	scan.keys = slices.DeleteFunc(scan.keys, func(key kv.Key) bool { return key.Zone().IsAuxiliary() })
 	return true
 }

@@ -82,7 +82,7 @@ type ReplicaID struct {
 	ID    RaftID
 }
 
-// The first byte of a disk key; 0 is left to the Disk. Integers in keys are big-endian.
+// The first byte of a disk key; 0 is left to the Disk. Integers in keys are big-endian. Host.Rewrite must cover each prefix.
 const (
 	// prefixServer: serverState.
 	prefixServer = 'a'

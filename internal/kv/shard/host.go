@@ -122,7 +122,7 @@ func (h *Host) Submit(request *Request, reply func(*Response)) {
 
 // Flush runs the timers that are due, sends the messages and commits the batch. It returns the
 // time by which it must be called again, even without input. An error is final: the disk has
-// failed, and the host has stopped serving.
+// failed, and the host has stopped serving. The caller must still call Close.
 func (h *Host) Flush() (next time.Duration, err error) {
 	h.now, h.hedgeAt = h.options.Now(), math.MaxInt64
 	hasMoreWork := false
@@ -155,7 +155,7 @@ func (h *Host) Flush() (next time.Duration, err error) {
 	}
 	switch {
 	case h.err != nil:
-		h.Close()
+		h.stopServing()
 		return 0, h.err
 	case hasMoreWork:
 		return h.now, nil
@@ -169,12 +169,18 @@ func (h *Host) Flush() (next time.Duration, err error) {
 
 // Close stops serving and releases the tables and pins. It leaves the disk open.
 func (h *Host) Close() {
+	h.stopServing()
 	for _, r := range h.replicas {
-		r.store.stopServing()
 		r.cache.clear()
 		h.options.Tables.Drop(r.store.shard)
 	}
 	h.replicas, h.replicaStores = nil, nil
+}
+
+func (h *Host) stopServing() {
+	for _, r := range h.replicas {
+		r.store.stopServing()
+	}
 	h.Pins.expire(func(*pin) bool { return true })
 }
 

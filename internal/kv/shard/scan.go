@@ -120,8 +120,11 @@ func (p *pageScanner) handlePage(reply *pageReply) {
 		}
 	}
 	p.page, p.rebuild.isStalled, p.lastPageDuration = nil, false, p.env.now-s.sentAt
-	p.storeStripes(s.request.Base, s.request.First, last, stripes)
-	s.onDone(last)
+	// After a failed read, the state in memory must stay fit for Host.Rewrite.
+	if stored := p.store.reloadRange(s.request.First, last); p.store.server.err == nil {
+		p.storeStripes(s.request.Base, stored, stripes)
+		s.onDone(last)
+	}
 }
 
 // mayBePurged reports whether a source of pages may have purged zone, which members do at
@@ -138,9 +141,8 @@ func (s *serverStore) isEarlyPurge(updates []kv.KeyedRecord) bool {
 		!slices.ContainsFunc(updates, func(update kv.KeyedRecord) bool { return update.Kind != kv.Absent })
 }
 
-// storeStripes makes the records from first to last that are not newer than base match stripes.
-func (p *pageScanner) storeStripes(base kv.Index, first, last kv.Key, stripes []pagemerge.Stripe) {
-	stored := p.store.reloadRange(first, last)
+// storeStripes makes the stored records of a page match its stripes, unless they are newer than base.
+func (p *pageScanner) storeStripes(base kv.Index, stored []kv.KeyedRecord, stripes []pagemerge.Stripe) {
 	var updates []kv.KeyedRecord
 	match := func(key kv.Key, own kv.Record, expected pagemerge.Stripe) {
 		if expected.Superseded || own.Version > base {
@@ -192,6 +194,10 @@ func (s *replicaStore) reloadRange(first, last kv.Key) (stored []kv.KeyedRecord)
 		stored = append(stored, kv.KeyedRecord{Key: key, Record: record})
 		return true
 	}))
+	if s.server.err != nil {
+		// The disk lacks the batch, so it may be behind the table.
+		return nil
+	}
 	for _, record := range stored {
 		if !areEqual(record.Record, s.table.Get(record.Key)) {
 			s.logger.Warn("restored a record that was corrupt in RAM", "key", record.Key)

@@ -96,7 +96,7 @@ func (l *loop) flushLocked() {
 	}
 	var next time.Duration
 	next, l.err = l.host.Flush()
-	l.leadsCatalog.Store(l.host.IsLeading(kv.CatalogShard))
+	l.leadsCatalog.Store(l.err == nil && l.host.IsLeading(kv.CatalogShard))
 	now := l.now()
 	if next != l.deadline || next <= now {
 		l.deadline = next

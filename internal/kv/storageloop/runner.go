@@ -7,6 +7,7 @@ package storageloop
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -29,8 +30,14 @@ import (
 // requests are dropped.
 const maxQueuedTasks = 4096
 
-// errStopped means that the storage loop has ended.
-var errStopped = errors.New("the server is stopping")
+var (
+	// errStopped means that the storage loop has ended.
+	errStopped = errors.New("the server is stopping")
+	// errRewritten accompanies a corruption after which the Host has written a replacement of the database.
+	errRewritten = errors.New("wrote a new database from memory")
+	// errNotRewritten ends the process, because the failed write may be blocked while it reads the tables.
+	errNotRewritten = errors.New("cannot replace the corrupt database")
+)
 
 // Options configures a Runner.
 type Options struct {
@@ -64,6 +71,8 @@ type Runner struct {
 	purge         atomic.Pointer[func(*shard.Host)]
 	droppedWrites atomic.Uint64
 	leadsCatalog  atomic.Bool
+	// wasRewritten says that the database replaces a corrupt one. Only Run and its Host's goroutine use it.
+	wasRewritten bool
 	// pageReads keeps half of the threads for lookups, however many processes export.
 	pageReads *semaphore.Weighted
 }
@@ -78,19 +87,21 @@ func New(options Options) *Runner {
 	return r
 }
 
-// Run serves until ctx is done or the disk fails. A corrupt disk is set aside and rebuilt.
+// Run serves until ctx is done or the disk fails. A corrupt database is set aside. It is replaced from memory if
+// it was loaded, and otherwise rebuilt from the peers.
 func (r *Runner) Run(ctx context.Context) error {
 	defer close(r.stopped)
 	for {
 		err := r.runUntilFailure(ctx)
-		if !pebbledisk.IsCorruption(err) {
+		if !pebbledisk.IsCorruption(err) || errors.Is(err, errNotRewritten) {
 			return err
 		}
-		location, moveErr := pebbledisk.Quarantine(r.options.Disk.DataDirectory)
+		r.wasRewritten = errors.Is(err, errRewritten)
+		location, moveErr := pebbledisk.Quarantine(r.options.Disk.DataDirectory, r.wasRewritten)
 		if moveErr != nil {
 			return errors.Join(err, moveErr)
 		}
-		r.logger.Error("the data directory is corrupt; starting with an empty one", "moved_to", location, "error", err)
+		r.logger.Error("the data directory is corrupt; starting with a new one", "moved_to", location, "is_empty", !r.wasRewritten, "error", err)
 	}
 }
 
@@ -99,7 +110,13 @@ func (r *Runner) runUntilFailure(ctx context.Context) error {
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() { cancel(errStopped) })()
 	done := make(chan error, 1)
-	go func() { done <- r.runHost(loopContext, cancel) }()
+	finish := func(err error) {
+		select {
+		case done <- err:
+		default:
+		}
+	}
+	go func() { finish(r.runHost(loopContext, cancel, finish)) }()
 	var err error
 	select {
 	case err = <-done:
@@ -108,7 +125,7 @@ func (r *Runner) runUntilFailure(ctx context.Context) error {
 		if err = context.Cause(loopContext); errors.Is(err, errStopped) {
 			err = <-done
 		} else if pebbledisk.IsCorruption(err) {
-			<-done
+			err = errors.Join(err, <-done)
 		}
 	}
 	if err != nil {
@@ -117,7 +134,8 @@ func (r *Runner) runUntilFailure(ctx context.Context) error {
 	return nil
 }
 
-func (r *Runner) runHost(ctx context.Context, onFailure func(error)) (err error) {
+// runHost reports the failures of the database to onFailure, and those of its replacement to abort. It may block after either.
+func (r *Runner) runHost(ctx context.Context, onFailure, abort func(error)) (err error) {
 	diskOptions := r.options.Disk
 	diskOptions.OnFailure = onFailure
 	diskOptions.OnPressureChange = func() { r.tryEnqueue((*shard.Host).ReportDiskPressure) } // The next tick reports it otherwise.
@@ -141,11 +159,30 @@ func (r *Runner) runHost(ctx context.Context, onFailure func(error)) (err error)
 		return err
 	}
 	defer l.host.Close()
+	if r.wasRewritten {
+		// The number of damaged records is unknown.
+		l.host.Counters.RepairedRecords.Add(1)
+	}
 	r.disk.Store(opened)
 	r.host.Store(l.host)
 	r.loop.Store(l)
 	r.logger.Info("loaded the data directory", "duration", time.Since(start).Round(time.Millisecond))
-	return l.run(ctx, syncs)
+	err = l.run(ctx, syncs)
+	r.leadsCatalog.Store(false)
+	if cause := cmp.Or(err, context.Cause(ctx)); pebbledisk.IsCorruption(cause) {
+		return errors.Join(cause, r.rewriteDatabase(l.host, abort))
+	}
+	return err
+}
+
+// rewriteDatabase returns errRewritten or errNotRewritten.
+func (r *Runner) rewriteDatabase(host *shard.Host, abort func(error)) error {
+	options := r.options.Disk
+	options.OnFailure = func(err error) { abort(fmt.Errorf("%w: %w", errNotRewritten, err)) }
+	if err := pebbledisk.WriteReplacement(options, host.Rewrite); err != nil {
+		return fmt.Errorf("%w: %w", errNotRewritten, err)
+	}
+	return errRewritten
 }
 
 // runOnSpareThreads implements shard.Options.RunAll. It leaves half of the threads to lookups.

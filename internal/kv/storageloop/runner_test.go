@@ -160,6 +160,39 @@ func TestCorruptDiskIsQuarantinedAndRebuilt(t *testing.T) {
 	require.DirExists(t, filepath.Join(dataDirectory, "corrupt"))
 }
 
+// Three of the five servers find their table files damaged while they run, so a rebuild from the peers is impossible.
+func TestDamagedDatabaseIsRewrittenFromMemory(t *testing.T) {
+	for name, damage := range map[string]func(content []byte) []byte{
+		"changed bytes":  func(content []byte) []byte { return make([]byte, len(content)) },
+		"truncated file": func([]byte) []byte { return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			c.writeKey()
+			expectedID := c.waitUntilServingKey().ID
+			for _, slot := range []int{2, 3, restartedSlot} {
+				// A restart writes the records to a table file.
+				c.stop[slot]()
+				c.start(slot)
+				runner, dataDirectory := c.nodes[slot].Load(), c.getDiskOptions(slot).DataDirectory
+				testutil.RequireValue(runner.GetStatus(t.Context()))
+				for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(dataDirectory, "pebble", "*.sst"))) {
+					require.NoError(t, os.WriteFile(path, damage(testutil.RequireValue(os.ReadFile(path))), 0o600))
+				}
+				damagedHost := runner.host.Load()
+				_, err := call(t.Context(), runner, func(*shard.Host) (*shard.StoredState, error) { return shard.InspectDisk(runner.disk.Load()) })
+				require.True(t, pebbledisk.IsCorruption(err), "error = %v, expected a corruption", err)
+				testutil.WaitUntil(t, "the runner has opened another database", func() bool { return runner.host.Load() != damagedHost })
+				require.DirExists(t, filepath.Join(dataDirectory, "corrupt"))
+				require.Zero(t, runner.host.Load().Counters.StaleDisks.Load())
+			}
+			c.stop[0]()
+			c.stop[1]()
+			require.Equal(t, expectedID, c.waitUntilServingKey().ID)
+		})
+	}
+}
+
 func TestDiskOfAnotherServerIsAnError(t *testing.T) {
 	c := &testCluster{t: t}
 	c.directories[0] = t.TempDir()

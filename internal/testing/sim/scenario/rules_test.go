@@ -238,6 +238,7 @@ var mutations = []mutation{
 	{"TestConfirmationWaivesAMemberThatNoLongerAnswers", []patch{suppress("kv/shard/restorecheck.go", "!c.waiver.answered[server]")}},
 	{"TestPowerLossBeforeALearnerStoresItsID", []patch{suppress("kv/shard/restorecheck.go", "member == c.membership.Learner")}},
 	{"TestLearnerIsAwaitedWhileALogHoldsItsSwap", []patch{weaken("kv/shard/restorecheck.go", "!c.mayHaveSwap()")}},
+	{"TestRewrittenDisksKeepRecordsAndReceipts", []patch{insertAfter("kv/shard/rewrite.go", "range s.receipts.buckets {", "if REMOVED { break }")}},
 	{"TestUnmountedDataDirectoryStaysCurrent", []patch{{"kv/shard/open.go", "IsProvisional: true", "IsProvisional: !REMOVED"}}},
 
 	{"TestReceiptsSurviveTruncationAndPowerLoss", []patch{insertAfter("kv/shard/receipts.go", "save(disk Disk, shard kv.ShardID) {", "if REMOVED { return }")}},

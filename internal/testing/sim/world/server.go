@@ -25,6 +25,9 @@ const clusterID kv.ClusterID = "simulated"
 // ErrDisk is the injected disk error.
 var ErrDisk = errors.New("injected disk error")
 
+// ErrCorruptDisk is an injected disk error after which the server rewrites its disk from memory.
+var ErrCorruptDisk = fmt.Errorf("%w: corrupt block", ErrDisk)
+
 // Server is a machine with a disk, and at most one process. Its host and its syncs run as
 // tasks, while fragment reads are served from its tables.
 type Server struct {
@@ -252,6 +255,12 @@ func (s *Server) runHost() {
 	}
 	if !errors.Is(err, ErrDisk) {
 		w.Fail(fmt.Errorf("%w: server %d stopped: %w", ErrLiveness, s.ID, err))
+	}
+	if errors.Is(err, ErrCorruptDisk) && host != nil {
+		var replacement memdisk.Disk
+		w.Fail(host.Rewrite(&replacement))
+		image, _ := replacement.GetSynced()
+		s.Disk.Restore(image)
 	}
 	s.CrashFromTask()
 }
