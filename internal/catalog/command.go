@@ -74,6 +74,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[unfreezeOriginal](),
 	reflect.TypeFor[recordHints](),
 	reflect.TypeFor[mirrorMarker](),
+	reflect.TypeFor[addGateway](),
+	reflect.TypeFor[removeGateway](),
 }
 
 func getCommandKind(entry command) int {

@@ -50,6 +50,9 @@ type State struct {
 	Servers []Server
 	// MaxServerID is the highest ID ever assigned; IDs are not reused.
 	MaxServerID kv.ServerID
+	// MaxGatewayID is the highest ID of a gateway that was added or removed from kv.Format3 on. IDs are not reused.
+	MaxGatewayID    kv.ServerID   `cbor:",omitempty"`
+	RemovedGateways []kv.ServerID `cbor:",omitempty"`
 	// Groups is indexed by ShardID. It is a cache: each shard's Raft configuration is authoritative.
 	Groups []kv.Group
 	// Datagram holds the secrets that seal peer datagrams.

@@ -24,8 +24,9 @@ func (p *process) describeGateway(front *frontEnd) presence.Report {
 	}
 }
 
-func (p *process) isCertificateRevoked(serial string) bool {
-	return slices.Contains(p.session.Catalog.GetState().RevokedCertificates, serial)
+func (p *process) isGatewayRevoked(report *presence.Report) bool {
+	state := p.session.Catalog.GetState()
+	return slices.Contains(state.RevokedCertificates, report.Serial) || state.IsGatewayRemoved(report.ID)
 }
 
 // getServerID returns 0 for a gateway.

@@ -19,7 +19,7 @@ func NewRoutes(peer *transport.Peer, cache *catalog.Cache, seeds []netip.AddrPor
 	var previous *catalog.State
 	cache.Subscribe(func(state *catalog.State) {
 		if previous == nil || !slices.Equal(previous.Servers, state.Servers) || !reflect.DeepEqual(previous.Datagram, state.Datagram) ||
-			!slices.Equal(previous.RevokedCertificates, state.RevokedCertificates) {
+			!slices.Equal(previous.RevokedCertificates, state.RevokedCertificates) || !slices.Equal(previous.RemovedGateways, state.RemovedGateways) {
 			peer.SetAccess(buildAccess(state))
 		}
 		previous = state
@@ -33,7 +33,8 @@ func buildAccess(state *catalog.State) transport.Access {
 		MinGeneration:  state.Datagram.MinGeneration,
 		IsRevoked: func(identity pki.Identity) bool {
 			return slices.Contains(state.RevokedCertificates, identity.Serial) ||
-				identity.Role == pki.RoleServer && state.IsServerRemoved(kv.ServerID(identity.ID))
+				identity.Role == pki.RoleServer && state.IsServerRemoved(kv.ServerID(identity.ID)) ||
+				identity.Role == pki.RoleGateway && state.IsGatewayRemoved(kv.ServerID(identity.ID))
 		},
 	}
 	for _, secret := range state.Datagram.Secrets {

@@ -107,6 +107,9 @@ func (s *Session) RemoveGateway(ctx context.Context, id kv.ServerID) error {
 		if gateway == nil {
 			return fmt.Errorf("gateway %d in %s: %w", id, s.Path, catalog.ErrNotFound)
 		}
+		if err := s.Catalog.RemoveGateway(ctx, id); err != nil {
+			return err
+		}
 		for _, serial := range gateway.Serials {
 			if err := s.RevokeCertificate(ctx, serial); err != nil {
 				return err

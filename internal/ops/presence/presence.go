@@ -97,7 +97,7 @@ func callMetadataGroup[Request, Response any](
 
 // Serve makes a server store and list reports. It forgets a gateway whose certificate is revoked.
 // path is the file of the known gateways.
-func Serve(peer *transport.Peer, path string, isRevoked func(serial string) bool, logger *slog.Logger) {
+func Serve(peer *transport.Peer, path string, isRevoked func(*Report) bool, logger *slog.Logger) {
 	type entry struct {
 		Report
 		receivedAt time.Time
@@ -127,7 +127,7 @@ func Serve(peer *transport.Peer, path string, isRevoked func(serial string) bool
 	transport.Handle(peer, listMethod, func(context.Context, struct{}) (reports []Report, _ error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		maps.DeleteFunc(entries, func(_ kv.ServerID, stored entry) bool { return isRevoked(stored.Serial) })
+		maps.DeleteFunc(entries, func(_ kv.ServerID, stored entry) bool { return isRevoked(&stored.Report) })
 		for _, stored := range entries {
 			stored.Age = time.Since(stored.receivedAt)
 			reports = append(reports, stored.Report)

@@ -28,7 +28,7 @@ type Addition struct {
 	ParentDirectory string
 }
 
-// Add provisions a process, registers it if it is a server, and lists it in cluster. It returns
+// Add provisions a process, registers it in the catalog, and lists it in cluster. It returns
 // the ID and the directory. The caller saves cluster.
 func Add(ctx context.Context, zoneCatalog *catalog.Catalog, cluster *config.Cluster, addition Addition) (kv.ServerID, string, error) {
 	authority, err := loadAuthority(cluster)
@@ -61,6 +61,8 @@ func Add(ctx context.Context, zoneCatalog *catalog.Catalog, cluster *config.Clus
 		if err = zoneCatalog.AddServer(ctx, server); errors.Is(err, kv.ErrUnknownOutcome) {
 			return 0, "", fmt.Errorf("register server %d: %w; keep %s if `stripedns status` lists that server", server.ID, err, directory)
 		}
+	} else if err == nil {
+		err = zoneCatalog.AddGateway(ctx, planned.node.ID)
 	}
 	if err != nil {
 		removeOnError(err, directory)
@@ -79,7 +81,7 @@ func (a Addition) plan(state *catalog.State, cluster *config.Cluster) (*process,
 		}
 	}
 	if a.Role == config.RoleGateway {
-		id = 1
+		id = state.MaxGatewayID + 1
 		for _, gateway := range cluster.Gateways {
 			id = max(id, gateway.ID+1)
 		}
