@@ -76,8 +76,9 @@ type Stats struct {
 type Client struct {
 	config    Config
 	endpoints []*endpoint
-	roundTrip roundTripEstimator
-	isClosed  atomic.Bool
+	// roundTrip measures lookups, and updateDuration the updates that got a definite result.
+	roundTrip, updateDuration roundTripEstimator
+	isClosed                  atomic.Bool
 
 	lookupCount, hedgeCount, probeCount, tcpRetryCount atomic.Uint64
 }

@@ -82,7 +82,7 @@ type roundTripEstimator struct {
 	hedgeDelay      atomic.Int64
 }
 
-func (r *roundTripEstimator) addSample(sample time.Duration) {
+func (r *roundTripEstimator) addSample(sample, maxDelay time.Duration) {
 	if !r.mutex.TryLock() {
 		return
 	}
@@ -92,7 +92,7 @@ func (r *roundTripEstimator) addSample(sample time.Duration) {
 	}
 	r.deviation += ((sample - r.mean).Abs() - r.deviation) / 16
 	r.mean += (sample - r.mean) / 32
-	r.hedgeDelay.Store(int64(min(max(r.mean+max(4*r.deviation, r.mean/2), minHedgeDelay), maxHedgeDelay)))
+	r.hedgeDelay.Store(int64(min(max(r.mean+max(4*r.deviation, r.mean/2), minHedgeDelay), maxDelay)))
 }
 
 func (c *Client) getHedgeDelay() time.Duration {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"sync"
 	"time"
 
 	"github.com/miekg/dns"
@@ -21,7 +20,7 @@ const maxAttempts = 8
 // Result is the answer to a lookup.
 type Result struct {
 	// Message is the response. Its Rcode is dns.RcodeSuccess or dns.RcodeNameError. A referral has
-	// its NS records in Message.Ns.
+	// its NS records in Message.Ns. A record whose data package dns would alter is a *dns.RFC3597.
 	Message *dns.Msg
 	// Version is the version of the name. It is zero for NXDOMAIN.
 	Version Version
@@ -62,8 +61,9 @@ type hedgedLookup struct {
 	query, question, cookie []byte
 	replies                 chan reply
 	deadline                time.Time
-	// used lists the front end of each attempt, in order.
-	used []*endpoint
+	// used lists the front end of each attempt over the present protocol, in order.
+	used         []*endpoint
+	attemptCount int
 	// exchanges lists the UDP attempts, which must be cancelled.
 	exchanges []*exchange
 	// pendingCount is the number of attempts without a reply.
@@ -74,14 +74,12 @@ type hedgedLookup struct {
 	lastErr      error
 }
 
-var timerPool = sync.Pool{New: func() any { return time.NewTimer(time.Hour) }}
-
 func (l *hedgedLookup) run(ctx context.Context) (Result, error) {
 	now := time.Now()
 	l.deadline = now.Add(l.client.config.LookupTimeout)
-	timer := timerPool.Get().(*time.Timer)
+	timer := time.NewTimer(l.client.config.LookupTimeout)
 	defer l.release(timer)
-	l.client.maybeProbe(l.query, now)
+	l.client.maybeProbe(l.query, now, l.client.getHedgeDelay())
 	l.startAttempt(ctx, l.client.selectEndpoint(nil), now)
 	for {
 		timer.Reset(l.getWaitTime(now))
@@ -107,7 +105,6 @@ func (l *hedgedLookup) run(ctx context.Context) (Result, error) {
 
 func (l *hedgedLookup) release(timer *time.Timer) {
 	timer.Stop()
-	timerPool.Put(timer)
 	for _, request := range l.exchanges {
 		request.cancel()
 	}
@@ -119,14 +116,14 @@ func (l *hedgedLookup) release(timer *time.Timer) {
 // getWaitTime returns the hedge delay for three attempts, since two front ends of five may be
 // attacked at once, and then quadruples it for each further one.
 func (l *hedgedLookup) getWaitTime(now time.Time) time.Duration {
-	if len(l.used) >= maxAttempts {
+	if l.attemptCount >= maxAttempts {
 		return l.deadline.Sub(now)
 	}
-	return min(l.client.getHedgeDelay()<<(2*max(len(l.used)-3, 0)), l.deadline.Sub(now))
+	return min(l.client.getHedgeDelay()<<(2*max(l.attemptCount-3, 0)), l.deadline.Sub(now))
 }
 
 func (l *hedgedLookup) maybeHedge(ctx context.Context, now time.Time) {
-	if len(l.used) < maxAttempts {
+	if l.attemptCount < maxAttempts {
 		l.client.hedgeCount.Add(1)
 		l.startAttempt(ctx, l.client.selectEndpoint(l.used), now)
 	}
@@ -134,6 +131,7 @@ func (l *hedgedLookup) maybeHedge(ctx context.Context, now time.Time) {
 
 func (l *hedgedLookup) startAttempt(ctx context.Context, target *endpoint, now time.Time) {
 	l.used = append(l.used, target)
+	l.attemptCount++
 	l.pendingCount++
 	request := &exchange{endpoint: target, question: l.question, cookie: l.cookie, replies: l.replies, sentAt: now}
 	if l.streamCtx != nil {
@@ -148,9 +146,10 @@ func (l *hedgedLookup) handleReply(ctx context.Context, received reply, now time
 	source := received.exchange.endpoint
 	if received.err == nil && dnswire.GetFlags(received.message)&dnswire.FlagTruncated != 0 {
 		received.err = errors.New("response is truncated")
-		if l.streamCtx == nil && len(l.used) < maxAttempts {
+		if l.streamCtx == nil && l.attemptCount < maxAttempts {
 			l.streamCtx, l.cancelStream = context.WithCancel(ctx)
 			l.client.tcpRetryCount.Add(1)
+			l.used = l.used[:0]
 			l.startAttempt(ctx, source, now)
 		}
 		if l.pendingCount > 0 {
@@ -166,7 +165,7 @@ func (l *hedgedLookup) handleReply(ctx context.Context, received reply, now time
 		return Result{}, true, l.lastErr
 	}
 	source.addPenalty(1)
-	// A failure is hedged at once, but only to front ends that this lookup has not asked.
+	// A failure is hedged at once, but only to front ends that this lookup has not asked over this protocol.
 	if len(l.used) < len(l.client.endpoints) {
 		l.maybeHedge(ctx, now)
 	}
@@ -178,17 +177,18 @@ func (l *hedgedLookup) recordSuccess(request *exchange, now time.Time) {
 		return
 	}
 	request.endpoint.addPenalty(-1)
-	l.client.roundTrip.addSample(now.Sub(request.sentAt))
+	l.client.roundTrip.addSample(now.Sub(request.sentAt), maxHedgeDelay)
 }
 
 func parseResult(received reply) (Result, error) {
 	if received.err != nil {
 		return Result{}, received.err
 	}
-	result := Result{Message: new(dns.Msg), Server: received.exchange.endpoint.address}
-	if err := result.Message.Unpack(received.message); err != nil {
+	message, err := unpackResponse(received.message)
+	if err != nil {
 		return Result{}, fmt.Errorf("malformed response: %w", err)
 	}
+	result := Result{Message: message, Server: received.exchange.endpoint.address}
 	if !isAnswer(result.Message.Rcode) {
 		return Result{}, newRcodeError(result.Message)
 	}
@@ -210,7 +210,10 @@ func (e *exchange) start(ctx context.Context, transport *transport, query []byte
 		e.replies <- reply{exchange: e, err: err}
 		return false
 	}
-	e.send(query)
+	if err := e.send(ctx, query); err != nil {
+		e.cancel()
+		return false // Only a stream waits, and its ctx ends with the lookup.
+	}
 	return true
 }
 
@@ -221,8 +224,8 @@ func (e *exchange) runUntilDone(ctx context.Context, transport *transport, query
 }
 
 // maybeProbe sends a copy of query to an avoided front end, and lowers its penalty if it answers
-// within the hedge delay. No lookup waits for a probe.
-func (c *Client) maybeProbe(query []byte, now time.Time) {
+// within timeout. No lookup waits for a probe.
+func (c *Client) maybeProbe(query []byte, now time.Time, timeout time.Duration) {
 	target := c.endpoints[rand.IntN(len(c.endpoints))]
 	if len(c.endpoints) == 1 || !target.claimProbe(now) {
 		return
@@ -230,7 +233,7 @@ func (c *Client) maybeProbe(query []byte, now time.Time) {
 	c.probeCount.Add(1)
 	query = append([]byte(nil), query...)
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), c.getHedgeDelay())
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
 		replies := make(chan reply, 1)
 		request := &exchange{endpoint: target, replies: replies, sentAt: now}

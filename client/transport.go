@@ -9,8 +9,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 )
@@ -57,8 +61,11 @@ type exchange struct {
 type transport struct {
 	network string
 	address netip.AddrPort
+	dial    func(ctx context.Context, network, address string) (net.Conn, error)
 	// dialSlot admits one dial at a time.
 	dialSlot chan struct{}
+	// repeatsCookies says that the server supports cookies, so that each further answer must have one (RFC 7873, section 5.3).
+	repeatsCookies atomic.Bool
 
 	mutex      sync.Mutex
 	current    *socket
@@ -67,7 +74,7 @@ type transport struct {
 }
 
 func newTransport(network string, address netip.AddrPort) *transport {
-	return &transport{network: network, address: address, dialSlot: make(chan struct{}, 1)}
+	return &transport{network: network, address: address, dial: new(net.Dialer).DialContext, dialSlot: make(chan struct{}, 1)}
 }
 
 // getSocket returns a connected socket. An error means that nothing was sent.
@@ -84,11 +91,11 @@ func (t *transport) getSocket(ctx context.Context, now time.Time) (*socket, erro
 	if current, err := t.getCurrent(now); current != nil || err != nil {
 		return current, err
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, t.network, t.address.String())
+	conn, err := t.dial(ctx, t.network, t.address.String())
 	if err != nil {
 		return nil, err
 	}
-	created := newSocket(conn)
+	created := t.newSocket(conn)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed {
@@ -125,20 +132,25 @@ func (t *transport) close() {
 type socket struct {
 	conn     net.Conn
 	isStream bool
+	// repeatsCookies is that of the transport, because it must outlast a connection.
+	repeatsCookies *atomic.Bool
+	// writeSlot admits one write to a stream at a time, so that a waiting one does not extend the deadline of a blocked one.
+	writeSlot chan struct{}
 
 	mutex   sync.Mutex
 	pending map[uint16]*exchange
 	err     error
-	// repeatsCookies says that the server supports cookies, so that each further answer must have one (RFC 7873, section 5.3).
-	repeatsCookies bool
+	// receivedAt is the time of the last response.
+	receivedAt time.Time
 }
 
-func newSocket(conn net.Conn) *socket {
-	s := &socket{conn: conn, pending: map[uint16]*exchange{}}
+func (t *transport) newSocket(conn net.Conn) *socket {
+	s := &socket{
+		conn: conn, isStream: t.network == "tcp", repeatsCookies: &t.repeatsCookies, writeSlot: make(chan struct{}, 1),
+		pending: map[uint16]*exchange{},
+	}
 	if datagramConn, ok := conn.(*net.UDPConn); ok {
 		_ = datagramConn.SetReadBuffer(udpReceiveBufferBytes) // The default only loses more in a burst.
-	} else {
-		s.isStream = true
 	}
 	go func() { s.fail(s.receive()) }()
 	return s
@@ -172,15 +184,32 @@ func (s *socket) register(request *exchange) error {
 	return nil
 }
 
-// send writes message under the exchange's ID. A failure is delivered as the reply.
-func (e *exchange) send(message []byte) {
+// send writes message under the exchange's ID. A failure of the socket is delivered as the reply. An error means that ctx
+// ended before anything was sent.
+func (e *exchange) send(ctx context.Context, message []byte) error {
 	dnswire.SetID(message, e.id)
 	if e.socket.isStream {
+		select {
+		case e.socket.writeSlot <- struct{}{}:
+			defer func() { <-e.socket.writeSlot }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 		message = dnswire.AppendFrame(make([]byte, 0, dnswire.FrameHeaderSize+len(message)), message)
 		_ = e.socket.conn.SetWriteDeadline(time.Now().Add(tcpWriteTimeout)) // If this fails, so does Write.
 	}
 	if _, err := e.socket.conn.Write(message); err != nil {
 		e.socket.fail(err)
+	}
+	return nil
+}
+
+// failIfSilent ends the connection of an exchange that has timed out, unless the server has responded to another since.
+func (e *exchange) failIfSilent() {
+	e.socket.mutex.Lock()
+	defer e.socket.mutex.Unlock()
+	if e.socket.receivedAt.Before(e.sentAt) {
+		e.socket.failLocked(os.ErrDeadlineExceeded)
 	}
 }
 
@@ -216,6 +245,7 @@ func (s *socket) receive() error {
 func (s *socket) deliver(message []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.receivedAt = time.Now()
 	request := s.pending[dnswire.GetID(message)]
 	if request == nil || !s.acceptResponse(request, message) {
 		return
@@ -231,8 +261,16 @@ func (s *socket) acceptResponse(e *exchange, message []byte) bool {
 		return len(sections) == 0 || bytes.HasPrefix(sections, e.question)
 	}
 	hasCookie := bytes.Contains(sections, e.cookie)
-	s.repeatsCookies = s.repeatsCookies || hasCookie && e.cookie != nil
-	return bytes.HasPrefix(sections, e.question) && (hasCookie || !s.repeatsCookies || flags&dnswire.FlagTruncated != 0)
+	if hasCookie && e.cookie != nil {
+		s.repeatsCookies.Store(true)
+	}
+	return bytes.HasPrefix(sections, e.question) &&
+		(hasCookie || flags&dnswire.FlagTruncated != 0 || !s.repeatsCookies.Load() && !hasCookieOption(message))
+}
+
+func hasCookieOption(message []byte) bool {
+	response, err := unpackResponse(message)
+	return err == nil && findOption(response, dns.EDNS0COOKIE) != nil
 }
 
 func (s *socket) fail(err error) {
@@ -244,6 +282,10 @@ func (s *socket) fail(err error) {
 func (s *socket) failLocked(err error) {
 	if s.err != nil {
 		return
+	}
+	if stream, isTCP := s.conn.(*net.TCPConn); isTCP {
+		// The kernel would otherwise keep sending, and could deliver an update minutes after its caller has given up.
+		err = errors.Join(err, stream.SetLinger(0))
 	}
 	s.err = errors.Join(err, s.conn.Close())
 	for _, request := range s.pending {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ var (
 // Names are absolute, with or without the final dot. Changes apply in order.
 type Update struct {
 	message dns.Msg
+	// err, unless nil, says why the update cannot have the requested effect.
+	err error
 }
 
 // NewUpdate returns an empty update of zone.
@@ -66,7 +69,11 @@ func (u *Update) RequireNoRRset(name string, recordType uint16) *Update {
 }
 
 // RequireRecords makes the update fail unless each RRset among records has exactly those records.
+// It needs at least one record.
 func (u *Update) RequireRecords(records ...dns.RR) *Update {
+	if len(records) == 0 {
+		u.err = errors.New("RequireRecords got no record, and would check nothing: use RequireNoRRset for an empty answer")
+	}
 	u.message.Used(copyRecords(records))
 	return u
 }
@@ -77,10 +84,19 @@ func (u *Update) Add(records ...dns.RR) *Update {
 	return u
 }
 
-// Replace replaces each RRset among records with those records.
+// Replace replaces each RRset among records with those records. It cannot replace the NS records of the apex.
 func (u *Update) Replace(records ...dns.RR) *Update {
+	return u.removeRRsets(records).Add(records...)
+}
+
+func (u *Update) removeRRsets(records []dns.RR) *Update {
+	for _, record := range records {
+		if header := record.Header(); header.Rrtype == dns.TypeNS && dns.CanonicalName(header.Name) == dns.CanonicalName(u.message.Question[0].Name) {
+			u.err = errors.New("RFC 2136 ignores the deletion of the apex NS RRset: Add the new records, and then Delete the old ones")
+		}
+	}
 	u.message.RemoveRRset(records)
-	return u.Add(records...)
+	return u
 }
 
 // Delete deletes the records with the same name, type and data.
@@ -91,8 +107,7 @@ func (u *Update) Delete(records ...dns.RR) *Update {
 
 // DeleteRRset deletes the records of recordType at name.
 func (u *Update) DeleteRRset(name string, recordType uint16) *Update {
-	u.message.RemoveRRset(makeEmptyRecord(name, recordType))
-	return u
+	return u.removeRRsets(makeEmptyRecord(name, recordType))
 }
 
 // DeleteName deletes every record at name, but none below it.
@@ -119,14 +134,15 @@ func copyRecords(records []dns.RR) []dns.RR {
 func (c *Client) Update(ctx context.Context, update *Update) error {
 	ctx, cancel := context.WithTimeout(ctx, c.config.UpdateTimeout)
 	defer cancel()
-	if err := c.sendUpdate(ctx, update.message); err != nil {
+	if err := c.sendUpdate(ctx, update); err != nil {
 		return fmt.Errorf("update zone %s: %w", update.message.Question[0].Name, err)
 	}
 	return nil
 }
 
-func (c *Client) sendUpdate(ctx context.Context, message dns.Msg) error {
-	if err := checkUpdateNames(&message); err != nil {
+func (c *Client) sendUpdate(ctx context.Context, update *Update) error {
+	message := update.message
+	if err := cmp.Or(update.err, checkUpdateNames(&message)); err != nil {
 		return err
 	}
 	key := c.config.Key
@@ -149,20 +165,33 @@ func (c *Client) sendUpdate(ctx context.Context, message dns.Msg) error {
 	if len(signed) > dnswire.MaxMessageSize {
 		return fmt.Errorf("message has %d bytes, the limit is %d", len(signed), dnswire.MaxMessageSize)
 	}
-	request.send(signed)
-	c.maybeProbe(rootQuery, time.Now())
 	// Later updates avoid a front end that is late, long before this one times out.
-	defer time.AfterFunc(c.getConnectTimeout(), func() { request.endpoint.addPenalty(1) }).Stop()
+	lateDelay := max(c.getConnectTimeout(), time.Duration(c.updateDuration.hedgeDelay.Load()))
+	lateTimer := time.AfterFunc(lateDelay, func() { request.endpoint.addPenalty(1) })
+	defer lateTimer.Stop()
+	request.sentAt = time.Now()
+	c.maybeProbe(rootQuery, request.sentAt, lateDelay)
+	if err := request.send(ctx, signed); err != nil {
+		return fmt.Errorf("server %s: %w", request.endpoint.address, err)
+	}
 	var received reply
 	select {
 	case received = <-replies:
 	case <-ctx.Done():
-		received.err = ctx.Err()
+		if received.err = ctx.Err(); time.Since(request.sentAt) >= lateDelay {
+			request.failIfSilent()
+		}
 	}
 	if received.err != nil {
 		return fmt.Errorf("%w: server %s: %w", ErrUnknownOutcome, request.endpoint.address, received.err)
 	}
-	return checkUpdateResponse(received.message, key.Secret, requestMAC)
+	if err = checkUpdateResponse(received.message, key.Secret, requestMAC); !errors.Is(err, ErrUnknownOutcome) {
+		c.updateDuration.addSample(time.Since(request.sentAt), c.config.UpdateTimeout/2)
+		if lateTimer.Stop() {
+			request.endpoint.addPenalty(-1)
+		}
+	}
+	return err
 }
 
 func (c *Client) getConnectTimeout() time.Duration {
