@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
 	"syscall"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/ops/devcluster"
+	"github.com/stripedns/stripedns/internal/testing/testutil"
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -92,4 +94,17 @@ func TestDevReportsWhyItCannotStart(t *testing.T) {
 	if _, err := os.Stat(directory + "/cluster.json"); err == nil {
 		t.Error("cluster.json exists after a failed start")
 	}
+}
+
+func TestDevRefusesTheDirectoryOfADeployment(t *testing.T) {
+	var inventory string
+	for index := range 5 {
+		inventory += fmt.Sprintf("[[server]]\nfailure_domain = \"d%d\"\naddress = \"127.0.1.%d\"\n", index, index+1)
+	}
+	directory := filepath.Join(t.TempDir(), "deployment")
+	require.Zero(t, harness.Execute(t, "", "init", "--dir", directory, harness.WriteFile(t, "inventory.toml", inventory)).ExitCode)
+	expected := testutil.RequireValue(os.ReadFile(filepath.Join(directory, "cluster.json")))
+	// Without the refusal, the wrong count ends the command before it starts a process.
+	expectFailure(t, harness.Execute(t, "", "dev", "--dir", directory, "--nodes", "6"), 1, "did not create")
+	require.Equal(t, expected, testutil.RequireValue(os.ReadFile(filepath.Join(directory, "cluster.json"))))
 }

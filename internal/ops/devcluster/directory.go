@@ -23,6 +23,12 @@ const storedFileName = "dev.json"
 
 // openDirectory returns the cluster file of an earlier run, or provisions a new cluster.
 func (c *Cluster) openDirectory(ctx context.Context) (*config.Cluster, error) {
+	if _, err := os.Stat(c.storedPath); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(c.Path); err == nil {
+			return nil, fmt.Errorf("%s holds a cluster that `dev` did not create, since it has no %s: use another --dir",
+				c.options.Directory, storedFileName)
+		}
+	}
 	if err := os.Rename(c.Path, c.storedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
