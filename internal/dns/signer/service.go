@@ -63,6 +63,17 @@ func NewService(secret Secret, directory string) (*Service, error) {
 	return s, cmp.Or(os.MkdirAll(directory, 0o700), s.loadRotatedSecret())
 }
 
+// CheckSecret returns an error unless a signer can start with the secret in the file at path, and its keys in directory.
+func CheckSecret(path, directory string) error {
+	secret, err := ReadSecret(path)
+	if err != nil {
+		return err
+	}
+	s := &Service{directory: directory}
+	s.secret.Store(&secret)
+	return s.loadRotatedSecret()
+}
+
 // Serve makes peer answer the requests of other processes. client is that of this process.
 func (s *Service) Serve(peer *transport.Peer, client *Client) {
 	transport.Handle(peer, signMethod, func(ctx context.Context, request signRequest) ([][]byte, error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/peer/pki"
 )
 
@@ -34,6 +35,11 @@ func checkFiles(loaded *config.Config) (*pki.Credentials, error) {
 	if loaded.TLS.Certificate != "" {
 		if _, err := tls.LoadX509KeyPair(loaded.TLS.Certificate, loaded.TLS.Key); err != nil {
 			return nil, fmt.Errorf("tls.certificate and tls.key: %w", err)
+		}
+	}
+	if loaded.SigningSecret != "" {
+		if err := signer.CheckSecret(loaded.SigningSecret, loaded.KeyDirectory()); err != nil {
+			return nil, fmt.Errorf("signing_secret: %w", err)
 		}
 	}
 	genesis, err := catalog.ReadStateFile(loaded.GenesisPath())

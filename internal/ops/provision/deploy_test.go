@@ -160,6 +160,20 @@ func TestCredentialsMustMatch(t *testing.T) {
 	}
 }
 
+func TestSigningSecretMustBeReadable(t *testing.T) {
+	directory := t.TempDir()
+	_, err := provisionText(t.Context(), t, fiveServers, directory)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(directory+"/node1/"+SigningSecretFileName))
+	require.NoError(t, os.WriteFile(directory+"/node2/"+SigningSecretFileName, []byte("abc"), 0o600))
+	require.NoError(t, os.MkdirAll(directory+"/node3/state/keys", 0o700))
+	require.NoError(t, os.WriteFile(directory+"/node3/state/keys/rotated-secret", []byte("abc"), 0o600))
+	for _, name := range []string{"node1", "node2", "node3"} {
+		_, _, err = LoadProcess(filepath.Join(directory, name, ConfigFileName))
+		require.ErrorContains(t, err, "signing_secret: ", name)
+	}
+}
+
 func TestDocumentedInventory(t *testing.T) {
 	page, err := os.ReadFile("../../../docs/operations.md")
 	require.NoError(t, err)
