@@ -79,3 +79,17 @@ func (l *Log) checkReleased(ctx context.Context, current *cursor, id kv.ZoneID) 
 	}
 	return err
 }
+
+// WaitUntilPublished returns once the history has every change of the zone id, whose freeze must be published. No later change can then
+// join its present serial. After about timeout, it returns ErrNotSealed.
+func (l *Log) WaitUntilPublished(ctx context.Context, id kv.ZoneID, timeout time.Duration) error {
+	for poll := l.newPoller(timeout); ; {
+		state, err := l.readZoneState(ctx, id)
+		if err == nil && len(state.unpublished) == 0 || err != nil && !errors.Is(err, ErrOvertaken) {
+			return err
+		}
+		if err := poll.sleep(ctx); err != nil {
+			return err
+		}
+	}
+}

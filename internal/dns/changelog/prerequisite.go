@@ -27,17 +27,22 @@ type Updater struct {
 
 // Apply is update.Coordinator.Apply.
 func (u *Updater) Apply(ctx context.Context, request update.Request) update.Result {
-	if err := u.Log.PrepareSOAPrerequisite(ctx, &request); err != nil {
-		return update.Result{RCode: dns.RcodeServerFailure, Reason: err.Error(), Err: err}
+	for {
+		prepared := request
+		if err := u.Log.PrepareSOAPrerequisite(ctx, &prepared); err != nil {
+			return update.Result{RCode: dns.RcodeServerFailure, Reason: err.Error(), Err: err}
+		}
+		if result := u.Coordinator.Apply(ctx, prepared); !errors.Is(result.Err, update.ErrStripesMoved) {
+			return result
+		}
 	}
-	return u.Coordinator.Apply(ctx, request)
 }
 
 // PrepareSOAPrerequisite closes the four ways in which a change could escape an SOA prerequisite:
 //
 //   - An earlier update has no serial yet, even if another has reverted it. It waits for that serial, so the prerequisite fails.
 //   - An earlier update belongs to a serial that lookups showed before it. It waits for the next serial.
-//   - A concurrent update changes one of the request's stripes. It adds a condition on their versions.
+//   - A concurrent update changes one of the request's stripes. It adds a condition on their records.
 //   - A concurrent update has the same prerequisite. It makes the request raise the serial itself.
 func (l *Log) PrepareSOAPrerequisite(ctx context.Context, request *update.Request) error {
 	if request.Update.FindSOAPrerequisite() == nil {
@@ -60,10 +65,6 @@ func (l *Log) tryPrepareSOAPrerequisite(ctx context.Context, request *update.Req
 		return nil
 	}
 	names := listNames(request.Update)
-	// The first wait lets earlier transactions release their locks, which raises versions.
-	if err := l.WaitUntilSealed(ctx, served.ID, prerequisiteTimeout); err != nil {
-		return err
-	}
 	routed, err := update.ReadRouted(ctx, l.Store, l.Catalog, served, names...)
 	if err != nil {
 		return err
@@ -82,9 +83,9 @@ func (l *Log) tryPrepareSOAPrerequisite(ctx context.Context, request *update.Req
 	if err := l.waitWhileAmbiguous(ctx, served.ID, &soa); err != nil {
 		return err
 	}
-	for _, name := range names {
-		version := update.MakeVersion(state, served, routed.Layout, name, routed.GetResult(name).Version)
-		request.Conditions = append(request.Conditions, update.Condition{Name: name, Version: version})
+	request.SerialValues = make(map[kv.Key][]byte, len(keys))
+	for index, key := range keys {
+		request.SerialValues[key] = routed.GetResult(names[index]).Value
 	}
 	request.NextSOA = new(soa.WithSerial(served.Layout.Apex, soa.GetNextSerial(0)))
 	return nil

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 )
+
+// publicationTimeout spans several rounds of the sequencer between distant sites.
+const publicationTimeout = 8 * time.Second
 
 // ErrOtherSerial means that a promotion found another serial than it expected.
 var ErrOtherSerial = errors.New("the zone is still a secondary")
@@ -37,6 +41,10 @@ func Promote(ctx context.Context, zones *zoneio.Cluster, name catalog.Name, expe
 	}
 	if serial = soa.GetSerial(0); serial != expected {
 		return serial, fmt.Errorf("zone %s has serial %d, expected %d: %w", name, serial, expected, ErrOtherSerial)
+	}
+	// The primary has this serial too, and would never transfer an update that joined it.
+	if err := zones.GetLog().WaitUntilPublished(ctx, served.ID, publicationTimeout); err != nil {
+		return serial, fmt.Errorf("wait until the history of zone %s has serial %d: %w", name, serial, err)
 	}
 	return serial, staged.Promote(ctx, served.ID)
 }

@@ -20,7 +20,7 @@ import (
 // A shard's leader has no signing keys, and sees no other shard. The front end therefore evaluates an update that needs
 // a signature, or that takes a counter of a split point from or to zero: it reads the stripes, applies the operations,
 // adds the counters and signatures, and commits the result on the condition that nothing read has changed.
-// It does the same for updates that share a transaction (joint.go).
+// It does the same for updates that share a transaction (joint.go), and for those with a prerequisite on the SOA record's data.
 
 // maxConflictDelay bounds the random wait before an edit that lost a race is repeated.
 const maxConflictDelay = 32 * time.Millisecond
@@ -41,14 +41,14 @@ func (e *execution) applyPlan(ctx context.Context, routed *plan) ([]kv.Index, er
 }
 
 func (e *execution) applyAtLeadersOrFrontEnd(ctx context.Context, routed *plan) ([]kv.Index, error) {
-	if routed.layout.Chain == nil || mayBeUnsigned(routed.layout, e.request.Update) {
+	if e.request.NextSOA == nil && (routed.layout.Chain == nil || mayBeUnsigned(routed.layout, e.request.Update)) {
 		if versions, err := e.applyAtLeaders(ctx, routed.restrictForLeaders()); !isLostRace(err) {
 			return versions, err
 		}
 	} else {
 		var changedKeys []kv.Key
 		for index, key := range routed.keys {
-			if routed.operations[index].HasChanges {
+			if routed.operations[index].HasChanges || routed.raisingOperations != nil && routed.raisingOperations[index].HasChanges {
 				changedKeys = append(changedKeys, key)
 			}
 		}

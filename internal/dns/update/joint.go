@@ -42,7 +42,7 @@ func (m *member) isJoinable() bool {
 	}
 	// The members get the same versions, and no signatures or chain records exist for the values between them.
 	return m.request.ignoresVersions() && len(m.routed.keys) > 0 && len(m.routed.keys) <= maxJoinableStripes && size <= maxJoinableBytes &&
-		!m.routed.requirements.ChangesSOA && !m.deadline.IsZero() &&
+		!m.routed.requirements.ChangesSOA && m.request.NextSOA == nil && !m.deadline.IsZero() &&
 		!slices.ContainsFunc(m.request.Update.Prerequisites, func(p zone.Prerequisite) bool { return dnssec.IsManagedType(p.Type, true) })
 }
 
@@ -104,7 +104,17 @@ func (j *joint) listStripes() (keys []kv.Key, changes []zone.ValueChange, positi
 func (j *joint) evaluate(stored []kv.ReadResult, changes []zone.ValueChange, positions [][]int) (receipts []kv.Once, isAnyApplied bool, _ error) {
 	receipts = make([]kv.Once, len(j.members))
 	for number, current := range j.members {
-		values, rejected := j.plans[number].evaluate(stored, changes, positions[number])
+		routed := j.plans[number]
+		values, rejected := routed.evaluate(routed.operations, stored, changes, positions[number])
+		if rejected == nil && len(values) > 0 && routed.raisingOperations != nil {
+			values, rejected = routed.evaluate(routed.raisingOperations, stored, changes, positions[number])
+		}
+		// A failed prerequisite precedes a refused change.
+		if outdated, err := current.request.checkSerialValues(routed, stored); err != nil {
+			return nil, false, err
+		} else if outdated != nil && (rejected == nil || rejected.RCode == dns.RcodeRefused) {
+			values, rejected = nil, outdated
+		}
 		if rejected != nil && !rejected.isFinal() {
 			if number == 0 {
 				return nil, false, rejected
@@ -142,10 +152,12 @@ func (m *member) findFirstCopy(receipts []kv.Once) (first kv.Repetition, isFound
 	return first, false
 }
 
-// evaluate applies the operations to the new values of changes at positions. It returns the changed values by position, or a rejection.
-func (p *plan) evaluate(stored []kv.ReadResult, changes []zone.ValueChange, positions []int) (values map[int][]byte, rejected *VerdictError) {
+// evaluate applies operations to the new values of changes at positions. It returns the changed values by position, or a rejection.
+func (p *plan) evaluate(
+	operations []zone.Operation, stored []kv.ReadResult, changes []zone.ValueChange, positions []int,
+) (values map[int][]byte, rejected *VerdictError) {
 	values = map[int][]byte{}
-	for index, operation := range p.operations {
+	for index, operation := range operations {
 		change := &changes[positions[index]]
 		result := zone.Evaluate(p.removeOutdatedProofs(change), stored[positions[index]].Version, operation.Data)
 		current := &VerdictError{Verdict: zone.ParseVerdict(result.Output), Stripe: operation.Stripe}

@@ -26,6 +26,9 @@ type plan struct {
 	zone       *catalog.Zone
 	layout     *zone.Layout
 	operations []zone.Operation
+	// raisingOperations, unless nil, are the operations with a change that stores Request.NextSOA. They are applied in
+	// their place if those change anything.
+	raisingOperations []zone.Operation
 	// keys holds the key of each operation.
 	keys []kv.Key
 	// homeIndex is the operation of the first change, or else of the first prerequisite. Its stripe holds the
@@ -97,15 +100,6 @@ func (r *Request) route(state *catalog.State, served *catalog.Zone, layout *zone
 	if err := r.checkZone(served); err != nil {
 		return nil, err
 	}
-	if raised := r.addNextSOA(update); raised != nil {
-		// This needs neither the credential's permission nor a change of the catalog's SOA record.
-		if operations, err = raised.Split(layout, now.Unix()); err != nil {
-			return nil, err
-		}
-		for index := range operations {
-			operations[index].AltersSOA = false
-		}
-	}
 	limit := MaxStripes
 	if state.GetFormat() < kv.Format2 {
 		limit = maxFormat1Stripes
@@ -114,6 +108,12 @@ func (r *Request) route(state *catalog.State, served *catalog.Zone, layout *zone
 		return nil, fmt.Errorf("%w: %d, the limit is %d", ErrTooManyStripes, len(operations), limit)
 	}
 	routed := &plan{state: state, zone: served, layout: layout, operations: operations, keys: make([]kv.Key, len(operations))}
+	if raised := r.addNextSOA(update); raised != nil {
+		// This needs neither the credential's permission nor a change of the catalog's SOA record.
+		if routed.raisingOperations, err = raised.Split(layout, now.Unix()); err != nil {
+			return nil, err
+		}
+	}
 	// The shard compares only the index, which a replaced zone can repeat.
 	for _, condition := range r.Conditions {
 		if routed.makeVersion(condition.Name, zone.GetWriteIndex(condition.Version.Index)) != condition.Version {

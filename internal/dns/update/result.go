@@ -28,6 +28,8 @@ var (
 	ErrForbidden = errors.New("not permitted")
 	// ErrTooManyStripes means that the update exceeds MaxStripes.
 	ErrTooManyStripes = errors.New("too many stripes in one update")
+	// ErrStripesMoved means that an update had no effect, because a split or a replacement has outdated Request.SerialValues.
+	ErrStripesMoved = errors.New("the stripes of the update have moved since its SOA prerequisite was prepared")
 )
 
 // Request is an authenticated update.
@@ -40,6 +42,8 @@ type Request struct {
 	// NextSOA is set by changelog.Log.PrepareSOAPrerequisite, without which a prerequisite on the SOA
 	// record's data is refused. It is the stored record with the next serial.
 	NextSOA *zone.Record
+	// SerialValues is set with NextSOA. It holds the value that each stripe of the update had at the present serial.
+	SerialValues map[kv.Key][]byte
 	// Conditions are further prerequisites. One that fails gives zone.ReasonVersionDiffers.
 	Conditions []Condition
 	// NeedsStableVersions makes a multi-stripe update resolve its intents before it returns, at the

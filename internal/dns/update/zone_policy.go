@@ -1,6 +1,7 @@
 package update
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // checkZone refuses a request that the zone's settings, its signatures or its kind of serial exclude.
@@ -40,4 +42,29 @@ func (r *Request) addNextSOA(update *zone.Update) *zone.Update {
 	raised := *update
 	raised.Changes = append(slices.Clip(update.Changes), zone.Change{Kind: zone.AddRecord, Record: *r.NextSOA})
 	return &raised
+}
+
+// checkSerialValues returns the failure of the SOA prerequisite if a stripe's records differ from those in SerialValues. stored starts with
+// the stripes of routed. Versions would not do, because the release of any lock raises them.
+func (r *Request) checkSerialValues(routed *plan, stored []kv.ReadResult) (failure *VerdictError, _ error) {
+	if r.NextSOA == nil {
+		return nil, nil
+	}
+	for index, key := range routed.keys {
+		expected, isListed := r.SerialValues[key]
+		actual := stored[index].Value
+		if !isListed || zone.GetMarker(expected).Exists != zone.GetMarker(actual).Exists {
+			return nil, ErrStripesMoved
+		}
+		expected, actual = zone.OmitCommonRRsets(expected, actual)
+		removed, removedErr := zone.ListRecords(expected, routed.layout.Apex)
+		added, addedErr := zone.ListRecords(actual, routed.layout.Apex)
+		if err := errors.Join(removedErr, addedErr); err != nil {
+			return nil, err
+		}
+		if len(removed)+len(added) > 0 {
+			failure = &VerdictError{Verdict: zone.Verdict{RCode: dns.RcodeNXRrset, Reason: zone.ReasonRRsetDiffers}, Stripe: routed.layout.Apex}
+		}
+	}
+	return failure, nil
 }

@@ -1,0 +1,52 @@
+package secondary
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
+	"github.com/stripedns/stripedns/internal/dns/changelog"
+	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/dns/xfrclient"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// The former primary has the promoted serial, and continues from it by IXFR. The sequencer runs only while Promote waits, and at the end.
+func TestFirstUpdateAfterAPromotionIsInTheNextDelta(t *testing.T) {
+	f := newFixtureWithGenesis(t, catalogtest.NewGenesis(t, 5, catalog.NewTSIGKey("admin.", catalog.Scope{})))
+	coordinator, now := update.NewCoordinator(f.store, f.Catalog, update.Options{}), time.Now()
+	log := f.GetLog()
+	log.Store, log.IsSequential = f.store.NewView(), true
+	sequencer := changelog.NewSequencer(log, changelog.Options{Now: func() time.Time { return now }, Commit: coordinator.Commit, OnSeal: func(kv.ZoneID) {}})
+	runRounds := func() {
+		for range 4 {
+			now = now.Add(time.Second)
+			_, err := sequencer.RunRound(t.Context())
+			require.NoError(t, err)
+		}
+	}
+	runRounds()
+	lastDelta := xfrclient.Delta{Removed: f.makeRecords(1, ""), Added: f.makeRecords(2, "")}
+	require.NoError(t, f.applyDelta(t.Context(), f.store, f.Catalog.GetState(), lastDelta))
+	promoter := f.store.NewView()
+	promoter.SleepHook, f.Store = func(time.Duration) { runRounds() }, promoter
+	serial, err := Promote(t.Context(), f.Cluster, f.served.Name, 2)
+	require.NoError(t, err)
+
+	added := f.makeRecords(0, "first", "c")[1]
+	require.NoError(t, coordinator.Apply(t.Context(), update.Request{
+		Update:     &zone.Update{Zone: f.served.Layout.Apex, Changes: []zone.Change{{Kind: zone.AddRecord, Record: added}}},
+		Credential: f.Catalog.GetState().ListCredentials()[0],
+	}).Err)
+	runRounds()
+	history, err := log.ReadHistory(t.Context(), f.Catalog.GetState().FindZone(f.served.Name), &serial)
+	require.NoError(t, err)
+	require.Equal(t, 1, history.Len())
+	delta, err := history.Decode(0)
+	require.NoError(t, err)
+	require.Equal(t, []zone.Record{added}, delta.Added[1:])
+}
