@@ -29,7 +29,8 @@ func TestRevokedAuthorCannotDeleteAZone(t *testing.T) {
 		writeCount := 0
 		isPaused = false
 		gateway.store.WriteHook = func(kv.Write) kvtest.Fault {
-			if writeCount++; writeCount == pauseIndex+1 {
+			// The writes that follow the commit only publish it.
+			if writeCount++; writeCount == pauseIndex+1 && f.readState().FindZone(name) != nil {
 				isPaused = true
 				require.NoError(t, administrator.RevokeCredential(t.Context(), catalog.APIToken, "registrar"))
 				require.Empty(t, f.readState().ListPendingChanges(), "another process could commit the change")

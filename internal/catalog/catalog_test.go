@@ -38,7 +38,8 @@ func TestChangeIsPendingUntilPublished(t *testing.T) {
 	p, name := f.startProcess(), []byte(f.parseName("www.example."))
 	var pendingVersion kv.CatalogVersion
 	p.store.WriteHook = func(write kv.Write) kvtest.Fault {
-		if write.Kind == kv.WritePublish {
+		// The second publication is that of the commit.
+		if write.Kind == kv.WritePublish && (pendingVersion == 0 || write.CatalogVersion == pendingVersion) {
 			state := f.readState()
 			if route := state.Route(name); !route.IsPending || route.Zone != nil || state.Route([]byte(f.parseName("other."))).IsPending {
 				t.Errorf("route during publication = %+v, expected pending without a zone, for this zone only", route)

@@ -174,8 +174,8 @@ func TestConcurrentProcessesSharePublications(t *testing.T) {
 			})
 		}
 		group.Wait()
-		if count := publicationCount.Load(); count > 2 {
-			t.Errorf("%d publications for 32 concurrent changes, expected at most 2", count)
+		if count := publicationCount.Load(); count > 3 {
+			t.Errorf("%d publications for 32 concurrent changes, expected at most 2 of the proposals and 1 of the commits", count)
 		}
 	})
 }

@@ -46,7 +46,7 @@ func (c *Catalog) Reseed(ctx context.Context) error {
 	c.cache.Install(&state)
 	c.deleteBlobs(ctx, slices.Concat(previous.Checkpoint, previous.Segments))
 	for _, change := range state.ListPendingChanges() {
-		if err := c.completeChange(ctx, change.Name, change.Version); err != nil {
+		if _, err := c.completeChange(ctx, change.Name, change.Version); err != nil {
 			return fmt.Errorf("complete the change of zone %s: %w", change.Name, err)
 		}
 	}

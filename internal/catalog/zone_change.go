@@ -178,20 +178,21 @@ func (o *zoneOperations) WaitForOutcome(ctx context.Context, change *PendingChan
 			return err
 		}
 	}
-	if err := o.completeChange(ctx, change.Name, change.Version); err != nil && !errors.Is(err, ErrAborted) {
+	if _, err := o.completeChange(ctx, change.Name, change.Version); err != nil && !errors.Is(err, ErrAborted) {
 		return fmt.Errorf("complete an earlier change of zone %s: %w", change.Name, err)
 	}
 	return nil
 }
 
-func (o *zoneOperations) completeChange(ctx context.Context, name Name, version kv.CatalogVersion) error {
+// completeChange returns a version that includes the commit.
+func (o *zoneOperations) completeChange(ctx context.Context, name Name, version kv.CatalogVersion) (kv.CatalogVersion, error) {
 	if err := o.Publish(ctx, version); err != nil {
-		return err
+		return 0, err
 	}
-	_, _, err := o.submit(ctx, &commitChange{
+	commitVersion, _, err := o.submit(ctx, &commitChange{
 		Name: name, Version: version, PublishedVersion: o.getPublishedVersion(), ReceiptExpiry: o.getReceiptExpiry(),
 	})
-	return err
+	return commitVersion, err
 }
 
 // waitForEarlierPublications lets the commands of several processes share a publication. The author of
@@ -219,11 +220,38 @@ func (o *zoneOperations) waitForEarlierPublications(ctx context.Context, version
 
 func (o *zoneOperations) completeOrAbortChange(ctx context.Context, name Name, version kv.CatalogVersion) error {
 	o.waitForEarlierPublications(ctx, version)
-	err := o.completeChange(ctx, name, version)
-	if err == nil || errors.Is(err, ErrAborted) {
+	commitVersion, err := o.completeChange(ctx, name, version)
+	switch {
+	case err == nil:
+		o.publishCommit(ctx, version, commitVersion)
+		return nil
+	case errors.Is(err, ErrAborted):
 		return err
+	default:
+		return o.abortProposal(ctx, name, version, err)
 	}
-	return o.abortProposal(ctx, name, version, err)
+}
+
+// publishCommit tells the data shards that the change of proposalVersion is no longer pending, so that lookups in its zone need no
+// metadata group. Of several concurrent commands, the last one publishes for all. A failure leaves the commit valid.
+func (o *zoneOperations) publishCommit(ctx context.Context, proposalVersion, commitVersion kv.CatalogVersion) {
+	if !o.options.DisableSharing {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(withoutAuthor(ctx), cleanupTimeout)
+		defer cancel()
+	}
+	for waited := time.Duration(0); waited < publicationWaitTimeout && !o.IsPublished(commitVersion); waited += publicationPollInterval {
+		if state := o.GetState(); state.Version == commitVersion && len(state.ListPendingChanges()) == 0 {
+			break
+		}
+		if o.store.Sleep(ctx, publicationPollInterval) != nil {
+			return
+		}
+		_, _ = o.Refresh(ctx) // If it fails, the publication is all the more needed.
+	}
+	if !o.IsPublished(commitVersion) && o.Publish(ctx, commitVersion) == nil && commitVersion > proposalVersion+1 {
+		o.notePublication(ctx, o.getPublishedVersion())
+	}
 }
 
 // abortProposal aborts the pending change of version because of err, and returns its outcome.
