@@ -27,8 +27,8 @@ The archive is a ZIP file that is encrypted with age, by default with the
 signing secret. Keep a copy of that file apart from the backups.
 
 Each zone is a consistent snapshot, and updates continue meanwhile. ARCHIVE
-appears only when the backup is complete. While a shard is unavailable, the
-records of the others go to ARCHIVE.incomplete, and the exit code is 1.`,
+appears only when the backup is complete. While a shard is unavailable or damaged,
+the records of the others go to ARCHIVE.incomplete, and the exit code is 1.`,
 		Example: "  stripedns backup --cluster cluster.json backup.age",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -43,7 +43,11 @@ records of the others go to ARCHIVE.incomplete, and the exit code is 1.`,
 		if *mayReplace {
 			writeFile = secretfile.Stream
 		}
-		path, missingShards := arguments[0], session.Zones.FindUnavailableShards(ctx)
+		gaps, err := backup.FindGaps(ctx, session.Zones)
+		if err != nil {
+			return err
+		}
+		path, missingShards := arguments[0], gaps.ListShards()
 		if len(missingShards) > 0 {
 			path += ".incomplete"
 		}
@@ -55,12 +59,15 @@ records of the others go to ARCHIVE.incomplete, and the exit code is 1.`,
 		var summary backup.Summary
 		err = writeFile(path, func(file io.Writer) error {
 			return backup.Encrypt(file, recipients, func(output io.Writer) (err error) {
-				summary, err = backup.Write(ctx, session.Zones, session.Keys, session.TSIGSecrets, missingShards, output)
+				summary, err = backup.Write(ctx, session.Zones, session.Keys, session.TSIGSecrets, gaps, output)
 				return err
 			})
 		})
-		if err == nil && len(missingShards) > 0 {
-			return fmt.Errorf("shards %v are unavailable, so %w: saved the rest of %s to %s", missingShards, backup.ErrIncomplete, summary, path)
+		if cause := "unavailable"; err == nil && len(missingShards) > 0 {
+			if len(gaps.Damaged) > 0 {
+				cause = "damaged or unavailable"
+			}
+			return fmt.Errorf("shards %v are %s, so %w: saved the rest of %s to %s", missingShards, cause, backup.ErrIncomplete, summary, path)
 		}
 		if err != nil {
 			return suggestReplace(err)
@@ -84,6 +91,11 @@ A zone that the cluster serves, or has deleted recently, keeps its latest DNSSEC
 keys and settings. The command prints the DS records of each zone that it signs:
 the parent must have one of them.
 
+After "shard recover", use --repair. It takes only the names of the recovered
+shards from the archive, keeps the later updates of all others, and changes no zone
+that is not damaged. While a selected zone is damaged, --replace does the same for
+the zones that exist.
+
 A key or token that the cluster lacks, or has with another secret, may have been
 revoked or rotated since the backup. Unless the cluster is new, restore then
 requires --with-credentials or --without-credentials.`,
@@ -91,6 +103,7 @@ requires --with-credentials or --without-credentials.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	command.Flags().BoolVar(&options.Replace, "replace", false, "replace the zones, keys and tokens that exist")
+	command.Flags().BoolVar(&options.Repair, "repair", false, "restore only the names that damaged zones may have lost, and no credential")
 	command.Flags().BoolVar(&options.WithCredentials, "with-credentials", false, "restore keys and tokens even if they were revoked or rotated since")
 	command.Flags().BoolVar(&options.WithoutCredentials, "without-credentials", false, "restore only the zones")
 	command.Flags().BoolVar(&options.AcceptsIncomplete, "accept-incomplete", false, "restore an archive that lacks the names of unavailable shards")
@@ -99,6 +112,8 @@ requires --with-credentials or --without-credentials.`,
 	zoneNames := command.Flags().StringArray("zone", nil, "restore only the zone `NAME`, and no credential unless --with-credentials; repeatable")
 	loadSecrets := addDecryptionFlags(command, &options)
 	command.MarkFlagsMutuallyExclusive("with-credentials", "without-credentials")
+	command.MarkFlagsMutuallyExclusive("repair", "replace")
+	command.MarkFlagsMutuallyExclusive("repair", "with-credentials")
 	confirm := addConfirmation(command)
 	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
 		for _, text := range *zoneNames {

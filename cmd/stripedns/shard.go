@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -20,12 +21,15 @@ func newShardCommand() *cobra.Command {
 		Short: "Restart shards that have lost 3 or more disks; this can lose data",
 		Long: `Restart shards that have lost 3 or more of their 5 disks; by default, all of them.
 
-All 5 servers of each shard must run, if need be on an empty data_dir. Without
---accept-data-loss the command prints what may be lost and changes nothing.`,
+All 5 servers of each shard must run, if need be on an empty data_dir. For a
+server in --gone, another of its failure domain takes its place; never start such
+a server again. Without --accept-data-loss the command prints what may be lost and
+changes nothing. After an interruption, run it again.`,
 		Example: `  stripedns shard recover --cluster cluster.json
   stripedns shard recover --cluster cluster.json --accept-data-loss 17`,
 	}
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "perform the recovery")
+	goneTexts := command.Flags().StringSlice("gone", nil, "the `IDS` of servers that will never return, separated by commas")
 	// The question precedes the plan, which could become outdated during the wait for an answer.
 	confirm := addConfirmation(command)
 	command.PreRunE = func(_ *cobra.Command, _ []string) error {
@@ -43,7 +47,15 @@ All 5 servers of each shard must run, if need be on an empty data_dir. Without
 			}
 			ids = append(ids, kv.ShardID(id))
 		}
-		plan, err := session.PlanRecovery(ctx, ids, os.Stdout)
+		var gone []kv.ServerID
+		for _, text := range *goneTexts {
+			id, err := parseID("server", text)
+			if err != nil {
+				return err
+			}
+			gone = append(gone, kv.ServerID(id))
+		}
+		plan, err := session.PlanRecovery(ctx, ids, gone, os.Stdout)
 		switch {
 		case err != nil:
 			return err
@@ -67,8 +79,9 @@ func newAcceptLossCommand() *cobra.Command {
 		Long: `Serve damaged zones as they are, so that their lost names get NXDOMAIN.
 
 After "shard recover", any name of a recovered shard may be lost or outdated. It
-gets SERVFAIL and cannot be updated, and its zone cannot be transferred. Restoring
-the zone from a backup ends that. Use this command if there is no backup.`,
+gets SERVFAIL and cannot be updated, and its zone cannot be transferred. "restore
+--repair" ends that. Use this command if there is no backup. It stores each damaged
+zone again from what is left, with a higher serial, and refuses its updates meanwhile.`,
 		Example: "  stripedns shard accept-loss --cluster cluster.json example.com",
 	}
 	includesAll := command.Flags().Bool("all", false, "accept the loss in every zone")
@@ -79,12 +92,15 @@ the zone from a backup ends that. Use this command if there is no backup.`,
 		}
 		return confirm("Answer NXDOMAIN for the lost names and possibly old values for the others, and let secondaries transfer that?")
 	}
-	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
 		state, err := session.Catalog.Refresh(ctx)
 		if err != nil {
 			return err
 		}
-		var ids []kv.ZoneID
+		var zones []*catalog.Zone
+		if *includesAll {
+			zones = state.ListZones()
+		}
 		for _, argument := range arguments {
 			name, err := catalog.ParseName(argument)
 			if err != nil {
@@ -94,9 +110,11 @@ the zone from a backup ends that. Use this command if there is no backup.`,
 			if zone == nil {
 				return fmt.Errorf("zone %s: %w", name, catalog.ErrNotFound)
 			}
-			ids = append(ids, zone.ID)
+			if !slices.Contains(zones, zone) {
+				zones = append(zones, zone)
+			}
 		}
-		return printOnSuccess(session.AcceptLoss(ctx, ids), "accepted: the lost names get NXDOMAIN")
+		return session.AcceptLoss(ctx, zones, os.Stdout)
 	})
 }
 

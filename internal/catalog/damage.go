@@ -1,8 +1,9 @@
 package catalog
 
 import (
-	"context"
+	"cmp"
 	"maps"
+	"slices"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -16,16 +17,18 @@ func (s *State) IsZoneDamaged(id kv.ZoneID, damagedAt kv.CatalogVersion) bool {
 // allZones stands for every zone in State.AcceptedLosses.
 const allZones = kv.CatalogZone
 
-// AcceptLoss declares that the names which the zones have lost so far do not exist. An empty ids
-// selects every zone.
-func (o *fleetOperations) AcceptLoss(ctx context.Context, ids []kv.ZoneID) error {
-	if len(ids) == 0 {
-		ids = []kv.ZoneID{allZones}
+// SelectEarliestDamageable returns the IDs of a few of zones, of which one is damaged in a shard if any of zones is.
+func (s *State) SelectEarliestDamageable(zones []*Zone) []kv.ZoneID {
+	lowestIDs := map[kv.CatalogVersion]kv.ZoneID{}
+	for _, served := range zones {
+		acceptedAt := s.AcceptedLosses[served.ID]
+		lowestIDs[acceptedAt] = min(served.ID, cmp.Or(lowestIDs[acceptedAt], served.ID))
 	}
-	_, err := o.submitAndPublish(ctx, &acceptLoss{Zones: ids})
-	return err
+	return slices.Sorted(maps.Values(lowestIDs))
 }
 
+// acceptLoss declares that the names which the zones have lost so far do not exist. Only the commands of
+// the release of kv.Format2 submit it.
 type acceptLoss struct{ Zones []kv.ZoneID }
 
 func (c *acceptLoss) apply(state *State) error {

@@ -14,6 +14,8 @@ type Zone struct {
 	ID kv.ZoneID
 	// Version is the catalog version at which the import became visible.
 	Version kv.CatalogVersion
+	// ImportedAt is the time of that import, or 0 if it preceded kv.Format3.
+	ImportedAt UnixMilli `cbor:",omitempty"`
 	// Layout has Name as its apex.
 	Layout zone.Layout
 	// FlagVersion is the catalog version that last flagged or mirrored an anchor of Layout; 0 if only the import did.

@@ -252,7 +252,9 @@ func (c *commitChange) apply(state *State) error {
 	}
 	created := *change.Zone
 	created.Version, created.Labels, created.Settings = state.Version, labels, cmp.Or(created.Settings, settings)
-	created.KeyBackup = keyBackup
+	if created.KeyBackup = keyBackup; state.GetFormat() >= kv.Format3 {
+		created.ImportedAt = change.Deadline - UnixMilli(changeTimeout.Milliseconds())
+	}
 	if change.SetsOnlyPrimary && settings != nil {
 		created.Settings = settings.withPrimary(created.Settings.Primary)
 	}

@@ -54,5 +54,11 @@ type Scanner interface {
 	ReleasePin(ctx context.Context, pin PinID)
 }
 
+// SurvivorScanner reads what a recovered shard still has.
+type SurvivorScanner interface {
+	// ScanSurvivors is Scanner.ScanPinned that does not fail with ErrMayBeLost. Any value may be missing or outdated.
+	ScanSurvivors(ctx context.Context, shard ShardID, pin PinID, zone ZoneID, visit func([]Item) error) error
+}
+
 // MaxScannedZones bounds the zone IDs that a member checks for damage before each page of a scan.
 const MaxScannedZones = 4096

@@ -166,7 +166,7 @@ func TestSOAPrerequisiteDetectsAConcurrentChangeOfItsName(t *testing.T) {
 
 func TestStartOfAGenerationIsNotTransferred(t *testing.T) {
 	c := changelogtest.NewCluster(t)
-	require.NoError(t, c.GetLog().RepairAfterLoss(t.Context(), nil))
+	require.NoError(t, c.GetLog().DiscardHistories(t.Context()))
 	c.SetText("new", c.FindLabel(1), c.FindLabel(2))()
 	require.ErrorIs(t, c.TransferZone(t.Context(), c.Zone, func([]zone.Record) error { return nil }), changelog.ErrNotSealed)
 	c.RunRounds(4)

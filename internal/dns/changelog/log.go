@@ -272,6 +272,7 @@ func (l *Log) runAll(count int, task func(index int)) {
 // areFinished reports whether none of the participants exists, and the journals show all their changes.
 func (l *Log) areFinished(ctx context.Context, participants []kv.Key) (bool, error) {
 	results, err := l.getJournals().ReadValues(ctx, participants)
+	l.skipDamagedParticipants(ctx, results)
 	// Later transactions reuse the keys, so they may never be absent all at once.
 	for index, result := range results {
 		if err == nil && result.Value == nil {

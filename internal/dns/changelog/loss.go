@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,10 +9,14 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // maxSerialIncrement keeps a serial within the range that RFC 1982 counts as newer.
 const maxSerialIncrement = 1 << 30
+
+// maxClockSkew is the difference between clocks that TSIG tolerates.
+const maxClockSkew = 5 * time.Minute
 
 // GetSerialIncrement returns by how much the sequencer can have raised a serial in the given time.
 func GetSerialIncrement(elapsed time.Duration) uint32 {
@@ -53,47 +56,82 @@ func (l *Log) copyApex(ctx context.Context, id kv.ZoneID, value []byte, now time
 	return l.storeItems(ctx, []kv.Item{{Key: l.makeApexCopyKey(id), Value: encodeValue(&apexCopy{value, now.Unix()})}})
 }
 
-// RepairAfterLoss runs when the operator has accepted that zones have lost records. It restores their lost
-// apex stripes, and discards every history, so that each zone gets a new serial and a full transfer.
-func (l *Log) RepairAfterLoss(ctx context.Context, zones []*catalog.Zone) error {
-	state := l.Catalog.GetState()
-	if state.GetFormat() < kv.Format2 {
-		return nil
-	}
-	var keys []kv.Key
-	for _, served := range zones {
-		keys = append(keys, state.MakeKey(served.ID, served.Layout.Apex), l.makeApexCopyKey(served.ID))
-	}
-	results, err := l.getJournals().ReadValues(ctx, keys)
-	for index := 0; index < len(zones) && err == nil; index++ {
-		if apex, saved := results[2*index], results[2*index+1]; apex.Value == nil && saved.Value != nil {
-			err = l.restoreApex(ctx, zones[index], keys[2*index], saved.Value)
-		}
-	}
-	for err == nil {
-		var current *cursor
-		if current, err = l.readCursor(ctx); err != nil {
-			break
-		}
-		if err = l.startGeneration(ctx, current); !errors.Is(err, errSuperseded) {
-			break
-		}
-		err = nil
-	}
-	return err
+// ReadApexCopy returns the apex stripe of a zone as it was before one of its serials, or nil.
+func (l *Log) ReadApexCopy(ctx context.Context, id kv.ZoneID) ([]byte, error) {
+	saved, err := l.readApexCopy(ctx, id)
+	return saved.Value, err
 }
 
-func (l *Log) restoreApex(ctx context.Context, served *catalog.Zone, key kv.Key, encoded []byte) error {
-	var saved apexCopy
-	decodeErr := decodeValue(encoded, &saved)
-	soa, err := zone.ExtractSOA(saved.Value, served.Layout.Apex)
-	if err = cmp.Or(decodeErr, err); err != nil {
-		return fmt.Errorf("restore the apex of zone %s: %w", served.Name, err)
-	}
-	serial := soa.GetNextSerial(saved.Time) + GetSerialIncrement(time.Since(time.Unix(saved.Time, 0)))
-	value, err := zone.ReplaceSerial(saved.Value, 0, served.Layout.Apex, []zone.Record{soa.WithSerial(served.Layout.Apex, serial)})
+func (l *Log) readApexCopy(ctx context.Context, id kv.ZoneID) (saved apexCopy, _ error) {
+	results, err := l.Store.Read(ctx, l.makeApexCopyKey(id))
 	if err != nil {
-		return err
+		return saved, fmt.Errorf("read the copy of the zone's apex: %w", err)
 	}
-	return l.Store.Write(ctx, newSwap(key, 0, value))[0].Err
+	return saved, decodeValue(results[0].Value, &saved)
+}
+
+// EstimateSOA returns the SOA record of a zone whose apex cannot be read, or nil if none is known. No serial that the sequencer can
+// have given to the zone is newer than that of the result. mayReadCopy is false if a shard is unavailable.
+func (l *Log) EstimateSOA(ctx context.Context, served *catalog.Zone, mayReadCopy bool) (*zone.SOA, error) {
+	// The catalog has the serial of the import, or of the last update of the SOA record.
+	known, knownAt := served.SOA, time.UnixMilli(int64(served.ImportedAt))
+	if served.IsSecondary() || served.HasStaticSignatures() {
+		return known, nil
+	}
+	if mayReadCopy && (known == nil || served.ImportedAt == 0) {
+		saved, err := l.readApexCopy(ctx, served.ID)
+		if err != nil {
+			return nil, err
+		}
+		if copied, err := zone.ExtractSOA(saved.Value, served.Layout.Apex); err == nil {
+			if knownAt = time.Unix(saved.Time, 0); known == nil || zone.IsSerialNewer(copied.GetSerial(0), known.GetSerial(0)) {
+				known = &copied
+			}
+		}
+	}
+	if known == nil || l.Catalog.GetState().GetFormat() < kv.Format2 {
+		return known, nil
+	}
+	now := l.Catalog.GetTime()
+	serial := known.GetSerial(now.Unix()) + GetSerialIncrement(now.Sub(knownAt)+maxClockSkew)
+	return &zone.SOA{TTL: known.TTL, Data: zone.CopyWithSerial(known.Data, serial), StoredAt: zone.FixedSerial}, nil
+}
+
+// DiscardHistories starts a generation, so that each zone gets a new serial and a full transfer. The sequencer then
+// no longer waits for the changes that a recovered shard has lost.
+func (l *Log) DiscardHistories(ctx context.Context) error {
+	for {
+		current, err := l.readCursor(ctx)
+		if err == nil {
+			err = l.startGeneration(ctx, current)
+		}
+		if !errors.Is(err, errSuperseded) {
+			return err
+		}
+	}
+}
+
+// isZoneDamaged reports whether any shard may have lost records of the zone.
+func (l *Log) isZoneDamaged(ctx context.Context, id kv.ZoneID) bool {
+	shardCount := l.Catalog.GetState().ShardCount
+	keys := make([]kv.Key, shardCount)
+	for index := range keys {
+		keys[index] = kv.MakeShardKey(id, kv.ShardID(index+1), shardCount, 0)
+	}
+	_, err := l.getJournals().ReadValues(ctx, keys)
+	return errors.Is(err, kv.ErrMayBeLost)
+}
+
+// skipDamagedParticipants sets to nil the leading results that are participant records of damaged zones. Their transactions
+// may be unable to finish, and their zones are not transferred.
+func (l *Log) skipDamagedParticipants(ctx context.Context, results []kv.ReadResult) {
+	isDamaged := map[kv.ZoneID]bool{}
+	for index, result := range results {
+		if id, isParticipant := transaction.GetParticipantZone(result.Value); isParticipant {
+			if isDamaged[id] = isDamaged[id] || l.isZoneDamaged(ctx, id); !isDamaged[id] {
+				return
+			}
+			results[index].Value = nil
+		}
+	}
 }

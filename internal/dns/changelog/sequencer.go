@@ -22,6 +22,8 @@ const (
 	minSerialInterval = 200 * time.Millisecond
 	// raiseRetryDelay keeps a zone whose serial cannot be raised from slowing every round.
 	raiseRetryDelay = 2 * time.Second
+	// cursorCheckInterval is how soon a sequencer without events notices that another process has started a generation.
+	cursorCheckInterval = time.Second
 	// maxRaisesPerRound bounds the duration of a round.
 	maxRaisesPerRound = 1024
 	// maxHeldRecords keeps the cursor below kv.MaxValueSize. With more, every zone waits for the held events.
@@ -64,6 +66,8 @@ type Sequencer struct {
 	orderer journal.Orderer
 	// cursor is the last round, which is complete. If it is nil, the following fields are invalid.
 	cursor *cursor
+	// checkedAt is when cursor was last read or written.
+	checkedAt time.Time
 	// ends is the result of the last pass over the journals, and held has its unpublished events.
 	ends []uint64
 	held []journal.Event
@@ -100,6 +104,9 @@ func NewSequencer(log *Log, options Options) *Sequencer {
 // After ErrZoneDelayed, the round is complete for all other zones.
 func (s *Sequencer) RunRound(ctx context.Context) (isBusy bool, err error) {
 	s.hasRaised, s.zoneErr = false, nil
+	if err := s.checkCursor(ctx); err != nil {
+		return false, err
+	}
 	if s.cursor == nil {
 		if err := s.load(ctx); err != nil {
 			return false, err
@@ -117,6 +124,18 @@ func (s *Sequencer) RunRound(ctx context.Context) (isBusy bool, err error) {
 		err = fmt.Errorf("%w: %w", ErrZoneDelayed, s.zoneErr)
 	}
 	return s.hasRaised || len(s.held) > 0, err
+}
+
+// checkCursor drops s.cursor if it is no longer the stored one. A sequencer that has events finds that out when it writes.
+func (s *Sequencer) checkCursor(ctx context.Context) error {
+	if s.cursor == nil || s.options.Now().Sub(s.checkedAt).Abs() < cursorCheckInterval {
+		return nil
+	}
+	stored, err := s.log.readCursor(ctx)
+	if s.checkedAt = s.options.Now(); err == nil && stored.version != s.cursor.version {
+		s.cursor = nil
+	}
+	return err
 }
 
 // finishStart clears cursor.IsStarting once the transactions that may precede the generation have finished. All their
@@ -147,7 +166,7 @@ func (s *Sequencer) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if round.IsStarting {
+	if s.checkedAt = s.options.Now(); round.IsStarting {
 		if s.unfinished, err = s.log.listParticipants(ctx); err != nil {
 			return err
 		}
@@ -214,7 +233,7 @@ func (s *Sequencer) publishNewEvents(ctx context.Context) error {
 	if len(published) == 0 && !s.hasSkippedZone || len(cut.Held) > maxHeldRecords || slices.ContainsFunc(held, journal.IsSummary) {
 		published, held = nil, reading.Events
 	} else {
-		round, s.hasSkippedZone = s.makeRound(cut, published), false
+		round, s.hasSkippedZone, s.checkedAt = s.makeRound(cut, published), false, s.options.Now()
 		storeRound = shareCall(func() error { return s.log.writeCursor(ctx, round) })
 	}
 	if slices.ContainsFunc(published, journal.IsSummary) {

@@ -100,7 +100,7 @@ func (z *zoneRound) run(ctx context.Context) {
 	z.head.interrupt(z.round)
 	z.err = z.writeHead(ctx)
 	if errors.Is(z.err, kv.ErrMayBeLost) {
-		z.err = nil // No process can read the head until Log.RepairAfterLoss starts a generation.
+		z.err = nil // No process can read the head until the zone is repaired.
 	}
 }
 

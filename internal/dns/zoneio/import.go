@@ -268,7 +268,7 @@ func (j *importJob) freezeReplaced(ctx context.Context, apex []byte) (*zone.SOA,
 	soa, err := j.ReadSOA(ctx, j.replaced)
 	switch {
 	case errors.Is(err, zone.ErrCorruptStripe) || errors.Is(err, kv.ErrMayBeLost):
-		return j.replaced.SOA, nil // A replacement must be able to repair a zone that has lost its apex.
+		return j.GetLog().EstimateSOA(ctx, j.replaced, true) // A replacement must be able to repair a zone that has lost its apex.
 	case err == nil && sealErr != nil:
 		soa.Data = zone.CopyWithSerial(soa.Data, soa.GetSerial(0)+1)
 	}

@@ -18,6 +18,8 @@ const probeAttempts = 3
 type partialSnapshot struct {
 	pin         kv.PinID
 	unavailable []kv.ShardID
+	// resolvesLocks says that the skipped shards are only damaged, so that every status record that is left can be read.
+	resolvesLocks bool
 }
 
 // FindUnavailableShards returns, in order, the shards that answer no read, the catalog shard included.
@@ -69,6 +71,15 @@ func (c *Cluster) SkipShards(ctx context.Context, unavailable []kv.ShardID) (ski
 	skipping = new(*c)
 	skipping.partial = partial
 	return skipping, release, nil
+}
+
+// SkipDamagedShards is SkipShards for the exports of damaged zones. unavailable lists the shards that answer no read at all.
+func (c *Cluster) SkipDamagedShards(ctx context.Context, damaged, unavailable []kv.ShardID) (skipping *Cluster, release func(), err error) {
+	// The result also pins the damaged shards, since there may be no others.
+	if skipping, release, err = c.SkipShards(ctx, unavailable); err == nil {
+		skipping.partial.unavailable, skipping.partial.resolvesLocks = slices.Concat(damaged, unavailable), len(unavailable) == 0
+	}
+	return skipping, release, err
 }
 
 // ScanValues passes the stripes, pages and mirrors of a zone to visit, one call at a time, except those in the unavailable

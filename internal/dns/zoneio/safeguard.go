@@ -12,6 +12,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // An export has two comment lines, by which an import recognizes that it is incomplete or outdated.
@@ -90,11 +91,14 @@ func (j *importJob) findRisk(ctx context.Context, content *zonefile.Zone) error 
 		)
 	}
 	var served contentDigest
-	_, err := j.exportZone(ctx, content.Layout.Apex, j.takeSnapshot, func(records []zone.Record) error { served.add(records); return nil })
+	isComplete, err := j.digestServed(ctx, &served)
 	if err != nil {
 		return hideOutcome("the input cannot be compared with the served zone", err)
 	}
-	if j.comments.hasEnd && j.comments.zoneTag == getZoneTag(j.Catalog.GetState(), j.replaced) && j.comments.digest != served.sum.Load() {
+	isOwnExport := j.comments.hasEnd && j.comments.zoneTag == getZoneTag(j.Catalog.GetState(), j.replaced)
+	if isOwnExport && !isComplete {
+		return errors.New("the zone is damaged, so it may have been updated after the input was exported from it")
+	} else if isOwnExport && j.comments.digest != served.sum.Load() {
 		return ErrOutdatedExport
 	}
 	servedCount := served.recordCount.Load()
@@ -103,4 +107,26 @@ func (j *importJob) findRisk(ctx context.Context, content *zonefile.Zone) error 
 		return fmt.Errorf("the zone would shrink from %d to %d records, so %w", servedCount, content.RecordCount, ErrLargeReduction)
 	}
 	return nil
+}
+
+// digestServed adds the records of the frozen zone to digest. isComplete is false if it has left out damaged shards.
+func (j *importJob) digestServed(ctx context.Context, digest *contentDigest) (isComplete bool, _ error) {
+	export := func(cluster *Cluster) error {
+		*digest = contentDigest{}
+		_, err := cluster.exportZone(ctx, j.replaced.Layout.Apex, cluster.takeSnapshot, func(records []zone.Record) error { digest.add(records); return nil })
+		return err
+	}
+	if err := export(j.Cluster); !errors.Is(err, kv.ErrMayBeLost) {
+		return true, err
+	}
+	damaged, err := j.FindDamagedShards(ctx, []*catalog.Zone{j.replaced}, nil)
+	if err != nil {
+		return false, err
+	}
+	skipping, release, err := j.SkipDamagedShards(ctx, damaged, nil)
+	if err != nil {
+		return false, err
+	}
+	defer release()
+	return false, export(skipping)
 }

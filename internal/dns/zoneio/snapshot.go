@@ -123,8 +123,8 @@ func (s *snapshot) findSOA(ctx context.Context) (zone.Record, error) {
 	}
 	apex := s.entry.Layout.Apex
 	state := s.cluster.Catalog.GetState()
-	if s.entry.SOA != nil && s.cluster.partial.skips(state.MakeKey(s.entry.ID, apex).Shard(state.ShardCount)) {
-		return s.entry.SOA.ToRecord(apex, time.Now().Unix()), nil
+	if s.cluster.partial != nil {
+		return s.readPartialSOA(ctx, state)
 	}
 	if s.items == nil {
 		soa, err := s.cluster.ReadSOA(ctx, s.entry)
@@ -151,6 +151,21 @@ func (s *snapshot) findSOA(ctx context.Context) (zone.Record, error) {
 		return soa.ToRecord(apex, time.Now().Unix()), nil
 	}
 	return zone.Record{}, cmp.Or(err, errors.New("the snapshot has no apex stripe"))
+}
+
+// readPartialSOA estimates the serial if the apex cannot be read.
+func (s *snapshot) readPartialSOA(ctx context.Context, state *catalog.State) (zone.Record, error) {
+	apex, partial := s.entry.Layout.Apex, s.cluster.partial
+	if !partial.skips(state.MakeKey(s.entry.ID, apex).Shard(state.ShardCount)) {
+		if soa, err := s.cluster.ReadSOA(ctx, s.entry); err == nil {
+			return soa.ToRecord(apex, time.Now().Unix()), nil
+		}
+	}
+	soa, err := s.cluster.GetLog().EstimateSOA(ctx, s.entry, partial.resolvesLocks || s.entry.SOA == nil)
+	if soa == nil {
+		return zone.Record{}, cmp.Or(err, errors.New("no available shard has the SOA record"))
+	}
+	return soa.ToRecord(apex, time.Now().Unix()), nil
 }
 
 // ignoresLocks reports whether the value of a locked stripe is independent of the pinned status records.
@@ -220,6 +235,8 @@ func (s *snapshot) scanShard(ctx context.Context, shard kv.ShardID, pacer *overl
 			case !transaction.IsIntent(item.Value):
 			case s.view != nil:
 				item.Value, err = transaction.ReadJournaledValue(ctx, s.cluster.Store, item.Key, item.Value)
+			case s.cluster.partial != nil && s.cluster.partial.resolvesLocks:
+				item.Value, err = transaction.ReadSurvivingValue(ctx, s.cluster.Store, item.Key, item.Value)
 			case s.ignoresLocks():
 				item.Value, err = transaction.GetOldValue(item.Value)
 			}

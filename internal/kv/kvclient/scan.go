@@ -84,9 +84,17 @@ func (c *Client) ScanPinned(ctx context.Context, shard kv.ShardID, pin kv.PinID,
 func (c *Client) ScanPinnedZones(
 	ctx context.Context, shard kv.ShardID, pin kv.PinID, first, last kv.ZoneID, visit func([]kv.Item) error,
 ) error {
-	s := scan{client: c, slots: rand.Perm(kv.GroupSize), request: storagerpc.ScanRequest{
-		Pin: storagerpc.Pin{Shard: shard, ID: pin}, First: kv.FirstKey(first), Last: kv.LastKey(last),
-	}}
+	return c.scanPages(ctx, storagerpc.ScanRequest{Pin: storagerpc.Pin{Shard: shard, ID: pin}, First: kv.FirstKey(first), Last: kv.LastKey(last)}, visit)
+}
+
+// ScanSurvivors implements kv.SurvivorScanner.
+func (c *Client) ScanSurvivors(ctx context.Context, shard kv.ShardID, pin kv.PinID, zone kv.ZoneID, visit func([]kv.Item) error) error {
+	request := storagerpc.ScanRequest{Pin: storagerpc.Pin{Shard: shard, ID: pin}, First: kv.FirstKey(zone), Last: kv.LastKey(zone), AcceptsDamage: true}
+	return c.scanPages(ctx, request, visit)
+}
+
+func (c *Client) scanPages(ctx context.Context, request storagerpc.ScanRequest, visit func([]kv.Item) error) error {
+	s := scan{client: c, slots: rand.Perm(kv.GroupSize), request: request}
 	for {
 		page, err := s.visitPage(ctx, visit)
 		if err != nil || page.last.Compare(s.request.Last) >= 0 {
@@ -142,8 +150,10 @@ func (s *scan) attemptPage(ctx context.Context) (mergedPage, error) {
 		case <-time.After(pageHedgeDelay):
 		case response := <-responses:
 			finishedCount++
-			if errors.Is(response.err, kv.ErrMayBeLost) {
+			if isRefused := errors.Is(response.err, kv.ErrMayBeLost); isRefused && !s.request.AcceptsDamage {
 				return mergedPage{}, kv.ErrMayBeLost
+			} else if isRefused {
+				response.err = errors.New("the server runs an earlier build, which cannot read a damaged zone: upgrade it first")
 			}
 			if pages[response.slot] = response.page; response.err != nil {
 				lastErr = response.err

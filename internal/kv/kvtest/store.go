@@ -299,7 +299,7 @@ func (s *Store) ScanPinned(ctx context.Context, shard kv.ShardID, pin kv.PinID, 
 	return s.ScanSurvivors(ctx, shard, pin, zone, visit)
 }
 
-// ScanSurvivors is ScanPinned that also reads a damaged zone.
+// ScanSurvivors implements kv.SurvivorScanner.
 func (s *Store) ScanSurvivors(_ context.Context, shard kv.ShardID, pin kv.PinID, zone kv.ZoneID, visit func([]kv.Item) error) error {
 	s.mutex.Lock()
 	values, isPinned := s.shards[shard].pins[pin]

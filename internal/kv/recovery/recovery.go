@@ -38,6 +38,8 @@ type Assessment struct {
 	// RecordCount is the most records that any server holds. Of these, FullCopyCount are certain
 	// to be recovered; the others need fragments from an older disk.
 	RecordCount, FullCopyCount int
+	// Stranded lists the servers that an interrupted recovery has left frozen, if a quorum of the others serves. Nothing is lost then.
+	Stranded []kv.ServerID
 }
 
 // Report describes a finished recovery.
@@ -47,6 +49,10 @@ type Report struct {
 	LostByZone map[kv.ZoneID]int
 	// Applied is the index whose state was recovered. Later updates are lost, in unknown number.
 	Applied kv.Index
+	// Thawed is Assessment.Stranded. Unless it is empty, the shard was not restarted.
+	Thawed []kv.ServerID
+	// Group is that of the restarted shard.
+	Group kv.Group
 }
 
 // Group reaches the servers that are to hold the shard, indexed by slot. All must be running.
@@ -57,6 +63,8 @@ type Group struct {
 	// Epoch and CatalogVersion are the highest that the caller knows.
 	Epoch          kv.Epoch
 	CatalogVersion kv.CatalogVersion
+	// GetTarget finds a server that is leaving the shard, and is not among Targets.
+	GetTarget func(kv.ServerID) (transport.Target, bool)
 }
 
 func callAll[Request, Response any](
@@ -64,7 +72,8 @@ func callAll[Request, Response any](
 ) (responses [kv.GroupSize]Response, err error) {
 	for slot, target := range g.Targets {
 		if responses[slot], err = transport.Call(ctx, g.Peer, target, method, request); err != nil {
-			return responses, fmt.Errorf("recovery needs all %d servers of shard %d running, if need be on an empty disk: %s: %w",
+			return responses, fmt.Errorf("recovery needs all %d servers of shard %d running, if need be on an empty disk, "+
+				"or listed in --gone: %s: %w",
 				kv.GroupSize, g.Shard, target, err)
 		}
 	}
@@ -79,40 +88,97 @@ func (g *Group) Assess(ctx context.Context) (Assessment, error) {
 	if err != nil {
 		return assessment, err
 	}
-	isInterrupted, servingCount := false, 0
+	var memberships []shard.Membership
+	var frozen []kv.ServerID
+	isLive, servingCount := map[shard.Member]bool{}, 0
 	for _, status := range statuses {
-		for _, replica := range status.Replicas {
-			if replica.Shard != g.Shard {
-				continue
-			}
-			isInterrupted = isInterrupted || replica.Phase == shard.Frozen
-			assessment.RecordCount = max(assessment.RecordCount, replica.RecordCount)
-			assessment.FullCopyCount = max(assessment.FullCopyCount, replica.UnreducedCount)
-			if slices.Contains(replica.Membership.Voters[:], shard.Member{ID: replica.ID, Server: status.Server}) && replica.ID != 0 {
-				assessment.Current = append(assessment.Current, status.Server)
-				assessment.Applied = max(assessment.Applied, replica.Applied)
-				if replica.Serving {
-					servingCount++
-				}
-			}
+		replica, member := g.findReplica(&status)
+		if replica.Phase == shard.Frozen {
+			frozen = append(frozen, status.Server)
+		}
+		assessment.RecordCount = max(assessment.RecordCount, replica.RecordCount)
+		assessment.FullCopyCount = max(assessment.FullCopyCount, replica.UnreducedCount)
+		if member.ID == 0 || !slices.Contains(replica.Membership.Voters[:], member) {
+			continue
+		}
+		isLive[member], memberships = true, append(memberships, replica.Membership)
+		assessment.Current = append(assessment.Current, status.Server)
+		assessment.Applied = max(assessment.Applied, replica.Applied)
+		if replica.Serving {
+			servingCount++
 		}
 	}
 	switch {
-	case len(assessment.Current) < kv.Quorum || isInterrupted:
+	case len(assessment.Current) < kv.Quorum:
+		return assessment, nil
+	case !slices.ContainsFunc(memberships, func(m shard.Membership) bool { return g.hasOutgoingQuorum(ctx, &m, isLive) }):
 		return assessment, nil
 	case servingCount < kv.Quorum:
 		return assessment, fmt.Errorf("shard %d, servers %v: %w", g.Shard, assessment.Current, ErrUndecided)
+	case len(frozen) > 0:
+		assessment.Stranded = frozen
+		return assessment, nil
 	default:
 		return assessment, fmt.Errorf("shard %d, servers %v: %w", g.Shard, assessment.Current, ErrNotNeeded)
 	}
+}
+
+// findReplica returns zero values if the server has no replica of the shard.
+func (g *Group) findReplica(status *storagerpc.Status) (shard.ReplicaStatus, shard.Member) {
+	for _, replica := range status.Replicas {
+		if replica.Shard == g.Shard {
+			return replica, shard.Member{ID: replica.ID, Server: status.Server}
+		}
+	}
+	return shard.ReplicaStatus{}, shard.Member{}
+}
+
+// hasOutgoingQuorum reports whether a quorum of the voters that preceded a joint configuration is left. Without it no leader
+// can be elected, however many of the new voters are intact. It is true for any other configuration.
+func (g *Group) hasOutgoingQuorum(ctx context.Context, m *shard.Membership, isLive map[shard.Member]bool) bool {
+	if m.Outgoing.ID == 0 {
+		return true
+	}
+	liveCount := 0
+	for slot, voter := range m.Voters {
+		if kv.Slot(slot) != m.ChangingSlot && isLive[voter] {
+			liveCount++
+		}
+	}
+	if target, isKnown := g.GetTarget(m.Outgoing.Server); liveCount == kv.Quorum-1 && isKnown {
+		status, err := transport.Call(ctx, g.Peer, target, storagerpc.GetStatus, struct{}{})
+		_, member := g.findReplica(&status)
+		return err == nil && member == m.Outgoing
+	}
+	return liveCount >= kv.Quorum
+}
+
+// thawServers lets the stranded servers rebuild.
+func (g *Group) thawServers(ctx context.Context, stranded []kv.ServerID) error {
+	request := storagerpc.AdoptRequest{Shard: g.Shard, Group: kv.Group{Epoch: g.Epoch}}
+	for slot, target := range g.Targets {
+		request.Group.Servers[slot] = target.ID
+	}
+	for _, target := range g.Targets {
+		if slices.Contains(stranded, target.ID) {
+			if _, err := transport.Call(ctx, g.Peer, target, storagerpc.Thaw, request); err != nil {
+				return fmt.Errorf("let %s rejoin shard %d: %w", target, g.Shard, err)
+			}
+		}
+	}
+	return nil
 }
 
 // Recover gives all five servers a full copy of every value that can still be decoded, and starts
 // a new Raft group on them. After an interruption it can be run again.
 func (g *Group) Recover(ctx context.Context) (Report, error) {
 	report := Report{LostByZone: map[kv.ZoneID]int{}}
-	if _, err := g.Assess(ctx); err != nil {
+	assessment, err := g.Assess(ctx)
+	if err != nil {
 		return report, err
+	}
+	if report.Thawed = assessment.Stranded; len(report.Thawed) > 0 {
+		return report, g.thawServers(ctx, report.Thawed)
 	}
 	states, err := callAll(ctx, g, storagerpc.Freeze, g.Shard)
 	if err != nil {
@@ -129,7 +195,7 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 		restart.Membership.Version = max(restart.Membership.Version, state.HighestIndex+indexGap)
 		restart.Membership.Voters[slot] = shard.Member{ID: shard.RaftID(rand.Uint64()>>2 | 1<<62), Server: g.Targets[slot].ID}
 	}
-	report.Applied = states[newest].Applied
+	report.Applied, report.Group = states[newest].Applied, restart.Membership.GetGroup()
 	for first, last := (kv.Key{}), (kv.Key{}); last != kv.MaxKey; first = last.Next() {
 		if last, err = g.recoverPage(ctx, first, newest, &report); err != nil {
 			return report, err

@@ -56,7 +56,7 @@ func TestRecoverRecord(t *testing.T) {
 
 // startGroup starts 5 servers that answer only GetStatus. The first currentCount have intact disks,
 // and the others are in phase otherPhase. The first servingCount serve. The first leads, and has noticed no loss.
-func startGroup(t *testing.T, currentCount, servingCount int, otherPhase shard.Phase) *Group {
+func startGroup(t *testing.T, currentCount, servingCount int, otherPhase shard.Phase, edits ...func(*shard.ReplicaStatus)) *Group {
 	authority := testutil.RequireValue(pki.NewAuthority())
 	newPeer := func(role pki.Role, id kv.ServerID) *transport.Peer {
 		peer := transport.NewPeer(testutil.RequireValue(authority.Issue(role, uint32(id))), slog.New(slog.DiscardHandler))
@@ -64,12 +64,16 @@ func startGroup(t *testing.T, currentCount, servingCount int, otherPhase shard.P
 		return peer
 	}
 	group := &Group{Peer: newPeer(pki.RoleAdmin, 1), Shard: 1}
+	group.GetTarget = func(id kv.ServerID) (transport.Target, bool) { return group.Targets[id-1], true }
 	for slot := range kv.GroupSize {
 		server, replica := kv.ServerID(slot+1), shard.ReplicaStatus{Shard: group.Shard, Phase: otherPhase}
 		if slot < currentCount {
 			replica.Phase, replica.ID, replica.Applied, replica.RecordCount = shard.Following, shard.RaftID(server), kv.Index(10+slot), 40
 			replica.Serving, replica.Leading, replica.CurrentCount = slot < servingCount, slot == 0, kv.GroupSize
 			replica.Membership.Voters[slot] = shard.Member{ID: replica.ID, Server: server}
+		}
+		for _, edit := range edits {
+			edit(&replica)
 		}
 		peer := newPeer(pki.RoleServer, server)
 		transport.Handle(peer, storagerpc.GetStatus, func(context.Context, struct{}) (storagerpc.Status, error) {
@@ -120,4 +124,18 @@ func TestRecoveryKeepsOnlyDecidedStatusRecords(t *testing.T) {
 		recovered := recoverRecord(statusKey, records, 0, &Report{Applied: 10})
 		require.Equal(t, isKept, recovered.HasValue(), "phase %d", phase)
 	}
+}
+
+// Server 3 has rebuilt its disk, and replaces its earlier Raft ID, when servers 4 and 5 lose theirs.
+func TestJointConfigurationNeedsAQuorumOfBothHalves(t *testing.T) {
+	makeJoint := func(replica *shard.ReplicaStatus) {
+		for slot := range replica.Membership.Voters {
+			replica.Membership.Voters[slot] = shard.Member{ID: shard.RaftID(slot + 1), Server: kv.ServerID(slot + 1)}
+		}
+		replica.Membership.ChangingSlot, replica.Membership.Outgoing = 2, shard.Member{ID: 99, Server: 3}
+	}
+	_, err := startGroup(t, 3, 2, shard.Joining, makeJoint).Assess(t.Context())
+	require.NoError(t, err, "2 of the outgoing voters are left")
+	_, err = startGroup(t, 4, 3, shard.Joining, makeJoint).Assess(t.Context())
+	require.ErrorIs(t, err, ErrNotNeeded, "3 of the outgoing voters are left")
 }

@@ -9,6 +9,7 @@ import (
 
 // The methods of this file serve an operator's recovery of a shard that has lost its quorum of
 // disks: Freeze on all five servers, ReadFrozen and WriteFrozen for each page, then Restart.
+// If that is interrupted once a quorum serves, Thaw lets the other replicas join it.
 
 // FrozenState describes what a frozen replica holds.
 type FrozenState struct {
@@ -71,6 +72,19 @@ func (h *Host) WriteFrozen(shard kv.ShardID, packed pagemerge.Packed) error {
 	})
 	h.commitDurably()
 	return h.err
+}
+
+// Thaw makes a frozen replica rebuild from the other members of group, which serve without it.
+func (h *Host) Thaw(shard kv.ShardID, group kv.Group) error {
+	r, err := h.findFrozen(shard)
+	if err != nil {
+		return err
+	}
+	h.beginCall()
+	r.store.Phase = Joining
+	r.store.saveDurably()
+	h.commitDurably()
+	return h.Adopt(shard, group)
 }
 
 // Restart makes a frozen replica a member of a new Raft group. Its records must equal those of the

@@ -36,6 +36,9 @@ func (r *Runner) Serve(peer *transport.Peer) {
 	handleQuery(r, peer, storagerpc.ReadFrozen, func(host *shard.Host, request storagerpc.ScanRequest) (*pagemerge.Page, error) {
 		return host.ReadFrozen(request.Shard, request.First)
 	})
+	handleCommand(r, peer, storagerpc.Thaw, func(host *shard.Host, request storagerpc.AdoptRequest) error {
+		return host.Thaw(request.Shard, request.Group)
+	})
 	handleCommand(r, peer, storagerpc.WriteFrozen, func(host *shard.Host, request storagerpc.WriteFrozenRequest) error {
 		return host.WriteFrozen(request.Shard, request.Records)
 	})
@@ -75,7 +78,7 @@ func (r *Runner) scanPinned(ctx context.Context, request storagerpc.ScanRequest)
 	}
 	table := r.options.Host.Tables.Get(request.Shard)
 	for offset := range last - first + 1 {
-		if table != nil && table.IsDamaged(first+offset) {
+		if table != nil && !request.AcceptsDamage && table.IsDamaged(first+offset) {
 			return nil, kv.ErrMayBeLost
 		}
 	}

@@ -40,6 +40,8 @@ var (
 	ReadFrozen = transport.Method[ScanRequest, *pagemerge.Page]{Name: "node.frozen.read", Roles: operators}
 	// WriteFrozen is shard.Host.WriteFrozen.
 	WriteFrozen = transport.Method[WriteFrozenRequest, struct{}]{Name: "node.frozen.write", Roles: operators}
+	// Thaw is shard.Host.Thaw. The release of kv.Format2 lacks it.
+	Thaw = transport.Method[AdoptRequest, struct{}]{Name: "node.frozen.thaw", Roles: operators}
 	// Restart is shard.Host.Restart.
 	Restart = transport.Method[RestartRequest, struct{}]{Name: "node.frozen.restart", Roles: operators}
 )
@@ -81,6 +83,8 @@ type ScanRequest struct {
 	First, Last kv.Key
 	// IsSmall asks for a smaller page. The first release ignores it.
 	IsSmall bool `cbor:",omitempty"`
+	// AcceptsDamage asks for the page even if its zone is damaged. The release of kv.Format2 ignores it.
+	AcceptsDamage bool `cbor:",omitempty"`
 }
 
 // AdoptRequest names a shard with its last known group.

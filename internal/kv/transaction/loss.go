@@ -3,7 +3,9 @@ package transaction
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -32,4 +34,61 @@ func checkStatusIntact(ctx context.Context, store kv.Store, owner *Owner, zone k
 func IsPendingStatus(key kv.Key, value []byte) bool {
 	record, err := viewParticipant(value)
 	return err == nil && record.getOwner().statusKey == key && record.getPhase() == phasePending
+}
+
+// GetParticipantZone returns the zone of the transaction, if value is one of its participant records.
+func GetParticipantZone(value []byte) (zone kv.ZoneID, isParticipant bool) {
+	record, err := viewParticipant(value)
+	if err != nil {
+		return 0, false
+	}
+	return record.getZone(), true
+}
+
+// ReadSurvivingValue resolves value, an intent that a scan has found at key in a damaged zone. If the decision is lost, it
+// returns the new value, because the update may have been acknowledged.
+func ReadSurvivingValue(ctx context.Context, store kv.Store, key kv.Key, value []byte) ([]byte, error) {
+	if isFormat1Intent(value) {
+		return readSurvivingIntent(ctx, store, key, value)
+	}
+	held, err := parseLock(value, 0)
+	if err != nil || !held.hasChange() {
+		return held.oldValue, err
+	}
+	// The key itself may be in a damaged shard.
+	phases, _, err := readPhases(ctx, store, held.owners)
+	if current := phases[held.owners[0]]; err != nil || current != phaseDeleted {
+		value, _ = held.getVisible(current == phaseCommitted)
+		return value, err
+	}
+	for {
+		results, err := Read(ctx, store, key)
+		switch {
+		case err == nil:
+			return results[0].Value, nil
+		case !errors.Is(err, kv.ErrMayBeLost):
+			return nil, err
+		case held.owners[0].isAbandoned(time.Now()):
+			return held.newValue, nil
+		}
+		// A front end whose update the damaged shard has refused is about to release its other locks.
+		if err := store.Sleep(ctx, maxPollDelay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func readSurvivingIntent(ctx context.Context, store kv.Store, key kv.Key, value []byte) ([]byte, error) {
+	held, err := parseIntent(value)
+	if err != nil {
+		return nil, fmt.Errorf("key %s: %w", key, err)
+	}
+	results, err := Read(ctx, store, key)
+	if errors.Is(err, kv.ErrMayBeLost) {
+		value, _ = held.getVisible(0, true)
+		return value, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return results[0].Value, nil
 }

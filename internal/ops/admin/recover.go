@@ -12,19 +12,22 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/kv/recovery"
-	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 )
 
 // reseedTimeout bounds the wait for the recovered shards to elect their leaders.
 const reseedTimeout = time.Minute
 
-// catalogFetchTimeout bounds the wait for the servers to fetch a catalog change.
-const catalogFetchTimeout = 5 * time.Second
+// historyTimeout bounds the wait for the recovered shards to start a new generation of the histories.
+const historyTimeout = 30 * time.Second
+
+// parallelRepairCount limits the zones that AcceptLoss imports at once.
+const parallelRepairCount = 16
 
 // A shard that does not serve is assessed every assessmentInterval, until it serves, is found lost, or
 // assessmentTimeout has passed for all shards together.
@@ -40,22 +43,24 @@ type RecoveryPlan struct {
 	groups    []*recovery.Group
 	// needsReseed says that the catalog log restarts from the newest copy that a server has cached.
 	needsReseed bool
+	// leavesShards says that a shard without a quorum is not in groups.
+	leavesShards bool
 }
 
 // IsEmpty reports whether nothing needs a recovery.
 func (p RecoveryPlan) IsEmpty() bool { return len(p.groups) == 0 && !p.needsReseed }
 
 // PlanRecovery finds the shards among ids that have lost a quorum of their disks, and writes what
-// their recovery may lose to output. An empty ids selects every shard. It changes nothing.
-func (s *Session) PlanRecovery(ctx context.Context, ids []kv.ShardID, output io.Writer) (RecoveryPlan, error) {
+// their recovery may lose to output. An empty ids selects every shard. Other servers take the slots of those in gone.
+// It changes nothing.
+func (s *Session) PlanRecovery(ctx context.Context, ids []kv.ShardID, gone []kv.ServerID, output io.Writer) (RecoveryPlan, error) {
 	if err := s.FetchNewestCatalog(ctx); err != nil {
 		return RecoveryPlan{}, err
 	}
-	plan, err := s.assessShards(ctx, ids, output)
+	plan, err := s.assessShards(ctx, ids, gone, output)
 	if err != nil {
 		return RecoveryPlan{}, err
 	}
-	plan.needsReseed = len(plan.groups) > 0 && plan.groups[0].Shard == kv.CatalogShard
 	if !plan.needsReseed { // An earlier recovery may have been interrupted.
 		_, err := s.Catalog.Refresh(ctx)
 		plan.needsReseed = errors.Is(err, catalog.ErrLogLost)
@@ -68,18 +73,27 @@ func (s *Session) PlanRecovery(ctx context.Context, ids []kv.ShardID, output io.
 }
 
 // assessShards returns the groups that need a recovery, in the order of their shards.
-func (s *Session) assessShards(ctx context.Context, ids []kv.ShardID, output io.Writer) (plan RecoveryPlan, err error) {
+func (s *Session) assessShards(ctx context.Context, ids []kv.ShardID, gone []kv.ServerID, output io.Writer) (plan RecoveryPlan, err error) {
 	status := s.GetStatus(ctx)
 	if len(ids) > 0 && int(slices.Max(ids)) > status.ShardCount {
 		return plan, fmt.Errorf("shard %d does not exist, expected 0 to %d", slices.Max(ids), status.ShardCount)
 	}
 	slices.SortFunc(status.UnhealthyShards, func(a, b clusterstatus.ShardStatus) int { return cmp.Compare(a.Shard, b.Shard) })
+	substitutes, err := chooseSubstitutes(s.Catalog.GetState(), status, gone)
+	if err != nil {
+		return plan, err
+	}
 	deadline := time.Now().Add(assessmentTimeout)
 	for _, shard := range status.UnhealthyShards {
-		if kv.GroupSize-len(shard.Missing) >= kv.Quorum || len(ids) > 0 && !slices.Contains(ids, shard.Shard) {
+		hasQuorum := kv.GroupSize-len(shard.Missing) >= kv.Quorum
+		if len(ids) > 0 && !slices.Contains(ids, shard.Shard) {
+			plan.leavesShards = plan.leavesShards || !hasQuorum
 			continue
 		}
-		group, err := s.findRecoveryGroup(shard, status.CatalogVersion)
+		if hasQuorum && !shard.HasFrozenMember {
+			continue
+		}
+		group, err := s.findRecoveryGroup(shard, status.CatalogVersion, substitutes)
 		if err != nil {
 			return plan, err
 		}
@@ -92,11 +106,17 @@ func (s *Session) assessShards(ctx context.Context, ids []kv.ShardID, output io.
 		case errors.Is(err, recovery.ErrNotNeeded):
 			continue
 		case errors.Is(err, recovery.ErrUndecided):
-			plan.Undecided = errors.Join(plan.Undecided, err)
+			plan.Undecided, plan.leavesShards = errors.Join(plan.Undecided, err), true
 			continue
 		case err != nil:
 			return plan, err
+		case len(assessment.Stranded) > 0:
+			fmt.Fprintf(output, "shard %s: an interrupted recovery has left out servers %v; nothing more is lost\n",
+				formatShard(shard.Shard), assessment.Stranded)
+			plan.groups = append(plan.groups, group)
+			continue
 		}
+		plan.needsReseed = plan.needsReseed || shard.Shard == kv.CatalogShard
 		fmt.Fprintf(output, "shard %s: intact disks on servers %v of %v; updates after index %d are lost; "+
 			"%d of %d records have a full copy, the others need fragments from older disks\n",
 			formatShard(shard.Shard), assessment.Current, shard.Nodes, assessment.Applied, assessment.FullCopyCount, assessment.RecordCount)
@@ -105,12 +125,43 @@ func (s *Session) assessShards(ctx context.Context, ids []kv.ShardID, output io.
 	return plan, nil
 }
 
-func (s *Session) findRecoveryGroup(shard clusterstatus.ShardStatus, version kv.CatalogVersion) (*recovery.Group, error) {
+// chooseSubstitutes returns, for each of gone, a running server of its failure domain: its replacement, or else the newest.
+func chooseSubstitutes(state *catalog.State, status *clusterstatus.Status, gone []kv.ServerID) (map[kv.ServerID]kv.ServerID, error) {
+	isReachable := map[kv.ServerID]bool{}
+	for _, node := range status.Servers {
+		isReachable[node.ID] = node.State != clusterstatus.ServerUnreachable
+	}
+	substitutes := map[kv.ServerID]kv.ServerID{}
+	for _, id := range gone {
+		lost := state.FindServer(id)
+		if lost == nil {
+			return nil, fmt.Errorf("server %d %w", id, catalog.ErrNotFound)
+		}
+		if isReachable[id] {
+			return nil, fmt.Errorf("server %d is running, so it is not gone", id)
+		}
+		for _, server := range state.Servers {
+			if server.Domain == lost.Domain && isReachable[server.ID] && !server.IsDraining {
+				if substitutes[id] = server.ID; server.Replaces == id {
+					break
+				}
+			}
+		}
+		if substitutes[id] == 0 {
+			return nil, fmt.Errorf("no other server of failure domain %q runs, so none can take the shards of server %d", state.FailureDomains[lost.Domain], id)
+		}
+	}
+	return substitutes, nil
+}
+
+func (s *Session) findRecoveryGroup(
+	shard clusterstatus.ShardStatus, version kv.CatalogVersion, substitutes map[kv.ServerID]kv.ServerID,
+) (*recovery.Group, error) {
 	known, _ := s.Routes.GetGroup(shard.Shard)
-	group := &recovery.Group{Peer: s.Peer, Shard: shard.Shard, Epoch: known.Epoch, CatalogVersion: version}
+	group := &recovery.Group{Peer: s.Peer, Shard: shard.Shard, Epoch: known.Epoch, CatalogVersion: version, GetTarget: s.Routes.GetTarget}
 	for slot, id := range shard.Nodes {
 		var isKnown bool
-		if group.Targets[slot], isKnown = s.Routes.GetTarget(id); !isKnown {
+		if group.Targets[slot], isKnown = s.Routes.GetTarget(cmp.Or(substitutes[id], id)); !isKnown {
 			return nil, fmt.Errorf("the address of server %d, a member of shard %d, is unknown", id, shard.Shard)
 		}
 	}
@@ -119,11 +170,18 @@ func (s *Session) findRecoveryGroup(shard clusterstatus.ShardStatus, version kv.
 
 // Recover restarts the shards of plan, and writes what each has lost to output.
 func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writer) error {
+	hasDamage := false
 	for _, group := range plan.groups {
 		report, err := group.Recover(ctx)
 		if err != nil {
 			return err
 		}
+		if len(report.Thawed) > 0 {
+			fmt.Fprintf(output, "shard %s: servers %v rebuild from the others\n", formatShard(group.Shard), report.Thawed)
+			continue
+		}
+		s.Routes.UpdateGroup(group.Shard, report.Group)
+		hasDamage = hasDamage || group.Shard != kv.CatalogShard
 		fmt.Fprintf(output, "shard %s: recovered %s as of index %d\n", formatShard(group.Shard),
 			FormatCount(report.RecoveredCount, "record"), report.Applied)
 		for _, id := range slices.Sorted(maps.Keys(report.LostByZone)) {
@@ -133,37 +191,61 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 			}
 		}
 	}
-	if slices.ContainsFunc(plan.groups, func(group *recovery.Group) bool { return group.Shard != kv.CatalogShard }) {
+	if hasDamage {
 		fmt.Fprintln(output, damageAdvice)
 	}
-	if !plan.needsReseed {
-		return nil
+	if plan.needsReseed {
+		if err := s.restoreCatalog(ctx, output); err != nil {
+			return err
+		}
 	}
-	return s.restoreCatalog(ctx, output)
+	if hasDamage && !plan.leavesShards && s.Catalog.GetState().GetFormat() >= kv.Format2 {
+		ctx, cancel := context.WithTimeout(ctx, historyTimeout)
+		defer cancel()
+		// After a failure the sequencer does this itself, once it finds that a journal is lost.
+		_ = s.Zones.GetLog().DiscardHistories(ctx)
+	}
+	return nil
 }
 
-// AcceptLoss is Catalog.AcceptLoss, and returns once the reachable servers act on it.
-func (s *Session) AcceptLoss(ctx context.Context, ids []kv.ZoneID) error {
-	if err := s.Catalog.AcceptLoss(ctx, ids); err != nil {
+// AcceptLoss replaces each damaged one of zones by what is left of it, and writes the results to output. A zone that fails does
+// not stop the others. After an interruption it can be run again.
+func (s *Session) AcceptLoss(ctx context.Context, zones []*catalog.Zone, output io.Writer) error {
+	damaged, err := s.Zones.SelectDamagedZones(ctx, zones, nil)
+	if err != nil {
 		return err
 	}
-	callContext, cancel := context.WithTimeout(ctx, catalogFetchTimeout)
-	defer cancel()
-	state := s.Catalog.GetState()
-	var calls sync.WaitGroup
-	for _, server := range state.Servers {
-		// A server that misses this call fetches the catalog by itself, and until then fails lookups as before.
-		calls.Go(func() {
-			_, _ = kvclient.Call(callContext, s.Routes, server.ID, storagerpc.ConfirmVersion, state.Version)
+	if len(damaged) == 0 {
+		fmt.Fprintln(output, "nothing to accept: no selected zone is damaged")
+	}
+	var repairs errgroup.Group
+	repairs.SetLimit(parallelRepairCount)
+	var mutex sync.Mutex
+	errs := make([]error, len(damaged))
+	for index, served := range damaged {
+		repairs.Go(func() error {
+			hasApexNS, err := s.Zones.AcceptLoss(ctx, served, s)
+			if err != nil {
+				errs[index] = fmt.Errorf("zone %s: %w", served.Name, err)
+				return nil
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			fmt.Fprintf(output, "zone %s: accepted: the lost names get NXDOMAIN\n", served.Name)
+			if served.IsSecondary() {
+				fmt.Fprintln(output, "  it differs from its primary: copy it again with `stripedns zone import --replace --from-primary`")
+			} else if !hasApexNS {
+				fmt.Fprintln(output, "  its apex has lost every record but the SOA record: add the NS records again")
+			}
+			return nil
 		})
 	}
-	calls.Wait()
-	zones := slices.DeleteFunc(state.ListZones(), func(served *catalog.Zone) bool { return len(ids) > 0 && !slices.Contains(ids, served.ID) })
-	return s.Zones.GetLog().RepairAfterLoss(ctx, zones)
+	_ = repairs.Wait() // errs holds the errors.
+	return errors.Join(errs...)
 }
 
 const damageAdvice = "The names of the recovered shards get SERVFAIL, and transfers are refused, until each zone\n" +
-	"is restored from a backup or its loss is accepted with `stripedns shard accept-loss`."
+	"is repaired with `stripedns restore --repair` or its loss is accepted with `stripedns shard accept-loss`."
 
 func writeDamagedZones(output io.Writer, zones []string, isComplete bool) {
 	if len(zones) == 0 {

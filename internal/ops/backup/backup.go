@@ -83,16 +83,40 @@ func (s Summary) String() string {
 	return admin.FormatCount(s.ZoneCount, "zone") + " and " + admin.FormatCount(s.CredentialCount, "credential")
 }
 
+// Gaps lists what a backup has to leave out.
+type Gaps struct {
+	// Unavailable lists the shards that answer no read.
+	Unavailable []kv.ShardID
+	// Damaged lists the other shards in which some zone is damaged. Only those zones lack them.
+	Damaged []kv.ShardID
+}
+
+// FindGaps probes every shard.
+func FindGaps(ctx context.Context, cluster *zoneio.Cluster) (gaps Gaps, err error) {
+	if gaps.Unavailable = cluster.FindUnavailableShards(ctx); !slices.Contains(gaps.Unavailable, kv.CatalogShard) {
+		if _, err := cluster.Catalog.Refresh(ctx); err != nil {
+			return gaps, err
+		}
+	}
+	gaps.Damaged, err = cluster.FindDamagedShards(ctx, cluster.Catalog.GetState().ListZones(), gaps.Unavailable)
+	return gaps, err
+}
+
+// ListShards returns the shards of both kinds in order.
+func (g Gaps) ListShards() []kv.ShardID {
+	return slices.Sorted(slices.Values(slices.Concat(g.Unavailable, g.Damaged)))
+}
+
 // Write saves every zone and credential to output. A zone that is deleted meanwhile is left out. With
-// missingShards, from zoneio.Cluster.FindUnavailableShards, the archive is marked as incomplete.
+// gaps, the archive is marked as incomplete.
 func Write(
-	ctx context.Context, cluster *zoneio.Cluster, keys *keymanager.Manager, secrets *tsigstore.Store, missingShards []kv.ShardID, output io.Writer,
+	ctx context.Context, cluster *zoneio.Cluster, keys *keymanager.Manager, secrets *tsigstore.Store, gaps Gaps, output io.Writer,
 ) (Summary, error) {
-	if _, err := cluster.Catalog.Refresh(ctx); err != nil && !slices.Contains(missingShards, kv.CatalogShard) {
+	if _, err := cluster.Catalog.Refresh(ctx); err != nil && !slices.Contains(gaps.Unavailable, kv.CatalogShard) {
 		return Summary{}, err
 	}
 	state := cluster.Catalog.GetState()
-	if slices.Contains(missingShards, kv.CatalogShard) {
+	if slices.Contains(gaps.Unavailable, kv.CatalogShard) {
 		assumed, err := state.AssumeImportsCommitted()
 		if err != nil {
 			return Summary{}, err
@@ -100,8 +124,8 @@ func Write(
 		state, cluster = assumed, new(*cluster)
 		cluster.Catalog = catalog.NewCatalog(cluster.Store, catalog.NewCache(assumed), catalog.Options{})
 	}
-	if len(missingShards) > 0 {
-		skipping, release, err := cluster.SkipShards(ctx, missingShards)
+	if len(gaps.Unavailable) > 0 {
+		skipping, release, err := cluster.SkipShards(ctx, gaps.Unavailable)
 		if err != nil {
 			return Summary{}, err
 		}
@@ -109,9 +133,16 @@ func Write(
 		cluster = skipping
 	}
 	w := &writer{keys: keys, archive: zip.NewWriter(output), contents: manifest{Format: formatVersion, CreatedAt: time.Now().UTC()}}
-	w.contents.MissingShards = missingShards
+	w.contents.MissingShards = gaps.ListShards()
 	// Zones with adjacent IDs share the pages of a scan.
 	zones := slices.SortedFunc(state.VisitZones, func(a, b *catalog.Zone) int { return cmp.Compare(a.ID, b.ID) })
+	if len(gaps.Damaged) > 0 {
+		release, err := w.prepareDamagedZones(ctx, cluster, zones, gaps)
+		if err != nil {
+			return Summary{}, err
+		}
+		defer release()
+	}
 	for first := 0; first < len(zones); first += zonesPerSnapshot {
 		if err := w.addZones(ctx, cluster, zones[first:min(first+zonesPerSnapshot, len(zones))], first); err != nil {
 			return Summary{}, err
@@ -132,11 +163,27 @@ func Write(
 type writer struct {
 	cluster *zoneio.Cluster
 	keys    *keymanager.Manager
+	// intactShards exports the zones in isDamaged.
+	intactShards *zoneio.Cluster
+	isDamaged    map[kv.ZoneID]bool
 
 	mutex      sync.Mutex // guards archive, contents.Zones and keyBackups
 	archive    *zip.Writer
 	contents   manifest
 	keyBackups []catalog.KeyBackup
+}
+
+func (w *writer) prepareDamagedZones(ctx context.Context, cluster *zoneio.Cluster, zones []*catalog.Zone, gaps Gaps) (release func(), _ error) {
+	damaged, err := cluster.SelectDamagedZones(ctx, zones, gaps.Unavailable)
+	if err != nil {
+		return nil, err
+	}
+	w.isDamaged = map[kv.ZoneID]bool{}
+	for _, served := range damaged {
+		w.isDamaged[served.ID] = true
+	}
+	w.intactShards, release, err = cluster.SkipDamagedShards(ctx, gaps.Damaged, gaps.Unavailable)
+	return release, err
 }
 
 // addZones exports zones, of which the first has the given index, from one snapshot.
@@ -191,7 +238,11 @@ func (w *writer) addZone(ctx context.Context, zone *catalog.Zone, fileName strin
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(w.cluster.ExportText(ctx, []byte(zone.Name), file), spooled.Close()); err != nil {
+	exporter := w.cluster
+	if w.isDamaged[zone.ID] {
+		exporter = w.intactShards
+	}
+	if err := cmp.Or(exporter.ExportText(ctx, []byte(zone.Name), file), spooled.Close()); err != nil {
 		return err
 	}
 	size, err := spool.Seek(0, io.SeekCurrent)

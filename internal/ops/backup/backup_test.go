@@ -40,7 +40,7 @@ func writeArchive(t *testing.T, cluster *zoneio.Cluster) (string, Summary) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "backup.zip"))
 	require.NoError(t, err)
 	defer file.Close()
-	summary, err := Write(t.Context(), cluster, nil, nil, nil, file)
+	summary, err := Write(t.Context(), cluster, nil, nil, Gaps{}, file)
 	require.NoError(t, err)
 	return file.Name(), summary
 }
@@ -132,7 +132,7 @@ func TestBackupWithoutMetadataGroupHasAcknowledgedImport(t *testing.T) {
 	})
 	require.NoError(t, importZone(t, cluster, "192.0.2.1"))
 	cluster.Catalog = catalog.NewCatalog(unreadableStore{store}, catalog.NewCache(published), catalog.Options{})
-	summary, err := Write(t.Context(), cluster, nil, nil, []kv.ShardID{kv.CatalogShard}, new(strings.Builder))
+	summary, err := Write(t.Context(), cluster, nil, nil, Gaps{Unavailable: []kv.ShardID{kv.CatalogShard}}, new(strings.Builder))
 	require.NoError(t, err)
 	require.Equal(t, 1, summary.ZoneCount)
 }

@@ -38,6 +38,9 @@ var ErrDamaged = errors.New("the archive is damaged")
 type RestoreOptions struct {
 	// Replace overwrites zones and credentials that exist. Without it, one that exists is an error.
 	Replace bool
+	// Repair restores only the damaged zones, and of those only the names in damaged shards. It restores no credential.
+	// While one of the selected zones is damaged, Replace treats the served zones in the same way.
+	Repair bool
 	// WithCredentials restores, and WithoutCredentials skips, the credentials that the cluster lacks
 	// or holds with another secret or scope. Unless the cluster is new, one of the two must then be set.
 	WithCredentials, WithoutCredentials bool
@@ -64,6 +67,8 @@ type restoration struct {
 	contents    manifest
 	zones       []*zoneRestoration
 	credentials []catalog.Credential
+	// keptZones describes the served zones that a repair leaves alone.
+	keptZones []ZoneResult
 }
 
 // Restore imports the zones and credentials of the archive at path. It first verifies the archive, so that a damaged or
@@ -79,6 +84,7 @@ func Restore(ctx context.Context, cluster *zoneio.Cluster, path string, options 
 	if err != nil {
 		return Summary{}, fmt.Errorf("open backup %s: %w", path, err)
 	}
+	options.WithoutCredentials = options.WithoutCredentials || options.Repair
 	restore := &restoration{cluster: cluster, options: options}
 	if err := restore.readManifest(archive); err != nil {
 		return Summary{}, fmt.Errorf("%s: %s: %w", path, manifestName, err)
@@ -171,9 +177,14 @@ func (r *restoration) resolveConflicts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.options.Repair || r.options.Replace {
+		if err := r.selectRepairs(ctx, state); err != nil {
+			return err
+		}
+	}
 	for _, zone := range r.zones {
 		served := state.FindZone(zone.Name)
-		if served != nil && !r.options.Replace {
+		if served != nil && !r.options.Replace && !zone.isDamaged {
 			return fmt.Errorf("zone %s %w", zone.Name, catalog.ErrExists)
 		}
 		zone.present = cmp.Or(served, state.FindDeletedEntry(zone.Name))
@@ -187,6 +198,34 @@ func (r *restoration) resolveConflicts(ctx context.Context) error {
 			return fmt.Errorf("%s %s %w", credential.Kind, credential.Name, catalog.ErrExists)
 		}
 	}
+	return nil
+}
+
+// selectRepairs marks the damaged zones, and drops those that RestoreOptions.Repair leaves alone. The repetition of
+// an interrupted repair would otherwise revert the zones that it has finished.
+func (r *restoration) selectRepairs(ctx context.Context, state *catalog.State) error {
+	var served []*catalog.Zone
+	for _, zone := range r.zones {
+		if entry := state.FindZone(zone.Name); entry != nil {
+			served = append(served, entry)
+		}
+	}
+	damaged, err := r.cluster.SelectDamagedZones(ctx, served, nil)
+	if err != nil || len(damaged) == 0 && !r.options.Repair {
+		return err
+	}
+	isDamaged := map[catalog.Name]bool{}
+	for _, entry := range damaged {
+		isDamaged[entry.Name] = true
+	}
+	r.zones = slices.DeleteFunc(r.zones, func(zone *zoneRestoration) bool {
+		zone.isDamaged = isDamaged[zone.Name]
+		isKept := !zone.isDamaged && state.FindZone(zone.Name) != nil
+		if isKept {
+			r.keptZones = append(r.keptZones, ZoneResult{Name: zone.Name, Notes: []string{"it is not damaged, and stays as it is"}})
+		}
+		return isKept || !zone.isDamaged && r.options.Repair
+	})
 	return nil
 }
 
@@ -221,7 +260,8 @@ func (r *restoration) forEachZone(step func(*zoneRestoration) error) {
 func (r *restoration) prepareZones(ctx context.Context) error {
 	r.forEachZone(func(zone *zoneRestoration) error {
 		if saved := zone.entry.DNSSEC; saved != nil {
-			if err := r.options.Keys.RestoreKeys(ctx, saved, r.options.SigningSecret); err != nil {
+			// A repair uses the served keys, which any one signer can supply.
+			if err := r.options.Keys.RestoreKeys(ctx, saved, r.options.SigningSecret); err != nil && !zone.keepsSigning() {
 				return err
 			}
 		}
@@ -258,6 +298,6 @@ func (r *restoration) importZones(ctx context.Context) (summary Summary, err err
 			summary.KeyBackups = append(summary.KeyBackups, r.contents.describeKeys(zone.Name, zone.entry.DNSSEC))
 		}
 	}
-	summary.ZoneCount = len(summary.Zones)
+	summary.ZoneCount, summary.Zones = len(summary.Zones), append(summary.Zones, r.keptZones...)
 	return summary, errors.Join(append(errs, r.cluster.Catalog.RecordKeyBackups(ctx, summary.KeyBackups))...)
 }

@@ -36,6 +36,8 @@ type zoneRestoration struct {
 	file  *zip.File
 	// present is the served zone, or else what the catalog kept at its deletion, or nil.
 	present *catalog.Zone
+	// isDamaged says that the served zone may have lost records.
+	isDamaged bool
 	// err is the reason why the zone is not restored.
 	err error
 }
@@ -147,14 +149,14 @@ func (z *zoneRestoration) importZone(ctx context.Context) error {
 		return z.readZone(ctx, options)
 	}
 	options := zoneio.Options{
-		Origin: []byte(z.Name), Replace: z.options.Replace, ExportedAt: z.contents.CreatedAt,
+		Origin: []byte(z.Name), Replace: z.options.Replace || z.isDamaged, ExportedAt: z.contents.CreatedAt,
 		Settings:      z.chooseSettings(),
 		ChooseSigning: func(replaced *catalog.Zone) (*zoneio.Signing, error) { return z.chooseSigning(ctx, replaced) },
 	}
 	if z.present != nil && z.present.IsSecondary() {
 		options.RefreshedID = z.present.ID // The import then fails if the zone is promoted meanwhile.
 	}
-	_, err := z.cluster.Import(ctx, source, options)
+	err := z.storeZone(ctx, source, options)
 	state := z.cluster.Catalog.GetState()
 	served := state.FindZone(z.Name)
 	if err != nil || served == nil || state.GetFormat() < kv.Format2 {
@@ -172,6 +174,26 @@ func (z *zoneRestoration) importZone(ctx context.Context) error {
 		err = cmp.Or(err, z.cluster.Catalog.SetZoneLabels(ctx, z.Name, labels))
 	}
 	return err
+}
+
+// keepsIntactShards reports whether only the names of the damaged shards are restored. A secondary zone, or one that is signed
+// elsewhere, has no updates, and must not mix two serials.
+func (z *zoneRestoration) keepsIntactShards() bool {
+	return z.isDamaged && !z.present.IsSecondary() && !z.present.HasStaticSignatures()
+}
+
+func (z *zoneRestoration) keepsSigning() bool { return z.keepsIntactShards() && !z.options.WithKeys }
+
+func (z *zoneRestoration) storeZone(ctx context.Context, source zoneio.Source, options zoneio.Options) error {
+	if !z.keepsIntactShards() {
+		_, err := z.cluster.Import(ctx, source, options)
+		return err
+	}
+	if z.keepsSigning() {
+		options.ChooseSigning = nil
+	}
+	z.addNote("it was damaged: only the names of the recovered shards come from the backup")
+	return z.cluster.RepairFromBackup(ctx, source, options)
 }
 
 func (z *zoneRestoration) describeZone(served *catalog.Zone) {

@@ -170,6 +170,8 @@ type ShardStatus struct {
 	Leader kv.ServerID `json:"leader"`
 	// Learner is the server that is rebuilding to take a slot, or 0.
 	Learner kv.ServerID `json:"learner,omitempty"`
+	// HasFrozenMember says that a server waits for `shard recover` to finish.
+	HasFrozenMember bool `json:"has_frozen_member,omitempty"`
 }
 
 // RebuildProgress describes the rebuilds that are running or queued.
@@ -299,7 +301,7 @@ func (s *Status) addShard(id kv.ShardID, view *ShardView) {
 		return
 	}
 	described := ShardStatus{Shard: id, Nodes: view.Group.Servers, Missing: []kv.ServerID{}, Learner: view.Membership.Learner.Server}
-	if view.leader != nil {
+	if described.HasFrozenMember = view.hasFrozenMember; view.leader != nil {
 		described.Leader = view.leader.Leader
 	}
 	for slot, isServing := range view.isServing {

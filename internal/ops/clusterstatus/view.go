@@ -113,7 +113,8 @@ type ShardView struct {
 	// leader is the report of the leader with the highest term, or nil.
 	leader *shard.ReplicaStatus
 	// isServing says, by slot, whether the voter replied and answers reads.
-	isServing [kv.GroupSize]bool
+	isServing       [kv.GroupSize]bool
+	hasFrozenMember bool
 	// recordCount and stripeCount are the highest among the replicas.
 	recordCount, stripeCount int
 }
@@ -132,6 +133,7 @@ func newView(state *catalog.State, reports map[kv.ServerID]*Report) *View {
 		if replica.Leading && (view.leader == nil || replica.Term > view.leader.Term) {
 			view.leader = replica
 		}
+		view.hasFrozenMember = view.hasFrozenMember || replica.Phase == shard.Frozen
 		view.recordCount = max(view.recordCount, replica.RecordCount)
 		view.stripeCount = max(view.stripeCount, replica.RecordCount-replica.AuxiliaryCount)
 	})

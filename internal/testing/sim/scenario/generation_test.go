@@ -46,7 +46,7 @@ func startGenerationInATransaction(t *testing.T, format kv.Format) (c *changelog
 	}
 	require.Error(t, cleanup(t.Context()))
 	c.Memory.WriteHook = nil
-	require.NoError(t, c.GetLog().RepairAfterLoss(t.Context(), nil))
+	require.NoError(t, c.GetLog().DiscardHistories(t.Context()))
 	return c, func() { require.NoError(t, cleanup(t.Context())) }
 }
 
@@ -83,7 +83,7 @@ func TestSOAUpdateSealsNoPartOfAnEarlierTransaction(t *testing.T) {
 func TestGenerationBeginsWithANewSerial(t *testing.T) {
 	c := changelogtest.NewCluster(t)
 	c.SetText("new", "a")()
-	require.NoError(t, c.GetLog().RepairAfterLoss(t.Context(), nil))
+	require.NoError(t, c.GetLog().DiscardHistories(t.Context()))
 	updater := changelog.Updater{Coordinator: c.Coordinator, Log: c.GetLog()}
 	request := c.NewRequest("yxrrset @ SOA ns. admin. 1 1 1 1 1", "add b 60 TXT guarded")
 	if updater.Apply(t.Context(), request).RCode == dns.RcodeSuccess {

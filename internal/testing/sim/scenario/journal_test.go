@@ -337,7 +337,7 @@ func TestGenerationStartsAlthoughRecordKeysAreReused(t *testing.T) {
 	c, low, high := newSkewedCluster(t)
 	third, fourth := c.FindLabel(3), c.FindLabel(4)
 	finishFirst, finishSecond := c.SetText("a", low, high), c.SetText("b", third, fourth)
-	require.NoError(t, c.GetLog().RepairAfterLoss(t.Context(), nil))
+	require.NoError(t, c.GetLog().DiscardHistories(t.Context()))
 	c.Sequencer = c.NewSequencer(c.Memory)
 	c.RunRounds(2)
 	require.ErrorIs(t, c.GetLog().WaitUntilSealed(t.Context(), c.Zone.ID, 0), changelog.ErrNotSealed)
