@@ -39,6 +39,8 @@ type State struct {
 	Failure string
 	// IsSettled says that the service has run here for minRetryDelay without a stall.
 	IsSettled bool
+	// IsBusy says that the service stays here until some work ends; see BeginWork.
+	IsBusy bool
 }
 
 func compareStates(a, b State) int {
@@ -49,6 +51,7 @@ func compareStates(a, b State) int {
 		return 1
 	}
 	return cmp.Or(
+		cmp.Compare(preferTrue(a.IsBusy), preferTrue(b.IsBusy)),
 		cmp.Compare(a.StalledCount, b.StalledCount),
 		cmp.Compare(preferTrue(a.IsRunning), preferTrue(b.IsRunning)),
 		cmp.Compare(preferTrue(a.IsPreferred), preferTrue(b.IsPreferred)),
@@ -78,6 +81,9 @@ type Service struct {
 	retryDelay     time.Duration
 	// isolatedSince is zero unless the member reaches no quorum of its group.
 	isolatedSince time.Time
+	// workStarts holds the start of each piece of work in progress. outrankedSince is zero unless only that keeps the service here.
+	workStarts     map[*time.Time]bool
+	outrankedSince time.Time
 }
 
 type failure struct {
@@ -103,6 +109,41 @@ func ReportProgress(ctx context.Context, subject string, err error) {
 	default:
 		s.failures[subject] = failure{cmp.Or(s.failures[subject].since, time.Now()), err}
 	}
+}
+
+// BeginWork postpones a move of the service until end is called, because the move would discard the work. Work that begins after
+// the move has become due does not postpone it. It does nothing if ctx does not come from a Service.
+func BeginWork(ctx context.Context) (end func()) {
+	s, isService := ctx.Value(contextKey{}).(*Service)
+	if !isService {
+		return func() {}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	workStarts, start := s.workStarts, new(time.Now())
+	workStarts[start] = true
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(workStarts, start)
+	}
+}
+
+// updateBusyLocked sets IsBusy from the work that began before another member became the better one.
+func (s *Service) updateBusyLocked(now time.Time, others []State) {
+	s.state.IsBusy = false
+	if !s.state.IsRunning || !s.isOutranked(others) {
+		s.outrankedSince = time.Time{}
+	} else {
+		s.outrankedSince = cmp.Or(s.outrankedSince, now)
+	}
+	for start := range s.workStarts {
+		s.state.IsBusy = s.state.IsBusy || s.state.IsRunning && !start.After(cmp.Or(s.outrankedSince, now))
+	}
+}
+
+func (s *Service) isOutranked(others []State) bool {
+	return slices.ContainsFunc(others, func(other State) bool { return compareStates(other, s.state) < 0 })
 }
 
 // GetState returns the result of the last Update.
@@ -142,7 +183,8 @@ func (s *Service) Update(ctx context.Context, view View) {
 	case !now.Before(s.retryAt):
 		s.state.StalledCount = 0
 	}
-	isChosen := view.IsEligible && !slices.ContainsFunc(others, func(other State) bool { return compareStates(other, s.state) < 0 })
+	s.updateBusyLocked(now, others)
+	isChosen := view.IsEligible && !s.isOutranked(others)
 	if !view.IsIsolated || !s.RunsWithoutQuorum {
 		s.isolatedSince = time.Time{}
 	} else if s.isolatedSince = cmp.Or(s.isolatedSince, now); s.state.IsRunning || now.Sub(s.isolatedSince) >= stallTimeout {
@@ -171,6 +213,7 @@ func (s *Service) startLocked(ctx context.Context, now time.Time) {
 	previous, done := s.done, make(chan struct{})
 	ctx, s.cancel = context.WithCancel(context.WithValue(ctx, contextKey{}, s))
 	s.state.IsRunning, s.failures, s.unstalledSince, s.done = true, map[string]failure{}, now, done
+	s.workStarts = map[*time.Time]bool{}
 	go func() {
 		defer close(done)
 		if previous != nil {
@@ -182,7 +225,7 @@ func (s *Service) startLocked(ctx context.Context, now time.Time) {
 
 func (s *Service) stopLocked(now time.Time) {
 	s.cancel()
-	s.state.IsRunning, s.state.IsSettled = false, false
+	s.state.IsRunning, s.state.IsSettled, s.state.IsBusy = false, false, false
 	if s.state.StalledCount > 0 {
 		s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
 		s.retryAt = now.Add(s.retryDelay)

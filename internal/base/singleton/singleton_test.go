@@ -107,3 +107,28 @@ func TestOnlyThePreferredOfNewMembersStarts(t *testing.T) {
 		}
 	})
 }
+
+// Every member fails one subject, while another subject needs long pieces of work.
+func TestMoveWaitsOnlyForTheWorkInProgress(t *testing.T) {
+	const workDuration = 45 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		g := newGroup()
+		var completedCount atomic.Int32
+		for _, m := range g {
+			m.Run = func(ctx context.Context) {
+				m.startCount.Add(1)
+				ReportProgress(ctx, "zone", errors.New("the primary is down"))
+				for ctx.Err() == nil {
+					end := BeginWork(ctx)
+					if timeutil.Sleep(ctx, workDuration) == nil {
+						completedCount.Add(1)
+					}
+					end()
+				}
+			}
+		}
+		g.runFor(t.Context(), workDuration+stallTimeout)
+		require.EqualValues(t, 1, completedCount.Load())
+		require.False(t, g[2].GetState().IsRunning, "work that began after the stall has kept the service")
+	})
+}

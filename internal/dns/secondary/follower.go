@@ -174,12 +174,12 @@ func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed 
 	served = current
 	status := Status{RefreshedAt: startedAt.Add(-result.age)}
 	// Only a transfer can bring the expiry forward (RFC 7314, section 4).
-	if !result.hasNewSerial && status.RefreshedAt.Before(followed.status.RefreshedAt) {
+	if !result.hasNewSerial && !followed.status.IsFromImport && status.RefreshedAt.Before(followed.status.RefreshedAt) {
 		status.RefreshedAt = followed.status.RefreshedAt
 	}
 	if err != nil {
 		f.failureCount.Add(1)
-		status = Status{RefreshedAt: followed.status.RefreshedAt, Failure: err.Error()}
+		status = Status{RefreshedAt: followed.status.RefreshedAt, Failure: err.Error(), IsFromImport: followed.status.IsFromImport}
 		if followed.status.Failure == "" {
 			f.Logger.Warn("cannot refresh a secondary zone", "zone", name.String(), "error", err)
 		}
@@ -206,7 +206,7 @@ func (f *Follower) loadStatus(ctx context.Context, served *catalog.Zone, followe
 	defer cancel()
 	status, err := ReadStatus(ctx, f.Zones, served)
 	if followed.stored = status; err == nil && status.RefreshedAt.IsZero() {
-		status.RefreshedAt = time.Now() // The zone has just been imported.
+		status.RefreshedAt, status.IsFromImport = time.Now(), true
 	}
 	f.recordStatus(ctx, served, followed, status)
 }
@@ -221,7 +221,7 @@ func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, follo
 		refresh, retry, expire = soa.GetTimers()
 	}
 	isStale := status.RefreshedAt.Sub(followed.stored.RefreshedAt).Abs() > min(statusInterval, expire/8) || followed.id != served.ID
-	if !status.RefreshedAt.IsZero() && (isStale || status.Failure != followed.stored.Failure) &&
+	if !status.RefreshedAt.IsZero() && (isStale || status.Failure != followed.stored.Failure || status.IsFromImport != followed.stored.IsFromImport) &&
 		writeStatus(ctx, f.Zones, served.ID, status) == nil {
 		followed.stored = status
 	}
@@ -234,6 +234,10 @@ func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, follo
 	followed.dueAt = time.Now().Add(cmp.Or(followed.retryDelay, max(refresh, minInterval)))
 	if err == nil && !status.RefreshedAt.IsZero() {
 		followed.expiresAt = status.GetExpiry(&soa)
+	}
+	// A primary that reports little time must not let the zone expire before the next attempt.
+	if remaining := time.Until(followed.expiresAt); remaining > 0 && followed.expiresAt.Sub(followed.dueAt) < minInterval {
+		followed.dueAt = time.Now().Add(max(remaining/2, minInterval))
 	}
 }
 

@@ -58,6 +58,7 @@ var errPostponed = errors.New("the primary has not answered an earlier request")
 
 // refreshFromAny refreshes from the first primary that succeeds, and then from each later one that has a newer
 // serial. A NOTIFY may have come from any of them (RFC 1996, section 3.11), and the first may have stopped changing.
+// While the zone's time to expiry is reduced, it also asks those with an equal serial, which may report more.
 func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone) (_ confirmation, err error) {
 	addresses := slices.Clone(served.GetSettings().Primary.Addresses)
 	for index, listedCount := 0, len(addresses); index < len(addresses); index++ {
@@ -76,12 +77,14 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone) (_ 
 			if served = f.findSuccessor(served); served == nil {
 				break
 			}
-			if !f.hasNewerSerial(ctx, served, fallback) {
+			if !f.hasNewerSerial(ctx, served, fallback, result.age > 0) {
 				continue
 			}
 			newer, err := f.refreshInSlot(ctx, served, fallback, false)
-			if err == nil {
+			if err == nil && newer.hasNewSerial {
 				result = newer
+			} else if err == nil {
+				result.age = min(result.age, newer.age)
 			} else if ctx.Err() == nil {
 				f.Logger.Warn("cannot transfer a newer serial", "zone", served.Name.String(), "primary", fallback, "error", err)
 			}
@@ -110,8 +113,8 @@ func (f *Follower) refreshInSlot(ctx context.Context, served *catalog.Zone, addr
 	return result, err
 }
 
-// hasNewerSerial returns false if either serial is unavailable.
-func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort) bool {
+// hasNewerSerial returns false if either serial is unavailable. With acceptsEqual, an equal serial counts too.
+func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort, acceptsEqual bool) bool {
 	f.mutex.Lock()
 	primary := f.getPrimaryLocked(address)
 	isSilent := time.Now().Before(primary.silentUntil)
@@ -127,5 +130,5 @@ func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, add
 		return false
 	}
 	soa, err := f.Zones.ReadSOA(ctx, served)
-	return err == nil && zone.IsSerialNewer(serial, soa.GetSerial(0))
+	return err == nil && (zone.IsSerialNewer(serial, soa.GetSerial(0)) || acceptsEqual && serial == soa.GetSerial(0))
 }

@@ -10,7 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/xfrclient"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
@@ -40,6 +42,14 @@ func NewServer(primary *catalog.Primary, address netip.AddrPort, sources ...neti
 // errLowerSerial fails a refresh until the zone has expired. Then the primary's copy replaces the zone, as in BIND and Knot.
 var errLowerSerial = errors.New("the primary has a lower serial")
 
+// bogusSerialError means that the changes up to serial do not validate.
+type bogusSerialError struct {
+	error
+	serial uint32
+}
+
+func (e *bogusSerialError) Unwrap() error { return e.error }
+
 // confirmation is the result of a successful refresh.
 type confirmation struct {
 	// age is the part of the EXPIRE time that the primary has used, if it is a secondary itself (RFC 7314).
@@ -50,22 +60,29 @@ type confirmation struct {
 // refreshFrom brings the zone to the serial of one primary.
 func (f *Follower) refreshFrom(ctx context.Context, served *catalog.Zone, server xfrclient.Server) (confirmation, error) {
 	result := confirmation{hasNewSerial: true}
+	var state xfrclient.ZoneState
 	soa, err := f.Zones.ReadSOA(ctx, served)
 	if err == nil {
-		var state xfrclient.ZoneState
 		state, err = f.transferChanges(ctx, served.ID, soa.ToRecord(served.Layout.Apex, 0), server)
 		result.hasNewSerial = state.Serial != soa.GetSerial(0)
-		if _, _, expire := soa.GetTimers(); state.TimeToExpiry != nil {
-			result.age = max(expire-*state.TimeToExpiry, 0)
-		}
 	}
+	// A later serial may have corrected the signatures, and every incremental transfer would start with the bogus one.
+	bogus, isBogus := errors.AsType[*bogusSerialError](err)
 	if errors.Is(err, xfrclient.ErrNotIncremental) || errors.Is(err, zone.ErrDeltaMismatch) || errors.Is(err, kv.ErrMayBeLost) ||
-		errors.Is(err, zone.ErrCorruptStripe) || errors.Is(err, errLowerSerial) && served.IsExpired {
+		errors.Is(err, zone.ErrCorruptStripe) || errors.Is(err, errLowerSerial) && served.IsExpired ||
+		isBogus && bogus.serial != state.Serial {
 		err = f.transferZone(ctx, served, server, err)
 	} else if err == nil && f.tryStartWidening(served.ID) {
 		// The zone is current, so a failure must not let it expire.
 		if transferErr := f.transferZone(ctx, served, server, zoneio.ErrNarrowZone); transferErr != nil {
 			f.Logger.Warn("cannot spread a secondary zone over all shards", "zone", served.Name.String(), "error", transferErr)
+		}
+	}
+	if current := f.findSuccessor(served); err == nil && current != nil && state.TimeToExpiry != nil {
+		// The option refers to the EXPIRE field of the transferred serial.
+		if soa, err = f.Zones.ReadSOA(ctx, current); err == nil {
+			_, _, expire := soa.GetTimers()
+			result.age = max(expire-*state.TimeToExpiry, 0)
 		}
 	}
 	return result, err
@@ -90,6 +107,7 @@ func (f *Follower) tryStartWidening(id kv.ZoneID) bool {
 
 func (f *Follower) transferZone(ctx context.Context, served *catalog.Zone, server xfrclient.Server, reason error) error {
 	f.Logger.Info("transferring the whole zone", "zone", served.Name.String(), "primary", server.Address, "reason", reason)
+	defer singleton.BeginWork(ctx)()
 	source := func(ctx context.Context, options zonefile.Options) (*zonefile.Zone, error) {
 		options.OnOutOfZone = func([]byte) {}
 		content, err := zoneio.FromPrimary(server)(ctx, options)
@@ -163,7 +181,9 @@ func (f *Follower) transferChanges(ctx context.Context, id kv.ZoneID, soa zone.R
 			}
 			applyContext, cancel := context.WithTimeout(ctx, applyTimeout)
 			err := writer.applyDeltas(applyContext, id, merged)
-			if cancel(); err != nil {
+			if cancel(); errors.Is(err, dnssec.ErrBogus) {
+				return &bogusSerialError{err, merged[len(merged)-1].Added[0].GetSerial()}
+			} else if err != nil {
 				return err
 			}
 			queued.Release(int64(recordCount))

@@ -22,6 +22,8 @@ type Status struct {
 	RefreshedAt time.Time `cbor:"1,keyasint"`
 	// Failure describes the last attempt, if that failed.
 	Failure string `cbor:"2,keyasint,omitempty"`
+	// IsFromImport says that RefreshedAt is the time of the import, which does not learn the primary's time to expiry.
+	IsFromImport bool `cbor:"3,keyasint,omitempty"`
 }
 
 // GetExpiry returns when the zone expires without a further refresh. It must not expire between two successful ones, whatever its timers say.

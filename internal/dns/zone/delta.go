@@ -51,7 +51,7 @@ func ApplyDelta(value []byte, route *Route, apex []byte, changes []RecordChange)
 		e.StoredAt = FixedSerial
 	}
 	if newValue, err = e.AppendValue(make([]byte, 0, len(value)+64), apex); err == nil {
-		err = CheckRecords(e.Records, apex)
+		err = CheckStoredRecords(e.Records, apex)
 	}
 	if err != nil {
 		return nil, false, fmt.Errorf("%w: %w", err, ErrDeltaMismatch)

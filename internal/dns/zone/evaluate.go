@@ -159,7 +159,7 @@ func (e *editor) applyChanges(changes []Change, hadValue bool) ([]byte, Reason) 
 	}
 	value, err := e.AppendValue(make([]byte, 0, 128), e.apex)
 	// addRecord keeps every rule of CheckRecords except the size limit.
-	if err != nil || CheckRecords(e.Records, e.apex) != nil {
+	if err != nil || CheckStoredRecords(e.Records, e.apex) != nil {
 		return nil, ReasonTooLarge
 	}
 	return value, Accepted
@@ -218,6 +218,8 @@ func (e *editor) addRecord(record Record) bool {
 	}
 	if !isSingleton(record.Type) {
 		start, end = e.findRecord(&record)
+	} else if e.isStrict && start < end && CompareRecords(&e.Records[start], &record) != 0 {
+		return false // Only RFC 2136 lets an addition replace a record.
 	}
 	e.Records = slices.Replace(e.Records, start, end, record)
 	return true

@@ -183,7 +183,15 @@ func areConflicting(a, b uint16, isApex bool) bool {
 
 // CheckRecords verifies the rules that relate the records of one name. The records must be sorted by
 // CompareRecords and free of duplicates. A fault is reported as a *RecordError.
-func CheckRecords(records []Record, apex []byte) error {
+func CheckRecords(records []Record, apex []byte) error { return checkRecords(records, apex, false) }
+
+// CheckStoredRecords is CheckRecords for records that are already served, here or by a primary. It allows a DNAME record at
+// a zone cut, as BIND does. The cut hides that record.
+func CheckStoredRecords(records []Record, apex []byte) error {
+	return checkRecords(records, apex, true)
+}
+
+func checkRecords(records []Record, apex []byte, allowsDNAMEAtCut bool) error {
 	var nodeStart, rrsetSize int
 	for index := range records {
 		record := &records[index]
@@ -198,7 +206,7 @@ func CheckRecords(records []Record, apex []byte) error {
 			return newRecordError(records, index, index, fmt.Errorf("%w: RRset is larger than %d bytes", ErrTooLarge, MaxRRsetSize))
 		}
 		if isSingleton(record.Type) {
-			if err := checkSingleton(records, nodeStart, index, len(record.Name) == len(apex)); err != nil {
+			if err := checkSingleton(records, nodeStart, index, len(record.Name) == len(apex), allowsDNAMEAtCut); err != nil {
 				return err
 			}
 		}
@@ -212,7 +220,7 @@ func areInSameRRset(a, b *Record) bool {
 	return a.Type == b.Type && (a.Type != dns.TypeRRSIG || bytes.HasPrefix(a.Data, b.Data[:2]))
 }
 
-func checkSingleton(records []Record, nodeStart, index int, isApex bool) error {
+func checkSingleton(records []Record, nodeStart, index int, isApex, allowsDNAMEAtCut bool) error {
 	record := &records[index]
 	if record.Type == typeSOA && !isApex {
 		return newRecordError(records, index, index, errors.New("SOA record is not at the zone apex"))
@@ -222,7 +230,7 @@ func checkSingleton(records []Record, nodeStart, index int, isApex bool) error {
 		case other == index:
 		case otherType == record.Type:
 			return newRecordError(records, index, other, errors.New("more than one record of this type at one name"))
-		case areConflicting(record.Type, otherType, isApex):
+		case areConflicting(record.Type, otherType, isApex || allowsDNAMEAtCut):
 			return newRecordError(records, index, other, fmt.Errorf("%s and other data (%s) at one name", rdata.FormatType(record.Type), rdata.FormatType(otherType)))
 		}
 	}

@@ -121,7 +121,11 @@ func (e *bucketEncoder) collectRecords(sorted []positionedRecord) {
 }
 
 func (e *bucketEncoder) checkRecords() error {
-	err := zone.CheckRecords(e.records, e.partition.layout.Apex)
+	check := zone.CheckRecords
+	if e.builder.options.IsRestore {
+		check = zone.CheckStoredRecords
+	}
+	err := check(e.records, e.partition.layout.Apex)
 	cause, isRecordError := errors.AsType[*zone.RecordError](err)
 	if !isRecordError {
 		return err
