@@ -30,9 +30,18 @@ type failover struct {
 
 // acceptsMirror is false if the answer may show a record that the sequencer changes only in the primary.
 func (r *resolution) acceptsMirror() bool {
-	isApex := r.route.Zone != nil && len(r.name) == len(r.route.Zone.Layout.Apex)
+	isApex := r.reachesApex || r.route.Zone != nil && len(r.name) == len(r.route.Zone.Layout.Apex)
 	showsSerial := r.recordType == dns.TypeSOA || r.recordType == dns.TypeANY || r.recordType == dns.TypeRRSIG
 	return r.recordType != dns.TypeZONEMD && (!isApex || !showsSerial)
+}
+
+func (r *resolution) hasMirrorRead() bool {
+	for index := range r.stripes {
+		if r.stripes[index].location != mirror.Primary {
+			return true
+		}
+	}
+	return false
 }
 
 // applyFailover sends the last of r.stripes to the mirror that has last answered for it, if any. It may append a probe.

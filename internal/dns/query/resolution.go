@@ -132,6 +132,8 @@ type resolution struct {
 	isDNSSECOK  bool
 	// isStrict says that a proof has contradicted the answer. Every value is then read, and validated like a stripe.
 	isStrict bool
+	// reachesApex says that an answer has led from the question's name to the apex.
+	reachesApex bool
 	// hasRestarted says that the reads in flight belong to discarded stripes.
 	hasRestarted bool
 	// hasLocks says that stripes includes a status record.
@@ -181,6 +183,7 @@ func (r *resolution) begin(state *catalog.State, question Question, work *worksp
 	r.round, r.confirmedRound, r.seenCatalog, r.err = 1, 0, 0, nil
 	r.historyPosition = work.history.position
 	r.state, r.work, r.isDNSSECOK, r.isStrict = state, work, question.IsDNSSECOK, false
+	r.reachesApex = false
 	r.locate(&r.route)
 	r.restart()
 }
@@ -265,6 +268,11 @@ func (r *resolution) advance(latest *catalog.State) step {
 		r.isStrict = true
 		r.discardCover()
 		status = r.buildAnswer()
+	}
+	if r.reachesApex && !r.acceptsMirror() && r.hasMirrorRead() {
+		r.restart()
+		r.startRound()
+		return r.advance(latest)
 	}
 	if name, marker := r.work.answerer.GetUnknownMarker(); len(name) > 0 && status == zone.Incomplete {
 		r.work.markers.Add(r.route.Zone.ID, name, marker)
@@ -383,10 +391,15 @@ type stripeSource resolution
 func (s *stripeSource) Route(name []byte) (zone.Route, bool) {
 	route := s.state.RouteThrough(name, s.work.markers)
 	s.isPending = s.isPending || route.IsPending
-	if route.Zone != s.route.Zone {
+	served := s.route.Zone
+	if route.Zone != served {
+		return served.Layout.RouteThrough(name, &zone.Markers{Cache: s.work.markers, Zone: served.ID}), false
+	}
+	if s.hasAbsence && s.omitsSecondAbsence && (*resolution)(s).isSecondAbsent(&route.Route) {
 		return zone.Route{}, false
 	}
-	return route.Route, !s.hasAbsence || !s.omitsSecondAbsence || !(*resolution)(s).isSecondAbsent(&route.Route)
+	s.reachesApex = s.reachesApex || len(name) == len(served.Layout.Apex)
+	return route.Route, true
 }
 
 func (s *stripeSource) GetStripe(name []byte, need zone.Need) (value []byte, isRead bool) {

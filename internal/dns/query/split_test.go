@@ -129,3 +129,16 @@ func TestNamesResolveWithoutTheShardOfTheirSplitPoint(t *testing.T) {
 		}
 	}
 }
+
+func TestSplitDelegationKeepsGlueThatANestedZoneCovers(t *testing.T) {
+	records := []string{"child NS ns.nested.child", "ns.nested.child A 192.0.2.5"}
+	process := querytest.NewCluster(t, makeZone("example.", records...)+querytest.FormatSplitPoint("child"))
+	process.Import(makeZone("nested.child.example.", "ns A 192.0.2.6"))
+	start := dnswire.AppendStart(nil, 1, dnswire.FlagResponse, []byte(catalogtest.ParseName(t, "www.child.example.")), dns.TypeA, dns.ClassINET)
+	answer, err := process.NewProcess().NewResolver().Resolve(t.Context(), query.Question{Start: start, SizeLimit: 1232}, 1)
+	require.NoError(t, err)
+	var response dns.Msg
+	require.NoError(t, response.Unpack(answer.Message))
+	require.Len(t, response.Extra, 1)
+	require.Equal(t, "192.0.2.5", response.Extra[0].(*dns.A).A.String())
+}

@@ -33,7 +33,8 @@ const (
 
 // Source gives Answer the stripes of one zone. Its arguments are valid only during the call.
 type Source interface {
-	// Route returns the route of a name at or below the apex; false if a nested zone holds it.
+	// Route returns the route of a name at or below the apex, and false if the answer must not follow it. The route
+	// is then empty, unless the reason is that a nested zone holds the name.
 	Route(name []byte) (Route, bool)
 	// GetStripe returns the value of a stripe or page that has been read, empty if it does not exist.
 	// Otherwise it notes the name and returns false.

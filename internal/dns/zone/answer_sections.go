@@ -136,7 +136,8 @@ func (a *Answerer) writeGlue(cut []byte, stripe *stripeView, servers *rrset, nee
 // writeAddresses writes all addresses of server, or none if they do not fit.
 func (a *Answerer) writeAddresses(server []byte, cutStripe *stripeView, need Need) (fits bool) {
 	stripe := *cutStripe
-	if route, isInZone := a.source.Route(server); isInZone {
+	// A nested zone does not replace the glue that this zone stores below the cut.
+	if route, isInZone := a.source.Route(server); isInZone || need == Required && len(route.Stripe) > 0 {
 		if string(route.Stripe) != string(stripe.name) {
 			stripe = a.loadRoutedStripe(&route, need)
 		}
