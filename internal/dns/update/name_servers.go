@@ -28,6 +28,8 @@ type nameServerEntry struct {
 	zoneID kv.ZoneID
 	readAt time.Time
 	hosts  []catalog.Name
+	// hasFailed says that the read at readAt has failed, so that hosts is older.
+	hasFailed bool
 }
 
 func (c *nameServerCache) getEntry(name catalog.Name) nameServerEntry {
@@ -45,19 +47,20 @@ func (c *nameServerCache) putEntry(name catalog.Name, entry nameServerEntry) {
 	c.entries[name] = entry
 }
 
-// listNameServers uses an outdated list while another call reads the apex, or if that fails, so that the loss of the
-// apex's shard does not stop the updates of the others.
+// listNameServers uses an outdated list only while reads of the apex fail, so that the loss of its shard does not stop the
+// updates of the others. One call then reads it again, and the others do not wait.
 func (c *Coordinator) listNameServers(ctx context.Context, state *catalog.State, served *catalog.Zone) ([]catalog.Name, error) {
 	cached, now := c.nameServers.getEntry(served.Name), c.now()
 	isCached := cached.zoneID == served.ID
 	if isCached && now.Sub(cached.readAt).Abs() < nameServerCacheTTL {
 		return cached.hosts, nil
 	}
-	if isCached {
-		c.nameServers.putEntry(served.Name, nameServerEntry{served.ID, now, cached.hosts})
+	if isCached && cached.hasFailed && now.Sub(cached.readAt).Abs() < 2*nameServerCacheTTL {
+		c.nameServers.putEntry(served.Name, nameServerEntry{served.ID, now, cached.hosts, true})
 	}
 	result, err := ReadStripe(ctx, c.store, state.MakeKey(served.ID, served.Layout.Apex))
 	if err != nil && isCached {
+		c.nameServers.putEntry(served.Name, nameServerEntry{served.ID, c.now(), cached.hosts, true})
 		return cached.hosts, nil //nolint:nilerr // The next interval reads the apex again.
 	} else if err != nil {
 		return nil, fmt.Errorf("read the name servers of zone %s: %w", served.Name, err)
@@ -72,7 +75,7 @@ func (c *Coordinator) listNameServers(ctx context.Context, state *catalog.State,
 			hosts = append(hosts, catalog.Name(dnswire.AppendLower(nil, record.Data)))
 		}
 	}
-	c.nameServers.putEntry(served.Name, nameServerEntry{served.ID, now, hosts})
+	c.nameServers.putEntry(served.Name, nameServerEntry{served.ID, now, hosts, false})
 	return hosts, nil
 }
 
