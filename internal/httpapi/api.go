@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -155,6 +156,10 @@ func (h *Handler) register(route route) {
 		if e.credential == nil && request.ContentLength != 0 {
 			// It fails only on a closed connection.
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(anonymousBodyTimeout))
+		}
+		// URL.Query drops a malformed parameter, and the request would then mean something else.
+		if _, queryErr := url.ParseQuery(request.URL.RawQuery); err == nil && queryErr != nil {
+			err = newError(http.StatusBadRequest, "the query string is malformed: %w", queryErr)
 		}
 		if err == nil {
 			err = route.handle(e)

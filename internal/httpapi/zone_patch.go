@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -29,6 +31,18 @@ const (
 
 type patchRequest struct {
 	RRsets []rrset.Edit `json:"rrsets"`
+}
+
+// UnmarshalJSON ignores unknown fields, except for a misplaced condition, without which the change would be unconditional.
+func (r *patchRequest) UnmarshalJSON(data []byte) error {
+	type plainRequest patchRequest
+	if err := json.Unmarshal(data, (*plainRequest)(r)); err != nil {
+		return err
+	}
+	if field := rrset.FindCondition(data); field != "" {
+		return fmt.Errorf("condition %q is outside the elements of rrsets", field)
+	}
+	return nil
 }
 
 type patchResponse struct {

@@ -173,9 +173,9 @@ func (h *Handler) getName(e *exchange, apex catalog.Name) error {
 	}
 	description := descriptions[0]
 	description.Version = stripe.Version.String()
-	return writeZone(e, http.StatusOK, description, func(visit func([]zone.Record) error) error {
+	return writeZone(e, http.StatusOK, description, omitManaged(stripe.Zone, func(visit func([]zone.Record) error) error {
 		return visit(e.filterRecords(apex, stripe.Select(name, recordType)))
-	})
+	}))
 }
 
 func parseFilter(e *exchange, apex catalog.Name) (name catalog.Name, recordType uint16, err error) {

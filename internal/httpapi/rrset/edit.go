@@ -62,20 +62,26 @@ func (e *Edit) UnmarshalJSON(data []byte) error {
 	if decoded.TTL != "" && json.Unmarshal([]byte(decoded.TTL), &e.TTL) != nil {
 		return &json.UnmarshalTypeError{Field: "ttl", Value: "number " + decoded.TTL.String(), Type: reflect.TypeOf(e.TTL)}
 	}
-	// The name of a condition may be escaped. Most edits have none, and a second decoding would double their cost.
-	if !bytes.Contains(bytes.ToLower(data), []byte(`"if`)) && !bytes.Contains(data, []byte(`\u`)) {
-		return nil
-	}
-	var fields map[string]json.RawMessage
-	if err := json.Unmarshal(data, &fields); err != nil {
-		return err
-	}
-	for field := range fields {
-		if name := strings.ToLower(field); strings.HasPrefix(name, "if") && name != "if_version" && name != "if_absent" {
-			return fmt.Errorf("unknown condition %q, expected if_version or if_absent", field)
-		}
+	if field := FindCondition(data, "if_version", "if_absent"); field != "" {
+		return fmt.Errorf("unknown condition %q, expected if_version or if_absent", field)
 	}
 	return nil
+}
+
+// FindCondition returns a field of the JSON object data that starts with "if" and is not in allowed, or "".
+func FindCondition(data []byte, allowed ...string) string {
+	// The name of a condition may be escaped. Most objects have none, and a second decoding would double their cost.
+	if !bytes.Contains(bytes.ToLower(data), []byte(`"if`)) && !bytes.Contains(data, []byte(`\u`)) {
+		return ""
+	}
+	var fields map[string]json.RawMessage
+	_ = json.Unmarshal(data, &fields) // The caller has decoded data.
+	for field := range fields {
+		if name := strings.ToLower(field); strings.HasPrefix(name, "if") && !slices.Contains(allowed, name) {
+			return field
+		}
+	}
+	return ""
 }
 
 // ParseName converts a name that must have its final dot, so that a relative name is never misread.
@@ -87,9 +93,14 @@ func ParseName(text string) (catalog.Name, error) {
 	return catalog.Name(name), err
 }
 
-// ParseRecords validates the edit's RRset in the zone apex and returns its records.
+// ParseRecords validates the edit as an RRset of the new zone apex, and returns its records.
 func (e *Edit) ParseRecords(apex catalog.Name) ([]zone.Record, error) {
 	header, err := e.parseHeader(apex)
+	if changeType := ChangeType(strings.ToUpper(string(e.ChangeType))); !slices.Contains([]ChangeType{"", Replace, Extend}, changeType) {
+		err = fmt.Errorf("changetype is %q, expected none, %s or %s in a new zone", e.ChangeType, Replace, Extend)
+	} else if e.IfVersion != nil {
+		err = errors.New("a name of a new zone has no version for if_version")
+	}
 	if err != nil {
 		return nil, e.annotateError(err)
 	}
