@@ -80,12 +80,12 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone) (_ 
 			if !f.hasNewerSerial(ctx, served, fallback, result.age > 0) {
 				continue
 			}
-			newer, err := f.refreshInSlot(ctx, served, fallback, false)
-			if err == nil && newer.hasNewSerial {
+			switch newer, err := f.refreshInSlot(ctx, served, fallback, false); {
+			case err == nil && newer.hasNewSerial:
 				result = newer
-			} else if err == nil {
+			case err == nil:
 				result.age = min(result.age, newer.age)
-			} else if ctx.Err() == nil {
+			case ctx.Err() == nil:
 				f.Logger.Warn("cannot transfer a newer serial", "zone", served.Name.String(), "primary", fallback, "error", err)
 			}
 		}
