@@ -7,8 +7,8 @@
 **Cause.** `Replace` deletes the RRset and adds the records. RFC 2136, section 3.4.2.3, makes a server ignore that deletion at the apex.
 
 **Fix.** The client does not know the old records, so it cannot express the replacement. `Update` refuses it, and `DeleteRRset` of the same RRset, and names the
-two calls that work. The same mistake was in `RequireRecords` without a record: the documented compare-and-swap had no condition after an empty answer. That is refused too.
+two calls that work. N125 is of the same kind.
 
-**Cost.** A program that passed an empty answer to `RequireRecords` now gets an error.
+**Cost.** None.
 
 **Test.** `TestUpdatesThatWouldBeIgnoredAreRefused`.
