@@ -1,6 +1,7 @@
 package childcount
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -15,6 +16,9 @@ const (
 	shardCounterMask = 1
 	totalCounterMask = 2
 )
+
+// maxSequentialLevels is the number of levels whose counters are read only as they are needed, in up to three rounds each.
+const maxSequentialLevels = 1
 
 // Zone locates the counters of one zone ID.
 type Zone struct {
@@ -95,6 +99,10 @@ type propagation struct {
 	read     ReadFunc
 	stripes  []zone.ValueChange
 	counters []Change
+	// levelCount is the number of levels at which a counter has changed so far.
+	levelCount int
+	// prefetched holds the values that prefetch has read.
+	prefetched map[kv.Key][]byte
 }
 
 // counterDelta is the change of one counter of splitPoint, or of its stripe.
@@ -123,6 +131,12 @@ func (p *propagation) propagateLevel(depth int) error {
 			shardDeltas.add(p.GetShardCounterKey(change.Name), zone.TrimLabel(change.Name), delta)
 		}
 	}
+	if len(shardDeltas) == 0 {
+		return nil
+	}
+	if p.levelCount++; p.levelCount == maxSequentialLevels+1 {
+		p.prefetch(depth)
+	}
 	totalDeltas, err := p.changeCounters(shardDeltas, p.getTotalCounterKey)
 	if err != nil {
 		return err
@@ -132,6 +146,31 @@ func (p *propagation) propagateLevel(depth int) error {
 		return err
 	}
 	return p.markSplitPoints(stripeDeltas)
+}
+
+// prefetch reads in one round whatever the changed stripes of up to depth labels can need at any level above them. Most of
+// that may be unneeded, so it ignores a failure.
+func (p *propagation) prefetch(depth int) {
+	var keys []kv.Key
+	isVisited := map[string]bool{}
+	for _, change := range p.stripes {
+		if countLabels(change.Name) > depth || bytes.Equal(change.Old, change.New) {
+			continue
+		}
+		for child := change.Name; p.IsCounted(child) && !isVisited[string(child)]; child = zone.TrimLabel(child) {
+			isVisited[string(child)] = true
+			splitPoint := zone.TrimLabel(child)
+			keys = append(keys, p.GetShardCounterKey(child), p.getTotalCounterKey(splitPoint), p.State.MakeKey(p.ID, splitPoint))
+		}
+	}
+	slices.SortFunc(keys, kv.Key.Compare)
+	keys = slices.Compact(keys)
+	if values, err := p.read(keys); err == nil {
+		p.prefetched = make(map[kv.Key][]byte, len(keys))
+		for index, key := range keys {
+			p.prefetched[key] = values[index]
+		}
+	}
 }
 
 // GetDelta returns 1 if a change of a stripe creates its name, -1 if it deletes the name, and otherwise 0.
@@ -153,10 +192,16 @@ func compareBools(a, b bool) int64 {
 
 // readSorted reads the keys of deltas, in an order that is the same in every run of the simulator.
 func (p *propagation) readSorted(deltas deltaMap) (keys []kv.Key, values [][]byte, err error) {
-	if keys = slices.SortedFunc(maps.Keys(deltas), kv.Key.Compare); len(keys) > 0 {
-		values, err = p.read(keys)
+	keys = slices.SortedFunc(maps.Keys(deltas), kv.Key.Compare)
+	for _, key := range keys {
+		value, isPrefetched := p.prefetched[key]
+		if !isPrefetched {
+			values, err = p.read(keys)
+			return keys, values, err
+		}
+		values = append(values, value)
 	}
-	return keys, values, err
+	return keys, values, nil
 }
 
 // changeCounters applies deltas, and returns those of the next level, whose keys getNextKey returns.

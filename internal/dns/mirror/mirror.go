@@ -42,6 +42,9 @@ func ListKeys(primaryKey kv.Key) (keys []kv.Key) {
 	return keys
 }
 
+// HeaderSize is the number of bytes by which a mirror exceeds its primary.
+const HeaderSize = 1
+
 // Encode returns what a mirror stores for a primary with this value, which may be empty. A mirror is never deleted,
 // so that a conditional creation cannot succeed after a change of the primary.
 func Encode(value []byte) []byte { return slices.Concat([]byte{byte(kv.TagMirror)}, value) }
@@ -63,7 +66,7 @@ func Decode(stored []byte) (value []byte, isMirror bool) {
 	if len(stored) == 0 || kv.ValueTag(stored[0]) != kv.TagMirror {
 		return stored, false
 	}
-	return stored[1:], true
+	return stored[HeaderSize:], true
 }
 
 // IsMirror reports whether a stored value is a mirror.

@@ -32,7 +32,7 @@ const (
 )
 
 var evaluator = transaction.Evaluator{
-	MaxValueSize: zone.MaxStripeSize, Mutate: evaluateMutation, ReleaseReservation: releaseReservation,
+	MaxValueSize: zone.MaxStripeSize + mirror.HeaderSize, Mutate: evaluateMutation, ReleaseReservation: releaseReservation,
 	RecordChange: journal.RecordChange, RecordLock: journal.RecordLock, RecordRelease: journal.RecordRelease,
 	RecordCommit: journal.RecordCommit, IsDerived: func(value []byte) bool { return zone.IsPage(value) || mirror.IsMirror(value) },
 }

@@ -210,9 +210,15 @@ func (e *execution) renewPlan(ctx context.Context, routed *plan, version kv.Cata
 	return nil
 }
 
-// findFailure returns a *ConflictError if the front end has to evaluate the operations.
+// findFailure returns a *ConflictError if the front end has to evaluate the operations. The results of the operations may be
+// followed by those of mirrors, which fail only if they could not be locked.
 func (p *plan) findFailure(results []kv.ItemResult) error {
-	err := findVerdictError(results[:min(len(results), len(p.operations))], func(index int) []byte { return p.operations[index].Stripe })
+	err := findVerdictError(results, func(index int) []byte {
+		if index >= len(p.operations) {
+			return p.layout.Apex
+		}
+		return p.operations[index].Stripe
+	})
 	if rejected, isRejected := errors.AsType[*VerdictError](err); isRejected && rejected.Reason.NeedsFrontEnd() {
 		return &ConflictError{}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -19,6 +20,12 @@ import (
 // maxSplitAttempts is the number of times that one update tries to split its stripes. It then changes
 // them as they are, so that the shard of a child does not decide whether the parent is available.
 const maxSplitAttempts = 4
+
+// splitTimeout allows for about 20 round trips between distant sites, several of them with a sync.
+const splitTimeout = 15 * time.Second
+
+// maxSequentialLevels is the number of levels of unknown markers that are read one after another.
+const maxSequentialLevels = 3
 
 // RoutedStripes holds linearizable reads of the stripes of some names.
 type RoutedStripes struct {
@@ -49,8 +56,8 @@ func (r *RoutedStripes) listStripes(names [][]byte) iter.Seq2[zone.Route, kv.Rea
 	}
 }
 
-// ReadRouted reads the stripe of each name of served. It takes one further round for each level of split
-// markers that this process has not met before.
+// ReadRouted reads the stripe of each name of served. It takes one further round for each of the first levels of split
+// markers that this process has not met before, and one for all deeper levels.
 func ReadRouted(
 	ctx context.Context,
 	store kv.Store,
@@ -59,7 +66,10 @@ func ReadRouted(
 	names ...[]byte,
 ) (*RoutedStripes, error) {
 	routed, state := &RoutedStripes{Layout: zones.GetLayout(served), Results: map[string]kv.ReadResult{}}, zones.GetState()
-	for {
+	for round := 0; ; round++ {
+		if round == maxSequentialLevels {
+			routed.learnDeepMarkers(ctx, store, zones, served, names)
+		}
 		var stripes [][]byte
 		var keys []kv.Key
 		for _, name := range names {
@@ -77,11 +87,40 @@ func ReadRouted(
 			return nil, err
 		}
 		for index, result := range results {
-			routed.Results[string(stripes[index])], routed.CatalogVersion = result, max(routed.CatalogVersion, result.CatalogVersion)
-			if marker := zone.GetMarker(result.Value); marker.Exists {
-				routed.Layout.Markers.Add(stripes[index], marker)
-				zones.GetMarkerCache().Add(served.ID, stripes[index], marker)
-			}
+			routed.addResult(zones, served, stripes[index], result)
+		}
+	}
+}
+
+func (r *RoutedStripes) addResult(zones *catalog.Catalog, served *catalog.Zone, stripe []byte, result kv.ReadResult) {
+	r.Results[string(stripe)], r.CatalogVersion = result, max(r.CatalogVersion, result.CatalogVersion)
+	if marker := zone.GetMarker(result.Value); marker.Exists {
+		r.Layout.Markers.Add(stripe, marker)
+		zones.GetMarkerCache().Add(served.ID, stripe, marker)
+	}
+}
+
+// learnDeepMarkers reads, in one round, every name between each of names and its unread stripe. It keeps only the markers, which are
+// permanent. Any other value may be from before the split of its parent. The reads are speculative, so it ignores a failure.
+func (r *RoutedStripes) learnDeepMarkers(ctx context.Context, store kv.Store, zones *catalog.Catalog, served *catalog.Zone, names [][]byte) {
+	var ancestors [][]byte
+	isListed := map[string]bool{}
+	for _, name := range names {
+		stripe := r.Layout.Route(name).Stripe
+		if _, isRead := r.Results[string(stripe)]; isRead {
+			continue
+		}
+		for ancestor := zone.TrimLabel(name); len(ancestor) >= len(stripe) && !isListed[string(ancestor)]; ancestor = zone.TrimLabel(ancestor) {
+			isListed[string(ancestor)], ancestors = true, append(ancestors, ancestor)
+		}
+	}
+	if len(ancestors) == 0 || len(ancestors) > MaxStripes {
+		return
+	}
+	results, _ := ReadStripes(ctx, store, zones.GetState().MakeKeys(served.ID, ancestors)...)
+	for index, result := range results {
+		if zone.GetMarker(result.Value).Exists {
+			r.addResult(zones, served, ancestors[index], result)
 		}
 	}
 }
@@ -119,23 +158,14 @@ func (e *execution) repairRoutes(ctx context.Context, served *catalog.Zone, fail
 		_, err := ReadRouted(ctx, e.store, e.catalog, served, names...)
 		return err
 	}
-	split := func() (any, error) {
-		if e.catalog.GetMarkerCache().Find(served.ID, failure.Stripe).Exists {
-			return nil, nil
-		}
-		splitPoints, err := e.splitStripes(ctx, served, names)
-		if len(splitPoints) > 0 {
-			e.writer.AddCleanup(func(ctx context.Context) error { return e.mirrorSplitPoints(ctx, served, splitPoints) })
-		}
-		return nil, err
-	}
 	var err error
 	if e.writer.IsConcurrent {
-		// Every update of a busy stripe gets here at once, and one read of a large value is enough.
-		key := e.catalog.GetState().MakeKey(served.ID, failure.Stripe)
-		_, err, _ = e.splits.Do(string(key[:]), split)
+		err = e.splitInBackground(ctx, served, failure.Stripe, names)
 	} else {
-		_, err = split()
+		var splitPoints []zone.ValueChange
+		if splitPoints, err = e.splitUnlessMarked(ctx, served, failure.Stripe, names); len(splitPoints) > 0 {
+			e.writer.AddCleanup(func(ctx context.Context) error { return e.mirrorSplitPoints(ctx, served, splitPoints) })
+		}
 	}
 	if e.splitCount++; err != nil && !transaction.IsRetried(err) {
 		e.splitCount = maxSplitAttempts
@@ -143,7 +173,40 @@ func (e *execution) repairRoutes(ctx context.Context, served *catalog.Zone, fail
 	return ctx.Err()
 }
 
-// splitStripes splits, in one transaction, the oversized ones among the stripes of names. It returns the changes of those.
+// splitUnlessMarked is splitStripes, unless this process knows that stripe has been split.
+func (c *Coordinator) splitUnlessMarked(ctx context.Context, served *catalog.Zone, stripe []byte, names [][]byte) ([]zone.ValueChange, error) {
+	if c.catalog.GetMarkerCache().Find(served.ID, stripe).Exists {
+		return nil, nil
+	}
+	return c.splitStripes(ctx, served, names)
+}
+
+// splitInBackground waits for splitUnlessMarked until ctx is done. The split goes on, because the stripe accepts no change before it ends.
+func (c *Coordinator) splitInBackground(ctx context.Context, served *catalog.Zone, stripe []byte, names [][]byte) error {
+	key, done := c.catalog.GetState().MakeKey(served.ID, stripe), make(chan error, 1)
+	c.StartBackgroundTask(func() {
+		var splitPoints []zone.ValueChange
+		// Every update of a busy stripe gets here at once, and one read of a large value is enough.
+		_, err, _ := c.splits.Do(string(key[:]), func() (_ any, err error) {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), splitTimeout)
+			defer cancel()
+			splitPoints, err = c.splitUnlessMarked(ctx, served, stripe, names)
+			return nil, err
+		})
+		if done <- err; len(splitPoints) > 0 {
+			c.RunCleanup(context.WithoutCancel(ctx), func(ctx context.Context) error { return c.mirrorSplitPoints(ctx, served, splitPoints) })
+		}
+	})
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// splitStripes splits, in one transaction, the oversized ones among the stripes of names. It returns the changes of the new
+// split points, each after its parent.
 func (c *Coordinator) splitStripes(ctx context.Context, served *catalog.Zone, names [][]byte) ([]zone.ValueChange, error) {
 	state := c.catalog.GetState()
 	routed, err := ReadRouted(ctx, c.store, c.catalog, served, names...)
@@ -162,7 +225,11 @@ func (c *Coordinator) splitStripes(ctx context.Context, served *catalog.Zone, na
 		}
 		if len(parts) > 0 {
 			rootIndexes, changes = append(rootIndexes, len(changes)), append(changes, parts...)
-			splitPoints = append(splitPoints, parts[0])
+		}
+		for _, part := range parts {
+			if zone.GetMarker(part.New).Exists {
+				splitPoints = append(splitPoints, part)
+			}
 		}
 	}
 	if len(changes) == 0 {

@@ -1,10 +1,12 @@
 package update
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
@@ -149,4 +151,47 @@ func TestEarlierUpdateWaitsForASplit(t *testing.T) {
 	require.GreaterOrEqual(t, waitDuration, transaction.AbandonTimeout)
 	f.requireText("1", "early.sub")
 	f.requireText("2", "late.sub")
+}
+
+// Every label between the apex and the names becomes a split point, as in a reverse zone of IPv6.
+func TestRoundsOfADeepSplitDoNotDependOnItsDepth(t *testing.T) {
+	countReadRounds := func(depth int) (counts []int64) {
+		f, suffix := newFixture(t), strings.Repeat(".0", depth)+".sub"
+		var deletions []string
+		for index := range 16 {
+			f.requireRCode(f.startFrontEnd(), dns.RcodeSuccess, setText(longText, fmt.Sprint("n", index, suffix))...)
+			deletions = append(deletions, fmt.Sprint("delete n", index, suffix))
+		}
+		// These split the stripe, make every split point childless, and give each a child again.
+		for _, commands := range [][]string{setText("1", "n0"+suffix), deletions, setText("2", "n0"+suffix)} {
+			front := f.startFrontEnd()
+			result, cleanup := f.execute(front, commands...)
+			require.NoError(t, result.Err)
+			if counts = append(counts, front.view.ReadCalls.Load()); cleanup != nil {
+				require.NoError(t, cleanup(t.Context()))
+			}
+		}
+		require.True(t, f.isSplit())
+		f.requireText("2", "n0"+suffix)
+		return counts
+	}
+	require.Equal(t, countReadRounds(8), countReadRounds(22))
+}
+
+func TestSplitOutlastsTheDeadlineOfItsUpdate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.fillSubtree()
+		front := f.startFrontEnd()
+		front.view.ReadHook = func(kv.Key) error {
+			time.Sleep(50 * time.Millisecond)
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		result := front.Apply(ctx, Request{Update: parseUpdate(t, setText("1", "new.sub")...), Credential: front.credential})
+		require.Equal(t, dns.RcodeServerFailure, result.RCode)
+		front.WaitForCleanups()
+		require.True(t, f.isSplit())
+	})
 }
