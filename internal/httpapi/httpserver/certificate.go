@@ -17,7 +17,8 @@ type CertificateFiles struct {
 	// mutex guards the following fields.
 	mutex       sync.Mutex
 	certificate *tls.Certificate
-	modifiedAt  [2]time.Time
+	// modifiedAt describes the files of certificate, and failedAt the last that could not be loaded.
+	modifiedAt, failedAt [2]time.Time
 }
 
 // LoadCertificateFiles reads a PEM certificate chain and its key.
@@ -33,8 +34,11 @@ func (f *CertificateFiles) GetCertificate(*tls.ClientHelloInfo) (*tls.Certificat
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if modifiedAt := f.getModificationTimes(); modifiedAt != f.modifiedAt {
-		f.modifiedAt = modifiedAt
-		if err := f.load(); err != nil {
+		// Files that fail are read again, because a change of their owner or mode leaves their times as they are.
+		if err := f.load(); err == nil {
+			f.modifiedAt = modifiedAt
+		} else if modifiedAt != f.failedAt {
+			f.failedAt = modifiedAt
 			f.logger.Warn("keeping the previous HTTPS certificate", "error", err)
 		}
 	}

@@ -24,6 +24,8 @@ type Credentials struct {
 	bundle   *bundle
 	identity Identity
 	fileInfo os.FileInfo
+	// reloadFailure is the last reported error, or "" if the file of fileInfo is in use.
+	reloadFailure string
 }
 
 func newCredentials(parsed *bundle) (*Credentials, error) {
@@ -126,7 +128,8 @@ func (c *Credentials) getBundle() *bundle {
 	return c.bundle
 }
 
-// maybeReloadLocked adopts a changed file. An unusable file is reported once and ignored.
+// maybeReloadLocked adopts a changed file. An unusable file is reported once, and read again at each call, because
+// a change of its owner or mode leaves its size and time as they are.
 func (c *Credentials) maybeReloadLocked() {
 	if c.path == "" {
 		return
@@ -135,11 +138,14 @@ func (c *Credentials) maybeReloadLocked() {
 	if err != nil || os.SameFile(fileInfo, c.fileInfo) && fileInfo.ModTime().Equal(c.fileInfo.ModTime()) && fileInfo.Size() == c.fileInfo.Size() {
 		return
 	}
-	c.fileInfo = fileInfo
 	if err := c.reloadLocked(); err != nil {
-		slog.Error("keeping the previous credentials", "path", c.path, "error", err)
+		if c.reloadFailure != err.Error() {
+			c.reloadFailure = err.Error()
+			slog.Error("keeping the previous credentials", "path", c.path, "error", err)
+		}
 		return
 	}
+	c.fileInfo, c.reloadFailure = fileInfo, ""
 	slog.Info("reloaded credentials", "path", c.path, "serial", c.identity.Serial)
 }
 

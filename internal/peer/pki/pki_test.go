@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -73,6 +74,22 @@ func TestReloadAdoptsOnlyTheSameSubject(t *testing.T) {
 		if actual := credentials.Identity(); actual != expected {
 			t.Errorf("identity after %s = %+v, expected %+v", step.name, actual, expected)
 		}
+	}
+}
+
+// A read that is denied looks the same to the process as a file that is invalid, and later valid with the same size and time.
+func TestReloadRetriesAFileThatWasUnusable(t *testing.T) {
+	authority, path := newTestAuthority(t), filepath.Join(t.TempDir(), "credentials")
+	issueToFile(t, authority, RoleServer, 1, path)
+	credentials, err := LoadCredentials(path)
+	require.NoError(t, err)
+	expected := issueToFile(t, authority, RoleServer, 1, path)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for isValid, data := range [][]byte{make([]byte, len(content)), content} {
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+		require.Equal(t, isValid == 1, credentials.Identity() == expected)
 	}
 }
 
