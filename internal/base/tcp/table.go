@@ -2,13 +2,19 @@ package tcp
 
 import (
 	"container/list"
+	"log/slog"
 	"net/netip"
 	"sync"
+	"syscall"
 )
 
 // evictionScanLimit bounds the busy connections that one eviction skips, and so the cost of an
 // accept while all connections are busy.
 const evictionScanLimit = 32
+
+// descriptorShareDivisor leaves two fifths of the descriptors to the storage and the peers when the tables of the DNS, HTTP
+// and peer ports are full. The storage stops the process if it cannot open a file.
+const descriptorShareDivisor = 5
 
 // Policy configures a Table. Its functions are called with the table locked.
 type Policy[C comparable] struct {
@@ -35,8 +41,14 @@ type entry struct {
 	element, clientElement *list.Element
 }
 
-// NewTable returns an empty table.
+// NewTable returns an empty table. It lowers MaxCount to the table's share of the file descriptors.
 func NewTable[C comparable](policy Policy[C]) *Table[C] {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
+	if share := limit.Cur / descriptorShareDivisor; uint64(policy.MaxCount) > share {
+		slog.Warn("RLIMIT_NOFILE lowers a limit on connections", "rlimit", limit.Cur, "configured", policy.MaxCount, "effective", share)
+		policy.MaxCount = int(share)
+	}
 	return &Table[C]{policy: policy, entries: map[C]entry{}, byClient: map[netip.Prefix]*list.List{}}
 }
 

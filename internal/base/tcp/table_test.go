@@ -3,6 +3,7 @@ package tcp
 import (
 	"net/netip"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,4 +33,17 @@ func TestTableEvictsTheLongestIdleConnection(t *testing.T) {
 	table.EvictIdle()
 	require.ElementsMatch(t, []string{"same client", "idle", "active", "new"}, evicted)
 	require.Equal(t, 1, table.Len())
+}
+
+func TestTableLeavesDescriptorsForTheStorage(t *testing.T) {
+	const descriptorCount = 500
+	var original syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorCount, Max: original.Max}))
+	table := NewTable(Policy[int]{MaxCount: descriptorCount, Evict: func(int) {}})
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original))
+	for connection := range descriptorCount {
+		require.True(t, table.Add(connection, netip.Prefix{}))
+	}
+	require.Equal(t, descriptorCount/descriptorShareDivisor, table.Len())
 }
