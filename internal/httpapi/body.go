@@ -59,10 +59,10 @@ func (h *Handler) readBody(e *exchange, maxBytes int64) ([]byte, error) {
 }
 
 // discardBody precedes an error response, because a client that is still sending would get a connection reset
-// instead. It reads nothing of a request without a token, or beyond the largest size that is accepted.
+// instead. It reads nothing of a request without a token. The server's read timeout ends it.
 func (h *Handler) discardBody(e *exchange) {
-	if h.releaseBody(e); e.credential != nil && e.request.ContentLength <= maxCreateBytes {
-		_, _ = io.CopyN(io.Discard, e.request.Body, maxCreateBytes)
+	if h.releaseBody(e); e.credential != nil {
+		_, _ = io.Copy(io.Discard, e.request.Body)
 	}
 }
 

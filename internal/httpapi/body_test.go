@@ -22,18 +22,27 @@ func formatLargePatch() string {
 
 // octoDNS sends a whole zone in a PATCH, and creates the zone if the status is 404.
 func TestClientThatIsStillSendingGetsTheError(t *testing.T) {
+	requireStatusAfterUpload(t, "absent.", maxPatchBytes, http.StatusNotFound)
+}
+
+func TestBodyAboveEveryLimitGetsItsError(t *testing.T) {
+	requireStatusAfterUpload(t, "example.", maxCreateBytes+1, http.StatusRequestEntityTooLarge)
+}
+
+// requireStatusAfterUpload sends a whole PATCH of size bytes before it reads the response.
+func requireStatusAfterUpload(t *testing.T, zoneID string, size, expected int) {
 	f := newFixture(t)
 	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", f.server.Listener.Addr().String())
 	require.NoError(t, err)
 	defer conn.Close()
 	require.NoError(t, conn.(*net.TCPConn).SetWriteBuffer(4096))
-	_, err = fmt.Fprintf(conn, "PATCH %s/absent. HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nX-API-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
-		zonesPath, f.token, maxPatchBytes, strings.Repeat(" ", maxPatchBytes))
+	_, err = fmt.Fprintf(conn, "PATCH %s/%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nX-API-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
+		zonesPath, zoneID, f.token, size, strings.Repeat(" ", size))
 	require.NoError(t, err)
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	require.NoError(t, err)
 	defer response.Body.Close()
-	require.Equal(t, http.StatusNotFound, response.StatusCode)
+	require.Equal(t, expected, response.StatusCode)
 }
 
 func TestUnfinishedUploadsDelayNoOtherRequest(t *testing.T) {

@@ -138,7 +138,12 @@ func (s *Server) finishResponse(e *exchange, message []byte, opt dnswire.OPT, no
 		}
 		message = dnswire.AppendOPT(message, &opt)
 	}
-	if e.signer != nil {
+	switch {
+	case e.signer == nil:
+	case e.udp != nil && e.getStartSize() > s.getSizeLimit(e):
+		// The names in a request's TSIG record may be compressed, so that the response's record can exceed the datagram by itself.
+		dnswire.SetFlags(message, dnswire.GetFlags(message)|dnswire.FlagTruncated)
+	default:
 		// RFC 8945, section 5.3: a truncated answer has the RCODE 0.
 		if flags := dnswire.GetFlags(message); flags&dnswire.FlagTruncated != 0 && flags.Rcode() == dns.RcodeNameError {
 			dnswire.SetFlags(message, flags&^dns.RcodeNameError)

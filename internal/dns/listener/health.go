@@ -137,7 +137,11 @@ func (s *Server) probeQuorum() (err error) {
 	for range quorumProbeCount {
 		name := cluster.Store.NewID()
 		ctx, cancel := context.WithTimeout(s.taskCtx, quorumProbeTimeout)
-		_, err = cluster.Store.Read(ctx, cluster.Catalog.GetState().MakeKey(kv.ProbeZone, name[:]))
+		var results []kv.ReadResult
+		if results, err = cluster.Store.Read(ctx, cluster.Catalog.GetState().MakeKey(kv.ProbeZone, name[:])); err == nil {
+			// The shard has a quorum even if the catalog arrives only for a later probe.
+			_, _ = cluster.Catalog.WaitForVersion(ctx, results[0].CatalogVersion)
+		}
 		cancel()
 		if err == nil {
 			return nil

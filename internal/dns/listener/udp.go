@@ -23,6 +23,8 @@ const (
 	udpSendBufferBytes    = 1 << 20
 	// maxRequestAge is the age at which a request is dropped unread, since its client has retried by then.
 	maxRequestAge = time.Second
+	// proxyHeaderAllowance is the space for a PROXY header beside the largest request.
+	proxyHeaderAllowance = 1 << 10
 )
 
 // udpListener is one socket of one worker.
@@ -50,7 +52,11 @@ func listenUDP(owner *worker, address netip.AddrPort) (*udpListener, error) {
 	}
 	listener := &udpListener{worker: owner, conn: conn, queue: responseQueue{writer: conn.NewWriter()}}
 	listener.taskQueue.writer = conn.NewWriter()
-	listener.reader = conn.NewReader(owner.getBatchSize(), maxConfiguredUDPSize)
+	maxSize := maxConfiguredUDPSize
+	if len(owner.server.config.Proxies) > 0 {
+		maxSize += proxyHeaderAllowance
+	}
+	listener.reader = conn.NewReader(owner.getBatchSize(), maxSize)
 	owner.driver.RunBatch(func() { owner.udpListeners = append(owner.udpListeners, listener) })
 	return listener, nil
 }
@@ -137,6 +143,10 @@ func (l *udpListener) handleDatagram(message *udp.Message, neighbor *xdp.Neighbo
 		var err error
 		if e.origin, data, err = cutProxyHeader(data, e.origin); err != nil {
 			w.counters.drops[dropProxyHeader].Add(1)
+			return
+		}
+		if !e.isProven && isEchoPort(e.client.Port()) {
+			w.counters.drops[dropNotRequest].Add(1)
 			return
 		}
 	}
