@@ -66,8 +66,8 @@ type Sequencer struct {
 	orderer journal.Orderer
 	// cursor is the last round, which is complete. If it is nil, the following fields are invalid.
 	cursor *cursor
-	// checkedAt is when cursor was last read or written.
-	checkedAt time.Time
+	// idleSince, unless zero, is the start of the first round since cursor was last checked or written.
+	idleSince time.Time
 	// ends is the result of the last pass over the journals, and held has its unpublished events.
 	ends []uint64
 	held []journal.Event
@@ -128,11 +128,14 @@ func (s *Sequencer) RunRound(ctx context.Context) (isBusy bool, err error) {
 
 // checkCursor drops s.cursor if it is no longer the stored one. A sequencer that has events finds that out when it writes.
 func (s *Sequencer) checkCursor(ctx context.Context) error {
-	if s.cursor == nil || s.options.Now().Sub(s.checkedAt).Abs() < cursorCheckInterval {
+	if s.idleSince.IsZero() {
+		s.idleSince = s.options.Now()
+	}
+	if s.cursor == nil || s.options.Now().Sub(s.idleSince).Abs() < cursorCheckInterval {
 		return nil
 	}
 	stored, err := s.log.readCursor(ctx)
-	if s.checkedAt = s.options.Now(); err == nil && stored.version != s.cursor.version {
+	if s.idleSince = (time.Time{}); err == nil && stored.version != s.cursor.version {
 		s.cursor = nil
 	}
 	return err
@@ -166,7 +169,7 @@ func (s *Sequencer) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.checkedAt = s.options.Now(); round.IsStarting {
+	if round.IsStarting {
 		if s.unfinished, err = s.log.listParticipants(ctx); err != nil {
 			return err
 		}
@@ -233,7 +236,7 @@ func (s *Sequencer) publishNewEvents(ctx context.Context) error {
 	if len(published) == 0 && !s.hasSkippedZone || len(cut.Held) > maxHeldRecords || slices.ContainsFunc(held, journal.IsSummary) {
 		published, held = nil, reading.Events
 	} else {
-		round, s.hasSkippedZone, s.checkedAt = s.makeRound(cut, published), false, s.options.Now()
+		round, s.hasSkippedZone, s.idleSince = s.makeRound(cut, published), false, time.Time{}
 		storeRound = shareCall(func() error { return s.log.writeCursor(ctx, round) })
 	}
 	if slices.ContainsFunc(published, journal.IsSummary) {
