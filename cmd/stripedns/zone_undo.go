@@ -101,8 +101,9 @@ func applyUndoPlan(ctx context.Context, session *admin.Session, plan *undo.Plan,
 		return err
 	}
 	defer coordinator.WaitForCleanups()
-	err = plan.Apply(ctx, func(ctx context.Context, message *zone.Update) update.Result {
-		return coordinator.Apply(ctx, update.Request{Update: message, Credential: credential})
+	err = plan.Apply(ctx, func(ctx context.Context, request update.Request) update.Result {
+		request.Credential = credential
+		return coordinator.Apply(ctx, request)
 	})
 	if err != nil {
 		return fmt.Errorf("%w; a part may be reverted, so repeat the command", err)

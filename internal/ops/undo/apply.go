@@ -1,6 +1,7 @@
 package undo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,28 +29,71 @@ const (
 type group struct {
 	name   []byte
 	rrsets []*RRset
+	// isOutdated says that the update has failed because a stripe was written after it was read.
+	isOutdated bool
 }
 
-// ApplyFunc performs an update with an administrator's credential.
-type ApplyFunc func(context.Context, *zone.Update) update.Result
+// ApplyFunc adds an administrator's credential to a request, and performs it.
+type ApplyFunc func(context.Context, update.Request) update.Result
 
 // Apply reverts the RRsets that are not kept. It sets KeptBecause of those that have changed since the plan, or that the zone
 // refuses. After an error, a new Plan for the same range holds what is left.
-func (p *Plan) Apply(ctx context.Context, apply ApplyFunc) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(concurrency)
-	for groups := range slices.Chunk(p.listGroups(), groupsPerUpdate) {
-		tasks.Go(func() error { return p.applyGroups(ctx, apply, groups) })
+//
+// Only the history shows whether an RRset has changed, and it lags. Each round therefore reads the stripes, then the history,
+// and then requires that the stripes still have the versions that it has read.
+func (p *Plan) Apply(ctx context.Context, apply ApplyFunc) (err error) {
+	remaining := slices.DeleteFunc(slices.Clone(p.RRsets), func(rrset *RRset) bool { return rrset.KeptBecause != "" })
+	for idleRoundCount := 0; len(remaining) > 0 && idleRoundCount < maxAttempts; idleRoundCount++ {
+		previousCount := len(remaining)
+		if remaining, err = p.refreshRRsets(ctx, remaining); err == nil {
+			remaining, err = p.applyRound(ctx, apply, remaining)
+		}
+		if err != nil {
+			return err
+		}
+		if len(remaining) < previousCount {
+			idleRoundCount = 0
+		}
 	}
-	return tasks.Wait()
+	for _, rrset := range remaining {
+		rrset.KeptBecause = "other updates keep using its name: repeat the command"
+	}
+	return nil
 }
 
-func (p *Plan) listGroups() (groups []*group) {
-	byName := map[string]*group{}
-	for _, rrset := range p.RRsets {
-		if rrset.KeptBecause != "" {
-			continue
+// applyRound returns the RRsets of the outdated groups.
+func (p *Plan) applyRound(ctx context.Context, apply ApplyFunc, rrsets []*RRset) (outdated []*RRset, _ error) {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(concurrency)
+	groups := p.listGroups(rrsets)
+	// Of the updates of one stripe, only one succeeds in a round.
+	slices.SortStableFunc(groups, func(a, b *group) int {
+		return cmp.Compare(p.stripes[string(a.name)].name, p.stripes[string(b.name)].name)
+	})
+	var batches [][]*group
+	var joined []*group
+	for _, current := range groups {
+		if current.rrsets[0].isIsolated {
+			batches = append(batches, []*group{current})
+		} else {
+			joined = append(joined, current)
 		}
+	}
+	for _, batch := range slices.AppendSeq(batches, slices.Chunk(joined, groupsPerUpdate)) {
+		tasks.Go(func() error { return p.applyGroups(ctx, apply, batch) })
+	}
+	err := tasks.Wait()
+	for _, current := range groups {
+		if current.isOutdated {
+			outdated = append(outdated, current.rrsets...)
+		}
+	}
+	return outdated, err
+}
+
+func (p *Plan) listGroups(rrsets []*RRset) (groups []*group) {
+	byName := map[string]*group{}
+	for _, rrset := range rrsets {
 		top := rrset.Name
 		for _, name := range p.listAncestry(rrset.Name) {
 			if p.byKey[rrsetKey{string(name), dns.TypeNS}] != nil {
@@ -65,22 +109,31 @@ func (p *Plan) listGroups() (groups []*group) {
 	return groups
 }
 
-// applyGroups halves an update that fails, until it has isolated the groups that cause it.
+// applyGroups halves an update with a version conflict, until it has isolated the groups that cause it.
 func (p *Plan) applyGroups(ctx context.Context, apply ApplyFunc, groups []*group) error {
-	message := p.buildUpdate(groups)
+	request := update.Request{Update: p.buildUpdate(groups), Conditions: p.listConditions(groups)}
 	for attempt := 1; ctx.Err() == nil; attempt++ {
 		updateContext, cancel := context.WithTimeout(ctx, updateTimeout)
-		result := apply(updateContext, message)
+		result := apply(updateContext, request)
 		switch cancel(); {
 		case result.RCode == dns.RcodeSuccess:
 			return nil
 		case errors.Is(result.Err, update.ErrForbidden), errors.Is(result.Err, update.ErrZoneNotServed):
 			return result.Err
+		case len(groups) > 1 && !isVersionConflict(result.Err):
+			// The locks of the failed update have raised the versions, so its parts need another round.
+			for _, current := range groups {
+				current.isOutdated, current.rrsets[0].isIsolated = true, true
+			}
+			return nil
 		case len(groups) > 1:
 			if err := p.applyGroups(ctx, apply, groups[:len(groups)/2]); err != nil {
 				return err
 			}
 			return p.applyGroups(ctx, apply, groups[len(groups)/2:])
+		case result.RCode == dns.RcodeNXRrset || result.RCode == dns.RcodeYXRrset:
+			groups[0].isOutdated = true
+			return nil
 		case result.RCode != dns.RcodeServerFailure:
 			return p.recordRefusal(ctx, groups[0], &result)
 		case attempt == maxAttempts:
@@ -91,15 +144,41 @@ func (p *Plan) applyGroups(ctx context.Context, apply ApplyFunc, groups []*group
 	return ctx.Err()
 }
 
+func isVersionConflict(err error) bool {
+	refusal, isRefusal := errors.AsType[*update.VerdictError](err)
+	return isRefusal && refusal.Reason == zone.ReasonVersionDiffers
+}
+
 // recordRefusal ignores the refusal of an update that an earlier attempt, with an unknown outcome, has applied.
 func (p *Plan) recordRefusal(ctx context.Context, refused *group, result *update.Result) error {
-	records, err := p.readRecords(ctx, refused.rrsets)
+	records, _, err := p.readRecords(ctx, refused.rrsets)
 	for _, rrset := range refused.rrsets {
 		if err == nil && !rrset.isRevertedIn(records[rrsetKey{string(rrset.Name), rrset.Type}]) {
 			rrset.KeptBecause = "the zone has refused the update: " + result.Reason
 		}
 	}
 	return err
+}
+
+// listConditions covers the stripes of the RRsets and of the delegations above them.
+func (p *Plan) listConditions(groups []*group) (conditions []update.Condition) {
+	isListed := map[string]bool{}
+	addCondition := func(name []byte) {
+		if stripe := p.stripes[string(name)]; !isListed[stripe.name] {
+			isListed[stripe.name], conditions = true, append(conditions, update.Condition{Name: name, Version: stripe.version})
+		}
+	}
+	for _, current := range groups {
+		for _, rrset := range current.rrsets {
+			addCondition(rrset.Name)
+			for _, name := range p.listAncestry(rrset.Name) {
+				if p.nameServers[string(name)] != nil {
+					addCondition(name)
+				}
+			}
+		}
+	}
+	return conditions
 }
 
 func (p *Plan) buildUpdate(groups []*group) *zone.Update {

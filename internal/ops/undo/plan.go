@@ -2,8 +2,8 @@
 //
 // The unit of a decision is the RRset. One that a later serial has changed is kept, and so is everything at or below a delegation
 // that a later serial has changed: a name that was registered again must not get the DS records or the glue of its former owner.
-// The rest is reverted by ordinary updates, each on the condition that its RRsets and the delegations above them are as the
-// plan has read them.
+// The rest is reverted by ordinary updates, each on the condition that the stripes of its RRsets and of the delegations above them
+// have not been written since they were compared with the history.
 package undo
 
 import (
@@ -20,6 +20,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
@@ -47,6 +48,8 @@ type RRset struct {
 	KeptBecause string
 
 	current []zone.Record
+	// isIsolated says that the group which starts with this RRset needs an update of its own.
+	isIsolated bool
 }
 
 // cancel removes record from *opposite, or else adds it to *list.
@@ -68,6 +71,8 @@ func (r *RRset) isRevertedIn(records []zone.Record) bool {
 		!slices.ContainsFunc(r.Additions, func(record zone.Record) bool { return findRecord(records, &record) < 0 })
 }
 
+func (r *RRset) isReverted() bool { return r.Type != dns.TypeSOA && r.isRevertedIn(r.current) }
+
 // Plan holds the reversal of a range of serials.
 type Plan struct {
 	// RRsets is sorted by name and type. It omits those that are already as they were.
@@ -80,6 +85,15 @@ type Plan struct {
 	later map[rrsetKey]bool
 	// nameServers holds the NS records that each name of the plan, and each of its ancestors, had when it was read.
 	nameServers map[string][]zone.Record
+	// stripes has the last read of the stripe of each of those names.
+	stripes map[string]stripeRead
+	// newestSerial is the last one that byKey and later include.
+	newestSerial uint32
+}
+
+type stripeRead struct {
+	name    string
+	version dnswire.Version
 }
 
 // MakePlan plans to revert the changes after serial from, up to and including serial to. It changes nothing.
@@ -91,8 +105,9 @@ func MakePlan(ctx context.Context, zones *zoneio.Cluster, served *catalog.Zone, 
 		return nil, fmt.Errorf("the range ends at serial %d, expected a serial after %d", to, from)
 	}
 	p := &Plan{zones: zones, served: served, byKey: map[rrsetKey]*RRset{}, later: map[rrsetKey]bool{}, nameServers: map[string][]zone.Record{}}
+	p.stripes, p.newestSerial = map[string]stripeRead{}, from
 	hasEnd := false
-	newest, err := p.readDeltas(ctx, from, func(delta *changelog.Delta) {
+	err := p.readDeltas(ctx, func(delta *changelog.Delta) {
 		serial := delta.Added[0].GetSerial()
 		if hasEnd = hasEnd || serial == to; hasEnd {
 			p.addToRange(delta)
@@ -110,36 +125,47 @@ func MakePlan(ctx context.Context, zones *zoneio.Cluster, served *catalog.Zone, 
 	p.RRsets = slices.SortedFunc(maps.Values(p.byKey), func(a, b *RRset) int {
 		return zone.CompareRecords(&zone.Record{Name: a.Name, Type: a.Type}, &zone.Record{Name: b.Name, Type: b.Type})
 	})
-	for rrsets := range slices.Chunk(p.RRsets, namesPerRead) {
-		if err := p.readCurrent(ctx, rrsets); err != nil {
+	if _, err := p.refreshRRsets(ctx, p.RRsets); err != nil {
+		return nil, err
+	}
+	p.RRsets = slices.DeleteFunc(p.RRsets, (*RRset).isReverted)
+	return p, nil
+}
+
+// refreshRRsets reads rrsets, and sets KeptBecause of those with a conflict. It returns those that are still to be reverted.
+func (p *Plan) refreshRRsets(ctx context.Context, rrsets []*RRset) (remaining []*RRset, _ error) {
+	for batch := range slices.Chunk(rrsets, namesPerRead) {
+		if err := p.readCurrent(ctx, batch); err != nil {
 			return nil, err
 		}
 	}
 	// Whatever those reads have seen is in the history now.
-	if _, err := p.readDeltas(ctx, newest, p.addLater); err != nil {
+	if err := p.readDeltas(ctx, p.addLater); err != nil {
 		return nil, err
 	}
-	p.RRsets = slices.DeleteFunc(p.RRsets, func(rrset *RRset) bool { return rrset.Type != dns.TypeSOA && rrset.isRevertedIn(rrset.current) })
-	for _, rrset := range p.RRsets {
-		rrset.KeptBecause = p.findConflict(rrset)
+	for _, rrset := range rrsets {
+		if rrset.isReverted() {
+			continue
+		}
+		if rrset.KeptBecause = p.findConflict(rrset); rrset.KeptBecause == "" {
+			remaining = append(remaining, rrset)
+		}
 	}
-	return p, nil
+	return remaining, nil
 }
 
-// readDeltas visits the deltas after serial, newest first, among them every update that was acknowledged before the call.
-func (p *Plan) readDeltas(ctx context.Context, serial uint32, visit func(*changelog.Delta)) (newest uint32, err error) {
+// readDeltas visits the deltas after p.newestSerial, newest first, among them every update that was acknowledged before the call.
+func (p *Plan) readDeltas(ctx context.Context, visit func(*changelog.Delta)) error {
 	log, isFirst := p.zones.GetLog(), true
 	if err := log.WaitUntilSealed(ctx, p.served.ID, sealTimeout); err != nil {
-		return 0, err
+		return err
 	}
-	newest = serial
-	err = log.VisitHistory(ctx, p.served, serial, func(delta *changelog.Delta) {
+	return log.VisitHistory(ctx, p.served, p.newestSerial, func(delta *changelog.Delta) {
 		if isFirst {
-			newest, isFirst = delta.Added[0].GetSerial(), false
+			p.newestSerial, isFirst = delta.Added[0].GetSerial(), false
 		}
 		visit(delta)
 	})
-	return newest, err
 }
 
 // isRevertible excludes the records that the cluster maintains.
@@ -179,18 +205,22 @@ func (p *Plan) addLater(delta *changelog.Delta) {
 	}
 }
 
-// readCurrent sets the field current of rrsets, and the name servers of their names and ancestors.
+// readCurrent sets the field current of rrsets, and the name servers and stripes of their names and ancestors.
 func (p *Plan) readCurrent(ctx context.Context, rrsets []*RRset) error {
-	records, err := p.readRecords(ctx, rrsets)
+	records, routed, err := p.readRecords(ctx, rrsets)
+	if err != nil {
+		return err
+	}
+	state := p.zones.Catalog.GetState()
 	for _, rrset := range rrsets {
 		rrset.current = records[rrsetKey{string(rrset.Name), rrset.Type}]
-		for _, name := range p.listAncestry(rrset.Name) {
-			if nameServers := records[rrsetKey{string(name), dns.TypeNS}]; nameServers != nil {
-				p.nameServers[string(name)] = nameServers
-			}
+		for _, name := range append(p.listAncestry(rrset.Name), rrset.Name) {
+			version := update.MakeVersion(state, p.served, routed.Layout, name, routed.GetResult(name).Version)
+			p.stripes[string(name)] = stripeRead{string(routed.Layout.Route(name).Stripe), version}
+			p.nameServers[string(name)] = records[rrsetKey{string(name), dns.TypeNS}]
 		}
 	}
-	return err
+	return nil
 }
 
 // listAncestry returns name and then its ancestors, without the apex. Each of them can be a delegation.
@@ -202,7 +232,7 @@ func (p *Plan) listAncestry(name []byte) (names [][]byte) {
 }
 
 // readRecords returns the records of the stripes of rrsets and of their ancestors.
-func (p *Plan) readRecords(ctx context.Context, rrsets []*RRset) (map[rrsetKey][]zone.Record, error) {
+func (p *Plan) readRecords(ctx context.Context, rrsets []*RRset) (map[rrsetKey][]zone.Record, *update.RoutedStripes, error) {
 	var names [][]byte
 	for _, rrset := range rrsets {
 		names = append(append(names, rrset.Name), p.listAncestry(rrset.Name)...)
@@ -211,19 +241,19 @@ func (p *Plan) readRecords(ctx context.Context, rrsets []*RRset) (map[rrsetKey][
 	names = slices.CompactFunc(names, bytes.Equal)
 	routed, err := update.ReadRouted(ctx, p.zones.Store, p.zones.Catalog, p.served, names...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	byKey := map[rrsetKey][]zone.Record{}
 	for _, result := range routed.Results {
 		records, err := zone.ListRecords(result.Value, p.served.Layout.Apex)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, record := range records {
 			byKey[getKey(&record)] = append(byKey[getKey(&record)], record)
 		}
 	}
-	return byKey, nil
+	return byKey, routed, nil
 }
 
 // findConflict returns why rrset must be kept, or "".

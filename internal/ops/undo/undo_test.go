@@ -2,13 +2,14 @@ package undo_test
 
 import (
 	"context"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/update"
-	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/ops/undo"
 )
 
@@ -31,11 +32,49 @@ func TestDomainThatIsRegisteredAfterThePlanGetsNoOldGlue(t *testing.T) {
 		if isRegisteredAgain {
 			commitUpdate("delete domain NS", "add domain 60 NS ns.domain", "add domain 60 NS ns.other.")
 		}
-		require.NoError(t, plan.Apply(t.Context(), func(ctx context.Context, message *zone.Update) update.Result {
-			return c.Coordinator.Apply(ctx, update.Request{Update: message, Credential: c.NewRequest().Credential})
+		require.NoError(t, plan.Apply(t.Context(), func(ctx context.Context, request update.Request) update.Result {
+			request.Credential = c.NewRequest().Credential
+			return c.Coordinator.Apply(ctx, request)
 		}))
 		require.Equal(t, isRegisteredAgain, plan.RRsets[0].KeptBecause != "")
 		absence := c.Coordinator.Apply(t.Context(), c.NewRequest("nxrrset ns.domain A"))
 		require.Equal(t, isRegisteredAgain, absence.Err == nil, "whether the glue is absent: %v", absence.Err)
+	}
+}
+
+// The later updates leave the data of the records as the plan has read it.
+func TestChangesAfterThePlanAreKept(t *testing.T) {
+	for _, isDuringApply := range []bool{false, true} {
+		c := changelogtest.NewCluster(t)
+		commitUpdate := func(commands ...string) (serial uint32) {
+			require.NoError(t, c.Coordinator.Apply(t.Context(), c.NewRequest(commands...)).Err)
+			c.Coordinator.WaitForCleanups()
+			c.RunRounds(3)
+			serial, _ = c.Transfer()
+			return serial
+		}
+		from := commitUpdate("add shop 60 NS ns.other.", "add shop 60 DS 1 13 2 "+strings.Repeat("ab", 32), "add www 60 TXT first", "add www 60 A 192.0.2.1")
+		to := commitUpdate("delete shop DS", "add www 60 TXT second", "delete www A")
+		plan, err := undo.MakePlan(t.Context(), c.Cluster, c.Zone, from, to)
+		require.NoError(t, err)
+		sendLaterUpdates := sync.OnceFunc(func() {
+			commitUpdate("delete www TXT", "add www 30 TXT first", "add www 30 TXT second")
+			commitUpdate("delete shop")
+			commitUpdate("add shop 60 NS ns.other.")
+		})
+		if !isDuringApply {
+			sendLaterUpdates()
+		}
+		require.NoError(t, plan.Apply(t.Context(), func(ctx context.Context, request update.Request) update.Result {
+			sendLaterUpdates()
+			request.Credential = c.NewRequest().Credential
+			return c.Coordinator.Apply(ctx, request)
+		}))
+		c.Coordinator.WaitForCleanups()
+		var text strings.Builder
+		require.NoError(t, c.ExportText(t.Context(), c.Zone.Layout.Apex, &text))
+		require.NotContains(t, text.String(), "DS")
+		require.Contains(t, text.String(), "30\tIN\tTXT\t\"second\"")
+		require.Contains(t, text.String(), "192.0.2.1", "the unchanged RRset of a changed name")
 	}
 }
