@@ -1,7 +1,7 @@
 # A3: an accepted update made every later backup unrestorable
 
-**Found by** the review of format 2 (two triggers), the independent check of updates (one) and the correctness review (one). A fifth
-turned up while the third was being fixed.
+**Found by** the review of format 2 (two triggers), the independent check of updates (one) and the correctness review (one). Two more
+turned up while those were being fixed.
 
 **How it showed.** `backup` exited with 0. `restore` rejected the archive, and `zone rebuild` failed. A token for one subtree sufficed.
 
@@ -14,6 +14,7 @@ turned up while the third was being fixed.
 | 8,000 PTR records whose target is a long ancestor | Names are compressed against their stripe, so a part of a split can exceed 480 KiB although the whole does not. Updates then keep the stripe whole; the compiler always split. | The compiler keeps it whole too (`canSplit`). |
 | 70,000 addresses below a name of 240 bytes | The compiler applied its memory limit, 8 MiB of uncompressed records, as if it were the limit of a stripe. | A stripe is split or refused for that only if a lower bound of its encoding exceeds 480 KiB. |
 | 700 types at one name of a signed zone | All signatures of a name counted as one RRset, but the signer did not check that limit. Later deletions at the name were refused too. | Signatures count per covered type, for every writer. RFC 4035, section 2.2, says that they form no RRset. |
+| A full stripe during an algorithm rollover | The restore signed it with both algorithms, for which it has no room. The rollover itself cannot pass its first stage. | The restore cancels that rollover, whose keys are not published yet, and says so. |
 
 All fixes are in the reader, so existing archives restore.
 
@@ -24,5 +25,6 @@ the 700 types would have left `zone sign` and algorithm rollovers as ways to the
 memory above 16 MiB; its records take at most 250 MiB, with names of 255 bytes. A query of type RRSIG for a name with over 64 KiB of signatures is
 truncated, as before.
 
-**Tests.** `TestStorableStripeCompiles` failed in all four cases without the fix. `TestSignedNameWithManyTypesStaysUpdatable`,
+**Tests.** `TestStorableStripeCompiles` failed in all four cases without the fix. So did
+`TestFullStripeRestoresDuringAnAlgorithmRollover`. `TestSignedNameWithManyTypesStaysUpdatable`,
 `TestDNSSECLookalikesRestore` and `TestWhateverIsAcceptedRestores` use real processes.

@@ -10,6 +10,7 @@ commands with separate copies of the file could also leave the signers divided b
 
 **Fix.** The command locks the file's directory. It sends the secret to one signer at a time in the order of their IDs, so the first signer
 decides between two copies. A signer refuses a predecessor of its secret, so an outdated file is found before it is changed.
+`backup` exits with 1 if the secret with which it has encrypted the archive does not open the keys in it.
 
 **Cost.** A rotation takes two round trips and a sync for each signer in turn.
 

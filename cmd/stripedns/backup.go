@@ -27,54 +27,65 @@ The archive is a ZIP file that is encrypted with age, by default with the
 signing secret. Keep a copy of that file apart from the backups.
 
 Each zone is a consistent snapshot, and updates continue meanwhile. ARCHIVE
-appears only when the backup is complete. While a shard is unavailable or damaged,
-the records of the others go to ARCHIVE.incomplete, and the exit code is 1.`,
+appears only when the backup is complete. If a shard, a zone or a key cannot be
+read, the rest goes to ARCHIVE.incomplete, and the exit code is 1.`,
 		Example: "  stripedns backup --cluster cluster.json backup.age",
 		Args:    cobra.ExactArgs(1),
 	}
 	mayReplace := command.Flags().Bool("replace", false, "overwrite ARCHIVE if it exists")
-	getRecipients := addEncryptionFlags(command)
+	getEncryption := addEncryptionFlags(command)
 	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
-		recipients, encryption, err := getRecipients(session)
+		encryption, err := getEncryption(session)
 		if err != nil {
 			return err
-		}
-		writeFile := secretfile.Create
-		if *mayReplace {
-			writeFile = secretfile.Stream
 		}
 		gaps, err := backup.FindGaps(ctx, session.Zones)
 		if err != nil {
 			return err
 		}
-		path, missingShards := arguments[0], gaps.ListShards()
-		if len(missingShards) > 0 {
-			path += ".incomplete"
-		}
-		if slices.Contains(missingShards, kv.CatalogShard) {
+		if slices.Contains(gaps.ListShards(), kv.CatalogShard) {
 			if err := session.FetchNewestCatalog(ctx); err != nil {
 				return err
 			}
 		}
 		var summary backup.Summary
-		err = writeFile(path, func(file io.Writer) error {
-			return backup.Encrypt(file, recipients, func(output io.Writer) (err error) {
+		getPath := func() string {
+			if len(describeOmissions(gaps, summary)) > 0 {
+				return arguments[0] + ".incomplete"
+			}
+			return arguments[0]
+		}
+		err = secretfile.Create(getPath(), *mayReplace, func(file io.Writer) (string, error) {
+			err := backup.Encrypt(file, encryption.recipients, func(output io.Writer) (err error) {
 				summary, err = backup.Write(ctx, session.Zones, session.Keys, session.TSIGSecrets, gaps, output)
 				return err
 			})
+			return getPath(), err
 		})
-		if cause := "unavailable"; err == nil && len(missingShards) > 0 {
-			if len(gaps.Damaged) > 0 {
-				cause = "damaged or unavailable"
-			}
-			return fmt.Errorf("shards %v are %s, so %w: saved the rest of %s to %s", missingShards, cause, backup.ErrIncomplete, summary, path)
-		}
 		if err != nil {
 			return suggestReplace(err)
 		}
-		fmt.Printf("saved %s to %s, %s\n", summary, path, encryption)
+		if omissions := describeOmissions(gaps, summary); len(omissions) > 0 {
+			return fmt.Errorf("%s, so %w: saved the rest of %s to %s", backup.FormatOmissions(omissions), backup.ErrIncomplete, summary, getPath())
+		}
+		fmt.Printf("saved %s to %s, %s\n", summary, getPath(), encryption.description)
+		if encryption.secret != nil {
+			if err := summary.CheckSecret(encryption.secret); err != nil {
+				return fmt.Errorf("that file does not restore the DNSSEC keys, so replace it by the one that the last rotation has written: %w", err)
+			}
+		}
 		return session.Catalog.RecordKeyBackups(ctx, summary.KeyBackups)
 	})
+}
+
+// describeOmissions returns what an archive lacks.
+func describeOmissions(gaps backup.Gaps, summary backup.Summary) (omissions []string) {
+	if shards := gaps.ListShards(); len(gaps.Damaged) > 0 {
+		omissions = []string{fmt.Sprintf("shards %v are damaged or unavailable", shards)}
+	} else if len(shards) > 0 {
+		omissions = []string{fmt.Sprintf("shards %v are unavailable", shards)}
+	}
+	return append(omissions, summary.Omissions...)
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -106,7 +117,7 @@ requires --with-credentials or --without-credentials.`,
 	command.Flags().BoolVar(&options.Repair, "repair", false, "restore only the names that damaged zones may have lost, and no credential")
 	command.Flags().BoolVar(&options.WithCredentials, "with-credentials", false, "restore keys and tokens even if they were revoked or rotated since")
 	command.Flags().BoolVar(&options.WithoutCredentials, "without-credentials", false, "restore only the zones")
-	command.Flags().BoolVar(&options.AcceptsIncomplete, "accept-incomplete", false, "restore an archive that lacks the names of unavailable shards")
+	command.Flags().BoolVar(&options.AcceptsIncomplete, "accept-incomplete", false, "restore an archive that lacks some names, zones or keys")
 	command.Flags().BoolVar(&options.WithSettings, "with-settings", false, "also revert the NOTIFY and access lists of the zones")
 	command.Flags().BoolVar(&options.WithKeys, "with-keys", false, "also revert the DNSSEC keys, which may need an older DS record")
 	zoneNames := command.Flags().StringArray("zone", nil, "restore only the zone `NAME`, and no credential unless --with-credentials; repeatable")
@@ -156,6 +167,8 @@ func reportRestore(summary backup.Summary, err error) error {
 		return fmt.Errorf("%w: use --accept-incomplete to restore it anyway", err)
 	case errors.Is(err, backup.ErrCredentialsDiffer):
 		return fmt.Errorf("%w: use --with-credentials or --without-credentials", err)
+	case errors.Is(err, backup.ErrZoneConflict):
+		return fmt.Errorf("%w\nnothing was restored: use --zone to restore the other zones", err)
 	case errors.Is(err, backup.ErrDamaged):
 		return fmt.Errorf("%w: use --zone to restore the other zones", err)
 	default:

@@ -15,31 +15,39 @@ import (
 	"github.com/stripedns/stripedns/internal/ops/backup"
 )
 
-// addEncryptionFlags returns a function that gives the recipients of a backup, and the words that describe them.
-func addEncryptionFlags(command *cobra.Command) func(*admin.Session) ([]age.Recipient, string, error) {
+// backupEncryption says who can read a backup.
+type backupEncryption struct {
+	recipients  []age.Recipient
+	description string
+	// secret is nil unless it is the recipient.
+	secret *signer.Secret
+}
+
+// addEncryptionFlags returns a function that reads the flags.
+func addEncryptionFlags(command *cobra.Command) func(*admin.Session) (backupEncryption, error) {
 	getSecretPath := addSigningSecretFlag(command)
 	publicKeys := command.Flags().StringArray("recipient", nil, "encrypt to the age public `KEY` instead; repeatable")
 	isUnencrypted := command.Flags().Bool("unencrypted", false, "write a plain ZIP file, which shows the TSIG keys")
 	command.MarkFlagsMutuallyExclusive("signing-secret", "recipient", "unencrypted")
-	return func(session *admin.Session) ([]age.Recipient, string, error) {
+	return func(session *admin.Session) (backupEncryption, error) {
 		if *isUnencrypted {
-			return nil, "unencrypted", nil
+			return backupEncryption{description: "unencrypted"}, nil
 		}
 		if len(*publicKeys) > 0 {
 			//nolint:staticcheck // The replacement refuses X25519 keys, the only kind that age-keygen made before version 1.3.
 			recipients, err := age.ParseRecipients(strings.NewReader(strings.Join(*publicKeys, "\n")))
 			if err != nil {
-				return nil, "", fmt.Errorf("--recipient: %w", err)
+				return backupEncryption{}, fmt.Errorf("--recipient: %w", err)
 			}
-			return recipients, "encrypted to " + admin.FormatCount(len(recipients), "recipient"), nil
+			return backupEncryption{recipients: recipients, description: "encrypted to " + admin.FormatCount(len(recipients), "recipient")}, nil
 		}
 		path := getSecretPath(session)
 		secret, err := signer.ReadSecret(path)
 		if err != nil {
-			return nil, "", fmt.Errorf("%w: a backup needs --signing-secret, --recipient or --unencrypted", err)
+			return backupEncryption{}, fmt.Errorf("%w: a backup needs --signing-secret, --recipient or --unencrypted", err)
 		}
 		recipient, err := backup.MakeRecipient(&secret)
-		return []age.Recipient{recipient}, "encrypted with " + path + ", without which it cannot be restored", err
+		return backupEncryption{[]age.Recipient{recipient}, "encrypted with " + path + ", without which it cannot be restored", &secret}, err
 	}
 }
 

@@ -25,6 +25,8 @@ type KeyBackup struct {
 	Zone      Name
 	Keys      []KeyDigest
 	CreatedAt UnixMilli
+	// ClusterID names the cluster that made the backup, unless an earlier release did. Only its backups are ordered by CreatedAt.
+	ClusterID string `cbor:",omitempty"`
 }
 
 // ListKeyDigests returns the keys without which a restored zone may fail validation. No resolver knows a pending ZSK.
@@ -45,7 +47,8 @@ func (z *Zone) LacksKeyBackup() bool {
 	})
 }
 
-// RecordKeyBackups sets Zone.KeyBackup of each zone that has no newer one. It has no effect before kv.Format3.
+// RecordKeyBackups sets Zone.KeyBackup of each zone, unless that is newer, or is of another cluster and has the zone's keys.
+// It has no effect before kv.Format3.
 func (o *zoneOperations) RecordKeyBackups(ctx context.Context, backups []KeyBackup) error {
 	if o.GetState().GetFormat() < kv.Format3 {
 		return nil
@@ -62,7 +65,7 @@ type recordKeyBackups struct{ Backups []KeyBackup }
 
 func (c *recordKeyBackups) apply(state *State) error {
 	for _, backup := range c.Backups {
-		if served := state.FindZone(backup.Zone); served != nil && (served.KeyBackup == nil || served.KeyBackup.CreatedAt <= backup.CreatedAt) {
+		if served := state.FindZone(backup.Zone); served != nil && !served.keepsKeyBackup(&backup) {
 			changed := *served
 			changed.KeyBackup = &backup
 			state.putZone(&changed)
@@ -71,7 +74,14 @@ func (c *recordKeyBackups) apply(state *State) error {
 	return nil
 }
 
-// FindDeletedEntry returns the keys, chain, settings and labels that a primary zone had at its deletion, or nil.
+func (z *Zone) keepsKeyBackup(other *KeyBackup) bool {
+	if z.KeyBackup != nil && z.KeyBackup.ClusterID == other.ClusterID {
+		return z.KeyBackup.CreatedAt > other.CreatedAt
+	}
+	return z.Signing != nil && !z.LacksKeyBackup()
+}
+
+// FindDeletedEntry returns the keys, chain, settings and labels that a zone had at its deletion, or nil. Its Version is that of the deletion.
 func (s *State) FindDeletedEntry(name Name) *Zone {
 	index := slices.IndexFunc(s.DeletedEntries, func(entry Zone) bool { return entry.Name == name })
 	if index < 0 {
@@ -81,19 +91,24 @@ func (s *State) FindDeletedEntry(name Name) *Zone {
 }
 
 // updateDeletedEntries records a change from previous to next, either of which may be nil. An unsigned zone that takes the
-// name leaves the entry, because it may be a placeholder until the restore.
+// name may be a placeholder until the restore. It leaves the entry, and its deletion replaces at most the settings.
 func (s *State) updateDeletedEntries(name Name, previous, next *Zone) {
-	if s.GetFormat() < kv.Format3 || next != nil && next.Layout.Chain == nil {
+	if s.GetFormat() < kv.Format3 || next != nil && next.Layout.Chain == nil ||
+		next == nil && (previous == nil || previous.Layout.Chain == nil && previous.Settings == nil) {
 		return
+	}
+	signed := previous
+	if next == nil && previous.Layout.Chain == nil {
+		signed = s.FindDeletedEntry(name)
 	}
 	s.DeletedEntries = slices.DeleteFunc(slices.Clone(s.DeletedEntries), func(entry Zone) bool { return entry.Name == name })
-	if next != nil || previous == nil || previous.IsSecondary() || previous.Signing == nil && previous.Settings == nil {
+	if next != nil || previous.Signing == nil && previous.Settings == nil {
 		return
 	}
-	entry := Zone{Name: name, Labels: previous.Labels, Settings: previous.Settings}
-	if previous.Signing != nil {
-		entry.Signing, entry.KeyBackup = previous.Signing, previous.KeyBackup
-		entry.Layout = zone.Layout{Apex: previous.Layout.Apex, Chain: previous.Layout.Chain}
+	entry := Zone{Name: name, Version: s.Version, Labels: previous.Labels, Settings: previous.Settings}
+	if signed != nil && signed.Signing != nil {
+		entry.Signing, entry.KeyBackup = signed.Signing, signed.KeyBackup
+		entry.Layout = zone.Layout{Apex: signed.Layout.Apex, Chain: signed.Layout.Chain}
 	}
 	s.DeletedEntries = appendBounded(s.DeletedEntries, entry, maxDeletedEntries)
 }

@@ -36,6 +36,8 @@ type StagedZone struct {
 	Settings *ZoneSettings
 	// Primary, unless nil, takes the place of Settings.Primary, and the replaced zone's other settings stay. It needs kv.Format2.
 	Primary *Primary
+	// IsExpired is Zone.IsExpired.
+	IsExpired bool
 	// RefreshedID, unless 0, makes Commit fail unless that zone is still served as a secondary.
 	RefreshedID kv.ZoneID
 	// OriginalID, unless 0, is the zone that a rebuild has copied. Commit fails if that is or will be replaced.
@@ -105,7 +107,7 @@ func (z *StagedZone) Commit(ctx context.Context, layout zone.Layout, soa *zone.S
 	if err != nil {
 		return err
 	}
-	entry := &Zone{Name: z.Name, ID: z.ID, Layout: layout, SOA: soa, Signing: signing, Settings: z.Settings}
+	entry := &Zone{Name: z.Name, ID: z.ID, Layout: layout, SOA: soa, Signing: signing, Settings: z.Settings, IsExpired: z.IsExpired}
 	proposal := &proposeChange{Name: z.Name, Zone: entry, MayReplace: z.mayReplace, RefreshedID: z.RefreshedID}
 	proposal.OriginalID, proposal.ReplacedID = z.OriginalID, z.ReplacedID
 	if z.Primary != nil {

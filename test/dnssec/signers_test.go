@@ -104,4 +104,5 @@ func TestOverlappingRotationsKeepTheSigningSecret(t *testing.T) {
 	cluster.Run("cluster", "rotate-signing-secret")
 	requireRefusal(t, cluster.Execute("cluster", "rotate-signing-secret", "--signing-secret", copyPath), "newer signing secret")
 	require.Equal(t, outdated, readFile(t, copyPath))
+	requireRefusal(t, cluster.Execute("backup", "--signing-secret", copyPath, filepath.Join(t.TempDir(), "backup")), "does not restore the DNSSEC keys")
 }

@@ -40,14 +40,22 @@ func Stream(path string, write func(io.Writer) error) error {
 	return writeFile(path, write, (*renameio.PendingFile).CloseAtomicallyReplace)
 }
 
-// Create is Stream for a new file. If path exists, before or after write, the error wraps fs.ErrExist.
-func Create(path string, write func(io.Writer) error) error {
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("%s: %w", path, fs.ErrExist)
+// Create is Stream for a file whose content decides its name: write returns expectedPath, or another path in the same directory.
+// Unless mayReplace is set, the error wraps fs.ErrExist if expectedPath exists before write, or its result exists afterwards.
+func Create(expectedPath string, mayReplace bool, write func(io.Writer) (path string, err error)) error {
+	if _, err := os.Lstat(expectedPath); err == nil && !mayReplace {
+		return fmt.Errorf("%s: %w", expectedPath, fs.ErrExist)
 	}
-	return writeFile(path, write, func(file *renameio.PendingFile) error {
+	var path string
+	return writeFile(expectedPath, func(file io.Writer) (err error) {
+		path, err = write(file)
+		return err
+	}, func(file *renameio.PendingFile) error {
 		if err := file.Sync(); err != nil {
 			return err
+		}
+		if mayReplace {
+			return os.Rename(file.Name(), path)
 		}
 		return os.Link(file.Name(), path)
 	})

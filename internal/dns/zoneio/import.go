@@ -40,6 +40,8 @@ type Options struct {
 	Primary *catalog.Primary
 	// RefreshedID, unless 0, is the secondary zone of which the source is a newer copy.
 	RefreshedID kv.ZoneID
+	// PrepareSecondary, if set, is called with the new zone's ID and SOA record before it is served as a secondary.
+	PrepareSecondary func(ctx context.Context, id kv.ZoneID, soa *zone.SOA) (isExpired bool, err error)
 	// Progress, if set, is called once a second from another goroutine, and not after the return.
 	Progress func(Progress)
 	// FollowsUpdates lets the zone accept updates during Rebuild, except at its end. It needs a running sequencer.
@@ -327,6 +329,11 @@ func (j *importJob) storeZone(ctx context.Context, content *zonefile.Zone) (err 
 	if j.Catalog.GetState().GetFormat() >= kv.Format2 {
 		// This only lengthens the zone's history, and each full transfer repeats it.
 		_ = j.GetLog().RecordZoneSize(ctx, j.staged.ID, j.counters.loadedBytes.Load())
+	}
+	if j.options.PrepareSecondary != nil && j.options.isSecondary() {
+		if j.staged.IsExpired, err = j.options.PrepareSecondary(ctx, j.staged.ID, &content.SOA); err != nil {
+			return hideOutcome("store the time of the last refresh", err)
+		}
 	}
 	if j.staged.OriginalID, j.staged.ReplacedID = j.originalID, j.replacedID; j.signing != nil {
 		j.staged.Signing = j.signing.Keys

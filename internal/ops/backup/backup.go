@@ -8,17 +8,22 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zip"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/secondary"
+	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -43,10 +48,14 @@ type manifest struct {
 	CreatedAt   time.Time         `json:"created_at"`
 	Zones       []zoneEntry       `json:"zones"`
 	Credentials []credentialEntry `json:"credentials"`
+	// ClusterID is empty in the backups of earlier releases.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// FinishedAt is zero in a backup of the first release.
 	FinishedAt time.Time `json:"finished_at,omitzero"`
-	// MissingShards is empty unless the archive is incomplete.
+	// MissingShards and Omissions are empty unless the archive is incomplete.
 	MissingShards []kv.ShardID `json:"missing_shards,omitempty"`
+	// Omissions describes each zone, private key and credential that could not be saved.
+	Omissions []string `json:"omissions,omitempty"`
 }
 
 type zoneEntry struct {
@@ -58,8 +67,16 @@ type zoneEntry struct {
 	Settings *catalog.ZoneSettings `json:"settings,omitempty"`
 	// DNSSEC is nil unless the cluster signs the zone.
 	DNSSEC *keymanager.SavedKeys `json:"dnssec,omitempty"`
-	// IsUnsigned says that the zone's DNSSEC records, if any, are ordinary data. Backups before storage format 3 never set it.
-	IsUnsigned bool `json:"unsigned,omitempty"`
+	// IsUnsigned says that the zone's DNSSEC records, if any, are ordinary data. It is nil in the backups of earlier releases.
+	IsUnsigned *bool `json:"unsigned,omitempty"`
+	// RefreshedAt is when a secondary zone last had its primary's serial, or zero if that is unknown.
+	RefreshedAt time.Time `json:"refreshed_at,omitzero"`
+	// EarlierDeletion is the version of the catalog's entry for an earlier, deleted zone of this name, or 0.
+	EarlierDeletion kv.CatalogVersion `json:"earlier_deletion,omitempty"`
+}
+
+func (e *zoneEntry) lacksKeys(name catalog.Name) bool {
+	return e.DNSSEC != nil && len(e.DNSSEC.Sealed) < len(signer.ListKeyNames([]byte(name), &e.DNSSEC.Signing))
 }
 
 func (e *zoneEntry) getSettings() catalog.ZoneSettings {
@@ -67,7 +84,9 @@ func (e *zoneEntry) getSettings() catalog.ZoneSettings {
 }
 
 func (m *manifest) describeKeys(name catalog.Name, saved *keymanager.SavedKeys) catalog.KeyBackup {
-	return catalog.KeyBackup{Zone: name, Keys: saved.Signing.ListKeyDigests(), CreatedAt: catalog.UnixMilli(m.CreatedAt.UnixMilli())}
+	return catalog.KeyBackup{
+		Zone: name, Keys: saved.Signing.ListKeyDigests(), CreatedAt: catalog.UnixMilli(m.CreatedAt.UnixMilli()), ClusterID: m.ClusterID,
+	}
 }
 
 // Summary describes what was saved or restored.
@@ -77,10 +96,24 @@ type Summary struct {
 	KeyBackups []catalog.KeyBackup
 	// Zones is set by Restore.
 	Zones []ZoneResult
+	// Omissions is set by Write. Unless it is empty, the archive is incomplete.
+	Omissions []string
+
+	// sealedKeys has one private key of each zone.
+	sealedKeys []signer.SealedKey
 }
 
 func (s Summary) String() string {
 	return admin.FormatCount(s.ZoneCount, "zone") + " and " + admin.FormatCount(s.CredentialCount, "credential")
+}
+
+// FormatOmissions returns the first few of Summary.Omissions as one line.
+func FormatOmissions(omissions []string) string {
+	const maxListedCount = 10
+	if len(omissions) > maxListedCount {
+		omissions = append(omissions[:maxListedCount:maxListedCount], fmt.Sprintf("and %d more", len(omissions)-maxListedCount))
+	}
+	return strings.Join(omissions, "; ")
 }
 
 // Gaps lists what a backup has to leave out.
@@ -108,7 +141,7 @@ func (g Gaps) ListShards() []kv.ShardID {
 }
 
 // Write saves every zone and credential to output. A zone that is deleted meanwhile is left out. With
-// gaps, the archive is marked as incomplete.
+// gaps, or if a zone, key or credential cannot be read, the archive has the rest and is marked as incomplete.
 func Write(
 	ctx context.Context, cluster *zoneio.Cluster, keys *keymanager.Manager, secrets *tsigstore.Store, gaps Gaps, output io.Writer,
 ) (Summary, error) {
@@ -133,7 +166,7 @@ func Write(
 		cluster = skipping
 	}
 	w := &writer{keys: keys, archive: zip.NewWriter(output), contents: manifest{Format: formatVersion, CreatedAt: time.Now().UTC()}}
-	w.contents.MissingShards = gaps.ListShards()
+	w.contents.MissingShards, w.contents.ClusterID = gaps.ListShards(), string(state.HashSecret.GetClusterID())
 	// Zones with adjacent IDs share the pages of a scan.
 	zones := slices.SortedFunc(state.VisitZones, func(a, b *catalog.Zone) int { return cmp.Compare(a.ID, b.ID) })
 	if len(gaps.Damaged) > 0 {
@@ -151,13 +184,16 @@ func Write(
 	for _, credential := range state.ListCredentials() {
 		secret, err := secrets.FetchSecret(ctx, credential)
 		if err != nil {
-			return Summary{}, err
+			w.addOmission(err)
+			continue
 		}
 		entry := encodeCredential(credential)
 		entry.Secret = secret
 		w.contents.Credentials = append(w.contents.Credentials, entry)
 	}
-	return Summary{ZoneCount: len(w.contents.Zones), CredentialCount: len(w.contents.Credentials), KeyBackups: w.keyBackups}, w.finish()
+	slices.Sort(w.contents.Omissions)
+	w.summary.ZoneCount, w.summary.CredentialCount, w.summary.Omissions = len(w.contents.Zones), len(w.contents.Credentials), w.contents.Omissions
+	return w.summary, cmp.Or(ctx.Err(), w.finish())
 }
 
 type writer struct {
@@ -167,10 +203,19 @@ type writer struct {
 	intactShards *zoneio.Cluster
 	isDamaged    map[kv.ZoneID]bool
 
-	mutex      sync.Mutex // guards archive, contents.Zones and keyBackups
-	archive    *zip.Writer
-	contents   manifest
-	keyBackups []catalog.KeyBackup
+	// signerTimeout, once set, keeps each further zone from waiting for the signers too.
+	signerTimeout atomic.Pointer[error]
+
+	mutex    sync.Mutex // guards archive, contents and summary
+	archive  *zip.Writer
+	contents manifest
+	summary  Summary
+}
+
+func (w *writer) addOmission(cause error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.contents.Omissions = append(w.contents.Omissions, cause.Error())
 }
 
 func (w *writer) prepareDamagedZones(ctx context.Context, cluster *zoneio.Cluster, zones []*catalog.Zone, gaps Gaps) (release func(), _ error) {
@@ -200,25 +245,33 @@ func (w *writer) addZones(ctx context.Context, cluster *zoneio.Cluster, zones []
 	return group.Wait()
 }
 
-// addCurrentZone repeats the export when an import has replaced the zone during it.
+// errNotExported marks a failure that concerns one zone, and leaves the archive usable.
+var errNotExported = errors.New("is not saved")
+
+// addCurrentZone repeats the export when an import has replaced the zone during it. A zone that cannot be exported is left out,
+// unless a shard has lost its quorum: that would fail many zones slowly, and the next backup saves the rest of each.
 func (w *writer) addCurrentZone(ctx context.Context, zone *catalog.Zone, fileName string) error {
 	for attempt := 1; ; attempt++ {
 		err := w.addZone(ctx, zone, fileName)
-		if err == nil {
-			return nil
-		}
-		state, refreshErr := w.cluster.Catalog.Refresh(ctx)
-		if refreshErr != nil {
+		if !errors.Is(err, errNotExported) {
 			return err
 		}
-		current := state.FindZone(zone.Name)
-		if current == nil {
+		if !slices.Contains(w.contents.MissingShards, kv.CatalogShard) {
+			if _, refreshErr := w.cluster.Catalog.Refresh(ctx); refreshErr != nil {
+				return err
+			}
+		}
+		switch current := w.cluster.Catalog.GetState().FindZone(zone.Name); {
+		case current == nil:
+			return nil
+		case current.ID != zone.ID && attempt < maxExportAttempts:
+			zone = current
+		case errors.Is(err, kv.ErrNoQuorum) || ctx.Err() != nil:
+			return err
+		default:
+			w.addOmission(err)
 			return nil
 		}
-		if current.ID == zone.ID || attempt == maxExportAttempts {
-			return err
-		}
-		zone = current
 	}
 }
 
@@ -238,11 +291,11 @@ func (w *writer) addZone(ctx context.Context, zone *catalog.Zone, fileName strin
 	if err != nil {
 		return err
 	}
-	exporter := w.cluster
-	if w.isDamaged[zone.ID] {
-		exporter = w.intactShards
+	entry, err := w.exportZone(ctx, zone, file)
+	if err != nil {
+		return fmt.Errorf("zone %s %w: %w", zone.Name, errNotExported, err)
 	}
-	if err := cmp.Or(exporter.ExportText(ctx, []byte(zone.Name), file), spooled.Close()); err != nil {
+	if err := spooled.Close(); err != nil {
 		return err
 	}
 	size, err := spool.Seek(0, io.SeekCurrent)
@@ -253,25 +306,71 @@ func (w *writer) addZone(ctx context.Context, zone *catalog.Zone, fileName strin
 	if err != nil {
 		return err
 	}
-	// The entry must describe the import that was exported, and not one that has signed or unsigned it since.
-	served := w.cluster.Catalog.GetState().FindZoneByID(zone.ID)
-	if served == nil {
-		return fmt.Errorf("zone %s was replaced or deleted during its export: %w", zone.Name, catalog.ErrConflict)
-	}
-	keys, err := w.keys.SaveKeys(ctx, served)
-	if err != nil {
-		return err
-	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.contents.Zones = append(w.contents.Zones, zoneEntry{
-		Name: zone.Name.String(), File: fileName, Labels: served.Labels, Settings: served.Settings,
-		DNSSEC: keys, IsUnsigned: served.Layout.Chain == nil,
-	})
-	if keys != nil {
-		w.keyBackups = append(w.keyBackups, w.contents.describeKeys(zone.Name, keys))
+	entry.File = fileName
+	if w.contents.Zones = append(w.contents.Zones, entry); entry.DNSSEC != nil && !entry.lacksKeys(zone.Name) {
+		w.summary.KeyBackups = append(w.summary.KeyBackups, w.contents.describeKeys(zone.Name, entry.DNSSEC))
+		w.summary.sealedKeys = append(w.summary.sealedKeys, entry.DNSSEC.Sealed[0])
 	}
 	return copyFile(w.archive, reader.File[0])
+}
+
+// exportZone writes the records of zone to file, and returns the rest of what a backup holds of it.
+func (w *writer) exportZone(ctx context.Context, zone *catalog.Zone, file io.Writer) (zoneEntry, error) {
+	exporter := w.cluster
+	if w.isDamaged[zone.ID] {
+		exporter = w.intactShards
+	}
+	if err := exporter.ExportText(ctx, []byte(zone.Name), file); err != nil {
+		return zoneEntry{}, err
+	}
+	// The entry must describe the import that was exported, and not one that has signed or unsigned it since.
+	state := w.cluster.Catalog.GetState()
+	served := state.FindZoneByID(zone.ID)
+	if served == nil {
+		return zoneEntry{}, fmt.Errorf("it was replaced or deleted during its export: %w", catalog.ErrConflict)
+	}
+	entry := zoneEntry{
+		Name: zone.Name.String(), Labels: served.Labels, Settings: served.Settings,
+		DNSSEC: w.saveKeys(ctx, served), IsUnsigned: new(served.Layout.Chain == nil), RefreshedAt: w.readRefreshTime(ctx, served),
+	}
+	if deleted := state.FindDeletedEntry(zone.Name); deleted != nil {
+		entry.EarlierDeletion = deleted.Version
+	}
+	return entry, nil
+}
+
+// saveKeys returns at least the public state of a zone that the cluster signs.
+func (w *writer) saveKeys(ctx context.Context, served *catalog.Zone) *keymanager.SavedKeys {
+	if timeout := w.signerTimeout.Load(); timeout != nil && served.Signing != nil {
+		w.addOmission(fmt.Errorf("the private keys of zone %s are not saved, after this timeout: %w", served.Name, *timeout))
+		return keymanager.SavePublicKeys(served)
+	}
+	saved, err := w.keys.SaveKeys(ctx, served)
+	if errors.Is(err, context.DeadlineExceeded) {
+		w.signerTimeout.Store(&err)
+	}
+	if err != nil {
+		w.addOmission(err)
+	}
+	return saved
+}
+
+// readRefreshTime returns zoneEntry.RefreshedAt. A refresh since the start of the backup may be later than the saved records.
+func (w *writer) readRefreshTime(ctx context.Context, served *catalog.Zone) time.Time {
+	if !served.IsSecondary() {
+		return time.Time{}
+	}
+	status, _ := secondary.ReadStatus(ctx, w.cluster, served) // The time stays unknown if its shard is unavailable.
+	switch {
+	case status.RefreshedAt.After(w.contents.CreatedAt):
+		return w.contents.CreatedAt
+	case status.RefreshedAt.IsZero() && served.IsExpired:
+		return time.Unix(1, 0).UTC()
+	default:
+		return status.RefreshedAt.UTC()
+	}
 }
 
 func (w *writer) createFile(archive *zip.Writer, name string) (io.Writer, error) {

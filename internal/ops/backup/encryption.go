@@ -78,3 +78,13 @@ func OpenArchive(file *os.File, identities []age.Identity) (*zip.Reader, error) 
 	}
 	return readZIP(plaintext, size)
 }
+
+// CheckSecret returns an error unless secret opens the private keys that Write has saved.
+func (s Summary) CheckSecret(secret *signer.Secret) error {
+	for _, sealed := range s.sealedKeys {
+		if _, err := secret.Open(sealed); err != nil {
+			return err
+		}
+	}
+	return nil
+}

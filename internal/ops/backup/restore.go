@@ -28,7 +28,7 @@ const maxManifestSize = 1 << 30
 // ErrCredentialsDiffer means that restoring a credential may undo its revocation or rotation.
 var ErrCredentialsDiffer = errors.New("may have been revoked or rotated since the backup")
 
-// ErrIncomplete means that an archive lacks the names of some shards, and may hold part of an update.
+// ErrIncomplete means that an archive lacks some zones or keys, or lacks the names of some shards and may hold part of an update.
 var ErrIncomplete = errors.New("the backup is incomplete")
 
 // ErrDamaged means that the file of a zone does not match its checksum.
@@ -48,7 +48,7 @@ type RestoreOptions struct {
 	Zones []catalog.Name
 	// WithSettings and WithKeys prefer the archive's settings and DNSSEC keys to the later ones that the cluster knows.
 	WithSettings, WithKeys bool
-	// AcceptsIncomplete allows an archive that was made while a shard was unavailable.
+	// AcceptsIncomplete allows an archive that was made while a shard, a zone or a key was unavailable.
 	AcceptsIncomplete bool
 	// Identities decrypt the archive.
 	Identities []age.Identity
@@ -136,6 +136,9 @@ func (r *restoration) readManifest(archive *zip.Reader) error {
 	if len(contents.MissingShards) > 0 && !r.options.AcceptsIncomplete {
 		return fmt.Errorf("shards %v were unavailable: %w", contents.MissingShards, ErrIncomplete)
 	}
+	if len(contents.Omissions) > 0 && !r.options.AcceptsIncomplete {
+		return fmt.Errorf("%s: %w", FormatOmissions(contents.Omissions), ErrIncomplete)
+	}
 	for _, entry := range contents.Credentials {
 		credential, err := entry.decode()
 		if err != nil {
@@ -187,7 +190,8 @@ func (r *restoration) resolveConflicts(ctx context.Context) error {
 		if served != nil && !r.options.Replace && !zone.isDamaged {
 			return fmt.Errorf("zone %s %w", zone.Name, catalog.ErrExists)
 		}
-		zone.present = cmp.Or(served, state.FindDeletedEntry(zone.Name))
+		zone.deleted = zone.findDeletedEntry(state)
+		zone.present = cmp.Or(served, zone.deleted)
 	}
 	r.credentials = slices.DeleteFunc(r.credentials, func(credential catalog.Credential) bool { return r.isSkipped(state, &credential) })
 	for _, credential := range r.credentials {
@@ -259,17 +263,18 @@ func (r *restoration) forEachZone(step func(*zoneRestoration) error) {
 // only the errors that concern the whole archive.
 func (r *restoration) prepareZones(ctx context.Context) error {
 	r.forEachZone(func(zone *zoneRestoration) error {
-		if saved := zone.entry.DNSSEC; saved != nil {
-			// A repair uses the served keys, which any one signer can supply.
-			if err := r.options.Keys.RestoreKeys(ctx, saved, r.options.SigningSecret); err != nil && !zone.keepsSigning() {
-				return err
-			}
+		if err := zone.storeKeys(ctx); err != nil {
+			return err
 		}
 		return zone.checkZone(ctx)
 	})
+	var conflicts []error
 	for _, zone := range r.zones {
 		if zone.err == nil {
 			continue
+		}
+		if errors.Is(zone.err, ErrZoneConflict) {
+			conflicts = append(conflicts, fmt.Errorf("zone %s: %w", zone.Name, zone.err))
 		}
 		if errors.Is(zone.err, signer.ErrOtherSecret) || ctx.Err() != nil {
 			return zone.err
@@ -278,8 +283,8 @@ func (r *restoration) prepareZones(ctx context.Context) error {
 			return fmt.Errorf("%w: zone %s (%s): %w", ErrDamaged, zone.Name, zone.file.Name, err)
 		}
 	}
-	if r.cluster.Catalog.GetState().GetFormat() < kv.Format2 {
-		return nil
+	if len(conflicts) > 0 || r.cluster.Catalog.GetState().GetFormat() < kv.Format2 {
+		return errors.Join(conflicts...)
 	}
 	// The archive may come from another cluster, which has the receipts of the updates in it.
 	return r.cluster.Catalog.RefuseOlderSignatures(ctx, cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt))
@@ -294,7 +299,7 @@ func (r *restoration) importZones(ctx context.Context) (summary Summary, err err
 			continue
 		}
 		summary.Zones = append(summary.Zones, zone.ZoneResult)
-		if zone.entry.DNSSEC != nil {
+		if zone.entry.DNSSEC != nil && !zone.entry.lacksKeys(zone.Name) {
 			summary.KeyBackups = append(summary.KeyBackups, r.contents.describeKeys(zone.Name, zone.entry.DNSSEC))
 		}
 	}

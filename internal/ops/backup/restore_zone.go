@@ -13,6 +13,9 @@ import (
 	"github.com/klauspost/compress/zip"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/secondary"
+	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -34,8 +37,8 @@ type zoneRestoration struct {
 	*restoration
 	entry zoneEntry
 	file  *zip.File
-	// present is the served zone, or else what the catalog kept at its deletion, or nil.
-	present *catalog.Zone
+	// deleted is what the catalog kept at the zone's deletion, or nil. present is the served zone, or else deleted.
+	deleted, present *catalog.Zone
 	// isDamaged says that the served zone may have lost records.
 	isDamaged bool
 	// err is the reason why the zone is not restored.
@@ -46,28 +49,46 @@ func (z *zoneRestoration) addNote(format string, arguments ...any) {
 	z.Notes = append(z.Notes, fmt.Sprintf(format, arguments...))
 }
 
+// findDeletedEntry ignores the entry of a zone that was deleted before the saved one was created.
+func (z *zoneRestoration) findDeletedEntry(state *catalog.State) *catalog.Zone {
+	if deleted := state.FindDeletedEntry(z.Name); deleted != nil && deleted.Version != z.entry.EarlierDeletion {
+		return deleted
+	}
+	return nil
+}
+
+func (z *zoneRestoration) isServed() bool { return z.present != nil && z.present != z.deleted }
+
+// isSecondary reports whether the restored zone follows a primary.
+func (z *zoneRestoration) isSecondary() bool {
+	return z.entry.getSettings().Primary != nil && (z.present == nil || z.present.IsSecondary())
+}
+
 // chooseSettings returns nil to keep those of the served zone. A restore reverts records. It must not also reopen access that
 // was closed since the backup, or turn a promoted zone into a secondary.
 func (z *zoneRestoration) chooseSettings() *catalog.ZoneSettings {
+	var settings catalog.ZoneSettings
 	switch {
 	case z.present == nil:
 		return z.entry.Settings
 	case z.options.WithSettings:
-		settings := z.entry.getSettings()
-		settings.Primary = z.present.GetSettings().Primary
-		return &settings
-	case z.present.ID == 0:
-		return z.present.Settings
+		settings = z.entry.getSettings()
+	case z.deleted != nil && z.deleted.Settings != nil && (!z.isServed() || z.present.Settings == nil):
+		settings = *z.deleted.Settings // A served zone without settings is a placeholder.
 	default:
 		return nil
 	}
+	if settings.Primary = nil; z.isSecondary() {
+		settings.Primary = z.present.Settings.Primary
+	}
+	return &settings
 }
 
 // chooseSigning returns the newest keys that the cluster or the archive has, because the parent's DS record follows rollovers.
 func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Zone) (*zoneio.Signing, error) {
 	known, saved := replaced, z.entry.DNSSEC
 	if replaced == nil || replaced.Signing == nil && saved != nil {
-		known = z.cluster.Catalog.GetState().FindDeletedEntry(z.Name)
+		known = z.findDeletedEntry(z.cluster.Catalog.GetState())
 	}
 	switch {
 	case known != nil && known.Signing != nil && (saved == nil || !z.options.WithKeys && !z.isArchiveNewer(known)):
@@ -88,9 +109,11 @@ func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Z
 	}
 }
 
-// isArchiveNewer reports whether known has only keys of an earlier backup, as in a standby cluster that is restored regularly.
+// isArchiveNewer reports whether known has only keys of an earlier backup of the same cluster, as in a standby cluster that
+// is restored regularly.
 func (z *zoneRestoration) isArchiveNewer(known *catalog.Zone) bool {
-	return !known.LacksKeyBackup() && known.KeyBackup.CreatedAt < catalog.UnixMilli(z.contents.CreatedAt.UnixMilli())
+	return !known.LacksKeyBackup() && known.KeyBackup.ClusterID == z.contents.ClusterID &&
+		known.KeyBackup.CreatedAt < catalog.UnixMilli(z.contents.CreatedAt.UnixMilli())
 }
 
 // readZone is the zoneio.Source of the zone's master file.
@@ -101,7 +124,7 @@ func (z *zoneRestoration) readZone(ctx context.Context, options zonefile.Options
 	}
 	defer text.Close()
 	// Updates may add any DNSSEC record to an unsigned zone, so only the manifest can say that it is unsigned.
-	if z.entry.IsUnsigned || z.entry.DNSSEC != nil {
+	if z.entry.IsUnsigned != nil && *z.entry.IsUnsigned || z.entry.DNSSEC != nil {
 		options.IgnoresSignatures = func() bool { return true }
 	}
 	return zoneio.FromBackup(text)(ctx, options)
@@ -118,29 +141,6 @@ func (z *zoneRestoration) verifyChecksum() error {
 	return err
 }
 
-// checkZone finds the faults that would end the import, and changes nothing.
-func (z *zoneRestoration) checkZone(ctx context.Context) error {
-	if z.present != nil && z.present.IsSecondary() && z.entry.getSettings().Primary == nil {
-		return errors.New("the served zone is a secondary, and the saved one is not: run `stripedns zone promote` first")
-	}
-	options := zonefile.Options{Origin: []byte(z.Name)}
-	content, err := z.readZone(ctx, options)
-	if errors.Is(err, zonefile.ErrInvalidChain) {
-		// The archive is incomplete, or older than zoneEntry.IsUnsigned.
-		z.addNote("it is restored unsigned, because %v; if it was signed, import it again from its signer", err)
-		z.entry.IsUnsigned = true
-		content, err = z.readZone(ctx, options)
-	}
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	if z.present != nil && z.present.Layout.Chain != nil && z.present.Signing == nil && z.entry.DNSSEC == nil && content.Layout.Chain == nil {
-		return fmt.Errorf("%w: delete the zone first to restore it anyway", zoneio.ErrRemovesSignatures)
-	}
-	return nil
-}
-
 // importZone also restores the zone's labels, and requests an audit if it has records that are invalid as input.
 func (z *zoneRestoration) importZone(ctx context.Context) error {
 	var hasInvalidRecord atomic.Bool
@@ -152,11 +152,22 @@ func (z *zoneRestoration) importZone(ctx context.Context) error {
 		Origin: []byte(z.Name), Replace: z.options.Replace || z.isDamaged, ExportedAt: z.contents.CreatedAt,
 		Settings:      z.chooseSettings(),
 		ChooseSigning: func(replaced *catalog.Zone) (*zoneio.Signing, error) { return z.chooseSigning(ctx, replaced) },
+		// The time of the backup is the latest at which a zone without RefreshedAt can have been refreshed.
+		PrepareSecondary: secondary.KeepRefreshTime(z.cluster, cmp.Or(z.entry.RefreshedAt, z.contents.CreatedAt)),
 	}
-	if z.present != nil && z.present.IsSecondary() {
+	if z.isServed() && z.present.IsSecondary() {
 		options.RefreshedID = z.present.ID // The import then fails if the zone is promoted meanwhile.
 	}
+	if z.keepsIntactShards() {
+		z.addNote("it was damaged: only the names of the recovered shards come from the backup")
+	}
+	if z.keepsSigning() {
+		options.ChooseSigning = nil
+	}
 	err := z.storeZone(ctx, source, options)
+	if errors.Is(err, zone.ErrTooLarge) {
+		err = z.storeWithOneAlgorithm(ctx, source, options, err)
+	}
 	state := z.cluster.Catalog.GetState()
 	served := state.FindZone(z.Name)
 	if err != nil || served == nil || state.GetFormat() < kv.Format2 {
@@ -176,6 +187,24 @@ func (z *zoneRestoration) importZone(ctx context.Context) error {
 	return err
 }
 
+// storeWithOneAlgorithm repeats an import whose signatures have exceeded the size of a stripe with cause. Such a stripe keeps an
+// algorithm rollover in its first stage, in which no resolver knows the new keys.
+func (z *zoneRestoration) storeWithOneAlgorithm(ctx context.Context, source zoneio.Source, options zoneio.Options, cause error) error {
+	options.ChooseSigning = func(replaced *catalog.Zone) (*zoneio.Signing, error) {
+		signing, err := z.chooseSigning(ctx, replaced)
+		if err != nil || signing == nil || dnssec.FindKey(signing.Keys, false, catalog.KeyIntroduced) < 0 {
+			return nil, cmp.Or(err, cause)
+		}
+		signing.Keys = signing.Keys.Clone()
+		signing.Keys.Keys = slices.DeleteFunc(signing.Keys.Keys, func(key catalog.SigningKey) bool {
+			return key.State == catalog.KeyIntroduced || key.State == catalog.KeyPending
+		})
+		return signing, nil
+	}
+	z.addNote("its algorithm rollover is canceled, because %v", cause)
+	return z.storeZone(ctx, source, options)
+}
+
 // keepsIntactShards reports whether only the names of the damaged shards are restored. A secondary zone, or one that is signed
 // elsewhere, has no updates, and must not mix two serials.
 func (z *zoneRestoration) keepsIntactShards() bool {
@@ -189,10 +218,6 @@ func (z *zoneRestoration) storeZone(ctx context.Context, source zoneio.Source, o
 		_, err := z.cluster.Import(ctx, source, options)
 		return err
 	}
-	if z.keepsSigning() {
-		options.ChooseSigning = nil
-	}
-	z.addNote("it was damaged: only the names of the recovered shards come from the backup")
 	return z.cluster.RepairFromBackup(ctx, source, options)
 }
 
@@ -203,6 +228,9 @@ func (z *zoneRestoration) describeZone(served *catalog.Zone) {
 	}
 	if actual.Primary != nil && len(z.contents.MissingShards) > 0 {
 		z.addNote("it is an incomplete secondary: copy it again with `stripedns zone import --replace --from-primary`")
+	}
+	if served.IsExpired {
+		z.addNote("it has expired since its last refresh, and gets SERVFAIL until its primary answers")
 	}
 	saved.Primary, actual.Primary = nil, nil
 	if !saved.IsEqual(&actual) {

@@ -17,16 +17,21 @@ type SavedKeys struct {
 	Sealed  []signer.SealedKey `json:"sealed_keys"`
 }
 
-// SaveKeys returns nil if the cluster does not sign the zone.
+// SavePublicKeys returns the state of a zone that the cluster signs, without any private key.
+func SavePublicKeys(served *catalog.Zone) *SavedKeys {
+	return &SavedKeys{Signing: *served.Signing, Chain: *served.Layout.Chain}
+}
+
+// SaveKeys returns nil if the cluster does not sign the zone. After an error, the result lacks some or all private keys.
 func (m *Manager) SaveKeys(ctx context.Context, served *catalog.Zone) (*SavedKeys, error) {
 	if served == nil || served.Signing == nil {
 		return nil, nil
 	}
-	saved := &SavedKeys{Signing: *served.Signing, Chain: *served.Layout.Chain}
+	saved := SavePublicKeys(served)
 	for _, name := range signer.ListKeyNames(served.Layout.Apex, served.Signing) {
 		key, err := m.Signers.FetchKey(ctx, name)
 		if err != nil {
-			return nil, fmt.Errorf("save %s: %w", name, err)
+			return saved, fmt.Errorf("save %s: %w", name, err)
 		}
 		saved.Sealed = append(saved.Sealed, key)
 	}
