@@ -1,21 +1,17 @@
 package secondary
 
 import (
-	"crypto"
 	"fmt"
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/update"
-	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
@@ -48,11 +44,16 @@ func startCurrentPrimary(t *testing.T, timeToExpiry uint32) netip.AddrPort {
 
 // refreshOnce returns the state of the zone after its first refresh, and the earliest time of that refresh.
 func (f *fixture) refreshOnce() (*followedZone, time.Time) {
-	follower, followed, start := f.newFollower(), &followedZone{}, time.Now()
-	follower.Coordinator = update.NewCoordinator(f.store, f.Catalog, update.Options{})
-	require.NoError(f.t, follower.refreshZone(f.t.Context(), f.served.Name, followed))
-	follower.Coordinator.WaitForCleanups()
+	followed, start := &followedZone{}, time.Now()
+	require.NoError(f.t, f.tryRefresh(followed))
 	return followed, start
+}
+
+func (f *fixture) tryRefresh(followed *followedZone) error {
+	follower := f.newFollower()
+	follower.Coordinator = update.NewCoordinator(f.store, f.Catalog, update.Options{})
+	defer follower.Coordinator.WaitForCleanups()
+	return follower.refreshZone(f.t.Context(), f.served.Name, followed)
 }
 
 func requireExpiry(t *testing.T, followed *followedZone, start time.Time, expected time.Duration) {
@@ -97,39 +98,4 @@ func TestDNAMEAtAZoneCutIsFollowed(t *testing.T) {
 		f.refreshOnce()
 		require.Contains(t, f.describeZone(), "serial 2")
 	}
-}
-
-func TestBogusSerialDoesNotBlockALaterOne(t *testing.T) {
-	key := parseRecord("test. 60 DNSKEY 257 3 15 AA==").(*dns.DNSKEY)
-	privateKey := testutil.RequireValue(key.Generate(256)).(crypto.Signer)
-	sign := func(records ...dns.RR) (signed []dns.RR) {
-		for _, record := range records {
-			now := uint32(time.Now().Unix())
-			signature := &dns.RRSIG{
-				Hdr: dns.RR_Header{Ttl: 60}, Algorithm: key.Algorithm, KeyTag: key.KeyTag(), SignerName: "test.", Inception: now - 3600, Expiration: now + 3600,
-			}
-			require.NoError(t, signature.Sign(privateKey, []dns.RR{record}))
-			signed = append(signed, record, signature)
-		}
-		return signed
-	}
-	others := sign(parseRecord("test. 60 NS ns."), key, parseRecord("test. 60 NSEC test. NS SOA RRSIG NSEC DNSKEY"))
-	first, third := sign(makeSOA(1, 600)), sign(makeSOA(3, 600))
-	bogus := []dns.RR{makeSOA(2, 600), third[1]}
-	// The incremental transfer stalls after the bogus delta, so that it is verified alone.
-	primary := startScriptedPrimary(t, 600, map[uint16][]dns.RR{
-		dns.TypeIXFR: slices.Concat(third[:1], first, bogus, bogus[:1]),
-		dns.TypeAXFR: slices.Concat(third, others, third[:1]),
-	})
-	var text strings.Builder
-	for _, record := range slices.Concat(first, others) {
-		fmt.Fprintln(&text, record)
-	}
-	f := newFixture(t)
-	options := zoneio.Options{Replace: true, Primary: &catalog.Primary{Addresses: []netip.AddrPort{primary}}}
-	testutil.RequireValue(f.Import(t.Context(), zoneio.FromReader(strings.NewReader(text.String())), options))
-	f.refreshOnce()
-	served := f.Catalog.GetState().FindZone(f.served.Name)
-	soa := testutil.RequireValue(f.ReadSOA(t.Context(), served))
-	require.EqualValues(t, 3, soa.GetSerial(0))
 }

@@ -1,13 +1,16 @@
 package zoneio
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -57,6 +60,7 @@ func (c *Cluster) VerifyChanges(ctx context.Context, layout *zone.Layout, change
 		return nil
 	}
 	var verifier *dnssec.Verifier
+	cuts := &cutFinder{Cluster: c, layout: layout, changes: changes, isCut: map[string]bool{}}
 	removesKey, isChanged := false, map[string]bool{}
 	for _, change := range changes {
 		oldRecords, oldErr := zone.ListRecords(change.Old, layout.Apex)
@@ -74,10 +78,12 @@ func (c *Cluster) VerifyChanges(ctx context.Context, layout *zone.Layout, change
 			}
 			oldRecords = nil
 		}
-		// A flagged anchor can be a zone cut, below which nothing is signed.
-		route := layout.Route(change.Name)
-		if len(route.AppendFlagged(nil)) > 0 && !slices.ContainsFunc(newRecords, isSignature) {
-			continue
+		if len(newRecords) > 0 && !slices.ContainsFunc(newRecords, isSignature) {
+			if isHidden, err := cuts.isHidden(ctx, change.Name); err != nil {
+				return err
+			} else if isHidden {
+				continue
+			}
 		}
 		if err := verifier.VerifyStripe(newRecords, oldRecords); err != nil {
 			return err
@@ -91,6 +97,48 @@ func (c *Cluster) VerifyChanges(ctx context.Context, layout *zone.Layout, change
 			return isChanged[string(record.Name)]
 		}))
 	})
+}
+
+// cutFinder finds the zone cuts and DNAME records at flagged anchors, as they are after changes.
+type cutFinder struct {
+	*Cluster
+	layout  *zone.Layout
+	changes []zone.ValueChange
+	// isCut holds the results of readIsCut.
+	isCut map[string]bool
+}
+
+// isHidden reports whether stripe lies below one of them, where nothing is signed.
+func (f *cutFinder) isHidden(ctx context.Context, stripe []byte) (_ bool, err error) {
+	route := f.layout.Route(stripe)
+	for _, anchor := range route.AppendFlagged(nil) {
+		if _, isKnown := f.isCut[string(anchor)]; !isKnown {
+			if f.isCut[string(anchor)], err = f.readIsCut(ctx, anchor); err != nil {
+				return false, err
+			}
+		}
+		if f.isCut[string(anchor)] && len(anchor) < len(stripe) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (f *cutFinder) readIsCut(ctx context.Context, anchor []byte) (bool, error) {
+	var stored kv.ReadResult
+	var err error
+	state := f.Catalog.GetState()
+	if index := slices.IndexFunc(f.changes, func(change zone.ValueChange) bool { return bytes.Equal(change.Name, anchor) }); index >= 0 {
+		stored.Value = f.changes[index].New
+	} else if served := state.FindZone(catalog.Name(f.layout.Apex)); served == nil {
+		return false, fmt.Errorf("zone %s %w", zone.FormatName(f.layout.Apex), catalog.ErrNotFound)
+	} else if stored, err = update.ReadStripe(ctx, f.Store, state.MakeKey(served.ID, anchor)); err != nil {
+		return false, err
+	}
+	records, err := zone.ListRecords(stored.Value, f.layout.Apex)
+	return slices.ContainsFunc(records, func(record zone.Record) bool {
+		return bytes.Equal(record.Name, anchor) && (record.Type == dns.TypeDNAME || record.Type == dns.TypeNS && len(anchor) > len(f.layout.Apex))
+	}), err
 }
 
 func isSignature(record zone.Record) bool { return record.Type == dns.TypeRRSIG }
