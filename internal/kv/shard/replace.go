@@ -110,6 +110,8 @@ func (r *replica) handleMembership(from kv.ServerID, received *membershipReply) 
 		case r.store.hasRaftID() && m.hasMember(r.store.ID):
 			if r.raft != nil {
 				r.raft.commitMembership(&m)
+			} else if r.restoreCheck != nil {
+				r.restoreCheck.raiseMembership(m)
 			}
 			return
 		case r.store.hasRaftID():

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -30,6 +31,8 @@ type replica struct {
 	// restoreCheck is nil unless the Raft ID is unproven. The sync of provenCounter makes its proof durable.
 	restoreCheck  *restoreCheck
 	provenCounter uint64
+	// announcementAt is the earliest time for the next announceMembership.
+	announcementAt time.Duration
 
 	// hasInput says that the next flush must visit the replica, and isReducing that the last one has left reducible records.
 	hasInput, isReducing bool
@@ -153,6 +156,7 @@ func (r *replica) tick() (isBusy bool) {
 	if r.store.Phase == Joining {
 		return r.joiner.tick()
 	}
+	r.announceMembership()
 	if r.tickWaiver(); r.raft == nil {
 		if r.restoreCheck != nil {
 			r.joiner.queryDomain()

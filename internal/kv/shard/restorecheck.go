@@ -31,6 +31,9 @@ import (
 //  4. The operator confirms that the machine was not restored. That is proof 3 without the members that
 //     do not answer. The others still count, because a disk can also lose a sync in a power loss.
 //
+// Three restored machines can defeat proof 3, if one of them has left the shard since and the other two members have missed
+// that. Only a later member can tell, so it announces its membership while it has no leader, and the proof waits a moment for that.
+//
 // Proofs 2 to 4 do not show that the disk is current. They give a term and a log position that
 // cover whatever it may have lost. The replica then runs Raft, but does not vote in that term again.
 // Until its own log reaches that position, it neither campaigns nor votes for a shorter log.
@@ -63,6 +66,8 @@ type memberState struct {
 	StartID RaftID `cbor:"7,keyasint,omitzero"`
 	// LastSwap is at least the index of every entry in the sender's log that makes a learner a voter. It is 0 if unknown.
 	LastSwap kv.Index `cbor:"8,keyasint,omitzero"`
+	// IsUnproven says that the sender may have been restored: it has no Raft ID, or its own restore check has not ended.
+	IsUnproven bool `cbor:"9,keyasint,omitzero"`
 	// isCounterOnly stands for the answer of a build of format 1, which reports none of the above.
 	isCounterOnly bool
 }
@@ -90,6 +95,8 @@ type restoreCheck struct {
 	// waiver is the operator's confirmation while it waits for answers, and otherwise nil. isWaived says that one has taken effect.
 	waiver   *waiver
 	isWaived bool
+	// objectionEnd is the time until which a later member can still prevent proof 3, or 0 before that wait.
+	objectionEnd time.Duration
 }
 
 // waiver excludes from a restore check the servers that do not answer until deadline.
@@ -115,6 +122,28 @@ func (c *restoreCheck) listUnanswered() (servers []kv.ServerID) {
 	return servers
 }
 
+func (c *restoreCheck) raiseMembership(m Membership) {
+	if m.Version > c.membership.Version {
+		c.membership = m
+	}
+}
+
+// awaitsObjection reports whether the complete answers, whose highest term is term, are too recent to be a proof.
+func (c *restoreCheck) awaitsObjection(term uint64, env *environment) bool {
+	unprovenCount := 1
+	for _, answer := range c.answers {
+		if answer.IsUnproven {
+			unprovenCount++
+		}
+	}
+	// In term 1 the cluster starts for the first time.
+	if unprovenCount < kv.Quorum || term <= 1 || c.isWaived || c.isFloorCommitted {
+		return false
+	}
+	c.objectionEnd = cmp.Or(c.objectionEnd, env.now+env.tuning.GetWaiverDelay())
+	return env.now < c.objectionEnd
+}
+
 // mayHaveSwap reports whether the log of another voter may hold a swap that is newer than the membership.
 func (c *restoreCheck) mayHaveSwap() bool {
 	return slices.ContainsFunc(c.membership.Voters[:], func(voter Member) bool {
@@ -126,9 +155,7 @@ func (c *restoreCheck) mayHaveSwap() bool {
 // addAnswer reports whether the answers now form proof 2 or 3, and returns the term that they
 // cover. wasSilent says that the replica has not acknowledged any entry since the start.
 func (c *restoreCheck) addAnswer(from kv.ServerID, answer memberState, wasSilent bool) (term uint64, hasProof bool) {
-	if answer.Membership.Version > c.membership.Version {
-		c.membership = answer.Membership
-	}
+	c.raiseMembership(answer.Membership)
 	if answer.IsCommitted && wasSilent {
 		c.voteFloor, c.floorSource, c.isFloorCommitted = answer.Last, from, true
 		return answer.Term, true
@@ -184,7 +211,7 @@ func (r *replica) handleMemberState(from kv.ServerID, answer memberState) {
 
 // resumeIfProven starts Raft after term, if hasProof.
 func (r *replica) resumeIfProven(term uint64, hasProof bool) {
-	if hasProof && r.raft == nil {
+	if hasProof && r.raft == nil && !r.restoreCheck.awaitsObjection(term, r.store.env) {
 		if term > r.store.Term || r.store.Vote == 0 {
 			// A vote for itself, in a term in which it never campaigns, stands for any forgotten vote.
 			r.store.Term, r.store.Vote = max(term, r.store.Term), r.store.ID
@@ -193,6 +220,18 @@ func (r *replica) resumeIfProven(term uint64, hasProof bool) {
 		r.startRaft()
 	}
 	r.advanceRestoreCheck()
+}
+
+// announceMembership tells the other voters of a move once per slow tick, while this member finds no leader.
+func (r *replica) announceMembership() {
+	isLeaderless := r.restoreCheck != nil || (r.leader == nil && r.follower.election.campaignCount > 1)
+	if !isLeaderless || r.store.Membership.Epoch == 0 || r.host.now < r.announcementAt {
+		return
+	}
+	r.announcementAt = r.host.now + r.host.tuning.getSlowTick()
+	for _, voter := range r.store.Membership.Voters {
+		r.sendMembership(voter.Server)
+	}
 }
 
 // tickWaiver lets the operator's confirmation take effect once it is due.
@@ -235,7 +274,7 @@ func (r *replica) listAwaitedServers() []kv.ServerID {
 	}
 }
 
-// GetWaiverDelay returns how long after Host.ConfirmNotRestored a running member may still answer.
+// GetWaiverDelay returns the silence after which a restore check takes a member that it need not wait for as failed.
 func (t *Tuning) GetWaiverDelay() time.Duration { return 2 * t.getSlowTick() }
 
 // ConfirmNotRestored ends the wait for the members that do not answer within Tuning.GetWaiverDelay, on the
@@ -261,13 +300,16 @@ func (h *Host) ConfirmNotRestored() (int, error) {
 
 // describeMember returns this server's answer about shard to a starting server.
 func (h *Host) describeMember(shard kv.ShardID) memberState {
-	state := memberState{Shard: shard, Membership: h.formerMemberships[shard], StartID: h.startIDs[shard]}
+	state := memberState{Shard: shard, Membership: h.formerMemberships[shard], StartID: h.startIDs[shard], IsUnproven: true}
 	if r := h.findReplica(shard); r != nil {
 		state.ID, state.Term, state.Last = r.store.ID, r.store.Term, r.store.getLastPosition()
 		if r.store.Membership.Version > state.Membership.Version {
 			state.Membership = r.store.Membership
 		}
-		state.LastSwap = r.store.findLastSwap()
+		if c := r.restoreCheck; c != nil && c.membership.Version > state.Membership.Version {
+			state.Membership = c.membership
+		}
+		state.LastSwap, state.IsUnproven = r.store.findLastSwap(), r.restoreCheck != nil || !r.store.hasRaftID()
 	}
 	return state
 }

@@ -239,6 +239,8 @@ var mutations = []mutation{
 	{"TestPowerLossBeforeALearnerStoresItsID", []patch{suppress("kv/shard/restorecheck.go", "member == c.membership.Learner")}},
 	{"TestLearnerIsAwaitedWhileALogHoldsItsSwap", []patch{weaken("kv/shard/restorecheck.go", "!c.mayHaveSwap()")}},
 	{"TestRewrittenDisksKeepRecordsAndReceipts", []patch{insertAfter("kv/shard/rewrite.go", "range s.receipts.buckets {", "if REMOVED { break }")}},
+	{"TestPresentMemberHasTimeToReportAMove", []patch{suppress("kv/shard/restorecheck.go", "env.now < c.objectionEnd")}},
+	{"TestRestoredMemberPassesOnAMove", []patch{weaken("kv/shard/restorecheck.go", "!isLeaderless")}},
 	{"TestUnmountedDataDirectoryStaysCurrent", []patch{{"kv/shard/open.go", "IsProvisional: true", "IsProvisional: !REMOVED"}}},
 
 	{"TestReceiptsSurviveTruncationAndPowerLoss", []patch{insertAfter("kv/shard/receipts.go", "save(disk Disk, shard kv.ShardID) {", "if REMOVED { return }")}},
