@@ -101,6 +101,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 		ServeSocket: func(socket *transport.Socket) error { return p.session.Reads.Serve(socket, responder) },
 		Write:       s.runner.HandleWrite, DatagramWrite: s.runner.HandleDatagramWrite, GatewayWrite: s.handleGatewayWrite,
 		Message: s.runner.HandleMessage, Disconnect: s.runner.HandleDisconnect,
+		Connect: func(to transport.Target) { p.session.Routes.Introduce(id, to) },
 	})
 	return s, err
 }

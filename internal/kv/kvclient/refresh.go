@@ -35,6 +35,7 @@ func (r *Routes) Serve() {
 		}
 		return group, nil
 	})
+	transport.Handle(r.peer, introduceMethod, r.handleIntroduction)
 	transport.Handle(r.peer, fetchStateMethod, func(_ context.Context, knownVersion kv.CatalogVersion) (encodedState, error) {
 		version, data := r.topology.EncodeSince(knownVersion)
 		return encodedState{Version: version, Data: data}, nil
@@ -152,17 +153,24 @@ func (l *refreshLimit) tryAcquire() bool {
 
 // startRefresh runs refresh in the background, and releases limit an interval after it ends.
 func (r *Routes) startRefresh(limit *refreshLimit, interval time.Duration, refresh func(context.Context) error) {
+	r.runInBackground(refreshTimeout, func(ctx context.Context) error {
+		defer func() { time.AfterFunc(interval, func() { limit.isBusy.Store(false) }) }()
+		return refresh(ctx)
+	})
+}
+
+// runInBackground runs refresh until timeout or Close.
+func (r *Routes) runInBackground(timeout time.Duration, refresh func(context.Context) error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.ctx.Err() != nil {
 		return
 	}
 	r.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+		ctx, cancel := context.WithTimeout(r.ctx, timeout)
 		defer cancel()
 		if err := refresh(ctx); err != nil {
 			r.logger.Debug("cannot refresh routes", "error", err)
 		}
-		time.AfterFunc(interval, func() { limit.isBusy.Store(false) })
 	})
 }

@@ -1,0 +1,17 @@
+# N61: a reinstalled server never rejoined once its founding peers were gone
+
+**Found by** the independent checks of the storage core and of the operator's procedures.
+
+**How it showed.** Four of five servers were replaced, and the fifth was reinstalled from its first directory. It answered SERVFAIL without end.
+
+**Cause.** Its genesis file and its seeds named only servers that were gone. The leaders connected to it, but it knew no address at which to
+answer them or to fetch the catalog.
+
+**Fix.** A server that opens a message connection to one with a lower ID also sends its own peer address. If the receiver's catalog does not know
+the sender yet, it fetches the catalog from there. The address that a connection comes from would not do, because it lacks the peer port.
+
+**What remains.** Nobody connects to a gateway. One that was stopped while every server that it knows was replaced needs new `seeds`.
+
+**Cost.** One call, with a TLS handshake, for each message connection that a server opens to a lower ID.
+
+**Test.** `TestReinstalledServerRejoinsAfterItsPeersWereReplaced`.

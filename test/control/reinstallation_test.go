@@ -1,0 +1,33 @@
+package control_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/test/harness"
+)
+
+// The genesis file and the seeds of the last founding server name only servers that are gone.
+func TestReinstalledServerRejoinsAfterItsPeersWereReplaced(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}})
+	reinstalled := cluster.Nodes[4]
+	for _, replaced := range cluster.Nodes[:4] {
+		cluster.StartNewServer("node", "replace", fmt.Sprint(replaced.ID))
+		cluster.Run("node", "remove", fmt.Sprint(replaced.ID))
+		if replaced.IsRunning() {
+			replaced.Kill()
+		}
+	}
+	cluster.WaitUntilHealthy()
+	reinstalled.Kill()
+	reinstalled.EmptyDataDir()
+	settings := reinstalled.LoadConfig()
+	require.NoError(t, os.Remove(settings.CatalogPath()))
+	reinstalled.Restart()
+	reinstalled.WaitUntilAnswer("www.example.", dns.TypeA, "192.0.2.1")
+	cluster.WaitUntilHealthy()
+}
