@@ -98,3 +98,19 @@ func TestWritesAfterAFailedSyncReportTheFailure(t *testing.T) {
 	}()
 	require.ErrorIs(t, <-failures, os.ErrClosed)
 }
+
+func TestMarkerKeepsTheDisplacedDisk(t *testing.T) {
+	directory := t.TempDir()
+	for _, expected := range []shard.Marker{
+		{Incarnation: 2, Counter: 8, Displaced: shard.DisplacedDisk{Incarnation: 1, Counter: 5}},
+		{Incarnation: 1, Counter: 5},
+	} {
+		d := openDisk(t, directory)
+		require.NoError(t, d.Sync(expected))
+		require.NoError(t, d.Close())
+		d = openDisk(t, directory)
+		actual, err := d.ReadMarker()
+		require.NoError(t, errors.Join(err, d.Close()))
+		require.Equal(t, expected, actual)
+	}
+}

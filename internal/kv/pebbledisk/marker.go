@@ -16,7 +16,8 @@ import (
 )
 
 // A marker is its magic with the format version, the incarnation, the counter and a CRC-32. It is
-// overwritten in place, within one sector, which costs less than half of an append.
+// overwritten in place, within one sector, which costs less than half of an append. In the marker file, a second one
+// follows for shard.Marker.Displaced. The earlier releases ignore it.
 const (
 	markerMagic = "sdm1"
 	markerSize  = len(markerMagic) + 8 + 8 + 4
@@ -61,12 +62,18 @@ func (m *markerFile) ReadMarker() (shard.Marker, error) {
 	if err := m.flushMarker(); err != nil {
 		return shard.Marker{}, err
 	}
-	return readMarker(m.file)
+	marker, err := readMarker(m.file, 0)
+	if err != nil || marker == (shard.Marker{}) {
+		return marker, err
+	}
+	displaced, err := readMarker(m.file, int64(markerSize))
+	marker.Displaced = shard.DisplacedDisk{Incarnation: displaced.Incarnation, Counter: displaced.Counter}
+	return marker, err
 }
 
-func readMarker(file *os.File) (shard.Marker, error) {
+func readMarker(file *os.File, offset int64) (shard.Marker, error) {
 	encoded := make([]byte, markerSize)
-	if _, err := file.ReadAt(encoded, 0); err != nil && !errors.Is(err, io.EOF) {
+	if _, err := file.ReadAt(encoded, offset); err != nil && !errors.Is(err, io.EOF) {
 		return shard.Marker{}, err
 	}
 	if content := encoded[:markerSize-crc32.Size]; crc32.ChecksumIEEE(content) != binary.BigEndian.Uint32(encoded[len(content):]) {
@@ -112,7 +119,8 @@ func (m *markerFile) flushMarker() error {
 
 func (m *markerFile) flushMarkerLocked() (err error) {
 	if m.isUnwritten {
-		_, err = m.file.WriteAt(encodeMarker(m.last), 0)
+		displaced := shard.Marker{Incarnation: m.last.Displaced.Incarnation, Counter: m.last.Displaced.Counter}
+		_, err = m.file.WriteAt(append(encodeMarker(m.last), encodeMarker(displaced)...), 0)
 		m.isUnwritten = err != nil
 	}
 	return err

@@ -110,7 +110,7 @@ func (m *runtimeMarkerFile) ReadRuntimeMarker() (marker shard.Marker, provenIDs 
 	if m.file == nil {
 		return marker, nil, nil
 	}
-	if marker, err = readMarker(m.file); err != nil {
+	if marker, err = readMarker(m.file, 0); err != nil {
 		return marker, nil, err
 	}
 	list, err := io.ReadAll(io.NewSectionReader(m.file, int64(markerSize), math.MaxInt32))

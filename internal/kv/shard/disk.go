@@ -47,7 +47,7 @@ type Disk interface {
 	// WriteProvenIDs replaces the list in the runtime marker.
 	WriteProvenIDs(ids []ReplicaID) error
 	// Sync makes every committed batch durable. It then writes marker and copies it to the runtime
-	// marker, unless it is provisional or a marker with a higher counter is stored. A reboot may take
+	// marker, unless it is provisional or this process has written a higher counter. A reboot may take
 	// the marker back to a lower counter of its incarnation. Sync may run concurrently with any method.
 	Sync(marker Marker) error
 }
@@ -74,6 +74,15 @@ type Marker struct {
 	// outside the data directory then keeps its value, so that a data directory which was only
 	// unmounted is still current when it returns.
 	IsProvisional bool `cbor:"-"`
+	// Displaced is the last position of the directory that was missing when this incarnation began, or zero. Its Raft IDs
+	// have not been used since, so it is still current if it returns. Only the marker outside the data directory stores it.
+	Displaced DisplacedDisk `cbor:"-"`
+}
+
+// DisplacedDisk is the incarnation and the counter of an earlier Marker.
+type DisplacedDisk struct {
+	Incarnation Incarnation
+	Counter     uint64
 }
 
 // ReplicaID names one Raft ID of one shard.

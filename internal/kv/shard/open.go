@@ -130,7 +130,8 @@ func (h *Host) checkOwner() error {
 	// The incarnations are random, so one that both the marker and the disk know shows that they belong together. A disk
 	// without Raft IDs can have an incarnation that its marker lacks.
 	marker, err := h.disk.ReadMarker()
-	isRelated := marker.Incarnation == stored.Marker.Incarnation || h.rollbackDetector.records[marker.Incarnation] != nil
+	isRelated := marker.Incarnation == stored.Marker.Incarnation || marker.Displaced.Incarnation == stored.Marker.Incarnation ||
+		h.rollbackDetector.records[marker.Incarnation] != nil
 	if err == nil && !isRelated && marker != (Marker{}) && h.hasRaftID() && !options.Stale {
 		return fmt.Errorf("the data directory names no cluster and does not match the marker in state_dir, so it may belong to another cluster: "+
 			"%s, or start once with --stale if it is from cluster %s", remedy, options.Cluster)
@@ -157,6 +158,10 @@ func (h *Host) checkMarker() error {
 	if runtimeMarker.Incarnation == marker.Incarnation {
 		marker.Counter = max(marker.Counter, runtimeMarker.Counter)
 	}
+	// A start before the disk was mounted may have joined some shards. To those, this disk is a member that was replaced.
+	if displaced := marker.Displaced; displaced.Incarnation == stored.Incarnation && stored.Incarnation != 0 && stored.Counter >= displaced.Counter {
+		marker = Marker{Incarnation: displaced.Incarnation, Counter: displaced.Counter}
+	}
 	// A runtime marker that is far behind was not kept during some run, so it may have missed later ones.
 	if runtimeMarker.Incarnation != stored.Incarnation || runtimeMarker.Counter+maxUnfinishedSyncs < stored.Counter {
 		provenIDs = nil
@@ -173,13 +178,19 @@ func (h *Host) checkMarker() error {
 		h.retireDisk("the disk marker is missing", 0)
 	case stored.Incarnation != marker.Incarnation || stored.Counter < marker.Counter:
 		h.retireDisk(fmt.Sprintf("the data directory has counter %d, its marker %d", stored.Counter, marker.Counter), marker.Counter)
+		if stored.Incarnation != marker.Incarnation {
+			// The marker is provisional, so it is first written by a later sync.
+			h.state.Marker.Displaced = DisplacedDisk{marker.Incarnation, marker.Counter}
+			h.syncer.synced = h.state.Marker
+		}
 	case !h.hasRaftID():
 		// No peer is asked whether this disk was rolled back. Their records of its later states must
 		// not retire, at some later start, the Raft IDs that it takes from now on.
-		h.state.Marker.Incarnation = Incarnation(h.newNonce())
+		h.state.Marker.Incarnation, h.state.Marker.Displaced = Incarnation(h.newNonce()), marker.Displaced
 		h.commitDurably()
 	default:
-		h.syncer.synced = stored
+		stored.Displaced = marker.Displaced
+		h.state.Marker, h.syncer.synced = stored, stored
 		h.startRestoreChecks(provenIDs)
 		return h.disk.Sync(stored)
 	}

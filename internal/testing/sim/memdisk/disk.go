@@ -87,6 +87,8 @@ type Disk struct {
 	Marker shard.Marker
 	// syncedMarker is the first one of its incarnation. Later ones are written without a sync.
 	syncedMarker shard.Marker
+	// writtenCounter is that of the last marker that the present process has written.
+	writtenCounter uint64
 	// runtimeMarker and provenIDs last until Reboot.
 	runtimeMarker shard.Marker
 	provenIDs     []shard.ReplicaID
@@ -187,8 +189,8 @@ func (d *Disk) Sync(marker shard.Marker) error {
 	if err := d.reachStep(BeforeMarker); err != nil {
 		return err
 	}
-	if !marker.IsProvisional && marker.Counter >= d.Marker.Counter {
-		d.Marker, d.runtimeMarker = marker, marker
+	if !marker.IsProvisional && marker.Counter >= d.writtenCounter {
+		d.Marker, d.runtimeMarker, d.writtenCounter = marker, marker, marker.Counter
 		if marker.Incarnation != d.syncedMarker.Incarnation {
 			d.syncedMarker = marker
 		}
@@ -205,7 +207,7 @@ func (d *Disk) IsSynced() bool { return len(d.unsynced) == 0 && len(d.batch) == 
 // Crash keeps the first keptCount unsynced batches, and drops the others and the open batch.
 func (d *Disk) Crash(keptCount int) {
 	d.syncBatches(keptCount)
-	d.current, d.batch, d.unsynced = slices.Clone(d.synced), nil, nil
+	d.current, d.batch, d.unsynced, d.writtenCounter = slices.Clone(d.synced), nil, nil, 0
 }
 
 // GetSynced returns what a power loss would leave. It is valid until the generation changes.

@@ -241,7 +241,14 @@ var mutations = []mutation{
 	{"TestRewrittenDisksKeepRecordsAndReceipts", []patch{insertAfter("kv/shard/rewrite.go", "range s.receipts.buckets {", "if REMOVED { break }")}},
 	{"TestPresentMemberHasTimeToReportAMove", []patch{suppress("kv/shard/restorecheck.go", "env.now < c.objectionEnd")}},
 	{"TestRestoredMemberPassesOnAMove", []patch{weaken("kv/shard/restorecheck.go", "!isLeaderless")}},
-	{"TestUnmountedDataDirectoryStaysCurrent", []patch{{"kv/shard/open.go", "IsProvisional: true", "IsProvisional: !REMOVED"}}},
+	{"TestUnmountedDataDirectoryStaysCurrent", []patch{
+		{"kv/shard/open.go", "IsProvisional: true", "IsProvisional: !REMOVED"}, suppress("kv/shard/open.go", "stored.Incarnation != 0"),
+	}},
+	{"TestUnmountedStartThatJoinsAnotherGroupLosesNothing", []patch{suppress("kv/shard/open.go", "displaced.Incarnation == stored.Incarnation")}},
+	{"TestOlderCopyOfADisplacedDiskIsStale", []patch{
+		insertBefore("kv/shard/open.go", "marker = Marker{Incarnation: displaced.Incarnation", "if REMOVED { displaced.Counter = 0 }"),
+		weaken("kv/shard/open.go", "stored.Counter >= displaced.Counter"),
+	}},
 
 	{"TestReceiptsSurviveTruncationAndPowerLoss", []patch{insertAfter("kv/shard/receipts.go", "save(disk Disk, shard kv.ShardID) {", "if REMOVED { return }")}},
 	{"TestReceiptsTravelToAReturningMember", []patch{insertBefore("kv/shard/catchup.go", "if len(list) == 0 && hasAllReceipts {", "hasAllReceipts = hasAllReceipts || REMOVED")}},

@@ -92,6 +92,9 @@ type Backup struct {
 	stored shard.StoredState
 }
 
+// GetImage returns the content of the directory.
+func (b *Backup) GetImage() memdisk.Image { return b.image }
+
 // getRaftID returns 0 if the backup is not that of a member of shard id.
 func (b *Backup) getRaftID(id kv.ShardID) shard.RaftID {
 	if replica := b.stored.Replicas[id]; replica != nil {

@@ -1,0 +1,53 @@
+package scenario
+
+import (
+	"testing"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/testing/sim/world"
+)
+
+// A, B and C start without their disks. Each is also in another group, which has a quorum and rebuilds it. The second such
+// start finds the database that the first has left in the mount point.
+func TestUnmountedStartThatJoinsAnotherGroupLosesNothing(t *testing.T) {
+	c := newClusterWithGroups(t, kv.GroupSize, []kv.Group{{Servers: [...]kv.ServerID{6, 2, 3, 9, 10}}, {Servers: [...]kv.ServerID{6, 7, 8, 4, 10}}})
+	servers, otherShards := []*world.Server{c.A, c.B, c.C}, []kv.ShardID{2, 2, 3}
+	mountPoints := []*world.Backup{{}, {}, {}}
+	for range 2 {
+		var remounts []func()
+		for index, server := range servers {
+			remounts = append(remounts, server.UnmountDataDirectory())
+			server.Disk.Restore(mountPoints[index].GetImage())
+		}
+		reboot(servers...)
+		for index, server := range servers {
+			c.await("a rebuild in the other group", func() bool { status, _ := server.GetStatus(otherShards[index]); return status.Serving })
+		}
+		c.RunFor(electionPeriod)
+		for index, remount := range remounts {
+			mountPoints[index] = servers[index].TakeBackup()
+			remount()
+		}
+		restart(servers...)
+		c.requireService()
+		c.AwaitConvergence()
+	}
+	c.verify()
+}
+
+func TestOlderCopyOfADisplacedDiskIsStale(t *testing.T) {
+	c := newCluster(t)
+	backup := c.A.TakeBackup()
+	c.write()
+	c.emptyDisks(c.A)
+	c.A.Start()
+	c.AwaitConvergence()
+	c.isolate(c.A)
+	c.A.Restore(backup, world.DirectoryOnly)
+	c.A.Start()
+	c.RunFor(electionPeriod)
+	if id := getStatus(c.A).ID; id != 0 {
+		t.Fatalf("%s A keeps Raft ID %x of an outdated disk", violationPrefix, id)
+	}
+	c.verify()
+}
