@@ -40,7 +40,11 @@ func appendEnvelope(buffer []byte, format kv.Format, sender diskPosition, messag
 		}
 		return append(buffer, encode(&envelope{Sender: sender, Messages: messages})...)
 	}
-	w := compactWriter(append(buffer, compactVersion))
+	version := byte(compactVersion)
+	if format >= kv.Format3 {
+		version = format3EnvelopeVersion
+	}
+	w := compactWriter(append(buffer, version))
 	w.putPosition(sender)
 	w.putNumbers(uint64(len(messages)))
 	var lastPositions []diskPosition
@@ -55,7 +59,7 @@ func appendEnvelope(buffer []byte, format kv.Format, sender diskPosition, messag
 
 // decodeEnvelope parses payload, which the result aliases, into received and reuses its Messages.
 func decodeEnvelope(payload []byte, received *envelope) error {
-	if !isCompact(payload) {
+	if !isCompact(payload) && !isFormat3Envelope(payload) {
 		return decodeCBOREnvelope(payload, received)
 	}
 	r := compactReader{rest: payload[1:]}

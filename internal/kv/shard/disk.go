@@ -93,7 +93,7 @@ type ReplicaID struct {
 
 // The first byte of a disk key; 0 is left to the Disk. Integers in keys are big-endian. Host.Rewrite must cover each prefix.
 const (
-	// prefixServer: serverState.
+	// prefixServer: serverState. formatKey starts with it too.
 	prefixServer = 'a'
 	// prefixReplica, shard: replicaState.
 	prefixReplica = 'b'

@@ -39,10 +39,12 @@ type StoredReplica struct {
 // durability invariants on the result.
 func InspectDisk(reader Reader) (*StoredState, error) {
 	stored := &StoredState{Replicas: map[kv.ShardID]*StoredReplica{}, ObservedCounters: map[Incarnation]uint64{}}
-	if err := scanStates(reader, prefixServer, func(_ []byte, state *serverState) { stored.Marker = state.Marker }); err != nil {
+	server, err := readServerState(reader)
+	if err != nil {
 		return nil, err
 	}
-	err := scanStates(reader, prefixPeerPosition, func(_ []byte, record *highestPositions) {
+	stored.Marker = server.Marker
+	err = scanStates(reader, prefixPeerPosition, func(_ []byte, record *highestPositions) {
 		stored.ObservedCounters[record[0].Incarnation] = record[0].Counter
 	})
 	if err != nil {

@@ -51,8 +51,14 @@ func makeInitialState(membership Membership, slot kv.Slot) replicaState {
 	}
 }
 
-func readServerState(disk Disk) (state serverState, err error) {
-	err = scanStates(disk, prefixServer, func(_ []byte, stored *serverState) { state = *stored })
+func readServerState(reader Reader) (state serverState, err error) {
+	err = scanEntries(reader, []byte{prefixServer}, formatKey, func(_, value []byte) (bool, error) {
+		stored, err := decode[serverState](value)
+		if err == nil {
+			state = *stored
+		}
+		return false, err
+	})
 	return state, err
 }
 
@@ -79,6 +85,9 @@ func Open(options Options) (*Host, error) {
 }
 
 func (h *Host) load() (err error) {
+	if err := h.loadFormat(); err != nil {
+		return err
+	}
 	if h.state, err = readServerState(h.disk); err != nil {
 		return err
 	}

@@ -15,6 +15,8 @@ import (
 // after Flush has failed, and only Close may follow it.
 func (h *Host) Rewrite(target Disk) error {
 	target.Set([]byte{prefixServer}, encode(&h.state))
+	h.raiseDiskFormat(h.options.GetFormat())
+	h.saveFormat(target)
 	h.rollbackDetector.unsaved = slices.Collect(maps.Keys(h.rollbackDetector.records))
 	h.rollbackDetector.save(target)
 	for shard, membership := range h.formerMemberships {

@@ -14,6 +14,8 @@ type serverStore struct {
 	env   *environment
 	disk  Disk
 	state serverState
+	// diskFormat is the value of formatKey, or 0.
+	diskFormat kv.Format
 	// replicaStores is in the order of Host.replicas.
 	replicaStores    []*replicaStore
 	syncer           syncer
@@ -35,6 +37,7 @@ func (s *serverStore) fail(err error) bool {
 // commit applies the batch without waiting for it to be durable. A crash can end the disk after any
 // batch, so each one holds the state of every replica whose log it changes.
 func (s *serverStore) commit() {
+	s.raiseDiskFormat(s.env.options.GetFormat())
 	for _, store := range s.replicaStores {
 		store.save()
 	}

@@ -1,0 +1,20 @@
+# A13: a machine that is resumed from a memory snapshot returns with old state
+
+**Found by** the review of format 2, by reading.
+
+**How it showed.** It was reproduced with a paused process as the snapshot, and a second process on a copy of its directory as the later life. Two
+other members missed an update, the second process was killed, and the first continued. Lookups through the three returned the old value.
+
+**Cause.** The resumed process has passed its checks at start, and has forgotten a write that it acknowledged.
+
+**Fix.** A peer that has seen a later state of the disk says so at the first message, and the server then rebuilds. Where the hypervisor has a generation
+counter, the process exits within 10 ms of its change. In one run with the up-to-date members in reach, no lookup got the old value. In one with only the lagging
+two in reach, lookups did for 0.3 s. Those two had seen the later process before they were cut off, and otherwise would not have noticed.
+
+**What cannot be fixed.** Without that counter, the resumed server and the two lagging members see exactly what they would see if the server had been paused, the
+other two were down, and no update had happened. They must answer then, by promise 4. A lease or a further round among the three therefore cannot help, and a snapshot
+restores the monotonic clock too. A jump of the wall clock arrives only with the next time synchronization, and also occurs without any snapshot.
+
+**Cost.** One comparison for each envelope.
+
+**Tests.** `TestPeersDetectAResumedMemorySnapshot`. `TestKnownBugA13ResumedSnapshotAnswers` shows what remains.
