@@ -260,7 +260,7 @@ var mutations = []mutation{
 	{"TestReceiptsOutliveTheirZone", []patch{suppress("catalog/receipts.go", "retired.Name == name")}},
 	{"TestCopyForAForgottenZoneIsRefused", []patch{weaken("catalog/receipts.go", "expiry > r.ExpiryFloor")}},
 	{"TestLateWriteOverwritesNothing", []patch{suppress("kv/shard/propose.go", "now >= w.Deadline")}},
-	{"TestWriteSucceedsThroughAClockThatIsBehind", []patch{suppress("kv/writeclient/forward.go", "leaderTime >= w.wallDeadline")}},
+	{"TestWriteSucceedsThroughAClockThatIsBehind", []patch{suppress("kv/writeclient/deadline.go", "remaining > 0")}},
 	{"TestSilentCatalogLeaderIsReplacedWithoutAWrite", []patch{suppress("kv/shard/options.go", "shard == kv.CatalogShard")}},
 	{"TestExportKeepsRealTimeOrder", []patch{suppress("dns/update/plan.go", "len(routed.zone.Barriers) > 0")}},
 	{"TestLateStatusRecordIsRefused", []patch{suppress("kv/transaction/evaluate_lock.go", "owner.sequence <= floor")}},
