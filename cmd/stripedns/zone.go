@@ -38,7 +38,7 @@ saved and served; after exit code 1 nothing has changed.
 
 While --replace runs, the zone accepts no update. The replacement needs a
 confirmation or --force if it removes more than a quarter of the records, or if
-the input is an export that is incomplete or older than an update.
+the input is an export that is incomplete or older than a change of the zone.
 
 With --follow the zone stays a secondary of --from-primary: it applies that
 server's changes, and accepts no update until "zone promote".`,
@@ -121,7 +121,8 @@ func newZoneExportCommand() *cobra.Command {
 		Long: `Write a zone as a master file to standard output.
 
 The file holds every update that was acknowledged before the command began, and
-no partial update. It is complete only if the exit code is 0.`,
+no partial update. It has exactly the content of its serial. It is complete only
+if the exit code is 0.`,
 		Example: "  stripedns zone export --cluster cluster.json example. > example.zone",
 		Args:    cobra.ExactArgs(1),
 	}, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
@@ -129,7 +130,7 @@ no partial update. It is complete only if the exit code is 0.`,
 		if err != nil {
 			return err
 		}
-		return session.Zones.ExportText(ctx, []byte(name), os.Stdout)
+		return session.Zones.ExportSerial(ctx, []byte(name), os.Stdout)
 	})
 }
 

@@ -36,6 +36,8 @@ type Zone struct {
 	NeedsAudit bool `cbor:",omitempty"`
 	// Signing is nil unless the cluster signs the zone. Invariant: Layout.Chain is then set.
 	Signing *Signing `cbor:",omitempty"`
+	// SourceExport is set if the content was imported from an export of this zone. It needs kv.Format3, and survives a rebuild.
+	SourceExport SourceExport `cbor:",omitzero"`
 	// KeyBackup is nil until a backup of the zone's keys is recorded. It survives a replacement of the zone.
 	KeyBackup *KeyBackup `cbor:",omitempty"`
 	// FirstExpiry is set only if State.HasForeignSignatures, and once the zone has been scanned.
@@ -44,6 +46,9 @@ type Zone struct {
 	// zone takes effect and no status record is deleted.
 	Barriers []Barrier `cbor:",omitempty"`
 }
+
+// SourceExport holds two digests of package zoneio: of the content that was exported, and of the edited one that was imported.
+type SourceExport struct{ Exported, Imported uint64 }
 
 // Barrier is held by one export.
 type Barrier struct {

@@ -38,6 +38,8 @@ type StagedZone struct {
 	Primary *Primary
 	// IsExpired is Zone.IsExpired.
 	IsExpired bool
+	// SourceExport is that of the Zone.
+	SourceExport SourceExport
 	// RefreshedID, unless 0, makes Commit fail unless that zone is still served as a secondary.
 	RefreshedID kv.ZoneID
 	// OriginalID, unless 0, is the zone that a rebuild has copied. Commit fails if that is or will be replaced.
@@ -108,6 +110,7 @@ func (z *StagedZone) Commit(ctx context.Context, layout zone.Layout, soa *zone.S
 		return err
 	}
 	entry := &Zone{Name: z.Name, ID: z.ID, Layout: layout, SOA: soa, Signing: signing, Settings: z.Settings, IsExpired: z.IsExpired}
+	entry.SourceExport = z.SourceExport
 	proposal := &proposeChange{Name: z.Name, Zone: entry, MayReplace: z.mayReplace, RefreshedID: z.RefreshedID}
 	proposal.OriginalID, proposal.ReplacedID = z.OriginalID, z.ReplacedID
 	if z.Primary != nil {

@@ -85,8 +85,8 @@ func TestScopeLimitsReadsAndWrites(t *testing.T) {
 	f.exhaustZoneOperations()
 	owner.expectRecords(examplePath, `a.www.example. 60 TXT "new"`, `www.example. 300 TXT "public"`)
 	owner.expectRecords(formatNamePath("www.example."), `www.example. 300 TXT "public"`)
-	if text := owner.expectStatus(http.StatusOK, http.MethodGet, examplePath+"/export", ""); strings.Count(text, "\n") != 2 {
-		t.Errorf("export = %q, expected the 2 TXT records", text)
+	if text := owner.expectStatus(http.StatusOK, http.MethodGet, examplePath+"/export", ""); strings.Count(text, "\n") != 3 {
+		t.Errorf("export = %q, expected the 2 TXT records and a comment", text)
 	}
 }
 

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
+	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/httpapi/rrset"
 )
 
@@ -25,17 +27,22 @@ func (e *exchange) filterRecords(apex catalog.Name, records []zone.Record) []zon
 	return slices.DeleteFunc(records, func(record zone.Record) bool { return !scope.AllowsRRset(apex, catalog.Name(record.Name), record.Type) })
 }
 
+// runExport runs export, which reads the whole zone, if the client may transfer that.
+func (h *Handler) runExport(e *exchange, served *catalog.Zone, export func() error) error {
+	client, _ := netip.ParseAddrPort(e.request.RemoteAddr) // No network contains the zero address.
+	if !served.GetSettings().Access.AllowsTransfer(client.Addr(), true) {
+		return newError(http.StatusForbidden, "zone %s allows no transfer to %s, so read single names with rrset_name", served.Name, client.Addr())
+	}
+	return h.runZoneOperation(e, export)
+}
+
 // selectSource returns every record of the zone that the token may read. If its subtrees each lie within
 // one stripe, it reads only those: ACME clients get the whole zone to see their one TXT RRset.
 func (h *Handler) selectSource(e *exchange, served *catalog.Zone) recordSource {
 	apex, scope := served.Name, &e.credential.Scope
 	subtrees := listSubtrees(scope, apex)
 	export := func(visit func([]zone.Record) error) error {
-		client, _ := netip.ParseAddrPort(e.request.RemoteAddr) // No network contains the zero address.
-		if !served.GetSettings().Access.AllowsTransfer(client.Addr(), true) {
-			return newError(http.StatusForbidden, "zone %s allows no transfer to %s, so read single names with rrset_name", apex, client.Addr())
-		}
-		return h.runZoneOperation(e, func() error {
+		return h.runExport(e, served, func() error {
 			return h.backend.Zones.ExportRecords(e.request.Context(), []byte(apex), func(records []zone.Record) error {
 				return visit(e.filterRecords(apex, records))
 			})
@@ -98,21 +105,43 @@ func (h *Handler) exportZone(e *exchange) error {
 	}
 	body := newStream(e, http.StatusOK, contentType)
 	body.writeText(prefix)
-	var text []byte
-	err = h.selectSource(e, stripe.Zone)(func(records []zone.Record) error {
-		text = text[:0]
-		for index := range records {
-			text = zonefile.AppendRecord(text, &records[index])
-		}
-		if isJSON {
-			quoted := encodeJSON(string(text))
-			text = append(text[:0], quoted[1:len(quoted)-1]...)
-		}
-		_, err := body.Write(text)
-		return err
-	})
+	var output io.Writer = body
+	if isJSON {
+		output = jsonStringWriter{body}
+	}
+	if e.credential.Scope.AllowsWholeZone(apex) {
+		err = h.runExport(e, stripe.Zone, func() error { return h.backend.Zones.ExportSerial(e.request.Context(), []byte(apex), output) })
+	} else {
+		err = writePartialExport(output, h.selectSource(e, stripe.Zone))
+	}
 	if err != nil {
 		return err
 	}
 	return body.finish(suffix)
+}
+
+// writePartialExport writes no end comment, so that an import takes the file for incomplete.
+func writePartialExport(output io.Writer, source recordSource) error {
+	var text []byte
+	comment := zoneio.ExportStartComment + "\n"
+	return source(func(records []zone.Record) error {
+		text = text[:0]
+		for index := range records {
+			text = zonefile.AppendRecord(text, &records[index])
+		}
+		text, comment = append(text, comment...), ""
+		_, err := output.Write(text)
+		return err
+	})
+}
+
+// jsonStringWriter writes ASCII text as a part of a JSON string.
+type jsonStringWriter struct{ output io.Writer }
+
+func (w jsonStringWriter) Write(text []byte) (int, error) {
+	quoted := encodeJSON(string(text))
+	if _, err := io.WriteString(w.output, quoted[1:len(quoted)-1]); err != nil {
+		return 0, err
+	}
+	return len(text), nil
 }

@@ -48,10 +48,11 @@ func TestExportCanCreateTheZoneAgain(t *testing.T) {
 	f := newFixture(t)
 	f.expectPatch(http.StatusNoContent, formatEdit("REPLACE", `a\.\032b.example.`, "TXT", `"<\"\\\200é>"`))
 	before := f.listRecords(examplePath)
+	f.sealChanges()
 	plain := f.expectStatus(http.StatusOK, http.MethodGet, examplePath+"/export", "")
 	text := decodeJSON[createRequest](t, f.expectStatus(http.StatusOK, http.MethodGet, examplePath+"/export", "", "Accept", jsonType)).Text
-	if strings.Count(plain, "\n") != len(before)+1 || strings.Count(text, "\n") != len(before)+1 {
-		t.Errorf("exports are %q and %q, expected %d lines each", plain, text, len(before)+1)
+	if strings.Count(plain, "\n") != len(before)+3 || strings.Count(text, "\n") != len(before)+3 {
+		t.Errorf("exports are %q and %q, expected %d lines each, with the SOA record and 2 comments", plain, text, len(before)+3)
 	}
 	f.expectStatus(http.StatusNoContent, http.MethodDelete, examplePath, "")
 	body, _ := json.Marshal(createRequest{Name: "example.", Text: text})

@@ -27,11 +27,34 @@ const (
 // ExportText writes a snapshot of the zone as a master file: the SOA record, then the others in no
 // particular order. The snapshot holds every update that was acknowledged before the call, and no part
 // of an update without the rest. After an error, the output is incomplete and must be discarded.
+// The snapshot can hold updates that its serial does not.
 func (c *Cluster) ExportText(ctx context.Context, apex []byte, writer io.Writer) error {
+	return c.writeMasterFile(ctx, apex, c.takeSnapshot, writer)
+}
+
+// ExportSerial is ExportText for exactly the content of one serial, so that a secondary can load the file and continue by IXFR.
+// It waits until the acknowledged updates have their serial.
+func (c *Cluster) ExportSerial(ctx context.Context, apex []byte, writer io.Writer) error {
+	state, err := c.Catalog.Refresh(ctx)
+	if err != nil {
+		return fmt.Errorf("read the zone catalog: %w", err)
+	}
+	// Each change of a secondary zone includes its serial, and format 1 has no IXFR.
+	served := state.FindZone(catalog.Name(apex))
+	if served == nil || served.IsSecondary() || state.GetFormat() < kv.Format2 {
+		return c.ExportText(ctx, apex, writer)
+	}
+	if err := c.WaitForSerial(ctx, served); err != nil {
+		return fmt.Errorf("export zone %s (`stripedns backup` needs no serial): %w", served.Name, err)
+	}
+	return c.writeMasterFile(ctx, apex, c.takeSerialSnapshot, writer)
+}
+
+func (c *Cluster) writeMasterFile(ctx context.Context, apex []byte, takeSnapshot snapshotFunc, writer io.Writer) error {
 	var mutex sync.Mutex
-	var digest contentDigest
+	digest := contentDigest{apex: apex}
 	buffers := sync.Pool{New: func() any { return new([]byte) }}
-	entry, err := c.exportZone(ctx, apex, c.takeSnapshot, func(records []zone.Record) error {
+	entry, err := c.exportZone(ctx, apex, takeSnapshot, func(records []zone.Record) error {
 		text := buffers.Get().(*[]byte)
 		defer buffers.Put(text)
 		*text = (*text)[:0]
@@ -39,7 +62,7 @@ func (c *Cluster) ExportText(ctx context.Context, apex []byte, writer io.Writer)
 			*text = zonefile.AppendRecord(*text, &records[index])
 		}
 		if records[0].Type == dns.TypeSOA {
-			*text = append(*text, exportStartComment+"\n"...)
+			*text = append(*text, ExportStartComment+"\n"...)
 		}
 		digest.add(records)
 		mutex.Lock()
@@ -48,7 +71,7 @@ func (c *Cluster) ExportText(ctx context.Context, apex []byte, writer io.Writer)
 		return err
 	})
 	if err == nil && c.partial == nil {
-		_, err = fmt.Fprintf(writer, exportEndFormat+"\n", getZoneTag(c.Catalog.GetState(), entry), digest.sum.Load())
+		_, err = fmt.Fprintf(writer, exportEndFormat+"\n", getZoneTag(c.Catalog.GetState(), entry.Name), digest.getSum(entry.Signing != nil))
 	}
 	return err
 }

@@ -335,6 +335,9 @@ func (j *importJob) storeZone(ctx context.Context, content *zonefile.Zone) (err 
 			return hideOutcome("store the time of the last refresh", err)
 		}
 	}
+	if j.staged.SourceExport, err = j.getSourceExport(ctx, content); err != nil {
+		return err
+	}
 	if j.staged.OriginalID, j.staged.ReplacedID = j.originalID, j.replacedID; j.signing != nil {
 		j.staged.Signing = j.signing.Keys
 	}

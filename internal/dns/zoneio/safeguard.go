@@ -1,24 +1,15 @@
 package zoneio
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/kv"
-)
-
-// An export has two comment lines, by which an import recognizes that it is incomplete or outdated.
-const (
-	exportStartComment = "; stripedns export begins"
-	exportEndFormat    = "; stripedns export ends: zone %016x content %016x"
 )
 
 // A replacement is a large reduction if it loses more than both of these parts of the served records.
@@ -33,43 +24,11 @@ var (
 	ErrOutdatedExport   = errors.New(
 		"the zone was updated after the input was exported from it, and the replacement would discard those updates",
 	)
-	// ErrLowerSerial concerns a signed zone or a secondary, whose serial an import cannot change.
+	// ErrLowerSerial and ErrRepeatedSerial concern a signed zone or a secondary, whose serial an import cannot change.
 	ErrLowerSerial    = errors.New("secondaries ignore a lower serial")
+	ErrRepeatedSerial = errors.New("secondaries do not transfer it")
 	ErrLargeReduction = errors.New("the input may be truncated")
 )
-
-// contentDigest summarizes a set of records, whatever their order and the SOA serial. It is safe for
-// concurrent use.
-type contentDigest struct {
-	sum         atomic.Uint64
-	recordCount atomic.Int64
-}
-
-func (d *contentDigest) add(records []zone.Record) {
-	d.sum.Add(zone.SumHashes(records))
-	d.recordCount.Add(int64(len(records)))
-}
-
-// getZoneTag identifies one import of a zone in one cluster. No domain name starts with the byte 0xfe.
-func getZoneTag(state *catalog.State, entry *catalog.Zone) uint64 {
-	key := state.MakeKey(entry.ID, []byte("\xfeexport"))
-	return binary.BigEndian.Uint64(key[8:])
-}
-
-// exportComments holds what the comments of a master file say about the export that it came from.
-type exportComments struct {
-	hasStart, hasEnd bool
-	zoneTag, digest  uint64
-}
-
-func (e *exportComments) addComment(line []byte) {
-	if bytes.HasPrefix(line, []byte(exportStartComment)) {
-		e.hasStart = true
-	} else if bytes.HasPrefix(line, []byte("; stripedns")) {
-		_, err := fmt.Sscanf(string(line), exportEndFormat, &e.zoneTag, &e.digest)
-		e.hasEnd = e.hasEnd || err == nil
-	}
-}
 
 // findRisk returns the reason why importing content, in place of the frozen zone if there is one, probably does harm, or nil.
 func (j *importJob) findRisk(ctx context.Context, content *zonefile.Zone) error {
@@ -90,16 +49,22 @@ func (j *importJob) findRisk(ctx context.Context, content *zonefile.Zone) error 
 			ErrLowerSerial,
 		)
 	}
-	var served contentDigest
-	isComplete, err := j.digestServed(ctx, &served)
+	served := &contentDigest{apex: content.Layout.Apex}
+	isComplete, err := j.digestServed(ctx, served)
 	if err != nil {
 		return hideOutcome("the input cannot be compared with the served zone", err)
 	}
-	isOwnExport := j.comments.hasEnd && j.comments.zoneTag == getZoneTag(j.Catalog.GetState(), j.replaced)
+	isOwnExport := j.comments.isExportOf(j.Catalog.GetState(), j.replaced)
 	if isOwnExport && !isComplete {
 		return errors.New("the zone is damaged, so it may have been updated after the input was exported from it")
-	} else if isOwnExport && j.comments.digest != served.sum.Load() {
+	} else if isOwnExport && j.comments.isOutdated(j.replaced, served) {
 		return ErrOutdatedExport
+	}
+	// A damaged zone is repaired by an import of the serial that its secondaries have.
+	if isComplete {
+		if err := j.checkRepeatedSerial(ctx, content, served); err != nil {
+			return err
+		}
 	}
 	servedCount := served.recordCount.Load()
 	if lostCount := servedCount - content.RecordCount; lostCount > largeReductionCount &&
@@ -109,10 +74,23 @@ func (j *importJob) findRisk(ctx context.Context, content *zonefile.Zone) error 
 	return nil
 }
 
+// checkRepeatedSerial fails if content has the serial of the frozen zone, and other records than served.
+func (j *importJob) checkRepeatedSerial(ctx context.Context, content *zonefile.Zone, served *contentDigest) error {
+	now := time.Now().Unix()
+	if j.replacedSOA == nil || j.replacedSOA.GetSerial(now) != content.SOA.GetSerial(now) {
+		return nil
+	}
+	input, err := digestContent(ctx, content)
+	if err != nil || input.sum.Load() == served.sum.Load() {
+		return err
+	}
+	return fmt.Errorf("the input has other records under the served serial %d, so %w", content.SOA.GetSerial(now), ErrRepeatedSerial)
+}
+
 // digestServed adds the records of the frozen zone to digest. isComplete is false if it has left out damaged shards.
 func (j *importJob) digestServed(ctx context.Context, digest *contentDigest) (isComplete bool, _ error) {
 	export := func(cluster *Cluster) error {
-		*digest = contentDigest{}
+		*digest = contentDigest{apex: digest.apex}
 		_, err := cluster.exportZone(ctx, j.replaced.Layout.Apex, cluster.takeSnapshot, func(records []zone.Record) error { digest.add(records); return nil })
 		return err
 	}

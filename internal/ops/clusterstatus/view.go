@@ -246,9 +246,12 @@ func (s *View) PlanMoves(planner *placement.Planner, dead map[kv.ServerID]bool, 
 			groups[id].Servers[view.Membership.ChangingSlot] = learner.Server
 		}
 	}
-	// The slots of a replaced server wait for its replacement to start, unless that counts as dead.
+	// The slots of a replaced server wait for its replacement to start, unless that counts as dead, or another replacement runs.
+	hasRunningReplacement := func(id kv.ServerID) bool {
+		return slices.ContainsFunc(servers, func(other placement.Server) bool { return other.Replaces == id && !other.IsFrozen && !other.IsExcluded })
+	}
 	for _, replacement := range servers {
-		if replacement.Replaces != 0 && replacement.IsFrozen && !replacement.IsExcluded {
+		if replacement.Replaces != 0 && replacement.IsFrozen && !replacement.IsExcluded && !hasRunningReplacement(replacement.Replaces) {
 			if index := slices.IndexFunc(servers, func(server placement.Server) bool { return server.ID == replacement.Replaces }); index >= 0 {
 				servers[index].IsExcluded, servers[index].IsFrozen = false, true
 			}

@@ -1,0 +1,113 @@
+package zoneio
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/dns/zonefile"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// An export has two comment lines, by which an import recognizes that it is incomplete or outdated.
+const (
+	ExportStartComment = "; stripedns export begins"
+	exportEndFormat    = "; stripedns export ends: zone %016x content %016x"
+)
+
+// contentDigest summarizes a set of records, whatever their order and the SOA serial. It is safe for
+// concurrent use.
+type contentDigest struct {
+	apex []byte
+	// unmanagedSum leaves out the types that the cluster maintains in a zone that it signs.
+	sum, unmanagedSum atomic.Uint64
+	recordCount       atomic.Int64
+}
+
+func (d *contentDigest) add(records []zone.Record) {
+	sum := zone.SumHashes(records)
+	d.sum.Add(sum)
+	d.recordCount.Add(int64(len(records)))
+	if slices.ContainsFunc(records, func(record zone.Record) bool {
+		return dnssec.IsManagedType(record.Type, len(record.Name) == len(d.apex))
+	}) {
+		sum = zone.SumHashes(dnssec.RemoveManaged(records, d.apex))
+	}
+	d.unmanagedSum.Add(sum)
+}
+
+// getSum covers the records that users control, so that signing, renewals and rollovers do not change it.
+func (d *contentDigest) getSum(isSignedByCluster bool) uint64 {
+	if isSignedByCluster {
+		return d.unmanagedSum.Load()
+	}
+	return d.sum.Load()
+}
+
+func digestContent(ctx context.Context, content *zonefile.Zone) (*contentDigest, error) {
+	digest := &contentDigest{apex: content.Layout.Apex}
+	return digest, content.VisitValues(ctx, func(_, value []byte) error {
+		if !zone.IsStripe(value) {
+			return nil
+		}
+		records, err := zone.ListRecords(value, digest.apex)
+		digest.add(records)
+		return err
+	})
+}
+
+// getZoneTag identifies a zone's name in one cluster.
+func getZoneTag(state *catalog.State, name catalog.Name) uint64 {
+	return hashTag(state, kv.CatalogZone, name)
+}
+
+// hashTag returns the end of a key that no record has, since no domain name starts with the byte 0xfe.
+func hashTag(state *catalog.State, id kv.ZoneID, name catalog.Name) uint64 {
+	key := state.HashSecret.MakeKey(id, []byte("\xfeexport"+name))
+	return binary.BigEndian.Uint64(key[8:])
+}
+
+// exportComments holds what the comments of a master file say about the export that it came from.
+type exportComments struct {
+	hasStart, hasEnd bool
+	zoneTag, digest  uint64
+}
+
+func (e *exportComments) addComment(line []byte) {
+	if bytes.HasPrefix(line, []byte(ExportStartComment)) {
+		e.hasStart = true
+	} else if bytes.HasPrefix(line, []byte("; stripedns")) {
+		_, err := fmt.Sscanf(string(line), exportEndFormat, &e.zoneTag, &e.digest)
+		e.hasEnd = e.hasEnd || err == nil
+	}
+}
+
+// isExportOf also recognizes the tag of the builds that end at kv.Format2, which identifies a zone ID.
+func (e *exportComments) isExportOf(state *catalog.State, served *catalog.Zone) bool {
+	return e.hasEnd && (e.zoneTag == getZoneTag(state, served.Name) || e.zoneTag == hashTag(state, served.ID, ""))
+}
+
+// isOutdated reports whether the zone has changed since the export, other than by imports of edited copies of that export.
+func (e *exportComments) isOutdated(served *catalog.Zone, digest *contentDigest) bool {
+	sum := digest.getSum(served.Signing != nil)
+	return e.digest != sum && e.digest != digest.sum.Load() && served.SourceExport != catalog.SourceExport{Exported: e.digest, Imported: sum}
+}
+
+// getSourceExport returns catalog.Zone.SourceExport for content.
+func (j *importJob) getSourceExport(ctx context.Context, content *zonefile.Zone) (catalog.SourceExport, error) {
+	state := j.Catalog.GetState()
+	if j.originalID != 0 {
+		return j.replaced.SourceExport, nil
+	}
+	if state.GetFormat() < kv.Format3 || !j.comments.isExportOf(state, &catalog.Zone{Name: catalog.Name(content.Layout.Apex)}) {
+		return catalog.SourceExport{}, nil
+	}
+	digest, err := digestContent(ctx, content)
+	return catalog.SourceExport{Exported: j.comments.digest, Imported: digest.getSum(j.signing != nil && j.signing.Keys != nil)}, err
+}
