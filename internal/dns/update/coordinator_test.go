@@ -220,3 +220,31 @@ func FuzzEvaluate(f *testing.F) {
 		require.NotPanics(t, func() { store.Write(t.Context(), kv.Write{Kind: kv.WriteEvaluate, Key: key, Data: operation}) })
 	})
 }
+
+func TestLargeOperationIsEvaluatedAtTheFrontEnd(t *testing.T) {
+	f := newFixture(t)
+	front := f.startFrontEnd()
+	front.view.WriteHook = func(write kv.Write) kvtest.Fault {
+		require.Less(t, len(write.Data)+measureItems(write.Items), zone.MaxStripeSize)
+		return kvtest.NoFault
+	}
+	apply := func(getLabel func(index int) string) Result {
+		update := &zone.Update{Zone: []byte(f.apex)}
+		for index := range 2 * kv.MaxWriteSize / 40_000 {
+			record := zone.Record{Name: []byte(catalogtest.ParseName(t, getLabel(index)+".big."+testOrigin)), Type: 65280, Data: make([]byte, 40_000)}
+			update.Changes = append(update.Changes, zone.Change{Kind: zone.AddRecord, Record: record})
+		}
+		defer front.WaitForCleanups()
+		return front.Apply(t.Context(), Request{Update: update, Credential: front.credential})
+	}
+	result := apply(func(index int) string { return fmt.Sprint("n", index) })
+	require.Equal(t, dns.RcodeRefused, result.RCode, result.Reason)
+	require.NoError(t, apply(func(int) string { return "same" }).Err)
+}
+
+func measureItems(items []kv.Item) (size int) {
+	for _, item := range items {
+		size += len(item.Value)
+	}
+	return size
+}

@@ -20,10 +20,14 @@ import (
 // A shard's leader has no signing keys, and sees no other shard. The front end therefore evaluates an update that needs
 // a signature, or that takes a counter of a split point from or to zero: it reads the stripes, applies the operations,
 // adds the counters and signatures, and commits the result on the condition that nothing read has changed.
-// It does the same for updates that share a transaction (joint.go), and for those with a prerequisite on the SOA record's data.
+// It does the same for updates that share a transaction (joint.go), that have a prerequisite on the SOA record's data, or that
+// make a very large change of one stripe.
 
 // maxConflictDelay bounds the random wait before an edit that lost a race is repeated.
 const maxConflictDelay = 32 * time.Millisecond
+
+// maxLeaderOperationSize is the size in bytes above which the front end evaluates an operation.
+const maxLeaderOperationSize = 256 << 10
 
 // applyPlan writes the operations of routed, and returns the version of each stripe.
 func (e *execution) applyPlan(ctx context.Context, routed *plan) ([]kv.Index, error) {
@@ -41,7 +45,7 @@ func (e *execution) applyPlan(ctx context.Context, routed *plan) ([]kv.Index, er
 }
 
 func (e *execution) applyAtLeadersOrFrontEnd(ctx context.Context, routed *plan) ([]kv.Index, error) {
-	if e.request.NextSOA == nil && (routed.layout.Chain == nil || mayBeUnsigned(routed.layout, e.request.Update)) {
+	if e.request.NextSOA == nil && !routed.hasLargeOperation() && (routed.layout.Chain == nil || mayBeUnsigned(routed.layout, e.request.Update)) {
 		if versions, err := e.applyAtLeaders(ctx, routed.restrictForLeaders()); !isLostRace(err) {
 			return versions, err
 		}
@@ -74,6 +78,12 @@ func (e *execution) applyAtLeadersOrFrontEnd(ctx context.Context, routed *plan) 
 			return nil, err
 		}
 	}
+}
+
+// hasLargeOperation reports whether an operation would occupy a leader's loop for long, or might not fit a write.
+func (p *plan) hasLargeOperation() bool {
+	return p.state.GetFormat() >= kv.Format2 &&
+		slices.ContainsFunc(p.operations, func(operation zone.Operation) bool { return len(operation.Data) > maxLeaderOperationSize })
 }
 
 // restrictForLeaders returns the plan with operations that fail, so that zone.Reason.NeedsFrontEnd holds, if they need a signature

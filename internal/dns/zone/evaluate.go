@@ -142,12 +142,8 @@ func (e *editor) checkPrerequisite(prerequisite *Prerequisite, version kv.Index)
 // applyChanges implements RFC 2136, section 3.4.2, and returns the new value.
 func (e *editor) applyChanges(changes []Change, hadValue bool) ([]byte, Reason) {
 	hadApexNS := e.countApexNS() > 0
-	for index := range changes {
-		if change := &changes[index]; change.Kind != AddRecord {
-			e.deleteRecords(change)
-		} else if isAdded := e.addRecord(change.Record); !isAdded && e.isStrict {
-			return nil, ReasonConflict
-		}
+	if !e.mergeChanges(changes) {
+		return nil, ReasonConflict
 	}
 	if hadApexNS && e.countApexNS() == 0 {
 		return nil, ReasonApexRecords
@@ -158,7 +154,7 @@ func (e *editor) applyChanges(changes []Change, hadValue bool) ([]byte, Reason) 
 		return nil, Accepted
 	}
 	value, err := e.AppendValue(make([]byte, 0, 128), e.apex)
-	// addRecord keeps every rule of CheckRecords except the size limit.
+	// nodeEdit.addRecord keeps every rule of CheckRecords except the size limit.
 	if err != nil || CheckStoredRecords(e.Records, e.apex) != nil {
 		return nil, ReasonTooLarge
 	}
@@ -170,81 +166,60 @@ func (e *editor) countApexNS() int {
 	return end - start
 }
 
-func (e *editor) deleteRecords(change *Change) {
-	var start, end int
-	switch change.Kind {
-	case DeleteRecord:
-		start, end = e.findRecord(&change.Record)
-	case DeleteRRset:
-		start, end = e.findRRset(&change.Record)
-	default:
-		start, end = e.findNode(change.Name)
+// mergeChanges applies the changes of each name in their order, and reorders changes. Those of different names are independent.
+// It returns false if a strict operation has a conflicting addition.
+func (e *editor) mergeChanges(changes []Change) bool {
+	slices.SortStableFunc(changes, func(a, b Change) int { return compareNames(a.Name, b.Name) })
+	merged, copiedCount := make([]Record, 0, len(e.Records)+len(changes)), 0
+	for len(changes) > 0 {
+		name := changes[0].Name
+		start, end := e.findNode(name)
+		node := newNodeEdit(e.Records[start:end], e.isApex(name))
+		for ; len(changes) > 0 && bytes.Equal(changes[0].Name, name); changes = changes[1:] {
+			if !e.applyChange(node, &changes[0]) && e.isStrict {
+				return false
+			}
+		}
+		merged, copiedCount = node.appendRecords(append(merged, e.Records[copiedCount:start]...)), end
 	}
-	if e.isApex(change.Name) {
-		keepsNS := change.Kind == DeleteName || !e.isStrict && (change.Kind == DeleteRRset || e.countApexNS() == 1)
-		kept := slices.DeleteFunc(e.Records[start:end], func(record Record) bool {
-			return record.Type != typeSOA && (record.Type != typeNS || !keepsNS)
-		})
-		start += len(kept)
-	}
-	e.Records = slices.Delete(e.Records, start, end)
+	e.Records = append(merged, e.Records[copiedCount:]...)
+	return true
 }
 
-// A WKS record replaces the one with the same address and protocol, which are its first bytes (RFC 2136, section 1.1.5).
-const typeWKS, wksKeySize = 11, 5
-
-// addRecord returns false if the record is ignored.
-func (e *editor) addRecord(record Record) bool {
-	if record.Type == typeSOA {
-		return e.replaceSOA(record)
+// applyChange returns false if an addition is ignored.
+func (e *editor) applyChange(node *nodeEdit, change *Change) bool {
+	switch {
+	case change.Kind != AddRecord:
+		node.deleteRecords(change, e.isStrict)
+		return true
+	case change.Type == typeSOA:
+		return e.replaceSOA(node, change.Record)
+	default:
+		return node.addRecord(&change.Record, e.isStrict)
 	}
-	nodeStart, nodeEnd := e.findNode(record.Name)
-	for _, other := range e.Records[nodeStart:nodeEnd] {
-		if other.Type != record.Type && areConflicting(record.Type, other.Type, e.isApex(record.Name)) {
-			return false
-		}
-	}
-	start, end := e.findRRset(&record)
-	if record.Type != dns.TypeRRSIG {
-		for index := start; index < end; index++ {
-			e.Records[index].TTL = record.TTL
-		}
-	}
-	if record.Type == typeWKS {
-		kept := slices.DeleteFunc(e.Records[start:end], func(other Record) bool {
-			return bytes.HasPrefix(other.Data, record.Data[:min(len(record.Data), wksKeySize)])
-		})
-		e.Records = slices.Delete(e.Records, start+len(kept), end)
-	}
-	if !isSingleton(record.Type) {
-		start, end = e.findRecord(&record)
-	} else if e.isStrict && start < end && CompareRecords(&e.Records[start], &record) != 0 {
-		return false // Only RFC 2136 lets an addition replace a record.
-	}
-	e.Records = slices.Replace(e.Records, start, end, record)
-	return true
 }
 
 // replaceSOA compares with the stored serial, because the served one may have advanced since the
 // client read it. The served serial never decreases.
-func (e *editor) replaceSOA(record Record) bool {
-	start, end := e.findRRset(&record)
-	if start == end {
+func (e *editor) replaceSOA(node *nodeEdit, record Record) bool {
+	present := node.findSOA()
+	if present == nil {
 		return false
 	}
-	stored := SOA{Data: e.Records[start].Data, StoredAt: e.StoredAt}
+	stored := SOA{Data: present.Data, StoredAt: e.StoredAt}
 	serial := readSerial(record.Data)
 	if !e.isStrict && !IsSerialNewer(serial, readSerial(stored.Data)) {
 		return false
 	}
-	if !stored.FollowsClock() && !IsSerialNewer(serial, readSerial(stored.Data)) && SumHashes([]Record{record}) == SumHashes(e.Records[start:end]) {
+	if !stored.FollowsClock() && !IsSerialNewer(serial, readSerial(stored.Data)) && SumHashes([]Record{record}) == SumHashes([]Record{*present}) {
 		return true // Nothing changes, so the serial stays.
 	}
 	if served := stored.GetSerial(e.now); !IsSerialNewer(serial, served) {
 		record.Data = CopyWithSerial(record.Data, served+1)
 	}
-	e.Records[start] = record
-	e.RemoveZoneDigest(e.apex)
+	node.deleteRRset(typeSOA)
+	node.putRecord(&record)
+	node.deleteRRset(dns.TypeZONEMD) // See Stripe.RemoveZoneDigest.
 	if stored.FollowsClock() {
 		e.StoredAt = e.now
 	}
