@@ -153,7 +153,8 @@ func (l *Log) readSizeLimit(ctx context.Context, h *head, id kv.ZoneID, retentio
 	}
 	var importedSize int64
 	err = decodeValue(results[0].Value, &importedSize)
-	return max(sizeLimitFactor*(importedSize+h.PeakGrowth), minDefaultSizeLimit), err
+	// Growth before the generation is unknown, but the zone had at least the bytes that it has lost since.
+	return max(sizeLimitFactor*(max(importedSize, -h.Growth)+h.PeakGrowth), minDefaultSizeLimit), err
 }
 
 // MeasureHistory returns the size of a zone's history and its limit under retention, in bytes.

@@ -121,6 +121,30 @@ func TestHistoryKeepsAMassDeletion(t *testing.T) {
 	require.Equal(t, nameCount, strings.Count(actual, "-xxx"))
 }
 
+// A new generation does not know how far the zone has grown, and neither does the first one after an upgrade.
+func TestHistoryLimitCoversTheDeletionOfAGrownZone(t *testing.T) {
+	const nameCount, textSize = 400, 200 * 250
+	text := strings.TrimSpace(strings.Repeat(strings.Repeat("x", 250)+" ", textSize/250))
+	for _, startsGeneration := range []bool{false, true} {
+		c := changelogtest.NewCluster(t)
+		for index := range nameCount {
+			c.SetText(text, fmt.Sprint("n", index))()
+		}
+		if c.RunRounds(3); startsGeneration {
+			require.NoError(t, c.GetLog().DiscardHistories(t.Context()))
+		}
+		for index := range nameCount {
+			require.NoError(t, c.Coordinator.Apply(t.Context(), c.NewRequest(fmt.Sprint("delete n", index, " TXT"))).Err)
+		}
+		c.Coordinator.WaitForCleanups()
+		c.Sequencer = c.NewSequencer(c.Memory)
+		c.RunRounds(4)
+		_, limit, err := c.GetLog().MeasureHistory(t.Context(), c.Zone.ID, catalog.HistoryRetention{})
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, limit, int64(4*nameCount*textSize), "new generation: %t", startsGeneration)
+	}
+}
+
 func TestUpdatesOfTheApexDoNotStarveTheSerial(t *testing.T) {
 	c, updateCount := changelogtest.NewCluster(t), 0
 	updateApex := func() {
