@@ -6,8 +6,8 @@
 
 **Cause.** The cluster cannot raise a serial that another signer has signed, and the restore skipped the check that an import makes.
 
-**Fix.** That is a conflict, and the restore changes nothing. `--with-keys` allows it, with a note. A secondary zone gets only the note, because its
-next refresh repairs it, and a damaged zone is always restored.
+**Fix.** That is a conflict, and the restore changes nothing. `--with-keys` allows it, with a note. A damaged zone is always
+restored. N129 is the same fault for a secondary zone.
 
 **Cost.** One read for each such zone. The operator imports it from its signer, or leaves it out with `--zone`.
 

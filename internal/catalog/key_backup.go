@@ -29,13 +29,20 @@ type KeyBackup struct {
 	ClusterID string `cbor:",omitempty"`
 }
 
-// ListKeyDigests returns the keys without which a restored zone may fail validation. No resolver knows a pending ZSK.
+// ListKeyDigests returns the keys without which a restored zone may fail validation, and one digest of the offline signatures.
+// A key counts from its publication, because a zone that is restored with an earlier state does not serve it.
 func (s *Signing) ListKeyDigests() (digests []KeyDigest) {
+	addDigest := func(data []byte) {
+		digest := sha256.Sum256(data)
+		digests = append(digests, KeyDigest(binary.BigEndian.Uint64(digest[:])))
+	}
 	for _, key := range s.Keys {
-		if key.IsKSK || key.State != KeyPending {
-			digest := sha256.Sum256(key.Data)
-			digests = append(digests, KeyDigest(binary.BigEndian.Uint64(digest[:])))
+		if key.IsPublished() {
+			addDigest(key.Data)
 		}
+	}
+	if len(s.OfflineSignatures) > 0 {
+		addDigest(encodeTagged(0, s.OfflineSignatures))
 	}
 	return digests
 }

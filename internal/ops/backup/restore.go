@@ -67,7 +67,7 @@ type restoration struct {
 	contents    manifest
 	zones       []*zoneRestoration
 	credentials []catalog.Credential
-	// keptZones describes the served zones that a repair leaves alone.
+	// keptZones describes the served zones that stay as they are.
 	keptZones []ZoneResult
 }
 
@@ -294,6 +294,10 @@ func (r *restoration) importZones(ctx context.Context) (summary Summary, err err
 	r.forEachZone(func(zone *zoneRestoration) error { return zone.importZone(ctx) })
 	var errs []error
 	for _, zone := range r.zones {
+		if errors.Is(zone.err, errNewerSecondary) {
+			r.keptZones = append(r.keptZones, ZoneResult{Name: zone.Name, Notes: []string{errNewerSecondary.Error()}})
+			continue
+		}
 		if zone.err != nil {
 			errs = append(errs, fmt.Errorf("zone %s (%s): %w", zone.Name, zone.file.Name, zone.err))
 			continue

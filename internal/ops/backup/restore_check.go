@@ -49,11 +49,13 @@ func (z *zoneRestoration) checkZone(ctx context.Context) error {
 	}
 	defer content.Close()
 	switch {
+	case z.isSecondary():
+		return nil // Its primary decides its serial and its signatures.
 	case z.entry.DNSSEC != nil || z.present != nil && z.present.Signing != nil:
 		return nil // The cluster signs it again, under a higher serial.
 	case content.Layout.Chain == nil && z.isServed() && z.present.Layout.Chain != nil:
 		return fmt.Errorf("%w: %w: delete the zone first to restore it anyway", ErrZoneConflict, zoneio.ErrRemovesSignatures)
-	case content.Layout.Chain != nil || z.isSecondary():
+	case content.Layout.Chain != nil:
 		return z.checkFixedSerial(ctx, &content.SOA)
 	default:
 		return nil
@@ -103,7 +105,7 @@ func checkSOASignature(ctx context.Context, content *zonefile.Zone) error {
 	return errOutdatedSOASignature
 }
 
-// checkFixedSerial concerns a zone whose serial only its signer or its primary can raise.
+// checkFixedSerial concerns a zone whose serial only its signer can raise.
 func (z *zoneRestoration) checkFixedSerial(ctx context.Context, saved *zone.SOA) error {
 	if !z.isServed() || z.isDamaged {
 		return nil
@@ -117,10 +119,30 @@ func (z *zoneRestoration) checkFixedSerial(ctx context.Context, saved *zone.SOA)
 		return nil
 	}
 	err = fmt.Errorf("the serial goes from %d to %d, and %w", served.GetSerial(now), saved.GetSerial(now), zoneio.ErrLowerSerial)
-	if !z.options.WithKeys && !z.isSecondary() {
+	if !z.options.WithKeys {
 		return fmt.Errorf("%w: it is signed elsewhere, so %w: import it from its signer, or use --with-keys to revert its keys and its serial",
 			ErrZoneConflict, err)
 	}
 	z.addNote("%v", err)
 	return nil
+}
+
+// errNewerSecondary ends the import of a zone that stays as it is.
+var errNewerSecondary = errors.New("it is a secondary that already has the saved serial or a later one, and stays as it is")
+
+// checkServedSecondary runs once the import has frozen the served zone, so that no refresh can follow it.
+func (z *zoneRestoration) checkServedSecondary(ctx context.Context, saved *zone.SOA) error {
+	served := z.cluster.Catalog.GetState().FindZone(z.Name)
+	if served == nil || !served.IsSecondary() || z.isDamaged {
+		return nil
+	}
+	soa, err := z.cluster.ReadSOA(ctx, served)
+	if err != nil {
+		return err
+	}
+	// Only an import restores the settings, and it is harmless at an equal serial.
+	if zone.IsSerialNewer(saved.GetSerial(0), soa.GetSerial(0)) || saved.GetSerial(0) == soa.GetSerial(0) && z.options.WithSettings {
+		return nil
+	}
+	return errNewerSecondary
 }

@@ -258,7 +258,8 @@ func TestRestoreIsNoRefreshOfASecondaryZone(t *testing.T) {
 		time.Sleep(expireTime / 2)
 		path, _ := c.writeBackup()
 		for _, isExpired := range []bool{false, true} {
-			require.NoError(t, c.restoreBackup(path, RestoreOptions{Replace: true}))
+			c.deleteZone()
+			require.NoError(t, c.restoreBackup(path, RestoreOptions{}))
 			require.Equal(t, isExpired, c.getZone().IsExpired)
 			status, err := secondary.ReadStatus(t.Context(), c.Transfer, c.getZone())
 			require.NoError(t, err)
@@ -353,4 +354,44 @@ func TestFullStripeRestoresDuringAnAlgorithmRollover(t *testing.T) {
 		require.NoError(t, target.restoreBackup(path, RestoreOptions{}))
 		require.Len(t, target.getZone().Signing.Keys, 2)
 	})
+}
+
+func TestRestoreDoesNotRevertASecondaryZone(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.followPrimary()
+		path, _ := c.writeBackup()
+		newer := strings.Replace(formatZone("test.", "192.0.2.2"), "admin. 1 ", "admin. 2 ", 1)
+		_, err := c.Transfer.Import(t.Context(), zoneio.FromReader(strings.NewReader(newer)), zoneio.Options{Replace: true, Primary: testPrimary})
+		require.NoError(t, err)
+		require.NoError(t, c.restoreBackup(path, RestoreOptions{Replace: true}))
+		require.Contains(t, c.exportZone(apex), "192.0.2.2")
+		require.False(t, c.Catalog.GetState().IsStaged(apex))
+	})
+}
+
+func TestBackupOfUnpublishedKeysBecomesOutdated(t *testing.T) {
+	for name, change := range map[string]func(*catalog.Signing){
+		"the KSK is published": func(signing *catalog.Signing) { signing.Keys[2].State = catalog.KeyPublished },
+		"the ZSK is published": func(signing *catalog.Signing) { signing.Keys[3].State = catalog.KeyActive },
+		"offline signatures are loaded": func(signing *catalog.Signing) {
+			signing.OfflineSignatures = []catalog.OfflineSignature{{Data: make([]byte, 99)}}
+		},
+	} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			changeSigning := func(change func(*catalog.Signing)) {
+				signing := c.getZone().Signing.Clone()
+				change(signing)
+				require.NoError(t, c.Catalog.SetSigning(t.Context(), c.getZone().ID, signing))
+			}
+			c.Sign("test.", dnssec.NSEC)
+			changeSigning(func(signing *catalog.Signing) {
+				signing.Keys = append(signing.Keys, c.GenerateKey(true), c.GenerateKey(false))
+				signing.Keys[2].State, signing.Keys[3].State = catalog.KeyPending, catalog.KeyIntroduced
+			})
+			c.writeBackup()
+			require.False(t, c.getZone().LacksKeyBackup())
+			changeSigning(change)
+			require.True(t, c.getZone().LacksKeyBackup(), name)
+		})
+	}
 }

@@ -146,7 +146,14 @@ func (z *zoneRestoration) importZone(ctx context.Context) error {
 	var hasInvalidRecord atomic.Bool
 	source := func(ctx context.Context, options zonefile.Options) (*zonefile.Zone, error) {
 		options.OnInvalid = func() { hasInvalidRecord.Store(true) }
-		return z.readZone(ctx, options)
+		content, err := z.readZone(ctx, options)
+		if err != nil {
+			return nil, err
+		}
+		if err := z.checkServedSecondary(ctx, &content.SOA); err != nil {
+			return nil, errors.Join(err, content.Close())
+		}
+		return content, nil
 	}
 	options := zoneio.Options{
 		Origin: []byte(z.Name), Replace: z.options.Replace || z.isDamaged, ExportedAt: z.contents.CreatedAt,
