@@ -17,6 +17,9 @@ const (
 	// If Config.Timeout exceeds DefaultTimeout, no resolver waits for the read, and it may queue for the difference.
 	shardWindow   = 1024
 	maxQueueDelay = 100 * time.Millisecond
+	// maxLookupsForSilentGroups is the number of unfinished lookups from which a group with three silent members gets only
+	// one read for each shard, which notices its return. Its shards' windows can together exceed MaxLookups.
+	maxLookupsForSilentGroups = MaxLookups / 4
 	// timerResolution is the least time between scans for timeouts.
 	timerResolution = 500 * time.Microsecond
 	// recentReadCount is the size of the table through which lookups find a queued read of their key.
@@ -167,12 +170,17 @@ func (q *Reader) Flush(now MonotonicTime) {
 	q.queue = q.queue[:keptCount]
 }
 
-// trySend starts the first round of a queued read and returns 0, or else returns when to try again.
+// trySend starts the first round of a queued read, or fails it, and returns 0, or else returns when to try again.
 func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 	if q.now < r.dueAt {
 		return r.dueAt
 	}
 	r.route, r.dueAt = q.findRoute(r.key), 0
+	if r.route != nil && r.route.activeCount > 0 && q.lookupCount > maxLookupsForSilentGroups && q.config.Timeout <= DefaultTimeout &&
+		q.isGroupSilent(r.route) {
+		q.completeWithError(r, CountNoQuorum, kv.ErrNoQuorum)
+		return 0
+	}
 	if r.route == nil || r.route.activeCount >= shardWindow || q.window.isFull(q.getActiveCount()) {
 		return q.now.Add(minHedgeDelay)
 	}
@@ -191,6 +199,17 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 		q.startRound(r, round{phase: phaseReading})
 	}
 	return 0
+}
+
+// isGroupSilent reports whether no quorum of route is left without the members that have ignored its requests for longer than any round trip.
+func (q *Reader) isGroupSilent(route *route) bool {
+	silentCount := 0
+	for _, p := range &route.peers {
+		if p.unansweredSince != 0 && q.now.Sub(p.unansweredSince) > recoveryHedgeDelay {
+			silentCount++
+		}
+	}
+	return silentCount > kv.GroupSize-kv.Quorum
 }
 
 // findRoute returns the newest route of key, or nil. A route's group never changes.
