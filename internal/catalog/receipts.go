@@ -78,6 +78,13 @@ func (r *Receipts) retireZone(previous *Zone, now UnixMilli) {
 	}
 }
 
+// retireAbsence records that the zone name, whose pending change is published, was not served before.
+func (s *State) retireAbsence(name Name, now UnixMilli) {
+	if s.GetFormat() >= kv.Format3 {
+		s.Receipts.retireZone(&Zone{Name: name, ID: kv.ProbeZone}, now)
+	}
+}
+
 // RefuseOlderSignatures makes every front end answer SERVFAIL to the updates that were signed up to
 // signedAt, or up to now if that is earlier or signedAt is zero. It first waits until their first copies have arrived.
 func (o *fleetOperations) RefuseOlderSignatures(ctx context.Context, signedAt time.Time) error {

@@ -243,6 +243,8 @@ func (c *commitChange) apply(state *State) error {
 		state.Receipts.retireZone(previous, change.Deadline)
 		state.dropDeletedZones(previous)
 		state.zones.replace(previous.Name, nil)
+	} else {
+		state.retireAbsence(c.Name, change.Deadline)
 	}
 	if change.Zone == nil {
 		if state.Route([]byte(c.Name)).Zone != nil {

@@ -212,6 +212,17 @@ func TestRefusalWithoutAReceiptIsAnUnknownOutcome(t *testing.T) {
 	require.Equal(t, dns.RcodeServerFailure, f.newMessage(setText("1", "a")...)(front))
 }
 
+func TestUpdateOfAZoneThatWasNotServedIsNeverApplied(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.admin.DeleteZone(t.Context(), f.apex))
+	send := f.newMessage(setText("1", "a")...)
+	require.Equal(t, dns.RcodeNotAuth, send(f.startFrontEnd()))
+	f.importZone()
+	require.Equal(t, dns.RcodeNotAuth, send(f.startFrontEnd()))
+	f.requireText("0", "a")
+	require.Equal(t, dns.RcodeSuccess, f.newMessage(setText("2", "a")...)(f.startFrontEnd()))
+}
+
 // The zone is created, and a copy is applied, between the first copy's refusal and its receipt.
 func TestRefusalOfAZoneThatIsCreatedMeanwhileFindsTheAppliedCopy(t *testing.T) {
 	f := newFixture(t)
