@@ -38,7 +38,7 @@ type Receipts struct {
 	PublishedExpiry int64 `cbor:",omitempty"`
 	// RetiredZones is sorted by ReceiptExpiry.
 	RetiredZones []RetiredZone `cbor:",omitempty"`
-	// ExpiryFloor is the highest ReceiptExpiry that was dropped from RetiredZones.
+	// ExpiryFloor is the highest ReceiptExpiry that was dropped from RetiredZones, or that the cluster of a restored backup had.
 	ExpiryFloor int64 `cbor:",omitempty"`
 	// MinSigningTime excludes the messages that may have been applied without a receipt in this cluster:
 	// before the upgrade to kv.Format2, or in the cluster that made a restored backup.
@@ -71,7 +71,7 @@ func (r *Receipts) retireZone(previous *Zone, now UnixMilli) {
 	retired := append(slices.Clip(r.RetiredZones), RetiredZone{previous.Name, previous.ID, r.PublishedExpiry})
 	limit := max(time.UnixMilli(int64(now)).Add(-retiredZoneSlack).Unix(), 0)
 	for ; len(retired) > 0 && retired[0].ReceiptExpiry <= limit; retired = retired[1:] {
-		r.ExpiryFloor = retired[0].ReceiptExpiry
+		r.ExpiryFloor = max(r.ExpiryFloor, retired[0].ReceiptExpiry)
 	}
 	if r.RetiredZones = nil; len(retired) > 0 {
 		r.RetiredZones = retired
@@ -101,13 +101,34 @@ func (o *fleetOperations) RefuseOlderSignatures(ctx context.Context, signedAt ti
 	if err := o.store.Sleep(ctx, max(signedAt.Add(firstCopyDelay).Sub(now), 0)); err != nil {
 		return err
 	}
-	_, err = o.submitAndPublish(ctx, &raiseSigningTime{signedAt.Unix() + 1})
+	_, err = o.submitAndPublish(ctx, &raiseSigningTime{MinSigningTime: signedAt.Unix() + 1})
 	return err
 }
 
-type raiseSigningTime struct{ MinSigningTime int64 }
+// GetReceiptExpiry returns at least the expiry of every message that was applied before a publication that this process knows of.
+// That includes the messages in the zones that it has pinned.
+func (p *publisher) GetReceiptExpiry() int64 {
+	return max(p.getReceiptExpiry(), p.GetState().Receipts.ExpiryFloor)
+}
+
+// RefuseEarlierExpiries makes every front end answer SERVFAIL to the updates whose signatures expire up to expiry, which
+// is a result of GetReceiptExpiry in another cluster. Unlike RefuseOlderSignatures it depends on no clock. It needs kv.Format3.
+func (o *fleetOperations) RefuseEarlierExpiries(ctx context.Context, expiry int64) error {
+	_, err := o.submitAndPublish(ctx, &raiseSigningTime{ExpiryFloor: expiry})
+	return err
+}
+
+type raiseSigningTime struct {
+	MinSigningTime int64
+	// ExpiryFloor, unless 0, is raised in place of MinSigningTime. It needs kv.Format3.
+	ExpiryFloor int64 `cbor:",omitempty"`
+}
 
 func (c *raiseSigningTime) apply(state *State) error {
+	if c.ExpiryFloor != 0 {
+		state.Receipts.ExpiryFloor = max(state.Receipts.ExpiryFloor, c.ExpiryFloor)
+		return nil
+	}
 	state.Receipts.MinSigningTime, state.Receipts.NeedsSigningTime = max(state.Receipts.MinSigningTime, c.MinSigningTime), false
 	return nil
 }

@@ -52,6 +52,8 @@ type manifest struct {
 	ClusterID string `json:"cluster_id,omitempty"`
 	// FinishedAt is zero in a backup of the first release.
 	FinishedAt time.Time `json:"finished_at,omitzero"`
+	// ReceiptExpiry is at least the Unix second at which the signature of each update in the zones expires. It is 0 in the backups of earlier releases.
+	ReceiptExpiry int64 `json:"receipt_expiry,omitempty"`
 	// MissingShards and Omissions are empty unless the archive is incomplete.
 	MissingShards []kv.ShardID `json:"missing_shards,omitempty"`
 	// Omissions describes each zone, private key and credential that could not be saved.
@@ -192,6 +194,7 @@ func Write(
 		w.contents.Credentials = append(w.contents.Credentials, entry)
 	}
 	slices.Sort(w.contents.Omissions)
+	w.contents.ReceiptExpiry = cluster.Catalog.GetReceiptExpiry()
 	w.summary.ZoneCount, w.summary.CredentialCount, w.summary.Omissions = len(w.contents.Zones), len(w.contents.Credentials), w.contents.Omissions
 	return w.summary, cmp.Or(ctx.Err(), w.finish())
 }

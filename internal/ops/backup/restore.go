@@ -286,8 +286,21 @@ func (r *restoration) prepareZones(ctx context.Context) error {
 	if len(conflicts) > 0 || r.cluster.Catalog.GetState().GetFormat() < kv.Format2 {
 		return errors.Join(conflicts...)
 	}
-	// The archive may come from another cluster, which has the receipts of the updates in it.
-	return r.cluster.Catalog.RefuseOlderSignatures(ctx, cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt))
+	return r.refuseSavedUpdates(ctx)
+}
+
+// refuseSavedUpdates keeps the copies of the updates in the archive from being applied again. The archive may come from another
+// cluster, which has their receipts. Its time would not suffice, because the clock of a client may be ahead.
+func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
+	zones, expiry := r.cluster.Catalog, r.contents.ReceiptExpiry
+	state := zones.GetState()
+	hasReceipts := r.contents.ClusterID == string(state.HashSecret.GetClusterID()) && zones.GetReceiptExpiry() >= expiry
+	if expiry != 0 && !hasReceipts && state.GetFormat() >= kv.Format3 {
+		if err := zones.RefuseEarlierExpiries(ctx, expiry); err != nil {
+			return err
+		}
+	}
+	return zones.RefuseOlderSignatures(ctx, cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt))
 }
 
 func (r *restoration) importZones(ctx context.Context) (summary Summary, err error) {

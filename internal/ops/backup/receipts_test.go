@@ -1,0 +1,44 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/dns/tsig"
+	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// sendSigned gives www.test. the address 192.0.2.host by the message that a client has signed at signedAt.
+func (c *testCluster) sendSigned(host byte, signedAt time.Time) (rcode int) {
+	record := zone.Record{Name: []byte("\x03www" + apex), Type: dns.TypeA, TTL: 60, Data: []byte{192, 0, 2, host}}
+	defer c.Coordinator.WaitForCleanups()
+	return c.Coordinator.Apply(c.t.Context(), update.Request{
+		Update:     &zone.Update{Zone: []byte(apex), Changes: []zone.Change{{Kind: zone.DeleteRRset, Record: record}, {Kind: zone.AddRecord, Record: record}}},
+		Credential: c.Catalog.GetState().ListCredentials()[0], SignedAt: signedAt.Unix(),
+		Once: kv.Once{Fingerprint: uint64(host), Expiry: signedAt.Unix() + tsig.MaxFudgeSeconds, ReceivedAt: time.Now().Unix()},
+	}).RCode
+}
+
+func TestRestoreRefusesACopyFromAClientWhoseClockIsAhead(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, source *testCluster) {
+		signedAt := time.Now().Add(time.Minute)
+		require.Equal(t, dns.RcodeSuccess, source.sendSigned(10, signedAt))
+		require.Equal(t, dns.RcodeSuccess, source.sendSigned(20, time.Now()))
+		path, _ := source.writeBackup()
+
+		target := newTestCluster(t)
+		require.NoError(t, target.restoreBackup(path, RestoreOptions{}))
+		require.Equal(t, dns.RcodeServerFailure, target.sendSigned(10, signedAt))
+		require.Contains(t, target.exportZone(apex), "192.0.2.20")
+		require.Equal(t, dns.RcodeSuccess, target.sendSigned(30, signedAt.Add(time.Second)))
+
+		source.deleteZone()
+		require.NoError(t, source.restoreBackup(path, RestoreOptions{}))
+		require.Equal(t, dns.RcodeSuccess, source.sendSigned(40, time.Now()), "the source has its receipts, and refuses no new message")
+	})
+}
