@@ -18,9 +18,11 @@ import (
 const (
 	// maxTokenAge is how long a read trusts the cached tokens, and so how long a revoked one can read.
 	maxTokenAge = time.Second
-	// refreshTimeout limits the wait for the metadata group. Without it the cached tokens decide, so
+	// refreshTimeout limits the wait for the metadata group. Without it a cached token is accepted, so
 	// that metrics and the dashboard work in an outage.
 	refreshTimeout = 250 * time.Millisecond
+	// unknownTokenTimeout replaces refreshTimeout for a token that may be new. It spans several round trips between distant sites.
+	unknownTokenTimeout = 2 * time.Second
 )
 
 // access is what a route requires before its handler runs.
@@ -51,18 +53,24 @@ type authenticator struct {
 	refreshedAt atomic.Pointer[time.Time]
 }
 
-// findCredential returns nil for an unknown token. A change needs no recent catalog, because the
+// findCredential returns nil for an unknown token, and an error if it cannot confirm that. A change needs no recent catalog, because the
 // cluster rejects it if the token has been revoked.
-func (a *authenticator) findCredential(ctx context.Context, token string, isChange bool) *catalog.Credential {
+func (a *authenticator) findCredential(ctx context.Context, token string, isChange bool) (*catalog.Credential, error) {
 	credential, refreshedAt := a.catalog.GetState().FindAPIToken(token), a.refreshedAt.Load()
-	if credential != nil && (isChange || refreshedAt != nil && time.Since(*refreshedAt) < maxTokenAge) {
-		return credential
+	timeout := unknownTokenTimeout
+	if credential != nil {
+		if timeout = refreshTimeout; isChange || refreshedAt != nil && time.Since(*refreshedAt) < maxTokenAge {
+			return credential, nil
+		}
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
-	_, _ = a.catalog.RefreshLimited(ctx) // See refreshTimeout.
+	_, err := a.catalog.RefreshLimited(ctx)
 	a.refreshedAt.Store(new(time.Now()))
-	return a.catalog.GetState().FindAPIToken(token)
+	if credential = a.catalog.GetState().FindAPIToken(token); credential == nil && err != nil {
+		return nil, newError(http.StatusServiceUnavailable, "the token is unknown here, and the catalog cannot be read to confirm that")
+	}
+	return credential, nil
 }
 
 func extractToken(request *http.Request, allowsBasic bool) string {
@@ -85,7 +93,10 @@ func (h *Handler) authorize(e *exchange, required access) error {
 	}
 	token := extractToken(e.request, required == accessDashboard)
 	if token != "" {
-		e.credential = h.authenticator.findCredential(e.request.Context(), token, e.request.Method == http.MethodPatch)
+		var err error
+		if e.credential, err = h.authenticator.findCredential(e.request.Context(), token, e.request.Method == http.MethodPatch); err != nil {
+			return err
+		}
 	}
 	if e.credential != nil {
 		if scope := &e.credential.Scope; required == accessCluster && !scope.AllowsCluster() || required != accessToken && !scope.AllowsMonitoring() {

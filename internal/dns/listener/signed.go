@@ -2,7 +2,9 @@ package listener
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/hmac"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -19,12 +21,15 @@ import (
 )
 
 const (
-	// keyRefreshTimeout limits the wait for the catalog before an unknown key is rejected.
-	keyRefreshTimeout = 500 * time.Millisecond
+	// keyRefreshTimeout limits the wait for the catalog after an unknown key. It spans several round trips between distant sites.
+	keyRefreshTimeout = 2 * time.Second
 	// updateTimeout counts from an update's arrival in the kernel, and spans several changes of leader. After it
 	// the update gets SERVFAIL, and no leader appends it to its log.
 	updateTimeout = 5 * time.Second
 )
+
+// failureUnconfirmedKey has no TSIG record. It takes the place of BADKEY and BADSIG, after which a client would try no other front end.
+var failureUnconfirmedKey = newFailure(dns.RcodeServerFailure, dns.ExtendedErrorCodeOther, "cannot confirm that the TSIG keys are current")
 
 // handleSigned verifies a request's TSIG record and dispatches the request if it is authentic.
 // A key may have been created or rotated since the catalog was cached, so if mayRefresh is set an
@@ -37,9 +42,18 @@ func (w *worker) handleSigned(e *exchange, message []byte, mayRefresh bool) {
 	}
 	code := signer.GetError()
 	if mayRefresh && (code == dns.RcodeBadKey || code == dns.RcodeBadSig) {
-		if copied := bytes.Clone(message); w.tryAfterKeyRefresh(*e, signer.GetRequest().KeyName, func(e *exchange) { w.handleSigned(e, copied, false) }) {
-			return
+		copied := bytes.Clone(message)
+		handle := func(e *exchange, refreshErr error) {
+			if refreshErr != nil && !w.isAuthentic(e, copied) {
+				w.fail(e, failureUnconfirmedKey)
+			} else {
+				w.handleSigned(e, copied, false)
+			}
 		}
+		if !w.tryAfterKeyRefresh(*e, zone.FormatName(signer.GetRequest().KeyName), handle) {
+			w.fail(e, failureUnconfirmedKey)
+		}
+		return
 	}
 	if e.signer = signer; code == dns.RcodeBadKey && credential != nil && w.server.backend.TSIGSecrets.FindSecret(credential) == nil {
 		const reason = "this front end lacks the key: use a server, or a key that was created with --gateways"
@@ -51,6 +65,11 @@ func (w *worker) handleSigned(e *exchange, message []byte, mayRefresh bool) {
 	}
 	w.gate.RecordSigner(e.client.Addr())
 	w.dispatch(e, message, credential)
+}
+
+func (w *worker) isAuthentic(e *exchange, message []byte) bool {
+	signer, _, err := w.verify(&e.request, message)
+	return err == nil && signer.GetError() == 0
 }
 
 func (w *worker) verify(request *dnswire.Request, message []byte) (*tsig.Signer, *catalog.Credential, error) {
@@ -74,24 +93,50 @@ func (w *worker) verify(request *dnswire.Request, message []byte) (*tsig.Signer,
 	return signer, credential, err
 }
 
-// tryAfterRefresh calls handle with the worker locked, once the cached catalog is current.
+// tryAfterRefresh calls handle with the worker locked, once the cached catalog is current or its refresh has failed.
 func (w *worker) tryAfterRefresh(e exchange, handle func(*exchange)) bool {
-	return w.tryAfterKeyRefresh(e, nil, handle)
+	return w.tryAfterKeyRefresh(e, "", func(e *exchange, _ error) { handle(e) })
 }
 
-// tryAfterKeyRefresh is tryAfterRefresh that also fetches the secret of keyName, unless that is nil.
-func (w *worker) tryAfterKeyRefresh(e exchange, keyName []byte, handle func(*exchange)) bool {
+// tryAfterKeyRefresh is tryAfterRefresh that passes the error of refreshKey.
+func (w *worker) tryAfterKeyRefresh(e exchange, keyName string, handle func(*exchange, error)) bool {
 	return w.server.tryStartTask(w.server.keyRefreshSlots, func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, keyRefreshTimeout)
 		defer cancel()
-		_, _ = w.server.backend.Cluster.Catalog.RefreshLimited(ctx) // Without a quorum the cached keys decide.
-		if backend := &w.server.backend; keyName != nil {
-			if key := backend.Cluster.Catalog.GetState().FindCredential(catalog.TSIGKey, zone.FormatName(keyName)); key != nil {
-				_, _ = backend.TSIGSecrets.FetchSecret(ctx, key) // Without the secret, handle rejects the request.
-			}
-		}
-		w.driver.RunBatch(func() { handle(&e) })
+		_, err := w.server.refreshKey(ctx, keyName)
+		w.driver.RunBatch(func() { handle(&e, err) })
 	})
+}
+
+// refreshKey returns the current TSIG key with this name, or nil if there is none or name is empty. A server then has its secret.
+func (s *Server) refreshKey(ctx context.Context, name string) (key *catalog.Credential, err error) {
+	_, err = s.backend.Cluster.Catalog.RefreshLimited(ctx)
+	if name != "" {
+		key = s.backend.Cluster.Catalog.GetState().FindCredential(catalog.TSIGKey, name)
+	}
+	if key != nil && s.backend.TSIGSecrets != nil {
+		_, fetchErr := s.backend.TSIGSecrets.FetchSecret(ctx, key)
+		err = cmp.Or(err, fetchErr)
+	}
+	return key, err
+}
+
+// applyWithCurrentKey applies request. If its key has been revoked and then imported again, it does so under the new scope.
+func (s *Server) applyWithCurrentKey(ctx context.Context, request update.Request) update.Result {
+	for secrets := s.backend.TSIGSecrets; ; {
+		result, verified := s.backend.Updater.Apply(ctx, request), request.Credential
+		if !errors.Is(result.Err, update.ErrForbidden) || s.backend.Cluster.Catalog.GetState().IsCredentialCurrent(verified) {
+			return result
+		}
+		current, err := s.refreshKey(ctx, verified.Name)
+		if err != nil {
+			return update.Result{RCode: dns.RcodeServerFailure, Reason: failureUnconfirmedKey.reason.Text, Err: err}
+		}
+		if current == nil || current.Algorithm != verified.Algorithm || !hmac.Equal(secrets.FindSecret(current), secrets.FindSecret(verified)) {
+			return result
+		}
+		request.Credential = current
+	}
 }
 
 // reject answers and logs a request that lacks a valid signature or a permission.
@@ -196,7 +241,7 @@ func (s *Server) applyUpdate(ctx context.Context, message []byte, request update
 		firstName = zone.FormatName(parsed.Changes[0].Name)
 	}
 	request.Update = parsed
-	result := s.backend.Updater.Apply(ctx, request)
+	result := s.applyWithCurrentKey(ctx, request)
 	_, isReplay = errors.AsType[*update.RepetitionError](result.Err)
 	code := dns.ExtendedErrorCodeOther
 	switch result.RCode {

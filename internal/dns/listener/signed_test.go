@@ -14,6 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
@@ -205,4 +206,32 @@ func TestSlowReaderGetsTheWholeTransfer(t *testing.T) {
 		actualCount += len(envelope.RR)
 	}
 	require.Equal(t, recordCount+3, actualCount)
+}
+
+func TestKeyIsNotRejectedFromAnUnconfirmedCatalog(t *testing.T) {
+	f := startServer(t, Config{})
+	created := catalog.NewTSIGKey("new.", catalog.Scope{})
+	require.NoError(t, f.admin.Catalog.CreateCredential(t.Context(), created))
+	message, _ := f.sign(f.newAddition("new.example."), created, time.Now())
+	require.True(t, f.keyRefreshSlots.TryAcquire(maxKeyRefreshes))
+	f.expectRcode("udp", message, dns.RcodeServerFailure)
+	f.keyRefreshSlots.Release(maxKeyRefreshes)
+	f.setReadHook(func(kv.Key) error { return kv.ErrNoQuorum })
+	f.expectRcode("udp", message, dns.RcodeServerFailure)
+	f.setReadHook(nil)
+	f.expectRcode("udp", message, dns.RcodeSuccess)
+}
+
+func TestKeyThatIsImportedAgainHasItsNewScope(t *testing.T) {
+	f := startServer(t, Config{})
+	key := catalog.NewTSIGKey("owner.", catalog.Scope{Subtrees: []catalog.Name{catalogtest.ParseName(t, "owner.example.")}})
+	require.NoError(t, f.admin.Catalog.CreateCredential(t.Context(), key))
+	f.expectSigned("udp", f.newAddition("owner.example."), key, dns.RcodeSuccess)
+	require.NoError(t, f.admin.Catalog.RevokeCredential(t.Context(), key.Kind, key.Name))
+	key.Scope = catalog.Scope{}
+	require.NoError(t, f.admin.Catalog.CreateCredential(t.Context(), key))
+	f.expectSigned("udp", f.newAddition("other.example."), key, dns.RcodeSuccess)
+
+	require.NoError(t, f.admin.Catalog.ReplaceCredential(t.Context(), catalog.NewTSIGKey(key.Name, catalog.Scope{})))
+	f.expectSigned("udp", f.newAddition("rejected.example."), key, dns.RcodeRefused)
 }
