@@ -89,7 +89,7 @@ func (e *PageEditor) FindPredecessor(key []byte) (ChainEntry, bool) {
 	return leaf.entries[leaf.findAtOrBefore(before)], true
 }
 
-// RequestRoots has the ValueSet read the roots from the key start to the key end in one round. visitLeaves would need a round for each.
+// RequestRoots has the ValueSet read the roots from the key start to the key end, before the round in which visitLeaves would ask for them.
 func (e *PageEditor) RequestRoots(start, end []byte) {
 	for index, last := e.chain.getRootIndex(start), e.chain.getRootIndex(end); ; index = (index + 1) % e.chain.RootCount {
 		if e.values.Get(e.chain.AppendRootName(nil, e.chain.getRootBound(index))); index == last {
@@ -98,9 +98,29 @@ func (e *PageEditor) RequestRoots(start, end []byte) {
 	}
 }
 
+// requestDescendants has the ValueSet read the pages below parent, which may be nil, that overlap the keys from start to before end.
+// That takes one round for each level. Each leaf names its successor, but following those takes one round for each leaf.
+func (e *PageEditor) requestDescendants(parent *page, start, end []byte) {
+	if parent == nil || parent.height == 0 {
+		return
+	}
+	index, isFound := parent.searchKey(start)
+	if !isFound {
+		index = max(index-1, 0)
+	}
+	for ; index < len(parent.entries) && isBelowBound(parent.entries[index].Key, end); index++ {
+		lower := parent.entries[index].Key
+		e.requestDescendants(e.loadPage(appendChildName(nil, parent.height-1, lower), lower), start, end)
+	}
+}
+
 // visitLeaves visits, at least once, each leaf whose range overlaps the interval of entry.
 func (e *PageEditor) visitLeaves(entry ChainEntry, visit func(*page)) {
 	visitRange := func(start, end []byte) {
+		for index := e.chain.getRootIndex(start); index < e.chain.RootCount && isBelowBound(e.chain.getRootBound(index), end); index++ {
+			lower := e.chain.getRootBound(index)
+			e.requestDescendants(e.loadPage(e.chain.AppendRootName(nil, lower), lower), start, end)
+		}
 		for leaf := e.findPage(start, 0); leaf != nil; leaf = e.findPage(leaf.upper, 0) {
 			leaf.isEdited = true
 			if visit(leaf); len(leaf.upper) == 0 || !isBelowBound(leaf.upper, end) {
@@ -109,7 +129,6 @@ func (e *PageEditor) visitLeaves(entry ChainEntry, visit func(*page)) {
 		}
 	}
 	next := e.chain.GetNextKey(entry, e.apex)
-	e.RequestRoots(entry.Key, next)
 	if bytes.Compare(entry.Key, next) < 0 {
 		visitRange(entry.Key, next)
 		return

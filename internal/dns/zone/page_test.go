@@ -33,6 +33,8 @@ type pageModel struct {
 	Layout
 	keys           []string
 	pages, stripes map[string][]byte
+	// roundCount counts the batches of reads.
+	roundCount int
 }
 
 func (m *pageModel) makeKey(number int) string {
@@ -82,6 +84,7 @@ func (m *pageModel) editPages(t *testing.T) {
 		changes = append(changes, ValueChange{[]byte(name), m.stripes[name], stripes[name]})
 	}
 	pages, err := IndexChanges(&m.Layout, changes, func(names [][]byte) (values [][]byte, err error) {
+		m.roundCount++
 		for _, name := range names {
 			values = append(values, m.pages[string(name)])
 		}
@@ -145,6 +148,29 @@ func TestPagesFindEveryPredecessor(t *testing.T) {
 				m.keys = m.keys[len(m.keys)/2:][:1]
 			}
 			m.editPages(t)
+		}
+	}
+}
+
+// Leaves are never merged, so after many deletions one record spans hundreds of them.
+func TestRoundsOfAnEditDoNotDependOnItsLeaves(t *testing.T) {
+	for _, isHashed := range []bool{false, true} {
+		model := &pageModel{Layout: Layout{Apex: []byte("\x04test\x00"), Chain: &Chain{IsHashed: isHashed}}}
+		setKeys := func(count int) {
+			model.keys = nil
+			for number := range count {
+				model.keys = append(model.keys, model.makeKey(number))
+			}
+			slices.Sort(model.keys)
+		}
+		setKeys(8)
+		model.buildPages(t)
+		for _, keyCount := range []int{1500, 1, 2} {
+			setKeys(keyCount)
+			model.roundCount = 0
+			model.editPages(t)
+			require.Greater(t, len(model.pages), 500)
+			require.LessOrEqual(t, model.roundCount, 4, "one round for each level of the tree")
 		}
 	}
 }
