@@ -263,6 +263,9 @@ func (r *resolution) advance(latest *catalog.State) step {
 	if r.findIntent() >= 0 {
 		return stepBlock
 	}
+	if marker := r.findIgnoredMarker(); marker.Exists {
+		return r.followMarker(r.route.Stripe, marker, latest)
+	}
 	status := r.buildAnswer()
 	if status == zone.Unproven && !r.isStrict {
 		r.isStrict = true
@@ -275,10 +278,7 @@ func (r *resolution) advance(latest *catalog.State) step {
 		return r.advance(latest)
 	}
 	if name, marker := r.work.answerer.GetUnknownMarker(); len(name) > 0 && status == zone.Incomplete {
-		r.work.markers.Add(r.route.Zone.ID, name, marker)
-		r.reroute()
-		r.startRound()
-		return r.advance(latest)
+		return r.followMarker(name, marker, latest)
 	}
 	if len(r.stripes) > 1 {
 		if status != zone.Incomplete && r.requestUnvalidated() {
@@ -303,6 +303,23 @@ func (r *resolution) advance(latest *catalog.State) step {
 		r.recordProofUsage()
 	}
 	return stepDone
+}
+
+// findIgnoredMarker returns the marker of the name's stripe if the route ignores it, and the answer may too, because it can end at
+// a flagged anchor. The response would then have the marker's version, which is lower than that of the name's own stripe.
+func (r *resolution) findIgnoredMarker() zone.Marker {
+	if !r.route.HasFlagged() || r.route.IsAnchor() {
+		return zone.Marker{}
+	}
+	return zone.GetMarker(r.stripes[0].value)
+}
+
+// followMarker records the marker of the split point name, and continues with the new route.
+func (r *resolution) followMarker(name []byte, marker zone.Marker, latest *catalog.State) step {
+	r.work.markers.Add(r.route.Zone.ID, name, marker)
+	r.reroute()
+	r.startRound()
+	return r.advance(latest)
 }
 
 // needsRound reports whether the lookup waits for a read that has not started.

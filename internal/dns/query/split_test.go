@@ -142,3 +142,14 @@ func TestSplitDelegationKeepsGlueThatANestedZoneCovers(t *testing.T) {
 	require.Len(t, response.Extra, 1)
 	require.Equal(t, "192.0.2.5", response.Extra[0].(*dns.A).A.String())
 }
+
+func TestVersionBelowAnOccludingSplitPointIsTheSameEverywhere(t *testing.T) {
+	const name, expected = "leaf.middle.top.example.", "NOERROR DNAME target.invalid. CNAME leaf.middle.target.invalid."
+	runBothWays(t, makeZone("example.", "leaf.middle.top A 192.0.2.1"), func(t *testing.T, writer *querytest.Process, reader *frontEnd) {
+		growSubtree(writer, "middle.top.example.")
+		reader.expect(name, dns.TypeA, "NOERROR A 192.0.2.1")
+		writer.Update("example.", "add top 300 DNAME target.invalid.")
+		fresh := newDriverFrontEnd(t, writer.NewProcess())
+		require.Equal(t, reader.expect(name, dns.TypeA, expected).version, fresh.expect(name, dns.TypeA, expected).version)
+	})
+}
