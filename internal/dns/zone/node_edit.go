@@ -16,6 +16,8 @@ const typeWKS, wksKeySize = 11, 5
 // name is, because a leader evaluates in the loop that serves all its shards.
 type nodeEdit struct {
 	isApex bool
+	// hadDNAMEAtCut says that the name had the pair that only CheckStoredRecords allows. Either RRset may then be replaced.
+	hadDNAMEAtCut bool
 	// rrsets has no empty element.
 	rrsets map[uint16]*rrsetEdit
 	// aliasConflictCount is the number of rrsets that exclude a CNAME record.
@@ -37,6 +39,7 @@ func newNodeEdit(records []Record, isApex bool) *nodeEdit {
 	for index := range records {
 		node.putRecord(&records[index])
 	}
+	node.hadDNAMEAtCut = node.rrsets[typeDNAME] != nil && node.rrsets[typeNS] != nil
 	return node
 }
 
@@ -64,7 +67,7 @@ func (n *nodeEdit) isConflicting(recordType uint16) bool {
 		return n.aliasConflictCount > 0
 	}
 	return slices.ContainsFunc([]uint16{typeCNAME, typeDNAME, typeNS}, func(other uint16) bool {
-		return other != recordType && n.rrsets[other] != nil && areConflicting(recordType, other, n.isApex)
+		return other != recordType && n.rrsets[other] != nil && areConflicting(recordType, other, n.isApex || n.hadDNAMEAtCut)
 	})
 }
 
