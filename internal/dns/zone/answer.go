@@ -125,7 +125,7 @@ func (a *Answerer) Answer(message []byte, query *Query, source Source) ([]byte, 
 	a.writer.reset(message, query.Name, query.SizeLimit)
 	empty := a.writer.getCheckpoint()
 	a.isProving, a.proofs, a.signedOwners = query.IsDNSSECOK && query.Chain != nil, a.proofs[:0], a.signedOwners[:0]
-	a.usage, a.stripeMatch.isFound, a.entryBodies = ProofUsage{}, false, a.entryBodies[:0]
+	a.usage, a.stripeMatch.isFound, a.entryBodies, a.deniedNames = ProofUsage{}, false, a.entryBodies[:0], a.deniedNames[:0]
 
 	if a.followChain(); len(a.proofs) > 0 {
 		a.writeProofs()

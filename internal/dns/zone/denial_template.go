@@ -91,7 +91,7 @@ func (a *Answerer) tryWriteTemplate(template *denialTemplate) bool {
 	if a.status >= Incomplete {
 		return true
 	}
-	if !template.acceptsCover(cover) {
+	if !template.acceptsCover(cover) || template.kind == denyName && a.mayOwnDeniedName(template) {
 		return false
 	}
 	before := a.writer.getCheckpoint()
@@ -101,6 +101,18 @@ func (a *Answerer) tryWriteTemplate(template *denialTemplate) bool {
 	}
 	a.usage.Kind = AnchorProofs
 	return true
+}
+
+// mayOwnDeniedName reports whether a record of template may be that of the query's name, or of an ancestor within its stripe.
+func (a *Answerer) mayOwnDeniedName(template *denialTemplate) bool {
+	for name := a.query.Name; len(name) > len(a.query.Route.Stripe); name = TrimLabel(name) {
+		a.key = a.query.Chain.AppendKey(a.key[:0], name, a.query.Apex)
+		prefix := binary.BigEndian.Uint64(a.key)
+		if slices.ContainsFunc(template.ranges, func(keys keyRange) bool { return keys.first == prefix }) {
+			return true
+		}
+	}
+	return false
 }
 
 // isUsualDenial reports whether the response is valid, and all of proofs but the cover come from Shared values.

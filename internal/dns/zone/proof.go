@@ -21,6 +21,8 @@ type prover struct {
 	proofs []chainMatch
 	// signedOwners concatenates the names whose records the response shows, or their wildcards.
 	signedOwners []byte
+	// deniedNames concatenates the names whose nonexistence the response shows only through that of an ancestor.
+	deniedNames []byte
 	// stripeMatch is what the chain says about the name of the query's stripe, once that is found. A referral needs it twice.
 	stripeMatch chainMatch
 	// anchorKeys outlasts an answer. It is indexed by the length of the name, modulo its own.
@@ -174,8 +176,14 @@ func (a *Answerer) addSignedOwner(name []byte) {
 }
 
 // checkProofsAgree verifies that one chain can hold all the records of the response, which may have been read at different
-// instants: none may cover the owner of another, or a name that the response shows to exist.
+// instants: none may cover the owner of another, or a name that the response shows to exist, and none may belong to a denied name.
 func (a *Answerer) checkProofsAgree() {
+	for rest := a.deniedNames; len(rest) > 0 && len(a.proofs) > 0; rest = rest[MeasureName(rest):] {
+		a.key = a.query.Chain.AppendKey(a.key[:0], rest[:MeasureName(rest)], a.query.Apex)
+		for index := range a.proofs {
+			a.checkProof(!bytes.Equal(a.proofs[index].Key, a.key))
+		}
+	}
 	for index := range a.proofs {
 		a.checkNotCovered(a.proofs[index].Key)
 	}
@@ -255,6 +263,10 @@ func (a *Answerer) proveEncloser(name, encloser []byte, route *Route) []byte {
 	a.addProof(&found)
 	cover := a.proveCover(getChildToward(name, provable), provable, Proof)
 	a.checkProof(cover.IsOptOut || len(provable) == len(encloser))
+	// A validator takes the longest name with a record for the closest encloser (RFC 5155, section 8.3).
+	for ; len(TrimLabel(name)) > len(provable); name = TrimLabel(name) {
+		a.deniedNames = append(a.deniedNames, name...)
+	}
 	return provable
 }
 
