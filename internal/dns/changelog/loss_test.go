@@ -1,11 +1,14 @@
 package changelog_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
@@ -34,6 +37,12 @@ func TestDamagedZoneDelaysNoOtherSerial(t *testing.T) {
 	_, err := c.Import(t.Context(), zoneio.FromBackup(strings.NewReader("other. 60 SOA ns. admin. 1 1 1 1 1\n")), zoneio.Options{})
 	require.NoError(t, err)
 	c.Memory.SleepHook = sleepHook
-	c.RunRounds(4)
+	for range 4 {
+		c.ClockOffset += time.Second
+		// The apex or the history of the damaged zone may be in the damaged shard.
+		if _, err := c.Sequencer.RunRound(t.Context()); !errors.Is(err, changelog.ErrZoneDelayed) {
+			require.NoError(t, err)
+		}
+	}
 	require.NoError(t, c.TransferZone(t.Context(), c.Catalog.GetState().FindZone("\x05other\x00"), func([]zone.Record) error { return nil }))
 }

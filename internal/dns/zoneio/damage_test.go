@@ -14,6 +14,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
@@ -226,4 +227,26 @@ func TestIncompleteExportHasNoLowerSerial(t *testing.T) {
 		}))
 		require.GreaterOrEqual(f.t, serial, f.readSerial())
 	})
+}
+
+func TestAcceptedLossGivesNoBrokenChain(t *testing.T) {
+	for _, isSignedElsewhere := range []bool{false, true} {
+		runDamageTest(t, "$GENERATE 0-99 n$ TXT text\n", func(f *damageFixture) {
+			if f.Sign("test.", dnssec.NSEC3); isSignedElsewhere {
+				signedText := f.exportText()
+				f.Process = querytest.NewCluster(f.t, signedText)
+			}
+			f.damageShards(func(shard kv.ShardID) bool { return shard%2 == 0 })
+			_, err := f.Transfer.AcceptLoss(f.t.Context(), f.getZone(), f.Store)
+			if isSignedElsewhere {
+				require.ErrorIs(f.t, err, zoneio.ErrSignedElsewhere)
+				return
+			}
+			require.NoError(f.t, err)
+			summary, err := zoneio.Check(f.t.Context(), zoneio.FromBackup(strings.NewReader(f.exportText())), zoneio.Options{})
+			require.NoError(f.t, err)
+			require.NoError(f.t, summary.SignatureError)
+			require.NotNil(f.t, f.getZone().Signing)
+		})
+	}
 }
