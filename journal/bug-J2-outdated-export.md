@@ -10,8 +10,8 @@ with 0, and the acknowledged name got NXDOMAIN.
 **Fix.** The line identifies the cluster and the zone's name. Its digest leaves out the DNSSEC records of a zone that the cluster signs, so signing and renewals do not outdate an export.
 
 That alone would have refused the second import of one edited export, which has always worked. From format 3 on, the zone's catalog entry
-therefore holds the digests of the export and of the edited content. The same export passes again while the zone still has that content.
-The sum of the two digests would not do, because these digests are additive: an export with one more record would match a zone from which an update has deleted it.
+therefore holds the export's ID and the digest of the edited content. The same export passes again while the zone still has that content.
+[N139](bug-N139-equal-exports.md) says why the export's own digest does not suffice.
 
 An export of an earlier build is recognized as before, only while the zone's ID is unchanged.
 

@@ -39,7 +39,7 @@ func (o *zoneOperations) pinUnderBarrier(ctx context.Context, name Name) (*Zone,
 	if err := o.waitForBarrierInterval(ctx, name); err != nil {
 		return nil, 0, err
 	}
-	version, state, err := o.submit(ctx, &raiseBarrier{Name: name, Deadline: o.getDeadline(barrierTimeout)})
+	version, state, err := o.submitHold(ctx, &raiseBarrier{Name: name, Deadline: o.getDeadline(barrierTimeout)})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -60,7 +60,7 @@ func (o *zoneOperations) PinZones(ctx context.Context, ids []kv.ZoneID) (kv.PinI
 	if err := o.probeShards(ctx); err != nil {
 		return 0, err
 	}
-	version, _, err := o.submit(ctx, &raiseBarriers{IDs: ids, Deadline: o.getDeadline(barrierTimeout)})
+	version, _, err := o.submitHold(ctx, &raiseBarriers{IDs: ids, Deadline: o.getDeadline(barrierTimeout)})
 	if err != nil {
 		return 0, err
 	}

@@ -47,8 +47,8 @@ type Zone struct {
 	Barriers []Barrier `cbor:",omitempty"`
 }
 
-// SourceExport holds two digests of package zoneio: of the content that was exported, and of the edited one that was imported.
-type SourceExport struct{ Exported, Imported uint64 }
+// SourceExport holds the ID of an export, and the digest of its edited content that was imported. Package zoneio interprets both.
+type SourceExport struct{ ID, Digest uint64 }
 
 // Barrier is held by one export.
 type Barrier struct {

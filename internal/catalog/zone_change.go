@@ -59,7 +59,7 @@ func (o *zoneOperations) StageZone(ctx context.Context, name Name, mayReplace bo
 
 func (o *zoneOperations) stageZone(ctx context.Context, command *stageZone) (*StagedZone, error) {
 	command.Deadline = o.getDeadline(StagingLease)
-	version, _, err := o.submit(ctx, command)
+	version, _, err := o.submitHold(ctx, command)
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +148,7 @@ func (o *zoneOperations) changeZone(ctx context.Context, proposal *proposeChange
 // proposal, so this process does: before the proposal, and again while that excludes every other change of the zone.
 func (o *zoneOperations) submitProposal(ctx context.Context, proposal *proposeChange) (kv.CatalogVersion, error) {
 	if o.GetState().GetFormat() >= kv.Format3 {
-		version, _, err := o.submit(ctx, proposal)
+		version, _, err := o.submitHold(ctx, proposal)
 		return version, err
 	}
 	state, err := o.Refresh(ctx)
@@ -158,7 +158,7 @@ func (o *zoneOperations) submitProposal(ctx context.Context, proposal *proposeCh
 	if err != nil {
 		return 0, err
 	}
-	version, state, err := o.submit(ctx, proposal.convertToFormat2(state))
+	version, state, err := o.submitHold(ctx, proposal.convertToFormat2(state))
 	if change := o.GetState().FindPendingChange(proposal.Name); err != nil || change == nil || change.Version != version {
 		return version, err
 	}
@@ -269,6 +269,18 @@ func (o *zoneOperations) abortProposal(ctx context.Context, name Name, version k
 		return result
 	}
 	return fmt.Errorf("change of zone %s: %w: %s", name, ErrAborted, err.Error())
+}
+
+// submitHold is submit for a command that delays updates until the caller submits another. It outlasts the end of ctx by
+// cleanupTimeout, because a caller that does not learn the version cannot release the hold.
+func (o *zoneOperations) submitHold(ctx context.Context, entry command) (kv.CatalogVersion, *State, error) {
+	if o.options.DisableSharing || ctx.Err() != nil {
+		return o.submit(ctx, entry)
+	}
+	detached, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(cleanupTimeout, cancel) })()
+	return o.submit(detached, entry)
 }
 
 // submitCleanup is submit for a command that should run even if ctx is done.

@@ -88,7 +88,7 @@ type Handler struct {
 	authenticator     authenticator
 	status            statusCache
 	zoneOperations    *slots.Pool
-	bufferedBodyBytes *semaphore.Weighted
+	bufferedBodyBytes bodyShares
 	patchCapacity     *semaphore.Weighted
 	spoolFiles        *semaphore.Weighted
 	rejectionLogs     *rate.Limiter
@@ -102,10 +102,10 @@ func NewHandler(backend Backend) *Handler {
 	h := &Handler{
 		backend: backend, catalog: catalog, reader: rrset.Reader{Store: backend.Zones.Store, Catalog: catalog},
 		mux: http.NewServeMux(), authenticator: authenticator{catalog: catalog},
-		zoneOperations: slots.NewPool(maxZoneOperations, maxSlowExports), bufferedBodyBytes: semaphore.NewWeighted(maxBufferedBodyBytes),
-		rejectionLogs: rate.NewLimiter(rejectionLogRate, rejectionLogRate),
-		patchCapacity: semaphore.NewWeighted(patchCapacityBytes),
-		spoolFiles:    semaphore.NewWeighted(maxSpoolFiles),
+		zoneOperations: slots.NewPool(maxZoneOperations, maxSlowExports),
+		rejectionLogs:  rate.NewLimiter(rejectionLogRate, rejectionLogRate),
+		patchCapacity:  semaphore.NewWeighted(patchCapacityBytes),
+		spoolFiles:     semaphore.NewWeighted(maxSpoolFiles),
 		responseCounts: prometheus.NewCounterVec(
 			prometheus.CounterOpts{Name: "stripedns_http_responses_total", Help: "Responses of the HTTP port, except those of health checks."}, []string{"code"}),
 		updateDuration: prometheus.NewHistogram(prometheus.HistogramOpts{

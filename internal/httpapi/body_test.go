@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/base/slots"
+	"github.com/stripedns/stripedns/internal/ops/admin"
 )
 
 func formatLargePatch() string {
@@ -57,25 +58,39 @@ func TestUnfinishedUploadsDelayNoOtherRequest(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Eventually(t, func() bool {
-		const size = maxBufferedBodyBytes - uploadCount*sentBytes + 1
-		isFree := f.handler.bufferedBodyBytes.TryAcquire(size)
-		if isFree {
-			f.handler.bufferedBodyBytes.Release(size)
-		}
-		return !isFree
+		return f.countBufferedBytes() == uploadCount*sentBytes
 	}, time.Minute, 10*time.Millisecond, "the server has read the start of every body")
 	f.expectStatus(http.StatusNoContent, http.MethodPatch, examplePath, formatLargePatch())
 	f.expectStatus(http.StatusCreated, http.MethodPost, zonesPath, `{"name":"new.","nameservers":["ns.example."]}`)
+}
+
+const maxTokenBodyBytes = 64 << 20
+
+func (f *fixture) countBufferedBytes() int64 {
+	f.handler.bufferedBodyBytes.mutex.Lock()
+	defer f.handler.bufferedBodyBytes.mutex.Unlock()
+	return f.handler.bufferedBodyBytes.totalBytes
+}
+
+func TestUploadsOfOtherTokensLeaveCapacity(t *testing.T) {
+	f := newFixture(t)
+	for _, name := range []string{"first", "second", "third"} {
+		for isAccepted := true; isAccepted; {
+			isAccepted = f.handler.bufferedBodyBytes.tryAdd(name, maxUncountedBodyBytes)
+		}
+	}
+	f.expectStatus(http.StatusNoContent, http.MethodPatch, examplePath, formatLargePatch())
+	f.withScope("first", admin.Scope{}).expectStatus(http.StatusServiceUnavailable, http.MethodPatch, examplePath, formatLargePatch())
 }
 
 func TestOnlyLargeBodiesAreLimited(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	small := formatEdit("REPLACE", "small.example.", "A", "192.0.2.8")
-	require.True(t, f.handler.bufferedBodyBytes.TryAcquire(maxBufferedBodyBytes))
+	require.True(t, f.handler.bufferedBodyBytes.tryAdd("admin", maxTokenBodyBytes))
 	f.expectPatch(http.StatusNoContent, small)
 	f.expectStatus(http.StatusServiceUnavailable, http.MethodPatch, examplePath, formatLargePatch()+strings.Repeat(" ", maxPatchBytes/2))
-	f.handler.bufferedBodyBytes.Release(maxBufferedBodyBytes)
+	f.handler.bufferedBodyBytes.tryAdd("admin", -maxTokenBodyBytes)
 
 	require.True(t, f.handler.patchCapacity.TryAcquire(patchCapacityBytes))
 	f.expectPatch(http.StatusNoContent, small)
@@ -85,7 +100,7 @@ func TestOnlyLargeBodiesAreLimited(t *testing.T) {
 
 	f.expectStatus(http.StatusNoContent, http.MethodPatch, examplePath, formatLargePatch())
 	f.server.Close()
-	require.True(t, f.handler.bufferedBodyBytes.TryAcquire(maxBufferedBodyBytes), "every body is released")
+	require.Zero(t, f.countBufferedBytes(), "every body is released")
 	require.True(t, f.handler.patchCapacity.TryAcquire(patchCapacityBytes), "the capacity is released")
 }
 

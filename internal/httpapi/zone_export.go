@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"fmt"
+	"errors"
 	"io"
 	"net/http"
 	"net/netip"
@@ -40,33 +40,25 @@ func (h *Handler) runExport(e *exchange, served *catalog.Zone, export func() err
 // one stripe, it reads only those: ACME clients get the whole zone to see their one TXT RRset.
 func (h *Handler) selectSource(e *exchange, served *catalog.Zone) recordSource {
 	apex, scope := served.Name, &e.credential.Scope
-	subtrees := listSubtrees(scope, apex)
-	export := func(visit func([]zone.Record) error) error {
-		return h.runExport(e, served, func() error {
+	return func(visit func([]zone.Record) error) error {
+		export := func() error {
 			return h.backend.Zones.ExportRecords(e.request.Context(), []byte(apex), func(records []zone.Record) error {
 				return visit(e.filterRecords(apex, records))
 			})
-		})
-	}
-	if scope.AllowsName(apex, apex) {
-		return export
-	}
-	return func(visit func([]zone.Record) error) error {
-		var records []zone.Record
-		isRead := map[string]bool{}
-		for _, subtree := range subtrees {
-			switch stripe, err := h.readStripe(e, apex, subtree); {
-			case err != nil:
-				return err
-			case stripe.Zone.ID != served.ID:
-				return fmt.Errorf("zone %s was replaced during the read: %w", apex, catalog.ErrConflict)
-			case stripe.Route.IsAnchor() && len(stripe.Route.Stripe) == len(subtree):
-				return export(visit)
-			case !isRead[string(stripe.Route.Stripe)]:
-				isRead[string(stripe.Route.Stripe)], records = true, append(records, stripe.Records...)
-			}
 		}
-		return visit(e.filterRecords(apex, records))
+		if scope.AllowsName(apex, apex) {
+			return h.runExport(e, served, export)
+		}
+		switch records, err := h.readSubtrees(e, served, listSubtrees(scope, apex)); {
+		case errors.Is(err, errSubtreeIsSplit):
+			return h.runExport(e, served, export)
+		case errors.Is(err, errNoSnapshot):
+			return h.runZoneOperation(e, export) // The client gets no more than by direct reads, so it needs no right to transfer.
+		case err != nil:
+			return err
+		default:
+			return visit(e.filterRecords(apex, records))
+		}
 	}
 }
 

@@ -197,7 +197,7 @@ func parseFilter(e *exchange, apex catalog.Name) (name catalog.Name, recordType 
 // because clients that manage many records read the whole zone once for each, and do not retry. The limit
 // on connections bounds the queue.
 func (h *Handler) runZoneOperation(e *exchange, run func() error) (err error) {
-	if e.slot, err = h.zoneOperations.Acquire(e.request.Context(), e.disconnect); err != nil {
+	if e.slot, err = h.zoneOperations.Acquire(e.request.Context(), e.credential.Name, e.disconnect); err != nil {
 		return err
 	}
 	defer func() {

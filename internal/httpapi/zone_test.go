@@ -121,7 +121,7 @@ func (f *fixture) exhaustZoneOperations() (slot *slots.Slot) {
 	defer cancel()
 	for range maxZoneOperations {
 		var err error
-		slot, err = f.handler.zoneOperations.Acquire(ctx, func() {})
+		slot, err = f.handler.zoneOperations.Acquire(ctx, "", func() {})
 		require.NoError(f.t, err, "a zone operation is still running")
 	}
 	return slot

@@ -26,15 +26,25 @@ const (
 	stallWait = 1500 * time.Millisecond
 )
 
-// Pool admits operations in the order of their arrival. It is safe for concurrent use.
+// Pool admits the clients in turn, and the operations of each in the order of their arrival. It is safe for concurrent use.
 type Pool struct {
 	regular, slow *semaphore.Weighted
 	waitingCount  atomic.Int64
+
+	// mutex guards queues and their counts.
+	mutex  sync.Mutex
+	queues map[string]*clientQueue
+}
+
+// clientQueue lets only one operation of a client wait for a slot.
+type clientQueue struct {
+	turn         *semaphore.Weighted
+	waitingCount int
 }
 
 // NewPool returns a Pool that runs regularCount operations, and up to slowCount more whose clients are slow.
 func NewPool(regularCount, slowCount int) *Pool {
-	return &Pool{regular: semaphore.NewWeighted(int64(regularCount)), slow: semaphore.NewWeighted(int64(slowCount))}
+	return &Pool{regular: semaphore.NewWeighted(int64(regularCount)), slow: semaphore.NewWeighted(int64(slowCount)), queues: map[string]*clientQueue{}}
 }
 
 // Slot is the admission of one operation.
@@ -54,13 +64,34 @@ type Slot struct {
 
 // Acquire waits for a regular slot, or until ctx is done. The caller must call Release on the result.
 // disconnect is called only during a write, from another goroutine, and must make that write fail.
-func (p *Pool) Acquire(ctx context.Context, disconnect func()) (*Slot, error) {
+func (p *Pool) Acquire(ctx context.Context, client string, disconnect func()) (*Slot, error) {
 	p.waitingCount.Add(1)
 	defer p.waitingCount.Add(-1)
+	turn := p.countWaiting(client, 1)
+	defer p.countWaiting(client, -1)
+	if err := turn.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer turn.Release(1)
 	if err := p.regular.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	return &Slot{pool: p, disconnect: disconnect}, nil
+}
+
+// countWaiting adds increment to the waiting operations of client, and returns the semaphore of its queue.
+func (p *Pool) countWaiting(client string, increment int) *semaphore.Weighted {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	queue := p.queues[client]
+	if queue == nil {
+		queue = &clientQueue{turn: semaphore.NewWeighted(1)}
+		p.queues[client] = queue
+	}
+	if queue.waitingCount += increment; queue.waitingCount == 0 {
+		delete(p.queues, client)
+	}
+	return queue.turn
 }
 
 // WaitForClient calls write, which blocks while the client does not accept data. Calls must not overlap.

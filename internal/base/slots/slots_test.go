@@ -2,6 +2,8 @@ package slots
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +16,7 @@ func acquireSlot(t *testing.T, pool *Pool) (slot *Slot, isDisconnected chan stru
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	isDisconnected = make(chan struct{})
-	slot, _ = pool.Acquire(ctx, func() { close(isDisconnected) })
+	slot, _ = pool.Acquire(ctx, "", func() { close(isDisconnected) })
 	return slot, isDisconnected
 }
 
@@ -84,5 +86,25 @@ func TestStalledClientWithoutSlowSlotIsDisconnectedForAWaitingOne(t *testing.T) 
 		}
 		require.False(t, isClosed(isThirdDisconnected), "the third client has not stalled")
 		require.False(t, isClosed(first), "the first client has a slow slot")
+	})
+}
+
+func TestClientsAreAdmittedInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(1, 0)
+		var operations sync.WaitGroup
+		var admitted []string
+		for _, client := range append(slices.Repeat([]string{"busy"}, 10), "other") {
+			operations.Go(func() {
+				slot, _ := pool.Acquire(t.Context(), client, func() {}) // The context outlasts the operations.
+				defer slot.Release()
+				admitted = append(admitted, client)
+				time.Sleep(time.Second)
+			})
+			synctest.Wait()
+		}
+		operations.Wait()
+		require.Equal(t, 2, slices.Index(admitted, "other"), "it follows the running operation and the first waiting one")
+		require.Empty(t, pool.queues)
 	})
 }

@@ -215,13 +215,30 @@ func (l *Log) ReadHistory(ctx context.Context, served *catalog.Zone, serial *uin
 
 // ReadHistoryRange is ReadHistory up to the serial last, unless that is nil. The later deltas take no memory.
 func (l *Log) ReadHistoryRange(ctx context.Context, served *catalog.Zone, serial, last *uint32) (*History, error) {
+	return l.readHistory(ctx, served, serial, last, func(size int) bool { return size <= maxHistoryRead })
+}
+
+// ReadHistoryWithin is ReadHistory, and returns ErrNoHistory once reserve refuses the total bytes of the deltas so far.
+func (l *Log) ReadHistoryWithin(ctx context.Context, served *catalog.Zone, serial uint32, reserve func(size int) bool) (*History, error) {
+	isReserved := true
+	history, err := l.readHistory(ctx, served, &serial, nil, func(size int) bool {
+		isReserved = size <= maxHistoryRead && reserve(size)
+		return isReserved
+	})
+	if err == nil && !isReserved {
+		return nil, ErrNoHistory
+	}
+	return history, err
+}
+
+func (l *Log) readHistory(ctx context.Context, served *catalog.Zone, serial, last *uint32, hasRoom func(size int) bool) (*History, error) {
 	history, size := &History{zone: served}, 0
 	err := l.readDeltas(ctx, served, serial, last, func(batches []*batch) bool {
 		for _, current := range batches {
 			size += len(current.Changes)
 		}
 		history.deltas = append(history.deltas, batches)
-		return size <= maxHistoryRead
+		return hasRoom(size)
 	})
 	slices.Reverse(history.deltas)
 	return history, err

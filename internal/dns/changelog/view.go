@@ -23,6 +23,8 @@ type View struct {
 	// SOA is the SOA record of the serial.
 	SOA     zone.Record
 	changed map[kv.Key]*changedStripe
+	// start is the state whose last seal has the serial.
+	start *zoneState
 }
 
 type changedStripe struct {
@@ -54,7 +56,7 @@ func (l *Log) OpenView(ctx context.Context, served *catalog.Zone, pin func() err
 	if err = cmp.Or(err, l.getJournals().WaitUntilVisible(ctx, []kv.Key{apexKey})); err != nil {
 		return nil, fmt.Errorf("read the zone's apex: %w", err)
 	}
-	view := &View{changed: map[kv.Key]*changedStripe{}}
+	view := &View{changed: map[kv.Key]*changedStripe{}, start: before}
 	if err := l.visitChangesSince(ctx, served, before, view.addChange); err != nil {
 		return nil, err
 	}
@@ -73,6 +75,25 @@ func (l *Log) OpenView(ctx context.Context, served *catalog.Zone, pin func() err
 		view.SOA.Data = zone.CopyWithSerial(soa.Data, stored.GetSerial(time.Now().Unix()))
 	}
 	return view, nil
+}
+
+// ExtendView makes view valid for pins that were taken after it was opened, and before this call. The scan of those leaves
+// out the keys for which isScanned holds, since it has passed them in the earlier pins.
+func (l *Log) ExtendView(ctx context.Context, served *catalog.Zone, view *View, isScanned func(kv.Key) bool) error {
+	extended := &View{changed: map[kv.Key]*changedStripe{}}
+	if err := l.visitChangesSince(ctx, served, view.start, extended.addChange); err != nil {
+		return err
+	}
+	if view.start.head.precedesFirstSeal(served, view.start.cursor) && len(extended.changed) > 0 {
+		return ErrOvertaken
+	}
+	for key, stripe := range extended.changed {
+		// A key that had not changed was either visited, or had no records at the serial.
+		earlier := view.changed[key]
+		stripe.isVisited = isScanned(key) && (earlier == nil || earlier.isVisited)
+	}
+	view.changed = extended.changed
+	return nil
 }
 
 // visitChangesSince visits the changes after the last seal of before, in the order of each key.

@@ -28,7 +28,7 @@ const (
 	// maxAcceptedTransfers bounds the transfers that run or wait. Further ones get SERVFAIL.
 	maxAcceptedTransfers = 4096
 	// These transfers to slow clients run beside Config.MaxConcurrentTransfers of each kind. A full one holds
-	// under 1 MiB of its own, whereas an incremental one holds all its changes.
+	// under 1 MiB of its own, whereas an incremental one holds all its changes, from a shared budget.
 	maxSlowFullTransfers, maxSlowIncrementalTransfers = 256, 32
 	// transferWriteTimeout is how long a secondary may take to accept maxOutputBytes.
 	transferWriteTimeout = time.Minute
@@ -158,7 +158,7 @@ func (t *transferStream) addResponse(ctx context.Context) error {
 func (t *transferStream) runInSlot(ctx context.Context, pool *slots.Pool, transfer func(*catalog.Zone) error) (err error) {
 	waiting := &t.server.counters.waitingTransfers
 	waiting.Add(1)
-	t.slot, err = pool.Acquire(ctx, t.disconnect)
+	t.slot, err = pool.Acquire(ctx, t.exchange.client.Addr().String(), t.disconnect)
 	if waiting.Add(-1); err != nil {
 		return err
 	}

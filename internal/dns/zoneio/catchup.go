@@ -137,7 +137,7 @@ func (c *follower) applyDeltas(ctx context.Context) error {
 	if soa, err := c.ReadSOA(ctx, c.replaced); err != nil || soa.GetSerial(0) == c.serial {
 		return err
 	}
-	history, err := c.readNewDeltas(ctx, c.replaced, c.serial)
+	history, err := c.readNewDeltas(ctx, c.replaced, c.serial, func(int) bool { return true })
 	if err != nil {
 		return err
 	}

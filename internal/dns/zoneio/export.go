@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -39,10 +40,9 @@ func (c *Cluster) ExportSerial(ctx context.Context, apex []byte, writer io.Write
 	if err != nil {
 		return fmt.Errorf("read the zone catalog: %w", err)
 	}
-	// Each change of a secondary zone includes its serial, and format 1 has no IXFR.
 	served := state.FindZone(catalog.Name(apex))
-	if served == nil || served.IsSecondary() || state.GetFormat() < kv.Format2 {
-		return c.ExportText(ctx, apex, writer)
+	if served == nil || state.GetFormat() < kv.Format2 {
+		return c.ExportText(ctx, apex, writer) // Format 1 has no IXFR.
 	}
 	if err := c.WaitForSerial(ctx, served); err != nil {
 		return fmt.Errorf("export zone %s (`stripedns backup` needs no serial): %w", served.Name, err)
@@ -71,7 +71,8 @@ func (c *Cluster) writeMasterFile(ctx context.Context, apex []byte, takeSnapshot
 		return err
 	})
 	if err == nil && c.partial == nil {
-		_, err = fmt.Fprintf(writer, exportEndFormat+"\n", getZoneTag(c.Catalog.GetState(), entry.Name), digest.getSum(entry.Signing != nil))
+		tag, id := getZoneTag(c.Catalog.GetState(), entry.Name), rand.Uint64() //nolint:gosec // The ID is no secret.
+		_, err = fmt.Fprintf(writer, exportEndFormat+"\n", tag, digest.getSum(entry.Signing != nil), id)
 	}
 	return err
 }
@@ -132,14 +133,18 @@ func (c *Cluster) exportZone(ctx context.Context, apex []byte, takeSnapshot snap
 // export is one attempt of exportZone. It releases the snapshot's pins.
 func (s *snapshot) export(ctx context.Context, apex []byte, visit func([]zone.Record) error) error {
 	if !s.isShared {
-		defer s.cluster.Scanner.ReleasePin(ctx, s.pin)
+		defer func() { s.cluster.Scanner.ReleasePin(ctx, s.pin) }()
 	}
 	soa, err := s.findSOA(ctx)
 	if err == nil {
 		err = visit([]zone.Record{soa})
 	}
+	scan := s.scanStripes
+	if s.view != nil {
+		scan = s.scanSerial
+	}
 	if err == nil {
-		err = s.scanStripes(ctx, func() stripeVisitor { return (&recordBatcher{apex: apex, view: s.view, visit: visit}).addStripes })
+		err = scan(ctx, func() stripeVisitor { return (&recordBatcher{apex: apex, view: s.view, visit: visit}).addStripes })
 	}
 	if err == nil && s.view != nil {
 		if records := s.view.ListUnvisited(); len(records) > 0 {

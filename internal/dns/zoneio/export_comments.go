@@ -18,7 +18,7 @@ import (
 // An export has two comment lines, by which an import recognizes that it is incomplete or outdated.
 const (
 	ExportStartComment = "; stripedns export begins"
-	exportEndFormat    = "; stripedns export ends: zone %016x content %016x"
+	exportEndFormat    = "; stripedns export ends: zone %016x content %016x id %016x"
 )
 
 // contentDigest summarizes a set of records, whatever their order and the SOA serial. It is safe for
@@ -77,14 +77,16 @@ func hashTag(state *catalog.State, id kv.ZoneID, name catalog.Name) uint64 {
 type exportComments struct {
 	hasStart, hasEnd bool
 	zoneTag, digest  uint64
+	// id is random, so that it tells exports of equal content apart. Those of the builds that end at kv.Format2 have none.
+	id uint64
 }
 
 func (e *exportComments) addComment(line []byte) {
 	if bytes.HasPrefix(line, []byte(ExportStartComment)) {
 		e.hasStart = true
 	} else if bytes.HasPrefix(line, []byte("; stripedns")) {
-		_, err := fmt.Sscanf(string(line), exportEndFormat, &e.zoneTag, &e.digest)
-		e.hasEnd = e.hasEnd || err == nil
+		fieldCount, _ := fmt.Sscanf(string(line), exportEndFormat, &e.zoneTag, &e.digest, &e.id)
+		e.hasEnd = e.hasEnd || fieldCount >= 2
 	}
 }
 
@@ -96,7 +98,7 @@ func (e *exportComments) isExportOf(state *catalog.State, served *catalog.Zone) 
 // isOutdated reports whether the zone has changed since the export, other than by imports of edited copies of that export.
 func (e *exportComments) isOutdated(served *catalog.Zone, digest *contentDigest) bool {
 	sum := digest.getSum(served.Signing != nil)
-	return e.digest != sum && e.digest != digest.sum.Load() && served.SourceExport != catalog.SourceExport{Exported: e.digest, Imported: sum}
+	return e.digest != sum && e.digest != digest.sum.Load() && served.SourceExport != catalog.SourceExport{ID: e.id, Digest: sum}
 }
 
 // getSourceExport returns catalog.Zone.SourceExport for content.
@@ -109,5 +111,5 @@ func (j *importJob) getSourceExport(ctx context.Context, content *zonefile.Zone)
 		return catalog.SourceExport{}, nil
 	}
 	digest, err := digestContent(ctx, content)
-	return catalog.SourceExport{Exported: j.comments.digest, Imported: digest.getSum(j.signing != nil && j.signing.Keys != nil)}, err
+	return catalog.SourceExport{ID: j.comments.id, Digest: digest.getSum(j.signing != nil && j.signing.Keys != nil)}, err
 }

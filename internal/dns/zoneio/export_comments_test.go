@@ -103,3 +103,10 @@ func TestExportHasTheContentOfItsSerial(t *testing.T) {
 	require.Contains(t, text.String(), "acknowledged")
 	require.NotContains(t, text.String(), "later")
 }
+
+func TestExportIsOutdatedAfterTheImportOfAnEqualOne(t *testing.T) {
+	p := querytest.NewCluster(t, apexText)
+	first, second := exportText(t, p), exportText(t, p)
+	require.NoError(t, replaceUnlessRisky(t, p, first+"first.example. 60 A 192.0.2.1\n"))
+	require.ErrorIs(t, replaceUnlessRisky(t, p, second+"second.example. 60 A 192.0.2.2\n"), zoneio.ErrOutdatedExport)
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -14,6 +15,8 @@ const (
 	// maxHeldBytes bounds the memory of the records that an export holds back, and maxHeldExports how many can hold so much.
 	maxHeldBytes   = 1 << 20
 	maxHeldExports = 32
+	// maxHoldDuration keeps a slow scan well within the 5 s for which Knot DNS waits for a message.
+	maxHoldDuration = time.Second
 	// recordOverheadBytes is the size of a zone.Record without its name and data.
 	recordOverheadBytes = 56
 )
@@ -29,6 +32,7 @@ type heldOutput struct {
 	mutex      sync.Mutex
 	batches    [][]zone.Record
 	byteCount  int
+	startedAt  time.Time
 	isReleased bool
 	err        error
 }
@@ -51,7 +55,10 @@ func (h *heldOutput) hold(records []zone.Record) bool {
 	for index := range records {
 		size += recordOverheadBytes + len(records[index].Name) + len(records[index].Data)
 	}
-	if h.isReleased || h.byteCount >= maxHeldBytes || !heldMemory.TryAcquire(int64(size)) {
+	if len(h.batches) == 0 {
+		h.startedAt = time.Now()
+	}
+	if h.isReleased || h.byteCount >= maxHeldBytes || time.Since(h.startedAt) >= maxHoldDuration || !heldMemory.TryAcquire(int64(size)) {
 		return false
 	}
 	h.byteCount += size

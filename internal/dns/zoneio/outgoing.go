@@ -64,7 +64,7 @@ func (c *Cluster) TransferZone(ctx context.Context, served *catalog.Zone, visit 
 }
 
 // TransferChanges passes the records of the IXFR response for serial to visit (RFC 1995). If the changes
-// are not available, it returns changelog.ErrNoHistory before any call.
+// are not available, or other transfers hold the memory for them, it returns changelog.ErrNoHistory before any call.
 func (c *Cluster) TransferChanges(ctx context.Context, served *catalog.Zone, serial uint32, visit func([]zone.Record) error) error {
 	soa, err := c.ReadSOA(ctx, served)
 	if err != nil {
@@ -76,7 +76,9 @@ func (c *Cluster) TransferChanges(ctx context.Context, served *catalog.Zone, ser
 	if soa.FollowsClock() {
 		return changelog.ErrNoHistory
 	}
-	history, err := c.readNewDeltas(ctx, served, serial)
+	var memory historyReservation
+	defer memory.release()
+	history, err := c.readNewDeltas(ctx, served, serial, memory.tryGrow)
 	if err != nil {
 		return err
 	}
@@ -100,7 +102,7 @@ func (c *Cluster) TransferChanges(ctx context.Context, served *catalog.Zone, ser
 }
 
 // readNewDeltas returns the deltas from serial up to at least every serial that an SOA query has shown.
-func (c *Cluster) readNewDeltas(ctx context.Context, served *catalog.Zone, serial uint32) (*changelog.History, error) {
+func (c *Cluster) readNewDeltas(ctx context.Context, served *catalog.Zone, serial uint32, reserve func(size int) bool) (*changelog.History, error) {
 	soa, err := c.ReadSOA(ctx, served)
 	if err == nil {
 		err = c.GetLog().WaitForSeal(ctx, served.ID, soa.GetSerial(0), sealTimeout)
@@ -108,5 +110,5 @@ func (c *Cluster) readNewDeltas(ctx context.Context, served *catalog.Zone, seria
 	if err != nil {
 		return nil, err
 	}
-	return c.GetLog().ReadHistory(ctx, served, &serial)
+	return c.GetLog().ReadHistoryWithin(ctx, served, serial, reserve)
 }

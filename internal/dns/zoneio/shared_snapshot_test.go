@@ -30,7 +30,8 @@ func (s *recordingScanner) ScanPinned(ctx context.Context, shard kv.ShardID, pin
 func exportLines(t *testing.T, cluster *zoneio.Cluster, served *catalog.Zone) []string {
 	var text strings.Builder
 	require.NoError(t, cluster.ExportText(t.Context(), served.Layout.Apex, &text))
-	return slices.Sorted(strings.Lines(text.String()))
+	withoutID, _, _ := strings.Cut(text.String(), " id ") // The last line ends with a random number.
+	return slices.Sorted(strings.Lines(withoutID))
 }
 
 func TestSharedSnapshotScansOnlyLargeZonesSeparately(t *testing.T) {

@@ -24,12 +24,33 @@ import (
 
 const sharedScanCount = 16
 
+// maxPinCount bounds the times that the scan of one serial pins the shards.
+const maxPinCount = 8
+
 // valueScanDuration is the time in which a source reads one value. It gives a paced scan at least 100,000 values a second.
 const valueScanDuration = 500 * time.Nanosecond
 
 // sharedScans bounds the scans that the exports of this process run beside the one that each has to itself. A scan holds
 // a page in memory, and its requests compete with lookups, so their total must not grow with the number of exports.
 var sharedScans = semaphore.NewWeighted(sharedScanCount)
+
+// While no shard of a zone has had more than maxSmallShardBytes, its export also takes smallScans. Their pages need little memory, so
+// many can run, and the duration of a small export depends neither on the number of shards nor on the slow clients of large ones.
+const smallScanCount, maxSmallShardBytes = 64, 4 << 10
+
+var smallScans = semaphore.NewWeighted(smallScanCount)
+
+// shardProgress says how much of a shard the visitors have received.
+type shardProgress struct {
+	isComplete bool
+	// lastKey is valid if byteCount is not 0.
+	lastKey   kv.Key
+	byteCount int
+}
+
+func (p *shardProgress) includes(key kv.Key) bool {
+	return p.isComplete || p.byteCount > 0 && key.Compare(p.lastKey) <= 0
+}
 
 // snapshot is a zone as its pinned shards hold it.
 type snapshot struct {
@@ -176,34 +197,55 @@ func (s *snapshot) ignoresLocks() bool {
 // scanStripes gives each stripe to one of several visitors, which run concurrently. Stripes that are
 // intents come last, because their status records may be in any shard.
 func (s *snapshot) scanStripes(ctx context.Context, newVisitor func() stripeVisitor) error {
+	return s.continueScan(ctx, s.newProgress(), newVisitor)
+}
+
+// newProgress returns a slice that is indexed by kv.ShardID.
+func (s *snapshot) newProgress() []shardProgress {
+	return make([]shardProgress, s.cluster.Catalog.GetState().ShardCount+1)
+}
+
+// continueScan is scanStripes for what progress does not include.
+func (s *snapshot) continueScan(ctx context.Context, progress []shardProgress, newVisitor func() stripeVisitor) error {
 	var intents intentCollector
 	pacer := &overload.Pacer{GetLateness: s.cluster.GetLateness}
 	group, groupContext := errgroup.WithContext(ctx)
 	var lastShard atomic.Int64
-	shardCount := int64(s.cluster.Catalog.GetState().ShardCount)
+	var hasSmallShard, hasLargeShard atomic.Bool
+	shardCount := int64(len(progress) - 1)
 	if s.items != nil {
 		shardCount = 1
 	}
-	scanShards := func(beforeScan func()) error {
-		for shard := lastShard.Add(1); shard <= shardCount; shard = lastShard.Add(1) {
-			beforeScan()
-			if err := s.scanShard(groupContext, kv.ShardID(shard), pacer, &intents, newVisitor()); err != nil {
+	scanShards := func(mayScan func() bool) error {
+		for mayScan() {
+			shard := lastShard.Add(1)
+			if shard > shardCount {
+				break
+			}
+			if err := s.scanShard(groupContext, kv.ShardID(shard), &progress[shard], pacer, &intents, newVisitor()); err != nil {
 				return err
+			}
+			if progress[shard].byteCount > maxSmallShardBytes {
+				hasLargeShard.Store(true)
+			} else {
+				hasSmallShard.Store(true)
 			}
 		}
 		return nil
 	}
+	startScans := func(permits *semaphore.Weighted, mayScan func() bool) {
+		for count := shardCount - lastShard.Load() - 1; count > 0 && mayScan() && permits.TryAcquire(1); count-- {
+			group.Go(func() error {
+				defer permits.Release(1)
+				return scanShards(mayScan)
+			})
+		}
+	}
 	group.Go(func() error {
-		return scanShards(func() {
-			for range shardCount - lastShard.Load() {
-				if !sharedScans.TryAcquire(1) {
-					return
-				}
-				group.Go(func() error {
-					defer sharedScans.Release(1)
-					return scanShards(func() {})
-				})
-			}
+		return scanShards(func() bool {
+			startScans(sharedScans, func() bool { return true })
+			startScans(smallScans, func() bool { return hasSmallShard.Load() && !hasLargeShard.Load() })
+			return true
 		})
 	})
 	if err := group.Wait(); err != nil || s.ignoresLocks() {
@@ -220,8 +262,10 @@ func (s *snapshot) scanStripes(ctx context.Context, newVisitor func() stripeVisi
 	return newVisitor()(items)
 }
 
-func (s *snapshot) scanShard(ctx context.Context, shard kv.ShardID, pacer *overload.Pacer, intents *intentCollector, visit stripeVisitor) error {
-	if err := ctx.Err(); err != nil || s.cluster.partial.skips(shard) {
+func (s *snapshot) scanShard(
+	ctx context.Context, shard kv.ShardID, progress *shardProgress, pacer *overload.Pacer, intents *intentCollector, visit stripeVisitor,
+) error {
+	if err := ctx.Err(); err != nil || progress.isComplete || s.cluster.partial.skips(shard) {
 		return err
 	}
 	var stripes []kv.Item
@@ -230,7 +274,12 @@ func (s *snapshot) scanShard(ctx context.Context, shard kv.ShardID, pacer *overl
 			return err
 		}
 		stripes = stripes[:0]
+		advanced := *progress
 		for _, item := range items {
+			if s.items == nil && progress.includes(item.Key) {
+				continue
+			}
+			advanced.lastKey, advanced.byteCount = item.Key, advanced.byteCount+len(item.Key)+len(item.Value)
 			switch {
 			case !transaction.IsIntent(item.Value):
 			case s.view != nil:
@@ -249,12 +298,38 @@ func (s *snapshot) scanShard(ctx context.Context, shard kv.ShardID, pacer *overl
 				return err
 			}
 		}
-		return visit(stripes)
+		if err = visit(stripes); err == nil {
+			*progress = advanced
+		}
+		return err
 	}
 	if s.items != nil {
 		return visitItems(s.items)
 	}
-	return s.cluster.Scanner.ScanPinned(ctx, shard, s.pin, s.entry.ID, visitItems)
+	err := s.cluster.Scanner.ScanPinned(ctx, shard, s.pin, s.entry.ID, visitItems)
+	progress.isComplete = err == nil
+	return err
+}
+
+// scanSerial is scanStripes for a snapshot with a view. Members lose their pins when they restart, so after a
+// scan has found no quorum it pins the shards again, and continues with the same serial.
+func (s *snapshot) scanSerial(ctx context.Context, newVisitor func() stripeVisitor) error {
+	progress := s.newProgress()
+	isScanned := func(key kv.Key) bool { return progress[key.Shard(len(progress)-1)].includes(key) }
+	for pinCount := 1; ; pinCount++ {
+		err := s.continueScan(ctx, progress, newVisitor)
+		if !errors.Is(err, kv.ErrNoQuorum) || ctx.Err() != nil || pinCount == maxPinCount {
+			return err
+		}
+		s.cluster.Scanner.ReleasePin(ctx, s.pin)
+		var pinErr error
+		if s.pin, pinErr = s.cluster.Catalog.PinShards(ctx); pinErr == nil {
+			pinErr = s.cluster.GetLog().ExtendView(ctx, s.entry, s.view, isScanned)
+		}
+		if pinErr != nil {
+			return fmt.Errorf("%w; pin the shards again: %s", err, pinErr.Error())
+		}
+	}
 }
 
 // intentCollector gathers the intents and status records of concurrent scans.

@@ -39,7 +39,7 @@ const (
 	concurrency = 16
 	// zonesPerSnapshot is the number of zones whose updates pause together while the shards are pinned.
 	zonesPerSnapshot = 256
-	// maxExportAttempts limits the exports of a zone that imports keep replacing.
+	// maxExportAttempts limits the exports of a zone that imports keep replacing, or whose pins restarts keep dropping.
 	maxExportAttempts = 5
 )
 
@@ -269,6 +269,8 @@ func (w *writer) addCurrentZone(ctx context.Context, zone *catalog.Zone, fileNam
 			return nil
 		case current.ID != zone.ID && attempt < maxExportAttempts:
 			zone = current
+		case errors.Is(err, kv.ErrNoQuorum) && ctx.Err() == nil && attempt < maxExportAttempts:
+			// Members that have restarted have lost their pins, and the next attempt takes new ones.
 		case errors.Is(err, kv.ErrNoQuorum) || ctx.Err() != nil:
 			return err
 		default:
