@@ -36,6 +36,8 @@ type Server struct {
 	IsExcluded bool
 	// IsFrozen marks a server that neither gives nor receives slots, because it is unavailable.
 	IsFrozen bool
+	// IsFull marks a server that may give slots, but lacks the disk space to receive any.
+	IsFull bool
 	// Replaces is an excluded server whose slots go to this one, or 0.
 	Replaces kv.ServerID
 }

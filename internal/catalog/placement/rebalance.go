@@ -36,7 +36,7 @@ func Rebalance(servers []Server, groups []kv.Group) []Move {
 				}
 			}
 		}
-		if len(plan.eligible) > 0 {
+		if slices.ContainsFunc(plan.eligible, func(server Server) bool { return !server.IsFull }) {
 			plan.drainServers(isKept)
 			plan.equalize()
 		}
@@ -48,7 +48,7 @@ type rebalancePlan struct {
 	groups []kv.Group
 	// shards maps a server to its shards in groups.
 	shards map[kv.ServerID][]kv.ShardID
-	// slot is the domain being planned, and eligible its servers that may give and receive.
+	// slot is the domain being planned, and eligible its servers that may give, and receive unless they are full.
 	slot     kv.Slot
 	eligible []Server
 }
@@ -60,7 +60,7 @@ func (p *rebalancePlan) drainServers(isKept map[kv.ServerID]bool) {
 		if isKept[server] {
 			continue
 		}
-		if replacement := slices.IndexFunc(p.eligible, func(other Server) bool { return other.Replaces == server }); replacement >= 0 {
+		if replacement := slices.IndexFunc(p.eligible, func(other Server) bool { return other.Replaces == server && !other.IsFull }); replacement >= 0 {
 			p.reassign(shard, p.eligible[replacement].ID)
 			continue
 		}
@@ -92,13 +92,13 @@ func (p *rebalancePlan) listExtremes() (least, most []kv.ServerID) {
 	minLoad, maxLoad := math.MaxInt, -1
 	for _, server := range p.eligible {
 		load := p.getLoad(server.ID)
-		if load < minLoad {
+		if load < minLoad && !server.IsFull {
 			minLoad, least = load, least[:0]
 		}
 		if load > maxLoad {
 			maxLoad, most = load, most[:0]
 		}
-		if load == minLoad {
+		if load == minLoad && !server.IsFull {
 			least = append(least, server.ID)
 		}
 		if load == maxLoad {

@@ -57,11 +57,11 @@ func PlanTarget(servers []Server, groups []kv.Group, groupsPerServer int) []kv.G
 func CountDistinct(groups []kv.Group) int { return len(listCopysetsByUse(groups)) }
 
 // listStableMembers returns the servers of each domain that may hold shards, and whether all of
-// them are available and no other holds any.
+// them are available and have room, and no other holds any.
 func listStableMembers(servers []Server, groups []kv.Group) (domains [kv.GroupSize][]kv.ServerID, isStable bool) {
 	isMember := map[kv.ServerID]bool{}
 	for _, server := range servers {
-		if server.IsFrozen {
+		if server.IsFrozen || server.IsFull {
 			return domains, false
 		}
 		if !server.IsExcluded {

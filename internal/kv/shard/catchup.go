@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -27,7 +28,8 @@ type catchUp struct {
 	term uint64
 	// request is the one in flight.
 	request changesRequest
-	sentAt  time.Duration
+	// firstSentAt is 0 until it is sent, and sentAt is its last transmission.
+	firstSentAt, sentAt time.Duration
 	// isQueued says that request waits for a slot of the scanner.
 	isQueued bool
 }
@@ -59,11 +61,11 @@ func (c *catchUp) start(source RaftID, term uint64) {
 
 func (c *catchUp) requestChanges(after kv.Index) {
 	c.request.Nonce, c.request.After = c.env.newNonce(), after
-	c.isQueued = true
+	c.isQueued, c.firstSentAt = true, 0
 }
 
 func (c *catchUp) sendChangesRequest() {
-	c.isQueued = false
+	c.isQueued, c.firstSentAt = false, cmp.Or(c.firstSentAt, c.env.now)
 	// The log may have advanced Applied, and Striped with it, past a request that is being resent.
 	c.sentAt, c.request.After = c.env.now, max(c.request.After, c.store.Applied)
 	c.raft.sendToMember(c.source, message{ChangesRequest: new(c.request)})
@@ -74,7 +76,7 @@ func (c *catchUp) tick() (isBusy bool) {
 	case !c.isRunning():
 	case c.term != c.raft.getTerm():
 		c.stop()
-	case c.env.now-c.sentAt >= c.env.tuning.getSlowTick()/2:
+	case c.env.now-c.sentAt >= c.env.tuning.getSlowTick()/2 && c.env.pageLink.isIdle(c.env.now, c.sentAt):
 		c.isQueued = true
 	}
 	return c.isRunning()
@@ -84,7 +86,7 @@ func (c *catchUp) isRunning() bool { return c.term != 0 }
 
 // isInFlight is false once the answer is overdue, so that a silent leader does not hold other shards up.
 func (c *catchUp) isInFlight() bool {
-	return c.isRunning() && !c.isQueued && c.env.now-c.sentAt < c.env.tuning.getRetryDelay()
+	return c.isRunning() && !c.isQueued && !c.env.pageLink.isIdle(c.env.now, c.sentAt)
 }
 
 func (c *catchUp) stop() { c.term = 0 }
@@ -158,8 +160,10 @@ func (s *replicaStore) encodeSnapshot() []byte {
 
 func (c *catchUp) handleChanges(from RaftID, page *changes) error {
 	if !c.isRunning() || page.Nonce != c.request.Nonce || page.Term != c.term || c.term != c.raft.getTerm() {
+		c.env.pageLink.recordDelivery(c.env.now, 0)
 		return nil
 	}
+	c.env.pageLink.recordDelivery(c.env.now, c.firstSentAt)
 	received, err := page.Records.Unpack()
 	if err != nil {
 		return err

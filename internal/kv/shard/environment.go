@@ -31,6 +31,8 @@ type environment struct {
 	standbySelectors map[[kv.GroupSize]kv.ServerID]*standbySelector
 	outbox           outbox
 	roundTrips       roundTripMeter
+	failures         failureDetector
+	pageLink         pageLink
 }
 
 // send queues m for the next flush. It must not depend on a write that is not durable yet.

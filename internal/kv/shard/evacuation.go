@@ -97,6 +97,8 @@ type evacuator struct {
 	// unreliableUntil ends the time in which this server, which was evacuated itself, takes only urgent shards. A flapping
 	// server would otherwise attract the shards of others, because it has none.
 	unreliableUntil time.Duration
+	// handoverAt is the earliest time for the next handOverWithoutDatagrams.
+	handoverAt time.Duration
 }
 
 func (h *Host) canEvacuate() bool {
@@ -244,19 +246,20 @@ func (h *Host) handleOffer(from kv.ServerID, received offer) {
 
 // isAtQuorum reports whether one more failure would make the shard unavailable.
 func (h *Host) isAtQuorum(m *Membership) bool {
-	suspectCount := 0
+	downCount := 0
 	for _, voter := range m.Voters {
-		if h.failures.isSuspected(voter.Server) {
-			suspectCount++
+		if p := h.failures.partners[voter.Server]; h.failures.isSuspected(voter.Server) || (p != nil && p.stoppedRun != 0) {
+			downCount++
 		}
 	}
-	return suspectCount >= kv.ParityFragments
+	return downCount >= kv.ParityFragments
 }
 
-// recordDeparture takes the loss of a shard for an evacuation if it closely follows a failure of this server.
+// recordDeparture takes the loss of a shard for an evacuation if it closely follows a failure of this process. A start is none.
 func (h *Host) recordDeparture(r *replica) {
 	failedAt := max(h.failures.connectedSince, h.failures.accusedAt)
-	if r.store.Membership.Version != 0 && h.now-failedAt < 2*settleSlowTicks*h.tuning.getSlowTick() {
+	hasFailed := r.store.hasServed && failedAt > h.rollbackDetector.startedAt
+	if hasFailed && h.now-failedAt < 2*settleSlowTicks*h.tuning.getSlowTick() {
 		h.evacuator.unreliableUntil = h.now + h.tuning.ReturnDelay
 	}
 }

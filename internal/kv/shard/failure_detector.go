@@ -153,13 +153,19 @@ func (d *failureDetector) hasFailed(server kv.ServerID, membership *Membership, 
 	} else if d.partners[server] != nil {
 		return false
 	}
+	count += d.countAccusers(server, membership, now)
+	return count >= kv.Quorum
+}
+
+// countAccusers returns the number of the other voters that have lately reported server as a suspect.
+func (d *failureDetector) countAccusers(server kv.ServerID, membership *Membership, now time.Duration) (count int) {
 	for _, voter := range membership.Voters {
 		p := d.partners[voter.Server]
 		if p != nil && now-p.reportedAt < failureSlowTicks*d.tuning.getSlowTick() && slices.Contains(p.suspects, server) {
 			count++
 		}
 	}
-	return count >= kv.Quorum
+	return count
 }
 
 // detectFailures keeps an idle host pinging too, and tells the partners of each new suspect at once.
@@ -177,6 +183,7 @@ func (h *Host) detectFailures() {
 			h.Suspect(server)
 		}
 	}
+	h.handOverWithoutDatagrams()
 	h.pingMembers()
 }
 

@@ -25,7 +25,6 @@ type Host struct {
 	startIDs  map[kv.ShardID]RaftID
 	scanner   scanner
 	relays    relays
-	failures  failureDetector
 	evacuator evacuator
 
 	nextTick time.Duration

@@ -102,7 +102,8 @@ func (l *leader) maybeTransferLeadership() {
 		if isFast {
 			fastCount++
 		}
-		if peer := l.progress.getPeer(voter.ID); !isFast || !peer.Serving || peer.quorumRoundTrip > limit {
+		if peer := l.progress.getPeer(voter.ID); !isFast || !peer.Serving || peer.quorumRoundTrip > limit ||
+			l.env.failures.isSuspected(voter.Server) {
 			peer.fastSince = now
 		}
 	}

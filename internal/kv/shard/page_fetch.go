@@ -22,10 +22,13 @@ type pageFetch struct {
 	request pageRequest
 	pages   pagemerge.Pages
 	sources *pageSources
-	// isRequested marks the slots that have been sent the request.
-	isRequested  [kv.GroupSize]bool
-	sentAt       time.Duration
-	attemptCount int
+	// isRequested marks the slots that have been sent the request, and isPending those of them that have not replied.
+	isRequested, isPending [kv.GroupSize]bool
+	// pendingSince is the time of the first request that a slot has not replied to.
+	pendingSince [kv.GroupSize]time.Duration
+	// sentAt is the time of the last request, and attemptAt that of the first one of this attempt.
+	sentAt, attemptAt time.Duration
+	attemptCount      int
 	// onDone receives the last key that the page covered.
 	onDone func(last kv.Key)
 }
@@ -37,7 +40,10 @@ func (f *pageFetch) selectSources(now time.Duration, random *rand.Rand, ownSlot 
 	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(f.sources[a], f.sources[b]) })
 	slots = slots[:min(count, len(slots))]
 	for _, slot := range slots {
-		f.isRequested[slot] = true
+		if !f.isPending[slot] {
+			f.pendingSince[slot] = now
+		}
+		f.isRequested[slot], f.isPending[slot] = true, true
 		f.sources[slot]++
 	}
 	f.sentAt = now
@@ -52,6 +58,13 @@ func (f *pageFetch) startRetry() bool {
 	}
 	f.attemptCount++
 	return f.attemptCount < maxPageAttempts
+}
+
+// forgetRefusals makes the voters that have replied without a page sources again.
+func (f *pageFetch) forgetRefusals() {
+	for slot, page := range f.pages {
+		f.isRequested[slot] = page != nil || f.isPending[slot]
+	}
 }
 
 // addPage reports whether a quorum has now answered.

@@ -61,6 +61,9 @@ func (h *Host) Adopt(shard kv.ShardID, group kv.Group) error {
 	if h.err != nil {
 		return h.err
 	}
+	if h.disk.GetPressure() != DiskHasRoom {
+		return fmt.Errorf("the disk of server %d is too full for shard %d", h.options.Server, shard)
+	}
 	h.beginCall()
 	r := h.addReplica(shard)
 	switch r.store.Phase {
@@ -76,8 +79,25 @@ func (h *Host) Adopt(shard kv.ShardID, group kv.Group) error {
 		}
 		r.store.Adopting, r.joiner.requestAt, r.store.isUnsaved = true, 0, true
 	default:
+		// The replica may be obsolete, and every member that it knows may be gone.
+		if group.Epoch > r.store.Membership.Epoch {
+			for _, server := range group.Servers {
+				h.send(server, message{Shard: shard, Join: &join{Slot: h.options.Slot, Known: r.store.Membership.Version}})
+			}
+		}
 	}
 	return nil
+}
+
+// abandonMoveWithoutSpace gives up a slot that the replica has yet to copy from another server, if the disk is nearly full. A full
+// disk would stop the server's other shards too. The leader removes the learner, and the present member lets it delete its records.
+func (r *replica) abandonMoveWithoutSpace() {
+	options := &r.host.options
+	isMoving := r.store.Phase == Rebuilding && r.store.Membership.Voters[options.Slot].Server != options.Server
+	if isMoving && r.host.disk.GetPressure() != DiskHasRoom {
+		r.store.logger.Warn("giving up a move, because the disk is nearly full")
+		r.retireRaftID(r.store.Membership)
+	}
 }
 
 func (r *replica) handleJoin(from kv.ServerID, request *join) {

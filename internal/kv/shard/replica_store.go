@@ -84,7 +84,8 @@ type replicaStore struct {
 	// isUnsaved says that replicaState differs from its copy on disk.
 	isUnsaved bool
 	barrier   readBarrier
-	isServing bool
+	// hasServed says that isServing has been true in this process.
+	isServing, hasServed bool
 }
 
 func newReplicaStore(server *serverStore, shard kv.ShardID) *replicaStore {

@@ -45,7 +45,12 @@ func (p *pageScanner) isOverdue() bool {
 func (p *pageScanner) start(base kv.Index, first, last kv.Key, onDone func(kv.Key)) {
 	request := pageRequest{Nonce: p.env.newNonce(), Base: base, First: first, Last: last}
 	p.page = &pageFetch{request: request, sources: &p.sources, onDone: onDone}
-	p.sendPageRequests(kv.Quorum)
+	p.startAttempt(kv.Quorum)
+}
+
+func (p *pageScanner) startAttempt(sourceCount int) {
+	p.page.attemptAt = p.env.now
+	p.sendPageRequests(sourceCount)
 }
 
 // sendPageRequests sends the request to count more voters.
@@ -60,13 +65,25 @@ func (p *pageScanner) sendPageRequests(count int) {
 	}
 }
 
-// retry asks every voter that has not answered, or gives the page up.
+// retry asks every voter that has not answered, or gives the page up. It repeats no request whose answer may be queued on the link.
 func (p *pageScanner) retry() {
-	if p.page.startRetry() {
+	if p.mayBeQueued() {
+		p.page.forgetRefusals()
 		p.sendPageRequests(kv.GroupSize)
+		return
+	}
+	if p.page.startRetry() {
+		p.startAttempt(kv.GroupSize)
 	} else {
 		p.page, p.rebuild.isStalled = nil, p.store.Phase == Rebuilding
 	}
+}
+
+// mayBeQueued reports whether an answer may still be on its way. Until the first copy of a page arrives, its size is unknown.
+func (p *pageScanner) mayBeQueued() bool {
+	f, link := p.page, &p.env.pageLink
+	awaitsFirstCopy := f.attemptCount == 0 && f.pages.Count() == 0 && p.env.now-f.attemptAt < link.getMaxInterval()
+	return slices.Contains(f.isPending[:], true) && (awaitsFirstCopy || !link.isIdle(p.env.now, f.attemptAt))
 }
 
 // handlePageRequest answers without a page unless isRunning, which says that the member runs Raft.
@@ -96,12 +113,16 @@ func (s *replicaStore) handlePageRequest(from kv.ServerID, request *pageRequest,
 func (p *pageScanner) handlePage(reply *pageReply) {
 	s := p.page
 	if s == nil || reply.Nonce != s.request.Nonce || reply.Slot >= kv.GroupSize {
+		if reply.Page != nil {
+			p.env.pageLink.recordDelivery(p.env.now, 0)
+		}
 		return
 	}
-	if reply.Page == nil {
+	if s.isPending[reply.Slot] = false; reply.Page == nil {
 		p.sendPageRequests(1)
 		return
 	}
+	p.env.pageLink.recordDelivery(p.env.now, s.pendingSince[reply.Slot])
 	p.rebuild.expectedCount = reply.RecordCount
 	if !s.addPage(reply.Slot, reply.Page) {
 		return

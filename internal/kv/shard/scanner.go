@@ -65,7 +65,7 @@ func (s *scanner) advance() {
 		s.rebuiltCount, s.rebuildStart = 0, h.now
 	}
 	for _, r := range h.replicas {
-		if r.scan.isRunning() && r.scan.isOverdue() {
+		if r.abandonMoveWithoutSpace(); r.scan.isRunning() && r.scan.isOverdue() {
 			r.scan.retry()
 		}
 		isPaused := h.now < r.scan.resumeAt

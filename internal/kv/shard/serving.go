@@ -46,6 +46,7 @@ func (s *replicaStore) publishViewLocked() {
 	if s.isServing = hasCaughtUp && isExact && isMember; s.isServing && !wasServing && s.Base != 0 {
 		s.logger.Info("serving a rebuilt shard")
 	}
+	s.hasServed = s.hasServed || s.isServing
 	s.table.SetView(kv.View{Epoch: s.Membership.Epoch, CatalogVersion: s.CatalogVersion, AsOf: s.Applied}, s.isServing)
 }
 

@@ -229,9 +229,10 @@ func (s *View) ListNewGroups() map[kv.ShardID]kv.Group {
 func (s *View) PlanMoves(planner *placement.Planner, dead map[kv.ServerID]bool, started []placement.Move) []placement.Move {
 	servers := make([]placement.Server, len(s.State.Servers))
 	for index, server := range s.State.Servers {
+		report := s.Reports[server.ID]
 		servers[index] = placement.Server{
 			ID: server.ID, Domain: server.Domain, Replaces: server.Replaces,
-			IsExcluded: server.IsDraining || dead[server.ID], IsFrozen: !s.Reports[server.ID].IsAvailable(),
+			IsExcluded: server.IsDraining || dead[server.ID], IsFrozen: !report.IsAvailable(), IsFull: report.DiskPressure != shard.DiskHasRoom,
 		}
 	}
 	groups := make([]kv.Group, len(s.Shards))

@@ -9,6 +9,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/catalog/placement"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/shard"
 )
 
 // Server 6 was registered with a wrong address, and never starts.
@@ -26,4 +27,20 @@ func TestSecondReplacementReceivesTheShards(t *testing.T) {
 	for _, move := range moves {
 		require.EqualValues(t, 7, move.To)
 	}
+}
+
+func TestFullServerGivesShardsAndReceivesNone(t *testing.T) {
+	state := catalogtest.NewGenesis(t, kv.GroupSize)
+	state.Servers = append(state.Servers, catalog.Server{ID: 6, Domain: state.FindServer(3).Domain})
+	view := &View{State: state, Reports: map[kv.ServerID]*Report{1: {}, 2: {}, 3: {}, 4: {}, 5: {}, 6: {}}}
+	for _, group := range state.Groups {
+		view.Shards = append(view.Shards, ShardView{Group: group})
+	}
+	view.Reports[3].DiskPressure = shard.DiskRefusesGrowth
+	require.Len(t, view.PlanMoves(new(placement.Planner), nil, nil), state.ShardCount/2)
+
+	view.Reports[6].DiskPressure = shard.DiskRefusesImports
+	require.Empty(t, view.PlanMoves(new(placement.Planner), nil, nil))
+	view.Reports[3].DiskPressure = shard.DiskHasRoom
+	require.Empty(t, view.PlanMoves(new(placement.Planner), map[kv.ServerID]bool{3: true}, nil))
 }

@@ -214,6 +214,13 @@ var mutations = []mutation{
 	}},
 	{"TestPeersDetectAResumedMemorySnapshot", []patch{ignoreRegression}},
 	{"TestBrokenLinksOfAMinorityEvictNobody", []patch{weaken("kv/shard/failure_detector.go", "count >= kv.Quorum")}},
+	{"TestLeaderWithoutDatagramsIsEvacuated", []patch{insertBefore("kv/shard/failure_detector.go", "h.handOverWithoutDatagrams()", "if REMOVED { h.pingMembers(); return }")}},
+	{"TestLeadershipDoesNotReturnToAServerWithoutDatagrams", []patch{suppress("kv/shard/leadership_transfer.go", "l.env.failures.isSuspected(voter.Server)")}},
+	{"TestObsoleteReplicaAcceptsAMove", []patch{suppress("kv/shard/replace.go", "group.Epoch > r.store.Membership.Epoch")}},
+	{"TestMoveEndsWhenTheReceiverRunsOutOfSpace", []patch{suppress("kv/shard/replace.go", "r.host.disk.GetPressure() != DiskHasRoom")}},
+	{"TestRestartedServerOffersAgain", []patch{weaken("kv/shard/evacuation.go", "r.store.hasServed && failedAt > h.rollbackDetector.startedAt")}},
+	{"TestEvacuatedServerHelpsAGroupWithAStoppedMember", []patch{suppress("kv/shard/evacuation.go", "p.stoppedRun != 0")}},
+	{"TestRebuildOverASlowLinkRepeatsFewPages", []patch{suppress("kv/shard/scan.go", "p.mayBeQueued()")}},
 	{"TestAnnouncedStopMovesNothing", []patch{weaken("kv/shard/failure_detector.go", "p.stoppedRun == 0")}},
 	{"TestPeersDetectRestoredMachine", []patch{ignoreRegression, suppress("kv/shard/rollback.go", "reply.Counter > w.own.Counter")}},
 	{"TestRebootedMachineWaitsForAllMembers", []patch{

@@ -37,6 +37,12 @@ type link struct {
 	buffered []func()
 }
 
+// downlink passes the messages to one node in order. It is busy until idleAt.
+type downlink struct {
+	bytesPerSecond int
+	idleAt         time.Duration
+}
+
 // Network carries messages between nodes.
 type Network struct {
 	Conditions Conditions
@@ -45,6 +51,8 @@ type Network struct {
 	links [MaxNodeCount + 1][MaxNodeCount + 1]link
 	// latencies is added to the delay of each directed link.
 	latencies [MaxNodeCount + 1][MaxNodeCount + 1]time.Duration
+	// downlinks holds the limits of LimitBandwidth.
+	downlinks [MaxNodeCount + 1]downlink
 }
 
 // SetLink changes the link from one node to another. Buffered messages arrive under the new state.
@@ -59,6 +67,11 @@ func (n *Network) SetLink(from, to Node, state LinkState) {
 // SetRoundTrip adds half of roundTrip to the delay of each direction between two nodes.
 func (n *Network) SetRoundTrip(a, b Node, roundTrip time.Duration) {
 	n.latencies[a][b], n.latencies[b][a] = roundTrip/2, roundTrip/2
+}
+
+// LimitBandwidth queues the messages to node, without any loss. A bytesPerSecond of 0 ends the limit.
+func (n *Network) LimitBandwidth(node Node, bytesPerSecond int) {
+	n.downlinks[node] = downlink{bytesPerSecond: bytesPerSecond}
 }
 
 // Heal connects every link.
@@ -89,9 +102,14 @@ func (n *Network) send(from, to Node, content []byte, deliver func()) {
 		case Disconnected:
 		}
 	}
-	w.After(n.latencies[from][to]+n.drawDelay(), arrive)
+	latency := n.latencies[from][to]
+	if d := &n.downlinks[to]; d.bytesPerSecond > 0 {
+		d.idleAt = max(d.idleAt, w.Now()) + time.Duration(len(content))*time.Second/time.Duration(d.bytesPerSecond)
+		latency += d.idleAt - w.Now()
+	}
+	w.After(latency+n.drawDelay(), arrive)
 	if w.DrawChance(c.DuplicationRate) {
-		w.After(n.latencies[from][to]+n.drawDelay(), arrive)
+		w.After(latency+n.drawDelay(), arrive)
 	}
 }
 

@@ -41,6 +41,8 @@ type Server struct {
 	OnExit func()
 	// IsOverloaded makes the server report that lookups leave it no capacity.
 	IsOverloaded bool
+	// DropsDatagrams drops the pings of Config.PingsInDatagrams and their responses when they arrive at the server.
+	DropsDatagrams bool
 
 	world   *World
 	process *event.Process
@@ -290,6 +292,9 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 			}
 		},
 	}
+	if w.Config.PingsInDatagrams {
+		options.SendDatagram = s.sendPing
+	}
 	if s.ID%2 == 1 {
 		options.GetBackgroundPause = func(time.Duration) time.Duration { return w.Config.BackgroundPause }
 	}
@@ -361,6 +366,24 @@ func (s *Server) sendToPeer(to kv.ServerID, payload []byte) {
 			if err := host.Receive(s.ID, payload); err != nil {
 				w.Fail(fmt.Errorf("%w: server %d rejects a payload of server %d: %w", ErrPanic, to, s.ID, err))
 			}
+		})
+	})
+}
+
+func (s *Server) sendPing(to kv.ServerID, payload []byte) {
+	send := func(sender, receiver *Server, handle func(*shard.Host)) {
+		s.world.Network.send(sender.GetNode(), receiver.GetNode(), nil, func() {
+			if !receiver.DropsDatagrams {
+				receiver.Call(handle)
+			}
+		})
+	}
+	request, err := shard.DecodeRequest(bytes.Clone(payload))
+	s.world.Fail(err)
+	partner := s.world.GetServer(to)
+	send(s, partner, func(host *shard.Host) {
+		host.Submit(request, func(response *shard.Response) {
+			send(partner, s, func(host *shard.Host) { host.ReceiveDatagram(to, response) })
 		})
 	})
 }

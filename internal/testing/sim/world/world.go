@@ -53,6 +53,8 @@ type Config struct {
 	SharesLeaders bool
 	// Evacuates makes the groups replace failed members by themselves.
 	Evacuates bool
+	// PingsInDatagrams makes the failure detector use datagrams too, which Server.DropsDatagrams affects.
+	PingsInDatagrams bool
 	// BackgroundPause follows each piece of background work on the servers with an odd ID, as if their lookups waited.
 	BackgroundPause time.Duration
 	// SyncDelay is the longest duration of a sync of a healthy disk.

@@ -1,0 +1,35 @@
+package shard
+
+import "time"
+
+const (
+	// maxPageIntervalSlowTicks bounds pageLink.interval. Four pages of 128 KiB take that long at 1 Mbit/s.
+	maxPageIntervalSlowTicks = 4
+	// pageIntervalSmoothing is the number of pages over which pageLink.interval falls.
+	pageIntervalSmoothing = 8
+)
+
+// pageLink follows the arrivals of the pages of all shards, which share one link. While they keep arriving, an
+// unanswered request is probably queued behind them. Repeating it, or starting a further one, would only lengthen the queue.
+type pageLink struct {
+	tuning      *Tuning
+	deliveredAt time.Duration
+	// interval is the time that the link may take for its next page.
+	interval time.Duration
+}
+
+// recordDelivery takes the time of the page's first request, or 0 for a page that is no longer awaited.
+func (l *pageLink) recordDelivery(now, requestedAt time.Duration) {
+	transferTime := now - max(requestedAt, l.deliveredAt)
+	l.interval = min(max(2*transferTime, l.interval-l.interval/pageIntervalSmoothing), l.getMaxInterval())
+	l.deliveredAt = now
+}
+
+func (l *pageLink) getMaxInterval() time.Duration {
+	return maxPageIntervalSlowTicks * l.tuning.getSlowTick()
+}
+
+// isIdle reports whether the link has had time to deliver the answer to a request of sentAt.
+func (l *pageLink) isIdle(now, sentAt time.Duration) bool {
+	return now-max(sentAt, l.deliveredAt) >= l.tuning.getRetryDelay()+l.interval
+}

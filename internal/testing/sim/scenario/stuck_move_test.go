@@ -1,0 +1,174 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/shard"
+	"github.com/stripedns/stripedns/internal/testing/sim/world"
+)
+
+func newClusterWithDatagrams(t *testing.T) *cluster {
+	t.Helper()
+	c := newEvacuatingCluster(t)
+	c.Config.PingsInDatagrams = true
+	restart(c.Servers...)
+	c.await("the leadership of A", func() bool { return getStatus(c.A).Leading })
+	c.RunFor(attackInterval)
+	return c
+}
+
+// A leader needs datagrams to find a receiver. A is the preferred leader, so it would also get the shard back.
+func TestLeaderWithoutDatagramsIsEvacuated(t *testing.T) {
+	for _, count := range []int{1, 2} {
+		c := newClusterWithDatagrams(t)
+		for _, server := range []*world.Server{c.A, c.B}[:count] {
+			server.DropsDatagrams = true
+		}
+		c.requireEpochAfter(time.Duration(count)*attackInterval, kv.Epoch(count))
+		c.verify()
+	}
+}
+
+func TestLeadershipStaysIfNoServerGetsDatagrams(t *testing.T) {
+	c := newClusterWithDatagrams(t)
+	term := getStatus(c.A).Term
+	for _, server := range c.Servers {
+		server.DropsDatagrams = true
+	}
+	c.RunFor(time.Minute)
+	if actual := getStatus(c.A).Term; actual != term {
+		t.Fatalf("%s term %d, expected %d", violationPrefix, actual, term)
+	}
+}
+
+// No other server of its domain is connected, so A stays a member.
+func TestLeadershipDoesNotReturnToAServerWithoutDatagrams(t *testing.T) {
+	c := newClusterWithDatagrams(t)
+	for _, spare := range c.Servers[kv.GroupSize:] {
+		spare.Crash()
+	}
+	c.A.DropsDatagrams = true
+	c.RunFor(attackInterval)
+	term := getStatus(c.A).Term
+	for range 30 {
+		c.write()
+		c.RunFor(time.Second)
+	}
+	if status := getStatus(c.A); status.Leading || status.Term != term {
+		t.Fatalf("%s A leads: %t, in term %d; expected another leader in term %d", violationPrefix, status.Leading, status.Term, term)
+	}
+}
+
+// newClusterWithOneReceiver returns a cluster in which only E and F are left of their failure domain.
+func newClusterWithOneReceiver(t *testing.T) *cluster {
+	t.Helper()
+	c := newEvacuatingCluster(t)
+	c.Servers[c.F.ID-1+kv.GroupSize].Crash()
+	return c
+}
+
+// E learns of its evacuation only after its restart.
+func TestRestartedServerOffersAgain(t *testing.T) {
+	c := newClusterWithOneReceiver(t)
+	c.E.Crash()
+	c.requireEpochAfter(attackInterval, 1)
+	c.E.Start()
+	c.RunFor(2 * attackInterval)
+	c.F.Crash()
+	c.requireEpochAfter(attackInterval, 2)
+	c.verify()
+}
+
+// D is not evacuated, because it has announced its stop. The group still has only three members without F.
+func TestEvacuatedServerHelpsAGroupWithAStoppedMember(t *testing.T) {
+	c := newClusterWithOneReceiver(t)
+	c.E.GetProcess().Pause()
+	c.requireEpochAfter(attackInterval, 1)
+	c.E.GetProcess().Resume()
+	c.RunFor(2 * attackInterval)
+	c.D.Call((*shard.Host).AnnounceStop)
+	c.RunFor(roundTrips)
+	c.D.Crash()
+	c.F.Crash()
+	c.requireEpochAfter(2*attackInterval, 2)
+	c.verify()
+}
+
+// Every member is replaced while E is down. The former members are then gone, or have only the membership that they left.
+func TestObsoleteReplicaAcceptsAMove(t *testing.T) {
+	for _, areFormerMembersUp := range []bool{true, false} {
+		c := newClusterWithSpares(t, kv.GroupSize)
+		c.Config.Evacuates = false
+		restart(c.Servers...)
+		c.E.Crash()
+		for _, spare := range c.Servers[kv.GroupSize:] {
+			c.startMove(spare)
+			c.await("a new member to serve", func() bool { return getStatus(spare).Serving })
+			c.RunFor(electionPeriod)
+		}
+		if !areFormerMembersUp {
+			c.isolate(c.A, c.B, c.C, c.D)
+		}
+		c.E.Start()
+		if c.RunFor(electionPeriod); areFormerMembersUp && getStatus(c.E).ID != 0 {
+			t.Fatalf("%s E keeps its Raft ID:%s", violationPrefix, c.DescribeShard(dataShard))
+		}
+		// The controller repeats its request.
+		for range 2 {
+			c.startMove(c.E)
+			c.RunFor(time.Second)
+		}
+		c.require("E to serve", func() bool { return getStatus(c.E).Serving })
+		c.verify()
+	}
+}
+
+func TestMoveEndsWhenTheReceiverRunsOutOfSpace(t *testing.T) {
+	c := newCluster(t, limitPagesToOneRecord)
+	c.startMove(c.F)
+	c.await("F to become a learner", func() bool { return getStatus(c.F).Phase == shard.Rebuilding })
+	c.F.Disk.Pressure = shard.DiskRefusesImports
+	c.RunFor(electionPeriod)
+	if count := getStatus(c.F).RecordCount; count > 0 {
+		t.Fatalf("%s F stores %d records, expected none", violationPrefix, count)
+	}
+	membership := c.GetMembership(dataShard)
+	c.F.Call(func(host *shard.Host) {
+		if host.Adopt(dataShard, membership.GetGroup()) == nil {
+			t.Errorf("%s F accepts a shard without disk space", violationPrefix)
+		}
+	})
+	c.RunFor(roundTrips)
+	c.F.Disk.Pressure = shard.DiskHasRoom
+	c.startMove(c.F)
+	c.require("F to serve", func() bool { return getStatus(c.F).Serving })
+	c.verify()
+}
+
+// The three copies of a page take several retry delays on the link of E.
+func TestRebuildOverASlowLinkRepeatsFewPages(t *testing.T) {
+	const shardCount, valueSize, bytesPerSecond = 12, 100_000, 100_000
+	c := newClusterWithGroups(t, 1, slices.Repeat([]kv.Group{firstGroup}, shardCount-1))
+	for id := range kv.ShardID(shardCount) {
+		write := kv.Write{Kind: kv.WriteCompareAndSwap, Key: kv.MakeShardKey(kv.ProbeZone, id+1, shardCount, 0), Data: make([]byte, valueSize)}
+		c.await("a large write", c.start(c.writer, func() bool { return c.writer.Write(t.Context(), write)[0].Outcome == kv.Applied }))
+	}
+	c.AwaitConvergence()
+	c.emptyDisks(c.E)
+	c.Network.LimitBandwidth(c.E.GetNode(), bytesPerSecond)
+	c.E.Start()
+	requiredSize := shardCount * valueSize
+	isRebuilt := c.RunUntil(2*time.Duration(requiredSize/bytesPerSecond)*time.Second, func() bool {
+		return !slices.ContainsFunc(c.Shards, func(id kv.ShardID) bool { status, _ := c.E.GetStatus(id); return !status.Serving })
+	})
+	sentSize := uint64(0)
+	for _, source := range []*world.Server{c.A, c.B, c.C, c.D} {
+		sentSize += source.GetCounters().PageBytesSent.Load()
+	}
+	if !isRebuilt || sentSize > 2*uint64(requiredSize) {
+		t.Fatalf("%s E is rebuilt in twice the time that %d bytes take: %t; the sources have sent %d", violationPrefix, requiredSize, isRebuilt, sentSize)
+	}
+}
