@@ -43,6 +43,9 @@ type Options struct {
 	OnFailure func(error)
 	// OnPressureChange, if set, is called from any goroutine when GetPressure has a new result. It must not block.
 	OnPressureChange func()
+
+	// getDiskUsage, if set, replaces the measurement of the file system.
+	getDiskUsage func(path string) (vfs.DiskUsage, error)
 }
 
 // Disk is a server's stored state. One goroutine may use it; Sync and its snapshots are concurrent.
@@ -64,6 +67,9 @@ func Open(options Options) (*Disk, error) {
 	thread, err := sched.NewSyncThread()
 	if err != nil {
 		return nil, err
+	}
+	if options.getDiskUsage == nil {
+		options.getDiskUsage = vfs.Default.GetDiskUsage
 	}
 	d := &Disk{options: options, thread: thread}
 	if err := d.openDatabase(); err != nil {

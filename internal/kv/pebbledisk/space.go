@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 )
@@ -26,6 +24,8 @@ const (
 	reclaimDivisor = 16
 	// compactionPauseFactor limits these compactions to a fifth of the time.
 	compactionPauseFactor = 4
+	// tableEntryOverhead bounds what a table adds to a key and its value.
+	tableEntryOverhead = 16
 )
 
 // spaceManager measures the free space and compacts deleted ranges, in goroutines of its own.
@@ -104,7 +104,7 @@ func (d *Disk) GetPressure() shard.DiskPressure { return shard.DiskPressure(d.sp
 // measurePressure keeps room for a second copy of every table: keys are hashed, so one compaction
 // can rewrite them all before it deletes any.
 func (d *Disk) measurePressure() {
-	usage, err := vfs.Default.GetDiskUsage(d.options.DataDirectory)
+	usage, err := d.options.getDiskUsage(d.options.DataDirectory)
 	if err != nil {
 		d.options.Logger.Warn("cannot measure the free disk space", "directory", d.options.DataDirectory, "error", err)
 		return
@@ -149,7 +149,9 @@ func (d *Disk) Reclaim(lower, upper []byte) {
 // tables have grown. Pebble would do so only after many more writes.
 func (d *Disk) reclaimRanges(ctx context.Context) {
 	var deletedBytes uint64
-	var compactedSize int64
+	// liveSize is the last measured size of the keys that are not deleted, or 0. deletedBytes was measuredDeletedBytes then.
+	var compactedSize, liveSize int64
+	var measuredDeletedBytes uint64
 	for {
 		select {
 		case <-ctx.Done():
@@ -164,18 +166,40 @@ func (d *Disk) reclaimRanges(ctx context.Context) {
 		if !isMuchDeleted && (!mayHaveGarbage || !d.space.isTight.Load()) {
 			continue
 		}
-		// Other files may have taken the reserve, and a compaction that fails would stop the server.
-		if usage, err := vfs.Default.GetDiskUsage(d.options.DataDirectory); err != nil || int64(usage.AvailBytes) < size+2*int64(d.options.MemoryBytes) {
+		if deletedBytes-measuredDeletedBytes > uint64(size)/reclaimDivisor {
+			liveSize, measuredDeletedBytes = 0, deletedBytes
+		}
+		if !d.hasRoomForCompaction(ctx, size, &liveSize) {
 			continue
 		}
 		start := time.Now()
 		if err := d.database.Compact(ctx, []byte{0}, []byte{0xff}, false); err != nil && ctx.Err() == nil {
 			d.options.Logger.Warn("cannot compact deleted records", "directory", d.options.DataDirectory, "error", err)
 		}
-		deletedBytes, compactedSize = 0, d.database.Metrics().Total().TablesSize
+		deletedBytes, measuredDeletedBytes, liveSize, compactedSize = 0, 0, 0, d.database.Metrics().Total().TablesSize
 		signal(d.space.checks)
 		_ = timeutil.Sleep(ctx, compactionPauseFactor*time.Since(start)) // The select above ends the loop.
 	}
+}
+
+// hasRoomForCompaction reports whether the output of a compaction of tableSize bytes fits. Other files may have taken the reserve, and
+// a compaction that fails would stop the server. It measures liveSize anew, unless its last value does not fit either.
+func (d *Disk) hasRoomForCompaction(ctx context.Context, tableSize int64, liveSize *int64) bool {
+	usage, err := d.options.getDiskUsage(d.options.DataDirectory)
+	room := int64(usage.AvailBytes) - 2*int64(d.options.MemoryBytes)
+	if err != nil || room >= tableSize {
+		return err == nil
+	}
+	// A compaction keeps the deleted keys that a snapshot can see.
+	if *liveSize > room || d.database.Metrics().Snapshots.Count > 0 {
+		return false
+	}
+	*liveSize = 0
+	err = d.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
+		*liveSize += int64(len(key) + len(value) + tableEntryOverhead)
+		return ctx.Err() == nil
+	})
+	return err == nil && ctx.Err() == nil && *liveSize <= room
 }
 
 func (d *Disk) estimateDeletedBytes() (total uint64) {

@@ -1,0 +1,46 @@
+package pebbledisk
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/testing/testutil"
+)
+
+func TestDeletedRangeIsFreedWithLessRoomThanTheTables(t *testing.T) {
+	const valueSize, valueCount, memoryBytes = 16 << 10, 512, 256 << 10
+	directory := t.TempDir()
+	var freeBytes atomic.Uint64
+	freeBytes.Store(1 << 40)
+	d, err := Open(Options{
+		DataDirectory: filepath.Join(directory, "data"), MarkerPath: filepath.Join(directory, "marker"), MemoryBytes: memoryBytes,
+		Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) },
+		getDiskUsage: func(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: freeBytes.Load()}, nil },
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, d.Close()) }()
+	for index := range valueCount {
+		d.Set(fmt.Appendf(nil, "k%d%d", index%8, index), make([]byte, valueSize))
+	}
+	require.NoError(t, d.Commit())
+	require.NoError(t, d.database.Flush())
+	size := d.database.Metrics().Total().TablesSize
+	freeBytes.Store(uint64(size / 2))
+	require.False(t, d.hasRoomForCompaction(t.Context(), size, new(int64)))
+
+	snapshot := d.NewSnapshot()
+	d.Reclaim([]byte("k1"), []byte("l"))
+	require.NoError(t, d.Commit())
+	require.False(t, d.hasRoomForCompaction(t.Context(), size, new(int64)), "a snapshot keeps the deleted keys")
+	require.NoError(t, snapshot.Close())
+	testutil.WaitUntil(t, "the tables have shrunk", func() bool {
+		signal(d.space.checks)
+		return d.database.Metrics().Total().TablesSize < size/4
+	})
+}
