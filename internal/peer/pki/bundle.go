@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/secretfile"
@@ -85,6 +86,8 @@ func (b *bundle) save(path string) error {
 
 // verify checks that the authority signed certificate and that it is valid at now.
 func (b *bundle) verify(certificate *x509.Certificate, now time.Time) (Identity, error) {
+	// The authority issues no certificate for the future, so a time before this one or the own one is that of a wrong clock.
+	now = slices.MaxFunc([]time.Time{now, certificate.NotBefore, b.keyPair.Leaf.NotBefore}, time.Time.Compare)
 	options := x509.VerifyOptions{Roots: b.roots, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	if _, err := certificate.Verify(options); err != nil {
 		return Identity{}, err

@@ -127,3 +127,17 @@ func FuzzParseCredentials(f *testing.F) {
 		}
 	})
 }
+
+// A machine can boot with a clock that is years behind.
+func TestClockThatIsBehindAcceptsCertificates(t *testing.T) {
+	authority := newTestAuthority(t)
+	credentials, err := authority.Issue(RoleServer, 1)
+	require.NoError(t, err)
+	certificate := credentials.bundle.keyPair.Leaf
+	_, err = authority.bundle.verify(certificate, time.Unix(0, 0))
+	require.NoError(t, err)
+	_, err = authority.bundle.verify(certificate, certificate.NotAfter.Add(time.Second))
+	require.ErrorContains(t, err, "expired")
+	_, err = newTestAuthority(t).bundle.verify(certificate, time.Unix(0, 0))
+	require.ErrorContains(t, err, "unknown authority")
+}
