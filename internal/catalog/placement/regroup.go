@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -34,6 +35,7 @@ func (p *Planner) PlanMoves(servers []Server, groups []kv.Group, groupsPerServer
 // their number drifts up as the fleet changes. While every server is available and none is being
 // drained, the target therefore also restores groupsPerServer; 0 disables that. Where the domains
 // or the shard count allow no exact solution, it does so only to remove a quarter of the groups.
+// It then also keeps each value and its mirrors from lying all in one group.
 // The target of a target is itself, but a placement on the way to it may have another.
 func PlanTarget(servers []Server, groups []kv.Group, groupsPerServer int) []kv.Group {
 	balanced := applyMoves(groups, Rebalance(servers, groups))
@@ -43,14 +45,37 @@ func PlanTarget(servers []Server, groups []kv.Group, groupsPerServer int) []kv.G
 	}
 	expectedCount, count := getCopysetCount(domains, len(groups)-1, groupsPerServer), CountDistinct(balanced)
 	if count == expectedCount {
-		return balanced
+		return separateCopies(balanced)
 	}
 	regrouped := assignShards(groups, keepCopysets(domains, groups, expectedCount))
 	regrouped = applyMoves(regrouped, Rebalance(servers, regrouped))
 	if newCount := CountDistinct(regrouped); newCount == expectedCount || 4*newCount <= 3*count {
-		return regrouped
+		return separateCopies(regrouped)
 	}
-	return balanced
+	return separateCopies(balanced)
+}
+
+// CheckRegrouping returns an error if the target would lack groups for groupsPerServer, or have that number only
+// with groups that share a quorum. The servers must be available.
+func CheckRegrouping(servers []Server, groups []kv.Group, groupsPerServer int) error {
+	groups = applyMoves(groups, Rebalance(servers, groups))
+	domains, isStable := listStableMembers(servers, groups)
+	if !isStable || groupsPerServer == 1 {
+		return nil
+	}
+	copysets := listCopysetsByUse(PlanTarget(servers, groups, groupsPerServer))
+	expectedCount := getCopysetCount(domains, MaxShardCount, groupsPerServer)
+	if len(copysets) < expectedCount {
+		return fmt.Errorf("%d shards cannot be spread evenly over %d groups of these servers", len(groups)-1, expectedCount)
+	}
+	search := copysetSearch{memberships: map[kv.ServerID][]int{}}
+	for _, members := range keepCopysets(domains, groups, expectedCount) {
+		if search.hasQuorumOverlap(&members) {
+			return fmt.Errorf("two of %d groups would have over %d servers in common", expectedCount, kv.ParityFragments)
+		}
+		search.add(members)
+	}
+	return nil
 }
 
 // CountDistinct returns the number of different sets of servers among groups.

@@ -1,0 +1,17 @@
+# N77: `cluster regroup` did nothing, or created groups that shared four servers
+
+**Found by** the independent check of the storage core.
+
+**How it showed.** Four groups for each of 20 servers left each in one. Three for each of 10 gave two groups with four servers in common. Both exited with 0.
+
+**Cause.** The command stored any number from 1 to 10. The planner drops a result in which even shares split groups, and takes its best result if the
+fleet is too small for an overlap of two.
+
+**Fix.** The command first plans the target for the present servers, and refuses a number that this does not reach, or reaches only with such an overlap.
+Accepting the inexact result instead would create split groups, which share four servers.
+
+**What remains.** `init` accepts such a number, and a fleet can shrink below what its number needs.
+
+**Cost.** One plan for each command.
+
+**Test.** `TestUnreachableNumberOfGroupsIsRefused`.
