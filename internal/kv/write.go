@@ -157,8 +157,8 @@ type Repetition struct {
 	Code uint8
 	// AgeSeconds is the time from the arrival of the first copy to that of this one, from 0 to 255.
 	AgeSeconds uint8
-	// WouldChange says that this copy would have changed a value, had it been applied.
-	WouldChange bool
+	// WouldDiffer says that this copy, taken for a new message, might have changed a value or been rejected.
+	WouldDiffer bool
 }
 
 // Outcome is the acknowledged result of a Write. Only Applied changes anything.

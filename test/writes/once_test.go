@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -25,6 +26,11 @@ func TestCopyOfAnUpdateIsNotAppliedByAnyFrontEnd(t *testing.T) {
 	first, refused := c.SignUpdate(creation), c.SignUpdate(refusedCreation)
 
 	c.Nodes[0].ExpectRCode(first, dns.RcodeSuccess)
+	// An early copy may be another client's equal update, whose prerequisite fails. It is a late one if the first was slow.
+	rcode, err := c.Nodes[1].TrySend("udp", first)
+	require.NoError(t, err)
+	require.Contains(t, []int{dns.RcodeServerFailure, dns.RcodeSuccess}, rcode)
+	time.Sleep(3 * time.Second)
 	c.Nodes[1].ExpectRCode(first, dns.RcodeSuccess)
 	c.Nodes[1].ExpectRCode(refused, dns.RcodeYXDomain)
 	c.Nodes[2].ExpectRCode(c.SignUpdate(deletion), dns.RcodeSuccess)

@@ -187,7 +187,8 @@ func TestRepeatedTransactionAppliesOnce(t *testing.T) {
 	}
 	creation := append(setText("1", "new", "b"), "nxdomain new")
 	require.Equal(t, dns.RcodeSuccess, send(1, 700, creation...))
-	require.Equal(t, dns.RcodeSuccess, send(1, 700, creation...), "a copy while the name exists")
+	require.Equal(t, dns.RcodeServerFailure, send(1, 700, creation...), "an early copy, which may be another client's update")
+	require.Equal(t, dns.RcodeSuccess, send(1, 700+minRetransmissionSeconds, creation...), "a copy while the name exists")
 	require.Equal(t, dns.RcodeYXDomain, send(2, 701, creation...))
 	require.Equal(t, dns.RcodeSuccess, send(3, 702, "delete new", "delete b"))
 	require.Equal(t, dns.RcodeSuccess, send(1, 710, creation...), "a copy after the deletion")

@@ -123,7 +123,7 @@ func (j *joint) evaluate(stored []kv.ReadResult, changes []zone.ValueChange, pos
 			return nil, false, &ConflictError{}
 		}
 		if first, isCopy := current.findFirstCopy(receipts[:number]); isCopy {
-			first.WouldChange = len(values) > 0
+			first.WouldDiffer = len(values) > 0 || rejected != nil
 			current.err = newRepetitionError(first)
 			continue
 		}

@@ -15,7 +15,7 @@ import (
 
 // minRetransmissionSeconds is the age from which a copy of a message is taken for a retransmission.
 // Two updates with the same content, ID and second of signing are the same bytes. An earlier copy
-// may therefore be a new update, which must not be acknowledged if its changes are missing.
+// may therefore be a new update, which must not be acknowledged if its changes are missing or its prerequisites fail.
 const minRetransmissionSeconds = 3
 
 var errNoReceipts = errors.New("the cluster cannot tell whether a message of this age has been applied: sign the update again")
@@ -29,7 +29,7 @@ type RepetitionError struct {
 func (*RepetitionError) Error() string { return "repeated message, not applied again" }
 
 func newRepetitionError(first kv.Repetition) error {
-	if first.Code == dns.RcodeSuccess && first.WouldChange && first.AgeSeconds < minRetransmissionSeconds {
+	if first.Code == dns.RcodeSuccess && first.WouldDiffer && first.AgeSeconds < minRetransmissionSeconds {
 		return &RepetitionError{RCode: dns.RcodeServerFailure}
 	}
 	return &RepetitionError{RCode: int(first.Code)}
@@ -100,7 +100,7 @@ func (e *execution) checkReceipts(ctx context.Context, state *catalog.State, key
 			return fmt.Errorf("look for an earlier copy of the message: %w", result.Err)
 		}
 		if result.Outcome == kv.Repeated {
-			result.Repetition.WouldChange = true // It is not known, and may be so.
+			result.Repetition.WouldDiffer = true // It is not known, and may be so.
 			return newRepetitionError(result.Repetition)
 		}
 	}

@@ -236,3 +236,23 @@ func TestRefusalOfAZoneThatIsCreatedMeanwhileFindsTheAppliedCopy(t *testing.T) {
 	require.Equal(t, dns.RcodeSuccess, send(f.startFrontEnd()))
 	f.requireText("1", "a")
 }
+
+// Two clients with one key have signed the same bytes. Only one of them may take the change for its own.
+func TestEqualConditionalUpdatesAreNotBothAcknowledged(t *testing.T) {
+	for _, labels := range [][]string{{"a"}, {"a", "b"}, {"b", "a"}} {
+		f := newFixture(t)
+		send := func(fingerprint uint64, age int64, commands ...string) int {
+			front, once := f.startFrontEnd(), kv.Once{Fingerprint: fingerprint, Expiry: 3900, ReceivedAt: 3600 + age}
+			defer front.WaitForCleanups()
+			return front.Apply(t.Context(), Request{Update: parseUpdate(t, commands...), Credential: front.credential, Once: once}).RCode
+		}
+		increment := append([]string{`yxrrset a TXT "0"`}, setText("1", labels...)...)
+		require.Equal(t, dns.RcodeSuccess, send(1, 0, increment...))
+		require.Equal(t, dns.RcodeServerFailure, send(1, 0, increment...), "labels %v", labels)
+		require.Equal(t, dns.RcodeSuccess, send(1, minRetransmissionSeconds, increment...))
+
+		// This copy would succeed and change nothing as a new update too.
+		replacement := append([]string{"yxrrset a TXT"}, setText("2", labels...)...)
+		require.Equal(t, []int{dns.RcodeSuccess, dns.RcodeSuccess}, []int{send(2, 0, replacement...), send(2, 0, replacement...)})
+	}
+}

@@ -84,7 +84,7 @@ func (e *execution) tryStoreRefusal(ctx context.Context, state *catalog.State, r
 		},
 	})
 	if repeated, isRepeated := errors.AsType[*transaction.RepeatedError](err); isRepeated {
-		repeated.WouldChange = true // It is not known, and may be so.
+		repeated.WouldDiffer = true // It is not known, and may be so.
 		return newRepetitionError(repeated.Repetition)
 	}
 	if failure := findRoutingFailure(err); failure != nil {

@@ -116,7 +116,6 @@ func (e *Entry) Evaluate(write *kv.Write, index kv.Index) (effect Effect, isComp
 	if e.isCanceled && effect.Outcome == kv.Applied {
 		effect.Outcome = kv.Canceled
 	}
-	// The changes of a canceled write still count for Repetition.WouldChange, since its sender would try them in another way.
 	for once := range write.AllOnces {
 		if e.checkReceipt(once, &effect) {
 			return effect, true
@@ -169,7 +168,7 @@ func (e *Entry) evaluateKey(key kv.Key, operation []byte) (output []byte) {
 func (e *Entry) checkReceipt(once *kv.Once, effect *Effect) (isRepeated bool) {
 	if first, found := e.State.FindReceipt(once); found {
 		age := min(max(int16(uint16(once.ReceivedAt)-first.ReceivedAt), 0), 255)
-		repetition := kv.Repetition{Code: first.Code, AgeSeconds: uint8(age), WouldChange: len(e.changes) > 0 || e.isBlocked}
+		repetition := kv.Repetition{Code: first.Code, AgeSeconds: uint8(age), WouldDiffer: len(e.changes) > 0 || e.isBlocked || e.isCanceled || e.code != 0}
 		*effect = Effect{Outcome: kv.Repeated, Output: encodeRepetition(repetition)}
 		return true
 	}

@@ -81,7 +81,7 @@ func TestOnlyAFinalEvaluationStoresAReceipt(t *testing.T) {
 	once.ReceivedAt += 4
 	result := write("c", once)
 	require.Equal(t, kv.Repeated, result.Outcome)
-	require.Equal(t, kv.Repetition{Code: 7, AgeSeconds: 4, WouldChange: true}, result.Repetition)
+	require.Equal(t, kv.Repetition{Code: 7, AgeSeconds: 4, WouldDiffer: true}, result.Repetition)
 	require.Equal(t, "ab", string(store.ListItems(1)[0].Value))
 }
 

@@ -24,7 +24,7 @@ func (e *Entry) EncodePublication() []byte {
 
 func encodeRepetition(repetition kv.Repetition) []byte {
 	encoded := []byte{repetition.Code, repetition.AgeSeconds, 0}
-	if repetition.WouldChange {
+	if repetition.WouldDiffer {
 		encoded[2] = 1
 	}
 	return encoded
@@ -43,7 +43,7 @@ func ParseResult(kind kv.WriteKind, result kv.WriteResult) kv.WriteResult {
 		if len(encoded) != repetitionSize {
 			return kv.WriteResult{Err: errors.Join(errMalformedResult, kv.ErrUnknownOutcome)}
 		}
-		result.Output, result.Repetition = nil, kv.Repetition{Code: encoded[0], AgeSeconds: encoded[1], WouldChange: encoded[2] != 0}
+		result.Output, result.Repetition = nil, kv.Repetition{Code: encoded[0], AgeSeconds: encoded[1], WouldDiffer: encoded[2] != 0}
 	case kind == kv.WritePublish && len(encoded) == publicationSize:
 		result.Output, result.Publication = nil, kv.Publication{
 			ReceiptExpiry: int64(binary.BigEndian.Uint64(encoded)), Time: time.Unix(0, int64(binary.BigEndian.Uint64(encoded[8:]))),

@@ -445,7 +445,7 @@ func (a *attempt) writeDecision(ctx context.Context, failure error) error {
 				return &ConflictError{} // The checks of the next attempt find the receipt.
 			}
 			// The shard knows only of the change to the status record.
-			result.Repetition.WouldChange = failure == nil && slices.ContainsFunc(a.results, isChange)
+			result.Repetition.WouldDiffer = failure != nil || slices.ContainsFunc(a.results, isChange)
 			return checkRepeated(result)
 		case kv.Applied:
 			if a.phase = decision; releasesHome {

@@ -171,9 +171,6 @@ func (r *Recorder) sendUpdate(target *register, operation Operation) Operation {
 		operation.Outcome = Rejected
 	case response.Rcode == dns.RcodeRefused && r.isRefusalAllowed(target, describeFailure(response)):
 		operation.Outcome, operation.Detail = NotApplied, describeFailure(response)
-		if r.options.ResendsUpdates {
-			operation.Outcome = Unknown // The copy may still apply.
-		}
 	default:
 		operation.Outcome, operation.Detail = Invalid, describeFailure(response)
 	}
