@@ -87,7 +87,10 @@ func (h *Handler) importZone(e *exchange, apex catalog.Name, body *createRequest
 	}
 	ctx, cancel := context.WithTimeout(e.request.Context(), catalogTimeout)
 	defer cancel()
-	if _, err = h.backend.Zones.Import(ctx, source, zoneio.Options{Origin: []byte(apex)}); err != nil {
+	rejectRisk := func(risk error) error {
+		return newError(http.StatusUnprocessableEntity, "%w: delete its line %q to create the zone anyway", risk, zoneio.ExportStartComment)
+	}
+	if _, err = h.backend.Zones.Import(ctx, source, zoneio.Options{Origin: []byte(apex), AcceptRisk: rejectRisk}); err != nil {
 		return err
 	}
 	// Format 1 ignores the settings.

@@ -48,3 +48,12 @@ func TestImportChecksAnExportOfTheAPI(t *testing.T) {
 	require.ErrorIs(t, replaceZone(current[:strings.LastIndex(current, ";")]), zoneio.ErrIncompleteExport)
 	require.NoError(t, replaceZone(current))
 }
+
+func TestTruncatedExportCreatesNoZone(t *testing.T) {
+	f := newFixture(t)
+	text := f.expectStatus(http.StatusOK, http.MethodGet, examplePath+"/export", "")
+	f.expectStatus(http.StatusNoContent, http.MethodDelete, examplePath, "")
+	body := `{"name":"example.","zone":` + encodeJSON(text[:strings.LastIndex(text, ";")]) + `}`
+	require.Contains(t, f.expectStatus(http.StatusUnprocessableEntity, http.MethodPost, zonesPath, body), "truncated")
+	f.expectStatus(http.StatusNotFound, http.MethodGet, examplePath, "")
+}
