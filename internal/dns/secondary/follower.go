@@ -71,6 +71,8 @@ type followedZone struct {
 	retryDelay time.Duration
 	// isNotified says that a NOTIFY has arrived since the last attempt began.
 	isRunning, isNotified bool
+	// isAnsweringNotify says that a NOTIFY preceded the running attempt, and hasFailedHere that this member's last attempt failed.
+	isAnsweringNotify, hasFailedHere bool
 }
 
 // Run follows the zones until ctx is done. It refreshes each of them first, since a NOTIFY may have been missed.
@@ -139,7 +141,7 @@ func (f *Follower) startLocked(name catalog.Name, followed *followedZone) {
 		return
 	}
 	ctx := f.ctx
-	followed.isRunning, followed.isNotified = true, false
+	followed.isRunning, followed.isAnsweringNotify, followed.isNotified = true, followed.isNotified, false
 	f.runningCount++
 	f.refreshes.Go(func() {
 		err := f.refreshZone(ctx, name, followed)
@@ -162,7 +164,11 @@ func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed 
 		return errNotSecondary
 	}
 	f.loadStatus(ctx, served, followed)
-	result, err := f.refreshFromAny(ctx, served)
+	if !followed.hasFailedHere {
+		defer singleton.BeginWork(ctx)()
+	}
+	result, err := f.refreshFromAny(ctx, served, followed.isAnsweringNotify)
+	followed.hasFailedHere = err != nil
 	if ctx.Err() != nil {
 		return err
 	}
@@ -185,6 +191,11 @@ func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed 
 		}
 	}
 	f.recordStatus(ctx, served, followed, status)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if result.needsRepetition && time.Until(followed.dueAt) > silentInterval {
+		followed.dueAt = time.Now().Add(silentInterval)
+	}
 	return err
 }
 

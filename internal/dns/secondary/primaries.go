@@ -53,13 +53,19 @@ func (f *Follower) hasTimedOut(address netip.AddrPort) bool {
 	return !f.getPrimaryLocked(address).silentUntil.IsZero()
 }
 
+func (f *Follower) isSilent(address netip.AddrPort) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return time.Now().Before(f.getPrimaryLocked(address).silentUntil)
+}
+
 // errPostponed means that a primary has timed out for another zone, so that the zone asks its other primaries first.
 var errPostponed = errors.New("the primary has not answered an earlier request")
 
 // refreshFromAny refreshes from the first primary that succeeds, and then from each later one that has a newer
 // serial. A NOTIFY may have come from any of them (RFC 1996, section 3.11), and the first may have stopped changing.
 // While the zone's time to expiry is reduced, it also asks those with an equal serial, which may report more.
-func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone) (_ confirmation, err error) {
+func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isNotified bool) (_ confirmation, err error) {
 	addresses := slices.Clone(served.GetSettings().Primary.Addresses)
 	for index, listedCount := 0, len(addresses); index < len(addresses); index++ {
 		address := addresses[index]
@@ -72,10 +78,16 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone) (_ 
 			err = errors.Join(err, fmt.Errorf("primary %s: %w", address, attemptErr))
 			continue
 		}
+		hasSkipped := false
 		for _, fallback := range addresses[index+1:] {
 			// A full transfer gives the zone a new ID.
 			if served = f.findSuccessor(served); served == nil {
 				break
+			}
+			// A NOTIFY that no other primary explains shows that a silent one may be back.
+			if f.isSilent(fallback) && (!isNotified || result.hasNewSerial) {
+				hasSkipped = true
+				continue
 			}
 			if !f.hasNewerSerial(ctx, served, fallback, result.age > 0) {
 				continue
@@ -89,6 +101,7 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone) (_ 
 				f.Logger.Warn("cannot transfer a newer serial", "zone", served.Name.String(), "primary", fallback, "error", err)
 			}
 		}
+		result.needsRepetition = isNotified && hasSkipped
 		return result, nil
 	}
 	return confirmation{}, err
@@ -115,13 +128,6 @@ func (f *Follower) refreshInSlot(ctx context.Context, served *catalog.Zone, addr
 
 // hasNewerSerial returns false if either serial is unavailable. With acceptsEqual, an equal serial counts too.
 func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort, acceptsEqual bool) bool {
-	f.mutex.Lock()
-	primary := f.getPrimaryLocked(address)
-	isSilent := time.Now().Before(primary.silentUntil)
-	f.mutex.Unlock()
-	if isSilent {
-		return false
-	}
 	queryContext, cancel := context.WithTimeout(ctx, serialQueryTimeout)
 	defer cancel()
 	server := NewServer(served.GetSettings().Primary, address, f.GetSources()...)

@@ -1,6 +1,7 @@
 package secondary
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 )
@@ -107,4 +109,32 @@ func TestPrimaryThatHasTimedOutIsAskedLast(t *testing.T) {
 	follower.primaries[first].silentUntil = time.Now()
 	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, &followedZone{}))
 	require.False(t, follower.hasTimedOut(first), "a serial query has succeeded")
+}
+
+func TestNotifyReachesAPrimaryThatHasTimedOut(t *testing.T) {
+	for fallbackSerial, expected := range map[int]string{1: "serial 3, 0 old", 2: "serial 2, 0 old"} {
+		f := newFixture(t)
+		first, fallback := startPrimary(t, func(uint16) int { return 3 }), startPrimary(t, func(uint16) int { return fallbackSerial })
+		require.NoError(t, f.followPrimaries(1, first, fallback))
+		follower, followed := f.newFollower(), &followedZone{isAnsweringNotify: true}
+		follower.recordResponse(first, os.ErrDeadlineExceeded)
+		require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, followed))
+		require.Equal(t, expected, f.describeZone())
+		if fallbackSerial == 2 {
+			require.LessOrEqual(t, time.Until(followed.dueAt), silentInterval, "the first primary was not asked")
+		}
+	}
+}
+
+func TestIncrementalTransferPostponesAMove(t *testing.T) {
+	f, isRequested, isReleased := newFixture(t), make(chan struct{}, 1), make(chan struct{})
+	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { isRequested <- struct{}{}; <-isReleased; return 1 })))
+	service := &singleton.Service{Run: func(ctx context.Context) { _ = f.newFollower().refreshZone(ctx, f.served.Name, &followedZone{}) }}
+	service.Update(t.Context(), singleton.View{IsEligible: true})
+	<-isRequested
+	service.Update(t.Context(), singleton.View{IsEligible: true})
+	isBusy := service.GetState().IsBusy
+	close(isReleased)
+	service.Wait()
+	require.True(t, isBusy)
 }

@@ -55,6 +55,8 @@ type confirmation struct {
 	// age is the part of the EXPIRE time that the primary has used, if it is a secondary itself (RFC 7314).
 	age          time.Duration
 	hasNewSerial bool
+	// needsRepetition says that a NOTIFY may have come from a silent primary, which was not asked.
+	needsRepetition bool
 }
 
 // refreshFrom brings the zone to the serial of one primary.
