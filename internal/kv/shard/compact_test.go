@@ -122,7 +122,7 @@ func FuzzDecodeCompact(f *testing.F) {
 		_ = decodeEnvelope(data, &envelope{})
 		_ = new(decodedEntry).decode(1, data)
 		if request, err := DecodeRequest(data); err == nil && isCompact(data) {
-			again, err := DecodeRequest(request.Encode(kv.Format2))
+			again, err := DecodeRequest(request.Encode(kv.LatestFormat))
 			require.NoError(t, err)
 			require.Equal(t, request, again)
 		}
