@@ -47,19 +47,20 @@ func (c *nameServerCache) putEntry(name catalog.Name, entry nameServerEntry) {
 	c.entries[name] = entry
 }
 
-// listNameServers uses an outdated list only while reads of the apex fail, so that the loss of its shard does not stop the
-// updates of the others. One call then reads it again, and the others do not wait.
+// listNameServers keeps a list in use while every read of the apex since has failed, so that the loss of its shard does not stop the
+// updates of the others. One call then reads it again, and the others do not wait. After a gap between the reads, the apex may have changed.
 func (c *Coordinator) listNameServers(ctx context.Context, state *catalog.State, served *catalog.Zone) ([]catalog.Name, error) {
 	cached, now := c.nameServers.getEntry(served.Name), c.now()
 	isCached := cached.zoneID == served.ID
 	if isCached && now.Sub(cached.readAt).Abs() < nameServerCacheTTL {
 		return cached.hosts, nil
 	}
-	if isCached && cached.hasFailed && now.Sub(cached.readAt).Abs() < 2*nameServerCacheTTL {
+	isRecent := isCached && now.Sub(cached.readAt).Abs() < 2*nameServerCacheTTL
+	if isRecent && cached.hasFailed {
 		c.nameServers.putEntry(served.Name, nameServerEntry{served.ID, now, cached.hosts, true})
 	}
 	result, err := ReadStripe(ctx, c.store, state.MakeKey(served.ID, served.Layout.Apex))
-	if err != nil && isCached {
+	if err != nil && isRecent {
 		c.nameServers.putEntry(served.Name, nameServerEntry{served.ID, c.now(), cached.hosts, true})
 		return cached.hosts, nil //nolint:nilerr // The next interval reads the apex again.
 	} else if err != nil {

@@ -16,32 +16,53 @@ import (
 	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
-func TestUpdateBesideAReadOfTheApexUsesNoOutdatedNameServers(t *testing.T) {
-	process := querytest.NewCluster(t, "$ORIGIN test.\n@ 60 SOA ns admin 1 1 1 1 1\n@ NS ns\n")
+// startRegistrar returns a cluster, and a function that adds an address to ns2 as a registrar, after advancing its front end's clock.
+func startRegistrar(t *testing.T) (process *querytest.Process, addAddress func(elapsed time.Duration) error) {
+	process = querytest.NewCluster(t, "$ORIGIN test.\n@ 60 SOA ns admin 1 1 1 1 1\n@ NS ns\n")
 	credential, _ := catalog.NewAPIToken("registrar", catalog.Scope{Types: []uint16{dns.TypeNS, dns.TypeA}})
 	require.NoError(t, process.Catalog.CreateCredential(t.Context(), credential))
 	var clockOffset atomic.Int64
+	start := time.Now()
 	coordinator := update.NewCoordinator(process.Store, process.Catalog, update.Options{
-		Now: func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) },
+		Now: func() time.Time { return start.Add(time.Duration(clockOffset.Load())) },
 	})
-	addAddress := func() error {
+	return process, func(elapsed time.Duration) error {
+		clockOffset.Add(int64(elapsed))
 		record := testutil.RequireValue(zone.NewRecord(querytest.ParseRecord(t, "ns2.test. 60 A 192.0.2.1")))
 		changes := &zone.Update{Zone: zone.TrimLabel(record.Name), Changes: []zone.Change{{Kind: zone.AddRecord, Record: record}}}
 		return coordinator.Apply(t.Context(), update.Request{Update: changes, Credential: process.Catalog.GetState().FindCredential(credential.Kind, credential.Name)}).Err
 	}
-	require.NoError(t, addAddress())
+}
+
+func TestUpdateBesideAReadOfTheApexUsesNoOutdatedNameServers(t *testing.T) {
+	process, addAddress := startRegistrar(t)
+	require.NoError(t, addAddress(0))
 	process.Update("test.", "add @ 60 NS ns2.test.")
 	process.Coordinator.WaitForCleanups()
-	clockOffset.Store(int64(time.Minute))
 
 	var isReading atomic.Bool
 	var concurrentErr error
 	process.Store.ReadHook = func(key kv.Key) error {
 		if key == process.GetKey("test.") && !isReading.Swap(true) {
-			concurrentErr = addAddress()
+			concurrentErr = addAddress(0)
 		}
 		return nil
 	}
-	require.ErrorIs(t, addAddress(), update.ErrForbidden)
+	require.ErrorIs(t, addAddress(time.Minute), update.ErrForbidden)
 	require.ErrorIs(t, concurrentErr, update.ErrForbidden)
+}
+
+func TestOnlyARecentListOfNameServersOutlastsAnOutage(t *testing.T) {
+	process, addAddress := startRegistrar(t)
+	require.NoError(t, addAddress(0))
+	process.Store.ReadHook = func(key kv.Key) error {
+		if key == process.GetKey("test.") {
+			return kv.ErrNoQuorum
+		}
+		return nil
+	}
+	for range 10 {
+		require.NoError(t, addAddress(1100*time.Millisecond))
+	}
+	require.ErrorIs(t, addAddress(time.Minute), kv.ErrNoQuorum)
 }
