@@ -21,6 +21,7 @@ func TestExtendKeepsAnExistingAlias(t *testing.T) {
 func TestConditionOutsideAnRRsetIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.expectStatus(http.StatusBadRequest, http.MethodPatch, examplePath, addField(formatPatch(formatEdit("DELETE", "www.example.", "A")), `"if_version":"1.1"`))
+	f.expectStatus(http.StatusBadRequest, http.MethodPatch, examplePath+"?if_version=1.1", formatPatch(formatEdit("DELETE", "www.example.", "A")))
 	f.expectRecords(formatNamePath("www.example."), "www.example. 300 A 192.0.2.1", `www.example. 300 TXT "public"`)
 }
 

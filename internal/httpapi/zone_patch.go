@@ -112,6 +112,8 @@ func (h *Handler) parsePatch(e *exchange, apex catalog.Name, content []byte) (re
 		return request, err
 	case body.RRsets == nil:
 		return request, newError(http.StatusUnprocessableEntity, "rrsets is missing")
+	case e.request.URL.Query().Has("if_version") || e.request.URL.Query().Has("if_absent"):
+		return request, newError(http.StatusBadRequest, "a condition in the query string is not supported: set it in an RRset")
 	case e.request.Header.Get("If-Match") != "" || e.request.Header.Get("If-None-Match") != "":
 		return request, newError(http.StatusBadRequest, "conditional headers are not supported: set if_version or if_absent in an RRset")
 	}
