@@ -54,3 +54,20 @@ func TestCostOfAnEvaluationIsNotQuadratic(t *testing.T) {
 		require.Less(t, ratio, int64(10*growthFactor), "growth of the CPU time for many %s", shape)
 	}
 }
+
+func TestSmallChangeOfALargeNameCostsLittleMoreThanDecodingIt(t *testing.T) {
+	layout, name := zone.Layout{Apex: []byte("\x04test\x00")}, []byte("\x01a\x04test\x00")
+	stripe := zone.Stripe{Name: name}
+	for index := range 40_000 {
+		stripe.Records = append(stripe.Records, zone.Record{Name: name, Type: uint16(65280 + index/4000), Data: binary.BigEndian.AppendUint16(nil, uint16(index))})
+	}
+	value, err := stripe.AppendValue(nil, layout.Apex)
+	require.NoError(t, err)
+	update := zone.Update{Zone: layout.Apex}
+	for index := 0; index < len(stripe.Records); index += 4000 {
+		update.Changes = append(update.Changes, zone.Change{Kind: zone.DeleteRecord, Record: stripe.Records[index]})
+	}
+	operations, err := update.Split(&layout, 0)
+	require.NoError(t, err)
+	require.Less(t, testing.AllocsPerRun(1, func() { require.True(t, zone.Evaluate(value, 1, operations[0].Data).Changed) }), 1000.0)
+}

@@ -217,8 +217,7 @@ func (e *editor) replaceSOA(node *nodeEdit, record Record) bool {
 	if served := stored.GetSerial(e.now); !IsSerialNewer(serial, served) {
 		record.Data = CopyWithSerial(record.Data, served+1)
 	}
-	node.deleteRRset(typeSOA)
-	node.putRecord(&record)
+	node.replaceRRset(&record)
 	node.deleteRRset(dns.TypeZONEMD) // See Stripe.RemoveZoneDigest.
 	if stored.FollowsClock() {
 		e.StoredAt = e.now

@@ -3,62 +3,65 @@ package zone
 import (
 	"maps"
 	"slices"
-
-	"github.com/miekg/dns"
-
-	"github.com/stripedns/stripedns/internal/dns/dnswire"
+	"sort"
 )
 
-// A WKS record replaces the one with the same address and protocol, which are its first bytes (RFC 2136, section 1.1.5).
-const typeWKS, wksKeySize = 11, 5
-
-// nodeEdit holds the records of one name while changes are applied to them. Each change takes constant time, however large the
+// nodeEdit holds the records of one name while changes are applied to them. Each change costs a few binary searches, however large the
 // name is, because a leader evaluates in the loop that serves all its shards.
 type nodeEdit struct {
 	isApex bool
 	// hadDNAMEAtCut says that the name had the pair that only CheckStoredRecords allows. Either RRset may then be replaced.
 	hadDNAMEAtCut bool
-	// rrsets has no empty element.
+	// stored is sorted by CompareRecords. Each element of rrsets takes the place of its records of that type.
+	stored []Record
 	rrsets map[uint16]*rrsetEdit
-	// aliasConflictCount is the number of rrsets that exclude a CNAME record.
+	// aliasConflictCount is the number of records that exclude a CNAME record.
 	aliasConflictCount int
 }
 
-type rrsetEdit struct {
-	// records is indexed by makeDataKey.
-	records map[string]Record
-	// wksKeys lists the keys of the WKS records by their address and protocol. Some may have been deleted.
-	wksKeys map[string][]string
-	// ttl replaces that of every record if hasTTL is set.
-	ttl    uint32
-	hasTTL bool
-}
-
 func newNodeEdit(records []Record, isApex bool) *nodeEdit {
-	node := &nodeEdit{isApex: isApex, rrsets: map[uint16]*rrsetEdit{}}
+	node := &nodeEdit{isApex: isApex, stored: records, rrsets: map[uint16]*rrsetEdit{}}
 	for index := range records {
-		node.putRecord(&records[index])
+		node.addAliasConflicts(records[index].Type, 1)
 	}
-	node.hadDNAMEAtCut = node.rrsets[typeDNAME] != nil && node.rrsets[typeNS] != nil
+	node.hadDNAMEAtCut = node.countRecords(typeDNAME) > 0 && node.countRecords(typeNS) > 0
 	return node
 }
 
-// makeDataKey returns a string that is equal for two records of an RRset if compareData finds them equal.
-func makeDataKey(record *Record) string {
-	start, end, isValid := getDataLayout(record.Type).findNames(record.Data)
-	if !isValid || start == end {
-		return string(record.Data)
-	}
-	return string(append(dnswire.AppendLower(slices.Clip(record.Data[:start]), record.Data[start:end]), record.Data[end:]...))
+// findType returns the range of the sorted records of one name that have recordType.
+func findType(records []Record, recordType uint16) (start, end int) {
+	return sort.Search(len(records), func(index int) bool { return records[index].Type >= recordType }),
+		sort.Search(len(records), func(index int) bool { return records[index].Type > recordType })
 }
 
-func getWKSKey(record *Record) string { return string(record.Data[:min(len(record.Data), wksKeySize)]) }
-
-func (n *nodeEdit) countAliasConflicts(recordType uint16) int {
-	if recordType != typeCNAME && areConflicting(typeCNAME, recordType, n.isApex) {
-		return 1
+func (n *nodeEdit) countRecords(recordType uint16) int {
+	if set := n.rrsets[recordType]; set != nil {
+		return set.count
 	}
-	return 0
+	start, end := findType(n.stored, recordType)
+	return end - start
+}
+
+func (n *nodeEdit) getRRset(recordType uint16) *rrsetEdit {
+	if n.rrsets[recordType] == nil {
+		start, end := findType(n.stored, recordType)
+		n.rrsets[recordType] = &rrsetEdit{stored: n.stored[start:end], count: end - start}
+	}
+	return n.rrsets[recordType]
+}
+
+// editRRset applies edit to the RRset of recordType.
+func (n *nodeEdit) editRRset(recordType uint16, edit func(*rrsetEdit)) {
+	set := n.getRRset(recordType)
+	previousCount := set.count
+	edit(set)
+	n.addAliasConflicts(recordType, set.count-previousCount)
+}
+
+func (n *nodeEdit) addAliasConflicts(recordType uint16, count int) {
+	if recordType != typeCNAME && areConflicting(typeCNAME, recordType, n.isApex) {
+		n.aliasConflictCount += count
+	}
 }
 
 // isConflicting reports whether the name has another type that excludes recordType.
@@ -67,99 +70,64 @@ func (n *nodeEdit) isConflicting(recordType uint16) bool {
 		return n.aliasConflictCount > 0
 	}
 	return slices.ContainsFunc([]uint16{typeCNAME, typeDNAME, typeNS}, func(other uint16) bool {
-		return other != recordType && n.rrsets[other] != nil && areConflicting(recordType, other, n.isApex || n.hadDNAMEAtCut)
+		return other != recordType && areConflicting(recordType, other, n.isApex || n.hadDNAMEAtCut) && n.countRecords(other) > 0
 	})
-}
-
-// putRecord adds record, or replaces the one with the same data.
-func (n *nodeEdit) putRecord(record *Record) *rrsetEdit {
-	set, key := n.rrsets[record.Type], makeDataKey(record)
-	if set == nil {
-		set = &rrsetEdit{records: map[string]Record{}}
-		n.rrsets[record.Type] = set
-		n.aliasConflictCount += n.countAliasConflicts(record.Type)
-	}
-	if set.records[key] = *record; record.Type == typeWKS {
-		if set.wksKeys == nil {
-			set.wksKeys = map[string][]string{}
-		}
-		set.wksKeys[getWKSKey(record)] = append(set.wksKeys[getWKSKey(record)], key)
-	}
-	return set
 }
 
 // addRecord takes any type but SOA. It returns false if the record is ignored.
 func (n *nodeEdit) addRecord(record *Record, isStrict bool) bool {
-	switch set := n.rrsets[record.Type]; {
+	switch {
 	case n.isConflicting(record.Type):
 		return false
-	case set == nil:
-	case record.Type == typeWKS:
-		for _, key := range set.wksKeys[getWKSKey(record)] {
-			delete(set.records, key)
-		}
-		delete(set.wksKeys, getWKSKey(record))
-	case isSingleton(record.Type):
-		// Only RFC 2136 lets an addition replace a record.
-		if _, isPresent := set.records[makeDataKey(record)]; isStrict && !isPresent {
-			return false
-		}
-		clear(set.records)
+	case !isSingleton(record.Type):
+		n.editRRset(record.Type, func(set *rrsetEdit) { set.addRecord(record) })
+	case isStrict && n.countRecords(record.Type) > 0 && !n.getRRset(record.Type).hasRecord(record):
+		return false // Only RFC 2136 lets an addition replace a record.
+	default:
+		n.replaceRRset(record)
 	}
-	set := n.putRecord(record)
-	set.ttl, set.hasTTL = record.TTL, record.Type != dns.TypeRRSIG
 	return true
 }
 
+// replaceRRset makes record the only one of its type.
+func (n *nodeEdit) replaceRRset(record *Record) {
+	n.editRRset(record.Type, func(set *rrsetEdit) { *set = rrsetEdit{stored: []Record{*record}, count: 1} })
+}
+
 func (n *nodeEdit) deleteRRset(recordType uint16) {
-	if n.rrsets[recordType] != nil {
-		delete(n.rrsets, recordType)
-		n.aliasConflictCount -= n.countAliasConflicts(recordType)
-	}
+	n.editRRset(recordType, func(set *rrsetEdit) { *set = rrsetEdit{} })
 }
 
 // deleteRecords leaves the apex its SOA record. Unless isStrict is set, it also leaves it an NS record (RFC 2136, section 3.4.2).
 func (n *nodeEdit) deleteRecords(change *Change, isStrict bool) {
-	switch set := n.rrsets[change.Type]; {
+	switch {
 	case change.Kind == DeleteName:
-		previous := n.rrsets
-		n.rrsets, n.aliasConflictCount = map[uint16]*rrsetEdit{}, 0
-		for _, recordType := range []uint16{typeSOA, typeNS} {
-			if n.isApex && previous[recordType] != nil {
-				n.rrsets[recordType] = previous[recordType]
-				n.aliasConflictCount += n.countAliasConflicts(recordType)
-			}
+		kept := map[uint16]*rrsetEdit{}
+		if n.isApex {
+			kept[typeSOA], kept[typeNS] = n.getRRset(typeSOA), n.getRRset(typeNS)
 		}
-	case set == nil || n.isApex && change.Type == typeSOA:
-	case n.isApex && change.Type == typeNS && !isStrict && (change.Kind == DeleteRRset || len(set.records) == 1):
+		n.stored, n.rrsets, n.aliasConflictCount = nil, kept, 0
+		for recordType, set := range kept {
+			n.addAliasConflicts(recordType, set.count)
+		}
+	case n.isApex && change.Type == typeSOA:
+	case n.isApex && change.Type == typeNS && !isStrict && (change.Kind == DeleteRRset || n.countRecords(typeNS) == 1):
 	case change.Kind == DeleteRRset:
 		n.deleteRRset(change.Type)
 	default:
-		if delete(set.records, makeDataKey(&change.Record)); len(set.records) == 0 {
-			n.deleteRRset(change.Type)
-		}
+		n.editRRset(change.Type, func(set *rrsetEdit) { set.setRecord(&change.Record, false) })
 	}
 }
 
 // findSOA returns the name's SOA record, or nil.
-func (n *nodeEdit) findSOA() *Record {
-	if set := n.rrsets[typeSOA]; set != nil {
-		return &slices.Collect(maps.Values(set.records))[0]
-	}
-	return nil
-}
+func (n *nodeEdit) findSOA() *Record { return FindSOA(n.getRRset(typeSOA).appendRecords(nil)) }
 
 // appendRecords appends the records in the order of CompareRecords.
 func (n *nodeEdit) appendRecords(dst []Record) []Record {
-	start := len(dst)
-	for _, set := range n.rrsets {
-		for _, record := range set.records {
-			if set.hasTTL {
-				record.TTL = set.ttl
-			}
-			dst = append(dst, record)
-		}
+	stored := n.stored
+	for _, recordType := range slices.Sorted(maps.Keys(n.rrsets)) {
+		start, end := findType(stored, recordType)
+		dst, stored = n.rrsets[recordType].appendRecords(append(dst, stored[:start]...)), stored[end:]
 	}
-	slices.SortFunc(dst[start:], func(a, b Record) int { return CompareRecords(&a, &b) })
-	return dst
+	return append(dst, stored...)
 }
