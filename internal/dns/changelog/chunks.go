@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/stripedns/stripedns/internal/dns/journal"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -11,6 +12,15 @@ import (
 
 // chunksPerMaxMemory leaves room in Options.MaxEventMemory for the copies of a chunk in batches, segments and writes.
 const chunksPerMaxMemory = 4
+
+// listOversizedZones returns, in order, the zones whose events exceed maxBytes.
+func listOversizedZones(events []journal.Event, maxBytes int) []kv.ZoneID {
+	sizes := map[kv.ZoneID]int{}
+	for index := range events {
+		sizes[events[index].Key.Zone()] += events[index].GetBacklogSize()
+	}
+	return slices.DeleteFunc(listZones(events), func(id kv.ZoneID) bool { return sizes[id] <= maxBytes })
+}
 
 // applyRoundInChunks is applyRound for the stored cursor, if that has a ChunkSize. It reads the events itself, and sets s.held.
 func (s *Sequencer) applyRoundInChunks(ctx context.Context, round *cursor) error {
@@ -47,7 +57,7 @@ func (s *Sequencer) applyRoundInChunks(ctx context.Context, round *cursor) error
 func (s *Sequencer) appendChunk(ctx context.Context, parts []*zoneRound, events []journal.Event) error {
 	byZone := s.groupByZone(events)
 	s.log.runAll(len(parts), func(index int) {
-		if events := byZone[parts[index].zone.ID]; events != nil {
+		if events := byZone[parts[index].zone.ID]; events != nil && !parts[index].isOversized {
 			parts[index].appendChunk(ctx, events)
 		}
 	})

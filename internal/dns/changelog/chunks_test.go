@@ -6,10 +6,17 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
+	"github.com/stripedns/stripedns/internal/dns/journal"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/dns/zone/zonetest"
+	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
@@ -83,4 +90,58 @@ func TestSuccessorCompletesTheChunks(t *testing.T) {
 			require.Equal(t, strings.Repeat("+"+text+" ", nameCount)+"=7 =8", actual, "fault %d after %d writes", fault, writeLimit)
 		}
 	}
+}
+
+// newClusterWithBacklog returns a cluster whose zone has nameCount changes without a serial, which is three times MaxBacklog.
+func newClusterWithBacklog(t *testing.T, nameCount int) *changelogtest.Cluster {
+	const textSize = 250
+	c := changelogtest.NewCluster(t)
+	c.MaxEventMemory, c.MaxBacklog = nameCount*textSize/6, nameCount*textSize/3
+	c.Sequencer = c.NewSequencer(c.Memory)
+	c.RunRounds(2)
+	for index := range nameCount {
+		c.SetText(strings.Repeat("x", textSize), fmt.Sprint("n", index))()
+	}
+	return c
+}
+
+func TestBacklogOfOneZoneKeepsTheHistoryOfAnother(t *testing.T) {
+	const nameCount = 300
+	c := newClusterWithBacklog(t, nameCount)
+	importer := &zoneio.Cluster{Store: c.Memory.NewView(), Scanner: c.Memory, Catalog: catalog.NewCatalog(c.Memory.NewView(), c.Catalog.GetCache(), catalog.Options{})}
+	_, err := importer.Import(t.Context(), zoneio.FromReader(strings.NewReader("quiet. 60 SOA ns. admin. 1 1 1 1 1\nquiet. NS ns.\n")), zoneio.Options{})
+	require.NoError(t, err)
+	message, err := zonetest.MakeUpdate("quiet.", "add a 60 TXT first")
+	require.NoError(t, err)
+	packed, err := message.Pack()
+	require.NoError(t, err)
+	request := c.NewRequest()
+	request.Update, err = zone.ParseUpdate(packed)
+	require.NoError(t, err)
+	require.NoError(t, c.Coordinator.Apply(t.Context(), request).Err)
+
+	_, err = c.Sequencer.RunRound(t.Context())
+	require.ErrorIs(t, err, changelog.ErrZoneDelayed)
+	c.RunRounds(6)
+	_, err = describeHistory(t, c, 1)
+	require.ErrorIs(t, err, changelog.ErrNoHistory)
+	serial, texts := c.Transfer()
+	require.Greater(t, serial, uint32(1))
+	require.Len(t, texts, nameCount)
+
+	c.Zone = c.Catalog.GetState().FindZone("\x05quiet\x00")
+	actual, err := describeHistory(t, c, 1)
+	require.NoError(t, err)
+	require.Equal(t, "+first =2", actual)
+}
+
+// A round that cannot end within its timeout would stop every serial.
+func TestSlowBacklogIsDiscarded(t *testing.T) {
+	c := newClusterWithBacklog(t, 300)
+	c.Memory.ReadHook = func(kv.Key) error {
+		c.ClockOffset += 10 * time.Second
+		return nil
+	}
+	_, err := c.Sequencer.RunRound(t.Context())
+	require.ErrorIs(t, err, journal.ErrBacklog)
 }

@@ -84,6 +84,8 @@ type cursor struct {
 	IsStarting bool `cbor:"12,keyasint,omitempty"`
 	// ChunkSize, unless 0, says that the round is appended in chunks of that journal.Event.GetMemorySize. It needs kv.Format3.
 	ChunkSize int `cbor:"13,keyasint,omitempty"`
+	// Oversized lists the zones of a round with a ChunkSize that lose their history, because no transfer could deliver their events.
+	Oversized []kv.ZoneID `cbor:"14,keyasint,omitempty"`
 
 	// version is that of the stored value; 0 if there is none.
 	version kv.Index

@@ -53,6 +53,8 @@ type Options struct {
 	TrimWeight int
 	// MaxEventMemory, unless 0, is journal.Journals.MaxMemory. A larger round is read twice, and appended in chunks.
 	MaxEventMemory int
+	// MaxBacklog, unless 0, is journal.Journals.MaxBytes, and the bytes of one zone's events from which a round discards its history.
+	MaxBacklog int
 	// OnPause and StartTask are those of journal.Orderer.
 	OnPause   func(hasSucceeded bool)
 	StartTask func(task func(context.Context))
@@ -96,6 +98,7 @@ type Sequencer struct {
 // NewSequencer returns a Sequencer whose first round loads the cursor.
 func NewSequencer(log *Log, options Options) *Sequencer {
 	options.MaxEventMemory = cmp.Or(options.MaxEventMemory, defaultMaxEventMemory)
+	options.MaxBacklog = cmp.Or(options.MaxBacklog, maxHistoryRead)
 	orderer := journal.Orderer{Now: options.Now, OnPause: options.OnPause, StartTask: options.StartTask}
 	return &Sequencer{log: log, options: options, orderer: orderer, nextRaise: map[kv.ZoneID]time.Time{}}
 }
@@ -201,7 +204,7 @@ func (s *Sequencer) load(ctx context.Context) error {
 }
 
 // handleReadError starts a new generation if a record is missing although the cursor has not moved, or if the
-// backlog is more than an incremental transfer could deliver.
+// backlog is more than one round can publish.
 func (s *Sequencer) handleReadError(ctx context.Context, round *cursor, err error) error {
 	if !errors.Is(err, journal.ErrLost) && !errors.Is(err, journal.ErrBacklog) {
 		return err
@@ -216,7 +219,7 @@ func (s *Sequencer) handleReadError(ctx context.Context, round *cursor, err erro
 // makeReader returns a function that reads the new events at its first call.
 func (s *Sequencer) makeReader(ctx context.Context) func() (journal.Reading, error) {
 	journals := s.log.getJournals()
-	journals.MaxMemory = s.options.MaxEventMemory
+	journals.MaxMemory, journals.MaxBytes = s.options.MaxEventMemory, s.options.MaxBacklog
 	return sync.OnceValues(func() (journal.Reading, error) { return s.orderer.ReadEvents(ctx, journals, s.ends, s.held) })
 }
 
@@ -240,6 +243,7 @@ func (s *Sequencer) publishNewEvents(ctx context.Context) error {
 		storeRound = shareCall(func() error { return s.log.writeCursor(ctx, round) })
 	}
 	if slices.ContainsFunc(published, journal.IsSummary) {
+		round.Oversized = listOversizedZones(published, s.options.MaxBacklog)
 		if s.cursor, round.ChunkSize = nil, s.options.MaxEventMemory/chunksPerMaxMemory; storeRound() != nil {
 			return storeRound()
 		}
@@ -279,7 +283,7 @@ func (s *Sequencer) makeRound(cut journal.Cut, published []journal.Event) *curso
 	round := *s.cursor
 	round.Round, round.Time, round.From, round.To, round.Trimmed = round.Round+1, s.options.Now().UnixMicro(), round.To, cut, s.trimmed
 	round.Changed, round.Unsealed, round.NextInherited = listZones(published), slices.Sorted(maps.Keys(s.unsealed)), kv.JournalZone
-	if round.ChunkSize = 0; len(s.inherited) > 0 {
+	if round.ChunkSize, round.Oversized = 0, nil; len(s.inherited) > 0 {
 		round.NextInherited = s.inherited[0]
 	}
 	return &round
@@ -368,7 +372,7 @@ func (s *Sequencer) divideRound(
 		_, isDelayed := s.nextRaise[id]
 		parts = append(parts, &zoneRound{
 			log: s.log, options: &s.options, round: round, zone: served, hasEvents: byZone[id] != nil, events: byZone[id], startedAt: now,
-			mayRaise: mayRaise && !isDelayed, serial: s.unsealed[id], storeRound: storeRound,
+			mayRaise: mayRaise && !isDelayed, serial: s.unsealed[id], storeRound: storeRound, isOversized: slices.Contains(round.Oversized, id),
 		})
 		if previous := s.lastResults[id]; previous != nil {
 			parts[len(parts)-1].reuseResults(previous)

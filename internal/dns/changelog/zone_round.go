@@ -16,6 +16,8 @@ import (
 
 var errFixedSerial = errors.New("the zone's serial is set by its primary or its external signer")
 
+var errOversized = errors.New("its changes without a serial exceed the limit of an incremental transfer")
+
 // zoneRound is the part of a round that concerns one zone. The parts of a round run concurrently.
 type zoneRound struct {
 	log       *Log
@@ -26,6 +28,8 @@ type zoneRound struct {
 	// hasEvents says that the round changes the zone. events lacks those of appendChunk.
 	hasEvents bool
 	events    []journal.Event
+	// isOversized says that cursor.Oversized lists the zone.
+	isOversized bool
 	// storeRound must succeed before the head is written. The steps before that do no harm if another sequencer wins the round.
 	storeRound func() error
 	// mayRaise says that the zone's last serial is old enough for another.
@@ -57,7 +61,7 @@ type zoneResults struct {
 
 // isZoneError reports whether err comes from the data of one zone, so that repeating the round would not help.
 func isZoneError(err error) bool {
-	return errors.Is(err, errMalformed) || errors.Is(err, kv.ErrMayBeLost)
+	return errors.Is(err, errMalformed) || errors.Is(err, kv.ErrMayBeLost) || errors.Is(err, errOversized)
 }
 
 // appendChunk stores events in segments, unless the history has the round. No head lists those segments before run.
@@ -89,7 +93,9 @@ func (z *zoneRound) loadHead(ctx context.Context) {
 }
 
 func (z *zoneRound) run(ctx context.Context) {
-	if z.loadHead(ctx); z.err == nil {
+	if z.loadHead(ctx); z.err == nil && z.isOversized && z.head.Round < z.round.Round {
+		z.err = errOversized
+	} else if z.err == nil {
 		z.err = z.advanceHead(ctx)
 	}
 	if !isZoneError(z.err) {

@@ -43,6 +43,10 @@ const (
 	maxPauseInterval      = 2 * time.Second
 	// retryIntervalFactor bounds the share of the time in which writes wait for an arbiter that does not answer.
 	retryIntervalFactor = 4
+	// From kv.Format3 on, a backlog needs little memory. It may then have backlogLimitFactor times Journals.MaxBytes, unless
+	// reading it takes over maxBacklogReadDuration: one round must read it again, and store it.
+	backlogLimitFactor     = 16
+	maxBacklogReadDuration = 2 * time.Minute
 )
 
 // Orderer reads the journals, and assigns an Instant to each event. It is not safe for concurrent use.
@@ -55,6 +59,8 @@ type Orderer struct {
 	StartTask func(task func(context.Context))
 
 	lastInstant Instant
+	// backlogReadDuration is the time that was spent on reading the held summaries.
+	backlogReadDuration time.Duration
 	// nextPause, unless nil, receives the result of a pauseShards in such a task, which owns the following fields until then.
 	nextPause chan []kv.Index
 	// The last pause began at pausedAt, and the last leader answered after pauseDuration.
@@ -81,11 +87,14 @@ func (o *Orderer) ReadEvents(ctx context.Context, journals Journals, starts []ui
 	unorderedBytes := 0
 	for index := range held {
 		if event := &held[index]; event.Instant == 0 || IsSummary(*event) {
-			unorderedBytes += event.getBacklogSize()
+			unorderedBytes += event.GetBacklogSize()
 		}
 	}
-	if unorderedBytes > journals.MaxBytes {
-		return Reading{}, fmt.Errorf("%d bytes wait for a pause, limit %d: %w", unorderedBytes, journals.MaxBytes, ErrBacklog)
+	if !slices.ContainsFunc(held, IsSummary) {
+		o.backlogReadDuration = 0
+	}
+	if err := o.checkBacklog(&journals, unorderedBytes); err != nil {
+		return Reading{}, err
 	}
 	if err := o.markFinished(ctx, journals, held); err != nil {
 		return Reading{}, err
@@ -105,7 +114,7 @@ func (o *Orderer) ReadEvents(ctx context.Context, journals Journals, starts []ui
 			counters, err = reading.readCounters(ctx, journals)
 		}
 		if needsSecondPass = journals.Format < kv.Format3; err == nil {
-			err = reading.addEvents(ctx, journals, starts, counters)
+			err = o.addEvents(ctx, &reading, journals, starts, counters, &unorderedBytes)
 		}
 		if err != nil {
 			return Reading{}, err
@@ -115,6 +124,18 @@ func (o *Orderer) ReadEvents(ctx context.Context, journals Journals, starts []ui
 			return reading, nil
 		}
 	}
+}
+
+// checkBacklog returns ErrBacklog if one round cannot publish a backlog of size bytes.
+func (o *Orderer) checkBacklog(journals *Journals, size int) error {
+	limit := journals.MaxBytes
+	if journals.Format >= kv.Format3 && o.backlogReadDuration < maxBacklogReadDuration {
+		limit *= backlogLimitFactor
+	}
+	if size > limit {
+		return fmt.Errorf("%d bytes wait for a serial, limit %d: %w", size, limit, ErrBacklog)
+	}
+	return nil
 }
 
 // NeedsPause reports whether ReadEvents would use a pause of the shards.
@@ -154,8 +175,8 @@ func (r *Reading) readCounters(ctx context.Context, journals Journals) (counters
 	return counters, err
 }
 
-// addEvents adds the events from starts up to r.Ends.
-func (r *Reading) addEvents(ctx context.Context, journals Journals, starts []uint64, counters []kv.ReadResult) error {
+// addEvents adds to r the events from starts up to r.Ends, and their size to *backlogSize.
+func (o *Orderer) addEvents(ctx context.Context, r *Reading, journals Journals, starts []uint64, counters []kv.ReadResult, backlogSize *int) error {
 	r.Events = slices.Clone(r.Events) // The caller keeps its events after an error.
 	size := 0
 	for _, event := range r.Events {
@@ -163,10 +184,18 @@ func (r *Reading) addEvents(ctx context.Context, journals Journals, starts []uin
 			size += event.GetMemorySize()
 		}
 	}
-	err := journals.visitEvents(ctx, &Cut{Ends: starts}, r.Ends, counters, func(event *Event) error {
+	reader, checkedAt := journals, o.Now()
+	if journals.Format >= kv.Format3 {
+		reader.MaxBytes *= backlogLimitFactor
+	}
+	err := reader.visitEvents(ctx, &Cut{Ends: starts}, r.Ends, counters, func(event *Event) error {
+		*backlogSize += event.GetBacklogSize()
 		// A sequencer of kv.Format2 would divide the round into other segments.
 		if r.Events, size = append(r.Events, *event), size+event.GetMemorySize(); size > journals.MaxMemory && journals.Format >= kv.Format3 {
 			r.Events, size = summarize(r.Events), 0
+			now := o.Now()
+			o.backlogReadDuration, checkedAt = o.backlogReadDuration+now.Sub(checkedAt), now
+			return o.checkBacklog(&journals, *backlogSize)
 		}
 		return nil
 	})

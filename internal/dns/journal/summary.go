@@ -15,8 +15,8 @@ func (e *Event) GetMemorySize() int { return eventMemorySize + len(e.Old) + len(
 // IsSummary reports whether e is a result of summarize. It then has no values, and can stand for earlier events of its shard and zone.
 func IsSummary(e Event) bool { return e.summarizedSize > 0 }
 
-// getBacklogSize returns what e counts toward Journals.MaxBytes.
-func (e *Event) getBacklogSize() int {
+// GetBacklogSize returns what e counts toward Journals.MaxBytes.
+func (e *Event) GetBacklogSize() int {
 	return max(e.summarizedSize, eventOverhead+len(e.Old)+len(e.New))
 }
 
@@ -27,7 +27,7 @@ func summarize(events []Event) (summaries []Event) {
 	indexes := map[UnitID]int{}
 	for index, current := range groupUnits(events, nil) {
 		event := events[index]
-		event.Old, event.New, event.summarizedSize = nil, nil, event.getBacklogSize()
+		event.Old, event.New, event.summarizedSize = nil, nil, event.GetBacklogSize()
 		if current.locks == nil && current.missingCount == 0 {
 			event.Transaction = kv.RequestID{}
 			id := UnitID{zone: current.zone, shard: event.Shard}

@@ -32,8 +32,8 @@ type Cluster struct {
 	Zone        *catalog.Zone
 	// ClockOffset is added to the clock of each Sequencer. RunRounds raises it by a second for each round.
 	ClockOffset time.Duration
-	// MaxEventMemory is the option of each new Sequencer.
-	MaxEventMemory int
+	// MaxEventMemory and MaxBacklog are the options of each new Sequencer.
+	MaxEventMemory, MaxBacklog int
 
 	t testing.TB
 }
@@ -77,7 +77,7 @@ func NewClusterAtFormat(t testing.TB, format kv.Format) *Cluster {
 func (c *Cluster) NewSequencer(store kv.Store) *changelog.Sequencer {
 	return changelog.NewSequencer(&changelog.Log{Store: store, Scanner: c.Memory, Catalog: c.Catalog, IsSequential: true}, changelog.Options{
 		Now: func() time.Time { return time.Now().Add(c.ClockOffset) }, Commit: c.Coordinator.Commit, OnSeal: func(kv.ZoneID) {},
-		MaxEventMemory: c.MaxEventMemory,
+		MaxEventMemory: c.MaxEventMemory, MaxBacklog: c.MaxBacklog,
 	})
 }
 
