@@ -13,3 +13,5 @@ KSK count too, since a restored zone cannot do without them.
 **Cost.** `status` asks for a backup after each `zone keys load`.
 
 **Test.** `TestBackupOfUnpublishedKeysBecomesOutdated`.
+
+A restore into a new cluster may find those signatures expired. It says so (`TestRestoreReportsExpiredOfflineSignatures`); only the offline key can renew them.

@@ -395,3 +395,27 @@ func TestBackupOfUnpublishedKeysBecomesOutdated(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreReportsExpiredOfflineSignatures(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		const validity = 30 * 24 * time.Hour
+		c.Sign("test.", dnssec.NSEC)
+		keys := dnssec.Keys{Apex: []byte(apex), Signing: c.getZone().Signing.Clone(), Now: time.Now().Unix()}
+		ksk := &keys.Signing.Keys[dnssec.FindKey(keys.Signing, true, catalog.KeyActive)]
+		ksk.IsOffline = true
+		rrset := dnssec.ListKeyRecords(keys.Signing, keys.Apex)
+		signature, err := dnssec.SignOffline(t.Context(), c.Transfer.Signer, ksk.Data, rrset, keys.Now, time.Now().Add(validity).Unix())
+		require.NoError(t, err)
+		signing, err := keys.LoadOfflineSignatures([]zone.Record{signature})
+		require.NoError(t, err)
+		require.NoError(t, c.Catalog.SetSigning(t.Context(), c.getZone().ID, signing))
+		path, _ := c.writeBackup()
+		for _, expectedNoteCount := range []int{0, 1} {
+			target := newTestCluster(t)
+			summary, err := Restore(t.Context(), target.Transfer, path, RestoreOptions{Keys: target.getKeys(), WithoutCredentials: true})
+			require.NoError(t, err)
+			require.Len(t, summary.Zones[0].Notes, expectedNoteCount)
+			time.Sleep(validity)
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/zip"
 
@@ -247,6 +248,10 @@ func (z *zoneRestoration) describeZone(served *catalog.Zone) {
 		return
 	}
 	z.DS = keymanager.FormatDS(served.Signing, z.Name)
+	keys := dnssec.Keys{Apex: []byte(z.Name), Signing: served.Signing, Now: time.Now().Unix()}
+	if err := keys.CheckOfflineSignatures(); err != nil {
+		z.addNote("the signatures of its key records have expired or expire soon, and without them it does not validate: %v", err)
+	}
 	if z.entry.DNSSEC == nil {
 		return
 	}
