@@ -99,6 +99,7 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 	backContext, stopBack := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBack()
 	group, frontContext := errgroup.WithContext(ctx)
+	group.Go(func() error { p.signers.WaitForTime(frontContext); return nil })
 	if settings.Role == config.RoleServer {
 		storage, err := p.listenStorage(options, front.isFlooded)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/peer/transport"
@@ -20,6 +21,8 @@ const (
 	// maxClockDifference is the distance within which two clocks agree. It is far below the backdating of a signature.
 	maxClockDifference = time.Minute
 	clockReadInterval  = time.Minute
+	// firstReadInterval separates the attempts of WaitForTime.
+	firstReadInterval = time.Second
 	// clockReadTimeout covers a TLS handshake. Only a read that lacks the agreement of a quorum waits for it.
 	clockReadTimeout = 2 * time.Second
 )
@@ -56,6 +59,18 @@ func (c *Client) GetTime(ctx context.Context) (int64, error) {
 	return now.Unix(), err
 }
 
+// WaitForTime returns once the time is known, or ctx is done. A process that calls it at its start can sign in a later outage of the
+// metadata group.
+func (c *Client) WaitForTime(ctx context.Context) {
+	for {
+		readContext, cancel := context.WithTimeout(ctx, clockReadTimeout)
+		_, err := c.clock.getTime(readContext)
+		if cancel(); err == nil || timeutil.Sleep(ctx, firstReadInterval) != nil {
+			return
+		}
+	}
+}
+
 // getTime continues from the last agreement while there is no new one.
 func (c *agreedClock) getTime(ctx context.Context) (time.Time, error) {
 	c.mutex.Lock()
@@ -69,7 +84,7 @@ func (c *agreedClock) getTime(ctx context.Context) (time.Time, error) {
 	return c.agreed.Add(time.Since(c.readAt)), ctx.Err()
 }
 
-// readMembersLocked needs the agreement of a quorum, or else that of a majority of at least two responses.
+// readMembersLocked needs the agreement of a quorum, which two wrong clocks cannot reach.
 func (c *agreedClock) readMembersLocked(ctx context.Context) (err error) {
 	type reading struct {
 		// atStart is the member's clock at start, less the delay of its response.
@@ -100,9 +115,9 @@ func (c *agreedClock) readMembersLocked(ctx context.Context) (err error) {
 			median, agreedCount = findMedian(times)
 		}
 	}
-	if agreedCount < 2 || agreedCount <= len(times)/2 {
-		return errors.Join(fmt.Errorf("%d of %d clocks agree within %v, expected a majority of at least 2",
-			agreedCount, len(times), maxClockDifference), err)
+	if agreedCount < kv.Quorum {
+		return errors.Join(fmt.Errorf("%d of %d clocks agree within %v, expected at least %d",
+			agreedCount, len(times), maxClockDifference, kv.Quorum), err)
 	}
 	c.agreed, c.readAt = median, start
 	return nil

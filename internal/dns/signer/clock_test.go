@@ -2,6 +2,7 @@ package signer
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,13 +32,16 @@ func newClock(offsets *[5]time.Duration) *agreedClock {
 
 func TestMinorityOfWrongClocksIsIgnored(t *testing.T) {
 	for offsets, expected := range map[[5]time.Duration]time.Duration{
-		{day, day, 0, 0, 0}:              0,
-		{-day, day, 0, 0, 0}:             0,
-		{day, silent, silent, 0, 0}:      0,
-		{silent, silent, silent, 0, 0}:   0,
-		{0, -day, -day, -day, -day}:      -day, // The local clock is the wrong one.
-		{day, silent, silent, silent, 0}: silent,
-		{day, day, silent, 0, 0}:         silent,
+		{day, day, 0, 0, 0}:                0,
+		{-day, day, 0, 0, 0}:               0,
+		{silent, silent, 0, 0, 0}:          0,
+		{day, day, silent, silent, 0}:      silent,
+		{day, day, silent, silent, silent}: silent,
+		{day, silent, silent, 0, 0}:        silent, // No process can tell this from the case of two wrong clocks.
+		{silent, silent, silent, 0, 0}:     silent,
+		{0, -day, -day, -day, -day}:        -day, // The local clock is the wrong one.
+		{day, silent, silent, silent, 0}:   silent,
+		{day, day, silent, 0, 0}:           silent,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			defer time.Sleep(time.Second) // The slower members end.
@@ -64,6 +68,29 @@ func TestAgreedTimeOutlastsTheMetadataGroup(t *testing.T) {
 			time.Sleep(clockReadInterval)
 			synctest.Wait() // The slower members have read offsets.
 		}
+	})
+}
+
+func TestTimeIsReadBeforeTheFirstSignature(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Second) // The slower members end.
+		var isDown atomic.Bool
+		healthy, faulty := newClock(&[5]time.Duration{}), newClock(&[5]time.Duration{day, day, silent, silent, 0})
+		client := &Client{}
+		client.clock.readMember = func(ctx context.Context, slot int) (time.Time, error) {
+			if isDown.Load() {
+				return faulty.readMember(ctx, slot)
+			}
+			return healthy.readMember(ctx, slot)
+		}
+		isDown.Store(true)
+		time.AfterFunc(time.Minute, func() { isDown.Store(false) })
+		client.WaitForTime(t.Context())
+		isDown.Store(true)
+		time.Sleep(2 * clockReadInterval)
+		actual, err := client.GetTime(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, time.Now().Unix(), actual)
 	})
 }
 
