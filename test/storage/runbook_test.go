@@ -211,16 +211,21 @@ func (d *disaster) checkZone(zone string) {
 	require.NotContains(d.t, result.Stderr, "signature")
 }
 
-// repairZones follows the runbook from the end of `shard recover` on.
-func (d *disaster) repairZones() {
-	d.t.Helper()
-	harness.WaitUntil(d.t, "every shard serves", func() error {
-		status, err := d.TryReadStatus()
+func waitUntilAllShardsServe(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	harness.WaitUntil(t, "every shard serves", func() error {
+		status, err := cluster.TryReadStatus()
 		if err == nil && status.UnavailableCount > 0 {
 			err = fmt.Errorf("%d shards are unavailable", status.UnavailableCount)
 		}
 		return err
 	})
+}
+
+// repairZones follows the runbook from the end of `shard recover` on.
+func (d *disaster) repairZones() {
+	d.t.Helper()
+	waitUntilAllShardsServe(d.t, d.Cluster)
 	d.checkIntactNames(true)
 	rescue := filepath.Join(d.t.TempDir(), "rescue")
 	result := d.Execute("backup", rescue)
@@ -295,6 +300,7 @@ func TestRepeatedRecoveryAddsTheFrozenMembers(t *testing.T) {
 		_, err := kvclient.Call(t.Context(), session.Routes, node.ID, storagerpc.Restart, restart)
 		require.NoError(t, err)
 	}
+	waitUntilAllShardsServe(t, c.Cluster)
 	require.Contains(t, c.Run("shard", "recover", "--accept-data-loss"), "servers [4 5] rebuild")
 	c.Run("shard", "accept-loss", "--all")
 	c.WaitUntilHealthy()

@@ -115,6 +115,11 @@ func (p *Plan) applyGroups(ctx context.Context, apply ApplyFunc, groups []*group
 	for attempt := 1; ctx.Err() == nil; attempt++ {
 		updateContext, cancel := context.WithTimeout(ctx, updateTimeout)
 		result := apply(updateContext, request)
+		for _, current := range groups {
+			for _, rrset := range current.rrsets {
+				rrset.mayBeApplied = rrset.mayBeApplied || result.RCode == dns.RcodeServerFailure
+			}
+		}
 		switch cancel(); {
 		case result.RCode == dns.RcodeSuccess:
 			return nil

@@ -50,6 +50,8 @@ type RRset struct {
 	current []zone.Record
 	// isIsolated says that the group which starts with this RRset needs an update of its own.
 	isIsolated bool
+	// mayBeApplied says that an update of the RRset had an unknown outcome.
+	mayBeApplied bool
 }
 
 // cancel removes record from *opposite, or else adds it to *list.
@@ -144,7 +146,7 @@ func (p *Plan) refreshRRsets(ctx context.Context, rrsets []*RRset) (remaining []
 		return nil, err
 	}
 	for _, rrset := range rrsets {
-		if rrset.isReverted() {
+		if rrset.mayBeApplied && rrset.isReverted() {
 			continue
 		}
 		if rrset.KeptBecause = p.findConflict(rrset); rrset.KeptBecause == "" {

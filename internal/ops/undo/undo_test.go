@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
@@ -71,6 +72,9 @@ func TestChangesAfterThePlanAreKept(t *testing.T) {
 			return c.Coordinator.Apply(ctx, request)
 		}))
 		c.Coordinator.WaitForCleanups()
+		for _, rrset := range plan.RRsets {
+			require.Equal(t, rrset.Type == dns.TypeA, rrset.KeptBecause == "", "whether type %d counts as reverted", rrset.Type)
+		}
 		var text strings.Builder
 		require.NoError(t, c.ExportText(t.Context(), c.Zone.Layout.Apex, &text))
 		require.NotContains(t, text.String(), "DS")
