@@ -18,6 +18,10 @@ import (
 // loadAttempts is the number of zone IDs under which an import tries to load its stripes.
 const loadAttempts = 3
 
+// unsealedSerialMargin exceeds the serials that a frozen zone can still get from a sequencer that is behind: one for
+// the round in progress, and one for each further round that its backlog needs.
+const unsealedSerialMargin = 32
+
 // Options configures Import and Check. The zero value is valid.
 type Options struct {
 	// Origin is the zone's name; nil takes it from the source.
@@ -272,7 +276,7 @@ func (j *importJob) freezeReplaced(ctx context.Context, apex []byte) (*zone.SOA,
 	case errors.Is(err, zone.ErrCorruptStripe) || errors.Is(err, kv.ErrMayBeLost):
 		return j.GetLog().EstimateSOA(ctx, j.replaced, true) // A replacement must be able to repair a zone that has lost its apex.
 	case err == nil && sealErr != nil:
-		soa.Data = zone.CopyWithSerial(soa.Data, soa.GetSerial(0)+1)
+		soa.Data = zone.CopyWithSerial(soa.Data, soa.GetSerial(0)+unsealedSerialMargin)
 	}
 	return &soa, err
 }
