@@ -123,6 +123,13 @@ func (c *Cluster) AcceptLoss(ctx context.Context, served *catalog.Zone, survivor
 	return hasApexNS, err
 }
 
+// IsRefreshedMeanwhile reports whether the repair of a damaged secondary zone has failed with err because the follower, which
+// transfers the whole zone when it meets the damage, was first.
+func (c *Cluster) IsRefreshedMeanwhile(damaged *catalog.Zone, err error) bool {
+	served := c.Catalog.GetState().FindZone(damaged.Name)
+	return errors.Is(err, catalog.ErrAborted) && served != nil && served.IsSecondary() && served.ID != damaged.ID
+}
+
 // keepSigning differs from the default of Options.ChooseSigning in that the input may have outdated DNSKEY records.
 func keepSigning(replaced *catalog.Zone) (*Signing, error) {
 	if replaced == nil || replaced.Signing == nil {

@@ -3,6 +3,7 @@ package zoneio_test
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -249,4 +250,21 @@ func TestAcceptedLossGivesNoBrokenChain(t *testing.T) {
 			require.NotNil(f.t, f.getZone().Signing)
 		})
 	}
+}
+
+func TestAcceptedLossDoesNotReplaceANewTransfer(t *testing.T) {
+	runDamageTest(t, "", func(f *damageFixture) {
+		transferZone := func() {
+			options := zoneio.Options{Replace: true, Primary: &catalog.Primary{Addresses: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:53")}}}
+			_, err := f.Transfer.Import(f.t.Context(), zoneio.FromReader(strings.NewReader(damagedZoneHeader+"www TXT text\n")), options)
+			require.NoError(f.t, err)
+		}
+		transferZone()
+		damaged := f.getZone()
+		f.damageShards(func(kv.ShardID) bool { return true })
+		transferZone()
+		_, err := f.Transfer.AcceptLoss(f.t.Context(), damaged, f.Store)
+		require.True(f.t, f.Transfer.IsRefreshedMeanwhile(damaged, err), "error is %v", err)
+		require.Equal(f.t, map[string]string{"www.test.": "text"}, f.listTexts())
+	})
 }

@@ -225,12 +225,15 @@ func (s *Session) AcceptLoss(ctx context.Context, zones []*catalog.Zone, output 
 	for index, served := range damaged {
 		repairs.Go(func() error {
 			hasApexNS, err := s.Zones.AcceptLoss(ctx, served, s)
-			if err != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if s.Zones.IsRefreshedMeanwhile(served, err) {
+				fmt.Fprintf(output, "zone %s: transferred from its primary meanwhile\n", served.Name)
+				return nil
+			} else if err != nil {
 				errs[index] = fmt.Errorf("zone %s: %w", served.Name, err)
 				return nil
 			}
-			mutex.Lock()
-			defer mutex.Unlock()
 			fmt.Fprintf(output, "zone %s: accepted: the lost names get NXDOMAIN\n", served.Name)
 			if served.IsSecondary() {
 				fmt.Fprintln(output, "  it differs from its primary: copy it again with `stripedns zone import --replace --from-primary`")

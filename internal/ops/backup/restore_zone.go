@@ -224,6 +224,10 @@ func (z *zoneRestoration) keepsSigning() bool { return z.keepsIntactShards() && 
 func (z *zoneRestoration) storeZone(ctx context.Context, source zoneio.Source, options zoneio.Options) error {
 	if !z.keepsIntactShards() {
 		_, err := z.cluster.Import(ctx, source, options)
+		if z.isDamaged && z.cluster.IsRefreshedMeanwhile(z.present, err) {
+			z.addNote("it was transferred from its primary meanwhile")
+			return nil
+		}
 		return err
 	}
 	return z.cluster.RepairFromBackup(ctx, source, options)
