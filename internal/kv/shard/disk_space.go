@@ -26,7 +26,7 @@ func (h *Host) ReportDiskPressure() { h.hasOtherInput = true }
 
 // getReportedPressure returns what a member tells its leader.
 func (s *serverStore) getReportedPressure() DiskPressure {
-	if pressure := s.disk.GetPressure(); pressure != DiskHasRoom && s.env.options.GetFormat() >= kv.Format2 {
+	if pressure := s.getPressure(); pressure != DiskHasRoom && s.env.options.GetFormat() >= kv.Format2 {
 		return pressure
 	}
 	return DiskHasRoom

@@ -133,6 +133,7 @@ func (h *Host) Flush() (next time.Duration, err error) {
 		if isTickDue {
 			h.tick()
 		}
+		h.checkMemory()
 		h.scanner.advance()
 		h.piggybackHeartbeats()
 		for _, r := range h.replicas {

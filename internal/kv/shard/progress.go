@@ -173,7 +173,7 @@ func (t *progressTracker) countOldMembersSwapped() int {
 func (t *progressTracker) countUnderPressure(pressure DiskPressure) (count int) {
 	for _, voter := range t.store.Membership.Voters {
 		if voter.ID == t.store.ID {
-			if t.store.server.disk.GetPressure() >= pressure {
+			if t.store.server.getPressure() >= pressure {
 				count++
 			}
 		} else if peer := t.getPeer(voter.ID); peer.DiskPressure >= pressure && t.isResponsive(peer) {

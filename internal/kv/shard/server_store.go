@@ -19,6 +19,7 @@ type serverStore struct {
 	// replicaStores is in the order of Host.replicas.
 	replicaStores    []*replicaStore
 	syncer           syncer
+	memory           memoryPressure
 	rollbackDetector rollbackDetector
 	zonePurger
 	// err is the first disk error. After it the host neither sends nor acknowledges.

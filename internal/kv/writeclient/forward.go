@@ -259,7 +259,11 @@ func (f *Forwarder) Receive(now time.Duration, server kv.ServerID, payload []byt
 	case shard.MayBeLost:
 		f.finish(w, kv.WriteResult{Err: &refusalError{w.shard, kv.ErrMayBeLost}})
 	case shard.DiskFull:
-		f.finish(w, kv.WriteResult{Err: &refusalError{w.shard, kv.ErrDiskFull}})
+		cause := kv.ErrDiskFull
+		if w.write.Class == kv.ClassImport {
+			cause = fmt.Errorf("%w, or not enough memory", cause)
+		}
+		f.finish(w, kv.WriteResult{Err: &refusalError{w.shard, cause}})
 	case shard.Late:
 		f.adoptLeaderClock(now, w, h.leader, result.Output)
 	case shard.Leading:

@@ -41,6 +41,8 @@ type Server struct {
 	OnExit func()
 	// IsOverloaded makes the server report that lookups leave it no capacity.
 	IsOverloaded bool
+	// LacksMemory makes the server report that no further record fits.
+	LacksMemory bool
 	// DropsDatagrams drops the pings of Config.PingsInDatagrams and their responses when they arrive at the server.
 	DropsDatagrams bool
 
@@ -284,6 +286,7 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 		ShardCount:       w.GetShardCount(),
 		GetFormat:        s.getFormat,
 		SharesLeaders:    func() bool { return w.Config.SharesLeaders },
+		HasMemory:        func(int) bool { return !s.LacksMemory },
 		OnCatalogVersion: func(kv.CatalogVersion) {},
 		OnGroup: func(id kv.ShardID, group kv.Group) {
 			if !slices.Contains(w.groups[id], group) {
@@ -304,7 +307,6 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 			domains[server.Slot] = append(domains[server.Slot], server.ID)
 		}
 		options.ListReceivers = func(slot kv.Slot) []kv.ServerID { return domains[slot] }
-		options.HasMemory = func(int) bool { return true }
 		options.IsOverloaded = func() bool { return s.IsOverloaded }
 	}
 	for _, group := range w.Config.Groups {

@@ -1,0 +1,17 @@
+# J24: nothing checked memory before an import
+
+**Found by** the review of the documented limits, by reading.
+
+**How it showed.** With a mock `/proc/meminfo` of 100 MB, an import went on without any check. The members of a shard hold the same amount,
+so they would run out of memory together. That crash itself was not reproduced.
+
+**Cause.** A leader refused loads only for a lack of disk space.
+
+**Fix.** After each MiB of log entries a server reads its available memory. Below 128 MiB it reports the level of pressure at which its leaders refuse imports.
+That also covers replacements and the rebuilds after `cluster upgrade`, which load in the same way. The import then fails, and its records are deleted.
+
+**What remains.** Updates and moves by the controller are not refused for memory. Temporary files of an import in a `/tmp` on tmpfs are not limited.
+
+**Cost.** A few reads of `/proc` for each MiB of log entries. A server with less than 128 MiB to spare takes no large import.
+
+**Test.** `TestMemberWithoutMemoryEndsAnImport`.
