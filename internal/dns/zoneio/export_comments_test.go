@@ -1,6 +1,7 @@
 package zoneio_test
 
 import (
+	"net/netip"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
@@ -109,4 +111,15 @@ func TestExportIsOutdatedAfterTheImportOfAnEqualOne(t *testing.T) {
 	first, second := exportText(t, p), exportText(t, p)
 	require.NoError(t, replaceUnlessRisky(t, p, first+"first.example. 60 A 192.0.2.1\n"))
 	require.ErrorIs(t, replaceUnlessRisky(t, p, second+"second.example. 60 A 192.0.2.2\n"), zoneio.ErrOutdatedExport)
+}
+
+func TestSecondaryIsRepairedFromItsPrimaryAtTheSameSerial(t *testing.T) {
+	p := querytest.NewCluster(t)
+	follow := func(label, address string) error {
+		primary := &catalog.Primary{Addresses: []netip.AddrPort{netip.MustParseAddrPort(address)}}
+		return makeImport(label, zoneio.Options{Replace: true, Primary: primary, AcceptRisk: func(risk error) error { return risk }})(t.Context(), p)
+	}
+	require.NoError(t, follow("incomplete", "192.0.2.1:53"))
+	require.NoError(t, follow("complete", "192.0.2.1:53"))
+	require.ErrorIs(t, follow("other", "192.0.2.2:53"), zoneio.ErrRepeatedSerial)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
@@ -61,7 +63,7 @@ func (j *importJob) findRisk(ctx context.Context, content *zonefile.Zone) error 
 		return ErrOutdatedExport
 	}
 	// A damaged zone is repaired by an import of the serial that its secondaries have.
-	if isComplete {
+	if isComplete && !j.isCopyFromSamePrimary() {
 		if err := j.checkRepeatedSerial(ctx, content, served); err != nil {
 			return err
 		}
@@ -72,6 +74,13 @@ func (j *importJob) findRisk(ctx context.Context, content *zonefile.Zone) error 
 		return fmt.Errorf("the zone would shrink from %d to %d records, so %w", servedCount, content.RecordCount, ErrLargeReduction)
 	}
 	return nil
+}
+
+// isCopyFromSamePrimary reports whether the input comes from the server that defines the content of the served serial.
+func (j *importJob) isCopyFromSamePrimary() bool {
+	served, next := j.replaced.GetSettings().Primary, j.options.Primary
+	return served != nil && next != nil &&
+		slices.ContainsFunc(next.Addresses, func(address netip.AddrPort) bool { return slices.Contains(served.Addresses, address) })
 }
 
 // checkRepeatedSerial fails if content has the serial of the frozen zone, and other records than served.

@@ -236,7 +236,7 @@ func (s *Session) AcceptLoss(ctx context.Context, zones []*catalog.Zone, output 
 			}
 			fmt.Fprintf(output, "zone %s: accepted: the lost names get NXDOMAIN\n", served.Name)
 			if served.IsSecondary() {
-				fmt.Fprintln(output, "  it differs from its primary: copy it again with `stripedns zone import --replace --from-primary`")
+				fmt.Fprintln(output, "  it differs from its primary: copy it again with `stripedns zone import --replace --follow --from-primary`")
 			} else if !hasApexNS {
 				fmt.Fprintln(output, "  its apex has lost every record but the SOA record: add the NS records again")
 			}
