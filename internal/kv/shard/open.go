@@ -168,6 +168,11 @@ func (h *Host) checkMarker() error {
 	if runtimeMarker.Incarnation == marker.Incarnation {
 		marker.Counter = max(marker.Counter, runtimeMarker.Counter)
 	}
+	// The directory that the marker names may only be unmounted, so it must stay acceptable whatever happens to this one.
+	if stored.Displaced = marker.Displaced; stored.Incarnation != marker.Incarnation {
+		stored.Displaced = DisplacedDisk{marker.Incarnation, marker.Counter}
+	}
+	h.state.Marker = stored
 	// A start before the disk was mounted may have joined some shards. To those, this disk is a member that was replaced.
 	if displaced := marker.Displaced; displaced.Incarnation == stored.Incarnation && stored.Incarnation != 0 && stored.Counter >= displaced.Counter {
 		marker = Marker{Incarnation: displaced.Incarnation, Counter: displaced.Counter}
@@ -188,19 +193,13 @@ func (h *Host) checkMarker() error {
 		h.retireDisk("the disk marker is missing", 0)
 	case stored.Incarnation != marker.Incarnation || stored.Counter < marker.Counter:
 		h.retireDisk(fmt.Sprintf("the data directory has counter %d, its marker %d", stored.Counter, marker.Counter), marker.Counter)
-		if stored.Incarnation != marker.Incarnation {
-			// The marker is provisional, so it is first written by a later sync.
-			h.state.Marker.Displaced = DisplacedDisk{marker.Incarnation, marker.Counter}
-			h.syncer.synced = h.state.Marker
-		}
 	case !h.hasRaftID():
 		// No peer is asked whether this disk was rolled back. Their records of its later states must
 		// not retire, at some later start, the Raft IDs that it takes from now on.
-		h.state.Marker.Incarnation, h.state.Marker.Displaced = Incarnation(h.newNonce()), marker.Displaced
+		h.state.Marker.Incarnation = Incarnation(h.newNonce())
 		h.commitDurably()
 	default:
-		stored.Displaced = marker.Displaced
-		h.state.Marker, h.syncer.synced = stored, stored
+		h.syncer.synced = stored
 		h.startRestoreChecks(provenIDs)
 		return h.disk.Sync(stored)
 	}
@@ -220,6 +219,8 @@ func (h *Host) retireDisk(reason string, knownCounter uint64) {
 		r.retireRaftID(r.store.Membership)
 	}
 	h.outbox = outbox{}
-	h.state.Marker = Marker{Incarnation: Incarnation(h.newNonce()), Counter: max(h.state.Marker.Counter, knownCounter), IsProvisional: true}
+	h.state.Marker = Marker{
+		Incarnation: Incarnation(h.newNonce()), Counter: max(h.state.Marker.Counter, knownCounter), IsProvisional: true, Displaced: h.state.Marker.Displaced,
+	}
 	h.commitDurably()
 }

@@ -147,6 +147,8 @@ func (r *Runner) runHost(ctx context.Context, onFailure, abort func(error)) (err
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	options, start := r.options.Host, time.Now()
+	// The first Host has retired the disk, so the flag says nothing about a later one.
+	options.Stale = options.Stale && r.host.Load() == nil
 	options.Disk, options.Random = opened, rand.New(rand.NewChaCha8(seed))
 	options.Now = func() time.Duration { return time.Since(start) }
 	options.GetWallTime, options.RunAll = time.Now, runOnSpareThreads

@@ -34,6 +34,7 @@ var (
 type testCluster struct {
 	t           *testing.T
 	id          kv.ClusterID
+	isStale     bool
 	directories [kv.GroupSize]string
 	nodes       [kv.GroupSize]atomic.Pointer[Runner]
 	stop        [kv.GroupSize]func()
@@ -71,8 +72,8 @@ func (c *testCluster) newRunner(slot int) *Runner {
 		Host: shard.Options{
 			GetFormat:     func() kv.Format { return kv.LatestFormat },
 			SharesLeaders: func() bool { return false },
-			Cluster:       c.id,
-			Server:        server, Slot: kv.Slot(slot), Peers: testGroup.Servers[:], Tables: ramtable.NewTables(),
+			Cluster:       c.id, Stale: c.isStale,
+			Server: server, Slot: kv.Slot(slot), Peers: testGroup.Servers[:], Tables: ramtable.NewTables(),
 			Send: func(to kv.ServerID, payload []byte) {
 				if receiver := c.nodes[to-1].Load(); receiver != nil {
 					go receiver.HandleMessage(server, bytes.Clone(payload))
@@ -160,6 +161,37 @@ func TestCorruptDiskIsQuarantinedAndRebuilt(t *testing.T) {
 	require.DirExists(t, filepath.Join(dataDirectory, "corrupt"))
 }
 
+// requireRewriteAfterDamage replaces the content of each table file of the running server at slot, and makes the server read them.
+func (c *testCluster) requireRewriteAfterDamage(slot int, damage func(content []byte) []byte) {
+	t, runner, dataDirectory := c.t, c.nodes[slot].Load(), c.getDiskOptions(slot).DataDirectory
+	testutil.RequireValue(runner.GetStatus(t.Context()))
+	for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(dataDirectory, "pebble", "*.sst"))) {
+		require.NoError(t, os.WriteFile(path, damage(testutil.RequireValue(os.ReadFile(path))), 0o600))
+	}
+	damagedHost := runner.host.Load()
+	corruption := make(chan error, 1)
+	require.NoError(t, runner.enqueue(t.Context(), func(*shard.Host) {
+		_, err := shard.InspectDisk(runner.disk.Load())
+		corruption <- err
+	}))
+	err := <-corruption
+	require.True(t, pebbledisk.IsCorruption(err), "error = %v, expected a corruption", err)
+	testutil.WaitUntil(t, "the runner has opened another database", func() bool { return runner.host.Load() != damagedHost })
+	require.DirExists(t, filepath.Join(dataDirectory, "corrupt"))
+	require.Zero(t, runner.host.Load().Counters.StaleDisks.Load())
+}
+
+func TestStaleFlagDoesNotApplyToARewrittenDatabase(t *testing.T) {
+	c := startCluster(t)
+	c.writeKey()
+	c.stop[restartedSlot]()
+	c.isStale = true
+	c.start(restartedSlot)
+	expectedID := c.waitUntilServingKey().ID
+	c.requireRewriteAfterDamage(restartedSlot, func([]byte) []byte { return nil })
+	require.Equal(t, expectedID, c.waitUntilServingKey().ID)
+}
+
 // Three of the five servers find their table files damaged while they run, so a rebuild from the peers is impossible.
 func TestDamagedDatabaseIsRewrittenFromMemory(t *testing.T) {
 	for name, damage := range map[string]func(content []byte) []byte{
@@ -174,17 +206,7 @@ func TestDamagedDatabaseIsRewrittenFromMemory(t *testing.T) {
 				// A restart writes the records to a table file.
 				c.stop[slot]()
 				c.start(slot)
-				runner, dataDirectory := c.nodes[slot].Load(), c.getDiskOptions(slot).DataDirectory
-				testutil.RequireValue(runner.GetStatus(t.Context()))
-				for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(dataDirectory, "pebble", "*.sst"))) {
-					require.NoError(t, os.WriteFile(path, damage(testutil.RequireValue(os.ReadFile(path))), 0o600))
-				}
-				damagedHost := runner.host.Load()
-				_, err := call(t.Context(), runner, func(*shard.Host) (*shard.StoredState, error) { return shard.InspectDisk(runner.disk.Load()) })
-				require.True(t, pebbledisk.IsCorruption(err), "error = %v, expected a corruption", err)
-				testutil.WaitUntil(t, "the runner has opened another database", func() bool { return runner.host.Load() != damagedHost })
-				require.DirExists(t, filepath.Join(dataDirectory, "corrupt"))
-				require.Zero(t, runner.host.Load().Counters.StaleDisks.Load())
+				c.requireRewriteAfterDamage(slot, damage)
 			}
 			c.stop[0]()
 			c.stop[1]()

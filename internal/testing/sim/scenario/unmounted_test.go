@@ -51,3 +51,28 @@ func TestOlderCopyOfADisplacedDiskIsStale(t *testing.T) {
 	}
 	c.verify()
 }
+
+// A, B and C have each rebuilt on a new disk that is mounted over their first directory. They then start once without the mount.
+func TestStartOnTheDirectoryBelowAMountPointLosesNothing(t *testing.T) {
+	c := newCluster(t)
+	servers := []*world.Server{c.A, c.B, c.C}
+	var unmounts, remounts []func()
+	for _, server := range servers {
+		unmounts = append(unmounts, server.UnmountDataDirectory())
+		server.Start()
+		c.AwaitConvergence()
+	}
+	c.write()
+	for _, server := range servers {
+		remounts = append(remounts, server.UnmountDataDirectory())
+	}
+	for _, mounts := range [][]func(){unmounts, remounts} {
+		for _, mount := range mounts {
+			mount()
+		}
+		reboot(servers...)
+		c.RunFor(electionPeriod)
+	}
+	c.requireService()
+	c.verify()
+}
