@@ -6,7 +6,8 @@
 
 **Cause.** The restore did not compare the serials.
 
-**Fix.** A served secondary zone that is not damaged stays as it is unless the archive has a later serial, and the command says so. The
+**Fix.** A served secondary zone that is not damaged stays as it is if it has a later serial than the archive, and the command says so. At an equal
+serial a complete archive replaces it, since it may lack names, and it keeps the time of its last refresh. The
 comparison follows the freeze, so no refresh comes between it and the commit.
 
 **Rejected.** A refusal, as in N111: nearly every secondary zone is ahead of its backup, so no whole archive would restore. A note alone,
@@ -14,4 +15,4 @@ tried first, left the wrong answers.
 
 **Cost.** `--with-settings` does not apply to a secondary zone that is ahead.
 
-**Test.** `TestRestoreDoesNotRevertASecondaryZone`.
+**Tests.** `TestRestoreDoesNotRevertASecondaryZone` and `TestRestoreCompletesASecondaryZoneOfTheSameSerial`.

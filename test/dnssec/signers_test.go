@@ -58,6 +58,9 @@ func TestSignerIsRemovedOnlyAfterThreeOthersHoldTheKeys(t *testing.T) {
 	t.Parallel()
 	cluster := startWithThreeSigners(t)
 	anchor := signZone(t, cluster, "example.")
+	cluster.ImportZone(formatSmallZone("deleted."))
+	signZone(t, cluster, "deleted.")
+	cluster.Run("zone", "delete", "--force", "deleted.")
 	replacement := cluster.StartNewServer("node", "replace", "1")
 	waitUntilSigners(t, cluster, 1, 2, 3, 6)
 	// The replacement is a registered signer that can store no key.
@@ -72,7 +75,7 @@ func TestSignerIsRemovedOnlyAfterThreeOthersHoldTheKeys(t *testing.T) {
 	require.NoError(t, os.Remove(directory))
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	cluster.Run("node", "remove", "1")
-	require.Len(t, listFiles(t, filepath.Join(directory, "[0-9a-f]*")), 3, "the KSK, the ZSK and the next ZSK")
+	require.Len(t, listFiles(t, filepath.Join(directory, "[0-9a-f]*")), 6, "the KSK, the ZSK and the next ZSK of both zones")
 	requireUpdatable(t, cluster, anchor, "new")
 }
 

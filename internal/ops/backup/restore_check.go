@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/secondary"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
@@ -140,9 +142,14 @@ func (z *zoneRestoration) checkServedSecondary(ctx context.Context, saved *zone.
 	if err != nil {
 		return err
 	}
-	// Only an import restores the settings, and it is harmless at an equal serial.
-	if zone.IsSerialNewer(saved.GetSerial(0), soa.GetSerial(0)) || saved.GetSerial(0) == soa.GetSerial(0) && z.options.WithSettings {
+	switch {
+	case zone.IsSerialNewer(saved.GetSerial(0), soa.GetSerial(0)):
 		return nil
+	case saved.GetSerial(0) != soa.GetSerial(0) || len(z.contents.MissingShards) > 0:
+		return errNewerSecondary
 	}
-	return errNewerSecondary
+	// The served zone may lack names of that serial. Its last refresh also holds for the saved records.
+	status, err := secondary.ReadStatus(ctx, z.cluster, served)
+	z.entry.RefreshedAt = cmp.Or(status.RefreshedAt, time.Now())
+	return err
 }

@@ -419,3 +419,19 @@ func TestRestoreReportsExpiredOfflineSignatures(t *testing.T) {
 		}
 	})
 }
+
+// The served zone may lack names, after the restore of an incomplete backup.
+func TestRestoreCompletesASecondaryZoneOfTheSameSerial(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.followPrimary()
+		path, _ := c.writeBackup()
+		time.Sleep(2 * expireTime)
+		incomplete, _, _ := strings.Cut(formatZone("test.", "192.0.2.1"), "www")
+		options := zoneio.Options{Replace: true, Primary: testPrimary, PrepareSecondary: secondary.KeepRefreshTime(c.Transfer, time.Now())}
+		_, err := c.Transfer.Import(t.Context(), zoneio.FromReader(strings.NewReader(incomplete)), options)
+		require.NoError(t, err)
+		require.NoError(t, c.restoreBackup(path, RestoreOptions{Replace: true}))
+		require.Contains(t, c.exportZone(apex), "192.0.2.1")
+		require.False(t, c.getZone().IsExpired)
+	})
+}

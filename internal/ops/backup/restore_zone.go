@@ -160,8 +160,10 @@ func (z *zoneRestoration) importZone(ctx context.Context) error {
 		Origin: []byte(z.Name), Replace: z.options.Replace || z.isDamaged, ExportedAt: z.contents.CreatedAt,
 		Settings:      z.chooseSettings(),
 		ChooseSigning: func(replaced *catalog.Zone) (*zoneio.Signing, error) { return z.chooseSigning(ctx, replaced) },
-		// The time of the backup is the latest at which a zone without RefreshedAt can have been refreshed.
-		PrepareSecondary: secondary.KeepRefreshTime(z.cluster, cmp.Or(z.entry.RefreshedAt, z.contents.CreatedAt)),
+		PrepareSecondary: func(ctx context.Context, id kv.ZoneID, soa *zone.SOA) (bool, error) {
+			// The time of the backup is the latest at which a zone without RefreshedAt can have been refreshed.
+			return secondary.KeepRefreshTime(z.cluster, cmp.Or(z.entry.RefreshedAt, z.contents.CreatedAt))(ctx, id, soa)
+		},
 	}
 	if z.isServed() && z.present.IsSecondary() {
 		options.RefreshedID = z.present.ID // The import then fails if the zone is promoted meanwhile.
