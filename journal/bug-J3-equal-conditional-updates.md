@@ -9,6 +9,9 @@ got SERVFAIL if it would have changed something, but not if its prerequisite fai
 **Fix.** Such a copy gets NOERROR only if a new update would get NOERROR too and change nothing. Otherwise it gets SERVFAIL, which is true
 both for a retransmission and for another client.
 
+The first version missed the updates that the front end evaluates, such as those of a signed zone, because their rejection reaches the
+shard only as the code for the receipt. The independent check of the fix found that (N148).
+
 **What cannot be fixed.** A server sees the same bytes, and the same kind of source, whether one client retransmits from a new socket or a
 second client sends an equal message. The first must get NOERROR at some time, or no lost response could be recovered. The second must never
 get it. Only the delay tells them apart, and only by probability. So two clients still both get NOERROR if the second message arrives
@@ -20,4 +23,4 @@ A hash of the source in the receipt was considered. It would keep NOERROR for an
 retransmits. `TestCopyOfAnUpdateIsNotAppliedByAnyFrontEnd` and `TestRepeatedTransactionAppliesOnce` required NOERROR for an immediate
 copy, which is exactly the wrong answer of this bug. They now require it after 3 s.
 
-**Test.** `TestEqualConditionalUpdatesAreNotBothAcknowledged`.
+**Tests.** `TestEqualConditionalUpdatesAreNotBothAcknowledged`. `TestKnownBugJ3DelayedEqualUpdateIsAcknowledged` shows what remains.

@@ -43,6 +43,10 @@ func (o *zoneOperations) IsWritable(entry *Zone, requirements *WriteRequirements
 // PrepareWrite records and publishes the requirements. The caller then routes again under the
 // cached State and checks IsWritable. It returns ErrNotFound if the zone was replaced or deleted.
 func (o *zoneOperations) PrepareWrite(ctx context.Context, id kv.ZoneID, requirements *WriteRequirements) error {
+	// The command makes lookups depend on an anchor's shard, and the update fails anyway unless every shard acknowledges it.
+	if err := o.probeShards(ctx); err != nil {
+		return fmt.Errorf("reach every shard before changing the zone's catalog entry: %w", err)
+	}
 	version, state, err := o.submit(ctx, &prepareWrite{ID: id, Requirements: *requirements})
 	if err != nil {
 		return err

@@ -46,7 +46,8 @@ const (
 	CatalogShard ShardID = 0
 	// CatalogZone is the zone of every key in CatalogShard.
 	CatalogZone ZoneID = 0
-	// ProbeZone makes the key for a read that only has to reach some data shard. Any ID but CatalogZone would do.
+	// ProbeZone makes the key for a read that only has to reach some data shard, and for the receipts of a zone that is not served.
+	// No zone has this ID.
 	ProbeZone ZoneID = 1
 	// TransactionZone holds the records of the transactions in progress, of all zones. It is never purged.
 	TransactionZone ZoneID = 1<<32 - 1

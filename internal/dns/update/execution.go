@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/miekg/dns"
+
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -38,6 +40,8 @@ func (e *execution) write(ctx context.Context, changes *transaction.ChangeSet) (
 	changes.FindSharedKey = findCounterKey
 	versions, err := e.writer.WriteChanges(ctx, changes)
 	if repeated, isRepeated := errors.AsType[*transaction.RepeatedError](err); isRepeated {
+		// The shard does not know of a rejection that the front end has found.
+		repeated.WouldDiffer = repeated.WouldDiffer || changes.Once.Code != dns.RcodeSuccess
 		err = newRepetitionError(repeated.Repetition)
 	}
 	return versions, err

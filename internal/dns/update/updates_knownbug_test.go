@@ -34,3 +34,26 @@ func TestKnownBugN18FailedUpdateOutdatesAVersion(t *testing.T) {
 	result, _ := front.Execute(t.Context(), Request{Update: parseUpdate(t, setText("3", "a")...), Credential: front.credential, Conditions: conditions})
 	require.NoError(t, result.Err)
 }
+
+func TestKnownBugN51FirstTransactionLocksHealthyNames(t *testing.T) {
+	f := newFixture(t)
+	writer, reader, labels := f.startFrontEnd(), f.startFrontEnd(), []string{f.findLabelInShard(1), f.findLabelInShard(2)}
+	f.failShard(writer, 1)
+	f.failShard(reader, 1)
+	f.execute(writer, setText("1", labels...)...)
+	_, err := ReadStripe(t.Context(), reader.view, f.makeKey(labels[1]))
+	require.NoError(t, err)
+}
+
+// The first update is retried after another client has deleted its name.
+func TestKnownBugN113RetryOfACreationAppliesTwice(t *testing.T) {
+	f := newFixture(t)
+	front := f.startFrontEnd()
+	conditions := []Condition{{Name: []byte(catalogtest.ParseName(t, "new.test."))}}
+	creation := Request{Update: parseUpdate(t, setText("1", "new")...), Credential: front.credential, Conditions: conditions}
+	result, _ := front.Execute(t.Context(), creation)
+	require.NoError(t, result.Err)
+	f.requireRCode(front, dns.RcodeSuccess, "delete new")
+	result, _ = front.Execute(t.Context(), creation)
+	require.Error(t, result.Err)
+}

@@ -150,7 +150,7 @@ func (e *Execution) writeAdmitted(ctx context.Context, writes ...kv.Write) []kv.
 	defer e.admission.keys.renew(e.claim)
 	startedAt := e.now()
 	results := e.store.Write(ctx, writes...)
-	if results[0].Err == nil {
+	if e.recordResults(writes, results); results[0].Err == nil {
 		mean := e.meanRound.Load()
 		e.meanRound.Store(mean + (int64(min(e.now().Sub(startedAt).Abs(), AbandonTimeout))-mean)/roundSmoothing)
 	}

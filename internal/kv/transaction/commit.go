@@ -73,6 +73,9 @@ func (e *Execution) WriteChanges(ctx context.Context, changes *ChangeSet) ([]kv.
 			return versions, err
 		}
 	}
+	if err := e.probeFailedShards(ctx, changes.Keys); err != nil {
+		return nil, err
+	}
 	hasWaitedForKeys, err := e.admit(ctx, e.getTransactionDemand(changes))
 	if err == nil && hasWaitedForKeys {
 		err = e.checkAfterWait(ctx, changes)

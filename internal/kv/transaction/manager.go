@@ -44,6 +44,7 @@ type Manager struct {
 	admission    *admission
 	cleanupQueue cleanupQueue
 	leases       leaseTable
+	failedShards failedShards
 	// meanRound is the moving average of the nanoseconds that a round of writes takes. A lost update of it does no harm.
 	meanRound atomic.Int64
 	// abortFloor is the highest abort floor that has refused an attempt.
