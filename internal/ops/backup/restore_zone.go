@@ -241,7 +241,7 @@ func (z *zoneRestoration) describeZone(served *catalog.Zone) {
 		z.addNote("it stays a primary, although the backup holds a secondary")
 	}
 	if actual.Primary != nil && len(z.contents.MissingShards) > 0 {
-		z.addNote("it is an incomplete secondary: copy it again with `stripedns zone import --replace --from-primary`")
+		z.addNote("it is an incomplete secondary: copy it again with `stripedns zone import --replace --follow --from-primary`")
 	}
 	if served.IsExpired {
 		z.addNote("it has expired since its last refresh, and gets SERVFAIL until its primary answers")
