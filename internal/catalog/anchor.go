@@ -136,6 +136,9 @@ func (c *prepareWrite) apply(state *State) error {
 			return errUnchanged
 		}
 		if c.Requirements.ChangesSOA {
+			if entry.SOA != nil && state.GetFormat() >= kv.Format3 {
+				entry.FormerSOA = entry.SOA
+			}
 			entry.SOA, entry.IsSOALocked, entry.SOAVersion = nil, false, state.Version
 		}
 		return entry.flagAnchors(c.Requirements.FlaggedAnchors, state)
@@ -165,7 +168,7 @@ func (c *cacheSOA) apply(state *State) error {
 		if !entry.IsSOALocked || entry.SOAVersion != c.LockVersion {
 			return fmt.Errorf("caching the SOA of zone %s %w", entry.Name, ErrConflict)
 		}
-		entry.SOA, entry.IsSOALocked, entry.SOAVersion = &c.SOA, false, state.Version
+		entry.SOA, entry.FormerSOA, entry.IsSOALocked, entry.SOAVersion = &c.SOA, nil, false, state.Version
 		return entry.validate()
 	})
 }

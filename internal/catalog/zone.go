@@ -22,6 +22,8 @@ type Zone struct {
 	FlagVersion kv.CatalogVersion `cbor:",omitempty"`
 	// SOA is the cached SOA record. If it is nil, read the apex stripe.
 	SOA *zone.SOA `cbor:",omitempty"`
+	// FormerSOA is the last cached record while SOA is nil. It is set from kv.Format3 on, for the repair of a lost apex.
+	FormerSOA *zone.SOA `cbor:",omitempty"`
 	// SOAVersion is the catalog version that last changed SOA or IsSOALocked.
 	SOAVersion kv.CatalogVersion `cbor:",omitempty"`
 	// IsSOALocked is set while the SOA is read into the cache. Invariant: SOA is then nil.

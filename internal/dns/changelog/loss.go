@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,15 +13,15 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
-// maxSerialIncrement keeps a serial within the range that RFC 1982 counts as newer.
-const maxSerialIncrement = 1 << 30
+// MaxSerialIncrement keeps a serial within the range that RFC 1982 counts as newer.
+const MaxSerialIncrement = 1 << 30
 
 // maxClockSkew is the difference between clocks that TSIG tolerates.
 const maxClockSkew = 5 * time.Minute
 
 // GetSerialIncrement returns by how much the sequencer can have raised a serial in the given time.
 func GetSerialIncrement(elapsed time.Duration) uint32 {
-	return uint32(min(max(elapsed, 0)/minSerialInterval+1, maxSerialIncrement))
+	return uint32(min(max(elapsed, 0)/minSerialInterval+1, MaxSerialIncrement))
 }
 
 // RecordDeletedSOA keeps the SOA record of a zone under its name, where the zone's deletion does not purge it.
@@ -73,12 +74,12 @@ func (l *Log) readApexCopy(ctx context.Context, id kv.ZoneID) (saved apexCopy, _
 // EstimateSOA returns the SOA record of a zone whose apex cannot be read, or nil if none is known. No serial that the sequencer can
 // have given to the zone is newer than that of the result. mayReadCopy is false if a shard is unavailable.
 func (l *Log) EstimateSOA(ctx context.Context, served *catalog.Zone, mayReadCopy bool) (*zone.SOA, error) {
-	// The catalog has the serial of the import, or of the last update of the SOA record.
-	known, knownAt := served.SOA, time.UnixMilli(int64(served.ImportedAt))
+	// The catalog has the serial of the import, the promotion, or the last update of the SOA record.
+	known, knownAt := cmp.Or(served.SOA, served.FormerSOA), time.UnixMilli(int64(served.ImportedAt))
 	if served.IsSecondary() || served.HasStaticSignatures() {
 		return known, nil
 	}
-	if mayReadCopy && (known == nil || served.ImportedAt == 0) {
+	if mayReadCopy && (served.SOA == nil || served.ImportedAt == 0) {
 		saved, err := l.readApexCopy(ctx, served.ID)
 		if err != nil {
 			return nil, err
@@ -93,7 +94,11 @@ func (l *Log) EstimateSOA(ctx context.Context, served *catalog.Zone, mayReadCopy
 		return known, nil
 	}
 	now := l.Catalog.GetTime()
-	serial := known.GetSerial(now.Unix()) + GetSerialIncrement(now.Sub(knownAt)+maxClockSkew)
+	increment := GetSerialIncrement(now.Sub(knownAt) + maxClockSkew)
+	if served.SOA == nil {
+		increment = MaxSerialIncrement // An update may have set any serial.
+	}
+	serial := known.GetSerial(now.Unix()) + increment
 	return &zone.SOA{TTL: known.TTL, Data: zone.CopyWithSerial(known.Data, serial), StoredAt: zone.FixedSerial}, nil
 }
 

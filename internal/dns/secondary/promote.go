@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 )
 
@@ -46,5 +47,22 @@ func Promote(ctx context.Context, zones *zoneio.Cluster, name catalog.Name, expe
 	if err := zones.GetLog().WaitUntilPublished(ctx, served.ID, publicationTimeout); err != nil {
 		return serial, fmt.Errorf("wait until the history of zone %s has serial %d: %w", name, serial, err)
 	}
+	if served.SOA != nil && served.SOA.GetSerial(0) != serial {
+		if err := cacheSOA(ctx, zones, served); err != nil {
+			return serial, fmt.Errorf("store serial %d of zone %s in the catalog: %w", serial, name, err)
+		}
+	}
 	return serial, staged.Promote(ctx, served.ID)
+}
+
+// cacheSOA replaces the catalog's SOA record, which has not followed the primary's serials. The repair of a lost apex starts from it.
+func cacheSOA(ctx context.Context, zones *zoneio.Cluster, served *catalog.Zone) error {
+	if err := zones.Catalog.PrepareWrite(ctx, served.ID, &catalog.WriteRequirements{ChangesSOA: true}); err != nil {
+		return err
+	}
+	err := zones.Catalog.CacheSOA(ctx, served.ID, func(ctx context.Context) (zone.SOA, error) { return zones.ReadSOA(ctx, served) })
+	if errors.Is(err, catalog.ErrConflict) || errors.Is(err, catalog.ErrExists) {
+		return nil // The controller does the same.
+	}
+	return err
 }

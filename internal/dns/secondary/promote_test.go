@@ -36,6 +36,7 @@ func TestFirstUpdateAfterAPromotionIsInTheNextDelta(t *testing.T) {
 	promoter.SleepHook, f.Store = func(time.Duration) { runRounds() }, promoter
 	serial, err := Promote(t.Context(), f.Cluster, f.served.Name, 2)
 	require.NoError(t, err)
+	require.Equal(t, serial, f.Catalog.GetState().FindZone(f.served.Name).SOA.GetSerial(0), "serial in the catalog, which a recovery relies on")
 
 	added := f.makeRecords(0, "first", "c")[1]
 	require.NoError(t, coordinator.Apply(t.Context(), update.Request{

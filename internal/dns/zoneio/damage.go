@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -162,13 +163,22 @@ func (j *importJob) readRepaired(ctx context.Context, options zonefile.Options, 
 	if j.replaced == nil {
 		return nil, fmt.Errorf("zone %s %w", zone.FormatName(options.Origin), catalog.ErrNotFound)
 	}
-	options.FindReplaced, options.SerialIncrement = func([]byte) (*zone.SOA, error) { return replacedSOA, nil }, 0
+	options.FindReplaced = func([]byte) (*zone.SOA, error) { return replacedSOA, nil }
 	if j.replaced.Layout.Chain == nil {
 		options.IgnoresSignatures = func() bool { return true }
 	}
 	r := &repair{importJob: j, state: j.Catalog.GetState(), layout: j.replaced.Layout, isMirrored: map[string]bool{}}
 	if r.damaged, err = j.FindDamagedShards(ctx, []*catalog.Zone{j.replaced}, nil); err != nil {
 		return nil, err
+	}
+	switch {
+	case j.replaced.IsSecondary() || !r.isLost(r.layout.Apex):
+		options.SerialIncrement = 0
+	case replacedSOA == nil:
+		options.SerialIncrement = changelog.MaxSerialIncrement
+	default:
+		// The serial that is left may exceed the estimate, and must rise too.
+		options.SerialIncrement = max(options.SerialIncrement, 1)
 	}
 	var release func()
 	if r.pinned, release, err = j.SkipShards(ctx, nil); err != nil {
