@@ -29,7 +29,7 @@ func TestExpiryOfAZoneSignedElsewhereIsReported(t *testing.T) {
 		isOverdue bool
 	}{{24 * time.Hour, true}, {72 * time.Hour, false}} {
 		expiry := time.Now().Add(step.remaining).UTC()
-		cluster.ImportZone(formatSignedZone(expiry), "--replace")
+		cluster.ImportZone(formatSignedZone(expiry), "--replace", "--force")
 		var status string
 		harness.WaitUntil(t, "the status has the expiry", func() error {
 			if status = cluster.Execute("status").Stdout; !strings.Contains(status, expiry.Format(time.RFC3339)+" (static.)") {
@@ -51,7 +51,7 @@ func TestStatusNamesTheOverdueZone(t *testing.T) {
 		-time.Hour:     "1 zone with expired signatures: the first expired at %s in static.",
 	} {
 		expiry := time.Now().Add(remaining).UTC()
-		cluster.ImportZone(formatSignedZone(expiry), "--replace")
+		cluster.ImportZone(formatSignedZone(expiry), "--replace", "--force")
 		harness.WaitUntil(t, "the status names the zone", func() error {
 			if status := cluster.Run("status"); !strings.Contains(status, fmt.Sprintf(expected, expiry.Format(time.RFC3339))) {
 				return fmt.Errorf("the status is %s", status)
