@@ -35,6 +35,8 @@ type health struct {
 	answeredSentAt, lostSentAt MonotonicTime
 	// silentSince is the send time of the first request that timed out with no later one answered, or 0.
 	silentSince MonotonicTime
+	// nextDecayAt is the earliest send time whose response lowers lossRate.
+	nextDecayAt MonotonicTime
 }
 
 func (h *health) recordResponse(now, sentAt MonotonicTime) {
@@ -51,7 +53,9 @@ func (h *health) recordResponse(now, sentAt MonotonicTime) {
 		// The request was late and not lost, and the round trip already shows that.
 		h.lossRate = max(h.lossRate-lossScale/lossGain, 0)
 	}
-	h.lossRate -= (h.lossRate + lossGain - 1) / lossGain
+	if sentAt >= h.nextDecayAt {
+		h.lossRate -= (h.lossRate + lossGain - 1) / lossGain
+	}
 	h.answeredSentAt, h.silentSince = sentAt, 0
 }
 
@@ -99,8 +103,20 @@ func (p *peer) takeRetry(now MonotonicTime, hedgeDelay time.Duration) bool {
 	if now != p.retriedAt && now.Sub(p.retriedAt) < interval {
 		return false
 	}
+	if now != p.retriedAt && p.roundTrip >= siteDistance && p.answeredSentAt < p.retriedAt {
+		// No read waits for a probe, so only the next one notices its loss.
+		p.recordTimeout(p.retriedAt)
+	}
 	p.retriedAt = now
 	return true
+}
+
+// limitDecay follows a response of an unhealthy server. Hedges complete a read before its retransmissions time out, so
+// only their successes are recorded. Across sites, those of one round trip would suffice to reset lossRate.
+func (p *peer) limitDecay(sentAt MonotonicTime) {
+	if p.roundTrip >= siteDistance && sentAt >= p.nextDecayAt {
+		p.nextDecayAt = sentAt.Add(p.roundTrip)
+	}
 }
 
 func (p *peer) setHealthy(now MonotonicTime, isHealthy bool) {

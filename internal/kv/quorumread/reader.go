@@ -323,11 +323,13 @@ func (q *Reader) measureResponse(p *peer, response *Response) {
 	if response.SentAt <= p.answeredSentAt || response.SentAt > q.now {
 		return
 	}
-	if p.unhealthySince != 0 && p.lossRate != 0 {
+	isLossy := p.unhealthySince != 0 && p.lossRate != 0
+	p.recordResponse(q.now, response.SentAt)
+	if isLossy {
 		// Only further responses can show that the losses have ended, so probes are frequent again.
 		p.unhealthySince = q.now
+		p.limitDecay(response.SentAt)
 	}
-	p.recordResponse(q.now, response.SentAt)
 	if response.Status != StatusUnavailable && p.server != q.config.LocalServer {
 		q.domains[p.domain].recordResponse(q.now, response.SentAt)
 		q.hedge.limitDelay(q.now.Sub(response.SentAt))

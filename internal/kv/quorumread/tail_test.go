@@ -297,3 +297,29 @@ func TestLaterRepliesReplaceTheWriteBack(t *testing.T) {
 		n.checkIdle()
 	}
 }
+
+// Across sites a hedge exceeds the promised latency, so a lossy member must not return to use while its losses last.
+func TestLossyMembersStayAvoidedAcrossSites(t *testing.T) {
+	const roundTrip, rate = 80 * time.Millisecond, 3000
+	for _, lossPercent := range []int{10, 30, 60} {
+		n := newTestNetwork(t, kv.GroupSize)
+		for _, member := range n.members {
+			member.delay = roundTrip
+		}
+		n.runLoad(rate, 4*time.Second, 1<<20, nil)
+		n.members[1].lossPercent, n.members[2].lossPercent = lossPercent, lossPercent
+		n.runLoad(rate, 3*time.Second, 1<<20, nil)
+		firstIndex := len(n.lookups)
+		n.runLoad(rate, 20*time.Second, 1<<20, nil)
+		endIndex := len(n.lookups)
+
+		n.members[1].lossPercent, n.members[2].lossPercent = 0, 0
+		n.runLoad(rate, 10*time.Second, 1<<20, nil)
+		if p99 := getP99(n.lookups[firstIndex:endIndex]); p99 > roundTrip*3/2 {
+			t.Errorf("p99 with %d%% loss = %v, expected one round trip of %v", lossPercent, p99, roundTrip)
+		}
+		if n.reader.peers[1].unhealthySince != 0 || n.reader.peers[2].unhealthySince != 0 {
+			t.Errorf("a member is unhealthy 10 s after its loss of %d%% has ended, expected none", lossPercent)
+		}
+	}
+}
