@@ -157,6 +157,8 @@ type Stats struct {
 	// QueuedBytes is the used part of the receive buffer, including the kernel's overhead, and
 	// CapacityBytes its size. For that overhead the kernel doubles the size that it grants.
 	QueuedBytes, CapacityBytes int
+	// SendQueuedBytes and SendCapacityBytes are the same for the send buffer.
+	SendQueuedBytes, SendCapacityBytes int
 }
 
 // GetStats returns the current counters in one system call. The kernel's are 0 after Close.
@@ -168,10 +170,12 @@ func (c *Conn) GetStats() Stats {
 			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	})
 	return Stats{
-		ReceiveDropCount: uint64(info[unix.SK_MEMINFO_DROPS]),
-		SendDropCount:    c.sendDropCount.Load(),
-		QueuedBytes:      int(info[unix.SK_MEMINFO_RMEM_ALLOC]),
-		CapacityBytes:    int(info[unix.SK_MEMINFO_RCVBUF]),
+		ReceiveDropCount:  uint64(info[unix.SK_MEMINFO_DROPS]),
+		SendDropCount:     c.sendDropCount.Load(),
+		QueuedBytes:       int(info[unix.SK_MEMINFO_RMEM_ALLOC]),
+		CapacityBytes:     int(info[unix.SK_MEMINFO_RCVBUF]),
+		SendQueuedBytes:   int(info[unix.SK_MEMINFO_WMEM_ALLOC]),
+		SendCapacityBytes: int(info[unix.SK_MEMINFO_SNDBUF]),
 	}
 }
 

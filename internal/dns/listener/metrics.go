@@ -22,11 +22,12 @@ const (
 	dropRejectedByKernel
 	dropProxyHeader
 	dropRateLimit
+	dropUnresolvedNeighbor
 	dropReasonCount
 )
 
 var dropReasons = [dropReasonCount]string{
-	"not_request", "expired", "flood", "receive_buffer", "send_buffer", "checksum", "proxy_header", "rate_limit",
+	"not_request", "expired", "flood", "receive_buffer", "send_buffer", "checksum", "proxy_header", "rate_limit", "unresolved_neighbor",
 }
 
 // The reasons for which the server ends or refuses a connection, besides the idle timeout.
@@ -98,6 +99,7 @@ func (s *Server) getTotals() (sum totals) {
 		sum.lateGlue += w.driver.Counters.LateOptionalReads.Load()
 		sum.latency.add(&w.counters.latency)
 	}
+	sum.drops[dropUnresolvedNeighbor] = s.neighborGuard.dropCount.Load()
 	for _, listener := range s.udpListeners {
 		dropped, _ := listener.overflow.takeSample(listener.conn)
 		sum.drops[dropReceiveBuffer] += dropped.overflowCount

@@ -95,6 +95,7 @@ type Server struct {
 	// rejectionLogs limits the log lines that unauthenticated clients cause.
 	rejectionLogs   *rate.Limiter
 	samplingWarning sync.Once
+	neighborGuard   *neighborGuard
 
 	// tasks tracks the goroutines of updates, transfers and key refreshes. taskCtx ends them.
 	taskCount                    atomic.Int64
@@ -124,6 +125,7 @@ func Listen(config Config, backend Backend) (*Server, error) {
 		config: config, backend: backend, startedAt: time.Now(),
 		rateLimiter: newRateLimiter(config.RateLimit), replayGuard: newReplayGuard(maxReplayEntries),
 		rejectionLogs:            rate.NewLimiter(10, 100),
+		neighborGuard:            newNeighborGuard(backend.Logger),
 		updateSlots:              semaphore.NewWeighted(int64(config.MaxConcurrentUpdates)),
 		updateQueue:              newUpdateQueue(),
 		acceptedTransferSlots:    semaphore.NewWeighted(maxAcceptedTransfers),

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/udp"
@@ -33,6 +34,8 @@ type udpListener struct {
 	conn     *udp.Conn
 	reader   *udp.Reader
 	overflow overflowCounter
+	// responseCount counts the calls of admitResponse.
+	responseCount atomic.Uint32
 	// The worker's lock guards the next fields.
 	queue   responseQueue
 	backlog backlog
@@ -159,8 +162,20 @@ func isEchoPort(port uint16) bool {
 	return port <= 37 && (port == 0 || port == 7 || port == 13 || port == 17 || port == 19 || port == 37)
 }
 
+// admitResponse reports whether the neighborGuard lets the socket send a response to destination.
+func (l *udpListener) admitResponse(destination netip.Addr) bool {
+	guard := l.worker.server.neighborGuard
+	if l.responseCount.Add(1)%sendQueueCheckInterval == 0 {
+		guard.checkSendQueue(l.conn)
+	}
+	return guard.admitResponse(destination)
+}
+
 // sendNow sends one response without the worker's lock. If mayYield, the tasks that are runnable add theirs to the same system call.
 func (l *udpListener) sendNow(message []byte, client netip.AddrPort, local netip.Addr, mayYield bool) {
+	if !l.admitResponse(client.Addr()) {
+		return
+	}
 	l.taskMutex.Lock()
 	defer l.taskMutex.Unlock()
 	isFirst := len(l.taskQueue.responses) == 0

@@ -205,7 +205,8 @@ func (w *worker) enqueue(e *exchange, message []byte) {
 			w.unflushed = append(w.unflushed, e.tcp)
 		}
 	case message == nil:
-	case e.neighbor == nil || !e.neighbor.Send(message, netip.AddrPortFrom(e.local, e.udp.conn.LocalAddress().Port()), e.remote):
+	case e.neighbor != nil && e.neighbor.Send(message, netip.AddrPortFrom(e.local, e.udp.conn.LocalAddress().Port()), e.remote):
+	case e.udp.admitResponse(e.remote.Addr()):
 		e.udp.queue.add(message, e.remote, e.local)
 	}
 }
