@@ -52,6 +52,9 @@ const (
 	// kindExchange is a reply that also carries requests, since kv.Format2. Its payload is the sender's
 	// sessionID, the length of the responses (2 bytes), the responses and the requests.
 	kindExchange
+	// kindProbe asks for a kindProbeEcho with the same payload, which is padding (path.go).
+	kindProbe
+	kindProbeEcho
 )
 
 // sessionID is chosen by a requesting socket. It is random except for its source tag.

@@ -68,7 +68,7 @@ func (s *Socket) openDatagram(message *udp.Message, now time.Time) bool {
 		Server: h.server, Age: message.GetAge(now),
 		ReturnPath: ReturnPath{remote: message.Remote, local: message.Local, payloadLimit: h.payloadLimit},
 	}
-	if h.kind == kindRead || h.kind == kindWrite {
+	if h.kind == kindRead || h.kind == kindWrite || h.kind == kindProbe {
 		ok = s.openRequests(&h, message.Data, &datagram)
 	} else {
 		ok = s.openResponses(&h, message.Data, &datagram)
@@ -89,6 +89,8 @@ func (s *Socket) openRequests(h *header, sealed []byte, datagram *Datagram) bool
 	case !ok || !s.acceptRequester(requester, datagram):
 	case h.kind == kindRead:
 		datagram.Requests = payload
+	case h.kind == kindProbe:
+		s.sealer.send(kindProbeEcho, &datagram.ReturnPath, payload)
 	case s.port.handleWrite != nil:
 		ok = s.port.handleWrites(datagram.ReturnPath, bytes.Clone(payload))
 	}
@@ -110,6 +112,8 @@ func (s *Socket) openResponses(h *header, sealed []byte, datagram *Datagram) boo
 		datagram.Responses = payload
 	case ok && h.kind == kindExchange:
 		return s.splitExchange(h.session, payload, datagram)
+	case ok && h.kind == kindProbeEcho:
+		s.paths.confirmSize(datagram.ReturnPath.remote, len(payload))
 	case ok && h.kind == kindStaleSecret:
 		if callback := s.peer.onStaleSecret.Load(); callback != nil {
 			(*callback)(Target{ID: h.server, Address: datagram.ReturnPath.remote})

@@ -36,7 +36,7 @@ type Socket struct {
 
 	sealer               *sealer
 	sessionDatagramCount int
-	payloadLimits        map[netip.Addr]int
+	paths                pathTable
 	exchange             []byte
 
 	reader    *udp.Reader
@@ -60,7 +60,7 @@ func (p *Peer) openSocket(isPolled bool) (*Socket, error) {
 func newSocket(peer *Peer, conn *udp.Conn, port *portState) *Socket {
 	return &Socket{
 		peer: peer, conn: conn, port: port, sealer: newSealer(peer, conn),
-		payloadLimits: map[netip.Addr]int{}, reader: conn.NewReader(maxBatchSize, maxDatagramSize),
+		paths: pathTable{paths: map[netip.AddrPort]*path{}}, reader: conn.NewReader(maxBatchSize, maxDatagramSize),
 	}
 }
 
@@ -73,20 +73,9 @@ func (s *Socket) CanReach(address netip.AddrPort) bool {
 	return local.Is4() == remote.Is4() && (local.IsUnspecified() || local.IsLoopback() == remote.IsLoopback())
 }
 
-// GetPayloadLimit returns the largest payload that reaches address, and returns from it, in one
-// IP packet: between MinPayloadLimit and MaxPayloadLimit, and 1392 at an MTU of 1500.
-func (s *Socket) GetPayloadLimit(address netip.AddrPort) int {
-	limit, ok := s.payloadLimits[address.Addr()]
-	if !ok {
-		mtu, err := udp.GetRouteMTU(address)
-		if err != nil {
-			return MinPayloadLimit
-		}
-		limit = min(max(mtu-ipOverhead-datagramOverhead, MinPayloadLimit), MaxPayloadLimit)
-		s.payloadLimits[address.Addr()] = limit
-	}
-	return limit
-}
+// GetPayloadLimit returns the largest payload that is known to reach address, and to return from it: between
+// MinPayloadLimit and MaxPayloadLimit, and 1392 at an MTU of 1500. It changes with the outcome of probes.
+func (s *Socket) GetPayloadLimit(address netip.AddrPort) int { return s.paths.getPayloadLimit(address) }
 
 // SendRequests seals a copy of requests for the peer port at address, and queues it until Flush.
 func (s *Socket) SendRequests(address netip.AddrPort, requests []byte) {
@@ -94,7 +83,17 @@ func (s *Socket) SendRequests(address netip.AddrPort, requests []byte) {
 }
 
 func (s *Socket) send(kind datagramKind, address netip.AddrPort, payload []byte) {
-	s.sealer.send(kind, &ReturnPath{session: s.useSession(address), remote: address, payloadLimit: s.GetPayloadLimit(address)}, payload)
+	payloadLimit := s.probePath(address)
+	s.sealer.send(kind, &ReturnPath{session: s.useSession(address), remote: address, payloadLimit: payloadLimit}, payload)
+}
+
+// probePath queues the probes that are due for address, and returns its payload limit.
+func (s *Socket) probePath(address netip.AddrPort) (payloadLimit int) {
+	payloadLimit, probeSizes := s.paths.takeProbes(address)
+	for _, size := range probeSizes {
+		s.sealer.send(kindProbe, &ReturnPath{session: s.useSession(address), remote: address, payloadLimit: size}, probePayload[:size])
+	}
+	return payloadLimit
 }
 
 // SendResponses seals a copy of responses for a requester, and queues it until Flush. A request may get any
@@ -118,6 +117,7 @@ func (s *Socket) TrySendExchange(to *ReturnPath, responses []byte, address netip
 	s.exchange = binary.BigEndian.AppendUint16(s.exchange, uint16(len(responses)))
 	s.exchange = append(append(s.exchange, responses...), requests...)
 	s.sealer.send(kindExchange, to, s.exchange)
+	s.probePath(address)
 	return true
 }
 

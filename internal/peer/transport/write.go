@@ -11,7 +11,7 @@ import (
 
 // maxDatagramWriteSize is the largest write request that travels in a datagram, which needs an MTU of 1,500. Larger
 // requests use a TLS connection. In a large fleet that usually costs a handshake, because a front end rarely has one to that leader.
-const maxDatagramWriteSize = 1500 - ipOverhead - datagramOverhead - lengthPrefixSize
+const maxDatagramWriteSize = ethernetPayloadLimit - lengthPrefixSize
 
 // WriteHandler receives a write request, which it may retain. It must not block, and is called
 // from several goroutines. reply copies its argument, never blocks, and may be called from any
@@ -59,9 +59,14 @@ func (c *WriteClient) fitsDatagram(address netip.AddrPort, requestSize int) bool
 	if requestSize+lengthPrefixSize <= MinPayloadLimit {
 		return true
 	}
+	if requestSize > maxDatagramWriteSize {
+		return false
+	}
+	// A client whose requests all take TLS still has to learn the payload limit.
 	c.outbox.sending.Lock()
 	defer c.outbox.sending.Unlock()
-	return requestSize <= min(maxDatagramWriteSize, c.socket.GetPayloadLimit(address)-lengthPrefixSize)
+	defer c.socket.Flush()
+	return requestSize+lengthPrefixSize <= c.socket.probePath(address)
 }
 
 // SendOverTLS is Send for a request that must not travel in a datagram.
