@@ -10,6 +10,8 @@ answer them or to fetch the catalog.
 **Fix.** A server that opens a message connection to one with a lower ID also sends its own peer address. If the receiver's catalog does not know
 the sender yet, it fetches the catalog from there. The address that a connection comes from would not do, because it lacks the peer port.
 
+A server without shards needed [one more change](bug-N152-reinstalled-drained-server.md).
+
 **What remains.** Nobody connects to a gateway. One that was stopped while every server that it knows was replaced needs new `seeds`.
 
 **Cost.** One call, with a TLS handshake, for each message connection that a server opens to a lower ID.

@@ -13,7 +13,13 @@ import (
 
 // The genesis file and the seeds of the last founding server name only servers that are gone.
 func TestReinstalledServerRejoinsAfterItsPeersWereReplaced(t *testing.T) {
-	cluster := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}})
+	t.Run("member", func(t *testing.T) { reinstallLastFounder(t, false) })
+	// Only the controller's polls reach a server without shards.
+	t.Run("drained", func(t *testing.T) { reinstallLastFounder(t, true) })
+}
+
+func reinstallLastFounder(t *testing.T, isDrained bool) {
+	cluster := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}, Arguments: []string{"--set", `storage.dead_server_timeout="30s"`}})
 	reinstalled := cluster.Nodes[4]
 	for _, replaced := range cluster.Nodes[:4] {
 		cluster.StartNewServer("node", "replace", fmt.Sprint(replaced.ID))
@@ -21,6 +27,10 @@ func TestReinstalledServerRejoinsAfterItsPeersWereReplaced(t *testing.T) {
 		if replaced.IsRunning() {
 			replaced.Kill()
 		}
+	}
+	if isDrained {
+		cluster.StartNewServer("node", "add", "--failure-domain", reinstalled.FailureDomain)
+		cluster.Run("node", "drain", fmt.Sprint(reinstalled.ID))
 	}
 	cluster.WaitUntilHealthy()
 	reinstalled.Kill()

@@ -103,11 +103,12 @@ func (p *Peer) runOutbound(key connectionKey, c *connection) {
 }
 
 func (p *Peer) serveOutbound(key connectionKey, c *connection, conn *tls.Conn, remote pki.Identity) {
-	switch listener := p.findMessageListener(); {
+	listener := p.findMessageListener()
+	if listener != nil && listener.handlers.Connect != nil && key.protocol != protocolWrite {
+		listener.handlers.Connect(key.target)
+	}
+	switch {
 	case key.protocol == protocolStream && listener != nil:
-		if onConnect := listener.handlers.Connect; onConnect != nil {
-			onConnect(key.target)
-		}
 		listener.serveMessages(c, conn, remote)
 	case key.writeClient != nil:
 		c.serve(conn, remote, func(f frame) { key.writeClient.onReply(kv.ServerID(remote.ID), f.body) })

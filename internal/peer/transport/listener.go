@@ -30,7 +30,7 @@ type Handlers struct {
 	// Message receives what another server passed to SendMessage, and may retain it. It is called
 	// from one goroutine per connection; blocking applies backpressure to that sender alone.
 	Message func(from kv.ServerID, message []byte)
-	// Connect, unless nil, is called when this server has dialed a message connection. It must not block.
+	// Connect, unless nil, is called when this server has dialed a connection for messages or calls. It must not block.
 	Connect func(to Target)
 	// Disconnect, a hint that a server may have stopped, is called when its message connection ends.
 	Disconnect func(from kv.ServerID)
