@@ -88,7 +88,8 @@ func (z *Zone) keepsKeyBackup(other *KeyBackup) bool {
 	return z.Signing != nil && !z.LacksKeyBackup()
 }
 
-// FindDeletedEntry returns the keys, chain, settings and labels that a zone had at its deletion, or nil. Its Version is that of the deletion.
+// FindDeletedEntry returns the keys, chain, settings and labels that a zone had at its deletion, or nil. Its Version is that of the
+// last deletion, and its Signing.Version that of the deletion of the signed zone.
 func (s *State) FindDeletedEntry(name Name) *Zone {
 	index := slices.IndexFunc(s.DeletedEntries, func(entry Zone) bool { return entry.Name == name })
 	if index < 0 {
@@ -97,24 +98,26 @@ func (s *State) FindDeletedEntry(name Name) *Zone {
 	return &s.DeletedEntries[index]
 }
 
-// updateDeletedEntries records a change from previous to next, either of which may be nil. An unsigned zone that takes the
-// name may be a placeholder until the restore. It leaves the entry, and its deletion replaces at most the settings.
+// updateDeletedEntries records a change from previous to next, either of which may be nil. A zone that takes the name without
+// private keys may be a placeholder until the restore. It leaves the entry, and its deletion replaces at most the settings.
 func (s *State) updateDeletedEntries(name Name, previous, next *Zone) {
-	if s.GetFormat() < kv.Format3 || next != nil && next.Layout.Chain == nil ||
-		next == nil && (previous == nil || previous.Layout.Chain == nil && previous.Settings == nil) {
+	if s.GetFormat() < kv.Format3 || next != nil && next.Signing == nil ||
+		next == nil && (previous == nil || previous.Signing == nil && previous.Settings == nil) {
 		return
 	}
 	signed := previous
-	if next == nil && previous.Layout.Chain == nil {
+	if next == nil && previous.Signing == nil {
 		signed = s.FindDeletedEntry(name)
 	}
 	s.DeletedEntries = slices.DeleteFunc(slices.Clone(s.DeletedEntries), func(entry Zone) bool { return entry.Name == name })
-	if next != nil || previous.Signing == nil && previous.Settings == nil {
+	if next != nil {
 		return
 	}
 	entry := Zone{Name: name, Version: s.Version, Labels: previous.Labels, Settings: previous.Settings}
 	if signed != nil && signed.Signing != nil {
-		entry.Signing, entry.KeyBackup = signed.Signing, signed.KeyBackup
+		if entry.Signing, entry.KeyBackup = signed.Signing.Clone(), signed.KeyBackup; signed == previous {
+			entry.Signing.Version = s.Version
+		}
 		entry.Layout = zone.Layout{Apex: signed.Layout.Apex, Chain: signed.Layout.Chain}
 	}
 	s.DeletedEntries = appendBounded(s.DeletedEntries, entry, maxDeletedEntries)

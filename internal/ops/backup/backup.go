@@ -73,8 +73,9 @@ type zoneEntry struct {
 	IsUnsigned *bool `json:"unsigned,omitempty"`
 	// RefreshedAt is when a secondary zone last had its primary's serial, or zero if that is unknown.
 	RefreshedAt time.Time `json:"refreshed_at,omitzero"`
-	// EarlierDeletion is the version of the catalog's entry for an earlier, deleted zone of this name, or 0.
-	EarlierDeletion kv.CatalogVersion `json:"earlier_deletion,omitempty"`
+	// EarlierDeletion and EarlierKeyDeletion are the versions in catalog.State.FindDeletedEntry of an earlier zone of this name, or 0.
+	EarlierDeletion    kv.CatalogVersion `json:"earlier_deletion,omitempty"`
+	EarlierKeyDeletion kv.CatalogVersion `json:"earlier_key_deletion,omitempty"`
 }
 
 func (e *zoneEntry) lacksKeys(name catalog.Name) bool {
@@ -341,7 +342,9 @@ func (w *writer) exportZone(ctx context.Context, zone *catalog.Zone, file io.Wri
 		DNSSEC: w.saveKeys(ctx, served), IsUnsigned: new(served.Layout.Chain == nil), RefreshedAt: w.readRefreshTime(ctx, served),
 	}
 	if deleted := state.FindDeletedEntry(zone.Name); deleted != nil {
-		entry.EarlierDeletion = deleted.Version
+		if entry.EarlierDeletion = deleted.Version; deleted.Signing != nil {
+			entry.EarlierKeyDeletion = deleted.Signing.Version
+		}
 	}
 	return entry, nil
 }

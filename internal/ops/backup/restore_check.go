@@ -53,6 +53,8 @@ func (z *zoneRestoration) checkZone(ctx context.Context) error {
 	switch {
 	case z.isSecondary():
 		return nil // Its primary decides its serial and its signatures.
+	case z.entry.DNSSEC != nil && z.isServed() && z.present.Layout.Chain != nil && z.present.Signing == nil && !z.options.WithKeys:
+		return z.checkForeignKeys(ctx)
 	case z.entry.DNSSEC != nil || z.present != nil && z.present.Signing != nil:
 		return nil // The cluster signs it again, under a higher serial.
 	case content.Layout.Chain == nil && z.isServed() && z.present.Layout.Chain != nil:
@@ -62,6 +64,18 @@ func (z *zoneRestoration) checkZone(ctx context.Context) error {
 	default:
 		return nil
 	}
+}
+
+// checkForeignKeys concerns a zone that the cluster has signed, and that is now served with the signatures of its input.
+func (z *zoneRestoration) checkForeignKeys(ctx context.Context) error {
+	signing, err := z.chooseSigning(ctx, z.present)
+	if err != nil {
+		return err
+	}
+	if err := z.options.Keys.CheckEntryKeys(ctx, z.present, signing.Keys); err != nil {
+		return fmt.Errorf("%w: it is signed elsewhere: %w: import it from its signer, or use --with-keys and change the DS record", ErrZoneConflict, err)
+	}
+	return nil
 }
 
 // compileZone reads the zone's file, and decides whether its DNSSEC records are ordinary data if the manifest does not say.

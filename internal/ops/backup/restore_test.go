@@ -313,6 +313,17 @@ func TestRestoreIgnoresAZoneThatWasDeletedBeforeTheSavedOne(t *testing.T) {
 		require.NoError(t, c.restoreBackup(path, RestoreOptions{}))
 		require.Nil(t, c.getZone().Settings)
 		require.Nil(t, c.getZone().Signing)
+
+		// A deletion with settings replaces those of the entry, but its keys still precede the backup.
+		for _, network := range []string{"198.51.100.0/24", "203.0.113.0/24"} {
+			path, _ = c.writeBackup()
+			c.setUnsignedTransfer(netip.MustParsePrefix(network))
+			expected := c.getZone().Settings
+			c.deleteZone()
+			require.NoError(t, c.restoreBackup(path, RestoreOptions{}))
+			require.Equal(t, expected, c.getZone().Settings)
+			require.Nil(t, c.getZone().Signing)
+		}
 	})
 }
 
@@ -433,5 +444,23 @@ func TestRestoreCompletesASecondaryZoneOfTheSameSerial(t *testing.T) {
 		require.NoError(t, c.restoreBackup(path, RestoreOptions{Replace: true}))
 		require.Contains(t, c.exportZone(apex), "192.0.2.1")
 		require.False(t, c.getZone().IsExpired)
+	})
+}
+
+func TestRestoreKeepsTheKSKOfAZoneThatIsSignedElsewhere(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.Sign("test.", dnssec.NSEC)
+		path, _ := c.writeBackup()
+		c.Sign("test.", dnssec.NSEC)
+		expected, signedCopy := c.getZone().Signing.ListKeyDigests(), c.exportZone(apex)
+		c.deleteZone()
+		c.Import(signedCopy)
+		require.NoError(t, c.restoreBackup(path, RestoreOptions{Replace: true}))
+		require.Equal(t, expected, c.getZone().Signing.ListKeyDigests())
+
+		other := newTestCluster(t, signedCopy)
+		require.ErrorIs(t, other.restoreBackup(path, RestoreOptions{Replace: true}), ErrZoneConflict)
+		require.Nil(t, other.getZone().Signing)
+		require.NoError(t, other.restoreBackup(path, RestoreOptions{Replace: true, WithKeys: true}))
 	})
 }

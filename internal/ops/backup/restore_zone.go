@@ -50,12 +50,16 @@ func (z *zoneRestoration) addNote(format string, arguments ...any) {
 	z.Notes = append(z.Notes, fmt.Sprintf(format, arguments...))
 }
 
-// findDeletedEntry ignores the entry of a zone that was deleted before the saved one was created.
+// findDeletedEntry ignores the settings and keys of a zone that was deleted before the saved one was created.
 func (z *zoneRestoration) findDeletedEntry(state *catalog.State) *catalog.Zone {
-	if deleted := state.FindDeletedEntry(z.Name); deleted != nil && deleted.Version != z.entry.EarlierDeletion {
-		return deleted
+	deleted := state.FindDeletedEntry(z.Name)
+	if deleted == nil || deleted.Version == z.entry.EarlierDeletion {
+		return nil
 	}
-	return nil
+	if deleted.Signing != nil && deleted.Signing.Version == z.entry.EarlierKeyDeletion {
+		return &catalog.Zone{Name: deleted.Name, Labels: deleted.Labels, Settings: deleted.Settings}
+	}
+	return deleted
 }
 
 func (z *zoneRestoration) isServed() bool { return z.present != nil && z.present != z.deleted }
