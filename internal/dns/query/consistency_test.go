@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -200,4 +201,21 @@ func TestStatusThatIsReadLateGivesOneState(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { checkLateStatus(t, earlyCount, lateCount) })
 		}
 	}
+}
+
+func TestSiblingGlueOfSeveralStripesIsOneState(t *testing.T) {
+	var cycle [][]string
+	for _, address := range []string{"192.0.2.2", "192.0.2.1"} {
+		cycle = append(cycle, []string{
+			"delete ns.first.example.", "add ns.first.example. 60 A " + address, "delete ns.second.example.", "add ns.second.example. 60 A " + address,
+		})
+	}
+	text := makeZone("example.", "child NS ns.first", "child NS ns.second", "ns.first A 192.0.2.1", "ns.second A 192.0.2.1")
+	runBothWays(t, text, func(t *testing.T, writer *querytest.Process, reader *frontEnd) {
+		answers := collectAnswers(writer, reader, "child.example.", cycle)
+		for _, answer := range answers {
+			require.False(t, strings.Contains(answer, "192.0.2.1") && strings.Contains(answer, "192.0.2.2"), answer)
+		}
+		require.Contains(t, strings.Join(answers, "\n"), "A 192.0.2.2 A 192.0.2.2")
+	})
 }

@@ -19,7 +19,7 @@ import (
 const (
 	// lookupTimeout ends a lookup of several rounds. The loop bounds each single read.
 	lookupTimeout = 2 * time.Second
-	// optionalTimeout is how long a lookup waits for sibling glue after it has every required value, beyond Driver.roundTime.
+	// optionalTimeout is how long a lookup waits for sibling glue after it has every required value, beyond the time of a round.
 	optionalTimeout = 100 * time.Millisecond
 	// maxBlockedLookups bounds the goroutines of one Driver. Further lookups fail as overloaded.
 	maxBlockedLookups = 4096
@@ -436,7 +436,7 @@ func (d *Driver[T]) finish(s *lookup[T]) {
 	if r.err == nil && r.round > 1 {
 		d.Counters.MultiRoundLookups.Add(1)
 	} else if r.err == nil {
-		d.roundTime += (min(max(time.Duration(d.work.now-s.startedAt), 0), lookupTimeout/4) - d.roundTime) / 64
+		d.roundTime += (d.getElapsedTime(s) - d.roundTime) / 64
 	}
 	d.sink.Respond(&s.request, answer, r.err)
 	d.activeCount--
@@ -455,8 +455,16 @@ func (d *Driver[T]) releaseIfIdle(s *lookup[T]) {
 func (d *Driver[T]) limitOptionalWait(s *lookup[T]) {
 	if s.phase != phaseOptional {
 		s.phase = phaseOptional
-		d.optionalWaits = append(d.optionalWaits, optionalWait[T]{s, s.waitID, d.GetTime().Add(d.roundTime + optionalTimeout)})
+		// roundTime is too short after a start or a rise in latency, and stays so while every lookup takes two rounds. The
+		// bound covers the longest supported round trip, and keeps one slow lookup from delaying the later entries of optionalWaits much.
+		now, roundTime := d.GetTime(), max(d.roundTime, min(d.getElapsedTime(s), optionalTimeout))
+		d.optionalWaits = append(d.optionalWaits, optionalWait[T]{s, s.waitID, now.Add(roundTime + optionalTimeout)})
 	}
+}
+
+// getElapsedTime returns the age of s, up to a quarter of lookupTimeout.
+func (d *Driver[T]) getElapsedTime(s *lookup[T]) time.Duration {
+	return min(max(time.Duration(d.work.now-s.startedAt), 0), lookupTimeout/4)
 }
 
 // abandonLateReads continues the lookups whose optional reads are late.
