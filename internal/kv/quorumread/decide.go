@@ -46,6 +46,10 @@ func (q *Reader) setResult(route *route, summary *replySummary, value []byte, ve
 
 // countResponse adds a usable response to the round of r.
 func (q *Reader) countResponse(r *read, slot kv.Slot, response *Response) {
+	if len(response.Data) > maxSplitValueSize && !q.admitLargeReply(r, len(response.Data)) {
+		q.completeWithError(r, CountShed, kv.ErrOverloaded)
+		return
+	}
 	q.recordApplied(r, slot, response)
 	r.counted |= makeSlotSet(slot)
 	if r.phase == phaseWritingBack {

@@ -91,7 +91,9 @@ type peer struct {
 	unhealthySince, retriedAt MonotonicTime
 	// heardAt is the time of the last response, and unansweredSince that of the first request after it, or 0.
 	heardAt, unansweredSince MonotonicTime
-	pacer                    pacer
+	// streamUnansweredSince is the time of the first stream request after the last stream response, or 0.
+	streamUnansweredSince MonotonicTime
+	pacer                 pacer
 	// load is used if the server is in the Reader's own domain.
 	load groupLoad
 }

@@ -61,6 +61,28 @@ func (q *Reader) requestStreams(r *read, slots slotSet) {
 	}
 }
 
+// hedgeStalledStream follows a stream request of r to p. A member that has lost only TCP answers datagrams, and so ranks
+// as healthy. While its stream is stalled, a further member therefore gets the request at once.
+func (q *Reader) hedgeStalledStream(r *read, p *peer) {
+	if p.streamUnansweredSince == 0 {
+		p.streamUnansweredSince = q.now
+	}
+	if !q.isStreamStalled(p) {
+		return
+	}
+	for slot := range r.getUnrequestedSlots().all {
+		if other := r.route.peers[slot]; other.silentSince == 0 && !q.isStreamStalled(other) {
+			q.counters[CountHedges]++
+			q.send(r, slot, true)
+			return
+		}
+	}
+}
+
+func (q *Reader) isStreamStalled(p *peer) bool {
+	return p.streamUnansweredSince != 0 && q.now.Sub(p.streamUnansweredSince) > q.hedge.delay+streamDelay
+}
+
 // hasStreamCapacity reports false if the streams have backlogs that no quorum of route avoids.
 func (q *Reader) hasStreamCapacity(route *route) bool {
 	if q.config.EstimateStreamWait == nil {
@@ -75,4 +97,15 @@ func (q *Reader) hasStreamCapacity(route *route) bool {
 		}
 	}
 	return backlogged == 0 || (backlogged|silent).count() <= kv.GroupSize-kv.Quorum
+}
+
+// admitLargeReply charges a reply of size bytes to r, or returns false if r is to be shed. The local member replies at once, so
+// without this limit each read would hold its fragment for as long as the streams take. An admitted read gets all its replies.
+func (q *Reader) admitLargeReply(r *read, size int) bool {
+	if limit := q.config.MaxHeldBytes; limit != 0 && r.heldBytes == 0 && q.heldBytes >= limit {
+		return false
+	}
+	r.heldBytes += size
+	q.heldBytes += size
+	return true
 }

@@ -107,3 +107,44 @@ func TestOverloadedStreamsKeepTheirRate(t *testing.T) {
 	require.Greater(t, answerCount, streamRate*seconds*9/10)
 	n.checkIdle()
 }
+
+// Server 1 replies at once with its large copy, as a local member does, and the reads then wait for the others.
+func TestLargeRepliesOfWaitingReadsAreBounded(t *testing.T) {
+	const copySize, admittedCount = 100 << 10, 10
+	n := newTestNetwork(t, kv.GroupSize)
+	n.reader.config.MaxHeldBytes = admittedCount * copySize
+	for server := range kv.ServerID(kv.GroupSize - 1) {
+		n.members[server+2].lossPercent = 100
+	}
+	n.reader.config.LocalServer = 1
+	n.putRecord(1, scenarioKey, kv.Record{Kind: kv.Full, Version: 1, Data: make([]byte, copySize)})
+	for range 2 { // The second pass shows that ended reads return their bytes.
+		for range 10 * admittedCount {
+			n.startLookup(scenarioKey)
+			n.runFor(time.Millisecond)
+		}
+		require.Equal(t, admittedCount, n.reader.GetLookupCount())
+		require.ErrorIs(t, n.lookups[len(n.lookups)-1].Err, kv.ErrOverloaded)
+		smallToken := n.startLookup(makeTestKey(1000))
+		n.runFor(2 * DefaultTimeout)
+		require.ErrorIs(t, n.lookups[smallToken].Err, kv.ErrNoQuorum, "a small read is not shed")
+		n.checkIdle()
+	}
+}
+
+// Servers 1 and 2 answer datagrams, but no request on a stream.
+func TestMembersWithoutTCPDoNotDelayLargeValues(t *testing.T) {
+	n := newTestNetwork(t, kv.GroupSize)
+	n.maxDataSize, n.reader.config.EstimateStreamWait = 1, nil
+	for server, member := range n.members {
+		member.delay = siteRoundTrip
+		n.putRecord(server, scenarioKey, makeTestRecord(server, scenarioKey, kv.Fragment, 1))
+	}
+	n.members[1].streamFreeAt, n.members[2].streamFreeAt = n.now.Add(time.Hour), n.now.Add(time.Hour)
+	for range 1000 {
+		n.startLookup(scenarioKey)
+		n.runFor(10 * time.Millisecond)
+	}
+	n.runFor(2 * DefaultTimeout)
+	require.Less(t, getP99(n.lookups[500:]), 3*siteRoundTrip, "a datagram and a stream request take two round trips")
+}

@@ -116,8 +116,10 @@ type readState struct {
 	// dueAt is the next timeout of a sent read. For a queued one it is 0, or the end of its pacing.
 	dueAt MonotonicTime
 	// noticeAt is the time of the next call of notifyRequesters, or 0.
-	noticeAt                        MonotonicTime
-	rereadCount                     int
+	noticeAt    MonotonicTime
+	rereadCount int
+	// heldBytes is the read's share of Reader.heldBytes.
+	heldBytes                       int
 	role                            role
 	hasTimedOut, hasReportedPending bool
 	// hasStreamed says that the read was admitted to the streams.

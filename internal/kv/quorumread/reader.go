@@ -46,6 +46,8 @@ type Reader struct {
 	// queue holds the reads that are not sent yet, oldest first.
 	queue       []*read
 	lookupCount int
+	// heldBytes sums the large replies that the unfinished reads have received.
+	heldBytes   int
 	recentReads [recentReadCount]recentRead
 	// timeoutAt is a lower bound of dueAt over the active reads; retryAt is the same for the queue.
 	timeoutAt, retryAt MonotonicTime
@@ -320,6 +322,9 @@ func (q *Reader) measureResponse(p *peer, response *Response) {
 		return
 	}
 	p.heardAt, p.unansweredSince = q.now, 0
+	if response.SentAt == 0 && response.Status != StatusStreamFailed {
+		p.streamUnansweredSince = 0
+	}
 	if response.SentAt <= p.answeredSentAt || response.SentAt > q.now {
 		return
 	}
@@ -402,6 +407,7 @@ func (q *Reader) releaseRead(r *read) {
 	waiters := r.waiters
 	r.waiters = waiters[:0]
 	q.lookupCount -= len(waiters)
+	q.heldBytes -= r.heldBytes
 	for i := range waiters {
 		if w := &waiters[i]; w.role != roleFrontEnd {
 			q.respondToRequester(w, r)

@@ -86,6 +86,9 @@ func (q *Reader) send(r *read, slot kv.Slot, useStream bool) {
 	if r.phase == phaseWritingBack {
 		request.WriteBack = kv.Reply{}
 	}
+	if useStream && !r.route.local.contains(slot) {
+		q.hedgeStalledStream(r, r.route.peers[slot])
+	}
 }
 
 // sendRequest sends q.request to p.

@@ -40,6 +40,9 @@ type HintHandler interface {
 // maxDrainCount bounds the batches of peer datagrams that are handled ahead of one batch of each source.
 const maxDrainCount = 8
 
+// maxHeldBytes is quorumread.Config.MaxHeldBytes. It holds about 200 fragments of the largest stripe.
+const maxHeldBytes = 32 << 20
+
 // source is a socket that starts lookups.
 type source struct {
 	conn udp.Pollable
@@ -93,14 +96,19 @@ func newReadLoop(client *Client, handler Handler) (*ReadLoop, error) {
 	}
 	l.sender = sender{loop: l, destinations: make(map[kv.ServerID]*destination)}
 	l.requesters.inUse = make(map[uint64]*requester)
-	l.reader = quorumread.NewReader(quorumread.Config{
+	config := quorumread.Config{
 		Router:              client.options.Router,
 		Output:              &l.sender,
 		LocalServer:         client.options.LocalServer,
 		Timeout:             client.options.Timeout,
 		MaxDatagramDataSize: readwire.GetMaxDataSize(transport.MinPayloadLimit),
 		EstimateStreamWait:  l.sender.estimateStreamWait,
-	})
+	}
+	// Client.Read has time to wait, so its reads are never shed.
+	if _, isBlocking := handler.(*blockingReader); !isBlocking {
+		config.MaxHeldBytes = maxHeldBytes
+	}
+	l.reader = quorumread.NewReader(config)
 	l.goroutines.Go(l.run)
 	return l, nil
 }
