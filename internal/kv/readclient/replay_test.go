@@ -10,15 +10,28 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/readwire"
+	"github.com/stripedns/stripedns/internal/peer/transport"
 	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
 // relayFrom passes a relayed read of 4,000 bytes, sealed on 127.0.0.1, to a member from the address source. It returns the result.
-func relayFrom(t *testing.T, source string) (response quorumread.Response) {
+func relayFrom(t *testing.T, source string) quorumread.Response {
 	g, key := startTestGroup(t), makeKeys(1)[0]
 	g.storeFragments(key, make([]byte, 4000))
-	requester := testutil.RequireValue(g.peers[0].NewSocket())
-	defer requester.Close()
+	return g.sendFrom(t, "127.0.0.1", source, &quorumread.Request{Operation: quorumread.OperationRelay, ID: 1, Shard: 1, Key: key})
+}
+
+// sendFrom seals request on the address origin, passes it to server 2 from the address source, and returns the result.
+func (g *testGroup) sendFrom(t *testing.T, origin, source string, request *quorumread.Request) (response quorumread.Response) {
+	sockets := make(chan *transport.Socket, 1)
+	listener := testutil.RequireValue(g.peers[0].Listen(netip.AddrPortFrom(netip.MustParseAddr(origin), 0), 1, transport.Handlers{
+		ServeSocket: func(socket *transport.Socket) error {
+			sockets <- socket
+			return nil
+		},
+	}))
+	defer listener.Close()
+	requester := <-sockets
 	proxy := testutil.RequireValue(net.ListenUDP("udp4", &net.UDPAddr{IP: net.ParseIP(source)}))
 	defer proxy.Close()
 	require.NoError(t, proxy.SetDeadline(time.Now().Add(testutil.Timeout)))
@@ -30,7 +43,7 @@ func relayFrom(t *testing.T, source string) (response quorumread.Response) {
 		return from
 	}
 	var requests readwire.Encoder
-	requests.AppendRequest(&quorumread.Request{Operation: quorumread.OperationRelay, ID: 1, Shard: 1, Key: key})
+	requests.AppendRequest(request)
 	requester.SendRequests(proxy.LocalAddr().(*net.UDPAddr).AddrPort(), requests.GetPayload())
 	requester.Flush()
 	requesterAddress := forward(g.listeners[1].Address())
@@ -54,4 +67,21 @@ func TestRelayedReadFromAnotherAddressGetsNoLargeValue(t *testing.T) {
 	replayed := relayFrom(t, "127.0.0.2")
 	require.Equal(t, quorumread.StatusTooLarge, replayed.Status)
 	require.Empty(t, replayed.Data)
+}
+
+// The source 127.0.0.1 is that of a third party at first, and then that of a NAT device, from which the RPC arrives.
+func TestReplayedReadIsNotAmplifiedUntilItsAddressHasConnected(t *testing.T) {
+	g, key := startTestGroup(t), makeKeys(1)[0]
+	g.storeFragments(key, make([]byte, 600))
+	for _, isProven := range []bool{false, true} {
+		for _, operation := range []quorumread.Operation{quorumread.OperationRead, quorumread.OperationRelay} {
+			response := g.sendFrom(t, "127.0.0.2", "127.0.0.1", &quorumread.Request{Operation: operation, ID: 1, Shard: 1, Key: key})
+			require.Equal(t, !isProven, response.Status == quorumread.StatusTooLarge, "operation %d", operation)
+			require.Equal(t, !isProven, len(response.Data) == 0, "operation %d", operation)
+		}
+		var requests readwire.Encoder
+		requests.AppendRequest(&quorumread.Request{ID: 1, Shard: 1, Key: key})
+		target := transport.Target{ID: 2, Address: g.listeners[1].Address()}
+		testutil.RequireValue(transport.Call(t.Context(), g.peers[0], target, readwire.StreamMethod, requests.GetPayload()))
+	}
 }

@@ -7,6 +7,10 @@ import (
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
+// maxUnprovenDataSize bounds the data of a response to an address that may be that of a third party, so that the responses to a
+// replayed datagram are about as large as it is. A real requester fetches the rest over TLS, which proves its address.
+const maxUnprovenDataSize = kv.KeySize
+
 // requester collects the responses for one socket of another process. It is a readserver.Requester.
 // It is in use while it has unsent responses or unfinished relayed reads.
 type requester struct {
@@ -67,7 +71,7 @@ func (r *requester) StartRelay(request *quorumread.Request) bool {
 // Respond implements readserver.Requester.
 func (r *requester) Respond(response *quorumread.Response) {
 	limit := r.path.GetPayloadLimit()
-	if len(response.Data) > readwire.GetMaxDataSize(limit) {
+	if len(response.Data) > readwire.GetMaxDataSize(limit) || !r.path.IsProven() && len(response.Data) > maxUnprovenDataSize {
 		response.Status, response.Data = quorumread.StatusTooLarge, response.Data[:0]
 	}
 	if !r.responses.HasCapacity(len(response.Data), limit) {

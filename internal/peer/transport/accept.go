@@ -71,6 +71,7 @@ func (l *Listener) serveConnection(socket net.Conn) bool {
 		l.peer.logger.Debug("rejected a peer connection", "remote", socket.RemoteAddr(), "error", err)
 		return false
 	}
+	l.peer.proven.add(socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
 	c := newConnection(l.peer)
 	defer c.close(nil)
 	defer l.peer.trackInbound(c)()

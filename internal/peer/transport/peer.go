@@ -68,6 +68,7 @@ type Peer struct {
 	onStaleSecret atomic.Pointer[func(Target)]
 	methods       sync.Map // method name to rpcHandler
 	rejectionLog  rate.Sometimes
+	proven        provenAddresses
 
 	mutex     sync.Mutex // guards the fields below
 	outbound  map[connectionKey]*connection
@@ -86,6 +87,7 @@ func NewPeer(credentials *pki.Credentials, logger *slog.Logger) *Peer {
 		preamble:      deriveTag(credentials.DatagramSecret(), "stripedns stream preamble 1"),
 		idleTimeout:   defaultIdleTimeout,
 		rejectionLog:  rate.Sometimes{Interval: time.Minute},
+		proven:        provenAddresses{addresses: map[netip.Addr]bool{}},
 		outbound:      map[connectionKey]*connection{},
 		inbound:       map[*connection]struct{}{},
 		listeners:     map[*Listener]struct{}{},

@@ -33,11 +33,15 @@ type ReturnPath struct {
 	local        netip.Addr
 	payloadLimit int
 	isVerified   bool
+	isProven     bool
 }
 
 // IsVerified reports whether the requester has authenticated the address that responses go to. That is not so behind
 // NAT, for the first release, and for a datagram that an observer replays from the address of a third party.
 func (p *ReturnPath) IsVerified() bool { return p.isVerified }
+
+// IsProven reports whether the address that responses go to is known to be in the cluster: it is verified, or has made a TLS connection.
+func (p *ReturnPath) IsProven() bool { return p.isProven }
 
 // GetPayloadLimit returns the largest payload that fits the route to the requester.
 func (p *ReturnPath) GetPayloadLimit() int { return p.payloadLimit }
@@ -172,7 +176,9 @@ func (s *Socket) acceptRequester(requester *session, datagram *Datagram) bool {
 	}
 	datagram.ReturnPath.session = requester
 	if !s.isRetired(requester) {
-		datagram.ReturnPath.isVerified = s.verifySource(requester, datagram.ReturnPath.remote.Addr())
+		from := &datagram.ReturnPath
+		from.isVerified = s.verifySource(requester, from.remote.Addr())
+		from.isProven = from.isVerified || s.peer.proven.contains(from.remote.Addr())
 		return true
 	}
 	s.peer.counters.add(staleSecretDrops, 1)

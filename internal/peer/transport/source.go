@@ -4,6 +4,7 @@ import (
 	"crypto/subtle"
 	"net"
 	"net/netip"
+	"sync"
 )
 
 // The source address of a datagram is not sealed, so an observer can replay a request from the address of a third
@@ -42,4 +43,32 @@ func (s *Socket) verifySource(requester *session, source netip.Addr) bool {
 		requester.isSourceVerified = g != nil && subtle.ConstantTimeCompare(id[sourceTagOffset:sourceTagEnd], g.deriveSourceTag(id, source)) == 1
 	}
 	return requester.isSourceVerified
+}
+
+// maxProvenAddressCount bounds provenAddresses. At capacity a random one is evicted.
+const maxProvenAddressCount = 1 << 16
+
+// provenAddresses holds the addresses from which a process of the cluster has completed a TLS handshake. A requester
+// behind NAT has no valid source tag. The first response that is withheld from it makes it connect, and so prove its address.
+type provenAddresses struct {
+	mutex     sync.RWMutex
+	addresses map[netip.Addr]bool
+}
+
+func (p *provenAddresses) add(address netip.Addr) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for evicted := range p.addresses {
+		if len(p.addresses) < maxProvenAddressCount {
+			break
+		}
+		delete(p.addresses, evicted)
+	}
+	p.addresses[address] = true
+}
+
+func (p *provenAddresses) contains(address netip.Addr) bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.addresses[address]
 }
