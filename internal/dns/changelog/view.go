@@ -112,7 +112,8 @@ func (l *Log) visitChangesSince(ctx context.Context, served *catalog.Zone, befor
 	if err != nil {
 		return err
 	}
-	if after.cursor.Generation != before.cursor.Generation || before.head.SealedCount+uint64(len(batches)) != after.head.BatchCount {
+	hasGap := after.head.IsInterrupted || slices.ContainsFunc(batches, func(current *batch) bool { return current.Seal != nil && current.Seal.IsPartial })
+	if hasGap || after.cursor.Generation != before.cursor.Generation || before.head.SealedCount+uint64(len(batches)) != after.head.BatchCount {
 		return ErrOvertaken
 	}
 	slices.Reverse(batches)
