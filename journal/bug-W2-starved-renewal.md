@@ -9,4 +9,8 @@
 **Fix.** From format 3 on, the leader replaces the signatures of each unchanged RRset, and a pass continues after a failure. [renewal.md](renewal.md) has the
 options and their cost. Both tests were run again, once each, with syncs of 80 ms, and passed. The body of the first is that of the last release.
 
-**Tests.** Those two, `TestRenewalSucceedsOnAStripeThatChangesConstantly` and `TestPassContinuesAfterAFailedRenewal`.
+**A second cause.** One later run of the second test, on 32 cores with a load average above 150, served one expired signature. Updates took up to 7 s. Three
+passes in turn failed at a write that timed out, and each failure moved the maintainer to another server 5 s later. A renewal is now repeated for up to 30 s
+after such a timeout. That load was not reproduced, so only the unit test shows the gain.
+
+**Tests.** Those two, `TestRenewalOutlastsWritesThatTimeOut`, `TestRenewalSucceedsOnAStripeThatChangesConstantly` and `TestPassContinuesAfterAFailedRenewal`.

@@ -28,7 +28,7 @@ const (
 	renewalTimeout         = 30 * time.Second
 	// After maxFailureCount consecutive failures, a range of names waits for the next pass, so that the cause is reported.
 	maxFailureCount = 3
-	// A renewal of a value is one read and one write.
+	// A renewal of a value is one read and one write. valueTimeout applies while shards are unavailable, when a lock can last.
 	concurrentValueCount = 32
 	valueTimeout         = 5 * time.Second
 	// signingDuration is the time for one signature. It gives a paced renewal at least 1,000 names a second.
@@ -93,7 +93,19 @@ func (m *Maintainer) renewDue(ctx context.Context, served *catalog.Zone, due *du
 	if errors.Is(err, errRepeatedFailure) {
 		return err
 	}
-	return cmp.Or(err, m.renewValues(ctx, due.keys))
+	return cmp.Or(err, m.renewValues(ctx, due.keys, renewalTimeout))
+}
+
+// runRenewal repeats renew, which reads its values first, while its writes time out. A failed pass would move the
+// Maintainer to another server, and so abort the renewals in progress.
+func (m *Maintainer) runRenewal(ctx context.Context, timeout time.Duration, renew func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		if err := renew(ctx); !errors.Is(err, kv.ErrUnknownOutcome) || m.Zones.Store.Sleep(ctx, pollInterval/10) != nil {
+			return err
+		}
+	}
 }
 
 // renewNames continues after a failed batch, and returns the last error.
@@ -103,9 +115,8 @@ func (m *Maintainer) renewNames(ctx context.Context, id kv.ZoneID, pacer *overlo
 		if err := pacer.WaitForStep(ctx, time.Duration(len(batch))*signingDuration); err != nil {
 			return err
 		}
-		batchContext, cancel := context.WithTimeout(ctx, renewalTimeout)
-		err := m.Coordinator.RenewSignatures(batchContext, id, batch)
-		if cancel(); err == nil {
+		err := m.runRenewal(ctx, renewalTimeout, func(ctx context.Context) error { return m.Coordinator.RenewSignatures(ctx, id, batch) })
+		if err == nil {
 			failureCount = 0
 		} else if lastErr, failureCount = err, failureCount+1; failureCount == maxFailureCount {
 			return fmt.Errorf("%w: %w", errRepeatedFailure, err)
@@ -115,14 +126,12 @@ func (m *Maintainer) renewNames(ctx context.Context, id kv.ZoneID, pacer *overlo
 }
 
 // renewValues continues after a failure, since a value can stay locked by a transaction whose status is unavailable.
-func (m *Maintainer) renewValues(ctx context.Context, keys []kv.Key) error {
+func (m *Maintainer) renewValues(ctx context.Context, keys []kv.Key, timeout time.Duration) error {
 	var renewals errgroup.Group
 	renewals.SetLimit(concurrentValueCount)
 	for index := 0; index < len(keys) && ctx.Err() == nil; index++ {
 		renewals.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, valueTimeout)
-			defer cancel()
-			if err := m.Coordinator.RenewValue(ctx, keys[index]); err != nil {
+			if err := m.runRenewal(ctx, timeout, func(ctx context.Context) error { return m.Coordinator.RenewValue(ctx, keys[index]) }); err != nil {
 				return fmt.Errorf("renew the signatures at key %s: %w", keys[index], err)
 			}
 			return nil
@@ -136,7 +145,7 @@ func (m *Maintainer) renewMirrored(ctx context.Context, served *catalog.Zone) er
 	if err != nil {
 		return err
 	}
-	return m.renewValues(ctx, keys)
+	return m.renewValues(ctx, keys, renewalTimeout)
 }
 
 // partialScan is a finished scan of the shards other than unavailable.
@@ -172,7 +181,7 @@ func (m *Maintainer) runPartialPass(ctx context.Context, id kv.ZoneID, unavailab
 			m.partialScans[id] = partialScan{keys.Now, unavailable}
 			m.mutex.Unlock()
 		}
-		if err := m.renewValues(ctx, due.keys); err != nil {
+		if err := m.renewValues(ctx, due.keys, valueTimeout); err != nil {
 			return err
 		}
 	}
