@@ -2,6 +2,7 @@ package update
 
 import (
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
@@ -57,4 +58,22 @@ func TestTransactionTakesNoLockWhileOneOfItsShardsIsKnownToFail(t *testing.T) {
 	readCount := front.view.ReadCalls.Load()
 	f.requireRCode(front, dns.RcodeSuccess, setText("3", labels...)...)
 	require.Equal(t, readCount, front.view.ReadCalls.Load(), "reads after the shard has returned")
+}
+
+// A group holds many shards, and the front end has met the failure in another one.
+func TestTransactionProbesItsHomeShardAfterAnotherHasFailed(t *testing.T) {
+	f := newFixture(t)
+	front, labels := f.startFrontEnd(), []string{f.findLabelInShard(2), f.findLabelInShard(3)}
+	f.failShard(front, 1)
+	f.requireRCode(front, dns.RcodeServerFailure, setText("1", f.findLabelInShard(1))...)
+	writeCount := f.failShard(front, 2)
+	result, _ := f.execute(front, setText("1", labels...)...)
+	require.Equal(t, dns.RcodeServerFailure, result.RCode)
+	require.Zero(t, *writeCount)
+
+	front.view.ReadHook, front.view.WriteHook = nil, nil
+	f.advanceClock(time.Hour)
+	readCount := front.view.ReadCalls.Load()
+	f.requireRCode(front, dns.RcodeSuccess, setText("2", labels...)...)
+	require.Equal(t, readCount, front.view.ReadCalls.Load(), "reads long after the last failure")
 }
