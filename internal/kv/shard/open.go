@@ -169,7 +169,7 @@ func (h *Host) checkMarker() error {
 		marker.Counter = max(marker.Counter, runtimeMarker.Counter)
 	}
 	// The directory that the marker names may only be unmounted, so it must stay acceptable whatever happens to this one.
-	if stored.Displaced = marker.Displaced; stored.Incarnation != marker.Incarnation {
+	if stored.Displaced = marker.Displaced; stored.Incarnation != marker.Incarnation || marker.Counter > stored.Counter {
 		stored.Displaced = DisplacedDisk{marker.Incarnation, marker.Counter}
 	}
 	h.state.Marker = stored

@@ -12,17 +12,20 @@ const (
 // pageLink follows the arrivals of the pages of all shards, which share one link. While they keep arriving, an
 // unanswered request is probably queued behind them. Repeating it, or starting a further one, would only lengthen the queue.
 type pageLink struct {
-	tuning      *Tuning
-	deliveredAt time.Duration
+	tuning *Tuning
+	// deliveredAt is the last arrival of a page, and awaitedSince the first request after it, or 0.
+	deliveredAt, awaitedSince time.Duration
 	// interval is the time that the link may take for its next page.
 	interval time.Duration
 }
 
-// recordDelivery takes the time of the page's first request, or 0 for a page that is no longer awaited.
+// recordDelivery takes the time of the page's first request, or 0 for a page that is no longer awaited. The delay of such a
+// page, or one above the limit, is that of a source that was paused or cut off, and says nothing about the link.
 func (l *pageLink) recordDelivery(now, requestedAt time.Duration) {
-	transferTime := now - max(requestedAt, l.deliveredAt)
-	l.interval = min(max(2*transferTime, l.interval-l.interval/pageIntervalSmoothing), l.getMaxInterval())
-	l.deliveredAt = now
+	if transferTime := now - max(requestedAt, l.deliveredAt); requestedAt != 0 && transferTime <= l.getMaxInterval() {
+		l.interval = min(max(2*transferTime, l.interval-l.interval/pageIntervalSmoothing), l.getMaxInterval())
+	}
+	l.deliveredAt, l.awaitedSince = now, 0
 }
 
 func (l *pageLink) getMaxInterval() time.Duration {

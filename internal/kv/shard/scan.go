@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -49,7 +50,7 @@ func (p *pageScanner) start(base kv.Index, first, last kv.Key, onDone func(kv.Ke
 }
 
 func (p *pageScanner) startAttempt(sourceCount int) {
-	p.page.attemptAt = p.env.now
+	p.page.attemptAt, p.env.pageLink.awaitedSince = p.env.now, cmp.Or(p.env.pageLink.awaitedSince, p.env.now)
 	p.sendPageRequests(sourceCount)
 }
 
@@ -80,9 +81,11 @@ func (p *pageScanner) retry() {
 }
 
 // mayBeQueued reports whether an answer may still be on its way. Until the first copy of a page arrives, its size is unknown.
+// That wait holds other shards up, so it ends for all shards together, and a stalled one does not repeat it.
 func (p *pageScanner) mayBeQueued() bool {
 	f, link := p.page, &p.env.pageLink
-	awaitsFirstCopy := f.attemptCount == 0 && f.pages.Count() == 0 && p.env.now-f.attemptAt < link.getMaxInterval()
+	isRecent := p.env.now-min(f.attemptAt, cmp.Or(link.awaitedSince, f.attemptAt)) < link.getMaxInterval()
+	awaitsFirstCopy := f.attemptCount == 0 && f.pages.Count() == 0 && isRecent && !p.rebuild.isStalled
 	return slices.Contains(f.isPending[:], true) && (awaitsFirstCopy || !link.isIdle(p.env.now, f.attemptAt))
 }
 

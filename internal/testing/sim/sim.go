@@ -139,7 +139,7 @@ func (s *simulation) runFaultPhase() {
 	}
 	if s.Config.ServerCount == 2*kv.GroupSize && s.GetFormat() >= kv.Format3 {
 		injector.StartSpreadingAttack()
-		stepCount += 120
+		stepCount += 300
 	}
 	if s.Config.ServerCount == stormServerCount {
 		injector.StartEvacuationStorm()

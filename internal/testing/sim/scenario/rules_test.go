@@ -221,6 +221,9 @@ var mutations = []mutation{
 	{"TestRestartedServerOffersAgain", []patch{weaken("kv/shard/evacuation.go", "r.store.hasServed && failedAt > h.rollbackDetector.startedAt")}},
 	{"TestEvacuatedServerHelpsAGroupWithAStoppedMember", []patch{suppress("kv/shard/evacuation.go", "p.stoppedRun != 0")}},
 	{"TestRebuildOverASlowLinkRepeatsFewPages", []patch{suppress("kv/shard/scan.go", "p.mayBeQueued()")}},
+	{"TestSilentSourcesDelayNoOtherRebuild", []patch{
+		{"kv/shard/scan.go", "isRecent && !p.rebuild.isStalled", "(REMOVED && p.env.now-f.attemptAt < link.getMaxInterval() || isRecent && !p.rebuild.isStalled)"},
+	}},
 	{"TestAnnouncedStopMovesNothing", []patch{weaken("kv/shard/failure_detector.go", "p.stoppedRun == 0")}},
 	{"TestPeersDetectRestoredMachine", []patch{ignoreRegression, suppress("kv/shard/rollback.go", "reply.Counter > w.own.Counter")}},
 	{"TestRebootedMachineWaitsForAllMembers", []patch{

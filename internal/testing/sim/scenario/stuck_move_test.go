@@ -172,3 +172,31 @@ func TestRebuildOverASlowLinkRepeatsFewPages(t *testing.T) {
 		t.Fatalf("%s E is rebuilt in twice the time that %d bytes take: %t; the sources have sent %d", violationPrefix, requiredSize, isRebuilt, sentSize)
 	}
 }
+
+// E rebuilds the shards of two groups. The first group is cut off from it once E is a learner of all its shards.
+func TestSilentSourcesDelayNoOtherRebuild(t *testing.T) {
+	const stalledCount = 24
+	otherGroup, otherShard := kv.Group{Servers: [...]kv.ServerID{1, 7, 8, 9, 10}}, kv.ShardID(stalledCount+1)
+	c := newClusterWithGroups(t, kv.GroupSize, append(slices.Repeat([]kv.Group{firstGroup}, stalledCount-1), otherGroup), limitPagesToOneRecord)
+	c.Config.BackgroundPause = time.Second
+	c.F.Crash()
+	c.emptyDisks(c.E)
+	c.setLinks([]*world.Server{c.E}, c.Servers[kv.GroupSize:], world.Disconnected)
+	c.E.Start()
+	c.await("E to rebuild the shards of the first group", func() bool {
+		rebuildingCount := 0
+		for _, id := range c.Shards {
+			if status, _ := c.E.GetStatus(id); status.Phase == shard.Rebuilding {
+				rebuildingCount++
+			}
+		}
+		return rebuildingCount > stalledCount/2
+	})
+	c.setLinks([]*world.Server{c.E}, []*world.Server{c.A, c.B, c.C, c.D}, world.Disconnected)
+	c.Config.BackgroundPause = 0
+	c.RunFor(2 * electionPeriod)
+	c.connect(append([]*world.Server{c.E}, c.Servers[kv.GroupSize:]...)...)
+	if !c.RunUntil(electionPeriod, func() bool { status, _ := c.E.GetStatus(otherShard); return status.Serving }) {
+		t.Fatalf("%s E has not rebuilt the shard of the other group in %v", violationPrefix, electionPeriod)
+	}
+}

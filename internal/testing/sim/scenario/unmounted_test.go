@@ -10,16 +10,33 @@ import (
 // A, B and C start without their disks. Each is also in another group, which has a quorum and rebuilds it. The second such
 // start finds the database that the first has left in the mount point.
 func TestUnmountedStartThatJoinsAnotherGroupLosesNothing(t *testing.T) {
+	startUnmountedInTwoGroups(t, false)
+}
+
+// Each mount point holds the directory from which its disk was copied.
+func TestStartOnAnOlderCopyOfTheDiskLosesNothing(t *testing.T) { startUnmountedInTwoGroups(t, true) }
+
+func startUnmountedInTwoGroups(t *testing.T, hasOlderCopies bool) {
 	c := newClusterWithGroups(t, kv.GroupSize, []kv.Group{{Servers: [...]kv.ServerID{6, 2, 3, 9, 10}}, {Servers: [...]kv.ServerID{6, 7, 8, 4, 10}}})
 	servers, otherShards := []*world.Server{c.A, c.B, c.C}, []kv.ShardID{2, 2, 3}
 	mountPoints := []*world.Backup{{}, {}, {}}
+	if hasOlderCopies {
+		mountPoints = []*world.Backup{c.A.TakeBackup(), c.B.TakeBackup(), c.C.TakeBackup()}
+		c.write()
+		c.RunFor(electionPeriod)
+	}
 	for range 2 {
 		var remounts []func()
 		for index, server := range servers {
 			remounts = append(remounts, server.UnmountDataDirectory())
 			server.Disk.Restore(mountPoints[index].GetImage())
 		}
-		reboot(servers...)
+		if hasOlderCopies {
+			// The marker of a simulated reboot is too old to detect a copy.
+			restart(servers...)
+		} else {
+			reboot(servers...)
+		}
 		for index, server := range servers {
 			c.await("a rebuild in the other group", func() bool { status, _ := server.GetStatus(otherShards[index]); return status.Serving })
 		}
