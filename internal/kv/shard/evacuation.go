@@ -133,7 +133,7 @@ func (h *Host) advanceEvacuations() (isBusy bool) {
 // findFailedSlot returns a slot that r, as the leader, can evacuate now. Of two it prefers one whose domain has offered.
 func (h *Host) findFailedSlot(r *replica) (failed kv.Slot, found bool) {
 	m := &r.store.Membership
-	if r.leader == nil || m.isJoint() || (m.Learner.ID != 0 && !h.failures.isSuspected(m.Learner.Server)) {
+	if r.leader == nil || m.isJoint() || (m.Learner.ID != 0 && !h.failures.isSuspected(m.Learner.Server) && !r.leader.isLearnerSilent()) {
 		return 0, false
 	}
 	for slot, voter := range m.Voters {

@@ -197,6 +197,11 @@ func (l *leader) advanceReplacement(index kv.Index) {
 	}
 }
 
+// isLearnerSilent reports whether the learner must make room for another. It may have given its move up while its server runs.
+func (l *leader) isLearnerSilent() bool {
+	return l.env.now-l.progress.getPeer(l.store.Membership.Learner.ID).answeredAt >= learnerPreemptionSlowTicks*l.env.tuning.getSlowTick()
+}
+
 // getLearnerStep returns 0 while the learner is rebuilding.
 func (l *leader) getLearnerStep(next *candidate) changeKind {
 	m, tuning := &l.store.Membership, l.env.tuning
@@ -205,7 +210,7 @@ func (l *leader) getLearnerStep(next *candidate) changeKind {
 	switch {
 	case silence >= tuning.LearnerTimeout:
 		return removeLearner
-	case next != nil && (next.server == m.Learner.Server || l.env.now-peer.answeredAt >= learnerPreemptionSlowTicks*tuning.getSlowTick()):
+	case next != nil && (next.server == m.Learner.Server || l.isLearnerSilent()):
 		return removeLearner
 	case peer.Durable < m.Version || peer.Applied < l.progress.requiredIndex || !l.progress.isResponsive(peer):
 		return 0

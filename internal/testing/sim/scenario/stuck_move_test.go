@@ -200,3 +200,15 @@ func TestSilentSourcesDelayNoOtherRebuild(t *testing.T) {
 		t.Fatalf("%s E has not rebuilt the shard of the other group in %v", violationPrefix, electionPeriod)
 	}
 }
+
+// F answers pings, but has given its move up and is still the learner.
+func TestAbandonedMoveDelaysNoEvacuation(t *testing.T) {
+	c := newEvacuatingCluster(t)
+	c.startMove(c.F)
+	c.await("F to become a learner", func() bool { return getStatus(c.F).Phase == shard.Rebuilding })
+	c.F.Disk.Pressure = shard.DiskRefusesImports
+	c.RunFor(attackInterval)
+	c.D.Crash()
+	c.requireEpochAfter(attackInterval, 1)
+	c.verify()
+}
