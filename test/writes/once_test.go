@@ -25,11 +25,16 @@ func TestCopyOfAnUpdateIsNotAppliedByAnyFrontEnd(t *testing.T) {
 	refusedCreation.Id++
 	first, refused := c.SignUpdate(creation), c.SignUpdate(refusedCreation)
 
+	sentAt := time.Now()
 	c.Nodes[0].ExpectRCode(first, dns.RcodeSuccess)
-	// An early copy may be another client's equal update, whose prerequisite fails. It is a late one if the first was slow.
+	// An early copy may be another client's equal update, whose prerequisite fails. Its age counts in whole seconds.
 	rcode, err := c.Nodes[1].TrySend("udp", first)
 	require.NoError(t, err)
-	require.Contains(t, []int{dns.RcodeServerFailure, dns.RcodeSuccess}, rcode)
+	if time.Since(sentAt) < 2*time.Second {
+		require.Equal(t, dns.RcodeServerFailure, rcode)
+	} else {
+		require.Contains(t, []int{dns.RcodeServerFailure, dns.RcodeSuccess}, rcode)
+	}
 	time.Sleep(3 * time.Second)
 	c.Nodes[1].ExpectRCode(first, dns.RcodeSuccess)
 	c.Nodes[1].ExpectRCode(refused, dns.RcodeYXDomain)

@@ -20,19 +20,23 @@ func FuzzEvaluate(f *testing.F) {
 		apply,
 		nil,
 	), (&participant{owner: *owner, phase: phasePending, keys: []kv.Key{key}}).encode()
-	// evaluate returns nil if the store refuses value.
-	evaluate := func(value, operation []byte) []byte {
+	// evaluate returns nil if the store refuses value, which it must do exactly for the tag of a hint.
+	evaluate := func(t testing.TB, value, operation []byte) []byte {
 		store := kvtest.NewStore(1, testEvaluator.Evaluate)
-		if store.Write(context.Background(), kv.Write{Kind: kv.WriteCompareAndSwap, Key: key, Data: value})[0].Err != nil {
+		err := store.Write(context.Background(), kv.Write{Kind: kv.WriteCompareAndSwap, Key: key, Data: value})[0].Err
+		if (err != nil) != kv.HasHintTag(value) {
+			t.Fatalf("storing the value %x: error %v, expected one exactly for the tag %d", value, err, kv.TagHinted)
+		}
+		if err != nil {
 			return nil
 		}
 		store.Write(context.Background(), kv.Write{Kind: kv.WriteEvaluate, Key: key, Data: operation})
 		results, _ := store.Read(context.Background(), key)
 		return results[0].Value
 	}
-	stripe := evaluate(nil, apply)
+	stripe := evaluate(f, nil, apply)
 	status := (&status{phase: phasePending, keys: make([]kv.Key, 2)}).encode()
-	for _, value := range [][]byte{nil, stripe, evaluate(stripe, lock), evaluate(stripe, acquire), status, record} {
+	for _, value := range [][]byte{nil, stripe, evaluate(f, stripe, lock), evaluate(f, stripe, acquire), status, record} {
 		for _, operation := range [][]byte{
 			apply, lock, encodeResolve(ref, true), acquire, encodeRelease(owner, true),
 			encodeOwned(operationJoin, owner, 0, record), encodeOwned(operationAbort, owner, 0, nil),
@@ -44,7 +48,7 @@ func FuzzEvaluate(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, value, operation []byte) {
 		_ = new(Snapshot).Add(kv.Item{Value: value})
-		stored := evaluate(value, operation)
+		stored := evaluate(t, value, operation)
 		if !IsIntent(value) && IsIntent(stored) && (operation[0] == operationLock || operation[0] == operationAcquire) {
 			if oldValue, err := GetOldValue(stored); err != nil || string(oldValue) != string(value) {
 				t.Fatalf("the lock %x (%v) does not hold the old value", stored, err)

@@ -42,3 +42,14 @@ func TestRestoreRefusesACopyFromAClientWhoseClockIsAhead(t *testing.T) {
 		require.Equal(t, dns.RcodeSuccess, source.sendSigned(40, time.Now()), "the source has its receipts, and refuses no new message")
 	})
 }
+
+// The process of the restore has published nothing, so it knows less of the receipts than that of the backup did.
+func TestRestoreOfTheClustersOwnBackupRefusesNoNewUpdate(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		restorer := &testCluster{Process: c.NewProcess(), t: t}
+		require.Equal(t, dns.RcodeSuccess, c.sendSigned(10, time.Now().Add(200*time.Second)))
+		path, _ := c.writeBackup()
+		require.NoError(t, restorer.restoreBackup(path, RestoreOptions{Replace: true}))
+		require.Equal(t, dns.RcodeSuccess, restorer.sendSigned(20, time.Now()))
+	})
+}

@@ -293,14 +293,16 @@ func (r *restoration) prepareZones(ctx context.Context) error {
 // cluster, which has their receipts. Its time would not suffice, because the clock of a client may be ahead.
 func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 	zones, expiry := r.cluster.Catalog, r.contents.ReceiptExpiry
+	// This publishes, so that GetReceiptExpiry covers the receipts that the shards have now.
+	if err := zones.RefuseOlderSignatures(ctx, cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt)); err != nil {
+		return err
+	}
 	state := zones.GetState()
 	hasReceipts := r.contents.ClusterID == string(state.HashSecret.GetClusterID()) && zones.GetReceiptExpiry() >= expiry
-	if expiry != 0 && !hasReceipts && state.GetFormat() >= kv.Format3 {
-		if err := zones.RefuseEarlierExpiries(ctx, expiry); err != nil {
-			return err
-		}
+	if expiry == 0 || hasReceipts || state.GetFormat() < kv.Format3 {
+		return nil
 	}
-	return zones.RefuseOlderSignatures(ctx, cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt))
+	return zones.RefuseEarlierExpiries(ctx, expiry)
 }
 
 func (r *restoration) importZones(ctx context.Context) (summary Summary, err error) {
