@@ -6,7 +6,7 @@
 
 **Cause.** That fix protected only full transfers, on the assumption that an incremental one keeps its progress. It does so only between serials.
 
-**Fix.** Every refresh postpones a move, unless the zone's last attempt has failed on this member.
+**Fix.** Every refresh that has a slot of its primary postpones a move. The first version counted the waiting ones too, which was N157.
 
 **Cost.** A move can wait for one more attempt at a silent primary, which takes up to 30 s.
 

@@ -71,8 +71,8 @@ type followedZone struct {
 	retryDelay time.Duration
 	// isNotified says that a NOTIFY has arrived since the last attempt began.
 	isRunning, isNotified bool
-	// isAnsweringNotify says that a NOTIFY preceded the running attempt, and hasFailedHere that this member's last attempt failed.
-	isAnsweringNotify, hasFailedHere bool
+	// isAnsweringNotify says that a NOTIFY preceded the running attempt.
+	isAnsweringNotify bool
 }
 
 // Run follows the zones until ctx is done. It refreshes each of them first, since a NOTIFY may have been missed.
@@ -164,11 +164,7 @@ func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed 
 		return errNotSecondary
 	}
 	f.loadStatus(ctx, served, followed)
-	if !followed.hasFailedHere {
-		defer singleton.BeginWork(ctx)()
-	}
 	result, err := f.refreshFromAny(ctx, served, followed.isAnsweringNotify)
-	followed.hasFailedHere = err != nil
 	if ctx.Err() != nil {
 		return err
 	}

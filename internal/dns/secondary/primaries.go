@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
@@ -121,6 +122,8 @@ func (f *Follower) refreshInSlot(ctx context.Context, served *catalog.Zone, addr
 	if mayPostpone && f.hasTimedOut(address) {
 		return confirmation{}, errPostponed
 	}
+	// A refresh that still waits for its slot has no progress to lose.
+	defer singleton.BeginWork(ctx)()
 	result, err := f.refreshFrom(ctx, served, NewServer(served.GetSettings().Primary, address, f.GetSources()...))
 	f.recordResponse(address, err)
 	return result, err

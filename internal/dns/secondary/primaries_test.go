@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
@@ -137,4 +138,18 @@ func TestIncrementalTransferPostponesAMove(t *testing.T) {
 	close(isReleased)
 	service.Wait()
 	require.True(t, isBusy)
+}
+
+func TestRefreshThatWaitsForASlotPostponesNoMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, address := newFixture(t), netip.MustParseAddrPort("127.0.0.1:1")
+		require.NoError(t, f.followPrimaries(1, address))
+		follower := f.newFollower()
+		require.True(t, follower.getPrimaryLocked(address).slots.TryAcquire(maxRefreshesPerPrimary))
+		service := &singleton.Service{Run: func(ctx context.Context) { _ = follower.refreshZone(ctx, f.served.Name, &followedZone{}) }}
+		service.Update(t.Context(), singleton.View{IsEligible: true})
+		synctest.Wait()
+		service.Update(t.Context(), singleton.View{IsEligible: true})
+		require.False(t, service.GetState().IsBusy)
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/xfrclient"
@@ -109,7 +108,6 @@ func (f *Follower) tryStartWidening(id kv.ZoneID) bool {
 
 func (f *Follower) transferZone(ctx context.Context, served *catalog.Zone, server xfrclient.Server, reason error) error {
 	f.Logger.Info("transferring the whole zone", "zone", served.Name.String(), "primary", server.Address, "reason", reason)
-	defer singleton.BeginWork(ctx)()
 	source := func(ctx context.Context, options zonefile.Options) (*zonefile.Zone, error) {
 		options.OnOutOfZone = func([]byte) {}
 		content, err := zoneio.FromPrimary(server)(ctx, options)
