@@ -125,6 +125,13 @@ func FuzzDecodeCompact(f *testing.F) {
 			again, err := DecodeRequest(request.Encode(kv.LatestFormat))
 			require.NoError(t, err)
 			require.Equal(t, request, again)
+			again, err = DecodeRequest(request.Encode(kv.Format2))
+			require.NoError(t, err)
+			// Format 2 sends neither the class nor the flag for the arbiter.
+			if request.Write != nil {
+				request.Write.Class, request.Write.SkipsArbiter = again.Write.Class, false
+			}
+			require.Equal(t, request, again)
 		}
 	})
 }
