@@ -6,7 +6,7 @@
 
 **Cause.** After a failed read, the cached list counted as fresh, whatever its age.
 
-**Fix.** The list outlasts an outage only while the reads follow each other within 2 s. The apex cannot have changed unnoticed for longer than that.
+**Fix.** The list outlasts an outage only while the reads follow each other within 2 s. A partition defeats that rule, which is N154.
 
 **Cost.** During an outage of the apex's group, a front end that is idle for longer gives SERVFAIL to the credentials that are limited to delegations, as one without a list always did.
 
