@@ -13,4 +13,4 @@ The operator must name the servers, because three that are merely cut off would 
 
 **Cost.** None in normal operation.
 
-**Tests.** `TestRecoveryWithoutTheLostServers` in `test/storage`.
+**Tests.** `TestRecoveryWithoutTheLostServers` in `test/storage`. `TestKnownBugN60RecoveryWithoutASpareServer` there shows the limit, and is expected to fail.
