@@ -2,6 +2,8 @@ version: "2"
 
 run:
   tests: true
+  build-tags:
+    - knownbugs
   timeout: 10m
   allow-parallel-runners: true
 

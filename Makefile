@@ -1,4 +1,4 @@
-.PHONY: build test test-quick test-race test-slow-disk fuzz lint check release verify-release clean
+.PHONY: build test test-quick test-race test-slow-disk test-known-bugs fuzz lint check release verify-release clean
 
 build:
 	go build -o bin/stripedns ./cmd/stripedns
@@ -25,6 +25,10 @@ test-slow-disk:
 	STRIPEDNS_TEST_SYNC_DELAY=80ms go test -count 1 -timeout 30m ./test/dnssec ./test/fault \
 		-run 'SignedZoneStaysValid|RebuildKeepsConcurrentUpdates|OverdueSignatures|SignaturesAreRenewed|ContendedUpdates'
 
+# The tests of the README's known issues, which are expected to fail. They need root.
+test-known-bugs: build
+	test/knownbugs/run bin/stripedns
+
 # Runs each fuzz target for FUZZ_TIME, a duration or a number of inputs.
 FUZZ_TIME = 2000x
 fuzz:
@@ -36,11 +40,11 @@ lint: export GOLANGCI_LINT_CACHE = $(CURDIR)/bin/lint-cache
 lint:
 	@unformatted="$$(gofmt -l .)"; test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }
 	go build ./...
-	go vet ./...
+	go vet -tags knownbugs ./...
 	golangci-lint run ./...
 
 # What CI runs.
-check: lint test test-slow-disk test-race fuzz
+check: lint test test-slow-disk test-race fuzz test-known-bugs
 
 # Writes a static binary and a Debian package to dist/.
 release:
