@@ -8,7 +8,7 @@
 
 **Fix.** A read is shed if the streams would make it wait over 100 ms. That passed the script, but it rests on the measured duration of earlier
 requests, which is 0 until the first has ended, and it does not apply to a group without a quorum. A read loop therefore also sheds further large
-reads while its unfinished ones hold 32 MiB of large replies.
+reads while its unfinished ones hold 32 MiB of large replies. N161 adds a reserve for the other groups.
 
 **Cost.** One comparison for each reply. A read loop has at most about 200 concurrent reads of the largest stripes.
 

@@ -133,7 +133,8 @@ type Config struct {
 	Timeout time.Duration
 	// MaxDatagramDataSize is the largest write-back sent without UseStream; 0 means no limit.
 	MaxDatagramDataSize int
-	// MaxHeldBytes is the size of the large replies of all unfinished reads from which further large reads are shed; 0 means no limit.
+	// MaxHeldBytes is the size of the large replies of all unfinished reads from which further large reads are shed,
+	// unless their group holds little of it. At twice that size all are shed. 0 means no limit.
 	MaxHeldBytes int
 	// EstimateStreamWait returns how long a request with UseStream would queue for server. If it is nil, none is shed.
 	EstimateStreamWait func(server kv.ServerID) time.Duration

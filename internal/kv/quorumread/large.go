@@ -99,13 +99,43 @@ func (q *Reader) hasStreamCapacity(route *route) bool {
 	return backlogged == 0 || (backlogged|silent).count() <= kv.GroupSize-kv.Quorum
 }
 
+// reserveGroupCount groups can share the reserve, which is as large as Config.MaxHeldBytes again. The reserve keeps the waiting
+// reads of a failed group from shedding those of the others.
+const reserveGroupCount = 8
+
+// groupCharge is the share of Reader.heldBytes that the reads of one group hold.
+type groupCharge struct {
+	peers     [kv.GroupSize]*peer
+	byteCount int
+}
+
 // admitLargeReply charges a reply of size bytes to r, or returns false if r is to be shed. The local member replies at once, so
 // without this limit each read would hold its fragment for as long as the streams take. An admitted read gets all its replies.
 func (q *Reader) admitLargeReply(r *read, size int) bool {
-	if limit := q.config.MaxHeldBytes; limit != 0 && r.heldBytes == 0 && q.heldBytes >= limit {
-		return false
+	if r.charge == nil {
+		charge := q.heldByGroup[r.route.peers]
+		if charge == nil {
+			charge = &groupCharge{peers: r.route.peers}
+		}
+		limit := q.config.MaxHeldBytes
+		if limit != 0 && q.heldBytes >= limit && (q.heldBytes >= 2*limit || charge.byteCount >= limit/reserveGroupCount) {
+			return false
+		}
+		r.charge, q.heldByGroup[charge.peers] = charge, charge
 	}
 	r.heldBytes += size
+	r.charge.byteCount += size
 	q.heldBytes += size
 	return true
+}
+
+// releaseLargeReplies returns the bytes that admitLargeReply has charged to r.
+func (q *Reader) releaseLargeReplies(r *read) {
+	if r.charge == nil {
+		return
+	}
+	q.heldBytes -= r.heldBytes
+	if r.charge.byteCount -= r.heldBytes; r.charge.byteCount == 0 {
+		delete(q.heldByGroup, r.charge.peers)
+	}
 }

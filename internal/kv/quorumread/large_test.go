@@ -1,12 +1,14 @@
 package quorumread
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/erasure"
 )
 
 const siteRoundTrip = 40 * time.Millisecond
@@ -129,6 +131,48 @@ func TestLargeRepliesOfWaitingReadsAreBounded(t *testing.T) {
 		n.runFor(2 * DefaultTimeout)
 		require.ErrorIs(t, n.lookups[smallToken].Err, kv.ErrNoQuorum, "a small read is not shed")
 		n.checkIdle()
+	}
+}
+
+// Server 1 is the only running member of every group but the last, which is healthy.
+func TestFailedGroupsDoNotShedLargeReadsOfOtherGroups(t *testing.T) {
+	const copySize, admittedCount, readsPerGroup = 100 << 10, 16, 100
+	for _, failedCount := range []int{1, 3 * reserveGroupCount} {
+		n := newTestNetwork(t, kv.GroupSize*(failedCount+1))
+		n.reader.config.MaxHeldBytes, n.reader.config.LocalServer = admittedCount*copySize, 1
+		n.groups, n.expectedValue = make([]kv.Group, failedCount+1), make([]byte, copySize)
+		keys := make([]kv.Key, len(n.groups))
+		for keyIndex := 0; slices.Contains(keys, kv.Key{}); keyIndex++ {
+			keys[makeTestKey(keyIndex).Shard(len(keys))-1] = makeTestKey(keyIndex)
+		}
+		for index, key := range keys {
+			for slot := range kv.GroupSize {
+				server := kv.ServerID(1)
+				if slot > 0 {
+					server = kv.ServerID(index*kv.GroupSize + slot + 1)
+				}
+				if slot > 0 && index < failedCount {
+					n.members[server].lossPercent = 100
+				}
+				n.groups[index].Servers[slot] = server
+				n.putRecord(server, key, kv.Record{Kind: kv.Full, Version: 1, Data: erasure.Seal(key, 1, n.expectedValue)})
+			}
+		}
+		for _, key := range keys[:failedCount] {
+			for range readsPerGroup {
+				n.startLookup(key)
+				n.runFor(100 * time.Microsecond)
+			}
+		}
+		n.runFor(time.Millisecond) // The last reads get their local reply.
+		require.GreaterOrEqual(t, n.reader.GetLookupCount(), admittedCount)
+		require.LessOrEqual(t, n.reader.GetLookupCount(), 2*admittedCount, "the reserve is bounded")
+		token := n.startLookup(keys[failedCount])
+		n.runFor(2 * DefaultTimeout)
+		if failedCount < reserveGroupCount {
+			require.NoError(t, n.lookups[token].Err)
+		}
+		require.Empty(t, n.reader.heldByGroup)
 	}
 }
 

@@ -87,6 +87,8 @@ type testNetwork struct {
 	// maxDataSize, unless 0, bounds the data of a datagram. Each member's stream passes one request per streamInterval.
 	maxDataSize    int
 	streamInterval time.Duration
+	// expectedValue, unless nil, replaces makeTestValue in the check of each result.
+	expectedValue []byte
 }
 
 // newTestNetwork creates serverCount servers; server s is in slot (s-1) % GroupSize.
@@ -225,7 +227,11 @@ func (n *testNetwork) Complete(token uint64, result *Result) {
 	}
 	lookup.Result, lookup.latency, lookup.isDone = *result, n.now.Sub(lookup.startedAt), true
 	lookup.Value = bytes.Clone(result.Value)
-	if result.Value != nil && !bytes.Equal(result.Value, makeTestValue(result.Version)) {
+	expected := n.expectedValue
+	if expected == nil {
+		expected = makeTestValue(result.Version)
+	}
+	if result.Value != nil && !bytes.Equal(result.Value, expected) {
 		n.t.Fatalf("lookup %d returned %x for version %d", token, result.Value, result.Version)
 	}
 }

@@ -118,8 +118,9 @@ type readState struct {
 	// noticeAt is the time of the next call of notifyRequesters, or 0.
 	noticeAt    MonotonicTime
 	rereadCount int
-	// heldBytes is the read's share of Reader.heldBytes.
+	// heldBytes is the read's share of Reader.heldBytes and of charge, which is nil without a large reply.
 	heldBytes                       int
+	charge                          *groupCharge
 	role                            role
 	hasTimedOut, hasReportedPending bool
 	// hasStreamed says that the read was admitted to the streams.

@@ -48,6 +48,7 @@ type Reader struct {
 	lookupCount int
 	// heldBytes sums the large replies that the unfinished reads have received.
 	heldBytes   int
+	heldByGroup map[[kv.GroupSize]*peer]*groupCharge
 	recentReads [recentReadCount]recentRead
 	// timeoutAt is a lower bound of dueAt over the active reads; retryAt is the same for the queue.
 	timeoutAt, retryAt MonotonicTime
@@ -80,6 +81,7 @@ func NewReader(config Config) *Reader {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	q := &Reader{
 		config: config, peers: make(map[kv.ServerID]*peer), hedge: hedgeEstimator{delay: initialHedgeDelay}, window: makeCongestionWindow(),
+		heldByGroup: make(map[[kv.GroupSize]*peer]*groupCharge),
 	}
 	q.forwarder = forwarder{reader: q, hedge: hedgeEstimator{delay: 2 * initialHedgeDelay}, meanDatagramGap: time.Millisecond}
 	return q
@@ -407,7 +409,7 @@ func (q *Reader) releaseRead(r *read) {
 	waiters := r.waiters
 	r.waiters = waiters[:0]
 	q.lookupCount -= len(waiters)
-	q.heldBytes -= r.heldBytes
+	q.releaseLargeReplies(r)
 	for i := range waiters {
 		if w := &waiters[i]; w.role != roleFrontEnd {
 			q.respondToRequester(w, r)
