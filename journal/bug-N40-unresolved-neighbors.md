@@ -14,8 +14,8 @@ suffice, because a flood can use each address of a large subnet once.
 A second socket for on-link clients was not built: it needs the same port, so it would also receive queries, and the flood would
 still displace the real hosts of the subnet.
 
-**What remains.** During such a flood, a real host of the subnet that has no neighbor entry shares the limit until it gets one. So does a more specific
-route inside the subnet. An on-link default route is not covered.
+**What remains.** During such a flood, a real host of the subnet that has no neighbor entry shares the limit until it gets one.
+An on-link default route is not covered.
 
 **Cost.** An atomic increment and load for each UDP response, and one system call for each 64.
 

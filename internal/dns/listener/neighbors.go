@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -24,7 +25,7 @@ const (
 	neighborRefreshInterval = 250 * time.Millisecond
 	// unresolvedResponseInterval is the mean time between two responses to unresolved addresses. It lets about 60 of them wait in the kernel.
 	unresolvedResponseInterval = 50 * time.Millisecond
-	// neighborGuardTimeout ends the limit after its last drop.
+	// neighborGuardTimeout ends the limit. A flood that lasts longer fills a send queue again, which renews it.
 	neighborGuardTimeout = time.Minute
 )
 
@@ -38,18 +39,20 @@ type neighborGuard struct {
 	startTask func(task func())
 	// table is nil while the guard is inactive.
 	table atomic.Pointer[neighborTable]
-	// nextRefreshAt and lastDropAt are durations since startedAt.
-	nextRefreshAt, lastDropAt atomic.Int64
-	isRefreshing              atomic.Bool
-	budget                    ratelimit.SharedBucket
-	dropCount                 atomic.Uint64
-	errorLog                  rate.Sometimes
+	// nextRefreshAt and lastCongestionAt are durations since startedAt.
+	nextRefreshAt, lastCongestionAt atomic.Int64
+	isRefreshing                    atomic.Bool
+	budget                          ratelimit.SharedBucket
+	dropCount                       atomic.Uint64
+	errorLog                        rate.Sometimes
 }
 
 // neighborTable is an immutable extract of the kernel's neighbor table.
 type neighborTable struct {
 	// subnets are the on-link routes in which the resolution of an address is pending or has failed.
 	subnets []netip.Prefix
+	// routed are the more specific routes within subnets that have a gateway.
+	routed []netip.Prefix
 	// resolved holds the neighbors that have a link-layer address, and this machine's addresses.
 	resolved map[netip.Addr]bool
 }
@@ -66,14 +69,13 @@ func (g *neighborGuard) admitResponse(destination netip.Addr) bool {
 	if table == nil {
 		return true
 	}
-	if destination = destination.WithZone(""); !table.isInSubnet(destination) || table.resolved[destination] {
+	if destination = destination.WithZone(""); !table.isInSubnet(destination) || table.resolved[destination] || containsAddress(table.routed, destination) {
 		return true
 	}
 	now := time.Since(g.startedAt)
 	if g.budget.TryTake(unresolvedResponseInterval, time.Second, now) {
 		return true
 	}
-	g.lastDropAt.Store(int64(now))
 	g.dropCount.Add(1)
 	return false
 }
@@ -85,9 +87,13 @@ func (g *neighborGuard) checkSendQueue(conn *udp.Conn) {
 		return
 	}
 	stats := conn.GetStats()
-	switch isCongested := stats.SendQueuedBytes > stats.SendCapacityBytes/sendQueueDivisor; {
+	isCongested := stats.SendQueuedBytes > stats.SendCapacityBytes/sendQueueDivisor
+	if isCongested {
+		g.lastCongestionAt.Store(int64(now))
+	}
+	switch {
 	case !isCongested && g.table.Load() == nil:
-	case !isCongested && now-time.Duration(g.lastDropAt.Load()) > neighborGuardTimeout:
+	case now-time.Duration(g.lastCongestionAt.Load()) > neighborGuardTimeout:
 		g.table.Store(nil)
 	case g.isRefreshing.CompareAndSwap(false, true):
 		g.nextRefreshAt.Store(int64(now + neighborRefreshInterval))
@@ -106,7 +112,23 @@ func (g *neighborGuard) refreshTable() {
 }
 
 func (t *neighborTable) isInSubnet(address netip.Addr) bool {
-	return slices.ContainsFunc(t.subnets, func(subnet netip.Prefix) bool { return subnet.Contains(address) })
+	return containsAddress(t.subnets, address)
+}
+
+// addRoute records route if it has a gateway and is more specific than a subnet.
+func (t *neighborTable) addRoute(route *netlink.Route) {
+	if route.Dst == nil || !hasGateway(route) {
+		return
+	}
+	prefixLength, _ := route.Dst.Mask.Size()
+	address := convertIP(route.Dst.IP)
+	if slices.ContainsFunc(t.subnets, func(subnet netip.Prefix) bool { return subnet.Bits() < prefixLength && subnet.Contains(address) }) {
+		t.routed = append(t.routed, netip.PrefixFrom(address, prefixLength))
+	}
+}
+
+func hasGateway(route *netlink.Route) bool {
+	return route.Gw != nil || route.Via != nil || len(route.MultiPath) > 0
 }
 
 // readNeighborTable returns nil if no neighbor is unresolved.
@@ -130,6 +152,13 @@ func readNeighborTable() (*neighborTable, error) {
 	if len(table.subnets) == 0 {
 		return nil, nil
 	}
+	err = netlink.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{}, 0, func(route netlink.Route) bool {
+		table.addRoute(&route)
+		return true
+	})
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return nil, fmt.Errorf("list the routes: %w", err)
+	}
 	localAddresses, err := net.InterfaceAddrs()
 	if err != nil {
 		return nil, fmt.Errorf("list the local addresses: %w", err)
@@ -149,7 +178,7 @@ func findOnLinkSubnet(address netip.Addr) (subnet netip.Prefix, isOnLink bool) {
 		return subnet, false
 	}
 	route := &routes[0]
-	if route.Dst == nil || route.Gw != nil || route.Via != nil || len(route.MultiPath) > 0 {
+	if route.Dst == nil || hasGateway(route) {
 		return subnet, false
 	}
 	prefixLength, _ := route.Dst.Mask.Size()

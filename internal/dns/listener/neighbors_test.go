@@ -38,13 +38,15 @@ func enterSubnetNamespace(t *testing.T, local string, neighbor netip.Addr) {
 }
 
 func TestUnresolvedNeighborsDoNotFillTheSendBuffer(t *testing.T) {
-	for name, subnet := range map[string]struct{ local, routed string }{
-		"IPv4": {"192.0.2.1/24", "198.51.100.1"}, "IPv6": {"2001:db8::1/64", "2001:db8:1::1"},
+	for name, subnet := range map[string]struct{ local, routed, nested string }{
+		"IPv4": {"192.0.2.1/24", "198.51.100.1", "192.0.2.128/25"}, "IPv6": {"2001:db8::1/64", "2001:db8:1::1", "2001:db8::1:0/112"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			local := netip.MustParsePrefix(subnet.local).Addr()
 			neighbor := local.Next()
 			enterSubnetNamespace(t, subnet.local, neighbor)
+			require.NoError(t, netlink.RouteAdd(&netlink.Route{Dst: testutil.RequireValue(netlink.ParseIPNet(subnet.nested)), Gw: neighbor.AsSlice()}))
+			nestedClient := netip.MustParsePrefix(subnet.nested).Addr().Next()
 			conn := testutil.RequireValue(udp.Listen(netip.AddrPortFrom(local, 0), udp.Options{SendBufferBytes: udpSendBufferBytes, FreeBind: true}))
 			defer conn.Close()
 			guard := newNeighborGuard(slog.New(slog.DiscardHandler))
@@ -64,10 +66,20 @@ func TestUnresolvedNeighborsDoNotFillTheSendBuffer(t *testing.T) {
 			}
 			require.Zero(t, conn.GetStats().SendDropCount)
 			for range 100 {
-				for _, destination := range []netip.Addr{neighbor, local, netip.MustParseAddr(subnet.routed)} {
+				for _, destination := range []netip.Addr{neighbor, local, nestedClient, netip.MustParseAddr(subnet.routed)} {
 					require.True(t, guard.admitResponse(destination), "response to %s", destination)
 				}
 			}
+
+			// The guard's own drops do not prolong it.
+			idle := testutil.RequireValue(udp.Listen(netip.AddrPortFrom(local, 0), udp.Options{FreeBind: true}))
+			defer idle.Close()
+			guard.startedAt = guard.startedAt.Add(-2 * neighborGuardTimeout)
+			for guard.admitResponse(neighbor.Next()) {
+				require.NotNil(t, guard.table.Load())
+			}
+			guard.checkSendQueue(idle)
+			require.Nil(t, guard.table.Load())
 		})
 	}
 }
