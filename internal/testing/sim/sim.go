@@ -175,7 +175,17 @@ func (s *simulation) runDegradedPhase() {
 			server.ConfirmNotRestored()
 		}
 	}
+	isProbeDone := false
+	// An answer that a crashed server had sent can arrive after the confirmation. That server is then waived by a second one.
+	s.After(2*s.Config.Tuning.GetWaiverDelay(), func() {
+		for _, server := range s.Servers {
+			if !down.Contains(server.Slot) && !isProbeDone {
+				server.ConfirmNotRestored()
+			}
+		}
+	})
 	s.requireProgress(fmt.Sprintf("service without the slots %05b", down), s.workload.Probe)
+	isProbeDone = true
 	s.Counts["probes with 2 domains down"]++
 	s.CheckDurability()
 	s.Heal()
