@@ -106,7 +106,8 @@ func TestExportsShareTheMemoryOfHeldRecords(t *testing.T) {
 func TestExportPausesOnlyWhileLookupsAreLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		f.requireImport(smallZone)
+		// The first step of a scan never waits, so the names must be in several shards under every hash secret.
+		f.requireImport(smallZone + "$GENERATE 1-100 name$ TXT text\n")
 		measureExport := func(lateness time.Duration) time.Duration {
 			f.GetLateness = func() time.Duration { return lateness }
 			start := time.Now()
