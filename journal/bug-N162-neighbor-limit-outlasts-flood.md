@@ -1,6 +1,6 @@
 # N162: the limit for unresolved neighbors hit routed clients, and did not end
 
-**Found by** the independent check of the fix of N40.
+**Found by** the independent check of the fix of N40. N164 is the same bug.
 
 **How it showed.** A server reached its clients through a route that was more specific than an on-link subnet with a powered-off host. After a flood of
 2 s from unused addresses, those clients lost most of their responses for as long as they sent queries.
