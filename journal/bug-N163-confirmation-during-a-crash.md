@@ -4,14 +4,22 @@
 
 **How it showed.** The service with two failure domains down did not resume. No safety check failed.
 
-**Cause.** The simulator crashed two servers and confirmed the others in the same instant. An answer that a crashed server had already sent arrived
-within the 2 s that the fix of N10 waits. It reported the longest log, so the confirmed members kept waiting for that server.
+**Causes.** In seed 5971 the simulator crashed two servers and confirmed the others in the same instant. An answer that a crashed server had already
+sent arrived within the 2 s that the fix of N10 waits. It reported the longest log, so the confirmed members kept waiting for that server.
+That is right, because such a server may hold an acknowledged update.
 
-**Fix.** The servers are unchanged: one that has answered with a longer log may hold an acknowledged update, so it is waived only by a later
-confirmation. The recovery manual now says to repeat the command, and the simulator's operator repeats it once.
+In seed 12869 an earlier confirmation was still waiting for answers, and the server dropped the new one. The members that had answered the earlier
+one and crashed since were never waived.
 
-**Option not taken.** Ignoring the answers of the first second would end this wait, but would waive a running member after 1 s of packet loss.
+**Failed attempt.** The simulator's operator confirmed twice in every seed, which made both pass. An independent review of that change found it weaker,
+since it would hide a confirmation that is ignored. It did: the second cause showed only when the repetition was removed.
+
+**Fix.** Each confirmation collects its own answers and takes effect after its own 2 s. The simulator's operator confirms once, after the last messages
+of the crashed servers have arrived.
+
+**Options not taken.** Ignoring the answers of the first second would waive a running member after 1 s of packet loss. If a confirmation replaced the
+pending one, a script that repeats the command every second would never end the wait.
 
 **Cost.** An operator has to run the command again if a member fails while it runs.
 
-**Test.** `TestConfirmationWaivesAMemberThatNoLongerAnswers` covers the second confirmation.
+**Tests.** `TestConfirmationCountsWhileAnEarlierOneIsPending` and `TestConfirmationWaivesAMemberThatNoLongerAnswers`.

@@ -92,8 +92,8 @@ type restoreCheck struct {
 	floorSource kv.ServerID
 	// isFloorCommitted says that voteFloor is from proof 2, and so is final.
 	isFloorCommitted bool
-	// waiver is the operator's confirmation while it waits for answers, and otherwise nil. isWaived says that one has taken effect.
-	waiver   *waiver
+	// waivers holds the operator's confirmations that wait for answers, oldest first. isWaived says that one has taken effect.
+	waivers  []waiver
 	isWaived bool
 	// objectionEnd is the time until which a later member can still prevent proof 3, or 0 before that wait.
 	objectionEnd time.Duration
@@ -160,8 +160,9 @@ func (c *restoreCheck) addAnswer(from kv.ServerID, answer memberState, wasSilent
 		c.voteFloor, c.floorSource, c.isFloorCommitted = answer.Last, from, true
 		return answer.Term, true
 	}
-	if c.answers[from] = answer; c.waiver != nil {
-		c.waiver.answered[from] = true
+	c.answers[from] = answer
+	for _, pending := range c.waivers {
+		pending.answered[from] = true
 	}
 	if c.membership.hasMember(answer.ID) || c.membership.hasMember(answer.StartID) || answer.isCounterOnly {
 		c.witnesses[from] = true
@@ -237,12 +238,12 @@ func (r *replica) announceMembership() {
 // tickWaiver lets the operator's confirmation take effect once it is due.
 func (r *replica) tickWaiver() {
 	c := r.restoreCheck
-	if c == nil || c.waiver == nil || r.host.now < c.waiver.deadline {
+	if c == nil || len(c.waivers) == 0 || r.host.now < c.waivers[0].deadline {
 		return
 	}
 	r.store.logger.Warn("resuming because the operator confirmed that the machine was not restored")
-	maps.DeleteFunc(c.answers, func(server kv.ServerID, _ memberState) bool { return !c.waiver.answered[server] })
-	c.waiver, c.isWaived, c.isFloorCommitted = nil, true, false
+	maps.DeleteFunc(c.answers, func(server kv.ServerID, _ memberState) bool { return !c.waivers[0].answered[server] })
+	c.waivers, c.isWaived, c.isFloorCommitted = c.waivers[1:], true, false
 	r.resumeIfProven(c.combineAnswers())
 }
 
@@ -290,9 +291,8 @@ func (h *Host) ConfirmNotRestored() (int, error) {
 			continue
 		}
 		count++
-		if c := r.restoreCheck; c.waiver == nil {
-			c.waiver = &waiver{deadline: h.now + h.tuning.GetWaiverDelay(), answered: map[kv.ServerID]bool{}}
-		}
+		c := r.restoreCheck
+		c.waivers = append(c.waivers, waiver{deadline: h.now + h.tuning.GetWaiverDelay(), answered: map[kv.ServerID]bool{}})
 	}
 	h.rollbackDetector.queryAt = 0
 	return count, nil

@@ -169,23 +169,18 @@ func (s *simulation) runDegradedPhase() {
 	for _, server := range s.Servers {
 		if down.Contains(server.Slot) {
 			server.Crash()
-		} else {
-			// A rebooted server may wait for the members that are down. One whose process was only
-			// killed must resume by itself.
-			server.ConfirmNotRestored()
 		}
 	}
-	isProbeDone := false
-	// An answer that a crashed server had sent can arrive after the confirmation. That server is then waived by a second one.
-	s.After(2*s.Config.Tuning.GetWaiverDelay(), func() {
+	// A rebooted server may wait for the members that are down. One whose process was only killed must resume by itself.
+	// The confirmation follows the last messages of the crashed servers, because it waives no member that answers after it.
+	s.After(s.Network.Conditions.Delay, func() {
 		for _, server := range s.Servers {
-			if !down.Contains(server.Slot) && !isProbeDone {
+			if !down.Contains(server.Slot) {
 				server.ConfirmNotRestored()
 			}
 		}
 	})
 	s.requireProgress(fmt.Sprintf("service without the slots %05b", down), s.workload.Probe)
-	isProbeDone = true
 	s.Counts["probes with 2 domains down"]++
 	s.CheckDurability()
 	s.Heal()

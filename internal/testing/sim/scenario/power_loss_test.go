@@ -90,9 +90,8 @@ func TestConfirmationKeepsTheEntriesOfAnsweringMembers(t *testing.T) {
 	}
 }
 
-// Only A has stored the last entry, which was not acknowledged. A answers the rebooted members, and then fails for good.
-func TestConfirmationWaivesAMemberThatNoLongerAnswers(t *testing.T) {
-	c := newCluster(t)
+// cutPowerWithLastEntryOnA reboots every member but B, after only A has stored an entry that was not acknowledged.
+func (c *cluster) cutPowerWithLastEntryOnA() {
 	c.write()
 	c.isolate(c.A)
 	c.startWrite()
@@ -103,12 +102,31 @@ func TestConfirmationWaivesAMemberThatNoLongerAnswers(t *testing.T) {
 	c.RunFor(stepTimeout)
 	c.connect(c.Servers...)
 	restart(c.A, c.C, c.D, c.E)
+}
+
+// A answers the rebooted members with the longest log, and then fails for good.
+func TestConfirmationWaivesAMemberThatNoLongerAnswers(t *testing.T) {
+	c := newCluster(t)
+	c.cutPowerWithLastEntryOnA()
 	confirm(c.C, c.D, c.E)
 	c.RunFor(electionPeriod)
 	if awaited := getStatus(c.C).AwaitedServers; !slices.Equal(awaited, []kv.ServerID{c.A.ID}) {
 		t.Fatalf("%s C waits for servers %v, expected A, which has the longest log", violationPrefix, awaited)
 	}
 	c.A.Crash()
+	confirm(c.C, c.D, c.E)
+	c.requireService()
+	c.verify()
+}
+
+// As above, but A fails and the operator repeats the command before the first confirmation has taken effect.
+func TestConfirmationCountsWhileAnEarlierOneIsPending(t *testing.T) {
+	c := newCluster(t)
+	c.cutPowerWithLastEntryOnA()
+	confirm(c.C, c.D, c.E)
+	c.RunFor(c.Config.Tuning.GetWaiverDelay() * 3 / 4)
+	c.A.Crash()
+	c.RunFor(roundTrips)
 	confirm(c.C, c.D, c.E)
 	c.requireService()
 	c.verify()
