@@ -3,13 +3,18 @@
 build:
 	go build -o bin/stripedns ./cmd/stripedns
 
-# On 2 cores the fault suite takes over 20 minutes, and a package may first wait for others to end.
+# The packages whose tests start clusters of processes.
+cluster_pattern = /(test/|internal/bench/(attack|demo))
+
+# Clusters follow the real clock, so they start after the simulator, which uses every core.
+# The timeout is for 2 cores, where a package may first wait for all others to end.
 test:
-	go test -timeout 60m ./...
+	go test -timeout 60m $$(go list ./... | grep -Ev '$(cluster_pattern)')
+	go test -timeout 3h $$(go list ./... | grep -E '$(cluster_pattern)')
 	@test -d "$${STRIPEDNS_CONFORMANCE:-../shared/conformance}" || echo "The external conformance cases are absent, and were skipped."
 
 # The packages whose tests start no cluster of processes and run no simulator seeds.
-unit_packages = $$(go list ./... | grep -Ev '/(test/|internal/testing/sim$$|internal/bench/(attack|demo))')
+unit_packages = $$(go list ./... | grep -Ev '$(cluster_pattern)|/internal/testing/sim$$')
 
 test-quick:
 	go test $(unit_packages)

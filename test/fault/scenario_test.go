@@ -21,8 +21,10 @@ import (
 	"github.com/stripedns/stripedns/test/harness"
 )
 
-// One scenario runs for each core, and its load keeps that core busy.
-func TestMain(m *testing.M) { harness.MainWithCores(m, runtime.NumCPU()) }
+// coresPerScenario is the CPU time that 7 processes and their load take: 1.7 to 2.6 cores in the scenarios that were measured.
+const coresPerScenario = 3
+
+func TestMain(m *testing.M) { harness.MainWithCores(m, runtime.NumCPU(), coresPerScenario) }
 
 const (
 	// seedVariable selects another seed, and multiplies the number of rounds by longRunFactor.

@@ -14,12 +14,15 @@
 package harness
 
 import (
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -34,15 +37,16 @@ const binaryVariable = "STRIPEDNS_BINARY"
 var buildDirectory string
 
 // Main runs the tests of a package and removes the binary afterwards.
-func Main(m *testing.M) { MainWithCores(m, coresPerPackage) }
+func Main(m *testing.M) { MainWithCores(m, min(coresPerPackage, runtime.NumCPU()), 1) }
 
-// MainWithCores is Main for a package that keeps coreCount cores busy.
-func MainWithCores(m *testing.M, coreCount int) {
-	if os.Getenv(namespaceVariable) != "" {
-		coreCount = coresPerPackage // This process runs one test, and shares the cores with its siblings.
-	}
+// MainWithCores is Main for a package that takes coreCount cores, of which each parallel test keeps coresPerTest busy.
+func MainWithCores(m *testing.M, coreCount, coresPerTest int) {
 	shares, err := waitForCores(coreCount)
 	if err != nil {
+		panic(err)
+	}
+	// m.Run parses the command line, so a -parallel flag replaces this value.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(coreCount/coresPerTest, 1))); err != nil {
 		panic(err)
 	}
 	if buildDirectory, err = os.MkdirTemp("", "stripedns-test-"); err != nil {

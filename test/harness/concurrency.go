@@ -22,6 +22,9 @@ const (
 // waitForCores returns once this package holds the shares of coreCount cores. Closing the files admits other packages.
 // Only one package may ask for several shares, because it keeps those that it has while it waits.
 func waitForCores(coreCount int) (shares []*os.File, err error) {
+	if os.Getenv(namespaceVariable) != "" {
+		return nil, nil // This process runs one test within the shares of its parent.
+	}
 	directory := filepath.Join(os.TempDir(), fmt.Sprintf("stripedns-test-cores-%d", os.Getppid()))
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
