@@ -55,7 +55,7 @@ func newRecordGetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		stripe, err := rrset.Reader{Store: session, Catalog: session.Catalog}.ReadStripe(ctx, target.apex, target.name)
+		stripe, err := rrset.Reader{Store: session, Catalog: session.Catalog}.ReadName(ctx, target.apex, target.name)
 		if err != nil {
 			return err
 		}
@@ -119,11 +119,12 @@ func (o *recordOptions) withEdit(command *cobra.Command, newEdit func(contents [
 		if command.Flags().Changed("if-version") {
 			edit.IfVersion = &o.ifVersion
 		}
-		apply := applyEdit
+		var version string
 		if edit.ChangeType == rrset.Replace && !command.Flags().Changed("ttl") {
-			apply = applyWithStoredTTL
+			version, err = applyWithStoredTTL(ctx, session, target, edit)
+		} else {
+			version, err = applyEdit(ctx, session, target, edit)
 		}
-		version, err := apply(ctx, session, target, edit)
 		if err == nil && o.isJSON {
 			return printJSON(recordOutput{Zone: target.apex.String(), Version: version})
 		}
@@ -134,7 +135,6 @@ func (o *recordOptions) withEdit(command *cobra.Command, newEdit func(contents [
 // applyWithStoredTTL gives edit the TTL of the RRset that it replaces. The edit is conditional on the version
 // that was read, so that it cannot undo a concurrent change of the TTL.
 func applyWithStoredTTL(ctx context.Context, session *admin.Session, target recordTarget, edit rrset.Edit) (version string, err error) {
-	hasUserCondition := edit.IfVersion != nil
 	for {
 		stripe, err := rrset.Reader{Store: session, Catalog: session.Catalog}.ReadStripe(ctx, target.apex, target.name)
 		if err != nil {
@@ -144,18 +144,20 @@ func applyWithStoredTTL(ctx context.Context, session *admin.Session, target reco
 		if records := stripe.Select(target.name, target.recordType); len(records) > 0 {
 			edit.TTL = &records[0].TTL
 		}
-		if !hasUserCondition {
-			edit.IfVersion = new(stripe.Version.String())
+		if edit.IfVersion != nil {
+			return applyEdit(ctx, session, target, edit)
 		}
-		version, err = applyEdit(ctx, session, target, edit)
+		version, err = applyEdit(ctx, session, target, edit, update.Condition{Name: []byte(target.name), Version: stripe.Version, IgnoresUseCount: true})
 		rejected, isRejected := errors.AsType[*update.VerdictError](err)
-		if hasUserCondition || !isRejected || rejected.Reason != zone.ReasonVersionDiffers {
+		if !isRejected || rejected.Reason != zone.ReasonVersionDiffers {
 			return version, err
 		}
 	}
 }
 
-func applyEdit(ctx context.Context, session *admin.Session, target recordTarget, edit rrset.Edit) (version string, err error) {
+func applyEdit(
+	ctx context.Context, session *admin.Session, target recordTarget, edit rrset.Edit, conditions ...update.Condition,
+) (version string, err error) {
 	request, err := rrset.BuildRequest(target.apex, []rrset.Edit{edit})
 	if err != nil {
 		return "", err
@@ -164,13 +166,20 @@ func applyEdit(ctx context.Context, session *admin.Session, target recordTarget,
 	if err != nil {
 		return "", err
 	}
-	request.Credential = credential
+	request.Credential, request.Conditions, request.NeedsStableVersions = credential, append(request.Conditions, conditions...), true
 	defer coordinator.WaitForCleanups()
 	result := coordinator.Apply(ctx, request)
 	if result.RCode == dns.RcodeServerFailure && !errors.Is(result.Err, kv.ErrUnknownOutcome) {
 		return "", fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, result.Err)
 	}
-	return result.Version.String(), result.Err
+	if result.Err != nil {
+		return "", result.Err
+	}
+	versions, err := coordinator.ReadVersions(ctx, &result, []byte(target.name))
+	if err != nil {
+		return "", fmt.Errorf("%w: the change is applied, but its version is unknown: %w", kv.ErrUnknownOutcome, err)
+	}
+	return versions[0].String(), nil
 }
 
 type recordTarget struct {

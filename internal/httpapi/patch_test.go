@@ -131,6 +131,21 @@ func TestConditionsGuardTheWholePatch(t *testing.T) {
 	}
 }
 
+func TestVersionOfAnAbsentNameGuardsOneChange(t *testing.T) {
+	f := newFixture(t)
+	creation, deletion := formatEdit("REPLACE", "new.example.", "A", "192.0.2.3"), formatEdit("DELETE", "new.example.", "A")
+	version := "0.0"
+	for _, expected := range []string{"0.1", "0.2"} {
+		f.expectPatch(http.StatusNoContent, requireVersion(creation, version))
+		response := f.expectStatus(http.StatusOK, http.MethodPatch, examplePath+"?versions=true", formatPatch(deletion))
+		f.expectPatch(http.StatusPreconditionFailed, requireVersion(creation, version))
+		version = f.getZone(formatNamePath("new.example.")).Version
+		if returned := decodeJSON[patchResponse](t, response).Versions["new.example."]; version != expected || returned != expected {
+			t.Errorf("version of the deleted name = %q from GET and %q from PATCH, expected %q", version, returned, expected)
+		}
+	}
+}
+
 func TestVersionOfAReplacedZoneFailsWithAnEqualIndex(t *testing.T) {
 	f := newFixture(t)
 	oldCatalog, _, _ := strings.Cut(f.getZone(formatNamePath("www.example.")).Version, ".")

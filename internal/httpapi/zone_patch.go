@@ -94,9 +94,17 @@ func (h *Handler) patchZone(e *exchange) error {
 		e.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	response := patchResponse{Versions: map[string]string{}}
+	var names [][]byte
 	for _, change := range request.Update.Changes {
-		response.Versions[zone.FormatName(change.Name)] = result.GetVersion(change.Name).String()
+		names = append(names, change.Name)
+	}
+	versions, err := h.backend.Coordinator.ReadVersions(ctx, &result, names...)
+	if err != nil {
+		return newError(http.StatusServiceUnavailable, "the update is applied, but its versions are unknown: %w", err)
+	}
+	response := patchResponse{Versions: map[string]string{}}
+	for index, name := range names {
+		response.Versions[zone.FormatName(name)] = versions[index].String()
 	}
 	return e.writeJSON(http.StatusOK, response)
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -55,11 +56,17 @@ func describeZone(served *catalog.Zone, serial uint32) zoneDescription {
 	}
 }
 
-// readStripe also confirms the token, since the read shows every published revocation.
 func (h *Handler) readStripe(e *exchange, apex, name catalog.Name) (*rrset.Stripe, error) {
+	return e.readAndConfirmToken(h.reader.ReadStripe, apex, name)
+}
+
+// readAndConfirmToken relies on read to show every published revocation.
+func (e *exchange) readAndConfirmToken(
+	read func(ctx context.Context, apex, name catalog.Name) (*rrset.Stripe, error), apex, name catalog.Name,
+) (*rrset.Stripe, error) {
 	ctx, cancel := e.startRead()
 	defer cancel()
-	stripe, err := h.reader.ReadStripe(ctx, apex, name)
+	stripe, err := read(ctx, apex, name)
 	if err == nil && !stripe.State.IsCredentialCurrent(e.credential) {
 		return nil, errUnknownToken
 	}
@@ -163,7 +170,7 @@ func (h *Handler) getName(e *exchange, apex catalog.Name) error {
 	if scope := &e.credential.Scope; !scope.AllowsName(apex, name) || recordType != dns.TypeANY && !scope.AllowsRRset(apex, name, recordType) {
 		return e.forbid(fmt.Sprintf("read %s %s", name, dns.Type(recordType)))
 	}
-	stripe, err := h.readStripe(e, apex, name)
+	stripe, err := e.readAndConfirmToken(h.reader.ReadName, apex, name)
 	if err != nil {
 		return err
 	}

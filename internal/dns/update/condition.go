@@ -14,10 +14,28 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
-// Condition requires that a name has a version; the zero version requires that its stripe does not exist.
+// Condition requires that a name has a version. One with the catalog version 0 requires that the stripe does not
+// exist, and that its index is the use count of the name (use_count.go).
 type Condition struct {
 	Name    []byte
 	Version dnswire.Version
+	// IgnoresUseCount neither compares nor increments that count. It is for a caller that reads again before each attempt.
+	IgnoresUseCount bool
+}
+
+func (c *Condition) requiresAbsence() bool { return c.Version.Catalog == 0 }
+
+// getWriteIndex returns the version that the key of the stripe must have.
+func (c *Condition) getWriteIndex() kv.Index {
+	if c.requiresAbsence() {
+		return 0
+	}
+	return zone.GetWriteIndex(c.Version.Index)
+}
+
+// isPossible reports whether the name can have the version under routed. The shard compares only the index, which a replaced zone can repeat.
+func (c *Condition) isPossible(routed *plan) bool {
+	return c.requiresAbsence() && routed.state.GetFormat() >= kv.Format3 || routed.makeVersion(c.Name, c.getWriteIndex()) == c.Version
 }
 
 func (c *Condition) newFailure() error {
@@ -33,7 +51,7 @@ func (r *Request) mergeConditions() *zone.Update {
 	merged.Prerequisites = slices.Clone(merged.Prerequisites)
 	for _, condition := range r.Conditions {
 		merged.Prerequisites = append(merged.Prerequisites, zone.Prerequisite{
-			Kind: zone.VersionEquals, Record: zone.Record{Name: condition.Name}, Version: zone.GetWriteIndex(condition.Version.Index),
+			Kind: zone.VersionEquals, Record: zone.Record{Name: condition.Name}, Version: condition.getWriteIndex(),
 		})
 	}
 	return &merged
@@ -51,7 +69,7 @@ func (e *execution) learnConditionRoutes(ctx context.Context, state *catalog.Sta
 			return nil
 		}
 		route := e.catalog.GetLayout(served).Route(condition.Name)
-		if route.MakeVersionIndex(zone.GetWriteIndex(condition.Version.Index)) < condition.Version.Index {
+		if !condition.requiresAbsence() && route.MakeVersionIndex(condition.getWriteIndex()) < condition.Version.Index {
 			names = append(names, condition.Name)
 		}
 	}
@@ -84,7 +102,7 @@ func (e *execution) findStaleCondition(ctx context.Context, routed *plan) error 
 			result.Version = 0
 		}
 		isConclusive := result.CatalogVersion <= routed.state.Version && !transaction.IsIntent(result.Value) && !zone.GetMarker(result.Value).Exists
-		if isConclusive && !zone.MatchesVersion(result.Value, result.Version, zone.GetWriteIndex(conditions[index].Version.Index)) {
+		if isConclusive && !zone.MatchesVersion(result.Value, result.Version, conditions[index].getWriteIndex()) {
 			return conditions[index].newFailure()
 		}
 	}

@@ -27,6 +27,8 @@ const (
 	operationSerial byte = 18
 	// operationRenew is followed by the Value of a mutationRenew.
 	operationRenew byte = 19
+	// operationCountUse is followed by the key suffix of a use count, its expected value (8 bytes each) and another mutation. It needs kv.Format3.
+	operationCountUse byte = 20
 	// operationRewrite stores the value again, so that it gets its hint. It needs kv.Format3.
 	operationRewrite byte = 0xfd
 )

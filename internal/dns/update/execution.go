@@ -108,6 +108,9 @@ func (e *execution) applyAtLeaders(ctx context.Context, routed *plan) ([]kv.Inde
 			largeStripes = append(largeStripes, operation.Stripe)
 		}
 	}
+	if header, _ := e.request.makeUseCountHeader(routed); header != nil {
+		changes.Mutations[0] = append(header, changes.Mutations[0]...)
+	}
 	if routed.state.GetFormat() < kv.Format2 && len(routed.keys) > 1 && !e.writer.HasSeenLock &&
 		!slices.ContainsFunc(routed.operations, routed.isCounted) {
 		return e.writer.WriteFormat1(ctx, changes)

@@ -20,8 +20,8 @@ import (
 // A shard's leader has no signing keys, and sees no other shard. The front end therefore evaluates an update that needs
 // a signature, or that takes a counter of a split point from or to zero: it reads the stripes, applies the operations,
 // adds the counters and signatures, and commits the result on the condition that nothing read has changed.
-// It does the same for updates that share a transaction (joint.go), that have a prerequisite on the SOA record's data, or that
-// make a very large change of one stripe.
+// It does the same for updates that share a transaction (joint.go), that have a prerequisite on the SOA record's data, that make a
+// very large change of one stripe, or that name several stripes and compare a use count (use_count.go).
 
 // maxConflictDelay bounds the random wait before an edit that lost a race is repeated.
 const maxConflictDelay = 32 * time.Millisecond
@@ -45,7 +45,9 @@ func (e *execution) applyPlan(ctx context.Context, routed *plan) ([]kv.Index, er
 }
 
 func (e *execution) applyAtLeadersOrFrontEnd(ctx context.Context, routed *plan) ([]kv.Index, error) {
-	if e.request.NextSOA == nil && !routed.hasLargeOperation() && (routed.layout.Chain == nil || mayBeUnsigned(routed.layout, e.request.Update)) {
+	_, canCountUses := e.request.makeUseCountHeader(routed)
+	if canCountUses && e.request.NextSOA == nil && !routed.hasLargeOperation() &&
+		(routed.layout.Chain == nil || mayBeUnsigned(routed.layout, e.request.Update)) {
 		if versions, err := e.applyAtLeaders(ctx, routed.restrictForLeaders()); !isLostRace(err) {
 			return versions, err
 		}
@@ -136,10 +138,16 @@ func (e *execution) applyAtFrontEnd(ctx context.Context, j *joint) error {
 	}
 	receipts, isAnyApplied, err := j.evaluate(results, changes, positions)
 	var txn Transaction
+	var increments []Mutation
 	switch {
 	case err != nil:
 	case isAnyApplied:
-		txn, err = e.completeChanges(ctx, routed, changes)
+		if increments, err = e.compareUseCounts(ctx, routed); err == nil {
+			txn, err = e.completeChanges(ctx, routed, changes)
+		}
+		if slices.ContainsFunc(changes, func(change zone.ValueChange) bool { return !bytes.Equal(change.Old, change.New) }) {
+			txn.Mutations = append(txn.Mutations, increments...)
+		}
 	default:
 		txn, err = newSwaps(routed.state, routed.zone, changes), e.findStaleCondition(ctx, routed)
 	}
@@ -154,7 +162,8 @@ func (e *execution) applyAtFrontEnd(ctx context.Context, j *joint) error {
 	}
 	// The shard of the receipt must be the one that applyAtLeaders uses.
 	txn.homeIndex, txn.Mutations[routed.homeIndex].Kind = routed.homeIndex, MutationSwap
-	txn.Once, txn.NeedsResolution = receipts[0], e.request.NeedsStableVersions
+	// A use count must not make the version of a single stripe rise after the response.
+	txn.Once, txn.NeedsResolution = receipts[0], e.request.NeedsStableVersions || len(increments) > 0 && len(routed.keys) == 1
 	if txn.Revalidate = j.revalidate; len(j.members) > 1 {
 		txn.Once, txn.joinedOnces = kv.Once{}, receipts
 		txn.recordRepetition = func(index int, first kv.Repetition) { j.members[index].first = &first }

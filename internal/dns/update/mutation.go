@@ -114,6 +114,8 @@ func evaluateMutation(entry kv.Entry, value []byte, version kv.Index, mutation [
 		return evaluateReserve(value, owner, data)
 	case kind == operationApplyCounted:
 		return evaluateCounted(entry, value, version, mutation, owner)
+	case kind == operationCountUse:
+		return evaluateCountUse(entry, value, version, mutation, owner)
 	case kind == operationAtVersion && len(data) > 8 && data[8] != operationAtVersion:
 		if kv.Index(binary.BigEndian.Uint64(data)) != version {
 			return transaction.NewMismatch()

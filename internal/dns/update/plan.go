@@ -114,9 +114,8 @@ func (r *Request) route(state *catalog.State, served *catalog.Zone, layout *zone
 			return nil, err
 		}
 	}
-	// The shard compares only the index, which a replaced zone can repeat.
 	for _, condition := range r.Conditions {
-		if routed.makeVersion(condition.Name, zone.GetWriteIndex(condition.Version.Index)) != condition.Version {
+		if !condition.isPossible(routed) {
 			return nil, condition.newFailure()
 		}
 	}

@@ -45,15 +45,10 @@ func TestKnownBugN51FirstTransactionLocksHealthyNames(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// The first update is retried after another client has deleted its name.
+// The first update is retried after an import has replaced the zone by one without its name.
 func TestKnownBugN113RetryOfACreationAppliesTwice(t *testing.T) {
 	f := newFixture(t)
-	front := f.startFrontEnd()
-	conditions := []Condition{{Name: []byte(catalogtest.ParseName(t, "new.test."))}}
-	creation := Request{Update: parseUpdate(t, setText("1", "new")...), Credential: front.credential, Conditions: conditions}
-	result, _ := front.Execute(t.Context(), creation)
-	require.NoError(t, result.Err)
-	f.requireRCode(front, dns.RcodeSuccess, "delete new")
-	result, _ = front.Execute(t.Context(), creation)
-	require.Error(t, result.Err)
+	require.Equal(t, dns.RcodeSuccess, f.executeIfAbsent(f.startFrontEnd(), "new", 0, setText("1", "new")...))
+	f.importZone()
+	require.Equal(t, dns.RcodeNXRrset, f.executeIfAbsent(f.startFrontEnd(), "new", 0, setText("1", "new")...))
 }

@@ -30,8 +30,10 @@ type Stripe struct {
 	Route zone.Route
 	// Records are sorted by zone.CompareRecords. An SOA record has its served serial.
 	Records []zone.Record
-	// Version is zero if the stripe does not exist.
+	// Version is zero if the stripe does not exist, except in the result of ReadName.
 	Version dnswire.Version
+
+	layout *zone.Layout
 }
 
 // ReadStripe returns the stripe that holds name, which must be within apex. The error wraps
@@ -58,6 +60,25 @@ func (r Reader) ReadStripe(ctx context.Context, apex, name catalog.Name) (*Strip
 	}
 }
 
+// ReadName is ReadStripe with the version that an update.Condition on name needs.
+func (r Reader) ReadName(ctx context.Context, apex, name catalog.Name) (*Stripe, error) {
+	// The version of an absent name never decreases. If it is equal before and after the read of the stripe, both held at one instant.
+	for previous := (dnswire.Version{}); ; {
+		stripe, err := r.ReadStripe(ctx, apex, name)
+		if err != nil || !stripe.Version.IsZero() {
+			return stripe, err
+		}
+		versions, err := update.ReadAbsentVersions(ctx, r.Store, stripe.State, stripe.Zone, stripe.layout, []byte(name))
+		if err != nil {
+			return nil, fmt.Errorf("read %s: %w", name, err)
+		}
+		if stripe.Version = versions[0]; stripe.Version == previous {
+			return stripe, nil
+		}
+		previous = stripe.Version
+	}
+}
+
 // readRouted only learns the catalog version if served is nil.
 func (r Reader) readRouted(ctx context.Context, state *catalog.State, served *catalog.Zone, name catalog.Name) (*update.RoutedStripes, error) {
 	if served != nil {
@@ -79,7 +100,7 @@ func decodeStripe(state *catalog.State, served *catalog.Zone, name catalog.Name,
 	if err != nil {
 		return nil, fmt.Errorf("decode the stripe of %s: %w", name, err)
 	}
-	stripe := &Stripe{State: state, Zone: served, Route: routed.Layout.Route([]byte(name)), Records: records}
+	stripe := &Stripe{State: state, Zone: served, Route: routed.Layout.Route([]byte(name)), Records: records, layout: routed.Layout}
 	if len(result.Value) > 0 {
 		stripe.Version = update.MakeVersion(state, served, routed.Layout, []byte(name), result.Version)
 	}

@@ -199,7 +199,7 @@ type Snapshot struct {
 
 // Add takes a scanned item whose tag is not kv.TagStripe. It copies what it keeps.
 func (s *Snapshot) Add(item kv.Item) error {
-	if len(item.Value) > 0 && kv.ValueTag(item.Value[0]) == kv.TagChildCount {
+	if len(item.Value) > 0 && (kv.ValueTag(item.Value[0]) == kv.TagChildCount || kv.ValueTag(item.Value[0]) == kv.TagUseCount) {
 		return nil
 	}
 	if isLock(item.Value) {

@@ -170,7 +170,7 @@ func (p *Plan) listConditions(groups []*group) (conditions []update.Condition) {
 	isListed := map[string]bool{}
 	addCondition := func(name []byte) {
 		if stripe := p.stripes[string(name)]; !isListed[stripe.name] {
-			isListed[stripe.name], conditions = true, append(conditions, update.Condition{Name: name, Version: stripe.version})
+			isListed[stripe.name], conditions = true, append(conditions, update.Condition{Name: name, Version: stripe.version, IgnoresUseCount: true})
 		}
 	}
 	for _, current := range groups {
