@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/timeutil"
-	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // The minimum time between two writes of the cache file grows with the zones, so that encoding them takes
@@ -17,13 +16,15 @@ import (
 const (
 	persistInterval        = time.Second
 	persistIntervalPerZone = 100 * time.Microsecond
+	// persistRetryFactor lengthens the interval after a failed write, each of which is logged.
+	persistRetryFactor = 5
 )
 
 // Cache holds the newest State that a process knows. It is safe for concurrent use.
 type Cache struct {
 	state atomic.Pointer[State]
-	// initialVersion is the version that the process started with, which needs no persisting.
-	initialVersion kv.CatalogVersion
+	// persistedVersion is the version that the process would restart with.
+	persistedVersion atomic.Uint64
 	// mutex serializes installations and guards subscribers.
 	mutex       sync.Mutex
 	subscribers []func(*State)
@@ -31,7 +32,8 @@ type Cache struct {
 
 // NewCache returns a Cache that holds state.
 func NewCache(state *State) *Cache {
-	cache := &Cache{initialVersion: state.Version}
+	cache := &Cache{}
+	cache.persistedVersion.Store(uint64(state.Version))
 	cache.state.Store(state)
 	return cache
 }
@@ -81,7 +83,6 @@ func (c *Cache) InstallEncoded(encoded []byte) (*State, error) {
 // Persist writes newer States to path until ctx is done. The file may lag behind: any State of the
 // cluster is a correct starting point.
 func (c *Cache) Persist(ctx context.Context, path string, logger *slog.Logger) {
-	persistedVersion := c.initialVersion
 	changed := make(chan *State, 1)
 	c.Subscribe(func(state *State) {
 		select {
@@ -90,21 +91,25 @@ func (c *Cache) Persist(ctx context.Context, path string, logger *slog.Logger) {
 		}
 		changed <- state
 	})
-	persist := func(state *State) {
-		if state.Version <= persistedVersion {
-			return
+	persist := func(state *State) (isWritten bool) {
+		if uint64(state.Version) <= c.persistedVersion.Load() {
+			return true
 		}
 		if err := WriteStateFile(path, state); err != nil {
 			logger.Warn("cannot persist the cached catalog", "error", err)
-			return
+			return false
 		}
-		persistedVersion = state.Version
+		c.persistedVersion.Store(uint64(state.Version))
+		return true
 	}
 	for ctx.Err() == nil {
 		select {
 		case state := <-changed:
-			persist(state)
-			_ = timeutil.Sleep(ctx, persistInterval+time.Duration(state.CountZones())*persistIntervalPerZone)
+			interval := persistInterval + time.Duration(state.CountZones())*persistIntervalPerZone
+			for !persist(state) && timeutil.Sleep(ctx, persistRetryFactor*interval) == nil {
+				state = c.GetState()
+			}
+			_ = timeutil.Sleep(ctx, interval)
 		case <-ctx.Done():
 		}
 	}

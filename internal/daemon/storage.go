@@ -35,6 +35,7 @@ type storage struct {
 	runner   *storageloop.Runner
 	listener *transport.Listener
 	auditor  *audit.Auditor
+	logSaver *catalog.LogSaver
 	// appliedCatalog is the highest catalog version that a local shard has applied.
 	appliedCatalog atomic.Uint64
 	catalogChanged chan struct{}
@@ -57,6 +58,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	s := &storage{process: p, catalogChanged: make(chan struct{}, 1), catalogUnsettled: make(chan struct{}, 1)}
 	s.groupChanged = make(chan struct{}, 1)
 	s.gatewayCommands = make(chan struct{}, 1)
+	s.logSaver = p.session.Catalog.NewLogSaver()
 	responder := readserver.NewResponder(p.tables)
 	responder.Overload = &p.overload
 	s.runner = storageloop.New(storageloop.Options{
@@ -72,6 +74,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 			HasMemory:     hasMemoryFor,
 			IsOverloaded:  func() bool { return responder.GetQueueDelay() >= storagerpc.FloodedLookupDelay },
 			OnAttachment:  p.session.Catalog.DeliverAttachment,
+			SaveCatalog:   s.logSaver.Save,
 			SharesLeaders: func() bool { return p.session.Catalog.GetState().SharesLeaders() },
 			GetFormat:     func() kv.Format { return p.session.Catalog.GetState().GetFormat() },
 		},
@@ -133,6 +136,7 @@ func (s *storage) run(ctx context.Context) error {
 	transport.Handle(s.session.Peer, audit.GetReport, s.auditor.GetReport)
 	tasks.Go(func() { s.followShards(ctx) })
 	tasks.Go(func() { s.settleCatalog(ctx) })
+	tasks.Go(func() { s.logSaver.Run(ctx) })
 	tasks.Go(func() { s.recordJoinedGroups(ctx) })
 	tasks.Go(func() { s.compactGatewayCommands(ctx) })
 	err := s.runUntilAnnouncedStop(ctx)

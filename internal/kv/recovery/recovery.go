@@ -3,6 +3,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,13 +34,15 @@ var ErrUndecided = errors.New("3 or more disks look intact, but the shard does n
 type Assessment struct {
 	// Current lists the servers whose disks are intact. The others are empty or older.
 	Current []kv.ServerID
-	// Applied is the highest index that a current member has applied. Later updates are lost.
+	// Applied is the highest index that a current member has applied, or that the recovery applies. Later updates are lost.
 	Applied kv.Index
 	// RecordCount is the most records that any server holds. Of these, FullCopyCount are certain
 	// to be recovered; the others need fragments from an older disk.
 	RecordCount, FullCopyCount int
 	// Stranded lists the servers that an interrupted recovery has left frozen, if a quorum of the others serves. Nothing is lost then.
 	Stranded []kv.ServerID
+	// logSource is the server whose whole log the recovery applies, or 0.
+	logSource kv.ServerID
 }
 
 // Report describes a finished recovery.
@@ -90,6 +93,7 @@ func (g *Group) Assess(ctx context.Context) (Assessment, error) {
 	}
 	var memberships []shard.Membership
 	var frozen []kv.ServerID
+	var newestLog shard.ReplicaStatus
 	isLive, servingCount := map[shard.Member]bool{}, 0
 	for _, status := range statuses {
 		replica, member := g.findReplica(&status)
@@ -107,6 +111,16 @@ func (g *Group) Assess(ctx context.Context) (Assessment, error) {
 		if replica.Serving {
 			servingCount++
 		}
+		if cmp.Or(cmp.Compare(replica.LastTerm, newestLog.LastTerm), cmp.Compare(replica.LastIndex, newestLog.LastIndex)) > 0 {
+			newestLog, assessment.logSource = replica, status.Server
+		}
+	}
+	// A data shard is marked as damaged, but nothing shows that the catalog lacks a command. It therefore takes the log that
+	// would win an election. An interrupted recovery has frozen that one first, and any other can conflict with it.
+	if g.Shard != kv.CatalogShard || len(frozen) > 0 || newestLog.LastIndex <= assessment.Applied {
+		assessment.logSource = 0
+	} else {
+		assessment.Applied = newestLog.LastIndex
 	}
 	switch {
 	case len(assessment.Current) < kv.Quorum:
@@ -179,6 +193,11 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 	}
 	if report.Thawed = assessment.Stranded; len(report.Thawed) > 0 {
 		return report, g.thawServers(ctx, report.Thawed)
+	}
+	if slot := slices.IndexFunc(g.Targets[:], func(target transport.Target) bool { return target.ID == assessment.logSource }); slot >= 0 {
+		if _, err := transport.Call(ctx, g.Peer, g.Targets[slot], storagerpc.FreezeAtLogEnd, g.Shard); err != nil {
+			return report, fmt.Errorf("apply the log of shard %d on %s: %w", g.Shard, g.Targets[slot], err)
+		}
 	}
 	states, err := callAll(ctx, g, storagerpc.Freeze, g.Shard)
 	if err != nil {

@@ -139,3 +139,24 @@ func TestJointConfigurationNeedsAQuorumOfBothHalves(t *testing.T) {
 	_, err = startGroup(t, 4, 3, shard.Joining, makeJoint).Assess(t.Context())
 	require.ErrorIs(t, err, ErrNotNeeded, "3 of the outgoing voters are left")
 }
+
+// Server 1 has the longer log, and server 2 the one of the later term.
+func TestCatalogRecoveryAppliesTheNewestLog(t *testing.T) {
+	for name, test := range map[string]struct {
+		shard      kv.ShardID
+		otherPhase shard.Phase
+		expected   kv.ServerID
+	}{
+		"catalog":              {kv.CatalogShard, shard.Joining, 2},
+		"data shard":           {1, shard.Joining, 0},
+		"interrupted recovery": {kv.CatalogShard, shard.Frozen, 0},
+	} {
+		group := startGroup(t, 2, 0, test.otherPhase, func(replica *shard.ReplicaStatus) {
+			if replica.Shard = test.shard; replica.ID != 0 {
+				replica.LastTerm, replica.LastIndex = uint64(replica.ID), kv.Index(20-replica.ID)
+			}
+		})
+		group.Shard = test.shard
+		require.Equal(t, test.expected, testutil.RequireValue(group.Assess(t.Context())).logSource, name)
+	}
+}

@@ -56,6 +56,9 @@ type Options struct {
 	OnCatalogVersion func(kv.CatalogVersion)
 	// OnAttachment, unless nil, receives the Data of each applied kv.WritePublish. It must not block.
 	OnAttachment func([]byte)
+	// SaveCatalog, unless nil, starts to save the state of kv.CatalogShard up to index outside the Disk, and returns the highest
+	// index that is saved. Later records stay full copies. It must not block.
+	SaveCatalog func(index kv.Index) kv.Index
 	// OnGroup, unless nil, is called when a replica learns of a newer epoch. It must not block.
 	OnGroup func(kv.ShardID, kv.Group)
 	// GetBackgroundPause, unless nil, returns the pause after background work of that duration. It is 0 while no lookups wait.

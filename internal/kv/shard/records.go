@@ -129,6 +129,10 @@ func (s *replicaStore) isStripingUrgent() bool {
 
 func (s *replicaStore) tickReduction() (isBusy bool) {
 	striped := min(s.Striped, s.Applied)
+	if save := s.env.options.SaveCatalog; s.shard == kv.CatalogShard && save != nil && len(s.unreduced) > 0 {
+		// After the loss of three disks, the two remaining fragments of a record cannot be decoded.
+		striped = min(striped, save(striped))
+	}
 	s.advanceGrace(s.env.now, s.env.tuning.ReductionGrace, striped)
 	return s.reducible < striped && s.isStripingUrgent()
 }

@@ -3,6 +3,8 @@ package shard
 import (
 	"fmt"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 )
@@ -36,6 +38,23 @@ func (h *Host) Freeze(shard kv.ShardID) (FrozenState, error) {
 		Applied: r.store.RetiredAt, HighestIndex: highestIndex, Epoch: r.store.Membership.Epoch,
 		CatalogVersion: max(r.store.CatalogVersion, h.state.CatalogFloor),
 	}, h.err
+}
+
+// FreezeAtLogEnd is Freeze after the replica has applied its whole log. A member stores its commit index lazily, so
+// after a restart the entries beyond it can have been acknowledged. They can also have an unknown outcome.
+func (h *Host) FreezeAtLogEnd(shard kv.ShardID) (FrozenState, error) {
+	if r := h.findReplica(shard); h.err == nil && r != nil && r.store.Phase == Following {
+		h.beginCall()
+		s := r.store
+		s.stopServing()
+		s.applyPostponed()
+		for index := s.Applied + 1; index <= s.log.getLastIndex(); index++ {
+			if entry := s.log.getEntries(index, index)[0]; entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+				s.applyCommand(index, entry.GetData())
+			}
+		}
+	}
+	return h.Freeze(shard)
 }
 
 func (h *Host) findFrozen(shard kv.ShardID) (*replica, error) {

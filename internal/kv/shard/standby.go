@@ -83,9 +83,10 @@ func (l *leader) activateStandbys() {
 	}
 }
 
-// updateSelector lets the shard have standbys only while all members are current and fast.
+// updateSelector lets the shard have standbys only while all members are current and fast. The catalog shard has
+// none, because its recovery restarts the catalog from whichever two disks are left.
 func (l *leader) updateSelector(currentCount int) {
-	if currentCount < kv.GroupSize || l.store.Membership.IsChanging() || l.lateness.isRaised() {
+	if currentCount < kv.GroupSize || l.store.Membership.IsChanging() || l.lateness.isRaised() || l.store.shard == kv.CatalogShard {
 		l.selector = nil
 		l.releaseAppends()
 		return
@@ -193,7 +194,8 @@ func (f *follower) isUrgent(m *raftpb.Message) bool {
 func (f *follower) syncAppended(entries []*raftpb.Entry) {
 	last := kv.Index(entries[len(entries)-1].GetIndex())
 	f.unsyncedSize += max(getDataSize(entries), minAppendSize)
-	if last <= f.store.Commit && f.unsyncedSize < maxLazySyncSize && f.store.isServing && !f.store.Membership.IsChanging() {
+	if last <= f.store.Commit && f.unsyncedSize < maxLazySyncSize && f.store.isServing && !f.store.Membership.IsChanging() &&
+		f.store.shard != kv.CatalogShard {
 		f.store.requireNextSync()
 		return
 	}

@@ -49,6 +49,9 @@ type ReplicaStatus struct {
 	AuxiliaryCount int
 	// LogEntryCount is the length of the retained log.
 	LogEntryCount int
+	// LastTerm and LastIndex are those of the log's last entry. The release of kv.Format2 sends neither.
+	LastTerm  uint64   `cbor:",omitempty"`
+	LastIndex kv.Index `cbor:",omitempty"`
 	// RebuiltCount of ExpectedCount records are done, while the replica is Rebuilding.
 	// ExpectedCount is 0 until a source has replied.
 	RebuiltCount, ExpectedCount int
@@ -72,6 +75,8 @@ func (r *replica) getStatus() ReplicaStatus {
 		RecordCount: s.table.Len(), UnreducedCount: s.table.FullCount(), LogEntryCount: int(s.log.getLastIndex() - s.LogStart),
 		AwaitedServers: r.listAwaitedServers(), DamagedAt: s.damagedAt, AuxiliaryCount: s.table.AuxiliaryCount(),
 	}
+	last := s.getLastPosition()
+	status.LastTerm, status.LastIndex = last.Term, last.Index
 	status.Leader = r.raft.findLeaderServer()
 	if l := r.leader; l != nil {
 		status.Leading, status.CurrentCount = l.store.Applied >= l.firstIndex, l.progress.countCurrent()

@@ -33,6 +33,7 @@ func (r *Runner) Serve(peer *transport.Peer) {
 	})
 	transport.Handle(peer, storagerpc.ConfirmNotRestored, r.confirmNotRestored)
 	handleQuery(r, peer, storagerpc.Freeze, func(host *shard.Host, id kv.ShardID) (shard.FrozenState, error) { return host.Freeze(id) })
+	handleQuery(r, peer, storagerpc.FreezeAtLogEnd, (*shard.Host).FreezeAtLogEnd)
 	handleQuery(r, peer, storagerpc.ReadFrozen, func(host *shard.Host, request storagerpc.ScanRequest) (*pagemerge.Page, error) {
 		return host.ReadFrozen(request.Shard, request.First)
 	})

@@ -36,6 +36,8 @@ var (
 	ConfirmNotRestored = transport.Method[struct{}, int]{Name: "node.unrestored", Roles: operators}
 	// Freeze is shard.Host.Freeze.
 	Freeze = transport.Method[kv.ShardID, shard.FrozenState]{Name: "node.freeze", Roles: operators}
+	// FreezeAtLogEnd is shard.Host.FreezeAtLogEnd. The release of kv.Format2 lacks it.
+	FreezeAtLogEnd = transport.Method[kv.ShardID, shard.FrozenState]{Name: "node.freeze.end", Roles: operators}
 	// ReadFrozen is shard.Host.ReadFrozen. It ignores the request's ID and Last.
 	ReadFrozen = transport.Method[ScanRequest, *pagemerge.Page]{Name: "node.frozen.read", Roles: operators}
 	// WriteFrozen is shard.Host.WriteFrozen.

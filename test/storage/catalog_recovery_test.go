@@ -1,0 +1,65 @@
+package storage_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvclient"
+	"github.com/stripedns/stripedns/internal/kv/storagerpc"
+	"github.com/stripedns/stripedns/test/harness"
+)
+
+func (c *zoneCluster) waitUntilDataShardsAreReduced() {
+	session := connect(c.t, c.Cluster)
+	for _, node := range c.Nodes {
+		harness.WaitUntil(c.t, "the reduction of the data shards", func() error {
+			status, err := kvclient.Call(c.t.Context(), session.Routes, node.ID, storagerpc.GetStatus, struct{}{})
+			for _, replica := range status.Replicas {
+				if replica.Shard != kv.CatalogShard && replica.UnreducedCount > 0 {
+					return fmt.Errorf("shard %d has %d full copies", replica.Shard, replica.UnreducedCount)
+				}
+			}
+			return err
+		})
+	}
+}
+
+// A directory in place of each cached catalog stands for the delay before that file is written.
+func TestRecoveryKeepsACommandThatNoServerHasCached(t *testing.T) {
+	c := startCluster(t, 5)
+	var cachePaths []string
+	for _, node := range c.Nodes {
+		settings := node.LoadConfig()
+		path := settings.CatalogPath()
+		harness.WaitUntil(t, "the replacement of "+path, func() error {
+			_ = os.Remove(path) // Mkdir fails if the file is still there.
+			return os.Mkdir(path, 0o700)
+		})
+		require.NoError(t, os.WriteFile(filepath.Join(path, "file"), nil, 0o600))
+		cachePaths = append(cachePaths, path)
+	}
+	c.Run("key", "create", "fresh.")
+	// The catalog's records would be reduced before those of the first updates, and the later ones make that durable.
+	for generation := range 2 {
+		c.changeNames(1+generation, 5)
+		c.waitUntilDataShardsAreReduced()
+	}
+	harness.KillAll(c.Processes()...)
+	for index, node := range c.Nodes {
+		require.NoError(t, os.RemoveAll(cachePaths[index]))
+		if index < kv.Quorum {
+			node.EmptyDataDir()
+		}
+		node.Restart()
+	}
+	for _, node := range c.Nodes[:kv.Quorum] {
+		waitForMetric(t, node, "stripedns_disk_stale_total", isPositive)
+	}
+	c.Run("shard", "recover", "--accept-data-loss")
+	require.Contains(t, c.Run("key", "list"), "fresh.")
+}
