@@ -150,3 +150,12 @@ func (h *head) removeSealedEvents(served *catalog.Zone, events []journal.Event) 
 func (h *head) interrupt(round *cursor) {
 	h.Round, h.Serial, h.IsInterrupted, h.AheadSealCount = max(h.Round, round.Round), nil, true, 0
 }
+
+// sealGap is interrupt for a secondary zone, which the sequencer cannot give a new serial. Each of its transactions is a whole
+// delta, so round ends at a serial, from which the history begins again. That serial is not newer than visibleSerial.
+func (h *head) sealGap(round *cursor, visibleSerial uint32) {
+	h.Tail = append(h.Tail, batch{Number: h.BatchCount, Time: round.Time, Seal: &seal{To: visibleSerial, IsPartial: true}})
+	h.BatchCount++
+	h.Round, h.SealedRound, h.SealedCount = round.Round, round.Round, h.BatchCount
+	h.Serial, h.OpenDigest, h.IsInterrupted = nil, 0, false
+}

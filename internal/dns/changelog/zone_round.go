@@ -103,11 +103,36 @@ func (z *zoneRound) run(ctx context.Context) {
 	}
 	z.historyErr = fmt.Errorf("zone %s needs a full transfer: %w", z.zone.Name, z.err)
 	z.head, z.serial, z.hasSealed = *z.storedHead, nil, false
-	z.head.interrupt(z.round)
+	switch serial := z.getPrimarySerial(ctx); {
+	case !isZoneError(z.err):
+		return
+	case serial != nil:
+		z.head.sealGap(z.round, *serial)
+		z.hasSealed = true
+	default:
+		z.head.interrupt(z.round)
+	}
 	z.err = z.writeHead(ctx)
 	if errors.Is(z.err, kv.ErrMayBeLost) {
 		z.err = nil // No process can read the head until the zone is repaired.
 	}
+}
+
+// getPrimarySerial returns the present serial if the zone is a secondary whose round is oversized, and otherwise nil. It sets z.err
+// if it cannot tell.
+func (z *zoneRound) getPrimarySerial(ctx context.Context) *uint32 {
+	if !errors.Is(z.err, errOversized) || !z.zone.IsSecondary() {
+		return nil
+	}
+	state, err := z.log.Catalog.WaitForVersion(ctx, z.apex.CatalogVersion)
+	if err = cmp.Or(z.apexErr, err); err != nil {
+		z.err = err
+		return nil
+	}
+	if served := state.FindZoneByID(z.zone.ID); served == nil || !served.IsSecondary() {
+		return nil
+	}
+	return z.getVisibleSerial()
 }
 
 func (z *zoneRound) readHeadAndApex(ctx context.Context) (err error) {
