@@ -11,4 +11,6 @@ service. Not moving after a refused connection was rejected, because a firewall 
 
 **Cost.** The move away from a member that cannot reach a primary takes up to one full transfer longer. A transfer that starts during that wait is still aborted once.
 
-**Test.** `TestMoveWaitsOnlyForTheWorkInProgress`, in virtual time.
+The fix of [N168](bug-N168-slow-transfer-postpones-move.md) has replaced that wait.
+
+**Test.** `TestMovesNeitherAbortNorRepeatWork`, in virtual time.

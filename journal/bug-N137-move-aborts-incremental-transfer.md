@@ -10,4 +10,6 @@
 
 **Cost.** A move can wait for one more attempt at a silent primary, which takes up to 30 s.
 
-**Test.** `TestIncrementalTransferPostponesAMove`.
+The fix of [N168](bug-N168-slow-transfer-postpones-move.md) has replaced that wait.
+
+**Test.** `TestIncrementalTransferOutlastsAMove`.

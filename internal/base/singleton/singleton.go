@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -39,8 +40,8 @@ type State struct {
 	Failure string
 	// IsSettled says that the service has run here for minRetryDelay without a stall.
 	IsSettled bool
-	// IsBusy says that the service stays here until some work ends; see BeginWork.
-	IsBusy bool
+	// BusySubjects lists, in order, the subjects of the work in progress, which can outlast IsRunning; see BeginWork.
+	BusySubjects []string
 }
 
 func compareStates(a, b State) int {
@@ -51,7 +52,6 @@ func compareStates(a, b State) int {
 		return 1
 	}
 	return cmp.Or(
-		cmp.Compare(preferTrue(a.IsBusy), preferTrue(b.IsBusy)),
 		cmp.Compare(a.StalledCount, b.StalledCount),
 		cmp.Compare(preferTrue(a.IsRunning), preferTrue(b.IsRunning)),
 		cmp.Compare(preferTrue(a.IsPreferred), preferTrue(b.IsPreferred)),
@@ -81,9 +81,10 @@ type Service struct {
 	retryDelay     time.Duration
 	// isolatedSince is zero unless the member reaches no quorum of its group.
 	isolatedSince time.Time
-	// workStarts holds the start of each piece of work in progress. outrankedSince is zero unless only that keeps the service here.
-	workStarts     map[*time.Time]bool
-	outrankedSince time.Time
+	// work holds the subjects between BeginWork and its end, and otherWork the BusySubjects of the other members.
+	work, otherWork map[string]bool
+	// isDraining says that the service has moved, and that Run continues only until work is empty.
+	isDraining bool
 }
 
 type failure struct {
@@ -111,35 +112,41 @@ func ReportProgress(ctx context.Context, subject string, err error) {
 	}
 }
 
-// BeginWork postpones a move of the service until end is called, because the move would discard the work. Work that begins after
-// the move has become due does not postpone it. It does nothing if ctx does not come from a Service.
-func BeginWork(ctx context.Context) (end func()) {
+// BeginWork keeps subject on this member until end is called, because a move would discard the work. If the service moves
+// meanwhile, ctx stays valid and the new member serves the other subjects. It returns nil unless IsAssigned is true.
+func BeginWork(ctx context.Context, subject string) (end func()) {
 	s, isService := ctx.Value(contextKey{}).(*Service)
 	if !isService {
 		return func() {}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	workStarts, start := s.workStarts, new(time.Now())
-	workStarts[start] = true
+	if ctx.Err() != nil || !s.isAssignedLocked(subject) {
+		return nil
+	}
+	work := s.work
+	work[subject] = true
 	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		delete(workStarts, start)
+		delete(work, subject)
 	}
 }
 
-// updateBusyLocked sets IsBusy from the work that began before another member became the better one.
-func (s *Service) updateBusyLocked(now time.Time, others []State) {
-	s.state.IsBusy = false
-	if !s.state.IsRunning || !s.isOutranked(others) {
-		s.outrankedSince = time.Time{}
-	} else {
-		s.outrankedSince = cmp.Or(s.outrankedSince, now)
+// IsAssigned reports whether this member serves subject. A service that calls BeginWork must leave the other subjects alone.
+// It is true if ctx does not come from a Service.
+func IsAssigned(ctx context.Context, subject string) bool {
+	s, isService := ctx.Value(contextKey{}).(*Service)
+	if !isService {
+		return true
 	}
-	for start := range s.workStarts {
-		s.state.IsBusy = s.state.IsBusy || s.state.IsRunning && !start.After(cmp.Or(s.outrankedSince, now))
-	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isAssignedLocked(subject)
+}
+
+func (s *Service) isAssignedLocked(subject string) bool {
+	return s.work[subject] || s.state.IsRunning && !s.otherWork[subject]
 }
 
 func (s *Service) isOutranked(others []State) bool {
@@ -183,7 +190,12 @@ func (s *Service) Update(ctx context.Context, view View) {
 	case !now.Before(s.retryAt):
 		s.state.StalledCount = 0
 	}
-	s.updateBusyLocked(now, others)
+	s.otherWork = map[string]bool{}
+	for _, other := range others {
+		for _, subject := range other.BusySubjects {
+			s.otherWork[subject] = true
+		}
+	}
 	isChosen := view.IsEligible && !s.isOutranked(others)
 	if !view.IsIsolated || !s.RunsWithoutQuorum {
 		s.isolatedSince = time.Time{}
@@ -196,6 +208,11 @@ func (s *Service) Update(ctx context.Context, view View) {
 	case !isChosen && s.state.IsRunning:
 		s.stopLocked(now)
 	}
+	if s.isDraining && (len(s.work) == 0 || !view.IsEligible) {
+		s.cancel()
+		s.isDraining, s.work = false, nil
+	}
+	s.state.BusySubjects = slices.Sorted(maps.Keys(s.work))
 }
 
 func (s *Service) countStalledLocked(now time.Time) {
@@ -210,10 +227,14 @@ func (s *Service) countStalledLocked(now time.Time) {
 }
 
 func (s *Service) startLocked(ctx context.Context, now time.Time) {
+	s.state.IsRunning, s.failures, s.unstalledSince = true, map[string]failure{}, now
+	if s.isDraining {
+		s.isDraining = false
+		return
+	}
 	previous, done := s.done, make(chan struct{})
 	ctx, s.cancel = context.WithCancel(context.WithValue(ctx, contextKey{}, s))
-	s.state.IsRunning, s.failures, s.unstalledSince, s.done = true, map[string]failure{}, now, done
-	s.workStarts = map[*time.Time]bool{}
+	s.work, s.done = map[string]bool{}, done
 	go func() {
 		defer close(done)
 		if previous != nil {
@@ -224,8 +245,7 @@ func (s *Service) startLocked(ctx context.Context, now time.Time) {
 }
 
 func (s *Service) stopLocked(now time.Time) {
-	s.cancel()
-	s.state.IsRunning, s.state.IsSettled, s.state.IsBusy = false, false, false
+	s.state.IsRunning, s.state.IsSettled, s.isDraining = false, false, true
 	if s.state.StalledCount > 0 {
 		s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
 		s.retryAt = now.Add(s.retryDelay)

@@ -108,27 +108,62 @@ func TestOnlyThePreferredOfNewMembersStarts(t *testing.T) {
 	})
 }
 
-// Every member fails one subject, while another subject needs long pieces of work.
-func TestMoveWaitsOnlyForTheWorkInProgress(t *testing.T) {
-	const workDuration = 45 * time.Second
-	synctest.Test(t, func(t *testing.T) {
-		g := newGroup()
-		var completedCount atomic.Int32
-		for _, m := range g {
-			m.Run = func(ctx context.Context) {
-				m.startCount.Add(1)
-				ReportProgress(ctx, "zone", errors.New("the primary is down"))
-				for ctx.Err() == nil {
-					end := BeginWork(ctx)
-					if timeutil.Sleep(ctx, workDuration) == nil {
-						completedCount.Add(1)
+// workCounts describes the work of one subject.
+type workCounts struct{ started, completed atomic.Int32 }
+
+// addWork makes each member also repeat work that takes duration.
+func (g group) addWork(duration time.Duration) *workCounts {
+	counts := &workCounts{}
+	for _, m := range g {
+		run := m.Run
+		m.Run = func(ctx context.Context) {
+			go run(ctx)
+			for timeutil.Sleep(ctx, time.Second) == nil {
+				if end := BeginWork(ctx, "slow zone"); end != nil {
+					if counts.started.Add(1); timeutil.Sleep(ctx, duration) == nil {
+						counts.completed.Add(1)
 					}
 					end()
 				}
 			}
 		}
+	}
+	return counts
+}
+
+// Every member fails one subject, while another subject needs long pieces of work.
+func TestMovesNeitherAbortNorRepeatWork(t *testing.T) {
+	const workDuration = 45 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		g := newGroup()
+		counts := g.addWork(workDuration)
+		for _, m := range g {
+			m.isFailing.Store(true)
+		}
 		g.runFor(t.Context(), workDuration+stallTimeout)
-		require.EqualValues(t, 1, completedCount.Load())
-		require.False(t, g[2].GetState().IsRunning, "work that began after the stall has kept the service")
+		require.EqualValues(t, 1, counts.completed.Load())
+		require.EqualValues(t, 2, counts.started.Load())
+		g.runFor(t.Context(), 10*workDuration+workDuration/2)
+		require.EqualValues(t, 11, counts.completed.Load())
+		require.EqualValues(t, 12, counts.started.Load())
+	})
+}
+
+func TestWorkDoesNotPostponeAMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGroup()
+		counts := g.addWork(time.Hour)
+		first := g.runFor(t.Context(), stallTimeout)[0]
+		first.isFailing.Store(true)
+		running := g.runFor(t.Context(), 2*stallTimeout)
+		require.Len(t, running, 1)
+		require.NotSame(t, first, running[0])
+		require.EqualValues(t, 1, counts.started.Load())
+		require.Equal(t, []string{"slow zone"}, first.GetState().BusySubjects)
+
+		first.isCutOff = true
+		g.runFor(t.Context(), stallTimeout)
+		require.Empty(t, first.GetState().BusySubjects)
+		require.EqualValues(t, 2, counts.started.Load(), "the work of a member that is cut off must start again")
 	})
 }

@@ -69,6 +69,8 @@ type followedZone struct {
 	expiresAt time.Time
 	// retryDelay is 0 unless the last attempt failed.
 	retryDelay time.Duration
+	// repetitionDelay is 0 unless the last attempt succeeded with confirmation.needsRepetition.
+	repetitionDelay time.Duration
 	// isNotified says that a NOTIFY has arrived since the last attempt began.
 	isRunning, isNotified bool
 	// isAnsweringNotify says that a NOTIFY preceded the running attempt.
@@ -119,7 +121,8 @@ func (f *Follower) runTick(state *catalog.State, isNewState bool) (outdated []*c
 		if followed.isNotified || !now.Before(followed.dueAt) || followed.id != served.ID {
 			f.startLocked(name, followed)
 		}
-		if followed.id == served.ID && !followed.expiresAt.IsZero() && served.IsExpired != now.After(followed.expiresAt) {
+		if followed.id == served.ID && !followed.expiresAt.IsZero() && served.IsExpired != now.After(followed.expiresAt) &&
+			singleton.IsAssigned(f.ctx, name.String()) {
 			outdated = append(outdated, served)
 		}
 	}
@@ -141,6 +144,12 @@ func (f *Follower) startLocked(name catalog.Name, followed *followedZone) {
 		return
 	}
 	ctx := f.ctx
+	if !singleton.IsAssigned(ctx, name.String()) {
+		// Another server changes the status. Without an ID, the zone is due as soon as it is assigned again.
+		*followed = followedZone{isNotified: followed.isNotified}
+		singleton.ReportProgress(ctx, name.String(), nil)
+		return
+	}
 	followed.isRunning, followed.isAnsweringNotify, followed.isNotified = true, followed.isNotified, false
 	f.runningCount++
 	f.refreshes.Go(func() {
@@ -165,7 +174,7 @@ func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed 
 	}
 	f.loadStatus(ctx, served, followed)
 	result, err := f.refreshFromAny(ctx, served, followed.isAnsweringNotify)
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || !singleton.IsAssigned(ctx, name.String()) {
 		return err
 	}
 	// A full transfer gives the zone a new ID.
@@ -186,13 +195,27 @@ func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed 
 			f.Logger.Warn("cannot refresh a secondary zone", "zone", name.String(), "error", err)
 		}
 	}
-	f.recordStatus(ctx, served, followed, status)
+	retry := f.recordStatus(ctx, served, followed, status)
+	f.scheduleRepetition(followed, result.needsRepetition, retry)
+	return err
+}
+
+// scheduleRepetition brings the next attempt forward while a primary may be ahead. The delay doubles up to retry.
+func (f *Follower) scheduleRepetition(followed *followedZone, needsRepetition bool, retry time.Duration) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if result.needsRepetition && time.Until(followed.dueAt) > silentInterval {
-		followed.dueAt = time.Now().Add(silentInterval)
+	switch {
+	case !needsRepetition:
+		followed.repetitionDelay = 0
+		return
+	case followed.isAnsweringNotify:
+		followed.repetitionDelay = minInterval
+	default:
+		followed.repetitionDelay = max(min(cmp.Or(2*followed.repetitionDelay, silentInterval), retry), minInterval)
 	}
-	return err
+	if dueAt := time.Now().Add(followed.repetitionDelay); dueAt.Before(followed.dueAt) {
+		followed.dueAt = dueAt
+	}
 }
 
 // findSuccessor returns the served zone that has the name and the primary of earlier, or nil.
@@ -218,8 +241,8 @@ func (f *Follower) loadStatus(ctx context.Context, served *catalog.Zone, followe
 	f.recordStatus(ctx, served, followed, status)
 }
 
-// recordStatus derives the timers from status, and stores that if it has changed enough.
-func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, followed *followedZone, status Status) {
+// recordStatus derives the timers from status, and stores that if it has changed enough. It returns the SOA record's RETRY.
+func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, followed *followedZone, status Status) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	soa, err := f.Zones.ReadSOA(ctx, served)
@@ -237,6 +260,8 @@ func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, follo
 	followed.id, followed.status = served.ID, status
 	if followed.retryDelay = max(min(2*followed.retryDelay, retry), minInterval); status.Failure == "" {
 		followed.retryDelay = 0
+	} else if followed.isAnsweringNotify {
+		followed.retryDelay = minInterval // The delay of earlier failures says nothing about a primary that has just sent NOTIFY.
 	}
 	followed.dueAt = time.Now().Add(cmp.Or(followed.retryDelay, max(refresh, minInterval)))
 	if err == nil && !status.RefreshedAt.IsZero() {
@@ -246,6 +271,7 @@ func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, follo
 	if remaining := time.Until(followed.expiresAt); remaining > 0 && followed.expiresAt.Sub(followed.dueAt) < minInterval {
 		followed.dueAt = time.Now().Add(max(remaining/2, minInterval))
 	}
+	return retry
 }
 
 // WriteMetrics implements metrics.Source.

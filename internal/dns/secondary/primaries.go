@@ -63,11 +63,13 @@ func (f *Follower) isSilent(address netip.AddrPort) bool {
 // errPostponed means that a primary has timed out for another zone, so that the zone asks its other primaries first.
 var errPostponed = errors.New("the primary has not answered an earlier request")
 
+var errUnassigned = errors.New("another server follows the zone")
+
 // refreshFromAny refreshes from the first primary that succeeds, and then from each later one that has a newer
 // serial. A NOTIFY may have come from any of them (RFC 1996, section 3.11), and the first may have stopped changing.
 // While the zone's time to expiry is reduced, it also asks those with an equal serial, which may report more.
 func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isNotified bool) (_ confirmation, err error) {
-	addresses := slices.Clone(served.GetSettings().Primary.Addresses)
+	addresses, needsRepetition := slices.Clone(served.GetSettings().Primary.Addresses), false
 	for index, listedCount := 0, len(addresses); index < len(addresses); index++ {
 		address := addresses[index]
 		result, attemptErr := f.refreshInSlot(ctx, served, address, listedCount > 1 && index < listedCount)
@@ -77,9 +79,9 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isN
 		}
 		if attemptErr != nil {
 			err = errors.Join(err, fmt.Errorf("primary %s: %w", address, attemptErr))
+			needsRepetition = needsRepetition || !errors.Is(attemptErr, errLowerSerial)
 			continue
 		}
-		hasSkipped := false
 		for _, fallback := range addresses[index+1:] {
 			// A full transfer gives the zone a new ID.
 			if served = f.findSuccessor(served); served == nil {
@@ -87,10 +89,11 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isN
 			}
 			// A NOTIFY that no other primary explains shows that a silent one may be back.
 			if f.isSilent(fallback) && (!isNotified || result.hasNewSerial) {
-				hasSkipped = true
+				needsRepetition = true
 				continue
 			}
-			if !f.hasNewerSerial(ctx, served, fallback, result.age > 0) {
+			if isNewer, err := f.hasNewerSerial(ctx, served, fallback, result.age > 0); !isNewer {
+				needsRepetition = needsRepetition || err != nil
 				continue
 			}
 			switch newer, err := f.refreshInSlot(ctx, served, fallback, false); {
@@ -99,10 +102,11 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isN
 			case err == nil:
 				result.age = min(result.age, newer.age)
 			case ctx.Err() == nil:
+				needsRepetition = true
 				f.Logger.Warn("cannot transfer a newer serial", "zone", served.Name.String(), "primary", fallback, "error", err)
 			}
 		}
-		result.needsRepetition = isNotified && hasSkipped
+		result.needsRepetition = needsRepetition
 		return result, nil
 	}
 	return confirmation{}, err
@@ -123,21 +127,25 @@ func (f *Follower) refreshInSlot(ctx context.Context, served *catalog.Zone, addr
 		return confirmation{}, errPostponed
 	}
 	// A refresh that still waits for its slot has no progress to lose.
-	defer singleton.BeginWork(ctx)()
+	endWork := singleton.BeginWork(ctx, served.Name.String())
+	if endWork == nil {
+		return confirmation{}, errUnassigned
+	}
+	defer endWork()
 	result, err := f.refreshFrom(ctx, served, NewServer(served.GetSettings().Primary, address, f.GetSources()...))
 	f.recordResponse(address, err)
 	return result, err
 }
 
-// hasNewerSerial returns false if either serial is unavailable. With acceptsEqual, an equal serial counts too.
-func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort, acceptsEqual bool) bool {
+// hasNewerSerial returns false with the error if either serial is unavailable. With acceptsEqual, an equal serial counts too.
+func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort, acceptsEqual bool) (bool, error) {
 	queryContext, cancel := context.WithTimeout(ctx, serialQueryTimeout)
 	defer cancel()
 	server := NewServer(served.GetSettings().Primary, address, f.GetSources()...)
 	serial, err := server.QuerySerial(queryContext, served.Layout.Apex)
 	if f.recordResponse(address, err); err != nil {
-		return false
+		return false, err
 	}
 	soa, err := f.Zones.ReadSOA(ctx, served)
-	return err == nil && (zone.IsSerialNewer(serial, soa.GetSerial(0)) || acceptsEqual && serial == soa.GetSerial(0))
+	return err == nil && (zone.IsSerialNewer(serial, soa.GetSerial(0)) || acceptsEqual && serial == soa.GetSerial(0)), err
 }

@@ -127,17 +127,38 @@ func TestNotifyReachesAPrimaryThatHasTimedOut(t *testing.T) {
 	}
 }
 
-func TestIncrementalTransferPostponesAMove(t *testing.T) {
-	f, isRequested, isReleased := newFixture(t), make(chan struct{}, 1), make(chan struct{})
-	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { isRequested <- struct{}{}; <-isReleased; return 1 })))
+func TestIncrementalTransferOutlastsAMove(t *testing.T) {
+	f, isRequested, isReleased := newFixture(t), make(chan struct{}), make(chan struct{})
+	waitForRelease := sync.OnceFunc(func() { close(isRequested); <-isReleased })
+	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { waitForRelease(); return 2 })))
 	service := &singleton.Service{Run: func(ctx context.Context) { _ = f.newFollower().refreshZone(ctx, f.served.Name, &followedZone{}) }}
 	service.Update(t.Context(), singleton.View{IsEligible: true})
 	<-isRequested
-	service.Update(t.Context(), singleton.View{IsEligible: true})
-	isBusy := service.GetState().IsBusy
+	service.Update(t.Context(), singleton.View{IsEligible: true, Others: []singleton.State{{IsRunning: true, IsPreferred: true}}})
+	state := service.GetState()
 	close(isReleased)
 	service.Wait()
-	require.True(t, isBusy)
+	require.False(t, state.IsRunning)
+	require.Equal(t, []string{"test."}, state.BusySubjects)
+	require.Equal(t, "serial 2, 0 old", f.describeZone())
+}
+
+// The stale expiry of this server would otherwise expire the zone.
+func TestZoneIsLeftToTheServerThatTransfersIt(t *testing.T) {
+	f, contexts := newFixture(t), make(chan context.Context)
+	service := &singleton.Service{Run: func(ctx context.Context) { contexts <- ctx }}
+	service.Update(t.Context(), singleton.View{IsEligible: true, Others: []singleton.State{{StalledCount: 1, BusySubjects: []string{"test."}}}})
+	follower, followed := f.newFollower(), &followedZone{id: f.served.ID, dueAt: time.Now().Add(time.Hour), expiresAt: time.Now().Add(-time.Hour)}
+	follower.ctx, follower.zones = <-contexts, map[catalog.Name]*followedZone{f.served.Name: followed}
+	require.Empty(t, follower.runTick(f.Catalog.GetState(), true))
+	follower.HandleNotify(f.served.Name)
+	follower.refreshes.Wait()
+	require.True(t, followed.isNotified, "a refresh has started")
+
+	service.Update(t.Context(), singleton.View{IsEligible: true})
+	require.Empty(t, follower.runTick(f.Catalog.GetState(), false))
+	follower.refreshes.Wait()
+	require.False(t, followed.isNotified, "no refresh has started")
 }
 
 func TestRefreshThatWaitsForASlotPostponesNoMove(t *testing.T) {
@@ -150,6 +171,6 @@ func TestRefreshThatWaitsForASlotPostponesNoMove(t *testing.T) {
 		service.Update(t.Context(), singleton.View{IsEligible: true})
 		synctest.Wait()
 		service.Update(t.Context(), singleton.View{IsEligible: true})
-		require.False(t, service.GetState().IsBusy)
+		require.Empty(t, service.GetState().BusySubjects)
 	})
 }

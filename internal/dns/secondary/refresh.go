@@ -54,7 +54,7 @@ type confirmation struct {
 	// age is the part of the EXPIRE time that the primary has used, if it is a secondary itself (RFC 7314).
 	age          time.Duration
 	hasNewSerial bool
-	// needsRepetition says that a NOTIFY may have come from a silent primary, which was not asked.
+	// needsRepetition says that another primary may have a newer serial, because it has failed or was not asked.
 	needsRepetition bool
 }
 
