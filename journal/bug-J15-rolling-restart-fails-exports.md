@@ -7,8 +7,15 @@
 **Cause.** Pins are only in memory, and an export could not start again once it had written something.
 
 **Fix.** An AXFR or export pins the shards again, and continues after the last key that it has passed on. The history says what each key held at its serial, whichever
-pin it comes from. A backup reads the zone again, since it spools it. `GET /zones/ZONE` and a rebuild that freezes its zone read one instant, and so still fail.
+pin it comes from. A backup reads the zone again, since it spools it.
 
-**Cost.** After a new pin, an unfinished shard is read from its start, and the changes since the serial are held in memory.
+`GET /zones/ZONE` first reads one instant, as before, and holds the records back. If they exceed 1 MiB or a second, it waits for the serial of the acknowledged updates and
+reads that serial instead. Always doing so would have made each read of a small zone after an update wait for the sequencer.
 
-**Tests.** `TestTransferContinuesAfterItsPinsAreLost` and `TestBackupReadsAZoneAgainAfterItsPinsAreLost`.
+**Not removed.** A rebuild that freezes its zone fails without an effect, and can be repeated. If no serial comes within 8 s, the API reads one instant, which needs its pins.
+
+**Cost.** After a new pin, an unfinished shard is read from its start, and the changes since the serial are held in memory. The API reads the first MiB of
+a large zone twice, and waits for a serial if the zone has just changed.
+
+**Tests.** `TestTransferContinuesAfterItsPinsAreLost`, `TestBackupReadsAZoneAgainAfterItsPinsAreLost`, `TestZoneReadSurvivesLostPins` and
+`TestResumableExportHoldsEveryAcknowledgedUpdate`.

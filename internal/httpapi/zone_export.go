@@ -42,7 +42,7 @@ func (h *Handler) selectSource(e *exchange, served *catalog.Zone) recordSource {
 	apex, scope := served.Name, &e.credential.Scope
 	return func(visit func([]zone.Record) error) error {
 		export := func() error {
-			return h.backend.Zones.ExportRecords(e.request.Context(), []byte(apex), func(records []zone.Record) error {
+			return h.backend.Zones.ExportResumable(e.request.Context(), []byte(apex), func(records []zone.Record) error {
 				return visit(e.filterRecords(apex, records))
 			})
 		}

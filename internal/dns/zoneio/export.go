@@ -84,6 +84,45 @@ func (c *Cluster) ExportRecords(ctx context.Context, apex []byte, visit func([]z
 	return err
 }
 
+var errTooLargeToHold = errors.New("the export exceeds what can be held back")
+
+// ExportResumable is ExportRecords for a consumer that cannot start again. Only the scan of a serial survives the loss of
+// its pins, so a zone that heldOutput cannot hold is read at the serial that covers the acknowledged updates, if it gets one.
+func (c *Cluster) ExportResumable(ctx context.Context, apex []byte, visit func([]zone.Record) error) error {
+	if c.Catalog.GetState().GetFormat() < kv.Format2 {
+		return c.ExportRecords(ctx, apex, visit)
+	}
+	instant, err := c.takeSnapshot(ctx, apex)
+	if err != nil {
+		return err
+	}
+	output := &heldOutput{visit: visit}
+	err = instant.export(ctx, apex, func(records []zone.Record) error {
+		if output.hold(records) {
+			return nil
+		}
+		return errTooLargeToHold
+	})
+	if err == nil {
+		return output.release()
+	}
+	output.discard()
+	if !errors.Is(err, errTooLargeToHold) && !errors.Is(err, kv.ErrNoQuorum) && !errors.Is(err, transaction.ErrIntentResolved) {
+		return fmt.Errorf("export zone %s: %w", zone.FormatName(apex), err)
+	}
+	hasSerial := c.WaitForSerial(ctx, instant.entry) == nil
+	takeSnapshot := func(ctx context.Context, apex []byte) (*snapshot, error) {
+		if hasSerial {
+			if serial, err := c.takeSerialSnapshot(ctx, apex); err == nil {
+				return serial, nil
+			}
+		}
+		return c.takeSnapshot(ctx, apex)
+	}
+	_, err = c.exportZone(ctx, apex, takeSnapshot, serializeCalls(visit))
+	return err
+}
+
 // ScanRecords is ExportRecords without the pause of the zone's updates. It reads each shard at another instant, so it
 // can show part of an update, and can miss or repeat the records that a concurrent split moves.
 func (c *Cluster) ScanRecords(ctx context.Context, apex []byte, visit func([]zone.Record) error) error {

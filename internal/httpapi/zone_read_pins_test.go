@@ -1,11 +1,10 @@
-//go:build knownbugs
-
 package httpapi
 
 import (
 	"context"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -14,37 +13,45 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// restartingScanner loses the first pin in lastShard, after the other shards have been read.
+// restartingScanner loses one pin in lastShard, after the other shards have been read from it.
 type restartingScanner struct {
 	kv.Scanner
 	lastShard kv.ShardID
-	firstPin  atomic.Uint64
-	finished  chan struct{}
+	hasFailed atomic.Bool
+	// finished holds a channel for each pin, which receives the result of each other shard.
+	finished sync.Map
 }
 
 func (s *restartingScanner) ScanPinned(ctx context.Context, shard kv.ShardID, pin kv.PinID, id kv.ZoneID, visit func([]kv.Item) error) error {
-	if s.firstPin.CompareAndSwap(0, uint64(pin)); s.firstPin.Load() != uint64(pin) {
+	if s.hasFailed.Load() {
 		return s.Scanner.ScanPinned(ctx, shard, pin, id, visit)
 	}
+	stored, _ := s.finished.LoadOrStore(pin, make(chan error, s.lastShard))
+	finished := stored.(chan error)
 	if shard != s.lastShard {
-		defer func() { s.finished <- struct{}{} }()
-		return s.Scanner.ScanPinned(ctx, shard, pin, id, visit)
+		err := s.Scanner.ScanPinned(ctx, shard, pin, id, visit)
+		finished <- err
+		return err
 	}
 	for range s.lastShard - 1 {
-		<-s.finished
+		if err := <-finished; err != nil {
+			return err
+		}
 	}
+	s.hasFailed.Store(true)
 	return kv.ErrNoQuorum
 }
 
 // Three members of a group restart, one after another, once the response has begun.
-func TestKnownBugJ15ZoneReadSurvivesLostPins(t *testing.T) {
+func TestZoneReadSurvivesLostPins(t *testing.T) {
 	const nameCount = 10_000
 	f := newFixture(t)
 	f.other.Import(exampleZone + "$GENERATE 1-10000 n$ TXT " + strings.Repeat("x", 200) + "\n")
-	shardCount := f.other.Catalog.GetState().ShardCount
-	f.process.Transfer.Scanner = &restartingScanner{Scanner: f.process.Store, lastShard: kv.ShardID(shardCount), finished: make(chan struct{}, shardCount)}
+	scanner := &restartingScanner{Scanner: f.process.Store, lastShard: kv.ShardID(f.other.Catalog.GetState().ShardCount)}
+	f.process.Transfer.Scanner = scanner
 	statusCode, body, err := f.send(http.MethodGet, examplePath, "")
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, statusCode)
 	require.Equal(t, nameCount, strings.Count(body, strings.Repeat("x", 200)))
+	require.True(t, scanner.hasFailed.Load())
 }
