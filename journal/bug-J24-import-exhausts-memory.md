@@ -10,8 +10,11 @@ so they would run out of memory together. That crash itself was not reproduced.
 **Fix.** After each MiB of log entries a server reads its available memory. Below 128 MiB it reports the level of pressure at which its leaders refuse imports.
 That also covers replacements and the rebuilds after `cluster upgrade`, which load in the same way. The import then fails, and its records are deleted.
 
-**What remains.** Updates and moves by the controller are not refused for memory. Temporary files of an import in a `/tmp` on tmpfs are not limited.
+At that level a server also refuses a move, gives up one in progress, and gets none from the controller. The pages of a rebuild or a catch-up count as log entries do.
+Below 32 MiB it reports the next level. With three members there, the leader refuses the updates that add data, as it does for a full disk.
 
-**Cost.** A few reads of `/proc` for each MiB of log entries. A server with less than 128 MiB to spare takes no large import.
+**Not removed.** Temporary files of an import in a `/tmp` on tmpfs are not limited. A member that rebuilds its own slot, or follows a quorum that has more memory, cannot refuse anything.
 
-**Test.** `TestMemberWithoutMemoryEndsAnImport`.
+**Cost.** A few reads of `/proc` for each MiB of log entries or pages. A server with less than 128 MiB to spare takes no large import and no shard, so a drain can wait.
+
+**Tests.** `TestMemberWithoutMemoryEndsAnImport`, `TestServerWithoutMemoryRefusesAMove`, `TestMoveEndsWhenTheReceiverRunsOutOfMemory` and `TestQuorumWithoutMemoryRefusesGrowth`.

@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	// A server takes a shard over only if bytesPerRecord for each of its records leave memoryReserve; see docs/sizing.md.
+	// bytesPerRecord estimates the memory of a shard that a server takes over; see docs/sizing.md.
 	bytesPerRecord = 150
-	memoryReserve  = 128 << 20
 	// stopAnnouncementDelay lets the announcement of a stop leave before the connections close.
 	stopAnnouncementDelay = 100 * time.Millisecond
 	// groupRecordDelay lets the moves of one failure share a catalog command, and separates its attempts.
@@ -47,8 +46,8 @@ func (s *storage) sendPing(to kv.ServerID, payload []byte) {
 	}
 }
 
-func hasMemoryFor(recordCount int) bool {
-	return getAvailableMemory(memlimit.FromCgroup) >= int64(memoryReserve+recordCount*bytesPerRecord)
+func hasMemoryFor(recordCount, reserveBytes int) bool {
+	return getAvailableMemory(memlimit.FromCgroup) >= int64(reserveBytes+recordCount*bytesPerRecord)
 }
 
 // getAvailableMemory returns the bytes by which this process can grow, on the machine and within getLimit, which fails if

@@ -164,6 +164,7 @@ func (c *catchUp) handleChanges(from RaftID, page *changes) error {
 		return nil
 	}
 	c.env.pageLink.recordDelivery(c.env.now, c.firstSentAt)
+	c.store.server.memory.uncheckedBytes += len(page.Records)
 	received, err := page.Records.Unpack()
 	if err != nil {
 		return err

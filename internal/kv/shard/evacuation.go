@@ -287,7 +287,7 @@ func (h *Host) canReceive(vacant vacancy, recordCount int) bool {
 			incomingCount++
 		}
 	}
-	return h.options.HasMemory(incomingCount * recordCount)
+	return h.options.HasMemory(incomingCount*recordCount, ImportMemoryReserve)
 }
 
 func (h *Host) handleInvitation(from kv.ServerID, shard kv.ShardID, received *invitation) {

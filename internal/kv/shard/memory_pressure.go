@@ -2,37 +2,46 @@ package shard
 
 import "time"
 
-// memoryCheckBytes is the size of the log entries after which a server checks its memory. A check reads several files in /proc.
-const memoryCheckBytes = 1 << 20
+const (
+	// memoryCheckBytes is the size of the log entries and pages after which a server checks its memory. A check reads several files in /proc.
+	memoryCheckBytes = 1 << 20
+	// ImportMemoryReserve is the available memory below which a server takes no import and no shard, and growthMemoryReserve that for updates.
+	ImportMemoryReserve = 128 << 20
+	growthMemoryReserve = 32 << 20
+)
 
-// memoryPressure follows whether the server is short of memory. It then reports DiskRefusesImports, because
-// the members of a shard hold the same amount, and an import would stop them all together.
+// memoryPressure follows whether the server is short of memory. It then reports the same levels as for its disk, because
+// the members of a shard hold the same amount, and would all stop together.
 type memoryPressure struct {
-	isShort        bool
+	level          DiskPressure
 	uncheckedBytes int
 	checkedAt      time.Duration
 }
 
-// checkMemory runs after memoryCheckBytes of entries, and once per slow tick while memory is short.
+// checkMemory measures after memoryCheckBytes, and once per slow tick while memory is short.
 func (h *Host) checkMemory() {
-	m := &h.memory
-	isDue := m.uncheckedBytes >= memoryCheckBytes || (m.isShort && h.now-m.checkedAt >= h.tuning.getSlowTick())
-	if !isDue || h.options.HasMemory == nil {
-		return
-	}
-	wasShort := m.isShort
-	if *m = (memoryPressure{isShort: !h.options.HasMemory(0), checkedAt: h.now}); m.isShort != wasShort {
-		h.ReportDiskPressure()
-		if m.isShort {
-			h.options.Logger.Warn("memory is nearly exhausted; refusing imports")
-		}
+	if m := &h.memory; m.uncheckedBytes >= memoryCheckBytes || (h.IsShortOfMemory() && h.now-m.checkedAt >= h.tuning.getSlowTick()) {
+		h.measureMemory()
 	}
 }
 
-// getPressure returns the pressure of the disk, raised by a lack of memory.
-func (s *serverStore) getPressure() DiskPressure {
-	if s.memory.isShort {
-		return max(s.disk.GetPressure(), DiskRefusesImports)
+func (h *Host) measureMemory() {
+	previous, level := h.memory.level, DiskRefusesGrowth
+	if hasMemory := h.options.HasMemory; hasMemory == nil || hasMemory(0, ImportMemoryReserve) {
+		level = DiskHasRoom
+	} else if hasMemory(0, growthMemoryReserve) {
+		level = DiskRefusesImports
 	}
-	return s.disk.GetPressure()
+	if h.memory = (memoryPressure{level: level, checkedAt: h.now}); level != previous {
+		h.ReportDiskPressure()
+	}
+	if level > previous {
+		h.options.Logger.Warn("memory is nearly exhausted; refusing imports and further shards", "refuses_updates", level == DiskRefusesGrowth)
+	}
 }
+
+// IsShortOfMemory reports whether the last measurement found less than ImportMemoryReserve.
+func (h *Host) IsShortOfMemory() bool { return h.memory.level != DiskHasRoom }
+
+// getPressure returns the pressure of the disk, raised by a lack of memory.
+func (s *serverStore) getPressure() DiskPressure { return max(s.disk.GetPressure(), s.memory.level) }

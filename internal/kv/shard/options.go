@@ -65,8 +65,8 @@ type Options struct {
 	GetBackgroundPause func(workDuration time.Duration) time.Duration
 	// ListReceivers returns the servers of a failure domain that may replace a failed one. If it is nil, none is replaced.
 	ListReceivers func(kv.Slot) []kv.ServerID
-	// HasMemory reports whether further records fit, and IsOverloaded whether lookups lack CPU time. ListReceivers requires both.
-	HasMemory    func(recordCount int) bool
+	// HasMemory reports whether further records leave reserveBytes, and IsOverloaded whether lookups lack CPU time. ListReceivers requires both.
+	HasMemory    func(recordCount, reserveBytes int) bool
 	IsOverloaded func() bool
 
 	Tuning Tuning

@@ -65,6 +65,9 @@ func (h *Host) Adopt(shard kv.ShardID, group kv.Group) error {
 		return fmt.Errorf("the disk of server %d is too full for shard %d", h.options.Server, shard)
 	}
 	h.beginCall()
+	if h.measureMemory(); h.IsShortOfMemory() {
+		return fmt.Errorf("server %d has too little memory left for shard %d", h.options.Server, shard)
+	}
 	r := h.addReplica(shard)
 	switch r.store.Phase {
 	case Frozen:
@@ -89,13 +92,13 @@ func (h *Host) Adopt(shard kv.ShardID, group kv.Group) error {
 	return nil
 }
 
-// abandonMoveWithoutSpace gives up a slot that the replica has yet to copy from another server, if the disk is nearly full. A full
-// disk would stop the server's other shards too. The leader removes the learner, and the present member lets it delete its records.
+// abandonMoveWithoutSpace gives up a slot that the replica has yet to copy from another server, if the disk or the memory is
+// nearly full. That would stop the server's other shards too. The leader removes the learner, and the present member lets it delete its records.
 func (r *replica) abandonMoveWithoutSpace() {
 	options := &r.host.options
 	isMoving := r.store.Phase == Rebuilding && r.store.Membership.Voters[options.Slot].Server != options.Server
-	if isMoving && r.host.disk.GetPressure() != DiskHasRoom {
-		r.store.logger.Warn("giving up a move, because the disk is nearly full")
+	if isMoving && r.host.getPressure() != DiskHasRoom {
+		r.store.logger.Warn("giving up a move, because the disk or the memory is nearly full")
 		r.retireRaftID(r.store.Membership)
 	}
 }

@@ -127,6 +127,7 @@ func (p *pageScanner) handlePage(reply *pageReply) {
 	}
 	p.env.pageLink.recordDelivery(p.env.now, s.pendingSince[reply.Slot])
 	p.rebuild.expectedCount = reply.RecordCount
+	p.store.server.memory.uncheckedBytes += len(reply.Page.Records)
 	if !s.addPage(reply.Slot, reply.Page) {
 		return
 	}

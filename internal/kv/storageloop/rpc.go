@@ -104,7 +104,7 @@ func (r *Runner) GetStatus(ctx context.Context) (storagerpc.Status, error) {
 		return storagerpc.Status{
 			Server: r.options.Host.Server, Build: buildinfo.GetVersion(), LatestFormat: kv.LatestFormat, Replicas: host.GetStatus(), RoundTrips: host.MeasureRoundTrips(),
 			RebuildRate: host.GetRebuildRate(), LookupDelay: r.options.GetLookupDelay(), IsFlooded: r.options.IsFlooded(),
-			DiskPressure: r.disk.Load().GetPressure(), HasRecentEvacuation: host.HasRecentEvacuation(),
+			DiskPressure: r.disk.Load().GetPressure(), HasRecentEvacuation: host.HasRecentEvacuation(), IsShortOfMemory: host.IsShortOfMemory(),
 		}, nil
 	})
 }

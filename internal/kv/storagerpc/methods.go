@@ -71,6 +71,8 @@ type Status struct {
 	HasRecentEvacuation bool `cbor:",omitempty"`
 	// DiskPressure says which writes the server lacks disk space for.
 	DiskPressure shard.DiskPressure
+	// IsShortOfMemory is shard.Host.IsShortOfMemory.
+	IsShortOfMemory bool `cbor:",omitempty"`
 }
 
 // Pin names the pinned state of one shard.

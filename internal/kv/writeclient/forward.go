@@ -259,11 +259,7 @@ func (f *Forwarder) Receive(now time.Duration, server kv.ServerID, payload []byt
 	case shard.MayBeLost:
 		f.finish(w, kv.WriteResult{Err: &refusalError{w.shard, kv.ErrMayBeLost}})
 	case shard.DiskFull:
-		cause := kv.ErrDiskFull
-		if w.write.Class == kv.ClassImport {
-			cause = fmt.Errorf("%w, or not enough memory", cause)
-		}
-		f.finish(w, kv.WriteResult{Err: &refusalError{w.shard, cause}})
+		f.finish(w, kv.WriteResult{Err: &refusalError{w.shard, fmt.Errorf("%w, or not enough memory", kv.ErrDiskFull)}})
 	case shard.Late:
 		f.adoptLeaderClock(now, w, h.leader, result.Output)
 	case shard.Leading:

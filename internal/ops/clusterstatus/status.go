@@ -150,6 +150,8 @@ type ServerStatus struct {
 	AwaitedServers []kv.ServerID `json:"awaited_servers,omitempty"`
 	// DiskPressure is 1 if the free disk space is too small for imports, and 2 if also for updates that add data.
 	DiskPressure shard.DiskPressure `json:"disk_pressure"`
+	// IsShortOfMemory says that the server takes no import and no further shard.
+	IsShortOfMemory bool `json:"short_of_memory,omitempty"`
 	// LookupDelaySeconds is how long fragment reads wait at the server.
 	LookupDelaySeconds float64 `json:"lookup_delay_seconds"`
 	// The server is a member of ShardCount groups, answers reads for ServingCount and leads LeadingCount.
@@ -359,6 +361,7 @@ func (s *View) describeServer(server *catalog.Server) ServerStatus {
 	} else {
 		status.Build = Build{cmp.Or(reported.Build, "unknown"), max(reported.LatestFormat, kv.Format1)}
 		status.Load, status.DiskPressure = describeLoad(reported.IsFlooded, reported.traffic), reported.DiskPressure
+		status.IsShortOfMemory = reported.IsShortOfMemory
 	}
 	status.State = classifyServer(&status, reported)
 	return status

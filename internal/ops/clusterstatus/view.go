@@ -232,7 +232,8 @@ func (s *View) PlanMoves(planner *placement.Planner, dead map[kv.ServerID]bool, 
 		report := s.Reports[server.ID]
 		servers[index] = placement.Server{
 			ID: server.ID, Domain: server.Domain, Replaces: server.Replaces,
-			IsExcluded: server.IsDraining || dead[server.ID], IsFrozen: !report.IsAvailable(), IsFull: report.DiskPressure != shard.DiskHasRoom,
+			IsExcluded: server.IsDraining || dead[server.ID], IsFrozen: !report.IsAvailable(),
+			IsFull: report.DiskPressure != shard.DiskHasRoom || report.IsShortOfMemory,
 		}
 	}
 	groups := make([]kv.Group, len(s.Shards))

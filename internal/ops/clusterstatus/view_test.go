@@ -39,7 +39,9 @@ func TestFullServerGivesShardsAndReceivesNone(t *testing.T) {
 	view.Reports[3].DiskPressure = shard.DiskRefusesGrowth
 	require.Len(t, view.PlanMoves(new(placement.Planner), nil, nil), state.ShardCount/2)
 
-	view.Reports[6].DiskPressure = shard.DiskRefusesImports
+	view.Reports[6].IsShortOfMemory = true
+	require.Empty(t, view.PlanMoves(new(placement.Planner), nil, nil))
+	view.Reports[6].DiskPressure, view.Reports[6].IsShortOfMemory = shard.DiskRefusesImports, false
 	require.Empty(t, view.PlanMoves(new(placement.Planner), nil, nil))
 	view.Reports[3].DiskPressure = shard.DiskHasRoom
 	require.Empty(t, view.PlanMoves(new(placement.Planner), map[kv.ServerID]bool{3: true}, nil))

@@ -27,12 +27,3 @@ func TestKnownBugD9DeletedKeysFillTheMemoryDuringAnOutage(t *testing.T) {
 		t.Fatalf("%s A holds %d further records, expected at most %d", violationPrefix, growth, keyCount/10)
 	}
 }
-
-func TestKnownBugJ24MoveIgnoresMemory(t *testing.T) {
-	c := newCluster(t)
-	c.F.LacksMemory = true
-	c.startMove(c.F)
-	if c.RunFor(electionPeriod); getStatus(c.F).RecordCount > 0 {
-		t.Fatalf("%s F holds %d records without memory for them, expected none", violationPrefix, getStatus(c.F).RecordCount)
-	}
-}

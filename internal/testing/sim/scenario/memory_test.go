@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
@@ -37,5 +38,77 @@ func TestMemberWithoutMemoryEndsAnImport(t *testing.T) {
 				t.Fatalf("%s error %v, expected none", violationPrefix, err)
 			}
 		})
+	}
+}
+
+// storeLargeValue writes 100 kB, or deletes the key if it exists.
+func (c *cluster) storeLargeValue(suffix uint64, version kv.Index) (result kv.WriteResult) {
+	write := kv.Write{Kind: kv.WriteCompareAndSwap, Key: kv.MakeShardKey(2, dataShard, 1, suffix), ExpectedVersion: version}
+	if version == 0 {
+		write.Data = make([]byte, 100_000)
+	}
+	c.await("a large write", c.start(c.writer, func() bool { result = c.writer.Write(c.t.Context(), write)[0]; return true }))
+	return result
+}
+
+func TestMoveEndsWhenTheReceiverRunsOutOfMemory(t *testing.T) {
+	const valueCount = 30
+	c := newCluster(t, limitPagesToOneRecord)
+	for suffix := range uint64(valueCount) {
+		c.storeLargeValue(suffix, 0)
+	}
+	c.AwaitConvergence()
+	c.startMove(c.F)
+	c.await("F to store a record", func() bool { return getStatus(c.F).RecordCount > 0 })
+	c.F.LacksMemory = true
+	if c.RunFor(electionPeriod); getStatus(c.F).RecordCount > 0 {
+		t.Fatalf("%s F stores %d records, expected none", violationPrefix, getStatus(c.F).RecordCount)
+	}
+	c.F.LacksMemory = false
+	c.startMove(c.F)
+	c.require("F to serve", func() bool { return getStatus(c.F).Serving })
+	c.verify()
+}
+
+func TestServerWithoutMemoryRefusesAMove(t *testing.T) {
+	c := newCluster(t)
+	c.F.LacksMemory = true
+	membership := c.GetMembership(dataShard)
+	c.F.Call(func(host *shard.Host) {
+		if host.Adopt(dataShard, membership.GetGroup()) == nil || !host.IsShortOfMemory() {
+			t.Errorf("%s F accepts a shard without memory, or does not report the shortage", violationPrefix)
+		}
+	})
+	if c.RunFor(electionPeriod); getStatus(c.F).RecordCount > 0 {
+		t.Fatalf("%s F stores %d records, expected none", violationPrefix, getStatus(c.F).RecordCount)
+	}
+}
+
+func TestQuorumWithoutMemoryRefusesGrowth(t *testing.T) {
+	const valueCount = 20
+	c := newCluster(t)
+	first, suffix := c.storeLargeValue(0, 0), uint64(0)
+	storeValues := func() (err error) {
+		for count := 0; count < valueCount && err == nil; count++ {
+			suffix++
+			err = c.storeLargeValue(suffix, 0).Err
+		}
+		return err
+	}
+	c.A.HasNoMemory, c.B.HasNoMemory, c.C.LacksMemory = true, true, true
+	if err := storeValues(); err != nil {
+		t.Fatalf("%s error %v with two members out of memory, expected none", violationPrefix, err)
+	}
+	c.C.HasNoMemory = true
+	if err := storeValues(); !errors.Is(err, kv.ErrDiskFull) {
+		t.Fatalf("%s error %v, expected a refusal", violationPrefix, err)
+	}
+	if result := c.storeLargeValue(0, first.Version); result.Err != nil || result.Outcome != kv.Applied {
+		t.Fatalf("%s deletion: outcome %v and error %v, expected it to apply", violationPrefix, result.Outcome, result.Err)
+	}
+	c.C.HasNoMemory = false
+	c.RunFor(3 * time.Second)
+	if err := storeValues(); err != nil {
+		t.Fatalf("%s error %v, expected none", violationPrefix, err)
 	}
 }

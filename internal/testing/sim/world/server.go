@@ -41,8 +41,8 @@ type Server struct {
 	OnExit func()
 	// IsOverloaded makes the server report that lookups leave it no capacity.
 	IsOverloaded bool
-	// LacksMemory makes the server report that no further record fits.
-	LacksMemory bool
+	// LacksMemory makes the server report that no import or shard fits, and HasNoMemory that nothing does.
+	LacksMemory, HasNoMemory bool
 	// DropsDatagrams drops the pings of Config.PingsInDatagrams and their responses when they arrive at the server.
 	DropsDatagrams bool
 
@@ -282,11 +282,13 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 				task(index)
 			}
 		},
-		GetWallTime:      func() time.Time { return time.Unix(0, int64(getWallTime())) },
-		ShardCount:       w.GetShardCount(),
-		GetFormat:        s.getFormat,
-		SharesLeaders:    func() bool { return w.Config.SharesLeaders },
-		HasMemory:        func(int) bool { return !s.LacksMemory },
+		GetWallTime:   func() time.Time { return time.Unix(0, int64(getWallTime())) },
+		ShardCount:    w.GetShardCount(),
+		GetFormat:     s.getFormat,
+		SharesLeaders: func() bool { return w.Config.SharesLeaders },
+		HasMemory: func(_, reserveBytes int) bool {
+			return !s.HasNoMemory && (!s.LacksMemory || reserveBytes < shard.ImportMemoryReserve)
+		},
 		OnCatalogVersion: func(kv.CatalogVersion) {},
 		OnGroup: func(id kv.ShardID, group kv.Group) {
 			if !slices.Contains(w.groups[id], group) {
