@@ -4,10 +4,8 @@
 
 **Cause.** A front end remembered failures by shard, and a group has many.
 
-**Fix.** While any shard is known to fail, and for up to 30 s after the last failed write or probe, every transaction first reads from its home shard.
+**Fix.** At first, every transaction read from its home shard for 30 s after a failure. The final fix of N51 makes that read unconditional.
 
-**What remains.** That of N51, which can recur after 30 s without a failure at that front end.
+**Cost.** That of N51.
 
-**Cost.** In that period each transaction takes one more round of reads.
-
-**Test.** `TestTransactionProbesItsHomeShardAfterAnotherHasFailed`.
+**Test.** `TestFirstTransactionTakesNoLockWhileItsHomeShardFails`.

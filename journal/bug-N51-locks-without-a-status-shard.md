@@ -5,13 +5,16 @@ names failed for 5 s after each attempt, and with a wildcard at the apex so did 
 
 **Cause.** The locks are written in parallel with the status record, and a lookup cannot resolve one without that record's shard.
 
-**Fix.** The work on format 3 reads from the home shard before it locks a mirrored stripe, which covers the apex and makes the original
-reproduction pass. Other names were still affected. A front end now remembers the shards that have failed one of its writes, and reads from
-them before a transaction takes any lock.
+**Fix.** A transaction reads from its home shard before it takes an exclusive lock in another. If the read fails, an empty write decides,
+because a front end that reaches only the leader can write and cannot read. An update that the front end evaluates has just read that shard.
 
-**What remains.** The first transaction of a front end that has not met the failure still holds its locks until its deadline. Only writing
-the status record first would prevent that, at the cost of a third round for every transaction.
+**Failed attempts.** The first fix read only before it locked a mirrored stripe, and then only from the shards that had failed a write of that front end.
+The second read from every home shard for 30 s after a failure ([N159](bug-N159-each-failed-shard-locks-names.md)). Both left each front
+end's first transaction of an outage. Writing the status record first was rejected, because it adds a replicated write.
 
-**Cost.** One read for the first transaction after a failed write to one of its shards.
+A group that fails after that read, and before the decision, still leaves locks that nobody can resolve. That holds for every two-phase commit.
 
-**Test.** `TestTransactionTakesNoLockWhileOneOfItsShardsIsKnownToFail`. `TestKnownBugN51FirstTransactionLocksHealthyNames` shows what remains.
+**Cost.** One round of reads for each update that changes stripes in several shards and that the leaders evaluate. `TestRoundCount` expects it.
+
+**Tests.** `TestFirstTransactionTakesNoLockWhileItsHomeShardFails`, `TestTransactionTakesNoLockWhileOneOfItsShardsIsKnownToFail` and
+`TestTransactionCompletesIfItsHomeShardAnswersOnlyWrites`.

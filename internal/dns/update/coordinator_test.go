@@ -22,8 +22,8 @@ func TestRoundCount(t *testing.T) {
 		f := newFixture(t)
 		front := f.startFrontEnd()
 		result, _ := f.execute(front, setText("1", labels...)...)
-		if writeCount, readCount := front.view.WriteCalls.Load(), front.view.ReadCalls.Load(); writeCount != expected || readCount != 0 {
-			t.Errorf("%v: %d rounds of writes and %d of reads, expected %d and 0", labels, writeCount, readCount, expected)
+		if writeCount, readCount := front.view.WriteCalls.Load(), front.view.ReadCalls.Load(); writeCount != expected || readCount != expected-1 {
+			t.Errorf("%v: %d rounds of writes and %d of reads, expected %d and %d", labels, writeCount, readCount, expected, expected-1)
 		}
 		f.requireText("1", labels...)
 		if _, version := f.readText(

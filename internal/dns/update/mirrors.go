@@ -67,10 +67,6 @@ func (e *execution) addMirrorMutations(ctx context.Context, routed *plan, change
 	if len(changes.Keys) == len(routed.keys) {
 		return nil
 	}
-	// While the shard of the status record has no quorum, the locks would make the primary and every mirror unreadable.
-	if _, err := e.store.Read(ctx, changes.Keys[changes.HomeIndex]); err != nil {
-		return fmt.Errorf("reach the home shard before locking mirrors: %w", err)
-	}
 	return e.catalog.Publish(ctx, mirror.GetVersion(routed.state, routed.zone))
 }
 

@@ -2,7 +2,6 @@ package update
 
 import (
 	"testing"
-	"time"
 
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
@@ -57,23 +56,26 @@ func TestTransactionTakesNoLockWhileOneOfItsShardsIsKnownToFail(t *testing.T) {
 	f.requireRCode(front, dns.RcodeSuccess, setText("2", labels...)...)
 	readCount := front.view.ReadCalls.Load()
 	f.requireRCode(front, dns.RcodeSuccess, setText("3", labels...)...)
-	require.Equal(t, readCount, front.view.ReadCalls.Load(), "reads after the shard has returned")
+	require.Equal(t, readCount+1, front.view.ReadCalls.Load(), "reads after the shard has returned")
 }
 
-// A group holds many shards, and the front end has met the failure in another one.
-func TestTransactionProbesItsHomeShardAfterAnotherHasFailed(t *testing.T) {
+func TestFirstTransactionTakesNoLockWhileItsHomeShardFails(t *testing.T) {
 	f := newFixture(t)
-	front, labels := f.startFrontEnd(), []string{f.findLabelInShard(2), f.findLabelInShard(3)}
-	f.failShard(front, 1)
-	f.requireRCode(front, dns.RcodeServerFailure, setText("1", f.findLabelInShard(1))...)
-	writeCount := f.failShard(front, 2)
-	result, _ := f.execute(front, setText("1", labels...)...)
+	writer, reader, labels := f.startFrontEnd(), f.startFrontEnd(), []string{f.findLabelInShard(1), f.findLabelInShard(2)}
+	writeCount := f.failShard(writer, 1)
+	f.failShard(reader, 1)
+	result, _ := f.execute(writer, setText("1", labels...)...)
 	require.Equal(t, dns.RcodeServerFailure, result.RCode)
 	require.Zero(t, *writeCount)
+	_, err := ReadStripe(t.Context(), reader.view, f.makeKey(labels[1]))
+	require.NoError(t, err)
+}
 
-	front.view.ReadHook, front.view.WriteHook = nil, nil
-	f.advanceClock(time.Hour)
-	readCount := front.view.ReadCalls.Load()
-	f.requireRCode(front, dns.RcodeSuccess, setText("2", labels...)...)
-	require.Equal(t, readCount, front.view.ReadCalls.Load(), "reads long after the last failure")
+func TestTransactionCompletesIfItsHomeShardAnswersOnlyWrites(t *testing.T) {
+	f := newFixture(t)
+	front, labels := f.startFrontEnd(), []string{f.findLabelInShard(1), f.findLabelInShard(2)}
+	f.failShard(front, 1)
+	front.view.WriteHook = nil
+	f.requireRCode(front, dns.RcodeSuccess, setText("1", labels...)...)
+	f.requireText("1", labels...)
 }

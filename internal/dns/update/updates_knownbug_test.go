@@ -35,16 +35,6 @@ func TestKnownBugN18FailedUpdateOutdatesAVersion(t *testing.T) {
 	require.NoError(t, result.Err)
 }
 
-func TestKnownBugN51FirstTransactionLocksHealthyNames(t *testing.T) {
-	f := newFixture(t)
-	writer, reader, labels := f.startFrontEnd(), f.startFrontEnd(), []string{f.findLabelInShard(1), f.findLabelInShard(2)}
-	f.failShard(writer, 1)
-	f.failShard(reader, 1)
-	f.execute(writer, setText("1", labels...)...)
-	_, err := ReadStripe(t.Context(), reader.view, f.makeKey(labels[1]))
-	require.NoError(t, err)
-}
-
 // The first update is retried after an import has replaced the zone by one without its name.
 func TestKnownBugN113RetryOfACreationAppliesTwice(t *testing.T) {
 	f := newFixture(t)

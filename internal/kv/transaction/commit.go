@@ -73,7 +73,7 @@ func (e *Execution) WriteChanges(ctx context.Context, changes *ChangeSet) ([]kv.
 			return versions, err
 		}
 	}
-	if err := e.probeFailedShards(ctx, changes); err != nil {
+	if err := e.probeShards(ctx, changes); err != nil {
 		return nil, err
 	}
 	hasWaitedForKeys, err := e.admit(ctx, e.getTransactionDemand(changes))

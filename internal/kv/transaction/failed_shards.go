@@ -6,33 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
-
-// homeProbePeriod is the time after a failure in which every transaction probes its home shard, because a group fails with all its shards.
-const homeProbePeriod = 30 * time.Second
 
 // failedShards holds the shards that have failed a write of this process, and have answered nothing since.
 type failedShards struct {
 	mutex  sync.Mutex
 	shards map[kv.ShardID]bool
-	// failedAt is the time of the last failed write or probe.
-	failedAt time.Time
-}
-
-func (f *failedShards) setFailureTime(now time.Time) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.failedAt = now
-}
-
-// hasRecentFailure calls getTime only while a shard has failed.
-func (f *failedShards) hasRecentFailure(getTime func() time.Time) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return len(f.shards) > 0 && getTime().Sub(f.failedAt).Abs() < homeProbePeriod
 }
 
 func (f *failedShards) setFailed(shard kv.ShardID, hasFailed bool) {
@@ -64,18 +45,18 @@ func (f *failedShards) listFailed(keys []kv.Key, shardCount int) (shards []kv.Sh
 func (c *Manager) recordResults(writes []kv.Write, results []kv.WriteResult) {
 	for index, result := range results {
 		hasFailed := result.Err != nil && !errors.Is(result.Err, kv.ErrDiskFull)
-		if c.failedShards.setFailed(writes[index].GetShard(c.topology.GetShardCount()), hasFailed); hasFailed {
-			c.failedShards.setFailureTime(c.now())
-		}
+		c.failedShards.setFailed(writes[index].GetShard(c.topology.GetShardCount()), hasFailed)
 	}
 }
 
-// probeFailedShards returns an error if a shard of changes may have failed, and now fails a read. A transaction would hold its other
-// locks until its deadline, and no lookup could resolve them if that shard is the one of its status record.
-func (c *Manager) probeFailedShards(ctx context.Context, changes *ChangeSet) error {
-	shardCount := c.topology.GetShardCount()
-	shards := c.failedShards.listFailed(changes.Keys, shardCount)
-	if home := changes.Keys[changes.HomeIndex].Shard(shardCount); !slices.Contains(shards, home) && c.failedShards.hasRecentFailure(c.now) {
+// probeShards returns an error if the home shard of changes, or another that has failed before, is unavailable. A transaction would
+// hold its other locks until its deadline, and no lookup could resolve them without the shard of its status record.
+func (e *Execution) probeShards(ctx context.Context, changes *ChangeSet) error {
+	shardCount := e.topology.GetShardCount()
+	shards, home := e.failedShards.listFailed(changes.Keys, shardCount), changes.Keys[changes.HomeIndex].Shard(shardCount)
+	hasFailed := len(shards) > 0
+	// A client's repeatable changes follow a read of their keys.
+	if isRead := e.IsClient && changes.IsRepeatable; !isRead && !slices.Contains(shards, home) && changes.hasChangeOutside(home, shardCount) {
 		shards = append(shards, home)
 	}
 	if len(shards) == 0 {
@@ -85,12 +66,29 @@ func (c *Manager) probeFailedShards(ctx context.Context, changes *ChangeSet) err
 	for index, shard := range shards {
 		probes[index] = kv.MakeShardKey(kv.ProbeZone, shard, shardCount, 0)
 	}
-	if _, err := c.store.Read(ctx, probes...); err != nil {
-		c.failedShards.setFailureTime(c.now())
+	_, err := e.store.Read(ctx, probes...)
+	if err != nil && !hasFailed {
+		// A read needs three members in reach, and a write only one.
+		write := kv.Write{Kind: kv.WriteBatch, Class: kv.ClassCleanup, Shard: home, CatalogVersion: kv.AnyCatalog}
+		write.Items = []kv.Item{{Key: changes.Keys[changes.HomeIndex], Value: encodeNoOperation()}}
+		err = e.store.Write(ctx, write)[0].Err
+		e.failedShards.setFailed(home, err != nil)
+	}
+	if err != nil {
 		return fmt.Errorf("reach the shards of a transaction: %w", err)
 	}
 	for _, shard := range shards {
-		c.failedShards.setFailed(shard, false)
+		e.failedShards.setFailed(shard, false)
 	}
 	return nil
+}
+
+// hasChangeOutside reports whether an exclusive lock lies in another shard.
+func (c *ChangeSet) hasChangeOutside(shard kv.ShardID, shardCount int) bool {
+	for index, key := range c.Keys {
+		if c.IsExclusive[index] && key.Shard(shardCount) != shard {
+			return true
+		}
+	}
+	return false
 }

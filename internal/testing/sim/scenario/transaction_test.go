@@ -75,8 +75,10 @@ func setAddress(name string, host int) []string {
 func TestLateStatusRecordIsRefused(t *testing.T) {
 	c := newTwoShards(t)
 	var isSlowApplied, isOtherApplied bool
-	c.delayFirstShard(c.writer)
 	hasSlowEnded := c.startUpdate(c.writer, &isSlowApplied, append(setAddress(c.first, 1), setAddress(c.second, 1)...)...)
+	// The delay begins after the read that probes the home shard.
+	c.await("the writes of the locks", c.writer.HasPendingWrites)
+	c.delayFirstShard(c.writer)
 	c.RunFor(100 * time.Millisecond)
 	c.await("the other update", c.startUpdate(c.reader, &isOtherApplied, append(setAddress(c.second, 2), "nxdomain "+c.first)...))
 	c.restrict(c.writer, c.Servers...)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
@@ -73,6 +74,9 @@ func (f *FrontEnd) Write(_ context.Context, writes ...kv.Write) []kv.WriteResult
 	})
 	return results
 }
+
+// HasPendingWrites reports whether a write is in flight.
+func (f *FrontEnd) HasPendingWrites() bool { return f.forwarder.GetDeadline() != math.MaxInt64 }
 
 // Sleep implements kv.Store.
 func (f *FrontEnd) Sleep(_ context.Context, duration time.Duration) error {
