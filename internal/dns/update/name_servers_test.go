@@ -30,6 +30,7 @@ func startRegistrar(t *testing.T) (process *querytest.Process, addAddress func(e
 		clockOffset.Add(int64(elapsed))
 		record := testutil.RequireValue(zone.NewRecord(querytest.ParseRecord(t, "ns2.test. 60 A 192.0.2.1")))
 		changes := &zone.Update{Zone: zone.TrimLabel(record.Name), Changes: []zone.Change{{Kind: zone.AddRecord, Record: record}}}
+		defer coordinator.WaitForCleanups()
 		return coordinator.Apply(t.Context(), update.Request{Update: changes, Credential: process.Catalog.GetState().FindCredential(credential.Kind, credential.Name)}).Err
 	}
 }
@@ -52,17 +53,34 @@ func TestUpdateBesideAReadOfTheApexUsesNoOutdatedNameServers(t *testing.T) {
 	require.ErrorIs(t, concurrentErr, update.ErrForbidden)
 }
 
-func TestOnlyARecentListOfNameServersOutlastsAnOutage(t *testing.T) {
-	process, addAddress := startRegistrar(t)
-	require.NoError(t, addAddress(0))
-	process.Store.ReadHook = func(key kv.Key) error {
-		if key == process.GetKey("test.") {
-			return kv.ErrNoQuorum
+// The group of the apex keeps its quorum, and only the registrar's front end cannot read it.
+func TestFrontEndThatCannotReadTheApexUsesNoOutdatedNameServers(t *testing.T) {
+	for _, hasMirrors := range []bool{false, true} {
+		process, addAddress := startRegistrar(t)
+		require.NoError(t, addAddress(0))
+		if hasMirrors {
+			require.NoError(t, process.Coordinator.RepairMirrors(t.Context(), process.Catalog.GetState().ListZones()[0]))
 		}
-		return nil
+		var failedReadCount atomic.Int64
+		failApexRead := func(key kv.Key) error {
+			if key == process.GetKey("test.") {
+				failedReadCount.Add(1)
+				return kv.ErrNoQuorum
+			}
+			return nil
+		}
+		expected := kv.ErrNoQuorum
+		if process.Store.ReadHook = failApexRead; hasMirrors {
+			for range 10 {
+				require.NoError(t, addAddress(1100*time.Millisecond))
+			}
+			require.EqualValues(t, 1, failedReadCount.Load())
+			expected = update.ErrForbidden
+		}
+		process.Store.ReadHook = nil
+		process.Update("test.", "add @ 60 NS ns2.test.")
+		process.Coordinator.WaitForCleanups()
+		process.Store.ReadHook = failApexRead
+		require.ErrorIs(t, addAddress(1100*time.Millisecond), expected, "hasMirrors = %t", hasMirrors)
 	}
-	for range 10 {
-		require.NoError(t, addAddress(1100*time.Millisecond))
-	}
-	require.ErrorIs(t, addAddress(time.Minute), kv.ErrNoQuorum)
 }

@@ -20,7 +20,7 @@ type Layout struct {
 	FlaggedMarkers map[string]bool `cbor:",omitempty"`
 	// FlagsAllMarkers says that FlaggedMarkers was full, so that every marker counts as flagged. It needs kv.Format3.
 	FlagsAllMarkers bool `cbor:",omitempty"`
-	// MirroredMarkers holds the split points that updates have created, and that have mirrors (package mirror).
+	// MirroredMarkers holds the split points that updates have created, and that have mirrors (package mirror). It may also hold the apex.
 	MirroredMarkers map[string]bool `cbor:",omitempty"`
 	// HasCounters says that the import has written the counters of package childcount. Use CountsChildren.
 	HasCounters bool `cbor:",omitempty"`
