@@ -12,15 +12,16 @@ both for a retransmission and for another client.
 The first version missed the updates that the front end evaluates, such as those of a signed zone, because their rejection reaches the
 shard only as the code for the receipt. The independent check of the fix found that (N148).
 
-**What cannot be fixed.** A server sees the same bytes, and the same kind of source, whether one client retransmits from a new socket or a
-second client sends an equal message. The first must get NOERROR at some time, or no lost response could be recovered. The second must never
-get it. Only the delay tells them apart, and only by probability. So two clients still both get NOERROR if the second message arrives
-3 s or more after the first, or if that client resends it then. A client avoids this with its own key or a nonce, and the Go client sends one.
+**No complete fix exists.** Take two runs. In the first, one client loses the response and sends its message again from a new socket. In the second, another
+process on that host signs the same bytes, and sends them at the same moment from the same port. The cluster's inputs are equal, so its response is too.
+The promise that a copy gets the first result demands NOERROR in the first run, and linearizability forbids it in the second. Only the delay tells the runs
+apart, and only by probability: equal messages are signed in the same second, and `nsupdate` retransmits after 3 s.
 
-A hash of the source in the receipt was considered. It would keep NOERROR for an early copy from the same socket, and would close nothing.
+So two clients still both get NOERROR if the second message arrives 3 s or more after the first, or if that client resends it then.
+A client avoids this with its own key or a nonce, and the Go client sends one. `TestKnownBugJ3DelayedEqualUpdateIsAcknowledged` is the second run.
 
-**Cost.** A retransmission of a conditional update within 3 s gets SERVFAIL, and no longer the first result. `nsupdate` waits 3 s before it
-retransmits. `TestCopyOfAnUpdateIsNotAppliedByAnyFrontEnd` and `TestRepeatedTransactionAppliesOnce` required NOERROR for an immediate
+**Cost.** Within the 3 s, the first run gets SERVFAIL, which breaks that promise and is listed as [N178](bug-N178-early-copy-gets-servfail.md).
+`TestCopyOfAnUpdateIsNotAppliedByAnyFrontEnd` and `TestRepeatedTransactionAppliesOnce` required NOERROR for an immediate
 copy, which is exactly the wrong answer of this bug. They now require it after 3 s.
 
-**Tests.** `TestEqualConditionalUpdatesAreNotBothAcknowledged`. `TestKnownBugJ3DelayedEqualUpdateIsAcknowledged` shows what remains.
+**Tests.** `TestEqualConditionalUpdatesAreNotBothAcknowledged`.

@@ -10,4 +10,4 @@
 
 **Cost.** During an outage of the apex's group, a front end that is idle for longer gives SERVFAIL to the credentials that are limited to delegations, as one without a list always did.
 
-**Test.** `TestOnlyARecentListOfNameServersOutlastsAnOutage`.
+**Test.** `TestFrontEndThatCannotReadTheApexUsesNoOutdatedNameServers`, since the fix of [N154](bug-N154-cut-off-front-end-keeps-name-servers.md) has replaced this one.

@@ -1,13 +1,16 @@
-# N154: a cut-off front end keeps an old list of the zone's name servers
+# N154: a cut-off front end kept an old list of the zone's name servers
 
-**Found by** the independent check of the fix of N140. **It is open.**
+**Found by** the independent check of the fix of N140. A gateway could not reach three members of the apex's group, which kept its quorum. 10 s after a name server
+was added through a server, a registrar's token changed that server's address at the gateway.
 
-**Symptom.** A gateway could not reach three members of the apex's group, which kept its quorum. 10 s after a name server was added through a server, a registrar's
-token changed that server's address at the gateway.
+**Cause.** A list stayed in use while every read of the apex failed, on the assumption that the apex could not change meanwhile. That is false in a partition.
+The fixes of N106 and N140 had each only narrowed the case.
 
-**Cause.** A list stays in use while every read of the apex fails, on the assumption that the apex cannot change meanwhile. That is false in a partition.
+**Fix.** A list is used only for a second after the start of a successful read. If the apex cannot be read, the front end reads one of its mirrors, and otherwise answers
+SERVFAIL. A plain unsigned zone has no mirrors, so an outage of one group would have stopped all its registrars. The first update of such a credential
+therefore has the catalog list the apex as mirrored, after its response. In the original case, all 210 permitted updates succeeded and the name server was unchanged.
 
-**Attempts.** The fixes of N106 and N140 each narrowed the case. What remains is to refuse these updates whenever the apex cannot be read. By itself that would stop
-every registrar while the apex's group is down, so the check should first read a mirror of the apex. That has not been built.
+**Cost.** In such a zone, an update of the apex becomes a transaction that needs the groups of both mirrors. Before `cluster upgrade` there are no mirrors, so these
+credentials get SERVFAIL while the apex cannot be read.
 
-**Test.** `test/knownbugs/cut_off_gateway_keeps_name_servers.py` is expected to fail.
+**Test.** `TestFrontEndThatCannotReadTheApexUsesNoOutdatedNameServers`. It replaces `TestOnlyARecentListOfNameServersOutlastsAnOutage`, which required the faulty behavior.

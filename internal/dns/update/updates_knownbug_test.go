@@ -25,6 +25,17 @@ func TestKnownBugJ3DelayedEqualUpdateIsAcknowledged(t *testing.T) {
 	require.NotEqual(t, dns.RcodeSuccess, send(3600+minRetransmissionSeconds))
 }
 
+// One client sends its message twice within a second. The inputs equal those of TestEqualConditionalUpdatesAreNotBothAcknowledged.
+func TestKnownBugN178EarlyCopyGetsNoResult(t *testing.T) {
+	f := newFixture(t)
+	for range 2 {
+		front, once := f.startFrontEnd(), kv.Once{Fingerprint: 1, Expiry: 3900, ReceivedAt: 3600}
+		update := parseUpdate(t, append([]string{`yxrrset a TXT "0"`}, setText("1", "a")...)...)
+		result, _ := front.Execute(t.Context(), Request{Update: update, Credential: front.credential, Once: once})
+		require.Equal(t, dns.RcodeSuccess, result.RCode)
+	}
+}
+
 func TestKnownBugN18FailedUpdateOutdatesAVersion(t *testing.T) {
 	f := newFixture(t)
 	front := f.startFrontEnd()
