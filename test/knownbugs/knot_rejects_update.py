@@ -3,11 +3,11 @@
 
 usage: knot_rejects_update.py BINARY [--control]
 
-One case adds a DNAME record above a host, and the other a KEY record beside a CNAME record. --control adds both at unused names.
+The update adds a DNAME record at the apex, above the hosts of the zone. --control adds it at an unused name.
 """
 from harness import *
 
-CASES = [("lab", "DNAME", "example.net."), ("alias", "KEY", r"\# 8 0200030d01020304")]
+CASES = [("@", "DNAME", "example.net.")]
 
 
 def check_secondary():

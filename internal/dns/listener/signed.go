@@ -237,6 +237,7 @@ func (s *Server) applyUpdate(ctx context.Context, message []byte, request update
 		}
 		return newFailure(rcode, dns.ExtendedErrorCodeOther, err.Error()), "", false
 	}
+	parsed.KeepsTransferable = true
 	if len(parsed.Changes) > 0 {
 		firstName = zone.FormatName(parsed.Changes[0].Name)
 	}

@@ -191,6 +191,12 @@ func (e *execution) completeChanges(ctx context.Context, routed *plan, changes [
 	if err != nil {
 		return Transaction{}, err
 	}
+	for index := range changes {
+		if change := &changes[index]; e.request.Update.KeepsTransferable && change.AddsChildBelowDNAME(routed.layout.Apex) {
+			verdict := zone.Verdict{RCode: dns.RcodeRefused, Reason: zone.ReasonUntransferable}
+			return Transaction{}, &VerdictError{Verdict: verdict, Stripe: change.Name, isLocal: true}
+		}
+	}
 	txn := newSwaps(routed.state, routed.zone, changes)
 	if routed.layout.Chain != nil {
 		if changes, counters, err = e.addOccludedSubtrees(ctx, routed, changes, counters); err != nil {

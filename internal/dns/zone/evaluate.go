@@ -141,12 +141,15 @@ func (e *editor) checkPrerequisite(prerequisite *Prerequisite, version kv.Index)
 
 // applyChanges implements RFC 2136, section 3.4.2, and returns the new value.
 func (e *editor) applyChanges(changes []Change, hadValue bool) ([]byte, Reason) {
-	hadApexNS := e.countApexNS() > 0
+	hadApexNS, oldRecords := e.countApexNS() > 0, e.Records
 	if !e.mergeChanges(changes) {
 		return nil, ReasonConflict
 	}
 	if hadApexNS && e.countApexNS() == 0 {
 		return nil, ReasonApexRecords
+	}
+	if e.becomesUntransferable(oldRecords) {
+		return nil, ReasonUntransferable
 	}
 	// An emptied anchor keeps a value, and so a version. A lookup that reads it before and after
 	// another stripe could not otherwise tell that it was written and emptied in between.

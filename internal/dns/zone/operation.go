@@ -23,6 +23,8 @@ const (
 	flagMirror = 1 << 3
 	// flagSplitsDelegations is the opposite of Markers.KeepsDelegations, so that the operations of kv.Format2 keep their meaning.
 	flagSplitsDelegations = 1 << 4
+	// flagTransferable is Update.KeepsTransferable. A leader of an earlier release ignores it.
+	flagTransferable = 1 << 5
 	// flagSigned and flagOptOut are those of RestrictToUnsigned.
 	flagSigned = 1 << 6
 	flagOptOut = 1 << 7
@@ -32,6 +34,7 @@ type operationHeader struct {
 	isStrict, isAnchor bool
 	allowsSplits       bool
 	keepsDelegations   bool
+	keepsTransferable  bool
 	isSigned, isOptOut bool
 	now                int64
 	apex, stripe       []byte
@@ -56,6 +59,9 @@ func (h *operationHeader) encode() []byte {
 	}
 	if h.isAnchor {
 		data[1] |= flagAnchor
+	}
+	if h.keepsTransferable {
+		data[1] |= flagTransferable
 	}
 	if h.allowsSplits {
 		data[1] |= flagSplits
@@ -90,6 +96,7 @@ func decodeOperation(data []byte) (operation decodedOperation, isValid bool) {
 	}
 	flags := reader.readByte()
 	operation.isStrict, operation.isAnchor = flags&flagStrict != 0, flags&flagAnchor != 0
+	operation.keepsTransferable = flags&flagTransferable != 0
 	operation.isSigned, operation.isOptOut = flags&flagSigned != 0, flags&flagOptOut != 0
 	operation.allowsSplits, operation.keepsDelegations = flags&flagSplits != 0, flags&flagSplitsDelegations == 0
 	operation.now, operation.apex = int64(reader.readVarint()), reader.readName()

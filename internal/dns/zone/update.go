@@ -17,6 +17,8 @@ type Update struct {
 	// ignored; the apex NS RRset can be deleted if the update adds another; and an SOA record replaces
 	// the stored one whatever its serial.
 	IsStrict bool
+	// KeepsTransferable enables ReasonUntransferable. It is set for clients, and not for changes that a zone has had before.
+	KeepsTransferable bool
 }
 
 // PrerequisiteKind selects a test. The values are part of the wire format.
@@ -92,6 +94,7 @@ type Operation struct {
 // now is the Unix time in seconds. The error is an *UpdateError.
 func (u *Update) Split(layout *Layout, now int64) ([]Operation, error) {
 	s := splitter{layout: layout, indexes: map[string]int{}, header: operationHeader{isStrict: u.IsStrict, now: now, apex: layout.Apex}}
+	s.header.keepsTransferable = u.KeepsTransferable
 	s.header.allowsSplits, s.header.keepsDelegations = layout.Markers.AllowsSplits, layout.Markers.KeepsDelegations
 	for index := range u.Prerequisites {
 		prerequisite := &u.Prerequisites[index]

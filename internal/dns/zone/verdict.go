@@ -32,6 +32,8 @@ const (
 	ReasonOversized
 	// ReasonNeedsCounters means that the change takes a counter of package childcount from or to zero.
 	ReasonNeedsCounters
+	// ReasonUntransferable means that some secondaries would reject the zone; see transferable.go.
+	ReasonUntransferable
 )
 
 var reasons = [...]struct {
@@ -53,6 +55,9 @@ var reasons = [...]struct {
 	ReasonSplit:          {dns.RcodeServerFailure, "the stripe has been split"},
 	ReasonOversized:      {dns.RcodeServerFailure, "the stripe has to be split"},
 	ReasonNeedsCounters:  {dns.RcodeServerFailure, "the change needs the counters of a split point"},
+	ReasonUntransferable: {
+		dns.RcodeRefused, "secondaries reject a name below a DNAME record, and a KEY record beside a CNAME record: delete one of them first",
+	},
 }
 
 // String describes the reason for a user.

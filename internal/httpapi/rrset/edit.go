@@ -181,7 +181,7 @@ type requestBuilder struct {
 
 // BuildRequest converts edits of the zone apex to one atomic update, without a credential.
 func BuildRequest(apex catalog.Name, edits []Edit) (update.Request, error) {
-	change := &zone.Update{Zone: []byte(apex), IsStrict: true}
+	change := &zone.Update{Zone: []byte(apex), IsStrict: true, KeepsTransferable: true}
 	builder := requestBuilder{apex: apex, request: update.Request{Update: change}, isAssigned: map[rrsetKey]bool{}}
 	for index := range edits {
 		if err := builder.addEdit(&edits[index]); err != nil {

@@ -1,0 +1,60 @@
+package update
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
+)
+
+// requireClientRCode is requireRCode for an update with zone.Update.KeepsTransferable.
+func (f *fixture) requireClientRCode(expected int, commands ...string) {
+	f.Helper()
+	front, update := f.startFrontEnd(), parseUpdate(f, commands...)
+	update.KeepsTransferable = true
+	result := front.Apply(f.Context(), Request{Update: update, Credential: front.credential})
+	front.WaitForCleanups()
+	require.Equal(f, dns.RcodeToString[expected], dns.RcodeToString[result.RCode], "%q: %s", commands, result.Reason)
+}
+
+func TestClientCannotCreateWhatKnotRejects(t *testing.T) {
+	const key = "60 KEY 512 3 13 AQIDBA=="
+	for _, pair := range [][2]string{
+		{"lab 60 DNAME example.net.", "x.y.lab 60 A 192.0.2.1"},
+		{"y.lab 60 DNAME example.net.", "*.y.lab 60 A 192.0.2.1"},
+		{"alias 60 CNAME example.net.", "alias " + key},
+		{"@ 60 DNAME example.net.", "* 60 A 192.0.2.1"},
+	} {
+		for _, records := range [][2]string{pair, {pair[1], pair[0]}} {
+			f := newFixture(t)
+			first, second := "add "+records[0], "add "+records[1]
+			f.requireClientRCode(dns.RcodeRefused, append(setText("1", "a"), first, second)...)
+			f.requireText("0", "a")
+			f.requireClientRCode(dns.RcodeSuccess, first, "add z.lab2 "+key)
+			f.requireClientRCode(dns.RcodeRefused, second)
+			f.requireClientRCode(dns.RcodeSuccess, second, "delete "+records[0])
+
+			// An import or a primary can store both, and a client can then change and repair the stripe.
+			f.requireRCode(f.startFrontEnd(), dns.RcodeSuccess, first)
+			f.requireClientRCode(dns.RcodeSuccess, "delete "+records[1], second)
+			f.requireClientRCode(dns.RcodeSuccess, "delete "+records[1])
+		}
+	}
+}
+
+func TestClientCannotHideTheChildrenOfASplitPoint(t *testing.T) {
+	f := newFixture(t)
+	labels := append(f.fillSubtree(), "new.sub")
+	f.requireClientRCode(dns.RcodeSuccess, setText("1", "new.sub")...)
+	require.True(t, f.isSplit())
+	const addDNAME = "add sub 60 DNAME example.net."
+	f.requireClientRCode(dns.RcodeRefused, addDNAME)
+	for _, label := range labels {
+		f.requireClientRCode(dns.RcodeSuccess, fmt.Sprint("delete ", label))
+	}
+	f.requireClientRCode(dns.RcodeRefused, append(setText("1", "new.sub"), addDNAME)...)
+	f.requireClientRCode(dns.RcodeSuccess, addDNAME)
+	f.requireClientRCode(dns.RcodeRefused, setText("1", "new.sub")...)
+	f.requireClientRCode(dns.RcodeSuccess, append(setText("1", "new.sub"), "delete sub DNAME")...)
+}

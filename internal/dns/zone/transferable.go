@@ -1,0 +1,63 @@
+package zone
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/miekg/dns"
+)
+
+// The RFCs allow a KEY record beside a CNAME record, and names that a DNAME record hides. Knot DNS rejects every transfer of a zone that has
+// either, so an update with Update.KeepsTransferable must not create them. It may still change a stripe that already has them.
+
+// isUntransferable takes the sorted records of one stripe. parent, unless nil, is a name with children in other stripes.
+func isUntransferable(records []Record, parent []byte) bool {
+	var dnameOwners map[string]bool
+	var aliasName []byte
+	for index := range records {
+		record := &records[index]
+		switch record.Type {
+		case dns.TypeRRSIG, dns.TypeNSEC, dns.TypeNSEC3:
+			continue // The signer removes those of a deleted name later.
+		case typeCNAME:
+			aliasName = record.Name
+		case dns.TypeKEY:
+			if bytes.Equal(record.Name, aliasName) {
+				return true
+			}
+		case typeDNAME:
+			if dnameOwners == nil {
+				dnameOwners = map[string]bool{}
+			}
+			dnameOwners[string(record.Name)] = true
+		}
+		for name := record.Name; dnameOwners != nil && len(name) > 1; {
+			if name = TrimLabel(name); dnameOwners[string(name)] {
+				return true
+			}
+		}
+	}
+	return dnameOwners[string(parent)]
+}
+
+// becomesUntransferable compares the present records with oldRecords. The apex has no count of its children, so those are not considered.
+func (e *editor) becomesUntransferable(oldRecords []Record) bool {
+	var parent []byte
+	if e.isAnchor && !e.IsChildless && !e.isApex(e.stripe) {
+		parent = e.stripe
+	}
+	return e.keepsTransferable && isUntransferable(e.Records, parent) && !isUntransferable(oldRecords, parent)
+}
+
+// AddsChildBelowDNAME reports whether the change gives a split point that has a DNAME record its first child.
+func (c *ValueChange) AddsChildBelowDNAME(apex []byte) bool {
+	if !IsStripe(c.Old) {
+		return false
+	}
+	if _, view, _ := parseHeader(c.Old); !view.isChildless {
+		return false
+	}
+	stripe, err := DecodeStripe(c.New, c.Name, apex)
+	return err == nil && !stripe.IsChildless &&
+		slices.ContainsFunc(stripe.Records, func(record Record) bool { return record.Type == typeDNAME && len(record.Name) == len(c.Name) })
+}
