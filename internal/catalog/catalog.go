@@ -37,6 +37,8 @@ type Options struct {
 	IsGateway bool
 	// Source is optional.
 	Source Source
+	// Attachments is nil only if every process is trusted, as in the simulator.
+	Attachments AttachmentSigner
 	// Now returns the time from which deadlines are computed; the default is time.Now.
 	Now func() time.Time
 	// DisableSharing makes every caller perform its own reads and publications. The Catalog then

@@ -18,6 +18,7 @@ const (
 	// versionedSnapshotFormat replaces snapshotFormat from kv.Format2 on, so that a build that ignores State.Format refuses it.
 	versionedSnapshotFormat byte = 4
 	zoneBucketFormat        byte = 5
+	signedAttachmentFormat  byte = 6
 )
 
 // Strings are encoded as byte strings because wire-format names are not UTF-8.

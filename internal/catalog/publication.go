@@ -59,10 +59,7 @@ func (p *publisher) publishCached(ctx context.Context) error {
 	}
 	p.counters.publications.Add(1)
 	write := kv.Write{Kind: kv.WritePublish, CatalogVersion: version, Scope: state.getScope(min(p.getPublishedVersion(), version))}
-	// During a rotation the commands hold the new secret, and a datagram is sealed with the old one.
-	if !state.Datagram.IsRotating() {
-		write.Data = encodeTagged(commandsFormat, state.listCommandsSince(p.getPublishedVersion()))
-	}
+	write.Data = p.getAttachment(ctx, state)
 	results, err := p.writeEveryShard(ctx, write)
 	if err != nil {
 		return fmt.Errorf("publish catalog version %d: %w", version, err)
@@ -125,15 +122,6 @@ func (p *publisher) DeliverAttachment(data []byte) {
 	select {
 	case p.attachments <- data:
 	default:
-		p.counters.skippedAttachments.Add(1)
-	}
-}
-
-// installAttachment ignores data during a rotation, when a withdrawn peer can still send datagrams.
-func (p *publisher) installAttachment(data []byte) {
-	if p.GetState().Datagram.IsRotating() {
-		p.counters.skippedAttachments.Add(1)
-	} else if _, err := p.cache.InstallEncoded(data); err != nil {
 		p.counters.skippedAttachments.Add(1)
 	}
 }

@@ -95,6 +95,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	responder.Register(peer)
 	responder.RestrictCatalog(s.allowsCatalogDatagram)
 	p.session.Routes.Serve()
+	p.session.ServeAttachments()
 	presence.Serve(peer, p.config.GatewaysPath(), p.isGatewayRevoked, p.logger)
 	var err error
 	if s.pings, err = peer.NewWriteClient(s.runner.HandlePingResponse); err != nil {

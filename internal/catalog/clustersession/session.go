@@ -61,7 +61,9 @@ func Open(options Options) (*Session, error) {
 		options.Peer.Close()
 		return nil, err
 	}
-	catalog := catalog.NewCatalog(client, cache, catalog.Options{IsGateway: options.Peer.GetRole() == pki.RoleGateway, Source: routes})
+	catalog := catalog.NewCatalog(client, cache, catalog.Options{
+		IsGateway: options.Peer.GetRole() == pki.RoleGateway, Source: routes, Attachments: attachmentSigner{options.Peer, routes},
+	})
 	return &Session{Client: client, Peer: options.Peer, Routes: routes, Reads: reads, Catalog: catalog}, nil
 }
 

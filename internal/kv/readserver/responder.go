@@ -16,6 +16,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
 	"github.com/stripedns/stripedns/internal/kv/readwire"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -49,7 +50,7 @@ func (r *Responder) Register(peer *transport.Peer) {
 	transport.Handle(peer, readwire.StreamMethod, r.serveStream)
 }
 
-func (r *Responder) serveStream(_ context.Context, payload []byte) ([]byte, error) {
+func (r *Responder) serveStream(ctx context.Context, payload []byte) ([]byte, error) {
 	var request quorumread.Request
 	if items := readwire.MakeDecoder(payload); !items.ReadRequest(&request) {
 		r.malformedCount.Add(1)
@@ -57,7 +58,11 @@ func (r *Responder) serveStream(_ context.Context, payload []byte) ([]byte, erro
 	}
 	r.requestCounts[request.Operation].Add(1)
 	var response quorumread.Response
-	quorumread.Serve(r.tables, &request, &response)
+	if isCatalogWriteBack(&request) && transport.GetCaller(ctx).Role == pki.RoleGateway {
+		r.serveGatewayWriteBack(ctx, &request, &response)
+	} else {
+		quorumread.Serve(r.tables, &request, &response)
+	}
 	items := readwire.Encoder{Version: readwire.GetVersion(payload)}
 	items.AppendResponse(&response)
 	return items.GetPayload(), nil
