@@ -24,7 +24,8 @@ func newNodeCommand() *cobra.Command {
 // additionFlags holds the flags that `node add` and `node replace` share.
 type additionFlags struct {
 	provision.Addition
-	dns, settings []string
+	dns, settings   []string
+	acceptsDataLoss bool
 }
 
 func addAdditionFlags(command *cobra.Command) *additionFlags {
@@ -54,7 +55,11 @@ func (f *additionFlags) run(ctx context.Context, session *admin.Session) error {
 	if f.ParentDirectory == "" {
 		f.ParentDirectory = filepath.Dir(session.Path)
 	}
-	id, directory, err := session.AddNode(ctx, f.Addition)
+	addNode := session.AddNode
+	if f.acceptsDataLoss {
+		addNode = session.ReplaceGoneServer
+	}
+	id, directory, err := addNode(ctx, f.Addition)
 	if err != nil {
 		return err
 	}
@@ -97,15 +102,29 @@ func newNodeReplaceCommand() *cobra.Command {
 may be dead. Start the new server, then run "node remove ID".
 
 A server that has only lost its disk needs no command: restart it with an empty
-data_dir.`,
+data_dir.
+
+If the metadata group is lost for good, pass --accept-data-loss, start each new
+server before you create the next, and then run "shard recover --gone".`,
 		Example: "  stripedns node replace --cluster cluster.json 3 --address 192.0.2.7",
 		Args:    cobra.ExactArgs(1),
 	}
 	addition := addAdditionFlags(command)
+	command.Flags().BoolVar(&addition.acceptsDataLoss, "accept-data-loss", false,
+		"without a quorum of the metadata group, continue from the cached catalog and lose any later change")
+	confirm := addConfirmation(command)
+	command.PreRunE = func(_ *cobra.Command, _ []string) error {
+		if !addition.acceptsDataLoss {
+			return nil
+		}
+		return confirm("Give up the lost members of the metadata group, and the changes of the catalog that only they hold?")
+	}
 	return withServerID(command, shortTimeout, func(ctx context.Context, session *admin.Session, id kv.ServerID) error {
 		addition.Replaces = id
 		err := addition.run(ctx, session)
-		if err == nil {
+		if err == nil && addition.acceptsDataLoss {
+			printMessage("Then: stripedns shard recover --cluster %s --gone IDS, with %d among the IDS", session.Path, id)
+		} else if err == nil {
 			printMessage("Then: stripedns node remove --cluster %s %d", session.Path, id)
 		}
 		return err

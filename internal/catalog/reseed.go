@@ -14,6 +14,9 @@ import (
 // part of the log is used again.
 const reseedGap = 1 << 16
 
+// detachedGap is the same for AddServerWithoutLog. It is smaller, so that Reseed also supersedes such a State that no server has adopted.
+const detachedGap = reseedGap / 8
+
 // Reseed restarts the log from the cached State, after a recovery of the metadata group. Fetch the
 // State of every server first: changes that none of them has cached are lost. Pending changes are
 // committed, since their author may have reported success.
@@ -51,4 +54,12 @@ func (c *Catalog) Reseed(ctx context.Context) error {
 		}
 	}
 	return c.Publish(ctx, c.GetState().Version)
+}
+
+// AddServerWithoutLog returns a State with a further server, for a cluster whose metadata group cannot be recovered without that
+// server. Its version exceeds those of the lost log, so a process that installs it gets ErrLogLost until Reseed.
+func (s *State) AddServerWithoutLog(server Server) (*State, error) {
+	state := *s
+	state.Version, state.recentCommands = s.Version+detachedGap, nil
+	return &state, (&addServer{Server: server}).apply(&state)
 }

@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,9 +27,17 @@ type Addition struct {
 	ParentDirectory string
 }
 
+// Registry is the part of catalog.Catalog that Add uses.
+type Registry interface {
+	GetState() *catalog.State
+	Refresh(ctx context.Context) (*catalog.State, error)
+	AddServer(ctx context.Context, server catalog.Server) error
+	AddGateway(ctx context.Context, id kv.ServerID) error
+}
+
 // Add provisions a process, registers it in the catalog, and lists it in cluster. It returns
-// the ID and the directory. The caller saves cluster.
-func Add(ctx context.Context, zoneCatalog *catalog.Catalog, cluster *config.Cluster, addition Addition) (kv.ServerID, string, error) {
+// the ID and the directory. The caller saves cluster. After an unknown outcome, the same call completes the addition.
+func Add(ctx context.Context, zoneCatalog Registry, cluster *config.Cluster, addition Addition) (kv.ServerID, string, error) {
 	authority, err := loadAuthority(cluster)
 	if err != nil {
 		return 0, "", err
@@ -39,9 +46,12 @@ func Add(ctx context.Context, zoneCatalog *catalog.Catalog, cluster *config.Clus
 	if err != nil {
 		return 0, "", err
 	}
-	planned, err := addition.plan(state, cluster)
-	if err != nil {
-		return 0, "", err
+	planned := addition.planRegistered(state, cluster)
+	isRegistered := planned != nil
+	if !isRegistered {
+		if planned, err = addition.plan(state, addition.chooseID(state, cluster)); err != nil {
+			return 0, "", err
+		}
 	}
 	if addition.IsSigner || slices.Contains(state.Signers, addition.Replaces) {
 		secret, err := signer.ReadSecret(filepath.Join(filepath.Dir(cluster.Authority), SigningSecretFileName))
@@ -51,42 +61,63 @@ func Add(ctx context.Context, zoneCatalog *catalog.Catalog, cluster *config.Clus
 		planned.signingSecret = &secret
 	}
 	directory := planned.getDirectory(addition.ParentDirectory)
-	if err := cmp.Or(checkRelocatable(&planned.config), checkAbsent(directory)); err != nil {
+	isResumed := isIncomplete(directory, planned.node.ID, state)
+	if err = checkRelocatable(&planned.config); err == nil && !isResumed {
+		err = checkAbsent(directory)
+	}
+	if err != nil {
 		return 0, "", err
 	}
 	loaded, err := planned.write(directory, authority, state)
-	if err == nil && addition.Role == config.RoleServer {
-		server := planned.describeServer(state.FailureDomains)
-		server.Replaces = addition.Replaces
-		if err = zoneCatalog.AddServer(ctx, server); errors.Is(err, kv.ErrUnknownOutcome) {
-			return 0, "", fmt.Errorf("register server %d: %w; keep %s if `stripedns status` lists that server", server.ID, err, directory)
+	switch {
+	case err != nil || isRegistered:
+	case addition.Role == config.RoleServer:
+		if err = zoneCatalog.AddServer(ctx, addition.describeServer(planned, state)); errors.Is(err, kv.ErrUnknownOutcome) {
+			return 0, "", fmt.Errorf("register server %d: %w; repeat the command, which completes %s", planned.node.ID, err, directory)
 		}
-	} else if err == nil {
+	default:
 		err = zoneCatalog.AddGateway(ctx, planned.node.ID)
 	}
 	if err != nil {
-		removeOnError(err, directory)
+		if !isResumed { // Otherwise the earlier registration may yet take effect.
+			removeOnError(err, directory)
+		}
 		return 0, "", err
 	}
 	planned.addTo(cluster)
 	return planned.node.ID, directory, catalog.WriteStateFile(loaded.GenesisPath(), zoneCatalog.GetState())
 }
 
-func (a Addition) plan(state *catalog.State, cluster *config.Cluster) (*process, error) {
-	owners, id := addressOwners{}, state.MaxServerID+1
+func (a Addition) describeServer(planned *process, state *catalog.State) catalog.Server {
+	server := planned.describeServer(state.FailureDomains)
+	server.Replaces = a.Replaces
+	return server
+}
+
+func (a Addition) chooseID(state *catalog.State, cluster *config.Cluster) kv.ServerID {
+	if a.Role == config.RoleServer {
+		return state.MaxServerID + 1
+	}
+	id := state.MaxGatewayID + 1
+	for _, gateway := range cluster.Gateways {
+		id = max(id, gateway.ID+1)
+	}
+	return id
+}
+
+func (a Addition) plan(state *catalog.State, id kv.ServerID) (*process, error) {
+	owners := addressOwners{}
 	for _, server := range state.Servers {
-		if server.ID != a.Replaces { // A reinstalled machine keeps its addresses.
+		// A reinstalled machine keeps its addresses.
+		if a.Role != config.RoleServer || server.ID != a.Replaces && server.ID != id {
 			owners[server.HTTP] = fmt.Sprintf("server %d", server.ID)
 			owners[server.Peer] = owners[server.HTTP]
 		}
 	}
-	if a.Role == config.RoleGateway {
-		id = state.MaxGatewayID + 1
-		for _, gateway := range cluster.Gateways {
-			id = max(id, gateway.ID+1)
+	if a.Role == config.RoleServer {
+		if err := a.resolveFailureDomain(state); err != nil {
+			return nil, err
 		}
-	} else if err := a.resolveFailureDomain(state); err != nil {
-		return nil, err
 	}
 	planned, err := planProcess(a.Config, a.Role, uint32(id), a.Member)
 	if err == nil {

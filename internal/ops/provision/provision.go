@@ -209,7 +209,7 @@ func (p *process) write(directory string, authority *pki.Authority, state *catal
 // writeSigningSecret makes the process a signer if it is to be one, and otherwise none.
 func (p *process) writeSigningSecret(directory string) error {
 	if p.config.SigningSecret = ""; p.signingSecret == nil {
-		return nil
+		return os.RemoveAll(filepath.Join(directory, SigningSecretFileName)) // An incomplete addition can have left one.
 	}
 	p.config.SigningSecret = SigningSecretFileName
 	return p.signingSecret.Save(filepath.Join(directory, SigningSecretFileName))

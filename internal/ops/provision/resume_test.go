@@ -1,0 +1,53 @@
+package provision
+
+import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvtest"
+	"github.com/stripedns/stripedns/internal/testing/testutil"
+)
+
+func TestAdditionCanBeRepeatedAfterAnUnknownOutcome(t *testing.T) {
+	for _, fault := range []kvtest.Fault{kvtest.LoseRequest, kvtest.LoseResponse} {
+		for _, replaces := range []kv.ServerID{0, 1} {
+			directory := t.TempDir()
+			cluster := testutil.RequireValue(provisionText(t.Context(), t, fiveServers, directory))
+			readGenesis := func(id kv.ServerID) *catalog.State {
+				loaded := testutil.RequireValue(config.Load(filepath.Join(directory, FormatDirectoryName(config.RoleServer, id), ConfigFileName)))
+				return testutil.RequireValue(catalog.ReadStateFile(loaded.GenesisPath()))
+			}
+			store := kvtest.NewStore(readGenesis(1).ShardCount, catalog.Evaluate)
+			addition := Addition{
+				Role: config.RoleServer, Member: Member{FailureDomain: "a", Address: netip.MustParseAddr("192.0.2.6")},
+				Replaces: replaces, Config: config.Default(), ParentDirectory: directory,
+			}
+			add := func() (kv.ServerID, string, error) {
+				return Add(t.Context(), catalog.NewCatalog(store, catalog.NewCache(readGenesis(1)), catalog.Options{}), cluster, addition)
+			}
+			store.WriteHook = func(kv.Write) kvtest.Fault { return fault }
+			_, _, err := add()
+			require.ErrorIs(t, err, kv.ErrUnknownOutcome)
+			store.WriteHook = nil
+			id, added, err := add()
+			require.NoError(t, err)
+			require.EqualValues(t, 6, id)
+			require.Len(t, readGenesis(id).Servers, 6)
+			require.NotNil(t, cluster.FindNode(config.RoleServer, id))
+
+			// A complete directory is never overwritten, even through a cluster file that lacks the server.
+			credentials := testutil.RequireValue(os.ReadFile(filepath.Join(added, "credentials.json")))
+			cluster.Nodes = cluster.Nodes[:5]
+			_, _, err = add()
+			require.ErrorContains(t, err, "belongs to server 6")
+			require.Equal(t, credentials, testutil.RequireValue(os.ReadFile(filepath.Join(added, "credentials.json"))))
+		}
+	}
+}
