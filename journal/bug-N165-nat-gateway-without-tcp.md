@@ -1,12 +1,18 @@
-# N165: a gateway behind NAT fails lookups while it reaches two servers only by UDP
+# N165: a gateway behind NAT failed lookups while it reached two servers only by UDP
 
-**Found by** the independent check of the fix of J28. The bug is open, and no fix has been tried.
+**Found by** the independent check of the fix of J28.
 
-**How it shows.** The gateway fails up to 35% of 20,000 lookups a second, and up to 0.7% of 2,000. None fails without the NAT, or if the two servers are killed instead.
+**How it showed.** The gateway failed up to 35% of 20,000 lookups a second. None failed without the NAT, or if the two servers were killed instead.
 
-**Likely cause.** Since the fix of J28, a server withholds the data of a reply until the requester's address has completed a TLS handshake. The two servers
-say so at once, and therefore rank as healthy. The hedge for stalled streams (N72) then requests small values from the other members over TLS, whose streams overflow.
+**Cause.** Since the fix of J28, a server withholds the data of a reply until the requester's address has completed a TLS handshake. The two servers
+said so at once, and therefore ranked as healthy. Most reads chose one of them, waited for its stream, and were hedged over the stream of another
+member: 299,000 stream requests for 126,000 lookups.
 
-**Why the fix of J28 stays.** Without it, a replayed read reflects 48 times its size at any third party. This bug needs both NAT and blocked TCP, and gives no wrong answer.
+**Fix.** A member whose stream has stalled is unhealthy until it answers a probe over that stream. The fix of N72 had rejected a lower rank, because a
+dead server would then be preferred. This member keeps its measured cost, so it still ranks before a silent one.
 
-**Test.** `test/knownbugs/nat_gateway_without_tcp.py`, which is expected to fail.
+**Measured.** In three runs no lookup failed, p99 was at most 74 ms, and the stream requests fell to between 2,000 and 5,300.
+
+**Cost.** Three members carry the reads while two have lost TCP, as they do while two are down. Each probe of such a member also takes an RPC.
+
+**Test.** `TestMembersThatWithholdDataWithoutTCPCostNoMoreThanDeadOnes`.

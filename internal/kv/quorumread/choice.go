@@ -58,7 +58,8 @@ func (q *Reader) getCost(route *route, slot kv.Slot) time.Duration {
 }
 
 // rankMembers judges health relative to the group's fastest quorum, and not by the hedge delay, which rises
-// with the latency of whichever members are in use.
+// with the latency of whichever members are in use. A member whose stream has stalled is unhealthy, since any reply of it may
+// need the stream. It keeps its cost, and so ranks before a silent one.
 func (q *Reader) rankMembers(route *route) (rank ranking) {
 	for slot := range allSlots.all {
 		rank.costs[slot] = q.getCost(route, slot)
@@ -69,7 +70,7 @@ func (q *Reader) rankMembers(route *route) (rank ranking) {
 		healthyLimit += sorted[kv.Quorum-1] + min(sorted[kv.Quorum-1], siteDistance)
 	}
 	for slot, p := range &route.peers {
-		isHealthy := rank.costs[slot] < healthyLimit && p.silentSince == 0
+		isHealthy := rank.costs[slot] < healthyLimit && p.silentSince == 0 && !q.isStreamStalled(p)
 		p.setHealthy(q.now, isHealthy)
 		switch {
 		case q.now < route.avoidUntil[slot]:
@@ -149,5 +150,9 @@ func (q *Reader) probeMembers(route *route, slots slotSet) {
 		q.counters[CountProbes]++
 		q.request = Request{Operation: OperationProbe, SentAt: q.now}
 		q.sendRequest(p)
+		if q.isStreamStalled(p) {
+			q.request = Request{Operation: OperationProbe, UseStream: true}
+			q.sendRequest(p)
+		}
 	}
 }

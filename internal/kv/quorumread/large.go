@@ -61,8 +61,8 @@ func (q *Reader) requestStreams(r *read, slots slotSet) {
 	}
 }
 
-// hedgeStalledStream follows a stream request of r to p. A member that has lost only TCP answers datagrams, and so ranks
-// as healthy. While its stream is stalled, a further member therefore gets the request at once.
+// hedgeStalledStream follows a stream request of r to p. A member that has lost only TCP answers datagrams, so a read
+// may still choose it. While its stream is stalled, a further member therefore gets the request at once.
 func (q *Reader) hedgeStalledStream(r *read, p *peer) {
 	if p.streamUnansweredSince == 0 {
 		p.streamUnansweredSince = q.now

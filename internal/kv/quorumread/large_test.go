@@ -192,3 +192,39 @@ func TestMembersWithoutTCPDoNotDelayLargeValues(t *testing.T) {
 	n.runFor(2 * DefaultTimeout)
 	require.Less(t, getP99(n.lookups[500:]), 3*siteRoundTrip, "a datagram and a stream request take two round trips")
 }
+
+// A requester behind NAT gets no data by datagram from a member that it cannot reach by TCP.
+func TestMembersThatWithholdDataWithoutTCPCostNoMoreThanDeadOnes(t *testing.T) {
+	const lookupCount = 1000
+	n := newTestNetwork(t, kv.GroupSize)
+	for server, member := range n.members {
+		member.delay = siteRoundTrip
+		for keyIndex := range lookupCount {
+			n.putRecord(server, makeTestKey(keyIndex), makeTestRecord(server, makeTestKey(keyIndex), kv.Fragment, 1))
+		}
+	}
+	runLookups := func() []testLookup {
+		for keyIndex := range lookupCount {
+			n.startLookup(makeTestKey(keyIndex))
+			n.runFor(5 * time.Millisecond)
+		}
+		n.runFor(DefaultTimeout)
+		return n.lookups[len(n.lookups)-lookupCount:]
+	}
+	blocked := []*testMember{n.members[1], n.members[2]}
+	for _, member := range blocked {
+		member.withholdsData, member.streamFreeAt = true, n.now.Add(time.Hour)
+	}
+	runLookups()
+	streamCount := n.reader.counters[CountStreamRequests]
+	require.Less(t, getP99(runLookups()), siteRoundTrip*3/2)
+	require.Equal(t, streamCount, n.reader.counters[CountStreamRequests])
+
+	for _, member := range blocked {
+		member.withholdsData, member.streamFreeAt, member.readCount = false, 0, 0
+	}
+	runLookups()
+	for _, member := range blocked {
+		require.Greater(t, member.readCount, lookupCount/4, "reads after the stream has returned")
+	}
+}

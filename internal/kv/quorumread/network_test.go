@@ -38,6 +38,8 @@ type testMember struct {
 	readDatagramCount int
 	readAt            MonotonicTime
 	streamFreeAt      MonotonicTime
+	// withholdsData makes the member treat the Reader's address as unproven, so that all data needs the stream.
+	withholdsData bool
 }
 
 type delivery struct {
@@ -195,6 +197,8 @@ func (n *testNetwork) Send(server kv.ServerID, request *Request) {
 	if request.UseStream {
 		member.streamFreeAt = max(member.streamFreeAt, n.now).Add(n.streamInterval)
 		d.at, d.response.SentAt = d.at+member.streamFreeAt-n.now, 0
+	} else if member.withholdsData {
+		FitResponse(request, &d.response, 0)
 	} else if n.maxDataSize != 0 {
 		FitResponse(request, &d.response, n.maxDataSize)
 	}

@@ -201,7 +201,9 @@ func (p *readerPorts) Send(to kv.ServerID, borrowed *quorumread.Request) {
 	request.AcceptsFragment = request.AcceptsFragment && request.Operation == quorumread.OperationRead && w.GetFormat() >= kv.Format3
 	isAnswered := false
 	respond := func(response *quorumread.Response) {
-		if !request.UseStream {
+		if request.UseStream {
+			response.SentAt = 0
+		} else {
 			quorumread.FitResponse(&request, response, maxDatagramDataSize)
 		}
 		if response.Status == quorumread.StatusTooLarge {
