@@ -43,8 +43,7 @@ const (
 	maxZoneOperations = 4
 	// maxSlowExports is the number of exports to slow clients that run beside those.
 	maxSlowExports = 256
-	// anonymousBodyTimeout limits the wait of net/http for the unused body of a request without a token,
-	// during which the connection counts as busy and cannot be evicted.
+	// anonymousBodyTimeout limits the wait of net/http for the unused body of a request without a token.
 	anonymousBodyTimeout = 100 * time.Millisecond
 	// rejectionLogRate bounds the log lines per second that clients without a token can cause.
 	rejectionLogRate = 10

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/httpapi/httpserver"
 )
 
 const (
@@ -99,6 +100,7 @@ func (h *Handler) authorize(e *exchange, required access) error {
 		}
 	}
 	if e.credential != nil {
+		httpserver.MarkBusy(e.request)
 		if scope := &e.credential.Scope; required == accessCluster && !scope.AllowsCluster() || required != accessToken && !scope.AllowsMonitoring() {
 			return e.forbid("read the state of the cluster")
 		}

@@ -28,7 +28,7 @@ type (
 	bodyKey   struct{}
 )
 
-// addSocket is the http.Server.ConnContext.
+// addSocket returns ctx with the socket of conn.
 func addSocket(ctx context.Context, conn net.Conn) context.Context {
 	switch wrapper := conn.(type) {
 	case *tls.Conn:

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -12,24 +13,43 @@ import (
 	"github.com/stripedns/stripedns/internal/base/tcp"
 )
 
-// connectionTracker enforces the connection limit. A connection is busy from its complete request
-// header to the end of its response.
+// connectionTracker enforces the connection limit. A connection is busy from the call of MarkBusy
+// to the end of its response.
 type connectionTracker struct {
 	table *tcp.Table[net.Conn]
 	// open counts the connections whose goroutine still runs.
 	open sync.WaitGroup
-	// busy has a key for each busy connection.
-	busy         sync.Map
+	// busy has a key for each connection with a request in progress, and the value true after MarkBusy.
+	busy sync.Map
+	// isStopping makes every request in progress count as busy.
+	isStopping   atomic.Bool
 	evictedCount atomic.Uint64
 }
 
 func newConnectionTracker(maxCount int) *connectionTracker {
 	t := &connectionTracker{}
 	t.table = tcp.NewTable(tcp.Policy[net.Conn]{MaxCount: maxCount, Evict: t.evict, IsBusy: func(conn net.Conn) bool {
-		_, isBusy := t.busy.Load(conn)
-		return isBusy
+		isMarked, hasRequest := t.busy.Load(conn)
+		return hasRequest && (isMarked.(bool) || t.isStopping.Load())
 	}})
 	return t
+}
+
+// markBusyKey is the context key of the func() that marks a request's connection as busy.
+type markBusyKey struct{}
+
+// makeContext is the http.Server.ConnContext.
+func (t *connectionTracker) makeContext(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(addSocket(ctx, conn), markBusyKey{}, func() { t.busy.Store(conn, true) })
+}
+
+// MarkBusy protects the connection of request from eviction until its response ends. The handler calls it for an authenticated
+// client only, because any client can stall a request, by an incomplete body or an unread response. It does nothing for a
+// request of another server than Server.
+func MarkBusy(request *http.Request) {
+	if markBusy, isTracked := request.Context().Value(markBusyKey{}).(func()); isTracked {
+		markBusy()
+	}
 }
 
 // setState is the http.Server.ConnState.
@@ -40,7 +60,8 @@ func (t *connectionTracker) setState(conn net.Conn, state http.ConnState) {
 			t.evict(conn)
 		}
 	case http.StateActive:
-		t.busy.Store(conn, nil)
+		t.table.MarkActive(conn)
+		t.busy.Store(conn, false)
 	case http.StateIdle:
 		t.table.MarkActive(conn)
 		t.busy.Delete(conn)

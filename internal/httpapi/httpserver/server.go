@@ -84,7 +84,7 @@ func Listen(config Config, handler http.Handler) (*Server, error) {
 	limits := config.Limits
 	connections := newConnectionTracker(limits.MaxConnections)
 	return &Server{connectionTracker: connections, listener: listener, shutdownTimeout: limits.ShutdownTimeout, http: &http.Server{
-		Handler: recordArrivals(handler), ConnState: connections.setState, ConnContext: addSocket, MaxHeaderBytes: limits.MaxHeaderBytes,
+		Handler: recordArrivals(handler), ConnState: connections.setState, ConnContext: connections.makeContext, MaxHeaderBytes: limits.MaxHeaderBytes,
 		ReadHeaderTimeout: limits.HeaderTimeout, ReadTimeout: limits.ReadTimeout, WriteTimeout: limits.WriteTimeout, IdleTimeout: limits.IdleTimeout,
 		ErrorLog: slog.NewLogLogger(errorLogHandler{config.Logger.Handler()}, slog.LevelError),
 	}}, nil
@@ -105,6 +105,7 @@ func (s *Server) Run(ctx context.Context) error {
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.shutdownTimeout)
 	defer cancel()
 	// Shutdown would wait for connections that have not sent a request, such as a browser's spare ones.
+	s.isStopping.Store(true)
 	s.table.EvictIdle()
 	if s.http.Shutdown(shutdownContext) != nil {
 		_ = s.http.Close() // It cancels the contexts of the remaining requests.

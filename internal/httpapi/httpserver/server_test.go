@@ -62,6 +62,9 @@ func startServer(t *testing.T, edit func(*Config)) *testServer {
 
 func (s *testServer) ServeHTTP(_ http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == "/block" {
+		if !request.URL.Query().Has("anonymous") {
+			MarkBusy(request)
+		}
 		s.started <- struct{}{}
 		select {
 		case <-s.release:
@@ -147,6 +150,27 @@ func TestConnectionLimitSparesRequestsInProgress(t *testing.T) {
 	expectStatus(t, second, http.StatusOK)
 }
 
+// net/http answers the last two requests itself, and then waits for their bodies.
+func TestAnonymousRequestDoesNotHoldAConnectionAtTheLimit(t *testing.T) {
+	const stalledBody = " HTTP/1.1\r\nHost: test\r\nContent-Length: 10\r\n"
+	s := startServer(t, func(config *Config) { config.Limits.MaxConnections, config.Limits.ReadTimeout = 1, time.Hour })
+	blocked := s.connect(formatRequest("/block?anonymous"))
+	<-s.started
+	expectStatus(t, s.connect(formatRequest("/")), http.StatusOK)
+	expectClosed(t, blocked)
+	for request, statusCode := range map[string]int{
+		"OPTIONS *" + stalledBody + "Expect: 100-continue\r\n\r\n": http.StatusContinue,
+		"GET /" + stalledBody + "Expect: other\r\n\r\n":            http.StatusExpectationFailed,
+	} {
+		stalled := s.connect(request)
+		response, err := http.ReadResponse(bufio.NewReader(stalled), nil)
+		require.NoError(t, err)
+		require.Equal(t, statusCode, response.StatusCode)
+		expectStatus(t, s.connect(formatRequest("/")), http.StatusOK)
+		_ = response.Body.Close()
+	}
+}
+
 func TestShutdownFinishesRequestsInProgress(t *testing.T) {
 	s := startServer(t, func(config *Config) {
 		config.Limits.ShutdownTimeout, config.Limits.HeaderTimeout = time.Hour, time.Hour
@@ -157,6 +181,18 @@ func TestShutdownFinishesRequestsInProgress(t *testing.T) {
 	expectClosed(t, silent)
 	close(s.release)
 	expectStatus(t, busy, http.StatusOK)
+}
+
+func TestShutdownFinishesARequestThatIsNotAuthenticatedYet(t *testing.T) {
+	s := startServer(t, func(config *Config) {
+		config.Limits.ShutdownTimeout, config.Limits.HeaderTimeout = time.Hour, time.Hour
+	})
+	silent, blocked := s.connect(""), s.connect(formatRequest("/block?anonymous"))
+	<-s.started
+	s.stop()
+	expectClosed(t, silent)
+	close(s.release)
+	expectStatus(t, blocked, http.StatusOK)
 }
 
 func TestShutdownCancelsRequestsAfterItsTimeout(t *testing.T) {
