@@ -22,6 +22,7 @@ func TestSplitPointsOfASignedZoneCanBeDelegated(t *testing.T) {
 @ NS ns.invalid.
 hoster NS ns1.hoster
 $GENERATE 1-40 ns$.hoster A 192.0.2.$
+$GENERATE 1-300 host$.hoster A 192.0.2.1
 $GENERATE 1-40 host$.lab A 192.0.2.$
 $GENERATE 1-40 host$.emptied A 192.0.2.$
 `, origin))

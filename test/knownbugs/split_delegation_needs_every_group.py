@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A delegation with many hosts is split, which scatters the glue of its own name servers over the groups. Its referral then gets
+"""A delegation with over 3 KiB of hosts is split, which scatters the glue of its own name servers over the groups. Its referral then gets
 SERVFAIL while the group of any one of them has no quorum, although the delegation's own group is healthy.
 
 usage: split_delegation_needs_every_group.py BINARY [--control]
@@ -20,7 +20,7 @@ def check():
     cluster = RebootableCluster(10, 1, 'limits.exempt_networks=["10.99.0.0/24"]', "planned_servers=10\n")
     delegations = [f"hoster{index}.{ZONE}" for index in range(8)]
     records = "".join(f"{name} NS ns{index}.{name}\nns{index}.{name} A 192.0.2.{index}\n" for name in delegations for index in range(4))
-    records += "".join(f"host{index}.{name} A 198.51.100.{index}\n" for name in delegations for index in range(0 if IS_CONTROL else 250))
+    records += "".join(f"host{index}.{name} A 198.51.100.{index}\n" for name in delegations for index in range(0 if IS_CONTROL else 1000))
     cluster.import_zone(make_zone_text(records=records))
     time.sleep(3)
     groups = {name: locate_group(cluster, name) for name in delegations}

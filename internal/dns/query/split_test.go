@@ -104,6 +104,36 @@ func TestDelegationStaysWholeWithItsOwnNameServers(t *testing.T) {
 	require.Len(t, process.Store.ListItems(process.GetKey("example.").Zone()), 2)
 }
 
+func TestReferralWithManySmallHostsNeedsOnlyTheShardOfItsDelegation(t *testing.T) {
+	var records []string
+	for index := range 200 {
+		if records = append(records, fmt.Sprintf("host%d.child 300 A 192.0.2.1", index)); index < 4 {
+			records = append(records, fmt.Sprintf("child 300 NS host%d.child.example.", index))
+		}
+	}
+	imported, grown := querytest.NewCluster(t, makeZone("example.", records...)), querytest.NewCluster(t, makeZone("example."))
+	for _, record := range records {
+		grown.Update("example.", "add "+record)
+	}
+	grown.Coordinator.WaitForCleanups()
+	for _, writer := range []*querytest.Process{imported, grown} {
+		process, shardCount := writer.NewProcess(), writer.Store.GetShardCount()
+		healthyShard := writer.GetKey("child.example.").Shard(shardCount)
+		process.Store.ReadHook = func(key kv.Key) error {
+			if key.Shard(shardCount) != healthyShard {
+				return kv.ErrNoQuorum
+			}
+			return nil
+		}
+		start := dnswire.AppendStart(nil, 1, dnswire.FlagResponse, []byte(catalogtest.ParseName(t, "www.child.example.")), dns.TypeA, dns.ClassINET)
+		answer, err := process.NewResolver().Resolve(t.Context(), query.Question{Start: start, SizeLimit: 1232}, 1)
+		require.NoError(t, err)
+		var response dns.Msg
+		require.NoError(t, response.Unpack(answer.Message))
+		require.Len(t, response.Extra, 4)
+	}
+}
+
 // A new front end has to read the marker of a split point, and every lookup then reads its wildcard.
 func TestNamesResolveWithoutTheShardOfTheirSplitPoint(t *testing.T) {
 	writer := querytest.NewCluster(t, makeZone("example.", "*.co A 192.0.2.1"))

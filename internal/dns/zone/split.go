@@ -81,19 +81,20 @@ func CopyWithReceiptExpiry(value []byte, expiry int64) []byte {
 
 // ShouldSplit reports whether a stripe that is no anchor should become one, given its encoded size. A splitSize other
 // than 0 replaces SplitSize, and is then the only criterion. The glue of a delegation's own name servers does not
-// count until the stripe nears MaxStripeSize, because each referral needs all of it. With keepsDelegations, no name below a
-// delegation does.
+// count until the stripe nears MaxStripeSize, because each referral needs all of it. A split moves that glue to other groups, so only
+// the size of the other names splits such a delegation, and not their number. With keepsDelegations, no name below a delegation counts.
 func (s *Stripe) ShouldSplit(size, splitSize int, keepsDelegations bool) bool {
 	if size <= cmp.Or(splitSize, MinSplitSize) {
 		return false
 	}
 	isOwnServer := map[string]bool{}
-	hasChildren, movedSize, nameCount := false, 0, 0
+	hasChildren, needsGlue, movedSize, nameCount := false, false, 0, 0
 	for index := range s.Records {
 		record := &s.Records[index]
 		if len(GetStripeName(record.Name, len(s.Name))) == len(s.Name) {
 			if record.Type == typeNS {
 				isOwnServer[string(dnswire.AppendLower(nil, record.Data))] = true
+				needsGlue = needsGlue || hasFoldedSuffix(record.Data, s.Name)
 			}
 			continue
 		}
@@ -104,7 +105,7 @@ func (s *Stripe) ShouldSplit(size, splitSize int, keepsDelegations bool) bool {
 			nameCount++
 		}
 	}
-	isLarge := min(size, movedSize) > cmp.Or(splitSize, SplitSize) || splitSize == 0 && nameCount > maxUnsplitNames
+	isLarge := min(size, movedSize) > cmp.Or(splitSize, SplitSize) || splitSize == 0 && !needsGlue && nameCount > maxUnsplitNames
 	// One message can add 64 KiB.
 	return size > MaxStripeSize/2 && hasChildren || isLarge && (!keepsDelegations || len(isOwnServer) == 0)
 }

@@ -12,7 +12,7 @@ import (
 const (
 	referenceRegisterCount = 4
 	aliasTargetCount       = 3
-	// hostCount hosts split their delegation.
+	// hostCount hosts with labels of 63 bytes exceed zone.SplitSize, and so split their delegation.
 	hostCount = 48
 )
 
@@ -41,7 +41,7 @@ func (r *register) buildAliasRecords(value Value) []dns.RR {
 func (r *register) getProvider() string { return "provider-" + r.name }
 
 func (r *register) getHost(value Value) string {
-	return fmt.Sprintf("host%d.%s", value%hostCount, r.getProvider())
+	return fmt.Sprintf("host%059d.%s", value%hostCount, r.getProvider())
 }
 
 // buildHostedRecords returns a delegation with sibling glue, the provider's delegation and its glue, and then all hosts.

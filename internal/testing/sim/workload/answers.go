@@ -16,7 +16,7 @@ import (
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
-// The names of Answers, relative to the parent zone. "co" and the delegation "provider" have so many children that they are split.
+// The names of Answers, relative to the parent zone. "co" has so many children, and the delegation "provider" such large ones, that they are split.
 var (
 	hostNames       = []string{"ns.host", "ns1.provider", "ns2.provider", "ns.co"}
 	aliasNames      = []string{"www", "mail", "www.co", "*", "*.co"}
@@ -53,7 +53,7 @@ func (a *Answers) Prepare(f *world.FrontEnd) bool {
 		added := map[string][]string{"provider": {"NS ns1.provider", "NS ns.host"}}
 		for index := range 20 {
 			label := fmt.Sprint(strings.Repeat("p", 40), index)
-			added[label+".co"], added[label+".provider"] = []string{"A 192.0.2.1"}, []string{"A 192.0.2.1"}
+			added[label+".co"], added[label+".provider"] = []string{"A 192.0.2.1"}, []string{"TXT " + strings.Repeat("t", 120)}
 		}
 		for _, name := range slices.Concat(hostNames, aliasNames[:3], delegationNames) {
 			added[name] = a.drawRecords(name)
