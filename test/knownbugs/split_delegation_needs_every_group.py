@@ -20,7 +20,7 @@ def check():
     cluster = RebootableCluster(10, 1, 'limits.exempt_networks=["10.99.0.0/24"]', "planned_servers=10\n")
     delegations = [f"hoster{index}.{ZONE}" for index in range(8)]
     records = "".join(f"{name} NS ns{index}.{name}\nns{index}.{name} A 192.0.2.{index}\n" for name in delegations for index in range(4))
-    records += "".join(f"host{index}.{name} A 198.51.100.{index}\n" for name in delegations for index in range(0 if IS_CONTROL else 1000))
+    records += "".join(f"host{index}.{name} A 198.51.100.{index % 256}\n" for name in delegations for index in range(0 if IS_CONTROL else 1000))
     cluster.import_zone(make_zone_text(records=records))
     time.sleep(3)
     groups = {name: locate_group(cluster, name) for name in delegations}
