@@ -194,12 +194,13 @@ func (n *testNetwork) Send(server kv.ServerID, request *Request) {
 	if Serve(member.tables, &served, &d.response); request.Operation.IsRelayed() {
 		d.response.AsOf = 0
 	}
-	if request.UseStream {
+	switch {
+	case request.UseStream:
 		member.streamFreeAt = max(member.streamFreeAt, n.now).Add(n.streamInterval)
 		d.at, d.response.SentAt = d.at+member.streamFreeAt-n.now, 0
-	} else if member.withholdsData {
+	case member.withholdsData:
 		FitResponse(request, &d.response, 0)
-	} else if n.maxDataSize != 0 {
+	case n.maxDataSize != 0:
 		FitResponse(request, &d.response, n.maxDataSize)
 	}
 	d.response.MayBeLost = member.hasLostRecords && d.response.Kind == kv.Absent
