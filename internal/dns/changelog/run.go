@@ -3,6 +3,7 @@ package changelog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -13,7 +14,6 @@ import (
 	"github.com/stripedns/stripedns/internal/base/metrics"
 	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
-	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -26,8 +26,6 @@ const (
 	roundBurst = 3
 	// roundTimeout lets one round publish the largest backlog on a busy cluster.
 	roundTimeout = 10 * time.Minute
-	// commitTimeout bounds how long one zone whose apex is locked delays the others.
-	commitTimeout = 3 * time.Second
 )
 
 // Runner runs a Sequencer on the wall clock, and counts what it does.
@@ -58,14 +56,24 @@ func (r *Runner) Run(ctx context.Context) {
 			r.failedPauseCount.Add(1)
 		}
 	}
-	options.Commit = func(ctx context.Context, transaction update.Transaction) ([]kv.Index, error) {
-		ctx, cancel := context.WithTimeout(ctx, commitTimeout)
-		defer cancel()
-		return r.Options.Commit(ctx, transaction)
+	warnings := rate.Sometimes{Interval: time.Minute}
+	reportFailure := func(err error) {
+		r.failureCount.Add(1)
+		singleton.ReportProgress(ctx, "serials", err)
+		warnings.Do(func() { r.Logger.Warn("serials are delayed", "error", err) })
 	}
+	commits := &committer{
+		commit: r.Options.Commit, startTask: options.StartTask, running: map[kv.ZoneID]bool{}, slowAt: map[kv.ZoneID]time.Time{},
+		onFailure: func(id kv.ZoneID, err error) {
+			if served := r.Log.Catalog.GetState().FindZoneByID(id); served != nil && ctx.Err() == nil && !isRaiseRetried(err) {
+				reportFailure(fmt.Errorf("%w: raise the serial of zone %s: %w", ErrZoneDelayed, served.Name, err))
+			}
+		},
+	}
+	options.Commit = commits.commitSerial
 	sequencer := NewSequencer(r.Log, options)
 	interval := max(minRoundInterval, roundIntervalPerShard*time.Duration(r.Log.Catalog.GetState().ShardCount))
-	limiter, warnings := rate.NewLimiter(rate.Every(interval), roundBurst), rate.Sometimes{Interval: time.Minute}
+	limiter := rate.NewLimiter(rate.Every(interval), roundBurst)
 	r.lastSuccess.Store(time.Now().UnixNano())
 	defer r.lastSuccess.Store(0)
 	for limiter.Wait(ctx) == nil {
@@ -76,9 +84,7 @@ func (r *Runner) Run(ctx context.Context) {
 			r.lastSuccess.Store(time.Now().UnixNano())
 			singleton.ReportProgress(ctx, "serials", nil)
 		} else if ctx.Err() == nil && !errors.Is(err, errSuperseded) {
-			r.failureCount.Add(1)
-			singleton.ReportProgress(ctx, "serials", err)
-			warnings.Do(func() { r.Logger.Warn("serials are delayed", "error", err) })
+			reportFailure(err)
 		}
 		if !isBusy {
 			// The pause exceeds the limiter's interval, so that an idle sequencer regains its burst.

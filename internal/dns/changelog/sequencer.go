@@ -90,6 +90,8 @@ type Sequencer struct {
 	inherited []kv.ZoneID
 	// hasSkippedZone says that the cursor still promises a serial to a zone whose serial is fixed.
 	hasSkippedZone bool
+	// followsRaise is hasRaised of the previous round.
+	followsRaise bool
 	// hasRaised and zoneErr are the result of the running round.
 	hasRaised bool
 	zoneErr   error
@@ -106,7 +108,7 @@ func NewSequencer(log *Log, options Options) *Sequencer {
 // RunRound publishes what it can. isBusy says that the next round will probably find more. It needs kv.Format2.
 // After ErrZoneDelayed, the round is complete for all other zones.
 func (s *Sequencer) RunRound(ctx context.Context) (isBusy bool, err error) {
-	s.hasRaised, s.zoneErr = false, nil
+	s.followsRaise, s.hasRaised, s.zoneErr = s.hasRaised, false, nil
 	if err := s.checkCursor(ctx); err != nil {
 		return false, err
 	}
@@ -252,7 +254,7 @@ func (s *Sequencer) publishNewEvents(ctx context.Context) error {
 	s.ends, s.held = reading.Ends, held
 	if len(published) == 0 || !s.orderer.NeedsPause(s.log.getJournals(), held) {
 		// A serial that precedes a failed cursor needs a further one, which only a busy zone gets anyway.
-		if s.cursor = nil; storeRound() != nil {
+		if s.cursor = nil; !s.followsRaise && storeRound() != nil {
 			return storeRound()
 		}
 		return s.applyRound(ctx, round, published, true, storeRound)
@@ -395,7 +397,7 @@ func (s *Sequencer) recordResult(part *zoneRound) {
 	case errors.Is(err, errFixedSerial):
 		delete(s.unsealed, id)
 		s.hasSkippedZone = true
-	case err == nil || errors.Is(err, update.ErrStaleCatalog) || errors.As(err, new(*update.ConflictError)):
+	case err == nil || isRaiseRetried(err):
 		s.nextRaise[id], s.hasRaised = part.startedAt.Add(minSerialInterval), s.hasRaised || err == nil
 	default:
 		s.nextRaise[id], s.zoneErr = part.startedAt.Add(raiseRetryDelay), fmt.Errorf("raise the serial of zone %s: %w", part.zone.Name, err)
@@ -407,6 +409,11 @@ func (s *Sequencer) recordResult(part *zoneRound) {
 	if part.hasSealed {
 		s.options.OnSeal(id)
 	}
+}
+
+// isRaiseRetried reports whether err, a zoneRound.raiseErr, is a normal reason for another attempt.
+func isRaiseRetried(err error) bool {
+	return errors.Is(err, errCommitRunning) || errors.Is(err, update.ErrStaleCatalog) || errors.As(err, new(*update.ConflictError))
 }
 
 // findZone returns nil for a zone that has been replaced or deleted.

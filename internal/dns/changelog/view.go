@@ -47,14 +47,14 @@ func (l *Log) OpenView(ctx context.Context, served *catalog.Zone, pin func() err
 	if err := l.checkFirstSerial(ctx, before, served.ID); err != nil {
 		return nil, err
 	}
-	if err := pin(); err != nil {
-		return nil, err
-	}
 	apexKey := l.Catalog.GetState().MakeKey(served.ID, served.Layout.Apex)
 	apex, err := l.Store.Read(ctx, apexKey)
-	// The journal must show every change that this read does.
-	if err = cmp.Or(err, l.getJournals().WaitUntilVisible(ctx, []kv.Key{apexKey})); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("read the zone's apex: %w", err)
+	}
+	// The pin is a later entry in the log of the apex, so afterwards the journal shows every change that the read does.
+	if err := pin(); err != nil {
+		return nil, err
 	}
 	view := &View{changed: map[kv.Key]*changedStripe{}, start: before}
 	if err := l.visitChangesSince(ctx, served, before, view.addChange); err != nil {
