@@ -54,6 +54,7 @@ type Disk struct {
 	*markerFile
 	space    spaceManager
 	buffers  bufferUsage
+	queue    commitQueue
 	options  Options
 	thread   *sched.SyncThread
 	database *pebble.DB
@@ -71,7 +72,7 @@ func Open(options Options) (*Disk, error) {
 	if options.getDiskUsage == nil {
 		options.getDiskUsage = vfs.Default.GetDiskUsage
 	}
-	d := &Disk{options: options, thread: thread}
+	d := &Disk{options: options, thread: thread, queue: commitQueue{wakeups: make(chan struct{}, 1)}}
 	if err := d.openDatabase(); err != nil {
 		return nil, errors.Join(err, thread.Close())
 	}
@@ -151,10 +152,9 @@ func (d *Disk) Commit() error {
 	if d.batch.Empty() {
 		return nil
 	}
-	defer d.recoverFromLogFailure()
 	d.advanceSequence()
 	size := d.batch.Len()
-	err := errors.Join(d.batch.Commit(pebble.NoSync), d.batch.Close())
+	err := d.enqueueBatch(d.batch)
 	d.batch = d.database.NewBatch()
 	d.space.recordCommit(size)
 	d.buffers.committedBytes.Add(int64(size))
@@ -163,6 +163,9 @@ func (d *Disk) Commit() error {
 
 // Sync implements shard.Disk.
 func (d *Disk) Sync(marker shard.Marker) error {
+	if err := d.applyQueue(); err != nil {
+		return err
+	}
 	defer d.recoverFromLogFailure()
 	if err := d.database.LogData(nil, pebble.Sync); err != nil {
 		return err
@@ -181,15 +184,10 @@ func (d *Disk) recoverFromLogFailure() {
 	}
 }
 
-// NewSnapshot implements shard.Disk.
-func (d *Disk) NewSnapshot() shard.Snapshot {
-	return reader{d.database.NewSnapshot(), d.options.OnFailure}
-}
-
 // Close discards the uncommitted batch. All snapshots must be closed.
 func (d *Disk) Close() error {
 	d.space.close()
-	return errors.Join(d.closeDatabase(), d.closeMarker(), d.thread.Close())
+	return errors.Join(d.applyQueue(), d.closeDatabase(), d.closeMarker(), d.thread.Close())
 }
 
 type reader struct {

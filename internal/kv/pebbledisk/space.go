@@ -68,6 +68,7 @@ func (d *Disk) startSpaceManager() {
 			}
 		}
 	})
+	d.space.workers.Go(func() { d.applyLargeQueues(ctx) })
 	d.space.workers.Go(func() { d.reclaimRanges(ctx) })
 	d.space.workers.Go(func() { d.releaseIdleBuffers(ctx) })
 }
@@ -191,7 +192,7 @@ func (d *Disk) hasRoomForCompaction(ctx context.Context, tableSize int64, liveSi
 		return err == nil
 	}
 	// A compaction keeps the deleted keys that a snapshot can see.
-	if *liveSize > room || d.database.Metrics().Snapshots.Count > 0 {
+	if *liveSize > room || d.applyQueue() != nil || d.database.Metrics().Snapshots.Count > 0 {
 		return false
 	}
 	*liveSize = 0
@@ -207,6 +208,7 @@ func (d *Disk) estimateDeletedBytes() (total uint64) {
 	deleted := d.space.deleted
 	d.space.deleted = nil
 	d.space.mutex.Unlock()
+	_ = d.applyQueue() // It may hold the deletions. The next sync returns the error.
 	for _, keys := range deleted {
 		size, _ := d.database.EstimateDiskUsage(keys.lower, keys.upper) // OnFailure reports a failing disk.
 		total += size

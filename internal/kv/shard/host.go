@@ -184,7 +184,7 @@ func (h *Host) stopServing() {
 	for _, r := range h.replicas {
 		r.store.stopServing()
 	}
-	h.Pins.expire(func(*pin) bool { return true })
+	h.Pins.releaseAll()
 }
 
 // beginCall precedes input that may concern any replica.

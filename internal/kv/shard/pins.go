@@ -38,6 +38,9 @@ type pin struct {
 // Pins holds the pinned states of a server's shards. It is safe for concurrent use, so that an
 // export does not delay the Raft loop.
 type Pins struct {
+	// releases is held for reading by each call of Release.
+	releases sync.RWMutex
+
 	mutex sync.Mutex
 	pins  map[pinKey]*pin
 	now   time.Duration
@@ -131,7 +134,16 @@ func (p *Pins) TakeKeys(shards []kv.ShardID, zone kv.ZoneID) (keys []kv.Key, err
 
 // Release drops the pin id of every shard.
 func (p *Pins) Release(id kv.PinID) {
+	p.releases.RLock()
+	defer p.releases.RUnlock()
 	p.expire(func(held *pin) bool { return held.id == id })
+}
+
+// releaseAll returns once every snapshot is closed, also those that Release is closing.
+func (p *Pins) releaseAll() {
+	p.releases.Lock()
+	defer p.releases.Unlock()
+	p.expire(func(*pin) bool { return true })
 }
 
 func (p *Pins) tick(now time.Duration) {
@@ -142,14 +154,19 @@ func (p *Pins) tick(now time.Duration) {
 }
 
 func (p *Pins) expire(isExpired func(*pin) bool) {
+	var expired []*pin
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	for key, held := range p.pins {
 		if isExpired(held) {
 			delete(p.pins, key)
-			held.readers.Lock()
-			_ = held.snapshot.Close() // A snapshot holds no unsaved data.
-			held.readers.Unlock()
+			expired = append(expired, held)
 		}
+	}
+	p.mutex.Unlock()
+	// A reader may be waiting for the disk, and the Raft loop needs the mutex.
+	for _, held := range expired {
+		held.readers.Lock()
+		_ = held.snapshot.Close() // A snapshot holds no unsaved data.
+		held.readers.Unlock()
 	}
 }
