@@ -12,6 +12,9 @@ const maxElectionBackoff = 4
 // After minFailedTerms terms without a leader, each further one doubles the timeout, up to maxFailedTerms.
 const minFailedTerms, maxFailedTerms = 3, 9
 
+// electionSyncCount counts the candidate's sync and the voters', each of which may wait for one in flight.
+const electionSyncCount = 4
+
 // electionTimer decides when a follower campaigns, and which candidate it supports. It replaces
 // Raft's own timer, whose randomness cannot be seeded and whose ticks cannot pause.
 //
@@ -39,6 +42,8 @@ type electionTimer struct {
 	// hasDeferred says that campaignAt was postponed for another candidate. That happens once per
 	// timeout, so that a candidate which cannot win does not block the others.
 	hasDeferred bool
+	// voteEnd is when the election in which the member last voted would be over on fast disks; 0 if it has heard a leader since.
+	voteEnd time.Duration
 }
 
 // candidacy is a member's request for pre-votes.
@@ -64,7 +69,7 @@ func (t *electionTimer) restart(now time.Duration) {
 }
 
 func (t *electionTimer) recordLeaderContact(now time.Duration, term uint64) {
-	t.lastContactAt, t.lastContactTerm, t.campaignCount = now, term, 0
+	t.lastContactAt, t.lastContactTerm, t.campaignCount, t.voteEnd = now, term, 0, 0
 	t.restart(now)
 }
 
@@ -95,7 +100,21 @@ func (t *electionTimer) getSilence(now time.Duration) time.Duration { return now
 // getElectionDelay returns what the network and the disks add to an election: two round trips, the candidate's sync and the voters'.
 // Each sync may wait for one in flight. The limit keeps one stalled disk from prolonging the support of a failed candidate.
 func (t *electionTimer) getElectionDelay(roundTrip time.Duration) time.Duration {
-	return 2*roundTrip + 4*min(t.syncer.duration, t.tuning.ElectionTimeout)
+	return 2*roundTrip + electionSyncCount*min(t.syncer.duration, t.tuning.ElectionTimeout)
+}
+
+// recordVote starts the period of isVotePending. A leadership transfer has no pre-votes that would defer the campaigns. Its
+// candidate does not know how slow the disks of the voters are, and need not hurry, because they campaign if it fails.
+func (t *electionTimer) recordVote(now time.Duration, isForItself bool) {
+	t.voteEnd = now + t.tuning.getCandidacyDuration()
+	if isForItself && t.campaignCount == 0 {
+		t.voteEnd += 2 * t.tuning.getSlowTick()
+	}
+}
+
+// isVotePending reports whether the election in which the member last voted may still be waiting for syncs.
+func (t *electionTimer) isVotePending(now, roundTrip time.Duration) bool {
+	return t.voteEnd != 0 && now < t.voteEnd+2*roundTrip+electionSyncCount*t.syncer.getTypicalDuration(t.tuning)
 }
 
 // isDue reports whether to campaign. The timeout grows by the round trip in which a woken leader
@@ -105,6 +124,9 @@ func (t *electionTimer) getElectionDelay(roundTrip time.Duration) time.Duration 
 // The term rises only when a quorum is reachable. If that repeatedly gives no leader, the votes are
 // slower than the timeout, as they are with slow disks, and so the timeout must grow until they fit.
 func (t *electionTimer) isDue(now, roundTrip, lag time.Duration, term uint64) bool {
+	if t.isVotePending(now, roundTrip) {
+		return false
+	}
 	if failedCount := term - t.lastContactTerm; failedCount >= minFailedTerms {
 		now -= t.tuning.getTick() << min(failedCount, maxFailedTerms)
 	}

@@ -69,6 +69,9 @@ func (f *follower) admitPreVote(m *raftpb.Message) bool {
 	if f.raft.getLeader() != 0 || received.last.compare(f.store.getLastPosition()) < 0 {
 		return true // Raft refuses it.
 	}
+	if f.store.Vote != received.id && f.store.Vote != f.store.ID && f.election.isVotePending(f.env.now, f.getElectionRoundTrip()) {
+		return false
+	}
 	return f.election.admitCandidacy(f.env.now, f.getElectionRoundTrip(), received)
 }
 

@@ -37,6 +37,8 @@ type leader struct {
 	lateness       latenessScore
 	resignation    *resignationBackoff
 	resignationEnd time.Duration
+	// transferEnd is the time until which a new entry could make the candidate of a leadership transfer lose its election.
+	transferEnd time.Duration
 }
 
 func newLeader(node *raftNode, cache *valueCache, resignation *resignationBackoff) *leader {
@@ -63,7 +65,8 @@ func (l *leader) isLeading() bool {
 
 // canPropose reports whether the table is complete and Raft would accept an entry.
 func (l *leader) canPropose() bool {
-	return l.store.Applied >= l.firstIndex && l.isLeading() && l.raft.BasicStatus().LeadTransferee == 0 && !l.isResigning()
+	return l.store.Applied >= l.firstIndex && l.isLeading() && l.raft.BasicStatus().LeadTransferee == 0 && !l.isResigning() &&
+		l.env.now >= l.transferEnd
 }
 
 // submit also answers the resend of a pending write, unless this leader may be replaced soon. The sender then backs off, and

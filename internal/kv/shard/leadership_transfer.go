@@ -166,6 +166,8 @@ func (l *leader) transferLeadership(to RaftID) {
 	l.store.logger.Debug("transferring leadership", "server", l.raft.findServer(to))
 	l.env.Counters.LeadershipTransfers.Add(1)
 	l.activeAt = l.env.now
+	// Raft gives up after a fixed time, but the candidate asks for votes only after a sync, which may wait for one in flight.
+	l.transferEnd = l.env.now + l.env.tuning.ElectionTimeout + l.raft.getQuorumRoundTrip() + 2*l.store.syncer.getTypicalDuration(l.env.tuning)
 	l.activateStandbys()
 	l.raft.TransferLeader(uint64(to))
 	// Raft would wait for the member to acknowledge the whole log, which a standby is in no hurry to do.

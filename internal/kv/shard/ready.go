@@ -55,10 +55,12 @@ func (r *replica) flushRaft() (hasMoreWork bool) {
 func isMembershipChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 }
 
 func (r *replica) handleReady(ready raft.Ready) {
+	hasVoted := false
 	if ready.HardState != nil {
 		// A new commit index is saved with the next tick.
 		if r.store.Term != ready.GetTerm() || r.store.Vote != RaftID(ready.GetVote()) {
 			r.store.saveDurably()
+			hasVoted = ready.GetVote() != 0
 		}
 		r.store.Term, r.store.Vote, r.store.Commit = ready.GetTerm(), RaftID(ready.GetVote()), kv.Index(ready.GetCommit())
 	}
@@ -77,6 +79,9 @@ func (r *replica) handleReady(ready raft.Ready) {
 	r.store.log.store(ready.Entries, r.host.options.GetFormat())
 	r.advanceRestoreCheck()
 	r.updateRole()
+	if hasVoted && r.raft.getLeader() == 0 {
+		r.follower.election.recordVote(r.host.now, r.store.Vote == r.store.ID)
+	}
 	if ready.SoftState != nil && ready.Lead != 0 {
 		for _, probe := range r.probes.takeAll() {
 			r.submit(probe)

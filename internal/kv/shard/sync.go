@@ -25,6 +25,11 @@ type syncer struct {
 	startedAt, duration time.Duration
 }
 
+// getTypicalDuration returns the duration of the last sync, up to a limit that keeps a stall from lengthening the timers.
+func (s *syncer) getTypicalDuration(tuning *Tuning) time.Duration {
+	return min(s.duration, tuning.getSlowTick())
+}
+
 // replicaSync tracks which of one replica's writes are durable.
 type replicaSync struct {
 	syncer *syncer

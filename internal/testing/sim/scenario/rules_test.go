@@ -20,6 +20,9 @@ func suppress(file, condition string) patch {
 	return patch{file, condition, "!REMOVED && (" + condition + ")"}
 }
 
+// ignoreVotes removes the wait after a vote, which also covers the scenarios of the other rules for slow syncs.
+var ignoreVotes = insertBefore("kv/shard/election.go", "return t.voteEnd != 0", "if REMOVED { return false }")
+
 // allowJoining lets a lookup join a sent read r for which condition is true.
 func allowJoining(condition string) patch {
 	const original = "r.phase == phaseQueued"
@@ -312,10 +315,13 @@ var mutations = []mutation{
 	{"TestResignationIsPassedOn", []patch{insertBefore("kv/shard/follower.go", "f.raft.announceResignation()", "if REMOVED { return }")}},
 	{"TestWriteFollowsANewLeaderAtOnce", []patch{suppress("kv/shard/ready.go", "ready.SoftState != nil")}},
 	{"TestTimersFollowTheNetwork", []patch{suppress("kv/shard/roundtrip.go", "peer != nil && !peer.isSilent")}},
-	{"TestSlowSyncsDeposeNoNewLeader", []patch{insertBefore("kv/shard/election.go", "return 2*roundTrip +", "if REMOVED { return 2 * roundTrip }")}},
+	{"TestLeadershipReturnsInOneTermOnSlowDisks", []patch{ignoreVotes}},
+	{"TestSlowSyncsDeposeNoNewLeader", []patch{
+		insertBefore("kv/shard/election.go", "return 2*roundTrip +", "if REMOVED { return 2 * roundTrip }"), ignoreVotes,
+	}},
 	{"TestElectionOutlastsSlowSyncs", []patch{
 		insertAfter("kv/shard/election.go", "import (", `"github.com/stripedns/stripedns/internal/kv"`),
-		suppress("kv/shard/election.go", "failedCount >= minFailedTerms"),
+		suppress("kv/shard/election.go", "failedCount >= minFailedTerms"), ignoreVotes,
 	}},
 
 	// The remaining mutations bring back bugs that the simulator has found.
