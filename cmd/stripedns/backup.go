@@ -143,7 +143,7 @@ requires --with-credentials or --without-credentials.`,
 		if err := loadSecrets(session); err != nil {
 			return err
 		}
-		return reportRestore(backup.Restore(ctx, session.Zones, arguments[0], options))
+		return logChange(command, session, "", "", reportRestore(backup.Restore(ctx, session.Zones, arguments[0], options)))
 	})
 }
 

@@ -91,13 +91,17 @@ func markRunErrors(command *cobra.Command) {
 	}
 }
 
+func hasUnknownOutcome(err error) bool {
+	return errors.Is(err, kv.ErrUnknownOutcome) || errors.Is(err, catalog.ErrUnpublished)
+}
+
 // reportError prints err and returns the exit code.
 func reportError(ctx context.Context, command *cobra.Command, err error) int {
 	message, exitCode := err.Error(), exitFailure
 	switch {
 	case !errors.As(err, &runError{}):
 		message, exitCode = fmt.Sprintf("%s (see `%s --help`)", message, command.CommandPath()), exitUsage
-	case errors.Is(err, kv.ErrUnknownOutcome), errors.Is(err, catalog.ErrUnpublished):
+	case hasUnknownOutcome(err):
 		exitCode = exitUnknownOutcome
 	case ctx.Err() != nil && errors.Is(err, context.Canceled):
 		message = "interrupted"

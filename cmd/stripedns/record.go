@@ -125,7 +125,7 @@ func (o *recordOptions) withEdit(command *cobra.Command, newEdit func(contents [
 		} else {
 			version, err = applyEdit(ctx, session, target, edit)
 		}
-		if err == nil && o.isJSON {
+		if err = logChange(command, session, target.apex, target.name, err); err == nil && o.isJSON {
 			return printJSON(recordOutput{Zone: target.apex.String(), Version: version})
 		}
 		return printOnSuccess(err, "%s has version %s", target.name, version)

@@ -39,6 +39,7 @@ func newGatewayCommand() *cobra.Command {
 func withProcess(command *cobra.Command, role config.Role, options *daemon.Options) *cobra.Command {
 	path := addConfigFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		options.Hangups = daemon.CatchHangups()
 		loaded, _, err := provision.LoadProcess(*path)
 		if err != nil {
 			return err

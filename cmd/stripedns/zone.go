@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -65,7 +66,7 @@ server's changes, and accepts no update until "zone promote".`,
 			options.AcceptRisk = func(risk error) error { return confirmRisk(ctx, risk) }
 		}
 		summary, err := session.Zones.Import(ctx, source, options)
-		if err != nil {
+		if err := logChange(command, session, cmp.Or(catalog.Name(summary.Apex), catalog.Name(options.Origin)), "", err); err != nil {
 			return suggestReplace(err)
 		}
 		printSummary("imported zone %s: %d records\n", summary)
@@ -151,10 +152,11 @@ func newZoneDeleteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		deleteZone := session.Zones.DeleteZone
 		if *isForced {
-			return printOnSuccess(session.Zones.ForceDeleteZone(ctx, name), "deleted zone %s", name)
+			deleteZone = session.Zones.ForceDeleteZone
 		}
-		return printOnSuccess(session.Zones.DeleteZone(ctx, name), "deleted zone %s", name)
+		return printOnSuccess(logChange(command, session, name, "", deleteZone(ctx, name)), "deleted zone %s", name)
 	})
 }
 

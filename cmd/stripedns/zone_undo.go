@@ -63,7 +63,7 @@ interruption, repeat the command.`,
 				return err
 			}
 		}
-		return applyUndoPlan(ctx, session, plan, planned)
+		return logChange(command, session, served.Name, "", applyUndoPlan(ctx, session, plan, planned))
 	})
 }
 

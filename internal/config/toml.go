@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"cmp"
+	"encoding"
 	"errors"
 	"fmt"
 	"io"
@@ -128,8 +129,35 @@ func removeEqualKeys(table, defaults tomlTable) {
 	}
 }
 
-// Encode writes every key as TOML.
-func (c *Config) Encode(output io.Writer) error { return toml.NewEncoder(output).Encode(c) }
+// obsoleteKeys are accepted, but have no effect.
+var obsoleteKeys = []string{"delegate_lookups", "rebuild_throttle"}
+
+// Encode writes every key that has an effect as TOML, including the empty ones.
+func (c *Config) Encode(output io.Writer) error {
+	return toml.NewEncoder(output).Encode(copyWithEmptyKeys(reflect.ValueOf(*c)).Interface())
+}
+
+// copyWithEmptyKeys returns a copy of table whose tags lack omitempty.
+func copyWithEmptyKeys(table reflect.Value) reflect.Value {
+	var fields []reflect.StructField
+	var values []reflect.Value
+	for field, value := range table.Fields() {
+		key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+		if slices.Contains(obsoleteKeys, key) {
+			continue
+		}
+		if _, isText := value.Interface().(encoding.TextMarshaler); value.Kind() == reflect.Struct && !isText {
+			value = copyWithEmptyKeys(value)
+		}
+		fields = append(fields, reflect.StructField{Name: field.Name, Type: value.Type(), Tag: reflect.StructTag(fmt.Sprintf("toml:%q", key))})
+		values = append(values, value)
+	}
+	result := reflect.New(reflect.StructOf(fields)).Elem()
+	for index, value := range values {
+		result.Field(index).Set(value)
+	}
+	return result
+}
 
 // Edit rewrites the configuration file at path, without its comments.
 func Edit(path string, edit func(*Config) error) error {

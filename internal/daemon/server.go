@@ -42,6 +42,8 @@ type Options struct {
 	Stale bool
 	// ConfigPath is the file that SIGHUP reads again.
 	ConfigPath string
+	// Hangups is the result of CatchHangups.
+	Hangups <-chan os.Signal
 }
 
 // process holds what the front end and the storage of one process share.
@@ -73,7 +75,6 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 	if settings.Threads > 0 {
 		runtime.GOMAXPROCS(settings.Threads)
 	}
-	hangups := catchHangups()
 	// The runtime would otherwise end the process when the reader of its log has exited.
 	signal.Ignore(syscall.SIGPIPE)
 	p, err := openProcess(settings)
@@ -95,7 +96,7 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 
 	ctx, stop := p.delayShutdown(ctx, front)
 	defer stop()
-	go p.reloadOnHangup(ctx, hangups, options.ConfigPath)
+	go p.reloadOnHangup(ctx, options.Hangups, options.ConfigPath)
 	backContext, stopBack := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBack()
 	group, frontContext := errgroup.WithContext(ctx)

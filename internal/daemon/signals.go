@@ -35,8 +35,8 @@ func (p *process) reloadOnHangup(ctx context.Context, hangups <-chan os.Signal, 
 	}
 }
 
-// catchHangups keeps SIGHUP from ending the process.
-func catchHangups() <-chan os.Signal {
+// CatchHangups keeps SIGHUP from ending the process. Call it before the configuration is read.
+func CatchHangups() <-chan os.Signal {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	return hangups

@@ -19,6 +19,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/storageloop"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/audit"
+	"github.com/stripedns/stripedns/internal/ops/commandlog"
 	"github.com/stripedns/stripedns/internal/ops/presence"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
@@ -96,6 +97,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	responder.RestrictCatalog(s.allowsCatalogDatagram)
 	p.session.Routes.Serve()
 	p.session.ServeAttachments()
+	commandlog.Serve(peer, p.logger)
 	presence.Serve(peer, p.config.GatewaysPath(), p.isGatewayRevoked, p.logger)
 	var err error
 	if s.pings, err = peer.NewWriteClient(s.runner.HandlePingResponse); err != nil {

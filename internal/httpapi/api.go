@@ -19,8 +19,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
+	"github.com/stripedns/stripedns/internal/base/ratelimit"
 	"github.com/stripedns/stripedns/internal/base/slots"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/listener"
@@ -45,8 +45,6 @@ const (
 	maxSlowExports = 256
 	// anonymousBodyTimeout limits the wait of net/http for the unused body of a request without a token.
 	anonymousBodyTimeout = 100 * time.Millisecond
-	// rejectionLogRate bounds the log lines per second that clients without a token can cause.
-	rejectionLogRate = 10
 
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
@@ -90,7 +88,7 @@ type Handler struct {
 	bufferedBodyBytes bodyShares
 	patchCapacity     *semaphore.Weighted
 	spoolFiles        *semaphore.Weighted
-	rejectionLogs     *rate.Limiter
+	rejectionLogs     ratelimit.LogLimit
 	responseCounts    *prometheus.CounterVec
 	updateDuration    prometheus.Histogram
 }
@@ -102,7 +100,6 @@ func NewHandler(backend Backend) *Handler {
 		backend: backend, catalog: catalog, reader: rrset.Reader{Store: backend.Zones.Store, Catalog: catalog},
 		mux: http.NewServeMux(), authenticator: authenticator{catalog: catalog},
 		zoneOperations: slots.NewPool(maxZoneOperations, maxSlowExports),
-		rejectionLogs:  rate.NewLimiter(rejectionLogRate, rejectionLogRate),
 		patchCapacity:  semaphore.NewWeighted(patchCapacityBytes),
 		spoolFiles:     semaphore.NewWeighted(maxSpoolFiles),
 		responseCounts: prometheus.NewCounterVec(

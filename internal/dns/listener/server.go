@@ -22,9 +22,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/stripedns/stripedns/internal/base/overload"
+	"github.com/stripedns/stripedns/internal/base/ratelimit"
 	"github.com/stripedns/stripedns/internal/base/sched"
 	"github.com/stripedns/stripedns/internal/base/slots"
 	"github.com/stripedns/stripedns/internal/base/tcp"
@@ -93,7 +93,7 @@ type Server struct {
 	rateLimiter   *rateLimiter
 	replayGuard   *replayGuard
 	// rejectionLogs limits the log lines that unauthenticated clients cause.
-	rejectionLogs   *rate.Limiter
+	rejectionLogs   ratelimit.LogLimit
 	samplingWarning sync.Once
 	neighborGuard   *neighborGuard
 
@@ -124,7 +124,6 @@ func Listen(config Config, backend Backend) (*Server, error) {
 	s := &Server{
 		config: config, backend: backend, startedAt: time.Now(),
 		rateLimiter: newRateLimiter(config.RateLimit), replayGuard: newReplayGuard(maxReplayEntries),
-		rejectionLogs:            rate.NewLimiter(10, 100),
 		neighborGuard:            newNeighborGuard(backend.Logger),
 		updateSlots:              semaphore.NewWeighted(int64(config.MaxConcurrentUpdates)),
 		updateQueue:              newUpdateQueue(),

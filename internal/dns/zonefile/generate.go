@@ -39,12 +39,14 @@ func (p *parser) generateRecords(arguments [][]byte) error {
 	template := bytes.Join(arguments[1:], []byte{' '})
 	generator := parser{parserState: p.parserState, emit: p.emit}
 	if p.countGenerated != nil {
-		// One record is enough for the chunker, since a directive leaves no state behind.
+		// One record is enough for the chunker, since all have the same TTL.
 		err, stop = p.countGenerated(((stop-start)/step+1)*len(template)), start
 	}
 	for value := start; value <= stop && err == nil; value += step {
 		err = generator.parseTemplate(template, value)
 	}
+	// As in BIND, the next record can inherit the TTL, but not the owner.
+	p.ttl, p.ttlSource = generator.ttl, generator.ttlSource
 	return err
 }
 

@@ -118,6 +118,13 @@ func TestGenerate(t *testing.T) {
 		soaLine, "h00a.test. 300 IN A 192.0.2.9", "h00c.test. 300 IN A 192.0.2.11", `a.1.test. 60 IN MX 26 m\$\$.test.`)
 }
 
+func TestGeneratePassesItsTTLOn(t *testing.T) {
+	const records = "$GENERATE 1-1 h$ 70 A 192.0.2.$\nnext A 192.0.2.9\n"
+	generated := "h1.test. 70 IN A 192.0.2.1"
+	expectLines(t, fileHeader+records, soaLine, generated, "next.test. 300 IN A 192.0.2.9")
+	expectLines(t, soaLine+"\n$ORIGIN test.\n"+records, soaLine, generated, "next.test. 70 IN A 192.0.2.9")
+}
+
 func TestGenerateRemovesOneLevelOfQuotes(t *testing.T) {
 	expectLines(t, fileHeader+`$GENERATE 1-1 rack$ TXT "\"row $\" \"hall; b\""`, soaLine, `rack1.test. 300 IN TXT "row 1" "hall; b"`)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
+	"github.com/stripedns/stripedns/internal/ops/presence"
 )
 
 // CheckUpgrade returns the cluster's format, and an error that names each process that is not known
@@ -15,6 +16,12 @@ import (
 func (s *Session) CheckUpgrade(ctx context.Context) (kv.Format, error) {
 	if _, err := s.Catalog.Refresh(ctx); err != nil {
 		return 0, err
+	}
+	if s.Catalog.GetState().GetFormat() < kv.LatestFormat {
+		// An earlier report may be that of a gateway which has stopped since, or has returned to the old build.
+		if err := presence.WaitForNewReports(ctx, s.Routes); err != nil {
+			return 0, err
+		}
 	}
 	status := s.GetStatus(ctx)
 	if obstacles := listUpgradeObstacles(status); status.Format < kv.LatestFormat && len(obstacles) > 0 {

@@ -72,6 +72,19 @@ func List(ctx context.Context, routes *kvclient.Routes) []Report {
 	return Merge(callMetadataGroup(ctx, routes, listMethod, struct{}{}, listTimeout)...)
 }
 
+// WaitForNewReports returns once every recent report has been received during the call.
+func WaitForNewReports(ctx context.Context, routes *kvclient.Routes) error {
+	for start := time.Now(); ; {
+		elapsed := time.Since(start)
+		if !slices.ContainsFunc(List(ctx, routes), func(report Report) bool { return report.IsRecent() && report.Age >= elapsed }) {
+			return nil
+		}
+		if err := timeutil.Sleep(ctx, reportInterval/10); err != nil {
+			return err
+		}
+	}
+}
+
 // Merge returns the newest report of each gateway in lists, sorted by ID.
 func Merge(lists ...[]Report) []Report {
 	reports := slices.Concat(lists...)

@@ -151,14 +151,16 @@ func (i *Inventory) listFailureDomains() (domains [kv.GroupSize]string, err erro
 	return [kv.GroupSize]string(names), nil
 }
 
-// findDomain returns the index of name in domains, or -1. Letter case and surrounding spaces do not
+// findDomain returns the index of name in domains, or -1. Letter case and spaces do not
 // make another domain: otherwise one rack could hold two members of a group.
 func findDomain(domains []string, name string) int {
 	if index := slices.Index(domains, name); index >= 0 {
 		return index // A cluster of format 1 can have domains that differ in nothing else.
 	}
-	return slices.IndexFunc(domains, func(domain string) bool { return strings.EqualFold(domain, strings.TrimSpace(name)) })
+	return slices.IndexFunc(domains, func(domain string) bool { return strings.EqualFold(removeSpaces(domain), removeSpaces(name)) })
 }
+
+func removeSpaces(text string) string { return strings.Join(strings.Fields(text), "") }
 
 // addressOwners maps each HTTP and peer address to its process. DNS addresses are left out,
 // because processes may share an anycast address.
