@@ -122,7 +122,7 @@ func (f *follower) sendReport() {
 			f.last.Applied = current.Applied
 		}
 	}
-	if current == f.last && f.next == (report{}) {
+	if current == f.last && f.next == (report{}) || f.store.server.isDiskStalled() {
 		return
 	}
 	if leaderID := f.raft.getLeader(); leaderID != 0 {

@@ -75,7 +75,9 @@ func (h *Host) handleMessage(from kv.ServerID, sender diskPosition, m *message) 
 	case m.RelayedResponse != nil:
 		return h.handleRelayedResponse(m.RelayedResponse)
 	case m.Ping != nil:
-		h.send(from, message{Pong: m.Ping})
+		if !h.isDiskStalled() {
+			h.send(from, message{Pong: m.Ping})
+		}
 	case m.ArbiterQuery != nil:
 		h.send(from, message{Shard: m.Shard, ArbiterReply: h.arbiter.answerQuery(m.ArbiterQuery)})
 	case m.Pong != nil:

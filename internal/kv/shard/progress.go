@@ -108,6 +108,9 @@ func (t *progressTracker) countCurrent() int {
 	count := 0
 	for _, voter := range t.store.Membership.Voters {
 		peer := t.getPeer(voter.ID)
+		if voter.ID == t.store.ID && t.store.server.isDiskStalled() {
+			continue
+		}
 		isAwaited := t.env.now-t.heartbeatAt < t.env.tuning.ElectionTimeout && t.isQuiescent
 		if peer.Serving && peer.Counted && peer.Applied >= t.requiredIndex && (isAwaited || t.isResponsive(peer)) {
 			count++

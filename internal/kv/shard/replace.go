@@ -64,7 +64,9 @@ func (h *Host) Adopt(shard kv.ShardID, group kv.Group) error {
 	if h.disk.GetPressure() != DiskHasRoom {
 		return fmt.Errorf("the disk of server %d is too full for shard %d", h.options.Server, shard)
 	}
-	h.beginCall()
+	if h.beginCall(); h.isDiskStalled() {
+		return fmt.Errorf("server %d cannot take shard %d, because a sync of its disk hangs", h.options.Server, shard)
+	}
 	if h.measureMemory(); h.IsShortOfMemory() {
 		return fmt.Errorf("server %d has too little memory left for shard %d", h.options.Server, shard)
 	}

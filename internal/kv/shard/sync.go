@@ -11,6 +11,9 @@ import (
 // maxBatchSize is the size at which a batch is committed without a sync.
 const maxBatchSize = 128 << 10
 
+// stallSlowTicks is the duration of a sync from which the server counts as failed.
+const stallSlowTicks = 8
+
 // syncer is the group commit of a server. One sync is in flight at a time, outside the host's
 // loop, and covers the batches of all shards since the last. Only votes and the acknowledgements
 // of log entries wait for it, so a write meets one sync on its way, not one at every hop.
@@ -19,10 +22,18 @@ type syncer struct {
 	synced Marker
 	// isRequested says that something was written, since the last sync began, which must be durable.
 	isRequested bool
+	// isRunning says that the sync which began at startedAt has not finished.
+	isRunning bool
 	// peersDueAt is the time from which a sync stores the peers' counters again.
 	peersDueAt time.Duration
 	// The last sync began at startedAt, and the last finished one took duration.
 	startedAt, duration time.Duration
+}
+
+// isDiskStalled reports whether the sync in flight has hung. The server still answers lookups, but it cannot vote, store an entry or
+// complete a move. It therefore answers no ping, sends no report and takes no shard, so that its groups replace it.
+func (s *serverStore) isDiskStalled() bool {
+	return s.syncer.isRunning && s.env.now-s.syncer.startedAt >= stallSlowTicks*s.env.tuning.getSlowTick()
 }
 
 // getTypicalDuration returns the duration of the last sync, up to a limit that keeps a stall from lengthening the timers.
@@ -68,7 +79,7 @@ func (h *Host) commitWithCounter() {
 		h.rollbackDetector.save(h.disk)
 	}
 	h.commit()
-	h.syncer.isRequested, h.syncer.startedAt = false, h.now
+	h.syncer.isRequested, h.syncer.isRunning, h.syncer.startedAt = false, true, h.now
 	for _, r := range h.replicas {
 		r.store.syncing, r.store.unsyncedTicks = r.store.saved, 0
 	}
@@ -102,7 +113,7 @@ func (h *Host) FinishSync(marker Marker, err error) {
 		return
 	}
 	h.resumeTicks()
-	h.syncer.synced, h.syncer.duration = marker, h.now-h.syncer.startedAt
+	h.syncer.synced, h.syncer.isRunning, h.syncer.duration = marker, false, h.now-h.syncer.startedAt
 	h.Counters.Syncs.Add(1)
 	h.recordProvenIDs()
 	for _, r := range h.replicas {

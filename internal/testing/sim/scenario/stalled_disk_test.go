@@ -1,0 +1,58 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/testing/sim/world"
+)
+
+// stallInterval is the time in which a group must replace a member whose syncs hang.
+const stallInterval = 16 * time.Second
+
+func (c *cluster) stallSyncs(servers ...*world.Server) { c.delaySyncs(servers, time.Hour) }
+
+// The first of them is the leader.
+func TestMembersWhoseSyncsHangAreEvacuated(t *testing.T) {
+	c := newEvacuatingCluster(t)
+	c.startWriting()
+	for index, server := range []*world.Server{c.A, c.B, c.C} {
+		c.stallSyncs(server)
+		c.requireEpochAfter(stallInterval, kv.Epoch(index+1))
+	}
+	c.requireService()
+}
+
+func TestMemberWhoseSyncsHangIsNotCurrent(t *testing.T) {
+	c := newCluster(t)
+	c.startWriting()
+	for index, server := range []*world.Server{c.B, c.A} {
+		c.stallSyncs(server)
+		c.RunFor(stallInterval)
+		if actual, expected := getStatus(c.getLeader()).CurrentCount, kv.GroupSize-1-index; actual != expected {
+			t.Fatalf("%s %d members are current, expected %d", violationPrefix, actual, expected)
+		}
+	}
+	c.requireService()
+}
+
+// Either of the two spare servers in the domain of E may be asked first.
+func TestReceiverWhoseSyncsHangIsReplaced(t *testing.T) {
+	for _, index := range []int{kv.GroupSize, 2 * kv.GroupSize} {
+		c := newEvacuatingCluster(t)
+		c.stallSyncs(c.Servers[index])
+		c.E.Crash()
+		c.RunFor(attackInterval + stallInterval)
+		if m := c.GetMembership(dataShard); m.IsChanging() || m.Voters[c.E.Slot].Server != c.Servers[3*kv.GroupSize-index].ID {
+			t.Fatalf("%s the other spare server has not replaced E:%s", violationPrefix, c.DescribeShard(dataShard))
+		}
+	}
+}
+
+func TestSlowSyncsEvictNobody(t *testing.T) {
+	c := newEvacuatingCluster(t)
+	c.delaySyncs([]*world.Server{c.B}, 5*time.Second)
+	c.startWriting()
+	c.requireEpochAfter(time.Minute, 0)
+}

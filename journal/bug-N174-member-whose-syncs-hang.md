@@ -1,0 +1,14 @@
+# N174: a member whose syncs hang was never replaced
+
+**Found by** the independent check of the core. The syncs of three members of a group hung, 16 s apart. The group's updates and all serials
+stopped, and `status` reported a healthy cluster.
+
+**Cause.** Syncs run outside the storage loop, so such a server still answers pings and heartbeats, and applies what the others commit.
+Neither the failure detector nor the count of current members looked at its disk.
+
+**Fix.** While a sync has run for 8 s, the server answers no ping of its partners and sends no report to its leaders. They then evacuate it
+like any failed server, and count it as not current. It still answers lookups.
+
+**Cost.** A disk that takes over 10 s for one sync causes an evacuation.
+
+**Tests.** `TestMembersWhoseSyncsHangAreEvacuated`, `TestMemberWhoseSyncsHangIsNotCurrent` and `TestSlowSyncsEvictNobody`.
