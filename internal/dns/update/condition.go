@@ -85,6 +85,30 @@ func (e *execution) listConditionKeys(routed *plan) (keys []kv.Key) {
 	return keys
 }
 
+// hasApexCondition reports whether an update of several stripes has a condition on that of the apex. No leader
+// could tell whether outdateConditions applies.
+func (e *execution) hasApexCondition(routed *plan) bool {
+	return len(routed.keys) > 1 && slices.ContainsFunc(e.request.Conditions, func(condition Condition) bool {
+		return len(routed.layout.Route(condition.Name).Stripe) == len(routed.layout.Apex)
+	})
+}
+
+// outdateConditions keeps the conditions of an update that changes the zone from holding for its retry, also where the update
+// sets a stripe to its present records. The first mutations are those of routed.keys.
+func (e *execution) outdateConditions(routed *plan, mutations []Mutation) (err error) {
+	conditionKeys := slices.SortedFunc(slices.Values(e.listConditionKeys(routed)), kv.Key.Compare)
+	for index := 0; index < len(routed.keys) && err == nil; index++ {
+		mutation := &mutations[index]
+		if _, hasCondition := slices.BinarySearchFunc(conditionKeys, mutation.Key, kv.Key.Compare); hasCondition && routed.operations[index].HasChanges {
+			// The release of an exclusive lock raises the version.
+			if mutation.Kind = MutationSwap; len(mutation.Value) > 0 && zone.HasOnlyNewSerial(mutation.Value) {
+				mutation.Value, err = zone.CopyWithoutContentVersion(mutation.Value, routed.layout.Apex)
+			}
+		}
+	}
+	return err
+}
+
 // findStaleCondition returns the failure of a condition that a read refutes, or nil. A transaction
 // that fails raises the versions of its stripes, so stale writers would make current ones fail too.
 // A signed message is left to the shards, because its refusal needs a receipt, and the change may be its own.

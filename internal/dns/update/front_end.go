@@ -21,7 +21,7 @@ import (
 // a signature, or that takes a counter of a split point from or to zero: it reads the stripes, applies the operations,
 // adds the counters and signatures, and commits the result on the condition that nothing read has changed.
 // It does the same for updates that share a transaction (joint.go), that have a prerequisite on the SOA record's data, that make a
-// very large change of one stripe, or that name several stripes and compare a use count (use_count.go).
+// very large change of one stripe, or that name several stripes and have a condition on the apex or on a use count (use_count.go).
 
 // maxConflictDelay bounds the random wait before an edit that lost a race is repeated.
 const maxConflictDelay = 32 * time.Millisecond
@@ -46,7 +46,7 @@ func (e *execution) applyPlan(ctx context.Context, routed *plan) ([]kv.Index, er
 
 func (e *execution) applyAtLeadersOrFrontEnd(ctx context.Context, routed *plan) ([]kv.Index, error) {
 	_, canCountUses := e.request.makeUseCountHeader(routed)
-	if canCountUses && e.request.NextSOA == nil && !routed.hasLargeOperation() &&
+	if canCountUses && !e.hasApexCondition(routed) && e.request.NextSOA == nil && !routed.hasLargeOperation() &&
 		(routed.layout.Chain == nil || mayBeUnsigned(routed.layout, e.request.Update)) {
 		if versions, err := e.applyAtLeaders(ctx, routed.restrictForLeaders()); !isLostRace(err) {
 			return versions, err
@@ -145,8 +145,9 @@ func (e *execution) applyAtFrontEnd(ctx context.Context, j *joint) error {
 		if increments, err = e.compareUseCounts(ctx, routed); err == nil {
 			txn, err = e.completeChanges(ctx, routed, changes)
 		}
-		if slices.ContainsFunc(changes, func(change zone.ValueChange) bool { return !bytes.Equal(change.Old, change.New) }) {
+		if err == nil && slices.ContainsFunc(changes, func(change zone.ValueChange) bool { return !bytes.Equal(change.Old, change.New) }) {
 			txn.Mutations = append(txn.Mutations, increments...)
+			err = e.outdateConditions(routed, txn.Mutations)
 		}
 	default:
 		txn, err = newSwaps(routed.state, routed.zone, changes), e.findStaleCondition(ctx, routed)

@@ -147,6 +147,16 @@ func HasOnlyNewSerial(value []byte) bool {
 	return getContentVersion(view.storedAt) != 0
 }
 
+// CopyWithoutContentVersion returns an apex stripe for which HasOnlyNewSerial holds as one that matches no earlier version.
+func CopyWithoutContentVersion(value, apex []byte) ([]byte, error) {
+	stripe, err := new(Decoder).Decode(value, apex)
+	if err != nil {
+		return nil, err
+	}
+	stripe.StoredAt = FixedSerial
+	return stripe.AppendValue(nil, apex)
+}
+
 // MatchesVersion reports whether the stripe of value and version is unchanged since it had the version
 // expected. A new serial is no change, or else no condition on the apex would survive an update elsewhere.
 func MatchesVersion(value []byte, version, expected kv.Index) bool {

@@ -120,6 +120,10 @@ func (r *Evaluator) releaseLock(entry kv.Entry, held *lock, owner *Owner, isComm
 	if isCommitted && held.hasChange() && held.owners[0] == *owner && !r.IsDerived(held.newValue) {
 		r.RecordChange(entry, held.oldValue, held.newValue, owner.getJournalID())
 	}
+	// The key may pass to the next owner without being stored plainly. A condition of owner must not hold for a retry then.
+	if isCommitted && held.isExclusive && !held.hasChange() && held.owners[0] == *owner {
+		held.oldVersion = entry.GetIndex()
+	}
 	return held.release(owner, isCommitted, r.ReleaseReservation)
 }
 
