@@ -20,6 +20,15 @@ instead. Beside a steady stream of failing updates, it would only have turned NX
 **What remains.** The version of a name still rises with another update's lock on its stripe, as `docs/api.md` says, so `if_version`
 can get 412 without a change of the records.
 
+**Failed attempt at the rest.** A version is the index of the entry that stored the value, and a release must store it again. In a prototype, the release
+of an unchanged stripe left a lock without owners, which holds the old version. `TestKnownBugN18FailedUpdateOutdatesAVersion` passed, but two things were worse:
+
+- The retry of an update whose condition is on a name that it leaves unchanged always applied twice, which loses data ([N182](bug-N182-retry-with-an-unchanged-name.md)).
+- The lock stayed until the next change of its stripe, so that nine tests which require that no lock remains failed, and one that compares an apex with its mirrors.
+
+Keeping the version only after an abort avoids the first. The second stays, and breaks the promise that the locks of a crashed front end are removed. The
+old version could instead be stored in the stripe, but the conditions of signed updates and of mirrors compare its bytes.
+
 **Cost.** An update with an SOA prerequisite takes one more round of reads, and one wait for the sequencer less.
 
 **Tests.** `TestSOAPrerequisiteHoldsBesideAnUpdateThatFails` and `TestSOAPrerequisiteHoldsBesideASplit`.
