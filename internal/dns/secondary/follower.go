@@ -80,7 +80,11 @@ type followedZone struct {
 // Run follows the zones until ctx is done. It refreshes each of them first, since a NOTIFY may have been missed.
 func (f *Follower) Run(ctx context.Context) {
 	f.mutex.Lock()
-	f.ctx, f.zones, f.primaries = ctx, map[catalog.Name]*followedZone{}, map[netip.AddrPort]*primaryState{}
+	f.ctx, f.zones = ctx, map[catalog.Name]*followedZone{}
+	// A silent primary makes the service move often, so the timeouts of an earlier run still count.
+	if f.primaries == nil {
+		f.primaries = map[netip.AddrPort]*primaryState{}
+	}
 	f.mutex.Unlock()
 	var previous *catalog.State
 	for timeutil.Sleep(ctx, tickInterval) == nil {
@@ -173,7 +177,9 @@ func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed 
 		return errNotSecondary
 	}
 	f.loadStatus(ctx, served, followed)
-	result, err := f.refreshFromAny(ctx, served, followed.isAnsweringNotify)
+	var work zoneWork
+	defer work.release()
+	result, err := f.refreshFromAny(ctx, served, followed.isAnsweringNotify, &work)
 	if ctx.Err() != nil || !singleton.IsAssigned(ctx, name.String()) {
 		return err
 	}

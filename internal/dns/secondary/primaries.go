@@ -1,6 +1,7 @@
 package secondary
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,11 +30,20 @@ type primaryState struct {
 	slots *semaphore.Weighted
 	// silentUntil is the end of the silentInterval after the last timeout. It is zero if a later request had none.
 	silentUntil time.Time
+	// responsive is done while silentUntil is not zero.
+	responsive       context.Context
+	cancelResponsive context.CancelFunc
+}
+
+func (p *primaryState) resetTimeout() {
+	p.silentUntil = time.Time{}
+	p.responsive, p.cancelResponsive = context.WithCancel(context.Background())
 }
 
 func (f *Follower) getPrimaryLocked(address netip.AddrPort) *primaryState {
 	if f.primaries[address] == nil {
 		f.primaries[address] = &primaryState{slots: semaphore.NewWeighted(maxRefreshesPerPrimary)}
+		f.primaries[address].resetTimeout()
 	}
 	return f.primaries[address]
 }
@@ -42,22 +52,28 @@ func (f *Follower) getPrimaryLocked(address netip.AddrPort) *primaryState {
 func (f *Follower) recordResponse(address netip.AddrPort, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	primary := f.getPrimaryLocked(address)
-	if primary.silentUntil = (time.Time{}); errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
+	switch primary := f.getPrimaryLocked(address); {
+	case errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded):
 		primary.silentUntil = time.Now().Add(silentInterval)
+		primary.cancelResponsive()
+	case !primary.silentUntil.IsZero() && !errors.Is(err, context.Canceled):
+		primary.resetTimeout()
 	}
-}
-
-func (f *Follower) hasTimedOut(address netip.AddrPort) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return !f.getPrimaryLocked(address).silentUntil.IsZero()
 }
 
 func (f *Follower) isSilent(address netip.AddrPort) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return time.Now().Before(f.getPrimaryLocked(address).silentUntil)
+}
+
+// sortByTimeout puts the primary first whose last timeout is the oldest.
+func (f *Follower) sortByTimeout(addresses []netip.AddrPort) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	slices.SortStableFunc(addresses, func(a, b netip.AddrPort) int {
+		return f.getPrimaryLocked(a).silentUntil.Compare(f.getPrimaryLocked(b).silentUntil)
+	})
 }
 
 // errPostponed means that a primary has timed out for another zone, so that the zone asks its other primaries first.
@@ -68,11 +84,14 @@ var errUnassigned = errors.New("another server follows the zone")
 // refreshFromAny refreshes from the first primary that succeeds, and then from each later one that has a newer
 // serial. A NOTIFY may have come from any of them (RFC 1996, section 3.11), and the first may have stopped changing.
 // While the zone's time to expiry is reduced, it also asks those with an equal serial, which may report more.
-func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isNotified bool) (_ confirmation, err error) {
+func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isNotified bool, work *zoneWork) (_ confirmation, err error) {
 	addresses, needsRepetition := slices.Clone(served.GetSettings().Primary.Addresses), false
 	for index, listedCount := 0, len(addresses); index < len(addresses); index++ {
+		if index == listedCount {
+			f.sortByTimeout(addresses[index:])
+		}
 		address := addresses[index]
-		result, attemptErr := f.refreshInSlot(ctx, served, address, listedCount > 1 && index < listedCount)
+		result, attemptErr := f.refreshInSlot(ctx, served, address, listedCount > 1 && index < listedCount, work)
 		if errors.Is(attemptErr, errPostponed) {
 			addresses = append(addresses, address)
 			continue
@@ -96,7 +115,7 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isN
 				needsRepetition = needsRepetition || err != nil
 				continue
 			}
-			switch newer, err := f.refreshInSlot(ctx, served, fallback, false); {
+			switch newer, err := f.refreshInSlot(ctx, served, fallback, false, work); {
 			case err == nil && newer.hasNewSerial:
 				result = newer
 			case err == nil:
@@ -112,26 +131,47 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isN
 	return confirmation{}, err
 }
 
-func (f *Follower) refreshInSlot(ctx context.Context, served *catalog.Zone, address netip.AddrPort, mayPostpone bool) (confirmation, error) {
-	if mayPostpone && f.hasTimedOut(address) {
-		return confirmation{}, errPostponed
+// zoneWork keeps a zone on this server during one attempt, from its first slot on, except while it waits for another.
+type zoneWork struct{ end func() }
+
+func (w *zoneWork) release() {
+	if w.end != nil {
+		w.end()
+		w.end = nil
 	}
+}
+
+func (f *Follower) refreshInSlot(
+	ctx context.Context, served *catalog.Zone, address netip.AddrPort, mayPostpone bool, work *zoneWork,
+) (confirmation, error) {
 	f.mutex.Lock()
-	slots := f.getPrimaryLocked(address).slots
+	primary := *f.getPrimaryLocked(address)
 	f.mutex.Unlock()
-	if err := slots.Acquire(ctx, 1); err != nil {
-		return confirmation{}, err
-	}
-	defer slots.Release(1)
-	if mayPostpone && f.hasTimedOut(address) {
+	isPostponed := func() bool { return mayPostpone && primary.responsive.Err() != nil }
+	if isPostponed() {
 		return confirmation{}, errPostponed
 	}
-	// A refresh that still waits for its slot has no progress to lose.
-	endWork := singleton.BeginWork(ctx, served.Name.String())
-	if endWork == nil {
-		return confirmation{}, errUnassigned
+	if !primary.slots.TryAcquire(1) {
+		// A refresh that waits for its slot has no progress to lose, and the refreshes before it may each take a timeout.
+		work.release()
+		waitContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if mayPostpone {
+			defer context.AfterFunc(primary.responsive, cancel)()
+		}
+		if err := primary.slots.Acquire(waitContext, 1); err != nil {
+			return confirmation{}, cmp.Or(ctx.Err(), errPostponed)
+		}
 	}
-	defer endWork()
+	defer primary.slots.Release(1)
+	if isPostponed() {
+		return confirmation{}, errPostponed
+	}
+	if work.end == nil {
+		if work.end = singleton.BeginWork(ctx, served.Name.String()); work.end == nil {
+			return confirmation{}, errUnassigned
+		}
+	}
 	result, err := f.refreshFrom(ctx, served, NewServer(served.GetSettings().Primary, address, f.GetSources()...))
 	f.recordResponse(address, err)
 	return result, err

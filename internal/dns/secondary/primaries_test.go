@@ -109,7 +109,7 @@ func TestPrimaryThatHasTimedOutIsAskedLast(t *testing.T) {
 
 	follower.primaries[first].silentUntil = time.Now()
 	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, &followedZone{}))
-	require.False(t, follower.hasTimedOut(first), "a serial query has succeeded")
+	require.Zero(t, follower.primaries[first].silentUntil, "a serial query has succeeded")
 }
 
 func TestNotifyReachesAPrimaryThatHasTimedOut(t *testing.T) {

@@ -1,0 +1,72 @@
+package secondary
+
+import (
+	"context"
+	"net/netip"
+	"os"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/base/singleton"
+	"github.com/stripedns/stripedns/internal/catalog"
+)
+
+// The refreshes of other zones hold every slot of a silent primary, and one of them times out.
+func TestTimeoutEndsTheWaitForASlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		follower, address := newFixture(t).newFollower(), netip.MustParseAddrPort("127.0.0.1:1")
+		require.True(t, follower.getPrimaryLocked(address).slots.TryAcquire(maxRefreshesPerPrimary))
+		results := make(chan error, 2)
+		for _, mayPostpone := range []bool{true, false} {
+			go func() {
+				_, err := follower.refreshInSlot(t.Context(), &catalog.Zone{}, address, mayPostpone, &zoneWork{})
+				results <- err
+			}()
+		}
+		synctest.Wait()
+		follower.recordResponse(address, os.ErrDeadlineExceeded)
+		synctest.Wait()
+		require.Len(t, results, 1)
+		require.ErrorIs(t, <-results, errPostponed)
+	})
+}
+
+func TestPrimaryWithTheOldestTimeoutIsAskedFirst(t *testing.T) {
+	f := newFixture(t)
+	first, fallback := startPrimary(t, func(uint16) int { return 3 }), startPrimary(t, func(uint16) int { return 2 })
+	require.NoError(t, f.followPrimaries(1, first, fallback))
+	follower := f.newFollower()
+	follower.recordResponse(first, os.ErrDeadlineExceeded)
+	follower.recordResponse(fallback, os.ErrDeadlineExceeded)
+	follower.primaries[fallback].silentUntil = time.Now()
+	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, &followedZone{}))
+	require.Equal(t, "serial 2, 0 old", f.describeZone())
+}
+
+func TestTimeoutsOutlastARunOfTheFollower(t *testing.T) {
+	follower, address := newFixture(t).newFollower(), netip.MustParseAddrPort("127.0.0.1:1")
+	follower.recordResponse(address, os.ErrDeadlineExceeded)
+	follower.recordResponse(address, context.Canceled)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	follower.Run(ctx)
+	require.True(t, follower.isSilent(address))
+}
+
+// The next server would begin with the first primary again, and the service may have moved before that has failed there too.
+func TestRefreshReachesItsFallbackAfterAMove(t *testing.T) {
+	f, isRequested, isReleased := newFixture(t), make(chan struct{}), make(chan struct{})
+	waitForRelease := sync.OnceFunc(func() { close(isRequested); <-isReleased })
+	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { waitForRelease(); return 0 }), startPrimary(t, func(uint16) int { return 2 })))
+	service := &singleton.Service{Run: func(ctx context.Context) { _ = f.newFollower().refreshZone(ctx, f.served.Name, &followedZone{}) }}
+	service.Update(t.Context(), singleton.View{IsEligible: true})
+	<-isRequested
+	service.Update(t.Context(), singleton.View{IsEligible: true, Others: []singleton.State{{IsRunning: true, IsPreferred: true}}})
+	close(isReleased)
+	service.Wait()
+	require.Equal(t, "serial 2, 0 old", f.describeZone())
+}
