@@ -7,7 +7,7 @@
 **Cause.** A page without any answer kept its place among the four in flight for 4 s, and did so again each time that it was started anew.
 
 **Fix.** The 4 s count from the first request since any page arrived, so they end for all shards together. A shard that has given a page up does not wait again.
-A page that is no longer awaited, or took over 4 s, no longer lengthens the measured interval.
+A page that took over 4 s no longer lengthens the measured interval. Leaving out those that are no longer awaited was part of N175.
 
 **Attempt that failed.** Waiting only for sources that answer pings brought the collapse back, because the pings queue behind the pages.
 

@@ -74,7 +74,7 @@ func Open(options Options) (*Host, error) {
 	h.tuning, h.nextTick = &h.options.Tuning, h.now
 	h.roundTrips = roundTripMeter{tuning: h.tuning, peers: map[kv.ServerID]*peerRoundTrip{}}
 	h.failures = failureDetector{tuning: h.tuning, partners: map[kv.ServerID]*partner{}, updatedAt: h.now, connectedSince: h.now}
-	h.pageLink = pageLink{tuning: h.tuning}
+	h.pageLink = pageLink{tuning: h.tuning, unanswered: map[kv.ServerID]unansweredRequests{}}
 	h.evacuator.rounds = map[vacancy]offerRound{}
 	h.scanner = scanner{host: h, nextScrubAt: h.now + h.tuning.ScrubPause}
 	if h.fail(h.load()) || h.fail(h.checkMarker()) {

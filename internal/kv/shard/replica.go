@@ -79,6 +79,7 @@ func (r *replica) handleMessage(from kv.ServerID, m *message) error {
 	case m.Page != nil:
 		r.store.markDamaged(m.DamagedAt)
 		r.pausePages(m.PagePause)
+		r.host.pageLink.recordReply(from)
 		r.scan.handlePage(m.Page)
 	case r.raft != nil && m.To == r.store.ID:
 		r.raft.routes[m.From] = from

@@ -61,8 +61,15 @@ func (p *pageScanner) sendPageRequests(count int) {
 		// The member that this learner replaces is a source too.
 		ownSlot = kv.GroupSize
 	}
+	limit := maxPagesInFlight + 1
+	if p.isEvacuating() {
+		limit = maxEvacuationPages + 1
+	}
 	for _, slot := range p.page.selectSources(p.env.now, p.env.options.Random, ownSlot, count) {
-		p.env.send(p.store.Membership.Voters[slot].Server, message{Shard: p.store.shard, PageRequest: new(p.page.request)})
+		// A request that is not admitted counts as lost.
+		if source := p.store.Membership.Voters[slot].Server; p.env.pageLink.admitRequest(p.env.now, source, limit) {
+			p.env.send(source, message{Shard: p.store.shard, PageRequest: new(p.page.request)})
+		}
 	}
 }
 

@@ -225,6 +225,7 @@ var mutations = []mutation{
 	{"TestRestartedServerOffersAgain", []patch{weaken("kv/shard/evacuation.go", "r.store.hasServed && failedAt > h.rollbackDetector.startedAt")}},
 	{"TestEvacuatedServerHelpsAGroupWithAStoppedMember", []patch{suppress("kv/shard/evacuation.go", "p.stoppedRun != 0")}},
 	{"TestRebuildOverASlowLinkRepeatsFewPages", []patch{suppress("kv/shard/scan.go", "p.mayBeQueued()")}},
+	{"TestInterruptedRebuildOverASlowLinkRepeatsFewPages", []patch{suppress("kv/shard/page_link.go", "requests.count >= limit")}},
 	{"TestSilentSourcesDelayNoOtherRebuild", []patch{
 		{"kv/shard/scan.go", "isRecent && !p.rebuild.isStalled", "(REMOVED && p.env.now-f.attemptAt < link.getMaxInterval() || isRecent && !p.rebuild.isStalled)"},
 	}},

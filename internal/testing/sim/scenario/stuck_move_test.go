@@ -150,7 +150,22 @@ func TestMoveEndsWhenTheReceiverRunsOutOfSpace(t *testing.T) {
 
 // The three copies of a page take several retry delays on the link of E.
 func TestRebuildOverASlowLinkRepeatsFewPages(t *testing.T) {
-	const shardCount, valueSize, bytesPerSecond = 12, 100_000, 100_000
+	rebuildOverASlowLink(t, 12, 100_000, 100_000, func(*cluster) {})
+}
+
+// The requests of E wait in its connections during the interruption, and the sources then answer each.
+func TestInterruptedRebuildOverASlowLinkRepeatsFewPages(t *testing.T) {
+	rebuildOverASlowLink(t, 40, 300_000, 500_000, func(c *cluster) {
+		sources := []*world.Server{c.A, c.B, c.C, c.D}
+		c.RunFor(3 * time.Second)
+		c.setLinks([]*world.Server{c.E}, sources, world.Buffering)
+		c.RunFor(8 * time.Second)
+		c.setLinks([]*world.Server{c.E}, sources, world.Connected)
+	})
+}
+
+// rebuildOverASlowLink calls interrupt after E has started with an empty disk.
+func rebuildOverASlowLink(t *testing.T, shardCount, valueSize, bytesPerSecond int, interrupt func(*cluster)) {
 	c := newClusterWithGroups(t, 1, slices.Repeat([]kv.Group{firstGroup}, shardCount-1))
 	for id := range kv.ShardID(shardCount) {
 		write := kv.Write{Kind: kv.WriteCompareAndSwap, Key: kv.MakeShardKey(kv.ProbeZone, id+1, shardCount, 0), Data: make([]byte, valueSize)}
@@ -160,6 +175,7 @@ func TestRebuildOverASlowLinkRepeatsFewPages(t *testing.T) {
 	c.emptyDisks(c.E)
 	c.Network.LimitBandwidth(c.E.GetNode(), bytesPerSecond)
 	c.E.Start()
+	interrupt(c)
 	requiredSize := shardCount * valueSize
 	isRebuilt := c.RunUntil(2*time.Duration(requiredSize/bytesPerSecond)*time.Second, func() bool {
 		return !slices.ContainsFunc(c.Shards, func(id kv.ShardID) bool { status, _ := c.E.GetStatus(id); return !status.Serving })
