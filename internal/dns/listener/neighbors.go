@@ -27,6 +27,8 @@ const (
 	unresolvedResponseInterval = 50 * time.Millisecond
 	// neighborGuardTimeout ends the limit. A flood that lasts longer fills a send queue again, which renews it.
 	neighborGuardTimeout = time.Minute
+	// routeListPauseFactor is the pause after a listing of the routes, as a multiple of its duration. A full BGP table takes seconds.
+	routeListPauseFactor = 30
 )
 
 // neighborGuard limits the responses to on-link addresses that do not answer ARP or neighbor discovery. The kernel holds
@@ -35,24 +37,24 @@ const (
 type neighborGuard struct {
 	logger    *slog.Logger
 	startedAt time.Time
-	// startTask runs the refresh of table outside the read loop.
+	// startTask runs the refresh of table or routed outside the read loop.
 	startTask func(task func())
 	// table is nil while the guard is inactive.
 	table atomic.Pointer[neighborTable]
-	// nextRefreshAt and lastCongestionAt are durations since startedAt.
-	nextRefreshAt, lastCongestionAt atomic.Int64
-	isRefreshing                    atomic.Bool
-	budget                          ratelimit.SharedBucket
-	dropCount                       atomic.Uint64
-	errorLog                        rate.Sometimes
+	// routed holds the routes with a gateway that are more specific than a subnet of a recent table. It is nil before the first listing.
+	routed atomic.Pointer[[]netip.Prefix]
+	// nextRefreshAt, nextRouteListAt and lastCongestionAt are durations since startedAt.
+	nextRefreshAt, nextRouteListAt, lastCongestionAt atomic.Int64
+	isRefreshing, isListingRoutes                    atomic.Bool
+	budget                                           ratelimit.SharedBucket
+	dropCount                                        atomic.Uint64
+	errorLog                                         rate.Sometimes
 }
 
 // neighborTable is an immutable extract of the kernel's neighbor table.
 type neighborTable struct {
 	// subnets are the on-link routes in which the resolution of an address is pending or has failed.
 	subnets []netip.Prefix
-	// routed are the more specific routes within subnets that have a gateway.
-	routed []netip.Prefix
 	// resolved holds the neighbors that have a link-layer address, and this machine's addresses.
 	resolved map[netip.Addr]bool
 }
@@ -69,7 +71,10 @@ func (g *neighborGuard) admitResponse(destination netip.Addr) bool {
 	if table == nil {
 		return true
 	}
-	if destination = destination.WithZone(""); !table.isInSubnet(destination) || table.resolved[destination] || containsAddress(table.routed, destination) {
+	if destination = destination.WithZone(""); !table.isInSubnet(destination) || table.resolved[destination] {
+		return true
+	}
+	if routed := g.routed.Load(); routed != nil && containsAddress(*routed, destination) {
 		return true
 	}
 	now := time.Since(g.startedAt)
@@ -109,22 +114,44 @@ func (g *neighborGuard) refreshTable() {
 		return
 	}
 	g.table.Store(table)
+	if table != nil && int64(time.Since(g.startedAt)) >= g.nextRouteListAt.Load() && g.isListingRoutes.CompareAndSwap(false, true) {
+		g.startTask(func() { g.refreshRoutes(table) })
+	}
+}
+
+// refreshRoutes is a task of its own, because the limit must not wait for it.
+func (g *neighborGuard) refreshRoutes(table *neighborTable) {
+	defer g.isListingRoutes.Store(false)
+	startedAt := time.Now()
+	var routed []netip.Prefix
+	err := netlink.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{}, 0, func(route netlink.Route) bool {
+		if prefix, isNested := table.findNestedPrefix(&route); isNested {
+			routed = append(routed, prefix)
+		}
+		return true
+	})
+	g.nextRouteListAt.Store(int64(time.Since(g.startedAt) + routeListPauseFactor*time.Since(startedAt)))
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		g.errorLog.Do(func() {
+			g.logger.Warn("cannot exempt routed clients from the limit for unresolved neighbors", "error", err)
+		})
+		return
+	}
+	g.routed.Store(&routed)
 }
 
 func (t *neighborTable) isInSubnet(address netip.Addr) bool {
 	return containsAddress(t.subnets, address)
 }
 
-// addRoute records route if it has a gateway and is more specific than a subnet.
-func (t *neighborTable) addRoute(route *netlink.Route) {
+// findNestedPrefix returns the prefix of route, and whether route has a gateway and is more specific than a subnet.
+func (t *neighborTable) findNestedPrefix(route *netlink.Route) (prefix netip.Prefix, isNested bool) {
 	if route.Dst == nil || !hasGateway(route) {
-		return
+		return prefix, false
 	}
 	prefixLength, _ := route.Dst.Mask.Size()
-	address := convertIP(route.Dst.IP)
-	if slices.ContainsFunc(t.subnets, func(subnet netip.Prefix) bool { return subnet.Bits() < prefixLength && subnet.Contains(address) }) {
-		t.routed = append(t.routed, netip.PrefixFrom(address, prefixLength))
-	}
+	prefix = netip.PrefixFrom(convertIP(route.Dst.IP), prefixLength)
+	return prefix, slices.ContainsFunc(t.subnets, func(subnet netip.Prefix) bool { return subnet.Bits() < prefixLength && subnet.Contains(prefix.Addr()) })
 }
 
 func hasGateway(route *netlink.Route) bool {
@@ -151,13 +178,6 @@ func readNeighborTable() (*neighborTable, error) {
 	}
 	if len(table.subnets) == 0 {
 		return nil, nil
-	}
-	err = netlink.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{}, 0, func(route netlink.Route) bool {
-		table.addRoute(&route)
-		return true
-	})
-	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
-		return nil, fmt.Errorf("list the routes: %w", err)
 	}
 	localAddresses, err := net.InterfaceAddrs()
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
@@ -82,4 +83,27 @@ func TestUnresolvedNeighborsDoNotFillTheSendBuffer(t *testing.T) {
 			require.Nil(t, guard.table.Load())
 		})
 	}
+}
+
+func TestNeighborLimitDoesNotWaitForTheListOfRoutes(t *testing.T) {
+	neighbor := netip.MustParseAddr("192.0.2.2")
+	enterSubnetNamespace(t, "192.0.2.1/24", neighbor)
+	require.NoError(t, netlink.RouteAdd(&netlink.Route{Dst: testutil.RequireValue(netlink.ParseIPNet("192.0.2.128/25")), Gw: neighbor.AsSlice()}))
+	require.NoError(t, netlink.NeighAdd(&netlink.Neigh{
+		LinkIndex: testutil.RequireValue(netlink.LinkByName("server0")).Attrs().Index, State: netlink.NUD_FAILED, IP: neighbor.Next().AsSlice(),
+	}))
+	guard := newNeighborGuard(slog.New(slog.DiscardHandler))
+	var tasks []func()
+	guard.startTask = func(task func()) { tasks = append(tasks, task) }
+	guard.refreshTable()
+	guard.refreshTable()
+	require.True(t, guard.table.Load().isInSubnet(neighbor.Next()))
+	require.Len(t, tasks, 1, "listings of the routes")
+
+	tasks[0]()
+	require.Equal(t, []netip.Prefix{netip.MustParsePrefix("192.0.2.128/25")}, *guard.routed.Load())
+	require.Positive(t, guard.nextRouteListAt.Load())
+	guard.startedAt = time.Now().Add(time.Hour) // The pause has not ended, however slow this test is.
+	guard.refreshTable()
+	require.Len(t, tasks, 1, "listings of the routes within the pause")
 }
