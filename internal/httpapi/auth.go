@@ -100,7 +100,7 @@ func (h *Handler) authorize(e *exchange, required access) error {
 		}
 	}
 	if e.credential != nil {
-		httpserver.MarkBusy(e.request)
+		httpserver.MarkBusy(e.request, e.credential.Name)
 		if scope := &e.credential.Scope; required == accessCluster && !scope.AllowsCluster() || required != accessToken && !scope.AllowsMonitoring() {
 			return e.forbid("read the state of the cluster")
 		}

@@ -21,6 +21,8 @@ type Policy[C comparable] struct {
 	MaxCount, MaxCountPerClient int
 	// IsBusy protects a connection from eviction. If it is nil, no connection is busy.
 	IsBusy func(C) bool
+	// ScansAll lifts evictionScanLimit, for a small table in which one client can keep many connections busy.
+	ScansAll bool
 	// Evict ends a connection that the table has removed. It must not block.
 	Evict func(C)
 }
@@ -72,7 +74,11 @@ func (t *Table[C]) Add(connection C, client netip.Prefix) bool {
 
 // evictOldestLocked evicts the least recently active idle connection. Busy ones count as active.
 func (t *Table[C]) evictOldestLocked(candidates *list.List) bool {
-	for range min(candidates.Len(), evictionScanLimit) {
+	scanCount := candidates.Len()
+	if !t.policy.ScansAll {
+		scanCount = min(scanCount, evictionScanLimit)
+	}
+	for range scanCount {
 		if t.evictIfIdleLocked(candidates.Front().Value.(C)) {
 			return true
 		}
@@ -123,6 +129,9 @@ func (t *Table[C]) removeLocked(connection C) {
 		delete(t.byClient, found.client)
 	}
 }
+
+// GetMaxCount returns the effective Policy.MaxCount. It takes no lock.
+func (t *Table[C]) GetMaxCount() int { return t.policy.MaxCount }
 
 // Len returns the number of registered connections.
 func (t *Table[C]) Len() int {

@@ -63,7 +63,7 @@ func startServer(t *testing.T, edit func(*Config)) *testServer {
 func (s *testServer) ServeHTTP(_ http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == "/block" {
 		if !request.URL.Query().Has("anonymous") {
-			MarkBusy(request)
+			MarkBusy(request, "client")
 		}
 		s.started <- struct{}{}
 		select {
@@ -168,6 +168,20 @@ func TestAnonymousRequestDoesNotHoldAConnectionAtTheLimit(t *testing.T) {
 		require.Equal(t, statusCode, response.StatusCode)
 		expectStatus(t, s.connect(formatRequest("/")), http.StatusOK)
 		_ = response.Body.Close()
+	}
+}
+
+func TestOneClientCannotKeepEveryConnectionBusy(t *testing.T) {
+	const maxCount = 90
+	s := startServer(t, func(config *Config) { config.Limits.MaxConnections = maxCount })
+	var blocked []net.Conn
+	for range maxCount {
+		blocked = append(blocked, s.startBlockedRequest())
+	}
+	expectStatus(t, s.connect(formatRequest("/")), http.StatusOK)
+	close(s.release)
+	for _, conn := range blocked[:maxCount*2/3] {
+		expectStatus(t, conn, http.StatusOK)
 	}
 }
 
