@@ -1,4 +1,4 @@
-# J19: the admission drops ordinary queries in some floods (open)
+# J19: the admission drops ordinary queries in some floods (partly fixed)
 
 **Found by** the review of documented limits and of the journal.
 
@@ -7,12 +7,26 @@ and after a pause.
 
 **Cause.** The admission judges a query by its name and its network, and in these cases neither tells it from the flood.
 
-**Fix.** The [rule](../docs/floods.md#the-rule) now drops nothing without an overload, and charges each network for its own queries. That removes the
-drops of a rising load. The kernel filter leaves the names below online split points to the process.
+**Fixes.**
 
-**What remains.** In the model, with a flood of four times the capacity from other networks, ordinary resolvers get 2% of their answers from an apex
-wildcard, because the circuit breaker limits every network. They get 64% of those for an attacked group. A new resolver that never retries over TCP
-gets 19% in a forged flood. After a pause of 2 s, the backlog counts as an overload, and 24 later queries are refused. By reading, a new name is still
-unknown until the next poll of the name filter. Each needs a change of the rule, and none was attempted.
+- The [rule](../docs/floods.md#the-rule) drops nothing without an overload, and charges each network for its own queries. That removes the
+  drops of a rising load. The kernel filter leaves the names below online split points to the process.
+- The backlog of a pause filled half of the socket, which counted as an overload. It is now ignored while it shrinks (`admission.StallFilter`). A gateway with 10,000
+  queries a second, 70% of them for absent names, refused about 7,000 after each pause of 0.8 s, and now refuses none.
+- A name that an apex wildcard may answer counted as nonexistent. It is now judged by whether its labels recur, as below a split point. The flood was 40,000 random
+  names a second from the client's own network. Names with 40 queries a second each went from 0% to 100% answered, and those with 4 from 0% to 33%.
 
-**Tests.** The four `TestKnownBugJ19` tests of `internal/dns/admission` fail, with the build tag `knownbugs`.
+**What remains.** In the model, the flood has four times the capacity, and comes from networks that each send about as much as the busiest ordinary resolver.
+
+| Ordinary queries | Answered | Why no change was made |
+| --- | --- | --- |
+| Wildcard names that never recur | 2% | They equal the flood in name and in rate. A higher quota of the circuit breaker admits the flood as well. |
+| Names of an attacked group | 64% | The same. A learned profile of each network would separate them, but also refuses every legitimate change of traffic. |
+| A new resolver that never retries over TCP, in a forged flood | 19% | Only its repetition tells it from a forged address, and a flood can repeat addresses too. |
+
+The optional kernel filter still takes the names of an apex wildcard for nonexistent. By reading, a new name is unknown until the next poll of the name filter.
+
+**Cost.** A flood that starts during a pause is limited up to 125 ms later. Recurring names under an apex wildcard are charged like existing ones, also if they are a flood.
+
+**Tests.** `TestNoQueryIsRefusedAfterAPause`, `TestFloodThatStartsDuringAPauseIsLimited` and `TestNameThatAWildcardMayAnswerHasAnAnchorPrefix`. The three
+`TestKnownBugJ19` tests of `internal/dns/admission` fail, with the build tag `knownbugs`.

@@ -36,7 +36,7 @@ func requireTimelyAnswers(t *testing.T, m *model, ordinary *stream) {
 	require.Greater(t, ordinary.getTimelyShare(), 0.99)
 }
 
-// The names that an apex wildcard answers are not in the set of existing names.
+// The names that a wildcard answers are not in the set of existing names, and these never repeat.
 func TestKnownBugJ19WildcardNamesAreDroppedInAFloodOfOtherResolvers(t *testing.T) {
 	m, ordinary := startOrdinaryTraffic(1)
 	m.addProvenFlood(stream{absentShare: 1})
@@ -60,13 +60,4 @@ func TestKnownBugJ19NewResolverLosesQueriesInAForgedFlood(t *testing.T) {
 	m, _ := startOrdinaryTraffic(0)
 	m.addStream(stream{rate: 4 * capacity, firstNetwork: forged, networkCount: 100_000})
 	requireTimelyAnswers(t, m, m.addStream(stream{rate: 100, firstNetwork: carriers, networkCount: 1}))
-}
-
-func TestKnownBugJ19QueriesAreRefusedAfterAPause(t *testing.T) {
-	m, ordinary := startOrdinaryTraffic(0.3)
-	m.now += 2 * time.Second // The process is paused.
-	m.receive()
-	m.startCounting()
-	m.run(4 * time.Second)
-	require.Equal(t, [VerdictCount]int{Admit: ordinary.verdictCounts[Admit]}, ordinary.verdictCounts)
 }

@@ -74,6 +74,25 @@ func TestNothingIsRefusedBelowTheCapacity(t *testing.T) {
 	})
 }
 
+func TestNoQueryIsRefusedAfterAPause(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		m.now += 2 * time.Second // The process is paused.
+		m.run(4 * time.Second)
+		require.Equal(t, [VerdictCount]int{Admit: ordinary.verdictCounts[Admit]}, ordinary.verdictCounts)
+	})
+}
+
+func TestFloodThatStartsDuringAPauseIsLimited(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		m.addStream(stream{rate: 3 * capacity, firstNetwork: carriers, networkCount: 10, absentShare: 1})
+		m.now += 2 * time.Second // The process is paused.
+		m.run(3 * tick)
+		m.startCounting()
+		m.run(2 * time.Second)
+		require.Greater(t, ordinary.getTimelyShare(), 0.99, "%+v", *ordinary)
+	})
+}
+
 func TestWorkerThatIsScheduledRarelyKeepsItsGoodput(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
 		ordinary.rate, ordinary.networkCount = 0.1*capacity, 1

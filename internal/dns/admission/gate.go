@@ -44,7 +44,7 @@ type Query struct {
 	Client netip.Addr
 	// Prefix has the labels of the name that precede those of its stripe. The set of names cannot confirm them.
 	Prefix []byte
-	// AnchorPrefix, unless empty, has the labels that precede a split point which may answer for a name without a stripe, as a delegation does.
+	// AnchorPrefix, unless empty, has the labels that precede an anchor which may answer for a name without a stripe, as a wildcard or a delegation does.
 	AnchorPrefix []byte
 	// IsAnchor says that the name is an apex or a split point. It exists, even if it has no stripe and so is not in the set.
 	IsAnchor bool

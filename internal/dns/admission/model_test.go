@@ -76,6 +76,7 @@ type model struct {
 	now, countedSince time.Duration
 	// backlogStart is 0 if the last batch emptied the queue.
 	backlogStart time.Duration
+	stallFilter  StallFilter
 	// timelyCount counts the timely answers that were sent since countedSince.
 	timelyCount float64
 	// sampling and established are the content of the socket filter.
@@ -148,10 +149,11 @@ func (m *model) run(duration time.Duration) {
 		m.queue = m.queue[len(batch):]
 		if len(batch) == batchSize {
 			m.backlogStart = cmp.Or(m.backlogStart, m.now)
-			queue = Queue{Delay: m.now - max(batch[batchSize-1].at, m.backlogStart), Fill: float64(len(m.queue)) / queueCapacity}
+			queue = Queue{Delay: m.now - batch[batchSize-1].at, Fill: float64(len(m.queue)) / queueCapacity}
 		} else {
 			m.backlogStart = 0
 		}
+		queue = m.stallFilter.Apply(queue, m.now-cmp.Or(m.backlogStart, m.now), m.gate.policy)
 		m.gate.StartBatch(queue, m.now)
 		for _, query := range batch {
 			m.handleQuery(query)

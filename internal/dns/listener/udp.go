@@ -77,10 +77,11 @@ func (w *worker) serveSocket(ctx context.Context, socket udp.Pollable, poll func
 // backlog follows the queue of one socket.
 type backlog struct {
 	// start is zero if the last batch emptied the queue.
-	start time.Time
+	start       time.Time
+	stallFilter admission.StallFilter
 }
 
-// update returns the duration of the backlog, limits the delay of queue to it, and records that delay.
+// update returns the duration of the backlog, records the delay of queue up to that duration, and prepares queue for the gate.
 func (b *backlog) update(w *worker, queue *admission.Queue) (duration time.Duration) {
 	now := w.driver.GetTime()
 	switch {
@@ -92,7 +93,7 @@ func (b *backlog) update(w *worker, queue *admission.Queue) (duration time.Durat
 		duration = now.Sub(b.start)
 		w.server.backend.Overload.Record(min(queue.Delay, duration), now)
 	}
-	queue.Delay = min(queue.Delay, duration)
+	*queue = b.stallFilter.Apply(*queue, duration, w.server.policy)
 	return duration
 }
 

@@ -23,7 +23,7 @@ type Target struct {
 	IsNarrow bool
 	// Prefix has the labels of the name that precede those of its stripe, in lower case.
 	Prefix []byte
-	// AnchorPrefix has the labels that precede the highest flagged split point above the stripe; none if there is no such point.
+	// AnchorPrefix has the labels that precede the highest flagged split point above the stripe, or else a flagged apex; none without either.
 	AnchorPrefix []byte
 }
 
@@ -35,8 +35,8 @@ func (r *resolution) getTarget() Target {
 	target.IsNarrow = r.state.IsNarrowZone(r.route.Zone.ID)
 	r.work.anchors = r.route.AppendFlagged(r.work.anchors[:0])
 	for _, anchor := range r.work.anchors {
+		target.AnchorPrefix = r.name[:len(r.name)-len(anchor)]
 		if len(anchor) > len(r.route.Zone.Layout.Apex) {
-			target.AnchorPrefix = r.name[:len(r.name)-len(anchor)]
 			break
 		}
 	}
