@@ -57,7 +57,7 @@ func (f *forwarder) getBudgetInterval() time.Duration {
 // isHot reports whether this Reader exceeds its budget for the group of route.
 func (f *forwarder) isHot(route *route) bool {
 	debt := f.getGroupLoad(route).budget.GetDebt(time.Duration(f.reader.now))
-	return debt > 0 && route.local == 0 && route.shard != kv.CatalogShard && debt > hotBurstCount*f.getBudgetInterval()
+	return debt > 0 && f.policy.Combine.Grid != nil && route.local == 0 && route.shard != kv.CatalogShard && debt > hotBurstCount*f.getBudgetInterval()
 }
 
 // isBudgeted reports whether the requests of r count against the budget of its group. Those of a member share

@@ -41,6 +41,16 @@ func TestGroupStaysHotWhileDirectReadsWouldExceedTheBudget(t *testing.T) {
 	require.Greater(t, n.measure(func() { n.runLoad(20, 5*time.Second, 1, nil) }).getShare(CountCombined), 0.9)
 }
 
+// The policy loses its grid when the fleet shrinks, or when an inferred domain fails.
+func TestHotKeyIsReadAfterThePolicyHasLostItsGrid(t *testing.T) {
+	n := newCombineNetwork(t)
+	n.runLoad(200, time.Second, 1, nil)
+	n.reader.SetRelayPolicy(RelayPolicy{})
+	result := n.measureHotKey()
+	require.Zero(t, result.getShare(CountCombined))
+	require.Less(t, result.p99, 20*time.Millisecond)
+}
+
 func TestHotKeyIsReadWithTwoDomainsDown(t *testing.T) {
 	n := newCombineNetwork(t)
 	n.measureHotKey()

@@ -30,7 +30,9 @@ const (
 type health struct {
 	// roundTrip follows the shortest recent samples, and meanRoundTrip includes the usual queueing.
 	roundTrip, meanRoundTrip time.Duration
-	lossRate                 int
+	// shortestRoundTrip is the minimum of all samples.
+	shortestRoundTrip time.Duration
+	lossRate          int
 	// answeredSentAt and lostSentAt are the latest send times with a response and with a timeout.
 	answeredSentAt, lostSentAt MonotonicTime
 	// silentSince is the send time of the first request that timed out with no later one answered, or 0.
@@ -46,8 +48,9 @@ func (h *health) recordResponse(now, sentAt MonotonicTime) {
 	// The estimate falls at once, so that one probe ends the effect of a past delay.
 	sample := now.Sub(sentAt)
 	if h.roundTrip = min(sample, (h.roundTrip+sample)/2); h.answeredSentAt == 0 {
-		h.roundTrip = sample
+		h.roundTrip, h.shortestRoundTrip = sample, sample
 	}
+	h.shortestRoundTrip = min(h.shortestRoundTrip, sample)
 	h.meanRoundTrip += (sample - h.meanRoundTrip) / 64
 	if sentAt <= h.lostSentAt {
 		// The request was late and not lost, and the round trip already shows that.

@@ -69,7 +69,9 @@ type modelServer struct {
 	outboxByServer []*modelDatagram
 	isDown         bool
 	// isGateway servers are in no group, and reach every server.
-	isGateway     bool
+	isGateway bool
+	// lacksDomain hides domain from the schedule.
+	lacksDomain   bool
 	linkRate      int
 	receivedCount int
 }
@@ -249,7 +251,12 @@ func (s *modelServer) runIteration(meanLookupGap float64) {
 	}
 	if s.load.update(f.now) {
 		var policy quorumread.RelayPolicy
-		s.tick, policy = chooseSchedule(&s.load, fleetView{len(f.servers), f.grid, &s.domain, uint32(s.id), s.reader.GetQueueingDelay()})
+		view := fleetView{serverCount: len(f.servers), grid: f.grid, frontEndID: uint32(s.id), queueingDelay: s.reader.GetQueueingDelay()}
+		if !s.lacksDomain {
+			view.domain = &s.domain
+		}
+		view.inferDomain(s.reader, f.now)
+		s.tick, policy = chooseSchedule(&s.load, view)
 		if f.lacksCombiners {
 			policy.Combine = quorumread.CombinePolicy{}
 		}

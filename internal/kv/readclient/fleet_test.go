@@ -69,6 +69,41 @@ func TestHotNamesHaveBoundedLoadWithTwoDomainsDown(t *testing.T) {
 	requireBoundedLoad(t, f.runFor(300*time.Millisecond), 25*time.Millisecond)
 }
 
+func TestHotNamesHaveBoundedLoadWithoutConfiguredDomains(t *testing.T) {
+	t.Parallel()
+	f := newModelFleet(600)
+	for _, s := range f.servers {
+		s.lacksDomain = true
+	}
+	f.lookupRate, f.drawName = hotNameRate/10, makeZipfDraw()
+	f.runFor(500 * time.Millisecond)
+	f.lookupRate, f.drawName = hotNameRate*3/2, func(random *rand.Rand) int { return 1 + random.IntN(3)/2 }
+	f.runFor(time.Second)
+	requireBoundedLoad(t, f.runFor(300*time.Millisecond), 25*time.Millisecond)
+	f.stopTwoDomains()
+	requireBoundedLoad(t, f.runFor(600*time.Millisecond), 200*time.Millisecond)
+}
+
+func TestGatewayWithoutDomainUsesOnlyCombinersAtItsSite(t *testing.T) {
+	t.Parallel()
+	f := newModelFleet(20)
+	f.addGateway()
+	gateway := f.servers[len(f.servers)-1]
+	gateway.lacksDomain, f.sites = true, modelSites
+	f.lookupRate, f.drawName = 10_000, func(*rand.Rand) int { return 1 }
+	f.runFor(2 * time.Second)
+	requireBoundedLoad(t, f.runFor(time.Second), 55*time.Millisecond)
+	require.NotZero(t, gateway.reader.GetCounters()[quorumread.CountCombined])
+
+	for _, s := range f.servers {
+		s.isDown = s.domain == gateway.domain && !s.isGateway
+	}
+	requireBoundedLoad(t, f.runFor(time.Second), 200*time.Millisecond)
+	combinedCount := gateway.reader.GetCounters()[quorumread.CountCombined]
+	requireBoundedLoad(t, f.runFor(time.Second), 80*time.Millisecond)
+	require.Equal(t, combinedCount, gateway.reader.GetCounters()[quorumread.CountCombined])
+}
+
 func TestSaturatedGroupGetsNoMoreLoadAndRecovers(t *testing.T) {
 	t.Parallel()
 	f := newHotFleet(false)

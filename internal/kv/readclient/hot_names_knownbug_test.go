@@ -12,13 +12,6 @@ import (
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
-// TestHotNamesSaturateTheirGroupsWithoutCombiners shows the effect of a policy without a grid.
-func TestKnownBugJ17GatewayWithoutDomainCombinesNoRead(t *testing.T) {
-	fleet := newModelFleet(600)
-	_, policy := chooseSchedule(&loadMeter{}, fleetView{serverCount: len(fleet.servers), grid: fleet.grid, frontEndID: 1})
-	require.NotNil(t, policy.Combine.Grid)
-}
-
 // A part that exceeds a datagram becomes StatusTooLarge, after which each front end reads from the members.
 func TestKnownBugJ17LargeValueIsNotCombined(t *testing.T) {
 	maxDataSize := readwire.GetMaxDataSize(transport.MinPayloadLimit)

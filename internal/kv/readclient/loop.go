@@ -318,11 +318,15 @@ func (l *ReadLoop) updateSchedule() {
 		return
 	}
 	options := &l.client.options
-	var policy quorumread.RelayPolicy
-	l.tick, policy = chooseSchedule(&l.load, fleetView{
+	fleet := fleetView{
 		serverCount: options.Router.GetServerCount(), grid: options.Router.GetGrid(), domain: options.Domain,
 		frontEndID: l.client.frontEndID, queueingDelay: l.reader.GetQueueingDelay(),
-	})
+	}
+	if _, isBlocking := l.handler.(*blockingReader); !isBlocking {
+		fleet.inferDomain(l.reader, l.now)
+	}
+	var policy quorumread.RelayPolicy
+	l.tick, policy = chooseSchedule(&l.load, fleet)
 	l.reader.SetRelayPolicy(policy)
 	l.publishLateness()
 	l.poller.IgnoreSockets(l.tick != 0)

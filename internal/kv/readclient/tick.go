@@ -114,6 +114,18 @@ type fleetView struct {
 	frontEndID uint32
 	// queueingDelay is the result of quorumread.Reader.GetQueueingDelay.
 	queueingDelay time.Duration
+	// isDomainInferred says that domain is not configured. Only the reads of hot groups are then passed on.
+	isDomainInferred bool
+}
+
+// inferDomain takes a domain at the site of reader if none is configured. A combiner at another site would add a wide-area round trip.
+func (v *fleetView) inferDomain(reader *quorumread.Reader, now quorumread.MonotonicTime) {
+	if v.domain != nil || v.serverCount < minRelayServerCount {
+		return
+	}
+	if domain, isFound := reader.FindNearDomain(now, kv.Slot(v.frontEndID%kv.GroupSize)); isFound {
+		v.domain, v.isDomainInferred = new(domain), true
+	}
 }
 
 // chooseSchedule is the one rule that trades latency for datagrams and wake-ups.
@@ -132,6 +144,9 @@ func chooseSchedule(load *loadMeter, fleet fleetView) (tick time.Duration, polic
 	combine := quorumread.CombinePolicy{
 		DomainSize: domainSize, BudgetInterval: time.Duration(domainSize) * time.Second / groupBudgetRate,
 		Grid: fleet.grid, FrontEndID: fleet.frontEndID, Interval: time.Duration(width) * time.Second / combinedRate,
+	}
+	if fleet.isDomainInferred {
+		return load.chooseTick(min(interval, maxTick), 0), quorumread.RelayPolicy{Domain: *fleet.domain, Combine: combine}
 	}
 	tick = load.chooseTick(min(interval, maxTick), fleet.queueingDelay)
 	// A loop that waits longer than the longest tick for a processor has large batches anyway, and would wait as long again at the extra hop.
