@@ -77,9 +77,10 @@ func (r *Routes) handleUnavailable(shard kv.ShardID, group kv.Group, server kv.S
 	}
 	// The first refreshes must end within the timeout of the waiting lookups. Later ones slow down, as an outage needs.
 	duration := r.silence.extend(time.Now())
+	r.maybeSearchGroup(shard, group, duration)
 	interval := min(max(duration, 2*stateRefreshInterval), silenceRefreshInterval)
 	r.startRefresh(&r.silenceLimit, interval, func(ctx context.Context) error {
-		// If every member is gone, or the datagram secret is stale, only the catalog helps.
+		// If every member is gone, or the datagram secret is stale, the catalog helps.
 		r.maybeRefreshState(0, min(max(duration/4, commandHedgeDelay), backgroundHedgeDelay))
 		var refusing []kv.ServerID
 		for slots := refusingSlots.Swap(0); slots != 0; slots &= slots - 1 {
@@ -106,10 +107,17 @@ func (p *silencePeriod) extend(now time.Time) time.Duration {
 
 // refreshGroup asks servers until one knows minEpoch.
 func (r *Routes) refreshGroup(ctx context.Context, shard kv.ShardID, servers []kv.ServerID, minEpoch kv.Epoch) error {
+	_, err := r.findGroup(ctx, shard, servers, minEpoch)
+	return err
+}
+
+// findGroup is refreshGroup, and returns the server that knows minEpoch.
+func (r *Routes) findGroup(ctx context.Context, shard kv.ShardID, servers []kv.ServerID, minEpoch kv.Epoch) (found kv.ServerID, err error) {
 	call := hedgedCall[kv.ShardID, kv.Group]{
 		peer: r.peer, method: getGroupMethod, request: shard, targets: r.appendTargets(nil, servers...), delay: backgroundHedgeDelay,
 	}
-	return call.run(ctx, func(source transport.Target, group kv.Group) bool {
+	err = call.run(ctx, func(source transport.Target, group kv.Group) bool {
+		found = source.ID
 		r.UpdateGroup(shard, group)
 		for _, member := range group.Servers {
 			if member > r.topology.GetMaxServerID() {
@@ -118,6 +126,7 @@ func (r *Routes) refreshGroup(ctx context.Context, shard kv.ShardID, servers []k
 		}
 		return group.Epoch >= minEpoch
 	})
+	return found, err
 }
 
 func (r *Routes) handleStaleSecret(server transport.Target) { r.requestNewerState(server.ID) }

@@ -39,9 +39,9 @@ type Routes struct {
 	createdAt    time.Time
 
 	// refreshes is indexed by shard.
-	refreshes                []groupRefresh
-	silenceLimit, stateLimit refreshLimit
-	silence                  silencePeriod
+	refreshes                             []groupRefresh
+	silenceLimit, stateLimit, searchLimit refreshLimit
+	silence                               silencePeriod
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
