@@ -87,6 +87,8 @@ type offerRound struct {
 	shareCount int
 	// The receiver is invited from usableAt until expiresAt.
 	usableAt, expiresAt time.Duration
+	// requester is a leader that awaits the result of this round, and finder a voter that has got an offer (offer_search.go).
+	requester, finder kv.ServerID
 }
 
 // evacuator is a server's state of the evacuations that it leads or receives.
@@ -153,7 +155,10 @@ func (h *Host) evacuateSlot(r *replica, slot kv.Slot) {
 	vacant := getVacancy(m, slot)
 	round := h.evacuator.rounds[vacant]
 	if h.now >= round.expiresAt {
-		h.requestOffers(slot, &offerRequest{RecordCount: r.store.table.Len(), Vacancy: vacant, IsUrgent: h.isAtQuorum(m)})
+		request := &offerRequest{RecordCount: r.store.table.Len(), Vacancy: vacant, IsUrgent: h.isAtQuorum(m)}
+		h.handOverToFinder(vacant, slot)
+		h.requestOffers(slot, request)
+		h.delegateSearch(request)
 		return
 	}
 	isInvited := state.invitedVersion == m.Version && h.now < state.invitationEnd
@@ -233,6 +238,9 @@ func (h *Host) handleOffer(from kv.ServerID, received offer) {
 		return
 	}
 	round.awaited = slices.Delete(round.awaited, index, index+1)
+	if round.requester != 0 && round.receiver == 0 {
+		h.send(round.requester, message{FoundOffer: &vacant})
+	}
 	if round.receiver == 0 || cmp.Or(cmp.Compare(received.ShareCount, round.shareCount), cmp.Compare(vacant.getRank(from), vacant.getRank(round.receiver))) < 0 {
 		round.receiver, round.shareCount = from, received.ShareCount
 	}

@@ -95,6 +95,10 @@ func (h *Host) handleMessage(from kv.ServerID, sender diskPosition, m *message) 
 		h.handleWithdrawal(from, r, m.Offer.Vacancy)
 	case m.Offer != nil:
 		h.handleOffer(from, *m.Offer)
+	case m.OfferSearch != nil:
+		h.handleOfferSearch(from, m.OfferSearch)
+	case m.FoundOffer != nil:
+		h.handleFoundOffer(from, *m.FoundOffer)
 	case m.Invitation != nil:
 		h.handleInvitation(from, m.Shard, m.Invitation)
 	case r != nil:

@@ -94,6 +94,9 @@ type message struct {
 	OfferRequest *offerRequest `cbor:"53,keyasint,omitzero"`
 	Offer        *offer        `cbor:"54,keyasint,omitzero"`
 	Invitation   *invitation   `cbor:"55,keyasint,omitzero"`
+	// OfferSearch asks a voter to request offers in place of its leader, and FoundOffer says that it has got one.
+	OfferSearch *offerRequest `cbor:"80,keyasint,omitzero"`
+	FoundOffer  *vacancy      `cbor:"81,keyasint,omitzero"`
 	// ArbiterQuery is returned as ArbiterReply.
 	ArbiterQuery *arbiterQuery `cbor:"70,keyasint,omitzero"`
 	ArbiterReply *arbiterQuery `cbor:"71,keyasint,omitzero"`
