@@ -15,6 +15,14 @@ two in reach, lookups did for 0.3 s. Those two had seen the later process before
 other two were down, and no update had happened. They must answer then, by promise 4. A lease or a further round among the three therefore cannot help, and a snapshot
 restores the monotonic clock too. A jump of the wall clock arrives only with the next time synchronization, and also occurs without any snapshot.
 
+| Further evidence | Why it is no fix |
+| --- | --- |
+| The server compares its clock with the send times in requests, and stops after a gap. | A paused virtual machine shows the same gap, so it would count as a third failure. A snapshot that is resumed within the network's delay shows none, and nor does a request from a front end that has just started. |
+| The server stops when its connections are reset. | A partition or a restart of the peers resets them too, and a lookup needs no connection. |
+| The two lagging members refuse lookups without a leader. | The three elect one. |
+| A new process under the same Raft ID tells all members before it acknowledges anything. | Then a restart fails while two members are down. A snapshot that is taken of a process which goes on running involves no new process at all. |
+
 **Cost.** One comparison for each envelope.
 
-**Tests.** `TestPeersDetectAResumedMemorySnapshot`. `TestKnownBugA13ResumedSnapshotAnswers` shows what remains.
+**Tests.** `TestPeersDetectAResumedMemorySnapshot`. `TestKnownBugA13ResumedSnapshotAnswers` shows what remains, and
+`TestPausedMemberAnswersWithTheTwoMembersThatWereCutOff` the history in which the same three members must answer.

@@ -20,4 +20,10 @@ history, they do in the other, and lose an update that the intact E holds.
 
 Only the second row needs no hardware or operator, and it is a weaker promise. [N10](bug-N10-confirmation-after-lost-sync.md) made the confirmation itself safe against one restored or damaged disk.
 
+**No other protocol avoids it.** The argument uses only that A, B and E acknowledge updates while C and D are down, which promises 1 and 4 require. The update is then on no other disk, so whatever C and D store,
+and whatever A and B stored before it, is equal in both histories. A lease does not help, because C and D can lose power longer before the others than any lease lasts. Serving only lookups does not help either, because they would return the old value.
+
+**Attempt.** The check was changed to accept the answers of three other members. `TestTwoRestoredMachinesWaitForTheThirdMember` then recorded a history that is not linearizable, and 2 of the simulator's first
+1,000 seeds violated durability. The change was discarded.
+
 **Tests.** `TestOperatorConfirmsRebootedServers` shows the wait and its end.

@@ -22,6 +22,13 @@ experiment three present members have failed. But after further moves the presen
 | Wait for every server of the failure domain | The restored catalog does not list the new server, and one dead spare would stop a large fleet after a power loss. |
 | Require `node confirm` after every power loss | The operator who forgets `--stale` confirms too, and every power loss would need one. |
 
+**Attempt.** The third proof was refused whenever three or more members may be restored, which is the last row. `TestKnownBugJ5RestoredMembershipResumes` then passed, but no cluster resumed after a power loss:
+`TestClusterResumesAfterAPowerLoss` and three other scenarios never got a leader. The change was discarded.
+
+**No other protocol avoids it.** A move must end while two members are down, or two failed members could never be replaced. The move and every later update are then known only to the three others and to servers outside the old
+membership. Restore those three, and the five disks are exactly those after a power loss before the move. Only a server outside can tell, and the five cannot wait for one: they may know of none, or it may be down for good. A group must therefore
+either resume in both histories or in neither. Once the five have acknowledged an update, the two memberships cannot be merged either, because each has updates that the other lacks.
+
 **Cost.** A group of which three or more machines have rebooted together resumes 2 s later.
 
 **Tests.** `TestPresentMemberHasTimeToReportAMove` and `TestRestoredMemberPassesOnAMove`. `TestKnownBugJ5RestoredMembershipResumes` shows what remains.

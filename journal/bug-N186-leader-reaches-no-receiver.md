@@ -9,6 +9,6 @@
 **Fix.** From the third round without an offer, the leader lets one other voter in turn ask as well. If that one gets an offer and the leader none, the leader transfers the group's shards to it.
 A transfer after every few silent rounds would need no new message, but would change leaders for as long as a whole domain is down.
 
-**Cost.** While no server of a domain offers, each group sends twice the requests for offers. In the case above, the evacuation starts about 3 s later than usual.
+**Cost.** While no server of a domain offers, each group sends twice the requests for offers. In the case above, the evacuation starts three rounds of about a second later.
 
 **Tests.** `TestLeaderThatReachesNoReceiverPassesTheShardOn` and `TestLeadershipStaysIfNoVoterReachesAReceiver`.
