@@ -110,14 +110,7 @@ func TestLaterBytesDoNotReviveAnExpiredUpdate(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}})
 	paused := c.Gateways[0]
-	api, err := tls.Dial("tcp", paused.HTTP, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The test's own process.
-	require.NoError(t, err)
-	defer api.Close()
-	_, err = io.WriteString(api, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
-	require.NoError(t, err)
-	response, err := http.ReadResponse(bufio.NewReader(api), nil)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
+	api := dialAPI(t, paused)
 	accepted, err := dns.Dial("tcp", paused.DNS)
 	require.NoError(t, err)
 	defer accepted.Close()
@@ -139,6 +132,53 @@ func TestLaterBytesDoNotReviveAnExpiredUpdate(t *testing.T) {
 	sendToEachName(t, c.Nodes[0], "192.0.2.2", dns.RcodeSuccess)
 	require.NoError(t, errors.Join(accepted.WriteMsg(query), queued.WriteMsg(query), api.CloseWrite()))
 	resumeAndCheck(t, c, "192.0.2.2", paused)
+}
+
+// Each client sends more than the paused gateway's receive window holds, so the end reaches its machine only after it has resumed.
+func TestFullReceiveWindowDoesNotReviveAnExpiredUpdate(t *testing.T) {
+	t.Parallel()
+	const paddingSize = 300 << 10
+	c := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}})
+	paused := c.Gateways[0]
+	api := dialAPI(t, paused)
+	patch := newLatePatch(t, c, paused)
+	patch.Body, patch.ContentLength = io.NopCloser(io.MultiReader(strings.NewReader(strings.Repeat(" ", paddingSize)), patch.Body)), patch.ContentLength+paddingSize
+	query := new(dns.Msg).SetQuestion("example.", dns.TypeSOA).SetEdns0(1232, false)
+	query.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_PADDING{Padding: make([]byte, 1<<10)}}
+	update := c.SignUpdate(harness.NewReplacement(t, "example.", "late1.example. 60 A 192.0.2.1"))
+
+	paused.Pause()
+	pipelined, err := dns.Dial("tcp", paused.DNS)
+	require.NoError(t, err)
+	defer pipelined.Close()
+	// A write may block until the gateway resumes, and may then fail because it closes the connection.
+	var writers sync.WaitGroup
+	writers.Go(func() { _ = patch.Write(api) })
+	writers.Go(func() {
+		for range paddingSize >> 10 {
+			_ = pipelined.WriteMsg(query)
+		}
+		_, _ = pipelined.Write(update)
+	})
+
+	time.Sleep(updateTimeout + time.Second)
+	sendToEachName(t, c.Nodes[0], "192.0.2.2", dns.RcodeSuccess)
+	resumeAndCheck(t, c, "192.0.2.2", paused)
+	require.NoError(t, errors.Join(api.SetDeadline(time.Now()), pipelined.SetDeadline(time.Now())))
+	writers.Wait()
+}
+
+// dialAPI returns a connection that has served a request, so that the timeout for a header does not end it.
+func dialAPI(t *testing.T, frontEnd *harness.Process) *tls.Conn {
+	api, err := tls.Dial("tcp", frontEnd.HTTP, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // The test's own process.
+	require.NoError(t, err)
+	t.Cleanup(func() { api.Close() })
+	_, err = io.WriteString(api, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(api), nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return api
 }
 
 // newLatePatch returns a request for frontEnd that changes the address of late0.example.

@@ -14,6 +14,8 @@ const (
 	sampleInterval = 500 * time.Millisecond
 	// maxSampleCount covers a backlog of at least 15 s. Beyond it the newest sample is replaced, which makes later arrivals seem older.
 	maxSampleCount = 64
+	// minBlockingBacklog is the number of unread bytes from which the receive window may be full.
+	minBlockingBacklog = 8 << 10
 )
 
 // TimedConn knows since when the bytes that it returns may have been waiting in the kernel, which is long for a paused or
@@ -30,6 +32,8 @@ type TimedConn struct {
 	samples []sample
 	arrival time.Time
 	timer   *time.Timer
+	// maxBlockedTime is the result of GetMaxBlockedTime.
+	maxBlockedTime time.Duration
 }
 
 // sample says that no byte after the first byteCount arrived before takenAt.
@@ -62,6 +66,14 @@ func (c *TimedConn) GetArrival() time.Time {
 	return c.arrival
 }
 
+// GetMaxBlockedTime returns the longest time for which a full receive window may have kept bytes in the sender's kernel.
+// Nothing tells those bytes from later ones.
+func (c *TimedConn) GetMaxBlockedTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.maxBlockedTime
+}
+
 // Read implements net.Conn.
 func (c *TimedConn) Read(buffer []byte) (int, error) {
 	count, err := c.TCPConn.Read(buffer)
@@ -75,6 +87,9 @@ func (c *TimedConn) Read(buffer []byte) (int, error) {
 	// The arrival of a single segment is known exactly.
 	if info := c.addSampleLocked(); info != nil && info.Data_segs_in == before.segmentCount+1 {
 		c.arrival = c.samples[len(c.samples)-1].takenAt.Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
+	}
+	if last := c.samples[len(c.samples)-1]; last.byteCount+uint64(count) >= c.readCount+minBlockingBacklog {
+		c.maxBlockedTime = max(c.maxBlockedTime, last.takenAt.Sub(c.arrival))
 	}
 	return count, err
 }

@@ -169,7 +169,11 @@ func (w *worker) handleUpdate(e *exchange, message []byte, credential *catalog.C
 		w.reject(e, newFailure(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "an update needs a TSIG signature"), "unsigned")
 		return
 	}
-	if !w.server.tryStartUpdate(*e, message, credential) {
+	mayBeExpired := e.tcp != nil && e.tcp.conn.GetMaxBlockedTime() >= updateTimeout
+	if mayBeExpired {
+		e.tcp.stopReading() // The client's next connection has no old requests.
+	}
+	if mayBeExpired || !w.server.tryStartUpdate(*e, message, credential) {
 		w.server.counters.shedUpdateCount.Add(1)
 		w.fail(e, failureOverloaded)
 	}

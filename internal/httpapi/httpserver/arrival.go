@@ -39,17 +39,39 @@ func addSocket(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, conn)
 }
 
-// timedBody keeps the arrival of a request's last bytes. The server reads on after them, and later bytes must not count.
+// minStall is the wait of received bytes from which the process counts as stalled. It exceeds the error of tcp.TimedConn.GetArrival.
+const minStall = time.Second
+
+// arrivalEstimate dates a request by its last bytes, so that a slow client has time to send. While the process is stalled, its full
+// receive window can keep those bytes in the client's kernel, so the time of each stall is subtracted.
+type arrivalEstimate struct {
+	arrival time.Time
+	// stallTime is the total length of the stalls, the last of which ended at stallEnd.
+	stallTime time.Duration
+	stallEnd  time.Time
+}
+
+// recordRead takes bytes that were read at now, and had not reached the machine before arrival.
+func (e *arrivalEstimate) recordRead(arrival, now time.Time) {
+	if wait := now.Sub(arrival); wait >= minStall {
+		e.stallTime, e.stallEnd = e.stallTime+min(wait, now.Sub(e.stallEnd)), now
+	}
+	if e.arrival = now.Add(-e.stallTime); arrival.Before(e.arrival) {
+		e.arrival = arrival
+	}
+}
+
+// timedBody keeps the arrival of a request. The server reads on after its last bytes, and later ones must not count.
 type timedBody struct {
 	io.ReadCloser
-	socket  *tcp.TimedConn
-	arrival time.Time
+	arrivalEstimate
+	socket *tcp.TimedConn
 }
 
 func (b *timedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
 	if count > 0 {
-		b.arrival = b.socket.GetArrival()
+		b.recordRead(b.socket.GetArrival(), time.Now())
 	}
 	return count, err
 }
@@ -58,15 +80,16 @@ func (b *timedBody) Read(buffer []byte) (int, error) {
 func recordArrivals(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		socket := request.Context().Value(socketKey{}).(*tcp.TimedConn)
-		body := &timedBody{request.Body, socket, socket.GetArrival()}
+		body := &timedBody{ReadCloser: request.Body, socket: socket}
+		body.recordRead(socket.GetArrival(), time.Now())
 		request = request.WithContext(context.WithValue(request.Context(), bodyKey{}, body))
 		request.Body = body
 		handler.ServeHTTP(writer, request)
 	})
 }
 
-// GetArrival returns a time before which the last bytes that were read of request had not reached this machine. For a request of
-// another server than Server, it returns the present time.
+// GetArrival returns a time before which the last bytes that were read of request would not have reached this machine, even without
+// a stall of this process. For a request of another server than Server, it returns the present time.
 func GetArrival(request *http.Request) time.Time {
 	if body, isTimed := request.Context().Value(bodyKey{}).(*timedBody); isTimed {
 		return body.arrival
