@@ -50,6 +50,10 @@ func (a *applier) tryDeltas(ctx context.Context, id kv.ZoneID, deltas []*xfrclie
 	if served == nil || !served.IsSecondary() {
 		return errNotSecondary
 	}
+	// The shards accept the version of a freeze until its end is published, and that end may be a promotion.
+	if freeze := state.FindFreeze(served.Name); freeze != nil {
+		return cmp.Or(a.Catalog.WaitForThaw(ctx, freeze), update.ErrStaleCatalog)
+	}
 	changes, names := listChanges(deltas, served.Layout.Apex)
 	routed, err := update.ReadRouted(ctx, a.Store, a.Catalog, served, names...)
 	if err != nil {

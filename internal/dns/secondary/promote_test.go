@@ -13,6 +13,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/xfrclient"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
 
 // The former primary has the promoted serial, and continues from it by IXFR. The sequencer runs only while Promote waits, and at the end.
@@ -50,4 +51,24 @@ func TestFirstUpdateAfterAPromotionIsInTheNextDelta(t *testing.T) {
 	delta, err := history.Decode(0)
 	require.NoError(t, err)
 	require.Equal(t, []zone.Record{added}, delta.Added[1:])
+}
+
+// The follower starts on a delta during the freeze. The promotion ends while it waits or commits, and has not reached the shards yet.
+func TestDeltaOfTheFreezeDoesNotCommitAfterAPromotion(t *testing.T) {
+	f := newFixture(t)
+	staged, err := f.Catalog.StageZone(t.Context(), f.served.Name, true)
+	require.NoError(t, err)
+	require.NoError(t, staged.Freeze(t.Context()))
+	frozenState := f.Catalog.GetState()
+	f.store.WriteHook = func(write kv.Write) kvtest.Fault {
+		if write.Kind == kv.WritePublish {
+			return kvtest.LoseRequest
+		}
+		return kvtest.NoFault
+	}
+	require.ErrorIs(t, staged.Promote(t.Context(), f.served.ID), catalog.ErrUnpublished)
+	f.store.WriteHook = nil
+
+	require.ErrorIs(t, f.applyDelta(t.Context(), f.store, frozenState, f.makeReplacement()), errNotSecondary)
+	require.Equal(t, "serial 1, 2 old", f.describeZone())
 }
