@@ -15,8 +15,10 @@ a renewal pass continue after a failed batch.
 **What remains.** A change of that one record still writes each of its leaves, about one for 20 deleted names. 120,000 adjacent names work. Far more
 will again exceed an update's deadline, until `zone rebuild` builds the pages anew.
 
-**Not built.** Unlinking empty leaves. Front ends cache interior pages, and a split would reuse the name of an unlinked leaf, so each reader would
-need a way to detect an outdated page.
+**Failed attempt at the rest.** A prototype merged each emptied leaf into its left neighbor, removed it from its parent, and left a page in its place that points to that
+neighbor. `TestKnownBugN22EditWritesEveryEmptiedLeaf` passed, and so did `TestPagesFindEveryPredecessor` when it read only current pages. With the outdated interior pages that
+front ends cache, that test got a wrong proof in its sixth step, after a split had reused the name of a merged leaf. Avoiding such names would not suffice: deletions from right
+to left build a chain of pointers that exceeds `MaxPageVisits` for such a reader. Failed lookups are worse than updates that wait for `zone rebuild`.
 
 **Cost.** None measured. The same pages are read.
 
