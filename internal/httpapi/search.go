@@ -110,7 +110,11 @@ func (h *Handler) searchData(e *exchange) error {
 	if err == nil {
 		err = s.visitZones("record", zones, func(served *catalog.Zone, add func(searchMatch) error) error {
 			source := omitManaged(served, h.selectSource(e, served))
-			return source(func(records []zone.Record) error { return s.matchRecords(served.Name, records, add) })
+			err := source(func(records []zone.Record) error { return s.matchRecords(served.Name, records, add) })
+			if status, hasStatus := errors.AsType[*statusError](err); hasStatus && errors.Is(status.error, errNoTransfer) {
+				return nil // Like a zone outside the token's limits, it is left out.
+			}
+			return err
 		})
 	}
 	if err != nil {

@@ -27,11 +27,13 @@ func (e *exchange) filterRecords(apex catalog.Name, records []zone.Record) []zon
 	return slices.DeleteFunc(records, func(record zone.Record) bool { return !scope.AllowsRRset(apex, catalog.Name(record.Name), record.Type) })
 }
 
+var errNoTransfer = errors.New("allows no transfer")
+
 // runExport runs export, which reads the whole zone, if the client may transfer that.
 func (h *Handler) runExport(e *exchange, served *catalog.Zone, export func() error) error {
 	client, _ := netip.ParseAddrPort(e.request.RemoteAddr) // No network contains the zero address.
 	if !served.GetSettings().Access.AllowsTransfer(client.Addr(), true) {
-		return newError(http.StatusForbidden, "zone %s allows no transfer to %s, so read single names with rrset_name", served.Name, client.Addr())
+		return newError(http.StatusForbidden, "zone %s %w to %s, so read single names with rrset_name", served.Name, errNoTransfer, client.Addr())
 	}
 	return h.runZoneOperation(e, export)
 }
