@@ -9,6 +9,9 @@ Neither the failure detector nor the count of current members looked at its disk
 **Fix.** While a sync has run for 8 s, the server answers no ping of its partners and sends no report to its leaders. They then evacuate it
 like any failed server, and count it as not current. It still answers lookups.
 
+In the first version, servers on one stalled disk evacuated each other when it recovered. A server in that state therefore suspects no silent partner.
+
 **Cost.** A disk that takes over 10 s for one sync causes an evacuation.
 
-**Tests.** `TestMembersWhoseSyncsHangAreEvacuated`, `TestMemberWhoseSyncsHangIsNotCurrent` and `TestSlowSyncsEvictNobody`.
+**Tests.** `TestMembersWhoseSyncsHangAreEvacuated`, `TestMemberWhoseSyncsHangIsNotCurrent`, `TestSlowSyncsEvictNobody` and
+`TestStallOfEveryDiskPausesWritesOnlyWhileItLasts`.

@@ -174,6 +174,12 @@ func (h *Host) detectFailures() {
 		h.failures.suspects = nil
 		return
 	}
+	if h.isDiskStalled() {
+		// The cause may be shared storage, and the partners that it has silenced would evacuate each other when it recovers.
+		for _, p := range h.failures.partners {
+			p.stream = pingState{}
+		}
+	}
 	if h.failures.update(h.now) {
 		if accused := h.failures.listAccused(); len(accused) > 0 {
 			h.sendToPartners(message{Suspects: accused})

@@ -56,3 +56,19 @@ func TestSlowSyncsEvictNobody(t *testing.T) {
 	c.startWriting()
 	c.requireEpochAfter(time.Minute, 0)
 }
+
+// All servers share a disk, as they do on one machine.
+func TestStallOfEveryDiskPausesWritesOnlyWhileItLasts(t *testing.T) {
+	for _, stall := range []time.Duration{7 * time.Second, 20 * time.Second} {
+		c := newEvacuatingCluster(t)
+		recorder := c.startWriting()
+		c.RunFor(time.Second)
+		c.delaySyncs(c.Servers, stall)
+		c.RunFor(stall - time.Second)
+		c.delaySyncs(c.Servers, 0)
+		c.requireEpochAfter(stallInterval, 0)
+		if pause := max(recorder.longestPause, c.Now()-recorder.acknowledgedAt); pause > stall+time.Second {
+			t.Fatalf("%s a stall of %v paused the writes for %v", violationPrefix, stall, pause)
+		}
+	}
+}
