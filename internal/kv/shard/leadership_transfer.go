@@ -23,6 +23,8 @@ const (
 	importSlowTicks = 3
 	// maxResignationSlowTicks limits the wait between two resignations of a server that stays slow.
 	maxResignationSlowTicks = 30
+	// resignationRoundTrips covers the notice, a follower's wait, the pre-votes and the votes.
+	resignationRoundTrips = 3
 	// leaderLagFactor is how much more a server's ticks may lag because it leads. It was 3 to 8 in an overloaded fleet.
 	leaderLagFactor = 8
 )
@@ -128,7 +130,13 @@ func (l *leader) resign() {
 	now, tuning := l.env.now, l.env.tuning
 	l.store.logger.Debug("resigning, because a quorum answers slowly")
 	l.env.Counters.LeadershipTransfers.Add(1)
-	l.resignationEnd = now + 2*tuning.ElectionTimeout
+	// The whole network may be as slow. A leader that resumed during the election would make it fail.
+	roundTrip := l.env.roundTrips.getElectionRoundTrip(&l.store.Membership)
+	if successor := l.progress.findFastestVoter(); successor != 0 {
+		roundTrip = max(roundTrip, l.progress.getLateness(successor)) // The pings may not show it yet.
+	}
+	roundTrip = min(roundTrip, tuning.ElectionTimeout)
+	l.resignationEnd = now + 2*tuning.ElectionTimeout + resignationRoundTrips*roundTrip + electionSyncCount*l.store.syncer.getTypicalDuration(tuning)
 	l.resignation.addResignation(now, tuning)
 	l.env.slowGroup = l.store.Membership.GetGroup().Servers
 	l.raft.announceResignation()

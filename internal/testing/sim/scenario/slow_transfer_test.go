@@ -9,6 +9,16 @@ import (
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
+// startOverlappingWrites starts writes at a fixed rate, without waiting for their results.
+func (c *cluster) startOverlappingWrites() {
+	c.reader.GetProcess().Go(func() {
+		for {
+			c.startWrite()
+			c.GetTask().Sleep(70 * time.Millisecond)
+		}
+	})
+}
+
 // A is the preferred leader. Writes arrive all the time, so each sync of the election waits for one in flight.
 func TestLeadershipReturnsInOneTermOnSlowDisks(t *testing.T) {
 	for _, test := range []struct {
@@ -21,12 +31,7 @@ func TestLeadershipReturnsInOneTermOnSlowDisks(t *testing.T) {
 			fast := map[string]*world.Server{"A": c.A, "B": c.B}[test.fastServer]
 			slow := slices.DeleteFunc(slices.Clone(c.Servers), func(server *world.Server) bool { return server == fast })
 			c.delaySyncs(slow, test.syncDuration)
-			c.reader.GetProcess().Go(func() {
-				for {
-					c.startWrite()
-					c.GetTask().Sleep(70 * time.Millisecond)
-				}
-			})
+			c.startOverlappingWrites()
 			for range 3 {
 				c.A.Crash()
 				c.RunFor(15 * time.Second)

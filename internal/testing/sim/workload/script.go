@@ -30,6 +30,12 @@ func (z *Zones) MakeOnce(f *world.FrontEnd) kv.Once {
 
 // SendMessage is ApplyChanges for a copy of the signed message once. It returns the RCODE.
 func (z *Zones) SendMessage(f *world.FrontEnd, once kv.Once, changes ...string) int {
+	rcode, _ := z.TimeMessage(f, once, changes...)
+	return rcode
+}
+
+// TimeMessage is SendMessage, and also returns the time until the response, which precedes the cleanup.
+func (z *Zones) TimeMessage(f *world.FrontEnd, once kv.Once, changes ...string) (rcode int, latency time.Duration) {
 	message := require(zonetest.MakeUpdate(apexes[history.ParentZone], changes...))
 	if once.Expiry != 0 {
 		once.ReceivedAt = z.getGateway(f).getTime().Unix()
@@ -38,11 +44,12 @@ func (z *Zones) SendMessage(f *world.FrontEnd, once kv.Once, changes ...string) 
 		Update: require(zone.ParseUpdate(require(message.Pack()))), Credential: z.genesis.FindCredential(catalog.TSIGKey, keyName),
 		Once: once,
 	}
+	startedAt := z.world.Now()
 	result, cleanup := z.getGateway(f).coordinator.Execute(context.Background(), request)
-	if cleanup != nil && cleanup(context.Background()) != nil {
-		return dns.RcodeServerFailure
+	if latency = z.world.Now() - startedAt; cleanup != nil && cleanup(context.Background()) != nil {
+		return dns.RcodeServerFailure, latency
 	}
-	return result.RCode
+	return result.RCode, latency
 }
 
 // DeleteZone deletes the parent zone through a new process whose clock is ahead by skew, and reports whether that succeeded.
