@@ -10,7 +10,8 @@ fleet is too small for an overlap of two.
 **Fix.** The command first plans the target for the present servers, and refuses a number that this does not reach, or reaches only with such an overlap.
 Accepting the inexact result instead would create split groups, which share four servers.
 
-**What remains.** `init` accepts such a number, and a fleet can shrink below what its number needs.
+**What remains.** `init` accepts such a number, and a fleet can shrink below what its number needs. The planner then cannot give both that number and an overlap of two, and keeps the
+number. A lower one would override the operator's setting and move shards after an upgrade. A refusal by `init` would reject inventories that the previous release accepts, such as that of a fleet which is planned to grow.
 
 **Cost.** One plan for each command.
 
