@@ -10,7 +10,7 @@ empty split point shows whether it has children, and the transaction that adds t
 Imports, the changes of a primary, `zone undo` and the catch-up of a rebuild are not checked, and a stripe that already has such records can still be changed.
 Leaving the records out of transfers was rejected: it would give the secondaries other data under the same serial.
 
-**What remains.** A DNAME record at the apex, above names in other stripes. The apex has no count of its children. A count would add a shared key to the creation of
+**What remains.** A DNAME record at the apex. The apex has no count of its children. A count would add a shared key to the creation of
 every name, and refusing each DNAME record at the apex would stop its main use, which is the alias of a whole domain. Only a credential that may change the apex can add the record.
 
 **Cost.** Such updates were accepted before. Each evaluation makes one more pass over the records of its stripe.

@@ -3,6 +3,7 @@ package transactions_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -51,7 +52,13 @@ func TestAbandonedTransactionsAreSwept(t *testing.T) {
 		}
 		return count
 	}
-	paused := c.Locate("n0-0-0." + origin)[:3]
+	// A transaction does not start without the group of its first name, so another one is paused.
+	home := c.Locate("n0-0-0." + origin)
+	paused := home
+	for index := 1; slices.ContainsFunc(paused, func(process *harness.Process) bool { return slices.Contains(home, process) }); index++ {
+		require.Less(t, index, 500, "every name shares a server with the first")
+		paused = c.Locate(fmt.Sprintf("n0-0-%d.%s", index, origin))[:3]
+	}
 	before := countRecords()
 	for _, process := range paused {
 		process.Pause()

@@ -24,7 +24,6 @@ func TestClientCannotCreateWhatKnotRejects(t *testing.T) {
 		{"lab 60 DNAME example.net.", "x.y.lab 60 A 192.0.2.1"},
 		{"y.lab 60 DNAME example.net.", "*.y.lab 60 A 192.0.2.1"},
 		{"alias 60 CNAME example.net.", "alias " + key},
-		{"@ 60 DNAME example.net.", "* 60 A 192.0.2.1"},
 	} {
 		for _, records := range [][2]string{pair, {pair[1], pair[0]}} {
 			f := newFixture(t)

@@ -11,7 +11,8 @@ import (
 // either, so an update with Update.KeepsTransferable must not create them. It may still change a stripe that already has them.
 
 // isUntransferable takes the sorted records of one stripe. parent, unless nil, is a name with children in other stripes.
-func isUntransferable(records []Record, parent []byte) bool {
+// A DNAME record at apex does not count, because nothing shows whether the apex has children.
+func isUntransferable(records []Record, parent, apex []byte) bool {
 	var dnameOwners map[string]bool
 	var aliasName []byte
 	for index := range records {
@@ -29,7 +30,7 @@ func isUntransferable(records []Record, parent []byte) bool {
 			if dnameOwners == nil {
 				dnameOwners = map[string]bool{}
 			}
-			dnameOwners[string(record.Name)] = true
+			dnameOwners[string(record.Name)] = len(record.Name) > len(apex)
 		}
 		for name := record.Name; dnameOwners != nil && len(name) > 1; {
 			if name = TrimLabel(name); dnameOwners[string(name)] {
@@ -40,13 +41,13 @@ func isUntransferable(records []Record, parent []byte) bool {
 	return dnameOwners[string(parent)]
 }
 
-// becomesUntransferable compares the present records with oldRecords. The apex has no count of its children, so those are not considered.
+// becomesUntransferable compares the present records with oldRecords.
 func (e *editor) becomesUntransferable(oldRecords []Record) bool {
 	var parent []byte
-	if e.isAnchor && !e.IsChildless && !e.isApex(e.stripe) {
+	if e.isAnchor && !e.IsChildless {
 		parent = e.stripe
 	}
-	return e.keepsTransferable && isUntransferable(e.Records, parent) && !isUntransferable(oldRecords, parent)
+	return e.keepsTransferable && isUntransferable(e.Records, parent, e.apex) && !isUntransferable(oldRecords, parent, e.apex)
 }
 
 // AddsChildBelowDNAME reports whether the change gives a split point that has a DNAME record its first child.
