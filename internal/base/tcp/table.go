@@ -8,9 +8,9 @@ import (
 	"syscall"
 )
 
-// evictionScanLimit bounds the busy connections that one eviction skips, and so the cost of an
-// accept while all connections are busy.
-const evictionScanLimit = 32
+// meanScanLimit bounds the connections that an eviction examines on average, and so the cost of a flood of
+// accepts while all connections are busy. A single eviction may examine all.
+const meanScanLimit = 32
 
 // descriptorShareDivisor leaves two fifths of the descriptors to the storage and the peers when the tables of the DNS, HTTP
 // and peer ports are full. The storage stops the process if it cannot open a file.
@@ -21,8 +21,6 @@ type Policy[C comparable] struct {
 	MaxCount, MaxCountPerClient int
 	// IsBusy protects a connection from eviction. If it is nil, no connection is busy.
 	IsBusy func(C) bool
-	// ScansAll lifts evictionScanLimit, for a small table in which one client can keep many connections busy.
-	ScansAll bool
 	// Evict ends a connection that the table has removed. It must not block.
 	Evict func(C)
 }
@@ -36,6 +34,8 @@ type Table[C comparable] struct {
 	// all and byClient list connections from the least to the most recently active.
 	all      list.List
 	byClient map[netip.Prefix]*list.List
+	// scanDebt is the number of connections that recent evictions have examined beyond meanScanLimit. It is at most MaxCount.
+	scanDebt int
 }
 
 type entry struct {
@@ -74,11 +74,9 @@ func (t *Table[C]) Add(connection C, client netip.Prefix) bool {
 
 // evictOldestLocked evicts the least recently active idle connection. Busy ones count as active.
 func (t *Table[C]) evictOldestLocked(candidates *list.List) bool {
-	scanCount := candidates.Len()
-	if !t.policy.ScansAll {
-		scanCount = min(scanCount, evictionScanLimit)
-	}
-	for range scanCount {
+	t.scanDebt = max(t.scanDebt-meanScanLimit, 0)
+	for range min(candidates.Len(), t.policy.MaxCount-t.scanDebt) {
+		t.scanDebt++
 		if t.evictIfIdleLocked(candidates.Front().Value.(C)) {
 			return true
 		}

@@ -35,6 +35,23 @@ func TestTableEvictsTheLongestIdleConnection(t *testing.T) {
 	require.Equal(t, 1, table.Len())
 }
 
+func TestTableFindsAnIdleConnectionBehindManyBusyOnes(t *testing.T) {
+	const maxCount, idleCount, addedCount = 100, 10, 1000
+	busyLimit, checkCount := maxCount-idleCount, 0
+	table := NewTable(Policy[int]{MaxCount: maxCount, Evict: func(int) {}, IsBusy: func(connection int) bool {
+		checkCount++
+		return connection < busyLimit
+	}})
+	for connection := range addedCount {
+		require.True(t, table.Add(connection, netip.Prefix{}), "connection %d", connection)
+	}
+	busyLimit, checkCount = addedCount, 0
+	for range addedCount {
+		require.False(t, table.Add(addedCount, netip.Prefix{}))
+	}
+	require.LessOrEqual(t, checkCount, maxCount+addedCount*meanScanLimit)
+}
+
 func TestTableLeavesDescriptorsForTheStorage(t *testing.T) {
 	const descriptorCount = 500
 	var original syscall.Rlimit

@@ -33,7 +33,7 @@ type connectionTracker struct {
 
 func newConnectionTracker(maxCount int) *connectionTracker {
 	t := &connectionTracker{clients: map[net.Conn]string{}, busyCounts: map[string]int{}}
-	t.table = tcp.NewTable(tcp.Policy[net.Conn]{MaxCount: maxCount, ScansAll: true, Evict: t.evict, IsBusy: t.isBusy})
+	t.table = tcp.NewTable(tcp.Policy[net.Conn]{MaxCount: maxCount, Evict: t.evict, IsBusy: t.isBusy})
 	return t
 }
 
