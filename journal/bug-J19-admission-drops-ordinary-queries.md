@@ -13,7 +13,7 @@ and after a pause.
   drops of a rising load. The kernel filter leaves the names below online split points to the process.
 - The backlog of a pause filled half of the socket, which counted as an overload. It is now ignored while it shrinks (`admission.StallFilter`). A gateway with 10,000
   queries a second, 70% of them for absent names, refused about 7,000 after each pause of 0.8 s, and now refuses none.
-- A name that an apex wildcard may answer counted as nonexistent. It is now judged by whether its labels recur, as below a split point. The flood was 40,000 random
+- A name that an apex wildcard may answer counted as nonexistent. It now counts as existing if it recurs. The flood was 40,000 random
   names a second from the client's own network. Names with 40 queries a second each went from 0% to 100% answered, and those with 4 from 0% to 33%.
 
 **What remains.** In the model, the flood has four times the capacity, and comes from networks that each send about as much as the busiest ordinary resolver.
@@ -28,5 +28,5 @@ The optional kernel filter still takes the names of an apex wildcard for nonexis
 
 **Cost.** A flood that starts during a pause is limited up to 125 ms later. Recurring names under an apex wildcard are charged like existing ones, also if they are a flood.
 
-**Tests.** `TestNoQueryIsRefusedAfterAPause`, `TestFloodThatStartsDuringAPauseIsLimited` and `TestNameThatAWildcardMayAnswerHasAnAnchorPrefix`. The three
+**Tests.** `TestNoQueryIsRefusedAfterAPause`, `TestFloodThatStartsDuringAPauseIsLimited` and `TestFloodUnderAnApexWildcardLeavesExistingAndRecurringNames`. The three
 `TestKnownBugJ19` tests of `internal/dns/admission` fail, with the build tag `knownbugs`.

@@ -23,8 +23,10 @@ type Target struct {
 	IsNarrow bool
 	// Prefix has the labels of the name that precede those of its stripe, in lower case.
 	Prefix []byte
-	// AnchorPrefix has the labels that precede the highest flagged split point above the stripe, or else a flagged apex; none without either.
+	// AnchorPrefix has the labels that precede the highest flagged split point above the stripe; none if there is no such point.
 	AnchorPrefix []byte
+	// WildcardName is the whole name, in lower case, if a flagged apex lies above the stripe.
+	WildcardName []byte
 }
 
 func (r *resolution) getTarget() Target {
@@ -35,10 +37,11 @@ func (r *resolution) getTarget() Target {
 	target.IsNarrow = r.state.IsNarrowZone(r.route.Zone.ID)
 	r.work.anchors = r.route.AppendFlagged(r.work.anchors[:0])
 	for _, anchor := range r.work.anchors {
-		target.AnchorPrefix = r.name[:len(r.name)-len(anchor)]
 		if len(anchor) > len(r.route.Zone.Layout.Apex) {
+			target.AnchorPrefix = r.name[:len(r.name)-len(anchor)]
 			break
 		}
+		target.WildcardName = r.name
 	}
 	return target
 }
