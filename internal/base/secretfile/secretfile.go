@@ -77,9 +77,5 @@ func writeFile(path string, write func(io.Writer) error, commit func(*renameio.P
 		return err
 	}
 	// The library does not sync the rename, so a power loss could undo a backup that was reported as saved.
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return SyncDirectory(filepath.Dir(path))
 }

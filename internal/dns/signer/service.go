@@ -60,7 +60,7 @@ type Service struct {
 func NewService(secret Secret, directory string) (*Service, error) {
 	s := &Service{directory: directory}
 	s.secret.Store(&secret)
-	return s, cmp.Or(os.MkdirAll(directory, 0o700), s.loadRotatedSecret())
+	return s, cmp.Or(secretfile.CreateDirectory(directory), s.loadRotatedSecret())
 }
 
 // CheckSecret returns an error unless a signer can start with the secret in the file at path, and its keys in directory.

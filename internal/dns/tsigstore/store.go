@@ -66,7 +66,7 @@ func Withhold(key catalog.Credential) catalog.Credential {
 
 // WriteSecret stores secret in the directory of a server's Store.
 func WriteSecret(directory string, secret []byte) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := secretfile.CreateDirectory(directory); err != nil {
 		return err
 	}
 	return secretfile.Write(filepath.Join(directory, hex.EncodeToString(hashSecret(secret))), secret)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/stripedns/stripedns/internal/base/secretfile"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 )
 
@@ -64,5 +65,5 @@ func Quarantine(dataDirectory string, hasReplacement bool) (string, error) {
 			return "", err
 		}
 	}
-	return target, errors.Join(syncDirectory(dataDirectory), os.RemoveAll(replacement))
+	return target, errors.Join(secretfile.SyncDirectory(dataDirectory), os.RemoveAll(replacement))
 }

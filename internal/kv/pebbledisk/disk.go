@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/stripedns/stripedns/internal/base/sched"
+	"github.com/stripedns/stripedns/internal/base/secretfile"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 )
 
@@ -85,7 +86,7 @@ func Open(options Options) (*Disk, error) {
 
 func (d *Disk) openDatabase() error {
 	path := filepath.Join(d.options.DataDirectory, databaseName)
-	if err := createDirectory(path); err != nil {
+	if err := secretfile.CreateDirectory(path); err != nil {
 		return err
 	}
 	// Pebble's files are readable by everyone, and those of the catalog shard hold keys.

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/stripedns/stripedns/internal/base/sched"
+	"github.com/stripedns/stripedns/internal/base/secretfile"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 )
 
@@ -34,14 +35,14 @@ type markerFile struct {
 }
 
 func openMarker(path string, logger *slog.Logger) (*markerFile, error) {
-	if err := createDirectory(filepath.Dir(path)); err != nil {
+	if err := secretfile.CreateDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := syncDirectory(filepath.Dir(path)); err != nil {
+	if err := secretfile.SyncDirectory(filepath.Dir(path)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &markerFile{file: file, runtimeMarkerFile: openRuntimeMarker(path, logger)}, nil

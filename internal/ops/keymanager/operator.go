@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/base/secretfile"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
@@ -84,7 +84,7 @@ func (m *Manager) ExportKeys(ctx context.Context, name catalog.Name, secret *sig
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := secretfile.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
 	for _, sealed := range saved.Sealed {

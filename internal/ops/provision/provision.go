@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stripedns/stripedns/internal/base/secretfile"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/catalog/placement"
 	"github.com/stripedns/stripedns/internal/config"
@@ -64,7 +65,7 @@ func Provision(ctx context.Context, inventory *Inventory, directory, clusterFile
 	for _, planned := range processes {
 		paths = append(paths, planned.getDirectory(directory))
 	}
-	if err := cmp.Or(checkAbsent(paths...), os.MkdirAll(directory, 0o700)); err != nil {
+	if err := cmp.Or(checkAbsent(paths...), secretfile.CreateDirectory(directory)); err != nil {
 		return nil, err
 	}
 	defer func() { removeOnError(err, paths...) }()
@@ -185,7 +186,7 @@ func (p *process) write(directory string, authority *pki.Authority, state *catal
 		p.config.Seeds = listSeeds(state)
 	}
 	path := filepath.Join(directory, ConfigFileName)
-	if err := cmp.Or(os.MkdirAll(directory, 0o700), p.writeSigningSecret(directory), p.config.Save(path)); err != nil {
+	if err := cmp.Or(secretfile.CreateDirectory(directory), p.writeSigningSecret(directory), p.config.Save(path)); err != nil {
 		return nil, err
 	}
 	loaded, err := config.Load(path)
@@ -201,7 +202,7 @@ func (p *process) write(directory string, authority *pki.Authority, state *catal
 	}
 	return &loaded, cmp.Or(
 		credentials.Save(loaded.Credentials),
-		os.MkdirAll(loaded.StateDir, 0o700),
+		secretfile.CreateDirectory(loaded.StateDir),
 		catalog.WriteStateFile(loaded.GenesisPath(), state),
 	)
 }
