@@ -196,6 +196,8 @@ func (l *Log) WaitForSeal(ctx context.Context, id kv.ZoneID, serial uint32, time
 // Delta is the difference between two consecutive serials. Each list starts with its SOA record.
 type Delta struct {
 	Removed, Added []zone.Record
+	// Canceled holds the records that one update has removed and another has added, in either order.
+	Canceled []zone.Record
 	// Time is when the new serial was sealed.
 	Time time.Time
 }
@@ -318,28 +320,39 @@ func (h *History) Decode(index int) (Delta, error) {
 	return delta, err
 }
 
+// recordSum adds up the changes of one record. A split also removes and adds it, but under different keys.
+type recordSum struct {
+	count         int
+	firstKey      kv.Key
+	isKeyRepeated bool
+}
+
 // sumChanges returns the changes that visitAll yields, without those that cancel out. An unchanged SOA record is zero in both lists.
 func sumChanges(visitAll func(recordVisitor) error) (Delta, error) {
 	var records []zone.Record
-	var counts []int
+	var sums []recordSum
 	positions := map[string]int{}
 	var identity []byte
-	err := visitAll(func(_ kv.Key, record *zone.Record, increment int) {
+	err := visitAll(func(key kv.Key, record *zone.Record, increment int) {
 		identity = record.AppendIdentity(identity[:0])
 		if position, isKnown := positions[string(identity)]; isKnown {
-			counts[position] += increment
+			sum := &sums[position]
+			sum.count, sum.isKeyRepeated = sum.count+increment, sum.isKeyRepeated || key == sum.firstKey
 		} else {
-			positions[string(identity)], records, counts = len(records), append(records, *record), append(counts, increment)
+			positions[string(identity)], records = len(records), append(records, *record)
+			sums = append(sums, recordSum{count: increment, firstKey: key})
 		}
 	})
 	delta := Delta{Removed: make([]zone.Record, 1), Added: make([]zone.Record, 1)}
 	for position, record := range records {
 		list := &delta.Added
-		if counts[position] < 0 {
+		if sums[position].count < 0 {
 			list = &delta.Removed
 		}
 		switch {
-		case counts[position] == 0:
+		case sums[position].count == 0 && sums[position].isKeyRepeated && record.Type != dns.TypeSOA:
+			delta.Canceled = append(delta.Canceled, record)
+		case sums[position].count == 0:
 		case record.Type == dns.TypeSOA:
 			(*list)[0] = record
 		default:

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/base/timeutil"
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
@@ -56,6 +58,9 @@ func (p *Plan) Apply(ctx context.Context, apply ApplyFunc) (err error) {
 		}
 	}
 	for _, rrset := range remaining {
+		if rrset.mayBeApplied {
+			return fmt.Errorf("revert %s: its updates have failed in %d rounds", zone.FormatName(rrset.Name), maxAttempts)
+		}
 		rrset.KeptBecause = "other updates keep using its name: repeat the command"
 	}
 	return nil
@@ -123,7 +128,9 @@ func (p *Plan) applyGroups(ctx context.Context, apply ApplyFunc, groups []*group
 		switch cancel(); {
 		case result.RCode == dns.RcodeSuccess:
 			return nil
-		case errors.Is(result.Err, update.ErrForbidden), errors.Is(result.Err, update.ErrZoneNotServed):
+		case errors.Is(result.Err, update.ErrForbidden), errors.Is(result.Err, update.ErrZoneNotServed),
+			errors.Is(result.Err, dnssec.ErrCannotSign), errors.Is(result.Err, catalog.ErrZoneFrozen):
+			// These concern the whole zone, and are no reason to keep an RRset.
 			return result.Err
 		case len(groups) > 1 && !isVersionConflict(result.Err):
 			// The locks of the failed update have raised the versions, so its parts need another round.

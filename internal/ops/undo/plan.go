@@ -200,7 +200,7 @@ func (p *Plan) addToRange(delta *changelog.Delta) {
 }
 
 func (p *Plan) addLater(delta *changelog.Delta) {
-	for _, record := range slices.Concat(delta.Removed[1:], delta.Added[1:]) {
+	for _, record := range slices.Concat(delta.Removed[1:], delta.Added[1:], delta.Canceled) {
 		if p.isRevertible(&record) {
 			p.later[getKey(&record)] = true
 		}
