@@ -3,9 +3,13 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
+
+// peerFetchDelay is how long WaitForVersion waits for the metadata group alone. A read without a quorum takes as long as a lookup may.
+const peerFetchDelay = 100 * time.Millisecond
 
 // GetState returns the cached State, without I/O.
 func (l *commandLog) GetState() *State { return l.cache.GetState() }
@@ -33,7 +37,7 @@ func (l *commandLog) getStateAfter(err error) (*State, error) {
 
 func (l *commandLog) readLatest(ctx context.Context) error {
 	_, _, err := l.readLog(ctx)
-	if err != nil {
+	if err != nil && ctx.Err() == nil {
 		// A peer may know the outcome of a pending change, which spares the next caller this read.
 		_ = l.FetchFromPeers(ctx)
 	}
@@ -41,7 +45,7 @@ func (l *commandLog) readLatest(ctx context.Context) error {
 }
 
 // WaitForVersion returns a State of at least version, which a reply or a peer has shown. It reads
-// the metadata group, and asks other servers if that fails.
+// the metadata group, and asks other servers if that fails or is slow.
 func (l *commandLog) WaitForVersion(ctx context.Context, version kv.CatalogVersion) (*State, error) {
 	if state := l.GetState(); state.Version >= version {
 		return state, nil
@@ -59,8 +63,19 @@ func (l *commandLog) WaitForVersion(ctx context.Context, version kv.CatalogVersi
 }
 
 func (l *commandLog) fetchRequested(ctx context.Context) error {
-	if l.GetState().Version >= kv.CatalogVersion(l.requestedVersion.Load()) {
+	version := kv.CatalogVersion(l.requestedVersion.Load())
+	if l.GetState().Version >= version {
 		return nil
+	}
+	if l.options.Source != nil && !l.options.DisableSharing {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		defer time.AfterFunc(peerFetchDelay, func() {
+			if l.FetchFromPeers(ctx) == nil && l.GetState().Version >= version {
+				cancel()
+			}
+		}).Stop()
 	}
 	return l.readLatest(ctx)
 }
