@@ -36,6 +36,8 @@ type StagedZone struct {
 	Settings *ZoneSettings
 	// Primary, unless nil, takes the place of Settings.Primary, and the replaced zone's other settings stay. It needs kv.Format2.
 	Primary *Primary
+	// InitialLabels are those of a zone that replaces none. They are ignored before kv.Format3.
+	InitialLabels ZoneLabels
 	// IsExpired is Zone.IsExpired.
 	IsExpired bool
 	// SourceExport is that of the Zone.
@@ -110,7 +112,9 @@ func (z *StagedZone) Commit(ctx context.Context, layout zone.Layout, soa *zone.S
 		return err
 	}
 	entry := &Zone{Name: z.Name, ID: z.ID, Layout: layout, SOA: soa, Signing: signing, Settings: z.Settings, IsExpired: z.IsExpired}
-	entry.SourceExport = z.SourceExport
+	if entry.SourceExport = z.SourceExport; z.catalog.GetState().GetFormat() >= kv.Format3 {
+		entry.Labels = z.InitialLabels
+	}
 	proposal := &proposeChange{Name: z.Name, Zone: entry, MayReplace: z.mayReplace, RefreshedID: z.RefreshedID}
 	proposal.OriginalID, proposal.ReplacedID = z.OriginalID, z.ReplacedID
 	if z.Primary != nil {

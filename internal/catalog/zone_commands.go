@@ -253,6 +253,9 @@ func (c *commitChange) apply(state *State) error {
 		return nil
 	}
 	created := *change.Zone
+	if previous == nil && state.GetFormat() >= kv.Format3 {
+		labels = created.Labels
+	}
 	created.Version, created.Labels, created.Settings = state.Version, labels, cmp.Or(created.Settings, settings)
 	if created.KeyBackup = keyBackup; state.GetFormat() >= kv.Format3 {
 		created.ImportedAt = change.Deadline - UnixMilli(changeTimeout.Milliseconds())

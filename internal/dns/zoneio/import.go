@@ -40,6 +40,8 @@ type Options struct {
 	ChooseSigning func(replaced *catalog.Zone) (*Signing, error)
 	// Settings, unless nil, take the place of those of the replaced zone.
 	Settings *catalog.ZoneSettings
+	// InitialLabels is that of catalog.StagedZone.
+	InitialLabels catalog.ZoneLabels
 	// Primary, unless nil, makes the zone a secondary that keeps its other settings. It excludes Settings.
 	Primary *catalog.Primary
 	// RefreshedID, unless 0, is the secondary zone of which the source is a newer copy.
@@ -298,6 +300,7 @@ func (j *importJob) stageZone(ctx context.Context, name catalog.Name) (err error
 		return err
 	}
 	staged.Settings, staged.Primary, staged.RefreshedID = j.options.Settings, j.options.Primary, j.options.RefreshedID
+	staged.InitialLabels = j.options.InitialLabels
 	previous := j.staged
 	if j.staged = staged; previous != nil {
 		j.stopRenewing()

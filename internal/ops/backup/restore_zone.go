@@ -92,11 +92,12 @@ func (z *zoneRestoration) chooseSettings() *catalog.ZoneSettings {
 // chooseSigning returns the newest keys that the cluster or the archive has, because the parent's DS record follows rollovers.
 func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Zone) (*zoneio.Signing, error) {
 	known, saved := replaced, z.entry.DNSSEC
-	if replaced == nil || replaced.Signing == nil && saved != nil {
+	if replaced == nil || replaced.Signing == nil && (saved != nil || replaced.Layout.Chain == nil) {
 		known = z.findDeletedEntry(z.cluster.Catalog.GetState())
 	}
 	switch {
-	case known != nil && known.Signing != nil && (saved == nil || !z.options.WithKeys && !z.isArchiveNewer(known)):
+	case known != nil && known.Signing != nil && (saved == nil && (known == replaced || !z.options.WithKeys) ||
+		saved != nil && !z.options.WithKeys && !z.isArchiveNewer(known)):
 		signing := &zoneio.Signing{Keys: known.Signing, Chain: new(*known.Layout.Chain)}
 		if known == replaced {
 			return signing, nil
@@ -115,10 +116,20 @@ func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Z
 }
 
 // isArchiveNewer reports whether known has only keys of an earlier backup of the same cluster, as in a standby cluster that
-// is restored regularly.
+// is restored regularly. That cluster rolls the ZSK by itself, so its own ZSK gives way to a change of the KSKs in the archive.
 func (z *zoneRestoration) isArchiveNewer(known *catalog.Zone) bool {
-	return !known.LacksKeyBackup() && known.KeyBackup.ClusterID == z.contents.ClusterID &&
-		known.KeyBackup.CreatedAt < catalog.UnixMilli(z.contents.CreatedAt.UnixMilli())
+	earlier := known.KeyBackup
+	if earlier == nil || earlier.ClusterID != z.contents.ClusterID || earlier.CreatedAt >= catalog.UnixMilli(z.contents.CreatedAt.UnixMilli()) {
+		return false
+	}
+	knownKSKs := listKSKDigests(known.Signing)
+	hasOwnKSK := slices.ContainsFunc(knownKSKs, func(digest catalog.KeyDigest) bool { return !slices.Contains(earlier.Keys, digest) })
+	return !known.LacksKeyBackup() || !hasOwnKSK && !slices.Equal(knownKSKs, listKSKDigests(&z.entry.DNSSEC.Signing))
+}
+
+func listKSKDigests(signing *catalog.Signing) []catalog.KeyDigest {
+	ksks := catalog.Signing{Keys: slices.DeleteFunc(slices.Clone(signing.Keys), func(key catalog.SigningKey) bool { return !key.IsKSK })}
+	return slices.Sorted(slices.Values(ksks.ListKeyDigests()))
 }
 
 // readZone is the zoneio.Source of the zone's master file.
@@ -163,6 +174,7 @@ func (z *zoneRestoration) importZone(ctx context.Context) error {
 	options := zoneio.Options{
 		Origin: []byte(z.Name), Replace: z.options.Replace || z.isDamaged, ExportedAt: z.contents.CreatedAt,
 		Settings:      z.chooseSettings(),
+		InitialLabels: z.chooseLabels(),
 		ChooseSigning: func(replaced *catalog.Zone) (*zoneio.Signing, error) { return z.chooseSigning(ctx, replaced) },
 		PrepareSecondary: func(ctx context.Context, id kv.ZoneID, soa *zone.SOA) (bool, error) {
 			// The time of the backup is the latest at which a zone without RefreshedAt can have been refreshed.
@@ -191,14 +203,17 @@ func (z *zoneRestoration) importZone(ctx context.Context) error {
 	if hasInvalidRecord.Load() {
 		err = z.cluster.Catalog.SetAuditNeeded(ctx, served.ID, true)
 	}
-	labels := z.entry.Labels
-	if z.present != nil && !z.options.WithSettings {
-		labels = z.present.Labels
-	}
-	if served.Labels != labels {
+	if labels := z.chooseLabels(); served.Labels != labels {
 		err = cmp.Or(err, z.cluster.Catalog.SetZoneLabels(ctx, z.Name, labels))
 	}
 	return err
+}
+
+func (z *zoneRestoration) chooseLabels() catalog.ZoneLabels {
+	if z.present != nil && !z.options.WithSettings {
+		return z.present.Labels
+	}
+	return z.entry.Labels
 }
 
 // storeWithOneAlgorithm repeats an import whose signatures have exceeded the size of a stripe with cause. Such a stripe keeps an
