@@ -25,10 +25,11 @@ test-race:
 	go build -race -o bin/stripedns-race ./cmd/stripedns
 	STRIPEDNS_BINARY=$(CURDIR)/bin/stripedns-race go test -count 1 -timeout 30m ./test/clients
 
-# The tests that need the most syncs in a row, with syncs of 80 ms.
+# The tests that need the most syncs in a row, with syncs of 80 ms. Syncs of 300 ms make updates as slow as on an overloaded machine.
 test-slow-disk:
 	STRIPEDNS_TEST_SYNC_DELAY=80ms go test -count 1 -timeout 30m ./test/dnssec ./test/fault \
 		-run 'SignedZoneStaysValid|RebuildKeepsConcurrentUpdates|OverdueSignatures|SignaturesAreRenewed|ContendedUpdates'
+	STRIPEDNS_TEST_SYNC_DELAY=300ms go test -count 1 -timeout 30m ./test/fault -run '^Test(SignedZone|Upgrade)DuringFaults$$'
 
 # The tests of the README's known issues, which are expected to fail. They need root.
 test-known-bugs: build

@@ -14,4 +14,7 @@ release, so no change of the product could have made it pass.
 **Fix.** The suite runs one scenario for every 3 cores. The other packages run at most 8 tests at a time, which is their share of the cores, and no
 cluster starts while the simulator's tests use every core. No test's load, limits or seed changed.
 
+The other two failures were also faults of the product, which starvation had exposed: N170, N171 and N180. So that CI still sees such faults,
+`make test-slow-disk` runs those two tests with syncs of 300 ms. They fail that way without these fixes, and passed 8 of 8 runs each with them.
+
 **Cost.** The suite takes longer.
