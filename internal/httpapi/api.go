@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/stripedns/stripedns/internal/base/ratelimit"
+	"github.com/stripedns/stripedns/internal/base/sched"
 	"github.com/stripedns/stripedns/internal/base/slots"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/listener"
@@ -88,6 +89,7 @@ type Handler struct {
 	bufferedBodyBytes bodyShares
 	patchCapacity     *semaphore.Weighted
 	spoolFiles        *semaphore.Weighted
+	gate              sched.Gate
 	rejectionLogs     ratelimit.LogLimit
 	responseCounts    *prometheus.CounterVec
 	updateDuration    prometheus.Histogram
@@ -156,6 +158,9 @@ func (h *Handler) register(route route) {
 		// URL.Query drops a malformed parameter, and the request would then mean something else.
 		if _, queryErr := url.ParseQuery(request.URL.RawQuery); err == nil && queryErr != nil {
 			err = newError(http.StatusBadRequest, "the query string is malformed: %w", queryErr)
+		}
+		if err == nil && route.access != accessPublic {
+			h.gate.WaitForTurn()
 		}
 		if err == nil {
 			err = route.handle(e)
