@@ -10,6 +10,12 @@
 With replacements of NS records alone it left 0.12 between 50 and 100 s, which was not traced. The goal is 0.1.
 
 **What remains.** A quarter of that load deletes names, and each deleted name and NSEC3 record keeps a tombstone, which the absent members need
-for their catch-up. Bounding that means giving such members up and rebuilding them, which was not attempted.
+for their catch-up. Since the fix of [J24](bug-J24-import-exhausts-memory.md), three members that are nearly out of memory refuse the updates that add data.
 
-**Tests.** `TestJournalReusesTheKeysOfItsRecords` and `TestTransactionsReuseTheKeysOfTheirRecords`.
+**Attempt that failed.** Each member dropped, after a second, the tombstone of a key that was created above the striped index. That passed the test of this bug, but 10 of
+the simulator's first 292 seeds ended with members that disagree. The striped index is that of the slowest member, so another absent one can hold the creation.
+
+A safe version needs a catch-up that also deletes the keys that the leader no longer has, a stored floor that holds the striped index back until then, and a new rule for
+the pages of a rebuild. Giving the absent members up instead would leave a group with only three that can decode. Neither was built, because a mistake there loses data.
+
+**Tests.** `TestJournalReusesTheKeysOfItsRecords` and `TestTransactionsReuseTheKeysOfTheirRecords`. `TestKnownBugD9DeletedKeysFillTheMemoryDuringAnOutage` shows what remains.
