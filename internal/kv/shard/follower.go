@@ -122,7 +122,7 @@ func (f *follower) sendReport() {
 			f.last.Applied = current.Applied
 		}
 	}
-	if current == f.last && f.next == (report{}) || f.store.server.isDiskStalled() {
+	if current == f.last && f.next == (report{}) || f.store.server.isSyncHanging() {
 		return
 	}
 	if leaderID := f.raft.getLeader(); leaderID != 0 {

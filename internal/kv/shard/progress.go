@@ -108,7 +108,7 @@ func (t *progressTracker) countCurrent() int {
 	count := 0
 	for _, voter := range t.store.Membership.Voters {
 		peer := t.getPeer(voter.ID)
-		if voter.ID == t.store.ID && t.store.server.isDiskStalled() {
+		if voter.ID == t.store.ID && t.store.server.isSyncHanging() {
 			continue
 		}
 		isAwaited := t.env.now-t.heartbeatAt < t.env.tuning.ElectionTimeout && t.isQuiescent

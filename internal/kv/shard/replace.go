@@ -65,7 +65,7 @@ func (h *Host) Adopt(shard kv.ShardID, group kv.Group) error {
 		return fmt.Errorf("the disk of server %d is too full for shard %d", h.options.Server, shard)
 	}
 	if h.beginCall(); h.isDiskStalled() {
-		return fmt.Errorf("server %d cannot take shard %d, because a sync of its disk hangs", h.options.Server, shard)
+		return fmt.Errorf("server %d cannot take shard %d, because the syncs of its disk hang or are too slow", h.options.Server, shard)
 	}
 	if h.measureMemory(); h.IsShortOfMemory() {
 		return fmt.Errorf("server %d has too little memory left for shard %d", h.options.Server, shard)

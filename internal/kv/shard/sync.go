@@ -11,8 +11,9 @@ import (
 // maxBatchSize is the size at which a batch is committed without a sync.
 const maxBatchSize = 128 << 10
 
-// stallSlowTicks is the duration of a sync from which the server counts as failed.
-const stallSlowTicks = 8
+// A sync of slowSyncSlowTicks is slow, because a write may need two and would then time out. After stallSlowTicks of
+// such syncs, the server counts as failed.
+const slowSyncSlowTicks, stallSlowTicks = 2, 8
 
 // syncer is the group commit of a server. One sync is in flight at a time, outside the host's
 // loop, and covers the batches of all shards since the last. Only votes and the acknowledgements
@@ -28,12 +29,29 @@ type syncer struct {
 	peersDueAt time.Duration
 	// The last sync began at startedAt, and the last finished one took duration.
 	startedAt, duration time.Duration
+	// slowTotal is the sum of the finished syncs since the last that was not slow.
+	slowTotal time.Duration
 }
 
-// isDiskStalled reports whether the sync in flight has hung. The server still answers lookups, but it cannot vote, store an entry or
-// complete a move. It therefore answers no ping, sends no report and takes no shard, so that its groups replace it.
-func (s *serverStore) isDiskStalled() bool {
+// isSyncHanging reports whether the sync in flight has taken stallSlowTicks. The server then sends no report, so it is not current.
+func (s *serverStore) isSyncHanging() bool {
 	return s.syncer.isRunning && s.env.now-s.syncer.startedAt >= stallSlowTicks*s.env.tuning.getSlowTick()
+}
+
+// isDiskStalled reports whether consecutive slow syncs have taken stallSlowTicks. The server still answers lookups, but writes that
+// need it time out. It therefore answers no ping and takes no shard, so that its groups replace it.
+func (s *serverStore) isDiskStalled() bool {
+	total, slowTick := s.syncer.slowTotal, s.env.tuning.getSlowTick()
+	if elapsed := s.env.now - s.syncer.startedAt; s.syncer.isRunning && elapsed >= slowSyncSlowTicks*slowTick {
+		total += elapsed
+	}
+	return total >= stallSlowTicks*slowTick
+}
+
+// IsDiskStalled reports whether the server's syncs hang, or are too slow for a write.
+func (h *Host) IsDiskStalled() bool {
+	h.now = h.options.Now()
+	return h.isDiskStalled()
 }
 
 // getTypicalDuration returns the duration of the last sync, up to a limit that keeps a stall from lengthening the timers.
@@ -114,6 +132,11 @@ func (h *Host) FinishSync(marker Marker, err error) {
 	}
 	h.resumeTicks()
 	h.syncer.synced, h.syncer.isRunning, h.syncer.duration = marker, false, h.now-h.syncer.startedAt
+	if h.syncer.slowTotal += h.syncer.duration; h.syncer.duration < slowSyncSlowTicks*h.tuning.getSlowTick() {
+		h.syncer.slowTotal = 0
+	}
+	// Only a further sync can show that the disk has recovered, and an evacuated server has no other reason for one.
+	h.syncer.isRequested = h.syncer.isRequested || h.isDiskStalled()
 	h.Counters.Syncs.Add(1)
 	h.recordProvenIDs()
 	for _, r := range h.replicas {

@@ -20,9 +20,13 @@ const exportPageScale = 4
 func (r *Runner) Serve(peer *transport.Peer) {
 	transport.Handle(peer, storagerpc.GetStatus, func(ctx context.Context, _ struct{}) (storagerpc.Status, error) { return r.GetStatus(ctx) })
 	transport.Handle(peer, storagerpc.ScanPinned, r.scanPinned)
-	handleCommand(r, peer, storagerpc.ReleasePin, func(host *shard.Host, pin kv.PinID) error {
-		host.Pins.Release(pin)
-		return nil
+	// A release waits for the pin's readers, which may wait for the disk, so it runs outside the loop.
+	transport.Handle(peer, storagerpc.ReleasePin, func(ctx context.Context, pin kv.PinID) (struct{}, error) {
+		pins, err := call(ctx, r, func(host *shard.Host) (*shard.Pins, error) { return &host.Pins, nil })
+		if err == nil {
+			pins.Release(pin)
+		}
+		return struct{}{}, err
 	})
 	handleCommand(r, peer, storagerpc.Adopt, func(host *shard.Host, request storagerpc.AdoptRequest) error {
 		return host.Adopt(request.Shard, request.Group)
@@ -105,6 +109,7 @@ func (r *Runner) GetStatus(ctx context.Context) (storagerpc.Status, error) {
 			Server: r.options.Host.Server, Build: buildinfo.GetVersion(), LatestFormat: kv.LatestFormat, Replicas: host.GetStatus(), RoundTrips: host.MeasureRoundTrips(),
 			RebuildRate: host.GetRebuildRate(), LookupDelay: r.options.GetLookupDelay(), IsFlooded: r.options.IsFlooded(),
 			DiskPressure: r.disk.Load().GetPressure(), HasRecentEvacuation: host.HasRecentEvacuation(), IsShortOfMemory: host.IsShortOfMemory(),
+			IsDiskStalled: host.IsDiskStalled(),
 		}, nil
 	})
 }

@@ -73,6 +73,8 @@ type Status struct {
 	DiskPressure shard.DiskPressure
 	// IsShortOfMemory is shard.Host.IsShortOfMemory.
 	IsShortOfMemory bool `cbor:",omitempty"`
+	// IsDiskStalled is shard.Host.IsDiskStalled.
+	IsDiskStalled bool `cbor:",omitempty"`
 }
 
 // Pin names the pinned state of one shard.

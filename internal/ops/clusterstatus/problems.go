@@ -162,7 +162,7 @@ func (s *Status) addWarnings(list *problemList) {
 	list.addIf(atRiskCount > 0, Warning, FormatShare(s.AtRiskShare)+" of names at risk",
 		FormatCount(atRiskCount, "shard")+" with 3 of 5 members, which survive no further failure")
 	list.addIf(s.MetadataServingCount == kv.Quorum, Warning, "metadata group at risk", "3 of 5 members")
-	var flooded, unreachable, waiting, full, shortOfMemory []string
+	var flooded, unreachable, waiting, full, shortOfMemory, stalled []string
 	for _, server := range s.Servers {
 		name := fmt.Sprint("server ", server.ID)
 		flooded = appendIf(flooded, server.IsFlooded || server.State == ServerFlooded, name)
@@ -170,6 +170,7 @@ func (s *Status) addWarnings(list *problemList) {
 		waiting = appendIf(waiting, server.State == ServerWaiting, name)
 		full = appendIf(full, server.DiskPressure > shard.DiskHasRoom, name)
 		shortOfMemory = appendIf(shortOfMemory, server.IsShortOfMemory, name)
+		stalled = appendIf(stalled, server.IsDiskStalled, name)
 	}
 	for _, gateway := range s.Gateways {
 		name := fmt.Sprint("gateway ", gateway.ID)
@@ -187,6 +188,8 @@ func (s *Status) addWarnings(list *problemList) {
 		formatList(full)+"; imports are refused first, and then updates that add data")
 	list.addIf(len(shortOfMemory) > 0, Warning, FormatCount(len(shortOfMemory), "server")+" low on memory",
 		formatList(shortOfMemory)+"; imports and moves are refused first, and then updates that add data")
+	list.addIf(len(stalled) > 0, Warning, FormatCount(len(stalled), "server")+" with a stalled disk",
+		formatList(stalled)+"; syncs hang or take over 2 s, so the shards move to other servers if there are any")
 	list.addIf(s.DegradedCount > 0, Warning, "degraded", FormatCount(s.DegradedCount, "shard")+" with 4 of 5 members")
 	list.addIf(len(unreachable) > 0, Warning, FormatCount(len(unreachable), "front end")+" unreachable", formatList(unreachable))
 	list.addIf(len(waiting) > 0, Warning, FormatCount(len(waiting), "server")+" waiting after a reboot", formatList(waiting))

@@ -11,6 +11,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/shard"
+	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/audit"
 	"github.com/stripedns/stripedns/internal/ops/presence"
 	"github.com/stripedns/stripedns/internal/ops/zonemonitor"
@@ -152,6 +153,8 @@ type ServerStatus struct {
 	DiskPressure shard.DiskPressure `json:"disk_pressure"`
 	// IsShortOfMemory says that the server takes no import and no further shard.
 	IsShortOfMemory bool `json:"short_of_memory,omitempty"`
+	// IsDiskStalled says that the server's syncs hang, or are too slow for a write.
+	IsDiskStalled bool `json:"disk_stalled,omitempty"`
 	// LookupDelaySeconds is how long fragment reads wait at the server.
 	LookupDelaySeconds float64 `json:"lookup_delay_seconds"`
 	// The server is a member of ShardCount groups, answers reads for ServingCount and leads LeadingCount.
@@ -361,7 +364,7 @@ func (s *View) describeServer(server *catalog.Server) ServerStatus {
 	} else {
 		status.Build = Build{cmp.Or(reported.Build, "unknown"), max(reported.LatestFormat, kv.Format1)}
 		status.Load, status.DiskPressure = describeLoad(reported.IsFlooded, reported.traffic), reported.DiskPressure
-		status.IsShortOfMemory = reported.IsShortOfMemory
+		status.IsShortOfMemory, status.IsDiskStalled = reported.IsShortOfMemory, reported.IsDiskStalled
 	}
 	status.State = classifyServer(&status, reported)
 	return status
@@ -371,7 +374,7 @@ func classifyServer(status *ServerStatus, reported *Report) ServerState {
 	switch {
 	case reported.err != nil:
 		return ServerUnreachable
-	case !reported.IsAvailable():
+	case reported.LookupDelay >= storagerpc.FloodedLookupDelay:
 		return ServerFlooded
 	case len(status.AwaitedServers) > 0:
 		return ServerWaiting

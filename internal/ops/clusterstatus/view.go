@@ -62,7 +62,7 @@ func pollWithTraffic(fleet Fleet) pollFunc {
 
 // IsAvailable reports whether the server can hold shards.
 func (r *Report) IsAvailable() bool {
-	return r.err == nil && r.LookupDelay < storagerpc.FloodedLookupDelay
+	return r.err == nil && r.LookupDelay < storagerpc.FloodedLookupDelay && !r.IsDiskStalled
 }
 
 // pollServers asks the servers in parallel, and returns a report for each. It stops waiting once

@@ -46,3 +46,19 @@ func TestFullServerGivesShardsAndReceivesNone(t *testing.T) {
 	view.Reports[3].DiskPressure = shard.DiskHasRoom
 	require.Empty(t, view.PlanMoves(new(placement.Planner), map[kv.ServerID]bool{3: true}, nil))
 }
+
+func TestServerWithAStalledDiskReceivesNoShard(t *testing.T) {
+	state := catalogtest.NewGenesis(t, kv.GroupSize)
+	domain := state.FindServer(3).Domain
+	state.Servers = append(state.Servers, catalog.Server{ID: 6, Domain: domain}, catalog.Server{ID: 7, Domain: domain})
+	view := &View{State: state, Reports: map[kv.ServerID]*Report{1: {}, 2: {}, 3: {}, 4: {}, 5: {}, 6: {}, 7: {}}}
+	for _, group := range state.Groups {
+		view.Shards = append(view.Shards, ShardView{Group: group})
+	}
+	view.Reports[6].IsDiskStalled = true
+	moves := view.PlanMoves(new(placement.Planner), map[kv.ServerID]bool{3: true}, nil)
+	require.Len(t, moves, len(state.Groups))
+	for _, move := range moves {
+		require.EqualValues(t, 7, move.To)
+	}
+}

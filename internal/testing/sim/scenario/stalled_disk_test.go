@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
@@ -50,9 +51,39 @@ func TestReceiverWhoseSyncsHangIsReplaced(t *testing.T) {
 	}
 }
 
+func TestMembersWhoseSyncsOutlastAWriteAreEvacuated(t *testing.T) {
+	c := newEvacuatingCluster(t)
+	c.startWriting()
+	servers := []*world.Server{c.A, c.B, c.C}
+	for index, server := range servers {
+		c.delaySyncs([]*world.Server{server}, 4*time.Second)
+		c.requireEpochAfter(stallInterval, kv.Epoch(index+1))
+	}
+	c.requireService()
+	c.delaySyncs(servers, 0)
+	c.RunFor(attackInterval)
+	for _, server := range servers {
+		isStalled := true
+		server.Call(func(host *shard.Host) { isStalled = host.IsDiskStalled() })
+		c.require("the recovery of the disk", func() bool { return !isStalled })
+	}
+}
+
+// No server is faster, so the members must stay and acknowledge the writes that fit their timeout.
+func TestStalledDisksOfEveryServerCostOnlyTime(t *testing.T) {
+	c := newEvacuatingCluster(t)
+	c.delaySyncs(c.Servers, 2100*time.Millisecond)
+	recorder := c.startWriting()
+	c.RunFor(stallInterval)
+	count := recorder.count
+	if c.requireEpochAfter(time.Minute, 0); recorder.count < count+5 {
+		t.Fatalf("%s %d writes were acknowledged in a minute, expected at least 5", violationPrefix, recorder.count-count)
+	}
+}
+
 func TestSlowSyncsEvictNobody(t *testing.T) {
 	c := newEvacuatingCluster(t)
-	c.delaySyncs([]*world.Server{c.B}, 5*time.Second)
+	c.delaySyncs([]*world.Server{c.B}, 1500*time.Millisecond)
 	c.startWriting()
 	c.requireEpochAfter(time.Minute, 0)
 }
