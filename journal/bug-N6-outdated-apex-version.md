@@ -8,8 +8,8 @@
 the version that it had read, and its swap compared only the value.
 
 **Fix.** From format 3 on the leader raises the serial as an operation, and records its own present version. That was already built. It was
-verified by reading and with the three original reproductions, and a test was added, which fails with the swap. The swap, and so the fault,
-remain until `stripedns cluster upgrade`. A condition on the version there would let any shared lock on the apex starve the serial.
+verified by reading and with the three original reproductions, and a test was added, which fails with the swap. The swap, which
+serves until `stripedns cluster upgrade`, was fixed with [N201](bug-N201-serial-revives-a-condition.md).
 
 **Cost.** None.
 

@@ -75,7 +75,40 @@ func TestSOAPrerequisiteRaisesTheSerialOnlyWithAChange(t *testing.T) {
 
 // The sequencer has read the apex at one value, which then changes and changes back before the new serial is written.
 func TestNewSerialDoesNotReviveAnOutdatedVersionOfTheApex(t *testing.T) {
-	c := changelogtest.NewCluster(t)
+	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { checkOutdatedVersionOfTheApex(t, format) })
+	}
+}
+
+// At format 2, a lock raises the version of the apex before each write of the sequencer.
+func TestLocksOfTheApexNeitherReviveAVersionNorStarveTheSerial(t *testing.T) {
+	c := changelogtest.NewClusterAtFormat(t, kv.Format2)
+	var first *update.Request
+	c.Sequencer = changelog.NewSequencer(c.GetLog(), changelog.Options{
+		Now: func() time.Time { return time.Now().Add(c.ClockOffset) }, OnSeal: func(kv.ZoneID) {},
+		Commit: func(ctx context.Context, transaction update.Transaction) ([]kv.Index, error) {
+			request := c.NewRequest("delete @ TXT", "add b 60 TXT second")
+			request.NeedsStableVersions = true
+			if first == nil {
+				state, apex := c.Catalog.GetState(), c.Zone.Layout.Apex
+				stored, err := update.ReadStripe(ctx, c.Memory, state.MakeKey(c.Zone.ID, apex))
+				require.NoError(t, err)
+				request.Conditions = []update.Condition{{Name: apex, Version: update.MakeVersion(state, c.Zone, &c.Zone.Layout, apex, stored.Version)}}
+				first = &request
+			}
+			require.NoError(t, c.Coordinator.Apply(ctx, request).Err)
+			return c.Coordinator.Commit(ctx, transaction)
+		},
+	})
+	c.SetText("first", "a")()
+	c.RunRounds(5)
+	require.Equal(t, dns.RcodeNXRrset, c.Coordinator.Apply(t.Context(), *first).RCode)
+	_, texts := c.Transfer()
+	require.Subset(t, texts, []string{"first", "second"})
+}
+
+func checkOutdatedVersionOfTheApex(t *testing.T, format kv.Format) {
+	c := changelogtest.NewClusterAtFormat(t, format)
 	var conditions []update.Condition
 	c.Sequencer = changelog.NewSequencer(c.GetLog(), changelog.Options{
 		Now: func() time.Time { return time.Now().Add(c.ClockOffset) }, OnSeal: func(kv.ZoneID) {},

@@ -251,11 +251,23 @@ func (z *zoneRound) raiseSerial(ctx context.Context) (*journal.Event, error) {
 	if state.GetFormat() >= kv.Format3 {
 		expected, _ := zone.ListRecords(z.apex.Value, apex) // ReplaceSerial has decoded the value.
 		mutation = update.Mutation{Key: key, Kind: update.MutationSerial, Value: zone.EncodeSerialChange(expected, records, z.isApexCached)}
+	} else if !zone.HasOnlyNewSerial(z.apex.Value) {
+		mutation.Version = z.apex.Version // value makes conditions on that version hold, so it must not have been outdated.
 	}
-	_, err = z.options.Commit(ctx, update.Transaction{
-		Zone: served.ID, CatalogVersion: state.Version, IgnoresFreeze: true, HasPriority: true, Class: kv.ClassSystem,
-		Mutations: []update.Mutation{mutation},
-	})
+	commit := func() error {
+		_, err := z.options.Commit(ctx, update.Transaction{
+			Zone: served.ID, CatalogVersion: state.Version, IgnoresFreeze: true, HasPriority: true, Class: kv.ClassSystem,
+			Mutations: []update.Mutation{mutation},
+		})
+		return err
+	}
+	if err = commit(); mutation.Version != 0 && errors.As(err, new(*update.ConflictError)) {
+		// Every lock raises the version, and must not starve the serial. This value matches no earlier version.
+		if mutation.Value, err = zone.CopyWithoutContentVersion(value, apex); err == nil {
+			mutation.Version = 0
+			err = commit()
+		}
+	}
 	if z.isApexCached && errors.As(err, new(*update.ConflictError)) {
 		z.readApex(ctx)
 		return z.raiseSerial(ctx)

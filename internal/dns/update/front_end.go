@@ -158,7 +158,7 @@ func (e *execution) applyAtFrontEnd(ctx context.Context, j *joint) error {
 	conditionKeys := slices.SortedFunc(slices.Values(e.listConditionKeys(routed)), kv.Key.Compare)
 	for index, key := range routed.keys {
 		if _, hasCondition := slices.BinarySearchFunc(conditionKeys, key, kv.Key.Compare); hasCondition {
-			txn.Mutations[index].version = results[index].Version
+			txn.Mutations[index].Version = results[index].Version
 		}
 	}
 	// The shard of the receipt must be the one that applyAtLeaders uses.

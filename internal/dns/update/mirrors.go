@@ -128,7 +128,7 @@ func (c *Coordinator) repairMirrorsOfKey(ctx context.Context, served *catalog.Zo
 	for index := 0; index < len(keys) && err == nil; index++ {
 		if stored := mirrors[index]; !bytes.Equal(stored.Value, expected) {
 			err = c.swapValue(ctx, state, Mutation{
-				Key: keys[index], Kind: MutationSwap, Expected: stored.Value, Value: expected, version: stored.Version,
+				Key: keys[index], Kind: MutationSwap, Expected: stored.Value, Value: expected, Version: stored.Version,
 			})
 		}
 	}

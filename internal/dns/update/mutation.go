@@ -43,14 +43,14 @@ type Mutation struct {
 	Kind            MutationKind
 	Expected, Value []byte
 	delta           int64
-	// version, unless 0, is a further condition on the key. It detects a value that was changed and changed back.
-	version kv.Index
+	// Version, unless 0, is a further condition on the key. It detects a value that was changed and changed back.
+	Version kv.Index
 }
 
 func (m *Mutation) encode() ([]byte, error) {
 	encoded, err := m.encodeWithoutVersion()
-	if m.version != 0 {
-		encoded = append(binary.BigEndian.AppendUint64([]byte{operationAtVersion}, uint64(m.version)), encoded...)
+	if m.Version != 0 {
+		encoded = append(binary.BigEndian.AppendUint64([]byte{operationAtVersion}, uint64(m.Version)), encoded...)
 	}
 	return encoded, err
 }
