@@ -19,7 +19,8 @@ import (
 type Condition struct {
 	Name    []byte
 	Version dnswire.Version
-	// IgnoresUseCount neither compares nor increments that count. It is for a caller that reads again before each attempt.
+	// IgnoresUseCount neither compares nor increments that count, and lets the condition hold for a retry.
+	// It is for a caller that reads again before each attempt.
 	IgnoresUseCount bool
 }
 
@@ -85,6 +86,17 @@ func (e *execution) listConditionKeys(routed *plan) (keys []kv.Key) {
 	return keys
 }
 
+// findRetryGuards returns the stripes whose conditions must fail a retry. They need exclusive locks, whose release raises the version.
+func (e *execution) findRetryGuards(routed *plan) (isGuard map[kv.Key]bool) {
+	for index, key := range e.listConditionKeys(routed) {
+		if isGuard == nil {
+			isGuard = map[kv.Key]bool{}
+		}
+		isGuard[key] = isGuard[key] || !e.request.Conditions[index].IgnoresUseCount
+	}
+	return isGuard
+}
+
 // hasApexCondition reports whether an update of several stripes has a condition on that of the apex. No leader
 // could tell whether outdateConditions applies.
 func (e *execution) hasApexCondition(routed *plan) bool {
@@ -96,11 +108,9 @@ func (e *execution) hasApexCondition(routed *plan) bool {
 // outdateConditions keeps the conditions of an update that changes the zone from holding for its retry, also where the update
 // sets a stripe to its present records. The first mutations are those of routed.keys.
 func (e *execution) outdateConditions(routed *plan, mutations []Mutation) (err error) {
-	conditionKeys := slices.SortedFunc(slices.Values(e.listConditionKeys(routed)), kv.Key.Compare)
+	isGuard := e.findRetryGuards(routed)
 	for index := 0; index < len(routed.keys) && err == nil; index++ {
-		mutation := &mutations[index]
-		if _, hasCondition := slices.BinarySearchFunc(conditionKeys, mutation.Key, kv.Key.Compare); hasCondition && routed.operations[index].HasChanges {
-			// The release of an exclusive lock raises the version.
+		if mutation := &mutations[index]; isGuard[mutation.Key] {
 			if mutation.Kind = MutationSwap; len(mutation.Value) > 0 && zone.HasOnlyNewSerial(mutation.Value) {
 				mutation.Value, err = zone.CopyWithoutContentVersion(mutation.Value, routed.layout.Apex)
 			}

@@ -12,13 +12,18 @@ import (
 )
 
 // The condition is on a name that the update sets to its present data.
-func TestRetryIsNotAppliedIfItsConditionIsOnAnUnchangedName(t *testing.T) {
+func TestRetryIsNotAppliedIfItsConditionIsOnAnUnchangedName(t *testing.T) { checkRetries(t, "b", "a") }
+
+func TestRetryIsNotAppliedIfItsConditionIsOnANameWithoutChanges(t *testing.T) { checkRetries(t, "b") }
+
+// checkRetries repeats an update of labels that has a condition on the name "a".
+func checkRetries(t *testing.T, labels ...string) {
 	for _, atFrontEnd := range []bool{false, true} {
 		for _, hasCleanup := range []bool{true, false} {
 			f := newFixture(t)
 			written, _ := f.execute(f.startFrontEnd(), setText("1", "a")...)
 			request := Request{
-				Update:     parseUpdate(t, setText("1", "b", "a")...),
+				Update:     parseUpdate(t, setText("1", labels...)...),
 				Conditions: []Condition{{Name: []byte(catalogtest.ParseName(t, "a.test.")), Version: written.Version}},
 			}
 			for _, expected := range []int{dns.RcodeSuccess, dns.RcodeNXRrset} {
@@ -40,6 +45,11 @@ func TestRetryIsNotAppliedIfItsConditionIsOnAnUnchangedName(t *testing.T) {
 
 // A condition on the apex survives new serials, and so a higher version alone does not fail it.
 func TestRetryIsNotAppliedIfItsConditionIsOnAnUnchangedApex(t *testing.T) {
+	checkRetryAtTheApex(t, "add @ 60 NS ns.example.")
+	checkRetryAtTheApex(t)
+}
+
+func checkRetryAtTheApex(t *testing.T, apexCommands ...string) {
 	f := newFixture(t)
 	apex, front := []byte(f.apex), f.startFrontEnd()
 	key := f.admin.GetState().MakeKey(f.getZone().ID, apex)
@@ -55,7 +65,7 @@ func TestRetryIsNotAppliedIfItsConditionIsOnAnUnchangedApex(t *testing.T) {
 	conditions := []Condition{{Name: apex, Version: MakeVersion(f.admin.GetState(), f.getZone(), &f.getZone().Layout, apex, stored.Version)}}
 	send := func(text string) int {
 		defer front.WaitForCleanups()
-		update := parseUpdate(t, append(setText(text, "b"), "add @ 60 NS ns.example.")...)
+		update := parseUpdate(t, append(setText(text, "b"), apexCommands...)...)
 		return front.Apply(t.Context(), Request{Update: update, Credential: front.credential, Conditions: conditions}).RCode
 	}
 	require.Equal(t, dns.RcodeSuccess, send("0"), "an update without a change")

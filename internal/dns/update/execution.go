@@ -102,8 +102,9 @@ func (e *execution) applyAtLeaders(ctx context.Context, routed *plan) ([]kv.Inde
 		changes.CheckRoute = func(ctx context.Context) error { return e.checkForSplit(ctx, routed) }
 	}
 	var largeStripes [][]byte
+	isGuard := e.findRetryGuards(routed)
 	for index, operation := range routed.operations {
-		changes.Mutations[index], changes.IsExclusive[index] = routed.encodeOperation(&operation), operation.HasChanges
+		changes.Mutations[index], changes.IsExclusive[index] = routed.encodeOperation(&operation), operation.HasChanges || isGuard[routed.keys[index]]
 		if len(operation.Data) > zone.MinSplitSize {
 			largeStripes = append(largeStripes, operation.Stripe)
 		}
