@@ -24,6 +24,9 @@ and after a pause.
 | Names of an attacked group | 64% | The same. A learned profile of each network would separate them, but also refuses every legitimate change of traffic. |
 | A new resolver that never retries over TCP, in a forged flood | 19% | Only its repetition tells it from a forged address, and a flood can repeat addresses too. |
 
+A flood that is less than two thirds of one resolver's queries may not become suspect, because each other lookup takes 2 off its count. With existing names at 80% of the capacity,
+and such a flood under an apex wildcard, 12% to 14% of them failed in two of three runs. One of those runs preceded these fixes. The cause was not traced.
+
 The optional kernel filter still takes the names of an apex wildcard for nonexistent. By reading, a new name is unknown until the next poll of the name filter.
 
 **Cost.** A flood that starts during a pause is limited up to 125 ms later. Recurring names under an apex wildcard are charged like existing ones, also if they are a flood.

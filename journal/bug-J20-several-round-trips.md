@@ -10,9 +10,13 @@
 anchor is read together with the name. With 120 ms between all processes, a member then answers every kind within 200 ms at p99. See [one-round
 lookups](one-round-lookups.md).
 
-**What remains.** The hint is early only if a member is near. Through a gateway that was 120 ms from every server, p99 was 281 ms for a CNAME record,
-400 ms for two, and 258 ms for a referral with sibling glue, in one run on a busy machine. Addresses and wildcards took one round trip. A cache of
-hints would help only popular names, and was not built.
+**What remains.** The hint is early only if a member is near. Through a gateway that was 120 ms from every server, p99 was 246 ms for a CNAME record,
+382 ms for two, and 243 ms for a referral with sibling glue, in one run. Addresses and wildcards took one round trip.
+
+**Why no protocol can remove it.** Let every pair of processes be 120 ms apart, so that a message takes 60 ms. Only the members of a name's group know its target, and
+the target's current value needs replies from three members of its own group. A chain of two CNAME records thus takes at least four messages in sequence: from the gateway to the
+first group, to the second, to the third, and back. That is 240 ms. One CNAME record could take 180 ms, if members forwarded reads and others replied to the gateway,
+which is a new protocol. A cache of hints would help only names that the gateway has seen lately, and copies of the targets would have to change with every update. Neither was built.
 
 **Cost.** The bytes of the hint in each fragment, and needless reads after an outdated hint.
 

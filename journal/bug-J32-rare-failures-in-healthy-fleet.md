@@ -1,7 +1,18 @@
-# J32: a few lookups failed in a healthy or rebuilding fleet
+# J32: a step in latency sheds lookups, and a few failed in a healthy or rebuilding fleet (open)
 
-**Found by** the review of the journal. **It is open. It has not been reproduced on the present code, and has no test.**
+**Found by** the review of the journal.
 
-**Symptom.** On older builds a rebuild failed about 28 of 9.6 million lookups, and a step in latency shed most lookups for 3 to 4 s.
+**Symptom.** On older builds a rebuild failed about 28 of 9.6 million lookups, and a step in latency to 200 or 250 ms shed most lookups for 3 to 4 s.
 
-**Suspected cause.** Front ends that wait for the map of a new epoch, and the congestion window of the reads.
+**The rebuild** did not show it again. Two of five servers rebuilt a million names, and none of about 840,000 lookups at the others failed, in one run on 4 cores. That is
+too few to exclude the old rate. The suspected cause, front ends that wait for the map of a new epoch, remains untraced.
+
+**The step** now sheds only above 300 ms, which is beyond the supported 180 ms. In virtual time, with 1,500 lookups a second, a step to 290 ms fails none. One to 320 ms
+fails most lookups for 5 s.
+
+**Cause.** The congestion window takes such a round trip for a queue. It learns that the delay is the path's own only after it has shrunk to its minimum.
+
+**The attempt** took a delay for distance once it had outlasted one halving of the reads in flight. That lowered the failures of the step from 4,834 to 214. But a real
+queue outlasts a halving too: in `TestCongestedNetworkKeepsItsGoodputAndRecovers`, p99 was then 233 ms a second after the overload, against a limit of 5 ms. It was not kept.
+
+**Test.** `TestKnownBugJ32StepInLatencyShedsLookups` fails, with the build tag `knownbugs`.
