@@ -11,6 +11,7 @@ pin it comes from. A backup reads the zone again, since it spools it.
 
 `GET /zones/ZONE` first reads one instant, as before, and holds the records back. If they exceed 1 MiB or a second, it waits for the serial of the acknowledged updates and
 reads that serial instead. Always doing so would have made each read of a small zone after an update wait for the sequencer.
+The independent check of this fix saw a `serial` field below that of the SOA record in the same response. It now comes from that record (`TestZoneReadDescribesTheSerialOfItsRecords`).
 
 **Not removed.** A rebuild that freezes its zone fails without an effect, and can be repeated. If no serial comes within 8 s, the API reads one instant, which needs its pins.
 

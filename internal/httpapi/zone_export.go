@@ -7,6 +7,9 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
+
+	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -66,9 +69,15 @@ func (h *Handler) selectSource(e *exchange, served *catalog.Zone) recordSource {
 
 func writeZone(e *exchange, statusCode int, description zoneDescription, source recordSource) error {
 	body := newStream(e, statusCode, jsonType)
-	body.writeText(strings.TrimSuffix(encodeJSON(description), "}") + `,"rrsets":[`)
+	writeDescription := sync.OnceFunc(func() { body.writeText(strings.TrimSuffix(encodeJSON(description), "}") + `,"rrsets":[`) })
 	var encoder rrset.Encoder
 	err := source(func(records []zone.Record) error {
+		// An export begins with the SOA record, which may be newer than description.
+		if len(records) > 0 && records[0].Type == dns.TypeSOA {
+			serial := records[0].GetSerial()
+			description.Serial, description.EditedSerial = serial, serial
+		}
+		writeDescription()
 		for set := range rrset.Split(records) {
 			if err := body.writeEncoded(encoder.Encode(set)); err != nil {
 				return err
@@ -79,6 +88,7 @@ func writeZone(e *exchange, statusCode int, description zoneDescription, source 
 	if err != nil {
 		return err
 	}
+	writeDescription()
 	return body.finish("]}\n")
 }
 

@@ -2,15 +2,20 @@ package httpapi
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
 // restartingScanner loses one pin in lastShard, after the other shards have been read from it.
@@ -54,4 +59,18 @@ func TestZoneReadSurvivesLostPins(t *testing.T) {
 	require.Equal(t, http.StatusOK, statusCode)
 	require.Equal(t, nameCount, strings.Count(body, strings.Repeat("x", 200)))
 	require.True(t, scanner.hasFailed.Load())
+}
+
+// The description is read first, and the records are those of a later serial.
+func TestZoneReadDescribesTheSerialOfItsRecords(t *testing.T) {
+	soa := testutil.RequireValue(zone.NewRecord(testutil.RequireValue(dns.NewRR("example. 60 SOA ns. admin. 8 1 1 1 1"))))
+	for expected, records := range map[string][]zone.Record{`"serial":8,"edited_serial":8,`: {soa}, `"serial":7,"edited_serial":7,`: nil} {
+		recorder := httptest.NewRecorder()
+		e := &exchange{ResponseWriter: recorder, request: httptest.NewRequest(http.MethodGet, examplePath, nil)}
+		require.NoError(t, writeZone(e, http.StatusOK, zoneDescription{Serial: 7, EditedSerial: 7}, func(visit func([]zone.Record) error) error {
+			return visit(records)
+		}))
+		require.Contains(t, recorder.Body.String(), expected)
+		require.True(t, json.Valid(recorder.Body.Bytes()))
+	}
 }
