@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/base/singleton"
@@ -68,5 +69,23 @@ func TestRefreshReachesItsFallbackAfterAMove(t *testing.T) {
 	service.Update(t.Context(), singleton.View{IsEligible: true, Others: []singleton.State{{IsRunning: true, IsPreferred: true}}})
 	close(isReleased)
 	service.Wait()
+	require.Equal(t, "serial 2, 0 old", f.describeZone())
+}
+
+// The second primary takes longer than serialQueryTimeout for each response.
+func TestSlowPrimaryIsFollowed(t *testing.T) {
+	f := newFixture(t)
+	slow := startPrimary(t, func(queryType uint16) int {
+		if queryType == dns.TypeSOA {
+			time.Sleep(serialQueryTimeout + serialQueryTimeout/2)
+		}
+		return 2
+	})
+	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { return 1 }), slow))
+	follower, followed := f.newFollower(), &followedZone{}
+	for range 2 {
+		require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, followed))
+		follower.refreshes.Wait()
+	}
 	require.Equal(t, "serial 2, 0 old", f.describeZone())
 }

@@ -21,6 +21,7 @@ const (
 	// maxRefreshesPerPrimary bounds the transfers from one primary, so that a silent one delays no other.
 	maxRefreshesPerPrimary = 8
 	// serialQueryTimeout bounds the delay that a silent fallback adds to a refresh, at most once per silentInterval.
+	// Twice the primary's responseTime is added to it.
 	serialQueryTimeout = time.Second
 	silentInterval     = 30 * time.Second
 )
@@ -33,6 +34,9 @@ type primaryState struct {
 	// responsive is done while silentUntil is not zero.
 	responsive       context.Context
 	cancelResponsive context.CancelFunc
+	// responseTime is that of the last serial query, or 0 after a timeout. isProbing says that probePrimary is waiting for one.
+	responseTime time.Duration
+	isProbing    bool
 }
 
 func (p *primaryState) resetTimeout() {
@@ -54,7 +58,7 @@ func (f *Follower) recordResponse(address netip.AddrPort, err error) {
 	defer f.mutex.Unlock()
 	switch primary := f.getPrimaryLocked(address); {
 	case errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded):
-		primary.silentUntil = time.Now().Add(silentInterval)
+		primary.silentUntil, primary.responseTime = time.Now().Add(silentInterval), 0
 		primary.cancelResponsive()
 	case !primary.silentUntil.IsZero() && !errors.Is(err, context.Canceled):
 		primary.resetTimeout()
@@ -179,13 +183,49 @@ func (f *Follower) refreshInSlot(
 
 // hasNewerSerial returns false with the error if either serial is unavailable. With acceptsEqual, an equal serial counts too.
 func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort, acceptsEqual bool) (bool, error) {
-	queryContext, cancel := context.WithTimeout(ctx, serialQueryTimeout)
+	f.mutex.Lock()
+	timeout := serialQueryTimeout + 2*f.getPrimaryLocked(address).responseTime
+	f.mutex.Unlock()
+	queryContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	server := NewServer(served.GetSettings().Primary, address, f.GetSources()...)
-	serial, err := server.QuerySerial(queryContext, served.Layout.Apex)
-	if f.recordResponse(address, err); err != nil {
+	serial, err := f.querySerial(queryContext, served, address)
+	if f.recordResponse(address, err); errors.Is(err, context.DeadlineExceeded) {
+		f.probePrimary(ctx, served, address)
+	}
+	if err != nil {
 		return false, err
 	}
 	soa, err := f.Zones.ReadSOA(ctx, served)
 	return err == nil && (zone.IsSerialNewer(serial, soa.GetSerial(0)) || acceptsEqual && serial == soa.GetSerial(0)), err
+}
+
+// querySerial also records the primary's responseTime.
+func (f *Follower) querySerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort) (uint32, error) {
+	server, startedAt := NewServer(served.GetSettings().Primary, address, f.GetSources()...), time.Now()
+	serial, err := server.QuerySerial(ctx, served.Layout.Apex)
+	if err == nil {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.getPrimaryLocked(address).responseTime = time.Since(startedAt)
+	}
+	return serial, err
+}
+
+// probePrimary repeats a serial query in the background with the timeouts of a transfer, because the primary may only be slow.
+func (f *Follower) probePrimary(ctx context.Context, served *catalog.Zone, address netip.AddrPort) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	primary := f.getPrimaryLocked(address)
+	if primary.isProbing {
+		return
+	}
+	primary.isProbing = true
+	f.refreshes.Go(func() {
+		if _, err := f.querySerial(ctx, served, address); err == nil {
+			f.recordResponse(address, nil)
+		}
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		primary.isProbing = false
+	})
 }
