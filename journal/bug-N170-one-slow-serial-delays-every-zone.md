@@ -10,6 +10,9 @@ the other zone. The failed rounds then moved the sequencer from server to server
 **Fix.** A commit has 30 s. A round waits for it only about twice as long as the fastest recent commits took, and not at all if the zone's
 last one was slow. The commit then continues in the background, and a later round finds it in the journal.
 
+In the first version, each successful round hid the failure of such a commit, so a sequencer that could not write to one shard never moved.
+The independent check of the fix found that. A failure now counts until the zone's commit succeeds or is no longer retried.
+
 **Cost.** A zone whose commit is slow has its serial sealed one round later.
 
-**Test.** `TestSlowCommitOfASerialCompletesAndDelaysNoOtherZone`.
+**Tests.** `TestSlowCommitOfASerialCompletesAndDelaysNoOtherZone` and `TestFailingBackgroundCommitsStallTheSequencer`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -43,8 +44,29 @@ type committer struct {
 	running map[kv.ZoneID]bool
 	// slowAt holds the end of the last commit of each zone, if that was slow.
 	slowAt map[kv.ZoneID]time.Time
+	// failures holds the zones whose last commit has failed.
+	failures map[kv.ZoneID]commitFailure
 	// baseDuration follows the shortest recent commits. It is 0 before the first.
 	baseDuration time.Duration
+}
+
+type commitFailure struct {
+	at  time.Time
+	err error
+}
+
+// findFailure returns the error of a zone whose last commit has failed, and which is still being retried; otherwise nil.
+func (c *committer) findFailure() (err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for id, failure := range c.failures {
+		if c.running[id] || time.Since(failure.at) < raiseRetryDelay {
+			err = fmt.Errorf("%w: raise the serial of zone ID %d: %w", ErrZoneDelayed, id, failure.err)
+		} else {
+			delete(c.failures, id)
+		}
+	}
+	return err
 }
 
 // commitSerial is Options.Commit, and may return errCommitRunning.
@@ -101,6 +123,9 @@ func (c *committer) finishCommit(id kv.ZoneID, duration time.Duration, err error
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.running, id)
+	if delete(c.failures, id); err != nil && !isRaiseRetried(err) {
+		c.failures[id] = commitFailure{time.Now(), err}
+	}
 	if delete(c.slowAt, id); duration > c.getWaitTimeoutLocked() {
 		maps.DeleteFunc(c.slowAt, func(_ kv.ZoneID, slowAt time.Time) bool { return time.Since(slowAt) >= slowCommitMemory })
 		c.slowAt[id] = time.Now()

@@ -64,6 +64,7 @@ func (r *Runner) Run(ctx context.Context) {
 	}
 	commits := &committer{
 		commit: r.Options.Commit, startTask: options.StartTask, running: map[kv.ZoneID]bool{}, slowAt: map[kv.ZoneID]time.Time{},
+		failures: map[kv.ZoneID]commitFailure{},
 		onFailure: func(id kv.ZoneID, err error) {
 			if served := r.Log.Catalog.GetState().FindZoneByID(id); served != nil && ctx.Err() == nil && !isRaiseRetried(err) {
 				reportFailure(fmt.Errorf("%w: raise the serial of zone %s: %w", ErrZoneDelayed, served.Name, err))
@@ -80,7 +81,10 @@ func (r *Runner) Run(ctx context.Context) {
 		roundContext, cancel := context.WithTimeout(ctx, roundTimeout)
 		isBusy, err := sequencer.RunRound(roundContext)
 		cancel()
-		if err == nil {
+		if failure := commits.findFailure(); err == nil && failure != nil {
+			// The round has not waited for that zone, so its success says nothing about it.
+			singleton.ReportProgress(ctx, "serials", failure)
+		} else if err == nil {
 			r.lastSuccess.Store(time.Now().UnixNano())
 			singleton.ReportProgress(ctx, "serials", nil)
 		} else if ctx.Err() == nil && !errors.Is(err, errSuperseded) {

@@ -1,18 +1,21 @@
 package changelog_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
@@ -97,6 +100,38 @@ func TestSlowCommitOfASerialCompletesAndDelaysNoOtherZone(t *testing.T) {
 func TestSerialOfABusyZoneTakesTwoWritesInSeries(t *testing.T) {
 	serialCounts := countSerials(t, []string{"plain."}, []time.Duration{1})
 	require.Greater(t, serialCounts[0], int(time.Minute/(2*slowWriteDuration))*9/10)
+}
+
+// Each commit fails after the timeout of a write, as it does on a server that cannot write to the shard of the apex.
+func TestFailingBackgroundCommitsStallTheSequencer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := changelogtest.NewCluster(t)
+		c.SetText("first", "a")()
+		var isFailing atomic.Bool
+		isFailing.Store(true)
+		logger := slog.New(slog.DiscardHandler)
+		runner := changelog.Runner{Log: c.GetLog(), Logger: logger, Options: changelog.Options{
+			Commit: func(ctx context.Context, transaction update.Transaction) ([]kv.Index, error) {
+				if isFailing.Load() {
+					return nil, cmp.Or(timeutil.Sleep(ctx, 4*time.Second), kv.ErrUnknownOutcome)
+				}
+				return c.Coordinator.Commit(ctx, transaction)
+			},
+			OnSeal: func(kv.ZoneID) {},
+		}}
+		service := &singleton.Service{Name: "sequencer", Run: runner.Run, Logger: logger}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer service.Wait()
+		defer cancel()
+		for _, expected := range []int{1, 0} {
+			for range 20 {
+				service.Update(ctx, singleton.View{IsEligible: true})
+				time.Sleep(time.Second)
+			}
+			require.Equal(t, expected, service.GetState().StalledCount)
+			isFailing.Store(false)
+		}
+	})
 }
 
 func TestViewNeedsNoWriteBesideThePin(t *testing.T) {
