@@ -10,6 +10,8 @@ Neither the failure detector nor the count of current members looked at its disk
 like any failed server, and count it as not current. It still answers lookups.
 
 In the first version, servers on one stalled disk evacuated each other when it recovered. A server in that state therefore suspects no silent partner.
+It also makes no offer for 4 s after its recovery, or the first of a domain would take the shards of the others
+(`TestFirstServerOfAStalledDomainToRecoverTakesNoShard`).
 
 **Cost.** A disk that takes over 10 s for one sync causes an evacuation.
 

@@ -22,7 +22,7 @@ type failureDetector struct {
 	// suspects is the sorted list of the partners that this server suspects.
 	suspects  []kv.ServerID
 	updatedAt time.Duration
-	// connectedSince is when this server last started, was paused, or suspected most of its partners.
+	// connectedSince is when this server last started, was paused, had a stalled disk, or suspected most of its partners.
 	connectedSince time.Duration
 	// accusedAt is when a partner last said that it suspects this server.
 	accusedAt time.Duration
@@ -179,6 +179,7 @@ func (h *Host) detectFailures() {
 		for _, p := range h.failures.partners {
 			p.stream = pingState{}
 		}
+		h.failures.connectedSince = h.now
 	}
 	if h.failures.update(h.now) {
 		if accused := h.failures.listAccused(); len(accused) > 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/shard"
+	"github.com/stripedns/stripedns/internal/testing/sim/memdisk"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
@@ -102,4 +103,26 @@ func TestStallOfEveryDiskPausesWritesOnlyWhileItLasts(t *testing.T) {
 			t.Fatalf("%s a stall of %v paused the writes for %v", violationPrefix, stall, pause)
 		}
 	}
+}
+
+// E and F form one domain, and each holds a shard. Their disks stall, and that of F recovers 2 s before that of E.
+func TestFirstServerOfAStalledDomainToRecoverTakesNoShard(t *testing.T) {
+	c := newClusterWithGroups(t, kv.GroupSize, []kv.Group{{Servers: [...]kv.ServerID{6, 2, 3, 4, 5}}})
+	c.RunFor(attackInterval)
+	for index, server := range []*world.Server{c.F, c.E} {
+		recoveryAt := c.Now() + 30*time.Second + time.Duration(index)*2*time.Second
+		server.OnDiskStep = func(step memdisk.Step) error {
+			if step == memdisk.BeforeSync {
+				c.GetTask().Sleep(max(recoveryAt-c.Now(), 0))
+			}
+			return nil
+		}
+	}
+	for range 5 {
+		for _, shardID := range []kv.ShardID{dataShard, dataShard + 1} {
+			write := kv.Write{Kind: kv.WriteCompareAndSwap, Key: kv.MakeShardKey(kv.ProbeZone, shardID, 2, 1), Data: []byte{1}}
+			c.await("a write", c.start(c.writer, func() bool { return c.writer.Write(t.Context(), write)[0].Err == nil }))
+		}
+	}
+	c.requireEpochAfter(time.Minute, 0)
 }
