@@ -11,4 +11,4 @@ The load case ran three times for each build, alternately, on five cores of an o
 
 **Cost.** Such a connection is slowed during an overload.
 
-**Test.** `TestConnectionAboveItsQuotaWaitsAndLosesNothing`. It was not run against a build without the fix.
+**Test.** `TestConnectionAboveItsQuotaWaitsAndLosesNothing`. It fails if no connection has to wait.

@@ -11,4 +11,4 @@ The load case ran three times for each build, alternately, on five cores of an o
 
 **Cost.** See D2.
 
-**Test.** `TestReferralReadsOnlyItsHostsOfALargeDelegation`. It was not run against a build without the fix.
+**Test.** `TestReferralReadsOnlyItsHostsOfALargeDelegation`. It fails if stripes are not split for their number of names.

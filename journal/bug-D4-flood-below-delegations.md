@@ -11,4 +11,4 @@ The load case ran three times for each build, alternately, on five cores of an o
 
 **Cost.** None is known.
 
-**Test.** `TestResolversThatCarryAFloodKeepTheirExistingNames`. It was not run against a build without the fix.
+**Test.** `TestResolversThatCarryAFloodKeepTheirExistingNames`. It fails if the labels below a delegation are not judged.

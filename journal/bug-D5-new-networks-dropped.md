@@ -11,4 +11,4 @@ The load case ran three times for each build, alternately, on five cores of an o
 
 **Cost.** A flood below the capacity is always looked up.
 
-**Test.** `TestNothingIsRefusedBelowTheCapacity`. It was not run against a build without the fix.
+**Test.** `TestNothingIsRefusedBelowTheCapacity`. It fails if the quotas apply without a queue.

@@ -10,4 +10,4 @@
 
 **Cost.** See D5.
 
-**Test.** `TestSteadyLoadOfUnknownNamesIsLookedUp`. It was not run against a build without the fix.
+**Test.** `TestSteadyLoadOfUnknownNamesIsLookedUp`. It fails if the quotas apply without a queue.

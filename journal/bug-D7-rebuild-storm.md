@@ -11,4 +11,4 @@ The load case ran three times for each build, alternately, on five cores of an o
 
 **Cost.** The rebuild took about 50 s, and was now unfinished after 91 s in all three runs.
 
-**Test.** `TestRebuildsShareThePaceOfABusySource`. It was not run against a build without the fix.
+**Test.** `TestRebuildsShareThePaceOfABusySource`. It fails if the source asks for no pause.

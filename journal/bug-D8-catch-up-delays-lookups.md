@@ -11,4 +11,4 @@ The load case ran three times for each build, alternately, on five cores of an o
 
 **Cost.** The catch-up took 3 s, and now takes 4 to 6 s.
 
-**Test.** `TestRebuildsShareThePaceOfABusySource`. It was not run against a build without the fix.
+**Test.** `TestCatchUpFollowsThePaceOfABusyLeader`. It fails if the leader asks for no pause, which the test of D7 does not notice.

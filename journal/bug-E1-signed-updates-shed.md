@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `TestSignedUpdatesBetweenSitesAreNotShed`. It was not run against a build without the fix.
+**Test.** `TestSignedUpdatesBetweenSitesAreNotShed`. It fails if the window judges whole durations, because the updates then queue.

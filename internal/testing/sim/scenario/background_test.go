@@ -59,3 +59,29 @@ func TestBusyServerReducesABacklogInSteps(t *testing.T) {
 	c.await("the reduction at B", func() bool { return isReduced(c.B) })
 	c.verify()
 }
+
+func TestCatchUpFollowsThePaceOfABusyLeader(t *testing.T) {
+	const keyCount = 100
+	c := newCluster(t, limitPagesToOneRecord)
+	// The next leader is one of the servers that pause.
+	c.A.Crash()
+	c.C.Crash()
+	c.RunFor(electionPeriod)
+	for suffix := range uint64(keyCount) {
+		c.storeLargeValue(suffix, 0)
+	}
+	c.RunFor(stepTimeout)
+	c.Config.BackgroundPause = backgroundPause
+	c.A.Start()
+	getPageCount := func() uint64 { return c.A.GetCounters().CatchUpPages.Load() }
+	c.RunFor(roundTrips)
+	c.await("the first page", func() bool { return getPageCount() > 0 })
+	c.RunFor(5 * backgroundPause)
+	if count := getPageCount() - 1; count == 0 || count > 6 {
+		t.Errorf("%d pages in 5 pauses, expected 1 to 6", count)
+	}
+	c.Config.BackgroundPause = 0
+	c.require("A to serve", func() bool { return getStatus(c.A).Serving })
+	c.C.Start()
+	c.verify()
+}
