@@ -17,16 +17,41 @@ const reseedGap = 1 << 16
 // detachedGap is the same for AddServerWithoutLog. It is smaller, so that Reseed also supersedes such a State that no server has adopted.
 const detachedGap = reseedGap / 8
 
+// reseedAttempts bounds the attempts of Reseed while other processes append to a recovered log.
+const reseedAttempts = 20
+
+// ReseedMarker is stored by the recovery of the metadata group, and deleted by Reseed. The recovered log can
+// be readable, and yet lack its last commands or the parts that only a process with an older State reads.
+var ReseedMarker = kv.Item{Key: kv.LastKey(kv.CatalogZone), Value: []byte{headFormat}}
+
 // Reseed restarts the log from the cached State, after a recovery of the metadata group. Fetch the
 // State of every server first: changes that none of them has cached are lost. Pending changes are
 // committed, since their author may have reported success.
 func (c *Catalog) Reseed(ctx context.Context) error {
-	if _, _, err := c.readLog(ctx); err != nil && !errors.Is(err, ErrLogLost) && !errors.Is(err, ErrCorrupt) {
+	state, err := c.replaceLog(ctx)
+	for attempt := 1; errors.Is(err, ErrConflict) && attempt < reseedAttempts; attempt++ {
+		state, err = c.replaceLog(ctx)
+	}
+	if err != nil {
 		return err
 	}
+	for _, change := range state.ListPendingChanges() {
+		if _, err := c.completeChange(ctx, change.Name, change.Version); err != nil {
+			return fmt.Errorf("complete the change of zone %s: %w", change.Name, err)
+		}
+	}
+	return c.Publish(ctx, c.GetState().Version)
+}
+
+// replaceLog returns ErrConflict if another process has changed the log meanwhile.
+func (c *Catalog) replaceLog(ctx context.Context) (*State, error) {
+	// The head is read first, so that the State includes every command that the write below replaces.
 	results, err := c.store.Read(ctx, headKey)
 	if err != nil {
-		return fmt.Errorf("read the metadata group: %w", err)
+		return nil, fmt.Errorf("read the metadata group: %w", err)
+	}
+	if _, _, err := c.readLog(ctx); err != nil && !errors.Is(err, ErrLogLost) && !errors.Is(err, ErrCorrupt) {
+		return nil, err
 	}
 	previous, err := decodeHead(results[0].Value)
 	if err != nil {
@@ -37,23 +62,35 @@ func (c *Catalog) Reseed(ctx context.Context) error {
 	state.recentCommands = nil
 	checkpoint, err := c.writeCheckpoint(ctx, &state)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	result := c.store.Write(ctx, kv.Write{
 		Kind: kv.WriteCompareAndSwap, CatalogVersion: kv.AnyCatalog, Key: headKey, ExpectedVersion: results[0].Version,
 		Data: encodeTagged(headFormat, &head{Checkpoint: checkpoint, Tail: commandRange{FirstVersion: state.Version + 1}}),
 	})[0]
 	if result.Outcome != kv.Applied {
-		return fmt.Errorf("replace the head of the catalog log: %w", cmp.Or(result.Err, ErrConflict))
+		if result.Err == nil {
+			c.deleteBlobs(ctx, checkpoint)
+		}
+		return nil, fmt.Errorf("replace the head of the catalog log: %w", cmp.Or(result.Err, ErrConflict))
 	}
 	c.cache.Install(&state)
-	c.deleteBlobs(ctx, slices.Concat(previous.Checkpoint, previous.Segments))
-	for _, change := range state.ListPendingChanges() {
-		if _, err := c.completeChange(ctx, change.Name, change.Version); err != nil {
-			return fmt.Errorf("complete the change of zone %s: %w", change.Name, err)
-		}
+	c.deleteBlobs(ctx, slices.Concat(previous.Checkpoint, previous.Segments, []blob{{Key: ReseedMarker.Key}}))
+	return &state, nil
+}
+
+// NeedsReseed reports whether the metadata group is known to have been recovered without a Reseed.
+func (c *Catalog) NeedsReseed(ctx context.Context) bool {
+	if _, err := c.Refresh(ctx); err != nil {
+		return errors.Is(err, ErrLogLost)
 	}
-	return c.Publish(ctx, c.GetState().Version)
+	results, err := c.store.Read(ctx, ReseedMarker.Key)
+	return err == nil && results[0].Value != nil
+}
+
+// IsReseededSince reports whether Reseed has restarted the log after version.
+func (s *State) IsReseededSince(version kv.CatalogVersion) bool {
+	return s.Version >= version+reseedGap
 }
 
 // AddServerWithoutLog returns a State with a further server, for a cluster whose metadata group cannot be recovered without that

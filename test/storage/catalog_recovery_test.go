@@ -1,7 +1,9 @@
 package storage_test
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -62,4 +64,37 @@ func TestRecoveryKeepsACommandThatNoServerHasCached(t *testing.T) {
 	}
 	c.Run("shard", "recover", "--accept-data-loss")
 	require.Contains(t, c.Run("key", "list"), "fresh.")
+}
+
+// cancelingWriter cancels a context at its first output.
+type cancelingWriter struct{ cancel context.CancelFunc }
+
+func (w cancelingWriter) Write(text []byte) (int, error) {
+	w.cancel()
+	return len(text), nil
+}
+
+// The recovery is interrupted when the catalog's shard has restarted. Its log is readable, because a server was down and so nothing was reduced.
+func TestRepeatedRecoveryRestartsTheCatalogLog(t *testing.T) {
+	c := startCluster(t, 0)
+	c.Nodes[0].Kill()
+	c.Run("key", "create", "fresh.")
+	harness.KillAll(c.Nodes[1:kv.Quorum]...)
+	for _, node := range c.Nodes[:kv.Quorum] {
+		node.EmptyDataDir()
+		node.Restart()
+		waitForMetric(t, node, "stripedns_disk_stale_total", isPositive)
+	}
+	session := connect(t, c.Cluster)
+	plan, err := session.PlanRecovery(t.Context(), []kv.ShardID{kv.CatalogShard}, nil, io.Discard)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	require.Error(t, session.Recover(ctx, plan, cancelingWriter{cancel}))
+	harness.WaitUntil(t, "the catalog's shard serves", func() error {
+		_, err := session.Read(t.Context(), kv.FirstKey(kv.CatalogZone))
+		return err
+	})
+	require.Contains(t, c.Run("shard", "recover", "--accept-data-loss"), "catalog: restored")
+	waitUntilAllShardsServe(t, c.Cluster)
+	require.Contains(t, c.Run("shard", "recover"), "nothing to recover")
 }

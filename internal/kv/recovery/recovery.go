@@ -66,6 +66,8 @@ type Group struct {
 	// Epoch and CatalogVersion are the highest that the caller knows.
 	Epoch          kv.Epoch
 	CatalogVersion kv.CatalogVersion
+	// Marker, unless nil, is stored in the restarted shard beside the recovered records.
+	Marker *kv.Item
 	// GetTarget finds a server that is leaving the shard, and is not among Targets.
 	GetTarget func(kv.ServerID) (transport.Target, bool)
 }
@@ -217,6 +219,12 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 	report.Applied, report.Group = states[newest].Applied, restart.Membership.GetGroup()
 	for first, last := (kv.Key{}), (kv.Key{}); last != kv.MaxKey; first = last.Next() {
 		if last, err = g.recoverPage(ctx, first, newest, &report); err != nil {
+			return report, err
+		}
+	}
+	if marker, version := g.Marker, restart.Membership.Version; marker != nil {
+		records := pagemerge.Packed(nil).Append(marker.Key, kv.Record{Kind: kv.Full, Version: version, Data: erasure.Seal(marker.Key, version, marker.Value)})
+		if _, err := callAll(ctx, g, storagerpc.WriteFrozen, storagerpc.WriteFrozenRequest{Shard: g.Shard, Records: records}); err != nil {
 			return report, err
 		}
 	}

@@ -61,10 +61,8 @@ func (s *Session) PlanRecovery(ctx context.Context, ids []kv.ShardID, gone []kv.
 	if err != nil {
 		return RecoveryPlan{}, err
 	}
-	if !plan.needsReseed { // An earlier recovery may have been interrupted.
-		_, err := s.Catalog.Refresh(ctx)
-		plan.needsReseed = errors.Is(err, catalog.ErrLogLost)
-	}
+	// An earlier recovery may have been interrupted.
+	plan.needsReseed = plan.needsReseed || s.Catalog.NeedsReseed(ctx)
 	if plan.needsReseed {
 		fmt.Fprintf(output, "catalog: servers have cached version %d; later changes of zones, keys and servers may be lost\n",
 			s.Catalog.GetState().Version)
@@ -159,6 +157,9 @@ func (s *Session) findRecoveryGroup(
 ) (*recovery.Group, error) {
 	known, _ := s.Routes.GetGroup(shard.Shard)
 	group := &recovery.Group{Peer: s.Peer, Shard: shard.Shard, Epoch: known.Epoch, CatalogVersion: version, GetTarget: s.Routes.GetTarget}
+	if shard.Shard == kv.CatalogShard {
+		group.Marker = &catalog.ReseedMarker
+	}
 	for slot, id := range shard.Nodes {
 		var isKnown bool
 		if group.Targets[slot], isKnown = s.Routes.GetTarget(cmp.Or(substitutes[id], id)); !isKnown {
@@ -266,7 +267,7 @@ func (s *Session) restoreCatalog(ctx context.Context, output io.Writer) error {
 	cachedVersion := s.Catalog.GetState().Version
 	reseedErr := s.reseedCatalog(ctx)
 	state, err := s.Catalog.Refresh(ctx)
-	if err != nil || state.Version <= cachedVersion {
+	if err != nil || !state.IsReseededSince(cachedVersion) {
 		return fmt.Errorf("restore the catalog: %w", cmp.Or(reseedErr, err))
 	}
 	fmt.Fprintf(output, "catalog: restored with %s\n", FormatCount(state.CountZones(), "zone"))

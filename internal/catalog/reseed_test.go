@@ -1,0 +1,30 @@
+package catalog_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvtest"
+)
+
+// The recovered log is readable, so another process can append to it before any read or write of Reseed.
+func TestReseedKeepsAConcurrentCommand(t *testing.T) {
+	for step := 1; step <= 4; step++ {
+		f := newFixture(t)
+		operator, other := f.startProcess(), f.startProcess()
+		stepCount := 0
+		countStep := func() {
+			if stepCount++; stepCount == step {
+				require.NoError(t, f.createZone(other, "concurrent.", false))
+			}
+		}
+		operator.store.ReadHook = func(kv.Key) error { countStep(); return nil }
+		operator.store.WriteHook = func(kv.Write) kvtest.Fault { countStep(); return kvtest.NoFault }
+		require.NoError(t, operator.Reseed(t.Context()), "step %d", step)
+		state := f.readState()
+		require.NotNil(t, state.FindZone(f.parseName("concurrent.")), "step %d", step)
+		require.Greater(t, state.Version, kv.CatalogVersion(1<<16), "step %d", step)
+	}
+}
