@@ -320,27 +320,39 @@ func (h *History) Decode(index int) (Delta, error) {
 	return delta, err
 }
 
-// recordSum adds up the changes of one record. A split also removes and adds it, but under different keys.
+// recordSum adds up the changes of one record. Splits also remove and add it, but never move it back to a key.
 type recordSum struct {
-	count         int
-	firstKey      kv.Key
-	isKeyRepeated bool
+	count    int
+	firstKey kv.Key
+	// isAddedAgain says that it was removed and then added under one key.
+	hasSeveralKeys, isAddedAgain bool
+}
+
+// removal names a record, by its index in sumChanges, and a key under which it was removed.
+type removal struct {
+	index int
+	key   kv.Key
 }
 
 // sumChanges returns the changes that visitAll yields, without those that cancel out. An unchanged SOA record is zero in both lists.
 func sumChanges(visitAll func(recordVisitor) error) (Delta, error) {
 	var records []zone.Record
 	var sums []recordSum
-	positions := map[string]int{}
+	positions, isRemoved := map[string]int{}, map[removal]bool{}
 	var identity []byte
 	err := visitAll(func(key kv.Key, record *zone.Record, increment int) {
 		identity = record.AppendIdentity(identity[:0])
-		if position, isKnown := positions[string(identity)]; isKnown {
-			sum := &sums[position]
-			sum.count, sum.isKeyRepeated = sum.count+increment, sum.isKeyRepeated || key == sum.firstKey
+		position, isKnown := positions[string(identity)]
+		if !isKnown {
+			position, records, sums = len(records), append(records, *record), append(sums, recordSum{firstKey: key})
+			positions[string(identity)] = position
+		}
+		sum := &sums[position]
+		sum.count, sum.hasSeveralKeys = sum.count+increment, sum.hasSeveralKeys || key != sum.firstKey
+		if increment < 0 {
+			isRemoved[removal{position, key}] = true
 		} else {
-			positions[string(identity)], records = len(records), append(records, *record)
-			sums = append(sums, recordSum{count: increment, firstKey: key})
+			sum.isAddedAgain = sum.isAddedAgain || isRemoved[removal{position, key}]
 		}
 	})
 	delta := Delta{Removed: make([]zone.Record, 1), Added: make([]zone.Record, 1)}
@@ -350,7 +362,7 @@ func sumChanges(visitAll func(recordVisitor) error) (Delta, error) {
 			list = &delta.Removed
 		}
 		switch {
-		case sums[position].count == 0 && sums[position].isKeyRepeated && record.Type != dns.TypeSOA:
+		case sums[position].count == 0 && (sums[position].isAddedAgain || !sums[position].hasSeveralKeys) && record.Type != dns.TypeSOA:
 			delta.Canceled = append(delta.Canceled, record)
 		case sums[position].count == 0:
 		case record.Type == dns.TypeSOA:
