@@ -6,10 +6,7 @@
 
 **Cause.** The archive's keys won only if every served key came from an [earlier backup of the same cluster](bug-N118-later-archive-reverts-keys.md).
 
-**Fix.** They also win if every served KSK came from that backup, and the archive has other KSKs. While the KSKs are equal, the cluster keeps its own ZSK, which resolvers may have cached.
+**Attempt.** The archive's keys also won if every served KSK came from that backup, and the archive had other KSKs. That caused [N207](bug-N207-archive-reactivates-retired-keys.md), and was reverted.
 
-**Limit.** A cluster that has published a KSK of its own, or has backed up a key of its own, may have taken over, and keeps its keys. `restore` prints that, with the DS records of both sets.
-
-**Cost.** None.
-
-**Test.** `TestStandbyClusterWithItsOwnZSKFollowsAKSKRollover`.
+**Why the behavior stays.** A standby cluster that has rolled its ZSK has the same state as a cluster that has taken over and rolled it. For the second, the archive's keys would drop a ZSK that resolvers have cached, and perhaps the KSK that the
+parent names. A served zone is promised to keep its latest keys, and `restore` prints that it did, with the DS records of both sets. `--with-keys` states that the cluster is a standby, and the operations guide now says so.

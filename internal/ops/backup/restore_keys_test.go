@@ -37,16 +37,8 @@ func TestBackupFromBeforeSigningGetsTheKeysOfTheDeletedZone(t *testing.T) {
 	}
 }
 
-func (c *testCluster) publishKey(isKSK bool) []catalog.KeyDigest {
-	signing, key := c.getZone().Signing.Clone(), c.GenerateKey(isKSK)
-	key.State = catalog.KeyPublished
-	signing.Keys = append(signing.Keys, key)
-	require.NoError(c.t, c.Catalog.SetSigning(c.t.Context(), c.getZone().ID, signing))
-	return signing.ListKeyDigests()
-}
-
-// Both clusters have the same policy, so each starts its own ZSK rollover.
-func TestStandbyClusterWithItsOwnZSKFollowsAKSKRollover(t *testing.T) {
+// The target has taken over, and has rolled to the standby KSK that came from the archive.
+func TestLaterArchiveDoesNotReactivateRetiredKeys(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, source *testCluster) {
 		target := newTestCluster(t)
 		copyZone := func() []catalog.KeyDigest {
@@ -55,15 +47,16 @@ func TestStandbyClusterWithItsOwnZSKFollowsAKSKRollover(t *testing.T) {
 			return target.getZone().Signing.ListKeyDigests()
 		}
 		source.Sign("test.", dnssec.NSEC)
+		signing, standby := source.getZone().Signing.Clone(), source.GenerateKey(true)
+		published := standby
+		published.State = catalog.KeyPublished
+		signing.Keys = append(signing.Keys, published)
+		require.NoError(t, source.Catalog.SetSigning(t.Context(), source.getZone().ID, signing))
 		copyZone()
-		source.publishKey(false)
-		expected := target.publishKey(false)
-		require.Equal(t, expected, copyZone(), "the KSKs are equal")
-		expected = source.publishKey(true)
-		require.Equal(t, expected, copyZone(), "only the source has a new KSK")
-		source.publishKey(true)
-		expected = target.publishKey(true)
-		require.Equal(t, expected, copyZone(), "the parent may have the DS record of the target's new KSK")
+		signing = target.getZone().Signing.Clone()
+		signing.Keys = []catalog.SigningKey{standby, target.GenerateKey(false)}
+		require.NoError(t, target.Catalog.SetSigning(t.Context(), target.getZone().ID, signing))
+		require.Equal(t, signing.ListKeyDigests(), copyZone())
 	})
 }
 

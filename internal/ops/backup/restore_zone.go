@@ -116,20 +116,10 @@ func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Z
 }
 
 // isArchiveNewer reports whether known has only keys of an earlier backup of the same cluster, as in a standby cluster that
-// is restored regularly. That cluster rolls the ZSK by itself, so its own ZSK gives way to a change of the KSKs in the archive.
+// is restored regularly.
 func (z *zoneRestoration) isArchiveNewer(known *catalog.Zone) bool {
-	earlier := known.KeyBackup
-	if earlier == nil || earlier.ClusterID != z.contents.ClusterID || earlier.CreatedAt >= catalog.UnixMilli(z.contents.CreatedAt.UnixMilli()) {
-		return false
-	}
-	knownKSKs := listKSKDigests(known.Signing)
-	hasOwnKSK := slices.ContainsFunc(knownKSKs, func(digest catalog.KeyDigest) bool { return !slices.Contains(earlier.Keys, digest) })
-	return !known.LacksKeyBackup() || !hasOwnKSK && !slices.Equal(knownKSKs, listKSKDigests(&z.entry.DNSSEC.Signing))
-}
-
-func listKSKDigests(signing *catalog.Signing) []catalog.KeyDigest {
-	ksks := catalog.Signing{Keys: slices.DeleteFunc(slices.Clone(signing.Keys), func(key catalog.SigningKey) bool { return !key.IsKSK })}
-	return slices.Sorted(slices.Values(ksks.ListKeyDigests()))
+	return !known.LacksKeyBackup() && known.KeyBackup.ClusterID == z.contents.ClusterID &&
+		known.KeyBackup.CreatedAt < catalog.UnixMilli(z.contents.CreatedAt.UnixMilli())
 }
 
 // readZone is the zoneio.Source of the zone's master file.
