@@ -14,7 +14,10 @@ release, so no change of the product could have made it pass.
 **Fix.** The suite runs one scenario for every 3 cores. The other packages run at most 8 tests at a time, which is their share of the cores, and no
 cluster starts while the simulator's tests use every core. No test's load, limits or seed changed.
 
-The other two failures were also faults of the product, which starvation had exposed: N170, N171 and N180. So that CI still sees such faults,
-`make test-slow-disk` runs those two tests with syncs of 300 ms. They fail that way without these fixes, and passed 8 of 8 runs each with them.
+The other two tests passed alone on one core, but failed with syncs of 300 ms, which make updates as slow as they were in CI. That showed three faults of
+the product: N170, N171 and N180. With those fixes each passed 8 of 8 such runs, and `make test-slow-disk` now runs them that way.
+
+**What remains.** The first test passes with syncs of 80 ms, as CI runs it, and fails from 150 ms. At format 2 a serial waits for every transaction that
+holds a lock, so a full transfer then misses the client's timeout of 5 s.
 
 **Cost.** The suite takes longer.
