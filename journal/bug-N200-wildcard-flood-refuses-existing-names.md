@@ -6,8 +6,8 @@
 
 **Cause.** That fix judged the wildcard's names as prefixes. A rare prefix is suspect once most queries have one, so the flood made every rare prefix suspect.
 
-**Fix.** The wildcard's names have a table of their own. One that recurs counts as existing, and any other as nonexistent, as it did before that fix.
+**Fix.** That part of the fix of J19 is undone, so those names count as nonexistent again. [N203](bug-N203-two-zone-flood-is-admitted.md) describes a second version.
 
-**Cost.** 16 KiB for each worker.
+**Cost.** A resolver that carries a flood loses the names of an apex wildcard, which is part of J19.
 
-**Test.** `TestFloodUnderAnApexWildcardLeavesExistingAndRecurringNames`.
+**Test.** `TestFloodThatRepeatsItsAbsentNamesLeavesTheExistingOnes`.

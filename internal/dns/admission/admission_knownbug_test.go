@@ -36,7 +36,7 @@ func requireTimelyAnswers(t *testing.T, m *model, ordinary *stream) {
 	require.Greater(t, ordinary.getTimelyShare(), 0.99)
 }
 
-// The names that a wildcard answers are not in the set of existing names, and these never repeat.
+// The names that an apex wildcard answers are not in the set of existing names.
 func TestKnownBugJ19WildcardNamesAreDroppedInAFloodOfOtherResolvers(t *testing.T) {
 	m, ordinary := startOrdinaryTraffic(1)
 	m.addProvenFlood(stream{absentShare: 1})

@@ -146,17 +146,16 @@ func TestResolversThatCarryAFloodKeepTheNamesBelowASplitDelegation(t *testing.T)
 	})
 }
 
-func TestFloodUnderAnApexWildcardLeavesExistingAndRecurringNames(t *testing.T) {
+func TestFloodThatRepeatsItsAbsentNamesLeavesTheExistingOnes(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
-		ordinary.absentShare, ordinary.rate = 0, ordinary.rate/2
-		flood, recurring := m.addStream(*ordinary), m.addStream(*ordinary)
-		flood.wildcardNameCount, flood.rate, recurring.wildcardNameCount = 1<<40, 3*capacity, 20
+		ordinary.absentShare = 0
+		flood := m.addStream(*ordinary)
+		flood.rate, flood.drawKey = 3*capacity, func() kv.Key { return makeKey(absentZone, m.random.IntN(3000)) }
 		ordinary.isRandomBelow = true
 		m.run(time.Second)
 		m.startCounting()
 		m.run(3 * time.Second)
 		require.Greater(t, ordinary.getTimelyShare(), 0.99, "%+v", *ordinary)
-		require.Greater(t, recurring.getTimelyShare(), 0.99, "%+v", *recurring)
 	})
 }
 

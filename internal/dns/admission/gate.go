@@ -46,8 +46,6 @@ type Query struct {
 	Prefix []byte
 	// AnchorPrefix, unless empty, has the labels that precede a split point which may answer for a name without a stripe, as a delegation does.
 	AnchorPrefix []byte
-	// WildcardName, unless empty, is the name, which a wildcard at its apex may answer. It counts as existing if it recurs.
-	WildcardName []byte
 	// IsAnchor says that the name is an apex or a split point. It exists, even if it has no stripe and so is not in the set.
 	IsAnchor bool
 	// IsNarrow says that the zone uses few shards, each of which ordinary traffic would make busy; see catalog.State.IsNarrowZone.
@@ -101,9 +99,8 @@ type Gate struct {
 	counts    queryCounts
 	updatedAt time.Duration
 	sample    hotSample
-	// wildcardNames is separate, so that a flood under a wildcard does not make the prefixes of existing names suspect.
-	prefixes, wildcardNames prefixTable
-	sampler                 sampler
+	prefixes  prefixTable
+	sampler   sampler
 	// lookupBalance is the admitted cost, in refusals, less the suspect queries and the refusals of new networks. While it is
 	// low, the lookups are too few to cause the queue, and the quota of a network's cost does not apply.
 	lookupBalance balance
@@ -219,9 +216,6 @@ func (g *Gate) applyQuotas(query *Query, network *Network) (Verdict, Ticket) {
 	prefix, isAbsent := query.Prefix, ticket.isExcluded
 	if isAbsent && len(query.AnchorPrefix) > 0 {
 		prefix, isAbsent = query.AnchorPrefix, false
-	}
-	if isAbsent && len(query.WildcardName) > 0 && g.wildcardNames.insert(query.WildcardName, state.HashSeed) {
-		prefix, isAbsent = nil, false
 	}
 	if g.prefixes.isRandom(prefix, state.HashSeed) || isAbsent {
 		return g.judgeSuspect(query, network, UnknownName), ticket

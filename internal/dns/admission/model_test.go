@@ -50,8 +50,6 @@ type stream struct {
 	isRandomBelow bool
 	// isBelowDelegation makes the absent names those below a split delegation.
 	isBelowDelegation bool
-	// wildcardNameCount, unless 0, is the number of names under an apex wildcard from which the absent names are drawn.
-	wildcardNameCount int
 	// extraCost is the time of a lookup beyond lookupTime, as a multiple of it.
 	extraCost int
 	isExempt  bool
@@ -205,10 +203,6 @@ func (m *model) drawQuery(s *stream, client netip.Addr) *Query {
 		query.Prefix = binary.BigEndian.AppendUint64(nil, m.random.Uint64())
 	} else if m.random.IntN(2) == 0 {
 		query.Prefix = []byte{byte(m.drawBetween(1, 8))}
-	}
-	if s.wildcardNameCount > 0 {
-		number := m.random.IntN(s.wildcardNameCount)
-		query.Key, query.Prefix, query.WildcardName = makeKey(absentZone, number), nil, binary.AppendUvarint(nil, uint64(number))
 	}
 	if s.isBelowDelegation {
 		query.Prefix, query.AnchorPrefix = nil, slices.Concat(query.Prefix, []byte{1})

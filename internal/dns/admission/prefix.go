@@ -16,7 +16,7 @@ type prefixTable struct {
 
 // isRandom counts a query, and reports whether its prefix is rare while most queries have such a prefix.
 func (t *prefixTable) isRandom(prefix []byte, seed uint64) bool {
-	if len(prefix) == 0 || t.insert(prefix, seed) {
+	if len(prefix) == 0 || t.insert(siphash.Hash(seed, 0, prefix)) {
 		t.rareBalance.add(-1)
 		return false
 	}
@@ -25,8 +25,7 @@ func (t *prefixTable) isRandom(prefix []byte, seed uint64) bool {
 }
 
 // insert uses two slots, because two common prefixes may share one.
-func (t *prefixTable) insert(prefix []byte, seed uint64) (isCommon bool) {
-	hash := siphash.Hash(seed, 0, prefix)
+func (t *prefixTable) insert(hash uint64) (isCommon bool) {
 	for _, index := range [2]uint64{hash, hash >> 16} {
 		switch slot, tag := &t.slots[index%HotSlotCount], uint16(hash>>48); {
 		case slot.tag == tag:

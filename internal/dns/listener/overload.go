@@ -45,8 +45,7 @@ func (w *worker) admitLookup(target query.Target) bool {
 	s, e := w.server, w.admitting
 	w.verdict, e.ticket = w.gate.Admit(&admission.Query{
 		Key: target.Key, IsAnchor: target.IsAnchor, IsNarrow: target.IsNarrow, Prefix: target.Prefix, AnchorPrefix: target.AnchorPrefix,
-		WildcardName: target.WildcardName,
-		Client:       e.client.Addr(), IsProven: e.isProven, IsExempt: containsAddress(s.config.ExemptFromQuotas, e.client.Addr()), IsStream: e.tcp != nil,
+		Client: e.client.Addr(), IsProven: e.isProven, IsExempt: containsAddress(s.config.ExemptFromQuotas, e.client.Addr()), IsStream: e.tcp != nil,
 	})
 	w.zoneCounts.recordQuery(target.Key.Zone(), e.request.Type, w.verdict == admission.Admit)
 	return w.verdict == admission.Admit

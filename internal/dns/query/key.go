@@ -25,8 +25,6 @@ type Target struct {
 	Prefix []byte
 	// AnchorPrefix has the labels that precede the highest flagged split point above the stripe; none if there is no such point.
 	AnchorPrefix []byte
-	// WildcardName is the whole name, in lower case, if a flagged apex lies above the stripe.
-	WildcardName []byte
 }
 
 func (r *resolution) getTarget() Target {
@@ -41,7 +39,6 @@ func (r *resolution) getTarget() Target {
 			target.AnchorPrefix = r.name[:len(r.name)-len(anchor)]
 			break
 		}
-		target.WildcardName = r.name
 	}
 	return target
 }
