@@ -6,9 +6,9 @@
 
 **Cause.** A primary that is asked last gets only a serial query with a timeout of 1 s, and each such timeout kept it last. A slow fallback was never followed for the same reason.
 
-**Fix.** After such a timeout, one query for each primary repeats it in the background, with the timeouts of a transfer. Its answer ends the timeout, and twice its duration is
-added to the next query's. A longer timeout for all would have let a dead fallback delay the refreshes.
+**Fix.** After such a timeout, the query is repeated in the background with the timeouts of a transfer. Its answer ends the timeout, and a newer serial starts a refresh.
+The first version lengthened the next query's timeout instead, which was N210.
 
-**Cost.** One further connection to a primary that does not answer.
+**Cost.** See N210.
 
 **Test.** `TestSlowPrimaryIsFollowed`.

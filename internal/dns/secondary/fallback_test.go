@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,4 +89,26 @@ func TestSlowPrimaryIsFollowed(t *testing.T) {
 		follower.refreshes.Wait()
 	}
 	require.Equal(t, "serial 2, 0 old", f.describeZone())
+}
+
+// The fallback answers its first three queries late, and the later ones only when the test ends.
+func TestSlowFallbackDoesNotProlongARefresh(t *testing.T) {
+	f, isEnded := newFixture(t), make(chan struct{})
+	defer close(isEnded)
+	var queryCount atomic.Int32
+	slow := startPrimary(t, func(uint16) int {
+		switch queryCount.Add(1) {
+		case 1, 2, 3:
+			time.Sleep(serialQueryTimeout + serialQueryTimeout/2)
+		default:
+			<-isEnded
+		}
+		return 1
+	})
+	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { return 1 }), slow))
+	follower, followed := f.newFollower(), &followedZone{}
+	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, followed))
+	follower.refreshes.Wait()
+	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, followed))
+	require.True(t, follower.isSilent(slow), "the refresh has waited for the answer")
 }

@@ -21,7 +21,6 @@ const (
 	// maxRefreshesPerPrimary bounds the transfers from one primary, so that a silent one delays no other.
 	maxRefreshesPerPrimary = 8
 	// serialQueryTimeout bounds the delay that a silent fallback adds to a refresh, at most once per silentInterval.
-	// Twice the primary's responseTime is added to it.
 	serialQueryTimeout = time.Second
 	silentInterval     = 30 * time.Second
 )
@@ -34,9 +33,9 @@ type primaryState struct {
 	// responsive is done while silentUntil is not zero.
 	responsive       context.Context
 	cancelResponsive context.CancelFunc
-	// responseTime is that of the last serial query, or 0 after a timeout. isProbing says that probePrimary is waiting for one.
-	responseTime time.Duration
-	isProbing    bool
+	// probes lists the zones for which probePrimary is waiting, and probedSerials holds the newer serials that it has found.
+	probes        map[catalog.Name]bool
+	probedSerials map[catalog.Name]uint32
 }
 
 func (p *primaryState) resetTimeout() {
@@ -46,7 +45,9 @@ func (p *primaryState) resetTimeout() {
 
 func (f *Follower) getPrimaryLocked(address netip.AddrPort) *primaryState {
 	if f.primaries[address] == nil {
-		f.primaries[address] = &primaryState{slots: semaphore.NewWeighted(maxRefreshesPerPrimary)}
+		f.primaries[address] = &primaryState{
+			slots: semaphore.NewWeighted(maxRefreshesPerPrimary), probes: map[catalog.Name]bool{}, probedSerials: map[catalog.Name]uint32{},
+		}
 		f.primaries[address].resetTimeout()
 	}
 	return f.primaries[address]
@@ -58,7 +59,7 @@ func (f *Follower) recordResponse(address netip.AddrPort, err error) {
 	defer f.mutex.Unlock()
 	switch primary := f.getPrimaryLocked(address); {
 	case errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded):
-		primary.silentUntil, primary.responseTime = time.Now().Add(silentInterval), 0
+		primary.silentUntil = time.Now().Add(silentInterval)
 		primary.cancelResponsive()
 	case !primary.silentUntil.IsZero() && !errors.Is(err, context.Canceled):
 		primary.resetTimeout()
@@ -184,48 +185,55 @@ func (f *Follower) refreshInSlot(
 // hasNewerSerial returns false with the error if either serial is unavailable. With acceptsEqual, an equal serial counts too.
 func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort, acceptsEqual bool) (bool, error) {
 	f.mutex.Lock()
-	timeout := serialQueryTimeout + 2*f.getPrimaryLocked(address).responseTime
+	primary := f.getPrimaryLocked(address)
+	serial, isProbed := primary.probedSerials[served.Name]
+	delete(primary.probedSerials, served.Name)
 	f.mutex.Unlock()
-	queryContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	serial, err := f.querySerial(queryContext, served, address)
-	if f.recordResponse(address, err); errors.Is(err, context.DeadlineExceeded) {
-		f.probePrimary(ctx, served, address)
-	}
-	if err != nil {
-		return false, err
+	if !isProbed {
+		queryContext, cancel := context.WithTimeout(ctx, serialQueryTimeout)
+		defer cancel()
+		var err error
+		if serial, err = f.querySerial(queryContext, served, address); errors.Is(err, context.DeadlineExceeded) {
+			defer f.probePrimary(ctx, served, address)
+		}
+		if f.recordResponse(address, err); err != nil {
+			return false, err
+		}
 	}
 	soa, err := f.Zones.ReadSOA(ctx, served)
 	return err == nil && (zone.IsSerialNewer(serial, soa.GetSerial(0)) || acceptsEqual && serial == soa.GetSerial(0)), err
 }
 
-// querySerial also records the primary's responseTime.
 func (f *Follower) querySerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort) (uint32, error) {
-	server, startedAt := NewServer(served.GetSettings().Primary, address, f.GetSources()...), time.Now()
-	serial, err := server.QuerySerial(ctx, served.Layout.Apex)
-	if err == nil {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		f.getPrimaryLocked(address).responseTime = time.Since(startedAt)
-	}
-	return serial, err
+	server := NewServer(served.GetSettings().Primary, address, f.GetSources()...)
+	return server.QuerySerial(ctx, served.Layout.Apex)
 }
 
 // probePrimary repeats a serial query in the background with the timeouts of a transfer, because the primary may only be slow.
+// A newer serial has the effect of a NOTIFY. No refresh waits for it, so it delays no change of another primary.
 func (f *Follower) probePrimary(ctx context.Context, served *catalog.Zone, address netip.AddrPort) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	primary := f.getPrimaryLocked(address)
-	if primary.isProbing {
+	if primary.probes[served.Name] || len(primary.probes) >= maxRefreshesPerPrimary {
 		return
 	}
-	primary.isProbing = true
+	primary.probes[served.Name] = true
 	f.refreshes.Go(func() {
-		if _, err := f.querySerial(ctx, served, address); err == nil {
+		serial, err := f.querySerial(ctx, served, address)
+		isNewer := false
+		if err == nil {
 			f.recordResponse(address, nil)
+			soa, err := f.Zones.ReadSOA(ctx, served)
+			isNewer = err == nil && zone.IsSerialNewer(serial, soa.GetSerial(0))
 		}
 		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		primary.isProbing = false
+		if delete(primary.probes, served.Name); isNewer {
+			primary.probedSerials[served.Name] = serial
+		}
+		f.mutex.Unlock()
+		if isNewer {
+			f.HandleNotify(served.Name)
+		}
 	})
 }
