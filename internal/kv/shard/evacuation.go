@@ -279,7 +279,7 @@ func (h *Host) getSharePercent() int {
 
 // canReceive reports whether the server has the capacity for a further shard, beside those that it is still rebuilding.
 func (h *Host) canReceive(vacant vacancy, recordCount int) bool {
-	if !h.canEvacuate() || h.failures.isCongested || h.isDiskStalled() {
+	if !h.canEvacuate() || h.failures.isCongested || h.isDiskStalled() || h.now < h.scanner.refusesEvacuationsUntil {
 		return false
 	}
 	slowTick, receivers := h.tuning.getSlowTick(), h.options.ListReceivers(h.options.Slot)

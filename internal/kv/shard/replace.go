@@ -95,14 +95,16 @@ func (h *Host) Adopt(shard kv.ShardID, group kv.Group) error {
 }
 
 // abandonMoveWithoutSpace gives up a slot that the replica has yet to copy from another server, if the disk or the memory is
-// nearly full. That would stop the server's other shards too. The leader removes the learner, and the present member lets it delete its records.
-func (r *replica) abandonMoveWithoutSpace() {
+// nearly full. That would stop the server's other shards too. The caller deletes the records, on which no quorum has counted.
+func (r *replica) abandonMoveWithoutSpace() (isAbandoned bool) {
 	options := &r.host.options
 	isMoving := r.store.Phase == Rebuilding && r.store.Membership.Voters[options.Slot].Server != options.Server
 	if isMoving && r.host.getPressure() != DiskHasRoom {
 		r.store.logger.Warn("giving up a move, because the disk or the memory is nearly full")
 		r.retireRaftID(r.store.Membership)
+		return true
 	}
+	return false
 }
 
 func (r *replica) handleJoin(from kv.ServerID, request *join) {

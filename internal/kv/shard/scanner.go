@@ -20,6 +20,9 @@ const maxEvacuationPages = 16
 // pageRoundTrips is the number of round trips that TCP may take for a page after an idle period.
 const pageRoundTrips = 4
 
+// abandonedMoveSlowTicks is how long a server takes no evacuated shard after it has given a move up.
+const abandonedMoveSlowTicks = 600
+
 // rebuildProgress is a replica's state across the pages of its rebuild.
 type rebuildProgress struct {
 	// isStalled says that the last page of a rebuild was given up for lack of sources.
@@ -43,6 +46,8 @@ type scanner struct {
 	// rebuiltCount records were rebuilt since rebuildStart, when no replica was rebuilding.
 	rebuiltCount int
 	rebuildStart time.Duration
+	// refusesEvacuationsUntil keeps a server that has given a move up from filling the freed space again at once.
+	refusesEvacuationsUntil time.Duration
 
 	nextScrubAt time.Duration
 	scrubShard  kv.ShardID
@@ -60,12 +65,18 @@ func (h *Host) Repair(shard kv.ShardID, key kv.Key) {
 
 func (s *scanner) advance() {
 	h := s.host
+	for index := len(h.replicas) - 1; index >= 0; index-- {
+		if r := h.replicas[index]; r.abandonMoveWithoutSpace() {
+			h.dropReplica(r)
+			s.refusesEvacuationsUntil = h.now + abandonedMoveSlowTicks*h.tuning.getSlowTick()
+		}
+	}
 	inFlightCount := 0
 	if !slices.ContainsFunc(h.replicas, func(r *replica) bool { return r.store.Phase == Rebuilding }) {
 		s.rebuiltCount, s.rebuildStart = 0, h.now
 	}
 	for _, r := range h.replicas {
-		if r.abandonMoveWithoutSpace(); r.scan.isRunning() && r.scan.isOverdue() {
+		if r.scan.isRunning() && r.scan.isOverdue() {
 			r.scan.retry()
 		}
 		isPaused := h.now < r.scan.resumeAt

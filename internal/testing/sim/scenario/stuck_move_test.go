@@ -228,3 +228,23 @@ func TestAbandonedMoveDelaysNoEvacuation(t *testing.T) {
 	c.requireEpochAfter(attackInterval, 1)
 	c.verify()
 }
+
+// The member that F replaces is down, and so cannot permit the deletion. The deletion ends the pressure of F.
+func TestAbandonedEvacuationDeletesItsRecords(t *testing.T) {
+	c := newClusterWithSpares(t, kv.GroupSize, limitPagesToOneRecord)
+	c.RunFor(attackInterval)
+	for suffix := range uint64(30) {
+		c.storeLargeValue(suffix, 0)
+	}
+	c.AwaitConvergence()
+	c.E.Crash()
+	c.await("F to store a record", func() bool { return getStatus(c.F).RecordCount > 0 })
+	c.F.Disk.Pressure = shard.DiskRefusesImports
+	c.require("F to delete its records", func() bool { return getStatus(c.F).RecordCount == 0 })
+	c.F.Disk.Pressure = shard.DiskHasRoom
+	if c.RunUntil(stepTimeout, func() bool { return getStatus(c.F).RecordCount > 0 }) {
+		t.Fatalf("%s F copies the shard again", violationPrefix)
+	}
+	c.E.Start()
+	c.verify()
+}
