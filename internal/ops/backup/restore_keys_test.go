@@ -37,27 +37,46 @@ func TestBackupFromBeforeSigningGetsTheKeysOfTheDeletedZone(t *testing.T) {
 	}
 }
 
-// The target has taken over, and has rolled to the standby KSK that came from the archive.
+// The target has taken over, and rolls to the standby KSK that came from the archive.
 func TestLaterArchiveDoesNotReactivateRetiredKeys(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, source *testCluster) {
-		target := newTestCluster(t)
-		copyZone := func() []catalog.KeyDigest {
-			path, _ := source.writeBackup()
-			require.NoError(t, target.restoreBackup(path, RestoreOptions{Replace: true}))
-			return target.getZone().Signing.ListKeyDigests()
-		}
-		source.Sign("test.", dnssec.NSEC)
-		signing, standby := source.getZone().Signing.Clone(), source.GenerateKey(true)
-		published := standby
-		published.State = catalog.KeyPublished
-		signing.Keys = append(signing.Keys, published)
-		require.NoError(t, source.Catalog.SetSigning(t.Context(), source.getZone().ID, signing))
-		copyZone()
-		signing = target.getZone().Signing.Clone()
-		signing.Keys = []catalog.SigningKey{standby, target.GenerateKey(false)}
-		require.NoError(t, target.Catalog.SetSigning(t.Context(), target.getZone().ID, signing))
-		require.Equal(t, signing.ListKeyDigests(), copyZone())
-	})
+	for name, test := range map[string]struct{ removesKSK, rollsZSK, rollsSource bool }{
+		"during the rollover": {},
+		"after the rollover":  {removesKSK: true},
+		"with a new ZSK":      {removesKSK: true, rollsZSK: true},
+		"both have rolled":    {removesKSK: true, rollsSource: true},
+	} {
+		runWithCluster(t, func(t *testing.T, source *testCluster) {
+			target := newTestCluster(t)
+			copyZone := func() []catalog.SigningKey {
+				path, _ := source.writeBackup()
+				require.NoError(t, target.restoreBackup(path, RestoreOptions{Replace: true}))
+				return target.getZone().Signing.Keys
+			}
+			source.Sign("test.", dnssec.NSEC)
+			signing, standby := source.getZone().Signing.Clone(), source.GenerateKey(true)
+			published := standby
+			published.State = catalog.KeyPublished
+			signing.Keys = append(signing.Keys, published)
+			require.NoError(t, source.Catalog.SetSigning(t.Context(), source.getZone().ID, signing))
+			copyZone()
+			signing = target.getZone().Signing.Clone()
+			former := signing.Keys[dnssec.FindKey(signing, true, catalog.KeyActive)]
+			former.State = catalog.KeyPublished
+			if signing.Keys = []catalog.SigningKey{standby, signing.Keys[dnssec.FindKey(signing, false, catalog.KeyActive)]}; test.rollsZSK {
+				signing.Keys[1] = target.GenerateKey(false)
+			}
+			if !test.removesKSK {
+				signing.Keys = append(signing.Keys, former)
+			}
+			require.NoError(t, target.Catalog.SetSigning(t.Context(), target.getZone().ID, signing))
+			if test.rollsSource {
+				source.Sign("test.", dnssec.NSEC)
+			}
+			for range 2 {
+				require.Equal(t, signing.Keys, copyZone(), name)
+			}
+		})
+	}
 }
 
 func TestInterruptedRestoreKeepsTheLabels(t *testing.T) {

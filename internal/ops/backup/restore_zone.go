@@ -115,11 +115,17 @@ func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Z
 	}
 }
 
-// isArchiveNewer reports whether known has only keys of an earlier backup of the same cluster, as in a standby cluster that
-// is restored regularly.
+// isArchiveNewer reports whether the keys have changed since an earlier backup of the same cluster in the archive, but not in known, as in a
+// standby cluster that is restored regularly. A rollover to a standby KSK adds no key: it changes their states, and then removes one.
 func (z *zoneRestoration) isArchiveNewer(known *catalog.Zone) bool {
-	return !known.LacksKeyBackup() && known.KeyBackup.ClusterID == z.contents.ClusterID &&
-		known.KeyBackup.CreatedAt < catalog.UnixMilli(z.contents.CreatedAt.UnixMilli())
+	earlier := known.KeyBackup
+	if earlier == nil || earlier.ClusterID != z.contents.ClusterID || earlier.CreatedAt >= catalog.UnixMilli(z.contents.CreatedAt.UnixMilli()) {
+		return false
+	}
+	hasEarlierKeys := func(signing *catalog.Signing) bool {
+		return slices.Equal(slices.Sorted(slices.Values(signing.ListKeyDigests())), slices.Sorted(slices.Values(earlier.Keys)))
+	}
+	return hasEarlierKeys(known.Signing) && !hasEarlierKeys(&z.entry.DNSSEC.Signing)
 }
 
 // readZone is the zoneio.Source of the zone's master file.
