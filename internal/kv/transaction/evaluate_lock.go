@@ -121,8 +121,9 @@ func (r *Evaluator) releaseLock(entry kv.Entry, held *lock, owner *Owner, isComm
 		r.RecordChange(entry, held.oldValue, held.newValue, owner.getJournalID())
 	}
 	// The key may pass to the next owner without being stored plainly. A condition of owner must not hold for a retry then.
+	// The index of entry itself can become the version of the next owner's change.
 	if isCommitted && held.isExclusive && !held.hasChange() && held.owners[0] == *owner {
-		held.oldVersion = entry.GetIndex()
+		held.oldVersion = max(held.oldVersion, entry.GetIndex()-1)
 	}
 	return held.release(owner, isCommitted, r.ReleaseReservation)
 }
