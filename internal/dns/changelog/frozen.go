@@ -93,3 +93,10 @@ func (l *Log) WaitUntilPublished(ctx context.Context, id kv.ZoneID, timeout time
 		}
 	}
 }
+
+// MayRaiseSerial reports whether a frozen zone whose updates all have a serial may still get another, because that one is ambiguous.
+// It returns true if it cannot tell. The caller must read the serial afterwards.
+func (l *Log) MayRaiseSerial(ctx context.Context, id kv.ZoneID) bool {
+	state, err := l.readCursorAndHead(ctx, id)
+	return err != nil || state.head.IsSerialAmbiguous
+}

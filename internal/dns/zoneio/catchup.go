@@ -107,11 +107,11 @@ func (c *follower) catchUp(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.applyLastDeltas(ctx)
+	return c.applyLastDeltas(ctx, !freezesSerial && c.GetLog().MayRaiseSerial(ctx, c.replaced.ID))
 }
 
-// applyLastDeltas makes the copy equal the frozen zone, with the next serial.
-func (c *follower) applyLastDeltas(ctx context.Context) error {
+// applyLastDeltas makes the copy equal the frozen zone, with the next serial. skipsSerial leaves that one to the frozen zone.
+func (c *follower) applyLastDeltas(ctx context.Context, skipsSerial bool) error {
 	history, unsealed, err := c.GetLog().ReadLastChanges(ctx, c.replaced, c.serial, finalSealTimeout)
 	if err != nil {
 		return err
@@ -123,6 +123,9 @@ func (c *follower) applyLastDeltas(ctx context.Context) error {
 	// Beside updates, unsealed can hold part of a transaction.
 	if _, err := c.Catalog.Refresh(ctx); err != nil || c.staged.IsUnfrozen() {
 		return cmp.Or(err, changelog.ErrNotSealed)
+	}
+	if skipsSerial {
+		soa.Data = zone.CopyWithSerial(soa.Data, soa.GetNextSerial(time.Now().Unix()))
 	}
 	record := soa.WithSerial(c.content.Layout.Apex, soa.GetNextSerial(time.Now().Unix()))
 	if record.GetSerial() == c.content.SOA.GetSerial(0) {

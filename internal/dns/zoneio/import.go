@@ -272,12 +272,12 @@ func (j *importJob) freezeReplaced(ctx context.Context, apex []byte) (*zone.SOA,
 		return nil, nil
 	}
 	// The last updates still get a serial, which the new zone must not repeat.
-	sealErr := j.GetLog().WaitUntilSealed(ctx, j.replaced.ID, sealTimeout/4)
+	mayRise := j.GetLog().WaitUntilSealed(ctx, j.replaced.ID, sealTimeout/4) != nil || j.GetLog().MayRaiseSerial(ctx, j.replaced.ID)
 	soa, err := j.ReadSOA(ctx, j.replaced)
 	switch {
 	case errors.Is(err, zone.ErrCorruptStripe) || errors.Is(err, kv.ErrMayBeLost):
 		return j.GetLog().EstimateSOA(ctx, j.replaced, true) // A replacement must be able to repair a zone that has lost its apex.
-	case err == nil && sealErr != nil:
+	case err == nil && mayRise:
 		soa.Data = zone.CopyWithSerial(soa.Data, soa.GetSerial(0)+unsealedSerialMargin)
 	}
 	return &soa, err

@@ -1,16 +1,20 @@
 package zoneio_test
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
+	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
@@ -60,4 +64,61 @@ func TestImportExceedsTheSerialsOfAStalledSequencer(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, soa.GetSerial(0), lastSerial)
 	})
+}
+
+// A client's serial covers an update that lookups may have shown after it. The sequencer adds another serial while the replacement loads.
+func TestReplacementExceedsTheSerialThatFollowsAnAmbiguousOne(t *testing.T) {
+	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
+		c := newClusterWithAmbiguousSerial(t, format)
+		var lastSerial uint32
+		importStore, resumeSequencer := c.Memory.NewView(), sync.OnceFunc(func() {
+			c.Sequencer = c.NewSequencer(c.Memory)
+			c.RunRounds(5)
+			lastSerial, _ = c.Transfer()
+		})
+		importStore.WriteHook = func(write kv.Write) kvtest.Fault {
+			if write.Kind == kv.WriteLoad {
+				resumeSequencer()
+			}
+			return kvtest.NoFault
+		}
+		importer := &zoneio.Cluster{Store: importStore, Scanner: importStore, Catalog: catalog.NewCatalog(importStore, c.Catalog.GetCache(), catalog.Options{})}
+		source := zoneio.FromReader(strings.NewReader("test. 60 SOA ns. admin. 1 1 1 1 1\ntest. NS ns.\n"))
+		_, err := importer.Import(t.Context(), source, zoneio.Options{Replace: true})
+		require.NoError(t, err)
+		require.EqualValues(t, 101, lastSerial, "format %d", format)
+		soa, err := c.ReadSOA(t.Context(), c.Catalog.GetState().FindZone(c.Zone.Name))
+		require.NoError(t, err)
+		require.Greater(t, soa.GetSerial(0), lastSerial, "format %d", format)
+	}
+}
+
+// newClusterWithAmbiguousSerial returns a cluster whose zone has the serial 100, and is due to get 101 without an update.
+func newClusterWithAmbiguousSerial(t *testing.T, format kv.Format) *changelogtest.Cluster {
+	c := changelogtest.NewClusterAtFormat(t, format)
+	c.RunRounds(2)
+	c.SetText("first", "a")()
+	c.RunRounds(3)
+	c.SetText("second", "a")()
+	require.NoError(t, c.Coordinator.Apply(t.Context(), c.NewRequest("add @ 60 SOA ns. admin. 100 1 1 1 1")).Err)
+	c.Coordinator.WaitForCleanups()
+	// The round seals serial 100, and fails to raise it.
+	stalled := changelog.NewSequencer(c.GetLog(), changelog.Options{
+		Now: func() time.Time { return time.Now().Add(time.Minute) }, OnSeal: func(kv.ZoneID) {},
+		Commit: func(context.Context, update.Transaction) ([]kv.Index, error) { return nil, kv.ErrOverloaded },
+	})
+	for range 3 {
+		_, _ = stalled.RunRound(t.Context())
+	}
+	c.ClockOffset += time.Minute
+	return c
+}
+
+func TestRebuildAtFormat2SkipsTheSerialThatFollowsAnAmbiguousOne(t *testing.T) {
+	c := newClusterWithAmbiguousSerial(t, kv.Format2)
+	_, err := c.Rebuild(t.Context(), c.Zone.Layout.Apex, zoneio.Options{FollowsUpdates: true})
+	require.NoError(t, err)
+	soa, err := c.ReadSOA(t.Context(), c.Catalog.GetState().FindZone(c.Zone.Name))
+	require.NoError(t, err)
+	require.Greater(t, soa.GetSerial(0), uint32(101))
 }
