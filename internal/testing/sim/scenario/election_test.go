@@ -166,6 +166,30 @@ func TestElectionOutlastsSlowSyncs(t *testing.T) {
 	}
 }
 
+// isVotePending and getElectionDelay limit the sync duration that they allow for. syncDelay exceeds both limits, so only the
+// backoff after minFailedTerms makes the election timeout long enough for the votes.
+func TestElectionBacksOffAfterFailedTerms(t *testing.T) {
+	const syncDelay, electionTimeout = 6 * time.Second, 2 * time.Minute
+	c := newCluster(t)
+	c.Config.SyncDelay = syncDelay
+	hasLeader := func() bool {
+		return slices.ContainsFunc(c.Servers, func(server *world.Server) bool { return getStatus(server).Leading })
+	}
+	for range 3 {
+		leader := c.getLeader()
+		term, startedAt := getStatus(leader).Term, c.Now()
+		leader.Crash()
+		c.startWrite()
+		if !c.RunUntil(electionTimeout, hasLeader) {
+			t.Fatalf("%s no leader %v after the crash of the leader of term %d, with syncs of %v", violationPrefix, electionTimeout, term, syncDelay)
+		}
+		t.Logf("a new leader after %v and %d terms", c.Now()-startedAt, getStatus(c.getLeader()).Term-term)
+		leader.Start()
+		c.RunFor(time.Minute)
+	}
+	c.requireNoViolation()
+}
+
 // The syncs of an election take longer than a member defers its campaign on a fast disk. It would depose each new leader.
 func TestSlowSyncsDeposeNoNewLeader(t *testing.T) {
 	c := newCluster(t)

@@ -23,6 +23,12 @@ func suppress(file, condition string) patch {
 // ignoreVotes removes the wait after a vote, which also covers the scenarios of the other rules for slow syncs.
 var ignoreVotes = insertBefore("kv/shard/election.go", "return t.voteEnd != 0", "if REMOVED { return false }")
 
+// ignoreElectionDelay removes the duration of the syncs from getElectionDelay.
+var ignoreElectionDelay = insertBefore("kv/shard/election.go", "return 2*roundTrip +", "if REMOVED { return 2 * roundTrip }")
+
+// ignoreFailedTerms removes the exponential backoff of the election timeout.
+var ignoreFailedTerms = suppress("kv/shard/election.go", "failedCount >= minFailedTerms")
+
 // allowJoining lets a lookup join a sent read r for which condition is true.
 func allowJoining(condition string) patch {
 	const original = "r.phase == phaseQueued"
@@ -317,13 +323,12 @@ var mutations = []mutation{
 	{"TestWriteFollowsANewLeaderAtOnce", []patch{suppress("kv/shard/ready.go", "ready.SoftState != nil")}},
 	{"TestTimersFollowTheNetwork", []patch{suppress("kv/shard/roundtrip.go", "peer != nil && !peer.isSilent")}},
 	{"TestLeadershipReturnsInOneTermOnSlowDisks", []patch{ignoreVotes}},
-	{"TestSlowSyncsDeposeNoNewLeader", []patch{
-		insertBefore("kv/shard/election.go", "return 2*roundTrip +", "if REMOVED { return 2 * roundTrip }"), ignoreVotes,
+	{"TestResignedLeaderWaitsForASlowElection", []patch{ignoreElectionDelay}},
+	{"TestSlowSyncsDeposeNoNewLeader", []patch{ignoreElectionDelay, ignoreVotes}},
+	{"TestElectionBacksOffAfterFailedTerms", []patch{
+		insertAfter("kv/shard/election.go", "import (", `"github.com/stripedns/stripedns/internal/kv"`), ignoreFailedTerms,
 	}},
-	{"TestElectionOutlastsSlowSyncs", []patch{
-		insertAfter("kv/shard/election.go", "import (", `"github.com/stripedns/stripedns/internal/kv"`),
-		suppress("kv/shard/election.go", "failedCount >= minFailedTerms"), ignoreVotes,
-	}},
+	{"TestElectionOutlastsSlowSyncs", []patch{ignoreFailedTerms, ignoreVotes}},
 
 	// The remaining mutations bring back bugs that the simulator has found.
 	{"TestUnacknowledgedEntryDividesNoTransaction", []patch{weaken("kv/transaction/commit.go", "len(a.parts[0].indexes) == 1")}},
