@@ -12,4 +12,5 @@ two syncs more. The first version failed when only the candidate's disk was fast
 
 **Cost.** On slow disks, a failed election is repeated up to four syncs later, and at most 4 s later.
 
-**Test.** `TestLeadershipReturnsInOneTermOnSlowDisks`.
+**Tests.** `TestLeadershipReturnsInOneTermOnSlowDisks`. The new wait also covers the scenarios of two older rules, so each of those has a scenario that fails without
+that rule alone: `TestElectionBacksOffAfterFailedTerms` for the backoff, and `TestResignedLeaderWaitsForASlowElection` for `getElectionDelay`.
