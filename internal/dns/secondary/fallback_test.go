@@ -112,3 +112,18 @@ func TestSlowFallbackDoesNotProlongARefresh(t *testing.T) {
 	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, followed))
 	require.True(t, follower.isSilent(slow), "the refresh has waited for the answer")
 }
+
+// A probe found serial 1, which the zone then got from a refresh that did not need the probe's result.
+func TestOutdatedProbeDoesNotReplaceASerialQuery(t *testing.T) {
+	f := newFixture(t)
+	fallback := startPrimary(t, func(uint16) int { return 2 })
+	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { return 1 }), fallback))
+	follower := f.newFollower()
+	follower.getPrimaryLocked(fallback).probedSerials[f.served.Name] = 1
+	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, &followedZone{}))
+	follower.refreshes.Wait()
+	if f.describeZone() != "serial 2, 0 old" {
+		// On a busy machine the serial query can time out. The probe that follows it has then found the serial.
+		require.Equal(t, uint32(2), follower.primaries[fallback].probedSerials[f.served.Name])
+	}
+}

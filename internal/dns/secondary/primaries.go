@@ -189,10 +189,14 @@ func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, add
 	serial, isProbed := primary.probedSerials[served.Name]
 	delete(primary.probedSerials, served.Name)
 	f.mutex.Unlock()
-	if !isProbed {
+	soa, err := f.Zones.ReadSOA(ctx, served)
+	if err != nil {
+		return false, err
+	}
+	// A probed serial that the zone has reached since says nothing about the primary's present one.
+	if !isProbed || !zone.IsSerialNewer(serial, soa.GetSerial(0)) {
 		queryContext, cancel := context.WithTimeout(ctx, serialQueryTimeout)
 		defer cancel()
-		var err error
 		if serial, err = f.querySerial(queryContext, served, address); errors.Is(err, context.DeadlineExceeded) {
 			defer f.probePrimary(ctx, served, address)
 		}
@@ -200,8 +204,7 @@ func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, add
 			return false, err
 		}
 	}
-	soa, err := f.Zones.ReadSOA(ctx, served)
-	return err == nil && (zone.IsSerialNewer(serial, soa.GetSerial(0)) || acceptsEqual && serial == soa.GetSerial(0)), err
+	return zone.IsSerialNewer(serial, soa.GetSerial(0)) || acceptsEqual && serial == soa.GetSerial(0), nil
 }
 
 func (f *Follower) querySerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort) (uint32, error) {
