@@ -135,7 +135,10 @@ func (h *Host) advanceEvacuations() (isBusy bool) {
 // findFailedSlot returns a slot that r, as the leader, can evacuate now. Of two it prefers one whose domain has offered.
 func (h *Host) findFailedSlot(r *replica) (failed kv.Slot, found bool) {
 	m := &r.store.Membership
-	if r.leader == nil || m.isJoint() || (m.Learner.ID != 0 && !h.failures.isSuspected(m.Learner.Server) && !r.leader.isLearnerSilent()) {
+	if r.leader == nil || m.isJoint() {
+		return 0, false
+	}
+	if m.Learner.ID != 0 && !h.failures.isSuspected(m.Learner.Server) && !r.leader.isLearnerSilent() && !h.isMovingHealthyMember(r) {
 		return 0, false
 	}
 	for slot, voter := range m.Voters {
@@ -148,6 +151,19 @@ func (h *Host) findFailedSlot(r *replica) (failed kv.Slot, found bool) {
 		}
 	}
 	return failed, found
+}
+
+// isMovingHealthyMember reports whether the learner of r, the leader, replaces a working member on another server. That adds
+// no redundancy, so the replacement of a failed member displaces it. The result is false while the member of the learner's
+// slot is suspected, so two evacuations do not displace each other.
+func (h *Host) isMovingHealthyMember(r *replica) bool {
+	m := &r.store.Membership
+	voter := m.Voters[m.ChangingSlot]
+	if m.Learner.ID == 0 || m.Learner.Server == voter.Server {
+		return false
+	}
+	isSilent := h.now-r.leader.progress.getPeer(voter.ID).lastContactAt >= learnerPreemptionSlowTicks*h.tuning.getSlowTick()
+	return !isSilent && !h.failures.isSuspected(voter.Server) && h.failures.countAccusers(voter.Server, m, h.now) < kv.Quorum
 }
 
 func (h *Host) evacuateSlot(r *replica, slot kv.Slot) {

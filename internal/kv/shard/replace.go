@@ -24,6 +24,8 @@ const learnerPreemptionSlowTicks = 3
 type candidate struct {
 	join
 	server kv.ServerID
+	// hasPrecedence says that the request is for the slot of a failed member, while the learner moves a healthy one.
+	hasPrecedence bool
 }
 
 // replacement is a leader's state of the membership changes in its term.
@@ -114,8 +116,9 @@ func (r *replica) handleJoin(from kv.ServerID, request *join) {
 	r.sendMembership(from)
 	if request.ID != 0 {
 		r.resumeHeartbeats()
-		if r.leader != nil && request.Known == r.store.Membership.Version {
-			r.leader.replacement.addCandidate(r.host.now, &candidate{*request, from})
+		if h, m := r.host, &r.store.Membership; r.leader != nil && request.Known == m.Version {
+			hasPrecedence := h.isMovingHealthyMember(r) && h.failures.hasFailed(m.Voters[request.Slot].Server, m, h.now)
+			r.leader.replacement.addCandidate(h.now, &candidate{*request, from, hasPrecedence})
 		}
 	}
 }
@@ -217,7 +220,7 @@ func (l *leader) getLearnerStep(next *candidate) changeKind {
 	switch {
 	case silence >= tuning.LearnerTimeout:
 		return removeLearner
-	case next != nil && (next.server == m.Learner.Server || l.isLearnerSilent()):
+	case next != nil && (next.server == m.Learner.Server || next.hasPrecedence || l.isLearnerSilent()):
 		return removeLearner
 	case peer.Durable < m.Version || peer.Applied < l.progress.requiredIndex || !l.progress.isResponsive(peer):
 		return 0

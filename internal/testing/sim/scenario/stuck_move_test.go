@@ -248,3 +248,57 @@ func TestAbandonedEvacuationDeletesItsRecords(t *testing.T) {
 	c.E.Start()
 	c.verify()
 }
+
+const slowBytesPerSecond = 45_000
+
+// newClusterWithSlowReceiver returns a cluster whose shard takes F over a minute to copy.
+func newClusterWithSlowReceiver(t *testing.T) *cluster {
+	t.Helper()
+	c := newClusterWithSpares(t, kv.GroupSize, limitPagesToOneRecord)
+	c.RunFor(attackInterval)
+	for suffix := range uint64(30) {
+		c.storeLargeValue(suffix, 0)
+	}
+	c.AwaitConvergence()
+	c.Network.LimitBandwidth(c.F.GetNode(), slowBytesPerSecond)
+	return c
+}
+
+// F answers heartbeats throughout, and its move is requested again after each evacuation, as the controller does.
+func TestSlowMoveDelaysNoEvacuation(t *testing.T) {
+	c := newClusterWithSlowReceiver(t)
+	requestMove := func() {
+		for range 5 {
+			c.startMove(c.F)
+			c.RunFor(time.Second)
+		}
+		c.require("F to be the learner", func() bool { return c.GetMembership(dataShard).Learner.Server == c.F.ID })
+	}
+	for index, server := range []*world.Server{c.D, c.A, c.B} {
+		requestMove()
+		server.Crash()
+		c.requireEpochAfter(attackInterval, kv.Epoch(index+1))
+	}
+	c.require("F to delete its partial copy", func() bool {
+		return getStatus(c.F).Phase != shard.Rebuilding && getStatus(c.F).RecordCount == 0
+	})
+	requestMove()
+	c.requireEpochAfter(3*time.Minute, 4)
+	c.verify()
+}
+
+// The member of each learner's slot has failed, so neither learner takes precedence.
+func TestSlowEvacuationsDoNotDisplaceEachOther(t *testing.T) {
+	c := newClusterWithSlowReceiver(t)
+	c.Network.LimitBandwidth(c.Servers[c.D.ID-1+kv.GroupSize].GetNode(), slowBytesPerSecond)
+	c.E.Crash()
+	c.await("F to become the learner", func() bool { return c.GetMembership(dataShard).Learner.Server == c.F.ID })
+	c.D.Crash()
+	c.requireEpochAfter(5*time.Minute, 2)
+	for _, server := range c.Servers {
+		if server != c.D && server != c.E && server.GetCounters().RemovedLearners.Load() > 0 {
+			t.Fatalf("%s server %d has removed a learner", violationPrefix, server.ID)
+		}
+	}
+	c.verify()
+}
