@@ -15,7 +15,7 @@ one and crashed since were never waived.
 since it would hide a confirmation that is ignored. It did: the second cause showed only when the repetition was removed.
 
 **Fix.** Each confirmation collects its own answers and takes effect after its own 2 s. The simulator's operator confirms once, after the last messages
-of the crashed servers have arrived.
+of the crashed servers have arrived. That includes those which the fault phase has delayed for seconds, as in seed 7108.
 
 **Options not taken.** Ignoring the answers of the first second would waive a running member after 1 s of packet loss. If a confirmation replaced the
 pending one, a script that repeats the command every second would never end the wait.

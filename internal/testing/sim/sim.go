@@ -53,9 +53,10 @@ func Run(seed uint64, trace io.Writer) Result {
 		s.RunFor(16 * s.Config.Tuning.ElectionTimeout)
 	}
 	s.runFaultPhase()
+	maxDelay := max(s.Network.Conditions.Delay, s.Network.Conditions.LongDelay)
 	s.Heal()
 	if s.DrawChance(degradedPhaseRate) {
-		s.runDegradedPhase()
+		s.runDegradedPhase(maxDelay)
 	}
 	s.finish()
 	return Result{Err: s.Err(), Digest: s.GetDigest(), Counts: s.Counts}
@@ -154,8 +155,8 @@ func (s *simulation) runFaultPhase() {
 }
 
 // runDegradedPhase requires service while 2 failure domains are down, which include every domain
-// with an unrepaired loss.
-func (s *simulation) runDegradedPhase() {
+// with an unrepaired loss. maxDelay is the longest delay of a message that is still in flight.
+func (s *simulation) runDegradedPhase(maxDelay time.Duration) {
 	var down world.SlotSet
 	for _, id := range s.Shards {
 		down |= s.GetLostSlots(id)
@@ -173,14 +174,16 @@ func (s *simulation) runDegradedPhase() {
 	}
 	// A rebooted server may wait for the members that are down. One whose process was only killed must resume by itself.
 	// The confirmation follows the last messages of the crashed servers, because it waives no member that answers after it.
-	s.After(s.Network.Conditions.Delay, func() {
+	isProbeDone := false
+	s.After(maxDelay, func() {
 		for _, server := range s.Servers {
-			if !down.Contains(server.Slot) {
+			if !down.Contains(server.Slot) && !isProbeDone {
 				server.ConfirmNotRestored()
 			}
 		}
 	})
 	s.requireProgress(fmt.Sprintf("service without the slots %05b", down), s.workload.Probe)
+	isProbeDone = true
 	s.Counts["probes with 2 domains down"]++
 	s.CheckDurability()
 	s.Heal()
