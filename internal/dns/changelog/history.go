@@ -69,6 +69,8 @@ type head struct {
 	IsInterrupted bool `cbor:"21,keyasint,omitempty"`
 
 	version kv.Index
+	// catalogVersion is that of the shard when the head was read.
+	catalogVersion kv.CatalogVersion
 }
 
 // batch holds changes of one round, in the order of their keys' journals.
@@ -138,7 +140,7 @@ func (l *Log) readHead(ctx context.Context, generation uint64, id kv.ZoneID) (h 
 	if err != nil || h.Generation != generation {
 		h = head{Generation: generation}
 	}
-	h.version = results[0].Version
+	h.version, h.catalogVersion = results[0].Version, results[0].CatalogVersion
 	return h, err
 }
 

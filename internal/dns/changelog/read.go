@@ -266,6 +266,14 @@ func (l *Log) readDeltas(ctx context.Context, served *catalog.Zone, serial, last
 		return err
 	}
 	h := state.head
+	// After the purge of a dead zone, a sequencer with an old catalog can write a head that lacks the changes of the earlier rounds.
+	current, err := l.Catalog.WaitForVersion(ctx, h.catalogVersion)
+	if err != nil {
+		return err
+	}
+	if current.IsZoneDead(served.ID) {
+		return ErrNoHistory
+	}
 	if serial != nil && h.TrimmedSerial != nil && zone.IsSerialNewer(*h.TrimmedSerial, *serial) {
 		return ErrNoHistory
 	}
