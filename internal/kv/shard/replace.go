@@ -24,7 +24,7 @@ const learnerPreemptionSlowTicks = 3
 type candidate struct {
 	join
 	server kv.ServerID
-	// hasPrecedence says that the request is for the slot of a failed member, while the learner moves a healthy one.
+	// hasPrecedence says that the request is for the slot of a failed member or a lost disk, while the learner moves a healthy one.
 	hasPrecedence bool
 }
 
@@ -117,7 +117,9 @@ func (r *replica) handleJoin(from kv.ServerID, request *join) {
 	if request.ID != 0 {
 		r.resumeHeartbeats()
 		if h, m := r.host, &r.store.Membership; r.leader != nil && request.Known == m.Version {
-			hasPrecedence := h.isMovingHealthyMember(r) && h.failures.hasFailed(m.Voters[request.Slot].Server, m, h.now)
+			// A voter's own server asks to join only after it has lost or retired that voter's Raft ID.
+			slotServer := m.Voters[request.Slot].Server
+			hasPrecedence := h.isMovingHealthyMember(r) && (from == slotServer || h.failures.hasFailed(slotServer, m, h.now))
 			r.leader.replacement.addCandidate(h.now, &candidate{*request, from, hasPrecedence})
 		}
 	}

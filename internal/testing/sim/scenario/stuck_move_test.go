@@ -264,25 +264,28 @@ func newClusterWithSlowReceiver(t *testing.T) *cluster {
 	return c
 }
 
+// startSlowMove repeats the request to F for 5 s, as the controller does, and requires F to be the learner.
+func (c *cluster) startSlowMove() {
+	c.t.Helper()
+	for range 5 {
+		c.startMove(c.F)
+		c.RunFor(time.Second)
+	}
+	c.require("F to be the learner", func() bool { return c.GetMembership(dataShard).Learner.Server == c.F.ID })
+}
+
 // F answers heartbeats throughout, and its move is requested again after each evacuation, as the controller does.
 func TestSlowMoveDelaysNoEvacuation(t *testing.T) {
 	c := newClusterWithSlowReceiver(t)
-	requestMove := func() {
-		for range 5 {
-			c.startMove(c.F)
-			c.RunFor(time.Second)
-		}
-		c.require("F to be the learner", func() bool { return c.GetMembership(dataShard).Learner.Server == c.F.ID })
-	}
 	for index, server := range []*world.Server{c.D, c.A, c.B} {
-		requestMove()
+		c.startSlowMove()
 		server.Crash()
 		c.requireEpochAfter(attackInterval, kv.Epoch(index+1))
 	}
 	c.require("F to delete its partial copy", func() bool {
 		return getStatus(c.F).Phase != shard.Rebuilding && getStatus(c.F).RecordCount == 0
 	})
-	requestMove()
+	c.startSlowMove()
 	c.requireEpochAfter(3*time.Minute, 4)
 	c.verify()
 }
@@ -297,6 +300,39 @@ func TestSlowEvacuationsDoNotDisplaceEachOther(t *testing.T) {
 	c.requireEpochAfter(5*time.Minute, 2)
 	for _, server := range c.Servers {
 		if server != c.D && server != c.E && server.GetCounters().RemovedLearners.Load() > 0 {
+			t.Fatalf("%s server %d has removed a learner", violationPrefix, server.ID)
+		}
+	}
+	c.verify()
+}
+
+// The server of each lost disk answers pings, so it does not count as failed.
+func TestSlowMoveDelaysNoDiskRebuild(t *testing.T) {
+	c := newClusterWithSlowReceiver(t)
+	for index, server := range []*world.Server{c.D, c.A, c.B} {
+		c.startSlowMove()
+		c.emptyDisks(server)
+		server.Start()
+		c.requireEpochAfter(attackInterval, kv.Epoch(index+1))
+	}
+	c.startSlowMove()
+	c.requireEpochAfter(3*time.Minute, 4)
+	c.verify()
+}
+
+// F is down, so that no evacuation of E adds a third membership change.
+func TestSlowDiskRebuildsDoNotDisplaceEachOther(t *testing.T) {
+	c := newClusterWithSlowReceiver(t)
+	c.F.Crash()
+	for _, server := range []*world.Server{c.D, c.E} {
+		c.Network.LimitBandwidth(server.GetNode(), slowBytesPerSecond)
+		c.emptyDisks(server)
+		server.Start()
+		c.await("D to become the learner", func() bool { return c.GetMembership(dataShard).Learner.Server == c.D.ID })
+	}
+	c.requireEpochAfter(5*time.Minute, 2)
+	for _, server := range c.Servers {
+		if server != c.F && server.GetCounters().RemovedLearners.Load() > 0 {
 			t.Fatalf("%s server %d has removed a learner", violationPrefix, server.ID)
 		}
 	}
