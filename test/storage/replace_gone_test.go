@@ -33,7 +33,7 @@ func TestRecoveryWithoutASpareServer(t *testing.T) {
 	})
 	c.Run("shard", "recover", "--accept-data-loss", "--gone", "1,2,3")
 	c.Run("restore", "--repair", archive)
-	c.waitUntilAllNamesAreServed()
+	c.expectAllNames()
 	for _, node := range gone {
 		c.Run("node", "remove", fmt.Sprint(node.ID))
 	}
