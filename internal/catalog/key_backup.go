@@ -14,7 +14,7 @@ const (
 	// maxDeletedEntries bounds State.DeletedEntries.
 	maxDeletedEntries = 128
 	// keyBackupsPerCommand keeps a recordKeyBackups command below maxCommandSize.
-	keyBackupsPerCommand = 512
+	keyBackupsPerCommand = 256
 )
 
 // KeyDigest identifies a public key.
@@ -27,6 +27,8 @@ type KeyBackup struct {
 	CreatedAt UnixMilli
 	// ClusterID names the cluster that made the backup, unless an earlier release did. Only its backups are ordered by CreatedAt.
 	ClusterID string `cbor:",omitempty"`
+	// ManualKeys is the result of Signing.ListManualKeyDigests, a subset of Keys.
+	ManualKeys []KeyDigest `cbor:",omitempty"`
 }
 
 // ListKeyDigests returns the keys without which a restored zone may fail validation, and one digest of the offline signatures.
@@ -45,6 +47,16 @@ func (s *Signing) ListKeyDigests() (digests []KeyDigest) {
 		addDigest(encodeTagged(0, s.OfflineSignatures))
 	}
 	return digests
+}
+
+// ListManualKeyDigests returns the digests that only an operator removes. It omits the zone's own ZSKs and the retired KSKs,
+// which a rollover removes automatically.
+func (s *Signing) ListManualKeyDigests() []KeyDigest {
+	manual := s.Clone()
+	manual.Keys = slices.DeleteFunc(manual.Keys, func(key SigningKey) bool {
+		return key.State == KeyRetired || !key.IsKSK && key.State != KeyForeign
+	})
+	return manual.ListKeyDigests()
 }
 
 // LacksKeyBackup reports whether the cluster signs the zone with a key that is in no recorded backup.

@@ -79,6 +79,42 @@ func TestLaterArchiveDoesNotReactivateRetiredKeys(t *testing.T) {
 	}
 }
 
+// The first archive holds a rollover, which the target finishes without an operator.
+func TestStandbyClusterFollowsKeysAfterFinishingARestoredRollover(t *testing.T) {
+	for name, test := range map[string]struct {
+		isKSK                       bool
+		formerState, successorState catalog.KeyState
+	}{
+		"retired ZSK":   {false, catalog.KeyRetired, catalog.KeyActive},
+		"published ZSK": {false, catalog.KeyActive, catalog.KeyPublished},
+		"retired KSK":   {true, catalog.KeyRetired, catalog.KeyActive},
+	} {
+		runWithCluster(t, func(t *testing.T, source *testCluster) {
+			target := newTestCluster(t)
+			copyZone := func() []catalog.KeyDigest {
+				path, _ := source.writeBackup()
+				require.NoError(t, target.restoreBackup(path, RestoreOptions{Replace: true}))
+				return target.getZone().Signing.ListKeyDigests()
+			}
+			source.Sign("test.", dnssec.NSEC)
+			signing, successor := source.getZone().Signing.Clone(), source.GenerateKey(test.isKSK)
+			formerIndex := dnssec.FindKey(signing, test.isKSK, catalog.KeyActive)
+			signing.Keys[formerIndex].State, successor.State = test.formerState, test.successorState
+			signing.Keys = append(signing.Keys, successor)
+			require.NoError(t, source.Catalog.SetSigning(t.Context(), source.getZone().ID, signing))
+			copyZone()
+			signing = target.getZone().Signing.Clone()
+			successor.State = catalog.KeyActive
+			signing.Keys[formerIndex] = successor
+			signing.Keys = signing.Keys[:len(signing.Keys)-1]
+			require.NoError(t, target.Catalog.SetSigning(t.Context(), target.getZone().ID, signing))
+			require.Equal(t, signing.ListKeyDigests(), copyZone(), "%s: an archive with unchanged keys restored the removed key", name)
+			source.Sign("test.", dnssec.NSEC)
+			require.Equal(t, source.getZone().Signing.ListKeyDigests(), copyZone(), name)
+		})
+	}
+}
+
 func TestInterruptedRestoreKeepsTheLabels(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, source *testCluster) {
 		labels := catalog.ZoneLabels{Kind: "Master", Account: "customer"}

@@ -117,15 +117,21 @@ func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Z
 
 // isArchiveNewer reports whether the keys have changed since an earlier backup of the same cluster in the archive, but not in known, as in a
 // standby cluster that is restored regularly. A rollover to a standby KSK adds no key: it changes their states, and then removes one.
+// The automatic removal of a key from known, at the end of a rollover that the earlier backup holds, does not count as a change.
 func (z *zoneRestoration) isArchiveNewer(known *catalog.Zone) bool {
 	earlier := known.KeyBackup
 	if earlier == nil || earlier.ClusterID != z.contents.ClusterID || earlier.CreatedAt >= catalog.UnixMilli(z.contents.CreatedAt.UnixMilli()) {
 		return false
 	}
-	hasEarlierKeys := func(signing *catalog.Signing) bool {
-		return slices.Equal(slices.Sorted(slices.Values(signing.ListKeyDigests())), slices.Sorted(slices.Values(earlier.Keys)))
+	knownKeys, savedKeys := known.Signing.ListKeyDigests(), z.entry.DNSSEC.Signing.ListKeyDigests()
+	if !containsAllKeys(earlier.Keys, knownKeys) || !containsAllKeys(knownKeys, earlier.ManualKeys) {
+		return false
 	}
-	return hasEarlierKeys(known.Signing) && !hasEarlierKeys(&z.entry.DNSSEC.Signing)
+	return !containsAllKeys(earlier.Keys, savedKeys) || !containsAllKeys(savedKeys, knownKeys)
+}
+
+func containsAllKeys(superset, subset []catalog.KeyDigest) bool {
+	return !slices.ContainsFunc(subset, func(digest catalog.KeyDigest) bool { return !slices.Contains(superset, digest) })
 }
 
 // readZone is the zoneio.Source of the zone's master file.
