@@ -332,9 +332,8 @@ func TestLookupsDoNotAllocate(t *testing.T) {
 		if count := testing.AllocsPerRun(200, func() { handler.runBatch(loop, keys) }); count != 0 || handler.failureCount != 0 {
 			t.Errorf("item rate %d: allocations per batch = %v, failures = %d; expected 0", itemRate, count, handler.failureCount)
 		}
-		if count := runtime.NumGoroutine(); count > goroutineCount {
-			t.Errorf("item rate %d: goroutine count = %d, expected at most %d", itemRate, count, goroutineCount)
-		}
+		// A timer of an earlier test runs in a goroutine for a moment, whereas one that the lookups have left stays.
+		testutil.WaitUntil(t, "the lookups have left no goroutine", func() bool { return runtime.NumGoroutine() <= goroutineCount })
 	}
 }
 
