@@ -2,9 +2,13 @@
 
 **Found by** a full run with the race detector on a loaded machine. After 60,000 lookups the process had 35 goroutines, and 34 before.
 
-**Cause.** The test took one sample of a count that covers the whole process. Alone it has 23 goroutines, and 24 runs with a check after every batch
-never showed another. The extra one was therefore probably a timer of an earlier test, such as the idle check of a closed connection. That is inferred.
+**Cause.** The test compared two samples of a count that covers the whole process. An execution trace of 24 s of its lookups, after the four tests that
+precede it, showed 15 new goroutines besides the tracer's own. All ran the timer of `transport.Peer.scheduleIdleCheck`, which fires 20 s after an earlier
+test has opened a connection, even if that is closed. The lookups created none. The run that failed has no trace, but no other source appeared.
 
-**Fix.** The test waits until the count is back. A goroutine that the lookups leave still fails it, and one for each lookup still allocates.
+**First fix.** The test waited until the count was back. That also accepted a short-lived goroutine of the lookups.
+
+**Fix.** The test runs in a process of its own, and requires that the lookups create no goroutine, by the runtime's cumulative count.
+It fails if one batch in 100 starts a goroutine that ends at once. Both earlier versions passed with that change.
 
 **Cost.** None. The product is unchanged.

@@ -9,7 +9,10 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
+	"os/exec"
 	"runtime"
+	runtimemetrics "runtime/metrics"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -318,8 +321,26 @@ func (h *countingHandler) runBatch(loop *ReadLoop, keys []kv.Key) {
 	<-h.done
 }
 
-// The schedules are pinned, because a loop allocates when it starts or stops ticking.
+// countCreatedGoroutines includes the goroutines that have ended.
+func countCreatedGoroutines() uint64 {
+	samples := []runtimemetrics.Sample{{Name: "/sched/goroutines-created:goroutines"}}
+	runtimemetrics.Read(samples)
+	return samples[0].Value.Uint64()
+}
+
+// The schedules are pinned, because a loop allocates when it starts or stops ticking. The test runs in a process of
+// its own, because the idle timers of the connections of earlier tests start goroutines.
 func TestLookupsDoNotAllocate(t *testing.T) {
+	const childVariable = "STRIPEDNS_TEST_CHILD_PROCESS"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), testutil.RequireValue(os.Executable()), "-test.v", "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		output, err := child.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), "--- PASS: "+t.Name())
+		return
+	}
+	runtime.GC() // The first collection starts the collector's goroutines.
 	g, keys := startTestGroup(t), makeKeys(300)
 	loop, handler := g.startLoop(keys)
 	for _, itemRate := range []int{0, highItemRate} {
@@ -328,12 +349,11 @@ func TestLookupsDoNotAllocate(t *testing.T) {
 		for range 50 {
 			handler.runBatch(loop, keys)
 		}
-		goroutineCount := runtime.NumGoroutine()
+		initialCount := countCreatedGoroutines()
 		if count := testing.AllocsPerRun(200, func() { handler.runBatch(loop, keys) }); count != 0 || handler.failureCount != 0 {
 			t.Errorf("item rate %d: allocations per batch = %v, failures = %d; expected 0", itemRate, count, handler.failureCount)
 		}
-		// A timer of an earlier test runs in a goroutine for a moment, whereas one that the lookups have left stays.
-		testutil.WaitUntil(t, "the lookups have left no goroutine", func() bool { return runtime.NumGoroutine() <= goroutineCount })
+		require.Zero(t, countCreatedGoroutines()-initialCount, "goroutines created at item rate %d", itemRate)
 	}
 }
 
