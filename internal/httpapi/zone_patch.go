@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/miekg/dns"
@@ -33,14 +35,26 @@ type patchRequest struct {
 	RRsets []rrset.Edit `json:"rrsets"`
 }
 
-// UnmarshalJSON ignores unknown fields, except for a misplaced condition, without which the change would be unconditional.
+// UnmarshalJSON ignores unknown fields, except for a misplaced or overwritten condition, without which the change would be unconditional.
 func (r *patchRequest) UnmarshalJSON(data []byte) error {
 	type plainRequest patchRequest
 	if err := json.Unmarshal(data, (*plainRequest)(r)); err != nil {
 		return err
 	}
-	if field := rrset.FindCondition(data); field != "" {
-		return fmt.Errorf("condition %q is outside the elements of rrsets", field)
+	if !rrset.MayHoldCondition(data) {
+		return nil
+	}
+	listCount := 0
+	for member := range rrset.ListMembers(data) {
+		if rrset.IsConditionName(member) {
+			return fmt.Errorf("condition %q is outside the elements of rrsets", member)
+		}
+		if strings.EqualFold(member, "rrsets") {
+			listCount++
+		}
+	}
+	if listCount > 1 {
+		return errors.New("rrsets is repeated")
 	}
 	return nil
 }
@@ -120,7 +134,7 @@ func (h *Handler) parsePatch(e *exchange, apex catalog.Name, content []byte) (re
 		return request, err
 	case body.RRsets == nil:
 		return request, newError(http.StatusUnprocessableEntity, "rrsets is missing")
-	case e.request.URL.Query().Has("if_version") || e.request.URL.Query().Has("if_absent"):
+	case slices.ContainsFunc(slices.Collect(maps.Keys(e.request.URL.Query())), rrset.IsConditionName):
 		return request, newError(http.StatusBadRequest, "a condition in the query string is not supported: set it in an RRset")
 	case e.request.Header.Get("If-Match") != "" || e.request.Header.Get("If-None-Match") != "":
 		return request, newError(http.StatusBadRequest, "conditional headers are not supported: set if_version or if_absent in an RRset")

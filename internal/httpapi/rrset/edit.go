@@ -1,7 +1,6 @@
 package rrset
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -62,26 +61,7 @@ func (e *Edit) UnmarshalJSON(data []byte) error {
 	if decoded.TTL != "" && json.Unmarshal([]byte(decoded.TTL), &e.TTL) != nil {
 		return &json.UnmarshalTypeError{Field: "ttl", Value: "number " + decoded.TTL.String(), Type: reflect.TypeOf(e.TTL)}
 	}
-	if field := FindCondition(data, "if_version", "if_absent"); field != "" {
-		return fmt.Errorf("unknown condition %q, expected if_version or if_absent", field)
-	}
-	return nil
-}
-
-// FindCondition returns a field of the JSON object data that starts with "if" and is not in allowed, or "".
-func FindCondition(data []byte, allowed ...string) string {
-	// The name of a condition may be escaped. Most objects have none, and a second decoding would double their cost.
-	if !bytes.Contains(bytes.ToLower(data), []byte(`"if`)) && !bytes.Contains(data, []byte(`\u`)) {
-		return ""
-	}
-	var fields map[string]json.RawMessage
-	_ = json.Unmarshal(data, &fields) // The caller has decoded data.
-	for field := range fields {
-		if name := strings.ToLower(field); strings.HasPrefix(name, "if") && !slices.Contains(allowed, name) {
-			return field
-		}
-	}
-	return ""
+	return checkConditions(data)
 }
 
 // ParseName converts a name that must have its final dot, so that a relative name is never misread.
