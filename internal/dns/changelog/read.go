@@ -328,40 +328,33 @@ func (h *History) Decode(index int) (Delta, error) {
 	return delta, err
 }
 
-// recordSum adds up the changes of one record. Splits also remove and add it, but never move it back to a key.
+// recordSum adds up the changes of one record.
 type recordSum struct {
-	count    int
-	firstKey kv.Key
-	// isAddedAgain says that it was removed and then added under one key.
-	hasSeveralKeys, isAddedAgain bool
+	count int
+	// isRemovedByUpdate is false if only splits have removed it, each of which adds it under another key.
+	isRemovedByUpdate bool
 }
 
-// removal names a record, by its index in sumChanges, and a key under which it was removed.
-type removal struct {
-	index int
-	key   kv.Key
+// isSplit reports whether event moves records out of a stripe. Only a split gives a stripe a marker, and it changes no record.
+func isSplit(event *journal.Event) bool {
+	return zone.GetMarker(event.New).Exists && !zone.GetMarker(event.Old).Exists
 }
 
 // sumChanges returns the changes that visitAll yields, without those that cancel out. An unchanged SOA record is zero in both lists.
 func sumChanges(visitAll func(recordVisitor) error) (Delta, error) {
 	var records []zone.Record
 	var sums []recordSum
-	positions, isRemoved := map[string]int{}, map[removal]bool{}
+	positions := map[string]int{}
 	var identity []byte
-	err := visitAll(func(key kv.Key, record *zone.Record, increment int) {
+	err := visitAll(func(event *journal.Event, record *zone.Record, increment int) {
 		identity = record.AppendIdentity(identity[:0])
 		position, isKnown := positions[string(identity)]
 		if !isKnown {
-			position, records, sums = len(records), append(records, *record), append(sums, recordSum{firstKey: key})
+			position, records, sums = len(records), append(records, *record), append(sums, recordSum{})
 			positions[string(identity)] = position
 		}
 		sum := &sums[position]
-		sum.count, sum.hasSeveralKeys = sum.count+increment, sum.hasSeveralKeys || key != sum.firstKey
-		if increment < 0 {
-			isRemoved[removal{position, key}] = true
-		} else {
-			sum.isAddedAgain = sum.isAddedAgain || isRemoved[removal{position, key}]
-		}
+		sum.count, sum.isRemovedByUpdate = sum.count+increment, sum.isRemovedByUpdate || increment < 0 && !isSplit(event)
 	})
 	delta := Delta{Removed: make([]zone.Record, 1), Added: make([]zone.Record, 1)}
 	for position, record := range records {
@@ -370,7 +363,7 @@ func sumChanges(visitAll func(recordVisitor) error) (Delta, error) {
 			list = &delta.Removed
 		}
 		switch {
-		case sums[position].count == 0 && (sums[position].isAddedAgain || !sums[position].hasSeveralKeys) && record.Type != dns.TypeSOA:
+		case sums[position].count == 0 && sums[position].isRemovedByUpdate && record.Type != dns.TypeSOA:
 			delta.Canceled = append(delta.Canceled, record)
 		case sums[position].count == 0:
 		case record.Type == dns.TypeSOA:
@@ -382,8 +375,8 @@ func sumChanges(visitAll func(recordVisitor) error) (Delta, error) {
 	return delta, err
 }
 
-// recordVisitor receives -1 for each record that a change removes, and then 1 for each that it adds.
-type recordVisitor func(key kv.Key, record *zone.Record, increment int)
+// recordVisitor receives -1 for each record that event removes, and then 1 for each that it adds.
+type recordVisitor func(event *journal.Event, record *zone.Record, increment int)
 
 func visitChanges(batches []*batch, served *catalog.Zone, visit recordVisitor) error {
 	for _, current := range batches {
@@ -405,8 +398,8 @@ func visitEvents(events []journal.Event, served *catalog.Zone, visit recordVisit
 			return err
 		}
 		// A record that both values have is no change. Its presence proves nothing either, because sealAhead reorders the apex's events.
-		visitMissing(decoded.removed, decoded.added, func(record *zone.Record) { visit(events[index].Key, record, -1) })
-		visitMissing(decoded.added, decoded.removed, func(record *zone.Record) { visit(events[index].Key, record, 1) })
+		visitMissing(decoded.removed, decoded.added, func(record *zone.Record) { visit(&events[index], record, -1) })
+		visitMissing(decoded.added, decoded.removed, func(record *zone.Record) { visit(&events[index], record, 1) })
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/journal"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/transaction"
@@ -120,11 +121,11 @@ func (l *Log) visitChangesSince(ctx context.Context, served *catalog.Zone, befor
 	return cmp.Or(visitChanges(batches, served, visit), visitEvents(after.unpublished, served, visit))
 }
 
-func (v *View) addChange(key kv.Key, record *zone.Record, increment int) {
-	stripe := v.changed[key]
+func (v *View) addChange(event *journal.Event, record *zone.Record, increment int) {
+	stripe := v.changed[event.Key]
 	if stripe == nil {
 		stripe = &changedStripe{isChanged: map[string]bool{}}
-		v.changed[key] = stripe
+		v.changed[event.Key] = stripe
 	}
 	if identity := string(record.AppendIdentity(nil)); !stripe.isChanged[identity] {
 		if stripe.isChanged[identity] = true; increment < 0 {
