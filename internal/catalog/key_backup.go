@@ -14,44 +14,96 @@ const (
 	// maxDeletedEntries bounds State.DeletedEntries.
 	maxDeletedEntries = 128
 	// keyBackupsPerCommand keeps a recordKeyBackups command below maxCommandSize.
-	keyBackupsPerCommand = 256
+	keyBackupsPerCommand = 128
+	// phasesMarker is in each KeyBackup.Keys that has phase digests. Earlier builds of kv.Format3 have recorded none.
+	phasesMarker KeyDigest = 0
 )
 
-// KeyDigest identifies a public key.
+// KeyDigest identifies a public key, or a public key in one phase.
 type KeyDigest uint64
 
 // KeyBackup describes the newest backup that is known to hold keys of a zone.
 type KeyBackup struct {
-	Zone      Name
+	Zone Name
+	// Keys has the result of Signing.ListKeyDigests, and the phase digests. One list holds both, so that every build stores them.
 	Keys      []KeyDigest
 	CreatedAt UnixMilli
 	// ClusterID names the cluster that made the backup, unless an earlier release did. Only its backups are ordered by CreatedAt.
 	ClusterID string `cbor:",omitempty"`
-	// ManualKeys is the result of Signing.ListManualKeyDigests, a subset of Keys.
+	// ManualKeys is the result of Signing.listManualKeyDigests, a subset of Keys. It is empty in the records of some earlier builds.
 	ManualKeys []KeyDigest `cbor:",omitempty"`
+}
+
+// NewKeyBackup describes a backup that the cluster clusterID has made of a zone with the keys saved.
+func NewKeyBackup(name Name, saved *Signing, clusterID string, createdAt UnixMilli) KeyBackup {
+	return KeyBackup{
+		Zone: name, Keys: slices.Concat(saved.ListKeyDigests(), saved.listPhaseDigests(), []KeyDigest{phasesMarker}),
+		CreatedAt: createdAt, ClusterID: clusterID, ManualKeys: saved.listManualKeyDigests(),
+	}
+}
+
+// Matches reports whether signing has the keys of the backup, except for the automatic steps of the rollovers that were under way in it.
+// It is false after a command that changes the keys, and after the start of a scheduled rollover.
+func (b *KeyBackup) Matches(signing *Signing) bool {
+	published, manual := signing.ListKeyDigests(), b.ManualKeys
+	if len(manual) == 0 {
+		manual = b.Keys
+	}
+	if !slices.Contains(b.Keys, phasesMarker) {
+		return containsAllDigests(b.Keys, published) && containsAllDigests(published, manual)
+	}
+	return containsAllDigests(b.Keys, signing.listPhaseDigests()) && containsAllDigests(published, manual)
+}
+
+func containsAllDigests(superset, subset []KeyDigest) bool {
+	return !slices.ContainsFunc(subset, func(digest KeyDigest) bool { return !slices.Contains(superset, digest) })
+}
+
+func makeKeyDigest(data []byte) KeyDigest {
+	digest := sha256.Sum256(data)
+	return KeyDigest(binary.BigEndian.Uint64(digest[:]))
 }
 
 // ListKeyDigests returns the keys without which a restored zone may fail validation, and one digest of the offline signatures.
 // A key counts from its publication, because a zone that is restored with an earlier state does not serve it.
 func (s *Signing) ListKeyDigests() (digests []KeyDigest) {
-	addDigest := func(data []byte) {
-		digest := sha256.Sum256(data)
-		digests = append(digests, KeyDigest(binary.BigEndian.Uint64(digest[:])))
-	}
 	for _, key := range s.Keys {
 		if key.IsPublished() {
-			addDigest(key.Data)
+			digests = append(digests, makeKeyDigest(key.Data))
 		}
 	}
-	if len(s.OfflineSignatures) > 0 {
-		addDigest(encodeTagged(0, s.OfflineSignatures))
-	}
-	return digests
+	return s.appendSignatureDigest(digests)
 }
 
-// ListManualKeyDigests returns the digests that only an operator removes. It omits the zone's own ZSKs and the retired KSKs,
+func (s *Signing) appendSignatureDigest(digests []KeyDigest) []KeyDigest {
+	if len(s.OfflineSignatures) == 0 {
+		return digests
+	}
+	return append(digests, makeKeyDigest(encodeTagged(0, s.OfflineSignatures)))
+}
+
+// listPhaseDigests returns a digest of each key with its phase, and one of the offline signatures. A phase is a sequence of states that
+// a key passes through automatically. The successor of the ZSK has none before its rollover starts, because each cluster generates its
+// own. A withdrawn ZSK has none either, because it only awaits its removal.
+func (s *Signing) listPhaseDigests() (digests []KeyDigest) {
+	for _, key := range s.Keys {
+		phase := key.State
+		switch {
+		case key.State == KeyWithdrawn, !key.IsKSK && key.State == KeyPending && key.DueAt != 0:
+			continue
+		case !key.IsKSK && key.State != KeyForeign:
+			phase = 0
+		case key.State == KeyPublished || key.State == KeyReady:
+			phase = KeyPending
+		}
+		digests = append(digests, makeKeyDigest(slices.Concat([]byte{'p', byte(phase)}, key.Data)))
+	}
+	return s.appendSignatureDigest(digests)
+}
+
+// listManualKeyDigests returns the digests that only an operator removes. It omits the zone's own ZSKs and the retired KSKs,
 // which a rollover removes automatically.
-func (s *Signing) ListManualKeyDigests() []KeyDigest {
+func (s *Signing) listManualKeyDigests() []KeyDigest {
 	manual := s.Clone()
 	manual.Keys = slices.DeleteFunc(manual.Keys, func(key SigningKey) bool {
 		return key.State == KeyRetired || !key.IsKSK && key.State != KeyForeign
@@ -72,12 +124,33 @@ func (o *zoneOperations) RecordKeyBackups(ctx context.Context, backups []KeyBack
 	if o.GetState().GetFormat() < kv.Format3 {
 		return nil
 	}
+	backups = slices.Clone(backups)
+	for index := range backups {
+		if served := o.GetState().FindZone(backups[index].Zone); served != nil {
+			backups[index] = served.mergeKeyBackup(backups[index])
+		}
+	}
 	for chunk := range slices.Chunk(backups, keyBackupsPerCommand) {
 		if _, _, err := o.submit(ctx, &recordKeyBackups{Backups: chunk}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// mergeKeyBackup returns the record to submit for backup. A zone that still follows the backups of another cluster than that of backup,
+// as in a standby cluster that makes its own, keeps its record. That only gains the served keys that backup holds.
+func (z *Zone) mergeKeyBackup(backup KeyBackup) KeyBackup {
+	if z.Signing == nil || z.KeyBackup == nil || z.KeyBackup.ClusterID == backup.ClusterID || !z.KeyBackup.Matches(z.Signing) {
+		return backup
+	}
+	merged := *z.KeyBackup
+	for _, digest := range z.Signing.ListKeyDigests() {
+		if slices.Contains(backup.Keys, digest) && !slices.Contains(merged.Keys, digest) {
+			merged.Keys = append(slices.Clip(merged.Keys), digest)
+		}
+	}
+	return merged
 }
 
 type recordKeyBackups struct{ Backups []KeyBackup }

@@ -87,10 +87,7 @@ func (e *zoneEntry) getSettings() catalog.ZoneSettings {
 }
 
 func (m *manifest) describeKeys(name catalog.Name, saved *keymanager.SavedKeys) catalog.KeyBackup {
-	return catalog.KeyBackup{
-		Zone: name, Keys: saved.Signing.ListKeyDigests(), CreatedAt: catalog.UnixMilli(m.CreatedAt.UnixMilli()), ClusterID: m.ClusterID,
-		ManualKeys: saved.Signing.ListManualKeyDigests(),
-	}
+	return catalog.NewKeyBackup(name, &saved.Signing, m.ClusterID, catalog.UnixMilli(m.CreatedAt.UnixMilli()))
 }
 
 // Summary describes what was saved or restored.

@@ -133,3 +133,39 @@ func TestInterruptedRestoreKeepsTheLabels(t *testing.T) {
 		require.Equal(t, labels, target.getZone().Labels)
 	})
 }
+
+// Earlier builds have recorded no phases, and at first no ManualKeys either.
+func TestRecordOfAnEarlierBuildChoosesTheKeys(t *testing.T) {
+	for _, hasManualKeys := range []bool{false, true} {
+		for _, removesStandbyKSK := range []bool{false, true} {
+			runWithCluster(t, func(t *testing.T, source *testCluster) {
+				source.Sign("test.", dnssec.NSEC)
+				signing, standby := source.getZone().Signing.Clone(), source.GenerateKey(true)
+				standby.State = catalog.KeyStandby
+				signing.Keys = append(signing.Keys, standby)
+				require.NoError(t, source.Catalog.SetSigning(t.Context(), source.getZone().ID, signing))
+				target := newTestCluster(t)
+				path, _ := source.writeBackup()
+				require.NoError(t, target.restoreBackup(path, RestoreOptions{}))
+				record := *target.getZone().KeyBackup
+				if record.Keys = signing.ListKeyDigests(); !hasManualKeys {
+					record.ManualKeys = nil
+				}
+				require.NoError(t, target.Catalog.RecordKeyBackups(t.Context(), []catalog.KeyBackup{record}))
+				require.Equal(t, record, *target.getZone().KeyBackup)
+
+				source.Sign("test.", dnssec.NSEC)
+				expected := source.getZone().Signing
+				if removesStandbyKSK {
+					expected = target.getZone().Signing.Clone()
+					expected.Keys = expected.Keys[:len(expected.Keys)-1]
+					require.NoError(t, target.Catalog.SetSigning(t.Context(), target.getZone().ID, expected))
+				}
+				path, _ = source.writeBackup()
+				require.NoError(t, target.restoreBackup(path, RestoreOptions{Replace: true}))
+				require.Equal(t, expected.ListKeyDigests(), target.getZone().Signing.ListKeyDigests(),
+					"hasManualKeys %t, removesStandbyKSK %t", hasManualKeys, removesStandbyKSK)
+			})
+		}
+	}
+}

@@ -115,23 +115,18 @@ func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Z
 	}
 }
 
-// isArchiveNewer reports whether the keys have changed since an earlier backup of the same cluster in the archive, but not in known, as in a
-// standby cluster that is restored regularly. A rollover to a standby KSK adds no key: it changes their states, and then removes one.
-// The automatic removal of a key from known, at the end of a rollover that the earlier backup holds, does not count as a change.
+// isArchiveNewer reports whether known still has the keys of an earlier backup of the archive's cluster, as a standby cluster does, and
+// the archive has later ones. Both clusters continue the rollovers of the earlier backup by themselves, and either may be ahead.
 func (z *zoneRestoration) isArchiveNewer(known *catalog.Zone) bool {
-	earlier := known.KeyBackup
-	if earlier == nil || earlier.ClusterID != z.contents.ClusterID || earlier.CreatedAt >= catalog.UnixMilli(z.contents.CreatedAt.UnixMilli()) {
+	earlier, saved := known.KeyBackup, &z.entry.DNSSEC.Signing
+	if earlier == nil || earlier.ClusterID != z.contents.ClusterID || earlier.CreatedAt >= catalog.UnixMilli(z.contents.CreatedAt.UnixMilli()) ||
+		!earlier.Matches(known.Signing) {
 		return false
 	}
-	knownKeys, savedKeys := known.Signing.ListKeyDigests(), z.entry.DNSSEC.Signing.ListKeyDigests()
-	if !containsAllKeys(earlier.Keys, knownKeys) || !containsAllKeys(knownKeys, earlier.ManualKeys) {
-		return false
-	}
-	return !containsAllKeys(earlier.Keys, savedKeys) || !containsAllKeys(savedKeys, knownKeys)
-}
-
-func containsAllKeys(superset, subset []catalog.KeyDigest) bool {
-	return !slices.ContainsFunc(subset, func(digest catalog.KeyDigest) bool { return !slices.Contains(superset, digest) })
+	oldKeys := slices.Concat(earlier.Keys, known.Signing.ListKeyDigests())
+	hasPublishedKey := slices.ContainsFunc(saved.ListKeyDigests(), func(digest catalog.KeyDigest) bool { return !slices.Contains(oldKeys, digest) })
+	hasRemovedKey := slices.ContainsFunc(known.Signing.Keys, func(key catalog.SigningKey) bool { return key.IsPublished() && !saved.HasKey(key.Data) })
+	return !earlier.Matches(saved) || hasPublishedKey || hasRemovedKey
 }
 
 // readZone is the zoneio.Source of the zone's master file.

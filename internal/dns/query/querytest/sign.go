@@ -36,10 +36,15 @@ type usedKeyTag struct {
 
 // GenerateKey returns an active key with which every process can sign. Its tag is unique, as the key manager ensures within a zone.
 func (p *Process) GenerateKey(isKSK bool) catalog.SigningKey {
-	key, err := signer.GenerateKey(dns.ED25519, isKSK)
+	return p.GenerateKeyOfAlgorithm(dns.ED25519, isKSK)
+}
+
+// GenerateKeyOfAlgorithm is GenerateKey with a choice of the algorithm.
+func (p *Process) GenerateKeyOfAlgorithm(algorithm uint8, isKSK bool) catalog.SigningKey {
+	key, err := signer.GenerateKey(algorithm, isKSK)
 	require.NoError(p.t, err)
 	if _, isUsed := usedKeyTags.LoadOrStore(usedKeyTag{p.t, dnssec.GetKeyTag(key.Public)}, true); isUsed {
-		return p.GenerateKey(isKSK)
+		return p.GenerateKeyOfAlgorithm(algorithm, isKSK)
 	}
 	privateKeys.Store(string(key.Public), key)
 	return catalog.SigningKey{Data: key.Public, IsKSK: isKSK, State: catalog.KeyActive}
