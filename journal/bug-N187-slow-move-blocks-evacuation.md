@@ -12,6 +12,6 @@ A learner whose member is suspected keeps its turn, so two evacuations do not di
 **Cost.** The displaced move loses its partial copy, and starts again when the controller repeats its request.
 
 **Limit.** A learner that restores redundancy is not displaced: an evacuation, the rebuild of a lost disk, or the move of a stopped member. Over a slow link it still delays other evacuations.
-A receiver that cannot reach its sources would otherwise restart such a rebuild indefinitely.
+A receiver that cannot reach its sources would otherwise restart such a rebuild indefinitely. The fix of N223 has removed this limit.
 
 **Tests.** `TestSlowMoveDelaysNoEvacuation` fails without the fix. `TestSlowEvacuationsDoNotDisplaceEachOther` covers its bound.

@@ -12,6 +12,6 @@ Only the move of a healthy member is displaced, so two rebuilds do not displace 
 
 **Cost.** The displaced move loses its partial copy, and starts again when the controller repeats its request.
 
-**Limit.** As in N187, a slow learner that restores redundancy still delays other rebuilds of its shard.
+**Limit.** As in N187, a slow learner that restores redundancy still delays other rebuilds of its shard. The fix of N223 has removed this limit.
 
 **Tests.** `TestSlowMoveDelaysNoDiskRebuild` fails without the fix. `TestSlowDiskRebuildsDoNotDisplaceEachOther` covers its bound.

@@ -100,6 +100,11 @@ func (t *Table) Get(key kv.Key) kv.Record { return t.records.get(key) }
 // Len returns the number of keys, tombstones included. Only the writer may call it.
 func (t *Table) Len() int { return t.records.keyCount - t.records.deadKeyCount }
 
+// GetLiveSize returns the bytes of all records and their keys. Only the writer may call it.
+func (t *Table) GetLiveSize() int {
+	return t.records.arenas[fullArena].liveSize + t.records.arenas[fragmentArena].liveSize
+}
+
 // AuxiliaryCount returns the number of keys that hold no DNS names, such as journal records. Only the writer may call it.
 func (t *Table) AuxiliaryCount() int { return t.records.auxiliaryCount }
 

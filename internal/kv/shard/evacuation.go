@@ -66,7 +66,7 @@ type offer struct {
 	IsWithdrawn bool    `cbor:"3,keyasint,omitzero"`
 }
 
-// invitation asks a server to take its slot over. It is void once the shard has a later membership.
+// invitation asks a server to take its slot over. It is void if the server knows a later membership.
 type invitation struct {
 	Membership  Membership `cbor:"1,keyasint"`
 	RecordCount int        `cbor:"2,keyasint"`
@@ -132,20 +132,23 @@ func (h *Host) advanceEvacuations() (isBusy bool) {
 	return isBusy
 }
 
-// findFailedSlot returns a slot that r, as the leader, can evacuate now. Of two it prefers one whose domain has offered.
+// findFailedSlot returns a slot that r, as the leader, can invite a receiver for now. Of two it prefers one whose domain has offered.
 func (h *Host) findFailedSlot(r *replica) (failed kv.Slot, found bool) {
 	m := &r.store.Membership
 	if r.leader == nil || m.isJoint() {
 		return 0, false
 	}
-	if m.Learner.ID != 0 && !h.failures.isSuspected(m.Learner.Server) && !r.leader.isLearnerSilent() && !h.isMovingHealthyMember(r) {
-		return 0, false
+	var firstSlot kv.Slot
+	if m.Learner.ID != 0 {
+		// The slots take turns, because either receiver may be the faster one.
+		firstSlot = r.leader.replacement.invitedSlot + 1
 	}
-	for slot, voter := range m.Voters {
-		if !h.failures.hasFailed(voter.Server, m, h.now) {
+	for offset := range kv.Slot(kv.GroupSize) {
+		slot := (firstSlot + offset) % kv.GroupSize
+		if !h.failures.hasFailed(m.Voters[slot].Server, m, h.now) || !h.mayDisplaceLearner(r, slot) {
 			continue
 		}
-		failed, found = kv.Slot(slot), true
+		failed, found = slot, true
 		if round := h.evacuator.rounds[getVacancy(m, failed)]; round.receiver != 0 || h.now >= round.expiresAt {
 			break
 		}
@@ -153,17 +156,22 @@ func (h *Host) findFailedSlot(r *replica) (failed kv.Slot, found bool) {
 	return failed, found
 }
 
-// isMovingHealthyMember reports whether the learner of r, the leader, replaces a working member on another server. That adds
-// no redundancy, so the replacement of a failed member displaces it. The result is false while the member of the learner's
-// slot is suspected, so two evacuations do not displace each other.
-func (h *Host) isMovingHealthyMember(r *replica) bool {
-	m := &r.store.Membership
-	voter := m.Voters[m.ChangingSlot]
-	if m.Learner.ID == 0 || m.Learner.Server == voter.Server {
-		return false
+// hasWorkingLearner reports whether r, the leader, has a learner that restores redundancy and answers.
+func (h *Host) hasWorkingLearner(r *replica) bool {
+	learner := r.store.Membership.Learner
+	return learner.ID != 0 && !h.failures.isSuspected(learner.Server) && !r.leader.isLearnerSilent() && !r.isMovingHealthyMember()
+}
+
+// mayDisplaceLearner reports whether a receiver for slot could become the learner of r, the leader (displacement.go).
+func (h *Host) mayDisplaceLearner(r *replica, slot kv.Slot) bool {
+	if !h.hasWorkingLearner(r) {
+		return true
 	}
-	isSilent := h.now-r.leader.progress.getPeer(voter.ID).lastContactAt >= learnerPreemptionSlowTicks*h.tuning.getSlowTick()
-	return !isSilent && !h.failures.isSuspected(voter.Server) && h.failures.countAccusers(voter.Server, m, h.now) < kv.Quorum
+	if slot != r.store.Membership.ChangingSlot {
+		return r.leader.isLearnerSlowerThan(0, 0)
+	}
+	duration := secondReceiverSlowTicks * h.tuning.getSlowTick()
+	return r.leader.isLearnerSlow(duration, duration)
 }
 
 func (h *Host) evacuateSlot(r *replica, slot kv.Slot) {
@@ -172,8 +180,12 @@ func (h *Host) evacuateSlot(r *replica, slot kv.Slot) {
 	round := h.evacuator.rounds[vacant]
 	if h.now >= round.expiresAt {
 		request := &offerRequest{RecordCount: r.store.table.Len(), Vacancy: vacant, IsUrgent: h.isAtQuorum(m)}
+		if slot == m.ChangingSlot && h.hasWorkingLearner(r) {
+			h.requestOffers(slot, request, m.Learner.Server)
+			return
+		}
 		h.handOverToFinder(vacant, slot)
-		h.requestOffers(slot, request)
+		h.requestOffers(slot, request, 0)
 		h.delegateSearch(request)
 		return
 	}
@@ -181,19 +193,22 @@ func (h *Host) evacuateSlot(r *replica, slot kv.Slot) {
 	if isInvited || round.receiver == 0 || h.now < round.usableAt {
 		return
 	}
-	state.invitedVersion, state.invitationEnd = m.Version, h.now+h.tuning.getSlowTick()
-	r.store.logger.Warn("replacing a failed member", "from", m.Voters[slot].Server, "to", round.receiver)
+	if m.Learner.ID == 0 || state.invitedVersion != m.Version {
+		r.store.logger.Warn("replacing a failed member", "from", m.Voters[slot].Server, "to", round.receiver)
+	}
+	state.invitedVersion, state.invitedSlot, state.invitationEnd = m.Version, slot, h.now+h.tuning.getSlowTick()
 	request := &invitation{Membership: *m, RecordCount: r.store.table.Len(), ShareCount: round.shareCount}
 	h.send(round.receiver, message{Shard: r.store.shard, Invitation: request})
 }
 
-func (h *Host) requestOffers(slot kv.Slot, request *offerRequest) {
+// requestOffers starts a round. It does not ask the server excluded, which may be 0.
+func (h *Host) requestOffers(slot kv.Slot, request *offerRequest, excluded kv.ServerID) {
 	round := offerRound{request: request, expiresAt: h.now + h.tuning.getSlowTick()}
 	if previous, found := h.evacuator.rounds[request.Vacancy]; found && previous.receiver == 0 {
 		round.number = previous.number + 1
 	}
 	receivers := slices.DeleteFunc(slices.Clone(h.options.ListReceivers(slot)), func(server kv.ServerID) bool {
-		return server == h.options.Server || h.failures.isSuspected(server)
+		return server == h.options.Server || server == excluded || h.failures.isSuspected(server)
 	})
 	slices.SortFunc(receivers, func(a, b kv.ServerID) int { return cmp.Compare(request.Vacancy.getRank(a), request.Vacancy.getRank(b)) })
 	for index := range min(len(receivers), maxOfferRequests) {

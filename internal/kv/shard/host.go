@@ -210,6 +210,8 @@ func (h *Host) tick() {
 	h.lag += (lateness - h.lag) / lagSmoothing
 	h.hasWarmedCache = false
 	h.detectFailures()
+	h.updateEstimates()
+	h.sendRemainingTime()
 	isBusy := h.queryCounters()
 	for _, r := range h.replicas {
 		isBusy = r.tick() || isBusy

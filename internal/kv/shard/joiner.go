@@ -25,6 +25,9 @@ type joiner struct {
 	// domainQueryCount servers of the failure domain were asked for the membership. The next is due at domainQueryAt.
 	domainQueryCount int
 	domainQueryAt    time.Duration
+	trial            trial
+	// estimate is the time that the trial predicts for all rebuilds of the server, or 0.
+	estimate time.Duration
 }
 
 func (j *joiner) reset() { *j = joiner{env: j.env, store: j.store} }
@@ -68,7 +71,7 @@ func (j *joiner) tick() (isBusy bool) {
 
 // sendJoin asks every known member for its membership and, unless id is 0, to add id as a learner.
 func (j *joiner) sendJoin(id RaftID) {
-	m := message{Shard: j.store.shard, Join: &join{ID: id, Slot: j.env.options.Slot, Known: j.store.Membership.Version}}
+	m := message{Shard: j.store.shard, Join: &join{ID: id, Slot: j.env.options.Slot, Known: j.store.Membership.Version}, Estimate: j.estimate}
 	for member := range j.store.Membership.listMembers {
 		j.env.send(member.Server, m)
 	}

@@ -100,8 +100,16 @@ type message struct {
 	// ArbiterQuery is returned as ArbiterReply.
 	ArbiterQuery *arbiterQuery `cbor:"70,keyasint,omitzero"`
 	ArbiterReply *arbiterQuery `cbor:"71,keyasint,omitzero"`
-	// PagePause accompanies a Page or Changes. It asks the receiver to wait that long before its next request.
+	// PagePause accompanies a Page, TrialPage or Changes. It asks the receiver to wait that long before its next request.
 	PagePause time.Duration `cbor:"56,keyasint,omitzero"`
+	// NeedsTrial asks a server that waits to join for an Estimate, which accompanies its later Join requests (trial.go).
+	NeedsTrial bool          `cbor:"110,keyasint,omitzero"`
+	Estimate   time.Duration `cbor:"111,keyasint,omitzero"`
+	// TrialRequest is the nonce of a request for a TrialPage.
+	TrialRequest uint64     `cbor:"112,keyasint,omitzero"`
+	TrialPage    *trialPage `cbor:"113,keyasint,omitzero"`
+	// RemainingTime is a learner's estimate for the rest of its server's rebuilds.
+	RemainingTime time.Duration `cbor:"114,keyasint,omitzero"`
 	// RelayedRequest is an encoded Request that a follower passes on, and RelayedResponse its Response.
 	RelayedRequest  []byte `cbor:"17,keyasint,omitzero"`
 	RelayedResponse []byte `cbor:"18,keyasint,omitzero"`
@@ -128,6 +136,8 @@ func (m *message) getSize() int {
 		}
 	case m.Page != nil && m.Page.Page != nil:
 		size += len(m.Page.Page.Records)
+	case m.TrialPage != nil:
+		size += len(m.TrialPage.Records)
 	}
 	return size
 }

@@ -29,7 +29,7 @@ func (h *Host) handleOfferSearch(from kv.ServerID, request *offerRequest) {
 		return
 	}
 	if h.now >= h.evacuator.rounds[request.Vacancy].expiresAt {
-		h.requestOffers(kv.Slot(slot), request)
+		h.requestOffers(kv.Slot(slot), request, 0)
 	}
 	round := h.evacuator.rounds[request.Vacancy]
 	round.requester = from

@@ -16,16 +16,12 @@ import (
 //  4. Once a quorum of the old members has applied the swap, the leader leaves that configuration.
 //     From then on the new member counts, and the old one may delete its records.
 
-// learnerPreemptionSlowTicks is how long a learner may answer no heartbeat, because it is silent or
-// cannot reach enough sources, before it makes room for another that waits.
-const learnerPreemptionSlowTicks = 3
-
 // candidate is a join request that the leader has yet to act on.
 type candidate struct {
 	join
-	server kv.ServerID
-	// hasPrecedence says that the request is for the slot of a failed member or a lost disk, while the learner moves a healthy one.
-	hasPrecedence bool
+	server             kv.ServerID
+	reason             displacementReason
+	restoresRedundancy bool
 }
 
 // replacement is a leader's state of the membership changes in its term.
@@ -38,13 +34,26 @@ type replacement struct {
 	// so that it does not win the race to join again.
 	preempted     kv.ServerID
 	preemptionEnd time.Duration
+	// successor displaced it to restore redundancy, and is 0 once a learner is added. No other server is added until
+	// preemptionEnd, and none that restores no redundancy until reservationEnd, because a slow link may delay its request.
+	successor      kv.ServerID
+	reservationEnd time.Duration
+	forecast       learnerForecast
+	histories      map[kv.ServerID]attemptHistory
 	// No further server is invited against membership invitedVersion until invitationEnd.
 	invitedVersion kv.Index
 	invitationEnd  time.Duration
+	// invitedSlot is the slot of the last invitation.
+	invitedSlot kv.Slot
 }
 
 func (r *replacement) addCandidate(now time.Duration, received *candidate) {
-	if received.server != r.preempted || now >= r.preemptionEnd {
+	isReserved := now < r.preemptionEnd || (now < r.reservationEnd && !received.restoresRedundancy)
+	if r.successor != 0 && r.successor != received.server && isReserved {
+		return
+	}
+	isOutranked := r.candidate != nil && r.candidate.Known == received.Known && r.candidate.reason > received.reason
+	if !isOutranked && (received.server != r.preempted || now >= r.preemptionEnd) {
 		r.candidate = received
 	}
 }
@@ -109,18 +118,17 @@ func (r *replica) abandonMoveWithoutSpace() (isAbandoned bool) {
 	return false
 }
 
-func (r *replica) handleJoin(from kv.ServerID, request *join) {
+func (r *replica) handleJoin(from kv.ServerID, request *join, estimate time.Duration) {
 	if r.store.Membership.Version == 0 || request.Slot >= kv.GroupSize {
 		return
 	}
 	r.sendMembership(from)
 	if request.ID != 0 {
 		r.resumeHeartbeats()
-		if h, m := r.host, &r.store.Membership; r.leader != nil && request.Known == m.Version {
-			// A voter's own server asks to join only after it has lost or retired that voter's Raft ID.
-			slotServer := m.Voters[request.Slot].Server
-			hasPrecedence := h.isMovingHealthyMember(r) && (from == slotServer || h.failures.hasFailed(slotServer, m, h.now))
-			r.leader.replacement.addCandidate(h.now, &candidate{*request, from, hasPrecedence})
+		if r.leader != nil && request.Known == r.store.Membership.Version {
+			received := &candidate{join: *request, server: from}
+			r.evaluateCandidate(received, estimate)
+			r.leader.replacement.addCandidate(r.host.now, received)
 		}
 	}
 }
@@ -153,8 +161,12 @@ func (r *replica) handleMembership(from kv.ServerID, received *membershipReply) 
 			r.startRebuild(m)
 			return
 		default:
+			// The removal of a learner leaves an invitation valid, because it may have made room for this server.
+			known := &r.store.Membership
+			isInvited := r.joiner.isInvited && known.Learner.ID != 0 && !m.IsChanging() && m.Voters == known.Voters
 			r.store.Membership, r.store.isUnsaved = m, true
 			r.joiner.reset()
+			r.joiner.isInvited = isInvited
 		}
 	}
 	if r.store.Phase == Joining && !r.joiner.shouldJoin() && received.Counted && m.Voters[r.host.options.Slot].Server == from {
@@ -196,12 +208,17 @@ func (l *leader) advanceReplacement(index kv.Index) {
 	case next != nil:
 		kind, learner, slot = addLearner, Member{ID: next.ID, Server: next.server}, next.Slot
 	}
-	if kind == removeLearner {
+	switch kind {
+	case addLearner:
+		state.successor = 0
+	case removeLearner:
 		l.env.Counters.RemovedLearners.Add(1)
-		if next != nil && next.server != m.Learner.Server {
-			state.preempted = m.Learner.Server
-			state.preemptionEnd = l.env.now + learnerPreemptionSlowTicks*l.env.tuning.getSlowTick()
+		if next != nil && next.reason != 0 {
+			l.recordDisplacement(next)
 		}
+	case swapMember:
+		delete(state.histories, m.Learner.Server)
+	default:
 	}
 	if kind != 0 {
 		state.changeIndex, l.activeAt = index, l.env.now
@@ -209,20 +226,16 @@ func (l *leader) advanceReplacement(index kv.Index) {
 	}
 }
 
-// isLearnerSilent reports whether the learner must make room for another. It may have given its move up while its server runs.
-func (l *leader) isLearnerSilent() bool {
-	return l.env.now-l.progress.getPeer(l.store.Membership.Learner.ID).answeredAt >= learnerPreemptionSlowTicks*l.env.tuning.getSlowTick()
-}
-
 // getLearnerStep returns 0 while the learner is rebuilding.
 func (l *leader) getLearnerStep(next *candidate) changeKind {
 	m, tuning := &l.store.Membership, l.env.tuning
 	peer := l.progress.getPeer(m.Learner.ID)
 	silence := l.env.now - peer.lastContactAt
+	l.updateLearnerForecast()
 	switch {
 	case silence >= tuning.LearnerTimeout:
 		return removeLearner
-	case next != nil && (next.server == m.Learner.Server || next.hasPrecedence || l.isLearnerSilent()):
+	case next != nil && next.reason != 0:
 		return removeLearner
 	case peer.Durable < m.Version || peer.Applied < l.progress.requiredIndex || !l.progress.isResponsive(peer):
 		return 0

@@ -71,7 +71,14 @@ func (r *replica) handleMessage(from kv.ServerID, m *message) error {
 	case m.ArbiterReply != nil && r.leader != nil:
 		r.leader.writes.handleArbiterReply(m.ArbiterReply)
 	case m.Join != nil:
-		r.handleJoin(from, m.Join)
+		r.handleJoin(from, m.Join, m.Estimate)
+	case m.NeedsTrial:
+		r.joiner.trial.isRequested = true
+		r.host.startNextTrial()
+	case m.TrialRequest != 0:
+		r.handleTrialRequest(from, m.TrialRequest)
+	case m.TrialPage != nil:
+		r.handleTrialPage(m.TrialPage, m.PagePause)
 	case m.Membership != nil:
 		r.handleMembership(from, m.Membership)
 	case m.PageRequest != nil:
@@ -108,6 +115,8 @@ func (r *replica) handleMemberMessage(m *message) error {
 		if r.leader.progress.addReport(m.From, m.Report, m.QuorumRoundTrip) {
 			r.leader.resumeHeartbeats()
 		}
+	case m.RemainingTime != 0:
+		r.leader.recordRemainingTime(m.From, m.RemainingTime)
 	case m.ChangesRequest != nil:
 		r.leader.handleChangesRequest(m.From, m.ChangesRequest)
 	}

@@ -48,6 +48,8 @@ type scanner struct {
 	rebuildStart time.Duration
 	// refusesEvacuationsUntil keeps a server that has given a move up from filling the freed space again at once.
 	refusesEvacuationsUntil time.Duration
+	// nextTrialAt and nextForecastAt are the earliest times for the next trial and the next message.RemainingTime (trial.go).
+	nextTrialAt, nextForecastAt time.Duration
 
 	nextScrubAt time.Duration
 	scrubShard  kv.ShardID

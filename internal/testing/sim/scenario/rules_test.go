@@ -291,7 +291,11 @@ var mutations = []mutation{
 	}},
 
 	{"TestWriteIsRelayedToAnUnreachableLeader", []patch{weaken("kv/shard/replica.go", "!w.NeedsRelay")}},
-	{"TestStalledLearnerMakesRoom", []patch{weaken("kv/shard/replica.go", "!r.scan.rebuild.isStalled")}},
+	{"TestStalledLearnerMakesRoom", []patch{
+		weaken("kv/shard/replica.go", "!r.scan.rebuild.isStalled"),
+		suppress("kv/shard/displacement.go", "remaining > duration"),
+	}},
+	{"TestUnsuspectedSlowLearnerDelaysNoEvacuation", []patch{suppress("kv/shard/displacement.go", "remaining > duration")}},
 	{"TestStandbysDoNotSyncOverlappingWrites", []patch{suppress("kv/shard/standby.go", "isStandby && withheld.last > l.store.Commit")}},
 	{"TestReleasedAppendCarriesOnlyTheLeadersCommit", []patch{
 		insertAfter("kv/shard/standby.go", "m.Commit = new(uint64(l.store.Commit))", "if REMOVED { *m.Commit = m.GetIndex() + uint64(len(m.GetEntries())) }"),

@@ -320,10 +320,12 @@ func TestSlowMoveDelaysNoDiskRebuild(t *testing.T) {
 	c.verify()
 }
 
-// F is down, so that no evacuation of E adds a third membership change.
+// The spares of D and E are down. A slow link delays pings, and a spare would rightly displace its server by an evacuation.
 func TestSlowDiskRebuildsDoNotDisplaceEachOther(t *testing.T) {
 	c := newClusterWithSlowReceiver(t)
+	spare := c.getSpare(c.D, 1)
 	c.F.Crash()
+	spare.Crash()
 	for _, server := range []*world.Server{c.D, c.E} {
 		c.Network.LimitBandwidth(server.GetNode(), slowBytesPerSecond)
 		c.emptyDisks(server)
@@ -332,7 +334,7 @@ func TestSlowDiskRebuildsDoNotDisplaceEachOther(t *testing.T) {
 	}
 	c.requireEpochAfter(5*time.Minute, 2)
 	for _, server := range c.Servers {
-		if server != c.F && server.GetCounters().RemovedLearners.Load() > 0 {
+		if server != c.F && server != spare && server.GetCounters().RemovedLearners.Load() > 0 {
 			t.Fatalf("%s server %d has removed a learner", violationPrefix, server.ID)
 		}
 	}
