@@ -22,6 +22,9 @@ restores the monotonic clock too. A jump of the wall clock arrives only with the
 | The two lagging members refuse lookups without a leader. | The three elect one. |
 | A new process under the same Raft ID tells all members before it acknowledges anything. | Then a restart fails while two members are down. A snapshot that is taken of a process which goes on running involves no new process at all. |
 
+**Attempt.** Only a fourth member can contradict the three, so a prototype made each read wait for four replies. `TestKnownBugA13ResumedSnapshotAnswers` then passed, and
+`TestPausedMemberAnswersWithTheTwoMembersThatWereCutOff` failed: a group with two members down answered nothing. The change was discarded.
+
 **Cost.** One comparison for each envelope.
 
 **Tests.** `TestPeersDetectAResumedMemorySnapshot`. `TestKnownBugA13ResumedSnapshotAnswers` shows what remains, and

@@ -14,8 +14,19 @@ The marker of a split point may be lost, so the split points are inferred from t
 Merging under `--replace` alone was not enough: the repetition of an interrupted command would revert the zones that were already repaired. `--replace`
 therefore leaves undamaged zones alone while a damaged one is selected, and the runbook uses `--repair`, which never changes an undamaged zone.
 
-**Limits.** If the marker of a split point is lost, and all its children in the intact shards were deleted since the backup, they return. A lock of a failed
-update gets its new value too, if its front end crashed before the release and the decision is lost. Nothing that is left tells these cases apart.
+**What remains.** In two cases, the intact shards hold the same values after two histories that need different repairs.
+
+- A lock of a failed update gets its new value too, if its front end crashed before the release and the decision is lost. The old value would undo
+  an acknowledged update. `TestKnownBugJ1RepairAppliesAFailedUpdate` shows it.
+- If the marker of a split point is lost with its mirrors, and all its children in the intact shards were deleted since the backup, they return.
+  `TestKnownBugJ1RepairRestoresTheDeletedChildrenOfASplitPoint` shows it.
+
+| Failed attempt | Result |
+| --- | --- |
+| A failed update releases its locks before its response. | The client then got SERVFAIL in place of NXDOMAIN, but the repair still applied an update whose prerequisite was false. Every failed transaction would wait for a third round of writes. |
+| The repair takes the split points of the compiled backup for split points of the zone. | The second test passed. But a stripe is split only by the update after the one that makes it too large, and the repair lost all 13 names of such a stripe. |
+
+The first case needs the decision in every shard before the response, which is a third round for each transaction. The second needs a permanent value in each shard that ever had a child.
 
 **Cost.** Not measured. A repair scans the zone and compiles the archive once more. Each backup and each `restore --replace` reads one more key in every shard.
 

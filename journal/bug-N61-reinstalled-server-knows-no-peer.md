@@ -13,6 +13,7 @@ the sender yet, it fetches the catalog from there. The address that a connection
 A server without shards needed [one more change](bug-N152-reinstalled-drained-server.md).
 
 **What remains.** Nobody connects to a gateway. One that was stopped while every server that it knows was replaced needs new `seeds`.
+It has no peer port at which a server could introduce itself, and no file with a present address. `TestKnownBugN61GatewayKnowsNoPresentServer` shows that.
 
 **Cost.** One call, with a TLS handshake, for each message connection that a server opens to a lower ID.
 

@@ -10,7 +10,8 @@ them, the tables had not shrunk in 90 s, and additions to another zone got SERVF
 **Fix.** Without that room, the server measures the keys that are left with one scan, and compacts if those fit and no snapshot is open.
 The database's own estimate of the deleted ranges would not do, because it counts overlapping ranges twice.
 
-**What remains.** No space is freed while even the remaining records do not fit into the free space once more.
+**What remains.** No space is freed while even the remaining records do not fit into the free space once more. A compaction could then fill the disk and stop the server.
+`TestKnownBugN73DeletedRangeIsNotFreedWithLessRoomThanTheRemainingKeys` shows that.
 
 **Cost.** One scan of the database after a large deletion, on a disk that is short of space.
 

@@ -15,4 +15,4 @@ number. A lower one would override the operator's setting and move shards after 
 
 **Cost.** One plan for each command.
 
-**Test.** `TestUnreachableNumberOfGroupsIsRefused`.
+**Tests.** `TestUnreachableNumberOfGroupsIsRefused`. `TestKnownBugN77GroupsOfASmallFleetShareAQuorum` shows what remains.

@@ -1,7 +1,6 @@
 package zoneio_test
 
 import (
-	"context"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -46,6 +45,25 @@ func (f *damageFixture) getZone() *catalog.Zone { return f.Catalog.GetState().Fi
 
 func (f *damageFixture) getShard(name string) kv.ShardID {
 	return f.GetKey(name).Shard(f.Catalog.GetState().ShardCount)
+}
+
+func (f *damageFixture) findNameOutsideShard(shard kv.ShardID) string {
+	name := "home.test."
+	for f.getShard(name) == shard {
+		name = "h" + name
+	}
+	return name
+}
+
+// loseWritesAfterLock makes the writes of f fail for which isLost holds, once the stripe of name is locked.
+func (f *damageFixture) loseWritesAfterLock(name string, isLost func(kv.Write) bool) {
+	reader, key := f.NewProcess(), f.GetKey(name)
+	f.Store.WriteHook = func(write kv.Write) kvtest.Fault {
+		if results, _ := reader.Store.Read(f.t.Context(), key); transaction.IsIntent(results[0].Value) && isLost(write) {
+			return kvtest.LoseRequest
+		}
+		return kvtest.NoFault
+	}
 }
 
 // damageShards deletes every key of the shards for which isSelected holds, except the kept ones.
@@ -135,18 +153,9 @@ func TestRepairKeepsTheUpdatesOfIntactShards(t *testing.T) {
 func TestRepairKeepsAnUpdateWhoseStatusRecordIsLost(t *testing.T) {
 	for _, hasBackup := range []bool{true, false} {
 		runDamageTest(t, "intact TXT old\n", func(f *damageFixture) {
-			backup, homeName, intactShard := f.exportText(), "home.test.", f.getShard("intact.test.")
-			for f.getShard(homeName) == intactShard {
-				homeName = "h" + homeName
-			}
-			reader := f.NewProcess()
-			f.Store.WriteHook = func(write kv.Write) kvtest.Fault {
-				results, _ := reader.Store.Read(context.Background(), f.GetKey("intact.test."))
-				if write.GetShard(f.Store.GetShardCount()) == intactShard && transaction.IsIntent(results[0].Value) {
-					return kvtest.LoseRequest
-				}
-				return kvtest.NoFault
-			}
+			backup, intactShard := f.exportText(), f.getShard("intact.test.")
+			homeName := f.findNameOutsideShard(intactShard)
+			f.loseWritesAfterLock("intact.test.", func(write kv.Write) bool { return write.GetShard(f.Store.GetShardCount()) == intactShard })
 			f.Update("test.", "add "+homeName+" 60 A 192.0.2.1", "delete intact.test.", "add intact.test. 60 TXT new")
 			f.Coordinator.WaitForCleanups()
 			f.Store.WriteHook = nil

@@ -13,7 +13,10 @@ import (
 	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
-func TestDeletedRangeIsFreedWithLessRoomThanTheTables(t *testing.T) {
+func TestDeletedRangeIsFreedWithLessRoomThanTheTables(t *testing.T) { requireDeletedRangeFreed(t, 2) }
+
+// requireDeletedRangeFreed deletes 7 of 8 keys, while the free space is the size of the tables divided by sizeDivisor.
+func requireDeletedRangeFreed(t *testing.T, sizeDivisor int64) {
 	const valueSize, valueCount, memoryBytes = 16 << 10, 512, 256 << 10
 	directory := t.TempDir()
 	var freeBytes atomic.Uint64
@@ -31,7 +34,7 @@ func TestDeletedRangeIsFreedWithLessRoomThanTheTables(t *testing.T) {
 	require.NoError(t, d.Commit())
 	require.NoError(t, d.database.Flush())
 	size := d.database.Metrics().Total().TablesSize
-	freeBytes.Store(uint64(size / 2))
+	freeBytes.Store(uint64(size / sizeDivisor))
 	require.False(t, d.hasRoomForCompaction(t.Context(), size, new(int64)))
 
 	snapshot := d.NewSnapshot()

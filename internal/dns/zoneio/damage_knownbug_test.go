@@ -1,0 +1,66 @@
+//go:build knownbugs
+
+package zoneio_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/dns/mirror"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// The front end sends nothing to the intact shard after its lock, as if it had crashed after the response.
+func TestKnownBugJ1RepairAppliesAFailedUpdate(t *testing.T) {
+	runDamageTest(t, "intact TXT old\n", func(f *damageFixture) {
+		backup, intactShard := f.exportText(), f.getShard("intact.test.")
+		homeName := f.findNameOutsideShard(intactShard)
+		f.loseWritesAfterLock("intact.test.", func(write kv.Write) bool { return write.GetShard(f.Store.GetShardCount()) == intactShard })
+		rcode := f.TryUpdate("test.", "yxdomain "+homeName, "add "+homeName+" 60 A 192.0.2.1", "delete intact.test.", "add intact.test. 60 TXT new")
+		require.NotEqual(f.t, dns.RcodeSuccess, rcode)
+		f.Coordinator.WaitForCleanups()
+		f.Store.WriteHook = nil
+		f.damageShards(func(shard kv.ShardID) bool { return shard != intactShard })
+		f.repairFromBackup(backup)
+		require.Equal(f.t, map[string]string{"intact.test.": "old"}, f.listTexts(), "after an update with %s", dns.RcodeToString[rcode])
+	})
+}
+
+func TestKnownBugJ1RepairRestoresTheDeletedChildrenOfASplitPoint(t *testing.T) {
+	runDamageTest(t, "", func(f *damageFixture) {
+		var names []string
+		for index := range 20 {
+			names = append(names, fmt.Sprintf("n%d.grown.test.", index))
+			f.Update("test.", "add "+names[index]+" 60 TXT "+strings.Repeat("x", 250))
+		}
+		backup, lostShards := f.exportText(), []kv.ShardID{f.getShard("grown.test.")}
+		for _, key := range mirror.ListKeys(f.GetKey("grown.test.")) {
+			lostShards = append(lostShards, key.Shard(f.Store.GetShardCount()))
+		}
+		for _, name := range names {
+			f.Update("test.", "delete "+name)
+		}
+		f.Coordinator.WaitForCleanups()
+		intactNames := slices.DeleteFunc(names, func(name string) bool { return slices.Contains(lostShards, f.getShard(name)) })
+		f.damageShards(func(shard kv.ShardID) bool { return slices.Contains(lostShards, shard) })
+		f.repairFromBackup(backup)
+		texts := f.listTexts()
+		require.Empty(f.t, slices.DeleteFunc(intactNames, func(name string) bool { return texts[name] == "" }))
+	})
+}
+
+func TestKnownBugN151RepairLowersASerialThatAnUpdateHasSet(t *testing.T) {
+	const setSerial = 2027010100
+	runDamageTest(t, "", func(f *damageFixture) {
+		f.Update("test.", fmt.Sprint("add test. 60 SOA ns. admin. ", setSerial, " 1 1 1 1"))
+		f.damageShards(func(kv.ShardID) bool { return true })
+		f.repairFromBackup(damagedZoneHeader)
+		require.True(f.t, zone.IsSerialNewer(f.readSerial(), setSerial), "the serial is %d", f.readSerial())
+	})
+}

@@ -1,0 +1,9 @@
+//go:build knownbugs
+
+package pebbledisk
+
+import "testing"
+
+func TestKnownBugN73DeletedRangeIsNotFreedWithLessRoomThanTheRemainingKeys(t *testing.T) {
+	requireDeletedRangeFreed(t, 16)
+}
