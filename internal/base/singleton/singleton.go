@@ -145,6 +145,17 @@ func IsAssigned(ctx context.Context, subject string) bool {
 	return s.isAssignedLocked(subject)
 }
 
+// HasMoved reports whether the service has moved to another member, so that ctx ends with the work in progress; see BeginWork.
+func HasMoved(ctx context.Context) bool {
+	s, isService := ctx.Value(contextKey{}).(*Service)
+	if !isService {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isDraining
+}
+
 func (s *Service) isAssignedLocked(subject string) bool {
 	return s.work[subject] || s.state.IsRunning && !s.otherWork[subject]
 }

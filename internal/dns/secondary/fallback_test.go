@@ -127,3 +127,46 @@ func TestOutdatedProbeDoesNotReplaceASerialQuery(t *testing.T) {
 		require.Equal(t, uint32(2), follower.primaries[fallback].probedSerials[f.served.Name])
 	}
 }
+
+// refreshDuringMove follows an outdated primary, whose response takes firstDelay, and a fallback with serial 2, whose serial queries
+// call delayFallback. The service moves during the first request, and ends as soon as it has no work in progress.
+func (f *fixture) refreshDuringMove(firstDelay time.Duration, delayFallback func()) {
+	isRequested, isMoved := make(chan struct{}), make(chan struct{})
+	waitForMove := sync.OnceFunc(func() { close(isRequested); <-isMoved; time.Sleep(firstDelay) })
+	fallback := startPrimary(f.t, func(queryType uint16) int {
+		if queryType == dns.TypeSOA {
+			delayFallback()
+		}
+		return 2
+	})
+	require.NoError(f.t, f.followPrimaries(1, startPrimary(f.t, func(uint16) int { waitForMove(); return 1 }), fallback))
+	follower := f.newFollower()
+	service := &singleton.Service{Run: func(ctx context.Context) { _ = follower.refreshZone(ctx, f.served.Name, &followedZone{}) }}
+	service.Update(f.t.Context(), singleton.View{IsEligible: true})
+	<-isRequested
+	movedView := singleton.View{IsEligible: true, Others: []singleton.State{{IsRunning: true, IsPreferred: true}}}
+	service.Update(f.t.Context(), movedView)
+	close(isMoved)
+	service.Wait()
+	service.Update(f.t.Context(), movedView)
+	follower.refreshes.Wait()
+}
+
+// The move would cancel a probe, and the next server would wait for the first primary again.
+func TestRefreshReachesASlowFallbackAfterAMove(t *testing.T) {
+	f := newFixture(t)
+	f.refreshDuringMove(4*serialQueryTimeout, func() { time.Sleep(serialQueryTimeout + serialQueryTimeout/5) })
+	require.Equal(t, "serial 2, 0 old", f.describeZone())
+}
+
+// The next server repeats a short refresh at little cost, and must not wait for the zone until the fallback answers.
+func TestSlowFallbackDoesNotKeepAZoneAfterAShortRefresh(t *testing.T) {
+	f := newFixture(t)
+	f.refreshDuringMove(0, func() {
+		select {
+		case <-time.After(20 * serialQueryTimeout):
+		case <-t.Context().Done():
+		}
+	})
+	require.Equal(t, "serial 1, 1 old", f.describeZone())
+}

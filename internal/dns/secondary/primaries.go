@@ -91,6 +91,7 @@ var errUnassigned = errors.New("another server follows the zone")
 // While the zone's time to expiry is reduced, it also asks those with an equal serial, which may report more.
 func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isNotified bool, work *zoneWork) (_ confirmation, err error) {
 	addresses, needsRepetition := slices.Clone(served.GetSettings().Primary.Addresses), false
+	startedAt := time.Now()
 	for index, listedCount := 0, len(addresses); index < len(addresses); index++ {
 		if index == listedCount {
 			f.sortByTimeout(addresses[index:])
@@ -106,6 +107,8 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isN
 			needsRepetition = needsRepetition || !errors.Is(attemptErr, errLowerSerial)
 			continue
 		}
+		// Without a new serial, the next server would repeat all of this after a move.
+		repeatedTime := time.Since(startedAt)
 		for _, fallback := range addresses[index+1:] {
 			// A full transfer gives the zone a new ID.
 			if served = f.findSuccessor(served); served == nil {
@@ -116,7 +119,10 @@ func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isN
 				needsRepetition = true
 				continue
 			}
-			if isNewer, err := f.hasNewerSerial(ctx, served, fallback, result.age > 0); !isNewer {
+			if result.hasNewSerial {
+				repeatedTime = 0
+			}
+			if isNewer, err := f.hasNewerSerial(ctx, served, fallback, result.age > 0, repeatedTime); !isNewer {
 				needsRepetition = needsRepetition || err != nil
 				continue
 			}
@@ -183,7 +189,10 @@ func (f *Follower) refreshInSlot(
 }
 
 // hasNewerSerial returns false with the error if either serial is unavailable. With acceptsEqual, an equal serial counts too.
-func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort, acceptsEqual bool) (bool, error) {
+// A move of the service cancels the probes. After one, a query that times out is therefore repeated at once, with timeoutAfterMove.
+func (f *Follower) hasNewerSerial(
+	ctx context.Context, served *catalog.Zone, address netip.AddrPort, acceptsEqual bool, timeoutAfterMove time.Duration,
+) (bool, error) {
 	f.mutex.Lock()
 	primary := f.getPrimaryLocked(address)
 	serial, isProbed := primary.probedSerials[served.Name]
@@ -197,7 +206,13 @@ func (f *Follower) hasNewerSerial(ctx context.Context, served *catalog.Zone, add
 	if !isProbed || !zone.IsSerialNewer(serial, soa.GetSerial(0)) {
 		queryContext, cancel := context.WithTimeout(ctx, serialQueryTimeout)
 		defer cancel()
-		if serial, err = f.querySerial(queryContext, served, address); errors.Is(err, context.DeadlineExceeded) {
+		serial, err = f.querySerial(queryContext, served, address)
+		if errors.Is(err, context.DeadlineExceeded) && timeoutAfterMove > serialQueryTimeout && singleton.HasMoved(ctx) {
+			repetitionContext, cancel := context.WithTimeout(ctx, timeoutAfterMove)
+			defer cancel()
+			serial, err = f.querySerial(repetitionContext, served, address)
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
 			defer f.probePrimary(ctx, served, address)
 		}
 		if f.recordResponse(address, err); err != nil {
