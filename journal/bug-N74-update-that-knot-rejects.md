@@ -10,9 +10,20 @@ empty split point shows whether it has children, and the transaction that adds t
 Imports, the changes of a primary, `zone undo` and the catch-up of a rebuild are not checked, and a stripe that already has such records can still be changed.
 Leaving the records out of transfers was rejected: it would give the secondaries other data under the same serial.
 
-**What remains.** A DNAME record at the apex. The apex has no count of its children. A count would add a shared key to the creation of
-every name, and refusing each DNAME record at the apex would stop its main use, which is the alias of a whole domain. Only a credential that may change the apex can add the record.
+**The apex.** The first fix left a DNAME record at the apex unchecked, because the apex has no count of its children. A count would add a shared key to the creation of
+every name, and refusing each such record would stop its main use, which is the alias of a whole domain. From format 3 on, the rare update pays instead:
 
-**Cost.** Such updates were accepted before. Each evaluation makes one more pass over the records of its stripe.
+- An update that adds the record scans the zone, and is refused at the first other name. Otherwise it publishes a flag in the catalog, which fences earlier updates, and scans again.
+- Under the flag, an update that creates a name requires an apex without the record, and overwrites a token. The first update requires the token that it read before its scan.
+- The flag is an entry for the apex's wildcard in `FlaggedMarkers`, and the token is the use count of the apex. Neither had a meaning, so no format or command changes.
+- An import, a rebuild or a primary stores the record without the flag. Each front end therefore reads an apex that has had a wildcard or a DNAME record, once for each zone ID.
 
-**Tests.** `TestClientCannotCreateWhatKnotRejects` and `TestClientCannotHideTheChildrenOfASplitPoint`. `test/knownbugs/knot_rejects_update.py` shows what remains.
+The version of the apex cannot replace the token: a lock that passes directly to a waiter keeps its version. Reading the apex for each update was rejected, because every zone with a wildcard would pay.
+
+**Not changed.** The apex is not checked before `cluster upgrade`, or by a front end of an earlier build. A split point of format 1 has no counters, so a DNAME record there is refused until the zone is rebuilt, even if it is empty.
+
+**Cost.** Such updates were accepted before. Each evaluation makes one more pass over the records of its stripe. The first DNAME record at an apex met the 5 s of an update
+with syncs of 300 ms, but not with 400 ms. The flag stays, so a repetition does less. Until a rebuild, each creation of a name in that zone is a transaction that locks the token.
+
+**Tests.** `TestClientCannotCreateWhatKnotRejects`, `TestClientCannotHideTheChildrenOfASplitPoint`, `TestApexDNAMEExcludesOtherNames`, `TestImportedApexDNAMEExcludesNewNames`,
+`TestApexDNAMEAndConcurrentCreationExcludeEachOther` and `TestApexWildcardCostsOneReadOfTheApex`. The conformance case `late-wildcard` added the record above other names, and now has none.

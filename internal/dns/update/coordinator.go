@@ -33,6 +33,7 @@ type Coordinator struct {
 	signer  dnssec.TimedSigner
 	scanner kv.Scanner
 
+	apexDNAMEs  apexDNAMECache
 	childNames  childNameCache
 	nameServers nameServerCache
 	mirrorSets  mirror.SetCache

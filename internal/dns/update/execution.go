@@ -27,6 +27,8 @@ type execution struct {
 	// prefetched holds what the present attempt has read ahead. chainKeys lists the keys that the last attempt needed besides its stripes.
 	prefetched map[kv.Key]kv.ReadResult
 	chainKeys  []kv.Key
+	// scannedToken is the last result of requireOnlyApex.
+	scannedToken Mutation
 }
 
 func (c *Coordinator) newExecution(request Request) *execution {

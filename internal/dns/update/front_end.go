@@ -21,7 +21,8 @@ import (
 // a signature, or that takes a counter of a split point from or to zero: it reads the stripes, applies the operations,
 // adds the counters and signatures, and commits the result on the condition that nothing read has changed.
 // It does the same for updates that share a transaction (joint.go), that have a prerequisite on the SOA record's data, that make a
-// very large change of one stripe, or that name several stripes and have a condition on the apex or on a use count (use_count.go).
+// very large change of one stripe, that may conflict with a DNAME record at the apex (apex_dname.go), or that name several stripes and
+// have a condition on the apex or on a use count (use_count.go).
 
 // maxConflictDelay bounds the random wait before an edit that lost a race is repeated.
 const maxConflictDelay = 32 * time.Millisecond
@@ -31,6 +32,10 @@ const maxLeaderOperationSize = 256 << 10
 
 // applyPlan writes the operations of routed, and returns the version of each stripe.
 func (e *execution) applyPlan(ctx context.Context, routed *plan) ([]kv.Index, error) {
+	if err := e.loadApexDNAME(ctx, routed); err != nil {
+		return nil, err
+	}
+	routed.checksApexDNAME = e.mayConflictWithApexDNAME(routed, e.request.Update)
 	e.self, e.writer.Joinable = member{request: &e.request, routed: routed}, transaction.Joinable{}
 	if e.self.deadline, _ = ctx.Deadline(); e.self.isJoinable() {
 		e.writer.Joinable = transaction.Joinable{HomeKey: routed.keys[routed.homeIndex], Request: &e.self}
@@ -46,7 +51,7 @@ func (e *execution) applyPlan(ctx context.Context, routed *plan) ([]kv.Index, er
 
 func (e *execution) applyAtLeadersOrFrontEnd(ctx context.Context, routed *plan) ([]kv.Index, error) {
 	_, canCountUses := e.request.makeUseCountHeader(routed)
-	if canCountUses && !e.hasApexCondition(routed) && e.request.NextSOA == nil && !routed.hasLargeOperation() &&
+	if canCountUses && !e.hasApexCondition(routed) && e.request.NextSOA == nil && !routed.hasLargeOperation() && !routed.checksApexDNAME &&
 		(routed.layout.Chain == nil || mayBeUnsigned(routed.layout, e.request.Update)) {
 		if versions, err := e.applyAtLeaders(ctx, routed.restrictForLeaders()); !isLostRace(err) {
 			return versions, err
@@ -194,9 +199,15 @@ func (e *execution) completeChanges(ctx context.Context, routed *plan, changes [
 	}
 	for index := range changes {
 		if change := &changes[index]; e.request.Update.KeepsTransferable && change.AddsChildBelowDNAME(routed.layout.Apex) {
-			verdict := zone.Verdict{RCode: dns.RcodeRefused, Reason: zone.ReasonUntransferable}
-			return Transaction{}, &VerdictError{Verdict: verdict, Stripe: change.Name, isLocal: true}
+			return Transaction{}, newUntransferableError(change.Name)
 		}
+	}
+	if routed.checksApexDNAME {
+		guards, err := e.checkApexDNAME(ctx, routed, changes)
+		if err != nil {
+			return Transaction{}, err
+		}
+		counters = append(counters, guards...)
 	}
 	txn := newSwaps(routed.state, routed.zone, changes)
 	if routed.layout.Chain != nil {

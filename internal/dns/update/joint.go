@@ -42,7 +42,7 @@ func (m *member) isJoinable() bool {
 	}
 	// The members get the same versions, and no signatures or chain records exist for the values between them.
 	return m.request.ignoresVersions() && len(m.routed.keys) > 0 && len(m.routed.keys) <= maxJoinableStripes && size <= maxJoinableBytes &&
-		!m.routed.requirements.ChangesSOA && m.request.NextSOA == nil && !m.deadline.IsZero() &&
+		!m.routed.requirements.ChangesSOA && m.request.NextSOA == nil && !m.routed.checksApexDNAME && !m.deadline.IsZero() &&
 		!slices.ContainsFunc(m.request.Update.Prerequisites, func(p zone.Prerequisite) bool { return dnssec.IsManagedType(p.Type, true) })
 }
 
@@ -61,7 +61,8 @@ func (e *execution) addFollowers(j *joint) {
 	for _, request := range followers[j.followerCount:] {
 		follower := getMember(request)
 		routed, err := follower.request.route(first.state, first.zone, first.layout, e.writer.StartedAt)
-		if err == nil && slices.Equal(routed.keys, follower.routed.keys) && e.catalog.IsWritable(routed.zone, &routed.requirements) {
+		if err == nil && slices.Equal(routed.keys, follower.routed.keys) && e.catalog.IsWritable(routed.zone, &routed.requirements) &&
+			!e.mayConflictWithApexDNAME(routed, follower.request.Update) {
 			j.members, j.plans = append(j.members, follower), append(j.plans, routed)
 		}
 	}

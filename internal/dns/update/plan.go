@@ -35,6 +35,8 @@ type plan struct {
 	// receipt, and after a split is therefore at or below the stripe that held it before.
 	homeIndex    int
 	requirements catalog.WriteRequirements
+	// checksApexDNAME is the result of mayConflictWithApexDNAME. applyPlan sets it.
+	checksApexDNAME bool
 }
 
 // makePlan returns a plan that can be written, or a refusal that is known to be current.
@@ -188,7 +190,7 @@ func (e *execution) prepareZone(ctx context.Context, routed *plan) (isReady bool
 }
 
 // renewPlan moves the plan to a State of at least version, after a write got kv.StaleCatalog.
-// It returns transaction.ErrRestart if the zone was replaced, a route has changed, or further stripes are mirrored.
+// It returns transaction.ErrRestart if the zone was replaced, a route has changed, or further stripes are mirrored or flagged.
 func (e *execution) renewPlan(ctx context.Context, routed *plan, version kv.CatalogVersion) error {
 	e.Counters.StaleCatalogs.Add(1)
 	if state, err := e.catalog.WaitForVersion(ctx, version); err != nil {

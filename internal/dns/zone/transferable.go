@@ -2,6 +2,7 @@ package zone
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -11,7 +12,7 @@ import (
 // either, so an update with Update.KeepsTransferable must not create them. It may still change a stripe that already has them.
 
 // isUntransferable takes the sorted records of one stripe. parent, unless nil, is a name with children in other stripes.
-// A DNAME record at apex does not count, because nothing shows whether the apex has children.
+// A DNAME record at apex does not count, because no stripe shows whether the apex has children. Package update checks that.
 func isUntransferable(records []Record, parent, apex []byte) bool {
 	var dnameOwners map[string]bool
 	var aliasName []byte
@@ -60,5 +61,43 @@ func (c *ValueChange) AddsChildBelowDNAME(apex []byte) bool {
 	}
 	stripe, err := DecodeStripe(c.New, c.Name, apex)
 	return err == nil && !stripe.IsChildless &&
-		slices.ContainsFunc(stripe.Records, func(record Record) bool { return record.Type == typeDNAME && len(record.Name) == len(c.Name) })
+		slices.ContainsFunc(stripe.Records, func(record Record) bool { return record.IsDNAMEAt(c.Name) })
+}
+
+// IsDNAMEAt reports whether the record is a DNAME record with the owner name.
+func (r *Record) IsDNAMEAt(name []byte) bool { return r.Type == typeDNAME && bytes.Equal(r.Name, name) }
+
+// HasApexDNAME reports whether value, which is empty or the stripe of apex, has a DNAME record at apex.
+func HasApexDNAME(value, apex []byte) (bool, error) {
+	records, err := ListRecords(value, apex)
+	return slices.ContainsFunc(records, func(record Record) bool { return record.IsDNAMEAt(apex) }), err
+}
+
+// CreatesNameBelow reports whether a name below apex has records only in c.New. A value that is no stripe has no records.
+func (c *ValueChange) CreatesNameBelow(apex []byte) (bool, error) {
+	oldNames, oldErr := listNamesBelow(c.Old, apex)
+	newNames, newErr := listNamesBelow(c.New, apex)
+	if err := errors.Join(oldErr, newErr); err != nil {
+		return false, err
+	}
+	for name := range newNames {
+		if !oldNames[name] {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func listNamesBelow(value, apex []byte) (map[string]bool, error) {
+	if !IsStripe(value) {
+		return nil, nil
+	}
+	records, err := ListRecords(value, apex)
+	names := map[string]bool{}
+	for _, record := range records {
+		if len(record.Name) > len(apex) {
+			names[string(record.Name)] = true
+		}
+	}
+	return names, err
 }
