@@ -34,7 +34,7 @@ func (c *Cluster) WaitForSerial(ctx context.Context, served *catalog.Zone) error
 	if c.Catalog.GetState().GetFormat() < kv.Format2 {
 		return nil
 	}
-	return c.GetLog().WaitUntilSealed(ctx, served.ID, sealTimeout)
+	return c.explainMissingApex(ctx, served.ID, c.GetLog().WaitUntilSealed(ctx, served.ID, sealTimeout))
 }
 
 // TransferZone passes the records of an AXFR response to visit, one call at a time. From kv.Format2 on,

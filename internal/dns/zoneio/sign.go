@@ -40,7 +40,7 @@ func (c *Cluster) Rebuild(ctx context.Context, apex []byte, options Options) (Su
 			job := &importJob{Cluster: c, options: options, isFollowing: true, startedAt: time.Now()}
 			summary, err := job.runOrAbort(ctx, job.readServed)
 			if !errors.Is(err, errCannotFollow) || options.MustFollowUpdates {
-				return summary, err
+				return summary, c.explainMissingApex(ctx, job.originalID, err)
 			}
 			if options.Progress != nil {
 				options.Progress(Progress{RestartCause: err})

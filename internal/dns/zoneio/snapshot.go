@@ -108,7 +108,7 @@ func (c *Cluster) takeSerialSnapshot(ctx context.Context, apex []byte) (s *snaps
 	if err != nil && s.pin != 0 {
 		c.Scanner.ReleasePin(ctx, s.pin)
 	}
-	return s, err
+	return s, c.explainMissingApex(ctx, s.entry.ID, err)
 }
 
 // takeUnalignedSnapshot pins each shard at its own instant, and pauses nothing.
@@ -130,7 +130,19 @@ func (s *snapshot) checkServed(ctx context.Context) error {
 	}
 	state, err := s.cluster.Catalog.Refresh(ctx)
 	if err == nil && state.FindZoneByID(s.entry.ID) == nil {
-		return fmt.Errorf("the zone was replaced or deleted meanwhile: %w", catalog.ErrConflict)
+		return errNotServed
+	}
+	return err
+}
+
+var errNotServed = fmt.Errorf("the zone was replaced or deleted meanwhile: %w", catalog.ErrConflict)
+
+// explainMissingApex returns errNotServed in place of zone.ErrCorruptStripe if the zone id is dead, because servers then purge its stripes.
+func (c *Cluster) explainMissingApex(ctx context.Context, id kv.ZoneID, err error) error {
+	if errors.Is(err, zone.ErrCorruptStripe) && id != 0 {
+		if state, refreshErr := c.Catalog.Refresh(ctx); refreshErr == nil && state.IsZoneDead(id) {
+			return errNotServed
+		}
 	}
 	return err
 }
