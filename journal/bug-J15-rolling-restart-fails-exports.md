@@ -19,4 +19,5 @@ The independent check of this fix saw a `serial` field below that of the SOA rec
 a large zone twice, and waits for a serial if the zone has just changed.
 
 **Tests.** `TestTransferContinuesAfterItsPinsAreLost`, `TestBackupReadsAZoneAgainAfterItsPinsAreLost`, `TestZoneReadSurvivesLostPins` and
-`TestResumableExportHoldsEveryAcknowledgedUpdate`.
+`TestResumableExportHoldsEveryAcknowledgedUpdate`. Each fails when its part of the fix is removed. The last one's case with a sequencer at first did not, because its
+sequencer ran before the export's first scan.

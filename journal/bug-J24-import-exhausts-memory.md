@@ -17,4 +17,5 @@ Below 32 MiB it reports the next level. With three members there, the leader ref
 
 **Cost.** A few reads of `/proc` for each MiB of log entries or pages. A server with less than 128 MiB to spare takes no large import and no shard, so a drain can wait.
 
-**Tests.** `TestMemberWithoutMemoryEndsAnImport`, `TestServerWithoutMemoryRefusesAMove`, `TestMoveEndsWhenTheReceiverRunsOutOfMemory` and `TestQuorumWithoutMemoryRefusesGrowth`.
+**Tests.** `TestMemberWithoutMemoryEndsAnImport`, `TestServerWithoutMemoryRefusesAMove`, `TestMoveEndsWhenTheReceiverRunsOutOfMemory`, `TestQuorumWithoutMemoryRefusesGrowth`
+and `TestCatchUpMeasuresTheMemory`. Each fails when its part of the fix is removed.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // The zone is too large to be held back, and none of its updates has a serial when the export begins.
@@ -25,7 +27,14 @@ func TestResumableExportHoldsEveryAcknowledgedUpdate(t *testing.T) {
 			}
 			if hasSequencer {
 				runRounds := sync.OnceFunc(func() { c.RunRounds(4) })
-				c.Memory.SleepHook = func(time.Duration) { runRounds() }
+				// The export also sleeps before its first scan, and a serial from then would need no wait.
+				var hasScanned atomic.Bool
+				c.Scanner = pagingScanner{c.Memory, func(kv.PinID) error { hasScanned.Store(true); return nil }}
+				c.Memory.SleepHook = func(time.Duration) {
+					if hasScanned.Load() {
+						runRounds()
+					}
+				}
 			}
 			counts := map[uint16]int{}
 			require.NoError(t, c.ExportResumable(t.Context(), c.Zone.Layout.Apex, func(records []zone.Record) error {

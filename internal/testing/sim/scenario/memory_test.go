@@ -112,3 +112,22 @@ func TestQuorumWithoutMemoryRefusesGrowth(t *testing.T) {
 		t.Fatalf("%s error %v, expected none", violationPrefix, err)
 	}
 }
+
+// No log holds the values any more, so C receives them only as pages.
+func TestCatchUpMeasuresTheMemory(t *testing.T) {
+	const valueCount = 60
+	c := newCluster(t, shortenLog)
+	c.isolate(c.C)
+	for suffix := range uint64(valueCount) {
+		c.storeLargeValue(suffix, 0)
+	}
+	c.truncateLogPast(c.C)
+	c.C.LacksMemory = true
+	c.connect(c.Servers...)
+	c.await("C to catch up", func() bool { return getStatus(c.C).Applied == getStatus(c.A).Applied })
+	var isShortOfMemory bool
+	c.C.Call(func(host *shard.Host) { isShortOfMemory = host.IsShortOfMemory() })
+	if c.RunFor(roundTrips); !isShortOfMemory {
+		t.Errorf("%s C has not measured its memory during a catch-up of %d large values", violationPrefix, valueCount)
+	}
+}
