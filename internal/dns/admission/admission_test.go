@@ -326,6 +326,25 @@ func TestConnectionWaitsOnlyAboveTheQuotaOfItsNetwork(t *testing.T) {
 	require.True(t, gate.MayReadStream(busy))
 }
 
+func TestConnectionKeepsAShareBesideTheUDPQueriesOfItsNetwork(t *testing.T) {
+	// A connection that is always ready gets a third of the cost of 900 queries over UDP.
+	for byteCount, expectedCount := range map[int]int{0: 300, 9 * bytesPerLookup: 30} {
+		gate, client, readCount := newModel(1).gate, makeAddress(1), 0
+		gate.StartBatch(Queue{Fill: 1}, 0)
+		for index := range 900 {
+			gate.StartBatch(Queue{}, 0)
+			verdict, _ := gate.Admit(&Query{Key: makeKey(1, index), Client: client, IsProven: true})
+			require.Equal(t, Admit, verdict)
+			for gate.StartBatch(Queue{IsStream: true}, 0); gate.MayReadStream(client); readCount++ {
+				query := Query{Key: makeKey(1, -readCount), Client: client, IsProven: true, IsStream: true}
+				_, ticket := gate.Admit(&query)
+				gate.RecordAnswer(query.Key, ticket, true, byteCount)
+			}
+		}
+		require.InDelta(t, expectedCount, readCount, 1, "queries of %d bytes that were read from the connection", byteCount)
+	}
+}
+
 func TestProofAndHistoryExpire(t *testing.T) {
 	gate, client := newModel(1).gate, makeAddress(1)
 	state := gate.policy.state

@@ -14,6 +14,8 @@ const (
 	bytesPerLookup = 2048
 	// truncationInterval is the mean time between two responses with TC.
 	truncationInterval = time.Millisecond
+	// The connections of a network may have one in streamShareDivisor of its cost, whatever its quota.
+	streamShareDivisor = 4
 )
 
 // Verdict says whether a query is admitted, or why not.
@@ -68,7 +70,9 @@ func (q *Query) getFlags() identity {
 // Ticket goes with an admitted query to Gate.RecordAnswer.
 type Ticket struct {
 	// network is nil outside an overload.
-	network    *Network
+	network *Network
+	// streamCost is nil unless the query is from a connection.
+	streamCost *Counter
 	isExcluded bool
 }
 
@@ -212,7 +216,7 @@ func (g *Gate) applyQuotas(query *Query, network *Network) (Verdict, Ticket) {
 		g.recordSource(query.Client, network, false)
 	}
 	g.advanceSample()
-	ticket := Ticket{network, !query.IsAnchor && names != nil && names.Excludes(query.Key)}
+	ticket := Ticket{network, g.findStreamCost(query), !query.IsAnchor && names != nil && names.Excludes(query.Key)}
 	prefix, isAbsent := query.Prefix, ticket.isExcluded
 	if isAbsent && len(query.AnchorPrefix) > 0 {
 		prefix, isAbsent = query.AnchorPrefix, false
@@ -223,7 +227,7 @@ func (g *Gate) applyQuotas(query *Query, network *Network) (Verdict, Ticket) {
 	mark := g.findHotMark(query)
 	if mark == nil {
 		network.Suspects.add(-2, g.second)
-		g.charge(network, 1)
+		g.charge(network, ticket.streamCost, 1)
 		return Admit, ticket
 	}
 	verdict := g.judgeSuspect(query, network, HotName)
@@ -250,7 +254,7 @@ func (g *Gate) judgeSuspect(query *Query, network *Network, refusal Verdict) Ver
 	}
 	network.Suspects.add(1, g.second)
 	if query.IsStream {
-		g.charge(network, 1)
+		g.charge(network, g.findStreamCost(query), 1)
 		return Admit
 	}
 	g.lookupBalance.add(-1)
@@ -264,17 +268,28 @@ func (g *Gate) judgeSuspect(query *Query, network *Network, refusal Verdict) Ver
 	return Admit
 }
 
-func (g *Gate) charge(network *Network, cost int) {
+// findStreamCost returns nil unless query is from a connection.
+func (g *Gate) findStreamCost(query *Query) *Counter {
+	if !query.IsStream {
+		return nil
+	}
+	return g.policy.getStreamCost(query.Client)
+}
+
+// charge adds cost to network, and to streamCost unless that is nil.
+func (g *Gate) charge(network *Network, streamCost *Counter, cost int) {
 	g.lookupBalance.add(RefusalsPerLookup * cost)
 	g.suspectCredit.add(cost)
-	network.Cost.add(cost, g.second)
+	if network.Cost.add(cost, g.second); streamCost != nil {
+		streamCost.add(cost, g.second)
+	}
 }
 
 // RecordAnswer charges an admitted query for the byteCount bytes that it has read and sent. exists says that key has a value.
 func (g *Gate) RecordAnswer(key kv.Key, ticket Ticket, exists bool, byteCount int) {
 	if ticket.network != nil && byteCount >= bytesPerLookup {
 		g.second = g.policy.state.Second.Load()
-		g.charge(ticket.network, byteCount/bytesPerLookup)
+		g.charge(ticket.network, ticket.streamCost, byteCount/bytesPerLookup)
 	}
 	if exists && ticket.isExcluded {
 		g.policy.options.Names.Add(key)
@@ -290,10 +305,16 @@ func (g *Gate) AdmitInvalid(request *Query) bool {
 	return g.judgeSuspect(request, g.observe(request.Client, request.getFlags()), Invalid) == Admit
 }
 
-// MayReadStream reports whether the next query of a connection from client may be read now. A connection loses nothing by
-// waiting, so it gives way to the longest queue of the front end, and leaves half of its network's quota to UDP.
+// MayReadStream reports whether the next query of a connection from client may be read now. A connection can wait, so it gives
+// way to the longest queue of the front end, and leaves half of its network's quota to UDP. It keeps a share of its
+// network's cost, because UDP alone can hold that above the half for the whole overload.
 func (g *Gate) MayReadStream(client netip.Addr) bool {
-	return !g.isOverloaded || !g.exceedsCostQuota(g.observe(client, 0), g.highestLevel+LevelStep)
+	if !g.isOverloaded {
+		return true
+	}
+	network := g.observe(client, 0)
+	return !g.exceedsCostQuota(network, g.highestLevel+LevelStep) ||
+		g.policy.getStreamCost(client).get(g.second) < network.Cost.get(g.second)/streamShareDivisor
 }
 
 // MayTruncate reports whether a refused query gets a response with TC. A new network proves its address by the retry.

@@ -18,6 +18,7 @@
 package admission
 
 import (
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,6 +92,8 @@ type Policy struct {
 	// standingTime is a time.Duration. It grows while a queue is above overload.TargetDelay, and shrinks otherwise.
 	standingTime atomic.Int64
 	gateCount    atomic.Int32
+	// streamCosts holds the part of Network.Cost that connections have caused, for each bucket of State.History.
+	streamCosts [HistoryBucketCount]Counter
 
 	// mutex guards the fields below, and the changes of standingTime.
 	mutex sync.Mutex
@@ -123,6 +126,10 @@ func NewPolicy(options Options) *Policy {
 
 // GetState returns the state that filters read.
 func (p *Policy) GetState() *State { return p.state }
+
+func (p *Policy) getStreamCost(client netip.Addr) *Counter {
+	return &p.streamCosts[p.state.hashNetwork(client)>>16]
+}
 
 // IsOverloaded reports whether the quotas applied at the last batch.
 func (p *Policy) IsOverloaded() bool { return time.Duration(p.standingTime.Load()) >= tick }
