@@ -18,4 +18,7 @@ may use the whole quota, or more in `limits.exempt_networks`. They could thus ke
 **Cost.** 256 KiB for each front end. A network at its quota loses as many more UDP queries as its connections get: 2,189 of 22,000 failed in that run, against 2,112.
 Beside 64 pipelined connections of another client, 100% of 4,000 UDP lookups a second were in time before and after the fix.
 
+**Not shown.** That this was the cause on the real machine is inferred from the symptom, and from the one address that all its clients had. Three runs repeated the rebuild without the fix: 100,000 signed
+names, `GOMAXPROCS=1`, 2 or 4 busy processes on the server's core, and 200 to 3,000 UDP queries a second. Up to half of the TCP queries took over 200 ms, but none timed out. Those runs had no updates.
+
 **Test.** `TestConnectionKeepsAShareBesideTheUDPQueriesOfItsNetwork` fails without the fix.
