@@ -3,6 +3,7 @@ package xdp
 import (
 	"encoding/binary"
 	"math/bits"
+	"math/rand/v2"
 	"net/netip"
 
 	"golang.org/x/sys/unix"
@@ -70,9 +71,10 @@ func appendFrame(frame, linkHeader, data []byte, local, remote netip.AddrPort) [
 	frame = append(frame, linkHeader...)
 	size, addressSize := udpSize+len(data), remote.Addr().BitLen()/8
 	if remote.Addr().Is4() {
-		const dontFragment = 0x40
+		// As with IP_PMTUDISC_OMIT on the sockets, routers may fragment. A predictable identification would let anyone forge a fragment.
+		identification := rand.Uint32()
 		source, destination, totalSize := local.Addr().As4(), remote.Addr().As4(), ipv4Size+size
-		frame = append(frame, 0x08, 0x00, 0x45, 0, byte(totalSize>>8), byte(totalSize), 0, 0, dontFragment, 0, hopLimit, unix.IPPROTO_UDP, 0, 0)
+		frame = append(frame, 0x08, 0x00, 0x45, 0, byte(totalSize>>8), byte(totalSize), byte(identification>>8), byte(identification), 0, 0, hopLimit, unix.IPPROTO_UDP, 0, 0)
 		frame = append(append(frame, source[:]...), destination[:]...)
 		header := frame[len(frame)-ipv4Size:]
 		binary.LittleEndian.PutUint16(header[10:], ^foldSum(addWords(0, header)))

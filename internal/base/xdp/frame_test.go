@@ -89,3 +89,13 @@ func TestLinkHeaderFollowsTheRoute(t *testing.T) {
 	require.Nil(t, buildLinkHeader(interfaceIndex, makeVLAN(interfaceIndex+1), routerMAC))
 	require.Nil(t, buildLinkHeader(interfaceIndex+1, device, routerMAC))
 }
+
+func TestRoutersMayFragmentAnIPv4Response(t *testing.T) {
+	identifications := map[uint16]bool{}
+	for range 100 {
+		header := appendFrame(nil, plainHeader, []byte("a response"), server, client)[len(plainHeader)+etherTypeSize:]
+		require.Zero(t, binary.BigEndian.Uint16(header[6:]), "flags and fragment offset")
+		identifications[binary.BigEndian.Uint16(header[4:])] = true
+	}
+	require.Greater(t, len(identifications), 50, "distinct identifications, which keep the fragments of two responses apart")
+}
