@@ -18,9 +18,10 @@ const (
 	// maxReadyShedShare is the share of shed queries above which the server is not ready.
 	maxReadyShedShare = 0.25
 	// A front end has a quorum if one of quorumProbeCount random shards answers. The result is
-	// reused for quorumProbeInterval, because anyone may ask for it.
+	// reused for quorumProbeInterval, because anyone may ask for it. The reads are concurrent, so that
+	// each has three times the highest supported round trip, and a check still ends within a second.
 	quorumProbeCount    = 3
-	quorumProbeTimeout  = 250 * time.Millisecond
+	quorumProbeTimeout  = 750 * time.Millisecond
 	quorumProbeInterval = 250 * time.Millisecond
 )
 
@@ -134,16 +135,22 @@ func (s *Server) CheckReady() error {
 // probeQuorum reads on its own, because a withdrawn server has no lookups that would show a recovery.
 func (s *Server) probeQuorum() (err error) {
 	cluster := s.backend.Cluster
+	ctx, cancel := context.WithTimeout(s.taskCtx, quorumProbeTimeout)
+	defer cancel()
+	probeErrors := make(chan error, quorumProbeCount)
 	for range quorumProbeCount {
-		name := cluster.Store.NewID()
-		ctx, cancel := context.WithTimeout(s.taskCtx, quorumProbeTimeout)
-		var results []kv.ReadResult
-		if results, err = cluster.Store.Read(ctx, cluster.Catalog.GetState().MakeKey(kv.ProbeZone, name[:])); err == nil {
-			// The shard has a quorum even if the catalog arrives only for a later probe.
-			_, _ = cluster.Catalog.WaitForVersion(ctx, results[0].CatalogVersion)
-		}
-		cancel()
-		if err == nil {
+		go func() {
+			name := cluster.Store.NewID()
+			results, err := cluster.Store.Read(ctx, cluster.Catalog.GetState().MakeKey(kv.ProbeZone, name[:]))
+			if err == nil {
+				// The shard has a quorum even if the catalog arrives only for a later probe.
+				_, _ = cluster.Catalog.WaitForVersion(ctx, results[0].CatalogVersion)
+			}
+			probeErrors <- err
+		}()
+	}
+	for range quorumProbeCount {
+		if err = <-probeErrors; err == nil {
 			return nil
 		}
 	}
