@@ -88,6 +88,25 @@ func (c *Catalog) NeedsReseed(ctx context.Context) bool {
 	return err == nil && results[0].Value != nil
 }
 
+// IsAheadOfIntactLog reports whether the cached State stems from AddServerWithoutLog, although the metadata group answers and
+// has not been recovered. That log may have acknowledged further commands, which a process discards by installing the State.
+func (c *Catalog) IsAheadOfIntactLog(ctx context.Context) (bool, error) {
+	version := c.GetState().Version
+	if version < detachedGap {
+		return false, nil
+	}
+	// The marker is read first, because Reseed deletes it after it has replaced the head.
+	results, err := c.store.Read(ctx, ReseedMarker.Key)
+	if err != nil || results[0].Value != nil {
+		return false, err
+	}
+	if results, err = c.store.Read(ctx, headKey); err != nil {
+		return false, err
+	}
+	log, err := decodeHead(results[0].Value)
+	return err == nil && log.Tail.getNextVersion() <= version, err
+}
+
 // IsReseededSince reports whether Reseed has restarted the log after version.
 func (s *State) IsReseededSince(version kv.CatalogVersion) bool {
 	return s.Version >= version+reseedGap

@@ -86,6 +86,9 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 		return err
 	}
 	if settings.Role == config.RoleServer {
+		if err := p.checkGenesis(ctx); err != nil {
+			return err
+		}
 		p.tsigSecrets = &tsigstore.Store{Routes: p.session.Routes, Catalog: p.session.Catalog, Directory: settings.TSIGDirectory()}
 		p.tsigSecrets.Serve(p.session.Peer)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // introductionTimeout bounds the wait for the servers to learn of a replacement that has just started.
-const introductionTimeout = 10 * time.Second
+const introductionTimeout = 15 * time.Second
 
 // cachedRegistry adds a server to a copy of the catalog only. The other servers adopt that copy when the new one introduces itself.
 type cachedRegistry struct {
