@@ -124,10 +124,12 @@ func (s *Session) assessShards(ctx context.Context, ids []kv.ShardID, gone []kv.
 }
 
 // chooseSubstitutes returns, for each of gone, a running server of its failure domain: its replacement, or else the newest.
+// One with a stalled disk or too little space is the last choice.
 func chooseSubstitutes(state *catalog.State, status *clusterstatus.Status, gone []kv.ServerID) (map[kv.ServerID]kv.ServerID, error) {
-	isReachable := map[kv.ServerID]bool{}
+	isReachable, isImpaired := map[kv.ServerID]bool{}, map[kv.ServerID]bool{}
 	for _, node := range status.Servers {
 		isReachable[node.ID] = node.State != clusterstatus.ServerUnreachable
+		isImpaired[node.ID] = node.IsDiskStalled || node.DiskPressure != 0 || node.IsShortOfMemory
 	}
 	substitutes := map[kv.ServerID]kv.ServerID{}
 	for _, id := range gone {
@@ -138,11 +140,15 @@ func chooseSubstitutes(state *catalog.State, status *clusterstatus.Status, gone 
 		if isReachable[id] {
 			return nil, fmt.Errorf("server %d is running, so it is not gone", id)
 		}
-		for _, server := range state.Servers {
-			if server.Domain == lost.Domain && isReachable[server.ID] && !server.IsDraining {
-				if substitutes[id] = server.ID; server.Replaces == id {
-					break
-				}
+		candidates := slices.DeleteFunc(slices.Clone(state.Servers), func(server catalog.Server) bool {
+			return server.Domain != lost.Domain || !isReachable[server.ID] || server.IsDraining
+		})
+		if slices.ContainsFunc(candidates, func(server catalog.Server) bool { return !isImpaired[server.ID] }) {
+			candidates = slices.DeleteFunc(candidates, func(server catalog.Server) bool { return isImpaired[server.ID] })
+		}
+		for _, server := range candidates {
+			if substitutes[id] = server.ID; server.Replaces == id {
+				break
 			}
 		}
 		if substitutes[id] == 0 {
