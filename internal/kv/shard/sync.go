@@ -29,8 +29,25 @@ type syncer struct {
 	peersDueAt time.Duration
 	// The last sync began at startedAt, and the last finished one took duration.
 	startedAt, duration time.Duration
-	// slowTotal is the sum of the finished syncs since the last that was not slow.
-	slowTotal time.Duration
+	// slowTotal is the sum of the present series of slow syncs, and endedSlowTotal that of the last one. The last slow sync ended at slowEndedAt.
+	slowTotal, endedSlowTotal, slowEndedAt time.Duration
+	// isIntermittent says that the series has resumed within a slow tick of its end. It then ends only after a slow tick without a slow sync.
+	isIntermittent bool
+}
+
+// recordDuration follows the end of the sync that began at startedAt.
+func (s *syncer) recordDuration(now time.Duration, tuning *Tuning) {
+	slowTick := tuning.getSlowTick()
+	s.duration = now - s.startedAt
+	switch {
+	case s.duration >= slowSyncSlowTicks*slowTick:
+		if s.slowTotal == 0 && s.endedSlowTotal > 0 && s.startedAt-s.slowEndedAt < slowTick {
+			s.slowTotal, s.isIntermittent = s.endedSlowTotal, true
+		}
+		s.slowTotal, s.slowEndedAt = s.slowTotal+s.duration, now
+	case s.slowTotal > 0 && (!s.isIntermittent || now-s.slowEndedAt >= slowTick):
+		s.slowTotal, s.endedSlowTotal, s.isIntermittent = 0, s.slowTotal, false
+	}
 }
 
 // isSyncHanging reports whether the sync in flight has taken stallSlowTicks. The server then sends no report, so it is not current.
@@ -38,7 +55,7 @@ func (s *serverStore) isSyncHanging() bool {
 	return s.syncer.isRunning && s.env.now-s.syncer.startedAt >= stallSlowTicks*s.env.tuning.getSlowTick()
 }
 
-// isDiskStalled reports whether consecutive slow syncs have taken stallSlowTicks. The server still answers lookups, but writes that
+// isDiskStalled reports whether a series of slow syncs has taken stallSlowTicks. The server still answers lookups, but writes that
 // need it time out. It therefore answers no ping and takes no shard, so that its groups replace it.
 func (s *serverStore) isDiskStalled() bool {
 	total, slowTick := s.syncer.slowTotal, s.env.tuning.getSlowTick()
@@ -131,10 +148,8 @@ func (h *Host) FinishSync(marker Marker, err error) {
 		return
 	}
 	h.resumeTicks()
-	h.syncer.synced, h.syncer.isRunning, h.syncer.duration = marker, false, h.now-h.syncer.startedAt
-	if h.syncer.slowTotal += h.syncer.duration; h.syncer.duration < slowSyncSlowTicks*h.tuning.getSlowTick() {
-		h.syncer.slowTotal = 0
-	}
+	h.syncer.synced, h.syncer.isRunning = marker, false
+	h.syncer.recordDuration(h.now, h.tuning)
 	// Only a further sync can show that the disk has recovered, and an evacuated server has no other reason for one.
 	h.syncer.isRequested = h.syncer.isRequested || h.isDiskStalled()
 	h.Counters.Syncs.Add(1)

@@ -126,3 +126,45 @@ func TestFirstServerOfAStalledDomainToRecoverTakesNoShard(t *testing.T) {
 	}
 	c.requireEpochAfter(time.Minute, 0)
 }
+
+// Every second sync is fast, but the disks spend nearly all their time in the others.
+func TestMembersWithAlternatingSyncsAreEvacuated(t *testing.T) {
+	c := newEvacuatingCluster(t)
+	c.startWriting()
+	servers := []*world.Server{c.A, c.B, c.C}
+	for index, server := range servers {
+		isSlow := false
+		server.OnDiskStep = func(step memdisk.Step) error {
+			if step != memdisk.BeforeSync {
+				return nil
+			}
+			if isSlow = !isSlow; isSlow {
+				c.GetTask().Sleep(4 * time.Second)
+			}
+			return nil
+		}
+		c.requireEpochAfter(stallInterval, kv.Epoch(index+1))
+	}
+	c.requireService()
+	c.delaySyncs(servers, 0)
+	c.RunFor(2 * attackInterval)
+	for _, server := range servers {
+		isStalled := true
+		server.Call(func(host *shard.Host) { isStalled = host.IsDiskStalled() })
+		c.require("the recovery of the disk", func() bool { return !isStalled })
+	}
+}
+
+func TestOccasionalSlowSyncsEvictNobody(t *testing.T) {
+	c := newEvacuatingCluster(t)
+	var nextSlowAt time.Duration
+	c.B.OnDiskStep = func(step memdisk.Step) error {
+		if step == memdisk.BeforeSync && c.Now() >= nextSlowAt {
+			nextSlowAt = c.Now() + 6*time.Second
+			c.GetTask().Sleep(3 * time.Second)
+		}
+		return nil
+	}
+	c.startWriting()
+	c.requireEpochAfter(time.Minute, 0)
+}
