@@ -169,7 +169,10 @@ func (r *replica) handleMembership(from kv.ServerID, received *membershipReply) 
 			r.joiner.isInvited = isInvited
 		}
 	}
-	if r.store.Phase == Joining && !r.joiner.shouldJoin() && received.Counted && m.Voters[r.host.options.Slot].Server == from {
+	// A learner that has lost its Raft ID gets notices until its removal, and each would create the replica again.
+	former := r.host.formerMemberships[r.store.shard]
+	isRecreated := former.Version == r.store.Membership.Version && former.Learner.Server == r.host.options.Server
+	if r.store.Phase == Joining && !r.joiner.shouldJoin() && !isRecreated && received.Counted && m.Voters[r.host.options.Slot].Server == from {
 		r.store.logger.Info("deleting the records of a shard that another server now holds", "member", from)
 		r.host.dropReplica(r)
 	}
