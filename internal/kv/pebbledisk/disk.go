@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,6 +63,8 @@ type Disk struct {
 	batch    *pebble.Batch
 	// sequence is the number of the last committed batch.
 	sequence uint64
+	// isOpen is false while the database opens or closes. Pebble returns the errors of its log then.
+	isOpen atomic.Bool
 }
 
 // Open opens the disk, and creates it if it is missing.
@@ -93,10 +96,11 @@ func (d *Disk) openDatabase() error {
 	if err := os.Chmod(path, 0o700); err != nil { //nolint:gosec // A directory needs its search permission.
 		return err
 	}
-	database, err := pebble.Open(path, getPebbleOptions(d.options, d.thread))
+	database, err := pebble.Open(path, getPebbleOptions(d.options, yieldingFS{vfs.Default, d.thread, d.checkRotation}))
 	if err != nil {
 		return fmt.Errorf("open data directory %s: %w", d.options.DataDirectory, markLostFile(err))
 	}
+	d.isOpen.Store(true)
 	d.reader, d.database, d.batch = reader{database, d.options.OnFailure}, database, database.NewBatch()
 	if d.sequence, err = d.readSequence(); err != nil {
 		return errors.Join(err, d.closeDatabase())
@@ -104,14 +108,23 @@ func (d *Disk) openDatabase() error {
 	return nil
 }
 
+// checkRotation implements yieldingFS.checkRotation.
+func (d *Disk) checkRotation(err error) error {
+	if err != nil && d.isOpen.Load() {
+		logger(d.options).Fatalf("%w", err)
+	}
+	return err
+}
+
 func (d *Disk) closeDatabase() error {
+	d.isOpen.Store(false)
 	return errors.Join(d.batch.Close(), d.database.Close())
 }
 
-func getPebbleOptions(options Options, thread *sched.SyncThread) *pebble.Options {
+func getPebbleOptions(options Options, fileSystem vfs.FS) *pebble.Options {
 	result := &pebble.Options{
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		FS:                 yieldingFS{vfs.Default, thread},
+		FS:                 fileSystem,
 		Logger:             logger(options),
 		MemTableSize:       uint64(options.MemoryBytes),
 		CacheSize:          1 << 20,

@@ -1,6 +1,7 @@
 package pebbledisk
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -15,34 +16,54 @@ import (
 // page cache allocates folios as large as a write, and each later sync then goes through a whole one.
 const maxLogBufferSize = 16 << 10
 
-// yieldingFS keeps the syncs of the files that Pebble writes from delaying lookups.
+// yieldingFS keeps the syncs of the files that Pebble writes from delaying lookups. It also keeps the errors of a log rotation from
+// Pebble, whose panic cannot be recovered during a flush.
 type yieldingFS struct {
 	vfs.FS
 	thread *sched.SyncThread
+	// checkRotation returns its argument, unless that is an error of a possible rotation. It does not return then.
+	checkRotation func(error) error
 }
 
 func (f yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
-	return f.wrapFile(name, file), err
+	return f.wrapFile(name, file, err)
 }
 
 func (f yieldingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.ReuseForWrite(oldName, newName, category)
-	return f.wrapFile(newName, file), err
+	return f.wrapFile(newName, file, err)
+}
+
+func (f yieldingFS) OpenDir(name string) (vfs.File, error) {
+	file, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return directoryFile{file, f.checkRotation}, nil
 }
 
 func (f yieldingFS) Unwrap() vfs.FS { return f.FS }
 
-func (f yieldingFS) wrapFile(name string, file vfs.File) vfs.File {
-	switch {
-	case file == nil:
-		return nil
-	case strings.HasSuffix(name, ".log"):
-		return &logFile{File: file, name: name, thread: f.thread}
+func (f yieldingFS) wrapFile(name string, file vfs.File, err error) (vfs.File, error) {
+	switch isLog := strings.HasSuffix(name, ".log"); {
+	case err != nil && isLog:
+		return nil, f.checkRotation(err)
+	case err != nil:
+		return nil, err
+	case isLog:
+		return &logFile{File: file, name: name, thread: f.thread, checkRotation: f.checkRotation}, nil
 	default:
-		return yieldingFile{file}
+		return yieldingFile{file}, nil
 	}
 }
+
+type directoryFile struct {
+	vfs.File
+	checkRotation func(error) error
+}
+
+func (f directoryFile) Sync() error { return f.checkRotation(f.File.Sync()) }
 
 type yieldingFile struct{ vfs.File }
 
@@ -55,6 +76,9 @@ type logFile struct {
 	name   string
 	thread *sched.SyncThread
 	buffer []byte
+	// err is the first error of a write or a sync. After it, only a rotation calls SyncData or Close.
+	err           error
+	checkRotation func(error) error
 }
 
 func (f *logFile) Write(data []byte) (int, error) {
@@ -70,20 +94,26 @@ func (f *logFile) writeBuffer() (err error) {
 			break
 		}
 	}
-	f.buffer = f.buffer[:0]
+	f.buffer, f.err = f.buffer[:0], cmp.Or(f.err, err)
 	return err
 }
 
 func (f *logFile) SyncData() error {
+	if f.err != nil {
+		return f.checkRotation(f.err)
+	}
 	err := f.thread.AppendAndSync(f.Fd(), f.buffer)
 	if f.buffer = f.buffer[:0]; err != nil {
-		return &fs.PathError{Op: "write and sync", Path: f.name, Err: err}
+		f.err = &fs.PathError{Op: "write and sync", Path: f.name, Err: err}
 	}
-	return nil
+	return f.err
 }
 
 func (f *logFile) Sync() error { return errors.Join(f.writeBuffer(), f.File.Sync()) }
 
 func (f *logFile) SyncTo(int64) (fullSync bool, err error) { return true, f.SyncData() }
 
-func (f *logFile) Close() error { return errors.Join(f.writeBuffer(), f.File.Close()) }
+func (f *logFile) Close() error {
+	_ = f.writeBuffer() // It sets f.err.
+	return f.checkRotation(errors.Join(f.err, f.File.Close()))
+}

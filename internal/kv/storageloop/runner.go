@@ -116,7 +116,13 @@ func (r *Runner) runUntilFailure(ctx context.Context) error {
 		default:
 		}
 	}
-	go func() { finish(r.runHost(loopContext, cancel, finish)) }()
+	onFailure := func(err error) {
+		// A write that fails during the stop may block for good too.
+		if cancel(err); errors.Is(context.Cause(loopContext), errStopped) && !pebbledisk.IsCorruption(err) {
+			finish(err)
+		}
+	}
+	go func() { finish(r.runHost(loopContext, onFailure, finish)) }()
 	var err error
 	select {
 	case err = <-done:
