@@ -39,8 +39,10 @@ type Assessment struct {
 	// RecordCount is the most records that any server holds. Of these, FullCopyCount are certain
 	// to be recovered; the others need fragments from an older disk.
 	RecordCount, FullCopyCount int
-	// Stranded lists the servers that an interrupted recovery has left frozen, if a quorum of the others serves. Nothing is lost then.
+	// Stranded lists the servers that an interrupted recovery has left frozen, if it has restarted a quorum. Nothing is lost then.
 	Stranded []kv.ServerID
+	// waiting lists the servers that the interrupted recovery has restarted, if any has rebooted since and waits for Stranded.
+	waiting []kv.ServerID
 	// logSource is the server whose whole log the recovery applies, or 0.
 	logSource kv.ServerID
 }
@@ -129,6 +131,9 @@ func (g *Group) Assess(ctx context.Context) (Assessment, error) {
 		return assessment, nil
 	case !slices.ContainsFunc(memberships, func(m shard.Membership) bool { return g.hasOutgoingQuorum(ctx, &m, isLive) }):
 		return assessment, nil
+	case servingCount < kv.Quorum && g.awaitsOnlyFrozen(&statuses):
+		assessment.Stranded, assessment.waiting = frozen, assessment.Current
+		return assessment, nil
 	case servingCount < kv.Quorum:
 		return assessment, fmt.Errorf("shard %d, servers %v: %w", g.Shard, assessment.Current, ErrUndecided)
 	case len(frozen) > 0:
@@ -137,6 +142,28 @@ func (g *Group) Assess(ctx context.Context) (Assessment, error) {
 	default:
 		return assessment, fmt.Errorf("shard %d, servers %v: %w", g.Shard, assessment.Current, ErrNotNeeded)
 	}
+}
+
+// awaitsOnlyFrozen reports whether the restore check of a restarted member awaits only replicas that were frozen before that
+// restart. Those have acknowledged nothing since, and can never answer as members.
+func (g *Group) awaitsOnlyFrozen(statuses *[kv.GroupSize]storagerpc.Status) bool {
+	frozenVersions := map[kv.ServerID]kv.Index{}
+	for _, status := range statuses {
+		if replica, _ := g.findReplica(&status); replica.Phase == shard.Frozen {
+			frozenVersions[status.Server] = replica.Membership.Version
+		}
+	}
+	for _, status := range statuses {
+		replica, _ := g.findReplica(&status)
+		mayAnswer := func(server kv.ServerID) bool {
+			version, isFrozen := frozenVersions[server]
+			return !isFrozen || version+indexGap > replica.Membership.Version
+		}
+		if len(replica.AwaitedServers) > 0 && !slices.ContainsFunc(replica.AwaitedServers, mayAnswer) {
+			return true
+		}
+	}
+	return false
 }
 
 // findReplica returns zero values if the server has no replica of the shard.
@@ -169,11 +196,16 @@ func (g *Group) hasOutgoingQuorum(ctx context.Context, m *shard.Membership, isLi
 	return liveCount >= kv.Quorum
 }
 
-// thawServers lets the stranded servers rebuild.
-func (g *Group) thawServers(ctx context.Context, stranded []kv.ServerID) error {
+// thawServers ends the wait for the stranded servers, and lets them rebuild.
+func (g *Group) thawServers(ctx context.Context, stranded, waiting []kv.ServerID) error {
 	request := storagerpc.AdoptRequest{Shard: g.Shard, Group: kv.Group{Epoch: g.Epoch}}
 	for slot, target := range g.Targets {
 		request.Group.Servers[slot] = target.ID
+		if slices.Contains(waiting, target.ID) {
+			if _, err := transport.Call(ctx, g.Peer, target, storagerpc.ConfirmRecovered, g.Shard); err != nil {
+				return fmt.Errorf("let %s resume shard %d: %w", target, g.Shard, err)
+			}
+		}
 	}
 	for _, target := range g.Targets {
 		if slices.Contains(stranded, target.ID) {
@@ -194,7 +226,7 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 		return report, err
 	}
 	if report.Thawed = assessment.Stranded; len(report.Thawed) > 0 {
-		return report, g.thawServers(ctx, report.Thawed)
+		return report, g.thawServers(ctx, report.Thawed, assessment.waiting)
 	}
 	if slot := slices.IndexFunc(g.Targets[:], func(target transport.Target) bool { return target.ID == assessment.logSource }); slot >= 0 {
 		if _, err := transport.Call(ctx, g.Peer, g.Targets[slot], storagerpc.FreezeAtLogEnd, g.Shard); err != nil {

@@ -280,13 +280,23 @@ func (t *Tuning) GetWaiverDelay() time.Duration { return 2 * t.getSlowTick() }
 
 // ConfirmNotRestored ends the wait for the members that do not answer within Tuning.GetWaiverDelay, on the
 // operator's word that the machine was not restored. It returns the number of replicas that wait.
-func (h *Host) ConfirmNotRestored() (int, error) {
+func (h *Host) ConfirmNotRestored() (int, error) { return h.addWaivers(h.replicas) }
+
+// ConfirmRecovered is ConfirmNotRestored for one shard, whose recovery was interrupted before it had restarted every member.
+func (h *Host) ConfirmRecovered(shard kv.ShardID) (int, error) {
+	if r := h.findReplica(shard); r != nil {
+		return h.addWaivers([]*replica{r})
+	}
+	return 0, h.err
+}
+
+func (h *Host) addWaivers(replicas []*replica) (int, error) {
 	if h.err != nil {
 		return 0, h.err
 	}
 	h.beginCall()
 	count := 0
-	for _, r := range h.replicas {
+	for _, r := range replicas {
 		if r.restoreCheck == nil {
 			continue
 		}

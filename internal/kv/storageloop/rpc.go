@@ -35,7 +35,12 @@ func (r *Runner) Serve(peer *transport.Peer) {
 		host.Repair(request.Shard, request.Key)
 		return nil
 	})
-	transport.Handle(peer, storagerpc.ConfirmNotRestored, r.confirmNotRestored)
+	transport.Handle(peer, storagerpc.ConfirmNotRestored, func(ctx context.Context, _ struct{}) (int, error) {
+		return r.confirmReplicas(ctx, (*shard.Host).ConfirmNotRestored)
+	})
+	transport.Handle(peer, storagerpc.ConfirmRecovered, func(ctx context.Context, id kv.ShardID) (int, error) {
+		return r.confirmReplicas(ctx, func(host *shard.Host) (int, error) { return host.ConfirmRecovered(id) })
+	})
 	handleQuery(r, peer, storagerpc.Freeze, func(host *shard.Host, id kv.ShardID) (shard.FrozenState, error) { return host.Freeze(id) })
 	handleQuery(r, peer, storagerpc.FreezeAtLogEnd, (*shard.Host).FreezeAtLogEnd)
 	handleQuery(r, peer, storagerpc.ReadFrozen, func(host *shard.Host, request storagerpc.ScanRequest) (*pagemerge.Page, error) {
@@ -62,9 +67,9 @@ func handleCommand[Request any](r *Runner, peer *transport.Peer, method transpor
 	handleQuery(r, peer, method, func(host *shard.Host, request Request) (struct{}, error) { return struct{}{}, command(host, request) })
 }
 
-// confirmNotRestored returns when the confirmation takes effect.
-func (r *Runner) confirmNotRestored(ctx context.Context, _ struct{}) (int, error) {
-	replicaCount, err := call(ctx, r, (*shard.Host).ConfirmNotRestored)
+// confirmReplicas returns when the confirmation takes effect.
+func (r *Runner) confirmReplicas(ctx context.Context, confirm func(*shard.Host) (int, error)) (int, error) {
+	replicaCount, err := call(ctx, r, confirm)
 	if err == nil && replicaCount > 0 {
 		_ = timeutil.Sleep(ctx, r.options.Host.Tuning.GetWaiverDelay()) // The confirmation does not depend on the caller.
 	}

@@ -34,6 +34,8 @@ var (
 
 	// ConfirmNotRestored is shard.Host.ConfirmNotRestored.
 	ConfirmNotRestored = transport.Method[struct{}, int]{Name: "node.unrestored", Roles: operators}
+	// ConfirmRecovered is shard.Host.ConfirmRecovered. Earlier builds lack it.
+	ConfirmRecovered = transport.Method[kv.ShardID, int]{Name: "node.recovered", Roles: operators}
 	// Freeze is shard.Host.Freeze.
 	Freeze = transport.Method[kv.ShardID, shard.FrozenState]{Name: "node.freeze", Roles: operators}
 	// FreezeAtLogEnd is shard.Host.FreezeAtLogEnd. The release of kv.Format2 lacks it.
