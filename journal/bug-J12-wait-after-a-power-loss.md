@@ -3,6 +3,7 @@
 **Found by** the review of this journal, and reproduced by the independent check of suspected faults. It is not fixed.
 
 **How it shows.** All five servers lose power, and four return. Their shards answer SERVFAIL until the fifth returns or an operator runs `node confirm`.
+A fifth server that is still rebuilding a lost disk counts as absent.
 
 **Cause.** The [restore check](restore-check.md) needs the answers of all four other members, or a commit without the waiting one.
 

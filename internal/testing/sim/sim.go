@@ -19,6 +19,8 @@ import (
 const (
 	// The shares of the seeds that use the DNS layers, large values, and a phase with 2 domains down.
 	zoneWorkloadRate, largeValueRate, degradedPhaseRate = 0.27, 0.01, 0.3
+	// operationPhaseRate is the share of the seeds that end with an interrupted operation.
+	operationPhaseRate = 0.5
 	// answerWorkloadShare is the share of the seeds with the DNS layers that compare whole responses.
 	answerWorkloadShare = 0.25
 	// progressTimeout is the virtual time in which a cluster with a quorum must serve a probe.
@@ -102,12 +104,15 @@ func (s *simulation) requireProgress(phase string, attempt func(*world.FrontEnd)
 		isDone = true
 	})
 	if !s.RunUntil(progressTimeout, func() bool { return isDone }) {
-		var shards string
-		for _, id := range s.Shards {
-			shards += fmt.Sprintf("\n shard %d:%s", id, s.DescribeShard(id))
-		}
-		s.Fail(fmt.Errorf("%w: %s does not finish in %v%s", world.ErrLiveness, phase, progressTimeout, shards))
+		s.Fail(fmt.Errorf("%w: %s does not finish in %v%s", world.ErrLiveness, phase, progressTimeout, s.describeShards()))
 	}
+}
+
+func (s *simulation) describeShards() (text string) {
+	for _, id := range s.Shards {
+		text += fmt.Sprintf("\n shard %d:%s", id, s.DescribeShard(id))
+	}
+	return text
 }
 
 func (s *simulation) startClients(f *world.FrontEnd) {
@@ -198,6 +203,10 @@ func (s *simulation) finish() {
 	}
 	s.requireProgress("service after the faults", s.workload.Probe)
 	s.CheckDurability()
+	if s.Err() == nil && s.DrawChance(operationPhaseRate) {
+		s.runOperationPhase()
+		s.CheckDurability()
+	}
 	s.Close()
 	if s.Err() == nil {
 		s.Fail(s.workload.Check())

@@ -28,6 +28,7 @@ var requiredEvents = []string{
 	"pinned scans", "committed transactions", "completed zone change", "completed export", "transaction records in exports",
 	"sealed serials", "full transfers", "transferred deltas",
 	"probes with 2 domains down", "quiescent clusters", "durability checks",
+	move, drain, replacement, reinstallation, "faults during an operation",
 }
 
 func TestQuickSeeds(t *testing.T) {

@@ -47,8 +47,11 @@ func (w *World) AwaitConvergence() {
 
 // confirmServersAwaitingLostDisks is the operator, who ends the one wait that a healed cluster cannot
 // end: a shard has no leader, and a rebooted member waits, directly or through another, only for servers that
-// started without their Raft IDs.
+// started without their Raft IDs. A cluster that has lost no disk gets no help.
 func (w *World) confirmServersAwaitingLostDisks() {
+	if w.IsOperatorAbsent || !slices.ContainsFunc(w.Servers, func(server *Server) bool { return server.wasRestored }) {
+		return
+	}
 	for _, id := range w.Shards {
 		if slices.ContainsFunc(w.Servers, func(server *Server) bool { status, _ := server.GetStatus(id); return status.Leading }) {
 			continue

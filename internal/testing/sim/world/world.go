@@ -80,6 +80,8 @@ type World struct {
 	Counts map[string]uint64
 	// OnPeerPayload, unless nil, sees each payload that a server sends to another.
 	OnPeerPayload func(payload []byte)
+	// IsOperatorAbsent keeps AwaitConvergence from confirming or restarting a server.
+	IsOperatorAbsent bool
 
 	err        error
 	eventCount int
