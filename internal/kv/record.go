@@ -81,7 +81,7 @@ const (
 	TagChildCount ValueTag = 7
 	// TagMirror marks the copy of a stripe or page that lies in another shard (package mirror). It needs Format3.
 	TagMirror ValueTag = 17
-	// TagUseCount marks the count behind the version of a name without a stripe (package update). It needs Format3.
+	// TagUseCount marks the count behind the version of a name without a stripe, and the lists of such names (package update). It needs Format3.
 	TagUseCount ValueTag = 18
 )
 

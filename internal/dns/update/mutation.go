@@ -34,6 +34,8 @@ const (
 	MutationSerial
 	// mutationRenew has the leader evaluate Value, a result of zone.Layout.EncodeRenewal. It needs kv.Format3.
 	mutationRenew
+	// mutationRecordUse is a MutationCheck that also has the leader list the name in Value (used_names.go). It needs kv.Format3.
+	mutationRecordUse
 )
 
 // Mutation is the part of a Transaction that concerns one key. An empty Expected stands for an absent
@@ -65,10 +67,13 @@ func (m *Mutation) encodeWithoutVersion() ([]byte, error) {
 	if m.Kind == mutationRenew {
 		return slices.Concat([]byte{operationRenew}, m.Value), nil
 	}
+	digest := sha256.Sum256(m.Expected)
+	if m.Kind == mutationRecordUse {
+		return slices.Concat([]byte{operationCheck}, digest[:], []byte{byte(kv.TagUseCount)}, m.Value), nil
+	}
 	if !isStorable(m.Value) {
 		return nil, fmt.Errorf("key %s: a value of %d bytes is a lock, has a hint or exceeds %d bytes", m.Key, len(m.Value), zone.MaxStripeSize)
 	}
-	digest := sha256.Sum256(m.Expected)
 	switch m.Kind {
 	case MutationSwap:
 		return slices.Concat([]byte{operationSwap}, digest[:], m.Value), nil
@@ -85,7 +90,9 @@ func (m *Mutation) encodeWithoutVersion() ([]byte, error) {
 	}
 }
 
-func (m *Mutation) isExclusive() bool { return m.Kind != MutationCheck && m.Kind != mutationReserve }
+func (m *Mutation) isExclusive() bool {
+	return m.Kind != MutationCheck && m.Kind != mutationReserve && m.Kind != mutationRecordUse
+}
 
 func isStorable(value []byte) bool {
 	primary, _ := mirror.Decode(value)
@@ -130,6 +137,9 @@ func evaluateMutation(entry kv.Entry, value []byte, version kv.Index, mutation [
 		}
 		if data = data[sha256.Size:]; kind == operationSplit {
 			data = zone.CopyWithReceiptExpiry(data, entry.GetLastReceiptExpiry())
+		}
+		if kind == operationCheck && len(data) > 1 && kv.ValueTag(data[0]) == kv.TagUseCount && zone.MeasureName(data[1:]) == len(data)-1 {
+			recordUsedName(entry, getSiblingKey(entry.GetKey()), data[1:])
 		}
 		return kv.Evaluation{Changed: kind != operationCheck && !bytes.Equal(value, data), Value: data}
 	default:

@@ -45,11 +45,3 @@ func TestKnownBugN18FailedUpdateOutdatesAVersion(t *testing.T) {
 	result, _ := front.Execute(t.Context(), Request{Update: parseUpdate(t, setText("3", "a")...), Credential: front.credential, Conditions: conditions})
 	require.NoError(t, result.Err)
 }
-
-// The first update is retried after an import has replaced the zone by one without its name.
-func TestKnownBugN113RetryOfACreationAppliesTwice(t *testing.T) {
-	f := newFixture(t)
-	require.Equal(t, dns.RcodeSuccess, f.executeIfAbsent(f.startFrontEnd(), "new", 0, setText("1", "new")...))
-	f.importZone()
-	require.Equal(t, dns.RcodeNXRrset, f.executeIfAbsent(f.startFrontEnd(), "new", 0, setText("1", "new")...))
-}

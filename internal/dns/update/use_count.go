@@ -163,7 +163,20 @@ func evaluateCountUse(entry kv.Entry, value []byte, version kv.Index, mutation [
 	if evaluation.Changed {
 		entry.Put(key, encodeUseCount(expected+1))
 	}
+	if evaluation.Changed && expected == 0 {
+		for _, name := range zone.ListVersionedNames(getZoneOperation(mutation[useCountHeaderSize:])) {
+			recordUsedName(entry, key, name)
+		}
+	}
 	return evaluation
+}
+
+// getZoneOperation returns the zone.Operation.Data in a result of plan.encodeOperation.
+func getZoneOperation(mutation []byte) []byte {
+	if _, isCounted := findCounterKey(mutation); isCounted {
+		return mutation[countedHeaderSize:]
+	}
+	return mutation[1:]
 }
 
 // compareUseCounts returns the mutations that increment the use counts of the request's conditions, or the failure of one.
@@ -183,6 +196,9 @@ func (e *execution) compareUseCounts(ctx context.Context, routed *plan) (increme
 		increments = append(increments, Mutation{
 			Key: count.key, Kind: MutationSwap, Expected: encodeUseCount(count.stored), Value: encodeUseCount(count.stored + 1),
 		})
+		if count.total == 0 {
+			increments = append(increments, Mutation{Key: getSiblingKey(count.key), Kind: mutationRecordUse, Value: names[index]})
+		}
 	}
 	return increments, err
 }

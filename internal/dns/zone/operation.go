@@ -138,3 +138,14 @@ func GetOperationStripe(data []byte) []byte {
 	operation, _ := decodeOperation(data)
 	return operation.stripe
 }
+
+// ListVersionedNames returns the names of the VersionEquals prerequisites in an Operation.Data.
+func ListVersionedNames(data []byte) (names [][]byte) {
+	operation, _ := decodeOperation(data)
+	for _, prerequisite := range operation.prerequisites {
+		if prerequisite.Kind == VersionEquals {
+			names = append(names, prerequisite.Name)
+		}
+	}
+	return names
+}

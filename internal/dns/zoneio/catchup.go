@@ -96,6 +96,9 @@ func (c *follower) catchUp(ctx context.Context) error {
 		if err := c.applyDeltas(ctx); err != nil {
 			return err
 		}
+		if err := c.copyUseCounts(ctx, nil); err != nil {
+			return err
+		}
 		duration = time.Since(start)
 	}
 	freezesSerial := c.Catalog.GetState().GetFormat() >= kv.Format3
@@ -107,7 +110,11 @@ func (c *follower) catchUp(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.applyLastDeltas(ctx, !freezesSerial && c.GetLog().MayRaiseSerial(ctx, c.replaced.ID))
+	// The two steps run concurrently, because updates wait for them.
+	copyResult := make(chan error, 1)
+	go func() { copyResult <- c.copyUseCounts(ctx, nil) }()
+	err := c.applyLastDeltas(ctx, !freezesSerial && c.GetLog().MayRaiseSerial(ctx, c.replaced.ID))
+	return cmp.Or(<-copyResult, err)
 }
 
 // applyLastDeltas makes the copy equal the frozen zone, with the next serial. skipsSerial leaves that one to the frozen zone.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
+	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -149,6 +150,8 @@ type importJob struct {
 	startSerial uint32
 	// startedAt is set if isFollowing is.
 	startedAt time.Time
+	// useCounts is nil if the staged zone takes no use counts from replaced.
+	useCounts *update.UseCountCopier
 }
 
 func (j *importJob) run(ctx context.Context, source Source) (Summary, error) {
@@ -328,7 +331,9 @@ func (j *importJob) storeZone(ctx context.Context, content *zonefile.Zone) (err 
 			}
 		}
 		j.counters.loadedStripes.Store(0)
-		err = loadStripes(ctx, j.Store, j.Catalog.GetState(), j.staged.ID, content, &j.counters)
+		if err = loadStripes(ctx, j.Store, j.Catalog.GetState(), j.staged.ID, content, &j.counters); err == nil {
+			err = j.loadUseCounts(ctx, content)
+		}
 	}
 	if err != nil {
 		return err
