@@ -175,6 +175,21 @@ func TestLargeFloodOfUnknownNamesIsNotPassedOnToTheMembers(t *testing.T) {
 	})
 }
 
+func TestBreakerClosesAfterAFloodAlthoughMostOtherNamesAreUnknown(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {
+		ordinary.networkCount, ordinary.absentShare = 1, 0.9
+		m.run(5 * time.Second)
+		m.addStream(stream{rate: m.drawBetween(3, 8) * capacity, firstNetwork: carriers, networkCount: 1, absentShare: 1})
+		m.run(11 * time.Second)
+		require.Positive(t, m.gate.policy.state.MinNameLevel.Load(), "the breaker is open")
+		m.streams = m.streams[:1]
+		m.run(2 * time.Second)
+		m.startCounting()
+		m.run(3 * time.Second)
+		require.Equal(t, ordinary.sentCount, ordinary.timelyCount)
+	})
+}
+
 // The queries of a block list, or for a wildcard at the apex, are unknown names.
 func TestSmallExcessOfUnknownNamesKeepsTheGoodput(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, m *model, ordinary *stream) {

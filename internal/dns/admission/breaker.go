@@ -14,16 +14,19 @@ const (
 type breaker struct {
 	// openTime grows fourfold each time that the flood outlasts it, so one stall of the process opens the breaker only briefly.
 	openTime, closesAt time.Duration
+	// floodRate is the refused names per second that opened the breaker. An open breaker also refuses the unknown names
+	// of ordinary resolvers, so only a fall of that rate shows the end of the flood if most of their names are unknown.
+	floodRate float64
 }
 
-// update takes the counts of the tick that ends at now, and reports whether the breaker is open in the next one.
-func (b *breaker) update(queryCount, refusedNameCount int, now time.Duration) (isOpen bool) {
-	switch {
-	case 2*refusedNameCount <= queryCount:
+// update takes the counts of the tick that lasted from start to now, and reports whether the breaker is open in the next one.
+func (b *breaker) update(counts queryCounts, start, now time.Duration) (isOpen bool) {
+	switch refusedRate := float64(counts.refusedNames) / (now - start).Seconds(); {
+	case 2*counts.refusedNames <= counts.total, b.closesAt != 0 && 2*refusedRate < b.floodRate:
 		*b = breaker{}
 	case b.closesAt == 0:
 		b.openTime = min(4*max(b.openTime, tick), maxOpenTime)
-		b.closesAt = now + b.openTime
+		b.closesAt, b.floodRate = now+b.openTime, refusedRate
 	case now >= b.closesAt:
 		b.closesAt = 0
 	}

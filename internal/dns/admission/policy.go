@@ -176,7 +176,7 @@ func (p *Policy) endTick(now time.Duration) {
 		p.state.advanceClock()
 	}
 	var minNameLevel Level
-	if p.breaker.update(p.counts.total, p.counts.refusedNames, now) {
+	if p.breaker.update(p.counts, p.tickStart, now) {
 		minNameLevel = openNameLevel
 	}
 	p.state.MinNameLevel.Store(int64(minNameLevel))
