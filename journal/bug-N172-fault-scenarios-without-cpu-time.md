@@ -17,7 +17,7 @@ cluster starts while the simulator's tests use every core. No test's load, limit
 The other two tests passed alone on one core, but failed with syncs of 300 ms, which make updates as slow as they were in CI. That showed three faults of
 the product: N170, N171 and N180. With those fixes each passed 8 of 8 such runs, and `make test-slow-disk` now runs them that way.
 
-**What remains.** The first test passes with syncs of 80 ms, as CI runs it, and fails from 150 ms. At format 2 a serial waits for every transaction that
-holds a lock, so a full transfer then misses the client's timeout of 5 s. That is [N214](bug-N214-transfer-waits-for-lock-holders.md).
+The first test passed with syncs of 80 ms, as CI runs it, and failed from 150 ms. At format 2 a serial waited for every transaction that
+held a lock, so a full transfer then missed the client's timeout of 5 s. That was [N214](bug-N214-transfer-waits-for-lock-holders.md).
 
 **Cost.** The suite takes longer.

@@ -152,7 +152,12 @@ func (l *Log) waitUntilSealed(ctx context.Context, id kv.ZoneID, poll *poller) e
 	if err != nil {
 		return err
 	}
-	awaited, batchCount := first.unpublished, first.head.BatchCount
+	isUncommitted, err := l.getJournals().ReadUncommitted(ctx, first.unpublished)
+	if err != nil {
+		return err
+	}
+	awaited := slices.DeleteFunc(first.unpublished, func(event journal.Event) bool { return isUncommitted[event.Transaction] })
+	batchCount := first.head.BatchCount
 	for state := first; ; {
 		if state.cursor.Generation != first.cursor.Generation {
 			return ErrNotSealed

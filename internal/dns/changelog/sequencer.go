@@ -234,7 +234,11 @@ func (s *Sequencer) publishNewEvents(ctx context.Context) error {
 	if s.prefetched = nil; err != nil {
 		return s.handleReadError(ctx, s.cursor, err)
 	}
-	published, held := journal.Select(reading.Events, reading.PreviousEnds)
+	isUncommitted, err := s.log.getJournals().ReadUncommitted(ctx, reading.Events)
+	if err != nil {
+		return err
+	}
+	published, held := journal.Select(reading.Events, reading.PreviousEnds, isUncommitted)
 	round, storeRound := s.cursor, func() error { return nil }
 	cut := round.To.Extend(published, held)
 	// A cut cannot list the events that a held summary stands for.

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/stripedns/stripedns/internal/kv"
@@ -130,10 +131,16 @@ func (u *unit) isComplete() bool {
 //     is not later. That transaction may have been acknowledged before the unit began.
 //
 // Rule 2 also keeps the order of the changes of one key, because the later unit commits after the change of the earlier one.
-func Select(events []Event, previousEnds []uint64) (published, held []Event) {
+//
+// isUncommitted is the result of a ReadUncommitted that began after the pass. Those transactions commit after every unit that
+// is complete in events, so they wait without holding another.
+func Select(events []Event, previousEnds []uint64, isUncommitted map[kv.RequestID]bool) (published, held []Event) {
 	units := groupUnits(events, previousEnds)
 	horizons := map[kv.ZoneID]Instant{}
-	for _, current := range units {
+	for index, current := range units {
+		if isUncommitted[events[index].Transaction] {
+			current.instant = noInstant
+		}
 		if !current.isComplete() {
 			horizons[current.zone] = min(current.instant, cmp.Or(horizons[current.zone], noInstant))
 		}
@@ -146,6 +153,22 @@ func Select(events []Event, previousEnds []uint64) (published, held []Event) {
 		}
 	}
 	return published, held
+}
+
+// ReadUncommitted returns some transactions of kv.Format2 among events, which are sorted by CompareEvents, that had not committed
+// before the call. Their journals do not show that, so it reads the status record of each that has an open lock and no change.
+func (j Journals) ReadUncommitted(ctx context.Context, events []Event) (map[kv.RequestID]bool, error) {
+	if !slices.ContainsFunc(events, func(event Event) bool { return event.Kind == Lock }) {
+		return nil, nil
+	}
+	var ids []kv.RequestID
+	isListed := map[*unit]bool{}
+	for index, current := range groupUnits(events, nil) {
+		if current.locks != nil && !current.locks.hasChanges && !current.isComplete() && !isListed[current] && len(ids) < readBatchSize {
+			ids, isListed[current] = append(ids, events[index].Transaction), true
+		}
+	}
+	return transaction.ReadUncommitted(ctx, j.Store, ids)
 }
 
 // AreComplete reports whether events, which are sorted by CompareEvents, have every change of each transaction among them.

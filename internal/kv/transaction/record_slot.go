@@ -83,6 +83,27 @@ func JournalsCommit(id kv.RequestID) bool { return isReusedSuffix(binary.BigEndi
 
 // ReadFinished reports, for each of some committed transactions, whether all its releases are acknowledged.
 func ReadFinished(ctx context.Context, store kv.Store, ids []kv.RequestID) (isFinished []bool, _ error) {
+	phases, err := readJournaledPhases(ctx, store, ids)
+	for _, current := range phases {
+		isFinished = append(isFinished, current == phaseDeleted)
+	}
+	return isFinished, err
+}
+
+// ReadUncommitted returns those of the transactions that are certain not to have committed before the call.
+func ReadUncommitted(ctx context.Context, store kv.Store, ids []kv.RequestID) (map[kv.RequestID]bool, error) {
+	phases, err := readJournaledPhases(ctx, store, ids)
+	isUncommitted := map[kv.RequestID]bool{}
+	for index, current := range phases {
+		if current == phasePending || current == phaseAborted {
+			isUncommitted[ids[index]] = true
+		}
+	}
+	return isUncommitted, err
+}
+
+// readJournaledPhases takes results of Owner.getJournalID.
+func readJournaledPhases(ctx context.Context, store kv.Store, ids []kv.RequestID) (phases []phase, _ error) {
 	if len(ids) == 0 {
 		return nil, nil
 	}
@@ -96,10 +117,13 @@ func ReadFinished(ctx context.Context, store kv.Store, ids []kv.RequestID) (isFi
 		return nil, fmt.Errorf("read transaction status: %w", err)
 	}
 	for index, result := range results {
-		view, err := viewParticipant(result.Value)
-		isFinished = append(isFinished, err != nil || new(view.getOwner()).getJournalID() != ids[index])
+		current := phaseDeleted
+		if view, err := viewParticipant(result.Value); err == nil && new(view.getOwner()).getJournalID() == ids[index] {
+			current = view.getPhase()
+		}
+		phases = append(phases, current)
 	}
-	return isFinished, nil
+	return phases, nil
 }
 
 // GetUnusedRecordKey returns a key in the shard of recordKey that no participant record has.

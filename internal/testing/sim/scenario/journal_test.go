@@ -275,12 +275,12 @@ func expectOrderOfPrerequisite(t *testing.T, format kv.Format) {
 	c, host, domain := newSkewedClusterAtFormat(t, format)
 	c.SetText("old", c.FindLabel(3))()
 	c.RunRounds(1)
-	finishBlocker, finishHost := c.SetText("blocker", host, c.FindLabel(4)), func() {}
+	// Until the registration has ended, the blocker keeps a lock, and so holds the serial of the last round.
+	finishBlocker, finishHost := c.SetText("blocker", host, c.FindLabel(4), c.FindLabel(3)), func() {}
 	store, writeCount := c.Memory.NewView(), 0
 	store.WriteHook = func(kv.Write) kvtest.Fault {
 		// The third write repeats the blocked lock.
 		if writeCount++; writeCount == 3 {
-			finishBlocker()
 			c.RunRounds(1)
 			finishHost = c.SetText("host", host, c.FindLabel(4))
 		}
@@ -289,11 +289,12 @@ func expectOrderOfPrerequisite(t *testing.T, format kv.Format) {
 	younger := update.NewCoordinator(store, c.Catalog, update.Options{Now: func() time.Time { return time.Now().Add(time.Minute) }})
 	result, cleanup := younger.Execute(t.Context(), c.NewRequest("yxrrset "+host+" TXT host", "add "+domain+" 60 TXT registered"))
 	require.NoError(t, errors.Join(result.Err, cleanup(t.Context())))
+	finishBlocker()
 	c.RunRounds(3)
-	expectTransfer(t, c, "blocker blocker old old")
+	expectTransfer(t, c, "blocker blocker blocker old")
 	finishHost()
 	c.RunRounds(3)
-	expectTransfer(t, c, "host host old old registered")
+	expectTransfer(t, c, "blocker host host old registered")
 }
 
 // A transaction waits for one of its keys, whose holder then finishes. It keeps its other lock meanwhile.
