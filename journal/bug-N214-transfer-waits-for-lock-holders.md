@@ -18,7 +18,7 @@ In virtual time, with writes of 500 ms, a transaction on unrelated names gave th
 | Holds its locks for 4 s more | The timeout of 8 s | 1.6 s |
 
 **Fix.** After each pass over the journals, the sequencer reads the status record of every transaction of format 2 that has an open lock and no change. One that is pending or aborted
-holds only its own events in that round. A transfer reads the same records, and does not wait for those transactions. The timeout in the table became 2.6 s, and the fault test passed its one run at 200 ms.
+holds only its own events in that round. A transfer reads the same records, and does not wait for those transactions. The timeout in the table became 2.6 s, and the fault test passed 2 of 2 runs at 200 ms.
 
 The order of the serials is kept, because the status is read after the events. Every update that is complete in them has committed before that read, and a pending transaction commits after it.
 The next round reads the status again, and a committed transaction holds later updates as before. So does one without a status record, which may have finished. Nothing stored changes.
