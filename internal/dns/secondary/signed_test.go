@@ -70,3 +70,31 @@ func TestOnlyACutExcusesAMissingSignature(t *testing.T) {
 		require.ErrorIs(t, f.tryRefresh(&followedZone{}), expected, flagged)
 	}
 }
+
+// Knot DNS leaves the NSEC record of a name that becomes occluded, and its signature.
+func TestSignatureOfAnOccludedNameIsIgnored(t *testing.T) {
+	for flagged, expected := range map[string]error{"*.test. 60 TXT wildcard": dnssec.ErrBogus, "test. 60 DNAME other.": nil} {
+		f := newFixture(t)
+		sign, others := newSigner(t)
+		first, second := sign(makeSOA(1, 600)), sign(makeSOA(2, 600))
+		address := sign(parseRecord("www.test. 60 A 192.0.2.1"))
+		f.followWithRecords(startScriptedPrimary(t, 600, map[uint16][]dns.RR{
+			dns.TypeIXFR: slices.Concat(second[:1], first, address[1:], second, second[:1]),
+		}), slices.Concat(first, others, address, sign(parseRecord(flagged), parseRecord("www.test. 60 TXT kept"))))
+		require.ErrorIs(t, f.tryRefresh(&followedZone{}), expected, flagged)
+	}
+}
+
+func TestSignatureOfAnOccludedNameMayOutliveItsKey(t *testing.T) {
+	for flagged, expected := range map[string]error{"*.test. 60 TXT wildcard": dnssec.ErrBogus, "test. 60 DNAME other.": nil} {
+		f := newFixture(t)
+		signOld, oldOthers := newSigner(t)
+		signNew, newOthers := newSigner(t)
+		first := slices.Concat(signOld(makeSOA(1, 600), parseRecord(flagged)), oldOthers)
+		second := slices.Concat(signNew(makeSOA(2, 600), parseRecord(flagged)), newOthers)
+		f.followWithRecords(startScriptedPrimary(t, 600, map[uint16][]dns.RR{
+			dns.TypeIXFR: slices.Concat(second[:1], first, second, second[:1]),
+		}), slices.Concat(first, signOld(parseRecord("www.test. 60 TXT kept"))))
+		require.ErrorIs(t, f.tryRefresh(&followedZone{}), expected, flagged)
+	}
+}

@@ -78,14 +78,7 @@ func (c *Cluster) VerifyChanges(ctx context.Context, layout *zone.Layout, change
 			}
 			oldRecords = nil
 		}
-		if len(newRecords) > 0 && !slices.ContainsFunc(newRecords, isSignature) {
-			if isHidden, err := cuts.isHidden(ctx, change.Name); err != nil {
-				return err
-			} else if isHidden {
-				continue
-			}
-		}
-		if err := verifier.VerifyStripe(newRecords, oldRecords); err != nil {
+		if err := cuts.verifyStripe(ctx, verifier, layout, change.Name, newRecords, oldRecords); err != nil {
 			return err
 		}
 	}
@@ -93,9 +86,19 @@ func (c *Cluster) VerifyChanges(ctx context.Context, layout *zone.Layout, change
 		return nil
 	}
 	return c.ScanRecords(ctx, layout.Apex, func(records []zone.Record) error {
-		return verifier.VerifyKeyTags(slices.DeleteFunc(slices.Clone(records), func(record zone.Record) bool {
-			return isChanged[string(record.Name)]
-		}))
+		for len(records) > 0 {
+			name, count := records[0].Name, 1
+			for count < len(records) && bytes.Equal(records[count].Name, name) {
+				count++
+			}
+			if !isChanged[string(name)] && verifier.VerifyKeyTags(records[:count]) != nil {
+				if err := cuts.verifyStoredStripe(ctx, verifier, name); err != nil {
+					return err
+				}
+			}
+			records = records[count:]
+		}
+		return nil
 	})
 }
 
@@ -108,16 +111,54 @@ type cutFinder struct {
 	isCut map[string]bool
 }
 
-// isHidden reports whether stripe lies below one of them, where nothing is signed.
-func (f *cutFinder) isHidden(ctx context.Context, stripe []byte) (_ bool, err error) {
-	route := f.layout.Route(stripe)
+// verifyStripe is dnssec.Verifier.VerifyStripe, except that it accepts a hidden stripe as dnssec.VerifyZone does. A signer
+// may leave some signatures there. layout knows the route of stripe.
+func (f *cutFinder) verifyStripe(
+	ctx context.Context, verifier *dnssec.Verifier, layout *zone.Layout, stripe []byte, records, verified []zone.Record,
+) error {
+	cause := verifier.VerifyStripe(records, verified)
+	if cause == nil || slices.ContainsFunc(records, func(record zone.Record) bool { return record.Type == dns.TypeNSEC3 }) {
+		return cause
+	}
+	if isHidden, err := f.isHidden(ctx, layout.Route(stripe)); err != nil || isHidden {
+		return err
+	}
+	return cause
+}
+
+// verifyStoredStripe reads the stripe of name for verifyStripe.
+func (f *cutFinder) verifyStoredStripe(ctx context.Context, verifier *dnssec.Verifier, name []byte) error {
+	served, err := f.findServed(f.Catalog.GetState())
+	if err != nil {
+		return err
+	}
+	routed, err := update.ReadRouted(ctx, f.Store, f.Catalog, served, name)
+	if err != nil {
+		return err
+	}
+	records, err := zone.ListRecords(routed.GetResult(name).Value, f.layout.Apex)
+	if err != nil {
+		return err
+	}
+	return f.verifyStripe(ctx, verifier, routed.Layout, routed.Layout.Route(name).Stripe, records, nil)
+}
+
+func (f *cutFinder) findServed(state *catalog.State) (*catalog.Zone, error) {
+	if served := state.FindZone(catalog.Name(f.layout.Apex)); served != nil {
+		return served, nil
+	}
+	return nil, fmt.Errorf("zone %s %w", zone.FormatName(f.layout.Apex), catalog.ErrNotFound)
+}
+
+// isHidden reports whether the stripe of route lies below a zone cut or a DNAME record.
+func (f *cutFinder) isHidden(ctx context.Context, route zone.Route) (_ bool, err error) {
 	for _, anchor := range route.AppendFlagged(nil) {
 		if _, isKnown := f.isCut[string(anchor)]; !isKnown {
 			if f.isCut[string(anchor)], err = f.readIsCut(ctx, anchor); err != nil {
 				return false, err
 			}
 		}
-		if f.isCut[string(anchor)] && len(anchor) < len(stripe) {
+		if f.isCut[string(anchor)] && len(anchor) < len(route.Stripe) {
 			return true, nil
 		}
 	}
@@ -130,8 +171,8 @@ func (f *cutFinder) readIsCut(ctx context.Context, anchor []byte) (bool, error) 
 	state := f.Catalog.GetState()
 	if index := slices.IndexFunc(f.changes, func(change zone.ValueChange) bool { return bytes.Equal(change.Name, anchor) }); index >= 0 {
 		stored.Value = f.changes[index].New
-	} else if served := state.FindZone(catalog.Name(f.layout.Apex)); served == nil {
-		return false, fmt.Errorf("zone %s %w", zone.FormatName(f.layout.Apex), catalog.ErrNotFound)
+	} else if served, err := f.findServed(state); err != nil {
+		return false, err
 	} else if stored, err = update.ReadStripe(ctx, f.Store, state.MakeKey(served.ID, anchor)); err != nil {
 		return false, err
 	}
@@ -140,5 +181,3 @@ func (f *cutFinder) readIsCut(ctx context.Context, anchor []byte) (bool, error) 
 		return bytes.Equal(record.Name, anchor) && (record.Type == dns.TypeDNAME || record.Type == dns.TypeNS && len(anchor) > len(f.layout.Apex))
 	}), err
 }
-
-func isSignature(record zone.Record) bool { return record.Type == dns.TypeRRSIG }
