@@ -42,6 +42,9 @@ type Options struct {
 	// FindReplaced, if set, is called once the zone's name is known. It returns the SOA record of the
 	// zone that this one replaces, or nil; the served serial continues above it. An error ends the reading.
 	FindReplaced func(apex []byte) (*zone.SOA, error)
+	// ReadsDuringFindReplaced makes ReadRecords call FindReplaced in another goroutine, for a source that must be read
+	// without a pause. It returns only after that call, whose error precedes any other.
+	ReadsDuringFindReplaced bool
 	// IgnoresSignatures, if set, is called after FindReplaced. If it returns true, the zone is compiled as an
 	// unsigned one, because the caller replaces its DNSSEC records.
 	IgnoresSignatures func() bool
@@ -99,29 +102,45 @@ func Read(ctx context.Context, reader io.Reader, options Options) (*Zone, error)
 // ReadRecords is ReadFile for a sequence of records. It retains none of them.
 func ReadRecords(ctx context.Context, records iter.Seq2[zone.Record, error], options Options) (*Zone, error) {
 	return buildZone(ctx, options, func(b *builder) error {
-		var writer *partitionWriter
-		at := position(0)
-		for record, err := range records {
-			if at++; err == nil && at == 1 {
-				err = b.setApex(dnswire.AppendLower(nil, record.Name))
-				writer = b.records.newWriter()
-			}
-			if err == nil {
-				err = b.addRecord(ctx, writer, &record, at)
-			}
-			if err != nil {
-				return err
-			}
+		if !options.ReadsDuringFindReplaced {
+			return b.readRecords(ctx, records, b.findReplaced)
 		}
-		if writer == nil {
+		group, ctx := errgroup.WithContext(ctx)
+		err := b.readRecords(ctx, records, func() error {
+			group.Go(b.findReplaced)
 			return nil
-		}
-		return writer.flush(ctx)
+		})
+		return cmp.Or(group.Wait(), err)
 	})
 }
 
+// readRecords calls onApex once the zone's name is known.
+func (b *builder) readRecords(ctx context.Context, records iter.Seq2[zone.Record, error], onApex func() error) error {
+	var writer *partitionWriter
+	at := position(0)
+	for record, err := range records {
+		if at++; err == nil && at == 1 {
+			err = b.startPartition(dnswire.AppendLower(nil, record.Name), onApex)
+			writer = b.records.newWriter()
+		}
+		if err == nil {
+			err = b.addRecord(ctx, writer, &record, at)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if writer == nil {
+		return nil
+	}
+	return writer.flush(ctx)
+}
+
 // setApex takes the name that the content implies, which may be nil.
-func (b *builder) setApex(apex []byte) (err error) {
+func (b *builder) setApex(apex []byte) error { return b.startPartition(apex, b.findReplaced) }
+
+// startPartition is setApex with onApex in place of findReplaced.
+func (b *builder) startPartition(apex []byte, onApex func() error) error {
 	if b.options.Origin != nil {
 		apex = b.options.Origin
 	}
@@ -130,8 +149,12 @@ func (b *builder) setApex(apex []byte) (err error) {
 	}
 	b.result.Layout.Apex = apex
 	b.records = b.newPartition(zone.Layout{Apex: apex})
+	return onApex()
+}
+
+func (b *builder) findReplaced() (err error) {
 	if b.options.FindReplaced != nil {
-		b.replacedSOA, err = b.options.FindReplaced(apex)
+		b.replacedSOA, err = b.options.FindReplaced(b.result.Layout.Apex)
 	}
 	return err
 }

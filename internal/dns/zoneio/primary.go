@@ -16,6 +16,8 @@ func FromPrimary(primaries ...xfrclient.Server) Source {
 		if options.Origin == nil {
 			return nil, errors.New("a transfer needs the zone's name as origin")
 		}
+		// A freeze takes many round trips, and Knot DNS closes a connection that is not read for 500 ms.
+		options.ReadsDuringFindReplaced = true
 		var failures []error
 		for _, primary := range primaries {
 			var transferErr error
@@ -32,7 +34,7 @@ func FromPrimary(primaries ...xfrclient.Server) Source {
 					yield(zone.Record{}, transferErr)
 				}
 			}, options)
-			if transferErr == nil || ctx.Err() != nil {
+			if transferErr == nil || !errors.Is(err, transferErr) || ctx.Err() != nil {
 				return content, err
 			}
 			failures = append(failures, err)

@@ -2,6 +2,8 @@ package zoneio
 
 import (
 	"encoding/base64"
+	"errors"
+	"math"
 	"net"
 	"strings"
 	"testing"
@@ -11,6 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/dns/xfrclient"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/dns/zonefile"
+	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
 var primarySecret = []byte("secret of the test primary")
@@ -84,4 +89,40 @@ func TestImportTriesTheNextPrimary(t *testing.T) {
 	_, err := f.Import(t.Context(), FromPrimary(xfrclient.Server{Address: failing}, xfrclient.Server{Address: working}), Options{Origin: apex})
 	require.NoError(t, err)
 	f.expectExport(`test. 5, b "complete"`)
+}
+
+// A primary closes a connection that is not read, Knot DNS after 500 ms.
+func TestTransferIsReadDuringTheFreeze(t *testing.T) {
+	const soa = "@ SOA ns hostmaster 1 2 3 4 5"
+	primary := xfrclient.Server{Address: startPrimary(t, 0, soa, "other. A 192.0.2.1", soa)}
+	isLastRecordRead := make(chan struct{})
+	content, err := FromPrimary(primary)(t.Context(), zonefile.Options{
+		Origin:      apex,
+		OnOutOfZone: func([]byte) { close(isLastRecordRead) },
+		FindReplaced: func([]byte) (*zone.SOA, error) {
+			select {
+			case <-isLastRecordRead:
+			case <-time.After(30 * time.Second):
+				return nil, errors.New("the transfer was not read during FindReplaced")
+			}
+			record, err := dns.NewRR("test. 60 SOA ns. hostmaster. 7 2 3 4 5")
+			return &zone.SOA{Data: testutil.RequireValue(zone.NewRecord(record)).Data, StoredAt: math.MaxInt64}, err
+		},
+	})
+	require.NoError(t, err)
+	defer content.Close()
+	require.EqualValues(t, 8, content.SOA.GetSerial(0))
+}
+
+// A second call of FindReplaced would take the failed freeze for complete.
+func TestFailedFreezeEndsTheImportFromEveryPrimary(t *testing.T) {
+	truncating := xfrclient.Server{Address: startPrimary(t, 0, "@ SOA ns hostmaster 1 2 3 4 5")}
+	errFreeze, callCount := errors.New("freeze failed"), 0
+	_, err := FromPrimary(truncating, truncating)(t.Context(), zonefile.Options{Origin: apex, FindReplaced: func([]byte) (*zone.SOA, error) {
+		callCount++
+		time.Sleep(50 * time.Millisecond) // The transfer usually fails first.
+		return nil, errFreeze
+	}})
+	require.ErrorIs(t, err, errFreeze)
+	require.Equal(t, 1, callCount)
 }
