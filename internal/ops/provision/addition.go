@@ -53,7 +53,7 @@ func Add(ctx context.Context, zoneCatalog Registry, cluster *config.Cluster, add
 			return 0, "", err
 		}
 	}
-	if addition.IsSigner || slices.Contains(state.Signers, addition.Replaces) {
+	if addition.IsSigner || replacesSigner(state, addition.Replaces) {
 		secret, err := signer.ReadSecret(filepath.Join(filepath.Dir(cluster.Authority), SigningSecretFileName))
 		if err != nil {
 			return 0, "", fmt.Errorf("a new signer needs a copy of the signing secret beside the authority: %w", err)
@@ -86,6 +86,16 @@ func Add(ctx context.Context, zoneCatalog Registry, cluster *config.Cluster, add
 	}
 	planned.addTo(cluster)
 	return planned.node.ID, directory, catalog.WriteStateFile(loaded.GenesisPath(), zoneCatalog.GetState())
+}
+
+// replacesSigner reports whether the replacement of server id takes the place of a signer. A server registers as a signer
+// when it first runs, so id may itself be a signer's replacement that has never started.
+func replacesSigner(state *catalog.State, id kv.ServerID) bool {
+	if slices.Contains(state.Signers, id) {
+		return true
+	}
+	server := state.FindServer(id)
+	return server != nil && server.Replaces != 0 && replacesSigner(state, server.Replaces)
 }
 
 func (a Addition) describeServer(planned *process, state *catalog.State) catalog.Server {

@@ -15,6 +15,27 @@ import (
 	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
+func TestReplacementOfAnUnstartedReplacementIsASigner(t *testing.T) {
+	for _, isSigner := range []bool{false, true} {
+		directory := t.TempDir()
+		cluster := testutil.RequireValue(provisionText(t.Context(), t, fiveServers, directory))
+		loaded := testutil.RequireValue(config.Load(filepath.Join(directory, FormatDirectoryName(config.RoleServer, 1), ConfigFileName)))
+		genesis := testutil.RequireValue(catalog.ReadStateFile(loaded.GenesisPath()))
+		registry := catalog.NewCatalog(kvtest.NewStore(genesis.ShardCount, catalog.Evaluate), catalog.NewCache(genesis), catalog.Options{})
+		require.NoError(t, registry.SetSigner(t.Context(), 1, isSigner))
+		replaced, address := kv.ServerID(1), netip.MustParseAddr("192.0.2.6")
+		for range 3 {
+			id, added, err := Add(t.Context(), registry, cluster, Addition{
+				Role: config.RoleServer, Member: Member{Address: address}, Replaces: replaced, Config: config.Default(), ParentDirectory: directory,
+			})
+			require.NoError(t, err)
+			secretPath := testutil.RequireValue(config.Load(filepath.Join(added, ConfigFileName))).SigningSecret
+			require.Equal(t, isSigner, secretPath != "", "server %d has signing_secret %q", id, secretPath)
+			replaced, address = id, address.Next()
+		}
+	}
+}
+
 func TestAdditionCanBeRepeatedAfterAnUnknownOutcome(t *testing.T) {
 	for _, fault := range []kvtest.Fault{kvtest.LoseRequest, kvtest.LoseResponse} {
 		for _, replaces := range []kv.ServerID{0, 1} {
