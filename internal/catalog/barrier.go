@@ -150,7 +150,7 @@ func (o *zoneOperations) WaitForBarriers(ctx context.Context, zone *Zone) error 
 
 func (o *zoneOperations) listExpiredBarriers(zone *Zone) (releases []command) {
 	for _, barrier := range zone.Barriers {
-		if o.isExpired(barrier.Deadline) {
+		if o.observeAge(barrier.Version, barrier.Deadline) > barrierTimeout {
 			releases = append(releases, &releaseBarrier{Name: zone.Name, Version: barrier.Version})
 		}
 	}

@@ -39,7 +39,7 @@ type Options struct {
 	Source Source
 	// Attachments is nil only if every process is trusted, as in the simulator.
 	Attachments AttachmentSigner
-	// Now returns the time from which deadlines are computed; the default is time.Now.
+	// Now returns the local time, on which timeouts are measured; the default is time.Now.
 	Now func() time.Time
 	// DisableSharing makes every caller perform its own reads and publications. The Catalog then
 	// starts no goroutine and blocks only in the Store, as the simulator requires.

@@ -105,8 +105,9 @@ func TestCommitReportsAConcurrentAbort(t *testing.T) {
 	slow, controller := f.startProcess(), f.startProcess()
 	slow.store.WriteHook = func(write kv.Write) kvtest.Fault {
 		if write.Kind == kv.WritePublish && write.Shard == 1 {
-			f.now = f.now.Add(time.Minute)
 			_, err := controller.Refresh(t.Context())
+			f.requireError(controller.AbortExpired(t.Context()), nil)
+			f.now = f.now.Add(time.Minute)
 			if err := errors.Join(err, controller.AbortExpired(t.Context())); err != nil {
 				t.Error(err)
 			}
@@ -240,6 +241,8 @@ func TestPinRestartsIfTheBarrierExpires(t *testing.T) {
 	var expiredPin kv.PinID
 	exporter.store.WriteHook = func(write kv.Write) kvtest.Fault {
 		if write.Kind == kv.WritePin && expiredPin == 0 {
+			_, err := writer.Refresh(t.Context())
+			f.requireError(errors.Join(err, writer.AbortExpired(t.Context())), nil)
 			expiredPin, f.now = write.Pin, f.now.Add(time.Minute)
 			f.requireError(writer.WaitForBarriers(t.Context(), f.readState().FindZone(name)), nil)
 		}

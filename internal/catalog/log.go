@@ -38,6 +38,8 @@ type commandLog struct {
 	settledIndex atomic.Uint64
 	// isCompacting keeps the concurrent commands of one process from each writing a large checkpoint.
 	isCompacting atomic.Bool
+	observations observations
+	agreedClock  atomic.Pointer[AgreedClock]
 
 	refreshes, limitedRefreshes, fetches sharedRounds
 	counters                             counters
@@ -45,6 +47,7 @@ type commandLog struct {
 
 func newCommandLog(store kv.Store, cache *Cache, options Options) *commandLog {
 	l := &commandLog{store: store, cache: cache, options: options}
+	l.observations.values = map[observedValue]observation{}
 	l.refreshes = sharedRounds{execute: l.readLatest, isDisabled: options.DisableSharing}
 	l.limitedRefreshes = sharedRounds{execute: l.readLatest, isDisabled: options.DisableSharing, interval: limitedRefreshInterval}
 	l.fetches = sharedRounds{execute: l.fetchRequested, isDisabled: options.DisableSharing}
@@ -276,5 +279,3 @@ func listKeys(blobs []blob) []kv.Key {
 func (l *commandLog) getDeadline(timeout time.Duration) UnixMilli {
 	return UnixMilli(l.options.Now().Add(timeout).UnixMilli())
 }
-
-func (l *commandLog) isExpired(deadline UnixMilli) bool { return deadline < l.getDeadline(0) }

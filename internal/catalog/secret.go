@@ -23,7 +23,7 @@ type DatagramSecrets struct {
 	// NeedsSecret says that a peer was withdrawn. The new secret is a step of its own, because that
 	// peer can read the catalog from every server that has not yet seen its withdrawal.
 	NeedsSecret bool `cbor:",omitempty"`
-	// ChangedAt is the time of the last step of a rotation.
+	// ChangedAt identifies the last step of a rotation. It rises with each step, to at least the time of that step's author.
 	ChangedAt UnixMilli
 }
 
@@ -57,11 +57,16 @@ func (d *DatagramSecrets) addSecret(secret [32]byte) {
 	d.Secrets, d.NeedsSecret = append(d.Secrets, added), false
 }
 
-// AdvanceDatagramRotation performs the next step of a rotation, if the last step is older than
+// ObserveRotationStep returns for how long this process has known the last step of secrets.
+func (o *fleetOperations) ObserveRotationStep(secrets *DatagramSecrets) time.Duration {
+	return o.observeAge(0, secrets.ChangedAt)
+}
+
+// AdvanceDatagramRotation performs the next step of a rotation, if ObserveRotationStep returns at least
 // stepInterval. A server that lacks the last step drops datagrams until it has fetched it.
 func (o *fleetOperations) AdvanceDatagramRotation(ctx context.Context, stepInterval time.Duration) error {
 	secrets := o.GetState().Datagram
-	if !secrets.IsRotating() || secrets.ChangedAt > o.getDeadline(-stepInterval) {
+	if !secrets.IsRotating() || o.ObserveRotationStep(&secrets) < stepInterval {
 		return nil
 	}
 	step := &advanceDatagramSecrets{IfChangedAt: secrets.ChangedAt, Now: o.getDeadline(0)}

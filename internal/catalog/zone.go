@@ -56,7 +56,7 @@ type SourceExport struct{ ID, Digest uint64 }
 type Barrier struct {
 	// Version is the catalog version that raised the barrier.
 	Version kv.CatalogVersion
-	// Deadline is the time after which anyone may remove the barrier.
+	// Deadline is on the clock of the export. Earlier releases remove the barrier then, and this one after barrierTimeout.
 	Deadline UnixMilli
 }
 

@@ -60,6 +60,7 @@ func (o *zoneOperations) StageZone(ctx context.Context, name Name, mayReplace bo
 }
 
 func (o *zoneOperations) stageZone(ctx context.Context, command *stageZone) (*StagedZone, error) {
+	o.prefetchAgreedTime(ctx) // Commit needs it while updates wait.
 	command.Deadline = o.getDeadline(StagingLease)
 	version, _, err := o.submitHold(ctx, command)
 	if err != nil {
@@ -132,7 +133,8 @@ func (o *zoneOperations) DeleteZone(ctx context.Context, name Name) error {
 // change that is pending on the same name.
 func (o *zoneOperations) changeZone(ctx context.Context, proposal *proposeChange) error {
 	for {
-		proposal.Deadline = o.getDeadline(changeTimeout)
+		// The commit derives Zone.ImportedAt and the expiry of Receipts.RetiredZones from Deadline.
+		proposal.Deadline = UnixMilli(o.ReadAgreedTime(ctx).Add(changeTimeout).UnixMilli())
 		version, err := o.submitProposal(ctx, proposal)
 		if err == nil {
 			return o.completeOrAbortChange(ctx, proposal.Name, version)
@@ -299,19 +301,19 @@ func (o *zoneOperations) submitCleanup(ctx context.Context, entry command) error
 }
 
 // AbortExpired aborts the pending changes, staged imports and export barriers of the cached State
-// whose deadline has passed.
+// that this process has seen, without a renewal, for longer than their timeout.
 func (o *zoneOperations) AbortExpired(ctx context.Context) error {
 	state := o.GetState()
 	var commands []command
 	for _, change := range state.ListPendingChanges() {
-		if o.isExpired(change.Deadline) {
+		if o.observeAge(change.Version, change.Deadline) > changeTimeout {
 			commands = append(commands, &abortChange{Name: change.Name, Version: change.Version})
 		}
 	}
 	for _, staging := range state.Stagings {
-		if o.isExpired(staging.Deadline) {
+		if age := o.observeAge(kv.CatalogVersion(staging.ID), staging.Deadline); age > StagingLease {
 			commands = append(commands, &abortStaging{ID: staging.ID, IfDeadline: staging.Deadline})
-		} else if state.IsSerialFrozen(staging.Name) && staging.Deadline < o.getDeadline(StagingLease-idleFreezeTimeout) {
+		} else if state.IsSerialFrozen(staging.Name) && age > idleFreezeTimeout {
 			commands = append(commands, &unfreezeOriginal{ID: staging.ID})
 		}
 	}

@@ -103,7 +103,7 @@ func (z *StagedZone) Freeze(ctx context.Context) error {
 // If it does neither, it has probably crashed, and WaitForThaw aborts it. From kv.Format3 on, it also
 // ends the freeze of a last step after lastStepTimeout, and the rebuild repeats that step.
 func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error {
-	lastStepDeadline := o.getDeadline(lastStepTimeout)
+	lastStepDeadline := o.options.Now().Add(lastStepTimeout)
 	for waited := time.Duration(0); waited < freezeTimeout; waited += freezePollInterval {
 		state, err := o.Refresh(ctx)
 		if err != nil {
@@ -113,7 +113,7 @@ func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error
 		switch {
 		case index < 0 || state.Stagings[index].AllowsUpdates || state.FindPendingChange(freeze.Name) != nil:
 			return nil
-		case freeze.IsEnding && state.GetFormat() >= kv.Format3 && o.isExpired(lastStepDeadline):
+		case freeze.IsEnding && state.GetFormat() >= kv.Format3 && o.options.Now().After(lastStepDeadline):
 			_, _, err := o.submit(ctx, &unfreezeOriginal{ID: freeze.ID})
 			return err
 		case waited == 0:

@@ -19,6 +19,7 @@ func (p *process) openSigners() error {
 	}
 	signer.ServeTime(p.session.Peer)
 	p.signers = signer.NewClient(p.session.Routes, p.session.Catalog, service)
+	p.session.Catalog.SetAgreedClock(p.signers)
 	if service != nil {
 		service.Serve(p.session.Peer, p.signers)
 	}

@@ -65,8 +65,10 @@ type followedZone struct {
 	// status is that of the last attempt, and stored the last that was written.
 	status, stored Status
 	dueAt          time.Time
-	// expiresAt is zero while it is unknown.
+	// expiresAt is on the local monotonic clock, and zero while it is unknown.
 	expiresAt time.Time
+	// isConfirmed says that the last attempt of this follower succeeded. Nothing else ends an expiry.
+	isConfirmed bool
 	// retryDelay is 0 unless the last attempt failed.
 	retryDelay time.Duration
 	// repetitionDelay is 0 unless the last attempt succeeded with confirmation.needsRepetition.
@@ -126,7 +128,7 @@ func (f *Follower) runTick(state *catalog.State, isNewState bool) (outdated []*c
 			f.startLocked(name, followed)
 		}
 		if followed.id == served.ID && !followed.expiresAt.IsZero() && served.IsExpired != now.After(followed.expiresAt) &&
-			singleton.IsAssigned(f.ctx, name.String()) {
+			(!served.IsExpired || followed.isConfirmed) && singleton.IsAssigned(f.ctx, name.String()) {
 			outdated = append(outdated, served)
 		}
 	}
@@ -172,7 +174,7 @@ func (f *Follower) startLocked(name catalog.Name, followed *followedZone) {
 
 // refreshZone makes one attempt, and schedules the next.
 func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed *followedZone) error {
-	served, startedAt := f.Zones.Catalog.GetState().FindZone(name), time.Now()
+	served, startedAt := f.Zones.Catalog.GetState().FindZone(name), f.Zones.Catalog.ReadAgreedTime(ctx)
 	if served == nil || !served.IsSecondary() {
 		return errNotSecondary
 	}
@@ -201,7 +203,7 @@ func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed 
 			f.Logger.Warn("cannot refresh a secondary zone", "zone", name.String(), "error", err)
 		}
 	}
-	retry := f.recordStatus(ctx, served, followed, status)
+	retry := f.recordStatus(ctx, served, followed, status, err == nil)
 	f.scheduleRepetition(followed, result.needsRepetition, retry)
 	return err
 }
@@ -242,13 +244,13 @@ func (f *Follower) loadStatus(ctx context.Context, served *catalog.Zone, followe
 	defer cancel()
 	status, err := ReadStatus(ctx, f.Zones, served)
 	if followed.stored = status; err == nil && status.RefreshedAt.IsZero() {
-		status.RefreshedAt, status.IsFromImport = time.Now(), true
+		status.RefreshedAt, status.IsFromImport = f.Zones.Catalog.ReadAgreedTime(ctx), true
 	}
-	f.recordStatus(ctx, served, followed, status)
+	f.recordStatus(ctx, served, followed, status, false)
 }
 
 // recordStatus derives the timers from status, and stores that if it has changed enough. It returns the SOA record's RETRY.
-func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, followed *followedZone, status Status) time.Duration {
+func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, followed *followedZone, status Status, isConfirmed bool) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	soa, err := f.Zones.ReadSOA(ctx, served)
@@ -261,9 +263,10 @@ func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, follo
 		writeStatus(ctx, f.Zones, served.ID, status) == nil {
 		followed.stored = status
 	}
+	agreedNow, localNow := f.Zones.Catalog.ReadAgreedTime(ctx), time.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	followed.id, followed.status = served.ID, status
+	followed.id, followed.status, followed.isConfirmed = served.ID, status, isConfirmed
 	if followed.retryDelay = max(min(2*followed.retryDelay, retry), minInterval); status.Failure == "" {
 		followed.retryDelay = 0
 	} else if followed.isAnsweringNotify {
@@ -271,7 +274,7 @@ func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, follo
 	}
 	followed.dueAt = time.Now().Add(cmp.Or(followed.retryDelay, max(refresh, minInterval)))
 	if err == nil && !status.RefreshedAt.IsZero() {
-		followed.expiresAt = status.GetExpiry(&soa)
+		followed.expiresAt = localNow.Add(status.GetExpiry(&soa).Sub(agreedNow))
 	}
 	// A primary that reports little time must not let the zone expire before the next attempt.
 	if remaining := time.Until(followed.expiresAt); remaining > 0 && followed.expiresAt.Sub(followed.dueAt) < minInterval {

@@ -14,6 +14,6 @@ import (
 func KeepRefreshTime(zones *zoneio.Cluster, refreshedAt time.Time) func(context.Context, kv.ZoneID, *zone.SOA) (bool, error) {
 	return func(ctx context.Context, id kv.ZoneID, soa *zone.SOA) (isExpired bool, err error) {
 		status := Status{RefreshedAt: refreshedAt}
-		return time.Now().After(status.GetExpiry(soa)), writeStatus(ctx, zones, id, status)
+		return zones.Catalog.ReadAgreedTime(ctx).After(status.GetExpiry(soa)), writeStatus(ctx, zones, id, status)
 	}
 }

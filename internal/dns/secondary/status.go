@@ -19,6 +19,7 @@ const statusFormat = 1
 // Status is what a follower stores about a zone, for its successor and for the operator.
 type Status struct {
 	// RefreshedAt is a recent time at which the zone had its primary's serial; zero before the first attempt.
+	// It is on the clock of catalog.Catalog.ReadAgreedTime.
 	RefreshedAt time.Time `cbor:"1,keyasint"`
 	// Failure describes the last attempt, if that failed.
 	Failure string `cbor:"2,keyasint,omitempty"`
@@ -64,7 +65,7 @@ func ReadTimeToExpiry(ctx context.Context, zones *zoneio.Cluster, served *catalo
 	if err != nil || status.RefreshedAt.IsZero() {
 		return expire, err
 	}
-	return expire - max(time.Since(status.RefreshedAt), 0), nil
+	return expire - max(zones.Catalog.ReadAgreedTime(ctx).Sub(status.RefreshedAt), 0), nil
 }
 
 func writeStatus(ctx context.Context, zones *zoneio.Cluster, id kv.ZoneID, status Status) error {

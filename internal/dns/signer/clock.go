@@ -25,6 +25,8 @@ const (
 	firstReadInterval = time.Second
 	// clockReadTimeout covers a TLS handshake. Only a read that lacks the agreement of a quorum waits for it.
 	clockReadTimeout = 2 * time.Second
+	// optionalReadInterval separates the failing attempts of ReadAgreedTime, whose callers have a fallback.
+	optionalReadInterval = 10 * time.Second
 )
 
 // timeMethod returns the wall clock in Unix nanoseconds.
@@ -45,6 +47,8 @@ type agreedClock struct {
 	agreed, readAt time.Time
 	// attemptedAt has no monotonic reading, so that the suspension of the machine causes a read too.
 	attemptedAt time.Time
+	// retryAt is when ReadAgreedTime may repeat a first read that failed.
+	retryAt time.Time
 }
 
 func (c *Client) readMemberClock(ctx context.Context, slot int) (time.Time, error) {
@@ -57,6 +61,19 @@ func (c *Client) readMemberClock(ctx context.Context, slot int) (time.Time, erro
 func (c *Client) GetTime(ctx context.Context) (int64, error) {
 	now, err := c.clock.getTime(ctx)
 	return now.Unix(), err
+}
+
+// ReadAgreedTime implements catalog.AgreedClock. It waits at most clockReadTimeout for the members.
+func (c *Client) ReadAgreedTime(ctx context.Context) (now time.Time, isKnown bool) {
+	ctx, cancel := context.WithTimeout(ctx, clockReadTimeout)
+	defer cancel()
+	clock := &c.clock
+	clock.mutex.Lock()
+	defer clock.mutex.Unlock()
+	if ctx.Err() == nil && (!clock.agreed.IsZero() || !time.Now().Before(clock.retryAt)) && clock.refreshLocked(ctx) != nil {
+		clock.retryAt = time.Now().Add(optionalReadInterval)
+	}
+	return clock.agreed.Add(time.Since(clock.readAt)), !clock.agreed.IsZero()
 }
 
 // WaitForTime returns once the time is known, or ctx is done. A process that calls it at its start can sign in a later outage of the
@@ -75,13 +92,21 @@ func (c *Client) WaitForTime(ctx context.Context) {
 func (c *agreedClock) getTime(ctx context.Context) (time.Time, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if err := c.refreshLocked(ctx); err != nil {
+		return time.Time{}, err
+	}
+	return c.agreed.Add(time.Since(c.readAt)), ctx.Err()
+}
+
+// refreshLocked reads the members if that is due. It fails only if they have never agreed.
+func (c *agreedClock) refreshLocked(ctx context.Context) error {
 	if now := time.Now().Round(0); (c.agreed.IsZero() || now.Sub(c.attemptedAt).Abs() >= clockReadInterval) && ctx.Err() == nil {
 		c.attemptedAt = now
 		if err := c.readMembersLocked(ctx); err != nil && c.agreed.IsZero() {
-			return time.Time{}, fmt.Errorf("read the time of the metadata group: %w", err)
+			return fmt.Errorf("read the time of the metadata group: %w", err)
 		}
 	}
-	return c.agreed.Add(time.Since(c.readAt)), ctx.Err()
+	return nil
 }
 
 // readMembersLocked needs the agreement of a quorum, which two wrong clocks cannot reach.

@@ -109,3 +109,29 @@ func TestOnlyTheFirstReadOfACommandWaitsForSlowMembers(t *testing.T) {
 		}
 	})
 }
+
+func TestAgreedTimeIsOptionalUntilTheFirstAgreement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var offsets [5]time.Duration
+		client := &Client{}
+		client.clock.readMember = newClock(&offsets).readMember
+		for _, step := range []struct {
+			pause, offset, expectedDelay time.Duration
+			isKnown                      bool
+		}{
+			{0, silent, clockReadTimeout, false},
+			{0, silent, 0, false},
+			{optionalReadInterval, day, 2 * time.Millisecond, true},
+			{clockReadInterval, silent, clockReadTimeout, true},
+		} {
+			time.Sleep(step.pause)
+			synctest.Wait() // The slower members have read offsets.
+			offsets = [5]time.Duration{step.offset, step.offset, step.offset, step.offset, step.offset}
+			start := time.Now()
+			actual, isKnown := client.ReadAgreedTime(t.Context())
+			require.Equal(t, step.expectedDelay, time.Since(start))
+			require.Equal(t, step.isKnown, isKnown)
+			require.Equal(t, step.isKnown, time.Until(actual) == day)
+		}
+	})
+}

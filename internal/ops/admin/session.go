@@ -66,6 +66,7 @@ func Connect(ctx context.Context, path string) (*Session, error) {
 		return nil, fmt.Errorf("%w: %w", ErrNoServer, err)
 	}
 	signers := signer.NewClient(session.Routes, session.Catalog, nil)
+	session.Catalog.SetAgreedClock(signers)
 	zones := &zoneio.Cluster{Store: session, Scanner: session, Catalog: session.Catalog, Signer: signers, GetLateness: session.GetLateness}
 	opened := &Session{
 		Session: session, File: file, Path: path,

@@ -23,6 +23,7 @@ func (c *Controller) advanceRotation(ctx context.Context, state *catalog.State) 
 	if !state.Datagram.IsRotating() {
 		return nil
 	}
+	c.catalog.ObserveRotationStep(&state.Datagram) // rotationTimeout includes the wait for the confirmations.
 	minStepAge := rotationTimeout
 	if c.isConfirmed(ctx, state) && c.catalog.GetState().Datagram.ChangedAt == state.Datagram.ChangedAt {
 		minStepAge = 0

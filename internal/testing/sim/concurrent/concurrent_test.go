@@ -217,9 +217,8 @@ func (s *simulation) runDegradedPhase() {
 		if _, err := p.Zones.Catalog.Refresh(ctx); err != nil {
 			return err
 		}
-		// A controller whose clock is ahead spares most seeds the wait for a lease, and aborts a command that still runs.
-		ahead := catalog.Options{Now: func() time.Time { return time.Now().Add(time.Hour) }, DisableSharing: true}
-		if err := catalog.NewCatalog(p.store, p.Zones.Catalog.GetCache(), ahead).AbortExpired(ctx); err != nil {
+		// A controller whose clock jumps spares most seeds the wait for a lease, and aborts a command that still runs.
+		if err := workload.AbortEverything(ctx, p.store, p.Zones.Catalog.GetCache()); err != nil {
 			return err
 		}
 		if p.runningCommandCount.Load() > 0 {

@@ -19,6 +19,17 @@ import (
 
 func getApex(zoneIndex int) catalog.Name { return require(catalog.ParseName(apexes[zoneIndex])) }
 
+// AbortEverything aborts all that the cached State has in progress, as a controller does whose monotonic clock jumps by an hour.
+func AbortEverything(ctx context.Context, store kv.Store, cache *catalog.Cache) error {
+	var now time.Time
+	controller := catalog.NewCatalog(store, cache, catalog.Options{Now: func() time.Time { return now }, DisableSharing: true})
+	if err := controller.AbortExpired(ctx); err != nil { // This call only starts the timeouts.
+		return err
+	}
+	now = now.Add(time.Hour)
+	return controller.AbortExpired(ctx)
+}
+
 // runCatalogOperation performs one operation of an administrator or of the controller. The errors
 // of maintenance are ignored, because it changes nothing that a client can see.
 func (g *gateway) runCatalogOperation(zoneIndex int) {
@@ -31,9 +42,7 @@ func (g *gateway) runCatalogOperation(zoneIndex int) {
 	case choice < 8:
 		g.exportZone(zoneIndex)
 	case choice < 9:
-		// A controller whose clock is far ahead aborts everything that is in progress.
-		getTime := func() time.Time { return g.getTime().Add(time.Hour) }
-		_ = catalog.NewCatalog(g.store, g.catalog.GetCache(), catalog.Options{Now: getTime, DisableSharing: true}).AbortExpired(ctx)
+		_ = AbortEverything(ctx, g.store, g.catalog.GetCache())
 	case choice < 10:
 		_ = g.coordinator.CleanStripe(ctx, g.getKey(served.ID, zoneIndex, g.world.Random.IntN(history.PositionCount)))
 	default:

@@ -1,0 +1,56 @@
+package secondary
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/catalog"
+)
+
+// offsetClock is an agreed clock that is ahead of the local one by its value.
+type offsetClock time.Duration
+
+func (c offsetClock) ReadAgreedTime(context.Context) (time.Time, bool) {
+	return time.Now().Round(0).Add(time.Duration(c)), true
+}
+
+func TestExpiryIgnoresTheLocalClock(t *testing.T) {
+	const age, expected = 100 * time.Second, 500 * time.Second
+	for _, offset := range []time.Duration{-48 * time.Hour, time.Hour} {
+		f := newFixture(t)
+		f.Catalog.SetAgreedClock(offsetClock(offset))
+		require.NoError(t, f.followPrimaries(1, startCurrentPrimary(t, 600)))
+		served, start := f.Catalog.GetState().FindZone(f.served.Name), time.Now().Add(-2*time.Second) // A stored time has whole seconds.
+		isExpired, err := KeepRefreshTime(f.Cluster, time.Now().Add(offset-age))(t.Context(), served.ID, served.SOA)
+		require.NoError(t, err)
+		require.False(t, isExpired, "offset %v", offset)
+
+		followed := &followedZone{}
+		f.newFollower().loadStatus(t.Context(), served, followed)
+		requireExpiry(t, followed, start, expected)
+		remaining, err := ReadTimeToExpiry(t.Context(), f.Cluster, served)
+		require.NoError(t, err)
+		require.WithinRange(t, time.Now().Add(remaining), start.Add(expected), time.Now().Add(expected+time.Second))
+
+		f.refreshOnce()
+		stored, err := ReadStatus(t.Context(), f.Cluster, served)
+		require.NoError(t, err)
+		require.WithinRange(t, stored.RefreshedAt, start.Add(offset), time.Now().Add(offset))
+	}
+}
+
+func TestOnlyARefreshEndsAnExpiry(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.followPrimaries(1, startCurrentPrimary(t, 600)))
+	require.NoError(t, f.Catalog.SetExpired(t.Context(), f.Catalog.GetState().FindZone(f.served.Name).ID, true))
+	state, follower, followed := f.Catalog.GetState(), f.newFollower(), &followedZone{}
+	follower.ctx, follower.zones = t.Context(), map[catalog.Name]*followedZone{f.served.Name: followed}
+	follower.loadStatus(t.Context(), state.FindZone(f.served.Name), followed)
+	followed.isRunning = true // runTick must not start a refresh.
+	require.Empty(t, follower.runTick(state, false), "the stored status alone has ended the expiry")
+	require.NoError(t, f.tryRefresh(followed))
+	require.Len(t, follower.runTick(state, false), 1)
+}
