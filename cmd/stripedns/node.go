@@ -49,7 +49,10 @@ func (f *additionFlags) run(ctx context.Context, session *admin.Session) error {
 		}
 		f.Member.DNS = append(f.Member.DNS, address)
 	}
-	if err := f.Config.ApplySettings(append([]string{session.File.Settings}, f.settings...)); err != nil {
+	if err := f.Config.ApplyInventorySettings(session.File.Settings); err != nil {
+		return fmt.Errorf(`%s: field "settings": %w`, session.Path, err)
+	}
+	if err := f.Config.ApplySettings(f.settings); err != nil {
 		return err
 	}
 	if f.ParentDirectory == "" {
