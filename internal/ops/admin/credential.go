@@ -107,11 +107,16 @@ func (s *Session) RotateCredential(ctx context.Context, kind catalog.CredentialK
 		secret.TSIG = provision.DescribeKey(&credential)
 	}
 	credential.Version = old.Version
-	err = s.storeCredential(ctx, credential, true)
-	if isStored := err == nil || errors.Is(err, catalog.ErrUnpublished); !isStored || !s.IsOwnCredential(old) {
-		return secret, err
+	if !s.IsOwnCredential(old) {
+		return secret, s.storeCredential(ctx, credential, true)
 	}
+	// The file's lock also covers the change of the catalog, so that overlapping rotations change both in the same order.
+	isStored := false
 	editErr := config.EditCluster(s.Path, func(file *config.Cluster) error {
+		err = s.storeCredential(ctx, credential, true)
+		if isStored = err == nil || errors.Is(err, catalog.ErrUnpublished); !isStored {
+			return err
+		}
 		if kind == catalog.TSIGKey {
 			file.TSIG = secret.TSIG
 		} else {
@@ -119,10 +124,10 @@ func (s *Session) RotateCredential(ctx context.Context, kind catalog.CredentialK
 		}
 		return nil
 	})
-	if editErr != nil {
+	if editErr != nil && isStored {
 		return secret, fmt.Errorf("%w: %w", errFileNotUpdated, editErr)
 	}
-	return secret, err
+	return secret, cmp.Or(editErr, err)
 }
 
 // IsOwnCredential reports whether credential is the TSIG key or the API token that the cluster file holds.
