@@ -12,7 +12,7 @@ func (p *process) openSigners() error {
 		if err != nil {
 			return err
 		}
-		if service, err = signer.NewService(secret, p.config.KeyDirectory()); err != nil {
+		if service, err = signer.NewService(secret, p.config.KeyDirectory(), p.session.Catalog.GetState().HashSecret.GetClusterID()); err != nil {
 			return err
 		}
 		p.registerMetrics(service)

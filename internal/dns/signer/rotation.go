@@ -1,7 +1,9 @@
 package signer
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -56,28 +58,52 @@ func (s *Secret) openRelated(sealed sealedSecret) (*Secret, error) {
 // includes reports whether s is other or one of its successors.
 func (s *Secret) includes(other *Secret) bool { return slices.Contains(s.versions, other.versions[0]) }
 
-// loadRotatedSecret replaces the configured secret by its stored successor, if there is one.
-func (s *Service) loadRotatedSecret() error {
-	path := filepath.Join(s.directory, rotatedSecretName)
-	content, err := os.ReadFile(path)
+// makeOwnerTag returns the last element of the stored form of sealed: a checksum, followed by the cluster's ID.
+// Earlier builds skip it, because no secret opens it.
+func (sealed sealedSecret) makeOwnerTag(owner kv.ClusterID) []byte {
+	checksum := sha256.Sum256(append(slices.Concat(sealed...), owner...))
+	return append(checksum[:], owner...)
+}
+
+// findOwner returns the empty ID if the stored form is damaged, or has no owner tag.
+func (sealed sealedSecret) findOwner() kv.ClusterID {
+	last := len(sealed) - 1
+	if last < 0 || len(sealed[last]) <= sha256.Size {
+		return ""
+	}
+	if owner := kv.ClusterID(sealed[last][sha256.Size:]); bytes.Equal(sealed[last], sealed[:last].makeOwnerTag(owner)) {
+		return owner
+	}
+	return ""
+}
+
+func (s *Service) getRotatedSecretPath() string { return filepath.Join(s.directory, rotatedSecretName) }
+
+// loadRotatedSecret replaces the configured secret by its stored successor, if there is one. It ignores an
+// intact file of another cluster, whose ID it returns.
+func (s *Service) loadRotatedSecret() (otherOwner kv.ClusterID, _ error) {
+	content, err := os.ReadFile(s.getRotatedSecretPath())
 	if errors.Is(err, os.ErrNotExist) {
-		return nil
+		return "", nil
 	}
 	var sealed sealedSecret
 	var successor *Secret
 	if err == nil {
 		err = cbor.Unmarshal(content, &sealed)
 	}
+	if owner := sealed.findOwner(); err == nil && owner != "" && owner != s.clusterID {
+		return owner, nil
+	}
 	if err == nil {
 		successor, err = s.secret.Load().openRelated(sealed)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w: copy the present signing secret to this server, and delete that file", path, err)
+		return "", fmt.Errorf("%s: %w: make sure that this server has the cluster's present signing secret, and delete that file", s.getRotatedSecretPath(), err)
 	}
 	if !s.secret.Load().includes(successor) {
 		s.secret.Store(successor)
 	}
-	return nil
+	return "", nil
 }
 
 func (s *Service) rotateSecret(_ context.Context, sealed sealedSecret) (struct{}, error) {
@@ -93,9 +119,9 @@ func (s *Service) rotateSecret(_ context.Context, sealed sealedSecret) (struct{}
 	case present.includes(successor):
 		return struct{}{}, nil
 	}
-	content, err := cbor.Marshal(sealed)
+	content, err := cbor.Marshal(append(slices.Clip(sealed), sealed.makeOwnerTag(s.clusterID)))
 	if err == nil {
-		err = secretfile.Write(filepath.Join(s.directory, rotatedSecretName), content)
+		err = secretfile.Write(s.getRotatedSecretPath(), content)
 	}
 	if err == nil {
 		s.secret.Store(successor)

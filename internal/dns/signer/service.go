@@ -13,6 +13,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/metrics"
 	"github.com/stripedns/stripedns/internal/base/secretfile"
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
@@ -47,7 +48,8 @@ type importRequest struct {
 
 // Service is the signer role of a server.
 type Service struct {
-	secret atomic.Pointer[Secret]
+	clusterID kv.ClusterID
+	secret    atomic.Pointer[Secret]
 	// rotationMutex orders the changes of secret.
 	rotationMutex sync.Mutex
 	directory     string
@@ -56,22 +58,28 @@ type Service struct {
 	signatureCount atomic.Uint64
 }
 
-// NewService returns a signer that keeps its keys in directory.
-func NewService(secret Secret, directory string) (*Service, error) {
-	s := &Service{directory: directory}
+// NewService returns a signer of the cluster clusterID that keeps its keys in directory.
+func NewService(secret Secret, directory string, clusterID kv.ClusterID) (*Service, error) {
+	s := &Service{directory: directory, clusterID: clusterID}
 	s.secret.Store(&secret)
-	return s, cmp.Or(secretfile.CreateDirectory(directory), s.loadRotatedSecret())
+	otherOwner, err := s.loadRotatedSecret()
+	if otherOwner != "" {
+		// The next rotation would overwrite it, and the backups of that cluster may need it.
+		err = os.Rename(s.getRotatedSecretPath(), s.getRotatedSecretPath()+"."+string(otherOwner))
+	}
+	return s, cmp.Or(secretfile.CreateDirectory(directory), err)
 }
 
-// CheckSecret returns an error unless a signer can start with the secret in the file at path, and its keys in directory.
-func CheckSecret(path, directory string) error {
+// CheckSecret returns an error unless a signer of the cluster clusterID can start with the secret in the file at path, and its keys in directory.
+func CheckSecret(path, directory string, clusterID kv.ClusterID) error {
 	secret, err := ReadSecret(path)
 	if err != nil {
 		return err
 	}
-	s := &Service{directory: directory}
+	s := &Service{directory: directory, clusterID: clusterID}
 	s.secret.Store(&secret)
-	return s.loadRotatedSecret()
+	_, err = s.loadRotatedSecret()
+	return err
 }
 
 // Serve makes peer answer the requests of other processes. client is that of this process.

@@ -37,17 +37,17 @@ func checkFiles(loaded *config.Config) (*pki.Credentials, error) {
 			return nil, fmt.Errorf("tls.certificate and tls.key: %w", err)
 		}
 	}
-	if loaded.SigningSecret != "" {
-		if err := signer.CheckSecret(loaded.SigningSecret, loaded.KeyDirectory()); err != nil {
-			return nil, fmt.Errorf("signing_secret: %w", err)
-		}
-	}
 	genesis, err := catalog.ReadStateFile(loaded.GenesisPath())
 	if err != nil {
 		return nil, fmt.Errorf("state_dir: %w", err)
 	}
 	if stored, expected := genesis.HashSecret.GetClusterID(), credentials.GetClusterID(); expected != "" && stored != expected {
 		return nil, fmt.Errorf("state_dir %s belongs to cluster %s, but credentials %s belong to cluster %s", loaded.StateDir, stored, loaded.Credentials, expected)
+	}
+	if loaded.SigningSecret != "" {
+		if err := signer.CheckSecret(loaded.SigningSecret, loaded.KeyDirectory(), genesis.HashSecret.GetClusterID()); err != nil {
+			return nil, fmt.Errorf("signing_secret: %w", err)
+		}
 	}
 	return credentials, nil
 }
