@@ -31,7 +31,6 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/journal"
-	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
@@ -92,7 +91,7 @@ type cursor struct {
 }
 
 type storedValue interface {
-	cursor | head | []batch | apexCopy | zone.SOA | int64
+	cursor | head | []batch | apexCopy | deletionRecord | int64
 }
 
 var errMalformed = errors.New("malformed value in the changelog")

@@ -24,21 +24,6 @@ func GetSerialIncrement(elapsed time.Duration) uint32 {
 	return uint32(min(max(elapsed, 0)/minSerialInterval+1, MaxSerialIncrement))
 }
 
-// RecordDeletedSOA keeps the SOA record of a zone under its name, where the zone's deletion does not purge it.
-func (l *Log) RecordDeletedSOA(ctx context.Context, name catalog.Name, soa *zone.SOA) error {
-	return l.storeItems(ctx, []kv.Item{{Key: l.makeHistoryKey(kv.CatalogZone, []byte(name)), Value: encodeValue(soa)}})
-}
-
-// ReadDeletedSOA returns the last record of RecordDeletedSOA, or nil.
-func (l *Log) ReadDeletedSOA(ctx context.Context, name catalog.Name) (*zone.SOA, error) {
-	results, err := l.Store.Read(ctx, l.makeHistoryKey(kv.CatalogZone, []byte(name)))
-	if err != nil || results[0].Value == nil {
-		return nil, err
-	}
-	soa := new(zone.SOA)
-	return soa, decodeValue(results[0].Value, soa)
-}
-
 // apexCopy is the apex stripe before its first new serial. A recovery from old disks loses the values
 // that were written recently, and each new serial would otherwise make the apex one of them.
 type apexCopy struct {

@@ -1,30 +1,60 @@
 package zoneio
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/changelog"
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// DeleteZone is catalog.Catalog.DeleteZone, and keeps the zone's SOA record so that a restore continues above its serial.
+// DeleteZone is catalog.Catalog.DeleteZone, and keeps the zone's last state so that a restore continues from it.
 func (c *Cluster) DeleteZone(ctx context.Context, name catalog.Name) error {
-	c.recordLastSOA(ctx, name)
+	c.recordDeletion(ctx, name)
 	return c.Catalog.DeleteZone(ctx, name)
 }
 
 // ForceDeleteZone is DeleteZone for a zone that may be protected.
 func (c *Cluster) ForceDeleteZone(ctx context.Context, name catalog.Name) error {
-	c.recordLastSOA(ctx, name)
+	c.recordDeletion(ctx, name)
 	return c.Catalog.ForceDeleteZone(ctx, name)
 }
 
-func (c *Cluster) recordLastSOA(ctx context.Context, name catalog.Name) {
+func (c *Cluster) recordDeletion(ctx context.Context, name catalog.Name) {
 	state := c.Catalog.GetState()
 	if served := state.FindZone(name); served != nil && state.GetFormat() >= kv.Format2 {
 		// A zone whose apex cannot be read must still be deletable, and a restore adds a margin anyway.
-		if soa, err := c.ReadSOA(ctx, served); err == nil {
-			_ = c.GetLog().RecordDeletedSOA(ctx, name, &soa)
+		if last, err := c.ReadLastState(ctx, served); err == nil {
+			_ = c.GetLog().RecordDeletion(ctx, name, last)
 		}
 	}
+}
+
+// ReadLastState describes a served zone. If one that is signed elsewhere has lost its apex, the result has no EntryKeys.
+func (c *Cluster) ReadLastState(ctx context.Context, served *catalog.Zone) (changelog.LastState, error) {
+	last := changelog.LastState{ID: served.ID, IsSigned: served.Layout.Chain != nil}
+	last.IsSignedElsewhere = last.IsSigned && served.Signing == nil
+	apex, err := update.ReadStripe(ctx, c.Store, c.Catalog.GetState().MakeKey(served.ID, served.Layout.Apex))
+	if err == nil {
+		last.SOA, err = zone.ExtractSOA(apex.Value, served.Layout.Apex)
+	}
+	if err == nil && last.IsSignedElsewhere {
+		var records []zone.Record
+		records, err = zone.ListRecords(apex.Value, served.Layout.Apex)
+		last.EntryKeys = dnssec.ListEntryKeys(records, served.Layout.Apex)
+	}
+	isLost := errors.Is(err, kv.ErrMayBeLost) || errors.Is(err, zone.ErrCorruptStripe)
+	if known := cmp.Or(served.SOA, served.FormerSOA); isLost && last.IsSignedElsewhere && known != nil {
+		last.SOA, err = *known, nil // Only an import changes its serial.
+	}
+	if err != nil {
+		return last, fmt.Errorf("read the apex of zone %s: %w", served.Name, err)
+	}
+	return last, nil
 }

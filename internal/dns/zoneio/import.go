@@ -37,6 +37,9 @@ type Options struct {
 	// ExportedAt, unless zero, is when the source was exported. Secondaries may have seen higher
 	// serials since, so the serial continues above all that the zone can have reached.
 	ExportedAt time.Time
+	// CheckReplaced, if set, is called with the frozen zone, or nil. Its error ends the import. Unless earlier is nil,
+	// the new serial also exceeds that of earlier.
+	CheckReplaced func(replaced *catalog.Zone) (earlier *zone.SOA, err error)
 	// ChooseSigning, if set, is called with the frozen zone, or nil. It returns nil to keep the input's DNSSEC records.
 	ChooseSigning func(replaced *catalog.Zone) (*Signing, error)
 	// Settings, unless nil, take the place of those of the replaced zone.
@@ -206,10 +209,16 @@ func (j *importJob) prepareCluster(ctx context.Context) (zonefile.Options, error
 		if j.replacedID = new(kv.ZoneID); j.replaced != nil {
 			*j.replacedID = j.replaced.ID
 		}
+		var earlier *zone.SOA
+		if j.options.CheckReplaced != nil {
+			if earlier, err = j.options.CheckReplaced(j.replaced); err != nil {
+				return nil, err
+			}
+		}
 		if j.options.isSecondary() {
 			return nil, nil // Only the primary chooses serials and signs.
 		}
-		return j.replacedSOA, j.chooseSigning()
+		return SelectNewerSOA(j.replacedSOA, earlier), j.chooseSigning()
 	}
 	// A secondary stores whatever its primary has, since one refused record would make the whole zone expire.
 	options.IsRestore = j.options.isSecondary()
@@ -234,6 +243,14 @@ func (j *importJob) prepareCluster(ctx context.Context) (zonefile.Options, error
 	return options, err
 }
 
+// SelectNewerSOA returns second if first is nil or has an older serial, and otherwise first.
+func SelectNewerSOA(first, second *zone.SOA) *zone.SOA {
+	if now := time.Now().Unix(); first == nil || second != nil && zone.IsSerialNewer(second.GetSerial(now), first.GetSerial(now)) {
+		return second
+	}
+	return first
+}
+
 // hideOutcome describes the failure of a step that precedes the commit, and so leaves no outcome open.
 func hideOutcome(step string, err error) error {
 	if err == nil {
@@ -248,7 +265,11 @@ func (j *importJob) freezeReplaced(ctx context.Context, apex []byte) (*zone.SOA,
 	name := catalog.Name(apex)
 	switch served := j.Catalog.GetState().FindZone(name); {
 	case served == nil && !j.options.ExportedAt.IsZero():
-		return j.GetLog().ReadDeletedSOA(ctx, name)
+		deletions, err := j.GetLog().ReadDeletions(ctx, name)
+		if len(deletions) == 0 {
+			return nil, err
+		}
+		return &deletions[len(deletions)-1].SOA, err
 	case served == nil:
 		return nil, nil
 	case !j.options.Replace:

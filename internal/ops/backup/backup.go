@@ -73,6 +73,8 @@ type zoneEntry struct {
 	IsUnsigned *bool `json:"unsigned,omitempty"`
 	// RefreshedAt is when a secondary zone last had its primary's serial, or zero if that is unknown.
 	RefreshedAt time.Time `json:"refreshed_at,omitzero"`
+	// ID is that of the saved zone in the cluster that made the backup, or 0. Later imports have higher ones.
+	ID kv.ZoneID `json:"id,omitempty"`
 	// EarlierDeletion and EarlierKeyDeletion are the versions in catalog.State.FindDeletedEntry of an earlier zone of this name, or 0.
 	EarlierDeletion    kv.CatalogVersion `json:"earlier_deletion,omitempty"`
 	EarlierKeyDeletion kv.CatalogVersion `json:"earlier_key_deletion,omitempty"`
@@ -336,7 +338,7 @@ func (w *writer) exportZone(ctx context.Context, zone *catalog.Zone, file io.Wri
 		return zoneEntry{}, fmt.Errorf("it was replaced or deleted during its export: %w", catalog.ErrConflict)
 	}
 	entry := zoneEntry{
-		Name: zone.Name.String(), Labels: served.Labels, Settings: served.Settings,
+		Name: zone.Name.String(), ID: served.ID, Labels: served.Labels, Settings: served.Settings,
 		DNSSEC: w.saveKeys(ctx, served), IsUnsigned: new(served.Layout.Chain == nil), RefreshedAt: w.readRefreshTime(ctx, served),
 	}
 	if deleted := state.FindDeletedEntry(zone.Name); deleted != nil {

@@ -186,12 +186,9 @@ func (r *restoration) resolveConflicts(ctx context.Context) error {
 		}
 	}
 	for _, zone := range r.zones {
-		served := state.FindZone(zone.Name)
-		if served != nil && !r.options.Replace && !zone.isDamaged {
+		if zone.readEntries(state); zone.isServed() && !r.options.Replace && !zone.isDamaged {
 			return fmt.Errorf("zone %s %w", zone.Name, catalog.ErrExists)
 		}
-		zone.deleted = zone.findDeletedEntry(state)
-		zone.present = cmp.Or(served, zone.deleted)
 	}
 	r.credentials = slices.DeleteFunc(r.credentials, func(credential catalog.Credential) bool { return r.isSkipped(state, &credential) })
 	for _, credential := range r.credentials {
@@ -226,7 +223,7 @@ func (r *restoration) selectRepairs(ctx context.Context, state *catalog.State) e
 		zone.isDamaged = isDamaged[zone.Name]
 		isKept := !zone.isDamaged && state.FindZone(zone.Name) != nil
 		if isKept {
-			r.keptZones = append(r.keptZones, ZoneResult{Name: zone.Name, Notes: []string{"it is not damaged, and stays as it is"}})
+			r.keptZones = append(r.keptZones, ZoneResult{Name: zone.Name, Notes: []string{errNotDamaged.Error()}})
 		}
 		return isKept || !zone.isDamaged && r.options.Repair
 	})
@@ -309,8 +306,8 @@ func (r *restoration) importZones(ctx context.Context) (summary Summary, err err
 	r.forEachZone(func(zone *zoneRestoration) error { return zone.importZone(ctx) })
 	var errs []error
 	for _, zone := range r.zones {
-		if errors.Is(zone.err, errNewerSecondary) {
-			r.keptZones = append(r.keptZones, ZoneResult{Name: zone.Name, Notes: []string{errNewerSecondary.Error()}})
+		if reason, isKept := errors.AsType[keptError](zone.err); isKept {
+			r.keptZones = append(r.keptZones, ZoneResult{Name: zone.Name, Notes: []string{reason.Error()}})
 			continue
 		}
 		if zone.err != nil {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,11 +11,14 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/secondary"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // ErrZoneConflict means that a saved zone must not replace the served one. Restore then changes no zone.
@@ -40,40 +44,166 @@ func (z *zoneRestoration) storeKeys(ctx context.Context) error {
 	return nil
 }
 
+// savedApex is what the checks need of the content of a zone's file.
+type savedApex struct {
+	soa      zone.SOA
+	isSigned bool
+	// entryKeys is set if the zone was signed elsewhere.
+	entryKeys [][]byte
+}
+
 // checkZone finds the faults that would end the import, and changes nothing.
 func (z *zoneRestoration) checkZone(ctx context.Context) error {
-	if z.isServed() && z.present.IsSecondary() && z.entry.getSettings().Primary == nil {
-		return fmt.Errorf("%w, which is a secondary: run `stripedns zone promote` first", ErrZoneConflict)
-	}
 	content, err := z.compileZone(ctx)
 	if err != nil {
 		return err
 	}
 	defer content.Close()
+	if z.saved = (savedApex{soa: content.SOA, isSigned: content.Layout.Chain != nil}); z.saved.isSigned {
+		anchors, err := dnssec.ReadAnchors(ctx, content)
+		if err != nil {
+			return err
+		}
+		z.saved.entryKeys = dnssec.ListEntryKeys(anchors.ApexRecords, content.Layout.Apex)
+	}
+	if z.options.WithKeys {
+		// The check of the frozen zone adds the notes.
+		defer func(noteCount int) { z.Notes = z.Notes[:noteCount] }(len(z.Notes))
+	}
+	_, err = z.checkPresentZone(ctx)
+	return err
+}
+
+// errZoneChanged means that the options of an import were chosen from an outdated state of the catalog.
+var errZoneChanged = fmt.Errorf("another command has changed the zone during this one: %w", catalog.ErrAborted)
+
+// checkFrozenZone is zoneio.Options.CheckReplaced. The catalog refuses the import if the zone is replaced or deleted after it.
+func (z *zoneRestoration) checkFrozenZone(ctx context.Context, replaced *catalog.Zone) (*zone.SOA, error) {
+	deleted := z.findDeletedEntry(z.cluster.Catalog.GetState())
+	if (deleted == nil) != (z.deleted == nil) || deleted != nil && deleted.Version != z.deleted.Version || (replaced != nil) != z.isServed() {
+		return nil, errZoneChanged
+	}
+	if replaced != nil {
+		if replaced.ID != z.present.ID || !replaced.GetSettings().IsEqual(z.present.GetSettings()) {
+			return nil, errZoneChanged
+		}
+		z.present = replaced
+	}
+	return z.checkPresentZone(ctx)
+}
+
+// checkPresentZone compares the saved zone with the served one, and with those that were deleted since the backup.
+// It returns the newest SOA record of the latter, or nil.
+func (z *zoneRestoration) checkPresentZone(ctx context.Context) (deletedSOA *zone.SOA, _ error) {
+	if z.isServed() && z.present.IsSecondary() && z.entry.getSettings().Primary == nil {
+		return nil, fmt.Errorf("%w, which is a secondary: run `stripedns zone promote` first", ErrZoneConflict)
+	}
+	if z.isSecondary() {
+		return nil, nil // Its primary decides its serial and its signatures.
+	}
+	deletions, err := z.readLaterDeletions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var lastSigned changelog.LastState
+	for _, deletion := range deletions {
+		if deletedSOA = zoneio.SelectNewerSOA(deletedSOA, &deletion.SOA); deletion.IsSigned {
+			lastSigned = deletion
+		}
+	}
+	isServedSigned := z.isServed() && z.present.Layout.Chain != nil
+	isSignedHere := z.entry.DNSSEC != nil || z.present != nil && z.present.Signing != nil ||
+		!isServedSigned && z.deleted != nil && z.deleted.Signing != nil
 	switch {
-	case z.isSecondary():
-		return nil // Its primary decides its serial and its signatures.
-	case z.entry.DNSSEC != nil && z.isServed() && z.present.Layout.Chain != nil && z.present.Signing == nil && !z.options.WithKeys:
-		return z.checkForeignKeys(ctx)
-	case z.entry.DNSSEC != nil || z.present != nil && z.present.Signing != nil:
-		return nil // The cluster signs it again, under a higher serial.
-	case content.Layout.Chain == nil && z.isServed() && z.present.Layout.Chain != nil:
-		return fmt.Errorf("%w: %w: delete the zone first to restore it anyway", ErrZoneConflict, zoneio.ErrRemovesSignatures)
-	case content.Layout.Chain != nil:
-		return z.checkFixedSerial(ctx, &content.SOA)
-	default:
+	case isServedSigned && !isSignedHere && !z.saved.isSigned:
+		return nil, fmt.Errorf("%w: %w: delete the zone first to restore it anyway", ErrZoneConflict, zoneio.ErrRemovesSignatures)
+	case z.keepsIntactShards() || isServedSigned && z.present.Signing != nil || !isSignedHere && !z.saved.isSigned || isSignedHere && z.options.WithKeys:
+		return deletedSOA, nil
+	}
+	lastSOA := deletedSOA
+	if isServedSigned || z.isServed() && !isSignedHere {
+		served, err := z.cluster.ReadLastState(ctx, z.present)
+		if err != nil {
+			return deletedSOA, z.refuseReversion(fmt.Errorf("its serial and its KSK cannot be compared: %w", err))
+		}
+		if lastSOA = zoneio.SelectNewerSOA(&served.SOA, deletedSOA); isServedSigned {
+			lastSigned, lastSOA = served, &served.SOA
+		}
+	}
+	if isSignedHere {
+		return deletedSOA, z.checkForeignKeys(ctx, &lastSigned) // The cluster signs it again, under a higher serial.
+	}
+	return deletedSOA, cmp.Or(z.checkFixedSerial(lastSOA), z.checkSavedKeys(&lastSigned))
+}
+
+// readLaterDeletions omits the zones that were deleted before the saved one was imported. A repair needs none.
+func (z *zoneRestoration) readLaterDeletions(ctx context.Context) ([]changelog.LastState, error) {
+	state := z.cluster.Catalog.GetState()
+	if z.isDamaged || state.GetFormat() < kv.Format2 {
+		return nil, nil
+	}
+	deletions, err := z.cluster.GetLog().ReadDeletions(ctx, z.Name)
+	isOwnBackup := z.contents.ClusterID == string(state.HashSecret.GetClusterID())
+	isEarlier := func(deletion changelog.LastState) bool {
+		return isOwnBackup && deletion.ID != 0 && deletion.ID < z.entry.ID
+	}
+	return slices.DeleteFunc(deletions, isEarlier), err
+}
+
+// refuseReversion turns cause, which concerns a zone that is signed elsewhere, into a note if RestoreOptions.WithKeys is set.
+func (z *zoneRestoration) refuseReversion(cause error) error {
+	switch {
+	case z.options.WithKeys:
+		z.addNote("%v", cause)
 		return nil
+	case z.isDamaged:
+		// ErrZoneConflict would prevent the repair of the other zones.
+		return fmt.Errorf("it stays damaged, because it is signed elsewhere and %w: import it from its signer, "+
+			"or use --repair --zone %s --with-keys to revert its keys and its serial", cause, z.Name)
+	default:
+		return fmt.Errorf("%w: it is signed elsewhere, and %w: import it from its signer, or use --with-keys to revert its keys and its serial", ErrZoneConflict, cause)
 	}
 }
 
-// checkForeignKeys concerns a zone that the cluster has signed, and that is now served with the signatures of its input.
-func (z *zoneRestoration) checkForeignKeys(ctx context.Context) error {
-	signing, err := z.chooseSigning(ctx, z.present)
-	if err != nil {
+// checkForeignKeys concerns a zone that the cluster will sign.
+func (z *zoneRestoration) checkForeignKeys(ctx context.Context, last *changelog.LastState) error {
+	if !last.IsSignedElsewhere {
+		return nil
+	}
+	var replaced *catalog.Zone
+	if z.isServed() {
+		replaced = z.present
+	}
+	signing, err := z.chooseSigning(ctx, replaced)
+	if err != nil || signing == nil {
 		return err
 	}
-	if err := z.options.Keys.CheckEntryKeys(ctx, z.present, signing.Keys); err != nil {
-		return fmt.Errorf("%w: it is signed elsewhere: %w: import it from its signer, or use --with-keys and change the DS record", ErrZoneConflict, err)
+	var kept [][]byte
+	for _, key := range signing.Keys.Keys {
+		if key.IsKSK && key.IsSigning() {
+			kept = append(kept, key.Data)
+		}
+	}
+	return z.checkEntryKeys(last, kept)
+}
+
+// checkSavedKeys concerns a zone that keeps its saved signatures. If the last KSKs are unknown, an equal serial implies equal keys.
+func (z *zoneRestoration) checkSavedKeys(last *changelog.LastState) error {
+	if now := time.Now().Unix(); !last.IsSignedElsewhere || len(last.EntryKeys) == 0 && last.SOA.GetSerial(now) == z.saved.soa.GetSerial(now) {
+		return nil
+	}
+	return z.checkEntryKeys(last, z.saved.entryKeys)
+}
+
+// checkEntryKeys requires each KSK of last in kept, because the parent may refer to any of them.
+func (z *zoneRestoration) checkEntryKeys(last *changelog.LastState, kept [][]byte) error {
+	if len(last.EntryKeys) == 0 {
+		return z.refuseReversion(errors.New("its last KSK is unknown"))
+	}
+	for _, key := range last.EntryKeys {
+		if !slices.ContainsFunc(kept, func(other []byte) bool { return bytes.Equal(other, key) }) {
+			return z.refuseReversion(fmt.Errorf("the restored zone lacks the KSK %d, to which its DS record may refer", dnssec.GetKeyTag(key)))
+		}
 	}
 	return nil
 }
@@ -121,30 +251,24 @@ func checkSOASignature(ctx context.Context, content *zonefile.Zone) error {
 	return errOutdatedSOASignature
 }
 
-// checkFixedSerial concerns a zone whose serial only its signer can raise.
-func (z *zoneRestoration) checkFixedSerial(ctx context.Context, saved *zone.SOA) error {
-	if !z.isServed() || z.isDamaged {
-		return nil
-	}
-	served, err := z.cluster.ReadSOA(ctx, z.present)
-	if err != nil {
-		return err
-	}
+// checkFixedSerial concerns a zone whose serial only its signer can raise. last may be nil.
+func (z *zoneRestoration) checkFixedSerial(last *zone.SOA) error {
 	now := time.Now().Unix()
-	if !zone.IsSerialNewer(served.GetSerial(now), saved.GetSerial(now)) {
+	if last == nil || !zone.IsSerialNewer(last.GetSerial(now), z.saved.soa.GetSerial(now)) {
 		return nil
 	}
-	err = fmt.Errorf("the serial goes from %d to %d, and %w", served.GetSerial(now), saved.GetSerial(now), zoneio.ErrLowerSerial)
-	if !z.options.WithKeys {
-		return fmt.Errorf("%w: it is signed elsewhere, so %w: import it from its signer, or use --with-keys to revert its keys and its serial",
-			ErrZoneConflict, err)
-	}
-	z.addNote("%v", err)
-	return nil
+	return z.refuseReversion(fmt.Errorf("the serial goes from %d to %d, and %w", last.GetSerial(now), z.saved.soa.GetSerial(now), zoneio.ErrLowerSerial))
 }
 
-// errNewerSecondary ends the import of a zone that stays as it is.
-var errNewerSecondary = errors.New("it is a secondary that already has the saved serial or a later one, and stays as it is")
+// keptError ends the import of a zone that stays as it is.
+type keptError string
+
+func (e keptError) Error() string { return string(e) }
+
+const (
+	errNewerSecondary keptError = "it is a secondary that already has the saved serial or a later one, and stays as it is"
+	errNotDamaged     keptError = "it is not damaged, and stays as it is"
+)
 
 // checkServedSecondary runs once the import has frozen the served zone, so that no refresh can follow it.
 func (z *zoneRestoration) checkServedSecondary(ctx context.Context, saved *zone.SOA) error {

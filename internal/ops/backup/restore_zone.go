@@ -42,12 +42,21 @@ type zoneRestoration struct {
 	deleted, present *catalog.Zone
 	// isDamaged says that the served zone may have lost records.
 	isDamaged bool
+	// saved describes the content of file.
+	saved savedApex
 	// err is the reason why the zone is not restored.
 	err error
 }
 
 func (z *zoneRestoration) addNote(format string, arguments ...any) {
-	z.Notes = append(z.Notes, fmt.Sprintf(format, arguments...))
+	if note := fmt.Sprintf(format, arguments...); !slices.Contains(z.Notes, note) {
+		z.Notes = append(z.Notes, note)
+	}
+}
+
+func (z *zoneRestoration) readEntries(state *catalog.State) {
+	z.deleted = z.findDeletedEntry(state)
+	z.present = cmp.Or(state.FindZone(z.Name), z.deleted)
 }
 
 // findDeletedEntry ignores the settings and keys of a zone that was deleted before the saved one was created.
@@ -57,7 +66,7 @@ func (z *zoneRestoration) findDeletedEntry(state *catalog.State) *catalog.Zone {
 		return nil
 	}
 	if deleted.Signing != nil && deleted.Signing.Version == z.entry.EarlierKeyDeletion {
-		return &catalog.Zone{Name: deleted.Name, Labels: deleted.Labels, Settings: deleted.Settings}
+		return &catalog.Zone{Name: deleted.Name, Version: deleted.Version, Labels: deleted.Labels, Settings: deleted.Settings}
 	}
 	return deleted
 }
@@ -154,8 +163,31 @@ func (z *zoneRestoration) verifyChecksum() error {
 	return err
 }
 
-// importZone also restores the zone's labels, and requests an audit if it has records that are invalid as input.
+// maxImportAttempts bounds the imports of a zone that other commands change meanwhile.
+const maxImportAttempts = 3
+
+// importZone starts again from the present catalog if another command has changed the zone before its freeze.
 func (z *zoneRestoration) importZone(ctx context.Context) error {
+	for attempt, noteCount := 1, len(z.Notes); ; attempt++ {
+		err := z.attemptImport(ctx)
+		if !errors.Is(err, errZoneChanged) || attempt == maxImportAttempts {
+			return err
+		}
+		previous := z.present
+		z.readEntries(z.cluster.Catalog.GetState())
+		z.Notes = z.Notes[:noteCount]
+		if !z.isDamaged || z.isServed() && z.present.ID == previous.ID {
+			continue
+		}
+		if z.isServed() || z.options.Repair {
+			return errNotDamaged
+		}
+		z.isDamaged = false
+	}
+}
+
+// attemptImport also restores the zone's labels, and requests an audit if it has records that are invalid as input.
+func (z *zoneRestoration) attemptImport(ctx context.Context) error {
 	var hasInvalidRecord atomic.Bool
 	source := func(ctx context.Context, options zonefile.Options) (*zonefile.Zone, error) {
 		options.OnInvalid = func() { hasInvalidRecord.Store(true) }
@@ -172,6 +204,7 @@ func (z *zoneRestoration) importZone(ctx context.Context) error {
 		Origin: []byte(z.Name), Replace: z.options.Replace || z.isDamaged, ExportedAt: z.contents.CreatedAt,
 		Settings:      z.chooseSettings(),
 		InitialLabels: z.chooseLabels(),
+		CheckReplaced: func(replaced *catalog.Zone) (*zone.SOA, error) { return z.checkFrozenZone(ctx, replaced) },
 		ChooseSigning: func(replaced *catalog.Zone) (*zoneio.Signing, error) { return z.chooseSigning(ctx, replaced) },
 		PrepareSecondary: func(ctx context.Context, id kv.ZoneID, soa *zone.SOA) (bool, error) {
 			// The time of the backup is the latest at which a zone without RefreshedAt can have been refreshed.
@@ -200,7 +233,8 @@ func (z *zoneRestoration) importZone(ctx context.Context) error {
 	if hasInvalidRecord.Load() {
 		err = z.cluster.Catalog.SetAuditNeeded(ctx, served.ID, true)
 	}
-	if labels := z.chooseLabels(); served.Labels != labels {
+	// A replacement keeps the labels, including a change during the import.
+	if labels := z.chooseLabels(); served.Labels != labels && (!z.isServed() || z.options.WithSettings) {
 		err = cmp.Or(err, z.cluster.Catalog.SetZoneLabels(ctx, z.Name, labels))
 	}
 	return err

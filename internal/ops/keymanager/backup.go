@@ -1,16 +1,11 @@
 package keymanager
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-
-	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
-	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
@@ -48,26 +43,6 @@ func (m *Manager) CopyKeys(ctx context.Context, name catalog.Name, signing *cata
 	state, copied := m.Zones.Catalog.GetState(), signing.Clone()
 	copied.KeysStoredAfter = state.Version
 	return copied, m.Signers.CopyKeys(ctx, state.ListSigners(), signer.ListKeyNames([]byte(name), signing))
-}
-
-// CheckEntryKeys returns an error unless signing has each KSK of served, which is signed elsewhere. The parent may refer to any of them.
-func (m *Manager) CheckEntryKeys(ctx context.Context, served *catalog.Zone, signing *catalog.Signing) error {
-	records, err := m.readRecords(ctx, served, served.Layout.Apex)
-	if err != nil {
-		return fmt.Errorf("read the served keys: %w", err)
-	}
-	t := &takeover{Keys: &dnssec.Keys{Apex: served.Layout.Apex}, records: records}
-	keys := slices.DeleteFunc(t.listRecords(dns.TypeDNSKEY), func(key zone.Record) bool { return !t.hasSigned(key.Data, dns.TypeDNSKEY) })
-	hasSEP := slices.ContainsFunc(keys, func(key zone.Record) bool { return isSEP(key.Data) })
-	for _, key := range keys {
-		isKept := slices.ContainsFunc(signing.Keys, func(kept catalog.SigningKey) bool {
-			return kept.IsKSK && kept.IsSigning() && bytes.Equal(kept.Data, key.Data)
-		})
-		if !isKept && (isSEP(key.Data) || !hasSEP) {
-			return fmt.Errorf("the restored zone would lack the served KSK %d", dnssec.GetKeyTag(key.Data))
-		}
-	}
-	return nil
 }
 
 // RestoreKeys gives the private keys to the signers. secret opens them; it is nil if the signers' own secret does.

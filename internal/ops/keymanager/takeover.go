@@ -113,8 +113,6 @@ func containsKey(keys [][]byte, key []byte) bool {
 	return slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(other, key) })
 }
 
-func isSEP(key []byte) bool { return dnssec.HasFlag(key, dns.SEP) && !dnssec.HasFlag(key, dns.REVOKE) }
-
 // readKeys reads the private keys, and adds the active keys to the state.
 func (t *takeover) readKeys(files []signer.KeyFile) error {
 	isSigned := len(dnssec.ListSignatures(t.records, t.Apex, dns.TypeSOA)) > 0
@@ -147,7 +145,7 @@ func (t *takeover) readKeys(files []signer.KeyFile) error {
 // chooseZSK prefers, in this order, a key that signs the zone now, one that its dates make active, and one without the SEP flag.
 func (t *takeover) chooseZSK() ([]byte, error) {
 	getRank := func(key *signer.FileKey) (rank int) {
-		for _, isPreferred := range []bool{t.hasSigned(key.Public, dns.TypeSOA), key.IsActive(t.Now), !isSEP(key.Public)} {
+		for _, isPreferred := range []bool{t.hasSigned(key.Public, dns.TypeSOA), key.IsActive(t.Now), !dnssec.IsSEP(key.Public)} {
 			rank *= 2
 			if isPreferred {
 				rank++
@@ -164,16 +162,16 @@ func (t *takeover) chooseZSK() ([]byte, error) {
 
 // addActiveKSKs implements the rule at the top of this file.
 func (t *takeover) addActiveKSKs(zsk []byte) error {
-	hasSigningSEP := slices.ContainsFunc(t.published, func(key []byte) bool { return isSEP(key) && t.hasSigned(key, dns.TypeDNSKEY) })
+	hasSigningSEP := slices.ContainsFunc(t.published, func(key []byte) bool { return dnssec.IsSEP(key) && t.hasSigned(key, dns.TypeDNSKEY) })
 	for _, key := range t.published {
 		isGiven, isKSK := t.findGiven(key) != nil, t.hasSigned(key, dns.TypeDNSKEY)
 		switch {
-		case dnssec.HasFlag(key, dns.REVOKE), hasSigningSEP && !isSEP(key) && t.hasSigned(key, dns.TypeSOA):
+		case dnssec.HasFlag(key, dns.REVOKE), hasSigningSEP && !dnssec.IsSEP(key) && t.hasSigned(key, dns.TypeSOA):
 			isKSK = false
-		case isSEP(key) && !hasSigningSEP && !isGiven:
+		case dnssec.IsSEP(key) && !hasSigningSEP && !isGiven:
 			return fmt.Errorf("KSK %d has not signed the DNSKEY records, and the parent may refer to it: give its private key with --key",
 				dnssec.GetKeyTag(key))
-		case isSEP(key) && !hasSigningSEP:
+		case dnssec.IsSEP(key) && !hasSigningSEP:
 			isKSK = true
 		}
 		if isKSK {
