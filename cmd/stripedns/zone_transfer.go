@@ -42,7 +42,7 @@ func withServedZone(command *cobra.Command, timeout time.Duration, run servedZon
 			return err
 		}
 		if served := state.FindZone(name); served != nil {
-			return run(ctx, session, served, arguments[1:])
+			return session.Zones.RunOnZone(ctx, served, func() error { return run(ctx, session, served, arguments[1:]) })
 		}
 		return fmt.Errorf("zone %s %w", name, catalog.ErrNotFound)
 	})

@@ -29,6 +29,12 @@ func (c *Cluster) ReadSOA(ctx context.Context, served *catalog.Zone) (zone.SOA, 
 	return zone.ExtractSOA(results[0].Value, served.Layout.Apex)
 }
 
+// RunOnZone returns the error of an operation that reads served. If another command has replaced or deleted that
+// zone meanwhile, the error says so, and not that its purged stripes are malformed.
+func (c *Cluster) RunOnZone(ctx context.Context, served *catalog.Zone, operation func() error) error {
+	return c.explainMissingApex(ctx, served.ID, operation())
+}
+
 // WaitForSerial returns once a transfer would hold every update that was acknowledged before the call.
 func (c *Cluster) WaitForSerial(ctx context.Context, served *catalog.Zone) error {
 	if c.Catalog.GetState().GetFormat() < kv.Format2 {

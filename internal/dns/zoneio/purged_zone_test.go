@@ -23,6 +23,13 @@ func TestPurgedApexOfAReplacedZoneIsNoCorruption(t *testing.T) {
 			_, err := c.Rebuild(ctx, apex, zoneio.Options{FollowsUpdates: true})
 			return err
 		},
+		"status": func(ctx context.Context, c *zoneio.Cluster, apex []byte) error {
+			served := c.Catalog.GetState().FindZone(catalog.Name(apex))
+			return c.RunOnZone(ctx, served, func() error {
+				_, err := c.ReadSOA(ctx, served)
+				return err
+			})
+		},
 		"export": func(ctx context.Context, c *zoneio.Cluster, apex []byte) error {
 			return c.ExportSerial(ctx, apex, io.Discard)
 		},
