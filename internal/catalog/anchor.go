@@ -11,6 +11,10 @@ import (
 // maxFlaggedMarkers bounds zone.Layout.FlaggedMarkers from kv.Format3 on. Every process copies that map for each command that adds to it.
 const maxFlaggedMarkers = 8192
 
+// minReserveFactor is the multiple of its own duration that must remain until the deadline for PrepareWrite to wait for notePublication.
+// That and the update together take about twice as many round trips as the preparation.
+const minReserveFactor = 4
+
 // WriteRequirements lists what every front end must know before an update is written to a zone.
 type WriteRequirements struct {
 	// FlaggedAnchors lists the anchors that the update may give a wildcard, DNAME or cut.
@@ -43,6 +47,7 @@ func (o *zoneOperations) IsWritable(entry *Zone, requirements *WriteRequirements
 // PrepareWrite records and publishes the requirements. The caller then routes again under the
 // cached State and checks IsWritable. It returns ErrNotFound if the zone was replaced or deleted.
 func (o *zoneOperations) PrepareWrite(ctx context.Context, id kv.ZoneID, requirements *WriteRequirements) error {
+	startedAt := o.options.Now()
 	// The command makes lookups depend on an anchor's shard, and the update fails anyway unless every shard acknowledges it.
 	if err := o.probeShards(ctx); err != nil {
 		return fmt.Errorf("reach every shard before changing the zone's catalog entry: %w", err)
@@ -57,7 +62,17 @@ func (o *zoneOperations) PrepareWrite(ctx context.Context, id kv.ZoneID, require
 	if err := o.Publish(ctx, version); err != nil {
 		return err
 	}
-	o.notePublication(ctx, version)
+	now := o.options.Now()
+	if deadline, hasDeadline := ctx.Deadline(); !hasDeadline || o.options.DisableSharing || deadline.Sub(now) > minReserveFactor*now.Sub(startedAt) {
+		o.notePublication(ctx, version)
+		return nil
+	}
+	// The update needs the remaining time, and does not depend on this command.
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), roundTimeout)
+		defer cancel()
+		o.notePublication(ctx, version)
+	}()
 	return nil
 }
 

@@ -1,14 +1,18 @@
 package catalog_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
 
 // flagMarkers flags batchCount times 10,000 split points of a new zone, and returns the State and the last of them.
@@ -42,4 +46,29 @@ func TestCatalogWithManyFlagsStaysReadable(t *testing.T) {
 			require.Less(t, len(state.Encode()), 256<<10)
 		}
 	}
+}
+
+func TestSlowPreparationRecordsItsPublicationInTheBackground(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commandDuration = 1500 * time.Millisecond
+		f := newFixture(t)
+		writer, name := f.startProcess(), f.parseName("example.")
+		require.NoError(t, f.createZone(writer, "example.", false))
+		writer.store.WriteHook = func(write kv.Write) kvtest.Fault {
+			if write.Kind == kv.WriteEvaluate {
+				time.Sleep(commandDuration)
+			}
+			return kvtest.NoFault
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		requirements, startedAt := &catalog.WriteRequirements{ChangesSOA: true}, time.Now()
+		require.NoError(t, writer.PrepareWrite(ctx, writer.GetState().FindZone(name).ID, requirements))
+		require.Less(t, time.Since(startedAt), 2*commandDuration)
+		prepared := writer.GetState().FindZone(name)
+		require.True(t, writer.IsWritable(prepared, requirements))
+		cancel()
+		time.Sleep(2 * commandDuration)
+		require.GreaterOrEqual(t, f.readState().PublishedVersion, prepared.SOAVersion)
+	})
 }
