@@ -115,7 +115,14 @@ func (l *Log) checkFirstSerial(ctx context.Context, state *zoneState, id kv.Zone
 // WaitUntilSealed returns once the zone's serial covers every update that was acknowledged before the
 // call. After about timeout, it returns ErrNotSealed.
 func (l *Log) WaitUntilSealed(ctx context.Context, id kv.ZoneID, timeout time.Duration) error {
-	return l.waitUntilSealed(ctx, id, l.newPoller(timeout))
+	_, err := l.waitUntilSealed(ctx, id, l.newPoller(timeout))
+	return err
+}
+
+// WaitForViewStart is WaitUntilSealed, and returns the serial that it has waited for.
+func (l *Log) WaitForViewStart(ctx context.Context, id kv.ZoneID, timeout time.Duration) (ViewStart, error) {
+	state, err := l.waitUntilSealed(ctx, id, l.newPoller(timeout))
+	return ViewStart{id: id, state: state}, err
 }
 
 // poller separates the attempts of a wait, and ends it at a deadline.
@@ -139,7 +146,7 @@ func (p *poller) sleep(ctx context.Context) error {
 	return p.log.Store.Sleep(ctx, pollInterval)
 }
 
-func (l *Log) waitUntilSealed(ctx context.Context, id kv.ZoneID, poll *poller) error {
+func (l *Log) waitUntilSealed(ctx context.Context, id kv.ZoneID, poll *poller) (*zoneState, error) {
 	first, err := l.readZoneState(ctx, id)
 	for err == nil {
 		if err = l.checkFirstSerial(ctx, first, id); !errors.Is(err, ErrNotSealed) {
@@ -150,30 +157,30 @@ func (l *Log) waitUntilSealed(ctx context.Context, id kv.ZoneID, poll *poller) e
 		}
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	isUncommitted, err := l.getJournals().ReadUncommitted(ctx, first.unpublished)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	awaited := slices.DeleteFunc(first.unpublished, func(event journal.Event) bool { return isUncommitted[event.Transaction] })
 	batchCount := first.head.BatchCount
 	for state := first; ; {
 		if state.cursor.Generation != first.cursor.Generation {
-			return ErrNotSealed
+			return nil, ErrNotSealed
 		}
 		if len(awaited) > 0 && state.isApplied(id) {
 			awaited = slices.DeleteFunc(awaited, func(event journal.Event) bool { return state.cursor.To.Includes(&event) })
 			batchCount = state.head.BatchCount
 		}
 		if len(awaited) == 0 && state.head.SealedCount >= batchCount {
-			return nil
+			return state, nil
 		}
 		if err := cmp.Or(l.checkNotRebuilt(ctx, id), poll.sleep(ctx)); err != nil {
-			return err
+			return nil, err
 		}
 		if state, err = l.readCursorAndHead(ctx, id); err != nil {
-			return err
+			return nil, err
 		}
 	}
 }
@@ -188,7 +195,8 @@ func (l *Log) WaitForSeal(ctx context.Context, id kv.ZoneID, serial uint32, time
 			return err
 		case state.head.Serial == nil:
 			// The serial may be the imported one, which gets no seal.
-			return l.waitUntilSealed(ctx, id, poll)
+			_, err = l.waitUntilSealed(ctx, id, poll)
+			return err
 		case !zone.IsSerialNewer(serial, *state.head.Serial):
 			return nil
 		}

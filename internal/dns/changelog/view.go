@@ -35,12 +35,28 @@ type changedStripe struct {
 	isVisited bool
 }
 
+// ViewStart names a sealed serial of a zone. The zero value stands for the latest one.
+type ViewStart struct {
+	id    kv.ZoneID
+	state *zoneState
+}
+
 // OpenView calls pin, which must pin every shard, and returns a View of the zone's last serial before that.
 func (l *Log) OpenView(ctx context.Context, served *catalog.Zone, pin func() error) (*View, error) {
-	before, err := l.readCursorAndHead(ctx, served.ID)
-	if err != nil {
-		return nil, err
+	return l.OpenViewAt(ctx, served, &ViewStart{}, func(*zone.Record) error { return pin() })
+}
+
+// OpenViewAt is OpenView for the serial of start, which it sets to the latest one unless it names one of served.
+// The argument of pin, unless nil, is View.SOA, provided that no update has changed the record's other fields since that serial.
+func (l *Log) OpenViewAt(ctx context.Context, served *catalog.Zone, start *ViewStart, pin func(expectedSOA *zone.Record) error) (*View, error) {
+	if start.state == nil || start.id != served.ID {
+		state, err := l.readCursorAndHead(ctx, served.ID)
+		if err != nil {
+			return nil, err
+		}
+		*start = ViewStart{id: served.ID, state: state}
 	}
+	before := start.state
 	// Directly after an upgrade, the sequencer may not have begun.
 	if before.cursor.version == 0 {
 		return nil, cmp.Or(l.Start(ctx), ErrOvertaken)
@@ -54,7 +70,7 @@ func (l *Log) OpenView(ctx context.Context, served *catalog.Zone, pin func() err
 		return nil, fmt.Errorf("read the zone's apex: %w", err)
 	}
 	// The pin is a later entry in the log of the apex, so afterwards the journal shows every change that the read does.
-	if err := pin(); err != nil {
+	if err := pin(before.predictSOA(served, apex[0].Value)); err != nil {
 		return nil, err
 	}
 	view := &View{changed: map[kv.Key]*changedStripe{}, start: before}
@@ -76,6 +92,19 @@ func (l *Log) OpenView(ctx context.Context, served *catalog.Zone, pin func() err
 		view.SOA.Data = zone.CopyWithSerial(soa.Data, stored.GetSerial(time.Now().Unix()))
 	}
 	return view, nil
+}
+
+// predictSOA returns the SOA record of the stored apex with the last sealed serial, or nil if either is unknown.
+func (s *zoneState) predictSOA(served *catalog.Zone, stored []byte) *zone.Record {
+	value, err := transaction.GetOldValue(stored)
+	if err != nil || s.head.Serial == nil {
+		return nil
+	}
+	soa, err := zone.ExtractSOA(value, served.Layout.Apex)
+	if err != nil || soa.FollowsClock() {
+		return nil
+	}
+	return new(soa.WithSerial(served.Layout.Apex, *s.head.Serial))
 }
 
 // ExtendView makes view valid for pins that were taken after it was opened, and before this call. The scan of those leaves

@@ -41,8 +41,7 @@ var (
 
 // TransferSource produces the records of outgoing transfers, as zoneio.Cluster does.
 type TransferSource interface {
-	WaitForSerial(ctx context.Context, served *catalog.Zone) error
-	TransferZone(ctx context.Context, served *catalog.Zone, visit func([]zone.Record) error) error
+	TransferCurrentZone(ctx context.Context, served *catalog.Zone, visit func([]zone.Record) error, flush func() error) error
 	TransferChanges(ctx context.Context, served *catalog.Zone, serial uint32, visit func([]zone.Record) error) error
 }
 
@@ -145,12 +144,13 @@ func (t *transferStream) addResponse(ctx context.Context) error {
 		}
 	}
 	return t.runInSlot(ctx, s.fullTransferSlots, func(served *catalog.Zone) error {
-		if err := s.backend.TransferSource.WaitForSerial(ctx, served); err != nil {
-			return err
-		}
-		t.isFull = true
-		s.counters.fullTransferCount.Add(1)
-		return s.backend.TransferSource.TransferZone(ctx, served, t.addRecords)
+		return s.backend.TransferSource.TransferCurrentZone(ctx, served, func(records []zone.Record) error {
+			if !t.isFull {
+				t.isFull = true
+				s.counters.fullTransferCount.Add(1)
+			}
+			return t.addRecords(records)
+		}, t.sendMessage)
 	})
 }
 

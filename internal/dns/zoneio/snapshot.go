@@ -101,10 +101,15 @@ func (c *Cluster) takeSerialSnapshot(ctx context.Context, apex []byte) (s *snaps
 	if s.entry == nil {
 		return nil, fmt.Errorf("zone %s %w", catalog.Name(apex), catalog.ErrNotFound)
 	}
-	s.view, err = c.GetLog().OpenView(ctx, s.entry, func() (err error) {
+	pin := func() (err error) {
 		s.pin, err = c.Catalog.PinShards(ctx)
 		return err
-	})
+	}
+	if c.early != nil {
+		s.view, err = c.early.openView(ctx, c.GetLog(), s.entry, pin)
+	} else {
+		s.view, err = c.GetLog().OpenView(ctx, s.entry, pin)
+	}
 	if err != nil && s.pin != 0 {
 		c.Scanner.ReleasePin(ctx, s.pin)
 	}

@@ -36,6 +36,8 @@ type Cluster struct {
 	shared *sharedSnapshot
 	// partial is set by SkipShards.
 	partial *partialSnapshot
+	// early is set by TransferCurrentZone.
+	early *earlySOA
 }
 
 // Source reads and validates a zone. A fault in the content is a *zonefile.Error.
