@@ -310,6 +310,9 @@ func (r *restoration) importZones(ctx context.Context) (summary Summary, err err
 			r.keptZones = append(r.keptZones, ZoneResult{Name: zone.Name, Notes: []string{reason.Error()}})
 			continue
 		}
+		if errors.Is(zone.err, ErrZoneConflict) {
+			zone.err = errors.New(zone.err.Error()) // ErrZoneConflict would say that no other zone has changed.
+		}
 		if zone.err != nil {
 			errs = append(errs, fmt.Errorf("zone %s (%s): %w", zone.Name, zone.file.Name, zone.err))
 			continue

@@ -75,7 +75,9 @@ func TestRestoreRevertsAZoneThatIsSignedElsewhereOnlyWithKeys(t *testing.T) {
 					path, _ := c.writeBackup()
 					options, expected := RestoreOptions{Replace: true}, cause
 					if mode == "overlap" {
-						require.ErrorContains(t, c.restoreDuring(func() { c.Import(laterText) }, path, options), expected)
+						err := c.restoreDuring(func() { c.Import(laterText) }, path, options)
+						require.ErrorContains(t, err, expected)
+						require.NotErrorIs(t, err, ErrZoneConflict, "other zones may have been restored")
 					} else {
 						c.Import(laterText)
 					}
