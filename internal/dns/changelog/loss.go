@@ -78,7 +78,7 @@ func (l *Log) EstimateSOA(ctx context.Context, served *catalog.Zone, mayReadCopy
 	if known == nil || l.Catalog.GetState().GetFormat() < kv.Format2 {
 		return known, nil
 	}
-	now := l.Catalog.GetTime()
+	now := l.Catalog.ReadAgreedTime(ctx)
 	increment := GetSerialIncrement(now.Sub(knownAt) + maxClockSkew)
 	if served.SOA == nil {
 		increment = MaxSerialIncrement // An update may have set any serial.

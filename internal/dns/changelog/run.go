@@ -28,7 +28,7 @@ const (
 	roundTimeout = 10 * time.Minute
 )
 
-// Runner runs a Sequencer on the wall clock, and counts what it does.
+// Runner runs a Sequencer on a sequencerClock, and counts what it does.
 type Runner struct {
 	Log *Log
 	// Options needs none of Now, OnPause and StartTask.
@@ -43,10 +43,13 @@ type Runner struct {
 // Run runs rounds until ctx is done.
 func (r *Runner) Run(ctx context.Context) {
 	options := r.Options
-	options.Now = time.Now
+	clock := &sequencerClock{catalog: r.Log.Catalog}
+	clock.readAgreedTime(ctx)
+	options.Now = clock.getTime
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	options.StartTask = func(task func(context.Context)) { tasks.Go(func() { task(ctx) }) }
+	options.StartTask(clock.followAgreedTime)
 	options.OnSeal = func(id kv.ZoneID) {
 		r.sealCount.Add(1)
 		r.Options.OnSeal(id)

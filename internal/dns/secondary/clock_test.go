@@ -1,27 +1,20 @@
 package secondary
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 )
-
-// offsetClock is an agreed clock that is ahead of the local one by its value.
-type offsetClock time.Duration
-
-func (c offsetClock) ReadAgreedTime(context.Context) (time.Time, bool) {
-	return time.Now().Round(0).Add(time.Duration(c)), true
-}
 
 func TestExpiryIgnoresTheLocalClock(t *testing.T) {
 	const age, expected = 100 * time.Second, 500 * time.Second
 	for _, offset := range []time.Duration{-48 * time.Hour, time.Hour} {
 		f := newFixture(t)
-		f.Catalog.SetAgreedClock(offsetClock(offset))
+		f.Catalog.SetAgreedClock(catalogtest.OffsetClock(offset))
 		require.NoError(t, f.followPrimaries(1, startCurrentPrimary(t, 600)))
 		served, start := f.Catalog.GetState().FindZone(f.served.Name), time.Now().Add(-2*time.Second) // A stored time has whole seconds.
 		isExpired, err := KeepRefreshTime(f.Cluster, time.Now().Add(offset-age))(t.Context(), served.ID, served.SOA)

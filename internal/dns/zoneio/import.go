@@ -238,7 +238,9 @@ func (j *importJob) prepareCluster(ctx context.Context) (zonefile.Options, error
 		options.ClockTime, options.SplitSize = time.Now().Unix(), zone.SplitSize
 	}
 	if !j.options.ExportedAt.IsZero() && !j.options.isSecondary() {
-		options.SerialIncrement = changelog.GetSerialIncrement(time.Since(j.options.ExportedAt))
+		// An earlier release took ExportedAt from the local clock. A larger increment is always safe.
+		elapsed := max(j.Catalog.ReadAgreedTime(ctx).Sub(j.options.ExportedAt), time.Since(j.options.ExportedAt))
+		options.SerialIncrement = changelog.GetSerialIncrement(elapsed)
 	}
 	return options, err
 }

@@ -151,7 +151,7 @@ func Write(
 	if _, err := cluster.Catalog.Refresh(ctx); err != nil && !slices.Contains(gaps.Unavailable, kv.CatalogShard) {
 		return Summary{}, err
 	}
-	state := cluster.Catalog.GetState()
+	state, readTime := cluster.Catalog.GetState(), cluster.Catalog.ReadAgreedTime
 	if slices.Contains(gaps.Unavailable, kv.CatalogShard) {
 		assumed, err := state.AssumeImportsCommitted()
 		if err != nil {
@@ -168,7 +168,7 @@ func Write(
 		defer release()
 		cluster = skipping
 	}
-	w := &writer{keys: keys, archive: zip.NewWriter(output), contents: manifest{Format: formatVersion, CreatedAt: time.Now().UTC()}}
+	w := &writer{keys: keys, archive: zip.NewWriter(output), contents: manifest{Format: formatVersion, CreatedAt: readTime(ctx).UTC()}}
 	w.contents.MissingShards, w.contents.ClusterID = gaps.ListShards(), string(state.HashSecret.GetClusterID())
 	// Zones with adjacent IDs share the pages of a scan.
 	zones := slices.SortedFunc(state.VisitZones, func(a, b *catalog.Zone) int { return cmp.Compare(a.ID, b.ID) })
@@ -197,7 +197,7 @@ func Write(
 	slices.Sort(w.contents.Omissions)
 	w.contents.ReceiptExpiry = cluster.Catalog.GetReceiptExpiry()
 	w.summary.ZoneCount, w.summary.CredentialCount, w.summary.Omissions = len(w.contents.Zones), len(w.contents.Credentials), w.contents.Omissions
-	return w.summary, cmp.Or(ctx.Err(), w.finish())
+	return w.summary, cmp.Or(ctx.Err(), w.finish(readTime(ctx)))
 }
 
 type writer struct {
@@ -386,8 +386,8 @@ func (w *writer) createFile(archive *zip.Writer, name string) (io.Writer, error)
 }
 
 // finish writes the manifest and the end of the archive.
-func (w *writer) finish() error {
-	w.contents.FinishedAt = time.Now().UTC()
+func (w *writer) finish(finishedAt time.Time) error {
+	w.contents.FinishedAt = finishedAt.UTC()
 	slices.SortFunc(w.contents.Zones, func(a, b zoneEntry) int { return cmp.Compare(a.Name, b.Name) })
 	file, err := w.createFile(w.archive, manifestName)
 	if err != nil {

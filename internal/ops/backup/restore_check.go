@@ -288,6 +288,6 @@ func (z *zoneRestoration) checkServedSecondary(ctx context.Context, saved *zone.
 	}
 	// The served zone may lack names of that serial. Its last refresh also holds for the saved records.
 	status, err := secondary.ReadStatus(ctx, z.cluster, served)
-	z.entry.RefreshedAt = cmp.Or(status.RefreshedAt, time.Now())
+	z.entry.RefreshedAt = cmp.Or(status.RefreshedAt, z.cluster.Catalog.ReadAgreedTime(ctx))
 	return err
 }
