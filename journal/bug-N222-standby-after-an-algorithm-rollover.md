@@ -21,7 +21,8 @@ Two related faults are fixed with it:
 
 **Rejected.** A new field of the record: the earlier build of format 3 would drop it, and so apply the command differently. The digests are in the list `Keys`, where that build ignores them.
 
-**Limit.** A record of an earlier build has no phases, so the first restore after it still compares only the published keys.
+**Limit.** A record of an earlier build has no phases, so a restore compares only the published keys until it has replaced that record.
+A standby cluster that this comparison misjudges needs one restore with `--with-keys`.
 
 **Cost.** The catalog holds one more digest for each key of a zone with a backup. A command records the backups of 128 zones instead of 256.
 

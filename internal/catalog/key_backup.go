@@ -25,7 +25,7 @@ type KeyDigest uint64
 // KeyBackup describes the newest backup that is known to hold keys of a zone.
 type KeyBackup struct {
 	Zone Name
-	// Keys has the result of Signing.ListKeyDigests, and the phase digests. One list holds both, so that every build stores them.
+	// Keys has the result of Signing.ListKeyDigests, the phase digests and the markers. One list holds all, so that every build stores them.
 	Keys      []KeyDigest
 	CreatedAt UnixMilli
 	// ClusterID names the cluster that made the backup, unless an earlier release did. Only its backups are ordered by CreatedAt.
@@ -45,6 +45,9 @@ func NewKeyBackup(name Name, saved *Signing, clusterID string, createdAt UnixMil
 // Matches reports whether signing has the keys of the backup, except for the automatic steps of the rollovers that were under way in it.
 // It is false after a command that changes the keys, and after the start of a scheduled rollover.
 func (b *KeyBackup) Matches(signing *Signing) bool {
+	if b.hasCommandMarker() {
+		return false
+	}
 	published, manual := signing.ListKeyDigests(), b.ManualKeys
 	if len(manual) == 0 {
 		manual = b.Keys
@@ -125,9 +128,10 @@ func (o *zoneOperations) RecordKeyBackups(ctx context.Context, backups []KeyBack
 		return nil
 	}
 	backups = slices.Clone(backups)
+	clusterID := string(o.GetState().HashSecret.GetClusterID())
 	for index := range backups {
 		if served := o.GetState().FindZone(backups[index].Zone); served != nil {
-			backups[index] = served.mergeKeyBackup(backups[index])
+			backups[index] = served.mergeKeyBackup(backups[index], backups[index].ClusterID == clusterID)
 		}
 	}
 	for chunk := range slices.Chunk(backups, keyBackupsPerCommand) {
@@ -140,8 +144,13 @@ func (o *zoneOperations) RecordKeyBackups(ctx context.Context, backups []KeyBack
 
 // mergeKeyBackup returns the record to submit for backup. A zone that still follows the backups of another cluster than that of backup,
 // as in a standby cluster that makes its own, keeps its record. That only gains the served keys that backup holds.
-func (z *Zone) mergeKeyBackup(backup KeyBackup) KeyBackup {
-	if z.Signing == nil || z.KeyBackup == nil || z.KeyBackup.ClusterID == backup.ClusterID || !z.KeyBackup.Matches(z.Signing) {
+// The commandMarker passes on to the record unless isOwn, because only the cluster's own backup includes the effect of the command.
+func (z *Zone) mergeKeyBackup(backup KeyBackup, isOwn bool) KeyBackup {
+	if z.KeyBackup.hasCommandMarker() {
+		return backup.withCommandMarker(!isOwn)
+	}
+	if z.Signing == nil || z.KeyBackup == nil || z.KeyBackup.ClusterID == backup.ClusterID ||
+		!z.KeyBackup.Matches(z.Signing) && !z.KeyBackup.Supersedes(z.Signing) {
 		return backup
 	}
 	merged := *z.KeyBackup

@@ -6,7 +6,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
@@ -15,6 +17,8 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvtest"
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
 )
 
@@ -109,8 +113,11 @@ func (c *modelCluster) changeKeys() {
 	manager := &keymanager.Manager{Zones: c.Transfer, Signers: generatingSigners{cluster: c.testCluster}}
 	options := keymanager.RollOptions{NeedsNewKey: c.random.IntN(4) == 0}
 	ready, standby := dnssec.FindKey(signing, true, catalog.KeyReady), dnssec.FindKey(signing, true, catalog.KeyStandby)
+	retired := dnssec.FindKey(signing, false, catalog.KeyRetired)
 	var err error
 	switch choice := c.random.IntN(8); {
+	case retired >= 0 && !dnssec.HasSeveralAlgorithms(signing) && c.random.IntN(3) > 0:
+		err = c.forceKeyRemoval(signing.Keys[retired])
 	case ready >= 0 && c.random.IntN(3) > 0:
 		err = manager.ConfirmDS(ctx, apex, dnssec.GetKeyTag(signing.Keys[ready].Data), time.Second)
 	case choice == 0:
@@ -141,6 +148,39 @@ func (c *modelCluster) changeKeys() {
 	}
 }
 
+// forceKeyRemoval first records that the signatures of key are replaced, as the maintainer does.
+func (c *testCluster) forceKeyRemoval(key catalog.SigningKey) error {
+	signing := c.getZone().Signing.Clone()
+	signing.CompletedAt = time.Now().Unix()
+	require.NoError(c.t, c.Catalog.SetSigning(c.t.Context(), c.getZone().ID, signing))
+	manager := &keymanager.Manager{Zones: c.Transfer, Signers: generatingSigners{cluster: c}}
+	return manager.RemoveKey(c.t.Context(), apex, dnssec.GetKeyTag(key.Data), true)
+}
+
+// interruptRestore cancels the restore of path at the write with the number lastWrite, or else at the first after the zone's commit.
+// If isKilled, the writes after the commit are lost too.
+func (c *testCluster) interruptRestore(path string, lastWrite int32, isKilled bool) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	var writeCount atomic.Int32
+	previous := c.getZone()
+	synctest.Wait()
+	c.Store.WriteHook = func(kv.Write) kvtest.Fault {
+		isCommitted := c.getZone() != nil && (previous == nil || c.getZone().ID != previous.ID)
+		if writeCount.Add(1) == lastWrite || isCommitted {
+			cancel()
+		}
+		if isCommitted && isKilled {
+			return kvtest.LoseRequest
+		}
+		return kvtest.NoFault
+	}
+	_, _ = Restore(ctx, c.Transfer, path, RestoreOptions{Replace: true, Keys: c.getKeys(), WithoutCredentials: true})
+	time.Sleep(time.Minute) // The detached writes of the restore end.
+	synctest.Wait()
+	c.Store.WriteHook = nil
+}
+
 type modelArchive struct {
 	path    string
 	signing *catalog.Signing
@@ -159,14 +199,34 @@ func (c *modelCluster) requireKeptKeys(archive modelArchive, reason string) {
 	require.Equal(c.t, expected, getKeyStates(c.getSigning()), reason)
 }
 
+// findOwnChange returns a change of the cluster that is in effect, and that the source of archive has not made.
+func (c *modelCluster) findOwnChange(archive modelArchive) (keyChange, bool) {
+	for change, isInEffect := range c.changes {
+		if _, isShared := archive.changes[change]; isInEffect && !isShared {
+			return change, true
+		}
+	}
+	return keyChange{}, false
+}
+
+// checkInterruptedRestore interrupts a restore of the newest archive of the source. That must not affect the later ones.
+func (c *modelCluster) checkInterruptedRestore(archive modelArchive) {
+	served := getKeyStates(c.getSigning())
+	c.interruptRestore(archive.path, 1+c.random.Int32N(20), c.random.IntN(2) == 0)
+	if actual := getKeyStates(c.getSigning()); !maps.Equal(actual, served) {
+		change, hasOwnChange := c.findOwnChange(archive)
+		require.False(c.t, hasOwnChange, "the cluster has made the change %v", change)
+		require.Equal(c.t, getKeyStates(archive.signing), actual)
+		clear(c.changes)
+	}
+}
+
 // checkLaterArchive restores the newest archive of the source, and returns the name of the rule that applied.
 func (c *modelCluster) checkLaterArchive(archive modelArchive) (rule string) {
 	served := getKeyStates(c.getSigning())
-	for change, isInEffect := range c.changes {
-		if _, isShared := archive.changes[change]; isInEffect && !isShared {
-			c.requireKeptKeys(archive, fmt.Sprintf("the cluster has made the change %v", change))
-			return "own change"
-		}
+	if change, hasOwnChange := c.findOwnChange(archive); hasOwnChange {
+		c.requireKeptKeys(archive, fmt.Sprintf("the cluster has made the change %v", change))
+		return "own change"
 	}
 	if canReach(archive.signing, served) {
 		c.requireKeptKeys(archive, "the archive has the served keys at the same step or an earlier one")
@@ -187,7 +247,7 @@ func (c *modelCluster) checkLaterArchive(archive modelArchive) (rule string) {
 }
 
 // The rule of docs/operations.md: a cluster follows the keys of the later backups of its source, until it changes its keys by itself.
-// The automatic steps of a restored rollover are no such change, and neither are the cluster's own backups.
+// The automatic steps of a restored rollover are no such change, and neither are the cluster's own backups or an interrupted restore.
 func TestRestoreChoosesTheKeysOfAModel(t *testing.T) {
 	const seedCount, stepCount = 60, 70
 	ruleCounts := map[string]int{}
@@ -203,11 +263,15 @@ func TestRestoreChoosesTheKeysOfAModel(t *testing.T) {
 					source.changeKeys()
 				}
 				archives := []modelArchive{source.writeArchive()}
-				require.NoError(t, target.restoreBackup(archives[0].path, RestoreOptions{}))
+				if seed%4 == 0 {
+					target.interruptRestore(archives[0].path, 0, false)
+				} else {
+					require.NoError(t, target.restoreBackup(archives[0].path, RestoreOptions{}))
+				}
 				// The target is a standby until takeoverStep. In every third run, the source gets no command from then on.
 				takeoverStep := random.IntN(stepCount * 3 / 2)
 				for step := range stepCount {
-					switch choice := random.IntN(20); {
+					switch choice := random.IntN(22); {
 					case choice < 4:
 						source.runMaintainer()
 					case choice < 8:
@@ -220,6 +284,8 @@ func TestRestoreChoosesTheKeysOfAModel(t *testing.T) {
 						archives = append(archives, target.writeArchive())
 					case choice == 15:
 						target.requireKeptKeys(archives[random.IntN(len(archives))], "the archive is the cluster's own, or was restored before")
+					case choice >= 20:
+						target.checkInterruptedRestore(source.writeArchive())
 					case choice > 15:
 						archives = append(archives, source.writeArchive())
 						ruleCounts[target.checkLaterArchive(archives[len(archives)-1])]++

@@ -101,6 +101,9 @@ func (m *Manager) changeSigning(ctx context.Context, name catalog.Name, change f
 			next, err = m.addOfflineSignatures(keys, served.Signing)
 		}
 		if err == nil {
+			err = m.Zones.Catalog.RecordKeyCommand(ctx, served)
+		}
+		if err == nil {
 			err = m.Zones.Catalog.SetSigning(ctx, served.ID, next)
 		}
 		if !errors.Is(err, catalog.ErrConflict) {
