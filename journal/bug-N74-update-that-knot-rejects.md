@@ -27,3 +27,4 @@ with syncs of 300 ms, but not with 400 ms. The flag stays, so a repetition does 
 
 **Tests.** `TestClientCannotCreateWhatKnotRejects`, `TestClientCannotHideTheChildrenOfASplitPoint`, `TestApexDNAMEExcludesOtherNames`, `TestImportedApexDNAMEExcludesNewNames`,
 `TestApexDNAMEAndConcurrentCreationExcludeEachOther` and `TestApexWildcardCostsOneReadOfTheApex`. The conformance case `late-wildcard` added the record above other names, and now has none.
+`apex-dname-hides-names` checks the hidden names (N268).
