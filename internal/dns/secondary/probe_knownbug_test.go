@@ -1,0 +1,35 @@
+//go:build knownbugs
+
+package secondary
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/base/singleton"
+)
+
+// The move equals that of TestIncrementalTransferOutlastsAMove, but it arrives during probePrimary.
+func TestKnownBugN218MoveCancelsAProbe(t *testing.T) {
+	f, isRequested, isReleased := newFixture(t), make(chan struct{}), make(chan struct{})
+	waitForRelease := sync.OnceFunc(func() { close(isRequested); <-isReleased })
+	address := startPrimary(t, func(uint16) int { waitForRelease(); return 2 })
+	require.NoError(t, f.followPrimaries(1, address))
+	follower, contexts := f.newFollower(), make(chan context.Context, 1)
+	service := &singleton.Service{Run: func(ctx context.Context) {
+		contexts <- ctx
+		follower.probePrimary(ctx, f.Catalog.GetState().FindZone(f.served.Name), address)
+		follower.refreshes.Wait()
+	}}
+	service.Update(t.Context(), singleton.View{IsEligible: true})
+	<-isRequested
+	service.Update(t.Context(), singleton.View{IsEligible: true, Others: []singleton.State{{IsRunning: true, IsPreferred: true}}})
+	probeErr := (<-contexts).Err()
+	close(isReleased)
+	service.Wait()
+	require.NoError(t, probeErr, "the move canceled the context of probePrimary")
+	require.EqualValues(t, 2, follower.primaries[address].probedSerials[f.served.Name])
+}
