@@ -1,4 +1,4 @@
-# W5: 600 servers failed most lookups of a signed registry zone (partly fixed)
+# W5: 600 servers failed most lookups of a signed registry zone (open)
 
 **Found by** a run on 300 virtual machines, which has not been repeated.
 
@@ -12,7 +12,7 @@
 - A relay sheds the reads of other front ends like its own, after their requests have used the links. Each is then retried.
 - Retries reach half of the first attempts, and share no datagram with them.
 
-**The first attempt** had a rule for each. A timeout shrinks the window if the last quorum was congested. Relayed reads may use twice the window. For a second after the
+**The attempt** had a rule for each. A timeout shrinks the window if the last quorum was congested. Relayed reads may use twice the window. For a second after the
 window was full, a retry waits until its round is 700 ms old; with 400 ms most of the gain was lost. The table has the correct answers in the fourth second, in percent of the load.
 
 | Servers; links in percent of the demand | Present code | The first rule | All three |
@@ -36,22 +36,8 @@ The table has the unanswered lookups in percent, with one figure for each run. N
 The rules were therefore not kept. They would also delay the detection of a failed relay by 700 ms in an overload. That fleet is small, and only one of its
 domains is limited, so a larger one may gain from them.
 
-**The second attempt** removes the first cause with another signal. A response shows the delay that all servers share if no later request has been answered, even if its read
-has timed out. A failed group sends none, and the responses of a slow one are overtaken. The window now halves for each 100 ms in which all such responses take over 600 ms. It was kept.
+**A second attempt, undone.** The window halved for each 100 ms in which all responses that no later request had overtaken took over 600 ms. A real gateway behind a queue of 2 s then answered
+6,041, 5,978 and 6,502 of 24,000 lookups, instead of 3,337, 3,070 and 3,274. The model with links of 15% rose only from 0% to 4%. The rule caused
+[N264](bug-N264-late-group-sheds-other-groups.md), which breaks a promise at light load.
 
-| Case | Before | After |
-| --- | --- | --- |
-| One link with an unbounded queue in virtual time, at 6 times its capacity of 1,500 lookups a second: answers in the fifth second | 0 | 1,200 |
-| The same at 3 times, after a stall of 200 ms | 0 | 1,215 |
-| A real gateway whose link passes 1,500 datagrams a second and queues 2 s: answers to 24,000 lookups in 12 s | 3,337 / 3,070 / 3,274 | 6,041 / 5,978 / 6,502 |
-| The model of 50 servers with links of 15%: correct answers in the fourth second | 0% | 4% |
-| The same with 25%, 35% and 50% | 8%, 33%, 64% | The same |
-
-The two builds of the real gateway ran side by side on 3 busy cores. The goodput of both oscillates, with whole seconds of almost no answer. A threshold of 300 ms
-gave no clear gain in the model, and would act while lookups still succeed.
-
-**Cost.** A comparison for each response.
-
-**What remains.** The other two causes, so a fleet whose links pass a small part of its demand still answers far less than they could carry.
-
-**Tests.** `TestQueueBeyondTheTimeoutDrainsDuringTheOverload` fails without the second attempt. `TestKnownBugW5OverloadedFleetAnswersAlmostNothing` fails, with the build tag `knownbugs`.
+**Test.** `TestKnownBugW5OverloadedFleetAnswersAlmostNothing` fails, with the build tag `knownbugs`.

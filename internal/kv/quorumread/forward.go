@@ -265,7 +265,7 @@ func (f *forwarder) acceptResult(r *read, attempt *forwardAttempt, response *Res
 	f.hedge.addSample(attempt.sentAt, q.now.Sub(attempt.sentAt))
 	// A front end that forwards every read has no other measure of the distance to the members.
 	q.hedge.delay = max(q.hedge.delay, f.hedge.getDistance()*3/2)
-	q.window.recordQuorum(q.now, q.now.Sub(attempt.sentAt), f.hedge.mean, q.getActiveCount())
+	q.window.recordQuorum(f.hedge.mean, q.getActiveCount())
 	r.replySummary = replySummary{}
 	r.addReply(&response.Reply)
 	if response.Epoch != r.route.group.Epoch {

@@ -341,9 +341,6 @@ func (q *Reader) measureResponse(p *peer, response *Response) {
 		q.domains[p.domain].recordResponse(q.now, response.SentAt)
 		q.hedge.limitDelay(q.now.Sub(response.SentAt))
 		q.delayLimitedAt = q.now
-		if response.SentAt > q.queueing.answeredSentAt {
-			q.window.recordResponse(q.now, q.now.Sub(response.SentAt), q.getActiveCount())
-		}
 		policy := &q.forwarder.policy
 		q.queueing.recordResponse(q.now, response.SentAt, policy.IsEnabled || p.domain == policy.Domain)
 	}
@@ -357,7 +354,7 @@ func (q *Reader) measureQuorum(r *read, sentAt MonotonicTime) {
 	}
 	q.hedge.addRound(q.now, q.now.Sub(r.roundStartedAt))
 	q.hedge.addSample(sentAt, q.now.Sub(sentAt))
-	q.window.recordQuorum(q.now, q.now.Sub(sentAt), q.hedge.mean, q.getActiveCount())
+	q.window.recordQuorum(q.hedge.mean, q.getActiveCount())
 }
 
 // Tick handles the timeouts that are due. Responses that have arrived should be handled first.
