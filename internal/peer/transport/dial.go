@@ -104,8 +104,8 @@ func (p *Peer) runOutbound(key connectionKey, c *connection) {
 
 func (p *Peer) serveOutbound(key connectionKey, c *connection, conn *tls.Conn, remote pki.Identity) {
 	listener := p.findMessageListener()
-	if listener != nil && listener.handlers.Connect != nil && key.protocol != protocolWrite {
-		listener.handlers.Connect(key.target)
+	if listener != nil {
+		listener.reportConnection(key)
 	}
 	switch {
 	case key.protocol == protocolStream && listener != nil:

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -30,7 +32,8 @@ type Handlers struct {
 	// Message receives what another server passed to SendMessage, and may retain it. It is called
 	// from one goroutine per connection; blocking applies backpressure to that sender alone.
 	Message func(from kv.ServerID, message []byte)
-	// Connect, unless nil, is called when this server has dialed a connection for messages or calls. It must not block.
+	// Connect, unless nil, is called when this server has dialed a connection for messages or calls, and by Listen for
+	// those that precede it. It must not block.
 	Connect func(to Target)
 	// Disconnect, a hint that a server may have stopped, is called when its message connection ends.
 	Disconnect func(from kv.ServerID)
@@ -68,6 +71,7 @@ func (p *Peer) Listen(address netip.AddrPort, socketCount int, handlers Handlers
 	p.mutex.Lock()
 	p.listeners[l] = struct{}{}
 	err = l.updateFilter()
+	earlierConnections := slices.Collect(maps.Keys(p.outbound))
 	p.mutex.Unlock()
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("peer port: attach socket filter: %w", err), l.Close())
@@ -76,7 +80,16 @@ func (p *Peer) Listen(address netip.AddrPort, socketCount int, handlers Handlers
 		return nil, errors.Join(fmt.Errorf("peer port: %w", err), l.Close())
 	}
 	l.goroutines.Go(l.acceptConnections)
+	for _, key := range earlierConnections {
+		l.reportConnection(key)
+	}
 	return l, nil
+}
+
+func (l *Listener) reportConnection(key connectionKey) {
+	if l.handlers.Connect != nil && key.protocol != protocolWrite {
+		l.handlers.Connect(key.target)
+	}
 }
 
 // bind opens TCP first: without SO_REUSEPORT it fails if another process has the port.
