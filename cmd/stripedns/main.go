@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Manage a cluster:", newInitCommand(), newStatusCommand(), newNodeCommand(), newShardCommand(), newClusterCommand(), newCertCommand())
 	root.AddCommand(newVersionCommand())
 	markRunErrors(root)
+	makeFlagsDecimal(root)
 	return root
 }
 
