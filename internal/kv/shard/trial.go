@@ -68,7 +68,9 @@ func (h *Host) startNextTrial() {
 	*t = trial{nonce: h.newNonce(), startedAt: h.now, nextAt: h.now + timeout, timeout: timeout, rebuildTime: t.rebuildTime}
 	h.scanner.nextTrialAt = h.now + h.tuning.getSlowTick()
 	for _, voter := range due.store.Membership.Voters {
-		h.send(voter.Server, message{Shard: due.store.shard, TrialRequest: t.nonce})
+		if voter.Server != 0 {
+			h.send(voter.Server, message{Shard: due.store.shard, TrialRequest: t.nonce})
+		}
 	}
 }
 

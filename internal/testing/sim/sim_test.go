@@ -72,3 +72,10 @@ func TestSameSeedGivesSameTrace(t *testing.T) {
 		}
 	}
 }
+
+// In this seed, a joining server is asked for a trial before it knows every voter.
+func TestTrialIsSentOnlyToKnownVoters(t *testing.T) {
+	if err := Run(80233, nil).Err; err != nil {
+		t.Fatal(err)
+	}
+}
