@@ -28,7 +28,7 @@ func (c *Catalog) WriteMetrics(out metrics.Writer) {
 	if signatures := c.GetState().GetSignatureStatus(time.Now()); signatures != nil {
 		expiry, overdueCount = float64(signatures.EarliestExpiry.Unix()), signatures.OverdueZoneCount
 	}
-	out.WriteGauge("dnssec_signature_expiry_timestamp_seconds", "Earliest expiry of a signature, apart from secondary zones.", expiry)
+	out.WriteGauge("dnssec_signature_expiry_timestamp_seconds", "Earliest expiry of a signature; +Inf if there is none.", expiry)
 	out.WriteGauge("dnssec_overdue_zones", "Zones with a signature that should have been renewed.", float64(overdueCount))
 	out.WriteGauge("cluster_shards", "Data shards of the cluster.", float64(c.GetState().ShardCount))
 	out.WriteGauge("catalog_version", "Version of the cached catalog.", float64(c.GetState().Version))
