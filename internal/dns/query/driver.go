@@ -211,7 +211,7 @@ func (d *Driver[T]) Close() {
 func (d *Driver[T]) GetTime() time.Time {
 	if d.now.IsZero() {
 		d.now = d.cluster.Now()
-		d.work.setTime(timestamp(d.now.UnixNano()))
+		d.work.now = timestamp(d.now.UnixNano())
 	}
 	return d.now
 }

@@ -241,7 +241,7 @@ func listRegistryLines(count int) (lines []string) {
 	return lines
 }
 
-// BenchmarkSignedDriver cycles through distinct names of an opt-out zone, so that most covers come from the page cache.
+// BenchmarkSignedDriver cycles through distinct names of an opt-out zone.
 func BenchmarkSignedDriver(b *testing.B) {
 	const nameCount = 1000
 	process := querytest.NewCluster(b, makeZone("example.", listRegistryLines(nameCount)...))
@@ -261,7 +261,7 @@ func BenchmarkSignedDriver(b *testing.B) {
 	}
 }
 
-func TestOnlyABusyDriverReusesCovers(t *testing.T) {
+func TestDenialReadsOneStripeAndOnePage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // The background work ends.
 		process := querytest.NewCluster(t, makeZone("example.", listRegistryLines(100)...))
@@ -278,8 +278,7 @@ func TestOnlyABusyDriverReusesCovers(t *testing.T) {
 			}
 			return loop.readCount
 		}
-		require.Less(t, countReads(0, 1000), 1200)
-		require.Equal(t, 100, countReads(time.Second, 100))
+		require.Equal(t, 2000, countReads(0, 1000))
 		require.Equal(t, 200, countReads(time.Second, 100))
 	})
 }

@@ -16,7 +16,7 @@ const (
 	// where the collector's headroom would double its cost.
 	minPageLogSize    = 64 << 10
 	mappedPageLogSize = 2 << 20
-	// totalPageLogSize is shared by the drivers of a process. It holds the opt-out chain of about a million names.
+	// totalPageLogSize is shared by the drivers of a process.
 	totalPageLogSize = 32 << 20
 	// logBytesPerSet gives the index about two slots for each typical page.
 	logBytesPerSet = 1 << 10
@@ -29,7 +29,7 @@ func getMaxPageLogSize(driverCount int) int {
 	return max(totalPageLogSize>>bits.Len(uint(max(driverCount, 1)-1)), mappedPageLogSize)
 }
 
-// pageCache holds the pages that were read last. It appends them to a circular log, which has no pointer for the
+// pageCache holds the interior pages that were read last. It appends them to a circular log, which has no pointer for the
 // garbage collector to follow.
 type pageCache struct {
 	maxLogSize int
@@ -47,14 +47,13 @@ type pageSlot struct {
 	start uint64
 }
 
-// cachedPage is a record of the log: key read_at:i64 signing_version:u64 value_size:u32 value.
+// cachedPage is a record of the log: key read_at:i64 value_size:u32 value.
 type cachedPage []byte
 
 const (
-	readAtOffset         = kv.KeySize
-	signingVersionOffset = readAtOffset + 8
-	valueSizeOffset      = signingVersionOffset + 8
-	valueOffset          = valueSizeOffset + 4
+	readAtOffset    = kv.KeySize
+	valueSizeOffset = readAtOffset + 8
+	valueOffset     = valueSizeOffset + 4
 )
 
 func (p cachedPage) getReadTime() timestamp {
@@ -63,10 +62,6 @@ func (p cachedPage) getReadTime() timestamp {
 
 func (p cachedPage) setReadTime(now timestamp) {
 	binary.LittleEndian.PutUint64(p[readAtOffset:], uint64(now))
-}
-
-func (p cachedPage) getSigningVersion() kv.CatalogVersion {
-	return kv.CatalogVersion(binary.LittleEndian.Uint64(p[signingVersionOffset:]))
 }
 
 func (p cachedPage) getValue() []byte {
@@ -119,7 +114,7 @@ func (c *pageCache) findPage(key kv.Key) cachedPage {
 	return nil
 }
 
-func (c *pageCache) storePage(key kv.Key, value []byte, readAt timestamp, signingVersion kv.CatalogVersion) {
+func (c *pageCache) storePage(key kv.Key, value []byte, readAt timestamp) {
 	size := uint64(valueOffset + len(value))
 	if size > minPageLogSize/2 {
 		return
@@ -130,7 +125,6 @@ func (c *pageCache) storePage(key kv.Key, value []byte, readAt timestamp, signin
 	}
 	copy(page, key[:])
 	page.setReadTime(readAt)
-	binary.LittleEndian.PutUint64(page[signingVersionOffset:], uint64(signingVersion))
 	binary.LittleEndian.PutUint32(page[valueSizeOffset:], uint32(len(value)))
 	copy(page[valueOffset:], value)
 }
@@ -174,7 +168,7 @@ func (c *pageCache) growLog() {
 	*c = pageCache{maxLogSize: c.maxLogSize, end: 1}
 	c.allocateLog(logSize)
 	for _, page := range pages {
-		c.storePage(kv.Key(page), page.getValue(), page.getReadTime(), page.getSigningVersion())
+		c.storePage(kv.Key(page), page.getValue(), page.getReadTime())
 	}
 }
 

@@ -20,7 +20,7 @@ func TestPageCacheKeepsRecentPagesWithinItsShare(t *testing.T) {
 	}
 	for index := range pageCount {
 		key, value := makePage(index)
-		cache.storePage(key, value, 1, 1)
+		cache.storePage(key, value, 1)
 	}
 	require.True(t, cache.isMapped)
 	require.LessOrEqual(t, driverCount*len(cache.log), totalPageLogSize)

@@ -8,15 +8,8 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-const (
-	// maxCoverAge bounds the age of a cached record that zone.Chain.IsReusableCover accepts. Its TTL does so too.
-	maxCoverAge = time.Minute
-	// freshCoversPerSecond is the rate up to which lookups read their page although it is cached. At that
-	// rate the reads cost little, and a lightly loaded front end returns only current records.
-	freshCoversPerSecond = 200
-	// interiorRefreshInterval separates the reads of an interior page in use. An outdated one only costs further reads.
-	interiorRefreshInterval = time.Second
-)
+// interiorRefreshInterval separates the reads of an interior page in use. An outdated one only costs further reads.
+const interiorRefreshInterval = time.Second
 
 // getPage is stripeSource.GetStripe for the need zone.Proof.
 func (r *resolution) getPage(name []byte) (value []byte, isRead bool) {
@@ -46,11 +39,10 @@ func (r *resolution) refreshInteriorPage(key kv.Key, page cachedPage) {
 	}
 }
 
-// cachePage keeps a page that has been read, if later lookups can use it or it replaces a cached one.
+// cachePage keeps a page that has been read, if it is an interior page or replaces a cached one.
 func (r *resolution) cachePage(read *stripeRead) {
-	served, pages := r.route.Zone, &r.work.pages
-	if zone.IsInteriorPage(read.value) || served.Layout.Chain.HasOptOut(read.value) || pages.findPage(read.key) != nil {
-		pages.storePage(read.key, read.value, r.work.now, getSigningVersion(served))
+	if pages := &r.work.pages; zone.IsInteriorPage(read.value) || pages.findPage(read.key) != nil {
+		pages.storePage(read.key, read.value, r.work.now)
 	}
 }
 
@@ -75,57 +67,37 @@ func (r *resolution) locateRootPage() bool {
 }
 
 // findLeaf follows the cached interior pages from rootKey toward chainKey, and returns the key of the page at which they end.
-// If that one is cached too, it is returned with its entry for chainKey.
-func (r *resolution) findLeaf(rootKey kv.Key, chainKey []byte) (key kv.Key, page cachedPage, entry zone.ChainEntry) {
+func (r *resolution) findLeaf(rootKey kv.Key, chainKey []byte) kv.Key {
 	work, key := r.work, rootKey
 	for range zone.MaxPageVisits {
-		page = work.pages.findPage(key)
-		if page == nil {
+		page := work.pages.findPage(key)
+		if page == nil || !zone.IsInteriorPage(page.getValue()) {
 			break
 		}
 		var isValid bool
 		work.entryBody = work.entryBody[:0]
-		entry, work.pageName, isValid = zone.SearchPage(page.getValue(), chainKey, work.pageName[:0], &work.entryBody)
-		if !isValid {
+		_, work.pageName, isValid = zone.SearchPage(page.getValue(), chainKey, work.pageName[:0], &work.entryBody)
+		if !isValid || len(work.pageName) == 0 {
 			break
 		}
-		if len(work.pageName) == 0 {
-			return key, page, entry
-		}
-		if zone.IsInteriorPage(page.getValue()) {
-			r.refreshInteriorPage(key, page)
-		}
+		r.refreshInteriorPage(key, page)
 		key = r.state.MakeKey(r.route.Zone.ID, work.pageName)
 	}
-	return key, nil, zone.ChainEntry{}
+	return key
 }
 
 // prefetchProofs lets the usual proofs of a hashed chain arrive in the same round as the stripe: that for the
 // stripe's name and, without opt-out, those for its anchor. shared may be nil.
 func (r *resolution) prefetchProofs(shared *sharedValues) {
 	layout := &r.route.Zone.Layout
-	key, page, entry := r.findLeaf(r.rootKey, r.stripeHash)
-	if page != nil && r.mayReuseCover(page, entry) {
-		r.cover.Key, r.cover.Body = append(r.cover.Key, entry.Key...), append(r.cover.Body, entry.Body...)
-	} else {
-		r.getOrAddStripe(key).isPage = true
-	}
-	r.work.coverCount++
+	r.getOrAddStripe(r.findLeaf(r.rootKey, r.stripeHash)).isPage = true
 	if r.expectedProofs == zone.AnchorProofs && shared != nil && shared.lacksOptOut {
 		r.work.nameBuffer = zone.AppendWildcard(r.work.nameBuffer[:0], r.route.Anchor)
 		for _, name := range [...][]byte{r.route.Anchor, r.work.nameBuffer} {
 			r.work.chainKey = layout.Chain.AppendKey(r.work.chainKey[:0], name, layout.Apex)
-			key, _, _ = r.findLeaf(r.makeRootKey(r.work.chainKey), r.work.chainKey)
-			r.getOrAddStripe(key).isPage = true
+			r.getOrAddStripe(r.findLeaf(r.makeRootKey(r.work.chainKey), r.work.chainKey)).isPage = true
 		}
 	}
-}
-
-func (r *resolution) mayReuseCover(page cachedPage, entry zone.ChainEntry) bool {
-	served, now, readAt := r.route.Zone, r.work.now, page.getReadTime()
-	return max(r.work.coverCount, r.work.lastCoverCount) >= freshCoversPerSecond && now.isWithin(maxCoverAge, readAt) &&
-		page.getSigningVersion() >= getSigningVersion(served) &&
-		served.Layout.Chain.IsReusableCover(entry, r.stripeHash, readAt.getSeconds(), now.getSeconds())
 }
 
 // proofHistory remembers the stripes and types whose last answer needed fewer proofs than NXDOMAIN, such as positive

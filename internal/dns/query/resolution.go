@@ -90,11 +90,10 @@ type workspace struct {
 	// answer is valid from stepDone until the next call of advance.
 	answer  Answer
 	markers *zone.MarkerCache
-	// now is the time of the current batch. coverCount counts the lookups with a cover in its second, and lastCoverCount those of the second before.
-	now                        timestamp
-	coverCount, lastCoverCount int
-	pages                      pageCache
-	buffers                    bufferpool.Pool
+	// now is the time of the current batch.
+	now     timestamp
+	pages   pageCache
+	buffers bufferpool.Pool
 	// These are scratch space.
 	pageName, chainKey, nameBuffer, entryBody []byte
 	anchors                                   [][]byte
@@ -107,17 +106,6 @@ type workspace struct {
 	// failovers is indexed by the key of the primary.
 	failovers  map[kv.Key]failover
 	mirrorSets mirror.SetCache
-}
-
-func (w *workspace) setTime(now timestamp) {
-	switch now.getSeconds() - w.now.getSeconds() {
-	case 0:
-	case 1:
-		w.coverCount, w.lastCoverCount = 0, w.coverCount
-	default:
-		w.coverCount, w.lastCoverCount = 0, 0
-	}
-	w.now = now
 }
 
 // resolution is the state machine of one lookup. Its buffers are reused by the next begin.
@@ -163,9 +151,8 @@ type resolution struct {
 	// stripes starts with the name's own stripe, or with a probe if no zone holds the name.
 	stripes []stripeRead
 	err     error
-	// stripeHash and cover are StripeKey and Cover of zone.Query.
+	// stripeHash is zone.Query.StripeKey.
 	stripeHash []byte
-	cover      zone.ChainEntry
 	// rootKey is the key of the root page of stripeHash, unless that is empty. expectedProofs is valid with it.
 	rootKey        kv.Key
 	expectedProofs zone.ProofKind
@@ -207,15 +194,12 @@ func (r *resolution) restart() {
 	r.stripes, r.hasRestarted = r.stripes[:0], true
 	r.hasUnstableAbsence, r.omitsSecondAbsence, r.hasLocks = false, false, false
 	r.stripeHash, r.hintedNames, r.hintedCount = r.stripeHash[:0], r.hintedNames[:0], 0
-	r.discardCover()
 	own := r.addStripe(makeFirstKey(r.state, &r.route, r.name))
 	own.need, own.isAwaited = zone.Required, true
 	if r.route.Zone != nil && r.recordType != dns.TypeDS {
 		own.requestHint(r.name, r.route.Stripe)
 	}
 }
-
-func (r *resolution) discardCover() { r.cover.Key, r.cover.Body = r.cover.Key[:0], r.cover.Body[:0] }
 
 // adopt routes again under a newer state. The reads stay valid if the same zone has answered for
 // the name ever since the previous state.
@@ -269,7 +253,6 @@ func (r *resolution) advance(latest *catalog.State) step {
 	status := r.buildAnswer()
 	if status == zone.Unproven && !r.isStrict {
 		r.isStrict = true
-		r.discardCover()
 		status = r.buildAnswer()
 	}
 	if r.reachesApex && !r.acceptsMirror() && r.hasMirrorRead() {
@@ -377,7 +360,7 @@ func (r *resolution) buildAnswer() (status zone.Status) {
 	}
 	work.query = zone.Query{
 		Name: r.name, Type: r.recordType, Apex: served.Layout.Apex, Route: r.route.Route, SOA: served.SOA, SizeLimit: r.sizeLimit,
-		Now: work.now.getSeconds(), Chain: served.Layout.Chain, IsDNSSECOK: r.isDNSSECOK, StripeKey: r.stripeHash, Cover: r.cover,
+		Now: work.now.getSeconds(), Chain: served.Layout.Chain, IsDNSSECOK: r.isDNSSECOK, StripeKey: r.stripeHash,
 		Templates: r.getTemplates(),
 	}
 	answer.Message, status = work.answerer.Answer(answer.Message, &work.query, (*stripeSource)(r))

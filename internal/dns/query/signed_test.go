@@ -62,7 +62,7 @@ func testTemplateExpiry(t *testing.T) {
 			require.Contains(t, <-messages, expected)
 		}
 	}
-	// An answer with a cached cover then precedes the refresh of the shared values, unless it waits for them.
+	// An answer then precedes the refresh of the shared values, unless it waits for them.
 	cluster.Store.(*kvtest.Store).ReadHook = func(key kv.Key) error {
 		if key != writer.GetKey("absent2.example.") {
 			time.Sleep(10 * time.Millisecond)
@@ -72,6 +72,36 @@ func testTemplateExpiry(t *testing.T) {
 	requireMailbox(0, "NS SOA RRSIG")
 	writer.Update("example.", "add example. 60 TXT text")
 	requireMailbox(time.Second, "NS SOA TXT RRSIG")
+}
+
+// However busy the front end is, the record that covers the queried name is that of the last acknowledged update.
+func TestCoveringRecordIsCurrentUnderLoad(t *testing.T) { synctest.Test(t, testCoveringRecord) }
+
+func testCoveringRecord(t *testing.T) {
+	defer time.Sleep(time.Minute) // The background work ends.
+	const nameCount = 100
+	writer := querytest.NewCluster(t, makeZone("example.", listRegistryLines(nameCount)...))
+	writer.Sign("example.", dnssec.NSEC3OptOut)
+	now, cluster := time.Now(), writer.NewProcess().GetCluster()
+	cluster.Now = func() time.Time { return now }
+	driver, err := query.NewDriver(cluster, messageSink{})
+	require.NoError(t, err)
+	defer driver.Close()
+	queryAbsentNames := func() string {
+		var responses strings.Builder
+		for index := range 500 {
+			question, messages := makeQuestion(t, fmt.Sprintf("absent%d.example.", index), dns.TypeA), make(chan string, 1)
+			question.IsDNSSECOK = true
+			driver.RunBatch(func() { driver.Start(question, &messages, admitAll) })
+			responses.WriteString(<-messages)
+		}
+		return strings.ToLower(responses.String())
+	}
+	hash := strings.ToLower(dns.HashName("secure7.example.", dns.SHA1, 0, ""))
+	require.Positive(t, strings.Count(queryAbsentNames(), hash))
+	writer.Update("example.", "delete secure7.example. DS")
+	driver.RunBatch(func() { now = now.Add(time.Second) }) // The proofs about the apex expire.
+	require.Zero(t, strings.Count(queryAbsentNames(), hash), "NSEC3 records with the hash of a name that has left the chain")
 }
 
 type messageSink struct{ channelSink }

@@ -54,10 +54,8 @@ type Query struct {
 	// Chain is nil unless the zone is signed. IsDNSSECOK is the query's DO flag.
 	Chain      *Chain
 	IsDNSSECOK bool
-	// StripeKey, unless empty, is the key of Route.Stripe in a hashed chain. Cover, unless empty, is a record that
-	// Chain.IsReusableCover has accepted for that key.
+	// StripeKey, unless empty, is the key of Route.Stripe in a hashed chain.
 	StripeKey []byte
-	Cover     ChainEntry
 	// Templates, unless nil, belongs to this zone. Answer uses it, and adds to it.
 	Templates *DenialTemplates
 	// SizeLimit is the largest message, without the space that the caller reserves for EDNS and TSIG.

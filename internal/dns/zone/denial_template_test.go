@@ -38,20 +38,24 @@ func loadRandomRegistry(t *testing.T, random *rand.Rand, denial dnssec.Denial) *
 	return zonetest.Load(t, text.String(), 400)
 }
 
-// sharedReadCounter counts the requests for zone.Shared values.
+// sharedReadCounter counts the requests for zone.Shared values. It reads those for zone.Proof from proofZone.
 type sharedReadCounter struct {
 	*zonetest.Zone
-	count int
+	proofZone *zonetest.Zone
+	count     int
 }
 
 func (c *sharedReadCounter) GetStripe(name []byte, need zone.Need) ([]byte, bool) {
 	if need == zone.Shared {
 		c.count++
 	}
+	if need == zone.Proof {
+		return c.proofZone.GetStripe(name, need)
+	}
 	return c.Zone.GetStripe(name, need)
 }
 
-// Half of the covers come from another version of the zone, as those of a cache may, and some of them contradict the shared records.
+// Half of the covers come from another version of the zone, and some of them contradict the shared records, which may be outdated.
 func TestTemplatesDoNotChangeResponses(t *testing.T) {
 	var answerer zone.Answerer
 	copyCounts, unprovenCount := map[int]int{}, 0
@@ -76,8 +80,9 @@ func TestTemplatesDoNotChangeResponses(t *testing.T) {
 			start, query := source.MakeQuery(t, request, []int{1232, 300 + random.IntN(600)}[random.IntN(2)])
 			query.StripeKey = query.Chain.AppendKey(nil, query.Route.Stripe, query.Apex)
 			cover, _, _ := zone.SearchPage(other.Values[string(other.Layout.Chain.AppendRootName(nil, query.StripeKey))], query.StripeKey, nil, new([]byte))
+			source.proofZone = source.Zone
 			if link, _ := query.Chain.GetLink(cover); random.IntN(2) == 0 && zone.IsBetween(cover.Key, query.StripeKey, link.Next) {
-				query.Cover = cover
+				source.proofZone = other
 			}
 			buildResponse := func() (text string, rcode int, status zone.Status) {
 				source.count = 0

@@ -97,7 +97,7 @@ func (a *Answerer) searchChain(name []byte, need Need) (result chainMatch) {
 	a.usage.Kind = max(a.usage.Kind, OwnProof)
 	isStripe := len(a.query.StripeKey) > 0 && string(name) == string(a.query.Route.Stripe)
 	switch {
-	case isStripe && (len(a.query.Cover.Key) > 0 || need == Proof):
+	case isStripe && need == Proof:
 		return *a.searchStripeKey()
 	case need == Shared && chain.IsHashed:
 		// From an outdated record without opt-out, a resolver could deny a new name (RFC 8198, section 5).
@@ -119,13 +119,8 @@ func (a *Answerer) searchChain(name []byte, need Need) (result chainMatch) {
 
 // searchStripeKey is searchChain for Query.StripeKey.
 func (a *Answerer) searchStripeKey() *chainMatch {
-	switch found := &a.stripeMatch; {
-	case found.isFound:
-	case len(a.query.Cover.Key) > 0:
-		*found = chainMatch{ChainEntry: a.query.Cover}
-		found.Link, found.isFound = a.query.Chain.GetLink(found.ChainEntry)
-	default:
-		*found = a.searchPages(a.query.StripeKey, Proof)
+	if !a.stripeMatch.isFound {
+		a.stripeMatch = a.searchPages(a.query.StripeKey, Proof)
 	}
 	return &a.stripeMatch
 }
