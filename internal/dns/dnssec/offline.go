@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,12 +85,17 @@ func SignOffline(ctx context.Context, signer Signer, key []byte, rrset []zone.Re
 // Verify returns nil if signature is the RRSIG record of key over rrset, whatever its validity period.
 func Verify(signature zone.Record, apex, key []byte, rrset []zone.Record) error {
 	var converted []dns.RR
-	for _, record := range append([]zone.Record{signature, {Name: apex, Type: dns.TypeDNSKEY, Data: key}}, rrset...) {
+	for _, record := range []zone.Record{signature, {Name: apex, Type: dns.TypeDNSKEY, Data: key}} {
 		rr, err := record.ToRR()
 		if err != nil {
 			return err
 		}
 		converted = append(converted, rr)
+	}
+	// The library's typed records do not preserve all data, such as a backslash in a CAA value.
+	for _, record := range rrset {
+		header := dns.RR_Header{Name: zone.FormatName(record.Name), Rrtype: record.Type, Class: dns.ClassINET, Ttl: record.TTL}
+		converted = append(converted, &dns.RFC3597{Hdr: header, Rdata: hex.EncodeToString(record.GetCanonicalData())})
 	}
 	rrsig, isSignature := converted[0].(*dns.RRSIG)
 	publicKey, isKey := converted[1].(*dns.DNSKEY)

@@ -1,0 +1,46 @@
+package dnssec_test
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+)
+
+// The signed data is assembled as RFC 4034, section 3.1.8.1 defines it.
+func TestVerifyAcceptsSignaturesOverAnyRecordData(t *testing.T) {
+	const apex, ttl = "\x07example\x00", 300
+	privateKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	key := append([]byte{1, 0, 3, dns.ED25519}, privateKey[ed25519.SeedSize:]...)
+	for name, test := range map[string]struct {
+		recordType          uint16
+		data, canonicalData string
+	}{
+		"CAA with a backslash":     {dns.TypeCAA, "\x00\x05issuea\\b", "\x00\x05issuea\\b"},
+		"URI with a backslash":     {dns.TypeURI, "\x00\x01\x00\x01a\\b", "\x00\x01\x00\x01a\\b"},
+		"ISDN without subaddress":  {dns.TypeISDN, "\x03150", "\x03150"},
+		"AMTRELAY with discovery":  {dns.TypeAMTRELAY, "\x0a\x81\xc0\x00\x02\x01", "\x0a\x81\xc0\x00\x02\x01"},
+		"NXT with upper-case name": {dns.TypeNXT, "\x01A\x00\x40", "\x01a\x00\x40"},
+		"MX with upper-case name":  {dns.TypeMX, "\x00\x01\x01A\x00", "\x00\x01\x01a\x00"},
+	} {
+		header := append(binary.BigEndian.AppendUint16(nil, test.recordType), dns.ED25519, 1)
+		header = append(binary.BigEndian.AppendUint32(header, ttl), make([]byte, 8)...)
+		header = append(binary.BigEndian.AppendUint16(header, dnssec.GetKeyTag(key)), apex...)
+		signed := binary.BigEndian.AppendUint16(append(slices.Clone(header), apex...), test.recordType)
+		signed = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(signed, dns.ClassINET), ttl)
+		signed = append(binary.BigEndian.AppendUint16(signed, uint16(len(test.canonicalData))), test.canonicalData...)
+		signature := zone.Record{Name: []byte(apex), Type: dns.TypeRRSIG, TTL: ttl, Data: append(header, ed25519.Sign(privateKey, signed)...)}
+		rrset := []zone.Record{{Name: []byte(apex), Type: test.recordType, TTL: ttl, Data: []byte(test.data)}}
+		if err := dnssec.Verify(signature, []byte(apex), key, rrset); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		rrset[0].Data[1] ^= 2
+		require.Error(t, dnssec.Verify(signature, []byte(apex), key, rrset), name)
+	}
+}
