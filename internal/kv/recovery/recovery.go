@@ -45,6 +45,8 @@ type Assessment struct {
 	waiting []kv.ServerID
 	// logSource is the server whose whole log the recovery applies, or 0.
 	logSource kv.ServerID
+	// raftIDs is indexed by slot.
+	raftIDs [kv.GroupSize]shard.RaftID
 }
 
 // Report describes a finished recovery.
@@ -79,12 +81,18 @@ func callAll[Request, Response any](
 ) (responses [kv.GroupSize]Response, err error) {
 	for slot, target := range g.Targets {
 		if responses[slot], err = transport.Call(ctx, g.Peer, target, method, request); err != nil {
-			return responses, fmt.Errorf("recovery needs all %d servers of shard %d running, if need be on an empty disk, "+
-				"or listed in --gone: %s: %w",
-				kv.GroupSize, g.Shard, target, err)
+			return responses, g.explainError(target, err)
 		}
 	}
 	return responses, nil
+}
+
+func (g *Group) explainError(target transport.Target, err error) error {
+	if errors.Is(err, shard.ErrOvertaken) {
+		return fmt.Errorf("shard %d: %w", g.Shard, err)
+	}
+	return fmt.Errorf("recovery needs all %d servers of shard %d running, if need be on an empty disk, "+
+		"or listed in --gone: %s: %w", kv.GroupSize, g.Shard, target, err)
 }
 
 // Assess changes nothing. It returns ErrNotNeeded or ErrUndecided for a shard that must not be recovered. It counts
@@ -99,8 +107,9 @@ func (g *Group) Assess(ctx context.Context) (Assessment, error) {
 	var frozen []kv.ServerID
 	var newestLog shard.ReplicaStatus
 	isLive, servingCount := map[shard.Member]bool{}, 0
-	for _, status := range statuses {
+	for slot, status := range statuses {
 		replica, member := g.findReplica(&status)
+		assessment.raftIDs[slot] = member.ID
 		if replica.Phase == shard.Frozen {
 			frozen = append(frozen, status.Server)
 		}
@@ -217,6 +226,27 @@ func (g *Group) thawServers(ctx context.Context, stranded, waiting []kv.ServerID
 	return nil
 }
 
+// freezeReplicas fails at the first replica that has joined a Raft group since assessment.
+func (g *Group) freezeReplicas(ctx context.Context, id shard.RecoveryID, assessment *Assessment) (states [kv.GroupSize]shard.FrozenState, err error) {
+	if slot := slices.IndexFunc(g.Targets[:], func(target transport.Target) bool { return target.ID == assessment.logSource }); slot >= 0 {
+		request := shard.FreezeRequest{Shard: g.Shard, Recovery: id, AssessedID: assessment.raftIDs[slot], AppliesLog: true}
+		if _, err := transport.Call(ctx, g.Peer, g.Targets[slot], storagerpc.FreezeAssessed, request); err != nil {
+			return states, fmt.Errorf("apply the log of shard %d on %s: %w", g.Shard, g.Targets[slot], err)
+		}
+	}
+	for slot, target := range g.Targets {
+		request := shard.FreezeRequest{Shard: g.Shard, Recovery: id, AssessedID: assessment.raftIDs[slot]}
+		states[slot], err = transport.Call(ctx, g.Peer, target, storagerpc.FreezeAssessed, request)
+		if errors.Is(err, transport.ErrUnknownMethod) { // The server awaits its upgrade from the release of kv.Format2.
+			states[slot], err = transport.Call(ctx, g.Peer, target, storagerpc.Freeze, g.Shard)
+		}
+		if err != nil {
+			return states, g.explainError(target, err)
+		}
+	}
+	return states, nil
+}
+
 // Recover gives all five servers a full copy of every value that can still be decoded, and starts
 // a new Raft group on them. After an interruption it can be run again.
 func (g *Group) Recover(ctx context.Context) (Report, error) {
@@ -228,16 +258,12 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 	if report.Thawed = assessment.Stranded; len(report.Thawed) > 0 {
 		return report, g.thawServers(ctx, report.Thawed, assessment.waiting)
 	}
-	if slot := slices.IndexFunc(g.Targets[:], func(target transport.Target) bool { return target.ID == assessment.logSource }); slot >= 0 {
-		if _, err := transport.Call(ctx, g.Peer, g.Targets[slot], storagerpc.FreezeAtLogEnd, g.Shard); err != nil {
-			return report, fmt.Errorf("apply the log of shard %d on %s: %w", g.Shard, g.Targets[slot], err)
-		}
-	}
-	states, err := callAll(ctx, g, storagerpc.Freeze, g.Shard)
+	id := shard.RecoveryID(rand.Uint64() | 1)
+	states, err := g.freezeReplicas(ctx, id, &assessment)
 	if err != nil {
 		return report, err
 	}
-	restart := storagerpc.RestartRequest{Shard: g.Shard, CatalogVersion: g.CatalogVersion, Membership: shard.Membership{Epoch: g.Epoch + 1}}
+	restart := storagerpc.RestartRequest{Shard: g.Shard, Recovery: id, CatalogVersion: g.CatalogVersion, Membership: shard.Membership{Epoch: g.Epoch + 1}}
 	newest := 0
 	for slot, state := range states {
 		if state.Applied > states[newest].Applied {
@@ -250,13 +276,13 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 	}
 	report.Applied, report.Group = states[newest].Applied, restart.Membership.GetGroup()
 	for first, last := (kv.Key{}), (kv.Key{}); last != kv.MaxKey; first = last.Next() {
-		if last, err = g.recoverPage(ctx, first, newest, &report); err != nil {
+		if last, err = g.recoverPage(ctx, id, first, newest, &report); err != nil {
 			return report, err
 		}
 	}
 	if marker, version := g.Marker, restart.Membership.Version; marker != nil {
 		records := pagemerge.Packed(nil).Append(marker.Key, kv.Record{Kind: kv.Full, Version: version, Data: erasure.Seal(marker.Key, version, marker.Value)})
-		if _, err := callAll(ctx, g, storagerpc.WriteFrozen, storagerpc.WriteFrozenRequest{Shard: g.Shard, Records: records}); err != nil {
+		if _, err := callAll(ctx, g, storagerpc.WriteFrozen, storagerpc.WriteFrozenRequest{Shard: g.Shard, Recovery: id, Records: records}); err != nil {
 			return report, err
 		}
 	}
@@ -264,7 +290,7 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 	return report, err
 }
 
-func (g *Group) recoverPage(ctx context.Context, first kv.Key, newest int, report *Report) (kv.Key, error) {
+func (g *Group) recoverPage(ctx context.Context, id shard.RecoveryID, first kv.Key, newest int, report *Report) (kv.Key, error) {
 	pages, err := callAll(ctx, g, storagerpc.ReadFrozen, storagerpc.ScanRequest{Pin: storagerpc.Pin{Shard: g.Shard}, First: first})
 	if err != nil {
 		return first, err
@@ -275,7 +301,7 @@ func (g *Group) recoverPage(ctx context.Context, first kv.Key, newest int, repor
 		return nil
 	})
 	if err == nil {
-		_, err = callAll(ctx, g, storagerpc.WriteFrozen, storagerpc.WriteFrozenRequest{Shard: g.Shard, Records: recovered})
+		_, err = callAll(ctx, g, storagerpc.WriteFrozen, storagerpc.WriteFrozenRequest{Shard: g.Shard, Recovery: id, Records: recovered})
 	}
 	return last, err
 }

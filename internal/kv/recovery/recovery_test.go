@@ -89,7 +89,7 @@ func startGroup(t *testing.T, currentCount, servingCount int, otherPhase shard.P
 func TestAssessDescribesALostQuorum(t *testing.T) {
 	assessment, err := startGroup(t, 2, 2, shard.Joining).Assess(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, Assessment{Current: []kv.ServerID{1, 2}, Applied: 11, RecordCount: 40}, assessment)
+	require.Equal(t, Assessment{Current: []kv.ServerID{1, 2}, Applied: 11, RecordCount: 40, raftIDs: [kv.GroupSize]shard.RaftID{1, 2}}, assessment)
 }
 
 func TestRecoverRefusesAShardWithAQuorum(t *testing.T) {

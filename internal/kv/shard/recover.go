@@ -5,12 +5,13 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/stripedns/stripedns/internal/base/errorcode"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 )
 
 // The methods of this file serve an operator's recovery of a shard that has lost its quorum of
-// disks: Freeze on all five servers, ReadFrozen and WriteFrozen for each page, then Restart.
+// disks: FreezeAssessed on all five servers, ReadFrozen and WriteFrozen for each page, then Restart.
 // If that is interrupted once a quorum serves, Thaw lets the other replicas join it.
 
 // FrozenState describes what a frozen replica holds.
@@ -23,15 +24,49 @@ type FrozenState struct {
 	CatalogVersion kv.CatalogVersion
 }
 
+// RecoveryID identifies one run of a recovery. It is 0 for those of the release of kv.Format2.
+type RecoveryID uint64
+
+// ErrOvertaken means that a recovery's assessment or frozen replicas are outdated.
+var ErrOvertaken = errorcode.New("recovery overtaken", "another recovery or a restart of the server has intervened; see `stripedns status`, and run the command again if necessary")
+
+// FreezeRequest is the argument of FreezeAssessed.
+type FreezeRequest struct {
+	Shard    kv.ShardID
+	Recovery RecoveryID
+	// AssessedID is the replica's Raft ID at the assessment, or 0 if it had none.
+	AssessedID RaftID
+	// AppliesLog makes the replica apply its whole log first. A member stores its commit index lazily, so after
+	// a restart the entries beyond it can have been acknowledged. They can also have an unknown outcome.
+	AppliesLog bool
+}
+
+// FreezeAssessed is Freeze, after which only request.Recovery can write to the replica or restart it. A replica that
+// has received a Raft ID since the assessment refuses, because its shard may be serving.
+func (h *Host) FreezeAssessed(request FreezeRequest) (FrozenState, error) {
+	if r := h.findReplica(request.Shard); h.err == nil && r != nil {
+		if r.store.ID != 0 && r.store.ID != request.AssessedID {
+			return FrozenState{}, ErrOvertaken
+		}
+		if request.AppliesLog && r.store.Phase == Following {
+			h.beginCall()
+			r.store.applyWholeLog()
+		}
+	}
+	return h.freezeReplica(request.Shard, request.Recovery)
+}
+
 // Freeze retires the Raft ID of shard, and keeps the replica from joining or serving.
-func (h *Host) Freeze(shard kv.ShardID) (FrozenState, error) {
+func (h *Host) Freeze(shard kv.ShardID) (FrozenState, error) { return h.freezeReplica(shard, 0) }
+
+func (h *Host) freezeReplica(shard kv.ShardID, recovery RecoveryID) (FrozenState, error) {
 	if h.err != nil {
 		return FrozenState{}, h.err
 	}
 	h.beginCall()
 	r := h.addReplica(shard)
 	highestIndex := max(r.store.log.getLastIndex(), r.store.highestVersion, r.store.Membership.Version, r.store.RetiredAt)
-	r.store.Phase = Frozen
+	r.store.Phase, r.store.recovery = Frozen, recovery
 	r.retireRaftID(r.store.Membership)
 	h.commitDurably()
 	return FrozenState{
@@ -40,21 +75,14 @@ func (h *Host) Freeze(shard kv.ShardID) (FrozenState, error) {
 	}, h.err
 }
 
-// FreezeAtLogEnd is Freeze after the replica has applied its whole log. A member stores its commit index lazily, so
-// after a restart the entries beyond it can have been acknowledged. They can also have an unknown outcome.
-func (h *Host) FreezeAtLogEnd(shard kv.ShardID) (FrozenState, error) {
-	if r := h.findReplica(shard); h.err == nil && r != nil && r.store.Phase == Following {
-		h.beginCall()
-		s := r.store
-		s.stopServing()
-		s.applyPostponed()
-		for index := s.Applied + 1; index <= s.log.getLastIndex(); index++ {
-			if entry := s.log.getEntries(index, index)[0]; entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
-				s.applyCommand(index, entry.GetData())
-			}
+func (s *replicaStore) applyWholeLog() {
+	s.stopServing()
+	s.applyPostponed()
+	for index := s.Applied + 1; index <= s.log.getLastIndex(); index++ {
+		if entry := s.log.getEntries(index, index)[0]; entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+			s.applyCommand(index, entry.GetData())
 		}
 	}
-	return h.Freeze(shard)
 }
 
 func (h *Host) findFrozen(shard kv.ShardID) (*replica, error) {
@@ -63,6 +91,15 @@ func (h *Host) findFrozen(shard kv.ShardID) (*replica, error) {
 		return nil, fmt.Errorf("shard %d is not frozen on server %d", shard, h.options.Server)
 	}
 	return r, h.err
+}
+
+// findFrozenBy fails unless recovery is the last that has frozen the replica since the start of the process.
+func (h *Host) findFrozenBy(shard kv.ShardID, recovery RecoveryID) (*replica, error) {
+	r, err := h.findFrozen(shard)
+	if err == nil && r.store.recovery != recovery {
+		return nil, ErrOvertaken
+	}
+	return r, err
 }
 
 // ReadFrozen returns the page of a frozen shard that starts at first.
@@ -74,8 +111,8 @@ func (h *Host) ReadFrozen(shard kv.ShardID, first kv.Key) (*pagemerge.Page, erro
 }
 
 // WriteFrozen durably stores records in a frozen shard. An Absent record deletes its key.
-func (h *Host) WriteFrozen(shard kv.ShardID, packed pagemerge.Packed) error {
-	r, err := h.findFrozen(shard)
+func (h *Host) WriteFrozen(shard kv.ShardID, recovery RecoveryID, packed pagemerge.Packed) error {
+	r, err := h.findFrozenBy(shard, recovery)
 	if err != nil {
 		return err
 	}
@@ -106,10 +143,18 @@ func (h *Host) Thaw(shard kv.ShardID, group kv.Group) error {
 	return h.Adopt(shard, group)
 }
 
+// AdoptServed is Adopt for a group that has a quorum without this server. It thaws a replica that an abandoned recovery has frozen.
+func (h *Host) AdoptServed(shard kv.ShardID, group kv.Group) error {
+	if r := h.findReplica(shard); r != nil && r.store.Phase == Frozen {
+		return h.Thaw(shard, group)
+	}
+	return h.Adopt(shard, group)
+}
+
 // Restart makes a frozen replica a member of a new Raft group. Its records must equal those of the
 // other members, and the version of membership must be above all of theirs.
-func (h *Host) Restart(shard kv.ShardID, membership Membership, catalogVersion kv.CatalogVersion) error {
-	r, err := h.findFrozen(shard)
+func (h *Host) Restart(shard kv.ShardID, recovery RecoveryID, membership Membership, catalogVersion kv.CatalogVersion) error {
+	r, err := h.findFrozenBy(shard, recovery)
 	if err != nil {
 		return err
 	}

@@ -81,6 +81,8 @@ type replicaStore struct {
 	postponed []*raftpb.Entry
 	// damagedAt is the catalog version of the last recovery by an operator, or 0.
 	damagedAt kv.CatalogVersion
+	// recovery has frozen the replica last in this process.
+	recovery RecoveryID
 	// isUnsaved says that replicaState differs from its copy on disk.
 	isUnsaved bool
 	barrier   readBarrier

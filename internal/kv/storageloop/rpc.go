@@ -29,6 +29,9 @@ func (r *Runner) Serve(peer *transport.Peer) {
 		return struct{}{}, err
 	})
 	handleCommand(r, peer, storagerpc.Adopt, func(host *shard.Host, request storagerpc.AdoptRequest) error {
+		if request.HasQuorum {
+			return host.AdoptServed(request.Shard, request.Group)
+		}
 		return host.Adopt(request.Shard, request.Group)
 	})
 	handleCommand(r, peer, storagerpc.Repair, func(host *shard.Host, request storagerpc.RepairRequest) error {
@@ -42,7 +45,7 @@ func (r *Runner) Serve(peer *transport.Peer) {
 		return r.confirmReplicas(ctx, func(host *shard.Host) (int, error) { return host.ConfirmRecovered(id) })
 	})
 	handleQuery(r, peer, storagerpc.Freeze, func(host *shard.Host, id kv.ShardID) (shard.FrozenState, error) { return host.Freeze(id) })
-	handleQuery(r, peer, storagerpc.FreezeAtLogEnd, (*shard.Host).FreezeAtLogEnd)
+	handleQuery(r, peer, storagerpc.FreezeAssessed, (*shard.Host).FreezeAssessed)
 	handleQuery(r, peer, storagerpc.ReadFrozen, func(host *shard.Host, request storagerpc.ScanRequest) (*pagemerge.Page, error) {
 		return host.ReadFrozen(request.Shard, request.First)
 	})
@@ -50,10 +53,10 @@ func (r *Runner) Serve(peer *transport.Peer) {
 		return host.Thaw(request.Shard, request.Group)
 	})
 	handleCommand(r, peer, storagerpc.WriteFrozen, func(host *shard.Host, request storagerpc.WriteFrozenRequest) error {
-		return host.WriteFrozen(request.Shard, request.Records)
+		return host.WriteFrozen(request.Shard, request.Recovery, request.Records)
 	})
 	handleCommand(r, peer, storagerpc.Restart, func(host *shard.Host, request storagerpc.RestartRequest) error {
-		return host.Restart(request.Shard, request.Membership, request.CatalogVersion)
+		return host.Restart(request.Shard, request.Recovery, request.Membership, request.CatalogVersion)
 	})
 }
 

@@ -36,10 +36,10 @@ var (
 	ConfirmNotRestored = transport.Method[struct{}, int]{Name: "node.unrestored", Roles: operators}
 	// ConfirmRecovered is shard.Host.ConfirmRecovered. Earlier builds lack it.
 	ConfirmRecovered = transport.Method[kv.ShardID, int]{Name: "node.recovered", Roles: operators}
-	// Freeze is shard.Host.Freeze.
+	// Freeze is shard.Host.Freeze, which the release of kv.Format2 has in place of FreezeAssessed.
 	Freeze = transport.Method[kv.ShardID, shard.FrozenState]{Name: "node.freeze", Roles: operators}
-	// FreezeAtLogEnd is shard.Host.FreezeAtLogEnd. The release of kv.Format2 lacks it.
-	FreezeAtLogEnd = transport.Method[kv.ShardID, shard.FrozenState]{Name: "node.freeze.end", Roles: operators}
+	// FreezeAssessed is shard.Host.FreezeAssessed.
+	FreezeAssessed = transport.Method[shard.FreezeRequest, shard.FrozenState]{Name: "node.freeze.assessed", Roles: operators}
 	// ReadFrozen is shard.Host.ReadFrozen. It ignores the request's ID and Last.
 	ReadFrozen = transport.Method[ScanRequest, *pagemerge.Page]{Name: "node.frozen.read", Roles: operators}
 	// WriteFrozen is shard.Host.WriteFrozen.
@@ -99,6 +99,8 @@ type ScanRequest struct {
 type AdoptRequest struct {
 	Shard kv.ShardID
 	Group kv.Group
+	// HasQuorum says that the caller has just seen Group serve without the server.
+	HasQuorum bool
 }
 
 // RepairRequest names a record that failed its checksum.
@@ -109,13 +111,15 @@ type RepairRequest struct {
 
 // WriteFrozenRequest carries recovered records.
 type WriteFrozenRequest struct {
-	Shard   kv.ShardID
-	Records pagemerge.Packed
+	Shard    kv.ShardID
+	Recovery shard.RecoveryID
+	Records  pagemerge.Packed
 }
 
 // RestartRequest describes the new Raft group of a recovered shard.
 type RestartRequest struct {
 	Shard          kv.ShardID
+	Recovery       shard.RecoveryID
 	Membership     shard.Membership
 	CatalogVersion kv.CatalogVersion
 }

@@ -116,6 +116,9 @@ func (f *fakeFleet) Adopt(_ context.Context, server kv.ServerID, request storage
 	if membership.IsChanging() {
 		f.Errorf("shard %d is adopted during another move", request.Shard)
 	}
+	if !request.HasQuorum {
+		f.Errorf("shard %d is adopted without HasQuorum", request.Shard)
+	}
 	membership.Version++
 	membership.Learner, membership.ChangingSlot = shard.Member{ID: shard.RaftID(server), Server: server}, f.catalog.GetState().FindServer(server).Domain
 	f.moveCount++

@@ -197,7 +197,8 @@ func (m *mover) requestAdoptions(ctx context.Context, s *clusterstatus.View) {
 			continue
 		}
 		calls.Go(func() {
-			if err := m.fleet.Adopt(ctx, move.To, storagerpc.AdoptRequest{Shard: id, Group: view.Group}); err != nil {
+			request := storagerpc.AdoptRequest{Shard: id, Group: view.Group, HasQuorum: view.CountServing() >= kv.Quorum}
+			if err := m.fleet.Adopt(ctx, move.To, request); err != nil {
 				m.options.Logger.Warn("cannot start moving a slot", "shard", id, "to", move.To, "error", err)
 			}
 		})

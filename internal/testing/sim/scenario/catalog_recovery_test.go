@@ -32,7 +32,7 @@ func TestEveryDiskOfTheCatalogShardRecoversTheLastWrite(t *testing.T) {
 		var recovered kv.Index
 		isFrozen := false
 		server.Call(func(host *shard.Host) {
-			state, err := host.FreezeAtLogEnd(kv.CatalogShard)
+			state, err := host.FreezeAssessed(shard.FreezeRequest{Shard: kv.CatalogShard, AssessedID: host.GetStatus()[0].ID, AppliesLog: true})
 			recovered, isFrozen = state.Applied, err == nil
 		})
 		c.await("the freeze", func() bool { return isFrozen })

@@ -40,6 +40,8 @@ type recoveryFixture struct {
 	remainingCallCount int
 	// hasThawed says that the last run has let a server rebuild.
 	hasThawed bool
+	// whileSuspended, unless nil, runs once before the call that would be interrupted, which then proceeds.
+	whileSuspended func()
 }
 
 func serveCall[Request, Response any](
@@ -49,6 +51,11 @@ func serveCall[Request, Response any](
 	transport.Handle(peer, method, func(_ context.Context, request Request) (response Response, err error) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
+		if run := f.whileSuspended; run != nil && f.remainingCallCount == 1 {
+			f.whileSuspended = nil
+			run()
+			f.remainingCallCount = 0
+		}
 		isDone := false
 		f.cluster.GetServer(id).Call(func(host *shard.Host) {
 			response, err = call(host, request)
@@ -76,15 +83,15 @@ func newRecoveryFixture(t *testing.T) *recoveryFixture {
 		serveCall(f, peer, id, storagerpc.GetStatus, func(host *shard.Host, _ struct{}) (storagerpc.Status, error) {
 			return storagerpc.Status{Server: id, Replicas: host.GetStatus()}, nil
 		})
-		serveCall(f, peer, id, storagerpc.Freeze, (*shard.Host).Freeze)
+		serveCall(f, peer, id, storagerpc.FreezeAssessed, (*shard.Host).FreezeAssessed)
 		serveCall(f, peer, id, storagerpc.ReadFrozen, func(host *shard.Host, request storagerpc.ScanRequest) (*pagemerge.Page, error) {
 			return host.ReadFrozen(request.Shard, request.First)
 		})
 		serveCall(f, peer, id, storagerpc.WriteFrozen, func(host *shard.Host, request storagerpc.WriteFrozenRequest) (struct{}, error) {
-			return struct{}{}, host.WriteFrozen(request.Shard, request.Records)
+			return struct{}{}, host.WriteFrozen(request.Shard, request.Recovery, request.Records)
 		})
 		serveCall(f, peer, id, storagerpc.Restart, func(host *shard.Host, request storagerpc.RestartRequest) (struct{}, error) {
-			return struct{}{}, host.Restart(request.Shard, request.Membership, request.CatalogVersion)
+			return struct{}{}, host.Restart(request.Shard, request.Recovery, request.Membership, request.CatalogVersion)
 		})
 		serveCall(f, peer, id, storagerpc.ConfirmRecovered, (*shard.Host).ConfirmRecovered)
 		serveCall(f, peer, id, storagerpc.Thaw, func(host *shard.Host, request storagerpc.AdoptRequest) (struct{}, error) {
