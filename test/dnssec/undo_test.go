@@ -88,3 +88,17 @@ func TestUndoKeepsLaterChanges(t *testing.T) {
 	requireRefusal(t, cluster.Execute("zone", "undo", parentOrigin, "--from", to, "--to", from), "expected a serial after")
 	requireRefusal(t, cluster.Execute("zone", "undo", parentOrigin, "--from", from, "--to", "2000000000"), "does not contain that serial")
 }
+
+func TestApexDNAMEThatUndoRestoresExcludesNewNames(t *testing.T) {
+	t.Parallel()
+	const origin = "alias.test."
+	dname := origin + " 60 DNAME example.net."
+	text := origin + " 60 SOA ns.invalid. admin.invalid. 1 7200 3600 1209600 60\n" + origin + " 60 NS ns.invalid.\n" + dname + "\n"
+	cluster := harness.Start(t, harness.Options{Zones: []string{text}})
+	gateway, deletion := cluster.Gateways[0], new(dns.Msg).SetUpdate(origin)
+	deletion.RemoveRRset(harness.ParseRecords(t, dname))
+	require.Equal(t, dns.RcodeSuccess, gateway.Update(deletion))
+	gateway.SetRecords(origin, "first."+origin+" 60 A 192.0.2.1")
+	cluster.Run("zone", "undo", origin, "--from", "1", "--to", readSealedSerial(t, cluster, origin), "--yes")
+	require.Equal(t, dns.RcodeRefused, gateway.Update(harness.NewReplacement(t, origin, "second."+origin+" 60 A 192.0.2.1")))
+}

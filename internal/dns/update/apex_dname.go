@@ -29,6 +29,7 @@ import (
 // the record, and overwrites the zone's creation token. The update that adds the record requires the token that it read before its scan.
 //
 // An import, a rebuild or a primary stores the record without the flag. Each process therefore reads a flagged apex once for each zone ID.
+// That result stays valid because every update that adds the record needs the flag, including an unchecked one of `zone undo`.
 
 // getDNAMEFlag returns the name whose entry in zone.Layout.FlaggedMarkers is the DNAME flag. A wildcard is never a split point.
 func getDNAMEFlag(served *catalog.Zone) []byte { return zone.AppendWildcard(nil, served.Layout.Apex) }
@@ -70,13 +71,27 @@ func (c *Coordinator) mayConflictWithApexDNAME(routed *plan, update *zone.Update
 	if !update.KeepsTransferable || routed.state.GetFormat() < kv.Format3 {
 		return false
 	}
-	if slices.ContainsFunc(update.Changes, func(change zone.Change) bool {
-		return change.Kind == zone.AddRecord && change.IsDNAMEAt(update.Zone)
-	}) {
+	if addsApexDNAME(update) {
 		return true
 	}
 	return routed.layout.HasListedFlag(update.Zone) && addsBelowApex(update) && (routed.layout.HasListedFlag(getDNAMEFlag(routed.zone)) ||
 		c.apexDNAMEs.getEntry(routed.zone.Name) == apexDNAMEEntry{zoneID: routed.zone.ID, hasDNAME: true})
+}
+
+// requireDNAMEFlag makes an update that checkApexDNAME does not see publish the DNAME flag before it adds the record.
+func (p *plan) requireDNAMEFlag(update *zone.Update) {
+	if update.KeepsTransferable || p.state.GetFormat() < kv.Format3 || p.layout.Chain != nil || !addsApexDNAME(update) {
+		return
+	}
+	if flag := getDNAMEFlag(p.zone); len(flag) <= dnswire.MaxNameLength {
+		p.requirements.FlaggedAnchors = append(p.requirements.FlaggedAnchors, catalog.Name(flag))
+	}
+}
+
+func addsApexDNAME(update *zone.Update) bool {
+	return slices.ContainsFunc(update.Changes, func(change zone.Change) bool {
+		return change.Kind == zone.AddRecord && change.IsDNAMEAt(update.Zone)
+	})
 }
 
 func addsBelowApex(update *zone.Update) bool {

@@ -11,7 +11,10 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
 
-const addApexDNAME = "add @ 60 DNAME example.net."
+const (
+	apexDNAMELine = "@ 60 DNAME example.net."
+	addApexDNAME  = "add " + apexDNAMELine
+)
 
 var deleteTestNames = []string{"delete a", "delete b", "delete c"}
 
@@ -64,12 +67,24 @@ func TestApexDNAMEExcludesOtherNames(t *testing.T) {
 // An import or a primary stores the record without the DNAME flag.
 func TestImportedApexDNAMEExcludesNewNames(t *testing.T) {
 	f := newFixture(t)
-	f.requireRCode(f.startFrontEnd(), dns.RcodeSuccess, addApexDNAME)
+	f.importZoneText(testZone + apexDNAMELine)
 	front := f.startScanningFrontEnd()
 	f.requireRCodeAsClient(front, dns.RcodeRefused, setText("1", "new")...)
 	f.requireRCodeAsClient(front, dns.RcodeSuccess, append(setText("1", "a"), "delete b")...)
 	f.requireRCodeAsClient(front, dns.RcodeSuccess, "delete @ DNAME")
 	f.requireRCodeAsClient(front, dns.RcodeSuccess, setText("1", "new")...)
+}
+
+// requireRCode sends an update without zone.Update.KeepsTransferable, as `zone undo` does.
+func TestRestoredApexDNAMEExcludesNewNames(t *testing.T) {
+	f := newFixture(t)
+	f.importZoneText(testZone + apexDNAMELine)
+	front := f.startScanningFrontEnd()
+	f.requireRCodeAsClient(front, dns.RcodeSuccess, append(deleteTestNames, "delete @ DNAME")...)
+	f.requireRCodeAsClient(front, dns.RcodeSuccess, "add www 60 A 192.0.2.1")
+	f.requireRCode(f.startFrontEnd(), dns.RcodeSuccess, "delete www", addApexDNAME)
+	f.requireRCodeAsClient(f.startScanningFrontEnd(), dns.RcodeRefused, "add first 60 A 192.0.2.2")
+	f.requireRCodeAsClient(front, dns.RcodeRefused, "add second 60 A 192.0.2.2")
 }
 
 // One update runs wholly before each write of the other in turn. Its locks are either released or left behind.

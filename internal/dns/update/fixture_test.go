@@ -71,8 +71,10 @@ func (f *fixture) requireSuccess(err error) {
 	}
 }
 
-func (f *fixture) importZone() {
-	content := zonetest.Load(f, testZone, 0)
+func (f *fixture) importZone() { f.importZoneText(testZone) }
+
+func (f *fixture) importZoneText(text string) {
+	content := zonetest.Load(f, text, 0)
 	staged, err := f.admin.StageZone(f.Context(), f.apex, true)
 	f.requireSuccess(err)
 	for name, value := range content.Values {

@@ -133,6 +133,7 @@ func (r *Request) route(state *catalog.State, served *catalog.Zone, layout *zone
 		}
 		routed.requirements.ChangesSOA = routed.requirements.ChangesSOA || operation.AltersSOA
 	}
+	routed.requireDNAMEFlag(update)
 	return routed, nil
 }
 
