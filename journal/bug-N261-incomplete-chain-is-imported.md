@@ -1,6 +1,25 @@
-# N261: an import accepts a signed zone whose chain lacks a name (open)
+# N261: an import accepted a signed zone whose chain lacked a name
 
 **Found by** the comparison of the documents with the promises. A zone that was signed elsewhere had a signed name that its NSEC chain skipped. The import succeeded, and
 negative answers carried an NSEC record that denies that name. The previous release behaves in the same way.
 
-**The cause is not traced, no fix has been attempted yet,** and there is no test.
+**Cause.** The import checked only that the chain records form a ring. It never compared them with the zone's names.
+
+**Fix.** `dnssec.VerifyChain` requires a chain record for each authoritative name and zone cut, and with NSEC3 for each empty non-terminal. Its bitmap must list the name's types.
+An insecure delegation, or an empty non-terminal that leads only to such, may be absent if an opt-out record covers its "next closer" name (RFC 5155, section 7.1).
+Chain records for further names are accepted. The names and the chain records are joined in temporary files, one of 1,024 ranges at a time, so memory holds no list of the names.
+
+| Input | Result of an incomplete chain |
+| --- | --- |
+| `zone import`, `zone check` and the API | It is refused. With `--force` the import succeeds with a warning. |
+| A full transfer of a secondary zone | As with a wrong signature, the zone keeps its last valid serial. |
+| A backup, a rebuild or a repair | It is not checked, because the cluster has served that content. |
+
+**Not changed.** An incremental transfer is applied as the primary sends it, with a check of its signatures only. The hash of a removed NSEC3 record does not give its name, so
+that check would need a scan of the zone. Knot DNS 3.2 puts a name below a DNAME record into an NSEC chain. `dnssec-verify` and both releases refuse that zone, and so does this build.
+
+**Cost.** Three more passes over the temporary file of a signed input, and one hash for each name that needs an NSEC3 record.
+
+**Tests.** `TestChainMustHaveEveryAuthoritativeName`, `TestChainMustHaveEveryAuthoritativeType`, `TestOptOutMustCoverTheNextCloserName`, `TestIncompleteChainIsRefusedOnlyInNewInput` and
+`TestFullTransferWithAnIncompleteChainKeepsTheServedSerial`. On real processes, `TestZoneWhoseChainLacksANameIsRefusedButRestored`, and `TestCompleteChainsOfOtherSignersAreAccepted` with BIND, ldns and Knot DNS.
+The check also accepted all 900 serials of BIND and Knot DNS primaries under random updates, with NSEC, NSEC3 and opt-out.

@@ -88,6 +88,9 @@ func (h *Handler) importZone(e *exchange, apex catalog.Name, body *createRequest
 	ctx, cancel := context.WithTimeout(e.request.Context(), catalogTimeout)
 	defer cancel()
 	rejectRisk := func(risk error) error {
+		if !errors.Is(risk, zoneio.ErrIncompleteExport) {
+			return risk
+		}
 		return newError(http.StatusUnprocessableEntity, "%w: delete its line %q to create the zone anyway", risk, zoneio.ExportStartComment)
 	}
 	if _, err = h.backend.Zones.Import(ctx, source, zoneio.Options{Origin: []byte(apex), AcceptRisk: rejectRisk}); err != nil {

@@ -140,19 +140,20 @@ func (b *batch) addStripe(output *[]zone.Record, records, old []zone.Record) {
 	}
 }
 
-// makeBitmap returns the type bitmap of the node's chain record; nil if it is to have none.
-func (n *node) makeBitmap(chain *zone.Chain, isOptOut bool) []byte {
-	var types []uint16
-	hasSignatures := !chain.IsHashed
+// listDataTypes returns the types in the bitmap of the node's chain record, other than RRSIG and NSEC.
+func (n *node) listDataTypes() (types []uint16) {
 	for rrset := range groupRecords(n.records, haveSameRRset) {
-		switch recordType := rrset[0].Type; {
-		case isChainType(recordType):
-		case n.isSigned(recordType):
-			types, hasSignatures = append(types, recordType), true
-		case recordType == dns.TypeNS:
+		if recordType := rrset[0].Type; !isChainType(recordType) && (n.isSigned(recordType) || recordType == dns.TypeNS) {
 			types = append(types, recordType)
 		}
 	}
+	return types
+}
+
+// makeBitmap returns the type bitmap of the node's chain record; nil if it is to have none.
+func (n *node) makeBitmap(chain *zone.Chain, isOptOut bool) []byte {
+	types := n.listDataTypes()
+	hasSignatures := !chain.IsHashed || slices.ContainsFunc(types, n.isSigned)
 	if len(types) == 0 || isOptOut && !hasSignatures {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"math/big"
 	"slices"
@@ -158,5 +159,27 @@ func VerifyZone(ctx context.Context, content *zonefile.Zone, now int64) error {
 			}
 		}
 		return nil
+	})
+}
+
+// VerifyChain returns an error that wraps zonefile.ErrInvalidChain if the chain of a signed zone denies an authoritative name or RRset.
+// It accepts chain records for further names, because signers differ in their treatment of occluded ones.
+func VerifyChain(ctx context.Context, content *zonefile.Zone) error {
+	anchors, err := ReadAnchors(ctx, content)
+	if err != nil {
+		return err
+	}
+	return content.CheckChainNames(ctx, func(stripe *zone.Stripe) iter.Seq[zonefile.ChainName] {
+		return func(yield func(zonefile.ChainName) bool) {
+			if zone.IsBelowAny(stripe.Name, anchors.occluders) {
+				return
+			}
+			for current := range listNodes(stripe.Records, content.Layout.Apex) {
+				types, isInsecure := current.listDataTypes(), current.isCut && !current.hasType(dns.TypeDS)
+				if len(types) > 0 && !yield(zonefile.ChainName{Name: current.name, Types: types, IsInsecureDelegation: isInsecure}) {
+					return
+				}
+			}
+		}
 	})
 }

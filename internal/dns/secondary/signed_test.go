@@ -40,7 +40,8 @@ func (f *fixture) followWithRecords(primary netip.AddrPort, records []dns.RR) {
 	for _, record := range records {
 		fmt.Fprintln(&text, record)
 	}
-	options := zoneio.Options{Replace: true, Primary: &catalog.Primary{Addresses: []netip.AddrPort{primary}}}
+	// The chain of these zones has only the apex.
+	options := zoneio.Options{Replace: true, AllowsBogus: true, Primary: &catalog.Primary{Addresses: []netip.AddrPort{primary}}}
 	testutil.RequireValue(f.Import(f.t.Context(), zoneio.FromReader(strings.NewReader(text.String())), options))
 }
 
@@ -97,4 +98,15 @@ func TestSignatureOfAnOccludedNameMayOutliveItsKey(t *testing.T) {
 		}), slices.Concat(first, signOld(parseRecord("www.test. 60 TXT kept"))))
 		require.ErrorIs(t, f.tryRefresh(&followedZone{}), expected, flagged)
 	}
+}
+
+func TestFullTransferWithAnIncompleteChainKeepsTheServedSerial(t *testing.T) {
+	f := newFixture(t)
+	sign, others := newSigner(t)
+	first, second := sign(makeSOA(1, 600)), sign(makeSOA(2, 600))
+	transfer := slices.Concat(second, others, sign(parseRecord("www.test. 60 A 192.0.2.1")), second[:1])
+	f.followWithRecords(startScriptedPrimary(t, 600, map[uint16][]dns.RR{dns.TypeIXFR: transfer, dns.TypeAXFR: transfer}), slices.Concat(first, others))
+	require.ErrorContains(t, f.tryRefresh(&followedZone{}), "the NSEC chain lacks the name www.test.")
+	soa := testutil.RequireValue(f.ReadSOA(t.Context(), f.Catalog.GetState().FindZone(f.served.Name)))
+	require.EqualValues(t, 1, soa.GetSerial(0))
 }

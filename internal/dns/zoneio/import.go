@@ -32,7 +32,8 @@ type Options struct {
 	// AcceptRisk, if set, makes the import check its input, and compare it with a served zone. It is called with
 	// the reason why data may be lost, such as ErrLargeReduction, and its error ends the import.
 	AcceptRisk func(risk error) error
-	// AllowsBogus lets an input with wrong or expired signatures replace a zone that resolvers accept.
+	// AllowsBogus lets an input with wrong or expired signatures replace a zone that resolvers accept. It also
+	// allows a chain that lacks a name or a type.
 	AllowsBogus bool
 	// ExportedAt, unless zero, is when the source was exported. Secondaries may have seen higher
 	// serials since, so the serial continues above all that the zone can have reached.
@@ -73,7 +74,7 @@ type Summary struct {
 	AdjustedTTLCount int64
 	// ClearedTTLCount is the number of records whose TTL exceeded zone.MaxTTL, and so is 0.
 	ClearedTTLCount int64
-	// SignatureError, unless nil, says why the signatures that came with the zone do not validate.
+	// SignatureError, unless nil, says why the signatures or the chain that came with the zone do not validate.
 	SignatureError error
 }
 
@@ -97,6 +98,9 @@ func Check(ctx context.Context, source Source, options Options) (Summary, error)
 	if err != nil {
 		return Summary{}, err
 	}
+	if err := verifyChain(ctx, content); err != nil {
+		return Summary{}, errors.Join(err, content.Close())
+	}
 	summary := summarize(content)
 	summary.SignatureError = verifySignatures(ctx, content)
 	return summary, content.Close()
@@ -109,7 +113,7 @@ func Check(ctx context.Context, source Source, options Options) (Summary, error)
 // A served zone is frozen as soon as the source has named it, so the replacement discards no update
 // that was acknowledged after that.
 func (c *Cluster) Import(ctx context.Context, source Source, options Options) (Summary, error) {
-	return (&importJob{Cluster: c, options: options}).runOrAbort(ctx, source)
+	return (&importJob{Cluster: c, options: options, isNewInput: options.ExportedAt.IsZero()}).runOrAbort(ctx, source)
 }
 
 func (j *importJob) runOrAbort(ctx context.Context, source Source) (Summary, error) {
@@ -133,6 +137,8 @@ type importJob struct {
 	options  Options
 	counters progressCounters
 	comments exportComments
+	// isNewInput is false if the source is a backup or the served zone, whose content a cluster has accepted before.
+	isNewInput bool
 	// cancel ends the import when it loses its lease.
 	cancel context.CancelCauseFunc
 	// staged is the present lease, whose renewal stopRenewing ends.
@@ -182,8 +188,7 @@ func (j *importJob) run(ctx context.Context, source Source) (Summary, error) {
 	}
 	summary := summarize(content)
 	if j.signing == nil {
-		summary.SignatureError = verifySignatures(ctx, content)
-		err = j.acceptBogus(ctx, summary.SignatureError)
+		summary.SignatureError, err = j.verifyInput(ctx, content)
 	}
 	if err == nil && j.options.AcceptRisk != nil {
 		if risk := j.findRisk(ctx, content); risk != nil {

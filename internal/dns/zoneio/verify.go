@@ -28,6 +28,38 @@ func verifySignatures(ctx context.Context, content *zonefile.Zone) error {
 	return dnssec.VerifyZone(ctx, content, time.Now().Unix())
 }
 
+func verifyChain(ctx context.Context, content *zonefile.Zone) error {
+	if content.Layout.Chain == nil {
+		return nil
+	}
+	return dnssec.VerifyChain(ctx, content)
+}
+
+// verifyInput returns an error if the DNSSEC records of content end the import. Otherwise warning is Summary.SignatureError.
+// Unlike a bogus signature, a chain that lacks a name is refused in a new zone too: resolvers accept its denial of that name.
+func (j *importJob) verifyInput(ctx context.Context, content *zonefile.Zone) (warning, err error) {
+	var chainErr error
+	if j.isNewInput {
+		chainErr = verifyChain(ctx, content)
+	}
+	switch {
+	case !errors.Is(chainErr, zonefile.ErrInvalidChain):
+		err = chainErr
+	case j.options.AllowsBogus:
+	case j.options.RefreshedID != 0:
+		err = j.acceptBogus(ctx, fmt.Errorf("%w: %w", dnssec.ErrBogus, chainErr))
+	case j.options.AcceptRisk != nil:
+		err = j.options.AcceptRisk(chainErr)
+	default:
+		err = chainErr
+	}
+	if err != nil {
+		return nil, err
+	}
+	signatureErr := verifySignatures(ctx, content)
+	return errors.Join(chainErr, signatureErr), j.acceptBogus(ctx, signatureErr)
+}
+
 func isApexValid(layout *zone.Layout, value []byte) bool {
 	records, err := zone.ListRecords(value, layout.Apex)
 	return err == nil && len(records) > 0 &&
