@@ -5,7 +5,7 @@ negative answers carried an NSEC record that denies that name. The previous rele
 
 **Cause.** The import checked only that the chain records form a ring. It never compared them with the zone's names.
 
-**Fix.** `dnssec.VerifyChain` requires a chain record for each authoritative name and zone cut, and with NSEC3 for each empty non-terminal. Its bitmap must list the name's types.
+**Fix.** `dnssec.VerifyChain` requires a chain record for each authoritative name and zone cut, and with NSEC3 for each empty non-terminal. Its bitmap must list the name's types, apart from NSEC3PARAM.
 An insecure delegation, or an empty non-terminal that leads only to such, may be absent if an opt-out record covers its "next closer" name (RFC 5155, section 7.1).
 Chain records for further names are accepted. The names and the chain records are joined in temporary files, one of 1,024 ranges at a time, so memory holds no list of the names.
 

@@ -175,7 +175,9 @@ func VerifyChain(ctx context.Context, content *zonefile.Zone) error {
 				return
 			}
 			for current := range listNodes(stripe.Records, content.Layout.Apex) {
-				types, isInsecure := current.listDataTypes(), current.isCut && !current.hasType(dns.TypeDS)
+				// Resolvers do not use NSEC3PARAM (RFC 5155, section 4), so its denial is no reason to refuse a zone.
+				types := slices.DeleteFunc(current.listDataTypes(), func(recordType uint16) bool { return recordType == dns.TypeNSEC3PARAM })
+				isInsecure := current.isCut && !current.hasType(dns.TypeDS)
 				if len(types) > 0 && !yield(zonefile.ChainName{Name: current.name, Types: types, IsInsecureDelegation: isInsecure}) {
 					return
 				}
