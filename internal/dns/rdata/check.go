@@ -70,6 +70,13 @@ func checkResourceKey(data []byte) error {
 	return checkKey(data)
 }
 
+func checkSIG(data []byte) error {
+	if readUint16(data) == 0 {
+		return errors.New("a covered type of 0 marks the signature of a message (RFC 2931), which cannot be in a zone")
+	}
+	return nil
+}
+
 func checkRRSIG(data []byte) error {
 	const signerOffset = 18
 	if covered := uint16(readUint16(data)); IsMetaType(covered) {

@@ -68,7 +68,7 @@ func listDefinitions() map[uint16]typeDefinition {
 		dns.TypeRT:      {fields: preferenceFields},
 		typeNSAP:        {mnemonic: "NSAP", fields: []field{{"address", nsapSyntax}}},
 		dns.TypeNSAPPTR: {fields: targetFields},
-		dns.TypeSIG:     {fields: signatureFields},
+		dns.TypeSIG:     {fields: signatureFields, check: checkSIG},
 		dns.TypeKEY:     {fields: keyFields, check: checkLegacyKey},
 		dns.TypePX:      {fields: []field{{"preference", uint16Syntax}, {"RFC 822 name", nameSyntax}, {"X.400 name", nameSyntax}}},
 		dns.TypeGPOS:    {fields: []field{{"longitude", stringSyntax}, {"latitude", stringSyntax}, {"altitude", stringSyntax}}},

@@ -2,6 +2,7 @@ package update
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -23,6 +24,7 @@ func TestClientCannotCreateWhatKnotRejects(t *testing.T) {
 	for _, pair := range [][2]string{
 		{"lab 60 DNAME example.net.", "x.y.lab 60 A 192.0.2.1"},
 		{"y.lab 60 DNAME example.net.", "*.y.lab 60 A 192.0.2.1"},
+		{"lab 60 DNAME example.net.", "x.lab 60 NSEC example.net. A"},
 		{"alias 60 CNAME example.net.", "alias " + key},
 	} {
 		for _, records := range [][2]string{pair, {pair[1], pair[0]}} {
@@ -56,4 +58,25 @@ func TestClientCannotHideTheChildrenOfASplitPoint(t *testing.T) {
 	f.requireClientRCode(dns.RcodeSuccess, addDNAME)
 	f.requireClientRCode(dns.RcodeRefused, setText("1", "new.sub")...)
 	f.requireClientRCode(dns.RcodeSuccess, append(setText("1", "new.sub"), "delete sub DNAME")...)
+}
+
+func TestClientCannotAddDataThatASecondaryRejects(t *testing.T) {
+	f := newFixture(t)
+	for _, test := range []struct {
+		recordType     uint16
+		data, accepted string
+		expected       int
+	}{
+		{dns.TypeSIG, strings.Repeat("\x00", 20), "\x00\x01" + strings.Repeat("\x00", 18), dns.RcodeFormatError},
+		{dns.TypeNULL, "", "\x00", dns.RcodeRefused},
+		{dns.TypeLOC, "\x01", "\x00\x12\x16\x13\x80\x00\x00\x00\x80\x00\x00\x00\x00\x98\x96\x80", dns.RcodeRefused},
+	} {
+		for data, expected := range map[string]int{test.data: test.expected, test.accepted: dns.RcodeSuccess} {
+			front, update := f.startFrontEnd(), parseUpdate(f, "add x 60 TXT text")
+			update.KeepsTransferable, update.Changes[0].Type, update.Changes[0].Data = true, test.recordType, []byte(data)
+			result := front.Apply(f.Context(), Request{Update: update, Credential: front.credential})
+			front.WaitForCleanups()
+			require.Equal(t, expected, result.RCode, "%s %q: %s", dns.Type(test.recordType), data, result.Reason)
+		}
+	}
 }

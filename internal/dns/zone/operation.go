@@ -28,6 +28,8 @@ const (
 	// flagSigned and flagOptOut are those of RestrictToUnsigned.
 	flagSigned = 1 << 6
 	flagOptOut = 1 << 7
+	// flagNoChain says that the zone is unsigned. It is valid only without flagSigned, so it can share a bit.
+	flagNoChain = flagOptOut
 )
 
 type operationHeader struct {
@@ -36,6 +38,7 @@ type operationHeader struct {
 	keepsDelegations   bool
 	keepsTransferable  bool
 	isSigned, isOptOut bool
+	hasNoChain         bool
 	now                int64
 	apex, stripe       []byte
 }
@@ -62,6 +65,9 @@ func (h *operationHeader) encode() []byte {
 	}
 	if h.keepsTransferable {
 		data[1] |= flagTransferable
+	}
+	if h.hasNoChain {
+		data[1] |= flagNoChain
 	}
 	if h.allowsSplits {
 		data[1] |= flagSplits
@@ -97,7 +103,11 @@ func decodeOperation(data []byte) (operation decodedOperation, isValid bool) {
 	flags := reader.readByte()
 	operation.isStrict, operation.isAnchor = flags&flagStrict != 0, flags&flagAnchor != 0
 	operation.keepsTransferable = flags&flagTransferable != 0
-	operation.isSigned, operation.isOptOut = flags&flagSigned != 0, flags&flagOptOut != 0
+	if operation.isSigned = flags&flagSigned != 0; operation.isSigned {
+		operation.isOptOut = flags&flagOptOut != 0
+	} else {
+		operation.hasNoChain = flags&flagNoChain != 0
+	}
 	operation.allowsSplits, operation.keepsDelegations = flags&flagSplits != 0, flags&flagSplitsDelegations == 0
 	operation.now, operation.apex = int64(reader.readVarint()), reader.readName()
 	operation.stripe = reader.readNameBelow(operation.apex)

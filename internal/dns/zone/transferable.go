@@ -11,16 +11,30 @@ import (
 // The RFCs allow a KEY record beside a CNAME record, and names that a DNAME record hides. Knot DNS rejects every transfer of a zone that has
 // either, so an update with Update.KeepsTransferable must not create them. It may still change a stripe that already has them.
 
+// checkTransferableData refuses valid data for which Knot DNS rejects a transfer.
+func (r *Record) checkTransferableData() error {
+	switch {
+	case r.Type == dns.TypeNULL && len(r.Data) == 0:
+		return errors.New("secondaries reject a NULL record without data")
+	case r.Type == dns.TypeLOC && len(r.Data) > 0 && r.Data[0] != 0:
+		return errors.New("secondaries reject a LOC record whose version is not 0")
+	default:
+		return nil
+	}
+}
+
 // isUntransferable takes the sorted records of one stripe. parent, unless nil, is a name with children in other stripes.
-// A DNAME record at apex does not count, because no stripe shows whether the apex has children. Package update checks that.
-func isUntransferable(records []Record, parent, apex []byte) bool {
+// A DNAME record at the apex does not count, because no stripe shows whether the apex has children. Package update checks that.
+func (e *editor) isUntransferable(records []Record, parent []byte) bool {
 	var dnameOwners map[string]bool
 	var aliasName []byte
 	for index := range records {
 		record := &records[index]
 		switch record.Type {
 		case dns.TypeRRSIG, dns.TypeNSEC, dns.TypeNSEC3:
-			continue // The signer removes those of a deleted name later.
+			if !e.hasNoChain {
+				continue // The signer removes those of a deleted name later.
+			}
 		case typeCNAME:
 			aliasName = record.Name
 		case dns.TypeKEY:
@@ -31,7 +45,7 @@ func isUntransferable(records []Record, parent, apex []byte) bool {
 			if dnameOwners == nil {
 				dnameOwners = map[string]bool{}
 			}
-			dnameOwners[string(record.Name)] = len(record.Name) > len(apex)
+			dnameOwners[string(record.Name)] = len(record.Name) > len(e.apex)
 		}
 		for name := record.Name; dnameOwners != nil && len(name) > 1; {
 			if name = TrimLabel(name); dnameOwners[string(name)] {
@@ -48,7 +62,7 @@ func (e *editor) becomesUntransferable(oldRecords []Record) bool {
 	if e.isAnchor && !e.IsChildless {
 		parent = e.stripe
 	}
-	return e.keepsTransferable && isUntransferable(e.Records, parent, e.apex) && !isUntransferable(oldRecords, parent, e.apex)
+	return e.keepsTransferable && e.isUntransferable(e.Records, parent) && !e.isUntransferable(oldRecords, parent)
 }
 
 // AddsChildBelowDNAME reports whether the change gives a split point that has a DNAME record its first child.

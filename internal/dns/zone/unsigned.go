@@ -17,7 +17,7 @@ func RestrictToUnsigned(operations []Operation, isOptOut bool) []Operation {
 	restricted := slices.Clone(operations)
 	for index := range restricted {
 		restricted[index].Data = slices.Clone(restricted[index].Data)
-		restricted[index].Data[1] |= flags
+		restricted[index].Data[1] = restricted[index].Data[1]&^flagNoChain | flags
 	}
 	return restricted
 }

@@ -17,7 +17,7 @@ type Update struct {
 	// ignored; the apex NS RRset can be deleted if the update adds another; and an SOA record replaces
 	// the stored one whatever its serial.
 	IsStrict bool
-	// KeepsTransferable enables ReasonUntransferable. It is set for clients, and not for changes that a zone has had before.
+	// KeepsTransferable enables ReasonUntransferable, and refuses data that a secondary rejects. It is set for clients, and not for changes that a zone has had before.
 	KeepsTransferable bool
 }
 
@@ -94,7 +94,7 @@ type Operation struct {
 // now is the Unix time in seconds. The error is an *UpdateError.
 func (u *Update) Split(layout *Layout, now int64) ([]Operation, error) {
 	s := splitter{layout: layout, indexes: map[string]int{}, header: operationHeader{isStrict: u.IsStrict, now: now, apex: layout.Apex}}
-	s.header.keepsTransferable = u.KeepsTransferable
+	s.header.keepsTransferable, s.header.hasNoChain = u.KeepsTransferable, u.KeepsTransferable && layout.Chain == nil
 	s.header.allowsSplits, s.header.keepsDelegations = layout.Markers.AllowsSplits, layout.Markers.KeepsDelegations
 	for index := range u.Prerequisites {
 		prerequisite := &u.Prerequisites[index]
@@ -112,6 +112,9 @@ func (u *Update) Split(layout *Layout, now int64) ([]Operation, error) {
 		if change.Kind == AddRecord {
 			if err := change.ValidateInput(layout.Apex); err != nil {
 				return nil, newUpdateError(dns.RcodeFormatError, "%s: %w", FormatName(change.Name), err)
+			}
+			if err := change.checkTransferableData(); err != nil && u.KeepsTransferable {
+				return nil, newUpdateError(dns.RcodeRefused, "%s: %w", FormatName(change.Name), err)
 			}
 		}
 		s.addChange(change)

@@ -1,0 +1,16 @@
+# N280: further accepted updates stopped a secondary
+
+**Found by** the independent check of the clients and connectors. It is a remainder of [N74](bug-N74-update-that-knot-rejects.md).
+
+**Symptom.** BIND rejected every transfer after an update added a SIG record that covers type 0. Knot DNS did so after an empty NULL record, a LOC record of version 1,
+or an NSEC or RRSIG record below a DNAME record of an unsigned zone.
+
+**Cause.** The checks of record data followed BIND's parser of each type, but BIND rejects such a SIG record while it parses the message. The check of hidden names
+skipped DNSSEC records, which only a signer removes.
+
+**Fix.** The SIG record is invalid input. A client's update with one of the others gets REFUSED. The operation tells the leader that the zone is unsigned; its flags are all in use,
+so that shares the bit for opt-out, which has a meaning only in a signed zone.
+
+**Cost.** Such updates were accepted before. A backup that has them still restores.
+
+**Tests.** `TestClientCannotAddDataThatASecondaryRejects` and a new pair in `TestClientCannotCreateWhatKnotRejects` fail without the fix.
