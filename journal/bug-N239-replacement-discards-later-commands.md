@@ -7,11 +7,9 @@ When the new server started, that zone got REFUSED, every command failed, and `s
 
 **Cause.** The new server's catalog derives from a cached copy and has a higher version than the log. Every server installs it when the new one introduces itself.
 
-**Fix.** Before its first start listens on any port, a server with such a version reads the metadata group. If the log answers, is behind it and has not been recovered, the server exits
-and asks for a new `node replace`. That command now replaces the unused entry in `cluster.json`.
+**First fix.** Before its first start listened on any port, a server with such a version read the metadata group for 5 s, and exited if the log answered. A group that it could
+not read counted as lost, which left N265, [N271](bug-N271-rotation-hides-the-metadata-group.md) and [N273](bug-N273-removed-replacement-passes-its-catalog-on.md).
 
-**Cost.** While the metadata group is lost, the first start of a replacement takes 5 s longer. The next replacement waits 15 s for it instead of 10 s.
-
-**Limit.** A group that the new server cannot reach within those 5 s counts as lost, as the operator has declared.
+**Fix.** The [fix of N265](bug-N265-second-start-skips-the-check.md) replaces that check.
 
 **Test.** `TestReplacementWithoutALogDiscardsNoLaterCommand` in `test/storage`.

@@ -9,4 +9,4 @@
 
 **Cost.** A connection that is being dialed at that moment can carry two introductions.
 
-**Test.** `TestListenReportsTheConnectionsThatPrecedeIt`. The mode `started` of `test/knownbugs/late_replacement_discards_commands.py` is the finder's script.
+**Test.** `TestListenReportsTheConnectionsThatPrecedeIt`. `TestConnectedReplacementLeavesTheLogWritable` is the finder's case. Since the [fix of N265](bug-N265-second-start-skips-the-check.md), a replacement has no such catalog.

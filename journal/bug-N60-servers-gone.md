@@ -10,11 +10,11 @@
 The operator must name the servers, because three that are merely cut off would go on serving the old shard. It needs no catalog change, and so also works for the metadata group.
 
 **Second fix.** A domain without another server needed `node add`, which needs the metadata group, whose recovery needs a server in each domain. A cluster of five therefore
-needed a new cluster and a restore. `node replace --accept-data-loss` now adds the server to the newest cached catalog, under a higher version, and writes that into the new directory.
-Nothing changes in the cluster until that server starts and [introduces itself](bug-N61-reinstalled-server-knows-no-peer.md). The recovery then restarts the log from that catalog.
+needed a new cluster and a restore. `node replace --accept-data-loss` now creates a server that no catalog lists yet. `shard recover --gone` adds it to the newest cached
+catalog, under a higher version, and restarts the log from that. At first the new server carried that catalog itself, which [lost commands](bug-N265-second-start-skips-the-check.md).
 
-The flag is needed for the same reason as `--gone`. With a quorum of the metadata group it has no effect, and it refuses a server that runs. Each such catalog must derive from the previous one,
-so the command refuses to continue until the last replacement has started. A command that no server had cached is lost on this path, even if a remaining disk has it in its log.
+The flag is needed for the same reason as `--gone`. With a quorum of the metadata group it has no effect, and it refuses a server that runs.
+A command that no server had cached is lost on this path, even if a remaining disk has it in its log.
 
 **Cost.** None in normal operation.
 

@@ -107,8 +107,8 @@ may be dead. Start the new server, then run "node remove ID".
 A server that has only lost its disk needs no command: restart it with an empty
 data_dir.
 
-If the metadata group is lost for good, pass --accept-data-loss, start each new
-server before you create the next, and then run "shard recover --gone".`,
+If the metadata group is lost for good, pass --accept-data-loss, start the new
+servers, and then run "shard recover --gone" with the same cluster.json.`,
 		Example: "  stripedns node replace --cluster cluster.json 3 --address 192.0.2.7",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/timeutil"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // The minimum time between two writes of the cache file grows with the zones, so that encoding them takes
@@ -78,6 +79,16 @@ func (c *Cache) InstallEncoded(encoded []byte) (*State, error) {
 		return nil, fmt.Errorf("catalog version %d belongs to another cluster: %w", state.Version, ErrInvalid)
 	}
 	return c.Install(state), nil
+}
+
+// WaitUntilPersisted returns once Persist has written at least version.
+func (c *Cache) WaitUntilPersisted(ctx context.Context, version kv.CatalogVersion) error {
+	for kv.CatalogVersion(c.persistedVersion.Load()) < version {
+		if err := timeutil.Sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("persist catalog version %d: %w", version, err)
+		}
+	}
+	return nil
 }
 
 // Persist writes newer States to path until ctx is done. The file may lag behind: any State of the

@@ -19,6 +19,7 @@ const (
 	versionedSnapshotFormat byte = 4
 	zoneBucketFormat        byte = 5
 	signedAttachmentFormat  byte = 6
+	serverFormat            byte = 7
 )
 
 // Strings are encoded as byte strings because wire-format names are not UTF-8.

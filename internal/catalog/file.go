@@ -11,8 +11,25 @@ import (
 )
 
 // WriteStateFile atomically replaces the file at path with state and a checksum, with mode 0600.
-func WriteStateFile(path string, state *State) error {
-	encoded := state.Encode()
+func WriteStateFile(path string, state *State) error { return writeFile(path, state.Encode()) }
+
+// ReadStateFile reads a file that WriteStateFile wrote.
+func ReadStateFile(path string) (*State, error) { return readFile(path, DecodeState) }
+
+// WriteServerFile is WriteStateFile for the entry of one server.
+func WriteServerFile(path string, server Server) error {
+	return writeFile(path, encodeTagged(serverFormat, server))
+}
+
+// ReadServerFile reads a file that WriteServerFile wrote.
+func ReadServerFile(path string) (*Server, error) {
+	return readFile(path, func(encoded []byte) (*Server, error) {
+		server := &Server{}
+		return server, decodeTagged(serverFormat, encoded, server)
+	})
+}
+
+func writeFile(path string, encoded []byte) error {
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
 	if err := renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600)); err != nil {
 		return fmt.Errorf("write catalog file %s: %w", path, err)
@@ -20,8 +37,7 @@ func WriteStateFile(path string, state *State) error {
 	return nil
 }
 
-// ReadStateFile reads a file that WriteStateFile wrote.
-func ReadStateFile(path string) (*State, error) {
+func readFile[T any](path string, decode func([]byte) (*T, error)) (*T, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read catalog file: %w", err)
@@ -30,9 +46,9 @@ func ReadStateFile(path string) (*State, error) {
 	if size < 0 || crc32.ChecksumIEEE(content[:size]) != binary.BigEndian.Uint32(content[size:]) {
 		return nil, fmt.Errorf("read catalog file %s: checksum mismatch: %w", path, ErrCorrupt)
 	}
-	state, err := DecodeState(content[:size])
+	value, err := decode(content[:size])
 	if err != nil {
 		return nil, fmt.Errorf("read catalog file %s: %w", path, err)
 	}
-	return state, nil
+	return value, nil
 }

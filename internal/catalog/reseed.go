@@ -88,23 +88,15 @@ func (c *Catalog) NeedsReseed(ctx context.Context) bool {
 	return err == nil && results[0].Value != nil
 }
 
-// IsAheadOfIntactLog reports whether the cached State stems from AddServerWithoutLog, although the metadata group answers and
-// has not been recovered. That log may have acknowledged further commands, which a process discards by installing the State.
-func (c *Catalog) IsAheadOfIntactLog(ctx context.Context) (bool, error) {
-	version := c.GetState().Version
-	if version < detachedGap {
-		return false, nil
-	}
+// HasIntactLog reports whether the metadata group answers and awaits no Reseed. If so, it has refreshed the cached State.
+func (c *Catalog) HasIntactLog(ctx context.Context) bool {
 	// The marker is read first, because Reseed deletes it after it has replaced the head.
 	results, err := c.store.Read(ctx, ReseedMarker.Key)
 	if err != nil || results[0].Value != nil {
-		return false, err
+		return false
 	}
-	if results, err = c.store.Read(ctx, headKey); err != nil {
-		return false, err
-	}
-	log, err := decodeHead(results[0].Value)
-	return err == nil && log.Tail.getNextVersion() <= version, err
+	_, err = c.Refresh(ctx)
+	return err == nil
 }
 
 // IsReseededSince reports whether Reseed has restarted the log after version.
@@ -114,6 +106,7 @@ func (s *State) IsReseededSince(version kv.CatalogVersion) bool {
 
 // AddServerWithoutLog returns a State with a further server, for a cluster whose metadata group cannot be recovered without that
 // server. Its version exceeds those of the lost log, so a process that installs it gets ErrLogLost until Reseed.
+// It also discards the later commands of a log that is not lost, so only the recovery of that group may pass the result on.
 func (s *State) AddServerWithoutLog(server Server) (*State, error) {
 	state := *s
 	state.Version, state.recentCommands = s.Version+detachedGap, nil

@@ -163,6 +163,9 @@ func Default() Config {
 // GenesisPath returns the file that holds the catalog with which this process was provisioned.
 func (c *Config) GenesisPath() string { return filepath.Join(c.StateDir, "genesis") }
 
+// DeferredEntryPath returns the file that holds the catalog entry of a server that was provisioned without the metadata group.
+func (c *Config) DeferredEntryPath() string { return filepath.Join(c.StateDir, "deferred-entry") }
+
 // CatalogPath returns the file in which the newest known catalog is cached.
 func (c *Config) CatalogPath() string { return filepath.Join(c.StateDir, "metadata") }
 

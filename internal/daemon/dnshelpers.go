@@ -10,7 +10,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/kernelfilter"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/dns/tap"
-	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/keyfilter"
 )
 
@@ -19,7 +18,7 @@ func (p *process) addDNSHelpers(settings listener.Config, backend *listener.Back
 	backend.Overload = &p.overload
 	state := p.session.Catalog.GetState()
 	options := keyfilter.FollowerOptions{Router: p.session.Routes, Peer: p.session.Peer}
-	if server := state.FindServer(kv.ServerID(p.config.ID)); server != nil && p.tables != nil {
+	if server := p.findOwnEntry(state); server != nil && p.tables != nil {
 		options.Server, options.Slot, options.Publisher = server.ID, server.Domain, keyfilter.NewPublisher(p.tables, state.ShardCount)
 		options.Publisher.Register(p.session.Peer)
 	}

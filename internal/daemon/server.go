@@ -67,6 +67,8 @@ type process struct {
 	signers *signer.Client
 	// tsigSecrets is nil on a gateway.
 	tsigSecrets *tsigstore.Store
+	// deferredEntry is nil unless this server was provisioned without the metadata group.
+	deferredEntry *catalog.Server
 }
 
 // Run serves until ctx is done or a part fails. The front end drains before the storage stops, so
@@ -86,9 +88,6 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 		return err
 	}
 	if settings.Role == config.RoleServer {
-		if err := p.checkGenesis(ctx); err != nil {
-			return err
-		}
 		p.tsigSecrets = &tsigstore.Store{Routes: p.session.Routes, Catalog: p.session.Catalog, Directory: settings.TSIGDirectory()}
 		p.tsigSecrets.Serve(p.session.Peer)
 	}
@@ -111,6 +110,9 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 		}
 		group.Go(func() error { return storage.run(backContext) })
 		group.Go(func() error {
+			if err := p.waitUntilRegistered(frontContext); err != nil {
+				return err
+			}
 			storage.signers.Run(frontContext, kv.ServerID(storage.config.ID), storage.logger)
 			return nil
 		})
@@ -153,6 +155,12 @@ func openProcess(settings config.Config) (*process, error) {
 		return nil, err
 	}
 	if settings.Role == config.RoleServer {
+		if err := p.readDeferredEntry(state); err != nil {
+			return nil, err
+		}
+		if p.deferredEntry != nil {
+			reads.Domain = new(p.deferredEntry.Domain)
+		}
 		p.tables = ramtable.NewTables()
 		reads.LocalServer, reads.Tables = kv.ServerID(settings.ID), p.tables
 	}

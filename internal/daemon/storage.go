@@ -52,7 +52,7 @@ type storage struct {
 
 func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*storage, error) {
 	id, state := kv.ServerID(p.config.ID), p.session.Catalog.GetState()
-	entry := state.FindServer(id)
+	entry := p.findOwnEntry(state)
 	if entry == nil {
 		return nil, fmt.Errorf("server %d is not a member of the cluster at catalog version %d", id, state.Version)
 	}
@@ -97,6 +97,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	responder.RestrictCatalog(s.allowsCatalogDatagram)
 	p.session.Routes.Serve()
 	p.session.ServeAttachments()
+	p.session.ServeRegistration(p.deferredEntry)
 	commandlog.Serve(peer, p.logger)
 	presence.Serve(peer, p.config.GatewaysPath(), p.isGatewayRevoked, p.logger)
 	var err error

@@ -1,77 +1,113 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
-	"github.com/stripedns/stripedns/internal/base/timeutil"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/clustersession"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvclient"
+	"github.com/stripedns/stripedns/internal/kv/recovery"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/provision"
+	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
-// introductionTimeout bounds the wait for the servers to learn of a replacement that has just started.
-const introductionTimeout = 15 * time.Second
+const (
+	deferredEntryTimeout = 5 * time.Second
+	// installTimeout covers the transfer of a whole catalog, and the interval between the writes of its cache file.
+	installTimeout       = 3 * time.Minute
+	parallelInstallCount = 16
+)
 
-// cachedRegistry adds a server to a copy of the catalog only. The other servers adopt that copy when the new one introduces itself.
-type cachedRegistry struct {
-	provision.Registry
-	state *catalog.State
-}
-
-func (r *cachedRegistry) GetState() *catalog.State { return r.state }
-
-func (r *cachedRegistry) Refresh(context.Context) (*catalog.State, error) { return r.state, nil }
-
-func (r *cachedRegistry) AddServer(_ context.Context, server catalog.Server) error {
-	state, err := r.state.AddServerWithoutLog(server)
-	if err == nil {
-		r.state = state
-	}
-	return err
-}
-
-// ReplaceGoneServer is AddNode for a replacement that the recovery of the metadata group needs. If that group has no quorum, the catalog
-// continues from the newest cached copy once the new server starts, and only Recover makes it writable again.
+// ReplaceGoneServer is AddNode for a replacement that the recovery of the metadata group needs. If that group has no quorum,
+// it changes no catalog: Recover registers the new server.
 func (s *Session) ReplaceGoneServer(ctx context.Context, addition provision.Addition) (id kv.ServerID, directory string, err error) {
-	err = config.EditCluster(s.Path, func(file *config.Cluster) error {
-		registry, err := s.chooseRegistry(ctx, file, addition.Replaces)
-		if err == nil {
-			id, directory, err = provision.Add(ctx, registry, file, addition)
-		}
-		return err
-	})
-	return id, directory, err
-}
-
-func (s *Session) chooseRegistry(ctx context.Context, file *config.Cluster, gone kv.ServerID) (provision.Registry, error) {
 	status := s.GetStatus(ctx)
 	if slices.ContainsFunc(status.Servers, func(server clusterstatus.ServerStatus) bool {
-		return server.ID == gone && server.State != clusterstatus.ServerUnreachable
+		return server.ID == addition.Replaces && server.State != clusterstatus.ServerUnreachable
 	}) {
-		return nil, fmt.Errorf("server %d is running, so it is not gone", gone)
+		return 0, "", fmt.Errorf("server %d is running, so it is not gone", addition.Replaces)
 	}
-	if status.MetadataServingCount >= kv.Quorum {
-		return s.Catalog, nil
-	}
-	// Each copy must derive from the previous one, or two would have the same version.
-	var lastID kv.ServerID
-	for _, node := range file.Nodes {
-		lastID = max(lastID, node.ID)
-	}
-	for deadline := time.Now().Add(introductionTimeout); ; {
+	if addition.IsDeferred = status.MetadataServingCount < kv.Quorum; addition.IsDeferred {
 		if err := s.FetchNewestCatalog(ctx); err != nil {
-			return nil, err
-		}
-		if state := s.Catalog.GetState(); state.MaxServerID >= lastID {
-			return &cachedRegistry{Registry: s.Catalog, state: state}, nil
-		}
-		if time.Now().After(deadline) || timeutil.Sleep(ctx, assessmentInterval) != nil {
-			return nil, fmt.Errorf("no running server knows server %d of %s: start it before the next replacement", lastID, s.Path)
+			return 0, "", err
 		}
 	}
+	return s.AddNode(ctx, addition)
+}
+
+// addDeferredServers adds the running servers that ReplaceGoneServer has left unregistered to the catalog of this session
+// alone, and returns their IDs. It adds none unless one of them replaces a server in gone.
+func (s *Session) addDeferredServers(ctx context.Context, gone []kv.ServerID) (ids []kv.ServerID, err error) {
+	if len(gone) == 0 {
+		return nil, nil
+	}
+	entries := s.fetchDeferredEntries(ctx)
+	if !slices.ContainsFunc(entries, func(entry catalog.Server) bool { return slices.Contains(gone, entry.Replaces) }) {
+		return nil, nil
+	}
+	state := s.Catalog.GetState()
+	for _, entry := range entries {
+		if state, err = state.AddServerWithoutLog(entry); err != nil {
+			return nil, fmt.Errorf("add server %d, the replacement of server %d: %w", entry.ID, entry.Replaces, err)
+		}
+		ids = append(ids, entry.ID)
+	}
+	s.Catalog.GetCache().Install(state)
+	return ids, nil
+}
+
+// fetchDeferredEntries asks the servers of the cluster file that the catalog does not know, and sorts the results by ID.
+func (s *Session) fetchDeferredEntries(ctx context.Context) (entries []catalog.Server) {
+	nodes := slices.SortedFunc(slices.Values(s.File.Nodes), func(a, b config.Node) int { return cmp.Compare(a.ID, b.ID) })
+	for _, node := range nodes {
+		address, err := netip.ParseAddrPort(node.Peer)
+		if err != nil || node.ID <= s.Catalog.GetState().MaxServerID {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, deferredEntryTimeout)
+		entry, err := transport.Call(callContext, s.Peer, transport.Target{ID: node.ID, Address: address}, clustersession.GetDeferredEntry, struct{}{})
+		cancel()
+		if err == nil && entry != nil {
+			entries = append(entries, *entry)
+		}
+	}
+	return entries
+}
+
+// registerDeferredServers gives the servers the catalog of addDeferredServers, without which the recovered members of the metadata
+// group could not reach each other. That catalog supersedes the log, so it first confirms that the group is still lost.
+func (s *Session) registerDeferredServers(ctx context.Context, metadataGroup *recovery.Group) error {
+	status := s.GetStatus(ctx)
+	if _, err := metadataGroup.Assess(ctx); err != nil {
+		return err
+	}
+	encoded := s.Catalog.GetState().Encode()
+	var calls errgroup.Group
+	calls.SetLimit(parallelInstallCount)
+	for _, server := range status.Servers {
+		isMember := slices.ContainsFunc(metadataGroup.Targets[:], func(target transport.Target) bool { return target.ID == server.ID })
+		if !isMember && server.State == clusterstatus.ServerUnreachable {
+			continue
+		}
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, installTimeout)
+			defer cancel()
+			// Any other server can fetch the catalog later.
+			if _, err := kvclient.Call(ctx, s.Routes, server.ID, clustersession.InstallState, encoded); err != nil && isMember {
+				return fmt.Errorf("register the new servers with server %d: %w", server.ID, err)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
 }

@@ -45,6 +45,8 @@ type RecoveryPlan struct {
 	needsReseed bool
 	// leavesShards says that a shard without a quorum is not in groups.
 	leavesShards bool
+	// deferredServers lists the servers that only the catalog of the session has so far.
+	deferredServers []kv.ServerID
 }
 
 // IsEmpty reports whether nothing needs a recovery.
@@ -52,20 +54,28 @@ func (p RecoveryPlan) IsEmpty() bool { return len(p.groups) == 0 && !p.needsRese
 
 // PlanRecovery finds the shards among ids that have lost a quorum of their disks, and writes what
 // their recovery may lose to output. An empty ids selects every shard. Other servers take the slots of those in gone.
-// It changes nothing.
+// It changes nothing in the cluster. After a call with gone, the session is fit only for Recover.
 func (s *Session) PlanRecovery(ctx context.Context, ids []kv.ShardID, gone []kv.ServerID, output io.Writer) (RecoveryPlan, error) {
 	if err := s.FetchNewestCatalog(ctx); err != nil {
+		return RecoveryPlan{}, err
+	}
+	cachedVersion := s.Catalog.GetState().Version
+	deferredServers, err := s.addDeferredServers(ctx, gone)
+	if err != nil {
 		return RecoveryPlan{}, err
 	}
 	plan, err := s.assessShards(ctx, ids, gone, output)
 	if err != nil {
 		return RecoveryPlan{}, err
 	}
+	if plan.deferredServers = deferredServers; len(deferredServers) > 0 && !plan.needsReseed {
+		return RecoveryPlan{}, errors.Join(plan.Undecided, fmt.Errorf("servers %v were created without the metadata group, and only a recovery "+
+			"of shard 0 adds them, but that shard is not selected or not lost: select it, or stop these servers", deferredServers))
+	}
 	// An earlier recovery may have been interrupted.
 	plan.needsReseed = plan.needsReseed || s.Catalog.NeedsReseed(ctx)
 	if plan.needsReseed {
-		fmt.Fprintf(output, "catalog: servers have cached version %d; later changes of zones, keys and servers may be lost\n",
-			s.Catalog.GetState().Version)
+		fmt.Fprintf(output, "catalog: servers have cached version %d; later changes of zones, keys and servers may be lost\n", cachedVersion)
 	}
 	return plan, nil
 }
@@ -179,6 +189,11 @@ func (s *Session) findRecoveryGroup(
 func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writer) error {
 	hasDamage := false
 	for _, group := range plan.groups {
+		if group.Shard == kv.CatalogShard && len(plan.deferredServers) > 0 {
+			if err := s.registerDeferredServers(ctx, group); err != nil {
+				return err
+			}
+		}
 		report, err := group.Recover(ctx)
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"slices"
 
@@ -21,6 +22,8 @@ type Addition struct {
 	Replaces kv.ServerID
 	// IsSigner makes a new server a signer. The replacement of a signer is one anyway.
 	IsSigner bool
+	// IsDeferred leaves the registration of a new server to the recovery of the metadata group. Add then uses only the cached catalog.
+	IsDeferred bool
 	// Config holds the settings that are not addresses.
 	Config config.Config
 	// ParentDirectory receives the directory of the process.
@@ -42,9 +45,11 @@ func Add(ctx context.Context, zoneCatalog Registry, cluster *config.Cluster, add
 	if err != nil {
 		return 0, "", err
 	}
-	state, err := zoneCatalog.Refresh(ctx)
-	if err != nil {
-		return 0, "", err
+	state := zoneCatalog.GetState()
+	if !addition.IsDeferred {
+		if state, err = zoneCatalog.Refresh(ctx); err != nil {
+			return 0, "", err
+		}
 	}
 	planned := addition.planRegistered(state, cluster)
 	isRegistered := planned != nil
@@ -60,6 +65,9 @@ func Add(ctx context.Context, zoneCatalog Registry, cluster *config.Cluster, add
 		}
 		planned.signingSecret = &secret
 	}
+	if addition.IsDeferred && len(planned.config.Seeds) == 0 {
+		planned.config.Seeds = append(listSeeds(state), listDeferredPeers(state, cluster)...)
+	}
 	directory := planned.getDirectory(addition.ParentDirectory)
 	isResumed := isIncomplete(directory, planned.node.ID, state)
 	if err = checkRelocatable(&planned.config); err == nil && !isResumed {
@@ -71,6 +79,8 @@ func Add(ctx context.Context, zoneCatalog Registry, cluster *config.Cluster, add
 	loaded, err := planned.write(directory, authority, state)
 	switch {
 	case err != nil || isRegistered:
+	case addition.IsDeferred:
+		err = writeDeferredEntry(loaded.DeferredEntryPath(), addition.describeServer(planned, state), state)
 	case addition.Role == config.RoleServer:
 		if err = zoneCatalog.AddServer(ctx, addition.describeServer(planned, state)); errors.Is(err, kv.ErrUnknownOutcome) {
 			return 0, "", fmt.Errorf("register server %d: %w; repeat the command, which completes %s", planned.node.ID, err, directory)
@@ -84,8 +94,29 @@ func Add(ctx context.Context, zoneCatalog Registry, cluster *config.Cluster, add
 		}
 		return 0, "", err
 	}
+	state = zoneCatalog.GetState()
+	// A deferred server that was never registered counts as removed once a higher ID is.
+	cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(node config.Node) bool { return state.IsServerRemoved(node.ID) })
 	planned.addTo(cluster)
-	return planned.node.ID, directory, catalog.WriteStateFile(loaded.GenesisPath(), zoneCatalog.GetState())
+	return planned.node.ID, directory, catalog.WriteStateFile(loaded.GenesisPath(), state)
+}
+
+// listDeferredPeers returns the peer addresses of the servers that state lacks. A server introduces itself only to lower IDs.
+func listDeferredPeers(state *catalog.State, cluster *config.Cluster) (peers []netip.AddrPort) {
+	for _, node := range cluster.Nodes {
+		if address, err := netip.ParseAddrPort(node.Peer); err == nil && node.ID > state.MaxServerID {
+			peers = append(peers, address)
+		}
+	}
+	return peers
+}
+
+// writeDeferredEntry refuses an entry that the recovery could not add to state.
+func writeDeferredEntry(path string, entry catalog.Server, state *catalog.State) error {
+	if _, err := state.AddServerWithoutLog(entry); err != nil {
+		return err
+	}
+	return catalog.WriteServerFile(path, entry)
 }
 
 // replacesSigner reports whether the replacement of server id takes the place of a signer. A server registers as a signer
@@ -105,12 +136,12 @@ func (a Addition) describeServer(planned *process, state *catalog.State) catalog
 }
 
 func (a Addition) chooseID(state *catalog.State, cluster *config.Cluster) kv.ServerID {
+	id, listed := state.MaxGatewayID+1, cluster.Gateways
 	if a.Role == config.RoleServer {
-		return state.MaxServerID + 1
+		id, listed = state.MaxServerID+1, cluster.Nodes
 	}
-	id := state.MaxGatewayID + 1
-	for _, gateway := range cluster.Gateways {
-		id = max(id, gateway.ID+1)
+	for _, node := range listed {
+		id = max(id, node.ID+1)
 	}
 	return id
 }

@@ -153,8 +153,7 @@ func (p *process) getDirectory(parent string) string {
 
 func (p *process) addTo(cluster *config.Cluster) {
 	if p.config.Role == config.RoleServer {
-		// An entry with this ID is of a server that was created without the metadata group, and never joined the catalog.
-		cluster.Nodes = append(slices.DeleteFunc(cluster.Nodes, func(node config.Node) bool { return node.ID == p.node.ID }), p.node)
+		cluster.Nodes = append(cluster.Nodes, p.node)
 	} else {
 		cluster.Gateways = append(cluster.Gateways, p.node)
 	}

@@ -9,10 +9,10 @@ import (
 )
 
 // isIncomplete reports whether directory is left from an addition of server id to the cluster of state that had an
-// unknown outcome. Its genesis file does not list the server, so no process can have run in it.
+// unknown outcome. Its genesis file does not list the server, and it has no deferred entry, so no process can have run in it.
 func isIncomplete(directory string, id kv.ServerID, state *catalog.State) bool {
 	loaded, err := config.Load(filepath.Join(directory, ConfigFileName))
-	if err != nil || loaded.Role != config.RoleServer || kv.ServerID(loaded.ID) != id {
+	if err != nil || loaded.Role != config.RoleServer || kv.ServerID(loaded.ID) != id || checkAbsent(loaded.DeferredEntryPath()) != nil {
 		return false
 	}
 	genesis, err := catalog.ReadStateFile(loaded.GenesisPath())
