@@ -9,8 +9,9 @@ After `node remove 3` the cluster had one signer fewer, and so fewer copies of e
 
 **Fix.** It also follows `Server.Replaces` through the servers that are still in the catalog.
 
-**Limit.** The catalog does not know that a server from `node add --signer` is a signer until it runs. If it never starts, add another with that command.
+**Second fix.** The replacement of a server from `node add --signer` that never started was no signer either. The new server's catalog entry now says that it got the secret, until
+its first start reports whether it has it. Listing it as a signer at once would have sent requests to it, and counted it towards the three that `node remove` requires.
 
-**Cost.** None.
+**Cost.** One optional field in the entry. The earlier releases ignore it, so it can be lost while one of their servers still runs.
 
-**Test.** `TestReplacementOfAnUnstartedReplacementIsASigner`.
+**Tests.** `TestReplacementOfAnUnstartedReplacementIsASigner` and `TestReplacementOfAnUnstartedSignerIsASigner`.

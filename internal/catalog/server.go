@@ -23,6 +23,9 @@ type Server struct {
 	IsDraining bool `cbor:"6,keyasint,omitempty"`
 	// Replaces is the server whose slots this one takes over, or 0.
 	Replaces kv.ServerID `cbor:"7,keyasint,omitempty"`
+	// IsPlannedSigner says that the server was provisioned with the signing secret, and has not called SetSigner yet.
+	// It only informs the provisioning of a replacement, so the earlier releases can ignore it.
+	IsPlannedSigner bool `cbor:"8,keyasint,omitempty"`
 }
 
 func compareServers(a, b Server) int { return cmp.Compare(a.ID, b.ID) }

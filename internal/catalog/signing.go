@@ -260,6 +260,12 @@ func (s *State) ListSigners() []kv.ServerID {
 	return slices.DeleteFunc(slices.Clone(s.Signers), func(id kv.ServerID) bool { return s.FindServer(id) == nil })
 }
 
+// IsPlannedSigner returns Server.IsPlannedSigner, or false for an unknown server.
+func (s *State) IsPlannedSigner(id kv.ServerID) bool {
+	server := s.FindServer(id)
+	return server != nil && server.IsPlannedSigner
+}
+
 // SetSigner records whether a server is a signer. That tells others where to send requests, and grants nothing.
 func (o *zoneOperations) SetSigner(ctx context.Context, id kv.ServerID, isSigner bool) error {
 	_, _, err := o.submit(ctx, &setSigner{ID: id, IsSigner: isSigner})
@@ -272,6 +278,10 @@ type setSigner struct {
 }
 
 func (c *setSigner) apply(state *State) error {
+	if state.IsPlannedSigner(c.ID) {
+		state.Servers = slices.Clone(state.Servers)
+		state.FindServer(c.ID).IsPlannedSigner = false
+	}
 	if !c.IsSigner {
 		state.recordSignerRemoval(c.ID)
 	}

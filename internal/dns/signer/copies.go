@@ -128,7 +128,7 @@ func (c *Client) Run(ctx context.Context, id kv.ServerID, logger *slog.Logger) {
 // replicate registers a signer before it has any key, because a restore needs signers after every key is lost. The list of
 // signers is therefore no count of copies.
 func (c *Client) replicate(ctx context.Context, id kv.ServerID, state *catalog.State) (err error) {
-	if isSigner := c.local != nil; isSigner != slices.Contains(state.Signers, id) {
+	if isSigner := c.local != nil; isSigner != slices.Contains(state.Signers, id) || state.IsPlannedSigner(id) {
 		if err := c.catalog.SetSigner(ctx, id, isSigner); err != nil {
 			return err
 		}

@@ -120,9 +120,9 @@ func writeDeferredEntry(path string, entry catalog.Server, state *catalog.State)
 }
 
 // replacesSigner reports whether the replacement of server id takes the place of a signer. A server registers as a signer
-// when it first runs, so id may itself be a signer's replacement that has never started.
+// when it first runs, so id may be a planned signer, or a signer's replacement from an earlier release, that has never started.
 func replacesSigner(state *catalog.State, id kv.ServerID) bool {
-	if slices.Contains(state.Signers, id) {
+	if slices.Contains(state.Signers, id) || state.IsPlannedSigner(id) {
 		return true
 	}
 	server := state.FindServer(id)
@@ -131,7 +131,7 @@ func replacesSigner(state *catalog.State, id kv.ServerID) bool {
 
 func (a Addition) describeServer(planned *process, state *catalog.State) catalog.Server {
 	server := planned.describeServer(state.FailureDomains)
-	server.Replaces = a.Replaces
+	server.Replaces, server.IsPlannedSigner = a.Replaces, planned.signingSecret != nil
 	return server
 }
 

@@ -26,7 +26,7 @@ func (a Addition) planRegistered(state *catalog.State, cluster *config.Cluster) 
 			continue
 		}
 		planned, err := a.plan(state, server.ID)
-		if server.IsDraining = false; err == nil && a.describeServer(planned, state) == server &&
+		if server.IsDraining, server.IsPlannedSigner = false, false; err == nil && a.describeServer(planned, state) == server &&
 			isIncomplete(planned.getDirectory(a.ParentDirectory), server.ID, state) {
 			return planned
 		}

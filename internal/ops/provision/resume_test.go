@@ -36,6 +36,32 @@ func TestReplacementOfAnUnstartedReplacementIsASigner(t *testing.T) {
 	}
 }
 
+// A server that has reported that it lacks the secret is no signer, however it was provisioned.
+func TestReplacementOfAnUnstartedSignerIsASigner(t *testing.T) {
+	for _, isSecretDeleted := range []bool{false, true} {
+		directory := t.TempDir()
+		cluster := testutil.RequireValue(provisionText(t.Context(), t, fiveServers, directory))
+		loaded := testutil.RequireValue(config.Load(filepath.Join(directory, FormatDirectoryName(config.RoleServer, 1), ConfigFileName)))
+		genesis := testutil.RequireValue(catalog.ReadStateFile(loaded.GenesisPath()))
+		registry := catalog.NewCatalog(kvtest.NewStore(genesis.ShardCount, catalog.Evaluate), catalog.NewCache(genesis), catalog.Options{})
+		addition := Addition{
+			Role: config.RoleServer, Member: Member{FailureDomain: "a", Address: netip.MustParseAddr("192.0.2.6")}, IsSigner: true,
+			Config: config.Default(), ParentDirectory: directory,
+		}
+		id, _, err := Add(t.Context(), registry, cluster, addition)
+		require.NoError(t, err)
+		require.NotContains(t, registry.GetState().ListSigners(), id)
+		if isSecretDeleted {
+			require.NoError(t, registry.SetSigner(t.Context(), id, false))
+		}
+		addition.IsSigner, addition.Replaces = false, id
+		_, added, err := Add(t.Context(), registry, cluster, addition)
+		require.NoError(t, err)
+		secretPath := testutil.RequireValue(config.Load(filepath.Join(added, ConfigFileName))).SigningSecret
+		require.Equal(t, isSecretDeleted, secretPath == "", "signing_secret is %q", secretPath)
+	}
+}
+
 func TestAdditionCanBeRepeatedAfterAnUnknownOutcome(t *testing.T) {
 	for _, fault := range []kvtest.Fault{kvtest.LoseRequest, kvtest.LoseResponse} {
 		for _, replaces := range []kv.ServerID{0, 1} {
