@@ -3,6 +3,7 @@ package dnssec_test
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,6 +77,66 @@ func TestRenewalSucceedsOnAStripeThatChangesConstantly(t *testing.T) {
 			require.Empty(t, listDueKeys(t, process))
 			process.Store.WriteHook = nil
 			require.Contains(t, exportVerified(t, process), fmt.Sprintf("child.example.\t300\tIN\tNS\tns%d.invalid.", writeCount))
+		}
+	}
+}
+
+// tryRaiseSerial writes the next serial as the sequencer does, unless it would have to wait for a lock.
+func tryRaiseSerial(t *testing.T, sequencer *querytest.Process) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	sequencer.Store.SleepHook = func(time.Duration) { cancel() }
+	state, err := sequencer.Catalog.Refresh(ctx)
+	require.NoError(t, err)
+	served, key := getServedZone(sequencer), sequencer.GetKey(origin)
+	stored, err := update.ReadStripe(ctx, sequencer.Store, key)
+	require.NoError(t, err)
+	soa, err := zone.ExtractSOA(stored.Value, apex)
+	require.NoError(t, err)
+	keys, err := dnssec.NewKeys(ctx, sequencer.Transfer.Signer, apex, served.Signing)
+	require.NoError(t, err)
+	records := []zone.Record{soa.WithSerial(apex, soa.GetNextSerial(0))}
+	signatures, err := keys.SignRRset(ctx, records)
+	require.NoError(t, err)
+	value, err := zone.ReplaceSerial(stored.Value, stored.Version, apex, append(records, signatures...))
+	require.NoError(t, err)
+	_, err = sequencer.Coordinator.Commit(ctx, update.Transaction{
+		Zone: served.ID, CatalogVersion: state.Version, HasPriority: true,
+		Mutations: []update.Mutation{{Key: key, Kind: update.MutationSwap, Expected: stored.Value, Value: value}},
+	})
+	if sequencer.Coordinator.WaitForCleanups(); ctx.Err() == nil {
+		require.NoError(t, err)
+	}
+}
+
+// A serial precedes each write of the renewal that finds the apex unlocked.
+func TestKeyRecordsChangeBesideConstantSerials(t *testing.T) {
+	const maxWriteCount = 50
+	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
+		for _, denial := range denials {
+			process := querytest.NewClusterAtFormat(t, format, renewedZone)
+			process.Sign(origin, denial)
+			require.NoError(t, process.Coordinator.RepairMirrors(t.Context(), getServedZone(process)))
+			tag, sequencer := activateNewZSK(t, process), process.NewProcess()
+			ctx, cancel := context.WithCancel(t.Context())
+			var writeCount atomic.Int64
+			process.Store.WriteHook = func(write kv.Write) kvtest.Fault {
+				if writeCount.Add(1) >= maxWriteCount {
+					cancel()
+				} else if write.Class == kv.ClassSystem {
+					tryRaiseSerial(t, sequencer)
+				}
+				return kvtest.NoFault
+			}
+			require.NoError(t, process.Coordinator.RenewSignatures(ctx, getServedZone(process).ID, [][]byte{apex}), "format %d", format)
+			cancel()
+			process.Coordinator.WaitForCleanups()
+			process.Store.WriteHook = nil
+			require.Empty(t, process.Store.ListItems(kv.TransactionZone))
+			require.NotContains(t, listDueKeys(t, process), process.GetKey(origin))
+			require.Contains(t, exportVerified(t, process), fmt.Sprint(origin, " RRSIG SOA ", tag))
+			requireCurrentMirrors(t, process)
 		}
 	}
 }

@@ -28,6 +28,11 @@ func (c *Coordinator) renewUntilCommitted(ctx context.Context, id kv.ZoneID, nam
 		running := c.newExecution(Request{})
 		running.writer.StartedAt = startedAt
 		err := running.renewSignatures(ctx, id, names)
+		if running.writer.KeepsLocks && errors.As(err, new(*ConflictError)) {
+			running.writer.StartedAt = startedAt // commit has subtracted priorityOffset.
+			err = running.renewSignatures(ctx, id, names)
+		}
+		running.writer.FinishPreviousAttempt(ctx)
 		// The next attempt would meet the locks of a failed one.
 		running.writer.StartCleanup(err != nil)
 		if !isLostRace(err) && !errors.Is(err, ErrStaleCatalog) {
@@ -59,7 +64,7 @@ func (e *execution) renewSignatures(ctx context.Context, id kv.ZoneID, names [][
 	}
 	txn, err := e.signChanges(ctx, state, served, routed.Layout, changes)
 	if err == nil && slices.ContainsFunc(txn.Mutations, func(mutation Mutation) bool { return mutation.Kind == MutationSwap }) {
-		err = e.storeSignatures(ctx, routed.Layout, txn)
+		err = e.storeSignatures(ctx, routed.Layout, txn, len(names) == 1)
 	}
 	return err
 }
@@ -109,17 +114,21 @@ func (c *Coordinator) tryRenewValue(ctx context.Context, key kv.Key) error {
 	err = running.storeSignatures(ctx, &served.Layout, Transaction{
 		Zone: served.ID, CatalogVersion: state.Version, skipsMirrors: true,
 		Mutations: []Mutation{{Key: key, Kind: MutationSwap, Expected: stored.Value, Value: renewed}},
-	})
+	}, false)
 	running.writer.StartCleanup(err != nil)
 	return err
 }
 
 // storeSignatures applies swaps with priority over every update. If they change only signatures and TTLs, it sends each as a
 // renewal (zone.EvaluateRenewal), because a swap never succeeds on a value that changes more often than once in a round of writes.
-func (e *execution) storeSignatures(ctx context.Context, layout *zone.Layout, swaps Transaction) error {
+//
+// Otherwise keepsLocks lets the caller read the values again under the locks of the failed attempt. Without them, the serial that
+// has waited for the lock of the apex is written between each read and the next swap.
+func (e *execution) storeSignatures(ctx context.Context, layout *zone.Layout, swaps Transaction, keepsLocks bool) error {
 	swaps.Class, swaps.HasPriority = kv.ClassSystem, true
 	txn, isConverted := e.convertToRenewals(layout, swaps)
 	if !isConverted {
+		e.writer.KeepsLocks = keepsLocks
 		_, err := e.commit(ctx, swaps)
 		return err
 	}

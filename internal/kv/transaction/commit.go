@@ -63,7 +63,7 @@ type ChangeSet struct {
 // ErrJoined, or a *ConflictError because it has taken followers.
 func (e *Execution) WriteChanges(ctx context.Context, changes *ChangeSet) ([]kv.Index, error) {
 	switch {
-	case e.previous != nil || len(changes.JoinedOnces) > 0:
+	case e.previous != nil || e.KeepsLocks || len(changes.JoinedOnces) > 0:
 	case len(changes.Keys) == 1:
 		if versions, err := e.writeSingleKey(ctx, changes); !errors.Is(err, errLocked) {
 			return versions, err
@@ -269,7 +269,7 @@ func (a *attempt) run(ctx context.Context) ([]kv.Index, error) {
 
 // keepsLocks reports whether an attempt that ends with err becomes Execution.previous.
 func (a *attempt) keepsLocks(err error) bool {
-	return a.IsClient && errors.As(err, new(*ConflictError))
+	return (a.IsClient || a.KeepsLocks) && errors.As(err, new(*ConflictError))
 }
 
 // listVersions returns the version that each key has once its mutation takes effect.

@@ -62,6 +62,8 @@ type Execution struct {
 	IsClient bool
 	// IsConcurrent lets the Execution wait for others of this process. Otherwise it blocks only in the Store and the Topology.
 	IsConcurrent bool
+	// KeepsLocks makes every write a transaction that keeps its locks after a *ConflictError, as that of a client does.
+	KeepsLocks bool
 	// HasSeenLock says that the cluster has kv.Format2, even if the cached catalog does not show it yet.
 	HasSeenLock bool
 	// Joinable lets the request share a transaction with others that queue for its keys.
@@ -76,7 +78,7 @@ type Execution struct {
 	firstAttemptAt time.Time
 	// releases lists, for each key, the decided transactions that the next lock of that key must release first.
 	releases map[kv.Key][]release
-	// previous, unless nil, is a client's attempt that ended with a *ConflictError. It keeps its locks and its positions in
+	// previous, unless nil, is an attempt for which keepsLocks held. It keeps its locks and its positions in
 	// their queues until the next attempt replaces it, so that no other writer changes the values that the caller reads meanwhile.
 	previous  *attempt
 	followers []*follower
@@ -104,7 +106,7 @@ func (e *Execution) getPriority() int64 {
 	return e.firstAttemptAt.UnixNano()
 }
 
-// FinishPreviousAttempt releases the locks that a client's execution keeps after a *ConflictError. The caller must call it
+// FinishPreviousAttempt releases the locks that an execution keeps after a *ConflictError. The caller must call it
 // unless it calls WriteChanges again without waiting for another writer.
 func (e *Execution) FinishPreviousAttempt(ctx context.Context) {
 	previous := e.previous
