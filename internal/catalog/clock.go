@@ -53,6 +53,8 @@ func (l *commandLog) observeAge(version kv.CatalogVersion, storedAt UnixMilli) t
 // AgreedClock reads the time on which a quorum of the metadata group agrees.
 type AgreedClock interface {
 	ReadAgreedTime(ctx context.Context) (now time.Time, isKnown bool)
+	// EstimateAgreedTime is ReadAgreedTime for a lookup, which must not wait for a metadata group that is known to be unavailable.
+	EstimateAgreedTime(ctx context.Context) (now time.Time, isKnown bool)
 }
 
 // SetAgreedClock sets the source of ReadAgreedTime.
@@ -61,8 +63,17 @@ func (l *commandLog) SetAgreedClock(clock AgreedClock) { l.agreedClock.Store(&cl
 // ReadAgreedTime returns the time of the AgreedClock. It returns that of Options.Now if there is none, or if the members
 // have never agreed.
 func (l *commandLog) ReadAgreedTime(ctx context.Context) time.Time {
+	return l.readClock(ctx, AgreedClock.ReadAgreedTime)
+}
+
+// EstimateAgreedTime is ReadAgreedTime by AgreedClock.EstimateAgreedTime.
+func (l *commandLog) EstimateAgreedTime(ctx context.Context) time.Time {
+	return l.readClock(ctx, AgreedClock.EstimateAgreedTime)
+}
+
+func (l *commandLog) readClock(ctx context.Context, read func(AgreedClock, context.Context) (time.Time, bool)) time.Time {
 	if clock := l.agreedClock.Load(); clock != nil {
-		if now, isKnown := (*clock).ReadAgreedTime(ctx); isKnown {
+		if now, isKnown := read(*clock, ctx); isKnown {
 			return now
 		}
 	}

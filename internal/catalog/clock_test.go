@@ -18,6 +18,8 @@ type fixedClock time.Time
 
 func (c fixedClock) ReadAgreedTime(context.Context) (time.Time, bool) { return time.Time(c), true }
 
+func (c fixedClock) EstimateAgreedTime(context.Context) (time.Time, bool) { return time.Time(c), true }
+
 // startSkewedProcess returns a process whose clock is ahead by offset, and whose sleeps advance the clock of f.
 func (f *fixture) startSkewedProcess(offset time.Duration) process {
 	store := f.store.NewView()

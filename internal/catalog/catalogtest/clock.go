@@ -12,3 +12,8 @@ type OffsetClock time.Duration
 func (c OffsetClock) ReadAgreedTime(context.Context) (time.Time, bool) {
 	return time.Now().Round(0).Add(time.Duration(c)), true
 }
+
+// EstimateAgreedTime implements catalog.AgreedClock.
+func (c OffsetClock) EstimateAgreedTime(ctx context.Context) (time.Time, bool) {
+	return c.ReadAgreedTime(ctx)
+}

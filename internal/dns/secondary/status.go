@@ -65,7 +65,7 @@ func ReadTimeToExpiry(ctx context.Context, zones *zoneio.Cluster, served *catalo
 	if err != nil || status.RefreshedAt.IsZero() {
 		return expire, err
 	}
-	return expire - max(zones.Catalog.ReadAgreedTime(ctx).Sub(status.RefreshedAt), 0), nil
+	return expire - max(zones.Catalog.EstimateAgreedTime(ctx).Sub(status.RefreshedAt), 0), nil
 }
 
 func writeStatus(ctx context.Context, zones *zoneio.Cluster, id kv.ZoneID, status Status) error {

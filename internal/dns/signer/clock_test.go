@@ -112,6 +112,7 @@ func TestOnlyTheFirstReadOfACommandWaitsForSlowMembers(t *testing.T) {
 
 func TestAgreedTimeIsOptionalUntilTheFirstAgreement(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(clockReadTimeout) // The last read ends.
 		var offsets [5]time.Duration
 		client := &Client{}
 		client.clock.readMember = newClock(&offsets).readMember
@@ -122,7 +123,7 @@ func TestAgreedTimeIsOptionalUntilTheFirstAgreement(t *testing.T) {
 			{0, silent, clockReadTimeout, false},
 			{0, silent, 0, false},
 			{optionalReadInterval, day, 2 * time.Millisecond, true},
-			{clockReadInterval, silent, clockReadTimeout, true},
+			{clockReadInterval, silent, optionalWaitTimeout, true},
 		} {
 			time.Sleep(step.pause)
 			synctest.Wait() // The slower members have read offsets.
@@ -133,5 +134,82 @@ func TestAgreedTimeIsOptionalUntilTheFirstAgreement(t *testing.T) {
 			require.Equal(t, step.isKnown, isKnown)
 			require.Equal(t, step.isKnown, time.Until(actual) == day)
 		}
+	})
+}
+
+// A server that has started without the metadata group keeps reading in WaitForTime.
+func TestLookupDoesNotWaitForRepeatedFirstReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(minCommandTimeout) // The last read ends.
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		client := &Client{}
+		client.clock.readMember = newClock(&[5]time.Duration{silent, silent, silent, 0, 0}).readMember
+		go client.WaitForTime(ctx)
+		time.Sleep(clockReadTimeout + time.Millisecond)
+		for range 100 {
+			start := time.Now()
+			_, isKnown := client.EstimateAgreedTime(ctx)
+			require.False(t, isKnown)
+			require.Zero(t, time.Since(start))
+			time.Sleep(300 * time.Millisecond)
+		}
+	})
+}
+
+// A service that starts with the metadata group must not take the local clock because WaitForTime has failed before.
+func TestOptionalReadIgnoresTheFailuresOfOtherCallers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Second) // The slower members end.
+		offsets := [5]time.Duration{silent, silent, silent, day, day}
+		client := &Client{}
+		client.clock.readMember = newClock(&offsets).readMember
+		_, err := client.GetTime(t.Context())
+		require.Error(t, err)
+		synctest.Wait()
+		offsets = [5]time.Duration{day, day, day, day, day}
+		actual, isKnown := client.ReadAgreedTime(t.Context())
+		require.True(t, isKnown)
+		require.Equal(t, day, time.Until(actual))
+	})
+}
+
+func TestCallersAbandonTheReadOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(clockReadTimeout) // The last read ends.
+		offsets := [5]time.Duration{day, day, day, day, day}
+		client := &Client{}
+		client.clock.readMember = newClock(&offsets).readMember
+		client.WaitForTime(t.Context())
+		time.Sleep(clockReadInterval)
+		synctest.Wait() // The slower members have read offsets.
+		offsets = [5]time.Duration{silent, silent, silent, day, day}
+		go func() { _, _ = client.GetTime(t.Context()) }()
+		time.Sleep(optionalWaitTimeout)
+
+		start := time.Now()
+		actual, isKnown := client.ReadAgreedTime(t.Context())
+		require.True(t, isKnown)
+		require.Equal(t, day, time.Until(actual))
+		require.Zero(t, time.Since(start))
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := client.GetTime(ctx)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Equal(t, time.Millisecond, time.Since(start))
+	})
+}
+
+func TestCommandRepeatsTheShorterReadOfAnotherCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := &Client{}
+		client.clock.readMember = func(ctx context.Context, _ int) (time.Time, error) {
+			return time.Now(), timeutil.Sleep(ctx, 2*clockReadTimeout)
+		}
+		go client.ReadAgreedTime(t.Context())
+		synctest.Wait()
+		_, err := client.GetTime(t.Context())
+		require.NoError(t, err)
 	})
 }
