@@ -29,7 +29,7 @@ Nothing is stored or replicated, and earlier builds ignore the new messages.
 
 **Limits.** Two rebuilds of similar speed still take turns, and a faster one waits until the learner is 3 s old. A server or leader of an earlier build
 displaces only what it did before. A new leader starts without the doubled factors. A trial needs three voters of the new build, because earlier builds
-do not answer it. Across sites its estimate is too high ([N266](bug-N266-slow-learner-blocks-distant-rebuild.md)).
+do not answer it. Across sites its estimate was too high ([N266](bug-N266-slow-learner-blocks-distant-rebuild.md)).
 
 **Tests.** `TestSlowLearnerDelaysNoFasterRestoration` is the table, with `TestUnsuspectedSlowLearnerDelaysNoEvacuation`. `TestLearnerKeepsItsTurn` and
 `TestFailingRebuildStarvesNoSlowLearner` cover the bounds. `TestSlowDiskRebuildsDoNotDisplaceEachOther` had a fast spare for one of its two slow servers, and so

@@ -73,12 +73,11 @@ func (r *replica) handleMessage(from kv.ServerID, m *message) error {
 	case m.Join != nil:
 		r.handleJoin(from, m.Join, m.Estimate)
 	case m.NeedsTrial:
-		r.joiner.trial.isRequested = true
-		r.host.startNextTrial()
+		r.handleNeedsTrial()
 	case m.TrialRequest != 0:
 		r.handleTrialRequest(from, m.TrialRequest)
 	case m.TrialPage != nil:
-		r.handleTrialPage(m.TrialPage, m.PagePause)
+		r.handleTrialPage(from, m.TrialPage, m.PagePause)
 	case m.Membership != nil:
 		r.handleMembership(from, m.Membership)
 	case m.PageRequest != nil:

@@ -12,6 +12,9 @@ import (
 // server inflates one sample, whereas a longer route inflates all.
 const roundTripSampleCount = 3
 
+// baseRoundTripSampleCount is the number of higher samples after which peerRoundTrip.base expires, because the route may have changed.
+const baseRoundTripSampleCount = 256
+
 // roundTripMeter measures the round trip to the other members of a server's shards, so that timers
 // follow the network. A leader's heartbeats would not do: followers need the figure when there is
 // no leader, and a leader needs theirs to tell a slow link of its own from a wide network.
@@ -26,6 +29,9 @@ type roundTripMeter struct {
 type peerRoundTrip struct {
 	// samples holds the latest ones, oldest first.
 	samples []time.Duration
+	// base is the lowest recent sample, and so excludes queueing. baseAge counts the samples since.
+	base    time.Duration
+	baseAge int
 	// unansweredSince is when the first round since the last answer started, or 0.
 	unansweredSince time.Duration
 	// isSilent says that the server has not answered for two slow ticks.
@@ -72,7 +78,10 @@ func (m *roundTripMeter) addSample(server kv.ServerID, sample time.Duration) (is
 	if len(peer.samples) == roundTripSampleCount {
 		peer.samples = slices.Delete(peer.samples, 0, 1)
 	}
-	*peer = peerRoundTrip{samples: append(peer.samples, sample)}
+	*peer = peerRoundTrip{samples: append(peer.samples, sample), base: peer.base, baseAge: peer.baseAge + 1}
+	if len(peer.samples) == 1 || sample <= peer.base || peer.baseAge >= baseRoundTripSampleCount {
+		peer.base, peer.baseAge = slices.Min(peer.samples), 0
+	}
 	return len(peer.samples) < roundTripSampleCount || sample > 2*previous+m.tuning.getTick()
 }
 
@@ -82,6 +91,26 @@ func (m *roundTripMeter) getRoundTrip(server kv.ServerID) (time.Duration, bool) 
 		return slices.Min(peer.samples), true
 	}
 	return 0, false
+}
+
+// getBaseRoundTrip returns the round trip to server without queueing, or false before roundTripSampleCount samples,
+// of which the first may include a handshake.
+func (m *roundTripMeter) getBaseRoundTrip(server kv.ServerID) (time.Duration, bool) {
+	if peer := m.peers[server]; peer != nil && len(peer.samples) == roundTripSampleCount {
+		return peer.base, true
+	}
+	return 0, false
+}
+
+// hasMeasuredQuorum reports whether getBaseRoundTrip has a result for a quorum of the voters.
+func (m *roundTripMeter) hasMeasuredQuorum(membership *Membership) bool {
+	measuredCount := 0
+	for _, voter := range membership.Voters {
+		if _, found := m.getBaseRoundTrip(voter.Server); found {
+			measuredCount++
+		}
+	}
+	return measuredCount >= kv.Quorum
 }
 
 // getLatestSample is getRoundTrip, but follows a slower network at once.

@@ -10,7 +10,7 @@ import (
 
 // A leader compares two rebuilds by their estimated durations (displacement.go). The learner extrapolates its progress. A server
 // that waits runs a trial: it times one page from a quorum of the voters, and discards it. Both estimates cover all shards that the
-// server has to rebuild, because these share its link. Safety depends on neither.
+// server has to rebuild, because these share its link. Their round trips overlap, and their transfers do not. Safety depends on neither estimate.
 
 const (
 	// minTrialPageTime covers the decoding and storing of a page, which a trial omits.
@@ -41,10 +41,31 @@ type trial struct {
 	startedAt   time.Duration
 	hasAnswered [kv.GroupSize]bool
 	answerCount int
+	// answeredAt is the arrival of the last page. transferTime is the time until then, less the round trips in which no page could arrive.
+	answeredAt, transferTime time.Duration
+	// isWarm says that the running trial has directly followed another, which has opened the congestion windows.
+	isWarm bool
 	// timeout is the time without a page after which the running trial may be repeated.
 	timeout time.Duration
-	// rebuildTime is the last result, for this shard alone, or 0.
-	rebuildTime time.Duration
+	result  trialResult
+}
+
+// trialResult is the last prediction for one shard, or zero.
+type trialResult struct {
+	// rebuildTime is the duration of its rebuild alone. exclusiveTime is the part of that which cannot overlap with other rebuilds.
+	rebuildTime, exclusiveTime time.Duration
+}
+
+// handleNeedsTrial ignores the request until the round trips are measured, because a trial would delay the pings. The leader repeats it.
+func (r *replica) handleNeedsTrial() {
+	h := r.host
+	if !h.roundTrips.hasMeasuredQuorum(&r.store.Membership) {
+		h.roundTrips.hastenRound()
+		h.pingMembers()
+		return
+	}
+	r.joiner.trial.isRequested = true
+	h.startNextTrial()
 }
 
 // startNextTrial starts at most one trial, because concurrent trials would slow each other down.
@@ -65,11 +86,16 @@ func (h *Host) startNextTrial() {
 	if t.nonce != 0 {
 		timeout = min(2*t.timeout, timeout<<maxTrialDoublingCount)
 	}
-	*t = trial{nonce: h.newNonce(), startedAt: h.now, nextAt: h.now + timeout, timeout: timeout, rebuildTime: t.rebuildTime}
+	due.startTrial(timeout)
+}
+
+func (r *replica) startTrial(timeout time.Duration) {
+	h, t := r.host, &r.joiner.trial
+	*t = trial{nonce: h.newNonce(), startedAt: h.now, nextAt: h.now + timeout, timeout: timeout, result: t.result}
 	h.scanner.nextTrialAt = h.now + h.tuning.getSlowTick()
-	for _, voter := range due.store.Membership.Voters {
+	for _, voter := range r.store.Membership.Voters {
 		if voter.Server != 0 {
-			h.send(voter.Server, message{Shard: due.store.shard, TrialRequest: t.nonce})
+			h.send(voter.Server, message{Shard: r.store.shard, TrialRequest: t.nonce})
 		}
 	}
 }
@@ -95,24 +121,33 @@ func (r *replica) handleTrialRequest(from kv.ServerID, nonce uint64) {
 	h.send(from, message{Shard: s.shard, TrialPage: reply, PagePause: pause})
 }
 
-func (r *replica) handleTrialPage(page *trialPage, pause time.Duration) {
+func (r *replica) handleTrialPage(from kv.ServerID, page *trialPage, pause time.Duration) {
 	h, t := r.host, &r.joiner.trial
 	// Further copies may be queued behind this one, even if it belongs to an earlier trial.
 	t.nextAt = max(t.nextAt, h.now+t.timeout)
 	if t.nonce == 0 || page.Nonce != t.nonce || page.Slot >= kv.GroupSize || t.hasAnswered[page.Slot] {
 		return
 	}
-	t.hasAnswered[page.Slot] = true
+	roundTrip, _ := h.roundTrips.getBaseRoundTrip(from)
+	t.transferTime += max(h.now-max(t.answeredAt, t.startedAt+roundTrip), 0)
+	t.hasAnswered[page.Slot], t.answeredAt = true, h.now
 	if t.answerCount++; t.answerCount < kv.Quorum {
 		h.scanner.nextTrialAt = h.now + h.tuning.getSlowTick()
 		return
 	}
+	if !t.isWarm && t.transferTime > max(roundTrip/2, minTrialPageTime) && t.transferTime <= pageRoundTrips*roundTrip {
+		// TCP's slow start can explain transferTime, and would delay only the first page of a rebuild.
+		r.startTrial(t.timeout)
+		t.isWarm = true
+		return
+	}
 	pageTime := max(h.now-t.startedAt, minTrialPageTime)
 	t.nextAt = max(t.nextAt, h.now+min(trialPauseFactor*pageTime*time.Duration(h.countIncompleteReplicas()), h.tuning.LearnerTimeout))
-	if !r.joiner.isInvited {
-		pageTime += pause
+	if r.joiner.isInvited {
+		pause = 0
 	}
-	t.nonce, t.rebuildTime = 0, pageTime*time.Duration(page.PageCount)
+	pageCount := time.Duration(page.PageCount)
+	t.nonce, t.result = 0, trialResult{rebuildTime: (pageTime + pause) * pageCount, exclusiveTime: (max(t.transferTime, minTrialPageTime) + pause) * pageCount}
 	r.joiner.requestAt, h.scanner.nextTrialAt = 0, h.now
 	h.startNextTrial()
 }
@@ -129,10 +164,14 @@ func (h *Host) countIncompleteReplicas() (count int) {
 
 // updateEstimates sets the estimate of each replica that has run a trial.
 func (h *Host) updateEstimates() {
-	if slices.ContainsFunc(h.replicas, func(r *replica) bool { return r.joiner.trial.rebuildTime != 0 }) {
+	if slices.ContainsFunc(h.replicas, func(r *replica) bool { return r.joiner.trial.result.rebuildTime != 0 }) {
 		incompleteCount := time.Duration(h.countIncompleteReplicas())
 		for _, r := range h.replicas {
-			r.joiner.estimate = r.joiner.trial.rebuildTime * incompleteCount
+			result, concurrency := &r.joiner.trial.result, time.Duration(maxPagesInFlight)
+			if r.joiner.isInvited {
+				concurrency = maxEvacuationPages
+			}
+			r.joiner.estimate = max(result.rebuildTime*incompleteCount/max(min(concurrency, incompleteCount), 1), result.exclusiveTime*incompleteCount)
 		}
 	}
 }

@@ -1,10 +1,12 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
@@ -14,6 +16,10 @@ const (
 	largeValueCount = 30
 	// restorationTimeout covers the detection of a failure, or the start of a receiver, and a fast rebuild.
 	restorationTimeout = 12 * time.Second
+	// distantSlowBytesPerSecond makes a rebuild in newDistantCluster take 30 s.
+	distantSlowBytesPerSecond = 2_500_000
+	// phasePollInterval replaces a check of all shards after each event, which would dominate the run time.
+	phasePollInterval = 100 * time.Millisecond
 )
 
 // getSpare returns the first or second spare in the failure domain of member.
@@ -174,6 +180,69 @@ func TestUnsuspectedSlowLearnerDelaysNoEvacuation(t *testing.T) {
 			c.verify()
 		})
 	}
+}
+
+// newDistantCluster returns a group with 16 large shards and a round trip of 100 ms. A rebuild that only the round trip limits takes 5 s.
+func newDistantCluster(t *testing.T) *cluster {
+	t.Helper()
+	const shardCount, valuesPerShard = 16, 12
+	c := newClusterWithGroups(t, 1, slices.Repeat([]kv.Group{firstGroup}, shardCount-1))
+	for index := range shardCount * valuesPerShard {
+		key := kv.MakeShardKey(2, dataShard+kv.ShardID(index%shardCount), shardCount, uint64(index))
+		write := kv.Write{Kind: kv.WriteCompareAndSwap, Key: key, Data: make([]byte, kv.DataFragments*pagemerge.PageBytes)}
+		c.await("a large write", c.start(c.writer, func() bool { return c.writer.Write(t.Context(), write)[0].Err == nil }))
+	}
+	c.AwaitConvergence()
+	for _, server := range c.Servers {
+		c.delayLinks(server, 100*time.Millisecond)
+	}
+	c.RunFor(attackInterval)
+	return c
+}
+
+func (c *cluster) countShardsInPhase(server *world.Server, phase shard.Phase) (count int) {
+	for id := dataShard; int(id) <= c.GetShardCount(); id++ {
+		if status, found := server.GetStatus(id); found && status.Phase == phase {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *cluster) requireRebuildWithin(timeout time.Duration, server *world.Server) {
+	c.t.Helper()
+	for deadline := c.Now() + timeout; ; c.RunFor(phasePollInterval) {
+		rebuiltCount := c.countShardsInPhase(server, shard.Following)
+		if rebuiltCount == c.GetShardCount() {
+			return
+		}
+		if c.Now() >= deadline {
+			c.t.Fatalf("%s server %d has rebuilt %d of %d shards after %v", violationPrefix, server.ID, rebuiltCount, c.GetShardCount(), timeout)
+		}
+	}
+}
+
+func TestSlowLearnerDelaysNoDistantRebuild(t *testing.T) {
+	c := newDistantCluster(t)
+	c.awaitLearner(rebuildLostDisk(c, c.E, 0, c.limitLink(distantSlowBytesPerSecond)))
+	c.requireRebuildWithin(restorationTimeout, rebuildLostDisk(c, c.D, 0, c.limitLink(0)))
+	c.requireRebuildWithin(time.Minute, c.E)
+	c.verify()
+}
+
+// The link limits both rebuilds, so the concurrency of the pages must not lower the estimate of D.
+func TestSlowDistantRebuildsDoNotDisplaceEachOther(t *testing.T) {
+	c := newDistantCluster(t)
+	c.awaitLearner(rebuildLostDisk(c, c.E, 0, c.limitLink(distantSlowBytesPerSecond)))
+	rebuildLostDisk(c, c.D, 0, c.limitLink(distantSlowBytesPerSecond))
+	for deadline := c.Now() + time.Minute; c.Now() < deadline; c.RunFor(phasePollInterval) {
+		if joiningCount := c.countShardsInPhase(c.E, shard.Joining); joiningCount > 0 {
+			t.Fatalf("%s E was displaced in %d shards, expected none", violationPrefix, joiningCount)
+		}
+	}
+	c.requireRebuildWithin(0, c.E)
+	c.requireRebuildWithin(time.Minute, c.D)
+	c.verify()
 }
 
 // A request waits if it restores no redundancy, or is no faster.
