@@ -22,8 +22,13 @@ time. And after a leader that was ahead had refused a write, the later deadline 
 now carries the leader's time, and the front end computes a deadline for each leader. Two narrow cases remain, which `docs/updates.md` lists.
 Closing the first would cost a round trip before the first write to each server.
 
+**A relayed write** still carried the deadline for the clock of the leader that the front end knew, and the follower passed it to whichever server led by then.
+It now carries the earliest deadline of the group, and from format 3 on also `LeaderDeadline`, which only the named server uses.
+Sending only the earliest deadline would fail every relayed write to a leader whose clock is 4 s or more ahead. Below format 3 such writes do fail.
+
 **Cost.** One `getsockopt` for each read of a DNS or HTTP connection, and two a second for an idle one. An update that arrives in several
-segments on an idle connection has 4.5 to 5 s. A response to a write has 6 more bytes.
+segments on an idle connection has 4.5 to 5 s. A response to a write has 6 more bytes, and a relayed write 7 or 8.
 
 **Tests.** `TestLaterBytesDoNotReviveAnExpiredUpdate` (DNS, the accept queue and HTTPS, on real processes), the tests of `tcp.TimedConn`,
-`TestDeadlineFollowsTheClockOfALeaderThatIsBehind` and `TestLeaderThatIsAheadDoesNotExtendTheDeadlineAtOthers`.
+`TestDeadlineFollowsTheClockOfALeaderThatIsBehind`, `TestLeaderThatIsAheadDoesNotExtendTheDeadlineAtOthers` and, in the simulator,
+`TestRelayedWriteDoesNotOutlastItsDeadlineAtANewLeader`.

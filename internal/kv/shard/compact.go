@@ -178,12 +178,16 @@ func (request *Request) Encode(format kv.Format) []byte {
 	w.putFixed(request.ID[:])
 	w.putNumbers(uint64(request.Shard), uint64(request.Since), uint64(request.Fence), uint64(request.Deadline))
 	hasClass := request.Write != nil && format >= kv.Format3
-	w.putFlags(request.NeedsRelay, request.Write != nil, hasClass, hasClass && request.Write.SkipsArbiter)
+	hasLeaderDeadline := request.LeaderDeadline.Leader != 0 && format >= kv.Format3
+	w.putFlags(request.NeedsRelay, request.Write != nil, hasClass, hasClass && request.Write.SkipsArbiter, hasLeaderDeadline)
 	if request.Write != nil {
 		w.putWrite(request.Write)
 	}
 	if hasClass {
 		w.putNumbers(uint64(request.Write.Class))
+	}
+	if hasLeaderDeadline {
+		w.putNumbers(uint64(request.LeaderDeadline.Leader), uint64(request.LeaderDeadline.Deadline))
 	}
 	return w
 }
@@ -232,11 +236,12 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 		Request
 		write kv.Write
 	})
-	r, request, hasWrite, hasClass := compactReader{rest: encoded[1:]}, &decoded.Request, false, false
+	r, request := compactReader{rest: encoded[1:]}, &decoded.Request
+	var hasWrite, hasClass, hasLeaderDeadline bool
 	r.readFixed(request.ID[:])
 	request.Shard, request.Since, request.Fence = kv.ShardID(r.readNumber()), kv.Index(r.readNumber()), kv.Index(r.readNumber())
 	request.Deadline = int64(r.readNumber())
-	r.readFlags(&request.NeedsRelay, &hasWrite, &hasClass, &decoded.write.SkipsArbiter)
+	r.readFlags(&request.NeedsRelay, &hasWrite, &hasClass, &decoded.write.SkipsArbiter, &hasLeaderDeadline)
 	if hasWrite {
 		request.Write = &decoded.write
 		r.readWrite(request.Write)
@@ -244,6 +249,9 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 	}
 	if hasClass {
 		decoded.write.Class = kv.WriteClass(r.readNumber())
+	}
+	if hasLeaderDeadline {
+		request.LeaderDeadline = LeaderDeadline{Leader: kv.ServerID(r.readNumber()), Deadline: int64(r.readNumber())}
 	}
 	return request, r.finish("request")
 }

@@ -86,6 +86,9 @@ func TestEveryFieldSurvivesBothFormats(t *testing.T) {
 		if format < kv.Format3 {
 			expectedRequest.Write.Class, expectedRequest.Write.SkipsArbiter = inferWriteClass(expectedRequest.Write), false
 		}
+		if format == kv.Format2 {
+			expectedRequest.LeaderDeadline = LeaderDeadline{}
+		}
 		require.Equal(t, expectedRequest, request)
 
 		response, err := DecodeResponse(makeFilled[Response]().Encode(format))

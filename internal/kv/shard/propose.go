@@ -128,8 +128,8 @@ func (p *writePipeline) buildCommand(w *write, index kv.Index) *command {
 
 // maybeRefuseLate answers w with the leader's time, and returns true, if its deadline has passed.
 func (p *writePipeline) maybeRefuseLate(w *write) bool {
-	now := p.env.options.GetWallTime().UnixMilli()
-	isLate := w.Deadline != 0 && now >= w.Deadline
+	now, deadline := p.env.options.GetWallTime().UnixMilli(), w.GetDeadline(p.env.options.Server)
+	isLate := deadline != 0 && now >= deadline
 	if isLate {
 		p.env.Counters.DroppedWrites.Add(1)
 		w.result.Output = binary.AppendVarint(nil, now)

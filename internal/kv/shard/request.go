@@ -24,6 +24,23 @@ type Request struct {
 	// Deadline, unless 0, is the Unix millisecond on the leader's clock from which the write must not enter the log.
 	// Its sender has then given up, so it could overwrite a later write. It needs kv.Format2.
 	Deadline int64
+	// LeaderDeadline replaces Deadline at one server. A relayed request needs it, because the relay may know another leader than the
+	// sender does. It needs kv.Format3.
+	LeaderDeadline LeaderDeadline
+}
+
+// LeaderDeadline is a Request.Deadline that is valid only on the clock of Leader. Leader is 0 if there is none.
+type LeaderDeadline struct {
+	Leader   kv.ServerID
+	Deadline int64
+}
+
+// GetDeadline returns the deadline on the clock of leader, or 0.
+func (request *Request) GetDeadline(leader kv.ServerID) int64 {
+	if request.LeaderDeadline.Leader == leader {
+		return request.LeaderDeadline.Deadline
+	}
+	return request.Deadline
 }
 
 // ResponseKind says how a member dealt with a Request.

@@ -386,7 +386,7 @@ func (f *Forwarder) sendToLeader(now time.Duration, w *pendingWrite) {
 	}
 	switch {
 	case h.relay != 0:
-		f.sendThroughRelay(h.relay, w, f.getLeaderDeadline(w, h.leader))
+		f.sendThroughRelay(h.relay, w)
 		if now-h.probedAt >= hintLifetime || w.resendCount > 0 {
 			h.probedAt = now
 			f.sendProbe(h.leader, w)
@@ -401,15 +401,16 @@ func (f *Forwarder) sendToLeader(now time.Duration, w *pendingWrite) {
 // sendToOther asks a member that is not the target for the leader, or to relay the write.
 func (f *Forwarder) sendToOther(to kv.ServerID, w *pendingWrite, mayRelay bool) {
 	if mayRelay && f.options.GetFormat() >= kv.Format2 {
-		f.sendThroughRelay(to, w, f.getGroupDeadline(w))
+		f.sendThroughRelay(to, w)
 	} else {
 		f.sendProbe(to, w)
 	}
 }
 
-func (f *Forwarder) sendThroughRelay(to kv.ServerID, w *pendingWrite, deadline int64) {
-	request := w.makeRequest(deadline)
-	request.NeedsRelay = true
+// sendThroughRelay gives w a deadline for any leader, because the leader may have changed when the relay receives the request.
+func (f *Forwarder) sendThroughRelay(to kv.ServerID, w *pendingWrite) {
+	request, leader := w.makeRequest(f.getGroupDeadline(w)), f.getHint(w.shard).leader
+	request.NeedsRelay, request.LeaderDeadline = true, shard.LeaderDeadline{Leader: leader, Deadline: f.getLeaderDeadline(w, leader)}
 	f.sendWrite(to, w, request.Encode(f.options.GetFormat()))
 }
 

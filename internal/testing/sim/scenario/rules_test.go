@@ -280,7 +280,7 @@ var mutations = []mutation{
 	}},
 	{"TestReceiptsOutliveTheirZone", []patch{suppress("catalog/receipts.go", "retired.Name == name")}},
 	{"TestCopyForAForgottenZoneIsRefused", []patch{weaken("catalog/receipts.go", "expiry > r.ExpiryFloor")}},
-	{"TestLateWriteOverwritesNothing", []patch{suppress("kv/shard/propose.go", "now >= w.Deadline")}},
+	{"TestLateWriteOverwritesNothing", []patch{suppress("kv/shard/propose.go", "now >= deadline")}},
 	{"TestWriteSucceedsThroughAClockThatIsBehind", []patch{suppress("kv/writeclient/deadline.go", "remaining > 0")}},
 	{"TestSilentCatalogLeaderIsReplacedWithoutAWrite", []patch{suppress("kv/shard/options.go", "shard == kv.CatalogShard")}},
 	{"TestExportKeepsRealTimeOrder", []patch{suppress("dns/update/plan.go", "len(routed.zone.Barriers) > 0")}},

@@ -45,6 +45,8 @@ type Server struct {
 	LacksMemory, HasNoMemory bool
 	// DropsDatagrams drops the pings of Config.PingsInDatagrams and their responses when they arrive at the server.
 	DropsDatagrams bool
+	// ClockOffset is added to the server's wall clock.
+	ClockOffset time.Duration
 
 	world   *World
 	process *event.Process
@@ -282,7 +284,7 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 				task(index)
 			}
 		},
-		GetWallTime:   func() time.Time { return time.Unix(0, int64(getWallTime())) },
+		GetWallTime:   func() time.Time { return time.Unix(0, int64(getWallTime()+s.ClockOffset)) },
 		ShardCount:    w.GetShardCount(),
 		GetFormat:     s.getFormat,
 		SharesLeaders: func() bool { return w.Config.SharesLeaders },
