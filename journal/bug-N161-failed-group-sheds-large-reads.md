@@ -11,8 +11,12 @@ their timeout, so they filled it.
 **Fix.** A read loop counts those bytes for each group. Above the limit it still admits the reads of a group that holds less than an eighth of it,
 up to twice the limit.
 
-**What remains.** Such a flood at more than eight failed groups of one server fills the reserve too.
+More than eight failed groups fill that reserve too. A read then evicts the newest reads of the group that holds the most, if that is at least twice
+what its own group would hold. Taking the newest, and only at that ratio, keeps overloaded groups from evicting each other's reads before they complete.
+
+**Rejected.** Denying the reserve to groups with three silent members would miss members that refuse reads, and the start of an outage.
 
 **Cost.** A map lookup for each read with a reply above 16 KiB. A read loop can hold 64 MiB of them instead of 32 MiB.
+While it does, each such read scans the groups, and an eviction scans the unfinished reads.
 
-**Test.** `TestFailedGroupsDoNotShedLargeReadsOfOtherGroups`.
+**Test.** `TestFailedGroupsDoNotShedLargeReadsOfOtherGroups`, with 1 and 24 failed groups.

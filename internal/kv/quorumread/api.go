@@ -134,7 +134,7 @@ type Config struct {
 	// MaxDatagramDataSize is the largest write-back sent without UseStream; 0 means no limit.
 	MaxDatagramDataSize int
 	// MaxHeldBytes is the size of the large replies of all unfinished reads from which further large reads are shed,
-	// unless their group holds little of it. At twice that size all are shed. 0 means no limit.
+	// unless their group holds little of it. At twice that size a read must also evict one of a group that holds far more. 0 means no limit.
 	MaxHeldBytes int
 	// EstimateStreamWait returns how long a request with UseStream would queue for server. If it is nil, none is shed.
 	EstimateStreamWait func(server kv.ServerID) time.Duration

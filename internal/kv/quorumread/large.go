@@ -103,6 +103,10 @@ func (q *Reader) hasStreamCapacity(route *route) bool {
 // reads of a failed group from shedding those of the others.
 const reserveGroupCount = 8
 
+// evictionFactor is the ratio of two groups' bytes from which the smaller evicts reads of the larger from a full reserve. Without that
+// margin, overloaded groups would evict each other's reads before any completes.
+const evictionFactor = 2
+
 // groupCharge is the share of Reader.heldBytes that the reads of one group hold.
 type groupCharge struct {
 	peers     [kv.GroupSize]*peer
@@ -118,8 +122,15 @@ func (q *Reader) admitLargeReply(r *read, size int) bool {
 			charge = &groupCharge{peers: r.route.peers}
 		}
 		limit := q.config.MaxHeldBytes
-		if limit != 0 && q.heldBytes >= limit && (q.heldBytes >= 2*limit || charge.byteCount >= limit/reserveGroupCount) {
+		if limit != 0 && q.heldBytes >= limit && charge.byteCount >= limit/reserveGroupCount {
 			return false
+		}
+		for limit != 0 && q.heldBytes >= 2*limit {
+			victim := q.findVictim(evictionFactor * (charge.byteCount + size))
+			if victim == nil {
+				return false
+			}
+			q.completeWithError(victim, CountShed, kv.ErrOverloaded)
 		}
 		r.charge, q.heldByGroup[charge.peers] = charge, charge
 	}
@@ -127,6 +138,23 @@ func (q *Reader) admitLargeReply(r *read, size int) bool {
 	r.charge.byteCount += size
 	q.heldBytes += size
 	return true
+}
+
+// findVictim returns the newest read of the group that holds the most bytes, or nil if those are less than minByteCount.
+func (q *Reader) findVictim(minByteCount int) (victim *read) {
+	maxByteCount := 0
+	for _, charge := range q.heldByGroup {
+		maxByteCount = max(maxByteCount, charge.byteCount)
+	}
+	if maxByteCount < minByteCount {
+		return nil
+	}
+	for _, r := range q.reads.active {
+		if r.charge != nil && r.charge.byteCount == maxByteCount && (victim == nil || r.startedAt > victim.startedAt) {
+			victim = r
+		}
+	}
+	return victim
 }
 
 // releaseLargeReplies returns the bytes that admitLargeReply has charged to r.

@@ -169,9 +169,7 @@ func TestFailedGroupsDoNotShedLargeReadsOfOtherGroups(t *testing.T) {
 		require.LessOrEqual(t, n.reader.GetLookupCount(), 2*admittedCount, "the reserve is bounded")
 		token := n.startLookup(keys[failedCount])
 		n.runFor(2 * DefaultTimeout)
-		if failedCount < reserveGroupCount {
-			require.NoError(t, n.lookups[token].Err)
-		}
+		require.NoError(t, n.lookups[token].Err, "with %d failed groups", failedCount)
 		require.Empty(t, n.reader.heldByGroup)
 	}
 }
