@@ -16,7 +16,7 @@ Chain records for further names are accepted. The names and the chain records ar
 | A backup, a rebuild or a repair | It is not checked, because the cluster has served that content. |
 
 **Not changed.** An incremental transfer is applied as the primary sends it, with a check of its signatures only. The hash of a removed NSEC3 record does not give its name, so
-that check would need a scan of the zone. Knot DNS 3.2 puts a name below a DNAME record into an NSEC chain. `dnssec-verify` and both releases refuse that zone, and so does this build.
+that check would need a scan of the zone.
 
 **Cost.** Three more passes over the temporary file of a signed input, and one hash for each name that needs an NSEC3 record.
 

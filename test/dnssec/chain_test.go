@@ -44,6 +44,7 @@ $TTL 300
 cut.only.insecure NS ns.invalid.
 MixedCase.Empty TYPE65280 \# 1 00
 alias DNAME example.net.
+occluded.deep.alias A 192.0.2.1
 large NS large
 large A 192.0.2.1
 nested.large NS ns.invalid.
@@ -52,9 +53,6 @@ nested.large NS ns.invalid.
 	for index := range 300 {
 		text += fmt.Sprintf("host%d.large A 192.0.2.1\n", index)
 	}
-	// Knot DNS puts a name below a DNAME record into an NSEC chain, which dnssec-verify and the import both reject.
-	knotNSECText := signWithKnot(t, text)
-	text += "occluded.deep.alias A 192.0.2.1\n"
 	key := generateKey(t, origin, "-f", "KSK")
 	signWithLDNS := func(arguments ...string) string {
 		return runProgram(t, "ldns-signzone", append(arguments, "-z", "1:1", "-o", origin, "-f", "-", harness.WriteFile(t, "plain.zone", text),
@@ -65,7 +63,7 @@ nested.large NS ns.invalid.
 		"BIND NSEC": signWithBIND(t, generated).signedText, "BIND NSEC3": signWithBIND(t, generated, "-3", "ab", "-H", "1").signedText,
 		"BIND opt-out": signWithBIND(t, generated, "-3", "-", "-A").signedText,
 		"ldns NSEC":    signWithLDNS(), "ldns NSEC3": signWithLDNS("-n"), "ldns opt-out": signWithLDNS("-n", "-p"),
-		"Knot NSEC": knotNSECText, "Knot NSEC3": signWithKnot(t, text, "nsec3: on"),
+		"Knot NSEC": signWithKnot(t, text), "Knot NSEC3": signWithKnot(t, text, "nsec3: on"),
 		"Knot opt-out": signWithKnot(t, text, "nsec3: on", "nsec3-opt-out: on"),
 	} {
 		result := harness.Execute(t, signedText, "zone", "check", "-")

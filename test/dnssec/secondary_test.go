@@ -2,6 +2,7 @@ package dnssec_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -75,4 +76,41 @@ func TestMigrationOfASignedZone(t *testing.T) {
 			t.Logf("%d deltas and %d validated answers as a secondary", serial, atPrimary.checkedCount.Load())
 		})
 	}
+}
+
+// Knot DNS keeps the NSEC records below a new zone cut, outside its chain, if the same update deletes one child.
+func TestSecondaryFollowsTheDelegationOfASplitPoint(t *testing.T) {
+	t.Parallel()
+	const origin = "example."
+	cluster := harness.Start(t, harness.Options{})
+	gateway, text := cluster.Gateways[0], rolloverZone+"d.example. 60 A 192.0.2.1\n"
+	for index := range 40 {
+		text += fmt.Sprintf("host%d.co.example. 60 A 192.0.2.1\n", index)
+	}
+	zonePath := harness.WriteFile(t, "primary.zone", text)
+	knot := startKnot(t, fmt.Sprintf(primaryConfig, t.TempDir(), formatAddress(gateway), false, origin, zonePath), origin)
+	cluster.Run("zone", "import", "--origin", origin, "--from-primary", knot, "--follow")
+	for _, change := range [][2]string{{"co.example. 60 NS ns.invalid.", "host0.co"}, {"z.example. 60 A 192.0.2.1", "d"}, {"y.example. 60 A 192.0.2.1", "co"}} {
+		update := new(dns.Msg).SetUpdate(origin)
+		update.Insert(harness.ParseRecords(t, change[0]))
+		update.RemoveName(harness.ParseRecords(t, change[1]+".example. 0 A 0.0.0.0"))
+		response, err := harness.Exchange("tcp", knot, update, nil)
+		require.NoError(t, err)
+		require.Equal(t, dns.RcodeSuccess, response.Rcode)
+		gateway.WaitUntilSerialAbove(origin, queryOverTCP(t, knot, origin, dns.TypeSOA, false).Answer[0].(*dns.SOA).Serial-1)
+		for _, name := range []string{"cq.example.", "e.example.", "host20x.co.example."} {
+			require.Equal(t, listNSECRecords(queryOverTCP(t, knot, name, dns.TypeA, true)), listNSECRecords(queryOverTCP(t, gateway.DNS, name, dns.TypeA, true)),
+				"%s after %q", name, change)
+		}
+	}
+}
+
+func listNSECRecords(response *dns.Msg) (lines []string) {
+	for _, record := range response.Ns {
+		if nsec, isNSEC := record.(*dns.NSEC); isNSEC {
+			lines = append(lines, fmt.Sprint(nsec.Hdr.Name, " ", nsec.NextDomain, nsec.TypeBitMap))
+		}
+	}
+	slices.Sort(lines)
+	return lines
 }

@@ -210,14 +210,29 @@ func (l *Link) HasType(recordType uint16) bool {
 // The chain record comes first, and then its RRSIG records.
 type ChainEntry struct{ Key, Body []byte }
 
-// AppendEntries appends the entries that the sorted records of one stripe contribute to the chain.
+// SkipsDescendants reports whether the owner of the first of the sorted records is a zone cut or has a DNAME record, and an NSEC chain does
+// not continue below it. Knot DNS leaves NSEC records below a new zone cut, although its chain skips them.
+func (c *Chain) SkipsDescendants(records []Record, apex []byte) (isSkipping bool) {
+	for index := 0; !c.IsHashed && index < len(records) && bytes.Equal(records[index].Name, records[0].Name); index++ {
+		switch record := &records[index]; {
+		case record.Type == typeDNAME || record.Type == typeNS && len(record.Name) > len(apex):
+			isSkipping = true
+		case record.Type == dns.TypeNSEC && isSkipping:
+			link, isValid := c.ParseLink(record.Data)
+			return !isValid || len(link.Next) <= len(record.Name) || !IsSubdomain(dnswire.AppendLower(nil, link.Next), record.Name)
+		}
+	}
+	return isSkipping
+}
+
+// AppendEntries appends the entries that the sorted records of one stripe contribute to the chain. It cannot know whether
+// SkipsDescendants holds for a split point above the stripe.
 func (c *Chain) AppendEntries(entries []ChainEntry, records []Record, apex []byte) []ChainEntry {
-	// Knot DNS leaves NSEC records below a new zone cut, although its chain skips them.
 	var occluders map[string]bool
 	for index := range records {
 		record := &records[index]
 		if !c.IsHashed && len(record.Name) < len(records[len(records)-1].Name) &&
-			(record.Type == typeDNAME || record.Type == typeNS && len(record.Name) > len(apex)) {
+			(index == 0 || !bytes.Equal(record.Name, records[index-1].Name)) && c.SkipsDescendants(records[index:], apex) {
 			if occluders == nil {
 				occluders = map[string]bool{}
 			}

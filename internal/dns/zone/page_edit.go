@@ -2,6 +2,7 @@ package zone
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,7 +10,7 @@ import (
 )
 
 // ErrChainChanged means that a change signs a zone, removes its signatures or gives it other NSEC3
-// parameters. Its pages must then be built again by an import.
+// parameters, or that it changes which NSEC records of other stripes are in the chain. Its pages must then be built again by an import.
 var ErrChainChanged = errors.New("the change replaces the zone's NSEC3 or NSEC chain")
 
 // ValueChange is a change of the stripe or page that has Name. An absent value is empty.
@@ -165,14 +166,54 @@ func (e *PageEditor) IndexStripes(stripes []ValueChange) error {
 	return nil
 }
 
-// IndexChanges returns the changes of pages that go with changes of stripes; none for an unsigned zone.
-// All must be written in one transaction, on the condition of their old values. The error may be ErrChainChanged.
-func IndexChanges(layout *Layout, stripes []ValueChange, read ReadFunc) ([]ValueChange, error) {
-	return NewValueSet(read).IndexChanges(layout, stripes)
+// hasBrokenLeaf reports whether the entries of an edited leaf do not cover its range exactly.
+func (e *PageEditor) hasBrokenLeaf() bool {
+	for _, current := range e.pages {
+		if current.isEdited && current.height == 0 && !e.isLinked(current) {
+			return true
+		}
+	}
+	return false
 }
 
-// IndexChanges is the function of that name for a caller that may have read some of the pages.
-func (s *ValueSet) IndexChanges(layout *Layout, stripes []ValueChange) (pages []ValueChange, err error) {
+// isLinked requires that one entry matches or covers the lower bound of leaf, and that its successors are exactly the entries in the range.
+func (e *PageEditor) isLinked(leaf *page) bool {
+	if len(leaf.entries) == 0 {
+		return false
+	}
+	first := leaf.entries[leaf.findAtOrBefore(leaf.lower)]
+	reached, next := leaf.lower, e.chain.GetNextKey(first, e.apex)
+	if !bytes.Equal(first.Key, leaf.lower) && !IsBetween(first.Key, leaf.lower, next) {
+		return false
+	}
+	for _, entry := range leaf.entries {
+		entryNext := e.chain.GetNextKey(entry, e.apex)
+		if !bytes.Equal(entry.Key, first.Key) && IsBetween(entry.Key, leaf.lower, entryNext) {
+			return false
+		}
+		if bytes.Compare(entry.Key, leaf.lower) > 0 && isBelowBound(entry.Key, leaf.upper) {
+			if !bytes.Equal(entry.Key, next) {
+				return false
+			}
+			reached, next = entry.Key, entryNext
+		}
+	}
+	return bytes.Compare(next, reached) <= 0 || !isBelowBound(next, leaf.upper)
+}
+
+// IndexChanges returns the changes of pages that go with another signer's changes of stripes; none for an unsigned zone.
+// All must be written in one transaction, on the condition of their old values. The error may be ErrChainChanged.
+func IndexChanges(layout *Layout, stripes []ValueChange, read ReadFunc) ([]ValueChange, error) {
+	// A change of a split point can move the NSEC records of unchanged stripes out of the chain, or back into it (Chain.SkipsDescendants).
+	return NewValueSet(read).indexChanges(layout, stripes, layout.Chain != nil && !layout.Chain.IsHashed)
+}
+
+// IndexChanges is the function of that name for the cluster's own signer, which may have read some of the pages.
+func (s *ValueSet) IndexChanges(layout *Layout, stripes []ValueChange) ([]ValueChange, error) {
+	return s.indexChanges(layout, stripes, false)
+}
+
+func (s *ValueSet) indexChanges(layout *Layout, stripes []ValueChange, checksLinks bool) (pages []ValueChange, err error) {
 	if index := slices.IndexFunc(stripes, func(change ValueChange) bool { return bytes.Equal(change.Name, layout.Apex) }); index >= 0 {
 		records, err := ListRecords(stripes[index].New, layout.Apex)
 		if err != nil {
@@ -187,7 +228,9 @@ func (s *ValueSet) IndexChanges(layout *Layout, stripes []ValueChange) (pages []
 	}
 	err = s.RunUntilComplete(func() (err error) {
 		editor := NewPageEditor(layout, s)
-		if err = editor.IndexStripes(stripes); err == nil {
+		if err = editor.IndexStripes(stripes); err == nil && checksLinks && editor.hasBrokenLeaf() {
+			err = cmp.Or(editor.err, ErrChainChanged)
+		} else if err == nil {
 			pages, err = editor.Finish()
 		}
 		return err

@@ -76,6 +76,14 @@ func (m *pageModel) buildPages(t *testing.T) {
 	require.NoError(t, builder.Finish())
 }
 
+func (m *pageModel) readPages(names [][]byte) (values [][]byte, err error) {
+	m.roundCount++
+	for _, name := range names {
+		values = append(values, m.pages[string(name)])
+	}
+	return values, nil
+}
+
 func (m *pageModel) editPages(t *testing.T) {
 	var changes []ValueChange
 	stripes, names := m.encodeStripes(t), maps.Clone(m.stripes)
@@ -83,13 +91,7 @@ func (m *pageModel) editPages(t *testing.T) {
 	for name := range names {
 		changes = append(changes, ValueChange{[]byte(name), m.stripes[name], stripes[name]})
 	}
-	pages, err := IndexChanges(&m.Layout, changes, func(names [][]byte) (values [][]byte, err error) {
-		m.roundCount++
-		for _, name := range names {
-			values = append(values, m.pages[string(name)])
-		}
-		return values, nil
-	})
+	pages, err := IndexChanges(&m.Layout, changes, m.readPages)
 	require.NoError(t, err)
 	for _, change := range pages {
 		require.Equal(t, m.pages[string(change.Name)], change.Old)
@@ -180,4 +182,32 @@ func TestOccludedNSECIsNotIndexed(t *testing.T) {
 	records := []Record{{Name: cut, Type: dns.TypeNS, Data: apex}, {Name: cut, Type: dns.TypeNSEC, Data: apex}, {Name: below, Type: dns.TypeNSEC, Data: apex}}
 	require.Len(t, new(Chain).AppendEntries(nil, records, apex), 1)
 	require.Len(t, new(Chain).AppendEntries(nil, records[1:], apex), 2)
+	records[1].Data = below
+	require.Len(t, new(Chain).AppendEntries(nil, records, apex), 2, "the chain continues below the cut")
+}
+
+// The stripes below a split point are not part of the change that moves them out of the chain or back into it.
+func TestChangeOfOnlyOneLinkNeedsNewPages(t *testing.T) {
+	// 1 skipped name shares a leaf with its neighbors, and 60 fill several.
+	for _, skippedCount := range []int{1, 60} {
+		for start := range 29 {
+			for _, isSkippedFirst := range []bool{false, true} {
+				model := &pageModel{Layout: Layout{Apex: []byte("\x01z\x00"), Chain: &Chain{}}}
+				for number := range 90 {
+					model.keys = append(model.keys, model.makeKey(number))
+				}
+				keyLists := [][]string{model.keys, slices.Concat(model.keys[:start+1], model.keys[start+1+skippedCount:])}
+				if isSkippedFirst {
+					slices.Reverse(keyLists)
+				}
+				model.keys = keyLists[0]
+				model.buildPages(t)
+				model.keys = keyLists[1]
+				name := model.Chain.AppendOwner(nil, []byte(model.keys[start]), model.Apex)
+				change := ValueChange{name, model.stripes[string(name)], model.encodeStripes(t)[string(name)]}
+				_, err := IndexChanges(&model.Layout, []ValueChange{change}, model.readPages)
+				require.ErrorIs(t, err, ErrChainChanged, "skippedCount %d, start %d, isSkippedFirst %t", skippedCount, start, isSkippedFirst)
+			}
+		}
+	}
 }

@@ -94,8 +94,30 @@ func (s *chainSummary) addEntries(entries []zone.ChainEntry) {
 	}
 }
 
+// findSkippingAnchors returns the anchors for which zone.Chain.SkipsDescendants holds.
+func (z *Zone) findSkippingAnchors(ctx context.Context) (map[string]bool, error) {
+	isSkipping := map[string]bool{}
+	if z.Layout.Chain.IsHashed {
+		return isSkipping, nil
+	}
+	return isSkipping, z.VisitValues(ctx, func(name, value []byte) error {
+		if route := z.Layout.Route(name); !route.IsAnchor() {
+			return nil
+		}
+		records, err := zone.ListRecords(value, z.Layout.Apex)
+		if len(records) > 0 && len(records[0].Name) == len(name) && z.Layout.Chain.SkipsDescendants(records, z.Layout.Apex) {
+			isSkipping[string(name)] = true
+		}
+		return err
+	})
+}
+
 // collectEntries copies the chain entries of the stripes to a spool.
-func (z *Zone) collectEntries(ctx context.Context, to *spool) (summary chainSummary, err error) {
+func (z *Zone) collectEntries(ctx context.Context, to *spool) (summary chainSummary, _ error) {
+	skippingAnchors, err := z.findSkippingAnchors(ctx)
+	if err != nil {
+		return summary, err
+	}
 	var mutex sync.Mutex
 	err = runParallel(ctx, runtime.GOMAXPROCS(0), bucketCount, func(bucketIndexes iter.Seq[int]) (err error) {
 		var input, output []byte
@@ -112,7 +134,9 @@ func (z *Zone) collectEntries(ctx context.Context, to *spool) (summary chainSumm
 				if err != nil {
 					return err
 				}
-				entries, rest = z.Layout.Chain.AppendEntries(entries, stripe.Records, z.Layout.Apex), rest[size:]
+				if rest = rest[size:]; !zone.IsBelowAny(stripe.Name, skippingAnchors) {
+					entries = z.Layout.Chain.AppendEntries(entries, stripe.Records, z.Layout.Apex)
+				}
 			}
 			for _, entry := range entries {
 				output = appendValue(output, entry.Key, entry.Body)

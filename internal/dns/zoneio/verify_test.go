@@ -140,3 +140,24 @@ func TestIncompleteChainIsRefusedOnlyInNewInput(t *testing.T) {
 	require.ErrorIs(t, summary.SignatureError, zonefile.ErrInvalidChain)
 	require.NotNil(t, process.Catalog.GetState().FindZone(name).Layout.Chain)
 }
+
+// Knot DNS leaves the NSEC records below a new zone cut outside its chain, and keeps those below a DNAME record in it.
+func TestOccludedNSECRecordsMayBeInOrOutsideTheChain(t *testing.T) {
+	// 300 children make the occluding name a split point.
+	for _, childCount := range []int{2, 300} {
+		for _, occluder := range []string{"NS ns.invalid.", "DNAME example.net."} {
+			for _, next := range []string{"example.", "host000.zone", "host001.zone"} {
+				text := apexText + "@ RRSIG SOA 15 1 300 20990101000000 20200101000000 1 example. AAAA\n@ NSEC zone NS SOA\n" +
+					fmt.Sprintf("zone %s\nzone NSEC %s NS DNAME\n", occluder, next)
+				for index := range childCount {
+					childNext := fmt.Sprintf("host%03d.zone", index+1)
+					if index == childCount-1 {
+						childNext = "example."
+					}
+					text += fmt.Sprintf("host%03[1]d.zone A 192.0.2.1\nhost%03[1]d.zone NSEC %[2]s A\n", index, childNext)
+				}
+				requireChainError(t, text, map[string]string{"host001.zone": "the NSEC chain is broken"}[next])
+			}
+		}
+	}
+}
