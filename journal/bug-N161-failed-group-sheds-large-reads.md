@@ -20,3 +20,4 @@ what its own group would hold. Taking the newest, and only at that ratio, keeps 
 While it does, each such read scans the groups, and an eviction scans the unfinished reads.
 
 **Test.** `TestFailedGroupsDoNotShedLargeReadsOfOtherGroups`, with 1 and 24 failed groups.
+On real processes, 700 queries a second for over 40 failed groups made 15% and 25% of a healthy group's large lookups fail in two runs without the eviction, and none in two with it.
