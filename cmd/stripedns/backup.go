@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -140,6 +141,9 @@ requires --with-credentials or --without-credentials.`,
 			}
 		}
 		options.IsKept, options.Keys, options.TSIGSecrets = session.IsOwnCredential, session.Keys, session.TSIGSecrets
+		options.OnWait = func(delay time.Duration) {
+			printMessage("waiting %s: the backup has no receipts, so a copy of one of its updates could still pass for a new update", delay.Round(time.Second))
+		}
 		if err := loadSecrets(session); err != nil {
 			return err
 		}

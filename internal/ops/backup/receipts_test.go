@@ -2,11 +2,13 @@ package backup
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/tsig"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -52,4 +54,30 @@ func TestRestoreOfTheClustersOwnBackupRefusesNoNewUpdate(t *testing.T) {
 		require.NoError(t, restorer.restoreBackup(path, RestoreOptions{Replace: true}))
 		require.Equal(t, dns.RcodeSuccess, restorer.sendSigned(20, time.Now()))
 	})
+}
+
+func TestRestoreWithoutReceiptsRefusesACopyFromAClientWhoseClockIsAhead(t *testing.T) {
+	writers := map[string]func(*testing.T) string{
+		"earlier release": func(t *testing.T) string { return writeOldArchive(t, formatZone("test.", "192.0.2.20"), time.Now()) },
+		"format 1": func(t *testing.T) string {
+			source := &testCluster{Process: querytest.NewClusterAtFormat(t, kv.Format1, formatZone("test.", "192.0.2.20")), t: t}
+			path, _ := source.writeBackup()
+			return path
+		},
+	}
+	for name, writeArchive := range writers {
+		for _, age := range []time.Duration{0, 4 * time.Minute, 6 * time.Minute} {
+			synctest.Test(t, func(t *testing.T) {
+				target, path := newTestCluster(t), writeArchive(t)
+				signedAt := time.Now().Add(maxClockLead)
+				time.Sleep(age)
+				var delay time.Duration
+				require.NoError(t, target.restoreBackup(path, RestoreOptions{OnWait: func(reported time.Duration) { delay = reported }}))
+				require.Equal(t, dns.RcodeServerFailure, target.sendSigned(10, signedAt), "%s, age %s", name, age)
+				require.Contains(t, target.exportZone(apex), "192.0.2.20")
+				require.Equal(t, dns.RcodeSuccess, target.sendSigned(30, time.Now()), "%s, age %s", name, age)
+				require.Equal(t, max(maxClockLead-age, 0), delay.Round(time.Minute))
+			})
+		}
+	}
 }

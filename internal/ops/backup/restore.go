@@ -10,6 +10,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"time"
 
 	"filippo.io/age"
 	"github.com/klauspost/compress/zip"
@@ -17,13 +18,18 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/signer"
+	"github.com/stripedns/stripedns/internal/dns/tsig"
 	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
 )
 
-const maxManifestSize = 1 << 30
+const (
+	maxManifestSize = 1 << 30
+	// maxClockLead is the most by which the signing time of an accepted update is ahead of the front end's clock.
+	maxClockLead = tsig.MaxFudgeSeconds * time.Second
+)
 
 // ErrCredentialsDiffer means that restoring a credential may undo its revocation or rotation.
 var ErrCredentialsDiffer = errors.New("may have been revoked or rotated since the backup")
@@ -59,6 +65,8 @@ type RestoreOptions struct {
 	TSIGSecrets *tsigstore.Store
 	// IsKept, if set, selects stored credentials that stay as they are.
 	IsKept func(*catalog.Credential) bool
+	// OnWait, if set, is called before the restore waits until an archive without a receipt expiry is maxClockLead old.
+	OnWait func(time.Duration)
 }
 
 type restoration struct {
@@ -290,8 +298,15 @@ func (r *restoration) prepareZones(ctx context.Context) error {
 // cluster, which has their receipts. Its time would not suffice, because the clock of a client may be ahead.
 func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 	zones, expiry := r.cluster.Catalog, r.contents.ReceiptExpiry
+	finishedAt, clockLead := cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt), time.Duration(0)
+	if r.contents.ClusterID == "" || r.contents.LacksReceipts {
+		clockLead = maxClockLead // The archive does not say how far ahead a client was.
+		if delay := clockLead - max(zones.ReadAgreedTime(ctx).Sub(finishedAt), 0); delay > 0 && r.options.OnWait != nil {
+			r.options.OnWait(delay)
+		}
+	}
 	// This publishes, so that GetReceiptExpiry covers the receipts that the shards have now.
-	if err := zones.RefuseOlderSignatures(ctx, cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt)); err != nil {
+	if err := zones.RefuseOlderSignatures(ctx, finishedAt, clockLead); err != nil {
 		return err
 	}
 	state := zones.GetState()
