@@ -8,10 +8,6 @@ import (
 	"syscall"
 )
 
-// meanScanLimit bounds the connections that an eviction examines on average, and so the cost of a flood of
-// accepts while all connections are busy. A single eviction may examine all.
-const meanScanLimit = 32
-
 // descriptorShareDivisor leaves two fifths of the descriptors to the storage and the peers when the tables of the DNS, HTTP
 // and peer ports are full. The storage stops the process if it cannot open a file.
 const descriptorShareDivisor = 5
@@ -19,7 +15,8 @@ const descriptorShareDivisor = 5
 // Policy configures a Table. Its functions are called with the table locked.
 type Policy[C comparable] struct {
 	MaxCount, MaxCountPerClient int
-	// IsBusy protects a connection from eviction. If it is nil, no connection is busy.
+	// IsBusy protects a connection from eviction. If it is nil, no connection is busy. After a result of true, Add skips the
+	// connection until the next MarkActive, so the owner must call that once the connection is idle.
 	IsBusy func(C) bool
 	// Evict ends a connection that the table has removed. It must not block.
 	Evict func(C)
@@ -30,16 +27,21 @@ type Table[C comparable] struct {
 	policy Policy[C]
 
 	mutex   sync.Mutex
-	entries map[C]entry
-	// all and byClient list connections from the least to the most recently active.
-	all      list.List
-	byClient map[netip.Prefix]*list.List
-	// scanDebt is the number of connections that recent evictions have examined beyond meanScanLimit. It is at most MaxCount.
-	scanDebt int
+	entries map[C]*entry
+	// candidates lists the connections that are not known to be busy, from the least to the most recently active.
+	candidates list.List
+	byClient   map[netip.Prefix]*clientConnections
+}
+
+type clientConnections struct {
+	count int
+	// candidates is the client's part of Table.candidates.
+	candidates list.List
 }
 
 type entry struct {
-	client                 netip.Prefix
+	client netip.Prefix
+	// element and clientElement are nil while the connection is no candidate.
 	element, clientElement *list.Element
 }
 
@@ -51,7 +53,7 @@ func NewTable[C comparable](policy Policy[C]) *Table[C] {
 		slog.Warn("RLIMIT_NOFILE lowers a limit on connections", "rlimit", limit.Cur, "configured", policy.MaxCount, "effective", share)
 		policy.MaxCount = int(share)
 	}
-	return &Table[C]{policy: policy, entries: map[C]entry{}, byClient: map[netip.Prefix]*list.List{}}
+	return &Table[C]{policy: policy, entries: map[C]*entry{}, byClient: map[netip.Prefix]*clientConnections{}}
 }
 
 // Add registers connection. At a limit it evicts an idle connection, or returns false if it finds
@@ -59,30 +61,40 @@ func NewTable[C comparable](policy Policy[C]) *Table[C] {
 func (t *Table[C]) Add(connection C, client netip.Prefix) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if own := t.byClient[client]; client.IsValid() && own != nil && own.Len() >= t.policy.MaxCountPerClient && !t.evictOldestLocked(own) {
+	if own := t.byClient[client]; client.IsValid() && own != nil && own.count >= t.policy.MaxCountPerClient && !t.evictOldestLocked(&own.candidates) {
 		return false
 	}
-	if t.all.Len() >= t.policy.MaxCount && !t.evictOldestLocked(&t.all) {
+	if len(t.entries) >= t.policy.MaxCount && !t.evictOldestLocked(&t.candidates) {
 		return false
 	}
 	if t.byClient[client] == nil {
-		t.byClient[client] = list.New()
+		t.byClient[client] = new(clientConnections)
 	}
-	t.entries[connection] = entry{client, t.all.PushBack(connection), t.byClient[client].PushBack(connection)}
+	t.byClient[client].count++
+	t.entries[connection] = &entry{client: client}
+	t.markActiveLocked(connection)
 	return true
 }
 
-// evictOldestLocked evicts the least recently active idle connection. Busy ones count as active.
+// evictOldestLocked evicts the least recently active idle connection. It drops the busy ones before that from the candidates, so
+// that a flood of accepts examines each only once.
 func (t *Table[C]) evictOldestLocked(candidates *list.List) bool {
-	t.scanDebt = max(t.scanDebt-meanScanLimit, 0)
-	for range min(candidates.Len(), t.policy.MaxCount-t.scanDebt) {
-		t.scanDebt++
-		if t.evictIfIdleLocked(candidates.Front().Value.(C)) {
+	for candidates.Len() > 0 {
+		connection := candidates.Front().Value.(C)
+		if t.evictIfIdleLocked(connection) {
 			return true
 		}
-		candidates.MoveToBack(candidates.Front())
+		t.dropCandidateLocked(t.entries[connection])
 	}
 	return false
+}
+
+func (t *Table[C]) dropCandidateLocked(found *entry) {
+	if found.element != nil {
+		t.candidates.Remove(found.element)
+		t.byClient[found.client].candidates.Remove(found.clientElement)
+		found.element, found.clientElement = nil, nil
+	}
 }
 
 func (t *Table[C]) evictIfIdleLocked(connection C) bool {
@@ -103,9 +115,17 @@ func (t *Table[C]) EvictIdle() {
 func (t *Table[C]) MarkActive(connection C) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if found, isKnown := t.entries[connection]; isKnown {
-		t.all.MoveToBack(found.element)
-		t.byClient[found.client].MoveToBack(found.clientElement)
+	t.markActiveLocked(connection)
+}
+
+func (t *Table[C]) markActiveLocked(connection C) {
+	switch found := t.entries[connection]; {
+	case found == nil:
+	case found.element == nil:
+		found.element, found.clientElement = t.candidates.PushBack(connection), t.byClient[found.client].candidates.PushBack(connection)
+	default:
+		t.candidates.MoveToBack(found.element)
+		t.byClient[found.client].candidates.MoveToBack(found.clientElement)
 	}
 }
 
@@ -122,8 +142,8 @@ func (t *Table[C]) removeLocked(connection C) {
 		return
 	}
 	delete(t.entries, connection)
-	t.all.Remove(found.element)
-	if t.byClient[found.client].Remove(found.clientElement); t.byClient[found.client].Len() == 0 {
+	t.dropCandidateLocked(found)
+	if t.byClient[found.client].count--; t.byClient[found.client].count == 0 {
 		delete(t.byClient, found.client)
 	}
 }

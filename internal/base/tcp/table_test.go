@@ -49,7 +49,26 @@ func TestTableFindsAnIdleConnectionBehindManyBusyOnes(t *testing.T) {
 	for range addedCount {
 		require.False(t, table.Add(addedCount, netip.Prefix{}))
 	}
-	require.LessOrEqual(t, checkCount, maxCount+addedCount*meanScanLimit)
+	require.LessOrEqual(t, checkCount, maxCount)
+}
+
+func TestTableFindsTheOnlyIdleConnectionInAFlood(t *testing.T) {
+	const maxCount, addedCount = 100, 1000
+	idle, checkCount := -1, 0
+	table := NewTable(Policy[int]{MaxCount: maxCount, Evict: func(evicted int) { require.Equal(t, idle, evicted) }, IsBusy: func(connection int) bool {
+		checkCount++
+		return connection != idle
+	}})
+	for connection := range maxCount {
+		require.True(t, table.Add(connection, netip.Prefix{}))
+	}
+	for connection := maxCount; connection < addedCount; connection++ {
+		require.False(t, table.Add(connection, netip.Prefix{}))
+		idle = connection - 1
+		table.MarkActive(idle)
+		require.True(t, table.Add(connection, netip.Prefix{}), "connection %d", connection)
+	}
+	require.LessOrEqual(t, checkCount, 2*addedCount)
 }
 
 func TestTableLeavesDescriptorsForTheStorage(t *testing.T) {

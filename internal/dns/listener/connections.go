@@ -18,7 +18,7 @@ func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
 
 func (s *Server) newConnectionTable() *tcp.Table[*tcpConnection] {
 	return tcp.NewTable(tcp.Policy[*tcpConnection]{
-		MaxCount: s.config.MaxTCPConnections, MaxCountPerClient: s.config.MaxTCPConnectionsPerClient, IsBusy: (*tcpConnection).isBusy,
+		MaxCount: s.config.MaxTCPConnections, MaxCountPerClient: s.config.MaxTCPConnectionsPerClient, IsBusy: (*tcpConnection).deferEviction,
 		Evict: func(connection *tcpConnection) {
 			s.counters.closedConnections[closeEvicted].Add(1)
 			connection.stopReading()

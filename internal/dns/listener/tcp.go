@@ -63,6 +63,8 @@ type tcpConnection struct {
 	isBlocked bool
 	// isStopped says that no more requests are read, and isAborted that nothing more is written.
 	isStopped, isAborted bool
+	// isEvictionDeferred says that the connection table skips this connection until reportIdleLocked.
+	isEvictionDeferred bool
 	// minWriteTimeout is set for a zone transfer.
 	minWriteTimeout time.Duration
 }
@@ -159,6 +161,7 @@ func (c *tcpConnection) addRequests(delta int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.requestCount += delta
+	c.reportIdleLocked()
 }
 
 // waitUntilReadable applies back-pressure and starts the idle timeout. It returns false once stopped.
@@ -194,12 +197,29 @@ func (c *tcpConnection) isBusyLocked() bool {
 	return c.requestCount > 0 || len(c.output) > 0 || c.isBlocked
 }
 
+// deferEviction is the tcp.Policy.IsBusy.
+func (c *tcpConnection) deferEviction() (isBusy bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isEvictionDeferred = c.isBusyLocked()
+	return c.isEvictionDeferred
+}
+
+// reportIdleLocked must follow each change after which isBusyLocked may be false.
+func (c *tcpConnection) reportIdleLocked() {
+	if c.isEvictionDeferred && !c.isBusyLocked() {
+		c.isEvictionDeferred = false
+		go c.worker.server.connections.MarkActive(c) // The table's lock precedes c.mutex.
+	}
+}
+
 // enqueue adds a response, unless it is nil, for the next flush. completedCount is 1 for the last one of a request.
 func (c *tcpConnection) enqueue(message []byte, completedCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.requestCount -= completedCount
 	if c.isAborted || message == nil {
+		c.reportIdleLocked()
 		return
 	}
 	c.output = dnswire.AppendFrame(c.output, message)
@@ -234,6 +254,7 @@ func (c *tcpConnection) flushLocked() {
 	} else if cap(c.output) > maxRetainedBytes {
 		c.output = nil
 	}
+	c.reportIdleLocked()
 }
 
 // writeAvailableLocked removes from output what the socket accepts at once. It leaves errors to writeBlocked.
@@ -274,6 +295,7 @@ func (c *tcpConnection) writeBlocked() {
 	}
 	server.counters.blockedBytes.Add(-int64(len(c.output)))
 	c.output, c.isBlocked = nil, false
+	c.reportIdleLocked()
 	c.changed.Broadcast()
 }
 

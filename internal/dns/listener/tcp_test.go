@@ -97,6 +97,16 @@ func TestConnectionLimits(t *testing.T) {
 			release()
 			f.read(first)
 			f.read(second)
+			// The table has found both busy, and they send no further request.
+			testutil.WaitUntil(t, "an idle connection is evicted for a new one", func() bool {
+				conn := f.dial("tcp")
+				defer conn.Close()
+				if conn.WriteMsg(newQuery("www.example.", dns.TypeA)) != nil {
+					return false
+				}
+				_, err := conn.ReadMsg()
+				return err == nil
+			})
 		})
 	}
 }

@@ -99,8 +99,8 @@ func (t *connectionTracker) setState(conn net.Conn, state http.ConnState) {
 		t.table.MarkActive(conn)
 		t.requests.Store(conn, nil)
 	case http.StateIdle:
-		t.table.MarkActive(conn)
 		t.endRequest(conn)
+		t.table.MarkActive(conn)
 	case http.StateClosed, http.StateHijacked:
 		t.table.Remove(conn)
 		t.endRequest(conn)
