@@ -112,7 +112,7 @@ func TestInvalidZoneDoesNotBlockOthers(t *testing.T) {
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
 	require.NoError(t, errors.Join(archive.AddFS(fstest.MapFS{
-		manifestName: {Data: []byte(`{"format": 1, "zones": [{"name": "bad.", "file": "1"}, {"name": "test.", "file": "2"}]}`)},
+		manifestName: {Data: []byte(`{"format": 1, "created_at": "2026-01-01T00:00:00Z", "zones": [{"name": "bad.", "file": "1"}, {"name": "test.", "file": "2"}]}`)},
 		"1":          {Data: []byte("www 60 A 192.0.2.1")},
 		"2":          {Data: []byte("@ 60 SOA ns. admin. 1 1 1 1 1")},
 	}), archive.Close(), file.Close()))
