@@ -75,6 +75,8 @@ type restoration struct {
 	contents    manifest
 	zones       []*zoneRestoration
 	credentials []catalog.Credential
+	// checkedState is the catalog against which resolveConflicts has checked credentials.
+	checkedState *catalog.State
 	// keptZones describes the served zones that stay as they are.
 	keptZones []ZoneResult
 }
@@ -104,23 +106,48 @@ func Restore(ctx context.Context, cluster *zoneio.Cluster, path string, options 
 		return Summary{}, fmt.Errorf("%s: %w", path, err)
 	}
 	summary, zonesErr := restore.importZones(ctx)
+	errs := []error{zonesErr}
 	for _, credential := range restore.credentials {
-		store := cluster.Catalog.CreateCredential
-		if cluster.Catalog.GetState().FindCredential(credential.Kind, credential.Name) != nil {
-			store = cluster.Catalog.ReplaceCredential
-		}
-		if options.TSIGSecrets != nil {
-			credential, err = options.TSIGSecrets.Prepare(ctx, credential)
-		}
+		err := restore.storeCredential(ctx, credential)
 		if err == nil {
-			err = store(ctx, credential)
+			summary.CredentialCount++
+			continue
 		}
-		if err != nil {
-			return summary, errors.Join(zonesErr, fmt.Errorf("restore %s %s: %w", credential.Kind, credential.Name, err))
+		if errs = append(errs, fmt.Errorf("restore %s %s: %w", credential.Kind, credential.Name, err)); !errors.Is(err, errCredentialChanged) {
+			break
 		}
-		summary.CredentialCount++
 	}
-	return summary, zonesErr
+	return summary, errors.Join(errs...)
+}
+
+var errCredentialChanged = errors.New("another command has created, rotated or revoked it during the restore, so it stays as it is")
+
+// storeCredential replaces only the credential that resolveConflicts has seen.
+func (r *restoration) storeCredential(ctx context.Context, saved catalog.Credential) (err error) {
+	zones, credential := r.cluster.Catalog, saved
+	if r.options.TSIGSecrets != nil {
+		if credential, err = r.options.TSIGSecrets.Prepare(ctx, saved); err != nil {
+			return err
+		}
+	}
+	switch replaced := r.checkedState.FindCredential(saved.Kind, saved.Name); {
+	case replaced == nil:
+		err = zones.CreateCredential(ctx, credential)
+	case zones.GetState().IsCredentialCurrent(replaced): // The catalog checks Version only from kv.Format3 on.
+		credential.Version = replaced.Version
+		err = zones.ReplaceCredential(ctx, credential)
+	default:
+		err = catalog.ErrConflict
+	}
+	stored := zones.GetState().FindCredential(saved.Kind, saved.Name)
+	switch {
+	case !errors.Is(err, catalog.ErrConflict) && !errors.Is(err, catalog.ErrNotFound) && (stored == nil || !errors.Is(err, catalog.ErrExists)):
+		return err
+	case stored != nil && r.isSkipped(zones.GetState(), &saved):
+		return nil // A concurrent restore has stored it.
+	default:
+		return errCredentialChanged
+	}
 }
 
 func (r *restoration) readManifest(archive *zip.Reader) error {
@@ -198,6 +225,7 @@ func (r *restoration) resolveConflicts(ctx context.Context) error {
 			return fmt.Errorf("zone %s %w", zone.Name, catalog.ErrExists)
 		}
 	}
+	r.checkedState = state
 	r.credentials = slices.DeleteFunc(r.credentials, func(credential catalog.Credential) bool { return r.isSkipped(state, &credential) })
 	for _, credential := range r.credentials {
 		if !r.options.WithCredentials && state.Version > catalog.GenesisVersion {
