@@ -142,7 +142,7 @@ requires --with-credentials or --without-credentials.`,
 		}
 		options.IsKept, options.Keys, options.TSIGSecrets = session.IsOwnCredential, session.Keys, session.TSIGSecrets
 		options.OnWait = func(delay time.Duration) {
-			printMessage("waiting %s: the backup has no receipts, so a copy of one of its updates could still pass for a new update", delay.Round(time.Second))
+			printMessage("waiting %s: until then, a copy of an update in this backup cannot be distinguished from a new update", delay.Round(time.Second))
 		}
 		if err := loadSecrets(session); err != nil {
 			return err

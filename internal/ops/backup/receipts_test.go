@@ -64,11 +64,18 @@ func TestRestoreWithoutReceiptsRefusesACopyFromAClientWhoseClockIsAhead(t *testi
 			path, _ := source.writeBackup()
 			return path
 		},
+		"target at format 2": func(t *testing.T) string {
+			path, _ := newTestCluster(t, formatZone("test.", "192.0.2.20")).writeBackup()
+			return path
+		},
 	}
 	for name, writeArchive := range writers {
 		for _, age := range []time.Duration{0, 4 * time.Minute, 6 * time.Minute} {
 			synctest.Test(t, func(t *testing.T) {
 				target, path := newTestCluster(t), writeArchive(t)
+				if name == "target at format 2" {
+					target.Process = querytest.NewClusterAtFormat(t, kv.Format2)
+				}
 				signedAt := time.Now().Add(maxClockLead)
 				time.Sleep(age)
 				var delay time.Duration

@@ -65,7 +65,7 @@ type RestoreOptions struct {
 	TSIGSecrets *tsigstore.Store
 	// IsKept, if set, selects stored credentials that stay as they are.
 	IsKept func(*catalog.Credential) bool
-	// OnWait, if set, is called before the restore waits until an archive without a receipt expiry is maxClockLead old.
+	// OnWait, if set, is called before the restore waits until the archive is 300 s old, because no receipt limits the copies of its updates.
 	OnWait func(time.Duration)
 }
 
@@ -327,8 +327,9 @@ func (r *restoration) prepareZones(ctx context.Context) error {
 func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 	zones, expiry := r.cluster.Catalog, r.contents.ReceiptExpiry
 	finishedAt, clockLead := cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt), time.Duration(0)
-	if r.contents.ClusterID == "" || r.contents.LacksReceipts {
-		clockLead = maxClockLead // The archive does not say how far ahead a client was.
+	isOwnBackup, hasExpiryFloor := r.contents.ClusterID == string(zones.GetState().HashSecret.GetClusterID()), zones.GetState().GetFormat() >= kv.Format3
+	if r.contents.ClusterID == "" || r.contents.LacksReceipts || !isOwnBackup && !hasExpiryFloor {
+		clockLead = maxClockLead // The archive does not say how far ahead a client was, or the catalog cannot store that.
 		if delay := clockLead - max(zones.ReadAgreedTime(ctx).Sub(finishedAt), 0); delay > 0 && r.options.OnWait != nil {
 			r.options.OnWait(delay)
 		}
@@ -337,9 +338,7 @@ func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 	if err := zones.RefuseOlderSignatures(ctx, finishedAt, clockLead); err != nil {
 		return err
 	}
-	state := zones.GetState()
-	hasReceipts := r.contents.ClusterID == string(state.HashSecret.GetClusterID()) && zones.GetReceiptExpiry() >= expiry
-	if expiry == 0 || hasReceipts || state.GetFormat() < kv.Format3 {
+	if hasReceipts := isOwnBackup && zones.GetReceiptExpiry() >= expiry; expiry == 0 || hasReceipts || !hasExpiryFloor {
 		return nil
 	}
 	return zones.RefuseEarlierExpiries(ctx, expiry)
