@@ -4,8 +4,11 @@
 
 **Cause.** At the limit, an eviction examined only the 32 oldest connections, to bound the cost of an accept. If those were busy, the new connection was closed.
 
-**Fix.** The bound holds on average, so a single eviction can examine the whole table.
+**Failed attempt.** A bound on the average let a single eviction examine the whole table, but a sustained flood used up that budget.
 
-**What remains.** In a sustained flood of connections while over 31 in 32 are busy, an accept can still miss an idle one.
+**Fix.** An eviction drops each busy connection that it meets from the list of candidates. The connection returns to the list when it becomes idle or gets a request.
+An eviction therefore needs no bound, and examines a busy connection only once.
 
-**Test.** `TestTableFindsAnIdleConnectionBehindManyBusyOnes`.
+**Cost.** A DNS connection tests one flag for each write. If an eviction has skipped it, it starts a goroutine to return to the list, because the table's lock precedes its own.
+
+**Tests.** `TestTableFindsAnIdleConnectionBehindManyBusyOnes`, `TestTableFindsTheOnlyIdleConnectionInAFlood` and `TestConnectionLimits`.
