@@ -17,7 +17,8 @@ func (z *Zone) IsProtected() bool {
 	return z.Layout.Chain != nil && !z.IsSecondary()
 }
 
-func (s *State) checkDeletable(name Name) error {
+// CheckDeletable returns ErrProtected if the zone name is served and protected.
+func (s *State) CheckDeletable(name Name) error {
 	if served := s.FindZone(name); served != nil && served.IsProtected() {
 		return fmt.Errorf("zone %s %w: an administrator can run `stripedns zone delete --force`", name, ErrProtected)
 	}

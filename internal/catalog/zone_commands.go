@@ -145,7 +145,7 @@ func (c *proposeChange) checkAssumptions(state *State) error {
 	served := state.FindZone(c.Name)
 	switch {
 	case c.Zone == nil && !c.IgnoresProtection:
-		return state.checkDeletable(c.Name)
+		return state.CheckDeletable(c.Name)
 	case c.Zone == nil:
 		return nil
 	case served != nil && !c.MayReplace:

@@ -17,7 +17,7 @@ const maxDeletionCount = 16
 
 // LastState is what secondaries and the parent may know of a zone that is deleted or replaced.
 type LastState struct {
-	// ID is 0 if it is unknown.
+	// ID is 0 if it is unknown. The next deletion replaces that by an upper bound.
 	ID       kv.ZoneID
 	SOA      zone.SOA
 	IsSigned bool `cbor:",omitempty"`
@@ -38,6 +38,11 @@ func (l *Log) RecordDeletion(ctx context.Context, name catalog.Name, last LastSt
 	deletions, err := l.ReadDeletions(ctx, name)
 	if err != nil {
 		return err
+	}
+	for index := range deletions {
+		if deletions[index].ID == 0 && last.ID != 0 {
+			deletions[index].ID = last.ID - 1 // That zone was deleted before the import of last.
+		}
 	}
 	now := time.Now().Unix()
 	deletions = append(slices.DeleteFunc(deletions, func(earlier LastState) bool {

@@ -16,6 +16,14 @@ import (
 
 // DeleteZone is catalog.Catalog.DeleteZone, and keeps the zone's last state so that a restore continues from it.
 func (c *Cluster) DeleteZone(ctx context.Context, name catalog.Name) error {
+	// The record of a deletion that is refused would count in later restores.
+	state, err := c.Catalog.Refresh(ctx)
+	if err == nil {
+		err = state.CheckDeletable(name)
+	}
+	if err != nil {
+		return err
+	}
 	c.recordDeletion(ctx, name)
 	return c.Catalog.DeleteZone(ctx, name)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -176,4 +177,35 @@ func TestRestoredSerialExceedsThatBeforeAPlaceholder(t *testing.T) {
 			require.Greater(t, restoreZone(earlierPath), lastSerial)
 		})
 	}
+}
+
+func TestRefusedDeletionDoesNotBlockARestore(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		text := signElsewhere(t, 5000)
+		path, _ := newTestCluster(t, text).writeBackup()
+		c.Import(signElsewhere(t, 9000))
+		require.ErrorIs(t, c.Transfer.DeleteZone(t.Context(), apex), catalog.ErrProtected)
+		c.Import(text)
+		c.deleteAndRecord()
+		require.NoError(t, c.restoreBackup(path, RestoreOptions{}))
+	})
+}
+
+// The previous release records a deletion without the zone's ID.
+func TestDeletionWithoutAnIDBlocksOnlyTheRestoreOfAnEarlierZone(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		text := signElsewhere(t, 5000)
+		c.Import(text)
+		earlierPath, _ := c.writeBackup()
+		c.Import(signElsewhere(t, 9000))
+		soa, err := c.Transfer.ReadSOA(t.Context(), c.getZone())
+		require.NoError(t, err)
+		require.NoError(t, c.Transfer.GetLog().RecordDeletion(t.Context(), apex, changelog.LastState{SOA: soa}))
+		c.deleteZone()
+		c.Import(text)
+		path, _ := c.writeBackup()
+		c.deleteAndRecord()
+		require.ErrorIs(t, c.restoreBackup(earlierPath, RestoreOptions{}), zoneio.ErrLowerSerial)
+		require.NoError(t, c.restoreBackup(path, RestoreOptions{}))
+	})
 }
