@@ -6,13 +6,15 @@
 
 **Cause.** The records of the backup were written once, after all zones. The zone had the archive's keys with the previous record, which looked like a change of the cluster's own.
 
-**Fix.** Before an import replaces the keys of a standby cluster, the restore writes a record that is valid for both outcomes: that of the archive, with digests of the keys that it supersedes.
-It also writes the final record right after each import that takes the archive's keys, even if it has been canceled.
+**Failed attempt.** The restore wrote one record before the import and one after it. The first needs a served zone that follows its source, so a kill after the commit
+still affected a new zone, a deleted one and `--with-keys`.
 
-**Rejected.** A record in the commit of the import: the earlier build of format 3 ignores it there, so the replicas would differ.
+**Fix.** The proposal of the import carries the record, and the commit stores it with the keys.
 
-**Limit.** A zone that is not served has no record to prepare, and `--with-keys` prepares none. If such a restore is killed or loses the cluster between the commit and the next write, repeat it with the same archive, or use `--with-keys`.
+**The same mistake elsewhere.** A command on the keys or the chain first marked the record as changed by an operator, and then made its change. If that failed,
+as during an import, the cluster had stopped following for no reason. The mark is now part of the catalog command that makes the change.
 
-**Cost.** One more catalog write for each zone that takes the archive's keys, and another if they replace those of a standby cluster.
+**Cost.** The proposal and the change of the keys have new fields, which need format 3. Unreleased builds of that format must not run beside this one.
 
 **Tests.** `TestStandbyClusterFollowsKeysAfterAnInterruptedRestore` interrupts a restore at each write. `TestRestoreChoosesTheKeysOfAModel` does so at random.
+`TestStandbyClusterFollowsKeysAfterARestoreIsKilledAtItsCommit` and `TestStandbyClusterFollowsKeysAfterAFailedCommand` cover the other cases.

@@ -1,7 +1,12 @@
-# N269: a standby cluster stops following keys after `--with-keys` of an older backup (open)
+# N269: a standby cluster stopped following keys after `--with-keys` of an older backup
 
 **Found by** the independent check of the fix of N253. A standby cluster restored a backup, and then one from before a KSK rollover with `--with-keys`. The restore of a third, later backup kept the retired KSK.
 
-**Cause, by reading.** `RecordRestoredKeys` keeps the record of the newer backup. It does not match the restored keys, so the next restore takes them for the cluster's own change.
+**Cause.** The restore kept the record of the newer backup. That did not match the restored keys, so the next restore took them for the cluster's own change.
 
-**No fix has been attempted yet,** and there is no test. `TestRestoreChoosesTheKeysOfAModel` never uses `--with-keys`.
+**Fix.** The commit of the import stores the record of the archive whose keys it takes, as in [N253](bug-N253-interrupted-restore-stops-following-keys.md).
+Only a newer record of the cluster's own backups stays, so that a later restore of records does not undo a deliberate return to older keys.
+
+**Cost.** None.
+
+**Test.** `TestOnlyAStandbyClusterFollowsKeysAfterWithKeysOfAnOlderBackup`.

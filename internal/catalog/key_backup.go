@@ -149,8 +149,7 @@ func (z *Zone) mergeKeyBackup(backup KeyBackup, isOwn bool) KeyBackup {
 	if z.KeyBackup.hasCommandMarker() {
 		return backup.withCommandMarker(!isOwn)
 	}
-	if z.Signing == nil || z.KeyBackup == nil || z.KeyBackup.ClusterID == backup.ClusterID ||
-		!z.KeyBackup.Matches(z.Signing) && !z.KeyBackup.Supersedes(z.Signing) {
+	if z.Signing == nil || z.KeyBackup == nil || z.KeyBackup.ClusterID == backup.ClusterID || !z.KeyBackup.Matches(z.Signing) {
 		return backup
 	}
 	merged := *z.KeyBackup

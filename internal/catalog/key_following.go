@@ -2,14 +2,13 @@ package catalog
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// A standby cluster follows the keys of later backups until its first own change. The keys alone do not show every such change, nor
-// whether an interrupted restore has replaced them. Both facts are entries of KeyBackup.Keys, which every build of kv.Format3 stores.
+// A standby cluster follows the keys of later backups until its first own change. The keys alone do not show every such change, so
+// Zone.KeyBackup records it. That record changes in the same catalog command as the keys, so no failure separates the two.
 
 // commandMarker is in KeyBackup.Keys from a command on the zone's keys until a restore takes those of an archive, or a
 // backup of the cluster itself replaces the record.
@@ -28,56 +27,39 @@ func (b *KeyBackup) withCommandMarker(isSet bool) KeyBackup {
 	return changed
 }
 
-// listSupersededDigests returns the digests that stand for the phases of keys that a restore is about to replace.
-func (s *Signing) listSupersededDigests() []KeyDigest {
-	digests := s.listPhaseDigests()
-	for index, digest := range digests {
-		digests[index] = makeKeyDigest(binary.BigEndian.AppendUint64([]byte{'s'}, uint64(digest)))
-	}
-	return digests
+// KeyOrigin says why an import sets the keys or the chain of a zone. It is ignored before kv.Format3.
+type KeyOrigin struct {
+	// Backup, unless nil, describes the archive whose keys the import restores. The zone then follows the later backups of that cluster.
+	Backup *KeyBackup
+	// IsCommand says that an operator changes the chain.
+	IsCommand bool
 }
 
-// Supersedes reports whether a restore of the backup has started to replace signing, which has had no own change since.
-func (b *KeyBackup) Supersedes(signing *Signing) bool {
-	return !b.hasCommandMarker() && containsAllDigests(b.Keys, signing.listSupersededDigests())
-}
-
-// RecordKeyCommand must precede each change of served.Signing by an operator. It writes only if the zone has a record without the marker.
-func (o *zoneOperations) RecordKeyCommand(ctx context.Context, served *Zone) error {
-	if served.KeyBackup == nil || served.KeyBackup.hasCommandMarker() {
+// markKeyCommand returns the record of a zone after an operator's change of its keys, their policy or its chain. b may be nil.
+func (b *KeyBackup) markKeyCommand() *KeyBackup {
+	if b == nil {
 		return nil
 	}
-	return o.submitKeyBackup(ctx, served.KeyBackup.withCommandMarker(true))
+	return new(b.withCommandMarker(true))
 }
 
-// RecordSupersedingKeys precedes the import that replaces the keys of served by those of backup. The record is valid for both
-// outcomes of that import.
-func (o *zoneOperations) RecordSupersedingKeys(ctx context.Context, served *Zone, backup KeyBackup) error {
-	savedKeys := slices.DeleteFunc(served.Signing.ListKeyDigests(), func(digest KeyDigest) bool { return !slices.Contains(served.KeyBackup.Keys, digest) })
-	backup.Keys = slices.Concat(backup.Keys, savedKeys, served.Signing.listSupersededDigests())
-	return o.submitKeyBackup(ctx, backup)
+// SetSigningByCommand is SetSigning for a change by an operator, after which the zone no longer follows the keys of later backups.
+func (o *zoneOperations) SetSigningByCommand(ctx context.Context, id kv.ZoneID, next *Signing) error {
+	return o.submitSigning(ctx, id, next, o.GetState().GetFormat() >= kv.Format3)
 }
 
-// RecordRestoredKeys follows the import that has given served the keys of backup. The zone then follows later backups again.
-// It runs even if ctx is done.
-func (o *zoneOperations) RecordRestoredKeys(ctx context.Context, served *Zone, backup KeyBackup) error {
-	if o.GetState().GetFormat() < kv.Format3 {
-		return nil
+// chooseKeyBackup returns Zone.KeyBackup after the commit of change. present is that of the served or deleted zone, or nil.
+func (s *State) chooseKeyBackup(change *PendingChange, present *KeyBackup) *KeyBackup {
+	switch restored := change.Zone.KeyBackup; {
+	case change.IsKeyCommand:
+		return present.markKeyCommand()
+	case restored == nil:
+		return present
+	case present != nil && present.CreatedAt > restored.CreatedAt &&
+		present.ClusterID == restored.ClusterID && restored.ClusterID == string(s.HashSecret.GetClusterID()):
+		// The cluster has reverted its own keys. The record of the older backup would let a restore of the newer one undo that.
+		return new(present.withCommandMarker(false))
+	default:
+		return restored
 	}
-	backups := []KeyBackup{backup}
-	switch present := served.KeyBackup; {
-	case present == nil:
-	case present.ClusterID != backup.ClusterID:
-		// The record of another cluster stays while it has the served keys, as after a failback, so the command first empties it.
-		backups = []KeyBackup{{Zone: present.Zone, ClusterID: present.ClusterID, CreatedAt: present.CreatedAt}, backup}
-	case present.CreatedAt > backup.CreatedAt:
-		backups = []KeyBackup{present.withCommandMarker(false)}
-	}
-	return o.submitCleanup(ctx, &recordKeyBackups{Backups: backups})
-}
-
-// submitKeyBackup changes an existing record, which implies kv.Format3.
-func (o *zoneOperations) submitKeyBackup(ctx context.Context, backup KeyBackup) error {
-	_, _, err := o.submit(ctx, &recordKeyBackups{Backups: []KeyBackup{backup}})
-	return err
 }

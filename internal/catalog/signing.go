@@ -187,17 +187,23 @@ func (s *Signing) ConvertToFormat(format kv.Format) (*Signing, error) {
 // SetSigning replaces the state that has next.Version, or returns ErrConflict. It does not publish the
 // change, so writes that were signed under the previous state stay possible until Publish.
 func (o *zoneOperations) SetSigning(ctx context.Context, id kv.ZoneID, next *Signing) error {
+	return o.submitSigning(ctx, id, next, false)
+}
+
+func (o *zoneOperations) submitSigning(ctx context.Context, id kv.ZoneID, next *Signing, isCommand bool) error {
 	next, err := next.ConvertToFormat(o.GetState().GetFormat())
 	if err != nil {
 		return err
 	}
-	_, _, err = o.submit(ctx, &setSigning{ID: id, Signing: *next})
+	_, _, err = o.submit(ctx, &setSigning{ID: id, Signing: *next, IsCommand: isCommand})
 	return err
 }
 
 type setSigning struct {
 	ID      kv.ZoneID
 	Signing Signing
+	// IsCommand says that an operator makes the change. It needs kv.Format3.
+	IsCommand bool `cbor:",omitempty"`
 }
 
 func (c *setSigning) apply(state *State) error {
@@ -208,6 +214,9 @@ func (c *setSigning) apply(state *State) error {
 		}
 		if err := state.admitKeys(entry.Name, &c.Signing, ErrConflict); err != nil {
 			return err
+		}
+		if c.IsCommand {
+			entry.KeyBackup = entry.KeyBackup.markKeyCommand()
 		}
 		next, previous := c.Signing, entry.Signing
 		next.Version, next.MaxTTL, entry.Signing = state.Version, max(next.MaxTTL, entry.Signing.MaxTTL), &next

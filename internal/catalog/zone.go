@@ -86,6 +86,8 @@ type PendingChange struct {
 	Zone *Zone `cbor:",omitempty"`
 	// SetsOnlyPrimary says that every setting but Primary is that of the served zone at the commit.
 	SetsOnlyPrimary bool `cbor:",omitempty"`
+	// IsKeyCommand is KeyOrigin.IsCommand. Zone.KeyBackup is KeyOrigin.Backup.
+	IsKeyCommand bool `cbor:",omitempty"`
 }
 
 // deletedZone keeps the versions of names from decreasing when they return to an enclosing zone.

@@ -31,7 +31,8 @@ type StagedZone struct {
 	ID   kv.ZoneID
 	Name Name
 	// Signing is set before Commit if the cluster has signed the content.
-	Signing *Signing
+	Signing   *Signing
+	KeyOrigin KeyOrigin
 	// Settings, unless nil, take the place of the replaced zone's. They need kv.Format2.
 	Settings *ZoneSettings
 	// Primary, unless nil, takes the place of Settings.Primary, and the replaced zone's other settings stay. It needs kv.Format2.
@@ -113,10 +114,10 @@ func (z *StagedZone) Commit(ctx context.Context, layout zone.Layout, soa *zone.S
 		return err
 	}
 	entry := &Zone{Name: z.Name, ID: z.ID, Layout: layout, SOA: soa, Signing: signing, Settings: z.Settings, IsExpired: z.IsExpired}
-	if entry.SourceExport = z.SourceExport; z.catalog.GetState().GetFormat() >= kv.Format3 {
-		entry.Labels = z.InitialLabels
-	}
 	proposal := &proposeChange{Name: z.Name, Zone: entry, MayReplace: z.mayReplace, RefreshedID: z.RefreshedID}
+	if entry.SourceExport = z.SourceExport; z.catalog.GetState().GetFormat() >= kv.Format3 {
+		entry.Labels, entry.KeyBackup, proposal.IsKeyCommand = z.InitialLabels, z.KeyOrigin.Backup, z.KeyOrigin.IsCommand
+	}
 	proposal.OriginalID, proposal.ReplacedID = z.OriginalID, z.ReplacedID
 	if z.Primary != nil {
 		entry.Settings, proposal.SetsOnlyPrimary = &ZoneSettings{Primary: z.Primary}, true

@@ -93,6 +93,8 @@ type proposeChange struct {
 	IgnoresProtection bool `cbor:",omitempty"`
 	// SetsOnlyPrimary is PendingChange.SetsOnlyPrimary. It needs kv.Format3.
 	SetsOnlyPrimary bool `cbor:",omitempty"`
+	// IsKeyCommand is PendingChange.IsKeyCommand. It needs kv.Format3.
+	IsKeyCommand bool `cbor:",omitempty"`
 }
 
 func (c *proposeChange) apply(state *State) error {
@@ -124,7 +126,7 @@ func (c *proposeChange) apply(state *State) error {
 	}
 	state.nameSizes.add(len(c.Name))
 	state.changes.put(c.Name, &PendingChange{
-		Name: c.Name, Version: state.Version, Deadline: c.Deadline, Zone: c.Zone, SetsOnlyPrimary: c.SetsOnlyPrimary,
+		Name: c.Name, Version: state.Version, Deadline: c.Deadline, Zone: c.Zone, SetsOnlyPrimary: c.SetsOnlyPrimary, IsKeyCommand: c.IsKeyCommand,
 	})
 	return nil
 }
@@ -257,7 +259,7 @@ func (c *commitChange) apply(state *State) error {
 		labels = created.Labels
 	}
 	created.Version, created.Labels, created.Settings = state.Version, labels, cmp.Or(created.Settings, settings)
-	if created.KeyBackup = keyBackup; state.GetFormat() >= kv.Format3 {
+	if created.KeyBackup = state.chooseKeyBackup(change, keyBackup); state.GetFormat() >= kv.Format3 {
 		created.ImportedAt = change.Deadline - UnixMilli(changeTimeout.Milliseconds())
 	}
 	if change.SetsOnlyPrimary && settings != nil {

@@ -379,7 +379,7 @@ func (j *importJob) storeZone(ctx context.Context, content *zonefile.Zone) (err 
 		return err
 	}
 	if j.staged.OriginalID, j.staged.ReplacedID = j.originalID, j.replacedID; j.signing != nil {
-		j.staged.Signing = j.signing.Keys
+		j.staged.Signing, j.staged.KeyOrigin = j.signing.Keys, j.signing.Origin
 	}
 	if j.isFollowing {
 		return j.catchUpAndCommit(ctx, content)

@@ -25,8 +25,9 @@ const followAttempts = 3
 
 // Signing says how an import replaces the DNSSEC records of its input. The zero value removes them.
 type Signing struct {
-	Keys  *catalog.Signing
-	Chain *zone.Chain
+	Keys   *catalog.Signing
+	Chain  *zone.Chain
+	Origin catalog.KeyOrigin
 }
 
 // Rebuild replaces a served zone by its own content.
@@ -137,7 +138,7 @@ func (j *importJob) replaceSignatures(ctx context.Context, content *zonefile.Zon
 		// The maintainer's first scan would read the whole zone, and find nothing to do.
 		keys.Signing.CompletedAt, keys.Signing.ScannedAt = keys.Now, keys.Now
 	}
-	j.signing = &Signing{keys.Signing, j.signing.Chain}
+	j.signing = &Signing{keys.Signing, j.signing.Chain, j.signing.Origin}
 	signed, err := readBatches(ctx, options, func(emit func([]zone.Record) error) error {
 		return keys.SignZone(ctx, content, j.signing.Chain, serial, func(records []zone.Record) error {
 			j.counters.signedRecords.Add(int64(len(records)))

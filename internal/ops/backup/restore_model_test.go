@@ -159,7 +159,7 @@ func (c *testCluster) forceKeyRemoval(key catalog.SigningKey) error {
 
 // interruptRestore cancels the restore of path at the write with the number lastWrite, or else at the first after the zone's commit.
 // If isKilled, the writes after the commit are lost too.
-func (c *testCluster) interruptRestore(path string, lastWrite int32, isKilled bool) {
+func (c *testCluster) interruptRestore(path string, lastWrite int32, isKilled, withKeys bool) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	defer cancel()
 	var writeCount atomic.Int32
@@ -175,7 +175,7 @@ func (c *testCluster) interruptRestore(path string, lastWrite int32, isKilled bo
 		}
 		return kvtest.NoFault
 	}
-	_, _ = Restore(ctx, c.Transfer, path, RestoreOptions{Replace: true, Keys: c.getKeys(), WithoutCredentials: true})
+	_, _ = Restore(ctx, c.Transfer, path, RestoreOptions{Replace: true, WithKeys: withKeys, Keys: c.getKeys(), WithoutCredentials: true})
 	time.Sleep(time.Minute) // The detached writes of the restore end.
 	synctest.Wait()
 	c.Store.WriteHook = nil
@@ -212,7 +212,7 @@ func (c *modelCluster) findOwnChange(archive modelArchive) (keyChange, bool) {
 // checkInterruptedRestore interrupts a restore of the newest archive of the source. That must not affect the later ones.
 func (c *modelCluster) checkInterruptedRestore(archive modelArchive) {
 	served := getKeyStates(c.getSigning())
-	c.interruptRestore(archive.path, 1+c.random.Int32N(20), c.random.IntN(2) == 0)
+	c.interruptRestore(archive.path, 1+c.random.Int32N(20), c.random.IntN(2) == 0, false)
 	if actual := getKeyStates(c.getSigning()); !maps.Equal(actual, served) {
 		change, hasOwnChange := c.findOwnChange(archive)
 		require.False(c.t, hasOwnChange, "the cluster has made the change %v", change)
@@ -264,7 +264,7 @@ func TestRestoreChoosesTheKeysOfAModel(t *testing.T) {
 				}
 				archives := []modelArchive{source.writeArchive()}
 				if seed%4 == 0 {
-					target.interruptRestore(archives[0].path, 0, false)
+					target.interruptRestore(archives[0].path, 0, true, false)
 				} else {
 					require.NoError(t, target.restoreBackup(archives[0].path, RestoreOptions{}))
 				}

@@ -1,12 +1,16 @@
 package backup
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvtest"
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
 )
 
@@ -94,10 +98,94 @@ func TestStandbyClusterFollowsKeysAfterAnInterruptedRestore(t *testing.T) {
 			for range 2 {
 				source.Sign("test.", dnssec.NSEC)
 				path, _ := source.writeBackup()
-				target.interruptRestore(path, lastWrite, true)
+				target.interruptRestore(path, lastWrite, true, false)
 			}
 			source.Sign("test.", dnssec.NSEC)
 			require.Equal(t, getKeyStates(source.getZone().Signing), target.restoreFrom(source, false), "lastWrite %d", lastWrite)
+		})
+	}
+}
+
+func TestStandbyClusterFollowsKeysAfterARestoreIsKilledAtItsCommit(t *testing.T) {
+	for _, mode := range []string{"new zone", "deleted zone", "with keys"} {
+		t.Run(mode, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, source *testCluster) {
+				source.Sign("test.", dnssec.NSEC)
+				target := newTestCluster(t)
+				switch mode {
+				case "deleted zone":
+					target.restoreFrom(source, false)
+					target.deleteZone()
+				case "with keys":
+					target.restoreFrom(source, false)
+					target.appendKey(true, catalog.KeyStandby)
+				}
+				source.Sign("test.", dnssec.NSEC)
+				path, _ := source.writeBackup()
+				target.interruptRestore(path, 0, true, mode == "with keys")
+				require.Equal(t, getKeyStates(source.getZone().Signing), getKeyStates(target.getZone().Signing))
+				source.Sign("test.", dnssec.NSEC)
+				require.Equal(t, getKeyStates(source.getZone().Signing), target.restoreFrom(source, false))
+			})
+		})
+	}
+}
+
+func TestOnlyAStandbyClusterFollowsKeysAfterWithKeysOfAnOlderBackup(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, source *testCluster) {
+		source.Sign("test.", dnssec.NSEC)
+		olderKeys, target := getKeyStates(source.getZone().Signing), newTestCluster(t)
+		olderPath, _ := source.writeBackup()
+		source.Sign("test.", dnssec.NSEC)
+		target.restoreFrom(source, false)
+		require.NoError(t, target.restoreBackup(olderPath, RestoreOptions{Replace: true, WithKeys: true}))
+		require.Equal(t, olderKeys, getKeyStates(target.getZone().Signing))
+		require.False(t, target.getZone().LacksKeyBackup())
+		require.Equal(t, getKeyStates(source.getZone().Signing), target.restoreFrom(source, false))
+
+		newerPath, _ := source.writeBackup()
+		require.NoError(t, source.restoreBackup(olderPath, RestoreOptions{Replace: true, WithKeys: true}))
+		require.NoError(t, source.restoreBackup(newerPath, RestoreOptions{Replace: true}))
+		require.Equal(t, olderKeys, getKeyStates(source.getZone().Signing), "the cluster's own backup does not undo --with-keys")
+	})
+}
+
+func TestStandbyClusterFollowsKeysAfterAFailedCommand(t *testing.T) {
+	commands := map[string]func(context.Context, *testCluster){
+		"policy during an import": func(ctx context.Context, c *testCluster) {
+			staged, err := c.Catalog.StageZone(ctx, apex, true)
+			require.NoError(c.t, err)
+			manager := &keymanager.Manager{Zones: c.Transfer, Signers: generatingSigners{cluster: c}}
+			require.Error(c.t, manager.SetPolicy(ctx, apex, func(policy *catalog.SigningPolicy) error {
+				policy.CDS = catalog.CDSDelete
+				return nil
+			}))
+			require.NoError(c.t, staged.Abort(ctx))
+		},
+		"change of the chain": func(ctx context.Context, c *testCluster) {
+			c.Store.WriteHook = func(write kv.Write) kvtest.Fault {
+				if write.Kind == kv.WriteLoad {
+					return kvtest.LoseRequest
+				}
+				return kvtest.NoFault
+			}
+			_, err := c.getKeys().Rebuild(ctx, apex, dnssec.NSEC3, nil)
+			require.Error(c.t, err)
+			c.Store.WriteHook = nil
+		},
+	}
+	for name, runCommand := range commands {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, source *testCluster) {
+				source.Sign("test.", dnssec.NSEC)
+				target := newTestCluster(t)
+				target.restoreFrom(source, false)
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				defer cancel()
+				runCommand(ctx, target)
+				source.Sign("test.", dnssec.NSEC)
+				require.Equal(t, getKeyStates(source.getZone().Signing), target.restoreFrom(source, false))
+			})
 		})
 	}
 }

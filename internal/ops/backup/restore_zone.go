@@ -44,8 +44,6 @@ type zoneRestoration struct {
 	isDamaged bool
 	// saved describes the content of file.
 	saved savedApex
-	// usesSavedKeys says that the last call of chooseSigning has returned the keys of the archive.
-	usesSavedKeys bool
 	// err is the reason why the zone is not restored.
 	err error
 }
@@ -106,7 +104,6 @@ func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Z
 	if replaced == nil || replaced.Signing == nil && (saved != nil || replaced.Layout.Chain == nil) {
 		known = z.findDeletedEntry(z.cluster.Catalog.GetState())
 	}
-	z.usesSavedKeys = false
 	switch {
 	case known != nil && known.Signing != nil && (saved == nil && (known == replaced || !z.options.WithKeys) ||
 		saved != nil && !z.options.WithKeys && !z.isArchiveNewer(known)):
@@ -121,8 +118,11 @@ func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Z
 		}
 		return signing, nil
 	case saved != nil:
-		z.usesSavedKeys = true
-		return &zoneio.Signing{Keys: &saved.Signing, Chain: new(saved.Chain)}, z.recordSupersedingKeys(ctx, replaced)
+		signing := &zoneio.Signing{Keys: &saved.Signing, Chain: new(saved.Chain)}
+		if !z.entry.lacksKeys(z.Name) {
+			signing.Origin.Backup = new(z.contents.describeKeys(z.Name, saved))
+		}
+		return signing, nil
 	default:
 		return nil, nil
 	}
@@ -133,13 +133,7 @@ func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Z
 func (z *zoneRestoration) isArchiveNewer(known *catalog.Zone) bool {
 	earlier, saved := known.KeyBackup, &z.entry.DNSSEC.Signing
 	createdAt := catalog.UnixMilli(z.contents.CreatedAt.UnixMilli())
-	if earlier == nil || earlier.ClusterID != z.contents.ClusterID || earlier.CreatedAt > createdAt {
-		return false
-	}
-	if earlier.Supersedes(known.Signing) {
-		return true
-	}
-	if earlier.CreatedAt == createdAt || !earlier.Matches(known.Signing) {
+	if earlier == nil || earlier.ClusterID != z.contents.ClusterID || earlier.CreatedAt >= createdAt || !earlier.Matches(known.Signing) {
 		return false
 	}
 	oldKeys := slices.Concat(earlier.Keys, known.Signing.ListKeyDigests())
@@ -234,15 +228,14 @@ func (z *zoneRestoration) attemptImport(ctx context.Context) error {
 	if errors.Is(err, zone.ErrTooLarge) {
 		err = z.storeWithOneAlgorithm(ctx, source, options, err)
 	}
-	recordErr := z.recordRestoredKeys(ctx)
 	state := z.cluster.Catalog.GetState()
 	served := state.FindZone(z.Name)
 	if err != nil || served == nil || state.GetFormat() < kv.Format2 {
 		return err
 	}
 	z.describeZone(served)
-	if err = recordErr; hasInvalidRecord.Load() {
-		err = cmp.Or(err, z.cluster.Catalog.SetAuditNeeded(ctx, served.ID, true))
+	if hasInvalidRecord.Load() {
+		err = z.cluster.Catalog.SetAuditNeeded(ctx, served.ID, true)
 	}
 	// A replacement keeps the labels, including a change during the import.
 	if labels := z.chooseLabels(); served.Labels != labels && (!z.isServed() || z.options.WithSettings) {

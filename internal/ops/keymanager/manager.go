@@ -101,10 +101,7 @@ func (m *Manager) changeSigning(ctx context.Context, name catalog.Name, change f
 			next, err = m.addOfflineSignatures(keys, served.Signing)
 		}
 		if err == nil {
-			err = m.Zones.Catalog.RecordKeyCommand(ctx, served)
-		}
-		if err == nil {
-			err = m.Zones.Catalog.SetSigning(ctx, served.ID, next)
+			err = m.Zones.Catalog.SetSigningByCommand(ctx, served.ID, next)
 		}
 		if !errors.Is(err, catalog.ErrConflict) {
 			return err

@@ -92,7 +92,7 @@ func (m *Manager) Rebuild(ctx context.Context, name catalog.Name, denial dnssec.
 			}
 			signing := replaced.Signing.Clone()
 			signing.Policy.IsOptOut = denial == dnssec.NSEC3OptOut
-			return &zoneio.Signing{Keys: signing, Chain: denial.NewChain()}, m.Zones.Catalog.RecordKeyCommand(ctx, replaced)
+			return &zoneio.Signing{Keys: signing, Chain: denial.NewChain(), Origin: catalog.KeyOrigin{IsCommand: true}}, nil
 		}
 	}
 	return m.Zones.Rebuild(ctx, []byte(name), options)
