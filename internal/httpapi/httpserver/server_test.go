@@ -148,6 +148,12 @@ func TestConnectionLimitSparesRequestsInProgress(t *testing.T) {
 	close(s.release)
 	expectStatus(t, first, http.StatusOK)
 	expectStatus(t, second, http.StatusOK)
+	testutil.WaitUntil(t, "a connection that was busy is evicted for a new one", func() bool {
+		conn := s.connect(formatRequest("/"))
+		defer conn.Close()
+		_, err := conn.Read(make([]byte, 1))
+		return err == nil
+	})
 }
 
 // net/http answers the last two requests itself, and then waits for their bodies.
