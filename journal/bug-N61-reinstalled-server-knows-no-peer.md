@@ -15,6 +15,9 @@ A server without shards needed [one more change](bug-N152-reinstalled-drained-se
 **What remains.** Nobody connects to a gateway. One that was stopped while every server that it knows was replaced needs new `seeds`.
 It has no peer port at which a server could introduce itself, and no file with a present address. `TestKnownBugN61GatewayKnowsNoPresentServer` shows that.
 
+**Rejected for the gateway.** The servers could send a missing gateway a signed address. The [firewall rules](../docs/operations.md) do not open its HTTP port to them, and its DNS address
+can be shared with other machines. A request on the public DNS port would also let anyone make it verify signatures. Neither way was implemented.
+
 **Cost.** One call, with a TLS handshake, for each message connection that a server opens to a lower ID.
 
 **Test.** `TestReinstalledServerRejoinsAfterItsPeersWereReplaced`.
