@@ -71,8 +71,8 @@ func (c *Cluster) writeMasterFile(ctx context.Context, apex []byte, takeSnapshot
 		return err
 	})
 	if err == nil && c.partial == nil {
-		tag, id := getZoneTag(c.Catalog.GetState(), entry.Name), rand.Uint64() //nolint:gosec // The ID is no secret.
-		_, err = fmt.Fprintf(writer, exportEndFormat+"\n", tag, digest.getSum(entry.Signing != nil), id)
+		state, id := c.Catalog.GetState(), rand.Uint64() //nolint:gosec // The ID is no secret.
+		_, err = fmt.Fprintf(writer, exportEndFormat+"\n", getZoneTag(state, entry), digest.getSum(entry.Signing != nil), id, getNameTag(state, entry))
 	}
 	return err
 }

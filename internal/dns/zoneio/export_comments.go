@@ -18,7 +18,7 @@ import (
 // An export has two comment lines, by which an import recognizes that it is incomplete or outdated.
 const (
 	ExportStartComment = "; stripedns export begins"
-	exportEndFormat    = "; stripedns export ends: zone %016x content %016x id %016x"
+	exportEndFormat    = "; stripedns export ends: zone %016x content %016x id %016x name %016x"
 )
 
 // contentDigest summarizes a set of records, whatever their order and the SOA serial. It is safe for
@@ -62,9 +62,14 @@ func digestContent(ctx context.Context, content *zonefile.Zone) (*contentDigest,
 	})
 }
 
-// getZoneTag identifies a zone's name in one cluster.
-func getZoneTag(state *catalog.State, name catalog.Name) uint64 {
-	return hashTag(state, kv.CatalogZone, name)
+// getZoneTag identifies a zone's ID in one cluster.
+func getZoneTag(state *catalog.State, served *catalog.Zone) uint64 {
+	return hashTag(state, served.ID, "")
+}
+
+// getNameTag identifies a zone's name in one cluster.
+func getNameTag(state *catalog.State, served *catalog.Zone) uint64 {
+	return hashTag(state, kv.CatalogZone, served.Name)
 }
 
 // hashTag returns the end of a key that no record has, since no domain name starts with the byte 0xfe.
@@ -76,23 +81,25 @@ func hashTag(state *catalog.State, id kv.ZoneID, name catalog.Name) uint64 {
 // exportComments holds what the comments of a master file say about the export that it came from.
 type exportComments struct {
 	hasStart, hasEnd bool
-	zoneTag, digest  uint64
-	// id is random, so that it tells exports of equal content apart. Those of the builds that end at kv.Format2 have none.
+	// zoneTag identifies the zone's ID. The builds that end at kv.Format2 write and read only these two fields.
+	zoneTag, digest uint64
+	// id is random, so that it tells exports of equal content apart.
 	id uint64
+	// nameTag identifies the zone's name, which outlasts an import or a rebuild.
+	nameTag uint64
 }
 
 func (e *exportComments) addComment(line []byte) {
 	if bytes.HasPrefix(line, []byte(ExportStartComment)) {
 		e.hasStart = true
 	} else if bytes.HasPrefix(line, []byte("; stripedns")) {
-		fieldCount, _ := fmt.Sscanf(string(line), exportEndFormat, &e.zoneTag, &e.digest, &e.id)
+		fieldCount, _ := fmt.Sscanf(string(line), exportEndFormat, &e.zoneTag, &e.digest, &e.id, &e.nameTag)
 		e.hasEnd = e.hasEnd || fieldCount >= 2
 	}
 }
 
-// isExportOf also recognizes the tag of the builds that end at kv.Format2, which identifies a zone ID.
 func (e *exportComments) isExportOf(state *catalog.State, served *catalog.Zone) bool {
-	return e.hasEnd && (e.zoneTag == getZoneTag(state, served.Name) || e.zoneTag == hashTag(state, served.ID, ""))
+	return e.hasEnd && (e.nameTag == getNameTag(state, served) || e.zoneTag == getZoneTag(state, served))
 }
 
 // isOutdated reports whether the zone has changed since the export, other than by imports of edited copies of that export.

@@ -1,6 +1,7 @@
 package zoneio_test
 
 import (
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
@@ -122,4 +123,12 @@ func TestSecondaryIsRepairedFromItsPrimaryAtTheSameSerial(t *testing.T) {
 	require.NoError(t, follow("incomplete", "192.0.2.1:53"))
 	require.NoError(t, follow("complete", "192.0.2.1:53"))
 	require.ErrorIs(t, follow("other", "192.0.2.2:53"), zoneio.ErrRepeatedSerial)
+}
+
+// The release of format 2 reads only the first two fields of the last line, and expects a tag that identifies the zone's ID.
+func TestPreviousReleaseRecognizesAnExport(t *testing.T) {
+	p := querytest.NewCluster(t, apexText)
+	state := p.Catalog.GetState()
+	key := state.HashSecret.MakeKey(state.FindZone("\x07example\x00").ID, []byte("\xfeexport"))
+	require.Contains(t, exportText(t, p), fmt.Sprintf("; stripedns export ends: zone %x content ", key[8:]))
 }
