@@ -18,6 +18,8 @@ const (
 	// outcomePollCount bounds the delay that a crashed command causes to 100 times pollInterval. That exceeds two rounds of writes on
 	// slow disks. An earlier publication by each waiting front end would end after the command has.
 	outcomePollCount = 100
+	// outcomeTimeout ends that wait where each poll takes a round trip between sites.
+	outcomeTimeout = 2 * time.Second
 	// A change waits publicationWaitTimeout for each older unpublished one, up to maxPublicationRank of them.
 	publicationWaitTimeout  = 250 * time.Millisecond
 	maxPublicationRank      = 8
@@ -176,9 +178,10 @@ func (o *zoneOperations) submitProposal(ctx context.Context, proposal *proposeCh
 }
 
 // WaitForOutcome returns once the cached State shows change as committed or aborted. If the change's
-// author does not complete it within a second, WaitForOutcome does.
+// author does not complete it within a second, or two between sites, WaitForOutcome does.
 func (o *zoneOperations) WaitForOutcome(ctx context.Context, change *PendingChange) error {
-	for range outcomePollCount {
+	for count, waited := 0, time.Duration(0); count < outcomePollCount && waited < outcomeTimeout; count++ {
+		startedAt := o.options.Now()
 		state, err := o.Refresh(ctx)
 		if err != nil {
 			return err
@@ -189,6 +192,7 @@ func (o *zoneOperations) WaitForOutcome(ctx context.Context, change *PendingChan
 		if err := o.store.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
+		waited += o.measurePoll(startedAt, pollInterval)
 	}
 	if _, err := o.completeChange(ctx, change.Name, change.Version); err != nil && !errors.Is(err, ErrAborted) {
 		return fmt.Errorf("complete an earlier change of zone %s: %w", change.Name, err)

@@ -16,6 +16,8 @@ const (
 	// freezeTimeout is how long an update waits for such a renewal before it aborts the import.
 	freezeTimeout      = 2 * time.Second
 	freezePollInterval = 20 * time.Millisecond
+	// maxCountedPoll keeps a stall of the metadata group, which stops the awaited command too, from counting against that command.
+	maxCountedPoll = 500 * time.Millisecond
 	// lastStepTimeout is how long an update waits for the last step of a rebuild. It leaves the update 3 s of its 5 s.
 	lastStepTimeout = 2 * time.Second
 	// idleFreezeTimeout is the time without a renewal after which AbortExpired ends a last step, so that the zone gets serials again.
@@ -104,7 +106,8 @@ func (z *StagedZone) Freeze(ctx context.Context) error {
 // ends the freeze of a last step after lastStepTimeout, and the rebuild repeats that step.
 func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error {
 	lastStepDeadline := o.options.Now().Add(lastStepTimeout)
-	for waited := time.Duration(0); waited < freezeTimeout; waited += freezePollInterval {
+	for waited := time.Duration(0); waited < freezeTimeout; {
+		startedAt := o.options.Now()
 		state, err := o.Refresh(ctx)
 		if err != nil {
 			return err
@@ -127,7 +130,13 @@ func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error
 		if err := o.store.Sleep(ctx, freezePollInterval); err != nil {
 			return err
 		}
+		waited += o.measurePoll(startedAt, freezePollInterval)
 	}
 	_, _, err := o.submit(ctx, &abortStaging{ID: freeze.ID, IfDeadline: freeze.Deadline})
 	return err
+}
+
+// measurePoll returns the time that a read of the catalog and a sleep of interval have taken since startedAt, up to maxCountedPoll.
+func (o *zoneOperations) measurePoll(startedAt time.Time, interval time.Duration) time.Duration {
+	return min(max(o.options.Now().Sub(startedAt), interval), maxCountedPoll)
 }
