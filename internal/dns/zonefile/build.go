@@ -241,7 +241,11 @@ func (b *builder) adjustSerial(apex *zone.Stripe) {
 		serial = 1 // RFC 2136, section 7.11
 	}
 	if b.replacedSOA != nil {
-		if lowest := b.replacedSOA.GetNextSerial(time.Now().Unix()); !zone.IsSerialNewer(serial, lowest) {
+		now := time.Now()
+		if b.replacedSOA.FollowsClock() && b.options.ReadTime != nil {
+			now = b.options.ReadTime()
+		}
+		if lowest := b.replacedSOA.GetNextSerial(now.Unix()); !zone.IsSerialNewer(serial, lowest) {
 			serial = lowest
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -31,6 +32,8 @@ type Options struct {
 	Origin []byte
 	// ClockTime is the present Unix time if the serial is to count up with it, as at format 1; otherwise 0.
 	ClockTime int64
+	// ReadTime, if set, replaces time.Now for the serial of a replaced zone that counts up with the clock.
+	ReadTime func() time.Time
 	// SerialIncrement is added to the serial of an unsigned zone.
 	SerialIncrement uint32
 	// TemporaryDirectory defaults to os.TempDir.

@@ -232,6 +232,7 @@ func (j *importJob) prepareCluster(ctx context.Context) (zonefile.Options, error
 	if err != nil {
 		return options, fmt.Errorf("read the zone catalog: %w", err)
 	}
+	options.ReadTime = func() time.Time { return j.Catalog.ReadAgreedTime(ctx) }
 	options.IsBelowFormat3 = state.GetFormat() < kv.Format3
 	switch {
 	case state.GetFormat() >= kv.Format2:
@@ -240,7 +241,7 @@ func (j *importJob) prepareCluster(ctx context.Context) (zonefile.Options, error
 		err = kv.ErrUpgradeRequired
 	default:
 		// Format 1 allows few split points, so only large stripes get one.
-		options.ClockTime, options.SplitSize = time.Now().Unix(), zone.SplitSize
+		options.ClockTime, options.SplitSize = options.ReadTime().Unix(), zone.SplitSize
 	}
 	if !j.options.ExportedAt.IsZero() && !j.options.isSecondary() {
 		// An earlier release took ExportedAt from the local clock. A larger increment is always safe.

@@ -12,8 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
+	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -121,4 +123,35 @@ func TestRebuildAtFormat2SkipsTheSerialThatFollowsAnAmbiguousOne(t *testing.T) {
 	soa, err := c.ReadSOA(t.Context(), c.Catalog.GetState().FindZone(c.Zone.Name))
 	require.NoError(t, err)
 	require.Greater(t, soa.GetSerial(0), uint32(101))
+}
+
+// The zone's serial counts up with the clocks of the front ends, from which that of the command differs.
+func TestSerialOfFormat1IgnoresTheCommandsClock(t *testing.T) {
+	const text = "test. 60 SOA ns. admin. 1 1 1 1 1\ntest. NS ns.\n"
+	for _, format := range []kv.Format{kv.Format1, kv.Format2} {
+		for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+			synctest.Test(t, func(t *testing.T) {
+				process := querytest.NewClusterAtFormat(t, kv.Format1)
+				process.Catalog.SetAgreedClock(catalogtest.OffsetClock(offset))
+				readSerial := func() uint32 {
+					soa, err := process.Transfer.ReadSOA(t.Context(), process.Catalog.GetState().ListZones()[0])
+					require.NoError(t, err)
+					return soa.GetSerial(time.Now().Add(offset).Unix())
+				}
+				process.Import(text)
+				time.Sleep(time.Minute)
+				lastSerial := readSerial()
+				require.EqualValues(t, 61, lastSerial, "offset %v", offset)
+				time.Sleep(2 * time.Hour)
+				lastSerial = readSerial()
+				if format > kv.Format1 {
+					require.NoError(t, process.Catalog.RaiseFormat(t.Context(), format))
+				}
+				options := zoneio.Options{Replace: true, AcceptRisk: func(risk error) error { return risk }}
+				_, err := process.Transfer.Import(t.Context(), zoneio.FromReader(strings.NewReader(text)), options)
+				require.NoError(t, err)
+				require.Greater(t, readSerial(), lastSerial, "format %d, offset %v", format, offset)
+			})
+		}
+	}
 }

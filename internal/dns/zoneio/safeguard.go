@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -43,7 +42,7 @@ func (j *importJob) findRisk(ctx context.Context, content *zonefile.Zone) error 
 	if j.replaced.Layout.Chain != nil && content.Layout.Chain == nil {
 		return ErrRemovesSignatures
 	}
-	if now := time.Now().Unix(); j.replacedSOA != nil && zone.IsSerialNewer(j.replacedSOA.GetSerial(now), content.SOA.GetSerial(now)) {
+	if now := j.Catalog.ReadAgreedTime(ctx).Unix(); j.replacedSOA != nil && zone.IsSerialNewer(j.replacedSOA.GetSerial(now), content.SOA.GetSerial(now)) {
 		return fmt.Errorf(
 			"the serial would go from %d to %d, and %w",
 			j.replacedSOA.GetSerial(now),
@@ -85,7 +84,7 @@ func (j *importJob) isCopyFromSamePrimary() bool {
 
 // checkRepeatedSerial fails if content has the serial of the frozen zone, and other records than served.
 func (j *importJob) checkRepeatedSerial(ctx context.Context, content *zonefile.Zone, served *contentDigest) error {
-	now := time.Now().Unix()
+	now := j.Catalog.ReadAgreedTime(ctx).Unix()
 	if j.replacedSOA == nil || j.replacedSOA.GetSerial(now) != content.SOA.GetSerial(now) {
 		return nil
 	}
