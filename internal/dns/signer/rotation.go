@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -22,11 +23,17 @@ import (
 // A new signing secret travels over TLS, sealed with the earlier ones. A removed signer has no connection, and a server
 // that only claims to be a signer has no secret, so neither learns it. A signer may be unable to write its configuration,
 // so it keeps the sealed form beside its keys.
+//
+// A rotation has two phases. Every signer stages the new secret, which then only opens keys, before any seals with it. After an
+// interruption, each signer therefore opens what any other seals.
 
-// rotatedSecretName names that file, and is the associated data of its content.
-const rotatedSecretName = "rotated-secret"
+// rotatedSecretName and stagedSecretName name the files of the two phases. The first is also the associated data of both contents.
+const rotatedSecretName, stagedSecretName = "rotated-secret", "staged-secret"
 
-var rotateMethod = transport.Method[sealedSecret, struct{}]{Name: "signer.rotate", Roles: []pki.Role{pki.RoleAdmin}}
+var (
+	stageMethod  = transport.Method[sealedSecret, struct{}]{Name: "signer.stage", Roles: []pki.Role{pki.RoleAdmin}}
+	rotateMethod = transport.Method[sealedSecret, struct{}]{Name: "signer.rotate", Roles: []pki.Role{pki.RoleAdmin}}
+)
 
 var errNewerSecret = errors.New("the signer has a newer signing secret: use the file that the last rotation has written")
 
@@ -77,12 +84,29 @@ func (sealed sealedSecret) findOwner() kv.ClusterID {
 	return ""
 }
 
-func (s *Service) getRotatedSecretPath() string { return filepath.Join(s.directory, rotatedSecretName) }
+// loadSecrets starts from the configured secret, and passes each intact file of another cluster to onOtherOwner.
+func (s *Service) loadSecrets(configured *Secret, onOtherOwner func(path string, owner kv.ClusterID) error) error {
+	s.secret.Store(configured)
+	for _, name := range []string{rotatedSecretName, stagedSecretName} {
+		path := filepath.Join(s.directory, name)
+		otherOwner, err := s.loadSuccessor(path)
+		if otherOwner != "" {
+			err = onOtherOwner(path, otherOwner)
+		}
+		if err != nil {
+			return err
+		}
+		if name == rotatedSecretName {
+			s.sealingSecret.Store(s.secret.Load())
+		}
+	}
+	return nil
+}
 
-// loadRotatedSecret replaces the configured secret by its stored successor, if there is one. It ignores an
+// loadSuccessor replaces s.secret by its successor in the file at path, if there is one. It ignores an
 // intact file of another cluster, whose ID it returns.
-func (s *Service) loadRotatedSecret() (otherOwner kv.ClusterID, _ error) {
-	content, err := os.ReadFile(s.getRotatedSecretPath())
+func (s *Service) loadSuccessor(path string) (otherOwner kv.ClusterID, _ error) {
+	content, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return "", nil
 	}
@@ -98,7 +122,7 @@ func (s *Service) loadRotatedSecret() (otherOwner kv.ClusterID, _ error) {
 		successor, err = s.secret.Load().openRelated(sealed)
 	}
 	if err != nil {
-		return "", fmt.Errorf("%s: %w: make sure that this server has the cluster's present signing secret, and delete that file", s.getRotatedSecretPath(), err)
+		return "", fmt.Errorf("%s: %w: make sure that this server has the cluster's present signing secret, and delete that file", path, err)
 	}
 	if !s.secret.Load().includes(successor) {
 		s.secret.Store(successor)
@@ -106,27 +130,41 @@ func (s *Service) loadRotatedSecret() (otherOwner kv.ClusterID, _ error) {
 	return "", nil
 }
 
+func (s *Service) stageSecret(_ context.Context, sealed sealedSecret) (struct{}, error) {
+	return struct{}{}, s.installSecret(sealed, stagedSecretName, &s.secret)
+}
+
 func (s *Service) rotateSecret(_ context.Context, sealed sealedSecret) (struct{}, error) {
+	return struct{}{}, s.installSecret(sealed, rotatedSecretName, &s.sealingSecret)
+}
+
+// installSecret writes sealed to the file fileName and stores it in s.secret and target, unless target has it already.
+func (s *Service) installSecret(sealed sealedSecret, fileName string, target *atomic.Pointer[Secret]) error {
 	s.rotationMutex.Lock()
 	defer s.rotationMutex.Unlock()
 	present := s.secret.Load()
 	successor, err := present.openRelated(sealed)
 	switch {
 	case err != nil:
-		return struct{}{}, err
+		return err
 	case !successor.includes(present):
-		return struct{}{}, errNewerSecret
-	case present.includes(successor):
-		return struct{}{}, nil
+		return errNewerSecret
+	case target.Load().includes(successor):
+		return nil
 	}
 	content, err := cbor.Marshal(append(slices.Clip(sealed), sealed.makeOwnerTag(s.clusterID)))
 	if err == nil {
-		err = secretfile.Write(s.getRotatedSecretPath(), content)
+		err = secretfile.Write(filepath.Join(s.directory, fileName), content)
 	}
-	if err == nil {
-		s.secret.Store(successor)
+	if err != nil {
+		return err
 	}
-	return struct{}{}, err
+	s.secret.Store(successor)
+	target.Store(successor)
+	if fileName == rotatedSecretName {
+		_ = os.Remove(filepath.Join(s.directory, stagedSecretName)) // A remaining file holds no newer secret, so it has no effect.
+	}
+	return nil
 }
 
 // RotateSecret puts a new secret at the start of the file at path, and has every signer seal with it.
@@ -168,12 +206,14 @@ func (c *Client) sendSecret(ctx context.Context, signers []kv.ServerID, secret *
 		return errNoSigners
 	}
 	sealed := secret.sealSelf()
-	for _, id := range slices.Sorted(slices.Values(signers)) {
-		ctx, cancel := context.WithTimeout(ctx, timeoutInDelays*keyDelay)
-		_, err := kvclient.Call(ctx, c.routes, id, rotateMethod, sealed)
-		cancel()
-		if err != nil {
-			return fmt.Errorf("signer %d: %w", id, err)
+	for _, method := range []transport.Method[sealedSecret, struct{}]{stageMethod, rotateMethod} {
+		for _, id := range slices.Sorted(slices.Values(signers)) {
+			ctx, cancel := context.WithTimeout(ctx, timeoutInDelays*keyDelay)
+			_, err := kvclient.Call(ctx, c.routes, id, method, sealed)
+			cancel()
+			if err != nil {
+				return fmt.Errorf("signer %d: %w", id, err)
+			}
 		}
 	}
 	return nil

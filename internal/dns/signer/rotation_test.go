@@ -50,3 +50,28 @@ func TestOnlyTheRotatedSecretOfAnotherClusterIsIgnored(t *testing.T) {
 	require.Equal(t, unrelated, *service.secret.Load())
 	require.FileExists(t, path+".old")
 }
+
+func TestStagedSecretSealsOnlyAfterTheRotation(t *testing.T) {
+	directory, first := t.TempDir(), NewSecret()
+	successor, competitor := first.MakeSuccessor(), first.MakeSuccessor()
+	service, err := NewService(first, directory, "cluster")
+	require.NoError(t, err)
+	requireSecrets := func(expectedSealing Secret) {
+		restarted, err := NewService(first, directory, "cluster")
+		require.NoError(t, err)
+		for _, actual := range []*Service{service, restarted} {
+			require.Equal(t, successor, *actual.secret.Load())
+			require.Equal(t, expectedSealing, *actual.sealingSecret.Load())
+		}
+	}
+	_, err = service.stageSecret(t.Context(), successor.sealSelf())
+	require.NoError(t, err)
+	_, err = service.stageSecret(t.Context(), competitor.sealSelf())
+	require.ErrorIs(t, err, errNewerSecret)
+	requireSecrets(first)
+
+	_, err = service.rotateSecret(t.Context(), successor.sealSelf())
+	require.NoError(t, err)
+	requireSecrets(successor)
+	require.NoFileExists(t, filepath.Join(directory, stagedSecretName))
+}

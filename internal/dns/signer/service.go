@@ -49,8 +49,9 @@ type importRequest struct {
 // Service is the signer role of a server.
 type Service struct {
 	clusterID kv.ClusterID
-	secret    atomic.Pointer[Secret]
-	// rotationMutex orders the changes of secret.
+	// secret opens keys. sealingSecret is the same, or a predecessor while secret is only staged.
+	secret, sealingSecret atomic.Pointer[Secret]
+	// rotationMutex orders the changes of both.
 	rotationMutex sync.Mutex
 	directory     string
 	// keys maps KeyName.encode to the *PrivateKey of each key that has been loaded.
@@ -61,12 +62,10 @@ type Service struct {
 // NewService returns a signer of the cluster clusterID that keeps its keys in directory.
 func NewService(secret Secret, directory string, clusterID kv.ClusterID) (*Service, error) {
 	s := &Service{directory: directory, clusterID: clusterID}
-	s.secret.Store(&secret)
-	otherOwner, err := s.loadRotatedSecret()
-	if otherOwner != "" {
+	err := s.loadSecrets(&secret, func(path string, owner kv.ClusterID) error {
 		// The next rotation would overwrite it, and the backups of that cluster may need it.
-		err = os.Rename(s.getRotatedSecretPath(), s.getRotatedSecretPath()+"."+string(otherOwner))
-	}
+		return os.Rename(path, path+"."+string(owner))
+	})
 	return s, cmp.Or(secretfile.CreateDirectory(directory), err)
 }
 
@@ -77,9 +76,7 @@ func CheckSecret(path, directory string, clusterID kv.ClusterID) error {
 		return err
 	}
 	s := &Service{directory: directory, clusterID: clusterID}
-	s.secret.Store(&secret)
-	_, err = s.loadRotatedSecret()
-	return err
+	return s.loadSecrets(&secret, func(string, kv.ClusterID) error { return nil })
 }
 
 // Serve makes peer answer the requests of other processes. client is that of this process.
@@ -93,6 +90,7 @@ func (s *Service) Serve(peer *transport.Peer, client *Client) {
 		}
 		return s.sign(ctx, request)
 	})
+	transport.Handle(peer, stageMethod, s.stageSecret)
 	transport.Handle(peer, rotateMethod, s.rotateSecret)
 	transport.Handle(peer, generateMethod, s.generateKey)
 	transport.Handle(peer, importMethod, s.importKey)
@@ -116,7 +114,7 @@ func (s *Service) fetchKey(_ context.Context, name KeyName) (SealedKey, error) {
 	if err != nil {
 		return SealedKey{}, err
 	}
-	return s.secret.Load().seal(name.Apex, key)
+	return s.sealingSecret.Load().seal(name.Apex, key)
 }
 
 // readKey verifies the file, so that a damaged one is neither used nor handed out.
@@ -151,7 +149,7 @@ func (s *Service) generateKey(_ context.Context, request generateRequest) (Seale
 	if err != nil {
 		return SealedKey{}, err
 	}
-	return s.secret.Load().seal(request.Apex, key)
+	return s.sealingSecret.Load().seal(request.Apex, key)
 }
 
 func (s *Service) importKey(_ context.Context, request importRequest) (SealedKey, error) {
@@ -159,7 +157,7 @@ func (s *Service) importKey(_ context.Context, request importRequest) (SealedKey
 	if err != nil {
 		return SealedKey{}, err
 	}
-	return s.secret.Load().seal(request.Apex, key)
+	return s.sealingSecret.Load().seal(request.Apex, key)
 }
 
 func (s *Service) sign(ctx context.Context, request signRequest) ([][]byte, error) {
