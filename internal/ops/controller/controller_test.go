@@ -32,6 +32,9 @@ const (
 	rebuildDuration = 10 * time.Second
 )
 
+// stuckLearner never finishes. The leader replaces it by any waiting server, after whose rebuild it returns.
+var stuckLearner = shard.Member{ID: 1000, Server: 1}
+
 // fakeFleet is a cluster whose rebuilds take rebuildDuration. Tests run in a synctest bubble.
 type fakeFleet struct {
 	*testing.T
@@ -113,7 +116,8 @@ func (f *fakeFleet) Adopt(_ context.Context, server kv.ServerID, request storage
 		return nil
 	}
 	membership := &f.memberships[request.Shard]
-	if membership.IsChanging() {
+	hasDisplaced := membership.Learner == stuckLearner
+	if membership.IsChanging() && !hasDisplaced {
 		f.Errorf("shard %d is adopted during another move", request.Shard)
 	}
 	if !request.HasQuorum {
@@ -129,6 +133,9 @@ func (f *fakeFleet) Adopt(_ context.Context, server kv.ServerID, request storage
 		membership.Version++
 		membership.Epoch++
 		membership.Voters[membership.ChangingSlot], membership.Learner = membership.Learner, shard.Member{}
+		if hasDisplaced {
+			membership.Learner, membership.ChangingSlot = stuckLearner, 0
+		}
 	})
 	return nil
 }
@@ -187,6 +194,21 @@ func TestAddedServerTakesItsShare(t *testing.T) {
 		f.requireMovesAfter(time.Hour, 8)
 		if shards := f.catalog.GetState().ListShards(21); len(shards) != 8 || !f.getStatus().Healthy {
 			f.Errorf("recorded shards of the new server = %v, expected 8 and a healthy cluster", shards)
+		}
+	})
+}
+
+func TestStuckRebuildDoesNotBlockAReplacement(t *testing.T) {
+	runWithFleet(t, 5, func(f *fakeFleet) {
+		f.mutex.Lock()
+		for id := range f.memberships {
+			f.memberships[id].Learner = stuckLearner
+		}
+		f.mutex.Unlock()
+		f.requireSuccess(f.catalog.AddServer(f.Context(), catalog.Server{ID: 6, Domain: 1, Peer: "192.0.2.1:1", Replaces: 2}))
+		time.Sleep(5 * time.Minute)
+		if shards := f.catalog.GetState().ListShards(2); len(shards) > 0 {
+			f.Errorf("shards of the replaced server = %v, expected none", shards)
 		}
 	})
 }

@@ -125,7 +125,7 @@ func (m *mover) forgetFinishedMoves(s *clusterstatus.View, now time.Time) {
 	maps.DeleteFunc(m.started, func(id kv.ShardID, move startedMove) bool {
 		view := &s.Shards[id]
 		if view.Group.Servers[move.Slot] == move.To {
-			return !view.Membership.IsChanging()
+			return view.Membership.Outgoing.ID == 0 // Another member may already be the next learner.
 		}
 		return view.Membership.Learner.Server != move.To && now.Sub(move.startedAt) > joinTimeout
 	})
@@ -173,9 +173,14 @@ func (m *mover) selectMoves(s *clusterstatus.View, moves []placement.Move) (sele
 	slices.SortStableFunc(moves, func(a, b placement.Move) int {
 		return cmp.Compare(s.Shards[a.Shard].CountServing(), s.Shards[b.Shard].CountServing())
 	})
-	for _, move := range moves {
+	canStartNow := func(move placement.Move) bool {
 		view := &s.Shards[move.Shard]
-		canMove := view.CountServing() >= kv.Quorum && !view.Membership.IsChanging()
+		return view.CountServing() >= kv.Quorum && !view.Membership.IsChanging()
+	}
+	// A move behind a rebuild can wait for all of joinTimeout, so it must not use the budget of another.
+	mayWait := !slices.ContainsFunc(moves, canStartNow)
+	for _, move := range moves {
+		canMove := canStartNow(move) || mayWait && isBehindRebuild(&s.Shards[move.Shard], move)
 		if canMove && len(selected) < budget && !isMoving[move.Shard] && receivedCounts[move.To] < maxMovesPerReceiver {
 			isMoving[move.Shard] = true
 			receivedCounts[move.To]++
@@ -183,6 +188,13 @@ func (m *mover) selectMoves(s *clusterstatus.View, moves []placement.Move) (sele
 		}
 	}
 	return selected
+}
+
+// isBehindRebuild reports whether another member of the shard rebuilds on its own server. If that is stuck, the
+// leader removes it as soon as the receiver of move waits, and otherwise lets it finish.
+func isBehindRebuild(view *clusterstatus.ShardView, move placement.Move) bool {
+	learner, slot := view.Membership.Learner, view.Membership.ChangingSlot
+	return view.CountServing() >= kv.Quorum && learner.ID != 0 && slot != move.Slot && slices.Contains(view.Group.Servers[:], learner.Server)
 }
 
 // requestAdoptions asks each receiver that is not yet a member. The request is repeated because a
@@ -193,7 +205,8 @@ func (m *mover) requestAdoptions(ctx context.Context, s *clusterstatus.View) {
 	var calls sync.WaitGroup
 	for id, move := range m.started {
 		view := &s.Shards[id]
-		if view.HasMember(move.To) || view.Membership.IsChanging() || s.Reports[move.To] == nil || !s.Reports[move.To].IsAvailable() {
+		isBlocked := view.Membership.IsChanging() && !isBehindRebuild(view, move.Move)
+		if view.HasMember(move.To) || isBlocked || s.Reports[move.To] == nil || !s.Reports[move.To].IsAvailable() {
 			continue
 		}
 		calls.Go(func() {
