@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/erasure"
@@ -22,6 +23,9 @@ import (
 // indexGap puts the new log beyond any index that only the lost disks reached, so that no version
 // which a client has seen is used again.
 const indexGap = 1 << 24
+
+// fenceTimeout bounds the wait for a server that the recovery does not need.
+const fenceTimeout = 3 * time.Second
 
 // ErrNotNeeded means that the shard has a quorum, and rebuilds its other members by itself.
 var ErrNotNeeded = errors.New("the shard has a quorum of current members")
@@ -67,11 +71,17 @@ type Group struct {
 	Peer    *transport.Peer
 	Shard   kv.ShardID
 	Targets [kv.GroupSize]transport.Target
+	// IsSubstitute marks the slots whose target stands in for a server that is gone. Another run may choose other targets for them.
+	IsSubstitute [kv.GroupSize]bool
+	// FrozenServers lists the servers, in or outside Targets, on which another run has frozen a replica.
+	FrozenServers []kv.ServerID
 	// Epoch and CatalogVersion are the highest that the caller knows.
 	Epoch          kv.Epoch
 	CatalogVersion kv.CatalogVersion
 	// Marker, unless nil, is stored in the restarted shard beside the recovered records.
 	Marker *kv.Item
+	// AfterFreeze, unless nil, runs once the targets can no longer continue the former log.
+	AfterFreeze func(context.Context) error
 	// GetTarget finds a server that is leaving the shard, and is not among Targets.
 	GetTarget func(kv.ServerID) (transport.Target, bool)
 }
@@ -226,6 +236,21 @@ func (g *Group) thawServers(ctx context.Context, stranded, waiting []kv.ServerID
 	return nil
 }
 
+// fenceOtherSubstitutes keeps another run from restarting the replicas that it has frozen outside Targets. If the whole group
+// is gone, no server that both runs use would stop it. A server that fails to answer must not prevent the recovery.
+func (g *Group) fenceOtherSubstitutes(ctx context.Context, id shard.RecoveryID) {
+	if slices.Contains(g.IsSubstitute[:], false) {
+		return
+	}
+	for _, server := range g.FrozenServers {
+		if target, isKnown := g.GetTarget(server); isKnown && !slices.Contains(g.Targets[:], target) {
+			callContext, cancel := context.WithTimeout(ctx, fenceTimeout)
+			_, _ = transport.Call(callContext, g.Peer, target, storagerpc.FreezeAssessed, shard.FreezeRequest{Shard: g.Shard, Recovery: id})
+			cancel()
+		}
+	}
+}
+
 // freezeReplicas fails at the first replica that has joined a Raft group since assessment.
 func (g *Group) freezeReplicas(ctx context.Context, id shard.RecoveryID, assessment *Assessment) (states [kv.GroupSize]shard.FrozenState, err error) {
 	if slot := slices.IndexFunc(g.Targets[:], func(target transport.Target) bool { return target.ID == assessment.logSource }); slot >= 0 {
@@ -259,7 +284,11 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 		return report, g.thawServers(ctx, report.Thawed, assessment.waiting)
 	}
 	id := shard.RecoveryID(rand.Uint64() | 1)
+	g.fenceOtherSubstitutes(ctx, id)
 	states, err := g.freezeReplicas(ctx, id, &assessment)
+	if err == nil && g.AfterFreeze != nil {
+		err = g.AfterFreeze(ctx)
+	}
 	if err != nil {
 		return report, err
 	}
@@ -286,8 +315,23 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 			return report, err
 		}
 	}
-	_, err = callAll(ctx, g, storagerpc.Restart, restart)
-	return report, err
+	return report, g.restartReplicas(ctx, restart)
+}
+
+// restartReplicas takes the substitutes last. A run that was overtaken thus fails before it restarts any, and
+// a later run finds the version of every restarted substitute on the other servers, and exceeds it.
+func (g *Group) restartReplicas(ctx context.Context, request storagerpc.RestartRequest) error {
+	for _, isSubstitute := range [...]bool{false, true} {
+		for slot, target := range g.Targets {
+			if g.IsSubstitute[slot] != isSubstitute {
+				continue
+			}
+			if _, err := transport.Call(ctx, g.Peer, target, storagerpc.Restart, request); err != nil {
+				return g.explainError(target, err)
+			}
+		}
+	}
+	return nil
 }
 
 func (g *Group) recoverPage(ctx context.Context, id shard.RecoveryID, first kv.Key, newest int, report *Report) (kv.Key, error) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -84,13 +85,20 @@ func (s *Session) fetchDeferredEntries(ctx context.Context) (entries []catalog.S
 	return entries
 }
 
+// checkMemberBuilds fails if a member of the metadata group runs a release that cannot take part in registerDeferredServers.
+func (s *Session) checkMemberBuilds(ctx context.Context, metadataGroup *recovery.Group) error {
+	for _, target := range metadataGroup.Targets {
+		if _, err := transport.Call(ctx, s.Peer, target, clustersession.GetDeferredEntry, struct{}{}); errors.Is(err, transport.ErrUnknownMethod) {
+			return fmt.Errorf("%s runs an earlier release, which cannot register a replacement without the metadata group: upgrade it first", target)
+		}
+	}
+	return nil
+}
+
 // registerDeferredServers gives the servers the catalog of addDeferredServers, without which the recovered members of the metadata
-// group could not reach each other. That catalog supersedes the log, so it first confirms that the group is still lost.
+// group could not reach each other. That catalog supersedes the log, so the group must be frozen.
 func (s *Session) registerDeferredServers(ctx context.Context, metadataGroup *recovery.Group) error {
 	status := s.GetStatus(ctx)
-	if _, err := metadataGroup.Assess(ctx); err != nil {
-		return err
-	}
 	encoded := s.Catalog.GetState().Encode()
 	var calls errgroup.Group
 	calls.SetLimit(parallelInstallCount)

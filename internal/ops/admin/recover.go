@@ -173,11 +173,13 @@ func (s *Session) findRecoveryGroup(
 ) (*recovery.Group, error) {
 	known, _ := s.Routes.GetGroup(shard.Shard)
 	group := &recovery.Group{Peer: s.Peer, Shard: shard.Shard, Epoch: known.Epoch, CatalogVersion: version, GetTarget: s.Routes.GetTarget}
+	group.FrozenServers = shard.FrozenServers
 	if shard.Shard == kv.CatalogShard {
 		group.Marker = &catalog.ReseedMarker
 	}
 	for slot, id := range shard.Nodes {
 		var isKnown bool
+		group.IsSubstitute[slot] = substitutes[id] != 0
 		if group.Targets[slot], isKnown = s.Routes.GetTarget(cmp.Or(substitutes[id], id)); !isKnown {
 			return nil, fmt.Errorf("the address of server %d, a member of shard %d, is unknown", id, shard.Shard)
 		}
@@ -190,9 +192,10 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 	hasDamage := false
 	for _, group := range plan.groups {
 		if group.Shard == kv.CatalogShard && len(plan.deferredServers) > 0 {
-			if err := s.registerDeferredServers(ctx, group); err != nil {
+			if err := s.checkMemberBuilds(ctx, group); err != nil {
 				return err
 			}
+			group.AfterFreeze = func(ctx context.Context) error { return s.registerDeferredServers(ctx, group) }
 		}
 		report, err := group.Recover(ctx)
 		if err != nil {

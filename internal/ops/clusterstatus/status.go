@@ -177,6 +177,8 @@ type ShardStatus struct {
 	Learner kv.ServerID `json:"learner,omitempty"`
 	// HasFrozenMember says that a server waits for `shard recover` to finish.
 	HasFrozenMember bool `json:"has_frozen_member,omitempty"`
+	// FrozenServers lists those servers.
+	FrozenServers []kv.ServerID `json:"-"`
 }
 
 // RebuildProgress describes the rebuilds that are running or queued.
@@ -306,7 +308,8 @@ func (s *Status) addShard(id kv.ShardID, view *ShardView) {
 		return
 	}
 	described := ShardStatus{Shard: id, Nodes: view.Group.Servers, Missing: []kv.ServerID{}, Learner: view.Membership.Learner.Server}
-	if described.HasFrozenMember = view.hasFrozenMember; view.leader != nil {
+	described.HasFrozenMember, described.FrozenServers = len(view.frozenServers) > 0, view.frozenServers
+	if view.leader != nil {
 		described.Leader = view.leader.Leader
 	}
 	for slot, isServing := range view.isServing {

@@ -113,8 +113,8 @@ type ShardView struct {
 	// leader is the report of the leader with the highest term, or nil.
 	leader *shard.ReplicaStatus
 	// isServing says, by slot, whether the voter replied and answers reads.
-	isServing       [kv.GroupSize]bool
-	hasFrozenMember bool
+	isServing     [kv.GroupSize]bool
+	frozenServers []kv.ServerID
 	// recordCount and stripeCount are the highest among the replicas.
 	recordCount, stripeCount int
 }
@@ -126,14 +126,16 @@ func CollectView(ctx context.Context, fleet Fleet, state *catalog.State) *View {
 
 func newView(state *catalog.State, reports map[kv.ServerID]*Report) *View {
 	s := &View{State: state, Reports: reports, Shards: make([]ShardView, len(state.Groups))}
-	s.visitReplicas(func(_ *catalog.Server, replica *shard.ReplicaStatus, view *ShardView) {
+	s.visitReplicas(func(server *catalog.Server, replica *shard.ReplicaStatus, view *ShardView) {
 		if replica.Membership.Version > view.Membership.Version {
 			view.Membership = replica.Membership
 		}
 		if replica.Leading && (view.leader == nil || replica.Term > view.leader.Term) {
 			view.leader = replica
 		}
-		view.hasFrozenMember = view.hasFrozenMember || replica.Phase == shard.Frozen
+		if replica.Phase == shard.Frozen {
+			view.frozenServers = append(view.frozenServers, server.ID)
+		}
 		view.recordCount = max(view.recordCount, replica.RecordCount)
 		view.stripeCount = max(view.stripeCount, replica.RecordCount-replica.AuxiliaryCount)
 	})

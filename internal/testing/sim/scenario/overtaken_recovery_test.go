@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -66,6 +67,60 @@ func TestSuspendedRecoveryCannotChangeTheReplicasOfAnother(t *testing.T) {
 			f.whileSuspended = func() { _ = f.recoverShard(assessmentCallCount + kv.GroupSize) }
 			require.ErrorIs(t, f.recoverShard(callCount), shard.ErrOvertaken)
 		})
+	}
+}
+
+// The other run has frozen only the two servers that both runs share.
+func TestOvertakenRecoveryRestartsNoSubstitute(t *testing.T) {
+	f := newRecoveryFixture(t)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	members := f.loseThreeDisks(t)
+	f.group.IsSubstitute = [kv.GroupSize]bool{true, true, true}
+	f.whileSuspended = func() {
+		for _, server := range members[3:] {
+			isFrozen := false
+			server.Call(func(host *shard.Host) {
+				_, err := host.FreezeAssessed(shard.FreezeRequest{Shard: dataShard, Recovery: 2})
+				isFrozen = err == nil
+			})
+			f.cluster.RunUntil(stepTimeout, func() bool { return isFrozen })
+		}
+	}
+	require.ErrorIs(t, f.recoverShard(recoveryCallCount-kv.GroupSize+1), shard.ErrOvertaken)
+	for _, server := range members {
+		require.Equal(t, shard.Frozen, getStatus(server).Phase, "server %d", server.ID)
+	}
+}
+
+// The other run does not use server 1, which the first would restart before any other.
+func TestRecoveryOfAWholeGroupFencesTheSubstitutesOfAnotherRun(t *testing.T) {
+	f := newRecoveryFixture(t)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.loseThreeDisks(t)
+	f.group.IsSubstitute = [kv.GroupSize]bool{true, true, true, true, true}
+	f.whileSuspended = func() {
+		other := f.group
+		other.FrozenServers, other.Targets[0] = firstGroup.Servers[:], f.group.Targets[1]
+		other.AfterFreeze, f.remainingCallCount = func(context.Context) error { return errInterrupted }, 0
+		f.mutex.Unlock()
+		defer f.mutex.Lock()
+		_, _ = other.Recover(t.Context())
+	}
+	require.ErrorIs(t, f.recoverShard(recoveryCallCount-kv.GroupSize+1), shard.ErrOvertaken)
+	require.Equal(t, shard.Frozen, getStatus(f.cluster.Servers[0]).Phase)
+}
+
+func TestAfterFreezeRunsWhileEveryReplicaIsFrozen(t *testing.T) {
+	f := newRecoveryFixture(t)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	members := f.loseThreeDisks(t)
+	f.group.AfterFreeze = func(context.Context) error { return errInterrupted }
+	require.ErrorIs(t, f.recoverShard(0), errInterrupted)
+	for _, server := range members {
+		require.Equal(t, shard.Frozen, getStatus(server).Phase, "server %d", server.ID)
 	}
 }
 
