@@ -72,6 +72,8 @@ type Staging struct {
 	AllowsUpdates bool `cbor:",omitempty"`
 	// IsEnding says that the import has frozen the zone only for its last step, for which updates should wait.
 	IsEnding bool `cbor:",omitempty"`
+	// IsExtended exempts that step from lastStepTimeout for as long as the lease is renewed. It needs kv.Format3.
+	IsExtended bool `cbor:",omitempty"`
 }
 
 // PendingChange is a creation, replacement or deletion of a zone that is not yet committed.

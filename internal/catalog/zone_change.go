@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -79,12 +81,18 @@ func (z *StagedZone) KeepAlive(ctx context.Context) error {
 	if z.catalog.GetState().FindZone(z.Name) != nil {
 		interval = freezeRenewalInterval
 	}
+	// Renewals overlap, because between sites or on slow disks a single one can take longer than freezeTimeout.
+	renewals, ctx := errgroup.WithContext(ctx)
+	renewals.SetLimit(maxConcurrentRenewals)
 	for z.catalog.store.Sleep(ctx, interval) == nil {
-		if err := z.Renew(ctx); errors.Is(err, ErrAborted) {
-			return err
-		}
+		renewals.Go(func() error {
+			if err := z.Renew(ctx); errors.Is(err, ErrAborted) {
+				return err
+			}
+			return nil
+		})
 	}
-	return nil
+	return renewals.Wait()
 }
 
 // Renew extends the lease to StagingLease from now.

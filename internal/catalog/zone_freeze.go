@@ -13,6 +13,8 @@ import (
 const (
 	// freezeRenewalInterval separates the lease renewals of an import that replaces a served zone.
 	freezeRenewalInterval = 500 * time.Millisecond
+	// maxConcurrentRenewals keeps that interval if a renewal takes up to this many intervals.
+	maxConcurrentRenewals = 6
 	// freezeTimeout is how long an update waits for such a renewal before it aborts the import.
 	freezeTimeout      = 2 * time.Second
 	freezePollInterval = 20 * time.Millisecond
@@ -62,7 +64,25 @@ func (z *StagedZone) FreezeOriginal(ctx context.Context, original kv.ZoneID) err
 	return err
 }
 
-type freezeOriginal struct{ ID, Original kv.ZoneID }
+// FreezeOriginalExtended is FreezeOriginal with Staging.IsExtended. The caller must follow it with Commit, Abort or UnfreezeOriginal.
+func (z *StagedZone) FreezeOriginalExtended(ctx context.Context, original kv.ZoneID) error {
+	if z.catalog.GetState().GetFormat() < kv.Format3 {
+		return kv.ErrUpgradeRequired
+	}
+	_, err := z.catalog.submitAndPublish(ctx, &freezeOriginal{ID: z.ID, Original: original, IsExtended: true})
+	return err
+}
+
+// UnfreezeOriginal lets the original take updates again. It needs kv.Format3.
+func (z *StagedZone) UnfreezeOriginal(ctx context.Context) error {
+	_, _, err := z.catalog.submit(ctx, &unfreezeOriginal{ID: z.ID})
+	return err
+}
+
+type freezeOriginal struct {
+	ID, Original kv.ZoneID
+	IsExtended   bool `cbor:",omitempty"`
+}
 
 func (c *freezeOriginal) apply(state *State) error {
 	index := state.findStaging(c.ID)
@@ -70,7 +90,7 @@ func (c *freezeOriginal) apply(state *State) error {
 		return fmt.Errorf("the lease of the rebuild expired, or the zone was replaced or deleted: %w", ErrAborted)
 	}
 	state.Stagings = slices.Clone(state.Stagings)
-	state.Stagings[index].AllowsUpdates, state.Stagings[index].IsEnding = false, true
+	state.Stagings[index].AllowsUpdates, state.Stagings[index].IsEnding, state.Stagings[index].IsExtended = false, true, c.IsExtended
 	return nil
 }
 
@@ -83,7 +103,7 @@ func (c *unfreezeOriginal) apply(state *State) error {
 		return errUnchanged
 	}
 	state.Stagings = slices.Clone(state.Stagings)
-	state.Stagings[index].AllowsUpdates, state.Stagings[index].IsEnding = true, false
+	state.Stagings[index].AllowsUpdates, state.Stagings[index].IsEnding, state.Stagings[index].IsExtended = true, false, false
 	return nil
 }
 
@@ -102,8 +122,8 @@ func (z *StagedZone) Freeze(ctx context.Context) error {
 
 // WaitForThaw returns nil once the cached State no longer has freeze. A short import ends meanwhile.
 // If the import renews its lease instead, the result is ErrZoneFrozen, unless it is in its last step.
-// If it does neither, it has probably crashed, and WaitForThaw aborts it. From kv.Format3 on, it also
-// ends the freeze of a last step after lastStepTimeout, and the rebuild repeats that step.
+// If it does neither, it has probably crashed, and WaitForThaw aborts it. From kv.Format3 on, it only
+// ends the freeze of a last step, and the rebuild repeats that step. It also does so after lastStepTimeout, unless the freeze is extended.
 func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error {
 	lastStepDeadline := o.options.Now().Add(lastStepTimeout)
 	for waited := time.Duration(0); waited < freezeTimeout; {
@@ -116,9 +136,8 @@ func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error
 		switch {
 		case index < 0 || state.Stagings[index].AllowsUpdates || state.FindPendingChange(freeze.Name) != nil:
 			return nil
-		case freeze.IsEnding && state.GetFormat() >= kv.Format3 && o.options.Now().After(lastStepDeadline):
-			_, _, err := o.submit(ctx, &unfreezeOriginal{ID: freeze.ID})
-			return err
+		case freeze.IsEnding && !state.Stagings[index].IsExtended && state.GetFormat() >= kv.Format3 && o.options.Now().After(lastStepDeadline):
+			return o.endFreeze(ctx, freeze)
 		case waited == 0:
 			freeze = &state.Stagings[index] // The caller's State may predate the last renewal.
 		case state.Stagings[index].Deadline == freeze.Deadline:
@@ -132,7 +151,16 @@ func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error
 		}
 		waited += o.measurePoll(startedAt, freezePollInterval)
 	}
-	_, _, err := o.submit(ctx, &abortStaging{ID: freeze.ID, IfDeadline: freeze.Deadline})
+	return o.endFreeze(ctx, freeze)
+}
+
+// endFreeze keeps the lease of a rebuild if the format allows it, so that a paused command can continue.
+func (o *zoneOperations) endFreeze(ctx context.Context, freeze *Staging) error {
+	var entry command = &abortStaging{ID: freeze.ID, IfDeadline: freeze.Deadline}
+	if freeze.IsEnding && o.GetState().GetFormat() >= kv.Format3 {
+		entry = &unfreezeOriginal{ID: freeze.ID}
+	}
+	_, _, err := o.submit(ctx, entry)
 	return err
 }
 

@@ -70,3 +70,23 @@ func TestDistantUpdateCompletesACrashedChangeInTime(t *testing.T) {
 	require.Nil(t, f.readState().FindPendingChange(name))
 	require.Less(t, f.now.Sub(start), updateTimeout-2*time.Second)
 }
+
+func TestUpdateEndsTheFreezeOfAPausedRebuildAndKeepsItsLease(t *testing.T) {
+	for _, isExtended := range []bool{false, true} {
+		f := newFixture(t)
+		author, name := f.startProcess(), f.parseName("example.")
+		require.NoError(t, f.createZone(author, "example.", false))
+		staged, err := author.StageCopy(t.Context(), name)
+		require.NoError(t, err)
+		freezeOriginal := staged.FreezeOriginal
+		if isExtended {
+			freezeOriginal = staged.FreezeOriginalExtended
+		}
+		require.NoError(t, freezeOriginal(t.Context(), f.readState().FindZone(name).ID))
+		start, waiter := f.now, f.startDistantProcess(func() time.Duration { return 0 })
+		require.NoError(t, waiter.WaitForThaw(t.Context(), f.readState().FindFreeze(name)))
+		require.Nil(t, f.readState().FindFreeze(name))
+		require.Less(t, f.now.Sub(start), updateTimeout-2*time.Second)
+		require.NoError(t, staged.Renew(t.Context()), "isExtended %t", isExtended)
+	}
+}

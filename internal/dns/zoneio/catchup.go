@@ -24,7 +24,8 @@ import (
 // Signing a large zone takes minutes, for which its updates must not stop. A rebuild therefore starts from
 // the content of one serial, and then applies the later deltas of the changelog to its new copy. Only the
 // last of them need the zone frozen. An update that has waited too long ends the freeze, and the rebuild then
-// catches up again. Nothing else uses the copy yet, so it is written without transactions.
+// catches up again. Where the latency of the cluster makes every freeze too long, the rebuild finally takes an
+// extended one, which updates do not end. Nothing else uses the copy yet, so it is written without transactions.
 
 const (
 	// changesPerStep bounds the reads, signatures and writes that are in progress at once.
@@ -36,6 +37,10 @@ const (
 	// The updates that have waited for a freeze finish within refreezeDelay. A rebuild fails after maxFreezeCount freezes.
 	refreezeDelay  = 3 * time.Second
 	maxFreezeCount = 16
+	// With a follower.freezeLatency of highFreezeLatency or more, the freezes after the first ordinaryFreezeCount are extended.
+	// The last step takes at least twice that latency, even with a single change.
+	ordinaryFreezeCount = 3
+	highFreezeLatency   = 500 * time.Millisecond
 )
 
 // errCannotFollow means that a rebuild has to start again from a later serial.
@@ -50,6 +55,9 @@ type follower struct {
 	unsealed changelog.Delta
 	// changedNames holds the stripes below split points that the follower has written, since content may lack them.
 	changedNames map[string]bool
+	// freezeLatency is the shortest time that it took to submit and publish a freeze, or 0 before the first.
+	// It depends on the round trips and the disks, but not on the number of changes.
+	freezeLatency time.Duration
 }
 
 // catchUpAndCommit applies the updates since j.startSerial to the loaded content, and serves the result.
@@ -61,8 +69,9 @@ func (j *importJob) catchUpAndCommit(ctx context.Context, content *zonefile.Zone
 			return err
 		}
 	}
-	for range maxFreezeCount {
-		err := c.catchUp(ctx)
+	for attempt := range maxFreezeCount {
+		isExtended := c.needsExtendedFreeze(attempt)
+		err := c.catchUp(ctx, isExtended)
 		if errors.Is(err, changelog.ErrNoHistory) {
 			return fmt.Errorf("%w: %w", errCannotFollow, err)
 		}
@@ -73,11 +82,23 @@ func (j *importJob) catchUpAndCommit(ctx context.Context, content *zonefile.Zone
 		if !isUnfrozen && !errors.Is(err, changelog.ErrNotSealed) {
 			return err
 		}
+		if isExtended {
+			if err := j.staged.UnfreezeOriginal(ctx); err != nil {
+				return hideOutcome("resume the updates", err)
+			}
+		}
 		if err := j.Store.Sleep(ctx, refreezeDelay); err != nil {
 			return err
 		}
 	}
 	return fmt.Errorf("%d attempts to apply the last updates took too long: repeat the command when the cluster has less load", maxFreezeCount)
+}
+
+// needsExtendedFreeze reports whether a further ordinary freeze is unlikely to suffice after failureCount failed ones. An extended freeze
+// can fail updates, so a lower latency gets proportionally more attempts. Below 100 ms the cause is load, and it gets all maxFreezeCount.
+func (c *follower) needsExtendedFreeze(failureCount int) bool {
+	return time.Duration(failureCount)*min(c.freezeLatency, highFreezeLatency) >= ordinaryFreezeCount*highFreezeLatency &&
+		c.Catalog.GetState().GetFormat() >= kv.Format3
 }
 
 // hasUpdates reports whether the served zone may have changed since c.serial.
@@ -90,8 +111,13 @@ func (c *follower) hasUpdates(ctx context.Context) bool {
 }
 
 // catchUp freezes the zone, and makes the copy equal to it for as long as that freeze lasts.
-func (c *follower) catchUp(ctx context.Context) error {
-	for round, duration := 0, shortRound; round < maxRounds && duration >= shortRound; round++ {
+func (c *follower) catchUp(ctx context.Context, isExtended bool) error {
+	// With a high latency, even a round with a single change takes longer than shortRound.
+	roundLimit := shortRound
+	if c.freezeLatency >= highFreezeLatency {
+		roundLimit = 2 * c.freezeLatency
+	}
+	for round, duration := 0, roundLimit; round < maxRounds && duration >= roundLimit; round++ {
 		start := time.Now()
 		if err := c.applyDeltas(ctx); err != nil {
 			return err
@@ -102,7 +128,7 @@ func (c *follower) catchUp(ctx context.Context) error {
 		duration = time.Since(start)
 	}
 	freezesSerial := c.Catalog.GetState().GetFormat() >= kv.Format3
-	if err := c.staged.FreezeOriginal(ctx, c.replaced.ID); err != nil {
+	if err := c.freezeOriginal(ctx, isExtended); err != nil {
 		return hideOutcome("pause the updates", err)
 	}
 	if !freezesSerial {
@@ -115,6 +141,19 @@ func (c *follower) catchUp(ctx context.Context) error {
 	go func() { copyResult <- c.copyUseCounts(ctx, nil) }()
 	err := c.applyLastDeltas(ctx, !freezesSerial && c.GetLog().MayRaiseSerial(ctx, c.replaced.ID))
 	return cmp.Or(<-copyResult, err)
+}
+
+// freezeOriginal freezes the served zone, and updates c.freezeLatency.
+func (c *follower) freezeOriginal(ctx context.Context, isExtended bool) error {
+	freeze, start := c.staged.FreezeOriginal, time.Now()
+	if isExtended {
+		freeze = c.staged.FreezeOriginalExtended
+	}
+	err := freeze(ctx, c.replaced.ID)
+	if latency := time.Since(start); c.freezeLatency == 0 || latency < c.freezeLatency {
+		c.freezeLatency = latency
+	}
+	return err
 }
 
 // applyLastDeltas makes the copy equal the frozen zone, with the next serial. skipsSerial leaves that one to the frozen zone.
