@@ -210,19 +210,21 @@ func (l *Link) HasType(recordType uint16) bool {
 // The chain record comes first, and then its RRSIG records.
 type ChainEntry struct{ Key, Body []byte }
 
-// SkipsDescendants reports whether the owner of the first of the sorted records is a zone cut or has a DNAME record, and an NSEC chain does
-// not continue below it. Knot DNS leaves NSEC records below a new zone cut, although its chain skips them.
-func (c *Chain) SkipsDescendants(records []Record, apex []byte) (isSkipping bool) {
+// SkipsDescendants reports whether the owner of the first of the sorted records is a zone cut or has a DNAME record, and has an NSEC record whose
+// next name is not below it. Knot DNS leaves NSEC records below a new zone cut, although its chain skips them. PowerDNS links to
+// nested zone cuts, also below an occluded DNAME record, whose owner has no NSEC record.
+func (c *Chain) SkipsDescendants(records []Record, apex []byte) bool {
+	isOccluding := false
 	for index := 0; !c.IsHashed && index < len(records) && bytes.Equal(records[index].Name, records[0].Name); index++ {
 		switch record := &records[index]; {
 		case record.Type == typeDNAME || record.Type == typeNS && len(record.Name) > len(apex):
-			isSkipping = true
-		case record.Type == dns.TypeNSEC && isSkipping:
+			isOccluding = true
+		case record.Type == dns.TypeNSEC && isOccluding:
 			link, isValid := c.ParseLink(record.Data)
 			return !isValid || len(link.Next) <= len(record.Name) || !IsSubdomain(dnswire.AppendLower(nil, link.Next), record.Name)
 		}
 	}
-	return isSkipping
+	return false
 }
 
 // AppendEntries appends the entries that the sorted records of one stripe contribute to the chain. It cannot know whether

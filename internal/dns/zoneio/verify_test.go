@@ -161,3 +161,19 @@ func TestOccludedNSECRecordsMayBeInOrOutsideTheChain(t *testing.T) {
 		}
 	}
 }
+
+// PowerDNS links to every nested zone cut, and gives the other names below a zone cut no NSEC record.
+func TestChainMayLinkToANestedZoneCut(t *testing.T) {
+	// 300 children make their parent a split point.
+	for _, childCount := range []int{0, 300} {
+		for _, record := range []string{"A 192.0.2.1", "DNAME example.net."} {
+			text := apexText + "@ RRSIG SOA 15 1 300 20990101000000 20200101000000 1 example. AAAA\n@ NSEC cut NS SOA\n" +
+				"cut NS ns.invalid.\ncut NSEC nested.parent.cut NS\nparent.cut " + record + "\n" +
+				"nested.parent.cut NS ns.invalid.\nnested.parent.cut NSEC example. NS\n"
+			for index := range childCount {
+				text += fmt.Sprintf("host%d.parent.cut A 192.0.2.1\n", index)
+			}
+			requireChainError(t, text, "")
+		}
+	}
+}
