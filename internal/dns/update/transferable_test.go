@@ -26,6 +26,8 @@ func TestClientCannotCreateWhatKnotRejects(t *testing.T) {
 		{"y.lab 60 DNAME example.net.", "*.y.lab 60 A 192.0.2.1"},
 		{"lab 60 DNAME example.net.", "x.lab 60 NSEC example.net. A"},
 		{"alias 60 CNAME example.net.", "alias " + key},
+		{"resolver 60 RESINFO qnamemin", "resolver 60 RESINFO exterr=15"},
+		{"@ 60 NSEC3PARAM 1 0 0 -", "@ 60 NSEC3PARAM 1 1 0 ab"},
 	} {
 		for _, records := range [][2]string{pair, {pair[1], pair[0]}} {
 			f := newFixture(t)
@@ -79,4 +81,10 @@ func TestClientCannotAddDataThatASecondaryRejects(t *testing.T) {
 			require.Equal(t, expected, result.RCode, "%s %q: %s", dns.Type(test.recordType), data, result.Reason)
 		}
 	}
+}
+
+func TestClientCannotAnnounceAnUnknownNSEC3Algorithm(t *testing.T) {
+	f := newFixture(t)
+	f.requireClientRCode(dns.RcodeRefused, "add @ 60 NSEC3PARAM 2 0 0 -")
+	f.requireClientRCode(dns.RcodeSuccess, "add @ 60 NSEC3PARAM 1 1 0 -", "add x 60 NSEC3PARAM 2 0 0 -", "add x 60 NSEC3PARAM 1 0 0 -")
 }

@@ -10,10 +10,13 @@ import (
 
 // The RFCs allow a KEY record beside a CNAME record, and names that a DNAME record hides. Knot DNS rejects every transfer of a zone that has
 // either, so an update with Update.KeepsTransferable must not create them. It may still change a stripe that already has them.
+// The same holds for several NSEC3PARAM records at the apex, and with BIND for several RESINFO records at one name.
 
 // checkTransferableData refuses valid data for which Knot DNS rejects a transfer.
-func (r *Record) checkTransferableData() error {
+func (r *Record) checkTransferableData(apex []byte) error {
 	switch {
+	case r.Type == dns.TypeNSEC3PARAM && len(r.Name) == len(apex) && len(r.Data) > 0 && r.Data[0] > dns.SHA1:
+		return errors.New("secondaries reject an NSEC3PARAM record at the apex whose hash algorithm is above 1")
 	case r.Type == dns.TypeNULL && len(r.Data) == 0:
 		return errors.New("secondaries reject a NULL record without data")
 	case r.Type == dns.TypeLOC && len(r.Data) > 0 && r.Data[0] != 0:
@@ -34,6 +37,11 @@ func (e *editor) isUntransferable(records []Record, parent []byte) bool {
 		case dns.TypeRRSIG, dns.TypeNSEC, dns.TypeNSEC3:
 			if !e.hasNoChain {
 				continue // The signer removes those of a deleted name later.
+			}
+		case dns.TypeRESINFO, dns.TypeNSEC3PARAM:
+			isSingleton := record.Type == dns.TypeRESINFO || e.isApex(record.Name)
+			if isSingleton && index > 0 && compareRRsets(&records[index-1], record) == 0 {
+				return true
 			}
 		case typeCNAME:
 			aliasName = record.Name

@@ -113,7 +113,7 @@ func (u *Update) Split(layout *Layout, now int64) ([]Operation, error) {
 			if err := change.ValidateInput(layout.Apex); err != nil {
 				return nil, newUpdateError(dns.RcodeFormatError, "%s: %w", FormatName(change.Name), err)
 			}
-			if err := change.checkTransferableData(); err != nil && u.KeepsTransferable {
+			if err := change.checkTransferableData(layout.Apex); err != nil && u.KeepsTransferable {
 				return nil, newUpdateError(dns.RcodeRefused, "%s: %w", FormatName(change.Name), err)
 			}
 		}

@@ -56,7 +56,8 @@ var reasons = [...]struct {
 	ReasonOversized:      {dns.RcodeServerFailure, "the stripe has to be split"},
 	ReasonNeedsCounters:  {dns.RcodeServerFailure, "the change needs the counters of a split point"},
 	ReasonUntransferable: {
-		dns.RcodeRefused, "secondaries reject a name below a DNAME record, and a KEY record beside a CNAME record: delete one of them first",
+		dns.RcodeRefused, "secondaries reject a name below a DNAME record, a KEY record beside a CNAME record, " +
+			"and a second RESINFO or apex NSEC3PARAM record: delete one of them first",
 	},
 }
 
