@@ -170,18 +170,23 @@ func VerifyChain(ctx context.Context, content *zonefile.Zone) error {
 		return err
 	}
 	return content.CheckChainNames(ctx, func(stripe *zone.Stripe) iter.Seq[zonefile.ChainName] {
-		return func(yield func(zonefile.ChainName) bool) {
-			if zone.IsBelowAny(stripe.Name, anchors.occluders) {
+		if zone.IsBelowAny(stripe.Name, anchors.occluders) {
+			return listChainNames(nil, content.Layout.Apex)
+		}
+		return listChainNames(stripe.Records, content.Layout.Apex)
+	})
+}
+
+// listChainNames yields the names among the sorted records of one stripe that the chain must not deny.
+func listChainNames(records []zone.Record, apex []byte) iter.Seq[zonefile.ChainName] {
+	return func(yield func(zonefile.ChainName) bool) {
+		for current := range listNodes(records, apex) {
+			// Resolvers do not use NSEC3PARAM (RFC 5155, section 4), so its denial is no reason to refuse a zone.
+			types := slices.DeleteFunc(current.listDataTypes(), func(recordType uint16) bool { return recordType == dns.TypeNSEC3PARAM })
+			isInsecure := current.isCut && !current.hasType(dns.TypeDS)
+			if len(types) > 0 && !yield(zonefile.ChainName{Name: current.name, Types: types, IsInsecureDelegation: isInsecure}) {
 				return
 			}
-			for current := range listNodes(stripe.Records, content.Layout.Apex) {
-				// Resolvers do not use NSEC3PARAM (RFC 5155, section 4), so its denial is no reason to refuse a zone.
-				types := slices.DeleteFunc(current.listDataTypes(), func(recordType uint16) bool { return recordType == dns.TypeNSEC3PARAM })
-				isInsecure := current.isCut && !current.hasType(dns.TypeDS)
-				if len(types) > 0 && !yield(zonefile.ChainName{Name: current.name, Types: types, IsInsecureDelegation: isInsecure}) {
-					return
-				}
-			}
 		}
-	})
+	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // ErrChainChanged means that a change signs a zone, removes its signatures or gives it other NSEC3
-// parameters, or that it changes which NSEC records of other stripes are in the chain. Its pages must then be built again by an import.
+// parameters, or that the changed records do not link up with the indexed ones. Its pages must then be built again by an import.
 var ErrChainChanged = errors.New("the change replaces the zone's NSEC3 or NSEC chain")
 
 // ValueChange is a change of the stripe or page that has Name. An absent value is empty.
@@ -83,11 +83,16 @@ func (e *PageEditor) FindPredecessor(key []byte) (ChainEntry, bool) {
 	} else if last >= 0 {
 		before[copy(before, key)-1]--
 	}
-	leaf := e.findPage(before, 0)
+	return e.FindEntry(before)
+}
+
+// FindEntry returns the entry that matches or covers key. It reports false if a page is unread.
+func (e *PageEditor) FindEntry(key []byte) (ChainEntry, bool) {
+	leaf := e.findPage(key, 0)
 	if leaf == nil || len(leaf.entries) == 0 {
 		return ChainEntry{}, false
 	}
-	return leaf.entries[leaf.findAtOrBefore(before)], true
+	return leaf.entries[leaf.findAtOrBefore(key)], true
 }
 
 // RequestRoots has the ValueSet read the roots from the key start to the key end, before the round in which visitLeaves would ask for them.
@@ -204,8 +209,9 @@ func (e *PageEditor) isLinked(leaf *page) bool {
 // IndexChanges returns the changes of pages that go with another signer's changes of stripes; none for an unsigned zone.
 // All must be written in one transaction, on the condition of their old values. The error may be ErrChainChanged.
 func IndexChanges(layout *Layout, stripes []ValueChange, read ReadFunc) ([]ValueChange, error) {
-	// A change of a split point can move the NSEC records of unchanged stripes out of the chain, or back into it (Chain.SkipsDescendants).
-	return NewValueSet(read).indexChanges(layout, stripes, layout.Chain != nil && !layout.Chain.IsHashed)
+	// The signer may have broken its chain. A change of a split point can also move the NSEC records of unchanged stripes
+	// out of the chain, or back into it (Chain.SkipsDescendants).
+	return NewValueSet(read).indexChanges(layout, stripes, true)
 }
 
 // IndexChanges is the function of that name for the cluster's own signer, which may have read some of the pages.

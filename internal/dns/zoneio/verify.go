@@ -87,12 +87,29 @@ func (j *importJob) acceptBogus(ctx context.Context, cause error) error {
 }
 
 // VerifyChanges returns dnssec.ErrBogus if changes of stripes, of which the first is the apex, would invalidate a served zone.
+// It returns zone.ErrDeltaMismatch if the chain may then deny a name or a type, which only a full transfer can decide.
 func (c *Cluster) VerifyChanges(ctx context.Context, layout *zone.Layout, changes []zone.ValueChange) error {
 	if layout.Chain == nil || !isApexValid(layout, changes[0].Old) {
 		return nil
 	}
-	var verifier *dnssec.Verifier
 	cuts := &cutFinder{Cluster: c, layout: layout, changes: changes, isCut: map[string]bool{}}
+	if err := c.verifyChangedSignatures(ctx, cuts); err != nil {
+		return err
+	}
+	readPages := func(names [][]byte) ([][]byte, error) {
+		state := c.Catalog.GetState()
+		served, err := cuts.findServed(state)
+		if err != nil {
+			return nil, err
+		}
+		return update.ReadValues(ctx, c.Store, state.MakeKeys(served.ID, names))
+	}
+	return dnssec.VerifyChainChanges(layout, changes, readPages, func(stripe []byte) (bool, error) { return cuts.isHidden(ctx, layout.Route(stripe)) })
+}
+
+func (c *Cluster) verifyChangedSignatures(ctx context.Context, cuts *cutFinder) error {
+	var verifier *dnssec.Verifier
+	layout, changes := cuts.layout, cuts.changes
 	removesKey, isChanged := false, map[string]bool{}
 	for _, change := range changes {
 		oldRecords, oldErr := zone.ListRecords(change.Old, layout.Apex)
