@@ -22,6 +22,10 @@ Knot then loaded the zone in 5 of 5 attempts in each case. Knot, BIND and NSD al
 **What remains.** The serial is unknown until the sequencer has sealed the acknowledged updates, which takes up to two rounds. At 250 ms with continuous updates, the first
 message came after 3.1 to 6.2 s, and after more than 5 s in 2 of 6 transfers.
 
+A rebuild lowers that distance. At 120 ms with about six updates a second, the first message came after 2.2 to 3.2 s in 10 transfers, and once after 5.4 s in 8 more on
+busy cores. During one `zone sign` and two `zone rebuild`, 7 of 54 transfers began after 5.2 to 7.4 s or failed. This was not traced, but the zone gets no serial
+during a freeze, and a transfer that waits for one fails when the copy replaces the zone. The next serial belongs to the copy, so no fix was attempted.
+
 **Rejected.** An earlier serial would lack acknowledged updates. The number of the next serial does not say which updates it will hold. An empty message would restart
 the client's timer, but RFC 5936, section 2.2, requires that the first message begin with the SOA record.
 

@@ -10,7 +10,8 @@
 cost. The test no longer repeats a failed update. It was run again, once, with syncs of 80 ms, and passed.
 
 **What remains.** With syncs of 200 ms, an update that has waited for the last step and the commit can still miss its deadline.
-`TestKnownBugW3RebuildFailsUpdatesOnVerySlowDisks` runs the same test with that delay.
+`TestKnownBugW3RebuildFailsUpdatesOnVerySlowDisks` runs the same test with that delay. Between distant sites the step always outlasts the 2 s, and the
+extended freeze of [N288](bug-N288-distant-signing-never-ends.md) fails the updates that arrive early in it.
 
 **Failed attempts at the remainder.** In traces of three failed runs, updates waited about 2 s for the freeze, the last write, the proposal and the commit. The test's four
 writers then queued for one key of the new copy, at 0.6 to 0.8 s for each transaction, and the last were shed with 1.5 s left.
