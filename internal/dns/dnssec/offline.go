@@ -90,11 +90,12 @@ func Verify(signature zone.Record, apex, key []byte, rrset []zone.Record) error 
 		if err != nil {
 			return err
 		}
+		rr.Header().Name = formatLibraryName(record.Name)
 		converted = append(converted, rr)
 	}
 	// The library's typed records do not preserve all data, such as a backslash in a CAA value.
 	for _, record := range rrset {
-		header := dns.RR_Header{Name: zone.FormatName(record.Name), Rrtype: record.Type, Class: dns.ClassINET, Ttl: record.TTL}
+		header := dns.RR_Header{Name: formatLibraryName(record.Name), Rrtype: record.Type, Class: dns.ClassINET, Ttl: record.TTL}
 		converted = append(converted, &dns.RFC3597{Hdr: header, Rdata: hex.EncodeToString(record.GetCanonicalData())})
 	}
 	rrsig, isSignature := converted[0].(*dns.RRSIG)
@@ -103,6 +104,12 @@ func Verify(signature zone.Record, apex, key []byte, rrset []zone.Record) error 
 		return dns.ErrSig
 	}
 	return rrsig.Verify(publicKey, converted[2:])
+}
+
+// formatLibraryName escapes name as the library does in the signer's name, with which it compares the owners as text.
+func formatLibraryName(name []byte) string {
+	text, _, _ := dns.UnpackDomainName(name, 0) // The empty text of an invalid name fails the verification.
+	return text
 }
 
 // LoadOfflineSignatures returns a copy of the state with the valid, unexpired signatures that its offline

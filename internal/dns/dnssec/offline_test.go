@@ -13,11 +13,37 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
-// The signed data is assembled as RFC 4034, section 3.1.8.1 defines it.
-func TestVerifyAcceptsSignaturesOverAnyRecordData(t *testing.T) {
-	const apex, ttl = "\x07example\x00", 300
+// makeSignature assembles the signed data as RFC 4034, section 3.1.8.1 defines it. owner is apex or its wildcard.
+func makeSignature(apex, owner string, recordType uint16, canonicalData string) (signature zone.Record, key []byte) {
+	const ttl = 300
 	privateKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	key := append([]byte{1, 0, 3, dns.ED25519}, privateKey[ed25519.SeedSize:]...)
+	key = append([]byte{1, 0, 3, dns.ED25519}, privateKey[ed25519.SeedSize:]...)
+	header := append(binary.BigEndian.AppendUint16(nil, recordType), dns.ED25519, byte(dns.CountLabel(zone.FormatName([]byte(apex)))))
+	header = append(binary.BigEndian.AppendUint32(header, ttl), make([]byte, 8)...)
+	header = append(binary.BigEndian.AppendUint16(header, dnssec.GetKeyTag(key)), apex...)
+	signed := binary.BigEndian.AppendUint16(append(slices.Clone(header), owner...), recordType)
+	signed = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(signed, dns.ClassINET), ttl)
+	signed = append(binary.BigEndian.AppendUint16(signed, uint16(len(canonicalData))), canonicalData...)
+	return zone.Record{Name: []byte(owner), Type: dns.TypeRRSIG, TTL: ttl, Data: append(header, ed25519.Sign(privateKey, signed)...)}, key
+}
+
+// verifyWildcard verifies a valid signature at the wildcard of apex.
+func verifyWildcard(apex string) error {
+	const data = "\x01a"
+	signature, key := makeSignature(apex, "\x01*"+apex, dns.TypeTXT, data)
+	return dnssec.Verify(signature, []byte(apex), key, []zone.Record{{Name: signature.Name, Type: dns.TypeTXT, TTL: signature.TTL, Data: []byte(data)}})
+}
+
+func TestVerifyAcceptsAnyByteInTheApex(t *testing.T) {
+	for value := range 256 {
+		if value < 'A' || value > 'Z' {
+			require.NoError(t, verifyWildcard(string([]byte{2, 'a', byte(value), 0})), "byte %d", value)
+		}
+	}
+}
+
+func TestVerifyAcceptsSignaturesOverAnyRecordData(t *testing.T) {
+	const apex = "\x07example\x00"
 	for name, test := range map[string]struct {
 		recordType          uint16
 		data, canonicalData string
@@ -29,14 +55,8 @@ func TestVerifyAcceptsSignaturesOverAnyRecordData(t *testing.T) {
 		"NXT with upper-case name": {dns.TypeNXT, "\x01A\x00\x40", "\x01a\x00\x40"},
 		"MX with upper-case name":  {dns.TypeMX, "\x00\x01\x01A\x00", "\x00\x01\x01a\x00"},
 	} {
-		header := append(binary.BigEndian.AppendUint16(nil, test.recordType), dns.ED25519, 1)
-		header = append(binary.BigEndian.AppendUint32(header, ttl), make([]byte, 8)...)
-		header = append(binary.BigEndian.AppendUint16(header, dnssec.GetKeyTag(key)), apex...)
-		signed := binary.BigEndian.AppendUint16(append(slices.Clone(header), apex...), test.recordType)
-		signed = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(signed, dns.ClassINET), ttl)
-		signed = append(binary.BigEndian.AppendUint16(signed, uint16(len(test.canonicalData))), test.canonicalData...)
-		signature := zone.Record{Name: []byte(apex), Type: dns.TypeRRSIG, TTL: ttl, Data: append(header, ed25519.Sign(privateKey, signed)...)}
-		rrset := []zone.Record{{Name: []byte(apex), Type: test.recordType, TTL: ttl, Data: []byte(test.data)}}
+		signature, key := makeSignature(apex, apex, test.recordType, test.canonicalData)
+		rrset := []zone.Record{{Name: []byte(apex), Type: test.recordType, TTL: signature.TTL, Data: []byte(test.data)}}
 		if err := dnssec.Verify(signature, []byte(apex), key, rrset); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
