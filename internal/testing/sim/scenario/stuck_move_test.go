@@ -164,8 +164,8 @@ func TestInterruptedRebuildOverASlowLinkRepeatsFewPages(t *testing.T) {
 	})
 }
 
-// rebuildOverASlowLink calls interrupt after E has started with an empty disk.
-func rebuildOverASlowLink(t *testing.T, shardCount, valueSize, bytesPerSecond int, interrupt func(*cluster)) {
+// startRebuildOverASlowLink stores one value in each shard, and starts E with an empty disk.
+func startRebuildOverASlowLink(t *testing.T, shardCount, valueSize, bytesPerSecond int) *cluster {
 	c := newClusterWithGroups(t, 1, slices.Repeat([]kv.Group{firstGroup}, shardCount-1))
 	for id := range kv.ShardID(shardCount) {
 		write := kv.Write{Kind: kv.WriteCompareAndSwap, Key: kv.MakeShardKey(kv.ProbeZone, id+1, shardCount, 0), Data: make([]byte, valueSize)}
@@ -175,6 +175,12 @@ func rebuildOverASlowLink(t *testing.T, shardCount, valueSize, bytesPerSecond in
 	c.emptyDisks(c.E)
 	c.Network.LimitBandwidth(c.E.GetNode(), bytesPerSecond)
 	c.E.Start()
+	return c
+}
+
+// rebuildOverASlowLink calls interrupt after E has started with an empty disk.
+func rebuildOverASlowLink(t *testing.T, shardCount, valueSize, bytesPerSecond int, interrupt func(*cluster)) {
+	c := startRebuildOverASlowLink(t, shardCount, valueSize, bytesPerSecond)
 	interrupt(c)
 	requiredSize := shardCount * valueSize
 	isRebuilt := c.RunUntil(2*time.Duration(requiredSize/bytesPerSecond)*time.Second, func() bool {
