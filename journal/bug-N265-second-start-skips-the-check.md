@@ -11,6 +11,7 @@ disk marker was missing, and took any failure to read the metadata group for its
 **Fix.** The replacement no longer has that catalog. It gets an ordinary cached copy, which does not list it, and its planned entry in `state_dir/deferred-entry`. It runs without shards.
 `shard recover --gone` asks the unknown servers of `cluster.json` for their entries, and adds them to its own copy. Only with `--accept-data-loss`, and after it has assessed the
 metadata group as lost, does it give that copy to the servers. The five new members must have stored it before the group restarts.
+A repeated run skipped that step until the fix of [N301](bug-N301-partial-registration.md).
 
 If the group returns instead, the replacement exits as soon as it can read the log, but no data depends on that. Its ID is not assigned again. If another copy of `cluster.json`
 does assign it, the replacement exits when it sees the other address.

@@ -14,7 +14,7 @@ needed a new cluster and a restore. `node replace --accept-data-loss` now create
 catalog, under a higher version, and restarts the log from that. At first the new server carried that catalog itself, which [lost commands](bug-N265-second-start-skips-the-check.md).
 
 The flag is needed for the same reason as `--gone`. With a quorum of the metadata group it has no effect, and it refuses a server that runs.
-A command that no server had cached is lost on this path, even if a remaining disk has it in its log.
+At first this path also [ignored the logs on the remaining disks](bug-N295-replacement-ignores-remaining-logs.md).
 
 **Cost.** None in normal operation.
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -60,7 +61,9 @@ func (f *additionFlags) run(ctx context.Context, session *admin.Session) error {
 	}
 	addNode := session.AddNode
 	if f.acceptsDataLoss {
-		addNode = session.ReplaceGoneServer
+		addNode = func(ctx context.Context, addition provision.Addition) (kv.ServerID, string, error) {
+			return session.ReplaceGoneServer(ctx, addition, os.Stderr)
+		}
 	}
 	id, directory, err := addNode(ctx, f.Addition)
 	if err != nil {

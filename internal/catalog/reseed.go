@@ -50,7 +50,7 @@ func (c *Catalog) replaceLog(ctx context.Context) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the metadata group: %w", err)
 	}
-	if _, _, err := c.readLog(ctx); err != nil && !errors.Is(err, ErrLogLost) && !errors.Is(err, ErrCorrupt) {
+	if err := c.readRemainingLog(ctx); err != nil {
 		return nil, err
 	}
 	previous, err := decodeHead(results[0].Value)
@@ -79,6 +79,36 @@ func (c *Catalog) replaceLog(ctx context.Context) (*State, error) {
 	return &state, nil
 }
 
+// readRemainingLog is readLog for a log that may be incomplete, in which case the cached State stays.
+func (l *commandLog) readRemainingLog(ctx context.Context) error {
+	if _, _, err := l.readLog(ctx); !errors.Is(err, ErrLogLost) && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	return nil
+}
+
+// ReadFunc is the type of kv.Store.Read.
+type ReadFunc func(context.Context, ...kv.Key) ([]kv.ReadResult, error)
+
+// redirectedStore is a kv.Store whose reads go to another source.
+type redirectedStore struct {
+	kv.Store
+	read ReadFunc
+}
+
+func (s redirectedStore) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, error) {
+	return s.read(ctx, keys...)
+}
+
+// ReplayFrozenLog returns state with the later commands of the log that read returns, as Reseed would apply them. It installs nothing.
+func (c *Catalog) ReplayFrozenLog(ctx context.Context, state *State, read ReadFunc) (*State, error) {
+	log := newCommandLog(redirectedStore{Store: c.store, read: read}, NewCache(state), Options{})
+	if err := log.readRemainingLog(ctx); err != nil {
+		return nil, err
+	}
+	return log.GetState(), nil
+}
+
 // NeedsReseed reports whether the metadata group is known to have been recovered without a Reseed.
 func (c *Catalog) NeedsReseed(ctx context.Context) bool {
 	if _, err := c.Refresh(ctx); err != nil {
@@ -104,11 +134,16 @@ func (s *State) IsReseededSince(version kv.CatalogVersion) bool {
 	return s.Version >= version+reseedGap
 }
 
-// AddServerWithoutLog returns a State with a further server, for a cluster whose metadata group cannot be recovered without that
-// server. Its version exceeds those of the lost log, so a process that installs it gets ErrLogLost until Reseed.
+// AddServerWithoutLog returns a State with further servers, for a cluster whose metadata group cannot be recovered without
+// them. Its version exceeds those of the lost log, so a process that installs it gets ErrLogLost until Reseed.
 // It also discards the later commands of a log that is not lost, so only the recovery of that group may pass the result on.
-func (s *State) AddServerWithoutLog(server Server) (*State, error) {
+func (s *State) AddServerWithoutLog(servers ...Server) (*State, error) {
 	state := *s
 	state.Version, state.recentCommands = s.Version+detachedGap, nil
-	return &state, (&addServer{Server: server}).apply(&state)
+	for _, server := range servers {
+		if err := (&addServer{Server: server}).apply(&state); err != nil {
+			return nil, fmt.Errorf("add server %d, the replacement of server %d: %w", server.ID, server.Replaces, err)
+		}
+	}
+	return &state, nil
 }

@@ -31,9 +31,11 @@ func (c *zoneCluster) waitUntilDataShardsAreReduced() {
 	}
 }
 
+// killAllAfterUncachedCommands calls runCommands, and kills every process before any server has stored the resulting catalog.
 // A directory in place of each cached catalog stands for the delay before that file is written.
-func TestRecoveryKeepsACommandThatNoServerHasCached(t *testing.T) {
-	c := startCluster(t, 5)
+func (c *zoneCluster) killAllAfterUncachedCommands(runCommands func()) {
+	t := c.t
+	t.Helper()
 	var cachePaths []string
 	for _, node := range c.Nodes {
 		settings := node.LoadConfig()
@@ -45,15 +47,22 @@ func TestRecoveryKeepsACommandThatNoServerHasCached(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(path, "file"), nil, 0o600))
 		cachePaths = append(cachePaths, path)
 	}
-	c.Run("key", "create", "fresh.")
+	runCommands()
 	// The catalog's records would be reduced before those of the first updates, and the later ones make that durable.
 	for generation := range 2 {
 		c.changeNames(1+generation, 5)
 		c.waitUntilDataShardsAreReduced()
 	}
 	harness.KillAll(c.Processes()...)
+	for _, path := range cachePaths {
+		require.NoError(t, os.RemoveAll(path))
+	}
+}
+
+func TestRecoveryKeepsACommandThatNoServerHasCached(t *testing.T) {
+	c := startCluster(t, 5)
+	c.killAllAfterUncachedCommands(func() { c.Run("key", "create", "fresh.") })
 	for index, node := range c.Nodes {
-		require.NoError(t, os.RemoveAll(cachePaths[index]))
 		if index < kv.Quorum {
 			node.EmptyDataDir()
 		}

@@ -1,10 +1,14 @@
 package storage_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,10 +16,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/clustersession"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvclient"
+	"github.com/stripedns/stripedns/internal/kv/storagerpc"
+	"github.com/stripedns/stripedns/internal/ops/admin"
 	"github.com/stripedns/stripedns/test/harness"
 )
+
+const quorumAgainMessage = "the metadata group has a quorum again"
 
 // An ordinary replacement needs the metadata group, whose recovery needs a running server in each failure domain.
 func TestRecoveryWithoutASpareServer(t *testing.T) {
@@ -60,6 +70,122 @@ func TestRecoveryWithoutASpareServer(t *testing.T) {
 	c.expectAllNames()
 }
 
+// restartLastTwoServers returns once servers 4 and 5 answer.
+func (c *zoneCluster) restartLastTwoServers() {
+	c.t.Helper()
+	for _, node := range c.Nodes[kv.Quorum:kv.GroupSize] {
+		node.Restart()
+		c.waitUntilListening(node)
+	}
+}
+
+// startDeferredReplacements starts a server from `node replace --accept-data-loss` for each of ids.
+func (c *zoneCluster) startDeferredReplacements(ids ...string) {
+	c.t.Helper()
+	for _, id := range ids {
+		c.startAndWaitUntilListening(c.provisionServer("node", "replace", "--accept-data-loss", id))
+	}
+}
+
+func TestRecoveryWithReplacementsKeepsACommandThatNoServerHasCached(t *testing.T) {
+	c := startCluster(t, 5)
+	c.killAllAfterUncachedCommands(func() { c.Run("key", "create", "fresh.") })
+	c.restartLastTwoServers()
+	c.startDeferredReplacements("1", "2", "3")
+	c.Run("shard", "recover", "--accept-data-loss", "--gone", "1,2,3")
+	require.Contains(t, c.Run("key", "list"), "fresh.")
+}
+
+// Only the log knows server 6, and the cluster file has lost it, so the first replacement gets the same ID.
+func TestRecoveryContinuesAfterAReplacementConflictsWithTheLog(t *testing.T) {
+	c := startCluster(t, 5)
+	clusterFile, err := os.ReadFile(c.Path())
+	require.NoError(t, err)
+	c.killAllAfterUncachedCommands(func() { c.provisionServer("node", "add", "--failure-domain", c.Nodes[4].FailureDomain) })
+	require.NoError(t, os.WriteFile(c.Path(), clusterFile, 0o600))
+	c.restartLastTwoServers()
+	c.startDeferredReplacements("1", "2", "3")
+	result := c.Execute("shard", "recover", "--accept-data-loss", "--gone", "1,2,3")
+	require.Contains(t, result.Stderr, "no server had cached: add server 6, the replacement of server 1")
+	requireExitMessage(t, c.Node(6), "its ID now belongs to the server at")
+	c.startDeferredReplacements("1")
+	require.Contains(t, c.Run("shard", "recover", "--accept-data-loss", "--gone", "1,2,3"), "catalog: restored")
+}
+
+// planRecoveryWithoutFirstServers plans a recovery with --gone 1,2,3 in a new session.
+func (c *zoneCluster) planRecoveryWithoutFirstServers() (*admin.Session, admin.RecoveryPlan) {
+	c.t.Helper()
+	session := connect(c.t, c.Cluster)
+	plan, err := session.PlanRecovery(c.t.Context(), nil, []kv.ServerID{1, 2, 3}, io.Discard)
+	require.NoError(c.t, err)
+	return session, plan
+}
+
+// interruptAfterMetadataGroupRestart cancels the recovery at its first output, which precedes the restart of the catalog log.
+func (c *zoneCluster) interruptAfterMetadataGroupRestart() *admin.Session {
+	c.t.Helper()
+	session, plan := c.planRecoveryWithoutFirstServers()
+	ctx, cancel := context.WithCancel(c.t.Context())
+	require.ErrorIs(c.t, session.Recover(ctx, plan, cancelingWriter{cancel}), context.Canceled)
+	return session
+}
+
+func freezeCatalogReplicas(t *testing.T, session *admin.Session, ids ...kv.ServerID) {
+	t.Helper()
+	for _, id := range ids {
+		_, err := kvclient.Call(t.Context(), session.Routes, id, storagerpc.Freeze, kv.CatalogShard)
+		require.NoError(t, err)
+	}
+}
+
+// The first run has registered the replacements only with server 4.
+func TestRepeatedRecoveryCompletesTheRegistration(t *testing.T) {
+	c := startCluster(t, 0)
+	harness.KillAll(c.Nodes[:kv.Quorum]...)
+	c.startDeferredReplacements("1", "2", "3")
+	session, _ := c.planRecoveryWithoutFirstServers()
+	freezeCatalogReplicas(t, session, 4, 5, 6, 7, 8)
+	_, err := kvclient.Call(t.Context(), session.Routes, 4, clustersession.InstallState, session.Catalog.GetState().Encode())
+	require.NoError(t, err)
+	c.interruptAfterMetadataGroupRestart()
+	for _, node := range c.Nodes[kv.Quorum:] {
+		require.NotNil(t, readCachedCatalog(t, node).FindServer(8), "server %d", node.ID)
+	}
+	require.Contains(t, c.Run("shard", "recover", "--accept-data-loss", "--gone", "1,2,3"), "catalog: restored")
+}
+
+// The metadata group serves on servers 4 to 6, but its log has not restarted. Server 7 is frozen, and server 8 is lost.
+func TestReplacementIsReplacedAfterAnInterruptedRecovery(t *testing.T) {
+	c := startCluster(t, 0)
+	harness.KillAll(c.Nodes[:kv.Quorum]...)
+	c.startDeferredReplacements("1", "2", "3")
+	freezeCatalogReplicas(t, c.interruptAfterMetadataGroupRestart(), 7, 8)
+	c.Node(8).Kill()
+	harness.WaitUntil(t, "a quorum of the metadata group", func() error {
+		status, err := c.TryReadStatus()
+		if err == nil && status.MetadataServingCount < kv.Quorum {
+			err = errors.New(status.Summarize())
+		}
+		return err
+	})
+	c.startAndWaitUntilListening(c.provisionServer("node", "replace", "--accept-data-loss", "8"))
+	c.Run("shard", "recover", "--accept-data-loss", "--gone", "1,2,3,8")
+	c.Run("shard", "accept-loss", "--all")
+	for _, id := range []string{"1", "2", "3", "8"} {
+		c.Run("node", "remove", id)
+	}
+	c.WaitUntilHealthy()
+}
+
+// requireExitMessage waits until process has exited with code 1, and checks that its log has message.
+func requireExitMessage(t *testing.T, process *harness.Process, message string) {
+	t.Helper()
+	require.Equal(t, 1, process.WaitForExitCode())
+	output, err := os.ReadFile(process.Log)
+	require.NoError(t, err)
+	require.Contains(t, string(output), message)
+}
+
 func readCachedCatalog(t *testing.T, node *harness.Process) *catalog.State {
 	t.Helper()
 	settings := node.LoadConfig()
@@ -71,11 +197,24 @@ func readCachedCatalog(t *testing.T, node *harness.Process) *catalog.State {
 	return state
 }
 
-// replaceWithoutMetadataGroup kills servers 1 to 3, and returns the configuration path of a replacement of server 1.
+// startClusterWithNonMembers starts 10 servers, and moves the members of the metadata group to the start of Nodes.
+func startClusterWithNonMembers(t *testing.T) *zoneCluster {
+	t.Helper()
+	c := startClusterWith(t, 10, harness.Options{NodeCount: 2 * kv.GroupSize})
+	status, err := c.TryReadStatus()
+	require.NoError(t, err)
+	for slot, id := range status.MetadataGroup {
+		index := slices.Index(c.Nodes, c.Node(id))
+		c.Nodes[slot], c.Nodes[index] = c.Nodes[index], c.Nodes[slot]
+	}
+	return c
+}
+
+// replaceWithoutMetadataGroup kills the first three of Nodes, and returns the configuration path of a replacement of the first.
 func (c *zoneCluster) replaceWithoutMetadataGroup() string {
 	c.t.Helper()
 	harness.KillAll(c.Nodes[:kv.Quorum]...)
-	return c.provisionServer("node", "replace", "--accept-data-loss", "1")
+	return c.provisionServer("node", "replace", "--accept-data-loss", fmt.Sprint(c.Nodes[0].ID))
 }
 
 // provisionServer returns the configuration path of the server that the command creates.
@@ -95,11 +234,16 @@ func (c *zoneCluster) provisionServer(arguments ...string) string {
 func (c *zoneCluster) startAndWaitUntilListening(configPath string) *harness.Process {
 	c.t.Helper()
 	process := c.StartProcess(configPath)
+	c.waitUntilListening(process)
+	return process
+}
+
+func (c *zoneCluster) waitUntilListening(process *harness.Process) {
+	c.t.Helper()
 	harness.WaitUntil(c.t, "a DNS response", func() error {
 		_, err := process.TryQuery(origin, dns.TypeSOA)
 		return err
 	})
-	return process
 }
 
 // restartAndImport restarts nodes, which gives every shard a quorum of 4 servers, and imports a zone.
@@ -118,11 +262,12 @@ func (c *zoneCluster) restartAndImport(nodes []*harness.Process, apex string) {
 	c.ImportZone("$ORIGIN " + apex + "\n@ 60 SOA ns hostmaster 1 60 60 60 60\n@ 60 NS ns\nns 60 A 192.0.2.1\n")
 }
 
-// expectLogIntact checks that the log accepts a command, and that servers 2 to 5 serve the zone later.test.
+// expectLogIntact checks that the log accepts a command, and that every server but the first and the last of Nodes, which is the
+// replacement, serves the zone later.test.
 func (c *zoneCluster) expectLogIntact() {
 	c.t.Helper()
 	c.restartAndImport(nil, "last.test.")
-	for _, node := range c.Nodes[1:kv.GroupSize] {
+	for _, node := range c.Nodes[1 : len(c.Nodes)-1] {
 		node.WaitUntilAnswer("ns.later.test.", dns.TypeA, "192.0.2.1")
 		node.WaitUntilAnswer("ns.last.test.", dns.TypeA, "192.0.2.1")
 	}
@@ -134,7 +279,7 @@ func TestReplacementWithoutALogDiscardsNoLaterCommand(t *testing.T) {
 	configPath := c.replaceWithoutMetadataGroup()
 	c.restartAndImport(c.Nodes[1:kv.Quorum], "later.test.")
 	result := harness.Execute(t, "", "server", "--config", configPath)
-	require.Contains(t, result.Stderr, "the metadata group has a quorum again")
+	require.Contains(t, result.Stderr, quorumAgainMessage)
 
 	c.StartNewServer("node", "replace", "1")
 	c.Run("node", "remove", "1")
@@ -151,14 +296,14 @@ func TestIsolatedReplacementDiscardsNoLaterCommand(t *testing.T) {
 		"running":   {(*harness.Process).Pause, (*harness.Process).Resume},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 10)
+			c := startClusterWithNonMembers(t)
 			configPath := c.replaceWithoutMetadataGroup()
 			harness.KillAll(c.Nodes[kv.Quorum:]...)
 			replacement := c.startAndWaitUntilListening(configPath)
 			test.suspend(replacement)
-			c.restartAndImport(c.Nodes[1:kv.GroupSize], "later.test.")
+			c.restartAndImport(c.Nodes[1:len(c.Nodes)-1], "later.test.")
 			test.resume(replacement)
-			require.Equal(t, 1, replacement.WaitForExitCode())
+			requireExitMessage(t, replacement, quorumAgainMessage)
 			c.expectLogIntact()
 		})
 	}
@@ -166,10 +311,11 @@ func TestIsolatedReplacementDiscardsNoLaterCommand(t *testing.T) {
 
 // The other servers have been in contact with the replacement when the metadata group returns.
 func TestConnectedReplacementLeavesTheLogWritable(t *testing.T) {
-	c := startCluster(t, 10)
+	c := startClusterWithNonMembers(t)
 	replacement := c.startAndWaitUntilListening(c.replaceWithoutMetadataGroup())
+	waitForMetric(t, replacement, "stripedns_peer_connections", isPositive)
 	c.restartAndImport(c.Nodes[1:kv.Quorum], "later.test.")
-	require.Equal(t, 1, replacement.WaitForExitCode())
+	requireExitMessage(t, replacement, quorumAgainMessage)
 	c.expectLogIntact()
 }
 
@@ -186,7 +332,7 @@ func TestReplacementWithAnOldDatagramSecretDiscardsNoLaterCommand(t *testing.T) 
 		}
 		return nil
 	})
-	require.Equal(t, 1, c.StartProcess(configPath).WaitForExitCode())
+	requireExitMessage(t, c.StartProcess(configPath), quorumAgainMessage)
 	c.expectLogIntact()
 }
 

@@ -80,8 +80,9 @@ type Group struct {
 	CatalogVersion kv.CatalogVersion
 	// Marker, unless nil, is stored in the restarted shard beside the recovered records.
 	Marker *kv.Item
-	// AfterFreeze, unless nil, runs once the targets can no longer continue the former log.
-	AfterFreeze func(context.Context) error
+	// AfterFreeze, unless nil, runs once the targets can no longer continue the former log. Its reader returns the values
+	// that the shard is about to restart with.
+	AfterFreeze func(context.Context, FrozenReader) error
 	// GetTarget finds a server that is leaving the shard, and is not among Targets.
 	GetTarget func(kv.ServerID) (transport.Target, bool)
 }
@@ -286,9 +287,6 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 	id := shard.RecoveryID(rand.Uint64() | 1)
 	g.fenceOtherSubstitutes(ctx, id)
 	states, err := g.freezeReplicas(ctx, id, &assessment)
-	if err == nil && g.AfterFreeze != nil {
-		err = g.AfterFreeze(ctx)
-	}
 	if err != nil {
 		return report, err
 	}
@@ -304,6 +302,11 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 		restart.Membership.Voters[slot] = shard.Member{ID: shard.RaftID(rand.Uint64()>>2 | 1<<62), Server: g.Targets[slot].ID}
 	}
 	report.Applied, report.Group = states[newest].Applied, restart.Membership.GetGroup()
+	if g.AfterFreeze != nil {
+		if err := g.AfterFreeze(ctx, FrozenReader{group: g, newestSlot: newest, applied: report.Applied}); err != nil {
+			return report, err
+		}
+	}
 	for first, last := (kv.Key{}), (kv.Key{}); last != kv.MaxKey; first = last.Next() {
 		if last, err = g.recoverPage(ctx, id, first, newest, &report); err != nil {
 			return report, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"slices"
 	"time"
@@ -30,25 +31,33 @@ const (
 )
 
 // ReplaceGoneServer is AddNode for a replacement that the recovery of the metadata group needs. If that group has no quorum,
-// it changes no catalog: Recover registers the new server.
-func (s *Session) ReplaceGoneServer(ctx context.Context, addition provision.Addition) (id kv.ServerID, directory string, err error) {
+// it changes no catalog: Recover registers the new server. If an interrupted recovery has restarted that group but not its log,
+// it restarts the log and reports that to output, because a repeated recovery can need the new server first.
+func (s *Session) ReplaceGoneServer(ctx context.Context, addition provision.Addition, output io.Writer) (id kv.ServerID, directory string, err error) {
 	status := s.GetStatus(ctx)
 	if slices.ContainsFunc(status.Servers, func(server clusterstatus.ServerStatus) bool {
 		return server.ID == addition.Replaces && server.State != clusterstatus.ServerUnreachable
 	}) {
 		return 0, "", fmt.Errorf("server %d is running, so it is not gone", addition.Replaces)
 	}
-	if addition.IsDeferred = status.MetadataServingCount < kv.Quorum; addition.IsDeferred {
+	addition.IsDeferred = status.MetadataServingCount < kv.Quorum
+	needsReseed := !addition.IsDeferred && s.Catalog.NeedsReseed(ctx)
+	if addition.IsDeferred || needsReseed {
 		if err := s.FetchNewestCatalog(ctx); err != nil {
+			return 0, "", err
+		}
+	}
+	if needsReseed {
+		if err := s.restoreCatalog(ctx, output); err != nil {
 			return 0, "", err
 		}
 	}
 	return s.AddNode(ctx, addition)
 }
 
-// addDeferredServers adds the running servers that ReplaceGoneServer has left unregistered to the catalog of this session
-// alone, and returns their IDs. It adds none unless one of them replaces a server in gone.
-func (s *Session) addDeferredServers(ctx context.Context, gone []kv.ServerID) (ids []kv.ServerID, err error) {
+// addDeferredServers adds the running servers that ReplaceGoneServer has left unregistered to cached, installs the result in this
+// session alone, and returns their entries. It adds none unless one of them replaces a server in gone.
+func (s *Session) addDeferredServers(ctx context.Context, cached *catalog.State, gone []kv.ServerID) ([]catalog.Server, error) {
 	if len(gone) == 0 {
 		return nil, nil
 	}
@@ -56,15 +65,19 @@ func (s *Session) addDeferredServers(ctx context.Context, gone []kv.ServerID) (i
 	if !slices.ContainsFunc(entries, func(entry catalog.Server) bool { return slices.Contains(gone, entry.Replaces) }) {
 		return nil, nil
 	}
-	state := s.Catalog.GetState()
-	for _, entry := range entries {
-		if state, err = state.AddServerWithoutLog(entry); err != nil {
-			return nil, fmt.Errorf("add server %d, the replacement of server %d: %w", entry.ID, entry.Replaces, err)
-		}
-		ids = append(ids, entry.ID)
+	state, err := cached.AddServerWithoutLog(entries...)
+	if err != nil {
+		return nil, err
 	}
 	s.Catalog.GetCache().Install(state)
-	return ids, nil
+	return entries, nil
+}
+
+func listServerIDs(servers []catalog.Server) (ids []kv.ServerID) {
+	for _, server := range servers {
+		ids = append(ids, server.ID)
+	}
+	return ids
 }
 
 // fetchDeferredEntries asks the servers of the cluster file that the catalog does not know, and sorts the results by ID.
@@ -85,6 +98,28 @@ func (s *Session) fetchDeferredEntries(ctx context.Context) (entries []catalog.S
 	return entries
 }
 
+// prepareRegistration sets metadataGroup.AfterFreeze if the recovery uses servers that ReplaceGoneServer has left unregistered.
+func (s *Session) prepareRegistration(ctx context.Context, plan *RecoveryPlan, metadataGroup *recovery.Group) error {
+	if len(plan.deferredServers) > 0 {
+		metadataGroup.AfterFreeze = func(ctx context.Context, reader recovery.FrozenReader) error {
+			return s.registerDeferredServers(ctx, plan, metadataGroup, reader)
+		}
+		return s.checkMemberBuilds(ctx, metadataGroup)
+	}
+	for slot, target := range metadataGroup.Targets {
+		if !metadataGroup.IsSubstitute[slot] {
+			continue
+		}
+		// An interrupted run can have registered this server with only some of the members.
+		if entry, err := transport.Call(ctx, s.Peer, target, clustersession.GetDeferredEntry, struct{}{}); err == nil && entry != nil {
+			metadataGroup.AfterFreeze = func(ctx context.Context, _ recovery.FrozenReader) error {
+				return s.distributeState(ctx, metadataGroup, s.Catalog.GetState())
+			}
+		}
+	}
+	return nil
+}
+
 // checkMemberBuilds fails if a member of the metadata group runs a release that cannot take part in registerDeferredServers.
 func (s *Session) checkMemberBuilds(ctx context.Context, metadataGroup *recovery.Group) error {
 	for _, target := range metadataGroup.Targets {
@@ -95,11 +130,26 @@ func (s *Session) checkMemberBuilds(ctx context.Context, metadataGroup *recovery
 	return nil
 }
 
-// registerDeferredServers gives the servers the catalog of addDeferredServers, without which the recovered members of the metadata
-// group could not reach each other. That catalog supersedes the log, so the group must be frozen.
-func (s *Session) registerDeferredServers(ctx context.Context, metadataGroup *recovery.Group) error {
+// registerDeferredServers gives the servers a catalog with plan.deferredServers, without which the recovered members of the metadata
+// group could not reach each other. That catalog supersedes the log, so the group must be frozen, and its log is applied first.
+func (s *Session) registerDeferredServers(ctx context.Context, plan *RecoveryPlan, metadataGroup *recovery.Group, reader recovery.FrozenReader) error {
+	replayed, err := s.Catalog.ReplayFrozenLog(ctx, plan.cachedState, reader.Read)
+	if err != nil {
+		return err
+	}
+	state, err := replayed.AddServerWithoutLog(plan.deferredServers...)
+	if err != nil {
+		// The next `node replace` and the next recovery must start from the catalog that has caused the conflict.
+		return errors.Join(fmt.Errorf("the catalog log has commands that no server had cached: %w; stop that replacement, "+
+			"create another if it is needed, and repeat the recovery", err), s.distributeState(ctx, metadataGroup, replayed))
+	}
+	return s.distributeState(ctx, metadataGroup, s.Catalog.GetCache().Install(state))
+}
+
+// distributeState sends state to every running server, and fails unless each member of metadataGroup has stored it.
+func (s *Session) distributeState(ctx context.Context, metadataGroup *recovery.Group, state *catalog.State) error {
 	status := s.GetStatus(ctx)
-	encoded := s.Catalog.GetState().Encode()
+	encoded := state.Encode()
 	var calls errgroup.Group
 	calls.SetLimit(parallelInstallCount)
 	for _, server := range status.Servers {

@@ -46,7 +46,9 @@ type RecoveryPlan struct {
 	// leavesShards says that a shard without a quorum is not in groups.
 	leavesShards bool
 	// deferredServers lists the servers that only the catalog of the session has so far.
-	deferredServers []kv.ServerID
+	deferredServers []catalog.Server
+	// cachedState is the newest catalog of any server, which lacks deferredServers.
+	cachedState *catalog.State
 }
 
 // IsEmpty reports whether nothing needs a recovery.
@@ -59,8 +61,8 @@ func (s *Session) PlanRecovery(ctx context.Context, ids []kv.ShardID, gone []kv.
 	if err := s.FetchNewestCatalog(ctx); err != nil {
 		return RecoveryPlan{}, err
 	}
-	cachedVersion := s.Catalog.GetState().Version
-	deferredServers, err := s.addDeferredServers(ctx, gone)
+	cached := s.Catalog.GetState()
+	deferredServers, err := s.addDeferredServers(ctx, cached, gone)
 	if err != nil {
 		return RecoveryPlan{}, err
 	}
@@ -68,14 +70,14 @@ func (s *Session) PlanRecovery(ctx context.Context, ids []kv.ShardID, gone []kv.
 	if err != nil {
 		return RecoveryPlan{}, err
 	}
-	if plan.deferredServers = deferredServers; len(deferredServers) > 0 && !plan.needsReseed {
+	if plan.deferredServers, plan.cachedState = deferredServers, cached; len(deferredServers) > 0 && !plan.needsReseed {
 		return RecoveryPlan{}, errors.Join(plan.Undecided, fmt.Errorf("servers %v were created without the metadata group, and only a recovery "+
-			"of shard 0 adds them, but that shard is not selected or not lost: select it, or stop these servers", deferredServers))
+			"of shard 0 adds them, but that shard is not selected or not lost: select it, or stop these servers", listServerIDs(deferredServers)))
 	}
 	// An earlier recovery may have been interrupted.
 	plan.needsReseed = plan.needsReseed || s.Catalog.NeedsReseed(ctx)
 	if plan.needsReseed {
-		fmt.Fprintf(output, "catalog: servers have cached version %d; later changes of zones, keys and servers may be lost\n", cachedVersion)
+		fmt.Fprintf(output, "catalog: servers have cached version %d; later changes of zones, keys and servers may be lost\n", cached.Version)
 	}
 	return plan, nil
 }
@@ -191,11 +193,10 @@ func (s *Session) findRecoveryGroup(
 func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writer) error {
 	hasDamage := false
 	for _, group := range plan.groups {
-		if group.Shard == kv.CatalogShard && len(plan.deferredServers) > 0 {
-			if err := s.checkMemberBuilds(ctx, group); err != nil {
+		if group.Shard == kv.CatalogShard {
+			if err := s.prepareRegistration(ctx, &plan, group); err != nil {
 				return err
 			}
-			group.AfterFreeze = func(ctx context.Context) error { return s.registerDeferredServers(ctx, group) }
 		}
 		report, err := group.Recover(ctx)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/recovery"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
@@ -103,7 +104,7 @@ func TestRecoveryOfAWholeGroupFencesTheSubstitutesOfAnotherRun(t *testing.T) {
 	f.whileSuspended = func() {
 		other := f.group
 		other.FrozenServers, other.Targets[0] = firstGroup.Servers[:], f.group.Targets[1]
-		other.AfterFreeze, f.remainingCallCount = func(context.Context) error { return errInterrupted }, 0
+		other.AfterFreeze, f.remainingCallCount = func(context.Context, recovery.FrozenReader) error { return errInterrupted }, 0
 		f.mutex.Unlock()
 		defer f.mutex.Lock()
 		_, _ = other.Recover(t.Context())
@@ -117,7 +118,7 @@ func TestAfterFreezeRunsWhileEveryReplicaIsFrozen(t *testing.T) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	members := f.loseThreeDisks(t)
-	f.group.AfterFreeze = func(context.Context) error { return errInterrupted }
+	f.group.AfterFreeze = func(context.Context, recovery.FrozenReader) error { return errInterrupted }
 	require.ErrorIs(t, f.recoverShard(0), errInterrupted)
 	for _, server := range members {
 		require.Equal(t, shard.Frozen, getStatus(server).Phase, "server %d", server.ID)
