@@ -173,3 +173,29 @@ func TestDeltaMustLinkToANewNSEC3Record(t *testing.T) {
 	_, _, err := refreshBetween(t, before, slices.Concat(before, added))
 	require.ErrorContains(t, err, "the NSEC3 chain is broken")
 }
+
+// BIND signs the SOA record first, and announces the chain at the apex only when that is complete.
+func TestIncrementalSigningNeedsOneFullTransfer(t *testing.T) {
+	for _, denial := range []string{"NSEC", "NSEC3"} {
+		complete := makeChainVersion(false).listLines(denial == "NSEC3")
+		unannounced := slices.DeleteFunc(slices.Clone(complete), func(line string) bool { return strings.HasPrefix(line, "test. ") })
+		partial := slices.DeleteFunc(slices.Clone(unannounced), func(line string) bool { return strings.Contains(line, " 60 NSEC") })
+		for _, test := range []struct {
+			name          string
+			before, after []string
+			isIncremental bool
+		}{
+			{"the chain grows", partial, unannounced, true},
+			{"the apex announces the chain", unannounced, complete, false},
+			{"the apex withdraws the chain", complete, unannounced, false},
+		} {
+			t.Run(denial+"/"+test.name, func(t *testing.T) {
+				t.Parallel()
+				serial, isIncremental, err := refreshBetween(t, test.before, test.after)
+				require.NoError(t, err)
+				require.EqualValues(t, 2, serial)
+				require.Equal(t, test.isIncremental, isIncremental)
+			})
+		}
+	}
+}

@@ -225,7 +225,8 @@ func (s *ValueSet) indexChanges(layout *Layout, stripes []ValueChange, checksLin
 		if err != nil {
 			return nil, err
 		}
-		if announced, err := FindChain(records, layout.Apex); err != nil || !layout.Chain.HasEqualParameters(announced) {
+		// As in a full transfer, a secondary zone whose signed apex announces no chain counts as unsigned.
+		if announced, _ := FindChain(records, layout.Apex); !layout.Chain.HasEqualParameters(announced) {
 			return nil, ErrChainChanged
 		}
 	}
