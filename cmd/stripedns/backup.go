@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -141,9 +140,6 @@ requires --with-credentials or --without-credentials.`,
 			}
 		}
 		options.IsKept, options.Keys, options.TSIGSecrets = session.IsOwnCredential, session.Keys, session.TSIGSecrets
-		options.OnWait = func(delay time.Duration) {
-			printMessage("waiting %s: until then, a copy of an update in this backup cannot be distinguished from a new update", delay.Round(time.Second))
-		}
 		if err := loadSecrets(session); err != nil {
 			return err
 		}

@@ -86,9 +86,8 @@ func (s *State) retireAbsence(name Name, now UnixMilli) {
 }
 
 // RefuseOlderSignatures makes every front end answer SERVFAIL to the updates that were signed up to
-// signedAt, or up to now if that is earlier or signedAt is zero, on a clock that is ahead by clockLead.
-// It first waits until clients with correct clocks sign later than that, and their first copies have arrived.
-func (o *fleetOperations) RefuseOlderSignatures(ctx context.Context, signedAt time.Time, clockLead time.Duration) error {
+// signedAt, or up to now if that is earlier or signedAt is zero. It first waits until their first copies have arrived.
+func (o *fleetOperations) RefuseOlderSignatures(ctx context.Context, signedAt time.Time) error {
 	// A wrong clock in this process must not block updates, so the time is the median of the shards' leaders.
 	results, err := o.writeEveryShard(ctx, kv.Write{Kind: kv.WritePublish, CatalogVersion: GenesisVersion})
 	if err != nil {
@@ -99,7 +98,6 @@ func (o *fleetOperations) RefuseOlderSignatures(ctx context.Context, signedAt ti
 	if signedAt.IsZero() || signedAt.After(now) {
 		signedAt = now
 	}
-	signedAt = signedAt.Add(clockLead)
 	if err := o.store.Sleep(ctx, max(signedAt.Add(firstCopyDelay).Sub(now), 0)); err != nil {
 		return err
 	}

@@ -146,7 +146,7 @@ func TestBackupOfReleaseRestoresWhole(t *testing.T) {
 	source.Stop()
 
 	target := harness.Start(t, harness.Options{})
-	target.Run("restore", "--with-credentials", backdateArchive(t, archive))
+	target.Run("restore", "--with-credentials", archive)
 	require.Equal(t, expected, listRecords(target.Run("zone", "export", "example.")))
 	require.Contains(t, target.Run("key", "list"), "registrar.")
 	// A backup of this build keeps the refused records too.

@@ -99,7 +99,7 @@ func TestSignedAndSecondaryZonesOfFormat2OpenWhole(t *testing.T) {
 	cluster.Stop()
 
 	restored := harness.Start(t, harness.Options{})
-	restored.Run("restore", "--with-credentials", "--signing-secret", filepath.Join(cluster.Directory, "signing-secret"), backdateArchive(t, archive))
+	restored.Run("restore", "--with-credentials", "--signing-secret", filepath.Join(cluster.Directory, "signing-secret"), archive)
 	verify(restored, "restored")
 }
 

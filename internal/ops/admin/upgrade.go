@@ -56,7 +56,7 @@ func (s *Session) Upgrade(ctx context.Context) error {
 		return err
 	}
 	if s.Catalog.GetState().Receipts.NeedsSigningTime {
-		if err := s.Catalog.RefuseOlderSignatures(ctx, time.Time{}, 0); err != nil {
+		if err := s.Catalog.RefuseOlderSignatures(ctx, time.Time{}); err != nil {
 			return err
 		}
 	}

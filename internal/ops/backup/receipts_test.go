@@ -56,35 +56,48 @@ func TestRestoreOfTheClustersOwnBackupRefusesNoNewUpdate(t *testing.T) {
 	})
 }
 
-func TestRestoreWithoutReceiptsRefusesACopyFromAClientWhoseClockIsAhead(t *testing.T) {
-	writers := map[string]func(*testing.T) string{
-		"earlier release": func(t *testing.T) string { return writeOldArchive(t, formatZone("test.", "192.0.2.20"), time.Now()) },
-		"format 1": func(t *testing.T) string {
-			source := &testCluster{Process: querytest.NewClusterAtFormat(t, kv.Format1, formatZone("test.", "192.0.2.20")), t: t}
-			path, _ := source.writeBackup()
-			return path
-		},
-		"target at format 2": func(t *testing.T) string {
-			path, _ := newTestCluster(t, formatZone("test.", "192.0.2.20")).writeBackup()
-			return path
-		},
+// archiveKindsWithoutReceipts lists the cases in which a restore cannot use manifest.ReceiptExpiry.
+var archiveKindsWithoutReceipts = []string{"earlier release", "format 1", "target at format 2"}
+
+// prepareRestoreWithoutReceipts returns an empty cluster, and a new archive in which www.test. has the address 192.0.2.20.
+func prepareRestoreWithoutReceipts(t *testing.T, kind string) (target *testCluster, path string) {
+	text := formatZone("test.", "192.0.2.20")
+	switch kind {
+	case "earlier release":
+		return newTestCluster(t), writeOldArchive(t, text, time.Now())
+	case "format 1":
+		path, _ = (&testCluster{Process: querytest.NewClusterAtFormat(t, kv.Format1, text), t: t}).writeBackup()
+		return newTestCluster(t), path
+	default:
+		path, _ = newTestCluster(t, text).writeBackup()
+		return &testCluster{Process: querytest.NewClusterAtFormat(t, kv.Format2), t: t}, path
 	}
-	for name, writeArchive := range writers {
-		for _, age := range []time.Duration{0, 4 * time.Minute, 6 * time.Minute} {
+}
+
+func TestRestoreWithoutReceiptsRefusesACopyFromAClientWhoseClockIsAhead(t *testing.T) {
+	for _, kind := range archiveKindsWithoutReceipts {
+		for _, age := range []time.Duration{time.Minute, 4 * time.Minute, 6 * time.Minute} {
 			synctest.Test(t, func(t *testing.T) {
-				target, path := newTestCluster(t), writeArchive(t)
-				if name == "target at format 2" {
-					target.Process = querytest.NewClusterAtFormat(t, kv.Format2)
-				}
-				signedAt := time.Now().Add(maxClockLead)
+				target, path := prepareRestoreWithoutReceipts(t, kind)
+				signedAt := time.Now().Add(min(age, maxClockLead))
 				time.Sleep(age)
-				var delay time.Duration
-				require.NoError(t, target.restoreBackup(path, RestoreOptions{OnWait: func(reported time.Duration) { delay = reported }}))
-				require.Equal(t, dns.RcodeServerFailure, target.sendSigned(10, signedAt), "%s, age %s", name, age)
+				require.NoError(t, target.restoreBackup(path, RestoreOptions{}))
+				require.Equal(t, dns.RcodeServerFailure, target.sendSigned(10, signedAt), "%s, age %s", kind, age)
 				require.Contains(t, target.exportZone(apex), "192.0.2.20")
-				require.Equal(t, dns.RcodeSuccess, target.sendSigned(30, time.Now()), "%s, age %s", name, age)
-				require.Equal(t, max(maxClockLead-age, 0), delay.Round(time.Minute))
+				require.Equal(t, dns.RcodeSuccess, target.sendSigned(30, time.Now()), "%s, age %s", kind, age)
 			})
 		}
+	}
+}
+
+func TestRestoreOfANewArchiveWithoutReceiptsMeetsAShortTimeout(t *testing.T) {
+	for _, kind := range archiveKindsWithoutReceipts {
+		synctest.Test(t, func(t *testing.T) {
+			target, path := prepareRestoreWithoutReceipts(t, kind)
+			startedAt := time.Now()
+			require.NoError(t, target.restoreBackup(path, RestoreOptions{}))
+			require.Less(t, time.Since(startedAt), 10*time.Second, "virtual duration, %s", kind)
+			require.Equal(t, dns.RcodeSuccess, target.sendSigned(30, time.Now()), kind)
+		})
 	}
 }

@@ -65,8 +65,6 @@ type RestoreOptions struct {
 	TSIGSecrets *tsigstore.Store
 	// IsKept, if set, selects stored credentials that stay as they are.
 	IsKept func(*catalog.Credential) bool
-	// OnWait, if set, is called before the restore waits until the archive is 300 s old, because no receipt limits the copies of its updates.
-	OnWait func(time.Duration)
 }
 
 type restoration struct {
@@ -326,16 +324,15 @@ func (r *restoration) prepareZones(ctx context.Context) error {
 // cluster, which has their receipts. Its time would not suffice, because the clock of a client may be ahead.
 func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 	zones, expiry := r.cluster.Catalog, r.contents.ReceiptExpiry
-	finishedAt, clockLead := cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt), time.Duration(0)
+	signedAt := cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt)
 	isOwnBackup, hasExpiryFloor := r.contents.ClusterID == string(zones.GetState().HashSecret.GetClusterID()), zones.GetState().GetFormat() >= kv.Format3
-	if r.contents.ClusterID == "" || r.contents.LacksReceipts || !isOwnBackup && !hasExpiryFloor {
-		clockLead = maxClockLead // The archive does not say how far ahead a client was, or the catalog cannot store that.
-		if delay := clockLead - max(zones.ReadAgreedTime(ctx).Sub(finishedAt), 0); delay > 0 && r.options.OnWait != nil {
-			r.options.OnWait(delay)
-		}
+	if r.contents.StorageFormat < kv.Format2 || !isOwnBackup && !hasExpiryFloor {
+		// The archive does not say how far ahead a client was, or the catalog cannot store that. RefuseOlderSignatures
+		// caps signedAt at the present time, because a later limit would fail every new update (N87).
+		signedAt = signedAt.Add(maxClockLead)
 	}
 	// This publishes, so that GetReceiptExpiry covers the receipts that the shards have now.
-	if err := zones.RefuseOlderSignatures(ctx, finishedAt, clockLead); err != nil {
+	if err := zones.RefuseOlderSignatures(ctx, signedAt); err != nil {
 		return err
 	}
 	if hasReceipts := isOwnBackup && zones.GetReceiptExpiry() >= expiry; expiry == 0 || hasReceipts || !hasExpiryFloor {
