@@ -12,3 +12,4 @@ An eviction therefore needs no bound, and examines a busy connection only once.
 **Cost.** A DNS connection tests one flag for each write. If an eviction has skipped it, it starts a goroutine to return to the list, because the table's lock precedes its own.
 
 **Tests.** `TestTableFindsAnIdleConnectionBehindManyBusyOnes`, `TestTableFindsTheOnlyIdleConnectionInAFlood` and `TestConnectionLimits`.
+`TestSkippedConnectionIsEvictedOnceItIsIdle` has one case for each way in which a DNS connection becomes idle.
