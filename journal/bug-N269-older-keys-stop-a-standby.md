@@ -7,6 +7,6 @@
 **Fix.** The commit of the import stores the record of the archive whose keys it takes, as in [N253](bug-N253-interrupted-restore-stops-following-keys.md).
 Only a newer record of the cluster's own backups stays, so that a later restore of records does not undo a deliberate return to older keys.
 
-**Cost.** None.
+**Cost.** This missed the own backups from before format 3, which is [N298](bug-N298-restore-undoes-with-keys.md).
 
 **Test.** `TestOnlyAStandbyClusterFollowsKeysAfterWithKeysOfAnOlderBackup`.

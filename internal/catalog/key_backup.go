@@ -26,7 +26,8 @@ type KeyDigest uint64
 type KeyBackup struct {
 	Zone Name
 	// Keys has the result of Signing.ListKeyDigests, the phase digests and the markers. One list holds all, so that every build stores them.
-	Keys      []KeyDigest
+	Keys []KeyDigest
+	// CreatedAt is the time of the backup, or that of its restore if the cluster may have reverted its own keys to those of the backup.
 	CreatedAt UnixMilli
 	// ClusterID names the cluster that made the backup, unless an earlier release did. Only its backups are ordered by CreatedAt.
 	ClusterID string `cbor:",omitempty"`
@@ -127,13 +128,6 @@ func (o *zoneOperations) RecordKeyBackups(ctx context.Context, backups []KeyBack
 	if o.GetState().GetFormat() < kv.Format3 {
 		return nil
 	}
-	backups = slices.Clone(backups)
-	clusterID := string(o.GetState().HashSecret.GetClusterID())
-	for index := range backups {
-		if served := o.GetState().FindZone(backups[index].Zone); served != nil {
-			backups[index] = served.mergeKeyBackup(backups[index], backups[index].ClusterID == clusterID)
-		}
-	}
 	for chunk := range slices.Chunk(backups, keyBackupsPerCommand) {
 		if _, _, err := o.submit(ctx, &recordKeyBackups{Backups: chunk}); err != nil {
 			return err
@@ -142,7 +136,7 @@ func (o *zoneOperations) RecordKeyBackups(ctx context.Context, backups []KeyBack
 	return nil
 }
 
-// mergeKeyBackup returns the record to submit for backup. A zone that still follows the backups of another cluster than that of backup,
+// mergeKeyBackup returns the record to store for backup. A zone that still follows the backups of another cluster than that of backup,
 // as in a standby cluster that makes its own, keeps its record. That only gains the served keys that backup holds.
 // The commandMarker passes on to the record unless isOwn, because only the cluster's own backup includes the effect of the command.
 func (z *Zone) mergeKeyBackup(backup KeyBackup, isOwn bool) KeyBackup {
@@ -164,8 +158,13 @@ func (z *Zone) mergeKeyBackup(backup KeyBackup, isOwn bool) KeyBackup {
 type recordKeyBackups struct{ Backups []KeyBackup }
 
 func (c *recordKeyBackups) apply(state *State) error {
+	clusterID := string(state.HashSecret.GetClusterID())
 	for _, backup := range c.Backups {
-		if served := state.FindZone(backup.Zone); served != nil && !served.keepsKeyBackup(&backup) {
+		served := state.FindZone(backup.Zone)
+		if served == nil {
+			continue
+		}
+		if backup = served.mergeKeyBackup(backup, backup.ClusterID == clusterID); !served.keepsKeyBackup(&backup) {
 			changed := *served
 			changed.KeyBackup = &backup
 			state.putZone(&changed)

@@ -48,6 +48,11 @@ func (o *zoneOperations) SetSigningByCommand(ctx context.Context, id kv.ZoneID, 
 	return o.submitSigning(ctx, id, next, o.GetState().GetFormat() >= kv.Format3)
 }
 
+// MayBeOwnBackup reports whether backup is of this cluster, or of an earlier release, whose backups identify no cluster.
+func (s *State) MayBeOwnBackup(backup *KeyBackup) bool {
+	return backup.ClusterID == "" || backup.ClusterID == string(s.HashSecret.GetClusterID())
+}
+
 // chooseKeyBackup returns Zone.KeyBackup after the commit of change. present is that of the served or deleted zone, or nil.
 func (s *State) chooseKeyBackup(change *PendingChange, present *KeyBackup) *KeyBackup {
 	switch restored := change.Zone.KeyBackup; {
@@ -55,9 +60,8 @@ func (s *State) chooseKeyBackup(change *PendingChange, present *KeyBackup) *KeyB
 		return present.markKeyCommand()
 	case restored == nil:
 		return present
-	case present != nil && present.CreatedAt > restored.CreatedAt &&
-		present.ClusterID == restored.ClusterID && restored.ClusterID == string(s.HashSecret.GetClusterID()):
-		// The cluster has reverted its own keys. The record of the older backup would let a restore of the newer one undo that.
+	case present != nil && present.CreatedAt > restored.CreatedAt && present.ClusterID == restored.ClusterID && s.MayBeOwnBackup(restored):
+		// The cluster may have reverted its own keys. The record of the older backup would let a restore of the newer one undo that.
 		return new(present.withCommandMarker(false))
 	default:
 		return restored

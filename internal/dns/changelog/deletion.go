@@ -24,6 +24,8 @@ type LastState struct {
 	// IsSignedElsewhere says that the signatures came with the input. EntryKeys then has the data of its KSKs, unless the apex is lost.
 	IsSignedElsewhere bool     `cbor:",omitempty"`
 	EntryKeys         [][]byte `cbor:",omitempty"`
+	// HasEstimatedID says that ID is such an upper bound.
+	HasEstimatedID bool `cbor:",omitempty"`
 }
 
 // deletionRecord is stored under the name of a zone, where its deletion does not purge it.
@@ -41,7 +43,8 @@ func (l *Log) RecordDeletion(ctx context.Context, name catalog.Name, last LastSt
 	}
 	for index := range deletions {
 		if deletions[index].ID == 0 && last.ID != 0 {
-			deletions[index].ID = last.ID - 1 // That zone was deleted before the import of last.
+			// That zone was deleted before the import of last.
+			deletions[index].ID, deletions[index].HasEstimatedID = last.ID-1, true
 		}
 	}
 	now := time.Now().Unix()

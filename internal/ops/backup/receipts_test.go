@@ -56,6 +56,20 @@ func TestRestoreOfTheClustersOwnBackupRefusesNoNewUpdate(t *testing.T) {
 	})
 }
 
+// The recovery of a shard loses its receipts, although another shard may report a later expiry.
+func TestRepairRefusesTheSignaturesOfTheClustersOwnBackup(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		signedAt := time.Now().Add(time.Minute)
+		require.Equal(t, dns.RcodeSuccess, c.sendSigned(20, signedAt))
+		path, _ := c.writeBackup()
+		c.damageZone()
+		require.NoError(t, c.restoreBackup(path, RestoreOptions{Repair: true}))
+		require.Equal(t, dns.RcodeServerFailure, c.sendSigned(10, signedAt), "the message has no receipt, like one whose receipt is lost")
+		require.Contains(t, c.exportZone(apex), "192.0.2.20")
+		require.Equal(t, dns.RcodeSuccess, c.sendSigned(30, signedAt.Add(time.Second)))
+	})
+}
+
 // archiveKindsWithoutReceipts lists the cases in which a restore cannot use manifest.ReceiptExpiry.
 var archiveKindsWithoutReceipts = []string{"earlier release", "format 1", "target at format 2"}
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"filippo.io/age"
@@ -335,7 +336,9 @@ func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 	if err := zones.RefuseOlderSignatures(ctx, signedAt); err != nil {
 		return err
 	}
-	if hasReceipts := isOwnBackup && zones.GetReceiptExpiry() >= expiry; expiry == 0 || hasReceipts || !hasExpiryFloor {
+	// The members of a recovered shard that lost their disks have lost its receipts.
+	isRepair := slices.ContainsFunc(r.zones, func(zone *zoneRestoration) bool { return zone.isDamaged })
+	if hasReceipts := isOwnBackup && !isRepair && zones.GetReceiptExpiry() >= expiry; expiry == 0 || hasReceipts || !hasExpiryFloor {
 		return nil
 	}
 	return zones.RefuseEarlierExpiries(ctx, expiry)
@@ -344,6 +347,7 @@ func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 func (r *restoration) importZones(ctx context.Context) (summary Summary, err error) {
 	r.forEachZone(func(zone *zoneRestoration) error { return zone.importZone(ctx) })
 	var errs []error
+	readTime := sync.OnceValue(func() time.Time { return r.cluster.Catalog.ReadAgreedTime(ctx) })
 	for _, zone := range r.zones {
 		if reason, isKept := errors.AsType[keptError](zone.err); isKept {
 			r.keptZones = append(r.keptZones, ZoneResult{Name: zone.Name, Notes: []string{reason.Error()}})
@@ -358,7 +362,7 @@ func (r *restoration) importZones(ctx context.Context) (summary Summary, err err
 		}
 		summary.Zones = append(summary.Zones, zone.ZoneResult)
 		if zone.entry.DNSSEC != nil && !zone.entry.lacksKeys(zone.Name) {
-			summary.KeyBackups = append(summary.KeyBackups, r.contents.describeKeys(zone.Name, zone.entry.DNSSEC))
+			summary.KeyBackups = append(summary.KeyBackups, zone.describeSavedKeys(zone.keepsUnorderedKeys(), readTime))
 		}
 	}
 	summary.ZoneCount, summary.Zones = len(summary.Zones), append(summary.Zones, r.keptZones...)

@@ -145,7 +145,9 @@ func (z *zoneRestoration) readLaterDeletions(ctx context.Context) ([]changelog.L
 	deletions, err := z.cluster.GetLog().ReadDeletions(ctx, z.Name)
 	isOwnBackup := z.contents.ClusterID == string(state.HashSecret.GetClusterID())
 	isEarlier := func(deletion changelog.LastState) bool {
-		return isOwnBackup && deletion.ID != 0 && deletion.ID < z.entry.ID
+		// Only the previous release records no ID, and it deletes no zone at kv.Format3.
+		precedesBackup := (deletion.ID == 0 || deletion.HasEstimatedID) && z.contents.StorageFormat >= kv.Format3
+		return isOwnBackup && (precedesBackup || deletion.ID != 0 && deletion.ID < z.entry.ID)
 	}
 	return slices.DeleteFunc(deletions, isEarlier), err
 }

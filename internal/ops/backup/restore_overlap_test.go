@@ -40,9 +40,9 @@ func (c *testCluster) deleteAndRecord() {
 	require.NoError(c.t, c.Transfer.ForceDeleteZone(c.t.Context(), apex))
 }
 
-// damageZone loses all records of the served zone name.
-func (c *testCluster) damageZone(name catalog.Name) {
-	id := c.Catalog.GetState().FindZone(name).ID
+// damageZone loses all records of the served zone test.
+func (c *testCluster) damageZone() {
+	id := c.getZone().ID
 	for index := range c.Store.GetShardCount() {
 		isDamaged := func(other kv.ZoneID) bool { return other <= id && c.Catalog.GetState().FindZoneByID(other) != nil }
 		c.Store.DamageShard(kv.ShardID(index+1), isDamaged, func(key kv.Key) bool { return isDamaged(key.Zone()) })
@@ -92,7 +92,7 @@ func TestRestoreRevertsAZoneThatIsSignedElsewhereOnlyWithKeys(t *testing.T) {
 					case "deleted placeholder":
 						c.deleteAndRecord()
 					case "damaged":
-						c.damageZone(apex)
+						c.damageZone()
 						options, expected = RestoreOptions{Repair: true}, "it stays damaged"
 					}
 					require.ErrorContains(t, c.restoreBackup(path, options), expected)
@@ -115,7 +115,7 @@ func TestRepairOmitsOnlyAnOutdatedZoneThatIsSignedElsewhere(t *testing.T) {
 			if isOutdated {
 				c.Import(signElsewhere(t, 9000))
 			}
-			c.damageZone(apex)
+			c.damageZone()
 			if err := c.restoreBackup(path, RestoreOptions{Repair: true}); isOutdated {
 				require.ErrorIs(t, err, zoneio.ErrLowerSerial)
 			} else {
@@ -131,7 +131,7 @@ func TestRepairKeepsAZoneThatIsImportedMeanwhile(t *testing.T) {
 		c.Import(signElsewhere(t, 5000))
 		path, _ := c.writeBackup()
 		laterText := signElsewhere(t, 9000)
-		c.damageZone(apex)
+		c.damageZone()
 		require.NoError(t, c.restoreDuring(func() { c.Import(laterText) }, path, RestoreOptions{Repair: true}))
 		require.GreaterOrEqual(t, c.readSerial(), uint32(9000))
 	})
@@ -193,19 +193,27 @@ func TestRefusedDeletionDoesNotBlockARestore(t *testing.T) {
 
 // The previous release records a deletion without the zone's ID.
 func TestDeletionWithoutAnIDBlocksOnlyTheRestoreOfAnEarlierZone(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testCluster) {
-		text := signElsewhere(t, 5000)
-		c.Import(text)
-		earlierPath, _ := c.writeBackup()
-		c.Import(signElsewhere(t, 9000))
-		soa, err := c.Transfer.ReadSOA(t.Context(), c.getZone())
-		require.NoError(t, err)
-		require.NoError(t, c.Transfer.GetLog().RecordDeletion(t.Context(), apex, changelog.LastState{SOA: soa}))
-		c.deleteZone()
-		c.Import(text)
-		path, _ := c.writeBackup()
-		c.deleteAndRecord()
-		require.ErrorIs(t, c.restoreBackup(earlierPath, RestoreOptions{}), zoneio.ErrLowerSerial)
-		require.NoError(t, c.restoreBackup(path, RestoreOptions{}))
-	})
+	for _, isImportedAgain := range []bool{false, true} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			text := signElsewhere(t, 5000)
+			c.Import(text)
+			earlierPath, _ := c.writeBackup()
+			earlierPath = editManifest(t, earlierPath, func(contents *manifest) { contents.StorageFormat = kv.Format2 })
+			c.Import(signElsewhere(t, 9000))
+			soa, err := c.Transfer.ReadSOA(t.Context(), c.getZone())
+			require.NoError(t, err)
+			require.NoError(t, c.Transfer.GetLog().RecordDeletion(t.Context(), apex, changelog.LastState{SOA: soa}))
+			c.deleteZone()
+			c.Import(text)
+			path, _ := c.writeBackup()
+			if isImportedAgain {
+				c.Import(text)
+			} else {
+				path = editManifest(t, path, func(contents *manifest) { contents.StorageFormat = kv.Format2 })
+			}
+			c.deleteAndRecord()
+			require.ErrorIs(t, c.restoreBackup(earlierPath, RestoreOptions{}), zoneio.ErrLowerSerial)
+			require.NoError(t, c.restoreBackup(path, RestoreOptions{}), "isImportedAgain %t", isImportedAgain)
+		})
+	}
 }

@@ -2,9 +2,18 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
+	"github.com/klauspost/compress/zip"
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
@@ -186,6 +195,125 @@ func TestStandbyClusterFollowsKeysAfterAFailedCommand(t *testing.T) {
 				source.Sign("test.", dnssec.NSEC)
 				require.Equal(t, getKeyStates(source.getZone().Signing), target.restoreFrom(source, false))
 			})
+		})
+	}
+}
+
+// editManifest returns the path of a copy of the archive at path, whose manifest edit has changed.
+func editManifest(t *testing.T, path string, edit func(*manifest)) string {
+	input, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer input.Close()
+	files := fstest.MapFS{}
+	for _, file := range input.File {
+		data, err := fs.ReadFile(input, file.Name)
+		require.NoError(t, err)
+		files[file.Name] = &fstest.MapFile{Data: data}
+	}
+	var contents manifest
+	require.NoError(t, json.Unmarshal(files[manifestName].Data, &contents))
+	edit(&contents)
+	files[manifestName].Data, err = json.Marshal(contents)
+	require.NoError(t, err)
+	file, err := os.Create(filepath.Join(t.TempDir(), "backup.zip"))
+	require.NoError(t, err)
+	output := zip.NewWriter(file)
+	require.NoError(t, errors.Join(output.AddFS(files), output.Close(), file.Close()))
+	return file.Name()
+}
+
+// writeUnrecordedBackup leaves no catalog.KeyBackup, like a backup before kv.Format3. The previous release writes no cluster ID.
+func (c *testCluster) writeUnrecordedBackup(hasClusterID bool) string {
+	time.Sleep(time.Second)
+	file, err := os.Create(filepath.Join(c.t.TempDir(), "backup.zip"))
+	require.NoError(c.t, err)
+	_, err = Write(c.t.Context(), c.Transfer, c.getKeys(), nil, Gaps{}, file)
+	require.NoError(c.t, errors.Join(err, file.Close()))
+	if hasClusterID {
+		return file.Name()
+	}
+	return editManifest(c.t, file.Name(), func(contents *manifest) {
+		contents.ClusterID, contents.StorageFormat, contents.ReceiptExpiry = "", 0, 0
+	})
+}
+
+func TestOwnBackupFromBeforeTheUpgradeDoesNotUndoWithKeys(t *testing.T) {
+	for _, hasClusterID := range []bool{false, true} {
+		for _, firstStep := range []string{"none", "restore", "backup", "deletion"} {
+			t.Run(fmt.Sprintf("hasClusterID %t, first step %s", hasClusterID, firstStep), func(t *testing.T) {
+				runWithCluster(t, func(t *testing.T, c *testCluster) {
+					c.Sign("test.", dnssec.NSEC)
+					olderKeys, olderPath := getKeyStates(c.getZone().Signing), c.writeUnrecordedBackup(hasClusterID)
+					c.Sign("test.", dnssec.NSEC)
+					newerKeys, newerPath := getKeyStates(c.getZone().Signing), c.writeUnrecordedBackup(hasClusterID)
+					switch firstStep {
+					case "restore":
+						require.NoError(t, c.restoreBackup(newerPath, RestoreOptions{Replace: true}))
+					case "backup":
+						c.writeBackup()
+					case "deletion":
+						c.deleteZone()
+					}
+					require.NoError(t, c.restoreBackup(olderPath, RestoreOptions{Replace: true, WithKeys: true}))
+					for _, path := range []string{newerPath, olderPath, newerPath} {
+						summary, err := Restore(t.Context(), c.Transfer, path, RestoreOptions{Replace: true, Keys: c.getKeys()})
+						require.NoError(t, err)
+						require.Equal(t, olderKeys, getKeyStates(c.getZone().Signing))
+						require.Equal(t, path == newerPath, strings.Contains(fmt.Sprint(summary.Zones[0].Notes), "it keeps its latest keys"))
+					}
+					require.NoError(t, c.restoreBackup(newerPath, RestoreOptions{Replace: true, WithKeys: true}))
+					require.Equal(t, newerKeys, getKeyStates(c.getZone().Signing))
+				})
+			})
+		}
+	}
+}
+
+func TestStandbyClusterFollowsThePreviousReleaseAfterWithKeys(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, source *testCluster) {
+		target := newTestCluster(t)
+		for _, withKeys := range []bool{true, false, false} {
+			source.Sign("test.", dnssec.NSEC)
+			require.NoError(t, target.restoreBackup(source.writeUnrecordedBackup(false), RestoreOptions{Replace: true, WithKeys: withKeys}))
+			require.Equal(t, getKeyStates(source.getZone().Signing), getKeyStates(target.getZone().Signing), "withKeys %t", withKeys)
+		}
+	})
+}
+
+// The process of the backup has not seen the command when it records the backup.
+func TestRecordOfABackupKeepsAConcurrentPolicyCommand(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, source *testCluster) {
+		source.Sign("test.", dnssec.NSEC)
+		target := newTestCluster(t)
+		target.restoreFrom(source, false)
+		recorder := &testCluster{Process: target.NewProcess(), t: t}
+		_, summary := recorder.writeBackup()
+		manager := &keymanager.Manager{Zones: target.Transfer, Signers: generatingSigners{cluster: target}}
+		require.NoError(t, manager.SetPolicy(t.Context(), apex, func(policy *catalog.SigningPolicy) error {
+			policy.CDS = catalog.CDSDelete
+			return nil
+		}))
+		require.NoError(t, recorder.Catalog.RecordKeyBackups(t.Context(), summary.KeyBackups))
+		source.appendKey(false, catalog.KeyPublished)
+		target.restoreFrom(source, false)
+		require.Equal(t, catalog.CDSDelete, target.getZone().Signing.Policy.CDS)
+	})
+}
+
+// A restore with WithKeys before kv.Format3 leaves the served keys without a record.
+func TestOwnBackupDoesNotUndoWithKeysFromBeforeTheUpgrade(t *testing.T) {
+	for _, hasClusterID := range []bool{false, true} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			c.Sign("test.", dnssec.NSEC)
+			older, olderPath := c.getZone().Signing, c.writeUnrecordedBackup(hasClusterID)
+			c.Sign("test.", dnssec.NSEC)
+			newerPath, reverted := c.writeUnrecordedBackup(hasClusterID), c.getZone().Signing.Clone()
+			reverted.Keys = older.Keys
+			require.NoError(t, c.Catalog.SetSigning(t.Context(), c.getZone().ID, reverted))
+			for _, path := range []string{olderPath, newerPath} {
+				require.NoError(t, c.restoreBackup(path, RestoreOptions{Replace: true}))
+				require.Equal(t, getKeyStates(older), getKeyStates(c.getZone().Signing), "hasClusterID %t", hasClusterID)
+			}
 		})
 	}
 }

@@ -120,12 +120,28 @@ func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Z
 	case saved != nil:
 		signing := &zoneio.Signing{Keys: &saved.Signing, Chain: new(saved.Chain)}
 		if !z.entry.lacksKeys(z.Name) {
-			signing.Origin.Backup = new(z.contents.describeKeys(z.Name, saved))
+			signing.Origin.Backup = new(z.describeSavedKeys(z.options.WithKeys, func() time.Time { return z.cluster.Catalog.ReadAgreedTime(ctx) }))
 		}
 		return signing, nil
 	default:
 		return nil, nil
 	}
+}
+
+// describeSavedKeys returns the record of the archive's keys. mayBeReverted says that an operator may have chosen the zone's keys over later ones.
+// The cluster has no record of its backups before kv.Format3, so the result then has the present time, and none of them counts as newer.
+func (z *zoneRestoration) describeSavedKeys(mayBeReverted bool, readTime func() time.Time) catalog.KeyBackup {
+	record := z.contents.describeKeys(z.Name, z.entry.DNSSEC)
+	if mayBeReverted && z.cluster.Catalog.GetState().MayBeOwnBackup(&record) {
+		record.CreatedAt = max(record.CreatedAt, catalog.UnixMilli(readTime().UnixMilli()))
+	}
+	return record
+}
+
+// keepsUnorderedKeys reports whether the zone keeps keys that have no record from the archive's cluster, so that their age is unknown.
+func (z *zoneRestoration) keepsUnorderedKeys() bool {
+	return !z.options.WithKeys && z.present != nil && z.present.Signing != nil &&
+		(z.present.KeyBackup == nil || z.present.KeyBackup.ClusterID != z.contents.ClusterID)
 }
 
 // isArchiveNewer reports whether known still has the keys of an earlier backup of the archive's cluster, as a standby cluster does, and
