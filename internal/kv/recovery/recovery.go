@@ -73,6 +73,8 @@ type Group struct {
 	Targets [kv.GroupSize]transport.Target
 	// IsSubstitute marks the slots whose target stands in for a server that is gone. Another run may choose other targets for them.
 	IsSubstitute [kv.GroupSize]bool
+	// PlannedEpoch is that of the group from which Targets was derived.
+	PlannedEpoch kv.Epoch
 	// FrozenServers lists the servers, in or outside Targets, on which another run has frozen a replica.
 	FrozenServers []kv.ServerID
 	// Epoch and CatalogVersion are the highest that the caller knows.
@@ -120,6 +122,9 @@ func (g *Group) Assess(ctx context.Context) (Assessment, error) {
 	isLive, servingCount := map[shard.Member]bool{}, 0
 	for slot, status := range statuses {
 		replica, member := g.findReplica(&status)
+		if g.isSupersededBy(&replica.Membership) {
+			return assessment, fmt.Errorf("shard %d now has the servers %v: %w", g.Shard, replica.Membership.GetGroup().Servers, shard.ErrOvertaken)
+		}
 		assessment.raftIDs[slot] = member.ID
 		if replica.Phase == shard.Frozen {
 			frozen = append(frozen, status.Server)
@@ -162,6 +167,13 @@ func (g *Group) Assess(ctx context.Context) (Assessment, error) {
 	default:
 		return assessment, fmt.Errorf("shard %d, servers %v: %w", g.Shard, assessment.Current, ErrNotNeeded)
 	}
+}
+
+// isSupersededBy reports whether m is newer than the plan and has a voter outside Targets, whose disk an assessment would not count.
+func (g *Group) isSupersededBy(m *shard.Membership) bool {
+	return m.Epoch > g.PlannedEpoch && !slices.EqualFunc(m.Voters[:], g.Targets[:], func(voter shard.Member, target transport.Target) bool {
+		return voter.Server == target.ID
+	})
 }
 
 // awaitsOnlyFrozen reports whether the restore check of a restarted member awaits only replicas that were frozen before that

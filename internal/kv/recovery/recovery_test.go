@@ -92,6 +92,23 @@ func TestAssessDescribesALostQuorum(t *testing.T) {
 	require.Equal(t, Assessment{Current: []kv.ServerID{1, 2}, Applied: 11, RecordCount: 40, raftIDs: [kv.GroupSize]shard.RaftID{1, 2}}, assessment)
 }
 
+// Another run has recovered the shard on the two survivors and three servers that are not among the targets.
+func TestRecoverRefusesAPlanThatAnotherRunHasSuperseded(t *testing.T) {
+	group := startGroup(t, 2, 2, shard.Joining, func(replica *shard.ReplicaStatus) {
+		if replica.ID != 0 {
+			replica.Membership.Epoch = 1
+			for slot, server := range []kv.ServerID{1, 2, 13, 14, 15} {
+				replica.Membership.Voters[slot] = shard.Member{ID: shard.RaftID(server), Server: server}
+			}
+		}
+	})
+	_, err := group.Recover(t.Context())
+	require.ErrorIs(t, err, shard.ErrOvertaken)
+	group.PlannedEpoch = 1
+	_, err = group.Assess(t.Context())
+	require.NoError(t, err)
+}
+
 func TestRecoverRefusesAShardWithAQuorum(t *testing.T) {
 	_, err := startGroup(t, 3, 3, shard.Joining).Recover(t.Context())
 	require.ErrorIs(t, err, ErrNotNeeded)

@@ -17,6 +17,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/recovery"
+	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 )
 
@@ -175,7 +176,7 @@ func (s *Session) findRecoveryGroup(
 ) (*recovery.Group, error) {
 	known, _ := s.Routes.GetGroup(shard.Shard)
 	group := &recovery.Group{Peer: s.Peer, Shard: shard.Shard, Epoch: known.Epoch, CatalogVersion: version, GetTarget: s.Routes.GetTarget}
-	group.FrozenServers = shard.FrozenServers
+	group.PlannedEpoch, group.FrozenServers = shard.Epoch, shard.FrozenServers
 	if shard.Shard == kv.CatalogShard {
 		group.Marker = &catalog.ReseedMarker
 	}
@@ -197,6 +198,9 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 			if err := s.prepareRegistration(ctx, &plan, group); err != nil {
 				return err
 			}
+		}
+		if !slices.Contains(group.IsSubstitute[:], false) {
+			s.confirmPlanAfterFreeze(group)
 		}
 		report, err := group.Recover(ctx)
 		if err != nil {
@@ -234,6 +238,24 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 		_ = s.Zones.GetLog().DiscardHistories(ctx)
 	}
 	return nil
+}
+
+// confirmPlanAfterFreeze serves a group that is gone as a whole, so that none of its targets would show another run's recovery.
+// A run that starts after the freeze fences this one instead.
+func (s *Session) confirmPlanAfterFreeze(group *recovery.Group) {
+	next := group.AfterFreeze
+	group.AfterFreeze = func(ctx context.Context, reader recovery.FrozenReader) error {
+		isUnchanged := func(current clusterstatus.ShardStatus) bool {
+			return current.Shard == group.Shard && current.Epoch <= group.PlannedEpoch
+		}
+		if !slices.ContainsFunc(s.GetStatus(ctx).UnhealthyShards, isUnchanged) {
+			return fmt.Errorf("shard %d: %w", group.Shard, shard.ErrOvertaken)
+		}
+		if next == nil {
+			return nil
+		}
+		return next(ctx, reader)
+	}
 }
 
 // AcceptLoss replaces each damaged one of zones by what is left of it, and writes the results to output. A zone that fails does

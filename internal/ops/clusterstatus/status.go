@@ -179,6 +179,8 @@ type ShardStatus struct {
 	HasFrozenMember bool `json:"has_frozen_member,omitempty"`
 	// FrozenServers lists those servers.
 	FrozenServers []kv.ServerID `json:"-"`
+	// Epoch is that of Nodes.
+	Epoch kv.Epoch `json:"-"`
 }
 
 // RebuildProgress describes the rebuilds that are running or queued.
@@ -307,7 +309,7 @@ func (s *Status) addShard(id kv.ShardID, view *ShardView) {
 	if view.isHealthy() {
 		return
 	}
-	described := ShardStatus{Shard: id, Nodes: view.Group.Servers, Missing: []kv.ServerID{}, Learner: view.Membership.Learner.Server}
+	described := ShardStatus{Shard: id, Nodes: view.Group.Servers, Epoch: view.Group.Epoch, Missing: []kv.ServerID{}, Learner: view.Membership.Learner.Server}
 	described.HasFrozenMember, described.FrozenServers = len(view.frozenServers) > 0, view.frozenServers
 	if view.leader != nil {
 		described.Leader = view.leader.Leader
