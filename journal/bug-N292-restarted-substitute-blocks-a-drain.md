@@ -6,7 +6,7 @@
 
 **Cause.** The second run saw no trace of the first one's restart, and computed the same version.
 
-**Fix.** That of [N291](bug-N291-second-group-of-substitutes.md): the surviving members restart first, so a later run exceeds the version of every restarted substitute.
+**Fix.** That of [N291](bug-N291-second-group-of-substitutes.md): the surviving members restart first, so a later run exceeds the version of every restarted substitute. [N308](bug-N308-restarted-substitute-of-a-whole-group.md) is the case without survivors.
 
 **Cost.** Once a surviving member has restarted, the substitutes count as members. The repeated command then needs a stalled one back, or in `--gone`, and says so.
 

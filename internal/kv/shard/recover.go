@@ -143,9 +143,20 @@ func (h *Host) Thaw(shard kv.ShardID, group kv.Group) error {
 	return h.Adopt(shard, group)
 }
 
-// AdoptServed is Adopt for a group that has a quorum without this server. It thaws a replica that an abandoned recovery has frozen.
+// AdoptServed is Adopt for a group that has a quorum without this server. It gives up a replica that an abandoned recovery
+// has frozen, or has restarted. Only two recoveries can give one epoch different servers.
 func (h *Host) AdoptServed(shard kv.ShardID, group kv.Group) error {
-	if r := h.findReplica(shard); r != nil && r.store.Phase == Frozen {
+	r := h.findReplica(shard)
+	if r == nil {
+		return h.Adopt(shard, group)
+	}
+	if own := r.store.Membership.GetGroup(); r.store.Phase == Following && !r.store.hasServed && own.Epoch == group.Epoch && own.Servers != group.Servers {
+		if _, err := h.Freeze(shard); err != nil {
+			return err
+		}
+		r.store.Membership = Membership{}
+	}
+	if r.store.Phase == Frozen {
 		return h.Thaw(shard, group)
 	}
 	return h.Adopt(shard, group)

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -123,6 +124,26 @@ func TestAfterFreezeRunsWhileEveryReplicaIsFrozen(t *testing.T) {
 	for _, server := range members {
 		require.Equal(t, shard.Frozen, getStatus(server).Phase, "server %d", server.ID)
 	}
+}
+
+// The abandoned run has restarted only this server, in the epoch that a run with other substitutes has used too.
+func TestRestartedReplicaOfAnAbandonedRecoveryAcceptsAMove(t *testing.T) {
+	c := newClusterWithSpares(t, 1)
+	c.write()
+	substitute, membership := c.Servers[kv.GroupSize], getStatus(c.Servers[0]).Membership
+	for slot := range membership.Voters {
+		membership.Voters[slot].ID += 100
+	}
+	membership.Voters[0].Server = substitute.ID
+	var freezeErr, restartErr, adoptErr error
+	substitute.Call(func(host *shard.Host) {
+		_, freezeErr = host.Freeze(dataShard)
+		restartErr = host.Restart(dataShard, 0, membership, 0)
+		adoptErr = host.AdoptServed(dataShard, firstGroup)
+	})
+	c.await("the move", func() bool { return getStatus(substitute).Serving })
+	require.NoError(t, errors.Join(freezeErr, restartErr, adoptErr))
+	c.verify()
 }
 
 func TestReplicaOfAnAbandonedRecoveryAcceptsAMove(t *testing.T) {
