@@ -32,7 +32,7 @@ const (
 	rebuildDuration = 10 * time.Second
 )
 
-// stuckLearner never finishes. The leader replaces it by any waiting server, after whose rebuild it returns.
+// stuckLearner never finishes. The leader replaces it by any waiting server.
 var stuckLearner = shard.Member{ID: 1000, Server: 1}
 
 // fakeFleet is a cluster whose rebuilds take rebuildDuration. Tests run in a synctest bubble.
@@ -48,6 +48,10 @@ type fakeFleet struct {
 	moveCount, maxChangingShards int
 	// ignoredCount is the number of further Adopt requests that have no effect.
 	ignoredCount int
+	// hasStuckServer makes stuckLearner join a shard after each move.
+	hasStuckServer bool
+	// stuckReceiver never finishes a rebuild.
+	stuckReceiver kv.ServerID
 }
 
 func runWithFleet(t *testing.T, serverCount int, test func(*fakeFleet)) {
@@ -99,6 +103,8 @@ func (f *fakeFleet) describeServer(server kv.ServerID) (status storagerpc.Status
 		case slices.Contains(running, server):
 			replica.Phase, replica.Serving, replica.RecordCount = shard.Following, true, 100
 			replica.Leader, replica.Leading, replica.CurrentCount = running[0], running[0] == server, len(running)
+		case membership.Learner.Server == server && server == f.stuckReceiver:
+			replica.Phase = shard.Rebuilding
 		case membership.Learner.Server == server:
 			replica.Phase, replica.RebuiltCount, status.RebuildRate = shard.Rebuilding, 40, 10
 		default:
@@ -116,8 +122,7 @@ func (f *fakeFleet) Adopt(_ context.Context, server kv.ServerID, request storage
 		return nil
 	}
 	membership := &f.memberships[request.Shard]
-	hasDisplaced := membership.Learner == stuckLearner
-	if membership.IsChanging() && !hasDisplaced {
+	if membership.IsChanging() && membership.Learner != stuckLearner {
 		f.Errorf("shard %d is adopted during another move", request.Shard)
 	}
 	if !request.HasQuorum {
@@ -127,13 +132,16 @@ func (f *fakeFleet) Adopt(_ context.Context, server kv.ServerID, request storage
 	membership.Learner, membership.ChangingSlot = shard.Member{ID: shard.RaftID(server), Server: server}, f.catalog.GetState().FindServer(server).Domain
 	f.moveCount++
 	f.maxChangingShards = max(f.maxChangingShards, len(slices.DeleteFunc(slices.Clone(f.memberships), func(m shard.Membership) bool { return !m.IsChanging() })))
+	if server == f.stuckReceiver {
+		return nil
+	}
 	time.AfterFunc(rebuildDuration, func() {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		membership.Version++
 		membership.Epoch++
 		membership.Voters[membership.ChangingSlot], membership.Learner = membership.Learner, shard.Member{}
-		if hasDisplaced {
+		if f.hasStuckServer {
 			membership.Learner, membership.ChangingSlot = stuckLearner, 0
 		}
 	})
@@ -198,16 +206,45 @@ func TestAddedServerTakesItsShare(t *testing.T) {
 	})
 }
 
-func TestStuckRebuildDoesNotBlockAReplacement(t *testing.T) {
+// replaceServer2 returns the shards that server 2 still has after five minutes.
+func (f *fakeFleet) replaceServer2() []kv.ShardID {
+	f.requireSuccess(f.catalog.AddServer(f.Context(), catalog.Server{ID: 7, Domain: 1, Peer: "192.0.2.1:1", Replaces: 2}))
+	time.Sleep(5 * time.Minute)
+	return f.catalog.GetState().ListShards(2)
+}
+
+// A receiver would still wait to join after its server has been drained.
+func TestNoMoveWaitsBehindARebuild(t *testing.T) {
 	runWithFleet(t, 5, func(f *fakeFleet) {
 		f.mutex.Lock()
 		for id := range f.memberships {
 			f.memberships[id].Learner = stuckLearner
 		}
 		f.mutex.Unlock()
-		f.requireSuccess(f.catalog.AddServer(f.Context(), catalog.Server{ID: 6, Domain: 1, Peer: "192.0.2.1:1", Replaces: 2}))
-		time.Sleep(5 * time.Minute)
-		if shards := f.catalog.GetState().ListShards(2); len(shards) > 0 {
+		f.requireSuccess(f.catalog.AddServer(f.Context(), catalog.Server{ID: 6, Domain: 1, Peer: "192.0.2.1:1"}))
+		f.requireMovesAfter(time.Minute, 0)
+	})
+}
+
+func TestStuckReceiverLeavesTheBudgetToOtherMoves(t *testing.T) {
+	runWithFleet(t, 5, func(f *fakeFleet) {
+		f.mutex.Lock()
+		f.stuckReceiver = 6
+		f.mutex.Unlock()
+		f.requireSuccess(f.catalog.AddServer(f.Context(), catalog.Server{ID: 6, Peer: "192.0.2.2:1", Replaces: 1}))
+		f.requireMovesAfter(time.Minute, maxMovesPerReceiver)
+		if shards := f.replaceServer2(); len(shards) != maxMovesPerReceiver {
+			f.Errorf("shards of the replaced server = %v, expected only the %d of the stuck moves", shards, maxMovesPerReceiver)
+		}
+	})
+}
+
+func TestFinishedMoveDoesNotWaitForTheNextLearner(t *testing.T) {
+	runWithFleet(t, 5, func(f *fakeFleet) {
+		f.mutex.Lock()
+		f.hasStuckServer = true
+		f.mutex.Unlock()
+		if shards := f.replaceServer2(); len(shards) > 0 {
 			f.Errorf("shards of the replaced server = %v, expected none", shards)
 		}
 	})

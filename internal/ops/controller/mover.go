@@ -12,6 +12,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/catalog/placement"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 )
@@ -59,6 +60,13 @@ type startedMove struct {
 	startedAt time.Time
 }
 
+// isStuck reports whether the receiver has rebuilt no record within joinTimeout. Such a move causes no traffic, so it leaves the budget to others.
+func (m startedMove) isStuck(s *clusterstatus.View, now time.Time) bool {
+	report := s.Reports[m.To]
+	hasProgress := func(replica shard.ReplicaStatus) bool { return replica.Shard == m.Shard && replica.RebuiltCount > 0 }
+	return now.Sub(m.startedAt) > joinTimeout && report != nil && !slices.ContainsFunc(report.Replicas, hasProgress)
+}
+
 func (m *mover) runStep(ctx context.Context, state *catalog.State, now time.Time) error {
 	if now.Sub(m.collectedAt) < m.getPollInterval(state) {
 		return nil
@@ -76,7 +84,7 @@ func (m *mover) runStep(ctx context.Context, state *catalog.State, now time.Time
 	moves := s.PlanMoves(&m.planner, m.findDeadServers(s, now), started)
 	m.quorumErr = checkQuorums(s)
 	m.hasBacklog = len(moves)+len(m.started) > 0 || isWaitingForServer(s) || m.quorumErr != nil
-	for _, move := range m.selectMoves(s, moves) {
+	for _, move := range m.selectMoves(s, moves, now) {
 		m.options.Logger.Info("moving a slot", "shard", move.Shard, "from", move.From, "to", move.To)
 		m.started[move.Shard] = startedMove{move, now}
 	}
@@ -163,24 +171,22 @@ func (m *mover) findDeadServers(s *clusterstatus.View, now time.Time) map[kv.Ser
 }
 
 // selectMoves returns the moves to start now: most degraded shard first, one per shard, within the limits.
-func (m *mover) selectMoves(s *clusterstatus.View, moves []placement.Move) (selected []placement.Move) {
-	budget := max(maxMovesPerReceiver, len(s.State.Servers)/serversPerMove) - len(m.started)
+func (m *mover) selectMoves(s *clusterstatus.View, moves []placement.Move, now time.Time) (selected []placement.Move) {
+	budget := max(maxMovesPerReceiver, len(s.State.Servers)/serversPerMove)
 	isMoving, receivedCounts := map[kv.ShardID]bool{}, map[kv.ServerID]int{}
 	for id, move := range m.started {
 		isMoving[id] = true
 		receivedCounts[move.To]++
+		if !move.isStuck(s, now) {
+			budget--
+		}
 	}
 	slices.SortStableFunc(moves, func(a, b placement.Move) int {
 		return cmp.Compare(s.Shards[a.Shard].CountServing(), s.Shards[b.Shard].CountServing())
 	})
-	canStartNow := func(move placement.Move) bool {
-		view := &s.Shards[move.Shard]
-		return view.CountServing() >= kv.Quorum && !view.Membership.IsChanging()
-	}
-	// A move behind a rebuild can wait for all of joinTimeout, so it must not use the budget of another.
-	mayWait := !slices.ContainsFunc(moves, canStartNow)
 	for _, move := range moves {
-		canMove := canStartNow(move) || mayWait && isBehindRebuild(&s.Shards[move.Shard], move)
+		view := &s.Shards[move.Shard]
+		canMove := view.CountServing() >= kv.Quorum && !view.Membership.IsChanging()
 		if canMove && len(selected) < budget && !isMoving[move.Shard] && receivedCounts[move.To] < maxMovesPerReceiver {
 			isMoving[move.Shard] = true
 			receivedCounts[move.To]++
@@ -188,13 +194,6 @@ func (m *mover) selectMoves(s *clusterstatus.View, moves []placement.Move) (sele
 		}
 	}
 	return selected
-}
-
-// isBehindRebuild reports whether another member of the shard rebuilds on its own server. If that is stuck, the
-// leader removes it as soon as the receiver of move waits, and otherwise lets it finish.
-func isBehindRebuild(view *clusterstatus.ShardView, move placement.Move) bool {
-	learner, slot := view.Membership.Learner, view.Membership.ChangingSlot
-	return view.CountServing() >= kv.Quorum && learner.ID != 0 && slot != move.Slot && slices.Contains(view.Group.Servers[:], learner.Server)
 }
 
 // requestAdoptions asks each receiver that is not yet a member. The request is repeated because a
@@ -205,8 +204,7 @@ func (m *mover) requestAdoptions(ctx context.Context, s *clusterstatus.View) {
 	var calls sync.WaitGroup
 	for id, move := range m.started {
 		view := &s.Shards[id]
-		isBlocked := view.Membership.IsChanging() && !isBehindRebuild(view, move.Move)
-		if view.HasMember(move.To) || isBlocked || s.Reports[move.To] == nil || !s.Reports[move.To].IsAvailable() {
+		if view.HasMember(move.To) || view.Membership.IsChanging() || s.Reports[move.To] == nil || !s.Reports[move.To].IsAvailable() {
 			continue
 		}
 		calls.Go(func() {
