@@ -12,6 +12,6 @@ epoch in the cluster's status once more after its freeze.
 
 **Limit.** If the whole group is gone, two runs with disjoint substitutes that both freeze before either restarts are not kept apart.
 
-**Cost.** The recovery of a group that is gone as a whole polls the fleet once for each shard.
+**Cost.** The recovery of a group that is gone as a whole polls the fleet again ([N312](bug-N312-slow-recovery-of-a-whole-group.md)).
 
 **Tests.** `TestRecoverRefusesAPlanThatAnotherRunHasSuperseded` and `TestOutdatedPlanStartsNoSecondGroup` fail without their checks. The finder's script passes.

@@ -27,6 +27,9 @@ const reseedTimeout = time.Minute
 // historyTimeout bounds the wait for the recovered shards to start a new generation of the histories.
 const historyTimeout = 30 * time.Second
 
+// maxStatusAge is how long one status confirms the plans of successive shards.
+const maxStatusAge = 5 * time.Second
+
 // parallelRepairCount limits the zones that AcceptLoss imports at once.
 const parallelRepairCount = 16
 
@@ -192,7 +195,7 @@ func (s *Session) findRecoveryGroup(
 
 // Recover restarts the shards of plan, and writes what each has lost to output.
 func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writer) error {
-	hasDamage := false
+	hasDamage, getStatus := false, cacheStatus(s.GetStatus)
 	for _, group := range plan.groups {
 		if group.Shard == kv.CatalogShard {
 			if err := s.prepareRegistration(ctx, &plan, group); err != nil {
@@ -200,7 +203,7 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 			}
 		}
 		if !slices.Contains(group.IsSubstitute[:], false) {
-			s.confirmPlanAfterFreeze(group)
+			confirmPlanAfterFreeze(group, getStatus)
 		}
 		report, err := group.Recover(ctx)
 		if err != nil {
@@ -240,15 +243,30 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 	return nil
 }
 
+type statusSource func(context.Context) *clusterstatus.Status
+
+// cacheStatus calls source once in maxStatusAge, because each call waits for the servers that are gone.
+func cacheStatus(source statusSource) statusSource {
+	var status *clusterstatus.Status
+	var requestedAt time.Time
+	return func(ctx context.Context) *clusterstatus.Status {
+		// Only the wall clock advances while the machine is suspended.
+		if now := time.Now().Round(0); now.Sub(requestedAt).Abs() > maxStatusAge {
+			requestedAt, status = now, source(ctx)
+		}
+		return status
+	}
+}
+
 // confirmPlanAfterFreeze serves a group that is gone as a whole, so that none of its targets would show another run's recovery.
 // A run that starts after the freeze fences this one instead.
-func (s *Session) confirmPlanAfterFreeze(group *recovery.Group) {
+func confirmPlanAfterFreeze(group *recovery.Group, getStatus statusSource) {
 	next := group.AfterFreeze
 	group.AfterFreeze = func(ctx context.Context, reader recovery.FrozenReader) error {
 		isUnchanged := func(current clusterstatus.ShardStatus) bool {
 			return current.Shard == group.Shard && current.Epoch <= group.PlannedEpoch
 		}
-		if !slices.ContainsFunc(s.GetStatus(ctx).UnhealthyShards, isUnchanged) {
+		if !slices.ContainsFunc(getStatus(ctx).UnhealthyShards, isUnchanged) {
 			return fmt.Errorf("shard %d: %w", group.Shard, shard.ErrOvertaken)
 		}
 		if next == nil {

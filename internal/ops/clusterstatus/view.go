@@ -127,7 +127,8 @@ func CollectView(ctx context.Context, fleet Fleet, state *catalog.State) *View {
 func newView(state *catalog.State, reports map[kv.ServerID]*Report) *View {
 	s := &View{State: state, Reports: reports, Shards: make([]ShardView, len(state.Groups))}
 	s.visitReplicas(func(server *catalog.Server, replica *shard.ReplicaStatus, view *ShardView) {
-		if replica.Membership.Version > view.Membership.Version {
+		// An abandoned recovery can leave a replica with the version of the group that serves.
+		if version := replica.Membership.Version; version > view.Membership.Version || version == view.Membership.Version && replica.Serving {
 			view.Membership = replica.Membership
 		}
 		if replica.Leading && (view.leader == nil || replica.Term > view.leader.Term) {

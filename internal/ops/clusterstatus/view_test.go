@@ -62,3 +62,21 @@ func TestServerWithAStalledDiskReceivesNoShard(t *testing.T) {
 		require.EqualValues(t, 7, move.To)
 	}
 }
+
+// Server 1 has the replica of an abandoned recovery, with the version of the group on servers 2 to 6.
+func TestServingGroupHidesAReplicaWithTheSameVersion(t *testing.T) {
+	state := catalogtest.NewGenesis(t, kv.GroupSize)
+	state.Servers = append(state.Servers, catalog.Server{ID: 6, Domain: state.FindServer(1).Domain})
+	abandoned, serving := shard.Membership{Version: 9, Epoch: 1}, shard.Membership{Version: 9, Epoch: 1}
+	for _, server := range state.Servers[1:] {
+		serving.Voters[server.Domain] = shard.Member{ID: shard.RaftID(server.ID), Server: server.ID}
+	}
+	reports := map[kv.ServerID]*Report{}
+	for _, server := range state.Servers {
+		reports[server.ID] = &Report{}
+		reports[server.ID].Replicas = []shard.ReplicaStatus{{ID: shard.RaftID(server.ID), Membership: serving, Serving: true}}
+	}
+	abandoned.Voters[state.FindServer(1).Domain] = shard.Member{ID: 100, Server: 1}
+	reports[1].Replicas = []shard.ReplicaStatus{{ID: 100, Membership: abandoned}}
+	require.Equal(t, kv.GroupSize, newView(state, reports).Shards[0].CountServing())
+}
