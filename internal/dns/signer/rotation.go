@@ -14,6 +14,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/stripedns/stripedns/internal/base/secretfile"
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/peer/pki"
@@ -186,34 +187,50 @@ func (c *Client) RotateSecret(ctx context.Context, path string) error {
 		return err
 	}
 	// This completes an interrupted rotation, and finds an unreachable signer or an outdated file before anything changes.
-	if err := c.sendSecret(ctx, state.ListSigners(), &secret); err != nil {
+	if err := c.sendSecret(ctx, state, &secret); err != nil {
 		return fmt.Errorf("the secret has not changed: %w", err)
 	}
 	successor := secret.MakeSuccessor()
 	if err := successor.Save(path); err != nil {
 		return err
 	}
-	if err := c.sendSecret(ctx, state.ListSigners(), &successor); err != nil {
+	if err := c.sendSecret(ctx, state, &successor); err != nil {
 		return fmt.Errorf("not every signer has the new secret, so repeat the command: %w", err)
 	}
 	return nil
 }
 
-// sendSecret asks one signer at a time, by ascending ID. Of two rotations from different copies of the file, the first signer
-// accepts only one, and the other then reaches no signer.
-func (c *Client) sendSecret(ctx context.Context, signers []kv.ServerID, secret *Secret) error {
+// sendSecret asks one signer at a time, by ascending ID, and the draining ones last. Of two rotations from different copies of the file,
+// the first signer accepts only one, and the other then reaches no signer. The failure of a later signer does not keep the
+// secret from the rest, which need it to open the keys of that signer's replacement.
+func (c *Client) sendSecret(ctx context.Context, state *catalog.State, secret *Secret) error {
+	var staying, draining []kv.ServerID
+	for _, id := range slices.Sorted(slices.Values(state.ListSigners())) {
+		if state.FindServer(id).IsDraining {
+			draining = append(draining, id)
+		} else {
+			staying = append(staying, id)
+		}
+	}
+	signers := slices.Concat(staying, draining)
 	if len(signers) == 0 {
 		return errNoSigners
 	}
 	sealed := secret.sealSelf()
 	for _, method := range []transport.Method[sealedSecret, struct{}]{stageMethod, rotateMethod} {
-		for _, id := range slices.Sorted(slices.Values(signers)) {
+		var errs error
+		for index, id := range signers {
 			ctx, cancel := context.WithTimeout(ctx, timeoutInDelays*keyDelay)
 			_, err := kvclient.Call(ctx, c.routes, id, method, sealed)
 			cancel()
 			if err != nil {
-				return fmt.Errorf("signer %d: %w", id, err)
+				if errs = errors.Join(errs, fmt.Errorf("signer %d: %w", id, err)); index == 0 {
+					break
+				}
 			}
+		}
+		if errs != nil {
+			return errs
 		}
 	}
 	return nil
