@@ -11,4 +11,4 @@ The restore was refused because of the serial of a zone that the previous releas
 
 **Cost.** The manifest and the record of a deletion each have a new optional field.
 
-**Test.** `TestDeletionWithoutAnIDBlocksOnlyTheRestoreOfAnEarlierZone`.
+**Test.** `TestDeletionWithoutAnIDBlocksOnlyTheRestoreOfAnEarlierZone`. `TestKnownBugN299EarlierDeletionRefusesABackupAtFormat2` shows the limit, and is expected to fail.

@@ -7,7 +7,7 @@ and `restore --repair`, 10 of 20 copies of its updates were applied again.
 
 **Fix.** If a restored zone is damaged, the restore raises `ExpiryFloor` as it does for the backup of another cluster. All 20 copies then get SERVFAIL.
 
-**Limit.** It needs format 3 and a backup with a receipt expiry. If the damage ends in another way, as by `shard accept-loss` or a deletion, nothing replaces the lost receipts.
+**Limit.** It needs format 3 and a backup with a receipt expiry. The updates after the backup, and the other ways to end the damage, are [N309](bug-N309-later-update-replayed-after-repair.md).
 
 **Cost.** That of [N87](bug-N87-replay-after-restore.md), if the backup is less than 10 minutes old.
 

@@ -76,3 +76,14 @@ func TestAcceptedLossGivesNxdomain(t *testing.T) {
 	c.WaitUntilHealthy()
 	require.Equal(t, dns.RcodeNameError, c.Gateways[0].Query(formatName(0), dns.TypeA).Rcode)
 }
+
+// A signed message that was not sent has no receipt, like one whose receipt was lost with the disks.
+func TestAcceptedLossRefusesAnUpdateThatWasSignedBeforeTheRecovery(t *testing.T) {
+	c := startCluster(t, 10)
+	message := c.SignUpdate(harness.NewReplacement(t, origin, "copy."+origin+" 300 A 192.0.2.1"))
+	c.loseAllNames()
+	c.Run("shard", "accept-loss", origin)
+	c.Gateways[0].ExpectRCode(message, dns.RcodeServerFailure)
+	c.Gateways[0].SetRecords(origin, "new."+origin+" 300 A 192.0.2.2")
+	require.Equal(t, dns.RcodeNameError, c.Gateways[0].Query("copy."+origin, dns.TypeA).Rcode)
+}

@@ -285,6 +285,13 @@ func (s *Session) AcceptLoss(ctx context.Context, zones []*catalog.Zone, output 
 	}
 	if len(damaged) == 0 {
 		fmt.Fprintln(output, "nothing to accept: no selected zone is damaged")
+		return nil
+	}
+	if s.Catalog.GetState().GetFormat() >= kv.Format2 {
+		// The recovered shards may have lost the receipt of any earlier update.
+		if err := s.Catalog.RefuseOlderSignatures(ctx, time.Time{}); err != nil {
+			return fmt.Errorf("refuse the updates that were signed before the recovery: %w", err)
+		}
 	}
 	var repairs errgroup.Group
 	repairs.SetLimit(parallelRepairCount)

@@ -8,6 +8,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/dns/changelog"
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // The signing time of the message is later than the restore, so the message could also be a new one.
@@ -21,4 +25,55 @@ func TestKnownBugN87CopyFromAClockThatIsAheadIsAppliedAfterARestore(t *testing.T
 			require.Contains(t, target.exportZone(apex), "192.0.2.20", "N87: the copy was applied again (%s)", kind)
 		})
 	}
+}
+
+// The message has no receipt, like one whose receipt was in a recovered shard.
+func TestKnownBugN309CopyIsAppliedAfterTheRecoveryOfAShard(t *testing.T) {
+	for _, repair := range []string{"import", "restore with a client clock that is ahead"} {
+		t.Run(repair, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *testCluster) {
+				path, _ := c.writeBackup()
+				time.Sleep(time.Hour)
+				signedAt := time.Now()
+				c.damageZone()
+				if repair == "import" {
+					c.Import(formatZone("test.", "192.0.2.20"))
+				} else {
+					signedAt = signedAt.Add(time.Minute)
+					require.NoError(t, c.restoreBackup(path, RestoreOptions{Repair: true}))
+				}
+				c.sendSigned(10, signedAt)
+				require.NotContains(t, c.exportZone(apex), "192.0.2.10", "N309: the copy was applied again")
+			})
+		})
+	}
+}
+
+func TestKnownBugN310StandbyClusterDoesNotFollowAnUpgradedSource(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, source *testCluster) {
+		source.Sign("test.", dnssec.NSEC)
+		target := newTestCluster(t)
+		require.NoError(t, target.restoreBackup(source.writeUnrecordedBackup(false), RestoreOptions{Replace: true}))
+		target.restoreFrom(source, false)
+		source.Sign("test.", dnssec.NSEC)
+		require.Equal(t, getKeyStates(source.getZone().Signing), target.restoreFrom(source, false), "N310: the standby cluster keeps the old keys")
+	})
+}
+
+// The previous release records a deletion without the zone's ID.
+func TestKnownBugN299EarlierDeletionRefusesABackupAtFormat2(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.Import(signElsewhere(t, 9000))
+		soa, err := c.Transfer.ReadSOA(t.Context(), c.getZone())
+		require.NoError(t, err)
+		require.NoError(t, c.Transfer.GetLog().RecordDeletion(t.Context(), apex, changelog.LastState{SOA: soa}))
+		c.deleteZone()
+		text := signElsewhere(t, 5000)
+		c.Import(text)
+		path, _ := c.writeBackup()
+		path = editManifest(t, path, func(contents *manifest) { contents.StorageFormat = kv.Format2 })
+		c.Import(text)
+		c.deleteAndRecord()
+		require.NoError(t, c.restoreBackup(path, RestoreOptions{}), "N299: a deletion before the backup refuses its restore")
+	})
 }

@@ -70,6 +70,21 @@ func TestRepairRefusesTheSignaturesOfTheClustersOwnBackup(t *testing.T) {
 	})
 }
 
+func TestRepairRefusesACopyOfAnUpdateAfterTheBackup(t *testing.T) {
+	for _, options := range []RestoreOptions{{Repair: true}, {Replace: true}} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			path, _ := c.writeBackup()
+			time.Sleep(time.Hour)
+			signedAt := time.Now()
+			c.damageZone()
+			require.NoError(t, c.restoreBackup(path, options))
+			require.Equal(t, dns.RcodeServerFailure, c.sendSigned(10, signedAt), "the message has no receipt, like one whose receipt is lost")
+			require.NotContains(t, c.exportZone(apex), "192.0.2.10")
+			require.Equal(t, dns.RcodeSuccess, c.sendSigned(30, time.Now()))
+		})
+	}
+}
+
 // archiveKindsWithoutReceipts lists the cases in which a restore cannot use manifest.ReceiptExpiry.
 var archiveKindsWithoutReceipts = []string{"earlier release", "format 1", "target at format 2"}
 

@@ -332,12 +332,15 @@ func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 		// caps signedAt at the present time, because a later limit would fail every new update (N87).
 		signedAt = signedAt.Add(maxClockLead)
 	}
+	// The members of a recovered shard that lost their disks have lost its receipts.
+	isRepair := slices.ContainsFunc(r.zones, func(zone *zoneRestoration) bool { return zone.isDamaged })
+	if isRepair {
+		signedAt = time.Time{} // The present time also covers the updates between the backup and the recovery.
+	}
 	// This publishes, so that GetReceiptExpiry covers the receipts that the shards have now.
 	if err := zones.RefuseOlderSignatures(ctx, signedAt); err != nil {
 		return err
 	}
-	// The members of a recovered shard that lost their disks have lost its receipts.
-	isRepair := slices.ContainsFunc(r.zones, func(zone *zoneRestoration) bool { return zone.isDamaged })
 	if hasReceipts := isOwnBackup && !isRepair && zones.GetReceiptExpiry() >= expiry; expiry == 0 || hasReceipts || !hasExpiryFloor {
 		return nil
 	}

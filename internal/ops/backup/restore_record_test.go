@@ -317,3 +317,27 @@ func TestOwnBackupDoesNotUndoWithKeysFromBeforeTheUpgrade(t *testing.T) {
 		})
 	}
 }
+
+// Two clusters that have restored one backup of the previous release have equal keys, although neither is the source of the other.
+func TestEqualKeysDoNotIdentifyTheSourceOfAStandbyCluster(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, source *testCluster) {
+		source.Sign("test.", dnssec.NSEC)
+		path, target, sibling := source.writeUnrecordedBackup(false), newTestCluster(t), newTestCluster(t)
+		require.NoError(t, target.restoreBackup(path, RestoreOptions{Replace: true}))
+		require.NoError(t, sibling.restoreBackup(path, RestoreOptions{Replace: true}))
+		expected := target.restoreFrom(sibling, false)
+		sibling.Sign("test.", dnssec.NSEC)
+		require.Equal(t, expected, target.restoreFrom(sibling, false))
+	})
+}
+
+func TestStandbyClusterFollowsAnUpgradedSourceAfterWithKeys(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, source *testCluster) {
+		source.Sign("test.", dnssec.NSEC)
+		target := newTestCluster(t)
+		require.NoError(t, target.restoreBackup(source.writeUnrecordedBackup(false), RestoreOptions{Replace: true}))
+		target.restoreFrom(source, true)
+		source.Sign("test.", dnssec.NSEC)
+		require.Equal(t, getKeyStates(source.getZone().Signing), target.restoreFrom(source, false))
+	})
+}
