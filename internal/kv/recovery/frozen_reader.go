@@ -45,3 +45,6 @@ func (r FrozenReader) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult
 	}
 	return results, nil
 }
+
+// IsEmpty reports whether none of the frozen replicas has applied an entry.
+func (r FrozenReader) IsEmpty() bool { return r.applied == 0 }

@@ -202,7 +202,7 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 				return err
 			}
 		}
-		if !slices.Contains(group.IsSubstitute[:], false) {
+		if slices.Contains(group.IsSubstitute[:], true) {
 			confirmPlanAfterFreeze(group, getStatus)
 		}
 		report, err := group.Recover(ctx)
@@ -258,7 +258,7 @@ func cacheStatus(source statusSource) statusSource {
 	}
 }
 
-// confirmPlanAfterFreeze serves a group that is gone as a whole, so that none of its targets would show another run's recovery.
+// confirmPlanAfterFreeze checks the plan again if no target has a replica, which would have shown another run's recovery.
 // A run that starts after the freeze fences this one instead.
 func confirmPlanAfterFreeze(group *recovery.Group, getStatus statusSource) {
 	next := group.AfterFreeze
@@ -266,7 +266,7 @@ func confirmPlanAfterFreeze(group *recovery.Group, getStatus statusSource) {
 		isUnchanged := func(current clusterstatus.ShardStatus) bool {
 			return current.Shard == group.Shard && current.Epoch <= group.PlannedEpoch
 		}
-		if !slices.ContainsFunc(getStatus(ctx).UnhealthyShards, isUnchanged) {
+		if reader.IsEmpty() && !slices.ContainsFunc(getStatus(ctx).UnhealthyShards, isUnchanged) {
 			return fmt.Errorf("shard %d: %w", group.Shard, shard.ErrOvertaken)
 		}
 		if next == nil {
