@@ -11,7 +11,7 @@ copies of two-name updates reverted 6 of 21 names in the group that had lost no 
 [N87](bug-N87-replay-after-restore.md). The import or deletion of a damaged zone refuses no signature. No fix of that was attempted.
 
 **Cost.** Both commands first wait 3 s for the updates in flight. In every zone, a client whose clock is behind then gets SERVFAIL until that clock passes the limit.
-`TestDisasterRunbook` interrupts the commands within 1 s, so its interruptions now precede the imports.
+`TestDisasterRunbook` interrupts the commands within 1 s, which now precedes the imports, so it interrupts them a second time 3 s later.
 
 **Tests.** `TestRepairRefusesACopyOfAnUpdateAfterTheBackup` and `TestAcceptedLossRefusesAnUpdateThatWasSignedBeforeTheRecovery`.
 `TestKnownBugN309CopyIsAppliedAfterTheRecoveryOfAShard` is expected to fail.

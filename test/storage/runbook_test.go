@@ -167,9 +167,24 @@ func (d *disaster) killDuringUpdates() {
 // runInterrupted kills a command after a random time of up to limit, and then runs it to its end.
 func (d *disaster) runInterrupted(limit time.Duration, arguments ...string) {
 	d.t.Helper()
-	command := harness.StartDaemon(d.t, harness.Binary(d.t), append(slices.Clone(arguments), "--cluster", d.Path())...)
-	time.Sleep(time.Duration(d.random.Int64N(int64(limit))))
-	command.Stop()
+	d.runInterruptedAfter([]time.Duration{0}, limit, arguments...)
+}
+
+// runInterruptedRepair also kills the command after its initial wait for the updates in flight, and so during its imports.
+func (d *disaster) runInterruptedRepair(limit time.Duration, arguments ...string) {
+	d.t.Helper()
+	const initialWait = 3 * time.Second
+	d.runInterruptedAfter([]time.Duration{0, initialWait}, limit, arguments...)
+}
+
+func (d *disaster) runInterruptedAfter(offsets []time.Duration, limit time.Duration, arguments ...string) {
+	d.t.Helper()
+	delay := time.Duration(d.random.Int64N(int64(limit)))
+	for _, offset := range offsets {
+		command := harness.StartDaemon(d.t, harness.Binary(d.t), append(slices.Clone(arguments), "--cluster", d.Path())...)
+		time.Sleep(offset + delay)
+		command.Stop()
+	}
 	d.Run(arguments...)
 }
 
@@ -232,13 +247,13 @@ func (d *disaster) repairZones() {
 	require.Equal(d.t, 1, result.ExitCode, result.Stderr)
 	require.FileExists(d.t, rescue+".incomplete", result.Stderr)
 
-	d.runInterrupted(time.Second, "restore", "--repair", d.archive)
+	d.runInterruptedRepair(time.Second, "restore", "--repair", d.archive)
 	for _, name := range d.untouched {
 		d.survivor.ExpectAnswer(name, dns.TypeTXT, `"0"`)
 	}
 	d.checkZone(runbookZones[0])
 	d.checkZone(runbookZones[1])
-	d.runInterrupted(time.Second, "shard", "accept-loss", "--all")
+	d.runInterruptedRepair(time.Second, "shard", "accept-loss", "--all")
 	d.checkZone(runbookZones[2])
 	d.Run("restore", "--repair", d.archive)
 	d.checkIntactNames(false)
