@@ -38,12 +38,14 @@ func TestDevDescribesItsProcesses(t *testing.T) {
 	}
 	expectFailure(t, harness.Execute(t, "", "dev", "--dir", cluster.Directory), 1, "another `stripedns dev` is running")
 
-	cluster.Nodes[0].Kill()
+	// No other server of its failure domain can take its shards, which would make the cluster healthy again.
+	stopped := cluster.Nodes[2]
+	stopped.Kill()
 	if cluster.CheckHealthy() == nil {
 		t.Error("status is healthy while a server is down")
 	}
 	expectFailure(t, cluster.Execute("status", "--wait", "--timeout", "2s"), 1, "not healthy")
-	cluster.Nodes[0].Restart()
+	stopped.Restart()
 	cluster.Run("status", "--wait", "--timeout", "2m")
 }
 
