@@ -24,6 +24,8 @@ const roundTrip = 100 * time.Millisecond
 // distantStore takes as many round trips for each call as a busy cluster does. Its pauses end when the arbiter advances.
 type distantStore struct {
 	*kvtest.Store
+	// mutex keeps a write of the same virtual instant out of a pause, as a real shard does. The Store would fail that pause.
+	mutex       sync.Mutex
 	resumptions []kv.WriteResult
 }
 
@@ -47,6 +49,8 @@ func (s *distantStore) Write(ctx context.Context, writes ...kv.Write) []kv.Write
 		time.Sleep(2 * roundTrip)
 	}
 	defer time.Sleep(roundTrip / 2)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if writes[0].Kind == kv.WriteResume {
 		return s.resumptions
 	}
