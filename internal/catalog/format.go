@@ -62,9 +62,10 @@ func (c *raiseFormat) apply(state *State) error {
 			state.putZone(&changed)
 		}
 	}
-	if state.Format = c.Format; c.Format >= kv.Format3 {
+	if state.GetFormat() < kv.Format3 && c.Format >= kv.Format3 {
 		state.FormatVersion = state.Version
 	}
+	state.Format = c.Format
 	return nil
 }
 

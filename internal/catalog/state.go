@@ -29,7 +29,7 @@ type State struct {
 	PublishedVersion kv.CatalogVersion
 	// Format is the cluster's format, or 0 in a State that format 1 created. Use GetFormat.
 	Format kv.Format
-	// FormatVersion is the version that raised Format to kv.Format3 or later; 0 if the cluster was created with it.
+	// FormatVersion is the version that first raised Format to kv.Format3 or later; 0 if the cluster was created with such a format.
 	FormatVersion kv.CatalogVersion `cbor:",omitempty"`
 	// Signers may include removed servers. Use ListSigners.
 	Signers []kv.ServerID `cbor:",omitempty"`

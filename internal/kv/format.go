@@ -15,8 +15,10 @@ const (
 	Format2 Format = 2
 	// Format3 adds the stored and wire forms that name it in their comments.
 	Format3 Format = 3
+	// Format4 adds cells and the routing of reads between them.
+	Format4 Format = 4
 	// LatestFormat is the highest format that this build supports, and that of a new cluster.
-	LatestFormat = Format3
+	LatestFormat = Format4
 )
 
 // ErrUpgradeRequired means that a request needs a higher format than the cluster has.

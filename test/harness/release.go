@@ -13,7 +13,7 @@ import (
 )
 
 // releaseCommits holds the release that defines each earlier format.
-var releaseCommits = map[kv.Format]string{kv.Format1: "6ad9bea", kv.Format2: "a6faf98"}
+var releaseCommits = map[kv.Format]string{kv.Format1: "6ad9bea", kv.Format2: "a6faf98", kv.Format3: "2f04df9"}
 
 var buildMutex sync.Mutex
 

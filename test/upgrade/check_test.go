@@ -12,7 +12,7 @@ import (
 
 func TestUpgradeRefusesAGatewayThatHasJustStopped(t *testing.T) {
 	t.Parallel()
-	cluster := startReleaseOf(t, kv.Format2, "")
+	cluster := startReleaseOf(t, kv.Format3, "")
 	for _, process := range cluster.Processes() {
 		restartWith(process, harness.Binary(t))
 	}

@@ -11,10 +11,9 @@ import (
 	"github.com/stripedns/stripedns/test/harness"
 )
 
-// The previous release would reduce the values that have hints to fragments that no other fragment decodes with.
 func TestPreviousReleaseRefusesAnUpgradedDisk(t *testing.T) {
 	t.Parallel()
-	cluster := startReleaseOf(t, kv.Format2, "")
+	cluster := startReleaseOf(t, kv.Format3, "")
 	node, previousBinary := cluster.Nodes[0], cluster.Nodes[0].Command[0]
 	for _, process := range cluster.Processes() {
 		restartWith(process, harness.Binary(t))
@@ -41,7 +40,7 @@ func TestPreviousReleaseRefusesAnUpgradedDisk(t *testing.T) {
 	require.Equal(t, 1, node.WaitForExitCode())
 	log, err := os.ReadFile(node.Log)
 	require.NoError(t, err)
-	require.Contains(t, string(log), "unknown format: *shard.serverState")
+	require.Contains(t, string(log), "this build supports at most 3")
 
 	restartWith(node, harness.Binary(t))
 	node.WaitUntilAnswer("www.example.", dns.TypeA, "192.0.2.2")

@@ -52,19 +52,19 @@ func runUnderLoad(t *testing.T, first, second *harness.Process, change func()) {
 
 func TestRollingUpgradeFailsNoLookup(t *testing.T) {
 	t.Parallel()
-	runRollingUpgrade(t, startReleaseOf(t, kv.Format2, ""))
+	runRollingUpgrade(t, startReleaseOf(t, kv.Format3, ""))
 }
 
 func TestRollingUpgradeOfSignedZoneFailsNoLookup(t *testing.T) {
 	t.Parallel()
-	cluster := startReleaseOf(t, kv.Format2, registryRecords)
+	cluster := startReleaseOf(t, kv.Format3, registryRecords)
 	ds := runRelease(t, cluster, "zone", "sign", "example.", "--denial", "nsec3-opt-out")
 	runRollingUpgrade(t, cluster)
 	validateZone(t, cluster, ds)
 }
 
 func runRollingUpgrade(t *testing.T, cluster *harness.Cluster) {
-	release, current, gateways := harness.BuildRelease(t, kv.Format2), harness.Binary(t), cluster.Gateways
+	release, current, gateways := harness.BuildRelease(t, kv.Format3), harness.Binary(t), cluster.Gateways
 	replace := func(process *harness.Process, binary string) {
 		restartWith(process, binary)
 		process.WaitUntilAnswer("www.example.", dns.TypeA, "192.0.2.1")
@@ -81,7 +81,7 @@ func runRollingUpgrade(t *testing.T, cluster *harness.Cluster) {
 		for _, server := range cluster.Nodes[:4] {
 			replace(server, current)
 		}
-		expectRefusal("server 5 (supports format 2)")
+		expectRefusal("server 5 (supports format 3)")
 		// Until the format rises, a server can return to the release with the disk that this build wrote.
 		replace(cluster.Nodes[0], release)
 		replace(cluster.Nodes[0], current)
@@ -100,7 +100,7 @@ func runRollingUpgrade(t *testing.T, cluster *harness.Cluster) {
 		Servers, Gateways []struct{ Build string }
 	}
 	require.NoError(t, json.Unmarshal([]byte(cluster.Run("status", "--json")), &status))
-	require.Equal(t, 3, status.Format)
+	require.EqualValues(t, kv.LatestFormat, status.Format)
 	require.NotEmpty(t, status.Servers[0].Build)
 	require.Equal(t, status.Servers[0].Build, status.Gateways[1].Build)
 }

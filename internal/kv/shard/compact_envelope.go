@@ -42,7 +42,7 @@ func appendEnvelope(buffer []byte, format kv.Format, sender diskPosition, messag
 	}
 	version := byte(compactVersion)
 	if format >= kv.Format3 {
-		version = format3EnvelopeVersion
+		version = byte(format)
 	}
 	w := compactWriter(append(buffer, version))
 	w.putPosition(sender)
@@ -59,7 +59,7 @@ func appendEnvelope(buffer []byte, format kv.Format, sender diskPosition, messag
 
 // decodeEnvelope parses payload, which the result aliases, into received and reuses its Messages.
 func decodeEnvelope(payload []byte, received *envelope) error {
-	if !isCompact(payload) && !isFormat3Envelope(payload) {
+	if !isCompact(payload) && getEnvelopeFormat(payload) == 0 {
 		return decodeCBOREnvelope(payload, received)
 	}
 	r := compactReader{rest: payload[1:]}

@@ -13,12 +13,13 @@ import (
 // every key with its prefix for a serverState, and fail on that byte.
 var formatKey = []byte{prefixServer, 'f'}
 
-// format3EnvelopeVersion replaces compactVersion as the first byte of an envelope from kv.Format3 on. It also tells
-// the format to a receiver whose catalog lags.
-const format3EnvelopeVersion = 3
-
-func isFormat3Envelope(payload []byte) bool {
-	return len(payload) > 0 && payload[0] == format3EnvelopeVersion
+// getEnvelopeFormat returns the sender's format, which is the first byte of an envelope from kv.Format3 on. It tells the
+// format to a receiver whose catalog lags. The result is 0 for any other first byte.
+func getEnvelopeFormat(payload []byte) kv.Format {
+	if len(payload) == 0 || kv.Format(payload[0]) < kv.Format3 || kv.Format(payload[0]) > kv.LatestFormat {
+		return 0
+	}
+	return kv.Format(payload[0])
 }
 
 func (s *serverStore) loadFormat() error {

@@ -42,9 +42,7 @@ func (h *Host) Receive(from kv.ServerID, payload []byte) error {
 	if err := decodeEnvelope(payload, received); err != nil || h.err != nil {
 		return err
 	}
-	if isFormat3Envelope(payload) {
-		h.raiseDiskFormat(kv.Format3)
-	}
+	h.raiseDiskFormat(getEnvelopeFormat(payload))
 	h.resumeTicks()
 	h.rollbackDetector.observe(received.Sender)
 	h.reportRegression(from, received.Sender)
