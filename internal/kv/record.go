@@ -52,6 +52,8 @@ type Reply struct {
 	Applied Index
 	// AbsentSince is set with Absent: no write of the key has an index above it and at or below Applied.
 	AbsentSince Index
+	// IsPending is set by a member of a cell that holds an invalidation of the key above AsOf, so that Record may be outdated.
+	IsPending bool
 }
 
 // Item is a key with its plain value.

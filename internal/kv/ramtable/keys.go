@@ -116,7 +116,10 @@ type keyScan struct {
 func (t *Table) advanceKeyScan(scan *keyScan) (hasKeys bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	m := &t.records
+	return t.records.advanceKeyScan(scan, keyScanStepBuckets)
+}
+
+func (m *recordMap) advanceKeyScan(scan *keyScan, bucketCount int) (hasKeys bool) {
 	if scan.generation < m.resizeCount-1 {
 		scan.generation, scan.bucketIndex = m.resizeCount-1, 0
 	}
@@ -130,7 +133,7 @@ func (t *Table) advanceKeyScan(scan *keyScan) (hasKeys bool) {
 	if scan.bucketIndex >= len(buckets) {
 		return false
 	}
-	buckets = buckets[scan.bucketIndex:min(scan.bucketIndex+keyScanStepBuckets, len(buckets))]
+	buckets = buckets[scan.bucketIndex:min(scan.bucketIndex+bucketCount, len(buckets))]
 	scan.keys, scan.bucketIndex = m.appendKeys(scan.keys[:0], buckets), scan.bucketIndex+len(buckets)
 	scan.keys = slices.DeleteFunc(scan.keys, func(key kv.Key) bool { return key.Zone().IsAuxiliary() })
 	return true

@@ -30,6 +30,8 @@ type Table struct {
 	isServing  bool
 	writeBacks writeBackSet
 	absences   absenceFloors
+	// cell is nil in the core.
+	cell *cellState
 }
 
 // Lock begins a critical section of the writer. Readers wait, so it should last under a millisecond.
@@ -112,10 +114,10 @@ func (t *Table) AuxiliaryCount() int { return t.records.auxiliaryCount }
 func (t *Table) FullCount() int { return t.records.fullCount }
 
 // Read returns this member's reply for key, with Data copied into buffer[:0], which grows if it is
-// too small. ok is false unless the table is serving.
+// too small. ok is false unless the table is serving in the core.
 func (t *Table) Read(key kv.Key, buffer []byte) (reply kv.Reply, ok bool) {
 	t.mutex.RLock()
-	if ok = t.isServing; ok {
+	if ok = t.isServing && t.cell == nil; ok {
 		t.readLocked(key, &reply)
 		reply.Data = append(buffer[:0], reply.Data...)
 	}
@@ -156,7 +158,7 @@ func (t *Table) readLocked(key kv.Key, reply *kv.Reply) {
 	default:
 		reply.View, reply.Record, reply.MayBeLost = t.view, t.records.get(key), false
 	}
-	reply.Applied, reply.AbsentSince = t.view.AsOf, 0
+	reply.Applied, reply.AbsentSince, reply.IsPending = t.view.AsOf, 0, false
 	if reply.Kind == kv.Absent {
 		reply.AbsentSince = t.absences.getFloor(key, t.view.AsOf)
 	}
@@ -172,7 +174,7 @@ func (t *Table) WriteBack(key kv.Key, reply kv.Reply) (view kv.View, ok bool) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !t.isServing || reply.AsOf > t.view.AsOf && !t.writeBacks.add(key, reply) {
+	if !t.isServing || t.cell != nil || reply.AsOf > t.view.AsOf && !t.writeBacks.add(key, reply) {
 		return kv.View{}, false
 	}
 	t.readLocked(key, &reply)

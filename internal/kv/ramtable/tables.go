@@ -37,8 +37,15 @@ func (s *Tables) Get(shard kv.ShardID) *Table {
 }
 
 // Create returns a new, empty table for shard that is not serving. It drops any existing one.
-func (s *Tables) Create(shard kv.ShardID) *Table {
-	table := &Table{catalogFloor: &s.catalogFloor, damageFilter: &s.damageFilter}
+func (s *Tables) Create(shard kv.ShardID) *Table { return s.create(shard, nil) }
+
+// CreateInCell is Create for a member of a cell. Its table answers only ReadInCell.
+func (s *Tables) CreateInCell(shard kv.ShardID) *Table {
+	return s.create(shard, &cellState{ending: map[kv.Generation]kv.Position{}})
+}
+
+func (s *Tables) create(shard kv.ShardID, cell *cellState) *Table {
+	table := &Table{catalogFloor: &s.catalogFloor, damageFilter: &s.damageFilter, cell: cell}
 	s.replace(shard, table)
 	return table
 }

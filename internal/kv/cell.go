@@ -1,0 +1,41 @@
+package kv
+
+import (
+	"cmp"
+	"encoding/binary"
+)
+
+// Generation names one activation of five members of a cell. It is the Epoch of their Group. The catalog never gives one
+// number to two groups of a shard, and never lists a number again once it has dropped it.
+type Generation = Epoch
+
+// Position locates a log entry. Unlike an Index, it also orders the entries of deposed leaders, which never commit.
+type Position struct {
+	Term  uint64
+	Index Index
+}
+
+// Compare orders positions by term first.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// CellPlan is what one version of the catalog says of the cell groups of a shard.
+type CellPlan struct {
+	CatalogVersion CatalogVersion
+	// Groups should be active. The shard's leader activates each once three of its members have started, and deactivates all others.
+	Groups []Group
+	// Ended lists generations whose members are known to answer nothing, so that no log entry waits for them.
+	Ended []Generation
+}
+
+// IsInCells reports whether cells hold the key. The catalog, the journals, the histories and the status records stay in the core.
+func (k Key) IsInCells() bool { return k.Zone() != CatalogZone && !k.Zone().IsAuxiliary() }
+
+// KeyDigest stands for a key in an invalidation. Keys with equal digests are pending together, which costs only a read in the core.
+type KeyDigest uint64
+
+// GetDigest returns the digest of the key.
+func (k Key) GetDigest() KeyDigest {
+	return KeyDigest(binary.BigEndian.Uint64(k[:]) ^ binary.BigEndian.Uint64(k[8:]))
+}
