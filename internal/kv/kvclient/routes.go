@@ -32,6 +32,7 @@ type Routes struct {
 	groups  []atomic.Pointer[kv.Group]
 	servers atomic.Pointer[map[kv.ServerID]Location]
 	grid    atomic.Pointer[quorumread.Grid]
+	cells   atomic.Pointer[cellRoutes]
 	// stateSource is the server that last showed or supplied a newer catalog.
 	stateSource atomic.Uint32
 	// sourceOffset and createdAt select the other servers that are asked for the catalog.
@@ -100,7 +101,7 @@ func (r *Routes) UpdateGroup(shard kv.ShardID, group kv.Group) {
 // GetAddress returns the peer address of server. If it is unknown, the catalog is refreshed in the
 // background, because a group can name a server that is newer than the cache.
 func (r *Routes) GetAddress(server kv.ServerID) (netip.AddrPort, bool) {
-	location, ok := (*r.servers.Load())[server]
+	location, ok := r.findLocation(server)
 	if !ok && server > r.topology.GetMaxServerID() {
 		r.requestNewerState(0)
 	}
@@ -109,11 +110,11 @@ func (r *Routes) GetAddress(server kv.ServerID) (netip.AddrPort, bool) {
 
 // GetDomain returns the failure domain of server.
 func (r *Routes) GetDomain(server kv.ServerID) (kv.Slot, bool) {
-	location, ok := (*r.servers.Load())[server]
+	location, ok := r.findLocation(server)
 	return location.Domain, ok
 }
 
-// GetServerCount returns the number of servers.
+// GetServerCount returns the number of servers in the core.
 func (r *Routes) GetServerCount() int { return len(*r.servers.Load()) }
 
 // GetGrid returns the grid of the members that the catalog lists.
@@ -146,6 +147,7 @@ func (r *Routes) applyPlacement(placement Placement) {
 	}
 	r.grid.Store(quorumread.NewGrid(placement.Groups))
 	r.servers.Store(&placement.Servers)
+	r.cells.Store(newCellRoutes(&placement))
 	for shard, group := range placement.Groups {
 		r.UpdateGroup(kv.ShardID(shard), group)
 	}

@@ -31,8 +31,13 @@ type encodedState struct {
 	Data []byte
 }
 
-// PreferStateSource makes the next FetchState ask server first, because it has shown a new version.
-func (r *Routes) PreferStateSource(server kv.ServerID) { r.stateSource.Store(uint32(server)) }
+// PreferStateSource makes the next FetchState ask server first, because it has shown a new version. Only the servers of
+// a cell take the catalog from one of that cell.
+func (r *Routes) PreferStateSource(server kv.ServerID) {
+	if !r.cells.Load().isInOtherCell(server) {
+		r.stateSource.Store(uint32(server))
+	}
+}
 
 // FetchState returns some server's Topology.EncodeSince(knownVersion).
 // If no server has minimumVersion it returns the newest found.

@@ -31,6 +31,11 @@ type Placement struct {
 	// Groups is indexed by shard. Its length never changes.
 	Groups  []kv.Group
 	Servers map[kv.ServerID]Location
+	// CellGroups holds the groups of this process's cell, indexed by shard. It is nil outside a cell. The Epoch of a group is
+	// its generation, or 0 if the shard has no group in the cell.
+	CellGroups []kv.Group
+	// CellServers holds the servers of all cells. Servers holds only those of the core.
+	CellServers map[kv.ServerID]Location
 }
 
 // Location describes one server.

@@ -1,0 +1,52 @@
+package kvclient
+
+import "github.com/stripedns/stripedns/internal/kv"
+
+// cellRoutes is the part of a Placement that describes cells. It is immutable.
+type cellRoutes struct {
+	groups  []kv.Group
+	servers map[kv.ServerID]Location
+	// members holds the servers of groups.
+	members map[kv.ServerID]bool
+}
+
+func newCellRoutes(placement *Placement) *cellRoutes {
+	c := &cellRoutes{groups: placement.CellGroups, servers: placement.CellServers, members: map[kv.ServerID]bool{}}
+	for _, group := range c.groups {
+		for _, server := range group.Servers {
+			if group.Epoch != 0 {
+				c.members[server] = true
+			}
+		}
+	}
+	return c
+}
+
+// isInOtherCell reports whether server belongs to a cell, and this process does not belong to the same one.
+func (c *cellRoutes) isInOtherCell(server kv.ServerID) bool {
+	_, isInCell := c.servers[server]
+	return isInCell && !c.members[server]
+}
+
+// RouteInCell returns the group of this process's cell that holds key. It returns false outside a cell, and for a key that
+// stays in the core.
+func (r *Routes) RouteInCell(key kv.Key) (kv.Group, bool) {
+	groups := r.cells.Load().groups
+	if len(groups) == 0 || !key.IsInCells() {
+		return kv.Group{}, false
+	}
+	group := groups[key.Shard(r.GetShardCount())]
+	return group, group.Epoch != 0
+}
+
+// GetCellSize returns the number of members of this process's cell, or 0 outside a cell.
+func (r *Routes) GetCellSize() int { return len(r.cells.Load().members) }
+
+// findLocation finds a server of the core or of any cell.
+func (r *Routes) findLocation(server kv.ServerID) (Location, bool) {
+	location, ok := (*r.servers.Load())[server]
+	if !ok {
+		location, ok = r.cells.Load().servers[server]
+	}
+	return location, ok
+}
