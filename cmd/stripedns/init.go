@@ -32,6 +32,12 @@ The inventory is TOML. It needs servers in exactly 5 failure domains:
   [[gateway]]
   address = "192.0.2.100"
 
+  [[cell]]                  # optional: servers at one site that answer from RAM
+  name = "tokyo"
+  [[cell.server]]           # as [[server]], with equally many in each of 5 domains
+  failure_domain = "rack1"
+  address = "198.51.100.1"
+
   [config.log]              # optional settings for every process
   format = "json"`,
 		Example: "  stripedns init --dir deployment inventory.toml",

@@ -76,6 +76,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[mirrorMarker](),
 	reflect.TypeFor[addGateway](),
 	reflect.TypeFor[removeGateway](),
+	// Format 4:
+	reflect.TypeFor[endCellGenerations](),
 }
 
 func getCommandKind(entry command) int {

@@ -134,6 +134,7 @@ func decodeState(encoded []byte, previous *zoneTable, isLazy bool) (*State, erro
 	if err := state.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
+	state.indexCellPlans()
 	err := validateZones(decoded.Zones)
 	if err == nil && len(decoded.ZoneBuckets) > 0 {
 		state.zones, err = decodeZoneTable(decoded.ZoneBuckets, previous, isLazy)

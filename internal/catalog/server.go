@@ -40,10 +40,12 @@ func (s *Server) validate() error {
 	return nil
 }
 
-// FindServer returns the server with this ID, or nil.
-func (s *State) FindServer(id kv.ServerID) *Server {
-	if index, isFound := slices.BinarySearchFunc(s.Servers, Server{ID: id}, compareServers); isFound {
-		return &s.Servers[index]
+// FindServer returns the server of the core with this ID, or nil.
+func (s *State) FindServer(id kv.ServerID) *Server { return findServer(s.Servers, id) }
+
+func findServer(servers []Server, id kv.ServerID) *Server {
+	if index, isFound := slices.BinarySearchFunc(servers, Server{ID: id}, compareServers); isFound {
+		return &servers[index]
 	}
 	return nil
 }
@@ -51,7 +53,8 @@ func (s *State) FindServer(id kv.ServerID) *Server {
 // IsServerRemoved reports whether the ID belonged to a server that was removed. It is false for an
 // ID that was assigned after this State.
 func (s *State) IsServerRemoved(id kv.ServerID) bool {
-	return id != 0 && id <= s.MaxServerID && s.FindServer(id) == nil
+	cell, _ := s.FindCellServer(id)
+	return id != 0 && id <= s.MaxServerID && s.FindServer(id) == nil && cell == nil
 }
 
 // ListShards returns the shards in whose recorded group the server is.
@@ -103,7 +106,7 @@ func (c *addServer) apply(state *State) error {
 	if err := c.Server.validate(); err != nil {
 		return err
 	}
-	for _, other := range state.Servers {
+	for _, other := range state.ListAllServers() {
 		if other.Peer == c.Server.Peer && other.ID != c.Server.Replaces {
 			return fmt.Errorf("server %d with peer address %s %w", other.ID, other.Peer, ErrExists)
 		}

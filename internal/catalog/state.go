@@ -48,7 +48,10 @@ type State struct {
 	FailureDomains [kv.GroupSize]string
 	// Servers is sorted by ID.
 	Servers []Server
-	// MaxServerID is the highest ID ever assigned; IDs are not reused.
+	// Cells needs kv.Format4. Their servers are not in Servers, which is then the core.
+	Cells           []Cell          `cbor:",omitempty"`
+	CellGenerations CellGenerations `cbor:",omitzero"`
+	// MaxServerID is the highest ID ever assigned, in the core or in a cell; IDs are not reused.
 	MaxServerID kv.ServerID
 	// MaxGatewayID is the highest ID of a gateway that was added or removed from kv.Format3 on. IDs are not reused.
 	MaxGatewayID    kv.ServerID   `cbor:",omitempty"`
@@ -81,6 +84,8 @@ type State struct {
 	nameSizes    byteSet
 	credentials  table[credentialKey, *Credential]
 	tokensByHash table[string, *Credential]
+	// cellPlans is indexed by shard, and derived from Cells and CellGenerations.
+	cellPlans []kv.CellPlan
 	// rejections lists every rejected command with a version above rejectionFloor.
 	rejections     []rejection
 	rejectionFloor kv.CatalogVersion
@@ -93,6 +98,8 @@ type Genesis struct {
 	FailureDomains [kv.GroupSize]string
 	Servers        []Server
 	Placement      placement.Options
+	// Cells have only a name, failure domains and servers.
+	Cells []Cell
 	// Credentials come from NewTSIGKey and NewAPIToken.
 	Credentials    []Credential
 	TrustsGateways bool
@@ -132,9 +139,13 @@ func NewGenesis(genesis Genesis) (*State, error) {
 	for _, server := range state.Servers {
 		state.MaxServerID = server.ID
 	}
+	if err := state.addFoundingCells(genesis.Cells); err != nil {
+		return nil, err
+	}
 	if err := state.validate(); err != nil {
 		return nil, err
 	}
+	state.indexCellPlans()
 	for _, credential := range genesis.Credentials {
 		if err := (&putCredential{Credential: credential}).apply(state); err != nil {
 			return nil, err
@@ -149,8 +160,12 @@ func (s *State) validate() error {
 		return fmt.Errorf("%d groups for %d data shards, expected at least 1 data shard and the metadata group: %w",
 			len(s.Groups), s.ShardCount, ErrInvalid)
 	}
+	return cmp.Or(validateServers(s.Servers), s.validateCells())
+}
+
+func validateServers(servers []Server) error {
 	var previousID kv.ServerID
-	for _, server := range s.Servers {
+	for _, server := range servers {
 		if server.ID <= previousID {
 			return fmt.Errorf("server ID %d is zero, repeated or out of order: %w", server.ID, ErrInvalid)
 		}
@@ -170,7 +185,8 @@ func (b *byteSet) add(value int) { b[value>>6&3] |= 1 << (value & 63) }
 func (b *byteSet) contains(value int) bool { return b[value>>6&3]&(1<<(value&63)) != 0 }
 
 // SharesLeaders reports whether all shards of a group prefer the same leader, as they do from two groups
-// on. The first release knows only the other rule, and would pass the shards back.
+// on. The first release knows only the other rule, and would pass the shards back. With cells the leaders are spread,
+// because a leader sends each write to every cell.
 func (s *State) SharesLeaders() bool {
-	return s.hasSeveralGroups() && s.GetFormat() >= kv.Format2
+	return len(s.Cells) == 0 && s.hasSeveralGroups() && s.GetFormat() >= kv.Format2
 }

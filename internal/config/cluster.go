@@ -19,8 +19,10 @@ type Cluster struct {
 	// TSIG may change any name.
 	TSIG     TSIG   `json:"tsig"`
 	APIToken string `json:"api_token"`
+	// Nodes lists only the servers of the core.
 	Nodes    []Node `json:"nodes"`
 	Gateways []Node `json:"gateways"`
+	Cells    []Cell `json:"cells,omitempty"`
 	// Settings is the [config] table of the inventory, as TOML. A process that is added later starts from it.
 	Settings string `json:"settings,omitempty"`
 	// CACertificate is the PEM certificate that signs those of the HTTP and peer listeners.
@@ -30,6 +32,12 @@ type Cluster struct {
 	// Authority is the file with the key that signs certificates. Only commands that issue a
 	// certificate read it. LoadCluster resolves it relative to cluster.json.
 	Authority string `json:"authority,omitempty"`
+}
+
+// Cell lists the servers of one cell.
+type Cell struct {
+	Name    string `json:"name"`
+	Servers []Node `json:"servers"`
 }
 
 // Node is a server or a gateway. Only `dev` fills in PID, DataDir, Command and Log.
@@ -83,18 +91,20 @@ func (c *Cluster) Save(path string) error {
 	return secretfile.Write(path, append(content, '\n'))
 }
 
-// AllNodes iterates over the servers, then the gateways.
+// AllNodes iterates over the servers of the core, the gateways, and then the servers of the cells.
 func (c *Cluster) AllNodes() iter.Seq2[Role, *Node] {
 	return func(yield func(Role, *Node) bool) {
-		for i := range c.Nodes {
-			if !yield(RoleServer, &c.Nodes[i]) {
-				return
+		yieldAll := func(role Role, nodes []Node) bool {
+			for i := range nodes {
+				if !yield(role, &nodes[i]) {
+					return false
+				}
 			}
+			return true
 		}
-		for i := range c.Gateways {
-			if !yield(RoleGateway, &c.Gateways[i]) {
-				return
-			}
+		continues := yieldAll(RoleServer, c.Nodes) && yieldAll(RoleGateway, c.Gateways)
+		for _, cell := range c.Cells {
+			continues = continues && yieldAll(RoleServer, cell.Servers)
 		}
 	}
 }

@@ -24,6 +24,8 @@ type Config struct {
 	Role Role `toml:"role"`
 	// ID is the kv.ServerID of a server. Gateways are numbered separately, also from 1.
 	ID uint32 `toml:"id"`
+	// Cell names the cell of a server, which then holds its fragments only in RAM. It is empty in the core.
+	Cell string `toml:"cell,omitempty"`
 	// DNS lists the addresses on which queries and updates are served, over UDP and TCP.
 	DNS []netip.AddrPort `toml:"dns"`
 	// DNSOverTLS lists the addresses on which the same is served over TLS, as transfers by RFC 9103 need.
@@ -38,7 +40,7 @@ type Config struct {
 	Peer netip.AddrPort `toml:"peer,omitempty"`
 	// Seeds lists peer addresses to ask for the catalog, besides those in the cached copy.
 	Seeds []netip.AddrPort `toml:"seeds"`
-	// DataDir holds the Raft logs and the fragments. A gateway has none.
+	// DataDir holds the Raft logs and the fragments. A gateway or a cell server has none.
 	DataDir string `toml:"data_dir,omitempty"`
 	// StateDir holds the disk marker, the cached catalog and the genesis catalog. It lies
 	// outside DataDir, so that an emptied or restored DataDir is detected.
@@ -159,6 +161,9 @@ func Default() Config {
 		Log: Log{Level: slog.LevelInfo, Format: LogText},
 	}
 }
+
+// IsCoreServer reports whether the process is a server with a disk, which takes part in Raft groups.
+func (c *Config) IsCoreServer() bool { return c.Role == RoleServer && c.Cell == "" }
 
 // GenesisPath returns the file that holds the catalog with which this process was provisioned.
 func (c *Config) GenesisPath() string { return filepath.Join(c.StateDir, "genesis") }

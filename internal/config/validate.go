@@ -32,7 +32,11 @@ func (c *Config) validateRole() error {
 		return errors.New("id is required and starts at 1")
 	case c.Role == RoleServer && !c.Peer.IsValid():
 		return errors.New("peer is required for a server")
-	case c.Role == RoleServer && c.DataDir == "":
+	case c.Cell != "" && c.Role != RoleServer:
+		return errors.New("a gateway belongs to no cell: remove cell")
+	case c.Cell != "" && (c.DataDir != "" || c.SigningSecret != ""):
+		return fmt.Errorf("a server of cell %q takes neither data_dir nor signing_secret", c.Cell)
+	case c.IsCoreServer() && c.DataDir == "":
 		return errors.New("data_dir is required for a server")
 	case c.Role == RoleGateway && (c.Peer.IsValid() || c.DataDir != ""):
 		return errors.New("a gateway takes neither peer nor data_dir")

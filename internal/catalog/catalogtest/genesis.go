@@ -14,15 +14,29 @@ import (
 // NewGenesis returns the first State of a cluster whose servers are assigned to domains in turn.
 func NewGenesis(t testing.TB, serverCount int, credentials ...catalog.Credential) *catalog.State {
 	t.Helper()
-	genesis := catalog.Genesis{FailureDomains: [...]string{"fd0", "fd1", "fd2", "fd3", "fd4"}, Credentials: credentials}
-	for index := range serverCount {
-		genesis.Servers = append(genesis.Servers, catalog.Server{
-			ID: kv.ServerID(index + 1), Domain: kv.Slot(index % kv.GroupSize), Peer: fmt.Sprintf("server%d.invalid:5302", index+1),
-		})
-	}
+	genesis := DescribeGenesis(serverCount)
+	genesis.Credentials = credentials
 	state, err := catalog.NewGenesis(genesis)
 	require.NoError(t, err)
 	return state
+}
+
+// DescribeGenesis returns a core of serverCount servers, and a cell of each size. The cells are named "cell1", "cell2" and so on.
+func DescribeGenesis(serverCount int, cellSizes ...int) catalog.Genesis {
+	domains := [...]string{"fd0", "fd1", "fd2", "fd3", "fd4"}
+	var lastID kv.ServerID
+	listServers := func(count int) (servers []catalog.Server) {
+		for index := range count {
+			lastID++
+			servers = append(servers, catalog.Server{ID: lastID, Domain: kv.Slot(index % kv.GroupSize), Peer: fmt.Sprintf("server%d.invalid:5302", lastID)})
+		}
+		return servers
+	}
+	genesis := catalog.Genesis{FailureDomains: domains, Servers: listServers(serverCount)}
+	for index, size := range cellSizes {
+		genesis.Cells = append(genesis.Cells, catalog.Cell{Name: fmt.Sprint("cell", index+1), FailureDomains: domains, Servers: listServers(size)})
+	}
+	return genesis
 }
 
 // ParseName is catalog.ParseName for a valid name.

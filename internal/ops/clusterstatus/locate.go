@@ -33,6 +33,8 @@ type Location struct {
 	Shard      kv.ShardID `json:"shard"`
 	// Nodes is indexed by failure domain.
 	Nodes [kv.GroupSize]kv.ServerID `json:"nodes"`
+	// Cells holds, by the name of the cell, the servers of the shard's group there, indexed like Nodes.
+	Cells map[string][kv.GroupSize]kv.ServerID `json:"cells,omitempty"`
 	// Fragments holds each server's fragment index; those below kv.DataFragments are data, the others parity.
 	Fragments [kv.GroupSize]int `json:"fragments"`
 }
@@ -72,6 +74,10 @@ func Locate(ctx context.Context, fleet Fleet, store kv.Store, zoneCatalog *catal
 		Zone: served.Name.String(), Stripe: zone.FormatName(stripe), Shard: key.Shard(state.ShardCount),
 	}
 	location.Nodes = findGroup(ctx, fleet, state, location.Shard).Servers
+	location.Cells = map[string][kv.GroupSize]kv.ServerID{}
+	for index, group := range state.GetCellPlan(location.Shard).Groups {
+		location.Cells[state.Cells[index].Name] = group.Servers
+	}
 	for slot := range location.Fragments {
 		location.Fragments[slot] = key.FragmentIndex(kv.Slot(slot))
 	}

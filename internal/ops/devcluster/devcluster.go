@@ -108,6 +108,9 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 		return fmt.Errorf("%w: stop the process that uses this port", err)
 	}
 	c.options.report("starting %d servers and %s in %s", len(c.File.Nodes), admin.FormatCount(len(c.File.Gateways), "gateway"), c.options.Directory)
+	if cells := c.File.Cells; len(cells) > 0 {
+		c.options.report("starting %s of %d servers", admin.FormatCount(len(cells), "cell"), len(cells[0].Servers))
+	}
 	for role, node := range c.File.AllNodes() {
 		var err error
 		if node.PID, err = c.Restart(role, node.ID); err != nil || ctx.Err() != nil {

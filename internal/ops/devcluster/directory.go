@@ -66,6 +66,14 @@ func (o *Options) adoptLayout(file *config.Cluster) error {
 		return fmt.Errorf("%s holds a cluster with --nodes %d --gateways %d --base-port %d: use these values, or another --dir",
 			o.Directory, len(file.Nodes), len(file.Gateways), basePort)
 	}
+	cellSize := o.getCellSize()
+	if len(file.Cells) > 0 {
+		cellSize = len(file.Cells[0].Servers)
+	}
+	o.CellCount, o.CellSize = cmp.Or(o.CellCount, len(file.Cells)), cmp.Or(o.CellSize, cellSize)
+	if o.CellCount != len(file.Cells) || o.CellSize != cellSize {
+		return fmt.Errorf("%s holds a cluster with --cells %d --cell-size %d: use these values, or another --dir", o.Directory, len(file.Cells), cellSize)
+	}
 	return nil
 }
 
@@ -112,26 +120,35 @@ func (c *Cluster) provision(ctx context.Context) (*config.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	inventory := &provision.Inventory{
-		Config: template, GroupsPerServer: options.GroupsPerServer,
-		PlannedServers: cmp.Or(options.PlannedServers, options.NodeCount),
-		HasNarrowZones: options.HasNarrowZones,
-	}
+	inventory := &provision.Inventory{Config: template, GroupsPerServer: options.GroupsPerServer, HasNarrowZones: options.HasNarrowZones}
 	var addresses []netip.AddrPort
 	allocate := func(processIndex, offset int) netip.AddrPort {
 		address := netip.AddrPortFrom(Loopback, uint16(options.BasePort+processIndex*PortsPerProcess+offset))
 		addresses = append(addresses, address)
 		return address
 	}
-	for index := range options.NodeCount + options.GatewayCount {
-		member := provision.Member{DNS: []netip.AddrPort{allocate(index, 0)}, HTTP: allocate(index, 1)}
-		if member.FailureDomain = FormatDomain(index % kv.GroupSize); index < options.NodeCount {
-			member.Peer = allocate(index, 2)
-			inventory.Servers = append(inventory.Servers, member)
-		} else {
-			inventory.Gateways = append(inventory.Gateways, member)
+	processCount := 0
+	allocateMembers := func(role config.Role, count, firstDomain int) (members []provision.Member) {
+		for index := range count {
+			member := provision.Member{
+				FailureDomain: FormatDomain((firstDomain + index) % kv.GroupSize),
+				DNS:           []netip.AddrPort{allocate(processCount, 0)}, HTTP: allocate(processCount, 1),
+			}
+			if role == config.RoleServer {
+				member.Peer = allocate(processCount, 2)
+			}
+			members = append(members, member)
+			processCount++
 		}
+		return members
 	}
+	inventory.Servers = allocateMembers(config.RoleServer, options.NodeCount, 0)
+	inventory.Gateways = allocateMembers(config.RoleGateway, options.GatewayCount, options.NodeCount)
+	for index := range options.CellCount {
+		servers := allocateMembers(config.RoleServer, options.getCellSize(), 0)
+		inventory.Cells = append(inventory.Cells, provision.Cell{Name: fmt.Sprint("cell", index+1), Servers: servers})
+	}
+	inventory.PlannedServers = cmp.Or(options.PlannedServers, inventory.ChoosePlannedServers(options.NodeCount))
 	// The ports become part of the stored cluster, so they are checked before anything is written.
 	if err := waitUntilFree(ctx, addresses); err != nil {
 		return nil, fmt.Errorf("%w: choose another --base-port", err)

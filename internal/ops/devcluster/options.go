@@ -19,7 +19,7 @@ const (
 	// PortsPerProcess is the distance between the first ports of two processes: DNS, HTTP, peer
 	// and one unused.
 	PortsPerProcess = 4
-	// MaxNodeCount is the largest number of servers, and of gateways.
+	// MaxNodeCount is the largest number of servers in the core, of gateways, and of servers in all cells.
 	MaxNodeCount = 1000
 	// DefaultBasePort is the DNS port of the first server.
 	DefaultBasePort = 15300
@@ -43,7 +43,10 @@ type Options struct {
 	NodeCount int
 	// GatewayCount is the number of gateways. Those of an earlier run are always started.
 	GatewayCount int
-	// PlannedServers is provision.Inventory.PlannedServers, by default NodeCount. It applies only to a new cluster.
+	// CellCount is the number of cells, and CellSize the number of servers in each. 0 selects that of an earlier run, or
+	// no cells and kv.GroupSize.
+	CellCount, CellSize int
+	// PlannedServers is provision.Inventory.PlannedServers, by default NodeCount, or the multiple of it that suits the cells. It applies only to a new cluster.
 	PlannedServers int
 	// HasNarrowZones is provision.Inventory.HasNarrowZones.
 	HasNarrowZones bool
@@ -66,12 +69,16 @@ type Options struct {
 }
 
 func (o *Options) validate() error {
-	lastPort := o.BasePort + (o.NodeCount+o.GatewayCount)*PortsPerProcess - 1
+	lastPort := o.BasePort + (o.countServers()+o.GatewayCount)*PortsPerProcess - 1
 	switch {
 	case o.NodeCount < kv.GroupSize || o.NodeCount > MaxNodeCount:
 		return fmt.Errorf("--nodes is %d, expected %d to %d", o.NodeCount, kv.GroupSize, MaxNodeCount)
 	case o.GatewayCount < 0 || o.GatewayCount > MaxNodeCount:
 		return fmt.Errorf("--gateways is %d, expected 0 to %d", o.GatewayCount, MaxNodeCount)
+	case o.CellSize < 0 || o.CellSize > MaxNodeCount || o.CellSize%kv.GroupSize != 0:
+		return fmt.Errorf("--cell-size is %d, expected a multiple of %d up to %d", o.CellSize, kv.GroupSize, MaxNodeCount)
+	case o.CellCount < 0 || o.CellCount > MaxNodeCount/o.getCellSize():
+		return fmt.Errorf("--cells is %d, expected 0 to %d for --cell-size %d", o.CellCount, MaxNodeCount/o.getCellSize(), o.getCellSize())
 	case o.GroupsPerServer < 0 || o.GroupsPerServer > placement.ShardsPerServer:
 		return fmt.Errorf("--groups-per-server is %d, expected 1 to %d", o.GroupsPerServer, placement.ShardsPerServer)
 	case o.BasePort < 1 || o.BasePort > math.MaxUint16 || lastPort > math.MaxUint16:
@@ -80,6 +87,11 @@ func (o *Options) validate() error {
 	return nil
 }
 
+func (o *Options) getCellSize() int { return cmp.Or(o.CellSize, kv.GroupSize) }
+
+// countServers includes those of the cells.
+func (o *Options) countServers() int { return o.NodeCount + o.CellCount*o.getCellSize() }
+
 // newTemplate returns the configuration that the processes of a new cluster share, on a machine
 // with coreCount cores.
 func (o *Options) newTemplate(coreCount int) (config.Config, error) {
@@ -87,9 +99,9 @@ func (o *Options) newTemplate(coreCount int) (config.Config, error) {
 	template.DrainDelay.Duration = 0 // No load balancer has to notice the stop.
 	template.Limits.ExemptLoopback, template.TLS.AllowPlaintext, template.Pprof = true, true, true
 	// With at least 2 threads, work on the DNS port does not delay the fragment reads that a server serves.
-	template.Threads = max(2, coreCount/o.NodeCount)
+	template.Threads = max(2, coreCount/o.countServers())
 	timeout := &template.Storage.ElectionTimeout.Duration
-	*timeout = max(*timeout, electionTimeoutPerServer*time.Duration(o.NodeCount/coreCount))
+	*timeout = max(*timeout, electionTimeoutPerServer*time.Duration(o.countServers()/coreCount))
 	err := o.applySettings(&template)
 	return template, err
 }

@@ -148,7 +148,7 @@ func (a Addition) chooseID(state *catalog.State, cluster *config.Cluster) kv.Ser
 
 func (a Addition) plan(state *catalog.State, id kv.ServerID) (*process, error) {
 	owners := addressOwners{}
-	for _, server := range state.Servers {
+	for _, server := range state.ListAllServers() {
 		// A reinstalled machine keeps its addresses.
 		if a.Role != config.RoleServer || server.ID != a.Replaces && server.ID != id {
 			owners[server.HTTP] = fmt.Sprintf("server %d", server.ID)

@@ -7,6 +7,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/signer"
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/peer/pki"
 )
 
@@ -43,6 +44,11 @@ func checkFiles(loaded *config.Config) (*pki.Credentials, error) {
 	}
 	if stored, expected := genesis.HashSecret.GetClusterID(), credentials.GetClusterID(); expected != "" && stored != expected {
 		return nil, fmt.Errorf("state_dir %s belongs to cluster %s, but credentials %s belong to cluster %s", loaded.StateDir, stored, loaded.Credentials, expected)
+	}
+	if cell, _ := genesis.FindCellServer(kv.ServerID(loaded.ID)); cell != nil && loaded.Role == config.RoleServer && cell.Name != loaded.Cell {
+		return nil, fmt.Errorf("cell is %q, but server %d belongs to cell %q", loaded.Cell, loaded.ID, cell.Name)
+	} else if cell == nil && loaded.Cell != "" {
+		return nil, fmt.Errorf("cell is %q, but server %d belongs to no cell", loaded.Cell, loaded.ID)
 	}
 	if loaded.SigningSecret != "" {
 		if err := signer.CheckSecret(loaded.SigningSecret, loaded.KeyDirectory(), genesis.HashSecret.GetClusterID()); err != nil {

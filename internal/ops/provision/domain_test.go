@@ -11,7 +11,7 @@ func TestSpacesMakeNoOtherFailureDomain(t *testing.T) {
 	for _, domain := range []string{"rack 1", "Rack1", "b", "c", "d"} {
 		inventory.Servers = append(inventory.Servers, Member{FailureDomain: domain})
 	}
-	_, err := inventory.listFailureDomains()
+	_, err := listFailureDomains("server", inventory.Servers)
 	require.ErrorContains(t, err, "4 failure domains")
 	require.Equal(t, 1, findDomain([]string{"rack 1", "rack1"}, "rack1"), "an existing cluster keeps both")
 }

@@ -33,8 +33,7 @@ const minDefaultPlannedServers = 60
 // Inventory describes a new cluster.
 type Inventory struct {
 	// PlannedServers is the size that the fleet will grow to. It fixes the number of shards.
-	// The default is the smallest multiple of the number of Servers that reaches minDefaultPlannedServers,
-	// so that the shards divide evenly.
+	// The default is ChoosePlannedServers(minDefaultPlannedServers), so that the shards divide evenly.
 	PlannedServers int `toml:"planned_servers"`
 	// HasNarrowZones gives five servers about 1.3 times the update rate. It is off because growth then rebuilds the zones, which ends
 	// their history for undo and IXFR. Turn it on for a busy small cluster that may grow. See journal/narrow-zones.md.
@@ -48,13 +47,14 @@ type Inventory struct {
 	// Servers receive the IDs 1, 2, ... in this order. So do Gateways.
 	Servers  []Member `toml:"server"`
 	Gateways []Member `toml:"gateway"`
+	// Cells make Servers the core. Their servers receive the IDs after those of Servers.
+	Cells []Cell `toml:"cell"`
 	// Config holds the settings that every process shares.
 	Config config.Config `toml:"config"`
 }
 
 func (i *Inventory) getPlannedServers() int {
-	count := len(i.Servers)
-	return cmp.Or(i.PlannedServers, (minDefaultPlannedServers+count-1)/count*count)
+	return cmp.Or(i.PlannedServers, i.ChoosePlannedServers(minDefaultPlannedServers))
 }
 
 // Member describes the addresses of one server or gateway.
@@ -81,10 +81,10 @@ func LoadInventory(path string) (*Inventory, error) {
 	return inventory, nil
 }
 
-// planProcesses validates the inventory and returns its servers, then its gateways.
+// planProcesses validates the inventory and returns its servers, its gateways, and then the servers of its cells.
 func (i *Inventory) planProcesses() (processes []*process, domains [kv.GroupSize]string, err error) {
-	if template := &i.Config; template.ID != 0 || len(template.DNS) > 0 || template.HTTP.IsValid() || template.Peer.IsValid() {
-		return nil, domains, errors.New("[config] applies to every process, so it takes no id, dns, http or peer")
+	if template := &i.Config; template.ID != 0 || template.Cell != "" || len(template.DNS) > 0 || template.HTTP.IsValid() || template.Peer.IsValid() {
+		return nil, domains, errors.New("[config] applies to every process, so it takes no id, cell, dns, http or peer")
 	}
 	if i.HasNarrowZones && (len(i.Servers) != kv.GroupSize || i.getPlannedServers() != minDefaultPlannedServers) {
 		return nil, domains, fmt.Errorf("narrow_zones needs %d servers and planned_servers = %d", kv.GroupSize, minDefaultPlannedServers)
@@ -110,7 +110,7 @@ func (i *Inventory) planProcesses() (processes []*process, domains [kv.GroupSize
 		}
 		processes = append(processes, planned)
 	}
-	if domains, err = i.listFailureDomains(); err != nil {
+	if domains, err = listFailureDomains("server", i.Servers); err != nil {
 		return nil, domains, err
 	}
 	for _, planned := range processes {
@@ -121,7 +121,8 @@ func (i *Inventory) planProcesses() (processes []*process, domains [kv.GroupSize
 			return nil, domains, fmt.Errorf("gateway %d: %w", planned.config.ID, err)
 		}
 	}
-	return processes, domains, nil
+	cellServers, err := i.planCells(owners)
+	return append(processes, cellServers...), domains, err
 }
 
 // setGatewayDomain copies the failure domain of a gateway, if it has one, into its configuration.
@@ -137,16 +138,16 @@ func (p *process) setGatewayDomain(domains [kv.GroupSize]string) error {
 	return nil
 }
 
-// listFailureDomains returns the domains in the order of their first appearance.
-func (i *Inventory) listFailureDomains() (domains [kv.GroupSize]string, err error) {
+// listFailureDomains returns the domains of servers, the entries of the TOML array key, in the order of their first appearance.
+func listFailureDomains(key string, servers []Member) (domains [kv.GroupSize]string, err error) {
 	var names []string
-	for _, server := range i.Servers {
+	for _, server := range servers {
 		if findDomain(names, server.FailureDomain) < 0 {
 			names = append(names, strings.TrimSpace(server.FailureDomain))
 		}
 	}
 	if len(names) != kv.GroupSize {
-		return domains, fmt.Errorf("the [[server]] entries name %d failure domains %q, expected exactly %d", len(names), names, kv.GroupSize)
+		return domains, fmt.Errorf("the [[%s]] entries name %d failure domains %q, expected exactly %d", key, len(names), names, kv.GroupSize)
 	}
 	return [kv.GroupSize]string(names), nil
 }
@@ -200,8 +201,10 @@ func planProcess(template config.Config, role config.Role, id uint32, member Mem
 		ID: kv.ServerID(id), FailureDomain: member.FailureDomain,
 		DNS: member.advertise(member.DNS[0]).String(), HTTP: member.advertise(member.HTTP).String(),
 	}
-	if role == config.RoleServer {
+	if planned.config.IsCoreServer() {
 		planned.config.DataDir = cmp.Or(template.DataDir, "data")
+	}
+	if role == config.RoleServer {
 		planned.node.Peer = member.advertise(member.Peer).String()
 	}
 	return planned, planned.config.Validate()

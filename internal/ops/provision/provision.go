@@ -129,10 +129,14 @@ func createGenesis(processes []*process, domains [kv.GroupSize]string, inventory
 		Credentials:    []catalog.Credential{key, tokenCredential},
 	}
 	for _, planned := range processes {
-		if planned.config.Role == config.RoleServer {
+		if planned.config.IsCoreServer() {
 			planned.tsigSecret = withheldSecret
 			genesis.Servers = append(genesis.Servers, planned.describeServer(domains))
 		}
+	}
+	var err error
+	if genesis.Cells, err = inventory.describeCells(processes); err != nil {
+		return nil, nil, err
 	}
 	state, err := catalog.NewGenesis(genesis)
 	return cluster, state, err
@@ -152,10 +156,17 @@ func (p *process) getDirectory(parent string) string {
 }
 
 func (p *process) addTo(cluster *config.Cluster) {
-	if p.config.Role == config.RoleServer {
-		cluster.Nodes = append(cluster.Nodes, p.node)
-	} else {
+	switch {
+	case p.config.Role == config.RoleGateway:
 		cluster.Gateways = append(cluster.Gateways, p.node)
+	case p.config.IsCoreServer():
+		cluster.Nodes = append(cluster.Nodes, p.node)
+	default:
+		index := slices.IndexFunc(cluster.Cells, func(cell config.Cell) bool { return cell.Name == p.config.Cell })
+		if index < 0 {
+			index, cluster.Cells = len(cluster.Cells), append(cluster.Cells, config.Cell{Name: p.config.Cell})
+		}
+		cluster.Cells[index].Servers = append(cluster.Cells[index].Servers, p.node)
 	}
 }
 
@@ -169,7 +180,7 @@ func (p *process) describeServer(domains [kv.GroupSize]string) catalog.Server {
 // provision writes the directory of a founding member of a cluster.
 func (p *process) provision(directory string, authority *pki.Authority, genesis *catalog.State) error {
 	loaded, err := p.write(directory, authority, genesis)
-	if err != nil || loaded.Role != config.RoleServer {
+	if err != nil || !loaded.IsCoreServer() {
 		return err
 	}
 	if p.tsigSecret != nil {

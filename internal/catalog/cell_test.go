@@ -1,0 +1,90 @@
+package catalog_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvtest"
+)
+
+func TestCellGroupsDivideTheShardsEvenly(t *testing.T) {
+	genesis := catalogtest.DescribeGenesis(60, slices.Repeat([]int{30}, 18)...)
+	genesis.Placement.ShardCount = 1200
+	created, err := catalog.NewGenesis(genesis)
+	require.NoError(t, err)
+	state, err := catalog.DecodeState(created.Encode())
+	require.NoError(t, err)
+	withoutCells := *state
+	withoutCells.Cells = nil
+	require.Less(t, len(state.Encode())-len(withoutCells.Encode()), 24<<10)
+	require.Len(t, state.Servers, 60)
+	require.Equal(t, kv.ServerID(600), state.MaxServerID)
+	require.False(t, state.SharesLeaders())
+	require.Empty(t, state.GetCellPlan(kv.CatalogShard).Groups)
+	require.Zero(t, testing.AllocsPerRun(10, func() { state.GetCellPlan(7) }))
+
+	for id := kv.ServerID(61); id <= 600; id++ {
+		cell, server := state.FindCellServer(id)
+		groups := state.ListCellGroups(id)
+		require.Len(t, groups, 200)
+		require.False(t, state.IsServerRemoved(id))
+		for shard, group := range groups {
+			require.Equal(t, id, group.Servers[server.Domain])
+			require.Equal(t, group, state.GetCellPlan(shard).Groups[cell.Number-1])
+		}
+	}
+}
+
+func TestGenesisNamesAnInvalidCell(t *testing.T) {
+	for expected, change := range map[string]func(*catalog.Cell){
+		`cell "cell2": failure domain "fd0" has 2 servers and "fd4" has 1`: func(cell *catalog.Cell) { cell.Servers = cell.Servers[:9] },
+		`cell "cell1": cell number 1 has the same name`:                    func(cell *catalog.Cell) { cell.Name = "cell1" },
+		`cell "cell2": server 1 is also in the core`:                       func(cell *catalog.Cell) { cell.Servers[0].ID = 1 },
+		`cell "cell2": server 6 is also in the core or in another cell`:    func(cell *catalog.Cell) { cell.Servers[0].ID = 6 },
+		`cell "cell2": 0 groups`:                                           func(cell *catalog.Cell) { cell.Servers = nil },
+	} {
+		genesis := catalogtest.DescribeGenesis(5, 5, 10)
+		change(&genesis.Cells[1])
+		_, err := catalog.NewGenesis(genesis)
+		require.ErrorIs(t, err, catalog.ErrInvalid)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestEndedCellGenerationsNeverReturn(t *testing.T) {
+	f := newFixture(t)
+	var err error
+	f.genesis, err = catalog.NewGenesis(catalogtest.DescribeGenesis(5, 5, 10, 5))
+	require.NoError(t, err)
+	f.store = kvtest.NewStore(f.genesis.ShardCount, catalog.Evaluate)
+	listed := map[kv.ShardID]map[kv.Generation]bool{1: {}, 2: {}, 3: {}}
+	for _, shards := range [][]kv.ShardID{{1}, {1, 2}, {kv.CatalogShard, 2}, {1}} {
+		before := f.readState()
+		require.NoError(t, f.startProcess().EndCellGenerations(t.Context(), shards))
+		after, err := catalog.DecodeState(f.readState().Encode())
+		require.NoError(t, err)
+		for shard, generations := range listed {
+			if !slices.Contains(shards, shard) {
+				require.Equal(t, before.GetCellPlan(shard).Groups, after.GetCellPlan(shard).Groups)
+				continue
+			}
+			for _, group := range before.GetCellPlan(shard).Groups {
+				generations[group.Epoch] = true
+			}
+			plan, current := after.GetCellPlan(shard), map[kv.Generation]bool{}
+			require.ElementsMatch(t, slices.Collect(maps.Keys(generations)), plan.Ended)
+			for index, group := range plan.Groups {
+				require.False(t, generations[group.Epoch] || current[group.Epoch], fmt.Sprint("generation ", group.Epoch, " is repeated"))
+				require.Equal(t, before.GetCellPlan(shard).Groups[index].Servers, group.Servers)
+				current[group.Epoch] = true
+			}
+		}
+	}
+}
