@@ -64,8 +64,11 @@ const (
 	ClassImport
 	// ClassCleanup finishes admitted work or frees space, and is never refused.
 	ClassCleanup
-	// ClassSystem is bounded work that keeps zones valid, such as serials and signatures, and is never refused.
+	// ClassSystem is work of a bounded rate that keeps zones valid, such as serials, and is never refused.
 	ClassSystem
+	// ClassReplacement adds data only until older data is deleted, as a renewed signature does. It is refused
+	// while a quorum lacks the space to compact. A leader of Format3 takes it for ClassClient.
+	ClassReplacement
 )
 
 // AnyCatalog as Write.CatalogVersion marks a write that is valid under every catalog.

@@ -148,3 +148,35 @@ func TestOneServerLowOnDiskDoesNotStopSerials(t *testing.T) {
 	require.Contains(t, response.String(), "name29.example.")
 	waitForPressure(t, 1, low)
 }
+
+// The updates replace one value by another of its size, so only the log, the journal and the history grow.
+func TestReplacementsDoNotFillTheDisks(t *testing.T) {
+	const freeMiB, updateCount, valueSize = 12, 1500, 20_000
+	c := startOnSmallDisks(t, harness.ExampleZone)
+	gateway, random, data := c.Gateways[0], rand.NewChaCha8([32]byte{}), make([]byte, valueSize)
+	replaceValue := func() int {
+		_, _ = random.Read(data)
+		update := harness.NewReplacement(t, "example.", fmt.Sprintf("large.example. 300 TYPE65280 \\# %d %x", len(data), data))
+		response, err := harness.Exchange("tcp", gateway.DNS, update, &c.File.TSIG)
+		require.NoError(t, err)
+		return response.Rcode
+	}
+	require.Equal(t, dns.RcodeSuccess, replaceValue())
+	for _, node := range c.Nodes {
+		var usage unix.Statfs_t
+		require.NoError(t, unix.Statfs(node.DataDir, &usage))
+		require.NoError(t, os.WriteFile(filepath.Join(node.DataDir, "filler"), make([]byte, int64(usage.Bavail)*usage.Bsize-freeMiB<<20), 0o600))
+	}
+	for range updateCount {
+		require.Contains(t, []int{dns.RcodeSuccess, dns.RcodeServerFailure}, replaceValue())
+	}
+	for _, node := range c.Nodes {
+		node.ExpectAnswer("www.example.", dns.TypeA, "192.0.2.1")
+	}
+	harness.WaitUntil(t, "a compaction lets updates resume", func() error {
+		if rcode := replaceValue(); rcode != dns.RcodeSuccess {
+			return fmt.Errorf("RCODE %s", dns.RcodeToString[rcode])
+		}
+		return nil
+	})
+}

@@ -19,6 +19,7 @@ const (
 	maxBatchSize  = 256 << 10
 	batchOverhead = 32
 	// A history keeps what is newer than minRetention, and minHistorySize bytes, whatever its catalog.HistoryRetention.
+	// A lack of disk space or memory leaves only the latter.
 	minRetention   = time.Minute
 	minHistorySize = 1 << 20
 	// The default size limit is sizeLimitFactor times the largest size that the zone has had, so that it holds the
@@ -191,14 +192,21 @@ func (l *Log) storeItems(ctx context.Context, items []kv.Item) error {
 
 // storeSegments stores the segments that follow from the head of headVersion. An interrupted attempt may have stored others
 // under the same keys. They are replaced only after storeRound and while that head is current, so no late write changes a segment that a head lists.
-func (l *Log) storeSegments(ctx context.Context, id kv.ZoneID, headVersion kv.Index, segments []kv.Item, storeRound func() error) error {
+func (l *Log) storeSegments(
+	ctx context.Context, id kv.ZoneID, headVersion kv.Index, segments []kv.Item, class kv.WriteClass, storeRound func() error,
+) error {
+	newWrite := func(segment kv.Item, version kv.Index) kv.Write {
+		write := newSwap(segment.Key, version, segment.Value)
+		write.Class = class
+		return write
+	}
 	var creations, replacements []kv.Write
 	for _, segment := range segments {
-		creations = append(creations, newSwap(segment.Key, 0, segment.Value))
+		creations = append(creations, newWrite(segment, 0))
 	}
 	err := l.writeInBatches(ctx, creations, func(result *kv.WriteResult) error {
 		if result.Outcome == kv.VersionMismatch {
-			replacements = append(replacements, newSwap(segments[0].Key, result.Version, segments[0].Value))
+			replacements = append(replacements, newWrite(segments[0], result.Version))
 		}
 		segments = segments[1:]
 		return result.Err
@@ -232,9 +240,9 @@ func (l *Log) moveTailToSegments(h *head, id kv.ZoneID) (segments []kv.Item) {
 	return segments
 }
 
-// trimHistory removes old segments from h, and deletes them.
-func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, now int64) error {
-	if h.SegmentsSize <= minHistorySize || now < h.TrimTime {
+// trimHistory removes old segments from h, and deletes them. If isShortOfSpace, it ignores the zone's retention and minRetention.
+func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, now int64, isShortOfSpace bool) error {
+	if h.SegmentsSize <= minHistorySize || now < h.TrimTime && !isShortOfSpace {
 		return nil
 	}
 	retention := served.GetSettings().History
@@ -243,7 +251,7 @@ func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, no
 		return err
 	}
 	count := uint64(segmentsPerRead)
-	if h.SegmentsSize > sizeLimit && h.TrimTime == 0 {
+	if isShortOfSpace || h.SegmentsSize > sizeLimit && h.TrimTime == 0 {
 		count = maxTrimmedSegments // The last trim was incomplete, so the history grows faster than it removed.
 	} else if h.SegmentsSize <= sizeLimit && h.TrimTime != 0 {
 		count = 1 // The last trim was complete, so this one probably finds nothing.
@@ -257,8 +265,8 @@ func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, no
 		if err = decodeValue(results[index].Value, &batches); len(batches) == 0 {
 			// An interrupted round has deleted it.
 			h.SegmentsSize -= h.SegmentsSize / int64(h.NextSegment-h.FirstSegment)
-		} else if last := batches[len(batches)-1]; last.Number >= h.SealedCount || now-last.Time < minRetention.Microseconds() ||
-			h.SegmentsSize <= minHistorySize || h.SegmentsSize <= sizeLimit && now-last.Time < retention.GetDuration().Microseconds() {
+		} else if last := batches[len(batches)-1]; last.Number >= h.SealedCount || h.SegmentsSize <= minHistorySize || !isShortOfSpace &&
+			(now-last.Time < minRetention.Microseconds() || h.SegmentsSize <= sizeLimit && now-last.Time < retention.GetDuration().Microseconds()) {
 			h.TrimTime = now + time.Second.Microseconds()
 			break
 		}

@@ -147,7 +147,9 @@ func (h *head) removeSealedEvents(served *catalog.Zone, events []journal.Event) 
 }
 
 // interrupt records that the history lacks the changes of round. The zone then needs a new serial and a full transfer.
-func (h *head) interrupt(round *cursor) {
+// That serial must be newer than visibleSerial, the argument of finishRound, because the journal may still hold one that is sealed already.
+func (h *head) interrupt(round *cursor, visibleSerial *uint32) {
+	h.HasPlainChanges, h.SerialAfterChanges = true, visibleSerial
 	h.Round, h.Serial, h.IsInterrupted, h.AheadSealCount = max(h.Round, round.Round), nil, true, 0
 }
 

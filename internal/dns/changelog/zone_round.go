@@ -14,6 +14,9 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
+// maxSystemSegmentSize holds a full tail and a change of the serial. Such a segment is never refused, so that an interrupted history can be sealed.
+const maxSystemSegmentSize = 4 * maxTailSize
+
 var errFixedSerial = errors.New("the zone's serial is set by its primary or its external signer")
 
 var errOversized = errors.New("its changes without a serial exceed the limit of an incremental transfer")
@@ -49,6 +52,8 @@ type zoneRound struct {
 	nextApex []byte
 
 	hasTriedRaise, hasSealed bool
+	// isShortOfSpace says that a shard has refused a segment as growth.
+	isShortOfSpace bool
 	// err fails the round. raiseErr and historyErr concern only this zone; the latter has discarded its history.
 	err, raiseErr, historyErr error
 }
@@ -61,7 +66,27 @@ type zoneResults struct {
 
 // isZoneError reports whether err comes from the data of one zone, so that repeating the round would not help.
 func isZoneError(err error) bool {
-	return errors.Is(err, errMalformed) || errors.Is(err, kv.ErrMayBeLost) || errors.Is(err, errOversized)
+	return errors.Is(err, errMalformed) || errors.Is(err, kv.ErrMayBeLost) || isTooLarge(err)
+}
+
+// isTooLarge reports whether err says that the history has no room for the changes of a round.
+func isTooLarge(err error) bool {
+	return errors.Is(err, errOversized) || errors.Is(err, kv.ErrDiskFull)
+}
+
+// storeSegments stores segments as growth. Where the shards refuse that, they replace the oldest history, which advanceHead
+// then deletes. It returns kv.ErrDiskFull if there is no room for that either.
+func (z *zoneRound) storeSegments(ctx context.Context, segments []kv.Item) error {
+	err := z.log.storeSegments(ctx, z.zone.ID, z.head.version, segments, kv.ClassClient, z.storeRound)
+	if !errors.Is(err, kv.ErrDiskFull) {
+		return err
+	}
+	z.isShortOfSpace = true
+	class := kv.ClassReplacement
+	if len(segments) == 1 && len(segments[0].Value) <= maxSystemSegmentSize {
+		class = kv.ClassSystem
+	}
+	return z.log.storeSegments(ctx, z.zone.ID, z.head.version, segments, class, z.storeRound)
 }
 
 // appendChunk stores events in segments, unless the history has the round. No head lists those segments before run.
@@ -70,7 +95,7 @@ func (z *zoneRound) appendChunk(ctx context.Context, events []journal.Event) {
 		return
 	}
 	if z.err = z.head.appendEvents(z.round, z.zone, events, &z.effect); z.err == nil {
-		z.err = z.log.storeSegments(ctx, z.zone.ID, z.head.version, z.log.moveTailToSegments(&z.head, z.zone.ID), z.storeRound)
+		z.err = z.storeSegments(ctx, z.log.moveTailToSegments(&z.head, z.zone.ID))
 	}
 }
 
@@ -110,7 +135,12 @@ func (z *zoneRound) run(ctx context.Context) {
 		z.head.sealGap(z.round, *serial)
 		z.hasSealed = true
 	default:
-		z.head.interrupt(z.round)
+		z.head.interrupt(z.round, z.getVisibleSerial())
+	}
+	if z.isShortOfSpace {
+		if z.err = z.log.trimHistory(ctx, &z.head, z.zone, z.round.Time, true); z.err != nil && !isZoneError(z.err) {
+			return
+		}
 	}
 	z.err = z.writeHead(ctx)
 	if errors.Is(z.err, kv.ErrMayBeLost) {
@@ -118,10 +148,10 @@ func (z *zoneRound) run(ctx context.Context) {
 	}
 }
 
-// getPrimarySerial returns the present serial if the zone is a secondary whose round is oversized, and otherwise nil. It sets z.err
+// getPrimarySerial returns the present serial if the zone is a secondary whose round is too large, and otherwise nil. It sets z.err
 // if it cannot tell.
 func (z *zoneRound) getPrimarySerial(ctx context.Context) *uint32 {
-	if !errors.Is(z.err, errOversized) || !z.zone.IsSecondary() {
+	if !isTooLarge(z.err) || !z.zone.IsSecondary() {
 		return nil
 	}
 	state, err := z.log.Catalog.WaitForVersion(ctx, z.apex.CatalogVersion)
@@ -172,13 +202,16 @@ func (z *zoneRound) advanceHead(ctx context.Context) (err error) {
 	z.log.runAll(3, func(index int) {
 		switch {
 		case index == 0:
-			err = z.log.storeSegments(ctx, z.zone.ID, h.version, segments, z.storeRound)
+			err = z.storeSegments(ctx, segments)
 		case index == 1 && isChanged:
-			trimErr = z.log.trimHistory(ctx, &trimmed, z.zone, z.round.Time)
+			trimErr = z.log.trimHistory(ctx, &trimmed, z.zone, z.round.Time, false)
 		case index == 2 && z.hasTriedRaise:
 			raised, z.raiseErr = z.raiseSerial(ctx)
 		}
 	})
+	if z.isShortOfSpace && err == nil && trimErr == nil {
+		trimErr = z.log.trimHistory(ctx, &trimmed, z.zone, z.round.Time, true)
+	}
 	h.FirstSegment, h.TrimTime, h.TrimmedSerial = trimmed.FirstSegment, trimmed.TrimTime, trimmed.TrimmedSerial
 	h.SegmentsSize, err = h.SegmentsSize-stored.SegmentsSize+trimmed.SegmentsSize, cmp.Or(err, trimErr)
 	// A sequencer of format 2 would seal the serial again when it finds the event in the journal.

@@ -124,7 +124,7 @@ func TestKeyRecordsChangeBesideConstantSerials(t *testing.T) {
 			process.Store.WriteHook = func(write kv.Write) kvtest.Fault {
 				if writeCount.Add(1) >= maxWriteCount {
 					cancel()
-				} else if write.Class == kv.ClassSystem {
+				} else if write.Class == kv.ClassReplacement {
 					tryRaiseSerial(t, sequencer)
 				}
 				return kvtest.NoFault

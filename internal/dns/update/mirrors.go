@@ -138,7 +138,7 @@ func (c *Coordinator) repairMirrorsOfKey(ctx context.Context, served *catalog.Zo
 // swapValue applies one mutation without changing any mirror of its key.
 func (c *Coordinator) swapValue(ctx context.Context, state *catalog.State, mutation Mutation) error {
 	_, cleanup, err := c.ExecuteTransaction(ctx, Transaction{
-		Zone: mutation.Key.Zone(), CatalogVersion: state.Version, Class: kv.ClassSystem, Mutations: []Mutation{mutation}, skipsMirrors: true,
+		Zone: mutation.Key.Zone(), CatalogVersion: state.Version, Class: kv.ClassReplacement, Mutations: []Mutation{mutation}, skipsMirrors: true,
 	})
 	if cleanup != nil {
 		c.RunCleanup(context.WithoutCancel(ctx), cleanup)

@@ -77,7 +77,7 @@ func (e *execution) tryStoreRefusal(ctx context.Context, state *catalog.State, r
 	once.Code = uint8(rcode)
 	_, err := e.writer.WriteChanges(ctx, &transaction.ChangeSet{
 		Keys: routed.keys, Mutations: [][]byte{transaction.EncodeApply(routed.operations[0].Data)}, IsExclusive: []bool{false},
-		CatalogVersion: state.Version, Once: once, Class: kv.ClassCleanup, FindFailure: routed.findFailure,
+		CatalogVersion: state.Version, Once: once, Class: kv.ClassReplacement, FindFailure: routed.findFailure,
 		Renew: func(ctx context.Context, minimum kv.CatalogVersion) (kv.CatalogVersion, error) {
 			_, err := e.catalog.WaitForVersion(ctx, minimum)
 			return 0, cmp.Or(err, transaction.ErrRestart)

@@ -125,7 +125,7 @@ func (c *Coordinator) tryRenewValue(ctx context.Context, key kv.Key) error {
 // Otherwise keepsLocks lets the caller read the values again under the locks of the failed attempt. Without them, the serial that
 // has waited for the lock of the apex is written between each read and the next swap.
 func (e *execution) storeSignatures(ctx context.Context, layout *zone.Layout, swaps Transaction, keepsLocks bool) error {
-	swaps.Class, swaps.HasPriority = kv.ClassSystem, true
+	swaps.Class, swaps.HasPriority = kv.ClassReplacement, true
 	txn, isConverted := e.convertToRenewals(layout, swaps)
 	if !isConverted {
 		e.writer.KeepsLocks = keepsLocks

@@ -26,7 +26,7 @@ type Transaction struct {
 	Mutations []Mutation
 	// Once, unless zero, identifies a client's message, so that only its first copy is applied.
 	Once kv.Once
-	// Class decides whether shards that are short of disk space admit the transaction. One that shrinks the zone is always admitted.
+	// Class decides whether shards that are short of disk space admit the transaction. See getClass.
 	Class kv.WriteClass
 	// NeedsResolution makes Commit release the locks before it returns, so that the versions are final.
 	NeedsResolution bool
@@ -204,7 +204,7 @@ func (t *Transaction) findFailure(results []kv.ItemResult) error {
 	return findVerdictError(results, func(index int) []byte { return zone.GetOperationStripe(t.Mutations[index].Value) })
 }
 
-// getClass exempts a transaction that adds no data from the disk limit, although its locks briefly do.
+// getClass exempts a transaction that adds no data from the limit on growth, although its locks briefly do.
 func (t *Transaction) getClass() kv.WriteClass {
 	growth := 0
 	for _, mutation := range t.Mutations {
@@ -213,7 +213,7 @@ func (t *Transaction) getClass() kv.WriteClass {
 		}
 	}
 	if growth <= 0 && t.Class == kv.ClassClient {
-		return kv.ClassCleanup
+		return kv.ClassReplacement
 	}
 	return t.Class
 }

@@ -29,6 +29,8 @@ const (
 	LoseResponse
 	// Shed returns kv.ErrOverloaded without applying the write.
 	Shed
+	// RefuseForSpace returns kv.ErrDiskFull without applying the write.
+	RefuseForSpace
 )
 
 // Store is a linearizable kv.Store and kv.Scanner. It is safe for concurrent use.
@@ -148,6 +150,8 @@ func (s *Store) Write(ctx context.Context, writes ...kv.Write) []kv.WriteResult 
 		switch {
 		case fault == Shed:
 			results[index].Err = kv.ErrOverloaded
+		case fault == RefuseForSpace:
+			results[index].Err = kv.ErrDiskFull
 		case fault == LoseRequest || ctx.Err() != nil:
 			results[index].Err = kv.ErrUnknownOutcome
 		case s.evaluatesDamagedKey(&write):

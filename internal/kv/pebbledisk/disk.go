@@ -155,9 +155,6 @@ func getPebbleOptions(options Options, fileSystem vfs.FS) *pebble.Options {
 // Set implements shard.Disk. Changes to a batch without an index cannot fail.
 func (d *Disk) Set(key, value []byte) { _ = d.batch.Set(key, value, nil) }
 
-// Delete implements shard.Disk.
-func (d *Disk) Delete(key []byte) { _ = d.batch.Delete(key, nil) }
-
 // GetBatchSize implements shard.Disk.
 func (d *Disk) GetBatchSize() int { return d.batch.Len() }
 

@@ -18,6 +18,8 @@ const (
 	spaceCheckInterval = 5 * time.Second
 	// reservedWriteBuffers covers the write-ahead logs and the flushes of the 4 write buffers.
 	reservedWriteBuffers = 8
+	// minFreeWriteBuffers covers the two buffers of hasRoomForCompaction, and the writes in flight when they are first refused.
+	minFreeWriteBuffers = 3
 	// importMargin exceeds the data of the loads that a server has in flight when they are first refused.
 	importMargin = 32 << 20
 	// reclaimDivisor starts a compaction once that fraction of the tables is known to be deleted.
@@ -33,10 +35,13 @@ type spaceManager struct {
 	pressure atomic.Uint32
 	// isTight says that there would be pressure if the tables were twice as large.
 	isTight atomic.Bool
-	// uncheckedBytes and uncommitted belong to the Disk's goroutine.
-	uncheckedBytes int
-	uncommitted    []keyRange
-	checks         chan struct{}
+	// hasDeletedKeys says that single keys were deleted since reclaimRanges last looked.
+	hasDeletedKeys atomic.Bool
+	// uncheckedBytes, uncommitted and hasUncommittedDeletion belong to the Disk's goroutine.
+	uncheckedBytes         int
+	uncommitted            []keyRange
+	hasUncommittedDeletion bool
+	checks                 chan struct{}
 
 	// mutex guards deleted, the ranges that are not estimated yet.
 	mutex    sync.Mutex
@@ -91,6 +96,10 @@ func (s *spaceManager) recordCommit(size int) {
 		s.uncheckedBytes = 0
 		signal(s.checks)
 	}
+	if s.hasUncommittedDeletion {
+		s.hasUncommittedDeletion = false
+		s.hasDeletedKeys.Store(true)
+	}
 	if len(s.uncommitted) > 0 {
 		s.mutex.Lock()
 		s.deleted, s.uncommitted = append(s.deleted, s.uncommitted...), nil
@@ -113,22 +122,30 @@ func (d *Disk) measurePressure() {
 	metrics := d.database.Metrics()
 	available := int64(usage.AvailBytes + metrics.DiskSpaceUsage())
 	required := 2*metrics.Total().TablesSize + reservedWriteBuffers*int64(d.options.MemoryBytes)
-	d.space.isTight.Store(available < required+importMargin+2*metrics.Total().TablesSize)
 	pressure := shard.DiskHasRoom
 	switch {
+	case int64(usage.AvailBytes) < metrics.Total().TablesSize+minFreeWriteBuffers*int64(d.options.MemoryBytes):
+		pressure = shard.DiskRefusesUpdates
 	case available < required:
 		pressure = shard.DiskRefusesGrowth
 	case available < required+importMargin:
 		pressure = shard.DiskRefusesImports
 	}
+	d.space.isTight.Store(pressure != shard.DiskHasRoom || available < required+importMargin+2*metrics.Total().TablesSize)
 	previous := shard.DiskPressure(d.space.pressure.Swap(uint32(pressure)))
 	if pressure != previous && d.options.OnPressureChange != nil {
 		d.options.OnPressureChange()
 	}
 	if pressure > previous {
 		d.options.Logger.Warn("the disk is nearly full", "directory", d.options.DataDirectory, "available_bytes", available,
-			"required_bytes", required+importMargin, "refuses_updates", pressure == shard.DiskRefusesGrowth)
+			"required_bytes", required+importMargin, "refuses_updates", pressure >= shard.DiskRefusesGrowth)
 	}
+}
+
+// Delete implements shard.Disk.
+func (d *Disk) Delete(key []byte) {
+	_ = d.batch.Delete(key, nil)
+	d.space.hasUncommittedDeletion = true
 }
 
 // DeleteRange implements shard.Disk.
@@ -153,32 +170,38 @@ func (d *Disk) reclaimRanges(ctx context.Context) {
 	// liveSize is the last measured size of the keys that are not deleted, or 0. deletedBytes was measuredDeletedBytes then.
 	var compactedSize, liveSize int64
 	var measuredDeletedBytes uint64
+	// hasDeletedKeys is true from a deletion that could end the refusal of updates until the next compaction.
+	var hasDeletedKeys bool
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-d.space.reclaims:
 		}
+		// The tables do not grow while updates are refused, and no estimate counts the deletion of single keys.
+		if d.GetPressure() >= shard.DiskRefusesGrowth && d.space.hasDeletedKeys.Swap(false) {
+			hasDeletedKeys, liveSize = true, 0
+		}
 		deletedBytes += d.estimateDeletedBytes()
 		size := d.database.Metrics().Total().TablesSize
 		isMuchDeleted := deletedBytes >= max(uint64(size)/reclaimDivisor, spaceCheckBytes)
 		// New tables also hold log entries that have been truncated since.
-		mayHaveGarbage := size > compactedSize+compactedSize/reclaimDivisor
+		mayHaveGarbage := hasDeletedKeys || size > compactedSize+compactedSize/reclaimDivisor
 		if !isMuchDeleted && (!mayHaveGarbage || !d.space.isTight.Load()) {
 			continue
 		}
 		if deletedBytes-measuredDeletedBytes > uint64(size)/reclaimDivisor {
 			liveSize, measuredDeletedBytes = 0, deletedBytes
 		}
-		if !d.hasRoomForCompaction(ctx, size, &liveSize) {
-			continue
-		}
 		start := time.Now()
-		if err := d.database.Compact(ctx, []byte{0}, []byte{0xff}, false); err != nil && ctx.Err() == nil {
-			d.options.Logger.Warn("cannot compact deleted records", "directory", d.options.DataDirectory, "error", err)
+		if d.hasRoomForCompaction(ctx, size, &liveSize) {
+			if err := d.database.Compact(ctx, []byte{0}, []byte{0xff}, false); err != nil && ctx.Err() == nil {
+				d.options.Logger.Warn("cannot compact deleted records", "directory", d.options.DataDirectory, "error", err)
+			}
+			deletedBytes, measuredDeletedBytes, liveSize, compactedSize = 0, 0, 0, d.database.Metrics().Total().TablesSize
+			hasDeletedKeys = false
+			signal(d.space.checks)
 		}
-		deletedBytes, measuredDeletedBytes, liveSize, compactedSize = 0, 0, 0, d.database.Metrics().Total().TablesSize
-		signal(d.space.checks)
 		_ = timeutil.Sleep(ctx, compactionPauseFactor*time.Since(start)) // The select above ends the loop.
 	}
 }

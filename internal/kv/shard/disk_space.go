@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -19,6 +20,9 @@ const (
 	// DiskRefusesGrowth on a quorum makes the leader refuse the updates that enlarge a value. What
 	// remains is room for deletions, the catalog, the log and compaction.
 	DiskRefusesGrowth
+	// DiskRefusesUpdates on a quorum makes the leader refuse every update. Even a deletion adds a log entry, a journal
+	// record and history, whose space only a compaction returns.
+	DiskRefusesUpdates
 )
 
 // ReportDiskPressure makes the next Flush tell the leaders of idle shards too that the disk's pressure has changed.
@@ -47,9 +51,38 @@ func (p *writePipeline) hasRoomForChanges(write *kv.Write, changes []kv.Item) bo
 	case write.Class == kv.ClassImport:
 		return p.progress.countUnderPressure(DiskRefusesImports) == 0 ||
 			!slices.ContainsFunc(changes, func(change kv.Item) bool { return len(change.Value) > 0 })
+	case p.quorumPressure == DiskRefusesGrowth && write.Class == kv.ClassClient:
+		return p.getGrowth(getZone(write), changes) <= 0
 	default:
-		return !p.isShortOfDisk || p.getGrowth(getZone(write), changes) <= 0
+		return p.quorumPressure < DiskRefusesUpdates
 	}
+}
+
+// getQuorumPressure returns the lowest pressure that the fullest member of a live quorum has, or DiskHasRoom without
+// such a quorum. A minority with full disks may stop. The leader then protects each of the remaining members.
+func (t *progressTracker) getQuorumPressure() DiskPressure {
+	pressures := make([]DiskPressure, 0, kv.GroupSize)
+	for _, voter := range t.store.Membership.Voters {
+		if peer := t.getPeer(voter.ID); peer.measureSilence(t.env.now) < t.env.tuning.getSlowTick() {
+			pressures = append(pressures, peer.DiskPressure)
+		}
+	}
+	if len(pressures) < kv.Quorum {
+		return DiskHasRoom
+	}
+	slices.Sort(pressures)
+	return pressures[kv.Quorum-1]
+}
+
+// measureSilence returns the time for which the member has owed a report. Unlike the time since its last contact, that is short in an idle group.
+func (p *peerProgress) measureSilence(now time.Duration) time.Duration {
+	if p.askedAt <= p.lastContactAt {
+		return 0
+	}
+	if p.awaitedSince <= p.lastContactAt {
+		p.awaitedSince = p.askedAt
+	}
+	return now - p.awaitedSince
 }
 
 // getGrowth returns the number of bytes that changes add to the values of zone.

@@ -5,9 +5,11 @@ import "time"
 const (
 	// memoryCheckBytes is the size of the log entries and pages after which a server checks its memory. A check reads several files in /proc.
 	memoryCheckBytes = 1 << 20
-	// ImportMemoryReserve is the available memory below which a server takes no import and no shard, and growthMemoryReserve that for updates.
+	// ImportMemoryReserve is the available memory below which a server takes no import and no shard.
 	ImportMemoryReserve = 128 << 20
-	growthMemoryReserve = 32 << 20
+	// GrowthMemoryReserve is that for updates that add data, and updateMemoryReserve that for all updates.
+	GrowthMemoryReserve = 32 << 20
+	updateMemoryReserve = 16 << 20
 )
 
 // memoryPressure follows whether the server is short of memory. It then reports the same levels as for its disk, because
@@ -26,17 +28,19 @@ func (h *Host) checkMemory() {
 }
 
 func (h *Host) measureMemory() {
-	previous, level := h.memory.level, DiskRefusesGrowth
+	previous, level := h.memory.level, DiskRefusesUpdates
 	if hasMemory := h.options.HasMemory; hasMemory == nil || hasMemory(0, ImportMemoryReserve) {
 		level = DiskHasRoom
-	} else if hasMemory(0, growthMemoryReserve) {
+	} else if hasMemory(0, GrowthMemoryReserve) {
 		level = DiskRefusesImports
+	} else if hasMemory(0, updateMemoryReserve) {
+		level = DiskRefusesGrowth
 	}
 	if h.memory = (memoryPressure{level: level, checkedAt: h.now}); level != previous {
 		h.ReportDiskPressure()
 	}
 	if level > previous {
-		h.options.Logger.Warn("memory is nearly exhausted; refusing imports and further shards", "refuses_updates", level == DiskRefusesGrowth)
+		h.options.Logger.Warn("memory is nearly exhausted; refusing imports and further shards", "refuses_updates", level >= DiskRefusesGrowth)
 	}
 }
 

@@ -26,6 +26,8 @@ type peerProgress struct {
 	fastSince time.Duration
 	// askedAt is when the last heartbeat was sent that asked the member for a report.
 	askedAt time.Duration
+	// awaitedSince is the first askedAt after lastContactAt that measureSilence has seen.
+	awaitedSince time.Duration
 }
 
 // progressTracker holds what a leader knows of the members: how far each has applied, and how fast it answers.

@@ -34,8 +34,8 @@ type proposals struct {
 	open             openEntry
 	// evaluating is the write whose evaluation is running.
 	evaluating *write
-	// isShortOfDisk says that a quorum reported DiskRefusesGrowth when the queue was last evaluated.
-	isShortOfDisk bool
+	// quorumPressure is the result of getQuorumPressure when the queue was last evaluated.
+	quorumPressure DiskPressure
 }
 
 func (p *writePipeline) hasWork() bool {
@@ -51,7 +51,9 @@ func (p *writePipeline) evaluateQueue() (entries []*raftpb.Entry, nextIndex kv.I
 		p.fence.Publish(p.store.CatalogVersion, nil)
 	}
 	p.admitLargeWrites()
-	p.isShortOfDisk = len(p.queue) > 0 && p.progress.countUnderPressure(DiskRefusesGrowth) >= kv.Quorum
+	if len(p.queue) > 0 {
+		p.quorumPressure = p.progress.getQuorumPressure()
+	}
 	format := p.env.options.GetFormat()
 	open := &p.open
 	open.index = p.store.log.getLastIndex() + 1

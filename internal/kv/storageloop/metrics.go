@@ -20,7 +20,7 @@ func (r *Runner) WriteMetrics(out metrics.Writer) {
 		return
 	}
 	writeCounters(out, &host.Counters)
-	out.WriteGauge("disk_pressure", "1 if the free disk space is too small for imports, 2 if also for updates that add data, else 0.",
+	out.WriteGauge("disk_pressure", "1 if the free disk space is too small for imports, 2 if also for updates that add data, 3 if for all, else 0.",
 		float64(r.disk.Load().GetPressure()))
 	ctx, cancel := context.WithTimeout(context.Background(), collectTimeout)
 	defer cancel()

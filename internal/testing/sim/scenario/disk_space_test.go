@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
@@ -66,4 +68,56 @@ func TestIdleLeaderLearnsOfDiskSpace(t *testing.T) {
 			t.Errorf("pressure %d on three followers: error %v, expected %v", pressure, err, expected)
 		}
 	}
+}
+
+// submitOfClass stores size bytes under a key of its own for each class.
+func (c *cluster) submitOfClass(class kv.WriteClass, size int) (err error) {
+	items := []kv.Item{{Key: kv.MakeShardKey(2, dataShard, 1, uint64(class)), Value: make([]byte, size)}}
+	c.await("a response", c.start(c.writer, func() bool {
+		err = c.writer.Write(c.t.Context(), kv.Write{Kind: kv.WriteLoad, Class: class, Shard: dataShard, Items: items})[0].Err
+		return true
+	}))
+	return err
+}
+
+func (c *cluster) setPressure(pressure shard.DiskPressure, servers ...*world.Server) {
+	for _, server := range servers {
+		server.Disk.Pressure = pressure
+		server.Call((*shard.Host).ReportDiskPressure)
+	}
+	c.RunFor(roundTrips)
+}
+
+func TestDisksThatCannotCompactRefuseReplacements(t *testing.T) {
+	c := newCluster(t)
+	require.NoError(t, c.submitOfClass(kv.ClassClient, 100))
+	c.setPressure(shard.DiskRefusesUpdates, c.D, c.E)
+	c.setPressure(shard.DiskRefusesGrowth, c.C)
+	require.NoError(t, c.submitOfClass(kv.ClassClient, 100))
+	require.NoError(t, c.submitOfClass(kv.ClassReplacement, 100))
+
+	c.setPressure(shard.DiskRefusesUpdates, c.C)
+	require.ErrorIs(t, c.submitOfClass(kv.ClassClient, 100), kv.ErrDiskFull)
+	require.ErrorIs(t, c.submitOfClass(kv.ClassClient, 99), kv.ErrDiskFull)
+	require.ErrorIs(t, c.submitOfClass(kv.ClassReplacement, 100), kv.ErrDiskFull)
+	require.NoError(t, c.submitOfClass(kv.ClassSystem, 100))
+	require.NoError(t, c.submitOfClass(kv.ClassCleanup, 100))
+}
+
+// Disks of different sizes fill one after the other, and each server stops when its own is full.
+func TestLastThreeMembersKeepTheirDiskSpace(t *testing.T) {
+	c := newCluster(t)
+	c.isolate(c.D, c.E)
+	require.NoError(t, c.submitOfClass(kv.ClassClient, 100))
+	for range 3 {
+		c.RunFor(time.Second)
+		c.write()
+	}
+	c.setPressure(shard.DiskRefusesGrowth, c.C)
+	require.ErrorIs(t, c.submitOfClass(kv.ClassClient, 200), kv.ErrDiskFull)
+
+	c.connect(c.Servers...)
+	c.AwaitConvergence()
+	c.RunFor(time.Minute)
+	require.NoError(t, c.submitOfClass(kv.ClassClient, 200))
 }

@@ -131,3 +131,16 @@ func TestCatchUpMeasuresTheMemory(t *testing.T) {
 		t.Errorf("%s C has not measured its memory during a catch-up of %d large values", violationPrefix, valueCount)
 	}
 }
+
+func TestQuorumWithoutMemoryForTheLogRefusesReplacements(t *testing.T) {
+	const maxWriteCount = 20
+	c := newCluster(t)
+	c.A.HasNoLogMemory, c.B.HasNoLogMemory, c.C.HasNoLogMemory = true, true, true
+	var err error
+	for count := 0; count < maxWriteCount && err == nil; count++ {
+		err = c.submitOfClass(kv.ClassReplacement, 100_000)
+	}
+	if !errors.Is(err, kv.ErrDiskFull) {
+		t.Fatalf("%s error %v, expected a refusal", violationPrefix, err)
+	}
+}

@@ -41,8 +41,9 @@ type Server struct {
 	OnExit func()
 	// IsOverloaded makes the server report that lookups leave it no capacity.
 	IsOverloaded bool
-	// LacksMemory makes the server report that no import or shard fits, and HasNoMemory that nothing does.
-	LacksMemory, HasNoMemory bool
+	// LacksMemory makes the server report that no import or shard fits, HasNoMemory that no further value does, and
+	// HasNoLogMemory that not even a log entry does.
+	LacksMemory, HasNoMemory, HasNoLogMemory bool
 	// DropsDatagrams drops the pings of Config.PingsInDatagrams and their responses when they arrive at the server.
 	DropsDatagrams bool
 	// ClockOffset is added to the server's wall clock.
@@ -289,7 +290,8 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 		GetFormat:     s.getFormat,
 		SharesLeaders: func() bool { return w.Config.SharesLeaders },
 		HasMemory: func(_, reserveBytes int) bool {
-			return !s.HasNoMemory && (!s.LacksMemory || reserveBytes < shard.ImportMemoryReserve)
+			return !s.HasNoLogMemory && (!s.HasNoMemory || reserveBytes < shard.GrowthMemoryReserve) &&
+				(!s.LacksMemory || reserveBytes < shard.ImportMemoryReserve)
 		},
 		OnCatalogVersion: func(kv.CatalogVersion) {},
 		OnGroup: func(id kv.ShardID, group kv.Group) {

@@ -1,0 +1,25 @@
+# B-1: updates that added no data filled the disks
+
+**How it showed.** With three nearly full disks, one client replaced a value of 20 kB by others of that size. Three of five servers exited within 30 s.
+
+**Cause.** The leader compared only the sizes of the zone's values. Four paths added data without a check:
+
+- Every update adds a log entry, a journal record and history. The history keeps at least 64 MiB and a minute of changes.
+- A transaction without growth, the receipt of a refusal and a signature renewal had classes that are never refused.
+- The sequencer copies a backlog from the journal to the history before it trims the journal.
+- A member that had stopped with a full disk no longer counted. After two had, the third never made a quorum under pressure, and filled its disk too.
+
+**Fix.** A third level of pressure begins when the free space is less than the tables and three write buffers, or the available memory less than 16 MiB.
+It refuses everything but serials and cleanup. It follows the measured space, so it needs no estimate of what a write costs.
+The level of a group is that of its third best running member. History is stored as growth. When that is refused, the zone's oldest history is deleted
+down to 1 MiB, and at the third level the round is dropped, as an oversized one is. The deletion of single keys now starts a compaction under pressure,
+because tables that do not grow never started one.
+
+**Not chosen.** Counting the journal as growth refuses every update at the second level, even the correction of one address, and leaves the renewals' history unbounded.
+Dropping the history at the second level interrupts it in every round, so no transfer would succeed under load.
+Refusing updates for one full member would let one disk stop its shards, so a minority can still fill up and exit.
+
+**Measured.** The same load for 120 s, on 3 busy cores: 5,601 updates applied and 32 refused in an unsigned zone, and 2,410 and 286 in a signed one. No server exited.
+
+**Tests.** `TestReplacementsDoNotFillTheDisks`, `TestDisksThatCannotCompactRefuseReplacements`, `TestLastThreeMembersKeepTheirDiskSpace`,
+`TestQuorumWithoutMemoryForTheLogRefusesReplacements`, `TestNewHistoryReplacesTheOldestOnFullDisks` and `TestHistoryWithoutSpaceForcesAFullTransfer`.
