@@ -13,6 +13,9 @@ type RequestID uint64
 type Router interface {
 	// Route returns the newest known group of the shard that holds key.
 	Route(key kv.Key) (shard kv.ShardID, group kv.Group, ok bool)
+	// RouteInCell returns the group of this process's cell that holds key. Its Epoch is its generation. ok is false outside a cell,
+	// and unless key.IsInCells.
+	RouteInCell(key kv.Key) (group kv.Group, ok bool)
 	// ReportStaleRoute asks for a refresh of the group of shard. server replied with epoch; if
 	// epoch is 0 it is not serving the shard, and if server is 0 too the group is silent.
 	// The Reader calls it repeatedly, and polls Route for the result.
@@ -65,7 +68,9 @@ type Request struct {
 	Operation Operation
 	Shard     kv.ShardID
 	Key       kv.Key
-	WriteBack kv.Reply
+	// Generation is that of the cell group to which the request goes, or 0 in the core.
+	Generation kv.Generation
+	WriteBack  kv.Reply
 	// SentAt is returned in the response, so that retransmissions give exact round-trip times.
 	SentAt MonotonicTime
 	// UseStream selects the reliable transport, for data that does not fit a datagram.
@@ -188,6 +193,12 @@ const (
 	CountNoQuorum
 	// CountShed counts lookups that Start refused or that ended with kv.ErrOverloaded.
 	CountShed
+	// CountCellReads counts the reads for lookups that this Reader has performed in its cell, as a front end or as a relay.
+	CountCellReads
+	// CountPendingReads counts those of them that a pending key has deferred.
+	CountPendingReads
+	// CountCoreReads counts the reads in the core for deferred lookups.
+	CountCoreReads
 	// CounterCount is the number of counters.
 	CounterCount
 )

@@ -29,7 +29,10 @@ type route struct {
 	local slotSet
 	// activeCount counts the sent, unfinished reads.
 	activeCount int
-	stable      stableHistory
+	// generation is the Epoch of a cell group, and 0 in the core. homeEpoch is that of the home group, whose routes share stable.
+	generation kv.Generation
+	homeEpoch  kv.Epoch
+	stable     *stableHistory
 	// applied holds the highest applied index that each member has reported in this epoch.
 	applied [kv.GroupSize]kv.Index
 	// writeBacks includes the reads that applied may yet complete.
@@ -148,10 +151,10 @@ func (q *Reader) probeMembers(route *route, slots slotSet) {
 		}
 		q.nextProbeCount = q.counters[CountLookups] + readsPerProbe
 		q.counters[CountProbes]++
-		q.request = Request{Operation: OperationProbe, SentAt: q.now}
+		q.request = Request{ID: q.reads.lastID & cellBit, Operation: OperationProbe, SentAt: q.now}
 		q.sendRequest(p)
 		if q.isStreamStalled(p) {
-			q.request = Request{Operation: OperationProbe, UseStream: true}
+			q.request = Request{ID: q.reads.lastID & cellBit, Operation: OperationProbe, UseStream: true}
 			q.sendRequest(p)
 		}
 	}

@@ -50,7 +50,9 @@ func (q *Reader) countResponse(r *read, slot kv.Slot, response *Response) {
 		q.completeWithError(r, CountShed, kv.ErrOverloaded)
 		return
 	}
-	q.recordApplied(r, slot, response)
+	if !q.isInCell() {
+		q.recordApplied(r, slot, response)
+	}
 	r.counted |= makeSlotSet(slot)
 	if r.phase == phaseWritingBack {
 		r.catalogVersion = max(r.catalogVersion, response.CatalogVersion)
@@ -64,6 +66,9 @@ func (q *Reader) countResponse(r *read, slot kv.Slot, response *Response) {
 		if r.needsHint {
 			q.deliverHint(r, erasure.GetHint(&response.Record))
 		}
+		if q.isInCell() {
+			q.decideInCell(r)
+		}
 		return
 	}
 	q.measureQuorum(r, response.SentAt)
@@ -71,9 +76,12 @@ func (q *Reader) countResponse(r *read, slot kv.Slot, response *Response) {
 		// The relays lost to the fallback. Without this sample, too short a delay for them would never grow.
 		q.forwarder.hedge.addSample(response.SentAt, 2*q.now.Sub(response.SentAt))
 	}
-	if r.phase == phaseWritingBack {
+	switch {
+	case q.isInCell():
+		q.decideInCell(r)
+	case r.phase == phaseWritingBack:
 		q.completeWithNewest(r)
-	} else {
+	default:
 		q.decide(r)
 	}
 }

@@ -31,6 +31,11 @@
 // row and the relay's column of a grid (grid.go). A very large fleet can therefore pass every read through one, and each
 // server then exchanges datagrams with few others.
 //
+// # Cells
+//
+// A server of a cell reads the cell's own groups, under the rule of package cellread (cell.go). A lookup that the rule does not answer,
+// mostly because its key is pending, is deferred: its key is read in the core and again in the cell, and the first result counts (deferral.go).
+//
 // # Latency
 //
 // A Reader measures the round trip, the loss and the silence of each server and failure domain (health.go), and

@@ -19,6 +19,8 @@ const (
 type RelayPolicy struct {
 	// IsEnabled relays every read. Without it, only the reads of hot groups are passed on.
 	IsEnabled bool
+	// IsInCell says that the policy and Domain are those of this process's cell. It then reads the core directly.
+	IsInCell bool
 	// Domain is the failure domain of this process.
 	Domain kv.Slot
 	// Interval is the least mean time between two datagrams to one relay.
@@ -30,7 +32,12 @@ type RelayPolicy struct {
 }
 
 // SetRelayPolicy applies policy to the reads that are sent from now on.
-func (q *Reader) SetRelayPolicy(policy RelayPolicy) { q.forwarder.policy = policy }
+func (q *Reader) SetRelayPolicy(policy RelayPolicy) {
+	if policy.IsInCell {
+		q.getCellReader().forwarder.policy, policy = policy, RelayPolicy{}
+	}
+	q.forwarder.policy = policy
+}
 
 // forwarder passes the reads of a Reader to relays and combiners, and paces them. It judges no member's reply: a
 // forwarded read has the result of the one quorum read that a relay performs for it.
@@ -80,7 +87,7 @@ func (f *forwarder) chooseFirstHop(r *read) (kv.Slot, bool) {
 	if r.route.local != 0 && r.role == roleCombiner {
 		r.role = roleRelay
 	}
-	if r.route.local != 0 || r.role == roleRelay || r.route.shard == kv.CatalogShard {
+	if r.route.local != 0 || r.role == roleRelay || len(r.waiters) == 0 || r.route.shard == kv.CatalogShard {
 		return 0, false
 	}
 	slot, isCombined := f.assignCombiner(r)
@@ -159,7 +166,7 @@ func (f *forwarder) sendAttempt(r *read, slot kv.Slot) {
 	q.setTimeout(r, q.now.Add(min(f.hedge.delay, max(q.hedge.delay, recoveryHedgeDelay))))
 	request := &q.request
 	request.ID, request.Shard, request.Key, request.SentAt = r.id|forwardBit, r.route.shard, r.key, q.now
-	request.Operation, request.UseStream, request.NeedsHint = OperationRelay, false, r.needsHint
+	request.Operation, request.UseStream, request.NeedsHint, request.Generation = OperationRelay, false, r.needsHint, r.route.generation
 	if r.combiners != nil {
 		request.Operation = OperationCombine
 	}
@@ -249,7 +256,7 @@ func (f *forwarder) handleResponse(r *read, server kv.ServerID, response *Respon
 		attempt.isPending = false
 		if isAwaited {
 			attempt.route.avoidUntil[attempt.slot] = q.now.Add(avoidDuration)
-			q.config.Router.ReportStaleRoute(r.route.shard, server, 0)
+			q.reportStaleRoute(r.route, server, 0)
 			f.replaceRelay(r)
 		}
 	}
@@ -258,17 +265,20 @@ func (f *forwarder) handleResponse(r *read, server kv.ServerID, response *Respon
 // acceptResult takes a result of any epoch, because the relay has applied the epoch rule to its own quorum.
 func (f *forwarder) acceptResult(r *read, attempt *forwardAttempt, response *Response) {
 	q := f.reader
-	if response.Epoch > r.route.group.Epoch {
-		q.config.Router.ReportStaleRoute(r.route.shard, attempt.getPeer().server, response.Epoch)
+	if response.Epoch > r.route.homeEpoch {
+		q.reportStaleRoute(r.route, attempt.getPeer().server, response.Epoch)
 	}
-	f.hedge.addRound(q.now, q.now.Sub(r.roundStartedAt))
-	f.hedge.addSample(attempt.sentAt, q.now.Sub(attempt.sentAt))
+	// A relay in a cell may have waited for the core.
+	if !q.isInCell() || !r.wasPending {
+		f.hedge.addRound(q.now, q.now.Sub(r.roundStartedAt))
+		f.hedge.addSample(attempt.sentAt, q.now.Sub(attempt.sentAt))
+	}
 	// A front end that forwards every read has no other measure of the distance to the members.
 	q.hedge.delay = max(q.hedge.delay, f.hedge.getDistance()*3/2)
 	q.window.recordQuorum(f.hedge.mean, q.getActiveCount())
 	r.replySummary = replySummary{}
 	r.addReply(&response.Reply)
-	if response.Epoch != r.route.group.Epoch {
+	if response.Epoch != r.route.homeEpoch {
 		// The indexes of another epoch may be those of a recovered shard, which has another log.
 		r.stableIndex = 0
 	}

@@ -6,7 +6,7 @@ import "github.com/stripedns/stripedns/internal/kv"
 // as the first reply is known here.
 func (q *Reader) StartWithHint(now MonotonicTime, key kv.Key, token uint64) bool {
 	q.now = now
-	return q.addWaiter(key, waiter{token: token, needsHint: true})
+	return q.selectByKey(key).addWaiter(key, waiter{token: token, needsHint: true})
 }
 
 // deliverHint passes hint, unless it is empty, to the waiters of r that need it.

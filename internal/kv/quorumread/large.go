@@ -15,6 +15,11 @@ func FitResponse(request *Request, response *Response, maxDataSize int) {
 	if copySize <= maxDataSize {
 		return
 	}
+	if response.IsPending {
+		// No result is decoded from a pending reply.
+		response.Data = response.Data[:0]
+		return
+	}
 	if request.AcceptsFragment && response.Kind == kv.Full && copySize/kv.DataFragments <= maxDataSize {
 		extended := erasure.AppendFragment(response.Data, response.Data, request.FragmentIndex)
 		response.Status, response.Kind = StatusFragment, kv.Fragment

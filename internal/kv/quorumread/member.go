@@ -42,6 +42,8 @@ func Serve(tables *ramtable.Tables, request *Request, response *Response) {
 	case table == nil || request.Operation.IsRelayed():
 	case request.Operation == OperationWriteBack:
 		response.View, ok = table.WriteBack(request.Key, request.WriteBack)
+	case request.Generation != 0:
+		response.Reply, ok = table.ReadInCell(request.Key, request.Generation, buffer)
 	default:
 		response.Reply, ok = table.Read(request.Key, buffer)
 	}

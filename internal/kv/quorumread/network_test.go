@@ -76,7 +76,9 @@ type testNetwork struct {
 	now    MonotonicTime
 	reader *Reader
 	// groups are all routes to testShard; a key uses the one that its hash selects.
-	groups         []kv.Group
+	groups []kv.Group
+	// cellGroup holds every key, unless its Epoch is 0.
+	cellGroup      kv.Group
 	members        map[kv.ServerID]*testMember
 	deliveries     deliveryHeap
 	lookups        []testLookup
@@ -151,6 +153,10 @@ func (n *testNetwork) putRecord(server kv.ServerID, key kv.Key, record kv.Record
 func (n *testNetwork) Route(key kv.Key) (kv.ShardID, kv.Group, bool) {
 	shard := key.Shard(len(n.groups))
 	return shard, n.groups[shard-1], true
+}
+
+func (n *testNetwork) RouteInCell(key kv.Key) (kv.Group, bool) {
+	return n.cellGroup, n.cellGroup.Epoch != 0 && key.IsInCells()
 }
 
 func (n *testNetwork) ReportStaleRoute(_ kv.ShardID, server kv.ServerID, epoch kv.Epoch) {

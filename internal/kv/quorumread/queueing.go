@@ -1,6 +1,9 @@
 package quorumread
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // The estimate of the queueing delay rises fast, before reads time out and are repeated. It falls slowly, because the
 // queues are short only for as long as it is high.
@@ -52,7 +55,7 @@ func (m *queueingMeter) recordResponse(now, sentAt MonotonicTime, hasAskedNearSe
 }
 
 // GetQueueingDelay returns the time that a round trip to even the nearest server spends in queues.
-func (q *Reader) GetQueueingDelay() time.Duration { return q.queueing.delay }
+func (q *Reader) GetQueueingDelay() time.Duration { return cmp.Or(q.cell, q).queueing.delay }
 
 // getSharedDelay returns the age up to which a request is no later than those to all other servers, or 0 if this Reader does
 // not exchange datagrams with its own domain all the time. Asking another server before then would only add to the queues.

@@ -7,6 +7,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/bufferpool"
 	"github.com/stripedns/stripedns/internal/base/prefetch"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellread"
 )
 
 // slotSet is a bit mask of slots.
@@ -46,7 +47,9 @@ func (s slotSet) all(yield func(kv.Slot) bool) {
 const (
 	// forwardBit is set in the ID of a request whose Operation.IsRelayed, and clear in the ID of a round.
 	forwardBit RequestID = 1
-	idStep     RequestID = 2
+	// cellBit is set in the ID of a request to a cell.
+	cellBit RequestID = 2
+	idStep  RequestID = 4
 )
 
 // role says on whose behalf a read is performed. A read has the highest role of its waiters. A relay passes no read
@@ -95,6 +98,8 @@ type round struct {
 	timeoutCount   int
 	// attemptCount relays or combiners, listed in read.attempts, were asked to perform the whole read.
 	attemptCount int
+	// cellRound judges the replies of a cell.
+	cellRound cellread.Round
 }
 
 // waiter is one lookup that waits for a read.
@@ -113,6 +118,8 @@ type readState struct {
 	replySummary
 	forwardState
 	startedAt MonotonicTime
+	// sendOrder is the position of the read among those that have left the queue.
+	sendOrder uint64
 	// dueAt is the next timeout of a sent read. For a queued one it is 0, or the end of its pacing.
 	dueAt MonotonicTime
 	// noticeAt is the time of the next call of notifyRequesters, or 0.
@@ -136,7 +143,7 @@ type read struct {
 	readState
 	key   kv.Key
 	route *route
-	// waiters is empty once the read is free.
+	// waiters is empty once the read is free, and in a read for deferred lookups.
 	waiters       []waiter
 	inlineWaiters [1]waiter
 	// activeIndex is the read's index in readSet.active.

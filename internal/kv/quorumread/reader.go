@@ -33,19 +33,30 @@ type recentRead struct {
 	read *read
 }
 
+// sharedState is common to the halves of a Reader in a cell (cell.go).
+type sharedState struct {
+	counters Counters
+	// now is the time that was passed to the current call.
+	now         MonotonicTime
+	sequence    Sequence
+	lookupCount int
+	// lastSendOrder is the highest read.sendOrder.
+	lastSendOrder uint64
+	// deferrals is nil outside a cell.
+	deferrals *deferralSet
+}
+
 // Reader runs the quorum reads of one read loop. It is not safe for concurrent use.
 // After any calls of Start, StartRelay, HandleResponse and Tick, the caller calls Flush and then GetDeadline.
 type Reader struct {
-	config   Config
-	counters Counters
-	// now is the time that was passed to the current call.
-	now      MonotonicTime
-	sequence Sequence
+	*sharedState
+	config Config
+	// In a cell, each half refers to the other.
+	cell, core *Reader
 
 	reads readSet
 	// queue holds the reads that are not sent yet, oldest first.
-	queue       []*read
-	lookupCount int
+	queue []*read
 	// heldBytes sums the large replies that the unfinished reads have received.
 	heldBytes   int
 	heldByGroup map[[kv.GroupSize]*peer]*groupCharge
@@ -79,9 +90,13 @@ type Reader struct {
 // NewReader returns an idle Reader.
 func NewReader(config Config) *Reader {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	return newReader(config, &sharedState{})
+}
+
+func newReader(config Config, shared *sharedState) *Reader {
 	q := &Reader{
-		config: config, peers: make(map[kv.ServerID]*peer), hedge: hedgeEstimator{delay: initialHedgeDelay}, window: makeCongestionWindow(),
-		heldByGroup: make(map[[kv.GroupSize]*peer]*groupCharge),
+		sharedState: shared, config: config, peers: make(map[kv.ServerID]*peer), hedge: hedgeEstimator{delay: initialHedgeDelay},
+		window: makeCongestionWindow(), heldByGroup: make(map[[kv.GroupSize]*peer]*groupCharge),
 	}
 	q.forwarder = forwarder{reader: q, hedge: hedgeEstimator{delay: 2 * initialHedgeDelay}, meanDatagramGap: time.Millisecond}
 	return q
@@ -94,15 +109,27 @@ func (q *Reader) GetCounters() *Counters { return &q.counters }
 func (q *Reader) GetLookupCount() int { return q.lookupCount }
 
 // GetQueueLength returns the number of reads that wait for Flush.
-func (q *Reader) GetQueueLength() int { return len(q.queue) }
+func (q *Reader) GetQueueLength() int {
+	if q.cell != nil {
+		return len(q.queue) + len(q.cell.queue)
+	}
+	return len(q.queue)
+}
 
 // IsActive reports whether a response to the request with id can still have an effect.
-func (q *Reader) IsActive(id RequestID) bool { return q.reads.find(id) != nil }
+func (q *Reader) IsActive(id RequestID) bool { return q.selectByID(id).reads.find(id) != nil }
 
 func (q *Reader) getActiveCount() int { return len(q.reads.active) }
 
 // GetDeadline returns when Tick and Flush must next be called, or 0 if the Reader is idle.
 func (q *Reader) GetDeadline() MonotonicTime {
+	if q.cell != nil {
+		return GetEarlier(GetEarlier(q.getOwnDeadline(), q.cell.getOwnDeadline()), q.deferrals.dueAt)
+	}
+	return q.getOwnDeadline()
+}
+
+func (q *Reader) getOwnDeadline() MonotonicTime {
 	if len(q.reads.active) == 0 {
 		return q.retryAt
 	}
@@ -112,7 +139,7 @@ func (q *Reader) GetDeadline() MonotonicTime {
 // Start queues a lookup of key for the next Flush. It returns false at MaxLookups.
 func (q *Reader) Start(now MonotonicTime, key kv.Key, token uint64) bool {
 	q.now = now
-	return q.addWaiter(key, waiter{token: token})
+	return q.selectByKey(key).addWaiter(key, waiter{token: token})
 }
 
 // addWaiter lets w share a queued read of key. It must not join one that was sent, because a member may have
@@ -130,18 +157,39 @@ func (q *Reader) addWaiter(key kv.Key, w waiter) bool {
 	if recent.tag == tag && r != nil && r.key == key && len(r.waiters) > 0 && r.phase == phaseQueued {
 		q.counters[CountShared]++
 	} else {
-		r = q.reads.allocate()
-		r.key, r.readState = key, readState{startedAt: q.now}
-		q.queue, *recent = append(q.queue, r), recentRead{tag, r}
+		r = q.enqueueRead(key)
+		*recent = recentRead{tag, r}
 	}
 	r.waiters, r.role = append(r.waiters, w), max(r.role, w.role)
 	r.needsHint = r.needsHint || w.needsHint
 	return true
 }
 
+func (q *Reader) enqueueRead(key kv.Key) *read {
+	r := q.reads.allocate()
+	r.key, r.readState = key, readState{startedAt: q.now}
+	q.queue = append(q.queue, r)
+	return r
+}
+
 // Flush sends the queued reads, except those that wait for a route, a window or the pacing of their relay.
 func (q *Reader) Flush(now MonotonicTime) {
-	q.now, q.retryAt = now, 0
+	q.now = now
+	if q.cell == nil {
+		q.flushQueue()
+		return
+	}
+	q.cell.flushQueue()
+	queueLength := len(q.cell.queue)
+	if q.flushQueue(); len(q.cell.queue) != queueLength {
+		// Output.Complete has started a lookup.
+		q.cell.retryAt = now
+	}
+}
+
+func (q *Reader) flushQueue() {
+	now := q.now
+	q.retryAt = 0
 	if len(q.queue) == 0 {
 		return
 	}
@@ -179,8 +227,14 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 	if q.now < r.dueAt {
 		return r.dueAt
 	}
-	r.route, r.dueAt = q.findRoute(r.key), 0
-	if r.route != nil && r.route.activeCount > 0 && q.lookupCount > maxLookupsForSilentGroups && q.config.Timeout <= DefaultTimeout &&
+	q.lastSendOrder++
+	r.route, r.dueAt, r.sendOrder = q.findRoute(r.key), 0, q.lastSendOrder
+	if r.route == nil && q.isInCell() {
+		q.deferrals.addLookups(r)
+		q.releaseRead(r)
+		return 0
+	}
+	if r.route != nil && !q.isInCell() && r.route.activeCount > 0 && q.lookupCount > maxLookupsForSilentGroups && q.config.Timeout <= DefaultTimeout &&
 		q.isGroupSilent(r.route) {
 		q.completeWithError(r, CountNoQuorum, kv.ErrNoQuorum)
 		return 0
@@ -199,9 +253,12 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 	}
 	if isForwarded {
 		q.forwarder.forwardRead(r, slot)
-	} else {
-		q.startRound(r, round{phase: phaseReading})
+		return 0
 	}
+	if q.isInCell() && len(r.waiters) > 0 {
+		q.counters[CountCellReads]++
+	}
+	q.startRound(r, round{phase: phaseReading})
 	return 0
 }
 
@@ -218,18 +275,26 @@ func (q *Reader) isGroupSilent(route *route) bool {
 
 // findRoute returns the newest route of key, or nil. A route's group never changes.
 func (q *Reader) findRoute(key kv.Key) *route {
+	if q.isInCell() {
+		return q.findCellRoute(key)
+	}
 	shard, group, ok := q.config.Router.Route(key)
 	if !ok {
 		return nil
 	}
+	known := q.getRouteEntry(shard)
+	if *known == nil || (*known).group != group {
+		*known = q.newRoute(shard, group)
+		(*known).homeEpoch, (*known).stable = group.Epoch, &stableHistory{}
+	}
+	return *known
+}
+
+func (q *Reader) getRouteEntry(shard kv.ShardID) **route {
 	if int(shard) >= len(q.routes) {
 		q.routes = append(q.routes, make([]*route, int(shard)+1-len(q.routes))...)
 	}
-	if known := q.routes[shard]; known != nil && known.group == group {
-		return known
-	}
-	q.routes[shard] = q.newRoute(shard, group)
-	return q.routes[shard]
+	return &q.routes[shard]
 }
 
 func (q *Reader) newRoute(shard kv.ShardID, group kv.Group) *route {
@@ -249,7 +314,11 @@ func (q *Reader) newRoute(shard kv.ShardID, group kv.Group) *route {
 // Prefetch makes the following calls of HandleResponse for up to PrefetchBatchSize responses faster.
 // It passes to prefetchLookup the tokens of the lookups that they are likely to complete.
 func (q *Reader) Prefetch(responses []Response, prefetchLookup func(token uint64)) {
-	if len(responses) < 2 || len(q.reads.active) == 0 {
+	if len(responses) < 2 {
+		return
+	}
+	// The responses of one datagram are all from the cell or all from the core.
+	if q = q.selectByID(responses[0].ID); len(q.reads.active) == 0 {
 		return
 	}
 	for i := range responses {
@@ -272,6 +341,10 @@ func (q *Reader) Prefetch(responses []Response, prefetchLookup func(token uint64
 // Late, duplicate and unsolicited responses have no effect on any result.
 func (q *Reader) HandleResponse(now MonotonicTime, server kv.ServerID, response *Response) {
 	q.now = now
+	q.selectByID(response.ID).handleResponse(server, response)
+}
+
+func (q *Reader) handleResponse(server kv.ServerID, response *Response) {
 	r := q.reads.find(response.ID)
 	if r == nil {
 		q.measureResponse(q.peers[server], response)
@@ -303,7 +376,7 @@ func (q *Reader) handleMemberResponse(r *read, slot kv.Slot, response *Response)
 	r.pending &^= makeSlotSet(slot)
 	r.streaming &^= makeSlotSet(slot)
 	switch server := r.route.group.Servers[slot]; {
-	case r.route.isUsable(response):
+	case r.route.isUsable(response) && (!q.isInCell() || r.cellRound.AddReply(r.route.generation, slot, &response.Reply)):
 		r.route.avoidUntil[slot] = 0
 		q.countResponse(r, slot, response)
 	case response.Status == StatusStreamFailed:
@@ -311,10 +384,10 @@ func (q *Reader) handleMemberResponse(r *read, slot kv.Slot, response *Response)
 	case !response.hasMemberReply():
 		r.route.avoidUntil[slot] = q.now.Add(avoidDuration)
 		q.domains[slot].recordTimeout(r.sentAt[slot])
-		q.config.Router.ReportStaleRoute(r.route.shard, server, 0)
+		q.reportStaleRoute(r.route, server, 0)
 		q.failOver(r)
 	default:
-		q.config.Router.ReportStaleRoute(r.route.shard, server, response.Epoch)
+		q.reportStaleRoute(r.route, server, response.Epoch)
 		q.failOver(r)
 	}
 }
@@ -359,10 +432,20 @@ func (q *Reader) measureQuorum(r *read, sentAt MonotonicTime) {
 
 // Tick handles the timeouts that are due. Responses that have arrived should be handled first.
 func (q *Reader) Tick(now MonotonicTime) {
+	q.now = now
+	q.handleTimeouts()
+	if q.cell != nil {
+		q.cell.handleTimeouts()
+		q.deferrals.tick()
+	}
+}
+
+func (q *Reader) handleTimeouts() {
+	now := q.now
 	if now < q.timeoutAt {
 		return
 	}
-	q.now, q.timeoutAt = now, 0
+	q.timeoutAt = 0
 	// Handling a read moves only the last one, which is already visited, into its position.
 	for i := len(q.reads.active) - 1; i >= 0; i-- {
 		r := q.reads.active[i]
@@ -400,6 +483,9 @@ func (q *Reader) completeWithError(r *read, counter Counter, err error) {
 // completeWithValue completes r with value, which is nil if the key does not exist.
 func (q *Reader) completeWithValue(r *read, value []byte, version kv.Index) {
 	q.setResult(r.route, &r.replySummary, value, version)
+	if q.deferrals != nil && len(q.deferrals.all) > 0 {
+		q.deferrals.handleResult(q, r)
+	}
 	q.releaseRead(r)
 }
 
@@ -411,12 +497,17 @@ func (q *Reader) releaseRead(r *read) {
 	q.lookupCount -= len(waiters)
 	q.releaseLargeReplies(r)
 	for i := range waiters {
-		if w := &waiters[i]; w.role != roleFrontEnd {
-			q.respondToRequester(w, r)
-		} else {
-			q.config.Output.Complete(w.token, &q.result)
-		}
+		q.completeWaiter(&waiters[i], r)
 	}
 	r.route, r.combiners = nil, nil
 	q.reads.release(r)
+}
+
+// completeWaiter passes q.result, that of r, to w.
+func (q *Reader) completeWaiter(w *waiter, r *read) {
+	if w.role != roleFrontEnd {
+		q.respondToRequester(w, r)
+	} else {
+		q.config.Output.Complete(w.token, &q.result)
+	}
 }

@@ -16,6 +16,14 @@ const minSilenceLimit = 40 * time.Millisecond
 // has MaxLookups unfinished lookups, or is asked to relay for a group of which it is not a member.
 func (q *Reader) StartRelay(now MonotonicTime, requester uint64, request *Request) bool {
 	q.now = now
+	if half := q.selectByKey(request.Key); half.isInCell() == (request.Generation != 0) {
+		return half.addRequester(requester, request)
+	}
+	return false
+}
+
+func (q *Reader) addRequester(requester uint64, request *Request) bool {
+	now := q.now
 	q.queueing.recordRequest(now)
 	w := waiter{token: requester, role: roleRelay, needsHint: request.NeedsHint, requestID: request.ID, clockOffset: request.SentAt.Sub(now)}
 	if request.Operation == OperationCombine {
@@ -119,16 +127,19 @@ func (q *Reader) makeNotice(w *waiter, status Status) *Response {
 }
 
 // respondToRequester passes on q.result. An intent is a value like any other, so the requester resolves it.
+// r may be nil after a failure.
 func (q *Reader) respondToRequester(w *waiter, r *read) {
 	response, result := q.makeNotice(w, StatusOK), &q.result
 	response.IsNotice = false
-	response.Epoch, response.CatalogVersion, response.Applied = r.route.group.Epoch, result.CatalogVersion, r.stableIndex
-	switch {
-	case result.Err != nil && !errors.Is(result.Err, kv.ErrMayBeLost):
+	if result.Err != nil && !errors.Is(result.Err, kv.ErrMayBeLost) {
 		response.Status = StatusUnavailable
-	case result.Value != nil:
+		q.config.Output.Respond(w.token, response)
+		return
+	}
+	response.Epoch, response.CatalogVersion, response.Applied = r.route.homeEpoch, result.CatalogVersion, r.stableIndex
+	if result.Value != nil {
 		response.Record = kv.Record{Kind: kv.Full, Version: result.Version, Data: result.Value}
-	default:
+	} else {
 		response.AbsentSince, response.MayBeLost = r.absentSince, result.Err != nil
 	}
 	q.config.Output.Respond(w.token, response)

@@ -60,7 +60,7 @@ func (q *Reader) maybeReroute(r *read) bool {
 func (q *Reader) send(r *read, slot kv.Slot, useStream bool) {
 	request := &q.request
 	request.ID, request.Shard, request.Key, request.SentAt = r.id, r.route.shard, r.key, q.now
-	request.NeedsHint = false
+	request.NeedsHint, request.Generation = false, r.route.generation
 	if r.phase == phaseWritingBack {
 		request.Operation, request.WriteBack = OperationWriteBack, r.replies[r.newest]
 		// The catalog can hold a secret that an observer with the present one must not learn.
@@ -111,7 +111,11 @@ func (q *Reader) sendHedges(r *read, slots slotSet) {
 // failOver replaces a member whose response does not count.
 func (q *Reader) failOver(r *read) {
 	isRerouted := q.maybeReroute(r)
-	if !isRerouted {
+	switch {
+	case isRerouted:
+	case q.isInCell():
+		q.decideInCell(r)
+	default:
 		rank := q.rankMembers(r.route)
 		q.sendHedges(r, q.chooseMembers(r.route, &rank, r.getUnrequestedSlots(), kv.Quorum-(r.counted|r.pending).count()))
 	}
@@ -139,7 +143,7 @@ func (q *Reader) handleTimeout(r *read) {
 			q.recordTimeout(r.route, slot, r.sentAt[slot])
 		}
 	}
-	isRedirected := q.forwarder.divertRetry(r) || q.maybeReroute(r)
+	isRedirected := q.isInCell() && q.handleCellTimeout(r) || q.forwarder.divertRetry(r) || q.maybeReroute(r)
 	if isRedirected {
 		return
 	}
@@ -148,9 +152,14 @@ func (q *Reader) handleTimeout(r *read) {
 		return
 	}
 	r.timeoutCount++
-	q.setTimeout(r, q.now.Add(q.getBackoffDelay(r.timeoutCount)))
+	delay := q.getBackoffDelay(r.timeoutCount)
+	if q.isInCell() && len(r.waiters) > 0 {
+		// A backoff would delay the deferral.
+		delay = q.hedge.delay
+	}
+	q.setTimeout(r, q.now.Add(delay))
 	if r.timeoutCount > fastTimeoutCount {
-		q.config.Router.ReportStaleRoute(r.route.shard, 0, 0)
+		q.reportStaleRoute(r.route, 0, 0)
 	}
 	rank, slots := q.rankMembers(r.route), allSlots&^(r.counted|r.streaming)
 	if r.timeoutCount == 1 && q.hedge.getDistance() == 0 && r.role != roleRelay {

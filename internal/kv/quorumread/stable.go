@@ -63,7 +63,7 @@ func (q *Reader) dateResult(route *route, summary *replySummary) {
 	if summary.stableIndex == 0 {
 		return
 	}
-	q.recordStableIndex(&route.stable, summary.stableIndex)
+	q.recordStableIndex(route.stable, summary.stableIndex)
 	changedAt := q.result.Version
 	if q.result.Value == nil {
 		changedAt = summary.absentSince

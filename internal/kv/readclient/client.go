@@ -35,8 +35,10 @@ type Router interface {
 	GetAddress(server kv.ServerID) (netip.AddrPort, bool)
 	// GetDomain returns the failure domain of server.
 	GetDomain(server kv.ServerID) (kv.Slot, bool)
-	// GetServerCount returns the size of the fleet.
+	// GetServerCount returns the size of the core.
 	GetServerCount() int
+	// GetCellSize returns the size of this process's cell, or 0 outside a cell.
+	GetCellSize() int
 	// GetGrid returns the grid of the present members.
 	GetGrid() *quorumread.Grid
 	// GetFormat returns the cluster's format.

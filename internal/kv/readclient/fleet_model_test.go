@@ -159,6 +159,8 @@ func (f *modelFleet) Route(key kv.Key) (kv.ShardID, kv.Group, bool) {
 	return shard, f.groups[int(shard)%len(f.groups)], true
 }
 
+func (*modelFleet) RouteInCell(kv.Key) (kv.Group, bool) { return kv.Group{}, false }
+
 func (f *modelFleet) ReportStaleRoute(kv.ShardID, kv.ServerID, kv.Epoch) {}
 
 func (f *modelFleet) getInFlight(at quorumread.MonotonicTime) *[]*modelDatagram {

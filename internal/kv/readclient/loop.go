@@ -94,6 +94,7 @@ func newReadLoop(client *Client, handler Handler) (*ReadLoop, error) {
 	if err := l.openDescriptors(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open a read loop: %w", err), l.stop())
 	}
+	l.wireVersion = readwire.ChooseVersion(client.options.Router.GetFormat())
 	l.sender = sender{loop: l, destinations: make(map[kv.ServerID]*destination)}
 	l.requesters.inUse = make(map[uint64]*requester)
 	config := quorumread.Config{
@@ -322,11 +323,14 @@ func (l *ReadLoop) updateSchedule() {
 		serverCount: options.Router.GetServerCount(), grid: options.Router.GetGrid(), domain: options.Domain,
 		frontEndID: l.client.frontEndID, queueingDelay: l.reader.GetQueueingDelay(),
 	}
-	if _, isBlocking := l.handler.(*blockingReader); !isBlocking {
+	if cellSize := options.Router.GetCellSize(); cellSize != 0 {
+		fleet.serverCount, fleet.grid, fleet.isCell = cellSize, nil, true
+	} else if _, isBlocking := l.handler.(*blockingReader); !isBlocking {
 		fleet.inferDomain(l.reader, l.now)
 	}
 	var policy quorumread.RelayPolicy
 	l.tick, policy = chooseSchedule(&l.load, fleet)
+	policy.IsInCell = fleet.isCell
 	l.reader.SetRelayPolicy(policy)
 	l.publishLateness()
 	l.poller.IgnoreSockets(l.tick != 0)

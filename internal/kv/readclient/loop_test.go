@@ -92,6 +92,10 @@ func (*testGroup) Route(kv.Key) (kv.ShardID, kv.Group, bool) {
 	return 1, kv.Group{Servers: [kv.GroupSize]kv.ServerID{1, 2, 3, 4, 5}}, true
 }
 
+func (*testGroup) RouteInCell(kv.Key) (kv.Group, bool) { return kv.Group{}, false }
+
+func (*testGroup) GetCellSize() int { return 0 }
+
 func (*testGroup) ReportStaleRoute(kv.ShardID, kv.ServerID, kv.Epoch) {}
 
 func (g *testGroup) GetAddress(server kv.ServerID) (netip.AddrPort, bool) {

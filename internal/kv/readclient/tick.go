@@ -116,6 +116,8 @@ type fleetView struct {
 	queueingDelay time.Duration
 	// isDomainInferred says that domain is not configured. Only the reads of hot groups are then passed on.
 	isDomainInferred bool
+	// isCell says that the fleet is this process's cell, which has no grid.
+	isCell bool
 }
 
 // inferDomain takes a domain at the site of reader if none is configured. A combiner at another site would add a wide-area round trip.
@@ -150,7 +152,7 @@ func chooseSchedule(load *loadMeter, fleet fleetView) (tick time.Duration, polic
 	}
 	tick = load.chooseTick(min(interval, maxTick), fleet.queueingDelay)
 	// A loop that waits longer than the longest tick for a processor has large batches anyway, and would wait as long again at the extra hop.
-	mayUseGrid := combine.Interval > maxTick && load.lateness < maxTickGrowth*maxTick
+	mayUseGrid := !fleet.isCell && combine.Interval > maxTick && load.lateness < maxTickGrowth*maxTick
 	if gridTick := load.chooseTick(combine.Interval, fleet.queueingDelay); gridTick != 0 && mayUseGrid {
 		// Each read takes a request and a response, unless every relay gets a datagram as often as it may.
 		relayRate := min(2*load.readRate, domainSize*int(time.Second)/int(max(tick+load.lateness, interval)))

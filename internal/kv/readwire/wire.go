@@ -24,7 +24,12 @@ import (
 //
 // In Version2, Operation may have hintFlag set, and a read that accepts a fragment has FragmentIndex + 1 in fragmentMask.
 // A reply ends with Applied - AsOf, a signed varint, and an Absent one has AbsentSince in place of Version.
+//
+// Two flags occur only in the messages of a cell, and so only from kv.Format4 on. An Operation with cellFlag has the Generation before
+// its Shard, and a Status with pendingFlag has a reply with IsPending.
 const (
+	cellFlag      = 0x80
+	pendingFlag   = 0x40
 	fragmentShift = 3
 	fragmentMask  = 7 << fragmentShift
 	hintFlag      = 0x40
@@ -113,6 +118,10 @@ func (e *Encoder) AppendRequest(request *quorumread.Request) {
 	if request.AcceptsFragment && request.Operation == quorumread.OperationRead && Version(e.payload[0]) >= Version2 {
 		e.payload[start] |= byte(request.FragmentIndex+1) << fragmentShift
 	}
+	if request.Generation != 0 {
+		e.payload[start] |= cellFlag
+		e.payload = binary.AppendUvarint(e.payload, uint64(request.Generation))
+	}
 	if request.Operation != quorumread.OperationProbe {
 		e.payload = append(binary.AppendUvarint(e.payload, uint64(request.Shard)), request.Key[:]...)
 	}
@@ -127,7 +136,11 @@ func hasReply(status quorumread.Status) bool {
 
 // AppendResponse adds response to a payload of responses.
 func (e *Encoder) AppendResponse(response *quorumread.Response) {
-	e.beginItem(uint8(response.Status), response.ID, response.SentAt)
+	itemType := uint8(response.Status)
+	if response.IsPending && hasReply(response.Status) {
+		itemType |= pendingFlag
+	}
+	e.beginItem(itemType, response.ID, response.SentAt)
 	if hasReply(response.Status) {
 		e.appendReply(&response.Reply)
 	} else if response.Status == quorumread.StatusHint {
@@ -225,7 +238,7 @@ func (d *Decoder) ReadRequest(request *quorumread.Request) bool {
 	itemType := d.remaining[0]
 	d.remaining = d.remaining[1:]
 	*request = quorumread.Request{
-		Operation: quorumread.Operation(itemType &^ (hintFlag | fragmentMask)), NeedsHint: itemType&hintFlag != 0, SentAt: d.sentAt,
+		Operation: quorumread.Operation(itemType &^ (cellFlag | hintFlag | fragmentMask)), NeedsHint: itemType&hintFlag != 0, SentAt: d.sentAt,
 	}
 	if itemType&fragmentMask != 0 && request.Operation == quorumread.OperationRead {
 		request.AcceptsFragment, request.FragmentIndex = true, int(itemType&fragmentMask>>fragmentShift)-1
@@ -235,6 +248,9 @@ func (d *Decoder) ReadRequest(request *quorumread.Request) bool {
 		return false
 	}
 	request.ID = d.readID()
+	if itemType&cellFlag != 0 {
+		request.Generation = kv.Generation(d.readUvarint(math.MaxUint32))
+	}
 	if request.Operation != quorumread.OperationProbe {
 		request.Shard = kv.ShardID(d.readUvarint(math.MaxUint32))
 		copy(request.Key[:], d.readBytes(kv.KeySize))
@@ -250,10 +266,14 @@ func (d *Decoder) ReadResponse(response *quorumread.Response) bool {
 	if len(d.remaining) == 0 {
 		return false
 	}
-	response.Status, response.ID = quorumread.Status(d.readUvarint(uint64(quorumread.StatusFragment))), d.readID()
-	response.SentAt = d.sentAt
+	itemType := d.readUvarint(pendingFlag | uint64(quorumread.StatusFragment))
+	response.Status, response.ID, response.SentAt = quorumread.Status(itemType&^pendingFlag), d.readID(), d.sentAt
+	if response.Status > quorumread.StatusFragment {
+		d.fail()
+	}
 	if hasReply(response.Status) {
 		d.readReply(&response.Reply)
+		response.IsPending = itemType&pendingFlag != 0
 	} else {
 		response.Reply = kv.Reply{}
 	}

@@ -103,7 +103,23 @@ func TestOnlyVersion2AcceptsFragments(t *testing.T) {
 	}
 }
 
+var pendingResponses = []quorumread.Response{
+	{ID: 6, Reply: kv.Reply{View: largestReply.View, Record: largestReply.Record, IsPending: true}},
+	{ID: 10, Reply: kv.Reply{View: largestReply.View, Record: largestReply.Record}},
+}
+
+func TestCellMessagesRoundTrip(t *testing.T) {
+	requests := []quorumread.Request{
+		{ID: 6, Shard: 3, Generation: math.MaxUint32, AcceptsFragment: true, FragmentIndex: 4},
+		{ID: 11, Operation: quorumread.OperationRelay, Generation: 1, NeedsHint: true},
+		{ID: 4, Shard: 3},
+	}
+	checkRoundTrip(t, Version2, requests, (*Encoder).AppendRequest, (*Decoder).ReadRequest)
+	checkRoundTrip(t, Version2, pendingResponses, (*Encoder).AppendResponse, (*Decoder).ReadResponse)
+}
+
 func FuzzResponses(f *testing.F) {
+	f.Add(encodeAll(Version2, pendingResponses, (*Encoder).AppendResponse))
 	f.Add(encodeAll(Version1, sampleResponses, (*Encoder).AppendResponse))
 	f.Add(encodeAll(Version2, version2Responses, (*Encoder).AppendResponse))
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -1,0 +1,222 @@
+package quorumread
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+const (
+	testGeneration kv.Generation = 7
+	coreDistance                 = 100 * time.Millisecond
+)
+
+var (
+	coreServers = []kv.ServerID{1, 2, 3, 4, 5}
+	cellServers = []kv.ServerID{6, 7, 8, 9, 10}
+)
+
+// newCellNetwork runs the Reader on server 6, of a cell of five. Every server holds version 5 of key.
+func newCellNetwork(t *testing.T, key kv.Key) *testNetwork {
+	n := newTestNetwork(t, kv.GroupSize)
+	n.reader = NewReader(Config{Router: n, Output: n, LocalServer: cellServers[0]})
+	n.cellGroup = kv.Group{Epoch: testGeneration, Servers: [kv.GroupSize]kv.ServerID(cellServers)}
+	n.writeInCore(key, 5)
+	for slot, server := range cellServers {
+		n.members[coreServers[slot]].delay = coreDistance
+		n.addMember(server)
+		n.members[server].tables.CreateInCell(testShard)
+	}
+	n.writeInCell(key, 5, cellServers...)
+	return n
+}
+
+func (n *testNetwork) writeInCore(key kv.Key, version kv.Index) {
+	for _, server := range coreServers {
+		n.putRecord(server, key, makeTestRecord(server, key, kv.Fragment, version))
+		n.setView(server, kv.View{AsOf: version}, true)
+	}
+}
+
+func (n *testNetwork) writeInCell(key kv.Key, version kv.Index, servers ...kv.ServerID) {
+	for _, server := range servers {
+		n.putRecord(server, key, makeTestRecord(server, key, kv.Fragment, version))
+		n.setCellView(server, version, testGeneration)
+	}
+}
+
+func (n *testNetwork) setCellView(server kv.ServerID, asOf kv.Index, generation kv.Generation) {
+	table := n.members[server].tables.Get(testShard)
+	table.Lock()
+	defer table.Unlock()
+	table.SetCellView(kv.Position{Term: 1, Index: asOf}, 0, []kv.Generation{generation}, true)
+}
+
+func (n *testNetwork) invalidate(key kv.Key, index kv.Index, servers ...kv.ServerID) {
+	for _, server := range servers {
+		table := n.members[server].tables.Get(testShard)
+		table.Lock()
+		table.Invalidate(key.GetDigest(), kv.Position{Term: 1, Index: index})
+		table.Unlock()
+	}
+}
+
+func (n *testNetwork) silence(servers ...kv.ServerID) {
+	for _, server := range servers {
+		n.members[server].lossPercent = 100
+	}
+}
+
+func TestCellRead(t *testing.T) {
+	key := makeTestKey(1)
+	for _, test := range []struct {
+		name                  string
+		prepare               func(n *testNetwork)
+		expectedVersion       kv.Index
+		expectedCoreReadCount uint64
+	}{
+		{"members agree", func(*testNetwork) {}, 5, 0},
+		{"two members are silent", func(n *testNetwork) { n.silence(7, 10) }, 5, 0},
+		{"one member lags", func(n *testNetwork) { n.writeInCell(key, 6, 6, 8, 9, 10) }, 6, 0},
+		{"one member is pending", func(n *testNetwork) { n.invalidate(key, 6, 6) }, 5, 0},
+		{"one fragment is damaged", func(n *testNetwork) {
+			record := makeTestRecord(7, key, kv.Fragment, 5)
+			record.Data[len(record.Data)/2] ^= 1
+			n.putRecord(7, key, record)
+		}, 5, 0},
+		{"the members that hold the invalidation are not asked first", func(n *testNetwork) {
+			n.invalidate(key, 6, 8, 9, 10)
+			n.writeInCore(key, 6)
+		}, 6, 1},
+		{"the only live member with the invalidation", func(n *testNetwork) {
+			n.invalidate(key, 6, 8, 9, 10)
+			n.writeInCore(key, 6)
+			n.silence(9, 10)
+		}, 6, 1},
+		{"three members are silent", func(n *testNetwork) { n.silence(7, 8, 9) }, 5, 1},
+		{"three members serve another generation", func(n *testNetwork) {
+			for _, server := range cellServers[2:] {
+				n.setCellView(server, 5, testGeneration+1)
+			}
+			n.writeInCore(key, 6)
+		}, 6, 1},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			n := newCellNetwork(t, key)
+			test.prepare(n)
+			token := n.startLookup(key)
+			n.runFor(2 * time.Second)
+			lookup, counters := &n.lookups[token], n.reader.GetCounters()
+			if lookup.Err != nil || lookup.Version != test.expectedVersion || counters[CountCoreReads] != test.expectedCoreReadCount {
+				t.Errorf("error = %v, version = %d, core read count = %d; expected version %d and count %d",
+					lookup.Err, lookup.Version, counters[CountCoreReads], test.expectedVersion, test.expectedCoreReadCount)
+			}
+			if limit := 20*time.Millisecond + time.Duration(test.expectedCoreReadCount)*(coreDistance+minSilenceLimit); lookup.latency > limit {
+				t.Errorf("latency = %v, expected at most %v", lookup.latency, limit)
+			}
+			if counters[CountWriteBacks] != 0 {
+				t.Errorf("write-back count = %d, expected 0", counters[CountWriteBacks])
+			}
+			n.checkIdle()
+		})
+	}
+}
+
+func TestPendingKeyIsResolvedInTheCellWhileTheCoreIsDown(t *testing.T) {
+	key := makeTestKey(1)
+	n := newCellNetwork(t, key)
+	n.silence(coreServers...)
+	n.invalidate(key, 6, cellServers...)
+	resolved := n.startLookup(key)
+	n.runFor(30 * time.Millisecond)
+	n.writeInCell(key, 6, cellServers...)
+	n.runFor(maxDeferralInterval + time.Millisecond)
+	if lookup := &n.lookups[resolved]; lookup.Version != 6 {
+		t.Errorf("version = %d, error = %v; expected version 6", lookup.Version, lookup.Err)
+	}
+	n.invalidate(key, 7, cellServers...)
+	failed := n.startLookup(key)
+	n.runFor(3 * time.Second)
+	if lookup := &n.lookups[failed]; !errors.Is(lookup.Err, kv.ErrNoQuorum) || lookup.latency > DefaultTimeout+time.Millisecond {
+		t.Errorf("error = %v after %v, expected %v at the timeout", lookup.Err, lookup.latency, kv.ErrNoQuorum)
+	}
+	n.checkIdle()
+}
+
+// The key changes every millisecond and stays pending, so a lookup that shares an earlier read in the core gets too old a version.
+func TestDeferredLookupsShareOnlyLaterReads(t *testing.T) {
+	key := makeTestKey(1)
+	n := newCellNetwork(t, key)
+	n.invalidate(key, 1000, cellServers...)
+	const lookupCount, firstVersion = 240, 6
+	for i := range lookupCount {
+		n.writeInCore(key, kv.Index(firstVersion+i))
+		n.startLookup(key)
+		n.runFor(time.Millisecond)
+	}
+	n.runFor(2 * time.Second)
+	for i, lookup := range n.lookups {
+		if lookup.Version < kv.Index(firstVersion+i) || lookup.latency > coreDistance+2*maxDeferralInterval {
+			t.Fatalf("lookup %d: version = %d, error = %v, latency = %v", i, lookup.Version, lookup.Err, lookup.latency)
+		}
+	}
+	counters := n.reader.GetCounters()
+	if counters[CountCoreReads] > lookupCount/10 || counters[CountPendingReads] != lookupCount {
+		t.Errorf("core read count = %d, pending read count = %d, for %d lookups", counters[CountCoreReads], counters[CountPendingReads], lookupCount)
+	}
+	if delay := n.reader.cell.hedge.delay; delay > initialHedgeDelay {
+		t.Errorf("hedge delay in the cell = %v, expected no effect of the core's distance", delay)
+	}
+	n.checkIdle()
+}
+
+func TestFailedCellGroupReadsTheCoreAtABoundedRate(t *testing.T) {
+	n := newCellNetwork(t, makeTestKey(0))
+	n.silence(7, 8, 9)
+	for i := range 20000 {
+		n.startLookup(makeTestKey(i))
+		n.runFor(50 * time.Microsecond)
+	}
+	count, limit := n.reader.GetCounters()[CountCoreReads], uint64((time.Second+maxQueueDelay)/coreReadInterval)
+	if count > limit || count < limit/2 {
+		t.Errorf("core read count = %d in one second, expected %d to %d", count, limit/2, limit)
+	}
+	n.runFor(3 * time.Second)
+	n.checkIdle()
+}
+
+func TestRelayInACellReadsAPendingKeyInTheCore(t *testing.T) {
+	key := makeTestKey(1)
+	n := newCellNetwork(t, key)
+	n.reader.SetRelayPolicy(RelayPolicy{IsEnabled: true, IsInCell: true})
+	n.invalidate(key, 6, cellServers...)
+	n.writeInCore(key, 6)
+	request := Request{ID: 6 | forwardBit, Operation: OperationRelay, Key: key, SentAt: n.now}
+	if n.reader.StartRelay(n.now, 0, &request) {
+		t.Error("a server of a cell accepted a relayed read for the core")
+	}
+	request.Generation = testGeneration
+	n.reader.StartRelay(n.now, 0, &request)
+	n.runFor(time.Second)
+	if responses := n.relayResponses; len(responses) != 2 || responses[0].Status != StatusPending || responses[1].Version != 6 {
+		t.Errorf("responses = %+v, expected StatusPending and then version 6", responses)
+	}
+	if count := n.reader.GetCounters()[CountRelayed]; count != 0 {
+		t.Errorf("relayed read count = %d, expected a direct read of the core", count)
+	}
+}
+
+func TestCoreResultIsDatedByTheStableIndexOfTheCell(t *testing.T) {
+	key := makeTestKey(1)
+	n := newCellNetwork(t, key)
+	n.startLookup(key)
+	n.runFor(time.Second)
+	n.invalidate(key, 6, cellServers...)
+	start, token := n.reader.GetSequence(), n.startLookup(key)
+	n.runFor(time.Second)
+	if lookup := &n.lookups[token]; lookup.Version != 5 || !lookup.HeldSince(start) {
+		t.Errorf("version = %d, StableAt = %d; expected version 5, held since %d", lookup.Version, lookup.StableAt, start)
+	}
+}

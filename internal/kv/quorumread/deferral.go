@@ -1,0 +1,188 @@
+package quorumread
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/base/ratelimit"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+const (
+	// The reads of one key in the core are maxDeferralInterval apart, or minDeferralInterval if the core has answered by then.
+	minDeferralInterval = 4 * time.Millisecond
+	maxDeferralInterval = 12 * time.Millisecond
+	// coreReadInterval is the least mean time between two reads in the core for deferred lookups, over all keys. It keeps a failed or
+	// flooded cell from overloading the core.
+	coreReadInterval = 250 * time.Microsecond
+)
+
+// deferredLookup is a lookup that its read in the cell could not answer.
+type deferredLookup struct {
+	waiter
+	// sendOrder is that of the lookup's own read. Every read of the key with at least this one was sent after the lookup arrived.
+	sendOrder uint64
+	expiresAt MonotonicTime
+}
+
+// deferral holds the deferred lookups of one key.
+type deferral struct {
+	key     kv.Key
+	lookups []deferredLookup
+	// needsCoreRead says that a lookup was added after the last read in the core was started.
+	needsCoreRead bool
+	// addedAt is the time of the last new lookup, and coreReadAt that of the last read in the core.
+	addedAt, coreReadAt MonotonicTime
+	// coreDueAt and cellDueAt are the earliest times of the next reads.
+	coreDueAt, cellDueAt MonotonicTime
+}
+
+// deferralSet reads the keys of deferred lookups in the core, and again in the cell. Those reads have no waiter of their own:
+// the result of any read completes the deferred lookups of its key that had arrived when it was sent.
+type deferralSet struct {
+	cell  *Reader
+	byKey map[kv.Key]*deferral
+	// all holds the values of byKey in a deterministic order.
+	all    []*deferral
+	budget ratelimit.Bucket
+	// dueAt is a lower bound of the next action, or 0.
+	dueAt MonotonicTime
+}
+
+func newDeferralSet(cell *Reader) *deferralSet {
+	return &deferralSet{cell: cell, byKey: map[kv.Key]*deferral{}}
+}
+
+// contains reports whether lookups of key are deferred, or were a moment ago.
+func (s *deferralSet) contains(key kv.Key) bool { return s.byKey[key] != nil }
+
+func (s *deferralSet) hasLookups(key kv.Key) bool {
+	d := s.byKey[key]
+	return d != nil && len(d.lookups) > 0
+}
+
+// addLookups takes the waiters of r, a read in the cell that has its sendOrder.
+func (s *deferralSet) addLookups(r *read) {
+	if len(r.waiters) == 0 {
+		return
+	}
+	q, d := s.cell, s.byKey[r.key]
+	if d == nil {
+		d = &deferral{key: r.key}
+		s.byKey[r.key], s.all = d, append(s.all, d)
+	}
+	if len(d.lookups) == 0 {
+		d.cellDueAt = q.now.Add(minDeferralInterval)
+	}
+	if r.cellRound.HasPending() {
+		q.counters[CountPendingReads]++
+	}
+	q.reportPending(r, roleRelay)
+	for _, w := range r.waiters {
+		d.lookups = append(d.lookups, deferredLookup{w, r.sendOrder, r.startedAt.Add(q.config.Timeout)})
+	}
+	r.waiters, r.noticeAt = r.waiters[:0], 0
+	d.needsCoreRead, d.addedAt = true, q.now
+	s.maybeReadCore(d)
+	s.schedule(d)
+}
+
+// getInterval grows with the age of the newest lookup, so that a key that stays pending costs few reads.
+func (s *deferralSet) getInterval(d *deferral) time.Duration {
+	return max(maxDeferralInterval, s.cell.now.Sub(d.addedAt)/4)
+}
+
+func (s *deferralSet) maybeReadCore(d *deferral) {
+	q := s.cell
+	if !d.needsCoreRead || q.now < d.coreDueAt {
+		return
+	}
+	d.coreDueAt = q.now.Add(s.getInterval(d))
+	if s.budget.GetDebt(time.Duration(q.now)) >= maxQueueDelay {
+		return
+	}
+	s.budget.Charge(coreReadInterval, 2*maxQueueDelay, time.Duration(q.now))
+	d.needsCoreRead, d.coreReadAt = false, q.now
+	q.counters[CountCoreReads]++
+	q.core.enqueueRead(d.key)
+}
+
+func (s *deferralSet) schedule(d *deferral) {
+	if len(d.lookups) > 0 {
+		s.dueAt = GetEarlier(s.dueAt, d.cellDueAt)
+	}
+	if d.needsCoreRead || len(d.lookups) == 0 {
+		s.dueAt = GetEarlier(s.dueAt, max(d.coreDueAt, s.cell.now))
+	}
+}
+
+// tick starts the reads that are due, and ends the lookups that have expired.
+func (s *deferralSet) tick() {
+	q := s.cell
+	if s.dueAt == 0 || q.now < s.dueAt {
+		return
+	}
+	s.dueAt = 0
+	s.all = slices.DeleteFunc(s.all, func(d *deferral) bool {
+		s.failLookups(d)
+		if len(d.lookups) == 0 && q.now >= d.coreDueAt {
+			delete(s.byKey, d.key)
+			return true
+		}
+		s.maybeReadCore(d)
+		if len(d.lookups) > 0 && q.now >= d.cellDueAt {
+			d.cellDueAt = q.now.Add(s.getInterval(d))
+			for i := range d.lookups {
+				d.cellDueAt = min(d.cellDueAt, d.lookups[i].expiresAt)
+			}
+			q.counters[CountRereads]++
+			q.enqueueRead(d.key)
+		}
+		s.schedule(d)
+		return false
+	})
+	if s.dueAt != 0 {
+		s.dueAt = max(s.dueAt, q.now.Add(timerResolution))
+	}
+}
+
+// failLookups ends the expired lookups of d. While many lookups are unfinished, it also sheds those that have waited for
+// maxQueueDelay and for which the budget allows no read in the core, so that they leave room for the groups that answer.
+func (s *deferralSet) failLookups(d *deferral) {
+	q, counter, limit := s.cell, CountNoQuorum, s.cell.now
+	q.result = Result{Err: kv.ErrNoQuorum}
+	if d.needsCoreRead && q.lookupCount > maxLookupsForSilentGroups && q.config.Timeout <= DefaultTimeout {
+		counter, limit, q.result.Err = CountShed, q.now.Add(q.config.Timeout-maxQueueDelay), kv.ErrOverloaded
+	}
+	q.counters[counter] += d.completeLookups(q, nil, func(lookup *deferredLookup) bool { return lookup.expiresAt <= limit })
+}
+
+// handleResult passes q.result, the outcome of r in the cell or in the core, to the deferred lookups that r may answer.
+// It is not called for a read that fails, since the other of the two may still answer.
+func (s *deferralSet) handleResult(q *Reader, r *read) {
+	d := s.byKey[r.key]
+	if d == nil {
+		return
+	}
+	d.completeLookups(q, r, func(lookup *deferredLookup) bool { return lookup.sendOrder <= r.sendOrder })
+	if !q.isInCell() && r.startedAt == d.coreReadAt {
+		d.coreDueAt = d.coreReadAt.Add(minDeferralInterval)
+	}
+	s.schedule(d)
+}
+
+// completeLookups passes q.result, that of r, to the lookups that isSelected accepts, and returns their number.
+func (d *deferral) completeLookups(q *Reader, r *read, isSelected func(*deferredLookup) bool) (count uint64) {
+	remaining := d.lookups[:0]
+	for i := range d.lookups {
+		if lookup := &d.lookups[i]; isSelected(lookup) {
+			count++
+			q.lookupCount--
+			q.completeWaiter(&lookup.waiter, r)
+		} else {
+			remaining = append(remaining, *lookup)
+		}
+	}
+	d.lookups, d.needsCoreRead = remaining, d.needsCoreRead && len(remaining) > 0
+	return count
+}
