@@ -67,6 +67,20 @@ func (p Packed) AppendUnpacked(records []kv.KeyedRecord) (_ []kv.KeyedRecord, er
 	return records, nil
 }
 
+// All yields the records of a sequence that is known to be well-formed. Their data aliases p.
+func (p Packed) All(yield func(kv.KeyedRecord) bool) {
+	for len(p) > 0 {
+		var record kv.KeyedRecord
+		var err error
+		if p, err = p.parseFirst(&record); err != nil {
+			panic(fmt.Sprintf("pagemerge: broken invariant: %v", err))
+		}
+		if !yield(record) {
+			return
+		}
+	}
+}
+
 // parseFirst fills record, whose data aliases p, and returns the records after it.
 func (p Packed) parseFirst(record *kv.KeyedRecord) (rest Packed, err error) {
 	if len(p) <= kv.KeySize {

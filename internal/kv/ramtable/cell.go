@@ -72,9 +72,10 @@ func (t *Table) InvalidateGeneration(generation kv.Generation, position kv.Posit
 	}
 }
 
-// SetCellView is SetView for a member of a cell. It retains active, and expires the invalidations at or below asOf.
-func (t *Table) SetCellView(asOf kv.Position, catalogVersion kv.CatalogVersion, active []kv.Generation, isServing bool) {
-	t.SetView(kv.View{CatalogVersion: catalogVersion, AsOf: asOf.Index}, isServing)
+// SetCellView is SetView for a member of a cell, whose replies carry the catalog floor. It retains active, and expires the
+// invalidations at or below asOf.
+func (t *Table) SetCellView(asOf kv.Position, active []kv.Generation, isServing bool) {
+	t.SetView(kv.View{AsOf: asOf.Index}, isServing)
 	c := t.cell
 	c.asOf, c.active = asOf, active
 	for ; len(c.arrivals) > 0 && c.arrivals[0].position.Compare(asOf) <= 0; c.arrivals = c.arrivals[1:] {

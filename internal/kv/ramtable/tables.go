@@ -73,6 +73,9 @@ func (s *Tables) RaiseCatalogFloor(version kv.CatalogVersion) {
 	s.catalogFloor.Store(max(s.catalogFloor.Load(), uint64(version)))
 }
 
+// GetCatalogFloor returns the highest argument of RaiseCatalogFloor.
+func (s *Tables) GetCatalogFloor() kv.CatalogVersion { return kv.CatalogVersion(s.catalogFloor.Load()) }
+
 // Usage sums the contents of all tables.
 type Usage struct {
 	KeyCount int

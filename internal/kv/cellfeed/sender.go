@@ -1,0 +1,150 @@
+package cellfeed
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
+)
+
+// Tuning holds timers and limits. They affect speed and availability, never safety.
+type Tuning struct {
+	// BufferBytes and BufferAge bound the Buffer of one shard. A member that lags further is filled again.
+	BufferBytes int
+	BufferAge   time.Duration
+	// WindowBytes bounds the values in flight to one member of one shard, and so the time that they delay an invalidation.
+	WindowBytes int
+	// MaxLagBytes is the size of the values that a cell's quorum may lack before imports wait.
+	MaxLagBytes int
+	// A flush that has sent to n servers is followed by the next after n times PayloadSpacing, and at most MaxInterval.
+	PayloadSpacing, MaxInterval time.Duration
+	// A message is repeated after two round trips and RetryDelay, which doubles up to MaxRetryDelay.
+	RetryDelay, MaxRetryDelay time.Duration
+}
+
+// GetDefaultTuning returns the production timers and limits.
+func GetDefaultTuning() Tuning {
+	return Tuning{
+		// A shard of the target fleet logs about 100 KB of values a second.
+		BufferBytes: 8 << 20, BufferAge: time.Minute,
+		WindowBytes: 256 << 10, MaxLagBytes: 1 << 20,
+		// A payload costs about 10 microseconds, so sending takes a tenth of the storage loop until MaxInterval is reached.
+		PayloadSpacing: 100 * time.Microsecond, MaxInterval: 16 * time.Millisecond,
+		RetryDelay: 60 * time.Millisecond, MaxRetryDelay: 500 * time.Millisecond,
+	}
+}
+
+// never is the deadline of a sender without work.
+const never time.Duration = math.MaxInt64
+
+// roundTripSmoothing is the number of reports over which peer.roundTrip averages.
+const roundTripSmoothing = 8
+
+// Counters holds a Sender's totals. Any goroutine may read them.
+type Counters struct {
+	Payloads, Bytes atomic.Uint64
+	// Resends counts the timeouts after which invalidations or values were sent again, and Fills the requests to start a fill.
+	Resends, Fills atomic.Uint64
+}
+
+// peer is what a server knows of one server of a cell.
+type peer struct {
+	roundTrip time.Duration
+	// unansweredSince is when the oldest message without a later report was sent, or never.
+	unansweredSince time.Duration
+}
+
+// Sender sends the messages of all feeds of one server. A packet costs far more than an invalidation, so it spaces its flushes.
+type Sender struct {
+	Counters Counters
+
+	tuning *Tuning
+	send   func(to kv.ServerID, payload []byte)
+	feeds  []*Feed
+	peers  map[kv.ServerID]*peer
+	outbox cellwire.Outbox
+	// flushAt is the earliest time of the next flush.
+	flushAt time.Duration
+}
+
+// NewSender returns a sender without feeds. send must not retain its payload.
+func NewSender(tuning *Tuning, send func(to kv.ServerID, payload []byte)) *Sender {
+	return &Sender{tuning: tuning, send: send, peers: map[kv.ServerID]*peer{}}
+}
+
+// Flush sends what is due, and returns the time by which it must be called again.
+func (s *Sender) Flush(now time.Duration) (next time.Duration) {
+	next = never
+	for _, feed := range s.feeds {
+		if now >= s.flushAt && now >= feed.dueAt {
+			feed.flush(now)
+		}
+		next = min(next, feed.dueAt)
+	}
+	if payloadCount, byteCount := s.outbox.Flush(s.send); payloadCount > 0 {
+		s.flushAt = now + min(time.Duration(payloadCount)*s.tuning.PayloadSpacing, s.tuning.MaxInterval)
+		s.Counters.Payloads.Add(uint64(payloadCount))
+		s.Counters.Bytes.Add(uint64(byteCount))
+	}
+	return max(next, s.flushAt)
+}
+
+func (s *Sender) removeFeed(feed *Feed) {
+	s.feeds = slices.DeleteFunc(s.feeds, func(other *Feed) bool { return other == feed })
+}
+
+func (s *Sender) getPeer(server kv.ServerID) *peer {
+	if s.peers[server] == nil {
+		s.peers[server] = &peer{unansweredSince: never}
+	}
+	return s.peers[server]
+}
+
+func (s *Sender) queue(now time.Duration, to *member, message cellwire.Message) {
+	to.peer.unansweredSince = min(to.peer.unansweredSince, now)
+	s.outbox.Add(to.server, message)
+}
+
+func (p *peer) recordReport(now, echo time.Duration, tuning *Tuning) {
+	p.unansweredSince = never
+	if echo <= 0 || echo > now {
+		return
+	}
+	// The reports of a member that was paused say nothing of the path.
+	sample := min(now-echo, 2*tuning.MaxRetryDelay)
+	if p.roundTrip == 0 {
+		p.roundTrip = sample
+	}
+	p.roundTrip += (sample - p.roundTrip) / roundTripSmoothing
+}
+
+// isSilent reports whether the server is probably down, so that it gets only the repetitions of its timers.
+func (p *peer) isSilent(now time.Duration, tuning *Tuning) bool {
+	return now-2*p.roundTrip-tuning.MaxRetryDelay > p.unansweredSince
+}
+
+// retryTimer runs while a member owes a report of some progress. The zero value is stopped.
+type retryTimer struct{ dueAt, delay time.Duration }
+
+// advance starts or stops the timer, and reports whether it has expired. It then runs again with a longer delay.
+func (t *retryTimer) advance(now time.Duration, isWaiting bool, p *peer, tuning *Tuning) (hasExpired bool) {
+	if !isWaiting {
+		*t = retryTimer{}
+		return false
+	}
+	if hasExpired = t.dueAt != 0 && now >= t.dueAt; hasExpired || t.dueAt == 0 {
+		t.delay = min(max(2*t.delay, tuning.RetryDelay), tuning.MaxRetryDelay)
+		t.dueAt = now + 2*p.roundTrip + t.delay
+	}
+	return hasExpired
+}
+
+func (t *retryTimer) getDeadline() time.Duration {
+	if t.dueAt == 0 {
+		return never
+	}
+	return t.dueAt
+}

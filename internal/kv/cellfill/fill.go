@@ -1,0 +1,239 @@
+package cellfill
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
+	"github.com/stripedns/stripedns/internal/kv/erasure"
+)
+
+const (
+	// maxAttempts is the number of requests after which a source that has served this scan is given up. A new source starts the scan
+	// again. One that has not served gets a single request.
+	maxAttempts = 4
+	// maxTimeoutFactor bounds the growth of the timeout, which lets a fill end over a slow link.
+	maxTimeoutFactor = 16
+	// behindDivisor gives the share of the timeout after which a source that was behind is asked again.
+	behindDivisor = 16
+)
+
+// Environment is what the fills of one member share.
+type Environment struct {
+	Slot   kv.Slot
+	Outbox *cellwire.Outbox
+	Random *rand.Rand
+	// Timeout is the first wait for a reply.
+	Timeout time.Duration
+	// silent holds the servers that have not answered some fill since, so that not every fill waits for them.
+	silent map[kv.ServerID]bool
+}
+
+// source is one of the servers that a scan reads.
+type source struct {
+	server kv.ServerID
+	slot   kv.Slot
+	// nonce is that of the request that the source has yet to serve, or 0.
+	nonce     uint64
+	hasServed bool
+	records   []kv.KeyedRecord
+}
+
+// Fill reads the values of one shard that were written at or below a base.
+type Fill struct {
+	env  *Environment
+	log  cellwire.Log
+	base kv.Index
+	// End is the highest index of any source so far. The table is exact once the scan is done and the stream has reached End.
+	End    kv.Index
+	IsDone bool
+
+	// sources has one server in the member's slot, or a quorum of other slots. The first is scanned, and the others are asked for
+	// the keys of its page.
+	sources []source
+	// excluded lists the servers that have failed since the last time that no choice was left.
+	excluded []kv.ServerID
+	cursor   cellwire.Cursor
+	// page is the first source's reply while the others are asked, and otherwise nil.
+	page *cellwire.FillReply
+	// DueAt is the time of the next Advance.
+	DueAt         time.Duration
+	attemptCount  int
+	timeoutFactor time.Duration
+	isWaiting     bool
+}
+
+// NewFill returns a fill that has sent nothing.
+func (e *Environment) NewFill(log cellwire.Log, base kv.Index) *Fill {
+	if e.silent == nil {
+		e.silent = map[kv.ServerID]bool{}
+	}
+	return &Fill{env: e, log: log, base: base, End: base, timeoutFactor: 1}
+}
+
+// HasSources reports whether a scan is under way.
+func (f *Fill) HasSources() bool { return len(f.sources) > 0 }
+
+// Advance sends the requests that are due. own is the member's cell group.
+func (f *Fill) Advance(now time.Duration, own, home kv.Group) {
+	if f.isWaiting {
+		f.handleTimeout()
+	}
+	if !f.HasSources() && !f.chooseSources(own, home) {
+		f.excluded, f.DueAt = nil, now+f.env.Timeout/2
+		clear(f.env.silent)
+		return
+	}
+	request := cellwire.FillRequest{Log: f.log, Base: f.base, Cursor: f.cursor}
+	asked := f.sources[:1]
+	if f.page != nil {
+		asked, request.Cursor = f.sources[1:], cellwire.Cursor{}
+		for _, record := range f.sources[0].records {
+			request.Keys = append(request.Keys, record.Key)
+		}
+	}
+	for index := range asked {
+		if s := &asked[index]; f.attemptCount == 0 || s.nonce != 0 {
+			if s.nonce == 0 {
+				s.nonce = f.env.Random.Uint64() | 1
+			}
+			request.Nonce = s.nonce
+			f.env.Outbox.Add(s.server, &request)
+		}
+	}
+	f.attemptCount++
+	f.isWaiting, f.DueAt = true, now+f.timeoutFactor*f.env.Timeout
+}
+
+func (f *Fill) handleTimeout() {
+	f.isWaiting = false
+	var failed []kv.ServerID
+	for _, s := range f.sources {
+		if s.nonce != 0 && (!s.hasServed || f.attemptCount >= maxAttempts) {
+			failed, f.env.silent[s.server] = append(failed, s.server), true
+		}
+	}
+	if len(failed) > 0 {
+		f.abandonScan(failed...)
+	}
+}
+
+func (f *Fill) abandonScan(failed ...kv.ServerID) {
+	f.excluded = append(f.excluded, failed...)
+	f.sources, f.cursor, f.page, f.attemptCount, f.isWaiting, f.DueAt = nil, cellwire.Cursor{}, nil, 0, false, 0
+}
+
+// chooseSources prefers the member's own group, which is near and spares the core, and then the home member that needs no decoding.
+func (f *Fill) chooseSources(own, home kv.Group) (isFound bool) {
+	slot := f.env.Slot
+	if f.sources = f.chooseQuorum(own); !f.HasSources() && f.isUsable(home.Servers[slot]) {
+		f.sources = []source{{server: home.Servers[slot], slot: slot}}
+	} else if !f.HasSources() {
+		f.sources = f.chooseQuorum(home)
+	}
+	if !f.HasSources() && slices.ContainsFunc(f.excluded, func(server kv.ServerID) bool { return f.env.silent[server] }) {
+		f.timeoutFactor = min(2*f.timeoutFactor, maxTimeoutFactor)
+	}
+	return f.HasSources()
+}
+
+// chooseQuorum returns nil if too few members of group are usable. Two members that fill at once scan different sources,
+// so that a key which one source has lost is not missing from a quorum.
+func (f *Fill) chooseQuorum(group kv.Group) []source {
+	var usable []source
+	rotation := int(f.log.Shard)
+	for slot, server := range group.Servers {
+		switch slot := kv.Slot(slot); {
+		case slot != f.env.Slot && f.isUsable(server):
+			usable = append(usable, source{server: server, slot: slot})
+		case slot < f.env.Slot:
+			rotation++
+		}
+	}
+	if len(usable) < kv.Quorum {
+		return nil
+	}
+	rotation %= len(usable)
+	return slices.Concat(usable[rotation:], usable[:rotation])[:kv.Quorum]
+}
+
+func (f *Fill) isUsable(server kv.ServerID) bool {
+	return server != 0 && !f.env.silent[server] && !slices.Contains(f.excluded, server)
+}
+
+// HandleReply returns the member's own fragments of a page that reply has completed. It may retain reply.
+func (f *Fill) HandleReply(now time.Duration, from kv.ServerID, reply *cellwire.FillReply) (fragments []kv.KeyedRecord, err error) {
+	delete(f.env.silent, from)
+	index := slices.IndexFunc(f.sources, func(s source) bool { return s.server == from && s.nonce == reply.Nonce && s.nonce != 0 })
+	if index < 0 {
+		return nil, nil
+	}
+	s := &f.sources[index]
+	switch {
+	case reply.Status == cellwire.FillBehind && f.attemptCount < behindDivisor:
+		f.isWaiting, f.DueAt = false, now+f.env.Timeout/behindDivisor
+		return nil, nil
+	case reply.Status != cellwire.FillServed:
+		f.abandonScan(from)
+		return nil, nil
+	}
+	if s.records, err = reply.Records.Unpack(); err != nil {
+		return nil, err
+	}
+	s.nonce, s.hasServed, f.End = 0, true, max(f.End, reply.Applied)
+	if index == 0 {
+		f.page = reply
+	}
+	f.page.Pause = max(f.page.Pause, reply.Pause)
+	if slices.ContainsFunc(f.sources, func(other source) bool { return other.nonce != 0 }) {
+		return nil, nil
+	}
+	f.attemptCount, f.isWaiting, f.DueAt = 0, false, now
+	if index == 0 && len(f.sources) > 1 && len(s.records) > 0 {
+		return nil, nil
+	}
+	return f.finishPage(now), nil
+}
+
+func (f *Fill) finishPage(now time.Duration) []kv.KeyedRecord {
+	fragments := f.sources[0].records
+	if len(f.sources) > 1 {
+		var isIntact bool
+		if fragments, isIntact = f.decodePage(); !isIntact {
+			f.abandonScan(f.sources[f.env.Random.IntN(len(f.sources))].server)
+			return nil
+		}
+	}
+	f.cursor, f.IsDone, f.DueAt, f.page = f.page.Next, f.page.IsLast, now+min(f.page.Pause, f.env.Timeout), nil
+	return fragments
+}
+
+// decodePage leaves out the keys that a source lacks. That source has written them above the base, so the stream delivers them.
+func (f *Fill) decodePage() (fragments []kv.KeyedRecord, isIntact bool) {
+	var data []byte
+	for _, listed := range f.sources[0].records {
+		var records [kv.GroupSize]kv.Record
+		foundCount := 0
+		for index := range f.sources {
+			// Each source answers in the order of the page.
+			if s := &f.sources[index]; len(s.records) > 0 && s.records[0].Key == listed.Key {
+				records[s.slot], s.records = s.records[0].Record, s.records[1:]
+				foundCount++
+			}
+		}
+		if foundCount < kv.Quorum {
+			continue
+		}
+		sealed, err := erasure.RecoverValue(listed.Key, listed.Version, &records)
+		if err != nil {
+			return nil, false
+		}
+		start := len(data)
+		data = erasure.AppendFragment(data, sealed, listed.Key.FragmentIndex(f.env.Slot))
+		listed.Data = data[start:]
+		fragments = append(fragments, listed)
+	}
+	return fragments, true
+}

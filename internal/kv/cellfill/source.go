@@ -1,0 +1,70 @@
+// Package cellfill copies a shard to an empty member of a cell. It performs no I/O.
+//
+// The member first joins the stream of values at some stable entry, the base. It then needs only the keys whose last write is at or
+// below the base, so a source may change while it is scanned, and needs no snapshot. A key that the source has since overwritten is
+// missing until the stream delivers that write. The member is therefore complete once its stream has passed every source.
+//
+// The member of the home group in the same slot has the same fragments. Any three other members have enough to decode them.
+package cellfill
+
+import (
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
+	"github.com/stripedns/stripedns/internal/kv/erasure"
+	"github.com/stripedns/stripedns/internal/kv/ramtable"
+)
+
+// Source is a table that has exactly the state of Log at Applied.
+type Source struct {
+	Log   cellwire.Log
+	Table *ramtable.Table
+	// TableID is not 0, and changes whenever the table starts again.
+	TableID      uint64
+	Slot         kv.Slot
+	Applied      kv.Index
+	CatalogFloor kv.CatalogVersion
+	// PageBytes ends a page.
+	PageBytes int
+}
+
+// Serve answers request. source is nil if the server has no such table. The caller is the table's writer.
+func Serve(source *Source, request *cellwire.FillRequest) *cellwire.FillReply {
+	refusal := &cellwire.FillReply{Log: request.Log, Nonce: request.Nonce, Status: cellwire.FillRefused}
+	if source == nil || source.Log != request.Log || request.Cursor.Table != 0 && request.Cursor.Table != source.TableID {
+		return refusal
+	}
+	if source.Applied < request.Base {
+		refusal.Status = cellwire.FillBehind
+		return refusal
+	}
+	reply := &cellwire.FillReply{Log: request.Log, Nonce: request.Nonce, Applied: source.Applied, CatalogFloor: source.CatalogFloor}
+	var fragment []byte
+	isCorrupt, visitedSize := false, 0
+	addRecord := func(key kv.Key, record kv.Record) {
+		if visitedSize += kv.KeySize + len(record.Data); !record.HasValue() || record.Version > request.Base || !key.IsInCells() {
+			return
+		}
+		if record.Kind == kv.Full {
+			if _, err := erasure.Open(key, record.Version, record.Data); err != nil {
+				isCorrupt = true
+				return
+			}
+			fragment = erasure.AppendFragment(fragment[:0], record.Data, key.FragmentIndex(source.Slot))
+			record.Kind, record.Data = kv.Fragment, fragment
+		}
+		reply.Records = reply.Records.Append(key, record)
+	}
+	for _, key := range request.Keys {
+		addRecord(key, source.Table.Get(key))
+	}
+	if len(request.Keys) == 0 {
+		reply.Next = cellwire.Cursor{Table: source.TableID, ScanCursor: request.Cursor.ScanCursor}
+		for !reply.IsLast && visitedSize < source.PageBytes {
+			reply.IsLast = !source.Table.ScanRecords(&reply.Next.ScanCursor, addRecord)
+		}
+	}
+	if isCorrupt {
+		return refusal
+	}
+	return reply
+}

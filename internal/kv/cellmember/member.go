@@ -1,0 +1,218 @@
+// Package cellmember runs one cell server's members of all its shards. A member holds its fragment of every value in RAM, and the
+// invalidations of the values that are about to change. It has no disk: after a start it is filled again (package cellfill).
+//
+// A Member has no goroutine, clock or socket. Its owner calls Receive as input arrives, and then Flush. Package cellloop drives it
+// on a real machine, and the simulator drives it from a seed. Lookups do not pass through it: they read the tables that it fills.
+//
+// # Invariants
+//
+//   - A report names only invalidations that the table already shows to lookups, and a catalog version that its replies already carry.
+//   - The values follow the stable entries of the log without a gap. An invalidation ends only when they have passed its position.
+//   - A table serves only if it is exact, and has passed the fence of this start. It may acknowledge before either.
+//   - Timers affect only availability.
+package cellmember
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfill"
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
+	"github.com/stripedns/stripedns/internal/kv/pagemerge"
+	"github.com/stripedns/stripedns/internal/kv/ramtable"
+	"github.com/stripedns/stripedns/internal/kv/zonepurge"
+)
+
+// Options holds a Member's identity and its connections to the world. No callback may block.
+type Options struct {
+	Server kv.ServerID
+	// Slot is the index of the server's failure domain in its cell.
+	Slot   kv.Slot
+	Tables *ramtable.Tables
+	// Groups holds the cell group of each shard that the server is a member of.
+	Groups map[kv.ShardID]kv.Group
+	// GetHomeGroup returns the newest known group of a shard in the core.
+	GetHomeGroup func(kv.ShardID) kv.Group
+	// Send hands payload to the network, which may lose, delay, duplicate or reorder it. It must not retain payload.
+	Send func(to kv.ServerID, payload []byte)
+	// Now returns the time since any fixed instant in the past.
+	Now func() time.Duration
+	// Random draws the nonces of the fences, so it must differ at each start.
+	Random *rand.Rand
+	Logger *slog.Logger
+	// OnAttachment, unless nil, receives the Data of each kv.WritePublish, possibly more than once.
+	OnAttachment func([]byte)
+	// OnCatalogVersion, unless nil, is called when replies begin to carry a newer catalog version.
+	OnCatalogVersion func(kv.CatalogVersion)
+	// GetBackgroundPause, unless nil, returns the pause after background work of that duration. It is 0 while no lookups wait.
+	GetBackgroundPause func(workDuration time.Duration) time.Duration
+
+	Tuning Tuning
+}
+
+// Tuning holds timers and limits. They affect speed and availability, never safety.
+type Tuning struct {
+	// ReportInterval is the silence after which a member that waits for its leader reports to the whole home group.
+	ReportInterval time.Duration
+	// FillTimeout is the first wait for a page of a fill.
+	FillTimeout time.Duration
+	// RepairInterval is the least time between two repairs of one shard.
+	RepairInterval time.Duration
+	// MaxFills is the number of shards that are filled at once, each with one page in flight.
+	MaxFills int
+	// PageBytes ends a page that this member serves to another.
+	PageBytes int
+}
+
+// GetDefaultTuning returns the production timers and limits.
+func GetDefaultTuning() Tuning {
+	return Tuning{
+		ReportInterval: 250 * time.Millisecond, FillTimeout: time.Second, RepairInterval: time.Minute, MaxFills: 8, PageBytes: pagemerge.PageBytes,
+	}
+}
+
+// Counters holds a Member's totals. Any goroutine may read them.
+type Counters struct {
+	// Invalidations and Values count keys.
+	Invalidations, Values atomic.Uint64
+	// Fills counts the fills that have started, and FilledValues the values that they have stored.
+	Fills, FilledValues atomic.Uint64
+}
+
+// Member is one cell server's part of the cluster. It is not safe for concurrent use, except for Counters.
+type Member struct {
+	Counters Counters
+
+	options Options
+	now     time.Duration
+	// replicas is sorted by shard, so that the order of work does not depend on a map's.
+	replicas []*replica
+	byShard  map[kv.ShardID]*replica
+	outbox   cellwire.Outbox
+	fills    cellfill.Environment
+	purger   zonepurge.Purger
+}
+
+// New returns a member with empty tables, which serve nothing.
+func New(options Options) *Member {
+	m := &Member{options: options, byShard: map[kv.ShardID]*replica{}}
+	m.fills = cellfill.Environment{Slot: options.Slot, Outbox: &m.outbox, Random: options.Random, Timeout: options.Tuning.FillTimeout}
+	m.SetGroups(options.Groups)
+	return m
+}
+
+// SetGroups replaces Options.Groups. It drops the tables of the shards that groups lacks.
+func (m *Member) SetGroups(groups map[kv.ShardID]kv.Group) {
+	for shard := range m.byShard {
+		if _, isKept := groups[shard]; !isKept {
+			m.options.Tables.Drop(shard)
+			delete(m.byShard, shard)
+		}
+	}
+	m.replicas = nil
+	for _, shard := range slices.Sorted(maps.Keys(groups)) {
+		if m.byShard[shard] == nil {
+			m.byShard[shard] = newReplica(m, cellwire.Log{Shard: shard})
+		}
+		m.byShard[shard].group = groups[shard]
+		m.replicas = append(m.replicas, m.byShard[shard])
+	}
+}
+
+// Close stops serving and releases the tables.
+func (m *Member) Close() { m.SetGroups(nil) }
+
+// Receive handles a payload from a server of the core or of the cell, and may retain it. It fails only if the payload is malformed.
+func (m *Member) Receive(from kv.ServerID, payload []byte) error {
+	messages, err := cellwire.Decode(payload)
+	m.now = m.options.Now()
+	for _, message := range messages {
+		if err := m.handleMessage(from, message); err != nil {
+			return fmt.Errorf("shard %d: %w", message.GetLog().Shard, err)
+		}
+	}
+	return err
+}
+
+func (m *Member) handleMessage(from kv.ServerID, message cellwire.Message) error {
+	r := m.byShard[message.GetLog().Shard]
+	switch message := message.(type) {
+	case *cellwire.FillRequest:
+		m.serveFill(from, r, message)
+	case *cellwire.FillReply:
+		if r != nil && r.fill != nil {
+			return r.handleFillReply(from, message)
+		}
+	case *cellwire.Invalidate:
+		if r == nil {
+			// The catalog has dropped this server's generation, whose deactivation needs its reports.
+			m.outbox.Add(from, &cellwire.Held{Log: message.Log, Range: message.Range, Echo: message.SentAt})
+		} else if r.followLog(message.Log) {
+			return r.handleInvalidate(from, message)
+		}
+	case *cellwire.Values:
+		if r != nil && r.followLog(message.Log) {
+			return r.handleValues(from, message)
+		}
+	}
+	return nil
+}
+
+// Flush runs the timers that are due and sends the messages. It returns the time by which it must be called again, even without input.
+func (m *Member) Flush() (next time.Duration) {
+	m.now = m.options.Now()
+	next = m.advanceFills()
+	hasMoreWork := m.purger.Advance(m.purgeZone)
+	for _, r := range m.replicas {
+		next = min(next, r.sendReport())
+		hasMoreWork = r.table.Sweep() || hasMoreWork
+	}
+	if m.outbox.Flush(m.options.Send); hasMoreWork {
+		return m.now
+	}
+	return next
+}
+
+// PurgeZones deletes the records of the zones that are dead at catalog version, soon and whenever they arrive later. isDead must stay valid.
+func (m *Member) PurgeZones(version kv.CatalogVersion, isDead func(kv.ZoneID) bool) {
+	m.purger.SetCatalog(version, isDead)
+}
+
+func (m *Member) purgeZone(zone kv.ZoneID) {
+	m.raiseCatalogFloor(m.purger.GetCatalogVersion())
+	for _, r := range m.replicas {
+		r.table.Lock()
+		r.table.DeleteZone(zone)
+		r.table.Unlock()
+	}
+}
+
+// keepLive removes the records of dead zones, and notes the zones of the others.
+func (m *Member) keepLive(records []kv.KeyedRecord) []kv.KeyedRecord {
+	live := m.purger.KeepLive(records)
+	if len(live) < len(records) {
+		m.raiseCatalogFloor(m.purger.GetCatalogVersion())
+	}
+	for index := range live {
+		if zone := live[index].Key.Zone(); index == 0 || zone != live[index-1].Key.Zone() {
+			m.purger.AddStoredZone(zone)
+		}
+	}
+	return live
+}
+
+func (m *Member) raiseCatalogFloor(version kv.CatalogVersion) {
+	if version > m.options.Tables.GetCatalogFloor() {
+		if m.options.Tables.RaiseCatalogFloor(version); m.options.OnCatalogVersion != nil {
+			m.options.OnCatalogVersion(version)
+		}
+	}
+}
+
+func (m *Member) newNonce() uint64 { return m.options.Random.Uint64() | 1 }

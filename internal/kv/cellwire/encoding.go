@@ -1,0 +1,213 @@
+package cellwire
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/base/wire"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// payloadVersion is the first byte of a payload. It needs kv.Format4, and differs from that of every payload of package shard,
+// with which it shares the connections. Any number of messages follow, each as its kind, its Log and its other fields.
+const payloadVersion = 0x40
+
+type kind uint8
+
+// The values are part of the wire format.
+const (
+	kindInvalidate kind = iota + 1
+	kindValues
+	kindHeld
+	kindFillRequest
+	kindFillReply
+)
+
+const digestSize = 8
+
+// ErrMalformed means that a payload cannot be decoded.
+var ErrMalformed = errors.New("malformed cell payload, or an unknown format version")
+
+// IsPayload reports whether payload is for Decode.
+func IsPayload(payload []byte) bool { return len(payload) > 0 && payload[0] == payloadVersion }
+
+// Append adds message to payload, which may be empty.
+func Append(payload []byte, message Message) []byte {
+	w, log := wire.Writer(payload), message.GetLog()
+	if len(w) == 0 {
+		w = append(w, payloadVersion)
+	}
+	w.PutNumbers(uint64(message.getKind()), uint64(log.Shard), uint64(log.DamagedAt))
+	message.encode(&w)
+	return w
+}
+
+// Decode returns the messages of payload, which they alias.
+func Decode(payload []byte) (messages []Message, err error) {
+	if !IsPayload(payload) {
+		return nil, ErrMalformed
+	}
+	r := wire.MakeReader(payload[1:])
+	for r.HasMore() {
+		messageKind := r.ReadNumber()
+		log := Log{Shard: kv.ShardID(r.ReadNumber()), DamagedAt: kv.CatalogVersion(r.ReadNumber())}
+		var message Message
+		switch messageKind {
+		case uint64(kindInvalidate):
+			message = &Invalidate{Log: log}
+		case uint64(kindValues):
+			message = &Values{Log: log}
+		case uint64(kindHeld):
+			message = &Held{Log: log}
+		case uint64(kindFillRequest):
+			message = &FillRequest{Log: log}
+		case uint64(kindFillReply):
+			message = &FillReply{Log: log}
+		default:
+			return nil, ErrMalformed
+		}
+		message.decode(&r)
+		messages = append(messages, message)
+	}
+	if !r.IsComplete() {
+		return nil, ErrMalformed
+	}
+	return messages, nil
+}
+
+func (*Invalidate) getKind() kind  { return kindInvalidate }
+func (*Values) getKind() kind      { return kindValues }
+func (*Held) getKind() kind        { return kindHeld }
+func (*FillRequest) getKind() kind { return kindFillRequest }
+func (*FillReply) getKind() kind   { return kindFillReply }
+
+func putRange(w *wire.Writer, entries Range) {
+	w.PutNumbers(entries.Term, uint64(entries.After), uint64(entries.Last-entries.After))
+}
+
+func readRange(r *wire.Reader) Range {
+	entries := Range{Term: r.ReadNumber(), After: kv.Index(r.ReadNumber())}
+	if entries.Last = entries.After + kv.Index(r.ReadNumber()); entries.Last < entries.After {
+		r.Invalidate()
+	}
+	return entries
+}
+
+func putGenerations(w *wire.Writer, generations []kv.Generation) {
+	w.PutNumbers(uint64(len(generations)))
+	for _, generation := range generations {
+		w.PutNumbers(uint64(generation))
+	}
+}
+
+func readGenerations(r *wire.Reader) []kv.Generation {
+	return wire.ReadList(r, 1, func(generation *kv.Generation) { *generation = kv.Generation(r.ReadNumber()) })
+}
+
+func putCursor(w *wire.Writer, cursor Cursor) {
+	w.PutNumbers(cursor.Table, uint64(cursor.ResizeCount), uint64(cursor.BucketIndex))
+}
+
+func readCursor(r *wire.Reader) (cursor Cursor) {
+	cursor.Table = r.ReadNumber()
+	cursor.ResizeCount, cursor.BucketIndex = int(min(r.ReadNumber(), math.MaxInt32)), int(min(r.ReadNumber(), math.MaxInt32))
+	return cursor
+}
+
+func (m *Invalidate) encode(w *wire.Writer) {
+	putRange(w, m.Range)
+	w.PutNumbers(uint64(m.SentAt))
+	w.PutBytes(m.Entries)
+}
+
+func (m *Invalidate) decode(r *wire.Reader) {
+	m.Range, m.SentAt, m.Entries = readRange(r), time.Duration(r.ReadNumber()), r.ReadBytes()
+}
+
+// IsEmpty reports whether the entry may commit without any member of a cell.
+func (i *Invalidation) IsEmpty() bool { return len(i.Keys)+len(i.Ending) == 0 && i.CatalogVersion == 0 }
+
+// Encode returns the invalidation's part of Invalidate.Entries. A leader encodes it once for all members.
+func (i *Invalidation) Encode() []byte {
+	w := make(wire.Writer, 0, 16+digestSize*len(i.Keys)+len(i.Attachment))
+	w.PutNumbers(uint64(i.Index), uint64(i.CatalogVersion), uint64(len(i.Keys)))
+	for _, digest := range i.Keys {
+		w = binary.BigEndian.AppendUint64(w, uint64(digest))
+	}
+	putGenerations(&w, i.Ending)
+	w.PutBytes(i.Attachment)
+	return w
+}
+
+// DecodeEntries parses Entries, which the attachments alias.
+func (m *Invalidate) DecodeEntries() (entries []Invalidation, err error) {
+	r := wire.MakeReader(m.Entries)
+	for r.HasMore() {
+		entry := Invalidation{Index: kv.Index(r.ReadNumber()), CatalogVersion: kv.CatalogVersion(r.ReadNumber())}
+		entry.Keys = wire.ReadList(&r, digestSize, func(digest *kv.KeyDigest) {
+			var encoded [digestSize]byte
+			r.ReadFixed(encoded[:])
+			*digest = kv.KeyDigest(binary.BigEndian.Uint64(encoded[:]))
+		})
+		entry.Ending, entry.Attachment = readGenerations(&r), r.ReadBytes()
+		entries = append(entries, entry)
+	}
+	if !r.IsComplete() {
+		return nil, ErrMalformed
+	}
+	return entries, nil
+}
+
+func (m *Values) encode(w *wire.Writer) {
+	putRange(w, Range{Term: m.Last.Term, After: m.After, Last: m.Last.Index})
+	w.PutNumbers(uint64(m.SentAt), uint64(m.Floor), m.Fence, uint64(m.CatalogVersion))
+	putGenerations(w, m.Active)
+	w.PutBytes(m.Records)
+}
+
+func (m *Values) decode(r *wire.Reader) {
+	entries := readRange(r)
+	m.After, m.Last = entries.After, kv.Position{Term: entries.Term, Index: entries.Last}
+	m.SentAt, m.Floor, m.Fence = time.Duration(r.ReadNumber()), kv.Index(r.ReadNumber()), r.ReadNumber()
+	m.CatalogVersion, m.Active, m.Records = kv.CatalogVersion(r.ReadNumber()), readGenerations(r), r.ReadBytes()
+}
+
+func (m *Held) encode(w *wire.Writer) {
+	putRange(w, m.Range)
+	w.PutNumbers(m.Nonce, uint64(m.AsOf), uint64(m.Echo))
+	w.PutFlags(m.NeedsFence)
+}
+
+func (m *Held) decode(r *wire.Reader) {
+	m.Range, m.Nonce, m.AsOf, m.Echo = readRange(r), r.ReadNumber(), kv.Index(r.ReadNumber()), time.Duration(r.ReadNumber())
+	r.ReadFlags(&m.NeedsFence)
+}
+
+func (m *FillRequest) encode(w *wire.Writer) {
+	w.PutNumbers(m.Nonce, uint64(m.Base), uint64(len(m.Keys)))
+	for index := range m.Keys {
+		w.PutFixed(m.Keys[index][:])
+	}
+	putCursor(w, m.Cursor)
+}
+
+func (m *FillRequest) decode(r *wire.Reader) {
+	m.Nonce, m.Base = r.ReadNumber(), kv.Index(r.ReadNumber())
+	m.Keys, m.Cursor = wire.ReadList(r, kv.KeySize, func(key *kv.Key) { r.ReadFixed(key[:]) }), readCursor(r)
+}
+
+func (m *FillReply) encode(w *wire.Writer) {
+	w.PutNumbers(m.Nonce, uint64(m.Status), uint64(m.Applied), uint64(m.CatalogFloor), uint64(m.Pause))
+	w.PutBytes(m.Records)
+	putCursor(w, m.Next)
+	w.PutFlags(m.IsLast)
+}
+
+func (m *FillReply) decode(r *wire.Reader) {
+	m.Nonce, m.Status = r.ReadNumber(), FillStatus(min(r.ReadNumber(), uint64(FillRefused)))
+	m.Applied, m.CatalogFloor, m.Pause = kv.Index(r.ReadNumber()), kv.CatalogVersion(r.ReadNumber()), time.Duration(r.ReadNumber())
+	m.Records, m.Next = r.ReadBytes(), readCursor(r)
+	r.ReadFlags(&m.IsLast)
+}
