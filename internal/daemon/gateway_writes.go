@@ -22,7 +22,7 @@ func (s *storage) handleGatewayWrite(payload []byte, reply func([]byte)) {
 	default:
 		s.logger.Warn("refused a gateway's write to the catalog")
 		refusal := shard.Response{ID: request.ID, Shard: request.Shard, Kind: shard.Invalid}
-		reply(refusal.Encode(shard.GetEncodingFormat(payload)))
+		reply(refusal.Encode())
 	}
 }
 

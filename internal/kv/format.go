@@ -17,6 +17,8 @@ const (
 	Format3 Format = 3
 	// Format4 adds cells and the routing of reads between them.
 	Format4 Format = 4
+	// MinFormat is the lowest format that this build writes.
+	MinFormat = Format3
 	// LatestFormat is the highest format that this build supports, and that of a new cluster.
 	LatestFormat = Format4
 )

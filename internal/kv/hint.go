@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// TagHinted marks a value that continues with the size of its hint (1 byte) and the hint. It needs Format3.
+// TagHinted marks a value that continues with the size of its hint (1 byte) and the hint.
 //
 // A hint says which other keys a reader of the value will need; package zone defines its content. Each member keeps it uncoded
 // beside its fragment, so a reader can start those reads before it has a quorum. The value is part of the disk format.

@@ -20,17 +20,11 @@ func ParseArbiter(result *WriteResult) Arbiter {
 	return Arbiter{Server: ServerID(server), Token: result.Version}
 }
 
-// NewPause returns a WritePause that ends after timeout, unless a WriteResume ends it earlier.
-func NewPause(shard ShardID, timeout time.Duration) Write {
-	return Write{Kind: WritePause, Shard: shard, Data: binary.AppendUvarint(nil, uint64(timeout))}
-}
-
 // NewArbitratedPause returns a WritePause that delays each write only until the leader has asked the arbiter, and for at most
-// timeout. The pause ends at the first write that the arbiter hears of after its period. It needs Format3.
+// timeout. The pause ends at the first write that the arbiter hears of after its period.
 func NewArbitratedPause(shard ShardID, timeout time.Duration, arbiter Arbiter) Write {
-	write := NewPause(shard, timeout)
-	write.Data, write.ExpectedVersion = binary.AppendUvarint(write.Data, uint64(arbiter.Server)), arbiter.Token
-	return write
+	data := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(timeout)), uint64(arbiter.Server))
+	return Write{Kind: WritePause, Shard: shard, Data: data, ExpectedVersion: arbiter.Token}
 }
 
 // ParsePause returns the arguments of a WritePause. The timeout is at most MaxPauseTimeout.

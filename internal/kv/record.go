@@ -77,13 +77,13 @@ const (
 	TagLock        ValueTag = 4
 	TagParticipant ValueTag = 5
 	TagAbortFloor  ValueTag = 6
-	// TagPage marks a part of the index of a signed zone's NSEC3 or NSEC chain (package zone). It needs Format2.
+	// TagPage marks a part of the index of a signed zone's NSEC3 or NSEC chain (package zone).
 	TagPage ValueTag = 8
-	// TagChildCount marks a counter of the children of a split point (package childcount). It needs Format2.
+	// TagChildCount marks a counter of the children of a split point (package childcount).
 	TagChildCount ValueTag = 7
-	// TagMirror marks the copy of a stripe or page that lies in another shard (package mirror). It needs Format3.
+	// TagMirror marks the copy of a stripe or page that lies in another shard (package mirror).
 	TagMirror ValueTag = 17
-	// TagUseCount marks the count behind the version of a name without a stripe, and the lists of such names (package update). It needs Format3.
+	// TagUseCount marks the count behind the version of a name without a stripe, and the lists of such names (package update).
 	TagUseCount ValueTag = 18
 )
 

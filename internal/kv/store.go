@@ -48,7 +48,7 @@ type Scanner interface {
 	// ScanPinned calls visit, in key order, with pages of the verified values that zone had in
 	// shard when pin was written. The items are valid only during the call.
 	ScanPinned(ctx context.Context, shard ShardID, pin PinID, zone ZoneID, visit func([]Item) error) error
-	// ScanPinnedZones is ScanPinned for the zones from first to last, which are at most MaxScannedZones. It needs Format2.
+	// ScanPinnedZones is ScanPinned for the zones from first to last, which are at most MaxScannedZones.
 	ScanPinnedZones(ctx context.Context, shard ShardID, pin PinID, first, last ZoneID, visit func([]Item) error) error
 	// ReleasePin lets every shard drop the pinned state before it expires. It is best effort, and works after ctx has ended.
 	ReleasePin(ctx context.Context, pin PinID)

@@ -40,16 +40,16 @@ const (
 	// WriteBatch runs the Evaluator on each of Items in order, with the item's Value as operation,
 	// and stores the results in one log entry. The keys must all belong to Shard. Once the
 	// evaluations have read or produced MaxValueSize bytes, the remaining items are left out of
-	// WriteResult.Items and have no effect. It needs Format2.
+	// WriteResult.Items and have no effect.
 	WriteBatch
-	// WritePause makes the leader of Shard delay all other writes; see NewPause. The leader acknowledges
-	// it at once, with a token as WriteResult.Version. It needs Format2.
+	// WritePause makes the leader of Shard ask an arbiter before each other write; see NewArbitratedPause. The leader acknowledges
+	// it at once, with a token as WriteResult.Version.
 	WritePause
 	// WriteResume ends the pause whose token is ExpectedVersion. Its Version is the index at which the
 	// log ended with the pause. If a write has passed the pause after its timeout, the outcome is VersionMismatch.
 	WriteResume
 	// WriteAdvanceArbiter goes to the server that leads Shard, and has no log entry. If ExpectedVersion is the token of that
-	// server's Arbiter, it draws a new one, and otherwise ends with VersionMismatch. ParseArbiter takes either result. It needs Format3.
+	// server's Arbiter, it draws a new one, and otherwise ends with VersionMismatch. ParseArbiter takes either result.
 	WriteAdvanceArbiter
 )
 
@@ -76,38 +76,37 @@ const AnyCatalog CatalogVersion = math.MaxUint64
 
 // Write is one request to a shard's leader. It is acknowledged once Quorum members have applied it.
 type Write struct {
-	Kind WriteKind `cbor:"1,keyasint,omitzero"`
+	Kind WriteKind
 	// Shard is the target of the kinds that have no Key.
-	Shard ShardID `cbor:"2,keyasint,omitzero"`
+	Shard ShardID
 	// CatalogVersion is, for WriteEvaluate, WriteCompareAndSwap and WriteBatch, the catalog under
 	// which the write was routed. A shard answers StaleCatalog if a newer one may have changed the
 	// zone of a key.
-	CatalogVersion CatalogVersion `cbor:"3,keyasint,omitzero"`
-	Key            Key            `cbor:"4,keyasint,omitzero"`
+	CatalogVersion CatalogVersion
+	Key            Key
 	// ExpectedVersion is 0 for a key that must not exist.
-	ExpectedVersion Index  `cbor:"5,keyasint,omitzero"`
-	Data            []byte `cbor:"6,keyasint,omitzero"`
-	Items           []Item `cbor:"7,keyasint,omitzero"`
-	Pin             PinID  `cbor:"8,keyasint,omitzero"`
+	ExpectedVersion Index
+	Data            []byte
+	Items           []Item
+	Pin             PinID
 	// Once, unless zero, protects a WriteEvaluate, WriteCompareAndSwap or WriteBatch from being
-	// applied for a second copy of a client's message. It needs Format2.
-	Once Once `cbor:"9,keyasint,omitzero"`
+	// applied for a second copy of a client's message.
+	Once Once
 	// IsAtomic makes a WriteBatch that cannot evaluate all its items end with TooLarge.
-	IsAtomic bool `cbor:"10,keyasint,omitzero"`
+	IsAtomic bool
 	// ReadKeys lists keys that the Evaluator will pass to Entry.Get, so that the leader fetches
 	// their fragments in the same round as those of Key. It affects only latency.
-	ReadKeys []Key `cbor:"11,keyasint,omitzero"`
+	ReadKeys []Key
 	// Scope, unless nil, limits the writes that a WritePublish makes stale.
-	Scope *CatalogScope `cbor:"12,keyasint,omitzero"`
+	Scope *CatalogScope
 	// JoinedOnces identifies further messages that a WriteBatch applies together with that of Once. The write ends
 	// with Repeated if any of them has a receipt, and otherwise stores a receipt for each.
-	JoinedOnces []Once `cbor:"13,keyasint,omitzero"`
-	// Class is sent from Format3 on. For an earlier format, the leader infers it from Kind and CatalogVersion.
-	Class WriteClass `cbor:"-"`
-	// SkipsArbiter lets a write pass an arbitrated pause. It must change nothing that a journal records. It is sent from Format3 on.
-	SkipsArbiter bool `cbor:"-"`
+	JoinedOnces []Once
+	Class       WriteClass
+	// SkipsArbiter lets a write pass an arbitrated pause. It must change nothing that a journal records.
+	SkipsArbiter bool
 	// Deadline, unless zero, shortens the time for which the write is resent and may enter the log.
-	Deadline time.Time `cbor:"-"`
+	Deadline time.Time
 }
 
 // GetShard returns the shard that the write goes to, in a cluster of shardCount hash ranges.

@@ -90,7 +90,7 @@ func TestCatalogWriteInADatagramIsDropped(t *testing.T) {
 	defer func() { _ = client.Close() }()
 	// Any member answers an invalid write at once, and in order.
 	for _, id := range []kv.ShardID{kv.CatalogShard, 1} {
-		client.Send(transport.Target{Address: netip.MustParseAddrPort(cluster.File.Nodes[0].Peer)}, (&shard.Request{Shard: id, Write: &kv.Write{}}).Encode(kv.LatestFormat))
+		client.Send(transport.Target{Address: netip.MustParseAddrPort(cluster.File.Nodes[0].Peer)}, (&shard.Request{Shard: id, Write: &kv.Write{}}).Encode())
 	}
 	select {
 	case id := <-answeredShards:

@@ -168,7 +168,7 @@ func TestSecondaryFollowsWhileSequencersFail(t *testing.T) {
 func TestUpgradeOfSignedPrimaryAndSecondary(t *testing.T) {
 	skipUnlessLongRun(t)
 	harness.RequireProgram(t, "dnssec-verify")
-	release := harness.BuildRelease(t, kv.Format2)
+	release := harness.BuildRelease(t, kv.Format3)
 	runScenario(t, scenarioOptions{binary: release, prepare: signAndChangeEverything("nsec3-opt-out")}, func(s *scenario) {
 		secondary := s.startSecondaryWith(harness.Options{Binary: release})
 		defer s.moveAliases()()

@@ -27,9 +27,9 @@ func (s *scenario) replaceBinaries() {
 	}
 }
 
-// Old and new processes fail together, and the format rises while transactions of format 2 are unfinished.
+// Old and new processes fail together, and the format rises while transactions are unfinished.
 func TestUpgradeDuringFaults(t *testing.T) {
-	runScenario(t, scenarioOptions{binary: harness.BuildRelease(t, kv.Format2), updateRate: 400}, func(s *scenario) {
+	runScenario(t, scenarioOptions{binary: harness.BuildRelease(t, kv.Format3), updateRate: 400}, func(s *scenario) {
 		s.replaceBinaries()
 		s.kill(s.Processes()...)
 		s.restoreAll()
@@ -41,11 +41,10 @@ func TestUpgradeDuringFaults(t *testing.T) {
 	})
 }
 
-// The previous release must read the locks, waiters, logs and journals that this build leaves at format 2. Afterwards the
-// transactions of both formats wait in the same locks.
+// The previous release must read the locks, waiters, logs and journals that this build leaves at its format.
 func TestContendedUpdatesDuringRollbackAndUpgrade(t *testing.T) {
 	skipUnlessLongRun(t)
-	release := harness.BuildRelease(t, kv.Format2)
+	release := harness.BuildRelease(t, kv.Format3)
 	runScenario(t, scenarioOptions{binary: release, prepare: changeEverything}, func(s *scenario) {
 		s.followSerials(nil, func(serials *history.Serials) {
 			isUpgraded := false

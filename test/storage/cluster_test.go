@@ -8,7 +8,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -34,18 +33,6 @@ func formatAddress(generation, index int) string {
 func startCluster(t *testing.T, nameCount int, arguments ...string) *zoneCluster {
 	t.Helper()
 	return startClusterWith(t, nameCount, harness.Options{Arguments: arguments})
-}
-
-// startFormat1Cluster is startCluster for this build on the data of the first release.
-func startFormat1Cluster(t *testing.T, nameCount int, arguments ...string) *zoneCluster {
-	t.Helper()
-	c := startClusterWith(t, nameCount, harness.Options{Binary: harness.BuildRelease(t, kv.Format1), Arguments: arguments})
-	for _, process := range c.Processes() {
-		process.Command[0] = harness.Binary(t)
-		process.Restart()
-	}
-	c.waitUntilReduced()
-	return c
 }
 
 func startClusterWith(t *testing.T, nameCount int, options harness.Options) *zoneCluster {

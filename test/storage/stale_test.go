@@ -70,14 +70,10 @@ func TestCatchUpBytesFollowTheChanges(t *testing.T) {
 	const nameCount = 15000
 	// stripedns_rebuild_sent_bytes_total also counts the pages of the scrub, which by default starts after 30 s.
 	arguments := []string{"--set", `storage.scrub_pause="24h"`}
-	t.Run("format_1", func(t *testing.T) { checkCatchUpBytes(t, startFormat1Cluster(t, nameCount, arguments...), 0) })
-	// From format 2 on, the zone's history has an entry for each update. Sending every name would take about a megabyte.
-	t.Run("with_history", func(t *testing.T) { checkCatchUpBytes(t, startCluster(t, nameCount, arguments...), 150) })
-}
-
-func checkCatchUpBytes(t *testing.T, c *zoneCluster, historyBytesPerUpdate float64) {
-	const changedCount, maxBytesPerChange, generationCount = 50, 200, 40
-	maxBytes := changedCount*maxBytesPerChange + generationCount*changedCount*historyBytesPerUpdate
+	c := startCluster(t, nameCount, arguments...)
+	// The zone's history has an entry for each update. Sending every name would take about a megabyte.
+	const changedCount, maxBytesPerChange, generationCount, historyBytesPerUpdate = 50, 200, 40, 150
+	const maxBytes = changedCount*maxBytesPerChange + generationCount*changedCount*historyBytesPerUpdate
 	c.Nodes[0].Kill()
 	// Every shard gets enough entries to truncate its log, on few names.
 	for generation := range generationCount {

@@ -57,7 +57,7 @@ func (s *distantStore) Write(ctx context.Context, writes ...kv.Write) []kv.Write
 	if writes[0].Kind == kv.WriteAdvanceArbiter {
 		s.resumptions = nil
 		for shard := kv.ShardID(1); int(shard) <= s.GetShardCount(); shard++ {
-			token := s.Store.Write(ctx, kv.NewPause(shard, 0))[0].Version
+			token := s.Store.Write(ctx, kv.NewArbitratedPause(shard, 0, kv.Arbiter{}))[0].Version
 			s.resumptions = append(s.resumptions, s.Store.Write(ctx, kv.Write{Kind: kv.WriteResume, Shard: shard, ExpectedVersion: token})...)
 		}
 	}

@@ -80,9 +80,9 @@ func TestNewSerialDoesNotReviveAnOutdatedVersionOfTheApex(t *testing.T) {
 	}
 }
 
-// At format 2, a lock raises the version of the apex before each write of the sequencer.
+// A lock is taken on the apex before each write of the sequencer.
 func TestLocksOfTheApexNeitherReviveAVersionNorStarveTheSerial(t *testing.T) {
-	c := changelogtest.NewClusterAtFormat(t, kv.Format2)
+	c := changelogtest.NewCluster(t)
 	var first *update.Request
 	c.Sequencer = changelog.NewSequencer(c.GetLog(), changelog.Options{
 		Now: func() time.Time { return time.Now().Add(c.ClockOffset) }, OnSeal: func(kv.ZoneID) {},

@@ -20,7 +20,7 @@ import (
 //   - The reader makes two passes over the counters. For each zone in which the second pass finds no new
 //     update, the moment is between them. This costs the writers nothing, but fails in a busy zone.
 //   - The reader pauses every shard, ends the period of an arbiter, and resumes them (kv.NewArbitratedPause). A write that
-//     arrives meanwhile waits for one round trip to the arbiter. In kv.Format2 it waits until every leader has answered.
+//     arrives meanwhile waits for one round trip to the arbiter.
 type Instant uint64
 
 const (
@@ -291,8 +291,7 @@ func (o *Orderer) pauseShards(ctx context.Context, journals Journals) []kv.Index
 
 // pauseAndResume returns fewer indexes than there are shards after a failure.
 func (o *Orderer) pauseAndResume(ctx context.Context, journals *Journals) (indexes []kv.Index) {
-	isArbitrated := journals.Format >= kv.Format3
-	if isArbitrated && o.arbiter.Server == 0 {
+	if o.arbiter.Server == 0 {
 		if o.advanceArbiter(ctx, journals); o.arbiter.Server == 0 {
 			return nil
 		}
@@ -300,15 +299,13 @@ func (o *Orderer) pauseAndResume(ctx context.Context, journals *Journals) (index
 	}
 	writes, timeout := make([]kv.Write, journals.ShardCount), minPauseTimeout+2*o.pauseDuration+o.timeoutMargin
 	for index := range writes {
-		if writes[index] = kv.NewPause(kv.ShardID(index+1), timeout); isArbitrated {
-			writes[index] = kv.NewArbitratedPause(kv.ShardID(index+1), timeout, o.arbiter)
-		}
+		writes[index] = kv.NewArbitratedPause(kv.ShardID(index+1), timeout, o.arbiter)
 	}
 	startedAt := o.Now()
 	pauses := journals.Store.Write(ctx, writes...)
 	o.pauseDuration = min(o.Now().Sub(startedAt).Abs(), kv.MaxPauseTimeout)
 	// A resumption before the end of the period would mislead another reader that shares the pause. The leaders need none.
-	if isArbitrated && !o.advanceArbiter(ctx, journals) {
+	if !o.advanceArbiter(ctx, journals) {
 		return nil
 	}
 	var resumptions []kv.Write

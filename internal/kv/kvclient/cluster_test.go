@@ -48,7 +48,7 @@ func (s *fakeServer) handleWrite(encoded []byte, reply func([]byte)) {
 		}
 		response.Kind, response.Result = shard.Acknowledged, shard.Result{Outcome: kv.Applied, Output: request.Write.Data}
 	}
-	reply(response.Encode(kv.LatestFormat))
+	reply(response.Encode())
 }
 
 type fakeCluster struct {

@@ -40,7 +40,6 @@ func newWriter(routes *Routes) (*writer, error) {
 		},
 		Send:          w.send,
 		SendOverTLS:   w.sendOverTLS,
-		GetFormat:     routes.topology.GetFormat,
 		GetWallTime:   time.Now,
 		SharesLeaders: routes.topology.SharesLeaders,
 		OnStaleGroup:  routes.ReportStaleRoute,

@@ -29,7 +29,7 @@ type command struct {
 	Attachment []byte
 	// Receipts holds a packed bucket with one receipt for each kv.Once of the write, or is empty.
 	Receipts []byte
-	// Sharing lists further writes, whose values and receipts the command holds too. It needs kv.Format3.
+	// Sharing lists further writes, whose values and receipts the command holds too.
 	Sharing []sharingRequest
 }
 
@@ -59,8 +59,7 @@ func (e *decodedEntry) decode(index kv.Index, data []byte) (err error) {
 			sealed = record.Data[len(record.Data):]
 		}
 	}
-	// The first release replays only the entries from the first one with several records.
-	e.isDeferred = isCompact(data) || len(e.records) > 1
+	e.isDeferred = !wasStoredAtOnce(data, len(e.records))
 	return err
 }
 

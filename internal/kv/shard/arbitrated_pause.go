@@ -71,8 +71,13 @@ func (p *writePipeline) advanceArbiter(w *write) {
 	p.respond(w, Acknowledged)
 }
 
-// startArbitratedPause is idempotent, so that a resend does not undo the end of its pause.
-func (p *writePipeline) startArbitratedPause(w *write, timeout time.Duration, arbiter kv.Arbiter) {
+// startArbitratedPause acknowledges a kv.WritePause without a log entry. It is idempotent, so that a resend does not undo the
+// end of its pause.
+func (p *writePipeline) startArbitratedPause(w *write) {
+	if p.maybeRefuseLate(w) {
+		return
+	}
+	timeout, arbiter := w.Write.ParsePause()
 	if p.arbitrated.token == 0 || p.arbitrated.arbiter != arbiter {
 		p.endArbitratedPause()
 		p.arbitrated = arbitratedPause{
@@ -90,6 +95,15 @@ func (p *writePipeline) enqueue(w *write) {
 	} else {
 		p.queue = append(p.queue, w)
 	}
+}
+
+// resume returns the result that the entry of a kv.WriteResume gets.
+func (p *writePipeline) resume(token kv.Index) Result {
+	if token == 0 || token != p.arbitrated.token {
+		return Result{Outcome: kv.VersionMismatch}
+	}
+	p.endArbitratedPause()
+	return Result{Outcome: kv.Applied, Version: p.arbitrated.lastIndex}
 }
 
 func (p *writePipeline) endArbitratedPause() {

@@ -51,10 +51,7 @@ const (
 
 func (c *catchUp) start(source RaftID, term uint64) {
 	if c.store.Phase == Following && c.term != term {
-		c.source, c.term, c.request = source, term, changesRequest{}
-		if c.env.options.GetFormat() >= kv.Format2 {
-			c.request.ReceiptsAfter = c.store.Applied
-		}
+		c.source, c.term, c.request = source, term, changesRequest{ReceiptsAfter: c.store.Applied}
 		c.requestChanges(max(c.store.Applied, c.store.Base))
 	}
 }

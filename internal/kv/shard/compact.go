@@ -8,21 +8,12 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// compactVersion is the first byte of the compact encodings, which kv.Format2 uses for what every
-// update produces: requests, responses, log entries and the messages of replication. They are
-// sequences of varints and length-prefixed bytes, without reflection, and decode without copying.
-// Everything else is CBOR (formatVersion). A decoder accepts both, whatever the cluster's format.
+// compactVersion is the first byte of the compact encodings of what every update produces: requests, responses and log
+// entries. They are sequences of varints and length-prefixed bytes, without reflection, and decode without copying.
+// Everything else is CBOR (formatVersion).
 const compactVersion = 2
 
 func isCompact(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == compactVersion }
-
-// GetEncodingFormat returns the format in which to answer an encoded Request.
-func GetEncodingFormat(encoded []byte) kv.Format {
-	if isCompact(encoded) {
-		return kv.Format2
-	}
-	return kv.Format1
-}
 
 // compactWriter appends fields to a compact encoding.
 type compactWriter []byte
@@ -126,10 +117,7 @@ func (r *compactReader) readResult() Result {
 	}
 }
 
-func (c *command) encode(format kv.Format) []byte {
-	if format < kv.Format2 {
-		return encode(c)
-	}
+func (c *command) encode() []byte {
 	w := newCompactWriter(48*(1+len(c.Sharing)) + len(c.Result.Output) + len(c.Values) + len(c.Attachment) + len(c.Receipts))
 	w.putFixed(c.ID[:])
 	w.putResult(&c.Result)
@@ -146,11 +134,7 @@ func (c *command) encode(format kv.Format) []byte {
 
 func (c *command) decode(encoded []byte) error {
 	if !isCompact(encoded) {
-		decoded, err := decode[command](encoded)
-		if err == nil {
-			*c = *decoded
-		}
-		return err
+		return c.decodeLegacy(encoded)
 	}
 	r := compactReader{rest: encoded[1:]}
 	r.readFixed(c.ID[:])
@@ -166,10 +150,7 @@ func (c *command) decode(encoded []byte) error {
 }
 
 // Encode returns the wire form.
-func (request *Request) Encode(format kv.Format) []byte {
-	if format < kv.Format2 {
-		return encode(request)
-	}
+func (request *Request) Encode() []byte {
 	size := 128
 	if request.Write != nil {
 		size += GetWriteSize(request.Write) + 3*len(request.Write.Items)
@@ -177,13 +158,11 @@ func (request *Request) Encode(format kv.Format) []byte {
 	w := newCompactWriter(size)
 	w.putFixed(request.ID[:])
 	w.putNumbers(uint64(request.Shard), uint64(request.Since), uint64(request.Fence), uint64(request.Deadline))
-	hasClass := request.Write != nil && format >= kv.Format3
-	hasLeaderDeadline := request.LeaderDeadline.Leader != 0 && format >= kv.Format3
-	w.putFlags(request.NeedsRelay, request.Write != nil, hasClass, hasClass && request.Write.SkipsArbiter, hasLeaderDeadline)
-	if request.Write != nil {
+	hasWrite, hasLeaderDeadline := request.Write != nil, request.LeaderDeadline.Leader != 0
+	// The third flag announces the class, which every write has.
+	w.putFlags(request.NeedsRelay, hasWrite, hasWrite, hasWrite && request.Write.SkipsArbiter, hasLeaderDeadline)
+	if hasWrite {
 		w.putWrite(request.Write)
-	}
-	if hasClass {
 		w.putNumbers(uint64(request.Write.Class))
 	}
 	if hasLeaderDeadline {
@@ -226,11 +205,7 @@ func (w *compactWriter) putOnce(once *kv.Once) {
 // DecodeRequest parses the wire form of a Request. The result may alias encoded.
 func DecodeRequest(encoded []byte) (*Request, error) {
 	if !isCompact(encoded) {
-		request, err := decode[Request](encoded)
-		if err == nil && request.Write != nil {
-			request.Write.Class = inferWriteClass(request.Write)
-		}
-		return request, err
+		return nil, fmt.Errorf("%w: the request does not start with version %d", ErrFormat, compactVersion)
 	}
 	decoded := new(struct {
 		Request
@@ -242,12 +217,12 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 	request.Shard, request.Since, request.Fence = kv.ShardID(r.readNumber()), kv.Index(r.readNumber()), kv.Index(r.readNumber())
 	request.Deadline = int64(r.readNumber())
 	r.readFlags(&request.NeedsRelay, &hasWrite, &hasClass, &decoded.write.SkipsArbiter, &hasLeaderDeadline)
+	if hasWrite != hasClass {
+		r.invalidate()
+	}
 	if hasWrite {
 		request.Write = &decoded.write
 		r.readWrite(request.Write)
-		decoded.write.Class = inferWriteClass(request.Write)
-	}
-	if hasClass {
 		decoded.write.Class = kv.WriteClass(r.readNumber())
 	}
 	if hasLeaderDeadline {
@@ -301,10 +276,7 @@ func makeSlice[T any](count int) []T {
 }
 
 // Encode returns the wire form.
-func (response *Response) Encode(format kv.Format) []byte {
-	if format < kv.Format2 {
-		return encode(response)
-	}
+func (response *Response) Encode() []byte {
 	w := newCompactWriter(48 + len(response.Result.Output))
 	w.putFixed(response.ID[:])
 	w.putNumbers(uint64(response.Shard), uint64(response.Kind), uint64(response.Leader), uint64(response.Epoch), uint64(response.Applied))
@@ -317,7 +289,7 @@ func (response *Response) Encode(format kv.Format) []byte {
 // DecodeResponse parses the wire form of a Response. The result does not alias encoded.
 func DecodeResponse(encoded []byte) (*Response, error) {
 	if !isCompact(encoded) {
-		return decode[Response](encoded)
+		return nil, fmt.Errorf("%w: the response does not start with version %d", ErrFormat, compactVersion)
 	}
 	r, response := compactReader{rest: encoded[1:]}, &Response{}
 	r.readFixed(response.ID[:])

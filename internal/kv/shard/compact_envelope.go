@@ -7,7 +7,6 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -30,27 +29,13 @@ const minEntrySize = 3
 
 // appendEnvelope appends the wire form of messages to buffer.
 func appendEnvelope(buffer []byte, format kv.Format, sender diskPosition, messages []message) []byte {
-	if format < kv.Format2 {
-		for index := range messages {
-			if m := &messages[index]; m.raft != nil {
-				var err error
-				m.Raft, err = proto.Marshal(m.raft)
-				requireNoError(err)
-			}
-		}
-		return append(buffer, encode(&envelope{Sender: sender, Messages: messages})...)
-	}
-	version := byte(compactVersion)
-	if format >= kv.Format3 {
-		version = byte(format)
-	}
-	w := compactWriter(append(buffer, version))
+	w := compactWriter(append(buffer, byte(format)))
 	w.putPosition(sender)
 	w.putNumbers(uint64(len(messages)))
 	var lastPositions []diskPosition
 	for index := range messages {
 		m := &messages[index]
-		if w.putMessage(m, lastPositions); m.Notice != nil && format >= kv.Format3 {
+		if w.putMessage(m, lastPositions); m.Notice != nil {
 			lastPositions = m.Notice.DiskPositions
 		}
 	}
@@ -59,10 +44,12 @@ func appendEnvelope(buffer []byte, format kv.Format, sender diskPosition, messag
 
 // decodeEnvelope parses payload, which the result aliases, into received and reuses its Messages.
 func decodeEnvelope(payload []byte, received *envelope) error {
-	if !isCompact(payload) && getEnvelopeFormat(payload) == 0 {
-		return decodeCBOREnvelope(payload, received)
+	r := compactReader{rest: payload}
+	var format [1]byte
+	r.readFixed(format[:])
+	if received.Format = kv.Format(format[0]); received.Format < kv.MinFormat || received.Format > kv.LatestFormat {
+		return fmt.Errorf("%w: the sender writes storage format %d, expected %d to %d", ErrFormat, received.Format, kv.MinFormat, kv.LatestFormat)
 	}
-	r := compactReader{rest: payload[1:]}
 	received.Sender, received.Messages = r.readPosition(), received.Messages[:0]
 	var lastPositions []diskPosition
 	for count := r.readCount(1); count > 0 && !r.isInvalid; count-- {
@@ -73,24 +60,6 @@ func decodeEnvelope(payload []byte, received *envelope) error {
 		}
 	}
 	return r.finish("envelope")
-}
-
-func decodeCBOREnvelope(payload []byte, received *envelope) error {
-	decoded, err := decode[envelope](payload)
-	if err != nil {
-		return err
-	}
-	for index := range decoded.Messages {
-		if m := &decoded.Messages[index]; m.Raft != nil {
-			m.raft = &raftpb.Message{}
-			if err := proto.Unmarshal(m.Raft, m.raft); err != nil {
-				return fmt.Errorf("%w: Raft message: %w", ErrFormat, err)
-			}
-			m.Raft = nil
-		}
-	}
-	*received = *decoded
-	return nil
 }
 
 func (w *compactWriter) putPosition(position diskPosition) {

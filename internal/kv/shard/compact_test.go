@@ -78,62 +78,49 @@ func (v *raftEntries) makeMessage() *raftpb.Message {
 	}
 }
 
-func TestEveryFieldSurvivesBothFormats(t *testing.T) {
-	for _, format := range []kv.Format{kv.Format1, kv.Format2, kv.Format3} {
-		request, err := DecodeRequest(makeFilled[Request]().Encode(format))
-		require.NoError(t, err)
-		expectedRequest := makeFilled[Request]()
-		if format < kv.Format3 {
-			expectedRequest.Write.Class, expectedRequest.Write.SkipsArbiter = inferWriteClass(expectedRequest.Write), false
-		}
-		if format == kv.Format2 {
-			expectedRequest.LeaderDeadline = LeaderDeadline{}
-		}
-		require.Equal(t, expectedRequest, request)
+func TestEveryFieldSurvivesItsEncoding(t *testing.T) {
+	request, err := DecodeRequest(makeFilled[Request]().Encode())
+	require.NoError(t, err)
+	require.Equal(t, makeFilled[Request](), request)
 
-		response, err := DecodeResponse(makeFilled[Response]().Encode(format))
-		require.NoError(t, err)
-		expectedResponse := makeFilled[Response]()
-		if format < kv.Format2 {
-			expectedResponse.LeaderTime = 0
-		}
-		require.Equal(t, expectedResponse, response)
+	response, err := DecodeResponse(makeFilled[Response]().Encode())
+	require.NoError(t, err)
+	require.Equal(t, makeFilled[Response](), response)
 
-		var c command
-		require.NoError(t, c.decode(makeFilled[command]().encode(format)))
-		require.Equal(t, makeFilled[command](), &c)
+	var c command
+	require.NoError(t, c.decode(makeFilled[command]().encode()))
+	require.Equal(t, makeFilled[command](), &c)
 
+	for format := kv.MinFormat; format <= kv.LatestFormat; format++ {
 		var actual envelope
 		sent, expected := makeFilledEnvelope(), makeFilledEnvelope()
 		require.NoError(t, decodeEnvelope(appendEnvelope(nil, format, sent.Sender, sent.Messages), &actual))
 		require.True(t, proto.Equal(expected.Messages[0].raft, actual.Messages[0].raft), "Raft message %v", actual.Messages[0].raft)
-		expected.Messages[0].raft, actual.Messages[0].raft = nil, nil
-		expected.Messages[1].Notice.IsHeartbeat = format > kv.Format1
+		expected.Format, expected.Messages[0].raft, actual.Messages[0].raft = format, nil, nil
 		require.Equal(t, expected, &actual)
+	}
+}
+
+func TestEnvelopeOfAnUnsupportedFormatIsRefused(t *testing.T) {
+	for _, format := range []kv.Format{kv.MinFormat - 1, kv.LatestFormat + 1} {
+		require.ErrorIs(t, decodeEnvelope(appendEnvelope(nil, format, diskPosition{}, nil), &envelope{}), ErrFormat)
 	}
 }
 
 func FuzzDecodeCompact(f *testing.F) {
 	sent := makeFilledEnvelope()
-	f.Add(appendEnvelope(nil, kv.Format2, sent.Sender, sent.Messages))
-	f.Add(makeFilled[Request]().Encode(kv.Format2))
-	f.Add(makeFilled[Response]().Encode(kv.Format2))
-	f.Add(makeFilled[command]().encode(kv.Format2))
+	f.Add(appendEnvelope(nil, kv.LatestFormat, sent.Sender, sent.Messages))
+	f.Add(makeFilled[Request]().Encode())
+	f.Add(makeFilled[Response]().Encode())
+	f.Add(makeFilled[command]().encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decodeLogValue(data)
 		_, _ = DecodeResponse(data)
 		_ = decodeEnvelope(data, &envelope{})
 		_ = new(decodedEntry).decode(1, data)
-		if request, err := DecodeRequest(data); err == nil && isCompact(data) {
-			again, err := DecodeRequest(request.Encode(kv.LatestFormat))
+		if request, err := DecodeRequest(data); err == nil {
+			again, err := DecodeRequest(request.Encode())
 			require.NoError(t, err)
-			require.Equal(t, request, again)
-			again, err = DecodeRequest(request.Encode(kv.Format2))
-			require.NoError(t, err)
-			// Format 2 sends neither the class nor the flag for the arbiter.
-			if request.Write != nil {
-				request.Write.Class, request.Write.SkipsArbiter = again.Write.Class, false
-			}
 			require.Equal(t, request, again)
 		}
 	})
@@ -145,14 +132,15 @@ func TestRepeatedDiskPositionsAreEncodedOnce(t *testing.T) {
 	messages := []message{
 		{Notice: first}, {Report: makeFilled[report]()}, {Notice: first}, {Notice: changed}, {Notice: changed}, {Notice: &notice{}}, {Notice: changed},
 	}
-	sizes := map[kv.Format]int{}
-	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
-		var actual envelope
-		encoded := appendEnvelope(nil, format, diskPosition{}, messages)
-		require.NoError(t, decodeEnvelope(encoded, &actual))
-		require.Equal(t, messages, actual.Messages)
-		sizes[format] = len(encoded)
+	var actual envelope
+	encoded := appendEnvelope(nil, kv.LatestFormat, diskPosition{}, messages)
+	require.NoError(t, decodeEnvelope(encoded, &actual))
+	require.Equal(t, messages, actual.Messages)
+	var separate compactWriter
+	for index := range messages {
+		separate.putMessage(&messages[index], nil)
 	}
 	const omittedPositionCount, positionSize = 4, 4
-	require.Equal(t, sizes[kv.Format2]-omittedPositionCount*positionSize, sizes[kv.Format3])
+	headerSize := len(appendEnvelope(nil, kv.LatestFormat, diskPosition{}, nil))
+	require.Len(t, encoded, headerSize+len(separate)-omittedPositionCount*positionSize)
 }

@@ -39,7 +39,7 @@ func (h *Host) sendDatagramPings(isHostBusy bool) (isBusy bool) {
 func (h *Host) sendDatagramPing(to kv.ServerID) {
 	request := Request{Shard: pingShard}
 	binary.BigEndian.PutUint64(request.ID[:], uint64(h.now))
-	h.options.SendDatagram(to, request.Encode(h.options.GetFormat()))
+	h.options.SendDatagram(to, request.Encode())
 }
 
 // ReceiveDatagram handles the response to a payload of Options.SendDatagram.

@@ -6,21 +6,11 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// A build of kv.Format2 can parse the log and the records of kv.Format3, but reduces a value with a hint to a wrong fragment.
-// It must therefore fail to open a disk that may hold such a value, and to parse an envelope that may carry one.
+// A build must fail to open a disk, and to parse an envelope, that may hold something of a format above its own.
 
-// formatKey holds one byte, the highest format of the disk's content, from kv.Format3 on. The earlier builds take
-// every key with its prefix for a serverState, and fail on that byte.
+// formatKey holds one byte, the highest format of the disk's content. The builds that precede kv.MinFormat take every
+// key with its prefix for a serverState, and fail on that byte.
 var formatKey = []byte{prefixServer, 'f'}
-
-// getEnvelopeFormat returns the sender's format, which is the first byte of an envelope from kv.Format3 on. It tells the
-// format to a receiver whose catalog lags. The result is 0 for any other first byte.
-func getEnvelopeFormat(payload []byte) kv.Format {
-	if len(payload) == 0 || kv.Format(payload[0]) < kv.Format3 || kv.Format(payload[0]) > kv.LatestFormat {
-		return 0
-	}
-	return kv.Format(payload[0])
-}
 
 func (s *serverStore) loadFormat() error {
 	return scanEntries(s.disk, formatKey, append(formatKey[:2:2], 0), func(_, value []byte) (bool, error) {
@@ -34,7 +24,7 @@ func (s *serverStore) loadFormat() error {
 
 // raiseDiskFormat must precede the commit of anything that needs format.
 func (s *serverStore) raiseDiskFormat(format kv.Format) {
-	if format >= kv.Format3 && format > s.diskFormat {
+	if format = max(format, kv.MinFormat); format > s.diskFormat {
 		s.diskFormat = format
 		s.saveFormat(s.disk)
 	}

@@ -40,15 +40,11 @@ func countServerKeys(t *testing.T, disk *memdisk.Disk) (count int) {
 }
 
 func TestDiskFormatFollowsAPeerBeforeTheCatalog(t *testing.T) {
-	var upgraded, lagging, format2 memdisk.Disk
-	format2Payload := exchange(t, 1, &format2, kv.Format2, nil)
-	exchange(t, 2, &lagging, kv.Format2, format2Payload)
-	require.Equal(t, 1, countServerKeys(t, &lagging))
-
-	format3Payload := exchange(t, 1, &upgraded, kv.Format3, nil)
-	require.Equal(t, 2, countServerKeys(t, &upgraded))
-	require.NotEqual(t, format2Payload[0], format3Payload[0])
-	exchange(t, 2, &lagging, kv.Format2, format3Payload)
+	var upgraded, lagging, first memdisk.Disk
+	payload := exchange(t, 2, &lagging, kv.MinFormat, exchange(t, 1, &first, kv.MinFormat, nil))
+	require.EqualValues(t, kv.MinFormat, payload[0])
 	require.Equal(t, 2, countServerKeys(t, &lagging))
-	require.Equal(t, format3Payload[0], exchange(t, 2, &lagging, kv.Format2, nil)[0], "the server passes the format on after a restart")
+
+	exchange(t, 2, &lagging, kv.MinFormat, exchange(t, 1, &upgraded, kv.LatestFormat, nil))
+	require.EqualValues(t, kv.LatestFormat, exchange(t, 2, &lagging, kv.MinFormat, nil)[0], "the server passes the format on after a restart")
 }

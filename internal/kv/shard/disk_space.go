@@ -28,14 +28,6 @@ const (
 // ReportDiskPressure makes the next Flush tell the leaders of idle shards too that the disk's pressure has changed.
 func (h *Host) ReportDiskPressure() { h.hasOtherInput = true }
 
-// getReportedPressure returns what a member tells its leader.
-func (s *serverStore) getReportedPressure() DiskPressure {
-	if pressure := s.getPressure(); pressure != DiskHasRoom && s.env.options.GetFormat() >= kv.Format2 {
-		return pressure
-	}
-	return DiskHasRoom
-}
-
 func getZone(write *kv.Write) kv.ZoneID {
 	if len(write.Items) > 0 {
 		return write.Items[0].Key.Zone()
@@ -94,18 +86,4 @@ func (p *writePipeline) getGrowth(zone kv.ZoneID, changes []kv.Item) (growth int
 		}
 	}
 	return growth
-}
-
-// inferWriteClass returns the class of a write that arrived in a format below kv.Format3.
-func inferWriteClass(write *kv.Write) kv.WriteClass {
-	switch {
-	case getZone(write).IsAuxiliary() && getZone(write) != kv.TransactionZone:
-		return kv.ClassSystem
-	case write.Kind == kv.WriteLoad:
-		return kv.ClassImport
-	case write.CatalogVersion == kv.AnyCatalog:
-		return kv.ClassCleanup
-	default:
-		return kv.ClassClient
-	}
 }

@@ -104,7 +104,7 @@ type evacuator struct {
 }
 
 func (h *Host) canEvacuate() bool {
-	if h.options.ListReceivers == nil || h.options.GetFormat() < kv.Format3 {
+	if h.options.ListReceivers == nil {
 		return false
 	}
 	for slot := range kv.Slot(kv.GroupSize) {

@@ -6,18 +6,6 @@ import "github.com/stripedns/stripedns/internal/kv/cborarray"
 // number is the struct's field count in format 1, and never changes.
 
 // MarshalCBOR implements cbor.Marshaler.
-func (c *command) MarshalCBOR() ([]byte, error) {
-	type fields command
-	return cborarray.Marshal((*fields)(c), 6)
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (c *command) UnmarshalCBOR(data []byte) error {
-	type fields command
-	return cborarray.Unmarshal(data, (*fields)(c), 6)
-}
-
-// MarshalCBOR implements cbor.Marshaler.
 func (s *replicaState) MarshalCBOR() ([]byte, error) {
 	type fields replicaState
 	return cborarray.Marshal((*fields)(s), 15)
@@ -75,16 +63,4 @@ func (r *report) MarshalCBOR() ([]byte, error) {
 func (r *report) UnmarshalCBOR(data []byte) error {
 	type fields report
 	return cborarray.Unmarshal(data, (*fields)(r), 7)
-}
-
-// MarshalCBOR implements cbor.Marshaler.
-func (r *Request) MarshalCBOR() ([]byte, error) {
-	type fields Request
-	return cborarray.Marshal((*fields)(r), 5)
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (r *Request) UnmarshalCBOR(data []byte) error {
-	type fields Request
-	return cborarray.Unmarshal(data, (*fields)(r), 5)
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 )
 
 func TestLaterFormatVersionIsRefused(t *testing.T) {
@@ -54,30 +53,20 @@ func checkRoundTrip[T any](t *testing.T, data []byte) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(encode(&envelope{Messages: []message{{Shard: 1, Notice: &notice{Term: 2}}, {Join: &join{ID: 9}}}}))
-	f.Add(encode(&Request{Shard: 1, Write: &kv.Write{Kind: kv.WriteLoad, Items: []kv.Item{{Value: []byte{1}}}}}))
-	f.Add(encode(&Response{Kind: Acknowledged}))
-	f.Add(encode(&command{Pin: 4}))
+	f.Add(encode(&message{Shard: 1, Join: &join{ID: 9}}))
 	f.Add(encode(&replicaState{Phase: Following}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		checkRoundTrip[envelope](t, data)
-		checkRoundTrip[Request](t, data)
-		checkRoundTrip[Response](t, data)
-		checkRoundTrip[command](t, data)
+		checkRoundTrip[message](t, data)
 		checkRoundTrip[replicaState](t, data)
 	})
 }
 
-// The expected bytes are those of the first release, which must be able to read them.
+// The expected bytes are those that the first release has stored.
 func TestValuesWithoutAddedFieldsHaveTheirFormat1Encoding(t *testing.T) {
 	for _, test := range []struct {
 		encoded  []byte
 		expected string
 	}{
-		{
-			encode(&command{Pin: 4}),
-			"0186500000000000000000000000000000000084000000f6f60400f6",
-		},
 		{
 			encode(&replicaState{Phase: Following, RetiredAt: 9}),
 			"018f0200870000008582000082000082000082000082000000820000820000f4000000000000000000500000000000000000000000000000000009",
@@ -85,22 +74,6 @@ func TestValuesWithoutAddedFieldsHaveTheirFormat1Encoding(t *testing.T) {
 		{
 			encode(&snapshotState{Requests: []appliedRequest{{Index: 3}}}),
 			"01848700000085820000820000820000820000820000008200008200000000818350000000000000000000000000000000000384000000f6",
-		},
-		{
-			encode(&Request{Shard: 1, Write: &kv.Write{}}),
-			"01855000000000000000000000000000000000010000a0",
-		},
-		{
-			encode(&Response{Kind: Acknowledged}),
-			"01875000000000000000000000000000000000000100000084000000f6",
-		},
-		{
-			encode(&envelope{Messages: []message{{Notice: &notice{}, Report: &report{}, Fetched: &fetched{}, Join: &join{}}}}),
-			"0182840000000081a40587000000f4f400f606870000f4f40000f4088200f60983000000",
-		},
-		{
-			encode(&envelope{Messages: []message{{Changes: &changes{}, Page: &pageReply{Page: &pagemerge.Page{}}}}}),
-			"0182840000000081a20c860000f60000f60e84000084f65000000000000000000000000000000000000000",
 		},
 	} {
 		if actual := hex.EncodeToString(test.encoded); actual != test.expected {

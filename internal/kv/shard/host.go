@@ -42,7 +42,7 @@ func (h *Host) Receive(from kv.ServerID, payload []byte) error {
 	if err := decodeEnvelope(payload, received); err != nil || h.err != nil {
 		return err
 	}
-	h.raiseDiskFormat(getEnvelopeFormat(payload))
+	h.raiseDiskFormat(received.Format)
 	h.resumeTicks()
 	h.rollbackDetector.observe(received.Sender)
 	h.reportRegression(from, received.Sender)

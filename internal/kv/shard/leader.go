@@ -131,7 +131,7 @@ func (l *leader) startHeartbeat(isQuiescent bool) {
 // isSteady reports whether a notice suffices as a heartbeat. Raft's own heartbeat costs several times as much. It repairs
 // the loss of an append or its acknowledgement, and finds a lost quorum, and either also ends the steady state.
 func (l *leader) isSteady() bool {
-	isSteady := l.env.options.GetFormat() >= kv.Format3 && l.hasStandbys() && !l.lateness.isRaised() && l.canTransfer()
+	isSteady := l.hasStandbys() && !l.lateness.isRaised() && l.canTransfer()
 	l.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
 		isSteady = isSteady && progress.State == tracker.StateReplicate && !progress.MsgAppFlowPaused
 	})
@@ -256,7 +256,7 @@ func (l *leader) needsReport(id RaftID) bool {
 // An entry is therefore proposed only in the term, and at the index, that it was evaluated for.
 func (l *leader) propose() {
 	l.writes.queryArbiter()
-	if l.writes.isPaused() || !l.canPropose() {
+	if !l.canPropose() {
 		return
 	}
 	entries, nextIndex := l.writes.evaluateQueue()

@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -48,15 +47,10 @@ func readLog(reader Reader, shard kv.ShardID, start kv.Index) (entries []*raftpb
 	return entries, keyIndexes, err
 }
 
-// decodeLogValue returns at least one entry. In format 1 a value is one protocol buffer, which
-// cannot start with compactVersion.
+// decodeLogValue returns at least one entry.
 func decodeLogValue(value []byte) ([]*raftpb.Entry, error) {
 	if !isCompact(value) {
-		entry := &raftpb.Entry{}
-		if err := proto.Unmarshal(value, entry); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrFormat, err)
-		}
-		return []*raftpb.Entry{entry}, nil
+		return decodeLegacyLogValue(value)
 	}
 	r := compactReader{rest: bytes.Clone(value[1:])}
 	entries := r.readEntries()
@@ -80,7 +74,7 @@ func (l *raftLog) load(r *replicaState) (entries []*raftpb.Entry, err error) {
 }
 
 // store appends entries, replacing any from their first index on.
-func (l *raftLog) store(entries []*raftpb.Entry, format kv.Format) {
+func (l *raftLog) store(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
@@ -90,24 +84,11 @@ func (l *raftLog) store(entries []*raftpb.Entry, format kv.Format) {
 		keptCount, _ := slices.BinarySearch(l.keyIndexes, first)
 		l.keyIndexes = l.keyIndexes[:keptCount]
 	}
-	if format >= kv.Format2 {
-		w := compactWriter(append(d.valueBuffer[:0], compactVersion))
-		w.putEntries(entries)
-		l.writeKey(entries[0], w)
-	} else {
-		for _, entry := range entries {
-			value, err := proto.MarshalOptions{}.MarshalAppend(d.valueBuffer[:0], entry)
-			requireNoError(err)
-			l.writeKey(entry, value)
-		}
-	}
+	w, first := compactWriter(append(d.valueBuffer[:0], compactVersion)), kv.Index(entries[0].GetIndex())
+	w.putEntries(entries)
+	d.Set(makeLogKey(d.shard, first), w)
+	d.valueBuffer, l.keyIndexes = w, append(l.keyIndexes, first)
 	l.appendEntries(entries)
-}
-
-func (l *raftLog) writeKey(first *raftpb.Entry, value []byte) {
-	index := kv.Index(first.GetIndex())
-	l.disk.Set(makeLogKey(l.disk.shard, index), value)
-	l.disk.valueBuffer, l.keyIndexes = value, append(l.keyIndexes, index)
 }
 
 // deleteKeys deletes the disk keys that hold no entry after last.

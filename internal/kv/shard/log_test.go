@@ -46,10 +46,10 @@ func TestTruncationAfterResetKeepsLaterEntriesOnDisk(t *testing.T) {
 	disk := shardDisk{Disk: mapDisk{values: map[string]string{}}, shard: 1, scratch: &scratch{}}
 	log := raftLog{disk: disk}
 	for index := uint64(1); index <= 20; index++ {
-		log.store(makeEntries(index, index, 1), kv.LatestFormat)
+		log.store(makeEntries(index, index, 1))
 	}
 	log.reset(10, 2)
-	log.store(makeEntries(11, 13, 2), kv.LatestFormat)
+	log.store(makeEntries(11, 13, 2))
 	log.truncate(11)
 
 	entries, err := (&raftLog{disk: disk}).load(&replicaState{LogStart: 11, LogStartTerm: 2, Commit: 11})
@@ -92,7 +92,7 @@ func (m *logModel) applyRandomOperation(random *rand.Rand, log *raftLog, term ui
 			entry.Data = fmt.Append(nil, random.Uint32())
 		}
 		m.entries = slices.Concat(m.entries[:count], added)
-		log.store(added, kv.Format1+kv.Format(random.IntN(int(kv.LatestFormat))))
+		log.store(added)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 )
 
-// formatVersion is the first byte of every envelope, write request, log entry and state record.
+// formatVersion is the first byte of every state record.
 const formatVersion = 1
 
 // ErrFormat means that bytes from a peer or from the disk cannot be parsed.
@@ -40,7 +40,8 @@ func decode[T any](encoded []byte) (*T, error) {
 
 // envelope carries everything that one server sends to another in one flush.
 type envelope struct {
-	_ struct{} `cbor:",toarray"`
+	// Format is the sender's, and the first byte. It tells the format to a receiver whose catalog lags.
+	Format kv.Format
 	// Sender is the sender's synced disk counter.
 	Sender   diskPosition
 	Messages []message
@@ -54,9 +55,7 @@ type message struct {
 	From RaftID `cbor:"2,keyasint,omitzero"`
 	To   RaftID `cbor:"3,keyasint,omitzero"`
 
-	// Raft is the encoding of raft in a CBOR envelope.
 	raft           *raftpb.Message
-	Raft           []byte           `cbor:"4,keyasint,omitzero"`
 	Notice         *notice          `cbor:"5,keyasint,omitzero"`
 	Report         *report          `cbor:"6,keyasint,omitzero"`
 	Fetch          pagemerge.Packed `cbor:"7,keyasint,omitzero"`
@@ -73,7 +72,7 @@ type message struct {
 	CounterReply *diskPosition `cbor:"16,keyasint,omitzero"`
 	// UnprovenShards accompanies a CounterQuery, and asks for the receiver's state of each shard.
 	UnprovenShards []kv.ShardID `cbor:"30,keyasint,omitzero"`
-	// MemberStates accompanies a CounterReply. Only a build that supports no format above kv.Format1 omits it.
+	// MemberStates accompanies a CounterReply.
 	MemberStates *memberStates `cbor:"31,keyasint,omitzero"`
 	// DamagedAt accompanies a Page of a shard that has lost records.
 	DamagedAt kv.CatalogVersion `cbor:"32,keyasint,omitzero"`
@@ -164,7 +163,7 @@ type notice struct {
 	CurrentCount int
 	// DiskPositions relays the disk counters of the members.
 	DiskPositions []diskPosition
-	// IsHeartbeat says that the notice replaces Raft's heartbeat. It needs kv.Format3.
+	// IsHeartbeat says that the notice replaces Raft's heartbeat.
 	IsHeartbeat bool `cbor:"-"`
 }
 

@@ -29,7 +29,7 @@ type Options struct {
 	Disk     Disk
 	Tables   *ramtable.Tables
 	Evaluate kv.Evaluator
-	// MakeHint, unless nil, is applied to each value that a leader stores, from kv.Format3 on.
+	// MakeHint, unless nil, is applied to each value that a leader stores.
 	MakeHint kv.HintMaker
 	// Send hands payload to the network, which may lose, delay, duplicate or reorder it. It must not retain payload.
 	Send func(to kv.ServerID, payload []byte)
@@ -40,7 +40,7 @@ type Options struct {
 	StartSync func(marker Marker)
 	// GetFormat returns the cluster's format as this server knows it. Peers learn of a higher format
 	// at different times, so a Host reads every format, and checks this one only before it originates
-	// something that format 1 lacks.
+	// something that kv.MinFormat lacks.
 	GetFormat func() kv.Format
 	// SharesLeaders returns the argument of ListPreferredSlots. Safety does not depend on it.
 	SharesLeaders func() bool

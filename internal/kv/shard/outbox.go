@@ -81,7 +81,7 @@ func (h *Host) sendOutbox() {
 			for ; count < len(messages) && size < maxEnvelopeSize; count++ {
 				size += messages[count].getSize()
 			}
-			o.buffer = appendEnvelope(o.buffer[:0], max(h.options.GetFormat(), h.diskFormat), h.getOwnPosition(), messages[:count])
+			o.buffer = appendEnvelope(o.buffer[:0], max(h.options.GetFormat(), h.diskFormat, kv.MinFormat), h.getOwnPosition(), messages[:count])
 			h.options.Send(to, o.buffer)
 			messages = messages[count:]
 		}

@@ -39,7 +39,7 @@ type proposals struct {
 }
 
 func (p *writePipeline) hasWork() bool {
-	return !p.isPaused() && (len(p.queue) > 0 || (len(p.largeQueue) > 0 && p.largeBytes < maxLargeBytes))
+	return len(p.queue) > 0 || (len(p.largeQueue) > 0 && p.largeBytes < maxLargeBytes)
 }
 
 // evaluateQueue returns the entries that must be proposed next, and the index after them.
@@ -54,17 +54,16 @@ func (p *writePipeline) evaluateQueue() (entries []*raftpb.Entry, nextIndex kv.I
 	if len(p.queue) > 0 {
 		p.quorumPressure = p.progress.getQuorumPressure()
 	}
-	format := p.env.options.GetFormat()
 	open := &p.open
 	open.index = p.store.log.getLastIndex() + 1
 	for _, w := range p.queue {
-		mayShare := format >= kv.Format3 && mayShareEntry(w)
+		mayShare := mayShareEntry(w)
 		if !mayShare {
-			entries = open.finish(entries, format, p.env.options.MakeHint)
+			entries = open.finish(entries, p.env.options.MakeHint)
 		}
 		c := p.buildCommand(w, open.index)
 		if c == nil && open.hasConflict {
-			entries = open.finish(entries, format, p.env.options.MakeHint)
+			entries = open.finish(entries, p.env.options.MakeHint)
 			c = p.buildCommand(w, open.index)
 		}
 		if c != nil {
@@ -73,10 +72,10 @@ func (p *writePipeline) evaluateQueue() (entries []*raftpb.Entry, nextIndex kv.I
 			open.add(w, c)
 		}
 		if !mayShare || open.isFull() {
-			entries = open.finish(entries, format, p.env.options.MakeHint)
+			entries = open.finish(entries, p.env.options.MakeHint)
 		}
 	}
-	entries = open.finish(entries, format, p.env.options.MakeHint)
+	entries = open.finish(entries, p.env.options.MakeHint)
 	clear(p.queue)
 	p.queue = p.queue[:0]
 	p.fetcher.sendFetches()

@@ -76,7 +76,7 @@ func (r *replica) handleReady(ready raft.Ready) {
 		r.store.installSnapshot(ready.Snapshot)
 		r.follower.awaited = r.store.Applied
 	}
-	r.store.log.store(ready.Entries, r.host.options.GetFormat())
+	r.store.log.store(ready.Entries)
 	r.advanceRestoreCheck()
 	r.updateRole()
 	if hasVoted && r.raft.getLeader() == 0 {

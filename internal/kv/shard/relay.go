@@ -36,14 +36,14 @@ func (h *Host) relayToLeader(w *write, leader kv.ServerID) bool {
 	s.current[w.ID] = w.reply
 	direct := *w.Request
 	direct.NeedsRelay = false
-	h.send(leader, message{Shard: w.Shard, RelayedRequest: direct.Encode(max(h.options.GetFormat(), kv.Format2))})
+	h.send(leader, message{Shard: w.Shard, RelayedRequest: direct.Encode()})
 	return true
 }
 
 func (h *Host) handleRelayedRequest(from kv.ServerID, encoded []byte) error {
 	request, err := DecodeRequest(encoded)
 	if err == nil {
-		h.Submit(request, func(response *Response) { h.send(from, message{RelayedResponse: response.Encode(kv.Format2)}) })
+		h.Submit(request, func(response *Response) { h.send(from, message{RelayedResponse: response.Encode()}) })
 	}
 	return err
 }

@@ -183,6 +183,6 @@ func (s *replicaStore) getLastPosition() logPosition {
 func (s *replicaStore) getReport() report {
 	return report{
 		Applied: s.Applied, Durable: s.durable, Counted: s.Membership.isCounted(s.ID, s.env.options.Slot), Serving: s.isServing,
-		DiskPressure: s.server.getReportedPressure(),
+		DiskPressure: s.server.getPressure(),
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 // Request is a write as a front end sends it to a member.
 type Request struct {
-	_     struct{} `cbor:",toarray"`
 	ID    kv.RequestID
 	Shard kv.ShardID
 	// Since is an index that the shard had applied before the first send. A leader that no longer
@@ -19,13 +18,13 @@ type Request struct {
 	Fence kv.Index
 	// Write is nil in a probe, which only finds the leader and its applied index.
 	Write *kv.Write
-	// NeedsRelay asks a follower to pass the request on to its leader. It needs kv.Format2.
+	// NeedsRelay asks a follower to pass the request on to its leader.
 	NeedsRelay bool
 	// Deadline, unless 0, is the Unix millisecond on the leader's clock from which the write must not enter the log.
-	// Its sender has then given up, so it could overwrite a later write. It needs kv.Format2.
+	// Its sender has then given up, so it could overwrite a later write.
 	Deadline int64
 	// LeaderDeadline replaces Deadline at one server. A relayed request needs it, because the relay may know another leader than the
-	// sender does. It needs kv.Format3.
+	// sender does.
 	LeaderDeadline LeaderDeadline
 }
 
@@ -70,7 +69,6 @@ const (
 
 // Response answers a Request.
 type Response struct {
-	_     struct{} `cbor:",toarray"`
 	ID    kv.RequestID
 	Shard kv.ShardID
 	Kind  ResponseKind
@@ -80,8 +78,8 @@ type Response struct {
 	Epoch   kv.Epoch
 	Applied kv.Index
 	Result  Result
-	// LeaderTime, unless 0, is the Unix millisecond on the clock of Leader at which it responded. It needs kv.Format3.
-	LeaderTime int64 `cbor:"-"`
+	// LeaderTime, unless 0, is the Unix millisecond on the clock of Leader at which it responded.
+	LeaderTime int64
 }
 
 // Result is the outcome of a write, as kv.WriteResult describes it.

@@ -68,8 +68,6 @@ type memberState struct {
 	LastSwap kv.Index `cbor:"8,keyasint,omitzero"`
 	// IsUnproven says that the sender may have been restored: it has no Raft ID, or its own restore check has not ended.
 	IsUnproven bool `cbor:"9,keyasint,omitzero"`
-	// isCounterOnly stands for the answer of a build of format 1, which reports none of the above.
-	isCounterOnly bool
 }
 
 // memberStates answers the shards of one query.
@@ -164,7 +162,7 @@ func (c *restoreCheck) addAnswer(from kv.ServerID, answer memberState, wasSilent
 	for _, pending := range c.waivers {
 		pending.answered[from] = true
 	}
-	if c.membership.hasMember(answer.ID) || c.membership.hasMember(answer.StartID) || answer.isCounterOnly {
+	if c.membership.hasMember(answer.ID) || c.membership.hasMember(answer.StartID) {
 		c.witnesses[from] = true
 	}
 	return c.combineAnswers()

@@ -47,7 +47,7 @@ func (s *replicaStore) rewrite(target Disk) error {
 	disk := shardDisk{Disk: target, shard: s.shard, scratch: &scratch{}}
 	log := raftLog{disk: disk}
 	log.clear(s.log.start.Index, s.log.start.Term)
-	log.store(s.log.entries, s.env.options.GetFormat())
+	log.store(s.log.entries)
 
 	// Keys in order spare the database most compactions.
 	keys, records := s.table.ListKeys(), recordStore{disk: disk}

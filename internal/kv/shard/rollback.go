@@ -159,10 +159,6 @@ func (h *Host) handleCounterReply(from kv.ServerID, reply diskPosition, states *
 	}
 	w.unanswered = slices.DeleteFunc(w.unanswered, func(peer kv.ServerID) bool { return peer == from })
 	if states == nil {
-		// During a rolling upgrade from format 1, the counter is all that an older build can report.
-		for _, r := range h.replicas {
-			r.handleMemberState(from, memberState{isCounterOnly: true})
-		}
 		return
 	}
 	for _, state := range states.List {

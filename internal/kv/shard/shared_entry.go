@@ -9,7 +9,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 )
 
-// From kv.Format3 on, the small evaluated writes of one flush share a log entry. Raft then handles one entry for them, and the
+// The small evaluated writes of one flush share a log entry. Raft then handles one entry for them, and the
 // entry stores the journal's counter once. A write that touches a key which another has changed starts the next entry, so
 // the changes of one key still get different versions. Only the keys of kv.JournalZone are exempt.
 
@@ -72,7 +72,7 @@ func (e *openEntry) isFull() bool {
 }
 
 // finish appends the entry to entries unless it is empty, and starts the next one.
-func (e *openEntry) finish(entries []*raftpb.Entry, format kv.Format, makeHint kv.HintMaker) []*raftpb.Entry {
+func (e *openEntry) finish(entries []*raftpb.Entry, makeHint kv.HintMaker) []*raftpb.Entry {
 	c := e.command
 	if c == nil {
 		return entries
@@ -83,7 +83,7 @@ func (e *openEntry) finish(entries []*raftpb.Entry, format kv.Format, makeHint k
 			record := kv.Record{Kind: kv.Full, Data: item.Value}
 			if len(item.Value) == 0 {
 				record.Kind = kv.Tombstone
-			} else if format >= kv.Format3 && item.Key.Zone() != kv.CatalogZone {
+			} else if item.Key.Zone() != kv.CatalogZone {
 				record.Data = kv.AddHint(item.Value, makeHint)
 			}
 			c.Values = c.Values.Append(item.Key, record)
@@ -91,5 +91,5 @@ func (e *openEntry) finish(entries []*raftpb.Entry, format kv.Format, makeHint k
 	}
 	clear(e.writes)
 	*e = openEntry{index: e.index + 1, writes: e.writes[:0]}
-	return append(entries, &raftpb.Entry{Data: c.encode(format)})
+	return append(entries, &raftpb.Entry{Data: c.encode()})
 }

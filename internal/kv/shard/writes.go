@@ -69,7 +69,6 @@ type writePipeline struct {
 	logged []*write
 	// latency is the moving average of the time from a proposal to its acknowledgement.
 	latency    time.Duration
-	pause      pause
 	arbitrated arbitratedPause
 }
 
@@ -92,7 +91,7 @@ func (p *writePipeline) submit(w *write) {
 	case p.pending[w.ID] != nil:
 		p.pending[w.ID].reply = w.reply
 	case w.Write.Kind == kv.WritePause:
-		p.startPause(w)
+		p.startArbitratedPause(w)
 	case w.Write.Kind == kv.WriteAdvanceArbiter:
 		p.advanceArbiter(w)
 	case p.store.evaluatesLostKey(w.Write):
@@ -101,7 +100,7 @@ func (p *writePipeline) submit(w *write) {
 		p.env.Counters.DroppedWrites.Add(1)
 	default:
 		if w.Write.Kind == kv.WriteResume {
-			w.result = p.endPause(w.Write.ExpectedVersion)
+			w.result = p.resume(w.Write.ExpectedVersion)
 		}
 		if isImport(w.Write) {
 			p.env.importEnd = p.env.now + importSlowTicks*p.env.tuning.getSlowTick()
@@ -166,7 +165,7 @@ func (w *write) respond(kind ResponseKind, store *replicaStore, leader kv.Server
 	if kind == Acknowledged || kind == Late {
 		response.Result = w.result
 	}
-	if options := &store.env.options; leader == options.Server && options.GetFormat() >= kv.Format3 {
+	if options := &store.env.options; leader == options.Server {
 		response.LeaderTime = options.GetWallTime().UnixMilli()
 	}
 	w.reply(response)

@@ -280,7 +280,7 @@ func (r *Runner) submit(payload []byte, reply func([]byte), hasCertificate bool)
 	request, err := shard.DecodeRequest(payload)
 	isAllowed := err == nil && (hasCertificate || request.Shard != kv.CatalogShard || request.Write == nil)
 	task := func(host *shard.Host) {
-		host.Submit(request, func(response *shard.Response) { reply(response.Encode(shard.GetEncodingFormat(payload))) })
+		host.Submit(request, func(response *shard.Response) { reply(response.Encode()) })
 	}
 	switch {
 	case !isAllowed:

@@ -105,7 +105,7 @@ func (c *testCluster) writeKey() {
 	var acknowledged atomic.Pointer[shard.Response]
 	testutil.WaitUntil(c.t, "the write is acknowledged", func() bool {
 		for slot := range c.nodes {
-			c.nodes[slot].Load().HandleWrite(request.Encode(kv.LatestFormat), func(payload []byte) {
+			c.nodes[slot].Load().HandleWrite(request.Encode(), func(payload []byte) {
 				if response := testutil.RequireValue(shard.DecodeResponse(payload)); response.Kind == shard.Acknowledged {
 					acknowledged.Store(response)
 				}
@@ -275,7 +275,7 @@ func openAndSync(ctx context.Context, runner *Runner) error {
 
 func TestWriteAdmission(t *testing.T) {
 	write := &kv.Write{Kind: kv.WriteCompareAndSwap}
-	catalogWrite := (&shard.Request{Shard: kv.CatalogShard, Write: write}).Encode(kv.LatestFormat)
+	catalogWrite := (&shard.Request{Shard: kv.CatalogShard, Write: write}).Encode()
 	for name, test := range map[string]struct {
 		handle      func(*Runner, []byte, func([]byte))
 		payload     []byte
@@ -283,8 +283,8 @@ func TestWriteAdmission(t *testing.T) {
 	}{
 		"catalog write over TLS":      {(*Runner).HandleWrite, catalogWrite, 1},
 		"catalog write in a datagram": {(*Runner).HandleDatagramWrite, catalogWrite, 0},
-		"catalog probe in a datagram": {(*Runner).HandleDatagramWrite, (&shard.Request{Shard: kv.CatalogShard}).Encode(kv.LatestFormat), 1},
-		"data write in a datagram":    {(*Runner).HandleDatagramWrite, (&shard.Request{Shard: dataShard, Write: write}).Encode(kv.LatestFormat), 1},
+		"catalog probe in a datagram": {(*Runner).HandleDatagramWrite, (&shard.Request{Shard: kv.CatalogShard}).Encode(), 1},
+		"data write in a datagram":    {(*Runner).HandleDatagramWrite, (&shard.Request{Shard: dataShard, Write: write}).Encode(), 1},
 		"malformed request":           {(*Runner).HandleWrite, []byte("junk"), 0},
 	} {
 		runner := New(Options{Host: shard.Options{SharesLeaders: func() bool { return false }}})
@@ -295,7 +295,7 @@ func TestWriteAdmission(t *testing.T) {
 }
 
 func TestFullQueueDropsWrites(t *testing.T) {
-	runner, probe := New(Options{Host: shard.Options{SharesLeaders: func() bool { return false }}}), (&shard.Request{Shard: dataShard}).Encode(kv.LatestFormat)
+	runner, probe := New(Options{Host: shard.Options{SharesLeaders: func() bool { return false }}}), (&shard.Request{Shard: dataShard}).Encode()
 	for range maxQueuedTasks + 3 {
 		runner.HandleWrite(probe, nil)
 	}

@@ -75,8 +75,6 @@ type Options struct {
 	// SendOverTLS, unless nil, replaces Send for the writes to the catalog shard, and for those whose
 	// result may not fit a datagram.
 	SendOverTLS func(to kv.ServerID, payload []byte)
-	// GetFormat returns the cluster's format.
-	GetFormat func() kv.Format
 	// GetWallTime returns the time in which leaders are told the deadlines of writes.
 	GetWallTime func() time.Time
 	// SharesLeaders returns the argument of shard.ListPreferredSlots.
@@ -139,7 +137,7 @@ type pendingWrite struct {
 	// since and fence are the fields of the shard.Request in payload, whose Deadline is for the clock of payloadLeader.
 	since, fence  kv.Index
 	payloadLeader kv.ServerID
-	// wallDeadline is the Unix millisecond of deadline on this process's clock, or 0 in kv.Format1.
+	// wallDeadline is the Unix millisecond of deadline on this process's clock.
 	wallDeadline int64
 	// adoptedDeadline replaces it for adoptedLeader, whose clock is ahead.
 	adoptedDeadline int64
@@ -190,9 +188,7 @@ func (f *Forwarder) Submit(now time.Duration, write kv.Write, done func(kv.Write
 		done(kv.WriteResult{Err: fmt.Errorf("%w: write not sent: %w", kv.ErrOverloaded, context.DeadlineExceeded)})
 		return
 	}
-	if w.startedAt, w.deadline = now, now+remaining; f.options.GetFormat() >= kv.Format2 {
-		w.wallDeadline = wallTime.Add(remaining).UnixMilli()
-	}
+	w.startedAt, w.deadline, w.wallDeadline = now, now+remaining, wallTime.Add(remaining).UnixMilli()
 	if write.Kind == kv.WriteEvaluate && write.Once.Expiry != 0 && !write.Once.IsCheck || !write.IsLogged() {
 		// The receipt outlasts the request ID and recognizes a late resend, so the write needs no probe. A pause is never logged.
 		w.since = math.MaxUint64
@@ -382,7 +378,7 @@ func (f *Forwarder) sendToLeader(now time.Duration, w *pendingWrite) {
 		w.since = h.applied
 	}
 	if w.since != 0 && (w.payload == nil || w.payloadLeader != h.leader) {
-		w.payload, w.payloadLeader = w.makeRequest(f.getLeaderDeadline(w, h.leader)).Encode(f.options.GetFormat()), h.leader
+		w.payload, w.payloadLeader = w.makeRequest(f.getLeaderDeadline(w, h.leader)).Encode(), h.leader
 	}
 	switch {
 	case h.relay != 0:
@@ -400,7 +396,7 @@ func (f *Forwarder) sendToLeader(now time.Duration, w *pendingWrite) {
 
 // sendToOther asks a member that is not the target for the leader, or to relay the write.
 func (f *Forwarder) sendToOther(to kv.ServerID, w *pendingWrite, mayRelay bool) {
-	if mayRelay && f.options.GetFormat() >= kv.Format2 {
+	if mayRelay {
 		f.sendThroughRelay(to, w)
 	} else {
 		f.sendProbe(to, w)
@@ -411,7 +407,7 @@ func (f *Forwarder) sendToOther(to kv.ServerID, w *pendingWrite, mayRelay bool) 
 func (f *Forwarder) sendThroughRelay(to kv.ServerID, w *pendingWrite) {
 	request, leader := w.makeRequest(f.getGroupDeadline(w)), f.getHint(w.shard).leader
 	request.NeedsRelay, request.LeaderDeadline = true, shard.LeaderDeadline{Leader: leader, Deadline: f.getLeaderDeadline(w, leader)}
-	f.sendWrite(to, w, request.Encode(f.options.GetFormat()))
+	f.sendWrite(to, w, request.Encode())
 }
 
 func (f *Forwarder) sendWrite(to kv.ServerID, w *pendingWrite, payload []byte) {
@@ -423,7 +419,7 @@ func (f *Forwarder) sendWrite(to kv.ServerID, w *pendingWrite, payload []byte) {
 }
 
 func (f *Forwarder) sendProbe(to kv.ServerID, w *pendingWrite) {
-	f.options.Send(to, (&shard.Request{ID: w.id, Shard: w.shard}).Encode(f.options.GetFormat()))
+	f.options.Send(to, (&shard.Request{ID: w.id, Shard: w.shard}).Encode())
 }
 
 // makeRequest returns a probe until since is known.

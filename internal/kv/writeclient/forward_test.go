@@ -31,7 +31,6 @@ type fixture struct {
 func newFixture(t *testing.T, kind kv.WriteKind) *fixture {
 	f := &fixture{t: t}
 	f.forwarder = New(Options{
-		GetFormat:     func() kv.Format { return kv.LatestFormat },
 		SharesLeaders: func() bool { return false },
 		GetWallTime:   func() time.Time { return time.Unix(0, int64(f.now)) },
 		ShardCount:    1, Random: rand.New(rand.NewPCG(1, 2)),
@@ -55,7 +54,7 @@ func (f *fixture) respond(response shard.Response) {
 	f.t.Helper()
 	request := f.getLast()
 	response.ID = request.ID
-	require.NoError(f.t, f.forwarder.Receive(f.now, request.to, response.Encode(kv.LatestFormat)))
+	require.NoError(f.t, f.forwarder.Receive(f.now, request.to, response.Encode()))
 }
 
 func (f *fixture) expectErrorAtDeadline(expected error) {
@@ -220,7 +219,7 @@ func TestOneTimeoutFindsTheNewLeadersOfAllShards(t *testing.T) {
 			case request.to == 4:
 				response.Kind = shard.Acknowledged
 			}
-			require.NoError(t, f.forwarder.Receive(f.now, request.to, response.Encode(kv.LatestFormat)))
+			require.NoError(t, f.forwarder.Receive(f.now, request.to, response.Encode()))
 		}
 		require.Equal(t, id == 1, f.now > start, "whether shard %d needed a timeout", id)
 		f.forwarder.Submit(f.now, kv.Write{Kind: kv.WritePin, Shard: id + 1}, func(r kv.WriteResult) { f.results = append(f.results, r) })

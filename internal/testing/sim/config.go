@@ -27,7 +27,7 @@ func drawConfig(random *rand.Rand) world.Config {
 		// With a spare in each failure domain, a whole group can move away.
 		config.ServerCount = 2 * kv.GroupSize
 	}
-	// A new cluster, one that is upgraded during the faults, and one that stays at format 1.
+	// A new cluster, one that is upgraded during the faults, and one that stays at kv.MinFormat.
 	config.UpgradeAt = event.Choose(random, 0, 0, time.Duration(1+random.IntN(12))*config.Tuning.ElectionTimeout, 24*time.Hour)
 	if config.ServerCount == kv.GroupSize+2 && config.FrontEndCount == 2 && config.UpgradeAt == 0 {
 		config.ServerCount = stormServerCount

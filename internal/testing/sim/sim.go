@@ -143,7 +143,7 @@ func (s *simulation) runFaultPhase() {
 	if s.Config.Evacuates {
 		stepCount += 40 // An evacuation takes about half of these.
 	}
-	if s.Config.ServerCount == 2*kv.GroupSize && s.GetFormat() >= kv.Format3 {
+	if s.Config.ServerCount == 2*kv.GroupSize {
 		injector.StartSpreadingAttack()
 		stepCount += 300
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,24 +34,12 @@ func (c *cluster) expectFailedResume(token kv.Index) {
 	c.verify()
 }
 
-func TestPauseDelaysWrites(t *testing.T) {
-	c := newCluster(t)
-	token, applied := c.submit(kv.NewPause(dataShard, kv.MaxPauseTimeout)).Version, getStatus(c.A).Applied
-	isAcknowledged := c.startWrite()
-	c.RunFor(100 * time.Millisecond)
-	if result := c.resume(token); result.Outcome != kv.Applied || result.Version != applied {
-		t.Fatalf("%s the result is %+v, expected Applied with version %d", violationPrefix, result, applied)
-	}
-	if !c.RunUntil(roundTrips, isAcknowledged) {
-		t.Errorf("the write is still delayed after the end of the pause")
-	}
-	c.verify()
-}
-
 // A pause has no log entry, so only its deadline stops a copy that the network delays or replays.
 func TestLateCopyOfAPauseDelaysNoWrite(t *testing.T) {
 	c := newCluster(t)
-	request := &shard.Request{Shard: dataShard, Since: math.MaxUint64, Write: new(kv.NewPause(dataShard, kv.MaxPauseTimeout)), Deadline: 1}
+	c.setLink(c.A, c.B, world.Disconnected)
+	pause := kv.NewArbitratedPause(dataShard, kv.MaxPauseTimeout, kv.Arbiter{Server: c.B.ID, Token: 1})
+	request := &shard.Request{Shard: dataShard, Since: math.MaxUint64, Write: &pause, Deadline: 1}
 	c.A.Call(func(host *shard.Host) { host.Submit(request, func(*shard.Response) {}) })
 	if !c.RunUntil(roundTrips, c.startWrite()) {
 		t.Errorf("a pause that arrived after its deadline delays the write")
@@ -60,24 +47,16 @@ func TestLateCopyOfAPauseDelaysNoWrite(t *testing.T) {
 	c.verify()
 }
 
-func TestResumeDetectsAWriteAfterTheTimeout(t *testing.T) {
-	c := newCluster(t)
-	token := c.submit(kv.NewPause(dataShard, time.Hour)).Version
-	c.write()
-	c.expectFailedResume(token)
-}
-
 func TestResumeDetectsALaterPause(t *testing.T) {
-	c := newCluster(t)
-	token := c.submit(kv.NewPause(dataShard, roundTrips)).Version
+	c, arbiter, token := startArbitratedPause(t)
+	nextArbiter := kv.ParseArbiter(new(c.advanceArbiter(arbiter.Token)))
 	c.write()
-	c.submit(kv.NewPause(dataShard, roundTrips))
+	c.submit(kv.NewArbitratedPause(dataShard, kv.MaxPauseTimeout, nextArbiter))
 	c.expectFailedResume(token)
 }
 
 func TestResumeDetectsAnotherLeader(t *testing.T) {
-	c := newCluster(t)
-	token := c.submit(kv.NewPause(dataShard, kv.MaxPauseTimeout)).Version
+	c, _, token := startArbitratedPause(t)
 	c.isolate(c.A)
 	c.write()
 	c.expectFailedResume(token)

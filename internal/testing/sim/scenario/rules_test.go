@@ -55,8 +55,6 @@ var mutations = []mutation{
 	{"TestPassOverABusyZoneOrdersNothing", []patch{weaken("dns/journal/order.go", "!isBusy[event.Key.Zone()]")}},
 	{"TestBusyZoneGetsSerialsByAPause", []patch{suppress("dns/journal/order.go", "o.isPauseDue(&journals)")}},
 	{"TestInterruptedPauseOrdersNothing", []patch{weaken("dns/journal/order.go", "result.Outcome == kv.Applied")}},
-	{"TestPauseDelaysWrites", []patch{suppress("kv/shard/pause.go", "p.env.now < p.pause.endsAt")}},
-	{"TestResumeDetectsAWriteAfterTheTimeout", []patch{weaken("kv/shard/pause.go", "p.pause.lastIndex == p.store.log.getLastIndex()")}},
 	{"TestWriteDoesNotWaitForTheEndOfAnArbitratedPause", []patch{suppress("kv/shard/arbitrated_pause.go", "count > 0")}},
 	{"TestWriteWithSkipsArbiterNeedsNoAnswer", []patch{weaken("kv/shard/arbitrated_pause.go", "!w.Write.SkipsArbiter")}},
 	{"TestWriteAfterThePeriodEndsThePause", []patch{weaken("kv/shard/arbitrated_pause.go", "query.Period == s.token")}},
@@ -69,7 +67,7 @@ var mutations = []mutation{
 		{"kv/shard/propose.go", "found && proposed.index == p.open.index {", "found && !REMOVED && proposed.index == p.open.index {"},
 	}},
 	{"TestResendFindsItsResultInASharedEntry", []patch{insertAfter("kv/shard/history.go", "range c.Sharing {", "if REMOVED { break }")}},
-	{"TestResumeDetectsALaterPause", []patch{suppress("kv/shard/pause.go", "token != p.pause.token")}},
+	{"TestResumeDetectsALaterPause", []patch{suppress("kv/shard/arbitrated_pause.go", "token != p.arbitrated.token")}},
 	{"TestSerialKeepsTheOrderOfAPrerequisite", []patch{
 		insertAfter("kv/transaction/evaluate_lock.go", "case phase(argument) == phasePending:", "if REMOVED { return kv.Evaluation{} }"),
 	}},
@@ -250,7 +248,7 @@ var mutations = []mutation{
 	{"TestRestoredMachineLearnsOfMovesFromFormerMembers", []patch{
 		suppress("kv/shard/host.go", "r.store.Membership.Version > h.formerMemberships[r.store.shard].Version"),
 	}},
-	{"TestErasedFormerMemberIsNoWitness", []patch{{"kv/shard/restorecheck.go", "|| answer.isCounterOnly", "|| answer.isCounterOnly || REMOVED"}}},
+	{"TestErasedFormerMemberIsNoWitness", []patch{{"kv/shard/restorecheck.go", "if c.membership.hasMember(answer.ID) ||", "if REMOVED || c.membership.hasMember(answer.ID) ||"}}},
 	{"TestDetectedRestoresDoNotBlockRebootedMembers", []patch{suppress("kv/shard/restorecheck.go", "c.membership.hasMember(answer.StartID)")}},
 	{"TestKilledProcessResumesWithAQuorum", []patch{suppress("kv/shard/restorecheck.go", "slices.Contains(provenIDs, ReplicaID{r.store.shard, r.store.ID})")}},
 	{"TestRebootedMachineResumesAfterACommitWithoutIt", []patch{suppress("kv/shard/restorecheck.go", "answer.IsCommitted && wasSilent")}},

@@ -37,9 +37,6 @@ type Answers struct {
 
 // NewAnswers returns a workload for a world that evaluates with update.Evaluate. denial is empty for an unsigned zone.
 func NewAnswers(w *world.World, denial dnssec.Denial) *Answers {
-	if w.GetFormat() < kv.Format2 {
-		denial = ""
-	}
 	return &Answers{Zones: NewZones(w), denial: denial}
 }
 

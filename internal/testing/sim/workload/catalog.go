@@ -144,7 +144,7 @@ func (g *gateway) exportZone(zoneIndex int) {
 // pinZone sometimes shares the barrier with every other zone, as a backup does.
 func (g *gateway) pinZone(ctx context.Context, apex catalog.Name) (*catalog.Zone, kv.PinID, error) {
 	state := g.catalog.GetState()
-	if g.world.DrawChance(0.7) || state.GetFormat() < kv.Format2 {
+	if g.world.DrawChance(0.7) {
 		return g.catalog.PinZone(ctx, apex)
 	}
 	var ids []kv.ZoneID

@@ -44,7 +44,6 @@ func (g *gateway) getLog() *changelog.Log {
 // runChangelogOperation ignores errors: the next round or transfer starts over.
 func (g *gateway) runChangelogOperation(zoneIndex int) {
 	switch served, choice := g.catalog.GetState().FindZone(getApex(zoneIndex)), g.world.Random.IntN(5); {
-	case g.catalog.GetState().GetFormat() < kv.Format2:
 	case choice < 2 || served == nil:
 		g.runSequencer(1 + g.world.Random.IntN(3))
 	case choice < 3:
@@ -230,7 +229,7 @@ func (g *gateway) checkContent(serial zoneSerial, content map[string]bool) {
 // probeChangelog requires that the zone's updates get a serial, and that a transfer then shows them.
 func (g *gateway) probeChangelog(zoneIndex int) bool {
 	state, err := g.catalog.Refresh(context.Background())
-	if err != nil || state.GetFormat() < kv.Format2 || state.FindZone(getApex(zoneIndex)) == nil {
+	if err != nil || state.FindZone(getApex(zoneIndex)) == nil {
 		return err == nil
 	}
 	served := state.FindZone(getApex(zoneIndex))

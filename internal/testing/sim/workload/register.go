@@ -245,11 +245,11 @@ func (r *Registers) RunOperation(f *world.FrontEnd, isWrite bool) {
 		r.write(f, kv.Write{Kind: kv.WriteEvaluate, Key: key}, []kv.Key{key}, &history.Operation{Kind: history.Read})
 	case choice < 6:
 		r.compareAndSwap(f, key, id)
-	case choice == 6 && r.world.GetFormat() >= kv.Format2:
+	case choice == 6:
 		r.swapBatch(f, shardID, 2+random.IntN(3))
-	case choice < 9 && r.world.GetFormat() >= kv.Format2:
+	case choice < 9:
 		r.Repeat(f)
-	case choice < 12 && r.world.GetFormat() >= kv.Format2:
+	case choice < 12:
 		r.SwapOnce(f, key, id, r.world.DrawDuration(30*time.Second))
 	default:
 		r.Swap(f, key, id)

@@ -49,7 +49,7 @@ func (z *Zones) ImportText(f *world.FrontEnd, denial dnssec.Denial, lines string
 		Policy: catalog.SigningPolicy{IsOptOut: denial == dnssec.NSEC3OptOut, ValiditySeconds: 86400},
 		Keys:   []catalog.SigningKey{{Data: key, IsKSK: true, State: catalog.KeyActive}, {Data: key, State: catalog.KeyActive}},
 	}}
-	options := zonefile.Options{Origin: keys.Apex, IsRestore: true, IsBelowFormat3: z.world.GetFormat() < kv.Format3}
+	options := zonefile.Options{Origin: keys.Apex, IsRestore: true}
 	content := require(zonefile.Read(ctx, strings.NewReader(soaLine+lines), options))
 	defer content.Close()
 	if denial == "" {

@@ -72,8 +72,8 @@ func (f *FrontEnd) start(process *event.Process) {
 	})
 	f.forwarder = writeclient.New(writeclient.Options{
 		SharesLeaders: func() bool { return w.Config.SharesLeaders },
-		GetFormat:     w.GetFormat, GetWallTime: func() time.Time { return time.Unix(0, int64(w.Now()+f.ClockOffset)) },
-		ShardCount: w.GetShardCount(), GetGroup: f.GetGroup, Send: f.sendWrite, OnStaleGroup: ports.ReportStaleRoute, Random: w.NewRandom(),
+		GetWallTime:   func() time.Time { return time.Unix(0, int64(w.Now()+f.ClockOffset)) },
+		ShardCount:    w.GetShardCount(), GetGroup: f.GetGroup, Send: f.sendWrite, OnStaleGroup: ports.ReportStaleRoute, Random: w.NewRandom(),
 	})
 }
 
@@ -140,7 +140,7 @@ func (f *FrontEnd) sendWrite(to kv.ServerID, payload []byte) {
 			w.Tracef("node %d -> %d: write response %x kind %d leader %d %+v", to, f.Node, response.ID[:4], response.Kind, response.Leader,
 				response.Result)
 		}
-		encoded := response.Encode(shard.GetEncodingFormat(payload))
+		encoded := response.Encode()
 		f.receive(server, process, encoded, func() { w.Fail(f.forwarder.Receive(f.getTime(), to, encoded)) })
 	}
 	w.Network.send(f.Node, server.GetNode(), payload, func() {
@@ -198,7 +198,7 @@ func (p *readerPorts) callServer(server *Server, content []byte, handle func()) 
 func (p *readerPorts) Send(to kv.ServerID, borrowed *quorumread.Request) {
 	w, server, request := p.world, p.world.GetServer(to), *borrowed
 	request.WriteBack.Data = bytes.Clone(request.WriteBack.Data)
-	request.AcceptsFragment = request.AcceptsFragment && request.Operation == quorumread.OperationRead && w.GetFormat() >= kv.Format3
+	request.AcceptsFragment = request.AcceptsFragment && request.Operation == quorumread.OperationRead
 	isAnswered := false
 	respond := func(response *quorumread.Response) {
 		if request.UseStream {
@@ -208,9 +208,6 @@ func (p *readerPorts) Send(to kv.ServerID, borrowed *quorumread.Request) {
 		}
 		if response.Status == quorumread.StatusTooLarge {
 			response.Reply = kv.Reply{}
-		}
-		if w.GetFormat() < kv.Format3 {
-			response.Applied, response.AbsentSince = 0, 0
 		}
 		if w.IsTracing() && request.Operation != quorumread.OperationProbe {
 			w.Tracef("node %d -> %d: read response %x operation %d key %s status %d %+v kind %d version %d",

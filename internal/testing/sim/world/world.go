@@ -46,7 +46,7 @@ type Config struct {
 	Tuning   shard.Tuning
 	Evaluate kv.Evaluator
 	MakeHint kv.HintMaker
-	// UpgradeAt is the time at which the cluster's format rises from kv.Format1 to kv.LatestFormat.
+	// UpgradeAt is the time at which the cluster's format rises from kv.MinFormat to kv.LatestFormat.
 	// Each server learns of it a little later. With 0, the cluster starts at kv.LatestFormat.
 	UpgradeAt time.Duration
 	// SharesLeaders gives all shards of a group the same preferred leader.
@@ -148,7 +148,7 @@ func (w *World) GetFormat() kv.Format { return getFormatAt(w.Now(), w.Config.Upg
 
 func getFormatAt(now, upgradeAt time.Duration) kv.Format {
 	if now < upgradeAt {
-		return kv.Format1
+		return kv.MinFormat
 	}
 	return kv.LatestFormat
 }
