@@ -51,7 +51,7 @@ func (n *testNetwork) setCellView(server kv.ServerID, asOf kv.Index, generation 
 	table := n.members[server].tables.Get(testShard)
 	table.Lock()
 	defer table.Unlock()
-	table.SetCellView(kv.Position{Term: 1, Index: asOf}, 0, []kv.Generation{generation}, true)
+	table.SetCellView(kv.Position{Term: 1, Index: asOf}, []kv.Generation{generation}, true)
 }
 
 func (n *testNetwork) invalidate(key kv.Key, index kv.Index, servers ...kv.ServerID) {
