@@ -14,6 +14,7 @@
 package harness
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -21,17 +22,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/testing/testutil"
+	"github.com/stripedns/stripedns/test/harness/binaries"
 )
-
-// binaryVariable names an environment variable with the path of a binary to test without building.
-const binaryVariable = "STRIPEDNS_BINARY"
 
 // buildDirectory holds the binary. Main creates and removes it.
 var buildDirectory string
@@ -76,7 +75,7 @@ func ModuleRoot(t testing.TB) string {
 }
 
 var buildBinary = sync.OnceValues(func() (string, error) {
-	if path := os.Getenv(binaryVariable); path != "" {
+	if path := os.Getenv(binaries.PathVariable); path != "" {
 		return filepath.Abs(path)
 	}
 	root, err := findModuleRoot()
@@ -84,17 +83,25 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(buildDirectory, "stripedns")
-	flags, err := writeSyncDelayOverlay(root)
+	syncDelay, err := time.ParseDuration(cmp.Or(os.Getenv(binaries.SyncDelayVariable), "0"))
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", binaries.SyncDelayVariable, err)
+	}
+	command, err := binaries.PrepareBuild(root, path, syncDelay)
 	if err != nil {
 		return "", err
 	}
-	build := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, flags, []string{"./cmd/stripedns"})...)
-	build.Dir = root
-	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w\n%s", err, output)
-	}
-	return path, registerSources(root)
+	return path, cmp.Or(runBuild(root, command), registerSources(root))
 })
+
+func runBuild(moduleRoot string, command []string) error {
+	build := exec.Command(command[0], command[1:]...)
+	build.Dir = moduleRoot
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w\n%s", err, output)
+	}
+	return nil
+}
 
 // registerSources lists the source directories, which makes `go test` discard cached results when
 // a source file of the binary changes.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/ops/devcluster"
+	"github.com/stripedns/stripedns/test/harness/binaries"
 )
 
 // `go test` runs as many packages as there are cores, and as many tests in each. Here one test is 6 to 30 processes and
@@ -22,8 +23,8 @@ const (
 // waitForCores returns once this package holds the shares of coreCount cores. Closing the files admits other packages.
 // Only one package may ask for several shares, because it keeps those that it has while it waits.
 func waitForCores(coreCount int) (shares []*os.File, err error) {
-	if os.Getenv(namespaceVariable) != "" {
-		return nil, nil // This process runs one test within the shares of its parent.
+	if os.Getenv(binaries.OwnCoresVariable) != "" {
+		return nil, nil // The scheduler or a parent test has reserved the cores.
 	}
 	directory := filepath.Join(os.TempDir(), fmt.Sprintf("stripedns-test-cores-%d", os.Getppid()))
 	if err := os.MkdirAll(directory, 0o700); err != nil {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stripedns/stripedns/internal/testing/testutil"
+	"github.com/stripedns/stripedns/test/harness/binaries"
 )
 
 // namespaceVariable tells a test that it runs in the network namespace of RunInNamespace.
@@ -34,7 +35,7 @@ func RunInNamespace(t *testing.T, isParallel bool, body func()) {
 		t.Parallel()
 	}
 	command := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
-	command.Env = append(os.Environ(), namespaceVariable+"=1", "STRIPEDNS_BINARY="+Binary(t))
+	command.Env = append(os.Environ(), namespaceVariable+"=1", binaries.OwnCoresVariable+"=1", binaries.PathVariable+"="+Binary(t))
 	// Linux divides CPU time among sessions first. In that of `go test`, the clients and the emulated network would starve beside the servers.
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Setsid: true, Pdeathsig: syscall.SIGKILL}
 	output, err := command.CombinedOutput()

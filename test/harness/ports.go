@@ -3,9 +3,8 @@ package harness
 import (
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stripedns/stripedns/internal/ops/devcluster"
@@ -13,11 +12,11 @@ import (
 
 // Tests use ports below the ephemeral range, so that no outgoing connection takes the port of a
 // killed process, and above 10080, the highest port to which browsers refuse to connect. Test processes
-// reserve blocks of them with file locks.
+// reserve blocks of them by binding abstract Unix sockets, which like the ports belong to the network namespace.
 const (
-	firstTestPort  = 28000
+	firstTestPort  = 20000
 	portBlockSize  = 32
-	portBlockCount = 140
+	portBlockCount = 390
 )
 
 // ReservePorts returns the first of portCount consecutive loopback ports that are free for UDP and
@@ -43,14 +42,9 @@ func ReservePorts(t testing.TB, portCount int) int {
 }
 
 // lockPortBlocks returns the locks that it took, with an error too.
-func lockPortBlocks(firstBlock, blockCount int) ([]*os.File, error) {
-	directory := filepath.Join(os.TempDir(), fmt.Sprintf("stripedns-test-ports-%d", os.Getuid()))
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	var locks []*os.File
+func lockPortBlocks(firstBlock, blockCount int) (locks []net.Listener, err error) {
 	for block := firstBlock; block < firstBlock+blockCount; block++ {
-		lock, err := devcluster.LockFile(filepath.Join(directory, fmt.Sprint(block)))
+		lock, err := net.Listen("unix", fmt.Sprintf("@stripedns-test-ports-%d", block))
 		if err != nil {
 			return locks, err
 		}

@@ -1,19 +1,14 @@
 package harness
 
 import (
-	"os"
-	"os/exec"
-	"path/filepath"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/test/harness/binaries"
 )
-
-// releaseCommits holds the release that defines each earlier format.
-var releaseCommits = map[kv.Format]string{kv.Format1: "6ad9bea", kv.Format2: "a6faf98", kv.Format3: "2f04df9"}
 
 var buildMutex sync.Mutex
 
@@ -22,17 +17,9 @@ func BuildRelease(t testing.TB, format kv.Format) string {
 	t.Helper()
 	buildMutex.Lock()
 	defer buildMutex.Unlock()
-	commit := releaseCommits[format]
-	cache, err := os.UserCacheDir()
+	commit := binaries.ReleaseCommits[format]
+	path, command, err := binaries.PrepareRelease(commit)
 	require.NoError(t, err)
-	binary := filepath.Join(cache, "stripedns-test", commit, "stripedns")
-	if _, err := os.Stat(binary); err == nil {
-		return binary
-	}
-	build := exec.Command("bash", "-c", `set -eo pipefail; git archive "$0" | tar -x -C "$1"; cd "$1"
-		go build -trimpath -buildvcs=false -o "$2.$$" ./cmd/stripedns; mv "$2.$$" "$2"`, commit, t.TempDir(), binary)
-	build.Dir = ModuleRoot(t)
-	output, err := build.CombinedOutput()
-	require.NoError(t, err, "build %s, which needs a clone with its history: %s", commit, output)
-	return binary
+	require.NoError(t, runBuild(ModuleRoot(t), command), "build %s, which needs a clone with its history", commit)
+	return path
 }
