@@ -158,7 +158,7 @@ func (t *Table) readLocked(key kv.Key, reply *kv.Reply) {
 	default:
 		reply.View, reply.Record, reply.MayBeLost = t.view, t.records.get(key), false
 	}
-	reply.Applied, reply.AbsentSince, reply.IsPending = t.view.AsOf, 0, false
+	reply.Applied, reply.AbsentSince = t.view.AsOf, 0
 	if reply.Kind == kv.Absent {
 		reply.AbsentSince = t.absences.getFloor(key, t.view.AsOf)
 	}

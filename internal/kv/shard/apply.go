@@ -9,6 +9,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/prefetch"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 	"github.com/stripedns/stripedns/internal/kv/erasure"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 )
@@ -31,6 +32,8 @@ type command struct {
 	Receipts []byte
 	// Sharing lists further writes, whose values and receipts the command holds too.
 	Sharing []sharingRequest
+	// cells, unless nil, replaces the shard's cell groups. The other fields are then zero.
+	cells *cellfeed.State
 }
 
 // decodedEntry is a parsed log entry. Its buffers are reused by the next call of decode.
@@ -76,6 +79,7 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) {
 			r.store.applyCommand(index, entry.GetData())
 		default:
 			r.store.changeTable(func() { r.store.Applied = index })
+			r.store.bufferForCells(index, nil)
 		}
 	}
 	if !r.store.isServing {
@@ -92,6 +96,12 @@ func (s *replicaStore) applyCommand(index kv.Index, data []byte) {
 
 func (s *replicaStore) applyDecoded(index kv.Index, entry *decodedEntry) {
 	c, values := &entry.command, entry.records
+	if c.cells != nil {
+		s.changeTable(func() { s.Applied, s.Cells, s.isUnsaved = index, *c.cells, true })
+		s.bufferForCells(index, nil)
+		return
+	}
+	s.bufferForCells(index, values)
 	if len(values) > 1 {
 		var buckets prefetch.Batch
 		for i := range values {
@@ -139,6 +149,7 @@ func (r *replica) applyMembershipChange(index kv.Index, term uint64, data []byte
 	membership.Version, membership.Term = index, term
 	r.raft.ApplyConfChange(change)
 	r.store.changeTable(func() { r.store.Applied, r.store.Membership = index, *membership })
+	r.store.bufferForCells(index, nil)
 	r.store.saveDurably()
 	r.resumeHeartbeats()
 }

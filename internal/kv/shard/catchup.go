@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 	"github.com/stripedns/stripedns/internal/kv/erasure"
 )
 
@@ -41,6 +42,8 @@ type snapshotState struct {
 	CatalogVersion kv.CatalogVersion
 	RequestFloor   kv.Index
 	Requests       []appliedRequest
+	// Cells is zero below kv.Format4.
+	Cells cellfeed.State
 }
 
 const (
@@ -142,7 +145,7 @@ func isCorruptFullCopy(key kv.Key, record kv.Record) bool {
 
 func (s *replicaStore) encodeSnapshot() []byte {
 	state := snapshotState{Membership: s.Membership, CatalogVersion: s.CatalogVersion, RequestFloor: s.requests.floor,
-		Requests: s.requests.listRequests()}
+		Requests: s.requests.listRequests(), Cells: s.Cells}
 	size := 0
 	for position, request := range slices.Backward(state.Requests) {
 		if size += requestOverhead + len(request.Result.Output); size > maxSnapshotSize {
@@ -211,6 +214,8 @@ func (s *replicaStore) installSnapshot(snapshot *raftpb.Snapshot) {
 		s.table.SkipEntries()
 		s.Applied, s.Membership, s.CatalogVersion, s.RetiredAt = index, state.Membership, state.CatalogVersion, 0
 	})
+	s.Cells = state.Cells
+	s.cellBuffer.Reset(kv.Position{Term: s.LogStartTerm, Index: index}, s.Cells.Groups)
 	s.saveDurably()
 	s.env.Counters.CatchUps.Add(1)
 	s.env.options.OnCatalogVersion(s.CatalogVersion)

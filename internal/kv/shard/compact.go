@@ -133,6 +133,9 @@ func (c *command) encode() []byte {
 }
 
 func (c *command) decode(encoded []byte) error {
+	if c.cells = nil; isCellState(encoded) {
+		return c.decodeCellState(encoded)
+	}
 	if !isCompact(encoded) {
 		return c.decodeLegacy(encoded)
 	}

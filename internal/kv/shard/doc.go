@@ -29,6 +29,7 @@
 // lower rows, never to the replica or the Host.
 //
 //	leader           heartbeats, standbys, membership changes  leader.go, standby.go, replace.go
+//	cellGate         holds commits back for cells, feeds them   cells.go
 //	writePipeline    accepts, evaluates, acknowledges writes   writes.go, propose.go, *pause.go
 //	fetcher          gets the old value of a key               fetch.go, value_cache.go
 //	progressTracker  what the leader knows of each member      progress.go

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 )
 
 // environment is what every part of a Host may use: the settings, the clock, the counters and the network.
@@ -30,6 +31,7 @@ type environment struct {
 	hasWarmedCache   bool
 	standbySelectors map[[kv.GroupSize]kv.ServerID]*standbySelector
 	outbox           outbox
+	cellSender       *cellfeed.Sender
 	roundTrips       roundTripMeter
 	failures         failureDetector
 	pageLink         pageLink

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
 )
 
 // Host is one server's part of the cluster. It is not safe for concurrent use, except for Pins
@@ -37,6 +38,9 @@ type Host struct {
 
 // Receive handles a payload that another Host sent, and may retain it. It fails only if the payload is malformed.
 func (h *Host) Receive(from kv.ServerID, payload []byte) error {
+	if cellwire.IsPayload(payload) {
+		return h.receiveFromCell(from, payload)
+	}
 	received := &h.received
 	defer func() { clear(received.Messages) }()
 	if err := decodeEnvelope(payload, received); err != nil || h.err != nil {
@@ -155,7 +159,9 @@ func (h *Host) Flush() (next time.Duration, err error) {
 		h.hasOtherInput = false
 		hasMoreWork = h.applyLargeEntries() || hasMoreWork
 		h.spreadResignation()
-		h.sendOutbox()
+		if h.sendOutbox(); h.err == nil {
+			h.hedgeAt = min(h.hedgeAt, h.cellSender.Flush(h.now))
+		}
 		hasMoreWork = h.reduceAll() || hasMoreWork
 		h.commitAndStartSync(isTickDue)
 		h.active = slices.Delete(h.active, 0, len(h.active))

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
 )
 
 // StoredState is the decoded content of a disk.
@@ -102,6 +103,9 @@ func (s *StoredReplica) load(reader Reader, shard kv.ShardID) error {
 
 // DescribePayload returns one line of text for each message in a payload of Options.Send.
 func DescribePayload(payload []byte) ([]string, error) {
+	if cellwire.IsPayload(payload) {
+		return cellwire.Describe(payload)
+	}
 	var received envelope
 	if err := decodeEnvelope(payload, &received); err != nil {
 		return nil, err

@@ -18,6 +18,8 @@ type leader struct {
 
 	progress progressTracker
 	writes   writePipeline
+	// cells is nil unless the shard has cell groups.
+	cells *cellGate
 	// selector is nil while the shard needs all its followers.
 	selector *standbySelector
 	// withheld holds, in order, the appends that the standbys have not been sent yet.
@@ -54,6 +56,7 @@ func newLeader(node *raftNode, cache *valueCache, resignation *resignationBackof
 		},
 	}
 	l.writes.init(node, &l.progress, cache)
+	l.followCellPlan()
 	return l
 }
 
@@ -85,6 +88,7 @@ func (l *leader) tick() (isBusy bool) {
 		return true
 	}
 	now, tuning := l.env.now, l.env.tuning
+	l.followCellPlan()
 	l.updateStriped()
 	l.writes.fetcher.retryFetches()
 	l.writes.fetcher.warmCache()
@@ -185,6 +189,10 @@ func (l *leader) updateStriped() {
 	for member := range l.store.Membership.listMembers {
 		striped = min(striped, l.progress.getPeer(member.ID).Durable)
 	}
+	if l.cells != nil {
+		// The log then keeps what the cells lack, so that a restart of the whole home group costs them no fill.
+		striped = min(striped, l.cells.GetStreamedIndex())
+	}
 	if striped > l.store.Striped {
 		if l.store.raiseStriped(striped); l.store.isStripingUrgent() {
 			l.activeAt = l.env.now
@@ -259,10 +267,11 @@ func (l *leader) propose() {
 	if !l.canPropose() {
 		return
 	}
-	entries, nextIndex := l.writes.evaluateQueue()
+	l.writes.setCongested(l.cells != nil && l.cells.IsCongested())
+	entries := l.appendCellEntry(l.writes.evaluateQueue())
 	if len(entries) > 0 {
 		l.endQuiescence()
 		requireNoError(l.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(l.store.ID)), Entries: entries}))
 	}
-	l.advanceReplacement(nextIndex)
+	l.advanceReplacement(l.store.log.getLastIndex() + 1 + kv.Index(len(entries)))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 )
 
 // initialIndex is the index of a new group's state. It is above 0 so that a learner, whose log is
@@ -70,11 +71,12 @@ func Open(options Options) (*Host, error) {
 		},
 		formerMemberships: map[kv.ShardID]Membership{}, startIDs: map[kv.ShardID]RaftID{},
 	}
-	h.serverStore = serverStore{env: &h.environment, disk: options.Disk, zonePurger: newZonePurger()}
+	h.serverStore = serverStore{env: &h.environment, disk: options.Disk}
 	h.tuning, h.nextTick = &h.options.Tuning, h.now
 	h.roundTrips = roundTripMeter{tuning: h.tuning, peers: map[kv.ServerID]*peerRoundTrip{}}
 	h.failures = failureDetector{tuning: h.tuning, partners: map[kv.ServerID]*partner{}, updatedAt: h.now, connectedSince: h.now}
 	h.pageLink = pageLink{tuning: h.tuning, unanswered: map[kv.ServerID]unansweredRequests{}}
+	h.cellSender = cellfeed.NewSender(&h.tuning.Cells, options.Send)
 	h.evacuator.rounds = map[vacancy]offerRound{}
 	h.scanner = scanner{host: h, nextScrubAt: h.now + h.tuning.ScrubPause}
 	if h.fail(h.load()) || h.fail(h.checkMarker()) {

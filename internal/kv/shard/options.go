@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
 )
@@ -44,6 +45,8 @@ type Options struct {
 	GetFormat func() kv.Format
 	// SharesLeaders returns the argument of ListPreferredSlots. Safety does not depend on it.
 	SharesLeaders func() bool
+	// GetCellPlan, unless nil, returns the cell groups of a data shard in the server's catalog. A leader calls it at every tick.
+	GetCellPlan func(kv.ShardID) kv.CellPlan
 	// RunAll calls task for each index below count, possibly concurrently, and returns when all have ended.
 	RunAll func(count int, task func(index int))
 	// Now returns the time since any fixed instant in the past. Safety does not depend on it.
@@ -106,6 +109,7 @@ type Tuning struct {
 	ParallelEntrySize int
 	// PageBytes ends a page of a rebuild, scrub or catch-up.
 	PageBytes int
+	Cells     cellfeed.Tuning
 }
 
 // GetDefaultTuning returns the production timers and limits.
@@ -122,6 +126,7 @@ func GetDefaultTuning() Tuning {
 		LearnerTimeout:    time.Minute,
 		ReturnDelay:       10 * time.Minute,
 		PageBytes:         pagemerge.PageBytes,
+		Cells:             cellfeed.GetDefaultTuning(),
 		// 1,024 records a page: the 333,000 fragments of a typical server take under 3 hours.
 		ScrubPause: 30 * time.Second,
 	}

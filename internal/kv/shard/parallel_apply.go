@@ -52,7 +52,7 @@ func (s *replicaStore) applyPostponedLocally() {
 		index := kv.Index(s.postponed[0].GetIndex())
 		requireNoError(entry.decode(index, s.postponed[0].GetData()))
 		if !entry.isDeferred || index < s.highestVersion || entry.Pin != 0 || len(entry.Attachment) > 0 ||
-			entry.Result.CatalogVersion > s.CatalogVersion || !s.purger.areStoredAndLive(entry.records) {
+			entry.Result.CatalogVersion > s.CatalogVersion || !s.areStoredAndLive(entry.records) {
 			return
 		}
 		s.applyDecoded(index, &entry)
@@ -60,10 +60,10 @@ func (s *replicaStore) applyPostponedLocally() {
 }
 
 // areStoredAndLive reports whether storing records would leave the purger unchanged.
-func (p *zonePurger) areStoredAndLive(records []kv.KeyedRecord) bool {
+func (s *recordStore) areStoredAndLive(records []kv.KeyedRecord) bool {
 	for len(records) > 0 {
 		zone := records[0].Key.Zone()
-		if _, isStored := p.storedZones[zone]; !isStored || p.isZoneDead(zone) {
+		if !s.purger.IsZoneStored(zone) || s.purger.IsZoneDead(zone) {
 			return false
 		}
 		next := slices.IndexFunc(records, func(record kv.KeyedRecord) bool { return record.Key.Zone() != zone })

@@ -42,8 +42,8 @@ func (p *writePipeline) hasWork() bool {
 	return len(p.queue) > 0 || (len(p.largeQueue) > 0 && p.largeBytes < maxLargeBytes)
 }
 
-// evaluateQueue returns the entries that must be proposed next, and the index after them.
-func (p *writePipeline) evaluateQueue() (entries []*raftpb.Entry, nextIndex kv.Index) {
+// evaluateQueue returns the entries that must be proposed next.
+func (p *writePipeline) evaluateQueue() (entries []*raftpb.Entry) {
 	if p.entry.State == nil {
 		// The publications before this term are in the applied state now.
 		options := &p.env.options
@@ -57,6 +57,10 @@ func (p *writePipeline) evaluateQueue() (entries []*raftpb.Entry, nextIndex kv.I
 	open := &p.open
 	open.index = p.store.log.getLastIndex() + 1
 	for _, w := range p.queue {
+		if p.isCongested && w.size > largeWriteSize {
+			p.throttled = append(p.throttled, w)
+			continue
+		}
 		mayShare := mayShareEntry(w)
 		if !mayShare {
 			entries = open.finish(entries, p.env.options.MakeHint)
@@ -79,7 +83,7 @@ func (p *writePipeline) evaluateQueue() (entries []*raftpb.Entry, nextIndex kv.I
 	clear(p.queue)
 	p.queue = p.queue[:0]
 	p.fetcher.sendFetches()
-	return entries, open.index
+	return entries
 }
 
 // buildCommand returns the command that w becomes at index, or nil if it needs no new entry now.
@@ -148,7 +152,7 @@ func (p *writePipeline) isStale(write *kv.Write) bool {
 	server := p.store.server
 	floor := server.state.CatalogFloor
 	return p.fence.IsStale(write) ||
-		(write.CatalogVersion < floor && (floor > server.deadZonesVersion || evaluation.HasZone(write, server.isZoneDead)))
+		(write.CatalogVersion < floor && (floor > server.purger.GetCatalogVersion() || evaluation.HasZone(write, server.purger.IsZoneDead)))
 }
 
 // evaluate fills in c, or returns false if w is refused, needs the next entry, or has to wait for fragments of a current value.

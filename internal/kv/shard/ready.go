@@ -28,6 +28,7 @@ func (r *replica) flush() (hasMoreWork bool) {
 
 func (r *replica) flushRaft() (hasMoreWork bool) {
 	if r.leader != nil {
+		r.leader.raiseHeldIndex()
 		r.leader.releaseAppends()
 		r.leader.propose()
 	}
@@ -36,6 +37,7 @@ func (r *replica) flushRaft() (hasMoreWork bool) {
 	}
 	if r.leader != nil {
 		r.leader.writes.acknowledge()
+		r.leader.streamStable()
 		r.host.hedgeAt = min(r.host.hedgeAt, r.leader.hedgeReplication())
 		r.leader.releaseAppends()
 		r.leader.sendCommit()
@@ -78,7 +80,9 @@ func (r *replica) handleReady(ready raft.Ready) {
 	}
 	r.store.log.store(ready.Entries)
 	r.advanceRestoreCheck()
-	r.updateRole()
+	if r.updateRole(); r.leader != nil {
+		r.leader.gateEntries()
+	}
 	if hasVoted && r.raft.getLeader() == 0 {
 		r.follower.election.recordVote(r.host.now, r.store.Vote == r.store.ID)
 	}
@@ -157,6 +161,9 @@ func (r *replica) stopLeading() {
 	r.leader, r.store.requests.byID = nil, nil
 	if !r.store.isPreferredLeader() {
 		r.cache.clear()
+	}
+	if l.cells != nil {
+		l.cells.Close()
 	}
 	l.writes.redirectAll()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/erasure"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
+	"github.com/stripedns/stripedns/internal/kv/zonepurge"
 )
 
 // reductionsPerStep bounds how long a reduction holds a table's lock: about 0.1 ms.
@@ -33,7 +34,7 @@ type recordStore struct {
 	disk   shardDisk
 	table  *ramtable.Table
 	slot   kv.Slot
-	purger *zonePurger
+	purger *zonepurge.Purger
 	// highestVersion is at least the version of every record.
 	highestVersion kv.Index
 	// unreduced lists every full copy and tombstone, and may list superseded ones. In version
@@ -60,7 +61,7 @@ func (s *recordStore) loadRecords() error {
 
 func (s *recordStore) putInMemoryLocked(key kv.Key, record kv.Record) {
 	s.table.Put(key, record)
-	s.purger.addStoredZone(key.Zone())
+	s.purger.AddStoredZone(key.Zone())
 	s.highestVersion = max(s.highestVersion, record.Version)
 	if record.Kind != kv.Fragment {
 		count := len(s.unreduced)

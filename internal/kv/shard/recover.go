@@ -175,6 +175,10 @@ func (h *Host) Restart(shard kv.ShardID, recovery RecoveryID, membership Members
 	h.beginCall()
 	r.store.replicaState = makeInitialState(membership, h.options.Slot)
 	r.store.CatalogVersion = catalogVersion
+	// The recovery ends every generation. The catalog has new ones from that version on.
+	if r.store.shard != kv.CatalogShard && h.options.GetFormat() >= kv.Format4 {
+		r.store.Cells.CatalogVersion = catalogVersion
+	}
 	r.store.markDamaged(catalogVersion)
 	r.store.resetLog(r.store.LogStart, r.store.LogStartTerm)
 	r.store.requests.reset(r.store.LogStart)

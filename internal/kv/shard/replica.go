@@ -151,6 +151,8 @@ func (r *replica) step(m *raftpb.Message) {
 	case raftpb.MsgAppResp:
 		if m.GetReject() && r.leader != nil {
 			r.leader.activateStandbys()
+		} else if r.leader != nil {
+			r.leader.clampAcknowledgement(m)
 		}
 	case raftpb.MsgReadIndex:
 		r.resumeHeartbeats()
@@ -183,6 +185,7 @@ func (r *replica) tick() (isBusy bool) {
 		}
 	}
 	r.store.expireHistory()
+	r.trimCellBuffer()
 	r.probes.expire(r.host.now - r.host.tuning.ElectionTimeout)
 	isBusy = r.store.tickSync() || isBusy
 	isBusy = r.raft.tickBarrier() || isBusy

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 )
 
 // Phase is a replica's stage of life.
@@ -60,6 +61,8 @@ type replicaState struct {
 	Cursor kv.Key
 	// RetiredAt is the Applied of the last retired ID, while the records still have that state.
 	RetiredAt kv.Index
+	// Cells is the state at Applied. It is zero below kv.Format4.
+	Cells cellfeed.State
 }
 
 // replicaStore is what a server stores of one shard, on disk and in RAM: the durable state, the log,
@@ -74,9 +77,10 @@ type replicaStore struct {
 	shard  kv.ShardID
 	logger *slog.Logger
 
-	log      raftLog
-	requests requestHistory
-	receipts receiptSet
+	log        raftLog
+	requests   requestHistory
+	receipts   receiptSet
+	cellBuffer cellfeed.Buffer
 	// postponed holds the committed entries after Applied that this flush has yet to apply (parallel_apply.go).
 	postponed []*raftpb.Entry
 	// damagedAt is the catalog version of the last recovery by an operator, or 0.
@@ -93,11 +97,12 @@ type replicaStore struct {
 func newReplicaStore(server *serverStore, shard kv.ShardID) *replicaStore {
 	options, disk := &server.env.options, shardDisk{Disk: server.disk, shard: shard, scratch: &server.scratch}
 	s := &replicaStore{
-		recordStore: recordStore{disk: disk, table: options.Tables.Create(shard), slot: options.Slot, purger: &server.zonePurger},
+		recordStore: recordStore{disk: disk, table: options.Tables.Create(shard), slot: options.Slot, purger: &server.purger},
 		replicaSync: replicaSync{syncer: &server.syncer, written: &server.state.Marker},
 		env:         server.env, server: server, shard: shard, logger: options.Logger.With("shard", shard), log: raftLog{disk: disk},
 	}
 	s.log.clear(0, 0)
+	s.cellBuffer.Reset(kv.Position{}, nil)
 	return s
 }
 
@@ -137,16 +142,23 @@ func (s *replicaStore) load() error {
 	return s.replayLog(entries[:s.Applied-s.LogStart])
 }
 
-// replayLog restores the request IDs and the deferred records of the applied entries.
+// replayLog restores the request IDs, the deferred records and the cells' values of the applied entries.
 func (s *replicaStore) replayLog(applied []*raftpb.Entry) error {
 	s.requests.reset(s.LogStart)
+	s.cellBuffer.Reset(kv.Position{Term: s.LogStartTerm, Index: s.LogStart}, s.Cells.Groups)
 	var decoded decodedEntry
 	isReplaying := false
 	for _, entry := range applied {
-		if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
+		index := kv.Index(entry.GetIndex())
+		if hasCellState(entry) {
+			// The groups before this entry are not stored.
+			s.cellBuffer.Reset(kv.Position{Term: entry.GetTerm(), Index: index}, s.Cells.Groups)
 			continue
 		}
-		index := kv.Index(entry.GetIndex())
+		if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
+			s.bufferForCells(index, nil)
+			continue
+		}
 		err := decoded.decode(index, entry.GetData())
 		if err == nil {
 			err = s.rememberRequest(&decoded.command, index)
@@ -154,6 +166,7 @@ func (s *replicaStore) replayLog(applied []*raftpb.Entry) error {
 		if err != nil {
 			return fmt.Errorf("log index %d: %w", index, err)
 		}
+		s.bufferForCells(index, decoded.records)
 		if isReplaying = isReplaying || decoded.isDeferred; isReplaying {
 			s.replayEntry(index, decoded.records)
 		}

@@ -162,14 +162,16 @@ func (p *pageScanner) handlePage(reply *pageReply) {
 // mayBePurged reports whether a source of pages may have purged zone, which members do at
 // different times: the zone is dead, or a source knows of deletions that this server does not.
 func (s *serverStore) mayBePurged(zone kv.ZoneID, pages *pagemerge.Pages) bool {
-	return s.isZoneDead(zone) || slices.ContainsFunc(pages[:],
-		func(page *pagemerge.Page) bool { return page != nil && page.CatalogFloor > s.deadZonesVersion })
+	return s.purger.IsZoneDead(zone) || slices.ContainsFunc(pages[:],
+		func(page *pagemerge.Page) bool {
+			return page != nil && page.CatalogFloor > s.purger.GetCatalogVersion()
+		})
 }
 
 // isEarlyPurge reports whether updates only delete records while other members know of deleted
 // zones that this server does not. That is no sign of corruption.
 func (s *serverStore) isEarlyPurge(updates []kv.KeyedRecord) bool {
-	return s.state.CatalogFloor > s.deadZonesVersion &&
+	return s.state.CatalogFloor > s.purger.GetCatalogVersion() &&
 		!slices.ContainsFunc(updates, func(update kv.KeyedRecord) bool { return update.Kind != kv.Absent })
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/zonepurge"
 )
 
 // serverStore is the disk of a server, and the stored state that its replicas share.
@@ -21,7 +22,7 @@ type serverStore struct {
 	syncer           syncer
 	memory           memoryPressure
 	rollbackDetector rollbackDetector
-	zonePurger
+	purger           zonepurge.Purger
 	// err is the first disk error. After it the host neither sends nor acknowledges.
 	err error
 

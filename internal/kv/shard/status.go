@@ -8,6 +8,8 @@ import (
 
 // Counters counts a Host's work since its start.
 type Counters struct {
+	// FillBytesSent counts the record bytes sent to members of cells that are being filled.
+	FillBytesSent                              atomic.Uint64
 	AppliedWrites, DroppedWrites, Syncs        atomic.Uint64
 	Elections, LeadershipTransfers, StaleDisks atomic.Uint64
 	CatchUps, CatchUpBytesSent                 atomic.Uint64

@@ -50,7 +50,7 @@ type write struct {
 }
 
 // writePipeline takes the requests of one term from their arrival, through their evaluation, to their
-// acknowledgement. A pending write is held by a pause, in queue, in largeQueue, waiting for fetches, or in logged.
+// acknowledgement. A pending write is held by a pause, in queue, in largeQueue, throttled, waiting for fetches, or in logged.
 type writePipeline struct {
 	env      *environment
 	store    *replicaStore
@@ -65,6 +65,9 @@ type writePipeline struct {
 	pendingBytes, largeBytes int
 	// queue waits for evaluation, and largeQueue for room in largeBytes.
 	queue, largeQueue []*write
+	// throttled holds the large requests while isCongested says that a cell lags.
+	throttled   []*write
+	isCongested bool
 	// logged waits for acknowledgement, in index order.
 	logged []*write
 	// latency is the moving average of the time from a proposal to its acknowledgement.
@@ -130,6 +133,12 @@ func (p *writePipeline) admitBySize(w *write) bool {
 	return true
 }
 
+func (p *writePipeline) setCongested(isCongested bool) {
+	if p.isCongested = isCongested; !isCongested && len(p.throttled) > 0 {
+		p.queue, p.throttled = append(p.throttled, p.queue...), nil
+	}
+}
+
 // getNamedSize estimates the bytes of the stored values that write reads.
 func (p *writePipeline) getNamedSize(write *kv.Write) (total int) {
 	if write.Kind == kv.WriteEvaluate {
@@ -190,7 +199,7 @@ func (p *writePipeline) release(w *write) {
 
 // redirectAll sends the writers to the next leader, which finds their request IDs in the log.
 func (p *writePipeline) redirectAll() {
-	waiting := slices.Concat(p.queue, p.largeQueue, p.logged, p.arbitrated.held)
+	waiting := slices.Concat(p.queue, p.largeQueue, p.throttled, p.logged, p.arbitrated.held)
 	for _, f := range p.fetcher.queue {
 		waiting = append(waiting, f.waiting...)
 	}
