@@ -35,6 +35,7 @@ func registerWorkloadFlags(flags *pflag.FlagSet, workload *load.Config) {
 	flags.BoolVar(&workload.IsDNSSECOK, "dnssec", false, "set the DO flag, and require signatures and proofs in every answer; on in the registry workload")
 	flags.StringVar((*string)(&workload.UpdatePattern), "update-pattern", string(workload.UpdatePattern),
 		"one-name, two-name, hot-name, or registry, which is the default of that workload")
+	flags.BoolVar(&workload.HasUniformUpdates, "uniform-updates", false, "choose every updated name uniformly, and none by its popularity")
 	flags.StringVar((*string)(&workload.Updates.Transport), "update-transport", string(load.UDP), "udp, tcp, or api for HTTPS (bench run only)")
 	flags.DurationVar(&workload.Timeout, "timeout", workload.Timeout, "latency above which a request counts as lost")
 }

@@ -28,7 +28,9 @@ func (b *Benchmark) Run(ctx context.Context) (*report.Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// The first sample opens connections and can take a moment, so it precedes the start.
-	SleepUntil(ctx, b.Load.Start.Add(-time.Second))
+	if len(b.Monitor.Processes) > 0 {
+		SleepUntil(ctx, b.Load.Start.Add(-time.Second))
+	}
 	before := b.Monitor.TakeSample(ctx)
 	generator, err := load.NewGenerator(b.Load)
 	if err != nil {

@@ -89,9 +89,12 @@ type Config struct {
 	AllowsUnsigned bool
 	Lookups        []Stream
 
+	// Updates has the mean rate of the generators. The owners of popular names send more than the others.
 	Updates       Stream
 	UpdatePattern UpdatePattern
-	TSIG          config.TSIG
+	// HasUniformUpdates chooses every updated name uniformly, whatever ZipfExponent is.
+	HasUniformUpdates bool
+	TSIG              config.TSIG
 
 	// Timeout is the latency above which a request counts as lost.
 	Timeout time.Duration
@@ -140,6 +143,10 @@ func (c *Config) Validate() error {
 		return errors.New("there is no load: expected a positive duration and lookups or updates")
 	case !slices.Contains([]UpdatePattern{OneName, TwoNames, HotName, RegistryMix}, c.UpdatePattern):
 		return fmt.Errorf("update pattern is %q, expected %s, %s, %s or %s", c.UpdatePattern, OneName, TwoNames, HotName, RegistryMix)
+	case c.HasUniformUpdates && c.UpdatePattern == HotName:
+		return fmt.Errorf("update pattern is %s, which excludes uniform updates", HotName)
+	case c.Updates.Schedule.GetPeakRate()*float64(c.GeneratorCount) > maxRate:
+		return fmt.Errorf("update rate times generator count exceeds %.0f per second", maxRate)
 	case hasUpdates && c.Updates.Transport == Client:
 		return fmt.Errorf("update transport is %s, expected %s, %s or %s", Client, UDP, TCP, API)
 	case slices.ContainsFunc(c.Lookups, func(stream Stream) bool { return stream.Transport == API }):

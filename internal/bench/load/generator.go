@@ -52,6 +52,8 @@ type Generator struct {
 
 	// createdCount counts the names that this process has tried to create.
 	createdCount atomic.Uint32
+	// lastUpdateSentAt is an offset from start.
+	lastUpdateSentAt atomic.Int64
 	// keys holds the zone's DNSKEY records if config.IsDNSSECOK.
 	keys                   atomic.Pointer[[]*dns.DNSKEY]
 	verifiedSignatureCount atomic.Uint64
@@ -67,7 +69,7 @@ func NewGenerator(config Config) (*Generator, error) {
 	}
 	g := &Generator{config: config, acknowledged: make(chan uint32, readBackQueueLength)}
 	if config.IsDNSSECOK {
-		if err := g.fetchKeys(); err != nil {
+		if err := g.fetchKeysBeforeStart(); err != nil {
 			return nil, err
 		}
 		config.IsDNSSECOK = len(*g.keys.Load()) > 0 || !config.AllowsUnsigned
@@ -86,7 +88,7 @@ func NewGenerator(config Config) (*Generator, error) {
 	g.config, g.start, g.history = config, now.Add(config.Start.Sub(now)), verify.NewHistory(config.Zone.Spec().NameCount, writer)
 	err := g.loadHistory()
 	for i := range config.Lookups {
-		err = cmp.Or(err, g.addStream(&config.Lookups[i], func() protocol { return g.newLookupProtocol(g.newLookupSampler(&config.Lookups[i])) }))
+		err = cmp.Or(err, g.addStream(&config.Lookups[i], func(int) protocol { return g.newLookupProtocol(g.newLookupSampler(&config.Lookups[i])) }))
 	}
 	if err = cmp.Or(err, g.addStream(&config.Updates, g.newUpdateProtocol)); err != nil {
 		g.Close()
@@ -95,7 +97,7 @@ func NewGenerator(config Config) (*Generator, error) {
 	return g, nil
 }
 
-func (g *Generator) addStream(stream *Stream, newProtocol func() protocol) error {
+func (g *Generator) addStream(stream *Stream, newProtocol func(workerNumber int) protocol) error {
 	if len(stream.Schedule) == 0 {
 		return nil
 	}
@@ -103,12 +105,16 @@ func (g *Generator) addStream(stream *Stream, newProtocol func() protocol) error
 	if stream.Outstanding > 0 {
 		workerCount = min(cmp.Or(stream.WorkerCount, min(1+(stream.Outstanding-1)/outstandingPerWorker, runtime.GOMAXPROCS(0))), stream.Outstanding)
 	}
-	requestLimit := math.MaxInt
-	if g.config.UpdatePattern == HotName && stream.Name == report.SeriesUpdates {
-		requestLimit = registry.MaxStampField / workerCount
+	requestLimit, schedule := math.MaxInt, stream.Schedule
+	if stream.Name == report.SeriesUpdates {
+		// Each generator follows the schedule of the whole run; see updateSequence.
+		schedule = schedule.multiplyRates(g.config.GeneratorCount)
+		if g.config.UpdatePattern == HotName {
+			requestLimit = registry.MaxStampField / workerCount
+		}
 	}
 	for number := range workerCount {
-		w, err := g.addWorker(stream, newProtocol(), stream.Schedule.GetPeakRate()/float64(workerCount))
+		w, err := g.addWorker(stream, newProtocol(number), schedule.GetPeakRate()/float64(workerCount))
 		if err != nil {
 			return err
 		}
@@ -116,7 +122,7 @@ func (g *Generator) addStream(stream *Stream, newProtocol func() protocol) error
 			if stream.Outstanding > 0 {
 				w.runClosedLoop(ctx, (stream.Outstanding+number)/workerCount, stream.Schedule.GetDuration(), requestLimit)
 			} else {
-				w.runOpenLoop(ctx, number, workerCount)
+				w.runOpenLoop(ctx, schedule.listTimes(number, workerCount))
 			}
 			w.drain(ctx)
 		})
@@ -233,6 +239,7 @@ func (g *Generator) BuildResult() *report.Result {
 		result.AddSeries(series)
 		result.Generator.MaxSendDelay = max(result.Generator.MaxSendDelay, w.recorder.maxSendDelay)
 		result.Generator.DropCount += w.recorder.skippedCount
+		result.Unanswered.Add(w.recorder.unanswered)
 		if lookups, isLookup := w.protocol.(*lookupProtocol); isLookup {
 			result.Generator.SiblingReferralCount += lookups.checker.SiblingReferralCount
 			result.Generator.MissingGlueCount += lookups.checker.MissingGlueCount

@@ -107,6 +107,36 @@ func TestFailedAndLostLookupsAreInfinite(t *testing.T) {
 	}
 }
 
+func TestUnansweredLookupsAreDividedByName(t *testing.T) {
+	server := startMockServer(t)
+	var expected report.Unanswered
+	server.configure(func() {
+		server.editResponse = func(response *dns.Msg) bool {
+			switch index, exists := server.indexes[strings.ToLower(response.Question[0].Name)]; {
+			case !exists:
+				expected.NonexistentCount++
+			case index == 0:
+				expected.RecentlyUpdatedCount++
+			default:
+				expected.OtherCount++
+			}
+			response.Rcode = dns.RcodeServerFailure
+			return true
+		}
+	})
+	config := server.newConfig()
+	config.UpdatePattern = HotName
+	generator, err := NewGenerator(config)
+	require.NoError(t, err)
+	defer generator.Close()
+	// The updates of name 0 end before the lookups begin.
+	generator.loops[1](t.Context())
+	generator.loops[0](t.Context())
+	actual := generator.BuildResult().Unanswered
+	server.configure(func() { require.Equal(t, expected, actual) })
+	require.Positive(t, min(actual.NonexistentCount, actual.RecentlyUpdatedCount, actual.OtherCount))
+}
+
 // A closed loop would see one slow lookup here; the open loop keeps its schedule.
 func TestStallDelaysEveryLookupScheduledDuringIt(t *testing.T) {
 	server := startMockServer(t)
@@ -160,7 +190,7 @@ func TestPopularityFollowsZipf(t *testing.T) {
 	zone, err := registry.NewZone(registry.NewSpec(nameCount))
 	require.NoError(t, err)
 	config := NewConfig(zone)
-	picker, counts, harmonicSum := newPicker(&config), [nameCount]float64{}, 0.0
+	picker, counts, harmonicSum := newPicker(&config, 1), [nameCount]float64{}, 0.0
 	for range drawCount {
 		counts[picker.drawPopular()]++
 	}

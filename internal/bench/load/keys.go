@@ -13,6 +13,18 @@ import (
 // takes about 100 times the CPU time of a lookup.
 const signatureSampleInterval = 1024
 
+const keyRetryInterval = 200 * time.Millisecond
+
+// fetchKeysBeforeStart retries until the start, because a generator that gives up is missing from its whole run.
+func (g *Generator) fetchKeysBeforeStart() error {
+	for {
+		if err := g.fetchKeys(); err == nil || time.Until(g.config.Start) < keyRetryInterval {
+			return err
+		}
+		time.Sleep(keyRetryInterval)
+	}
+}
+
 // fetchKeys stores the zone's DNSKEY records, as the first server of the lookups has them.
 func (g *Generator) fetchKeys() error {
 	origin, server := g.config.Zone.Spec().Origin, g.listLookupServers()[0]

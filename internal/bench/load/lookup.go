@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/miekg/dns"
@@ -42,7 +43,7 @@ func (g *Generator) newLookupProtocol(drawIndex func() uint32) protocol {
 // newLookupSampler returns the source of one worker's names. It prefers names whose update was just
 // acknowledged: those are the lookups that can be stale, and few would be drawn otherwise.
 func (g *Generator) newLookupSampler(stream *Stream) func() uint32 {
-	picker, nonexistentPercent := newPicker(&g.config), *cmp.Or(stream.NonexistentPercent, &g.config.NonexistentPercent)
+	picker, nonexistentPercent := newPicker(&g.config, rand.Uint64()), *cmp.Or(stream.NonexistentPercent, &g.config.NonexistentPercent)
 	var drawCount uint
 	return func() uint32 {
 		if drawCount++; drawCount%readBackInterval == 0 {
@@ -66,6 +67,9 @@ func encodeSequence(name []byte, sequence uint32) {
 		name[1+bit] ^= byte(sequence>>(16+bit)&1) << 5
 	}
 }
+
+// planRequest leaves the name to appendRequest, which can then read back a later acknowledgement.
+func (p *lookupProtocol) planRequest() (index uint32, isOwn bool) { return 0, true }
 
 func (p *lookupProtocol) appendRequest(dst []byte, r *request) []byte {
 	r.index = p.drawIndex()

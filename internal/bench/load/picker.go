@@ -17,8 +17,8 @@ type picker struct {
 	nameCount uint32
 }
 
-func newPicker(config *Config) *picker {
-	p := &picker{random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), nameCount: uint32(config.Zone.Spec().NameCount)}
+func newPicker(config *Config, seed uint64) *picker {
+	p := &picker{random: rand.New(rand.NewPCG(seed, seed)), nameCount: uint32(config.Zone.Spec().NameCount)}
 	if config.ZipfExponent > 0 {
 		p.zipf = rand.NewZipf(p.random, max(config.ZipfExponent, minZipfExponent), 1, uint64(p.nameCount-1))
 	}

@@ -16,6 +16,7 @@ type recorder struct {
 	waitingSince []time.Duration
 	maxSendDelay time.Duration
 	skippedCount uint64
+	unanswered   report.Unanswered
 }
 
 func (r *recorder) getInterval(scheduledAt time.Duration) *report.Histogram {

@@ -3,6 +3,7 @@ package load
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -68,6 +69,14 @@ func (s Schedule) GetPeakRate() (peak float64) {
 		peak = max(peak, phase.Rate)
 	}
 	return peak
+}
+
+func (s Schedule) multiplyRates(factor int) Schedule {
+	multiplied := slices.Clone(s)
+	for i := range multiplied {
+		multiplied[i].Rate *= float64(factor)
+	}
+	return multiplied
 }
 
 // listTimes yields the send times, from the start, of every stride-th request from first.

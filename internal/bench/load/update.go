@@ -16,18 +16,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
-const (
-	// popularUpdatePercent of the updates go to popular names, where they race with lookups.
-	popularUpdatePercent = 10
-	tsigFudgeSeconds     = 300
-
-	// These are the shares of RegistryMix. The other updates replace name servers.
-	creationPercent = 25
-	deletionPercent = 25
-	dsChangePercent = 20
-	// maxDSDrawCount ends the search for a name whose DS record changes, since a zone may have none.
-	maxDSDrawCount = 1000
-)
+const tsigFudgeSeconds = 300
 
 // pendingUpdate is what the response to an update is checked against.
 type pendingUpdate struct {
@@ -39,16 +28,18 @@ type pendingUpdate struct {
 // because a duplicate could be applied after a later update.
 type updateProtocol struct {
 	generator *Generator
-	picker    *picker
+	sequence  *updateSequence
 	builder   *registry.Builder
 	// created holds the names whose creation is acknowledged and whose deletion is not yet sent, oldest first. At
 	// capacity a name is never deleted.
 	created chan uint32
 }
 
-func (g *Generator) newUpdateProtocol() protocol {
+// newUpdateProtocol gives the workers with equal workerNumber of all generators of a run the same sequence.
+func (g *Generator) newUpdateProtocol(workerNumber int) protocol {
 	return &updateProtocol{
-		generator: g, picker: newPicker(&g.config), builder: g.config.Zone.NewBuilder(), created: make(chan uint32, maxOutstanding),
+		generator: g, sequence: newUpdateSequence(&g.config, uint64(g.config.Start.UnixNano())+uint64(workerNumber)),
+		builder: g.config.Zone.NewBuilder(), created: make(chan uint32, maxOutstanding),
 	}
 }
 
@@ -67,40 +58,19 @@ func checkKey(key config.TSIG) error {
 	return nil
 }
 
-// drawOwnIndex draws one of the names that only this generator process updates.
-func (p *updateProtocol) drawOwnIndex() uint32 {
-	first, stride := uint32(p.generator.config.GeneratorIndex), uint32(p.generator.config.GeneratorCount)
-	if p.generator.config.UpdatePattern == HotName {
-		return first
-	}
-	for {
-		index := p.picker.drawUniform()
-		if p.picker.drawPercent() < popularUpdatePercent {
-			index = p.picker.drawPopular()
-		}
-		if index = index - index%stride + first; index < p.picker.nameCount {
-			return index
-		}
-	}
-}
-
-// drawRegistryIndex draws the name of an update of RegistryMix, which implies the kind of the update.
-func (p *updateProtocol) drawRegistryIndex() uint32 {
-	config, percent := &p.generator.config, p.picker.drawPercent()
+func (p *updateProtocol) planRequest() (index uint32, isOwn bool) {
+	config, next := &p.generator.config, p.sequence.drawUpdate()
 	switch {
-	case percent < deletionPercent && len(p.created) > 0:
-		return <-p.created
-	case percent < deletionPercent+creationPercent:
+	case next.owner != config.GeneratorIndex:
+		return 0, false
+	case next.kind == changeName:
+		return next.index, true
+	case next.kind == deleteName && len(p.created) > 0:
+		return <-p.created, true
+	default:
 		stride := uint32(config.GeneratorCount)
-		return (registry.FirstCreatedIndex/stride+p.generator.createdCount.Add(1))*stride + uint32(config.GeneratorIndex)
-	case percent < deletionPercent+creationPercent+dsChangePercent:
-		for range maxDSDrawCount {
-			if index := p.drawOwnIndex(); config.Zone.ChangesDS(index) {
-				return index
-			}
-		}
+		return (registry.FirstCreatedIndex/stride+p.generator.createdCount.Add(1))*stride + uint32(config.GeneratorIndex), true
 	}
-	return p.drawOwnIndex()
 }
 
 // addChange deletes each RRset that change concerns, and adds the new records.
@@ -124,18 +94,12 @@ func (p *updateProtocol) addChange(message *dns.Msg, change verify.Change) {
 
 func (p *updateProtocol) appendRequest(dst []byte, r *request) []byte {
 	g := p.generator
-	if g.config.UpdatePattern == RegistryMix {
-		r.index = p.drawRegistryIndex()
-	} else {
-		r.index = p.drawOwnIndex()
-	}
 	indexes := []uint32{r.index}
-	for g.config.UpdatePattern == TwoNames && len(indexes) < 2 {
-		if second := p.drawOwnIndex(); second != r.index {
-			indexes = append(indexes, second)
-		}
+	if g.config.UpdatePattern == TwoNames {
+		indexes = append(indexes, p.sequence.drawSecondIndex(r.index))
 	}
 	r.shard = g.findShard(g.config.Zone.AppendName(dst, r.index)[len(dst):])
+	g.lastUpdateSentAt.Store(int64(r.sentAt))
 	r.pendingUpdate = &pendingUpdate{update: g.history.BeginUpdate(r.sentAt, indexes...)}
 
 	message := new(dns.Msg).SetUpdate(g.config.Zone.Spec().Origin)

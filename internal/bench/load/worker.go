@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,9 +55,11 @@ const (
 	outcomeUnrelated
 )
 
-// protocol builds and checks one worker's messages. The two methods run concurrently with each
-// other, but neither with itself.
+// protocol builds and checks one worker's messages. checkResponse runs concurrently with the other
+// methods, but not with itself.
 type protocol interface {
+	// planRequest draws the name of the schedule's next request. isOwn is false if another generator sends that request.
+	planRequest() (index uint32, isOwn bool)
 	// appendRequest completes r and appends its message to dst, which is empty.
 	appendRequest(dst []byte, r *request) []byte
 	checkResponse(r *request, response []byte, receivedAt time.Duration) outcome
@@ -91,9 +94,13 @@ type worker struct {
 }
 
 // runOpenLoop sends each request at its scheduled time, whatever happened to the earlier ones.
-func (w *worker) runOpenLoop(ctx context.Context, first, stride int) {
+func (w *worker) runOpenLoop(ctx context.Context, times iter.Seq[time.Duration]) {
 	count, now := 0, w.generator.readClock()
-	for scheduledAt := range w.stream.Schedule.listTimes(first, stride) {
+	for scheduledAt := range times {
+		index, isOwn := w.protocol.planRequest()
+		if !isOwn {
+			continue
+		}
 		if count == maxBatchSize || scheduledAt > now {
 			w.sendBatch(count)
 			count = 0
@@ -105,7 +112,7 @@ func (w *worker) runOpenLoop(ctx context.Context, first, stride int) {
 			w.skipRequest(scheduledAt)
 			continue
 		}
-		w.batch[count] = request{scheduledAt: scheduledAt}
+		w.batch[count] = request{scheduledAt: scheduledAt, index: index}
 		count++
 	}
 	w.sendBatch(count)
@@ -171,8 +178,11 @@ func (w *worker) runClosedLoop(ctx context.Context, window int, deadline time.Du
 			continue
 		}
 		sleep = max(minSleep, sleep/2)
-		for i := range count {
-			w.batch[i] = request{scheduledAt: now}
+		for i := 0; i < count; {
+			if index, isOwn := w.protocol.planRequest(); isOwn {
+				w.batch[i] = request{scheduledAt: now, index: index}
+				i++
+			}
 		}
 		w.sendBatch(count)
 		requestCount -= count
@@ -241,11 +251,15 @@ func (w *worker) receiveResponses(c *channel, responses []response) {
 		}
 		// The age comes from the wall clock, so it affects the latency but never the verification.
 		arrivedAt := max(r.sentAt, receivedAt-max(0, received.age))
-		if result == outcomeWrong || arrivedAt-r.scheduledAt <= w.generator.config.Timeout {
+		isLate := result != outcomeWrong && arrivedAt-r.scheduledAt > w.generator.config.Timeout
+		if !isLate {
 			w.recorder.recordOutcome(r, result, arrivedAt)
 		}
 		if r.state == stateOutstanding {
 			c.outstandingCount.Add(-1)
+			if isLate || result == outcomeFailed {
+				w.recordUnanswered(r)
+			}
 		}
 		*r = request{}
 	}
@@ -267,6 +281,7 @@ func (w *worker) expireRequests(threshold time.Duration) {
 			if r.scheduledAt > threshold {
 				break
 			}
+			w.recordUnanswered(r)
 			r.state = stateExpired
 			c.outstandingCount.Add(-1)
 		}

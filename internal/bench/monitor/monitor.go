@@ -77,6 +77,9 @@ func New(cluster *config.Cluster, pids []int) *Monitor {
 	return m
 }
 
+// SetScrapeTimeout replaces the time for which a sample waits for the counters of a process of the cluster.
+func (m *Monitor) SetScrapeTimeout(timeout time.Duration) { m.client.Timeout = timeout }
+
 // Close closes the connections to the processes.
 func (m *Monitor) Close() {
 	if m.client != nil {

@@ -41,6 +41,7 @@ type Result struct {
 	Series   []Series      `json:"series"`
 	// WrongExamples describes the first wrong answers.
 	WrongExamples []string       `json:"wrong_examples,omitempty"`
+	Unanswered    Unanswered     `json:"unanswered"`
 	Generator     GeneratorUsage `json:"generator"`
 	Processes     []ProcessUsage `json:"processes,omitempty"`
 	// Attack is nil unless the run applied one.
@@ -151,6 +152,7 @@ func (r *Result) Merge(other *Result) error {
 	}
 	r.WrongExamples = append(r.WrongExamples, other.WrongExamples...)
 	r.WrongExamples = r.WrongExamples[:min(len(r.WrongExamples), MaxExampleCount)]
+	r.Unanswered.Add(other.Unanswered)
 	r.Generator.CPUSeconds += other.Generator.CPUSeconds
 	r.Generator.MaxSendDelay = max(r.Generator.MaxSendDelay, other.Generator.MaxSendDelay)
 	r.Generator.DropCount += other.Generator.DropCount

@@ -26,6 +26,9 @@ func (r *Result) FormatText() string {
 	if updates, found := summary.Series[SeriesUpdates]; found {
 		fmt.Fprintf(&text, "updates: %.3f%% acknowledged, longest pause %v ms\n", updates.CorrectPercent, updates.LongestPause)
 	}
+	if r.Unanswered != (Unanswered{}) {
+		fmt.Fprintln(&text, r.Unanswered)
+	}
 	writeUsage(&text, "servers", summary.Usage, len(r.Processes))
 	fmt.Fprintf(&text, "generator: %.1f CPU-s, longest send delay %v ms, %d drops in its own queues\n",
 		r.Generator.CPUSeconds, ConvertDuration(r.Generator.MaxSendDelay), r.Generator.DropCount)

@@ -76,6 +76,8 @@ type nameHistory struct {
 	// values is sorted by lastStart.
 	values       []*value
 	lastSequence uint32
+	// lastUpdateStart is valid if lastSequence is not 0.
+	lastUpdateStart time.Duration
 	// versions increases in version.
 	versions []versionObservation
 }
@@ -152,6 +154,7 @@ func (h *History) BeginUpdate(start time.Duration, indexes ...uint32) *Update {
 	for _, change := range update.Changes {
 		name, mutex := h.lockName(change.Index)
 		name.lastSequence++
+		name.lastUpdateStart = start
 		change.value.stamp = registry.Stamp{Run: h.writer.Run, Sequence: name.lastSequence}
 		name.insertValue(change.value)
 		mutex.Unlock()
@@ -233,6 +236,15 @@ func (h *History) findValue(name *nameHistory, index uint32, stamp registry.Stam
 		foreign.firstEnd = beforeRun
 	}
 	return foreign, nil
+}
+
+// IsUpdatedSince reports whether this process has sent an update of the name at index at or after start.
+func (h *History) IsUpdatedSince(index uint32, start time.Duration) bool {
+	p := &h.partitions[index%partitionCount]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	name := p.names[index]
+	return name != nil && name.lastSequence > 0 && name.lastUpdateStart >= start
 }
 
 // ListUpdatedNames returns the indexes of the names that this process tried to update.
