@@ -63,7 +63,7 @@ type benchRunFlags struct {
 	workload                 load.Config
 	lookups                  load.Stream
 	clusterPath, frontEnds   string
-	servers                  []string
+	servers, updateServers   []string
 	pids                     []int
 	rate, updateRate, start  string
 	duration                 time.Duration
@@ -93,6 +93,7 @@ in the environment variable ` + benchKeyVariable + `, as ALGORITHM:NAME:SECRET.`
 	flags.StringVar(&f.clusterPath, "cluster", "", "take addresses, the TSIG key and the processes to observe from this cluster.json `FILE`")
 	flags.StringVar(&f.frontEnds, "front-ends", "servers", "which processes of --cluster receive the requests: servers, gateways or all")
 	flags.StringSliceVar(&f.servers, "server", nil, "send the requests to these `HOST:PORT` addresses instead")
+	flags.StringSliceVar(&f.updateServers, "update-server", nil, "send the updates to these `HOST:PORT` addresses, and not where the lookups go")
 	flags.IntSliceVar(&f.pids, "pid", nil, "also count the CPU time and memory of these processes")
 	flags.StringVar(&f.rate, "rate", "10000", "lookups per second, or phases as RATE:DURATION,...")
 	flags.IntVar(&f.lookups.Outstanding, "outstanding", 0, "measure capacity: keep this many lookups in flight instead of following --rate")
@@ -170,6 +171,11 @@ func (f *benchRunFlags) completeWorkload(flags *pflag.FlagSet, cluster *config.C
 		return fmt.Errorf("--update-rate: %w", err)
 	}
 	workload.Updates.Servers = f.lookups.Servers
+	if len(f.updateServers) > 0 {
+		if workload.Updates.Servers, err = resolveBenchServers(f.updateServers); err != nil {
+			return err
+		}
+	}
 	if cluster != nil {
 		workload.TSIG, workload.Updates.Cluster = cluster.TSIG, cluster
 	} else if len(workload.Updates.Schedule) > 0 {
@@ -196,9 +202,7 @@ func (f *benchRunFlags) listServers(cluster *config.Cluster) ([]netip.AddrPort, 
 	var nodes []config.Node
 	switch {
 	case len(f.servers) > 0 || cluster == nil:
-		for _, server := range f.servers {
-			nodes = append(nodes, config.Node{DNS: server})
-		}
+		return resolveBenchServers(f.servers)
 	case f.frontEnds == "servers":
 		nodes = cluster.Nodes
 	case f.frontEnds == "gateways":
@@ -207,6 +211,14 @@ func (f *benchRunFlags) listServers(cluster *config.Cluster) ([]netip.AddrPort, 
 		nodes = slices.Concat(cluster.Nodes, cluster.Gateways)
 	default:
 		return nil, fmt.Errorf("--front-ends is %q, expected servers, gateways or all", f.frontEnds)
+	}
+	return load.ResolveDNSAddresses(nodes)
+}
+
+func resolveBenchServers(servers []string) ([]netip.AddrPort, error) {
+	var nodes []config.Node
+	for _, server := range servers {
+		nodes = append(nodes, config.Node{DNS: server})
 	}
 	return load.ResolveDNSAddresses(nodes)
 }

@@ -176,13 +176,17 @@ func (r *Result) Merge(other *Result) error {
 	return nil
 }
 
+// CountWrongAnswers returns the number of wrong answers of all series.
+func (r *Result) CountWrongAnswers() (count uint64) {
+	for _, series := range r.Series {
+		count += MergeHistograms(series.Intervals).Wrong
+	}
+	return count
+}
+
 // CheckAnswers returns an error if any answer was wrong.
 func (r *Result) CheckAnswers() error {
-	var wrongCount uint64
-	for _, series := range r.Series {
-		wrongCount += MergeHistograms(series.Intervals).Wrong
-	}
-	if wrongCount > 0 {
+	if wrongCount := r.CountWrongAnswers(); wrongCount > 0 {
 		return fmt.Errorf("%d answers were wrong", wrongCount)
 	}
 	return nil
@@ -207,12 +211,21 @@ func Load(path string) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	var loaded document
-	if err := json.Unmarshal(content, &loaded); err != nil {
+	result, err := DecodeJSON(content)
+	if err != nil {
 		return nil, fmt.Errorf("result file %s: %w", path, err)
 	}
+	return result, nil
+}
+
+// DecodeJSON is the inverse of EncodeJSON.
+func DecodeJSON(content []byte) (*Result, error) {
+	var loaded document
+	if err := json.Unmarshal(content, &loaded); err != nil {
+		return nil, err
+	}
 	if loaded.FormatVersion != formatVersion || loaded.Result == nil {
-		return nil, fmt.Errorf("result file %s: format_version is %d, expected %d and a result", path, loaded.FormatVersion, formatVersion)
+		return nil, fmt.Errorf("format_version is %d, expected %d and a result", loaded.FormatVersion, formatVersion)
 	}
 	return loaded.Result, nil
 }
