@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/stripedns/stripedns/internal/bench/attack"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 func newBenchAttackCommand() *cobra.Command {
@@ -24,7 +25,8 @@ The series "lookups" and "updates" go to front ends that are not attacked, "clie
 Go client with the addresses of all servers, and "via-targets" goes to the attacked servers.`,
 		Example: `  stripedns bench attack --attack pause --domains 1,3 --plot pause.png
   stripedns bench attack --attack drop --drop 20 --direction out --targets leaders --move 1s
-  stripedns bench attack --attack flood-reference --nodes 50 --targets random`,
+  stripedns bench attack --attack flood-reference --nodes 50 --targets random
+  stripedns bench attack --cells 2 --scope core --domains 0,1,2,3,4 --updates-until 5s --after 0s`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.Workload.Zone, err = zoneFlags.loadZone(); err != nil {
@@ -69,6 +71,7 @@ func registerAttackFlags(flags *pflag.FlagSet, options *attack.Options) {
 	flags.BoolVar(&options.Knot, "knot", false, "flood: replace the targets by Knot DNS on the same cores")
 	flags.StringVar(&options.Cluster.Executable, "executable", "", "run the servers from this stripedns `FILE`, to compare builds")
 	flags.StringVar((*string)(&options.Targets), "targets", string(options.Targets), "domains, random, holders (of the most popular names) or leaders")
+	flags.StringVar((*string)(&options.Scope), "scope", string(options.Scope), "where --targets chooses: all (in the core and in each cell), core or cells")
 	flags.IntSliceVar(&options.Domains, "domains", options.Domains, "domains: the failure domains, from 0 to 4")
 	flags.Float64Var(&options.RandomPercent, "random", options.RandomPercent, "random: percentage of the servers")
 	flags.Uint64Var(&options.Seed, "target-seed", options.Seed, "random, holders: seed of the choice")
@@ -80,7 +83,10 @@ func registerAttackFlags(flags *pflag.FlagSet, options *attack.Options) {
 	flags.Float64Var(&options.Capacity, "capacity", 0, "the cluster's peak lookups per second; 0 measures it")
 	flags.Float64Var(&options.LoadPercent, "load", options.LoadPercent, "lookup rate as a percentage of the capacity")
 	flags.Float64Var(&options.UpdateRate, "update-rate", options.UpdateRate, "updates per second")
-	flags.IntVar(&options.Cluster.NodeCount, "nodes", options.Cluster.NodeCount, "number of servers")
+	flags.DurationVar(&options.UpdateDuration, "updates-until", 0, "end the updates this long after the start of the load; 0 keeps them up")
+	flags.IntVar(&options.Cluster.NodeCount, "nodes", options.Cluster.NodeCount, "number of servers, or of those in the core with --cells")
+	flags.IntVar(&options.Cluster.CellCount, "cells", 0, "number of cells; if there are any, they receive the load")
+	flags.IntVar(&options.Cluster.CellSize, "cell-size", kv.GroupSize, "number of servers in each cell, a multiple of 5")
 	flags.IntVar(&options.Cluster.GatewayCount, "gateways", 0, "number of gateways; if there are any, they receive the load (default 2 with --move)")
 	flags.StringArrayVar(&options.Cluster.Settings, "set", nil, "override a configuration key of every process, as a line of TOML")
 	flags.IntVar(&options.CoresPerDomain, "cores-per-domain", 0, "cores reserved for each failure domain; 0 is a tenth of the cores, if there are 8 or more")

@@ -91,7 +91,7 @@ in the environment variable ` + benchKeyVariable + `, as ALGORITHM:NAME:SECRET.`
 	f.output.register(flags)
 	registerWorkloadFlags(flags, &f.workload)
 	flags.StringVar(&f.clusterPath, "cluster", "", "take addresses, the TSIG key and the processes to observe from this cluster.json `FILE`")
-	flags.StringVar(&f.frontEnds, "front-ends", "servers", "which processes of --cluster receive the requests: servers, gateways or all")
+	flags.StringVar(&f.frontEnds, "front-ends", "servers", "which processes of --cluster receive the requests: servers (those of the cells, if there are any), core, gateways or all")
 	flags.StringSliceVar(&f.servers, "server", nil, "send the requests to these `HOST:PORT` addresses instead")
 	flags.StringSliceVar(&f.updateServers, "update-server", nil, "send the updates to these `HOST:PORT` addresses, and not where the lookups go")
 	flags.IntSliceVar(&f.pids, "pid", nil, "also count the CPU time and memory of these processes")
@@ -204,13 +204,15 @@ func (f *benchRunFlags) listServers(cluster *config.Cluster) ([]netip.AddrPort, 
 	case len(f.servers) > 0 || cluster == nil:
 		return resolveBenchServers(f.servers)
 	case f.frontEnds == "servers":
+		nodes = bench.ListLookupServers(cluster)
+	case f.frontEnds == "core":
 		nodes = cluster.Nodes
 	case f.frontEnds == "gateways":
 		nodes = cluster.Gateways
 	case f.frontEnds == "all":
-		nodes = slices.Concat(cluster.Nodes, cluster.Gateways)
+		nodes = slices.Concat(cluster.Nodes, cluster.Gateways, bench.ListCellServers(cluster))
 	default:
-		return nil, fmt.Errorf("--front-ends is %q, expected servers, gateways or all", f.frontEnds)
+		return nil, fmt.Errorf("--front-ends is %q, expected servers, core, gateways or all", f.frontEnds)
 	}
 	return load.ResolveDNSAddresses(nodes)
 }

@@ -129,7 +129,7 @@ func measureLimit(conn *net.UDPConn, options *limitOptions) (*report.Result, err
 	for datagram := make([]byte, datagramSize); ; {
 		size, source, err := conn.ReadFromUDPAddrPort(datagram)
 		switch partner := slices.Index(options.partners, source); {
-		case errors.Is(err, os.ErrDeadlineExceeded):
+		case errors.Is(err, os.ErrDeadlineExceeded) || time.Now().After(end):
 			result.AddSeries(recorder.series)
 			result.Generator.CPUSeconds = monitor.ReadOwnCPUSeconds()
 			return result, nil

@@ -163,7 +163,7 @@ func writeSummary(w io.Writer, steps []*step) {
 			continue
 		}
 		lookups, updates := summarizeFromOnset(s.result, report.SeriesLookups), summarizeFromOnset(s.result, report.SeriesUpdates)
-		ratio := math.NaN()
+		ratio, counters := math.NaN(), s.sumCounters()
 		if limit := findLimit(steps, s); limit != nil && !s.isLimit() {
 			ratio = float64(lookups.P99 / summarizeFromOnset(limit.result, report.SeriesLookups).P99)
 		}
@@ -177,7 +177,7 @@ func writeSummary(w io.Writer, steps []*step) {
 		writeRow(w, name, formatNumber(float64(lookups.Scheduled)/(s.result.Duration-getOnset(s.result.Duration)).Seconds(), 0, ""),
 			formatNumber(100-lookups.CorrectPercent, 4, "%"), fmt.Sprint(s.result.CountWrongAnswers()),
 			formatNumber(lookups.P50, 1, ""), formatNumber(lookups.P99, 1, ""), formatNumber(lookups.WorstSecondP99, 1, ""), formatNumber(ratio, 1, ""),
-			formatNumber(report.GetPendingPercent(s.sumCounters()), 2, "%"),
+			formatNumber(100*counters[report.PendingReadCounter]/counters[report.CellReadCounter], 2, "%"),
 			formatNumber(100*float64(updates.Correct)/float64(updates.Scheduled), 3, "%"), updateLatency,
 			formatNumber(sumUsage(s.machines).getWithheldPercent(), 1, "%"), memory)
 	}

@@ -44,7 +44,7 @@ func newDiskAttack(f *fleet, iops int) (*cgroupAttack, error) {
 	parent, err := findOwnCgroup("blkio")
 	return &cgroupAttack{f, parent, "blkio.throttle.write_iops_device", func(id kv.ServerID) (string, error) {
 		var stat unix.Stat_t
-		err := unix.Stat(f.cluster.File.Nodes[id-1].DataDir, &stat)
+		err := unix.Stat(f.getServer(id).DataDir, &stat)
 		return fmt.Sprintf("%d:%d %d", unix.Major(stat.Dev), unix.Minor(stat.Dev), iops), err
 	}}, err
 }

@@ -38,8 +38,9 @@ type fleet struct {
 	session  *admin.Session
 	cores    corePlan
 	zonePath string
-	// placement is that at the start.
-	placement placement
+	// core and cells hold the placements at the start.
+	core      placement
+	cells     []placement
 	findShard func(name []byte) kv.ShardID
 }
 
@@ -63,12 +64,12 @@ func startFleet(ctx context.Context, options *Options) (f *fleet, err error) {
 	cluster.PrepareCommand = func(role config.Role, id kv.ServerID, command *exec.Cmd) {
 		f.prepareCommand(role, id, command)
 		// This attack restarts no server, so each disk is mounted once.
-		if options.Kind == SlowDisk && role == config.RoleServer {
+		if options.Kind == SlowDisk && role == config.RoleServer && int(id) <= cluster.NodeCount {
 			command.Err = errors.Join(command.Err, mountOwnDisk(filepath.Join(cluster.Directory, provision.FormatDirectoryName(role, id))))
 		}
 	}
 	if coreCount := len(f.cores.domains[0]); coreCount > 0 {
-		cluster.Threads = cmp.Or(cluster.Threads, max(2, coreCount*kv.GroupSize/cluster.NodeCount))
+		cluster.Threads = cmp.Or(cluster.Threads, max(2, coreCount*kv.GroupSize/(cluster.NodeCount+options.countCellServers())))
 		fmt.Fprintf(options.Progress, "cores: domains %v, gateways %v, flood %v, load %v\n", f.cores.domains, f.cores.gateways, f.cores.flood, f.cores.load)
 	} else {
 		fmt.Fprintf(options.Progress, "cores: all processes share %d, so an attack that uses CPU time also slows the other servers\n", len(available))
@@ -111,6 +112,9 @@ func provisionWithOtherBuild(ctx context.Context, options devcluster.Options) er
 	command := exec.Command(options.Executable, "dev", "--dir", options.Directory, "--zone", options.ZoneFiles[0],
 		"--nodes", strconv.Itoa(options.NodeCount), "--gateways", strconv.Itoa(options.GatewayCount),
 		"--threads", strconv.Itoa(options.Threads))
+	if options.CellCount > 0 {
+		command.Args = append(command.Args, "--cells", strconv.Itoa(options.CellCount), "--cell-size", strconv.Itoa(cmp.Or(options.CellSize, kv.GroupSize)))
+	}
 	for _, setting := range options.Settings {
 		command.Args = append(command.Args, "--set", setting)
 	}
@@ -146,12 +150,21 @@ func (f *fleet) loadPlacement(zone *registry.Zone) error {
 	}
 	// Each generated name is directly below the apex, and so the name of its stripe.
 	f.findShard = func(name []byte) kv.ShardID { return state.MakeKey(served.ID, name).Shard(state.ShardCount) }
-	f.placement.serverCount = len(f.cluster.File.Nodes)
+	f.core.serverCount = len(f.cluster.File.Nodes)
 	for _, group := range state.Groups {
-		f.placement.groups = append(f.placement.groups, group.Servers)
+		f.core.groups = append(f.core.groups, group.Servers)
 	}
 	for index := range uint32(hotNameCount) {
-		f.placement.hotShards = append(f.placement.hotShards, f.findShard(zone.AppendName(nil, index)))
+		f.core.hotShards = append(f.core.hotShards, f.findShard(zone.AppendName(nil, index)))
+	}
+	for index := range state.Cells {
+		cell := &state.Cells[index]
+		// The metadata group has no cell group.
+		p := placement{precedingCount: int(cell.Servers[0].ID) - 1, serverCount: len(cell.Servers), hotShards: f.core.hotShards, groups: make([][kv.GroupSize]kv.ServerID, 1)}
+		for shard := range state.ShardCount {
+			p.groups = append(p.groups, state.GetCellGroup(cell, kv.ShardID(shard+1)).Servers)
+		}
+		f.cells = append(f.cells, p)
 	}
 	return nil
 }
@@ -161,11 +174,16 @@ func (f *fleet) stop() {
 	f.cluster.Discard()
 }
 
+// getServer returns a server of the core or of a cell.
+func (f *fleet) getServer(id kv.ServerID) *config.Node {
+	return f.cluster.File.FindNode(config.RoleServer, id)
+}
+
 func (f *fleet) getPID(id kv.ServerID) (int, error) {
 	if pid := f.cluster.GetPID(config.RoleServer, id); pid != 0 {
 		return pid, nil
 	}
-	return 0, fmt.Errorf("server %d has exited; its log ends with:\n%s", id, devcluster.ReadLogTail(f.cluster.File.Nodes[id-1].Log))
+	return 0, fmt.Errorf("server %d has exited; its log ends with:\n%s", id, devcluster.ReadLogTail(f.getServer(id).Log))
 }
 
 // checkRunning returns an error if a process has exited by itself.

@@ -15,6 +15,7 @@ import (
 	"github.com/stripedns/stripedns/internal/bench/flood"
 	"github.com/stripedns/stripedns/internal/bench/load"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/ops/admin"
 	"github.com/stripedns/stripedns/internal/ops/devcluster"
 )
 
@@ -27,6 +28,8 @@ const (
 	None Kind = "none"
 	// Kill sends SIGKILL, and restarts the server afterwards.
 	Kill Kind = "kill"
+	// RestartEmpty restarts the server at once without its data, which is then rebuilt or filled.
+	RestartEmpty Kind = "restart-empty"
 	// Pause sends SIGSTOP, and SIGCONT afterwards.
 	Pause Kind = "pause"
 	// Drop discards Options.DropPercent of the packets.
@@ -43,7 +46,7 @@ const (
 
 // ListKinds returns every Kind.
 func ListKinds() []Kind {
-	kinds := []Kind{None, Kill, Pause, Drop, Delay, StarveCPU, SlowDisk}
+	kinds := []Kind{None, Kill, RestartEmpty, Pause, Drop, Delay, StarveCPU, SlowDisk}
 	for _, kind := range flood.Kinds {
 		kinds = append(kinds, Kind(floodPrefix+kind))
 	}
@@ -85,6 +88,16 @@ const (
 	Leaders Selection = "leaders"
 )
 
+// Scope is the part of the fleet in which targets are chosen. The Selection applies to the core and to each cell alike.
+type Scope string
+
+// The scopes.
+const (
+	CoreAndCells Scope = "all"
+	CoreOnly     Scope = "core"
+	CellsOnly    Scope = "cells"
+)
+
 // Options describes one run.
 type Options struct {
 	Kind        Kind
@@ -109,6 +122,7 @@ type Options struct {
 	Knot bool
 
 	Targets       Selection
+	Scope         Scope
 	Domains       []int
 	RandomPercent float64
 	GroupLimit    int
@@ -123,10 +137,12 @@ type Options struct {
 	Capacity    float64
 	LoadPercent float64
 	UpdateRate  float64
+	// UpdateDuration, if positive, ends the updates this long after the start of the load.
+	UpdateDuration time.Duration
 	// Workload holds the zone and the distributions. Run adds the streams.
 	Workload load.Config
 
-	// Cluster selects the fleet. With gateways, only they receive the main load.
+	// Cluster selects the fleet. With gateways or cells, only they receive the main load.
 	Cluster devcluster.Options
 	// CoresPerDomain is the number of cores reserved for each failure domain; see planCores.
 	CoresPerDomain int
@@ -142,7 +158,7 @@ type Options struct {
 func NewOptions() Options {
 	return Options{
 		Kind: Pause, Direction: Both, DropPercent: 100, Delay: 100 * time.Millisecond, CPUPercent: 5, DiskIOPS: 10,
-		Targets: Domains, Domains: []int{0, 1}, RandomPercent: 5, GroupLimit: kv.ParityFragments, Seed: 1,
+		Targets: Domains, Scope: CoreAndCells, Domains: []int{0, 1}, RandomPercent: 5, GroupLimit: kv.ParityFragments, Seed: 1,
 		Before: 5 * time.Second, Duration: time.Minute, After: 5 * time.Second, LoadPercent: 45,
 		TargetRate: 100, UpdateRate: 500,
 		Cluster: devcluster.Options{NodeCount: kv.GroupSize}, MTU: 65536, Progress: io.Discard,
@@ -169,6 +185,7 @@ func (o *Options) Validate() error {
 		checkChoice("attack", o.Kind, ListKinds()...),
 		checkChoice("direction", o.Direction, Inbound, Outbound, Both),
 		checkChoice("targets", o.Targets, Domains, Random, Holders, Leaders),
+		checkChoice("scope", o.Scope, CoreAndCells, CoreOnly, CellsOnly),
 		checkRange("drop", o.DropPercent, 0.01, 100),
 		checkRange("delay", o.Delay, time.Millisecond, 10*time.Second),
 		checkRange("cpu", o.CPUPercent, 1, 100),
@@ -186,6 +203,7 @@ func (o *Options) Validate() error {
 		checkRange("capacity", o.Capacity, 0, 1e7),
 		checkRange("load", o.LoadPercent, 0.1, 1000),
 		checkRange("update-rate", o.UpdateRate, 0, 1e6),
+		checkRange("updates-until", o.UpdateDuration, 0, o.Before+o.Duration+o.After),
 		checkRange("nodes", o.Cluster.NodeCount, kv.GroupSize, devcluster.MaxNodeCount),
 		checkRange("cores-per-domain", o.CoresPerDomain, 0, 1024),
 		checkRange("mtu", o.MTU, 1280, 65536),
@@ -199,11 +217,32 @@ func (o *Options) Validate() error {
 	if o.MoveInterval != 0 {
 		errs = append(errs, checkRange("move", o.MoveInterval, 100*time.Millisecond, o.Duration))
 	}
-	errs = append(errs, o.validateSites())
+	errs = append(errs, o.validateSites(), o.validateCells())
 	for _, domain := range o.Domains {
 		errs = append(errs, checkRange("domains", domain, 0, kv.GroupSize-1))
 	}
 	return errors.Join(errs...)
+}
+
+func (o *Options) validateCells() error {
+	switch cluster := &o.Cluster; {
+	case cluster.CellCount == 0 && o.Scope == CellsOnly:
+		return errors.New("--scope cells needs --cells")
+	case cluster.CellCount == 0:
+		return nil
+	case cluster.NodeCount%kv.GroupSize != 0:
+		return fmt.Errorf("--nodes is %d, expected a multiple of %d with --cells", cluster.NodeCount, kv.GroupSize)
+	case cluster.GatewayCount != 0 || o.MoveInterval != 0 || len(o.SiteRoundTrips) > 0 || o.Knot || o.Kind == floodPrefix+Kind(flood.Group):
+		return errors.New("--cells excludes --gateways, --move, --sites, --knot and --attack flood-group")
+	case o.Kind == SlowDisk && o.Scope != CoreOnly:
+		return errors.New("--attack slow-disk needs --scope core, because a cell has no disk")
+	default:
+		return nil
+	}
+}
+
+func (o *Options) countCellServers() int {
+	return o.Cluster.CellCount * cmp.Or(o.Cluster.CellSize, kv.GroupSize)
 }
 
 // formatTitle describes the run in one line.
@@ -228,5 +267,12 @@ func (o *Options) formatTitle(rate float64) string {
 	if len(o.SiteRoundTrips) > 0 {
 		targets += "; five sites"
 	}
-	return fmt.Sprintf("%s; %s; %d servers; %.0f lookups/s", attack, targets, o.Cluster.NodeCount, rate)
+	servers := fmt.Sprintf("%d servers", o.Cluster.NodeCount)
+	if cellCount := o.Cluster.CellCount; cellCount > 0 {
+		servers += fmt.Sprintf(" and %s of %d", admin.FormatCount(cellCount, "cell"), o.countCellServers()/cellCount)
+	}
+	if o.Scope != CoreAndCells {
+		targets += " of the " + string(o.Scope)
+	}
+	return fmt.Sprintf("%s; %s; %s; %.0f lookups/s", attack, targets, servers, rate)
 }

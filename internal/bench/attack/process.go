@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -81,6 +82,28 @@ func (a killAttack) release(ctx context.Context, targets []kv.ServerID) error {
 	}
 	return bench.WaitUntilHealthy(ctx, a.fleet.session)
 }
+
+type emptyAttack struct {
+	fleet *fleet
+	// longestRecovery is the longest time from the restart until the cluster was healthy.
+	longestRecovery time.Duration
+}
+
+// apply returns once the cluster is healthy again.
+func (a *emptyAttack) apply(ctx context.Context, targets []kv.ServerID) error {
+	killer := killAttack{a.fleet}
+	err := killer.apply(ctx, targets)
+	for _, id := range targets {
+		// A cell's server has no data directory, and RemoveAll ignores an empty path.
+		err = errors.Join(err, os.RemoveAll(a.fleet.getServer(id).DataDir))
+	}
+	start := time.Now()
+	err = errors.Join(err, killer.release(ctx, targets))
+	a.longestRecovery = max(a.longestRecovery, time.Since(start))
+	return err
+}
+
+func (*emptyAttack) release(context.Context, []kv.ServerID) error { return nil }
 
 // floodAttack runs `stripedns bench flood` as a child, which keeps it off the load's cores.
 type floodAttack struct {

@@ -116,7 +116,7 @@ func (r *run) getRate() float64 { return r.record.Capacity * r.options.LoadPerce
 func (r *run) newAttacker() (attacker, error) {
 	options := r.options
 	if kind, isFlood := options.Kind.getFloodKind(); isFlood {
-		rate := min(flood.MaxRate, floodFactor*r.getRate()/float64(options.Cluster.NodeCount))
+		rate := min(flood.MaxRate, floodFactor*r.getRate()/float64(cmp.Or(options.countCellServers(), options.Cluster.NodeCount)))
 		if kind == flood.Connections {
 			rate = connectRate
 		}
@@ -127,6 +127,8 @@ func (r *run) newAttacker() (attacker, error) {
 	switch options.Kind {
 	case Kill:
 		return killAttack{r.fleet}, nil
+	case RestartEmpty:
+		return &emptyAttack{fleet: r.fleet}, nil
 	case Pause:
 		return pauseAttack{r.fleet}, nil
 	case Drop:
@@ -147,13 +149,13 @@ func (r *run) buildWorkload(targets []kv.ServerID, rate float64, duration time.D
 	workload, file := r.options.Workload, r.fleet.cluster.File
 	frontEnds := file.Gateways
 	if len(frontEnds) == 0 {
-		frontEnds = slices.DeleteFunc(slices.Clone(file.Nodes), func(node config.Node) bool { return slices.Contains(targets, node.ID) })
+		frontEnds = slices.DeleteFunc(bench.ListLookupServers(file), func(node config.Node) bool { return slices.Contains(targets, node.ID) })
 	}
-	if len(frontEnds) == 0 && r.options.Kind.hasQueries() {
-		frontEnds = file.Nodes
+	if len(frontEnds) == 0 && (r.options.Kind.hasQueries() || r.options.Kind == RestartEmpty) {
+		frontEnds = bench.ListLookupServers(file)
 	}
 	if len(frontEnds) == 0 {
-		return workload, errors.New("every server is a target: add --gateways")
+		return workload, errors.New("every server that would get the load is a target: attack fewer, or use --gateways without --cells")
 	}
 	addresses, err := load.ResolveDNSAddresses(frontEnds)
 	workload.Lookups = []load.Stream{{Name: report.SeriesLookups, Transport: load.UDP, Servers: addresses, Schedule: load.Schedule{{Rate: rate, Duration: duration}}}}
@@ -201,6 +203,9 @@ func (r *run) runUnderLoad(ctx context.Context) (result *report.Result, err erro
 	if err != nil {
 		return nil, err
 	}
+	if len(workload.Updates.Schedule) > 0 {
+		workload.Updates.Schedule[0].Duration = cmp.Or(options.UpdateDuration, duration)
+	}
 	if err := r.addSideStreams(&workload, targets); err != nil {
 		return nil, err
 	}
@@ -228,10 +233,13 @@ func (r *run) runUnderLoad(ctx context.Context) (result *report.Result, err erro
 	if options.NewNameAge > 0 {
 		result.AddSeries(newNames)
 	}
-	if flooder, ok := r.attacker.(*floodAttack); ok {
-		r.record.Floods = flooder.floods
+	switch attacker := r.attacker.(type) {
+	case *floodAttack:
+		r.record.Floods = attacker.floods
+	case *emptyAttack:
+		r.record.LongestRecovery = attacker.longestRecovery
 	}
-	r.record.Groups = r.fleet.placement.groups
+	r.record.Groups = r.fleet.core.groups
 	result.Title, result.Attack = options.formatTitle(r.getRate()), &r.record
 	return result, nil
 }
@@ -254,8 +262,9 @@ func (r *run) prepareTargets(ctx context.Context, targets []kv.ServerID) error {
 }
 
 func (r *run) addSideStreams(workload *load.Config, targets []kv.ServerID) error {
-	frontEnds := r.fleet.cluster.File.Nodes
-	if len(targets) == len(frontEnds) {
+	frontEnds := bench.ListLookupServers(r.fleet.cluster.File)
+	attacked := slices.DeleteFunc(slices.Clone(frontEnds), func(node config.Node) bool { return !slices.Contains(targets, node.ID) })
+	if len(attacked) == len(frontEnds) {
 		frontEnds = slices.Concat(frontEnds, r.fleet.cluster.File.Gateways)
 	}
 	addresses, err := load.ResolveDNSAddresses(frontEnds)
@@ -270,8 +279,13 @@ func (r *run) addSideStreams(workload *load.Config, targets []kv.ServerID) error
 	}
 	if r.options.MoveInterval == 0 {
 		probes := load.Stream{Name: SeriesTargets, Transport: load.UDP, Schedule: load.Schedule{{Rate: r.options.TargetRate, Duration: duration}}}
-		for _, id := range targets {
-			probes.Servers = append(probes.Servers, addresses[id-1])
+		if len(attacked) == 0 { // Only the core is attacked, beside cells.
+			for _, id := range targets {
+				attacked = append(attacked, *r.fleet.getServer(id))
+			}
+		}
+		if probes.Servers, err = load.ResolveDNSAddresses(attacked); err != nil {
+			return err
 		}
 		if r.options.Kind.hasQueries() {
 			probes.FromResolvers, probes.NonexistentPercent = true, new(0.0)
@@ -290,12 +304,18 @@ func (r *run) addSideStreams(workload *load.Config, targets []kv.ServerID) error
 	return nil
 }
 
-func (r *run) findTargets(ctx context.Context, round int) ([]kv.ServerID, error) {
-	current := r.fleet.placement
-	if r.options.Targets == Leaders {
-		current.leadCounts = r.fleet.countLeads(ctx)
+func (r *run) findTargets(ctx context.Context, round int) (targets []kv.ServerID, err error) {
+	if core := r.fleet.core; r.options.Scope != CellsOnly {
+		if r.options.Targets == Leaders {
+			core.leadCounts = r.fleet.countLeads(ctx)
+		}
+		targets = chooseTargets(r.options, core, round)
 	}
-	targets := chooseTargets(r.options, current, round)
+	if r.options.Scope != CoreOnly {
+		for _, cell := range r.fleet.cells {
+			targets = append(targets, chooseTargets(r.options, cell, round)...)
+		}
+	}
 	if len(targets) == 0 {
 		return nil, fmt.Errorf("--targets %s selects no server", r.options.Targets)
 	}

@@ -46,7 +46,7 @@ func (f *fleet) steerDNSTraffic(targets []kv.ServerID) error {
 		settings["/proc/sys/net/ipv4/conf/all/"+name] = "1"
 	}
 	for _, id := range targets {
-		address, err := netip.ParseAddrPort(f.cluster.File.Nodes[id-1].DNS)
+		address, err := netip.ParseAddrPort(f.getServer(id).DNS)
 		if err != nil {
 			return err
 		}
@@ -68,7 +68,7 @@ func (f *fleet) enableKernelFilter(ctx context.Context, targets []kv.ServerID) e
 		return errors.New("--kernel-filter needs cores of its own for each failure domain: 8 or more in all")
 	}
 	for _, id := range targets {
-		command := f.cluster.File.Nodes[id-1].Command
+		command := f.getServer(id).Command
 		path := command[slices.Index(command, "--config")+1]
 		text, err := os.ReadFile(path)
 		if err != nil {

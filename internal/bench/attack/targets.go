@@ -14,9 +14,10 @@ import (
 // hotNameCount is the number of popular names whose members are candidates.
 const hotNameCount = 10
 
-// placement is what the choice of targets depends on.
+// placement describes the core or one cell, for the choice of targets.
 type placement struct {
-	serverCount int
+	// The servers have consecutive IDs, which follow precedingCount others.
+	precedingCount, serverCount int
 	// groups is indexed by shard.
 	groups [][kv.GroupSize]kv.ServerID
 	// hotShards holds the shards of the most popular names, in order.
@@ -28,14 +29,14 @@ type placement struct {
 // getDomain returns the failure domain of a server of devcluster.
 func getDomain(id kv.ServerID) int { return int(id-1) % kv.GroupSize }
 
-// chooseTargets returns the targets of one round, which counts from 0.
+// chooseTargets returns the targets among the servers of p in one round, which counts from 0.
 func chooseTargets(options *Options, p placement, round int) (targets []kv.ServerID) {
 	random := rand.New(rand.NewPCG(options.Seed, uint64(round)))
 	switch options.Targets {
 	case Domains:
 		// Each round shifts the domains by their number, so consecutive pairs are disjoint.
 		for index := range p.serverCount {
-			id := kv.ServerID(index + 1)
+			id := kv.ServerID(p.precedingCount + index + 1)
 			if slices.ContainsFunc(options.Domains, func(domain int) bool {
 				return (domain+round*len(options.Domains))%kv.GroupSize == getDomain(id)
 			}) {
@@ -44,7 +45,7 @@ func chooseTargets(options *Options, p placement, round int) (targets []kv.Serve
 		}
 	case Random:
 		for _, index := range random.Perm(p.serverCount)[:int(math.Ceil(options.RandomPercent*float64(p.serverCount)/100))] {
-			targets = append(targets, kv.ServerID(index+1))
+			targets = append(targets, kv.ServerID(p.precedingCount+index+1))
 		}
 	case Holders:
 		var candidates []kv.ServerID

@@ -35,6 +35,39 @@ func TestChooseTargets(t *testing.T) {
 	}
 }
 
+func TestChooseTargetsInACell(t *testing.T) {
+	cell := placement{
+		precedingCount: 10, serverCount: 10, hotShards: []kv.ShardID{2},
+		groups: [][kv.GroupSize]kv.ServerID{{}, {11, 12, 13, 14, 15}, {16, 17, 18, 19, 20}},
+	}
+	options := NewOptions()
+	options.GroupLimit, options.RandomPercent = kv.GroupSize, 100
+	for selection, expected := range map[Selection][]kv.ServerID{
+		Domains: {11, 12, 16, 17}, Holders: {16, 17, 18, 19, 20}, Random: {11, 12, 13, 14, 15, 16, 17, 18, 19, 20}, Leaders: nil,
+	} {
+		options.Targets = selection
+		if actual := chooseTargets(&options, cell, 0); !slices.Equal(actual, expected) {
+			t.Errorf("%s = %v, expected %v", selection, actual, expected)
+		}
+	}
+}
+
+func TestInvalidOptionsForCellsAreRejected(t *testing.T) {
+	for expected, edit := range map[string]func(*Options){
+		"needs --cells":      func(o *Options) { o.Cluster.CellCount, o.Scope = 0, CellsOnly },
+		"multiple of 5":      func(o *Options) { o.Cluster.NodeCount = 7 },
+		"excludes":           func(o *Options) { o.Cluster.GatewayCount = 1 },
+		"needs --scope core": func(o *Options) { o.Kind = SlowDisk },
+	} {
+		options := NewOptions()
+		options.Cluster.CellCount = 1
+		edit(&options)
+		if err := options.Validate(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected one with %q", err, expected)
+		}
+	}
+}
+
 func TestHoldersLeaveEveryGroupAQuorum(t *testing.T) {
 	options := NewOptions()
 	options.Targets = Holders

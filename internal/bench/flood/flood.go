@@ -123,12 +123,12 @@ func (o *Options) validate() error {
 
 func (o *Options) listPorts() (ports []*port, err error) {
 	for _, id := range o.Targets {
-		i := slices.IndexFunc(o.Cluster.Nodes, func(node config.Node) bool { return node.ID == id })
-		if i < 0 {
+		node := o.Cluster.FindNode(config.RoleServer, id)
+		if node == nil {
 			return nil, fmt.Errorf("server %d is not in the cluster file", id)
 		}
-		dnsAddress, dnsErr := load.ResolveAddress(o.Cluster.Nodes[i].DNS)
-		peerAddress, peerErr := load.ResolveAddress(o.Cluster.Nodes[i].Peer)
+		dnsAddress, dnsErr := load.ResolveAddress(node.DNS)
+		peerAddress, peerErr := load.ResolveAddress(node.Peer)
 		if err := errors.Join(dnsErr, peerErr); err != nil {
 			return nil, err
 		}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/bench/report"
 	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/ops/provision"
 )
 
 const (
@@ -34,6 +35,8 @@ const (
 // Process is a server process to observe.
 type Process struct {
 	Name string
+	// Cell is empty unless the process is a server of a cell.
+	Cell string
 	// PID is 0 if the process is not on this machine.
 	PID int
 	// Command, if set, must be the start of the command line of PID.
@@ -57,17 +60,10 @@ func New(cluster *config.Cluster, pids []int) *Monitor {
 		roots.AppendCertsFromPEM([]byte(cluster.CACertificate))
 		m.client = &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
 		m.apiToken = cluster.APIToken
-		for i, node := range slices.Concat(cluster.Nodes, cluster.Gateways) {
-			name := fmt.Sprintf("node%d", node.ID)
-			if i >= len(cluster.Nodes) {
-				name = fmt.Sprintf("gateway%d", node.ID)
-			}
-			// Only `dev` records PIDs, and its processes accept plain HTTP, which costs them less.
-			scheme := "https"
-			if node.PID != 0 {
-				scheme = "http"
-			}
-			m.Processes = append(m.Processes, Process{name, node.PID, node.Command, scheme + "://" + node.HTTP + "/metrics"})
+		m.addNodes(config.RoleServer, "", cluster.Nodes)
+		m.addNodes(config.RoleGateway, "", cluster.Gateways)
+		for _, cell := range cluster.Cells {
+			m.addNodes(config.RoleServer, cell.Name, cell.Servers)
 		}
 	}
 	hostname, _ := os.Hostname() // It only keeps the names of different machines apart.
@@ -75,6 +71,17 @@ func New(cluster *config.Cluster, pids []int) *Monitor {
 		m.Processes = append(m.Processes, Process{Name: fmt.Sprintf("%s/%d", hostname, pid), PID: pid})
 	}
 	return m
+}
+
+func (m *Monitor) addNodes(role config.Role, cell string, nodes []config.Node) {
+	for _, node := range nodes {
+		// Only `dev` records PIDs, and its processes accept plain HTTP, which costs them less.
+		scheme := "https"
+		if node.PID != 0 {
+			scheme = "http"
+		}
+		m.Processes = append(m.Processes, Process{provision.FormatDirectoryName(role, node.ID), cell, node.PID, node.Command, scheme + "://" + node.HTTP + "/metrics"})
+	}
 }
 
 // SetScrapeTimeout replaces the time for which a sample waits for the counters of a process of the cluster.
@@ -115,7 +122,7 @@ func (m *Monitor) TakeSample(ctx context.Context) Sample {
 func (s Sample) Subtract(earlier Sample) []report.ProcessUsage {
 	usages := make([]report.ProcessUsage, len(s))
 	for i, last := range s {
-		first, usage := earlier[i], report.ProcessUsage{Name: last.Name}
+		first, usage := earlier[i], report.ProcessUsage{Name: last.Name, Cell: last.Cell}
 		if first.HasCPU && last.HasCPU && first.pid == last.pid {
 			usage.HasCPU, usage.CPUSeconds, usage.PSSBytes = true, last.CPUSeconds-first.CPUSeconds, last.PSSBytes
 		}
@@ -148,7 +155,7 @@ func subtractCounters(last, first map[string]float64) map[string]float64 {
 func ReadOwnCPUSeconds() float64 { return readProcess(Process{PID: os.Getpid()}).CPUSeconds }
 
 func readProcess(process Process) report.ProcessUsage {
-	usage := report.ProcessUsage{Name: process.Name}
+	usage := report.ProcessUsage{Name: process.Name, Cell: process.Cell}
 	proc, err := procfs.NewProc(process.PID)
 	if err != nil {
 		return usage

@@ -12,12 +12,14 @@ type Attack struct {
 	Capacity float64 `json:"capacity"`
 	// Rounds has one element for each set of targets.
 	Rounds []Round `json:"rounds"`
-	// Groups[s] lists the servers of shard s.
+	// Groups[s] lists the servers of shard s in the core.
 	Groups [][kv.GroupSize]kv.ServerID `json:"groups"`
 	// Before is the period before the first round. Steady is the attack without its onset.
 	Before Period  `json:"before"`
 	Steady Period  `json:"steady"`
 	Floods []Flood `json:"floods,omitempty"`
+	// LongestRecovery is the longest time from a restart without data until the cluster was healthy; 0 in other attacks.
+	LongestRecovery time.Duration `json:"longest_recovery_ns,omitempty"`
 	// LongestSync is the slowest fsync of a process that was not attacked, on the servers' disk.
 	LongestSync time.Duration `json:"longest_sync_ns"`
 }

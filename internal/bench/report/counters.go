@@ -17,11 +17,6 @@ const (
 	PendingReadCounter = "stripedns_cell_pending_reads_total"
 )
 
-// GetPendingPercent returns the share of the cells' reads that met a pending key, or NaN if counters has no such reads.
-func GetPendingPercent(counters map[string]float64) float64 {
-	return 100 * counters[PendingReadCounter] / counters[CellReadCounter]
-}
-
 func (p ProcessUsage) sumCounters(names []string) (sum float64) {
 	for _, name := range names {
 		sum += p.Counters[name]

@@ -76,6 +76,8 @@ type GeneratorUsage struct {
 // ProcessUsage is what one server process consumed and counted during a period.
 type ProcessUsage struct {
 	Name string `json:"name"`
+	// Cell is empty unless the process is a server of a cell.
+	Cell string `json:"cell,omitempty"`
 	// HasCPU is false if the process is on another machine or did not run for the whole period.
 	HasCPU     bool    `json:"has_cpu"`
 	CPUSeconds float64 `json:"cpu_seconds"`

@@ -64,6 +64,16 @@ type UsageSummary struct {
 	ServedReadsPerSecond map[string]float64 `json:"served_reads_per_second"`
 	// QuorumReadsPerSecond is what each front end passed on to its peers.
 	QuorumReadsPerSecond map[string]float64 `json:"quorum_reads_per_second"`
+	// Cells is nil without cells.
+	Cells *CellSummary `json:"cells,omitempty"`
+}
+
+// CellSummary describes the servers of all cells.
+type CellSummary struct {
+	// PendingPercent is the share of their reads that met a pending key.
+	PendingPercent float64 `json:"pending_percent"`
+	// MaxPSSBytes is that of the largest one.
+	MaxPSSBytes uint64 `json:"max_pss_bytes"`
 }
 
 // AttackSummary covers the time from the start of the first round to the end of the last.
@@ -163,6 +173,19 @@ func (r *Result) summarizeUsage(period Period) UsageSummary {
 	}
 	summary.LookupsPerCPUSecond = divideOrZero(float64(lookups.Correct), summary.CPUSeconds)
 	summary.ReadsPerLookup = divideOrZero(readCount, lookupCount)
+	summary.Cells = summarizeCells(period.Processes)
+	return summary
+}
+
+func summarizeCells(processes []ProcessUsage) (summary *CellSummary) {
+	var pendingCount, readCount float64
+	for _, process := range processes {
+		if process.Cell != "" {
+			pendingCount, readCount = pendingCount+process.Counters[PendingReadCounter], readCount+process.Counters[CellReadCounter]
+			summary = cmp.Or(summary, &CellSummary{})
+			summary.PendingPercent, summary.MaxPSSBytes = divideOrZero(100*pendingCount, readCount), max(summary.MaxPSSBytes, process.PSSBytes)
+		}
+	}
 	return summary
 }
 

@@ -60,6 +60,10 @@ func writeUsage(w io.Writer, heading string, usage UsageSummary, processCount in
 		fmt.Fprintf(w, "%s: %.0f lookups per CPU-s, %.1f CPU-s, PSS %.0f MiB (%d of %d processes)\n", heading,
 			usage.LookupsPerCPUSecond, usage.CPUSeconds, float64(usage.PSSBytes)/(1<<20), usage.CPUProcessCount, processCount)
 	}
+	if cells := usage.Cells; cells != nil {
+		fmt.Fprintf(w, "%s: %.2f%% of the cells' reads met a pending key; their largest server has a PSS of %.0f MiB\n",
+			heading, cells.PendingPercent, float64(cells.MaxPSSBytes)/(1<<20))
+	}
 	if usage.MetricsProcessCount > 0 {
 		fmt.Fprintf(w, "%s: %.2f fragment reads per lookup, %.0f parity decodes (%d of %d processes)\n", heading,
 			usage.ReadsPerLookup, usage.ParityDecodes, usage.MetricsProcessCount, processCount)
@@ -100,6 +104,9 @@ func (r *Result) writeAttack(w io.Writer, summary *AttackSummary) {
 	}
 	fmt.Fprintf(w, "  reads served, relative to before: %s\n", formatHighest(ratios, "%.2fx"))
 	fmt.Fprintf(w, "longest fsync outside the cluster: %v ms\n", ConvertDuration(attack.LongestSync))
+	if attack.LongestRecovery > 0 {
+		fmt.Fprintf(w, "healthy again %v after the restart\n", attack.LongestRecovery.Round(time.Millisecond))
+	}
 	for _, flood := range attack.Floods {
 		fmt.Fprintln(w, flood)
 	}
