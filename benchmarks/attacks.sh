@@ -5,7 +5,7 @@ source "$(dirname "$0")/common.sh"
 : "${DURATION:=60s}"
 
 static_attacks=(
-  'none' 'kill' 'pause'
+  'none' 'kill' 'restart-empty' 'pause'
   'drop --drop 1' 'drop --drop 10' 'drop --drop 50' 'drop --drop 100'
   'drop --drop 100 --direction in' 'drop --drop 100 --direction out' 'drop --drop 30 --direction in' 'drop --drop 30 --direction out'
   'delay --delay 20ms' 'delay --delay 200ms' 'delay --delay 2s'
