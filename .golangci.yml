@@ -16,6 +16,7 @@ linters:
     - dupl
     - errname
     - errorlint
+    - forbidigo
     - gocritic
     - intrange
     - misspell
@@ -68,12 +69,19 @@ linters:
           files: ["**/internal/**", "**/client/**", "!**/internal/bench/**", "!$test"]
           deny:
             - {pkg: github.com/stripedns/stripedns/internal/bench, desc: only commands import bench}
+    forbidigo:
+      forbid:
+        - pattern: ^(net\.(Dial|DialTCP|DialTimeout|Dialer|Listen|ListenConfig|ListenTCP)|tls\.(Dial|DialWithDialer|Listen))$
+          msg: use tcp.NewDialer or tcp.Listen, whose connections survive a path with a smaller MTU
     nolintlint:
       require-explanation: true
       require-specific: true
   exclusions:
     presets:
       - std-error-handling
+    rules:
+      # The client and the benchmarks connect only to stripedns, whose ports limit the segments of both directions.
+      - {linters: [forbidigo], path: '_test\.go$|^(benchmarks|client|experiments|test|internal/(bench|testing|base/(tcp|udp)))/'}
 
 formatters:
   enable:

@@ -168,7 +168,12 @@ func TestReplacementsDoNotFillTheDisks(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(node.DataDir, "filler"), make([]byte, int64(usage.Bavail)*usage.Bsize-freeMiB<<20), 0o600))
 	}
 	for range updateCount {
-		require.Contains(t, []int{dns.RcodeSuccess, dns.RcodeServerFailure}, replaceValue())
+		if rcode := replaceValue(); rcode != dns.RcodeSuccess {
+			require.Equal(t, dns.RcodeServerFailure, rcode)
+			for _, node := range c.Nodes {
+				require.True(t, node.IsRunning(), "server %d has exited", node.ID)
+			}
+		}
 	}
 	for _, node := range c.Nodes {
 		node.ExpectAnswer("www.example.", dns.TypeA, "192.0.2.1")

@@ -34,9 +34,9 @@ type streamListener struct {
 
 func listenTCP(address netip.AddrPort) (*net.TCPListener, error) {
 	if address.Addr().Unmap().Is4() {
-		return tcp.ListenFreely("tcp4", address)
+		return tcp.Listen("tcp4", address, tcp.BindFreely)
 	}
-	return tcp.ListenFreely("tcp6", address)
+	return tcp.Listen("tcp6", address, tcp.BindFreely)
 }
 
 // bindTLS uses the version and the protocol name that RFC 9103, section 7, requires.

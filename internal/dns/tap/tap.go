@@ -10,7 +10,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -20,6 +19,7 @@ import (
 	framestream "github.com/farsightsec/golang-framestream"
 
 	"github.com/stripedns/stripedns/internal/base/metrics"
+	"github.com/stripedns/stripedns/internal/base/tcp"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 )
 
@@ -94,7 +94,7 @@ func (t *Tap) Run(ctx context.Context) {
 
 // writeEvents uses the frame writer directly, because dnstap.NewSocketWriter neither reconnects nor stops.
 func (t *Tap) writeEvents(ctx context.Context) error {
-	conn, err := (&net.Dialer{Timeout: ioTimeout}).DialContext(ctx, t.options.Network, t.options.Address)
+	conn, err := tcp.NewDialer(ioTimeout).DialContext(ctx, t.options.Network, t.options.Address)
 	if err != nil {
 		return err
 	}

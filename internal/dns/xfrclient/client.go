@@ -19,6 +19,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/base/tcp"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/tsig"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -48,7 +49,7 @@ type Server struct {
 }
 
 func (s *Server) dial(ctx context.Context, network string) (net.Conn, error) {
-	dialer, address := &net.Dialer{Timeout: dialTimeout}, net.JoinHostPort(SplitAddress(s.Address))
+	dialer, address := tcp.NewDialer(dialTimeout), net.JoinHostPort(SplitAddress(s.Address))
 	remote, _ := netip.ParseAddrPort(address) // A host name matches no source.
 	for _, source := range s.Sources {
 		switch {

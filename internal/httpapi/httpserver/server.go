@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stripedns/stripedns/internal/base/tcp"
 )
 
 // Limits bounds what clients can hold. A connection carries one request at a time, so
@@ -61,20 +63,17 @@ type Server struct {
 const maxUnsentBytes = 128 << 10
 
 // limitUnsentBytes applies maxUnsentBytes to a listening socket, whose connections inherit it.
-func limitUnsentBytes(_, _ string, socket syscall.RawConn) (err error) {
-	controlErr := socket.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-	})
-	return errors.Join(controlErr, err)
+func limitUnsentBytes(socket syscall.RawConn) error {
+	return tcp.SetOption(socket, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 }
 
 // Listen opens the port. Requests wait until Run is called.
 func Listen(config Config, handler http.Handler) (*Server, error) {
-	listener, err := (&net.ListenConfig{Control: limitUnsentBytes}).Listen(context.Background(), "tcp", config.Address.String())
+	port, err := tcp.Listen("tcp", config.Address, limitUnsentBytes)
 	if err != nil {
 		return nil, fmt.Errorf("http address: %w", err)
 	}
-	listener = timedListener{listener}
+	var listener net.Listener = timedListener{port}
 	tlsConfig := &tls.Config{GetCertificate: config.GetCertificate, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
 	if config.AllowPlaintext {
 		listener = &mixedListener{listener, tlsConfig}

@@ -10,6 +10,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/stripedns/stripedns/internal/base/tcp"
 )
 
 // portReleaseTimeout lets the processes of a run that was just killed release their ports.
@@ -39,7 +41,7 @@ func CheckAddressFree(address netip.AddrPort) error {
 	// A child that is forked during the check would hold the sockets until its exec.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	listener, err := tcp.Listen("tcp", address)
 	if err != nil {
 		return err
 	}

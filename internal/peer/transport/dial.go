@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stripedns/stripedns/internal/base/tcp"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/peer/pki"
 )
@@ -52,8 +53,8 @@ func (p protocol) getAckTimeout() time.Duration {
 
 func (p protocol) setTimeouts(raw syscall.RawConn) error {
 	// Linux before 6.15 lacks the option and keeps 200 ms, which only lengthens stalls on a lossy link.
-	_ = setTCPOption(raw, unix.TCP_RTO_MIN_US, int(minRetransmitTimeout.Microseconds()))
-	return setTCPOption(raw, unix.TCP_USER_TIMEOUT, int(p.getAckTimeout().Milliseconds()))
+	_ = tcp.SetOption(raw, unix.TCP_RTO_MIN_US, int(minRetransmitTimeout.Microseconds()))
+	return tcp.SetOption(raw, unix.TCP_USER_TIMEOUT, int(p.getAckTimeout().Milliseconds()))
 }
 
 type connectionKey struct {
@@ -139,9 +140,7 @@ func (p *Peer) scheduleIdleCheck(key connectionKey, c *connection) {
 func connect(ctx context.Context, key connectionKey) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	dialer := net.Dialer{Timeout: connectTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
-		return key.protocol.setTimeouts(raw)
-	}}
+	dialer := tcp.NewDialer(connectTimeout, key.protocol.setTimeouts)
 	type result struct {
 		socket net.Conn
 		err    error
@@ -199,12 +198,6 @@ func (p *Peer) runHandshake(ctx context.Context, conn *tls.Conn) error {
 	defer cancel()
 	p.counters.add(handshakes, 1)
 	return conn.HandshakeContext(ctx)
-}
-
-func setTCPOption(raw syscall.RawConn, option, value int) error {
-	var optionErr error
-	err := raw.Control(func(fd uintptr) { optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value) })
-	return errors.Join(err, optionErr)
 }
 
 // getCloseError returns why the connection closed. The cause is text only, so that a dial timeout

@@ -94,14 +94,13 @@ func (l *Listener) reportConnection(key connectionKey) {
 
 // bind opens TCP first: without SO_REUSEPORT it fails if another process has the port.
 func (l *Listener) bind(address netip.AddrPort, socketCount int) (err error) {
-	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+	setTimeouts := func(raw syscall.RawConn) error {
 		// The kernel withholds a connection until it sends data. Accepted ones inherit the timeout.
-		return errors.Join(setTCPOption(raw, unix.TCP_DEFER_ACCEPT, int(preambleTimeout.Seconds())),
-			setTCPOption(raw, unix.TCP_USER_TIMEOUT, int(handshakeTimeout.Milliseconds())))
-	}}
-	config.SetMultipathTCP(false)
+		return errors.Join(tcp.SetOption(raw, unix.TCP_DEFER_ACCEPT, int(preambleTimeout.Seconds())),
+			tcp.SetOption(raw, unix.TCP_USER_TIMEOUT, int(handshakeTimeout.Milliseconds())))
+	}
 	l.sockets = nil
-	if l.tcp, err = config.Listen(context.Background(), "tcp", address.String()); err != nil {
+	if l.tcp, err = tcp.Listen("tcp", address, setTimeouts); err != nil {
 		return err
 	}
 	address = netip.AddrPortFrom(address.Addr(), l.tcp.Addr().(*net.TCPAddr).AddrPort().Port())
