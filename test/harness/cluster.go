@@ -34,6 +34,8 @@ ns.child  A   192.0.2.54
 type Options struct {
 	NodeCount    int
 	GatewayCount int
+	// CellCount cells have CellSize servers each, by default 5. The NodeCount servers are then the core.
+	CellCount, CellSize int
 	// Zones holds the text of master files to import.
 	Zones []string
 	// Binary is the program that runs the cluster; the default is this build.
@@ -51,6 +53,8 @@ type Cluster struct {
 	// Nodes[i] is the server with ID i+1. After Start, it is in failure domain i%5.
 	Nodes    []*Process
 	Gateways []*Process
+	// Cells[i] holds the servers of the cell with the name "cell" and the number i+1.
+	Cells [][]*Process
 
 	t          testing.TB
 	devCommand []string
@@ -63,9 +67,13 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	nodeCount, gatewayCount := cmp.Or(options.NodeCount, kv.GroupSize), cmp.Or(options.GatewayCount, 1)
-	basePort := ReservePorts(t, (nodeCount+gatewayCount)*devcluster.PortsPerProcess)
+	cellSize := cmp.Or(options.CellSize, kv.GroupSize)
+	basePort := ReservePorts(t, (nodeCount+gatewayCount+options.CellCount*cellSize)*devcluster.PortsPerProcess)
 	command := []string{
 		"--nodes", strconv.Itoa(nodeCount), "--gateways", strconv.Itoa(gatewayCount), "--base-port", strconv.Itoa(basePort),
+	}
+	if options.CellCount > 0 {
+		command = append(command, "--cells", strconv.Itoa(options.CellCount), "--cell-size", strconv.Itoa(cellSize))
 	}
 	for _, zone := range options.Zones {
 		command = append(command, "--zone", WriteFile(t, "test.zone", zone))
@@ -116,7 +124,7 @@ func (c *Cluster) Path() string { return filepath.Join(c.Directory, config.Clust
 // DevPID returns the process ID of `stripedns dev`.
 func (c *Cluster) DevPID() int { return c.dev.PID() }
 
-// StartDev runs the `dev` command of Start again, after Stop. It replaces Nodes and Gateways.
+// StartDev runs the `dev` command of Start again, after Stop. It replaces Nodes, Gateways and Cells.
 func (c *Cluster) StartDev() {
 	c.t.Helper()
 	if err := os.Remove(c.Path()); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -137,7 +145,10 @@ func (c *Cluster) StartDev() {
 		return nil
 	})
 	c.loadFile()
-	c.Nodes, c.Gateways = c.wrapNodes(c.File.Nodes), c.wrapNodes(c.File.Gateways)
+	c.Nodes, c.Gateways, c.Cells = c.wrapNodes(c.File.Nodes), c.wrapNodes(c.File.Gateways), nil
+	for _, cell := range c.File.Cells {
+		c.Cells = append(c.Cells, c.wrapNodes(cell.Servers))
+	}
 }
 
 func (c *Cluster) loadFile() {
@@ -157,7 +168,7 @@ func (c *Cluster) wrapNodes(nodes []config.Node) []*Process {
 }
 
 // StartProcess starts a server or gateway that `init` or `node add` provisioned, and appends it to
-// Nodes or Gateways.
+// Nodes, Gateways or its cell.
 func (c *Cluster) StartProcess(configPath string) *Process {
 	c.t.Helper()
 	loaded, err := config.Load(configPath)
@@ -173,7 +184,12 @@ func (c *Cluster) StartProcess(configPath string) *Process {
 		if node := c.File.FindNode(loaded.Role, process.ID); node != nil {
 			process.FailureDomain = node.FailureDomain
 		}
-		c.Nodes = append(c.Nodes, process)
+		if index := slices.IndexFunc(c.File.Cells, func(cell config.Cell) bool { return cell.Name == loaded.Cell }); index >= 0 {
+			c.Cells = append(c.Cells, make([][]*Process, len(c.File.Cells)-len(c.Cells))...)
+			c.Cells[index] = append(c.Cells[index], process)
+		} else {
+			c.Nodes = append(c.Nodes, process)
+		}
 	}
 	devcluster.DescribeProcess(&process.Node, Binary(c.t), configPath, &loaded)
 	process.Restart()
@@ -189,13 +205,18 @@ func (c *Cluster) Stop() {
 	}
 }
 
-// Processes returns the servers, then the gateways.
-func (c *Cluster) Processes() []*Process { return slices.Concat(c.Nodes, c.Gateways) }
+// Processes returns the servers of the core, the gateways, and then the servers of the cells.
+func (c *Cluster) Processes() []*Process {
+	return slices.Concat(c.Nodes, c.Gateways, c.ListCellServers())
+}
+
+// ListCellServers returns the servers of all cells.
+func (c *Cluster) ListCellServers() []*Process { return slices.Concat(c.Cells...) }
 
 // Node returns the server with the given ID.
 func (c *Cluster) Node(id kv.ServerID) *Process {
 	c.t.Helper()
-	for _, process := range slices.Backward(c.Nodes) {
+	for _, process := range slices.Backward(slices.Concat(c.Nodes, c.ListCellServers())) {
 		if process.ID == id {
 			return process
 		}
@@ -204,9 +225,12 @@ func (c *Cluster) Node(id kv.ServerID) *Process {
 	return nil
 }
 
-// Domains returns the servers in the failure domains "fd0" to "fd4" that have the given indexes.
-func (c *Cluster) Domains(indexes ...int) []*Process {
-	return slices.DeleteFunc(slices.Clone(c.Nodes), func(process *Process) bool {
+// Domains returns the servers of the core in the failure domains that have the given indexes.
+func (c *Cluster) Domains(indexes ...int) []*Process { return SelectDomains(c.Nodes, indexes...) }
+
+// SelectDomains returns those of servers that are in the failure domains "fd0" to "fd4" that have the given indexes.
+func SelectDomains(servers []*Process, indexes ...int) []*Process {
+	return slices.DeleteFunc(slices.Clone(servers), func(process *Process) bool {
 		return !slices.ContainsFunc(indexes, func(index int) bool { return process.FailureDomain == devcluster.FormatDomain(index) })
 	})
 }
