@@ -32,13 +32,13 @@ type command struct {
 	Receipts []byte
 	// Sharing lists further writes, whose values and receipts the command holds too.
 	Sharing []sharingRequest
-	// cells, unless nil, replaces the shard's cell groups. The other fields are then zero.
-	cells *cellfeed.State
 }
 
 // decodedEntry is a parsed log entry. Its buffers are reused by the next call of decode.
 type decodedEntry struct {
 	command
+	// cells, unless nil, replaces the shard's cell groups. The command is then zero.
+	cells *cellfeed.State
 	// records holds the sealed values and the tombstones that the entry stores.
 	records []kv.KeyedRecord
 	sealed  []byte
@@ -48,7 +48,7 @@ type decodedEntry struct {
 
 // decode parses the data of the log entry at index. The command aliases data.
 func (e *decodedEntry) decode(index kv.Index, data []byte) (err error) {
-	if err := e.command.decode(data); err != nil {
+	if err := e.decodeContent(data); err != nil {
 		return err
 	}
 	e.records, err = e.Values.AppendUnpacked(e.records[:0])
@@ -96,8 +96,8 @@ func (s *replicaStore) applyCommand(index kv.Index, data []byte) {
 
 func (s *replicaStore) applyDecoded(index kv.Index, entry *decodedEntry) {
 	c, values := &entry.command, entry.records
-	if c.cells != nil {
-		s.changeTable(func() { s.Applied, s.Cells, s.isUnsaved = index, *c.cells, true })
+	if entry.cells != nil {
+		s.changeTable(func() { s.Applied, s.Cells, s.isUnsaved = index, *entry.cells, true })
 		s.bufferForCells(index, nil)
 		return
 	}

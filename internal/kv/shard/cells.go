@@ -34,9 +34,13 @@ func hasCellState(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryNormal && isCellState(entry.GetData())
 }
 
-func (c *command) decodeCellState(data []byte) (err error) {
-	*c = command{}
-	c.cells, err = decode[cellfeed.State](data[1:])
+// decodeContent parses the data of a log entry into either the command or the cells.
+func (e *decodedEntry) decodeContent(data []byte) (err error) {
+	if e.cells = nil; !isCellState(data) {
+		return e.command.decode(data)
+	}
+	e.command = command{}
+	e.cells, err = decode[cellfeed.State](data[1:])
 	return err
 }
 
@@ -85,12 +89,12 @@ func (l *leader) gateEntries() {
 	if g == nil {
 		return
 	}
-	var c command
+	var c decodedEntry
 	for _, logged := range l.store.log.getEntries(g.lastIndex+1, l.store.log.getLastIndex()) {
 		g.lastIndex++
 		entry := cellfeed.Entry{Index: g.lastIndex}
 		if logged.GetType() == raftpb.EntryNormal && len(logged.GetData()) > 0 {
-			requireNoError(c.decode(logged.GetData()))
+			requireNoError(c.decodeContent(logged.GetData()))
 			entry.Records, entry.CatalogVersion, entry.Attachment, entry.State = c.Values, c.Result.CatalogVersion, c.Attachment, c.cells
 		}
 		g.AddProposed(entry)

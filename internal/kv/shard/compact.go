@@ -133,9 +133,6 @@ func (c *command) encode() []byte {
 }
 
 func (c *command) decode(encoded []byte) error {
-	if c.cells = nil; isCellState(encoded) {
-		return c.decodeCellState(encoded)
-	}
 	if !isCompact(encoded) {
 		return c.decodeLegacy(encoded)
 	}
