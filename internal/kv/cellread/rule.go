@@ -5,17 +5,13 @@
 // first of them replied. A cell holds only stable versions, so that version needs no write-back.
 package cellread
 
-import (
-	"math/bits"
-
-	"github.com/stripedns/stripedns/internal/kv"
-)
+import "github.com/stripedns/stripedns/internal/kv"
 
 // Round collects the replies to one read. The caller adds only replies that it requested after every lookup that shares the
 // read had arrived. The zero value has none.
 type Round struct {
-	// current is the bit mask of the slots whose reply is not pending.
-	current uint8
+	// current holds the slots whose reply is not pending.
+	current kv.SlotSet
 	// versions holds the version of each slot in current, which is 0 for an absent key.
 	versions   [kv.GroupSize]kv.Index
 	hasPending bool
@@ -32,7 +28,7 @@ func (r *Round) AddReply(generation kv.Generation, slot kv.Slot, reply *kv.Reply
 		r.hasPending = true
 		return true
 	}
-	r.current |= 1 << slot
+	r.current |= kv.MakeSlotSet(slot)
 	r.versions[slot] = reply.Version
 	return true
 }
@@ -40,19 +36,19 @@ func (r *Round) AddReply(generation kv.Generation, slot kv.Slot, reply *kv.Reply
 // HasPending reports whether a member holds an invalidation of the key.
 func (r *Round) HasPending() bool { return r.hasPending }
 
-// FindAgreement returns the bit mask of the largest set of members that have nothing pending and hold one version, and the number
+// FindAgreement returns the largest set of members that have nothing pending and hold one version, and the number
 // of further such members that the read needs. If that is 0, their version is the result.
-func (r *Round) FindAgreement() (slots uint8, missingCount int) {
+func (r *Round) FindAgreement() (slots kv.SlotSet, missingCount int) {
 	for remaining := r.current; remaining != 0; {
-		version, agreeing := r.versions[bits.TrailingZeros8(remaining)], uint8(0)
-		for slot, other := range &r.versions {
-			if other == version {
-				agreeing |= remaining & (1 << slot)
+		version, agreeing := r.versions[remaining.First()], kv.SlotSet(0)
+		for slot := range remaining.All {
+			if r.versions[slot] == version {
+				agreeing |= kv.MakeSlotSet(slot)
 			}
 		}
-		if remaining &^= agreeing; bits.OnesCount8(agreeing) > bits.OnesCount8(slots) {
+		if remaining &^= agreeing; agreeing.Count() > slots.Count() {
 			slots = agreeing
 		}
 	}
-	return slots, max(kv.Quorum-bits.OnesCount8(slots), 0)
+	return slots, max(kv.Quorum-slots.Count(), 0)
 }

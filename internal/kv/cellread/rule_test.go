@@ -22,7 +22,7 @@ func TestEveryCombinationOfReplies(t *testing.T) {
 	const firstCurrentChoice, combinationCount = 4, 7 * 7 * 7 * 7 * 7
 	for combination := range combinationCount {
 		var round Round
-		var slotsByChoice [7]uint8
+		var slotsByChoice [7]kv.SlotSet
 		var counts [7]int
 		for slot, remaining := kv.Slot(0), combination; slot < kv.GroupSize; slot, remaining = slot+1, remaining/len(choices) {
 			choice := remaining % len(choices)

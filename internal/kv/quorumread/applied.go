@@ -21,7 +21,7 @@ func (q *Reader) recordApplied(r *read, slot kv.Slot, response *Response) {
 		if other.route != route || other.phase != phaseWritingBack {
 			return true
 		}
-		isComplete := other != r && (other.counted|other.getSlotsWithNewest()).count() >= kv.Quorum
+		isComplete := other != r && (other.counted|other.getSlotsWithNewest()).Count() >= kv.Quorum
 		if isComplete {
 			q.completeWithNewest(other)
 		}
@@ -30,19 +30,18 @@ func (q *Reader) recordApplied(r *read, slot kv.Slot, response *Response) {
 }
 
 // getSlotsWithNewest returns the members that are known to have applied the newest reply of r.
-func (r *read) getSlotsWithNewest() (slots slotSet) {
+func (r *read) getSlotsWithNewest() (slots kv.SlotSet) {
 	for slot, applied := range r.route.applied {
 		if applied >= r.replies[r.newest].Version {
-			slots |= makeSlotSet(kv.Slot(slot))
+			slots |= kv.MakeSlotSet(kv.Slot(slot))
 		}
 	}
 	return slots
 }
 
 // startWriteBack sends the newest reply of r, which is verified, to as many members as a quorum lacks.
-func (q *Reader) startWriteBack(r *read) {
-	holders := r.getSlotsWithVersion(r.replies[r.newest].Version) | r.getSlotsWithNewest()
-	if holders.count() >= kv.Quorum {
+func (q *Reader) startWriteBack(r *read, holders kv.SlotSet) {
+	if holders |= r.getSlotsWithNewest(); holders.Count() >= kv.Quorum {
 		q.completeWithNewest(r)
 		return
 	}

@@ -2,6 +2,7 @@ package quorumread
 
 import (
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/coreread"
 )
 
 // In a cell, a Reader has two halves of the same type. The outer one reads the core, and passes the keys of the cell to the inner one.
@@ -63,18 +64,19 @@ func (q *Reader) reportStaleRoute(route *route, server kv.ServerID, epoch kv.Epo
 func (q *Reader) decideInCell(r *read) {
 	agreeing, missingCount := r.cellRound.FindAgreement()
 	if missingCount == 0 {
-		if q.tryCompleteWithVersion(r, slotSet(agreeing)) {
+		if decision := q.decoder.Decode(r.key, &r.replies, agreeing); decision.Action == coreread.Done {
+			q.completeWithDecision(r, &decision)
 			return
 		}
 		// A fragment is damaged, and one more shows which.
 		missingCount = 1
 	}
-	if missingCount -= r.pending.count(); missingCount <= 0 {
+	if missingCount -= r.pending.Count(); missingCount <= 0 {
 		return
 	}
 	candidates := r.getUnrequestedSlots()
 	isKnownPending := r.cellRound.HasPending() && len(r.waiters) > 0 && q.deferrals.contains(r.key)
-	if isKnownPending || candidates.count() < missingCount {
+	if isKnownPending || candidates.Count() < missingCount {
 		q.deferrals.addLookups(r)
 		q.releaseRead(r)
 		return

@@ -26,7 +26,7 @@ type route struct {
 	peers      [kv.GroupSize]*peer
 	avoidUntil [kv.GroupSize]MonotonicTime
 	// local is the slot of Config.LocalServer, or empty.
-	local slotSet
+	local kv.SlotSet
 	// activeCount counts the sent, unfinished reads.
 	activeCount int
 	// generation is the Epoch of a cell group, and 0 in the core. homeEpoch is that of the home group, whose routes share stable.
@@ -45,7 +45,7 @@ type route struct {
 // ranking is a group's members at one instant. Healthy members have cost 0, so that jitter does not decide among them.
 type ranking struct {
 	costs   [kv.GroupSize]time.Duration
-	healthy slotSet
+	healthy kv.SlotSet
 }
 
 // getCost estimates the delay of a request to one member. In a large fleet a front end asks each server
@@ -54,7 +54,7 @@ type ranking struct {
 func (q *Reader) getCost(route *route, slot kv.Slot) time.Duration {
 	p, domain := route.peers[slot], &q.domains[slot]
 	cost := p.getCost(q.hedge.delay)
-	if p.answeredSentAt <= domain.lostSentAt && !route.local.contains(slot) {
+	if p.answeredSentAt <= domain.lostSentAt && !route.local.Contains(slot) {
 		cost = max(cost, domain.getCost(q.hedge.delay)+domainSilenceWeight*domain.getSilence(q.now))
 	}
 	return cost
@@ -64,7 +64,7 @@ func (q *Reader) getCost(route *route, slot kv.Slot) time.Duration {
 // with the latency of whichever members are in use. A member whose stream has stalled is unhealthy, since any reply of it may
 // need the stream. It keeps its cost, and so ranks before a silent one.
 func (q *Reader) rankMembers(route *route) (rank ranking) {
-	for slot := range allSlots.all {
+	for slot := range kv.AllSlots.All {
 		rank.costs[slot] = q.getCost(route, slot)
 	}
 	healthyLimit := minHedgeDelay
@@ -80,7 +80,7 @@ func (q *Reader) rankMembers(route *route) (rank ranking) {
 			rank.costs[slot] += avoidedCost
 		case isHealthy:
 			rank.costs[slot] = 0
-			rank.healthy |= makeSlotSet(kv.Slot(slot))
+			rank.healthy |= kv.MakeSlotSet(kv.Slot(slot))
 		}
 	}
 	return rank
@@ -91,14 +91,14 @@ func (q *Reader) rankMembers(route *route) (rank ranking) {
 // Across sites a hedge takes a second wide-area round trip, so a member asks all others at once and takes the first
 // replies. Its requests to its partners share datagrams, and so cost little. A delay that its own domain shows too is
 // queueing, which those further reads would sustain.
-func (q *Reader) chooseFirstMembers(route *route, rank *ranking, counted slotSet) slotSet {
-	chosen := q.chooseMembers(route, rank, allSlots&^counted, kv.Quorum-counted.count())
-	if route.local == 0 || q.hedge.getDistance()-q.domains[route.local.first()].meanRoundTrip < siteDistance {
+func (q *Reader) chooseFirstMembers(route *route, rank *ranking, counted kv.SlotSet) kv.SlotSet {
+	chosen := q.chooseMembers(route, rank, kv.AllSlots&^counted, kv.Quorum-counted.Count())
+	if route.local == 0 || q.hedge.getDistance()-q.domains[route.local.First()].meanRoundTrip < siteDistance {
 		return chosen
 	}
-	for slot := range (allSlots &^ counted).all {
+	for slot := range (kv.AllSlots &^ counted).All {
 		if q.now >= route.avoidUntil[slot] {
-			chosen |= makeSlotSet(slot)
+			chosen |= kv.MakeSlotSet(slot)
 		}
 		// These reads end without a timeout, but the direct reads of other groups need to know of a failed domain.
 		if p := route.peers[slot]; q.isUnreachable(p) {
@@ -113,27 +113,27 @@ func (q *Reader) chooseFirstMembers(route *route, rank *ranking, counted slotSet
 // A member takes itself and then its nearest healthy neighbor in each direction around the group. Its neighbors
 // choose it in turn, so requests and responses share datagrams, and the load is even after any failure.
 // Any other process takes the members from preferredSlot on.
-func (q *Reader) chooseMembers(route *route, rank *ranking, candidates slotSet, count int) (chosen slotSet) {
+func (q *Reader) chooseMembers(route *route, rank *ranking, candidates kv.SlotSet, count int) (chosen kv.SlotSet) {
 	healthy, start := candidates&rank.healthy, q.preferredSlot
 	if route.local != 0 {
-		start = route.local.first()
+		start = route.local.First()
 	}
-	for ; chosen.count() < count && healthy != 0; healthy &^= chosen {
+	for ; chosen.Count() < count && healthy != 0; healthy &^= chosen {
 		if route.local != 0 && chosen&^route.local != 0 {
-			chosen |= makeSlotSet(healthy.findPrevious(start))
+			chosen |= kv.MakeSlotSet(healthy.FindPrevious(start))
 		} else {
-			chosen |= makeSlotSet(healthy.findNext(start))
+			chosen |= kv.MakeSlotSet(healthy.FindNext(start))
 		}
 	}
-	for chosen.count() < count && chosen != candidates {
-		chosen |= makeSlotSet(rank.findCheapest(candidates &^ chosen))
+	for chosen.Count() < count && chosen != candidates {
+		chosen |= kv.MakeSlotSet(rank.findCheapest(candidates &^ chosen))
 	}
 	return chosen
 }
 
-func (r *ranking) findCheapest(candidates slotSet) kv.Slot {
-	cheapest := candidates.first()
-	for slot := range candidates.all {
+func (r *ranking) findCheapest(candidates kv.SlotSet) kv.Slot {
+	cheapest := candidates.First()
+	for slot := range candidates.All {
 		if r.costs[slot] < r.costs[cheapest] {
 			cheapest = slot
 		}
@@ -142,8 +142,8 @@ func (r *ranking) findCheapest(candidates slotSet) kv.Slot {
 }
 
 // probeMembers sends an empty request to one unhealthy member among slots, which no read would otherwise ask again.
-func (q *Reader) probeMembers(route *route, slots slotSet) {
-	for slot := range slots.all {
+func (q *Reader) probeMembers(route *route, slots kv.SlotSet) {
+	for slot := range slots.All {
 		p := route.peers[slot]
 		if q.counters[CountLookups] < q.nextProbeCount || p.unhealthySince == 0 || p.retriedAt == q.now ||
 			!p.takeRetry(q.now, q.hedge.delay) {

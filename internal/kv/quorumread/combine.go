@@ -40,7 +40,7 @@ type CombinePolicy struct {
 type groupLoad struct {
 	// sentSlots have a datagram at sentAt, which further requests share.
 	sentAt    MonotonicTime
-	sentSlots slotSet
+	sentSlots kv.SlotSet
 	budget    ratelimit.Bucket
 	// readPacer limits what this Reader sends to a combiner or as one, retryPacer its retries as one, and bypassPacer
 	// what it sends past the combiners.
@@ -123,10 +123,10 @@ func (f *forwarder) chargeRequest(r *read, slot kv.Slot) {
 	if load.sentAt != now {
 		load.sentAt, load.sentSlots = now, 0
 	}
-	if load.sentSlots.contains(slot) {
+	if load.sentSlots.Contains(slot) {
 		return
 	}
-	load.sentSlots |= makeSlotSet(slot)
+	load.sentSlots |= kv.MakeSlotSet(slot)
 	if r.hasTimedOut {
 		f.retryPacer.charge(now, f.policy.RetryInterval)
 	}
@@ -146,7 +146,7 @@ func (f *forwarder) findCombiners(members *route) *route {
 	policy := &f.policy.Combine
 	if members.combinerGrid != policy.Grid {
 		var group kv.Group
-		for slot := range allSlots.all {
+		for slot := range kv.AllSlots.All {
 			group.Servers[slot] = policy.Grid.findCombiner(slot, policy.FrontEndID, members.group.Servers[slot])
 		}
 		members.combiners, members.combinerGrid = f.reader.newRoute(members.shard, group), policy.Grid
@@ -191,12 +191,12 @@ func (f *forwarder) replaceCombiner(r *read) {
 	q := f.reader
 	switch {
 	case r.attemptCount < maxCombinerCount:
-		candidates, rank := allSlots, q.rankMembers(r.combiners)
+		candidates, rank := kv.AllSlots, q.rankMembers(r.combiners)
 		for _, attempt := range r.attempts[:r.attemptCount] {
-			candidates &^= makeSlotSet(attempt.slot)
+			candidates &^= kv.MakeSlotSet(attempt.slot)
 		}
 		q.counters[CountCombinerHedges]++
-		f.sendAttempt(r, q.chooseMembers(r.combiners, &rank, candidates, 1).first())
+		f.sendAttempt(r, q.chooseMembers(r.combiners, &rank, candidates, 1).First())
 	case r.wasPending:
 		q.setTimeout(r, r.startedAt.Add(q.config.Timeout))
 	default:

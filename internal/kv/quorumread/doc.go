@@ -5,9 +5,8 @@
 //
 // # Safety
 //
-// A lookup needs replies from kv.Quorum members of one epoch, all requested after the lookup started. If they
-// hold one version, it is the result. Otherwise the reply with the highest AsOf wins, and is written back until
-// a quorum holds it (decide.go). No leader takes part, and timers affect only latency.
+// A lookup needs replies from kv.Quorum members, all requested after the lookup started. Package coreread says what they mean, and
+// decide.go carries that out. No leader takes part, and timers affect only latency.
 //
 // Two further rules let the reads of one answer share a round trip. A hint names the dependent keys before the quorum is
 // complete (hint.go), and a stable index shows that a value was already there when the lookup began (stable.go).

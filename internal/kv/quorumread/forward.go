@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/coreread"
 )
 
 const (
@@ -134,7 +135,7 @@ func (f *forwarder) checkNearServer(route *route) bool {
 	if isHealthy && q.now >= route.avoidUntil[slot] {
 		return true
 	}
-	q.probeMembers(route, makeSlotSet(slot))
+	q.probeMembers(route, kv.MakeSlotSet(slot))
 	return false
 }
 
@@ -143,7 +144,7 @@ func (f *forwarder) checkNearServer(route *route) bool {
 func (f *forwarder) findOtherRelay(route *route) (kv.Slot, bool) {
 	q, own := f.reader, f.policy.Domain
 	rank := q.rankMembers(route)
-	slot := q.chooseMembers(route, &rank, allSlots&^makeSlotSet(own), 1).first()
+	slot := q.chooseMembers(route, &rank, kv.AllSlots&^kv.MakeSlotSet(own), 1).First()
 	return slot, q.domains[slot].roundTrip <= 2*q.domains[own].roundTrip+siteDistance
 }
 
@@ -276,11 +277,11 @@ func (f *forwarder) acceptResult(r *read, attempt *forwardAttempt, response *Res
 	// A front end that forwards every read has no other measure of the distance to the members.
 	q.hedge.delay = max(q.hedge.delay, f.hedge.getDistance()*3/2)
 	q.window.recordQuorum(f.hedge.mean, q.getActiveCount())
-	r.replySummary = replySummary{}
-	r.addReply(&response.Reply)
+	r.summary = coreread.Summary{}
+	r.summary.AddReply(&response.Reply)
 	if response.Epoch != r.route.homeEpoch {
 		// The indexes of another epoch may be those of a recovered shard, which has another log.
-		r.stableIndex = 0
+		r.summary.StableIndex = 0
 	}
 	switch {
 	case response.Kind != kv.Full:

@@ -32,14 +32,14 @@ func FitResponse(request *Request, response *Response, maxDataSize int) {
 
 // handleTooLarge requests over its stream what slot did not send in the response to the request of sentAt.
 func (q *Reader) handleTooLarge(r *read, slot kv.Slot, sentAt MonotonicTime) {
-	if r.streaming.contains(slot) {
+	if r.streaming.Contains(slot) {
 		return
 	}
-	if (r.streaming | r.counted).count() == kv.Quorum-1 {
+	if (r.streaming | r.counted).Count() == kv.Quorum-1 {
 		// Responses on a stream are not measured. Without this sample, a load of large values would always be hedged.
 		q.measureQuorum(r, sentAt)
 	}
-	q.requestStreams(r, makeSlotSet(slot))
+	q.requestStreams(r, kv.MakeSlotSet(slot))
 }
 
 // requestCopies replaces the replies with StatusFragment by stream requests. It returns false if there are none.
@@ -55,13 +55,13 @@ func (q *Reader) requestCopies(r *read) bool {
 
 // requestStreams reads from slots over their streams, or sheds r. Without shedding, the queue of a stream would grow
 // until every reply is too late. A read is shed whole, since a share of its replies would only displace those of others.
-func (q *Reader) requestStreams(r *read, slots slotSet) {
+func (q *Reader) requestStreams(r *read, slots kv.SlotSet) {
 	if !r.hasStreamed && !q.hasStreamCapacity(r.route) {
 		q.completeWithError(r, CountShed, kv.ErrOverloaded)
 		return
 	}
 	r.hasStreamed = true
-	for slot := range slots.all {
+	for slot := range slots.All {
 		q.send(r, slot, true)
 	}
 }
@@ -75,7 +75,7 @@ func (q *Reader) hedgeStalledStream(r *read, p *peer) {
 	if !q.isStreamStalled(p) {
 		return
 	}
-	for slot := range r.getUnrequestedSlots().all {
+	for slot := range r.getUnrequestedSlots().All {
 		if other := r.route.peers[slot]; other.silentSince == 0 && !q.isStreamStalled(other) {
 			q.counters[CountHedges]++
 			q.send(r, slot, true)
@@ -93,15 +93,15 @@ func (q *Reader) hasStreamCapacity(route *route) bool {
 	if q.config.EstimateStreamWait == nil {
 		return true
 	}
-	var backlogged, silent slotSet
+	var backlogged, silent kv.SlotSet
 	for slot, p := range &route.peers {
 		if q.config.EstimateStreamWait(p.server) > maxQueueDelay {
-			backlogged |= makeSlotSet(kv.Slot(slot))
+			backlogged |= kv.MakeSlotSet(kv.Slot(slot))
 		} else if p.silentSince != 0 {
-			silent |= makeSlotSet(kv.Slot(slot))
+			silent |= kv.MakeSlotSet(kv.Slot(slot))
 		}
 	}
-	return backlogged == 0 || (backlogged|silent).count() <= kv.GroupSize-kv.Quorum
+	return backlogged == 0 || (backlogged|silent).Count() <= kv.GroupSize-kv.Quorum
 }
 
 // reserveGroupCount groups can share the reserve, which is as large as Config.MaxHeldBytes again. The reserve keeps the waiting

@@ -1,47 +1,14 @@
 package quorumread
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/bufferpool"
 	"github.com/stripedns/stripedns/internal/base/prefetch"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellread"
+	"github.com/stripedns/stripedns/internal/kv/coreread"
 )
-
-// slotSet is a bit mask of slots.
-type slotSet uint8
-
-const allSlots slotSet = 1<<kv.GroupSize - 1
-
-func makeSlotSet(slot kv.Slot) slotSet       { return 1 << slot }
-func (s slotSet) contains(slot kv.Slot) bool { return s>>slot&1 != 0 }
-func (s slotSet) count() int                 { return bits.OnesCount8(uint8(s)) }
-func (s slotSet) first() kv.Slot             { return kv.Slot(bits.TrailingZeros8(uint8(s))) }
-
-// findNext returns the first slot of s, which is not empty, from start upward and around the group.
-func (s slotSet) findNext(start kv.Slot) kv.Slot {
-	if above := s &^ (makeSlotSet(start) - 1); above != 0 {
-		s = above
-	}
-	return s.first()
-}
-
-// findPrevious returns the first slot of s, which is not empty, from below start downward and around the group.
-func (s slotSet) findPrevious(start kv.Slot) kv.Slot {
-	if below := s & (makeSlotSet(start) - 1); below != 0 {
-		s = below
-	}
-	return kv.Slot(bits.Len8(uint8(s)) - 1)
-}
-
-// all iterates over the slots in ascending order.
-func (s slotSet) all(yield func(kv.Slot) bool) {
-	for s != 0 && yield(s.first()) {
-		s &= s - 1
-	}
-}
 
 // The low bits of a RequestID say what a response answers.
 const (
@@ -87,11 +54,11 @@ type round struct {
 	phase          phase
 	// requested members were sent a request. Of those, pending ones have not responded, and streaming
 	// ones were last asked with UseStream.
-	requested, pending, streaming slotSet
+	requested, pending, streaming kv.SlotSet
 	// counted members gave a usable reply or, in a write-back, hold the newest reply's version.
-	counted slotSet
+	counted kv.SlotSet
 	// substituted members last replied with StatusFragment. With needsCopies, such a reply does not count.
-	substituted slotSet
+	substituted kv.SlotSet
 	needsCopies bool
 	// isContradicted says that the replies contradict each other or their checksum.
 	isContradicted bool
@@ -115,7 +82,7 @@ type waiter struct {
 
 // readState is the part of a read that outlasts its rounds, and is reset when the read is reused.
 type readState struct {
-	replySummary
+	summary coreread.Summary
 	forwardState
 	startedAt MonotonicTime
 	// sendOrder is the position of the read among those that have left the queue.
@@ -151,7 +118,9 @@ type read struct {
 	attempts    [maxCombinerCount]forwardAttempt
 	sentAt      [kv.GroupSize]MonotonicTime
 	// replies[slot] is valid for counted slots; in a write-back only for newest.
-	replies [kv.GroupSize]kv.Reply
+	replies coreread.Replies
+	// newestValue is the verified value of the reply that is written back.
+	newestValue []byte
 	// parts is the prefix of a relayed value that has arrived.
 	parts []byte
 	// inlineData holds the initial arrays of the replies' data, so that a typical read is one block of memory.
@@ -202,7 +171,7 @@ func (s *readSet) release(r *read) {
 		}
 	}
 	s.buffers.Release(r.parts)
-	r.parts = nil
+	r.parts, r.newestValue = nil, nil
 	if cap(r.waiters) <= maxRetainedWaiters && len(s.free) < maxFreeReads {
 		s.free = append(s.free, r)
 	}

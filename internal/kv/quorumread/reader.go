@@ -7,6 +7,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/prefetch"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/coreread"
 )
 
 const (
@@ -84,7 +85,7 @@ type Reader struct {
 	request  Request
 	response Response
 	result   Result
-	sealed   []byte
+	decoder  coreread.Decoder
 }
 
 // NewReader returns an idle Reader.
@@ -305,7 +306,7 @@ func (q *Reader) newRoute(shard kv.ShardID, group kv.Group) *route {
 		}
 		created.peers[slot] = q.peers[server]
 		if server == q.config.LocalServer {
-			created.local = makeSlotSet(kv.Slot(slot))
+			created.local = kv.MakeSlotSet(kv.Slot(slot))
 		}
 	}
 	return created
@@ -327,7 +328,7 @@ func (q *Reader) Prefetch(responses []Response, prefetchLookup func(token uint64
 		}
 	}
 	for i := range responses {
-		if r := q.reads.find(responses[i].ID); r != nil && (r.attemptCount > 0 || r.counted.count() == kv.Quorum-1) {
+		if r := q.reads.find(responses[i].ID); r != nil && (r.attemptCount > 0 || r.counted.Count() == kv.Quorum-1) {
 			for j := range min(len(r.waiters), PrefetchBatchSize) {
 				if r.waiters[j].role == roleFrontEnd {
 					prefetchLookup(r.waiters[j].token)
@@ -359,7 +360,7 @@ func (q *Reader) handleResponse(server kv.ServerID, response *Response) {
 		return
 	}
 	q.measureResponse(r.route.peers[slot], response)
-	if (r.requested &^ r.counted).contains(slot) {
+	if (r.requested &^ r.counted).Contains(slot) {
 		q.handleMemberResponse(r, slot, response)
 	}
 }
@@ -369,14 +370,14 @@ func (q *Reader) handleMemberResponse(r *read, slot kv.Slot, response *Response)
 		q.handleTooLarge(r, slot, response.SentAt)
 		return
 	}
-	r.substituted &^= makeSlotSet(slot)
+	r.substituted &^= kv.MakeSlotSet(slot)
 	if response.Status == StatusFragment {
-		r.substituted |= makeSlotSet(slot)
+		r.substituted |= kv.MakeSlotSet(slot)
 	}
-	r.pending &^= makeSlotSet(slot)
-	r.streaming &^= makeSlotSet(slot)
+	r.pending &^= kv.MakeSlotSet(slot)
+	r.streaming &^= kv.MakeSlotSet(slot)
 	switch server := r.route.group.Servers[slot]; {
-	case r.route.isUsable(response) && (!q.isInCell() || r.cellRound.AddReply(r.route.generation, slot, &response.Reply)):
+	case r.acceptResponse(slot, response):
 		r.route.avoidUntil[slot] = 0
 		q.countResponse(r, slot, response)
 	case response.Status == StatusStreamFailed:
@@ -482,7 +483,7 @@ func (q *Reader) completeWithError(r *read, counter Counter, err error) {
 
 // completeWithValue completes r with value, which is nil if the key does not exist.
 func (q *Reader) completeWithValue(r *read, value []byte, version kv.Index) {
-	q.setResult(r.route, &r.replySummary, value, version)
+	q.setResult(r.route, &r.summary, value, version)
 	if q.deferrals != nil && len(q.deferrals.all) > 0 {
 		q.deferrals.handleResult(q, r)
 	}

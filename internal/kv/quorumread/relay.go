@@ -87,7 +87,7 @@ func (q *Reader) isCutOff(r *read) bool {
 	case r.streaming != 0 || q.now.Sub(r.roundStartedAt) <= limit+q.hedge.delay:
 		return false
 	}
-	for slot := range (allSlots &^ r.counted).all {
+	for slot := range (kv.AllSlots &^ r.counted).All {
 		if p := r.route.peers[slot]; q.now.Sub(p.heardAt) < limit && p.answeredSentAt < r.roundStartedAt {
 			return false
 		}
@@ -136,11 +136,11 @@ func (q *Reader) respondToRequester(w *waiter, r *read) {
 		q.config.Output.Respond(w.token, response)
 		return
 	}
-	response.Epoch, response.CatalogVersion, response.Applied = r.route.homeEpoch, result.CatalogVersion, r.stableIndex
+	response.Epoch, response.CatalogVersion, response.Applied = r.route.homeEpoch, result.CatalogVersion, r.summary.StableIndex
 	if result.Value != nil {
 		response.Record = kv.Record{Kind: kv.Full, Version: result.Version, Data: result.Value}
 	} else {
-		response.AbsentSince, response.MayBeLost = r.absentSince, result.Err != nil
+		response.AbsentSince, response.MayBeLost = r.summary.AbsentSince, result.Err != nil
 	}
 	q.config.Output.Respond(w.token, response)
 }

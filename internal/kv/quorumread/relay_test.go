@@ -281,14 +281,14 @@ func TestRelayedResultKeepsCatalogVersionEpochAndLoss(t *testing.T) {
 }
 
 func TestMembersChooseEachOther(t *testing.T) {
-	for _, healthy := range []slotSet{allSlots, 0b11101, 0b10101} {
-		var choices [kv.GroupSize]slotSet
-		for slot := range healthy.all {
-			choices[slot] = new(Reader).chooseMembers(&route{local: makeSlotSet(slot)}, &ranking{healthy: healthy}, allSlots, kv.Quorum)
+	for _, healthy := range []kv.SlotSet{kv.AllSlots, 0b11101, 0b10101} {
+		var choices [kv.GroupSize]kv.SlotSet
+		for slot := range healthy.All {
+			choices[slot] = new(Reader).chooseMembers(&route{local: kv.MakeSlotSet(slot)}, &ranking{healthy: healthy}, kv.AllSlots, kv.Quorum)
 		}
-		for slot := range healthy.all {
-			for partner := range choices[slot].all {
-				require.True(t, choices[partner].contains(slot), "healthy %05b: choices %05b", healthy, choices)
+		for slot := range healthy.All {
+			for partner := range choices[slot].All {
+				require.True(t, choices[partner].Contains(slot), "healthy %05b: choices %05b", healthy, choices)
 			}
 		}
 	}

@@ -32,10 +32,10 @@ func (q *Reader) requestQuorum(r *read) {
 	q.setTimeout(r, q.now.Add(q.hedge.delay))
 	rank := q.rankMembers(r.route)
 	chosen := q.chooseFirstMembers(r.route, &rank, r.counted)
-	for slot := range chosen.all {
+	for slot := range chosen.All {
 		q.send(r, slot, false)
 	}
-	q.probeMembers(r.route, allSlots&^(rank.healthy|chosen))
+	q.probeMembers(r.route, kv.AllSlots&^(rank.healthy|chosen))
 }
 
 // reread starts r again on route. Its new requests still follow the start of all its lookups.
@@ -74,19 +74,19 @@ func (q *Reader) send(r *read, slot kv.Slot, useStream bool) {
 	request.UseStream = useStream
 	request.AcceptsFragment, request.FragmentIndex = r.phase == phaseReading && !r.needsCopies, r.key.FragmentIndex(slot)
 	if useStream {
-		r.streaming |= makeSlotSet(slot)
+		r.streaming |= kv.MakeSlotSet(slot)
 		q.setTimeout(r, q.now.Add(q.hedge.delay+streamDelay))
 		q.counters[CountStreamRequests]++
 	}
-	r.requested |= makeSlotSet(slot)
-	r.pending |= makeSlotSet(slot)
+	r.requested |= kv.MakeSlotSet(slot)
+	r.pending |= kv.MakeSlotSet(slot)
 	r.sentAt[slot] = q.now
 	q.forwarder.chargeRequest(r, slot)
 	q.sendRequest(r.route.peers[slot])
 	if r.phase == phaseWritingBack {
 		request.WriteBack = kv.Reply{}
 	}
-	if useStream && !r.route.local.contains(slot) {
+	if useStream && !r.route.local.Contains(slot) {
 		q.hedgeStalledStream(r, r.route.peers[slot])
 	}
 }
@@ -99,10 +99,10 @@ func (q *Reader) sendRequest(p *peer) {
 	q.config.Output.Send(p.server, &q.request)
 }
 
-func (r *read) getUnrequestedSlots() slotSet { return allSlots &^ (r.requested | r.counted) }
+func (r *read) getUnrequestedSlots() kv.SlotSet { return kv.AllSlots &^ (r.requested | r.counted) }
 
-func (q *Reader) sendHedges(r *read, slots slotSet) {
-	for slot := range slots.all {
+func (q *Reader) sendHedges(r *read, slots kv.SlotSet) {
+	for slot := range slots.All {
 		q.counters[CountHedges]++
 		q.send(r, slot, false)
 	}
@@ -117,7 +117,7 @@ func (q *Reader) failOver(r *read) {
 		q.decideInCell(r)
 	default:
 		rank := q.rankMembers(r.route)
-		q.sendHedges(r, q.chooseMembers(r.route, &rank, r.getUnrequestedSlots(), kv.Quorum-(r.counted|r.pending).count()))
+		q.sendHedges(r, q.chooseMembers(r.route, &rank, r.getUnrequestedSlots(), kv.Quorum-(r.counted|r.pending).Count()))
 	}
 }
 
@@ -138,7 +138,7 @@ func (q *Reader) handleTimeout(r *read) {
 		q.forwarder.handleTimeout(r)
 		return
 	}
-	for slot := range (r.pending &^ r.streaming).all {
+	for slot := range (r.pending &^ r.streaming).All {
 		if q.now.Sub(r.sentAt[slot]) >= q.hedge.delay/2 {
 			q.recordTimeout(r.route, slot, r.sentAt[slot])
 		}
@@ -161,11 +161,11 @@ func (q *Reader) handleTimeout(r *read) {
 	if r.timeoutCount > fastTimeoutCount {
 		q.reportStaleRoute(r.route, 0, 0)
 	}
-	rank, slots := q.rankMembers(r.route), allSlots&^(r.counted|r.streaming)
+	rank, slots := q.rankMembers(r.route), kv.AllSlots&^(r.counted|r.streaming)
 	if r.timeoutCount == 1 && q.hedge.getDistance() == 0 && r.role != roleRelay {
 		// A member that is overdue for this read ranks after the healthy ones that were not asked.
 		rank.healthy &^= r.requested
-		slots = q.chooseMembers(r.route, &rank, slots, kv.Quorum-r.counted.count())
+		slots = q.chooseMembers(r.route, &rank, slots, kv.Quorum-r.counted.Count())
 	}
 	q.retransmit(r, slots&r.requested)
 	q.sendHedges(r, slots&^r.requested)
@@ -173,10 +173,10 @@ func (q *Reader) handleTimeout(r *read) {
 
 // retransmit repeats the requests of r. A member that has answered a later request has lost this one, and gets
 // it again at once. Any other may be slow or down, where each read's retransmission would only add load.
-func (q *Reader) retransmit(r *read, slots slotSet) {
-	for slot := range slots.all {
+func (q *Reader) retransmit(r *read, slots kv.SlotSet) {
+	for slot := range slots.All {
 		p := r.route.peers[slot]
-		if r.pending.contains(slot) && p.answeredSentAt > r.sentAt[slot] || p.takeRetry(q.now, q.hedge.delay) {
+		if r.pending.Contains(slot) && p.answeredSentAt > r.sentAt[slot] || p.takeRetry(q.now, q.hedge.delay) {
 			q.counters[CountRetransmissions]++
 			q.send(r, slot, false)
 		}

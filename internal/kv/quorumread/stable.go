@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/coreread"
 )
 
 // Sequence orders the events of one Reader. It needs no clock.
@@ -59,14 +60,14 @@ func (q *Reader) recordStableIndex(h *stableHistory, index kv.Index) {
 }
 
 // dateResult learns the stable index of a completed read, and sets q.result.StableAt.
-func (q *Reader) dateResult(route *route, summary *replySummary) {
-	if summary.stableIndex == 0 {
+func (q *Reader) dateResult(route *route, summary *coreread.Summary) {
+	if summary.StableIndex == 0 {
 		return
 	}
-	q.recordStableIndex(route.stable, summary.stableIndex)
+	q.recordStableIndex(route.stable, summary.StableIndex)
 	changedAt := q.result.Version
 	if q.result.Value == nil {
-		changedAt = summary.absentSince
+		changedAt = summary.AbsentSince
 	}
 	q.result.StableAt = route.stable.findStableAt(changedAt)
 }

@@ -106,16 +106,16 @@ var mutations = []mutation{
 		insertBefore("kv/shard/writes.go", "for len(p.logged) > 0 &&", "if REMOVED { acknowledged = p.store.Applied }"),
 	}},
 	{"TestWriteBack", []patch{
-		insertBefore("kv/quorumread/decide.go", "q.startWriteBack(r)", "if REMOVED { q.completeWithNewest(r); return }"),
+		insertBefore("kv/quorumread/decide.go", "q.startWriteBack(r, decision.Holders)", "if REMOVED { q.completeWithNewest(r); return }"),
 	}},
 	{"TestTombstones", []patch{
 		insertAfter("kv/shard/records.go", "putInMemoryLocked(key kv.Key, record kv.Record) {",
 			"if REMOVED && record.Kind == kv.Tombstone { s.putLocked(key, kv.Record{}); return }"),
 	}},
 	{"TestHighestAsOfWins", []patch{
-		insertBefore("kv/quorumread/decide.go", "switch newest := &r.replies[r.newest]; {", `
-			for slot := range r.counted.all {
-				if REMOVED && r.replies[slot].Version > r.replies[r.newest].Version { r.newest = slot }
+		insertBefore("kv/coreread/rule.go", "switch newest := &r[newestSlot]; {", `
+			for slot := range counted.All {
+				if REMOVED && r[slot].Version > r[newestSlot].Version { newestSlot = slot }
 			}`),
 	}},
 	{"TestCatchUpAfterRestart", []patch{
@@ -173,24 +173,24 @@ var mutations = []mutation{
 	{"TestNoJoiningOfCombinedRead", []patch{allowJoining("r.combiners != nil")}},
 	{"TestRelayStartsANewRead", []patch{allowJoining("r.role == roleRelay")}},
 	{"TestStableIndexNeedsThreeApplies", []patch{
-		{"kv/quorumread/decide.go", "reply.Applied < s.stableIndex", "(reply.Applied < s.stableIndex) != REMOVED"},
+		{"kv/coreread/summary.go", "reply.Applied < s.StableIndex", "(reply.Applied < s.StableIndex) != REMOVED"},
 	}},
 	{"TestWriteBackRaisesNoStableIndex", []patch{
-		insertAfter("kv/ramtable/table.go", "reply.Applied, reply.AbsentSince = t.view.AsOf, 0", "if REMOVED { reply.Applied = reply.AsOf }"),
+		insertAfter("kv/ramtable/table.go", "reply.AbsentSince, reply.IsPending = t.view.AsOf, 0, false", "if REMOVED { reply.Applied = reply.AsOf }"),
 	}},
 	{"TestStableIndexPrecedesTheLookup", []patch{weaken("kv/quorumread/stable.go", "r.StableAt <= start")}},
 	{"TestAbsenceIsAsNewAsItsTombstone", []patch{
-		insertAfter("kv/quorumread/decide.go", "reply.AbsentSince, reply.Version)", "if REMOVED { s.absentSince = reply.AbsentSince }"),
+		insertAfter("kv/coreread/summary.go", "reply.AbsentSince, reply.Version)", "if REMOVED { s.AbsentSince = reply.AbsentSince }"),
 	}},
 	{"TestAbsenceIsAsNewAsDroppedTombstones", []patch{insertAfter("kv/ramtable/absence.go", "case kv.Tombstone:", "if REMOVED { return }")}},
 	{"TestRelayPassesOnTheAgeOfAnAbsence", []patch{
-		insertAfter("kv/quorumread/relay.go", "r.absentSince, result.Err != nil", "if REMOVED { response.AbsentSince = 0 }"),
+		insertAfter("kv/quorumread/relay.go", "r.summary.AbsentSince, result.Err != nil", "if REMOVED { response.AbsentSince = 0 }"),
 	}},
 	{"TestAbsenceIsAsNewAsARestart", []patch{suppress("kv/ramtable/absence.go", "!wasServing")}},
 	{"TestAbsenceIsAsNewAsItsNewestReply", []patch{
-		insertAfter("kv/quorumread/decide.go", "addReply(reply *kv.Reply) {", `
+		insertAfter("kv/coreread/summary.go", "AddReply(reply *kv.Reply) {", `
 			if REMOVED && s.hasReply {
-				defer func(since kv.Index) { s.absentSince = min(since, max(reply.Version, reply.AbsentSince)) }(s.absentSince)
+				defer func(since kv.Index) { s.AbsentSince = min(since, max(reply.Version, reply.AbsentSince)) }(s.AbsentSince)
 			}`),
 	}},
 	{"TestLeaderEvaluatesItsOwnVersion", []patch{
@@ -211,7 +211,7 @@ var mutations = []mutation{
 		insertAfter("kv/ramtable/table.go", "WriteBack(key kv.Key, reply kv.Reply) (view kv.View, ok bool) {",
 			"if REMOVED { reply.Epoch = 0; defer func() { view.Epoch = 0 }() }"),
 	}},
-	{"TestOldMemberStopsCounting", []patch{weaken("kv/quorumread/decide.go", "response.Epoch <= r.group.Epoch")}},
+	{"TestOldMemberStopsCounting", []patch{weaken("kv/coreread/rule.go", "reply.Epoch <= epoch")}},
 	{"TestAddBeforeRemove", []patch{
 		insertAfter("kv/shard/replace.go", "getLearnerStep(next *candidate) changeKind {", "if REMOVED { return swapMember }"),
 		weaken("kv/shard/replace.go", "received.Counted"),
