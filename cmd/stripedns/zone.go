@@ -38,8 +38,9 @@ The zone becomes visible all at once. Exit code 0 means that every record is
 saved and served; after exit code 1 nothing has changed.
 
 While --replace runs, the zone accepts no update. The replacement needs a
-confirmation or --force if it removes more than a quarter of the records, or if
-the input is an export that is incomplete or older than a change of the zone.
+confirmation or --force if it deletes more than 1% of the records, if the input
+seems to end inside a record, or if it is an export that is incomplete or older
+than a change of the zone.
 
 With --follow the zone stays a secondary of --from-primary: it applies that
 server's changes, and accepts no update until "zone promote".`,
@@ -111,6 +112,9 @@ func printSummary(format string, summary zoneio.Summary) {
 	}
 	if summary.AdjustedTTLCount > 0 {
 		printMessage("warning: the TTL of %d records was lowered to the lowest TTL of their RRset", summary.AdjustedTTLCount)
+	}
+	if summary.DeletedCount > 0 {
+		printMessage("the replacement has deleted at least %s", admin.FormatCount(summary.DeletedCount, "record"))
 	}
 	fmt.Printf(format, catalog.Name(summary.Apex), summary.RecordCount)
 }

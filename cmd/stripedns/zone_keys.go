@@ -103,7 +103,7 @@ func newKeysPolicyCommand() *cobra.Command {
 	}
 	applyPolicy := addPolicyFlags(command.Flags())
 	return withKeyChange(command, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, _ []string) error {
-		defer warnOfShortValidity(manager, name)
+		defer warnOfShortValidity(ctx, manager, name)
 		return printOnSuccess(manager.SetPolicy(ctx, name, applyPolicy), "changed the policy of zone %s", name)
 	})
 }
@@ -120,6 +120,7 @@ ALGORITHM is ` + algorithmNames + ".",
   stripedns zone keys roll --cluster cluster.json --offline-key Kexample.+013+04711.key example. ksk`,
 	}
 	readOfflineKey := addOfflineKeyFlag(command)
+	addForceFlag(command)
 	needsNewKey := command.Flags().Bool("new-key", false, "use no key that exists already, as after the compromise of a signer")
 	return withZone(command, shortTimeout, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, args []string) error {
 		offlineKey, err := readOfflineKey(name)
@@ -175,7 +176,7 @@ func newKeysRemoveCommand() *cobra.Command {
 		Use: "remove NAME TAG", Short: "Remove a foreign key, a standby KSK or a retired ZSK", Args: cobra.ExactArgs(2),
 		Example: "  stripedns zone keys remove --cluster cluster.json example. 4711",
 	}
-	isForced := command.Flags().Bool("force", false, "remove a retired ZSK although caches may hold its signatures")
+	isForced := command.Flags().Bool("force", false, "remove a retired ZSK although caches may hold its signatures, or the only KSK with a DS record")
 	return withKeyChange(command, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, arguments []string) error {
 		keyTag, err := strconv.ParseUint(arguments[0], 10, 16)
 		if err != nil {
@@ -238,6 +239,7 @@ func newKeysConfirmCommand() *cobra.Command {
 		Use: "confirm NAME TAG", Short: "Confirm that the parent serves the DS record of the new KSK", Args: cobra.ExactArgs(2),
 		Example: "  stripedns zone keys confirm --cluster cluster.json example. 4711",
 	}
+	addForceFlag(command)
 	parentTTL := command.Flags().Duration("ds-ttl", 2*day, "TTL of the parent's old DS record: the old KSK stays for this `DURATION`")
 	return withKeyChange(command, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, args []string) error {
 		keyTag, err := strconv.ParseUint(args[0], 10, 16)

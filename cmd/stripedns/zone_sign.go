@@ -29,9 +29,9 @@ func parseAlgorithm(name string) (uint8, error) {
 	return algorithm, nil
 }
 
-func warnOfShortValidity(manager *keymanager.Manager, name catalog.Name) {
-	if err := manager.CheckValidity(name); err != nil {
-		printMessage("warning: %v", err)
+func warnOfShortValidity(ctx context.Context, manager *keymanager.Manager, name catalog.Name) {
+	for _, warning := range manager.CheckValidity(ctx, name) {
+		printMessage("warning: %s", warning)
 	}
 }
 
@@ -86,8 +86,14 @@ func withZone(
 		if err != nil {
 			return err
 		}
+		session.Keys.IgnoresParentDS, _ = command.Flags().GetBool("force") // It is false for a command without the flag.
 		return run(ctx, session.Keys, name, arguments[1:])
 	})
+}
+
+// addForceFlag adds --force to a command of withZone that can remove a KSK.
+func addForceFlag(command *cobra.Command) {
+	command.Flags().Bool("force", false, "go on even if the DS records of a parent zone in this cluster then match no key")
 }
 
 func newZoneSignCommand() *cobra.Command {
@@ -129,6 +135,7 @@ To take over a zone that was signed elsewhere, give its private keys with --key.
 		}
 		return confirm("Validation of %s fails while its parent has only the DS record of an old key. Replace the keys?", arguments[0])
 	}
+	addForceFlag(command)
 	applyPolicy := addPolicyFlags(flags)
 	return withZone(command, noTimeout, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, _ []string) error {
 		var err error
@@ -143,7 +150,7 @@ To take over a zone that was signed elsewhere, give its private keys with --key.
 		if err != nil {
 			return err
 		}
-		warnOfShortValidity(manager, name)
+		warnOfShortValidity(ctx, manager, name)
 		printMessage("signed zone %s; its parent needs this DS record:", name)
 		_, err = fmt.Println(strings.Join(keymanager.FormatDS(signing, name), "\n"))
 		return err
@@ -157,6 +164,7 @@ func newZoneUnsignCommand() *cobra.Command {
 		Long:    "Remove a zone's keys and signatures. First remove its DS records at the parent, and wait for their TTL.",
 		Example: "  stripedns zone unsign --cluster cluster.json example.",
 	}
+	addForceFlag(command)
 	confirm := addConfirmation(command)
 	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
 		return confirm("Validation of %s fails if its parent still has a DS record. Remove the signatures?", arguments[0])

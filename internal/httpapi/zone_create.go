@@ -88,6 +88,9 @@ func (h *Handler) importZone(e *exchange, apex catalog.Name, body *createRequest
 	ctx, cancel := context.WithTimeout(e.request.Context(), catalogTimeout)
 	defer cancel()
 	rejectRisk := func(risk error) error {
+		if errors.Is(risk, zoneio.ErrUnmatchedDS) {
+			return newError(http.StatusUnprocessableEntity, "%w: first delete the DS records, or create the zone with its keys and signatures", risk)
+		}
 		if !errors.Is(risk, zoneio.ErrIncompleteExport) {
 			return risk
 		}

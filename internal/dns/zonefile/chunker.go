@@ -43,8 +43,9 @@ type chunker struct {
 	// setApex is called once, at the first record, with the zone's name as the file implies it, or nil.
 	setApex func(apex []byte) error
 	lines   lineMap
-	// onComment is optional.
-	onComment func(line []byte)
+	// onComment and onUnterminated are optional.
+	onComment      func(line []byte)
+	onUnterminated func(UnterminatedRecord)
 
 	// parser has the state before the entries at pendingOffsets.
 	parser         parser
@@ -70,7 +71,12 @@ func (c *chunker) readFile(reader io.Reader, fileName string) error {
 	}
 	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(reader, 64<<10), unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(nil, maxEntrySize)
-	scanner.Split(scanLine)
+	isTerminated := false
+	scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
+		advance, line := scanLine(data, isAtEnd)
+		isTerminated = advance > len(line)
+		return advance, line, nil
+	})
 	c.lines = append(c.lines, lineRun{c.last + 1, fileName, 1})
 	var brackets lexer
 	var entry entryStart
@@ -94,6 +100,9 @@ func (c *chunker) readFile(reader io.Reader, fileName string) error {
 			return &fault{at: entry.at, err: fmt.Errorf("the entry is longer than %d bytes, or %w", maxEntrySize, errOpenParenthesis)}
 		}
 		if brackets.depth == 0 {
+			if !isTerminated && c.onUnterminated != nil {
+				c.reportUnterminated(entry)
+			}
 			if err := c.finishEntry(entry, lineRun{fileName: fileName, firstLine: lineNumber + 1}); err != nil {
 				return err
 			}

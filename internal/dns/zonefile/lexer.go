@@ -100,18 +100,18 @@ func measureToken(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// scanLine is a bufio.SplitFunc for lines that end in LF, CRLF or CR.
-func scanLine(data []byte, isAtEnd bool) (advance int, line []byte, err error) {
+// scanLine returns the results of a bufio.SplitFunc for lines that end in LF, CRLF or CR.
+func scanLine(data []byte, isAtEnd bool) (advance int, line []byte) {
 	line, _, hasLineFeed := bytes.Cut(data, []byte{'\n'})
 	switch index := bytes.IndexByte(line, '\r'); {
 	case index >= 0 && index < len(line)-1:
-		return index + 1, line[:index], nil
+		return index + 1, line[:index]
 	case hasLineFeed:
 		advance = len(line) + 1
 	case isAtEnd && len(line) > 0:
 		advance = len(line)
 	default:
-		return 0, nil, nil
+		return 0, nil
 	}
-	return advance, bytes.TrimSuffix(line, []byte{'\r'}), nil
+	return advance, bytes.TrimSuffix(line, []byte{'\r'})
 }

@@ -53,6 +53,8 @@ type Options struct {
 	IgnoresSignatures func() bool
 	// OnComment, if set, receives each line that starts with a semicolon, one call at a time.
 	OnComment func(line []byte)
+	// OnUnterminated, if set, receives the last record of each file that ends within the record's data, one call at a time.
+	OnUnterminated func(UnterminatedRecord)
 	// IsRestore skips the rules for new input, so that whatever a cluster has stored can be stored again.
 	IsRestore bool
 	// OnInvalid, if set, is called for each record that only IsRestore lets pass. Calls may be concurrent.
@@ -195,7 +197,8 @@ func (b *builder) readText(ctx context.Context, reader io.Reader, fileName, incl
 	}
 	b.needsApexNS = !b.options.IsRestore
 	group, ctx := errgroup.WithContext(ctx)
-	c := chunker{chunkSize: b.limits.chunkSize, includeDirectory: includeDirectory, setApex: b.setApex, onComment: b.options.OnComment}
+	c := chunker{chunkSize: b.limits.chunkSize, includeDirectory: includeDirectory, setApex: b.setApex}
+	c.onComment, c.onUnterminated = b.options.OnComment, b.options.OnUnterminated
 	c.parser.origin, c.parser.countGenerated = b.options.Origin, b.countGenerated
 	c.current = chunk{start: 1, state: c.parser.parserState}
 	c.dispatch = func(next chunk) ([]byte, error) {

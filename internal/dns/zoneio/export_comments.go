@@ -52,12 +52,17 @@ func (d *contentDigest) getSum(isSignedByCluster bool) uint64 {
 
 func digestContent(ctx context.Context, content *zonefile.Zone) (*contentDigest, error) {
 	digest := &contentDigest{apex: content.Layout.Apex}
-	return digest, content.VisitValues(ctx, func(_, value []byte) error {
+	return digest, visitRecords(ctx, content, digest.add)
+}
+
+// visitRecords passes the records of each stripe to visit. They are valid only during the call.
+func visitRecords(ctx context.Context, content *zonefile.Zone, visit func([]zone.Record)) error {
+	return content.VisitValues(ctx, func(_, value []byte) error {
 		if !zone.IsStripe(value) {
 			return nil
 		}
-		records, err := zone.ListRecords(value, digest.apex)
-		digest.add(records)
+		records, err := zone.ListRecords(value, content.Layout.Apex)
+		visit(records)
 		return err
 	})
 }

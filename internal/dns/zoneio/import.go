@@ -30,7 +30,7 @@ type Options struct {
 	// Replace allows the import to replace a zone that is served.
 	Replace bool
 	// AcceptRisk, if set, makes the import check its input, and compare it with a served zone. It is called with
-	// the reason why data may be lost, such as ErrLargeReduction, and its error ends the import.
+	// each reason why data may be lost, such as ErrLargeReduction, and its error ends the import.
 	AcceptRisk func(risk error) error
 	// AllowsBogus lets an input with wrong or expired signatures replace a zone that resolvers accept. It also
 	// allows a chain that lacks a name or a type.
@@ -76,6 +76,8 @@ type Summary struct {
 	ClearedTTLCount int64
 	// SignatureError, unless nil, says why the signatures or the chain that came with the zone do not validate.
 	SignatureError error
+	// DeletedCount is a lower bound of the served records that a replacement has deleted. It is 0 without Options.AcceptRisk.
+	DeletedCount int64
 }
 
 func summarize(content *zonefile.Zone) Summary {
@@ -87,6 +89,7 @@ func summarize(content *zonefile.Zone) Summary {
 		content.AdjustedTTLCount,
 		content.ClearedTTLCount.Load(),
 		nil,
+		0,
 	}
 }
 
@@ -137,6 +140,8 @@ type importJob struct {
 	options  Options
 	counters progressCounters
 	comments exportComments
+	// unterminated holds at most one record for each file of the input.
+	unterminated []zonefile.UnterminatedRecord
 	// isNewInput is false if the source is a backup or the served zone, whose content a cluster has accepted before.
 	isNewInput bool
 	// cancel ends the import when it loses its lease.
@@ -191,9 +196,7 @@ func (j *importJob) run(ctx context.Context, source Source) (Summary, error) {
 		summary.SignatureError, err = j.verifyInput(ctx, content)
 	}
 	if err == nil && j.options.AcceptRisk != nil {
-		if risk := j.findRisk(ctx, content); risk != nil {
-			err = j.options.AcceptRisk(risk)
-		}
+		summary.DeletedCount, err = j.acceptRisks(ctx, content)
 	}
 	if err == nil {
 		err = j.storeZone(ctx, content)
@@ -207,6 +210,7 @@ func (j *importJob) run(ctx context.Context, source Source) (Summary, error) {
 // prepareCluster starts the changelog if the format has one, and returns how to read the source.
 func (j *importJob) prepareCluster(ctx context.Context) (zonefile.Options, error) {
 	options := zonefile.Options{Origin: j.options.Origin, Progress: &j.counters.Counters, OnComment: j.comments.addComment}
+	options.OnUnterminated = func(record zonefile.UnterminatedRecord) { j.unterminated = append(j.unterminated, record) }
 	options.FindReplaced = func(apex []byte) (soa *zone.SOA, err error) {
 		if j.replacedSOA, err = j.freezeReplaced(ctx, apex); err != nil {
 			return nil, err

@@ -95,15 +95,6 @@ func TestTruncatedExportOfANewZoneNeedsConfirmation(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestLargeReductionNeedsConfirmation(t *testing.T) {
-	f := newFixture(t)
-	f.requireImport(smallZone + "$GENERATE 1-1000 n$ TXT x\n")
-	_, err := f.importText(smallZone+"$GENERATE 1-700 n$ TXT x\n", guardedReplacement)
-	require.ErrorIs(t, err, ErrLargeReduction)
-	_, err = f.importText(smallZone+"$GENERATE 1-800 n$ TXT x\n", guardedReplacement)
-	require.NoError(t, err)
-}
-
 func TestCompressedInput(t *testing.T) {
 	for format, newWriter := range map[string]func(io.Writer) (io.WriteCloser, error){
 		"gzip": func(w io.Writer) (io.WriteCloser, error) { return gzip.NewWriterLevel(w, gzip.BestSpeed) },

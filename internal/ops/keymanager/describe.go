@@ -70,15 +70,24 @@ func (m *Manager) DescribeZone(ctx context.Context, name catalog.Name) (*Descrip
 	return description, nil
 }
 
-// CheckValidity returns an error if a cache can hold a record of the zone for longer than its signature is valid.
-func (m *Manager) CheckValidity(name catalog.Name) error {
+// CheckValidity returns a warning for each way in which a cache or a secondary can serve a record after its signature has expired.
+func (m *Manager) CheckValidity(ctx context.Context, name catalog.Name) (warnings []string) {
 	served := m.Zones.Catalog.GetState().FindZone(name)
-	if served == nil || served.Signing == nil || int64(served.Signing.MaxTTL) <= served.Signing.Policy.ValiditySeconds/2 {
+	if served == nil || served.Signing == nil {
 		return nil
 	}
-	return fmt.Errorf("zone %s has a TTL of at least %d s, but a served signature can have only %d s left, so a cache that does not "+
-		"validate can hand out expired ones: raise --signature-validity above twice the highest TTL",
-		name, served.Signing.MaxTTL, served.Signing.Policy.ValiditySeconds/2)
+	validitySeconds := served.Signing.Policy.ValiditySeconds
+	if int64(served.Signing.MaxTTL) > validitySeconds/2 {
+		warnings = append(warnings, fmt.Sprintf("zone %s has a TTL of at least %d s, but a served signature can have only %d s left, so a cache that "+
+			"does not validate can hand out expired ones: raise --signature-validity above twice the highest TTL", name, served.Signing.MaxTTL, validitySeconds/2))
+	}
+	if soa, err := m.Zones.ReadSOA(ctx, served); err == nil {
+		if _, _, expire := soa.GetTimers(); int64(expire.Seconds()) > validitySeconds {
+			warnings = append(warnings, fmt.Sprintf("the SOA record of zone %s has an EXPIRE of %.0f s, but its signatures are valid for %d s, so a secondary "+
+				"that is cut off serves expired ones: lower EXPIRE to %d s, or lengthen --signature-validity", name, expire.Seconds(), validitySeconds, validitySeconds/3))
+		}
+	}
+	return warnings
 }
 
 // FormatDS returns the DS records for the parent as lines of a master file.

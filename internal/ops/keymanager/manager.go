@@ -31,6 +31,8 @@ type Manager struct {
 	Signers Signers
 	// OfflineSignatures are loaded together with each change of a zone's keys.
 	OfflineSignatures []zone.Record
+	// IgnoresParentDS allows a command after which the DS records of a parent zone in this cluster match no key.
+	IgnoresParentDS bool
 }
 
 // UnsignedChangeError means that a change was not made, because an offline KSK has not signed the resulting records.
@@ -96,6 +98,9 @@ func (m *Manager) changeSigning(ctx context.Context, name catalog.Name, change f
 		}
 		keys.Signing.KeysStoredAfter = m.Zones.Catalog.GetState().Version
 		next, err := change(keys)
+		if err == nil {
+			err = m.checkLostKSKs(ctx, name, dnssec.ListLastingKSKs(served.Signing), dnssec.ListLastingKSKs(next))
+		}
 		if err == nil {
 			keys.Signing = next
 			next, err = m.addOfflineSignatures(keys, served.Signing)

@@ -71,6 +71,11 @@ func (m *Manager) SignZone(ctx context.Context, name catalog.Name, options SignO
 	if err != nil {
 		return nil, err
 	}
+	if served.Layout.Chain != nil {
+		if err := m.checkLostKSKs(ctx, name, dnssec.ListSigningKSKs(records, apex), dnssec.ListLastingKSKs(signing)); err != nil {
+			return nil, err
+		}
+	}
 	chooseSigning := func(replaced *catalog.Zone) (*zoneio.Signing, error) {
 		if replaced == nil || replaced.ID != served.ID {
 			return nil, fmt.Errorf("zone %s was replaced or deleted meanwhile: %w", name, catalog.ErrConflict)
@@ -104,7 +109,7 @@ func (m *Manager) UnsignZone(ctx context.Context, name catalog.Name, progress fu
 		if replaced == nil || replaced.Layout.Chain == nil {
 			return nil, fmt.Errorf("zone %s is not signed", name)
 		}
-		return &zoneio.Signing{}, nil
+		return &zoneio.Signing{}, m.checkParentDS(ctx, name, nil)
 	}})
 	return err
 }
