@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/stripedns/stripedns/internal/base/secretfile"
 	"github.com/stripedns/stripedns/internal/catalog"
@@ -28,7 +30,9 @@ signing secret. Keep a copy of that file apart from the backups.
 
 Each zone is a consistent snapshot, and updates continue meanwhile. ARCHIVE
 appears only when the backup is complete. If a shard, a zone or a key cannot be
-read, the rest goes to ARCHIVE.incomplete, and the exit code is 1.`,
+read, the rest goes to ARCHIVE.incomplete, and the exit code is 1.
+
+ARCHIVE "-" is standard output, which is complete only if the exit code is 0.`,
 		Example: "  stripedns backup --cluster cluster.json backup.age",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -49,26 +53,23 @@ read, the rest goes to ARCHIVE.incomplete, and the exit code is 1.`,
 			}
 		}
 		var summary backup.Summary
-		getPath := func() string {
-			if len(describeOmissions(gaps, summary)) > 0 {
-				return arguments[0] + ".incomplete"
-			}
-			return arguments[0]
-		}
-		err = secretfile.Create(getPath(), *mayReplace, func(file io.Writer) (string, error) {
-			err := backup.Encrypt(file, encryption.recipients, func(output io.Writer) (err error) {
+		destination, err := writeArchive(arguments[0], *mayReplace, func() bool { return len(describeOmissions(gaps, summary)) > 0 }, func(file io.Writer) error {
+			return backup.Encrypt(file, encryption.recipients, func(output io.Writer) (err error) {
 				summary, err = backup.Write(ctx, session.Zones, session.Keys, session.TSIGSecrets, gaps, output)
 				return err
 			})
-			return getPath(), err
 		})
 		if err != nil {
 			return suggestReplace(err)
 		}
 		if omissions := describeOmissions(gaps, summary); len(omissions) > 0 {
-			return fmt.Errorf("%s, so %w: saved the rest of %s to %s", backup.FormatOmissions(omissions), backup.ErrIncomplete, summary, getPath())
+			return fmt.Errorf("%s, so %w: saved the rest of %s to %s", backup.FormatOmissions(omissions), backup.ErrIncomplete, summary, destination)
 		}
-		fmt.Printf("saved %s to %s, %s\n", summary, getPath(), encryption.description)
+		messages := os.Stdout
+		if arguments[0] == backup.StandardStream {
+			messages = os.Stderr
+		}
+		fmt.Fprintf(messages, "saved %s to %s, %s\n", summary, destination, encryption.description)
 		if encryption.secret != nil {
 			if err := summary.CheckSecret(encryption.secret); err != nil {
 				return fmt.Errorf("that file does not restore the DNSSEC keys, so replace it by the one that the last rotation has written: %w", err)
@@ -76,6 +77,32 @@ read, the rest goes to ARCHIVE.incomplete, and the exit code is 1.`,
 		}
 		return session.Catalog.RecordKeyBackups(ctx, summary.KeyBackups)
 	})
+}
+
+// writeArchive calls write with standard output or a file, and returns its name. isIncomplete may change during write.
+func writeArchive(path string, mayReplace bool, isIncomplete func() bool, write func(io.Writer) error) (destination string, err error) {
+	if path == backup.StandardStream {
+		if term.IsTerminal(int(os.Stdout.Fd())) {
+			return "", errors.New("standard output is a terminal, expected a file or a pipe for the archive")
+		}
+		return "standard output", write(os.Stdout)
+	}
+	if mayReplace {
+		if path, err = secretfile.ResolveLink(path); err != nil {
+			return "", err
+		}
+	}
+	getPath := func() string {
+		if isIncomplete() {
+			return path + ".incomplete"
+		}
+		return path
+	}
+	err = secretfile.Create(getPath(), mayReplace, func(file io.Writer) (string, error) {
+		err := write(file)
+		return getPath(), err
+	})
+	return getPath(), err
 }
 
 // describeOmissions returns what an archive lacks.
@@ -94,6 +121,8 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore ARCHIVE",
 		Short: "Load a backup into a running cluster of any size",
 		Long: `Load a backup into a running cluster of any size.
+
+ARCHIVE "-" is standard input.
 
 The archive is verified before anything changes. Zones, keys and tokens that it
 does not hold stay, and so do the key and the token in cluster.json.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"reflect"
 	"slices"
 	"sync"
@@ -84,7 +83,7 @@ type restoration struct {
 // conflicting one changes nothing. A zone that fails for another reason does not stop the rest, and the Summary is then valid
 // beside the error. Each zone becomes visible atomically; after an interruption, repeat the call with Replace.
 func Restore(ctx context.Context, cluster *zoneio.Cluster, path string, options RestoreOptions) (Summary, error) {
-	file, err := os.Open(path)
+	file, err := openSeekable(path)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -368,6 +367,29 @@ func (r *restoration) importZones(ctx context.Context) (summary Summary, err err
 			summary.KeyBackups = append(summary.KeyBackups, zone.describeSavedKeys(zone.keepsUnorderedKeys(), readTime))
 		}
 	}
-	summary.ZoneCount, summary.Zones = len(summary.Zones), append(summary.Zones, r.keptZones...)
+	unmatched := r.findUnmatchedDS(ctx, summary.Zones)
+	summary.ZoneCount, summary.Zones = len(summary.Zones), slices.Concat(summary.Zones, r.keptZones, unmatched)
 	return summary, errors.Join(append(errs, r.cluster.Catalog.RecordKeyBackups(ctx, summary.KeyBackups))...)
+}
+
+// findUnmatchedDS returns a note for each served zone that does not validate from its served parent, if one of the two is in restored.
+// A restore reverts the DS records of a parent, but keeps the latest keys of its child.
+func (r *restoration) findUnmatchedDS(ctx context.Context, restored []ZoneResult) (notes []ZoneResult) {
+	state, isRestored := r.cluster.Catalog.GetState(), map[catalog.Name]bool{}
+	for _, result := range restored {
+		isRestored[result.Name] = true
+	}
+	for child := range state.VisitZones {
+		if parent := state.RouteToParent(child.Layout.Apex, nil).Zone; parent == nil || !isRestored[parent.Name] && !isRestored[child.Name] {
+			continue
+		}
+		keys, err := r.cluster.ReadKSKs(ctx, child)
+		if err == nil {
+			err = r.cluster.CheckParentDS(ctx, child.Name, keys)
+		}
+		if err != nil {
+			notes = append(notes, ZoneResult{Name: child.Name, Notes: []string{err.Error()}})
+		}
+	}
+	return notes
 }
