@@ -56,22 +56,6 @@ func (l *keyLocation) openToken() (*crypto11.Context, error) {
 	return token, nil
 }
 
-var errNoKey = errors.New("the token has no key pair with the label")
-
-func (l *keyLocation) findKey(token *crypto11.Context) (crypto11.Signer, error) {
-	keys, err := token.FindKeyPairs(nil, []byte(l.label))
-	switch {
-	case err != nil:
-		return nil, err
-	case len(keys) == 0:
-		return nil, fmt.Errorf("%w %q", errNoKey, l.label)
-	case len(keys) > 1:
-		return nil, fmt.Errorf("the token has %d key pairs with the label %q, expected 1", len(keys), l.label)
-	default:
-		return keys[0], nil
-	}
-}
-
 func (l *keyLocation) generateKey(token *crypto11.Context, algorithm uint8) (crypto11.Signer, error) {
 	switch label := []byte(l.label); algorithm {
 	case dns.ECDSAP256SHA256:
