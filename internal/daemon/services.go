@@ -23,6 +23,7 @@ const formatPollInterval = 100 * time.Millisecond
 func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 	catalog := s.session.Catalog
 	notifier := &notify.Notifier{Catalog: catalog, TSIGSecrets: s.tsigSecrets, GetSources: s.getTransferSources, Logger: s.logger}
+	notifier.Serve(s.session.Peer, s.session.Routes, s.getServerID())
 	maintainer := &keymanager.Maintainer{
 		Manager: keymanager.Manager{Zones: front.zones, Signers: s.signers}, Coordinator: front.coordinator, Logger: s.logger,
 	}

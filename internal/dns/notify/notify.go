@@ -2,6 +2,7 @@
 //
 // One Notifier runs beside the sequencer. It keeps no state across restarts: it notifies every zone
 // when it starts, and each zone again when that is replaced or gets another list of secondaries.
+// After a failed attempt, it has another server make the next, so that one broken route delays no secondary.
 package notify
 
 import (
@@ -48,6 +49,10 @@ type Notifier struct {
 	// GetSources returns the local addresses of the messages.
 	GetSources func() []netip.Addr
 
+	// server and delegate are set by Serve.
+	server   kv.ServerID
+	delegate func(context.Context, kv.ServerID, sendRequest) error
+
 	answeredCount, failedCount atomic.Uint64
 
 	// mutex guards the fields below.
@@ -56,8 +61,15 @@ type Notifier struct {
 	ctx     context.Context
 	senders sync.WaitGroup
 	// active holds a channel for each running sender, which a newer serial makes readable.
-	active map[destination]chan struct{}
-	slots  map[netip.AddrPort]*semaphore.Weighted
+	active      map[destination]chan struct{}
+	secondaries map[netip.AddrPort]*secondary
+}
+
+// secondary holds what the senders of all zones share for one address.
+type secondary struct {
+	slots *semaphore.Weighted
+	// server is the kv.ServerID that got the last answer, and makes the next first attempt.
+	server atomic.Uint32
 }
 
 type destination struct {
@@ -68,7 +80,7 @@ type destination struct {
 // Run notifies until ctx is done.
 func (n *Notifier) Run(ctx context.Context) {
 	n.mutex.Lock()
-	n.ctx, n.active, n.slots = ctx, map[destination]chan struct{}{}, map[netip.AddrPort]*semaphore.Weighted{}
+	n.ctx, n.active, n.secondaries = ctx, map[destination]chan struct{}{}, map[netip.AddrPort]*secondary{}
 	n.mutex.Unlock()
 	limiter := rate.NewLimiter(catalogZonesPerSecond, catalogZonesPerSecond)
 	known := map[kv.ZoneID]*catalog.NotifyList{}
@@ -103,13 +115,14 @@ func (n *Notifier) NotifyZone(id kv.ZoneID) {
 	}
 	for _, address := range served.GetSettings().Notify.Addresses {
 		target := destination{id, address}
-		if n.slots[address] == nil {
-			n.slots[address] = semaphore.NewWeighted(maxParallelMessages)
+		if n.secondaries[address] == nil {
+			n.secondaries[address] = &secondary{slots: semaphore.NewWeighted(maxParallelMessages)}
+			n.secondaries[address].server.Store(uint32(n.server))
 		}
 		if n.active[target] == nil {
-			ctx, changed, slots := n.ctx, make(chan struct{}, 1), n.slots[address]
+			ctx, changed, shared := n.ctx, make(chan struct{}, 1), n.secondaries[address]
 			n.active[target] = changed
-			n.senders.Go(func() { n.runSender(ctx, target, changed, slots) })
+			n.senders.Go(func() { n.runSender(ctx, target, changed, shared) })
 		}
 		select {
 		case n.active[target] <- struct{}{}:
@@ -118,17 +131,25 @@ func (n *Notifier) NotifyZone(id kv.ZoneID) {
 	}
 }
 
-func (n *Notifier) runSender(ctx context.Context, target destination, changed chan struct{}, slots *semaphore.Weighted) {
+func (n *Notifier) runSender(ctx context.Context, target destination, changed chan struct{}, shared *secondary) {
 	for n.takeChange(target, changed) {
-		for attempt, delay := 1, firstRetryDelay; slots.Acquire(ctx, 1) == nil; attempt, delay = attempt+1, min(2*delay, maxRetryDelay) {
-			name, err := n.sendMessage(ctx, target)
-			slots.Release(1)
+		server := kv.ServerID(shared.server.Load())
+		for attempt, delay := 1, firstRetryDelay; ; attempt, delay = attempt+1, min(2*delay, maxRetryDelay) {
+			served := findListingZone(n.Catalog.GetState(), target)
+			if served == nil || shared.slots.Acquire(ctx, 1) != nil {
+				break
+			}
+			err := n.sendFrom(ctx, server, target)
+			shared.slots.Release(1)
 			if err == nil {
+				n.answeredCount.Add(1)
+				shared.server.Store(uint32(server))
 				break
 			}
 			if n.failedCount.Add(1); attempt == 1 && ctx.Err() == nil {
-				n.Logger.Warn("NOTIFY failed", "zone", name, "secondary", target.address, "error", err)
+				n.Logger.Warn("NOTIFY failed", "zone", served.Name.String(), "secondary", target.address, "error", err)
 			}
+			server = n.getNextServer(server)
 			// A secondary that refuses is asked again only for a newer serial.
 			if errors.As(err, new(*xfrclient.RcodeError)) || attempt == maxAttempts {
 				_ = timeutil.Sleep(ctx, responseTimeout)
@@ -157,26 +178,31 @@ func (n *Notifier) takeChange(target destination, changed chan struct{}) bool {
 	}
 }
 
-// sendMessage also returns nil if the secondary is no longer listed.
-func (n *Notifier) sendMessage(ctx context.Context, target destination) (zoneName string, err error) {
+// findListingZone returns the zone of target, or nil if the secondary is no longer listed.
+func findListingZone(state *catalog.State, target destination) *catalog.Zone {
+	if served := state.FindZoneByID(target.zone); served != nil && slices.Contains(served.GetSettings().Notify.Addresses, target.address) {
+		return served
+	}
+	return nil
+}
+
+// sendMessage sends one NOTIFY from this server, and waits for the answer.
+func (n *Notifier) sendMessage(ctx context.Context, target destination) (err error) {
 	state := n.Catalog.GetState()
-	served := state.FindZoneByID(target.zone)
-	if served == nil || !slices.Contains(served.GetSettings().Notify.Addresses, target.address) {
-		return "", nil
+	served := findListingZone(state, target)
+	if served == nil {
+		return errNotListed
 	}
 	server := xfrclient.Server{Address: target.address.String(), KeyName: served.GetSettings().Notify.KeyName, Sources: n.GetSources()}
 	if key := state.FindCredential(catalog.TSIGKey, server.KeyName); key != nil {
 		server.Algorithm = key.Algorithm
 		if server.Secret, err = n.TSIGSecrets.FetchSecret(ctx, key); err != nil {
-			return served.Name.String(), err
+			return err
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
-	if err = server.Notify(ctx, served.Layout.Apex); err == nil {
-		n.answeredCount.Add(1)
-	}
-	return served.Name.String(), err
+	return server.Notify(ctx, served.Layout.Apex)
 }
 
 // WriteMetrics implements metrics.Source.
