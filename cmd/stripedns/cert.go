@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -37,41 +38,50 @@ stays valid until "cert revoke" is given the serial number that this prints.`,
 	path := addClusterFlag(command)
 	command.Flags().BoolVar(&isAdmin, "admin", false, "rotate the certificate in cluster.json")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		for _, credentialsPath := range arguments {
-			if err := printRotation(provision.RotateCertificate(*path, credentialsPath)); err != nil {
-				return err
-			}
+		rotations, err := provision.RotateCertificates(*path, arguments, isAdmin)
+		for _, rotation := range rotations {
+			fmt.Printf("rotated %s: old serial %s, new serial %s\n", rotation.New, rotation.Old.Serial, rotation.New.Serial)
 		}
-		if isAdmin {
-			return printRotation(provision.RotateAdminCertificate(*path))
-		}
-		return nil
+		return err
 	}
 	return command
 }
 
-func printRotation(rotation provision.Rotation, err error) error {
-	return printOnSuccess(err, "rotated %s: old serial %s, new serial %s", rotation.New, rotation.Old.Serial, rotation.New.Serial)
-}
-
 func newCertRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "revoke SERIAL...",
-		Short:   "Make every process reject certificates, permanently",
+		Use:   "revoke SERIAL...",
+		Short: "Make every process reject certificates, permanently",
+		Long: `Make every process reject certificates, permanently.
+
+The command first asks the running servers and gateways for their certificates.
+If one of them uses a given SERIAL, it revokes nothing.`,
 		Example: "  stripedns cert revoke --cluster cluster.json 5f3a09c2e1d47b86",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	isForced := command.Flags().Bool("force", false, "revoke a certificate even if a running process uses it")
 	confirm := addConfirmation(command)
 	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
 		return confirm("Make every process reject the certificates %s permanently?", strings.Join(arguments, ", "))
 	}
 	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
-		for _, serial := range arguments {
-			if err := session.RevokeCertificate(ctx, serial); err != nil {
-				return err
-			}
-			fmt.Printf("revoked certificate %s\n", serial)
+		serials, err := session.ParseSerials(arguments)
+		if err == nil && !*isForced {
+			err = checkCertificatesUnused(ctx, session, serials)
 		}
-		return nil
+		if err == nil {
+			err = session.Catalog.RevokeCertificates(ctx, serials...)
+		}
+		return printOnSuccess(err, "revoked certificate %s", strings.Join(arguments, "\nrevoked certificate "))
 	})
+}
+
+func checkCertificatesUnused(ctx context.Context, session *admin.Session, serials []*big.Int) error {
+	unchecked, err := session.CheckCertificatesUnused(ctx, serials)
+	if errors.Is(err, admin.ErrCertificateInUse) {
+		return fmt.Errorf("nothing was revoked, because %w: first install their new credentials files, or use `stripedns node remove` or --force", err)
+	}
+	if len(unchecked) > 0 {
+		printMessage("warning: no answer from %s; a process with a revoked certificate needs a new credentials file", strings.Join(unchecked, ", "))
+	}
+	return err
 }

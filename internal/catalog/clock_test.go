@@ -75,7 +75,7 @@ func TestRotationIgnoresClockOffsets(t *testing.T) {
 	for _, offset := range clockOffsets {
 		for _, stepInterval := range []time.Duration{0, 10 * time.Second} {
 			f := newFixture(t)
-			require.NoError(t, f.startSkewedProcess(offset).RevokeCertificate(t.Context(), big.NewInt(1)))
+			require.NoError(t, f.startSkewedProcess(offset).RevokeCertificates(t.Context(), big.NewInt(1)))
 			controller := f.startSkewedProcess(0)
 			_, err := controller.Refresh(t.Context())
 			require.NoError(t, err)

@@ -107,7 +107,7 @@ func TestServerLifecycle(t *testing.T) {
 	f.requireError(p.RecordGroups(ctx, moved), nil)
 	f.requireError(p.RecordGroups(ctx, outdated), nil)
 	f.requireError(p.RemoveServer(ctx, 1), nil)
-	f.requireError(p.RevokeCertificate(ctx, big.NewInt(77)), nil)
+	f.requireError(p.RevokeCertificates(ctx, big.NewInt(77)), nil)
 	state := f.readState()
 	if !state.IsServerRemoved(1) || state.IsServerRemoved(12) || !state.Datagram.NeedsSecret || !slices.Equal(state.RevokedCertificates, []string{"4d"}) {
 		t.Errorf("state = %+v, expected server 1 removed, a rotation and a revoked certificate", state)
@@ -127,7 +127,7 @@ func TestRotationLosesNoDatagram(t *testing.T) {
 	for step, isNewRotation := range []bool{true, false, false, true, false, false, false} {
 		before := p.GetState().Datagram
 		if isNewRotation {
-			f.requireError(p.RevokeCertificate(t.Context(), big.NewInt(int64(step+1))), nil)
+			f.requireError(p.RevokeCertificates(t.Context(), big.NewInt(int64(step+1))), nil)
 		} else {
 			f.requireError(p.AdvanceDatagramRotation(t.Context(), time.Minute), nil)
 			if p.GetState().Datagram.ChangedAt != before.ChangedAt {

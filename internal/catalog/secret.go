@@ -101,26 +101,42 @@ func (c *advanceDatagramSecrets) apply(state *State) error {
 	return nil
 }
 
-// RevokeCertificate makes every process reject the peer certificate with this serial number. It
-// starts a rotation of the datagram secret, which the subject of the certificate knows too.
-func (o *fleetOperations) RevokeCertificate(ctx context.Context, serialNumber *big.Int) error {
-	if serialNumber.Sign() <= 0 {
-		return fmt.Errorf("certificate serial number %d is not positive: %w", serialNumber, ErrInvalid)
+// RevokeCertificates makes every process reject the peer certificates with these serial numbers, from kv.Format4 on
+// all or none of them. It starts a rotation of the datagram secret, which their subjects know too.
+func (o *fleetOperations) RevokeCertificates(ctx context.Context, serialNumbers ...*big.Int) error {
+	var texts []string
+	for _, serialNumber := range serialNumbers {
+		if serialNumber.Sign() <= 0 {
+			return fmt.Errorf("certificate serial number %d is not positive: %w", serialNumber, ErrInvalid)
+		}
+		texts = append(texts, serialNumber.Text(16))
 	}
-	return o.announce(ctx, &revokeCertificate{SerialNumber: serialNumber.Text(16), Now: o.getDeadline(0)})
+	batchSize := 1
+	if o.GetState().GetFormat() >= kv.Format4 {
+		batchSize = max(len(texts), 1)
+	}
+	for batch := range slices.Chunk(texts, batchSize) {
+		if err := o.announce(ctx, &revokeCertificate{SerialNumber: batch[0], OtherSerialNumbers: batch[1:], Now: o.getDeadline(0)}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type revokeCertificate struct {
 	SerialNumber string
 	Now          UnixMilli
+	// OtherSerialNumbers needs kv.Format4.
+	OtherSerialNumbers []string `cbor:",omitempty"`
 }
 
 func (c *revokeCertificate) apply(state *State) error {
-	index, isRevoked := slices.BinarySearch(state.RevokedCertificates, c.SerialNumber)
-	if isRevoked {
+	revoked := slices.Concat(state.RevokedCertificates, []string{c.SerialNumber}, c.OtherSerialNumbers)
+	slices.Sort(revoked)
+	if revoked = slices.Compact(revoked); len(revoked) == len(state.RevokedCertificates) {
 		return errUnchanged
 	}
-	state.RevokedCertificates = slices.Insert(slices.Clone(state.RevokedCertificates), index, c.SerialNumber)
+	state.RevokedCertificates = revoked
 	state.Datagram.startRotation(c.Now)
 	return nil
 }

@@ -3,8 +3,12 @@ package catalog_test
 import (
 	"bytes"
 	"math/big"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
@@ -19,7 +23,7 @@ func TestNewSecretIsNeitherSettledNorPublishedDuringItsRotation(t *testing.T) {
 		}
 		return kvtest.NoFault
 	}
-	f.requireError(p.RevokeCertificate(t.Context(), big.NewInt(1)), nil)
+	f.requireError(p.RevokeCertificates(t.Context(), big.NewInt(1)), nil)
 	if secrets := p.GetState().Datagram.Secrets; len(secrets) != 0 {
 		t.Fatalf("the revocation added %d secrets, expected none before the next step", len(secrets))
 	}
@@ -33,4 +37,15 @@ func TestNewSecretIsNeitherSettledNorPublishedDuringItsRotation(t *testing.T) {
 	if p.GetSettledIndex() == 0 {
 		t.Error("settled index = 0 after the rotation, expected the version of the head")
 	}
+}
+
+func TestSeveralCertificatesAreRevokedByOneCommand(t *testing.T) {
+	p := newFixture(t).startProcess()
+	require.NoError(t, p.RevokeCertificates(t.Context(), big.NewInt(2)))
+	require.ErrorIs(t, p.RevokeCertificates(t.Context(), big.NewInt(1), big.NewInt(0)), catalog.ErrInvalid)
+	var observedCounts []int
+	p.GetCache().Subscribe(func(state *catalog.State) { observedCounts = append(observedCounts, len(state.RevokedCertificates)) })
+	require.NoError(t, p.RevokeCertificates(t.Context(), big.NewInt(10), big.NewInt(2), big.NewInt(3), big.NewInt(3)))
+	require.Equal(t, []string{"2", "3", "a"}, p.GetState().RevokedCertificates)
+	require.Equal(t, []int{1, 3}, slices.Compact(observedCounts))
 }

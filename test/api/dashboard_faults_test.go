@@ -220,7 +220,7 @@ func TestDashboardOfAHungOrCutOffServer(t *testing.T) {
 	// Without a valid certificate the server is cut off from its peers, but the browser still reaches it.
 	credentials, err := pki.LoadCredentials(server.LoadConfig().Credentials)
 	require.NoError(t, err)
-	cluster.Run("cert", "revoke", credentials.Identity().Serial)
+	cluster.Run("cert", "revoke", "--force", credentials.Identity().Serial)
 	page.waitForText("#health.critical", "No contact with the cluster")
 	page.waitForCount("#alerts li", 1)
 	page.openDashboard(cluster.Nodes[1].HTTP, cluster.File.APIToken)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/admin"
+	"github.com/stripedns/stripedns/internal/testing/testutil"
 	"github.com/stripedns/stripedns/test/harness"
 )
 
@@ -80,6 +82,9 @@ func TestCertificateRotation(t *testing.T) {
 	for _, process := range cluster.Processes() {
 		rotate = append(rotate, process.LoadConfig().Credentials)
 	}
+	original := testutil.RequireValue(os.ReadFile(rotate[3]))
+	expectFailure(t, cluster.Execute(append(rotate, "missing.json")...), 1, "missing.json")
+	require.Equal(t, original, testutil.RequireValue(os.ReadFile(rotate[3])), "a failed rotation has changed a file")
 	rotations := regexp.MustCompile(`old serial (\w+), new serial (\w+)`).FindAllStringSubmatch(cluster.Run(rotate...), -1)
 	if len(rotations) != 7 {
 		t.Fatalf("rotation count = %d, expected 7", len(rotations))
@@ -87,7 +92,13 @@ func TestCertificateRotation(t *testing.T) {
 	for _, rotation := range rotations {
 		revoke = append(revoke, rotation[1])
 	}
-	expectFailure(t, cluster.Execute("cert", "revoke", rotations[6][2]), 1, "first run `stripedns cert rotate --admin`")
+	expectFailure(t, cluster.Execute("cert", "revoke", rotations[6][1], rotations[6][2]), 1, "first run `stripedns cert rotate --admin`")
+	expectFailure(t, cluster.Execute("cert", "revoke", rotations[6][1], "typo"), 1, "hexadecimal")
+	refused := cluster.Execute("cert", "revoke", rotations[6][1], rotations[2][2], strings.ToUpper(rotations[5][2]))
+	expectFailure(t, refused, 1, fmt.Sprintf("server 3 uses %s, gateway 1 uses %s", rotations[2][2], rotations[5][2]))
+	oldPath := filepath.Join(t.TempDir(), config.ClusterFileName)
+	require.NoError(t, cluster.File.Save(oldPath))
+	harness.Run(t, "zone", "list", "--cluster", oldPath) // The failed commands have not revoked their first certificate.
 	cluster.Run(revoke...)
 
 	cluster.WaitUntilHealthy()

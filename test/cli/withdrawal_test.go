@@ -36,7 +36,7 @@ func waitForNewSecret(t *testing.T, server *harness.Process) {
 func TestRevokedGatewayLosesAccess(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Zones: []string{harness.ExampleZone}})
 	gateway := cluster.Gateways[0]
-	cluster.Run("cert", "revoke", testutil.RequireValue(pki.LoadCredentials(gateway.LoadConfig().Credentials)).Identity().Serial)
+	cluster.Run("cert", "revoke", "--force", testutil.RequireValue(pki.LoadCredentials(gateway.LoadConfig().Credentials)).Identity().Serial)
 	harness.WaitUntil(t, "the gateway fails its lookups", func() error {
 		response, err := harness.Exchange("udp", gateway.DNS, new(dns.Msg).SetQuestion("example.", dns.TypeSOA), nil)
 		if err != nil || response.Rcode != dns.RcodeServerFailure {
@@ -74,7 +74,7 @@ func TestRevokedPeerThatPollsGetsNoNewSecret(t *testing.T) {
 			_, _ = session.Catalog.Refresh(ctx) // It fails after the revocation.
 		}
 	})
-	running.Run("cert", "revoke", credentials.Identity().Serial)
+	running.Run("cert", "revoke", "--force", credentials.Identity().Serial)
 	waitForNewSecret(t, running.Nodes[0])
 	expectEqual(t, "newest generation of the revoked peer", session.Catalog.GetState().Datagram.GetNewestGeneration(), 0)
 }

@@ -107,13 +107,15 @@ func (s *Session) RemoveGateway(ctx context.Context, id kv.ServerID) error {
 		if gateway == nil {
 			return fmt.Errorf("gateway %d in %s: %w", id, s.Path, catalog.ErrNotFound)
 		}
+		serials, err := s.ParseSerials(gateway.Serials)
+		if err != nil {
+			return err
+		}
 		if err := s.Catalog.RemoveGateway(ctx, id); err != nil {
 			return err
 		}
-		for _, serial := range gateway.Serials {
-			if err := s.RevokeCertificate(ctx, serial); err != nil {
-				return err
-			}
+		if err := s.Catalog.RevokeCertificates(ctx, serials...); err != nil {
+			return err
 		}
 		file.Gateways = slices.DeleteFunc(file.Gateways, func(node config.Node) bool { return node.ID == id })
 		return nil

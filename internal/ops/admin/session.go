@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/big"
 	"net/netip"
 	"time"
 
@@ -146,16 +145,4 @@ func (s *Session) CheckHealthy(ctx context.Context) error {
 // Locate returns the members that store name. It needs no quorum.
 func (s *Session) Locate(ctx context.Context, name catalog.Name) (*clusterstatus.Location, error) {
 	return clusterstatus.Locate(ctx, s.fleet, s, s.Catalog, name)
-}
-
-// RevokeCertificate makes every process reject the certificate with this hexadecimal serial number.
-func (s *Session) RevokeCertificate(ctx context.Context, serial string) error {
-	number, ok := new(big.Int).SetString(serial, 16)
-	if !ok {
-		return fmt.Errorf("serial number %q is not hexadecimal", serial)
-	}
-	if number.Text(16) == s.serial {
-		return fmt.Errorf("certificate %s is the one in %s: first run `stripedns cert rotate --admin`", serial, s.Path)
-	}
-	return s.Catalog.RevokeCertificate(ctx, number)
 }

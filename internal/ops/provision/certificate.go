@@ -42,45 +42,46 @@ func issueAdminCredentials(cluster *config.Cluster, authority *pki.Authority, ge
 	return err
 }
 
-// RotateAdminCertificate replaces the key and certificate in the cluster file at path. The old ones
-// stay valid.
-func RotateAdminCertificate(path string) (rotation Rotation, err error) {
-	err = config.EditCluster(path, func(cluster *config.Cluster) error {
-		rotated, old, err := reissue(cluster, cluster.Credentials)
-		if err != nil {
-			return err
+// RotateCertificates replaces the key and certificate in each file of credentialsPaths, with the authority of the cluster file at
+// clusterPath, and then those in that file if includesAdmin is set. The old ones stay valid. An invalid file changes no other.
+// After a failed write, the result lists the replacements that were saved.
+func RotateCertificates(clusterPath string, credentialsPaths []string, includesAdmin bool) (saved []Rotation, _ error) {
+	var adminRotations []Rotation
+	rotated, old := make([]*pki.Credentials, len(credentialsPaths)), make([]pki.Identity, len(credentialsPaths))
+	err := config.EditCluster(clusterPath, func(cluster *config.Cluster) error {
+		for index, path := range credentialsPaths {
+			content, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			if rotated[index], old[index], err = reissue(cluster, content); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			identity := rotated[index].Identity()
+			if gateway := cluster.FindNode(config.RoleGateway, kv.ServerID(identity.ID)); gateway != nil && identity.Role == pki.RoleGateway {
+				gateway.Serials = append(gateway.Serials, identity.Serial)
+			}
 		}
-		rotation = Rotation{Old: old, New: rotated.Identity()}
-		cluster.Credentials, err = rotated.MarshalJSON()
+		if !includesAdmin {
+			return nil
+		}
+		credentials, identity, err := reissue(cluster, cluster.Credentials)
+		if err == nil {
+			adminRotations = []Rotation{{Old: identity, New: credentials.Identity()}}
+			cluster.Credentials, err = credentials.MarshalJSON()
+		}
 		return err
 	})
-	return rotation, err
-}
-
-// RotateCertificate replaces the key and certificate in the file at credentialsPath, with the
-// authority of the cluster file at clusterPath. The old ones stay valid.
-func RotateCertificate(clusterPath, credentialsPath string) (Rotation, error) {
-	content, err := os.ReadFile(credentialsPath)
 	if err != nil {
-		return Rotation{}, err
+		return nil, err
 	}
-	var rotated *pki.Credentials
-	var old pki.Identity
-	err = config.EditCluster(clusterPath, func(cluster *config.Cluster) (err error) {
-		if rotated, old, err = reissue(cluster, content); err != nil {
-			return fmt.Errorf("%s: %w", credentialsPath, err)
+	for index, path := range credentialsPaths {
+		if err = rotated[index].Save(path); err != nil {
+			break
 		}
-		identity := rotated.Identity()
-		if gateway := cluster.FindNode(config.RoleGateway, kv.ServerID(identity.ID)); gateway != nil && identity.Role == pki.RoleGateway {
-			gateway.Serials = append(gateway.Serials, identity.Serial)
-		}
-		return nil
-	})
-	if err != nil {
-		return Rotation{}, err
+		saved = append(saved, Rotation{Old: old[index], New: rotated[index].Identity()})
 	}
-	rotation := Rotation{Old: old, New: rotated.Identity()}
-	return rotation, rotated.Save(credentialsPath)
+	return append(saved, adminRotations...), err
 }
 
 // reissue is pki.Authority.Reissue with the authority of cluster.

@@ -23,11 +23,11 @@ func TestExpiredCertificatesCanBeRenewed(t *testing.T) {
 	_, err := pki.LoadCredentials(credentialsPath)
 	require.ErrorContains(t, err, "cert rotate")
 
-	_, err = RotateCertificate(clusterPath, credentialsPath)
+	_, err = RotateCertificates(clusterPath, []string{credentialsPath}, false)
 	require.NoError(t, err)
 	server, err := pki.LoadCredentials(credentialsPath)
 	require.NoError(t, err)
-	_, err = RotateAdminCertificate(clusterPath)
+	_, err = RotateCertificates(clusterPath, nil, true)
 	require.NoError(t, err)
 	cluster, err := config.LoadCluster(clusterPath)
 	require.NoError(t, err)

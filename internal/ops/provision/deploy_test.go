@@ -146,10 +146,10 @@ func TestCredentialsMustMatch(t *testing.T) {
 	if _, err := provisionText(t.Context(), t, fiveServers, other); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := RotateCertificate(other+"/cluster.json", directory+"/node1/credentials.json"); err == nil || !strings.Contains(err.Error(), "another cluster") {
+	if _, err := RotateCertificates(other+"/cluster.json", []string{directory + "/node1/credentials.json"}, false); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("RotateCertificate error = %v, expected another cluster", err)
 	}
-	_, err := RotateCertificate(other+"/cluster.json", other+"/node3/credentials.json")
+	_, err := RotateCertificates(other+"/cluster.json", []string{other + "/node3/credentials.json"}, false)
 	require.NoError(t, err)
 	require.NoError(t, os.Rename(other+"/node3/credentials.json", directory+"/node3/credentials.json"))
 	_, _, err = LoadProcess(directory + "/node3/config.toml")
