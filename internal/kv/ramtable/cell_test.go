@@ -1,0 +1,46 @@
+package ramtable
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+func TestKeyIsPendingUntilThePositionOfItsInvalidation(t *testing.T) {
+	table, key, other := NewTables().CreateInCell(1), kv.FirstKey(2).WithSuffix(1), kv.FirstKey(2).WithSuffix(2)
+	advance := func(term uint64, index kv.Index) {
+		table.SetCellView(kv.Position{Term: term, Index: index}, []kv.Generation{1, 2}, true)
+	}
+	isPending := func(key kv.Key, generation kv.Generation) bool {
+		reply, ok := table.ReadInCell(key, generation, nil)
+		require.True(t, ok)
+		return reply.IsPending
+	}
+	table.Invalidate(key.GetDigest(), kv.Position{Term: 2, Index: 5})
+	table.Invalidate(key.GetDigest(), kv.Position{Term: 1, Index: 9})
+	table.Clear()
+	advance(1, 9)
+	require.True(t, isPending(key, 1), "a higher index of an earlier term has ended the invalidation")
+	require.False(t, isPending(other, 1))
+	advance(3, 10)
+	require.False(t, isPending(key, 1))
+
+	table.InvalidateGeneration(1, kv.Position{Term: 3, Index: 11})
+	require.True(t, isPending(other, 1))
+	require.False(t, isPending(other, 2))
+	_, ok := table.ReadInCell(key, 3, nil)
+	require.False(t, ok, "the table answers for an inactive generation")
+	_, ok = table.Read(key, nil)
+	require.False(t, ok, "the table answers as a member of the core")
+
+	for digest := range kv.KeyDigest(maxPendingKeys + 1) {
+		table.Invalidate(digest, kv.Position{Term: 3, Index: 12})
+	}
+	advance(3, 11)
+	require.Zero(t, table.PendingCount())
+	require.True(t, isPending(other, 2), "an overflow must invalidate every key")
+	advance(3, 12)
+	require.False(t, isPending(other, 2))
+}
