@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,12 +25,16 @@ func newShardCommand() *cobra.Command {
 All 5 servers of each shard must run, if need be on an empty data_dir. For a
 server in --gone, another of its failure domain takes its place; never start such
 a server again. Without --accept-data-loss the command prints what may be lost and
-changes nothing. After an interruption, run it again.`,
+changes nothing. After an interruption, run it again.
+
+With cells, first stop the cell servers that hold the shards, which the command
+lists, and confirm that with --cells-stopped. Start them again afterwards.`,
 		Example: `  stripedns shard recover --cluster cluster.json
   stripedns shard recover --cluster cluster.json --accept-data-loss 17`,
 	}
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "perform the recovery")
 	goneTexts := command.Flags().StringSlice("gone", nil, "the `IDS` of servers that will never return, separated by commas")
+	areCellsStopped := command.Flags().Bool("cells-stopped", false, "confirm that the listed cell servers are stopped, and not merely paused or cut off")
 	// The question precedes the plan, which could become outdated during the wait for an answer.
 	confirm := addConfirmation(command)
 	command.PreRunE = func(_ *cobra.Command, _ []string) error {
@@ -56,9 +61,14 @@ changes nothing. After an interruption, run it again.`,
 			gone = append(gone, kv.ServerID(id))
 		}
 		plan, err := session.PlanRecovery(ctx, ids, gone, os.Stdout)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
+		}
+		cellServers := session.ListCellServers(plan)
+		if len(cellServers) > 0 {
+			fmt.Printf("cells: servers %v hold these shards, and must be stopped during the recovery\n", cellServers)
+		}
+		switch {
 		case plan.IsEmpty() && plan.Undecided != nil:
 			return plan.Undecided
 		case plan.IsEmpty():
@@ -66,6 +76,9 @@ changes nothing. After an interruption, run it again.`,
 			return nil
 		case !*acceptsDataLoss:
 			return errors.New("nothing was changed: if the lost disks cannot return, repeat the command with --accept-data-loss")
+		case len(cellServers) > 0 && !*areCellsStopped:
+			return cmp.Or(session.CheckCellsStopped(ctx, plan), errors.New("nothing was changed: no listed cell server answers, but one that "+
+				"is paused or cut off would serve outdated records: make sure that all are stopped, and repeat the command with --cells-stopped"))
 		}
 		return errors.Join(session.Recover(ctx, plan, os.Stdout), plan.Undecided)
 	})

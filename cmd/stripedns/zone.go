@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -216,6 +217,9 @@ func newLocateCommand() *cobra.Command {
 		}
 		_, err = fmt.Printf("%s %s stored with %s in zone %s, in shard %d on servers %v\n",
 			name, verb, location.Stripe, location.Zone, location.Shard, location.Nodes)
+		for _, cell := range slices.Sorted(maps.Keys(location.Cells)) {
+			fmt.Printf("  in cell %s on servers %v\n", cell, location.Cells[cell])
+		}
 		return err
 	})
 }

@@ -35,6 +35,8 @@ type Source interface {
 type Options struct {
 	// IsGateway says that the process has a gateway's certificate, which allows only some commands.
 	IsGateway bool
+	// IsInCell says that the process is a cell server, which gets new versions from its cell and is far from the metadata group.
+	IsInCell bool
 	// Source is optional.
 	Source Source
 	// Attachments is nil only if every process is trusted, as in the simulator.

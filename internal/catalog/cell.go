@@ -138,6 +138,18 @@ func (s *State) FindCellServer(id kv.ServerID) (*Cell, *Server) {
 	return nil, nil
 }
 
+// CheckCoreServer returns an error unless id is a server of the core.
+func (s *State) CheckCoreServer(id kv.ServerID) error {
+	if cell, _ := s.FindCellServer(id); cell != nil {
+		return fmt.Errorf("server %d belongs to cell %q, whose servers are fixed; to replace its machine, start a copy of its directory at the same address: %w",
+			id, cell.Name, ErrInvalid)
+	}
+	if s.FindServer(id) == nil {
+		return fmt.Errorf("server %d %w", id, ErrNotFound)
+	}
+	return nil
+}
+
 // ListAllServers returns the servers of the core, and then those of each cell.
 func (s *State) ListAllServers() []Server {
 	servers := slices.Clip(s.Servers)
@@ -205,25 +217,32 @@ func (s *State) indexCellPlans() {
 // EndCellGenerations ends the generations of the cell groups of shards, and gives each group a new one. It precedes the
 // recovery of those shards. No server of their cell groups may run.
 func (o *fleetOperations) EndCellGenerations(ctx context.Context, shards []kv.ShardID) error {
-	return o.announce(ctx, &endCellGenerations{Shards: shards})
+	_, _, err := o.submit(ctx, &endCellGenerations{Shards: shards})
+	return err
 }
 
 type endCellGenerations struct{ Shards []kv.ShardID }
 
 func (c *endCellGenerations) apply(state *State) error {
-	generations := &state.CellGenerations
-	recoveries := map[kv.ShardID][]kv.Generation{}
-	maps.Copy(recoveries, generations.Recoveries)
-	for _, shard := range c.Shards {
-		if shard != kv.CatalogShard && int(shard) <= state.ShardCount {
-			recoveries[shard] = append(slices.Clip(recoveries[shard]), generations.Max)
+	state.endCellGenerations(c.Shards)
+	return nil
+}
+
+func (s *State) endCellGenerations(shards []kv.ShardID) {
+	if len(s.Cells) == 0 || len(shards) == 0 {
+		return
+	}
+	previous := s.CellGenerations
+	next := CellGenerations{Recoveries: map[kv.ShardID][]kv.Generation{}}
+	maps.Copy(next.Recoveries, previous.Recoveries)
+	for _, shard := range shards {
+		if shard != kv.CatalogShard && int(shard) <= s.ShardCount {
+			next.Recoveries[shard] = append(slices.Clip(previous.Recoveries[shard]), previous.Max)
 		}
 	}
-	previousMax := generations.Max
-	for index := range state.Cells {
-		generations.Max = max(generations.Max, previousMax+kv.Generation(state.Cells[index].Number))
+	for index := range s.Cells {
+		next.Max = max(next.Max, previous.Max+kv.Generation(s.Cells[index].Number))
 	}
-	generations.Recoveries = recoveries
-	state.indexCellPlans()
-	return nil
+	s.CellGenerations = next
+	s.indexCellPlans()
 }

@@ -11,6 +11,10 @@ import (
 // peerFetchDelay is how long WaitForVersion waits for the metadata group alone. A read without a quorum takes as long as a lookup may.
 const peerFetchDelay = 100 * time.Millisecond
 
+// attachmentWait is how long a cell server waits for the publication that has reached another member of its cell. It spans
+// a leader's batch of invalidations.
+const attachmentWait, attachmentPollInterval = 20 * time.Millisecond, time.Millisecond
+
 // GetState returns the cached State, without I/O.
 func (l *commandLog) GetState() *State { return l.cache.GetState() }
 
@@ -64,6 +68,15 @@ func (l *commandLog) WaitForVersion(ctx context.Context, version kv.CatalogVersi
 
 func (l *commandLog) fetchRequested(ctx context.Context) error {
 	version := kv.CatalogVersion(l.requestedVersion.Load())
+	fetchDelay := peerFetchDelay
+	if l.options.IsInCell {
+		fetchDelay = 0
+		for deadline := l.options.Now().Add(attachmentWait); l.GetState().Version < version && l.options.Now().Before(deadline); {
+			if err := l.store.Sleep(ctx, attachmentPollInterval); err != nil {
+				return err
+			}
+		}
+	}
 	if l.GetState().Version >= version {
 		return nil
 	}
@@ -71,7 +84,7 @@ func (l *commandLog) fetchRequested(ctx context.Context) error {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
-		defer time.AfterFunc(peerFetchDelay, func() {
+		defer time.AfterFunc(fetchDelay, func() {
 			if l.FetchFromPeers(ctx) == nil && l.GetState().Version >= version {
 				cancel()
 			}

@@ -26,11 +26,11 @@ var ReseedMarker = kv.Item{Key: kv.LastKey(kv.CatalogZone), Value: []byte{headFo
 
 // Reseed restarts the log from the cached State, after a recovery of the metadata group. Fetch the
 // State of every server first: changes that none of them has cached are lost. Pending changes are
-// committed, since their author may have reported success.
-func (c *Catalog) Reseed(ctx context.Context) error {
-	state, err := c.replaceLog(ctx)
+// committed, since their author may have reported success. recoveredShards is as for EndCellGenerations.
+func (c *Catalog) Reseed(ctx context.Context, recoveredShards ...kv.ShardID) error {
+	state, err := c.replaceLog(ctx, recoveredShards)
 	for attempt := 1; errors.Is(err, ErrConflict) && attempt < reseedAttempts; attempt++ {
-		state, err = c.replaceLog(ctx)
+		state, err = c.replaceLog(ctx, recoveredShards)
 	}
 	if err != nil {
 		return err
@@ -44,7 +44,7 @@ func (c *Catalog) Reseed(ctx context.Context) error {
 }
 
 // replaceLog returns ErrConflict if another process has changed the log meanwhile.
-func (c *Catalog) replaceLog(ctx context.Context) (*State, error) {
+func (c *Catalog) replaceLog(ctx context.Context, recoveredShards []kv.ShardID) (*State, error) {
 	// The head is read first, so that the State includes every command that the write below replaces.
 	results, err := c.store.Read(ctx, headKey)
 	if err != nil {
@@ -60,6 +60,7 @@ func (c *Catalog) replaceLog(ctx context.Context) (*State, error) {
 	state := *c.GetState()
 	state.Version = max(state.Version, previous.Tail.getNextVersion()) + reseedGap
 	state.recentCommands = nil
+	state.endCellGenerations(recoveredShards)
 	checkpoint, err := c.writeCheckpoint(ctx, &state)
 	if err != nil {
 		return nil, err

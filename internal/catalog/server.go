@@ -140,7 +140,7 @@ func (c *setDraining) apply(state *State) error {
 	state.Servers = slices.Clone(state.Servers)
 	server := state.FindServer(c.ID)
 	if server == nil {
-		return fmt.Errorf("server %d %w", c.ID, ErrNotFound)
+		return state.CheckCoreServer(c.ID)
 	}
 	if server.IsDraining == c.IsDraining {
 		return errUnchanged
@@ -163,7 +163,7 @@ type removeServer struct {
 func (c *removeServer) apply(state *State) error {
 	server := state.FindServer(c.ID)
 	if server == nil {
-		return fmt.Errorf("server %d %w", c.ID, ErrNotFound)
+		return state.CheckCoreServer(c.ID)
 	}
 	if shardCount := len(state.ListShards(c.ID)); !server.IsDraining || shardCount > 0 {
 		return fmt.Errorf("server %d is not drained (it holds %d shards): %w", c.ID, shardCount, ErrInvalid)

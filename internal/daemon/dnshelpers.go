@@ -6,19 +6,44 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"time"
 
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/kernelfilter"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/dns/tap"
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/keyfilter"
+	"github.com/stripedns/stripedns/internal/kv/kvclient"
 )
+
+// cellNamePollInterval separates the polls with which an idle cell server keeps its set of names current.
+const cellNamePollInterval = time.Second
+
+// cellRouter is a keyfilter.Router to the groups of one cell.
+type cellRouter struct {
+	*kvclient.Routes
+	catalog  *catalog.Catalog
+	cellName string
+}
+
+// GetGroup returns the cell's group of a data shard.
+func (r cellRouter) GetGroup(shard kv.ShardID) (kv.Group, bool) {
+	state := r.catalog.GetState()
+	return state.GetCellGroup(state.FindCell(r.cellName), shard), true
+}
 
 // addDNSHelpers gives backend the kernel filter, the set of existing names and the dnstap log, and returns their tasks.
 func (p *process) addDNSHelpers(settings listener.Config, backend *listener.Backend) (tasks []func(context.Context), err error) {
 	backend.Overload = &p.overload
 	state := p.session.Catalog.GetState()
 	options := keyfilter.FollowerOptions{Router: p.session.Routes, Peer: p.session.Peer}
-	if server := p.findOwnEntry(state); server != nil && p.tables != nil {
+	server := p.findOwnEntry(state)
+	if p.config.Cell != "" {
+		_, server = state.FindCellServer(p.getServerID())
+		options.Router, options.IdlePollInterval = cellRouter{p.session.Routes, p.session.Catalog, p.config.Cell}, cellNamePollInterval
+	}
+	if server != nil && p.tables != nil {
 		options.Server, options.Slot, options.Publisher = server.ID, server.Domain, keyfilter.NewPublisher(p.tables, state.ShardCount)
 		options.Publisher.Register(p.session.Peer)
 	}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
+	"github.com/stripedns/stripedns/internal/dns/forward"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/dns/query"
 	"github.com/stripedns/stripedns/internal/dns/secondary"
@@ -61,8 +63,22 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 		return secondary.ReadTimeToExpiry(ctx, f.zones, served)
 	}
 	backend.OnNotify, f.dnsTasks = relay.Add, append(f.dnsTasks, relay.Run)
+	cell := session.Catalog.GetState().FindCell(p.config.Cell)
+	if cell != nil {
+		forwarder := forward.NewClient(p.getServerID(), session.Routes, session.Catalog.GetState)
+		p.registerMetrics(forwarder)
+		backend.Forwarder, f.dnsTasks = forwarder, append(f.dnsTasks, forwarder.Run)
+		dnsConfig.ServerCount = len(cell.Servers)
+	}
 	if f.dns, err = listener.Listen(dnsConfig, backend); err != nil {
 		return nil, err
+	}
+	checkReady := f.dns.CheckReady
+	if cell != nil {
+		readiness := &cellReadiness{process: p}
+		checkReady = func() error { return cmp.Or(f.dns.CheckReady(), readiness.checkReady()) }
+	} else if p.config.IsCoreServer() {
+		forward.Serve(session.Peer, f.dns.ServeForwarded)
 	}
 	clusterstatus.ServeTraffic(session.Peer, f.dns.GetSnapshot)
 	var describeGateway func() presence.Report
@@ -71,7 +87,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	}
 	f.http, err = p.listenHTTP(getCertificate, httpapi.NewHandler(httpapi.Backend{
 		Name: fmt.Sprintf("%s %d", p.config.Role, p.config.ID), Zones: zones, Coordinator: f.coordinator,
-		Fleet: clusterstatus.NewFleet(session.Routes), Server: p.getServerID(), CheckReady: f.dns.CheckReady, GetTraffic: f.dns.GetSnapshot,
+		Fleet: clusterstatus.NewFleet(session.Routes), Server: p.getServerID(), CheckReady: checkReady, GetTraffic: f.dns.GetSnapshot,
 		Metrics: p.registry, ServesProfiles: p.config.Pprof, Logger: p.logger, RefreshSecondary: relay.Add, DescribeGateway: describeGateway,
 	}))
 	if err != nil {

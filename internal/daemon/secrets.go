@@ -35,8 +35,8 @@ func (s *storage) settleCatalog(ctx context.Context) {
 	}
 }
 
-func (s *storage) handleConfirmVersion(ctx context.Context, version kv.CatalogVersion) (struct{}, error) {
-	_, err := s.session.Catalog.WaitForVersion(ctx, version)
+func (p *process) handleConfirmVersion(ctx context.Context, version kv.CatalogVersion) (struct{}, error) {
+	_, err := p.session.Catalog.WaitForVersion(ctx, version)
 	return struct{}{}, err
 }
 

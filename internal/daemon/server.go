@@ -1,6 +1,7 @@
 // Package daemon assembles a server or a gateway from its configuration and runs it.
 //
-// Every process has a session with the cluster and a front end (frontend.go). A server also has storage (storage.go), and
+// Every process has a session with the cluster and a front end (frontend.go). The server of a cell also holds fragments in RAM
+// (cell.go). A server of the core has storage (storage.go), and
 // takes part in the services that run once per cluster: the controller, the sequencer, the follower of secondary zones and
 // the key maintainer. The package only connects these parts and orders their start and stop. Their rules are in their own packages.
 package daemon
@@ -65,7 +66,7 @@ type process struct {
 	tables  *ramtable.Tables
 	repairs *repairQueue
 	signers *signer.Client
-	// tsigSecrets is nil on a gateway.
+	// tsigSecrets is nil outside the core.
 	tsigSecrets *tsigstore.Store
 	// deferredEntry is nil unless this server was provisioned without the metadata group.
 	deferredEntry *catalog.Server
@@ -87,7 +88,7 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 	if err := p.openSigners(); err != nil {
 		return err
 	}
-	if settings.Role == config.RoleServer {
+	if settings.IsCoreServer() {
 		p.tsigSecrets = &tsigstore.Store{Routes: p.session.Routes, Catalog: p.session.Catalog, Directory: settings.TSIGDirectory()}
 		p.tsigSecrets.Serve(p.session.Peer)
 	}
@@ -103,7 +104,14 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 	defer stopBack()
 	group, frontContext := errgroup.WithContext(ctx)
 	group.Go(func() error { p.signers.WaitForTime(frontContext); return nil })
-	if settings.Role == config.RoleServer {
+	switch {
+	case settings.Cell != "":
+		storage, err := p.listenCellStorage(front)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error { return storage.run(backContext) })
+	case settings.Role == config.RoleServer:
 		storage, err := p.listenStorage(options, front.isFlooded)
 		if err != nil {
 			return err
@@ -119,7 +127,7 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 		group.Go(func() error { p.tsigSecrets.Run(frontContext, p.logger); return nil })
 		group.Go(func() error { storage.runServices(frontContext, front); return nil })
 		group.Go(func() error { front.coordinator.RunSweeps(backContext, storage.runner.ListTransactionKeys); return nil })
-	} else {
+	default:
 		describe := func() presence.Report { return p.describeGateway(front) }
 		group.Go(func() error { presence.Announce(frontContext, p.session.Routes, describe); return nil })
 	}
@@ -178,6 +186,9 @@ func openProcess(settings config.Config) (*process, error) {
 // findDomain returns the failure domain of the process, or nil if it has none.
 func findDomain(settings config.Config, state *catalog.State) (*kv.Slot, error) {
 	if server := state.FindServer(kv.ServerID(settings.ID)); server != nil && settings.Role == config.RoleServer {
+		return new(server.Domain), nil
+	}
+	if _, server := state.FindCellServer(kv.ServerID(settings.ID)); server != nil && settings.Cell != "" {
 		return new(server.Domain), nil
 	}
 	if settings.FailureDomain == "" {

@@ -66,9 +66,9 @@ func TestRepairQueueDropsReportsAtItsLimit(t *testing.T) {
 }
 
 func TestAppliedCatalogVersionNeverDecreases(t *testing.T) {
-	s := &storage{catalogChanged: make(chan struct{}, 1)}
-	s.recordCatalogVersion(9)
-	s.recordCatalogVersion(4)
-	require.EqualValues(t, 9, s.appliedCatalog.Load())
-	require.Len(t, s.catalogChanged, 1)
+	follower := newCatalogFollower(nil)
+	follower.recordVersion(9)
+	follower.recordVersion(4)
+	require.EqualValues(t, 9, follower.appliedVersion.Load())
+	require.Len(t, follower.changed, 1)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/overload"
@@ -24,22 +23,14 @@ import (
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
-const (
-	// catalogDelay separates a shard's news of a catalog change from the refresh that it causes.
-	// By then the change is normally committed, and a burst of changes costs one read.
-	catalogDelay = 500 * time.Millisecond
-)
-
-// storage is the part of a server that a gateway lacks.
+// storage is the part of a server of the core that a gateway lacks.
 type storage struct {
 	*process
 	runner   *storageloop.Runner
 	listener *transport.Listener
 	auditor  *audit.Auditor
 	logSaver *catalog.LogSaver
-	// appliedCatalog is the highest catalog version that a local shard has applied.
-	appliedCatalog atomic.Uint64
-	catalogChanged chan struct{}
+	follower *catalogFollower
 	// catalogUnsettled leads from allowsCatalogDatagram to settleCatalog.
 	catalogUnsettled chan struct{}
 	// groupChanged leads from handleGroup to recordJoinedGroups.
@@ -56,7 +47,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	if entry == nil {
 		return nil, fmt.Errorf("server %d is not a member of the cluster at catalog version %d", id, state.Version)
 	}
-	s := &storage{process: p, catalogChanged: make(chan struct{}, 1), catalogUnsettled: make(chan struct{}, 1)}
+	s := &storage{process: p, follower: newCatalogFollower(p), catalogUnsettled: make(chan struct{}, 1)}
 	s.groupChanged = make(chan struct{}, 1)
 	s.gatewayCommands = make(chan struct{}, 1)
 	s.logSaver = p.session.Catalog.NewLogSaver()
@@ -67,17 +58,16 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 			Cluster: state.HashSecret.GetClusterID(), PredatesClusterIDs: p.credentials.GetClusterID() == "",
 			Server: id, Slot: entry.Domain, ShardCount: state.ShardCount, Peers: listPeers(state, id), Stale: options.Stale,
 			Tables: p.tables, Evaluate: update.Evaluate, MakeHint: update.MakeHint,
-			Send: s.send, SendDatagram: s.sendPing, Logger: p.logger, Tuning: p.getTuning(),
-			OnCatalogVersion: s.recordCatalogVersion, OnGroup: s.handleGroup, ListReceivers: s.followReceivers(),
-			GetBackgroundPause: func(workDuration time.Duration) time.Duration {
-				return overload.GetBackgroundPause(workDuration, p.session.Reads.GetLateness())
-			},
-			HasMemory:     hasMemoryFor,
-			IsOverloaded:  func() bool { return responder.GetQueueDelay() >= storagerpc.FloodedLookupDelay },
-			OnAttachment:  p.session.Catalog.DeliverAttachment,
-			SaveCatalog:   s.logSaver.Save,
-			SharesLeaders: func() bool { return p.session.Catalog.GetState().SharesLeaders() },
-			GetFormat:     func() kv.Format { return p.session.Catalog.GetState().GetFormat() },
+			Send: p.sendMessage, SendDatagram: s.sendPing, Logger: p.logger, Tuning: p.getTuning(),
+			OnCatalogVersion: s.follower.recordVersion, OnGroup: s.handleGroup, ListReceivers: s.followReceivers(),
+			GetBackgroundPause: p.getBackgroundPause,
+			HasMemory:          hasMemoryFor,
+			IsOverloaded:       func() bool { return responder.GetQueueDelay() >= storagerpc.FloodedLookupDelay },
+			OnAttachment:       p.session.Catalog.DeliverAttachment,
+			SaveCatalog:        s.logSaver.Save,
+			SharesLeaders:      func() bool { return p.session.Catalog.GetState().SharesLeaders() },
+			GetCellPlan:        func(id kv.ShardID) kv.CellPlan { return p.session.Catalog.GetState().GetCellPlan(id) },
+			GetFormat:          func() kv.Format { return p.session.Catalog.GetState().GetFormat() },
 		},
 		Disk: pebbledisk.Options{
 			DataDirectory: p.config.DataDir, MarkerPath: p.config.MarkerPath(), MemoryBytes: p.config.Storage.WriteBufferMiB << 20, Logger: p.logger,
@@ -128,17 +118,21 @@ func listPeers(state *catalog.State, id kv.ServerID) (peers []kv.ServerID) {
 	return peers
 }
 
-func (s *storage) send(to kv.ServerID, payload []byte) {
-	if target, found := s.session.Routes.GetTarget(to); found {
-		s.session.Peer.SendMessage(target, payload)
+func (p *process) sendMessage(to kv.ServerID, payload []byte) {
+	if target, found := p.session.Routes.GetTarget(to); found {
+		p.session.Peer.SendMessage(target, payload)
 	}
+}
+
+func (p *process) getBackgroundPause(workDuration time.Duration) time.Duration {
+	return overload.GetBackgroundPause(workDuration, p.session.Reads.GetLateness())
 }
 
 func (s *storage) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	transport.Handle(s.session.Peer, audit.GetReport, s.auditor.GetReport)
-	tasks.Go(func() { s.followShards(ctx) })
+	tasks.Go(func() { s.follower.run(ctx) })
 	tasks.Go(func() { s.settleCatalog(ctx) })
 	tasks.Go(func() { s.logSaver.Run(ctx) })
 	tasks.Go(func() { s.recordJoinedGroups(ctx) })
@@ -151,36 +145,4 @@ func (s *storage) run(ctx context.Context) error {
 		return err
 	}
 	return errors.Join(s.pings.Close(), s.listener.Close())
-}
-
-// recordCatalogVersion is called only by the storage loop.
-func (s *storage) recordCatalogVersion(version kv.CatalogVersion) {
-	s.appliedCatalog.Store(max(s.appliedCatalog.Load(), uint64(version)))
-	select {
-	case s.catalogChanged <- struct{}{}:
-	default:
-	}
-}
-
-// followShards keeps the catalog up with the local shards, so that deleted zones are purged soon
-// and front ends can fetch from this server what its replies announce.
-func (s *storage) followShards(ctx context.Context) {
-	catalog := s.session.Catalog
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.catalogChanged:
-		}
-		if s.session.Sleep(ctx, catalogDelay) != nil {
-			return
-		}
-		state, err := catalog.WaitForVersion(ctx, kv.CatalogVersion(s.appliedCatalog.Load()))
-		if err == nil && len(state.ListPendingChanges()) > 0 {
-			_, err = catalog.Refresh(ctx)
-		}
-		if err != nil {
-			s.logger.Debug("the catalog lags behind the shards", "error", err)
-		}
-	}
 }

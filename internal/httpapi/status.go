@@ -79,7 +79,7 @@ func (h *Handler) pollStatus() (*encodedStatus, error) {
 		observer.Self = new(h.backend.DescribeGateway())
 	}
 	status := clusterstatus.GetStatus(ctx, h.backend.Fleet, h.catalog, observer)
-	interval := max(minStatusInterval, time.Duration(len(status.Servers))*statusIntervalPerServer)
+	interval := max(minStatusInterval, time.Duration(len(h.catalog.GetState().ListAllServers()))*statusIntervalPerServer)
 	plain, err := json.Marshal(statusResponse{status, time.Now(), interval.Seconds(), h.backend.Name, h.backend.GetTraffic()})
 	if err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ type Options struct {
 // Open assembles a session, which owns options.Peer from then on. It sends nothing.
 func Open(options Options) (*Session, error) {
 	cache := catalog.NewCache(options.State)
-	routes := NewRoutes(options.Peer, cache, options.Seeds, options.Logger)
+	routes := newRoutes(options.Peer, topology{cache: cache, logger: options.Logger, self: options.Lookup.LocalServer}, options.Seeds)
 	readOptions := options.Lookup
 	readOptions.Transport, readOptions.Router = options.Peer, routes
 	readOptions.OnCatalog = func(version kv.CatalogVersion, server kv.ServerID) {
@@ -61,7 +61,9 @@ func Open(options Options) (*Session, error) {
 		options.Peer.Close()
 		return nil, err
 	}
+	cell, _ := options.State.FindCellServer(options.Lookup.LocalServer)
 	catalog := catalog.NewCatalog(client, cache, catalog.Options{
+		IsInCell:  cell != nil,
 		IsGateway: options.Peer.GetRole() == pki.RoleGateway, Source: routes, Attachments: attachmentSigner{options.Peer, routes},
 	})
 	return &Session{Client: client, Peer: options.Peer, Routes: routes, Reads: reads, Catalog: catalog}, nil

@@ -16,15 +16,19 @@ import (
 // NewRoutes returns a routing table that follows cache, and keeps the datagram secrets and revocations
 // of peer up to date. seeds are addresses to ask for the catalog besides those in cache.
 func NewRoutes(peer *transport.Peer, cache *catalog.Cache, seeds []netip.AddrPort, logger *slog.Logger) *kvclient.Routes {
+	return newRoutes(peer, topology{cache: cache, logger: logger}, seeds)
+}
+
+func newRoutes(peer *transport.Peer, source topology, seeds []netip.AddrPort) *kvclient.Routes {
 	var previous *catalog.State
-	cache.Subscribe(func(state *catalog.State) {
+	source.cache.Subscribe(func(state *catalog.State) {
 		if previous == nil || !slices.Equal(previous.Servers, state.Servers) || !reflect.DeepEqual(previous.Datagram, state.Datagram) ||
 			!slices.Equal(previous.RevokedCertificates, state.RevokedCertificates) || !slices.Equal(previous.RemovedGateways, state.RemovedGateways) {
 			peer.SetAccess(buildAccess(state))
 		}
 		previous = state
 	})
-	return kvclient.NewRoutes(peer, topology{cache, logger}, seeds, logger)
+	return kvclient.NewRoutes(peer, source, seeds, source.logger)
 }
 
 func buildAccess(state *catalog.State) transport.Access {
@@ -47,6 +51,8 @@ func buildAccess(state *catalog.State) transport.Access {
 type topology struct {
 	cache  *catalog.Cache
 	logger *slog.Logger
+	// self is the ID of this server, or 0.
+	self kv.ServerID
 }
 
 func (t topology) GetVersion() kv.CatalogVersion { return t.cache.GetState().Version }
@@ -66,12 +72,12 @@ func (t topology) InstallEncoded(encoded []byte) error {
 
 func (t topology) Subscribe(apply func(kvclient.Placement)) {
 	var servers []catalog.Server
-	var locations map[kv.ServerID]kvclient.Location
+	var locations, cellLocations map[kv.ServerID]kvclient.Location
 	t.cache.Subscribe(func(state *catalog.State) {
-		if !slices.Equal(servers, state.Servers) {
-			servers, locations = state.Servers, t.locateServers(state.Servers)
+		if all := state.ListAllServers(); !slices.Equal(servers, all) {
+			servers, locations, cellLocations = all, t.locateServers(state.Servers), t.locateServers(all[len(state.Servers):])
 		}
-		apply(kvclient.Placement{Groups: state.Groups, Servers: locations})
+		apply(kvclient.Placement{Groups: state.Groups, Servers: locations, CellGroups: listCellGroups(state, t.self), CellServers: cellLocations})
 	})
 }
 

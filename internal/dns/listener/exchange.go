@@ -27,9 +27,10 @@ type origin struct {
 
 // exchange is one request, from its arrival to its response.
 type exchange struct {
-	// Exactly one of udp and tcp is set.
-	udp *udpListener
-	tcp *tcpConnection
+	// Exactly one of udp, tcp and forwarded is set.
+	udp       *udpListener
+	tcp       *tcpConnection
+	forwarded *forwardedRequest
 	origin
 	// neighbor takes the response to a datagram that came through AF_XDP.
 	neighbor *xdp.Neighbor
@@ -85,7 +86,7 @@ func describeError(err error) failure {
 // getSizeLimit returns the largest response, without the space for its OPT and TSIG records.
 func (s *Server) getSizeLimit(e *exchange) int {
 	limit := dnswire.MaxMessageSize
-	if e.udp != nil {
+	if e.isDatagram() {
 		limit = max(min(int(e.request.EDNS.UDPSize), s.config.MaxUDPSize), dnswire.MinUDPSize)
 	}
 	return limit - s.getTrailerSize(e)
@@ -140,7 +141,7 @@ func (s *Server) finishResponse(e *exchange, message []byte, opt dnswire.OPT, no
 	}
 	switch {
 	case e.signer == nil:
-	case e.udp != nil && e.getStartSize() > s.getSizeLimit(e):
+	case e.isDatagram() && e.getStartSize() > s.getSizeLimit(e):
 		// The names in a request's TSIG record may be compressed, so that the response's record can exceed the datagram by itself.
 		dnswire.SetFlags(message, dnswire.GetFlags(message)|dnswire.FlagTruncated)
 	default:
@@ -168,6 +169,10 @@ func (s *Server) buildFailure(buffer []byte, e *exchange, outcome failure, now t
 
 // sendFromTask sends the last response of an exchange from a goroutine that holds no worker.
 func (s *Server) sendFromTask(e *exchange, message []byte) {
+	if e.forwarded != nil {
+		e.respondToCell(message, false)
+		return
+	}
 	if e.udp != nil {
 		e.udp.sendNow(message, e.remote, e.local, s.taskCount.Load() >= minBatchedTasks)
 		return

@@ -132,6 +132,10 @@ func (w *worker) sendTruncated(e *exchange, rcode int) {
 
 // sendUpdateResponse limits the responses to the copies of an update, which anyone can send from a forged address.
 func (s *Server) sendUpdateResponse(e *exchange, message []byte, isReplay bool) {
+	if e.forwarded != nil {
+		e.respondToCell(message, isReplay)
+		return
+	}
 	isAdmitted := !isReplay || !s.rateLimiter.appliesTo(e) ||
 		s.rateLimiter.admitBytes(e.client.Addr(), emptyResponses, len(message), time.Since(s.startedAt))
 	switch {

@@ -63,6 +63,8 @@ type Backend struct {
 	// OnNotify is called when a primary announces a change of a secondary zone. It must not block.
 	OnNotify func(catalog.Name)
 	// The remaining fields are optional.
+	// Forwarder is set in a cell, which passes updates to the core and refuses transfers.
+	Forwarder    Forwarder
 	TSIGSecrets  *tsigstore.Store
 	KernelFilter *kernelfilter.Filter
 	Names        admission.NameSet

@@ -41,6 +41,10 @@ func (w *worker) handleSigned(e *exchange, message []byte, mayRefresh bool) {
 		return
 	}
 	code := signer.GetError()
+	if w.server.backend.Forwarder != nil && credential != nil && credential.IsWithheld && e.request.Flags.Opcode() == dns.OpcodeUpdate {
+		w.handleUpdate(e, message, credential)
+		return
+	}
 	if mayRefresh && (code == dns.RcodeBadKey || code == dns.RcodeBadSig) {
 		copied := bytes.Clone(message)
 		handle := func(e *exchange, refreshErr error) {
@@ -173,10 +177,17 @@ func (w *worker) handleUpdate(e *exchange, message []byte, credential *catalog.C
 	if mayBeExpired {
 		e.tcp.stopReading() // The client's next connection has no old requests.
 	}
-	if mayBeExpired || !w.server.tryStartUpdate(*e, message, credential) {
+	if mayBeExpired || !w.tryStartUpdate(e, message, credential) {
 		w.server.counters.shedUpdateCount.Add(1)
 		w.fail(e, failureOverloaded)
 	}
+}
+
+func (w *worker) tryStartUpdate(e *exchange, message []byte, credential *catalog.Credential) bool {
+	if w.server.backend.Forwarder != nil {
+		return w.forwardUpdate(*e, message)
+	}
+	return w.server.tryStartUpdate(*e, message, credential)
 }
 
 // getArrival returns the earliest time at which the request can have reached this machine.
@@ -191,6 +202,9 @@ func (s *Server) serveUpdate(ctx context.Context, e *exchange, message []byte, c
 	ctx, cancel := context.WithDeadline(ctx, e.getArrival().Add(updateTimeout))
 	defer cancel()
 	outcome, firstName, isReplay := s.applyUpdateOnce(ctx, e, message, credential)
+	if e.forwarded != nil && e.forwarded.hasEarlierCopy && outcome.rcode != dns.RcodeSuccess {
+		outcome = failureEarlierCopy
+	}
 	rcode := outcome.rcode
 	if isReplay {
 		s.counters.replayedUpdateCount.Add(1)

@@ -35,6 +35,9 @@ type worker struct {
 	admitting *exchange
 	verdict   admission.Verdict
 
+	// signerAddresses holds the clients whose updates a cell has forwarded without verifying them, and the core has found authentic.
+	signerAddresses map[netip.Addr]bool
+
 	// current is the request being dispatched, and buffer holds a response being built.
 	current exchange
 	buffer  []byte
@@ -111,6 +114,8 @@ func (w *worker) dispatch(e *exchange, message []byte, credential *catalog.Crede
 		w.fail(e, failure{rcode: dns.RcodeFormatError})
 	case request.Type == dns.TypeTKEY || request.Type == dns.TypeMAILA || request.Type == dns.TypeMAILB:
 		w.fail(e, failure{rcode: dns.RcodeNotImplemented})
+	case (request.Type == dns.TypeAXFR || request.Type == dns.TypeIXFR) && w.server.backend.Forwarder != nil:
+		w.fail(e, failureTransferInCell)
 	case request.Type == dns.TypeAXFR || request.Type == dns.TypeIXFR:
 		w.handleTransfer(e, message, credential, true)
 	case request.Type == dns.TypeSOA:
@@ -174,7 +179,7 @@ func (w *worker) Respond(e *exchange, answer *query.Answer, err error) {
 
 // fail ends a request that has caused no lookup.
 func (w *worker) fail(e *exchange, outcome failure) {
-	if w.admitInvalid(e) {
+	if e.forwarded != nil || w.admitInvalid(e) {
 		w.sendFailure(e, outcome)
 	}
 }
@@ -198,6 +203,8 @@ func (w *worker) enqueue(e *exchange, message []byte) {
 		w.tapMessage(e, message, true)
 	}
 	switch {
+	case e.forwarded != nil:
+		e.respondToCell(message, false)
 	case e.tcp != nil:
 		e.tcp.enqueue(message, 1)
 		if !e.tcp.isUnflushed {

@@ -13,6 +13,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/audit"
+	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/presence"
 	"github.com/stripedns/stripedns/internal/ops/zonemonitor"
 )
@@ -27,6 +28,8 @@ type Fleet struct {
 	Edit func(*storagerpc.Status) error
 	// EditTraffic, if set, changes the traffic of a server.
 	EditTraffic func(kv.ServerID, *listener.Snapshot)
+	// EditCell, if set, changes the report of a cell server, or returns why it is unreachable.
+	EditCell func(kv.ServerID, *clusterstatus.CellReport) error
 	// PollCount counts the calls of GetServerStatus.
 	PollCount atomic.Int64
 }
@@ -63,6 +66,20 @@ func (f *Fleet) GetTraffic(_ context.Context, server kv.ServerID) (listener.Snap
 		f.EditTraffic(server, &traffic)
 	}
 	return traffic, nil
+}
+
+// GetCellReport implements clusterstatus.Fleet.
+func (f *Fleet) GetCellReport(ctx context.Context, server kv.ServerID) (report clusterstatus.CellReport, err error) {
+	report.Serving = map[kv.ShardID]kv.Generation{}
+	for id, group := range f.State.ListCellGroups(server) {
+		report.Serving[id] = group.Epoch
+	}
+	if report.Traffic, err = f.GetTraffic(ctx, server); err == nil && f.EditCell != nil {
+		if err := f.EditCell(server, &report); err != nil {
+			return clusterstatus.CellReport{}, err
+		}
+	}
+	return report, err
 }
 
 // GetAuditReport implements clusterstatus.Fleet.

@@ -23,6 +23,8 @@ const (
 	// one failure domain cover all shards: a round is 1 poll with 5 servers, and 120 with 600.
 	// A poll costs up to 1 ms of CPU time, mostly for wake-ups, so minPollInterval bounds that to 5% of a core.
 	minPollInterval = 20 * time.Millisecond
+	// incompletePollInterval replaces FollowerOptions.IdlePollInterval while a shard has no filter.
+	incompletePollInterval = 250 * time.Millisecond
 	// demandTime is how long a call of RequestRefresh lasts.
 	demandTime = 2 * time.Second
 
@@ -50,11 +52,13 @@ type FollowerOptions struct {
 	Slot   kv.Slot
 	// Publisher serves this server's own shards without the network. It is nil on a gateway.
 	Publisher *Publisher
+	// IdlePollInterval, unless 0, keeps the set complete and current without demand, so that it precedes a flood.
+	IdlePollInterval time.Duration
 	// Allocator is optional.
 	Allocator Allocator
 }
 
-// Follower keeps a Set up to date while there is demand for it. An idle follower has no timer.
+// Follower keeps a Set up to date while there is demand for it. An idle follower has no timer, unless it has an IdlePollInterval.
 type Follower struct {
 	*Set
 	options FollowerOptions
@@ -155,8 +159,8 @@ func (f *Follower) Run(ctx context.Context) {
 func (f *Follower) waitUntilDue(ctx context.Context, polledAt time.Time) bool {
 	for ctx.Err() == nil {
 		var due <-chan time.Time
-		if now := time.Now(); now.UnixNano() < f.neededUntil.Load() {
-			delay := polledAt.Add(time.Duration(f.pollInterval.Load())).Sub(now)
+		if interval := f.getPollInterval(); interval > 0 {
+			delay := time.Until(polledAt.Add(interval))
 			if delay <= 0 {
 				return true
 			}
@@ -169,6 +173,19 @@ func (f *Follower) waitUntilDue(ctx context.Context, polledAt time.Time) bool {
 		}
 	}
 	return false
+}
+
+// getPollInterval returns 0 if no poll is needed.
+func (f *Follower) getPollInterval() time.Duration {
+	interval := f.options.IdlePollInterval
+	if interval > 0 && f.CountMissingShards() > 0 {
+		interval = min(interval, incompletePollInterval)
+	}
+	if time.Now().UnixNano() < f.neededUntil.Load() {
+		requested := time.Duration(f.pollInterval.Load())
+		return min(requested, cmp.Or(interval, requested))
+	}
+	return interval
 }
 
 func (f *Follower) getMember(shard kv.ShardID) kv.ServerID {

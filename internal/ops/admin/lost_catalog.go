@@ -48,7 +48,7 @@ func (s *Session) ReplaceGoneServer(ctx context.Context, addition provision.Addi
 		}
 	}
 	if needsReseed {
-		if err := s.restoreCatalog(ctx, output); err != nil {
+		if err := s.restoreCatalog(ctx, nil, output); err != nil {
 			return 0, "", err
 		}
 	}

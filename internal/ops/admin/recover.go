@@ -149,10 +149,10 @@ func chooseSubstitutes(state *catalog.State, status *clusterstatus.Status, gone 
 	}
 	substitutes := map[kv.ServerID]kv.ServerID{}
 	for _, id := range gone {
-		lost := state.FindServer(id)
-		if lost == nil {
-			return nil, fmt.Errorf("server %d %w", id, catalog.ErrNotFound)
+		if err := state.CheckCoreServer(id); err != nil {
+			return nil, err
 		}
+		lost := state.FindServer(id)
 		if isReachable[id] {
 			return nil, fmt.Errorf("server %d is running, so it is not gone", id)
 		}
@@ -193,8 +193,22 @@ func (s *Session) findRecoveryGroup(
 	return group, nil
 }
 
-// Recover restarts the shards of plan, and writes what each has lost to output.
+// Recover restarts the shards of plan, and writes what each has lost to output. The caller has the operator's
+// statement that the servers of ListCellServers are stopped.
 func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writer) error {
+	if err := s.CheckCellsStopped(ctx, plan); err != nil {
+		return err
+	}
+	cellServers := s.ListCellServers(plan)
+	// Without the metadata group, the generations end when the catalog is restored.
+	if len(cellServers) > 0 && !plan.needsReseed && plan.groups[0].Shard != kv.CatalogShard {
+		if err := s.endCellGenerations(ctx, plan.listDataShards()); err != nil {
+			return err
+		}
+	}
+	if len(cellServers) > 0 {
+		defer fmt.Fprintf(output, "Start the cell servers %v again once the recovery has succeeded. They fill from the core.\n", cellServers)
+	}
 	hasDamage, getStatus := false, cacheStatus(s.GetStatus)
 	for _, group := range plan.groups {
 		if group.Shard == kv.CatalogShard {
@@ -230,7 +244,7 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 		fmt.Fprintln(output, damageAdvice)
 	}
 	if plan.needsReseed {
-		if err := s.restoreCatalog(ctx, output); err != nil {
+		if err := s.restoreCatalog(ctx, plan.listDataShards(), output); err != nil {
 			return err
 		}
 	}
@@ -337,9 +351,9 @@ func writeDamagedZones(output io.Writer, zones []string, isComplete bool) {
 
 // restoreCatalog succeeds once the log has restarted, even if a data shard that still awaits its
 // own recovery keeps the result from being published: that recovery gives it the new version.
-func (s *Session) restoreCatalog(ctx context.Context, output io.Writer) error {
+func (s *Session) restoreCatalog(ctx context.Context, recoveredShards []kv.ShardID, output io.Writer) error {
 	cachedVersion := s.Catalog.GetState().Version
-	reseedErr := s.reseedCatalog(ctx)
+	reseedErr := s.reseedCatalog(ctx, recoveredShards)
 	state, err := s.Catalog.Refresh(ctx)
 	if err != nil || !state.IsReseededSince(cachedVersion) {
 		return fmt.Errorf("restore the catalog: %w", cmp.Or(reseedErr, err))
@@ -355,9 +369,9 @@ func (s *Session) restoreCatalog(ctx context.Context, output io.Writer) error {
 }
 
 // reseedCatalog retries while the metadata group has no quorum; each attempt waits for one.
-func (s *Session) reseedCatalog(ctx context.Context) error {
+func (s *Session) reseedCatalog(ctx context.Context, recoveredShards []kv.ShardID) error {
 	for deadline := time.Now().Add(reseedTimeout); ; {
-		if err := s.Catalog.Reseed(ctx); !errors.Is(err, kv.ErrNoQuorum) || time.Now().After(deadline) {
+		if err := s.Catalog.Reseed(ctx, recoveredShards...); !errors.Is(err, kv.ErrNoQuorum) || time.Now().After(deadline) {
 			return err
 		}
 	}

@@ -23,6 +23,7 @@ func WriteStatus(output io.Writer, status *clusterstatus.Status, isComplete bool
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	writeSummary(table, status)
 	writeServers(table, status.Servers, isComplete || len(status.Servers) <= maxListedRows)
+	writeCells(table, status, isComplete)
 	writeGateways(table, status.Gateways)
 	if isComplete {
 		fmt.Fprintln(table, "\nSERVICE\tSERVER")
@@ -127,6 +128,9 @@ func writeBuilds(table io.Writer, status *clusterstatus.Status) {
 	}
 	for _, gateway := range status.Gateways {
 		processes[gateway.Version] = append(processes[gateway.Version], fmt.Sprint("gateway ", gateway.ID))
+	}
+	for _, server := range status.VisitCellServers {
+		processes[server.Version] = append(processes[server.Version], fmt.Sprint("server ", server.ID))
 	}
 	delete(processes, "")
 	fmt.Fprintln(table, "\nBUILD\tPROCESSES")

@@ -46,6 +46,9 @@ func listUpgradeObstacles(status *clusterstatus.Status) (obstacles []string) {
 	for _, gateway := range status.Gateways {
 		check("gateway", gateway.ID, gateway.State, gateway.Build)
 	}
+	for _, server := range status.VisitCellServers {
+		check("server", server.ID, server.State, server.Build)
+	}
 	return obstacles
 }
 

@@ -28,6 +28,7 @@ var getTrafficMethod = transport.Method[struct{}, listener.Snapshot]{Name: "fron
 type Fleet interface {
 	GetServerStatus(ctx context.Context, server kv.ServerID) (storagerpc.Status, error)
 	GetTraffic(ctx context.Context, server kv.ServerID) (listener.Snapshot, error)
+	GetCellReport(ctx context.Context, server kv.ServerID) (CellReport, error)
 	GetAuditReport(ctx context.Context, server kv.ServerID) (audit.Report, error)
 	GetZoneReport(ctx context.Context, server kv.ServerID) (zonemonitor.Report, error)
 	// ListGateways returns the last report of each gateway.
@@ -52,6 +53,10 @@ func (f rpcFleet) GetServerStatus(ctx context.Context, server kv.ServerID) (stor
 
 func (f rpcFleet) GetTraffic(ctx context.Context, server kv.ServerID) (listener.Snapshot, error) {
 	return kvclient.Call(ctx, f.routes, server, getTrafficMethod, struct{}{})
+}
+
+func (f rpcFleet) GetCellReport(ctx context.Context, server kv.ServerID) (CellReport, error) {
+	return kvclient.Call(ctx, f.routes, server, getCellReportMethod, struct{}{})
 }
 
 func (f rpcFleet) GetAuditReport(ctx context.Context, server kv.ServerID) (audit.Report, error) {

@@ -74,6 +74,11 @@ func (s *Status) visitFrontEnds(yield func(ServerState, *Load) bool) {
 			return
 		}
 	}
+	for _, server := range s.VisitCellServers {
+		if !yield(server.State, &server.Load) {
+			return
+		}
+	}
 }
 
 func (s *Status) sumTraffic() (totals TrafficTotals) {
@@ -117,14 +122,21 @@ func (l *problemList) addIf(isPresent bool, severity Severity, title, detail str
 }
 
 func (s *Status) listProblems(observer Observer) []Problem {
+	list := problemList{}
 	// Such an observer knows nothing about the shards, and would report that all are unavailable.
 	if !slices.ContainsFunc(s.Servers, func(server ServerStatus) bool {
 		return server.State != ServerUnreachable && server.ID != observer.Server
 	}) {
-		return []Problem{{Critical, "no contact with the cluster", "this process is cut off from the other servers, or all of them are down"}}
+		if !s.reachesCell(observer) {
+			return []Problem{{Critical, "no contact with the cluster", "this process is cut off from the other servers, or all of them are down"}}
+		}
+		list.addIf(true, Critical, "no contact with the core", "updates fail; the cells answer every lookup that reads no pending or locked key")
+		s.addQueryProblem(&list)
+		s.addCellProblems(&list)
+		return list
 	}
-	list := problemList{}
 	s.addCriticalProblems(&list)
+	s.addCellProblems(&list)
 	s.addWarnings(&list)
 	s.addPartitionWarning(&list)
 	s.addTransferWarnings(&list)
@@ -140,13 +152,15 @@ func (s *Status) listProblems(observer Observer) []Problem {
 
 func (s *Status) addCriticalProblems(list *problemList) {
 	unavailableCount, totals := s.countDataShards(0, kv.Quorum-1), s.Totals
-	list.addIf(unavailableCount > 0, Critical, FormatShare(s.UnavailableShare)+" of names unavailable",
-		FormatCount(unavailableCount, "shard")+" with fewer than 3 of 5 members")
+	title, detail := FormatShare(s.UnavailableShare)+" of names unavailable", FormatCount(unavailableCount, "shard")+" with fewer than 3 of 5 members"
+	if len(s.Cells) > 0 {
+		title, detail = title+" in the core", detail+"; their updates fail, and only the cells answer for them"
+	}
+	list.addIf(unavailableCount > 0, Critical, title, detail)
 	s.addAnswerProblems(list)
 	list.addIf(s.MetadataServingCount < kv.Quorum, Critical, "metadata group unavailable",
 		fmt.Sprintf("%d of 5 members; zones, credentials and servers cannot be changed", s.MetadataServingCount))
-	list.addIf(totals.FailedShare > maxFailedShare, Critical, FormatShare(totals.FailedShare)+" of queries fail",
-		fmt.Sprintf("%.0f a second get no response or SERVFAIL", totals.FailedShare*(totals.QueriesPerSecond-totals.FloodQueriesPerSecond)))
+	s.addQueryProblem(list)
 	list.addIf(len(s.DamagedZones) > 0, Critical, FormatCount(len(s.DamagedZones), "zone")+" damaged",
 		"names may have been lost in a recovery: "+formatList(s.DamagedZones))
 	list.addIf(len(s.ExpiredZones) > 0, Critical, FormatCount(len(s.ExpiredZones), "secondary zone")+" expired",
@@ -155,6 +169,12 @@ func (s *Status) addCriticalProblems(list *problemList) {
 	list.addIf(failedUpdateShare > maxFailedUpdateShare, Critical, FormatShare(failedUpdateShare)+" of updates fail",
 		fmt.Sprintf("%.0f a second get SERVFAIL, and %.0f are acknowledged", totals.FailedUpdatesPerSecond, totals.UpdatesPerSecond))
 	s.addSignatureProblem(list)
+}
+
+func (s *Status) addQueryProblem(list *problemList) {
+	totals := s.Totals
+	list.addIf(totals.FailedShare > maxFailedShare, Critical, FormatShare(totals.FailedShare)+" of queries fail",
+		fmt.Sprintf("%.0f a second get no response or SERVFAIL", totals.FailedShare*(totals.QueriesPerSecond-totals.FloodQueriesPerSecond)))
 }
 
 func (s *Status) addWarnings(list *problemList) {
@@ -176,6 +196,11 @@ func (s *Status) addWarnings(list *problemList) {
 		name := fmt.Sprint("gateway ", gateway.ID)
 		flooded = appendIf(flooded, gateway.IsFlooded, name)
 		unreachable = appendIf(unreachable, gateway.State == ServerUnreachable, name)
+	}
+	for cell, server := range s.VisitCellServers {
+		name := fmt.Sprintf("server %d of %s", server.ID, cell.Name)
+		flooded = appendIf(flooded, server.IsFlooded, name)
+		unreachable = appendIf(unreachable, server.State == ServerUnreachable, name)
 	}
 	detail := formatList(flooded)
 	if rate := s.Totals.FloodQueriesPerSecond; rate > 0 {

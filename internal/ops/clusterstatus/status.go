@@ -23,7 +23,7 @@ const refreshTimeout = 300 * time.Millisecond
 // Status is the state of a cluster.
 type Status struct {
 	// Healthy says that every shard and the metadata group has all of its members up and caught up,
-	// with no rebuild or replacement under way or due.
+	// with no rebuild or replacement under way or due, and that every cell is healthy.
 	Healthy bool `json:"healthy"`
 	// Problems is sorted by severity. It also has those that do not affect Healthy, such as failing queries.
 	Problems       []Problem         `json:"problems"`
@@ -83,6 +83,7 @@ type Status struct {
 	FailureDomains [kv.GroupSize]string `json:"failure_domains"`
 	Servers        []ServerStatus       `json:"servers"`
 	Gateways       []GatewayStatus      `json:"gateways"`
+	Cells          []CellStatus         `json:"cells,omitempty"`
 	Services       []ServiceStatus      `json:"services"`
 	// UnhealthyShards is sorted by the number of serving members, fewest first.
 	UnhealthyShards []ShardStatus `json:"unhealthy_shards"`
@@ -97,6 +98,7 @@ const (
 	ServerFlooded     ServerState = "flooded"
 	ServerWaiting     ServerState = "waiting"
 	ServerRebuilding  ServerState = "rebuilding"
+	ServerFilling     ServerState = "filling"
 	ServerCatchingUp  ServerState = "catching_up"
 	ServerDraining    ServerState = "draining"
 	ServerDrained     ServerState = "drained"
@@ -216,12 +218,14 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 	go func() { gateways <- describeGateways(observer.addSelf(fleet.ListGateways(ctx)), observer.Gateways) }()
 	services := make(chan []ServiceStatus, 1)
 	go func() { services <- describeServices(ctx, fleet) }()
+	cells := make(chan []CellStatus, 1)
+	go func() { cells <- DescribeCells(ctx, fleet, state) }()
 	s := newView(state, pollServers(ctx, pollWithTraffic(fleet), state.Servers, len(state.Servers)))
 	s.confirmLagging(ctx, fleet)
 	cutOff := s.markCutOffMembers()
 	status := &Status{
 		CutOffServers: cutOff,
-		Format:        state.GetFormat(), Gateways: <-gateways,
+		Format:        state.GetFormat(), Gateways: <-gateways, Cells: <-cells,
 		CatalogVersion: state.Version, ZoneCount: state.CountZones(), ShardCount: state.ShardCount,
 		MetadataServingCount: s.Shards[kv.CatalogShard].CountServing(), Services: <-services,
 		Signatures:      state.GetSignatureStatus(time.Now()),
@@ -255,7 +259,8 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 	}
 	slices.Sort(status.ExpiredZones)
 	slices.Sort(status.ZonesWithoutKeyBackup)
-	status.Healthy = len(status.DamagedZones) == 0 && len(status.UnhealthyShards) == 0 && status.PendingMoveCount == 0 && status.Rebuild == nil
+	status.Healthy = len(status.DamagedZones) == 0 && len(status.UnhealthyShards) == 0 && status.PendingMoveCount == 0 && status.Rebuild == nil &&
+		status.areCellsHealthy()
 	status.AtRiskShare = float64(status.countDataShards(kv.Quorum, kv.Quorum)) / float64(state.ShardCount)
 	status.UnavailableShare = float64(status.countDataShards(0, kv.Quorum-1)) / float64(state.ShardCount)
 	status.addFailingAnswers(s)

@@ -33,7 +33,9 @@ type Report struct {
 	storagerpc.Status
 	// traffic is polled only for a Status.
 	traffic listener.Snapshot
-	err     error
+	// cell is the whole report of a cell server.
+	cell CellReport
+	err  error
 }
 
 // pollFunc asks one server.

@@ -322,6 +322,10 @@ func TestCatalogMaintenance(t *testing.T) {
 
 func (*fakeFleet) ListGateways(context.Context) []presence.Report { return nil }
 
+func (*fakeFleet) GetCellReport(context.Context, kv.ServerID) (clusterstatus.CellReport, error) {
+	return clusterstatus.CellReport{}, nil
+}
+
 func (*fakeFleet) GetTraffic(context.Context, kv.ServerID) (listener.Snapshot, error) {
 	return listener.Snapshot{}, nil
 }

@@ -38,7 +38,7 @@ func (c *Controller) isConfirmed(ctx context.Context, state *catalog.State) bool
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	var calls errgroup.Group
-	for _, server := range state.Servers {
+	for _, server := range state.ListAllServers() {
 		calls.Go(func() error { return c.options.ConfirmVersion(ctx, server.ID, state.Version) })
 	}
 	return calls.Wait() == nil

@@ -172,11 +172,10 @@ func (a Addition) plan(state *catalog.State, id kv.ServerID) (*process, error) {
 
 func (a *Addition) resolveFailureDomain(state *catalog.State) error {
 	if a.Replaces != 0 {
-		replaced := state.FindServer(a.Replaces)
-		if replaced == nil {
-			return fmt.Errorf("server %d: %w", a.Replaces, catalog.ErrNotFound)
+		if err := state.CheckCoreServer(a.Replaces); err != nil {
+			return err
 		}
-		a.Member.FailureDomain = state.FailureDomains[replaced.Domain]
+		a.Member.FailureDomain = state.FailureDomains[state.FindServer(a.Replaces).Domain]
 	}
 	index := findDomain(state.FailureDomains[:], a.Member.FailureDomain)
 	if index < 0 {

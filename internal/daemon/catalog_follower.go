@@ -1,0 +1,56 @@
+package daemon
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// catalogDelay separates a shard's news of a catalog change from the refresh that it causes.
+// By then the change is normally committed, and a burst of changes costs one read.
+const catalogDelay = 500 * time.Millisecond
+
+// catalogFollower keeps the catalog up with the local shards, so that deleted zones are purged soon
+// and front ends can fetch from this server what its replies announce.
+type catalogFollower struct {
+	process *process
+	// appliedVersion is the highest catalog version that a local shard has applied.
+	appliedVersion atomic.Uint64
+	changed        chan struct{}
+}
+
+func newCatalogFollower(p *process) *catalogFollower {
+	return &catalogFollower{process: p, changed: make(chan struct{}, 1)}
+}
+
+// recordVersion must not be called concurrently.
+func (f *catalogFollower) recordVersion(version kv.CatalogVersion) {
+	f.appliedVersion.Store(max(f.appliedVersion.Load(), uint64(version)))
+	select {
+	case f.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (f *catalogFollower) run(ctx context.Context) {
+	session := f.process.session
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.changed:
+		}
+		if session.Sleep(ctx, catalogDelay) != nil {
+			return
+		}
+		state, err := session.Catalog.WaitForVersion(ctx, kv.CatalogVersion(f.appliedVersion.Load()))
+		if err == nil && len(state.ListPendingChanges()) > 0 {
+			_, err = session.Catalog.Refresh(ctx)
+		}
+		if err != nil {
+			f.process.logger.Debug("the catalog lags behind the shards", "error", err)
+		}
+	}
+}

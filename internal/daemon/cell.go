@@ -1,0 +1,139 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/base/buildinfo"
+	"github.com/stripedns/stripedns/internal/base/metrics"
+	"github.com/stripedns/stripedns/internal/base/timeutil"
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellloop"
+	"github.com/stripedns/stripedns/internal/kv/cellmember"
+	"github.com/stripedns/stripedns/internal/kv/quorumread"
+	"github.com/stripedns/stripedns/internal/kv/readserver"
+	"github.com/stripedns/stripedns/internal/kv/storagerpc"
+	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
+	"github.com/stripedns/stripedns/internal/peer/transport"
+)
+
+// cellReadWindow is the period over which a cell server measures its rates of reads.
+const cellReadWindow = time.Second
+
+// cellStorage is what the server of a cell has in place of storage: fragments in RAM, and neither a disk nor a Raft group.
+type cellStorage struct {
+	*process
+	runner   *cellloop.Runner
+	listener *transport.Listener
+	follower *catalogFollower
+	// groups holds the groups that runner has.
+	groups    atomic.Pointer[map[kv.ShardID]kv.Group]
+	readRates atomic.Pointer[clusterstatus.CellReads]
+}
+
+func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
+	id, session := p.getServerID(), p.session
+	_, entry := session.Catalog.GetState().FindCellServer(id)
+	if entry == nil {
+		return nil, fmt.Errorf("server %d is not a member of cell %q at catalog version %d", id, p.config.Cell, session.Catalog.GetState().Version)
+	}
+	c := &cellStorage{process: p, follower: newCatalogFollower(p)}
+	c.readRates.Store(&clusterstatus.CellReads{})
+	c.runner = cellloop.New(cellmember.Options{
+		Server: id, Slot: entry.Domain, Tables: p.tables, Send: p.sendMessage, Logger: p.logger, Tuning: cellmember.GetDefaultTuning(),
+		GetHomeGroup: func(shard kv.ShardID) kv.Group {
+			group, _ := session.Routes.GetGroup(shard) // Every data shard has a group.
+			return group
+		},
+		OnAttachment: session.Catalog.DeliverAttachment, OnCatalogVersion: c.follower.recordVersion, GetBackgroundPause: p.getBackgroundPause,
+	})
+	session.Catalog.GetCache().Subscribe(c.applyCatalog)
+	responder := readserver.NewResponder(p.tables)
+	responder.Overload = &p.overload
+	responder.Register(session.Peer)
+	p.registerMetrics(c, c.runner, responder)
+	session.Routes.Serve()
+	transport.Handle(session.Peer, storagerpc.ConfirmVersion, p.handleConfirmVersion)
+	transport.Handle(session.Peer, storagerpc.Repair, func(_ context.Context, request storagerpc.RepairRequest) (struct{}, error) {
+		c.runner.Repair(request.Shard)
+		return struct{}{}, nil
+	})
+	clusterstatus.ServeCellReport(session.Peer, func() clusterstatus.CellReport { return c.getReport(front) })
+	var err error
+	c.listener, err = session.Peer.Listen(p.config.Peer, session.Reads.GetIdleLoopCount(), transport.Handlers{
+		ServeSocket: func(socket *transport.Socket) error { return session.Reads.Serve(socket, responder) },
+		Message:     c.runner.HandleMessage,
+	})
+	return c, err
+}
+
+func (c *cellStorage) applyCatalog(state *catalog.State) {
+	groups := state.ListCellGroups(c.getServerID())
+	c.runner.SetGroups(groups)
+	c.groups.Store(&groups)
+	c.runner.PurgeZones(state.Version, state.IsZoneDead)
+	c.tables.SetDamageFilter(state.IsZoneDamaged)
+}
+
+func (c *cellStorage) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { c.follower.run(ctx) })
+	tasks.Go(func() { c.measureReadRates(ctx) })
+	err := c.runner.Run(ctx)
+	cancel()
+	tasks.Wait()
+	return errors.Join(err, c.listener.Close())
+}
+
+func (c *cellStorage) measureReadRates(ctx context.Context) {
+	previousCounts, previousTime := map[quorumread.Counter]uint64{}, time.Now()
+	for timeutil.Sleep(ctx, cellReadWindow) == nil {
+		now := time.Now()
+		measureRate := func(counter quorumread.Counter) float64 {
+			previous := previousCounts[counter]
+			previousCounts[counter] = c.session.Reads.GetCount(counter)
+			return float64(previousCounts[counter]-previous) / now.Sub(previousTime).Seconds()
+		}
+		c.readRates.Store(&clusterstatus.CellReads{
+			ReadsPerSecond:   measureRate(quorumread.CountCellReads),
+			PendingPerSecond: measureRate(quorumread.CountPendingReads), CorePerSecond: measureRate(quorumread.CountCoreReads),
+		})
+		previousTime = now
+	}
+}
+
+func (c *cellStorage) getReport(front *frontEnd) clusterstatus.CellReport {
+	report := clusterstatus.CellReport{
+		Build:   clusterstatus.Build{Version: buildinfo.GetVersion(), LatestFormat: kv.LatestFormat},
+		Serving: map[kv.ShardID]kv.Generation{}, Reads: *c.readRates.Load(), Traffic: front.dns.GetSnapshot(), IsFlooded: front.isFlooded(),
+	}
+	groups := *c.groups.Load()
+	for _, status := range c.runner.GetStatus() {
+		report.RecordCount += status.KeyCount
+		report.PendingCount += status.PendingCount
+		switch status.State {
+		case cellmember.Serving:
+			report.Serving[status.Shard], report.Lag = groups[status.Shard].Epoch, max(report.Lag, status.Lag)
+		case cellmember.Filling:
+			report.FillingCount++
+		case cellmember.Waiting:
+		}
+	}
+	return report
+}
+
+// WriteMetrics implements metrics.Source.
+func (c *cellStorage) WriteMetrics(out metrics.Writer) {
+	groupName := ""
+	for _, group := range *c.groups.Load() {
+		groupName = fmt.Sprint(group.Servers) // All shards of a server have the same members.
+	}
+	out.WriteGaugeMatrix("cell_info", "Always 1; the labels name the cell of the server and the members of its group.",
+		[2]string{"cell", "group"}, map[[2]string]float64{{c.config.Cell, groupName}: 1})
+}

@@ -1,0 +1,221 @@
+package clusterstatus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/listener"
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/peer/transport"
+)
+
+const (
+	// maxCellLag exceeds the round trip to any site and a change of leader. The alert rules use it too.
+	maxCellLag = 2 * time.Second
+	// maxPendingShare is about twice the share of a workload whose most popular name changes 55 times a second.
+	maxPendingShare = 0.25
+)
+
+var getCellReportMethod = transport.Method[struct{}, CellReport]{Name: "cell.report"}
+
+// CellReport is what the server of a cell says about itself.
+type CellReport struct {
+	Build
+	// Serving holds the generation of each shard whose reads the server answers.
+	Serving map[kv.ShardID]kv.Generation
+	// FillingCount counts the shards that the server is copying.
+	FillingCount int
+	RecordCount  int
+	PendingCount int
+	// Lag is the highest among the serving shards.
+	Lag       time.Duration
+	Reads     CellReads
+	Traffic   listener.Snapshot
+	IsFlooded bool
+}
+
+// CellReads holds the rates at which front ends in a cell read keys, over about the last second.
+type CellReads struct {
+	// Of ReadsPerSecond, PendingPerSecond met a key whose update had not arrived yet, and CorePerSecond were answered by the core.
+	ReadsPerSecond   float64 `json:"reads_per_second"`
+	PendingPerSecond float64 `json:"pending_reads_per_second"`
+	CorePerSecond    float64 `json:"core_reads_per_second"`
+}
+
+// ServeCellReport makes peer answer the calls of Fleet.GetCellReport.
+func ServeCellReport(peer *transport.Peer, getReport func() CellReport) {
+	transport.Handle(peer, getCellReportMethod, func(context.Context, struct{}) (CellReport, error) { return getReport(), nil })
+}
+
+// CellStatus is the state of one cell.
+type CellStatus struct {
+	Name string `json:"name"`
+	// Healthy says that every group is active with five serving members.
+	Healthy        bool                 `json:"healthy"`
+	FailureDomains [kv.GroupSize]string `json:"failure_domains"`
+	// LagSeconds is the highest lag of a server.
+	LagSeconds       float64 `json:"lag_seconds"`
+	QueriesPerSecond float64 `json:"queries_per_second"`
+	CellReads
+	// PendingShare is the share of the reads that met a pending key.
+	PendingShare float64            `json:"pending_share"`
+	Groups       []CellGroupStatus  `json:"groups"`
+	Servers      []CellServerStatus `json:"servers"`
+}
+
+// CellGroupStatus describes five servers of a cell, and the range of shards that they hold.
+type CellGroupStatus struct {
+	Servers    [kv.GroupSize]kv.ServerID `json:"servers"`
+	FirstShard kv.ShardID                `json:"first_shard"`
+	LastShard  kv.ShardID                `json:"last_shard"`
+	// ServingCount is the lowest number of serving members among those shards.
+	ServingCount int `json:"serving_count"`
+	// RunningCount counts the members that have replied. Updates need three.
+	RunningCount int `json:"running_count"`
+}
+
+// CellServerStatus is the state of one server of a cell: ServerUnreachable, ServerFilling, ServerWaiting or ServerUp.
+type CellServerStatus struct {
+	ID            kv.ServerID `json:"id"`
+	FailureDomain string      `json:"failure_domain"`
+	Peer          string      `json:"peer"`
+	DNS           string      `json:"dns,omitempty"`
+	HTTP          string      `json:"http,omitempty"`
+	State         ServerState `json:"state"`
+	Build
+	Load
+	// Error says why the server is unreachable.
+	Error string `json:"error,omitempty"`
+	// The server is a member for ShardCount shards, and answers reads for ServingCount.
+	ShardCount   int `json:"shard_count"`
+	ServingCount int `json:"serving_count"`
+	RecordCount  int `json:"record_count"`
+	// PendingCount counts the keys that are invalidated, and whose values have not arrived.
+	PendingCount int     `json:"pending_count"`
+	LagSeconds   float64 `json:"lag_seconds"`
+}
+
+// DescribeCells polls the servers of every cell.
+func DescribeCells(ctx context.Context, fleet Fleet, state *catalog.State) (cells []CellStatus) {
+	servers := state.ListAllServers()[len(state.Servers):]
+	reports := pollServers(ctx, func(ctx context.Context, server kv.ServerID) Report {
+		report, err := fleet.GetCellReport(ctx, server)
+		return Report{cell: report, err: err}
+	}, servers, len(servers))
+	for index := range state.Cells {
+		cells = append(cells, describeCell(state, &state.Cells[index], reports))
+	}
+	return cells
+}
+
+func describeCell(state *catalog.State, cell *catalog.Cell, reports map[kv.ServerID]*Report) CellStatus {
+	status := CellStatus{Name: cell.Name, FailureDomains: cell.FailureDomains, Groups: make([]CellGroupStatus, len(cell.Groups))}
+	shardCounts, servingCounts := map[kv.ServerID]int{}, map[kv.ServerID]int{}
+	for shard := kv.ShardID(1); int(shard) <= state.ShardCount; shard++ {
+		group, servingCount, runningCount := state.GetCellGroup(cell, shard), 0, 0
+		for _, id := range group.Servers {
+			if shardCounts[id]++; reports[id].err == nil {
+				runningCount++
+			}
+			if reports[id].cell.Serving[shard] == group.Epoch {
+				servingCounts[id]++
+				servingCount++
+			}
+		}
+		described := &status.Groups[cell.GetGroupIndex(shard, state.ShardCount)]
+		if described.FirstShard == 0 {
+			*described = CellGroupStatus{Servers: group.Servers, FirstShard: shard, ServingCount: servingCount, RunningCount: runningCount}
+		}
+		described.LastShard, described.ServingCount = shard, min(described.ServingCount, servingCount)
+	}
+	for _, server := range cell.Servers {
+		status.addServer(CellServerStatus{
+			ID: server.ID, FailureDomain: cell.FailureDomains[server.Domain], Peer: server.Peer, DNS: server.DNS, HTTP: server.HTTP,
+			ShardCount: shardCounts[server.ID], ServingCount: servingCounts[server.ID],
+		}, reports[server.ID])
+	}
+	status.Healthy = !slices.ContainsFunc(status.Groups, func(group CellGroupStatus) bool { return group.ServingCount < kv.GroupSize })
+	status.PendingShare = divide(status.PendingPerSecond, status.ReadsPerSecond)
+	return status
+}
+
+func (c *CellStatus) addServer(server CellServerStatus, polled *Report) {
+	report := &polled.cell
+	switch {
+	case polled.err != nil:
+		server.State, server.Error = ServerUnreachable, polled.err.Error()
+	case report.FillingCount > 0:
+		server.State = ServerFilling
+	case server.ServingCount < server.ShardCount:
+		server.State = ServerWaiting
+	default:
+		server.State = ServerUp
+	}
+	server.Build, server.Load = report.Build, describeLoad(report.IsFlooded, report.Traffic)
+	server.RecordCount, server.PendingCount, server.LagSeconds = report.RecordCount, report.PendingCount, report.Lag.Seconds()
+	c.Servers, c.LagSeconds = append(c.Servers, server), max(c.LagSeconds, server.LagSeconds)
+	c.QueriesPerSecond += report.Traffic.QueriesPerSecond
+	c.ReadsPerSecond += report.Reads.ReadsPerSecond
+	c.PendingPerSecond += report.Reads.PendingPerSecond
+	c.CorePerSecond += report.Reads.CorePerSecond
+}
+
+// VisitCellServers yields each server of each cell.
+func (s *Status) VisitCellServers(yield func(*CellStatus, *CellServerStatus) bool) {
+	for cellIndex := range s.Cells {
+		cell := &s.Cells[cellIndex]
+		for index := range cell.Servers {
+			if !yield(cell, &cell.Servers[index]) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Status) areCellsHealthy() bool {
+	return !slices.ContainsFunc(s.Cells, func(cell CellStatus) bool { return !cell.Healthy })
+}
+
+// reachesCell reports whether a cell server other than the observer has replied.
+func (s *Status) reachesCell(observer Observer) bool {
+	for _, server := range s.VisitCellServers {
+		if server.State != ServerUnreachable && server.ID != observer.Server {
+			return true
+		}
+	}
+	return false
+}
+
+// listCells returns the names of the cells with a group that matches.
+func (s *Status) listCells(matches func(CellGroupStatus) bool) (names []string) {
+	for _, cell := range s.Cells {
+		names = appendIf(names, slices.ContainsFunc(cell.Groups, matches), cell.Name)
+	}
+	return names
+}
+
+func (s *Status) addCellProblems(list *problemList) {
+	addIfAny := func(names []string, severity Severity, predicate, consequence string) {
+		list.addIf(len(names) > 0, severity, FormatCount(len(names), "cell")+" "+predicate, formatList(names)+": "+consequence)
+	}
+	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.RunningCount < kv.Quorum }),
+		Critical, "without a quorum", "fewer than 3 servers of a group run, so the updates of its shards fail and its lookups read the core")
+	addIfAny(s.listCells(func(group CellGroupStatus) bool {
+		return group.RunningCount >= kv.Quorum && group.ServingCount < kv.Quorum
+	}),
+		Warning, "not filled", "fewer than 3 servers of a group serve, so its lookups read the core")
+	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.ServingCount == kv.Quorum }),
+		Warning, "at risk", "a group has 3 of 5 serving members, and survives no further failure")
+	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.ServingCount == kv.GroupSize-1 }),
+		Warning, "degraded", "a group has 4 of 5 serving members")
+	var lagging, pending []string
+	for _, cell := range s.Cells {
+		lagging = appendIf(lagging, cell.LagSeconds > maxCellLag.Seconds(), fmt.Sprintf("%s (%.1f s)", cell.Name, cell.LagSeconds))
+		pending = appendIf(pending, cell.PendingShare > maxPendingShare, fmt.Sprintf("%s (%s)", cell.Name, FormatShare(cell.PendingShare)))
+	}
+	addIfAny(lagging, Warning, "lagging", "updated values arrive late, and the lookups of those names read the core")
+	addIfAny(pending, Warning, "with many pending reads", "those reads meet an update in progress, and take a round trip to the core")
+}
