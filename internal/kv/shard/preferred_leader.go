@@ -24,15 +24,24 @@ func ListPreferredSlots(shard kv.ShardID, group kv.Group, sharesLeaders bool) []
 		hash = (hash + uint32(server)) * hashMultiplier
 		hash ^= hash >> 16
 	}
+	return orderSlots(hash)
+}
+
+// orderSlots returns all slots. Consecutive seeds start at different slots, and those that start at the same one continue differently.
+func orderSlots(seed uint32) []kv.Slot {
 	// GroupSize is prime, so every stride visits every slot.
-	slots, slot, stride := make([]kv.Slot, kv.GroupSize), hash%kv.GroupSize, 1+hash/kv.GroupSize%(kv.GroupSize-1)
+	slots, slot, stride := make([]kv.Slot, kv.GroupSize), seed%kv.GroupSize, 1+seed/kv.GroupSize%(kv.GroupSize-1)
 	for index := range slots {
 		slots[index], slot = kv.Slot(slot), (slot+stride)%kv.GroupSize
 	}
 	return slots
 }
 
+// listPreferredSlots keeps the leaders spread also while servers are down, if they send each write to every cell.
 func (s *replicaStore) listPreferredSlots() []kv.Slot {
+	if len(s.Cells.Groups) > 0 {
+		return orderSlots(uint32(s.shard))
+	}
 	return ListPreferredSlots(s.shard, s.Membership.GetGroup(), s.env.options.SharesLeaders())
 }
 
