@@ -47,6 +47,9 @@ func (r *Reader) Invalidate() { r.rest, r.isInvalid = nil, true }
 // HasMore reports whether any bytes remain.
 func (r *Reader) HasMore() bool { return len(r.rest) > 0 }
 
+// IsInvalid reports whether a field was malformed.
+func (r *Reader) IsInvalid() bool { return r.isInvalid }
+
 // IsComplete reports whether the whole encoding was read without a malformed field.
 func (r *Reader) IsComplete() bool { return !r.isInvalid && len(r.rest) == 0 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -29,9 +30,9 @@ const minEntrySize = 3
 
 // appendEnvelope appends the wire form of messages to buffer.
 func appendEnvelope(buffer []byte, format kv.Format, sender diskPosition, messages []message) []byte {
-	w := compactWriter(append(buffer, byte(format)))
+	w := compactWriter{append(buffer, byte(format))}
 	w.putPosition(sender)
-	w.putNumbers(uint64(len(messages)))
+	w.PutNumbers(uint64(len(messages)))
 	var lastPositions []diskPosition
 	for index := range messages {
 		m := &messages[index]
@@ -39,20 +40,20 @@ func appendEnvelope(buffer []byte, format kv.Format, sender diskPosition, messag
 			lastPositions = m.Notice.DiskPositions
 		}
 	}
-	return w
+	return w.Writer
 }
 
 // decodeEnvelope parses payload, which the result aliases, into received and reuses its Messages.
 func decodeEnvelope(payload []byte, received *envelope) error {
-	r := compactReader{rest: payload}
+	r := compactReader{wire.MakeReader(payload)}
 	var format [1]byte
-	r.readFixed(format[:])
+	r.ReadFixed(format[:])
 	if received.Format = kv.Format(format[0]); received.Format < kv.MinFormat || received.Format > kv.LatestFormat {
 		return fmt.Errorf("%w: the sender writes storage format %d, expected %d to %d", ErrFormat, received.Format, kv.MinFormat, kv.LatestFormat)
 	}
 	received.Sender, received.Messages = r.readPosition(), received.Messages[:0]
 	var lastPositions []diskPosition
-	for count := r.readCount(1); count > 0 && !r.isInvalid; count-- {
+	for count := r.ReadCount(1); count > 0 && !r.IsInvalid(); count-- {
 		received.Messages = append(received.Messages, message{})
 		m := &received.Messages[len(received.Messages)-1]
 		if r.readMessage(m, lastPositions); m.Notice != nil {
@@ -63,15 +64,15 @@ func decodeEnvelope(payload []byte, received *envelope) error {
 }
 
 func (w *compactWriter) putPosition(position diskPosition) {
-	w.putNumbers(uint64(position.Server), uint64(position.Incarnation), position.Run, position.Counter)
+	w.PutNumbers(uint64(position.Server), uint64(position.Incarnation), position.Run, position.Counter)
 }
 
 func (r *compactReader) readPosition() diskPosition {
-	return diskPosition{Server: kv.ServerID(r.readNumber()), Incarnation: Incarnation(r.readNumber()), Run: r.readNumber(), Counter: r.readNumber()}
+	return diskPosition{Server: kv.ServerID(r.ReadNumber()), Incarnation: Incarnation(r.ReadNumber()), Run: r.ReadNumber(), Counter: r.ReadNumber()}
 }
 
 func (w *compactWriter) putHeader(kind messageKind, m *message) {
-	w.putNumbers(uint64(kind), uint64(m.Shard), uint64(m.From), uint64(m.To))
+	w.PutNumbers(uint64(kind), uint64(m.Shard), uint64(m.From), uint64(m.To))
 }
 
 // putMessage replaces the DiskPositions of a notice by a flag if they equal lastPositions, those of the envelope's previous
@@ -88,48 +89,48 @@ func (w *compactWriter) putMessage(m *message, lastPositions []diskPosition) {
 			positions = nil
 		}
 		w.putHeader(kindNotice, m)
-		w.putNumbers(n.Term, uint64(n.Striped), uint64(n.SentAt), uint64(n.CurrentCount), uint64(len(positions)))
-		w.putFlags(n.Quiescent, n.NeedsCatchUp, repeatsPositions, n.IsHeartbeat)
+		w.PutNumbers(n.Term, uint64(n.Striped), uint64(n.SentAt), uint64(n.CurrentCount), uint64(len(positions)))
+		w.PutFlags(n.Quiescent, n.NeedsCatchUp, repeatsPositions, n.IsHeartbeat)
 		for _, position := range positions {
 			w.putPosition(position)
 		}
 	case m.Report != nil:
 		p := m.Report
 		w.putHeader(kindReport, m)
-		w.putNumbers(uint64(p.Applied), uint64(p.Durable), uint64(p.Echo), uint64(p.Lag), uint64(p.DiskPressure), uint64(m.QuorumRoundTrip))
-		w.putFlags(p.Counted, p.Serving, p.Wake)
+		w.PutNumbers(uint64(p.Applied), uint64(p.Durable), uint64(p.Echo), uint64(p.Lag), uint64(p.DiskPressure), uint64(m.QuorumRoundTrip))
+		w.PutFlags(p.Counted, p.Serving, p.Wake)
 	case m.Fetch != nil:
 		w.putHeader(kindFetch, m)
-		w.putBytes(m.Fetch)
+		w.PutBytes(m.Fetch)
 	case m.Fetched != nil:
 		w.putHeader(kindFetched, m)
-		w.putNumbers(uint64(m.Fetched.Slot))
-		w.putBytes(m.Fetched.Records)
+		w.PutNumbers(uint64(m.Fetched.Slot))
+		w.PutBytes(m.Fetched.Records)
 	default:
 		encoded, err := cbor.Marshal(m)
 		requireNoError(err)
-		w.putNumbers(uint64(kindCBOR))
-		w.putBytes(encoded)
+		w.PutNumbers(uint64(kindCBOR))
+		w.PutBytes(encoded)
 	}
 }
 
 func (r *compactReader) readMessage(m *message, lastPositions []diskPosition) {
-	kind := messageKind(r.readNumber())
+	kind := messageKind(r.ReadNumber())
 	if kind == kindCBOR {
-		if cbor.Unmarshal(r.readBytes(), m) != nil {
-			r.invalidate()
+		if cbor.Unmarshal(r.ReadBytes(), m) != nil {
+			r.Invalidate()
 		}
 		return
 	}
-	m.Shard, m.From, m.To = kv.ShardID(r.readNumber()), RaftID(r.readNumber()), RaftID(r.readNumber())
+	m.Shard, m.From, m.To = kv.ShardID(r.ReadNumber()), RaftID(r.ReadNumber()), RaftID(r.ReadNumber())
 	switch kind {
 	case kindRaft:
 		m.raft = r.readRaftMessage(m.From, m.To)
 	case kindNotice:
-		n := &notice{Term: r.readNumber(), Striped: kv.Index(r.readNumber()), SentAt: r.readDuration(), CurrentCount: int(r.readNumber())}
-		m.Notice, n.DiskPositions = n, makeSlice[diskPosition](r.readCount(1))
+		n := &notice{Term: r.ReadNumber(), Striped: kv.Index(r.ReadNumber()), SentAt: r.readDuration(), CurrentCount: int(r.ReadNumber())}
+		m.Notice, n.DiskPositions = n, makeSlice[diskPosition](r.ReadCount(1))
 		repeatsPositions := false
-		r.readFlags(&n.Quiescent, &n.NeedsCatchUp, &repeatsPositions, &n.IsHeartbeat)
+		r.ReadFlags(&n.Quiescent, &n.NeedsCatchUp, &repeatsPositions, &n.IsHeartbeat)
 		for index := range n.DiskPositions {
 			n.DiskPositions[index] = r.readPosition()
 		}
@@ -137,26 +138,26 @@ func (r *compactReader) readMessage(m *message, lastPositions []diskPosition) {
 			n.DiskPositions = lastPositions
 		}
 	case kindReport:
-		p := &report{Applied: kv.Index(r.readNumber()), Durable: kv.Index(r.readNumber()), Echo: r.readDuration(), Lag: r.readDuration()}
-		m.Report, p.DiskPressure, m.QuorumRoundTrip = p, DiskPressure(r.readNumber()), r.readDuration()
-		r.readFlags(&p.Counted, &p.Serving, &p.Wake)
+		p := &report{Applied: kv.Index(r.ReadNumber()), Durable: kv.Index(r.ReadNumber()), Echo: r.readDuration(), Lag: r.readDuration()}
+		m.Report, p.DiskPressure, m.QuorumRoundTrip = p, DiskPressure(r.ReadNumber()), r.readDuration()
+		r.ReadFlags(&p.Counted, &p.Serving, &p.Wake)
 	case kindFetch:
-		m.Fetch = r.readBytes()
+		m.Fetch = r.ReadBytes()
 	case kindFetched:
-		m.Fetched = &fetched{Slot: kv.Slot(r.readNumber()), Records: r.readBytes()}
+		m.Fetched = &fetched{Slot: kv.Slot(r.ReadNumber()), Records: r.ReadBytes()}
 	default:
-		r.invalidate()
+		r.Invalidate()
 	}
 }
 
-func (r *compactReader) readDuration() time.Duration { return time.Duration(r.readNumber()) }
+func (r *compactReader) readDuration() time.Duration { return time.Duration(r.ReadNumber()) }
 
 // putRaftMessage leaves out the sender and the receiver, which the header has, and the fields that
 // no message between servers uses: snapshots travel in changes.
 func (w *compactWriter) putRaftMessage(m *raftpb.Message) {
-	w.putNumbers(uint64(m.GetType()), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint())
-	w.putFlags(m.GetReject())
-	w.putBytes(m.GetContext())
+	w.PutNumbers(uint64(m.GetType()), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint())
+	w.PutFlags(m.GetReject())
+	w.PutBytes(m.GetContext())
 	w.putEntries(m.GetEntries())
 }
 
@@ -168,30 +169,30 @@ func (r *compactReader) readRaftMessage(from, to RaftID) *raftpb.Message {
 		from, to, term, logTerm, index, commit, lastHint uint64
 		isRejected                                       bool
 	}{
-		from: uint64(from), to: uint64(to), kind: raftpb.MessageType(r.readNumber()),
-		term: r.readNumber(), logTerm: r.readNumber(), index: r.readNumber(), commit: r.readNumber(), lastHint: r.readNumber(),
+		from: uint64(from), to: uint64(to), kind: raftpb.MessageType(r.ReadNumber()),
+		term: r.ReadNumber(), logTerm: r.ReadNumber(), index: r.ReadNumber(), commit: r.ReadNumber(), lastHint: r.ReadNumber(),
 	}
-	r.readFlags(&s.isRejected)
+	r.ReadFlags(&s.isRejected)
 	m := &s.message
 	m.Type, m.From, m.To, m.Term, m.LogTerm = &s.kind, &s.from, &s.to, &s.term, &s.logTerm
 	m.Index, m.Commit, m.RejectHint, m.Reject = &s.index, &s.commit, &s.lastHint, &s.isRejected
-	m.Context, m.Entries = r.readBytes(), r.readEntries()
+	m.Context, m.Entries = r.ReadBytes(), r.readEntries()
 	return m
 }
 
 // putEntries writes entries, whose indexes are consecutive.
 func (w *compactWriter) putEntries(entries []*raftpb.Entry) {
-	if w.putNumbers(uint64(len(entries))); len(entries) > 0 {
-		w.putNumbers(entries[0].GetIndex())
+	if w.PutNumbers(uint64(len(entries))); len(entries) > 0 {
+		w.PutNumbers(entries[0].GetIndex())
 	}
 	for _, entry := range entries {
-		w.putNumbers(entry.GetTerm(), uint64(entry.GetType()))
-		w.putBytes(entry.GetData())
+		w.PutNumbers(entry.GetTerm(), uint64(entry.GetType()))
+		w.PutBytes(entry.GetData())
 	}
 }
 
 func (r *compactReader) readEntries() []*raftpb.Entry {
-	entries := makeSlice[*raftpb.Entry](r.readCount(minEntrySize))
+	entries := makeSlice[*raftpb.Entry](r.ReadCount(minEntrySize))
 	if len(entries) == 0 {
 		return nil
 	}
@@ -200,11 +201,11 @@ func (r *compactReader) readEntries() []*raftpb.Entry {
 		index, term uint64
 		kind        raftpb.EntryType
 	}, len(entries))
-	firstIndex := r.readNumber()
+	firstIndex := r.ReadNumber()
 	for position := range storage {
 		s := &storage[position]
-		s.index, s.term, s.kind = firstIndex+uint64(position), r.readNumber(), raftpb.EntryType(r.readNumber())
-		s.entry.Index, s.entry.Term, s.entry.Type, s.entry.Data = &s.index, &s.term, &s.kind, r.readBytes()
+		s.index, s.term, s.kind = firstIndex+uint64(position), r.ReadNumber(), raftpb.EntryType(r.ReadNumber())
+		s.entry.Index, s.entry.Term, s.entry.Type, s.entry.Data = &s.index, &s.term, &s.kind, r.ReadBytes()
 		entries[position] = &s.entry
 	}
 	return entries

@@ -142,5 +142,5 @@ func TestRepeatedDiskPositionsAreEncodedOnce(t *testing.T) {
 	}
 	const omittedPositionCount, positionSize = 4, 4
 	headerSize := len(appendEnvelope(nil, kv.LatestFormat, diskPosition{}, nil))
-	require.Len(t, encoded, headerSize+len(separate)-omittedPositionCount*positionSize)
+	require.Len(t, encoded, headerSize+len(separate.Writer)-omittedPositionCount*positionSize)
 }

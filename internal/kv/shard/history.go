@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -26,14 +27,14 @@ type requestBatch struct {
 }
 
 func (b *requestBatch) add(id kv.RequestID, result *Result) {
-	b.packed.putFixed(id[:])
+	b.packed.PutFixed(id[:])
 	b.packed.putResult(result)
 }
 
 func (b *requestBatch) listRequests(yield func(appliedRequest) bool) {
-	for r := (compactReader{rest: b.packed}); len(r.rest) > 0; {
+	for r := (compactReader{wire.MakeReader(b.packed.Writer)}); r.HasMore(); {
 		request := appliedRequest{Index: b.index}
-		r.readFixed(request.ID[:])
+		r.ReadFixed(request.ID[:])
 		if request.Result = r.readResult(); !yield(request) {
 			return
 		}
@@ -53,7 +54,7 @@ func (h *requestHistory) reset(floor kv.Index) { *h = requestHistory{floor: floo
 
 func (h *requestHistory) addCommand(c *command, index kv.Index, now time.Duration) {
 	const typicalRequestSize = 24
-	batch := requestBatch{index, now, make(compactWriter, 0, typicalRequestSize*(1+len(c.Sharing))+len(c.Result.Output))}
+	batch := requestBatch{index, now, compactWriter{make([]byte, 0, typicalRequestSize*(1+len(c.Sharing))+len(c.Result.Output))}}
 	batch.add(c.ID, &c.Result)
 	for position := range c.Sharing {
 		batch.add(c.Sharing[position].ID, &c.Sharing[position].Result)
@@ -101,7 +102,7 @@ func (h *requestHistory) listRequests() (requests []appliedRequest) {
 
 // expire forgets the writes that were applied before deadline, and returns the new floor.
 func (h *requestHistory) expire(deadline time.Duration, applied kv.Index) kv.Index {
-	for ; len(h.queue) > 0 && h.queue[0].appliedAt < deadline; h.queue[0].packed, h.queue = nil, h.queue[1:] {
+	for ; len(h.queue) > 0 && h.queue[0].appliedAt < deadline; h.queue[0].packed, h.queue = (compactWriter{}), h.queue[1:] {
 		if h.floor = max(h.floor, h.queue[0].index); h.byID != nil {
 			for request := range h.queue[0].listRequests {
 				delete(h.byID, request.ID)

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -52,10 +53,10 @@ func decodeLogValue(value []byte) ([]*raftpb.Entry, error) {
 	if !isCompact(value) {
 		return decodeLegacyLogValue(value)
 	}
-	r := compactReader{rest: bytes.Clone(value[1:])}
+	r := compactReader{wire.MakeReader(bytes.Clone(value[1:]))}
 	entries := r.readEntries()
 	if len(entries) == 0 {
-		r.invalidate()
+		r.Invalidate()
 	}
 	return entries, r.finish("log entries")
 }
@@ -84,10 +85,10 @@ func (l *raftLog) store(entries []*raftpb.Entry) {
 		keptCount, _ := slices.BinarySearch(l.keyIndexes, first)
 		l.keyIndexes = l.keyIndexes[:keptCount]
 	}
-	w, first := compactWriter(append(d.valueBuffer[:0], compactVersion)), kv.Index(entries[0].GetIndex())
+	w, first := compactWriter{append(d.valueBuffer[:0], compactVersion)}, kv.Index(entries[0].GetIndex())
 	w.putEntries(entries)
-	d.Set(makeLogKey(d.shard, first), w)
-	d.valueBuffer, l.keyIndexes = w, append(l.keyIndexes, first)
+	d.Set(makeLogKey(d.shard, first), w.Writer)
+	d.valueBuffer, l.keyIndexes = w.Writer, append(l.keyIndexes, first)
 	l.appendEntries(entries)
 }
 
