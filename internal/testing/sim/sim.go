@@ -50,6 +50,9 @@ type simulation struct {
 func Run(seed uint64, trace io.Writer) Result {
 	s := newSimulation(seed, trace)
 	s.requireProgress("preparation", s.workload.Prepare)
+	if len(s.Cells) > 0 && s.DrawChance(0.8) {
+		s.AwaitConvergence()
+	}
 	if s.Config.Evacuates {
 		// A server that has just started takes no shard over.
 		s.RunFor(16 * s.Config.Tuning.ElectionTimeout)
@@ -68,6 +71,9 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	scheduler := event.NewScheduler(seed)
 	random := scheduler.Random
 	config := drawConfig(random)
+	if HasCells(seed) {
+		drawCells(random, &config)
+	}
 	config.Trace, config.Evaluate, config.MakeHint = trace, workload.EvaluateRegister, workload.MakeRegisterHint
 	usesZones := scheduler.DrawChance(zoneWorkloadRate)
 	if usesZones {
@@ -77,6 +83,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	}
 	s := &simulation{World: world.New(scheduler, config)}
 	s.Tracef("seed %d: %d servers, groups %v, tuning %+v", seed, config.ServerCount, config.Groups, config.Tuning)
+	s.Tracef("cells %+v, their tuning %+v", config.Cells, config.MemberTuning)
 	s.readPause = config.Tuning.ElectionTimeout / event.Choose[time.Duration](random, 1, 4)
 	s.writePause = config.Tuning.ElectionTimeout * event.Choose[time.Duration](random, 1, 2, 12) / 2
 	switch {
@@ -95,7 +102,11 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 
 // requireProgress repeats attempt until it succeeds. A timeout is a violation.
 func (s *simulation) requireProgress(phase string, attempt func(*world.FrontEnd) bool) {
-	f, isDone := s.FrontEnds[0], false
+	s.requireProgressAt(s.FrontEnds[0], phase, attempt)
+}
+
+func (s *simulation) requireProgressAt(f *world.FrontEnd, phase string, attempt func(*world.FrontEnd) bool) {
+	isDone := false
 	s.Tracef("== %s", phase)
 	f.GetProcess().Go(func() {
 		for !attempt(f) {
@@ -177,6 +188,11 @@ func (s *simulation) runDegradedPhase(maxDelay time.Duration) {
 			server.Crash()
 		}
 	}
+	for _, server := range s.CellServers {
+		if down.Contains(server.Slot) {
+			server.Crash()
+		}
+	}
 	// A rebooted server may wait for the members that are down. One whose process was only killed must resume by itself.
 	// The confirmation follows the last messages of the crashed servers, because it waives no member that answers after it.
 	isProbeDone := false
@@ -206,6 +222,9 @@ func (s *simulation) finish() {
 	if s.Err() == nil && s.DrawChance(operationPhaseRate) {
 		s.runOperationPhase()
 		s.CheckDurability()
+	}
+	if len(s.Cells) > 0 && s.Err() == nil {
+		s.runCellPhases()
 	}
 	s.Close()
 	if s.Err() == nil {

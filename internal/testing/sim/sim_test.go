@@ -28,12 +28,14 @@ var requiredEvents = []string{
 	"pinned scans", "committed transactions", "completed zone change", "completed export", "transaction records in exports",
 	"sealed serials", "full transfers", "transferred deltas",
 	"probes with 2 domains down", "quiescent clusters", "durability checks",
+	"reads in a cell", "reads of pending keys", "filled values", "publications checked in cells", "reads in a cell while the core is paused",
+	"recoveries with cells",
 	move, drain, replacement, reinstallation, "faults during an operation",
 }
 
 func TestQuickSeeds(t *testing.T) {
 	totals := map[string]uint64{}
-	RunSeeds(t.Context(), 1, quickSeedCount, runtime.GOMAXPROCS(0), func(seed uint64, result Result) {
+	RunSeeds(t.Context(), 1, quickSeedCount, false, runtime.GOMAXPROCS(0), func(seed uint64, result Result) {
 		if result.Err != nil {
 			t.Errorf("seed %d: %v\nreplay: go run ./cmd/simulate --seed %d --trace", seed, result.Err, seed)
 		}

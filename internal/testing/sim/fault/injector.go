@@ -2,6 +2,7 @@
 package fault
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -56,7 +57,7 @@ var kinds = []kind{
 
 // ListNames returns the names under which World.Counts counts the faults.
 func ListNames() (names []string) {
-	for _, listed := range kinds {
+	for _, listed := range slices.Concat(kinds, cellKinds) {
 		names = append(names, listed.name)
 	}
 	return names
@@ -84,12 +85,10 @@ func Start(w *world.World, startClients func(*world.FrontEnd)) *Injector {
 		maxGap:      timeout * event.Choose[time.Duration](w.Random, 1, 2, 4, 8),
 		maxDuration: timeout * event.Choose[time.Duration](w.Random, 2, 8, 24),
 	}
-	for len(i.enabled) == 0 {
-		for _, candidate := range kinds {
-			for range event.Choose(w.Random, 0, 0, 0, 1, 1, 4) {
-				i.enabled = append(i.enabled, candidate)
-			}
-		}
+	i.enabled = drawKinds(w.Random, kinds)
+	if len(w.Cells) > 0 {
+		// A seed without faults in the core has more commits for the cells to miss.
+		i.enabled = append(i.enabled[:event.Choose(w.Random, 1, len(i.enabled))], drawKinds(w.Random, cellKinds)...)
 	}
 	// Replacements are the most intricate part of the protocol, so some seeds have many.
 	for range event.Choose(w.Random, 0, len(i.enabled)/3) {
@@ -100,6 +99,18 @@ func Start(w *world.World, startClients func(*world.FrontEnd)) *Injector {
 	}
 	i.injectNext()
 	return i
+}
+
+// drawKinds returns a random subset of candidates that is not empty, each repeated by its weight.
+func drawKinds(random *rand.Rand, candidates []kind) (drawn []kind) {
+	for len(drawn) == 0 {
+		for _, candidate := range candidates {
+			for range event.Choose(random, 0, 0, 0, 1, 1, 4) {
+				drawn = append(drawn, candidate)
+			}
+		}
+	}
+	return drawn
 }
 
 // Stop ends the injection. Faults in progress stay until World.Heal.
@@ -216,13 +227,11 @@ func (i *Injector) pauseProcess(process *event.Process) bool {
 	return true
 }
 
-func (i *Injector) getNodeCount() int { return len(i.Servers) + len(i.FrontEnds) }
-
 // setLinks drops or delays the messages on the selected links for the duration of one fault.
 func (i *Injector) setLinks(isSelected func(from, to world.Node) bool) bool {
 	state, duration := event.Choose(i.Random, world.Disconnected, world.Disconnected, world.Buffering), i.drawFaultDuration()
-	for from := world.Node(1); int(from) <= i.getNodeCount(); from++ {
-		for to := world.Node(1); int(to) <= i.getNodeCount(); to++ {
+	for from := world.Node(1); int(from) <= i.GetNodeCount(); from++ {
+		for to := world.Node(1); int(to) <= i.GetNodeCount(); to++ {
 			if isSelected(from, to) {
 				i.Tracef("== link %d -> %d has state %d for %v", from, to, state, duration)
 				i.Network.SetLink(from, to, state)
@@ -235,16 +244,24 @@ func (i *Injector) setLinks(isSelected func(from, to world.Node) bool) bool {
 
 // partition separates server and up to 2 other nodes from the rest, in one or both directions.
 func (i *Injector) partition(server *world.Server) bool {
-	var isInside [world.MaxNodeCount + 1]bool
-	isInside[server.GetNode()] = true
+	side := []world.Node{server.GetNode()}
 	for range i.Random.IntN(3) {
-		isInside[1+i.Random.IntN(i.getNodeCount())] = true
+		side = append(side, world.Node(1+i.Random.IntN(i.GetNodeCount())))
 	}
 	// Front ends that reach both sides see members that lag behind each other.
-	lastNode := world.Node(event.Choose(i.Random, len(i.Servers), i.getNodeCount()))
+	return i.cutOff(side, i.Random.IntN(2) == 0)
+}
+
+// cutOff separates side from the other nodes, in one or both directions.
+func (i *Injector) cutOff(side []world.Node, keepsFrontEnds bool) bool {
+	var isInside [world.MaxNodeCount + 1]bool
+	for _, node := range side {
+		isInside[node] = true
+	}
 	isOneWay, isOutbound := i.DrawChance(0.4), i.DrawChance(0.5)
 	return i.setLinks(func(from, to world.Node) bool {
-		return isInside[from] != isInside[to] && max(from, to) <= lastNode && (!isOneWay || isInside[from] == isOutbound)
+		return isInside[from] != isInside[to] && (!isOneWay || isInside[from] == isOutbound) &&
+			(!keepsFrontEnds || !i.isFrontEnd(from) && !i.isFrontEnd(to))
 	})
 }
 
@@ -313,8 +330,8 @@ func (i *Injector) restoreBesideLaggingMembers(server *world.Server) bool {
 // separateServers sets the links between the servers in side and all other servers.
 func (i *Injector) separateServers(side []world.Node, state world.LinkState) {
 	for _, inside := range side {
-		for _, server := range i.Servers {
-			if outside := server.GetNode(); !slices.Contains(side, outside) {
+		for outside := world.Node(1); int(outside) <= i.GetNodeCount(); outside++ {
+			if !slices.Contains(side, outside) && !i.isFrontEnd(outside) {
 				i.Network.SetLink(inside, outside, state)
 				i.Network.SetLink(outside, inside, state)
 			}
@@ -351,7 +368,10 @@ func (i *Injector) restartFrontEnd(*world.Server) bool {
 func (i *Injector) freezeMap(*world.Server) bool {
 	frontEnd := event.Choose(i.Random, i.FrontEnds...)
 	frontEnd.IsMapFrozen = true
-	i.process.After(4*i.drawFaultDuration(), func() { frontEnd.IsMapFrozen = false })
+	i.process.After(4*i.drawFaultDuration(), func() {
+		frontEnd.IsMapFrozen = false
+		i.DistributeTopology()
+	})
 	return true
 }
 

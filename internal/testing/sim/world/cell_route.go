@@ -1,6 +1,20 @@
 package world
 
-import "github.com/stripedns/stripedns/internal/kv"
+import (
+	"slices"
 
-// RouteInCell implements quorumread.Router for a front end outside a cell.
-func (*readerPorts) RouteInCell(kv.Key) (kv.Group, bool) { return kv.Group{}, false }
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// RouteInCell implements quorumread.Router.
+func (f *FrontEnd) RouteInCell(key kv.Key) (group kv.Group, ok bool) {
+	if f.Cell == nil || !key.IsInCells() {
+		return group, false
+	}
+	for _, listed := range slices.Backward(f.topology.plans[key.Shard(f.world.GetShardCount())].Groups) {
+		if f.world.GetCell(listed) == f.Cell {
+			return listed, true
+		}
+	}
+	return group, false
+}

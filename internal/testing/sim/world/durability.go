@@ -31,6 +31,7 @@ func (w *World) confirm(key kv.Key, version kv.Index) {
 // of key from before its confirmed version. A front end with any map could be reading from them.
 func (w *World) checkVisible(key kv.Key) {
 	id, version := key.Shard(w.GetShardCount()), w.confirmed[key]
+	w.checkVisibleInCells(id, key, version)
 	for _, group := range w.groups[id] {
 		var stale []kv.ServerID
 		for _, member := range group.Servers {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellmember"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/kv/writeclient"
@@ -26,6 +27,8 @@ const (
 // FrontEnd is a gateway. It implements kv.Store for the tasks of its process.
 type FrontEnd struct {
 	Node Node
+	// Cell is the cell in which the front end reads, or nil in the core.
+	Cell *Cell
 	// IsMapFrozen keeps the front end from learning of newer groups.
 	IsMapFrozen bool
 	// ClockOffset is the error of the wall clock by which the front end dates the deadlines of its writes.
@@ -38,6 +41,7 @@ type FrontEnd struct {
 	// groups and refreshAt are indexed by shard.
 	groups    []kv.Group
 	refreshAt []time.Duration
+	topology  *cellTopology
 	// lookups is indexed by token.
 	lookups []lookup
 	// localServer is set for the relay of a server, and requesters then holds the callbacks of StartRelay.
@@ -53,7 +57,7 @@ func (f *FrontEnd) Restart() {
 	if f.process != nil {
 		f.stop()
 	}
-	f.start(w.NewProcess())
+	f.start(w.NewProcess(), w.drawTopology(0))
 	if int(f.Node) <= w.Config.ServerCount+w.Config.RelayingFrontEndCount {
 		domain := kv.Slot(w.Random.IntN(kv.GroupSize))
 		if f.SetRelayDomain(domain); domain%2 == 0 {
@@ -62,9 +66,10 @@ func (f *FrontEnd) Restart() {
 	}
 }
 
-func (f *FrontEnd) start(process *event.Process) {
+func (f *FrontEnd) start(process *event.Process, topology *cellTopology) {
 	w := f.world
-	f.process, f.lookups, f.timerAt = process, nil, math.MaxInt64
+	f.process, f.lookups, f.timerAt, f.topology = process, nil, math.MaxInt64, topology
+	f.scheduleTopology()
 	f.groups, f.refreshAt = slices.Clone(w.Config.Groups), make([]time.Duration, len(w.Config.Groups))
 	ports := &readerPorts{f, f.process}
 	f.reader = quorumread.NewReader(quorumread.Config{
@@ -87,6 +92,7 @@ func (f *FrontEnd) stop() {
 		"corruptions found by reads": quorumread.CountCorruptions, "shared reads": quorumread.CountShared,
 		"second relays": quorumread.CountRelayHedges, "direct reads after a relay": quorumread.CountRelayFallbacks,
 		"combined reads": quorumread.CountCombined, "further combiners": quorumread.CountCombinerHedges,
+		"reads in a cell": quorumread.CountCellReads, "reads of pending keys": quorumread.CountPendingReads,
 	} {
 		f.world.Counts[name] += f.reader.GetCounters()[counter]
 	}
@@ -141,7 +147,7 @@ func (f *FrontEnd) sendWrite(to kv.ServerID, payload []byte) {
 				response.Result)
 		}
 		encoded := response.Encode()
-		f.receive(server, process, encoded, func() { w.Fail(f.forwarder.Receive(f.getTime(), to, encoded)) })
+		f.receive(&server.machine, process, encoded, func() { w.Fail(f.forwarder.Receive(f.getTime(), to, encoded)) })
 	}
 	w.Network.send(f.Node, server.GetNode(), payload, func() {
 		request, err := shard.DecodeRequest(payload)
@@ -152,7 +158,7 @@ func (f *FrontEnd) sendWrite(to kv.ServerID, payload []byte) {
 }
 
 // receive carries a response from server to process, which sent the request.
-func (f *FrontEnd) receive(server *Server, process *event.Process, content []byte, handle func()) {
+func (f *FrontEnd) receive(server *machine, process *event.Process, content []byte, handle func()) {
 	f.world.Network.send(server.GetNode(), f.Node, content, func() {
 		process.Run(func() {
 			handle()
@@ -180,23 +186,23 @@ func (p *readerPorts) ReportStaleRoute(id kv.ShardID, from kv.ServerID, epoch kv
 	}
 	p.refreshAt[id] = w.Now() + refreshInterval
 	server := event.Choose(w.Random, w.Servers...)
-	if epoch > p.groups[id].Epoch {
+	if epoch > p.groups[id].Epoch && w.FindCellServer(from) == nil {
 		w.Counts["reads and writes with an old map"]++
 		server = w.GetServer(from)
 	}
-	p.callServer(server, nil, func() {
+	p.callServer(&server.machine, nil, func() {
 		if replica := server.GetStored().Replicas[id]; replica != nil {
-			p.receive(server, p.owner, nil, func() { p.UpdateGroup(id, replica.Membership.GetGroup()) })
+			p.receive(&server.machine, p.owner, nil, func() { p.UpdateGroup(id, replica.Membership.GetGroup()) })
 		}
 	})
 }
 
-func (p *readerPorts) callServer(server *Server, content []byte, handle func()) {
+func (p *readerPorts) callServer(server *machine, content []byte, handle func()) {
 	p.world.Network.send(p.Node, server.GetNode(), content, func() { server.process.Run(handle) })
 }
 
 func (p *readerPorts) Send(to kv.ServerID, borrowed *quorumread.Request) {
-	w, server, request := p.world, p.world.GetServer(to), *borrowed
+	w, server, request := p.world, p.world.getMachine(to), *borrowed
 	request.WriteBack.Data = bytes.Clone(request.WriteBack.Data)
 	request.AcceptsFragment = request.AcceptsFragment && request.Operation == quorumread.OperationRead
 	isAnswered := false
@@ -228,10 +234,13 @@ func (p *readerPorts) Send(to kv.ServerID, borrowed *quorumread.Request) {
 			w.Fail(fmt.Errorf("%w: server %d serves version %d of key %s as of index %d", ErrInexactReply, to, response.Version, request.Key,
 				response.AsOf))
 		}
+		if request.Generation != 0 && request.Operation == quorumread.OperationRead && response.Status == quorumread.StatusOK {
+			w.checkCellReply(to, request.Key, &response.Reply)
+		}
 		respond(response)
 	})
 	if request.UseStream {
-		p.owner.After(streamTimeout, func() {
+		p.owner.After(streamTimeout+w.Network.getRoundTrip(p.Node, server.GetNode()), func() {
 			if !isAnswered {
 				p.reader.HandleResponse(p.getReadTime(), to, &quorumread.Response{ID: request.ID, Status: quorumread.StatusStreamFailed})
 				p.flush()
@@ -241,6 +250,10 @@ func (p *readerPorts) Send(to kv.ServerID, borrowed *quorumread.Request) {
 }
 
 func (p *readerPorts) ReportCorruption(id kv.ShardID, key kv.Key, to kv.ServerID) {
+	if server := p.world.FindCellServer(to); server != nil {
+		p.callServer(&server.machine, key[:], func() { server.call(func(member *cellmember.Member) { member.Repair(id) }) })
+		return
+	}
 	server := p.world.GetServer(to)
-	p.callServer(server, key[:], func() { server.Call(func(host *shard.Host) { host.Repair(id, key) }) })
+	p.callServer(&server.machine, key[:], func() { server.Call(func(host *shard.Host) { host.Repair(id, key) }) })
 }

@@ -20,6 +20,12 @@ func (w *World) Heal() {
 	w.Network.Conditions = Conditions{Delay: w.Network.Conditions.Delay}
 	for _, server := range w.Servers {
 		server.OnDiskStep, server.Disk.Pressure = nil, shard.DiskHasRoom
+		server.IsCatalogFrozen = false
+		server.process.Resume()
+		server.Start()
+	}
+	for _, server := range w.CellServers {
+		server.IsCatalogFrozen = false
 		server.process.Resume()
 		server.Start()
 	}
@@ -27,10 +33,12 @@ func (w *World) Heal() {
 		frontEnd.IsMapFrozen = false
 		frontEnd.process.Resume()
 	}
+	w.finishReplacements()
+	w.DistributeTopology()
 }
 
 // AwaitConvergence runs until every shard has 5 current members that hold only intact fragments,
-// and no other server holds any of its data. A timeout is a violation.
+// and no other server holds any of its data, and every listed group of a cell serves the same state. A timeout is a violation.
 func (w *World) AwaitConvergence() {
 	interval := w.Config.Tuning.ElectionTimeout / 2
 	for deadline := w.Now() + convergenceTimeout*w.Config.Tuning.ElectionTimeout; w.err == nil; w.RunFor(interval) {
@@ -104,7 +112,7 @@ func (w *World) checkConverged(id kv.ShardID) error {
 			return fmt.Errorf("server %d %w", server.ID, err)
 		}
 	}
-	return nil
+	return w.checkCellsConverged(id, &leader)
 }
 
 func (s *Server) checkConverged(id kv.ShardID, leader *shard.ReplicaStatus) error {
@@ -196,5 +204,5 @@ func (w *World) DescribeShard(id kv.ShardID) (text string) {
 				append(s.Membership.Voters[:], s.Membership.Learner, s.Membership.Outgoing))
 		}
 	}
-	return text
+	return text + w.describeCells(id)
 }

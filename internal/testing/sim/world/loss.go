@@ -201,15 +201,38 @@ func (s *Server) Corrupt(key kv.Key, isOnDisk bool) bool {
 			return false
 		}
 	} else {
-		damaged, table := intact, s.tables.Get(id)
-		damaged.Data = bytes.Clone(intact.Data)
-		damaged.Data[w.Random.IntN(len(damaged.Data))] ^= 0xff
-		table.Lock()
-		table.Put(key, damaged)
-		table.Unlock()
+		s.corruptTable(key)
 	}
+	w.corruptedSlots[keyVersion{key, intact.Version}] |= 1 << s.Slot
 	s.trackCorruption(id, key, intact)
 	w.Tracef("node %d: == corrupted key %s kind %d version %d, on disk: %t", s.ID, key, intact.Kind, intact.Version, isOnDisk)
+	return true
+}
+
+type keyVersion struct {
+	key     kv.Key
+	version kv.Index
+}
+
+func (m *machine) corruptTable(key kv.Key) {
+	damaged, table := m.GetRecord(key), m.tables.Get(key.Shard(m.world.GetShardCount()))
+	damaged.Data = bytes.Clone(damaged.Data)
+	damaged.Data[m.world.Random.IntN(len(damaged.Data))] ^= 0xff
+	table.Lock()
+	table.Put(key, damaged)
+	table.Unlock()
+}
+
+// Corrupt damages the server's fragment of key. It returns false if it has none, or if that value tolerates no further damage.
+func (s *CellServer) Corrupt(key kv.Key) bool {
+	w, record := s.world, s.GetRecord(key)
+	slots := w.corruptedSlots[keyVersion{key, record.Version}].With(s.Slot)
+	if !record.HasValue() || slots.Count() > kv.ParityFragments {
+		return false
+	}
+	w.corruptedSlots[keyVersion{key, record.Version}] = slots
+	s.corruptTable(key)
+	w.Tracef("node %d: == corrupted key %s version %d", s.ID, key, record.Version)
 	return true
 }
 

@@ -5,11 +5,11 @@ import (
 	"time"
 )
 
-// Node is a network address: a server's ID, or a higher number for a front end.
+// Node is a network address: a server's ID, or a number between those of the core and of the cells for a front end.
 type Node int
 
 // MaxNodeCount bounds the number of servers and front ends.
-const MaxNodeCount = 23
+const MaxNodeCount = 32
 
 // Conditions describes the treatment of every message. Independent delays reorder messages.
 type Conditions struct {
@@ -68,6 +68,8 @@ func (n *Network) SetLink(from, to Node, state LinkState) {
 func (n *Network) SetRoundTrip(a, b Node, roundTrip time.Duration) {
 	n.latencies[a][b], n.latencies[b][a] = roundTrip/2, roundTrip/2
 }
+
+func (n *Network) getRoundTrip(a, b Node) time.Duration { return n.latencies[a][b] + n.latencies[b][a] }
 
 // LimitBandwidth queues the messages to node, without any loss. A bytesPerSecond of 0 ends the limit.
 func (n *Network) LimitBandwidth(node Node, bytesPerSecond int) {

@@ -10,7 +10,9 @@ import (
 
 // SetRelayDomain makes the front end pass its reads to the member in domain, until it restarts.
 func (f *FrontEnd) SetRelayDomain(domain kv.Slot) {
-	f.reader.SetRelayPolicy(quorumread.RelayPolicy{IsEnabled: true, Domain: domain, Interval: f.world.Network.Conditions.Delay})
+	f.reader.SetRelayPolicy(quorumread.RelayPolicy{
+		IsEnabled: true, Domain: domain, Interval: f.world.Network.Conditions.Delay, IsInCell: f.Cell != nil,
+	})
 }
 
 // CombineReads is SetRelayDomain, except that a group is hot above 25 datagrams a second. The members of combiners
@@ -27,17 +29,22 @@ func (f *FrontEnd) CombineReads(domain kv.Slot, combiners kv.Group, combinesAll 
 }
 
 // drawCombiners gives the front end a grid of its own, because a real one of so few servers would have no combiner but the relay.
+// A cell has no combiners.
 func (f *FrontEnd) drawCombiners(domain kv.Slot) {
-	w := f.world
-	f.CombineReads(domain, w.Config.Groups[w.Shards[w.Random.IntN(len(w.Shards))]], w.Random.IntN(2) == 0)
+	if w := f.world; f.Cell == nil {
+		f.CombineReads(domain, w.Config.Groups[w.Shards[w.Random.IntN(len(w.Shards))]], w.Random.IntN(2) == 0)
+	}
 }
 
 // getRelay returns the front end that runs in the current process of server, and relays for others.
-func (w *World) getRelay(server *Server) *FrontEnd {
+func (w *World) getRelay(server *machine) *FrontEnd {
 	relay := w.relays[server.ID]
 	if relay == nil || relay.process != server.process {
 		relay = &FrontEnd{world: w, Node: server.GetNode(), localServer: server.ID}
-		relay.start(server.process)
+		if cellServer := w.FindCellServer(server.ID); cellServer != nil {
+			relay.Cell = cellServer.Cell
+		}
+		relay.start(server.process, server.topology)
 		relay.drawCombiners(server.Slot)
 		w.relays[server.ID] = relay
 	}
@@ -45,10 +52,11 @@ func (w *World) getRelay(server *Server) *FrontEnd {
 }
 
 // startRelay runs in the process of server. It returns false if server refuses request.
-func (w *World) startRelay(server *Server, request *quorumread.Request, respond func(*quorumread.Response)) bool {
+func (w *World) startRelay(server *machine, request *quorumread.Request, respond func(*quorumread.Response)) bool {
 	relay := w.getRelay(server)
-	if _, isMember := relay.groups[request.Shard].FindSlot(server.ID); !isMember {
-		if replica := server.GetStored().Replicas[request.Shard]; replica != nil {
+	relay.topology = server.topology
+	if _, isMember := relay.groups[request.Shard].FindSlot(server.ID); !isMember && relay.Cell == nil {
+		if replica := w.GetServer(server.ID).GetStored().Replicas[request.Shard]; replica != nil {
 			relay.UpdateGroup(request.Shard, replica.Membership.GetGroup())
 		}
 	}

@@ -4,14 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/ramtable"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
 	"github.com/stripedns/stripedns/internal/testing/sim/memdisk"
@@ -31,8 +28,7 @@ var ErrCorruptDisk = fmt.Errorf("%w: corrupt block", ErrDisk)
 // Server is a machine with a disk, and at most one process. Its host and its syncs run as
 // tasks, while fragment reads are served from its tables.
 type Server struct {
-	ID   kv.ServerID
-	Slot kv.Slot
+	machine
 	Disk memdisk.Disk
 	// OnDiskStep, if set, is called in the host's task at each disk step. It may sleep or call
 	// CrashFromTask, and its error fails the disk operation.
@@ -49,9 +45,6 @@ type Server struct {
 	// ClockOffset is added to the server's wall clock.
 	ClockOffset time.Duration
 
-	world   *World
-	process *event.Process
-	tables  *ramtable.Tables
 	// host is nil until shard.Open has returned.
 	host  *shard.Host
 	inbox []func(*shard.Host)
@@ -74,8 +67,7 @@ type Server struct {
 }
 
 func newServer(w *World, id kv.ServerID) *Server {
-	s := &Server{world: w, ID: id, Slot: kv.Slot((id - 1) % kv.GroupSize), process: w.NewProcess(), tables: ramtable.NewTables()}
-	s.process.Kill()
+	s := &Server{machine: newMachine(w, id, kv.Slot((id-1)%kv.GroupSize))}
 	if s.upgradeAt = w.Config.UpgradeAt; s.upgradeAt > 0 {
 		s.upgradeAt += w.DrawDuration(4 * w.Config.Tuning.ElectionTimeout)
 	}
@@ -90,21 +82,12 @@ func newServer(w *World, id kv.ServerID) *Server {
 	return s
 }
 
-// GetNode returns the server's network address.
-func (s *Server) GetNode() Node { return Node(s.ID) }
-
-// GetProcess returns the current or last process.
-func (s *Server) GetProcess() *event.Process { return s.process }
-
-// IsUp reports whether the server has a process.
-func (s *Server) IsUp() bool { return !s.process.IsKilled() }
-
 // Start starts a process unless there is one.
 func (s *Server) Start() {
 	if !s.IsUp() {
-		s.world.Tracef("node %d: == start", s.ID)
-		s.process, s.tables = s.world.NewProcess(), ramtable.NewTables()
+		s.startProcess(0)
 		s.process.Go(s.runHost)
+		s.scheduleTopology()
 		s.schedulePurge()
 	}
 }
@@ -170,7 +153,8 @@ func (s *Server) CrashFromTask() {
 func (s *Server) collectCounters(c *shard.Counters) {
 	for name, counter := range map[string]*atomic.Uint64{
 		"elections": &c.Elections, "leadership transfers": &c.LeadershipTransfers, "stale disks detected": &c.StaleDisks,
-		"catch-ups": &c.CatchUps, "evacuations": &c.Evacuations,
+		"bytes of fills from the core": &c.FillBytesSent,
+		"catch-ups":                    &c.CatchUps, "evacuations": &c.Evacuations,
 		"rebuilt pages": &c.RebuiltPages, "scrubbed pages": &c.ScrubbedPages, "repaired records": &c.RepairedRecords,
 		"catch-up pages before the last": &c.CatchUpPages, "log truncations": &c.Truncations, "removed learners": &c.RemovedLearners,
 	} {
@@ -204,14 +188,6 @@ func (s *Server) GetStatus(id kv.ShardID) (status shard.ReplicaStatus, found boo
 // GetCounters returns the counters of the running server.
 func (s *Server) GetCounters() *shard.Counters { return &s.host.Counters }
 
-// GetRecord returns the record of key in RAM, without write-backs. Its data aliases the table.
-func (s *Server) GetRecord(key kv.Key) kv.Record {
-	if table := s.tables.Get(key.Shard(s.world.GetShardCount())); table != nil {
-		return table.Get(key)
-	}
-	return kv.Record{}
-}
-
 // GetStored returns what a power loss would leave on the disk.
 func (s *Server) GetStored() *shard.StoredState {
 	if image, generation := s.Disk.GetSynced(); s.stored == nil || generation != s.storedGeneration {
@@ -226,9 +202,7 @@ func (s *Server) GetStored() *shard.StoredState {
 
 func (s *Server) runHost() {
 	w, task := s.world, s.world.GetTask()
-	clockRate := 1 + w.Config.ClockDrift*(2*w.Random.Float64()-1)
-	startedAt, clockOffset := w.Now(), w.DrawDuration(time.Second)
-	getTime := func() time.Duration { return clockOffset + time.Duration(float64(w.Now()-startedAt)*clockRate) }
+	getTime, clockRate := s.newClock()
 	stored, allowedStaleCount := Backup{stored: *s.GetStored()}, uint64(0)
 	marker, markerErr := s.Disk.ReadMarker()
 	// A stale disk gets its marker after the sync of its first learner IDs. A crash between the two leaves it stale.
@@ -279,7 +253,7 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 		Cluster: clusterID, Server: s.ID, Slot: s.Slot, Stale: s.isStale, Disk: &s.Disk, Tables: s.tables, Send: s.sendToPeer,
 		Evaluate: w.Config.Evaluate, MakeHint: w.Config.MakeHint,
 		StartSync: s.startSync,
-		Now:       getTime, Random: w.NewRandom(), Logger: slog.New(slog.DiscardHandler), Tuning: w.Config.Tuning,
+		Now:       getTime, Random: w.NewRandom(), Logger: s.newLogger(), Tuning: w.Config.Tuning,
 		RunAll: func(count int, task func(int)) {
 			for index := range count {
 				task(index)
@@ -298,6 +272,7 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 			if !slices.Contains(w.groups[id], group) {
 				w.groups[id] = append(w.groups[id], group)
 				w.Counts["new epochs"]++
+				w.recordHomeGroup(id, group)
 			}
 		},
 	}
@@ -320,22 +295,13 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 			options.Peers = append(options.Peers, group.Servers[:]...)
 		}
 	}
-	if w.IsTracing() {
-		options.Logger = slog.New(slog.NewTextHandler(logWriter{s}, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	if len(w.Cells) > 0 {
+		options.GetCellPlan = func(id kv.ShardID) kv.CellPlan { return s.topology.getPlan(id) }
 	}
 	return options
 }
 
 func (s *Server) getFormat() kv.Format { return getFormatAt(s.world.Now(), s.upgradeAt) }
-
-// logWriter copies a server's log lines to the trace, without their wall-clock time.
-type logWriter struct{ server *Server }
-
-func (l logWriter) Write(line []byte) (int, error) {
-	_, text, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
-	l.server.world.Tracef("node %d: log %s", l.server.ID, text)
-	return len(line), nil
-}
 
 func (s *Server) startSync(marker shard.Marker) {
 	s.process.Go(func() {
@@ -356,26 +322,8 @@ func (s *Server) handleDiskStep(step memdisk.Step) error {
 	return nil
 }
 
-func (s *Server) sendToPeer(to kv.ServerID, payload []byte) {
-	w := s.world
-	if w.Counts["peer messages"]++; w.OnPeerPayload != nil {
-		w.OnPeerPayload(payload)
-	}
-	payload = bytes.Clone(payload)
-	receiver := w.GetServer(to)
-	w.Network.send(s.GetNode(), receiver.GetNode(), payload, func() {
-		receiver.Call(func(host *shard.Host) {
-			if w.IsTracing() {
-				lines, _ := shard.DescribePayload(payload)
-				for _, line := range lines {
-					w.Tracef("node %d <- %d: %s", to, s.ID, line)
-				}
-			}
-			if err := host.Receive(s.ID, payload); err != nil {
-				w.Fail(fmt.Errorf("%w: server %d rejects a payload of server %d: %w", ErrPanic, to, s.ID, err))
-			}
-		})
-	})
+func (s *Server) receive(from kv.ServerID, payload []byte) {
+	s.Call(func(host *shard.Host) { s.passPayload(from, payload, host.Receive) })
 }
 
 func (s *Server) sendPing(to kv.ServerID, payload []byte) {
@@ -398,7 +346,7 @@ func (s *Server) sendPing(to kv.ServerID, payload []byte) {
 
 func (s *Server) schedulePurge() {
 	if w, known := s.world, s.world.purge; known.version > 0 {
-		s.process.After(w.DrawDuration(w.DrawDuration(4*w.Config.Tuning.ElectionTimeout)), func() {
+		w.afterCatalogDelay(s.process, func() {
 			s.Call(func(host *shard.Host) { host.PurgeZones(known.version, known.isDead) })
 		})
 	}

@@ -68,6 +68,8 @@ func (f *FrontEnd) Write(_ context.Context, writes ...kv.Write) []kv.WriteResult
 			results[index] = result
 			if kind := writes[index].Kind; kind == kv.WriteEvaluate || kind == kv.WriteCompareAndSwap {
 				f.world.confirm(writes[index].Key, result.Version)
+			} else if kind == kv.WritePublish && result.Err == nil {
+				f.world.checkPublished(writes[index].Shard, writes[index].CatalogVersion)
 			}
 			done()
 		})

@@ -1,6 +1,6 @@
 // Package world assembles a simulated cluster from the production state machines: a shard.Host on
-// an in-memory disk for each server, and a quorumread.Reader and a writeclient.Forwarder for each front end.
-// It provides the faults, and the invariants that are checked on the disks.
+// an in-memory disk for each server of the core, a cellmember.Member for each server of a cell, and a quorumread.Reader
+// and a writeclient.Forwarder for each front end. It provides the faults, and the invariants that are checked on the disks.
 package world
 
 import (
@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellmember"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
 )
@@ -63,6 +64,9 @@ type Config struct {
 	ClockDrift float64
 	// ClockSkew is the largest difference between the wall clocks of two processes.
 	ClockSkew time.Duration
+	// Cells needs an UpgradeAt of 0. Their servers run with MemberTuning.
+	Cells        []CellConfig
+	MemberTuning cellmember.Tuning
 	// Trace, if set, receives a line for each message, fault and operation.
 	Trace io.Writer
 }
@@ -76,12 +80,17 @@ type World struct {
 	Shards    []kv.ShardID
 	Servers   []*Server
 	FrontEnds []*FrontEnd
+	Cells     []*Cell
+	// CellServers lists the servers of all cells. Servers has only those of the core.
+	CellServers []*CellServer
 	// Counts counts events by name, so that a set of seeds can show what it covered.
 	Counts map[string]uint64
 	// OnPeerPayload, unless nil, sees each payload that a server sends to another.
 	OnPeerPayload func(payload []byte)
 	// IsOperatorAbsent keeps AwaitConvergence from confirming or restarting a server.
 	IsOperatorAbsent bool
+	// IsLossAccepted makes every server answer from a recovered shard again.
+	IsLossAccepted bool
 
 	err        error
 	eventCount int
@@ -90,9 +99,14 @@ type World struct {
 	confirmed map[kv.Key]kv.Index
 	// groups lists, by shard, the group of every epoch so far.
 	groups [][]kv.Group
-	relays map[kv.ServerID]*FrontEnd
-	losses []*loss
-	purge  purge
+	// generations is groups for the cells, and topologies lists every version of their topology.
+	generations [][]kv.Group
+	topologies  []*cellTopology
+	relays      map[kv.ServerID]*FrontEnd
+	// corruptedSlots holds the slots in which each value has ever been corrupted, in the core or in a cell.
+	corruptedSlots map[keyVersion]SlotSet
+	losses         []*loss
+	purge          purge
 }
 
 // purge is the newest knowledge of which zones are dead.
@@ -105,7 +119,8 @@ type purge struct {
 func New(scheduler *event.Scheduler, config Config) *World {
 	w := &World{
 		Scheduler: scheduler, Config: config, Counts: map[string]uint64{}, digest: xxhash.New(), relays: map[kv.ServerID]*FrontEnd{},
-		confirmed: map[kv.Key]kv.Index{}, purge: purge{isDead: func(kv.ZoneID) bool { return false }},
+		corruptedSlots: map[keyVersion]SlotSet{},
+		confirmed:      map[kv.Key]kv.Index{}, purge: purge{isDead: func(kv.ZoneID) bool { return false }},
 	}
 	w.Network = Network{world: w, Conditions: Conditions{Delay: time.Millisecond}}
 	for index, group := range config.Groups {
@@ -119,7 +134,13 @@ func New(scheduler *event.Scheduler, config Config) *World {
 	}
 	for index := range config.FrontEndCount {
 		w.FrontEnds = append(w.FrontEnds, &FrontEnd{world: w, Node: Node(config.ServerCount + index + 1)})
-		w.FrontEnds[index].Restart()
+	}
+	w.addCells()
+	for _, frontEnd := range w.FrontEnds {
+		frontEnd.Restart()
+	}
+	for _, server := range w.CellServers {
+		server.Start()
 	}
 	for _, server := range w.Servers {
 		server.Start()
@@ -132,12 +153,15 @@ func (w *World) Close() {
 	for _, server := range w.Servers {
 		server.Crash()
 	}
+	for _, server := range w.CellServers {
+		server.Crash()
+	}
 	for _, frontEnd := range w.FrontEnds {
 		frontEnd.stop()
 	}
 }
 
-// GetServer returns the server with the given ID.
+// GetServer returns the server of the core with the given ID.
 func (w *World) GetServer(id kv.ServerID) *Server { return w.Servers[id-1] }
 
 // GetShardCount returns the number of data shards.
@@ -216,6 +240,9 @@ func (w *World) PurgeZones(version kv.CatalogVersion, isDead func(kv.ZoneID) boo
 	if version > w.purge.version {
 		w.purge = purge{version, isDead}
 		for _, server := range w.Servers {
+			server.schedulePurge()
+		}
+		for _, server := range w.CellServers {
 			server.schedulePurge()
 		}
 	}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
+	"github.com/stripedns/stripedns/internal/kv/cellmember"
+	"github.com/stripedns/stripedns/internal/kv/pagemerge"
+	"github.com/stripedns/stripedns/internal/testing/sim/event"
+	"github.com/stripedns/stripedns/internal/testing/sim/workload"
+	"github.com/stripedns/stripedns/internal/testing/sim/world"
+)
+
+// recoveryPhaseRate is the share of the seeds with cells and plain keys that end with the recovery of a shard.
+const recoveryPhaseRate = 0.3
+
+// cellSeedInterval divides the seeds whose clusters have cells.
+const cellSeedInterval = 3
+
+// HasCells reports whether the cluster of seed has cells.
+func HasCells(seed uint64) bool { return seed%cellSeedInterval == 0 }
+
+// drawCells adds one or two cells to config. Each has a front end, and a further front end is in a cell or in the core.
+func drawCells(random *rand.Rand, config *world.Config) {
+	config.UpgradeAt = 0
+	config.Cells = make([]world.CellConfig, event.Choose(random, 1, 1, 2))
+	for index := range config.Cells {
+		config.Cells[index] = world.CellConfig{
+			ServerCount: kv.GroupSize + event.Choose(random, 0, 1, 2),
+			RoundTrip:   event.Choose(random, 0, 0, 10*time.Millisecond, 50*time.Millisecond, 200*time.Millisecond),
+		}
+	}
+	for rank, frontEnd := range random.Perm(config.FrontEndCount) {
+		if rank >= len(config.Cells) {
+			rank = random.IntN(3 * len(config.Cells))
+		}
+		if rank < len(config.Cells) {
+			config.Cells[rank].FrontEnds = append(config.Cells[rank].FrontEnds, frontEnd)
+		}
+	}
+	timeout := config.Tuning.ElectionTimeout
+	config.Tuning.Cells = cellfeed.Tuning{
+		BufferBytes: event.Choose(random, 1, 1000, 8<<20), BufferAge: timeout * event.Choose[time.Duration](random, 1, 10, 200),
+		WindowBytes: event.Choose(random, 1, 1000, 256<<10), MaxLagBytes: event.Choose(random, 1, 1000, 1<<20),
+		PayloadSpacing: event.Choose(random, 0, 100*time.Microsecond, 2*time.Millisecond), MaxInterval: 16 * time.Millisecond,
+		RetryDelay: timeout / event.Choose[time.Duration](random, 5, 20), MaxRetryDelay: timeout * event.Choose[time.Duration](random, 1, 2),
+	}
+	config.MemberTuning = cellmember.Tuning{
+		ReportInterval: timeout / event.Choose[time.Duration](random, 1, 3), FillTimeout: timeout * event.Choose[time.Duration](random, 1, 3),
+		RepairInterval: 4 * timeout, MaxFills: event.Choose(random, 1, 8), PageBytes: event.Choose(random, 1, 200, pagemerge.PageBytes),
+	}
+}
+
+// runCellPhases runs the checks that need a cluster without writes in flight, so it first ends the clients.
+func (s *simulation) runCellPhases() {
+	for _, f := range s.FrontEnds {
+		f.Restart()
+	}
+	// The last messages of the clients arrive meanwhile.
+	s.RunFor(20 * s.Config.Tuning.ElectionTimeout)
+	s.AwaitConvergence()
+	s.runPausedCorePhase()
+	if _, hasPlainKeys := s.workload.(*workload.Registers); hasPlainKeys && s.DrawChance(recoveryPhaseRate) {
+		s.AwaitConvergence()
+		s.runRecoveryPhase()
+	}
+}
+
+// runPausedCorePhase requires that the converged cells answer every key that a client has seen, while the whole core is paused.
+func (s *simulation) runPausedCorePhase() {
+	for _, server := range s.Servers {
+		server.GetProcess().Pause()
+	}
+	for _, f := range s.FrontEnds {
+		keys := slices.DeleteFunc(s.ListConfirmedKeys(), func(key kv.Key) bool {
+			_, isInCell := f.RouteInCell(key)
+			return !isInCell
+		})
+		s.requireProgressAt(f, fmt.Sprintf("reads of node %d without the core", f.Node), func(f *world.FrontEnd) bool {
+			_, err := f.Read(context.Background(), keys...)
+			return err == nil
+		})
+		s.Counts["reads in a cell while the core is paused"] += uint64(len(keys))
+	}
+	s.Heal()
+}
+
+// runRecoveryPhase does what `shard recover` does to a shard, without a loss of records, so that the history stays linearizable.
+// The cells are stopped first. They must then show the shard's damage mark, and serve again once the operator has accepted the loss.
+func (s *simulation) runRecoveryPhase() {
+	id := event.Choose(s.Random, s.ListDataShards()...)
+	s.Tracef("== recovery of shard %d", id)
+	s.Counts["recoveries with cells"]++
+	for _, server := range s.CellServers {
+		server.Crash()
+	}
+	s.RecoverShard(id)
+	for _, server := range s.CellServers {
+		s.After(s.DrawDuration(8*s.Config.Tuning.ElectionTimeout), server.Start)
+	}
+	s.RunFor(8 * s.Config.Tuning.ElectionTimeout)
+	s.AwaitConvergence()
+	s.IsLossAccepted = true
+	s.requireProgress("service after the recovery", s.workload.Probe)
+	s.AwaitConvergence()
+}
