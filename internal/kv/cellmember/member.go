@@ -9,6 +9,7 @@
 //   - A report names only invalidations that the table already shows to lookups, and a catalog version that its replies already carry.
 //   - The values follow the stable entries of the log without a gap. An invalidation ends only when they have passed its position.
 //   - A table serves only if it is exact, and has passed the fence of this start. It may acknowledge before either.
+//   - It serves only generations that the catalog has given this start. A leader with an older catalog may still list an ended one as active.
 //   - Timers affect only availability.
 package cellmember
 
@@ -120,7 +121,7 @@ func (m *Member) SetGroups(groups map[kv.ShardID]kv.Group) {
 		if m.byShard[shard] == nil {
 			m.byShard[shard] = newReplica(m, cellwire.Log{Shard: shard})
 		}
-		m.byShard[shard].group = groups[shard]
+		m.byShard[shard].setGroup(groups[shard])
 		m.replicas = append(m.replicas, m.byShard[shard])
 	}
 }

@@ -21,6 +21,8 @@ type replica struct {
 	member *Member
 	log    cellwire.Log
 	group  kv.Group
+	// listed holds the generation of every group that the replica has had.
+	listed []kv.Generation
 	table  *ramtable.Table
 	// nonce identifies this start. isFenced says that asOf has passed an entry that was proposed after it.
 	nonce    uint64
@@ -48,12 +50,19 @@ func newReplica(m *Member, log cellwire.Log) *replica {
 	return r
 }
 
+func (r *replica) setGroup(group kv.Group) {
+	if r.group = group; !slices.Contains(r.listed, group.Epoch) {
+		r.listed = append(r.listed, group.Epoch)
+		r.publishView()
+	}
+}
+
 // followLog reports whether a leader's message is of the newest known history. A newer one starts the replica again.
 func (r *replica) followLog(log cellwire.Log) bool {
 	if log.DamagedAt > r.log.DamagedAt {
 		group := r.group
 		*r = *newReplica(r.member, log)
-		r.group = group
+		r.setGroup(group)
 	}
 	return log == r.log
 }
@@ -166,7 +175,11 @@ func (r *replica) changeRecords(records []kv.KeyedRecord, change func(*kv.KeyedR
 
 func (r *replica) publishView() {
 	r.maybeFinishFill()
+	served := r.active
+	if isUnlisted := func(generation kv.Generation) bool { return !slices.Contains(r.listed, generation) }; slices.ContainsFunc(served, isUnlisted) {
+		served = slices.DeleteFunc(slices.Clone(served), isUnlisted)
+	}
 	r.table.Lock()
 	defer r.table.Unlock()
-	r.table.SetCellView(r.asOf, r.active, r.isExact() && r.isFenced)
+	r.table.SetCellView(r.asOf, served, r.isExact() && r.isFenced)
 }
