@@ -176,7 +176,7 @@ var mutations = []mutation{
 		{"kv/coreread/summary.go", "reply.Applied < s.StableIndex", "(reply.Applied < s.StableIndex) != REMOVED"},
 	}},
 	{"TestWriteBackRaisesNoStableIndex", []patch{
-		insertAfter("kv/ramtable/table.go", "reply.AbsentSince, reply.IsPending = t.view.AsOf, 0, false", "if REMOVED { reply.Applied = reply.AsOf }"),
+		insertAfter("kv/ramtable/table.go", "reply.Applied, reply.AbsentSince = t.view.AsOf, 0", "if REMOVED { reply.Applied = reply.AsOf }"),
 	}},
 	{"TestStableIndexPrecedesTheLookup", []patch{weaken("kv/quorumread/stable.go", "r.StableAt <= start")}},
 	{"TestAbsenceIsAsNewAsItsTombstone", []patch{
