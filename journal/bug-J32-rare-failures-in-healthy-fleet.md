@@ -1,4 +1,4 @@
-# J32: a step in latency sheds lookups, and a few failed in a healthy or rebuilding fleet (open)
+# J32: a step in latency sheds lookups, and a few failed in a healthy or rebuilding fleet
 
 **Found by** the review of the journal.
 
@@ -19,4 +19,4 @@ queue outlasts a halving too: in `TestCongestedNetworkKeepsItsGoodputAndRecovers
 between two quorums as distance. At a real gateway, a step to 340 ms then failed 0 of 3,200 lookups instead of 1,099, in one run each. But an overload that begins with a stall looks the same,
 so it needed the late-response rule of [W5](bug-W5-signed-zone-on-600-servers.md), which caused [N264](bug-N264-late-group-sheds-other-groups.md).
 
-**Test.** `TestKnownBugJ32StepInLatencyShedsLookups` fails, with the build tag `knownbugs`.
+**The fix** is in [A-2](bugs/A-2-distance-taken-for-congestion.md).

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// The window shrinks while the mean round trip of quorums exceeds both longestRoundTrip and the
-	// path's own round trip plus maxQueueingDelay. No supported distance reaches the first.
+	// path's own round trip plus maxQueueingDelay.
 	longestRoundTrip    = 300 * time.Millisecond
 	maxQueueingDelay    = 100 * time.Millisecond
 	minCongestionWindow = 16
@@ -28,9 +28,16 @@ func makeCongestionWindow() congestionWindow { return congestionWindow{halfReadC
 
 func (w *congestionWindow) isFull(activeCount int) bool { return 2*activeCount >= w.halfReadCount }
 
+// recordRound takes the duration of a round at whose start precedingCount others were in flight. With few of those, no queue of this
+// Reader's making has delayed it, so it measures the path: a distant Reader is not congested when its traffic starts, or when its path grows.
+func (w *congestionWindow) recordRound(duration time.Duration, precedingCount int) {
+	if precedingCount < minCongestionWindow && duration <= recoveryHedgeDelay || duration < w.pathRoundTrip {
+		w.pathRoundTrip = duration
+	}
+}
+
 // recordQuorum halves the window within one congested round trip, and adds half within any other.
 func (w *congestionWindow) recordQuorum(meanRoundTrip time.Duration, activeCount int) {
-	w.pathRoundTrip = min(w.pathRoundTrip, meanRoundTrip)
 	if meanRoundTrip <= max(longestRoundTrip, w.pathRoundTrip+maxQueueingDelay) {
 		w.halfReadCount, w.minimumCount = min(w.halfReadCount+1, 2*MaxLookups), 0
 		return

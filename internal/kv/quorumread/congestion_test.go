@@ -34,20 +34,20 @@ func TestCongestedNetworkKeepsItsGoodputAndRecovers(t *testing.T) {
 }
 
 func TestDistanceIsNotCongestion(t *testing.T) {
-	// Within the promised latency nothing is shed; beyond it, nothing once the window has adapted.
-	for delay, adaptation := range map[time.Duration]time.Duration{180 * time.Millisecond: 0, 250 * time.Millisecond: 0,
-		300 * time.Millisecond: 8 * time.Second} {
-		n := newTestNetwork(t, 5)
-		n.runLoad(1500, time.Second, 1<<20, nil)
-		for _, member := range n.members {
-			member.delay = delay
-		}
-		n.runLoad(1500, adaptation, 1<<20, nil)
-		start := len(n.lookups)
-		n.runLoad(1500, 2*time.Second, 1<<20, nil)
-		n.runFor(2 * time.Second)
-		if p99 := getP99(n.lookups[start:]); p99 > delay+10*time.Millisecond {
-			t.Errorf("delay %v: p99 = %v, expected at most 10ms more", delay, p99)
+	for _, delay := range []time.Duration{180 * time.Millisecond, 250 * time.Millisecond, 300 * time.Millisecond, 320 * time.Millisecond, 380 * time.Millisecond} {
+		// The distance is there when the traffic starts, or appears under load.
+		for _, nearDuration := range []time.Duration{0, time.Second} {
+			n := newTestNetwork(t, 5)
+			n.runLoad(1500, nearDuration, 1<<20, nil)
+			for _, member := range n.members {
+				member.delay = delay
+			}
+			start := len(n.lookups)
+			n.runLoad(1500, 4*time.Second, 1<<20, nil)
+			n.runFor(2 * time.Second)
+			counters := n.reader.GetCounters()
+			require.Zero(t, counters[CountShed]+counters[CountNoQuorum], "failed lookups at %v, after %v nearby", delay, nearDuration)
+			require.LessOrEqual(t, getP99(n.lookups[start:]), delay+10*time.Millisecond)
 		}
 	}
 }

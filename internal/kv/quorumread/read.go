@@ -51,6 +51,8 @@ type round struct {
 	// id is 0 while the read is queued or free.
 	id             RequestID
 	roundStartedAt MonotonicTime
+	// precedingCount is the number of other reads that were in flight at roundStartedAt.
+	precedingCount int
 	phase          phase
 	// requested members were sent a request. Of those, pending ones have not responded, and streaming
 	// ones were last asked with UseStream.

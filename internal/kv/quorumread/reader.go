@@ -428,6 +428,7 @@ func (q *Reader) measureQuorum(r *read, sentAt MonotonicTime) {
 	}
 	q.hedge.addRound(q.now, q.now.Sub(r.roundStartedAt))
 	q.hedge.addSample(sentAt, q.now.Sub(sentAt))
+	q.window.recordRound(q.now.Sub(r.roundStartedAt), r.precedingCount)
 	q.window.recordQuorum(q.hedge.mean, q.getActiveCount())
 }
 

@@ -18,7 +18,7 @@ const (
 // replaceRound replaces the round of r with initial, under a new ID.
 func (q *Reader) replaceRound(r *read, initial round) {
 	q.reads.deactivate(r)
-	r.round, r.roundStartedAt = initial, q.now
+	r.round, r.roundStartedAt, r.precedingCount = initial, q.now, q.getActiveCount()
 	q.reads.activate(r)
 }
 
