@@ -59,7 +59,7 @@ server's changes, and accepts no update until "zone promote".`,
 			return err
 		}
 		if *isFollowing {
-			if options.Primary, err = input.makePrimary(ctx, session); err != nil {
+			if options.Primary, err = input.makePrimary(ctx); err != nil {
 				return err
 			}
 		}

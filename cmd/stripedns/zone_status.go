@@ -17,7 +17,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/secondary"
 	"github.com/stripedns/stripedns/internal/dns/zone"
-	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 )
 
@@ -113,9 +112,6 @@ sets.`,
 	from := command.Flags().Uint32("from", 0, "start at serial `N` (default: the oldest that is kept)")
 	to := command.Flags().Uint32("to", 0, "end at serial `N` (default: the present one)")
 	return withServedZone(command, noTimeout, func(ctx context.Context, session *admin.Session, served *catalog.Zone, _ []string) error {
-		if session.Catalog.GetState().GetFormat() < kv.Format2 {
-			return kv.ErrUpgradeRequired
-		}
 		log := session.Zones.GetLog()
 		if err := log.WaitUntilSealed(ctx, served.ID, sealTimeout); errors.Is(err, changelog.ErrNotSealed) {
 			printMessage("warning: %v", err)

@@ -16,7 +16,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
-	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 	"github.com/stripedns/stripedns/internal/ops/undo"
 )
@@ -41,9 +40,6 @@ interruption, repeat the command.`,
 	isConfirmed := command.Flags().BoolP("yes", "y", false, "apply the changes without a confirmation")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("from"), command.MarkFlagRequired("to")))
 	return withServedZone(command, noTimeout, func(ctx context.Context, session *admin.Session, served *catalog.Zone, _ []string) error {
-		if session.Catalog.GetState().GetFormat() < kv.Format2 {
-			return kv.ErrUpgradeRequired
-		}
 		plan, err := undo.MakePlan(ctx, session.Zones, served, *from, *to)
 		if errors.Is(err, changelog.ErrNoHistory) {
 			return fmt.Errorf("%w: `stripedns zone changes` lists those that it has", err)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -19,8 +18,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
-	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/ops/admin"
 )
 
 // zoneInput holds the flags that say where `zone import` and `zone check` read a zone.
@@ -136,18 +133,14 @@ func (i *zoneInput) loadPrimary() (server xfrclient.Server, err error) {
 }
 
 // makePrimary returns the server that --follow stores.
-func (i *zoneInput) makePrimary(ctx context.Context, session *admin.Session) (*catalog.Primary, error) {
+func (i *zoneInput) makePrimary(ctx context.Context) (*catalog.Primary, error) {
 	if i.primaries == nil {
 		return nil, errors.New("--follow needs --from-primary")
 	}
 	server, err := i.loadPrimary()
 	addresses, resolveErr := resolveAddresses(ctx, i.listPrimaries()...)
-	state, refreshErr := session.Catalog.Refresh(ctx)
-	if err = cmp.Or(err, resolveErr, refreshErr); err != nil {
+	if err = cmp.Or(err, resolveErr); err != nil {
 		return nil, err
-	}
-	if i.tlsName != "" && state.GetFormat() < kv.Format3 {
-		return nil, fmt.Errorf("--tls-name: %w", kv.ErrUpgradeRequired)
 	}
 	return &catalog.Primary{
 		Addresses: addresses, KeyName: server.KeyName, Algorithm: server.Algorithm, Secret: server.Secret,

@@ -8,7 +8,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// maxFlaggedMarkers bounds zone.Layout.FlaggedMarkers from kv.Format3 on. Every process copies that map for each command that adds to it.
+// maxFlaggedMarkers bounds zone.Layout.FlaggedMarkers. Every process copies that map for each command that adds to it.
 const maxFlaggedMarkers = 8192
 
 // minReserveFactor is the multiple of its own duration that must remain until the deadline for PrepareWrite to wait for notePublication.
@@ -115,21 +115,25 @@ func (s *State) modifyNamedZone(name Name, modify func(*Zone) error) error {
 	return s.modifyZone(served.ID, modify)
 }
 
-func (z *Zone) flagAnchors(anchors []Name, state *State) error {
+func (z *Zone) newAnchorError(anchor Name) error {
+	return fmt.Errorf("%s is not the apex or a split point of zone %s: %w", anchor, z.Name, ErrInvalid)
+}
+
+func (z *Zone) flagAnchors(anchors []Name, version kv.CatalogVersion) error {
 	var unflagged [][]byte
 	markerCount := len(z.Layout.FlaggedMarkers)
 	for _, anchor := range anchors {
 		// The catalog does not know which names have markers, and a flag on any other name has no effect.
-		if anchor.validate() != nil || !anchor.IsWithin(z.Name) || !z.IsAnchor(anchor) && state.GetFormat() < kv.Format2 {
-			return fmt.Errorf("%s is not the apex or a split point of zone %s: %w", anchor, z.Name, ErrInvalid)
+		if anchor.validate() != nil || !anchor.IsWithin(z.Name) {
+			return z.newAnchorError(anchor)
 		}
 		if z.Layout.IsFlaggedInCatalog([]byte(anchor)) {
 			continue
 		}
-		if z.FlagVersion = state.Version; z.Layout.NeedsMarker([]byte(anchor)) {
+		if z.FlagVersion = version; z.Layout.NeedsMarker([]byte(anchor)) {
 			markerCount++
 		}
-		if markerCount > maxFlaggedMarkers && state.GetFormat() >= kv.Format3 {
+		if markerCount > maxFlaggedMarkers {
 			z.Layout.FlagsAllMarkers = true
 		}
 		if !z.Layout.IsFlaggedInCatalog([]byte(anchor)) {
@@ -151,12 +155,12 @@ func (c *prepareWrite) apply(state *State) error {
 			return errUnchanged
 		}
 		if c.Requirements.ChangesSOA {
-			if entry.SOA != nil && state.GetFormat() >= kv.Format3 {
+			if entry.SOA != nil {
 				entry.FormerSOA = entry.SOA
 			}
 			entry.SOA, entry.IsSOALocked, entry.SOAVersion = nil, false, state.Version
 		}
-		return entry.flagAnchors(c.Requirements.FlaggedAnchors, state)
+		return entry.flagAnchors(c.Requirements.FlaggedAnchors, state.Version)
 	})
 }
 

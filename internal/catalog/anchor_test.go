@@ -16,9 +16,8 @@ import (
 )
 
 // flagMarkers flags batchCount times 10,000 split points of a new zone, and returns the State and the last of them.
-func flagMarkers(t *testing.T, format kv.Format, batchCount int) (state *catalog.State, lastAnchor catalog.Name) {
+func flagMarkers(t *testing.T, batchCount int) (state *catalog.State, lastAnchor catalog.Name) {
 	f := newFixture(t)
-	f.genesis.Format = format
 	p := f.startProcess()
 	require.NoError(t, f.createZone(p, "t.", false))
 	for batchIndex := range batchCount {
@@ -36,16 +35,12 @@ func flagMarkers(t *testing.T, format kv.Format, batchCount int) (state *catalog
 }
 
 func TestCatalogWithManyFlagsStaysReadable(t *testing.T) {
-	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
-		state, anchor := flagMarkers(t, format, 14)
-		layout := state.ListZones()[0].Layout
-		layout.Markers.Add([]byte(anchor), zone.Marker{Exists: true})
-		route := layout.Route([]byte("\x03www" + anchor))
-		require.Equal(t, [][]byte{[]byte(anchor)}, route.AppendFlagged(nil))
-		if format >= kv.Format3 {
-			require.Less(t, len(state.Encode()), 256<<10)
-		}
-	}
+	state, anchor := flagMarkers(t, 14)
+	layout := state.ListZones()[0].Layout
+	layout.Markers.Add([]byte(anchor), zone.Marker{Exists: true})
+	route := layout.Route([]byte("\x03www" + anchor))
+	require.Equal(t, [][]byte{[]byte(anchor)}, route.AppendFlagged(nil))
+	require.Less(t, len(state.Encode()), 256<<10)
 }
 
 func TestSlowPreparationRecordsItsPublicationInTheBackground(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 )
 
 // An attachment holds the commands that a publication carries. Servers adopt them without reading the log, and any peer can
-// send a publication in a datagram. From kv.Format3 on, a server or an administrator must therefore have signed them.
+// send a publication in a datagram. A server or an administrator must therefore have signed them.
 
 var errUnsignedAttachment = errors.New("the attachment has no signature")
 
@@ -64,7 +64,7 @@ func (p *publisher) getAttachment(ctx context.Context, state *State) (attachment
 	switch {
 	case state.Datagram.IsRotating():
 		// The commands hold the new secret, and a datagram is sealed with the old one.
-	case !p.signsAttachments(state):
+	case p.options.Attachments == nil:
 		attachment = encodeTagged(commandsFormat, state.listCommandsSince(since))
 	case len(state.listCommandsSince(since).Commands) == 0:
 	case p.options.IsGateway:
@@ -73,10 +73,6 @@ func (p *publisher) getAttachment(ctx context.Context, state *State) (attachment
 		attachment, _ = p.signAttachment(state.listCommandsSince(since))
 	}
 	return attachment
-}
-
-func (p *publisher) signsAttachments(state *State) bool {
-	return p.options.Attachments != nil && state.GetFormat() >= kv.Format3
 }
 
 // installAttachment ignores data during a rotation, when a withdrawn peer can still send datagrams.
@@ -96,7 +92,7 @@ func (p *publisher) verifyAttachment(data []byte) ([]byte, error) {
 	state := p.GetState()
 	var signed signedAttachment
 	if err := decodeTagged(signedAttachmentFormat, data, &signed); err != nil || p.options.Attachments == nil {
-		if p.signsAttachments(state) {
+		if p.options.Attachments != nil {
 			return nil, errUnsignedAttachment
 		}
 		return data, nil

@@ -35,14 +35,13 @@ func (s *State) checkAuthor(author Author) error {
 	return nil
 }
 
-// bindAuthor returns the command to append for entry under ctx. Format 1 has no conditional command,
-// so there only state, which was read just now, is checked.
+// bindAuthor returns the command to append for entry under ctx.
 func (s *State) bindAuthor(ctx context.Context, entry command) (command, error) {
 	author, _ := ctx.Value(authorKey{}).(Author)
 	if author == (Author{}) {
 		return entry, nil
 	}
-	if err := s.checkAuthor(author); err != nil || s.GetFormat() < kv.Format2 {
+	if err := s.checkAuthor(author); err != nil {
 		return entry, err
 	}
 	encoded, err := encodeCommand(entry)
@@ -63,7 +62,7 @@ func (c *authoredCommand) apply(state *State) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if err := entry.apply(state); err != nil {
+	if err := state.applyCommand(entry); err != nil {
 		return err
 	}
 	// Any process may commit a pending change, so the change itself names its author.

@@ -55,19 +55,19 @@ func TestUnpublishedRotationIsCompletedLater(t *testing.T) {
 	require.Equal(t, state.Version, f.getLowestShardVersion())
 }
 
-func TestFormat1RefusesNewCommandsUntilItIsRaised(t *testing.T) {
+func TestCatalogIsReadOnlyUntilTheConversion(t *testing.T) {
 	f := newFixture(t)
 	f.genesis.Format = 0
 	p := f.startProcess()
 	monitoring, _ := catalog.NewAPIToken("monitoring", catalog.Scope{IsMonitoring: true})
 	require.ErrorIs(t, p.CreateCredential(t.Context(), monitoring), kv.ErrUpgradeRequired)
-	require.ErrorIs(t, p.RecordAdminCertificate(t.Context(), 1), kv.ErrUpgradeRequired)
-	format1Tag := p.GetState().Encode()[0]
+	require.ErrorIs(t, f.createZone(p, "example.", false), kv.ErrUpgradeRequired)
+	require.NoError(t, p.RecordAdminCertificate(t.Context(), 1))
+	require.Equal(t, kv.Format1, f.readState().GetStoredFormat())
 
-	require.NoError(t, p.RaiseFormat(t.Context(), kv.Format2))
+	require.NoError(t, p.RaiseFormat(t.Context(), kv.LatestFormat))
 	require.NoError(t, p.CreateCredential(t.Context(), monitoring))
-	require.Equal(t, kv.Format2, f.readState().GetFormat())
-	require.NotEqual(t, format1Tag, p.GetState().Encode()[0], "a build of format 1 would accept the snapshot")
+	require.Equal(t, kv.LatestFormat, f.readState().GetStoredFormat())
 
 	require.Error(t, p.RaiseFormat(t.Context(), kv.LatestFormat+1))
 	_, err := f.startProcess().Refresh(t.Context())

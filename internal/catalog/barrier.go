@@ -54,8 +54,8 @@ func (o *zoneOperations) pinUnderBarrier(ctx context.Context, name Name) (*Zone,
 	return zone, pin, nil
 }
 
-// PinZones is PinZone for several zones under one barrier, which costs no more than that of one zone. It
-// needs kv.Format2. The pin shows nothing of a zone that is no longer served.
+// PinZones is PinZone for several zones under one barrier, which costs no more than that of one zone. The
+// pin shows nothing of a zone that is no longer served.
 func (o *zoneOperations) PinZones(ctx context.Context, ids []kv.ZoneID) (kv.PinID, error) {
 	if err := o.probeShards(ctx); err != nil {
 		return 0, err

@@ -104,7 +104,7 @@ func decodeCommand(encoded []byte) (command, error) {
 func (s *State) tryCommand(entry command) (*State, error) {
 	next := *s
 	next.Version++
-	return &next, entry.apply(&next)
+	return &next, next.applyCommand(entry)
 }
 
 // applyCommands returns the State after commands, the first of which has version firstVersion.

@@ -52,7 +52,7 @@ type Credential struct {
 	Algorithm string `cbor:",omitempty"`
 	// Secret is the HMAC key, or a hash of the token or of a withheld key.
 	Secret []byte
-	// IsWithheld says that only the servers have the secret of this TSIG key, in a tsigstore.Store. It needs kv.Format3.
+	// IsWithheld says that only the servers have the secret of this TSIG key, in a tsigstore.Store.
 	IsWithheld bool `cbor:",omitempty"`
 	Scope      Scope
 	// Version is the catalog version that stored the credential; a rotation changes it.
@@ -120,11 +120,7 @@ func (o *credentialOperations) CreateCredential(ctx context.Context, credential 
 // ErrUnpublished the new secret is valid, and PublishRevocations withdraws the previous one.
 // Unless credential.Version is 0, the result is ErrConflict if the stored credential has another.
 func (o *credentialOperations) ReplaceCredential(ctx context.Context, credential Credential) error {
-	entry := &putCredential{Credential: credential, IsReplacement: true}
-	if o.GetState().GetFormat() >= kv.Format3 {
-		entry.ReplacedVersion = credential.Version
-	}
-	_, err := o.submitAndPublish(ctx, entry)
+	_, err := o.submitAndPublish(ctx, &putCredential{Credential: credential, IsReplacement: true, ReplacedVersion: credential.Version})
 	return err
 }
 
@@ -178,7 +174,7 @@ func (c *Credential) Validate() error {
 type putCredential struct {
 	Credential    Credential
 	IsReplacement bool
-	// ReplacedVersion, unless 0, is the version from which Credential has its scope. It needs kv.Format3.
+	// ReplacedVersion, unless 0, is the version from which Credential has its scope.
 	ReplacedVersion kv.CatalogVersion `cbor:",omitempty"`
 }
 

@@ -27,8 +27,8 @@ func (s *State) SelectEarliestDamageable(zones []*Zone) []kv.ZoneID {
 	return slices.Sorted(maps.Values(lowestIDs))
 }
 
-// acceptLoss declares that the names which the zones have lost so far do not exist. Only the commands of
-// the release of kv.Format2 submit it.
+// acceptLoss declares that the names which the zones have lost so far do not exist. Only an earlier
+// release submits it.
 type acceptLoss struct{ Zones []kv.ZoneID }
 
 func (c *acceptLoss) apply(state *State) error {

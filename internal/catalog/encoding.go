@@ -15,7 +15,7 @@ const (
 	snapshotFormat byte = 1
 	commandsFormat byte = 2
 	headFormat     byte = 3
-	// versionedSnapshotFormat replaces snapshotFormat from kv.Format2 on, so that a build that ignores State.Format refuses it.
+	// versionedSnapshotFormat replaces snapshotFormat, which is only read, so that a build that ignores State.Format refuses it.
 	versionedSnapshotFormat byte = 4
 	zoneBucketFormat        byte = 5
 	signedAttachmentFormat  byte = 6
@@ -68,7 +68,7 @@ type snapshot struct {
 	RejectionFloor kv.CatalogVersion
 	// UnpublishedCommands lets a process that starts from the snapshot attach them to a publication.
 	UnpublishedCommands [][]byte
-	// ZoneBuckets replaces Zones in a large catalog of kv.Format2. NameSizes is then State.nameSizes.
+	// ZoneBuckets replaces Zones in a large catalog. NameSizes is then State.nameSizes.
 	ZoneBuckets []*encodedZoneBucket `cbor:",omitempty"`
 	NameSizes   byteSet              `cbor:",omitzero"`
 }
@@ -85,10 +85,6 @@ func (r *commandRange) getNextVersion() kv.CatalogVersion {
 
 // Encode returns the whole State, including its secrets.
 func (s *State) Encode() []byte {
-	tag := snapshotFormat
-	if s.GetFormat() > kv.Format1 {
-		tag = versionedSnapshotFormat
-	}
 	encoded := &snapshot{
 		State:               *s,
 		Changes:             s.changes.listValues(),
@@ -98,12 +94,12 @@ func (s *State) Encode() []byte {
 		RejectionFloor:      s.rejectionFloor,
 		UnpublishedCommands: s.listCommandsSince(s.PublishedVersion).Commands,
 	}
-	if s.zones.isLarge(s.GetFormat()) {
+	if s.zones.isLarge() {
 		encoded.ZoneBuckets, encoded.NameSizes = s.zones.encodeBuckets(), s.nameSizes
 	} else {
 		encoded.Zones = s.zones.listValues()
 	}
-	return encodeTagged(tag, encoded)
+	return encodeTagged(versionedSnapshotFormat, encoded)
 }
 
 func isSnapshot(encoded []byte) bool {

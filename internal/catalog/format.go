@@ -7,20 +7,14 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// These are the numbers of leading commandTypes that each earlier format has.
-const (
-	format1CommandCount = 20
-	format2CommandCount = 36
-)
-
 // GetFormat returns the highest format that processes may write. It never decreases.
-func (s *State) GetFormat() kv.Format { return max(s.Format, kv.Format1) }
+func (s *State) GetFormat() kv.Format { return max(s.Format, kv.MinFormat) }
 
 // RaiseFormat irreversibly lets every process write format. The caller has checked that all of them
 // support it. One that does not can no longer read the catalog, and so answers SERVFAIL.
 func (o *fleetOperations) RaiseFormat(ctx context.Context, format kv.Format) error {
 	version, err := o.submitAndPublish(ctx, &raiseFormat{Format: format})
-	if err == nil && format >= kv.Format3 {
+	if err == nil {
 		o.notePublication(ctx, version)
 	}
 	return err
@@ -28,22 +22,8 @@ func (o *fleetOperations) RaiseFormat(ctx context.Context, format kv.Format) err
 
 // checkFormat refuses a command that a process of the cluster's format might apply differently.
 func (s *State) checkFormat(entry command) error {
-	if s.GetFormat() < kv.Format3 && getCommandKind(entry) >= format2CommandCount {
-		return kv.ErrUpgradeRequired
-	}
-	if s.GetFormat() >= kv.Format2 {
-		return nil
-	}
-	switch typed := entry.(type) {
-	case *raiseFormat:
-		return nil
-	case *putCredential:
-		if typed.Credential.Scope.needsFormat2() {
-			return fmt.Errorf("scope of %s %q: %w", typed.Credential.Kind, typed.Credential.Name, kv.ErrUpgradeRequired)
-		}
-	}
-	if getCommandKind(entry) >= format1CommandCount {
-		return kv.ErrUpgradeRequired
+	if err := s.CheckConverted(); err != nil && !isAllowedBeforeConversion(entry) {
+		return err
 	}
 	return nil
 }
@@ -53,17 +33,6 @@ type raiseFormat struct{ Format kv.Format }
 func (c *raiseFormat) apply(state *State) error {
 	if c.Format <= state.GetFormat() {
 		return errUnchanged
-	}
-	if state.GetFormat() == kv.Format1 {
-		state.Receipts.NeedsSigningTime = true
-		for _, served := range state.ListZones() {
-			changed := *served
-			changed.NeedsAudit = true
-			state.putZone(&changed)
-		}
-	}
-	if state.GetFormat() < kv.Format3 && c.Format >= kv.Format3 {
-		state.FormatVersion = state.Version
 	}
 	state.Format = c.Format
 	return nil

@@ -18,10 +18,10 @@ func (s *State) WithholdsKey(scope *Scope) bool {
 	if scope.AllowsGateways != nil {
 		return !*scope.AllowsGateways
 	}
-	return s.GetFormat() >= kv.Format3 && !s.TrustsGateways && scope.AllowsCluster() && !scope.IsReadOnly
+	return !s.TrustsGateways && scope.AllowsCluster() && !scope.IsReadOnly
 }
 
-// gatewayCommand applies Command only if a gateway may submit it. From kv.Format3 on, it is the only write to the
+// gatewayCommand applies Command only if a gateway may submit it. It is the only write to the
 // metadata group that a server accepts from a gateway. The log decides, so the result depends on no server's cache.
 type gatewayCommand struct{ Command []byte }
 
@@ -33,7 +33,7 @@ func (c *gatewayCommand) apply(state *State) error {
 	if !isAllowedForGateway(entry) {
 		return fmt.Errorf("%w (%s)", ErrForbiddenRole, reflect.TypeOf(entry).Elem().Name())
 	}
-	return entry.apply(state)
+	return state.applyCommand(entry)
 }
 
 // isAllowedForGateway lists what a front end needs for updates, exports and the HTTP API.
@@ -66,11 +66,8 @@ func isAllowedForToken(entry command) bool {
 }
 
 // AllowsGatewayWrite reports whether a server may pass a gateway's write on to the metadata group. A gateway must not
-// compact the log, because a checkpoint replaces the whole State. Before kv.Format3, gateways do not mark their commands.
+// compact the log, because a checkpoint replaces the whole State.
 func (s *State) AllowsGatewayWrite(write *kv.Write) bool {
-	if s.GetFormat() < kv.Format3 {
-		return true
-	}
 	var operation headOperation
 	if write.Kind != kv.WriteEvaluate || write.Key != headKey || len(write.Items) > 0 {
 		return false
@@ -82,7 +79,7 @@ func (s *State) AllowsGatewayWrite(write *kv.Write) bool {
 
 // markGatewayCommand returns the form of an encoded command that the servers accept from this process.
 func (l *commandLog) markGatewayCommand(state *State, encoded []byte) ([]byte, error) {
-	if !l.isRestricted(state) {
+	if !l.options.IsGateway {
 		return encoded, nil
 	}
 	marked := &gatewayCommand{Command: encoded}
@@ -90,10 +87,6 @@ func (l *commandLog) markGatewayCommand(state *State, encoded []byte) ([]byte, e
 		return nil, err
 	}
 	return encodeCommand(marked)
-}
-
-func (l *commandLog) isRestricted(state *State) bool {
-	return l.options.IsGateway && state.GetFormat() >= kv.Format3
 }
 
 // CompactLog reads the log and compacts it if that is due. A server calls it after a gateway's command.

@@ -12,22 +12,13 @@ import (
 func (s *State) IsGatewayRemoved(id kv.ServerID) bool { return slices.Contains(s.RemovedGateways, id) }
 
 // AddGateway reserves an ID, which must exceed State.MaxGatewayID; otherwise the result is ErrConflict.
-// It has no effect before kv.Format3.
 func (o *fleetOperations) AddGateway(ctx context.Context, id kv.ServerID) error {
-	if o.GetState().GetFormat() < kv.Format3 {
-		return nil
-	}
 	_, _, err := o.submit(ctx, &addGateway{ID: id})
 	return err
 }
 
 // RemoveGateway makes every process reject all certificates of a gateway, and starts a rotation of the datagram secret.
-// It has no effect before kv.Format3.
 func (o *fleetOperations) RemoveGateway(ctx context.Context, id kv.ServerID) error {
-	state, err := o.Refresh(ctx)
-	if err != nil || state.GetFormat() < kv.Format3 {
-		return err
-	}
 	return o.announce(ctx, &removeGateway{ID: id, Now: o.getDeadline(0)})
 }
 

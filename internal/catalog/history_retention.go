@@ -26,7 +26,7 @@ func (r HistoryRetention) GetDuration() time.Duration {
 	return time.Duration(r.GetDays()) * 24 * time.Hour
 }
 
-// SetHistoryRetention replaces the retention of a zone's history. It needs kv.Format3.
+// SetHistoryRetention replaces the retention of a zone's history.
 func (o *zoneOperations) SetHistoryRetention(ctx context.Context, id kv.ZoneID, retention HistoryRetention) error {
 	_, err := o.submitAndPublish(ctx, &setHistoryRetention{ID: id, Retention: retention})
 	return err

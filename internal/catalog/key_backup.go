@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/stripedns/stripedns/internal/dns/zone"
-	"github.com/stripedns/stripedns/internal/kv"
 )
 
 const (
@@ -15,7 +14,7 @@ const (
 	maxDeletedEntries = 128
 	// keyBackupsPerCommand keeps a recordKeyBackups command below maxCommandSize.
 	keyBackupsPerCommand = 128
-	// phasesMarker is in each KeyBackup.Keys that has phase digests. Earlier builds of kv.Format3 have recorded none.
+	// phasesMarker is in each KeyBackup.Keys that has phase digests. Earlier builds have recorded none.
 	phasesMarker KeyDigest = 0
 )
 
@@ -123,11 +122,7 @@ func (z *Zone) LacksKeyBackup() bool {
 }
 
 // RecordKeyBackups sets Zone.KeyBackup of each zone, unless that is newer, or is of another cluster and has the zone's keys.
-// It has no effect before kv.Format3.
 func (o *zoneOperations) RecordKeyBackups(ctx context.Context, backups []KeyBackup) error {
-	if o.GetState().GetFormat() < kv.Format3 {
-		return nil
-	}
 	for chunk := range slices.Chunk(backups, keyBackupsPerCommand) {
 		if _, _, err := o.submit(ctx, &recordKeyBackups{Backups: chunk}); err != nil {
 			return err
@@ -193,7 +188,7 @@ func (s *State) FindDeletedEntry(name Name) *Zone {
 // updateDeletedEntries records a change from previous to next, either of which may be nil. A zone that takes the name without
 // private keys may be a placeholder until the restore. It leaves the entry, and its deletion replaces at most the settings.
 func (s *State) updateDeletedEntries(name Name, previous, next *Zone) {
-	if s.GetFormat() < kv.Format3 || next != nil && next.Signing == nil ||
+	if next != nil && next.Signing == nil ||
 		next == nil && (previous == nil || previous.Signing == nil && previous.Settings == nil) {
 		return
 	}

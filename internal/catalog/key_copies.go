@@ -11,7 +11,7 @@ import (
 // The copies of a private key are outside the catalog. A command that adds a key or removes a signer therefore counts them
 // first, and carries the version that it had read before. It fails if the signers or the keys have changed since.
 
-// KeyVersions holds the last versions that invalidated a count of copies. It is zero below kv.Format3.
+// KeyVersions holds the last versions that invalidated a count of copies.
 type KeyVersions struct {
 	SignerRemovedAt kv.CatalogVersion `cbor:",omitempty"`
 	KeyAddedAt      kv.CatalogVersion `cbor:",omitempty"`
@@ -34,7 +34,7 @@ func (s *State) ListSignedZones() []*Zone {
 // admitKeys records that next, which may be nil, becomes the state of zone name. If a signer has left since a new key
 // was stored, the error wraps cause.
 func (s *State) admitKeys(name Name, next *Signing, cause error) error {
-	if next == nil || s.GetFormat() < kv.Format3 {
+	if next == nil {
 		return nil
 	}
 	var known []SigningKey
@@ -57,7 +57,7 @@ func (s *State) admitKeys(name Name, next *Signing, cause error) error {
 // checkKeyCopies returns ErrConflict if server id is a signer, and a count of the copies after version countedAfter is outdated.
 func (s *State) checkKeyCopies(id kv.ServerID, countedAfter kv.CatalogVersion) error {
 	changedAt := max(s.KeyVersions.SignerRemovedAt, s.KeyVersions.KeyAddedAt)
-	if s.GetFormat() >= kv.Format3 && slices.Contains(s.Signers, id) && (countedAfter == 0 || countedAfter < changedAt) && len(s.ListSignedZones()) > 0 {
+	if slices.Contains(s.Signers, id) && (countedAfter == 0 || countedAfter < changedAt) && len(s.ListSignedZones()) > 0 {
 		return fmt.Errorf("removal of signer %d %w", id, ErrConflict)
 	}
 	return nil
@@ -65,7 +65,7 @@ func (s *State) checkKeyCopies(id kv.ServerID, countedAfter kv.CatalogVersion) e
 
 // recordSignerRemoval has no effect unless server id is a signer.
 func (s *State) recordSignerRemoval(id kv.ServerID) {
-	if s.GetFormat() >= kv.Format3 && slices.Contains(s.Signers, id) {
+	if slices.Contains(s.Signers, id) {
 		s.KeyVersions.SignerRemovedAt = s.Version
 	}
 }

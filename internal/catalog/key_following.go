@@ -27,7 +27,7 @@ func (b *KeyBackup) withCommandMarker(isSet bool) KeyBackup {
 	return changed
 }
 
-// KeyOrigin says why an import sets the keys or the chain of a zone. It is ignored before kv.Format3.
+// KeyOrigin says why an import sets the keys or the chain of a zone.
 type KeyOrigin struct {
 	// Backup, unless nil, describes the archive whose keys the import restores. The zone then follows the later backups of that cluster.
 	Backup *KeyBackup
@@ -45,7 +45,7 @@ func (b *KeyBackup) markKeyCommand() *KeyBackup {
 
 // SetSigningByCommand is SetSigning for a change by an operator, after which the zone no longer follows the keys of later backups.
 func (o *zoneOperations) SetSigningByCommand(ctx context.Context, id kv.ZoneID, next *Signing) error {
-	return o.submitSigning(ctx, id, next, o.GetState().GetFormat() >= kv.Format3)
+	return o.submitSigning(ctx, id, next, true)
 }
 
 // MayBeOwnBackup reports whether backup is of this cluster, or of an earlier release, whose backups identify no cluster.

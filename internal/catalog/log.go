@@ -200,7 +200,7 @@ func (s *State) prepareCommand(ctx context.Context, entry command) ([]byte, erro
 // state must include log.
 func (l *commandLog) compactLog(ctx context.Context, state *State, log *head) {
 	tail := encodeTagged(commandsFormat, &log.Tail)
-	if len(tail) <= maxTailSize || l.isRestricted(state) {
+	if len(tail) <= maxTailSize || l.options.IsGateway {
 		return
 	}
 	operation := &headOperation{FirstVersion: log.Tail.FirstVersion}

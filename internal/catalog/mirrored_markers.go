@@ -23,10 +23,10 @@ func (z *Zone) mayMirrorMarker(name Name) bool {
 }
 
 // MirrorMarker adds the apex, or a split point that has a marker, to zone.Layout.MirroredMarkers, and publishes that. It does
-// nothing below kv.Format3, if the list is full, or if the catalog lacks the anchor above name.
+// nothing if the list is full, or if the catalog lacks the anchor above name.
 func (o *zoneOperations) MirrorMarker(ctx context.Context, id kv.ZoneID, name Name) error {
 	state := o.GetState()
-	if served := state.FindZoneByID(id); state.GetFormat() < kv.Format3 || served == nil || !served.mayMirrorMarker(name) {
+	if served := state.FindZoneByID(id); served == nil || !served.mayMirrorMarker(name) {
 		return nil
 	}
 	version, err := o.submitAndPublish(ctx, &mirrorMarker{ID: id, Name: name})

@@ -23,7 +23,7 @@ const (
 	firstCopyDelay = 3 * time.Second
 )
 
-// RetiredZone is an import of a zone that has been replaced or deleted. From kv.Format3 on, the ID kv.ProbeZone stands for the
+// RetiredZone is an import of a zone that has been replaced or deleted. The ID kv.ProbeZone stands for the
 // time in which the zone was not served, and its updates were refused.
 type RetiredZone struct {
 	Name Name
@@ -80,9 +80,7 @@ func (r *Receipts) retireZone(previous *Zone, now UnixMilli) {
 
 // retireAbsence records that the zone name, whose pending change is published, was not served before.
 func (s *State) retireAbsence(name Name, now UnixMilli) {
-	if s.GetFormat() >= kv.Format3 {
-		s.Receipts.retireZone(&Zone{Name: name, ID: kv.ProbeZone}, now)
-	}
+	s.Receipts.retireZone(&Zone{Name: name, ID: kv.ProbeZone}, now)
 }
 
 // RefuseOlderSignatures makes every front end answer SERVFAIL to the updates that were signed up to
@@ -112,7 +110,7 @@ func (p *publisher) GetReceiptExpiry() int64 {
 }
 
 // RefuseEarlierExpiries makes every front end answer SERVFAIL to the updates whose signatures expire up to expiry, which
-// is a result of GetReceiptExpiry in another cluster. Unlike RefuseOlderSignatures it depends on no clock. It needs kv.Format3.
+// is a result of GetReceiptExpiry in another cluster. Unlike RefuseOlderSignatures it depends on no clock.
 func (o *fleetOperations) RefuseEarlierExpiries(ctx context.Context, expiry int64) error {
 	_, err := o.submitAndPublish(ctx, &raiseSigningTime{ExpiryFloor: expiry})
 	return err
@@ -120,7 +118,7 @@ func (o *fleetOperations) RefuseEarlierExpiries(ctx context.Context, expiry int6
 
 type raiseSigningTime struct {
 	MinSigningTime int64
-	// ExpiryFloor, unless 0, is raised in place of MinSigningTime. It needs kv.Format3.
+	// ExpiryFloor, unless 0, is raised in place of MinSigningTime.
 	ExpiryFloor int64 `cbor:",omitempty"`
 }
 

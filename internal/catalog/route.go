@@ -74,8 +74,7 @@ func (c *Catalog) GetMarkerCache() *zone.MarkerCache { return &c.markers }
 // is for one goroutine, and a name keeps its route in it.
 func (c *Catalog) GetLayout(served *Zone) *zone.Layout {
 	layout := served.Layout
-	format := c.GetState().GetFormat()
-	layout.Markers = zone.Markers{Zone: served.ID, AllowsSplits: format >= kv.Format2 && layout.CountsChildren(), KeepsDelegations: format < kv.Format3}
+	layout.Markers = zone.Markers{Zone: served.ID, AllowsSplits: layout.CountsChildren()}
 	if !c.markers.IsEmpty() {
 		layout.Markers.Cache, layout.Markers.Known = &c.markers, map[string]zone.Marker{}
 	}

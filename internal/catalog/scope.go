@@ -86,6 +86,3 @@ func hasWildcardLabel(zone, name Name) bool {
 func (s *Scope) AllowsApex() bool {
 	return s.Apex == ApexAllowed || s.Apex == ApexDefault && !slices.Contains(s.Types, dns.TypeNS)
 }
-
-// needsFormat2 reports whether a build of format 1 would ignore a limit of the scope.
-func (s *Scope) needsFormat2() bool { return s.IsMonitoring || s.Apex == ApexForbidden }

@@ -84,14 +84,10 @@ func (o *fleetOperations) RemoveServer(ctx context.Context, id kv.ServerID) erro
 	return o.announce(ctx, &removeServer{ID: id, Now: o.getDeadline(0)})
 }
 
-// RemoveSigner is RemoveServer once the other signers of counted hold its keys. From kv.Format3 on, it returns ErrConflict if a
+// RemoveSigner is RemoveServer once the other signers of counted hold its keys. It returns ErrConflict if a
 // signer has left or a key was added since.
 func (o *fleetOperations) RemoveSigner(ctx context.Context, id kv.ServerID, counted *State) error {
-	command := &removeServer{ID: id, Now: o.getDeadline(0)}
-	if counted.GetFormat() >= kv.Format3 {
-		command.KeysCountedAfter = counted.Version
-	}
-	return o.announce(ctx, command)
+	return o.announce(ctx, &removeServer{ID: id, Now: o.getDeadline(0), KeysCountedAfter: counted.Version})
 }
 
 // RecordGroups stores the groups whose epoch is higher than the recorded one.

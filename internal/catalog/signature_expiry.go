@@ -16,9 +16,9 @@ func (z *Zone) HasStaticSignatures() bool {
 	return z.Layout.Chain != nil && z.Signing == nil && !z.IsSecondary()
 }
 
-// HasForeignSignatures reports whether Zone.FirstExpiry applies to served. Before kv.Format3, that excludes a secondary zone.
-func (s *State) HasForeignSignatures(served *Zone) bool {
-	return served.HasStaticSignatures() || served.Layout.Chain != nil && served.IsSecondary() && s.GetFormat() >= kv.Format3
+// HasForeignSignatures reports whether the zone is signed, but not by the cluster. Zone.FirstExpiry then applies.
+func (z *Zone) HasForeignSignatures() bool {
+	return z.HasStaticSignatures() || z.Layout.Chain != nil && z.IsSecondary()
 }
 
 // SetFirstExpiry sets Zone.FirstExpiry. It has no effect if the zone has been replaced or deleted.
@@ -33,7 +33,7 @@ type setFirstExpiry struct {
 }
 
 func (c *setFirstExpiry) apply(state *State) error {
-	if served := state.FindZoneByID(c.ID); served == nil || !state.HasForeignSignatures(served) {
+	if served := state.FindZoneByID(c.ID); served == nil || !served.HasForeignSignatures() {
 		return errUnchanged
 	}
 	return state.modifyZone(c.ID, func(entry *Zone) error {

@@ -20,7 +20,7 @@ type Signing struct {
 	// KeyTTL is the TTL of the DNSKEY records, and ParentTTL that of the parent's DS records.
 	KeyTTL, ParentTTL uint32
 	// MaxTTL bounds the time for which a cache can use any signature of the active keys. It is raised before such a
-	// signature is stored. From kv.Format3 on, a ZSK that retires takes the value with it, and the count starts again.
+	// signature is stored. A ZSK that retires takes the value with it, and the count starts again.
 	MaxTTL            uint32
 	OfflineSignatures []OfflineSignature `cbor:",omitempty"`
 	// CompletedAt is when a scan first found that the records match Keys; 0 until then.
@@ -28,11 +28,11 @@ type Signing struct {
 	// ScannedAt is when the last scan began, after which no signature expires before EarliestExpiry.
 	ScannedAt, EarliestExpiry int64
 	// RefreshSeconds is the sum of REFRESH and RETRY of the SOA record at the last scan. Until OldRefreshEndsAt, a
-	// secondary may still follow earlier, longer timers. Both are stored from kv.Format3 on.
+	// secondary may still follow earlier, longer timers.
 	RefreshSeconds   int64 `cbor:",omitempty"`
 	OldRefreshEndsAt int64 `cbor:",omitempty"`
 	// KeysStoredAfter is the catalog version that the author of a change had read before it stored the new private keys, if
-	// any. It is stored from kv.Format3 on, and means nothing in another cluster.
+	// any. It means nothing in another cluster.
 	KeysStoredAfter kv.CatalogVersion `cbor:",omitempty" json:"-"`
 }
 
@@ -51,7 +51,7 @@ type SigningPolicy struct {
 // CDSMode selects the zone's CDS and CDNSKEY records. The values are part of the disk format.
 type CDSMode uint8
 
-// The modes other than CDSDuringRollover need kv.Format3.
+// The modes of CDS records.
 const (
 	CDSDuringRollover CDSMode = iota
 	CDSAlways
@@ -75,7 +75,7 @@ func ParseCDSMode(text string) (CDSMode, error) {
 // KeyState is the stage of a key's life. The values are part of the disk format.
 type KeyState uint8
 
-// A key passes through the states up to KeyRetired in this order. Only a KSK is ever ready. The later states need kv.Format3.
+// A key passes through the states up to KeyRetired in this order. Only a KSK is ever ready.
 const (
 	// KeyPending is not in the zone yet.
 	KeyPending KeyState = iota + 1
@@ -112,7 +112,7 @@ type SigningKey struct {
 	// DueAt is when a pending key is to be published.
 	DueAt int64 `cbor:",omitempty"`
 	// CompletedAt is the first Signing.CompletedAt since the key got its state, so that the steps of other keys do not
-	// restart its wait. MaxTTL is the Signing.MaxTTL with which a ZSK retired. Both are stored from kv.Format3 on.
+	// restart its wait. MaxTTL is the Signing.MaxTTL with which a ZSK retired.
 	CompletedAt int64  `cbor:",omitempty"`
 	MaxTTL      uint32 `cbor:",omitempty"`
 }
@@ -165,25 +165,6 @@ func (s *Signing) Validate() error {
 	return nil
 }
 
-// ConvertToFormat returns the state as a cluster of this format stores it, or kv.ErrUpgradeRequired. s may be nil.
-func (s *Signing) ConvertToFormat(format kv.Format) (*Signing, error) {
-	if s == nil || format >= kv.Format3 {
-		return s, nil
-	}
-	if s.Policy.CDS != CDSDuringRollover {
-		return nil, fmt.Errorf("the CDS mode %q: %w", s.Policy.CDS, kv.ErrUpgradeRequired)
-	}
-	converted := s.Clone()
-	converted.RefreshSeconds, converted.OldRefreshEndsAt, converted.KeysStoredAfter = 0, 0, 0
-	for index, key := range s.Keys {
-		if key.State > KeyRetired {
-			return nil, fmt.Errorf("a key in the state %q: %w", key.State, kv.ErrUpgradeRequired)
-		}
-		converted.Keys[index].CompletedAt, converted.Keys[index].MaxTTL = 0, 0
-	}
-	return converted, nil
-}
-
 // SetSigning replaces the state that has next.Version, or returns ErrConflict. It does not publish the
 // change, so writes that were signed under the previous state stay possible until Publish.
 func (o *zoneOperations) SetSigning(ctx context.Context, id kv.ZoneID, next *Signing) error {
@@ -191,18 +172,14 @@ func (o *zoneOperations) SetSigning(ctx context.Context, id kv.ZoneID, next *Sig
 }
 
 func (o *zoneOperations) submitSigning(ctx context.Context, id kv.ZoneID, next *Signing, isCommand bool) error {
-	next, err := next.ConvertToFormat(o.GetState().GetFormat())
-	if err != nil {
-		return err
-	}
-	_, _, err = o.submit(ctx, &setSigning{ID: id, Signing: *next, IsCommand: isCommand})
+	_, _, err := o.submit(ctx, &setSigning{ID: id, Signing: *next, IsCommand: isCommand})
 	return err
 }
 
 type setSigning struct {
 	ID      kv.ZoneID
 	Signing Signing
-	// IsCommand says that an operator makes the change. It needs kv.Format3.
+	// IsCommand says that an operator makes the change.
 	IsCommand bool `cbor:",omitempty"`
 }
 
@@ -220,7 +197,7 @@ func (c *setSigning) apply(state *State) error {
 		}
 		next, previous := c.Signing, entry.Signing
 		next.Version, next.MaxTTL, entry.Signing = state.Version, max(next.MaxTTL, entry.Signing.MaxTTL), &next
-		if index := next.findNewlyRetiredZSK(previous); index >= 0 && state.GetFormat() >= kv.Format3 {
+		if index := next.findNewlyRetiredZSK(previous); index >= 0 {
 			next.Keys = slices.Clone(next.Keys)
 			next.Keys[index].MaxTTL, next.MaxTTL = next.MaxTTL, c.Signing.MaxTTL
 		}

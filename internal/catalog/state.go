@@ -27,9 +27,9 @@ type State struct {
 	Version kv.CatalogVersion
 	// PublishedVersion is a version that is known to be published. Invariant: at most Version.
 	PublishedVersion kv.CatalogVersion
-	// Format is the cluster's format, or 0 in a State that format 1 created. Use GetFormat.
+	// Format is the cluster's format, or 0 in a State that format 1 created. Use GetFormat or GetStoredFormat.
 	Format kv.Format
-	// FormatVersion is the version that first raised Format to kv.Format3 or later; 0 if the cluster was created with such a format.
+	// FormatVersion is the version that first raised Format to kv.MinFormat or later; 0 if the cluster was created with such a format.
 	FormatVersion kv.CatalogVersion `cbor:",omitempty"`
 	// Signers may include removed servers. Use ListSigners.
 	Signers []kv.ServerID `cbor:",omitempty"`
@@ -39,7 +39,7 @@ type State struct {
 	HashSecret kv.HashSecret
 	// ShardCount is the number of data shards, numbered from 1. It never changes.
 	ShardCount int
-	// FirstWideZone is the lowest zone ID whose keys use all shards. Use IsNarrowZone. It is 0 below kv.Format3.
+	// FirstWideZone is the lowest zone ID whose keys use all shards. Use IsNarrowZone.
 	FirstWideZone kv.ZoneID `cbor:",omitempty"`
 	// GroupsPerServer is the number of distinct groups that the controller keeps each server in. It
 	// is 0 in a State that format 1 created, which did not record it.
@@ -53,7 +53,7 @@ type State struct {
 	CellGenerations CellGenerations `cbor:",omitzero"`
 	// MaxServerID is the highest ID ever assigned, in the core or in a cell; IDs are not reused.
 	MaxServerID kv.ServerID
-	// MaxGatewayID is the highest ID of a gateway that was added or removed from kv.Format3 on. IDs are not reused.
+	// MaxGatewayID is the highest ID of a gateway that was added or removed. IDs are not reused.
 	MaxGatewayID    kv.ServerID   `cbor:",omitempty"`
 	RemovedGateways []kv.ServerID `cbor:",omitempty"`
 	// Groups is indexed by ShardID. It is a cache: each shard's Raft configuration is authoritative.
@@ -73,9 +73,8 @@ type State struct {
 	// DeletedEntries lists the latest deleted zones, so that a restore continues with their keys and settings.
 	DeletedEntries []Zone `cbor:",omitempty"`
 	// TrustsGateways gives the gateways every TSIG key whose scope does not say otherwise.
-	TrustsGateways bool `cbor:",omitempty"`
-	// Receipts is zero in format 1.
-	Receipts Receipts `cbor:",omitzero"`
+	TrustsGateways bool     `cbor:",omitempty"`
+	Receipts       Receipts `cbor:",omitzero"`
 
 	zones        zoneTable
 	changes      table[Name, *PendingChange]
@@ -184,9 +183,8 @@ func (b *byteSet) add(value int) { b[value>>6&3] |= 1 << (value & 63) }
 
 func (b *byteSet) contains(value int) bool { return b[value>>6&3]&(1<<(value&63)) != 0 }
 
-// SharesLeaders reports whether all shards of a group prefer the same leader, as they do from two groups
-// on. The first release knows only the other rule, and would pass the shards back. With cells the leaders are spread,
+// SharesLeaders reports whether all shards of a group prefer the same leader, as they do from two groups on. With cells the leaders are spread,
 // because a leader sends each write to every cell.
 func (s *State) SharesLeaders() bool {
-	return len(s.Cells) == 0 && s.hasSeveralGroups() && s.GetFormat() >= kv.Format2
+	return len(s.Cells) == 0 && s.hasSeveralGroups()
 }

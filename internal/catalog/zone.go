@@ -14,7 +14,7 @@ type Zone struct {
 	ID kv.ZoneID
 	// Version is the catalog version at which the import became visible.
 	Version kv.CatalogVersion
-	// ImportedAt is the time of that import, or 0 if it preceded kv.Format3.
+	// ImportedAt is the time of that import, or 0 if it preceded the conversion (legacy.go).
 	ImportedAt UnixMilli `cbor:",omitempty"`
 	// Layout has Name as its apex.
 	Layout zone.Layout
@@ -22,7 +22,7 @@ type Zone struct {
 	FlagVersion kv.CatalogVersion `cbor:",omitempty"`
 	// SOA is the cached SOA record. If it is nil, read the apex stripe.
 	SOA *zone.SOA `cbor:",omitempty"`
-	// FormerSOA is the last cached record while SOA is nil. It is set from kv.Format3 on, for the repair of a lost apex.
+	// FormerSOA is the last cached record while SOA is nil. It serves the repair of a lost apex.
 	FormerSOA *zone.SOA `cbor:",omitempty"`
 	// SOAVersion is the catalog version that last changed SOA or IsSOALocked.
 	SOAVersion kv.CatalogVersion `cbor:",omitempty"`
@@ -34,15 +34,15 @@ type Zone struct {
 	Settings *ZoneSettings `cbor:",omitempty"`
 	// IsExpired says that a secondary zone has not been refreshed in time, and is answered with SERVFAIL.
 	IsExpired bool `cbor:",omitempty"`
-	// NeedsAudit says that the zone may hold records which are no longer valid as input. Use State.NeedsAudit.
+	// NeedsAudit says that the zone may hold records which are no longer valid as input.
 	NeedsAudit bool `cbor:",omitempty"`
 	// Signing is nil unless the cluster signs the zone. Invariant: Layout.Chain is then set.
 	Signing *Signing `cbor:",omitempty"`
-	// SourceExport is set if the content was imported from an export of this zone. It needs kv.Format3, and survives a rebuild.
+	// SourceExport is set if the content was imported from an export of this zone. It survives a rebuild.
 	SourceExport SourceExport `cbor:",omitzero"`
 	// KeyBackup is nil until a backup of the zone's keys is recorded. It survives a replacement of the zone.
 	KeyBackup *KeyBackup `cbor:",omitempty"`
-	// FirstExpiry is set only if State.HasForeignSignatures, and once the zone has been scanned.
+	// FirstExpiry is set only if HasForeignSignatures, and once the zone has been scanned.
 	FirstExpiry *SignatureExpiry `cbor:",omitempty"`
 	// Barriers lists the exports that are pinning shards. While there is one, no update of the
 	// zone takes effect and no status record is deleted.
@@ -72,7 +72,7 @@ type Staging struct {
 	AllowsUpdates bool `cbor:",omitempty"`
 	// IsEnding says that the import has frozen the zone only for its last step, for which updates should wait.
 	IsEnding bool `cbor:",omitempty"`
-	// IsExtended exempts that step from lastStepTimeout for as long as the lease is renewed. It needs kv.Format3.
+	// IsExtended exempts that step from lastStepTimeout for as long as the lease is renewed.
 	IsExtended bool `cbor:",omitempty"`
 }
 

@@ -37,11 +37,11 @@ type StagedZone struct {
 	// Signing is set before Commit if the cluster has signed the content.
 	Signing   *Signing
 	KeyOrigin KeyOrigin
-	// Settings, unless nil, take the place of the replaced zone's. They need kv.Format2.
+	// Settings, unless nil, take the place of the replaced zone's.
 	Settings *ZoneSettings
-	// Primary, unless nil, takes the place of Settings.Primary, and the replaced zone's other settings stay. It needs kv.Format2.
+	// Primary, unless nil, takes the place of Settings.Primary, and the replaced zone's other settings stay.
 	Primary *Primary
-	// InitialLabels are those of a zone that replaces none. They are ignored before kv.Format3.
+	// InitialLabels are those of a zone that replaces none.
 	InitialLabels ZoneLabels
 	// IsExpired is Zone.IsExpired.
 	IsExpired bool
@@ -119,16 +119,14 @@ func (z *StagedZone) Abort(ctx context.Context) error {
 
 // Commit makes the zone visible, all at once, through every front end. soa may be nil.
 func (z *StagedZone) Commit(ctx context.Context, layout zone.Layout, soa *zone.SOA) error {
-	signing, err := z.Signing.ConvertToFormat(z.catalog.GetState().GetFormat())
-	if err != nil {
-		return err
+	entry := &Zone{
+		Name: z.Name, ID: z.ID, Layout: layout, SOA: soa, Signing: z.Signing, Settings: z.Settings, IsExpired: z.IsExpired,
+		SourceExport: z.SourceExport, Labels: z.InitialLabels, KeyBackup: z.KeyOrigin.Backup,
 	}
-	entry := &Zone{Name: z.Name, ID: z.ID, Layout: layout, SOA: soa, Signing: signing, Settings: z.Settings, IsExpired: z.IsExpired}
-	proposal := &proposeChange{Name: z.Name, Zone: entry, MayReplace: z.mayReplace, RefreshedID: z.RefreshedID}
-	if entry.SourceExport = z.SourceExport; z.catalog.GetState().GetFormat() >= kv.Format3 {
-		entry.Labels, entry.KeyBackup, proposal.IsKeyCommand = z.InitialLabels, z.KeyOrigin.Backup, z.KeyOrigin.IsCommand
+	proposal := &proposeChange{
+		Name: z.Name, Zone: entry, MayReplace: z.mayReplace, IsKeyCommand: z.KeyOrigin.IsCommand,
+		RefreshedID: z.RefreshedID, OriginalID: z.OriginalID, ReplacedID: z.ReplacedID,
 	}
-	proposal.OriginalID, proposal.ReplacedID = z.OriginalID, z.ReplacedID
 	if z.Primary != nil {
 		entry.Settings, proposal.SetsOnlyPrimary = &ZoneSettings{Primary: z.Primary}, true
 	}
@@ -146,7 +144,7 @@ func (o *zoneOperations) changeZone(ctx context.Context, proposal *proposeChange
 	for {
 		// The commit derives Zone.ImportedAt and the expiry of Receipts.RetiredZones from Deadline.
 		proposal.Deadline = UnixMilli(o.ReadAgreedTime(ctx).Add(changeTimeout).UnixMilli())
-		version, err := o.submitProposal(ctx, proposal)
+		version, _, err := o.submitHold(ctx, proposal)
 		if err == nil {
 			return o.completeOrAbortChange(ctx, proposal.Name, version)
 		}
@@ -159,30 +157,6 @@ func (o *zoneOperations) changeZone(ctx context.Context, proposal *proposeChange
 			}
 		}
 	}
-}
-
-// submitProposal returns the version of the pending change. Before kv.Format3 the log does not check the assumptions of
-// proposal, so this process does: before the proposal, and again while that excludes every other change of the zone.
-func (o *zoneOperations) submitProposal(ctx context.Context, proposal *proposeChange) (kv.CatalogVersion, error) {
-	if o.GetState().GetFormat() >= kv.Format3 {
-		version, _, err := o.submitHold(ctx, proposal)
-		return version, err
-	}
-	state, err := o.Refresh(ctx)
-	if err == nil {
-		err = proposal.checkAssumptions(state)
-	}
-	if err != nil {
-		return 0, err
-	}
-	version, state, err := o.submitHold(ctx, proposal.convertToFormat2(state))
-	if change := o.GetState().FindPendingChange(proposal.Name); err != nil || change == nil || change.Version != version {
-		return version, err
-	}
-	if err := proposal.checkAssumptions(state); err != nil {
-		return version, o.abortProposal(ctx, proposal.Name, version, err)
-	}
-	return version, nil
 }
 
 // WaitForOutcome returns once the cached State shows change as committed or aborted. If the change's

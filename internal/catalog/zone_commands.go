@@ -85,15 +85,15 @@ type proposeChange struct {
 	Deadline   UnixMilli
 	// RefreshedID, unless 0, is the secondary zone of which Zone is a newer copy.
 	RefreshedID kv.ZoneID `cbor:",omitempty"`
-	// OriginalID, unless 0, is the zone of which Zone is a rebuilt copy. It needs kv.Format3.
+	// OriginalID, unless 0, is the zone of which Zone is a rebuilt copy.
 	OriginalID kv.ZoneID `cbor:",omitempty"`
-	// ReplacedID, unless nil, is the zone whose serial that of Zone exceeds, or 0 if none was served. It needs kv.Format3.
+	// ReplacedID, unless nil, is the zone whose serial that of Zone exceeds, or 0 if none was served.
 	ReplacedID *kv.ZoneID `cbor:",omitzero"`
 	// IgnoresProtection allows the deletion of a protected zone.
 	IgnoresProtection bool `cbor:",omitempty"`
-	// SetsOnlyPrimary is PendingChange.SetsOnlyPrimary. It needs kv.Format3.
+	// SetsOnlyPrimary is PendingChange.SetsOnlyPrimary.
 	SetsOnlyPrimary bool `cbor:",omitempty"`
-	// IsKeyCommand is PendingChange.IsKeyCommand. It needs kv.Format3.
+	// IsKeyCommand is PendingChange.IsKeyCommand.
 	IsKeyCommand bool `cbor:",omitempty"`
 }
 
@@ -119,10 +119,8 @@ func (c *proposeChange) apply(state *State) error {
 			return err
 		}
 	}
-	if state.GetFormat() >= kv.Format3 {
-		if err := c.checkAssumptions(state); err != nil {
-			return err
-		}
+	if err := c.checkAssumptions(state); err != nil {
+		return err
 	}
 	state.nameSizes.add(len(c.Name))
 	state.changes.put(c.Name, &PendingChange{
@@ -168,17 +166,6 @@ func (c *proposeChange) checkAssumptions(state *State) error {
 		}
 	}
 	return nil
-}
-
-// convertToFormat2 returns the proposal without the fields that need kv.Format3. It takes the settings to keep from state.
-func (c *proposeChange) convertToFormat2(state *State) *proposeChange {
-	converted := *c
-	converted.OriginalID, converted.ReplacedID, converted.SetsOnlyPrimary = 0, nil, false
-	if served := state.FindZone(c.Name); c.SetsOnlyPrimary && served != nil {
-		converted.Zone = new(*c.Zone)
-		converted.Zone.Settings = served.GetSettings().withPrimary(c.Zone.GetSettings().Primary)
-	}
-	return &converted
 }
 
 // validate checks what routing and negative answers rely on.
@@ -255,13 +242,11 @@ func (c *commitChange) apply(state *State) error {
 		return nil
 	}
 	created := *change.Zone
-	if previous == nil && state.GetFormat() >= kv.Format3 {
+	if previous == nil {
 		labels = created.Labels
 	}
 	created.Version, created.Labels, created.Settings = state.Version, labels, cmp.Or(created.Settings, settings)
-	if created.KeyBackup = state.chooseKeyBackup(change, keyBackup); state.GetFormat() >= kv.Format3 {
-		created.ImportedAt = change.Deadline - UnixMilli(changeTimeout.Milliseconds())
-	}
+	created.KeyBackup, created.ImportedAt = state.chooseKeyBackup(change, keyBackup), change.Deadline-UnixMilli(changeTimeout.Milliseconds())
 	if change.SetsOnlyPrimary && settings != nil {
 		created.Settings = settings.withPrimary(created.Settings.Primary)
 	}

@@ -41,8 +41,7 @@ func (s *State) FindFreeze(name Name) *Staging {
 
 // IsSerialFrozen reports whether a rebuild of the zone is in its last step, and so has taken the next serial for its copy.
 func (s *State) IsSerialFrozen(name Name) bool {
-	return s.GetFormat() >= kv.Format3 &&
-		slices.ContainsFunc(s.Stagings, func(staging Staging) bool { return staging.Name == name && staging.IsEnding })
+	return slices.ContainsFunc(s.Stagings, func(staging Staging) bool { return staging.Name == name && staging.IsEnding })
 }
 
 // IsStaged reports whether an import of the zone is in progress, whether or not it has frozen the zone.
@@ -50,11 +49,8 @@ func (s *State) IsStaged(name Name) bool {
 	return slices.ContainsFunc(s.Stagings, func(staging Staging) bool { return staging.Name == name })
 }
 
-// StageCopy is StageZone for a copy of a served zone, whose updates continue until FreezeOriginal. It needs kv.Format2.
+// StageCopy is StageZone for a copy of a served zone, whose updates continue until FreezeOriginal.
 func (o *zoneOperations) StageCopy(ctx context.Context, name Name) (*StagedZone, error) {
-	if o.GetState().GetFormat() < kv.Format2 {
-		return nil, kv.ErrUpgradeRequired
-	}
 	return o.stageZone(ctx, &stageZone{Name: name, MayReplace: true, AllowsUpdates: true})
 }
 
@@ -66,14 +62,11 @@ func (z *StagedZone) FreezeOriginal(ctx context.Context, original kv.ZoneID) err
 
 // FreezeOriginalExtended is FreezeOriginal with Staging.IsExtended. The caller must follow it with Commit, Abort or UnfreezeOriginal.
 func (z *StagedZone) FreezeOriginalExtended(ctx context.Context, original kv.ZoneID) error {
-	if z.catalog.GetState().GetFormat() < kv.Format3 {
-		return kv.ErrUpgradeRequired
-	}
 	_, err := z.catalog.submitAndPublish(ctx, &freezeOriginal{ID: z.ID, Original: original, IsExtended: true})
 	return err
 }
 
-// UnfreezeOriginal lets the original take updates again. It needs kv.Format3.
+// UnfreezeOriginal lets the original take updates again.
 func (z *StagedZone) UnfreezeOriginal(ctx context.Context) error {
 	_, _, err := z.catalog.submit(ctx, &unfreezeOriginal{ID: z.ID})
 	return err
@@ -122,7 +115,7 @@ func (z *StagedZone) Freeze(ctx context.Context) error {
 
 // WaitForThaw returns nil once the cached State no longer has freeze. A short import ends meanwhile.
 // If the import renews its lease instead, the result is ErrZoneFrozen, unless it is in its last step.
-// If it does neither, it has probably crashed, and WaitForThaw aborts it. From kv.Format3 on, it only
+// If it does neither, it has probably crashed, and WaitForThaw aborts it. It only
 // ends the freeze of a last step, and the rebuild repeats that step. It also does so after lastStepTimeout, unless the freeze is extended.
 func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error {
 	lastStepDeadline := o.options.Now().Add(lastStepTimeout)
@@ -136,7 +129,7 @@ func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error
 		switch {
 		case index < 0 || state.Stagings[index].AllowsUpdates || state.FindPendingChange(freeze.Name) != nil:
 			return nil
-		case freeze.IsEnding && !state.Stagings[index].IsExtended && state.GetFormat() >= kv.Format3 && o.options.Now().After(lastStepDeadline):
+		case freeze.IsEnding && !state.Stagings[index].IsExtended && o.options.Now().After(lastStepDeadline):
 			return o.endFreeze(ctx, freeze)
 		case waited == 0:
 			freeze = &state.Stagings[index] // The caller's State may predate the last renewal.
@@ -154,10 +147,10 @@ func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error
 	return o.endFreeze(ctx, freeze)
 }
 
-// endFreeze keeps the lease of a rebuild if the format allows it, so that a paused command can continue.
+// endFreeze keeps the lease of a rebuild, so that a paused command can continue.
 func (o *zoneOperations) endFreeze(ctx context.Context, freeze *Staging) error {
 	var entry command = &abortStaging{ID: freeze.ID, IfDeadline: freeze.Deadline}
-	if freeze.IsEnding && o.GetState().GetFormat() >= kv.Format3 {
+	if freeze.IsEnding {
 		entry = &unfreezeOriginal{ID: freeze.ID}
 	}
 	_, _, err := o.submit(ctx, entry)

@@ -6,7 +6,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// RecordHints sets Layout.HasHints of those zones that are still served. It needs kv.Format3.
+// RecordHints sets Layout.HasHints of those zones that are still served.
 func (o *zoneOperations) RecordHints(ctx context.Context, ids []kv.ZoneID) error {
 	_, _, err := o.submit(ctx, &recordHints{Zones: ids})
 	return err

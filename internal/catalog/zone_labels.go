@@ -33,11 +33,8 @@ func (o *zoneOperations) SetZoneLabels(ctx context.Context, name Name, labels Zo
 	return err
 }
 
-// ChangeZoneLabels is SetZoneLabels for some of the labels. Before kv.Format3 it also stores the others of the cached State.
+// ChangeZoneLabels is SetZoneLabels for some of the labels.
 func (o *zoneOperations) ChangeZoneLabels(ctx context.Context, name Name, change LabelChange) error {
-	if state := o.GetState(); state.GetFormat() < kv.Format3 {
-		return o.SetZoneLabels(ctx, name, change.ApplyTo(cmp.Or(state.FindZone(name), &Zone{}).Labels))
-	}
 	_, err := o.submitAndPublish(ctx, &setZoneLabels{Name: name, Change: &change})
 	return err
 }
@@ -45,7 +42,7 @@ func (o *zoneOperations) ChangeZoneLabels(ctx context.Context, name Name, change
 type setZoneLabels struct {
 	Name   Name
 	Labels ZoneLabels
-	// Change, unless nil, applies instead of Labels. It needs kv.Format3.
+	// Change, unless nil, applies instead of Labels.
 	Change *LabelChange `cbor:",omitempty"`
 }
 
@@ -59,10 +56,6 @@ func (c *setZoneLabels) apply(state *State) error {
 		return nil
 	})
 }
-
-// NeedsAudit reports whether a zone may hold records that are no longer valid as input. At format 1 every
-// zone may, because a process of the previous release can still add them.
-func (s *State) NeedsAudit(served *Zone) bool { return served.NeedsAudit || s.GetFormat() < kv.Format2 }
 
 // SetAuditNeeded sets Zone.NeedsAudit. It has no effect if the zone has been replaced or deleted.
 func (o *zoneOperations) SetAuditNeeded(ctx context.Context, id kv.ZoneID, isNeeded bool) error {

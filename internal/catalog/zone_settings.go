@@ -18,10 +18,9 @@ var ErrZoneExpired = errors.New("the zone has expired: its primary has not answe
 // ZoneSettings says with which other servers a zone is exchanged. The settings survive a replacement.
 type ZoneSettings struct {
 	// Primary is nil unless the zone is a secondary, which accepts no update.
-	Primary *Primary     `cbor:",omitempty" json:"primary,omitempty"`
-	Notify  NotifyList   `cbor:",omitzero" json:"notify,omitzero"`
-	Access  AddressLists `cbor:",omitzero" json:"access,omitzero"`
-	// History needs kv.Format3.
+	Primary *Primary         `cbor:",omitempty" json:"primary,omitempty"`
+	Notify  NotifyList       `cbor:",omitzero" json:"notify,omitzero"`
+	Access  AddressLists     `cbor:",omitzero" json:"access,omitzero"`
 	History HistoryRetention `cbor:",omitzero" json:"history,omitzero"`
 	// IsProtected is nil for the default. Use Zone.IsProtected.
 	IsProtected *bool `cbor:",omitzero" json:"protected,omitempty"`
@@ -35,7 +34,7 @@ type Primary struct {
 	KeyName   string `cbor:",omitempty" json:"key_name,omitempty"`
 	Algorithm string `cbor:",omitempty" json:"algorithm,omitempty"`
 	Secret    []byte `cbor:",omitempty" json:"secret,omitempty"`
-	// TLSName, unless empty, selects TLS and is the name in the primary's certificate. It needs kv.Format3.
+	// TLSName, unless empty, selects TLS and is the name in the primary's certificate.
 	TLSName string `cbor:",omitempty" json:"tls_name,omitempty"`
 	// TLSAuthorities holds the trusted certificates as PEM. If it is empty, each server trusts those of its system.
 	TLSAuthorities []byte `cbor:",omitempty" json:"tls_authorities,omitempty"`
@@ -121,14 +120,8 @@ func (c *AddressListChange) applyTo(lists AddressLists) AddressLists {
 }
 
 // ChangeAddressLists returns once no front end accepts an update or begins a transfer that the new lists exclude.
-// Before kv.Format3 it also stores the other lists of the cached State.
 func (o *zoneOperations) ChangeAddressLists(ctx context.Context, id kv.ZoneID, change AddressListChange) error {
-	entry := &configureZone{ID: id, AccessChange: &change}
-	if state := o.GetState(); state.GetFormat() < kv.Format3 {
-		served := cmp.Or(state.FindZoneByID(id), &Zone{})
-		entry = &configureZone{ID: id, Access: new(change.applyTo(served.GetSettings().Access))}
-	}
-	_, err := o.submitAndPublish(ctx, entry)
+	_, err := o.submitAndPublish(ctx, &configureZone{ID: id, AccessChange: &change})
 	return err
 }
 
@@ -148,12 +141,11 @@ func (z *StagedZone) Promote(ctx context.Context, id kv.ZoneID) error {
 // configureZone changes the settings whose fields are set.
 type configureZone struct {
 	ID             kv.ZoneID
-	Notify         *NotifyList   `cbor:",omitempty"`
-	Access         *AddressLists `cbor:",omitempty"`
-	IsExpired      *bool         `cbor:",omitempty"`
-	PromotingLease kv.ZoneID     `cbor:",omitempty"`
-	// AccessChange needs kv.Format3.
-	AccessChange *AddressListChange `cbor:",omitempty"`
+	Notify         *NotifyList        `cbor:",omitempty"`
+	Access         *AddressLists      `cbor:",omitempty"`
+	IsExpired      *bool              `cbor:",omitempty"`
+	PromotingLease kv.ZoneID          `cbor:",omitempty"`
+	AccessChange   *AddressListChange `cbor:",omitempty"`
 }
 
 func (c *configureZone) apply(state *State) error {
@@ -172,8 +164,7 @@ func (c *configureZone) apply(state *State) error {
 			entry.IsExpired = *c.IsExpired && settings.Primary != nil
 		}
 		if c.PromotingLease != 0 {
-			if state.findStaging(c.PromotingLease) < 0 || state.FindPendingChange(entry.Name) != nil ||
-				settings.Primary == nil && state.GetFormat() >= kv.Format3 {
+			if state.findStaging(c.PromotingLease) < 0 || state.FindPendingChange(entry.Name) != nil || settings.Primary == nil {
 				return fmt.Errorf("promotion of zone %s %w", entry.Name, ErrAborted)
 			}
 			state.removeStaging(c.PromotingLease)

@@ -129,8 +129,8 @@ func newZoneTable(zones []*Zone) zoneTable {
 	return t
 }
 
-// isLarge reports whether a snapshot holds the table as buckets, given the cluster's format.
-func (t *zoneTable) isLarge(format kv.Format) bool { return len(t.buckets) > 1 && format >= kv.Format2 }
+// isLarge reports whether a snapshot holds the table as buckets.
+func (t *zoneTable) isLarge() bool { return len(t.buckets) > 1 }
 
 func (t *zoneTable) encodeBuckets() (encoded []*encodedZoneBucket) {
 	for _, bucket := range t.buckets {

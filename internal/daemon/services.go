@@ -9,7 +9,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/notify"
 	"github.com/stripedns/stripedns/internal/dns/secondary"
-	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/audit"
 	"github.com/stripedns/stripedns/internal/ops/controller"
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
@@ -17,7 +16,10 @@ import (
 	"github.com/stripedns/stripedns/internal/ops/zonemonitor"
 )
 
-const formatPollInterval = 100 * time.Millisecond
+const (
+	conversionPollInterval                = 100 * time.Millisecond
+	controllerName         singleton.Name = "controller"
+)
 
 // runServices runs each background service of the cluster while it belongs to this server.
 func (s *storage) runServices(ctx context.Context, front *frontEnd) {
@@ -38,14 +40,12 @@ func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 	monitor := &zonemonitor.Monitor{Zones: front.zones, GetSources: s.getTransferSources}
 	monitor.Serve(s.session.Peer)
 	s.registerMetrics(monitor, notifier, sequencer, follower)
-	services := &presence.Services{
-		Server: s.getServerID(), Routes: s.session.Routes, IsLeader: s.runner.LeadsCatalog,
-		GetFormat: func() kv.Format { return catalog.GetState().GetFormat() },
-	}
-	addService := func(name singleton.Name, minFormat kv.Format, tasks ...func(context.Context)) *singleton.Service {
+	services := &presence.Services{Server: s.getServerID(), Routes: s.session.Routes, IsLeader: s.runner.LeadsCatalog}
+	addService := func(name singleton.Name, tasks ...func(context.Context)) *singleton.Service {
 		service := &singleton.Service{Name: name, Logger: s.logger, Run: func(ctx context.Context) {
-			for services.GetFormat() < minFormat {
-				if s.session.Sleep(ctx, formatPollInterval) != nil {
+			// A read-only cluster only replaces its members.
+			for name != controllerName && catalog.GetState().CheckConverted() != nil {
+				if s.session.Sleep(ctx, conversionPollInterval) != nil {
 					return
 				}
 			}
@@ -58,15 +58,15 @@ func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 		services.Services = append(services.Services, service)
 		return service
 	}
-	addService("controller", kv.Format1, controller.NewController(controller.NewFleet(s.session.Routes), catalog, s.session, controller.Options{
+	addService(controllerName, controller.NewController(controller.NewFleet(s.session.Routes), catalog, s.session, controller.Options{
 		DeadTimeout: s.config.Storage.DeadServerTimeout.Duration, ConfirmVersion: s.confirmVersion, Logger: s.logger,
 	}).Run)
-	addService("sequencer", kv.Format2, sequencer.Run, notifier.Run)
-	addService("follower", kv.Format2, follower.Run)
-	addService("key maintainer", kv.Format2, maintainer.Run).RunsWithoutQuorum = true
-	addService("mirror repair", kv.Format3, func(ctx context.Context) { front.zones.RunMirrorRepairs(ctx, front.coordinator, s.logger) })
-	addService("migration", kv.Format2, func(ctx context.Context) { front.zones.RunMigrations(ctx, s.logger) })
-	addService(zonemonitor.ServiceName, kv.Format2, monitor.Run)
-	addService(audit.ServiceName, kv.Format1, s.auditor.Run)
+	addService("sequencer", sequencer.Run, notifier.Run)
+	addService("follower", follower.Run)
+	addService("key maintainer", maintainer.Run).RunsWithoutQuorum = true
+	addService("mirror repair", func(ctx context.Context) { front.zones.RunMirrorRepairs(ctx, front.coordinator, s.logger) })
+	addService("migration", func(ctx context.Context) { front.zones.RunMigrations(ctx, s.logger) })
+	addService(zonemonitor.ServiceName, monitor.Run)
+	addService(audit.ServiceName, s.auditor.Run)
 	services.Run(ctx, s.session.Peer)
 }

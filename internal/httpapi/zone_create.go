@@ -15,7 +15,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/httpapi/rrset"
-	"github.com/stripedns/stripedns/internal/kv"
 )
 
 const (
@@ -99,8 +98,7 @@ func (h *Handler) importZone(e *exchange, apex catalog.Name, body *createRequest
 	if _, err = h.backend.Zones.Import(ctx, source, zoneio.Options{Origin: []byte(apex), AcceptRisk: rejectRisk}); err != nil {
 		return err
 	}
-	// Format 1 ignores the settings.
-	if change.ApplyTo(catalog.ZoneLabels{}) != (catalog.ZoneLabels{}) && h.catalog.GetState().GetFormat() >= kv.Format2 {
+	if change.ApplyTo(catalog.ZoneLabels{}) != (catalog.ZoneLabels{}) {
 		if err := h.catalog.ChangeZoneLabels(ctx, apex, change); err != nil {
 			return newError(http.StatusServiceUnavailable, "the zone was created, but its settings were not stored: %w", err)
 		}

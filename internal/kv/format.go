@@ -13,11 +13,11 @@ const (
 	Format1 Format = 1
 	// Format2 adds extensible log entries and replica state, and new value tags and catalog commands.
 	Format2 Format = 2
-	// Format3 adds the stored and wire forms that name it in their comments.
+	// Format3 adds hints, mirrors, use counts, shared log entries and the journal's ring.
 	Format3 Format = 3
 	// Format4 adds cells and the routing of reads between them.
 	Format4 Format = 4
-	// MinFormat is the lowest format that this build writes.
+	// MinFormat is the lowest format that this build writes. catalog/legacy.go converts the earlier ones.
 	MinFormat = Format3
 	// LatestFormat is the highest format that this build supports, and that of a new cluster.
 	LatestFormat = Format4

@@ -48,7 +48,7 @@ type Reply struct {
 	Record
 	// MayBeLost is set, with Absent in place of any record, if the shard has lost writes that may include this key.
 	MayBeLost bool
-	// Applied is the member's applied index, which no write-back raises. It is 0 in a message of a format below Format3.
+	// Applied is the member's applied index, which no write-back raises.
 	Applied Index
 	// AbsentSince is set with Absent: no write of the key has an index above it and at or below Applied.
 	AbsentSince Index
@@ -73,7 +73,7 @@ const (
 	TagIntent ValueTag = 2
 	// TagStatus marks the status record of a multi-stripe update (package transaction).
 	TagStatus ValueTag = 3
-	// TagLock, TagParticipant and TagAbortFloor replace TagIntent and TagStatus in Format2 (package transaction).
+	// TagLock, TagParticipant and TagAbortFloor belong to package transaction, which only reads TagIntent and TagStatus.
 	TagLock        ValueTag = 4
 	TagParticipant ValueTag = 5
 	TagAbortFloor  ValueTag = 6

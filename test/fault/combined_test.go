@@ -244,7 +244,7 @@ func TestSerialsDuringPartitionsAndTotalCrashes(t *testing.T) {
 	})
 }
 
-// The format rises by two steps at once, in a zone whose split points have neither counters nor mirrors.
+// The conversion runs in a zone whose split points have neither counters nor mirrors.
 func TestUpgradeFromFormat1DuringFaults(t *testing.T) {
 	skipUnlessLongRun(t)
 	// That release could combine a CNAME record with an older or newer target, so the references start once it is replaced.
@@ -253,8 +253,8 @@ func TestUpgradeFromFormat1DuringFaults(t *testing.T) {
 		// A build does not run beside the release before the previous one.
 		s.restartFrom(harness.Binary(s.t), s.Processes()...)
 		s.WaitUntilHealthy()
-		defer s.moveAliases()()
 		s.runUntilSuccess("cluster", "upgrade")
+		defer s.moveAliases()()
 		s.followSerials(nil, func(*history.Serials) { s.injectRandomFaults(s.scaleRounds(4), s.copyMachines()) })
 	})
 }

@@ -43,8 +43,7 @@ func (c *zoneCluster) interruptRecoveryAndReboot(id kv.ShardID) {
 	session := connect(t, c.Cluster)
 	restart := storagerpc.RestartRequest{Shard: id, CatalogVersion: session.Catalog.GetState().Version, Membership: shard.Membership{Version: 1 << 25, Epoch: 9}}
 	for slot, node := range c.Nodes {
-		_, err := kvclient.Call(t.Context(), session.Routes, node.ID, storagerpc.Freeze, id)
-		require.NoError(t, err)
+		freezeReplica(t, session.Routes, node.ID, id)
 		restart.Membership.Voters[slot] = shard.Member{ID: shard.RaftID(100 + slot), Server: node.ID}
 	}
 	restarted := c.Nodes[:kv.Quorum]
@@ -67,4 +66,19 @@ func (c *zoneCluster) interruptRecoveryAndReboot(id kv.ShardID) {
 		}
 		return nil
 	})
+}
+
+// freezeReplica runs the first step of a recovery on one server.
+func freezeReplica(t *testing.T, routes *kvclient.Routes, server kv.ServerID, id kv.ShardID) {
+	t.Helper()
+	status, err := kvclient.Call(t.Context(), routes, server, storagerpc.GetStatus, struct{}{})
+	require.NoError(t, err)
+	request := shard.FreezeRequest{Shard: id}
+	for _, replica := range status.Replicas {
+		if replica.Shard == id {
+			request.AssessedID = replica.ID
+		}
+	}
+	_, err = kvclient.Call(t.Context(), routes, server, storagerpc.FreezeAssessed, request)
+	require.NoError(t, err)
 }

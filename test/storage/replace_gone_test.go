@@ -20,7 +20,6 @@ import (
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
-	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -133,8 +132,7 @@ func (c *zoneCluster) interruptAfterMetadataGroupRestart() *admin.Session {
 func freezeCatalogReplicas(t *testing.T, session *admin.Session, ids ...kv.ServerID) {
 	t.Helper()
 	for _, id := range ids {
-		_, err := kvclient.Call(t.Context(), session.Routes, id, storagerpc.Freeze, kv.CatalogShard)
-		require.NoError(t, err)
+		freezeReplica(t, session.Routes, id, kv.CatalogShard)
 	}
 }
 

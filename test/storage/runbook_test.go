@@ -307,8 +307,7 @@ func TestRepeatedRecoveryAddsTheFrozenMembers(t *testing.T) {
 	session := connect(t, c.Cluster)
 	restart := storagerpc.RestartRequest{Shard: id, CatalogVersion: session.Catalog.GetState().Version, Membership: shard.Membership{Version: 1 << 24, Epoch: 9}}
 	for slot, node := range c.Nodes {
-		_, err := kvclient.Call(t.Context(), session.Routes, node.ID, storagerpc.Freeze, id)
-		require.NoError(t, err)
+		freezeReplica(t, session.Routes, node.ID, id)
 		restart.Membership.Voters[slot] = shard.Member{ID: shard.RaftID(100 + slot), Server: node.ID}
 	}
 	for _, node := range c.Nodes[:kv.Quorum] {

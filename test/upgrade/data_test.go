@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -58,10 +60,15 @@ func waitForInvalidRecords(t *testing.T, cluster *harness.Cluster, expected int)
 	})
 }
 
-func TestDataOfKilledReleaseOpensWhole(t *testing.T) {
-	t.Parallel()
-	const writerCount = 16
-	cluster := startRelease(t, refusedRecords)
+const writerCount = 16
+
+func formatName(side string, writer int, index int64) string {
+	return fmt.Sprintf("%s-%d-%d.example.", side, writer, index)
+}
+
+// restartDuringTransactions kills the release while it runs transactions, and starts this build. The result requires that the
+// zone has its earlier records, every acknowledged update, and no half of another. It returns the records.
+func restartDuringTransactions(t *testing.T, cluster *harness.Cluster) (verify func() []string) {
 	before := listRecords(runRelease(t, cluster, "zone", "export", "example."))
 	require.Greater(t, len(before), hostCount)
 
@@ -69,9 +76,6 @@ func TestDataOfKilledReleaseOpensWhole(t *testing.T) {
 	// that gets SERVFAIL, which the release sends after a stall of its disks.
 	var acknowledged [writerCount]atomic.Int64
 	var writers sync.WaitGroup
-	formatName := func(side string, writer int, index int64) string {
-		return fmt.Sprintf("%s-%d-%d.example.", side, writer, index)
-	}
 	for writer := range writerCount {
 		writers.Go(func() {
 			for {
@@ -97,11 +101,8 @@ func TestDataOfKilledReleaseOpensWhole(t *testing.T) {
 	harness.KillAll(cluster.Processes()...)
 	writers.Wait()
 
-	for _, process := range cluster.Processes() {
-		restartWith(process, harness.Binary(t))
-	}
-	cluster.WaitUntilHealthy()
-	verify := func() {
+	restartAll(t, cluster)
+	return func() []string {
 		after := listRecords(cluster.Run("zone", "export", "example."))
 		require.Subset(t, after, before)
 		for writer := range writerCount {
@@ -113,14 +114,62 @@ func TestDataOfKilledReleaseOpensWhole(t *testing.T) {
 			require.Equal(t, slices.Contains(after, formatName("left", writer, count)+" A"),
 				slices.Contains(after, formatName("right", writer, count)+" A"), "the interrupted update of writer %d is half-applied", writer)
 		}
-		require.Len(t, cluster.Nodes[1].Query("sshfp.example.", dns.TypeSSHFP).Answer, 1)
+		return after
 	}
+}
+
+// expectReadOnly requires that changes are refused with the name of the command, and that a backup succeeds.
+func expectReadOnly(t *testing.T, cluster *harness.Cluster) {
+	update := harness.NewReplacement(t, "example.", "www.example. 60 A 192.0.2.9").SetEdns0(dns.DefaultMsgSize, false)
+	response, err := cluster.Gateways[0].TryUpdate(update)
+	require.NoError(t, err)
+	require.Equal(t, dns.RcodeRefused, response.Rcode)
+	require.Contains(t, response.String(), "stripedns cluster upgrade")
+	for _, arguments := range [][]string{
+		{"record", "set", "www.example.", "A", "192.0.2.9"}, {"token", "create", "early", "--monitoring"},
+		{"zone", "rebuild", "example."}, {"zone", "sign", "example."}, {"zone", "changes", "example."},
+	} {
+		result := cluster.Execute(arguments...)
+		require.Equal(t, 1, result.ExitCode, arguments)
+		require.Contains(t, result.Stderr, "stripedns cluster upgrade", arguments)
+	}
+	cluster.Gateways[0].ExpectAnswer("www.example.", dns.TypeA, "192.0.2.1")
+	require.Contains(t, cluster.Run("status"), "stripedns cluster upgrade")
+	cluster.Run("backup", "--unencrypted", filepath.Join(t.TempDir(), "backup.zip"))
+}
+
+// The journals have transactions without a commit event, and some of those are unfinished.
+func TestHistoryOfKilledFormat2ReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	cluster := startReleaseOf(t, kv.Format2, "")
+	firstSerial := cluster.Gateways[0].ReadSerial("example.")
+	verify := restartDuringTransactions(t, cluster)
 	verify()
-	waitForInvalidRecords(t, cluster, 3)
-	require.Contains(t, cluster.Execute("token", "create", "early", "--monitoring").Stderr, "cluster upgrade")
+	expectReadOnly(t, cluster)
+	upgradeCluster(t, cluster)
+	expected := slices.DeleteFunc(verify(), func(record string) bool { return !pairedName.MatchString(record) })
+	var added []string
+	for delta := range strings.SplitSeq(cluster.Run("zone", "changes", "example.", "--from", fmt.Sprint(firstSerial)), "SOA") {
+		require.Equal(t, strings.Count(delta, "+left-"), strings.Count(delta, "+right-"), "a serial divides a transaction: %s", delta)
+		for _, name := range pairedName.FindAllString(delta, -1) {
+			added = append(added, name+" A")
+		}
+	}
+	require.ElementsMatch(t, expected, added)
+}
+
+var pairedName = regexp.MustCompile(`(left|right)-\S+`)
+
+func TestDataOfKilledReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	cluster := startRelease(t, refusedRecords)
+	verify := restartDuringTransactions(t, cluster)
+	records := verify()
+	require.Len(t, cluster.Nodes[1].Query("sshfp.example.", dns.TypeSSHFP).Answer, 1)
+	expectReadOnly(t, cluster)
 	clockSerial := cluster.Gateways[0].ReadSerial("example.")
 	upgradeCluster(t, cluster)
-	verify()
+	require.Equal(t, records, verify())
 	// The serial leaves the clock with a margin of minutes, and then follows the content.
 	serial := cluster.Gateways[0].WaitUntilSerialAbove("example.", clockSerial+300)
 	cluster.Gateways[0].SetRecords("example.", "serial.example. 60 A 192.0.2.8")
@@ -133,7 +182,12 @@ func TestDataOfKilledReleaseOpensWhole(t *testing.T) {
 	cluster.Run("record", "delete", "caa.example.", "CAA")
 	waitForInvalidRecords(t, cluster, 0)
 	for writer := range writerCount {
-		cluster.Gateways[0].SetRecords("example.", formatName("left", writer, acknowledged[writer].Load())+" 60 A 192.0.2.8")
+		// The name after the last one may have the intent of an uncommitted transaction.
+		index := int64(0)
+		for slices.Contains(records, formatName("left", writer, index)+" A") {
+			index++
+		}
+		cluster.Gateways[0].SetRecords("example.", formatName("left", writer, index)+" 60 A 192.0.2.8")
 	}
 }
 

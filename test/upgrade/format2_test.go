@@ -69,10 +69,7 @@ func TestSignedAndSecondaryZonesOfFormat2OpenWhole(t *testing.T) {
 	// This update probably has no serial yet when the processes are killed.
 	cluster.Gateways[0].SetRecords("example.", "sealed.example. 60 A 192.0.2.77")
 	harness.KillAll(cluster.Processes()...)
-	for _, process := range cluster.Processes() {
-		restartWith(process, harness.Binary(t))
-	}
-	cluster.WaitUntilHealthy()
+	restartAll(t, cluster)
 	validateZone(t, cluster, ds)
 	upgradeCluster(t, cluster)
 	harness.WaitUntil(t, "the sibling glue of every name is read in the first round", func() error {
@@ -109,9 +106,8 @@ func TestStaleZoneDigestOfFormat2IsRemoved(t *testing.T) {
 	cluster := startReleaseOf(t, kv.Format2, registryRecords+"@ ZONEMD 1 1 1 "+strings.Repeat("ab", 48)+"\n")
 	ds := runRelease(t, cluster, "zone", "sign", "example.")
 	require.Len(t, cluster.Gateways[0].Query("example.", dns.TypeZONEMD).Answer, 1)
-	for _, process := range cluster.Processes() {
-		restartWith(process, harness.Binary(t))
-	}
+	restartAll(t, cluster)
+	upgradeCluster(t, cluster)
 	cluster.Gateways[0].WaitUntilAnswer("example.", dns.TypeZONEMD)
 	validateZone(t, cluster, ds)
 }

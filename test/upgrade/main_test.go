@@ -61,6 +61,16 @@ func restartWith(process *harness.Process, binary string) {
 	process.Restart()
 }
 
+// restartAll replaces a release that cannot run beside this build.
+func restartAll(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	cluster.Stop()
+	for _, process := range cluster.Processes() {
+		restartWith(process, harness.Binary(t))
+	}
+	cluster.WaitUntilHealthy()
+}
+
 // upgradeCluster raises the format once every process has reported its build. A gateway's first report can follow the
 // moment at which the cluster is healthy.
 func upgradeCluster(t *testing.T, cluster *harness.Cluster) {

@@ -22,9 +22,7 @@ func TestKnownBugN87CopyFromAClockThatIsAheadIsAppliedAfterTheUpgrade(t *testing
 	require.NoError(t, err)
 	cluster.Nodes[0].ExpectRCode(message, dns.RcodeSuccess)
 	cluster.Nodes[0].SetRecords("example.", "www.example. 60 A 192.0.2.3")
-	for _, process := range cluster.Processes() {
-		restartWith(process, harness.Binary(t))
-	}
+	restartAll(t, cluster)
 	upgradeCluster(t, cluster)
 	_, err = cluster.Gateways[0].TrySend("tcp", message)
 	require.NoError(t, err)

@@ -15,9 +15,7 @@ func TestCopyOfAnUpdateIsNotAppliedAfterTheUpgrade(t *testing.T) {
 	message := cluster.SignUpdate(harness.NewReplacement(t, "example.", "www.example. 60 A 192.0.2.2"))
 	cluster.Nodes[0].ExpectRCode(message, dns.RcodeSuccess)
 	cluster.Nodes[0].SetRecords("example.", "www.example. 60 A 192.0.2.3")
-	for _, process := range cluster.Processes() {
-		restartWith(process, harness.Binary(t))
-	}
+	restartAll(t, cluster)
 	upgradeCluster(t, cluster)
 	for _, process := range cluster.Processes() {
 		process.ExpectRCode(message, dns.RcodeServerFailure)

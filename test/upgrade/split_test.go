@@ -36,10 +36,7 @@ func TestSplitPointsOfReleaseBecomeExact(t *testing.T) {
 	require.Equal(t, dns.RcodeSuccess, getRCode("before"), "the release keeps an empty split point")
 
 	cluster.Stop()
-	for _, process := range cluster.Processes() {
-		restartWith(process, harness.Binary(t))
-	}
-	cluster.WaitUntilHealthy()
+	restartAll(t, cluster)
 	upgradeCluster(t, cluster)
 	harness.WaitUntil(t, "the empty split point is gone", func() error {
 		if rcode := getRCode("before"); rcode != dns.RcodeNameError {

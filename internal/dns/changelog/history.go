@@ -62,7 +62,7 @@ type head struct {
 	SerialAfterChanges *uint32 `cbor:"17,keyasint,omitempty"`
 	// IsSerialAmbiguous says that lookups may have shown Serial before one of its changes. Another serial must follow.
 	IsSerialAmbiguous bool `cbor:"18,keyasint,omitempty"`
-	// AheadSealCount is the number of the journal's next changes of the serial that are seals already. It needs kv.Format3.
+	// AheadSealCount is the number of the journal's next changes of the serial that are seals already.
 	AheadSealCount int `cbor:"29,keyasint,omitempty"`
 	// SignatureDigest is the result of zone.SumSOASignatures for the last change that has any.
 	SignatureDigest uint64 `cbor:"20,keyasint,omitempty"`

@@ -81,7 +81,7 @@ type cursor struct {
 	// IsStarting says that a transaction which locked before the generation began may be unfinished. The
 	// journals do not show such locks, so a serial could divide it.
 	IsStarting bool `cbor:"12,keyasint,omitempty"`
-	// ChunkSize, unless 0, says that the round is appended in chunks of that journal.Event.GetMemorySize. It needs kv.Format3.
+	// ChunkSize, unless 0, says that the round is appended in chunks of that journal.Event.GetMemorySize.
 	ChunkSize int `cbor:"13,keyasint,omitempty"`
 	// Oversized lists the zones of a round with a ChunkSize that lose their history, because no transfer could deliver their events.
 	Oversized []kv.ZoneID `cbor:"14,keyasint,omitempty"`
@@ -122,10 +122,14 @@ func decodeValue[T storedValue](encoded []byte, value *T) error {
 
 func (l *Log) getJournals() journal.Journals {
 	state := l.Catalog.GetState()
-	return journal.Journals{Store: l.Store, ShardCount: state.ShardCount, Format: state.GetFormat(), MaxBytes: maxHistoryRead}
+	return journal.Journals{Store: l.Store, ShardCount: state.ShardCount, MaxBytes: maxHistoryRead}
 }
 
 func (l *Log) readCursor(ctx context.Context) (*cursor, error) {
+	// A read-only cluster has no sequencer, so its history may lack acknowledged updates.
+	if err := l.Catalog.ConfirmConverted(ctx); err != nil {
+		return nil, err
+	}
 	results, err := l.getJournals().ReadValues(ctx, []kv.Key{l.getJournals().MakeKey(1, cursorSuffix)})
 	if err != nil {
 		return nil, fmt.Errorf("read the changelog's cursor: %w", err)
@@ -194,15 +198,6 @@ func (l *Log) Start(ctx context.Context) error {
 
 // startGeneration replaces previous by a cursor at the present ends of the journals.
 func (l *Log) startGeneration(ctx context.Context, previous *cursor) error {
-	if l.Catalog.GetState().GetFormat() < kv.Format2 {
-		return kv.ErrUpgradeRequired
-	}
-	// No transaction of format 1 commits after the publication of the format.
-	if previous.version == 0 {
-		if err := l.Catalog.Publish(ctx, l.Catalog.GetState().Version); err != nil {
-			return err
-		}
-	}
 	journals := l.getJournals()
 	if err := journals.Create(ctx); err != nil {
 		return fmt.Errorf("create the journals: %w", err)

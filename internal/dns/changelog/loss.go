@@ -75,7 +75,7 @@ func (l *Log) EstimateSOA(ctx context.Context, served *catalog.Zone, mayReadCopy
 			}
 		}
 	}
-	if known == nil || l.Catalog.GetState().GetFormat() < kv.Format2 {
+	if known == nil {
 		return known, nil
 	}
 	now := l.Catalog.ReadAgreedTime(ctx)

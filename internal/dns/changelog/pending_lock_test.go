@@ -16,7 +16,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
 
 // lockWaitDuration is about the p99 latency of contended updates with syncs of 200 ms.
@@ -40,9 +39,9 @@ func (s *lockHoldingStore) Write(ctx context.Context, writes ...kv.Write) []kv.W
 
 // measureSerialWait returns the virtual time for which a full transfer waits for the serial of an acknowledged update,
 // while an earlier transaction holds the locks of two other names.
-func measureSerialWait(t *testing.T, format kv.Format) (waitDuration time.Duration) {
+func measureSerialWait(t *testing.T) (waitDuration time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		c := changelogtest.NewClusterAtFormat(t, format)
+		c := changelogtest.NewCluster(t)
 		c.SetText("first", "a")()
 		c.RunRounds(3)
 		store := slowStore{c.Memory.NewView()}
@@ -77,52 +76,5 @@ func measureSerialWait(t *testing.T, format kv.Format) (waitDuration time.Durati
 }
 
 func TestSerialDoesNotWaitForAnUncommittedTransaction(t *testing.T) {
-	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
-		require.Less(t, measureSerialWait(t, format), lockWaitDuration, "format %d", format)
-	}
-}
-
-// The rounds pass a transaction while it is pending. Once it is acknowledged, the journals still show only its locks.
-func TestUpdateWaitsForACommittedTransactionThatWasPassed(t *testing.T) {
-	c := changelogtest.NewClusterAtFormat(t, kv.Format2)
-	labels := listLabelsApartFromApex(c, 5)
-	requireTexts := func(expected ...string) {
-		t.Helper()
-		_, texts := c.Transfer()
-		require.ElementsMatch(t, expected, texts)
-	}
-	c.SetText("first", labels[0])()
-	c.RunRounds(3)
-	writeCount := 0
-	c.Memory.WriteHook = func(kv.Write) kvtest.Fault {
-		// The commit follows the locks in three shards.
-		if writeCount++; writeCount == 4 {
-			c.Memory.WriteHook = nil
-			c.SetText("during", labels[3])()
-			c.RunRounds(4)
-			require.NoError(t, c.GetLog().WaitUntilSealed(t.Context(), c.Zone.ID, 0))
-			requireTexts("first", "during")
-		}
-		return kvtest.NoFault
-	}
-	finish := c.SetText("locked", labels[:3]...)
-	require.Equal(t, 4, writeCount)
-	require.ErrorIs(t, c.GetLog().WaitUntilSealed(t.Context(), c.Zone.ID, 0), changelog.ErrNotSealed)
-	c.SetText("after", labels[4])()
-	c.RunRounds(4)
-	requireTexts("first", "during")
-	finish()
-	c.RunRounds(4)
-	requireTexts("locked", "locked", "locked", "during", "after")
-}
-
-// listLabelsApartFromApex returns count labels whose stripes are in different shards, none of which has the apex.
-func listLabelsApartFromApex(c *changelogtest.Cluster, count int) (labels []string) {
-	apexShard := c.Catalog.GetState().MakeKey(c.Zone.ID, c.Zone.Layout.Apex).Shard(c.Memory.GetShardCount())
-	for shard := kv.ShardID(1); len(labels) < count; shard++ {
-		if shard != apexShard {
-			labels = append(labels, c.FindLabel(shard))
-		}
-	}
-	return labels
+	require.Less(t, measureSerialWait(t), lockWaitDuration)
 }

@@ -61,7 +61,7 @@ func (l *Log) tryPrepareSOAPrerequisite(ctx context.Context, request *update.Req
 		return err
 	}
 	served := state.FindZone(catalog.Name(request.Update.Zone))
-	if served == nil || state.GetFormat() < kv.Format2 {
+	if served == nil || state.CheckConverted() != nil {
 		return nil
 	}
 	names := listNames(request.Update)

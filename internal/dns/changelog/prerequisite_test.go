@@ -44,13 +44,11 @@ func executeUpdate(t *testing.T, c *changelogtest.Cluster, commands ...string) u
 }
 
 func TestSOAPrerequisiteHoldsBesideAnUpdateThatFails(t *testing.T) {
-	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
-		c := changelogtest.NewClusterAtFormat(t, format)
-		c.SetText("first", "a")()
-		require.Equal(t, dns.RcodeSuccess, applyBeside(t, c, func() {
-			require.Equal(t, dns.RcodeNameError, executeUpdate(t, c, "yxdomain absent", "add a 60 TXT failed", "add @ 60 TXT failed").RCode)
-		}, "add a 60 TXT second"), "format %d", format)
-	}
+	c := changelogtest.NewCluster(t)
+	c.SetText("first", "a")()
+	require.Equal(t, dns.RcodeSuccess, applyBeside(t, c, func() {
+		require.Equal(t, dns.RcodeNameError, executeUpdate(t, c, "yxdomain absent", "add a 60 TXT failed", "add @ 60 TXT failed").RCode)
+	}, "add a 60 TXT second"))
 }
 
 func TestSOAPrerequisiteHoldsBesideASplit(t *testing.T) {
@@ -75,9 +73,26 @@ func TestSOAPrerequisiteRaisesTheSerialOnlyWithAChange(t *testing.T) {
 
 // The sequencer has read the apex at one value, which then changes and changes back before the new serial is written.
 func TestNewSerialDoesNotReviveAnOutdatedVersionOfTheApex(t *testing.T) {
-	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
-		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { checkOutdatedVersionOfTheApex(t, format) })
-	}
+	c := changelogtest.NewCluster(t)
+	var conditions []update.Condition
+	c.Sequencer = changelog.NewSequencer(c.GetLog(), changelog.Options{
+		Now: func() time.Time { return time.Now().Add(c.ClockOffset) }, OnSeal: func(kv.ZoneID) {},
+		Commit: func(ctx context.Context, transaction update.Transaction) ([]kv.Index, error) {
+			if conditions == nil {
+				request := c.NewRequest("add @ 60 TXT transient")
+				request.NeedsStableVersions = true
+				conditions = []update.Condition{{Name: c.Zone.Layout.Apex, Version: c.Coordinator.Apply(ctx, request).Version}}
+				require.NoError(t, executeUpdate(t, c, "delete @ TXT").Err)
+			}
+			return c.Coordinator.Commit(ctx, transaction)
+		},
+	})
+	c.SetText("first", "a")()
+	c.RunRounds(5)
+	require.NotZero(t, conditions[0].Version)
+	request := c.NewRequest("add @ 60 TXT outdated")
+	request.Conditions = conditions
+	require.Equal(t, dns.RcodeNXRrset, c.Coordinator.Apply(t.Context(), request).RCode)
 }
 
 // A lock is taken on the apex before each write of the sequencer.
@@ -105,27 +120,4 @@ func TestLocksOfTheApexNeitherReviveAVersionNorStarveTheSerial(t *testing.T) {
 	require.Equal(t, dns.RcodeNXRrset, c.Coordinator.Apply(t.Context(), *first).RCode)
 	_, texts := c.Transfer()
 	require.Subset(t, texts, []string{"first", "second"})
-}
-
-func checkOutdatedVersionOfTheApex(t *testing.T, format kv.Format) {
-	c := changelogtest.NewClusterAtFormat(t, format)
-	var conditions []update.Condition
-	c.Sequencer = changelog.NewSequencer(c.GetLog(), changelog.Options{
-		Now: func() time.Time { return time.Now().Add(c.ClockOffset) }, OnSeal: func(kv.ZoneID) {},
-		Commit: func(ctx context.Context, transaction update.Transaction) ([]kv.Index, error) {
-			if conditions == nil {
-				request := c.NewRequest("add @ 60 TXT transient")
-				request.NeedsStableVersions = true
-				conditions = []update.Condition{{Name: c.Zone.Layout.Apex, Version: c.Coordinator.Apply(ctx, request).Version}}
-				require.NoError(t, executeUpdate(t, c, "delete @ TXT").Err)
-			}
-			return c.Coordinator.Commit(ctx, transaction)
-		},
-	})
-	c.SetText("first", "a")()
-	c.RunRounds(5)
-	require.NotZero(t, conditions[0].Version)
-	request := c.NewRequest("add @ 60 TXT outdated")
-	request.Conditions = conditions
-	require.Equal(t, dns.RcodeNXRrset, c.Coordinator.Apply(t.Context(), request).RCode)
 }

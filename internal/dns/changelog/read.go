@@ -159,12 +159,7 @@ func (l *Log) waitUntilSealed(ctx context.Context, id kv.ZoneID, poll *poller) (
 	if err != nil {
 		return nil, err
 	}
-	isUncommitted, err := l.getJournals().ReadUncommitted(ctx, first.unpublished)
-	if err != nil {
-		return nil, err
-	}
-	awaited := slices.DeleteFunc(first.unpublished, func(event journal.Event) bool { return isUncommitted[event.Transaction] })
-	batchCount := first.head.BatchCount
+	awaited, batchCount := first.unpublished, first.head.BatchCount
 	for state := first; ; {
 		if state.cursor.Generation != first.cursor.Generation {
 			return nil, ErrNotSealed

@@ -105,7 +105,7 @@ func NewSequencer(log *Log, options Options) *Sequencer {
 	return &Sequencer{log: log, options: options, orderer: orderer, nextRaise: map[kv.ZoneID]time.Time{}}
 }
 
-// RunRound publishes what it can. isBusy says that the next round will probably find more. It needs kv.Format2.
+// RunRound publishes what it can. isBusy says that the next round will probably find more.
 // After ErrZoneDelayed, the round is complete for all other zones.
 func (s *Sequencer) RunRound(ctx context.Context) (isBusy bool, err error) {
 	s.followsRaise, s.hasRaised, s.zoneErr = s.hasRaised, false, nil
@@ -234,11 +234,7 @@ func (s *Sequencer) publishNewEvents(ctx context.Context) error {
 	if s.prefetched = nil; err != nil {
 		return s.handleReadError(ctx, s.cursor, err)
 	}
-	isUncommitted, err := s.log.getJournals().ReadUncommitted(ctx, reading.Events)
-	if err != nil {
-		return err
-	}
-	published, held := journal.Select(reading.Events, reading.PreviousEnds, isUncommitted)
+	published, held := journal.Select(reading.Events)
 	round, storeRound := s.cursor, func() error { return nil }
 	cut := round.To.Extend(published, held)
 	// A cut cannot list the events that a held summary stands for.

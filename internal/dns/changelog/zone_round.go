@@ -214,8 +214,7 @@ func (z *zoneRound) advanceHead(ctx context.Context) (err error) {
 	}
 	h.FirstSegment, h.TrimTime, h.TrimmedSerial = trimmed.FirstSegment, trimmed.TrimTime, trimmed.TrimmedSerial
 	h.SegmentsSize, err = h.SegmentsSize-stored.SegmentsSize+trimmed.SegmentsSize, cmp.Or(err, trimErr)
-	// A sequencer of format 2 would seal the serial again when it finds the event in the journal.
-	if err == nil && raised != nil && z.log.Catalog.GetState().GetFormat() >= kv.Format3 {
+	if err == nil && raised != nil {
 		isSealed := h.sealAhead(z.round, z.zone, raised, z.options.Now())
 		isChanged, z.hasSealed, z.serial = isChanged || isSealed, z.hasSealed || isSealed, cmp.Or(h.Serial, z.serial)
 	}
@@ -280,27 +279,11 @@ func (z *zoneRound) raiseSerial(ctx context.Context) (*journal.Event, error) {
 	if err = cmp.Or(err, z.log.copyApex(ctx, served.ID, z.apex.Value, z.options.Now())); err != nil {
 		return nil, err
 	}
-	mutation := update.Mutation{Key: key, Kind: update.MutationSwap, Expected: z.apex.Value, Value: value}
-	if state.GetFormat() >= kv.Format3 {
-		expected, _ := zone.ListRecords(z.apex.Value, apex) // ReplaceSerial has decoded the value.
-		mutation = update.Mutation{Key: key, Kind: update.MutationSerial, Value: zone.EncodeSerialChange(expected, records, z.isApexCached)}
-	} else if !zone.HasOnlyNewSerial(z.apex.Value) {
-		mutation.Version = z.apex.Version // value makes conditions on that version hold, so it must not have been outdated.
-	}
-	commit := func() error {
-		_, err := z.options.Commit(ctx, update.Transaction{
-			Zone: served.ID, CatalogVersion: state.Version, IgnoresFreeze: true, HasPriority: true, Class: kv.ClassSystem,
-			Mutations: []update.Mutation{mutation},
-		})
-		return err
-	}
-	if err = commit(); mutation.Version != 0 && errors.As(err, new(*update.ConflictError)) {
-		// Every lock raises the version, and must not starve the serial. This value matches no earlier version.
-		if mutation.Value, err = zone.CopyWithoutContentVersion(value, apex); err == nil {
-			mutation.Version = 0
-			err = commit()
-		}
-	}
+	expected, _ := zone.ListRecords(z.apex.Value, apex) // ReplaceSerial has decoded the value.
+	_, err = z.options.Commit(ctx, update.Transaction{
+		Zone: served.ID, CatalogVersion: state.Version, IgnoresFreeze: true, HasPriority: true, Class: kv.ClassSystem,
+		Mutations: []update.Mutation{{Key: key, Kind: update.MutationSerial, Value: zone.EncodeSerialChange(expected, records, z.isApexCached)}},
+	})
 	if z.isApexCached && errors.As(err, new(*update.ConflictError)) {
 		z.readApex(ctx)
 		return z.raiseSerial(ctx)

@@ -57,7 +57,7 @@ func (t *Tally) Finish() (err error) {
 	for _, text := range slices.Sorted(maps.Keys(t.splitPoints)) {
 		name, value := []byte(text), t.splitPoints[text]
 		// A split point without records gets a stripe too, because it would otherwise have no version.
-		if isChildless := t.counts[t.zone.getTotalCounterKey(name)] == 0; isChildless || len(value) == 0 && t.zone.State.GetFormat() >= kv.Format3 {
+		if isChildless := t.counts[t.zone.getTotalCounterKey(name)] == 0; isChildless || len(value) == 0 {
 			if value, err = zone.CopyWithChildless(value, name, t.zone.Layout.Apex, isChildless); err != nil {
 				return err
 			}

@@ -15,15 +15,6 @@ import (
 
 const emptyZone = "$ORIGIN example.\n@ 60 SOA ns. admin. 1 1 1 1 60\n@ NS ns.\n"
 
-// A front end of the previous release would refuse a copy of the update, and sign the names below the cut.
-func TestSplitPointIsNotDelegatedBeforeTheUpgrade(t *testing.T) {
-	process := querytest.NewClusterAtFormat(t, kv.Format2, emptyZone+querytest.FormatSplitPoint("hoster"))
-	process.Sign(origin, dnssec.NSEC)
-	require.Equal(t, dns.RcodeRefused, process.TryUpdate(origin, "add hoster 60 NS ns.invalid."))
-	require.NoError(t, process.Catalog.RaiseFormat(t.Context(), kv.Format3))
-	process.Update(origin, "add hoster 60 NS ns.invalid.")
-}
-
 func TestEqualConditionalUpdatesOfASignedZoneAreNotBothAcknowledged(t *testing.T) {
 	process := querytest.NewCluster(t, emptyZone)
 	process.Sign(origin, dnssec.NSEC)

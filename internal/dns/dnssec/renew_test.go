@@ -113,31 +113,29 @@ func tryRaiseSerial(t *testing.T, sequencer *querytest.Process) {
 // A serial precedes each write of the renewal that finds the apex unlocked.
 func TestKeyRecordsChangeBesideConstantSerials(t *testing.T) {
 	const maxWriteCount = 50
-	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
-		for _, denial := range denials {
-			process := querytest.NewClusterAtFormat(t, format, renewedZone)
-			process.Sign(origin, denial)
-			require.NoError(t, process.Coordinator.RepairMirrors(t.Context(), getServedZone(process)))
-			tag, sequencer := activateNewZSK(t, process), process.NewProcess()
-			ctx, cancel := context.WithCancel(t.Context())
-			var writeCount atomic.Int64
-			process.Store.WriteHook = func(write kv.Write) kvtest.Fault {
-				if writeCount.Add(1) >= maxWriteCount {
-					cancel()
-				} else if write.Class == kv.ClassReplacement {
-					tryRaiseSerial(t, sequencer)
-				}
-				return kvtest.NoFault
+	for _, denial := range denials {
+		process := querytest.NewCluster(t, renewedZone)
+		process.Sign(origin, denial)
+		require.NoError(t, process.Coordinator.RepairMirrors(t.Context(), getServedZone(process)))
+		tag, sequencer := activateNewZSK(t, process), process.NewProcess()
+		ctx, cancel := context.WithCancel(t.Context())
+		var writeCount atomic.Int64
+		process.Store.WriteHook = func(write kv.Write) kvtest.Fault {
+			if writeCount.Add(1) >= maxWriteCount {
+				cancel()
+			} else if write.Class == kv.ClassReplacement {
+				tryRaiseSerial(t, sequencer)
 			}
-			require.NoError(t, process.Coordinator.RenewSignatures(ctx, getServedZone(process).ID, [][]byte{apex}), "format %d", format)
-			cancel()
-			process.Coordinator.WaitForCleanups()
-			process.Store.WriteHook = nil
-			require.Empty(t, process.Store.ListItems(kv.TransactionZone))
-			require.NotContains(t, listDueKeys(t, process), process.GetKey(origin))
-			require.Contains(t, exportVerified(t, process), fmt.Sprint(origin, " RRSIG SOA ", tag))
-			requireCurrentMirrors(t, process)
+			return kvtest.NoFault
 		}
+		require.NoError(t, process.Coordinator.RenewSignatures(ctx, getServedZone(process).ID, [][]byte{apex}))
+		cancel()
+		process.Coordinator.WaitForCleanups()
+		process.Store.WriteHook = nil
+		require.Empty(t, process.Store.ListItems(kv.TransactionZone))
+		require.NotContains(t, listDueKeys(t, process), process.GetKey(origin))
+		require.Contains(t, exportVerified(t, process), fmt.Sprint(origin, " RRSIG SOA ", tag))
+		requireCurrentMirrors(t, process)
 	}
 }
 

@@ -35,15 +35,13 @@ const (
 	slowPassDuration = 50 * time.Millisecond
 	// minPauseTimeout is how long the other shards wait for a slow leader, if the last pause was short.
 	minPauseTimeout = 50 * time.Millisecond
-	// In kv.Format2 the time between two pauses is pauseIntervalFactor times the duration of the first, within these limits.
 	// Each pause costs a log entry in every shard, so pauseIntervalPerShard allows about 2,000 such entries a second.
 	pauseIntervalPerShard = 500 * time.Microsecond
-	pauseIntervalFactor   = 20
 	minPauseInterval      = 200 * time.Millisecond
 	maxPauseInterval      = 2 * time.Second
 	// retryIntervalFactor bounds the share of the time in which writes wait for an arbiter that does not answer.
 	retryIntervalFactor = 4
-	// From kv.Format3 on, a backlog needs little memory. It may then have backlogLimitFactor times Journals.MaxBytes, unless
+	// A backlog needs little memory. It may have backlogLimitFactor times Journals.MaxBytes, unless
 	// reading it takes over maxBacklogReadDuration: one round must read it again, and store it.
 	backlogLimitFactor     = 16
 	maxBacklogReadDuration = 2 * time.Minute
@@ -101,8 +99,7 @@ func (o *Orderer) ReadEvents(ctx context.Context, journals Journals, starts []ui
 	}
 	pausedIndexes := o.getPausedIndexes(ctx, journals, held)
 	// The changes of a transaction that commits just before a pause follow the first pass.
-	needsSecondPass := pausedIndexes == nil || journals.Format < kv.Format3 ||
-		slices.ContainsFunc(held, func(event Event) bool { return event.Kind == Commit })
+	needsSecondPass := pausedIndexes == nil || slices.ContainsFunc(held, func(event Event) bool { return event.Kind == Commit })
 	reading = Reading{Events: held, Ends: starts}
 	for passCount := 1; ; passCount++ {
 		starts, startedAt := reading.Ends, o.Now()
@@ -113,7 +110,7 @@ func (o *Orderer) ReadEvents(ctx context.Context, journals Journals, starts []ui
 		if err == nil && needsSecondPass && !slices.Equal(reading.Ends, starts) {
 			counters, err = reading.readCounters(ctx, journals)
 		}
-		if needsSecondPass = journals.Format < kv.Format3; err == nil {
+		if needsSecondPass = false; err == nil {
 			err = o.addEvents(ctx, &reading, journals, starts, counters, &unorderedBytes)
 		}
 		if err != nil {
@@ -129,7 +126,7 @@ func (o *Orderer) ReadEvents(ctx context.Context, journals Journals, starts []ui
 // checkBacklog returns ErrBacklog if one round cannot publish a backlog of size bytes.
 func (o *Orderer) checkBacklog(journals *Journals, size int) error {
 	limit := journals.MaxBytes
-	if journals.Format >= kv.Format3 && o.backlogReadDuration < maxBacklogReadDuration {
+	if o.backlogReadDuration < maxBacklogReadDuration {
 		limit *= backlogLimitFactor
 	}
 	if size > limit {
@@ -160,7 +157,7 @@ func (o *Orderer) getPausedIndexes(ctx context.Context, journals Journals, held 
 
 // startNextPause may begin a pause for the next ReadEvents. An Instant needs only a pass that follows its pause, however much later.
 func (o *Orderer) startNextPause(journals Journals) {
-	if o.StartTask == nil || o.nextPause != nil || journals.Format < kv.Format3 || o.Now().Sub(o.pausedAt).Abs() < o.getPauseInterval(&journals) {
+	if o.StartTask == nil || o.nextPause != nil || o.Now().Sub(o.pausedAt).Abs() < o.getPauseInterval(&journals) {
 		return
 	}
 	result := make(chan []kv.Index, 1)
@@ -185,13 +182,10 @@ func (o *Orderer) addEvents(ctx context.Context, r *Reading, journals Journals, 
 		}
 	}
 	reader, checkedAt := journals, o.Now()
-	if journals.Format >= kv.Format3 {
-		reader.MaxBytes *= backlogLimitFactor
-	}
+	reader.MaxBytes *= backlogLimitFactor
 	err := reader.visitEvents(ctx, &Cut{Ends: starts}, r.Ends, counters, func(event *Event) error {
 		*backlogSize += event.GetBacklogSize()
-		// A sequencer of kv.Format2 would divide the round into other segments.
-		if r.Events, size = append(r.Events, *event), size+event.GetMemorySize(); size > journals.MaxMemory && journals.Format >= kv.Format3 {
+		if r.Events, size = append(r.Events, *event), size+event.GetMemorySize(); size > journals.MaxMemory {
 			r.Events, size = summarize(r.Events), 0
 			now := o.Now()
 			o.backlogReadDuration, checkedAt = o.backlogReadDuration+now.Sub(checkedAt), now
@@ -205,8 +199,8 @@ func (o *Orderer) addEvents(ctx context.Context, r *Reading, journals Journals, 
 
 // listIncomplete returns the index of one event of each transaction that has committed before limit, and lacks an event.
 func listIncomplete(events []Event, limit Instant) (indexes []int) {
-	for index, current := range groupUnits(events, nil) {
-		if current.locks == nil && !current.isComplete() && current.instant < limit && len(indexes) < readBatchSize {
+	for index, current := range groupUnits(events) {
+		if !current.isComplete() && current.instant < limit && len(indexes) < readBatchSize {
 			indexes, current.isFinished = append(indexes, index), true
 		}
 	}
@@ -214,7 +208,8 @@ func listIncomplete(events []Event, limit Instant) (indexes []int) {
 }
 
 // markFinished sets Event.IsFinished in the transactions that have been incomplete for two passes, and have no status
-// record any more. Their missing events precede the first position that was read, or their locks were purged with the zone.
+// record any more. Their missing events precede the first position that was read, their locks were purged with the zone,
+// or they precede the conversion and have no Commit.
 func (o *Orderer) markFinished(ctx context.Context, journals Journals, held []Event) error {
 	var ids []kv.RequestID
 	indexes := listIncomplete(held, o.lastInstant-1)
@@ -232,9 +227,8 @@ func (o *Orderer) markFinished(ctx context.Context, journals Journals, held []Ev
 func (o *Orderer) assignInstants(reading *Reading, pausedIndexes []kv.Index) {
 	isBusy := map[kv.ZoneID]bool{}
 	for index := range reading.Events {
-		// The Instant of a transaction of kv.Format2 depends only on its locks.
 		event := &reading.Events[index]
-		if event.Position >= reading.PreviousEnds[event.Shard-1] && (event.Kind == Lock || !event.isInFormat2Transaction()) {
+		if event.Position >= reading.PreviousEnds[event.Shard-1] {
 			isBusy[event.Key.Zone()] = true
 		}
 	}
@@ -256,9 +250,7 @@ func (o *Orderer) isPauseDue(journals *Journals) bool {
 
 func (o *Orderer) getPauseInterval(journals *Journals) time.Duration {
 	interval := max(pauseIntervalPerShard*time.Duration(journals.ShardCount), minPauseInterval)
-	if journals.Format < kv.Format3 {
-		interval = max(interval, pauseIntervalFactor*o.pauseDuration)
-	} else if o.hasFailed {
+	if o.hasFailed {
 		interval = max(interval, retryIntervalFactor*o.timeoutMargin)
 	}
 	return min(interval, maxPauseInterval)

@@ -3,7 +3,6 @@ package journal
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -32,8 +31,6 @@ const (
 type Journals struct {
 	Store      kv.Store
 	ShardCount int
-	// Format is the cluster's, or an earlier one. It affects only writes.
-	Format kv.Format
 	// MaxBytes is the size from which a read of values or events returns ErrBacklog.
 	MaxBytes int
 	// MaxMemory is the sum of Event.GetMemorySize from which an Orderer keeps only summaries.
@@ -79,13 +76,9 @@ func (r *batchReader) readValues(ctx context.Context, keys []kv.Key) (all []kv.R
 	return all, nil
 }
 
-// Create makes every shard journal its changes, if it does not yet. It needs kv.Format2.
+// Create makes every shard journal its changes, if it does not yet.
 func (j Journals) Create(ctx context.Context) (err error) {
-	writes, counter := make([]kv.Write, j.ShardCount), []byte{byte(kv.TagJournal), counterFormat}
-	counter = binary.BigEndian.AppendUint64(counter, FirstRecord*recordCapacity)
-	if j.Format >= kv.Format3 {
-		counter = makeRingCounter(FirstRecord*recordCapacity, FirstRecord)
-	}
+	writes, counter := make([]kv.Write, j.ShardCount), makeRingCounter(FirstRecord*recordCapacity, FirstRecord)
 	for index := range writes {
 		key := j.MakeKey(kv.ShardID(index+1), counterSuffix)
 		writes[index] = kv.Write{Kind: kv.WriteCompareAndSwap, Class: kv.ClassSystem, CatalogVersion: kv.AnyCatalog, Key: key, Data: counter}

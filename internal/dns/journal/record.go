@@ -70,10 +70,10 @@ type Kind uint8
 const (
 	// Change means that a stripe's visible value has changed.
 	Change Kind = iota + 1
-	// Lock means that a transaction of kv.Format2 has begun to hold keys of the shard. A Release ends each Lock.
+	// Lock and Release are only read. They stand for a transaction that precedes the conversion, and has no Commit.
 	Lock
 	Release
-	// Commit is the decision of a later transaction, which has no Lock and no Release. It precedes all its changes.
+	// Commit is the decision of a transaction. It precedes all its changes.
 	Commit
 )
 
@@ -104,24 +104,13 @@ type Event struct {
 }
 
 // RecordChange journals the change of the evaluated key. The event has the values only if they are stripes. Like the
-// following functions, it does nothing until Journals.Create has run, which is never before kv.Format2.
+// following functions, it does nothing until Journals.Create has run.
 func RecordChange(entry kv.Entry, oldValue, newValue []byte, transaction kv.RequestID) {
 	event := Event{Kind: Change, Key: entry.GetKey(), Transaction: transaction}
 	if isStripe(oldValue) || isStripe(newValue) {
 		event.Old, event.New = oldValue, newValue
 	}
 	appendEvent(entry, &event)
-}
-
-// RecordLock journals that a transaction takes keys of the shard. All its locks must be acknowledged
-// before its first RecordChange.
-func RecordLock(entry kv.Entry, zoneID kv.ZoneID, transaction kv.RequestID) {
-	appendEvent(entry, &Event{Kind: Lock, Key: kv.FirstKey(zoneID), Transaction: transaction})
-}
-
-// RecordRelease journals that the keys of one RecordLock will get no further change from the transaction.
-func RecordRelease(entry kv.Entry, zoneID kv.ZoneID, transaction kv.RequestID) {
-	appendEvent(entry, &Event{Kind: Release, Key: kv.FirstKey(zoneID), Transaction: transaction})
 }
 
 // RecordCommit journals that a transaction is committed, and will call RecordChange changeCount times.

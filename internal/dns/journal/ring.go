@@ -6,10 +6,10 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// A deleted record leaves a tombstone until all five members have applied the deletion. From kv.Format3 on, a shard therefore
+// A deleted record leaves a tombstone until all five members have applied the deletion. A shard therefore
 // stores its records in a ring of keys, so that the tombstones of an outage are bounded. The ring holds the ringSize records from
 // the counter's ring_start on. A record beyond them, which only a backlog produces, has its number as the key suffix, like
-// every record of kv.Format2. The first trim of kv.Format3 converts the counter.
+// every record of a counter in counterFormat. The first trim converts such a counter.
 
 const (
 	// ringSize is about 10,000 updates of one shard.
@@ -65,15 +65,8 @@ func makeRingCounter(end, ringStart uint64) []byte {
 
 // newTrim returns the write that deletes the records of shard from first up to end.
 func (j Journals) newTrim(shard kv.ShardID, first, end uint64) kv.Write {
-	if j.Format >= kv.Format3 {
-		return kv.Write{
-			Kind: kv.WriteEvaluate, Class: kv.ClassSystem, CatalogVersion: kv.AnyCatalog, Shard: shard, Key: j.MakeKey(shard, counterSuffix),
-			Data: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{OperationTrim}, first), end), SkipsArbiter: true,
-		}
+	return kv.Write{
+		Kind: kv.WriteEvaluate, Class: kv.ClassSystem, CatalogVersion: kv.AnyCatalog, Shard: shard, Key: j.MakeKey(shard, counterSuffix),
+		Data: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{OperationTrim}, first), end), SkipsArbiter: true,
 	}
-	write := kv.Write{Kind: kv.WriteLoad, Class: kv.ClassSystem, Shard: shard}
-	for number := first; number < end; number++ {
-		write.Items = append(write.Items, kv.Item{Key: j.MakeKey(shard, number)})
-	}
-	return write
 }

@@ -25,10 +25,10 @@ func (e *Event) GetBacklogSize() int {
 // every summary, it would have published the omitted events too, and Cut.Extend includes them.
 func summarize(events []Event) (summaries []Event) {
 	indexes := map[UnitID]int{}
-	for index, current := range groupUnits(events, nil) {
+	for index, current := range groupUnits(events) {
 		event := events[index]
 		event.Old, event.New, event.summarizedSize = nil, nil, event.GetBacklogSize()
-		if current.locks == nil && current.missingCount == 0 {
+		if current.missingCount == 0 {
 			event.Transaction = kv.RequestID{}
 			id := UnitID{zone: current.zone, shard: event.Shard}
 			if previous, isFound := indexes[id]; isFound {

@@ -1,19 +1,10 @@
 package listener
 
 import (
-	"encoding/binary"
 	"encoding/hex"
-	"math/rand/v2"
 	"net/netip"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"github.com/miekg/dns"
-
-	"github.com/stripedns/stripedns/internal/dns/tsig"
 )
 
 // The values are those of RFC 9018, appendix A.1.
@@ -61,65 +52,6 @@ func TestRateLimiter(t *testing.T) {
 	}
 	if sentCount < 98 {
 		t.Errorf("%d of 100 other networks got a response", sentCount)
-	}
-}
-
-func makeSignature(keyName string, signedAt int64, fingerprint uint64) *tsig.Record {
-	return &tsig.Record{KeyName: []byte(keyName), TimeSigned: signedAt, Fudge: 300, MAC: binary.BigEndian.AppendUint64(nil, fingerprint)}
-}
-
-func TestConcurrentCopiesRunOnce(t *testing.T) { synctest.Test(t, runConcurrentCopies) }
-
-func runConcurrentCopies(t *testing.T) {
-	guard := newReplayGuard(10)
-	var runCount atomic.Int32
-	var copies sync.WaitGroup
-	for range 20 {
-		copies.Go(func() {
-			rcode, _ := guard.runOnce(makeSignature("a", 1000, 1), 1000, func() int {
-				runCount.Add(1)
-				time.Sleep(10 * time.Millisecond)
-				return dns.RcodeYXRrset
-			})
-			if rcode != dns.RcodeYXRrset {
-				t.Errorf("RCODE = %d, expected that of the first copy", rcode)
-			}
-		})
-	}
-	if copies.Wait(); runCount.Load() != 1 {
-		t.Errorf("update ran %d times, expected 1", runCount.Load())
-	}
-}
-
-func TestCopyThatMayBeANewUpdateIsNotAcknowledged(t *testing.T) {
-	guard := newReplayGuard(10)
-	for age, expected := range []int{dns.RcodeSuccess, dns.RcodeServerFailure, dns.RcodeServerFailure, dns.RcodeSuccess} {
-		rcode, isReplay := guard.runOnce(makeSignature("a", 1000, 1), 1000+int64(age), func() int { return dns.RcodeSuccess })
-		if rcode != expected || isReplay != (age > 0) {
-			t.Errorf("after %d s: RCODE = %d and isReplay = %t, expected RCODE %d", age, rcode, isReplay, expected)
-		}
-	}
-}
-
-func TestReplayGuardNeverRunsTwiceAndIsBounded(t *testing.T) {
-	guard, random, hasRun := newReplayGuard(100), rand.New(rand.NewPCG(1, 2)), map[uint64]bool{}
-	for step := range int64(50_000) {
-		now := 1000 + step/50 - random.Int64N(3)
-		signedAt := now - random.Int64N(301)
-		fingerprint := uint64(signedAt)<<8 | random.Uint64N(4)
-		guard.runOnce(makeSignature("busy", signedAt, fingerprint), now, func() int {
-			if hasRun[fingerprint] {
-				t.Fatalf("step %d: update %#x ran twice", step, fingerprint)
-			}
-			hasRun[fingerprint] = true
-			return dns.RcodeSuccess
-		})
-		if guard.entryCount > 100 || len(guard.buckets) > 310 {
-			t.Fatalf("step %d: %d entries in %d buckets", step, guard.entryCount, len(guard.buckets))
-		}
-	}
-	if _, isReplay := guard.runOnce(makeSignature("quiet", 1800, 1), 2000, func() int { return 0 }); isReplay || len(hasRun) < 1000 {
-		t.Errorf("isReplay = %v for another key after %d updates", isReplay, len(hasRun))
 	}
 }
 

@@ -93,7 +93,6 @@ type Server struct {
 	cookieSecrets *cookieSecrets
 	policy        *admission.Policy
 	rateLimiter   *rateLimiter
-	replayGuard   *replayGuard
 	// rejectionLogs limits the log lines that unauthenticated clients cause.
 	rejectionLogs   ratelimit.LogLimit
 	samplingWarning sync.Once
@@ -125,7 +124,7 @@ func Listen(config Config, backend Backend) (*Server, error) {
 	config = config.withDefaults()
 	s := &Server{
 		config: config, backend: backend, startedAt: time.Now(),
-		rateLimiter: newRateLimiter(config.RateLimit), replayGuard: newReplayGuard(maxReplayEntries),
+		rateLimiter:              newRateLimiter(config.RateLimit),
 		neighborGuard:            newNeighborGuard(backend.Logger),
 		updateSlots:              semaphore.NewWeighted(int64(config.MaxConcurrentUpdates)),
 		updateQueue:              newUpdateQueue(),

@@ -222,8 +222,7 @@ func (s *Server) serveUpdate(ctx context.Context, e *exchange, message []byte, c
 	}
 }
 
-// applyUpdateOnce applies only the first copy of a message. The shards recognize the others, except
-// in format 1, where each front end can only remember its own.
+// applyUpdateOnce applies only the first copy of a message. The shards recognize the others.
 func (s *Server) applyUpdateOnce(
 	ctx context.Context, e *exchange, message []byte, credential *catalog.Credential,
 ) (outcome failure, firstName string, isReplay bool) {
@@ -232,17 +231,7 @@ func (s *Server) applyUpdateOnce(
 		Credential: credential, Client: e.client.Addr(), SignedAt: signature.TimeSigned,
 		Once: kv.Once{Fingerprint: binary.BigEndian.Uint64(signature.MAC), Expiry: signature.GetExpiry(), ReceivedAt: now},
 	}
-	if s.backend.Cluster.Catalog.GetState().GetFormat() >= kv.Format2 && !s.replayGuard.hasResult(signature) {
-		return s.applyUpdate(ctx, message, request)
-	}
-	rcode, isReplay := s.replayGuard.runOnce(signature, now, func() int {
-		outcome, firstName, _ = s.applyUpdate(ctx, message, request)
-		return outcome.rcode
-	})
-	if isReplay {
-		outcome = newFailure(rcode, dns.ExtendedErrorCodeOther, new(update.RepetitionError).Error())
-	}
-	return outcome, firstName, isReplay
+	return s.applyUpdate(ctx, message, request)
 }
 
 // applyUpdate also returns the name of the first change, for the log.

@@ -76,9 +76,9 @@ func IsMirror(stored []byte) bool {
 }
 
 // IsEnabled reports whether the zone has any mirrored value. Within a zone ID, neither this nor IsMirroredStripe becomes false again.
-func IsEnabled(state *catalog.State, served *catalog.Zone) bool {
+func IsEnabled(served *catalog.Zone) bool {
 	layout := &served.Layout
-	return state.GetFormat() >= kv.Format3 && (layout.Chain != nil || len(layout.Anchors)+len(layout.FlaggedMarkers)+len(layout.MirroredMarkers) > 0)
+	return layout.Chain != nil || len(layout.Anchors)+len(layout.FlaggedMarkers)+len(layout.MirroredMarkers) > 0
 }
 
 // GetVersion returns the catalog version that last enlarged the zone's set of mirrored values. It must be

@@ -93,6 +93,6 @@ func (r *resolution) failOver(read *stripeRead, result *readclient.Result) *read
 
 func (r *resolution) mayHaveMirror(read *stripeRead) bool {
 	served := r.route.Zone
-	return served != nil && mirror.IsEnabled(r.state, served) && r.acceptsMirror() &&
+	return served != nil && mirror.IsEnabled(served) && r.acceptsMirror() &&
 		(read.isPage || read.shared != nil && served.Layout.Chain != nil || r.work.mirrorSets.GetSet(r.state, served).ContainsStripe(read.key))
 }

@@ -157,7 +157,7 @@ func TestReadCounts(t *testing.T) {
 
 var wildcardZone = makeZone("example.", "* A 192.0.2.9", "www A 192.0.2.1")
 
-// Below kv.Format3, further reads validate every answer from several stripes.
+// Without a stable index, further reads validate every answer from several stripes.
 func TestReadCountsWithoutStableIndex(t *testing.T) {
 	runBothWays(t, exampleZone, func(_ *testing.T, _ *querytest.Process, reader *frontEnd) {
 		reader.LacksStableIndex = true

@@ -19,25 +19,13 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
 
-func TestSignedZoneNeedsFormat2(t *testing.T) {
+func TestImportStoresPageDeltas(t *testing.T) {
 	process := querytest.NewCluster(t)
-	process.Catalog.GetState().Format = kv.Format1
-	text := makeZone("example.", "@ RRSIG SOA 13 1 300 20460101000000 20260101000000 1 example. AAAA", "@ NSEC example. NS SOA RRSIG NSEC")
+	const hash = "3msev9usmd4br9s97v51r2tdvmr9iqo1"
+	text := makeZone("example.", "@ RRSIG SOA 13 1 300 20460101000000 20260101000000 1 example. AAAA", "@ NSEC3PARAM 1 0 0 -", hash+" NSEC3 1 1 0 - "+hash+" NS SOA")
 	_, err := process.Transfer.Import(t.Context(), zoneio.FromReader(strings.NewReader(text)), zoneio.Options{})
-	require.ErrorIs(t, err, kv.ErrUpgradeRequired)
-	require.Zero(t, process.Catalog.GetState().CountZones())
-}
-
-func TestPageDeltasNeedFormat3(t *testing.T) {
-	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
-		process := querytest.NewCluster(t)
-		process.Catalog.GetState().Format = format
-		const hash = "3msev9usmd4br9s97v51r2tdvmr9iqo1"
-		text := makeZone("example.", "@ RRSIG SOA 13 1 300 20460101000000 20260101000000 1 example. AAAA", "@ NSEC3PARAM 1 0 0 -", hash+" NSEC3 1 1 0 - "+hash+" NS SOA")
-		_, err := process.Transfer.Import(t.Context(), zoneio.FromReader(strings.NewReader(text)), zoneio.Options{})
-		require.NoError(t, err)
-		require.Equal(t, format == kv.Format3, process.Catalog.GetState().FindZone("\x07example\x00").Layout.Chain.HasDeltas)
-	}
+	require.NoError(t, err)
+	require.True(t, process.Catalog.GetState().FindZone("\x07example\x00").Layout.Chain.HasDeltas)
 }
 
 // A template must not extend the second for which the NSEC3 record of the apex may be outdated.

@@ -286,7 +286,7 @@ func (r *resolution) release() {
 }
 
 // versionHistory remembers since when popular stripes have had their content, where the stable index does not show that: for a
-// change of the last moments, below kv.Format3, and for an apex, whose version rises with each serial. A read of an earlier
+// change of the last moments, and for an apex, whose version rises with each serial. A read of an earlier
 // lookup then serves as the first read of B, A, B. It holds no records: each lookup still reads both.
 type versionHistory struct {
 	// position counts the entries recorded so far.

@@ -111,7 +111,7 @@ func (c *Client) CopyAllKeys(ctx context.Context, signers []kv.ServerID, state *
 func (c *Client) Run(ctx context.Context, id kv.ServerID, logger *slog.Logger) {
 	var replicated *catalog.State
 	for ticker := time.Tick(replicationInterval); ctx.Err() == nil; {
-		if state := c.catalog.GetState(); state != replicated && state.GetFormat() >= kv.Format2 {
+		if state := c.catalog.GetState(); state != replicated {
 			if err := c.replicate(ctx, id, state); err == nil {
 				replicated = state
 			} else if ctx.Err() == nil {

@@ -179,8 +179,8 @@ func (c *Client) RotateSecret(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if state.GetFormat() < kv.Format3 {
-		return kv.ErrUpgradeRequired
+	if err := state.CheckConverted(); err != nil {
+		return err
 	}
 	secret, err := ReadSecret(path)
 	if err != nil {

@@ -164,9 +164,6 @@ func (s *Store) Prepare(ctx context.Context, credential catalog.Credential) (cat
 	if credential.Kind != catalog.TSIGKey || !state.WithholdsKey(&credential.Scope) {
 		return credential, nil
 	}
-	if state.GetFormat() < kv.Format3 {
-		return credential, kv.ErrUpgradeRequired
-	}
 	if err := credential.Validate(); err != nil {
 		return credential, err
 	}

@@ -21,8 +21,8 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
-// Knot DNS rejects a zone that has a DNAME record at its apex and any other name. The apex has no count of its children, so from
-// kv.Format3 on, a client's update is checked as follows. No write changes in a zone that has never had such a record.
+// Knot DNS rejects a zone that has a DNAME record at its apex and any other name. The apex has no count of its children, so
+// a client's update is checked as follows. No write changes in a zone that has never had such a record.
 //
 // An update that adds the record scans the zone for other names. If it finds none, it publishes the zone's DNAME flag, which fences
 // the updates that were routed earlier, and scans again. Under the flag, an update that creates a name requires an apex without
@@ -68,7 +68,7 @@ func (c *apexDNAMECache) putEntry(name catalog.Name, entry apexDNAMEEntry) {
 // mayConflictWithApexDNAME reports whether the front end must evaluate update, so that it can call checkApexDNAME. Under a
 // flagged apex, the result can be a false negative unless loadApexDNAME has been called.
 func (c *Coordinator) mayConflictWithApexDNAME(routed *plan, update *zone.Update) bool {
-	if !update.KeepsTransferable || routed.state.GetFormat() < kv.Format3 {
+	if !update.KeepsTransferable {
 		return false
 	}
 	if addsApexDNAME(update) {
@@ -80,7 +80,7 @@ func (c *Coordinator) mayConflictWithApexDNAME(routed *plan, update *zone.Update
 
 // requireDNAMEFlag makes an update that checkApexDNAME does not see publish the DNAME flag before it adds the record.
 func (p *plan) requireDNAMEFlag(update *zone.Update) {
-	if update.KeepsTransferable || p.state.GetFormat() < kv.Format3 || p.layout.Chain != nil || !addsApexDNAME(update) {
+	if update.KeepsTransferable || p.layout.Chain != nil || !addsApexDNAME(update) {
 		return
 	}
 	if flag := getDNAMEFlag(p.zone); len(flag) <= dnswire.MaxNameLength {
@@ -103,7 +103,7 @@ func addsBelowApex(update *zone.Update) bool {
 // loadApexDNAME fills the cache for mayConflictWithApexDNAME.
 func (e *execution) loadApexDNAME(ctx context.Context, routed *plan) error {
 	update, served := e.request.Update, routed.zone
-	if !update.KeepsTransferable || routed.state.GetFormat() < kv.Format3 || !routed.layout.HasListedFlag(update.Zone) ||
+	if !update.KeepsTransferable || !routed.layout.HasListedFlag(update.Zone) ||
 		!addsBelowApex(update) || e.apexDNAMEs.getEntry(served.Name).zoneID == served.ID {
 		return nil
 	}

@@ -197,22 +197,6 @@ func TestRepeatedTransactionAppliesOnce(t *testing.T) {
 	require.Zero(t, f.countGarbage())
 }
 
-func TestFormat1TransactionsOutliveTheUpgrade(t *testing.T) {
-	for writeNumber, expected := range map[int]string{commitWrite: "0", commitWrite + 1: "1"} {
-		f := newFixtureWithFormat(t, kv.Format1)
-		crashed, outdated := f.startFrontEnd(), f.startFrontEnd()
-		crashAtWrite(crashed, writeNumber, kvtest.LoseRequest)
-		f.execute(crashed, setText("1", "a", "b")...)
-		f.requireSuccess(f.admin.RaiseFormat(t.Context(), kv.Format2))
-		f.requireText(expected, "a", "b")
-		// This leaves the locks of format 2 for the front end that still has format 1 in its cache.
-		result, _ := f.execute(f.startFrontEnd(), append(setText("2", "c", "a"), fmt.Sprintf("yxrrset b TXT %q", expected))...)
-		require.NoError(t, result.Err)
-		f.requireRCode(outdated, dns.RcodeSuccess, append(setText("3", "a", "b"), `yxrrset a TXT "2"`)...)
-		f.requireText("3", "a", "b")
-	}
-}
-
 func (f *fixture) newTransaction(count int, kind MutationKind, expected, value []byte) Transaction {
 	request := Transaction{Zone: f.getZone().ID, CatalogVersion: f.admin.GetState().Version}
 	for index := range count {
@@ -325,7 +309,7 @@ func TestSkewedClockAbortsNoRunningTransaction(t *testing.T) {
 
 // Each distinct key would leave a tombstone while a member is down.
 func TestTransactionsReuseTheKeysOfTheirRecords(t *testing.T) {
-	f := newFixtureWithFormat(t, kv.Format3)
+	f := newFixture(t)
 	front, recordKeys := f.startFrontEnd(), map[kv.Key]bool{}
 	front.view.WriteHook = func(write kv.Write) kvtest.Fault {
 		for _, item := range write.Items {

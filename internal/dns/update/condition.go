@@ -36,7 +36,7 @@ func (c *Condition) getWriteIndex() kv.Index {
 
 // isPossible reports whether the name can have the version under routed. The shard compares only the index, which a replaced zone can repeat.
 func (c *Condition) isPossible(routed *plan) bool {
-	return c.requiresAbsence() && routed.state.GetFormat() >= kv.Format3 || routed.makeVersion(c.Name, c.getWriteIndex()) == c.Version
+	return c.requiresAbsence() || routed.makeVersion(c.Name, c.getWriteIndex()) == c.Version
 }
 
 func (c *Condition) newFailure() error {
@@ -124,7 +124,7 @@ func (e *execution) outdateConditions(routed *plan, mutations []Mutation) (err e
 // A signed message is left to the shards, because its refusal needs a receipt, and the change may be its own.
 func (e *execution) findStaleCondition(ctx context.Context, routed *plan) error {
 	conditions := e.request.Conditions
-	if len(conditions) == 0 || e.getOnce(routed.state).Expiry != 0 {
+	if len(conditions) == 0 || e.request.Once.Expiry != 0 {
 		return nil
 	}
 	results, err := e.store.Read(ctx, e.listConditionKeys(routed)...)

@@ -85,18 +85,13 @@ func TestOutdatedFrontEnd(t *testing.T) {
 	f.requireRCode(isolated, dns.RcodeServerFailure, setText("2", "a")...)
 }
 
-// decisionWrites holds the number of the write that commits a transaction on two shards.
-var decisionWrites = map[kv.Format]int{kv.Format1: commitWrite, kv.Format2: decisionWrite}
-
 func TestZoneReplacedDuringUpdate(t *testing.T) {
-	for format, lastNumber := range decisionWrites {
-		for writeNumber := 1; writeNumber <= lastNumber; writeNumber++ {
-			f := newFixtureWithFormat(t, format)
-			labels, front := f.addNamesInShards(1, 2), f.startFrontEnd()
-			runBeforeWrite(front, writeNumber, f.importZone)
-			f.requireRCode(front, dns.RcodeSuccess, setText("1", labels...)...)
-			f.requireText("1", labels...)
-		}
+	for writeNumber := 1; writeNumber <= decisionWrite; writeNumber++ {
+		f := newFixture(t)
+		labels, front := f.addNamesInShards(1, 2), f.startFrontEnd()
+		runBeforeWrite(front, writeNumber, f.importZone)
+		f.requireRCode(front, dns.RcodeSuccess, setText("1", labels...)...)
+		f.requireText("1", labels...)
 	}
 }
 
@@ -120,18 +115,16 @@ func TestScope(t *testing.T) {
 }
 
 func TestKeyRevokedDuringUpdate(t *testing.T) {
-	for format, lastNumber := range decisionWrites {
-		for writeNumber, shards := range map[int][]kv.ShardID{1: {1}, 2: {1, 2}, lastNumber: {1, 2}} {
-			f := newFixtureWithFormat(t, format)
-			labels, front := f.addNamesInShards(shards...), f.startFrontEnd()
-			runBeforeWrite(
-				front,
-				writeNumber,
-				func() { f.requireSuccess(f.admin.RevokeCredential(t.Context(), catalog.TSIGKey, "admin.")) },
-			)
-			f.requireRCode(front, dns.RcodeRefused, setText("1", labels...)...)
-			f.requireText("0", labels...)
-		}
+	for writeNumber, shards := range map[int][]kv.ShardID{1: {1}, 2: {1, 2}, decisionWrite: {1, 2}} {
+		f := newFixture(t)
+		labels, front := f.addNamesInShards(shards...), f.startFrontEnd()
+		runBeforeWrite(
+			front,
+			writeNumber,
+			func() { f.requireSuccess(f.admin.RevokeCredential(t.Context(), catalog.TSIGKey, "admin.")) },
+		)
+		f.requireRCode(front, dns.RcodeRefused, setText("1", labels...)...)
+		f.requireText("0", labels...)
 	}
 }
 
@@ -200,19 +193,17 @@ func TestUpdateWaitsForAPendingChange(t *testing.T) {
 
 // FuzzEvaluate starts from the operations of an update and of a transaction, on the values that each of them met.
 func FuzzEvaluate(f *testing.F) {
-	for _, format := range []kv.Format{kv.Format1, kv.LatestFormat} {
-		cluster := newFixtureWithFormat(f, format)
-		front := cluster.startFrontEnd()
-		front.view.WriteHook = func(write kv.Write) kvtest.Fault {
-			for _, item := range append(slices.Clone(write.Items), kv.Item{Key: write.Key, Value: write.Data}) {
-				results, _ := cluster.store.Read(f.Context(), item.Key)
-				f.Add(results[0].Value, item.Value)
-			}
-			return kvtest.NoFault
+	cluster := newFixture(f)
+	front := cluster.startFrontEnd()
+	front.view.WriteHook = func(write kv.Write) kvtest.Fault {
+		for _, item := range append(slices.Clone(write.Items), kv.Item{Key: write.Key, Value: write.Data}) {
+			results, _ := cluster.store.Read(f.Context(), item.Key)
+			f.Add(results[0].Value, item.Value)
 		}
-		cluster.requireRCode(front, dns.RcodeSuccess, setText("1", "a")...)
-		cluster.requireRCode(front, dns.RcodeSuccess, setText("2", "a", "b")...)
+		return kvtest.NoFault
 	}
+	cluster.requireRCode(front, dns.RcodeSuccess, setText("1", "a")...)
+	cluster.requireRCode(front, dns.RcodeSuccess, setText("2", "a", "b")...)
 	key := kv.FirstKey(kv.TransactionZone).WithSuffix(1)
 	f.Fuzz(func(t *testing.T, value, operation []byte) {
 		store := kvtest.NewStore(1, Evaluate)

@@ -27,15 +27,15 @@ const (
 	operationSerial byte = 18
 	// operationRenew is followed by the Value of a mutationRenew.
 	operationRenew byte = 19
-	// operationCountUse is followed by the key suffix of a use count, its expected value (8 bytes each) and another mutation. It needs kv.Format3.
+	// operationCountUse is followed by the key suffix of a use count, its expected value (8 bytes each) and another mutation.
 	operationCountUse byte = 20
-	// operationRewrite stores the value again, so that it gets its hint. It needs kv.Format3.
+	// operationRewrite stores the value again, so that it gets its hint.
 	operationRewrite byte = 0xfd
 )
 
 var evaluator = transaction.Evaluator{
 	MaxValueSize: zone.MaxStripeSize + mirror.HeaderSize, Mutate: evaluateMutation, ReleaseReservation: releaseReservation,
-	RecordChange: journal.RecordChange, RecordLock: journal.RecordLock, RecordRelease: journal.RecordRelease,
+	RecordChange: journal.RecordChange,
 	RecordCommit: journal.RecordCommit, IsDerived: func(value []byte) bool { return zone.IsPage(value) || mirror.IsMirror(value) },
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/miekg/dns"
 
@@ -93,7 +92,7 @@ func (e *execution) applyAtLeaders(ctx context.Context, routed *plan) ([]kv.Inde
 	}
 	changes := &transaction.ChangeSet{
 		Keys: routed.keys, Mutations: make([][]byte, len(routed.keys)), IsExclusive: make([]bool, len(routed.keys)),
-		HomeIndex: routed.homeIndex, CatalogVersion: routed.state.Version, Once: e.getOnce(routed.state),
+		HomeIndex: routed.homeIndex, CatalogVersion: routed.state.Version, Once: e.request.Once,
 		FindFailure: routed.findFailure, NeedsResolution: e.request.NeedsStableVersions,
 		Renew: func(ctx context.Context, minimum kv.CatalogVersion) (kv.CatalogVersion, error) {
 			err := e.renewPlan(ctx, routed, minimum)
@@ -113,10 +112,6 @@ func (e *execution) applyAtLeaders(ctx context.Context, routed *plan) ([]kv.Inde
 	}
 	if header, _ := e.request.makeUseCountHeader(routed); header != nil {
 		changes.Mutations[0] = append(header, changes.Mutations[0]...)
-	}
-	if routed.state.GetFormat() < kv.Format2 && len(routed.keys) > 1 && !e.writer.HasSeenLock &&
-		!slices.ContainsFunc(routed.operations, routed.isCounted) {
-		return e.writer.WriteFormat1(ctx, changes)
 	}
 	if err := e.addMirrorMutations(ctx, routed, changes); err != nil {
 		return nil, err

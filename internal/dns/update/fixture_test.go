@@ -48,11 +48,9 @@ type frontEnd struct {
 	credential *catalog.Credential
 }
 
-func newFixture(t *testing.T) *fixture { return newFixtureWithFormat(t, kv.LatestFormat) }
-
-func newFixtureWithFormat(t testing.TB, format kv.Format) *fixture {
+func newFixture(t testing.TB) *fixture {
 	genesis := catalogtest.NewGenesis(t, 5, catalog.NewTSIGKey("admin.", catalog.Scope{}))
-	genesis.Format, genesis.HashSecret = format, kv.HashSecret{1}
+	genesis.HashSecret = kv.HashSecret{1}
 	f := &fixture{TB: t, store: kvtest.NewStore(genesis.ShardCount, Evaluate), apex: catalogtest.ParseName(t, testOrigin)}
 	f.admin = catalog.NewCatalog(f.store, catalog.NewCache(genesis), catalog.Options{Now: f.getTime, DisableSharing: true})
 	f.advanceClock(time.Hour)

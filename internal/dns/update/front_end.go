@@ -89,8 +89,7 @@ func (e *execution) applyAtLeadersOrFrontEnd(ctx context.Context, routed *plan) 
 
 // hasLargeOperation reports whether an operation would occupy a leader's loop for long, or might not fit a write.
 func (p *plan) hasLargeOperation() bool {
-	return p.state.GetFormat() >= kv.Format2 &&
-		slices.ContainsFunc(p.operations, func(operation zone.Operation) bool { return len(operation.Data) > maxLeaderOperationSize })
+	return slices.ContainsFunc(p.operations, func(operation zone.Operation) bool { return len(operation.Data) > maxLeaderOperationSize })
 }
 
 // restrictForLeaders returns the plan with operations that fail, so that zone.Reason.NeedsFrontEnd holds, if they need a signature

@@ -128,9 +128,8 @@ func (h *counterHistory) export(front *frontEnd) {
 func TestRandomInterleavings(t *testing.T) {
 	for seed := range uint64(450) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			format := []kv.Format{kv.Format1, kv.Format2, kv.Format2}[seed%3]
 			h := &counterHistory{
-				fixture:         newFixtureWithFormat(t, format),
+				fixture:         newFixture(t),
 				lastVersions:    map[string]kv.Index{},
 				valuesByVersion: map[string]int{},
 			}
@@ -158,7 +157,7 @@ func TestRandomInterleavings(t *testing.T) {
 			if final < h.successCount || final > h.successCount+h.unknownCount {
 				t.Errorf("final value %d after %d successes and %d unknown outcomes", final, h.successCount, h.unknownCount)
 			}
-			if format == kv.Format2 && faultPeriod > 0 {
+			if faultPeriod > 0 {
 				h.sweep()
 				require.Zero(t, h.countGarbage(), "records after a sweep")
 				h.requireText(strconv.Itoa(final), counterLabels...)

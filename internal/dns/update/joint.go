@@ -198,7 +198,7 @@ func (p *plan) removeOutdatedProofs(change *zone.ValueChange) []byte {
 // revalidate is the Transaction.Revalidate of the members.
 func (j *joint) revalidate(state *catalog.State) error {
 	first := j.plans[0]
-	if state.GetFormat() != first.state.GetFormat() || !isSameForWriters(first.zone, state.FindZoneByID(first.zone.ID)) ||
+	if !isSameForWriters(first.zone, state.FindZoneByID(first.zone.ID)) ||
 		slices.ContainsFunc(j.members, func(m *member) bool { return authorize(state, m.request.Credential, m.request.Update) != nil }) {
 		return ErrStaleCatalog
 	}

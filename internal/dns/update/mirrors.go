@@ -19,7 +19,7 @@ const maxRepairAttempts = 32
 // listMirrorWrites returns the mutations that make the mirrors follow txn under state.
 func (c *Coordinator) listMirrorWrites(state *catalog.State, txn *Transaction) (writes []Mutation) {
 	served := state.FindZoneByID(txn.Zone)
-	if txn.skipsMirrors || served == nil || !mirror.IsEnabled(state, served) {
+	if txn.skipsMirrors || served == nil || !mirror.IsEnabled(served) {
 		return nil
 	}
 	set := c.mirrorSets.GetSet(state, served)
@@ -45,7 +45,7 @@ func (c *Coordinator) listMirrorWrites(state *catalog.State, txn *Transaction) (
 // makeMirrorMutation reports whether operation changes a mirrored stripe. It returns no mutation if the mirrors cannot
 // repeat the change, which then needs the front end.
 func (p *plan) makeMirrorMutation(operation *zone.Operation) (isMirrored bool, mutation []byte) {
-	if !operation.HasChanges || !mirror.IsEnabled(p.state, p.zone) || !mirror.IsMirroredStripe(p.zone, operation.Stripe) {
+	if !operation.HasChanges || !mirror.IsEnabled(p.zone) || !mirror.IsMirroredStripe(p.zone, operation.Stripe) {
 		return false, nil
 	}
 	if data, isRepeatable := zone.MakeMirrorOperation(operation.Data); isRepeatable && p.layout.Chain == nil {
@@ -84,7 +84,7 @@ func evaluateAtMirror(stored, operation []byte) kv.Evaluation {
 // ListMirroredKeys returns the primary keys of the zone's mirrored values.
 func (c *Coordinator) ListMirroredKeys(ctx context.Context, served *catalog.Zone) ([]kv.Key, error) {
 	state := c.catalog.GetState()
-	if !mirror.IsEnabled(state, served) {
+	if !mirror.IsEnabled(served) {
 		return nil, nil
 	}
 	names, err := c.mirrorSets.GetSet(state, served).ListNames(func(names [][]byte) ([][]byte, error) {

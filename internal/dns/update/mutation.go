@@ -30,11 +30,11 @@ const (
 	mutationSplit
 	// mutationReserve adds delta to a counter that stays positive, and takes only a shared lock.
 	mutationReserve
-	// MutationSerial has the leader evaluate Value, a result of zone.EncodeSerialChange. It needs kv.Format3.
+	// MutationSerial has the leader evaluate Value, a result of zone.EncodeSerialChange.
 	MutationSerial
-	// mutationRenew has the leader evaluate Value, a result of zone.Layout.EncodeRenewal. It needs kv.Format3.
+	// mutationRenew has the leader evaluate Value, a result of zone.Layout.EncodeRenewal.
 	mutationRenew
-	// mutationRecordUse is a MutationCheck that also has the leader list the name in Value (used_names.go). It needs kv.Format3.
+	// mutationRecordUse is a MutationCheck that also has the leader list the name in Value (used_names.go).
 	mutationRecordUse
 )
 

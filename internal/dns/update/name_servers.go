@@ -77,7 +77,7 @@ func (e *execution) listNameServers(ctx context.Context, state *catalog.State, s
 			entry.hosts = append(entry.hosts, catalog.Name(dnswire.AppendLower(nil, record.Data)))
 		}
 	}
-	if state.GetFormat() >= kv.Format3 && !isApexMirrored(state, served) && now.Sub(entry.mirrorsRequestedAt).Abs() >= mirrorRequestInterval {
+	if !isApexMirrored(served) && now.Sub(entry.mirrorsRequestedAt).Abs() >= mirrorRequestInterval {
 		// Without mirrors, an outage of the apex's group would stop these updates in every other group.
 		entry.mirrorsRequestedAt = now
 		e.writer.AddCleanup(func(ctx context.Context) error { return e.catalog.MirrorMarker(ctx, served.ID, served.Name) })
@@ -86,8 +86,8 @@ func (e *execution) listNameServers(ctx context.Context, state *catalog.State, s
 	return entry.hosts, nil
 }
 
-func isApexMirrored(state *catalog.State, served *catalog.Zone) bool {
-	return mirror.IsEnabled(state, served) && mirror.IsMirroredStripe(served, served.Layout.Apex)
+func isApexMirrored(served *catalog.Zone) bool {
+	return mirror.IsEnabled(served) && mirror.IsMirroredStripe(served, served.Layout.Apex)
 }
 
 // readApex returns the stripe of the apex from the first copy that can be read, starting at the location first.
@@ -96,7 +96,7 @@ func (e *execution) readApex(
 ) (value []byte, location mirror.Location, err error) {
 	primaryKey := state.MakeKey(served.ID, served.Layout.Apex)
 	for offset := range mirror.Location(mirror.Count + 1) {
-		if location = (first + offset) % (mirror.Count + 1); location != mirror.Primary && !isApexMirrored(state, served) {
+		if location = (first + offset) % (mirror.Count + 1); location != mirror.Primary && !isApexMirrored(served) {
 			continue
 		}
 		result, readErr := ReadStripe(ctx, e.store, location.GetKey(primaryKey))

@@ -73,11 +73,6 @@ func (e *execution) addOccludedSubtrees(
 		if !route.IsAnchor() || len(change.Name) == len(apex) || !dnssec.ChangesOcclusion(change, apex) {
 			continue
 		}
-		// A front end of kv.Format2 would refuse a copy of the update, and takes no lock on the anchors above the names that it signs.
-		if routed.state.GetFormat() < kv.Format3 {
-			return nil, nil, &zone.UpdateError{RCode: dns.RcodeRefused, Err: fmt.Errorf(
-				"a zone cut or DNAME record at the split point %s of a signed zone: %w", zone.FormatName(change.Name), kv.ErrUpgradeRequired)}
-		}
 		if e.scanner == nil || !routed.layout.CountsChildren() {
 			return nil, nil, &zone.UpdateError{RCode: dns.RcodeRefused, Err: dnssec.ErrOccludingChange}
 		}

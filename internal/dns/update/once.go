@@ -35,19 +35,11 @@ func newRepetitionError(first kv.Repetition) error {
 	return &RepetitionError{RCode: int(first.Code)}
 }
 
-// getOnce returns the zero Once while the shards store no receipts.
-func (e *execution) getOnce(state *catalog.State) kv.Once {
-	if state.GetFormat() < kv.Format2 {
-		return kv.Once{}
-	}
-	return e.request.Once
-}
-
 // checkEarlierHomes returns a *RepetitionError if the request has a receipt that its write would not find. One may
 // lie with a stripe above the home stripe, from before a split, or with a former import of the zone. Only a message
 // that is about as old as that change costs a write.
 func (e *execution) checkEarlierHomes(ctx context.Context, routed *plan) error {
-	once := e.getOnce(routed.state)
+	once := e.request.Once
 	if once.Expiry == 0 || len(routed.operations) == 0 {
 		return nil
 	}

@@ -67,23 +67,20 @@ func TestCopyIsNotRefusedByAFrozenZone(t *testing.T) {
 	require.Equal(t, dns.RcodeSuccess, f.sendMessage(front, "1", expiry).RCode)
 }
 
-// Format 2 cannot end a freeze, so there the update waits longer.
 func TestUpdateWaitsForTheEndOfARebuild(t *testing.T) {
-	for format, duration := range map[kv.Format]time.Duration{kv.Format2: 4 * time.Second, kv.Format3: 1900 * time.Millisecond} {
-		f := newFixtureWithFormat(t, format)
-		front := f.startFrontEnd()
-		staged, err := f.admin.StageCopy(t.Context(), f.apex)
-		require.NoError(t, err)
-		require.NoError(t, staged.FreezeOriginal(t.Context(), f.getZone().ID))
-		hasEnded := false
-		f.renewDuringSleeps(front, staged, func(total time.Duration) {
-			if hasEnded = total > duration; hasEnded {
-				f.requireSuccess(staged.Abort(t.Context()))
-			}
-		})
-		f.requireRCode(front, dns.RcodeSuccess, setText("1", "a")...)
-		require.True(t, hasEnded, "the update did not wait at format %d", format)
-	}
+	f := newFixture(t)
+	front := f.startFrontEnd()
+	staged, err := f.admin.StageCopy(t.Context(), f.apex)
+	require.NoError(t, err)
+	require.NoError(t, staged.FreezeOriginal(t.Context(), f.getZone().ID))
+	hasEnded := false
+	f.renewDuringSleeps(front, staged, func(total time.Duration) {
+		if hasEnded = total > 1900*time.Millisecond; hasEnded {
+			f.requireSuccess(staged.Abort(t.Context()))
+		}
+	})
+	f.requireRCode(front, dns.RcodeSuccess, setText("1", "a")...)
+	require.True(t, hasEnded, "the update did not wait")
 }
 
 func TestUpdateEndsALongFreezeAndIsNotLost(t *testing.T) {
@@ -103,16 +100,6 @@ func TestUpdateEndsALongFreezeAndIsNotLost(t *testing.T) {
 	f.requireText("1", "a")
 	require.NoError(t, staged.FreezeOriginal(t.Context(), original.ID))
 	require.NoError(t, staged.Commit(t.Context(), original.Layout, original.SOA))
-}
-
-func TestFrontEndThatMissedTheUpgradeFindsReceipts(t *testing.T) {
-	f := newFixtureWithFormat(t, kv.Format1)
-	outdated, expiry := f.startFrontEnd(), f.getTime().Unix()+300
-	require.NoError(t, f.admin.RaiseFormat(t.Context(), kv.Format2))
-	require.NoError(t, f.sendMessage(f.startFrontEnd(), "1", expiry).Err)
-	require.NoError(t, f.sendMessage(f.startFrontEnd(), "2", expiry).Err)
-	require.Equal(t, dns.RcodeSuccess, f.sendMessage(outdated, "1", expiry).RCode)
-	f.requireText("2", "a")
 }
 
 // A prerequisite on the SOA record becomes conditions on versions, which a concurrent copy of the message can outdate.
@@ -177,22 +164,20 @@ func TestCopiesAgreeWhetherOrNotTheFrontEndKnowsASplit(t *testing.T) {
 }
 
 func TestUpdateThatAFrozenZoneRefusedIsNeverApplied(t *testing.T) {
-	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
-		for _, isReplaced := range []bool{false, true} {
-			f := newFixtureWithFormat(t, format)
-			informed, label := f.splitSubtree()
-			staged, err := f.admin.StageZone(t.Context(), f.apex, true)
-			require.NoError(t, err)
-			require.NoError(t, staged.Freeze(t.Context()))
-			front, send := f.startFrontEnd(), f.newMessage(setText("1", label, "a")...)
-			f.renewDuringSleeps(front, staged, func(time.Duration) {})
-			require.Equal(t, dns.RcodeRefused, send(front))
-			if require.NoError(t, staged.Abort(t.Context())); isReplaced {
-				f.importZone()
-			}
-			require.Equal(t, dns.RcodeRefused, send(informed), "format %d, isReplaced %t", format, isReplaced)
-			f.requireText("0", "a")
+	for _, isReplaced := range []bool{false, true} {
+		f := newFixture(t)
+		informed, label := f.splitSubtree()
+		staged, err := f.admin.StageZone(t.Context(), f.apex, true)
+		require.NoError(t, err)
+		require.NoError(t, staged.Freeze(t.Context()))
+		front, send := f.startFrontEnd(), f.newMessage(setText("1", label, "a")...)
+		f.renewDuringSleeps(front, staged, func(time.Duration) {})
+		require.Equal(t, dns.RcodeRefused, send(front))
+		if require.NoError(t, staged.Abort(t.Context())); isReplaced {
+			f.importZone()
 		}
+		require.Equal(t, dns.RcodeRefused, send(informed), "isReplaced %t", isReplaced)
+		f.requireText("0", "a")
 	}
 }
 

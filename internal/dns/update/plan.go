@@ -80,6 +80,9 @@ func (e *execution) makePlan(ctx context.Context) (*plan, error) {
 }
 
 func (e *execution) route(state *catalog.State) (*plan, error) {
+	if err := state.CheckConverted(); err != nil {
+		return nil, err
+	}
 	served := state.FindZone(catalog.Name(e.request.Update.Zone))
 	if served == nil {
 		return nil, fmt.Errorf("%s: %w", zone.FormatName(e.request.Update.Zone), ErrZoneNotServed)
@@ -102,12 +105,8 @@ func (r *Request) route(state *catalog.State, served *catalog.Zone, layout *zone
 	if err := r.checkZone(served); err != nil {
 		return nil, err
 	}
-	limit := MaxStripes
-	if state.GetFormat() < kv.Format2 {
-		limit = maxFormat1Stripes
-	}
-	if len(operations) > limit {
-		return nil, fmt.Errorf("%w: %d, the limit is %d", ErrTooManyStripes, len(operations), limit)
+	if len(operations) > MaxStripes {
+		return nil, fmt.Errorf("%w: %d, the limit is %d", ErrTooManyStripes, len(operations), MaxStripes)
 	}
 	routed := &plan{state: state, zone: served, layout: layout, operations: operations, keys: make([]kv.Key, len(operations))}
 	if raised := r.addNextSOA(update); raised != nil {
@@ -203,9 +202,7 @@ func (e *execution) renewPlan(ctx context.Context, routed *plan, version kv.Cata
 	if err != nil {
 		return err
 	}
-	// A transaction of format 1 must not commit once the next format is published, because no journal would have it.
-	if !slices.Equal(renewed.keys, routed.keys) || renewed.state.GetFormat() != routed.state.GetFormat() ||
-		mirror.GetVersion(renewed.state, renewed.zone) != mirror.GetVersion(routed.state, routed.zone) {
+	if !slices.Equal(renewed.keys, routed.keys) || mirror.GetVersion(renewed.state, renewed.zone) != mirror.GetVersion(routed.state, routed.zone) {
 		return transaction.ErrRestart
 	}
 	*routed = *renewed

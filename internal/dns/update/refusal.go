@@ -22,7 +22,7 @@ func (e *execution) checkRefusal(ctx context.Context, refusal error) error {
 	state, rcode := e.catalog.GetState(), newFailure(refusal).RCode
 	rejected, isVerdict := errors.AsType[*VerdictError](refusal)
 	switch {
-	case e.getOnce(state).Expiry == 0:
+	case e.request.Once.Expiry == 0:
 	case errors.Is(refusal, transaction.ErrContended):
 		// A copy of a decided update needs no lock.
 		home := e.self.routed.keys[e.self.routed.homeIndex]
@@ -61,7 +61,7 @@ func (e *execution) tryStoreRefusal(ctx context.Context, state *catalog.State, r
 	apex, names := e.request.Update.Zone, e.request.listNames()
 	routed := &plan{state: state, zone: state.FindZone(catalog.Name(apex)), layout: &zone.Layout{Apex: apex}}
 	switch {
-	case len(names) == 0 || !zone.IsSubdomain(names[0], apex) || routed.zone == nil && state.GetFormat() < kv.Format3:
+	case len(names) == 0 || !zone.IsSubdomain(names[0], apex):
 		return e.checkReceipts(ctx, state, nil)
 	case routed.zone == nil:
 		routed.operations, routed.keys = []zone.Operation{routed.layout.MakeEmptyOperation(apex)}, []kv.Key{e.makeProbeKey(state)}

@@ -139,7 +139,7 @@ func (e *execution) storeSignatures(ctx context.Context, layout *zone.Layout, sw
 	return err
 }
 
-// convertToRenewals returns a mutationRenew for each of swaps and for its mirrors. It reports false below kv.Format3, and if
+// convertToRenewals returns a mutationRenew for each of swaps and for its mirrors. It reports false if
 // swaps split a page or change other records of a stripe. A page whose records differ was only read later than their stripe.
 func (e *execution) convertToRenewals(layout *zone.Layout, swaps Transaction) (renewals Transaction, isConverted bool) {
 	state := e.catalog.GetState()
@@ -150,7 +150,7 @@ func (e *execution) convertToRenewals(layout *zone.Layout, swaps Transaction) (r
 			continue
 		}
 		renewal, err := layout.EncodeRenewal(unwrapMirror(swap.Expected), unwrapMirror(swap.Value))
-		if err != nil || state.GetFormat() < kv.Format3 || len(swap.Expected) == 0 ||
+		if err != nil || len(swap.Expected) == 0 ||
 			!zone.IsPage(swap.Expected) && !bytes.Equal(evaluateRenewal(swap.Expected, renewal).Value, swap.Value) {
 			return Transaction{}, false
 		}

@@ -17,8 +17,6 @@ const (
 	// MaxStripes is the largest number of stripes that one update may name. It keeps an update well within
 	// its timeout. A Transaction has no such limit.
 	MaxStripes = 16384
-	// maxFormat1Stripes replaces MaxStripes in kv.Format1, where each stripe costs several writes.
-	maxFormat1Stripes = 1024
 )
 
 var (
@@ -49,7 +47,7 @@ type Request struct {
 	// NeedsStableVersions makes a multi-stripe update resolve its intents before it returns, at the
 	// cost of one round, so that Result.Versions can be the condition of the next update.
 	NeedsStableVersions bool
-	// Once, unless zero, identifies a signed message, so that only its first copy is applied. kv.Format1 ignores it.
+	// Once, unless zero, identifies a signed message, so that only its first copy is applied.
 	Once kv.Once
 	// SignedAt is the Unix second in which that message was signed.
 	SignedAt int64
@@ -141,7 +139,7 @@ func newFailure(err error) Result {
 	} else if errors.Is(err, ErrZoneNotServed) {
 		result.RCode = dns.RcodeNotAuth
 	} else if errors.Is(err, ErrForbidden) || errors.Is(err, ErrTooManyStripes) || errors.Is(err, catalog.ErrZoneFrozen) ||
-		errors.Is(err, dnssec.ErrCannotSign) {
+		errors.Is(err, dnssec.ErrCannotSign) || errors.Is(err, kv.ErrUpgradeRequired) {
 		result.RCode = dns.RcodeRefused
 	}
 	return result

@@ -219,7 +219,7 @@ func (c *Coordinator) splitStripes(ctx context.Context, served *catalog.Zone, na
 		if route.IsAnchor() {
 			continue
 		}
-		parts, err := zone.SplitValue(result.Value, served.Layout.Apex, routed.Layout.Markers.KeepsDelegations)
+		parts, err := zone.SplitValue(result.Value, served.Layout.Apex)
 		if err != nil {
 			return nil, fmt.Errorf("split %s: %w", zone.FormatName(route.Stripe), err)
 		}

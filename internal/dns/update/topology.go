@@ -31,13 +31,7 @@ func ReadStripe(ctx context.Context, store kv.Store, key kv.Key) (kv.ReadResult,
 // topology implements transaction.Topology.
 type topology struct{ catalog *catalog.Catalog }
 
-func (t topology) GetShardCount() int   { return t.catalog.GetState().ShardCount }
-func (t topology) GetFormat() kv.Format { return t.catalog.GetState().GetFormat() }
-
-func (t topology) MakeKey(id kv.ZoneID, name []byte) kv.Key {
-	return t.catalog.GetState().MakeKey(id, name)
-}
-
+func (t topology) GetShardCount() int { return t.catalog.GetState().ShardCount }
 func (t topology) WaitForVersion(ctx context.Context, version kv.CatalogVersion) error {
 	_, err := t.catalog.WaitForVersion(ctx, version)
 	return err

@@ -17,7 +17,7 @@ import (
 // priorityOffset is subtracted from the arrival time of a Transaction with HasPriority. It exceeds the deadline of an update.
 const priorityOffset = 10 * time.Second
 
-// Transaction is an atomic change of any number of keys of one served zone. It needs kv.Format2.
+// Transaction is an atomic change of any number of keys of one served zone.
 type Transaction struct {
 	Zone kv.ZoneID
 	// CatalogVersion is that of the State under which the caller chose and permitted the mutations.
@@ -68,10 +68,10 @@ func (c *Coordinator) ExecuteTransaction(ctx context.Context, txn Transaction) (
 }
 
 func (e *execution) commit(ctx context.Context, txn Transaction) ([]kv.Index, error) {
-	firstState := e.catalog.GetState()
-	if firstState.GetFormat() < kv.Format2 {
-		return nil, kv.ErrUpgradeRequired
+	if err := e.catalog.ConfirmConverted(ctx); err != nil {
+		return nil, err
 	}
+	firstState := e.catalog.GetState()
 	if txn.HasPriority {
 		e.writer.StartedAt = e.writer.StartedAt.Add(-priorityOffset)
 	}

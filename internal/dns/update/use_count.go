@@ -14,7 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
-// An absent stripe has no log index, so a deletion would make an earlier Condition on it true again. From kv.Format3 on, a name
+// An absent stripe has no log index, so a deletion would make an earlier Condition on it true again. A name
 // therefore has a *use count*: the number of updates that have changed the zone on such a condition. While its stripe is
 // absent, the name has the version 0.COUNT. The count is stored in the shard of the stripe, and a count of 0 is not stored:
 //
@@ -63,7 +63,7 @@ func readUseCounts(
 	state *catalog.State, served *catalog.Zone, layout *zone.Layout, names [][]byte, read func([]kv.Key) ([]kv.ReadResult, error),
 ) ([]useCount, error) {
 	counts := make([]useCount, len(names))
-	if len(names) == 0 || state.GetFormat() < kv.Format3 {
+	if len(names) == 0 {
 		return counts, nil
 	}
 	var keys []kv.Key
@@ -120,9 +120,9 @@ func (c *Coordinator) ReadVersions(ctx context.Context, result *Result, names ..
 }
 
 // listCountedConditions returns the distinct conditions that compare a use count.
-func (r *Request) listCountedConditions(state *catalog.State) []Condition {
+func (r *Request) listCountedConditions() []Condition {
 	conditions := slices.DeleteFunc(slices.Clone(r.Conditions), func(c Condition) bool {
-		return !c.requiresAbsence() || c.IgnoresUseCount || state.GetFormat() < kv.Format3
+		return !c.requiresAbsence() || c.IgnoresUseCount
 	})
 	compare := func(a, b Condition) int {
 		if order := bytes.Compare(a.Name, b.Name); order != 0 {
@@ -137,7 +137,7 @@ func (r *Request) listCountedConditions(state *catalog.State) []Condition {
 // makeUseCountHeader returns the header of an operationCountUse for the only stripe of routed, or nil if the request
 // compares no use count. isPossible is false if only the front end can compare them.
 func (r *Request) makeUseCountHeader(routed *plan) (header []byte, isPossible bool) {
-	conditions := r.listCountedConditions(routed.state)
+	conditions := r.listCountedConditions()
 	if len(conditions) == 0 {
 		return nil, true
 	}
@@ -181,7 +181,7 @@ func getZoneOperation(mutation []byte) []byte {
 
 // compareUseCounts returns the mutations that increment the use counts of the request's conditions, or the failure of one.
 func (e *execution) compareUseCounts(ctx context.Context, routed *plan) (increments []Mutation, err error) {
-	conditions := e.request.listCountedConditions(routed.state)
+	conditions := e.request.listCountedConditions()
 	var names [][]byte
 	for _, condition := range conditions {
 		names = append(names, condition.Name)

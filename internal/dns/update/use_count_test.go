@@ -91,13 +91,3 @@ func TestUpdateWithoutAChangeKeepsTheVersionOfAnAbsentName(t *testing.T) {
 	require.Equal(t, dns.RcodeSuccess, f.executeIfAbsent(front, "new", 0, setText("1", "new")...))
 	require.Equal(t, 1, writeCount)
 }
-
-func TestFormat2StoresNoUseCount(t *testing.T) {
-	f := newFixtureWithFormat(t, kv.Format2)
-	front := f.startFrontEnd()
-	require.Equal(t, dns.RcodeNXRrset, f.executeIfAbsent(front, "new", 1, setText("1", "new")...))
-	require.Equal(t, dns.RcodeSuccess, f.executeIfAbsent(front, "new", 0, setText("1", "new")...))
-	for _, item := range f.store.ListItems(f.getZone().ID) {
-		require.NotEqual(t, kv.TagUseCount, kv.ValueTag(item.Value[0]))
-	}
-}

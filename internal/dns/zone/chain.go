@@ -23,7 +23,7 @@ type Chain struct {
 	Salt       []byte `cbor:",omitempty"`
 	// RootCount is the number of equal ranges of chain keys, each of which has a root page. It is 1 for NSEC.
 	RootCount uint32
-	// HasDeltas lets the leaves of a hashed chain store entries as deltas (page_delta.go). It needs kv.Format3.
+	// HasDeltas lets the leaves of a hashed chain store entries as deltas (page_delta.go).
 	HasDeltas bool `cbor:",omitempty"`
 }
 

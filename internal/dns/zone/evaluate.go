@@ -43,7 +43,7 @@ func evaluateOperation(value []byte, version kv.Index, data []byte) ([]byte, Ver
 	case e.isAnchor:
 	case e.Marker.Exists:
 		return nil, newVerdict(ReasonSplit, 0)
-	case e.allowsSplits && len(operation.changes) > 0 && e.ShouldSplit(len(value), 0, e.keepsDelegations):
+	case e.allowsSplits && len(operation.changes) > 0 && e.ShouldSplit(len(value), 0):
 		return nil, newVerdict(ReasonOversized, 0)
 	}
 	if verdict := e.checkPrerequisites(operation.prerequisites, version); verdict.Reason != Accepted || len(operation.changes) == 0 {

@@ -18,13 +18,13 @@ type Layout struct {
 	Chain *Chain `cbor:",omitempty"`
 	// FlaggedMarkers holds the split points whose markers were unflagged, and that have needed the flag since.
 	FlaggedMarkers map[string]bool `cbor:",omitempty"`
-	// FlagsAllMarkers says that FlaggedMarkers was full, so that every marker counts as flagged. It needs kv.Format3.
+	// FlagsAllMarkers says that FlaggedMarkers was full, so that every marker counts as flagged.
 	FlagsAllMarkers bool `cbor:",omitempty"`
 	// MirroredMarkers holds the split points that updates have created, and that have mirrors (package mirror). It may also hold the apex.
 	MirroredMarkers map[string]bool `cbor:",omitempty"`
 	// HasCounters says that the import has written the counters of package childcount. Use CountsChildren.
 	HasCounters bool `cbor:",omitempty"`
-	// HasHints says that every stripe was stored in kv.Format3 or later.
+	// HasHints says that every stripe was stored with its hint.
 	HasHints bool `cbor:",omitempty"`
 	// Markers is zero in the catalog.
 	Markers Markers `cbor:"-"`
@@ -40,8 +40,6 @@ type Markers struct {
 	Known map[string]Marker
 	// AllowsSplits makes an operation that changes an oversized stripe fail with ReasonOversized.
 	AllowsSplits bool
-	// KeepsDelegations is set below kv.Format3, where a process of the previous release would refuse to remove a split delegation of a signed zone.
-	KeepsDelegations bool
 }
 
 // Find returns the marker of name, which does not exist if it is unknown.

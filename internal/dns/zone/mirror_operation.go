@@ -14,5 +14,5 @@ func MakeMirrorOperation(data []byte) (mirrored []byte, isRepeatable bool) {
 	return mirrored, isValid && !slices.ContainsFunc(operation.changes, func(change Change) bool { return change.Type == typeSOA })
 }
 
-// IsMirrorOperation reports whether data is a result of MakeMirrorOperation, which needs kv.Format3.
+// IsMirrorOperation reports whether data is a result of MakeMirrorOperation.
 func IsMirrorOperation(data []byte) bool { return len(data) > 1 && data[1]&flagMirror != 0 }

@@ -21,7 +21,7 @@ const (
 	flagAnchor = 1 << 1
 	flagSplits = 1 << 2
 	flagMirror = 1 << 3
-	// flagSplitsDelegations is the opposite of Markers.KeepsDelegations, so that the operations of kv.Format2 keep their meaning.
+	// flagSplitsDelegations accompanies flagSplits. Without it, a leader of the previous release would not split a delegation.
 	flagSplitsDelegations = 1 << 4
 	// flagTransferable is Update.KeepsTransferable. A leader of an earlier release ignores it.
 	flagTransferable = 1 << 5
@@ -35,7 +35,6 @@ const (
 type operationHeader struct {
 	isStrict, isAnchor bool
 	allowsSplits       bool
-	keepsDelegations   bool
 	keepsTransferable  bool
 	isSigned, isOptOut bool
 	hasNoChain         bool
@@ -72,7 +71,7 @@ func (h *operationHeader) encode() []byte {
 	if h.allowsSplits {
 		data[1] |= flagSplits
 	}
-	if h.allowsSplits && !h.keepsDelegations {
+	if h.allowsSplits {
 		data[1] |= flagSplitsDelegations
 	}
 	data = append(binary.AppendUvarint(data, uint64(h.now)), h.apex...)
@@ -108,7 +107,7 @@ func decodeOperation(data []byte) (operation decodedOperation, isValid bool) {
 	} else {
 		operation.hasNoChain = flags&flagNoChain != 0
 	}
-	operation.allowsSplits, operation.keepsDelegations = flags&flagSplits != 0, flags&flagSplitsDelegations == 0
+	operation.allowsSplits = flags&flagSplits != 0
 	operation.now, operation.apex = int64(reader.readVarint()), reader.readName()
 	operation.stripe = reader.readNameBelow(operation.apex)
 	for len(reader.rest) > 0 {

@@ -14,11 +14,12 @@ import (
 
 // A serial is stored in one of two ways, which StoredAt tells apart.
 //
-// From kv.Format2 on it is served as it is stored, and StoredAt is FixedSerial. After a write that has
+// Normally it is served as it is stored, and StoredAt is FixedSerial. After a write that has
 // changed only the serial, StoredAt is lower than that by the stripe's content version: the version that
 // the stripe had before the first of such writes in a row.
 //
-// At format 1, StoredAt is a Unix time, and the served serial is the stored one plus the seconds since.
+// In a zone of kv.Format1 that has had no new serial since, StoredAt is a Unix time, and the served serial is the stored
+// one plus the seconds since.
 const (
 	FixedSerial = math.MaxInt64
 	// maxClockTime separates the two ranges of StoredAt.

@@ -82,8 +82,8 @@ func CopyWithReceiptExpiry(value []byte, expiry int64) []byte {
 // ShouldSplit reports whether a stripe that is no anchor should become one, given its encoded size. A splitSize other
 // than 0 replaces SplitSize, and is then the only criterion. The glue of a delegation's own name servers does not
 // count until the stripe nears MaxStripeSize, because each referral needs all of it. A split moves that glue to other groups, so only
-// the size of the other names splits such a delegation, and not their number. With keepsDelegations, no name below a delegation counts.
-func (s *Stripe) ShouldSplit(size, splitSize int, keepsDelegations bool) bool {
+// the size of the other names splits such a delegation, and not their number.
+func (s *Stripe) ShouldSplit(size, splitSize int) bool {
 	if size <= cmp.Or(splitSize, MinSplitSize) {
 		return false
 	}
@@ -107,7 +107,7 @@ func (s *Stripe) ShouldSplit(size, splitSize int, keepsDelegations bool) bool {
 	}
 	isLarge := min(size, movedSize) > cmp.Or(splitSize, SplitSize) || splitSize == 0 && !needsGlue && nameCount > maxUnsplitNames
 	// One message can add 64 KiB.
-	return size > MaxStripeSize/2 && hasChildren || isLarge && (!keepsDelegations || len(isOwnServer) == 0)
+	return size > MaxStripeSize/2 && hasChildren || isLarge
 }
 
 // HasFlaggedRecord reports whether the stripe, as an anchor, affects names in other stripes.
@@ -139,12 +139,12 @@ func (s *Stripe) Partition() iter.Seq[Stripe] {
 
 // SplitValue returns the changes that give a stripe a marker and its children stripes of their own, which
 // it splits in turn. The first is that of the stripe itself. It returns none unless ShouldSplit.
-func SplitValue(value, apex []byte, keepsDelegations bool) (changes []ValueChange, err error) {
+func SplitValue(value, apex []byte) (changes []ValueChange, err error) {
 	if len(value) <= MinSplitSize {
 		return nil, nil
 	}
 	root, err := new(Decoder).Decode(value, apex)
-	if err != nil || root.Marker.Exists || !root.ShouldSplit(len(value), 0, keepsDelegations) {
+	if err != nil || root.Marker.Exists || !root.ShouldSplit(len(value), 0) {
 		return nil, err
 	}
 	for queue := []Stripe{root}; len(queue) > 0; queue = queue[1:] {
@@ -155,7 +155,7 @@ func SplitValue(value, apex []byte, keepsDelegations bool) (changes []ValueChang
 			if err != nil {
 				return nil, err
 			}
-			if !isOwn && part.ShouldSplit(len(encoded), 0, keepsDelegations) {
+			if !isOwn && part.ShouldSplit(len(encoded), 0) {
 				queue = append(queue, part)
 			} else {
 				changes = append(changes, ValueChange{Name: part.Name, New: encoded})

@@ -95,7 +95,7 @@ type Operation struct {
 func (u *Update) Split(layout *Layout, now int64) ([]Operation, error) {
 	s := splitter{layout: layout, indexes: map[string]int{}, header: operationHeader{isStrict: u.IsStrict, now: now, apex: layout.Apex}}
 	s.header.keepsTransferable, s.header.hasNoChain = u.KeepsTransferable, u.KeepsTransferable && layout.Chain == nil
-	s.header.allowsSplits, s.header.keepsDelegations = layout.Markers.AllowsSplits, layout.Markers.KeepsDelegations
+	s.header.allowsSplits = layout.Markers.AllowsSplits
 	for index := range u.Prerequisites {
 		prerequisite := &u.Prerequisites[index]
 		if err := validateEntry(&prerequisite.Record, layout.Apex, prerequisite.Kind == RRsetEquals); err != nil {

@@ -149,7 +149,7 @@ func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isAncho
 			return &fault{at: e.positions[0], err: fmt.Errorf("%w: %w", ErrInvalidChain, err)}
 		}
 		if chain != nil {
-			chain.HasDeltas = chain.IsHashed && !e.builder.options.IsBelowFormat3
+			chain.HasDeltas = chain.IsHashed
 		}
 		// A signature covers the serial.
 		if stripe.StoredAt = zone.FixedSerial; chain == nil {
@@ -167,7 +167,7 @@ func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isAncho
 	if err != nil {
 		size = zone.MaxStripeSize
 	}
-	if !isAnchor && stripe.ShouldSplit(size, min(e.builder.options.SplitSize, zone.MaxStripeSize-1), e.builder.options.IsBelowFormat3) &&
+	if !isAnchor && stripe.ShouldSplit(size, min(e.builder.options.SplitSize, zone.MaxStripeSize-1)) &&
 		(err != nil || canSplit(stripe, apex)) {
 		e.output = output[:start]
 		return e.splitStripe(&stripe)

@@ -16,8 +16,9 @@ import (
 	"path/filepath"
 	"runtime"
 
-	"golang.org/x/sync/errgroup"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/miekg/dns"
 
@@ -40,8 +41,6 @@ type Options struct {
 	TemporaryDirectory string
 	// SplitSize, unless 0, is the stripe size in bytes above which a subtree becomes a split point.
 	SplitSize int
-	// IsBelowFormat3 selects the layout of earlier storage formats: zone.Markers.KeepsDelegations, and no zone.Chain.HasDeltas.
-	IsBelowFormat3 bool
 	// FindReplaced, if set, is called once the zone's name is known. It returns the SOA record of the
 	// zone that this one replaces, or nil; the served serial continues above it. An error ends the reading.
 	FindReplaced func(apex []byte) (*zone.SOA, error)

@@ -97,8 +97,7 @@ func (j *importJob) catchUpAndCommit(ctx context.Context, content *zonefile.Zone
 // needsExtendedFreeze reports whether a further ordinary freeze is unlikely to suffice after failureCount failed ones. An extended freeze
 // can fail updates, so a lower latency gets proportionally more attempts. Below 100 ms the cause is load, and it gets all maxFreezeCount.
 func (c *follower) needsExtendedFreeze(failureCount int) bool {
-	return time.Duration(failureCount)*min(c.freezeLatency, highFreezeLatency) >= ordinaryFreezeCount*highFreezeLatency &&
-		c.Catalog.GetState().GetFormat() >= kv.Format3
+	return time.Duration(failureCount)*min(c.freezeLatency, highFreezeLatency) >= ordinaryFreezeCount*highFreezeLatency
 }
 
 // hasUpdates reports whether the served zone may have changed since c.serial.
@@ -127,19 +126,13 @@ func (c *follower) catchUp(ctx context.Context, isExtended bool) error {
 		}
 		duration = time.Since(start)
 	}
-	freezesSerial := c.Catalog.GetState().GetFormat() >= kv.Format3
 	if err := c.freezeOriginal(ctx, isExtended); err != nil {
 		return hideOutcome("pause the updates", err)
-	}
-	if !freezesSerial {
-		if err := c.GetLog().WaitUntilSealed(ctx, c.replaced.ID, finalSealTimeout); err != nil {
-			return err
-		}
 	}
 	// The two steps run concurrently, because updates wait for them.
 	copyResult := make(chan error, 1)
 	go func() { copyResult <- c.copyUseCounts(ctx, nil) }()
-	err := c.applyLastDeltas(ctx, !freezesSerial && c.GetLog().MayRaiseSerial(ctx, c.replaced.ID))
+	err := c.applyLastDeltas(ctx)
 	return cmp.Or(<-copyResult, err)
 }
 
@@ -156,8 +149,8 @@ func (c *follower) freezeOriginal(ctx context.Context, isExtended bool) error {
 	return err
 }
 
-// applyLastDeltas makes the copy equal the frozen zone, with the next serial. skipsSerial leaves that one to the frozen zone.
-func (c *follower) applyLastDeltas(ctx context.Context, skipsSerial bool) error {
+// applyLastDeltas makes the copy equal the frozen zone, with the next serial.
+func (c *follower) applyLastDeltas(ctx context.Context) error {
 	history, unsealed, err := c.GetLog().ReadLastChanges(ctx, c.replaced, c.serial, finalSealTimeout)
 	if err != nil {
 		return err
@@ -169,9 +162,6 @@ func (c *follower) applyLastDeltas(ctx context.Context, skipsSerial bool) error 
 	// Beside updates, unsealed can hold part of a transaction.
 	if _, err := c.Catalog.Refresh(ctx); err != nil || c.staged.IsUnfrozen() {
 		return cmp.Or(err, changelog.ErrNotSealed)
-	}
-	if skipsSerial {
-		soa.Data = zone.CopyWithSerial(soa.Data, soa.GetNextSerial(time.Now().Unix()))
 	}
 	record := soa.WithSerial(c.content.Layout.Apex, soa.GetNextSerial(time.Now().Unix()))
 	if record.GetSerial() == c.content.SOA.GetSerial(0) {

@@ -128,7 +128,6 @@ var contentCommands = map[string]zoneCommand{
 	}),
 }
 
-// settingCommands are atomic only from kv.Format3 on.
 var settingCommands = map[string]zoneCommand{
 	"update-from":   makeAccessChange(catalog.AddressListChange{Update: &testNetworks}),
 	"open-transfer": makeAccessChange(catalog.AddressListChange{UnsignedTransfer: &testNetworks}),
@@ -157,9 +156,8 @@ func findCommand(name string) zoneCommand {
 var setups = [][]string{{}, {"create", "open-transfer"}, {"create", "open-transfer", "sign1"}, {"follow1", "open-transfer"}}
 
 // runInOrder returns nil if a command fails.
-func runInOrder(t *testing.T, format kv.Format, names []string) *querytest.Process {
+func runInOrder(t *testing.T, names []string) *querytest.Process {
 	p := querytest.NewCluster(t)
-	p.Catalog.GetState().Format = format
 	for _, name := range names {
 		if findCommand(name)(t.Context(), p) != nil {
 			return nil
@@ -210,8 +208,8 @@ func pauseAtAccess(p *querytest.Process, accessIndex int64, pause func()) {
 }
 
 // countAccesses returns the number of reads and writes of a command, or 0 if it fails.
-func countAccesses(t *testing.T, format kv.Format, setup []string, name string) int64 {
-	p := runInOrder(t, format, setup)
+func countAccesses(t *testing.T, setup []string, name string) int64 {
+	p := runInOrder(t, setup)
 	var accessCount atomic.Int64
 	p.Store.ReadHook = func(kv.Key) error { accessCount.Add(1); return nil }
 	p.Store.WriteHook = func(kv.Write) kvtest.Fault { accessCount.Add(1); return kvtest.NoFault }
@@ -228,12 +226,11 @@ type pausedCommand struct {
 	duration    time.Duration
 }
 
-// maxPauses is short before kv.Format3, where another process commits an unchecked proposal whose author pauses for a second.
-var maxPauses = map[kv.Format]time.Duration{kv.Format2: 800 * time.Millisecond, kv.Format3: 3 * time.Second}
+const maxPause = 3 * time.Second
 
 // checkPair starts the second command with the pause of the first.
-func checkPair(t *testing.T, format kv.Format, setup []string, pair [2]pausedCommand) {
-	observer := runInOrder(t, format, setup)
+func checkPair(t *testing.T, setup []string, pair [2]pausedCommand) {
+	observer := runInOrder(t, setup)
 	processes, isFirstPaused := [2]*querytest.Process{observer.NewProcess(), observer.NewProcess()}, make(chan struct{})
 	startSecond := sync.OnceFunc(func() { close(isFirstPaused) })
 	var errs [2]error
@@ -249,7 +246,7 @@ func checkPair(t *testing.T, format kv.Format, setup []string, pair [2]pausedCom
 		})
 	}
 	commands.Wait()
-	time.Sleep(maxPauses[format] + time.Second) // A shared publication can outlast its command.
+	time.Sleep(maxPause + time.Second) // A shared publication can outlast its command.
 	var succeeded []string
 	for index, err := range errs {
 		if require.NotErrorIs(t, err, kv.ErrUnknownOutcome); err == nil {
@@ -258,12 +255,12 @@ func checkPair(t *testing.T, format kv.Format, setup []string, pair [2]pausedCom
 	}
 	var expected []string
 	for range max(len(succeeded), 1) {
-		if p := runInOrder(t, format, slices.Concat(setup, succeeded)); p != nil {
+		if p := runInOrder(t, slices.Concat(setup, succeeded)); p != nil {
 			expected = append(expected, describeZone(t, p))
 		}
 		slices.Reverse(succeeded)
 	}
-	require.Contains(t, expected, describeZone(t, observer), "format %d, after %v, commands %v with errors %v", format, setup, pair, errs)
+	require.Contains(t, expected, describeZone(t, observer), "after %v, commands %v with errors %v", setup, pair, errs)
 }
 
 // The result of two overlapping commands on one zone equals that of those that succeeded, in some order.
@@ -271,10 +268,7 @@ func TestOverlappingZoneCommandsAreSerializable(t *testing.T) {
 	const seedCount = 500
 	for seed := range uint64(seedCount) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		format, names := kv.Format2, slices.Sorted(maps.Keys(contentCommands))
-		if seed%4 != 0 {
-			format, names = kv.Format3, append(names, slices.Sorted(maps.Keys(settingCommands))...)
-		}
+		names := slices.Concat(slices.Sorted(maps.Keys(contentCommands)), slices.Sorted(maps.Keys(settingCommands)))
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				setup := setups[random.IntN(len(setups))]
@@ -282,40 +276,34 @@ func TestOverlappingZoneCommandsAreSerializable(t *testing.T) {
 				for index := 0; index < len(pair); {
 					name := names[random.IntN(len(names))]
 					// Only the second command may depend on the other.
-					if accessCount := countAccesses(t, format, setup, name); accessCount > 0 || index == 1 {
-						pair[index] = pausedCommand{name, random.Int64N(accessCount + 1), time.Duration(random.Int64N(int64(maxPauses[format])))}
+					if accessCount := countAccesses(t, setup, name); accessCount > 0 || index == 1 {
+						pair[index] = pausedCommand{name, random.Int64N(accessCount + 1), time.Duration(random.Int64N(int64(maxPause)))}
 						index++
 					}
 				}
-				// Before kv.Format3, the second of two promotions succeeds without an effect.
-				if format >= kv.Format3 || pair[0].name != "promote" || pair[1].name != "promote" {
-					checkPair(t, format, setup, pair)
-				}
+				checkPair(t, setup, pair)
 			})
 		})
 	}
 }
 
 func TestZoneCommandIsSerializableAtEachAccess(t *testing.T) {
-	for _, test := range []struct {
-		format        kv.Format
-		first, second string
-	}{
-		{kv.Format3, "import1", "delete"},
-		{kv.Format3, "import1", "follow1"},
-		{kv.Format3, "follow1", "update-from"},
-		{kv.Format3, "no-transfer", "update-from"},
-		{kv.Format3, "update-from", "no-transfer"},
-		{kv.Format3, "account", "kind"},
-		{kv.Format3, "delete", "protect"},
-		{kv.Format2, "import1", "sign1"},
-		{kv.Format2, "import1", "import2"},
-		{kv.Format2, "rebuild", "delete"},
+	for _, test := range []struct{ first, second string }{
+		{"import1", "delete"},
+		{"import1", "follow1"},
+		{"follow1", "update-from"},
+		{"no-transfer", "update-from"},
+		{"update-from", "no-transfer"},
+		{"account", "kind"},
+		{"delete", "protect"},
+		{"import1", "sign1"},
+		{"import1", "import2"},
+		{"rebuild", "delete"},
 	} {
-		t.Run(fmt.Sprintf("%s,%s,format%d", test.first, test.second, test.format), func(t *testing.T) {
+		t.Run(test.first+","+test.second, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				for accessIndex := range countAccesses(t, test.format, setups[1], test.first) {
-					checkPair(t, test.format, setups[1], [2]pausedCommand{{test.first, accessIndex, maxPauses[test.format]}, {name: test.second}})
+				for accessIndex := range countAccesses(t, setups[1], test.first) {
+					checkPair(t, setups[1], [2]pausedCommand{{test.first, accessIndex, maxPause}, {name: test.second}})
 				}
 			})
 		})

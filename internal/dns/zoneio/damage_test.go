@@ -280,21 +280,18 @@ func TestAcceptedLossDoesNotReplaceANewTransfer(t *testing.T) {
 
 func TestSerialRisesAboveALostUpdateOfTheSOARecord(t *testing.T) {
 	const setSerial = 5_000_000
-	for _, format := range []kv.Format{kv.Format2, kv.LatestFormat} {
-		for _, hasBackup := range []bool{true, false} {
-			runDamageTest(t, "", func(f *damageFixture) {
-				f.Catalog.GetState().Format = format
-				f.Update("test.", fmt.Sprint("add test. 60 SOA ns. admin. ", setSerial, " 1 1 1 1"))
-				if hasBackup {
-					f.damageShards(func(kv.ShardID) bool { return true })
-					f.repairFromBackup(damagedZoneHeader)
-				} else {
-					f.damageShards(func(kv.ShardID) bool { return true }, f.GetKey("test."))
-					f.acceptLoss()
-				}
-				require.Greater(f.t, f.readSerial(), uint32(setSerial), "format %d, backup %t", format, hasBackup)
-			})
-		}
+	for _, hasBackup := range []bool{true, false} {
+		runDamageTest(t, "", func(f *damageFixture) {
+			f.Update("test.", fmt.Sprint("add test. 60 SOA ns. admin. ", setSerial, " 1 1 1 1"))
+			if hasBackup {
+				f.damageShards(func(kv.ShardID) bool { return true })
+				f.repairFromBackup(damagedZoneHeader)
+			} else {
+				f.damageShards(func(kv.ShardID) bool { return true }, f.GetKey("test."))
+				f.acceptLoss()
+			}
+			require.Greater(f.t, f.readSerial(), uint32(setSerial), "backup %t", hasBackup)
+		})
 	}
 }
 

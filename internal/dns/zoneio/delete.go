@@ -36,7 +36,7 @@ func (c *Cluster) ForceDeleteZone(ctx context.Context, name catalog.Name) error 
 
 func (c *Cluster) recordDeletion(ctx context.Context, name catalog.Name) {
 	state := c.Catalog.GetState()
-	if served := state.FindZone(name); served != nil && state.GetFormat() >= kv.Format2 {
+	if served := state.FindZone(name); served != nil {
 		// A zone whose apex cannot be read must still be deletable, and a restore adds a margin anyway.
 		if last, err := c.ReadLastState(ctx, served); err == nil {
 			_ = c.GetLog().RecordDeletion(ctx, name, last)

@@ -9,7 +9,6 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/zone"
-	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // earlySOADelay is the age from which a transfer sends its SOA record before the scan. Knot DNS waits 5 s for each message.
@@ -20,9 +19,6 @@ var errSOAChanged = fmt.Errorf("the SOA record changed after the transfer had se
 // TransferCurrentZone is WaitForSerial followed by TransferZone. If that is slow, it passes the SOA record
 // to visit as soon as it is known, and calls flush.
 func (c *Cluster) TransferCurrentZone(ctx context.Context, served *catalog.Zone, visit func([]zone.Record) error, flush func() error) error {
-	if c.Catalog.GetState().GetFormat() < kv.Format2 {
-		return c.TransferZone(ctx, served, visit)
-	}
 	early := &earlySOA{visit: visit, flush: flush, dueAt: c.Catalog.GetTime().Add(earlySOADelay)}
 	var err error
 	if early.start, err = c.GetLog().WaitForViewStart(ctx, served.ID, sealTimeout); err != nil {

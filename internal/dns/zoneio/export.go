@@ -41,8 +41,8 @@ func (c *Cluster) ExportSerial(ctx context.Context, apex []byte, writer io.Write
 		return fmt.Errorf("read the zone catalog: %w", err)
 	}
 	served := state.FindZone(catalog.Name(apex))
-	if served == nil || state.GetFormat() < kv.Format2 {
-		return c.ExportText(ctx, apex, writer) // Format 1 has no IXFR.
+	if served == nil || state.CheckConverted() != nil {
+		return c.ExportText(ctx, apex, writer) // A read-only cluster seals no serial.
 	}
 	if err := c.WaitForSerial(ctx, served); err != nil {
 		return fmt.Errorf("export zone %s (`stripedns backup` needs no serial): %w", served.Name, err)
@@ -89,7 +89,7 @@ var errTooLargeToHold = errors.New("the export exceeds what can be held back")
 // ExportResumable is ExportRecords for a consumer that cannot start again. Only the scan of a serial survives the loss of
 // its pins, so a zone that heldOutput cannot hold is read at the serial that covers the acknowledged updates, if it gets one.
 func (c *Cluster) ExportResumable(ctx context.Context, apex []byte, visit func([]zone.Record) error) error {
-	if c.Catalog.GetState().GetFormat() < kv.Format2 {
+	if c.Catalog.GetState().CheckConverted() != nil {
 		return c.ExportRecords(ctx, apex, visit)
 	}
 	instant, err := c.takeSnapshot(ctx, apex)

@@ -86,7 +86,7 @@ func hashTag(state *catalog.State, id kv.ZoneID, name catalog.Name) uint64 {
 // exportComments holds what the comments of a master file say about the export that it came from.
 type exportComments struct {
 	hasStart, hasEnd bool
-	// zoneTag identifies the zone's ID. The builds that end at kv.Format2 write and read only these two fields.
+	// zoneTag identifies the zone's ID. The exports of earlier releases may have only these two fields.
 	zoneTag, digest uint64
 	// id is random, so that it tells exports of equal content apart.
 	id uint64
@@ -119,7 +119,7 @@ func (j *importJob) getSourceExport(ctx context.Context, content *zonefile.Zone)
 	if j.originalID != 0 {
 		return j.replaced.SourceExport, nil
 	}
-	if state.GetFormat() < kv.Format3 || !j.comments.isExportOf(state, &catalog.Zone{Name: catalog.Name(content.Layout.Apex)}) {
+	if !j.comments.isExportOf(state, &catalog.Zone{Name: catalog.Name(content.Layout.Apex)}) {
 		return catalog.SourceExport{}, nil
 	}
 	digest, err := digestContent(ctx, content)

@@ -13,7 +13,7 @@ import (
 // rewriteBatchSize keeps a log entry of the migration about as small as one of an import.
 const rewriteBatchSize = 256
 
-// AddHints stores again, in place, the stripes that need a hint and were written before kv.Format3, which the cluster must have.
+// AddHints stores again, in place, the stripes that need a hint and were written before the conversion (catalog/legacy.go).
 // It changes no record and no serial, and may run beside updates and beside a second instance.
 func (c *Cluster) AddHints(ctx context.Context, logger *slog.Logger) error {
 	var ids []kv.ZoneID

@@ -178,18 +178,11 @@ func (j *importJob) run(ctx context.Context, source Source) (Summary, error) {
 		return Summary{}, err
 	}
 	defer content.Close()
-	if content.Layout.Chain != nil && j.Catalog.GetState().GetFormat() < kv.Format2 {
-		return Summary{}, fmt.Errorf("zone %s is signed (DNSSEC): %w", zone.FormatName(content.Layout.Apex), kv.ErrUpgradeRequired)
-	}
 	if j.signing != nil {
 		if content, err = j.replaceSignatures(ctx, content); err != nil {
 			return Summary{}, err
 		}
 		defer content.Close()
-	}
-	if len(content.Layout.Markers.Known) > 0 && j.Catalog.GetState().GetFormat() < kv.Format2 {
-		return Summary{}, fmt.Errorf("zone %s needs %d split points: %w",
-			zone.FormatName(content.Layout.Apex), content.Layout.CountSplitPoints(), kv.ErrUpgradeRequired)
 	}
 	summary := summarize(content)
 	if j.signing == nil {
@@ -232,21 +225,12 @@ func (j *importJob) prepareCluster(ctx context.Context) (zonefile.Options, error
 	// A secondary stores whatever its primary has, since one refused record would make the whole zone expire.
 	options.IsRestore = j.options.isSecondary()
 	options.IgnoresSignatures = func() bool { return j.signing != nil }
-	state, err := j.Catalog.Refresh(ctx)
+	_, err := j.Catalog.Refresh(ctx)
 	if err != nil {
 		return options, fmt.Errorf("read the zone catalog: %w", err)
 	}
 	options.ReadTime = func() time.Time { return j.Catalog.ReadAgreedTime(ctx) }
-	options.IsBelowFormat3 = state.GetFormat() < kv.Format3
-	switch {
-	case state.GetFormat() >= kv.Format2:
-		err = hideOutcome("start the journal", j.GetLog().Start(ctx))
-	case j.options.Settings != nil || j.options.Primary != nil:
-		err = kv.ErrUpgradeRequired
-	default:
-		// Format 1 allows few split points, so only large stripes get one.
-		options.ClockTime, options.SplitSize = options.ReadTime().Unix(), zone.SplitSize
-	}
+	err = hideOutcome("start the journal", j.GetLog().Start(ctx))
 	if !j.options.ExportedAt.IsZero() && !j.options.isSecondary() {
 		// An earlier release took ExportedAt from the local clock. A larger increment is always safe.
 		elapsed := max(j.Catalog.ReadAgreedTime(ctx).Sub(j.options.ExportedAt), time.Since(j.options.ExportedAt))
@@ -371,10 +355,8 @@ func (j *importJob) storeZone(ctx context.Context, content *zonefile.Zone) (err 
 	if err != nil {
 		return err
 	}
-	if j.Catalog.GetState().GetFormat() >= kv.Format2 {
-		// This only lengthens the zone's history, and each full transfer repeats it.
-		_ = j.GetLog().RecordZoneSize(ctx, j.staged.ID, j.counters.loadedBytes.Load())
-	}
+	// This only lengthens the zone's history, and each full transfer repeats it.
+	_ = j.GetLog().RecordZoneSize(ctx, j.staged.ID, j.counters.loadedBytes.Load())
 	if j.options.PrepareSecondary != nil && j.options.isSecondary() {
 		if j.staged.IsExpired, err = j.options.PrepareSecondary(ctx, j.staged.ID, &content.SOA); err != nil {
 			return hideOutcome("store the time of the last refresh", err)

@@ -17,6 +17,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
@@ -70,34 +71,32 @@ func TestImportExceedsTheSerialsOfAStalledSequencer(t *testing.T) {
 
 // A client's serial covers an update that lookups may have shown after it. The sequencer adds another serial while the replacement loads.
 func TestReplacementExceedsTheSerialThatFollowsAnAmbiguousOne(t *testing.T) {
-	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
-		c := newClusterWithAmbiguousSerial(t, format)
-		var lastSerial uint32
-		importStore, resumeSequencer := c.Memory.NewView(), sync.OnceFunc(func() {
-			c.Sequencer = c.NewSequencer(c.Memory)
-			c.RunRounds(5)
-			lastSerial, _ = c.Transfer()
-		})
-		importStore.WriteHook = func(write kv.Write) kvtest.Fault {
-			if write.Kind == kv.WriteLoad {
-				resumeSequencer()
-			}
-			return kvtest.NoFault
+	c := newClusterWithAmbiguousSerial(t)
+	var lastSerial uint32
+	importStore, resumeSequencer := c.Memory.NewView(), sync.OnceFunc(func() {
+		c.Sequencer = c.NewSequencer(c.Memory)
+		c.RunRounds(5)
+		lastSerial, _ = c.Transfer()
+	})
+	importStore.WriteHook = func(write kv.Write) kvtest.Fault {
+		if write.Kind == kv.WriteLoad {
+			resumeSequencer()
 		}
-		importer := &zoneio.Cluster{Store: importStore, Scanner: importStore, Catalog: catalog.NewCatalog(importStore, c.Catalog.GetCache(), catalog.Options{})}
-		source := zoneio.FromReader(strings.NewReader("test. 60 SOA ns. admin. 1 1 1 1 1\ntest. NS ns.\n"))
-		_, err := importer.Import(t.Context(), source, zoneio.Options{Replace: true})
-		require.NoError(t, err)
-		require.EqualValues(t, 101, lastSerial, "format %d", format)
-		soa, err := c.ReadSOA(t.Context(), c.Catalog.GetState().FindZone(c.Zone.Name))
-		require.NoError(t, err)
-		require.Greater(t, soa.GetSerial(0), lastSerial, "format %d", format)
+		return kvtest.NoFault
 	}
+	importer := &zoneio.Cluster{Store: importStore, Scanner: importStore, Catalog: catalog.NewCatalog(importStore, c.Catalog.GetCache(), catalog.Options{})}
+	source := zoneio.FromReader(strings.NewReader("test. 60 SOA ns. admin. 1 1 1 1 1\ntest. NS ns.\n"))
+	_, err := importer.Import(t.Context(), source, zoneio.Options{Replace: true})
+	require.NoError(t, err)
+	require.EqualValues(t, 101, lastSerial)
+	soa, err := c.ReadSOA(t.Context(), c.Catalog.GetState().FindZone(c.Zone.Name))
+	require.NoError(t, err)
+	require.Greater(t, soa.GetSerial(0), lastSerial)
 }
 
 // newClusterWithAmbiguousSerial returns a cluster whose zone has the serial 100, and is due to get 101 without an update.
-func newClusterWithAmbiguousSerial(t *testing.T, format kv.Format) *changelogtest.Cluster {
-	c := changelogtest.NewClusterAtFormat(t, format)
+func newClusterWithAmbiguousSerial(t *testing.T) *changelogtest.Cluster {
+	c := changelogtest.NewCluster(t)
 	c.RunRounds(2)
 	c.SetText("first", "a")()
 	c.RunRounds(3)
@@ -116,42 +115,32 @@ func newClusterWithAmbiguousSerial(t *testing.T, format kv.Format) *changelogtes
 	return c
 }
 
-func TestRebuildAtFormat2SkipsTheSerialThatFollowsAnAmbiguousOne(t *testing.T) {
-	c := newClusterWithAmbiguousSerial(t, kv.Format2)
-	_, err := c.Rebuild(t.Context(), c.Zone.Layout.Apex, zoneio.Options{FollowsUpdates: true})
-	require.NoError(t, err)
-	soa, err := c.ReadSOA(t.Context(), c.Catalog.GetState().FindZone(c.Zone.Name))
-	require.NoError(t, err)
-	require.Greater(t, soa.GetSerial(0), uint32(101))
-}
-
 // The zone's serial counts up with the clocks of the front ends, from which that of the command differs.
 func TestSerialOfFormat1IgnoresTheCommandsClock(t *testing.T) {
 	const text = "test. 60 SOA ns. admin. 1 1 1 1 1\ntest. NS ns.\n"
-	for _, format := range []kv.Format{kv.Format1, kv.Format2} {
-		for _, offset := range []time.Duration{-time.Hour, time.Hour} {
-			synctest.Test(t, func(t *testing.T) {
-				process := querytest.NewClusterAtFormat(t, kv.Format1)
-				process.Catalog.SetAgreedClock(catalogtest.OffsetClock(offset))
-				readSerial := func() uint32 {
-					soa, err := process.Transfer.ReadSOA(t.Context(), process.Catalog.GetState().ListZones()[0])
-					require.NoError(t, err)
-					return soa.GetSerial(time.Now().Add(offset).Unix())
-				}
-				process.Import(text)
-				time.Sleep(time.Minute)
-				lastSerial := readSerial()
-				require.EqualValues(t, 61, lastSerial, "offset %v", offset)
-				time.Sleep(2 * time.Hour)
-				lastSerial = readSerial()
-				if format > kv.Format1 {
-					require.NoError(t, process.Catalog.RaiseFormat(t.Context(), format))
-				}
-				options := zoneio.Options{Replace: true, AcceptRisk: func(risk error) error { return risk }}
-				_, err := process.Transfer.Import(t.Context(), zoneio.FromReader(strings.NewReader(text)), options)
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			process := querytest.NewCluster(t)
+			process.Catalog.SetAgreedClock(catalogtest.OffsetClock(offset))
+			readSerial := func() uint32 {
+				soa, err := process.Transfer.ReadSOA(t.Context(), process.Catalog.GetState().ListZones()[0])
 				require.NoError(t, err)
-				require.Greater(t, readSerial(), lastSerial, "format %d, offset %v", format, offset)
-			})
-		}
+				return soa.GetSerial(time.Now().Add(offset).Unix())
+			}
+			_, err := process.Transfer.Import(t.Context(), func(ctx context.Context, options zonefile.Options) (*zonefile.Zone, error) {
+				options.ClockTime = options.ReadTime().Unix()
+				return zonefile.Read(ctx, strings.NewReader(text), options)
+			}, zoneio.Options{})
+			require.NoError(t, err)
+			time.Sleep(time.Minute)
+			lastSerial := readSerial()
+			require.EqualValues(t, 61, lastSerial, "offset %v", offset)
+			time.Sleep(2 * time.Hour)
+			lastSerial = readSerial()
+			options := zoneio.Options{Replace: true, AcceptRisk: func(risk error) error { return risk }}
+			_, err = process.Transfer.Import(t.Context(), zoneio.FromReader(strings.NewReader(text)), options)
+			require.NoError(t, err)
+			require.Greater(t, readSerial(), lastSerial, "offset %v", offset)
+		})
 	}
 }

@@ -81,8 +81,7 @@ func loadStripes(ctx context.Context, store kv.Store, state *catalog.State, id k
 		key := state.MakeKey(id, name)
 		return binary.BigEndian.Uint32(key[4:]) * uint32(state.ShardCount)
 	}
-	content.Layout.HasCounters = state.GetFormat() >= kv.Format2
-	content.Layout.HasHints = state.GetFormat() >= kv.Format3
+	content.Layout.HasCounters, content.Layout.HasHints = true, true
 	counted := childcount.Zone{State: state, ID: id, Layout: &content.Layout}
 	tally := counted.NewTally(func(key kv.Key, value []byte) { l.addValue(ctx, key, value) })
 	err := content.VisitStripes(ctx, getRank, func(name, value []byte) error {

@@ -1,7 +1,6 @@
 package zoneio
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -23,8 +22,7 @@ const (
 var ErrNarrowZone = errors.New("the fleet has grown, and the zone does not use all shards")
 
 // RunMigrations brings the stored form of the zones up to date, until ctx is done. It rebuilds, one at a time, those for which
-// findRebuildReason finds a reason, and adds hints from kv.Format3 on. It requires kv.Format2, and tolerates a second instance,
-// since a rebuild holds a lease.
+// findRebuildReason finds a reason, and adds hints. It tolerates a second instance, since a rebuild holds a lease.
 func (c *Cluster) RunMigrations(ctx context.Context, logger *slog.Logger) {
 	var checkedVersion kv.CatalogVersion
 	for interval := migrationInterval; c.Store.Sleep(ctx, interval) == nil; {
@@ -34,12 +32,9 @@ func (c *Cluster) RunMigrations(ctx context.Context, logger *slog.Logger) {
 		}
 		err := c.rebuildZones(ctx, state, logger)
 		singleton.ReportProgress(ctx, "rebuilds", err)
-		if state.GetFormat() >= kv.Format3 {
-			hintErr := c.AddHints(ctx, logger)
-			singleton.ReportProgress(ctx, "hints", hintErr)
-			err = cmp.Or(err, hintErr)
-		}
-		if err == nil {
+		hintErr := c.AddHints(ctx, logger)
+		singleton.ReportProgress(ctx, "hints", hintErr)
+		if err == nil && hintErr == nil {
 			checkedVersion, interval = state.Version, migrationInterval
 		} else {
 			interval = min(max(2*interval, migrationRetryInterval), maxMigrationRetryInterval)

@@ -20,7 +20,7 @@ const (
 	mirrorRepairTimeout = 10 * time.Minute
 )
 
-// RunMirrorRepairs creates the mirrors of each zone once it is served, gains a flag or reaches kv.Format3, and compares
+// RunMirrorRepairs creates the mirrors of each zone once it is served or gains a flag, and compares
 // them with their primaries after a loss of records. It returns when ctx is done, and tolerates a second instance.
 func (c *Cluster) RunMirrorRepairs(ctx context.Context, coordinator *update.Coordinator, logger *slog.Logger) {
 	var checkedVersion kv.CatalogVersion
@@ -45,7 +45,7 @@ func repairMirrors(
 ) (repaired map[kv.ZoneID]kv.CatalogVersion, lastErr error) {
 	repaired = map[kv.ZoneID]kv.CatalogVersion{}
 	for served := range state.VisitZones {
-		if !mirror.IsEnabled(state, served) {
+		if !mirror.IsEnabled(served) {
 			continue
 		}
 		version := earlier[served.ID]

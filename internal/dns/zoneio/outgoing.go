@@ -9,7 +9,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
-	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // sealTimeout is how long a transfer waits for the serial of the latest updates. It spans a change of sequencer.
@@ -37,23 +36,16 @@ func (c *Cluster) RunOnZone(ctx context.Context, served *catalog.Zone, operation
 
 // WaitForSerial returns once a transfer would hold every update that was acknowledged before the call.
 func (c *Cluster) WaitForSerial(ctx context.Context, served *catalog.Zone) error {
-	if c.Catalog.GetState().GetFormat() < kv.Format2 {
-		return nil
-	}
 	return c.explainMissingApex(ctx, served.ID, c.GetLog().WaitUntilSealed(ctx, served.ID, sealTimeout))
 }
 
-// TransferZone passes the records of an AXFR response to visit, one call at a time. From kv.Format2 on,
-// they are exactly the content of the latest sealed serial, and no update waits for the transfer.
+// TransferZone passes the records of an AXFR response to visit, one call at a time.
+// They are exactly the content of the latest sealed serial, and no update waits for the transfer.
 func (c *Cluster) TransferZone(ctx context.Context, served *catalog.Zone, visit func([]zone.Record) error) error {
-	takeSnapshot := c.takeSnapshot
-	if c.Catalog.GetState().GetFormat() >= kv.Format2 {
-		takeSnapshot = c.takeSerialSnapshot
-	}
 	var soa []zone.Record
 	output := sortedOutput{apexSize: len(served.Layout.Apex), visit: visit}
 	defer output.close()
-	_, err := c.exportZone(ctx, served.Layout.Apex, takeSnapshot, serializeCalls(func(records []zone.Record) error {
+	_, err := c.exportZone(ctx, served.Layout.Apex, c.takeSerialSnapshot, serializeCalls(func(records []zone.Record) error {
 		if soa != nil {
 			return output.add(records)
 		}

@@ -36,7 +36,7 @@ type sharedZone struct {
 // a snapshot costs far more than scanning a small zone. If it fails, each export takes its own, and
 // reports the cause. zones is sorted by ID. The caller calls release after the exports.
 func (c *Cluster) ShareSnapshot(ctx context.Context, zones []*catalog.Zone) (sharing *Cluster, release func()) {
-	if len(zones) < 2 || c.partial != nil || c.Catalog.GetState().GetFormat() < kv.Format2 {
+	if len(zones) < 2 || c.partial != nil {
 		return c, func() {}
 	}
 	shared := &sharedSnapshot{zones: map[kv.ZoneID]*sharedZone{}}

@@ -14,7 +14,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
-	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // ErrRemovesSignatures is the risk of replacing a signed zone by an unsigned one.
@@ -35,7 +34,7 @@ func (c *Cluster) Rebuild(ctx context.Context, apex []byte, options Options) (Su
 	options.Origin, options.Replace = apex, true
 	state := c.Catalog.GetState()
 	// A zone that was signed elsewhere has no updates.
-	if served := state.FindZone(catalog.Name(apex)); options.FollowsUpdates && state.GetFormat() >= kv.Format2 &&
+	if served := state.FindZone(catalog.Name(apex)); options.FollowsUpdates &&
 		served != nil && (served.Layout.Chain == nil || served.Signing != nil) {
 		for range followAttempts {
 			job := &importJob{Cluster: c, options: options, isFollowing: true, startedAt: time.Now()}
@@ -109,10 +108,7 @@ func (j *importJob) chooseSigning() (err error) {
 func (j *importJob) replaceSignatures(ctx context.Context, content *zonefile.Zone) (*zonefile.Zone, error) {
 	apex, now := content.Layout.Apex, time.Now().Unix()
 	serial := content.SOA.GetSerial(now)
-	options := zonefile.Options{Origin: apex, IsBelowFormat3: j.Catalog.GetState().GetFormat() < kv.Format3}
-	if content.SOA.FollowsClock() {
-		options.ClockTime = now
-	}
+	options := zonefile.Options{Origin: apex}
 	if j.signing.Keys == nil {
 		return readBatches(ctx, options, func(emit func([]zone.Record) error) error { return dnssec.UnsignZone(ctx, content, serial, emit) })
 	}

@@ -34,7 +34,7 @@ func (j *importJob) loadUseCounts(ctx context.Context, content *zonefile.Zone) e
 // copyUseCounts copies the counts that the replaced zone has gained since the last call, except in the skipped shards.
 func (j *importJob) copyUseCounts(ctx context.Context, skipped []kv.ShardID) error {
 	state := j.Catalog.GetState()
-	if j.useCounts == nil || state.GetFormat() < kv.Format3 {
+	if j.useCounts == nil {
 		return nil
 	}
 	var shards []kv.ShardID

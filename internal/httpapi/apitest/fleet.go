@@ -37,7 +37,7 @@ type Fleet struct {
 // GetServerStatus implements clusterstatus.Fleet.
 func (f *Fleet) GetServerStatus(_ context.Context, server kv.ServerID) (storagerpc.Status, error) {
 	f.PollCount.Add(1)
-	status := storagerpc.Status{Server: server}
+	status := storagerpc.Status{Server: server, RoundTrips: map[kv.ServerID]time.Duration{}}
 	for _, id := range f.State.ListShards(server) {
 		group := f.State.Groups[id]
 		replica := shard.ReplicaStatus{
@@ -46,6 +46,7 @@ func (f *Fleet) GetServerStatus(_ context.Context, server kv.ServerID) (storager
 		}
 		for slot, member := range group.Servers {
 			replica.Membership.Voters[slot].Server = member
+			status.RoundTrips[member] = time.Millisecond
 		}
 		status.Replicas = append(status.Replicas, replica)
 	}

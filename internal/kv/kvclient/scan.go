@@ -150,10 +150,8 @@ func (s *scan) attemptPage(ctx context.Context) (mergedPage, error) {
 		case <-time.After(pageHedgeDelay):
 		case response := <-responses:
 			finishedCount++
-			if isRefused := errors.Is(response.err, kv.ErrMayBeLost); isRefused && !s.request.AcceptsDamage {
+			if errors.Is(response.err, kv.ErrMayBeLost) {
 				return mergedPage{}, kv.ErrMayBeLost
-			} else if isRefused {
-				response.err = errors.New("the server runs an earlier build, which cannot read a damaged zone: upgrade it first")
 			}
 			if pages[response.slot] = response.page; response.err != nil {
 				lastErr = response.err

@@ -274,11 +274,7 @@ func (g *Group) freezeReplicas(ctx context.Context, id shard.RecoveryID, assessm
 	}
 	for slot, target := range g.Targets {
 		request := shard.FreezeRequest{Shard: g.Shard, Recovery: id, AssessedID: assessment.raftIDs[slot]}
-		states[slot], err = transport.Call(ctx, g.Peer, target, storagerpc.FreezeAssessed, request)
-		if errors.Is(err, transport.ErrUnknownMethod) { // The server awaits its upgrade from the release of kv.Format2.
-			states[slot], err = transport.Call(ctx, g.Peer, target, storagerpc.Freeze, g.Shard)
-		}
-		if err != nil {
+		if states[slot], err = transport.Call(ctx, g.Peer, target, storagerpc.FreezeAssessed, request); err != nil {
 			return states, g.explainError(target, err)
 		}
 	}

@@ -51,7 +51,7 @@ type ReplicaStatus struct {
 	AuxiliaryCount int
 	// LogEntryCount is the length of the retained log.
 	LogEntryCount int
-	// LastTerm and LastIndex are those of the log's last entry. The release of kv.Format2 sends neither.
+	// LastTerm and LastIndex are those of the log's last entry.
 	LastTerm  uint64   `cbor:",omitempty"`
 	LastIndex kv.Index `cbor:",omitempty"`
 	// RebuiltCount of ExpectedCount records are done, while the replica is Rebuilding.

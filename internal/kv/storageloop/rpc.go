@@ -44,7 +44,6 @@ func (r *Runner) Serve(peer *transport.Peer) {
 	transport.Handle(peer, storagerpc.ConfirmRecovered, func(ctx context.Context, id kv.ShardID) (int, error) {
 		return r.confirmReplicas(ctx, func(host *shard.Host) (int, error) { return host.ConfirmRecovered(id) })
 	})
-	handleQuery(r, peer, storagerpc.Freeze, func(host *shard.Host, id kv.ShardID) (shard.FrozenState, error) { return host.Freeze(id) })
 	handleQuery(r, peer, storagerpc.FreezeAssessed, (*shard.Host).FreezeAssessed)
 	handleQuery(r, peer, storagerpc.ReadFrozen, func(host *shard.Host, request storagerpc.ScanRequest) (*pagemerge.Page, error) {
 		return host.ReadFrozen(request.Shard, request.First)

@@ -36,15 +36,13 @@ var (
 	ConfirmNotRestored = transport.Method[struct{}, int]{Name: "node.unrestored", Roles: operators}
 	// ConfirmRecovered is shard.Host.ConfirmRecovered. Earlier builds lack it.
 	ConfirmRecovered = transport.Method[kv.ShardID, int]{Name: "node.recovered", Roles: operators}
-	// Freeze is shard.Host.Freeze, which the release of kv.Format2 has in place of FreezeAssessed.
-	Freeze = transport.Method[kv.ShardID, shard.FrozenState]{Name: "node.freeze", Roles: operators}
 	// FreezeAssessed is shard.Host.FreezeAssessed.
 	FreezeAssessed = transport.Method[shard.FreezeRequest, shard.FrozenState]{Name: "node.freeze.assessed", Roles: operators}
 	// ReadFrozen is shard.Host.ReadFrozen. It ignores the request's ID and Last.
 	ReadFrozen = transport.Method[ScanRequest, *pagemerge.Page]{Name: "node.frozen.read", Roles: operators}
 	// WriteFrozen is shard.Host.WriteFrozen.
 	WriteFrozen = transport.Method[WriteFrozenRequest, struct{}]{Name: "node.frozen.write", Roles: operators}
-	// Thaw is shard.Host.Thaw. The release of kv.Format2 lacks it.
+	// Thaw is shard.Host.Thaw.
 	Thaw = transport.Method[AdoptRequest, struct{}]{Name: "node.frozen.thaw", Roles: operators}
 	// Restart is shard.Host.Restart.
 	Restart = transport.Method[RestartRequest, struct{}]{Name: "node.frozen.restart", Roles: operators}
@@ -91,7 +89,7 @@ type ScanRequest struct {
 	First, Last kv.Key
 	// IsSmall asks for a smaller page. The first release ignores it.
 	IsSmall bool `cbor:",omitempty"`
-	// AcceptsDamage asks for the page even if its zone is damaged. The release of kv.Format2 ignores it.
+	// AcceptsDamage asks for the page even if its zone is damaged.
 	AcceptsDamage bool `cbor:",omitempty"`
 }
 

@@ -100,7 +100,7 @@ func (c *Manager) releaseLocks(ctx context.Context, state *transactionState) ([]
 	}
 	for _, other := range state.others {
 		write := c.makeBatch(kv.AnyCatalog, other.appendLeave(other.appendReleases(nil, isCommitted)))
-		write.SkipsArbiter = state.owner.hasFormat3() && other.derivedCount == len(other.keys)
+		write.SkipsArbiter = other.derivedCount == len(other.keys)
 		writes = append(writes, write)
 	}
 	results, err := c.writeCleanup(ctx, state, writes...)
@@ -138,7 +138,7 @@ func (c *Manager) deleteStatusRecord(ctx context.Context, state *transactionStat
 			return err
 		}
 		write := c.makeBatch(catalogVersion, items)
-		write.SkipsArbiter = state.owner.hasFormat3()
+		write.SkipsArbiter = true
 		if _, err = c.writeCleanup(ctx, state, write); !errors.Is(err, ErrStaleCatalog) {
 			return err
 		}

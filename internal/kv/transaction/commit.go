@@ -119,8 +119,8 @@ func (e *Execution) writeSingleKey(ctx context.Context, changes *ChangeSet) ([]k
 		case err != nil:
 		case result.Outcome == kv.StaleCatalog:
 			changes.CatalogVersion, err = changes.Renew(ctx, result.CatalogVersion)
-		case isBlockedByFormat1(result.Output):
-			err = e.removeIntents(ctx, parseTransactionRef(result.Output[1:]), changes.Keys)
+		case isBlockedByIntent(result.Output):
+			err = e.resolveIntent(ctx, key, result.Output)
 		case blockers == nil:
 			return []kv.Index{result.Version}, changes.FindFailure([]kv.ItemResult{{Version: result.Version, Output: result.Output}})
 		case hasWaited || changes.IsRepeatable:
@@ -204,7 +204,7 @@ func (e *Execution) newAttempt(changes *ChangeSet, startedAt int64) *attempt {
 		}
 		switch {
 		case current == home || !current.hasChanges:
-		case a.owner.hasFormat3() && len(changes.Keys) <= maxSmallCost:
+		case len(changes.Keys) <= maxSmallCost:
 			home.others, current.key = append(home.others, current.keys...), kv.Key{}
 		default:
 			home.others = append(home.others, current.key)
@@ -359,7 +359,7 @@ func (a *attempt) makeLockWrite(current *part) kv.Write {
 		hasReleases = hasReleases || len(a.releases[key]) > 0
 	}
 	write := a.makeBatch(kv.AnyCatalog, items)
-	write.Class, write.SkipsArbiter = a.changes.Class, a.owner.hasFormat3() && !hasReleases
+	write.Class, write.SkipsArbiter = a.changes.Class, !hasReleases
 	if current.isHome() && !current.hasRecord {
 		write.ReadKeys = []kv.Key{getAbortFloorKey(current.key)}
 	}
@@ -377,9 +377,7 @@ func (a *attempt) recordLocks(ctx context.Context, current *part, result *kv.Wri
 		}
 		return errAborted
 	}
-	var blocked []int
-	format1Keys := map[transactionRef][]kv.Key{}
-	var format1Blockers []transactionRef
+	var blocked, intentIndexes []int
 	if current.needsRecord() {
 		result.Items = result.Items[1:]
 	}
@@ -392,17 +390,13 @@ func (a *attempt) recordLocks(ctx context.Context, current *part, result *kv.Wri
 		}
 		if owners := parseBlockers(item.Output); owners != nil {
 			blocked, blockers[index] = append(blocked, index), owners
-		} else if isBlockedByFormat1(item.Output) {
-			ref := parseTransactionRef(item.Output[1:])
-			if format1Keys[ref] == nil {
-				format1Blockers = append(format1Blockers, ref)
-			}
-			blocked, format1Keys[ref] = append(blocked, index), append(format1Keys[ref], a.changes.Keys[index])
+		} else if isBlockedByIntent(item.Output) {
+			blocked, intentIndexes = append(blocked, index), append(intentIndexes, index)
 		}
 	}
 	current.unlocked, current.hasRecord = append(blocked, current.unlocked...), true
-	for _, ref := range format1Blockers {
-		if err := a.removeIntents(ctx, ref, format1Keys[ref]); err != nil {
+	for _, index := range intentIndexes {
+		if err := a.resolveIntent(ctx, a.changes.Keys[index], a.results[index].Output); err != nil {
 			return err
 		}
 	}

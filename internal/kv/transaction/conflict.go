@@ -115,7 +115,7 @@ func (e *Execution) waitForBlockers(ctx context.Context, zone kv.ZoneID, self *O
 	outcomes := map[Owner]phase{}
 	for delay := minPollDelay; len(blockers) > 0; delay = min(2*delay, maxPollDelay) {
 		polled := blockers
-		if self.hasFormat3() {
+		if self.hasStatusKey() {
 			polled = append(slices.Clip(blockers), *self)
 		}
 		phases, _, err := readPhases(ctx, e.store, polled)

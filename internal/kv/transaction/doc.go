@@ -26,7 +26,4 @@
 //
 // Clocks decide only who waits and when a transaction counts as abandoned. Each server sweeps the
 // participant records of the shards that it leads, and finishes the abandoned ones.
-//
-// The files named format1 hold the protocol of kv.Format1, which a cluster uses until it is upgraded.
-// It has a status record of its own, exclusive intents only, and three rounds.
 package transaction

@@ -26,15 +26,10 @@ func encodeBool(value bool) byte {
 const (
 	// OperationApply is a mutation, followed by an operation of the application.
 	OperationApply byte = 1
-	// operationLock, of format 1, is followed by a transactionRef and the data of an OperationApply. It writes an intent.
-	operationLock byte = 2
-	// operationResolve, of format 1, is followed by a transactionRef and whether the transaction is committed.
+	// operationResolve removes an intent (legacy.go). It is followed by a transactionRef and whether the transaction is committed.
 	operationResolve byte = 3
 	// OperationReserve is a mutation that changes the value at once, under a shared lock; see Evaluator.ReleaseReservation.
 	OperationReserve byte = 15
-	// operationApplyEach is followed by the data of several OperationApply, each after its size as a varint.
-	// Only front ends of the release that introduced kv.Format2 send it.
-	operationApplyEach byte = 17
 )
 
 // These operations have the form of encodeOwned.
@@ -56,7 +51,7 @@ const (
 
 // The first byte of an output that is not a rejection by the application. The values are part of the disk format.
 const (
-	// outputBlocked is followed by the transactionRef of the intent of format 1 that the key holds.
+	// outputBlocked is followed by the transactionRef of the intent that the key holds.
 	outputBlocked byte = 0xff - iota
 	outputMalformed
 	// outputVersion accepts a lock that changes nothing, and is followed by the key's version. A lock
@@ -68,7 +63,7 @@ const (
 	outputLocked
 	// outputMismatch means that the key does not hold the expected value.
 	outputMismatch
-	// outputDerived replaces the empty output of a lock for whose new value Evaluator.IsDerived holds. It needs kv.Format3.
+	// outputDerived replaces the empty output of a lock for whose new value Evaluator.IsDerived holds.
 	outputDerived
 )
 
@@ -116,8 +111,6 @@ type Evaluator struct {
 	RecordChange func(entry kv.Entry, oldValue, newValue []byte, id kv.RequestID)
 	// RecordCommit journals that a transaction is committed, and will call RecordChange changeCount times.
 	RecordCommit func(entry kv.Entry, zone kv.ZoneID, id kv.RequestID, changeCount uint32)
-	// RecordLock and RecordRelease replace RecordCommit in kv.Format2. They journal that a transaction begins and ceases to hold keys of the shard.
-	RecordLock, RecordRelease func(entry kv.Entry, zone kv.ZoneID, id kv.RequestID)
 }
 
 // Evaluate is a kv.Evaluator.
@@ -126,8 +119,8 @@ func (r *Evaluator) Evaluate(entry kv.Entry, value []byte, version kv.Index, ope
 		return NewMalformed()
 	}
 	switch kind := operation[0]; {
-	case kind == operationLock || kind == operationResolve || isFormat1Intent(value):
-		return r.evaluateFormat1(entry, value, version, operation)
+	case kind == operationResolve || isLegacyIntent(value):
+		return evaluateOnIntent(value, operation)
 	case kind >= operationAcquire && kind <= operationLeave:
 		return r.evaluateOwned(entry, value, version, operation)
 	case isLock(value):
@@ -135,33 +128,6 @@ func (r *Evaluator) Evaluate(entry kv.Entry, value []byte, version kv.Index, ope
 	default:
 		return r.evaluateUnlocked(entry, value, version, operation)
 	}
-}
-
-// evaluateMutation applies a mutation to a plain value.
-func (r *Evaluator) evaluateMutation(entry kv.Entry, value []byte, version kv.Index, mutation []byte, owner *Owner) kv.Evaluation {
-	if mutation[0] == operationApplyEach {
-		return r.evaluateEach(entry, value, version, mutation[1:])
-	}
-	return r.Mutate(entry, value, version, mutation, owner)
-}
-
-// evaluateEach evaluates an operationApplyEach. If an operation is rejected, the result is its verdict.
-func (r *Evaluator) evaluateEach(entry kv.Entry, value []byte, version kv.Index, data []byte) kv.Evaluation {
-	var result kv.Evaluation
-	for len(data) > 0 {
-		size, offset := binary.Uvarint(data)
-		if offset <= 0 || size > uint64(len(data)-offset) {
-			return NewMalformed()
-		}
-		step := r.Mutate(entry, value, version, EncodeApply(data[offset:offset+int(size)]), nil)
-		if len(step.Output) > 0 {
-			return step
-		}
-		if data = data[offset+int(size):]; step.Changed {
-			result, value = step, step.Value
-		}
-	}
-	return result
 }
 
 // EncodeApply returns the OperationApply of an operation of the application.

@@ -85,7 +85,7 @@ func (r *Evaluator) evaluateAcquire(entry kv.Entry, held *lock, owner *Owner, is
 		evaluation := newLocked(blockers)
 		// Shared locks gain nothing from a queue, since they can all be granted at once.
 		waiterLimit := 1
-		if owner.hasFormat3() && isExclusive {
+		if isExclusive {
 			waiterLimit = maxWaiters
 		}
 		if held.addWaiter(owner, waiterLimit) || isChanged {
@@ -94,7 +94,7 @@ func (r *Evaluator) evaluateAcquire(entry kv.Entry, held *lock, owner *Owner, is
 		return evaluation
 	}
 	held.removeWaiter(owner)
-	evaluation := r.evaluateMutation(entry, held.oldValue, held.oldVersion, mutation, owner)
+	evaluation := r.Mutate(entry, held.oldValue, held.oldVersion, mutation, owner)
 	if mutation[0] == OperationReserve && evaluation.Changed {
 		held.oldValue, evaluation.Changed = evaluation.Value, false
 	}
@@ -109,7 +109,7 @@ func (r *Evaluator) evaluateAcquire(entry kv.Entry, held *lock, owner *Owner, is
 		output = binary.BigEndian.AppendUint64([]byte{outputVersion}, uint64(version))
 	case version == 0:
 		output = []byte{outputDeleted}
-	case owner.hasFormat3() && r.IsDerived(held.newValue):
+	case r.IsDerived(held.newValue):
 		output = []byte{outputDerived}
 	}
 	return kv.Evaluation{Changed: true, Value: held.encode(), Output: output}
@@ -142,14 +142,14 @@ func (r *Evaluator) evaluateRelease(entry kv.Entry, held *lock, owner *Owner, is
 
 // evaluateUnlocked evaluates a mutation outside a transaction.
 func (r *Evaluator) evaluateUnlocked(entry kv.Entry, value []byte, version kv.Index, mutation []byte) kv.Evaluation {
-	evaluation := r.evaluateMutation(entry, value, version, mutation, nil)
+	evaluation := r.Mutate(entry, value, version, mutation, nil)
 	if evaluation.Changed && !r.IsDerived(evaluation.Value) {
 		r.RecordChange(entry, value, evaluation.Value, kv.RequestID{})
 	}
 	return evaluation
 }
 
-// reportLock answers a writer that is not a transaction of format 2.
+// reportLock answers a writer that is not a transaction.
 func reportLock(value []byte) kv.Evaluation {
 	held, err := parseLock(value, 0)
 	held.owners = slices.Insert(held.owners, 0, held.waiters[:min(len(held.waiters), 1)]...)
@@ -168,7 +168,7 @@ func (r *Evaluator) evaluateParticipant(entry kv.Entry, value []byte, kind byte,
 	record := participantView(value)
 	switch {
 	case kind == operationJoin:
-		return r.evaluateJoin(entry, value, owner, data)
+		return evaluateJoin(entry, value, owner, data)
 	case kind == operationAbort && current == phaseDeleted:
 		if getAbortFloor(entry) < owner.sequence {
 			entry.Put(getAbortFloorKey(entry.GetKey()), encodeAbortFloor(owner.sequence))
@@ -179,19 +179,15 @@ func (r *Evaluator) evaluateParticipant(entry kv.Entry, value []byte, kind byte,
 	case kind == operationAbort:
 		return kv.Evaluation{Output: []byte{byte(current)}}
 	case kind == operationLeave && current != phaseDeleted:
-		recordEvent(r.RecordRelease, entry, record, owner)
 		return kv.Evaluation{Changed: true}
 	case kind == operationLeave:
 		return kv.Evaluation{}
 	case current != phasePending || phase(argument) < phasePending || phase(argument) > phaseAborted:
 		return kv.Evaluation{CancelsWrite: true}
 	case phase(argument) == phasePending:
-		// The write takes locks that were blocked. The journal must order the transaction after their owners.
-		recordEvent(r.RecordLock, entry, record, owner)
-		recordEvent(r.RecordRelease, entry, record, owner)
 		return kv.Evaluation{}
 	default:
-		if changeCount, _ := binary.Uvarint(data); phase(argument) == phaseCommitted && owner.hasFormat3() {
+		if changeCount, _ := binary.Uvarint(data); phase(argument) == phaseCommitted {
 			r.RecordCommit(entry, record.getZone(), owner.getJournalID(), uint32(changeCount))
 		}
 		return kv.Evaluation{Changed: true, Value: record.encodeWithPhase(phase(argument))}
@@ -199,8 +195,8 @@ func (r *Evaluator) evaluateParticipant(entry kv.Entry, value []byte, kind byte,
 }
 
 // evaluateJoin creates a participant's record. If the abort floor forbids that, it outputs the floor.
-func (r *Evaluator) evaluateJoin(entry kv.Entry, value []byte, owner *Owner, encoded []byte) kv.Evaluation {
-	record, err := viewParticipant(encoded)
+func evaluateJoin(entry kv.Entry, value []byte, owner *Owner, encoded []byte) kv.Evaluation {
+	_, err := viewParticipant(encoded)
 	if err != nil || len(value) > 0 || len(encoded) > kv.MaxValueSize {
 		return kv.Evaluation{CancelsWrite: true}
 	}
@@ -209,13 +205,5 @@ func (r *Evaluator) evaluateJoin(entry kv.Entry, value []byte, owner *Owner, enc
 			return kv.Evaluation{Output: binary.BigEndian.AppendUint64(nil, floor), CancelsWrite: true}
 		}
 	}
-	recordEvent(r.RecordLock, entry, record, owner)
 	return kv.Evaluation{Changed: true, Value: encoded}
-}
-
-// recordEvent journals a participant's lock or release in kv.Format2. A lease changes nothing, so no serial has to wait for it.
-func recordEvent(record func(kv.Entry, kv.ZoneID, kv.RequestID), entry kv.Entry, subject participantView, owner *Owner) {
-	if !owner.isLease() && !owner.hasFormat3() {
-		record(entry, subject.getZone(), owner.getJournalID())
-	}
 }

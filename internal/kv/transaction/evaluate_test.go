@@ -11,7 +11,7 @@ import (
 
 func FuzzEvaluate(f *testing.F) {
 	ref := transactionRef{id: kv.RequestID{1}}
-	apply, lock := EncodeApply([]byte{9}), encodeLock(ref, []byte{9})
+	apply, resolve := EncodeApply([]byte{9}), append(ref.appendTo([]byte{operationResolve}), 1)
 	key := kv.FirstKey(kv.TransactionZone).WithSuffix(1)
 	owner := &Owner{statusKey: key, sequence: 1}
 	acquire, record := encodeAcquire(
@@ -35,13 +35,13 @@ func FuzzEvaluate(f *testing.F) {
 		return results[0].Value
 	}
 	stripe := evaluate(f, nil, apply)
-	status := (&status{phase: phasePending, keys: make([]kv.Key, 2)}).encode()
-	for _, value := range [][]byte{nil, stripe, evaluate(f, stripe, lock), evaluate(f, stripe, acquire), status, record} {
+	status := slices.Concat([]byte{byte(kv.TagStatus), recordFormat, byte(phasePending)}, make([]byte, statusHeaderSize-3+kv.KeySize))
+	held := slices.Concat(ref.appendTo([]byte{byte(kv.TagIntent), recordFormat}), []byte{1}, make([]byte, 8+4), stripe)
+	for _, value := range [][]byte{nil, stripe, held, evaluate(f, stripe, acquire), status, record} {
 		for _, operation := range [][]byte{
-			apply, lock, encodeResolve(ref, true), acquire, encodeRelease(owner, true),
+			apply, resolve, acquire, encodeRelease(owner, true),
 			encodeOwned(operationJoin, owner, 0, record), encodeOwned(operationAbort, owner, 0, nil),
 			encodeAcquire(owner, true, nil, nil), encodeAcquire(owner, false, []byte{OperationReserve, 2}, nil),
-			slices.Concat([]byte{operationApplyEach}, slices.Repeat(append([]byte{byte(len(apply) - 1)}, apply[1:]...), 2)),
 		} {
 			f.Add(value, operation)
 		}
@@ -49,7 +49,7 @@ func FuzzEvaluate(f *testing.F) {
 	f.Fuzz(func(t *testing.T, value, operation []byte) {
 		_ = new(Snapshot).Add(kv.Item{Value: value})
 		stored := evaluate(t, value, operation)
-		if !IsIntent(value) && IsIntent(stored) && (operation[0] == operationLock || operation[0] == operationAcquire) {
+		if !IsIntent(value) && IsIntent(stored) && operation[0] == operationAcquire {
 			if oldValue, err := GetOldValue(stored); err != nil || string(oldValue) != string(value) {
 				t.Fatalf("the lock %x (%v) does not hold the old value", stored, err)
 			}

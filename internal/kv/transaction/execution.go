@@ -64,8 +64,6 @@ type Execution struct {
 	IsConcurrent bool
 	// KeepsLocks makes every write a transaction that keeps its locks after a *ConflictError, as that of a client does.
 	KeepsLocks bool
-	// HasSeenLock says that the cluster has kv.Format2, even if the cached catalog does not show it yet.
-	HasSeenLock bool
 	// Joinable lets the request share a transaction with others that queue for its keys.
 	Joinable Joinable
 
@@ -84,8 +82,6 @@ type Execution struct {
 	followers []*follower
 	// cleanups finish transactions after the response.
 	cleanups []func(context.Context) error
-	// transactionID is that of the present attempt in format 1.
-	transactionID kv.RequestID
 }
 
 // NewExecution returns the Execution of a request that has just arrived.

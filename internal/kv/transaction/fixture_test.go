@@ -22,18 +22,14 @@ var testEvaluator = Evaluator{
 	},
 	ReleaseReservation: func(value []byte, _ *Owner, _ bool) []byte { return value },
 	RecordChange:       func(kv.Entry, []byte, []byte, kv.RequestID) {},
-	RecordLock:         func(kv.Entry, kv.ZoneID, kv.RequestID) {},
 	RecordCommit:       func(kv.Entry, kv.ZoneID, kv.RequestID, uint32) {},
 	IsDerived:          func([]byte) bool { return false },
-	RecordRelease:      func(kv.Entry, kv.ZoneID, kv.RequestID) {},
 }
 
 // testTopology has one shard, and a catalog that never changes.
 type testTopology struct{ Topology }
 
-func (testTopology) GetShardCount() int   { return 1 }
-func (testTopology) GetFormat() kv.Format { return kv.LatestFormat }
-
+func (testTopology) GetShardCount() int { return 1 }
 func (testTopology) WaitForBarriers(context.Context, kv.ZoneID) (kv.CatalogVersion, error) {
 	return kv.AnyCatalog, nil
 }

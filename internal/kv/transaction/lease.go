@@ -135,7 +135,7 @@ func (e *Execution) writeUnderLease(ctx context.Context, changes *ChangeSet) ([]
 	if result.Outcome == kv.Canceled {
 		e.leases.replace(subject, held, nil)
 	}
-	if result.Outcome != kv.Applied || parseBlockers(result.Items[1].Output) != nil || isBlockedByFormat1(result.Items[1].Output) {
+	if result.Outcome != kv.Applied || parseBlockers(result.Items[1].Output) != nil || isBlockedByIntent(result.Items[1].Output) {
 		return nil, errNoLease
 	}
 	e.Counters.LeasedWrites.Add(1)

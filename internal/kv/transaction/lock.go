@@ -13,7 +13,7 @@ import (
 const (
 	// maxSharedOwners bounds the size of a lock. Further transactions wait as for an exclusive owner.
 	maxSharedOwners = 512
-	// maxWaiters bounds the queue of a lock. It is 1 in kv.Format2.
+	// maxWaiters bounds the queue of a lock.
 	maxWaiters = 32
 )
 

@@ -48,7 +48,7 @@ func GetParticipantZone(value []byte) (zone kv.ZoneID, isParticipant bool) {
 // ReadSurvivingValue resolves value, an intent that a scan has found at key in a damaged zone. If the decision is lost, it
 // returns the new value, because the update may have been acknowledged.
 func ReadSurvivingValue(ctx context.Context, store kv.Store, key kv.Key, value []byte) ([]byte, error) {
-	if isFormat1Intent(value) {
+	if isLegacyIntent(value) {
 		return readSurvivingIntent(ctx, store, key, value)
 	}
 	held, err := parseLock(value, 0)
@@ -76,19 +76,4 @@ func ReadSurvivingValue(ctx context.Context, store kv.Store, key kv.Key, value [
 			return nil, err
 		}
 	}
-}
-
-func readSurvivingIntent(ctx context.Context, store kv.Store, key kv.Key, value []byte) ([]byte, error) {
-	held, err := parseIntent(value)
-	if err != nil {
-		return nil, fmt.Errorf("key %s: %w", key, err)
-	}
-	results, err := Read(ctx, store, key)
-	if errors.Is(err, kv.ErrMayBeLost) {
-		value, _ = held.getVisible(0, true)
-		return value, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return results[0].Value, nil
 }

@@ -23,9 +23,6 @@ const (
 // Topology is what the protocol needs to know of the catalog.
 type Topology interface {
 	GetShardCount() int
-	GetFormat() kv.Format
-	// MakeKey returns the key of a name in a zone.
-	MakeKey(zone kv.ZoneID, name []byte) kv.Key
 	// WaitForVersion returns once the cached catalog has at least version.
 	WaitForVersion(ctx context.Context, version kv.CatalogVersion) error
 	// WaitForBarriers returns a catalog version in which no export is pinning zone.

@@ -36,7 +36,7 @@ type participant struct {
 	// keys is not empty.
 	keys []kv.Key
 	// others lists, in the home participant, the records of the further participants that hold exclusive locks or reservations.
-	// From kv.Format3 on, a small transaction lists their keys instead, which saves a third of its stored values.
+	// A small transaction lists their keys instead, which saves a third of its stored values.
 	others []kv.Key
 	// derivedCount is the number of keys whose lock is known to have had outputDerived. It is not stored.
 	derivedCount int

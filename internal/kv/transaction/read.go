@@ -2,9 +2,7 @@ package transaction
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,47 +11,25 @@ import (
 )
 
 // IsIntent reports whether a stored value is locked by a transaction. Read resolves it.
-func IsIntent(value []byte) bool { return isLock(value) || isFormat1Intent(value) }
+func IsIntent(value []byte) bool { return isLock(value) || isLegacyIntent(value) }
 
 // GetOldValue returns what a stored value held before the transaction that has locked it, if any.
 func GetOldValue(value []byte) ([]byte, error) {
-	if isFormat1Intent(value) {
+	if isLegacyIntent(value) {
 		held, err := parseIntent(value)
-		if err != nil {
-			return nil, err
-		}
-		return held.oldValue, nil
+		return held.oldValue, err
 	}
 	held, err := parseLock(value, 0)
 	return held.oldValue, err
 }
 
-// ErrIntentResolved means that an intent of format 1 and its status record are gone, so its outcome is unknown.
-var ErrIntentResolved = errors.New("a transaction from before the upgrade finished during the read")
-
 // ReadJournaledValue returns what the journals take a stored value for. The change in a lock is journaled at its
-// release, so it does not count yet. A transaction of format 1 is never journaled, and cannot commit after the journals
-// have begun. Its change therefore counts if it is committed, however long its intents remain.
+// release, so it does not count yet.
 func ReadJournaledValue(ctx context.Context, store kv.Store, key kv.Key, value []byte) ([]byte, error) {
-	if !isFormat1Intent(value) {
-		return GetOldValue(value)
+	if isLegacyIntent(value) {
+		return readJournaledIntent(ctx, store, key, value)
 	}
-	held, err := parseIntent(value)
-	if err != nil {
-		return nil, fmt.Errorf("key %s: %w", key, err)
-	}
-	record, _, err := readStatus(ctx, store, held.transaction)
-	if err != nil {
-		return nil, err
-	}
-	if record.phase == phaseDeleted {
-		// Only an aborted intent outlives its status record.
-		if results, err := store.Read(ctx, key); err != nil || !bytes.Equal(results[0].Value, value) {
-			return nil, cmp.Or(err, ErrIntentResolved)
-		}
-	}
-	value, _ = held.getVisible(0, record.phase == phaseCommitted)
-	return value, nil
+	return GetOldValue(value)
 }
 
 // RemoveIdleLock replaces a lock whose transactions do not change the value by that value, which needs
@@ -130,8 +106,8 @@ func readResolved(ctx context.Context, store kv.Store, keys []kv.Key, missingOwn
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("key %s: %w", keys[index], err)
-		case isFormat1Intent(result.Value):
-			if *result, err = resolveFormat1Intent(ctx, store, keys[index], *result); err != nil {
+		case isLegacyIntent(result.Value):
+			if *result, err = readIntent(ctx, store, keys[index], *result); err != nil {
 				return nil, err
 			}
 		// A lock that is still there was not committed when its status record was missing, because the
@@ -192,7 +168,7 @@ func readResolved(ctx context.Context, store kv.Store, keys []kv.Key, missingOwn
 // proportional to the transactions that were in progress. The zero value is ready; it is not safe
 // for concurrent use.
 type Snapshot struct {
-	intents   []*intent
+	intents   []intent
 	committed map[kv.RequestID]bool
 	locks     []lock
 }
@@ -210,7 +186,7 @@ func (s *Snapshot) Add(item kv.Item) error {
 		s.locks = append(s.locks, held)
 		return nil
 	}
-	if isFormat1Intent(item.Value) {
+	if isLegacyIntent(item.Value) {
 		held, err := parseIntent(bytes.Clone(item.Value))
 		if err != nil {
 			return fmt.Errorf("key %s: %w", item.Key, err)

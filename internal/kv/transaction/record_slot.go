@@ -9,11 +9,11 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// A deleted participant record leaves a tombstone until all five members have applied the deletion. From kv.Format3 on, a
+// A deleted participant record leaves a tombstone until all five members have applied the deletion. A
 // process therefore reuses the keys of its finished transactions, so that the tombstones of an outage are bounded by its
 // concurrency. Every operation on a record names its owner, whose sequence differs between the users of one key.
 
-// reusedSuffixMask is set in the suffix of every reused key, and of no key of kv.Format2.
+// reusedSuffixMask is set in the suffix of every reused key, and of no key that precedes the conversion.
 const reusedSuffixMask = 3 << 62
 
 // minSequenceStep separates the sequences of two users of one key.
@@ -44,17 +44,14 @@ func (c *Manager) takeSlot() (slot recordSlot) {
 	}
 	id := c.store.NewID()
 	// Suffix 0 is the abort floor.
-	slot.suffix = binary.BigEndian.Uint64(id[:])>>3 + 1
-	if c.topology.GetFormat() >= kv.Format3 {
-		slot.suffix |= reusedSuffixMask
-	}
+	slot.suffix = (binary.BigEndian.Uint64(id[:])>>3 + 1) | reusedSuffixMask
 	return slot
 }
 
 // finishAndFreeSlot is the last use of an attempt. It keeps the slot out of the pool if a lock could still arrive.
 func (a *attempt) finishAndFreeSlot(ctx context.Context) error {
 	err := a.finish(ctx, a.transactionState)
-	if err == nil && !a.hasUnknownLocks && isReusedSuffix(a.slot.suffix) {
+	if err == nil && !a.hasUnknownLocks && a.slot.suffix != 0 {
 		a.slotPool.mutex.Lock()
 		defer a.slotPool.mutex.Unlock()
 		a.slotPool.slots = append(a.slotPool.slots, recordSlot{suffix: a.slot.suffix, lastSequence: a.owner.sequence})
@@ -63,23 +60,18 @@ func (a *attempt) finishAndFreeSlot(ctx context.Context) error {
 	return err
 }
 
-func isReusedSuffix(suffix uint64) bool { return suffix&reusedSuffixMask == reusedSuffixMask }
-
-// hasFormat3 reports whether the attempt began under kv.Format3 or later.
-func (o *Owner) hasFormat3() bool { return isReusedSuffix(binary.BigEndian.Uint64(o.statusKey[8:])) }
+// hasStatusKey is false for the Owner of a write outside a transaction.
+func (o *Owner) hasStatusKey() bool { return o.statusKey != kv.Key{} }
 
 // getJournalID returns the ID under which the journals record the attempt. It is the status key. In a reused one, the zone is replaced by
 // a part of the sequence that repeats only after an hour.
 func (o *Owner) getJournalID() kv.RequestID {
 	id := kv.RequestID(o.statusKey)
-	if o.hasFormat3() {
+	if binary.BigEndian.Uint64(id[8:])&reusedSuffixMask == reusedSuffixMask {
 		binary.BigEndian.PutUint32(id[:], uint32(o.sequence/minSequenceStep))
 	}
 	return id
 }
-
-// JournalsCommit reports whether the transaction with this ID calls Evaluator.RecordCommit, and not RecordLock and RecordRelease.
-func JournalsCommit(id kv.RequestID) bool { return isReusedSuffix(binary.BigEndian.Uint64(id[8:])) }
 
 // ReadFinished reports, for each of some committed transactions, whether all its releases are acknowledged.
 func ReadFinished(ctx context.Context, store kv.Store, ids []kv.RequestID) (isFinished []bool, _ error) {
@@ -88,18 +80,6 @@ func ReadFinished(ctx context.Context, store kv.Store, ids []kv.RequestID) (isFi
 		isFinished = append(isFinished, current == phaseDeleted)
 	}
 	return isFinished, err
-}
-
-// ReadUncommitted returns those of the transactions that are certain not to have committed before the call.
-func ReadUncommitted(ctx context.Context, store kv.Store, ids []kv.RequestID) (map[kv.RequestID]bool, error) {
-	phases, err := readJournaledPhases(ctx, store, ids)
-	isUncommitted := map[kv.RequestID]bool{}
-	for index, current := range phases {
-		if current == phasePending || current == phaseAborted {
-			isUncommitted[ids[index]] = true
-		}
-	}
-	return isUncommitted, err
 }
 
 // readJournaledPhases takes results of Owner.getJournalID.

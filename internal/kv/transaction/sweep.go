@@ -34,14 +34,14 @@ func (c *Manager) RunSweeps(ctx context.Context, listKeys func(context.Context) 
 	}
 }
 
-// CleanStripe releases the lock of key if its transaction is abandoned. No sweep finds the intents of format 1, or a lock
+// CleanStripe releases the lock of key if its transaction is abandoned. No sweep finds an intent (legacy.go), or a lock
 // that only a status record would list, if that was never stored.
 func (c *Manager) CleanStripe(ctx context.Context, key kv.Key) error {
 	results, err := c.store.Read(ctx, key)
 	if err != nil {
 		return err
 	}
-	if isFormat1Intent(results[0].Value) {
+	if isLegacyIntent(results[0].Value) {
 		return c.cleanIntent(ctx, key, results[0].Value)
 	}
 	held, err := parseLock(results[0].Value, 0)

@@ -76,13 +76,7 @@ func (s *Session) copyKeysOfSigner(ctx context.Context, state *catalog.State, id
 	if err := checkSignerRemoval(id, state.ListSigners(), zones); err != nil {
 		return err
 	}
-	// Below kv.Format3, the log does not order the removals. Each drains its server before it counts, so no draining signer counts.
-	others := slices.DeleteFunc(state.ListSigners(), func(other kv.ServerID) bool {
-		return other == id || state.GetFormat() < kv.Format3 && state.FindServer(other).IsDraining
-	})
-	if len(zones) > 0 && len(others) < signer.MinCount {
-		return fmt.Errorf("%d other signers are not draining, expected at least %d: %w", len(others), signer.MinCount, kv.ErrUpgradeRequired)
-	}
+	others := slices.DeleteFunc(state.ListSigners(), func(other kv.ServerID) bool { return other == id })
 	if err := s.signers.CopyAllKeys(ctx, others, state); err != nil {
 		return fmt.Errorf("each private key needs a copy on %d other signers: %w; start or add signers, "+
 			"or restore or unsign a zone whose key is lost", signer.MinCount, err)

@@ -248,7 +248,7 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 			return err
 		}
 	}
-	if hasDamage && !plan.leavesShards && s.Catalog.GetState().GetFormat() >= kv.Format2 {
+	if hasDamage && !plan.leavesShards {
 		ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 		defer cancel()
 		// After a failure the sequencer does this itself, once it finds that a journal is lost.
@@ -301,11 +301,9 @@ func (s *Session) AcceptLoss(ctx context.Context, zones []*catalog.Zone, output 
 		fmt.Fprintln(output, "nothing to accept: no selected zone is damaged")
 		return nil
 	}
-	if s.Catalog.GetState().GetFormat() >= kv.Format2 {
-		// The recovered shards may have lost the receipt of any earlier update.
-		if err := s.Catalog.RefuseOlderSignatures(ctx, time.Time{}); err != nil {
-			return fmt.Errorf("refuse the updates that were signed before the recovery: %w", err)
-		}
+	// The recovered shards may have lost the receipt of any earlier update.
+	if err := s.Catalog.RefuseOlderSignatures(ctx, time.Time{}); err != nil {
+		return fmt.Errorf("refuse the updates that were signed before the recovery: %w", err)
 	}
 	var repairs errgroup.Group
 	repairs.SetLimit(parallelRepairCount)

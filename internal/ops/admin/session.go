@@ -17,7 +17,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
-	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/controller"
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
@@ -115,7 +114,7 @@ func (s *Session) GetStatus(ctx context.Context) *clusterstatus.Status {
 // cluster file holds. It sends nothing unless that certificate is new. After a failure, the next command tries again.
 func (s *Session) recordCertificateExpiry(ctx context.Context) {
 	state, expiry := s.Catalog.GetState(), catalog.UnixMilli(s.expiresAt.UnixMilli())
-	if state.GetFormat() >= kv.Format2 && state.AdminCertificateExpiry < expiry {
+	if state.AdminCertificateExpiry < expiry {
 		ctx, cancel := context.WithTimeout(ctx, recordExpiryTimeout)
 		defer cancel()
 		_ = s.Catalog.RecordAdminCertificate(ctx, expiry)

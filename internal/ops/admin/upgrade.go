@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
@@ -58,10 +57,8 @@ func (s *Session) Upgrade(ctx context.Context) error {
 	if err := s.Catalog.RaiseFormat(ctx, kv.LatestFormat); err != nil {
 		return err
 	}
-	if s.Catalog.GetState().Receipts.NeedsSigningTime {
-		if err := s.Catalog.RefuseOlderSignatures(ctx, time.Time{}); err != nil {
-			return err
-		}
+	if err := s.Catalog.CompleteConversion(ctx); err != nil {
+		return err
 	}
 	s.recordCertificateExpiry(ctx)
 	return nil

@@ -75,13 +75,6 @@ type InvalidRecord struct {
 	Cause string `json:"cause"`
 }
 
-// result is the outcome of one export.
-type result struct {
-	ZoneFinding
-	// format is the cluster's format before the export.
-	format kv.Format
-}
-
 // Auditor reads the marked zones. Create it with NewAuditor.
 type Auditor struct {
 	cluster *zoneio.Cluster
@@ -90,12 +83,12 @@ type Auditor struct {
 
 	// mutex guards results, which only Run changes.
 	mutex   sync.Mutex
-	results map[kv.ZoneID]result
+	results map[kv.ZoneID]ZoneFinding
 }
 
 // NewAuditor returns an Auditor that has read no zone.
 func NewAuditor(cluster *zoneio.Cluster, logger *slog.Logger) *Auditor {
-	return &Auditor{cluster: cluster, logger: logger, limiter: rate.NewLimiter(recordsPerSecond, zoneCost), results: map[kv.ZoneID]result{}}
+	return &Auditor{cluster: cluster, logger: logger, limiter: rate.NewLimiter(recordsPerSecond, zoneCost), results: map[kv.ZoneID]ZoneFinding{}}
 }
 
 // Run audits until ctx is done.
@@ -105,13 +98,13 @@ func (a *Auditor) Run(ctx context.Context) {
 		var failure error
 		state := a.cluster.Catalog.GetState()
 		a.mutex.Lock()
-		maps.DeleteFunc(a.results, func(id kv.ZoneID, _ result) bool {
+		maps.DeleteFunc(a.results, func(id kv.ZoneID, _ ZoneFinding) bool {
 			served := state.FindZoneByID(id)
-			return served == nil || !state.NeedsAudit(served)
+			return served == nil || !served.NeedsAudit
 		})
 		a.mutex.Unlock()
 		for served := range state.VisitZones {
-			if !state.NeedsAudit(served) || ctx.Err() != nil {
+			if !served.NeedsAudit || ctx.Err() != nil {
 				continue
 			}
 			if err := a.auditZone(ctx, served); err != nil && ctx.Err() == nil && !errors.Is(err, catalog.ErrNotFound) {
@@ -129,9 +122,7 @@ func (a *Auditor) Run(ctx context.Context) {
 }
 
 func (a *Auditor) auditZone(ctx context.Context, served *catalog.Zone) (err error) {
-	format := a.cluster.Catalog.GetState().GetFormat()
-	// A result of format 1 is not final, because a process of the previous release may have added a record since.
-	if known, isKnown := a.results[served.ID]; isKnown && known.format == format {
+	if known, isKnown := a.results[served.ID]; isKnown {
 		if known.RecordCount == 0 {
 			return a.removeMark(ctx, served, known)
 		}
@@ -139,8 +130,8 @@ func (a *Auditor) auditZone(ctx context.Context, served *catalog.Zone) (err erro
 			return err
 		}
 	}
-	found := result{format: format}
-	if found.ZoneFinding, err = a.exportZone(ctx, served.Name); err != nil {
+	found, err := a.exportZone(ctx, served.Name)
+	if err != nil {
 		return err
 	}
 	a.mutex.Lock()
@@ -149,8 +140,8 @@ func (a *Auditor) auditZone(ctx context.Context, served *catalog.Zone) (err erro
 	return a.removeMark(ctx, served, found)
 }
 
-func (a *Auditor) removeMark(ctx context.Context, served *catalog.Zone, found result) error {
-	if found.RecordCount > 0 || found.format < kv.Format2 {
+func (a *Auditor) removeMark(ctx context.Context, served *catalog.Zone, found ZoneFinding) error {
+	if found.RecordCount > 0 {
 		return nil
 	}
 	return a.cluster.Catalog.SetAuditNeeded(ctx, served.ID, false)
@@ -206,11 +197,11 @@ func (a *Auditor) GetReport(context.Context, struct{}) (Report, error) {
 	defer a.mutex.Unlock()
 	for served := range state.VisitZones {
 		switch known, isKnown := a.results[served.ID]; {
-		case !state.NeedsAudit(served):
+		case !served.NeedsAudit:
 		case !isKnown:
 			report.PendingZoneCount++
 		case known.RecordCount > 0:
-			report.Zones = append(report.Zones, known.ZoneFinding)
+			report.Zones = append(report.Zones, known)
 		}
 	}
 	slices.SortFunc(report.Zones, func(a, b ZoneFinding) int { return cmp.Compare(a.Zone, b.Zone) })

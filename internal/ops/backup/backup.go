@@ -55,7 +55,6 @@ type manifest struct {
 	// ReceiptExpiry is at least the Unix second at which the signature of each update in the zones expires. It is 0 in the backups of earlier releases.
 	ReceiptExpiry int64 `json:"receipt_expiry,omitempty"`
 	// StorageFormat is the cluster's format at the start of the backup, or 0 in the backups of earlier releases.
-	// Below kv.Format2, ReceiptExpiry covers no update.
 	StorageFormat kv.Format `json:"storage_format,omitempty"`
 	// MissingShards and Omissions are empty unless the archive is incomplete.
 	MissingShards []kv.ShardID `json:"missing_shards,omitempty"`
@@ -198,7 +197,7 @@ func Write(
 		w.contents.Credentials = append(w.contents.Credentials, entry)
 	}
 	slices.Sort(w.contents.Omissions)
-	w.contents.ReceiptExpiry, w.contents.StorageFormat = cluster.Catalog.GetReceiptExpiry(), state.GetFormat()
+	w.contents.ReceiptExpiry, w.contents.StorageFormat = cluster.Catalog.GetReceiptExpiry(), state.GetStoredFormat()
 	w.summary.ZoneCount, w.summary.CredentialCount, w.summary.Omissions = len(w.contents.Zones), len(w.contents.Credentials), w.contents.Omissions
 	return w.summary, cmp.Or(ctx.Err(), w.finish(readTime(ctx)))
 }

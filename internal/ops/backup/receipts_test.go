@@ -8,7 +8,6 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/tsig"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -86,21 +85,18 @@ func TestRepairRefusesACopyOfAnUpdateAfterTheBackup(t *testing.T) {
 }
 
 // archiveKindsWithoutReceipts lists the cases in which a restore cannot use manifest.ReceiptExpiry.
-var archiveKindsWithoutReceipts = []string{"earlier release", "format 1", "target at format 2"}
+var archiveKindsWithoutReceipts = []string{"earlier release", "format 1"}
 
 // prepareRestoreWithoutReceipts returns an empty cluster, and a new archive in which www.test. has the address 192.0.2.20.
 func prepareRestoreWithoutReceipts(t *testing.T, kind string) (target *testCluster, path string) {
 	text := formatZone("test.", "192.0.2.20")
-	switch kind {
-	case "earlier release":
+	if kind == "earlier release" {
 		return newTestCluster(t), writeOldArchive(t, text, time.Now())
-	case "format 1":
-		path, _ = (&testCluster{Process: querytest.NewClusterAtFormat(t, kv.Format1, text), t: t}).writeBackup()
-		return newTestCluster(t), path
-	default:
-		path, _ = newTestCluster(t, text).writeBackup()
-		return &testCluster{Process: querytest.NewClusterAtFormat(t, kv.Format2), t: t}, path
 	}
+	source := newTestCluster(t, text)
+	source.Catalog.GetState().Format = kv.Format1
+	path, _ = source.writeBackup()
+	return newTestCluster(t), path
 }
 
 func TestRestoreWithoutReceiptsRefusesACopyFromAClientWhoseClockIsAhead(t *testing.T) {

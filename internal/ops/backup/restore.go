@@ -21,7 +21,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/tsig"
 	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
-	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
 )
 
@@ -131,7 +130,7 @@ func (r *restoration) storeCredential(ctx context.Context, saved catalog.Credent
 	switch replaced := r.checkedState.FindCredential(saved.Kind, saved.Name); {
 	case replaced == nil:
 		err = zones.CreateCredential(ctx, credential)
-	case zones.GetState().IsCredentialCurrent(replaced): // The catalog checks Version only from kv.Format3 on.
+	case zones.GetState().IsCredentialCurrent(replaced):
 		credential.Version = replaced.Version
 		err = zones.ReplaceCredential(ctx, credential)
 	default:
@@ -314,7 +313,7 @@ func (r *restoration) prepareZones(ctx context.Context) error {
 			return fmt.Errorf("%w: zone %s (%s): %w", ErrDamaged, zone.Name, zone.file.Name, err)
 		}
 	}
-	if len(conflicts) > 0 || r.cluster.Catalog.GetState().GetFormat() < kv.Format2 {
+	if len(conflicts) > 0 {
 		return errors.Join(conflicts...)
 	}
 	return r.refuseSavedUpdates(ctx)
@@ -325,9 +324,9 @@ func (r *restoration) prepareZones(ctx context.Context) error {
 func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 	zones, expiry := r.cluster.Catalog, r.contents.ReceiptExpiry
 	signedAt := cmp.Or(r.contents.FinishedAt, r.contents.CreatedAt)
-	isOwnBackup, hasExpiryFloor := r.contents.ClusterID == string(zones.GetState().HashSecret.GetClusterID()), zones.GetState().GetFormat() >= kv.Format3
-	if r.contents.StorageFormat < kv.Format2 || !isOwnBackup && !hasExpiryFloor {
-		// The archive does not say how far ahead a client was, or the catalog cannot store that. RefuseOlderSignatures
+	isOwnBackup := r.contents.ClusterID == string(zones.GetState().HashSecret.GetClusterID())
+	if !r.contents.hasReceiptExpiry() {
+		// The archive does not say how far ahead a client was. RefuseOlderSignatures
 		// caps signedAt at the present time, because a later limit would fail every new update (N87).
 		signedAt = signedAt.Add(maxClockLead)
 	}
@@ -340,7 +339,7 @@ func (r *restoration) refuseSavedUpdates(ctx context.Context) error {
 	if err := zones.RefuseOlderSignatures(ctx, signedAt); err != nil {
 		return err
 	}
-	if hasReceipts := isOwnBackup && !isRepair && zones.GetReceiptExpiry() >= expiry; expiry == 0 || hasReceipts || !hasExpiryFloor {
+	if hasReceipts := isOwnBackup && !isRepair && zones.GetReceiptExpiry() >= expiry; expiry == 0 || hasReceipts {
 		return nil
 	}
 	return zones.RefuseEarlierExpiries(ctx, expiry)

@@ -18,7 +18,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
-	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // ErrZoneConflict means that a saved zone must not replace the served one. Restore then changes no zone.
@@ -139,14 +138,13 @@ func (z *zoneRestoration) checkPresentZone(ctx context.Context) (deletedSOA *zon
 // readLaterDeletions omits the zones that were deleted before the saved one was imported. A repair needs none.
 func (z *zoneRestoration) readLaterDeletions(ctx context.Context) ([]changelog.LastState, error) {
 	state := z.cluster.Catalog.GetState()
-	if z.isDamaged || state.GetFormat() < kv.Format2 {
+	if z.isDamaged {
 		return nil, nil
 	}
 	deletions, err := z.cluster.GetLog().ReadDeletions(ctx, z.Name)
 	isOwnBackup := z.contents.ClusterID == string(state.HashSecret.GetClusterID())
 	isEarlier := func(deletion changelog.LastState) bool {
-		// Only the previous release records no ID, and it deletes no zone at kv.Format3.
-		precedesBackup := (deletion.ID == 0 || deletion.HasEstimatedID) && z.contents.StorageFormat >= kv.Format3
+		precedesBackup := (deletion.ID == 0 || deletion.HasEstimatedID) && z.contents.followsConversion()
 		return isOwnBackup && (precedesBackup || deletion.ID != 0 && deletion.ID < z.entry.ID)
 	}
 	return slices.DeleteFunc(deletions, isEarlier), err

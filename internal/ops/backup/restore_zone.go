@@ -129,7 +129,7 @@ func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Z
 }
 
 // describeSavedKeys returns the record of the archive's keys. mayBeReverted says that an operator may have chosen the zone's keys over later ones.
-// The cluster has no record of its backups before kv.Format3, so the result then has the present time, and none of them counts as newer.
+// The cluster has no record of its backups before its conversion, so the result then has the present time, and none of them counts as newer.
 func (z *zoneRestoration) describeSavedKeys(mayBeReverted bool, readTime func() time.Time) catalog.KeyBackup {
 	record := z.contents.describeKeys(z.Name, z.entry.DNSSEC)
 	if mayBeReverted && z.cluster.Catalog.GetState().MayBeOwnBackup(&record) {
@@ -246,7 +246,7 @@ func (z *zoneRestoration) attemptImport(ctx context.Context) error {
 	}
 	state := z.cluster.Catalog.GetState()
 	served := state.FindZone(z.Name)
-	if err != nil || served == nil || state.GetFormat() < kv.Format2 {
+	if err != nil || served == nil {
 		return err
 	}
 	z.describeZone(served)

@@ -43,7 +43,7 @@ func (v *View) getUnavailableNarrowShare() float64 {
 func (v *View) isStopped(served *catalog.Zone) bool {
 	isAvailable := func(key kv.Key) bool { return v.Shards[key.Shard(v.State.ShardCount)].CountServing() >= kv.Quorum }
 	return slices.ContainsFunc(v.State.MakeKeys(served.ID, mirror.ListApexNames(served)), func(key kv.Key) bool {
-		return !isAvailable(key) && (!mirror.IsEnabled(v.State, served) || !slices.ContainsFunc(mirror.ListKeys(key), isAvailable))
+		return !isAvailable(key) && (!mirror.IsEnabled(served) || !slices.ContainsFunc(mirror.ListKeys(key), isAvailable))
 	})
 }
 

@@ -26,7 +26,6 @@ func (s *View) markCutOffMembers() (cutOff []kv.ServerID) {
 	return slices.Compact(cutOff)
 }
 
-// isCutOffFrom is false for a build of format 1, which measures no round trips.
 func (r *Report) isCutOffFrom(group kv.Group) bool {
 	reachedCount := 0
 	for _, member := range group.Servers {
@@ -34,7 +33,7 @@ func (r *Report) isCutOffFrom(group kv.Group) bool {
 			reachedCount++
 		}
 	}
-	return r.LatestFormat >= kv.Format2 && reachedCount < kv.Quorum
+	return reachedCount < kv.Quorum
 }
 
 func (s *Status) addPartitionWarning(list *problemList) {

@@ -225,7 +225,7 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 	cutOff := s.markCutOffMembers()
 	status := &Status{
 		CutOffServers: cutOff,
-		Format:        state.GetFormat(), Gateways: <-gateways, Cells: <-cells,
+		Format:        state.GetStoredFormat(), Gateways: <-gateways, Cells: <-cells,
 		CatalogVersion: state.Version, ZoneCount: state.CountZones(), ShardCount: state.ShardCount,
 		MetadataServingCount: s.Shards[kv.CatalogShard].CountServing(), Services: <-services,
 		Signatures:      state.GetSignatureStatus(time.Now()),
@@ -253,7 +253,7 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 		if served.IsExpired {
 			status.ExpiredZones = append(status.ExpiredZones, served.Name.String())
 		}
-		if served.LacksKeyBackup() && state.GetFormat() >= kv.Format3 {
+		if served.LacksKeyBackup() {
 			status.ZonesWithoutKeyBackup = append(status.ZonesWithoutKeyBackup, served.Name.String())
 		}
 	}
@@ -272,7 +272,7 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 func (s *View) getAuditReport(ctx context.Context, fleet Fleet, services []ServiceStatus) *audit.Report {
 	auditor, isNeeded := slices.IndexFunc(services, func(service ServiceStatus) bool { return service.Name == audit.ServiceName }), false
 	for served := range s.State.VisitZones {
-		isNeeded = isNeeded || s.State.NeedsAudit(served)
+		isNeeded = isNeeded || served.NeedsAudit
 	}
 	if auditor < 0 || !isNeeded {
 		return nil
@@ -372,7 +372,7 @@ func (s *View) describeServer(server *catalog.Server) ServerStatus {
 	if reported.err != nil {
 		status.Error = reported.err.Error()
 	} else {
-		status.Build = Build{cmp.Or(reported.Build, "unknown"), max(reported.LatestFormat, kv.Format1)}
+		status.Build = Build{cmp.Or(reported.Build, "unknown"), reported.LatestFormat}
 		status.Load, status.DiskPressure = describeLoad(reported.IsFlooded, reported.traffic), reported.DiskPressure
 		status.IsShortOfMemory, status.IsDiskStalled = reported.IsShortOfMemory, reported.IsDiskStalled
 	}

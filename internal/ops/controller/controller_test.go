@@ -92,6 +92,7 @@ func (f *fakeFleet) GetServerStatus(ctx context.Context, server kv.ServerID) (st
 func (f *fakeFleet) describeServer(server kv.ServerID) (status storagerpc.Status, isPaused bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	status.RoundTrips = map[kv.ServerID]time.Duration{}
 	if f.flooded[server] {
 		status.LookupDelay = time.Second
 	}
@@ -99,6 +100,9 @@ func (f *fakeFleet) describeServer(server kv.ServerID) (status storagerpc.Status
 		replica := shard.ReplicaStatus{Shard: kv.ShardID(id), ID: shard.RaftID(server), Membership: membership}
 		group := membership.GetGroup()
 		running := slices.DeleteFunc(group.Servers[:], func(member kv.ServerID) bool { return f.paused[member] })
+		for _, member := range running {
+			status.RoundTrips[member] = time.Millisecond
+		}
 		switch {
 		case slices.Contains(running, server):
 			replica.Phase, replica.Serving, replica.RecordCount = shard.Following, true, 100

@@ -52,7 +52,7 @@ func (m *Maintainer) Run(ctx context.Context) {
 		m.forgetUnsignedZones(ctx, state)
 		var clockErr error
 		for served := range state.VisitZones {
-			if state.HasForeignSignatures(served) && isExpiryScanDue(served, time.Now().Unix()) && m.reserve(served.ID) {
+			if served.HasForeignSignatures() && isExpiryScanDue(served, time.Now().Unix()) && m.reserve(served.ID) {
 				passes.Go(func() error { m.runExpiryScan(ctx, served); return nil })
 			}
 			if served.Signing == nil || state.IsStaged(served.Name) {

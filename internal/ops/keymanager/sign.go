@@ -1,6 +1,7 @@
 package keymanager
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,7 +14,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
-	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // GetDefaultPolicy returns signatures of 14 days, a ZSK of 90 days, and a propagation delay of an hour.
@@ -42,11 +42,9 @@ type SignOptions struct {
 // SignZone signs a served zone, and has the cluster keep it signed.
 func (m *Manager) SignZone(ctx context.Context, name catalog.Name, options SignOptions) (*catalog.Signing, error) {
 	served, err := m.FindZone(ctx, name)
-	switch {
+	switch err = cmp.Or(err, m.Zones.Catalog.GetState().CheckConverted()); {
 	case err != nil:
 		return nil, err
-	case m.Zones.Catalog.GetState().GetFormat() < kv.Format2:
-		return nil, kv.ErrUpgradeRequired
 	case len(m.Zones.Catalog.GetState().ListSigners()) < signer.MinCount:
 		return nil, fmt.Errorf("the cluster has %d signers, expected at least %d, so that two lost disks lose no private key: "+
 			"set signing_secret in the configuration of one server in each failure domain",

@@ -50,7 +50,7 @@ func (m *Manager) makeFirstKeys(ctx context.Context, apex []byte, records []zone
 		err = m.generateActiveKeys(ctx, keys, signer.KeyType{Algorithm: options.Algorithm})
 	}
 	if err == nil {
-		err = t.completeState(m.Zones.Catalog.GetState())
+		err = t.completeState()
 	}
 	if err == nil {
 		err = m.storeFirstKeys(ctx, t)
@@ -185,7 +185,7 @@ func (t *takeover) addActiveKSKs(zsk []byte) error {
 }
 
 // completeState keeps the zone's other key records, and checks that the cluster can sign the result.
-func (t *takeover) completeState(state *catalog.State) error {
+func (t *takeover) completeState() error {
 	for _, key := range t.published {
 		if !t.Signing.HasKey(key) {
 			t.Signing.Keys = append(t.Signing.Keys, t.classifyInactiveKey(key))
@@ -201,9 +201,6 @@ func (t *takeover) completeState(state *catalog.State) error {
 		}
 	}
 	t.chooseCDSMode()
-	if _, err := t.Signing.ConvertToFormat(state.GetFormat()); err != nil {
-		return err
-	}
 	return t.loadOfflineSignatures()
 }
 

@@ -42,9 +42,8 @@ type Services struct {
 	Server   kv.ServerID
 	Routes   *kvclient.Routes
 	Services []*singleton.Service
-	// IsLeader reports whether this server leads the metadata group. Before kv.Format3 the leader runs every service.
-	IsLeader  func() bool
-	GetFormat func() kv.Format
+	// IsLeader reports whether this server leads the metadata group.
+	IsLeader func() bool
 
 	// mutex guards the fields below.
 	mutex         sync.Mutex
@@ -125,7 +124,7 @@ func (s *Services) buildView() singleton.View {
 	view := singleton.View{Member: uint32(s.Server), IsPreferred: isLeader, IsEligible: isLeader}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.GetFormat() >= kv.Format3 && slices.Contains(group.Servers[:], s.Server) {
+	if slices.Contains(group.Servers[:], s.Server) {
 		// The states that are passed on keep one broken link from starting a second instance.
 		direct, known := s.mergeRepliesLocked()
 		maps.Copy(known, direct)

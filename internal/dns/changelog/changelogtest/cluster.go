@@ -39,12 +39,8 @@ type Cluster struct {
 }
 
 // NewCluster returns a Cluster whose waits for a serial end at once.
-func NewCluster(t testing.TB) *Cluster { return NewClusterAtFormat(t, kv.LatestFormat) }
-
-// NewClusterAtFormat is NewCluster for a cluster that is yet to be upgraded.
-func NewClusterAtFormat(t testing.TB, format kv.Format) *Cluster {
+func NewCluster(t testing.TB) *Cluster {
 	state := catalogtest.NewGenesis(t, 5, catalog.NewTSIGKey("admin.", catalog.Scope{}))
-	state.Format = format
 	c := &Cluster{t: t, Memory: kvtest.NewStore(state.ShardCount, update.Evaluate)}
 	c.Memory.SleepHook = func(time.Duration) {}
 	zones := catalog.NewCatalog(c.Memory, catalog.NewCache(state), catalog.Options{DisableSharing: true})

@@ -34,7 +34,7 @@ type Process struct {
 	Transfer    *zoneio.Cluster
 	// Key is a TSIG key without limits.
 	Key catalog.Credential
-	// LacksStableIndex makes the read loops behave as below kv.Format3, which has no hints either.
+	// LacksStableIndex makes the read loops return neither a stable index nor hints.
 	LacksStableIndex bool
 
 	t testing.TB
@@ -43,15 +43,8 @@ type Process struct {
 // NewCluster returns the first process of a cluster that serves the given master files.
 func NewCluster(t testing.TB, zoneTexts ...string) *Process {
 	t.Helper()
-	return NewClusterAtFormat(t, kv.LatestFormat, zoneTexts...)
-}
-
-// NewClusterAtFormat is NewCluster for a cluster that is yet to be upgraded.
-func NewClusterAtFormat(t testing.TB, format kv.Format, zoneTexts ...string) *Process {
-	t.Helper()
 	key := catalog.NewTSIGKey("admin.", catalog.Scope{})
 	state := catalogtest.NewGenesis(t, kv.GroupSize, key)
-	state.Format = format
 	process := newProcess(t, kvtest.NewStore(state.ShardCount, update.Evaluate), state, key)
 	for _, text := range zoneTexts {
 		process.Import(text)

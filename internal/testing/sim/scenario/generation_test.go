@@ -4,15 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
-	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
@@ -33,8 +30,8 @@ func runRoundsExpecting(t *testing.T, c *changelogtest.Cluster, expected string)
 }
 
 // startGenerationInATransaction commits "new" to two names, and releases only one of them before the generation starts.
-func startGenerationInATransaction(t *testing.T, format kv.Format) (c *changelogtest.Cluster, finish func()) {
-	c = changelogtest.NewClusterAtFormat(t, format)
+func startGenerationInATransaction(t *testing.T) (c *changelogtest.Cluster, finish func()) {
+	c = changelogtest.NewCluster(t)
 	result, cleanup := c.Coordinator.Execute(
 		t.Context(), c.NewRequest("add "+c.FindLabel(1)+" 60 TXT new", "add "+c.FindLabel(2)+" 60 TXT new"))
 	require.NoError(t, result.Err)
@@ -51,7 +48,7 @@ func startGenerationInATransaction(t *testing.T, format kv.Format) (c *changelog
 }
 
 func TestGenerationWaitsForEarlierLocks(t *testing.T) {
-	c, finish := startGenerationInATransaction(t, kv.LatestFormat)
+	c, finish := startGenerationInATransaction(t)
 	runRoundsExpecting(t, c, "new new")
 	finish()
 	c.RunRounds(4)
@@ -60,7 +57,7 @@ func TestGenerationWaitsForEarlierLocks(t *testing.T) {
 
 // The journals of the generation have one change of the transaction, and not its commit.
 func TestTransactionBeforeTheGenerationDelaysNoSerial(t *testing.T) {
-	c, finish := startGenerationInATransaction(t, kv.LatestFormat)
+	c, finish := startGenerationInATransaction(t)
 	finish()
 	c.RunRounds(4)
 	if err := c.GetLog().WaitUntilSealed(t.Context(), c.Zone.ID, 0); err != nil {
@@ -69,14 +66,12 @@ func TestTransactionBeforeTheGenerationDelaysNoSerial(t *testing.T) {
 }
 
 func TestSOAUpdateSealsNoPartOfAnEarlierTransaction(t *testing.T) {
-	for _, format := range []kv.Format{kv.Format2, kv.LatestFormat} {
-		c, finish := startGenerationInATransaction(t, format)
-		require.NoError(t, c.Coordinator.Apply(t.Context(), c.NewRequest("add @ 60 SOA ns. admin. 50 1 1 1 1")).Err)
-		runRoundsExpecting(t, c, "new new")
-		finish()
-		runRoundsExpecting(t, c, "new new")
-		expectTransfer(t, c, "new new")
-	}
+	c, finish := startGenerationInATransaction(t)
+	require.NoError(t, c.Coordinator.Apply(t.Context(), c.NewRequest("add @ 60 SOA ns. admin. 50 1 1 1 1")).Err)
+	runRoundsExpecting(t, c, "new new")
+	finish()
+	runRoundsExpecting(t, c, "new new")
+	expectTransfer(t, c, "new new")
 }
 
 // The journals are discarded, as after a long outage of a shard, while an update has no serial.
@@ -97,56 +92,20 @@ func TestGenerationBeginsWithANewSerial(t *testing.T) {
 	require.Equal(t, dns.RcodeNXRrset, updater.Apply(t.Context(), request).RCode)
 }
 
-// expectFormat1Fence calls upgrade with another process's catalog, just before a transaction of format 1 commits.
-func expectFormat1Fence(t *testing.T, upgrade func(*changelogtest.Cluster)) {
-	c := changelogtest.NewClusterAtFormat(t, kv.Format1)
-	store, swapCount := c.Memory.NewView(), 0
-	store.WriteHook = func(write kv.Write) kvtest.Fault {
-		// The first swap creates the status record, and the second commits.
-		if write.Kind == kv.WriteCompareAndSwap {
-			if swapCount++; swapCount == 2 {
-				upgrade(c)
-				c.RunRounds(3)
-				expectTransfer(t, c, "")
-			}
-		}
-		return kvtest.NoFault
-	}
-	zones := catalog.NewCatalog(store, catalog.NewCache(c.Catalog.GetState()), catalog.Options{DisableSharing: true})
-	result, cleanup := update.NewCoordinator(store, zones, update.Options{}).Execute(
-		t.Context(), c.NewRequest("add a 60 TXT new", "add b 60 TXT new"))
-	require.NoError(t, errors.Join(result.Err, cleanup(t.Context())))
-	// The update has no serial yet.
-	expectTransfer(t, c, "")
-	c.RunRounds(3)
-	expectTransfer(t, c, "new new")
-}
-
-func TestFormat1TransactionCannotCommitAfterTheUpgrade(t *testing.T) {
-	expectFormat1Fence(t, func(c *changelogtest.Cluster) { require.NoError(t, c.Catalog.RaiseFormat(t.Context(), kv.Format2)) })
-}
-
-// The command that raises the format stops before it has published it.
-func TestGenerationPublishesTheFormat(t *testing.T) {
-	expectFormat1Fence(t, func(c *changelogtest.Cluster) {
-		c.Memory.WriteHook = func(write kv.Write) kvtest.Fault {
-			if write.Kind == kv.WritePublish {
-				return kvtest.LoseRequest
-			}
-			return kvtest.NoFault
-		}
-		require.ErrorIs(t, c.Catalog.RaiseFormat(t.Context(), kv.Format2), catalog.ErrUnpublished)
-		c.Memory.WriteHook = nil
-	})
-}
-
 func TestCommittedIntentCountsInATransfer(t *testing.T) {
-	c := changelogtest.NewClusterAtFormat(t, kv.Format1)
-	c.Coordinator = update.NewCoordinator(c.Memory, c.Catalog, update.Options{Now: func() time.Time { return time.Now().Add(-time.Minute) }})
-	finish := c.SetText("new", "a", "b")
-	require.NoError(t, c.Catalog.RaiseFormat(t.Context(), kv.Format2))
+	c, keys := changelogtest.NewCluster(t), []kv.Key{}
+	c.SetText("new", "a", "b")()
+	for _, name := range []string{"\x01a", "\x01b"} {
+		keys = append(keys, c.Catalog.GetState().MakeKey(c.Zone.ID, append([]byte(name), c.Zone.Layout.Apex...)))
+	}
+	results, err := c.Memory.Read(t.Context(), keys...)
+	require.NoError(t, err)
+	c.SetText("old", "a", "b")()
+	kvtest.StoreLegacyTransaction(t, c.Memory, kvtest.LegacyCommitted,
+		kv.Item{Key: keys[0], Value: results[0].Value}, kv.Item{Key: keys[1], Value: results[1].Value})
+	require.NoError(t, c.GetLog().DiscardHistories(t.Context()))
 	c.RunRounds(3)
 	expectTransfer(t, c, "new new")
-	finish()
+	require.NoError(t, c.Coordinator.CleanStripe(t.Context(), keys[0]))
 	expectTransfer(t, c, "new new")
 }

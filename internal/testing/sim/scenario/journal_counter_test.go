@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"encoding/binary"
 	"math"
 	"testing"
 
@@ -22,10 +23,6 @@ type counterFixture struct {
 
 // newCounterFixture also returns the empty cut.
 func newCounterFixture(t *testing.T) (counterFixture, *journal.Cut) {
-	return newCounterFixtureAtFormat(t, kv.LatestFormat)
-}
-
-func newCounterFixtureAtFormat(t *testing.T, format kv.Format) (counterFixture, *journal.Cut) {
 	store := kvtest.NewStore(1, func(entry kv.Entry, value []byte, _ kv.Index, operation []byte) kv.Evaluation {
 		if len(operation) > 1 {
 			return journal.EvaluateTrim(entry, value, operation)
@@ -33,7 +30,7 @@ func newCounterFixtureAtFormat(t *testing.T, format kv.Format) (counterFixture, 
 		journal.RecordChange(entry, nil, []byte{byte(kv.TagStripe), operation[0]}, kv.RequestID{})
 		return kv.Evaluation{CancelsWrite: operation[0] == canceledNumber}
 	})
-	f := counterFixture{journal.Journals{Store: store, ShardCount: 1, Format: format, MaxBytes: math.MaxInt32}, t}
+	f := counterFixture{journal.Journals{Store: store, ShardCount: 1, MaxBytes: math.MaxInt32}, t}
 	require.NoError(t, f.Create(t.Context()))
 	return f, &journal.Cut{Ends: f.readEnds()}
 }
@@ -126,12 +123,13 @@ func (f counterFixture) writeChanges(count int) (numbers []byte) {
 
 // A journal of format 2 is upgraded, and then has a backlog beyond its ring. Each trim arrives again after the next changes.
 func TestBacklogOverwritesNoRecordOfTheRing(t *testing.T) {
-	f, cut := newCounterFixtureAtFormat(t, kv.Format2)
+	f, cut := newCounterFixture(t)
+	legacyCounter := binary.BigEndian.AppendUint64([]byte{byte(kv.TagJournal), 1}, cut.Ends[0])
+	require.NoError(t, f.Store.Write(t.Context(), kv.Write{Kind: kv.WriteLoad, Shard: 1, Items: []kv.Item{{Key: f.MakeKey(1, 0), Value: legacyCounter}}})[0].Err)
 	trimmed, lastStarts := cut.Ends, cut.Ends
 	for _, count := range []int{countedEventCount, countedEventCount, ringEventCount, ringEventCount / 2, ringEventCount} {
 		numbers := f.writeChanges(count)
 		f.Trim(t.Context(), lastStarts, trimmed)
-		f.Format = kv.Format3
 		ends := f.readEnds()
 		f.expectChanges(cut, ends, numbers...)
 		cut.Ends, lastStarts, trimmed = ends, trimmed, f.Trim(t.Context(), trimmed, ends)

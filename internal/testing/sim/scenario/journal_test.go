@@ -32,14 +32,9 @@ func expectTransfer(t *testing.T, c *changelogtest.Cluster, expected string) {
 
 // newSkewedCluster returns a cluster whose sequencer's clock is an hour ahead of the leaders'.
 func newSkewedCluster(t *testing.T) (c *changelogtest.Cluster, low, high string) {
-	return newSkewedClusterAtFormat(t, kv.LatestFormat)
-}
-
-// newSkewedClusterAtFormat is newSkewedCluster for any format. In kv.Format2, every serial is sealed a round after it is raised.
-func newSkewedClusterAtFormat(t *testing.T, format kv.Format) (c *changelogtest.Cluster, low, high string) {
 	// The hash secret is random, and the serial must not share a shard with the names of a scenario.
 	for c == nil || c.Catalog.GetState().MakeKey(c.Zone.ID, c.Zone.Layout.Apex).Shard(c.Memory.GetShardCount()) <= 4 {
-		c = changelogtest.NewClusterAtFormat(t, format)
+		c = changelogtest.NewCluster(t)
 	}
 	c.ClockOffset = time.Hour
 	c.SetText("old", c.FindLabel(1), c.FindLabel(2))()
@@ -47,12 +42,8 @@ func newSkewedClusterAtFormat(t *testing.T, format kv.Format) (c *changelogtest.
 	return c, c.FindLabel(1), c.FindLabel(2)
 }
 
-func TestSerialWaitsForEveryRelease(t *testing.T) { expectWholeTransaction(t, kv.Format2) }
-
-func TestSerialWaitsForEveryChange(t *testing.T) { expectWholeTransaction(t, kv.LatestFormat) }
-
-func expectWholeTransaction(t *testing.T, format kv.Format) {
-	c, low, high := newSkewedClusterAtFormat(t, format)
+func TestSerialWaitsForEveryChange(t *testing.T) {
+	c, low, high := newSkewedCluster(t)
 	checkWholeTransaction(t, c, low, high)
 }
 
@@ -70,13 +61,7 @@ func checkWholeTransaction(t *testing.T, c *changelogtest.Cluster, low, high str
 // A transaction has one lock before a round, and does the rest between the reads of two counters in the last pass.
 // The round sees only its half in shard 2, and also has a new serial.
 func TestSerialWaitsForSecondPass(t *testing.T) {
-	expectWaitForSecondPass(t, kv.Format2, "old old")
-	// This format seals the serial of the first round at once.
-	expectWaitForSecondPass(t, kv.Format3, "old old other")
-}
-
-func expectWaitForSecondPass(t *testing.T, format kv.Format, expected string) {
-	c, low, high := newSkewedClusterAtFormat(t, format)
+	c, low, high := newSkewedCluster(t)
 	c.SetText("other", c.FindLabel(3))()
 	c.RunRounds(1)
 	continueTransaction, stop := iter.Pull(func(yield func(struct{}) bool) {
@@ -102,7 +87,7 @@ func expectWaitForSecondPass(t *testing.T, format kv.Format, expected string) {
 	}
 	c.RunRounds(1)
 	require.GreaterOrEqual(t, passCount, 2)
-	expectTransfer(t, c, expected)
+	expectTransfer(t, c, "old old other")
 	c.RunRounds(3)
 	expectTransfer(t, c, "new new other")
 }
@@ -219,15 +204,13 @@ func TestInterruptedPauseOrdersNothing(t *testing.T) {
 	})
 }
 
-// The first change is in the history, and the last is only in a journal. At kv.Format2 the first has no serial yet.
+// The first change is in the history, and the last is only in a journal.
 func TestTransferUndoesLaterChanges(t *testing.T) {
-	for format, expected := range map[kv.Format]string{kv.Format2: "old old", kv.Format3: "first old"} {
-		c, low, high := newSkewedClusterAtFormat(t, format)
-		c.SetText("first", low)()
-		c.RunRounds(1)
-		c.SetText("second", low, high)()
-		expectTransfer(t, c, expected)
-	}
+	c, low, high := newSkewedCluster(t)
+	c.SetText("first", low)()
+	c.RunRounds(1)
+	c.SetText("second", low, high)()
+	expectTransfer(t, c, "first old")
 }
 
 // laggingStore hides the records of the journals until its next write, as followers do that have yet
@@ -267,12 +250,7 @@ func TestJournalRecordFollowsItsCounter(t *testing.T) {
 
 // A registration is blocked in one round, and later finds its prerequisite met by a transaction that is still unfinished.
 func TestSerialKeepsTheOrderOfAPrerequisite(t *testing.T) {
-	expectOrderOfPrerequisite(t, kv.Format2)
-	expectOrderOfPrerequisite(t, kv.LatestFormat)
-}
-
-func expectOrderOfPrerequisite(t *testing.T, format kv.Format) {
-	c, host, domain := newSkewedClusterAtFormat(t, format)
+	c, host, domain := newSkewedCluster(t)
 	c.SetText("old", c.FindLabel(3))()
 	c.RunRounds(1)
 	// Until the registration has ended, the blocker keeps a lock, and so holds the serial of the last round.

@@ -39,7 +39,6 @@ func allowJoining(condition string) patch {
 var ignoreRegression = suppress("kv/shard/rollback.go", "seen.Counter > own.Counter")
 
 var mutations = []mutation{
-	{"TestSerialWaitsForEveryRelease", []patch{weaken("dns/journal/cut.go", "!l.hasOpenLock && l.openCount == 0")}},
 	{"TestSerialWaitsForEveryChange", []patch{weaken("dns/journal/cut.go", "u.missingCount == 0")}},
 	{"TestChangeHoldsTheSerialUntilItsCommitIsRead", []patch{
 		insertAfter("dns/journal/cut.go", "current.missingCount--", "if REMOVED && current.missingCount < 0 { current.instant = noInstant }"),
@@ -48,7 +47,6 @@ var mutations = []mutation{
 	{"TestSupersededSequencerWritesNoHead", []patch{{"dns/changelog/zone_round.go", "z.storeRound(); err != nil", "z.storeRound(); !REMOVED && err != nil"}}},
 	{"TestBacklogWaitsForItsLastUpdate", []patch{suppress("dns/changelog/sequencer.go", "slices.ContainsFunc(held, journal.IsSummary)")}},
 	{"TestBacklogWaitsForEveryChange", []patch{weaken("dns/journal/summary.go", "current.missingCount == 0")}},
-	{"TestSerialWaitsForSecondPass", []patch{weaken("dns/journal/cut.go", "l.isSettled || !l.hasChanges")}},
 	{"TestSerialsKeepTheOrderOfUpdates", []patch{
 		{"dns/journal/cut.go", "units[index].instant >= cmp.Or(", "(!REMOVED || !units[index].isComplete()) && units[index].instant >= cmp.Or("},
 	}},
@@ -68,9 +66,6 @@ var mutations = []mutation{
 	}},
 	{"TestResendFindsItsResultInASharedEntry", []patch{insertAfter("kv/shard/history.go", "range c.Sharing {", "if REMOVED { break }")}},
 	{"TestResumeDetectsALaterPause", []patch{suppress("kv/shard/arbitrated_pause.go", "token != p.arbitrated.token")}},
-	{"TestSerialKeepsTheOrderOfAPrerequisite", []patch{
-		insertAfter("kv/transaction/evaluate_lock.go", "case phase(argument) == phasePending:", "if REMOVED { return kv.Evaluation{} }"),
-	}},
 	{"TestGenerationStartsAlthoughRecordKeysAreReused", []patch{suppress("dns/changelog/log.go", "err == nil && result.Value == nil")}},
 	{"TestEveryRoundOfOverlappingTransactionsGetsASerial", []patch{
 		insertAfter("dns/changelog/seal.go", `internal/dns/zone"`, `"github.com/stripedns/stripedns/internal/kv"`),
@@ -85,12 +80,8 @@ var mutations = []mutation{
 			}`),
 	}},
 	{"TestGenerationBeginsWithANewSerial", []patch{weaken("dns/changelog/read.go", "id < current.NextInherited && !isListed")}},
-	{"TestFormat1TransactionCannotCommitAfterTheUpgrade", []patch{
-		suppress("dns/update/plan.go", "renewed.state.GetFormat() != routed.state.GetFormat()"),
-	}},
-	{"TestGenerationPublishesTheFormat", []patch{suppress("dns/changelog/log.go", "previous.version == 0")}},
 	{"TestCommittedIntentCountsInATransfer", []patch{
-		{"kv/transaction/read.go", "held.getVisible(0, record.phase", "held.getVisible(0, !REMOVED && record.phase"},
+		{"kv/transaction/legacy.go", "held.getVisible(0, record.phase", "held.getVisible(0, !REMOVED && record.phase"},
 	}},
 	{"TestJournalRecordFollowsItsCounter", []patch{suppress("dns/journal/reader.go", "attempt < 2")}},
 	{"TestCanceledWriteLeavesTheCounter", []patch{suppress("dns/journal/record.go", "counterVersion != entry.GetIndex()")}},
@@ -375,6 +366,4 @@ var unscriptedMutations = []mutation{
 	{"ReadStatusOfLock", []patch{weaken("kv/transaction/read.go", "current == phaseCommitted")}},
 	{"RereadLockWithoutStatus", []patch{suppress("kv/transaction/read.go", "current == phaseDeleted")}},
 	{"DeleteCommitRecordLast", []patch{weaken("kv/transaction/commit.go", "len(a.home.others) == 0")}},
-	{"ReadStatusOfIntent", []patch{weaken("kv/transaction/format1_status.go", "record.phase == phaseCommitted")}},
-	{"RereadIntentWithoutStatus", []patch{suppress("kv/transaction/format1_status.go", "record.phase == phaseDeleted")}},
 }
