@@ -55,7 +55,7 @@ start_delay_seconds=5
 exit_with_error() { echo "$*" >&2 && exit 1; }
 sleep_until() { sleep "$(awk -v target="$1" -v now="$EPOCHREALTIME" 'BEGIN { print (target > now ? target - now : 0) }')"; }
 record_phase() { echo "$SECONDS $build: $1" | tee -a "$output_directory/phases"; }
-run_admin_command() { "$bundle/$build/stripedns" --cluster "$build_directory/cluster.json" "$@"; }
+run_admin_command() { "$binary" --cluster "$build_directory/cluster.json" "$@"; }
 get_json_string() { sed -n "s/.*\"$1\": \"\(.*\)\".*/\1/p" "$build_directory/cluster.json"; }
 join_lines() { paste -sd,; }
 
@@ -64,6 +64,8 @@ select_build() {
   local machine id site port
   build=$1 build_directory=$data_directory/$1 sites=() first_ports=() server_ids=() ports=() has_cells=false server_count=0
   [[ -e $bundle/$build/servers ]] || exit_with_error "build $build is not in the bundle $bundle"
+  binary=$bundle/$build/stripedns
+  [[ -e $binary ]] || binary=$bundle/generator
   while read -r machine id site port; do
     sites[machine]=$site server_count=$((server_count + 1))
     : "${first_ports[machine]:=$port}"
@@ -76,7 +78,7 @@ select_build() {
 start_servers() {
   local id
   for id in "${server_ids[@]}"; do
-    "$bundle/$build/stripedns" server --config "$build_directory/node$id/config.toml" >>"$build_directory/server.log" 2>&1 </dev/null &
+    "$binary" server --config "$build_directory/node$id/config.toml" >>"$build_directory/server.log" 2>&1 </dev/null &
     echo "$id $!"
     disown
   done >"$build_directory/pids"
@@ -97,6 +99,17 @@ kill_servers() {
 
 wait_until_healthy() { run_admin_command status --wait --timeout "$1" >"$output_directory/status-$build" 2>&1; }
 
+# record_import_phases copies the progress of an import, in which each line starts with the name of a phase.
+record_import_phases() {
+  local line phase=reading
+  while read -r line; do
+    echo "$line"
+    [[ $line =~ ^([a-z]+):\ [0-9] && ${BASH_REMATCH[1]} != "$phase" ]] || continue
+    record_phase "the import has finished $phase"
+    phase=${BASH_REMATCH[1]}
+  done
+}
+
 import_zone() {
   wait_until_healthy 3m || return
   record_phase "the empty cluster is healthy"
@@ -105,7 +118,7 @@ import_zone() {
     "$bundle/generator" bench generate --names 1 | run_admin_command zone import - || return
     run_admin_command zone sign bench.test. --denial nsec3-opt-out || return
   fi
-  "$bundle/generator" bench generate "${zone_flags[@]}" | run_admin_command zone import --replace --force - || return
+  "$bundle/generator" bench generate "${zone_flags[@]}" | run_admin_command zone import --replace --force - 2>&1 | record_import_phases || return
   record_phase "the zone is imported"
   wait_until_healthy 5m || return
   record_phase "the loaded cluster is healthy"

@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Creates the files that machine.sh needs on every machine of a fleet.
 #
-#   prepare.sh BUNDLE ADDRESS_FILE NAME=BINARY[=INVENTORY_PREFIX]...
+#   prepare.sh BUNDLE ADDRESS_FILE NAME[=BINARY[=INVENTORY_PREFIX]]...
 #
 # ADDRESS_FILE has one IPv4 address per line, and a multiple of 5 lines. Each fifth of the lines is one failure domain.
-# Each NAME becomes a separate cluster that runs BINARY, on its own ports. A further call adds clusters to the bundle.
+# Each NAME becomes a separate cluster on its own ports, which runs BINARY or else the checkout. A further call builds the
+# checkout again, and adds any clusters that it names.
 # INVENTORY_PREFIX is TOML for the top of the inventory, such as "groups_per_server=1".
 # SERVERS_PER_MACHINE (default 1) gives a few machines the servers of a larger fleet.
 # With CORE_SIZE, the first machines of each domain hold that many servers of the core, and the others form cells of
@@ -52,12 +53,12 @@ for build in "$@"; do
   IFS='=' read -r name binary inventory_prefix <<<"$build"
   port=$((5300 + 100 * $(find "$bundle" -name deployment.tar.gz | wc -l)))
   mkdir "$bundle/$name"
-  cp "$binary" "$bundle/$name/stripedns"
+  [[ -z $binary ]] || cp "$binary" "$bundle/$name/stripedns"
   {
     printf '%s\nconfig.pprof = true\nconfig.limits.exempt_loopback = true\n' "$inventory_prefix"
     print_servers "$port"
   } >"$bundle/$name/inventory.toml"
-  "$binary" init --dir "$bundle/$name/deployment" "$bundle/$name/inventory.toml" >/dev/null 2>"$bundle/$name/init.log" ||
+  "${binary:-$bundle/generator}" init --dir "$bundle/$name/deployment" "$bundle/$name/inventory.toml" >/dev/null 2>"$bundle/$name/init.log" ||
     exit_with_error "$(<"$bundle/$name/init.log")"
   # Each line has a server's machine, ID, site and DNS port.
   jq -r '({name: "core", servers: .nodes}, .cells[]?) | .name as $site | .servers[] | "\(.dns | sub(":"; " ")) \(.id) \($site)"' \

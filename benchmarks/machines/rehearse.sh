@@ -42,7 +42,7 @@ for ((index = 0; index < machine_count; index++)); do
   printf '%s\n' "link set lo up" "link set eth0 up" "address add $address/16 dev eth0" | ip -netns "machine$index" -batch -
   echo "$address"
 done >"$temporary_directory/addresses"
-"$scripts/prepare.sh" "$bundle" "$temporary_directory/addresses" "main=${STRIPEDNS:-$bundle/generator}"
+"$scripts/prepare.sh" "$bundle" "$temporary_directory/addresses" "main=${STRIPEDNS:-}"
 
 pids=()
 for ((index = 0; index < machine_count; index++)); do
