@@ -13,6 +13,11 @@ static_attacks=(
   'pause --targets leaders' 'delay --delay 200ms --targets leaders' 'flood-reference --targets leaders'
   'pause --targets holders' 'flood-reference --targets holders' 'flood-reference --targets random'
 )
+# These have two cells, which get the load.
+cell_attacks=(
+  'none --cells 2' 'kill --cells 2' 'pause --cells 2' 'flood-reference --cells 2' 'restart-empty --cells 2'
+  'pause --cells 2 --scope core --domains 0,1,2,3,4 --updates-until 5s --after 0s'
+)
 # These send the load to gateways, which changes the capacity.
 gateway_attacks=(
   'pause --move 200ms' 'pause --move 1s' 'pause --move 5s' 'kill --move 1s' 'drop --move 200ms' 'drop --move 1s'
@@ -31,6 +36,8 @@ run_selected() {
 pattern=${1:-.}
 print_attack_header
 run_selected "${static_attacks[@]}"
+CAPACITY=0
+run_selected "${cell_attacks[@]}"
 CAPACITY=${GATEWAY_CAPACITY:-0}
 run_selected "${gateway_attacks[@]}"
 exit "$exit_status"

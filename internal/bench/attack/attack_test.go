@@ -1,7 +1,6 @@
 package attack
 
 import (
-	"encoding/json"
 	"os"
 	"strings"
 	"testing"
@@ -27,6 +26,33 @@ func requirePrivileges(t *testing.T) {
 	harness.RequireProgram(t, "ip")
 }
 
+func runAttack(t *testing.T, arguments string) *report.Result {
+	t.Helper()
+	output := harness.Run(t, strings.Fields("bench attack --json - --names 1000 --capacity 1000 --update-rate 20 "+
+		"--before 1s --duration 2s --after 0s --attack "+arguments)...)
+	result, err := report.DecodeJSON([]byte(output))
+	require.NoError(t, err)
+	return result
+}
+
+func TestRestartTakesTwoDomainsOfTheCoreAndOfEachCell(t *testing.T) {
+	requirePrivileges(t)
+	result := runAttack(t, "restart-empty --cells 2")
+	var restarted []string
+	for _, process := range result.Processes {
+		if !process.HasCPU {
+			restarted = append(restarted, process.Cell+"/"+process.Name)
+		}
+	}
+	require.Equal(t, []string{"/node1", "/node2", "cell1/node6", "cell1/node7", "cell2/node11", "cell2/node12"}, restarted)
+	require.Positive(t, result.Attack.LongestRecovery)
+	for _, process := range result.Processes {
+		if process.HasCPU && process.Cell != "" {
+			require.Positive(t, process.Counters[report.CellReadCounter], "reads of %s", process.Name)
+		}
+	}
+}
+
 // An attack that does nothing would make every benchmark pass, so this checks the targets too.
 func TestAttacksAffectOnlyTheirTargets(t *testing.T) {
 	requirePrivileges(t)
@@ -37,17 +63,16 @@ func TestAttacksAffectOnlyTheirTargets(t *testing.T) {
 	}{
 		{"kill", 1000},
 		{"kill --dnssec", 1000},
+		{"pause --cells 2 --dnssec", 1000},
+		{"drop --cells 1", 1000},
+		{"pause --cells 1 --scope core --domains 0,1,2,3,4 --updates-until 100ms", 1000},
 		{"drop --direction in", 1000},
 		{"drop --direction out", 1000},
 		// The query, a fragment read, its reply and the response are each delayed.
 		{"delay --delay 50ms", 200},
 	} {
 		t.Run(test.arguments, func(t *testing.T) {
-			output := harness.Run(t, strings.Fields("bench attack --json - --names 1000 --capacity 1000 --update-rate 20 "+
-				"--before 1s --duration 2s --after 0s --attack "+test.arguments)...)
-			var document struct{ Summary report.Summary }
-			require.NoError(t, json.Unmarshal([]byte(output), &document))
-			series := document.Summary.Attack.Series
+			series := runAttack(t, test.arguments).Summarize().Attack.Series
 			if actual := series[SeriesTargets].P50; actual < test.minLatency {
 				t.Errorf("median through the targets = %v ms, expected at least %v", actual, test.minLatency)
 			}

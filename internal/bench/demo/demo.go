@@ -1,4 +1,4 @@
-// Package demo shows a local cluster that keeps answering while 2 of its 5 servers are down.
+// Package demo shows a local cluster that keeps answering while 2 of every 5 servers are down, in its core and in each cell.
 package demo
 
 import (
@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,8 +26,9 @@ import (
 	"github.com/stripedns/stripedns/internal/ops/devcluster"
 )
 
-// The load is light enough for 5 servers and the generator on 2 cores.
+// The load is light enough for all servers and the generator on 2 cores.
 const (
+	cellCount  = 2
 	nameCount  = 50_000
 	lookupRate = 5000
 	updateRate = 100
@@ -36,11 +38,11 @@ const (
 	// The ports are chosen below Linux's ephemeral range.
 	minPort, maxPort = 20_000, 30_000
 	portAttemptCount = 100
-	portCount        = kv.GroupSize * devcluster.PortsPerProcess
+	portCount        = (1 + cellCount) * kv.GroupSize * devcluster.PortsPerProcess
 )
 
 // phaseLabels describes the phases, which have equal durations.
-var phaseLabels = [...]string{"all 5 servers up", "servers 4 and 5 killed", "servers 4 and 5 restarted"}
+var phaseLabels = [...]string{"all servers up", "2 of every 5 killed", "killed servers restarted"}
 
 // Options holds the settings of a demonstration.
 type Options struct {
@@ -77,9 +79,9 @@ func Run(ctx context.Context, options Options, output io.Writer) (err error) {
 	if err := zone.SaveMasterFile(zonePath); err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "Starting 5 servers and importing %d names.\n", nameCount)
+	fmt.Fprintf(output, "Starting a core and %d cells, each of 5 servers, and importing %d names.\n", cellCount, nameCount)
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
-		Directory: directory, BasePort: options.BasePort, ZoneFiles: []string{zonePath}, Executable: options.Executable,
+		Directory: directory, CellCount: cellCount, BasePort: options.BasePort, ZoneFiles: []string{zonePath}, Executable: options.Executable,
 	})
 	if err != nil {
 		return err
@@ -93,9 +95,9 @@ func Run(ctx context.Context, options Options, output io.Writer) (err error) {
 	if err := bench.WaitUntilReduced(ctx, session); err != nil {
 		return err
 	}
-	address, _ := netip.ParseAddrPort(cluster.File.Nodes[0].DNS) // devcluster formatted it.
-	fmt.Fprintf(output, "Each server now holds one fragment of each name. Any 3 fragments give the answer.\n"+
-		"Try: dig @%v -p %d %s\nSending lookups and updates to servers 1 to 3, and verifying every answer.\n\n",
+	address, _ := netip.ParseAddrPort(cluster.File.Cells[0].Servers[0].DNS) // devcluster formatted it.
+	fmt.Fprintf(output, "Each server now holds one fragment of each name. Any 3 fragments of a cell give the answer.\n"+
+		"Try: dig @%v -p %d %s\nSending lookups and updates to 3 servers of each cell, and verifying every answer.\n\n",
 		address.Addr(), address.Port(), zone.FormatName(0))
 	result, err := runPhases(ctx, cluster, zone, options.PhaseDuration, output)
 	if err != nil {
@@ -118,7 +120,11 @@ func findFreePorts() (basePort int, err error) {
 }
 
 func runPhases(ctx context.Context, cluster *devcluster.Cluster, zone *registry.Zone, phase time.Duration, output io.Writer) (*report.Result, error) {
-	remaining, targets := cluster.File.Nodes[:kv.Quorum], cluster.File.Nodes[kv.Quorum:]
+	var remaining []config.Node
+	targets := slices.Clone(cluster.File.Nodes[kv.Quorum:])
+	for _, cell := range cluster.File.Cells {
+		remaining, targets = append(remaining, cell.Servers[:kv.Quorum]...), append(targets, cell.Servers[kv.Quorum:]...)
+	}
 	addresses, err := load.ResolveDNSAddresses(remaining)
 	if err != nil {
 		return nil, err
@@ -162,7 +168,7 @@ func printSummary(output io.Writer, result *report.Result, phase time.Duration) 
 		fmt.Fprintln(output, "WRONG:", example)
 	}
 	if degraded.Correct == 0 {
-		return errors.Join(errors.New("no lookup was answered with 2 servers down"), result.CheckAnswers())
+		return errors.Join(errors.New("no lookup was answered with 2 of 5 servers down"), result.CheckAnswers())
 	}
 	return result.CheckAnswers()
 }
