@@ -20,4 +20,4 @@ address for each datagram.
 
 An unverified address gets at most 768 bytes for each relayed read, which is the bound of a direct read. A larger value makes the
 requester read from the members. That is the cost for a gateway behind NAT, and for one whose routes use several source addresses.
-That left the factor of 48, which [a later change](bug-J28-replayed-read-amplification.md) removed for third parties.
+That left the factor of 48, which [a later change](bugs/J28-replayed-read-amplification.md) removed for third parties.

@@ -6,7 +6,7 @@
 
 **Fix.** A read that is sent while fewer than 16 others are in flight cannot have waited in a queue of the reader's making. Its duration, up to 400 ms,
 is now the path's round trip, and any shorter read lowers that. The first reads after a pause, and the first after a step, are such reads.
-Two earlier attempts judged the shape of the delay instead, and failed ([J32](../bug-J32-rare-failures-in-healthy-fleet.md)).
+Two earlier attempts judged the shape of the delay instead, and failed ([J32](J32-rare-failures-in-healthy-fleet.md)).
 
 **Not covered.** A step from one distance to another, under a load that always keeps 16 reads in flight, sheds as before if it exceeds 100 ms and ends above 300 ms.
 

@@ -1,7 +1,7 @@
 # B-2 and B-6: TCP stalled on a path with a smaller MTU
 
 **How it showed.** Between sites whose links carry 1,400 bytes and send no ICMP, large updates and imports timed out. Over an IPv6 path of
-1,280 bytes, so did a TCP response of 2 kB. [J21](../bug-J21-path-mtu-without-icmp.md) had fixed only the peer datagrams.
+1,280 bytes, so did a TCP response of 2 kB. [J21](J21-path-mtu-without-icmp.md) had fixed only the peer datagrams.
 
 **Cause.** The kernel sizes segments by the local route, and learns of a smaller path only through ICMP.
 

@@ -38,7 +38,7 @@ func listAnchors(page string) (anchors []string) {
 }
 
 func TestRelativeLinksResolve(t *testing.T) {
-	for _, pattern := range []string{"*.md", "*/*.md"} {
+	for _, pattern := range []string{"*.md", "*/*.md", "journal/bugs/*.md"} {
 		paths, err := filepath.Glob(filepath.Join(*rootDirectory, pattern))
 		require.NoError(t, err)
 		assert.NotEmpty(t, paths, pattern)
