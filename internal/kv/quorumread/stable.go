@@ -15,7 +15,7 @@ func (q *Reader) GetSequence() Sequence { return q.sequence }
 
 // HeldSince reports whether the key is known to have had this value, or to have been absent, without interruption from
 // start until its read. The read must have been started at or after start. Results that all held since one start
-// therefore held at one instant. It is always false below kv.Format3.
+// therefore held at one instant.
 func (r *Result) HeldSince(start Sequence) bool { return r.StableAt != 0 && r.StableAt <= start }
 
 const (

@@ -79,9 +79,8 @@ type ReadLoop struct {
 	sender     sender
 	requesters requesterTable
 
-	load        loadMeter
-	tick        time.Duration
-	wireVersion readwire.Version
+	load loadMeter
+	tick time.Duration
 	// tickAt is the next tick, flushAt the time of a requested Handler.Flush, and timerAt that of the poller's timer.
 	tickAt, flushAt, timerAt quorumread.MonotonicTime
 	counters                 loopCounters
@@ -94,7 +93,6 @@ func newReadLoop(client *Client, handler Handler) (*ReadLoop, error) {
 	if err := l.openDescriptors(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open a read loop: %w", err), l.stop())
 	}
-	l.wireVersion = readwire.ChooseVersion(client.options.Router.GetFormat())
 	l.sender = sender{loop: l, destinations: make(map[kv.ServerID]*destination)}
 	l.requesters.inUse = make(map[uint64]*requester)
 	config := quorumread.Config{
@@ -334,7 +332,6 @@ func (l *ReadLoop) updateSchedule() {
 	l.reader.SetRelayPolicy(policy)
 	l.publishLateness()
 	l.poller.IgnoreSockets(l.tick != 0)
-	l.wireVersion = readwire.ChooseVersion(options.Router.GetFormat())
 }
 
 // drainSocket returns true if datagrams remain. A closed socket has none.

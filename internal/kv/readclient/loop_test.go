@@ -381,19 +381,16 @@ func (g *testGroup) runMemberLoad(keys []kv.Key, isDone func() bool) {
 }
 
 func TestPartnersShareDatagrams(t *testing.T) {
-	for _, format := range []kv.Format{kv.Format2, kv.Format3} {
-		g, keys := startTestGroup(t), makeKeys(50)
-		g.format.Store(uint32(format))
-		g.serverCount.Store(600)
-		for _, key := range keys {
-			g.storeFragments(key, make([]byte, 60))
-		}
-		g.pinSchedules(highItemRate)
-		client := g.clients[0]
-		g.runMemberLoad(keys, func() bool {
-			return client.GetCount(quorumread.CountLookups) >= 5000 && client.exchangeCount.Load() > 0
-		})
+	g, keys := startTestGroup(t), makeKeys(50)
+	g.serverCount.Store(600)
+	for _, key := range keys {
+		g.storeFragments(key, make([]byte, 60))
 	}
+	g.pinSchedules(highItemRate)
+	client := g.clients[0]
+	g.runMemberLoad(keys, func() bool {
+		return client.GetCount(quorumread.CountLookups) >= 5000 && client.exchangeCount.Load() > 0
+	})
 }
 
 func TestScheduleFollowsLoadAndFleetSize(t *testing.T) {

@@ -44,19 +44,11 @@ type Version uint8
 
 // The values are part of the wire format.
 const (
-	// Version1 is understood at every kv.Format.
+	// Version1 is only answered. A process of the previous release can send it until it has read the catalog.
 	Version1 Version = 1
-	// Version2 adds hints and applied indexes. It needs kv.Format3.
+	// Version2 adds hints and applied indexes.
 	Version2 Version = 2
 )
-
-// ChooseVersion returns the version of the requests in a cluster of format.
-func ChooseVersion(format kv.Format) Version {
-	if format >= kv.Format3 {
-		return Version2
-	}
-	return Version1
-}
 
 // GetVersion returns the version of payload, or 0 if it has no known one.
 func GetVersion(payload []byte) Version {
