@@ -26,12 +26,13 @@ func (s *State) IsNarrowZone(id kv.ZoneID) bool { return id < s.FirstWideZone &&
 
 // maybeEndNarrowZones makes the zone that this version stages, and every later one, use all shards if the cluster is no longer small.
 func (s *State) maybeEndNarrowZones() {
-	if s.FirstWideZone == noWideZone && (s.hasSeveralGroups() || s.CountZones()+len(s.Stagings) >= maxNarrowZones) {
+	if s.FirstWideZone == noWideZone && (s.HasSeveralGroups() || s.CountZones()+len(s.Stagings) >= maxNarrowZones) {
 		s.FirstWideZone = kv.ZoneID(s.Version)
 	}
 }
 
-func (s *State) hasSeveralGroups() bool { return len(s.Servers) >= 2*kv.GroupSize }
+// HasSeveralGroups reports whether the core has servers for at least two groups.
+func (s *State) HasSeveralGroups() bool { return len(s.Servers) >= 2*kv.GroupSize }
 
 // NeedsWidening reports whether id is a narrow zone that should be stored again under a new ID. The second copy needs memory,
 // so it waits until every failure domain has an added server, and those hold their shares of the shards.

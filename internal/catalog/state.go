@@ -186,5 +186,5 @@ func (b *byteSet) contains(value int) bool { return b[value>>6&3]&(1<<(value&63)
 // SharesLeaders reports whether all shards of a group prefer the same leader, as they do from two groups on. With cells the leaders are spread,
 // because a leader sends each write to every cell.
 func (s *State) SharesLeaders() bool {
-	return len(s.Cells) == 0 && s.hasSeveralGroups()
+	return len(s.Cells) == 0 && s.HasSeveralGroups()
 }

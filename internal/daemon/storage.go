@@ -73,7 +73,8 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 			DataDirectory: p.config.DataDir, MarkerPath: p.config.MarkerPath(), MemoryBytes: p.config.Storage.WriteBufferMiB << 20, Logger: p.logger,
 		},
 		GetLookupDelay: responder.GetQueueDelay, GetLookupLateness: p.session.Reads.GetLateness,
-		IsFlooded: func() bool { return isDNSFlooded() || responder.GetQueueDelay() > storagerpc.FloodedLookupDelay },
+		BatchesWrites: func() bool { return p.session.Catalog.GetState().HasSeveralGroups() },
+		IsFlooded:     func() bool { return isDNSFlooded() || responder.GetQueueDelay() > storagerpc.FloodedLookupDelay },
 	})
 	p.session.Catalog.GetCache().Subscribe(func(state *catalog.State) { s.runner.PurgeZones(state.Version, state.IsZoneDead) })
 	p.session.Catalog.GetCache().Subscribe(func(state *catalog.State) { p.tables.SetDamageFilter(state.IsZoneDamaged) })

@@ -49,6 +49,8 @@ type Options struct {
 	GetLookupDelay func() time.Duration
 	// GetLookupLateness returns how long this server's lookups currently wait for a processor.
 	GetLookupLateness func() time.Duration
+	// BatchesWrites, unless nil, reports whether this server leads too few writes to fill batches without waiting.
+	BatchesWrites func() bool
 	// IsFlooded is reported in the status.
 	IsFlooded func() bool
 }
@@ -285,7 +287,7 @@ func (r *Runner) submit(payload []byte, reply func([]byte), hasCertificate bool)
 	switch {
 	case !isAllowed:
 		r.droppedWrites.Add(1)
-	case request.Write != nil && request.Shard != kv.CatalogShard && r.options.Host.SharesLeaders():
+	case request.Write != nil && request.Shard != kv.CatalogShard && r.options.BatchesWrites != nil && r.options.BatchesWrites():
 		if batch := r.batcher.add(task, mayWait(request.Write)); batch != nil {
 			r.enqueueBatch(batch)
 		}

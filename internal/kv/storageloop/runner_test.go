@@ -287,7 +287,7 @@ func TestWriteAdmission(t *testing.T) {
 		"data write in a datagram":    {(*Runner).HandleDatagramWrite, (&shard.Request{Shard: dataShard, Write: write}).Encode(), 1},
 		"malformed request":           {(*Runner).HandleWrite, []byte("junk"), 0},
 	} {
-		runner := New(Options{Host: shard.Options{SharesLeaders: func() bool { return false }}})
+		runner := New(Options{})
 		test.handle(runner, test.payload, nil)
 		require.Len(t, runner.tasks, test.queuedCount, name)
 		require.EqualValues(t, 1-test.queuedCount, runner.droppedWrites.Load(), name)
@@ -295,7 +295,7 @@ func TestWriteAdmission(t *testing.T) {
 }
 
 func TestFullQueueDropsWrites(t *testing.T) {
-	runner, probe := New(Options{Host: shard.Options{SharesLeaders: func() bool { return false }}}), (&shard.Request{Shard: dataShard}).Encode()
+	runner, probe := New(Options{}), (&shard.Request{Shard: dataShard}).Encode()
 	for range maxQueuedTasks + 3 {
 		runner.HandleWrite(probe, nil)
 	}
