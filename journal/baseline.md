@@ -101,3 +101,9 @@ The same load keeps about 3 more cores busy than in two of the release's runs; t
 release's script did not finish within its timeout of 75 s, whereas the other runs took 22 to 26 s.
 
 A rebuild of one server raised p99 to 1.24; 1.88; 1.40 times its value before. The release was not measured.
+
+## The first commit with cells
+
+Commit 4bde4915 is the first that answers verified lookups from cells while updates flow. Two commits later, 211c81fd ran a core of 5 servers, two
+cells of 5 and the generator on 5 cores of a busy 32-core guest, with 200,000 unsigned names: 10,000 lookups and 200 updates a second for 8 s.
+No answer was wrong, every update was acknowledged (p50 6 ms, p99 36 ms), and 0.04% of the cells' reads met a pending key. That is one run, and no measure of speed.
