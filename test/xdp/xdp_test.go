@@ -116,12 +116,21 @@ func TestClientsAreAnsweredThroughXDP(t *testing.T) {
 			require.False(t, f.runDig("192.0.2.1", "@198.18.0.53", "-b", "203.0.113.1", "www.example"), "the route back uses another interface")
 		}
 
+		// A switch floods such a frame, which is for another machine with the same anycast address.
+		f.runClient("neighbor replace 198.18.0.53 lladdr 02:00:00:00:00:99 dev client1", "ip", "-batch", "-")
+		require.Contains(t, f.runClient("dig @198.18.0.53 +tries=1 +timeout=1 www.example; true", "sh"), "timed out")
+
 		// 64 source ports reach every queue, and 20,000 queries use every frame of one more than twice.
 		before := f.server.ReadMetric(responsesMetric)
 		queries := harness.WriteFile(t, "queries", "www.example A\nabsent.example A\nchild.example NS\nexample SOA\n")
 		report := f.runClient("", "dnsperf", "-s", "192.0.2.53", "-d", queries, "-n", "5000", "-c", "64", "-q", "64", "-t", "20")
 		require.Regexp(t, `Queries completed: +20000 `, report)
 		require.Greater(t, f.server.ReadMetric(responsesMetric)-before, 19_000.0)
+
+		// The clock of a restored container differs from the kernel's, by which the program records the arrivals.
+		f.server.Command = append([]string{harness.RequireProgram(t, "unshare"), "--time", "--monotonic", "3600"}, f.server.Command...)
+		f.restartServer()
+		f.waitUntilXDPAnswers("192.0.2.53", "192.0.2.1")
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"math/bits"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -54,14 +55,49 @@ type Socket struct {
 	freeFrames         []uint64
 	datagrams          []Datagram
 
-	// now is CLOCK_MONOTONIC at the last Receive. That clock had the value originClock at origin.
+	// now is the program's clock at the last Receive. That clock had the value originClock at origin.
 	now, originClock time.Duration
 	origin           time.Time
 	neighbors        map[pathKey]*Neighbor
 	lastNeighbor     *Neighbor
 	isCheckingRoute  atomic.Bool
 
-	invalidCount, sentCount atomic.Uint64
+	receivedCount, invalidCount, sentCount atomic.Uint64
+}
+
+// ExpandBonds replaces each bond among interfaceNames by its present members. A socket takes frames only from the device that
+// receives them, and the kernel runs the program of a bond on its members.
+func ExpandBonds(interfaceNames []string) (expanded []string, err error) {
+	for _, name := range interfaceNames {
+		link, err := netlink.LinkByName(name)
+		if err != nil {
+			return nil, fmt.Errorf("find the interface %q: %w", name, err)
+		}
+		if _, isBond := link.(*netlink.Bond); !isBond {
+			expanded = append(expanded, name)
+			continue
+		}
+		links, err := netlink.LinkList()
+		if err != nil {
+			return nil, fmt.Errorf("list the members of the bond %q: %w", name, err)
+		}
+		members := listMembers(link, links)
+		if len(members) == 0 {
+			return nil, fmt.Errorf("the bond %q has no member for AF_XDP", name)
+		}
+		expanded = append(expanded, members...)
+	}
+	slices.Sort(expanded)
+	return slices.Compact(expanded), nil
+}
+
+func listMembers(bond netlink.Link, links []netlink.Link) (names []string) {
+	for _, link := range links {
+		if link.Attrs().MasterIndex == bond.Attrs().Index {
+			names = append(names, link.Attrs().Name)
+		}
+	}
+	return names
 }
 
 // Listen returns a socket for each receive queue of an interface, in the order of the queues. It needs CAP_NET_RAW and CAP_IPC_LOCK.
@@ -144,9 +180,7 @@ func (s *Socket) open(frameCount int) (err error) {
 	for index := range sendFrameCount {
 		s.freeFrames = append(s.freeFrames, uint64((frameCount+index)*frameSize))
 	}
-	var clock unix.Timespec
-	err = unix.ClockGettime(unix.CLOCK_MONOTONIC, &clock)
-	s.origin, s.originClock = time.Now(), time.Duration(clock.Nano())
+	s.origin, s.originClock, err = readProgramClock()
 	return err
 }
 
@@ -195,6 +229,7 @@ func (s *Socket) Receive(maxCount int) (datagrams []Datagram, fill float64) {
 	if s.heldCount = min(queuedCount, uint32(maxCount)); s.heldCount == 0 {
 		return nil, 0
 	}
+	s.receivedCount.Add(uint64(s.heldCount))
 	var frames prefetch.Batch
 	for position := start; position != start+s.heldCount; position++ {
 		entry := s.receive.getEntry(position)
@@ -261,13 +296,16 @@ func (s *Socket) Flush() {
 }
 
 // Stats counts the frames of a socket.
-type Stats struct{ OverflowCount, InvalidCount, SentCount uint64 }
+type Stats struct{ ReceivedCount, OverflowCount, InvalidCount, SentCount uint64 }
 
 // GetStats returns the counters. OverflowCount is 0 after Close.
 func (s *Socket) GetStats() Stats {
 	var kernel unix.XDPStatistics
 	_ = s.raw.Control(func(descriptor uintptr) { _ = getOption(int(descriptor), unix.XDP_STATISTICS, &kernel) })
-	return Stats{OverflowCount: kernel.Rx_dropped + kernel.Rx_ring_full, InvalidCount: s.invalidCount.Load(), SentCount: s.sentCount.Load()}
+	return Stats{
+		ReceivedCount: s.receivedCount.Load(), OverflowCount: kernel.Rx_dropped + kernel.Rx_ring_full,
+		InvalidCount: s.invalidCount.Load(), SentCount: s.sentCount.Load(),
+	}
 }
 
 // Close releases the queue. Only GetStats may be called afterwards.

@@ -168,16 +168,29 @@ func (f *Filter) GetState() *admission.State {
 
 // GetDropCounts returns the number of dropped queries by verdict. A nil or closed Filter has none.
 func (f *Filter) GetDropCounts() (totals [admission.VerdictCount]uint64) {
-	var byProcessor []scratchMemory
-	if f == nil || f.scratch.Lookup(uint32(0), &byProcessor) != nil {
-		return totals
-	}
+	byProcessor := f.readScratch()
 	for index := range byProcessor {
 		for verdict, count := range byProcessor[index].DropCounts {
 			totals[verdict] += count
 		}
 	}
 	return totals
+}
+
+// GetRedirectCount returns the number of queries that the program has given to AF_XDP sockets. A nil or closed Filter has none.
+func (f *Filter) GetRedirectCount() (total uint64) {
+	byProcessor := f.readScratch()
+	for index := range byProcessor {
+		total += byProcessor[index].RedirectCount
+	}
+	return total
+}
+
+func (f *Filter) readScratch() (byProcessor []scratchMemory) {
+	if f == nil || f.scratch.Lookup(uint32(0), &byProcessor) != nil {
+		return nil
+	}
+	return byProcessor
 }
 
 // describeBlockArray describes the filter of one shard. Element 0 starts with the number of the others.

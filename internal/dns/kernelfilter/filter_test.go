@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -79,7 +81,7 @@ func newFixture(t testing.TB, names ...[]byte) *fixture {
 	require.NoError(t, f.updateAnchors(f.state))
 	socketMap, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.XSKMap, KeySize: 4, ValueSize: 4, MaxEntries: 1})
 	require.NoError(t, err)
-	f.xdpHook, f.closers = newXDPHook(socketMap, nil), append(f.closers, socketMap)
+	f.xdpHook, f.closers = newXDPHook(new(net.Interface), socketMap, nil), append(f.closers, socketMap)
 
 	tables, keys := ramtable.NewTables(), []kv.Key{}
 	for _, name := range names {
@@ -326,4 +328,23 @@ func BenchmarkProgram(b *testing.B) {
 	_, perRun, err := testutil.RequireValue(f.getProgram(trafficControlHook)).Benchmark(frame, b.N, b.ResetTimer)
 	require.NoError(b, err)
 	b.ReportMetric(float64(perRun), "ns/op")
+}
+
+// The verifier of Linux 6.1 knows nothing about the result of most operations on two registers. A division by an unknown value has
+// the same effect on later ones.
+func TestProgramsLoadWithoutTheRangesOfNewerVerifiers(t *testing.T) {
+	f := newFixture(t)
+	for _, hook := range []*hook{trafficControlHook, f.xdpHook} {
+		var code asm.Instructions
+		for _, instruction := range f.assemble(hook, f.state) {
+			code = append(code, instruction)
+			if opCode := instruction.OpCode; opCode.Class().IsALU() && opCode.Source() == asm.RegSource &&
+				!slices.Contains([]asm.ALUOp{asm.Add, asm.Sub, asm.And, asm.Mov, asm.Swap}, opCode.ALUOp()) {
+				code = append(code, asm.Div.Reg(instruction.Dst, instruction.Dst))
+			}
+		}
+		program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Type: hook.programType, Flags: hook.flags, Instructions: code})
+		require.NoError(t, err)
+		require.NoError(t, program.Close())
+	}
 }

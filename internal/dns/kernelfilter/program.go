@@ -27,6 +27,8 @@ const (
 // nothing about a value that is loaded from it, so the paths out of a loop merge at the next load.
 type scratchMemory struct {
 	DropCounts [admission.VerdictCount]uint64
+	// RedirectCount counts the queries that the program has given to an AF_XDP socket.
+	RedirectCount uint64
 	// Source and Destination are IPv6 addresses, or mapped IPv4 ones.
 	Source, Destination [16]byte
 	// Network is the input of the history's hash, and NetworkOffset the position of its entry in admission.State.
@@ -53,6 +55,7 @@ type scratchMemory struct {
 // The offsets of the fields, for load and store instructions.
 const (
 	atDropCounts    = int16(unsafe.Offsetof(scratchMemory{}.DropCounts))
+	atRedirectCount = int16(unsafe.Offsetof(scratchMemory{}.RedirectCount))
 	atIPHeader      = int16(unsafe.Offsetof(scratchMemory{}.IPHeader))
 	atIPv4Header    = atIPHeader + ipv6Size - ipv4Size
 	atUDPHeader     = int16(unsafe.Offsetof(scratchMemory{}.UDPHeader))

@@ -69,8 +69,9 @@ func (a *assembler) findNetwork() {
 		a.emit(asm.Xor.Reg(hash, asm.R1), asm.RSh.Imm(asm.R1, 32), asm.Mul.Reg32(hash, asm.R2),
 			asm.Mov.Reg(tag, hash), asm.RSh.Imm(tag, 16), asm.Xor.Reg32(hash, tag))
 	}
-	a.emit(asm.Mov.Reg(tag, hash), asm.And.Imm(tag, 0xffff), asm.Or.Imm(tag, 1),
-		asm.RSh.Imm(hash, 16), asm.Mul.Imm(asm.R0, bucketSize), asm.Add.Imm(asm.R0, int32(unsafe.Offsetof(a.layout.state.History))))
+	// The verifier of Linux 6.1 knows no range for the result of an XOR of two registers, not even that it has 32 bits.
+	a.emit(asm.Mov.Reg(tag, hash), asm.And.Imm(tag, 0xffff), asm.Or.Imm(tag, 1), asm.RSh.Imm(hash, 16), asm.And.Imm(hash, 0xffff),
+		asm.Mul.Imm(asm.R0, bucketSize), asm.Add.Imm(asm.R0, int32(unsafe.Offsetof(a.layout.state.History))))
 	a.addressShared(bucket, 0)
 	a.emit(asm.Add.Reg(bucket, asm.R0))
 	for offset := int32(0); offset < bucketSize; offset += networkSize {

@@ -1,6 +1,7 @@
 package kernelfilter
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net"
 	"net/netip"
@@ -16,8 +17,8 @@ import (
 
 // The results of an XDP program, and the fields of its context, struct xdp_md.
 const (
-	xdpDrop, xdpPass, xdpRedirect         = 1, 2, 4
-	dataField, dataEndField, rxQueueField = 0, 4, 16
+	xdpDrop, xdpPass, xdpRedirect                         = 1, 2, 4
+	dataField, dataEndField, interfaceField, rxQueueField = 0, 4, 12, 16
 	// atContext is the offset in the stack frame at which the program keeps its context.
 	atContext = -16
 )
@@ -60,7 +61,7 @@ func (f *Filter) attachRedirection(device *net.Interface, sockets []*xdp.Socket)
 	if len(addresses) == 0 {
 		return fmt.Errorf("none of the DNS addresses %v is reachable from a network", f.options.Addresses)
 	}
-	program, err := f.getProgram(newXDPHook(socketMap, addresses))
+	program, err := f.getProgram(newXDPHook(device, socketMap, addresses))
 	if err != nil {
 		return err
 	}
@@ -88,10 +89,10 @@ func expandWildcards(addresses []netip.AddrPort) (expanded []netip.AddrPort, err
 	return slices.DeleteFunc(expanded, func(address netip.AddrPort) bool { return !address.Addr().IsGlobalUnicast() || address.Port() == 0 }), err
 }
 
-func newXDPHook(socketMap *ebpf.Map, addresses []netip.AddrPort) *hook {
+func newXDPHook(device *net.Interface, socketMap *ebpf.Map, addresses []netip.AddrPort) *hook {
 	return &hook{
 		programType: ebpf.XDP, flags: unix.BPF_F_XDP_HAS_FRAGS, passResult: xdpPass, dropResult: xdpDrop, loadBytes: asm.FnXdpLoadBytes,
-		addresses: addresses, parseLink: (*assembler).parseFrame, deliver: func(a *assembler) { a.redirectQuery(socketMap) },
+		addresses: addresses, parseLink: (*assembler).parseFrame, deliver: func(a *assembler) { a.redirectQuery(device, socketMap) },
 	}
 }
 
@@ -116,14 +117,30 @@ func (a *assembler) parseFrame() {
 }
 
 // redirectQuery leaves updates and notifications to the kernel, so that its firewall and its check of source addresses still guard them.
-func (a *assembler) redirectQuery(socketMap *ebpf.Map) {
+func (a *assembler) redirectQuery(device *net.Interface, socketMap *ebpf.Map) {
 	a.jumpIfQuery("redirect")
 	a.emit(asm.Ja.Label("pass"))
 	a.label("redirect")
+	a.requireDevice(device)
 	a.emit(asm.LoadMem(asm.R2, asm.RFP, atContext, asm.DWord), asm.LoadMem(asm.R2, asm.R2, rxQueueField, asm.Word),
 		asm.LoadMapPtr(asm.R1, socketMap.FD()), asm.Mov.Imm(asm.R3, xdpPass), asm.FnRedirectMap.Call(), asm.JNE.Imm(asm.R0, xdpRedirect, "pass"),
 		asm.FnKtimeGetNs.Call(), asm.LoadMem(asm.R1, asm.RFP, atContext, asm.DWord))
 	a.addressFrame(xdp.ArrivalTimeSize)
 	a.emit(asm.StoreMem(asm.R2, 0, asm.R0, asm.Word), asm.RSh.Imm(asm.R0, 32), asm.StoreMem(asm.R2, 4, asm.R0, asm.Half),
-		asm.Mov.Imm(asm.R0, xdpRedirect), asm.Return())
+		asm.LoadMem(asm.R0, scratch, atRedirectCount, asm.DWord), asm.Add.Imm(asm.R0, 1))
+	a.store(atRedirectCount, asm.R0)
+	a.emit(asm.Mov.Imm(asm.R0, xdpRedirect), asm.Return())
+}
+
+// requireDevice passes a frame for another link address, which may belong to another machine with the same anycast address.
+// It also passes one from a lower device to which the driver has copied the program, because the sockets would discard that.
+func (a *assembler) requireDevice(device *net.Interface) {
+	var address [6]byte // That of the loopback device is empty.
+	copy(address[:], device.HardwareAddr)
+	a.emit(asm.LoadMem(asm.R1, asm.RFP, atContext, asm.DWord), asm.LoadMem(asm.R0, asm.R1, interfaceField, asm.Word),
+		asm.JNE.Imm(asm.R0, int32(device.Index), "pass"))
+	a.addressFrame(int32(len(address)))
+	for offset := 0; offset < len(address); offset += 2 {
+		a.emit(asm.LoadMem(asm.R0, asm.R2, int16(offset), asm.Half), asm.JNE.Imm(asm.R0, int32(binary.NativeEndian.Uint16(address[offset:])), "pass"))
+	}
 }

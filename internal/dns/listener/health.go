@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,6 +108,7 @@ type quorumProbe struct {
 	mutex     sync.Mutex
 	checkedAt time.Time
 	err       error
+	xdp       xdpProgress
 }
 
 // CheckReady returns nil if the server should receive traffic, or else the reason: it is draining,
@@ -127,7 +129,7 @@ func (s *Server) CheckReady() error {
 		if s.quorum.err = s.probeQuorum(); s.quorum.err == nil && s.backend.Cluster.Catalog.GetState().CountZones() == 0 {
 			s.quorum.err = errNoZone
 		}
-		s.quorum.checkedAt = time.Now()
+		s.quorum.checkedAt, s.quorum.err = time.Now(), cmp.Or(s.checkXDPLocked(), s.quorum.err)
 	}
 	return s.quorum.err
 }

@@ -1,8 +1,10 @@
 package listener
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/base/udp"
 	"github.com/stripedns/stripedns/internal/base/xdp"
@@ -19,7 +21,11 @@ type xdpListener struct {
 
 // listenXDP spreads the receive queues of Config.XDPInterfaces over the workers.
 func (s *Server) listenXDP() error {
-	for _, name := range s.config.XDPInterfaces {
+	names, err := xdp.ExpandBonds(s.config.XDPInterfaces)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
 		sockets, err := s.backend.KernelFilter.Redirect(name)
 		if err != nil {
 			return err
@@ -67,4 +73,35 @@ func (w *worker) findUDPListener(local netip.AddrPort) *udpListener {
 		bound := listener.conn.LocalAddress()
 		return bound == local || bound.Port() == local.Port() && bound.Addr().IsUnspecified() && bound.Addr().Is4() == local.Addr().Is4()
 	})]
+}
+
+// xdpProgress detects that the queries which the kernel filter redirects do not reach the workers. No other counter sees those.
+type xdpProgress struct {
+	// redirectCount is the filter's count when arrivalCount last changed.
+	arrivalCount, redirectCount uint64
+	// waitingSince is when a later redirection was first seen, or zero.
+	waitingSince time.Time
+}
+
+// checkArrivals returns an error from maxRequestAge after a redirection until any frame arrives. arrivalCount must be read first.
+func (p *xdpProgress) checkArrivals(arrivalCount, redirectCount uint64, now time.Time) error {
+	switch {
+	case arrivalCount != p.arrivalCount || redirectCount <= p.redirectCount:
+		*p = xdpProgress{arrivalCount: arrivalCount, redirectCount: redirectCount}
+	case p.waitingSince.IsZero():
+		p.waitingSince = now
+	case now.Sub(p.waitingSince) >= maxRequestAge:
+		return fmt.Errorf("none of the last %d queries for AF_XDP has arrived", redirectCount-p.redirectCount)
+	}
+	return nil
+}
+
+// checkXDPLocked needs the mutex of s.quorum.
+func (s *Server) checkXDPLocked() error {
+	var arrivalCount uint64
+	for _, listener := range s.xdpListeners {
+		stats := listener.socket.GetStats()
+		arrivalCount += stats.ReceivedCount + stats.OverflowCount
+	}
+	return s.quorum.xdp.checkArrivals(arrivalCount, s.backend.KernelFilter.GetRedirectCount(), time.Now())
 }

@@ -4,6 +4,7 @@
 package socketfilter
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"net/netip"
@@ -21,6 +22,8 @@ const (
 	// bitmapBits is the number of bits of a hash that select a bit of the established networks. Each 32 of those take 3 instructions,
 	// and a program may have 4,096.
 	bitmapBits = 15
+	// maxExemptRanges, at 3 instructions each, leaves room for the bitmap and for 256 single networks.
+	maxExemptRanges = 200
 )
 
 type code = []bpf.Instruction
@@ -63,14 +66,42 @@ func (o Options) loadSourceAddress(offset uint32, size int) bpf.Instruction {
 func (o Options) acceptExempt() code {
 	const flagsOffset, opcodeBits = 8 + 2, 0x78
 	program := code{bpf.LoadAbsolute{Off: flagsOffset, Size: 1}, bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: opcodeBits, SkipFalse: 1}, accept}
-	for _, prefix := range o.Exempt {
-		if prefix.Addr().Is4() == o.IsIPv4 {
-			mask := ^(uint32(math.MaxUint32) >> prefix.Bits())
-			program = append(program, o.loadSourceAddress(0, 4), bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: mask},
-				bpf.JumpIf{Cond: bpf.JumpEqual, Val: binary.BigEndian.Uint32(prefix.Addr().AsSlice()) & mask, SkipFalse: 1}, accept)
-		}
+	program = append(program, o.loadSourceAddress(0, 4))
+	for _, exempt := range o.listExemptRanges() {
+		program = append(program, bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: exempt.last, SkipTrue: 2},
+			bpf.JumpIf{Cond: bpf.JumpGreaterOrEqual, Val: exempt.first, SkipFalse: 1}, accept)
 	}
 	return program
+}
+
+// addressRange holds the first 32 bits of its first and last address.
+type addressRange struct{ first, last uint32 }
+
+// listExemptRanges returns at most maxExemptRanges ranges that cover Exempt. Beyond that number they also cover the
+// smallest gaps between the prefixes, whose queries the process then judges itself.
+func (o Options) listExemptRanges() []addressRange {
+	var sorted, ranges []addressRange
+	for _, prefix := range o.Exempt {
+		if prefix.Addr().Is4() == o.IsIPv4 {
+			address, hostBits := binary.BigEndian.Uint32(prefix.Addr().AsSlice()), uint32(math.MaxUint32)>>prefix.Bits()
+			sorted = append(sorted, addressRange{address &^ hostBits, address | hostBits})
+		}
+	}
+	slices.SortFunc(sorted, func(a, b addressRange) int { return cmp.Compare(a.first, b.first) })
+	// Each pass closes gaps of twice the size.
+	for maxGap := uint64(1); ; maxGap, sorted, ranges = 2*maxGap, ranges, nil {
+		for index, next := range sorted {
+			isNeeded := len(ranges)+len(sorted)-index > maxExemptRanges
+			if last := len(ranges) - 1; last >= 0 && isNeeded && uint64(next.first) <= uint64(ranges[last].last)+maxGap {
+				ranges[last].last = max(ranges[last].last, next.last)
+			} else {
+				ranges = append(ranges, next)
+			}
+		}
+		if len(ranges) <= maxExemptRanges {
+			return ranges
+		}
+	}
 }
 
 // hashNetwork repeats the hash of admission's history, and leaves it in registers A and X.

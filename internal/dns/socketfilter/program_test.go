@@ -120,3 +120,24 @@ func TestProgramPassesTheShareOfItsShift(t *testing.T) {
 	}
 	require.InEpsilon(t, queryCount/4, passedCount, 0.2)
 }
+
+func TestLargestProgramPassesAnyNumberOfExemptNetworks(t *testing.T) {
+	const clusterCount, clusterSize = maxExemptRanges, 10
+	f, sampling := newFixture(t, "127.0.0.1:0"), admission.Sampling{admission.NewNetworks: dropAllShift}
+	for index := range 256 {
+		sampling[admission.Source(2*index+1)] = 1 + index%4
+	}
+	// The gaps within a cluster are smaller than those between two.
+	for cluster := range clusterCount {
+		for index := range clusterSize {
+			f.options.Exempt = append(f.options.Exempt, netip.PrefixFrom(makeAddress(cluster<<8+2*index), 24))
+		}
+	}
+	f.attachFilter(sampling)
+	for _, prefix := range f.options.Exempt {
+		require.True(t, f.passesFilter(prefix.Addr(), dns.OpcodeQuery), "exempt network %s", prefix)
+	}
+	for cluster := range clusterCount {
+		require.False(t, f.passesFilter(makeAddress(cluster<<8+2*clusterSize), dns.OpcodeQuery), "the network after cluster %d", cluster)
+	}
+}
