@@ -2,13 +2,10 @@ package daemon
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-	"github.com/prometheus/procfs"
-
+	"github.com/stripedns/stripedns/internal/base/memory"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -47,28 +44,7 @@ func (s *storage) sendPing(to kv.ServerID, payload []byte) {
 }
 
 func hasMemoryFor(recordCount, reserveBytes int) bool {
-	return getAvailableMemory(memlimit.FromCgroup) >= int64(reserveBytes+recordCount*bytesPerRecord)
-}
-
-// getAvailableMemory returns the bytes by which this process can grow, on the machine and within getLimit, which fails if
-// there is no limit. It does not use the container's own count, because that includes the page cache.
-func getAvailableMemory(getLimit memlimit.Provider) int64 {
-	available := int64(math.MaxInt64)
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return available
-	}
-	if memory, err := proc.Meminfo(); err == nil && memory.MemAvailableBytes != nil {
-		available = int64(*memory.MemAvailableBytes)
-	}
-	limit, limitErr := getLimit()
-	self, selfErr := proc.Self()
-	if limitErr == nil && selfErr == nil {
-		if stat, err := self.Stat(); err == nil {
-			available = min(available, int64(min(limit, math.MaxInt64))-int64(stat.ResidentMemory()))
-		}
-	}
-	return available
+	return memory.MeasureAvailable() >= int64(reserveBytes+recordCount*bytesPerRecord)
 }
 
 // runUntilAnnouncedStop runs the storage loop. When ctx ends, it first tells the partners that the stop is no failure.

@@ -1,6 +1,9 @@
 package shard
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// memoryCheckBytes is the size of the log entries and pages after which a server checks its memory. A check reads several files in /proc.
@@ -20,9 +23,13 @@ type memoryPressure struct {
 	checkedAt      time.Duration
 }
 
-// checkMemory measures after memoryCheckBytes, and once per slow tick while memory is short.
+// checkMemory measures after memoryCheckBytes, and once per slow tick unless the server is idle and has memory. Other processes
+// can use that up meanwhile, so a leader measures before it evaluates the first load of an import.
 func (h *Host) checkMemory() {
-	if m := &h.memory; m.uncheckedBytes >= memoryCheckBytes || (h.IsShortOfMemory() && h.now-m.checkedAt >= h.tuning.getSlowTick()) {
+	m := &h.memory
+	hasWrites := func(r *replica) bool { return r.leader != nil && r.leader.writes.hasWork() }
+	if m.uncheckedBytes >= memoryCheckBytes ||
+		h.now-m.checkedAt >= h.tuning.getSlowTick() && (m.uncheckedBytes > 0 || h.IsShortOfMemory() || slices.ContainsFunc(h.replicas, hasWrites)) {
 		h.measureMemory()
 	}
 }

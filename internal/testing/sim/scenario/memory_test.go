@@ -144,3 +144,15 @@ func TestQuorumWithoutMemoryForTheLogRefusesReplacements(t *testing.T) {
 		t.Fatalf("%s error %v, expected a refusal", violationPrefix, err)
 	}
 }
+
+// Another process uses up the memory of an idle group.
+func TestFirstLoadFindsTheMemoryMeasured(t *testing.T) {
+	c := newCluster(t)
+	c.RunFor(10 * time.Second)
+	for _, server := range c.Servers {
+		server.LacksMemory = true
+	}
+	if err := c.submitOfClass(kv.ClassImport, 100); !errors.Is(err, kv.ErrDiskFull) {
+		t.Fatalf("%s error %v, expected a refusal", violationPrefix, err)
+	}
+}
