@@ -14,7 +14,6 @@ import (
 	"math/bits"
 	"net/netip"
 	"os"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -63,41 +62,6 @@ type Socket struct {
 	isCheckingRoute  atomic.Bool
 
 	receivedCount, invalidCount, sentCount atomic.Uint64
-}
-
-// ExpandBonds replaces each bond among interfaceNames by its present members. A socket takes frames only from the device that
-// receives them, and the kernel runs the program of a bond on its members.
-func ExpandBonds(interfaceNames []string) (expanded []string, err error) {
-	for _, name := range interfaceNames {
-		link, err := netlink.LinkByName(name)
-		if err != nil {
-			return nil, fmt.Errorf("find the interface %q: %w", name, err)
-		}
-		if _, isBond := link.(*netlink.Bond); !isBond {
-			expanded = append(expanded, name)
-			continue
-		}
-		links, err := netlink.LinkList()
-		if err != nil {
-			return nil, fmt.Errorf("list the members of the bond %q: %w", name, err)
-		}
-		members := listMembers(link, links)
-		if len(members) == 0 {
-			return nil, fmt.Errorf("the bond %q has no member for AF_XDP", name)
-		}
-		expanded = append(expanded, members...)
-	}
-	slices.Sort(expanded)
-	return slices.Compact(expanded), nil
-}
-
-func listMembers(bond netlink.Link, links []netlink.Link) (names []string) {
-	for _, link := range links {
-		if link.Attrs().MasterIndex == bond.Attrs().Index {
-			names = append(names, link.Attrs().Name)
-		}
-	}
-	return names
 }
 
 // Listen returns a socket for each receive queue of an interface, in the order of the queues. It needs CAP_NET_RAW and CAP_IPC_LOCK.
