@@ -330,8 +330,8 @@ func BenchmarkProgram(b *testing.B) {
 	b.ReportMetric(float64(perRun), "ns/op")
 }
 
-// The verifier of Linux 6.1 knows nothing about the result of most operations on two registers. A division by an unknown value has
-// the same effect on later ones.
+// The verifier of Linux 6.1 knows nothing about the result of most operations on two registers. A copy through the scratch
+// memory has the same effect on later ones.
 func TestProgramsLoadWithoutTheRangesOfNewerVerifiers(t *testing.T) {
 	f := newFixture(t)
 	for _, hook := range []*hook{trafficControlHook, f.xdpHook} {
@@ -340,7 +340,7 @@ func TestProgramsLoadWithoutTheRangesOfNewerVerifiers(t *testing.T) {
 			code = append(code, instruction)
 			if opCode := instruction.OpCode; opCode.Class().IsALU() && opCode.Source() == asm.RegSource &&
 				!slices.Contains([]asm.ALUOp{asm.Add, asm.Sub, asm.And, asm.Mov, asm.Swap}, opCode.ALUOp()) {
-				code = append(code, asm.Div.Reg(instruction.Dst, instruction.Dst))
+				code = append(code, asm.StoreMem(scratch, atHash, instruction.Dst, asm.DWord), asm.LoadMem(instruction.Dst, scratch, atHash, asm.DWord))
 			}
 		}
 		program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Type: hook.programType, Flags: hook.flags, Instructions: code})
