@@ -1,0 +1,135 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes the build of its time, and
+[the documents](../docs/architecture.md) describe the present one. Each file in [bugs](bugs/) has the cause of one bug, and starts with its ID.
+
+## Cells and the whole fleet
+
+- [The protocol of cells](cells.md)
+- [Reads in a cell](cell-reads.md)
+- [The main job at full size, and where its time goes](full-size.md)
+- [Costs that grow with the fleet](fleet-scale.md)
+- [The final build on 120 machines](real-machines.md)
+- [Storage format 3 on virtual machines](machine-check.md)
+- [The baseline](baseline.md)
+
+## Storage and replication
+
+- [One store, everything else above it](layering.md)
+- [What parity spans](parity-span.md)
+- [The table in RAM](ram-table.md)
+- [Stripe format and the answer algorithm](stripe-format.md)
+- [Hints and the stable index in the store](stable-index.md)
+- [Several writes in one log entry](shared-entries.md)
+- [One leader for each group, and batches](write-batching.md)
+- [The write path, from its roofline](write-path.md)
+- [What an update costs](update-path.md). **Superseded by [write-path](write-path.md) and [write-batching](write-batching.md).**
+- [The cost of many shards, and of a fleet's low rate](update-cost.md)
+- [Timers across sites, and slow leaders](elections.md)
+- [Finding new leaders after an attack](leader-discovery.md)
+- [Leaders under overload](leaders-under-overload.md)
+- [Few logs in a small cluster that can still grow](narrow-zones.md)
+- [The release of an import's garbage](garbage-release.md)
+- [One format version for the whole cluster](format-version.md). **Writing formats 1 and 2 is superseded by [format-conversion](format-conversion.md).**
+- [Writing only format 3 and later](format-conversion.md)
+
+## Placement and recovery
+
+- [Partners per server](partners-per-server.md)
+- [Keeping groups few while the fleet changes, and room to grow](fleet-changes.md)
+- [Groups replace failed members by themselves](evacuation.md)
+- [Catch-up, rebuild, scrub and repair as two mechanisms](rebuild.md)
+- [Pacing rebuilds and catch-ups](background-pacing.md)
+- [Where background services run](background-services.md)
+- [Resuming after a reboot without trusting the disk](restore-check.md)
+- [The metadata log and its publication](metadata-log.md)
+
+## Lookups
+
+- [Member choice, hedging and retransmission](member-choice.md)
+- [Who fans out](fan-out.md). **Superseded by [relay](relay.md).**
+- [Relayed reads and ticks](relay.md)
+- [Combiners for hot groups](combiners.md)
+- [A grid of combiners, and retries under congestion](grid.md)
+- [Cut-off relays, and the tail across sites](cut-off-relays.md)
+- [One state for each batch of reads](batched-reads.md)
+- [Reading a name and its flagged anchor at one instant](anchor-reads.md)
+- [One round trip for a registry lookup](one-round-lookups.md). **Its cache of leaves is superseded by [N275](bugs/N275-cached-covering-record.md).**
+- [A leased cache at the front end](leased-cache.md)
+- [A zone without one of its groups](mirrors.md)
+- [CPU cost of a lookup](lookup-cost.md)
+- [Lookup latency and update pauses under attack](attack-latency.md)
+- [Latency under light load](light-load-latency.md)
+- [Peer transport](peer-transport.md)
+- [Replayed reads](replayed-reads.md)
+
+## The DNS port and floods
+
+- [Overload and floods on the DNS port](dns-overload.md). **Its flood detector is superseded by [flood-admission](flood-admission.md).**
+- [Telling a flood from ordinary queries](flood-admission.md). **Its budgets are superseded by [admission-by-delay](admission-by-delay.md).**
+- [Admission by queueing delay](admission-by-delay.md)
+- [Sampling a flood in the socket's filter](socket-filter.md)
+- [Where to drop a flood](kernel-filter.md)
+- [AF_XDP on the DNS port](af-xdp.md)
+- [Sending UDP responses as segments](dns-response-segmentation.md)
+- [miekg/dns v1 or v2](dns-library.md)
+- [One codec for record data](record-data.md)
+
+## Updates and transactions
+
+- [Multi-stripe updates](transactions.md). **The protocol of format 1 is superseded by [format-conversion](format-conversion.md).**
+- [One admission for updates](update-admission.md)
+- [Contended updates on slow disks](contended-updates.md)
+- [Contended signed updates held back the serial](blocked-transactions.md). **Its journal event is superseded by [signed-updates](signed-updates.md).**
+- [Receipts across imports, and the deadline of an update](receipts-and-deadlines.md)
+- [Splitting subtrees online](online-splits.md)
+- [Empty split points](empty-split-points.md)
+- [Zone cuts at the split points of a signed zone](cuts-at-split-points.md)
+- [Delegations with many hosts](large-delegations.md)
+
+## Serials, imports and backups
+
+- [A serial that names one content](serials.md). **Its cut by timestamps is superseded by [serial-order](serial-order.md).**
+- [The order of updates across serials, without a clock](serial-order.md). **The pause without an arbiter is superseded by [format-conversion](format-conversion.md).**
+- [A serial that lookups show before its changes](ambiguous-serials.md)
+- [The journal's keys during an outage](journal-keys.md)
+- [Applying a primary's changes](secondary.md)
+- [Undoing a range of serials](undo.md)
+- [Import and export](import.md)
+- [Replacing a zone without losing updates](replacement.md)
+- [The freeze at the end of a rebuild](rebuild-freeze.md)
+- [The backup format](backup.md)
+- [What a restore keeps](restore.md)
+
+## DNSSEC
+
+- [DNSSEC: where the chain is stored, and who signs](dnssec.md)
+- [The cost of a proof](proof-pages.md). **Its cache of leaves is superseded by [N275](bugs/N275-cached-covering-record.md).**
+- [The cost of signed updates, and the time to their serial](signed-updates.md)
+- [Renewing signatures beside updates](renewal.md)
+- [Key states: takeovers, waits and what a signer signs](key-states.md)
+
+## Interfaces and access
+
+- [HTTP API and dashboard](http-api.md)
+- [One status for the command, the dashboard and the alerts](cluster-status.md)
+- [The development cluster](dev-cluster.md)
+- [Revocation is decided by the log](revocation.md)
+- [Limiting a gateway's catalog commands](gateway-role.md)
+- [Keeping TSIG secrets from the gateways](withheld-tsig-keys.md)
+
+## Tests, benchmarks and reviews
+
+- [The simulator](simulator.md)
+- [Simulating the code that starts goroutines](concurrent-seeds.md)
+- [Tests that fail now and then](test-reliability.md)
+- [Do the regression tests fail on the earlier releases?](regression-tests.md)
+- [The load generator and its verifier](load-generator.md)
+- [Verifying a registry's updates](registry-workload.md)
+- [Popular updates and the limit in a fleet benchmark](fleet-benchmark.md)
+- [Overload of each interface](overload-check.md)
+- [The check after narrow zones, renewals without locks and joint updates](independent-check.md)
+- [Maintainer review](maintainer-review.md)
+- [RFC review](rfc-review.md)
+- [Audit against dependencies, RFCs and defaults](dependency-audit.md)
+- [Packages by layer](package-layout.md)
