@@ -136,10 +136,11 @@ func (s *State) applyLegacyPreparation(c *prepareWrite, previous *State) error {
 	}
 	return s.modifyZone(c.ID, func(changed *Zone) error {
 		if changed.FormerSOA = nil; changed.Layout.FlagsAllMarkers {
-			changed.Layout = before.Layout
+			var names [][]byte
 			for _, anchor := range anchors {
-				changed.Layout = changed.Layout.WithFlag([]byte(anchor))
+				names = append(names, []byte(anchor))
 			}
+			changed.Layout = before.Layout.WithFlag(names...)
 		}
 		return nil
 	})
