@@ -38,6 +38,13 @@ func addClusterFlag(command *cobra.Command) *string {
 
 // withSession adds --cluster and --timeout to command, and makes it connect and call run.
 func withSession(command *cobra.Command, defaultTimeout time.Duration, run sessionFunc) *cobra.Command {
+	return withConnection(command, defaultTimeout, admin.Connect, run)
+}
+
+// withConnection is withSession with another way to connect.
+func withConnection(
+	command *cobra.Command, defaultTimeout time.Duration, connect func(context.Context, string) (*admin.Session, error), run sessionFunc,
+) *cobra.Command {
 	path := addClusterFlag(command)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "fail after this `DURATION`; 0 means no limit")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -47,13 +54,13 @@ func withSession(command *cobra.Command, defaultTimeout time.Duration, run sessi
 			ctx, cancel = context.WithTimeout(ctx, *timeout)
 			defer cancel()
 		}
-		session, err := admin.Connect(ctx, *path)
+		session, err := connect(ctx, *path)
 		// A command with --wait also waits for the first server to listen.
 		for isWaiting, _ := command.Flags().GetBool("wait"); isWaiting && errors.Is(err, admin.ErrNoServer); {
 			if timeutil.Sleep(ctx, waitPollInterval) != nil {
 				break
 			}
-			session, err = admin.Connect(ctx, *path)
+			session, err = connect(ctx, *path)
 		}
 		if err == nil {
 			defer session.Close()

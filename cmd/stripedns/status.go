@@ -23,8 +23,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Print the health of the servers and shards, and the progress of rebuilds.
 
 A cluster is healthy when every shard has all 5 members up and caught up, with no
-rebuild or replacement under way. Without --wait, the exit code is 0 whenever a
-server is reachable, healthy or not.`,
+rebuild or replacement under way, and every cell group has 5 serving members.
+Without --wait, the exit code is 0 whenever a server is reachable, healthy or not.`,
 		Example: `  stripedns status --cluster cluster.json
   stripedns status --cluster cluster.json --wait --timeout 10m && echo next domain`,
 		Args: cobra.NoArgs,
@@ -32,7 +32,7 @@ server is reachable, healthy or not.`,
 	addJSONFlag(command, &isJSON)
 	command.Flags().BoolVar(&isComplete, "all", false, "list every server and unhealthy shard of a large cluster")
 	command.Flags().BoolVar(&isWaiting, "wait", false, "wait until the cluster is healthy, and fail if --timeout expires first")
-	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, _ []string) error {
+	return withConnection(command, shortTimeout, admin.ConnectAsObserver, func(ctx context.Context, session *admin.Session, _ []string) error {
 		status, waitErr := session.GetStatus(ctx), error(nil)
 		for isWaiting && !status.Healthy && waitErr == nil {
 			select {

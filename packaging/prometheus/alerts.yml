@@ -93,6 +93,40 @@ groups:
         annotations:
           summary: "The certificate in cluster.json expires in {{ $value | humanizeDuration }}: run cert rotate --admin."
 
+  - name: stripedns-cells
+    rules:
+      # A group whose members are all down has no series, so it counts as 0 for a day.
+      - record: stripedns:cell_group_serving_members
+        expr: >-
+          sum by (cell, group) (stripedns_cell_info * on (instance) group_left () (sum by (instance) (stripedns_cell_shards{state!="serving"}) == bool 0))
+          or 0 * max by (cell, group) (max_over_time(stripedns_cell_info[1d]))
+      - alert: StripednsCellGroupUnavailable
+        expr: stripedns:cell_group_serving_members < 3
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "In cell {{ $labels.cell }}, {{ $value }} of the servers {{ $labels.group }} serve: lookups read the core, and updates fail unless 3 run."
+      - alert: StripednsCellGroupAtRisk
+        expr: stripedns:cell_group_serving_members == 3
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "In cell {{ $labels.cell }}, 3 of the servers {{ $labels.group }} serve, and survive no further failure."
+      - alert: StripednsCellLagging
+        expr: max by (cell) (stripedns_cell_lag_seconds * on (instance) group_left (cell) stripedns_cell_info) > 2
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Updated values reach cell {{ $labels.cell }} {{ $value | humanizeDuration }} late."
+      - alert: StripednsCellPendingReads
+        expr: >-
+          sum by (cell) (rate(stripedns_cell_pending_reads_total[1m]) * on (instance) group_left (cell) stripedns_cell_info)
+          / sum by (cell) (rate(stripedns_cell_reads_total[1m]) * on (instance) group_left (cell) stripedns_cell_info) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the reads in cell {{ $labels.cell }} meet a pending key, and take a round trip to the core."
+
   - name: stripedns-lookups
     rules:
       # Queries that are dropped as part of a flood are left out. StripednsSheddingQueries reports them.

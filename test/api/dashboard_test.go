@@ -74,12 +74,15 @@ func TestDashboardShowsARealCluster(t *testing.T) {
 	page.expectNoProblems()
 }
 
-// openSimulatedFleet shows the dashboard of serverCount servers whose status comes from fleet.
-func openSimulatedFleet(t *testing.T, serverCount int, fleet *apitest.Fleet) *browser {
+// openSimulatedFleet shows the dashboard of serverCount servers and of cells, whose status comes from fleet.
+func openSimulatedFleet(t *testing.T, serverCount int, fleet *apitest.Fleet, cellSizes ...int) *browser {
 	t.Parallel()
 	page := startBrowser(t)
 	credential, token := catalog.NewAPIToken("viewer", catalog.Scope{IsReadOnly: true})
-	state := catalogtest.NewGenesis(t, serverCount, credential)
+	genesis := catalogtest.DescribeGenesis(serverCount, cellSizes...)
+	genesis.Credentials = []catalog.Credential{credential}
+	state, err := catalog.NewGenesis(genesis)
+	require.NoError(t, err)
 	state.FailureDomains[4], fleet.State = markup, state
 	store := kvtest.NewStore(state.ShardCount, update.Evaluate)
 	server := httptest.NewServer(httpapi.NewHandler(httpapi.Backend{

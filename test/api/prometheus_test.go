@@ -46,7 +46,7 @@ func findAll(pattern, text string) (matches []string) {
 }
 
 func TestMetricsAndAlertsAreDocumented(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := harness.Start(t, harness.Options{CellCount: 1, Zones: []string{harness.ExampleZone}})
 	page, rules := readRepositoryFile(t, "docs/monitoring.md"), readRepositoryFile(t, "packaging/prometheus/alerts.yml")
 	// Only the server that runs the zone monitor has the metrics of serials. The gateway stands in for a secondary.
 	cluster.Run("zone", "notify", "example.", cluster.Gateways[0].DNS)
@@ -60,6 +60,7 @@ func TestMetricsAndAlertsAreDocumented(t *testing.T) {
 		}
 		return errors.New("none has the serial of the secondary")
 	})
+	metrics += newClient(cluster, cluster.Cells[0][0]).expectStatus(t, http.StatusOK, http.MethodGet, "/metrics", "")
 	served := findAll(`# TYPE (stripedns_\w+)`, metrics)
 	for _, name := range append(findAll(`alert: (\w+)`, rules), served...) {
 		if !strings.Contains(page, "| `"+name+"`") {

@@ -61,6 +61,18 @@ func countValidated(t *testing.T, server *harness.Process, resolver, pattern str
 	return int(validatedCount.Load())
 }
 
+func waitForSignedMirrors(t *testing.T, cluster *harness.Cluster) {
+	harness.WaitUntil(t, "the zone has its mirrors", func() error {
+		if !slices.ContainsFunc(cluster.Nodes, func(node *harness.Process) bool {
+			log, _ := os.ReadFile(node.Log)
+			return signedMirrorsLine.Match(log)
+		}) {
+			return errors.New("no server has logged them")
+		}
+		return nil
+	})
+}
+
 func locateApex(_ *testing.T, cluster *harness.Cluster) []*harness.Process {
 	return cluster.Locate("example.")
 }
@@ -91,15 +103,7 @@ func TestZoneValidatesWithoutOneGroup(t *testing.T) {
 			t.Parallel()
 			cluster := harness.Start(t, harness.Options{NodeCount: 3 * kv.GroupSize, Zones: []string{formatOutageZone(c.hasWildcard)}})
 			anchor := signZone(t, cluster, "--denial", c.denial, "--signature-validity", outageValidity.String(), "example.")
-			harness.WaitUntil(t, "the zone has its mirrors", func() error {
-				if !slices.ContainsFunc(cluster.Nodes, func(node *harness.Process) bool {
-					log, _ := os.ReadFile(node.Log)
-					return signedMirrorsLine.Match(log)
-				}) {
-					return errors.New("no server has logged them")
-				}
-				return nil
-			})
+			waitForSignedMirrors(t, cluster)
 			paused, gateway := c.locate(t, cluster)[:kv.Quorum], cluster.Gateways[0]
 			for _, member := range paused {
 				member.Pause()

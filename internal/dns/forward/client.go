@@ -190,9 +190,6 @@ func (c *Client) sendCopy(ctx context.Context, l *link, update Update, outcomes 
 	} else if err == nil {
 		l.lastReading.Store(&clockReading{response.SentAt, now})
 	}
-	if err != nil && ctx.Err() == nil {
-		l.fail()
-	}
 	outcomes <- outcome{l, response.Response, err}
 }
 
@@ -233,6 +230,9 @@ func (c *Client) Forward(ctx context.Context, update Update) (Response, error) {
 		case <-retry:
 		case <-failed:
 		case result := <-outcomes:
+			if result.err != nil && ctx.Err() == nil {
+				result.link.fail()
+			}
 			switch pendingCount--; {
 			case result.err == nil && result.response.IsApplied:
 				return result.response, nil

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
@@ -47,13 +48,20 @@ type Session struct {
 	expiresAt time.Time
 }
 
-// Connect opens a session with the cluster file at path. One listed server must be reachable.
-func Connect(ctx context.Context, path string) (*Session, error) {
+// Connect opens a session with the cluster file at path. One server of the core must be reachable.
+func Connect(ctx context.Context, path string) (*Session, error) { return connect(ctx, path, false) }
+
+// ConnectAsObserver is Connect for a session that changes nothing. It also accepts the catalog of a cell server, and so works without the core.
+func ConnectAsObserver(ctx context.Context, path string) (*Session, error) {
+	return connect(ctx, path, true)
+}
+
+func connect(ctx context.Context, path string, isObserver bool) (*Session, error) {
 	file, err := config.LoadCluster(path)
 	if err != nil {
 		return nil, err
 	}
-	credentials, seeds, err := parseAccess(file)
+	credentials, seeds, err := parseAccess(file, isObserver)
 	if err != nil {
 		return nil, &config.FileError{Path: path, Err: err}
 	}
@@ -76,12 +84,16 @@ func Connect(ctx context.Context, path string) (*Session, error) {
 	return opened, nil
 }
 
-func parseAccess(file *config.Cluster) (*pki.Credentials, []netip.AddrPort, error) {
+func parseAccess(file *config.Cluster, includesCells bool) (*pki.Credentials, []netip.AddrPort, error) {
 	if len(file.Credentials) == 0 {
 		return nil, nil, errors.New(`"credentials" is missing`)
 	}
-	seeds := make([]netip.AddrPort, len(file.Nodes))
-	for i, node := range file.Nodes {
+	nodes := slices.Clip(file.Nodes)
+	for index := 0; includesCells && index < len(file.Cells); index++ {
+		nodes = append(nodes, file.Cells[index].Servers...)
+	}
+	seeds := make([]netip.AddrPort, len(nodes))
+	for i, node := range nodes {
 		var err error
 		if seeds[i], err = netip.ParseAddrPort(node.Peer); err != nil {
 			return nil, nil, fmt.Errorf("peer address %q of server %d: %w", node.Peer, node.ID, err)

@@ -84,3 +84,29 @@ tests:
             exp_annotations: {summary: "3 zones have records that a secondary may reject: status lists them."}
       - {alertname: StripednsZonesDamaged, eval_time: 13m, exp_alerts: []}
       - {alertname: StripednsInvalidRecords, eval_time: 13m, exp_alerts: []}
+  # In cell "a" one member of a group stops and one fills. The only scraped server of cell "b" stops.
+  - interval: 30s
+    input_series:
+      - {series: 'stripedns_cell_info{instance="1",cell="a",group="[1 2 3 4 5]"}', values: 1x40}
+      - {series: 'stripedns_cell_info{instance="2",cell="a",group="[1 2 3 4 5]"}', values: 1x40}
+      - {series: 'stripedns_cell_info{instance="3",cell="a",group="[1 2 3 4 5]"}', values: 1x40}
+      - {series: 'stripedns_cell_info{instance="4",cell="a",group="[1 2 3 4 5]"}', values: 1x40}
+      - {series: 'stripedns_cell_info{instance="6",cell="b",group="[6 7 8 9 10]"}', values: 1x2 stale}
+      - {series: 'stripedns_cell_shards{instance="1",state="filling"}', values: 0x40}
+      - {series: 'stripedns_cell_shards{instance="1",state="serving"}', values: 9x40}
+      - {series: 'stripedns_cell_shards{instance="2",state="filling"}', values: 0x40}
+      - {series: 'stripedns_cell_shards{instance="3",state="filling"}', values: 0x40}
+      - {series: 'stripedns_cell_shards{instance="4",state="filling"}', values: 0x20 1x19}
+      - {series: 'stripedns_cell_lag_seconds{instance="1"}', values: 0x20 3x19}
+      - {series: 'stripedns_cell_reads_total{instance="1"}', values: 0+1000x40}
+      - {series: 'stripedns_cell_pending_reads_total{instance="1"}', values: 0+140x20 3100+300x19}
+    promql_expr_test:
+      - expr: count by (alertname, cell) (ALERTS)
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="StripednsCellGroupUnavailable",cell="b"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{cell="a",alertstate="firing"})
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="StripednsCellGroupAtRisk"}', value: 1}
+          - {labels: '{alertname="StripednsCellLagging"}', value: 1}
+          - {labels: '{alertname="StripednsCellPendingReads"}', value: 1}

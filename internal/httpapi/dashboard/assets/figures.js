@@ -1,4 +1,5 @@
 // Shows the traffic of all servers and gateways, with its history since the page was opened.
+import { listCellServers } from "./cells.js";
 import { createElement, formatCount, formatLatency, formatPlural, formatShare, getElement, updateChildren } from "./format.js";
 
 const historyLength = 60;
@@ -65,7 +66,8 @@ function drawHistory({ history, area, line }) {
 }
 
 export function renderFigures(status) {
-  const traffic = [...status.servers, ...status.gateways].filter((each) => each.state !== "unreachable").map((each) => each.traffic);
+  const traffic = [...status.servers, ...status.gateways, ...listCellServers(status)]
+    .filter((each) => each.state !== "unreachable").map((each) => each.traffic);
   for (const figure of figures) {
     const value = figure.getValue(traffic, status);
     figure.history = [...figure.history, value].slice(-historyLength);

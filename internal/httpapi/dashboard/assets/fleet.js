@@ -1,4 +1,5 @@
 // Shows one tile per server and gateway, the selected one, and those that are not up.
+import { buildCells, listCellServers, renderCells } from "./cells.js";
 import {
   createElement, createStateLabel, formatCount, formatLatency, formatPlural, formatRebuild, formatShare,
   getElement, getState, stateLabels, updateChildren,
@@ -13,11 +14,11 @@ const tiles = new Map();
 let domainCounts = [];
 let layoutKey;
 let selectedTitle;
-// Each process has a title such as "Server 3" or "Gateway 1". Only a server has a failure domain.
+// Each process has a title such as "Server 3" or "Gateway 1". Only a server has a failure domain, and only one outside the core a cell.
 let processes = [];
 
 const isServer = (process) => process.failure_domain !== undefined;
-const listDomain = (name) => processes.filter((process) => process.failure_domain === name);
+const listDomain = (name) => processes.filter((process) => process.failure_domain === name && !process.cell);
 const formatUpCount = (listed) => `${listed.filter((process) => getState(process) === "up").length}/${listed.length} up`;
 
 function createTile(process) {
@@ -40,6 +41,8 @@ function buildTiles(status) {
     createElement("div", "tiles", ...listDomain(name).map(createTile)))));
   getElement("gateways").hidden = status.gateways.length === 0;
   getElement("gateway-tiles").replaceChildren(...listDomain(undefined).map(createTile));
+  updateChildren(getElement("fleet-title"), status.cells ? "The core by failure domain" : "Servers by failure domain");
+  buildCells(status, (id) => createTile(processes.find((process) => process.cell && process.id === id)));
 }
 
 function renderSelection() {
@@ -49,6 +52,7 @@ function renderSelection() {
   const storage = isServer(process) ? [
     ["Shards serving", `${process.serving_count} of ${process.shard_count}`],
     ["Records", whenReachable(formatCount(process.record_count))],
+    ...(process.cell ? [["Lag", whenReachable(formatLatency(process.lag_seconds * 1e9))]] : []),
   ] : [];
   const details = [
     [process.title, createStateLabel(getState(process))],
@@ -71,6 +75,7 @@ function describeProblem(process) {
       return `sheds ${formatShare(process.traffic.shed_share)} of queries${delay}`;
     }
     case "waiting":
+      if (process.cell) return `waits for the core in ${formatPlural(process.shard_count - process.serving_count, "shard")}`;
       return `waits after a reboot for servers ${process.awaited_servers.join(", ")}`;
     case "rebuilding":
       return formatRebuild(process.rebuild);
@@ -81,7 +86,7 @@ function describeProblem(process) {
 
 // Rebuilds come first, because hundreds of unreachable servers would hide them.
 function renderProblems() {
-  const order = ["rebuilding", "waiting", "flooded", ...Object.keys(stateLabels)];
+  const order = ["rebuilding", "filling", "waiting", "flooded", ...Object.keys(stateLabels)];
   const problems = processes.filter((process) => getState(process) !== "up");
   problems.sort((a, b) => order.indexOf(getState(a)) - order.indexOf(getState(b)));
   updateChildren(getElement("problem-rows"), ...problems.slice(0, maxProblemRows).map((process) => createElement("li", "",
@@ -102,6 +107,7 @@ export function renderFleet(status) {
   processes = [
     ...status.servers.map((server) => ({ ...server, title: `Server ${server.id}` })),
     ...status.gateways.map((gateway) => ({ ...gateway, title: `Gateway ${gateway.id}` })),
+    ...listCellServers(status).map((server) => ({ ...server, title: `Server ${server.id} of ${server.cell}` })),
   ];
   const key = processes.map((process) => process.title).join();
   if (key !== layoutKey) buildTiles(status);
@@ -113,6 +119,7 @@ export function renderFleet(status) {
   }
   status.failure_domains.forEach((name, index) => updateChildren(domainCounts[index], formatUpCount(listDomain(name))));
   updateChildren(getElement("gateway-count"), formatUpCount(listDomain(undefined)));
+  renderCells(status);
   renderLegend();
   renderSelection();
   renderProblems();

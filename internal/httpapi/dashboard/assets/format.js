@@ -47,8 +47,8 @@ export function formatRebuild(rebuild) {
 
 // The states of a server, from the most severe.
 export const stateLabels = {
-  unreachable: "unreachable", flooded: "flooded", rebuilding: "rebuilding", catching_up: "catching up", waiting: "waiting for peers",
-  draining: "draining", drained: "drained", up: "up",
+  unreachable: "unreachable", flooded: "flooded", rebuilding: "rebuilding", filling: "filling", catching_up: "catching up",
+  waiting: "waiting for peers", draining: "draining", drained: "drained", up: "up",
 };
 
 // getState also counts a flood of the DNS port alone, which does not affect the server's shards.

@@ -15,7 +15,7 @@ let requestNumber = 0;
 export function renderPlacement(newStatus = status) {
   status = newStatus;
   const members = (status && placement?.nodes) || [];
-  markMembers(members);
+  markMembers([...members, ...Object.values(placement?.cells ?? {}).flat()]);
   updateChildren(getElement("fragments"), ...members.map((id, slot) => {
     const [index, server] = [placement.fragments[slot], status.servers.find((each) => each.id === id)];
     const role = index < dataFragmentCount ? `data ${index + 1}` : `parity ${index - dataFragmentCount + 1}`;

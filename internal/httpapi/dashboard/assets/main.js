@@ -1,5 +1,6 @@
 // Polls the cluster's status, and marks it when it is stale. The server words the headline and the problems,
 // so that they are those of the status command.
+import { listCellServers } from "./cells.js";
 import { renderFigures } from "./figures.js";
 import { renderFleet } from "./fleet.js";
 import { createElement, formatCount, formatPlural, getElement, updateChildren } from "./format.js";
@@ -22,8 +23,9 @@ const capitalize = (text) => text[0].toUpperCase() + text.slice(1);
 
 function renderHeader() {
   const stripes = formatPlural(status.stripe_count, "stripe");
+  const cells = status.cells ? [`${formatPlural(status.cells.length, "cell")} with ${formatPlural(listCellServers(status).length, "server")}`] : [];
   updateChildren(getElement("inventory"), [
-    formatPlural(status.servers.length, "server"), formatPlural(status.gateways.length, "gateway"),
+    formatPlural(status.servers.length, "server") + (status.cells ? " in the core" : ""), ...cells, formatPlural(status.gateways.length, "gateway"),
     formatPlural(status.shard_count, "shard"), formatPlural(status.zone_count, "zone"),
     status.uncounted_shard_count > 0 ? `at least ${stripes} (${formatPlural(status.uncounted_shard_count, "shard")} not counted)` : stripes,
   ].join(" · "));

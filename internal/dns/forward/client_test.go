@@ -1,0 +1,128 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/base/timeutil"
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+const (
+	oneWayDelay = 50 * time.Millisecond
+	// clockOffset is how far the clocks of the core are ahead.
+	clockOffset = time.Hour
+)
+
+// fakeCore is 10 servers. The first that receives an update behaves as firstCopy says, and the others answer laterCopy.
+type fakeCore struct {
+	firstCopy func(ctx context.Context) (Response, error)
+	laterCopy Response
+	// stallsProbes makes that first server answer no probe from then on.
+	stallsProbes bool
+
+	mutex       sync.Mutex // guards the fields below
+	firstServer kv.ServerID
+	copies      []Update
+}
+
+func (f *fakeCore) call(ctx context.Context, server kv.ServerID, update Update) (response timedResponse, err error) {
+	time.Sleep(oneWayDelay)
+	f.mutex.Lock()
+	isProbe := len(update.Message) == 0
+	if !isProbe {
+		if f.copies = append(f.copies, update); len(f.copies) == 1 {
+			f.firstServer = server
+		}
+	}
+	isFirst := server == f.firstServer
+	f.mutex.Unlock()
+	switch {
+	case isProbe && isFirst && f.stallsProbes:
+		<-ctx.Done()
+		err = ctx.Err()
+	case !isProbe && isFirst:
+		response.Response, err = f.firstCopy(ctx)
+	case !isProbe:
+		response.Response = f.laterCopy
+	}
+	response.SentAt = time.Now().Add(clockOffset).UnixNano()
+	time.Sleep(oneWayDelay)
+	return response, err
+}
+
+func respondAfter(delay time.Duration, response Response, err error) func(context.Context) (Response, error) {
+	return func(ctx context.Context) (Response, error) {
+		if err := timeutil.Sleep(ctx, delay); err != nil {
+			return Response{}, err
+		}
+		return response, err
+	}
+}
+
+func TestForward(t *testing.T) {
+	applied, unmet, unknown := Response{Message: []byte("NOERROR"), IsApplied: true}, Response{Message: []byte("NXRRSET")}, Response{Message: []byte("SERVFAIL")}
+	for name, testCase := range map[string]struct {
+		core     *fakeCore
+		expected Response
+		// expectedFlags holds HasEarlierCopy of each copy.
+		expectedFlags []bool
+	}{
+		"a slow server that answers probes gets the only copy": {&fakeCore{firstCopy: respondAfter(3*time.Second, unmet, nil)}, unmet, []bool{false}},
+		"a paused server is replaced": {
+			&fakeCore{firstCopy: respondAfter(time.Hour, unmet, nil), stallsProbes: true, laterCopy: applied}, applied, []bool{false, true},
+		},
+		"a late NOERROR overrides the repetition that the copy met": {
+			&fakeCore{firstCopy: respondAfter(2*time.Second, applied, nil), stallsProbes: true, laterCopy: unknown}, applied, []bool{false, true},
+		},
+		"a late rejection is not definite once a copy was sent": {
+			&fakeCore{firstCopy: respondAfter(2*time.Second, unmet, nil), stallsProbes: true, laterCopy: unknown}, unknown, []bool{false, true},
+		},
+		"a broken connection leaves the outcome unknown": {
+			&fakeCore{firstCopy: respondAfter(0, Response{}, errors.New("connection reset")), laterCopy: unknown}, unknown, []bool{false, true},
+		},
+		"a draining server has not started": {
+			&fakeCore{firstCopy: respondAfter(0, Response{}, kv.ErrOverloaded), laterCopy: unmet}, unmet, []bool{false, false},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := catalogtest.NewGenesis(t, 10)
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				client := &Client{self: 11, getState: func() *catalog.State { return state }, call: testCase.core.call}
+				var running sync.WaitGroup
+				running.Go(func() { client.Run(ctx) })
+				arrivedAt := time.Now()
+				actual, err := client.Forward(ctx, Update{Message: []byte("update"), ArrivedAt: arrivedAt.UnixNano()})
+				cancel()
+				running.Wait()
+				time.Sleep(time.Second)
+				require.NoError(t, err)
+				require.Equal(t, testCase.expected, actual)
+				require.Len(t, testCase.core.copies, len(testCase.expectedFlags))
+				for index, sent := range testCase.core.copies {
+					require.Equal(t, testCase.expectedFlags[index], sent.HasEarlierCopy)
+					require.Equal(t, arrivedAt.Add(clockOffset-oneWayDelay).UnixNano(), sent.ArrivedAt, "the earliest possible time on the core's clock")
+				}
+			})
+		})
+	}
+}
+
+func TestForwardFailsAtItsDeadlineWithoutTheCore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := new(Client).Forward(ctx, Update{Message: []byte("update")})
+		require.ErrorIs(t, err, kv.ErrUnknownOutcome)
+		require.Error(t, ctx.Err())
+	})
+}

@@ -1,0 +1,34 @@
+# Cells in the catalog, and updates through a cell
+
+## The catalog
+
+Eighteen cells and 1,200 shards have 21,600 cell groups. Stored one by one, at about 30 bytes each, they would add 650 KB to every snapshot (calculated).
+A cell therefore stores only its disjoint groups, and the group of a shard follows from the shard's number. The test of that fleet bounds the cells' part at 24 KiB.
+
+| Choice | Alternative | Why |
+| --- | --- | --- |
+| A group holds a range of shards. | The shard's number modulo the groups. | Home groups hold ranges too, so a leader sends to one or two groups of each cell, and not to all six. |
+| A recovery stores one number for each shard, to which each cell adds its own. | A generation for each cell and shard. | A recovery of the whole core adds 1,200 entries and not 21,600. |
+| Each State has the plans of all shards ready. | Computing a plan at each call. | Leaders ask at every tick. |
+
+The first plan was to end the generations in the command that records a recovery. No such command exists: the controller records the new group later.
+They now end in a command before the recovery, or in the new checkpoint if the metadata group is lost too. Safety rests on the stopped servers, since a member
+that starts needs a fence. The command is not published, because a publication would wait for those servers.
+
+## Updates
+
+A cell could coordinate an update itself, as a gateway does. It would then need the TSIG secrets, and pay the distance to the core for each step of a transaction.
+It forwards the signed message instead, and the core signs the response. The HTTP API still coordinates in the cell, with the server's certificate.
+
+- **A paused server of the core** would fail a fifth of the updates for each domain. Sending a copy after a fixed delay would double the load of a core that is merely
+  slow. The cell probes a silent server instead, and sends a copy only when the probe fails.
+- **Two copies make most outcomes indefinite.** One can get NXRRSET while the other applies later. After a second copy, only NOERROR is passed on, and all else is SERVFAIL.
+- **A copy can wait in a paused server** for longer than the update's 5 s. A relative timeout would start again there. Each response therefore carries the server's clock,
+  from which the cell computes the earliest possible arrival time on that clock.
+- **A forged signature** cannot be detected in the cell if the key is withheld. Such updates share 128 slots until the core has accepted one from the same address.
+
+## While the core is down
+
+The design expected a longer life for the cached SOA record. That was not needed: a read of a pending apex fails over to a mirror like that of an unavailable one,
+and a new serial changes only the primary. `TestCellValidatesWhileTheCoreIsPaused` holds the apex pending, and validates 600 answers of a server with empty caches.
+The first such lookup of a worker took 1.0 s, the timeout of the pending read, and later ones start at the mirror.
