@@ -13,11 +13,13 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/devcluster"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/test/harness"
 )
 
 func TestDevStartsAndReopensCells(t *testing.T) {
 	cluster := startCluster(t, 2, 10)
+	require.NotContains(t, cluster.Run("status"), "refused", "the probes of dev are no clients")
 	require.Len(t, cluster.File.Nodes, 5)
 	for cellIndex, cell := range cluster.File.Cells {
 		require.Equal(t, fmt.Sprint("cell", cellIndex+1), cell.Name)
@@ -146,4 +148,22 @@ func TestFleetChangesReachTheCells(t *testing.T) {
 	waitForMetric(t, server, "stripedns_cell_core_links", kv.GroupSize)
 	server.SetRecords(origin, "www.example. 300 A 192.0.2.7")
 	cluster.Cells[0][1].ExpectAnswer("www.example.", dns.TypeA, "192.0.2.7")
+}
+
+func TestCertificateCommandsCoverCellServers(t *testing.T) {
+	cluster := startCluster(t, 1, 5)
+	server := cluster.Cells[0][0]
+	credentialsPath := server.LoadConfig().Credentials
+	credentials, err := pki.LoadCredentials(credentialsPath)
+	require.NoError(t, err)
+	serial := credentials.Identity().Serial
+	require.Contains(t, cluster.Execute("cert", "revoke", serial).Stderr, "server 6 uses "+serial)
+
+	server.Stop()
+	cluster.Run("cert", "revoke", serial)
+	cluster.Run("cert", "rotate", credentialsPath)
+	server.Restart()
+	cluster.WaitUntilHealthy()
+	server.SetRecords(origin, "www.example. 300 A 192.0.2.7")
+	server.ExpectAnswer("www.example.", dns.TypeA, "192.0.2.7")
 }

@@ -68,11 +68,12 @@ func (s *Session) listCertificates(ctx context.Context) ([]processCertificate, e
 	if err != nil {
 		return nil, err
 	}
-	processes := make([]processCertificate, len(state.Servers))
+	servers := state.ListAllServers()
+	processes := make([]processCertificate, len(servers))
 	var calls errgroup.Group
 	calls.SetLimit(parallelHandshakeCount)
 	calls.Go(func() error { return presence.WaitForNewReports(ctx, s.Routes) })
-	for index, server := range state.Servers {
+	for index, server := range servers {
 		calls.Go(func() error {
 			callCtx, cancel := context.WithTimeout(ctx, identityTimeout)
 			defer cancel()

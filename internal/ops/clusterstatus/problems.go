@@ -207,7 +207,7 @@ func (s *Status) addWarnings(list *problemList) {
 		detail += fmt.Sprintf("; %.0f queries a second are dropped as a flood, so %s of all queries are unanswered", rate, FormatShare(s.Totals.UnansweredShare))
 	}
 	list.addIf(len(flooded) > 0, Warning, FormatCount(len(flooded), "front end")+" flooded", detail)
-	list.addIf(s.Totals.RefusedShare > maxRefusedShare, Warning, FormatShare(s.Totals.RefusedShare)+" of queries refused",
+	list.addIf(s.Totals.RefusedShare > maxRefusedShare && s.hasRepeatedRefusals(), Warning, FormatShare(s.Totals.RefusedShare)+" of queries refused",
 		"they are for zones that are not served")
 	list.addIf(len(full) > 0, Warning, FormatCount(len(full), "server")+" low on disk space",
 		formatList(full)+"; imports are refused first, and then updates that add data")
@@ -228,6 +228,16 @@ func (s *Status) addWarnings(list *problemList) {
 		list.addIf(true, Warning, FormatCount(s.Audit.InvalidZoneCount, "zone")+" with invalid records",
 			"a secondary may reject "+formatList(zones))
 	}
+}
+
+// hasRepeatedRefusals is false for one stray query at each idle front end, whose traffic covers at least a second.
+func (s *Status) hasRepeatedRefusals() bool {
+	for _, load := range s.visitFrontEnds {
+		if load.Traffic.QueriesPerSecond*load.Traffic.RefusedShare > 1 {
+			return true
+		}
+	}
+	return false
 }
 
 // describeRebuilds lists each server, because a sum would fall whenever one of them finishes.

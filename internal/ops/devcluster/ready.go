@@ -47,10 +47,13 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 			return err
 		}
 	}
+	probedName := chooseProbedName(session.Catalog.GetState())
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	for _, node := range c.File.AllNodes() {
-		group.Go(func() error { return c.waitUntil(ctx, func() error { return probeFrontEnd(ctx, node.DNS) }) })
+		group.Go(func() error {
+			return c.waitUntil(ctx, func() error { return probeFrontEnd(ctx, node.DNS, probedName) })
+		})
 	}
 	return group.Wait()
 }
@@ -94,11 +97,21 @@ func (c *Cluster) importZones(ctx context.Context, session *admin.Session) error
 	return group.Wait()
 }
 
+// chooseProbedName prefers a served name, because the status reports refused queries. A secondary zone may have expired.
+func chooseProbedName(state *catalog.State) string {
+	for served := range state.VisitZones {
+		if !served.IsSecondary() {
+			return served.Name.String()
+		}
+	}
+	return "invalid."
+}
+
 // probeFrontEnd returns nil if the process at address completes a lookup. Even REFUSED takes a
 // quorum read.
-func probeFrontEnd(ctx context.Context, address string) error {
+func probeFrontEnd(ctx context.Context, address, name string) error {
 	client := dns.Client{Timeout: probeTimeout}
-	response, _, err := client.ExchangeContext(ctx, new(dns.Msg).SetQuestion("invalid.", dns.TypeSOA), address)
+	response, _, err := client.ExchangeContext(ctx, new(dns.Msg).SetQuestion(name, dns.TypeSOA), address)
 	if err == nil && response.Rcode == dns.RcodeServerFailure {
 		return fmt.Errorf("%s answers SERVFAIL", address)
 	}
