@@ -289,7 +289,7 @@ run_step() {
   ((index == importers[0])) && describe_health "$start" >"$prefix.health" &
   ((index < machine_count)) || return 0
   if [[ " ${PROFILE:-} " == *" $index "* ]]; then
-    sleep_until $((start + step_seconds / 3)) && curl -sk -m "$step_seconds" -H "X-API-Key: $(get_json_string api_token)" \
+    sleep_until $((start + step_seconds / 3)) && curl -sk -m $((step_seconds * 2 / 3 + 1)) -H "X-API-Key: $(get_json_string api_token)" \
       "https://127.0.0.1:$((ports[0] + 1))/debug/pprof/profile?seconds=$((step_seconds / 2))" >"$prefix.pprof" &
   fi
   if is_attacked "$index"; then
@@ -304,7 +304,7 @@ run_step() {
       "$bundle/machinetool" compress >"$prefix.result.gz" &
   fi
   "$bundle/machinetool" sample --start "$start" --duration "${step_seconds}s" --cluster "$build_directory/cluster.json" \
-    --pids "$build_directory/pids" --index "$index" --site "${sites[index]}" "${sample_flags[@]}" | gzip >"$prefix.sample.gz"
+    --pids "$build_directory/pids" --index "$index" --machines "$machine_count" --site "${sites[index]}" "${sample_flags[@]}" | gzip >"$prefix.sample.gz"
 }
 
 run_steps() {

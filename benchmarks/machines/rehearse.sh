@@ -10,7 +10,8 @@ set -euo pipefail
 scripts=$(realpath "$(dirname "$0")")
 # Every process, interface and mount ends with these namespaces.
 [[ -v IS_REHEARSAL_ISOLATED ]] || IS_REHEARSAL_ISOLATED=1 exec unshare --net --pid --fork --kill-child --mount-proc "$0" "$@"
-machine_count=$1 name_count=$2
+# An importer may be a further machine, which has no servers.
+server_machine_count=$1 machine_count=$((${IMPORTERS:-0} < $1 ? $1 : IMPORTERS + 1)) name_count=$2
 shift 2
 output_directory=${OUTPUT_DIRECTORY:-$scripts/../../bin/results/rehearse}
 temporary_directory=$(mktemp -d)
@@ -21,7 +22,7 @@ run_action() { ip netns exec "machine$1" "$bundle/machine.sh" "$1" "$temporary_d
 
 stop_machines() {
   for ((index = 0; index < machine_count; index++)); do
-    [[ -e $temporary_directory/machine$index/main/server.log ]] || continue
+    [[ -s $temporary_directory/machine$index/main/pids ]] || continue
     cp "$temporary_directory/machine$index/main/server.log" "$output_directory/machine$index"
     run_action "$index" stop main
   done
@@ -41,7 +42,7 @@ for ((index = 0; index < machine_count; index++)); do
   ip link add name "port$index" up master fleet type veth peer name eth0 netns "machine$index"
   printf '%s\n' "link set lo up" "link set eth0 up" "address add $address/16 dev eth0" | ip -netns "machine$index" -batch -
   echo "$address"
-done >"$temporary_directory/addresses"
+done | sed -n "1,${server_machine_count}p" >"$temporary_directory/addresses"
 "$scripts/prepare.sh" "$bundle" "$temporary_directory/addresses" "main=${STRIPEDNS:-}"
 
 pids=()

@@ -103,6 +103,7 @@ func writeMachine(t *testing.T, directory, label string, sample machineSample, l
 	if withheld := float64(latency.Milliseconds()); !sample.IsAttacked {
 		sample.Usage = usage{elapsedSeconds: 3, busySeconds: 40, idleSeconds: 60 - withheld, withheldSeconds: withheld, serverUserSeconds: 25}
 	}
+	sample.MachineCount = 4
 	var content bytes.Buffer
 	writer := gzip.NewWriter(&content)
 	require.NoError(t, json.NewEncoder(writer).Encode(sample))
@@ -181,5 +182,13 @@ func TestReportFailsForAMissingGenerator(t *testing.T) {
 	require.NoError(t, os.Truncate(prefix+resultSuffix, 0))
 	var output strings.Builder
 	require.ErrorContains(t, writeReport(&output, directory, true), "machine3: no result")
-	require.Contains(t, output.String(), "1 machines missing")
+	require.Contains(t, output.String(), "1 files missing")
+}
+
+func TestReportFailsForAMissingMachineButNotForAnImporter(t *testing.T) {
+	directory, prefix := writeRun(t, nil)
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "importer"), 0o700))
+	require.NoError(t, writeReport(new(strings.Builder), directory, true))
+	require.NoError(t, os.RemoveAll(filepath.Dir(prefix)))
+	require.ErrorContains(t, writeReport(new(strings.Builder), directory, true), "machine 3: no sample")
 }

@@ -65,7 +65,7 @@ func writeReport(w io.Writer, directory string, isBrief bool) error {
 	errs := []error{writePhases(w, machineDirectories)}
 	for _, s := range steps {
 		if len(s.problems) > 0 {
-			errs = append(errs, fmt.Errorf("%s lacks files of %d machines: %s", s.label, len(s.problems), strings.Join(truncateList(s.problems), "; ")))
+			errs = append(errs, fmt.Errorf("%s lacks %d files: %s", s.label, len(s.problems), strings.Join(truncateList(s.problems), "; ")))
 		}
 		if s.result == nil {
 			continue
@@ -156,7 +156,7 @@ func writeSummary(w io.Writer, steps []*step) {
 	for _, s := range steps {
 		_, name, _ := strings.Cut(s.label, "-")
 		if len(s.problems) > 0 {
-			name += fmt.Sprintf(" (**%d machines missing**)", len(s.problems))
+			name += fmt.Sprintf(" (**%d files missing**)", len(s.problems))
 		}
 		if s.result == nil {
 			writeRow(w, name)

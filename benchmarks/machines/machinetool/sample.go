@@ -29,6 +29,8 @@ const (
 // machineSample is what one machine did from the onset of a step to its end.
 type machineSample struct {
 	Index int `json:"index"`
+	// MachineCount is the number of machines that must have a sample.
+	MachineCount int `json:"machine_count"`
 	// Site is coreSite or the name of a cell.
 	Site       string `json:"site"`
 	IsAttacked bool   `json:"is_attacked"`
@@ -94,6 +96,7 @@ func newSampleCommand() *cobra.Command {
 	flags.StringVar(&options.clusterPath, "cluster", "", "the cluster.json `FILE`")
 	flags.StringVar(&options.pidPath, "pids", "", "`FILE` with the ID and the PID of one local server on each line")
 	flags.IntVar(&sample.Index, "index", 0, "index of this machine")
+	flags.IntVar(&sample.MachineCount, "machines", 1, "number of machines with servers")
 	flags.StringVar(&sample.Site, "site", coreSite, "core, or the name of this machine's cell")
 	flags.BoolVar(&sample.IsAttacked, "attacked", false, "this machine is attacked")
 	flags.BoolVar(&sample.IsSender, "sender", false, "this machine sends load")

@@ -80,6 +80,15 @@ func loadStep(machineDirectories []string, label string) *step {
 			s.problems = append(s.problems, fmt.Sprintf("%s: %v", filepath.Base(directory), strings.ReplaceAll(err.Error(), "\n", "; ")))
 		}
 	}
+	if len(s.machines) == 0 {
+		s.problems = append(s.problems, "no machine has a sample")
+		return s
+	}
+	for index := range s.machines[0].MachineCount {
+		if !slices.ContainsFunc(s.machines, func(m machine) bool { return m.Index == index }) {
+			s.problems = append(s.problems, fmt.Sprintf("machine %d: no sample", index))
+		}
+	}
 	return s
 }
 
@@ -97,10 +106,11 @@ func (s *step) addMachine(prefix string) error {
 	if errors.Is(resultErr, fs.ErrNotExist) && !m.IsSender {
 		resultErr = nil
 	}
-	if sampleErr == nil && m.Site != "" {
+	// loadStep finds the missing samples. An importer without servers has none.
+	if sampleErr == nil {
 		s.machines = append(s.machines, m)
 	}
-	return errors.Join(wrapError("no sample", sampleErr), wrapError("no result", resultErr), wrapError("no flood", s.addFloods(prefix+floodSuffix)))
+	return errors.Join(wrapError("no result", resultErr), wrapError("no flood", s.addFloods(prefix+floodSuffix)))
 }
 
 func wrapError(consequence string, err error) error {
