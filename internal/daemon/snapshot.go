@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"sync"
 
 	"github.com/stripedns/stripedns/internal/base/vmgeneration"
 )
@@ -12,7 +13,15 @@ import (
 // exitAfterSnapshotResume ends the process when its machine is resumed from a memory snapshot. It does not drain, because
 // its state may be outdated. The next start finds no runtime marker of the new generation, and so runs the restore check.
 func (p *process) exitAfterSnapshotResume(ctx context.Context) {
-	err := vmgeneration.Watch(ctx, vmgeneration.DevicePath)
+	var watchers sync.WaitGroup
+	for _, source := range vmgeneration.Sources {
+		watchers.Go(func() { p.watchGeneration(ctx, source) })
+	}
+	watchers.Wait()
+}
+
+func (p *process) watchGeneration(ctx context.Context, source vmgeneration.Source) {
+	err := vmgeneration.Watch(ctx, source)
 	switch {
 	case errors.Is(err, vmgeneration.ErrResumed):
 		p.logger.Error("exiting, because the state in memory may be outdated", "error", err)

@@ -1,5 +1,6 @@
 // Package vmgeneration detects that a virtual machine was resumed from a snapshot of its memory. The hypervisor then
-// changes a counter in the VMClock device; see include/uapi/linux/vmclock-abi.h in Linux.
+// changes a counter in the VMClock device; see include/uapi/linux/vmclock-abi.h in Linux. More hypervisors change the ACPI
+// generation ID, which Linux shows only in its log. packaging/systemd/stripedns-vmgenid.service copies those messages to a file.
 package vmgeneration
 
 import (
@@ -14,21 +15,35 @@ import (
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 )
 
-// DevicePath is the path of the VMClock device.
-const DevicePath = "/dev/vmclock0"
+// Source returns a number that changes at each resume. It returns 0 with an error if the machine does not provide it.
+type Source func() (uint64, error)
+
+// Sources lists those of this machine.
+var Sources = []Source{
+	func() (uint64, error) { return readDevice("/dev/vmclock0") },
+	func() (uint64, error) { return measureLog(logPath) },
+}
 
 const (
 	// The offsets of flags and vm_generation_counter in struct vmclock_abi.
 	flagsOffset, counterOffset = 24, 104
 	counterPresentFlag         = 1 << 8
+	logPath                    = "/run/stripedns-vmgenid/resumes"
 	pollInterval               = 10 * time.Millisecond
 )
 
 // ErrResumed means that the generation has changed.
 var ErrResumed = errors.New("the machine was resumed from a snapshot")
 
-// Read returns the generation in the device at path. It returns 0 with an error if the machine provides none.
-func Read(path string) (uint64, error) {
+func measureLog(path string) (uint64, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	return uint64(info.Size()), nil
+}
+
+func readDevice(path string) (uint64, error) {
 	device, err := os.Open(path)
 	if err != nil {
 		return 0, err
@@ -44,14 +59,14 @@ func Read(path string) (uint64, error) {
 	return binary.LittleEndian.Uint64(content[counterOffset:]), nil
 }
 
-// Watch returns ErrResumed once the generation at path changes, nil when ctx ends, or the error of the first Read.
-func Watch(ctx context.Context, path string) error {
-	initial, err := Read(path)
+// Watch returns ErrResumed once the result of read changes, nil when ctx ends, or the error of its first call.
+func Watch(ctx context.Context, read Source) error {
+	initial, err := read()
 	if err != nil {
 		return err
 	}
 	for timeutil.Sleep(ctx, pollInterval) == nil {
-		if current, err := Read(path); err == nil && current != initial {
+		if current, err := read(); err == nil && current != initial {
 			return ErrResumed
 		}
 	}

@@ -49,8 +49,10 @@ func getRuntimeMarkerPath(markerPath string) (string, error) {
 		return "", err
 	}
 	// A resume from a memory snapshot brings tmpfs back, so it counts as a new boot.
-	if generation, _ := vmgeneration.Read(vmgeneration.DevicePath); generation != 0 {
-		bootID = binary.BigEndian.AppendUint64(bootID, generation)
+	for _, read := range vmgeneration.Sources {
+		if generation, _ := read(); generation != 0 {
+			bootID = binary.BigEndian.AppendUint64(bootID, generation)
+		}
 	}
 	digest := sha256.Sum256(append(bootID, markerPath...))
 	return filepath.Join(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/dev/shm"), fmt.Sprintf("stripedns-%x", digest[:16])), nil
