@@ -11,7 +11,12 @@ other members missed an update, the second process was killed, and the first con
 counter, the process exits within 10 ms of its change. In one run with the up-to-date members in reach, no lookup got the old value. In one with only the lagging
 two in reach, lookups did for 0.3 s. Those two had seen the later process before they were cut off, and otherwise would not have noticed.
 
-**What cannot be fixed.** Without that counter, the resumed server and the two lagging members see exactly what they would see if the server had been paused, the
+**The ACPI generation ID.** More hypervisors provide this ID than that counter, but Linux gives it only to its random number generator. The driver has no attribute,
+and its uevent existed only in 6.8. The one trace is a line in the kernel's log, which needs `CAP_SYSLOG`. A server faces the Internet and should not have that, so
+`stripedns-vmgenid.service` appends each such line to a file, whose size is a second generation. The unit's command and five servers ran on Linux 6.1 under QEMU. After a
+snapshot the original machine kept all five, and a copy with a new ID lost all five. The unit has not run under systemd itself.
+
+**What cannot be fixed.** The kernel and the process run before the report arrives, which leaves about 10 ms. Without any generation, the resumed server and the two lagging members see exactly what they would see if the server had been paused, the
 other two were down, and no update had happened. They must answer then, by promise 4. A lease or a further round among the three therefore cannot help, and a snapshot
 restores the monotonic clock too. A jump of the wall clock arrives only with the next time synchronization, and also occurs without any snapshot.
 
@@ -27,5 +32,5 @@ restores the monotonic clock too. A jump of the wall clock arrives only with the
 
 **Cost.** One comparison for each envelope.
 
-**Tests.** `TestPeersDetectAResumedMemorySnapshot`. `TestKnownBugA13ResumedSnapshotAnswers` shows what remains, and
+**Tests.** `TestPeersDetectAResumedMemorySnapshot` and `TestUnitReportsOnlyANewGenerationID`. `TestKnownBugA13ResumedSnapshotAnswers` shows what remains, and
 `TestPausedMemberAnswersWithTheTwoMembersThatWereCutOff` the history in which the same three members must answer.
