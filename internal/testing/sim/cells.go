@@ -16,8 +16,8 @@ import (
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
-// recoveryPhaseRate is the share of the seeds with cells and plain keys that end with the recovery of a shard.
-const recoveryPhaseRate = 0.3
+// Among the seeds with cells, lostCellPhaseRate lose a cell for good. Among those with plain keys, recoveryPhaseRate recover a shard.
+const lostCellPhaseRate, recoveryPhaseRate = 0.3, 0.3
 
 // cellSeedInterval divides the seeds whose clusters have cells.
 const cellSeedInterval = 3
@@ -69,6 +69,9 @@ func (s *simulation) runCellPhases() {
 		s.AwaitConvergence()
 		s.runRecoveryPhase()
 	}
+	if s.DrawChance(lostCellPhaseRate) {
+		s.runLostCellPhase()
+	}
 }
 
 // runPausedCorePhase requires that the converged cells answer every key that a client has seen, while the whole core is paused.
@@ -91,21 +94,55 @@ func (s *simulation) runPausedCorePhase() {
 }
 
 // runRecoveryPhase does what `shard recover` does to a shard, without a loss of records, so that the history stays linearizable.
-// The cells are stopped first. They must then show the shard's damage mark, and serve again once the operator has accepted the loss.
+// The cells are stopped first. They often start before they or the core have the catalog with the new generations.
 func (s *simulation) runRecoveryPhase() {
-	id := event.Choose(s.Random, s.ListDataShards()...)
+	id, timeout := event.Choose(s.Random, s.ListDataShards()...), s.Config.Tuning.ElectionTimeout
 	s.Tracef("== recovery of shard %d", id)
 	s.Counts["recoveries with cells"]++
+	for _, server := range s.Servers {
+		server.IsCatalogFrozen = s.DrawChance(0.8)
+	}
 	for _, server := range s.CellServers {
 		server.Crash()
 	}
 	s.RecoverShard(id)
-	for _, server := range s.CellServers {
-		s.After(s.DrawDuration(8*s.Config.Tuning.ElectionTimeout), server.Start)
-	}
-	s.RunFor(8 * s.Config.Tuning.ElectionTimeout)
-	s.AwaitConvergence()
 	s.IsLossAccepted = true
+	for _, server := range s.CellServers {
+		server.IsCatalogFrozen = s.DrawChance(0.9)
+		s.After(s.DrawDuration(2*timeout), server.Start)
+	}
+	s.RunFor(s.DrawDuration(16 * timeout))
+	for _, server := range s.Servers {
+		server.IsCatalogFrozen = false
+	}
+	s.DistributeTopology()
+	s.RunFor(s.DrawDuration(8 * timeout))
 	s.requireProgress("service after the recovery", s.workload.Probe)
-	s.AwaitConvergence()
+	s.Heal()
+	// The cells must show the damage mark, and the right records behind it.
+	for _, s.IsLossAccepted = range []bool{false, true} {
+		s.AwaitConvergence()
+	}
+}
+
+// runLostCellPhase stops a cell for good. Updates wait, and must go on after its forced deactivation, also under a new leader.
+func (s *simulation) runLostCellPhase() {
+	cell, timeout := event.Choose(s.Random, s.Cells...), s.Config.Tuning.ElectionTimeout
+	s.Counts["lost cells"]++
+	for _, server := range cell.Servers {
+		server.Crash()
+	}
+	s.After(s.DrawDuration(8*timeout), func() {
+		for _, id := range s.ListDataShards() {
+			for _, group := range s.ListCellGroups(id) {
+				if s.GetCell(group) == cell {
+					s.EndGeneration(id, group, group.Servers[:])
+				}
+			}
+		}
+		restarted := event.Choose(s.Random, s.Servers...)
+		restarted.Crash()
+		restarted.Start()
+	})
+	s.requireProgress("service after the loss of a cell", s.workload.Probe)
 }

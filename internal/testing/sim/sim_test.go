@@ -29,7 +29,7 @@ var requiredEvents = []string{
 	"sealed serials", "full transfers", "transferred deltas",
 	"probes with 2 domains down", "quiescent clusters", "durability checks",
 	"reads in a cell", "reads of pending keys", "filled values", "publications checked in cells", "reads in a cell while the core is paused",
-	"recoveries with cells",
+	"recoveries with cells", "lost cells",
 	move, drain, replacement, reinstallation, "faults during an operation",
 }
 

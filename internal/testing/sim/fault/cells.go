@@ -11,12 +11,17 @@ import (
 // maxGroupsInCell bounds the generations of one shard that a cell has listed at a time.
 const maxGroupsInCell = 2
 
+// singleCellFaultRate is the share of the seeds with cells that have only one kind of fault.
+const singleCellFaultRate = 0.3
+
 // cellKinds lists the faults and changes of a cluster with cells. A cell has no data of its own, so safety must hold under any number of them.
 var cellKinds = []kind{
 	{"crashes in a cell", withCellGroup((*Injector).crashMembers)},
 	{"pauses in a cell", withCellGroup((*Injector).pauseMembers)},
 	{"cut-off members of a cell", withCellGroup((*Injector).cutOffMembers)},
 	{"cut-off cells", withCellGroup((*Injector).cutOffCell)},
+	{"outdated pairs in a cell", withCellGroup((*Injector).outdateTwoMembers)},
+	{"fills before a commit", withCellGroup((*Injector).forgetBeforeCommit)},
 	{"restarts beside a deposed leader", withCellGroup((*Injector).restartBesideDeposedLeader)},
 	{"replaced generations", withCellGroup((*Injector).replaceGeneration)},
 	{"planned deactivations", withCellGroup((*Injector).dropGeneration)},
@@ -84,25 +89,6 @@ func (i *Injector) isFrontEnd(node world.Node) bool {
 func (i *Injector) cutOffMembers(g cellGroup) { i.cutOff(listNodes(i.drawMembers(g)), true) }
 
 func (i *Injector) cutOffCell(g cellGroup) { i.cutOff(i.GetCell(g.Group).Nodes, false) }
-
-// restartBesideDeposedLeader is the schedule in which a fence matters most. The leader, perhaps with a follower, and two members
-// of a cell are cut off while the others go on. A third member then restarts, and reaches only that side.
-func (i *Injector) restartBesideDeposedLeader(g cellGroup) {
-	side, restarted := listNodes(g.members[:kv.ParityFragments]), g.members[kv.ParityFragments]
-	for _, server := range i.Servers {
-		if status, _ := server.GetStatus(g.shard); status.Leading || server.Slot == restarted.Slot {
-			side = append(side, server.GetNode())
-		}
-	}
-	i.separateServers(side, world.Disconnected)
-	i.process.After(i.DrawDuration(6*i.Config.Tuning.ElectionTimeout), func() {
-		i.separateServers(side, world.Connected)
-		restarted.Restart()
-		side = append(side, restarted.GetNode())
-		i.separateServers(side, world.Disconnected)
-		i.afterFault(func() { i.separateServers(side, world.Connected) })
-	})
-}
 
 // addGeneration lists five servers of cell, unless it has maxGroupsInCell groups of shard id. They may be the same five again.
 func (i *Injector) addGeneration(id kv.ShardID, cell *world.Cell) {

@@ -90,6 +90,10 @@ func Start(w *world.World, startClients func(*world.FrontEnd)) *Injector {
 		// A seed without faults in the core has more commits for the cells to miss.
 		i.enabled = append(i.enabled[:event.Choose(w.Random, 1, len(i.enabled))], drawKinds(w.Random, cellKinds)...)
 	}
+	if len(w.Cells) > 0 && w.DrawChance(singleCellFaultRate) {
+		// A fault of several steps rarely runs to its end beside others.
+		i.enabled, i.maxGap = []kind{event.Choose(w.Random, cellKinds...)}, 32*timeout
+	}
 	// Replacements are the most intricate part of the protocol, so some seeds have many.
 	for range event.Choose(w.Random, 0, len(i.enabled)/3) {
 		i.enabled = append(i.enabled, slotMove)

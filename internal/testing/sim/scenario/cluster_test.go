@@ -54,6 +54,10 @@ func newClusterWithSpares(t *testing.T, spareCount int, adjustments ...func(*sha
 // newClusterWithGroups adds one further data shard for each of otherGroups.
 func newClusterWithGroups(t *testing.T, spareCount int, otherGroups []kv.Group, adjustments ...func(*shard.Tuning)) *cluster {
 	t.Helper()
+	return startCluster(t, makeConfig(spareCount, otherGroups, adjustments...))
+}
+
+func makeConfig(spareCount int, otherGroups []kv.Group, adjustments ...func(*shard.Tuning)) world.Config {
 	config := world.Config{
 		ServerCount: kv.GroupSize + spareCount, FrontEndCount: 3, Groups: append([]kv.Group{dataShard: firstGroup}, otherGroups...),
 		Tuning: shard.GetDefaultTuning(), Evaluate: workload.EvaluateRegister, MakeHint: workload.MakeRegisterHint, SyncDelay: time.Millisecond,
@@ -67,6 +71,11 @@ func newClusterWithGroups(t *testing.T, spareCount int, otherGroups []kv.Group, 
 	if os.Getenv("SIM_TRACE") != "" {
 		config.Trace = os.Stdout
 	}
+	return config
+}
+
+func startCluster(t *testing.T, config world.Config) *cluster {
+	t.Helper()
 	w := world.New(event.NewScheduler(1), config)
 	t.Cleanup(w.Close)
 	c := &cluster{

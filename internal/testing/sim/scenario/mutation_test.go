@@ -18,6 +18,8 @@ import (
 // ruleVariable names, in the environment of the patched binary, the mutation that is in effect.
 const ruleVariable = "SIM_REMOVED_RULE"
 
+const simulatePath = "../../../../cmd/simulate"
+
 var searchSeedCount = flag.Int("search-seeds", 0, "run up to this many random seeds on each mutation in TestRandomSeedsFindMutations")
 
 // patch replaces the only occurrence of original in a file below internal/. In replacement, REMOVED
@@ -35,8 +37,9 @@ type mutation struct {
 // a build overlay, so that the production source has no switch, and runs each scenario without its rule.
 func TestRemovingEachRuleFailsItsScenario(t *testing.T) {
 	t.Parallel()
-	binary := buildPatched(t, mutations, ".", "test", "-c", "-vet=off")
-	for _, m := range mutations {
+	all := slices.Concat(mutations, cellMutations)
+	binary := buildPatched(t, all, ".", "test", "-c", "-vet=off")
+	for _, m := range all {
 		t.Run(m.name, func(t *testing.T) {
 			if output, err := runPatched(t, binary, "", "-test.run", "^"+m.name+"$"); err != nil {
 				t.Fatalf("the scenario fails with its rule in place: %v\n%s", err, output)
@@ -57,8 +60,8 @@ func TestRandomSeedsFindMutations(t *testing.T) {
 	if *searchSeedCount == 0 {
 		t.Skip("-search-seeds is not set")
 	}
-	all := slices.Concat(mutations, unscriptedMutations)
-	binary := buildPatched(t, all, "../../../../cmd/simulate", "build")
+	all := slices.Concat(mutations, cellMutations, unscriptedMutations)
+	binary := buildPatched(t, all, simulatePath, "build")
 	for _, m := range all {
 		t.Run(m.name, func(t *testing.T) {
 			output, err := runPatched(t, binary, m.name, "--count", strconv.Itoa(*searchSeedCount), "--max-failures", "1")

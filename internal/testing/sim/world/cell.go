@@ -32,6 +32,7 @@ type CellServer struct {
 	Cell *Cell
 
 	member    *cellmember.Member
+	groups    map[kv.ShardID]kv.Group
 	getTime   func() time.Duration
 	clockRate float64
 	// flushAt is the time of the earliest scheduled flush.
@@ -97,10 +98,10 @@ func (s *CellServer) Start() {
 	}
 	w := s.world
 	s.startProcess(s.oldestVersion)
-	s.flushAt = math.MaxInt64
+	s.flushAt, s.groups = math.MaxInt64, s.topology.listGroupsOf(s.ID)
 	s.getTime, s.clockRate = s.newClock()
 	s.member = cellmember.New(cellmember.Options{
-		Server: s.ID, Slot: s.Slot, Tables: s.tables, Groups: s.topology.listGroupsOf(s.ID), Send: s.sendToPeer,
+		Server: s.ID, Slot: s.Slot, Tables: s.tables, Groups: s.groups, Send: s.sendToPeer,
 		GetHomeGroup: func(id kv.ShardID) kv.Group { return s.topology.homeGroups[id] },
 		Now:          s.getTime, Random: w.NewRandom(), Logger: s.newLogger(), Tuning: w.Config.MemberTuning,
 	})
@@ -124,6 +125,11 @@ func (s *CellServer) Crash() {
 func (s *CellServer) Restart() {
 	s.Crash()
 	s.Start()
+}
+
+// Repair tells the member that a reader has found one of its records of shard id damaged.
+func (s *CellServer) Repair(id kv.ShardID) {
+	s.call(func(member *cellmember.Member) { member.Repair(id) })
 }
 
 // call runs operation in the member's loop. It is dropped if the server is down or crashes first.
@@ -151,7 +157,10 @@ func (s *CellServer) scheduleFlush(delay time.Duration) {
 }
 
 func (s *CellServer) receive(from kv.ServerID, payload []byte) {
-	s.call(func(member *cellmember.Member) { s.passPayload(from, payload, member.Receive) })
+	s.call(func(member *cellmember.Member) {
+		s.passPayload(from, payload, member.Receive)
+		s.checkLastConfirmed()
+	})
 }
 
 func (s *CellServer) schedulePurge() {

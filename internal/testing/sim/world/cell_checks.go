@@ -49,6 +49,17 @@ func (w *World) checkVisibleInCells(id kv.ShardID, key kv.Key, version kv.Index)
 	}
 }
 
+// checkLastConfirmed finds the stale quorum that the server completes when it starts to serve, however briefly that lasts.
+func (s *CellServer) checkLastConfirmed() {
+	w := s.world
+	for id, key := range w.lastConfirmed {
+		id := kv.ShardID(id)
+		if reply, ok := s.read(id, key, s.groups[id].Epoch); ok && reply.AsOf < w.confirmed[key] && !w.isPurged(key) {
+			w.checkVisibleInCells(id, key, w.confirmed[key])
+		}
+	}
+}
+
 // checkPublished verifies that no generation hides an acknowledged publication of version in shard id.
 func (w *World) checkPublished(id kv.ShardID, version kv.CatalogVersion) {
 	for _, group := range w.generations[id] {

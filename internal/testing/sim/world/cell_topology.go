@@ -93,7 +93,8 @@ func (s *Server) scheduleTopology() {
 
 func (s *CellServer) scheduleTopology() {
 	s.world.scheduleInstallation(s.process, &s.topology, &s.IsCatalogFrozen, func() {
-		s.call(func(member *cellmember.Member) { member.SetGroups(s.topology.listGroupsOf(s.ID)) })
+		s.groups = s.topology.listGroupsOf(s.ID)
+		s.call(func(member *cellmember.Member) { member.SetGroups(s.groups) })
 	})
 }
 

@@ -22,6 +22,9 @@ func (h *storedMember) isLearner() bool { return h.Membership.Learner.ID == h.ID
 // confirm records that a client has seen version of key, so that it must never be lost or hidden.
 func (w *World) confirm(key kv.Key, version kv.Index) {
 	if version > w.confirmed[key] {
+		if last := &w.lastConfirmed[key.Shard(w.GetShardCount())]; key.IsInCells() && version > w.confirmed[*last] {
+			*last = key
+		}
 		w.confirmed[key] = version
 		w.checkVisible(key)
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/cellmember"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/kv/writeclient"
@@ -251,7 +250,7 @@ func (p *readerPorts) Send(to kv.ServerID, borrowed *quorumread.Request) {
 
 func (p *readerPorts) ReportCorruption(id kv.ShardID, key kv.Key, to kv.ServerID) {
 	if server := p.world.FindCellServer(to); server != nil {
-		p.callServer(&server.machine, key[:], func() { server.call(func(member *cellmember.Member) { member.Repair(id) }) })
+		p.callServer(&server.machine, key[:], func() { server.Repair(id) })
 		return
 	}
 	server := p.world.GetServer(to)

@@ -18,7 +18,7 @@ import (
 type machine struct {
 	ID   kv.ServerID
 	Slot kv.Slot
-	// IsCatalogFrozen keeps the server from learning of newer topologies.
+	// IsCatalogFrozen keeps the server from learning of newer topologies, also at a start.
 	IsCatalogFrozen bool
 
 	world   *World
@@ -47,7 +47,10 @@ func (m *machine) IsUp() bool { return !m.process.IsKilled() }
 func (m *machine) startProcess(oldestVersion kv.CatalogVersion) {
 	w := m.world
 	w.Tracef("node %d: == start", m.ID)
-	m.process, m.tables, m.topology = w.NewProcess(), ramtable.NewTables(), w.drawTopology(oldestVersion)
+	m.process, m.tables = w.NewProcess(), ramtable.NewTables()
+	if !m.IsCatalogFrozen || m.topology.version < oldestVersion {
+		m.topology = w.drawTopology(oldestVersion)
+	}
 	m.tables.SetDamageFilter(func(kv.ZoneID, kv.CatalogVersion) bool { return !w.IsLossAccepted })
 }
 

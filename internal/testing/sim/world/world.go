@@ -97,6 +97,8 @@ type World struct {
 	digest     *xxhash.Digest
 	// confirmed holds the highest version of each key that was acknowledged or read.
 	confirmed map[kv.Key]kv.Index
+	// lastConfirmed holds, by shard, the key with the highest of those versions.
+	lastConfirmed []kv.Key
 	// groups lists, by shard, the group of every epoch so far.
 	groups [][]kv.Group
 	// generations is groups for the cells, and topologies lists every version of their topology.
@@ -119,8 +121,8 @@ type purge struct {
 func New(scheduler *event.Scheduler, config Config) *World {
 	w := &World{
 		Scheduler: scheduler, Config: config, Counts: map[string]uint64{}, digest: xxhash.New(), relays: map[kv.ServerID]*FrontEnd{},
-		corruptedSlots: map[keyVersion]SlotSet{},
-		confirmed:      map[kv.Key]kv.Index{}, purge: purge{isDead: func(kv.ZoneID) bool { return false }},
+		corruptedSlots: map[keyVersion]SlotSet{}, lastConfirmed: make([]kv.Key, len(config.Groups)),
+		confirmed: map[kv.Key]kv.Index{}, purge: purge{isDead: func(kv.ZoneID) bool { return false }},
 	}
 	w.Network = Network{world: w, Conditions: Conditions{Delay: time.Millisecond}}
 	for index, group := range config.Groups {

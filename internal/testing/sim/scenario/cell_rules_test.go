@@ -1,0 +1,92 @@
+package scenario
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// maxDetectionSeedCount is far above the mean number of seeds that the rarest of the mutations below needs.
+const maxDetectionSeedCount = 2000
+
+// TestSeedsDetectAMutationOfEachCellRule keeps the random faults strong enough for the rules 1 to 8, in that order.
+func TestSeedsDetectAMutationOfEachCellRule(t *testing.T) {
+	// The overlay equals that of TestRemovingEachRuleFailsItsScenario, so the two share the build cache.
+	binary := buildPatched(t, slices.Concat(mutations, cellMutations), simulatePath, "build")
+	for _, name := range []string{
+		"TestCommitWaitsForThreeMembersOfEachCell", "TestCellsGetOnlyStableValues", "TestPendingReplyAnswersNoRead",
+		"TestRestartedMemberWaitsForItsFence", "TestMemberServesOnlyActiveGenerations", "TestForcedDeactivationReleasesEarlierEntries",
+		"TestCellKeepsTheIndexOfADeletion", "TestRecoveryEndsEveryGeneration",
+	} {
+		t.Run(name, func(t *testing.T) {
+			output, _ := runPatched(t, binary, name, "--cells", "--count", strconv.Itoa(maxDetectionSeedCount), "--max-failures", "1")
+			failure, _, _ := strings.Cut(output, "\n")
+			seed, _, _ := strings.Cut(strings.TrimPrefix(failure, "seed "), ":")
+			require.True(t, strings.HasPrefix(failure, "seed "), "no seed fails without the rule:\n%s", output)
+			output, err := runPatched(t, binary, "", "--seed", seed, "--count", "1")
+			require.NoError(t, err, "seed %s also fails with the rule:\n%s", seed, output)
+			t.Log(failure)
+		})
+	}
+}
+
+// cellMutations removes the rules of the protocol of cells.
+var cellMutations = []mutation{
+	// Rule 1: invalidate before commit.
+	{"TestCommitWaitsForThreeMembersOfEachCell", []patch{
+		insertBefore("kv/cellfeed/feed.go", "return indexes[kv.GroupSize-kv.Quorum]", "if REMOVED { return indexes[kv.GroupSize-kv.Quorum+1] }"),
+	}},
+	{"TestNewLeaderInvalidatesItsUncommittedEntries", []patch{
+		insertBefore("kv/shard/cells.go", "g.AddProposed(entry)", "if REMOVED && logged.GetTerm() != l.term { entry.Records = nil }"),
+	}},
+	{"TestReportOfAnEarlierTermCountsForNoEntry", []patch{suppress("kv/cellfeed/feed.go", "report.Term != f.term")}},
+	{"TestReportAfterAGapCountsForNoEntry", []patch{weaken("kv/cellfeed/gate.go", "reported.After <= max(m.held, f.commit)")}},
+	{"TestPublicationRaisesTheCatalogFloorOfCells", []patch{suppress("kv/cellfeed/gate.go", "entry.CatalogVersion > f.proposedCatalog")}},
+	// Rule 2: cells get only stable writes, and keep the highest invalidation by position.
+	{"TestCellsGetOnlyStableValues", []patch{
+		insertBefore("kv/shard/cells.go", "l.cells.SetStable(l.progress", "if REMOVED { l.cells.SetStable(l.store.Applied, l.store.CatalogVersion) }"),
+	}},
+	{"TestInvalidationOfADeposedLeaderExpires", []patch{
+		insertBefore("kv/cell.go", "return cmp.Or(cmp.Compare(p.Term", `if RemovedRule == "TestInvalidationOfADeposedLeaderExpires" { return cmp.Compare(p.Index, other.Index) }`),
+	}},
+	{"TestMemberKeepsTheHighestInvalidation", []patch{
+		insertBefore("kv/ramtable/cell.go", "if c.pending == nil {", "if _, found := c.pending[digest]; found && REMOVED { return }"),
+	}},
+	// Rule 3: a read takes three replies with nothing pending, all requested after the lookup arrived.
+	{"TestPendingReplyAnswersNoRead", []patch{suppress("kv/cellread/rule.go", "reply.IsPending")}},
+	{"TestDeferredLookupTakesNoEarlierRead", []patch{weaken("kv/quorumread/deferral.go", "lookup.sendOrder <= r.sendOrder")}},
+	// Rule 4: a member that starts answers only after its fence and its fill.
+	{"TestRestartedMemberWaitsForItsFence", []patch{{"kv/cellmember/replica.go", "r.isExact() && r.isFenced", "r.isExact() && (REMOVED || r.isFenced)"}}},
+	{"TestEndOfADeposedLeadersLogIsNoFence", []patch{
+		insertAfter("kv/cellfeed/stream.go", "m.fence, m.isFenceSent = f.last+1, false", "if REMOVED { m.fence = f.last }"),
+	}},
+	{"TestFillKeepsInvalidations", []patch{
+		insertAfter("kv/ramtable/cell.go", "func (t *Table) Clear() {", "if REMOVED { t.cell.pending, t.cell.arrivals = nil, nil }"),
+	}},
+	{"TestFillWaitsForTheStreamToPassItsSources", []patch{{"kv/cellmember/fill.go", "|| r.asOf.Index < r.fill.End", "|| !REMOVED && r.asOf.Index < r.fill.End"}}},
+	{"TestFillRestoresNoDeletedValue", []patch{weaken("kv/cellmember/fill.go", "r.table.Get(record.Key).Kind == kv.Absent")}},
+	// Rule 5: the active generations are part of the log.
+	{"TestMemberServesOnlyActiveGenerations", []patch{weaken("kv/ramtable/cell.go", "slices.Contains(t.cell.active, generation)")}},
+	{"TestOlderCatalogActivatesNoGenerationAgain", []patch{suppress("kv/cellfeed/generations.go", "f.plan.CatalogVersion < f.state.CatalogVersion")}},
+	// Rule 6: a planned deactivation invalidates every key, and a forced one counts for earlier entries too.
+	{"TestPlannedDeactivationInvalidatesEveryKey", []patch{
+		insertAfter("kv/cellfeed/gate.go", "invalidation.Ending = f.changeState(entry.Index, *entry.State)", "if REMOVED { invalidation.Ending = nil }"),
+	}},
+	{"TestForcedDeactivationReleasesEarlierEntries", []patch{suppress("kv/cellfeed/generations.go", "slices.Contains(plan.Ended, g.generation)")}},
+	{"TestRestartedMemberServesNoEndedGeneration", []patch{suppress("kv/cellmember/replica.go", "slices.ContainsFunc(served, isUnlisted)")}},
+	// Rule 7: the stable index keeps its meaning.
+	{"TestCellKeepsTheIndexOfADeletion", []patch{
+		insertAfter("kv/ramtable/cell.go", "DeleteAt(key kv.Key, version kv.Index) {", "if REMOVED { version = 0 }"),
+	}},
+	{"TestAbsenceAfterAFillHasTheFillsIndex", []patch{
+		insertBefore("kv/ramtable/cell.go", "t.SetView(kv.View{AsOf: asOf.Index}, isServing)", "if REMOVED && !t.isServing { defer func() { t.absences = absenceFloors{} }() }"),
+	}},
+	// Rule 8: a recovery ends every generation.
+	{"TestRecoveryEndsEveryGeneration", []patch{suppress("kv/shard/recover.go", "r.store.shard != kv.CatalogShard && h.options.GetFormat() >= kv.Format4")}},
+	{"TestCellsShowTheDamageOfARecovery", []patch{
+		{"kv/cellmember/replica.go", "r.table.MarkDamaged(log.DamagedAt)", "if !REMOVED { r.table.MarkDamaged(log.DamagedAt) }"},
+	}},
+}
