@@ -251,9 +251,11 @@ func TestUpgradeFromFormat1DuringFaults(t *testing.T) {
 	prepare := func(s *scenario, options *history.Options) { growSubtrees(s, options); options.IsRebuilt = true }
 	runScenario(t, scenarioOptions{binary: harness.BuildRelease(t, kv.Format1), prepare: prepare}, func(s *scenario) {
 		// A build does not run beside the release before the previous one.
-		s.restartFrom(harness.Binary(s.t), s.Processes()...)
-		s.WaitUntilHealthy()
-		s.runUntilSuccess("cluster", "upgrade")
+		s.recorder.AllowReadOnly(func() {
+			s.restartFrom(harness.Binary(s.t), s.Processes()...)
+			s.WaitUntilHealthy()
+			s.runUntilSuccess("cluster", "upgrade")
+		})
 		defer s.moveAliases()()
 		s.followSerials(nil, func(*history.Serials) { s.injectRandomFaults(s.scaleRounds(4), s.copyMachines()) })
 	})

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"regexp"
@@ -169,7 +170,8 @@ func (r *Recorder) sendUpdate(target *register, operation Operation) Operation {
 		operation.Outcome = Succeeded
 	case response.Rcode == rejection && operation.Kind == CompareAndSwap:
 		operation.Outcome = Rejected
-	case response.Rcode == dns.RcodeRefused && r.isRefusalAllowed(target, describeFailure(response)):
+	case response.Rcode == dns.RcodeRefused &&
+		(r.isRefusalAllowed(target, describeFailure(response)) || r.isReadOnlyRefusal(operation.Call, describeFailure(response))):
 		operation.Outcome, operation.Detail = NotApplied, describeFailure(response)
 	default:
 		operation.Outcome, operation.Detail = Invalid, describeFailure(response)
@@ -181,6 +183,17 @@ func (r *Recorder) sendUpdate(target *register, operation Operation) Operation {
 func (r *Recorder) isRefusalAllowed(target *register, reason string) bool {
 	return r.isTemporaryRefusal(reason) ||
 		(r.options.Validate != nil && target.shape == splitPoint && strings.Contains(reason, "split point"))
+}
+
+// AllowReadOnly calls convert. An update that begins before that returns may be refused, and must then have no effect.
+func (r *Recorder) AllowReadOnly(convert func()) {
+	r.readOnlyUntil.Store(math.MaxInt64)
+	convert()
+	r.readOnlyUntil.Store(int64(r.GetElapsed()))
+}
+
+func (r *Recorder) isReadOnlyRefusal(calledAt time.Duration, reason string) bool {
+	return int64(calledAt) < r.readOnlyUntil.Load() && strings.Contains(reason, "read-only at storage format")
 }
 
 func (r *Recorder) isTemporaryRefusal(reason string) bool {

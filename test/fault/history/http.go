@@ -73,6 +73,8 @@ func (r *Recorder) exchangeOverHTTP(operation *Operation, method, path string, b
 	case status == http.StatusPreconditionFailed && operation.Kind == CompareAndSwap:
 		// A version may rise without a change of the value.
 		operation.Outcome = NotApplied
+	case status == http.StatusConflict && !operation.IsRead() && r.isReadOnlyRefusal(operation.Call, string(response)):
+		operation.Outcome = NotApplied
 	default:
 		operation.Outcome, operation.Detail = Invalid, fmt.Sprintf("status %d: %s", status, response)
 	}

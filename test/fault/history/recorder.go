@@ -72,10 +72,12 @@ type Options struct {
 // Recorder generates load and records it. Hot registers change all the time. Cold registers are
 // written once, so a lost update is not hidden by the next one.
 type Recorder struct {
-	options      Options
-	start        time.Time
-	messageCount atomic.Uint32
-	resends      sync.WaitGroup
+	// readOnlyUntil is the time.Duration before which an update must begin to be refused by a read-only cluster.
+	readOnlyUntil atomic.Int64
+	options       Options
+	start         time.Time
+	messageCount  atomic.Uint32
+	resends       sync.WaitGroup
 
 	mutex         sync.Mutex
 	random        *rand.Rand
