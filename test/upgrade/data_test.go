@@ -134,7 +134,7 @@ func expectReadOnly(t *testing.T, cluster *harness.Cluster) {
 		require.Contains(t, result.Stderr, "stripedns cluster upgrade", arguments)
 	}
 	cluster.Gateways[0].ExpectAnswer("www.example.", dns.TypeA, "192.0.2.1")
-	require.Contains(t, cluster.Run("status"), "stripedns cluster upgrade")
+	require.Contains(t, cluster.Run("status"), "read-only")
 	cluster.Run("backup", "--unencrypted", filepath.Join(t.TempDir(), "backup.zip"))
 }
 

@@ -265,7 +265,10 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 	status.UnavailableShare = float64(status.countDataShards(0, kv.Quorum-1)) / float64(state.ShardCount)
 	status.addFailingAnswers(s)
 	status.Totals = status.sumTraffic()
-	status.Problems = status.listProblems(observer)
+	if status.Problems = status.listProblems(observer); status.MetadataServingCount >= kv.Quorum && state.CheckConverted() != nil {
+		readOnly := Problem{Critical, "read-only", "updates and transfers are refused, and no signature is renewed, until `stripedns cluster upgrade`"}
+		status.Problems = slices.Insert(status.Problems, 0, readOnly)
+	}
 	return status
 }
 
