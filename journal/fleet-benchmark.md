@@ -46,4 +46,7 @@ Each machine reads `/proc` and its servers' counters twice in a step, at the ons
 A generator that failed to start used to vanish from the merged result, as one of 300 did in most steps of the first full-size run. The report now marks such a step, and fails.
 A generator also fetches the zone's keys as soon as it is launched, and retries until the start, where it had one attempt in the last second.
 
+The first report counted only requests scheduled after the onset. It showed 100% of the updates acknowledged in a step in which the pause had stopped four that were in flight.
+The shares are now the worse of that period and the whole step.
+
 The machines learn the start of a run from the serial of a small zone, which the importer creates last. The first step therefore follows the import without an operator's round trip.

@@ -31,7 +31,7 @@ stop_machines() {
 
 trap stop_machines EXIT
 mkdir -p "$output_directory" /run/netns
-rm -rf "$output_directory"/machine*
+rm -rf "$output_directory"/{machine*,*-main-*}
 mount -t tmpfs none /run/netns
 mount -t tmpfs none /dev/shm
 

@@ -170,6 +170,13 @@ func TestReportAccountsForAStep(t *testing.T) {
 	require.EqualValues(t, 80, merged.FindSeries(report.SeriesLookups).Summarize().Correct)
 }
 
+func TestReportCountsRequestsThatFailJustBeforeTheOnset(t *testing.T) {
+	directory, _ := writeRun(t, func(result *report.Result) { result.FindSeries(report.SeriesUpdates).Intervals[9].Scheduled += 20 })
+	var output strings.Builder
+	require.NoError(t, writeReport(&output, directory, true))
+	require.Contains(t, output.String(), "| 80.000% |")
+}
+
 func TestReportFailsForAWrongAnswerBeforeTheOnset(t *testing.T) {
 	directory, _ := writeRun(t, func(result *report.Result) {
 		result.FindSeries(report.SeriesLookups).Intervals[1] = report.Histogram{Scheduled: 1, Wrong: 1}

@@ -60,7 +60,8 @@ func writeReport(w io.Writer, directory string, isBrief bool) error {
 	for _, label := range labels {
 		steps = append(steps, loadStep(machineDirectories, label))
 	}
-	fmt.Fprintf(w, "Each step counts from the end of its first quarter, where an attack begins. Latencies are in ms.\n\n")
+	fmt.Fprint(w, "Each step counts from the end of its first quarter, where an attack begins. Latencies are in ms.\n",
+		"The failed and acknowledged shares are those of the whole step if these are worse, and wrong answers always count.\n\n")
 	writeSummary(w, steps)
 	errs := []error{writePhases(w, machineDirectories)}
 	for _, s := range steps {
@@ -175,12 +176,19 @@ func writeSummary(w io.Writer, steps []*step) {
 			memory = formatNumber(getResidentMegabytes(slices.MaxFunc(servers, func(a, b serverMemory) int { return cmp.Compare(a.ResidentBytes, b.ResidentBytes) })), 0, "")
 		}
 		writeRow(w, name, formatNumber(float64(lookups.Scheduled)/(s.result.Duration-getOnset(s.result.Duration)).Seconds(), 0, ""),
-			formatNumber(100-lookups.CorrectPercent, 4, "%"), fmt.Sprint(s.result.CountWrongAnswers()),
+			formatNumber(100-getCorrectPercent(s.result, report.SeriesLookups), 4, "%"), fmt.Sprint(s.result.CountWrongAnswers()),
 			formatNumber(lookups.P50, 1, ""), formatNumber(lookups.P99, 1, ""), formatNumber(lookups.WorstSecondP99, 1, ""), formatNumber(ratio, 1, ""),
 			formatNumber(100*counters[report.PendingReadCounter]/counters[report.CellReadCounter], 2, "%"),
-			formatNumber(100*float64(updates.Correct)/float64(updates.Scheduled), 3, "%"), updateLatency,
+			formatNumber(getCorrectPercent(s.result, report.SeriesUpdates), 3, "%"), updateLatency,
 			formatNumber(sumUsage(s.machines).getWithheldPercent(), 1, "%"), memory)
 	}
+}
+
+// getCorrectPercent also considers the whole step, because an attack can fail the requests that were sent just before it.
+// It returns NaN if the series has no request after the onset.
+func getCorrectPercent(result *report.Result, seriesName string) float64 {
+	attacked := summarizeFromOnset(result, seriesName)
+	return min(100*float64(attacked.Correct)/float64(attacked.Scheduled), result.FindSeries(seriesName).Summarize().CorrectPercent)
 }
 
 // listServers returns the servers of the core, or those of the cells.
