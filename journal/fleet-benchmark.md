@@ -45,6 +45,7 @@ In network namespaces on 3 cores, five machines with two of them paused had a p5
 Each machine reads `/proc` and its servers' counters twice in a step, at the onset of the attack and at the end. An earlier script sampled every second, and searched all processes each time.
 A generator that failed to start used to vanish from the merged result, as one of 300 did in most steps of the first full-size run. The report now marks such a step, and fails.
 A generator also fetches the zone's keys as soon as it is launched, and retries until the start, where it had one attempt in the last second.
+On 45 machines, one whose host withheld half of its CPU time still missed a start by 332 ms. A late generator now takes part, with latencies from the schedule, and the final check ends before the next step.
 
 The first report counted only requests scheduled after the onset. It showed 100% of the updates acknowledged in a step in which the pause had stopped four that were in flight.
 The shares are now the worse of that period and the whole step.

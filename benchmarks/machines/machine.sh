@@ -248,10 +248,10 @@ send_load() {
     set -- --nonexistent 0 "$@"
     ;;
   core-paused) updates+=:$((seconds / 4))s ;;
-  # The cells may still be filling, and the check would then delay the next step.
-  cells-restarted) set -- --no-final-check "$@" ;;
   esac
   [[ $build == *signed* || $build != *plain* ]] && set -- --dnssec "$@"
+  # A final check that overlapped the next step would take that step's updates for wrong answers.
+  set -- --final-check-timeout "$((pause_seconds - 2))s" "$@"
   # shellcheck disable=SC2086
   STRIPEDNS_BENCH_TSIG=hmac-sha256:admin.:$(get_json_string secret) \
     "$bundle/generator" bench run --server "$servers" --start "$start" --duration "${seconds}s" --rate "$(divide_rate "$rate")" \

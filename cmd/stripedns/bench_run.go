@@ -109,6 +109,7 @@ in the environment variable ` + benchKeyVariable + `, as ALGORITHM:NAME:SECRET.`
 	flags.IntVar(&f.workload.GeneratorCount, "generator-count", 1, "number of generator processes in the run; rates are per process")
 	flags.StringVar(&f.workload.HistoryPath, "history", "", "keep the outcomes of updates in this `FILE`, and check later runs against them")
 	flags.BoolVar(&f.skipFinalCheck, "no-final-check", false, "do not look up every updated name after the load")
+	flags.DurationVar(&f.workload.FinalCheckTimeout, "final-check-timeout", 0, "end that check this long after the load; 0 gives it the load's duration")
 	flags.BoolVar(&f.showLive, "live", false, "print each second's figures to standard error")
 	command.MarkFlagsOneRequired("cluster", "server")
 	command.MarkFlagsMutuallyExclusive("rate", "outstanding")

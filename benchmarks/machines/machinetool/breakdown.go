@@ -27,7 +27,7 @@ func writeBreakdown(w io.Writer, s *step) {
 	for _, m := range slices.Backward(senders[max(boundary, len(senders)-maxListLength):]) {
 		writeUsageRow(w, fmt.Sprintf("Machine %d (%s), p99 %s", m.Index, m.Site, formatNumber(m.lookups.P99, 0, "")), []machine{m})
 	}
-	core := filterMachines(s.machines, func(m machine) bool { return m.Site == coreSite && !m.IsSender && !m.IsAttacked })
+	core := filterMachines(s.machines, func(m machine) bool { return isInCore(m) && !m.IsSender && !m.IsAttacked })
 	if writeUsageRow(w, "Core", core); len(core) > 0 {
 		busiest := slices.MinFunc(core, func(a, b machine) int { return cmp.Compare(a.Usage[idleSeconds], b.Usage[idleSeconds]) })
 		writeUsageRow(w, fmt.Sprintf("Machine %d, the least idle of the core", busiest.Index), []machine{busiest})
@@ -94,17 +94,27 @@ func describeCosts(s *step) (notes []string) {
 	if s.isLimit() {
 		return nil
 	}
-	u, lookupCount := sumUsage(s.machines), float64(summarizeFromOnset(s.result, report.SeriesLookups).Correct)
-	if len(u) > 0 && lookupCount > 0 {
-		notes = append(notes, fmt.Sprintf("With the updates, a correct lookup took %.0f µs of the servers' CPU time, %.2f packets and %.0f bytes.",
-			1e6*(u[serverUserSeconds]+u[serverKernelSeconds])/lookupCount, u[sentPackets]/lookupCount, u[sentBytes]/lookupCount))
+	lookupCount, updateCount := summarizeFromOnset(s.result, report.SeriesLookups).Correct, summarizeFromOnset(s.result, report.SeriesUpdates).Correct
+	core, cells := filterMachines(s.machines, isInCore), filterMachines(s.machines, isInCell)
+	addCost := func(subject string, machines []machine, request string, count uint64) {
+		if u := sumUsage(machines); len(u) > 0 && count > 0 {
+			notes = append(notes, fmt.Sprintf("%s, all work came to %.0f µs of the servers' CPU time, %.2f packets and %.0f bytes for each %s.", subject,
+				1e6*(u[serverUserSeconds]+u[serverKernelSeconds])/float64(count), u[sentPackets]/float64(count), u[sentBytes]/float64(count), request))
+		}
 	}
-	for _, part := range []string{coreSite, "cell"} {
-		if servers := s.listServers(part == coreSite); len(servers) > 0 {
+	addCost("On the machines that are not attacked", s.machines, "correct lookup", lookupCount)
+	if len(cells) > 0 {
+		addCost("On those of the cells", cells, "correct lookup", lookupCount)
+		addCost("On those of the core", core, "acknowledged update", updateCount)
+	}
+	addMemory := func(part string, machines []machine) {
+		if servers := listServers(machines); len(servers) > 0 {
 			notes = append(notes, fmt.Sprintf("The %d %s servers had %s MB resident, and %s MB at their peak.", len(servers), part,
 				formatSpread(servers, 0, getResidentMegabytes), formatSpread(servers, 0, func(server serverMemory) float64 { return float64(server.PeakBytes) / 1e6 })))
 		}
 	}
+	addMemory("core", core)
+	addMemory("cell", cells)
 	generator := s.result.Generator
 	return append(notes, fmt.Sprintf("The generators verified %d signatures, fell up to %v ms behind and dropped %d messages.",
 		generator.VerifiedSignatureCount, report.ConvertDuration(generator.MaxSendDelay), generator.DropCount))

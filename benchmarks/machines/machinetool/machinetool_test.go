@@ -161,6 +161,8 @@ func TestReportAccountsForAStep(t *testing.T) {
 	for _, expected := range []string{
 		"| main-paused-20-20 | 20 | 0.0000% | 0 | 8.1 | 32.3 | 32.3 | 8.0 | 9.00% | 80.000% | 32 / inf | 20.0% | 700 |",
 		"| Machine 3 (cell2), p99 32 | 1 | 25% | 0% | 0% | 15% | 32% | 28% |",
+		"On those of the cells, all work came to 833333 µs",
+		"On those of the core, all work came to 416667 µs",
 		"The slowest cells were cell2 (32.3; up to 32% withheld, from machine 3), cell1",
 	} {
 		require.Contains(t, output.String(), expected)

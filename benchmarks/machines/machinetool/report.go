@@ -34,7 +34,7 @@ func newReportCommand() *cobra.Command {
 		Long: `Print the tables of a run as Markdown.
 
 DIRECTORY has one subdirectory for each machine, a copy of its output directory. It receives the merged result, the plot and the
-summed counters of each step. The exit status is not 0 if an answer was wrong, or if a machine's files are missing.`,
+counters of each step, summed over the core and the cells. The exit status is not 0 if an answer was wrong, or if a machine's files are missing.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return writeReport(command.OutOrStdout(), arguments[0], isBrief)
@@ -84,9 +84,10 @@ func truncateList[T any](list []T) []T { return list[:min(len(list), maxListLeng
 func saveStep(prefix string, s *step) error {
 	s.result.Title = s.label
 	content, err := s.result.EncodeJSON()
-	counters, text := s.sumCounters(), []byte{}
+	counters, text := sumCounters(s.machines), []byte("counter all core cells\n")
+	core, cells := sumCounters(filterMachines(s.machines, isInCore)), sumCounters(filterMachines(s.machines, isInCell))
 	for _, name := range slices.Sorted(maps.Keys(counters)) {
-		text = fmt.Appendf(text, "%s %.0f\n", name, counters[name])
+		text = fmt.Appendf(text, "%s %.0f %.0f %.0f\n", name, counters[name], core[name], cells[name])
 	}
 	return errors.Join(err, os.WriteFile(prefix+".json", content, 0o644), os.WriteFile(prefix+".counters", text, 0o644), plot.SaveTimeline(prefix+".png", s.result))
 }
@@ -164,7 +165,7 @@ func writeSummary(w io.Writer, steps []*step) {
 			continue
 		}
 		lookups, updates := summarizeFromOnset(s.result, report.SeriesLookups), summarizeFromOnset(s.result, report.SeriesUpdates)
-		ratio, counters := math.NaN(), s.sumCounters()
+		ratio, counters := math.NaN(), sumCounters(s.machines)
 		if limit := findLimit(steps, s); limit != nil && !s.isLimit() {
 			ratio = float64(lookups.P99 / summarizeFromOnset(limit.result, report.SeriesLookups).P99)
 		}
@@ -172,7 +173,7 @@ func writeSummary(w io.Writer, steps []*step) {
 		if updates.Scheduled > 0 {
 			updateLatency = formatNumber(updates.P50, 0, "") + " / " + formatNumber(updates.P99, 0, "")
 		}
-		if servers := s.listServers(false); len(servers) > 0 {
+		if servers := listServers(filterMachines(s.machines, isInCell)); len(servers) > 0 {
 			memory = formatNumber(getResidentMegabytes(slices.MaxFunc(servers, func(a, b serverMemory) int { return cmp.Compare(a.ResidentBytes, b.ResidentBytes) })), 0, "")
 		}
 		writeRow(w, name, formatNumber(float64(lookups.Scheduled)/(s.result.Duration-getOnset(s.result.Duration)).Seconds(), 0, ""),
@@ -191,12 +192,9 @@ func getCorrectPercent(result *report.Result, seriesName string) float64 {
 	return min(100*float64(attacked.Correct)/float64(attacked.Scheduled), result.FindSeries(seriesName).Summarize().CorrectPercent)
 }
 
-// listServers returns the servers of the core, or those of the cells.
-func (s *step) listServers(isCore bool) (servers []serverMemory) {
-	for _, m := range s.machines {
-		if (m.Site == coreSite) == isCore {
-			servers = append(servers, m.Servers...)
-		}
+func listServers(machines []machine) (servers []serverMemory) {
+	for _, m := range machines {
+		servers = append(servers, m.Servers...)
 	}
 	return servers
 }

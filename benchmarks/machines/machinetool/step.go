@@ -191,9 +191,13 @@ func (u usage) getPercent(seconds float64) float64 {
 
 func (u usage) getWithheldPercent() float64 { return u.getPercent(u[withheldSeconds]) }
 
-func (s *step) sumCounters() map[string]float64 {
+func isInCore(m machine) bool { return m.Site == coreSite }
+
+func isInCell(m machine) bool { return m.Site != coreSite }
+
+func sumCounters(machines []machine) map[string]float64 {
 	sums := map[string]float64{}
-	for _, m := range s.machines {
+	for _, m := range machines {
 		addValues(sums, m.Counters)
 	}
 	return sums

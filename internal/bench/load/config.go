@@ -98,6 +98,8 @@ type Config struct {
 
 	// Timeout is the latency above which a request counts as lost.
 	Timeout time.Duration
+	// FinalCheckTimeout, if positive, ends the final check this long after the scheduled end of the load.
+	FinalCheckTimeout time.Duration
 	// Start is when the first request is scheduled, and identifies the run. Zero means now.
 	Start time.Time
 	// GeneratorIndex is this process's position among the GeneratorCount processes of the run.
@@ -135,6 +137,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("nonexistent percentage is %v, expected 0 to 100", c.NonexistentPercent)
 	case c.Timeout <= 0 || c.Timeout > maxTimeout:
 		return fmt.Errorf("timeout is %v, expected more than 0 and at most %v", c.Timeout, maxTimeout)
+	case c.FinalCheckTimeout < 0 || c.FinalCheckTimeout > maxDuration:
+		return fmt.Errorf("final check timeout is %v, expected 0 to %v", c.FinalCheckTimeout, maxDuration)
 	case c.GeneratorIndex < 0 || c.GeneratorIndex >= c.GeneratorCount:
 		return fmt.Errorf("generator index is %d, expected at least 0 and less than the generator count %d", c.GeneratorIndex, c.GeneratorCount)
 	case c.GeneratorCount > 1 && c.Start.IsZero():

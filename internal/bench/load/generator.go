@@ -78,7 +78,8 @@ func NewGenerator(config Config) (*Generator, error) {
 	if config.Start.IsZero() {
 		config.Start = now.Add(setupTime)
 	}
-	if lateness := now.Sub(config.Start); lateness > 0 {
+	// A late generator still takes part. Its latencies count from the schedule, as after any stall.
+	if lateness := now.Sub(config.Start); lateness >= config.GetDuration() {
 		return nil, fmt.Errorf("start time %s is %v in the past", config.Start.Format(time.RFC3339), lateness)
 	}
 	// Run 0 is the master file.
@@ -198,7 +199,11 @@ func (g *Generator) CheckUpdatedNames(ctx context.Context) error {
 	}
 	w.recorder.origin = g.readClock()
 	// The deadline bounds the check if the servers are down. Names that it skips count as lost.
-	w.runClosedLoop(ctx, finalCheckWindow, w.recorder.origin+g.config.GetDuration()+g.config.Timeout, len(indexes))
+	deadline := w.recorder.origin + g.config.GetDuration() + g.config.Timeout
+	if g.config.FinalCheckTimeout > 0 {
+		deadline = g.config.GetDuration() + g.config.FinalCheckTimeout
+	}
+	w.runClosedLoop(ctx, finalCheckWindow, deadline, len(indexes))
 	for range indexes {
 		w.skipRequest(w.recorder.origin)
 	}

@@ -80,6 +80,32 @@ func TestGeneratorsOfOneRunAcceptEachOthersUpdates(t *testing.T) {
 	expectAllCorrect(t, results[0], 2)
 }
 
+func TestLateGeneratorCountsFromTheSchedule(t *testing.T) {
+	const lateness = time.Second
+	config := startMockServer(t).newConfig()
+	// The idle phase keeps the run from being over before the generator is ready.
+	config.Updates.Schedule, config.Lookups[0].Schedule = nil, append(config.Lookups[0].Schedule, Phase{0, time.Minute})
+	config.Start = time.Now().Add(-testDuration - lateness)
+	actual := runGenerator(t, config).Summarize().Series[report.SeriesLookups]
+	if actual.Correct != testLookupCount || actual.P50 < report.ConvertDuration(lateness) {
+		t.Errorf("summary = %+v, expected %d correct lookups that took at least %v", actual, testLookupCount, lateness)
+	}
+}
+
+func TestFinalCheckCountsNamesAfterItsTimeoutAsLost(t *testing.T) {
+	config := startMockServer(t).newConfig()
+	config.FinalCheckTimeout = time.Nanosecond
+	generator, err := NewGenerator(config)
+	require.NoError(t, err)
+	defer generator.Close()
+	generator.Run(t.Context())
+	time.Sleep(time.Until(generator.Start().Add(testDuration + time.Millisecond)))
+	require.NoError(t, generator.CheckUpdatedNames(t.Context()))
+	if final := generator.BuildResult().Summarize().Series[report.SeriesFinalCheck]; final.Lost == 0 || final.Lost != final.Scheduled {
+		t.Errorf("final check = %+v, expected every name to be lost", final)
+	}
+}
+
 func TestDiscardedUpdatesAreReportedAsWrong(t *testing.T) {
 	server := startMockServer(t)
 	server.configure(func() { server.discardsUpdates = true })
