@@ -1,6 +1,7 @@
 package ramtable
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,25 @@ func TestKeyIsPendingUntilThePositionOfItsInvalidation(t *testing.T) {
 	require.True(t, isPending(other, 2), "an overflow must invalidate every key")
 	advance(3, 12)
 	require.False(t, isPending(other, 2))
+}
+
+// BenchmarkOverwriteInCell replaces random fragments in the 20 tables of a server in a cell of 30 with 40 M names.
+func BenchmarkOverwriteInCell(b *testing.B) {
+	const tableCount, keyCount = 20, 380_000
+	tables, record := NewTables(), makeRecord(kv.Fragment, 100_000, 45)
+	for shard := range kv.ShardID(tableCount) {
+		fillTable(tables.CreateInCell(shard), 1, keyCount, record)
+		b.Cleanup(func() { tables.Drop(shard) })
+	}
+	random, peakSize := rand.New(rand.NewPCG(1, 1)), 0
+	for count := 0; b.Loop(); count++ {
+		table := tables.Get(kv.ShardID(count % tableCount))
+		table.Lock()
+		table.Put(makeKey(1, random.IntN(keyCount)), record)
+		table.Unlock()
+		if count%1024 == 0 {
+			peakSize = max(peakSize, tables.GetUsage().MemoryBytes)
+		}
+	}
+	b.ReportMetric(float64(peakSize)/(tableCount*keyCount), "peak-bytes/key")
 }

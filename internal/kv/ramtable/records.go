@@ -27,6 +27,8 @@ const (
 	// compactionSpeed is the bytes scanned per byte appended or discarded. It exceeds
 	// fragmentGarbageDivisor, so a compaction ends before the next one is due.
 	compactionSpeed = 16
+	// compactionPrefetchSize is the part of an arena, about 30 entries, whose index buckets a compaction loads together.
+	compactionPrefetchSize = 2 << 10
 	// The index is resized to targetLoadPercent when its load leaves these bounds.
 	minLoadPercent, targetLoadPercent, maxLoadPercent = 25, 60, 87
 	// migrationSpeed is the buckets rehashed per write. The new index must not fill up meanwhile:
@@ -204,9 +206,24 @@ func (m *recordMap) advanceCompaction(arenaIndex, scanSize int) {
 
 // compactArena advances a running compaction, and deletes the keys of deadZones that it passes.
 func (m *recordMap) compactArena(arenaIndex, scanSize int) {
-	if !m.arenas[arenaIndex].isCompacting {
-		return
+	for a := &m.arenas[arenaIndex]; a.isCompacting && scanSize > 0; scanSize -= compactionPrefetchSize {
+		partSize := min(scanSize, compactionPrefetchSize)
+		m.prefetchBuckets(a, partSize)
+		m.compactPart(arenaIndex, partSize)
 	}
+}
+
+// prefetchBuckets overlaps the cache misses of the entries that the next scanSize bytes of a compaction move.
+func (m *recordMap) prefetchBuckets(a *arena, scanSize int) {
+	var entry kv.KeyedRecord
+	for offset, limit := a.readOffset, min(a.readOffset+scanSize, a.end); offset < limit; {
+		if offset += a.decodeEntry(offset, &entry); entry.Kind != kv.Absent && len(m.current.buckets) > 0 {
+			prefetch.Value(&m.current.buckets[m.current.getHomeBucket(hashKey(entry.Key))])
+		}
+	}
+}
+
+func (m *recordMap) compactPart(arenaIndex, scanSize int) {
 	m.arenas[arenaIndex].compact(scanSize, func(key kv.Key, from, to int) bool {
 		isDead := m.isDead(key)
 		if from == to && !isDead {
