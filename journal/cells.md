@@ -6,18 +6,19 @@
 **Decision.** A core with disks, and cells that each hold the whole data set striped 3+2 in RAM. [docs/cells.md](../docs/cells.md) has the rules.
 This file records where the code differs from the first design, and why.
 
-## Locks reach cells unchanged
+## A lock without a new value reaches cells unchanged
 
-The design sent a lock with a new value as a marker, and any other lock as its visible value, under the index of its entry. That has a counterexample:
+The design sent a lock with a new value as a marker, and any other lock as its visible value, under the index of its entry. The second part has a counterexample:
 
 1. Name `a` has version 10. A transaction takes a shared lock on it in entry 20.
 2. A cell returns the visible value with version 20. The API shows that version to a client.
 3. The core returns the lock, which `RemoveIdleLock` resolves to version 10. The version has gone backwards, which breaks promise 2.
 
-A fill would also have to decode every value to find the locks, because a home member holds only a fragment. With identical records, a read in a
-cell is the same linearizable register as in the core, and the front end needed no change for transactions, hints or the stable index.
-The hint of a lock starts the read of its status record in the core, so a locked key still costs one round trip there. The price is the bytes of
-the old and new value in each lock, which was not measured separately.
+With the same record as the core, a read in a cell is the same linearizable register, and the front end needs no change for transactions or the stable index.
+
+The first version sent the locks with a new value unchanged too, on the guess that their bytes hardly matter. That was wrong: such a lock holds the old and the new
+NSEC3 page, and each member received about 500 bytes for an average registry update, which would have been 15 MB/s for each server of the core with 18 cells.
+They are now markers. A fill from the core still copies the fragment of such a lock, which is harmless: three of them decode to the lock, and one marker makes the key pending.
 
 ## No gap is acknowledged
 

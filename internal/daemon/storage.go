@@ -17,6 +17,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/kv/storageloop"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 	"github.com/stripedns/stripedns/internal/ops/audit"
 	"github.com/stripedns/stripedns/internal/ops/commandlog"
 	"github.com/stripedns/stripedns/internal/ops/presence"
@@ -57,7 +58,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 		Host: shard.Options{
 			Cluster: state.HashSecret.GetClusterID(), PredatesClusterIDs: p.credentials.GetClusterID() == "",
 			Server: id, Slot: entry.Domain, ShardCount: state.ShardCount, Peers: listPeers(state, id), Stale: options.Stale,
-			Tables: p.tables, Evaluate: update.Evaluate, MakeHint: update.MakeHint,
+			Tables: p.tables, Evaluate: update.Evaluate, MakeHint: update.MakeHint, IsUndecided: transaction.IsUndecided,
 			Send: p.sendMessage, SendDatagram: s.sendPing, Logger: p.logger, Tuning: p.getTuning(),
 			OnCatalogVersion: s.follower.recordVersion, OnGroup: s.handleGroup, ListReceivers: s.followReceivers(),
 			GetBackgroundPause: p.getBackgroundPause,

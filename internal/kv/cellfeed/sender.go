@@ -31,8 +31,8 @@ func GetDefaultTuning() Tuning {
 		// A shard of the target fleet logs about 100 KB of values a second.
 		BufferBytes: 8 << 20, BufferAge: time.Minute,
 		WindowBytes: 256 << 10, MaxLagBytes: 1 << 20,
-		// A payload costs about 10 microseconds, so sending takes a tenth of the storage loop until MaxInterval is reached.
-		PayloadSpacing: 100 * time.Microsecond, MaxInterval: 16 * time.Millisecond,
+		// A leader thereby sends about 3,000 payloads a second, until it has more than 50 receivers.
+		PayloadSpacing: 300 * time.Microsecond, MaxInterval: 16 * time.Millisecond,
 		RetryDelay: 60 * time.Millisecond, MaxRetryDelay: 500 * time.Millisecond,
 	}
 }

@@ -226,6 +226,11 @@ func (f *Fill) decodePage() (fragments []kv.KeyedRecord, isIntact bool) {
 		if foundCount < kv.Quorum {
 			continue
 		}
+		if slices.ContainsFunc(records[:], kv.Record.IsLockedMarker) {
+			listed.Data = nil
+			fragments = append(fragments, listed)
+			continue
+		}
 		sealed, err := erasure.RecoverValue(listed.Key, listed.Version, &records)
 		if err != nil {
 			return nil, false

@@ -32,6 +32,8 @@ type Options struct {
 	Evaluate kv.Evaluator
 	// MakeHint, unless nil, is applied to each value that a leader stores.
 	MakeHint kv.HintMaker
+	// IsUndecided is that of cellfeed.Buffer.
+	IsUndecided func(value []byte) bool
 	// Send hands payload to the network, which may lose, delay, duplicate or reorder it. It must not retain payload.
 	Send func(to kv.ServerID, payload []byte)
 	// SendDatagram, unless nil, sends an encoded Request in a datagram. Its Response must go to Host.ReceiveDatagram.

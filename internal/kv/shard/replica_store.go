@@ -102,6 +102,7 @@ func newReplicaStore(server *serverStore, shard kv.ShardID) *replicaStore {
 		env:         server.env, server: server, shard: shard, logger: options.Logger.With("shard", shard), log: raftLog{disk: disk},
 	}
 	s.log.clear(0, 0)
+	s.cellBuffer.IsUndecided = options.IsUndecided
 	s.cellBuffer.Reset(kv.Position{}, nil)
 	return s
 }

@@ -45,6 +45,15 @@ func SplitHint(hint []byte) (statusKey kv.Key, hasStatusKey bool, plainHint []by
 	return statusKey, true, hint[lockHintSize:]
 }
 
+// IsUndecided reports whether value, which may have further bytes at its end, is a lock whose visible value depends on a status record.
+func IsUndecided(value []byte) bool {
+	if !isLock(value) {
+		return false
+	}
+	held, err := parseLock(value, 0)
+	return err == nil && held.hasChange()
+}
+
 // PendingChange is a lock whose visible value depends on a status record.
 type PendingChange struct{ held lock }
 

@@ -74,7 +74,7 @@ func (s *simulation) runCellPhases() {
 	}
 }
 
-// runPausedCorePhase requires that the converged cells answer every key that a client has seen, while the whole core is paused.
+// runPausedCorePhase requires that the converged cells answer every unlocked key that a client has seen, while the whole core is paused.
 func (s *simulation) runPausedCorePhase() {
 	for _, server := range s.Servers {
 		server.GetProcess().Pause()
@@ -82,7 +82,7 @@ func (s *simulation) runPausedCorePhase() {
 	for _, f := range s.FrontEnds {
 		keys := slices.DeleteFunc(s.ListConfirmedKeys(), func(key kv.Key) bool {
 			_, isInCell := f.RouteInCell(key)
-			return !isInCell
+			return !isInCell || s.IsLocked(key)
 		})
 		s.requireProgressAt(f, fmt.Sprintf("reads of node %d without the core", f.Node), func(f *world.FrontEnd) bool {
 			_, err := f.Read(context.Background(), keys...)

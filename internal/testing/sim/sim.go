@@ -10,6 +10,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
 	"github.com/stripedns/stripedns/internal/testing/sim/fault"
 	"github.com/stripedns/stripedns/internal/testing/sim/workload"
@@ -77,7 +78,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	config.Trace, config.Evaluate, config.MakeHint = trace, workload.EvaluateRegister, workload.MakeRegisterHint
 	usesZones := scheduler.DrawChance(zoneWorkloadRate)
 	if usesZones {
-		config.Evaluate, config.MakeHint = update.Evaluate, update.MakeHint
+		config.Evaluate, config.MakeHint, config.IsUndecided = update.Evaluate, update.MakeHint, transaction.IsUndecided
 	} else {
 		config.Groups[kv.CatalogShard] = kv.Group{}
 	}

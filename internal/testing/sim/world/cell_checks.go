@@ -8,7 +8,9 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellmember"
+	"github.com/stripedns/stripedns/internal/kv/erasure"
 	"github.com/stripedns/stripedns/internal/kv/shard"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 )
 
 // ErrCellDiverges means that a member of a cell serves a state that its shard has not had.
@@ -138,6 +140,15 @@ func (w *World) describeCells(id kv.ShardID) (text string) {
 	return text
 }
 
+// IsLocked reports whether the core holds a lock with a new value for key, as its hint shows. No sweep finds an abandoned one
+// that lacks a participant record.
+func (w *World) IsLocked(key kv.Key) bool {
+	return w.Config.IsUndecided != nil && slices.ContainsFunc(w.Servers, func(home *Server) bool {
+		_, hasStatusKey, _ := transaction.SplitHint(erasure.GetHint(new(home.GetRecord(key))))
+		return hasStatusKey
+	})
+}
+
 // checkEqual compares the server's replies for shard id with those of home, which is the member of the same slot in the core.
 func (s *CellServer) checkEqual(id kv.ShardID, generation kv.Generation, home *Server) error {
 	status, _ := home.GetStatus(id)
@@ -155,6 +166,7 @@ func (s *CellServer) checkEqual(id kv.ShardID, generation kv.Generation, home *S
 		// A cell has no scrub, and a fill can copy a corrupt fragment of the core. Only a read finds either.
 		mayBeCorrupt := s.world.corruptedSlots[keyVersion{key, expected.Version}].Contains(s.Slot)
 		switch actual, _ := s.read(id, key, generation); {
+		case actual.IsLockedMarker() && s.world.IsLocked(key) && actual.Version == expected.Version && actual.AsOf == expected.AsOf:
 		case actual.IsPending || actual.AsOf != expected.AsOf:
 			return fmt.Errorf("serves key %s as of index %d, expected %d; pending: %t", key, actual.AsOf, expected.AsOf, actual.IsPending)
 		case actual.Kind != expected.Kind || actual.Version != expected.Version || !mayBeCorrupt && !bytes.Equal(actual.Data, expected.Data):

@@ -227,7 +227,7 @@ func (m *machine) corruptTable(key kv.Key) {
 func (s *CellServer) Corrupt(key kv.Key) bool {
 	w, record := s.world, s.GetRecord(key)
 	slots := w.corruptedSlots[keyVersion{key, record.Version}].With(s.Slot)
-	if !record.HasValue() || slots.Count() > kv.ParityFragments {
+	if len(record.Data) == 0 || slots.Count() > kv.ParityFragments {
 		return false
 	}
 	w.corruptedSlots[keyVersion{key, record.Version}] = slots

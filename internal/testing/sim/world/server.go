@@ -251,7 +251,7 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 	getWallTime := w.NewWallClock()
 	options := shard.Options{
 		Cluster: clusterID, Server: s.ID, Slot: s.Slot, Stale: s.isStale, Disk: &s.Disk, Tables: s.tables, Send: s.sendToPeer,
-		Evaluate: w.Config.Evaluate, MakeHint: w.Config.MakeHint,
+		Evaluate: w.Config.Evaluate, MakeHint: w.Config.MakeHint, IsUndecided: w.Config.IsUndecided,
 		StartSync: s.startSync,
 		Now:       getTime, Random: w.NewRandom(), Logger: s.newLogger(), Tuning: w.Config.Tuning,
 		RunAll: func(count int, task func(int)) {

@@ -47,6 +47,8 @@ type Config struct {
 	Tuning   shard.Tuning
 	Evaluate kv.Evaluator
 	MakeHint kv.HintMaker
+	// IsUndecided is that of shard.Options.
+	IsUndecided func(value []byte) bool
 	// UpgradeAt is the time at which the cluster's format rises from kv.MinFormat to kv.LatestFormat.
 	// Each server learns of it a little later. With 0, the cluster starts at kv.LatestFormat.
 	UpgradeAt time.Duration
