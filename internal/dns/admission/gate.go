@@ -16,6 +16,8 @@ const (
 	truncationInterval = time.Millisecond
 	// The connections of a network may have one in streamShareDivisor of its cost, whatever its quota.
 	streamShareDivisor = 4
+	// maxWindowFill is the Query.WindowFill from which no query is admitted.
+	maxWindowFill = 1.5
 )
 
 // Verdict says whether a query is admitted, or why not.
@@ -32,7 +34,7 @@ const (
 	OverShare
 	// HotName is a hot name from a network above its quota of suspect queries.
 	HotName
-	// OverLimit means that the query exceeds Options.MaxLookupsPerSecond.
+	// OverLimit means that the query exceeds Options.MaxLookupsPerSecond or, if no quota applies to it, the congestion window.
 	OverLimit
 	// Invalid is a request that would get an error without a lookup, from a network above its quota of suspect queries.
 	Invalid
@@ -58,6 +60,8 @@ type Query struct {
 	IsExempt bool
 	// IsStream says that the query has passed Gate.MayReadStream. It is charged, and no quota refuses it.
 	IsStream bool
+	// WindowFill is the used part of the congestion window of the front end's reads, which may exceed 1.
+	WindowFill float64
 }
 
 func (q *Query) getFlags() identity {
@@ -180,6 +184,9 @@ func (g *Gate) IsNetworkProven(client netip.Addr) bool {
 func (g *Gate) Admit(query *Query) (verdict Verdict, ticket Ticket) {
 	g.counts.total++
 	network := g.observe(query.Client, query.getFlags())
+	if verdict = g.applyWindow(query, network); verdict != Admit {
+		return verdict, Ticket{}
+	}
 	if g.isOverloaded {
 		if verdict, ticket = g.applyQuotas(query, network); verdict == UnknownName {
 			g.counts.refusedNames++
@@ -194,6 +201,22 @@ func (g *Gate) Admit(query *Query) (verdict Verdict, ticket Ticket) {
 		g.level = max(g.level, getLevel(g.policy.limit.GetDebt(g.now)))
 	}
 	return verdict, ticket
+}
+
+// applyWindow continues the quota of a network's cost below MinQuota, down to 0 at maxWindowFill. Thousands of networks that are each within
+// MinQuota can otherwise exceed the capacity of the members.
+func (g *Gate) applyWindow(query *Query, network *Network) Verdict {
+	switch {
+	case query.WindowFill < 1 || query.IsStream && query.WindowFill < maxWindowFill:
+		return Admit
+	case query.IsExempt || query.IsStream:
+		return OverLimit
+	case !g.policy.state.isEstablished(network):
+		return UnknownSource
+	case float64(network.Cost.get(g.second)) >= MinQuota*(maxWindowFill-query.WindowFill)/(maxWindowFill-1):
+		return OverShare
+	}
+	return Admit
 }
 
 func (g *Gate) applyQuotas(query *Query, network *Network) (Verdict, Ticket) {

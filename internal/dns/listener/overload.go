@@ -25,7 +25,8 @@ func (s *Server) newPolicy() *admission.Policy {
 // fills if the members are short of capacity. Its first half is for the round trips.
 func (w *worker) startBatch(queue admission.Queue) {
 	s, now := w.server, w.driver.GetTime()
-	queue.Fill = max(queue.Fill, 2*float64(w.driver.GetLookupCount())/quorumread.MaxLookups-1)
+	fill := max(float64(w.driver.GetLookupCount())/quorumread.MaxLookups, w.driver.GetWindowFill())
+	queue.Fill = max(queue.Fill, 2*min(fill, 1)-1)
 	w.gate.StartBatch(queue, now.Sub(s.startedAt))
 	if now.Sub(w.sampledAt) >= sampleInterval/10 {
 		w.sampledAt = now
@@ -46,6 +47,7 @@ func (w *worker) admitLookup(target query.Target) bool {
 	w.verdict, e.ticket = w.gate.Admit(&admission.Query{
 		Key: target.Key, IsAnchor: target.IsAnchor, IsNarrow: target.IsNarrow, Prefix: target.Prefix, AnchorPrefix: target.AnchorPrefix,
 		Client: e.client.Addr(), IsProven: e.isProven, IsExempt: containsAddress(s.config.ExemptFromQuotas, e.client.Addr()), IsStream: e.tcp != nil,
+		WindowFill: w.driver.GetWindowFill(),
 	})
 	w.zoneCounts.recordQuery(target.Key.Zone(), e.request.Type, w.verdict == admission.Admit)
 	return w.verdict == admission.Admit

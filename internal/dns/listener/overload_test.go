@@ -39,7 +39,7 @@ func (f *fixture) handleBatchFrom(address string, queue admission.Queue, count i
 	w.driver.RunBatch(func() {
 		w.startBatch(queue)
 		for index := range count {
-			w.udpListeners[0].handleDatagram(&udp.Message{Data: buildRequest(index), Remote: client}, nil, w.driver.GetTime())
+			w.udpListeners[0].handleDatagram(&udp.Message{Data: buildRequest(index), Remote: client}, nil, w.driver.GetTime(), maxRequestAge)
 		}
 	})
 	return &dns.Conn{Conn: conn}

@@ -24,6 +24,11 @@ const (
 	udpSendBufferBytes    = 1 << 20
 	// maxRequestAge is the age at which a request is dropped unread, since its client has retried by then.
 	maxRequestAge = time.Second
+	// A queue that has been late for lateDuration, although the quotas have reached their minimum, holds more than the worker can answer.
+	// Until it is empty, requests above admission.FullDelay are dropped unread, so that the newest are answered in time.
+	lateAge, lateDuration = 2 * admission.FullDelay, 200 * time.Millisecond
+	// maxExpiredBatchCount bounds the batches of expired requests that one poll skips.
+	maxExpiredBatchCount = 16
 	// proxyHeaderAllowance is the space for a PROXY header beside the largest request.
 	proxyHeaderAllowance = 1 << 10
 )
@@ -79,6 +84,28 @@ type backlog struct {
 	// start is zero if the last batch emptied the queue.
 	start       time.Time
 	stallFilter admission.StallFilter
+	// lateSince is the time since which every batch has exceeded lateAge, or zero. dropsLate lasts until the queue is empty.
+	lateSince time.Time
+	dropsLate bool
+}
+
+// recordDelay takes the admission.Queue.Delay of a batch.
+func (b *backlog) recordDelay(delay time.Duration, now time.Time) {
+	switch {
+	case delay <= lateAge:
+		b.lateSince, b.dropsLate = time.Time{}, b.dropsLate && delay > 0
+	case b.lateSince.IsZero():
+		b.lateSince = now
+	case now.Sub(b.lateSince) >= lateDuration:
+		b.dropsLate = true
+	}
+}
+
+func (b *backlog) getMaxAge() time.Duration {
+	if b.dropsLate {
+		return admission.FullDelay
+	}
+	return maxRequestAge
 }
 
 // update returns the duration of the backlog, records the delay of queue up to that duration, and prepares queue for the gate.
@@ -94,6 +121,7 @@ func (b *backlog) update(w *worker, queue *admission.Queue) (duration time.Durat
 		w.server.backend.Overload.Record(min(queue.Delay, duration), now)
 	}
 	*queue = b.stallFilter.Apply(*queue, duration, w.server.policy)
+	b.recordDelay(queue.Delay, now)
 	return duration
 }
 
@@ -106,6 +134,15 @@ func (l *udpListener) poll() (isBacklogged bool) {
 		return false
 	}
 	w, now := l.worker, l.worker.driver.GetTime()
+	for range maxExpiredBatchCount {
+		if !l.reader.IsBacklogged() || messages[len(messages)-1].GetAge(now) <= l.backlog.getMaxAge() {
+			break
+		}
+		w.counters.drops[dropExpired].Add(uint64(len(messages)))
+		if messages, _ = l.reader.TryRead(); len(messages) == 0 {
+			return false
+		}
+	}
 	var queue admission.Queue
 	if l.reader.IsBacklogged() {
 		queue.Delay = messages[len(messages)-1].GetAge(now)
@@ -120,7 +157,7 @@ func (l *udpListener) poll() (isBacklogged bool) {
 		w.gate.Prefetch(messages[index].Remote.Addr())
 	}
 	for index := range messages {
-		l.handleDatagram(&messages[index], nil, now)
+		l.handleDatagram(&messages[index], nil, now, l.backlog.getMaxAge())
 	}
 	w.updateSampling(queue)
 	return l.reader.IsBacklogged()
@@ -131,10 +168,10 @@ func (w *worker) getBatchSize() int {
 }
 
 // handleDatagram takes the neighbor of a datagram that came through AF_XDP.
-func (l *udpListener) handleDatagram(message *udp.Message, neighbor *xdp.Neighbor, now time.Time) {
+func (l *udpListener) handleDatagram(message *udp.Message, neighbor *xdp.Neighbor, now time.Time, maxAge time.Duration) {
 	w, e, data := l.worker, &l.worker.current, message.Data
 	switch {
-	case message.GetAge(now) > maxRequestAge:
+	case message.GetAge(now) > maxAge:
 		w.counters.drops[dropExpired].Add(1)
 		return
 	case isEchoPort(message.Remote.Port()):

@@ -62,7 +62,7 @@ func (l *xdpListener) poll() (isBacklogged bool) {
 	for index := range datagrams {
 		datagram := &datagrams[index]
 		message := udp.Message{Data: datagram.Data, Remote: datagram.Remote, Local: datagram.Local.Addr(), ReceivedAt: datagram.ReceivedAt}
-		w.findUDPListener(datagram.Local).handleDatagram(&message, datagram.Neighbor, now)
+		w.findUDPListener(datagram.Local).handleDatagram(&message, datagram.Neighbor, now, l.backlog.getMaxAge())
 	}
 	return fill > 0
 }

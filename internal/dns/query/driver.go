@@ -36,6 +36,7 @@ type ReadLoop interface {
 	sync.Locker
 	StartWithHint(key kv.Key, token uint64) bool
 	GetSequence() quorumread.Sequence
+	GetWindowFill() float64
 	Watch(conn udp.Pollable, poll func() (isBacklogged bool)) (unwatch func(), err error)
 	ScheduleFlush(delay time.Duration)
 	Close()
@@ -218,6 +219,9 @@ func (d *Driver[T]) GetTime() time.Time {
 
 // GetLookupCount returns the number of unfinished lookups. The Driver must be locked.
 func (d *Driver[T]) GetLookupCount() int { return d.activeCount }
+
+// GetWindowFill returns the used part of the read loop's congestion window. The Driver must be locked.
+func (d *Driver[T]) GetWindowFill() float64 { return d.loop.GetWindowFill() }
 
 // Start begins a lookup with a copy of request, unless admit returns false for the key of the
 // name's stripe. The Driver must be locked. Sink.Respond may be called before Start returns.

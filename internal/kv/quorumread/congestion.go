@@ -1,32 +1,60 @@
 package quorumread
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
-	// The window shrinks while the mean round trip of quorums exceeds both longestRoundTrip and the
-	// path's own round trip plus maxQueueingDelay.
+	// The window closes once the mean round trip of quorums exceeds both longestRoundTrip and the path's own round trip plus maxQueueingDelay.
 	longestRoundTrip    = 300 * time.Millisecond
 	maxQueueingDelay    = 100 * time.Millisecond
 	minCongestionWindow = 16
+	// The window then aims at maxQueueingDelay, because clients repeat slower lookups, which would sustain the overload. Its target returns to
+	// longestRoundTrip within targetRecoveryDivisor times that, so that machines that are slow at any load are not taken for overloaded ones.
+	targetRecoveryDivisor = 20
 	// After drainQuorumCount quorums at the minimum window, the remaining delay is the path's own.
 	drainQuorumCount = 4 * minCongestionWindow
 )
 
-// congestionWindow limits the reads in flight. When the network or the whole fleet is overloaded,
+// congestionWindow limits the unfinished lookups of this front end. When the network or the whole fleet is overloaded,
 // its queues otherwise grow until every response is too late, and no lookup succeeds.
 //
 // Only completed quorums move it, so a group without a quorum does not slow the others.
 type congestionWindow struct {
-	// halfReadCount is the size in units of half a read.
-	halfReadCount int
+	size          float64
 	pathRoundTrip time.Duration
-	// minimumCount counts the congested quorums in a row at the minimum size.
+	// congestedAt is the last time at which the mean round trip closed the window, or 0.
+	congestedAt MonotonicTime
+	// minimumCount counts the late quorums in a row at the minimum size.
 	minimumCount int
 }
 
-func makeCongestionWindow() congestionWindow { return congestionWindow{halfReadCount: 2 * MaxLookups} }
+func makeCongestionWindow() congestionWindow { return congestionWindow{size: MaxLookups} }
 
-func (w *congestionWindow) isFull(activeCount int) bool { return 2*activeCount >= w.halfReadCount }
+func (w *congestionWindow) isFull(activeCount int) bool { return float64(activeCount) >= w.size }
+
+// GetWindowFill returns the used part of the congestion window, or 0 while that is fully open. The caller should begin few queries above 1, but may
+// start the further lookups of those that it has begun. The Reader delays neither them nor relayed reads, whose failure would
+// waste the work that was done for them. A Reader with a Timeout above DefaultTimeout has no such caller, and queues its reads instead.
+func (q *Reader) GetWindowFill() float64 {
+	if size := cmp.Or(q.cell, q).window.size; size < MaxLookups {
+		return float64(q.ownLookupCount) / size
+	}
+	return 0
+}
+
+// measureWindow is called when r has its quorum, or its relay's result. meanRoundTrip is that of such reads.
+func (q *Reader) measureWindow(r *read, meanRoundTrip time.Duration) {
+	duration := q.now.Sub(r.roundStartedAt)
+	q.window.recordRound(duration, r.precedingCount)
+	switch {
+	case q.config.Timeout > DefaultTimeout:
+		q.window.recordQuorum(q.now, duration, meanRoundTrip, q.getActiveCount())
+	case r.role == roleFrontEnd:
+		q.window.recordQuorum(q.now, duration, meanRoundTrip, q.ownLookupCount)
+	}
+}
 
 // recordRound takes the duration of a round at whose start precedingCount others were in flight. With few of those, no queue of this
 // Reader's making has delayed it, so it measures the path: a distant Reader is not congested when its traffic starts, or when its path grows.
@@ -36,16 +64,35 @@ func (w *congestionWindow) recordRound(duration time.Duration, precedingCount in
 	}
 }
 
-// recordQuorum halves the window within one congested round trip, and adds half within any other.
-func (w *congestionWindow) recordQuorum(meanRoundTrip time.Duration, activeCount int) {
-	if meanRoundTrip <= max(longestRoundTrip, w.pathRoundTrip+maxQueueingDelay) {
-		w.halfReadCount, w.minimumCount = min(w.halfReadCount+1, 2*MaxLookups), 0
+// recordQuorum moves the window in proportion to the distance of duration from the target, so that it settles without oscillation.
+// By Little's law, one round trip of late quorums leaves the size at which they would have met the target.
+func (w *congestionWindow) recordQuorum(now MonotonicTime, duration, meanRoundTrip time.Duration, activeCount int) {
+	lowestTarget := w.pathRoundTrip + maxQueueingDelay
+	isCongested := min(duration, meanRoundTrip) > max(longestRoundTrip, lowestTarget)
+	if isCongested {
+		w.size, w.congestedAt = min(w.size, float64(activeCount)), now
+	}
+	target := longestRoundTrip
+	if w.congestedAt != 0 {
+		target = min(now.Sub(w.congestedAt)/targetRecoveryDivisor, longestRoundTrip)
+	}
+	target = max(target, lowestTarget)
+	if duration <= target {
+		growth := (1 - float64(duration)/float64(target)) / 2
+		if duration < target/10 {
+			// The congestion has ended, and the next burst should find the window open.
+			growth = minCongestionWindow
+		}
+		w.size, w.minimumCount = min(w.size+growth, MaxLookups), 0
 		return
 	}
-	w.halfReadCount = max(min(w.halfReadCount, 2*activeCount)-1, 2*minCongestionWindow)
-	if w.halfReadCount > 2*minCongestionWindow {
+	if 2*float64(activeCount) >= w.size {
+		w.size -= 1 - float64(target)/float64(duration)
+	}
+	if w.size > minCongestionWindow {
 		return
 	}
+	w.size = minCongestionWindow
 	if w.minimumCount++; w.minimumCount >= drainQuorumCount {
 		w.pathRoundTrip = meanRoundTrip
 	}

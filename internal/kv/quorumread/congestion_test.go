@@ -1,6 +1,7 @@
 package quorumread
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,8 +46,8 @@ func TestDistanceIsNotCongestion(t *testing.T) {
 			start := len(n.lookups)
 			n.runLoad(1500, 4*time.Second, 1<<20, nil)
 			n.runFor(2 * time.Second)
-			counters := n.reader.GetCounters()
-			require.Zero(t, counters[CountShed]+counters[CountNoQuorum], "failed lookups at %v, after %v nearby", delay, nearDuration)
+			hasFailure := slices.ContainsFunc(n.lookups, func(lookup testLookup) bool { return lookup.Err != nil })
+			require.False(t, hasFailure, "failed lookups at %v, after %v nearby", delay, nearDuration)
 			require.LessOrEqual(t, getP99(n.lookups[start:]), delay+10*time.Millisecond)
 		}
 	}
@@ -57,7 +58,7 @@ func TestReadsWithALongTimeoutWaitForTheWindow(t *testing.T) {
 	for timeout, expected := range map[time.Duration]error{DefaultTimeout: kv.ErrOverloaded, 10 * time.Second: nil} {
 		n := newTestNetwork(t, 5)
 		n.reader.config.Timeout = timeout
-		n.reader.window.halfReadCount = 2 * minCongestionWindow
+		n.reader.window.size = minCongestionWindow
 		for _, member := range n.members {
 			member.delay = 50 * time.Millisecond
 		}

@@ -276,8 +276,7 @@ func (f *forwarder) acceptResult(r *read, attempt *forwardAttempt, response *Res
 	}
 	// A front end that forwards every read has no other measure of the distance to the members.
 	q.hedge.delay = max(q.hedge.delay, f.hedge.getDistance()*3/2)
-	q.window.recordRound(q.now.Sub(r.roundStartedAt), r.precedingCount)
-	q.window.recordQuorum(f.hedge.mean, q.getActiveCount())
+	q.measureWindow(r, f.hedge.mean)
 	r.summary = coreread.Summary{}
 	r.summary.AddReply(&response.Reply)
 	if response.Epoch != r.route.homeEpoch {

@@ -38,9 +38,10 @@ type recentRead struct {
 type sharedState struct {
 	counters Counters
 	// now is the time that was passed to the current call.
-	now         MonotonicTime
-	sequence    Sequence
-	lookupCount int
+	now      MonotonicTime
+	sequence Sequence
+	// ownLookupCount is the part of lookupCount with roleFrontEnd.
+	lookupCount, ownLookupCount int
 	// lastSendOrder is the highest read.sendOrder.
 	lastSendOrder uint64
 	// deferrals is nil outside a cell.
@@ -150,7 +151,9 @@ func (q *Reader) addWaiter(key kv.Key, w waiter) bool {
 		q.counters[CountShed]++
 		return false
 	}
-	q.lookupCount++
+	if q.lookupCount++; w.role == roleFrontEnd {
+		q.ownLookupCount++
+	}
 	q.counters[CountLookups]++
 	tag := binary.BigEndian.Uint64(key[8:])
 	recent := &q.recentReads[tag%recentReadCount]
@@ -240,7 +243,7 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 		q.completeWithError(r, CountNoQuorum, kv.ErrNoQuorum)
 		return 0
 	}
-	if r.route == nil || r.route.activeCount >= shardWindow || q.window.isFull(q.getActiveCount()) {
+	if r.route == nil || r.route.activeCount >= shardWindow || q.config.Timeout > DefaultTimeout && q.window.isFull(q.getActiveCount()) {
 		return q.now.Add(minHedgeDelay)
 	}
 	slot, isForwarded := q.forwarder.chooseFirstHop(r)
@@ -428,8 +431,7 @@ func (q *Reader) measureQuorum(r *read, sentAt MonotonicTime) {
 	}
 	q.hedge.addRound(q.now, q.now.Sub(r.roundStartedAt))
 	q.hedge.addSample(sentAt, q.now.Sub(sentAt))
-	q.window.recordRound(q.now.Sub(r.roundStartedAt), r.precedingCount)
-	q.window.recordQuorum(q.hedge.mean, q.getActiveCount())
+	q.measureWindow(r, q.hedge.mean)
 }
 
 // Tick handles the timeouts that are due. Responses that have arrived should be handled first.
@@ -510,6 +512,7 @@ func (q *Reader) completeWaiter(w *waiter, r *read) {
 	if w.role != roleFrontEnd {
 		q.respondToRequester(w, r)
 	} else {
+		q.ownLookupCount--
 		q.config.Output.Complete(w.token, &q.result)
 	}
 }

@@ -353,6 +353,10 @@ func (s *modelServer) Respond(requester uint64, response *quorumread.Response) {
 
 func (s *modelServer) startLookup() {
 	f := s.fleet
+	if s.reader.GetWindowFill() >= 1 {
+		f.latencies = append(f.latencies, failedLatency)
+		return
+	}
 	name, token := f.drawName(f.random), 2*uint64(len(f.lookups))
 	keys := []kv.Key{makeModelKey(name)}
 	if f.isRegistry && name%10 != 0 && (f.pageHitShare == 0 || f.random.Float64() >= f.pageHitShare) {

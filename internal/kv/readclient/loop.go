@@ -203,6 +203,9 @@ func (l *ReadLoop) StartWithHint(key kv.Key, token uint64) bool {
 // GetSequence returns the argument of Result.HeldSince for a lookup that begins now. The caller holds the lock.
 func (l *ReadLoop) GetSequence() quorumread.Sequence { return l.reader.GetSequence() }
 
+// GetWindowFill is quorumread.Reader.GetWindowFill. The caller holds the lock.
+func (l *ReadLoop) GetWindowFill() float64 { return l.reader.GetWindowFill() }
+
 // ScheduleFlush makes the loop call Handler.Flush once delay has passed, so that the handler can
 // enforce its own deadlines. Only the earliest request is kept. The caller holds the lock.
 func (l *ReadLoop) ScheduleFlush(delay time.Duration) {
