@@ -193,9 +193,9 @@ const (
 	CountNoQuorum
 	// CountShed counts lookups that Start refused or that ended with kv.ErrOverloaded.
 	CountShed
-	// CountCellReads counts the reads for lookups that this Reader has performed in its cell, as a front end or as a relay.
+	// CountCellReads counts the first reads of lookups in the cell, at their front end or their relay.
 	CountCellReads
-	// CountPendingReads counts those of them that a pending key has deferred.
+	// CountPendingReads counts those of them that a pending key has kept from answering.
 	CountPendingReads
 	// CountCoreReads counts the reads in the core for deferred lookups.
 	CountCoreReads

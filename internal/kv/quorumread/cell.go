@@ -1,8 +1,17 @@
 package quorumread
 
 import (
+	"time"
+
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/coreread"
+)
+
+// A lookup is deferred once its group has had no quorum of responsive members for maxCellSilence, or once it is maxCellDelay old.
+// Shorter limits would pass every stall of a busy machine on to the core.
+const (
+	maxCellSilence = 100 * time.Millisecond
+	maxCellDelay   = recoveryHedgeDelay
 )
 
 // In a cell, a Reader has two halves of the same type. The outer one reads the core, and passes the keys of the cell to the inner one.
@@ -60,7 +69,6 @@ func (q *Reader) reportStaleRoute(route *route, server kv.ServerID, epoch kv.Epo
 }
 
 // decideInCell follows each response to r. It completes r, or asks as many further members as the rule may yet accept.
-// The lookups of r are deferred unless all of those are healthy.
 func (q *Reader) decideInCell(r *read) {
 	agreeing, missingCount := r.cellRound.FindAgreement()
 	if missingCount == 0 {
@@ -74,31 +82,82 @@ func (q *Reader) decideInCell(r *read) {
 	if missingCount -= r.pending.Count(); missingCount <= 0 {
 		return
 	}
-	candidates := r.getUnrequestedSlots()
-	isKnownPending := r.cellRound.HasPending() && len(r.waiters) > 0 && q.deferrals.contains(r.key)
-	if isKnownPending || candidates.Count() < missingCount {
-		q.deferrals.addLookups(r)
-		q.releaseRead(r)
+	rank, candidates := q.rankMembers(r.route), r.getUnrequestedSlots()
+	switch hasWaiters := len(r.waiters) > 0; {
+	case !r.cellRound.HasPending():
+	case hasWaiters && (r.role == roleRelay || q.deferrals.contains(r.key)):
+		// The key is known to be pending, so this is no member that lags.
+		candidates = 0
+	case hasWaiters:
+		candidates &= rank.healthy
+	default:
+		candidates &^= q.getUnreachableSlots(r.route)
+	}
+	if candidates.Count() < missingCount {
+		q.leaveCell(r, rank.healthy)
 		return
 	}
-	rank := q.rankMembers(r.route)
-	chosen := q.chooseMembers(r.route, &rank, candidates, missingCount)
-	if chosen&^rank.healthy != 0 {
-		q.deferrals.addLookups(r)
-	}
-	q.sendHedges(r, chosen)
+	q.sendHedges(r, q.chooseMembers(r.route, &rank, candidates, missingCount))
 }
 
-// handleCellTimeout defers the lookups of r if its group is unlikely to answer them. r goes on, since a slow group may still be
-// faster than the core. It returns true if it has ended r, for which no lookup waits.
+// isFirstCellRead reports whether r has lookups for which no server has read the cell before. Without relays, only pending keys are forwarded.
+func (q *Reader) isFirstCellRead(r *read) bool {
+	return q.isInCell() && len(r.waiters) > 0 && !r.wasForwarded && (r.role == roleFrontEnd || q.forwarder.policy.IsEnabled)
+}
+
+// leaveCell ends a round that the members cannot answer. All front ends of the cell pass a pending key to the same healthy member,
+// whose reads in the core then serve them all. Any other lookup is deferred here.
+func (q *Reader) leaveCell(r *read, healthy kv.SlotSet) {
+	if r.cellRound.HasPending() && q.isFirstCellRead(r) {
+		q.counters[CountPendingReads]++
+		slot := healthy.FindNext(kv.Slot(r.key.FragmentIndex(0)))
+		if r.role == roleFrontEnd && healthy != 0 && !r.route.local.Contains(slot) {
+			q.forwarder.forwardRead(r, slot)
+			return
+		}
+	}
+	q.deferrals.addLookups(r)
+	q.deferrals.requestCellRead(r.key)
+	q.releaseRead(r)
+}
+
+// handleCellTimeout returns true if it has ended the round of r. The lookups of a group that is silent or very late are deferred, but r goes on,
+// since that group may still be faster than the core.
 func (q *Reader) handleCellTimeout(r *read) (isEnded bool) {
-	if len(r.waiters) == 0 && !q.deferrals.hasLookups(r.key) {
+	age := q.now.Sub(r.startedAt)
+	switch {
+	case len(r.waiters) == 0 && !q.deferrals.hasLookups(r.key):
 		q.releaseRead(r)
 		return true
-	}
-	isLate := r.timeoutCount > 0 && q.now.Sub(r.startedAt) > q.getSilenceLimit()
-	if isLate || r.cellRound.HasPending() || q.countUnreachableMembers(r.route) > kv.GroupSize-kv.Quorum {
+	case r.cellRound.HasPending():
+		q.leaveCell(r, q.rankMembers(r.route).healthy)
+		return true
+	case age >= maxCellDelay, q.isGroupSilentFor(r.route, maxCellSilence):
 		q.deferrals.addLookups(r)
 	}
 	return false
+}
+
+// repeatInCell follows a timeout of r. A slow member gets nothing twice: it is asked again only once it has answered a later request, or if no
+// later one is on its way. A silent member is asked as rarely as it is probed. Either would otherwise get a datagram in every tick.
+func (q *Reader) repeatInCell(r *read) {
+	q.setTimeout(r, q.now.Add(q.hedge.delay))
+	rank, unreachable := q.rankMembers(r.route), q.getUnreachableSlots(r.route)
+	candidates, missingCount := r.getUnrequestedSlots(), kv.GroupSize
+	if r.timeoutCount == 1 {
+		missingCount = kv.Quorum - r.counted.Count()
+	}
+	for slot := range (candidates & unreachable).All {
+		if !r.route.peers[slot].takeRetry(q.now, q.hedge.delay) {
+			candidates &^= kv.MakeSlotSet(slot)
+		}
+	}
+	repeated := r.requested &^ (r.counted | r.streaming)
+	for slot := range (repeated & r.pending).All {
+		if p := r.route.peers[slot]; p.answeredSentAt <= r.sentAt[slot] && q.now.Sub(p.firstAttemptAt) < q.hedge.delay {
+			repeated &^= kv.MakeSlotSet(slot)
+		}
+	}
+	q.retransmit(r, repeated)
+	q.sendHedges(r, q.chooseMembers(r.route, &rank, candidates, missingCount))
 }

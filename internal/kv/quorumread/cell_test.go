@@ -18,6 +18,15 @@ var (
 	cellServers = []kv.ServerID{6, 7, 8, 9, 10}
 )
 
+// makeKeyOfSlot returns a key that the member in slot reads in the core while it is pending.
+func makeKeyOfSlot(slot int) kv.Key {
+	for index := 0; ; index++ {
+		if key := makeTestKey(index); key.FragmentIndex(0) == slot {
+			return key
+		}
+	}
+}
+
 // newCellNetwork runs the Reader on server 6, of a cell of five. Every server holds version 5 of key.
 func newCellNetwork(t *testing.T, key kv.Key) *testNetwork {
 	n := newTestNetwork(t, kv.GroupSize)
@@ -70,7 +79,7 @@ func (n *testNetwork) silence(servers ...kv.ServerID) {
 }
 
 func TestCellRead(t *testing.T) {
-	key := makeTestKey(1)
+	key := makeKeyOfSlot(0)
 	for _, test := range []struct {
 		name                  string
 		prepare               func(n *testNetwork)
@@ -113,7 +122,7 @@ func TestCellRead(t *testing.T) {
 				t.Errorf("error = %v, version = %d, core read count = %d; expected version %d and count %d",
 					lookup.Err, lookup.Version, counters[CountCoreReads], test.expectedVersion, test.expectedCoreReadCount)
 			}
-			if limit := 20*time.Millisecond + time.Duration(test.expectedCoreReadCount)*(coreDistance+minSilenceLimit); lookup.latency > limit {
+			if limit := 20*time.Millisecond + time.Duration(test.expectedCoreReadCount)*(coreDistance+maxCellSilence+initialHedgeDelay); lookup.latency > limit {
 				t.Errorf("latency = %v, expected at most %v", lookup.latency, limit)
 			}
 			if counters[CountWriteBacks] != 0 {
@@ -125,7 +134,7 @@ func TestCellRead(t *testing.T) {
 }
 
 func TestPendingKeyIsResolvedInTheCellWhileTheCoreIsDown(t *testing.T) {
-	key := makeTestKey(1)
+	key := makeKeyOfSlot(0)
 	n := newCellNetwork(t, key)
 	n.silence(coreServers...)
 	n.invalidate(key, 6, cellServers...)
@@ -147,7 +156,7 @@ func TestPendingKeyIsResolvedInTheCellWhileTheCoreIsDown(t *testing.T) {
 
 // The key changes every millisecond and stays pending, so a lookup that shares an earlier read in the core gets too old a version.
 func TestDeferredLookupsShareOnlyLaterReads(t *testing.T) {
-	key := makeTestKey(1)
+	key := makeKeyOfSlot(0)
 	n := newCellNetwork(t, key)
 	n.invalidate(key, 1000, cellServers...)
 	const lookupCount, firstVersion = 240, 6
@@ -188,7 +197,7 @@ func TestFailedCellGroupReadsTheCoreAtABoundedRate(t *testing.T) {
 }
 
 func TestRelayInACellReadsAPendingKeyInTheCore(t *testing.T) {
-	key := makeTestKey(1)
+	key := makeKeyOfSlot(0)
 	n := newCellNetwork(t, key)
 	n.reader.SetRelayPolicy(RelayPolicy{IsEnabled: true, IsInCell: true})
 	n.invalidate(key, 6, cellServers...)
@@ -209,7 +218,7 @@ func TestRelayInACellReadsAPendingKeyInTheCore(t *testing.T) {
 }
 
 func TestCoreResultIsDatedByTheStableIndexOfTheCell(t *testing.T) {
-	key := makeTestKey(1)
+	key := makeKeyOfSlot(0)
 	n := newCellNetwork(t, key)
 	n.startLookup(key)
 	n.runFor(time.Second)
@@ -218,5 +227,32 @@ func TestCoreResultIsDatedByTheStableIndexOfTheCell(t *testing.T) {
 	n.runFor(time.Second)
 	if lookup := &n.lookups[token]; lookup.Version != 5 || !lookup.HeldSince(start) {
 		t.Errorf("version = %d, StableAt = %d; expected version 5, held since %d", lookup.Version, lookup.StableAt, start)
+	}
+}
+
+func TestPendingKeyGoesToOneMemberOfTheCell(t *testing.T) {
+	key := makeKeyOfSlot(2)
+	n := newCellNetwork(t, key)
+	n.invalidate(key, 6, cellServers...)
+	n.startLookup(key)
+	n.runFor(time.Second)
+	if count := n.members[cellServers[2]].relayDatagramCount; count != 1 || n.reader.GetCounters()[CountCoreReads] != 0 {
+		t.Errorf("relayed read count = %d, counters = %v; expected one, and no read in the core", count, n.reader.GetCounters())
+	}
+	n.checkIdle()
+}
+
+func TestSlowMemberOfACellGetsEachRequestOnce(t *testing.T) {
+	n := newCellNetwork(t, makeTestKey(0))
+	n.silence(9, 10)
+	n.runLoad(2000, time.Second, 1<<20, nil)
+	slow, silent := n.members[8], n.members[9]
+	slow.delay, slow.readCount, silent.readDatagramCount = 60*time.Millisecond, 0, 0
+	start := len(n.lookups)
+	n.runLoad(2000, time.Second, 1<<20, nil)
+	lookupCount := len(n.lookups) - start
+	if slow.readCount > lookupCount*101/100 || silent.readDatagramCount > 10 || n.reader.GetCounters()[CountCoreReads] != 0 {
+		t.Errorf("%d lookups sent %d reads to the slow member, %d datagrams to a silent one, and %d reads to the core",
+			lookupCount, slow.readCount, silent.readDatagramCount, n.reader.GetCounters()[CountCoreReads])
 	}
 }

@@ -112,14 +112,18 @@ func (q *Reader) chooseFirstMembers(route *route, rank *ranking, counted kv.Slot
 //
 // A member takes itself and then its nearest healthy neighbor in each direction around the group. Its neighbors
 // choose it in turn, so requests and responses share datagrams, and the load is even after any failure.
-// Any other process takes the members from preferredSlot on.
+// Every server of a cell starts at its own domain in the same way. Any other process takes the members from preferredSlot on.
 func (q *Reader) chooseMembers(route *route, rank *ranking, candidates kv.SlotSet, count int) (chosen kv.SlotSet) {
 	healthy, start := candidates&rank.healthy, q.preferredSlot
-	if route.local != 0 {
-		start = route.local.First()
+	own := route.local
+	if policy := &q.forwarder.policy; own == 0 && policy.IsInCell {
+		own = kv.MakeSlotSet(policy.Domain)
+	}
+	if own != 0 {
+		start = own.First()
 	}
 	for ; chosen.Count() < count && healthy != 0; healthy &^= chosen {
-		if route.local != 0 && chosen&^route.local != 0 {
+		if own != 0 && chosen&^own != 0 {
 			chosen |= kv.MakeSlotSet(healthy.FindPrevious(start))
 		} else {
 			chosen |= kv.MakeSlotSet(healthy.FindNext(start))

@@ -30,9 +30,12 @@ type deferral struct {
 	key     kv.Key
 	lookups []deferredLookup
 	// needsCoreRead says that a lookup was added after the last read in the core was started.
-	needsCoreRead bool
+	// needsCellRead says that a read in the cell has ended without a result since the last one was started.
+	needsCoreRead, needsCellRead bool
 	// addedAt is the time of the last new lookup, and coreReadAt that of the last read in the core.
 	addedAt, coreReadAt MonotonicTime
+	// expiresAt is the earliest of the lookups, or 0.
+	expiresAt MonotonicTime
 	// coreDueAt and cellDueAt are the earliest times of the next reads.
 	coreDueAt, cellDueAt MonotonicTime
 }
@@ -74,17 +77,22 @@ func (s *deferralSet) addLookups(r *read) {
 	if len(d.lookups) == 0 {
 		d.cellDueAt = q.now.Add(minDeferralInterval)
 	}
-	if r.cellRound.HasPending() {
-		q.counters[CountPendingReads]++
-	}
 	q.reportPending(r, roleRelay)
 	for _, w := range r.waiters {
 		d.lookups = append(d.lookups, deferredLookup{w, r.sendOrder, r.startedAt.Add(q.config.Timeout)})
 	}
 	r.waiters, r.noticeAt = r.waiters[:0], 0
-	d.needsCoreRead, d.addedAt = true, q.now
+	d.needsCoreRead, d.addedAt, d.expiresAt = true, q.now, GetEarlier(d.expiresAt, r.startedAt.Add(q.config.Timeout))
 	s.maybeReadCore(d)
 	s.schedule(d)
+}
+
+// requestCellRead repeats the read of key in the cell soon, if lookups wait for it.
+func (s *deferralSet) requestCellRead(key kv.Key) {
+	if d := s.byKey[key]; d != nil && len(d.lookups) > 0 {
+		d.needsCellRead = true
+		s.schedule(d)
+	}
 }
 
 // getInterval grows with the age of the newest lookup, so that a key that stays pending costs few reads.
@@ -108,8 +116,9 @@ func (s *deferralSet) maybeReadCore(d *deferral) {
 }
 
 func (s *deferralSet) schedule(d *deferral) {
-	if len(d.lookups) > 0 {
-		s.dueAt = GetEarlier(s.dueAt, d.cellDueAt)
+	s.dueAt = GetEarlier(s.dueAt, d.expiresAt)
+	if len(d.lookups) > 0 && d.needsCellRead {
+		s.dueAt = GetEarlier(s.dueAt, max(d.cellDueAt, s.cell.now))
 	}
 	if d.needsCoreRead || len(d.lookups) == 0 {
 		s.dueAt = GetEarlier(s.dueAt, max(d.coreDueAt, s.cell.now))
@@ -130,11 +139,8 @@ func (s *deferralSet) tick() {
 			return true
 		}
 		s.maybeReadCore(d)
-		if len(d.lookups) > 0 && q.now >= d.cellDueAt {
-			d.cellDueAt = q.now.Add(s.getInterval(d))
-			for i := range d.lookups {
-				d.cellDueAt = min(d.cellDueAt, d.lookups[i].expiresAt)
-			}
+		if len(d.lookups) > 0 && d.needsCellRead && q.now >= d.cellDueAt {
+			d.cellDueAt, d.needsCellRead = q.now.Add(s.getInterval(d)), false
 			q.counters[CountRereads]++
 			q.enqueueRead(d.key)
 		}
@@ -174,13 +180,14 @@ func (s *deferralSet) handleResult(q *Reader, r *read) {
 // completeLookups passes q.result, that of r, to the lookups that isSelected accepts, and returns their number.
 func (d *deferral) completeLookups(q *Reader, r *read, isSelected func(*deferredLookup) bool) (count uint64) {
 	remaining := d.lookups[:0]
+	d.expiresAt = 0
 	for i := range d.lookups {
 		if lookup := &d.lookups[i]; isSelected(lookup) {
 			count++
 			q.lookupCount--
 			q.completeWaiter(&lookup.waiter, r)
 		} else {
-			remaining = append(remaining, *lookup)
+			remaining, d.expiresAt = append(remaining, *lookup), GetEarlier(d.expiresAt, lookup.expiresAt)
 		}
 	}
 	d.lookups, d.needsCoreRead = remaining, d.needsCoreRead && len(remaining) > 0

@@ -73,6 +73,8 @@ type forwardState struct {
 	combiners *route
 	// maySkipCombiner says that the combiner only saves datagrams, so the relay is asked if it fails.
 	maySkipCombiner bool
+	// wasForwarded says that a relay or a combiner has been asked.
+	wasForwarded bool
 	// wasPending says that any server has sent StatusPending.
 	wasPending bool
 	// partsVersion is the version of read.parts, or 0.
@@ -156,6 +158,7 @@ func (f *forwarder) forwardRead(r *read, slot kv.Slot) {
 	} else {
 		q.counters[CountRelayed]++
 	}
+	r.wasForwarded = true
 	q.replaceRound(r, round{phase: phaseForwarded})
 	f.sendAttempt(r, slot)
 }
@@ -164,7 +167,12 @@ func (f *forwarder) sendAttempt(r *read, slot kv.Slot) {
 	q := f.reader
 	r.attempts[r.attemptCount] = forwardAttempt{sentAt: q.now, route: r.getForwardRoute(), slot: slot}
 	r.attemptCount++
-	q.setTimeout(r, q.now.Add(min(f.hedge.delay, max(q.hedge.delay, recoveryHedgeDelay))))
+	delay := f.hedge.delay
+	if q.isInCell() && !f.policy.IsEnabled {
+		// Only pending keys are forwarded, which give no samples.
+		delay = 3 * q.hedge.delay
+	}
+	q.setTimeout(r, q.now.Add(min(delay, max(q.hedge.delay, recoveryHedgeDelay))))
 	request := &q.request
 	request.ID, request.Shard, request.Key, request.SentAt = r.id|forwardBit, r.route.shard, r.key, q.now
 	request.Operation, request.UseStream, request.NeedsHint, request.Generation = OperationRelay, false, r.needsHint, r.route.generation

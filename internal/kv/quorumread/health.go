@@ -94,6 +94,8 @@ type peer struct {
 	unhealthySince, retriedAt MonotonicTime
 	// heardAt is the time of the last response, and unansweredSince that of the first request after it, or 0.
 	heardAt, unansweredSince MonotonicTime
+	// firstAttemptAt is the time of the last request that was no retransmission.
+	firstAttemptAt MonotonicTime
 	// streamUnansweredSince is the time of the first stream request after the last stream response, or 0.
 	streamUnansweredSince MonotonicTime
 	pacer                 pacer

@@ -239,7 +239,7 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 		return 0
 	}
 	if r.route != nil && !q.isInCell() && r.route.activeCount > 0 && q.lookupCount > maxLookupsForSilentGroups && q.config.Timeout <= DefaultTimeout &&
-		q.isGroupSilent(r.route) {
+		q.isGroupSilentFor(r.route, recoveryHedgeDelay) {
 		q.completeWithError(r, CountNoQuorum, kv.ErrNoQuorum)
 		return 0
 	}
@@ -259,18 +259,18 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 		q.forwarder.forwardRead(r, slot)
 		return 0
 	}
-	if q.isInCell() && len(r.waiters) > 0 {
+	if q.isFirstCellRead(r) {
 		q.counters[CountCellReads]++
 	}
 	q.startRound(r, round{phase: phaseReading})
 	return 0
 }
 
-// isGroupSilent reports whether no quorum of route is left without the members that have ignored its requests for longer than any round trip.
-func (q *Reader) isGroupSilent(route *route) bool {
+// isGroupSilentFor reports whether no quorum of route is left without the members that have ignored its requests for longer than duration.
+func (q *Reader) isGroupSilentFor(route *route, duration time.Duration) bool {
 	silentCount := 0
 	for _, p := range &route.peers {
-		if p.unansweredSince != 0 && q.now.Sub(p.unansweredSince) > recoveryHedgeDelay {
+		if p.unansweredSince != 0 && q.now.Sub(p.unansweredSince) > duration {
 			silentCount++
 		}
 	}

@@ -37,7 +37,7 @@ func (q *Reader) addRequester(requester uint64, request *Request) bool {
 
 // scheduleNotice is called when a read with requesters is first sent.
 func (q *Reader) scheduleNotice(r *read) {
-	if q.countUnreachableMembers(r.route) > kv.GroupSize-kv.Quorum {
+	if q.getUnreachableSlots(r.route).Count() > kv.GroupSize-kv.Quorum {
 		q.reportCutOff(r)
 		return
 	}
@@ -67,13 +67,13 @@ func (q *Reader) isUnreachable(p *peer) bool {
 	return p.unansweredSince != 0 && q.now.Sub(p.unansweredSince) > q.getSilenceLimit()
 }
 
-func (q *Reader) countUnreachableMembers(route *route) (count int) {
-	for _, p := range &route.peers {
+func (q *Reader) getUnreachableSlots(route *route) (slots kv.SlotSet) {
+	for slot, p := range &route.peers {
 		if q.isUnreachable(p) {
-			count++
+			slots |= kv.MakeSlotSet(kv.Slot(slot))
 		}
 	}
-	return count
+	return slots
 }
 
 // isCutOff reports whether r is late because this server's requests are lost, and not because a member is working off a queue.
@@ -82,7 +82,7 @@ func (q *Reader) isCutOff(r *read) bool {
 	switch {
 	case r.phase == phaseForwarded && r.attempts[r.attemptCount-1].isPending:
 		return false
-	case q.countUnreachableMembers(r.route) > kv.GroupSize-kv.Quorum:
+	case q.getUnreachableSlots(r.route).Count() > kv.GroupSize-kv.Quorum:
 		return true
 	case r.streaming != 0 || q.now.Sub(r.roundStartedAt) <= limit+q.hedge.delay:
 		return false

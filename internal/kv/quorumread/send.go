@@ -78,6 +78,9 @@ func (q *Reader) send(r *read, slot kv.Slot, useStream bool) {
 		q.setTimeout(r, q.now.Add(q.hedge.delay+streamDelay))
 		q.counters[CountStreamRequests]++
 	}
+	if !r.requested.Contains(slot) {
+		r.route.peers[slot].firstAttemptAt = q.now
+	}
 	r.requested |= kv.MakeSlotSet(slot)
 	r.pending |= kv.MakeSlotSet(slot)
 	r.sentAt[slot] = q.now
@@ -152,12 +155,11 @@ func (q *Reader) handleTimeout(r *read) {
 		return
 	}
 	r.timeoutCount++
-	delay := q.getBackoffDelay(r.timeoutCount)
-	if q.isInCell() && len(r.waiters) > 0 {
-		// A backoff would delay the deferral.
-		delay = q.hedge.delay
+	if q.isInCell() {
+		q.repeatInCell(r)
+		return
 	}
-	q.setTimeout(r, q.now.Add(delay))
+	q.setTimeout(r, q.now.Add(q.getBackoffDelay(r.timeoutCount)))
 	if r.timeoutCount > fastTimeoutCount {
 		q.reportStaleRoute(r.route, 0, 0)
 	}

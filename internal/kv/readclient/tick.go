@@ -46,6 +46,11 @@ const (
 	// minRelayServerCount is the fleet size from which a failure domain and the partners are together under
 	// half of the fleet, so that a relay saves more datagrams than its hop adds.
 	minRelayServerCount = 20
+	// A cell of up to maxDirectCellSize servers reads directly, which halves the hops and the bytes (journal/cell-reads.md). A server then sends one
+	// datagram in each tick to each server of three domains, or one in timePerCellDatagram. A direct lookup waits for about two ticks.
+	maxDirectCellSize   = 60
+	timePerCellDatagram = 200 * time.Microsecond
+	maxCellTick         = 2 * maxTick
 	// groupBudgetRate is the rate of datagrams that a server may get from all front ends together before its group is
 	// hot. combinedRate bounds what a combiner gets from its front ends, and what a relay gets from its combiners.
 	groupBudgetRate = 4000
@@ -138,6 +143,10 @@ func (v *fleetView) inferDomain(reader *quorumread.Reader, now quorumread.Monoto
 // The reads of hot groups are combined at any load.
 func chooseSchedule(load *loadMeter, fleet fleetView) (tick time.Duration, policy quorumread.RelayPolicy) {
 	domainSize := fleet.serverCount / kv.GroupSize
+	if fleet.isCell && fleet.domain != nil && fleet.serverCount <= maxDirectCellSize {
+		limit := min(time.Duration(kv.Quorum*domainSize-1)*timePerCellDatagram, maxCellTick)
+		return load.chooseTick(limit, fleet.queueingDelay), quorumread.RelayPolicy{Domain: *fleet.domain}
+	}
 	interval := time.Duration(domainSize+kv.GroupSize-1) * timePerDatagram
 	if fleet.domain == nil || fleet.serverCount < minRelayServerCount {
 		return load.chooseTick(min(interval, maxTick), 0), policy

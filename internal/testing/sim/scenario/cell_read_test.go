@@ -25,18 +25,17 @@ func TestTwoMembersOfACellAnswerNoRead(t *testing.T) {
 	c.verify()
 }
 
-// A lookup of a pending key reads v2 in the core. Those replies arrive after v3 and a second lookup.
+// A lookup that reaches no member of the cell reads v2 in the core. Those replies arrive after v3 and a second lookup.
 func TestDeferredLookupTakesNoEarlierRead(t *testing.T) {
 	c := newCellCluster(t)
 	c.writePastR(func() {})
 	reader, core := []world.Node{c.reader.Node}, listNodes(c.Servers...)
-	c.restrictInCell(c.P, c.Q, c.R)
+	c.setBothWays(reader, listNodes(c.CellServers...), world.Disconnected)
 	c.setOneWay(reader, core, world.Connected)
 	c.setOneWay(core, reader, world.Buffering)
 	c.startRead(c.reader)
 	c.RunFor(10 * roundTrips)
 	c.setOneWay(reader, core, world.Disconnected)
-	c.setBothWays(reader, listNodes(c.CellServers...), world.Disconnected)
 	c.setFeed(world.Connected, c.R)
 	c.write()
 	hasEnded := c.startRead(c.reader)
