@@ -21,6 +21,8 @@ type WriteRequirements struct {
 	FlaggedAnchors []Name
 	// ChangesSOA says that the update may change the SOA record, so that it must not be cached.
 	ChangesSOA bool
+	// Serial, unless nil, is the serial of that change. It needs kv.Format4.
+	Serial *uint32 `cbor:",omitempty"`
 }
 
 // getVersion returns the catalog version since which entry meets the requirements, if it does.
@@ -34,7 +36,7 @@ func (r *WriteRequirements) getVersion(entry *Zone) (version kv.CatalogVersion, 
 	if !r.ChangesSOA {
 		return version, true
 	}
-	return max(version, entry.SOAVersion), entry.SOA == nil && !entry.IsSOALocked
+	return max(version, entry.SOAVersion), entry.SOA == nil && !entry.IsSOALocked && entry.coversSerial(r.Serial)
 }
 
 // IsWritable reports, without I/O, whether entry meets the requirements and this is published.
@@ -159,6 +161,9 @@ func (c *prepareWrite) apply(state *State) error {
 				entry.FormerSOA = entry.SOA
 			}
 			entry.SOA, entry.IsSOALocked, entry.SOAVersion = nil, false, state.Version
+			if !entry.coversSerial(c.Requirements.Serial) {
+				entry.RaisedSerial = c.Requirements.Serial
+			}
 		}
 		return entry.flagAnchors(c.Requirements.FlaggedAnchors, state.Version)
 	})
@@ -187,7 +192,7 @@ func (c *cacheSOA) apply(state *State) error {
 		if !entry.IsSOALocked || entry.SOAVersion != c.LockVersion {
 			return fmt.Errorf("caching the SOA of zone %s %w", entry.Name, ErrConflict)
 		}
-		entry.SOA, entry.FormerSOA, entry.IsSOALocked, entry.SOAVersion = &c.SOA, nil, false, state.Version
+		entry.SOA, entry.FormerSOA, entry.RaisedSerial, entry.IsSOALocked, entry.SOAVersion = &c.SOA, nil, nil, false, state.Version
 		return entry.validate()
 	})
 }

@@ -24,6 +24,8 @@ type Zone struct {
 	SOA *zone.SOA `cbor:",omitempty"`
 	// FormerSOA is the last cached record while SOA is nil. It serves the repair of a lost apex.
 	FormerSOA *zone.SOA `cbor:",omitempty"`
+	// RaisedSerial, unless nil, is a serial far above that of FormerSOA, which an update may have set since. It needs kv.Format4.
+	RaisedSerial *uint32 `cbor:",omitempty"`
 	// SOAVersion is the catalog version that last changed SOA or IsSOALocked.
 	SOAVersion kv.CatalogVersion `cbor:",omitempty"`
 	// IsSOALocked is set while the SOA is read into the cache. Invariant: SOA is then nil.

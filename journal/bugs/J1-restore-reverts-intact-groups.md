@@ -31,3 +31,10 @@ The first case needs the decision in every shard before the response, which is a
 **Cost.** Not measured. A repair scans the zone and compiles the archive once more. Each backup and each `restore --replace` reads one more key in every shard.
 
 **Tests.** `TestRepairKeepsTheUpdatesOfIntactShards` and `TestRepairKeepsAnUpdateWhoseStatusRecordIsLost` in `internal/dns/zoneio`; `TestDisasterRunbook` in `test/storage`.
+
+## Why the rest stays
+
+Both cases follow the loss of three of five disks, which exceeds what the code tolerates. The intact shards and the backup are then equal after two histories that need
+different results, so no change of the repair can be right for both. Only more redundancy separates them: the decision in every shard before the response, or a permanent
+value in every shard that had a child. The first adds a round to every transaction, and the second keeps space for deleted names. Neither was built.
+The repair chooses the result that keeps acknowledged records in both cases.

@@ -48,3 +48,10 @@ Only the deletion of the zone frees the counts.
 
 `TestRetryOfACreationIsNotAppliedAfterADeletion` and the other tests of `use_count_test.go`, and `TestVersionOfAnAbsentNameGuardsOneChange`.
 `TestRetryOfACreationIsNotAppliedAfterAnImport` and the other tests of `use_counts_test.go` in `internal/dns/zoneio`. `TestKnownBugN113RetryOfACreationAppliesTwice` shows what remains.
+
+## Why the rest stays
+
+The request has no ID, so a retry has the same bytes as a new creation. After a zone is deleted and created again, a client that fills it sends exactly that request, and
+must succeed. No stored state can accept the one and refuse the other. Counts that outlive their zone would refuse both, and could never be freed. A restore into another
+cluster and a promotion have the same limit: the creation may follow the backup, or have happened at another primary, so this cluster has no trace of it.
+Only an ID that the client chooses tells them apart, as the signature of an RFC 2136 update does. The PowerDNS API, whose clients send these requests, has none.

@@ -12,3 +12,8 @@ restored the same backup also have equal keys, so the backups of one replaced th
 
 **Tests.** `TestKnownBugN310StandbyClusterDoesNotFollowAnUpgradedSource` is expected to fail. The attempt fails `TestEqualKeysDoNotIdentifyTheSourceOfAStandbyCluster`,
 and `TestStandbyClusterFollowsAnUpgradedSourceAfterWithKeys` checks the workaround.
+
+## Why it stays
+
+Every backup from storage format 3 on names its cluster, so only a standby whose last keys came from an older archive is affected. That archive holds nothing but the keys
+by which to recognize its source, and the failed attempt shows that two clusters can share them. Only the operator knows the source, and `--with-keys` states it once.

@@ -29,3 +29,8 @@ After the restore of a backup without the field, a client whose clock is behind 
 
 **Tests.** `TestRestoreRefusesACopyFromAClientWhoseClockIsAhead` and `TestRestoreWithoutReceiptsRefusesACopyFromAClientWhoseClockIsAhead`.
 `TestKnownBugN87CopyFromAClockThatIsAheadIsAppliedAfterTheUpgrade` and `TestKnownBugN87CopyFromAClockThatIsAheadIsAppliedAfterARestore` are expected to fail.
+
+## Why the rest stays
+
+Every backup from storage format 3 on records the expiry, so only an archive of format 1 or 2 is affected, and only in its first 5 minutes. Such an archive does not hold
+the information, and no later build can add it. A restore can only refuse every update for those minutes, or accept the copy together with the new messages.

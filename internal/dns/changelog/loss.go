@@ -83,7 +83,7 @@ func (l *Log) EstimateSOA(ctx context.Context, served *catalog.Zone, mayReadCopy
 	if served.SOA == nil {
 		increment = MaxSerialIncrement // An update may have set any serial.
 	}
-	serial := known.GetSerial(now.Unix()) + increment
+	serial := served.RaiseEstimate(known.GetSerial(now.Unix()) + increment)
 	return &zone.SOA{TTL: known.TTL, Data: zone.CopyWithSerial(known.Data, serial), StoredAt: zone.FixedSerial}, nil
 }
 

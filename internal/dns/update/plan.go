@@ -132,8 +132,22 @@ func (r *Request) route(state *catalog.State, served *catalog.Zone, layout *zone
 		}
 		routed.requirements.ChangesSOA = routed.requirements.ChangesSOA || operation.AltersSOA
 	}
+	if routed.requirements.ChangesSOA && state.GetFormat() >= kv.Format4 {
+		routed.requirements.Serial = findNewestSerial(update)
+	}
 	routed.requireDNAMEFlag(update)
 	return routed, nil
+}
+
+// findNewestSerial returns the newest serial that a valid update adds at the apex, or nil.
+func findNewestSerial(update *zone.Update) (newest *uint32) {
+	for _, change := range update.Changes {
+		if change.Kind == zone.AddRecord && change.Type == dns.TypeSOA && len(change.Name) == len(update.Zone) &&
+			(newest == nil || zone.IsSerialNewer(change.GetSerial(), *newest)) {
+			newest = new(change.GetSerial())
+		}
+	}
+	return newest
 }
 
 // authorize checks the changes against the scope. Prerequisites may name anything in the zone,

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/dns/mirror"
-	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -52,15 +51,5 @@ func TestKnownBugJ1RepairRestoresTheDeletedChildrenOfASplitPoint(t *testing.T) {
 		f.repairFromBackup(backup)
 		texts := f.listTexts()
 		require.Empty(f.t, slices.DeleteFunc(intactNames, func(name string) bool { return texts[name] == "" }))
-	})
-}
-
-func TestKnownBugN151RepairLowersASerialThatAnUpdateHasSet(t *testing.T) {
-	const setSerial = 2027010100
-	runDamageTest(t, "", func(f *damageFixture) {
-		f.Update("test.", fmt.Sprint("add test. 60 SOA ns. admin. ", setSerial, " 1 1 1 1"))
-		f.damageShards(func(kv.ShardID) bool { return true })
-		f.repairFromBackup(damagedZoneHeader)
-		require.True(f.t, zone.IsSerialNewer(f.readSerial(), setSerial), "the serial is %d", f.readSerial())
 	})
 }

@@ -21,6 +21,9 @@ func (c *Cluster) DeleteZone(ctx context.Context, name catalog.Name) error {
 	if err == nil {
 		err = state.CheckDeletable(name)
 	}
+	if err == nil {
+		err = c.refuseUpdatesIfDamaged(ctx, state.FindZone(name))
+	}
 	if err != nil {
 		return err
 	}
@@ -30,6 +33,9 @@ func (c *Cluster) DeleteZone(ctx context.Context, name catalog.Name) error {
 
 // ForceDeleteZone is DeleteZone for a zone that may be protected.
 func (c *Cluster) ForceDeleteZone(ctx context.Context, name catalog.Name) error {
+	if err := c.refuseUpdatesIfDamaged(ctx, c.Catalog.GetState().FindZone(name)); err != nil {
+		return err
+	}
 	c.recordDeletion(ctx, name)
 	return c.Catalog.ForceDeleteZone(ctx, name)
 }

@@ -191,6 +191,10 @@ func (j *importJob) run(ctx context.Context, source Source) (Summary, error) {
 	if err == nil && j.options.AcceptRisk != nil {
 		summary.DeletedCount, err = j.acceptRisks(ctx, content)
 	}
+	// A restore and the acceptance of a loss do this once for all their zones.
+	if err == nil && j.isNewInput {
+		err = j.refuseUpdatesIfDamaged(ctx, j.replaced)
+	}
 	if err == nil {
 		err = j.storeZone(ctx, content)
 	}

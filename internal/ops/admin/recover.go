@@ -253,6 +253,10 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 		defer cancel()
 		// After a failure the sequencer does this itself, once it finds that a journal is lost.
 		_ = s.Zones.GetLog().DiscardHistories(ctx)
+		// The shards have lost receipts, also of zones that are deleted and so not damaged. The repair of a damaged zone repeats this.
+		if err := s.Catalog.RefuseOlderSignatures(ctx, time.Time{}); err != nil {
+			fmt.Fprintf(output, "warning: create no zone for 10 minutes, because it could apply the copy of an earlier update: %v\n", err)
+		}
 	}
 	return nil
 }
