@@ -9,17 +9,22 @@
 - The sequencer copies a backlog from the journal to the history before it trims the journal.
 - A member that had stopped with a full disk no longer counted. After two had, the third never made a quorum under pressure, and filled its disk too.
 
-**Fix.** A third level of pressure begins when the free space is less than the tables and three write buffers, or the available memory less than 16 MiB.
+**Fix.** A third level of pressure begins when the free space is less than a compaction writes and three write buffers, or the available memory less than 16 MiB.
 It refuses everything but serials and cleanup. It follows the measured space, so it needs no estimate of what a write costs.
 The level of a group is that of its third best running member. History is stored as growth. When that is refused, the zone's oldest history is deleted
 down to 1 MiB, and at the third level the round is dropped, as an oversized one is. The deletion of single keys now starts a compaction under pressure,
 because tables that do not grow never started one.
 
+**What the first version missed.** With 32 clients, values of 40 kB and write buffers of 2 MiB, the free space still touched 0, and updates did not always resume. The level now counts
+the unflushed writes twice, and under any pressure a shard works on one large write at a time. With 14 MiB free at the start, 1.2 MiB then remained at the worst moment, so this margin is thin.
+The aborts of 50,000 refused transactions also filled the last 3 MiB. After a refusal, a front end now tests the shard with an empty write before it takes a lock, and 100,000 refusals used no space.
+
 **Not chosen.** Counting the journal as growth refuses every update at the second level, even the correction of one address, and leaves the renewals' history unbounded.
 Dropping the history at the second level interrupts it in every round, so no transfer would succeed under load.
 Refusing updates for one full member would let one disk stop its shards, so a minority can still fill up and exit.
 
-**Measured.** The same load for 120 s, on 3 busy cores: 5,601 updates applied and 32 refused in an unsigned zone, and 2,410 and 286 in a signed one. No server exited.
+**Measured** on the first version. The original load for 120 s, on 3 busy cores: 5,601 updates applied and 32 refused in an unsigned zone, and 2,410 and 286 in a signed one. No server exited.
 
 **Tests.** `TestReplacementsDoNotFillTheDisks`, `TestDisksThatCannotCompactRefuseReplacements`, `TestLastThreeMembersKeepTheirDiskSpace`,
-`TestQuorumWithoutMemoryForTheLogRefusesReplacements`, `TestNewHistoryReplacesTheOldestOnFullDisks` and `TestHistoryWithoutSpaceForcesAFullTransfer`.
+`TestQuorumWithoutMemoryForTheLogRefusesReplacements`, `TestUpdatesAreRefusedUntilTheWriteBuffersHaveRoom`, `TestRefusedTransactionsWriteNothingAfterTheFirst`,
+`TestNewHistoryReplacesTheOldestOnFullDisks` and `TestHistoryWithoutSpaceForcesAFullTransfer`.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -175,6 +176,29 @@ func TestUnavailableShardLeavesNoLockElsewhere(t *testing.T) {
 	require.Equal(t, dns.RcodeServerFailure, result.RCode)
 	require.Error(t, cleanup(t.Context()))
 	require.Zero(t, f.countGarbage())
+}
+
+// The abort of a transaction is never refused, so a client that retries would fill the disks with log entries.
+func TestRefusedTransactionsWriteNothingAfterTheFirst(t *testing.T) {
+	f := newFixture(t)
+	labels, front := f.addNamesInShards(1, 2), f.startFrontEnd()
+	var admittedCount atomic.Int64
+	front.view.WriteHook = func(write kv.Write) kvtest.Fault {
+		if write.Class != kv.ClassCleanup {
+			return kvtest.RefuseForSpace
+		}
+		admittedCount.Add(1)
+		return kvtest.NoFault
+	}
+	for range 2 {
+		admittedCount.Store(0)
+		f.requireRCode(front, dns.RcodeServerFailure, setText("1", labels...)...)
+		front.WaitForCleanups()
+	}
+	require.Zero(t, admittedCount.Load())
+	front.view.WriteHook = nil
+	f.requireRCode(front, dns.RcodeSuccess, setText("2", labels...)...)
+	f.requireText("2", labels...)
 }
 
 func TestRepeatedTransactionAppliesOnce(t *testing.T) {

@@ -122,9 +122,11 @@ func (d *Disk) measurePressure() {
 	metrics := d.database.Metrics()
 	available := int64(usage.AvailBytes + metrics.DiskSpaceUsage())
 	required := 2*metrics.Total().TablesSize + reservedWriteBuffers*int64(d.options.MemoryBytes)
+	// A compaction flushes the write buffers, and then copies every table.
+	compactionSize := metrics.Total().TablesSize + 2*int64(metrics.WAL.Size)
 	pressure := shard.DiskHasRoom
 	switch {
-	case int64(usage.AvailBytes) < metrics.Total().TablesSize+minFreeWriteBuffers*int64(d.options.MemoryBytes):
+	case int64(usage.AvailBytes) < compactionSize+minFreeWriteBuffers*int64(d.options.MemoryBytes):
 		pressure = shard.DiskRefusesUpdates
 	case available < required:
 		pressure = shard.DiskRefusesGrowth
@@ -186,7 +188,8 @@ func (d *Disk) reclaimRanges(ctx context.Context) {
 		size := d.database.Metrics().Total().TablesSize
 		isMuchDeleted := deletedBytes >= max(uint64(size)/reclaimDivisor, spaceCheckBytes)
 		// New tables also hold log entries that have been truncated since.
-		mayHaveGarbage := hasDeletedKeys || size > compactedSize+compactedSize/reclaimDivisor
+		mayHaveGarbage := hasDeletedKeys || size > compactedSize+compactedSize/reclaimDivisor ||
+			d.GetPressure() == shard.DiskRefusesUpdates && d.database.Metrics().WAL.Size >= spaceCheckBytes
 		if !isMuchDeleted && (!mayHaveGarbage || !d.space.isTight.Load()) {
 			continue
 		}
@@ -210,8 +213,9 @@ func (d *Disk) reclaimRanges(ctx context.Context) {
 // a compaction that fails would stop the server. It measures liveSize anew, unless its last value does not fit either.
 func (d *Disk) hasRoomForCompaction(ctx context.Context, tableSize int64, liveSize *int64) bool {
 	usage, err := d.options.getDiskUsage(d.options.DataDirectory)
-	room := int64(usage.AvailBytes) - 2*int64(d.options.MemoryBytes)
-	if err != nil || room >= tableSize {
+	unflushedSize := int64(d.database.Metrics().WAL.Size)
+	room := int64(usage.AvailBytes) - 2*int64(d.options.MemoryBytes) - unflushedSize
+	if err != nil || room >= tableSize+unflushedSize {
 		return err == nil
 	}
 	// A compaction keeps the deleted keys that a snapshot can see.

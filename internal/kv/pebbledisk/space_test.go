@@ -1,6 +1,7 @@
 package pebbledisk
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
@@ -45,5 +47,36 @@ func requireDeletedRangeFreed(t *testing.T, sizeDivisor int64) {
 	testutil.WaitUntil(t, "the tables have shrunk", func() bool {
 		signal(d.space.checks)
 		return d.database.Metrics().Total().TablesSize < size/4
+	})
+}
+
+func TestUpdatesAreRefusedUntilTheWriteBuffersHaveRoom(t *testing.T) {
+	const memoryBytes, valueSize = 4 << 20, 64 << 10
+	directory := t.TempDir()
+	var freeBytes atomic.Uint64
+	freeBytes.Store(minFreeWriteBuffers*memoryBytes + valueSize)
+	d, err := Open(Options{
+		DataDirectory: filepath.Join(directory, "data"), MarkerPath: filepath.Join(directory, "marker"), MemoryBytes: memoryBytes,
+		Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) },
+		getDiskUsage: func(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: freeBytes.Load()}, nil },
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, d.Close()) }()
+	require.Equal(t, shard.DiskRefusesGrowth, d.GetPressure())
+	d.Set([]byte("k"), make([]byte, valueSize))
+	require.NoError(t, errors.Join(d.Commit(), d.applyQueue()))
+	d.measurePressure()
+	require.Equal(t, shard.DiskRefusesUpdates, d.GetPressure(), "with a value in the write buffer")
+
+	require.NoError(t, d.database.Flush())
+	testutil.WaitUntil(t, "the new table is compacted", func() bool {
+		signal(d.space.checks)
+		return d.database.Metrics().Compact.Count > 0
+	})
+	d.Delete([]byte("k"))
+	require.NoError(t, d.Commit())
+	testutil.WaitUntil(t, "a compaction has freed the deleted value", func() bool {
+		signal(d.space.checks)
+		return d.GetPressure() == shard.DiskRefusesGrowth
 	})
 }

@@ -50,6 +50,11 @@ func (p *writePipeline) hasRoomForChanges(write *kv.Write, changes []kv.Item) bo
 	}
 }
 
+// hasRoomForLargeWrite admits one large write at a time under pressure. The writes in flight must fit between two levels.
+func (p *writePipeline) hasRoomForLargeWrite() bool {
+	return p.largeBytes == 0 || p.largeBytes < maxLargeBytes && p.quorumPressure == DiskHasRoom
+}
+
 // getQuorumPressure returns the lowest pressure that the fullest member of a live quorum has, or DiskHasRoom without
 // such a quorum. A minority with full disks may stop. The leader then protects each of the remaining members.
 func (t *progressTracker) getQuorumPressure() DiskPressure {

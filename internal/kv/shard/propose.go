@@ -39,7 +39,7 @@ type proposals struct {
 }
 
 func (p *writePipeline) hasWork() bool {
-	return len(p.queue) > 0 || (len(p.largeQueue) > 0 && p.largeBytes < maxLargeBytes)
+	return len(p.queue) > 0 || (len(p.largeQueue) > 0 && p.hasRoomForLargeWrite())
 }
 
 // evaluateQueue returns the entries that must be proposed next.

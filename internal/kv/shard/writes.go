@@ -124,7 +124,7 @@ func (p *writePipeline) admitBySize(w *write) bool {
 	if size <= largeWriteSize {
 		return true
 	}
-	if len(p.largeQueue) > 0 || p.largeBytes >= maxLargeBytes {
+	if len(p.largeQueue) > 0 || !p.hasRoomForLargeWrite() {
 		p.largeQueue = append(p.largeQueue, w)
 		return false
 	}
@@ -159,7 +159,7 @@ func (p *writePipeline) admitLargeWrites() {
 		case p.env.now-w.arrivedAt > maxLargeWait:
 			p.env.Counters.DroppedWrites.Add(1)
 			p.complete(w, Busy)
-		case p.largeBytes < maxLargeBytes:
+		case p.hasRoomForLargeWrite():
 			w.largeSize = max(p.getNamedSize(w.Write), 1)
 			p.largeBytes += w.largeSize
 			p.queue = append(p.queue, w)

@@ -44,9 +44,27 @@ func (f *failedShards) listFailed(keys []kv.Key, shardCount int) (shards []kv.Sh
 // recordResults notes which shards have answered writes.
 func (c *Manager) recordResults(writes []kv.Write, results []kv.WriteResult) {
 	for index, result := range results {
-		hasFailed := result.Err != nil && !errors.Is(result.Err, kv.ErrDiskFull)
-		c.failedShards.setFailed(writes[index].GetShard(c.topology.GetShardCount()), hasFailed)
+		shard, isFull := writes[index].GetShard(c.topology.GetShardCount()), errors.Is(result.Err, kv.ErrDiskFull)
+		if c.failedShards.setFailed(shard, result.Err != nil && !isFull); isFull {
+			c.fullShards.setFailed(shard, true)
+		}
 	}
+}
+
+// probeFullShards returns kv.ErrDiskFull if a shard of changes that has refused a write for lack of space still refuses every update.
+// A refused write has no log entry, whereas the abort of a refused transaction has several, which would fill the disks.
+func (e *Execution) probeFullShards(ctx context.Context, changes *ChangeSet) error {
+	shardCount := e.topology.GetShardCount()
+	for _, shard := range e.fullShards.listFailed(changes.Keys, shardCount) {
+		key := changes.Keys[slices.IndexFunc(changes.Keys, func(key kv.Key) bool { return key.Shard(shardCount) == shard })]
+		write := e.makeBatch(kv.AnyCatalog, []kv.Item{{Key: key, Value: encodeNoOperation()}})
+		write.Class, write.SkipsArbiter = changes.Class, true
+		if err := e.store.Write(ctx, write)[0].Err; err != nil {
+			return fmt.Errorf("check the space for a transaction: %w", err)
+		}
+		e.fullShards.setFailed(shard, false)
+	}
+	return nil
 }
 
 // probeShards returns an error if the home shard of changes, or another that has failed before, is unavailable. A transaction would
@@ -60,7 +78,7 @@ func (e *Execution) probeShards(ctx context.Context, changes *ChangeSet) error {
 		shards = append(shards, home)
 	}
 	if len(shards) == 0 {
-		return nil
+		return e.probeFullShards(ctx, changes)
 	}
 	probes := make([]kv.Key, len(shards))
 	for index, shard := range shards {
@@ -80,7 +98,7 @@ func (e *Execution) probeShards(ctx context.Context, changes *ChangeSet) error {
 	for _, shard := range shards {
 		e.failedShards.setFailed(shard, false)
 	}
-	return nil
+	return e.probeFullShards(ctx, changes)
 }
 
 // hasChangeOutside reports whether an exclusive lock lies in another shard.

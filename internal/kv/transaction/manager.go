@@ -42,6 +42,8 @@ type Manager struct {
 	cleanupQueue cleanupQueue
 	leases       leaseTable
 	failedShards failedShards
+	// fullShards holds those that have refused a write with kv.ErrDiskFull, until one admits a probe.
+	fullShards failedShards
 	// meanRound is the moving average of the nanoseconds that a round of writes takes. A lost update of it does no harm.
 	meanRound atomic.Int64
 	// abortFloor is the highest abort floor that has refused an attempt.
