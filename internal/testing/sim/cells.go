@@ -56,6 +56,32 @@ func drawCells(random *rand.Rand, config *world.Config) {
 	}
 }
 
+// degradeCells crashes any two failure domains of each cell, and sometimes restarts the others, which then need the core for their fills.
+func (s *simulation) degradeCells() {
+	for _, cell := range s.Cells {
+		down, isRestarted := s.Random.Perm(kv.GroupSize)[:kv.ParityFragments], s.DrawChance(0.5)
+		for _, server := range cell.Servers {
+			if slices.Contains(down, int(server.Slot)) {
+				server.Crash()
+			} else if isRestarted {
+				server.Restart()
+			}
+		}
+	}
+}
+
+// requireServingCells waits until a quorum of each listed group answers. A probe succeeds without that, by reading the core.
+func (s *simulation) requireServingCells() {
+	if len(s.Cells) == 0 {
+		return
+	}
+	s.requireProgress("service in every cell", func(*world.FrontEnd) bool {
+		return !slices.ContainsFunc(s.ListDataShards(), func(id kv.ShardID) bool {
+			return slices.ContainsFunc(s.ListCellGroups(id), func(group kv.Group) bool { return s.CountServing(id, group) < kv.Quorum })
+		})
+	})
+}
+
 // runCellPhases runs the checks that need a cluster without writes in flight, so it first ends the clients.
 func (s *simulation) runCellPhases() {
 	for _, f := range s.FrontEnds {

@@ -189,11 +189,7 @@ func (s *simulation) runDegradedPhase(maxDelay time.Duration) {
 			server.Crash()
 		}
 	}
-	for _, server := range s.CellServers {
-		if down.Contains(server.Slot) {
-			server.Crash()
-		}
-	}
+	s.degradeCells()
 	// A rebooted server may wait for the members that are down. One whose process was only killed must resume by itself.
 	// The confirmation follows the last messages of the crashed servers, because it waives no member that answers after it.
 	isProbeDone := false
@@ -205,6 +201,7 @@ func (s *simulation) runDegradedPhase(maxDelay time.Duration) {
 		}
 	})
 	s.requireProgress(fmt.Sprintf("service without the slots %05b", down), s.workload.Probe)
+	s.requireServingCells()
 	isProbeDone = true
 	s.Counts["probes with 2 domains down"]++
 	s.CheckDurability()

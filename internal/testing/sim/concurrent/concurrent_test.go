@@ -17,7 +17,9 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellmember"
 	"github.com/stripedns/stripedns/internal/kv/shard"
+	"github.com/stripedns/stripedns/internal/testing/sim"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
 	"github.com/stripedns/stripedns/internal/testing/sim/fault"
 	"github.com/stripedns/stripedns/internal/testing/sim/memdisk"
@@ -93,6 +95,12 @@ func newSimulation(seed uint64) *simulation {
 		SyncDelay: event.Choose(random, time.Millisecond, 10*time.Millisecond),
 	}
 	config.Tuning.ScrubPause, config.Tuning.LearnerTimeout = world.DisabledScrubPause, 10*time.Second
+	if sim.HasCells(seed) {
+		// Both gateways are in the cell, and the services run in the core.
+		roundTrip := event.Choose(random, 0, 20*time.Millisecond, 100*time.Millisecond)
+		config.Cells = []world.CellConfig{{ServerCount: kv.GroupSize + 1, FrontEnds: []int{0, 1}, RoundTrip: roundTrip}}
+		config.MemberTuning = cellmember.GetDefaultTuning()
+	}
 	s := &simulation{updatePause: event.Choose(random, 500*time.Millisecond, 2*time.Second)}
 	s.world = world.New(scheduler, config)
 	s.genesis, s.logger = workload.MakeGenesis(s.world), s.newLogger()

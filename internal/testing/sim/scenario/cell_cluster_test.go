@@ -25,9 +25,11 @@ type cellCluster struct {
 func newCellCluster(t *testing.T, adjustments ...func(*shard.Tuning)) *cellCluster {
 	t.Helper()
 	config := makeConfig(1, nil, adjustments...)
+	config.Tuning.PageBytes = 1
 	// A leader that is cut off can then still propose.
 	config.Tuning.DisableValueCache = false
 	config.Cells, config.MemberTuning = []world.CellConfig{{ServerCount: kv.GroupSize + 1, FrontEnds: []int{1}}}, cellmember.GetDefaultTuning()
+	config.MemberTuning.PageBytes = 1
 	c := &cellCluster{cluster: startCluster(t, config)}
 	c.P, c.R, c.Q, c.S, c.T = c.CellServers[0], c.CellServers[1], c.CellServers[2], c.CellServers[3], c.CellServers[4]
 	c.group = c.ListCellGroups(dataShard)[0]
