@@ -257,8 +257,8 @@ func (f *forwarder) handleResponse(r *read, server kv.ServerID, response *Respon
 		hasValue := response.Status == StatusOK && (response.AsOf == 0 || r.addPart(response, &q.reads.buffers))
 		if hasValue {
 			f.acceptResult(r, attempt, response)
-		} else if isAwaited {
-			// A path that loses or reorders parts would do so again.
+		} else if isAwaited || response.Status == StatusTooLarge && r.phase == phaseForwarded {
+			// A path that loses or reorders parts would do so again, and the value is too large for any relay.
 			f.readDirectly(r)
 		}
 	case StatusUnavailable, StatusStreamFailed:

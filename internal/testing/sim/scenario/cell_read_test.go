@@ -2,8 +2,11 @@ package scenario
 
 import (
 	"bytes"
+	"context"
 	"testing"
+	"time"
 
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
@@ -86,5 +89,33 @@ func TestReadRepairsACorruptFragmentOfACell(t *testing.T) {
 	c.expect(c.readInCell(c.P, c.Q, c.R, c.S), "three intact fragments answer")
 	c.RunFor(settlingTime)
 	c.expect(bytes.Equal(c.R.GetRecord(c.key).Data, intact), "R has the intact fragment again")
+	c.verify()
+}
+
+// A relay needs two round trips to the core for a large value, and then cannot return it. By then the front end has asked a second
+// relay. If it waited for that one too, its own read of the core would end after the timeout.
+func TestFarCellReadsALargePendingValue(t *testing.T) {
+	c := newCellCluster(t)
+	for _, inside := range c.Cells[0].Nodes {
+		for _, server := range c.Servers {
+			c.Network.SetRoundTrip(inside, server.GetNode(), 200*time.Millisecond)
+		}
+	}
+	key := kv.MakeShardKey(2, dataShard, 1, 0)
+	version := c.storeLargeValue(0, 0).Version
+	c.AwaitConvergence()
+	// The deletion cannot commit, so the key stays pending.
+	c.isolate(c.Servers...)
+	c.writer.GetProcess().Go(func() {
+		c.writer.Write(context.Background(), kv.Write{Kind: kv.WriteCompareAndSwap, Key: key, ExpectedVersion: version})
+	})
+	c.RunFor(time.Second)
+	c.reader.SetRelayDomain(c.P.Slot)
+	var err error
+	c.await("the end of a read", c.start(c.reader, func() bool {
+		_, err = c.reader.Read(context.Background(), key)
+		return true
+	}))
+	c.expect(err == nil, "the read succeeds")
 	c.verify()
 }

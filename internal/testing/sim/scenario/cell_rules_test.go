@@ -58,6 +58,9 @@ var cellMutations = []mutation{
 	// Rule 3: a read takes three replies with nothing pending, all requested after the lookup arrived.
 	{"TestPendingReplyAnswersNoRead", []patch{suppress("kv/cellread/rule.go", "reply.IsPending")}},
 	{"TestDeferredLookupTakesNoEarlierRead", []patch{weaken("kv/quorumread/deferral.go", "lookup.sendOrder <= r.sendOrder")}},
+	{"TestFarCellReadsALargePendingValue", []patch{
+		suppress("kv/quorumread/forward.go", "response.Status == StatusTooLarge && r.phase == phaseForwarded"),
+	}},
 	// Rule 4: a member that starts answers only after its fence and its fill.
 	{"TestRestartedMemberWaitsForItsFence", []patch{{"kv/cellmember/replica.go", "r.isExact() && r.isFenced", "r.isExact() && (REMOVED || r.isFenced)"}}},
 	{"TestEndOfADeposedLeadersLogIsNoFence", []patch{
