@@ -73,6 +73,8 @@ linters:
       forbid:
         - pattern: ^(net\.(Dial|DialTCP|DialTimeout|Dialer|Listen|ListenConfig|ListenTCP)|tls\.(Dial|DialWithDialer|Listen))$
           msg: use tcp.NewDialer or tcp.Listen, whose connections survive a path with a smaller MTU
+        - pattern: ^kv\.Format[123]$
+          msg: every process writes at least kv.MinFormat, and only a file named legacy.go tells the earlier formats apart
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -80,6 +82,7 @@ linters:
     presets:
       - std-error-handling
     rules:
+      - {linters: [forbidigo], path: '/legacy\.go$', text: MinFormat}
       # The client and the benchmarks connect only to stripedns, whose ports limit the segments of both directions.
       - {linters: [forbidigo], path: '_test\.go$|^(benchmarks|client|experiments|test|internal/(bench|testing|base/(tcp|udp)))/'}
 
