@@ -7,6 +7,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [The protocol of cells](cells.md)
 - [Reads in a cell](cell-reads.md)
+- [Cells in the simulator](cell-simulator.md)
 - [Cells in the catalog, and updates through a cell](cell-operations.md)
 - [Cells on many machines](cells-on-machines.md)
 - [The main job at full size, and where its time goes](full-size.md)

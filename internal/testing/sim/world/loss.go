@@ -193,6 +193,10 @@ func (s *Server) Corrupt(key kv.Key, isOnDisk bool) bool {
 	if !intact.HasValue() || isPending || w.GetLostSlots(id).With(s.Slot).Count() > kv.ParityFragments {
 		return false
 	}
+	// A cell can keep its copy of a corrupt fragment after the core's repair.
+	if len(w.Cells) > 0 && w.corruptedSlots[keyVersion{key, intact.Version}].With(s.Slot).Count() > kv.ParityFragments {
+		return false
+	}
 	intact.Data = bytes.Clone(intact.Data)
 	if isOnDisk {
 		// The disk may still have an older record, while the log holds this one.

@@ -1,0 +1,53 @@
+# Cells in the simulator
+
+The model behind the [protocol of cells](cells.md) omits restarts in the core, coding, relays, publications and `shard recover`, and shares no code with the
+servers. The simulator now runs the production code of cells in every third seed, beside all faults of the core.
+
+## Decisions
+
+| Question | Choice | Alternative |
+| --- | --- | --- |
+| Which seeds have cells | Those divisible by 3, so `--cells` can skip the others and a seed alone still selects the run | A further test with seeds of its own would have added its whole time to CI. The 400 quick seeds took 51 s of CPU time afterwards, and 200 had taken 25 s before. |
+| The catalog of cells | A list of versions, which each process installs late, and may find older at a start | The real catalog fixes the cells at `init`, so it would have exercised no replacement and no deactivation. |
+| What is checked | The tables: no three members of any generation would answer from before a version that a client has seen | A checker of the reports on the wire would find a forgotten invalidation at one member, but would repeat the protocol and change with it. |
+
+## What the seeds found
+
+1. **A stale answer after a forced deactivation,** in 4 of the first 1,500 seeds. The members were stopped, and restarted with the catalog that ends their
+   generation. A leader with an older catalog still fenced them for it. It then got the new catalog and stopped waiting, and a front end with the old one
+   read outdated values. A member now serves only generations that its own catalog has listed since its start. `TestRestartedMemberServesNoEndedGeneration` scripts it.
+2. **A pending value above 16 KiB could not be read 200 ms from the core,** in 1 of the next 10,000. A relay took two round trips to fetch it, and could not return
+   it. The front end ignored that refusal because it had asked a second relay, and its own two round trips then ended after the timeout. It now reads directly at
+   the first refusal, which still takes four round trips in all. `TestFarCellReadsALargePendingValue` scripts it.
+3. **A fill copies a corrupt fragment** from the home member of its slot, since one fragment cannot be verified. The core's scrub repairs its own copy, and a cell has
+   none. No answer is wrong, and the first lookup that decodes with it starts another fill. This is not fixed: the final comparison with the core skips the bytes
+   of a fragment that the seed has corrupted.
+
+## The first faults were too weak
+
+With crashes, pauses and partitions of random members, 150 seeds detected 16 of 26 mutations, and missed the removal of the whole fence.
+One forgetful member is harmless unless two others are outdated at that moment, and the window ends with the next message of values. Three changes helped:
+
+- Faults of several steps first keep the core's messages from two members, and then hold an entry back while a third is filled again.
+- Three seeds in ten have a single kind of fault, so that its steps are not disturbed.
+- The check for a stale quorum also runs whenever a member has handled a message.
+
+Rules 6 and 8 needed phases of their own, because healing restarted the cell and updated every catalog before anything could go wrong.
+
+| Rule | Mutation that CI requires the seeds to detect | Seeds with cells until one failed |
+| --- | --- | --- |
+| 1 | Two reports suffice | 2 |
+| 2 | The leader streams what it alone has applied | 11 |
+| 3 | A reader ignores the pending flag | 3 |
+| 4 | No fence | 27 |
+| 5 | A member answers for any generation | 3 |
+| 6 | A forced deactivation releases no earlier entry | 15 |
+| 7 | A deletion leaves no index | 2 |
+| 8 | An older catalog activates its generation after a recovery | 13 |
+
+Each of the 25 mutations in `cell_rules_test.go` fails its scenario. Searches of 150 to 300 seeds did not detect four of those for the rules: a report of an earlier term, positions ordered by
+index alone, a fence at the end of a deposed leader's log, and a second activation by an older catalog. Two more were dropped. A quorum of two changed no result of its
+scenario, and no seed failed without the gate of an uncommitted activation, probably because a new member's fence follows that activation.
+
+The seeds' tables fit one page of a fill, so `TestFillCopiesATableThatChanges` covers growth, deletions and a purge during a scan. Sockets, the real catalog of cells and
+the forwarding of updates do not run here.
