@@ -28,6 +28,33 @@ is deferred already. The read of a silent group goes on beside the core's, becau
 
 In virtual time, 240 lookups of a pending key within 240 ms cause at most 24 reads in the core, and a group without a quorum at most 4,400 in a second (`cell_test.go`).
 
+## Direct reads, and no requests for slow members
+
+The first version used the core's relays and retries. On 45 machines, a cell of 30 with two domains paused and 111,000 lookups a second had a p99 of 737 ms, in one run.
+A machine sent 28,000 packets a second, and the slowest passed only 19,000. One million lookups caused 357,000 hedges, 116,000 retransmissions and 85,000 reads in the core.
+
+| Change | Why |
+| --- | --- |
+| A cell of up to 60 reads directly, in its own domain and the two next ones. | A value crosses the network once. The choice is symmetric, so a server has 17 peers, whose requests and responses share datagrams. |
+| The tick allows one datagram in 200 µs. | The relays' tick of 0.64 ms allowed one in 90 µs. |
+| A request is repeated only on evidence of a loss, and a silent member gets no hedges. | With two domains down, the slow member is the only one left. |
+| A silent group is deferred after 100 ms, and a late one after 400 ms, instead of 40 ms. | Each stall of a machine had become reads in the core. |
+| One member reads a pending key for the whole cell. | A popular key otherwise costs the core one read in 12 ms for each server. |
+
+These are single runs of 5 s on 3 saturated cores of a busy machine, with a cell of 30, two domains paused and 100 updates a second. The bytes include the queries and their responses.
+
+| Reads | Lookups/s; MTU | p50 / p99, ms | CPU time, µs | Datagrams | Bytes | Hedges; retransmissions |
+| --- | --- | --- | --- | --- | --- | --- |
+| Relayed, first version | 18,000; 65,536 | 6.5 / 16 | 109 | 2.63 | 2,354 | 961; 302 |
+| Direct | The same | 9.2 / 22 | 110 | 3.22 | 2,053 | 72; 80 |
+| Relayed, first version | 45,000; 65,536 | 22 / 76 | 52 | 0.60 | 1,904 | 7,004; 1,663 |
+| Direct | The same | 24 / 76 | 51 | 0.78 | 1,608 | 166; 1 |
+| Relayed, with the other changes | 32,400; 1,500 | 41 / 180 | 70 | 1.29 | 2,125 | 154; 543 |
+| Direct | The same | 24 / 76 | 66 | 1.31 | 1,883 | 153; 107 |
+
+Direct reads save about 300 bytes a lookup and no datagram here, because late wake-ups lengthen the ticks of both. At light load they are slower. The target of 15 ms at 3,700 lookups a second
+for each server needs more cores than these, and is not shown.
+
 ## The core's rules
 
 They are now `coreread.Replies.Decide`, a function of the replies that returns done, write back, read again or ask all, and asserts its invariants.

@@ -58,7 +58,6 @@ type topology struct {
 func (t topology) GetVersion() kv.CatalogVersion { return t.cache.GetState().Version }
 func (t topology) GetMaxServerID() kv.ServerID   { return t.cache.GetState().MaxServerID }
 func (t topology) SharesLeaders() bool           { return t.cache.GetState().SharesLeaders() }
-func (t topology) GetFormat() kv.Format          { return t.cache.GetState().GetFormat() }
 
 func (t topology) EncodeSince(knownVersion kv.CatalogVersion) (kv.CatalogVersion, []byte) {
 	state := t.cache.GetState()

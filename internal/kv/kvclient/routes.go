@@ -120,9 +120,6 @@ func (r *Routes) GetServerCount() int { return len(*r.servers.Load()) }
 // GetGrid returns the grid of the members that the catalog lists.
 func (r *Routes) GetGrid() *quorumread.Grid { return r.grid.Load() }
 
-// GetFormat returns the cluster's format.
-func (r *Routes) GetFormat() kv.Format { return r.topology.GetFormat() }
-
 // GetTarget is GetAddress for package transport.
 func (r *Routes) GetTarget(server kv.ServerID) (transport.Target, bool) {
 	address, ok := r.GetAddress(server)

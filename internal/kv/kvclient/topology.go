@@ -14,8 +14,6 @@ type Topology interface {
 	GetVersion() kv.CatalogVersion
 	// GetMaxServerID returns the highest ID ever assigned, as far as the cached copy knows.
 	GetMaxServerID() kv.ServerID
-	// GetFormat returns the cluster's format.
-	GetFormat() kv.Format
 	// SharesLeaders reports whether all shards of a group prefer the same leader.
 	SharesLeaders() bool
 	// Subscribe calls apply with the present placement, and then with that of each newer copy, in order.

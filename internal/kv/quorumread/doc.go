@@ -39,6 +39,6 @@
 //
 // A Reader measures the round trip, the loss and the silence of each server and failure domain (health.go), and
 // asks the members with the lowest expected delay (choice.go). When a response is late it asks further members
-// and retransmits (send.go), unless all servers are as late (queueing.go). A window bounds its reads in flight while the
-// network is congested (congestion.go).
+// and retransmits (send.go), unless all servers are as late (queueing.go). A window tells its caller to admit fewer queries while the
+// network or the members are overloaded (congestion.go).
 package quorumread

@@ -41,8 +41,6 @@ type Router interface {
 	GetCellSize() int
 	// GetGrid returns the grid of the present members.
 	GetGrid() *quorumread.Grid
-	// GetFormat returns the cluster's format.
-	GetFormat() kv.Format
 }
 
 // Options configures a Client. The callbacks may be nil, and must not block.

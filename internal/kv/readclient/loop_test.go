@@ -45,7 +45,6 @@ type testGroup struct {
 	clients  [kv.GroupSize]*Client
 	loops    [kv.GroupSize]*ReadLoop
 	handlers [kv.GroupSize]*countingHandler
-	format   atomic.Uint32
 	// serverCount is the size of the fleet that the group pretends to be in.
 	serverCount atomic.Int32
 }
@@ -54,7 +53,6 @@ func startTestGroup(tb testing.TB) *testGroup {
 	authority, err := pki.NewAuthority()
 	require.NoError(tb, err)
 	g := &testGroup{tb: tb}
-	g.format.Store(uint32(kv.LatestFormat))
 	g.serverCount.Store(kv.GroupSize)
 	for slot := range kv.GroupSize {
 		credentials, err := authority.Issue(pki.RoleServer, uint32(slot+1))
@@ -110,7 +108,6 @@ var testGrid = quorumread.NewGrid([]kv.Group{{Servers: [kv.GroupSize]kv.ServerID
 
 func (*testGroup) GetGrid() *quorumread.Grid { return testGrid }
 func (g *testGroup) GetServerCount() int     { return int(g.serverCount.Load()) }
-func (g *testGroup) GetFormat() kv.Format    { return kv.Format(g.format.Load()) }
 
 func (g *testGroup) apply(slot int, key kv.Key, record kv.Record, asOf kv.Index) {
 	table := g.tables[slot].Get(1)
