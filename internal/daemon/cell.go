@@ -50,6 +50,7 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 			group, _ := session.Routes.GetGroup(shard) // Every data shard has a group.
 			return group
 		},
+		GetCellPlan:  func(shard kv.ShardID) kv.CellPlan { return session.Catalog.GetState().GetCellPlan(shard) },
 		OnAttachment: session.Catalog.DeliverAttachment, OnCatalogVersion: c.follower.recordVersion, GetBackgroundPause: p.getBackgroundPause,
 	})
 	session.Catalog.GetCache().Subscribe(c.applyCatalog)

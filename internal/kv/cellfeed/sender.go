@@ -137,7 +137,10 @@ func (t *retryTimer) advance(now time.Duration, isWaiting bool, p *peer, tuning 
 	}
 	if hasExpired = t.dueAt != 0 && now >= t.dueAt; hasExpired || t.dueAt == 0 {
 		t.delay = min(max(2*t.delay, tuning.RetryDelay), tuning.MaxRetryDelay)
-		t.dueAt = now + 2*p.roundTrip + t.delay
+		if t.dueAt = now + 2*p.roundTrip + t.delay; p.isSilent(now, tuning) {
+			// The repetitions of all shards then share a payload.
+			t.dueAt = t.dueAt.Truncate(tuning.MaxRetryDelay) + tuning.MaxRetryDelay
+		}
 	}
 	return hasExpired
 }

@@ -11,11 +11,10 @@ import (
 )
 
 const (
-	// maxAttempts is the number of requests after which a source that has served this scan is given up. A new source starts the scan
-	// again. One that has not served gets a single request.
-	maxAttempts = 4
+	// maxAttempts is the number of requests for one page after which its source is given up. A new source starts the scan again.
+	maxAttempts = 3
 	// maxTimeoutFactor bounds the growth of the timeout, which lets a fill end over a slow link.
-	maxTimeoutFactor = 16
+	maxTimeoutFactor = 8
 	// behindDivisor gives the share of the timeout after which a source that was behind is asked again.
 	behindDivisor = 16
 )
@@ -27,8 +26,8 @@ type Environment struct {
 	Random *rand.Rand
 	// Timeout is the first wait for a reply.
 	Timeout time.Duration
-	// silent holds the servers that have not answered some fill since, so that not every fill waits for them.
-	silent map[kv.ServerID]bool
+	// roundTrips holds the shortest time in which each server has answered a search.
+	roundTrips map[kv.ServerID]time.Duration
 }
 
 // source is one of the servers that a scan reads.
@@ -36,9 +35,8 @@ type source struct {
 	server kv.ServerID
 	slot   kv.Slot
 	// nonce is that of the request that the source has yet to serve, or 0.
-	nonce     uint64
-	hasServed bool
-	records   []kv.KeyedRecord
+	nonce   uint64
+	records []kv.KeyedRecord
 }
 
 // Fill reads the values of one shard that were written at or below a base.
@@ -49,7 +47,11 @@ type Fill struct {
 	// End is the highest index of any source so far. The table is exact once the scan is done and the stream has reached End.
 	End    kv.Index
 	IsDone bool
+	// PrefersDecoding leaves out of the first search the servers in the member's slot, whose fragments no checksum verifies.
+	PrefersDecoding bool
 
+	// search is nil unless the fill looks for sources.
+	search *search
 	// sources has one server in the member's slot, or a quorum of other slots. The first is scanned, and the others are asked for
 	// the keys of its page.
 	sources []source
@@ -67,23 +69,40 @@ type Fill struct {
 
 // NewFill returns a fill that has sent nothing.
 func (e *Environment) NewFill(log cellwire.Log, base kv.Index) *Fill {
-	if e.silent == nil {
-		e.silent = map[kv.ServerID]bool{}
-	}
 	return &Fill{env: e, log: log, base: base, End: base, timeoutFactor: 1}
 }
 
-// HasSources reports whether a scan is under way.
-func (f *Fill) HasSources() bool { return len(f.sources) > 0 }
-
-// Advance sends the requests that are due. own is the member's cell group.
-func (f *Fill) Advance(now time.Duration, own, home kv.Group) {
-	if f.isWaiting {
-		f.handleTimeout()
+func (e *Environment) recordRoundTrip(server kv.ServerID, roundTrip time.Duration) {
+	if e.roundTrips == nil {
+		e.roundTrips = map[kv.ServerID]time.Duration{}
 	}
-	if !f.HasSources() && !f.chooseSources(own, home) {
-		f.excluded, f.DueAt = nil, now+f.env.Timeout/2
-		clear(f.env.silent)
+	if shortest, isKnown := e.roundTrips[server]; !isKnown || roundTrip < shortest {
+		e.roundTrips[server] = roundTrip
+	}
+}
+
+// IsRunning reports whether a search or a scan is under way.
+func (f *Fill) IsRunning() bool { return f.search != nil || len(f.sources) > 0 }
+
+// GetDistance returns the shortest round trip that was measured to the source of the scan, or 0 without one.
+func (f *Fill) GetDistance() time.Duration {
+	if len(f.sources) == 0 {
+		return 0
+	}
+	return f.env.roundTrips[f.sources[0].server]
+}
+
+// Advance sends the requests that are due at DueAt.
+func (f *Fill) Advance(now time.Duration, groups Groups) {
+	if f.isWaiting && f.attemptCount >= maxAttempts {
+		f.abandonSilentSources()
+	}
+	if f.search != nil {
+		f.handleSearchTimeout(now)
+	} else if len(f.sources) == 0 {
+		f.startSearch(now, groups)
+	}
+	if len(f.sources) == 0 {
 		return
 	}
 	request := cellwire.FillRequest{Log: f.log, Base: f.base, Cursor: f.cursor}
@@ -104,20 +123,23 @@ func (f *Fill) Advance(now time.Duration, own, home kv.Group) {
 		}
 	}
 	f.attemptCount++
-	f.isWaiting, f.DueAt = true, now+f.timeoutFactor*f.env.Timeout
+	f.isWaiting, f.DueAt = true, now+f.getTimeout()
 }
 
-func (f *Fill) handleTimeout() {
-	f.isWaiting = false
-	var failed []kv.ServerID
+func (f *Fill) getTimeout() time.Duration { return f.timeoutFactor * f.env.Timeout }
+
+func (f *Fill) raiseTimeout() { f.timeoutFactor = min(2*f.timeoutFactor, maxTimeoutFactor) }
+
+// abandonSilentSources ends the scan, because some source has served none of its last requests.
+func (f *Fill) abandonSilentSources() {
+	var silent []kv.ServerID
 	for _, s := range f.sources {
-		if s.nonce != 0 && (!s.hasServed || f.attemptCount >= maxAttempts) {
-			failed, f.env.silent[s.server] = append(failed, s.server), true
+		if s.nonce != 0 {
+			silent = append(silent, s.server)
 		}
 	}
-	if len(failed) > 0 {
-		f.abandonScan(failed...)
-	}
+	f.abandonScan(silent...)
+	f.raiseTimeout()
 }
 
 func (f *Fill) abandonScan(failed ...kv.ServerID) {
@@ -125,47 +147,12 @@ func (f *Fill) abandonScan(failed ...kv.ServerID) {
 	f.sources, f.cursor, f.page, f.attemptCount, f.isWaiting, f.DueAt = nil, cellwire.Cursor{}, nil, 0, false, 0
 }
 
-// chooseSources prefers the member's own group, which is near and spares the core, and then the home member that needs no decoding.
-func (f *Fill) chooseSources(own, home kv.Group) (isFound bool) {
-	slot := f.env.Slot
-	if f.sources = f.chooseQuorum(own); !f.HasSources() && f.isUsable(home.Servers[slot]) {
-		f.sources = []source{{server: home.Servers[slot], slot: slot}}
-	} else if !f.HasSources() {
-		f.sources = f.chooseQuorum(home)
-	}
-	if !f.HasSources() && slices.ContainsFunc(f.excluded, func(server kv.ServerID) bool { return f.env.silent[server] }) {
-		f.timeoutFactor = min(2*f.timeoutFactor, maxTimeoutFactor)
-	}
-	return f.HasSources()
-}
-
-// chooseQuorum returns nil if too few members of group are usable. Two members that fill at once scan different sources,
-// so that a key which one source has lost is not missing from a quorum.
-func (f *Fill) chooseQuorum(group kv.Group) []source {
-	var usable []source
-	rotation := int(f.log.Shard)
-	for slot, server := range group.Servers {
-		switch slot := kv.Slot(slot); {
-		case slot != f.env.Slot && f.isUsable(server):
-			usable = append(usable, source{server: server, slot: slot})
-		case slot < f.env.Slot:
-			rotation++
-		}
-	}
-	if len(usable) < kv.Quorum {
-		return nil
-	}
-	rotation %= len(usable)
-	return slices.Concat(usable[rotation:], usable[:rotation])[:kv.Quorum]
-}
-
-func (f *Fill) isUsable(server kv.ServerID) bool {
-	return server != 0 && !f.env.silent[server] && !slices.Contains(f.excluded, server)
-}
-
 // HandleReply returns the member's own fragments of a page that reply has completed. It may retain reply.
 func (f *Fill) HandleReply(now time.Duration, from kv.ServerID, reply *cellwire.FillReply) (fragments []kv.KeyedRecord, err error) {
-	delete(f.env.silent, from)
+	if f.search != nil {
+		f.handleSearchReply(now, from, reply)
+		return nil, nil
+	}
 	index := slices.IndexFunc(f.sources, func(s source) bool { return s.server == from && s.nonce == reply.Nonce && s.nonce != 0 })
 	if index < 0 {
 		return nil, nil
@@ -182,7 +169,7 @@ func (f *Fill) HandleReply(now time.Duration, from kv.ServerID, reply *cellwire.
 	if s.records, err = reply.Records.Unpack(); err != nil {
 		return nil, err
 	}
-	s.nonce, s.hasServed, f.End = 0, true, max(f.End, reply.Applied)
+	s.nonce, f.End = 0, max(f.End, reply.Applied)
 	if index == 0 {
 		f.page = reply
 	}

@@ -4,7 +4,8 @@
 // below the base, so a source may change while it is scanned, and needs no snapshot. A key that the source has since overwritten is
 // missing until the stream delivers that write. The member is therefore complete once its stream has passed every source.
 //
-// The member of the home group in the same slot has the same fragments. Any three other members have enough to decode them.
+// The members in the same slot of the home group and of the other cells have the same fragments. Any three other members of
+// one group have enough to decode them.
 package cellfill
 
 import (

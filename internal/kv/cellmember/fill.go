@@ -8,11 +8,18 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/cellwire"
 )
 
+// A server fills minFills shards at once, or one for each pageSpacing of the round trip to their sources.
+const (
+	minFills    = 2
+	pageSpacing = 4 * time.Millisecond
+)
+
 // Repair fills shard again, because a reader has found one of its records damaged.
 func (m *Member) Repair(shard kv.ShardID) {
 	if r, now := m.byShard[shard], m.options.Now(); r != nil && r.isExact() && now >= r.repairAt {
 		r.repairAt = now + m.options.Tuning.RepairInterval
 		r.startFill(r.asOf.Index, "a record is damaged")
+		r.fill.PrefersDecoding = true
 	}
 }
 
@@ -32,24 +39,41 @@ func (r *replica) startFill(base kv.Index, reason string) {
 // advanceFills returns the time of the next request or timeout.
 func (m *Member) advanceFills() (next time.Duration) {
 	next = never
-	runningCount := 0
+	load := 0
 	for _, r := range m.replicas {
-		if r.isScanning() && r.fill.HasSources() {
-			runningCount++
-		}
+		load += r.getFillLoad()
 	}
 	for _, r := range m.replicas {
-		if !r.isScanning() || !r.fill.HasSources() && runningCount >= m.options.Tuning.MaxFills {
+		if !r.isScanning() || !r.fill.IsRunning() && load >= m.options.Tuning.MaxFills {
 			continue
 		}
-		if hadSources := r.fill.HasSources(); m.now >= r.fill.DueAt {
-			if r.fill.Advance(m.now, r.group, m.options.GetHomeGroup(r.log.Shard)); !hadSources && r.fill.HasSources() {
-				runningCount++
-			}
+		if m.now >= r.fill.DueAt {
+			load -= r.getFillLoad()
+			r.fill.Advance(m.now, r.listGroups())
+			load += r.getFillLoad()
 		}
 		next = min(next, r.fill.DueAt)
 	}
 	return next
+}
+
+// getFillLoad returns the part of Tuning.MaxFills that the replica uses. A page from a near source would wait in a queue
+// with the reads of lookups, whereas one from a far source is mostly on its way.
+func (r *replica) getFillLoad() int {
+	if !r.isScanning() || !r.fill.IsRunning() {
+		return 0
+	}
+	limit := r.member.options.Tuning.MaxFills
+	return max(limit/max(int(r.fill.GetDistance()/pageSpacing), minFills), 1)
+}
+
+func (r *replica) listGroups() cellfill.Groups {
+	options := &r.member.options
+	groups := cellfill.Groups{Own: r.group, Home: options.GetHomeGroup(r.log.Shard)}
+	if options.GetCellPlan != nil {
+		groups.Cells = options.GetCellPlan(r.log.Shard).Groups
+	}
+	return groups
 }
 
 func (r *replica) isScanning() bool { return r.fill != nil && !r.fill.IsDone }

@@ -14,6 +14,7 @@
 package cellmember
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -40,6 +41,8 @@ type Options struct {
 	Groups map[kv.ShardID]kv.Group
 	// GetHomeGroup returns the newest known group of a shard in the core.
 	GetHomeGroup func(kv.ShardID) kv.Group
+	// GetCellPlan, unless nil, returns the groups of a shard in all cells, which can fill each other.
+	GetCellPlan func(kv.ShardID) kv.CellPlan
 	// Send hands payload to the network, which may lose, delay, duplicate or reorder it. It must not retain payload.
 	Send func(to kv.ServerID, payload []byte)
 	// Now returns the time since any fixed instant in the past.
@@ -65,7 +68,7 @@ type Tuning struct {
 	FillTimeout time.Duration
 	// RepairInterval is the least time between two repairs of one shard.
 	RepairInterval time.Duration
-	// MaxFills is the number of shards that are filled at once, each with one page in flight.
+	// MaxFills is the most shards that are filled at once from distant sources, each with one page in flight.
 	MaxFills int
 	// PageBytes ends a page that this member serves to another.
 	PageBytes int
@@ -74,7 +77,7 @@ type Tuning struct {
 // GetDefaultTuning returns the production timers and limits.
 func GetDefaultTuning() Tuning {
 	return Tuning{
-		ReportInterval: 250 * time.Millisecond, FillTimeout: time.Second, RepairInterval: time.Minute, MaxFills: 8, PageBytes: pagemerge.PageBytes,
+		ReportInterval: 250 * time.Millisecond, FillTimeout: time.Second, RepairInterval: time.Minute, MaxFills: 32, PageBytes: pagemerge.PageBytes / 2,
 	}
 }
 
@@ -92,7 +95,8 @@ type Member struct {
 
 	options Options
 	now     time.Duration
-	// replicas is sorted by shard, so that the order of work does not depend on a map's.
+	// replicas is in the order of the fills. That is the same in a whole group, which can therefore serve its first shards early.
+	// It differs between cells, so that each fills other shards from the core, and then the rest from the other cells.
 	replicas []*replica
 	byShard  map[kv.ShardID]*replica
 	outbox   cellwire.Outbox
@@ -124,6 +128,8 @@ func (m *Member) SetGroups(groups map[kv.ShardID]kv.Group) {
 		m.byShard[shard].setGroup(groups[shard])
 		m.replicas = append(m.replicas, m.byShard[shard])
 	}
+	getRank := func(r *replica) uint64 { return rand.NewPCG(uint64(r.group.Epoch), uint64(r.log.Shard)).Uint64() }
+	slices.SortStableFunc(m.replicas, func(a, b *replica) int { return cmp.Compare(getRank(a), getRank(b)) })
 }
 
 // Close stops serving and releases the tables.

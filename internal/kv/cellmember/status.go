@@ -1,6 +1,7 @@
 package cellmember
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,6 +51,7 @@ func (m *Member) GetStatus() []ShardStatus {
 		}
 		statuses[index] = status
 	}
+	slices.SortFunc(statuses, func(a, b ShardStatus) int { return cmp.Compare(a.Shard, b.Shard) })
 	return statuses
 }
 

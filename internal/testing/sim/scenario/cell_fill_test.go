@@ -68,8 +68,10 @@ func TestFillRestoresNoDeletedValue(t *testing.T) {
 	c := newCellCluster(t)
 	sentSize := c.B.GetCounters().FillBytesSent.Load()
 	c.setOneWay(listNodes(c.Q), listNodes(c.CellServers...), world.Disconnected)
-	c.setOneWay(listNodes(c.B), listNodes(c.Q), world.Buffering)
 	c.Q.Restart()
+	// B answers the search, which then still waits for the cell.
+	c.RunFor(3 * roundTrips)
+	c.setOneWay(listNodes(c.B), listNodes(c.Q), world.Buffering)
 	c.await("the page of B", func() bool { return c.B.GetCounters().FillBytesSent.Load() > sentSize })
 	c.deleteKey()
 	c.RunFor(roundTrips)

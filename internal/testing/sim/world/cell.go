@@ -103,6 +103,7 @@ func (s *CellServer) Start() {
 	s.member = cellmember.New(cellmember.Options{
 		Server: s.ID, Slot: s.Slot, Tables: s.tables, Groups: s.groups, Send: s.sendToPeer,
 		GetHomeGroup: func(id kv.ShardID) kv.Group { return s.topology.homeGroups[id] },
+		GetCellPlan:  func(id kv.ShardID) kv.CellPlan { return s.topology.getPlan(id) },
 		Now:          s.getTime, Random: w.NewRandom(), Logger: s.newLogger(), Tuning: w.Config.MemberTuning,
 	})
 	s.scheduleFlush(0)
