@@ -39,7 +39,7 @@ A machine sent 28,000 packets a second, and the slowest passed only 19,000. One 
 | The tick allows one datagram in 200 µs. | The relays' tick of 0.64 ms allowed one in 90 µs. |
 | A request is repeated only on evidence of a loss, and a silent member gets no hedges. | With two domains down, the slow member is the only one left. |
 | A silent group is deferred after 100 ms, and a late one after 400 ms, instead of 40 ms. | Each stall of a machine had become reads in the core. |
-| One member reads a pending key for the whole cell. | A popular key otherwise costs the core one read in 12 ms for each server. |
+| One member reads the pending keys of a home group for the whole cell, all together every 12 ms. | Merging by key alone would leave the core about 95,000 reads a second from 18 cells, each with datagrams of its own (calculated). A core server now gets at most 83 datagrams a second from such a member, unless they are full or repeated. |
 
 These are single runs of 5 s on 3 saturated cores of a busy machine, with a cell of 30, two domains paused and 100 updates a second. The bytes include the queries and their responses.
 

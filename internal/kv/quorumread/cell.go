@@ -57,6 +57,7 @@ func (q *Reader) findCellRoute(key kv.Key) *route {
 	if *known == nil || (*known).group != group || (*known).stable != home.stable {
 		*known = q.newRoute(home.shard, group)
 		(*known).generation, (*known).homeEpoch, (*known).stable = group.Epoch, home.homeEpoch, home.stable
+		(*known).deferringSlot = kv.Slot(uint64(uint32(home.group.Servers[0])*goldenRatio) * kv.GroupSize >> 32)
 	}
 	return *known
 }
@@ -105,12 +106,12 @@ func (q *Reader) isFirstCellRead(r *read) bool {
 	return q.isInCell() && len(r.waiters) > 0 && !r.wasForwarded && (r.role == roleFrontEnd || q.forwarder.policy.IsEnabled)
 }
 
-// leaveCell ends a round that the members cannot answer. All front ends of the cell pass a pending key to the same healthy member,
-// whose reads in the core then serve them all. Any other lookup is deferred here.
+// leaveCell ends a round that the members cannot answer. All front ends of the cell pass the pending keys of one home group to the same
+// healthy member, whose datagrams to the core then serve them all. Any other lookup is deferred here.
 func (q *Reader) leaveCell(r *read, healthy kv.SlotSet) {
 	if r.cellRound.HasPending() && q.isFirstCellRead(r) {
 		q.counters[CountPendingReads]++
-		slot := healthy.FindNext(kv.Slot(r.key.FragmentIndex(0)))
+		slot := healthy.FindNext(r.route.deferringSlot)
 		if r.role == roleFrontEnd && healthy != 0 && !r.route.local.Contains(slot) {
 			q.forwarder.forwardRead(r, slot)
 			return

@@ -18,16 +18,7 @@ var (
 	cellServers = []kv.ServerID{6, 7, 8, 9, 10}
 )
 
-// makeKeyOfSlot returns a key that the member in slot reads in the core while it is pending.
-func makeKeyOfSlot(slot int) kv.Key {
-	for index := 0; ; index++ {
-		if key := makeTestKey(index); key.FragmentIndex(0) == slot {
-			return key
-		}
-	}
-}
-
-// newCellNetwork runs the Reader on server 6, of a cell of five. Every server holds version 5 of key.
+// newCellNetwork runs the Reader on server 6, of a cell of five. It reads pending keys in the core itself. Every server holds version 5 of key.
 func newCellNetwork(t *testing.T, key kv.Key) *testNetwork {
 	n := newTestNetwork(t, kv.GroupSize)
 	n.reader = NewReader(Config{Router: n, Output: n, LocalServer: cellServers[0]})
@@ -39,6 +30,7 @@ func newCellNetwork(t *testing.T, key kv.Key) *testNetwork {
 		n.members[server].tables.CreateInCell(testShard)
 	}
 	n.writeInCell(key, 5, cellServers...)
+	n.reader.getCellReader().findRoute(key).deferringSlot = 0
 	return n
 }
 
@@ -79,7 +71,7 @@ func (n *testNetwork) silence(servers ...kv.ServerID) {
 }
 
 func TestCellRead(t *testing.T) {
-	key := makeKeyOfSlot(0)
+	key := makeTestKey(1)
 	for _, test := range []struct {
 		name                  string
 		prepare               func(n *testNetwork)
@@ -134,14 +126,14 @@ func TestCellRead(t *testing.T) {
 }
 
 func TestPendingKeyIsResolvedInTheCellWhileTheCoreIsDown(t *testing.T) {
-	key := makeKeyOfSlot(0)
+	key := makeTestKey(1)
 	n := newCellNetwork(t, key)
 	n.silence(coreServers...)
 	n.invalidate(key, 6, cellServers...)
 	resolved := n.startLookup(key)
 	n.runFor(30 * time.Millisecond)
 	n.writeInCell(key, 6, cellServers...)
-	n.runFor(maxDeferralInterval + time.Millisecond)
+	n.runFor(deferralInterval + time.Millisecond)
 	if lookup := &n.lookups[resolved]; lookup.Version != 6 {
 		t.Errorf("version = %d, error = %v; expected version 6", lookup.Version, lookup.Err)
 	}
@@ -156,7 +148,7 @@ func TestPendingKeyIsResolvedInTheCellWhileTheCoreIsDown(t *testing.T) {
 
 // The key changes every millisecond and stays pending, so a lookup that shares an earlier read in the core gets too old a version.
 func TestDeferredLookupsShareOnlyLaterReads(t *testing.T) {
-	key := makeKeyOfSlot(0)
+	key := makeTestKey(1)
 	n := newCellNetwork(t, key)
 	n.invalidate(key, 1000, cellServers...)
 	const lookupCount, firstVersion = 240, 6
@@ -167,7 +159,7 @@ func TestDeferredLookupsShareOnlyLaterReads(t *testing.T) {
 	}
 	n.runFor(2 * time.Second)
 	for i, lookup := range n.lookups {
-		if lookup.Version < kv.Index(firstVersion+i) || lookup.latency > coreDistance+2*maxDeferralInterval {
+		if lookup.Version < kv.Index(firstVersion+i) || lookup.latency > coreDistance+2*deferralInterval {
 			t.Fatalf("lookup %d: version = %d, error = %v, latency = %v", i, lookup.Version, lookup.Err, lookup.latency)
 		}
 	}
@@ -197,7 +189,7 @@ func TestFailedCellGroupReadsTheCoreAtABoundedRate(t *testing.T) {
 }
 
 func TestRelayInACellReadsAPendingKeyInTheCore(t *testing.T) {
-	key := makeKeyOfSlot(0)
+	key := makeTestKey(1)
 	n := newCellNetwork(t, key)
 	n.reader.SetRelayPolicy(RelayPolicy{IsEnabled: true, IsInCell: true})
 	n.invalidate(key, 6, cellServers...)
@@ -218,7 +210,7 @@ func TestRelayInACellReadsAPendingKeyInTheCore(t *testing.T) {
 }
 
 func TestCoreResultIsDatedByTheStableIndexOfTheCell(t *testing.T) {
-	key := makeKeyOfSlot(0)
+	key := makeTestKey(1)
 	n := newCellNetwork(t, key)
 	n.startLookup(key)
 	n.runFor(time.Second)
@@ -231,9 +223,10 @@ func TestCoreResultIsDatedByTheStableIndexOfTheCell(t *testing.T) {
 }
 
 func TestPendingKeyGoesToOneMemberOfTheCell(t *testing.T) {
-	key := makeKeyOfSlot(2)
+	key := makeTestKey(1)
 	n := newCellNetwork(t, key)
 	n.invalidate(key, 6, cellServers...)
+	n.reader.cell.findRoute(key).deferringSlot = 2
 	n.startLookup(key)
 	n.runFor(time.Second)
 	if count := n.members[cellServers[2]].relayDatagramCount; count != 1 || n.reader.GetCounters()[CountCoreReads] != 0 {
@@ -254,5 +247,25 @@ func TestSlowMemberOfACellGetsEachRequestOnce(t *testing.T) {
 	if slow.readCount > lookupCount*101/100 || silent.readDatagramCount > 10 || n.reader.GetCounters()[CountCoreReads] != 0 {
 		t.Errorf("%d lookups sent %d reads to the slow member, %d datagrams to a silent one, and %d reads to the core",
 			lookupCount, slow.readCount, silent.readDatagramCount, n.reader.GetCounters()[CountCoreReads])
+	}
+}
+
+func TestPendingKeysOfOneHomeGroupShareDatagrams(t *testing.T) {
+	const keyCount = 1000
+	n := newCellNetwork(t, makeTestKey(0))
+	for index := range keyCount {
+		n.invalidate(makeTestKey(index), 6, cellServers...)
+		n.startLookup(makeTestKey(index))
+		n.runFor(time.Second / keyCount)
+	}
+	n.runFor(time.Second)
+	if p99 := getP99(n.lookups); p99 > coreDistance+2*deferralInterval {
+		t.Errorf("p99 = %v, expected the core's round trip and at most %v", p99, 2*deferralInterval)
+	}
+	// The first reads time out and are repeated, because the distance is not known yet.
+	for _, server := range coreServers {
+		if count, limit := n.members[server].readDatagramCount, int(time.Second/deferralInterval)*3/2; count > limit {
+			t.Errorf("server %d got %d datagrams in one second, expected at most %d", server, count, limit)
+		}
 	}
 }

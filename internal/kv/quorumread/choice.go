@@ -33,6 +33,8 @@ type route struct {
 	generation kv.Generation
 	homeEpoch  kv.Epoch
 	stable     *stableHistory
+	// deferringSlot is the member of a cell group that reads its pending keys in the core, while it is healthy.
+	deferringSlot kv.Slot
 	// applied holds the highest applied index that each member has reported in this epoch.
 	applied [kv.GroupSize]kv.Index
 	// writeBacks includes the reads that applied may yet complete.

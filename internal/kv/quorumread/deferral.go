@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// The reads of one key in the core are maxDeferralInterval apart, or minDeferralInterval if the core has answered by then.
-	minDeferralInterval = 4 * time.Millisecond
-	maxDeferralInterval = 12 * time.Millisecond
+	// deferralInterval is the least time between two datagrams to one home group, whose deferred keys therefore share them. It is also that
+	// between two reads of one key in the cell.
+	deferralInterval = 12 * time.Millisecond
 	// coreReadInterval is the least mean time between two reads in the core for deferred lookups, over all keys. It keeps a failed or
 	// flooded cell from overloading the core.
 	coreReadInterval = 250 * time.Microsecond
@@ -32,8 +32,8 @@ type deferral struct {
 	// needsCoreRead says that a lookup was added after the last read in the core was started.
 	// needsCellRead says that a read in the cell has ended without a result since the last one was started.
 	needsCoreRead, needsCellRead bool
-	// addedAt is the time of the last new lookup, and coreReadAt that of the last read in the core.
-	addedAt, coreReadAt MonotonicTime
+	// addedAt is the time of the last new lookup.
+	addedAt MonotonicTime
 	// expiresAt is the earliest of the lookups, or 0.
 	expiresAt MonotonicTime
 	// coreDueAt and cellDueAt are the earliest times of the next reads.
@@ -75,7 +75,7 @@ func (s *deferralSet) addLookups(r *read) {
 		s.byKey[r.key], s.all = d, append(s.all, d)
 	}
 	if len(d.lookups) == 0 {
-		d.cellDueAt = q.now.Add(minDeferralInterval)
+		d.cellDueAt = q.now.Add(deferralInterval / 3)
 	}
 	q.reportPending(r, roleRelay)
 	for _, w := range r.waiters {
@@ -83,7 +83,7 @@ func (s *deferralSet) addLookups(r *read) {
 	}
 	r.waiters, r.noticeAt = r.waiters[:0], 0
 	d.needsCoreRead, d.addedAt, d.expiresAt = true, q.now, GetEarlier(d.expiresAt, r.startedAt.Add(q.config.Timeout))
-	s.maybeReadCore(d)
+	// The read in the core waits for tick. It would otherwise take the turn of its home group from the keys that are due.
 	s.schedule(d)
 }
 
@@ -97,7 +97,7 @@ func (s *deferralSet) requestCellRead(key kv.Key) {
 
 // getInterval grows with the age of the newest lookup, so that a key that stays pending costs few reads.
 func (s *deferralSet) getInterval(d *deferral) time.Duration {
-	return max(maxDeferralInterval, s.cell.now.Sub(d.addedAt)/4)
+	return max(deferralInterval, s.cell.now.Sub(d.addedAt)/4)
 }
 
 func (s *deferralSet) maybeReadCore(d *deferral) {
@@ -109,8 +109,14 @@ func (s *deferralSet) maybeReadCore(d *deferral) {
 	if s.budget.GetDebt(time.Duration(q.now)) >= maxQueueDelay {
 		return
 	}
+	if home := q.core.findRoute(d.key); home != nil {
+		if dueAt := home.peers[0].pacer.take(q.now, deferralInterval, 1); dueAt != 0 {
+			d.coreDueAt = dueAt
+			return
+		}
+	}
 	s.budget.Charge(coreReadInterval, 2*maxQueueDelay, time.Duration(q.now))
-	d.needsCoreRead, d.coreReadAt = false, q.now
+	d.needsCoreRead = false
 	q.counters[CountCoreReads]++
 	q.core.enqueueRead(d.key)
 }
@@ -171,9 +177,6 @@ func (s *deferralSet) handleResult(q *Reader, r *read) {
 		return
 	}
 	d.completeLookups(q, r, func(lookup *deferredLookup) bool { return lookup.sendOrder <= r.sendOrder })
-	if !q.isInCell() && r.startedAt == d.coreReadAt {
-		d.coreDueAt = d.coreReadAt.Add(minDeferralInterval)
-	}
 	s.schedule(d)
 }
 
