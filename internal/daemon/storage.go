@@ -12,6 +12,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/kv/pebbledisk"
 	"github.com/stripedns/stripedns/internal/kv/readserver"
 	"github.com/stripedns/stripedns/internal/kv/shard"
@@ -99,7 +100,8 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	s.listener, err = peer.Listen(p.config.Peer, p.session.Reads.GetIdleLoopCount(), transport.Handlers{
 		ServeSocket: func(socket *transport.Socket) error { return p.session.Reads.Serve(socket, responder) },
 		Write:       s.runner.HandleWrite, DatagramWrite: s.runner.HandleDatagramWrite, GatewayWrite: s.handleGatewayWrite,
-		Message: s.runner.HandleMessage, Disconnect: s.runner.HandleDisconnect,
+		MayDelayReply: kvclient.MayDelayWrite,
+		Message:       s.runner.HandleMessage, Disconnect: s.runner.HandleDisconnect,
 		Connect: func(to transport.Target) { p.session.Routes.Introduce(id, to) },
 	})
 	return s, err

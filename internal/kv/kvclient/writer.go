@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/kv/writeclient"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
@@ -55,8 +56,19 @@ func (w *writer) submit(write kv.Write, done func(kv.WriteResult)) {
 	w.runForwarder(func(now time.Duration) { w.forwarder.Submit(now, write, done) })
 }
 
+// MayDelayWrite reports whether an encoded shard.Request and its response may wait to share a datagram. That holds for the writes of updates.
+// A probe finds a leader, and the sender of any other write waits for the slowest of all shards.
+func MayDelayWrite(payload []byte) bool {
+	request, err := shard.DecodeRequest(payload)
+	return err == nil && request.Write != nil && (request.Write.Kind == kv.WriteEvaluate || request.Write.Kind == kv.WriteBatch)
+}
+
 func (w *writer) send(server kv.ServerID, payload []byte) {
-	if target, ok := w.routes.GetTarget(server); ok {
+	switch target, ok := w.routes.GetTarget(server); {
+	case !ok:
+	case MayDelayWrite(payload):
+		w.transport.SendDelayable(target, payload)
+	default:
 		w.transport.Send(target, payload)
 	}
 }

@@ -27,6 +27,8 @@ type Handlers struct {
 	Write       WriteHandler
 	// DatagramWrite, unless nil, replaces Write for the requests that arrive in datagrams.
 	DatagramWrite WriteHandler
+	// MayDelayReply, unless nil, reports whether the replies to a write request may wait to share a datagram with others.
+	MayDelayReply func(request []byte) bool
 	// GatewayWrite, unless nil, replaces Write on the connections of gateways.
 	GatewayWrite WriteHandler
 	// Message receives what another server passed to SendMessage, and may retain it. It is called
@@ -134,7 +136,7 @@ func (l *Listener) startSockets() error {
 	for index, conn := range l.sockets {
 		socket := newSocket(l.peer, conn, &portState{
 			socketIndex: index, socketCount: len(l.sockets), sessions: map[sessionKey]*session{},
-			handleWrite: l.handlers.Write, writeReplies: writeReplies,
+			handleWrite: l.handlers.Write, mayDelayReply: l.handlers.MayDelayReply, writeReplies: writeReplies,
 		})
 		if l.handlers.DatagramWrite != nil {
 			socket.port.handleWrite = l.handlers.DatagramWrite

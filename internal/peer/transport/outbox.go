@@ -18,12 +18,14 @@ const (
 )
 
 // outbox packs the messages that are queued for one destination into shared datagrams. Its
-// goroutine sends as soon as it runs, so messages wait only while it is busy.
+// goroutine sends as soon as it runs, so the messages of add wait only while it is busy.
 type outbox[Destination comparable] struct {
 	peer   *Peer
 	sender datagramSender[Destination]
 	wake   chan struct{}
 	done   chan struct{}
+	// coalescingTimer runs while coalescer holds messages.
+	coalescingTimer *time.Timer
 
 	// sending guards sender.
 	sending sync.Mutex
@@ -32,6 +34,7 @@ type outbox[Destination comparable] struct {
 	queued      map[Destination][]byte
 	queuedBytes int
 	addedAt     time.Time
+	coalescer   coalescer[Destination]
 }
 
 // datagramSender is not safe for concurrent use.
@@ -42,8 +45,10 @@ type datagramSender[Destination any] struct {
 }
 
 func newOutbox[Destination comparable](peer *Peer, sender datagramSender[Destination]) *outbox[Destination] {
-	return &outbox[Destination]{peer: peer, sender: sender, wake: make(chan struct{}, 1), done: make(chan struct{}),
-		queued: map[Destination][]byte{}}
+	o := &outbox[Destination]{peer: peer, sender: sender, wake: make(chan struct{}, 1), done: make(chan struct{}),
+		queued: map[Destination][]byte{}, coalescer: newCoalescer[Destination](), coalescingTimer: time.NewTimer(coalescingDelay)}
+	o.coalescingTimer.Stop()
+	return o
 }
 
 // add queues a copy of message and reports whether there was capacity.
@@ -91,6 +96,8 @@ func (o *outbox[Destination]) run() {
 		case <-o.done:
 			return
 		case <-o.wake:
+		case <-o.coalescingTimer.C:
+			o.queueAllHeld()
 		}
 		// The runtime runs a woken goroutine next, before the others that are about to add a message.
 		runtime.Gosched()

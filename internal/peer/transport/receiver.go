@@ -58,6 +58,8 @@ type portState struct {
 	// sessions caches the sessions of requesters.
 	sessions    map[sessionKey]*session
 	handleWrite WriteHandler
+	// mayDelayReply may be nil.
+	mayDelayReply func(request []byte) bool
 	// writeReplies is shared by the sockets of a listener.
 	writeReplies *outbox[ReturnPath]
 }
@@ -188,5 +190,12 @@ func (s *Socket) acceptRequester(requester *session, datagram *Datagram) bool {
 
 func (p *portState) handleWrites(from ReturnPath, payload []byte) bool {
 	reply := func(response []byte) { p.writeReplies.add(from, response) }
-	return visitPacked(payload, func(request []byte) { p.handleWrite(request, reply) })
+	replyDelayable := func(response []byte) { p.writeReplies.addDelayable(from, response) }
+	return visitPacked(payload, func(request []byte) {
+		if p.mayDelayReply != nil && p.mayDelayReply(request) {
+			p.handleWrite(request, replyDelayable)
+		} else {
+			p.handleWrite(request, reply)
+		}
+	})
 }

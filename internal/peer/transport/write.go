@@ -55,6 +55,14 @@ func (c *WriteClient) Send(target Target, request []byte) bool {
 	return c.SendOverTLS(target, request)
 }
 
+// SendDelayable is Send for a request that may wait for a few milliseconds to share a datagram with others.
+func (c *WriteClient) SendDelayable(target Target, request []byte) bool {
+	if c.fitsDatagram(target.Address, len(request)) {
+		return c.outbox.addDelayable(target.Address, request)
+	}
+	return c.SendOverTLS(target, request)
+}
+
 func (c *WriteClient) fitsDatagram(address netip.AddrPort, requestSize int) bool {
 	if requestSize+lengthPrefixSize <= MinPayloadLimit {
 		return true
