@@ -41,8 +41,9 @@ type Client struct {
 	routes  *kvclient.Routes
 	catalog *catalog.Catalog
 	// local is nil unless this process is a signer.
-	local *Service
-	clock agreedClock
+	local   *Service
+	clock   agreedClock
+	batcher batcher
 
 	mutex sync.Mutex
 	// failedAt is when each signer last failed a request or was overtaken.
@@ -52,6 +53,7 @@ type Client struct {
 // NewClient returns a client that prefers local, which may be nil.
 func NewClient(routes *kvclient.Routes, catalog *catalog.Catalog, local *Service) *Client {
 	c := &Client{routes: routes, catalog: catalog, local: local, failedAt: map[kv.ServerID]time.Time{}}
+	c.batcher.call = c.callSigner
 	c.clock.readMember = c.readMemberClock
 	return c
 }
@@ -131,7 +133,11 @@ func (c *Client) Sign(ctx context.Context, apex, key []byte, messages [][]byte) 
 			return signatures, nil
 		}
 	}
-	return callAny(ctx, c, signMethod, request, hedgeDelay+time.Duration(len(messages))*delayPerSignature)
+	return c.batcher.sign(ctx, request)
+}
+
+func (c *Client) callSigner(ctx context.Context, request signRequest) ([][]byte, error) {
+	return callAny(ctx, c, signMethod, request, hedgeDelay+time.Duration(len(request.Messages))*delayPerSignature)
 }
 
 // authorizeRequest checks a request against the cached catalog, and against the latest before it refuses.
