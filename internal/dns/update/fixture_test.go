@@ -49,7 +49,13 @@ type frontEnd struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	genesis := catalogtest.NewGenesis(t, 5, catalog.NewTSIGKey("admin.", catalog.Scope{}))
+	return newClusterFixture(t, catalogtest.DescribeGenesis(5))
+}
+
+func newClusterFixture(t testing.TB, cluster catalog.Genesis) *fixture {
+	cluster.Credentials = []catalog.Credential{catalog.NewTSIGKey("admin.", catalog.Scope{})}
+	genesis, err := catalog.NewGenesis(cluster)
+	require.NoError(t, err)
 	genesis.HashSecret = kv.HashSecret{1}
 	f := &fixture{TB: t, store: kvtest.NewStore(genesis.ShardCount, Evaluate), apex: catalogtest.ParseName(t, testOrigin)}
 	f.admin = catalog.NewCatalog(f.store, catalog.NewCache(genesis), catalog.Options{Now: f.getTime, DisableSharing: true})

@@ -63,7 +63,7 @@ func (e *execution) applyAtLeadersOrFrontEnd(ctx context.Context, routed *plan) 
 				changedKeys = append(changedKeys, key)
 			}
 		}
-		if err := e.writer.AdmitBeforeRead(ctx, changedKeys, len(routed.keys)); err != nil {
+		if err := e.writer.AdmitBeforeRead(ctx, changedKeys, routed.keys); err != nil {
 			return nil, err
 		}
 	}

@@ -32,6 +32,15 @@ func ReadStripe(ctx context.Context, store kv.Store, key kv.Key) (kv.ReadResult,
 type topology struct{ catalog *catalog.Catalog }
 
 func (t topology) GetShardCount() int { return t.catalog.GetState().ShardCount }
+func (t topology) HasCells() bool     { return len(t.catalog.GetState().Cells) > 0 }
+
+func (t topology) GetGroup(shard kv.ShardID) kv.Group { return t.catalog.GetState().Groups[shard] }
+
+func (t topology) CountGroups() int {
+	state := t.catalog.GetState()
+	return max(min(len(state.Servers)/kv.GroupSize*max(state.GroupsPerServer, 1), state.ShardCount), 1)
+}
+
 func (t topology) WaitForVersion(ctx context.Context, version kv.CatalogVersion) error {
 	_, err := t.catalog.WaitForVersion(ctx, version)
 	return err

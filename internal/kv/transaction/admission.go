@@ -3,6 +3,7 @@ package transaction
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
@@ -38,14 +39,17 @@ var errWindowFull = fmt.Errorf("%w: too many updates are in progress", kv.ErrOve
 // admission holds the queues of one process.
 type admission struct {
 	keys keyQueue
-	// single admits the writes that need no transaction, and small and large the transactions.
-	single, small, large *window
+	// large admits the large transactions, which usually write to every group.
+	large *window
+	// mutex guards groups.
+	mutex  sync.Mutex
+	groups map[[kv.GroupSize]kv.ServerID]*groupAdmission
 }
 
 func newAdmission() *admission {
 	return &admission{
-		keys:   keyQueue{lastClaims: map[kv.Key]*keyClaim{}},
-		single: newWindow(singleWriteLimits), small: newWindow(transactionLimits), large: newWindow(largeTransactionLimits),
+		keys:  keyQueue{lastClaims: map[kv.Key]*keyClaim{}},
+		large: newWindow(largeTransactionLimits), groups: map[[kv.GroupSize]kv.ServerID]*groupAdmission{},
 	}
 }
 
@@ -86,7 +90,8 @@ func (e *Execution) getTransactionDemand(changes *ChangeSet) (result demand) {
 	if cost := changes.getCost(); cost > maxSmallCost {
 		result.window, result.cost = e.admission.large, cost
 	} else if e.IsClient {
-		result.window, result.cost = e.admission.small, 1
+		result.window, result.cost = e.findSlowestGroup(changes.Keys).small, 1
+		e.releasePermitOfFasterGroup(result.window)
 	}
 	return result
 }
@@ -111,7 +116,9 @@ func (e *Execution) admit(ctx context.Context, request demand) (hasWaitedForKeys
 		}
 	}
 	if request.window != nil && e.permit.window == nil {
+		queuedAt := time.Now()
 		e.permit = request.window.acquire(ctx, request.cost, meanRound)
+		e.Counters.WindowMicroseconds.Add(uint64(time.Since(queuedAt).Microseconds()))
 		if e.permit.window == nil {
 			return hasWaitedForKeys, e.shed(errWindowFull)
 		}
@@ -148,8 +155,13 @@ func (e *Execution) writeAdmitted(ctx context.Context, writes ...kv.Write) []kv.
 		defer e.permit.recordRound(time.Now())
 	}
 	defer e.admission.keys.renew(e.claim)
-	startedAt := e.now()
+	if group := e.findOnlyGroup(writes); group != nil {
+		defer group.endRound(group.startRound())
+	}
+	startedAt, sentAt := e.now(), time.Now()
 	results := e.store.Write(ctx, writes...)
+	e.Counters.Rounds.Add(1)
+	e.Counters.RoundMicroseconds.Add(uint64(time.Since(sentAt).Microseconds()))
 	if e.recordResults(writes, results); results[0].Err == nil {
 		mean := e.meanRound.Load()
 		e.meanRound.Store(mean + (int64(min(e.now().Sub(startedAt).Abs(), AbandonTimeout))-mean)/roundSmoothing)
@@ -162,7 +174,8 @@ func (e *Execution) writeThroughWindow(ctx context.Context, write kv.Write) kv.W
 	if !e.IsClient || e.permit.window != nil {
 		return e.writeAdmitted(ctx, write)[0]
 	}
-	if _, err := e.admit(ctx, demand{window: e.admission.single, cost: 1}); err != nil {
+	group := e.getGroup(write.GetShard(e.topology.GetShardCount()))
+	if _, err := e.admit(ctx, demand{window: group.single, cost: 1}); err != nil {
 		return kv.WriteResult{Err: err}
 	}
 	result := e.writeAdmitted(ctx, write)[0]
@@ -201,11 +214,11 @@ func (e *Execution) RecordResponse(isDecided bool) {
 	e.permit.recordResponse(isDecided)
 }
 
-// AdmitBeforeRead admits a request that reads and signs the values of keyCount keys before it changes those of changedKeys.
-func (e *Execution) AdmitBeforeRead(ctx context.Context, changedKeys []kv.Key, keyCount int) error {
-	request := demand{keys: changedKeys, window: e.admission.small, cost: 1}
-	if keyCount > maxSmallSignedStripes {
-		request.window, request.cost = e.admission.large, keyCount*signedStripeCost
+// AdmitBeforeRead admits a request that reads and signs the values of keys before it changes those of changedKeys.
+func (e *Execution) AdmitBeforeRead(ctx context.Context, changedKeys, keys []kv.Key) error {
+	request := demand{keys: changedKeys, window: e.admission.large, cost: len(keys) * signedStripeCost}
+	if len(keys) <= maxSmallSignedStripes {
+		request.window, request.cost = e.findSlowestGroup(keys).small, 1
 	}
 	_, err := e.admit(ctx, request)
 	return err

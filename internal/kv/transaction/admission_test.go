@@ -20,24 +20,24 @@ func TestSmallAndLargeTransactionsHaveSeparateCapacities(t *testing.T) {
 		defer manager.WaitForCleanups()
 		return commit(ctx, manager, isClient, newPuts(keyCount))
 	}
-	manager.admission.small.runningCost = int(transactionLimits.initialSize)
+	manager.getGroup(1).small.runningCost = int(transactionLimits.initialSize)
 	require.ErrorIs(t, commitKeys(true, 2, 200*time.Millisecond), kv.ErrOverloaded)
 	require.NoError(t, commitKeys(false, maxSmallCost+1, time.Minute))
 	require.NoError(t, commitKeys(false, 2, time.Minute), "only a client needs a permit")
-	manager.admission.small.runningCost = 0
+	manager.getGroup(1).small.runningCost = 0
 	manager.admission.large.runningCost = MaxLargeCost
 	require.NoError(t, commitKeys(true, 2, time.Minute))
-	require.Zero(t, manager.admission.small.runningCost, "the permit is released")
+	require.Zero(t, manager.getGroup(1).small.runningCost, "the permit is released")
 }
 
 // A signed update has the last permit, and then needs keys that an update without a permit has claimed.
 func TestPermitHolderDoesNotWaitForAnUpdateWithoutPermit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		manager := newTestManager()
-		manager.admission.small.size = 1
+		manager.getGroup(1).small.size = 1
 		start, changes, signed := time.Now(), newPuts(2), manager.NewExecution()
 		signed.IsClient, signed.IsConcurrent, changes.IsRepeatable = true, true, true
-		require.NoError(t, signed.AdmitBeforeRead(t.Context(), nil, 1))
+		require.NoError(t, signed.AdmitBeforeRead(t.Context(), nil, changes.Keys[:1]))
 		go func() { assert.NoError(t, commit(t.Context(), manager, true, newPuts(2))) }()
 		synctest.Wait()
 		_, err := signed.WriteChanges(t.Context(), changes)

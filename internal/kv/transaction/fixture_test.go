@@ -29,7 +29,10 @@ var testEvaluator = Evaluator{
 // testTopology has one shard, and a catalog that never changes.
 type testTopology struct{ Topology }
 
-func (testTopology) GetShardCount() int { return 1 }
+func (testTopology) GetShardCount() int           { return 1 }
+func (testTopology) GetGroup(kv.ShardID) kv.Group { return kv.Group{} }
+func (testTopology) CountGroups() int             { return 1 }
+func (testTopology) HasCells() bool               { return false }
 func (testTopology) WaitForBarriers(context.Context, kv.ZoneID) (kv.CatalogVersion, error) {
 	return kv.AnyCatalog, nil
 }

@@ -23,6 +23,11 @@ const (
 // Topology is what the protocol needs to know of the catalog.
 type Topology interface {
 	GetShardCount() int
+	// GetGroup returns the servers of shard, and CountGroups the approximate number of distinct groups.
+	GetGroup(shard kv.ShardID) kv.Group
+	CountGroups() int
+	// HasCells reports whether a write waits for cells before it commits.
+	HasCells() bool
 	// WaitForVersion returns once the cached catalog has at least version.
 	WaitForVersion(ctx context.Context, version kv.CatalogVersion) error
 	// WaitForBarriers returns a catalog version in which no export is pinning zone.

@@ -10,6 +10,7 @@ import (
 type Counters struct {
 	Transactions, Conflicts, Restarts, StaleCatalogs, FailedCleanups         atomic.Uint64
 	ShedTransactions, SweptParticipants, Splits, LeasedWrites, JoinedUpdates atomic.Uint64
+	Rounds, RoundMicroseconds, WindowMicroseconds                            atomic.Uint64
 }
 
 // WriteMetrics implements metrics.Source.
@@ -24,6 +25,9 @@ func (c *Manager) WriteMetrics(out metrics.Writer) {
 		{"update_stale_catalogs_total", "Writes that were resent under a newer catalog.", &c.Counters.StaleCatalogs},
 		{"update_failed_cleanups_total", "Transactions whose cleanup was left to a sweep.", &c.Counters.FailedCleanups},
 		{"update_shed_transactions_total", "Updates that timed out in a queue for admission or for a lock.", &c.Counters.ShedTransactions},
+		{"update_rounds_total", "Rounds of writes before the responses to updates.", &c.Counters.Rounds},
+		{"update_round_microseconds_total", "The duration of those rounds.", &c.Counters.RoundMicroseconds},
+		{"update_window_microseconds_total", "The time that updates waited for a permit of an admission window.", &c.Counters.WindowMicroseconds},
 		{"update_leased_writes_total", "Updates that reused the shared locks of their prerequisites.", &c.Counters.LeasedWrites},
 		{"update_joined_total", "Updates that shared a transaction with others of the same stripes.", &c.Counters.JoinedUpdates},
 		{"update_splits_total", "Transactions that split oversized stripes.", &c.Counters.Splits},
@@ -35,7 +39,7 @@ func (c *Manager) WriteMetrics(out metrics.Writer) {
 
 // CountAdmitted returns the cost of the requests that hold a permit, plus the number of claimed keys.
 func (c *Manager) CountAdmitted() (total int) {
-	for _, current := range []*window{c.admission.single, c.admission.small, c.admission.large} {
+	for _, current := range c.admission.listWindows() {
 		current.mutex.Lock()
 		total += current.runningCost
 		current.mutex.Unlock()

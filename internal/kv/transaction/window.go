@@ -17,6 +17,11 @@ const (
 	slowFactor      = 4
 	minSlowDuration = 400 * time.Millisecond
 	maxSlowDuration = 3 * time.Second
+	// cellAllowance extends those bounds for each round in a cluster with cells. A write then waits for the slowest cell, whose delay
+	// varies widely and does not depend on the window.
+	cellAllowance = 300 * time.Millisecond
+	// minGroupSize and initialGroupSize bound windowLimits.divide.
+	minGroupSize, initialGroupSize = 8, 32
 	// A slow update takes windowDecrease from the size. Any other adds up to maxWindowIncrease, and less the nearer it is
 	// to being slow. One fast update thus outweighs several that wait for an unavailable shard.
 	maxWindowIncrease, windowDecrease = 2, 0.5
@@ -31,10 +36,20 @@ var (
 	largeTransactionLimits = windowLimits{minSize: MaxLargeCost, initialSize: MaxLargeCost, maxSize: MaxLargeCost}
 )
 
+// divide returns the limits for one of groupCount groups. One group may get all updates, so maxSize stays.
+func (l windowLimits) divide(groupCount int) windowLimits {
+	l.minSize, l.initialSize = max(l.minSize/float64(groupCount), minGroupSize), max(l.initialSize/float64(groupCount), initialGroupSize)
+	return l
+}
+
 // window is a congestion window. No constant suits every cluster: if more updates run than it
 // completes within their deadline, all of them cost writes and time out.
 type window struct {
 	windowLimits
+	// group is nil unless this is groupAdmission.small.
+	group *groupAdmission
+	// allowance is cellAllowance or 0.
+	allowance time.Duration
 	// mutex guards the fields below.
 	mutex       sync.Mutex
 	size        float64
@@ -130,7 +145,7 @@ func (p *permit) recordResponse(isDecided bool) {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	slowDuration := min(max(slowFactor*w.baseDuration, minDuration), w.baseDuration+maxSlowDuration/slowFactor, maxSlowDuration)
+	slowDuration := min(max(slowFactor*w.baseDuration, minDuration), w.baseDuration+maxSlowDuration/slowFactor, maxSlowDuration) + w.allowance
 	switch isSlow := duration > slowDuration; {
 	case isSlow && isDecided && p.isUncongested:
 		w.baseDuration = duration
