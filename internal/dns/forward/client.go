@@ -20,7 +20,7 @@ const (
 	// A link is probed after silenceInterval without a response while updates wait, and otherwise every idleProbeInterval.
 	silenceInterval   = 100 * time.Millisecond
 	idleProbeInterval = 10 * time.Second
-	// connectTimeout covers a TLS handshake between distant sites. A later probe gets probeSlack and two round trips.
+	// connectTimeout covers a TLS handshake between distant sites. A later probe gets probeSlack and twice the shortest round trip.
 	connectTimeout = 3 * time.Second
 	probeSlack     = 400 * time.Millisecond
 	reconnectDelay = 250 * time.Millisecond
@@ -103,18 +103,26 @@ func (c *Client) maintainLink(ctx context.Context, domain kv.Slot, server kv.Ser
 	l.fail = sync.OnceFunc(func() { close(l.failed) })
 	defer l.fail()
 	defer c.links[domain].Store(nil)
-	for timeout := connectTimeout; ; c.links[domain].Store(l) {
-		if l.lastReading.Load() != nil && !l.waitUntilProbeIsDue(ctx) {
-			return
-		}
+	roundTrip := connectTimeout
+	probe := func() (hasAnswered bool) {
 		startedAt := time.Now()
-		probeContext, cancel := context.WithTimeout(ctx, timeout)
-		response, err := c.call(probeContext, server, Update{})
-		if cancel(); err != nil {
+		ctx, cancel := context.WithTimeout(ctx, min(probeSlack+2*roundTrip, connectTimeout))
+		defer cancel()
+		response, err := c.call(ctx, server, Update{})
+		if err == nil {
+			l.lastReading.Store(&clockReading{response.SentAt, time.Now()})
+			roundTrip = min(roundTrip, time.Since(startedAt))
+		}
+		return err == nil
+	}
+	// The first probe includes a handshake, or the rest of the server's pause, so a second one measures the round trip.
+	if !probe() {
+		return
+	}
+	for probe() {
+		if c.links[domain].Store(l); !l.waitUntilProbeIsDue(ctx) {
 			return
 		}
-		l.lastReading.Store(&clockReading{response.SentAt, time.Now()})
-		timeout = min(probeSlack+2*time.Since(startedAt), connectTimeout)
 	}
 }
 

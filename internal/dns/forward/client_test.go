@@ -117,6 +117,30 @@ func TestForward(t *testing.T) {
 	}
 }
 
+func TestSlowHandshakeDoesNotDelayTheCopy(t *testing.T) {
+	state := catalogtest.NewGenesis(t, 10)
+	synctest.Test(t, func(t *testing.T) {
+		core := &fakeCore{firstCopy: respondAfter(time.Hour, Response{}, nil), stallsProbes: true, laterCopy: Response{IsApplied: true}}
+		var connected sync.Map
+		client := &Client{getState: func() *catalog.State { return state }}
+		client.call = func(ctx context.Context, server kv.ServerID, update Update) (timedResponse, error) {
+			if _, isConnected := connected.LoadOrStore(server, true); !isConnected {
+				time.Sleep(2 * time.Second)
+			}
+			return core.call(ctx, server, update)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		go client.Run(ctx)
+		time.Sleep(3 * time.Second)
+		startedAt := time.Now()
+		_, err := client.Forward(ctx, Update{Message: []byte("update")})
+		require.NoError(t, err)
+		require.Less(t, time.Since(startedAt), time.Second)
+		cancel()
+		time.Sleep(connectTimeout)
+	})
+}
+
 func TestForwardFailsAtItsDeadlineWithoutTheCore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
