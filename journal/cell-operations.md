@@ -27,6 +27,21 @@ It forwards the signed message instead, and the core signs the response. The HTT
   from which the cell computes the earliest possible arrival time on that clock.
 - **A forged signature** cannot be detected in the cell if the key is withheld. Such updates share 128 slots until the core has accepted one from the same address.
 
+### When two domains of the core pause
+
+`rehearse.sh` ran a core of 5 and a cell of 5 on 3 cores of a busy machine, with 3,200 updates of the signed registry mix in each of three steps.
+Each update that took over 1.2 s was traced.
+
+| Build | Updates without NOERROR in 2 s | Cause of most |
+| --- | --- | --- |
+| The first | 6, 14, 16 | The probe's timeout came from the first probe, which includes a handshake or the rest of a pause. It reached 3 s. |
+| The shortest round trip sets the timeout. | 5, 5, 14 | The copy waited for the locks of the first one, whose timeout of 1 s and 16 rounds was 2 to 3 s. |
+| Also, a blocker's wait counts elapsed time, and not only sleeps. Dropped. | 5, 15, 9 | The same. The guess was wrong. |
+| A copy aborts each blocker that is older than 250 ms. | 7, 7, 3 | The first copy was applied, and its server paused before it responded. |
+
+The last kind gets SERVFAIL. Its receipt could also be that of an identical earlier message, so NOERROR might acknowledge an update that was not applied.
+A client of the paused server itself loses the same updates. To end that, a receipt would need a nonce of the forwarding cell.
+
 ## While the core is down
 
 The design expected a longer life for the cached SOA record. That was not needed: a read of a pending apex fails over to a mirror like that of an unavailable one,

@@ -230,6 +230,8 @@ func (s *Server) applyUpdateOnce(
 	request := update.Request{
 		Credential: credential, Client: e.client.Addr(), SignedAt: signature.TimeSigned,
 		Once: kv.Once{Fingerprint: binary.BigEndian.Uint64(signature.MAC), Expiry: signature.GetExpiry(), ReceivedAt: now},
+
+		FollowsFailedCopy: e.forwarded != nil && e.forwarded.hasEarlierCopy,
 	}
 	return s.applyUpdate(ctx, message, request)
 }

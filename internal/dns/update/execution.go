@@ -32,7 +32,7 @@ type execution struct {
 
 func (c *Coordinator) newExecution(request Request) *execution {
 	e := &execution{Coordinator: c, writer: c.NewExecution(), request: request}
-	e.writer.IsClient = request.Update != nil
+	e.writer.IsClient, e.writer.FollowsFailure = request.Update != nil, request.FollowsFailedCopy
 	return e
 }
 

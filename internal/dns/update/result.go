@@ -51,6 +51,8 @@ type Request struct {
 	Once kv.Once
 	// SignedAt is the Unix second in which that message was signed.
 	SignedAt int64
+	// FollowsFailedCopy says that a front end has failed while it held a copy of the message.
+	FollowsFailedCopy bool
 }
 
 // ignoresVersions reports whether the client neither requires nor receives a version.

@@ -142,7 +142,8 @@ func (e *Execution) waitForBlockers(ctx context.Context, zone kv.ZoneID, self *O
 			case current == phaseDeleted && !wasSeen:
 				// Most often it has finished, and its lock is gone.
 				e.waitTimes[blocker] = 0
-			case !blocker.isOlderThan(self) || waitTime > blocker.timeout || waitTime > minBlockerWait && blocker.isAbandoned(e.now()):
+			case !blocker.isOlderThan(self) || waitTime > blocker.timeout || waitTime > minBlockerWait && blocker.isAbandoned(e.now()),
+				e.FollowsFailure && e.now().Sub(time.Unix(0, blocker.createdAt)) > minBlockerWait:
 				victims = append(victims, blocker)
 				e.waitTimes[blocker] += delay
 			case current == phaseDeleted:

@@ -64,6 +64,9 @@ type Execution struct {
 	IsConcurrent bool
 	// KeepsLocks makes every write a transaction that keeps its locks after a *ConflictError, as that of a client does.
 	KeepsLocks bool
+	// FollowsFailure says that another front end has failed with the same request. The Execution aborts each blocker that is older than
+	// minBlockerWait, which is probably that front end's, and does not wait for its timeout.
+	FollowsFailure bool
 	// Joinable lets the request share a transaction with others that queue for its keys.
 	Joinable Joinable
 
