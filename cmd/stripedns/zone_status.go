@@ -130,23 +130,19 @@ sets.`,
 		} else if *from == *cmp.Or(to, new(soa.GetSerial(0))) {
 			return nil
 		}
-		history, err := log.ReadHistoryRange(ctx, served, from, to)
+		history, err := log.OpenHistory(ctx, served, from, to)
 		if errors.Is(err, changelog.ErrNoHistory) {
 			return fmt.Errorf("%w: run the command without --from and --to to see those that it has", err)
 		} else if err != nil {
 			return err
 		}
-		return printHistory(history)
+		return printHistory(ctx, history)
 	})
 }
 
-func printHistory(history *changelog.History) error {
+func printHistory(ctx context.Context, history *changelog.History) error {
 	output := bufio.NewWriter(os.Stdout)
-	for index := range history.Len() {
-		delta, err := history.Decode(index)
-		if err != nil {
-			return err
-		}
+	err := history.Visit(ctx, func(delta *changelog.Delta) error {
 		fmt.Fprintf(output, "; serial %d to %d at %s\n", delta.Removed[0].GetSerial(), delta.Added[0].GetSerial(),
 			delta.Time.UTC().Format("2006-01-02T15:04:05.000Z"))
 		// The comment says all about an SOA record of which only the serial has changed.
@@ -154,6 +150,7 @@ func printHistory(history *changelog.History) error {
 			delta.Removed, delta.Added = delta.Removed[1:], delta.Added[1:]
 		}
 		writeDifference(output, delta.Removed, delta.Added)
-	}
-	return output.Flush()
+		return nil
+	})
+	return cmp.Or(err, output.Flush())
 }

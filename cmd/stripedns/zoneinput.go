@@ -151,7 +151,7 @@ func (i *zoneInput) makePrimary(ctx context.Context) (*catalog.Primary, error) {
 func printProgress(progress zoneio.Progress) {
 	switch {
 	case progress.RestartCause != nil:
-		printMessage("starting again (the third restart pauses updates): %v", progress.RestartCause)
+		printMessage("starting again: %v", progress.RestartCause)
 	case progress.StripeCount > 0:
 		printMessage("storing: %d of %d names (%d%%)", progress.LoadedStripes, progress.StripeCount, 100*progress.LoadedStripes/progress.StripeCount)
 	case progress.SignedRecords > 0:

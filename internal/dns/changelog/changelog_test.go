@@ -24,14 +24,12 @@ import (
 
 // describeHistory returns the deltas since serial as "-text +text =serial".
 func describeHistory(t *testing.T, c *changelogtest.Cluster, serial uint32) (string, error) {
-	history, err := c.GetLog().ReadHistory(t.Context(), c.Zone, &serial)
+	history, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, &serial, nil)
 	if err != nil {
 		return "", err
 	}
 	var words []string
-	for index := range history.Len() {
-		delta, err := history.Decode(index)
-		require.NoError(t, err)
+	for _, delta := range history {
 		for side, records := range [][]zone.Record{delta.Removed[1:], delta.Added[1:]} {
 			for _, record := range records {
 				words = append(words, "-+"[side:side+1]+string(record.Data[1:]))
@@ -244,11 +242,11 @@ func TestHistoryFollowsItsRetention(t *testing.T) {
 			c.ClockOffset += interval
 			c.RunRounds(2)
 		}
-		_, err := c.GetLog().ReadHistoryRange(t.Context(), c.Zone, new(uint32(3)), new(uint32(11)))
+		_, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, new(uint32(3)), new(uint32(11)))
 		require.ErrorIs(t, err, changelog.ErrNoHistory, "%+v", retention)
-		history, err := c.GetLog().ReadHistoryRange(t.Context(), c.Zone, new(uint32(10)), new(uint32(12)))
+		history, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, new(uint32(10)), new(uint32(12)))
 		require.NoError(t, err, "%+v", retention)
-		require.Equal(t, 2, history.Len())
+		require.Len(t, history, 2)
 	}
 }
 

@@ -28,10 +28,9 @@ func TestHistoryIsDatedByTheAgreedClock(t *testing.T) {
 			Commit: c.Coordinator.Commit, OnSeal: func(kv.ZoneID) {},
 		}}
 		runner.Run(ctx)
-		history, err := c.GetLog().ReadHistory(t.Context(), c.Zone, new(uint32(1)))
+		history, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, new(uint32(1)), nil)
 		require.NoError(t, err)
-		delta, err := history.Decode(0)
-		require.NoError(t, err)
+		delta := history[0]
 		require.WithinDuration(t, time.Now().Add(offset), delta.Time, time.Minute)
 	})
 }

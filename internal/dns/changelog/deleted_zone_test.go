@@ -18,11 +18,11 @@ func TestHistoryOfADeletedZoneIsNotRead(t *testing.T) {
 	c.SetText("new", "a")()
 	c.RunRounds(3)
 	reader := &changelog.Log{Store: c.Memory, Scanner: c.Memory, Catalog: catalog.NewCatalog(c.Memory, catalog.NewCache(c.Catalog.GetState()), catalog.Options{})}
-	history, err := reader.ReadHistory(t.Context(), c.Zone, &serial)
+	history, err := changelogtest.ReadDeltas(t.Context(), reader, c.Zone, &serial, nil)
 	require.NoError(t, err)
-	require.Positive(t, history.Len())
+	require.NotEmpty(t, history)
 
 	require.NoError(t, c.DeleteZone(t.Context(), c.Zone.Name))
-	_, err = reader.ReadHistory(t.Context(), c.Zone, &serial)
+	_, err = changelogtest.ReadDeltas(t.Context(), reader, c.Zone, &serial, nil)
 	require.ErrorIs(t, err, changelog.ErrNoHistory)
 }

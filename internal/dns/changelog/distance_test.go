@@ -91,12 +91,10 @@ func TestRoundTripsFromACommitToItsSerial(t *testing.T) {
 		}
 		tasks.Wait()
 
-		history, err := c.GetLog().ReadHistory(t.Context(), c.Zone, nil)
+		history, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, nil, nil)
 		require.NoError(t, err)
 		recordCount, longestDelay := 0, time.Duration(0)
-		for index := range history.Len() {
-			delta, err := history.Decode(index)
-			require.NoError(t, err)
+		for _, delta := range history {
 			recordCount += len(delta.Added) - 1
 			for _, record := range delta.Added[1:] {
 				number, err := strconv.Atoi(string(record.Data[1:]))

@@ -59,12 +59,12 @@ func (l *Log) tryReadLastChanges(ctx context.Context, served *catalog.Zone, seri
 	if err != nil {
 		return nil, Delta{}, err
 	}
-	history, unsealed = &History{zone: served}, Delta{Removed: unsealed.Removed[1:], Added: unsealed.Added[1:]}
+	history, unsealed = &History{}, Delta{Removed: unsealed.Removed[1:], Added: unsealed.Added[1:]}
 	switch last := before.head.Serial; {
 	case before.head.precedesFirstSeal(served, before.cursor) && len(unsealed.Removed)+len(unsealed.Added) > 0:
 		err = ErrNotSealed // The start of the generation is no serial, as in OpenView.
 	case last != nil && *last != serial:
-		history, err = l.ReadHistoryRange(ctx, served, &serial, last)
+		history, err = l.OpenHistory(ctx, served, &serial, last)
 	}
 	return history, unsealed, err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
@@ -68,6 +67,8 @@ type head struct {
 	SignatureDigest uint64 `cbor:"20,keyasint,omitempty"`
 	// IsInterrupted says that changes since the last seal are missing.
 	IsInterrupted bool `cbor:"21,keyasint,omitempty"`
+	// Run is nil before the first seal at kv.Format4.
+	Run *serialRun `cbor:"30,keyasint,omitempty"`
 
 	version kv.Index
 	// catalogVersion is that of the shard when the head was read.
@@ -245,6 +246,10 @@ func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, no
 	if h.SegmentsSize <= minHistorySize || now < h.TrimTime && !isShortOfSpace {
 		return nil
 	}
+	// A rebuild needs every change since the start of its copy.
+	if !isShortOfSpace && l.Catalog.GetState().IsStaged(served.Name) {
+		return nil
+	}
 	retention := served.GetSettings().History
 	sizeLimit, err := l.readSizeLimit(ctx, h, served.ID, retention)
 	if err != nil {
@@ -279,34 +284,4 @@ func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, no
 		deletions = append(deletions, kv.Item{Key: keys[index]})
 	}
 	return cmp.Or(err, l.storeItems(ctx, deletions))
-}
-
-// readBackward passes the batches to visit, newest first, until it returns false or one is missing.
-func (l *Log) readBackward(ctx context.Context, h *head, id kv.ZoneID, visit func(*batch) bool) error {
-	batches, end := h.Tail, h.NextSegment
-	for count := uint64(1); ; count = min(2*count, segmentsPerRead) {
-		for index := range slices.Backward(batches) {
-			if !visit(&batches[index]) {
-				return nil
-			}
-		}
-		first := end - min(count, end-h.FirstSegment)
-		if first == end {
-			return nil
-		}
-		results, err := l.getJournals().ReadValues(ctx, l.makeSegmentKeys(id, h.Generation, first, end))
-		if err != nil {
-			return fmt.Errorf("read the zone's history: %w", err)
-		}
-		batches, end = nil, first
-		for _, result := range results {
-			var segment []batch
-			if err := decodeValue(result.Value, &segment); err != nil {
-				return err
-			}
-			if batches = append(batches, segment...); segment == nil {
-				batches, end = nil, h.FirstSegment
-			}
-		}
-	}
 }

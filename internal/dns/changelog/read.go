@@ -21,7 +21,7 @@ const (
 	pollInterval = 10 * time.Millisecond
 	// maxReadAttempts bounds the repetitions of a read that the sequencer has overtaken.
 	maxReadAttempts = 10
-	// maxHistoryRead bounds the memory of one History, and the backlog that the sequencer publishes.
+	// maxHistoryRead bounds the memory of one delta, and the backlog that the sequencer publishes.
 	maxHistoryRead = 256 << 20
 	// maxUnpublishedRead keeps the transfers from competing with a sequencer that has a backlog. It is about 10 s of 20,000 updates/s.
 	maxUnpublishedRead = 32 << 20
@@ -208,132 +208,6 @@ type Delta struct {
 	Canceled []zone.Record
 	// Time is when the new serial was sealed.
 	Time time.Time
-}
-
-// History holds consecutive deltas of a zone, oldest first.
-type History struct {
-	zone *catalog.Zone
-	// deltas holds the batches of each, of which the last has a seal.
-	deltas [][]*batch
-}
-
-// ReadHistory returns the deltas from serial to the last seal, or ErrNoHistory. If serial is nil, it
-// returns all that are available.
-func (l *Log) ReadHistory(ctx context.Context, served *catalog.Zone, serial *uint32) (*History, error) {
-	return l.ReadHistoryRange(ctx, served, serial, nil)
-}
-
-// ReadHistoryRange is ReadHistory up to the serial last, unless that is nil. The later deltas take no memory.
-func (l *Log) ReadHistoryRange(ctx context.Context, served *catalog.Zone, serial, last *uint32) (*History, error) {
-	return l.readHistory(ctx, served, serial, last, func(size int) bool { return size <= maxHistoryRead })
-}
-
-// ReadHistoryWithin is ReadHistory, and returns ErrNoHistory once reserve refuses the total bytes of the deltas so far.
-func (l *Log) ReadHistoryWithin(ctx context.Context, served *catalog.Zone, serial uint32, reserve func(size int) bool) (*History, error) {
-	isReserved := true
-	history, err := l.readHistory(ctx, served, &serial, nil, func(size int) bool {
-		isReserved = size <= maxHistoryRead && reserve(size)
-		return isReserved
-	})
-	if err == nil && !isReserved {
-		return nil, ErrNoHistory
-	}
-	return history, err
-}
-
-func (l *Log) readHistory(ctx context.Context, served *catalog.Zone, serial, last *uint32, hasRoom func(size int) bool) (*History, error) {
-	history, size := &History{zone: served}, 0
-	err := l.readDeltas(ctx, served, serial, last, func(batches []*batch) bool {
-		for _, current := range batches {
-			size += len(current.Changes)
-		}
-		history.deltas = append(history.deltas, batches)
-		return hasRoom(size)
-	})
-	slices.Reverse(history.deltas)
-	return history, err
-}
-
-// VisitHistory passes the deltas after serial to visit, newest first, and holds only one in memory. It returns
-// ErrNoHistory, possibly after some calls, if they do not reach back to serial.
-func (l *Log) VisitHistory(ctx context.Context, served *catalog.Zone, serial uint32, visit func(*Delta)) (decodeErr error) {
-	err := l.readDeltas(ctx, served, &serial, nil, func(batches []*batch) bool {
-		var delta Delta
-		if delta, decodeErr = (&History{zone: served, deltas: [][]*batch{batches}}).Decode(0); decodeErr == nil {
-			visit(&delta)
-		}
-		return decodeErr == nil
-	})
-	return cmp.Or(decodeErr, err)
-}
-
-// readDeltas passes the batches of each delta of ReadHistoryRange to add, newest delta first, until it returns false.
-func (l *Log) readDeltas(ctx context.Context, served *catalog.Zone, serial, last *uint32, add func([]*batch) bool) error {
-	state, err := l.readCursorAndHead(ctx, served.ID)
-	if err != nil {
-		return err
-	}
-	h := state.head
-	// After the purge of a dead zone, a sequencer with an old catalog can write a head that lacks the changes of the earlier rounds.
-	current, err := l.Catalog.WaitForVersion(ctx, h.catalogVersion)
-	if err != nil {
-		return err
-	}
-	if current.IsZoneDead(served.ID) {
-		return ErrNoHistory
-	}
-	if serial != nil && h.TrimmedSerial != nil && zone.IsSerialNewer(*h.TrimmedSerial, *serial) {
-		return ErrNoHistory
-	}
-	// open collects, newest first, the batches of the oldest delta so far, until its start is found.
-	var open []*batch
-	size, hasRoom := 0, true
-	isFound := serial != nil && h.Serial != nil && *serial == *cmp.Or(last, h.Serial)
-	closeDelta := func() {
-		if len(open) > 0 && !open[0].Seal.IsPartial {
-			isFound = serial != nil && open[0].Seal.From == *serial
-			slices.Reverse(open)
-			hasRoom = add(open)
-		}
-		open, size = nil, 0
-	}
-	err = l.readBackward(ctx, h, served.ID, func(current *batch) bool {
-		if last != nil && (current.Seal == nil || current.Seal.To != *last) {
-			return current.Seal == nil || zone.IsSerialNewer(current.Seal.To, *last)
-		}
-		last = nil
-		if current.Seal != nil {
-			closeDelta()
-			if isFound || !hasRoom || current.Seal.IsPartial || serial != nil && !zone.IsSerialNewer(current.Seal.To, *serial) {
-				return false
-			}
-		}
-		if current.Seal != nil || len(open) > 0 {
-			open, size = append(open, current), size+len(current.Changes)
-		}
-		if current.Number == 0 {
-			closeDelta()
-		}
-		return size <= maxHistoryRead
-	})
-	if err == nil && (last != nil || serial != nil && !isFound) {
-		err = ErrNoHistory
-	}
-	return err
-}
-
-// Len returns the number of deltas.
-func (h *History) Len() int { return len(h.deltas) }
-
-// Decode returns the delta at index, without the changes that cancel out.
-func (h *History) Decode(index int) (Delta, error) {
-	batches := h.deltas[index]
-	delta, err := sumChanges(func(visit recordVisitor) error { return visitChanges(batches, h.zone, visit) })
-	delta.Time = time.UnixMicro(batches[len(batches)-1].Time)
-	if err == nil && (delta.Removed[0].Data == nil || delta.Added[0].Data == nil) {
-		err = fmt.Errorf("a delta of zone %s lacks an SOA record: %w", h.zone.Name, ErrNoHistory)
-	}
-	return delta, err
 }
 
 // recordSum adds up the changes of one record.

@@ -104,7 +104,8 @@ func (h *head) finishRound(round *cursor, effect roundEffect, visibleSerial *uin
 			h.BatchCount++
 		}
 		h.HasPlainChanges = h.HasPlainChanges && (h.SerialAfterChanges == nil || !zone.IsSerialNewer(closing.To, *h.SerialAfterChanges))
-		h.Tail[len(h.Tail)-1].Seal, h.Serial, h.OpenDigest, h.SealedRound = closing, &closing.To, 0, round.Round
+		h.addSeal(closing)
+		h.OpenDigest, h.SealedRound = 0, round.Round
 		h.IsSerialAmbiguous, h.IsInterrupted = h.HasPlainChanges, false
 	}
 	// A split changes no record, and needs no serial. Two updates that cancel out need one, because a lookup may lie between them.
@@ -123,9 +124,10 @@ func (h *head) sealAhead(round *cursor, served *catalog.Zone, event *journal.Eve
 		h.SignatureDigest != zone.SumSOASignatures(decoded.removed) {
 		return false
 	}
-	h.Tail = append(h.Tail, batch{Number: h.BatchCount, Time: now.UnixMicro(), Changes: event.AppendChange(nil), Seal: closing})
+	h.Tail = append(h.Tail, batch{Number: h.BatchCount, Time: now.UnixMicro(), Changes: event.AppendChange(nil)})
 	h.BatchCount++
-	h.Serial, h.SignatureDigest, h.OpenDigest = &closing.To, zone.SumSOASignatures(decoded.added), 0
+	h.addSeal(closing)
+	h.SignatureDigest, h.OpenDigest = zone.SumSOASignatures(decoded.added), 0
 	h.SealedCount, h.SealedRound = h.BatchCount, round.Round
 	h.AheadSealCount, h.IsSerialAmbiguous, h.HasPlainChanges = h.AheadSealCount+1, false, false
 	return true

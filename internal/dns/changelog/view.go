@@ -3,6 +3,7 @@ package changelog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -133,13 +134,16 @@ func (l *Log) visitChangesSince(ctx context.Context, served *catalog.Zone, befor
 		return err
 	}
 	var batches []*batch
-	err = l.readBackward(ctx, after.head, served.ID, func(current *batch) bool {
+	history := &History{log: l, zone: served, head: after.head, cache: map[uint64][]batch{}}
+	err = history.visitBackward(ctx, position{after.head.NextSegment, after.head.BatchCount}, func(current *batch, _ uint64) bool {
 		if current.Number >= before.head.SealedCount {
 			batches = append(batches, current)
 		}
 		return current.Number > before.head.SealedCount
 	})
-	if err != nil {
+	if errors.Is(err, ErrNoHistory) {
+		return ErrOvertaken
+	} else if err != nil {
 		return err
 	}
 	hasGap := after.head.IsInterrupted || slices.ContainsFunc(batches, func(current *batch) bool { return current.Seal != nil && current.Seal.IsPartial })

@@ -228,6 +228,9 @@ func (z *zoneRound) writeHead(ctx context.Context) error {
 	if err := z.storeRound(); err != nil {
 		return err
 	}
+	if z.log.Catalog.GetState().GetFormat() < kv.Format4 {
+		z.head.Run = nil
+	}
 	result := z.log.Store.Write(ctx, newSwap(z.log.makeHeadKey(z.zone.ID), z.head.version, encodeValue(&z.head)))[0]
 	z.head.version = result.Version
 	return checkSwap(&result)

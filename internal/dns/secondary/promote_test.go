@@ -9,6 +9,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
+	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/xfrclient"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -45,11 +46,10 @@ func TestFirstUpdateAfterAPromotionIsInTheNextDelta(t *testing.T) {
 		Credential: f.Catalog.GetState().ListCredentials()[0],
 	}).Err)
 	runRounds()
-	history, err := log.ReadHistory(t.Context(), f.Catalog.GetState().FindZone(f.served.Name), &serial)
+	history, err := changelogtest.ReadDeltas(t.Context(), log, f.Catalog.GetState().FindZone(f.served.Name), &serial, nil)
 	require.NoError(t, err)
-	require.Equal(t, 1, history.Len())
-	delta, err := history.Decode(0)
-	require.NoError(t, err)
+	require.Len(t, history, 1)
+	delta := history[0]
 	require.Equal(t, []zone.Record{added}, delta.Added[1:])
 }
 

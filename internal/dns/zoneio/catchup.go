@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -28,9 +29,11 @@ import (
 // extended one, which updates do not end. Nothing else uses the copy yet, so it is written without transactions.
 
 const (
-	// changesPerStep bounds the reads, signatures and writes that are in progress at once.
+	// changesPerStep and bytesPerStep bound the reads, signatures and writes that are in progress at once.
 	changesPerStep = 2048
-	// The zone is frozen after a round that took less than shortRound, or after maxRounds, when updates outrun the rebuild.
+	bytesPerStep   = 16 << 20
+	// The zone is frozen after a round that took less than shortRound. If updates outrun the rebuild, it is frozen
+	// after maxRounds that were no shorter than the shortest before them.
 	shortRound       = 500 * time.Millisecond
 	maxRounds        = 8
 	finalSealTimeout = 10 * time.Second
@@ -116,7 +119,7 @@ func (c *follower) catchUp(ctx context.Context, isExtended bool) error {
 	if c.freezeLatency >= highFreezeLatency {
 		roundLimit = 2 * c.freezeLatency
 	}
-	for round, duration := 0, roundLimit; round < maxRounds && duration >= roundLimit; round++ {
+	for stalledCount, shortest := 0, time.Duration(math.MaxInt64); stalledCount < maxRounds && shortest >= roundLimit; {
 		start := time.Now()
 		if err := c.applyDeltas(ctx); err != nil {
 			return err
@@ -124,7 +127,11 @@ func (c *follower) catchUp(ctx context.Context, isExtended bool) error {
 		if err := c.copyUseCounts(ctx, nil); err != nil {
 			return err
 		}
-		duration = time.Since(start)
+		if duration := time.Since(start); duration < shortest {
+			shortest = duration
+		} else {
+			stalledCount++
+		}
 	}
 	if err := c.freezeOriginal(ctx, isExtended); err != nil {
 		return hideOutcome("pause the updates", err)
@@ -176,7 +183,7 @@ func (c *follower) applyDeltas(ctx context.Context) error {
 	if soa, err := c.ReadSOA(ctx, c.replaced); err != nil || soa.GetSerial(0) == c.serial {
 		return err
 	}
-	history, err := c.readNewDeltas(ctx, c.replaced, c.serial, func(int) bool { return true })
+	history, err := c.openNewDeltas(ctx, c.replaced, c.serial)
 	if err != nil {
 		return err
 	}
@@ -185,27 +192,43 @@ func (c *follower) applyDeltas(ctx context.Context) error {
 
 // advanceCopy reverts c.unsealed, and then applies history, unsealed and lastChanges.
 func (c *follower) advanceCopy(ctx context.Context, history *changelog.History, unsealed changelog.Delta, lastChanges ...zone.Change) error {
-	var changes []zone.Change
-	addChanges := func(removed, added []zone.Record) {
-		changes = c.appendChanges(c.appendChanges(changes, zone.DeleteRecord, removed), zone.AddRecord, added)
-	}
-	addChanges(c.unsealed.Added, c.unsealed.Removed)
-	for index := range history.Len() {
-		delta, err := history.Decode(index)
-		if err != nil {
-			return err
+	var pending []zone.Change
+	// addChanges applies each full step, and leaves the rest in pending.
+	addChanges := func(removed, added []zone.Record) error {
+		pending = c.appendChanges(c.appendChanges(pending, zone.DeleteRecord, removed), zone.AddRecord, added)
+		for count := countFullStep(pending); count > 0; count = countFullStep(pending) {
+			if err := c.applyChanges(ctx, pending[:count]); err != nil {
+				return err
+			}
+			pending = pending[count:]
 		}
-		addChanges(delta.Removed, delta.Added)
-		c.serial = delta.Added[0].GetSerial()
+		return nil
 	}
-	addChanges(unsealed.Removed, unsealed.Added)
-	c.unsealed = unsealed
-	for step := range slices.Chunk(append(changes, lastChanges...), changesPerStep) {
-		if err := c.applyChanges(ctx, step); err != nil {
-			return err
+	err := addChanges(c.unsealed.Added, c.unsealed.Removed)
+	if err == nil {
+		err = history.Visit(ctx, func(delta *changelog.Delta) error {
+			c.serial = delta.Added[0].GetSerial()
+			return addChanges(delta.Removed, delta.Added)
+		})
+	}
+	if c.unsealed = unsealed; err == nil {
+		err = addChanges(unsealed.Removed, unsealed.Added)
+	}
+	if pending = append(pending, lastChanges...); err != nil || len(pending) == 0 {
+		return err
+	}
+	return c.applyChanges(ctx, pending)
+}
+
+// countFullStep returns the number of the first changes that fill a step, or 0 if all of them do not.
+func countFullStep(changes []zone.Change) int {
+	size := 0
+	for index := range changes {
+		if size += len(changes[index].Data); index+1 == changesPerStep || size >= bytesPerStep {
+			return index + 1
 		}
 	}
-	return nil
+	return 0
 }
 
 func (c *follower) appendChanges(changes []zone.Change, kind zone.ChangeKind, records []zone.Record) []zone.Change {

@@ -3,10 +3,10 @@ package zoneio
 import "sync"
 
 const (
-	// maxSharedHistoryBytes bounds the changes that the incremental transfers of this process hold for their clients.
+	// maxSharedHistoryBytes bounds the deltas that the incremental transfers of this process hold for their clients.
 	// A transfer may exceed it only while no other holds any.
 	maxSharedHistoryBytes = 128 << 20
-	// maxUncountedHistoryBytes exempts the usual transfer of a few serials.
+	// maxUncountedHistoryBytes exempts the usual delta.
 	maxUncountedHistoryBytes = 1 << 20
 )
 
@@ -18,8 +18,8 @@ var historyMemory struct {
 // historyReservation is the part of historyMemory that one transfer holds.
 type historyReservation struct{ byteCount int }
 
-// tryGrow raises the reservation to size bytes.
-func (r *historyReservation) tryGrow(size int) bool {
+// TryGrow implements changelog.MemoryBudget.
+func (r *historyReservation) TryGrow(size int) bool {
 	if size <= maxUncountedHistoryBytes {
 		return true
 	}
@@ -33,7 +33,8 @@ func (r *historyReservation) tryGrow(size int) bool {
 	return true
 }
 
-func (r *historyReservation) release() {
+// Release implements changelog.MemoryBudget.
+func (r *historyReservation) Release() {
 	historyMemory.Lock()
 	defer historyMemory.Unlock()
 	historyMemory.byteCount, r.byteCount = historyMemory.byteCount-r.byteCount, 0

@@ -12,12 +12,12 @@ import (
 
 func TestOnlyOneTransferExceedsTheSharedHistoryMemory(t *testing.T) {
 	var first, second historyReservation
-	defer second.release()
-	require.True(t, first.tryGrow(2*maxSharedHistoryBytes))
-	require.True(t, second.tryGrow(maxUncountedHistoryBytes))
-	require.False(t, second.tryGrow(maxUncountedHistoryBytes+1))
-	first.release()
-	require.True(t, second.tryGrow(maxSharedHistoryBytes))
+	defer second.Release()
+	require.True(t, first.TryGrow(2*maxSharedHistoryBytes))
+	require.True(t, second.TryGrow(maxUncountedHistoryBytes))
+	require.False(t, second.TryGrow(maxUncountedHistoryBytes+1))
+	first.Release()
+	require.True(t, second.TryGrow(maxSharedHistoryBytes))
 }
 
 func TestSlowScanReleasesItsHeldRecords(t *testing.T) {

@@ -57,7 +57,7 @@ type Options struct {
 	Progress func(Progress)
 	// FollowsUpdates lets the zone accept updates during Rebuild, except at its end. It needs a running sequencer.
 	FollowsUpdates bool
-	// MustFollowUpdates makes Rebuild fail if it cannot apply them, instead of freezing the zone throughout.
+	// MustFollowUpdates makes Rebuild fail if it cannot apply them, instead of starting again.
 	MustFollowUpdates bool
 }
 

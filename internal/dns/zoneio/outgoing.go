@@ -3,6 +3,7 @@ package zoneio
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
@@ -62,7 +63,8 @@ func (c *Cluster) TransferZone(ctx context.Context, served *catalog.Zone, visit 
 }
 
 // TransferChanges passes the records of the IXFR response for serial to visit (RFC 1995). If the changes
-// are not available, or other transfers hold the memory for them, it returns changelog.ErrNoHistory before any call.
+// are not available, or other transfers hold the memory for them, it returns changelog.ErrNoHistory before any call. It
+// returns that error later if the history is trimmed faster than visit takes it.
 func (c *Cluster) TransferChanges(ctx context.Context, served *catalog.Zone, serial uint32, visit func([]zone.Record) error) error {
 	soa, err := c.ReadSOA(ctx, served)
 	if err != nil {
@@ -74,33 +76,32 @@ func (c *Cluster) TransferChanges(ctx context.Context, served *catalog.Zone, ser
 	if soa.FollowsClock() {
 		return changelog.ErrNoHistory
 	}
-	var memory historyReservation
-	defer memory.release()
-	history, err := c.readNewDeltas(ctx, served, serial, memory.tryGrow)
+	history, err := c.openNewDeltas(ctx, served, serial)
 	if err != nil {
 		return err
 	}
-	if history.Len() == 0 {
+	if history.IsEmpty() {
 		return changelog.ErrNotSealed
 	}
-	last, err := history.Decode(history.Len() - 1)
-	if err == nil {
-		err = visit(last.Added[:1])
-	}
-	for index := 0; index < history.Len()-1 && err == nil; index++ {
-		var delta changelog.Delta
-		if delta, err = history.Decode(index); err == nil {
-			err = visit(append(delta.Removed, delta.Added...))
-		}
-	}
+	history.Budget = new(historyReservation)
+	last, err := history.ReadLastSOA(ctx)
 	if err != nil {
 		return err
 	}
-	return visit(append(append(last.Removed, last.Added...), last.Added[0]))
+	opening := []zone.Record{last}
+	err = history.Visit(ctx, func(delta *changelog.Delta) error {
+		records := slices.Concat(opening, delta.Removed, delta.Added)
+		opening = nil
+		return visit(records)
+	})
+	if err != nil {
+		return err
+	}
+	return visit([]zone.Record{last})
 }
 
-// readNewDeltas returns the deltas from serial up to at least every serial that an SOA query has shown.
-func (c *Cluster) readNewDeltas(ctx context.Context, served *catalog.Zone, serial uint32, reserve func(size int) bool) (*changelog.History, error) {
+// openNewDeltas returns the deltas from serial up to at least every serial that an SOA query has shown.
+func (c *Cluster) openNewDeltas(ctx context.Context, served *catalog.Zone, serial uint32) (*changelog.History, error) {
 	soa, err := c.ReadSOA(ctx, served)
 	if err == nil {
 		err = c.GetLog().WaitForSeal(ctx, served.ID, soa.GetSerial(0), sealTimeout)
@@ -108,5 +109,5 @@ func (c *Cluster) readNewDeltas(ctx context.Context, served *catalog.Zone, seria
 	if err != nil {
 		return nil, err
 	}
-	return c.GetLog().ReadHistoryWithin(ctx, served, serial, reserve)
+	return c.GetLog().OpenHistory(ctx, served, &serial, nil)
 }

@@ -20,7 +20,7 @@ type Progress struct {
 	SignedRecords int64
 	// StripeCount is 0 until the zone is validated. Then LoadedStripes counts up to it.
 	StripeCount, LoadedStripes int64
-	// RestartCause is set, in one report, when a rebuild starts again with the zone frozen.
+	// RestartCause is set, in one report, when a rebuild starts again.
 	RestartCause error
 }
 

@@ -19,7 +19,7 @@ import (
 // ErrRemovesSignatures is the risk of replacing a signed zone by an unsigned one.
 var ErrRemovesSignatures = errors.New("the served zone is signed and the input is not, so validation fails while the parent has a DS record")
 
-// followAttempts is the number of copies that a rebuild makes before it freezes the zone throughout.
+// followAttempts is the number of copies that a rebuild makes before it fails.
 const followAttempts = 3
 
 // Signing says how an import replaces the DNSSEC records of its input. The zero value removes them.
@@ -36,10 +36,10 @@ func (c *Cluster) Rebuild(ctx context.Context, apex []byte, options Options) (Su
 	// A zone that was signed elsewhere has no updates.
 	if served := state.FindZone(catalog.Name(apex)); options.FollowsUpdates &&
 		served != nil && (served.Layout.Chain == nil || served.Signing != nil) {
-		for range followAttempts {
+		for attempt := 1; ; attempt++ {
 			job := &importJob{Cluster: c, options: options, isFollowing: true, startedAt: time.Now()}
 			summary, err := job.runOrAbort(ctx, job.readServed)
-			if !errors.Is(err, errCannotFollow) || options.MustFollowUpdates {
+			if !errors.Is(err, errCannotFollow) || options.MustFollowUpdates || attempt == followAttempts {
 				return summary, c.explainMissingApex(ctx, job.originalID, err)
 			}
 			if options.Progress != nil {

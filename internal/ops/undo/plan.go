@@ -83,7 +83,7 @@ type Plan struct {
 	zones  *zoneio.Cluster
 	served *catalog.Zone
 	byKey  map[rrsetKey]*RRset
-	// later holds the RRsets that a serial after the range has changed.
+	// later says, for each RRset of byKey and each delegation that can be at or above it, whether a serial after the range has changed it.
 	later map[rrsetKey]bool
 	// nameServers holds the NS records that each name of the plan, and each of its ancestors, had when it was read.
 	nameServers map[string][]zone.Record
@@ -108,22 +108,15 @@ func MakePlan(ctx context.Context, zones *zoneio.Cluster, served *catalog.Zone, 
 	}
 	p := &Plan{zones: zones, served: served, byKey: map[rrsetKey]*RRset{}, later: map[rrsetKey]bool{}, nameServers: map[string][]zone.Record{}}
 	p.stripes, p.newestSerial = map[string]stripeRead{}, from
-	hasEnd := false
-	err := p.readDeltas(ctx, func(delta *changelog.Delta) {
-		serial := delta.Added[0].GetSerial()
-		if hasEnd = hasEnd || serial == to; hasEnd {
-			p.addToRange(delta)
-		} else {
-			p.addLater(delta)
-		}
-	})
-	if err == nil && !hasEnd {
-		err = changelog.ErrNoHistory
-	}
-	if err != nil {
+	if err := p.readDeltas(ctx, &to, p.addToRange); err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(p.byKey, func(_ rrsetKey, rrset *RRset) bool { return len(rrset.Removals)+len(rrset.Additions) == 0 })
+	for key, rrset := range p.byKey {
+		p.later[key] = false
+		for _, name := range p.listAncestry(rrset.Name) {
+			p.later[rrsetKey{string(name), dns.TypeNS}] = false
+		}
+	}
 	p.RRsets = slices.SortedFunc(maps.Values(p.byKey), func(a, b *RRset) int {
 		return zone.CompareRecords(&zone.Record{Name: a.Name, Type: a.Type}, &zone.Record{Name: b.Name, Type: b.Type})
 	})
@@ -142,7 +135,7 @@ func (p *Plan) refreshRRsets(ctx context.Context, rrsets []*RRset) (remaining []
 		}
 	}
 	// Whatever those reads have seen is in the history now.
-	if err := p.readDeltas(ctx, p.addLater); err != nil {
+	if err := p.readDeltas(ctx, nil, p.addLater); err != nil {
 		return nil, err
 	}
 	for _, rrset := range rrsets {
@@ -156,17 +149,20 @@ func (p *Plan) refreshRRsets(ctx context.Context, rrsets []*RRset) (remaining []
 	return remaining, nil
 }
 
-// readDeltas visits the deltas after p.newestSerial, newest first, among them every update that was acknowledged before the call.
-func (p *Plan) readDeltas(ctx context.Context, visit func(*changelog.Delta)) error {
-	log, isFirst := p.zones.GetLog(), true
+// readDeltas visits the deltas from p.newestSerial up to the serial last. If that is nil, they hold every update that was acknowledged before the call.
+func (p *Plan) readDeltas(ctx context.Context, last *uint32, visit func(*changelog.Delta)) error {
+	log := p.zones.GetLog()
 	if err := log.WaitUntilSealed(ctx, p.served.ID, sealTimeout); err != nil {
 		return err
 	}
-	return log.VisitHistory(ctx, p.served, p.newestSerial, func(delta *changelog.Delta) {
-		if isFirst {
-			p.newestSerial, isFirst = delta.Added[0].GetSerial(), false
-		}
+	history, err := log.OpenHistory(ctx, p.served, new(p.newestSerial), last)
+	if err != nil {
+		return err
+	}
+	return history.Visit(ctx, func(delta *changelog.Delta) error {
+		p.newestSerial = delta.Added[0].GetSerial()
 		visit(delta)
+		return nil
 	})
 }
 
@@ -195,13 +191,16 @@ func (p *Plan) addToRange(delta *changelog.Delta) {
 			} else {
 				cancel(&rrset.Removals, &rrset.Additions, &record)
 			}
+			if len(rrset.Removals)+len(rrset.Additions) == 0 {
+				delete(p.byKey, key)
+			}
 		}
 	}
 }
 
 func (p *Plan) addLater(delta *changelog.Delta) {
 	for _, record := range slices.Concat(delta.Removed[1:], delta.Added[1:], delta.Canceled) {
-		if p.isRevertible(&record) {
+		if _, isListed := p.later[getKey(&record)]; isListed && p.isRevertible(&record) {
 			p.later[getKey(&record)] = true
 		}
 	}

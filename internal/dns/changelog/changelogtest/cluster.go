@@ -142,3 +142,16 @@ func (c *Cluster) Transfer() (serial uint32, texts []string) {
 	slices.Sort(texts)
 	return serial, texts
 }
+
+// ReadDeltas returns all deltas of changelog.Log.OpenHistory.
+func ReadDeltas(ctx context.Context, log *changelog.Log, served *catalog.Zone, first, last *uint32) (deltas []*changelog.Delta, _ error) {
+	history, err := log.OpenHistory(ctx, served, first, last)
+	if err != nil {
+		return nil, err
+	}
+	err = history.Visit(ctx, func(delta *changelog.Delta) error {
+		deltas = append(deltas, delta)
+		return nil
+	})
+	return deltas, err
+}

@@ -380,11 +380,9 @@ func TestSupersededSequencerWritesNoHead(t *testing.T) {
 	_, _ = c.Sequencer.RunRound(t.Context()) // It fails if the other has written the head.
 	require.Nil(t, winner.WriteHook)
 	c.RunRounds(4)
-	history, err := c.GetLog().ReadHistory(t.Context(), c.Zone, nil)
+	history, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, nil, nil)
 	require.NoError(t, err)
-	for index := range history.Len() {
-		delta, err := history.Decode(index)
-		require.NoError(t, err)
+	for _, delta := range history {
 		if slices.ContainsFunc(delta.Added, func(record zone.Record) bool { return string(record.Data) == "\x03new" }) {
 			return
 		}

@@ -166,37 +166,36 @@ func (g *gateway) transferChanges(served *catalog.Zone) {
 	if serial == nil {
 		return
 	}
-	deltas, err := g.getLog().ReadHistory(context.Background(), served, serial)
-	if err != nil {
-		return
-	}
 	content := maps.Clone(g.contents[zoneSerial{served.ID, *serial}])
-	for index := range deltas.Len() {
-		delta, err := deltas.Decode(index)
-		if err != nil {
-			g.world.Fail(err)
-			return
-		}
+	g.visitDeltas(served, serial, func(delta *changelog.Delta) {
 		next := zoneSerial{served.ID, delta.Added[0].GetSerial()}
 		g.applyRecords(content, delta.Removed, false)
 		g.applyRecords(content, delta.Added, true)
 		g.checkContent(next, maps.Clone(content))
 		g.world.Counts["transferred deltas"]++
+	})
+}
+
+// visitDeltas passes the deltas since serial to visit. A read may fail, but no delta may be malformed.
+func (g *gateway) visitDeltas(served *catalog.Zone, serial *uint32, visit func(*changelog.Delta)) {
+	deltas, err := g.getLog().OpenHistory(context.Background(), served, serial, nil)
+	if err == nil {
+		err = deltas.Visit(context.Background(), func(delta *changelog.Delta) error { visit(delta); return nil })
+	}
+	if errors.Is(err, changelog.ErrMalformedDelta) {
+		g.world.Fail(err)
 	}
 }
 
 // recordSerials fills addedAt from the whole history of the zone.
 func (g *gateway) recordSerials(served *catalog.Zone) {
-	deltas, err := g.getLog().ReadHistory(context.Background(), served, nil)
-	for index := 0; err == nil && index < deltas.Len(); index++ {
-		delta, err := deltas.Decode(index)
-		g.world.Fail(err)
+	g.visitDeltas(served, nil, func(delta *changelog.Delta) {
 		for _, record := range delta.Added {
 			if record.Type == dns.TypeA {
 				g.addedAt[history.ValueID(binary.BigEndian.Uint32(record.Data))] = zoneSerial{served.ID, delta.Added[0].GetSerial()}
 			}
 		}
-	}
+	})
 }
 
 func (g *gateway) applyRecords(content map[string]bool, records []zone.Record, isAdded bool) {
