@@ -42,6 +42,18 @@ Each update that took over 1.2 s was traced.
 The last kind gets SERVFAIL. Its receipt could also be that of an identical earlier message, so NOERROR might acknowledge an update that was not applied.
 A client of the paused server itself loses the same updates. To end that, a receipt would need a nonce of the forwarding cell.
 
+### Slow servers of the core
+
+On 75 machines, a tenth of the core had half of its CPU time withheld. The link with the fewest pending updates gives a server that takes twice as long half of
+the others' share. The cost of a link now also has the third power of its recent latency. In `TestASlowServerGetsFewUpdates`, such a server gets under 3% of the updates, and not 11%
+(calculated for the first rule). Each forward is still one call over TLS. Batches would not help, since a link carries about 40 updates a second there, and 7 at full size.
+
+## The set of names
+
+In the same run, the cells fetched 3,743 filters (816 MB) within 9 s of a pause under overload, after 6,542 changes of member. Each change cost a new filter, because a cursor
+is valid at one member. A cell server now takes only the additions from the next member, and closes the gap from its source's log when that returns.
+The names of that gap are missing until then, or for 3 to 6 minutes, which lowers their priority during a flood.
+
 ## While the core is down
 
 The design expected a longer life for the cached SOA record. That was not needed: a read of a pending apex fails over to a mirror like that of an unavailable one,

@@ -20,6 +20,9 @@ import (
 // cellNamePollInterval separates the polls with which an idle cell server keeps its set of names current.
 const cellNamePollInterval = time.Second
 
+// cellNameReturnTimeout outlasts a restart and a fill of the member from which a cell server has those names.
+const cellNameReturnTimeout = 3 * time.Minute
+
 // cellRouter is a keyfilter.Router to the groups of one cell.
 type cellRouter struct {
 	*kvclient.Routes
@@ -42,6 +45,7 @@ func (p *process) addDNSHelpers(settings listener.Config, backend *listener.Back
 	if p.config.Cell != "" {
 		_, server = state.FindCellServer(p.getServerID())
 		options.Router, options.IdlePollInterval = cellRouter{p.session.Routes, p.session.Catalog, p.config.Cell}, cellNamePollInterval
+		options.ReturnTimeout = cellNameReturnTimeout
 	}
 	if server != nil && p.tables != nil {
 		options.Server, options.Slot, options.Publisher = server.ID, server.Domain, keyfilter.NewPublisher(p.tables, state.ShardCount)

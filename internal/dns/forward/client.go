@@ -26,9 +26,15 @@ const (
 	reconnectDelay = 250 * time.Millisecond
 	// linkPollInterval separates the attempts of an update that finds no link.
 	linkPollInterval = 20 * time.Millisecond
-	// A server that takes slowCallDuration for an update may be flooded or cut off. It is the last choice for slowLinkPenalty.
-	slowCallDuration = time.Second
-	slowLinkPenalty  = 5 * time.Second
+	// maxReadingDuration bounds the error of a clockReading.
+	maxReadingDuration = time.Second
+	// A link's latency is a geometric mean over about latencySmoothing updates, on which the few that wait for a lock have little effect.
+	// It expires after latencyLifetime without an update, so that a server that was slow is tried again.
+	latencySmoothing = 16
+	latencyLifetime  = 2 * time.Second
+	// latencyExponent makes the shares of busy links fall with the fourth power of their latency, which is mostly the same commit.
+	// A server that takes twice as long as the others gets a sixteenth of their updates.
+	latencyExponent = 3
 	// maxCopies outlasts the failure of two domains.
 	maxCopies = kv.ParityFragments + 1
 )
@@ -56,7 +62,31 @@ type link struct {
 	called       chan struct{}
 	pendingCount atomic.Int64
 	lastReading  atomic.Pointer[clockReading]
-	lastSlowCall atomic.Pointer[time.Time]
+	latency      atomic.Pointer[latencyEstimate]
+}
+
+type latencyEstimate struct {
+	// logSeconds is the mean logarithm.
+	logSeconds float64
+	measuredAt time.Time
+}
+
+// recordLatency may lose one of two concurrent samples.
+func (l *link) recordLatency(duration time.Duration) {
+	next := &latencyEstimate{math.Log(max(duration, time.Microsecond).Seconds()), time.Now()}
+	if previous := l.latency.Load(); previous != nil && next.measuredAt.Sub(previous.measuredAt) < latencyLifetime {
+		next.logSeconds = previous.logSeconds + (next.logSeconds-previous.logSeconds)/latencySmoothing
+	}
+	l.latency.Store(next)
+}
+
+// getCost is lowest for an idle link without a recent latency, and highest for one whose pending updates have not ended for that long.
+func (l *link) getCost() float64 {
+	pendingCount, latency := float64(l.pendingCount.Load()), l.latency.Load()
+	if latency == nil || time.Since(latency.measuredAt) >= latencyLifetime {
+		return pendingCount * math.Pow(latencyLifetime.Seconds(), latencyExponent)
+	}
+	return (pendingCount + 1) * math.Exp(latencyExponent*latency.logSeconds)
 }
 
 // clockReading says that the server's clock showed at least serverTime at the local instant receivedAt.
@@ -147,19 +177,15 @@ func (l *link) waitUntilProbeIsDue(ctx context.Context) bool {
 	}
 }
 
-// chooseLink returns the link with the fewest pending updates, or nil if there is none.
+// chooseLink returns the link with the lowest cost, or nil if there is none.
 func (c *Client) chooseLink(firstIndex uint64) (chosen *link) {
-	lowestCost := int64(math.MaxInt64)
+	lowestCost := math.Inf(1)
 	for offset := range uint64(kv.GroupSize) {
 		l := c.links[(firstIndex+offset)%kv.GroupSize].Load()
 		if l == nil || l.hasFailed() {
 			continue
 		}
-		cost := l.pendingCount.Load()
-		if slowAt := l.lastSlowCall.Load(); slowAt != nil && time.Since(*slowAt) < slowLinkPenalty {
-			cost += math.MaxInt32
-		}
-		if cost < lowestCost {
+		if cost := l.getCost(); cost < lowestCost {
 			chosen, lowestCost = l, cost
 		}
 	}
@@ -193,9 +219,7 @@ func (c *Client) sendCopy(ctx context.Context, l *link, update Update, outcomes 
 	response, err := c.call(ctx, l.server, update)
 	l.pendingCount.Add(-1)
 	now := time.Now()
-	if now.Sub(startedAt) >= slowCallDuration {
-		l.lastSlowCall.Store(&now)
-	} else if err == nil {
+	if l.recordLatency(now.Sub(startedAt)); err == nil && now.Sub(startedAt) < maxReadingDuration {
 		l.lastReading.Store(&clockReading{response.SentAt, now})
 	}
 	outcomes <- outcome{l, response.Response, err}

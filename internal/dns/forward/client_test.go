@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -139,6 +140,43 @@ func TestSlowHandshakeDoesNotDelayTheCopy(t *testing.T) {
 		cancel()
 		time.Sleep(connectTimeout)
 	})
+}
+
+// Server 1 takes twice as long as the others for 20 s, and then recovers.
+func TestASlowServerGetsFewUpdates(t *testing.T) {
+	state := catalogtest.NewGenesis(t, 5)
+	for _, ratePerSecond := range []int{40, 400} {
+		synctest.Test(t, func(t *testing.T) {
+			var isSlow atomic.Bool
+			var count atomic.Int64
+			client := &Client{getState: func() *catalog.State { return state }}
+			client.call = func(_ context.Context, server kv.ServerID, update Update) (timedResponse, error) {
+				if time.Sleep(100 * time.Millisecond); server == 1 && len(update.Message) > 0 {
+					if count.Add(1); isSlow.Load() {
+						time.Sleep(100 * time.Millisecond)
+					}
+				}
+				return timedResponse{Response: Response{IsApplied: true}}, nil
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			go client.Run(ctx)
+			time.Sleep(time.Second)
+			measureShare := func() float64 {
+				count.Store(0)
+				for range 20 * ratePerSecond {
+					go func() { _, _ = client.Forward(ctx, Update{Message: []byte("update")}) }()
+					time.Sleep(time.Second / time.Duration(ratePerSecond))
+				}
+				return float64(count.Load()) / float64(20*ratePerSecond)
+			}
+			isSlow.Store(true)
+			require.Less(t, measureShare(), 0.03)
+			isSlow.Store(false)
+			require.Greater(t, measureShare(), 0.1)
+			cancel()
+			time.Sleep(time.Second)
+		})
+	}
 }
 
 func TestForwardFailsAtItsDeadlineWithoutTheCore(t *testing.T) {

@@ -2,6 +2,7 @@ package zoneio
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -32,7 +33,11 @@ func (c *Cluster) RunMirrorRepairs(ctx context.Context, coordinator *update.Coor
 		}
 		var err error
 		repairedVersions, err = repairMirrors(ctx, coordinator, state, repairedVersions, logger)
-		singleton.ReportProgress(ctx, "mirrors", err)
+		if errors.Is(err, catalog.ErrZoneFrozen) {
+			singleton.ReportProgress(ctx, "mirrors", nil) // No other server could write that zone either.
+		} else {
+			singleton.ReportProgress(ctx, "mirrors", err)
+		}
 		if delay = mirrorRetryDelay; err == nil {
 			checkedVersion, delay = state.Version, mirrorPollInterval
 		}
@@ -53,7 +58,9 @@ func repairMirrors(
 			attemptContext, cancel := context.WithTimeout(ctx, mirrorRepairTimeout)
 			err := coordinator.RepairMirrors(attemptContext, served)
 			if cancel(); err != nil {
-				lastErr = err
+				if lastErr == nil || !errors.Is(err, catalog.ErrZoneFrozen) {
+					lastErr = err
+				}
 				continue
 			}
 			version = state.Version

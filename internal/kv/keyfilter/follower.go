@@ -54,6 +54,8 @@ type FollowerOptions struct {
 	Publisher *Publisher
 	// IdlePollInterval, unless 0, keeps the set complete and current without demand, so that it precedes a flood.
 	IdlePollInterval time.Duration
+	// ReturnTimeout, unless 0, is the least time for which a failed or lagging member may return before its filter is replaced.
+	ReturnTimeout time.Duration
 	// Allocator is optional.
 	Allocator Allocator
 }
@@ -74,12 +76,16 @@ type Follower struct {
 }
 
 type shardState struct {
-	// isBusy gives one goroutine the fields from slot to nextFetchAt.
-	isBusy      atomic.Bool
-	slot        kv.Slot
-	header      snapshotHeader
-	cursor      ramtable.KeyCursor
+	// isBusy gives one goroutine the fields from slot to replaceAt.
+	isBusy atomic.Bool
+	slot   kv.Slot
+	header snapshotHeader
+	// cursors is indexed by slot, and sourceSlot has supplied the filter.
+	cursors     [kv.GroupSize]ramtable.KeyCursor
+	sourceSlot  kv.Slot
 	nextFetchAt time.Time
+	// replaceAt is zero unless the source has failed; see substitute.go.
+	retryAt, replaceAt time.Time
 	// probed is the oldest result of a probe that the polled member has not been seen to reach. Any goroutine may use it.
 	probed atomic.Pointer[probeResult]
 }
@@ -217,7 +223,7 @@ func pollMember(ctx context.Context, member publisherClient, request pollRequest
 func (f *Follower) refreshShards(ctx context.Context, member publisherClient, shards []kv.ShardID) {
 	request := pollRequest{}
 	for _, shard := range shards {
-		request[shard] = f.shards[shard].cursor
+		request[shard] = f.shards[shard].cursors[f.shards[shard].slot]
 	}
 	polledAt := time.Now()
 	response := pollMember(ctx, member, request)
@@ -241,6 +247,9 @@ func (f *Follower) releaseShard(shard kv.ShardID, isMemberUsable bool) {
 	state := &f.shards[shard]
 	if !isMemberUsable {
 		f.failureCount.Add(1)
+		if f.options.ReturnTimeout > 0 && state.slot == state.sourceSlot && f.filters[shard].Load() != nil {
+			state.recordSourceFailure(f.options.ReturnTimeout)
+		}
 		state.slot = (state.slot + 1) % kv.GroupSize
 	}
 	state.isBusy.Store(false)
@@ -248,10 +257,14 @@ func (f *Follower) releaseShard(shard kv.ShardID, isMemberUsable bool) {
 
 func (f *Follower) applyAdditions(shard kv.ShardID, added additions) (needsFetch bool) {
 	state, filter := &f.shards[shard], f.filters[shard].Load()
-	isCurrent := filter != nil && added.IsComplete
+	if state.isAtSubstitute() {
+		return state.applySubstitute(filter, added)
+	}
+	state.replaceAt = time.Time{}
+	isCurrent := filter != nil && added.IsComplete && state.slot == state.sourceSlot
 	if isCurrent {
 		added.addTo(filter)
-		state.cursor = added.End
+		state.cursors[state.slot] = added.End
 	}
 	return (!isCurrent || state.header.isOutdated(added.End, added.KeyCount)) && time.Now().After(state.nextFetchAt)
 }
@@ -297,7 +310,7 @@ func (f *Follower) fetchFilter(ctx context.Context, member publisherClient, shar
 	}
 	f.filters[shard].Store(filter)
 	f.fetchCount.Add(1)
-	state.header, state.cursor = first.Header, cursor
+	state.header, state.cursors[state.slot], state.sourceSlot, state.replaceAt = first.Header, cursor, state.slot, time.Time{}
 	state.nextFetchAt = time.Now().Add(max(fetchPauseFactor*time.Since(start), minFetchPause))
 	return nil
 }
