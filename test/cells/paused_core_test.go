@@ -1,0 +1,26 @@
+package cells_test
+
+import (
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/test/harness"
+)
+
+// The restarted server has not seen the import, and gets the catalog from its cell.
+func TestCellServerRestartsWhileTheCoreIsPaused(t *testing.T) {
+	cluster := startCluster(t, 1, 5)
+	cell := cluster.Cells[0]
+	cell[0].Kill()
+	cluster.ImportZone(formatHostZone(constantOrigin, 1))
+	for _, server := range cell[1:] {
+		server.WaitUntilAnswer(formatHost(constantOrigin, 0), dns.TypeA, "192.0.2.1")
+		waitForMetric(t, server, "stripedns_cell_pending_keys", 0)
+	}
+	applyToAll(cluster.Nodes, (*harness.Process).Pause)
+	cell[0].Restart()
+	for index := range hostCount {
+		cell[0].WaitUntilAnswer(formatHost(constantOrigin, index), dns.TypeA, "192.0.2.1")
+	}
+}
