@@ -94,11 +94,20 @@ type Forwarder struct {
 	hints   map[kv.ShardID]*hint
 	// clockOffsets holds, for each server, a lower bound of the Unix millisecond on its clock at the time 0 of the Forwarder.
 	clockOffsets map[kv.ServerID]int64
+	// progress holds the last acknowledgement of each server.
+	progress map[kv.ServerID]leaderProgress
 	// latency is the moving average of the time to an acknowledgement.
 	latency time.Duration
 	// leaderLostAt is when a write last had to time out to find that its leader was replaced, or 0. Other shards have
 	// probably lost their leaders too, so a hint from before then is not trusted.
 	leaderLostAt time.Duration
+}
+
+// leaderProgress tells a write that waits in a long queue from one that was lost.
+type leaderProgress struct {
+	acknowledgedAt time.Duration
+	// newestStart is the latest pendingWrite.startedAt among the acknowledged writes.
+	newestStart time.Duration
 }
 
 // hint is what the last responses said of a shard.
@@ -158,7 +167,7 @@ type pendingWrite struct {
 func New(options Options) *Forwarder {
 	return &Forwarder{
 		options: options, pending: map[kv.RequestID]*pendingWrite{}, hints: map[kv.ShardID]*hint{},
-		clockOffsets: map[kv.ServerID]int64{},
+		clockOffsets: map[kv.ServerID]int64{}, progress: map[kv.ServerID]leaderProgress{},
 	}
 }
 
@@ -246,6 +255,7 @@ func (f *Forwarder) Receive(now time.Duration, server kv.ServerID, payload []byt
 	case shard.Acknowledged:
 		if w.write.Kind != kv.WriteLoad && w.write.IsLogged() {
 			f.latency += (min(now-w.startedAt, maxAdaptiveResendDelay) - f.latency) / latencySmoothing
+			f.progress[server] = leaderProgress{acknowledgedAt: now, newestStart: max(f.progress[server].newestStart, w.startedAt)}
 		}
 		f.finish(w, evaluation.ParseResult(w.write.Kind, kv.WriteResult{
 			Outcome: result.Outcome, Version: result.Version, CatalogVersion: result.CatalogVersion, Output: result.Output,
@@ -303,6 +313,11 @@ func (f *Forwarder) Tick(now time.Duration) {
 			f.expire(w)
 			continue
 		}
+		if delay := f.getResendDelay(w); f.isQueuedAtLeader(now, w, delay) {
+			w.resendAt = min(now+delay, w.deadline)
+			heap.Fix(&f.timers, 0)
+			continue
+		}
 		w.resendCount++
 		w.silentLeader = cmp.Or(w.silentLeader, f.getHint(w.shard).leader)
 		// A leader that answers other writes is probably overloaded, and frequent resends would keep it so.
@@ -318,6 +333,14 @@ func (f *Forwarder) Tick(now time.Duration) {
 			f.askOtherMembers(w)
 		}
 	}
+}
+
+// isQueuedAtLeader reports whether the target of w has acknowledged a write within the last half of delay, but none that started half
+// a delay or more after w was sent. The target is then still working on the writes of that time, and a resend would only add to its load.
+func (f *Forwarder) isQueuedAtLeader(now time.Duration, w *pendingWrite, delay time.Duration) bool {
+	progress, isKnown := f.progress[w.target]
+	return isKnown && w.payload != nil && w.target == f.getHint(w.shard).getTarget() &&
+		now-progress.acknowledgedAt < delay/2 && progress.newestStart < w.sentAt+delay/2
 }
 
 // askOtherMembers asks two members beside the target. They know a new leader, or wake up and elect one. Of any three, one is up.

@@ -8,20 +8,19 @@ const (
 	// maxCoalescedCount messages leave at once, because a further one would save little.
 	maxCoalescedCount = 8
 	// With fewer than minCoalescingDestinations, as in a cluster of one group, the messages of a busy process share datagrams without a delay.
-	minCoalescingDestinations = 8
+	minCoalescingDestinations = 7
 	// rateInterval is the period over which the rate of messages is measured.
 	rateInterval = 250 * time.Millisecond
 )
 
 // coalescer holds back the messages of an outbox that has many destinations, so that they share datagrams. It does so only
-// while each destination gets on average at least one message for each coalescingDelay (journal/update-packets.md).
+// while the destination of the average message gets at least one for each coalescingDelay (journal/update-packets.md).
 type coalescer[Destination comparable] struct {
 	held      map[Destination]heldMessages
 	isEnabled bool
-	// messageCount and destinations describe the messages since intervalStart.
+	// messageCounts counts the messages since intervalStart.
+	messageCounts map[Destination]int
 	intervalStart time.Time
-	messageCount  int
-	destinations  map[Destination]struct{}
 }
 
 type heldMessages struct {
@@ -30,18 +29,22 @@ type heldMessages struct {
 }
 
 func newCoalescer[Destination comparable]() coalescer[Destination] {
-	return coalescer[Destination]{held: map[Destination]heldMessages{}, destinations: map[Destination]struct{}{}}
+	return coalescer[Destination]{held: map[Destination]heldMessages{}, messageCounts: map[Destination]int{}}
 }
 
 // recordMessage counts a message that may be delayed, and updates isEnabled.
 func (c *coalescer[Destination]) recordMessage(to Destination, now time.Time) {
 	if elapsed := now.Sub(c.intervalStart); elapsed >= rateInterval {
-		c.isEnabled = len(c.destinations) >= minCoalescingDestinations && c.messageCount/len(c.destinations) >= int(elapsed/coalescingDelay)
-		c.intervalStart, c.messageCount = now, 0
-		clear(c.destinations)
+		var sum, sumOfSquares int
+		for _, count := range c.messageCounts {
+			sum, sumOfSquares = sum+count, sumOfSquares+count*count
+		}
+		// The means are weighted by the messages, so that a few resends to other servers change neither.
+		c.isEnabled = sum > 0 && sum*sum >= minCoalescingDestinations*sumOfSquares && sumOfSquares/sum >= int(elapsed/coalescingDelay)
+		c.intervalStart = now
+		clear(c.messageCounts)
 	}
-	c.messageCount++
-	c.destinations[to] = struct{}{}
+	c.messageCounts[to]++
 }
 
 // addDelayable is add for a message that may wait for up to coalescingDelay, and be overtaken by others.
