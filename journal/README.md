@@ -11,6 +11,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Cells in the catalog, and updates through a cell](cell-operations.md)
 - [Cells on many machines](cells-on-machines.md)
 - [The main job at full size, and where its time goes](full-size.md)
+- [Slow groups, and the packets of an update](update-packets.md)
 - [Costs that grow with the fleet](fleet-scale.md)
 - [The final build on 120 machines](real-machines.md)
 - [Storage format 3 on virtual machines](machine-check.md)

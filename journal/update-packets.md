@@ -39,7 +39,7 @@ The delays add about 16 ms to a round of writes and 15 ms to a signed update, an
 | After, without the rule for resends | 30.6 / 30.1 / 29.7 | 6.9 / 6.8 / 6.6 | 6.0 / 6.2 / 5.7 |
 
 At that rate a leader has one front end, so no response waits. The sequencer's rounds, which run as fast as the cores allow, make most
-of the reads and about half of the messages, and the runs did not alternate. Only machines can show the sum. By projection, the 7 write datagrams become 3.
+of the reads, and with the pings over half of the messages. The runs did not alternate. Only machines can show the sum. By projection, the 7 write datagrams become 3.
 
 ## What an update is made of
 
@@ -52,7 +52,7 @@ These are counts by caller on the same 60 processes. About a fifth to a quarter 
 | Decision | 1 |
 | Releases and the deletion of the status record | 4.8 |
 
-The sequencer adds about one read for every two updates.
+The sequencer adds about one read for every two updates, beside its passes over the counters.
 
 ## Not built
 
