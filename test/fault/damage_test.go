@@ -121,7 +121,13 @@ func (s *scenario) recoverShards(isLagging bool) {
 		s.loseDisks(emptiedDisk, images, s.Domains(order[:2]...)...)
 		s.loseDisks(olderDisk, images, s.Domains(order[2])...)
 		s.restoreAll()
-		s.runUntilSuccess("shard", "recover", "--accept-data-loss")
+		command := []string{"shard", "recover", "--accept-data-loss"}
+		if len(s.Cells) > 0 {
+			s.kill(s.ListCellServers()...)
+			command = append(command, "--cells-stopped")
+		}
+		s.runUntilSuccess(command...)
+		s.restoreAll()
 		harness.WaitUntil(s.t, "every shard serves", s.checkShardsServe)
 		require.Positive(s.t, s.recorder.ReadEachOnce(listAddresses(s.Processes())), "no name was lost")
 		s.runUntilSuccess("restore", "--replace", "--without-credentials", archive)

@@ -19,6 +19,9 @@ func (s *scenario) waitForEvacuation(victim *harness.Process) {
 	start := time.Now()
 	harness.WaitUntil(s.t, "the failed server holds no shard", func() error {
 		status, err := s.TryReadStatus()
+		if err == nil && len(s.Cells) > 0 && status.Servers[slices.Index(s.Nodes, victim)].ShardCount == 0 {
+			s.restore(s.ListCellServers()...) // The cells lack two failure domains during the moves.
+		}
 		if err == nil && (!status.Healthy || status.Servers[slices.Index(s.Nodes, victim)].ShardCount > 0) {
 			return fmt.Errorf("%d unhealthy shards", len(status.UnhealthyShards))
 		}
@@ -66,7 +69,7 @@ func TestServerWithoutDatagramsIsEvacuated(t *testing.T) {
 			harness.RunProgram(s.t, fmt.Sprintf("add rule ip fault input udp dport %s counter name dropped drop\n", formatPeerPorts(servers)),
 				"nft", "-f", "-")
 		}
-		dropDatagrams(s.Domains(1)...)
+		dropDatagrams(s.extendToCells(s.Domains(1))...)
 		time.Sleep(8 * time.Second)
 		require.Zero(s.t, s.sumMetric(s.Nodes, "stripedns_evacuations_total"))
 		s.healNetwork()
@@ -136,7 +139,7 @@ func TestAttackThatShiftsBetweenDomainsMovesNothing(t *testing.T) {
 			targets := s.Domains(2*round%domainCount, (2*round+1)%domainCount)
 			s.pause(targets...)
 			time.Sleep(seconds * time.Second)
-			s.restore(targets...)
+			s.restoreAll()
 		}
 		s.WaitUntilHealthy()
 		require.Zero(s.t, s.sumMetric(s.Nodes, "stripedns_evacuations_total"))
@@ -152,7 +155,7 @@ qdisc add dev lo parent 1:1 bfifo limit %d
 `, bitsPerSecond, bitsPerSecond/8*7/10), "tc", "-batch", "-")
 	harness.RunProgram(s.t, fmt.Sprintf(`add rule ip fault output th dport %s meta priority set 1:1
 add rule ip fault output th sport %[1]s meta priority set 1:1
-`, formatPeerPorts(s.Nodes)), "nft", "-f", "-")
+`, formatPeerPorts(s.listServers())), "nft", "-f", "-")
 	return func() {
 		statistics := harness.RunProgram(s.t, "", "tc", "-statistics", "qdisc", "show", "dev", "lo")
 		require.Regexp(s.t, `dropped [1-9]`, statistics, "the queue was never full")

@@ -30,7 +30,7 @@ func listRunning(processes []*harness.Process) []*harness.Process {
 }
 
 func (s *scenario) kill(processes ...*harness.Process) {
-	processes = listRunning(processes)
+	processes = listRunning(s.extendToCells(processes))
 	s.logFault("kill", processes...)
 	harness.KillAll(processes...)
 	for _, process := range processes {
@@ -39,7 +39,7 @@ func (s *scenario) kill(processes ...*harness.Process) {
 }
 
 func (s *scenario) pause(processes ...*harness.Process) {
-	processes = listRunning(processes)
+	processes = listRunning(s.extendToCells(processes))
 	s.logFault("pause", processes...)
 	for _, process := range processes {
 		process.Pause()
@@ -47,8 +47,9 @@ func (s *scenario) pause(processes ...*harness.Process) {
 	}
 }
 
-// restore resumes the paused processes and starts the killed ones.
+// restore resumes the paused processes and starts the killed ones. Afterwards each cell lacks at most two failure domains.
 func (s *scenario) restore(processes ...*harness.Process) {
+	processes = slices.Concat(processes, slices.DeleteFunc(s.listCellQuorums(), s.isLive))
 	s.logEvent("restore", processes...)
 	for _, process := range processes {
 		if process.PID == 0 {

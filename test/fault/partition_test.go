@@ -77,9 +77,9 @@ func (s *scenario) dropPackets(senders, receivers []*harness.Process, percent in
 
 // dropDatagramsToServers needs one rule. Those of dropPackets would take most of the CPU time of a large cluster.
 func (s *scenario) dropDatagramsToServers(percent int) {
-	s.logFault(fmt.Sprintf("drop %d%% of the datagrams to", percent), s.Nodes...)
+	s.logFault(fmt.Sprintf("drop %d%% of the datagrams to", percent), s.listServers()...)
 	var ports []string
-	for _, node := range s.Nodes {
+	for _, node := range s.listServers() {
 		ports = append(ports, fmt.Sprint(netip.MustParseAddrPort(node.Peer).Port()))
 	}
 	harness.RunProgram(s.t, fmt.Sprintf("add rule ip fault input udp dport { %s } numgen random mod 100 < %d counter name dropped drop\n",
@@ -93,9 +93,9 @@ func (s *scenario) healNetwork() {
 	}
 }
 
-// splitProcesses returns two failure domains with one gateway, and the other processes.
+// splitProcesses returns two failure domains of the core and of each cell with one gateway, and the other processes.
 func (s *scenario) splitProcesses() (minority, majority []*harness.Process) {
-	minority = append(s.chooseDomains(2), s.Gateways[0])
+	minority = append(s.extendToCells(s.chooseDomains(2)), s.Gateways[0])
 	return minority, slices.DeleteFunc(s.Processes(), func(process *harness.Process) bool { return slices.Contains(minority, process) })
 }
 
@@ -127,8 +127,8 @@ func injectRandomPartitions(s *scenario) {
 		images := s.copyMachines()
 		for range 1 + s.random.IntN(4) {
 			order := s.random.Perm(domainCount)
-			senders := append(s.Domains(order[:1+s.random.IntN(2)]...), s.Gateways[0])
-			receivers := append(s.Domains(order[2:3+s.random.IntN(3)]...), s.Gateways[1])
+			senders := append(harness.SelectDomains(s.listServers(), order[:1+s.random.IntN(2)]...), s.Gateways[0])
+			receivers := append(harness.SelectDomains(s.listServers(), order[2:3+s.random.IntN(3)]...), s.Gateways[1])
 			percent := []int{100, 100, 30}[s.random.IntN(3)]
 			if s.dropPackets(senders, receivers, percent); s.random.IntN(2) == 0 {
 				s.dropPackets(receivers, senders, percent)
@@ -171,7 +171,7 @@ func TestTransfersAndLookupsDuringPacketLoss(t *testing.T) {
 			})
 			s.healNetwork()
 			// With every server affected, only safety is promised.
-			s.dropPackets(s.Nodes, s.Nodes, lossPercent)
+			s.dropPackets(s.listServers(), s.listServers(), lossPercent)
 			time.Sleep(serverLossDuration)
 			s.healNetwork()
 			s.waitForUpdates()

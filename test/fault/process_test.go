@@ -78,14 +78,16 @@ func TestThreeDomainsDown(t *testing.T) {
 }
 
 // expectNoService waits for a SERVFAIL from each front end, and requires that none of them answers or
-// acknowledges anything meanwhile.
+// acknowledges anything meanwhile. Only a cell may still answer lookups, which the history checks.
 func (s *scenario) expectNoService(frontEnds []*harness.Process) {
 	s.t.Helper()
 	start, addresses := s.recorder.GetElapsed(), listAddresses(frontEnds)
+	cellAddresses := listAddresses(s.ListCellServers())
 	harness.WaitUntil(s.t, "each front end has answered SERVFAIL", func() error {
 		remaining := slices.Clone(addresses)
 		for _, operation := range s.listOperationsSince(start) {
-			if slices.Contains(addresses, operation.Address) && (operation.Outcome == history.Succeeded || operation.Outcome == history.Rejected) {
+			needsCore := !operation.IsRead() || !slices.Contains(cellAddresses, operation.Address)
+			if needsCore && slices.Contains(addresses, operation.Address) && (operation.Outcome == history.Succeeded || operation.Outcome == history.Rejected) {
 				s.t.Fatalf("response without a quorum: %+v", operation)
 			}
 			if operation.IsServerFailure() {

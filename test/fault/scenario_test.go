@@ -45,6 +45,7 @@ type scenario struct {
 	t          *testing.T
 	recorder   *history.Recorder
 	random     *rand.Rand
+	cellRandom *rand.Rand
 	isLongRun  bool
 	faultCount int
 	// events lists the faults and restarts, with their times.
@@ -91,7 +92,8 @@ func runScenario(t *testing.T, options scenarioOptions, injectFaults func(*scena
 		}
 	}
 	clusterOptions := harness.Options{
-		NodeCount: options.nodeCount, GatewayCount: 2, Binary: options.binary, Zones: []string{formatZone(loadZone), formatZone(wildcardZone)},
+		NodeCount: options.nodeCount, GatewayCount: 2, CellCount: getCellCount(t), Binary: options.binary,
+		Zones: []string{formatZone(loadZone), formatZone(wildcardZone)},
 	}
 	if options.hasNarrowZones {
 		clusterOptions.Arguments = slices.Clone(harness.NarrowZoneArguments)
@@ -100,7 +102,7 @@ func runScenario(t *testing.T, options scenarioOptions, injectFaults func(*scena
 		clusterOptions.Arguments = append(clusterOptions.Arguments, "--set", setting)
 	}
 	s := &scenario{Cluster: harness.Start(t, clusterOptions), t: t, isLongRun: isLongRun, paused: map[*harness.Process]bool{}}
-	s.random = rand.New(rand.NewPCG(seed, uint64(options.nodeCount)))
+	s.random, s.cellRandom = rand.New(rand.NewPCG(seed, uint64(options.nodeCount))), rand.New(rand.NewPCG(seed, 1))
 	s.startLoad(seed, options)
 	defer s.checkHistory()
 	s.waitForUpdates()
@@ -204,7 +206,7 @@ func listAddresses(processes []*harness.Process) []string {
 
 // listLive returns the processes that are neither killed nor paused.
 func (s *scenario) listLive() []*harness.Process {
-	return slices.DeleteFunc(s.Processes(), func(process *harness.Process) bool { return process.PID == 0 || s.paused[process] })
+	return slices.DeleteFunc(s.Processes(), func(process *harness.Process) bool { return !s.isLive(process) })
 }
 
 // listOperationsSince returns the completed operations that were called after start.

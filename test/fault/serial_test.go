@@ -52,8 +52,10 @@ func (s *scenario) startSecondary() *scenario { return s.startSecondaryWith(harn
 
 // startSecondaryWith is startSecondary for a cluster with options.
 func (s *scenario) startSecondaryWith(options harness.Options) *scenario {
+	options.CellCount = len(s.Cells)
 	secondary := &scenario{
-		Cluster: harness.Start(s.t, options), t: s.t, recorder: s.recorder, random: s.random, paused: map[*harness.Process]bool{},
+		Cluster: harness.Start(s.t, options), t: s.t, recorder: s.recorder, random: s.random, cellRandom: s.cellRandom,
+		paused: map[*harness.Process]bool{},
 	}
 	key := fmt.Sprintf("key %s { algorithm hmac-sha256; secret %q; };", s.File.TSIG.Name, s.File.TSIG.Secret)
 	secondary.Run("zone", "import", "--origin", loadZone, "--follow", "--key-file", harness.WriteFile(s.t, "transfer.key", key),
@@ -106,7 +108,7 @@ func TestSecondaryClusterDuringFaults(t *testing.T) {
 func injectLossWhileFollowing(s *scenario) {
 	s.followSerials(nil, func(serials *history.Serials) {
 		for range s.scaleRounds(1) {
-			s.dropPackets(s.Nodes, s.Nodes, 5+s.random.IntN(10))
+			s.dropPackets(s.listServers(), s.listServers(), 5+s.random.IntN(10))
 			time.Sleep(6 * time.Second)
 			s.injectRandomFaults(4, nil)
 			s.healNetwork()
