@@ -127,6 +127,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [The simulator](simulator.md)
 - [Simulating the code that starts goroutines](concurrent-seeds.md)
 - [Tests that fail now and then](test-reliability.md)
+- [Scheduling the tests](ci-scheduler.md)
 - [Do the regression tests fail on the earlier releases?](regression-tests.md)
 - [The load generator and its verifier](load-generator.md)
 - [Verifying a registry's updates](registry-workload.md)

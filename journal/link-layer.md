@@ -1,7 +1,7 @@
 # A link layer for reads, invalidations and values (built, not in use)
 
 **The problem.** Reads are repeated end to end, through relays, combiners and direct fallbacks, and five pacers try to bound the result
-([W5](bug-W5-signed-zone-on-600-servers.md)). A prototype that repeated frames on each link did not collapse, but its fixed credits failed behind slow machines ([full size](full-size.md)).
+([W5](bugs/W5-signed-zone-on-600-servers.md)). A prototype that repeated frames on each link did not collapse, but its fixed credits failed behind slow machines ([full size](full-size.md)).
 
 `peer/link` is that layer, without I/O. **No process uses it.** All figures are from its tests, in virtual time, with ticks of 2 ms, requests of 24 bytes and replies of 220.
 

@@ -21,9 +21,10 @@ def check_replacement():
     if removal.returncode == 0:
         return []
     # The shards that have a stuck server as their learner remain because of N286.
-    remaining = re.search(r"still draining, with (\d+) shards left", removal.stderr)
-    require(remaining, removal.stderr)
-    return [remaining[0]] if int(remaining[1]) > 60 else []
+    # The error has no count if the timeout interrupts a read of the catalog, so the last line of the progress counts too.
+    shard_counts = re.findall(r"(\d+) shards? left", removal.stderr)
+    require(shard_counts and "--timeout 2m0s expired" in removal.stderr, removal.stderr)
+    return [f"still draining, with {shard_counts[-1]} shards left"] if int(shard_counts[-1]) > 60 else []
 
 
 run_check(check_replacement)

@@ -1,0 +1,43 @@
+# Scheduling the tests
+
+## Problem
+
+CI took 33 minutes on 32 cores. Its six stages ran one after another, the fault suite ran alone, and each of 22 packages linked its own
+server binary. Cells nearly double the fault suite. More concurrency alone is no answer, because scenarios that got too little CPU time
+have failed CI before ([N172](bugs/N172-fault-scenarios-without-cpu-time.md)).
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Run the stages at once with `make -j` | Not built. The simulator and the compilers would starve the clusters, as in N172. |
+| Admit tests by their mean use of a shared pool | Not built. It wastes less, but what a test gets depends on its neighbors, so a failure does not repeat. |
+| Fill idle time with compilers and the simulator at a low priority | Not built. They are about a tenth of the work, and their effect on the clusters' latency was unknown. |
+| A network namespace for each job | Rejected. It needs root, and the builds inside tests would not reach the module proxy. The locks of the ports became abstract sockets instead. |
+| **One job for each cluster test or other package, on its own cores, the longest first** | Built. The price is the idle time of reserved cores. |
+
+The dispatcher starts jobs strictly in order. It does not backfill, so a few cores are idle while the next job waits for its last one.
+Jobs of more than 4 cores start first, because later they would make many cores wait.
+
+## What pinning and tmpfs would have weakened
+
+- `dev` divides the visible cores among the servers, so a pinned server has 2 threads and one UDP worker, where it had 6 and 3. The `threads/`
+  and `race/` jobs set `GOMAXPROCS=32` to keep that case. The other cluster tests no longer have it.
+- On tmpfs a sync takes no time, which hides the window between a write and its sync. The binary gets a delay of 1 ms through the build
+  overlay. The binaries of earlier releases get none. `test/storage` and `test/writes` stay on the disk with the unchanged binary.
+- Each job has its own session. Linux divides CPU time among sessions first, so in one session all load generators would have one server's share.
+
+## Assertions on speed
+
+A search for elapsed times and rates in the assertions found that nearly all already use virtual time, or are lower bounds. None was replaced.
+`TestEveryKindOfAnswerTakesOneRoundTrip` counts round trips of 200 ms by the real clock. The simulator runs neither the listener nor the
+read loop, so a test in virtual time would be less strict. It gets 4 cores of its own.
+
+## Findings
+
+- The known-bug case of N317 was inconclusive whenever the command's timeout interrupted a read of the catalog, because that error has no
+  count of shards. Nothing showed that while an inconclusive case passed. It now reads the last count of the progress, with the same threshold.
+- With one cell, on 2 cores of a busy machine, 64 of 68 scenarios passed at once, with 0.7 to 2.0 cores in use. No history broke a promise.
+  The two with narrow zones cannot have cells, and that of `shard recover` had to stop the cells first.
+- `TestRelayedReadsDuringPacketLoss` with a cell has 27 processes and about 1,400 packet rules. It saturated 2 cores, and did not become healthy in
+  2 minutes. It and the two scenarios with 60 servers do not run with cells in CI until they have passed on enough cores.
