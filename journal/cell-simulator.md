@@ -45,7 +45,7 @@ Rules 6 and 8 needed phases of their own, because healing restarted the cell and
 | 7 | A deletion leaves no index | 2 |
 | 8 | An older catalog activates its generation after a recovery | 13 |
 
-Each of the 25 mutations in `cell_rules_test.go` fails its scenario. Searches of 150 to 300 seeds did not detect four of those for the rules: a report of an earlier term, positions ordered by
+Each of the 26 mutations in `cell_rules_test.go` fails its scenario. Searches of 150 to 300 seeds did not detect four of those for the rules: a report of an earlier term, positions ordered by
 index alone, a fence at the end of a deposed leader's log, and a second activation by an older catalog. Two more were dropped. A quorum of two changed no result of its
 scenario, and no seed failed without the gate of an uncommitted activation, probably because a new member's fence follows that activation.
 

@@ -19,6 +19,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellmember"
 	"github.com/stripedns/stripedns/internal/kv/shard"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 	"github.com/stripedns/stripedns/internal/testing/sim"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
 	"github.com/stripedns/stripedns/internal/testing/sim/fault"
@@ -99,7 +100,7 @@ func newSimulation(seed uint64) *simulation {
 		// Both gateways are in the cell, and the services run in the core.
 		roundTrip := event.Choose(random, 0, 20*time.Millisecond, 100*time.Millisecond)
 		config.Cells = []world.CellConfig{{ServerCount: kv.GroupSize + 1, FrontEnds: []int{0, 1}, RoundTrip: roundTrip}}
-		config.MemberTuning = cellmember.GetDefaultTuning()
+		config.MemberTuning, config.IsUndecided, config.MakeHint = cellmember.GetDefaultTuning(), transaction.IsUndecided, update.MakeHint
 	}
 	s := &simulation{updatePause: event.Choose(random, 500*time.Millisecond, 2*time.Second)}
 	s.world = world.New(scheduler, config)

@@ -20,6 +20,8 @@ type cellCluster struct {
 	P, Q, R, S, T *world.CellServer
 	// group is the cell's first generation.
 	group kv.Group
+	// isUndecided makes the values that the core applies count as locks, which the cell gets as markers.
+	isUndecided bool
 }
 
 func newCellCluster(t *testing.T, adjustments ...func(*shard.Tuning)) *cellCluster {
@@ -30,7 +32,9 @@ func newCellCluster(t *testing.T, adjustments ...func(*shard.Tuning)) *cellClust
 	config.Tuning.DisableValueCache = false
 	config.Cells, config.MemberTuning = []world.CellConfig{{ServerCount: kv.GroupSize + 1, FrontEnds: []int{1}}}, cellmember.GetDefaultTuning()
 	config.MemberTuning.PageBytes = 1
-	c := &cellCluster{cluster: startCluster(t, config)}
+	c := &cellCluster{}
+	config.IsUndecided = func([]byte) bool { return c.isUndecided }
+	c.cluster = startCluster(t, config)
 	c.P, c.R, c.Q, c.S, c.T = c.CellServers[0], c.CellServers[1], c.CellServers[2], c.CellServers[3], c.CellServers[4]
 	c.group = c.ListCellGroups(dataShard)[0]
 	c.RunFor(settlingTime)
@@ -65,9 +69,9 @@ func (c *cellCluster) setFeed(state world.LinkState, members ...*world.CellServe
 	c.setOneWay(listNodes(c.Servers...), listNodes(members...), state)
 }
 
-// restrictInCell lets the reader exchange messages with no server but members.
+// restrictInCell lets the reader exchange messages with no server of the cell but members, and keeps the cell from reading the core.
 func (c *cellCluster) restrictInCell(members ...*world.CellServer) {
-	c.restrict(c.reader)
+	c.Cells[0].DropsCoreReads = true
 	c.setBothWays([]world.Node{c.reader.Node}, listNodes(c.CellServers...), world.Disconnected)
 	c.setBothWays([]world.Node{c.reader.Node}, listNodes(members...), world.Connected)
 }

@@ -34,7 +34,7 @@ func TestDeferredLookupTakesNoEarlierRead(t *testing.T) {
 	c.writePastR(func() {})
 	reader, core := []world.Node{c.reader.Node}, listNodes(c.Servers...)
 	c.setBothWays(reader, listNodes(c.CellServers...), world.Disconnected)
-	c.setOneWay(reader, core, world.Connected)
+	c.Cells[0].DropsCoreReads = false
 	c.setOneWay(core, reader, world.Buffering)
 	c.startRead(c.reader)
 	c.RunFor(10 * roundTrips)
@@ -45,6 +45,28 @@ func TestDeferredLookupTakesNoEarlierRead(t *testing.T) {
 	c.RunFor(10 * roundTrips)
 	c.setOneWay(core, reader, world.Connected)
 	c.await("the end of the second read", hasEnded)
+	c.verify()
+}
+
+// A marker has the lock's version and no data, so only the core can answer. It survives a fill, and is no corruption.
+func TestLockedMarkerAnswersNoRead(t *testing.T) {
+	c := newCellCluster(t)
+	c.isUndecided = true
+	c.write()
+	c.RunFor(roundTrips)
+	c.isUndecided = false
+	c.R.Restart()
+	c.RunFor(settlingTime)
+	c.expect(c.R.GetRecord(c.key).IsLockedMarker(), "R has the marker after its fill")
+	c.expect(!c.readInCell(c.CellServers...), "the cell alone does not answer")
+	c.Cells[0].DropsCoreReads = false
+	c.await("a read with the core", c.start(c.reader, func() bool { return c.registers.Read(c.reader, c.key) != nil }))
+	// A front end adds its counters at its end.
+	c.reader.Restart()
+	c.expect(c.Counts["reads of pending keys"] > 0 && c.Counts["corruptions found by reads"] == 0, "the reader takes the key for pending")
+	c.write()
+	c.RunFor(roundTrips)
+	c.expect(c.readInCell(c.CellServers...), "the cell answers after the release")
 	c.verify()
 }
 

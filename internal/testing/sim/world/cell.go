@@ -24,6 +24,8 @@ type Cell struct {
 	Servers []*CellServer
 	// Nodes lists the addresses of the servers and of the front ends.
 	Nodes []Node
+	// DropsCoreReads drops the reads that the cell's front ends and servers send to the core.
+	DropsCoreReads bool
 }
 
 // CellServer is a machine of a cell. It runs a cellmember.Member, and serves fragment reads from its tables.

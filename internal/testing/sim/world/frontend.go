@@ -224,6 +224,9 @@ func (p *readerPorts) Send(to kv.ServerID, borrowed *quorumread.Request) {
 		})
 	}
 	p.callServer(server, request.Key[:], func() {
+		if p.Cell != nil && p.Cell.DropsCoreReads && w.FindCellServer(to) == nil {
+			return
+		}
 		if request.Operation.IsRelayed() && w.startRelay(server, &request, respond) {
 			return
 		}

@@ -33,6 +33,9 @@ func (w *World) Heal() {
 		frontEnd.IsMapFrozen = false
 		frontEnd.process.Resume()
 	}
+	for _, cell := range w.Cells {
+		cell.DropsCoreReads = false
+	}
 	w.finishReplacements()
 	w.DistributeTopology()
 }

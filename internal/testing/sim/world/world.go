@@ -18,8 +18,9 @@ import (
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
 )
 
-// maxEventCount ends a run that makes no progress in virtual time.
-const maxEventCount = 3_000_000
+// maxEventCount ends a run that makes no progress in virtual time. A cell adds maxEventsOfCell, because its messages
+// multiply the events of a run whose clients wait two minutes for a lease.
+const maxEventCount, maxEventsOfCell = 3_000_000, 9_000_000
 
 // DisabledScrubPause is a Tuning.ScrubPause that is longer than any run.
 const DisabledScrubPause = 24 * time.Hour
@@ -213,8 +214,8 @@ func (w *World) RunUntil(timeout time.Duration, isDone func() bool) bool {
 		if !w.Step(deadline) {
 			break
 		}
-		if w.eventCount++; w.eventCount == maxEventCount {
-			w.Fail(fmt.Errorf("%w: the run exceeds %d events", ErrLiveness, maxEventCount))
+		if w.eventCount++; w.eventCount == maxEventCount+len(w.Cells)*maxEventsOfCell {
+			w.Fail(fmt.Errorf("%w: the run exceeds %d events", ErrLiveness, w.eventCount))
 		}
 	}
 	return false
