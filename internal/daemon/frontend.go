@@ -20,6 +20,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/httpapi"
 	"github.com/stripedns/stripedns/internal/httpapi/httpserver"
+	"github.com/stripedns/stripedns/internal/kv/transaction"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/presence"
 )
@@ -68,7 +69,9 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 		forwarder := forward.NewClient(p.getServerID(), session.Routes, session.Catalog.GetState)
 		p.registerMetrics(forwarder)
 		backend.Forwarder, f.dnsTasks = forwarder, append(f.dnsTasks, forwarder.Run)
-		dnsConfig.ServerCount = len(cell.Servers)
+		dnsConfig.ServerCount, dnsConfig.IsInCell = len(cell.Servers), true
+		// A cleanup reads the core, and hundreds of servers meet each lock of a popular name.
+		backend.Cluster.MinIntentAge = transaction.AbandonTimeout
 	}
 	if f.dns, err = listener.Listen(dnsConfig, backend); err != nil {
 		return nil, err

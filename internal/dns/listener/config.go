@@ -50,6 +50,8 @@ type Config struct {
 	XDPInterfaces []string
 	// ServerCount is the approximate number of servers in the cluster. It affects only batching.
 	ServerCount int
+	// IsInCell says that the process is a server of a cell. It affects only batching.
+	IsInCell bool
 	// MaxUDPSize is the largest UDP response in bytes, from 512 to 4096.
 	MaxUDPSize int
 	// NSID is the server identifier of RFC 5001, at most 64 bytes. Empty omits the option.

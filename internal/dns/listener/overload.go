@@ -25,7 +25,10 @@ func (s *Server) newPolicy() *admission.Policy {
 // fills if the members are short of capacity. Its first half is for the round trips.
 func (w *worker) startBatch(queue admission.Queue) {
 	s, now := w.server, w.driver.GetTime()
-	fill := max(float64(w.driver.GetLookupCount())/quorumread.MaxLookups, w.driver.GetWindowFill())
+	fill := float64(w.driver.GetLookupCount()) / quorumread.MaxLookups
+	if windows := w.driver.GetWindows(); windows != nil {
+		fill = max(fill, windows.GetWindowFill())
+	}
 	queue.Fill = max(queue.Fill, 2*min(fill, 1)-1)
 	w.gate.StartBatch(queue, now.Sub(s.startedAt))
 	if now.Sub(w.sampledAt) >= sampleInterval/10 {
@@ -43,11 +46,14 @@ func (w *worker) refreshKernelLevel(ctx context.Context) {
 
 // admitLookup decides on w.admitting, and leaves the verdict in w.verdict.
 func (w *worker) admitLookup(target query.Target) bool {
-	s, e := w.server, w.admitting
+	s, e, windowFill := w.server, w.admitting, 0.0
+	if windows := w.driver.GetWindows(); windows != nil {
+		windowFill = windows.GetKeyWindowFill(target.Key)
+	}
 	w.verdict, e.ticket = w.gate.Admit(&admission.Query{
 		Key: target.Key, IsAnchor: target.IsAnchor, IsNarrow: target.IsNarrow, Prefix: target.Prefix, AnchorPrefix: target.AnchorPrefix,
 		Client: e.client.Addr(), IsProven: e.isProven, IsExempt: containsAddress(s.config.ExemptFromQuotas, e.client.Addr()), IsStream: e.tcp != nil,
-		WindowFill: w.driver.GetWindowFill(),
+		WindowFill: windowFill,
 	})
 	w.zoneCounts.recordQuery(target.Key.Zone(), e.request.Type, w.verdict == admission.Admit)
 	return w.verdict == admission.Admit

@@ -148,6 +148,7 @@ func (s *Server) open() (err error) {
 	if s.connectionYielder, err = sched.New(); err != nil {
 		return err
 	}
+	s.steering.isInCell = s.config.IsInCell
 	for range s.config.UDPWorkers {
 		created, err := newWorker(s)
 		if err != nil {

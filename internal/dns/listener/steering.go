@@ -16,6 +16,9 @@ const (
 	// processors are busy, and a second worker would add datagrams and wake-ups at this server and at its peers.
 	spreadRate        = 16_000
 	spreadBacklogTime = 50 * time.Millisecond
+	// In a cell each worker sends a datagram to every peer in each tick, so spreading multiplies the packets. There a burst or a backlog must
+	// be cellSpreadFactor times as large, which one stall of the machine or of a client does not cause.
+	cellSpreadFactor = 4
 	// spreadDuration is how long queries stay spread after the last sign of load.
 	spreadDuration = 2 * time.Second
 )
@@ -25,6 +28,7 @@ const (
 // The lookups of one worker share their datagrams and wake-ups. Spread over eight workers, a moderate load
 // would look like eight light ones, each of which reads directly and wakes for every datagram.
 type steering struct {
+	isInCell   bool
 	queryCount atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
@@ -41,11 +45,14 @@ func (s *steering) recordBatch(queryCount int, backlogTime time.Duration, now ti
 	}
 	defer s.mutex.Unlock()
 	// The test does not wait for the end of the interval, so a flood is spread before it fills the socket.
-	elapsed := now.Sub(s.intervalStart)
-	if backlogTime > spreadBacklogTime || float64(s.queryCount.Load()) > spreadRate*max(elapsed, steeringInterval).Seconds() {
+	elapsed, interval, maxBacklogTime := now.Sub(s.intervalStart), steeringInterval, spreadBacklogTime
+	if s.isInCell {
+		interval, maxBacklogTime = cellSpreadFactor*interval, cellSpreadFactor*maxBacklogTime
+	}
+	if backlogTime > maxBacklogTime || float64(s.queryCount.Load()) > spreadRate*max(elapsed, interval).Seconds() {
 		s.spreadUntil = now.Add(spreadDuration)
 	}
-	if elapsed >= steeringInterval {
+	if elapsed >= interval {
 		s.queryCount.Store(0)
 		s.intervalStart = now
 	}

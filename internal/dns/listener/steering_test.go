@@ -57,3 +57,18 @@ func TestKernelFollowsTheSteering(t *testing.T) {
 	require.EqualValues(t, queryCount, countAtFirstWorker(false))
 	require.Less(t, countAtFirstWorker(true), uint64(queryCount))
 }
+
+func TestOneStallSpreadsNoQueriesInACell(t *testing.T) {
+	const rate, stall = 6000, 150 * time.Millisecond
+	s, now, isSpread := steering{isInCell: true}, time.Unix(1, 0), false
+	apply := func(changed bool) { isSpread = changed }
+	s.recordBatch(1, 0, now, apply)
+	s.recordBatch(int(2*rate*stall/time.Second), stall, now.Add(time.Millisecond), apply)
+	if isSpread {
+		t.Error("the backlog of one stall has spread the queries")
+	}
+	s.recordBatch(spreadRate, 0, now.Add(2*time.Millisecond), apply)
+	if !isSpread {
+		t.Error("a flood has not spread the queries")
+	}
+}

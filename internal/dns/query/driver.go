@@ -36,11 +36,18 @@ type ReadLoop interface {
 	sync.Locker
 	StartWithHint(key kv.Key, token uint64) bool
 	GetSequence() quorumread.Sequence
-	GetWindowFill() float64
 	Watch(conn udp.Pollable, poll func() (isBacklogged bool)) (unwatch func(), err error)
 	ScheduleFlush(delay time.Duration)
 	Close()
 }
+
+// WindowedLoop is a ReadLoop with congestion windows, as readclient.ReadLoop is.
+type WindowedLoop interface {
+	GetWindowFill() float64
+	GetKeyWindowFill(key kv.Key) float64
+}
+
+var _ WindowedLoop = (*readclient.ReadLoop)(nil)
 
 // ReadLoopFactory creates a loop that reports to handler.
 type ReadLoopFactory func(handler readclient.Handler) (ReadLoop, error)
@@ -57,6 +64,8 @@ type Cluster struct {
 	NewReadLoop ReadLoopFactory
 	// OnIntent, if set, is told of each intent that a lookup has to resolve. It must not block.
 	OnIntent func(kv.Key)
+	// MinIntentAge, if set, leaves out the intents that no lookup has met that long before.
+	MinIntentAge time.Duration
 	// DriverCount is the number of drivers that divide the memory of the page caches among them; 0 counts as 1.
 	DriverCount int
 	// Now and Go, if set, replace time.Now and the go statement.
@@ -118,6 +127,7 @@ type Driver[T any] struct {
 	optionalWaits []optionalWait[T]
 	firstWait     int
 	blockedCount  int
+	intents       intentTable
 	// roundTime is a moving average of the duration of the lookups that took one round.
 	roundTime time.Duration
 }
@@ -220,8 +230,11 @@ func (d *Driver[T]) GetTime() time.Time {
 // GetLookupCount returns the number of unfinished lookups. The Driver must be locked.
 func (d *Driver[T]) GetLookupCount() int { return d.activeCount }
 
-// GetWindowFill returns the used part of the read loop's congestion window. The Driver must be locked.
-func (d *Driver[T]) GetWindowFill() float64 { return d.loop.GetWindowFill() }
+// GetWindows returns the congestion windows of the read loop, or nil if it has none. The Driver must be locked while they are used.
+func (d *Driver[T]) GetWindows() WindowedLoop {
+	windows, _ := d.loop.(WindowedLoop)
+	return windows
+}
 
 // Start begins a lookup with a copy of request, unless admit returns false for the key of the
 // name's stripe. The Driver must be locked. Sink.Respond may be called before Start returns.
@@ -336,7 +349,8 @@ func (d *Driver[T]) Complete(token uint64, result *readclient.Result) {
 		result = cmp.Or(result, unavailableResult)
 	}
 	s.resolution.deliver(&s.resolution.stripes[index], result, d.loop.GetSequence())
-	if read := &s.resolution.stripes[index]; read.lock != nil && d.cluster.OnIntent != nil {
+	if read := &s.resolution.stripes[index]; read.lock != nil && d.cluster.OnIntent != nil &&
+		d.intents.isOlder(read.getStoredKey(), result.Version, d.work.now, d.cluster.MinIntentAge) {
 		d.cluster.OnIntent(read.getStoredKey())
 	}
 	switch isWaiting, isRequired := s.resolution.findAwaited(); {

@@ -68,7 +68,6 @@ func (l *memoryLoop) StartWithHint(key kv.Key, token uint64) bool {
 	return !l.isFull
 }
 
-func (*memoryLoop) GetWindowFill() float64           { return 0 }
 func (*memoryLoop) GetSequence() quorumread.Sequence { return 1 }
 
 func (l *memoryLoop) Unlock() {

@@ -57,9 +57,18 @@ func (q *Reader) findCellRoute(key kv.Key) *route {
 	if *known == nil || (*known).group != group || (*known).stable != home.stable {
 		*known = q.newRoute(home.shard, group)
 		(*known).generation, (*known).homeEpoch, (*known).stable = group.Epoch, home.homeEpoch, home.stable
+		(*known).window = q.getGroupWindow((*known).peers[0])
 		(*known).deferringSlot = kv.Slot(uint64(uint32(home.group.Servers[0])*goldenRatio) * kv.GroupSize >> 32)
 	}
 	return *known
+}
+
+func (q *Reader) getGroupWindow(firstMember *peer) *groupWindow {
+	if firstMember.window == nil {
+		firstMember.window = &groupWindow{congestionWindow: makeCongestionWindow(), roundTrips: hedgeEstimator{delay: initialHedgeDelay}}
+		q.groupWindows = append(q.groupWindows, firstMember.window)
+	}
+	return firstMember.window
 }
 
 // reportStaleRoute does nothing in a cell. Only the catalog changes its groups, and every reply shows the catalog's version.

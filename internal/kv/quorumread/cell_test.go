@@ -269,3 +269,36 @@ func TestPendingKeysOfOneHomeGroupShareDatagrams(t *testing.T) {
 		}
 	}
 }
+
+func TestSaturatedGroupOfACellCostsAnotherNoLookup(t *testing.T) {
+	const capacity = 1000
+	n := newCellNetwork(t, makeTestKey(0))
+	n.groups, n.secondCellGroup.Epoch = append(n.groups, n.groups[0]), testGeneration
+	for slot := range n.secondCellGroup.Servers {
+		server := kv.ServerID(11 + slot)
+		n.addMember(server)
+		n.members[server].tables.CreateInCell(testShard)
+		n.setCellView(server, 5, testGeneration)
+		n.secondCellGroup.Servers[slot] = server
+	}
+	n.silence(append([]kv.ServerID{14, 15}, coreServers...)...)
+	n.members[13].serviceTime = time.Second / capacity
+	var tokens [2][]int
+	for index := range 16 * capacity {
+		key := makeTestKey(index)
+		tokens[key.Shard(2)-1] = append(tokens[key.Shard(2)-1], n.startLookup(key))
+		n.runFor(time.Second / (4 * capacity))
+	}
+	n.runFor(2 * time.Second)
+	var successCounts [2]int
+	for group := range tokens {
+		for _, token := range tokens[group] {
+			if n.lookups[token].Err == nil {
+				successCounts[group]++
+			}
+		}
+	}
+	if successCounts[0] != len(tokens[0]) || successCounts[1] < 4*capacity*9/10 {
+		t.Errorf("answered lookups = %v in 4 s, expected all %d of the first group, and 90%% of the second's capacity", successCounts, len(tokens[0]))
+	}
+}

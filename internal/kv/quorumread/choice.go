@@ -33,6 +33,8 @@ type route struct {
 	generation kv.Generation
 	homeEpoch  kv.Epoch
 	stable     *stableHistory
+	// window is nil in the core.
+	window *groupWindow
 	// deferringSlot is the member of a cell group that reads its pending keys in the core, while it is healthy.
 	deferringSlot kv.Slot
 	// applied holds the highest applied index that each member has reported in this epoch.
@@ -42,6 +44,12 @@ type route struct {
 	// combiners is the result of findCombiners for combinerGrid.
 	combiners    *route
 	combinerGrid *Grid
+}
+
+func (r *route) addActiveCount(delta int) {
+	if r.activeCount += delta; r.window != nil {
+		r.window.activeCount += delta
+	}
 }
 
 // ranking is a group's members at one instant. Healthy members have cost 0, so that jitter does not decide among them.

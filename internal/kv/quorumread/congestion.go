@@ -1,8 +1,9 @@
 package quorumread
 
 import (
-	"cmp"
 	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 const (
@@ -10,9 +11,12 @@ const (
 	longestRoundTrip    = 300 * time.Millisecond
 	maxQueueingDelay    = 100 * time.Millisecond
 	minCongestionWindow = 16
-	// The window then aims at maxQueueingDelay, because clients repeat slower lookups, which would sustain the overload. Its target returns to
-	// longestRoundTrip within targetRecoveryDivisor times that, so that machines that are slow at any load are not taken for overloaded ones.
-	targetRecoveryDivisor = 20
+	// The window then aims at congestedRoundTrip, because clients repeat slower lookups, which would sustain the overload. Its target returns to
+	// longestRoundTrip within 4 s, so that machines that are slow at any load are not taken for overloaded ones.
+	congestedRoundTrip    = 200 * time.Millisecond
+	targetRecoveryDivisor = 40
+	// A group of a cell gets no read above maxGroupFill. Queries are admitted by their name, and their proofs lie in other groups.
+	maxGroupFill = 2
 	// After drainQuorumCount quorums at the minimum window, the remaining delay is the path's own.
 	drainQuorumCount = 4 * minCongestionWindow
 )
@@ -34,12 +38,48 @@ func makeCongestionWindow() congestionWindow { return congestionWindow{size: Max
 
 func (w *congestionWindow) isFull(activeCount int) bool { return float64(activeCount) >= w.size }
 
-// GetWindowFill returns the used part of the congestion window, or 0 while that is fully open. The caller should begin few queries above 1, but may
-// start the further lookups of those that it has begun. The Reader delays neither them nor relayed reads, whose failure would
-// waste the work that was done for them. A Reader with a Timeout above DefaultTimeout has no such caller, and queues its reads instead.
+func (w *congestionWindow) getFill(lookupCount int) float64 {
+	if w.size == MaxLookups {
+		return 0
+	}
+	return float64(lookupCount) / w.size
+}
+
+// groupWindow is the window of one group of a cell. Each has its own, because a cell's few groups share no server, and a
+// slow machine must not cost the others their lookups.
+type groupWindow struct {
+	congestionWindow
+	roundTrips hedgeEstimator
+	// activeCount counts the sent, unfinished reads.
+	activeCount int
+}
+
+// GetWindowFill returns the used part of the congestion window of all keys, or 0 while that is fully open.
 func (q *Reader) GetWindowFill() float64 {
-	if size := cmp.Or(q.cell, q).window.size; size < MaxLookups {
-		return float64(q.ownLookupCount) / size
+	if q.cell != nil {
+		return q.cell.getLowestGroupFill()
+	}
+	return q.window.getFill(q.ownLookupCount)
+}
+
+func (q *Reader) getLowestGroupFill() (lowest float64) {
+	for index, window := range q.groupWindows {
+		if fill := window.getFill(window.activeCount); index == 0 || fill < lowest {
+			lowest = fill
+		}
+	}
+	return lowest
+}
+
+// GetKeyWindowFill is GetWindowFill for the window that applies to key. The caller should begin few queries above 1, but may start the
+// further lookups of those that it has begun. The Reader delays neither them nor relayed reads, whose failure would waste the
+// work that was done for them. A Reader with a Timeout above DefaultTimeout has no such caller, and queues its reads instead.
+func (q *Reader) GetKeyWindowFill(key kv.Key) float64 {
+	if q.cell == nil {
+		return q.window.getFill(q.ownLookupCount)
+	}
+	if route := q.cell.findRoute(key); route != nil {
+		return route.window.getFill(route.window.activeCount)
 	}
 	return 0
 }
@@ -47,12 +87,20 @@ func (q *Reader) GetWindowFill() float64 {
 // measureWindow is called when r has its quorum, or its relay's result. meanRoundTrip is that of such reads.
 func (q *Reader) measureWindow(r *read, meanRoundTrip time.Duration) {
 	duration := q.now.Sub(r.roundStartedAt)
-	q.window.recordRound(duration, r.precedingCount)
-	switch {
+	switch group := r.route.window; {
 	case q.config.Timeout > DefaultTimeout:
+		q.window.recordRound(duration, r.precedingCount)
 		q.window.recordQuorum(q.now, duration, meanRoundTrip, q.getActiveCount())
-	case r.role == roleFrontEnd:
-		q.window.recordQuorum(q.now, duration, meanRoundTrip, q.ownLookupCount)
+	case group != nil && r.wasPending:
+		// The relay may have waited for the core.
+	case group != nil:
+		group.roundTrips.addSample(r.roundStartedAt, duration)
+		group.recordRound(duration, r.precedingCount)
+		group.recordQuorum(q.now, duration, group.roundTrips.mean, group.activeCount)
+	default:
+		if q.window.recordRound(duration, r.precedingCount); r.role == roleFrontEnd {
+			q.window.recordQuorum(q.now, duration, meanRoundTrip, q.ownLookupCount)
+		}
 	}
 }
 
@@ -74,7 +122,7 @@ func (w *congestionWindow) recordQuorum(now MonotonicTime, duration, meanRoundTr
 	}
 	target := longestRoundTrip
 	if w.congestedAt != 0 {
-		target = min(now.Sub(w.congestedAt)/targetRecoveryDivisor, longestRoundTrip)
+		target = min(congestedRoundTrip+now.Sub(w.congestedAt)/targetRecoveryDivisor, longestRoundTrip)
 	}
 	target = max(target, lowestTarget)
 	if duration <= target {

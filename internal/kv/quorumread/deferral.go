@@ -74,9 +74,8 @@ func (s *deferralSet) addLookups(r *read) {
 		d = &deferral{key: r.key}
 		s.byKey[r.key], s.all = d, append(s.all, d)
 	}
-	if len(d.lookups) == 0 {
-		d.cellDueAt = q.now.Add(deferralInterval / 3)
-	}
+	// A near core answers sooner, and the read of each further lookup repeats that of the earlier ones.
+	d.cellDueAt = q.now.Add(2 * deferralInterval)
 	q.reportPending(r, roleRelay)
 	for _, w := range r.waiters {
 		d.lookups = append(d.lookups, deferredLookup{w, r.sendOrder, r.startedAt.Add(q.config.Timeout)})

@@ -99,6 +99,8 @@ type peer struct {
 	// streamUnansweredSince is the time of the first stream request after the last stream response, or 0.
 	streamUnansweredSince MonotonicTime
 	pacer                 pacer
+	// window is that of the cell group whose first member is this server.
+	window *groupWindow
 	// load is used if the server is in the Reader's own domain.
 	load groupLoad
 }

@@ -16,7 +16,7 @@ func FitResponse(request *Request, response *Response, maxDataSize int) {
 		return
 	}
 	if response.IsPending {
-		// No result is decoded from a pending reply.
+		// Its hint is not worth a stream.
 		response.Data = response.Data[:0]
 		return
 	}

@@ -2,6 +2,7 @@ package quorumread
 
 import (
 	"github.com/stripedns/stripedns/internal/base/prefetch"
+	"github.com/stripedns/stripedns/internal/kv/erasure"
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
 )
 
@@ -44,6 +45,10 @@ func Serve(tables *ramtable.Tables, request *Request, response *Response) {
 		response.View, ok = table.WriteBack(request.Key, request.WriteBack)
 	case request.Generation != 0:
 		response.Reply, ok = table.ReadInCell(request.Key, request.Generation, buffer)
+		if response.IsPending && len(erasure.GetHint(&response.Record)) == 0 {
+			// No result is decoded from a pending reply.
+			response.Data = response.Data[:0]
+		}
 	default:
 		response.Reply, ok = table.Read(request.Key, buffer)
 	}

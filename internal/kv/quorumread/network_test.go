@@ -38,6 +38,9 @@ type testMember struct {
 	readDatagramCount int
 	readAt            MonotonicTime
 	streamFreeAt      MonotonicTime
+	// Each request occupies the member for serviceTime.
+	serviceTime time.Duration
+	freeAt      MonotonicTime
 	// withholdsData makes the member treat the Reader's address as unproven, so that all data needs the stream.
 	withholdsData bool
 }
@@ -77,14 +80,14 @@ type testNetwork struct {
 	reader *Reader
 	// groups are all routes to testShard; a key uses the one that its hash selects.
 	groups []kv.Group
-	// cellGroup holds every key, unless its Epoch is 0.
-	cellGroup      kv.Group
-	members        map[kv.ServerID]*testMember
-	deliveries     deliveryHeap
-	lookups        []testLookup
-	relayResponses []Response
-	corrupt        map[kv.ServerID]int
-	onStaleRoute   func(server kv.ServerID, epoch kv.Epoch)
+	// cellGroup holds every key, unless its Epoch is 0. secondCellGroup likewise takes shard 2.
+	cellGroup, secondCellGroup kv.Group
+	members                    map[kv.ServerID]*testMember
+	deliveries                 deliveryHeap
+	lookups                    []testLookup
+	relayResponses             []Response
+	corrupt                    map[kv.ServerID]int
+	onStaleRoute               func(server kv.ServerID, epoch kv.Epoch)
 	// All requests share one link with an unbounded queue, which passes one per linkInterval.
 	linkInterval time.Duration
 	linkFreeAt   MonotonicTime
@@ -156,6 +159,9 @@ func (n *testNetwork) Route(key kv.Key) (kv.ShardID, kv.Group, bool) {
 }
 
 func (n *testNetwork) RouteInCell(key kv.Key) (kv.Group, bool) {
+	if n.secondCellGroup.Epoch != 0 && key.Shard(len(n.groups)) == 2 {
+		return n.secondCellGroup, true
+	}
 	return n.cellGroup, n.cellGroup.Epoch != 0 && key.IsInCells()
 }
 
@@ -188,6 +194,10 @@ func (n *testNetwork) Send(server kv.ServerID, request *Request) {
 	if n.linkInterval != 0 {
 		n.linkFreeAt = max(n.linkFreeAt, n.now).Add(n.linkInterval)
 		d.at += n.linkFreeAt - n.now
+	}
+	if member.serviceTime != 0 {
+		member.freeAt = max(member.freeAt, n.now).Add(member.serviceTime)
+		d.at += member.freeAt - n.now
 	}
 	served := *request
 	served.Shard = testShard
@@ -250,7 +260,7 @@ func (n *testNetwork) Complete(token uint64, result *Result) {
 func (n *testNetwork) startLookup(key kv.Key) (token int) {
 	token = len(n.lookups)
 	n.lookups = append(n.lookups, testLookup{startedAt: n.now})
-	isRefused := n.reader.config.Timeout <= DefaultTimeout && n.reader.GetWindowFill() >= 1
+	isRefused := n.reader.config.Timeout <= DefaultTimeout && n.reader.GetKeyWindowFill(key) >= 1
 	if isRefused || !n.reader.Start(n.now, key, uint64(token)) {
 		n.Complete(uint64(token), &Result{Err: kv.ErrOverloaded})
 	}

@@ -206,7 +206,7 @@ func (s *readSet) activate(r *read) {
 	r.id, r.activeIndex = s.lastID, len(s.active)
 	*s.getCell(r.id) = r
 	s.active = append(s.active, r)
-	r.route.activeCount++
+	r.route.addActiveCount(1)
 }
 
 // deactivate ends the round of r, if any, so that its responses are ignored.
@@ -214,7 +214,7 @@ func (s *readSet) deactivate(r *read) {
 	if r.id == 0 {
 		return
 	}
-	r.route.activeCount--
+	r.route.addActiveCount(-1)
 	last := s.active[len(s.active)-1]
 	s.active[r.activeIndex], last.activeIndex = last, r.activeIndex
 	s.active = s.active[:len(s.active)-1]

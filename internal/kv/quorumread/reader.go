@@ -73,10 +73,12 @@ type Reader struct {
 	// preferredSlot starts the order in which a process that is not a member chooses healthy members.
 	preferredSlot kv.Slot
 	// hedge covers the requests of a quorum read.
-	hedge     hedgeEstimator
-	window    congestionWindow
-	queueing  queueingMeter
-	forwarder forwarder
+	hedge  hedgeEstimator
+	window congestionWindow
+	// groupWindows lists the windows of a cell's groups.
+	groupWindows []*groupWindow
+	queueing     queueingMeter
+	forwarder    forwarder
 	// delayLimitedAt is the time of the last response that was passed to hedge.limitDelay.
 	delayLimitedAt MonotonicTime
 	// nextProbeCount is the value of CountLookups from which the next probe may be sent.
@@ -241,6 +243,10 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 	if r.route != nil && !q.isInCell() && r.route.activeCount > 0 && q.lookupCount > maxLookupsForSilentGroups && q.config.Timeout <= DefaultTimeout &&
 		q.isGroupSilentFor(r.route, recoveryHedgeDelay) {
 		q.completeWithError(r, CountNoQuorum, kv.ErrNoQuorum)
+		return 0
+	}
+	if r.route != nil && r.route.window != nil && r.route.window.getFill(r.route.window.activeCount) >= maxGroupFill {
+		q.completeWithError(r, CountShed, kv.ErrOverloaded)
 		return 0
 	}
 	if r.route == nil || r.route.activeCount >= shardWindow || q.config.Timeout > DefaultTimeout && q.window.isFull(q.getActiveCount()) {

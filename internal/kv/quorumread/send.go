@@ -19,6 +19,9 @@ const (
 func (q *Reader) replaceRound(r *read, initial round) {
 	q.reads.deactivate(r)
 	r.round, r.roundStartedAt, r.precedingCount = initial, q.now, q.getActiveCount()
+	if window := r.route.window; window != nil && q.config.Timeout <= DefaultTimeout {
+		r.precedingCount = window.activeCount
+	}
 	q.reads.activate(r)
 }
 

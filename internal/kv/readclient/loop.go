@@ -206,6 +206,9 @@ func (l *ReadLoop) GetSequence() quorumread.Sequence { return l.reader.GetSequen
 // GetWindowFill is quorumread.Reader.GetWindowFill. The caller holds the lock.
 func (l *ReadLoop) GetWindowFill() float64 { return l.reader.GetWindowFill() }
 
+// GetKeyWindowFill is quorumread.Reader.GetKeyWindowFill. The caller holds the lock.
+func (l *ReadLoop) GetKeyWindowFill(key kv.Key) float64 { return l.reader.GetKeyWindowFill(key) }
+
 // ScheduleFlush makes the loop call Handler.Flush once delay has passed, so that the handler can
 // enforce its own deadlines. Only the earliest request is kept. The caller holds the lock.
 func (l *ReadLoop) ScheduleFlush(delay time.Duration) {

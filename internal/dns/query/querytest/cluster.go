@@ -172,8 +172,6 @@ func (l *loop) StartWithHint(key kv.Key, token uint64) bool {
 	return true
 }
 
-func (*loop) GetWindowFill() float64 { return 0 }
-
 func (l *loop) GetSequence() quorumread.Sequence { return l.process.getSequence() }
 
 func (l *loop) ScheduleFlush(delay time.Duration) {

@@ -79,7 +79,6 @@ func (l *sequentialLoop) StartWithHint(key kv.Key, token uint64) bool {
 
 func (*sequentialLoop) Lock()                              {}
 func (l *sequentialLoop) Unlock()                          { l.handler.Flush() }
-func (*sequentialLoop) GetWindowFill() float64             { return 0 }
 func (l *sequentialLoop) GetSequence() quorumread.Sequence { return l.process.getSequence() }
 func (*sequentialLoop) ScheduleFlush(time.Duration)        {}
 func (*sequentialLoop) Close()                             {}

@@ -72,6 +72,3 @@ func (g *gateway) runLookup(name string, recordType uint16, isDNSSECOK bool) (*R
 	}
 	return &pending.response, pending.err
 }
-
-// GetWindowFill returns 0, because the workload has no admission that would use it.
-func (readLoop) GetWindowFill() float64 { return 0 }
