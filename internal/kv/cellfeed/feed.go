@@ -1,6 +1,7 @@
 package cellfeed
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,9 @@ type member struct {
 	nonce uint64
 	// asOf is the last entry whose values it has reported, and streamed the last whose values were sent.
 	asOf, streamed kv.Index
+	// The member was asked for a report at probedAt, when it had been sent the entries up to probed.
+	probed   kv.Index
+	probedAt time.Duration
 	// fence is the index of the entry that fences the member, or 0 if it needs none.
 	fence       kv.Index
 	isFenceSent bool
@@ -63,6 +67,8 @@ type Feed struct {
 	startedAt map[kv.ServerID]time.Duration
 	// dueAt is the time of the next flush.
 	dueAt time.Duration
+	// needsWindow says that the last flush has left values for lack of the shared window.
+	needsWindow bool
 }
 
 // NewFeed starts a feed, which sends from buffer. The caller passes each entry after start to AddProposed.
@@ -96,11 +102,8 @@ func (f *Feed) HandleHeld(now time.Duration, server kv.ServerID, report *cellwir
 	if report.Log != f.log {
 		return
 	}
-	if report.Term != f.term {
-		// The echo may be another leader's time.
-		m.peer.recordReport(now, 0, f.sender.tuning)
-	} else {
-		m.peer.recordReport(now, report.Echo, f.sender.tuning)
+	m.peer.recordReport(now, report.Echo, f.sender.tuning)
+	if report.Term == f.term {
 		f.addRange(m, report.Range)
 	}
 	f.addProgress(m, report)
@@ -115,7 +118,9 @@ func (f *Feed) findMember(server kv.ServerID) *member {
 }
 
 func (f *Feed) flush(now time.Duration) {
-	f.dueAt = never
+	f.dueAt, f.needsWindow = never, false
+	// The members that lack the most get the shared window first.
+	slices.SortStableFunc(f.members, func(a, b *member) int { return cmp.Compare(a.streamed, b.streamed) })
 	invalidations, values := map[kv.Index][]byte{}, map[chunk][]byte{}
 	for _, m := range f.members {
 		f.sendInvalidations(now, m, invalidations)

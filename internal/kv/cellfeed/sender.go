@@ -17,7 +17,9 @@ type Tuning struct {
 	BufferAge   time.Duration
 	// WindowBytes bounds the values in flight to one member of one shard, and so the time that they delay an invalidation.
 	WindowBytes int
-	// MaxLagBytes is the size of the values that a cell's quorum may lack before imports wait.
+	// SharedWindowBytes bounds the values in flight to all members, and so the time that they delay Raft on the server's own link.
+	SharedWindowBytes int
+	// MaxLagBytes is the size of the values that a cell's quorum may lack before large writes wait.
 	MaxLagBytes int
 	// A flush that has sent to n servers is followed by the next after n times PayloadSpacing, and at most MaxInterval.
 	PayloadSpacing, MaxInterval time.Duration
@@ -30,7 +32,7 @@ func GetDefaultTuning() Tuning {
 	return Tuning{
 		// A shard of the target fleet logs about 100 KB of values a second.
 		BufferBytes: 8 << 20, BufferAge: time.Minute,
-		WindowBytes: 256 << 10, MaxLagBytes: 1 << 20,
+		WindowBytes: 256 << 10, SharedWindowBytes: 2 << 20, MaxLagBytes: 512 << 10,
 		// A leader thereby sends about 3,000 payloads a second, until it has more than 50 receivers.
 		PayloadSpacing: 300 * time.Microsecond, MaxInterval: 16 * time.Millisecond,
 		RetryDelay: 60 * time.Millisecond, MaxRetryDelay: 500 * time.Millisecond,
@@ -43,6 +45,13 @@ const never time.Duration = math.MaxInt64
 // roundTripSmoothing is the number of reports over which peer.roundTrip averages.
 const roundTripSmoothing = 8
 
+// nearRoundTrip is the longest round trip, beyond the queue of the server's own link, at which bytes in flight count fully toward
+// Tuning.SharedWindowBytes. Most of those to a farther or slower member have left that link, and must not keep the others waiting.
+const nearRoundTrip = 10 * time.Millisecond
+
+// maxDistanceFactor bounds the burst that distant members get before their reports can show a queue.
+const maxDistanceFactor = 6
+
 // Counters holds a Sender's totals. Any goroutine may read them.
 type Counters struct {
 	Payloads, Bytes atomic.Uint64
@@ -52,7 +61,7 @@ type Counters struct {
 
 // peer is what a server knows of one server of a cell.
 type peer struct {
-	roundTrip time.Duration
+	roundTrip, shortestRoundTrip time.Duration
 	// unansweredSince is when the oldest message without a later report was sent, or never.
 	unansweredSince time.Duration
 }
@@ -68,6 +77,10 @@ type Sender struct {
 	outbox cellwire.Outbox
 	// flushAt is the earliest time of the next flush.
 	flushAt time.Duration
+	// freeBytes is what the running flush has left of Tuning.SharedWindowBytes.
+	freeBytes int
+	// queueDelay is the delay that all members that lack values have in common, and that is therefore in the server's own link.
+	queueDelay time.Duration
 }
 
 // NewSender returns a sender without feeds. send must not retain its payload.
@@ -77,11 +90,11 @@ func NewSender(tuning *Tuning, send func(to kv.ServerID, payload []byte)) *Sende
 
 // Flush sends what is due, and returns the time by which it must be called again.
 func (s *Sender) Flush(now time.Duration) (next time.Duration) {
+	if now >= s.flushAt && slices.ContainsFunc(s.feeds, func(feed *Feed) bool { return now >= feed.dueAt }) {
+		s.flushFeeds(now)
+	}
 	next = never
 	for _, feed := range s.feeds {
-		if now >= s.flushAt && now >= feed.dueAt {
-			feed.flush(now)
-		}
 		next = min(next, feed.dueAt)
 	}
 	if payloadCount, byteCount := s.outbox.Flush(s.send); payloadCount > 0 {
@@ -90,6 +103,29 @@ func (s *Sender) Flush(now time.Duration) (next time.Duration) {
 		s.Counters.Bytes.Add(uint64(byteCount))
 	}
 	return max(next, s.flushAt)
+}
+
+// flushFeeds gives the shared window to the feeds in turn.
+func (s *Sender) flushFeeds(now time.Duration) {
+	s.freeBytes, s.queueDelay = s.tuning.SharedWindowBytes, s.tuning.MaxRetryDelay
+	for _, feed := range s.feeds {
+		feed.visitInFlight(now, func(p *peer, _ int) { s.queueDelay = min(s.queueDelay, p.roundTrip-p.shortestRoundTrip) })
+	}
+	for _, feed := range s.feeds {
+		feed.visitInFlight(now, s.chargeWindow)
+	}
+	for _, feed := range s.feeds {
+		if now >= feed.dueAt || feed.needsWindow {
+			feed.flush(now)
+		}
+	}
+	first := s.feeds[0]
+	s.feeds = append(slices.Delete(s.feeds, 0, 1), first)
+}
+
+func (s *Sender) chargeWindow(p *peer, byteCount int) {
+	near := nearRoundTrip + s.queueDelay
+	s.freeBytes -= byteCount / int(max(min(p.shortestRoundTrip/near, maxDistanceFactor), (p.roundTrip-p.shortestRoundTrip)/near, 1))
 }
 
 func (s *Sender) removeFeed(feed *Feed) {
@@ -116,8 +152,9 @@ func (p *peer) recordReport(now, echo time.Duration, tuning *Tuning) {
 	// The reports of a member that was paused say nothing of the path.
 	sample := min(now-echo, 2*tuning.MaxRetryDelay)
 	if p.roundTrip == 0 {
-		p.roundTrip = sample
+		p.roundTrip, p.shortestRoundTrip = sample, sample
 	}
+	p.shortestRoundTrip = min(p.shortestRoundTrip, sample)
 	p.roundTrip += (sample - p.roundTrip) / roundTripSmoothing
 }
 

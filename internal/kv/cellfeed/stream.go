@@ -8,6 +8,9 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/cellwire"
 )
 
+// smallChunkSize is the size of the values that pass a full shared window, so that the import of one shard delays no updates of another.
+const smallChunkSize = 16 << 10
+
 // chunk names the Records of one Values message. The members in one slot of all cells usually get the same.
 type chunk struct {
 	slot        kv.Slot
@@ -23,18 +26,32 @@ func (f *Feed) GetStreamedIndex() kv.Index {
 	return streamed
 }
 
-// IsCongested reports whether a cell lags so far that bulk writes should not be proposed.
-func (f *Feed) IsCongested() bool {
-	return f.buffer.getSize(f.GetStreamedIndex(), maxIndex) > f.sender.tuning.MaxLagBytes
+// GetAllowance returns the bytes of large writes that may be proposed before a cell lags too far.
+func (f *Feed) GetAllowance() int {
+	return f.sender.tuning.MaxLagBytes - f.buffer.getSize(f.GetStreamedIndex(), maxIndex)
+}
+
+// visitInFlight passes each responsive member that lacks values, with the size of those that it has been sent.
+func (f *Feed) visitInFlight(now time.Duration, visit func(p *peer, byteCount int)) {
+	for _, m := range f.members {
+		if m.asOf < f.stable && m.asOf >= f.buffer.getFloor() && !m.peer.isSilent(now, f.sender.tuning) {
+			visit(m.peer, f.buffer.getSize(m.asOf, m.streamed))
+		}
+	}
 }
 
 // addProgress takes the part of a report that concerns the values.
 func (f *Feed) addProgress(m *member, report *cellwire.Held) {
 	if report.Nonce != m.nonce {
-		m.nonce, m.asOf, m.streamed, m.fence, m.valueTimer = report.Nonce, 0, 0, 0, retryTimer{}
+		m.nonce, m.asOf, m.streamed, m.probed, m.fence, m.valueTimer = report.Nonce, 0, 0, 0, 0, retryTimer{}
 	}
 	if report.AsOf > m.asOf {
 		m.asOf, m.streamed, m.valueTimer = report.AsOf, max(m.streamed, report.AsOf), retryTimer{}
+	}
+	if m.asOf < m.probed && report.Echo >= m.probedAt {
+		// The probe has overtaken the values before it, so they are lost. A timeout alone could be a queue, which a resend would lengthen.
+		f.sender.Counters.Resends.Add(1)
+		m.streamed, m.probed, m.isFenceSent = m.asOf, 0, false
 	}
 	switch {
 	case !report.NeedsFence:
@@ -44,15 +61,17 @@ func (f *Feed) addProgress(m *member, report *cellwire.Held) {
 	}
 }
 
-// sendValues continues the stream of m within its window, or repeats it from the last report after a timeout.
-// A silent member gets only an empty message, which asks for a report. encodings caches Values.Records.
+// sendValues continues the stream of m within the windows. After a timeout it sends a message even if that is empty, as a probe.
+// A silent member gets only those. encodings caches Values.Records.
 func (f *Feed) sendValues(now time.Duration, m *member, encodings map[chunk][]byte) {
 	tuning, floor := f.sender.tuning, f.buffer.getFloor()
 	isFenceStable := m.fence != 0 && m.fence <= f.stable
 	hasExpired := m.valueTimer.advance(now, m.nonce != 0 && f.stable >= floor && (m.asOf < f.stable || isFenceStable), m.peer, tuning)
 	if hasExpired {
-		f.sender.Counters.Resends.Add(1)
-		m.streamed, m.isFenceSent = m.asOf, false
+		m.isFenceSent = false
+		if m.asOf >= m.probed {
+			m.probed, m.probedAt = m.streamed, now
+		}
 	}
 	isSilent := m.peer.isSilent(now, tuning)
 	if m.valueTimer.dueAt == 0 || m.streamed > f.stable || isSilent && !hasExpired {
@@ -65,7 +84,7 @@ func (f *Feed) sendValues(now time.Duration, m *member, encodings map[chunk][]by
 		f.sender.Counters.Fills.Add(1)
 		message.After, message.Floor, last = f.stable, floor, f.stable
 	case !isSilent:
-		last = f.findWindowEnd(m)
+		last = f.takeWindow(m)
 	}
 	hasFence := isFenceStable && last >= m.fence
 	if last == m.streamed && !hasExpired && (!hasFence || m.isFenceSent) {
@@ -88,13 +107,20 @@ func (f *Feed) sendValues(now time.Duration, m *member, encodings map[chunk][]by
 	f.sender.queue(now, m, message)
 }
 
-// findWindowEnd returns the last stable entry that m may be sent. The entry that fills the window may exceed it.
-func (f *Feed) findWindowEnd(m *member) kv.Index {
+// takeWindow returns the last stable entry that m may be sent. The entry that fills a window may exceed it.
+func (f *Feed) takeWindow(m *member) kv.Index {
 	if m.asOf < f.buffer.getFloor() {
 		// The member may not have started its fill.
 		return m.streamed
 	}
-	return m.streamed + kv.Index(sort.Search(int(f.stable-m.streamed), func(count int) bool {
+	last := m.streamed + kv.Index(sort.Search(int(f.stable-m.streamed), func(count int) bool {
 		return f.buffer.getSize(m.asOf, m.streamed+kv.Index(count)) >= f.sender.tuning.WindowBytes
 	}))
+	size := f.buffer.getSize(m.streamed, last)
+	if size > smallChunkSize && f.sender.freeBytes <= 0 {
+		f.needsWindow = true
+		return m.streamed
+	}
+	f.sender.chargeWindow(m.peer, size)
+	return last
 }

@@ -267,7 +267,7 @@ func (l *leader) propose() {
 	if !l.canPropose() {
 		return
 	}
-	l.writes.setCongested(l.cells != nil && l.cells.IsCongested())
+	l.writes.throttle.start(l.cells, &l.writes)
 	entries := l.appendCellEntry(l.writes.evaluateQueue())
 	if len(entries) > 0 {
 		l.endQuiescence()

@@ -57,8 +57,7 @@ func (p *writePipeline) evaluateQueue() (entries []*raftpb.Entry) {
 	open := &p.open
 	open.index = p.store.log.getLastIndex() + 1
 	for _, w := range p.queue {
-		if p.isCongested && w.size > largeWriteSize {
-			p.throttled = append(p.throttled, w)
+		if !p.throttle.admit(p.env.now, w) {
 			continue
 		}
 		mayShare := mayShareEntry(w)
@@ -118,6 +117,7 @@ func (p *writePipeline) buildCommand(w *write, index kv.Index) *command {
 			return nil
 		}
 		p.addValues(w, w.Write.Items, index)
+		p.throttle.lastLoadIndex = index
 	case kv.WritePublish:
 		p.proposedCatalog = max(p.proposedCatalog, w.Write.CatalogVersion)
 		p.fence.Publish(w.Write.CatalogVersion, w.Write.Scope)

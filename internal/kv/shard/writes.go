@@ -40,6 +40,8 @@ type write struct {
 	size, largeSize int
 	// missingCount is the number of fetches that the write waits for.
 	missingCount int
+	// awaitedIndex is the entry that the cells must have before the write is proposed.
+	awaitedIndex kv.Index
 
 	// The fields below are set once the write is in the log.
 	index      kv.Index
@@ -65,9 +67,7 @@ type writePipeline struct {
 	pendingBytes, largeBytes int
 	// queue waits for evaluation, and largeQueue for room in largeBytes.
 	queue, largeQueue []*write
-	// throttled holds the large requests while isCongested says that a cell lags.
-	throttled   []*write
-	isCongested bool
+	throttle          cellThrottle
 	// logged waits for acknowledgement, in index order.
 	logged []*write
 	// latency is the moving average of the time from a proposal to its acknowledgement.
@@ -109,6 +109,9 @@ func (p *writePipeline) submit(w *write) {
 			p.env.importEnd = p.env.now + importSlowTicks*p.env.tuning.getSlowTick()
 		}
 		w.size, w.arrivedAt = GetWriteSize(w.Write), p.env.now
+		if w.Write.Kind == kv.WritePublish {
+			w.awaitedIndex = p.throttle.lastLoadIndex
+		}
 		p.pending[w.ID] = w
 		p.pendingBytes += w.size
 		p.enqueue(w)
@@ -131,12 +134,6 @@ func (p *writePipeline) admitBySize(w *write) bool {
 	w.largeSize = size
 	p.largeBytes += size
 	return true
-}
-
-func (p *writePipeline) setCongested(isCongested bool) {
-	if p.isCongested = isCongested; !isCongested && len(p.throttled) > 0 {
-		p.queue, p.throttled = append(p.throttled, p.queue...), nil
-	}
 }
 
 // getNamedSize estimates the bytes of the stored values that write reads.
@@ -199,7 +196,7 @@ func (p *writePipeline) release(w *write) {
 
 // redirectAll sends the writers to the next leader, which finds their request IDs in the log.
 func (p *writePipeline) redirectAll() {
-	waiting := slices.Concat(p.queue, p.largeQueue, p.throttled, p.logged, p.arbitrated.held)
+	waiting := slices.Concat(p.queue, p.largeQueue, p.throttle.waiting, p.logged, p.arbitrated.held)
 	for _, f := range p.fetcher.queue {
 		waiting = append(waiting, f.waiting...)
 	}

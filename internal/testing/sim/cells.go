@@ -47,7 +47,8 @@ func drawCells(random *rand.Rand, config *world.Config) {
 	config.Tuning.Cells = cellfeed.Tuning{
 		BufferBytes: event.Choose(random, 1, 1000, 8<<20), BufferAge: timeout * event.Choose[time.Duration](random, 1, 10, 200),
 		WindowBytes: event.Choose(random, 1, 1000, 256<<10), MaxLagBytes: event.Choose(random, 1, 1000, 1<<20),
-		PayloadSpacing: event.Choose(random, 0, 100*time.Microsecond, 2*time.Millisecond), MaxInterval: 16 * time.Millisecond,
+		SharedWindowBytes: event.Choose(random, 1, 2<<20),
+		PayloadSpacing:    event.Choose(random, 0, 100*time.Microsecond, 2*time.Millisecond), MaxInterval: 16 * time.Millisecond,
 		RetryDelay: timeout / event.Choose[time.Duration](random, 5, 20), MaxRetryDelay: timeout * event.Choose[time.Duration](random, 1, 2),
 	}
 	config.MemberTuning = cellmember.Tuning{

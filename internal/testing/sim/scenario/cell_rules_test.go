@@ -42,7 +42,7 @@ var cellMutations = []mutation{
 	{"TestNewLeaderInvalidatesItsUncommittedEntries", []patch{
 		insertBefore("kv/shard/cells.go", "g.AddProposed(entry)", "if REMOVED && logged.GetTerm() != l.term { entry.Records = nil }"),
 	}},
-	{"TestReportOfAnEarlierTermCountsForNoEntry", []patch{suppress("kv/cellfeed/feed.go", "report.Term != f.term")}},
+	{"TestReportOfAnEarlierTermCountsForNoEntry", []patch{weaken("kv/cellfeed/feed.go", "report.Term == f.term")}},
 	{"TestReportAfterAGapCountsForNoEntry", []patch{weaken("kv/cellfeed/gate.go", "reported.After <= max(m.held, f.commit)")}},
 	{"TestPublicationRaisesTheCatalogFloorOfCells", []patch{suppress("kv/cellfeed/gate.go", "entry.CatalogVersion > f.proposedCatalog")}},
 	// Rule 2: cells get only stable writes, and keep the highest invalidation by position.

@@ -1,0 +1,91 @@
+package cellfeed
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
+	"github.com/stripedns/stripedns/internal/kv/erasure"
+)
+
+// importResult is what runImport has measured in virtual time.
+type importResult struct {
+	// usedShare is the part of the time in which the leader's link was sending, and maxQueueDelay the longest wait for it.
+	usedShare     float64
+	maxQueueDelay time.Duration
+}
+
+// runImport streams large entries to 18 cells for 20 s over a link of 15 MB/s. getDelay returns the further time until a member's
+// report of a payload of that size arrives.
+func runImport(t *testing.T, getDelay func(kv.ServerID, int) time.Duration) (result importResult) {
+	const duration, timePerByte = 20 * time.Second, time.Second / 15e6
+	type delivery struct {
+		at     time.Duration
+		from   kv.ServerID
+		report cellwire.Held
+	}
+	var (
+		now, linkFreeAt, usedTime time.Duration
+		deliveries                []delivery
+		groups                    []kv.Group
+	)
+	for cell := range kv.ServerID(18) {
+		groups = append(groups, kv.Group{Epoch: kv.Generation(cell + 1), Servers: [kv.GroupSize]kv.ServerID{5*cell + 1, 5*cell + 2, 5*cell + 3, 5*cell + 4, 5*cell + 5}})
+	}
+	f, asOf := newTestFeed(groups...), map[kv.ServerID]kv.Index{}
+	f.sender.send = func(to kv.ServerID, payload []byte) {
+		sendTime := time.Duration(len(payload)) * timePerByte
+		result.maxQueueDelay, linkFreeAt, usedTime = max(result.maxQueueDelay, linkFreeAt-now), max(linkFreeAt, now)+sendTime, usedTime+sendTime
+		messages, err := cellwire.Decode(payload)
+		require.NoError(t, err)
+		for _, message := range messages {
+			if values, isValues := message.(*cellwire.Values); isValues && values.After <= max(asOf[to], testStart) {
+				asOf[to] = max(asOf[to], values.Last.Index)
+			}
+		}
+		report := cellwire.Held{Log: f.log, Nonce: 1, AsOf: max(asOf[to], testStart), Echo: now}
+		deliveries = append(deliveries, delivery{linkFreeAt + getDelay(to, len(payload)), to, report})
+	}
+	key := kv.FirstKey(2)
+	records := []kv.KeyedRecord{{Key: key, Record: kv.Record{Kind: kv.Full, Version: 1, Data: erasure.Seal(key, 1, make([]byte, 160<<10))}}}
+	for now = time.Millisecond; now < duration; now += time.Millisecond {
+		deliveries = slices.DeleteFunc(deliveries, func(d delivery) bool {
+			if d.at <= now {
+				f.HandleHeld(now, d.from, &d.report)
+			}
+			return d.at <= now
+		})
+		if index := f.last + 1; f.GetAllowance() > 0 {
+			f.AddProposed(Entry{Index: index})
+			f.SetCommitted(index)
+			f.buffer.AddApplied(now, kv.Position{Term: testTerm, Index: index}, groups, records)
+			f.SetStable(index, 0)
+		}
+		f.sender.Flush(now)
+	}
+	result.usedShare = float64(usedTime) / float64(duration)
+	return result
+}
+
+func TestImportFillsTheLinkWithoutALongQueue(t *testing.T) {
+	for name, getDelay := range map[string]func(kv.ServerID, int) time.Duration{
+		"near cells": func(kv.ServerID, int) time.Duration { return 2 * time.Millisecond },
+		"far cells":  func(kv.ServerID, int) time.Duration { return 200 * time.Millisecond },
+		"a slow member in each cell": func(server kv.ServerID, size int) time.Duration {
+			if server%kv.GroupSize == 0 {
+				return 2*time.Millisecond + time.Duration(size)*4*time.Microsecond
+			}
+			return 2 * time.Millisecond
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result := runImport(t, getDelay)
+			require.Greater(t, result.usedShare, 0.7)
+			require.Less(t, result.maxQueueDelay, 500*time.Millisecond)
+		})
+	}
+}
