@@ -16,7 +16,8 @@ import (
 const (
 	// commitTimeout lets the commit of a serial take the locks of a contended apex on a slow cluster, which needs up to 8 writes in series.
 	commitTimeout = 30 * time.Second
-	// A round waits for a commit for minCommitWait plus commitWaitFactor times committer.baseDuration, and at most for maxCommitWait.
+	// A round waits for a commit for minCommitWait plus commitWaitFactor times committer.baseDuration, or plus
+	// committer.slowestWrite if that is longer, and at most for maxCommitWait.
 	minCommitWait    = 200 * time.Millisecond
 	commitWaitFactor = 2
 	maxCommitWait    = 3 * time.Second
@@ -48,6 +49,16 @@ type committer struct {
 	failures map[kv.ZoneID]commitFailure
 	// baseDuration follows the shortest recent commits. It is 0 before the first.
 	baseDuration time.Duration
+	// slowestWrite is the duration of the last write to every shard, which ended at slowestWriteAt. A commit that takes no longer has met no lock.
+	slowestWrite   time.Duration
+	slowestWriteAt time.Time
+}
+
+// recordSlowestWrite is journal.Orderer.OnResumption.
+func (c *committer) recordSlowestWrite(duration time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.slowestWrite, c.slowestWriteAt = duration, time.Now()
 }
 
 type commitFailure struct {
@@ -116,7 +127,11 @@ func (c *committer) tryStartCommit(id kv.ZoneID) (waitTimeout time.Duration, isS
 }
 
 func (c *committer) getWaitTimeoutLocked() time.Duration {
-	return min(minCommitWait+commitWaitFactor*cmp.Or(c.baseDuration, maxCommitWait), maxCommitWait)
+	expected := commitWaitFactor * cmp.Or(c.baseDuration, maxCommitWait)
+	if time.Since(c.slowestWriteAt) < slowCommitMemory {
+		expected = max(expected, c.slowestWrite)
+	}
+	return min(minCommitWait+expected, maxCommitWait)
 }
 
 func (c *committer) finishCommit(id kv.ZoneID, duration time.Duration, err error) {

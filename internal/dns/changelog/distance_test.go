@@ -55,13 +55,18 @@ func (s *distantStore) Write(ctx context.Context, writes ...kv.Write) []kv.Write
 		return s.resumptions
 	}
 	if writes[0].Kind == kv.WriteAdvanceArbiter {
-		s.resumptions = nil
-		for shard := kv.ShardID(1); int(shard) <= s.GetShardCount(); shard++ {
-			token := s.Store.Write(ctx, kv.NewArbitratedPause(shard, 0, kv.Arbiter{}))[0].Version
-			s.resumptions = append(s.resumptions, s.Store.Write(ctx, kv.Write{Kind: kv.WriteResume, Shard: shard, ExpectedVersion: token})...)
-		}
+		s.resumptions = readCuts(ctx, s.Store)
 	}
 	return s.Store.Write(ctx, writes...)
+}
+
+// readCuts returns the results of the resumptions of a pause whose instant is now.
+func readCuts(ctx context.Context, store *kvtest.Store) (resumptions []kv.WriteResult) {
+	for shard := kv.ShardID(1); int(shard) <= store.GetShardCount(); shard++ {
+		token := store.Write(ctx, kv.NewArbitratedPause(shard, 0, kv.Arbiter{}))[0].Version
+		resumptions = append(resumptions, store.Write(ctx, kv.Write{Kind: kv.WriteResume, Shard: shard, ExpectedVersion: token})...)
+	}
+	return resumptions
 }
 
 // Each transaction releases its locks five round trips after its commit. The time is virtual.

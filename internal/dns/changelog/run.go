@@ -31,7 +31,7 @@ const (
 // Runner runs a Sequencer on a sequencerClock, and counts what it does.
 type Runner struct {
 	Log *Log
-	// Options needs none of Now, OnPause and StartTask.
+	// Options needs none of Now, OnPause, OnResumption and StartTask.
 	Options Options
 	Logger  *slog.Logger
 
@@ -74,7 +74,7 @@ func (r *Runner) Run(ctx context.Context) {
 			}
 		},
 	}
-	options.Commit = commits.commitSerial
+	options.Commit, options.OnResumption = commits.commitSerial, commits.recordSlowestWrite
 	sequencer := NewSequencer(r.Log, options)
 	interval := max(minRoundInterval, roundIntervalPerShard*time.Duration(r.Log.Catalog.GetState().ShardCount))
 	limiter := rate.NewLimiter(rate.Every(interval), roundBurst)

@@ -55,9 +55,10 @@ type Options struct {
 	MaxEventMemory int
 	// MaxBacklog, unless 0, is journal.Journals.MaxBytes, and the bytes of one zone's events from which a round discards its history.
 	MaxBacklog int
-	// OnPause and StartTask are those of journal.Orderer.
-	OnPause   func(hasSucceeded bool)
-	StartTask func(task func(context.Context))
+	// OnPause, OnResumption and StartTask are those of journal.Orderer.
+	OnResumption func(duration time.Duration)
+	OnPause      func(hasSucceeded bool)
+	StartTask    func(task func(context.Context))
 }
 
 // Sequencer publishes the journals' changes. Several may run at once, at the cost of repeated work. It
@@ -80,6 +81,8 @@ type Sequencer struct {
 	// trimmed and weights hold, for each shard, the first record that exists and the weight of the published ones.
 	trimmed []uint64
 	weights []int
+	// trim, unless nil, is running.
+	trim *journalTrim
 	// unsealed maps each zone that needs a new serial to its present one, or to nil if that is unknown.
 	unsealed map[kv.ZoneID]*uint32
 	// lastResults has the argument of zoneRound.reuseResults for some zones of the last round.
@@ -101,7 +104,7 @@ type Sequencer struct {
 func NewSequencer(log *Log, options Options) *Sequencer {
 	options.MaxEventMemory = cmp.Or(options.MaxEventMemory, defaultMaxEventMemory)
 	options.MaxBacklog = cmp.Or(options.MaxBacklog, maxHistoryRead)
-	orderer := journal.Orderer{Now: options.Now, OnPause: options.OnPause, StartTask: options.StartTask}
+	orderer := journal.Orderer{Now: options.Now, OnPause: options.OnPause, OnResumption: options.OnResumption, StartTask: options.StartTask}
 	return &Sequencer{log: log, options: options, orderer: orderer, nextRaise: map[kv.ZoneID]time.Time{}}
 }
 
@@ -179,7 +182,7 @@ func (s *Sequencer) load(ctx context.Context) error {
 			return err
 		}
 	}
-	s.ends, s.trimmed, s.weights = round.To.Ends, round.Trimmed, make([]int, len(round.Trimmed))
+	s.ends, s.trimmed, s.weights, s.trim = round.To.Ends, round.Trimmed, make([]int, len(round.Trimmed)), nil
 	s.unsealed, s.lastResults, s.inherited, s.prefetched = map[kv.ZoneID]*uint32{}, map[kv.ZoneID]*zoneResults{}, nil, nil
 	for index, start := range round.From.GetStarts() {
 		s.weights[index] = int(start-min(start, s.trimmed[index])) * eventWeight
@@ -429,22 +432,48 @@ func (s *Sequencer) findZone(ctx context.Context, id kv.ZoneID) (*catalog.Zone, 
 	return state.FindZoneByID(id), nil
 }
 
-// trimJournals keeps the records of round, which a successor reads again.
+// journalTrim is a deletion of the records up to ends.
+type journalTrim struct {
+	ends []uint64
+	// reached receives the result of journal.Journals.Trim.
+	reached chan []uint64
+}
+
+// trimJournals keeps the records of round, which a successor reads again. A trim needs many leaders, so no round waits for it.
 func (s *Sequencer) trimJournals(ctx context.Context, round *cursor) {
-	ends := round.From.GetStarts()
-	for index := range ends {
-		if s.weights[index] < cmp.Or(s.options.TrimWeight, defaultTrimWeight) {
-			ends[index] = s.trimmed[index]
-		}
-	}
-	if slices.Equal(ends, s.trimmed) {
+	if !s.tryFinishTrim() {
 		return
 	}
-	reached := s.log.getJournals().Trim(ctx, s.trimmed, ends)
-	for index, position := range reached {
-		if position > s.trimmed[index] && position == ends[index] {
-			s.weights[index] = 0
+	starts, ends := s.trimmed, round.From.GetStarts()
+	for index := range ends {
+		if s.weights[index] < cmp.Or(s.options.TrimWeight, defaultTrimWeight) {
+			ends[index] = starts[index]
 		}
 	}
-	s.trimmed = reached
+	if slices.Equal(ends, starts) {
+		return
+	}
+	reached := make(chan []uint64, 1)
+	s.trim = &journalTrim{ends: ends, reached: reached}
+	trim := func(ctx context.Context) { reached <- s.log.getJournals().Trim(ctx, starts, ends) }
+	if s.options.StartTask != nil {
+		s.options.StartTask(trim)
+	} else {
+		trim(ctx)
+	}
+	s.tryFinishTrim()
+}
+
+// tryFinishTrim takes the result of s.trim, and reports whether none is running.
+func (s *Sequencer) tryFinishTrim() bool {
+	if s.trim != nil && len(s.trim.reached) > 0 {
+		reached := <-s.trim.reached
+		for index, position := range reached {
+			if position > s.trimmed[index] && position == s.trim.ends[index] {
+				s.weights[index] = 0
+			}
+		}
+		s.trimmed, s.trim = reached, nil
+	}
+	return s.trim == nil
 }

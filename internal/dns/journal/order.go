@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -39,8 +40,10 @@ const (
 	pauseIntervalPerShard = 500 * time.Microsecond
 	minPauseInterval      = 200 * time.Millisecond
 	maxPauseInterval      = 2 * time.Second
-	// retryIntervalFactor bounds the share of the time in which writes wait for an arbiter that does not answer.
-	retryIntervalFactor = 4
+	// Each change of a leader fails a pause, so the interval doubles only with each failure in a row beyond toleratedFailureCount.
+	// That bounds the share of the time in which writes wait for an arbiter that does not answer.
+	toleratedFailureCount = 2
+	maxIntervalDoublings  = 4
 	// A backlog needs little memory. It may have backlogLimitFactor times Journals.MaxBytes, unless
 	// reading it takes over maxBacklogReadDuration: one round must read it again, and store it.
 	backlogLimitFactor     = 16
@@ -53,10 +56,14 @@ type Orderer struct {
 	Now func() time.Time
 	// OnPause, unless nil, is called after each pause.
 	OnPause func(hasSucceeded bool)
+	// OnResumption, unless nil, receives the time that the slowest shard took for the log entry that ends a pause.
+	OnResumption func(duration time.Duration)
 	// StartTask, unless nil, runs a task that may outlast the call of ReadEvents.
 	StartTask func(task func(context.Context))
 
 	lastInstant Instant
+	// batchSize, unless 0, is that of the next pass's first read of records. It follows their number and size in the last pass.
+	batchSize int
 	// backlogReadDuration is the time that was spent on reading the held summaries.
 	backlogReadDuration time.Duration
 	// nextPause, unless nil, receives the result of a pauseShards in such a task, which owns the following fields until then.
@@ -64,7 +71,8 @@ type Orderer struct {
 	// The last pause began at pausedAt, and the last leader answered after pauseDuration.
 	pausedAt      time.Time
 	pauseDuration time.Duration
-	hasFailed     bool
+	// failureCount counts the failed pauses since the last success.
+	failureCount int
 	// timeoutMargin is added to the next timeout. It grows with each failed pause, and shrinks with each other.
 	timeoutMargin time.Duration
 	// arbiter was last found at the leader of the shard after arbiterOffset. Each failed pause tries the next shard.
@@ -146,7 +154,7 @@ func (o *Orderer) getPausedIndexes(ctx context.Context, journals Journals, held 
 	if o.nextPause != nil {
 		indexes, o.nextPause = <-o.nextPause, nil
 	} else if needsPause {
-		indexes = o.pauseShards(ctx, journals)
+		indexes = o.pauseWithRetries(ctx, &journals)
 	}
 	// A new generation holds no events, and its shards may have lower indexes than at the pause.
 	if !needsPause {
@@ -162,7 +170,7 @@ func (o *Orderer) startNextPause(journals Journals) {
 	}
 	result := make(chan []kv.Index, 1)
 	o.nextPause = result
-	o.StartTask(func(ctx context.Context) { result <- o.pauseShards(ctx, journals) })
+	o.StartTask(func(ctx context.Context) { result <- o.pauseWithRetries(ctx, &journals) })
 }
 
 // readCounters makes one pass over the counters.
@@ -181,7 +189,7 @@ func (o *Orderer) addEvents(ctx context.Context, r *Reading, journals Journals, 
 			size += event.GetMemorySize()
 		}
 	}
-	reader, checkedAt := journals, o.Now()
+	reader, checkedAt := &batchReader{Journals: journals, batchSize: cmp.Or(o.batchSize, firstBatchSize)}, o.Now()
 	reader.MaxBytes *= backlogLimitFactor
 	err := reader.visitEvents(ctx, &Cut{Ends: starts}, r.Ends, counters, func(event *Event) error {
 		*backlogSize += event.GetBacklogSize()
@@ -194,6 +202,7 @@ func (o *Orderer) addEvents(ctx context.Context, r *Reading, journals Journals, 
 		return nil
 	})
 	slices.SortFunc(r.Events, CompareEvents)
+	o.batchSize = min(reader.batchSize, max(batchGrowthFactor*reader.recordCount, firstBatchSize))
 	return err
 }
 
@@ -250,10 +259,7 @@ func (o *Orderer) isPauseDue(journals *Journals) bool {
 
 func (o *Orderer) getPauseInterval(journals *Journals) time.Duration {
 	interval := max(pauseIntervalPerShard*time.Duration(journals.ShardCount), minPauseInterval)
-	if o.hasFailed {
-		interval = max(interval, retryIntervalFactor*o.timeoutMargin)
-	}
-	return min(interval, maxPauseInterval)
+	return min(interval<<min(max(o.failureCount-toleratedFailureCount, 0), maxIntervalDoublings), maxPauseInterval)
 }
 
 // advanceArbiter reports whether it has ended the period of o.arbiter. Either way, o.arbiter then has the next period, or is zero.
@@ -264,20 +270,31 @@ func (o *Orderer) advanceArbiter(ctx context.Context, journals *Journals) bool {
 	return result.Outcome != kv.VersionMismatch && result.Err == nil
 }
 
+// pauseWithRetries is pauseShards, which it repeats after a tolerated failure if the next pause is due. A failure then does not cost a round.
+func (o *Orderer) pauseWithRetries(ctx context.Context, journals *Journals) []kv.Index {
+	for {
+		if indexes := o.pauseShards(ctx, *journals); indexes != nil || o.failureCount > toleratedFailureCount || !o.isPauseDue(journals) {
+			return indexes
+		}
+	}
+}
+
 // pauseShards returns the index at which the log of each shard ended at one moment, or nil if a leader
 // has failed or has timed out. The events then wait for a later Instant.
 func (o *Orderer) pauseShards(ctx context.Context, journals Journals) []kv.Index {
 	o.pausedAt = o.Now()
 	indexes := o.pauseAndResume(ctx, &journals)
-	if o.hasFailed = len(indexes) < journals.ShardCount; o.OnPause != nil {
-		o.OnPause(!o.hasFailed)
+	hasFailed := len(indexes) < journals.ShardCount
+	if o.OnPause != nil {
+		o.OnPause(!hasFailed)
 	}
-	if o.hasFailed {
+	if hasFailed {
+		o.failureCount++
 		o.timeoutMargin = min(2*o.timeoutMargin+minPauseTimeout, kv.MaxPauseTimeout)
 		o.arbiter, o.arbiterOffset = kv.Arbiter{}, o.arbiterOffset+1
 		return nil
 	}
-	o.timeoutMargin -= o.timeoutMargin / 8
+	o.failureCount, o.timeoutMargin = 0, o.timeoutMargin-o.timeoutMargin/8
 	return indexes
 }
 
@@ -306,10 +323,14 @@ func (o *Orderer) pauseAndResume(ctx context.Context, journals *Journals) (index
 			resumptions = append(resumptions, kv.Write{Kind: kv.WriteResume, Shard: writes[index].Shard, ExpectedVersion: result.Version})
 		}
 	}
+	startedAt = o.Now()
 	for _, result := range journals.Store.Write(ctx, resumptions...) {
 		if result.Outcome == kv.Applied {
 			indexes = append(indexes, result.Version)
 		}
+	}
+	if o.OnResumption != nil {
+		o.OnResumption(o.Now().Sub(startedAt).Abs())
 	}
 	return indexes
 }

@@ -11,8 +11,12 @@ import (
 )
 
 const (
-	// readBatchSize bounds the reads in flight, which share their queues with lookups.
-	readBatchSize = 1024
+	// The reads in flight share their queues with lookups. They are bounded by readBatchSize, or in a larger cluster by
+	// readsPerShard and maxReadBatchSize. A kv.Store performs the reads of one call in steps of keysPerCall.
+	readBatchSize    = 1024
+	readsPerShard    = 32
+	maxReadBatchSize = 4096
+	keysPerCall      = 512
 	// A batch of values starts with firstBatchSize, and grows by batchGrowthFactor while it stays below maxBatchBytes. After a failure it
 	// shrinks, because large values can overload the reader. Only the failure of a single read is final.
 	firstBatchSize    = 128
@@ -35,6 +39,8 @@ type Journals struct {
 	MaxBytes int
 	// MaxMemory is the sum of Event.GetMemorySize from which an Orderer keeps only summaries.
 	MaxMemory int
+	// RunAll calls task for each index below count, possibly concurrently, and returns when all calls have ended.
+	RunAll func(count int, task func(index int))
 }
 
 // MakeKey returns the key of a record, or of a suffix below FirstRecord.
@@ -44,19 +50,25 @@ func (j Journals) MakeKey(shard kv.ShardID, suffix uint64) kv.Key {
 
 // ReadValues is kv.Store.Read for any number of keys, of any size. A failed batch costs none of the earlier ones.
 func (j Journals) ReadValues(ctx context.Context, keys []kv.Key) ([]kv.ReadResult, error) {
-	return (&batchReader{Journals: j, batchSize: firstBatchSize}).readValues(ctx, keys)
+	return j.newBatchReader().readValues(ctx, keys)
 }
 
 // batchReader carries the size of a batch, and the bytes that count toward MaxBytes, from one read to the next.
 type batchReader struct {
 	Journals
 	batchSize, totalBytes int
+	// recordCount counts the records that visitEvents has listed.
+	recordCount int
+}
+
+func (j Journals) newBatchReader() *batchReader {
+	return &batchReader{Journals: j, batchSize: firstBatchSize}
 }
 
 func (r *batchReader) readValues(ctx context.Context, keys []kv.Key) (all []kv.ReadResult, err error) {
 	for len(all) < len(keys) {
 		batch := keys[len(all):min(len(all)+r.batchSize, len(keys))]
-		results, err := r.Store.Read(ctx, batch...)
+		results, err := r.readBatch(ctx, batch)
 		if err != nil {
 			if len(batch) == 1 || r.Store.Sleep(ctx, batchRetryDelay) != nil {
 				return nil, err
@@ -71,9 +83,24 @@ func (r *batchReader) readValues(ctx context.Context, keys []kv.Key) (all []kv.R
 		if r.totalBytes += batchBytes; r.totalBytes > r.MaxBytes {
 			return nil, fmt.Errorf("the records exceed the limit of %d bytes: %w", r.MaxBytes, ErrBacklog)
 		}
-		all, r.batchSize = append(all, results...), min(batchGrowthFactor*r.batchSize, readBatchSize, 1+len(batch)*maxBatchBytes/batchBytes)
+		all, r.batchSize = append(all, results...), min(batchGrowthFactor*r.batchSize, r.getMaxBatchSize(), 1+len(batch)*maxBatchBytes/batchBytes)
 	}
 	return all, nil
+}
+
+func (j Journals) getMaxBatchSize() int {
+	return min(max(readsPerShard*j.ShardCount, readBatchSize), maxReadBatchSize)
+}
+
+// readBatch is kv.Store.Read with all keys in flight at once.
+func (j Journals) readBatch(ctx context.Context, keys []kv.Key) ([]kv.ReadResult, error) {
+	if len(keys) <= keysPerCall {
+		return j.Store.Read(ctx, keys...)
+	}
+	calls := slices.Collect(slices.Chunk(keys, keysPerCall))
+	results, errs := make([][]kv.ReadResult, len(calls)), make([]error, len(calls))
+	j.RunAll(len(calls), func(index int) { results[index], errs[index] = j.Store.Read(ctx, calls[index]...) })
+	return slices.Concat(results...), cmp.Or(errs...)
 }
 
 // Create makes every shard journal its changes, if it does not yet.
@@ -102,13 +129,9 @@ func (j Journals) readCounters(ctx context.Context) ([]uint64, []kv.ReadResult, 
 		keys[index] = j.MakeKey(kv.ShardID(index+1), counterSuffix)
 	}
 	// The counters are small, and the moments of one pass should be close together.
-	var results []kv.ReadResult
-	for batch := range slices.Chunk(keys, readBatchSize) {
-		part, err := j.Store.Read(ctx, batch...)
-		if err != nil {
-			return nil, nil, fmt.Errorf("read the journals' counters: %w", err)
-		}
-		results = append(results, part...)
+	results, err := j.readBatch(ctx, keys)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read the journals' counters: %w", err)
 	}
 	ends := make([]uint64, len(keys))
 	for index, result := range results {
@@ -140,7 +163,7 @@ func (j Journals) ReadEvents(ctx context.Context, cut *Cut, ends []uint64) ([]Ev
 
 // readEvents is ReadEvents with counters that have reached ends.
 func (j Journals) readEvents(ctx context.Context, cut *Cut, ends []uint64, counters []kv.ReadResult) (events []Event, err error) {
-	err = j.visitEvents(ctx, cut, ends, counters, func(event *Event) error {
+	err = j.newBatchReader().visitEvents(ctx, cut, ends, counters, func(event *Event) error {
 		events = append(events, *event)
 		return nil
 	})
@@ -158,18 +181,18 @@ func (j Journals) VisitEvents(ctx context.Context, cut *Cut, ends []uint64, visi
 	if err != nil {
 		return err
 	}
-	return j.visitEvents(ctx, cut, ends, counters, visit)
+	return j.newBatchReader().visitEvents(ctx, cut, ends, counters, visit)
 }
 
 // visitEvents is VisitEvents with counters that have reached ends.
-func (j Journals) visitEvents(ctx context.Context, cut *Cut, ends []uint64, counters []kv.ReadResult, visit func(*Event) error) error {
-	locations, err := j.listRecords(cut, ends)
+func (r *batchReader) visitEvents(ctx context.Context, cut *Cut, ends []uint64, counters []kv.ReadResult, visit func(*Event) error) error {
+	locations, err := r.listRecords(cut, ends)
 	if err != nil {
 		return err
 	}
 	var events []Event
-	for reader := (batchReader{Journals: j, batchSize: firstBatchSize}); len(locations) > 0; {
-		values, err := reader.readRecordsOrCounters(ctx, locations, counters)
+	for r.recordCount += len(locations); len(locations) > 0; {
+		values, err := r.readRecordsOrCounters(ctx, locations, counters)
 		if err != nil {
 			return fmt.Errorf("read the journals: %w", err)
 		}

@@ -39,8 +39,11 @@ type Cluster struct {
 }
 
 // NewCluster returns a Cluster whose waits for a serial end at once.
-func NewCluster(t testing.TB) *Cluster {
-	state := catalogtest.NewGenesis(t, 5, catalog.NewTSIGKey("admin.", catalog.Scope{}))
+func NewCluster(t testing.TB) *Cluster { return NewClusterOfSize(t, 5) }
+
+// NewClusterOfSize is NewCluster with the shards of serverCount servers.
+func NewClusterOfSize(t testing.TB, serverCount int) *Cluster {
+	state := catalogtest.NewGenesis(t, serverCount, catalog.NewTSIGKey("admin.", catalog.Scope{}))
 	c := &Cluster{t: t, Memory: kvtest.NewStore(state.ShardCount, update.Evaluate)}
 	c.Memory.SleepHook = func(time.Duration) {}
 	zones := catalog.NewCatalog(c.Memory, catalog.NewCache(state), catalog.Options{DisableSharing: true})

@@ -30,7 +30,12 @@ func newCounterFixture(t *testing.T) (counterFixture, *journal.Cut) {
 		journal.RecordChange(entry, nil, []byte{byte(kv.TagStripe), operation[0]}, kv.RequestID{})
 		return kv.Evaluation{CancelsWrite: operation[0] == canceledNumber}
 	})
-	f := counterFixture{journal.Journals{Store: store, ShardCount: 1, MaxBytes: math.MaxInt32}, t}
+	runAll := func(count int, task func(int)) {
+		for index := range count {
+			task(index)
+		}
+	}
+	f := counterFixture{journal.Journals{Store: store, ShardCount: 1, MaxBytes: math.MaxInt32, RunAll: runAll}, t}
 	require.NoError(t, f.Create(t.Context()))
 	return f, &journal.Cut{Ends: f.readEnds()}
 }

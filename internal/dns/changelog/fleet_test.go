@@ -1,0 +1,218 @@
+package changelog_test
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/dns/changelog"
+	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
+	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvtest"
+)
+
+var (
+	fleetRate      = flag.Int("fleet-rate", 4000, "updates a second in TestSerialsOfABusyFleet")
+	fleetSeconds   = flag.Int("fleet-seconds", 8, "virtual duration of its load")
+	fleetRoundTrip = flag.Duration("fleet-round-trip", 70*time.Millisecond, "duration of its reads and of its writes without a log entry")
+	fleetFailures  = flag.Int("fleet-failures", 25, "percentage of its pauses that fail")
+	fleetStrings   = flag.Int("fleet-strings", 7, "strings of 80 bytes in each of its changes; 7 fill a journal record, and 1 resembles a registry")
+	fleetStalls    = flag.Int("fleet-stalls", 0, "percentage of the sequencer's logged writes that take up to 600 ms longer")
+	fleetSeed      = flag.Uint64("fleet-seed", 1, "its seed")
+)
+
+// keysPerReadStep is the number of keys that readclient.Client.Read requests at once.
+const keysPerReadStep = 512
+
+// fleetStore delays each call as a busy core does, in which a tenth of the leaders are slow. Its pauses end when the arbiter advances.
+type fleetStore struct {
+	*kvtest.Store
+	// mutex guards the fields below, and keeps updates out of the instant of a pause.
+	mutex            sync.Mutex
+	random, failures *rand.Rand
+	resumptions      []kv.WriteResult
+	// durations lists those of each kind of call.
+	durations map[string][]time.Duration
+}
+
+// drawWriteDuration returns 50 to 150 ms, or 150 to 300 ms for a slow leader.
+func drawWriteDuration(random *rand.Rand, shard kv.ShardID) time.Duration {
+	if shard%10 == 0 {
+		return 150*time.Millisecond + time.Duration(random.Int64N(int64(150*time.Millisecond)))
+	}
+	return 50*time.Millisecond + time.Duration(random.Int64N(int64(100*time.Millisecond)))
+}
+
+func (s *fleetStore) recordDuration(kind string, duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.durations[kind] = append(s.durations[kind], duration)
+}
+
+func (s *fleetStore) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	kind, duration := "read other values", *fleetRoundTrip*time.Duration(1+(len(keys)-1)/keysPerReadStep)
+	if keys[0] == kv.MakeShardKey(kv.JournalZone, 1, s.GetShardCount(), 0) {
+		kind, duration = "read counters", 2*duration // Some counter needs a write-back.
+	} else if keys[0].Zone() == kv.JournalZone {
+		kind = "read records"
+	}
+	s.recordDuration(kind, duration)
+	time.Sleep(*fleetRoundTrip / 2)
+	defer time.Sleep(duration - *fleetRoundTrip/2)
+	return s.Store.Read(ctx, keys...)
+}
+
+// drawDuration returns that of the slowest of writes.
+func (s *fleetStore) drawDuration(writes []kv.Write) (duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range writes {
+		current := drawWriteDuration(s.random, writes[index].GetShard(s.GetShardCount()))
+		if !writes[index].IsLogged() {
+			current /= 3
+		} else if s.random.IntN(100) < *fleetStalls {
+			current += time.Duration(s.random.Int64N(int64(600 * time.Millisecond)))
+		}
+		duration = max(duration, current, *fleetRoundTrip)
+	}
+	return duration
+}
+
+func (s *fleetStore) Write(ctx context.Context, writes ...kv.Write) []kv.WriteResult {
+	if len(writes) == 0 {
+		return nil
+	}
+	duration := s.drawDuration(writes)
+	kinds := map[kv.WriteKind]string{kv.WritePause: "pause", kv.WriteAdvanceArbiter: "advance the arbiter", kv.WriteResume: "resume", kv.WriteEvaluate: "trim"}
+	s.recordDuration(cmp.Or(kinds[writes[0].Kind], "write other values"), duration)
+	time.Sleep(duration - *fleetRoundTrip/2)
+	defer time.Sleep(*fleetRoundTrip / 2)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if writes[0].Kind == kv.WriteResume {
+		return s.resumptions
+	}
+	if writes[0].Kind == kv.WriteAdvanceArbiter {
+		s.resumptions = readCuts(ctx, s.Store)
+		if s.failures.IntN(100) < *fleetFailures {
+			s.resumptions[s.random.IntN(len(s.resumptions))] = kv.WriteResult{Outcome: kv.VersionMismatch}
+		}
+	}
+	return s.Store.Write(ctx, writes...)
+}
+
+// sendUpdates returns the time of each acknowledgement. A quarter of the updates are transactions of three names, which release
+// their locks after the slowest of three further writes. One in a thousand takes half a second longer.
+func (s *fleetStore) sendUpdates(c *changelogtest.Cluster) (times []time.Time) {
+	const tickCount = 100
+	random := rand.New(rand.NewPCG(*fleetSeed, 1))
+	for range *fleetSeconds * tickCount {
+		time.Sleep(time.Second/tickCount + time.Microsecond)
+		s.mutex.Lock()
+		for range *fleetRate / tickCount {
+			number := strconv.Itoa(len(times))
+			text := number + "." + strings.TrimSpace(strings.Repeat(strings.Repeat("x", 80)+" ", *fleetStrings))
+			if times = append(times, time.Now()); len(times)%4 != 0 {
+				c.SetText(text, "a"+number)()
+				continue
+			}
+			var delay time.Duration
+			for range 3 {
+				delay = max(delay, drawWriteDuration(random, kv.ShardID(random.IntN(10))))
+			}
+			if random.IntN(1000) == 0 {
+				delay += 500 * time.Millisecond
+			}
+			finish := c.SetText(text, "a"+number, "b"+number, "c"+number)
+			time.AfterFunc(delay, func() {
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				finish()
+			})
+		}
+		s.mutex.Unlock()
+	}
+	return times
+}
+
+// The time is virtual, so the sequencer's computation takes none. journal/serials-at-scale.md has the results at 20,000 updates a second.
+func TestSerialsOfABusyFleet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := changelogtest.NewClusterOfSize(t, 60)
+		c.SetText("first", "first")()
+		c.RunRounds(3)
+		store := &fleetStore{
+			Store: c.Memory.NewView(), durations: map[string][]time.Duration{},
+			random: rand.New(rand.NewPCG(*fleetSeed, 0)), failures: rand.New(rand.NewPCG(*fleetSeed, 2)),
+		}
+		var sealTimes []time.Time
+		runner := changelog.Runner{Log: c.GetLog(), Logger: slog.New(slog.DiscardHandler), Options: changelog.Options{
+			Commit: func(ctx context.Context, transaction update.Transaction) ([]kv.Index, error) {
+				time.Sleep(store.drawDuration([]kv.Write{{Kind: kv.WriteEvaluate, Shard: kv.ShardID(10 - *fleetSeed%2)}}))
+				store.mutex.Lock()
+				defer store.mutex.Unlock()
+				return c.Coordinator.Commit(ctx, transaction)
+			},
+			OnSeal: func(kv.ZoneID) { sealTimes = append(sealTimes, time.Now()) },
+		}}
+		runner.Log.Store = store
+		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(*fleetSeconds+30)*time.Second)
+		defer cancel()
+		var tasks sync.WaitGroup
+		tasks.Go(func() { runner.Run(ctx) })
+		updateTimes := store.sendUpdates(c)
+		store.mutex.Lock()
+		durations := maps.Clone(store.durations)
+		store.mutex.Unlock()
+		tasks.Wait()
+
+		history, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, new(uint32(2)), nil)
+		require.NoError(t, err)
+		var delays []time.Duration
+		for _, delta := range history {
+			index, _ := slices.BinarySearchFunc(sealTimes, delta.Time, time.Time.Compare)
+			recordCounts := map[int]int{}
+			for _, record := range delta.Added[1:] {
+				text, _, _ := strings.Cut(string(record.Data[1:]), ".")
+				number, err := strconv.Atoi(text)
+				require.NoError(t, err)
+				recordCounts[number]++
+			}
+			for _, number := range slices.Sorted(maps.Keys(recordCounts)) {
+				require.Equal(t, len(delays), number, "an update precedes an earlier one")
+				require.Equal(t, 1+number%4/3*2, recordCounts[number], "records of update %d in its serial", number)
+				delays = append(delays, sealTimes[index].Sub(updateTimes[number]))
+			}
+		}
+		require.Len(t, delays, len(updateTimes))
+		for _, kind := range slices.Sorted(maps.Keys(durations)) {
+			var sum time.Duration
+			for _, duration := range durations[kind] {
+				sum += duration
+			}
+			t.Logf("%s: %d calls, %.1f s", kind, len(durations[kind]), sum.Seconds())
+		}
+		slices.Sort(delays)
+		timelyCount, _ := slices.BinarySearch(delays, 2*time.Second)
+		p99 := delays[len(delays)*99/100]
+		t.Logf("%d shards, %d serials; until a transfer can have an update: median %.2f s, p99 %.2f s, %.1f%% within 2 s", store.GetShardCount(),
+			len(history), delays[len(delays)/2].Seconds(), p99.Seconds(), 100*float64(timelyCount)/float64(len(delays)))
+		require.Less(t, p99, 4*time.Second)
+	})
+}
