@@ -23,6 +23,8 @@ servers. The simulator now runs the production code of cells in every third seed
    none. No answer is wrong, and the first lookup that decodes with it starts another fill. This is not fixed: the final comparison with the core skips the bytes
    of a fragment that the seed has corrupted.
 
+After both fixes, 10,000 further seeds with cells passed at bef000ad, in 2,360 s of CPU time, and 7,000 at cdbdd93a, where cells also fill each other.
+
 ## The first faults were too weak
 
 With crashes, pauses and partitions of random members, 150 seeds detected 16 of 26 mutations, and missed the removal of the whole fence.
