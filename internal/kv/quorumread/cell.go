@@ -149,16 +149,21 @@ func (q *Reader) handleCellTimeout(r *read) (isEnded bool) {
 }
 
 // repeatInCell follows a timeout of r. A slow member gets nothing twice: it is asked again only once it has answered a later request, or if no
-// later one is on its way. A silent member is asked as rarely as it is probed. Either would otherwise get a datagram in every tick.
+// later one is on its way. A silent member is asked as rarely as it is probed, while a quorum of others responds.
+// Either would otherwise get a datagram in every tick.
 func (q *Reader) repeatInCell(r *read) {
 	q.setTimeout(r, q.now.Add(q.hedge.delay))
 	rank, unreachable := q.rankMembers(r.route), q.getUnreachableSlots(r.route)
 	candidates, missingCount := r.getUnrequestedSlots(), kv.GroupSize
-	if r.timeoutCount == 1 {
+	maxInterval := maxRetryInterval
+	if unreachable.Count() > kv.GroupSize-kv.Quorum {
+		// An attack may have shifted, and the members that it has left have dropped their old requests.
+		maxInterval = silenceProbeInterval
+	} else if r.timeoutCount == 1 {
 		missingCount = kv.Quorum - r.counted.Count()
 	}
 	for slot := range (candidates & unreachable).All {
-		if !r.route.peers[slot].takeRetry(q.now, q.hedge.delay) {
+		if !r.route.peers[slot].takeRetryWithin(q.now, q.hedge.delay, maxInterval) {
 			candidates &^= kv.MakeSlotSet(slot)
 		}
 	}

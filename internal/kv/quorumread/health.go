@@ -108,7 +108,12 @@ type peer struct {
 // takeRetry reports whether a probe or a retransmission may go to an unhealthy server now. The interval
 // grows with the age of the failure. Requests at the same instant share a datagram, so all of them may.
 func (p *peer) takeRetry(now MonotonicTime, hedgeDelay time.Duration) bool {
-	interval := max(min(now.Sub(p.unhealthySince)/4, maxRetryInterval), hedgeDelay)
+	return p.takeRetryWithin(now, hedgeDelay, maxRetryInterval)
+}
+
+// takeRetryWithin is takeRetry with an interval that grows only to maxInterval.
+func (p *peer) takeRetryWithin(now MonotonicTime, hedgeDelay, maxInterval time.Duration) bool {
+	interval := max(min(now.Sub(p.unhealthySince)/4, maxInterval), hedgeDelay)
 	if now != p.retriedAt && now.Sub(p.retriedAt) < interval {
 		return false
 	}

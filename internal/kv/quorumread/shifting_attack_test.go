@@ -1,0 +1,39 @@
+package quorumread
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// The members that return have dropped the old requests, so only a new request shows that they work. The core cannot answer instead.
+func TestCellReadFindsReturnedMembersWhenAnAttackShifts(t *testing.T) {
+	const lookupsPerSecond, maxLatency = 500, 100 * time.Millisecond
+	for _, targets := range [][]kv.ServerID{{7, 8}, {7, 9}, {8, 9}, {8, 10}} {
+		t.Run(fmt.Sprint(targets), func(t *testing.T) {
+			n := newCellNetwork(t, makeTestKey(0))
+			n.silence(coreServers...)
+			for round := range 6 {
+				for _, server := range cellServers[1:] {
+					isTarget := server == targets[0] || server == targets[1]
+					if n.members[server].lossPercent = 0; isTarget == (round%2 == 0) {
+						n.silence(server)
+					}
+				}
+				n.runLoad(lookupsPerSecond, 5*time.Second+time.Duration(round)*130*time.Millisecond, 1<<20, nil)
+			}
+			n.runFor(DefaultTimeout)
+			failedCount, longest := 0, time.Duration(0)
+			for _, lookup := range n.lookups {
+				if longest = max(longest, lookup.latency); lookup.Err != nil {
+					failedCount++
+				}
+			}
+			if failedCount > 0 || longest > maxLatency {
+				t.Errorf("%d of %d lookups failed and the longest took %v, expected none and at most %v", failedCount, len(n.lookups), longest, maxLatency)
+			}
+		})
+	}
+}
