@@ -56,7 +56,7 @@ Direct reads save about 300 bytes a lookup and no datagram here, because late wa
 for each server needs more cores than these, and is not shown.
 
 On real machines, three cells of 30 with two domains paused and 333,000 lookups a second failed 4.1% and 6.6% with direct reads, and 15.5% and 17.0% with relays.
-A lookup took 1.9 packets and 1,125 bytes, against 2.2 and 1,435. Two machines got a third of their CPU time. That run showed four more faults, whose fixes have not been measured on machines:
+A lookup took 1.9 packets and 1,125 bytes, against 2.2 and 1,435. Two machines got a third of their CPU time. That run showed four more faults:
 
 | Fault | Change |
 | --- | --- |
@@ -64,6 +64,9 @@ A lookup took 1.9 packets and 1,125 bytes, against 2.2 and 1,435. Two machines g
 | Datagrams held 620 bytes on average, only 18% were exchanges, and a server woke four times in each tick. Stalls had probably spread the queries over three workers, each with 17 peers of its own. | A cell spreads them only after four times the backlog or burst. On one machine that halved the wake-ups. |
 | 8% of the reads were pending, and each moved its fragments up to four times. | A pending reply has no data unless it has a hint, and the first repetition in the cell waits 24 ms. |
 | Every lock that a lookup met cost a read in the core. | In a cell, only a lock that is met again after a second does. |
+
+With all of these, one run of 18 cells at the same rate for each server took 1.12 packets, 924 bytes and 62 µs for a lookup, and 43% of the datagrams were exchanges.
+It had other machines, 40 M names instead of 5 M, and a sixth of the updates for each lookup, so it does not show what each change gains. Its p99 was 287 ms with updates and 78 ms without.
 
 The page of a proof is still most of the bytes. A request that names a cached version would save about a fifth of them (calculated), and was not built.
 
