@@ -40,4 +40,23 @@ read loop, so a test in virtual time would be less strict. It gets 4 cores of it
 - With one cell, on 2 cores of a busy machine, 64 of 68 scenarios passed at once, with 0.7 to 2.0 cores in use. No history broke a promise.
   The two with narrow zones cannot have cells, and that of `shard recover` had to stop the cells first.
 - `TestRelayedReadsDuringPacketLoss` with a cell has 27 processes and about 1,400 packet rules. It saturated 2 cores, and did not become healthy in
-  2 minutes. It and the two scenarios with 60 servers do not run with cells in CI until they have passed on enough cores.
+  2 minutes. It passed on 4 cores, and gets 8. The two scenarios with 60 servers have not run with cells, and do not in CI.
+
+## Where the time goes
+
+The first whole run had 700 test jobs, and all passed. It took 15 min 25 s on 32 cores, after 23 s of builds with a partly filled cache.
+The last six jobs ended within 3 s, so there is no tail.
+
+| Jobs | Count | Reserved core-seconds | CPU seconds |
+| --- | --- | --- | --- |
+| The fault suite | 75 | 7,218 | 3,965 |
+| The same with a cell | 65 | 6,286 | 3,939 |
+| Other clusters, on tmpfs and on disk | 282 | 5,842 | 1,944 |
+| Race detector | 94 | 3,090 | 1,831 |
+| Known bugs (the CPU time omits the scripts' clusters) | 38 | 1,984 | 347 |
+| Slow syncs | 11 | 1,950 | 843 |
+| Unit tests, simulator, fuzzing and linters | 135 | 1,923 | 1,280 |
+
+The CPU time alone would take 7.5 minutes, and the reserved cores take 14.7. The difference is the slack of each cluster, and tests that wait
+for timeouts. The estimates then gave each fault scenario a third more cores than its mean use, which reserves 4% less.
+A margin of a fifth would save only another 1%, and so would a single core for the tests that mostly wait. Both were rejected for the risk of starvation.

@@ -62,9 +62,9 @@ var (
 		{
 			name: "cells", syncDelay: time.Millisecond, environment: []string{"STRIPEDNS_FAULT_CELLS=1"},
 			// No earlier release has cells, a cluster with narrow zones refuses them, and TestStatusNames... injects no fault.
-			// The three largest scenarios have not yet passed with cells (journal/ci-scheduler.md).
+			// The two scenarios with 60 servers have not run with cells (journal/ci-scheduler.md).
 			include: regexp.MustCompile(`^test/fault/`),
-			exclude: regexp.MustCompile(`Upgrade|Narrow|TestStatusNamesAServiceThatStallsEverywhere|TestCombinedReads|TestRelayedReadsDuringPacketLoss`),
+			exclude: regexp.MustCompile(`Upgrade|Narrow|TestStatusNamesAServiceThatStallsEverywhere|TestCombinedReads`),
 		},
 		// These tests need the most syncs in a row.
 		{
