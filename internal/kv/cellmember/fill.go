@@ -31,7 +31,7 @@ func (r *replica) startFill(base kv.Index, reason string) {
 	}
 	m.Counters.Fills.Add(1)
 	r.table.Lock()
-	r.table.Clear()
+	r.table.Clear(m.newNonce())
 	r.table.Unlock()
 	r.fill, r.tombstones, r.tableID = m.fills.NewFill(r.log, base), nil, m.newNonce()
 }

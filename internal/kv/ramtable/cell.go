@@ -103,8 +103,8 @@ func (t *Table) DeleteAt(key kv.Key, version kv.Index) {
 	t.records.delete(key)
 }
 
-// Clear removes every record and stops serving. It keeps the invalidations. The caller holds the lock.
-func (t *Table) Clear() {
+// Clear removes every record and stops serving. It keeps the invalidations. hashSeed is random. The caller holds the lock.
+func (t *Table) Clear(hashSeed uint64) {
 	t.records.free()
-	t.isServing = false
+	t.records.hashSeed, t.isServing = hashSeed, false
 }

@@ -21,7 +21,7 @@ func TestKeyIsPendingUntilThePositionOfItsInvalidation(t *testing.T) {
 	}
 	table.Invalidate(key.GetDigest(), kv.Position{Term: 2, Index: 5})
 	table.Invalidate(key.GetDigest(), kv.Position{Term: 1, Index: 9})
-	table.Clear()
+	table.Clear(1)
 	advance(1, 9)
 	require.True(t, isPending(key, 1), "a higher index of an earlier term has ended the invalidation")
 	require.False(t, isPending(other, 1))
@@ -65,4 +65,23 @@ func BenchmarkOverwriteInCell(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(peakSize)/(tableCount*keyCount), "peak-bytes/key")
+}
+
+// A scan is in the order of the source's hashes, which must not be that of the table that it fills.
+func TestFillFromAScanKeepsProbesShort(t *testing.T) {
+	_, source := createServingTable(t)
+	fillTable(source, 2, 100_000, makeRecord(kv.Fragment, 5, 22))
+	tables := NewTables()
+	filled := tables.CreateInCell(1)
+	t.Cleanup(func() { tables.Drop(1) })
+	filled.Clear(0x9d2c5680a3b1f7e5)
+	var cursor ScanCursor
+	for step := 0; source.ScanRecords(&cursor, filled.Put); step++ {
+		if step%32 == 0 {
+			for index := range filled.records.current.buckets {
+				require.Less(t, filled.records.current.buckets[index].overflowCount, uint32(200), "keys that have passed bucket %d", index)
+			}
+		}
+	}
+	require.Equal(t, source.Len(), filled.Len())
 }

@@ -58,9 +58,9 @@ func (c cell) setLocation(l location) {
 }
 
 // hashKey mixes a key, whose leading bits are the same throughout a shard.
-func hashKey(key kv.Key) uint64 {
+func (m *recordMap) hashKey(key kv.Key) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(binary.BigEndian.Uint64(key[:])*multiplier^binary.BigEndian.Uint64(key[8:]), multiplier)
+	high, low := bits.Mul64(binary.BigEndian.Uint64(key[:])*multiplier^binary.BigEndian.Uint64(key[8:])^m.hashSeed, multiplier)
 	return high ^ low
 }
 

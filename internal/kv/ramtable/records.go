@@ -42,6 +42,9 @@ const (
 // size: resizing and compaction advance a little with each write. It is not synchronized.
 type recordMap struct {
 	arenas [arenaCount]arena
+	// hashSeed differs from that of any table whose scan fills this one. Keys in the order of their hashes would all fall
+	// into the first buckets of an index that is still small, and take quadratic time.
+	hashSeed uint64
 	// A key is in exactly one of current and previous. previous is empty unless a resize is running,
 	// which has emptied its first migratedCount buckets.
 	current, previous index
@@ -77,7 +80,7 @@ func (m *recordMap) findCell(hash uint64, isMatch func(location) bool) (cell, *i
 }
 
 func (m *recordMap) findKey(key kv.Key, entry *kv.KeyedRecord) (cell, *index) {
-	return m.findCell(hashKey(key), func(l location) bool {
+	return m.findCell(m.hashKey(key), func(l location) bool {
 		m.decodeEntry(l, entry)
 		return entry.Key == key
 	})
@@ -109,7 +112,7 @@ func (m *recordMap) put(key kv.Key, record kv.Record) {
 		m.countKey(key, 1)
 		m.addedKeys.add(key)
 		m.maybeStartResize()
-		m.current.insert(hashKey(key), makeLocation(arenaIndex, offset))
+		m.current.insert(m.hashKey(key), makeLocation(arenaIndex, offset))
 	}
 	m.advanceCompaction(arenaIndex, appendedSize*compactionSpeed)
 	m.advanceResize(migrationSpeed)
@@ -119,7 +122,7 @@ func (m *recordMap) delete(key kv.Key) {
 	var entry kv.KeyedRecord
 	if c, owner := m.findKey(key, &entry); owner != nil {
 		deleted := c.getLocation()
-		owner.remove(hashKey(key), c)
+		owner.remove(m.hashKey(key), c)
 		m.countKey(key, -1)
 		m.discardEntry(deleted)
 		m.maybeStartResize()
@@ -218,7 +221,7 @@ func (m *recordMap) prefetchBuckets(a *arena, scanSize int) {
 	var entry kv.KeyedRecord
 	for offset, limit := a.readOffset, min(a.readOffset+scanSize, a.end); offset < limit; {
 		if offset += a.decodeEntry(offset, &entry); entry.Kind != kv.Absent && len(m.current.buckets) > 0 {
-			prefetch.Value(&m.current.buckets[m.current.getHomeBucket(hashKey(entry.Key))])
+			prefetch.Value(&m.current.buckets[m.current.getHomeBucket(m.hashKey(entry.Key))])
 		}
 	}
 }
@@ -229,7 +232,7 @@ func (m *recordMap) compactPart(arenaIndex, scanSize int) {
 		if from == to && !isDead {
 			return true
 		}
-		hash, source := hashKey(key), makeLocation(arenaIndex, from)
+		hash, source := m.hashKey(key), makeLocation(arenaIndex, from)
 		c, owner := m.findCell(hash, func(l location) bool { return l == source })
 		if owner == nil {
 			// The key's bytes were corrupted in memory. A read of it returns Absent.
@@ -277,7 +280,7 @@ func (m *recordMap) advanceResize(bucketCount int) {
 			if tag != 0 {
 				l := cell{b, position}.getLocation()
 				m.decodeEntry(l, &entry)
-				m.current.insert(hashKey(entry.Key), l)
+				m.current.insert(m.hashKey(entry.Key), l)
 			}
 		}
 		// overflowCount stays, so that probes still reach the buckets after this one.

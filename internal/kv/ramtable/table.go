@@ -130,7 +130,7 @@ func (t *Table) Read(key kv.Key, buffer []byte) (reply kv.Reply, ok bool) {
 func (t *Table) PrefetchIndex(key kv.Key, batch *prefetch.Batch) {
 	t.mutex.RLock()
 	if x := &t.records.current; len(x.buckets) > 0 {
-		prefetch.AddValue(batch, &x.buckets[x.getHomeBucket(hashKey(key))])
+		prefetch.AddValue(batch, &x.buckets[x.getHomeBucket(t.records.hashKey(key))])
 	}
 	t.mutex.RUnlock()
 }
@@ -138,7 +138,7 @@ func (t *Table) PrefetchIndex(key kv.Key, batch *prefetch.Batch) {
 // PrefetchEntry adds the record of key to batch.
 func (t *Table) PrefetchEntry(key kv.Key, batch *prefetch.Batch) {
 	t.mutex.RLock()
-	t.records.current.find(hashKey(key), func(l location) bool {
+	t.records.current.find(t.records.hashKey(key), func(l location) bool {
 		a := &t.records.arenas[l.getArenaIndex()]
 		// The entry's own size is in the memory to be loaded, so the mean size estimates it.
 		entry, size := a.bytes[l.getOffset():], max(a.liveSize/t.records.keyCount, typicalEntrySize)

@@ -68,7 +68,7 @@ var cellMutations = []mutation{
 		insertAfter("kv/cellfeed/stream.go", "m.fence, m.isFenceSent = f.last+1, false", "if REMOVED { m.fence = f.last }"),
 	}},
 	{"TestFillKeepsInvalidations", []patch{
-		insertAfter("kv/ramtable/cell.go", "func (t *Table) Clear() {", "if REMOVED { t.cell.pending, t.cell.arrivals = nil, nil }"),
+		insertAfter("kv/ramtable/cell.go", "func (t *Table) Clear(hashSeed uint64) {", "if REMOVED { t.cell.pending, t.cell.arrivals = nil, nil }"),
 	}},
 	{"TestFillWaitsForTheStreamToPassItsSources", []patch{{"kv/cellmember/fill.go", "|| r.asOf.Index < r.fill.End", "|| !REMOVED && r.asOf.Index < r.fill.End"}}},
 	{"TestFillRestoresNoDeletedValue", []patch{weaken("kv/cellmember/fill.go", "r.table.Get(record.Key).Kind == kv.Absent")}},
