@@ -41,7 +41,7 @@ the end of the log, and the end of the log would wait for that entry's values. T
 
 The advice was to send a value once to each group, and let a member pass the fragments on. That halves the bytes between sites (calculated: a fragment of a
 delegation is about as large as its key and version). It needs the choice and the replacement of that member, exactly when members fail. Direct fragments
-share their packets with the invalidations, and the leader codes them once for all cells. The measurement at full size has to show whether the bytes matter.
+share their packets with the invalidations, and the leader codes them once for all cells. At full size, a server of the core moves 15 MB/s in all, Raft included.
 
 An import invalidates each key by an 8-byte digest, and not its whole zone. A load into a served zone therefore sends no other name to the core, at about a sixth more bytes (calculated).
 
@@ -50,6 +50,9 @@ An import invalidates each key by an 8-byte digest, and not its whole zone. A lo
 Pages from a pin are in key order, but come from the disk of the core. A cell has no disk, so fills inside a cell would have needed a second mechanism.
 A scan of the RAM table serves both. It needs no snapshot, because the member follows the stream from a base, and takes from the scan only versions at or below that base.
 Tables differ in their order, so a decoding fill scans one source, and asks two more for the keys of each page.
+
+The core alone cannot fill 18 cells quickly, because it would send the data set 18 times. A member therefore asks the other cells first, and each cell takes its shards in another order.
+[The runs on machines](cells-on-machines.md#what-failed) found that a filled table needs its own hash seed, and that a leader needs one window for the values of all members.
 
 ## Members activate their generation
 
