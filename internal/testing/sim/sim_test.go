@@ -13,8 +13,8 @@ import (
 	"github.com/stripedns/stripedns/internal/testing/sim/fault"
 )
 
-// quickSeedCount seeds take about 10 seconds on 2 cores.
-const quickSeedCount = 400
+// quickSeedCount covers 400 seeds without cells and 200 with them.
+const quickSeedCount = 600
 
 // requiredEvents lists what the quick seeds must reach, besides every kind of fault.
 var requiredEvents = []string{

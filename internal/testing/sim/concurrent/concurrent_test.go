@@ -40,7 +40,7 @@ const (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seedCount = flag.Uint64("seeds", 24, "the number of seeds")
+	seedCount = flag.Uint64("seeds", 36, "the number of seeds")
 )
 
 // requiredEvents lists what the seeds must reach together.

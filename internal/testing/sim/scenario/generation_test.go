@@ -11,6 +11,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
@@ -92,8 +93,9 @@ func TestGenerationBeginsWithANewSerial(t *testing.T) {
 	require.Equal(t, dns.RcodeNXRrset, updater.Apply(t.Context(), request).RCode)
 }
 
-func TestCommittedIntentCountsInATransfer(t *testing.T) {
-	c, keys := changelogtest.NewCluster(t), []kv.Key{}
+// newClusterWithCommittedIntents leaves the intents of a committed change of the names at keys from "old" to "new".
+func newClusterWithCommittedIntents(t *testing.T) (c *changelogtest.Cluster, keys []kv.Key) {
+	c = changelogtest.NewCluster(t)
 	c.SetText("new", "a", "b")()
 	for _, name := range []string{"\x01a", "\x01b"} {
 		keys = append(keys, c.Catalog.GetState().MakeKey(c.Zone.ID, append([]byte(name), c.Zone.Layout.Apex...)))
@@ -105,7 +107,23 @@ func TestCommittedIntentCountsInATransfer(t *testing.T) {
 		kv.Item{Key: keys[0], Value: results[0].Value}, kv.Item{Key: keys[1], Value: results[1].Value})
 	require.NoError(t, c.GetLog().DiscardHistories(t.Context()))
 	c.RunRounds(3)
+	return c, keys
+}
+
+func TestCommittedIntentCountsInATransfer(t *testing.T) {
+	c, keys := newClusterWithCommittedIntents(t)
 	expectTransfer(t, c, "new new")
 	require.NoError(t, c.Coordinator.CleanStripe(t.Context(), keys[0]))
+	expectTransfer(t, c, "new new")
+}
+
+func TestCommittedIntentSurvivesARebuild(t *testing.T) {
+	c, _ := newClusterWithCommittedIntents(t)
+	_, err := c.Rebuild(t.Context(), c.Zone.Layout.Apex, zoneio.Options{FollowsUpdates: true})
+	require.NoError(t, err)
+	rebuilt := c.Catalog.GetState().FindZone(c.Zone.Name)
+	require.NotEqual(t, c.Zone.ID, rebuilt.ID)
+	c.Zone = rebuilt
+	c.RunRounds(3)
 	expectTransfer(t, c, "new new")
 }

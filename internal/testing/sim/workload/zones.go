@@ -263,6 +263,7 @@ func (g *gateway) update(operation *history.ZoneOperation) bool {
 		Update:              makeUpdate(g.begin(operation)),
 		Credential:          g.genesis.FindCredential(catalog.TSIGKey, keyName),
 		NeedsStableVersions: w.DrawChance(0.2),
+		FollowsFailedCopy:   len(w.Cells) > 0 && w.DrawChance(0.2),
 	}
 	result, cleanup := g.coordinator.Execute(ctx, request)
 	if cleanup != nil && w.DrawChance(0.8) {
