@@ -48,6 +48,18 @@ The *limit* is one batched round trip to the first two of four machines of the c
 p99 is 2.6 times the limit, and nothing fails. A lease that takes a slow cell group out of the gate would shorten the first, but that is not measured.
 The sequencer published two serials in 9 s of this run.
 
+## The tick
+
+On one idle machine, a cell of 30 misses its target of 15 ms with two domains paused, and the tick of 3.4 ms is the cause. These are three alternating runs of the
+[documented command](../docs/performance.md#under-attack).
+
+| `timePerCellDatagram` | p50, ms | p99, ms | Lookups per CPU-second |
+| --- | --- | --- | --- |
+| 200 µs | 10.2 / 10.0 / 9.7 | 22.5 / 20.0 / 19.5 | 13,300 / 13,600 / 15,200 |
+| 80 µs | 5.0 / 4.9 / 4.7 | 13.6 / 12.5 / 11.0 | 11,700 / 11,900 / 12,900 |
+
+The longer tick stays, because the shorter one allows 2.5 times the datagrams, and has not run on machines where each packet passes a tunnel.
+
 ## The size of a cell
 
 One run each, with a core of 60, 30 servers in cells, 8 M names, 111,000 lookups and 20,000 updates a second, and two domains paused (commit 06541125, whose cells read through relays).
