@@ -40,7 +40,7 @@ read loop, so a test in virtual time would be less strict. It gets 4 cores of it
 - With one cell, on 2 cores of a busy machine, 64 of 68 scenarios passed at once, with 0.7 to 2.0 cores in use. No history broke a promise.
   The two with narrow zones cannot have cells, and that of `shard recover` had to stop the cells first.
 - `TestRelayedReadsDuringPacketLoss` with a cell has 27 processes and about 1,400 packet rules. It saturated 2 cores, and did not become healthy in
-  2 minutes. It passed on 4 cores, and gets 8. The two scenarios with 60 servers have not run with cells, and do not in CI.
+  2 minutes. It passed on 4 cores, and gets 8. The two scenarios with 60 servers passed twice each on 4 saturated cores, in 35 to 100 s, and get 12.
 
 ## Where the time goes
 

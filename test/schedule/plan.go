@@ -62,9 +62,8 @@ var (
 		{
 			name: "cells", syncDelay: time.Millisecond, environment: []string{"STRIPEDNS_FAULT_CELLS=1"},
 			// No earlier release has cells, a cluster with narrow zones refuses them, and TestStatusNames... injects no fault.
-			// The two scenarios with 60 servers have not run with cells (journal/ci-scheduler.md).
 			include: regexp.MustCompile(`^test/fault/`),
-			exclude: regexp.MustCompile(`Upgrade|Narrow|TestStatusNamesAServiceThatStallsEverywhere|TestCombinedReads`),
+			exclude: regexp.MustCompile(`Upgrade|Narrow|TestStatusNamesAServiceThatStallsEverywhere`),
 		},
 		// These tests need the most syncs in a row.
 		{
