@@ -24,6 +24,7 @@ servers. The simulator now runs the production code of cells in every third seed
    of a fragment that the seed has corrupted.
 
 After both fixes, 10,000 further seeds with cells passed at bef000ad, in 2,360 s of CPU time, and 7,000 at cdbdd93a, where cells also fill each other.
+A run of 100,000 at 48845bf5 stopped at its tenth failure, after 69,363. All ten lose availability, and none safety: [N318](bugs/N318-repairs-stop-a-cell-group.md) and [N319](bugs/N319-far-cell-fails-a-large-value.md).
 
 ## The first faults were too weak
 

@@ -1,0 +1,12 @@
+# N318: the repairs of three members stop a cell group
+
+**Found by** seed 21543 of the simulator, the only one of 69,363 seeds with cells.
+
+**Symptom.** Three members of a cell group hold corrupt fragments of different keys of one shard. Lookups find them at about the same time, while the core is paused. The cell then
+fails every lookup of that shard until the core returns, although each key had enough intact fragments.
+
+**Cause.** `cellmember.Member.Repair` drops the member's whole table and fills it again. Two members remain, and a fill needs three, another cell or the core.
+
+**Open.** A repair should replace the one record, as it does in the core.
+
+**Test.** `TestKnownBugN318RepairsOfThreeMembersStopACellGroup` replays the seed.
