@@ -40,7 +40,12 @@ Each update that took over 1.2 s was traced.
 | A copy aborts each blocker that is older than 250 ms. | 7, 7, 3 | The first copy was applied, and its server paused before it responded. |
 
 The last kind gets SERVFAIL. Its receipt could also be that of an identical earlier message, so NOERROR might acknowledge an update that was not applied.
-A client of the paused server itself loses the same updates. To end that, a receipt would need a nonce of the forwarding cell.
+A client of the paused server itself loses the same updates. The copies of a cell now share a nonce, whose hash with the MAC gets a second receipt.
+A wider receipt would have changed the log, the disk and the catch-up. A part of the fingerprint would have let two messages collide.
+
+The first detection took 500 ms, could choose the other paused domain for the copy, and probed a link for nearly every update that took over 100 ms.
+A probe now follows a silence of twice the link's latency, and a copy goes out once that probe is 100 ms late, to a server that has answered since.
+In `link_test.go`, with commits of 200 ms, 400 updates need 5 probes, the slowest takes 0.8 s across the pause, and a stall of all links sends no copy.
 
 ### Slow servers of the core
 

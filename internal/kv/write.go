@@ -151,6 +151,8 @@ type Once struct {
 	Code uint8 `cbor:"4,keyasint,omitzero"`
 	// IsCheck makes the write look for a receipt, and store none.
 	IsCheck bool `cbor:"5,keyasint,omitzero"`
+	// ArrivalID, unless 0, is shared by the copies that a cell sends for one arrival of the message. It gets a second receipt, and needs Format4.
+	ArrivalID uint64 `cbor:"6,keyasint,omitzero"`
 }
 
 // Repetition describes the first copy of a Repeated write.
@@ -161,6 +163,8 @@ type Repetition struct {
 	AgeSeconds uint8
 	// WouldDiffer says that this copy, taken for a new message, might have changed a value or been rejected.
 	WouldDiffer bool
+	// IsSameArrival says that the first copy had the same Once.ArrivalID, so this one is no new message.
+	IsSameArrival bool
 }
 
 // Outcome is the acknowledged result of a Write. Only Applied changes anything.

@@ -70,7 +70,7 @@ func respondAfter(delay time.Duration, response Response, err error) func(contex
 }
 
 func TestForward(t *testing.T) {
-	applied, unmet, unknown := Response{Message: []byte("NOERROR"), IsApplied: true}, Response{Message: []byte("NXRRSET")}, Response{Message: []byte("SERVFAIL")}
+	applied, unmet, unknown := Response{Message: []byte("NOERROR"), IsFinal: true}, Response{Message: []byte("NXRRSET")}, Response{Message: []byte("SERVFAIL")}
 	for name, testCase := range map[string]struct {
 		core     *fakeCore
 		expected Response
@@ -121,7 +121,7 @@ func TestForward(t *testing.T) {
 func TestSlowHandshakeDoesNotDelayTheCopy(t *testing.T) {
 	state := catalogtest.NewGenesis(t, 10)
 	synctest.Test(t, func(t *testing.T) {
-		core := &fakeCore{firstCopy: respondAfter(time.Hour, Response{}, nil), stallsProbes: true, laterCopy: Response{IsApplied: true}}
+		core := &fakeCore{firstCopy: respondAfter(time.Hour, Response{}, nil), stallsProbes: true, laterCopy: Response{IsFinal: true}}
 		var connected sync.Map
 		client := &Client{getState: func() *catalog.State { return state }}
 		client.call = func(ctx context.Context, server kv.ServerID, update Update) (timedResponse, error) {
@@ -156,7 +156,7 @@ func TestASlowServerGetsFewUpdates(t *testing.T) {
 						time.Sleep(100 * time.Millisecond)
 					}
 				}
-				return timedResponse{Response: Response{IsApplied: true}}, nil
+				return timedResponse{Response: Response{IsFinal: true}}, nil
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			go client.Run(ctx)

@@ -3,10 +3,13 @@ package listener
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/miekg/dns"
@@ -34,8 +37,20 @@ type Forwarder interface {
 // forwardedRequest is the part of an exchange that a cell has forwarded to this server.
 type forwardedRequest struct {
 	isDatagram, hasEarlierCopy bool
+	nonce                      uint64
 	// response receives exactly one value.
 	response chan forward.Response
+}
+
+// deriveArrivalID returns a kv.Once.ArrivalID. It is a hash, so that a cell cannot choose the fingerprint of another message.
+func deriveArrivalID(mac []byte, nonce uint64) uint64 {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(bytes.Clone(mac), nonce))
+	return binary.BigEndian.Uint64(digest[:]) | 1
+}
+
+// hasReceipt reports whether an update ends with rcode only once a shard has stored it, so that it holds for every copy.
+func hasReceipt(rcode int) bool {
+	return slices.Contains([]int{dns.RcodeSuccess, dns.RcodeNameError, dns.RcodeYXDomain, dns.RcodeYXRrset, dns.RcodeNXRrset}, rcode)
 }
 
 func (e *exchange) isDatagram() bool {
@@ -90,7 +105,9 @@ func (s *Server) ServeForwarded(ctx context.Context, update forward.Update) (for
 	if len(update.Message) == 0 {
 		return forward.Response{}, nil
 	}
-	request := &forwardedRequest{isDatagram: update.IsDatagram, hasEarlierCopy: update.HasEarlierCopy, response: make(chan forward.Response, 1)}
+	request := &forwardedRequest{
+		isDatagram: update.IsDatagram, hasEarlierCopy: update.HasEarlierCopy, nonce: update.Nonce, response: make(chan forward.Response, 1),
+	}
 	e := &exchange{forwarded: request, origin: origin{client: update.Client, isProven: true}, receivedAt: update.ArrivedAt}
 	if e.request.Parse(update.Message) != nil || e.request.Flags.Opcode() != dns.OpcodeUpdate || e.request.TSIGOffset == 0 {
 		return forward.Response{}, errNotSignedUpdate
@@ -108,7 +125,7 @@ func (s *Server) ServeForwarded(ctx context.Context, update forward.Update) (for
 // respondToCell ends a forwarded exchange.
 func (e *exchange) respondToCell(message []byte, isReplay bool) {
 	e.forwarded.response <- forward.Response{
-		Message: bytes.Clone(message), IsApplied: dnswire.GetFlags(message).Rcode() == dns.RcodeSuccess && e.request.EDNS.Version == 0,
+		Message: bytes.Clone(message), IsFinal: hasReceipt(dnswire.GetFlags(message).Rcode()) && e.request.EDNS.Version == 0,
 		IsAuthentic: e.signer != nil && e.signer.GetError() == 0, IsReplay: isReplay,
 	}
 }

@@ -202,7 +202,7 @@ func (s *Server) serveUpdate(ctx context.Context, e *exchange, message []byte, c
 	ctx, cancel := context.WithDeadline(ctx, e.getArrival().Add(updateTimeout))
 	defer cancel()
 	outcome, firstName, isReplay := s.applyUpdateOnce(ctx, e, message, credential)
-	if e.forwarded != nil && e.forwarded.hasEarlierCopy && outcome.rcode != dns.RcodeSuccess {
+	if e.forwarded != nil && e.forwarded.hasEarlierCopy && !hasReceipt(outcome.rcode) {
 		outcome = failureEarlierCopy
 	}
 	rcode := outcome.rcode
@@ -230,8 +230,9 @@ func (s *Server) applyUpdateOnce(
 	request := update.Request{
 		Credential: credential, Client: e.client.Addr(), SignedAt: signature.TimeSigned,
 		Once: kv.Once{Fingerprint: binary.BigEndian.Uint64(signature.MAC), Expiry: signature.GetExpiry(), ReceivedAt: now},
-
-		FollowsFailedCopy: e.forwarded != nil && e.forwarded.hasEarlierCopy,
+	}
+	if e.forwarded != nil {
+		request.FollowsFailedCopy, request.Once.ArrivalID = e.forwarded.hasEarlierCopy, deriveArrivalID(signature.MAC, e.forwarded.nonce)
 	}
 	return s.applyUpdate(ctx, message, request)
 }

@@ -147,7 +147,8 @@ func (m *member) findFirstCopy(receipts []kv.Once) (first kv.Repetition, isFound
 	once := &m.request.Once
 	for _, receipt := range receipts {
 		if once.Expiry != 0 && evaluation.GetMessageID(&receipt) == evaluation.GetMessageID(once) {
-			return kv.Repetition{Code: receipt.Code, AgeSeconds: uint8(min(max(once.ReceivedAt-receipt.ReceivedAt, 0), minRetransmissionSeconds))}, true
+			age := min(max(once.ReceivedAt-receipt.ReceivedAt, 0), minRetransmissionSeconds)
+			return kv.Repetition{Code: receipt.Code, AgeSeconds: uint8(age), IsSameArrival: once.ArrivalID != 0 && once.ArrivalID == receipt.ArrivalID}, true
 		}
 	}
 	return first, false

@@ -29,7 +29,7 @@ type RepetitionError struct {
 func (*RepetitionError) Error() string { return "repeated message, not applied again" }
 
 func newRepetitionError(first kv.Repetition) error {
-	if first.Code == dns.RcodeSuccess && first.WouldDiffer && first.AgeSeconds < minRetransmissionSeconds {
+	if first.Code == dns.RcodeSuccess && first.WouldDiffer && !first.IsSameArrival && first.AgeSeconds < minRetransmissionSeconds {
 		return &RepetitionError{RCode: dns.RcodeServerFailure}
 	}
 	return &RepetitionError{RCode: int(first.Code)}

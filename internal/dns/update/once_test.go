@@ -241,3 +241,18 @@ func TestEqualConditionalUpdatesAreNotBothAcknowledged(t *testing.T) {
 		require.Equal(t, []int{dns.RcodeSuccess, dns.RcodeSuccess}, []int{send(2, 0, replacement...), send(2, 0, replacement...)})
 	}
 }
+
+// A cell repeats an update whose server has paused before it responded. An equal update of another client has another ArrivalID.
+func TestCopyOfTheSameArrivalGetsTheFirstResultAtOnce(t *testing.T) {
+	for _, labels := range [][]string{{"a"}, {"a", "b"}, {"b", "a"}} {
+		f := newFixture(t)
+		send := func(arrivalID uint64) int {
+			front, once := f.startFrontEnd(), kv.Once{Fingerprint: 1, Expiry: 3900, ReceivedAt: 3600, ArrivalID: arrivalID}
+			defer front.WaitForCleanups()
+			increment := parseUpdate(t, append([]string{`yxrrset a TXT "0"`}, setText("1", labels...)...)...)
+			return front.Apply(t.Context(), Request{Update: increment, Credential: front.credential, Once: once}).RCode
+		}
+		expected := []int{dns.RcodeSuccess, dns.RcodeSuccess, dns.RcodeServerFailure, dns.RcodeServerFailure, dns.RcodeServerFailure}
+		require.Equal(t, expected, []int{send(2), send(2), send(3), send(3), send(0)}, "labels %v", labels)
+	}
+}

@@ -48,6 +48,9 @@ type MessageID struct {
 // GetMessageID returns the identity that all copies of a message share.
 func GetMessageID(once *kv.Once) MessageID { return MessageID{once.Fingerprint, once.Expiry} }
 
+// GetArrivalID returns the identity of the second receipt of once.
+func GetArrivalID(once *kv.Once) MessageID { return MessageID{once.ArrivalID, once.Expiry} }
+
 // NewReceipt is a Receipt that a log entry stores.
 type NewReceipt struct {
 	MessageID
@@ -169,11 +172,17 @@ func (e *Entry) checkReceipt(once *kv.Once, effect *Effect) (isRepeated bool) {
 	if first, found := e.State.FindReceipt(once); found {
 		age := min(max(int16(uint16(once.ReceivedAt)-first.ReceivedAt), 0), 255)
 		repetition := kv.Repetition{Code: first.Code, AgeSeconds: uint8(age), WouldDiffer: len(e.changes) > 0 || e.isBlocked || e.isCanceled || e.code != 0}
+		if once.ArrivalID != 0 {
+			_, repetition.IsSameArrival = e.State.FindReceipt(&kv.Once{Fingerprint: once.ArrivalID, Expiry: once.Expiry})
+		}
 		*effect = Effect{Outcome: kv.Repeated, Output: encodeRepetition(repetition)}
 		return true
 	}
 	if effect.Outcome == kv.Applied && !e.isBlocked && !once.IsCheck {
-		e.receipts = append(e.receipts, NewReceipt{GetMessageID(once), Receipt{uint16(once.ReceivedAt), cmp.Or(e.code, once.Code)}})
+		receipt := Receipt{uint16(once.ReceivedAt), cmp.Or(e.code, once.Code)}
+		if e.receipts = append(e.receipts, NewReceipt{GetMessageID(once), receipt}); once.ArrivalID != 0 {
+			e.receipts = append(e.receipts, NewReceipt{GetArrivalID(once), receipt})
+		}
 		effect.Receipts = e.receipts
 	}
 	return false

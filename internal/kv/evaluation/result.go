@@ -16,6 +16,12 @@ const (
 	publicationSize = 16
 )
 
+// The flags of an encoded kv.Repetition.
+const (
+	flagWouldDiffer = 1 << iota
+	flagSameArrival
+)
+
 // EncodePublication returns the output of a WritePublish.
 func (e *Entry) EncodePublication() []byte {
 	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, publicationSize), uint64(e.GetLastReceiptExpiry()))
@@ -25,7 +31,10 @@ func (e *Entry) EncodePublication() []byte {
 func encodeRepetition(repetition kv.Repetition) []byte {
 	encoded := []byte{repetition.Code, repetition.AgeSeconds, 0}
 	if repetition.WouldDiffer {
-		encoded[2] = 1
+		encoded[2] |= flagWouldDiffer
+	}
+	if repetition.IsSameArrival {
+		encoded[2] |= flagSameArrival
 	}
 	return encoded
 }
@@ -43,7 +52,9 @@ func ParseResult(kind kv.WriteKind, result kv.WriteResult) kv.WriteResult {
 		if len(encoded) != repetitionSize {
 			return kv.WriteResult{Err: errors.Join(errMalformedResult, kv.ErrUnknownOutcome)}
 		}
-		result.Output, result.Repetition = nil, kv.Repetition{Code: encoded[0], AgeSeconds: encoded[1], WouldDiffer: encoded[2] != 0}
+		result.Output, result.Repetition = nil, kv.Repetition{
+			Code: encoded[0], AgeSeconds: encoded[1], WouldDiffer: encoded[2]&flagWouldDiffer != 0, IsSameArrival: encoded[2]&flagSameArrival != 0,
+		}
 	case kind == kv.WritePublish && len(encoded) == publicationSize:
 		result.Output, result.Publication = nil, kv.Publication{
 			ReceiptExpiry: int64(binary.BigEndian.Uint64(encoded)), Time: time.Unix(0, int64(binary.BigEndian.Uint64(encoded[8:]))),

@@ -126,8 +126,11 @@ func (w *compactWriter) putWrite(write *kv.Write) {
 }
 
 func (w *compactWriter) putOnce(once *kv.Once) {
-	w.PutFlags(once.IsCheck)
+	w.PutFlags(once.IsCheck, once.ArrivalID != 0)
 	w.PutNumbers(once.Fingerprint, uint64(once.Expiry), uint64(once.ReceivedAt), uint64(once.Code))
+	if once.ArrivalID != 0 {
+		w.PutNumbers(once.ArrivalID)
+	}
 }
 
 // DecodeRequest parses the wire form of a Request. The result may alias encoded.
@@ -191,8 +194,12 @@ func (r *compactReader) readWrite(write *kv.Write) {
 const minOnceSize = 5
 
 func (r *compactReader) readOnce(once *kv.Once) {
-	r.ReadFlags(&once.IsCheck)
+	var hasArrivalID bool
+	r.ReadFlags(&once.IsCheck, &hasArrivalID)
 	once.Fingerprint, once.Expiry, once.ReceivedAt, once.Code = r.ReadNumber(), int64(r.ReadNumber()), int64(r.ReadNumber()), uint8(r.ReadNumber())
+	if hasArrivalID {
+		once.ArrivalID = r.ReadNumber()
+	}
 }
 
 // makeSlice returns nil for a count of 0.

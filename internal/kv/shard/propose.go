@@ -196,6 +196,7 @@ func (p *writePipeline) forgetProposal(w *write) {
 	if w.hasReceipt {
 		for once := range w.Write.AllOnces {
 			delete(p.proposedReceipts, evaluation.GetMessageID(once))
+			delete(p.proposedReceipts, evaluation.GetArrivalID(once))
 		}
 	}
 }

@@ -92,7 +92,7 @@ type Result struct {
 }
 
 // onceSize bounds the wire form of a kv.Once.
-const onceSize = 33
+const onceSize = 43
 
 // GetWriteSize returns the bytes of data, items and joined messages in write.
 func GetWriteSize(write *kv.Write) int {

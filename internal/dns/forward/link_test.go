@@ -1,0 +1,92 @@
+package forward
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/base/timeutil"
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// loadResult describes 10 s of 40 updates a second, which is the rate of one cell server in the target fleet.
+type loadResult struct {
+	maxLatency            time.Duration
+	probeCount, copyCount int
+}
+
+const commitDuration = 200 * time.Millisecond
+
+// runLoad pauses the servers for which isPaused holds for pauseDuration, in the middle of the run.
+func runLoad(t *testing.T, isPaused func(kv.ServerID) bool, pauseDuration time.Duration) (result loadResult) {
+	t.Helper()
+	state := catalogtest.NewGenesis(t, 5)
+	synctest.Test(t, func(t *testing.T) {
+		var probeCount atomic.Int64
+		var nonces sync.Map
+		pausedAt := time.Now().Add(6 * time.Second)
+		client := &Client{getState: func() *catalog.State { return state }}
+		client.call = func(ctx context.Context, server kv.ServerID, update Update) (timedResponse, error) {
+			delay := 2 * time.Millisecond
+			if len(update.Message) == 0 {
+				probeCount.Add(1)
+			} else {
+				nonce, _ := nonces.LoadOrStore(update.Client, update.Nonce)
+				assert.Equal(t, nonce, update.Nonce)
+				delay = commitDuration
+			}
+			if isPaused(server) && time.Until(pausedAt) < delay {
+				delay = max(delay, time.Until(pausedAt.Add(pauseDuration)))
+			}
+			return timedResponse{Response: Response{IsFinal: true}}, timeutil.Sleep(ctx, delay)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		go client.Run(ctx)
+		time.Sleep(time.Second)
+		probeCount.Store(0)
+		latencies := make(chan time.Duration, 400)
+		for index := range cap(latencies) {
+			go func() {
+				startedAt := time.Now()
+				_, err := client.Forward(ctx, Update{Message: []byte("update"), Client: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(index))})
+				assert.NoError(t, err)
+				latencies <- time.Since(startedAt)
+			}()
+			time.Sleep(25 * time.Millisecond)
+		}
+		for range cap(latencies) {
+			result.maxLatency = max(result.maxLatency, <-latencies)
+		}
+		result.probeCount, result.copyCount = int(probeCount.Load()), int(client.copyCount.Load())
+		cancel()
+		time.Sleep(time.Second)
+	})
+	t.Logf("%+v", result)
+	return result
+}
+
+func TestHealthyLinksNeedFewProbes(t *testing.T) {
+	result := runLoad(t, func(kv.ServerID) bool { return false }, 0)
+	require.Zero(t, result.copyCount)
+	require.Less(t, result.probeCount, 20)
+}
+
+func TestTwoPausedDomainsCostOneDetection(t *testing.T) {
+	result := runLoad(t, func(server kv.ServerID) bool { return server <= 2 }, time.Hour)
+	require.Positive(t, result.copyCount)
+	require.Less(t, result.maxLatency, 2*commitDuration+maxSilence+silenceSlack+50*time.Millisecond)
+}
+
+func TestStallOfAllLinksSendsFewCopies(t *testing.T) {
+	result := runLoad(t, func(kv.ServerID) bool { return true }, 800*time.Millisecond)
+	require.Less(t, result.copyCount, 5)
+}
