@@ -2,7 +2,6 @@ package catalog_test
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 
@@ -35,20 +34,21 @@ func TestCellGroupsDivideTheShardsEvenly(t *testing.T) {
 		groups := state.ListCellGroups(id)
 		require.Len(t, groups, 200)
 		require.False(t, state.IsServerRemoved(id))
-		for shard, group := range groups {
-			require.Equal(t, id, group.Servers[server.Domain])
-			require.Equal(t, group, state.GetCellPlan(shard).Groups[cell.Number-1])
+		for shard, listed := range groups {
+			require.Equal(t, []kv.Group{state.GetCellGroup(cell, shard)}, listed)
+			require.Equal(t, id, listed[0].Servers[server.Domain])
+			require.Equal(t, listed[0], state.GetCellPlan(shard).Groups[(id-61)/30])
 		}
 	}
 }
 
 func TestGenesisNamesAnInvalidCell(t *testing.T) {
 	for expected, change := range map[string]func(*catalog.Cell){
-		`cell "cell2": failure domain "fd0" has 2 servers and "fd4" has 1`: func(cell *catalog.Cell) { cell.Servers = cell.Servers[:9] },
-		`cell "cell1": cell number 1 has the same name`:                    func(cell *catalog.Cell) { cell.Name = "cell1" },
-		`cell "cell2": server 1 is also in the core`:                       func(cell *catalog.Cell) { cell.Servers[0].ID = 1 },
-		`cell "cell2": server 6 is also in the core or in another cell`:    func(cell *catalog.Cell) { cell.Servers[0].ID = 6 },
-		`cell "cell2": 0 groups`:                                           func(cell *catalog.Cell) { cell.Servers = nil },
+		`cell "cell2": failure domain "fd4" has 0 servers`:              func(cell *catalog.Cell) { cell.Servers = cell.Servers[:4] },
+		`cell "cell1": another cell has the same name`:                  func(cell *catalog.Cell) { cell.Name = "cell1" },
+		`cell "cell2": server 1 is also in the core`:                    func(cell *catalog.Cell) { cell.Servers[0].ID = 1 },
+		`cell "cell2": server 6 is also in the core or in another cell`: func(cell *catalog.Cell) { cell.Servers[0].ID = 6 },
+		`cell "cell2": failure domain "fd0" has 0 servers`:              func(cell *catalog.Cell) { cell.Servers = nil },
 	} {
 		genesis := catalogtest.DescribeGenesis(5, 5, 10)
 		change(&genesis.Cells[1])
@@ -79,10 +79,13 @@ func TestEndedCellGenerationsNeverReturn(t *testing.T) {
 				generations[group.Epoch] = true
 			}
 			plan, current := after.GetCellPlan(shard), map[kv.Generation]bool{}
-			require.ElementsMatch(t, slices.Collect(maps.Keys(generations)), plan.Ended)
+			for generation := range generations {
+				require.True(t, plan.HasEnded(generation))
+			}
 			for index, group := range plan.Groups {
 				require.False(t, generations[group.Epoch] || current[group.Epoch], fmt.Sprint("generation ", group.Epoch, " is repeated"))
 				require.Equal(t, before.GetCellPlan(shard).Groups[index].Servers, group.Servers)
+				require.False(t, plan.HasEnded(group.Epoch))
 				current[group.Epoch] = true
 			}
 		}

@@ -78,6 +78,10 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[removeGateway](),
 	// Format 4:
 	reflect.TypeFor[endCellGenerations](),
+	reflect.TypeFor[addCellServers](),
+	reflect.TypeFor[setCellDraining](),
+	reflect.TypeFor[setCellGroups](),
+	reflect.TypeFor[removeCell](),
 }
 
 func getCommandKind(entry command) int {

@@ -26,6 +26,8 @@ type Server struct {
 	// IsPlannedSigner says that the server was provisioned with the signing secret, and has not called SetSigner yet.
 	// It only informs the provisioning of a replacement, so the earlier releases can ignore it.
 	IsPlannedSigner bool `cbor:"8,keyasint,omitempty"`
+	// Rank, unless 0, stands for ID in the order of a cell's servers, so that a replacement gets the shards of its predecessor.
+	Rank kv.ServerID `cbor:"9,keyasint,omitempty"`
 }
 
 func compareServers(a, b Server) int { return cmp.Compare(a.ID, b.ID) }
@@ -98,17 +100,24 @@ func (o *fleetOperations) RecordGroups(ctx context.Context, groups map[kv.ShardI
 
 type addServer struct{ Server Server }
 
-func (c *addServer) apply(state *State) error {
-	if err := c.Server.validate(); err != nil {
+func (s *State) checkNewServer(server Server) error {
+	if err := server.validate(); err != nil {
 		return err
 	}
-	for _, other := range state.ListAllServers() {
-		if other.Peer == c.Server.Peer && other.ID != c.Server.Replaces {
+	for _, other := range s.ListAllServers() {
+		if other.Peer == server.Peer && other.ID != server.Replaces {
 			return fmt.Errorf("server %d with peer address %s %w", other.ID, other.Peer, ErrExists)
 		}
 	}
-	if c.Server.ID <= state.MaxServerID {
-		return fmt.Errorf("server ID %d, expected above %d, %w", c.Server.ID, state.MaxServerID, ErrConflict)
+	if server.ID <= s.MaxServerID {
+		return fmt.Errorf("server ID %d, expected above %d, %w", server.ID, s.MaxServerID, ErrConflict)
+	}
+	return nil
+}
+
+func (c *addServer) apply(state *State) error {
+	if err := state.checkNewServer(c.Server); err != nil {
+		return err
 	}
 	state.Servers = append(slices.Clip(state.Servers), c.Server)
 	state.MaxServerID = c.Server.ID
@@ -133,6 +142,9 @@ type setDraining struct {
 }
 
 func (c *setDraining) apply(state *State) error {
+	if cell, _ := state.FindCellServer(c.ID); cell != nil {
+		return state.setCellServerDraining(cell.Name, c.ID, c.IsDraining)
+	}
 	state.Servers = slices.Clone(state.Servers)
 	server := state.FindServer(c.ID)
 	if server == nil {
@@ -157,6 +169,9 @@ type removeServer struct {
 }
 
 func (c *removeServer) apply(state *State) error {
+	if cell, _ := state.FindCellServer(c.ID); cell != nil {
+		return state.removeCellServer(cell.Name, c.ID, c.Now)
+	}
 	server := state.FindServer(c.ID)
 	if server == nil {
 		return state.CheckCoreServer(c.ID)

@@ -49,8 +49,9 @@ type State struct {
 	// Servers is sorted by ID.
 	Servers []Server
 	// Cells needs kv.Format4. Their servers are not in Servers, which is then the core.
-	Cells           []Cell          `cbor:",omitempty"`
-	CellGenerations CellGenerations `cbor:",omitzero"`
+	Cells []Cell `cbor:",omitempty"`
+	// MaxGeneration is the highest generation that any cell group has had.
+	MaxGeneration kv.Generation `cbor:",omitempty"`
 	// MaxServerID is the highest ID ever assigned, in the core or in a cell; IDs are not reused.
 	MaxServerID kv.ServerID
 	// MaxGatewayID is the highest ID of a gateway that was added or removed. IDs are not reused.
@@ -83,7 +84,7 @@ type State struct {
 	nameSizes    byteSet
 	credentials  table[credentialKey, *Credential]
 	tokensByHash table[string, *Credential]
-	// cellPlans is indexed by shard, and derived from Cells and CellGenerations.
+	// cellPlans is indexed by shard, and derived from Cells.
 	cellPlans []kv.CellPlan
 	// rejections lists every rejected command with a version above rejectionFloor.
 	rejections     []rejection
@@ -144,7 +145,6 @@ func NewGenesis(genesis Genesis) (*State, error) {
 	if err := state.validate(); err != nil {
 		return nil, err
 	}
-	state.indexCellPlans()
 	for _, credential := range genesis.Credentials {
 		if err := (&putCredential{Credential: credential}).apply(state); err != nil {
 			return nil, err

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/buildinfo"
+	"github.com/stripedns/stripedns/internal/base/memory"
 	"github.com/stripedns/stripedns/internal/base/metrics"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
@@ -28,11 +30,9 @@ const cellReadWindow = time.Second
 // cellStorage is what the server of a cell has in place of storage: fragments in RAM, and neither a disk nor a Raft group.
 type cellStorage struct {
 	*process
-	runner   *cellloop.Runner
-	listener *transport.Listener
-	follower *catalogFollower
-	// groups holds the groups that runner has.
-	groups    atomic.Pointer[map[kv.ShardID]kv.Group]
+	runner    *cellloop.Runner
+	listener  *transport.Listener
+	follower  *catalogFollower
 	readRates atomic.Pointer[clusterstatus.CellReads]
 }
 
@@ -74,9 +74,7 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 }
 
 func (c *cellStorage) applyCatalog(state *catalog.State) {
-	groups := state.ListCellGroups(c.getServerID())
-	c.runner.SetGroups(groups)
-	c.groups.Store(&groups)
+	c.runner.SetGroups(state.ListCellGroups(c.getServerID()))
 	c.runner.PurgeZones(state.Version, state.IsZoneDead)
 	c.tables.SetDamageFilter(state.IsZoneDamaged)
 }
@@ -111,16 +109,20 @@ func (c *cellStorage) measureReadRates(ctx context.Context) {
 
 func (c *cellStorage) getReport(front *frontEnd) clusterstatus.CellReport {
 	report := clusterstatus.CellReport{
-		Build:   clusterstatus.Build{Version: buildinfo.GetVersion(), LatestFormat: kv.LatestFormat},
-		Serving: map[kv.ShardID]kv.Generation{}, Reads: *c.readRates.Load(), Traffic: front.dns.GetSnapshot(), IsFlooded: front.isFlooded(),
+		Build:          clusterstatus.Build{Version: buildinfo.GetVersion(), LatestFormat: kv.LatestFormat},
+		CatalogVersion: c.session.Catalog.GetState().Version, TableBytes: int64(c.tables.GetUsage().MemoryBytes), AvailableBytes: memory.MeasureAvailable(),
+		Serving: clusterstatus.ServedShards{}, Reads: *c.readRates.Load(), Traffic: front.dns.GetSnapshot(), IsFlooded: front.isFlooded(),
 	}
-	groups := *c.groups.Load()
 	for _, status := range c.runner.GetStatus() {
+		report.ShardCount++
 		report.RecordCount += status.KeyCount
 		report.PendingCount += status.PendingCount
 		switch status.State {
 		case cellmember.Serving:
-			report.Serving[status.Shard], report.Lag = groups[status.Shard].Epoch, max(report.Lag, status.Lag)
+			report.Lag = max(report.Lag, status.Lag)
+			for _, generation := range status.Generations {
+				report.Serving.Add(generation, status.Shard)
+			}
 		case cellmember.Filling:
 			report.FillingCount++
 		case cellmember.Waiting:
@@ -131,10 +133,22 @@ func (c *cellStorage) getReport(front *frontEnd) clusterstatus.CellReport {
 
 // WriteMetrics implements metrics.Source.
 func (c *cellStorage) WriteMetrics(out metrics.Writer) {
-	groupName := ""
-	for _, group := range *c.groups.Load() {
-		groupName = fmt.Sprint(group.Servers) // All shards of a server have the same members.
+	state, groupName := c.session.Catalog.GetState(), ""
+	if cell, server := state.FindCellServer(c.getServerID()); cell != nil {
+		layout := cell.PlanLayout(state.ShardCount)
+		if shard := slices.IndexFunc(layout, func(servers [kv.GroupSize]kv.ServerID) bool { return servers[server.Domain] == server.ID }); shard >= 0 {
+			groupName = fmt.Sprint(layout[shard])
+		}
 	}
 	out.WriteGaugeMatrix("cell_info", "Always 1; the labels name the cell of the server and the members of its group.",
 		[2]string{"cell", "group"}, map[[2]string]float64{{c.config.Cell, groupName}: 1})
+}
+
+// listOwnCellGroups returns the serving groups of which this server is a member.
+func (p *process) listOwnCellGroups() []catalog.CellGroup {
+	cell, _ := p.session.Catalog.GetState().FindCellServer(p.getServerID())
+	if cell == nil {
+		return nil
+	}
+	return slices.DeleteFunc(cell.ListGroups(catalog.CellServing), func(group catalog.CellGroup) bool { return !group.HasMember(p.getServerID()) })
 }

@@ -6,6 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 )
@@ -31,30 +34,43 @@ func (r *cellReadiness) checkReady() error {
 	if time.Since(r.checkedAt) >= cellProbeInterval {
 		ctx, cancel := context.WithTimeout(context.Background(), cellProbeTimeout)
 		defer cancel()
-		session := r.process.session
-		groups := session.Catalog.GetState().ListCellGroups(r.process.getServerID())
-		r.err, r.checkedAt = probeCellGroup(ctx, clusterstatus.NewFleet(session.Routes), groups), time.Now()
+		r.err, r.checkedAt = r.probeGroups(ctx), time.Now()
 	}
 	return r.err
 }
 
-// probeCellGroup returns nil once a quorum serves each shard of groups, which all have the same members.
-func probeCellGroup(ctx context.Context, fleet clusterstatus.Fleet, groups map[kv.ShardID]kv.Group) error {
-	var members [kv.GroupSize]kv.ServerID
-	for _, group := range groups {
-		members = group.Servers
+// probeGroups probes the server's own groups, or the first of the cell if it is in none.
+func (r *cellReadiness) probeGroups(ctx context.Context) error {
+	p := r.process
+	cell, server := p.session.Catalog.GetState().FindCellServer(p.getServerID())
+	if cell == nil || cell.IsDraining || server.IsDraining || len(cell.ListGroups(catalog.CellServing)) == 0 {
+		return fmt.Errorf("this server or its cell %q is drained", p.config.Cell)
 	}
+	groups := p.listOwnCellGroups()
+	if len(groups) == 0 {
+		groups = cell.ListGroups(catalog.CellServing)[:1]
+	}
+	var probes errgroup.Group
+	for _, group := range groups {
+		probes.Go(func() error { return probeCellGroup(ctx, clusterstatus.NewFleet(p.session.Routes), group) })
+	}
+	return probes.Wait()
+}
+
+// probeCellGroup returns nil once a quorum serves each shard of group.
+func probeCellGroup(ctx context.Context, fleet clusterstatus.Fleet, group catalog.CellGroup) error {
 	reports := make(chan clusterstatus.CellReport, kv.GroupSize)
-	for _, member := range members {
+	for _, member := range group.Servers {
 		go func() {
 			report, _ := fleet.GetCellReport(ctx, member) // A member that does not reply serves nothing.
 			reports <- report
 		}()
 	}
-	servingCounts, missingCount := map[kv.ShardID]int{}, len(groups)
-	for range members {
-		for shard, generation := range (<-reports).Serving {
-			if generation == groups[shard].Epoch {
+	servingCounts, missingCount := map[kv.ShardID]int{}, group.CountShards()
+	for range group.Servers {
+		report := <-reports
+		for shard := range group.VisitShards {
+			if report.Serving.Contains(group.Epoch, shard) {
 				if servingCounts[shard]++; servingCounts[shard] == kv.Quorum {
 					missingCount--
 				}
@@ -64,5 +80,5 @@ func probeCellGroup(ctx context.Context, fleet clusterstatus.Fleet, groups map[k
 			return nil
 		}
 	}
-	return fmt.Errorf("fewer than %d of the servers %v serve %d of their %d shards", kv.Quorum, members, missingCount, len(groups))
+	return fmt.Errorf("fewer than %d of the servers %v serve %d of their %d shards", kv.Quorum, group.Servers, missingCount, group.CountShards())
 }

@@ -33,7 +33,8 @@ type cellRouter struct {
 // GetGroup returns the cell's group of a data shard.
 func (r cellRouter) GetGroup(shard kv.ShardID) (kv.Group, bool) {
 	state := r.catalog.GetState()
-	return state.GetCellGroup(state.FindCell(r.cellName), shard), true
+	group := state.GetCellGroup(state.FindCell(r.cellName), shard)
+	return group, group.Epoch != 0
 }
 
 // addDNSHelpers gives backend the kernel filter, the set of existing names and the dnstap log, and returns their tasks.

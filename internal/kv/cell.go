@@ -3,6 +3,7 @@ package kv
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 )
 
 // Generation names one activation of five members of a cell. It is the Epoch of their Group. The catalog never gives one
@@ -25,8 +26,16 @@ type CellPlan struct {
 	CatalogVersion CatalogVersion
 	// Groups should be active. The shard's leader activates each once three of its members have started, and deactivates all others.
 	Groups []Group
-	// Ended lists generations whose members are known to answer nothing, so that no log entry waits for them.
-	Ended []Generation
+	// Retired should not be active, but its members may answer until the deactivation has committed.
+	Retired []Group
+	// MaxGeneration is the highest generation that the catalog has given to any group.
+	MaxGeneration Generation
+}
+
+// HasEnded reports whether the members of generation are known to answer nothing, so that no log entry waits for them.
+func (p *CellPlan) HasEnded(generation Generation) bool {
+	hasGeneration := func(group Group) bool { return group.Epoch == generation }
+	return generation <= p.MaxGeneration && !slices.ContainsFunc(p.Groups, hasGeneration) && !slices.ContainsFunc(p.Retired, hasGeneration)
 }
 
 // IsInCells reports whether cells hold the key. The catalog, the journals, the histories and the status records stay in the core.

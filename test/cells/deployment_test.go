@@ -127,10 +127,10 @@ func TestStatusAndReadinessFollowACell(t *testing.T) {
 func TestFleetChangesReachTheCells(t *testing.T) {
 	cluster := startCluster(t, 1, 5)
 	server := cluster.Cells[0][0]
-	for _, command := range [][]string{{"node", "drain", "6"}, {"node", "remove", "6"}, {"node", "replace", "6", "--address", "127.0.0.1"}} {
+	for _, command := range [][]string{{"node", "drain", "6"}, {"node", "remove", "6"}} {
 		result := cluster.Execute(command...)
 		require.NotZero(t, result.ExitCode, command)
-		require.Contains(t, result.Stderr, `server 6 belongs to cell "cell1"`, command)
+		require.Contains(t, result.Stderr, `server 6 is the last one in failure domain "fd0" of cell "cell1"`, command)
 	}
 
 	// The removal of a server rotates the datagram secret.

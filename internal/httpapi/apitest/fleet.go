@@ -71,9 +71,10 @@ func (f *Fleet) GetTraffic(_ context.Context, server kv.ServerID) (listener.Snap
 
 // GetCellReport implements clusterstatus.Fleet.
 func (f *Fleet) GetCellReport(ctx context.Context, server kv.ServerID) (report clusterstatus.CellReport, err error) {
-	report.Serving = map[kv.ShardID]kv.Generation{}
-	for id, group := range f.State.ListCellGroups(server) {
-		report.Serving[id] = group.Epoch
+	report.Serving = clusterstatus.ServedShards{}
+	cell, _ := f.State.FindCellServer(server)
+	for _, group := range cell.Groups {
+		report.Serving[group.Epoch] = [][2]kv.ShardID{{group.First, group.Last}}
 	}
 	if report.Traffic, err = f.GetTraffic(ctx, server); err == nil && f.EditCell != nil {
 		if err := f.EditCell(server, &report); err != nil {

@@ -85,6 +85,6 @@ func TestEndedGenerationCountsForNoEarlierEntry(t *testing.T) {
 	f := newTestFeed(firstGroup)
 	f.proposeWrite(2)
 	require.EqualValues(t, 10, f.GetHeldIndex())
-	f.SetPlan(kv.CellPlan{CatalogVersion: 1, Ended: []kv.Generation{firstGroup.Epoch}})
+	f.SetPlan(kv.CellPlan{CatalogVersion: 1, MaxGeneration: firstGroup.Epoch})
 	require.EqualValues(t, 11, f.GetHeldIndex())
 }

@@ -20,8 +20,10 @@ type State struct {
 
 // SetPlan takes the server's present catalog. The generations that it has ended count for no entry from now on, earlier ones included.
 func (f *Feed) SetPlan(plan kv.CellPlan) {
-	f.plan = plan
-	f.removeGates(func(g *gate) bool { return slices.Contains(plan.Ended, g.generation) })
+	previous := f.plan.CatalogVersion
+	if f.plan = plan; plan.CatalogVersion != previous {
+		f.removeGates(func(g *gate) bool { return plan.HasEnded(g.generation) })
+	}
 }
 
 // NeedsEntry reports whether a member waits for a fence, which any further entry provides.
@@ -31,17 +33,19 @@ func (f *Feed) NeedsEntry() bool {
 
 // GetNextState returns the state that the leader should propose, or nil if the log ends with the right one.
 // A generation is activated only when a quorum of it runs, so that a cell which was never started blocks no update.
+// While the plan has a retired group, the log records the plan's version. That proves that no leader will activate the group later.
 func (f *Feed) GetNextState(now time.Duration) *State {
-	if f.plan.CatalogVersion < f.state.CatalogVersion || slices.Equal(f.plan.Groups, f.state.Groups) && len(f.plan.Ended) == 0 {
+	needsVersion := len(f.plan.Retired) > 0 && f.plan.CatalogVersion > f.state.CatalogVersion
+	if f.plan.CatalogVersion < f.state.CatalogVersion || slices.Equal(f.plan.Groups, f.state.Groups) && !needsVersion {
 		return nil
 	}
 	next := &State{CatalogVersion: f.plan.CatalogVersion}
 	for _, group := range f.plan.Groups {
-		if !slices.Contains(f.plan.Ended, group.Epoch) && (slices.Contains(f.state.Groups, group) || f.hasStarted(now, group)) {
+		if slices.Contains(f.state.Groups, group) || f.hasStarted(now, group) {
 			next.Groups = append(next.Groups, group)
 		}
 	}
-	if slices.Equal(next.Groups, f.state.Groups) {
+	if slices.Equal(next.Groups, f.state.Groups) && !needsVersion {
 		return nil
 	}
 	return next
@@ -73,7 +77,7 @@ func (f *Feed) changeState(index kv.Index, next State) (ending []kv.Generation) 
 		}
 	}
 	for _, group := range next.Groups {
-		if !slices.Contains(f.state.Groups, group) && !slices.Contains(f.plan.Ended, group.Epoch) {
+		if !slices.Contains(f.state.Groups, group) && !f.plan.HasEnded(group.Epoch) {
 			f.addGate(index, group)
 		}
 	}

@@ -87,7 +87,7 @@ func (r *Runner) PurgeZones(version kv.CatalogVersion, isDead func(kv.ZoneID) bo
 func (r *Runner) Repair(shard kv.ShardID) { r.runTask(func() { r.member.Repair(shard) }) }
 
 // SetGroups is cellmember.Member.SetGroups.
-func (r *Runner) SetGroups(groups map[kv.ShardID]kv.Group) {
+func (r *Runner) SetGroups(groups map[kv.ShardID][]kv.Group) {
 	r.runTask(func() { r.member.SetGroups(groups) })
 }
 

@@ -37,8 +37,8 @@ type Options struct {
 	// Slot is the index of the server's failure domain in its cell.
 	Slot   kv.Slot
 	Tables *ramtable.Tables
-	// Groups holds the cell group of each shard that the server is a member of.
-	Groups map[kv.ShardID]kv.Group
+	// Groups holds, by shard, the cell groups that the server is a member of. A shard has several while its members change.
+	Groups map[kv.ShardID][]kv.Group
 	// GetHomeGroup returns the newest known group of a shard in the core.
 	GetHomeGroup func(kv.ShardID) kv.Group
 	// GetCellPlan, unless nil, returns the groups of a shard in all cells, which can fill each other.
@@ -113,7 +113,7 @@ func New(options Options) *Member {
 }
 
 // SetGroups replaces Options.Groups. It drops the tables of the shards that groups lacks.
-func (m *Member) SetGroups(groups map[kv.ShardID]kv.Group) {
+func (m *Member) SetGroups(groups map[kv.ShardID][]kv.Group) {
 	for shard := range m.byShard {
 		if _, isKept := groups[shard]; !isKept {
 			m.options.Tables.Drop(shard)
@@ -125,7 +125,7 @@ func (m *Member) SetGroups(groups map[kv.ShardID]kv.Group) {
 		if m.byShard[shard] == nil {
 			m.byShard[shard] = newReplica(m, cellwire.Log{Shard: shard})
 		}
-		m.byShard[shard].setGroup(groups[shard])
+		m.byShard[shard].setGroups(groups[shard])
 		m.replicas = append(m.replicas, m.byShard[shard])
 	}
 	getRank := func(r *replica) uint64 { return rand.NewPCG(uint64(r.group.Epoch), uint64(r.log.Shard)).Uint64() }

@@ -2,6 +2,7 @@ package cellmember
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const keysPerLock = 256
 type replica struct {
 	member *Member
 	log    cellwire.Log
+	// groups lists the server's groups in its catalog, and group is the newest.
+	groups []kv.Group
 	group  kv.Group
 	// listed holds the generation of every group that the replica has had.
 	listed []kv.Generation
@@ -50,19 +53,22 @@ func newReplica(m *Member, log cellwire.Log) *replica {
 	return r
 }
 
-func (r *replica) setGroup(group kv.Group) {
-	if r.group = group; !slices.Contains(r.listed, group.Epoch) {
-		r.listed = append(r.listed, group.Epoch)
-		r.publishView()
+func (r *replica) setGroups(groups []kv.Group) {
+	r.groups, r.group = groups, slices.MaxFunc(groups, func(a, b kv.Group) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	for _, group := range groups {
+		if !slices.Contains(r.listed, group.Epoch) {
+			r.listed = append(r.listed, group.Epoch)
+			r.publishView()
+		}
 	}
 }
 
 // followLog reports whether a leader's message is of the newest known history. A newer one starts the replica again.
 func (r *replica) followLog(log cellwire.Log) bool {
 	if log.DamagedAt > r.log.DamagedAt {
-		group := r.group
+		groups := r.groups
 		*r = *newReplica(r.member, log)
-		r.setGroup(group)
+		r.setGroups(groups)
 	}
 	return log == r.log
 }

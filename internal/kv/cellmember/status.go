@@ -28,6 +28,8 @@ func (s State) String() string { return [...]string{"waiting", "filling", "servi
 type ShardStatus struct {
 	Shard kv.ShardID
 	State State
+	// Generations lists those whose reads the member answers.
+	Generations []kv.Generation
 	// AsOf is the last log entry whose values the member has.
 	AsOf                   kv.Index
 	KeyCount, PendingCount int
@@ -43,8 +45,12 @@ func (m *Member) GetStatus() []ShardStatus {
 		status := ShardStatus{Shard: r.log.Shard, AsOf: r.asOf.Index, KeyCount: r.table.Len(), PendingCount: r.table.PendingCount()}
 		if r.fill != nil {
 			status.State = Filling
-		} else if r.isExact() && r.isFenced && r.isGroupActive() {
-			status.State = Serving
+		} else if r.isExact() && r.isFenced {
+			for _, group := range r.groups {
+				if slices.Contains(r.active, group.Epoch) {
+					status.State, status.Generations = Serving, append(status.Generations, group.Epoch)
+				}
+			}
 		}
 		if len(r.pending) > 0 {
 			status.Lag = now - r.pending[0].arrivedAt
@@ -55,4 +61,7 @@ func (m *Member) GetStatus() []ShardStatus {
 	return statuses
 }
 
-func (r *replica) isGroupActive() bool { return slices.Contains(r.active, r.group.Epoch) }
+// isGroupActive reports whether every group of the member is active.
+func (r *replica) isGroupActive() bool {
+	return !slices.ContainsFunc(r.groups, func(group kv.Group) bool { return !slices.Contains(r.active, group.Epoch) })
+}

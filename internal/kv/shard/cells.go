@@ -72,7 +72,7 @@ func (l *leader) followCellPlan() {
 		l.cells.SetPlan(plan)
 		return
 	}
-	if len(plan.Groups)+len(store.Cells.Groups) == 0 &&
+	if len(plan.Groups)+len(plan.Retired)+len(store.Cells.Groups) == 0 &&
 		!slices.ContainsFunc(store.log.getEntries(store.Applied+1, max(l.firstIndex, store.Applied)), hasCellState) {
 		return
 	}

@@ -54,6 +54,9 @@ type ReplicaStatus struct {
 	// LastTerm and LastIndex are those of the log's last entry.
 	LastTerm  uint64   `cbor:",omitempty"`
 	LastIndex kv.Index `cbor:",omitempty"`
+	// CellGenerations lists the generations that are active at Applied, by a plan of CellVersion.
+	CellGenerations []kv.Generation   `cbor:",omitempty"`
+	CellVersion     kv.CatalogVersion `cbor:",omitempty"`
 	// RebuiltCount of ExpectedCount records are done, while the replica is Rebuilding.
 	// ExpectedCount is 0 until a source has replied.
 	RebuiltCount, ExpectedCount int
@@ -76,6 +79,10 @@ func (r *replica) getStatus() ReplicaStatus {
 		CurrentCount: r.follower.currentCount, Applied: s.Applied, Striped: s.Striped, CatalogVersion: s.CatalogVersion,
 		RecordCount: s.table.Len(), UnreducedCount: s.table.FullCount(), LogEntryCount: int(s.log.getLastIndex() - s.LogStart),
 		AwaitedServers: r.listAwaitedServers(), DamagedAt: s.damagedAt, AuxiliaryCount: s.table.AuxiliaryCount(),
+	}
+	status.CellVersion = s.Cells.CatalogVersion
+	for _, group := range s.Cells.Groups {
+		status.CellGenerations = append(status.CellGenerations, group.Epoch)
 	}
 	last := s.getLastPosition()
 	status.LastTerm, status.LastIndex = last.Term, last.Index

@@ -34,7 +34,8 @@ func (p RecoveryPlan) listDataShards() (shards []kv.ShardID) {
 // ListCellServers returns the sorted IDs of the cell servers that must be stopped during the recovery of plan.
 func (s *Session) ListCellServers(plan RecoveryPlan) (servers []kv.ServerID) {
 	for _, shard := range plan.listDataShards() {
-		for _, group := range s.Catalog.GetState().GetCellPlan(shard).Groups {
+		cells := s.Catalog.GetState().GetCellPlan(shard)
+		for _, group := range slices.Concat(cells.Groups, cells.Retired) {
 			servers = append(servers, group.Servers[:]...)
 		}
 	}

@@ -24,8 +24,11 @@ var getCellReportMethod = transport.Method[struct{}, CellReport]{Name: "cell.rep
 // CellReport is what the server of a cell says about itself.
 type CellReport struct {
 	Build
-	// Serving holds the generation of each shard whose reads the server answers.
-	Serving map[kv.ShardID]kv.Generation
+	CatalogVersion kv.CatalogVersion
+	Serving        ServedShards
+	// TableBytes is the memory of the fragments of ShardCount shards, and AvailableBytes what is left on the machine.
+	TableBytes, AvailableBytes int64
+	ShardCount                 int
 	// FillingCount counts the shards that the server is copying.
 	FillingCount int
 	RecordCount  int
@@ -35,6 +38,23 @@ type CellReport struct {
 	Reads     CellReads
 	Traffic   listener.Snapshot
 	IsFlooded bool
+}
+
+// ServedShards holds, for each generation whose reads a server answers, the first and the last shard of each range.
+type ServedShards map[kv.Generation][][2]kv.ShardID
+
+// Add takes the shards of each generation in ascending order.
+func (s ServedShards) Add(generation kv.Generation, shard kv.ShardID) {
+	if ranges := s[generation]; len(ranges) > 0 && ranges[len(ranges)-1][1]+1 == shard {
+		ranges[len(ranges)-1][1] = shard
+	} else {
+		s[generation] = append(ranges, [2]kv.ShardID{shard, shard})
+	}
+}
+
+// Contains reports whether the server answers the reads of generation in shard.
+func (s ServedShards) Contains(generation kv.Generation, shard kv.ShardID) bool {
+	return slices.ContainsFunc(s[generation], func(bounds [2]kv.ShardID) bool { return bounds[0] <= shard && shard <= bounds[1] })
 }
 
 // CellReads holds the rates at which front ends in a cell read keys, over about the last second.
@@ -53,17 +73,23 @@ func ServeCellReport(peer *transport.Peer, getReport func() CellReport) {
 // CellStatus is the state of one cell.
 type CellStatus struct {
 	Name string `json:"name"`
-	// Healthy says that every group is active with five serving members.
-	Healthy        bool                 `json:"healthy"`
-	FailureDomains [kv.GroupSize]string `json:"failure_domains"`
+	// Healthy says that every group is active with five serving members, and that no change is under way.
+	Healthy    bool `json:"healthy"`
+	IsDraining bool `json:"draining"`
+	// FilledShare is the share of the servers' shards that they serve.
+	FilledShare float64 `json:"filled_share"`
+	// MovingShardCount counts the shards that have a joining, leaving or retired group.
+	MovingShardCount int                  `json:"moving_shard_count"`
+	FailureDomains   [kv.GroupSize]string `json:"failure_domains"`
 	// LagSeconds is the highest lag of a server.
 	LagSeconds       float64 `json:"lag_seconds"`
 	QueriesPerSecond float64 `json:"queries_per_second"`
 	CellReads
 	// PendingShare is the share of the reads that met a pending key.
-	PendingShare float64            `json:"pending_share"`
-	Groups       []CellGroupStatus  `json:"groups"`
-	Servers      []CellServerStatus `json:"servers"`
+	PendingShare float64 `json:"pending_share"`
+	// Groups lists those that the cell's front ends read.
+	Groups  []CellGroupStatus  `json:"groups"`
+	Servers []CellServerStatus `json:"servers"`
 }
 
 // CellGroupStatus describes five servers of a cell, and the range of shards that they hold.
@@ -85,6 +111,7 @@ type CellServerStatus struct {
 	DNS           string      `json:"dns,omitempty"`
 	HTTP          string      `json:"http,omitempty"`
 	State         ServerState `json:"state"`
+	IsDraining    bool        `json:"draining"`
 	Build
 	Load
 	// Error says why the server is unreachable.
@@ -112,33 +139,53 @@ func DescribeCells(ctx context.Context, fleet Fleet, state *catalog.State) (cell
 }
 
 func describeCell(state *catalog.State, cell *catalog.Cell, reports map[kv.ServerID]*Report) CellStatus {
-	status := CellStatus{Name: cell.Name, FailureDomains: cell.FailureDomains, Groups: make([]CellGroupStatus, len(cell.Groups))}
-	shardCounts, servingCounts := map[kv.ServerID]int{}, map[kv.ServerID]int{}
-	for shard := kv.ShardID(1); int(shard) <= state.ShardCount; shard++ {
-		group, servingCount, runningCount := state.GetCellGroup(cell, shard), 0, 0
-		for _, id := range group.Servers {
-			if shardCounts[id]++; reports[id].err == nil {
-				runningCount++
+	status := CellStatus{Name: cell.Name, FailureDomains: cell.FailureDomains, IsDraining: cell.IsDraining, Groups: []CellGroupStatus{}}
+	shardCount, servingCount := 0, 0
+	for _, server := range cell.Servers {
+		described := CellServerStatus{
+			ID: server.ID, FailureDomain: cell.FailureDomains[server.Domain], Peer: server.Peer, DNS: server.DNS, HTTP: server.HTTP,
+			IsDraining: server.IsDraining,
+		}
+		for shard, groups := range state.ListCellGroups(server.ID) {
+			if described.ShardCount++; slices.ContainsFunc(groups, func(group kv.Group) bool { return reports[server.ID].cell.Serving.Contains(group.Epoch, shard) }) {
+				described.ServingCount++
 			}
-			if reports[id].cell.Serving[shard] == group.Epoch {
-				servingCounts[id]++
+		}
+		shardCount, servingCount = shardCount+described.ShardCount, servingCount+described.ServingCount
+		status.addServer(described, reports[server.ID])
+	}
+	moving, coveredCount := map[kv.ShardID]bool{}, 0
+	for _, group := range cell.Groups {
+		if group.Stage == catalog.CellServing {
+			status.Groups, coveredCount = append(status.Groups, describeCellGroup(group, reports)), coveredCount+group.CountShards()
+			continue
+		}
+		for shard := range group.VisitShards {
+			moving[shard] = true
+		}
+	}
+	status.FilledShare, status.MovingShardCount = divide(float64(servingCount), float64(shardCount)), len(moving)
+	status.Healthy = len(moving) == 0 && (cell.IsDraining && coveredCount == 0 || !cell.IsDraining && coveredCount == state.ShardCount) &&
+		!slices.ContainsFunc(status.Groups, func(group CellGroupStatus) bool { return group.ServingCount < kv.GroupSize })
+	status.PendingShare = divide(status.PendingPerSecond, status.ReadsPerSecond)
+	return status
+}
+
+func describeCellGroup(group catalog.CellGroup, reports map[kv.ServerID]*Report) CellGroupStatus {
+	status := CellGroupStatus{Servers: group.Servers, FirstShard: group.First, LastShard: group.Last, ServingCount: kv.GroupSize}
+	for shard := range group.VisitShards {
+		status.RunningCount = 0
+		servingCount := 0
+		for _, id := range group.Servers {
+			if reports[id].err == nil {
+				status.RunningCount++
+			}
+			if reports[id].cell.Serving.Contains(group.Epoch, shard) {
 				servingCount++
 			}
 		}
-		described := &status.Groups[cell.GetGroupIndex(shard, state.ShardCount)]
-		if described.FirstShard == 0 {
-			*described = CellGroupStatus{Servers: group.Servers, FirstShard: shard, ServingCount: servingCount, RunningCount: runningCount}
-		}
-		described.LastShard, described.ServingCount = shard, min(described.ServingCount, servingCount)
+		status.ServingCount = min(status.ServingCount, servingCount)
 	}
-	for _, server := range cell.Servers {
-		status.addServer(CellServerStatus{
-			ID: server.ID, FailureDomain: cell.FailureDomains[server.Domain], Peer: server.Peer, DNS: server.DNS, HTTP: server.HTTP,
-			ShardCount: shardCounts[server.ID], ServingCount: servingCounts[server.ID],
-		}, reports[server.ID])
-	}
-	status.Healthy = !slices.ContainsFunc(status.Groups, func(group CellGroupStatus) bool { return group.ServingCount < kv.GroupSize })
-	status.PendingShare = divide(status.PendingPerSecond, status.ReadsPerSecond)
 	return status
 }
 

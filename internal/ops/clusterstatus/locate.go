@@ -75,8 +75,10 @@ func Locate(ctx context.Context, fleet Fleet, store kv.Store, zoneCatalog *catal
 	}
 	location.Nodes = findGroup(ctx, fleet, state, location.Shard).Servers
 	location.Cells = map[string][kv.GroupSize]kv.ServerID{}
-	for index, group := range state.GetCellPlan(location.Shard).Groups {
-		location.Cells[state.Cells[index].Name] = group.Servers
+	for index := range state.Cells {
+		if group, isFound := state.Cells[index].FindGroup(location.Shard, catalog.CellServing); isFound {
+			location.Cells[state.Cells[index].Name] = group.Servers
+		}
 	}
 	for slot := range location.Fragments {
 		location.Fragments[slot] = key.FragmentIndex(kv.Slot(slot))

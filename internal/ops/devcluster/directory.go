@@ -147,6 +147,9 @@ func (c *Cluster) provision(ctx context.Context) (*config.Cluster, error) {
 	for index := range options.CellCount {
 		servers := allocateMembers(config.RoleServer, options.getCellSize(), 0)
 		inventory.Cells = append(inventory.Cells, provision.Cell{Name: fmt.Sprint("cell", index+1), Servers: servers})
+		if options.TrustsCells {
+			inventory.Cells[index].TrustGroup = "dev"
+		}
 	}
 	inventory.PlannedServers = cmp.Or(options.PlannedServers, inventory.ChoosePlannedServers(options.NodeCount))
 	// The ports become part of the stored cluster, so they are checked before anything is written.

@@ -18,6 +18,8 @@ const minUnevenShardsPerGroup = 10
 // Cell describes the servers at one site that hold the whole data set in RAM and answer its lookups.
 type Cell struct {
 	Name string `toml:"name"`
+	// TrustGroup sets catalog.Cell.TrustGroup.
+	TrustGroup string `toml:"trust_group"`
 	// Servers lie in 5 failure domains of the cell, with equally many in each.
 	Servers []Member `toml:"server"`
 }
@@ -94,7 +96,7 @@ func (i *Inventory) planCell(cell Cell, firstID int, owners addressOwners) (proc
 func (i *Inventory) describeCells(processes []*process) (cells []catalog.Cell, err error) {
 	for _, cell := range i.Cells {
 		domains, domainErr := listFailureDomains("cell.server", cell.Servers)
-		described := catalog.Cell{Name: cell.Name, FailureDomains: domains}
+		described := catalog.Cell{Name: cell.Name, TrustGroup: cell.TrustGroup, FailureDomains: domains}
 		for _, planned := range processes {
 			if planned.config.Cell == cell.Name {
 				described.Servers = append(described.Servers, planned.describeServer(domains))

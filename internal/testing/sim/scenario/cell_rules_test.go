@@ -79,7 +79,7 @@ var cellMutations = []mutation{
 	{"TestPlannedDeactivationInvalidatesEveryKey", []patch{
 		insertAfter("kv/cellfeed/gate.go", "invalidation.Ending = f.changeState(entry.Index, *entry.State)", "if REMOVED { invalidation.Ending = nil }"),
 	}},
-	{"TestForcedDeactivationReleasesEarlierEntries", []patch{suppress("kv/cellfeed/generations.go", "slices.Contains(plan.Ended, g.generation)")}},
+	{"TestForcedDeactivationReleasesEarlierEntries", []patch{suppress("kv/cellfeed/generations.go", "plan.HasEnded(g.generation)")}},
 	{"TestRestartedMemberServesNoEndedGeneration", []patch{suppress("kv/cellmember/replica.go", "slices.ContainsFunc(served, isUnlisted)")}},
 	// Rule 7: the stable index keeps its meaning.
 	{"TestCellKeepsTheIndexOfADeletion", []patch{

@@ -34,7 +34,7 @@ type CellServer struct {
 	Cell *Cell
 
 	member    *cellmember.Member
-	groups    map[kv.ShardID]kv.Group
+	groups    map[kv.ShardID][]kv.Group
 	getTime   func() time.Duration
 	clockRate float64
 	// flushAt is the time of the earliest scheduled flush.

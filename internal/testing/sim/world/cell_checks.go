@@ -56,8 +56,10 @@ func (s *CellServer) checkLastConfirmed() {
 	w := s.world
 	for id, key := range w.lastConfirmed {
 		id := kv.ShardID(id)
-		if reply, ok := s.read(id, key, s.groups[id].Epoch); ok && reply.AsOf < w.confirmed[key] && !w.isPurged(key) {
-			w.checkVisibleInCells(id, key, w.confirmed[key])
+		for _, group := range s.groups[id] {
+			if reply, ok := s.read(id, key, group.Epoch); ok && reply.AsOf < w.confirmed[key] && !w.isPurged(key) {
+				w.checkVisibleInCells(id, key, w.confirmed[key])
+			}
 		}
 	}
 }

@@ -26,13 +26,13 @@ func (t *cellTopology) getPlan(id kv.ShardID) kv.CellPlan {
 	return plan
 }
 
-// listGroupsOf returns the newest group of each shard that includes server.
-func (t *cellTopology) listGroupsOf(server kv.ServerID) map[kv.ShardID]kv.Group {
-	groups := map[kv.ShardID]kv.Group{}
+// listGroupsOf returns the groups of each shard that include server.
+func (t *cellTopology) listGroupsOf(server kv.ServerID) map[kv.ShardID][]kv.Group {
+	groups := map[kv.ShardID][]kv.Group{}
 	for id, plan := range t.plans {
 		for _, group := range plan.Groups {
 			if slices.Contains(group.Servers[:], server) {
-				groups[kv.ShardID(id)] = group
+				groups[kv.ShardID(id)] = append(groups[kv.ShardID(id)], group)
 			}
 		}
 	}
@@ -55,6 +55,9 @@ func (w *World) changeTopology(change func(*cellTopology)) {
 	last := w.getTopology()
 	next := &cellTopology{version: last.version + 1, homeGroups: slices.Clone(last.homeGroups), plans: slices.Clone(last.plans)}
 	change(next)
+	for id := range next.plans {
+		next.plans[id].MaxGeneration = kv.Generation(len(w.generations[id]))
+	}
 	w.topologies = append(w.topologies, next)
 	w.Tracef("== topology %+v", *next)
 	w.DistributeTopology()
@@ -129,12 +132,18 @@ func (w *World) AddGeneration(id kv.ShardID, servers [kv.GroupSize]kv.ServerID) 
 }
 
 func (t *cellTopology) removeGroup(id kv.ShardID, group kv.Group) {
-	t.plans[id].Groups = slices.DeleteFunc(slices.Clone(t.plans[id].Groups), func(listed kv.Group) bool { return listed == group })
+	isGroup, plan := func(listed kv.Group) bool { return listed == group }, &t.plans[id]
+	plan.Groups, plan.Retired = slices.DeleteFunc(slices.Clone(plan.Groups), isGroup), slices.DeleteFunc(slices.Clone(plan.Retired), isGroup)
 }
 
 // DropGeneration starts the planned deactivation of group.
 func (w *World) DropGeneration(id kv.ShardID, group kv.Group) {
-	w.changeTopology(func(t *cellTopology) { t.removeGroup(id, group) })
+	w.changeTopology(func(t *cellTopology) {
+		if slices.Contains(t.plans[id].Groups, group) {
+			t.removeGroup(id, group)
+			t.plans[id].Retired = append(t.plans[id].Retired, group)
+		}
+	})
 }
 
 // finishReplacements drops each generation that a newer one of its cell replaces.
@@ -156,10 +165,7 @@ func (w *World) EndGeneration(id kv.ShardID, group kv.Group, stopped []kv.Server
 		w.FindCellServer(server).Crash()
 		w.FindCellServer(server).oldestVersion = w.getTopology().version + 1
 	}
-	w.changeTopology(func(t *cellTopology) {
-		t.removeGroup(id, group)
-		t.plans[id].Ended = append(slices.Clone(t.plans[id].Ended), group.Epoch)
-	})
+	w.changeTopology(func(t *cellTopology) { t.removeGroup(id, group) })
 }
 
 // RenewGenerations ends each listed generation of shard id and gives its group a new one, as a recovery does, and returns the topology's version.
@@ -167,7 +173,6 @@ func (w *World) RenewGenerations(id kv.ShardID) kv.CatalogVersion {
 	w.changeTopology(func(t *cellTopology) {
 		t.plans[id].Groups = slices.Clone(t.plans[id].Groups)
 		for index, group := range t.plans[id].Groups {
-			t.plans[id].Ended = append(slices.Clone(t.plans[id].Ended), group.Epoch)
 			t.plans[id].Groups[index] = w.newGeneration(id, group.Servers)
 		}
 	})
