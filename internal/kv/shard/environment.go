@@ -5,6 +5,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellfeed"
+	"github.com/stripedns/stripedns/internal/kv/leadership"
 )
 
 // environment is what every part of a Host may use: the settings, the clock, the counters and the network.
@@ -25,6 +26,9 @@ type environment struct {
 	backgroundAt time.Duration
 	// slowGroup is the group of a leader that has resigned during this flush, or zero.
 	slowGroup [kv.GroupSize]kv.ServerID
+	noise     leadership.Noise
+	// countLeaders is Host.countLedShards.
+	countLeaders func(kv.Group) [kv.GroupSize]int
 	// importEnd is the time until which the loads that this server has accepted may delay its peers.
 	importEnd time.Duration
 	// hasWarmedCache says that a leader has fetched values for its cache during this tick.

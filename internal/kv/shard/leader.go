@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/leadership"
 )
 
 // leader is the state of one term of leadership. It sends the heartbeats, and decides when its parts may propose.
@@ -36,21 +37,21 @@ type leader struct {
 	// sentCommit is the commit index that the followers were sent at commitSentAt.
 	sentCommit     kv.Index
 	commitSentAt   time.Duration
-	lateness       latenessScore
-	resignation    *resignationBackoff
+	lateness       leadership.Lateness
+	resignation    *leadership.Backoff
 	resignationEnd time.Duration
 	// transferEnd is the time until which a new entry could make the candidate of a leadership transfer lose its election.
 	transferEnd time.Duration
 }
 
-func newLeader(node *raftNode, cache *valueCache, resignation *resignationBackoff) *leader {
+func newLeader(node *raftNode, cache *valueCache, resignation *leadership.Backoff) *leader {
 	env, store, term := node.env, node.store, node.getTerm()
 	store.logger.Debug("leading", "term", term)
 	env.Counters.Elections.Add(1)
 	firstIndex := store.log.getLastIndex()
 	l := &leader{
 		env: env, store: store, raft: node, term: term, firstIndex: firstIndex,
-		activeAt: env.now, lateness: latenessScore{zeroSince: env.now}, resignation: resignation,
+		activeAt: env.now, lateness: leadership.MakeLateness(env.now, env.tuning.getSlowTick(), &env.noise), resignation: resignation,
 		progress: progressTracker{
 			env: env, store: store, peers: map[RaftID]*peerProgress{}, requiredIndex: firstIndex, nextRequiredIndex: firstIndex,
 		},
@@ -75,7 +76,7 @@ func (l *leader) canPropose() bool {
 // submit also answers the resend of a pending write, unless this leader may be replaced soon. The sender then backs off, and
 // does not turn to the other members, whose relayed copies would add to an overload.
 func (l *leader) submit(w *write) {
-	if w.Write != nil && l.writes.pending[w.ID] != nil && !l.lateness.isRaised() {
+	if w.Write != nil && l.writes.pending[w.ID] != nil && !l.lateness.IsRaised() {
 		l.writes.respond(w, Leading)
 	}
 	l.writes.submit(w)
@@ -135,7 +136,7 @@ func (l *leader) startHeartbeat(isQuiescent bool) {
 // isSteady reports whether a notice suffices as a heartbeat. Raft's own heartbeat costs several times as much. It repairs
 // the loss of an append or its acknowledgement, and finds a lost quorum, and either also ends the steady state.
 func (l *leader) isSteady() bool {
-	isSteady := l.hasStandbys() && !l.lateness.isRaised() && l.canTransfer()
+	isSteady := l.hasStandbys() && !l.lateness.IsRaised() && l.canTransfer()
 	l.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
 		isSteady = isSteady && progress.State == tracker.StateReplicate && !progress.MsgAppFlowPaused
 	})
@@ -168,7 +169,7 @@ func (h *Host) piggybackHeartbeats() {
 // getHeartbeatInterval returns the time since the last heartbeat after which a tick sends the next.
 func (l *leader) getHeartbeatInterval() time.Duration {
 	switch tuning := l.env.tuning; {
-	case !l.progress.isQuiescent && ((l.writes.hasPendingWrites() && !l.hasStandbys()) || l.lateness.isRaised() || !l.canPropose()):
+	case !l.progress.isQuiescent && ((l.writes.hasPendingWrites() && !l.hasStandbys()) || l.lateness.IsRaised() || !l.canPropose()):
 		return tuning.getMinHeartbeatInterval()
 	case !l.progress.isQuiescent && l.hasStandbys():
 		// Under 2 ticks, so that an idle group sends one every second tick despite jitter.

@@ -10,63 +10,13 @@ import (
 )
 
 const (
-	// A heartbeat adds lateWeight to latenessScore.penalty if a quorum is late, and else takes 1
-	// away. So three late ones in a row end the leadership, and so does one in four for long, as
-	// when TCP stalls on a lossy link.
-	lateWeight     = 5
-	maxLatePenalty = 3 * lateWeight
-	// returnSlowTicks is how long the preferred leader must respond quickly to get the shard back.
-	returnSlowTicks = 10
-	// fallbackSlowTicks is the same for a member that stands in for it.
-	fallbackSlowTicks = 3
 	// importSlowTicks is how long after its last batch an import still delays the members.
 	importSlowTicks = 3
-	// maxResignationSlowTicks limits the wait between two resignations of a server that stays slow.
-	maxResignationSlowTicks = 30
 	// resignationRoundTrips covers the notice, a follower's wait, the pre-votes and the votes.
 	resignationRoundTrips = 3
 	// leaderLagFactor is how much more a server's ticks may lag because it leads. It was 3 to 8 in an overloaded fleet.
 	leaderLagFactor = 8
 )
-
-// latenessScore follows whether a quorum answers one leader's heartbeats in time.
-type latenessScore struct {
-	penalty int
-	// zeroSince is when penalty was last above 0.
-	zeroSince time.Duration
-}
-
-func (s *latenessScore) addHeartbeat(now time.Duration, isLate bool) {
-	if isLate {
-		s.penalty = min(s.penalty+lateWeight, maxLatePenalty)
-	} else {
-		s.penalty = max(s.penalty-1, 0)
-	}
-	if s.isRaised() {
-		s.zeroSince = now
-	}
-}
-
-func (s *latenessScore) isRaised() bool  { return s.penalty > 0 }
-func (s *latenessScore) isAtLimit() bool { return s.penalty == maxLatePenalty }
-
-// resignationBackoff spaces the resignations of one member, which do not help if every server is
-// slow. It is reset once the member has led without being late.
-type resignationBackoff struct {
-	allowedAt, delay time.Duration
-	// recentUntil is the time until which the last resignation of any member of the shard counts as recent.
-	recentUntil time.Duration
-}
-
-func (b *resignationBackoff) recordRecent(now time.Duration, tuning *Tuning) {
-	b.recentUntil = now + maxResignationSlowTicks*tuning.getSlowTick()
-}
-
-func (b *resignationBackoff) addResignation(now time.Duration, tuning *Tuning) {
-	b.recordRecent(now, tuning)
-	b.allowedAt = now + b.delay
-	b.delay = min(2*b.delay+tuning.getSlowTick(), maxResignationSlowTicks*tuning.getSlowTick())
-}
 
 // getLatenessLimit returns the lateness above which a member's answer is slow. A leader is slow only
 // if another member would be faster, so the limit follows the best quorum round trip among them. Its
@@ -84,7 +34,7 @@ func (l *leader) getLatenessLimit() time.Duration {
 		best, successorLag = successor.quorumRoundTrip, successor.Lag
 	}
 	lag := l.env.lag
-	if l.env.now >= l.resignation.recentUntil {
+	if !l.resignation.HasRecentResignation(l.env.now) {
 		lag = min(lag, leaderLagFactor*successorLag)
 	}
 	limit := (l.env.tuning.getTick() + best + lagFactor*lag) * 3 / 2
@@ -94,10 +44,10 @@ func (l *leader) getLatenessLimit() time.Duration {
 	return limit
 }
 
-// maybeTransferLeadership passes the shard on when this leader is slow, or when the preferred leader has
-// been fast for long. A slow leader is never voted out, because its heartbeats still arrive.
+// maybeTransferLeadership passes the shard on when this leader is slow, or when package leadership names a
+// successor. A slow leader is never voted out, because its heartbeats still arrive.
 func (l *leader) maybeTransferLeadership() {
-	now, tuning := l.env.now, l.env.tuning
+	now := l.env.now
 	fastCount, limit := 0, l.getLatenessLimit()
 	for _, voter := range l.store.Membership.Voters {
 		isFast := l.progress.getLateness(voter.ID) <= limit
@@ -109,14 +59,14 @@ func (l *leader) maybeTransferLeadership() {
 			peer.fastSince = now
 		}
 	}
-	l.lateness.addHeartbeat(now, fastCount < kv.Quorum)
-	if now-l.lateness.zeroSince >= tuning.getSlowTick() {
-		l.resignation.allowedAt, l.resignation.delay = 0, 0
+	isSlow := l.lateness.AddHeartbeat(now, fastCount < kv.Quorum)
+	if l.lateness.IsSettled(now) {
+		l.resignation.Reset()
 	}
 	if !l.canTransfer() {
 		return
 	}
-	if l.lateness.isAtLimit() && now >= l.resignation.allowedAt && l.progress.countReachable() > kv.Quorum {
+	if isSlow && l.resignation.IsAllowed(now) && l.progress.countReachable() > kv.Quorum {
 		l.resign()
 	} else if better := l.findBetterLeader(); better != 0 {
 		l.progress.getPeer(better).fastSince = now
@@ -137,7 +87,7 @@ func (l *leader) resign() {
 	}
 	roundTrip = min(roundTrip, tuning.ElectionTimeout)
 	l.resignationEnd = now + 2*tuning.ElectionTimeout + resignationRoundTrips*roundTrip + electionSyncCount*l.store.syncer.getTypicalDuration(tuning)
-	l.resignation.addResignation(now, tuning)
+	l.resignation.RecordOwnResignation(now, tuning.getSlowTick())
 	l.env.slowGroup = l.store.Membership.GetGroup().Servers
 	l.raft.announceResignation()
 }
@@ -150,7 +100,7 @@ func (h *Host) spreadResignation() {
 	}
 	for _, r := range h.replicas {
 		if l := r.leader; l != nil && r.store.Membership.GetGroup().Servers == h.slowGroup &&
-			l.canTransfer() && h.now >= r.resignation.allowedAt {
+			l.canTransfer() && r.resignation.IsAllowed(h.now) {
 			l.resign()
 		}
 	}

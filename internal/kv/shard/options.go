@@ -45,7 +45,7 @@ type Options struct {
 	// at different times, so a Host reads every format, and checks this one only before it originates
 	// something that kv.MinFormat lacks.
 	GetFormat func() kv.Format
-	// SharesLeaders returns the argument of ListPreferredSlots. Safety does not depend on it.
+	// SharesLeaders returns the argument of leadership.ListPreferredSlots. Safety does not depend on it.
 	SharesLeaders func() bool
 	// GetCellPlan, unless nil, returns the cell groups of a data shard in the server's catalog. A leader calls it at every tick.
 	GetCellPlan func(kv.ShardID) kv.CellPlan

@@ -133,7 +133,7 @@ func (r *replica) updateRole() {
 		r.catchUp.stop()
 		if now := r.host.now; r.follower.election.isCampaignSlow(now) {
 			// No member was faster, so the whole network may have become slow. The pings will show that.
-			r.resignation.allowedAt = max(r.resignation.allowedAt, now+r.host.tuning.getSlowTick())
+			r.resignation.Postpone(now + r.host.tuning.getSlowTick())
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/leadership"
 )
 
 // replica is one server's member of one shard. It passes each message and each tick to the part that
@@ -23,7 +24,7 @@ type replica struct {
 	// leader is nil unless this member leads. cache and resignation are its state that outlasts a term.
 	leader      *leader
 	cache       valueCache
-	resignation resignationBackoff
+	resignation leadership.Backoff
 
 	joiner  joiner
 	catchUp catchUp
@@ -104,7 +105,7 @@ func (r *replica) handleMemberMessage(m *message) error {
 	case m.Notice != nil:
 		r.handleNotice(m.From, m.Notice)
 	case m.ResignedTerm != 0 && r.leader == nil:
-		r.resignation.recordRecent(r.host.now, r.host.tuning)
+		r.resignation.RecordResignation(r.host.now, r.host.tuning.getSlowTick())
 		r.follower.handleResignation(m.ResignedTerm)
 	case m.Changes != nil:
 		r.pausePages(m.PagePause)

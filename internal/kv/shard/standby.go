@@ -86,7 +86,7 @@ func (l *leader) activateStandbys() {
 // updateSelector lets the shard have standbys only while all members are current and fast. The catalog shard has
 // none, because its recovery restarts the catalog from whichever two disks are left.
 func (l *leader) updateSelector(currentCount int) {
-	if currentCount < kv.GroupSize || l.store.Membership.IsChanging() || l.lateness.isRaised() || l.store.shard == kv.CatalogShard {
+	if currentCount < kv.GroupSize || l.store.Membership.IsChanging() || l.lateness.IsRaised() || l.store.shard == kv.CatalogShard {
 		l.selector = nil
 		l.releaseAppends()
 		return

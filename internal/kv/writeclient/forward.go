@@ -17,6 +17,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/evaluation"
+	"github.com/stripedns/stripedns/internal/kv/leadership"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 )
 
@@ -77,7 +78,7 @@ type Options struct {
 	SendOverTLS func(to kv.ServerID, payload []byte)
 	// GetWallTime returns the time in which leaders are told the deadlines of writes.
 	GetWallTime func() time.Time
-	// SharesLeaders returns the argument of shard.ListPreferredSlots.
+	// SharesLeaders returns the argument of leadership.ListPreferredSlots.
 	SharesLeaders func() bool
 	// OnStaleGroup is called when server shows that the known group of a shard is old. It must
 	// not block or call the Forwarder.
@@ -388,7 +389,7 @@ func (f *Forwarder) getHint(id kv.ShardID) *hint {
 	h := f.hints[id]
 	if h == nil {
 		group := f.options.GetGroup(id)
-		h = &hint{leader: group.Servers[shard.ListPreferredSlots(id, group, f.options.SharesLeaders())[0]]}
+		h = &hint{leader: group.Servers[leadership.ListPreferredSlots(id, group, f.options.SharesLeaders())[0]]}
 		f.hints[id] = h
 	}
 	return h

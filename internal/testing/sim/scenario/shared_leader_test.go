@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/shard"
+	"github.com/stripedns/stripedns/internal/kv/leadership"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
@@ -15,7 +15,7 @@ func newSharedLeaderCluster(t *testing.T) (c *cluster, leaders []*world.Server) 
 	t.Helper()
 	c = newClusterWithGroups(t, 1, slices.Repeat([]kv.Group{firstGroup}, kv.GroupSize))
 	c.Config.SharesLeaders = true
-	for _, slot := range shard.ListPreferredSlots(dataShard, firstGroup, true) {
+	for _, slot := range leadership.ListPreferredSlots(dataShard, firstGroup, true) {
 		leaders = append(leaders, c.GetServer(firstGroup.Servers[slot]))
 	}
 	c.requireSoleLeader(leaders[0])

@@ -1,0 +1,94 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/testing/sim/world"
+)
+
+// newBusyGroup returns a group of 10 data shards, each of which gets a write every 20 ms.
+func newBusyGroup(t *testing.T) *cluster {
+	t.Helper()
+	c := newClusterWithGroups(t, 1, slices.Repeat([]kv.Group{firstGroup}, 2*kv.GroupSize-1))
+	for id := range kv.ShardID(c.GetShardCount()) {
+		item := kv.Item{Key: kv.MakeShardKey(c.key.Zone()+1, id+1, c.GetShardCount(), 0), Value: []byte{1}}
+		c.writer.GetProcess().Go(func() {
+			for {
+				c.writer.Write(t.Context(), kv.Write{Kind: kv.WriteLoad, Shard: id + 1, Items: []kv.Item{item}})
+				c.GetTask().Sleep(20 * time.Millisecond)
+			}
+		})
+	}
+	c.RunFor(time.Second)
+	return c
+}
+
+func (c *cluster) countLedShards(servers []*world.Server) (counts []int) {
+	for _, server := range servers {
+		count := 0
+		for _, id := range c.Shards {
+			if status, _ := server.GetStatus(id); status.Leading && id != kv.CatalogShard {
+				count++
+			}
+		}
+		counts = append(counts, count)
+	}
+	return counts
+}
+
+func countTransfers(servers []*world.Server) (count uint64) {
+	for _, server := range servers {
+		count += server.GetCounters().LeadershipTransfers.Load()
+	}
+	return count
+}
+
+// C and D miss the last entries of the two paused leaders, so only B can win the elections.
+func TestSurvivorsShareTheShardsOfFailedLeaders(t *testing.T) {
+	c := newBusyGroup(t)
+	failed, survivors := []*world.Server{c.E, c.A}, []*world.Server{c.B, c.C, c.D}
+	c.setLinks(failed, survivors[1:], world.Disconnected)
+	c.RunFor(50 * time.Millisecond)
+	for _, server := range failed {
+		server.GetProcess().Pause()
+	}
+	before := countTransfers(survivors)
+	c.RunFor(1200 * time.Millisecond)
+	counts := c.countLedShards(survivors)
+	if slices.Max(counts) > 4 || counts[0]+counts[1]+counts[2] != c.GetShardCount() {
+		t.Fatalf("%s the survivors lead %v shards, expected all and at most 4 each", violationPrefix, counts)
+	}
+	c.RunFor(15 * time.Second)
+	if count := countTransfers(survivors) - before; count != 2 {
+		t.Fatalf("%s %d transfers, expected 2", violationPrefix, count)
+	}
+}
+
+// stallLinks delays the messages of server that are sent during duration until its end.
+func (c *cluster) stallLinks(server *world.Server, duration time.Duration) {
+	const step = 10 * time.Millisecond
+	for remaining := duration; remaining >= 0; remaining -= step {
+		c.delayLinks(server, 2*remaining)
+		c.RunFor(step)
+	}
+}
+
+func TestLeaderOnANoisyMachineStays(t *testing.T) {
+	c := newBusyGroup(t)
+	group := c.Servers[:kv.GroupSize]
+	before := countTransfers(group)
+	for _, milliseconds := range []time.Duration{140, 170, 200, 240, 150, 250, 230, 250} {
+		c.stallLinks(c.A, milliseconds*time.Millisecond)
+		c.RunFor(2 * time.Second)
+	}
+	if count := countTransfers(group) - before; count != 0 {
+		t.Fatalf("%s %d transfers after stalls of up to 250 ms, expected none", violationPrefix, count)
+	}
+	c.delayLinks(c.A, 400*time.Millisecond)
+	if !c.RunUntil(time.Second, func() bool { return c.hasNewLeader(dataShard) }) {
+		t.Fatalf("%s no new leader 1 s after the links became slow for good", violationPrefix)
+	}
+}
