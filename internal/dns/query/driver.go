@@ -186,7 +186,7 @@ func NewDriver[T any](cluster Cluster, sink Sink[T]) (*Driver[T], error) {
 	}
 	d := &Driver[T]{cluster: cluster, sink: sink}
 	d.work.markers, d.work.failovers = cluster.Catalog.GetMarkerCache(), map[kv.Key]failover{}
-	d.work.pages.maxLogSize = getMaxPageLogSize(cluster.DriverCount)
+	d.work.pages.MaxSize = getPageCacheSize(cluster.DriverCount)
 	d.prefetcher, _ = sink.(PrefetchingSink[T])
 	var err error
 	d.loop, err = cluster.NewReadLoop(d)
@@ -215,7 +215,7 @@ func (d *Driver[T]) Watch(conn udp.Pollable, poll func() (isBacklogged bool)) (u
 // Close abandons the unfinished lookups. The Driver must be unlocked.
 func (d *Driver[T]) Close() {
 	d.loop.Close()
-	d.RunBatch(d.work.pages.free)
+	d.RunBatch(d.work.pages.Free)
 }
 
 // GetTime returns the time of the current batch. The Driver must be locked.
@@ -265,7 +265,7 @@ func (d *Driver[T]) Start(question Question, request *T, admit func(Target) bool
 // startStaged continues the lookups that search the page cache, whose cache misses then overlap.
 func (d *Driver[T]) startStaged() {
 	for _, s := range d.staged {
-		d.work.pages.prefetchPage(s.resolution.rootKey)
+		d.work.pages.PrefetchRecord(s.resolution.rootKey)
 	}
 	for _, s := range d.staged {
 		d.startFirstReads(s)

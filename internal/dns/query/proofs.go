@@ -2,22 +2,32 @@ package query
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/valuecache"
 )
 
 // interiorRefreshInterval separates the reads of an interior page in use. An outdated one only costs further reads.
 const interiorRefreshInterval = time.Second
 
+// totalPageCacheSize is shared by the drivers of a process.
+const totalPageCacheSize = 32 << 20
+
+// getPageCacheSize returns a power of two.
+func getPageCacheSize(driverCount int) int {
+	return max(totalPageCacheSize>>bits.Len(uint(max(driverCount, 1)-1)), valuecache.MappedSize)
+}
+
 // getPage is stripeSource.GetStripe for the need zone.Proof.
 func (r *resolution) getPage(name []byte) (value []byte, isRead bool) {
 	key := r.state.MakeKey(r.route.Zone.ID, name)
 	if !r.isStrict {
-		if page := r.work.pages.findPage(key); page != nil && zone.IsInteriorPage(page.getValue()) {
+		if page := r.work.pages.Find(key, 0); page != nil && zone.IsInteriorPage(page.GetValue()) {
 			r.refreshInteriorPage(key, page)
-			return page.getValue(), true
+			return page.GetValue(), true
 		}
 	}
 	read := r.getOrAddStripe(key)
@@ -32,17 +42,17 @@ func (r *resolution) requireValue(read *stripeRead) (value []byte, isRead bool) 
 	return read.value, read.await(zone.Required)
 }
 
-func (r *resolution) refreshInteriorPage(key kv.Key, page cachedPage) {
-	if !r.work.now.isWithin(interiorRefreshInterval, page.getReadTime()) {
-		page.setReadTime(r.work.now)
+func (r *resolution) refreshInteriorPage(key kv.Key, page valuecache.Record) {
+	if !r.work.now.isWithin(interiorRefreshInterval, timestamp(page.GetStamp())) {
+		page.SetStamp(uint64(r.work.now))
 		r.getOrAddStripe(key).isPage = true
 	}
 }
 
 // cachePage keeps a page that has been read, if it is an interior page or replaces a cached one.
 func (r *resolution) cachePage(read *stripeRead) {
-	if pages := &r.work.pages; zone.IsInteriorPage(read.value) || pages.findPage(read.key) != nil {
-		pages.storePage(read.key, read.value, r.work.now)
+	if pages := &r.work.pages; zone.IsInteriorPage(read.value) || pages.Find(read.key, 0) != nil {
+		pages.Store(read.key, 0, uint64(r.work.now), read.value)
 	}
 }
 
@@ -62,7 +72,7 @@ func (r *resolution) locateRootPage() bool {
 	}
 	r.stripeHash = served.Layout.Chain.AppendKey(r.stripeHash, r.route.Stripe, served.Layout.Apex)
 	r.rootKey = r.makeRootKey(r.stripeHash)
-	r.work.pages.prefetchSet(r.rootKey)
+	r.work.pages.PrefetchIndex(r.rootKey)
 	return true
 }
 
@@ -70,13 +80,13 @@ func (r *resolution) locateRootPage() bool {
 func (r *resolution) findLeaf(rootKey kv.Key, chainKey []byte) kv.Key {
 	work, key := r.work, rootKey
 	for range zone.MaxPageVisits {
-		page := work.pages.findPage(key)
-		if page == nil || !zone.IsInteriorPage(page.getValue()) {
+		page := work.pages.Find(key, 0)
+		if page == nil || !zone.IsInteriorPage(page.GetValue()) {
 			break
 		}
 		var isValid bool
 		work.entryBody = work.entryBody[:0]
-		_, work.pageName, isValid = zone.SearchPage(page.getValue(), chainKey, work.pageName[:0], &work.entryBody)
+		_, work.pageName, isValid = zone.SearchPage(page.GetValue(), chainKey, work.pageName[:0], &work.entryBody)
 		if !isValid || len(work.pageName) == 0 {
 			break
 		}

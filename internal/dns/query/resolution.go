@@ -27,6 +27,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
+	"github.com/stripedns/stripedns/internal/kv/valuecache"
 )
 
 const (
@@ -91,8 +92,9 @@ type workspace struct {
 	answer  Answer
 	markers *zone.MarkerCache
 	// now is the time of the current batch.
-	now     timestamp
-	pages   pageCache
+	now timestamp
+	// pages holds interior pages, each with the time of its last read.
+	pages   valuecache.Cache
 	buffers bufferpool.Pool
 	// These are scratch space.
 	pageName, chainKey, nameBuffer, entryBody []byte

@@ -32,8 +32,8 @@ const (
 	// maxPageSize keeps a fragment of a page within one datagram.
 	maxPageSize = 3 << 10
 	// entriesPerRoot trades the size of a read against the copies of predecessors, one for each leaf.
-	// entriesPerDeltaRoot replaces it with Chain.HasDeltas. See journal/proof-pages.md.
-	entriesPerRoot, entriesPerDeltaRoot = 2, 4
+	// See journal/cell-lookup-cost.md.
+	entriesPerRoot = 2
 	// MaxPageVisits bounds a search, which a corrupt page could make circular.
 	MaxPageVisits = 64
 )

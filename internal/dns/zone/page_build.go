@@ -27,9 +27,7 @@ type PageBuilder struct {
 // NewPageBuilder sets chain.RootCount for a chain of entryCount entries, of which last has the highest key.
 // The arguments of emit are valid only during the call.
 func NewPageBuilder(chain *Chain, apex []byte, entryCount int, last ChainEntry, emit func(name, value []byte) error) *PageBuilder {
-	if chain.RootCount = 1; chain.HasDeltas {
-		chain.RootCount = uint32(max(entryCount/entriesPerDeltaRoot, 1))
-	} else if chain.IsHashed {
+	if chain.RootCount = 1; chain.IsHashed {
 		chain.RootCount = uint32(max(entryCount/entriesPerRoot, 1))
 	}
 	b := &PageBuilder{chain: chain, apex: apex, emit: emit, previous: last}

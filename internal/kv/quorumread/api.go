@@ -70,7 +70,9 @@ type Request struct {
 	Key       kv.Key
 	// Generation is that of the cell group to which the request goes, or 0 in the core.
 	Generation kv.Generation
-	WriteBack  kv.Reply
+	// CachedVersion, unless 0, is a version whose fragment the member of a cell omits from its reply.
+	CachedVersion kv.Index
+	WriteBack     kv.Reply
 	// SentAt is returned in the response, so that retransmissions give exact round-trip times.
 	SentAt MonotonicTime
 	// UseStream selects the reliable transport, for data that does not fit a datagram.
@@ -141,6 +143,8 @@ type Config struct {
 	// MaxHeldBytes is the size of the large replies of all unfinished reads from which further large reads are shed,
 	// unless their group holds little of it. At twice that size a read must also evict one of a group that holds far more. 0 means no limit.
 	MaxHeldBytes int
+	// CacheSize is the valuecache.Cache.MaxSize for the values that were read in a cell.
+	CacheSize int
 	// EstimateStreamWait returns how long a request with UseStream would queue for server. If it is nil, none is shed.
 	EstimateStreamWait func(server kv.ServerID) time.Duration
 }
@@ -199,6 +203,8 @@ const (
 	CountPendingReads
 	// CountCoreReads counts the reads in the core for deferred lookups.
 	CountCoreReads
+	// CountCachedValues counts the reads in a cell whose members confirmed a cached value.
+	CountCachedValues
 	// CounterCount is the number of counters.
 	CounterCount
 )

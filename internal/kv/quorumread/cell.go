@@ -82,7 +82,7 @@ func (q *Reader) reportStaleRoute(route *route, server kv.ServerID, epoch kv.Epo
 func (q *Reader) decideInCell(r *read) {
 	agreeing, missingCount := r.cellRound.FindAgreement()
 	if missingCount == 0 {
-		if decision := q.decoder.Decode(r.key, &r.replies, agreeing); decision.Action == coreread.Done {
+		if decision := q.decodeInCell(r, agreeing); decision.Action == coreread.Done {
 			q.completeWithDecision(r, &decision)
 			return
 		}

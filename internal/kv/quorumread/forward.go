@@ -174,6 +174,7 @@ func (f *forwarder) sendAttempt(r *read, slot kv.Slot) {
 	}
 	q.setTimeout(r, q.now.Add(min(delay, max(q.hedge.delay, recoveryHedgeDelay))))
 	request := &q.request
+	request.CachedVersion = 0
 	request.ID, request.Shard, request.Key, request.SentAt = r.id|forwardBit, r.route.shard, r.key, q.now
 	request.Operation, request.UseStream, request.NeedsHint, request.Generation = OperationRelay, false, r.needsHint, r.route.generation
 	if r.combiners != nil {

@@ -45,8 +45,8 @@ func Serve(tables *ramtable.Tables, request *Request, response *Response) {
 		response.View, ok = table.WriteBack(request.Key, request.WriteBack)
 	case request.Generation != 0:
 		response.Reply, ok = table.ReadInCell(request.Key, request.Generation, buffer)
-		if response.IsPending && len(erasure.GetHint(&response.Record)) == 0 {
-			// No result is decoded from a pending reply.
+		if response.Version == request.CachedVersion || response.IsPending && len(erasure.GetHint(&response.Record)) == 0 {
+			// The requester has the value, or decodes no result from this reply.
 			response.Data = response.Data[:0]
 		}
 	default:

@@ -69,6 +69,8 @@ type round struct {
 	attemptCount int
 	// cellRound judges the replies of a cell.
 	cellRound cellread.Round
+	// cachedVersion is that of read.cachedValue, or 0.
+	cachedVersion kv.Index
 }
 
 // waiter is one lookup that waits for a read.
@@ -123,6 +125,7 @@ type read struct {
 	replies coreread.Replies
 	// newestValue is the verified value of the reply that is written back.
 	newestValue []byte
+	cachedValue []byte
 	// parts is the prefix of a relayed value that has arrived.
 	parts []byte
 	// inlineData holds the initial arrays of the replies' data, so that a typical read is one block of memory.
@@ -173,7 +176,8 @@ func (s *readSet) release(r *read) {
 		}
 	}
 	s.buffers.Release(r.parts)
-	r.parts, r.newestValue = nil, nil
+	s.buffers.Release(r.cachedValue)
+	r.parts, r.newestValue, r.cachedValue = nil, nil, nil
 	if cap(r.waiters) <= maxRetainedWaiters && len(s.free) < maxFreeReads {
 		s.free = append(s.free, r)
 	}

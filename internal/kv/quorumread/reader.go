@@ -8,6 +8,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/prefetch"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/coreread"
+	"github.com/stripedns/stripedns/internal/kv/valuecache"
 )
 
 const (
@@ -46,6 +47,8 @@ type sharedState struct {
 	lastSendOrder uint64
 	// deferrals is nil outside a cell.
 	deferrals *deferralSet
+	// values holds the values that were read in a cell, each with its version (cached.go).
+	values valuecache.Cache
 }
 
 // Reader runs the quorum reads of one read loop. It is not safe for concurrent use.
@@ -94,7 +97,7 @@ type Reader struct {
 // NewReader returns an idle Reader.
 func NewReader(config Config) *Reader {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	return newReader(config, &sharedState{})
+	return newReader(config, &sharedState{values: valuecache.Cache{MaxSize: config.CacheSize}})
 }
 
 func newReader(config Config, shared *sharedState) *Reader {
@@ -173,6 +176,7 @@ func (q *Reader) addWaiter(key kv.Key, w waiter) bool {
 
 func (q *Reader) enqueueRead(key kv.Key) *read {
 	r := q.reads.allocate()
+	q.values.PrefetchIndex(key)
 	r.key, r.readState = key, readState{startedAt: q.now}
 	q.queue = append(q.queue, r)
 	return r
@@ -210,6 +214,9 @@ func (q *Reader) flushQueue() {
 	// Output.Complete may append to the queue.
 	for i := 0; i < len(q.queue); i++ {
 		r := q.queue[i]
+		if i+1 < len(q.queue) {
+			q.values.PrefetchRecord(q.queue[i+1].key)
+		}
 		retryAt := q.trySend(r)
 		switch {
 		case retryAt == 0:

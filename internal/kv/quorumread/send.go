@@ -28,7 +28,9 @@ func (q *Reader) replaceRound(r *read, initial round) {
 // startRound is replaceRound, and asks enough members for a quorum.
 func (q *Reader) startRound(r *read, initial round) {
 	q.replaceRound(r, initial)
+	q.loadCachedValue(r)
 	q.requestQuorum(r)
+	q.deliverCachedHint(r)
 }
 
 func (q *Reader) requestQuorum(r *read) {
@@ -63,7 +65,7 @@ func (q *Reader) maybeReroute(r *read) bool {
 func (q *Reader) send(r *read, slot kv.Slot, useStream bool) {
 	request := &q.request
 	request.ID, request.Shard, request.Key, request.SentAt = r.id, r.route.shard, r.key, q.now
-	request.NeedsHint, request.Generation = false, r.route.generation
+	request.NeedsHint, request.Generation, request.CachedVersion = false, r.route.generation, r.cachedVersion
 	if r.phase == phaseWritingBack {
 		request.Operation, request.WriteBack = OperationWriteBack, r.replies[r.newest]
 		// The catalog can hold a secret that an observer with the present one must not learn.

@@ -25,6 +25,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
 	"github.com/stripedns/stripedns/internal/kv/readserver"
+	"github.com/stripedns/stripedns/internal/kv/readwire"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -121,6 +122,14 @@ func (c *Client) Serve(socket *transport.Socket, responder *readserver.Responder
 	loop := c.idleLoops[0]
 	c.idleLoops = c.idleLoops[1:]
 	return loop.servePort(socket, responder.NewWorker())
+}
+
+// getWireVersion returns the version of this process's requests. A cluster has cells only from kv.Format4 on.
+func (c *Client) getWireVersion() readwire.Version {
+	if c.options.Router.GetCellSize() != 0 {
+		return readwire.Version3
+	}
+	return readwire.Version2
 }
 
 // GetCount returns one counter, summed over all loops.

@@ -43,6 +43,9 @@ const maxDrainCount = 8
 // maxHeldBytes is quorumread.Config.MaxHeldBytes. It holds about 200 fragments of the largest stripe.
 const maxHeldBytes = 32 << 20
 
+// valueCacheSize is quorumread.Config.CacheSize. It holds about 40,000 stripes and pages.
+const valueCacheSize = 8 << 20
+
 // source is a socket that starts lookups.
 type source struct {
 	conn udp.Pollable
@@ -105,7 +108,7 @@ func newReadLoop(client *Client, handler Handler) (*ReadLoop, error) {
 	}
 	// Client.Read has time to wait, so its reads are never shed.
 	if _, isBlocking := handler.(*blockingReader); !isBlocking {
-		config.MaxHeldBytes = maxHeldBytes
+		config.MaxHeldBytes, config.CacheSize = maxHeldBytes, valueCacheSize
 	}
 	l.reader = quorumread.NewReader(config)
 	l.goroutines.Go(l.run)
@@ -135,6 +138,11 @@ func (l *ReadLoop) stop() (err error) {
 		err = l.poller.Close()
 	}
 	l.goroutines.Wait()
+	if l.reader != nil {
+		l.mutex.Lock()
+		l.reader.FreeCache()
+		l.mutex.Unlock()
+	}
 	if l.yielder != nil {
 		err = errors.Join(err, l.yielder.Close())
 	}

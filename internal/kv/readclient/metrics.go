@@ -78,6 +78,7 @@ func (c *Client) WriteMetrics(out metrics.Writer) {
 		{quorumread.CountRelayFallbacks, "relay_fallbacks_total", "Relayed or combined reads that were then performed directly."},
 		{quorumread.CountCutOffNotices, "cut_off_notices_total", "Reads for other processes for which this server reached no quorum."},
 		{quorumread.CountCellReads, "cell_reads_total", "Quorum reads of lookups in this server's cell."},
+		{quorumread.CountCachedValues, "cell_cached_reads_total", "Reads in the cell whose members confirmed a cached value, and sent no fragments."},
 		{quorumread.CountPendingReads, "cell_pending_reads_total", "Reads in the cell that a pending key kept from answering."},
 		{quorumread.CountCoreReads, "cell_core_reads_total", "Reads in the core for keys that were pending, or whose cell group did not answer."},
 		{quorumread.CountNoQuorum, "quorum_failures_total", "Lookups that did not reach a quorum in time."},

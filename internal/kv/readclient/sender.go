@@ -101,7 +101,7 @@ func (s *sender) getDestination(server kv.ServerID) *destination {
 	}
 	if !d.isQueued {
 		d.isQueued, d.address, d.payloadLimit = true, netip.AddrPort{}, 0
-		d.requests.Version = readwire.Version2
+		d.requests.Version = s.loop.client.getWireVersion()
 		if address, ok := s.loop.client.options.Router.GetAddress(server); ok {
 			if d.socket = s.loop.port; d.socket == nil || !d.socket.CanReach(address) {
 				d.socket, s.loop.hasUsedEphemeral = s.loop.ephemeral, true

@@ -64,7 +64,7 @@ func (s *sender) sendOnStream(server kv.ServerID, request *quorumread.Request) {
 			serverResponse{server, quorumread.Response{ID: request.ID, Status: quorumread.StatusStreamFailed}})
 		return
 	}
-	items := readwire.Encoder{Version: readwire.Version2}
+	items := readwire.Encoder{Version: s.loop.client.getWireVersion()}
 	items.AppendRequest(request)
 	queued := streamRequest{request.ID, items.GetPayload()}
 	if d.streams.runningCount >= maxRunningStreamRequests {

@@ -25,10 +25,16 @@ import (
 // In Version2, Operation may have hintFlag set, and a read that accepts a fragment has FragmentIndex + 1 in fragmentMask.
 // A reply ends with Applied - AsOf, a signed varint, and an Absent one has AbsentSince in place of Version.
 //
-// Two flags occur only in the messages of a cell, and so only from kv.Format4 on. An Operation with cellFlag has the Generation before
-// its Shard, and a Status with pendingFlag has a reply with IsPending.
+// Version3 omits the context of an item if it equals that of the previous one, or is zero in the first. contextFlag in the
+// Operation or the Status says that it is present. A Status with pendingFlag has a reply with IsPending.
+//
+//	request   Operation, ID; except for a probe: [Generation, zone], Shard<<1 | is cached, Key without its zone, [CachedVersion]; for a write-back: reply
+//	reply     [Epoch, CatalogVersion], AsOf, Version, (len(Data)<<1 | has Applied)<<2 | Kind, Data, [Applied - AsOf]
+//
+// The reply of a write-back always has its context.
 const (
-	cellFlag      = 0x80
+	contextFlag   = 0x80
+	zoneSize      = 4
 	pendingFlag   = 0x40
 	fragmentShift = 3
 	fragmentMask  = 7 << fragmentShift
@@ -48,11 +54,13 @@ const (
 	Version1 Version = 1
 	// Version2 adds hints and applied indexes.
 	Version2 Version = 2
+	// Version3 is shorter, and adds the fields of cells. Only their servers send it, and so only from kv.Format4 on.
+	Version3 Version = 3
 )
 
 // GetVersion returns the version of payload, or 0 if it has no known one.
 func GetVersion(payload []byte) Version {
-	if len(payload) < headerSize || Version(payload[0]) > Version2 {
+	if len(payload) < headerSize || Version(payload[0]) > Version3 {
 		return 0
 	}
 	return Version(payload[0])
@@ -67,19 +75,28 @@ var StreamMethod = transport.Method[[]byte, []byte]{Name: "lookup.Serve"}
 // GetMaxDataSize returns the size of the largest Data that fits a payload of payloadLimit bytes.
 func GetMaxDataSize(payloadLimit int) int { return payloadLimit - headerSize - maxItemOverhead }
 
+// itemContext is what an item of Version3 can share with the previous one.
+type itemContext struct {
+	generation     kv.Generation
+	zone           kv.ZoneID
+	epoch          kv.Epoch
+	catalogVersion kv.CatalogVersion
+}
+
 // Encoder builds one payload.
 type Encoder struct {
 	// Version applies from the next payload on; 0 means Version1.
 	Version Version
 	payload []byte
 	lastID  quorumread.RequestID
+	context itemContext
 }
 
 // GetPayload returns the payload, which is valid until the next change.
 func (e *Encoder) GetPayload() []byte { return e.payload }
 
 // Reset empties the payload and keeps its memory.
-func (e *Encoder) Reset() { e.payload, e.lastID = e.payload[:0], 0 }
+func (e *Encoder) Reset() { e.payload, e.lastID, e.context = e.payload[:0], 0, itemContext{} }
 
 // IsEmpty reports whether the payload has no item.
 func (e *Encoder) IsEmpty() bool { return len(e.payload) == 0 }
@@ -110,15 +127,29 @@ func (e *Encoder) AppendRequest(request *quorumread.Request) {
 	if request.AcceptsFragment && request.Operation == quorumread.OperationRead && Version(e.payload[0]) >= Version2 {
 		e.payload[start] |= byte(request.FragmentIndex+1) << fragmentShift
 	}
-	if request.Generation != 0 {
-		e.payload[start] |= cellFlag
-		e.payload = binary.AppendUvarint(e.payload, uint64(request.Generation))
-	}
-	if request.Operation != quorumread.OperationProbe {
+	switch {
+	case request.Operation == quorumread.OperationProbe:
+	case Version(e.payload[0]) >= Version3:
+		e.appendShortKey(start, request)
+	default:
 		e.payload = append(binary.AppendUvarint(e.payload, uint64(request.Shard)), request.Key[:]...)
 	}
 	if request.Operation == quorumread.OperationWriteBack {
-		e.appendReply(&request.WriteBack)
+		e.appendReply(&request.WriteBack, true)
+	}
+}
+
+// appendShortKey continues the request of Version3 that starts at the offset start.
+func (e *Encoder) appendShortKey(start int, request *quorumread.Request) {
+	if context := (itemContext{generation: request.Generation, zone: request.Key.Zone()}); context != e.context {
+		e.context = context
+		e.payload[start] |= contextFlag
+		e.payload = binary.AppendUvarint(binary.AppendUvarint(e.payload, uint64(context.generation)), uint64(context.zone))
+	}
+	isCached := min(uint64(request.CachedVersion), 1)
+	e.payload = append(binary.AppendUvarint(e.payload, uint64(request.Shard)<<1|isCached), request.Key[zoneSize:]...)
+	if isCached != 0 {
+		e.payload = binary.AppendUvarint(e.payload, uint64(request.CachedVersion))
 	}
 }
 
@@ -128,21 +159,28 @@ func hasReply(status quorumread.Status) bool {
 
 // AppendResponse adds response to a payload of responses.
 func (e *Encoder) AppendResponse(response *quorumread.Response) {
-	itemType := uint8(response.Status)
-	if response.IsPending && hasReply(response.Status) {
-		itemType |= pendingFlag
-	}
-	e.beginItem(itemType, response.ID, response.SentAt)
+	start := max(len(e.payload), headerSize)
+	e.beginItem(uint8(response.Status), response.ID, response.SentAt)
 	if hasReply(response.Status) {
-		e.appendReply(&response.Reply)
+		if response.IsPending {
+			e.payload[start] |= pendingFlag
+		}
+		hasContext := Version(e.payload[0]) < Version3
+		if context := (itemContext{epoch: response.Epoch, catalogVersion: response.CatalogVersion}); !hasContext && context != e.context {
+			e.context, hasContext = context, true
+			e.payload[start] |= contextFlag
+		}
+		e.appendReply(&response.Reply, hasContext)
 	} else if response.Status == quorumread.StatusHint {
 		e.payload = append(binary.AppendUvarint(e.payload, uint64(len(response.Data))), response.Data...)
 	}
 }
 
-func (e *Encoder) appendReply(reply *kv.Reply) {
-	payload := binary.AppendUvarint(e.payload, uint64(reply.Epoch))
-	payload = binary.AppendUvarint(payload, uint64(reply.CatalogVersion))
+func (e *Encoder) appendReply(reply *kv.Reply, hasContext bool) {
+	payload := e.payload
+	if hasContext {
+		payload = binary.AppendUvarint(binary.AppendUvarint(payload, uint64(reply.Epoch)), uint64(reply.CatalogVersion))
+	}
 	payload = binary.AppendUvarint(payload, uint64(reply.AsOf))
 	version, hasIndexes := reply.Version, Version(payload[0]) >= Version2
 	if hasIndexes && reply.Kind == kv.Absent {
@@ -153,8 +191,12 @@ func (e *Encoder) appendReply(reply *kv.Reply) {
 	if reply.Kind == kv.Absent && reply.MayBeLost {
 		data = []byte{1}
 	}
-	payload = append(binary.AppendUvarint(payload, uint64(len(data))<<kindBits|uint64(reply.Kind)), data...)
-	if hasIndexes {
+	size, hasApplied := uint64(len(data)), hasIndexes
+	if Version(payload[0]) >= Version3 {
+		size, hasApplied = size<<1|min(uint64(reply.Applied-reply.AsOf), 1), reply.Applied != reply.AsOf
+	}
+	payload = append(binary.AppendUvarint(payload, size<<kindBits|uint64(reply.Kind)), data...)
+	if hasApplied {
 		payload = binary.AppendVarint(payload, int64(reply.Applied-reply.AsOf))
 	}
 	e.payload = payload
@@ -166,6 +208,7 @@ type Decoder struct {
 	version   Version
 	lastID    quorumread.RequestID
 	sentAt    quorumread.MonotonicTime
+	context   itemContext
 	err       error
 }
 
@@ -230,27 +273,41 @@ func (d *Decoder) ReadRequest(request *quorumread.Request) bool {
 	itemType := d.remaining[0]
 	d.remaining = d.remaining[1:]
 	*request = quorumread.Request{
-		Operation: quorumread.Operation(itemType &^ (cellFlag | hintFlag | fragmentMask)), NeedsHint: itemType&hintFlag != 0, SentAt: d.sentAt,
+		Operation: quorumread.Operation(itemType &^ (contextFlag | hintFlag | fragmentMask)), NeedsHint: itemType&hintFlag != 0, SentAt: d.sentAt,
 	}
 	if itemType&fragmentMask != 0 && request.Operation == quorumread.OperationRead {
 		request.AcceptsFragment, request.FragmentIndex = true, int(itemType&fragmentMask>>fragmentShift)-1
 	}
-	if request.Operation >= quorumread.OperationCount || request.FragmentIndex >= kv.GroupSize {
+	if request.Operation >= quorumread.OperationCount || request.FragmentIndex >= kv.GroupSize || itemType&contextFlag != 0 && d.version < Version3 {
 		d.fail()
 		return false
 	}
 	request.ID = d.readID()
-	if itemType&cellFlag != 0 {
-		request.Generation = kv.Generation(d.readUvarint(math.MaxUint32))
-	}
-	if request.Operation != quorumread.OperationProbe {
+	switch {
+	case request.Operation == quorumread.OperationProbe:
+	case d.version >= Version3:
+		d.readShortKey(request, itemType&contextFlag != 0)
+	default:
 		request.Shard = kv.ShardID(d.readUvarint(math.MaxUint32))
 		copy(request.Key[:], d.readBytes(kv.KeySize))
 	}
 	if request.Operation == quorumread.OperationWriteBack {
-		d.readReply(&request.WriteBack)
+		d.readReply(&request.WriteBack, true)
 	}
 	return d.err == nil
+}
+
+func (d *Decoder) readShortKey(request *quorumread.Request, hasContext bool) {
+	if hasContext {
+		d.context.generation = kv.Generation(d.readUvarint(math.MaxUint32))
+		d.context.zone = kv.ZoneID(d.readUvarint(math.MaxUint32))
+	}
+	shardAndFlag := d.readUvarint(math.MaxUint32<<1 | 1)
+	request.Generation, request.Shard, request.Key = d.context.generation, kv.ShardID(shardAndFlag>>1), kv.FirstKey(d.context.zone)
+	copy(request.Key[zoneSize:], d.readBytes(kv.KeySize-zoneSize))
+	if shardAndFlag&1 != 0 {
+		request.CachedVersion = kv.Index(d.readUvarint(math.MaxUint64))
+	}
 }
 
 // ReadResponse fills response, whose data aliases the payload. It returns false at the end or on an error.
@@ -258,13 +315,14 @@ func (d *Decoder) ReadResponse(response *quorumread.Response) bool {
 	if len(d.remaining) == 0 {
 		return false
 	}
-	itemType := d.readUvarint(pendingFlag | uint64(quorumread.StatusFragment))
-	response.Status, response.ID, response.SentAt = quorumread.Status(itemType&^pendingFlag), d.readID(), d.sentAt
-	if response.Status > quorumread.StatusFragment {
+	itemType := d.remaining[0]
+	d.remaining = d.remaining[1:]
+	response.Status, response.ID, response.SentAt = quorumread.Status(itemType&^(contextFlag|pendingFlag)), d.readID(), d.sentAt
+	if response.Status > quorumread.StatusFragment || itemType&contextFlag != 0 && d.version < Version3 {
 		d.fail()
 	}
 	if hasReply(response.Status) {
-		d.readReply(&response.Reply)
+		d.readReply(&response.Reply, itemType&contextFlag != 0 || d.version < Version3)
 		response.IsPending = itemType&pendingFlag != 0
 	} else {
 		response.Reply = kv.Reply{}
@@ -285,13 +343,20 @@ func ReadBatch[Item any](items []Item, readItem func(*Item) bool) []Item {
 	return items
 }
 
-func (d *Decoder) readReply(reply *kv.Reply) {
-	reply.Epoch = kv.Epoch(d.readUvarint(math.MaxUint32))
-	reply.CatalogVersion = kv.CatalogVersion(d.readUvarint(math.MaxUint64))
+func (d *Decoder) readReply(reply *kv.Reply, hasContext bool) {
+	if hasContext {
+		d.context.epoch = kv.Epoch(d.readUvarint(math.MaxUint32))
+		d.context.catalogVersion = kv.CatalogVersion(d.readUvarint(math.MaxUint64))
+	}
+	reply.Epoch, reply.CatalogVersion = d.context.epoch, d.context.catalogVersion
 	reply.AsOf = kv.Index(d.readUvarint(math.MaxUint64))
 	reply.Version = kv.Index(d.readUvarint(math.MaxUint64))
 	sizeAndKind := d.readUvarint(math.MaxUint64)
-	reply.Kind, reply.Data = kv.Kind(sizeAndKind&(1<<kindBits-1)), d.readBytes(sizeAndKind>>kindBits)
+	size, hasApplied := sizeAndKind>>kindBits, true
+	if d.version >= Version3 {
+		size, hasApplied = size>>1, size&1 != 0
+	}
+	reply.Kind, reply.Data = kv.Kind(sizeAndKind&(1<<kindBits-1)), d.readBytes(size)
 	reply.MayBeLost = reply.Kind == kv.Absent && len(reply.Data) > 0
 	if reply.MayBeLost {
 		reply.Data = nil
@@ -300,7 +365,9 @@ func (d *Decoder) readReply(reply *kv.Reply) {
 	if d.version < Version2 {
 		return
 	}
-	reply.Applied = reply.AsOf + kv.Index(d.readVarint())
+	if reply.Applied = reply.AsOf; hasApplied {
+		reply.Applied += kv.Index(d.readVarint())
+	}
 	if reply.Kind == kv.Absent {
 		reply.AbsentSince, reply.Version = reply.Version, 0
 	}

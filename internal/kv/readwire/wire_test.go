@@ -3,6 +3,7 @@ package readwire
 import (
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stripedns/stripedns/internal/kv"
@@ -64,7 +65,7 @@ func TestPayloadRoundTrip(t *testing.T) {
 			t.Fatalf("a payload truncated to %d bytes was accepted", size)
 		}
 	}
-	payload[0] = byte(Version2) + 1
+	payload[0] = byte(Version3) + 1
 	if _, err := decodeAll(payload, (*Decoder).ReadRequest); err == nil {
 		t.Error("an unknown format version was accepted")
 	}
@@ -114,12 +115,38 @@ func TestCellMessagesRoundTrip(t *testing.T) {
 		{ID: 11, Operation: quorumread.OperationRelay, Generation: 1, NeedsHint: true},
 		{ID: 4, Shard: 3},
 	}
-	checkRoundTrip(t, Version2, requests, (*Encoder).AppendRequest, (*Decoder).ReadRequest)
-	checkRoundTrip(t, Version2, pendingResponses, (*Encoder).AppendResponse, (*Decoder).ReadResponse)
+	checkRoundTrip(t, Version3, slices.Concat(requests, cellRequests), (*Encoder).AppendRequest, (*Decoder).ReadRequest)
+	checkRoundTrip(t, Version3, sampleRequests, (*Encoder).AppendRequest, (*Decoder).ReadRequest)
+	checkRoundTrip(t, Version3, slices.Concat(pendingResponses, version2Responses), (*Encoder).AppendResponse, (*Decoder).ReadResponse)
+}
+
+var cellRequests = []quorumread.Request{
+	{ID: 8, Shard: 3, Key: kv.FirstKey(9), Generation: 2, CachedVersion: math.MaxUint64},
+	{ID: 16, Shard: 4, Key: kv.LastKey(9), Generation: 2},
+}
+
+func TestVersion3OmitsARepeatedContext(t *testing.T) {
+	const expectedRequestSize, expectedResponseSize = 15, 5
+	requestSize := len(encodeAll(Version3, cellRequests, (*Encoder).AppendRequest)) - len(encodeAll(Version3, cellRequests[:1], (*Encoder).AppendRequest))
+	response := quorumread.Response{Reply: kv.Reply{View: kv.View{Epoch: 2, CatalogVersion: 900, AsOf: 7}, Applied: 7}}
+	responses := []quorumread.Response{response, response}
+	responseSize := len(encodeAll(Version3, responses, (*Encoder).AppendResponse)) - len(encodeAll(Version3, responses[:1], (*Encoder).AppendResponse))
+	if requestSize != expectedRequestSize || responseSize != expectedResponseSize {
+		t.Errorf("request size = %d, response size = %d; expected %d and %d", requestSize, responseSize, expectedRequestSize, expectedResponseSize)
+	}
+}
+
+func FuzzRequests(f *testing.F) {
+	f.Add(encodeAll(Version3, slices.Concat(cellRequests, sampleRequests), (*Encoder).AppendRequest))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if requests, _ := decodeAll(payload, (*Decoder).ReadRequest); len(requests) > 0 && GetVersion(payload) >= Version2 {
+			checkRoundTrip(t, GetVersion(payload), requests, (*Encoder).AppendRequest, (*Decoder).ReadRequest)
+		}
+	})
 }
 
 func FuzzResponses(f *testing.F) {
-	f.Add(encodeAll(Version2, pendingResponses, (*Encoder).AppendResponse))
+	f.Add(encodeAll(Version3, pendingResponses, (*Encoder).AppendResponse))
 	f.Add(encodeAll(Version1, sampleResponses, (*Encoder).AppendResponse))
 	f.Add(encodeAll(Version2, version2Responses, (*Encoder).AppendResponse))
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/shard"
+	"github.com/stripedns/stripedns/internal/kv/valuecache"
 	"github.com/stripedns/stripedns/internal/kv/writeclient"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
 )
@@ -72,7 +73,7 @@ func (f *FrontEnd) start(process *event.Process, topology *cellTopology) {
 	f.groups, f.refreshAt = slices.Clone(w.Config.Groups), make([]time.Duration, len(w.Config.Groups))
 	ports := &readerPorts{f, f.process}
 	f.reader = quorumread.NewReader(quorumread.Config{
-		Router: ports, Output: ports, LocalServer: f.localServer, MaxDatagramDataSize: maxDatagramDataSize,
+		Router: ports, Output: ports, LocalServer: f.localServer, MaxDatagramDataSize: maxDatagramDataSize, CacheSize: valuecache.MinSize,
 	})
 	f.forwarder = writeclient.New(writeclient.Options{
 		SharesLeaders: func() bool { return w.Config.SharesLeaders },
