@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// The log doubles from MinSize, in bytes. From MappedSize on it is outside the Go heap, where the collector's headroom
-	// would double its cost.
-	MinSize    = 64 << 10
+	// MinSize is the size from which the log doubles, in bytes.
+	MinSize = 64 << 10
+	// MappedSize is the size from which the log is outside the Go heap, where the collector's headroom would double its cost.
 	MappedSize = 2 << 20
 	// logBytesPerSet gives the index about one slot for each 128 bytes, which is a small record.
 	logBytesPerSet = 512
@@ -76,14 +76,14 @@ func (c *Cache) getRecord(s slot) Record {
 	return c.log[s.start&uint64(len(c.log)-1):]
 }
 
-// PrefetchIndex, and later PrefetchRecord, make Find faster.
+// PrefetchIndex makes PrefetchRecord and Find faster.
 func (c *Cache) PrefetchIndex(key kv.Key) {
 	if c.log != nil {
 		prefetch.Value(c.getSet(getTag(key)))
 	}
 }
 
-// PrefetchRecord follows PrefetchIndex.
+// PrefetchRecord makes Find faster.
 func (c *Cache) PrefetchRecord(key kv.Key) {
 	if record := c.findByTag(getTag(key)); record != nil {
 		prefetch.Bytes(record[:min(len(record), prefetchSize)])
