@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Try it:", newDemoCommand(), newDevCommand(), newBenchCommand())
 	addGroup(root, "Run a process:", newServerCommand(), newGatewayCommand(), newConfigCommand())
 	addGroup(root, "Manage data:", newZoneCommand(), newRecordCommand(), newLocateCommand(), newKeyCommand(), newTokenCommand(), newBackupCommand(), newRestoreCommand())
-	addGroup(root, "Manage a cluster:", newInitCommand(), newStatusCommand(), newNodeCommand(), newShardCommand(), newClusterCommand(), newCertCommand())
+	addGroup(root, "Manage a cluster:", newInitCommand(), newStatusCommand(), newNodeCommand(), newCellCommand(), newShardCommand(), newClusterCommand(), newCertCommand())
 	root.AddCommand(newVersionCommand())
 	markRunErrors(root)
 	makeFlagsDecimal(root)

@@ -42,6 +42,14 @@ func addAdditionFlags(command *cobra.Command) *additionFlags {
 	return addition
 }
 
+// applyClusterSettings gives the configuration of a new process the settings that all processes share.
+func applyClusterSettings(template *config.Config, session *admin.Session) error {
+	if err := template.ApplyInventorySettings(session.File.Settings); err != nil {
+		return fmt.Errorf(`%s: field "settings": %w`, session.Path, err)
+	}
+	return nil
+}
+
 func (f *additionFlags) run(ctx context.Context, session *admin.Session) error {
 	for _, text := range f.dns {
 		address, err := netip.ParseAddrPort(text)
@@ -50,8 +58,8 @@ func (f *additionFlags) run(ctx context.Context, session *admin.Session) error {
 		}
 		f.Member.DNS = append(f.Member.DNS, address)
 	}
-	if err := f.Config.ApplyInventorySettings(session.File.Settings); err != nil {
-		return fmt.Errorf(`%s: field "settings": %w`, session.Path, err)
+	if err := applyClusterSettings(&f.Config, session); err != nil {
+		return err
 	}
 	if err := f.Config.ApplySettings(f.settings); err != nil {
 		return err
@@ -88,10 +96,11 @@ of its failure domain.`,
 	}
 	addition := addAdditionFlags(command)
 	command.Flags().StringVar(&addition.Member.FailureDomain, "failure-domain", "", "`NAME` of one of the 5 failure domains")
+	command.Flags().StringVar(&addition.Cell, "cell", "", "`NAME` of the cell that gets the server, instead of the core")
 	isGateway := command.Flags().Bool("gateway", false, "add a gateway")
 	command.Flags().BoolVar(&addition.IsSigner, "signer", false, "give the server the signing secret, so that it holds DNSSEC keys")
 	command.MarkFlagsOneRequired("failure-domain", "gateway")
-	command.MarkFlagsMutuallyExclusive("signer", "gateway")
+	command.MarkFlagsMutuallyExclusive("signer", "gateway", "cell")
 	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, _ []string) error {
 		if *isGateway {
 			addition.Role = config.RoleGateway

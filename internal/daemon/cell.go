@@ -21,6 +21,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/readserver"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
+	"github.com/stripedns/stripedns/internal/ops/controller"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -65,6 +66,7 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 		return struct{}{}, nil
 	})
 	clusterstatus.ServeCellReport(session.Peer, func() clusterstatus.CellReport { return c.getReport(front) })
+	controller.ServeNeighborProbes(session.Peer, clusterstatus.NewFleet(session.Routes))
 	var err error
 	c.listener, err = session.Peer.Listen(p.config.Peer, session.Reads.GetIdleLoopCount(), transport.Handlers{
 		ServeSocket: func(socket *transport.Socket) error { return session.Reads.Serve(socket, responder) },

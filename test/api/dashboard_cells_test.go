@@ -22,6 +22,8 @@ func TestDashboardShowsARealCell(t *testing.T) {
 	page.waitForCount(".domain .tile", 5)
 	page.submitName("www.example")
 	page.waitForCount(".cell .tile[data-member]", 5)
+	// No server of this failure domain is left to replace the other.
+	cluster.Cells[0][4].Kill()
 	cluster.Cells[0][9].Kill()
 	page.waitForText("#health", "1 cell degraded")
 	page.waitForCount(`.cell .tile.unreachable[data-server="15"]`, 1)

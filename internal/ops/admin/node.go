@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/signer"
@@ -44,10 +45,7 @@ func (s *Session) RemoveServer(ctx context.Context, id kv.ServerID, onProgress f
 	if err := s.removeDrainedServer(ctx, id); err != nil {
 		return err
 	}
-	return config.EditCluster(s.Path, func(file *config.Cluster) error {
-		file.Nodes = slices.DeleteFunc(file.Nodes, func(node config.Node) bool { return node.ID == id })
-		return nil
-	})
+	return s.UnlistRemovedServers()
 }
 
 // removeDrainedServer first gives the other signers enough copies of each private key, if the server is a signer.
@@ -65,7 +63,7 @@ func (s *Session) removeDrainedServer(ctx context.Context, id kv.ServerID) error
 		} else {
 			err = s.Catalog.RemoveServer(ctx, id)
 		}
-		if !errors.Is(err, catalog.ErrConflict) {
+		if !errors.Is(err, catalog.ErrConflict) || timeutil.Sleep(ctx, removalRetryInterval) != nil {
 			return err
 		}
 	}

@@ -9,21 +9,37 @@ import (
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 )
 
+const cellTableHeader = "CELL\tSERVERS\tSERVING GROUPS\tLAG\tPENDING READS\tQUERIES/S\tFILLED\tCHANGE"
+
+func formatCellRow(cell *clusterstatus.CellStatus) string {
+	servingCount, change := 0, ""
+	for _, group := range cell.Groups {
+		if group.ServingCount >= kv.Quorum {
+			servingCount++
+		}
+	}
+	switch {
+	case cell.IsDraining && cell.Healthy:
+		change = "drained"
+	case cell.IsDraining:
+		change = "draining"
+	case cell.MovingShardCount > 0:
+		change = "moving " + FormatCount(cell.MovingShardCount, "shard")
+	}
+	return fmt.Sprintf("%s\t%d\t%d/%d\t%s\t%s\t%.0f\t%d%%\t%s", cell.Name, len(cell.Servers), servingCount, len(cell.Groups),
+		formatLag(cell.LagSeconds), clusterstatus.FormatShare(cell.PendingShare), cell.QueriesPerSecond, int(100*cell.FilledShare), change)
+}
+
 // writeCells lists every cell. Unless isComplete is set, it lists only the groups and servers that need attention.
 func writeCells(table io.Writer, status *clusterstatus.Status, isComplete bool) {
 	var cells, groups, servers []string
 	for _, cell := range status.Cells {
-		servingCount := 0
 		for _, group := range cell.Groups {
-			if group.ServingCount >= kv.Quorum {
-				servingCount++
-			}
 			if isComplete || group.ServingCount < kv.GroupSize {
 				groups = append(groups, fmt.Sprintf("%s\t%d-%d\t%v\t%d/%d", cell.Name, group.FirstShard, group.LastShard, group.Servers, group.ServingCount, kv.GroupSize))
 			}
 		}
-		cells = append(cells, fmt.Sprintf("%s\t%d\t%d/%d\t%s\t%s\t%.0f", cell.Name, len(cell.Servers), servingCount, len(cell.Groups),
-			formatLag(cell.LagSeconds), clusterstatus.FormatShare(cell.PendingShare), cell.QueriesPerSecond))
+		cells = append(cells, formatCellRow(&cell))
 	}
 	for cell, server := range status.VisitCellServers {
 		if isComplete || server.State != clusterstatus.ServerUp || server.IsFlooded {
@@ -31,7 +47,7 @@ func writeCells(table io.Writer, status *clusterstatus.Status, isComplete bool) 
 				server.ServingCount, server.ShardCount, server.RecordCount, formatLag(server.LagSeconds), formatLoad(server.State, &server.Load), server.Error))
 		}
 	}
-	writeRows(table, "CELL\tSERVERS\tSERVING GROUPS\tLAG\tPENDING READS\tQUERIES/S", cells, true)
+	writeRows(table, cellTableHeader, cells, true)
 	writeRows(table, "CELL\tSHARDS\tGROUP\tSERVING", groups, isComplete)
 	writeRows(table, "SERVER\tCELL\tDOMAIN\tPEER\tSTATE\tSERVING\tRECORDS\tLAG\tQUERIES/S\tFAILED\tDETAIL", servers, isComplete)
 }

@@ -258,11 +258,18 @@ func (s *Status) addCellProblems(list *problemList) {
 		Warning, "at risk", "a group has 3 of 5 serving members, and survives no further failure")
 	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.ServingCount == kv.GroupSize-1 }),
 		Warning, "degraded", "a group has 4 of 5 serving members")
-	var lagging, pending []string
+	var lagging, pending, moving, replaced []string
+	for cell, server := range s.VisitCellServers {
+		replaced = appendIf(replaced, server.State == ServerUnreachable && server.ShardCount == 0 && !server.IsDraining && !cell.IsDraining, fmt.Sprint(server.ID))
+	}
+	list.addIf(len(replaced) > 0, Warning, FormatCount(len(replaced), "cell server")+" unreachable", formatList(replaced)+": other servers hold their shards")
 	for _, cell := range s.Cells {
+		moving = appendIf(moving, cell.MovingShardCount > 0,
+			fmt.Sprintf("%s (%s, %d%% filled)", cell.Name, FormatCount(cell.MovingShardCount, "shard"), int(100*cell.FilledShare)))
 		lagging = appendIf(lagging, cell.LagSeconds > maxCellLag.Seconds(), fmt.Sprintf("%s (%.1f s)", cell.Name, cell.LagSeconds))
 		pending = appendIf(pending, cell.PendingShare > maxPendingShare, fmt.Sprintf("%s (%s)", cell.Name, FormatShare(cell.PendingShare)))
 	}
+	addIfAny(moving, Notice, "changing", "the members of those shards are being replaced or drained")
 	addIfAny(lagging, Warning, "lagging", "updated values arrive late, and the lookups of those names read the core")
 	addIfAny(pending, Warning, "with many pending reads", "those reads meet an update in progress, and take a round trip to the core")
 }

@@ -283,3 +283,14 @@ func (s *View) hasRecentEvacuation() bool {
 	}
 	return false
 }
+
+// IsDeactivated reports whether the deactivation of a retired cell group has committed in each of its shards, and no leader can activate it.
+func (s *View) IsDeactivated(group catalog.CellGroup) bool {
+	isConfirmed := map[kv.ShardID]bool{}
+	s.visitReplicas(func(_ *catalog.Server, replica *shard.ReplicaStatus, _ *ShardView) {
+		if group.HasShard(replica.Shard) && replica.Serving && replica.CellVersion >= group.Since && !slices.Contains(replica.CellGenerations, group.Epoch) {
+			isConfirmed[replica.Shard] = true
+		}
+	})
+	return len(isConfirmed) == group.CountShards()
+}

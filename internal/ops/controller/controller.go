@@ -1,5 +1,5 @@
 // Package controller supervises a cluster: it expires abandoned catalog changes,
-// and moves slots between servers.
+// moves slots between servers, and changes the groups of cells.
 //
 // The controller is a singleton.Service. Two controllers
 // at once are safe, because catalog commands are conditional and each shard's own Raft configuration
@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/singleton"
@@ -33,7 +34,7 @@ const (
 // Options configures a Controller.
 type Options struct {
 	// DeadTimeout is how long a server stays unreachable or flooded before its slots move;
-	// 0 means never.
+	// 0 means never, also in the cells.
 	DeadTimeout time.Duration
 	// ConfirmVersion, unless nil, returns once server has fetched the catalog of version.
 	ConfirmVersion func(ctx context.Context, server kv.ServerID, version kv.CatalogVersion) error
@@ -46,6 +47,7 @@ type Controller struct {
 	catalog *catalog.Catalog
 	store   kv.Store
 	options Options
+	fleet   Fleet
 	mover   *mover
 	// uncachedSince maps an SOAVersion to the time at which the controller first saw it uncached.
 	uncachedSince map[kv.CatalogVersion]time.Time
@@ -56,12 +58,17 @@ func NewController(fleet Fleet, catalog *catalog.Catalog, store kv.Store, option
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	return &Controller{catalog: catalog, store: store, options: options, mover: &mover{fleet: fleet, catalog: catalog, options: options}}
+	return &Controller{catalog: catalog, store: store, options: options, fleet: fleet, mover: &mover{fleet: fleet, catalog: catalog, options: options}}
 }
 
 // Run acts until ctx is done. Each call starts without the observations of earlier ones.
 func (c *Controller) Run(ctx context.Context) {
 	c.mover.observations, c.uncachedSince = observations{}, nil
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() {
+		(&cellSupervisor{fleet: c.fleet, catalog: c.catalog, store: c.store, options: c.options}).run(ctx)
+	})
 	for interval := idleInterval; c.store.Sleep(ctx, interval) == nil; {
 		interval = idleInterval
 		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)

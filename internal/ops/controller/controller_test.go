@@ -343,3 +343,7 @@ func (*fakeFleet) ListServices(context.Context) []singleton.State { return nil }
 func (*fakeFleet) GetZoneReport(context.Context, kv.ServerID) (zonemonitor.Report, error) {
 	return zonemonitor.Report{}, nil
 }
+
+func (*fakeFleet) ProbeNeighbor(context.Context, kv.ServerID, kv.ServerID) (bool, error) {
+	return false, errors.ErrUnsupported
+}

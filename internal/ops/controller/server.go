@@ -20,15 +20,46 @@ func DrainServer(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog,
 	if err := zoneCatalog.SetDraining(ctx, id, true); err != nil {
 		return err
 	}
+	return waitForDrain(ctx, zoneCatalog, fmt.Sprint("server ", id), onProgress, func(state *catalog.State) (int, bool) {
+		if cell, server := state.FindCellServer(id); cell != nil {
+			return cell.CountShards(id), server.IsDraining
+		}
+		if server := state.FindServer(id); server == nil || !server.IsDraining {
+			return 0, false
+		}
+		return countMemberships(clusterstatus.CollectView(ctx, fleet, state), id), true
+	})
+}
+
+// DrainCell is DrainServer for a whole cell.
+func DrainCell(ctx context.Context, zoneCatalog *catalog.Catalog, name string, onProgress func(shardCount int)) error {
+	if err := zoneCatalog.SetCellDraining(ctx, name, true); err != nil {
+		return err
+	}
+	return waitForDrain(ctx, zoneCatalog, "cell "+name, onProgress, func(state *catalog.State) (shardCount int, isDraining bool) {
+		cell := state.FindCell(name)
+		if cell == nil {
+			return 0, false
+		}
+		for _, group := range cell.Groups {
+			shardCount += group.CountShards()
+		}
+		return min(shardCount, state.ShardCount), cell.IsDraining
+	})
+}
+
+func waitForDrain(
+	ctx context.Context, zoneCatalog *catalog.Catalog, subject string, onProgress func(int), countShards func(*catalog.State) (count int, isDraining bool),
+) error {
 	for reportedCount := -1; ; {
 		state, err := zoneCatalog.Refresh(ctx)
 		if err != nil {
 			return err
 		}
-		if server := state.FindServer(id); server == nil || !server.IsDraining {
-			return fmt.Errorf("drain of server %d %w", id, catalog.ErrConflict)
+		shardCount, isDraining := countShards(state)
+		if !isDraining {
+			return fmt.Errorf("drain of %s %w", subject, catalog.ErrConflict)
 		}
-		shardCount := countMemberships(clusterstatus.CollectView(ctx, fleet, state), id)
 		if shardCount != reportedCount && onProgress != nil {
 			onProgress(shardCount)
 		}
@@ -36,7 +67,7 @@ func DrainServer(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog,
 			return nil
 		}
 		if err := timeutil.Sleep(ctx, max(drainPollInterval, pollIntervalPerServer*time.Duration(len(state.Servers)))); err != nil {
-			return fmt.Errorf("server %d is still draining, with %d shards left: %w", id, shardCount, err)
+			return fmt.Errorf("%s is still draining, with %d shards left: %w", subject, shardCount, err)
 		}
 	}
 }

@@ -18,6 +18,8 @@ import (
 type Addition struct {
 	Role   config.Role
 	Member Member
+	// Cell is the cell of a new server, or empty. Replaces implies it.
+	Cell string
 	// Replaces is the server whose slots a new server takes over, or 0. It implies the failure domain.
 	Replaces kv.ServerID
 	// IsSigner makes a new server a signer. The replacement of a signer is one anyway.
@@ -35,6 +37,7 @@ type Registry interface {
 	GetState() *catalog.State
 	Refresh(ctx context.Context) (*catalog.State, error)
 	AddServer(ctx context.Context, server catalog.Server) error
+	AddCellServers(ctx context.Context, cell catalog.Cell) error
 	AddGateway(ctx context.Context, id kv.ServerID) error
 }
 
@@ -50,6 +53,12 @@ func Add(ctx context.Context, zoneCatalog Registry, cluster *config.Cluster, add
 		if state, err = zoneCatalog.Refresh(ctx); err != nil {
 			return 0, "", err
 		}
+	}
+	if cell, _ := state.FindCellServer(addition.Replaces); cell != nil {
+		addition.Cell = cell.Name
+	}
+	if addition.Cell != "" {
+		return addition.addToCell(ctx, zoneCatalog, cluster, addition.Cell)
 	}
 	planned := addition.planRegistered(state, cluster)
 	isRegistered := planned != nil
@@ -146,16 +155,22 @@ func (a Addition) chooseID(state *catalog.State, cluster *config.Cluster) kv.Ser
 	return id
 }
 
-func (a Addition) plan(state *catalog.State, id kv.ServerID) (*process, error) {
+// listAddressOwners returns the addresses of the servers of state, except those of reinstalled, whose machines keep them.
+func listAddressOwners(state *catalog.State, reinstalled ...kv.ServerID) addressOwners {
 	owners := addressOwners{}
 	for _, server := range state.ListAllServers() {
-		// A reinstalled machine keeps its addresses.
-		if a.Role != config.RoleServer || server.ID != a.Replaces && server.ID != id {
+		if !slices.Contains(reinstalled, server.ID) {
 			owners[server.HTTP] = fmt.Sprintf("server %d", server.ID)
 			owners[server.Peer] = owners[server.HTTP]
 		}
 	}
+	return owners
+}
+
+func (a Addition) plan(state *catalog.State, id kv.ServerID) (*process, error) {
+	owners := listAddressOwners(state)
 	if a.Role == config.RoleServer {
+		owners = listAddressOwners(state, a.Replaces, id)
 		if err := a.resolveFailureDomain(state); err != nil {
 			return nil, err
 		}

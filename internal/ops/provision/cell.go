@@ -39,15 +39,24 @@ func (i *Inventory) ChoosePlannedServers(minimum int) int {
 	return planned
 }
 
+func checkCellNames(cells []Cell) error {
+	for index, cell := range cells {
+		if err := catalog.CheckCellName(cell.Name); err != nil {
+			return fmt.Errorf("[[cell]] number %d: %w", index+1, err)
+		}
+		if slices.ContainsFunc(cells[:index], func(earlier Cell) bool { return earlier.Name == cell.Name }) {
+			return fmt.Errorf("cell %q: another cell has the same name", cell.Name)
+		}
+	}
+	return nil
+}
+
 // planCells validates the cells and returns their servers. owners holds the addresses of the other processes.
 func (i *Inventory) planCells(owners addressOwners) (processes []*process, err error) {
-	for index, cell := range i.Cells {
-		if err := catalog.CheckCellName(cell.Name); err != nil {
-			return nil, fmt.Errorf("[[cell]] number %d: %w", index+1, err)
-		}
-		if slices.ContainsFunc(i.Cells[:index], func(earlier Cell) bool { return earlier.Name == cell.Name }) {
-			return nil, fmt.Errorf("cell %q: another cell has the same name", cell.Name)
-		}
+	if err := checkCellNames(i.Cells); err != nil {
+		return nil, err
+	}
+	for _, cell := range i.Cells {
 		planned, err := i.planCell(cell, len(i.Servers)+len(processes)+1, owners)
 		if err != nil {
 			return nil, fmt.Errorf("cell %q: %w", cell.Name, err)
@@ -61,10 +70,12 @@ func (i *Inventory) planCell(cell Cell, firstID int, owners addressOwners) (proc
 	if i.HasNarrowZones {
 		return nil, errors.New("narrow_zones needs a cluster without cells")
 	}
-	template := i.Config
-	template.Cell = cell.Name
+	entry, err := cell.describe(placement.ChooseShardCount(i.getPlannedServers()))
+	if err != nil {
+		return nil, err
+	}
 	for index, member := range cell.Servers {
-		planned, err := planProcess(template, config.RoleServer, uint32(firstID+index), member)
+		planned, err := planCellServer(i.Config, &entry, kv.ServerID(firstID+index), member)
 		if err == nil {
 			err = owners.add(config.RoleServer, &planned.node)
 		}
@@ -73,36 +84,60 @@ func (i *Inventory) planCell(cell Cell, firstID int, owners addressOwners) (proc
 		}
 		processes = append(processes, planned)
 	}
-	domains, err := listFailureDomains("cell.server", cell.Servers)
+	return processes, nil
+}
+
+func planCellServer(template config.Config, cell *catalog.Cell, id kv.ServerID, member Member) (*process, error) {
+	template.Cell = cell.Name
+	planned, err := planProcess(template, config.RoleServer, uint32(id), member)
 	if err != nil {
 		return nil, err
 	}
+	index := findDomain(cell.FailureDomains[:], member.FailureDomain)
+	if index < 0 {
+		return nil, fmt.Errorf("failure domain is %q, expected one of %q", member.FailureDomain, cell.FailureDomains)
+	}
+	planned.node.FailureDomain = cell.FailureDomains[index]
+	return planned, nil
+}
+
+// describeSettings returns the catalog entry without failure domains and servers.
+func (c *Cell) describeSettings() catalog.Cell {
+	return catalog.Cell{Name: c.Name, TrustGroup: c.TrustGroup}
+}
+
+// describe validates a new cell, and returns its catalog entry without servers.
+func (c *Cell) describe(shardCount int) (entry catalog.Cell, err error) {
+	entry = c.describeSettings()
+	if index := slices.IndexFunc(c.Servers, func(member Member) bool { return member.FailureDomain == "" }); index >= 0 {
+		return entry, fmt.Errorf("[[cell.server]] number %d: failure_domain is required", index+1)
+	}
+	if entry.FailureDomains, err = listFailureDomains("cell.server", c.Servers); err != nil {
+		return entry, err
+	}
 	var sizes [kv.GroupSize]int
-	for _, planned := range processes {
-		index := findDomain(domains[:], planned.node.FailureDomain)
-		planned.node.FailureDomain = domains[index]
-		sizes[index]++
+	for _, member := range c.Servers {
+		sizes[findDomain(entry.FailureDomains[:], member.FailureDomain)]++
 	}
 	if slices.Min(sizes[:]) != slices.Max(sizes[:]) {
-		return nil, fmt.Errorf("the failure domains %q have %v servers, expected equally many in each", domains, sizes)
+		return entry, fmt.Errorf("the failure domains %q have %v servers, expected equally many in each", entry.FailureDomains, sizes)
 	}
-	if shardCount := placement.ChooseShardCount(i.getPlannedServers()); sizes[0] > shardCount {
-		return nil, fmt.Errorf("its %d groups exceed the %d shards: raise planned_servers", sizes[0], shardCount)
+	if sizes[0] > shardCount {
+		return entry, fmt.Errorf("its %d groups exceed the %d shards: raise planned_servers", sizes[0], shardCount)
 	}
-	return processes, nil
+	return entry, nil
 }
 
 // describeCells returns the catalog entries of the cells, whose servers are among processes.
 func (i *Inventory) describeCells(processes []*process) (cells []catalog.Cell, err error) {
 	for _, cell := range i.Cells {
-		domains, domainErr := listFailureDomains("cell.server", cell.Servers)
-		described := catalog.Cell{Name: cell.Name, TrustGroup: cell.TrustGroup, FailureDomains: domains}
+		described, describeErr := cell.describe(placement.ChooseShardCount(i.getPlannedServers()))
 		for _, planned := range processes {
 			if planned.config.Cell == cell.Name {
-				described.Servers = append(described.Servers, planned.describeServer(domains))
+				described.Servers = append(described.Servers, planned.describeServer(described.FailureDomains))
 			}
 		}
-		cells, err = append(cells, described), cmp.Or(err, domainErr)
+		cells, err = append(cells, described), cmp.Or(err, describeErr)
 	}
 	return cells, err
 }

@@ -83,8 +83,8 @@ func LoadInventory(path string) (*Inventory, error) {
 
 // planProcesses validates the inventory and returns its servers, its gateways, and then the servers of its cells.
 func (i *Inventory) planProcesses() (processes []*process, domains [kv.GroupSize]string, err error) {
-	if template := &i.Config; template.ID != 0 || template.Cell != "" || len(template.DNS) > 0 || template.HTTP.IsValid() || template.Peer.IsValid() {
-		return nil, domains, errors.New("[config] applies to every process, so it takes no id, cell, dns, http or peer")
+	if err := checkTemplate(&i.Config); err != nil {
+		return nil, domains, err
 	}
 	if i.HasNarrowZones && (len(i.Servers) != kv.GroupSize || i.getPlannedServers() != minDefaultPlannedServers) {
 		return nil, domains, fmt.Errorf("narrow_zones needs %d servers and planned_servers = %d", kv.GroupSize, minDefaultPlannedServers)
@@ -123,6 +123,13 @@ func (i *Inventory) planProcesses() (processes []*process, domains [kv.GroupSize
 	}
 	cellServers, err := i.planCells(owners)
 	return append(processes, cellServers...), domains, err
+}
+
+func checkTemplate(template *config.Config) error {
+	if template.ID != 0 || template.Cell != "" || len(template.DNS) > 0 || template.HTTP.IsValid() || template.Peer.IsValid() {
+		return errors.New("[config] applies to every process, so it takes no id, cell, dns, http or peer")
+	}
+	return nil
 }
 
 // setGatewayDomain copies the failure domain of a gateway, if it has one, into its configuration.
