@@ -28,9 +28,9 @@ const gcPercent = 1000
 const progressInterval = 5000
 
 type options struct {
-	firstSeed, seedCount  uint64
-	maxFailures           int
-	isTracing, needsCells bool
+	firstSeed, seedCount               uint64
+	maxFailures                        int
+	isTracing, needsCells, needsLeases bool
 }
 
 func main() {
@@ -59,6 +59,7 @@ func newCommand() *cobra.Command {
 	flags.Uint64Var(&o.firstSeed, "seed", 1, "first seed")
 	flags.Uint64Var(&o.seedCount, "count", 1000, "number of seeds")
 	flags.BoolVar(&o.needsCells, "cells", false, "skip the seeds without cells, and do not count them")
+	flags.BoolVar(&o.needsLeases, "leases", false, "skip the seeds without leases, and do not count them")
 	flags.IntVar(&o.maxFailures, "max-failures", 10, "stop after this many failed seeds")
 	flags.BoolVar(&o.isTracing, "trace", false, "run one seed, and print every message, fault and operation")
 	command.MarkFlagsMutuallyExclusive("trace", "count")
@@ -75,7 +76,13 @@ func runSeeds(ctx context.Context, output io.Writer, o options) error {
 	defer cancel()
 	startedAt, totals := time.Now(), map[string]uint64{}
 	runCount, failureCount := 0, 0
-	sim.RunSeeds(ctx, o.firstSeed, o.seedCount, o.needsCells, runtime.GOMAXPROCS(0), func(seed uint64, result sim.Result) {
+	interval := uint64(1)
+	if o.needsLeases {
+		interval = sim.LeaseSeedInterval
+	} else if o.needsCells {
+		interval = sim.CellSeedInterval
+	}
+	sim.RunSeeds(ctx, o.firstSeed, o.seedCount, interval, runtime.GOMAXPROCS(0), func(seed uint64, result sim.Result) {
 		if runCount++; runCount%progressInterval == 0 {
 			_, _ = fmt.Fprintf(output, "%d of %d seeds done\n", runCount, o.seedCount)
 		}

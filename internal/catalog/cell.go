@@ -26,6 +26,9 @@ type Cell struct {
 	IsDraining bool `cbor:"6,keyasint,omitempty"`
 	// TrustGroup, unless empty, lets the cell read from the other cells with the same value.
 	TrustGroup string `cbor:"7,keyasint,omitempty"`
+	// HasNoLeases never changes. Such a cell depends on no clock, and answers alone for as long as it is cut off. It is off by default,
+	// because all updates then wait for the cell or for the operator; see journal/leases.md.
+	HasNoLeases bool `cbor:"20,keyasint,omitempty"`
 }
 
 // CheckCellName returns an error unless name is valid as a label value and as a part of a file name.

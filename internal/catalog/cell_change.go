@@ -197,6 +197,13 @@ func (c *removeCell) apply(state *State) error {
 	if !c.IsStopped && (!cell.IsDraining || len(cell.Groups) > 0) {
 		return fmt.Errorf("cell %q is not drained (it has %d groups): %w", c.Name, len(cell.Groups), ErrConflict)
 	}
+	for _, server := range cell.Servers {
+		if c.IsStopped {
+			state.recordStoppedWitnesses(server.ID)
+		} else if err := state.checkNoWitness(server.ID); err != nil {
+			return err
+		}
+	}
 	state.Cells = slices.DeleteFunc(slices.Clone(state.Cells), func(other Cell) bool { return other.Name == c.Name })
 	state.indexCellPlans()
 	state.Datagram.startRotation(c.Now)
@@ -224,6 +231,9 @@ func (s *State) removeCellServer(name string, id kv.ServerID, now UnixMilli) err
 	return s.editCell(name, func(cell *Cell) error {
 		if shardCount := cell.CountShards(id); !cell.FindServer(id).IsDraining || shardCount > 0 {
 			return fmt.Errorf("server %d is not drained (it holds %d shards): %w", id, shardCount, ErrInvalid)
+		}
+		if err := s.checkNoWitness(id); err != nil {
+			return err
 		}
 		cell.Servers = slices.DeleteFunc(slices.Clone(cell.Servers), func(other Server) bool { return other.ID == id })
 		s.Datagram.startRotation(now)

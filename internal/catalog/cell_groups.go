@@ -184,7 +184,7 @@ func (s *State) GetCellPlan(shard kv.ShardID) (plan kv.CellPlan) {
 	return plan
 }
 
-// indexCellPlans must follow each change of the groups of Cells.
+// indexCellPlans must follow each change of the groups of Cells, and of CellLeases.
 func (s *State) indexCellPlans() {
 	if s.cellPlans = nil; len(s.Cells) == 0 {
 		return
@@ -197,6 +197,9 @@ func (s *State) indexCellPlans() {
 					plan.Retired = append(plan.Retired, group.Group)
 				} else {
 					plan.Groups = append(plan.Groups, group.Group)
+					if s.CellLeases.IsSuspended(group.Servers) {
+						plan.Suspended = append(plan.Suspended, group.Epoch)
+					}
 				}
 			}
 		}

@@ -82,6 +82,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[setCellDraining](),
 	reflect.TypeFor[setCellGroups](),
 	reflect.TypeFor[removeCell](),
+	reflect.TypeFor[changeLeases](),
 }
 
 func getCommandKind(entry command) int {

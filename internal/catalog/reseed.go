@@ -145,6 +145,7 @@ func (s *State) AddServerWithoutLog(servers ...Server) (*State, error) {
 		if err := (&addServer{Server: server}).apply(&state); err != nil {
 			return nil, fmt.Errorf("add server %d, the replacement of server %d: %w", server.ID, server.Replaces, err)
 		}
+		state.recordStoppedWitnesses(server.Replaces)
 	}
 	return &state, nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog/placement"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/celllease"
 )
 
 // GenesisVersion is the version of the State that NewGenesis returns.
@@ -52,6 +53,8 @@ type State struct {
 	Cells []Cell `cbor:",omitempty"`
 	// MaxGeneration is the highest generation that any cell group has had.
 	MaxGeneration kv.Generation `cbor:",omitempty"`
+	// CellLeases holds the witnesses and the revocations.
+	CellLeases celllease.State `cbor:",omitzero"`
 	// MaxServerID is the highest ID ever assigned, in the core or in a cell; IDs are not reused.
 	MaxServerID kv.ServerID
 	// MaxGatewayID is the highest ID of a gateway that was added or removed. IDs are not reused.

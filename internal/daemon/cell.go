@@ -17,6 +17,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellloop"
 	"github.com/stripedns/stripedns/internal/kv/cellmember"
+	"github.com/stripedns/stripedns/internal/kv/leaseloop"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/readserver"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
@@ -32,6 +33,7 @@ const cellReadWindow = time.Second
 type cellStorage struct {
 	*process
 	runner    *cellloop.Runner
+	leases    *leaseloop.Runner
 	listener  *transport.Listener
 	follower  *catalogFollower
 	readRates atomic.Pointer[clusterstatus.CellReads]
@@ -39,12 +41,15 @@ type cellStorage struct {
 
 func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 	id, session := p.getServerID(), p.session
-	_, entry := session.Catalog.GetState().FindCellServer(id)
+	cell, entry := session.Catalog.GetState().FindCellServer(id)
 	if entry == nil {
 		return nil, fmt.Errorf("server %d is not a member of cell %q at catalog version %d", id, p.config.Cell, session.Catalog.GetState().Version)
 	}
 	c := &cellStorage{process: p, follower: newCatalogFollower(p)}
 	c.readRates.Store(&clusterstatus.CellReads{})
+	if c.leases = p.newLeaseRunner(leaseloop.Options{}); !cell.HasNoLeases {
+		p.tables.HasLease = func(generation kv.Generation) bool { return c.leases.GetRemainingTime(generation) > 0 }
+	}
 	c.runner = cellloop.New(cellmember.Options{
 		Server: id, Slot: entry.Domain, Tables: p.tables, Send: p.sendMessage, Logger: p.logger, Tuning: cellmember.GetDefaultTuning(),
 		GetHomeGroup: func(shard kv.ShardID) kv.Group {
@@ -70,7 +75,7 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 	var err error
 	c.listener, err = session.Peer.Listen(p.config.Peer, session.Reads.GetIdleLoopCount(), transport.Handlers{
 		ServeSocket: func(socket *transport.Socket) error { return session.Reads.Serve(socket, responder) },
-		Message:     c.runner.HandleMessage,
+		Message:     c.runner.HandleMessage, LeaseMessage: c.leases.HandleMessage,
 	})
 	return c, err
 }
@@ -85,6 +90,7 @@ func (c *cellStorage) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { c.follower.run(ctx) })
+	tasks.Go(func() { c.leases.Run(ctx) })
 	tasks.Go(func() { c.measureReadRates(ctx) })
 	err := c.runner.Run(ctx)
 	cancel()

@@ -13,6 +13,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
+	"github.com/stripedns/stripedns/internal/kv/leaseloop"
 	"github.com/stripedns/stripedns/internal/kv/pebbledisk"
 	"github.com/stripedns/stripedns/internal/kv/readserver"
 	"github.com/stripedns/stripedns/internal/kv/shard"
@@ -31,6 +32,7 @@ type storage struct {
 	runner   *storageloop.Runner
 	listener *transport.Listener
 	auditor  *audit.Auditor
+	leases   *leaseloop.Runner
 	logSaver *catalog.LogSaver
 	follower *catalogFollower
 	// catalogUnsettled leads from allowsCatalogDatagram to settleCatalog.
@@ -81,6 +83,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	p.session.Catalog.GetCache().Subscribe(func(state *catalog.State) { s.runner.PurgeZones(state.Version, state.IsZoneDead) })
 	p.session.Catalog.GetCache().Subscribe(func(state *catalog.State) { p.tables.SetDamageFilter(state.IsZoneDamaged) })
 	zones := &zoneio.Cluster{Store: s.session, Scanner: s.session, Catalog: s.session.Catalog, GetLateness: s.session.GetLateness}
+	s.leases = p.newLeaseRunner(leaseloop.Options{IsRevoker: s.runner.LeadsCatalog, ListOverdue: s.runner.ListOverdueGenerations})
 	s.auditor = audit.NewAuditor(zones, s.logger)
 	p.registerMetrics(s.runner, responder, zoneMetrics{s})
 	peer := p.session.Peer
@@ -101,7 +104,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 		ServeSocket: func(socket *transport.Socket) error { return p.session.Reads.Serve(socket, responder) },
 		Write:       s.runner.HandleWrite, DatagramWrite: s.runner.HandleDatagramWrite, GatewayWrite: s.handleGatewayWrite,
 		MayDelayReply: kvclient.MayDelayWrite,
-		Message:       s.runner.HandleMessage, Disconnect: s.runner.HandleDisconnect,
+		Message:       s.runner.HandleMessage, LeaseMessage: s.leases.HandleMessage, Disconnect: s.runner.HandleDisconnect,
 		Connect: func(to transport.Target) { p.session.Routes.Introduce(id, to) },
 	})
 	return s, err
@@ -137,6 +140,7 @@ func (s *storage) run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	transport.Handle(s.session.Peer, audit.GetReport, s.auditor.GetReport)
 	tasks.Go(func() { s.follower.run(ctx) })
+	tasks.Go(func() { s.leases.Run(ctx) })
 	tasks.Go(func() { s.settleCatalog(ctx) })
 	tasks.Go(func() { s.logSaver.Run(ctx) })
 	tasks.Go(func() { s.recordJoinedGroups(ctx) })

@@ -26,6 +26,8 @@ type CellPlan struct {
 	CatalogVersion CatalogVersion
 	// Groups should be active. The shard's leader activates each once three of its members have started, and deactivates all others.
 	Groups []Group
+	// Suspended lists the generations in Groups that no leader may activate yet, because their servers were revoked.
+	Suspended []Generation
 	// Retired should not be active, but its members may answer until the deactivation has committed.
 	Retired []Group
 	// MaxGeneration is the highest generation that the catalog has given to any group.

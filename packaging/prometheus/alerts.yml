@@ -105,7 +105,7 @@ groups:
         for: 3m
         labels: {severity: critical}
         annotations:
-          summary: "In cell {{ $labels.cell }}, {{ $value }} of the servers {{ $labels.group }} serve: lookups read the core, and updates fail unless 3 run."
+          summary: "In cell {{ $labels.cell }}, {{ $value }} of the servers {{ $labels.group }} serve: their lookups read the core."
       - alert: StripednsCellGroupAtRisk
         expr: stripedns:cell_group_serving_members == 3
         for: 3m

@@ -10,7 +10,8 @@ import (
 
 // The restarted server has not seen the import, and gets the catalog from its cell.
 func TestCellServerRestartsWhileTheCoreIsPaused(t *testing.T) {
-	cluster := startCluster(t, 1, 5)
+	cluster := startCluster(t, 2, 5)
+	waitForWitnesses(t, cluster)
 	cell := cluster.Cells[0]
 	cell[0].Kill()
 	cluster.ImportZone(formatHostZone(constantOrigin, 1))
@@ -22,5 +23,13 @@ func TestCellServerRestartsWhileTheCoreIsPaused(t *testing.T) {
 	cell[0].Restart()
 	for index := range hostCount {
 		cell[0].WaitUntilAnswer(formatHost(constantOrigin, index), dns.TypeA, "192.0.2.1")
+	}
+}
+
+// waitForWitnesses returns once the leases no longer need the core.
+func waitForWitnesses(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	for _, server := range cluster.ListCellServers() {
+		waitForMetric(t, server, "stripedns_cell_witness_groups", float64(1+len(cluster.Cells)))
 	}
 }

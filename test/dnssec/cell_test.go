@@ -13,10 +13,10 @@ import (
 	"github.com/stripedns/stripedns/test/harness"
 )
 
-// The apex stays pending in the first cell, because the second lacks the quorum that the commit of a new serial needs.
+// The apex stays pending in the first cell, because the second lacks the quorum that the commit of a new serial needs, and cannot be revoked.
 func TestCellValidatesWhileTheCoreIsPaused(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{CellCount: 2, CellSize: 10, Zones: []string{formatOutageZone(false)}})
+	cluster := harness.Start(t, harness.Options{CellCount: 2, CellSize: 10, Arguments: []string{"--no-leases"}, Zones: []string{formatOutageZone(false)}})
 	anchor := signZone(t, cluster, "--denial", "nsec3", "example.")
 	waitForSignedMirrors(t, cluster)
 	cluster.WaitUntilHealthy()

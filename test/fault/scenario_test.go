@@ -3,6 +3,7 @@
 package fault_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,6 +61,8 @@ type scenario struct {
 type scenarioOptions struct {
 	nodeCount  int
 	updateRate int
+	// cellCount, unless 0, replaces that of cellCountVariable.
+	cellCount int
 	// networks selects the interfaces of the load. The default is DNS alone.
 	networks []history.Network
 	// settings are configuration keys with their values.
@@ -92,7 +95,7 @@ func runScenario(t *testing.T, options scenarioOptions, injectFaults func(*scena
 		}
 	}
 	clusterOptions := harness.Options{
-		NodeCount: options.nodeCount, GatewayCount: 2, CellCount: getCellCount(t), Binary: options.binary,
+		NodeCount: options.nodeCount, GatewayCount: 2, CellCount: cmp.Or(options.cellCount, getCellCount(t)), Binary: options.binary,
 		Zones: []string{formatZone(loadZone), formatZone(wildcardZone)},
 	}
 	if options.hasNarrowZones {

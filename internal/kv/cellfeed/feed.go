@@ -62,7 +62,9 @@ type Feed struct {
 	members []*member
 	// uncommitted lists, in order, the entries above commit that have an invalidation.
 	uncommitted []encodedInvalidation
-	plan        kv.CellPlan
+	// samples holds the recent ends of the log, for ListOverdue.
+	samples []logSample
+	plan    kv.CellPlan
 	// startedAt holds the time of the last report of each server that is in no gate.
 	startedAt map[kv.ServerID]time.Duration
 	// dueAt is the time of the next flush.

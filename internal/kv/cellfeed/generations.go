@@ -41,7 +41,7 @@ func (f *Feed) GetNextState(now time.Duration) *State {
 	}
 	next := &State{CatalogVersion: f.plan.CatalogVersion}
 	for _, group := range f.plan.Groups {
-		if slices.Contains(f.state.Groups, group) || f.hasStarted(now, group) {
+		if slices.Contains(f.state.Groups, group) || f.hasStarted(now, group) && !slices.Contains(f.plan.Suspended, group.Epoch) {
 			next.Groups = append(next.Groups, group)
 		}
 	}

@@ -13,7 +13,7 @@ type State uint8
 
 // The values are part of the wire format.
 const (
-	// Waiting needs a leader: for its stream, its fence or the activation of its generation.
+	// Waiting needs a leader: for its stream, its fence or the activation of its generation. Or it lacks the lease.
 	Waiting State = iota
 	// Filling lacks values from before its stream.
 	Filling
@@ -47,7 +47,7 @@ func (m *Member) GetStatus() []ShardStatus {
 			status.State = Filling
 		} else if r.isExact() && r.isFenced {
 			for _, group := range r.groups {
-				if slices.Contains(r.active, group.Epoch) {
+				if hasLease := m.options.Tables.HasLease; slices.Contains(r.active, group.Epoch) && (hasLease == nil || hasLease(group.Epoch)) {
 					status.State, status.Generations = Serving, append(status.Generations, group.Epoch)
 				}
 			}

@@ -11,6 +11,8 @@ const maxPendingKeys = 1 << 18
 
 // cellState is what the table of a cell's member holds besides its records.
 type cellState struct {
+	// hasLease is nil in a cell without leases.
+	hasLease func(kv.Generation) bool
 	// asOf is the position of the last stable entry that the records reflect.
 	asOf kv.Position
 	// active lists the member's generations that are active at asOf.
@@ -35,7 +37,7 @@ func (c *cellState) isPending(key kv.Key, generation kv.Generation) bool {
 		len(c.ending) > 0 && c.ending[generation].Compare(c.asOf) > 0
 }
 
-// ReadInCell is Read for a member of a cell. ok is false unless the table is serving, and generation is active in it.
+// ReadInCell is Read for a member of a cell. ok is false unless the table is serving, and generation is active in it and has a lease.
 // The Epoch of the reply is generation, and its record is a Fragment or Absent.
 func (t *Table) ReadInCell(key kv.Key, generation kv.Generation, buffer []byte) (reply kv.Reply, ok bool) {
 	t.mutex.RLock()
@@ -43,6 +45,7 @@ func (t *Table) ReadInCell(key kv.Key, generation kv.Generation, buffer []byte) 
 		t.readLocked(key, &reply)
 		reply.Epoch, reply.IsPending = generation, reply.IsLockedMarker() || t.cell.isPending(key, generation)
 		reply.Data = append(buffer[:0], reply.Data...)
+		ok = t.cell.hasLease == nil || t.cell.hasLease(generation)
 	}
 	t.mutex.RUnlock()
 	return reply, ok

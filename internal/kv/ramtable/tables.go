@@ -14,6 +14,9 @@ import (
 
 // Tables is the set of a server's tables. It is safe for concurrent use.
 type Tables struct {
+	// HasLease, if set before CreateInCell, is called after each read of a record. Unless it returns true, the read fails.
+	HasLease func(kv.Generation) bool
+
 	catalogFloor atomic.Uint64
 	damageFilter atomic.Pointer[DamageFilter]
 	// byShard is immutable once stored; mutex serializes its replacement.
@@ -41,7 +44,7 @@ func (s *Tables) Create(shard kv.ShardID) *Table { return s.create(shard, nil) }
 
 // CreateInCell is Create for a member of a cell. Its table answers only ReadInCell.
 func (s *Tables) CreateInCell(shard kv.ShardID) *Table {
-	return s.create(shard, &cellState{ending: map[kv.Generation]kv.Position{}})
+	return s.create(shard, &cellState{hasLease: s.HasLease, ending: map[kv.Generation]kv.Position{}})
 }
 
 func (s *Tables) create(shard kv.ShardID, cell *cellState) *Table {

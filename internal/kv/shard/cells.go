@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -203,3 +204,8 @@ func (h *Host) serveFill(to kv.ServerID, r *replica, request *cellwire.FillReque
 
 // GetCellCounters returns the totals of the messages to cells. Any goroutine may call it.
 func (h *Host) GetCellCounters() *cellfeed.Counters { return &h.cellSender.Counters }
+
+// ListOverdueGenerations returns the generations of cells for which an entry has waited for timeout. It must be called at a much shorter interval.
+func (h *Host) ListOverdueGenerations(timeout time.Duration) []kv.Generation {
+	return h.cellSender.ListOverdue(h.options.Now(), timeout)
+}

@@ -99,8 +99,10 @@ type CellGroupStatus struct {
 	LastShard  kv.ShardID                `json:"last_shard"`
 	// ServingCount is the lowest number of serving members among those shards.
 	ServingCount int `json:"serving_count"`
-	// RunningCount counts the members that have replied. Updates need three.
+	// RunningCount counts the members that have replied. Updates need three, unless IsRevoked.
 	RunningCount int `json:"running_count"`
+	// IsRevoked says that the group has delayed updates, which go on without it until it returns.
+	IsRevoked bool `json:"revoked"`
 }
 
 // CellServerStatus is the state of one server of a cell: ServerUnreachable, ServerFilling, ServerWaiting or ServerUp.
@@ -157,7 +159,9 @@ func describeCell(state *catalog.State, cell *catalog.Cell, reports map[kv.Serve
 	moving, coveredCount := map[kv.ShardID]bool{}, 0
 	for _, group := range cell.Groups {
 		if group.Stage == catalog.CellServing {
-			status.Groups, coveredCount = append(status.Groups, describeCellGroup(group, reports)), coveredCount+group.CountShards()
+			described := describeCellGroup(group, reports)
+			described.IsRevoked = state.CellLeases.IsSuspended(group.Servers)
+			status.Groups, coveredCount = append(status.Groups, described), coveredCount+group.CountShards()
 			continue
 		}
 		for shard := range group.VisitShards {
@@ -248,12 +252,14 @@ func (s *Status) addCellProblems(list *problemList) {
 	addIfAny := func(names []string, severity Severity, predicate, consequence string) {
 		list.addIf(len(names) > 0, severity, FormatCount(len(names), "cell")+" "+predicate, formatList(names)+": "+consequence)
 	}
-	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.RunningCount < kv.Quorum }),
-		Critical, "without a quorum", "fewer than 3 servers of a group run, so the updates of its shards fail and its lookups read the core")
+	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.IsRevoked }),
+		Critical, "revoked", "updates go on without a group that was unreachable or slow; it answers nothing, and returns by itself")
+	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.RunningCount < kv.Quorum && !group.IsRevoked }),
+		Critical, "without a quorum", "fewer than 3 servers of a group run, so its lookups read the core, and updates wait for it or for its revocation")
 	addIfAny(s.listCells(func(group CellGroupStatus) bool {
-		return group.RunningCount >= kv.Quorum && group.ServingCount < kv.Quorum
+		return group.RunningCount >= kv.Quorum && group.ServingCount < kv.Quorum && !group.IsRevoked
 	}),
-		Warning, "not filled", "fewer than 3 servers of a group serve, so its lookups read the core")
+		Warning, "not filled", "fewer than 3 servers of a group have the records and a lease, so its lookups read the core")
 	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.ServingCount == kv.Quorum }),
 		Warning, "at risk", "a group has 3 of 5 serving members, and survives no further failure")
 	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.ServingCount == kv.GroupSize-1 }),

@@ -130,7 +130,7 @@ func (s *Status) listProblems(observer Observer) []Problem {
 		if !s.reachesCell(observer) {
 			return []Problem{{Critical, "no contact with the cluster", "this process is cut off from the other servers, or all of them are down"}}
 		}
-		list.addIf(true, Critical, "no contact with the core", "updates fail; the cells answer every lookup that reads no pending or locked key")
+		list.addIf(true, Critical, "no contact with the core", "updates fail; cells that keep their leases answer every lookup that reads no pending or locked key")
 		s.addQueryProblem(&list)
 		s.addCellProblems(&list)
 		return list

@@ -20,6 +20,8 @@ type Cell struct {
 	Name string `toml:"name"`
 	// TrustGroup sets catalog.Cell.TrustGroup.
 	TrustGroup string `toml:"trust_group"`
+	// HasNoLeases sets catalog.Cell.HasNoLeases.
+	HasNoLeases bool `toml:"no_leases"`
 	// Servers lie in 5 failure domains of the cell, with equally many in each.
 	Servers []Member `toml:"server"`
 }

@@ -65,7 +65,7 @@ func (l *Listener) serveConnection(socket net.Conn) bool {
 		remote = identity
 		return l.peer.checkRevocation(identity)
 	})
-	config.NextProtos = []string{string(protocolStream), string(protocolWrite), string(protocolRPC)}
+	config.NextProtos = []string{string(protocolStream), string(protocolWrite), string(protocolRPC), string(protocolLease)}
 	conn := tls.Server(newStreamSocket(socket), config)
 	if err := l.peer.runHandshake(l.ctx, conn); err != nil {
 		l.peer.logger.Debug("rejected a peer connection", "remote", socket.RemoteAddr(), "error", err)
@@ -94,6 +94,8 @@ func (l *Listener) serveProtocol(c *connection, conn *tls.Conn, remote pki.Ident
 	case negotiated == protocolStream && l.handlers.Message != nil && remote.Role == pki.RoleServer:
 		defer l.peer.shareStream(c, conn, kv.ServerID(remote.ID))()
 		l.serveMessages(c, conn, remote)
+	case negotiated == protocolLease && l.handlers.LeaseMessage != nil && remote.Role == pki.RoleServer:
+		l.serveLeaseMessages(c, conn, remote)
 	default:
 		return false
 	}

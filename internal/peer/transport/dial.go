@@ -45,10 +45,14 @@ const (
 // getAckTimeout returns how long sent data may stay unacknowledged before the connection is
 // replaced. It bounds TCP's exponential back-off, and so the delay after a partition heals.
 func (p protocol) getAckTimeout() time.Duration {
-	if p == protocolStream {
+	switch p {
+	case protocolStream:
 		return 700 * time.Millisecond
+	case protocolLease:
+		return leaseAckTimeout
+	default:
+		return 5 * time.Second
 	}
-	return 5 * time.Second
 }
 
 func (p protocol) setTimeouts(raw syscall.RawConn) error {
@@ -111,6 +115,8 @@ func (p *Peer) serveOutbound(key connectionKey, c *connection, conn *tls.Conn, r
 	switch {
 	case key.protocol == protocolStream && listener != nil:
 		listener.serveMessages(c, conn, remote)
+	case key.protocol == protocolLease && listener != nil && listener.handlers.LeaseMessage != nil:
+		listener.serveLeaseMessages(c, conn, remote)
 	case key.writeClient != nil:
 		c.serve(conn, remote, func(f frame) { key.writeClient.onReply(kv.ServerID(remote.ID), f.body) })
 	default:

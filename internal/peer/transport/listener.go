@@ -34,6 +34,8 @@ type Handlers struct {
 	// Message receives what another server passed to SendMessage, and may retain it. It is called
 	// from one goroutine per connection; blocking applies backpressure to that sender alone.
 	Message func(from kv.ServerID, message []byte)
+	// LeaseMessage is Message for SendLeaseMessage. It needs Message to be set.
+	LeaseMessage func(from kv.ServerID, message []byte)
 	// Connect, unless nil, is called when this server has dialed a connection for messages or calls, and by Listen for
 	// those that precede it. It must not block.
 	Connect func(to Target)
@@ -89,7 +91,7 @@ func (p *Peer) Listen(address netip.AddrPort, socketCount int, handlers Handlers
 }
 
 func (l *Listener) reportConnection(key connectionKey) {
-	if l.handlers.Connect != nil && key.protocol != protocolWrite {
+	if l.handlers.Connect != nil && key.protocol != protocolWrite && key.protocol != protocolLease {
 		l.handlers.Connect(key.target)
 	}
 }

@@ -69,6 +69,8 @@ type Peer struct {
 	methods       sync.Map // method name to rpcHandler
 	rejectionLog  rate.Sometimes
 	proven        provenAddresses
+	// leaseConnections maps a server ID to the connection of its last lease message.
+	leaseConnections sync.Map
 
 	mutex     sync.Mutex // guards the fields below
 	outbound  map[connectionKey]*connection

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellfeed"
+	"github.com/stripedns/stripedns/internal/kv/celllease"
 	"github.com/stripedns/stripedns/internal/kv/cellmember"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
@@ -19,11 +20,34 @@ import (
 // Among the seeds with cells, lostCellPhaseRate lose a cell for good. Among those with plain keys, recoveryPhaseRate recover a shard.
 const lostCellPhaseRate, recoveryPhaseRate = 0.3, 0.3
 
-// cellSeedInterval divides the seeds whose clusters have cells.
-const cellSeedInterval = 3
+// CellSeedInterval divides the seeds whose clusters have cells.
+const CellSeedInterval = 3
 
 // HasCells reports whether the cluster of seed has cells.
-func HasCells(seed uint64) bool { return seed%cellSeedInterval == 0 }
+func HasCells(seed uint64) bool { return seed%CellSeedInterval == 0 }
+
+// LeaseSeedInterval divides the seeds whose cells have leases.
+const LeaseSeedInterval = 4 * CellSeedInterval
+
+// leasePhaseLength is the number of leases by which their fault phase is longer.
+const leasePhaseLength = 12
+
+// HasLeases reports whether the cells of seed have leases.
+func HasLeases(seed uint64) bool { return seed%LeaseSeedInterval == 0 }
+
+// drawLeases scales the timers so that a healed cluster revokes nothing.
+func drawLeases(random *rand.Rand, config *world.Config) {
+	timeout, roundTrip := config.Tuning.ElectionTimeout, time.Duration(0)
+	for _, cell := range config.Cells {
+		roundTrip = max(roundTrip, cell.RoundTrip)
+	}
+	lease := 4*timeout + 2*roundTrip
+	config.LeaseTuning = celllease.Tuning{
+		LeaseDuration: lease, Margin: time.Duration(2.1 * world.MaxLeaseClockDrift * float64(lease)), RenewalInterval: lease / 3, ProbeInterval: timeout,
+		GateTimeout: lease / 2, SilenceTimeout: lease / 2, SlowTimeout: lease, SettleTime: lease * event.Choose[time.Duration](random, 1, 2) / 2,
+		WitnessTimeout: lease * event.Choose[time.Duration](random, 2, 20), ReturnDelay: timeout, MaxReturnDelay: 2 * lease,
+	}
+}
 
 // drawCells adds one or two cells to config. Each has a front end, and a further front end is in a cell or in the core.
 func drawCells(random *rand.Rand, config *world.Config) {
@@ -102,9 +126,17 @@ func (s *simulation) runCellPhases() {
 }
 
 // runPausedCorePhase requires that the converged cells answer every unlocked key that a client has seen, while the whole core is paused.
+// With leases, that needs witnesses in two cells.
 func (s *simulation) runPausedCorePhase() {
+	if s.HasLeases() && len(s.GetLeases().GetNewestSet().Groups) == 1 {
+		return
+	}
 	for _, server := range s.Servers {
 		server.GetProcess().Pause()
+	}
+	if s.HasLeases() {
+		s.RunFor(2 * s.Config.LeaseTuning.LeaseDuration)
+		s.Counts["leases without the core"]++
 	}
 	for _, f := range s.FrontEnds {
 		keys := slices.DeleteFunc(s.ListConfirmedKeys(), func(key kv.Key) bool {
@@ -152,7 +184,8 @@ func (s *simulation) runRecoveryPhase() {
 	}
 }
 
-// runLostCellPhase stops a cell for good. Updates wait, and must go on after its forced deactivation, also under a new leader.
+// runLostCellPhase stops a cell for good. Updates wait, and must go on after its revocation or, without leases, after the
+// operator's forced deactivation, also under a new leader.
 func (s *simulation) runLostCellPhase() {
 	cell, timeout := event.Choose(s.Random, s.Cells...), s.Config.Tuning.ElectionTimeout
 	s.Counts["lost cells"]++
@@ -162,7 +195,7 @@ func (s *simulation) runLostCellPhase() {
 	s.After(s.DrawDuration(8*timeout), func() {
 		for _, id := range s.ListDataShards() {
 			for _, group := range s.ListCellGroups(id) {
-				if s.GetCell(group) == cell {
+				if s.GetCell(group) == cell && !s.HasLeases() {
 					s.EndGeneration(id, group, group.Servers[:])
 				}
 			}

@@ -75,6 +75,9 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	if HasCells(seed) {
 		drawCells(random, &config)
 	}
+	if HasLeases(seed) {
+		drawLeases(random, &config)
+	}
 	config.Trace, config.Evaluate, config.MakeHint = trace, workload.EvaluateRegister, workload.MakeRegisterHint
 	usesZones := scheduler.DrawChance(zoneWorkloadRate)
 	if usesZones {
@@ -84,7 +87,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	}
 	s := &simulation{World: world.New(scheduler, config)}
 	s.Tracef("seed %d: %d servers, groups %v, tuning %+v", seed, config.ServerCount, config.Groups, config.Tuning)
-	s.Tracef("cells %+v, their tuning %+v", config.Cells, config.MemberTuning)
+	s.Tracef("cells %+v, their tuning %+v, leases %+v", config.Cells, config.MemberTuning, config.LeaseTuning)
 	s.readPause = config.Tuning.ElectionTimeout / event.Choose[time.Duration](random, 1, 4)
 	s.writePause = config.Tuning.ElectionTimeout * event.Choose[time.Duration](random, 1, 2, 12) / 2
 	switch {
@@ -162,6 +165,9 @@ func (s *simulation) runFaultPhase() {
 	if s.Config.ServerCount == stormServerCount {
 		injector.StartEvacuationStorm()
 		stepCount += 200
+	}
+	if s.HasLeases() {
+		stepCount += int(leasePhaseLength * 2 * s.Config.LeaseTuning.LeaseDuration / s.Config.Tuning.ElectionTimeout)
 	}
 	for range stepCount {
 		s.RunFor(s.DrawDuration(s.Config.Tuning.ElectionTimeout))

@@ -29,13 +29,13 @@ var requiredEvents = []string{
 	"sealed serials", "full transfers", "transferred deltas",
 	"probes with 2 domains down", "quiescent clusters", "durability checks",
 	"reads in a cell", "reads of pending keys", "filled values", "publications checked in cells", "reads in a cell while the core is paused",
-	"recoveries with cells", "lost cells",
+	"recoveries with cells", "lost cells", "ended revocations", "returns of revoked groups", "retired witness sets", "leases without the core",
 	move, drain, replacement, reinstallation, "faults during an operation",
 }
 
 func TestQuickSeeds(t *testing.T) {
 	totals := map[string]uint64{}
-	RunSeeds(t.Context(), 1, quickSeedCount, false, runtime.GOMAXPROCS(0), func(seed uint64, result Result) {
+	RunSeeds(t.Context(), 1, quickSeedCount, 1, runtime.GOMAXPROCS(0), func(seed uint64, result Result) {
 		if result.Err != nil {
 			t.Errorf("seed %d: %v\nreplay: go run ./cmd/simulate --seed %d --trace", seed, result.Err, seed)
 		}

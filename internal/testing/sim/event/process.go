@@ -40,6 +40,9 @@ func (p *Process) After(delay time.Duration, callback func()) {
 // IsKilled reports whether Kill was called.
 func (p *Process) IsKilled() bool { return p.isKilled }
 
+// IsPaused reports whether the process is between Pause and Resume.
+func (p *Process) IsPaused() bool { return p.isPaused }
+
 // Pause suspends the callbacks and tasks of the process, as SIGSTOP does.
 func (p *Process) Pause() { p.isPaused = true }
 

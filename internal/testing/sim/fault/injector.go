@@ -57,7 +57,10 @@ var kinds = []kind{
 
 // ListNames returns the names under which World.Counts counts the faults.
 func ListNames() (names []string) {
-	for _, listed := range slices.Concat(kinds, cellKinds) {
+	for _, listed := range slices.Concat(kinds, cellKinds, leaseKinds) {
+		names = append(names, listed.name)
+	}
+	for _, listed := range revocationKinds {
 		names = append(names, listed.name)
 	}
 	return names
@@ -75,6 +78,8 @@ type Injector struct {
 	maxDuration  time.Duration
 	backups      map[kv.ServerID][]*world.Backup
 	startClients func(*world.FrontEnd)
+	// wrongClockSlots lists the two failure domains whose lease clocks may be wrong.
+	wrongClockSlots []int
 }
 
 // Start begins to inject faults. startClients is called for each front end that it restarts.
@@ -93,6 +98,12 @@ func Start(w *world.World, startClients func(*world.FrontEnd)) *Injector {
 	if len(w.Cells) > 0 && w.DrawChance(singleCellFaultRate) {
 		// A fault of several steps rarely runs to its end beside others.
 		i.enabled, i.maxGap = []kind{event.Choose(w.Random, cellKinds...)}, 32*timeout
+	}
+	if w.HasLeases() {
+		i.wrongClockSlots, w.OnRevocation = w.Random.Perm(kv.GroupSize)[:kv.ParityFragments], i.disturbRevocation
+		// A revocation needs a calm period, in which a revoker and the witnesses run.
+		i.enabled = append(i.enabled[:event.Choose(w.Random, 0, 1, len(i.enabled))], drawKinds(w.Random, leaseKinds)...)
+		i.maxGap = w.Config.LeaseTuning.LeaseDuration * event.Choose[time.Duration](w.Random, 2, 16, 16)
 	}
 	// Replacements are the most intricate part of the protocol, so some seeds have many.
 	for range event.Choose(w.Random, 0, len(i.enabled)/3) {
@@ -120,6 +131,7 @@ func drawKinds(random *rand.Rand, candidates []kind) (drawn []kind) {
 // Stop ends the injection. Faults in progress stay until World.Heal.
 func (i *Injector) Stop() {
 	i.process.Kill()
+	i.OnRevocation = nil
 	for _, server := range i.Servers {
 		server.OnExit = server.Start
 	}

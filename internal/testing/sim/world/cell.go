@@ -32,6 +32,8 @@ type Cell struct {
 type CellServer struct {
 	machine
 	Cell *Cell
+	// DropsPayloads drops invalidations, values and fills when they arrive, but neither reads nor lease messages.
+	DropsPayloads bool
 
 	member    *cellmember.Member
 	groups    map[kv.ShardID][]kv.Group
@@ -63,6 +65,9 @@ func (w *World) addCells() {
 			first.plans[id].Groups = append(first.plans[id].Groups, w.newGeneration(id, servers))
 		}
 		w.Cells = append(w.Cells, cell)
+	}
+	for id := range first.plans {
+		first.plans[id].MaxGeneration = w.getMaxGeneration(kv.ShardID(id))
 	}
 	for index, cell := range w.Cells {
 		for _, inside := range cell.Nodes {
@@ -100,6 +105,7 @@ func (s *CellServer) Start() {
 	}
 	w := s.world
 	s.startProcess(s.oldestVersion)
+	s.startLeases(nil)
 	s.flushAt, s.groups = math.MaxInt64, s.topology.listGroupsOf(s.ID)
 	s.getTime, s.clockRate = s.newClock()
 	s.member = cellmember.New(cellmember.Options{
@@ -160,6 +166,9 @@ func (s *CellServer) scheduleFlush(delay time.Duration) {
 }
 
 func (s *CellServer) receive(from kv.ServerID, payload []byte) {
+	if s.DropsPayloads {
+		return
+	}
 	s.call(func(member *cellmember.Member) {
 		s.passPayload(from, payload, member.Receive)
 		s.checkLastConfirmed()

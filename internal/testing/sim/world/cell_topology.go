@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/celllease"
 	"github.com/stripedns/stripedns/internal/kv/cellmember"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
@@ -18,6 +19,7 @@ type cellTopology struct {
 	// homeGroups and plans are indexed by shard. The groups of a plan are in the order of their generations.
 	homeGroups []kv.Group
 	plans      []kv.CellPlan
+	leases     celllease.State
 }
 
 func (t *cellTopology) getPlan(id kv.ShardID) kv.CellPlan {
@@ -53,10 +55,16 @@ func (w *World) drawTopology(oldestVersion kv.CatalogVersion) *cellTopology {
 // changeTopology publishes the next version. change must replace the slices of a plan, and not modify them.
 func (w *World) changeTopology(change func(*cellTopology)) {
 	last := w.getTopology()
-	next := &cellTopology{version: last.version + 1, homeGroups: slices.Clone(last.homeGroups), plans: slices.Clone(last.plans)}
+	next := &cellTopology{version: last.version + 1, homeGroups: slices.Clone(last.homeGroups), plans: slices.Clone(last.plans), leases: last.leases}
 	change(next)
 	for id := range next.plans {
-		next.plans[id].MaxGeneration = kv.Generation(len(w.generations[id]))
+		plan := &next.plans[id]
+		plan.MaxGeneration, plan.Suspended = w.getMaxGeneration(kv.ShardID(id)), nil
+		for _, group := range plan.Groups {
+			if next.leases.IsSuspended(group.Servers) {
+				plan.Suspended = append(plan.Suspended, group.Epoch)
+			}
+		}
 	}
 	w.topologies = append(w.topologies, next)
 	w.Tracef("== topology %+v", *next)
@@ -91,13 +99,17 @@ func (w *World) scheduleInstallation(process *event.Process, cached **cellTopolo
 }
 
 func (s *Server) scheduleTopology() {
-	s.world.scheduleInstallation(s.process, &s.topology, &s.IsCatalogFrozen, func() { s.Call(func(*shard.Host) {}) })
+	s.world.scheduleInstallation(s.process, &s.topology, &s.IsCatalogFrozen, func() {
+		s.Call(func(*shard.Host) {})
+		s.followLeasePlan()
+	})
 }
 
 func (s *CellServer) scheduleTopology() {
 	s.world.scheduleInstallation(s.process, &s.topology, &s.IsCatalogFrozen, func() {
 		s.groups = s.topology.listGroupsOf(s.ID)
 		s.call(func(member *cellmember.Member) { member.SetGroups(s.groups) })
+		s.followLeasePlan()
 	})
 }
 
@@ -112,8 +124,16 @@ func (w *World) recordHomeGroup(id kv.ShardID, group kv.Group) {
 	}
 }
 
+// getMaxGeneration counts the generations of shard id, or of all shards if leases need their numbers to be unique.
+func (w *World) getMaxGeneration(id kv.ShardID) kv.Generation {
+	if w.HasLeases() {
+		return kv.Generation(len(slices.Concat(w.generations...)))
+	}
+	return kv.Generation(len(w.generations[id]))
+}
+
 func (w *World) newGeneration(id kv.ShardID, servers [kv.GroupSize]kv.ServerID) kv.Group {
-	group := kv.Group{Epoch: kv.Generation(len(w.generations[id]) + 1), Servers: servers}
+	group := kv.Group{Epoch: w.getMaxGeneration(id) + 1, Servers: servers}
 	w.generations[id] = append(w.generations[id], group)
 	return group
 }

@@ -21,11 +21,13 @@ func (w *World) Heal() {
 	for _, server := range w.Servers {
 		server.OnDiskStep, server.Disk.Pressure = nil, shard.DiskHasRoom
 		server.IsCatalogFrozen = false
+		server.healLeaseClock()
 		server.process.Resume()
 		server.Start()
 	}
 	for _, server := range w.CellServers {
-		server.IsCatalogFrozen = false
+		server.IsCatalogFrozen, server.DropsPayloads = false, false
+		server.healLeaseClock()
 		server.process.Resume()
 		server.Start()
 	}

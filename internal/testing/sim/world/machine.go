@@ -26,6 +26,7 @@ type machine struct {
 	tables  *ramtable.Tables
 	// topology is the version of the cells that the process has cached.
 	topology *cellTopology
+	lease    leaseState
 }
 
 func newMachine(w *World, id kv.ServerID, slot kv.Slot) machine {

@@ -87,6 +87,8 @@ func (s *Server) Start() {
 	if !s.IsUp() {
 		s.startProcess(0)
 		s.process.Go(s.runHost)
+		s.startLeases(s.leadsCatalog)
+		s.watchGates()
 		s.scheduleTopology()
 		s.schedulePurge()
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/celllease"
 	"github.com/stripedns/stripedns/internal/kv/cellmember"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
@@ -70,6 +71,8 @@ type Config struct {
 	// Cells needs an UpgradeAt of 0. Their servers run with MemberTuning.
 	Cells        []CellConfig
 	MemberTuning cellmember.Tuning
+	// LeaseTuning is zero for cells without leases.
+	LeaseTuning celllease.Tuning
 	// Trace, if set, receives a line for each message, fault and operation.
 	Trace io.Writer
 }
@@ -90,6 +93,8 @@ type World struct {
 	Counts map[string]uint64
 	// OnPeerPayload, unless nil, sees each payload that a server sends to another.
 	OnPeerPayload func(payload []byte)
+	// OnRevocation, unless nil, is called when the catalog has recorded that revoker revokes group.
+	OnRevocation func(revoker *Server, group kv.Group)
 	// IsOperatorAbsent keeps AwaitConvergence from confirming or restarting a server.
 	IsOperatorAbsent bool
 	// IsLossAccepted makes every server answer from a recovered shard again.
@@ -107,7 +112,9 @@ type World struct {
 	// generations is groups for the cells, and topologies lists every version of their topology.
 	generations [][]kv.Group
 	topologies  []*cellTopology
-	relays      map[kv.ServerID]*FrontEnd
+	// revokedGenerations lists those that a revocation has ended.
+	revokedGenerations []kv.Generation
+	relays             map[kv.ServerID]*FrontEnd
 	// corruptedSlots holds the slots in which each value has ever been corrupted, in the core or in a cell.
 	corruptedSlots map[keyVersion]SlotSet
 	losses         []*loss

@@ -1,0 +1,50 @@
+package celllease
+
+import (
+	"slices"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// witness grants leases. Every server has one, and the holders count only those of a witness set. It keeps no record of its grants.
+type witness struct {
+	*Node
+	// isConfirmed says that the plan includes every revocation that an earlier start of this server may have confirmed.
+	isConfirmed bool
+	// refused and retiredSet hold the revocations of probes that are ahead of the plan.
+	refused    []kv.Generation
+	retiredSet uint64
+}
+
+// isRefusedByPlan stays true in every later plan. A generation that is newer than the plan can be revoked only by a probe.
+func (w *witness) isRefusedByPlan(generation kv.Generation) bool {
+	return generation <= w.plan.MaxGeneration && !w.plan.isGrantable(generation)
+}
+
+func (w *witness) followPlan() {
+	w.refused, w.retiredSet = slices.DeleteFunc(w.refused, w.isRefusedByPlan), max(w.retiredSet, w.plan.RetiredSet)
+}
+
+// handleRequest replies even if it grants nothing, because the reply shows the catalog version. It grants nothing for a set that is newer
+// than the plan: the server may have been in no earlier set, and so have missed revocations.
+func (w *witness) handleRequest(from kv.ServerID, requested *request) {
+	reply := &grant{request: *requested, RetiredSet: w.retiredSet, NewestSet: w.plan.GetNewestSet().Number}
+	reply.Generations = slices.DeleteFunc(reply.Generations, func(generation kv.Generation) bool {
+		return !w.isConfirmed || w.isRefusedByPlan(generation) || slices.Contains(w.refused, generation)
+	})
+	w.send(reply, from)
+}
+
+// handleProbe trusts only the core, so that a cell cannot stop the others.
+func (w *witness) handleProbe(from kv.ServerID, received *probe) {
+	if slices.ContainsFunc(w.plan.Groups, func(group Group) bool { return slices.Contains(group.Servers[:], from) }) {
+		return
+	}
+	for _, generation := range received.Revoked {
+		if !w.isRefusedByPlan(generation) && !slices.Contains(w.refused, generation) {
+			w.refused = append(w.refused, generation)
+		}
+	}
+	w.retiredSet = max(w.retiredSet, received.RetiredSet)
+	w.send(&probeReply{probeID: received.probeID, Start: w.nonce, Clock: w.now}, from)
+}

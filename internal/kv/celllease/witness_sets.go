@@ -1,0 +1,60 @@
+package celllease
+
+import (
+	"slices"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+const (
+	// With fewer than minWitnessCells, one cell would have half of the witnesses, so the metadata group grants alone.
+	minWitnessCells, maxWitnessCells = 2, 4
+	// maxWitnessSets bounds the sets that wait for their retirement.
+	maxWitnessSets = 8
+)
+
+// changeWitnesses follows the metadata group and the running cells. A new set needs no consent of the old one, which is
+// retired once the members have had the time to learn of its successor.
+func (r *revoker) changeWitnesses(change *Change) {
+	newest := r.plan.GetNewestSet()
+	if newest.Number != r.newestSet {
+		r.newestSet, r.newestSetAt = newest.Number, r.uptime
+	}
+	if newest.Number > r.plan.RetiredSet+1 && r.uptime-max(r.newestSetAt, r.detector.isolatedAt) >= r.tuning.SettleTime {
+		change.RetireSet = newest.Number - 1
+	}
+	// Cells that start together join in one set.
+	isRecent := newest.Number > 1 && r.uptime-r.newestSetAt < r.tuning.RenewalInterval
+	if groups := r.chooseWitnesses(newest.Groups); !slices.Equal(groups, newest.Groups) && !isRecent && len(r.plan.WitnessSets) < maxWitnessSets {
+		change.AddSet = WitnessSet{Number: newest.Number + 1, Groups: groups}
+	}
+}
+
+// chooseWitnesses keeps the groups of current that still run, and adds one running group of each further cell.
+func (r *revoker) chooseWitnesses(current []Members) []Members {
+	var chosen []Group
+	addGroup := func(group Group) {
+		if group.MayWitness && len(chosen) < maxWitnessCells && !slices.ContainsFunc(chosen, func(other Group) bool { return other.Cell == group.Cell }) {
+			chosen = append(chosen, group)
+		}
+	}
+	for _, members := range current {
+		for _, group := range r.plan.Groups {
+			if group.Servers == members && min(r.getSilence(members[:], kv.Quorum), r.uptime) < r.tuning.WitnessTimeout {
+				addGroup(group)
+			}
+		}
+	}
+	for _, group := range r.plan.Groups {
+		if !r.plan.IsSuspended(group.Servers) && r.detector.isQuorumHeard(group.Servers) {
+			addGroup(group)
+		}
+	}
+	groups := []Members{r.plan.Metadata}
+	if len(chosen) >= minWitnessCells {
+		for _, group := range chosen {
+			groups = append(groups, group.Servers)
+		}
+	}
+	return groups
+}
