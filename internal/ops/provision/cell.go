@@ -105,7 +105,7 @@ func planCellServer(template config.Config, cell *catalog.Cell, id kv.ServerID, 
 
 // describeSettings returns the catalog entry without failure domains and servers.
 func (c *Cell) describeSettings() catalog.Cell {
-	return catalog.Cell{Name: c.Name, TrustGroup: c.TrustGroup}
+	return catalog.Cell{Name: c.Name, TrustGroup: c.TrustGroup, HasNoLeases: c.HasNoLeases}
 }
 
 // describe validates a new cell, and returns its catalog entry without servers.
