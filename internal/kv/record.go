@@ -85,7 +85,12 @@ const (
 	TagMirror ValueTag = 17
 	// TagUseCount marks the count behind the version of a name without a stripe, and the lists of such names (package update).
 	TagUseCount ValueTag = 18
+	// TagOwningLeaf marks a page whose NSEC3 records are in no stripe (package zone). It needs Format4.
+	TagOwningLeaf ValueTag = 19
 )
+
+// HoldsRecords reports whether a value with this tag has records of its zone that are no copies.
+func (t ValueTag) HoldsRecords() bool { return t == TagStripe || t == TagOwningLeaf }
 
 // HasValue reports whether the record is a full copy or a fragment.
 func (r Record) HasValue() bool { return r.Kind == Full || r.Kind == Fragment }

@@ -2,6 +2,7 @@ package dnssec
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,22 +48,23 @@ func (e *Editor) SignChanges(ctx context.Context, changes []zone.ValueChange) ([
 	var current *edit
 	err := values.RunUntilComplete(func() error {
 		current = &edit{Editor: e, values: values, stripesByName: map[string]*stripeEdit{}, links: map[string]linkChange{}}
-		current.anchors = anchors
+		current.anchors, current.pages, current.ownedByKey = anchors, zone.NewPageEditor(e.Layout, values), map[string]*stripeEdit{}
 		for _, change := range changes {
 			if err := current.addChange(change); err != nil {
 				return err
 			}
 		}
-		return current.relink()
+		err := errors.Join(current.listRenewedRecords(changes), current.relink())
+		return cmp.Or(current.pages.GetError(), err)
 	})
 	if err != nil {
 		return nil, err
 	}
-	signed, err := current.signStripes(ctx)
+	signed, owned, err := current.signStripes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	pages, err := values.IndexChanges(e.Layout, signed)
+	pages, err := values.IndexChanges(e.Layout, signed, owned)
 	return slices.Concat(signed, pages, current.listConditions()), err
 }
 
@@ -73,6 +75,9 @@ type edit struct {
 	// stripes lists the stripes to write.
 	stripes       []*stripeEdit
 	stripesByName map[string]*stripeEdit
+	// ownedByKey holds, by chain key, those of the edited records that a leaf owns.
+	ownedByKey map[string]*stripeEdit
+	pages      *zone.PageEditor
 	// links maps a chain key to what becomes of its record.
 	links map[string]linkChange
 	// anchors holds the changes of anchors by name, and readAnchors the other split points whose records decided an occlusion.
@@ -88,6 +93,8 @@ type stripeEdit struct {
 	// isOccluded says that an anchor above the stripe is a zone cut or has a DNAME record.
 	isOccluded bool
 	isListed   bool
+	// isOwnedByLeaf says that this is no stored stripe, and stands for one entry of an owning leaf.
+	isOwnedByLeaf bool
 }
 
 type linkChange struct {
@@ -99,10 +106,15 @@ type linkChange struct {
 
 func (e *edit) openStripe(name, value []byte) (*stripeEdit, error) {
 	decoded, err := zone.DecodeStripe(value, name, e.Apex)
-	stripe := &stripeEdit{Stripe: decoded, oldValue: value, oldRecords: decoded.Records}
-	stripe.Records = filterRecords(decoded.Records, func(record *zone.Record) bool { return record.Type != dns.TypeRRSIG })
-	e.stripesByName[string(name)] = stripe
+	stripe := newStripeEdit(decoded)
+	e.stripesByName[string(name)], stripe.oldValue = stripe, value
 	return stripe, err
+}
+
+func newStripeEdit(decoded zone.Stripe) *stripeEdit {
+	stripe := &stripeEdit{Stripe: decoded, oldRecords: decoded.Records}
+	stripe.Records = filterRecords(decoded.Records, func(record *zone.Record) bool { return record.Type != dns.TypeRRSIG })
+	return stripe
 }
 
 func (e *edit) listStripe(stripe *stripeEdit) {
@@ -240,7 +252,7 @@ func (e *edit) compareChainNames(stripe *stripeEdit, before, after map[string][]
 	}
 }
 
-// chainRecord is a record of the chain as its owner's stripe holds it.
+// chainRecord is a record of the chain as its owner's stripe or its owning leaf holds it.
 type chainRecord struct {
 	stripe          *stripeEdit
 	nextKey, bitmap []byte
@@ -248,19 +260,54 @@ type chainRecord struct {
 	exists          bool
 }
 
-// loadChainRecord returns the record with key. If its stripe is unread, it is reported as absent.
+// openHolder returns the stripe that holds, or would hold, the chain record with key and owner. It is empty if a value is unread.
+func (e *edit) openHolder(key, owner []byte) (*stripeEdit, error) {
+	if holder := e.ownedByKey[string(key)]; holder != nil {
+		return holder, nil
+	}
+	if e.Layout.Chain.IsHashed {
+		if records, isOwned, isRead := e.pages.FindOwnedRecords(key); isOwned || !isRead {
+			holder := newStripeEdit(zone.Stripe{Name: owner, Records: records})
+			e.ownedByKey[string(key)], holder.isOwnedByLeaf = holder, true
+			return holder, nil
+		}
+	}
+	name := e.Layout.Route(owner).Stripe
+	if holder := e.stripesByName[string(name)]; holder != nil {
+		return holder, nil
+	}
+	value, _ := e.values.Get(name)
+	return e.openStripe(name, value)
+}
+
+// listRenewedRecords makes an unchanged stripe with a hashed name stand for the NSEC3 record of that name, wherever it is stored.
+func (e *edit) listRenewedRecords(changes []zone.ValueChange) error {
+	for _, change := range changes {
+		if !e.Layout.Chain.IsHashed || !bytes.Equal(change.Old, change.New) {
+			continue
+		}
+		if key, isOwner := e.Layout.Chain.AppendKeyOfOwner(nil, change.Name, e.Apex); isOwner {
+			record, err := e.loadChainRecord(key)
+			if err != nil {
+				return err
+			}
+			if record.exists {
+				e.listStripe(record.stripe)
+			}
+		}
+	}
+	return nil
+}
+
+// loadChainRecord returns the record with key. If its stripe or page is unread, it is reported as absent.
 func (e *edit) loadChainRecord(key []byte) (*chainRecord, error) {
 	chain := e.Layout.Chain
 	owner := chain.AppendOwner(nil, key, e.Apex)
-	name := e.Layout.Route(owner).Stripe
-	loaded := &chainRecord{stripe: e.stripesByName[string(name)]}
-	if loaded.stripe == nil {
-		value, _ := e.values.Get(name)
-		var err error
-		if loaded.stripe, err = e.openStripe(name, value); err != nil {
-			return nil, err
-		}
+	holder, err := e.openHolder(key, owner)
+	if err != nil {
+		return nil, err
 	}
+	loaded := &chainRecord{stripe: holder}
 	for _, record := range findRRset(loaded.stripe.oldRecords, owner, chain.GetType()) {
 		if link, isValid := chain.ParseLink(record.Data); isValid {
 			loaded.nextKey, loaded.bitmap, loaded.ttl, loaded.exists = chain.GetKeyOfNext(link, e.Apex), link.Bitmap, record.TTL, true
@@ -270,13 +317,13 @@ func (e *edit) loadChainRecord(key []byte) (*chainRecord, error) {
 }
 
 // loadPredecessor returns the key and the record that precede key. The page only locates the record.
-// It is taken from its stripe, on whose value the write is conditional.
-func (e *edit) loadPredecessor(pages *zone.PageEditor, key []byte, isInChain bool) ([]byte, *chainRecord, error) {
-	entry, isFound := pages.FindPredecessor(key)
+// It is taken from its stripe or its owning leaf, on whose value the write is conditional.
+func (e *edit) loadPredecessor(key []byte, isInChain bool) ([]byte, *chainRecord, error) {
+	entry, isFound := e.pages.FindPredecessor(key)
 	if !isFound {
 		return nil, nil, ErrInconsistentRead
 	}
-	pages.RequestRoots(entry.Key, e.Layout.Chain.GetNextKey(entry, e.Apex))
+	e.pages.RequestRoots(entry.Key, e.Layout.Chain.GetNextKey(entry, e.Apex))
 	previous, err := e.loadChainRecord(entry.Key)
 	if err != nil {
 		return nil, nil, err
@@ -291,10 +338,10 @@ func (e *edit) loadPredecessor(pages *zone.PageEditor, key []byte, isInChain boo
 // relink applies links. Every record that it loads names its successor, so the surviving and added keys
 // and those successors, in sorted order, give each of the records its new successor.
 func (e *edit) relink() (err error) {
-	pages, records := zone.NewPageEditor(e.Layout, e.values), map[string]*chainRecord{}
+	records := map[string]*chainRecord{}
 	for _, key := range slices.Sorted(maps.Keys(e.links)) {
 		// An error does not end the loop, so that one round reads whatever the keys lack.
-		err = errors.Join(err, e.loadAffected(pages, []byte(key), records))
+		err = errors.Join(err, e.loadAffected([]byte(key), records))
 	}
 	if err != nil {
 		return err
@@ -328,19 +375,19 @@ func (e *edit) relink() (err error) {
 }
 
 // loadAffected adds to records the record with key, and its predecessor if key enters or leaves the chain.
-func (e *edit) loadAffected(pages *zone.PageEditor, key []byte, records map[string]*chainRecord) error {
+func (e *edit) loadAffected(key []byte, records map[string]*chainRecord) error {
 	own, err := e.loadChainRecord(key)
 	change := e.links[string(key)]
 	if err != nil || own.exists && change.isAncestor {
 		return err
 	}
 	if own.exists {
-		pages.RequestRoots(key, own.nextKey)
+		e.pages.RequestRoots(key, own.nextKey)
 	}
 	if records[string(key)] = own; own.exists && !change.isRemoved {
 		return nil
 	}
-	previousKey, previous, err := e.loadPredecessor(pages, key, own.exists)
+	previousKey, previous, err := e.loadPredecessor(key, own.exists)
 	if err == nil {
 		records[string(previousKey)], own.ttl = previous, previous.ttl
 	}
@@ -356,7 +403,7 @@ func (e *edit) setChainTTL(records []zone.Record) {
 }
 
 // signStripes signs and encodes the listed stripes.
-func (e *edit) signStripes(ctx context.Context) ([]zone.ValueChange, error) {
+func (e *edit) signStripes(ctx context.Context) (changes []zone.ValueChange, owned zone.EntryChange, _ error) {
 	pending, signatures := batch{Keys: &e.Keys}, make([][]zone.Record, len(e.stripes))
 	for index, stripe := range e.stripes {
 		e.setChainTTL(stripe.Records)
@@ -365,7 +412,7 @@ func (e *edit) signStripes(ctx context.Context) ([]zone.ValueChange, error) {
 		}
 	}
 	if err := pending.finish(ctx); err != nil {
-		return nil, err
+		return nil, owned, err
 	}
 	var maxTTL uint32
 	for _, records := range signatures {
@@ -375,23 +422,29 @@ func (e *edit) signStripes(ctx context.Context) ([]zone.ValueChange, error) {
 		// Each raise is a command of the catalog. Doubling bounds their number for a client whose TTLs keep rising.
 		maxTTL = max(maxTTL, uint32(min(2*int64(e.Signing.MaxTTL), e.Signing.Policy.ValiditySeconds)))
 		if err := e.RaiseMaxTTL(maxTTL); err != nil {
-			return nil, fmt.Errorf("record the TTL %d as the zone's highest: %w", maxTTL, err)
+			return nil, owned, fmt.Errorf("record the TTL %d as the zone's highest: %w", maxTTL, err)
 		}
 	}
-	changes := make([]zone.ValueChange, len(e.stripes))
 	for index, stripe := range e.stripes {
-		changes[index] = zone.ValueChange{Name: stripe.Name, Old: stripe.oldValue}
 		stripe.Records = append(stripe.Records, signatures[index]...)
-		// An emptied anchor keeps a value, as in zone.Evaluate.
-		if route := e.Layout.Route(stripe.Name); len(stripe.Records) == 0 && !stripe.IsChildless &&
-			(!route.IsAnchor() || len(stripe.oldValue) == 0) {
+		if sortRecords(stripe.Records); stripe.isOwnedByLeaf {
+			owned.Removed = e.Layout.Chain.AppendEntries(owned.Removed, stripe.oldRecords, e.Apex)
+			owned.Added = e.Layout.Chain.AppendEntries(owned.Added, stripe.Records, e.Apex)
 			continue
 		}
-		sortRecords(stripe.Records)
-		var err error
-		if changes[index].New, err = stripe.AppendValue(nil, e.Apex); err != nil {
-			return nil, err
+		value, err := e.encodeStripe(stripe)
+		if err != nil {
+			return nil, owned, err
 		}
+		changes = append(changes, zone.ValueChange{Name: stripe.Name, Old: stripe.oldValue, New: value})
 	}
-	return changes, nil
+	return changes, owned, nil
+}
+
+func (e *edit) encodeStripe(stripe *stripeEdit) ([]byte, error) {
+	// An emptied anchor keeps a value, as in zone.Evaluate.
+	if route := e.Layout.Route(stripe.Name); len(stripe.Records) == 0 && !stripe.IsChildless && (!route.IsAnchor() || len(stripe.oldValue) == 0) {
+		return nil, nil
+	}
+	return stripe.AppendValue(nil, e.Apex)
 }

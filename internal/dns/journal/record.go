@@ -103,11 +103,11 @@ type Event struct {
 	summarizedSize int
 }
 
-// RecordChange journals the change of the evaluated key. The event has the values only if they are stripes. Like the
+// RecordChange journals the change of the evaluated key. The event has the values only if they hold records. Like the
 // following functions, it does nothing until Journals.Create has run.
 func RecordChange(entry kv.Entry, oldValue, newValue []byte, transaction kv.RequestID) {
 	event := Event{Kind: Change, Key: entry.GetKey(), Transaction: transaction}
-	if isStripe(oldValue) || isStripe(newValue) {
+	if zone.HoldsRecords(oldValue) || zone.HoldsRecords(newValue) {
 		event.Old, event.New = oldValue, newValue
 	}
 	appendEvent(entry, &event)
@@ -117,8 +117,6 @@ func RecordChange(entry kv.Entry, oldValue, newValue []byte, transaction kv.Requ
 func RecordCommit(entry kv.Entry, zoneID kv.ZoneID, transaction kv.RequestID, changeCount uint32) {
 	appendEvent(entry, &Event{Kind: Commit, Key: kv.FirstKey(zoneID), Transaction: transaction, ChangeCount: changeCount})
 }
-
-func isStripe(value []byte) bool { return len(value) > 0 && value[0] == byte(kv.TagStripe) }
 
 func appendEvent(entry kv.Entry, event *Event) {
 	counterKey := entry.MakeKey(kv.JournalZone, counterSuffix)

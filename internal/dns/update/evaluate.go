@@ -35,8 +35,23 @@ const (
 
 var evaluator = transaction.Evaluator{
 	MaxValueSize: zone.MaxStripeSize + mirror.HeaderSize, Mutate: evaluateMutation, ReleaseReservation: releaseReservation,
-	RecordChange: journal.RecordChange,
-	RecordCommit: journal.RecordCommit, IsDerived: func(value []byte) bool { return zone.IsPage(value) || mirror.IsMirror(value) },
+	RecordChange: recordChange, RecordCommit: journal.RecordCommit, IsDerived: isDerived,
+}
+
+// isDerived reports whether a change affects only copies of records.
+func isDerived(oldValue, newValue []byte) bool {
+	if zone.IsPage(newValue) {
+		removed, added := zone.OmitCommonEntries(oldValue, newValue)
+		return len(removed)+len(added) == 0
+	}
+	return mirror.IsMirror(newValue)
+}
+
+func recordChange(entry kv.Entry, oldValue, newValue []byte, id kv.RequestID) {
+	if zone.IsPage(newValue) {
+		oldValue, newValue = zone.OmitCommonEntries(oldValue, newValue)
+	}
+	journal.RecordChange(entry, oldValue, newValue, id)
 }
 
 // Evaluate is the kv.Evaluator of every shard, including the metadata group.

@@ -225,14 +225,18 @@ func (e *execution) completeChanges(ctx context.Context, routed *plan, changes [
 	return txn, nil
 }
 
-// readStripesAndChain returns the stripes at keys. In the same round it prefetches what the last attempt needed, or else the NSEC3 record
-// and the page of a name whose DS records change.
+// readStripesAndChain returns the stripes at keys. In the same round it prefetches what the last attempt needed, or else the page
+// and the NSEC3 record of a name whose DS records change.
 func (e *execution) readStripesAndChain(ctx context.Context, routed *plan, keys []kv.Key) ([]kv.ReadResult, error) {
 	chain, apex, changes := routed.layout.Chain, routed.layout.Apex, e.request.Update.Changes
 	index := slices.IndexFunc(changes, func(change zone.Change) bool { return change.Type == dns.TypeDS })
 	if e.chainKeys == nil && index >= 0 && chain != nil && chain.IsHashed {
 		hash := chain.AppendKey(nil, changes[index].Name, apex)
-		e.chainKeys = routed.state.MakeKeys(routed.zone.ID, [][]byte{chain.AppendOwner(nil, hash, apex), chain.AppendRootName(nil, hash)})
+		names := [][]byte{chain.AppendRootName(nil, hash)}
+		if !routed.layout.HasOwningLeaves {
+			names = append(names, chain.AppendOwner(nil, hash, apex))
+		}
+		e.chainKeys = routed.state.MakeKeys(routed.zone.ID, names)
 	}
 	e.prefetched = map[kv.Key]kv.ReadResult{}
 	results, err := e.readZoneValues(ctx, routed.state, routed.zone, slices.Concat(keys, e.chainKeys))

@@ -26,6 +26,8 @@ type Layout struct {
 	HasCounters bool `cbor:",omitempty"`
 	// HasHints says that every stripe was stored with its hint.
 	HasHints bool `cbor:",omitempty"`
+	// HasOwningLeaves says that every leaf of the chain owns its entries. Otherwise some may. It needs kv.Format4.
+	HasOwningLeaves bool `cbor:",omitempty"`
 	// Markers is zero in the catalog.
 	Markers Markers `cbor:"-"`
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Stripes are placed by a keyed hash, so they cannot say which chain record precedes a name. *Pages* are
-// an index of the chain that can. They hold copies only: each record is also in the stripe of its owner.
+// an index of the chain that can. Each record is also in the stripe of its owner, unless its leaf owns it (page_owner.go).
 //
 // The chain keys are divided into Chain.RootCount equal ranges, each with a B-link tree of pages. Import
 // chooses the count so that nearly every NSEC3 tree is a single leaf. A leaf holds every entry whose
@@ -21,6 +21,7 @@ import (
 // and continues with the page that is named by that one's upper bound.
 //
 //	page  = TagPage height upper_length upper entry...
+//	      | TagOwningLeaf lower_length lower upper_length upper entry...
 //	entry = key_length key body_length body
 //
 // An empty upper bound is infinite. The entries are sorted by key. page_delta.go defines a shorter form of an entry.
@@ -39,10 +40,14 @@ const (
 )
 
 // IsPage reports whether a stored value is a page.
-func IsPage(value []byte) bool { return len(value) > 0 && kv.ValueTag(value[0]) == kv.TagPage }
+func IsPage(value []byte) bool {
+	return len(value) > 0 && kv.ValueTag(value[0]) == kv.TagPage || IsOwningLeaf(value)
+}
 
 // IsInteriorPage reports whether a stored value is a page that lists other pages.
-func IsInteriorPage(value []byte) bool { return len(value) > 1 && IsPage(value) && value[1] > 0 }
+func IsInteriorPage(value []byte) bool {
+	return len(value) > 1 && kv.ValueTag(value[0]) == kv.TagPage && value[1] > 0
+}
 
 // getRootIndex returns the root whose range holds key.
 func (c *Chain) getRootIndex(key []byte) uint32 {
@@ -70,15 +75,20 @@ func appendChildName(dst []byte, height uint8, lower []byte) []byte {
 
 // pageView is an encoded page.
 type pageView struct {
-	height  uint8
-	upper   []byte
-	entries entryReader
+	height uint8
+	// lower is set only in an owning leaf.
+	lower, upper []byte
+	entries      entryReader
 }
 
 func openPage(value []byte) (view pageView, isValid bool) {
 	reader := fieldReader{rest: value}
-	reader.readByte()
-	view.height, view.upper = reader.readByte(), reader.readField()
+	if kv.ValueTag(reader.readByte()) == kv.TagOwningLeaf {
+		view.lower = reader.readField()
+	} else {
+		view.height = reader.readByte()
+	}
+	view.upper = reader.readField()
 	view.entries.fieldReader = reader
 	return view, IsPage(value) && !reader.isMalformed
 }
@@ -115,7 +125,9 @@ func SearchPage(value, key, dst []byte, bodies *[]byte) (entry ChainEntry, nextN
 
 // page is a decoded page.
 type page struct {
-	isRoot       bool
+	isRoot bool
+	// isOwner says that the page is an owning leaf.
+	isOwner      bool
 	height       uint8
 	lower, upper []byte
 	entries      []ChainEntry
@@ -134,6 +146,9 @@ func (p *page) getName(chain *Chain) []byte {
 }
 
 func (p *page) appendValue(dst []byte, chain *Chain) []byte {
+	if p.isOwner {
+		return hashedChain.appendPageEntries(appendField(appendField(append(dst, byte(kv.TagOwningLeaf)), p.lower), p.upper), p.entries)
+	}
 	return chain.appendPageEntries(appendField(append(dst, byte(kv.TagPage), p.height), p.upper), p.entries)
 }
 
@@ -163,16 +178,16 @@ func (p *page) split() (parts []*page) {
 	if p.getSize() <= maxPageSize {
 		return nil
 	}
-	part, size := &page{height: p.height, lower: p.lower}, 0
+	part, size := &page{isOwner: p.isOwner, height: p.height, lower: p.lower}, 0
 	parts = append(parts, part)
 	for _, entry := range p.entries {
 		switch {
-		case bytes.Compare(entry.Key, p.lower) < 0 || !isBelowBound(entry.Key, p.upper):
+		case !p.isInRange(entry.Key):
 			parts[0].putEntry(entry) // It is the predecessor of the lower bound.
 			continue
 		// Two entries in each part make every level smaller than the one below it.
 		case size > maxPageSize/2 && len(part.entries) >= 2:
-			part.upper, part, size = entry.Key, &page{height: p.height, lower: entry.Key}, 0
+			part.upper, part, size = entry.Key, &page{isOwner: p.isOwner, height: p.height, lower: entry.Key}, 0
 			parts = append(parts, part)
 		}
 		part.putEntry(entry)
@@ -191,7 +206,7 @@ func (p *page) split() (parts []*page) {
 // splitRoot moves the entries of an oversized root into new levels below it, and returns their pages.
 func (p *page) splitRoot() (added []*page) {
 	for parts := p.split(); parts != nil; parts = p.split() {
-		p.height, p.entries = p.height+1, nil
+		p.height, p.entries, p.isOwner = p.height+1, nil, false
 		for _, part := range parts {
 			p.entries = append(p.entries, ChainEntry{Key: part.lower})
 		}

@@ -13,6 +13,8 @@ type PageBuilder struct {
 	chain *Chain
 	apex  []byte
 	emit  func(name, value []byte) error
+	// HasOwningLeaves, if it is set before the first entry is added, makes the leaves of a hashed chain own their entries.
+	HasOwningLeaves bool
 
 	// previous is the entry before the next one; at first, the last of the chain.
 	previous ChainEntry
@@ -90,6 +92,7 @@ func (b *PageBuilder) finishRoot() {
 }
 
 func (b *PageBuilder) emitPage(finished *page) {
+	finished.isOwner = b.HasOwningLeaves && finished.height == 0
 	if b.buffer = finished.appendValue(b.buffer[:0], b.chain); b.err == nil {
 		b.err = b.emit(finished.getName(b.chain), b.buffer)
 	}

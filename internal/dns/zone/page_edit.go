@@ -144,9 +144,12 @@ func (e *PageEditor) visitLeaves(entry ChainEntry, visit func(*page)) {
 	}
 }
 
-// IndexStripes updates the pages for changes of stripes.
-func (e *PageEditor) IndexStripes(stripes []ValueChange) error {
-	var removed, added []ChainEntry
+// EntryChange replaces entries that leaves own. Every leaf that holds one of them becomes a condition, even if nothing changes.
+type EntryChange struct{ Removed, Added []ChainEntry }
+
+// applyChanges updates the pages for changes of stripes and of owned entries.
+func (e *PageEditor) applyChanges(stripes []ValueChange, owned EntryChange) error {
+	removed, added := slices.Clip(owned.Removed), slices.Clip(owned.Added)
 	for _, change := range stripes {
 		oldRecords, oldErr := ListRecords(change.Old, e.apex)
 		newRecords, newErr := ListRecords(change.New, e.apex)
@@ -154,7 +157,7 @@ func (e *PageEditor) IndexStripes(stripes []ValueChange) error {
 			return err
 		}
 		before, after := e.chain.AppendEntries(nil, oldRecords, e.apex), e.chain.AppendEntries(nil, newRecords, e.apex)
-		if !slices.EqualFunc(before, after, func(a, b ChainEntry) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Body, b.Body) }) {
+		if !slices.EqualFunc(before, after, ChainEntry.isEqual) {
 			removed, added = append(removed, before...), append(added, after...)
 		}
 	}
@@ -211,15 +214,15 @@ func (e *PageEditor) isLinked(leaf *page) bool {
 func IndexChanges(layout *Layout, stripes []ValueChange, read ReadFunc) ([]ValueChange, error) {
 	// The signer may have broken its chain. A change of a split point can also move the NSEC records of unchanged stripes
 	// out of the chain, or back into it (Chain.SkipsDescendants).
-	return NewValueSet(read).indexChanges(layout, stripes, true)
+	return NewValueSet(read).indexChanges(layout, stripes, EntryChange{}, true)
 }
 
 // IndexChanges is the function of that name for the cluster's own signer, which may have read some of the pages.
-func (s *ValueSet) IndexChanges(layout *Layout, stripes []ValueChange) ([]ValueChange, error) {
-	return s.indexChanges(layout, stripes, false)
+func (s *ValueSet) IndexChanges(layout *Layout, stripes []ValueChange, owned EntryChange) ([]ValueChange, error) {
+	return s.indexChanges(layout, stripes, owned, false)
 }
 
-func (s *ValueSet) indexChanges(layout *Layout, stripes []ValueChange, checksLinks bool) (pages []ValueChange, err error) {
+func (s *ValueSet) indexChanges(layout *Layout, stripes []ValueChange, owned EntryChange, checksLinks bool) (pages []ValueChange, err error) {
 	if index := slices.IndexFunc(stripes, func(change ValueChange) bool { return bytes.Equal(change.Name, layout.Apex) }); index >= 0 {
 		records, err := ListRecords(stripes[index].New, layout.Apex)
 		if err != nil {
@@ -235,7 +238,7 @@ func (s *ValueSet) indexChanges(layout *Layout, stripes []ValueChange, checksLin
 	}
 	err = s.RunUntilComplete(func() (err error) {
 		editor := NewPageEditor(layout, s)
-		if err = editor.IndexStripes(stripes); err == nil && checksLinks && editor.hasBrokenLeaf() {
+		if err = editor.applyChanges(stripes, owned); err == nil && checksLinks && editor.hasBrokenLeaf() {
 			err = cmp.Or(editor.err, ErrChainChanged)
 		} else if err == nil {
 			pages, err = editor.Finish()

@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-
-	"github.com/miekg/dns"
 )
 
-// decodePage returns a page without its name and lower bound, which value does not hold.
+// decodePage returns a page without its name. Only an owning leaf has its lower bound.
 func decodePage(value []byte) (decoded *page, isValid bool) {
 	view, isValid := openPage(value)
-	decoded = &page{height: view.height, upper: view.upper, stored: value}
+	decoded = &page{isOwner: IsOwningLeaf(value), height: view.height, lower: view.lower, upper: view.upper, stored: value}
 	var bodies []byte
 	for isValid && view.entries.next() {
 		decoded.entries = append(decoded.entries, view.entries.current.decode(&bodies))
@@ -19,26 +17,20 @@ func decodePage(value []byte) (decoded *page, isValid bool) {
 	return decoded, isValid && !view.entries.isMalformed
 }
 
-func (l *Layout) newCorruptPageError(value []byte) error {
-	return fmt.Errorf("decode a page of %d bytes in zone %s: %w", len(value), FormatName(l.Apex), ErrCorruptStripe)
+func newCorruptPageError(value, apex []byte) error {
+	return fmt.Errorf("decode a page of %d bytes in zone %s: %w", len(value), FormatName(apex), ErrCorruptStripe)
 }
 
 // listPageRecords returns the chain records and signatures of a page, which may refer to value. Those of one name
 // are adjacent, and sorted by CompareRecords.
 func (l *Layout) listPageRecords(value []byte) (records []Record, err error) {
 	decoded, isValid := decodePage(value)
-	for _, entry := range decoded.entries {
-		start, record := len(records), Record{Name: l.Chain.AppendOwner(nil, entry.Key, l.Apex), Type: l.Chain.GetType()}
-		reader := fieldReader{rest: entry.Body}
-		for ; len(reader.rest) > 0; record.Type = dns.TypeRRSIG {
-			record.TTL, record.Data = uint32(reader.readVarint()), reader.readField()
-			records = append(records, record)
-		}
-		isValid = isValid && !reader.isMalformed
-		slices.SortFunc(records[start:], func(a, b Record) int { return CompareRecords(&a, &b) })
+	for index := 0; index < len(decoded.entries) && isValid; index++ {
+		entry := decoded.entries[index]
+		records, isValid = l.Chain.appendEntryRecords(records, l.Chain.AppendOwner(nil, entry.Key, l.Apex), entry.Body)
 	}
 	if !isValid {
-		return nil, l.newCorruptPageError(value)
+		return nil, newCorruptPageError(value, l.Apex)
 	}
 	return records, nil
 }
@@ -47,7 +39,7 @@ func (l *Layout) listPageRecords(value []byte) (records []Record, err error) {
 func (l *Layout) replacePageRecords(value []byte, records []Record) ([]byte, error) {
 	decoded, isValid := decodePage(value)
 	if !isValid {
-		return nil, l.newCorruptPageError(value)
+		return nil, newCorruptPageError(value, l.Apex)
 	}
 	for _, entry := range l.Chain.AppendEntries(nil, records, l.Apex) {
 		decoded.putEntry(entry)

@@ -196,8 +196,11 @@ type Decoder struct {
 func (d *Decoder) Reset() { d.records, d.names = d.records[:0], d.names[:0] }
 
 // Decode returns the content of value, which stays valid until Reset or a change to value.
-// The SOA record has its stored serial.
+// The SOA record has its stored serial. An owning leaf yields a Stripe without a name, with the records that it owns.
 func (d *Decoder) Decode(value, apex []byte) (Stripe, error) {
+	if IsOwningLeaf(value) {
+		return d.decodeLeaf(value, apex)
+	}
 	start := len(d.records)
 	labels, view, isValid := parseHeader(value)
 	view.name, view.apex = d.joinName(labels, apex), apex
@@ -244,7 +247,7 @@ func (d *Decoder) joinName(labels, suffix []byte) []byte {
 	return d.names[start:len(d.names):len(d.names)]
 }
 
-// ListRecords returns the records of a stripe, sorted by CompareRecords; none for an empty value.
+// ListRecords returns the records of a stripe or an owning leaf, sorted by CompareRecords; none for an empty value.
 // They may refer to value. The SOA record has its stored serial: see ExtractSOA.
 func ListRecords(value, apex []byte) ([]Record, error) {
 	if len(value) == 0 {

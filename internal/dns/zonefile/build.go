@@ -73,6 +73,7 @@ func buildZone(ctx context.Context, options Options, read func(*builder) error) 
 		err = &Error{Err: fmt.Errorf("the zone %s has no NS record at its apex", zone.FormatName(b.result.Layout.Apex))}
 	}
 	if err == nil && b.result.Layout.Chain != nil {
+		b.result.Layout.HasOwningLeaves = options.HasOwningLeaves && b.result.Layout.Chain.IsHashed
 		err = b.result.buildPages(ctx)
 	}
 	if err == nil {

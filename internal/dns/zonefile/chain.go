@@ -2,6 +2,7 @@ package zonefile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -49,6 +50,7 @@ func (z *Zone) buildPages(ctx context.Context) error {
 		writeErr = writer.add(ctx, int(z.StripeCount%bucketCount), encoded)
 		return writeErr
 	})
+	pages.HasOwningLeaves, z.StripeCount = z.Layout.HasOwningLeaves, z.StripeCount-summary.unstoredCount
 	for bucketIndex := range bucketCount {
 		// The builder keeps the last entries of a bucket, so each has its own buffer.
 		buffer, err := sorted.readBucket(nil, bucketIndex)
@@ -78,6 +80,8 @@ func (z *Zone) buildPages(ctx context.Context) error {
 // chainSummary describes the entries of a chain.
 type chainSummary struct {
 	count int
+	// unstoredCount is the number of stripes of which getStoredValue leaves nothing.
+	unstoredCount int64
 	// last has the highest key.
 	last    zone.ChainEntry
 	samples [][]byte
@@ -128,11 +132,16 @@ func (z *Zone) collectEntries(ctx context.Context, to *spool) (summary chainSumm
 				return err
 			}
 			entries, output = entries[:0], output[:0]
+			var unstoredCount int64
 			for rest := input; len(rest) > 0; decoder.Reset() {
-				_, value, size := parseValue(rest)
-				stripe, err := decoder.Decode(value, z.Layout.Apex)
-				if err != nil {
+				name, value, size := parseValue(rest)
+				stripe, decodeErr := decoder.Decode(value, z.Layout.Apex)
+				stored, err := z.getStoredValue(name, value)
+				if err = cmp.Or(decodeErr, err); err != nil {
 					return err
+				}
+				if len(stored) == 0 {
+					unstoredCount++
 				}
 				if rest = rest[size:]; !zone.IsBelowAny(stripe.Name, skippingAnchors) {
 					entries = z.Layout.Chain.AppendEntries(entries, stripe.Records, z.Layout.Apex)
@@ -146,6 +155,7 @@ func (z *Zone) collectEntries(ctx context.Context, to *spool) (summary chainSumm
 			}
 			mutex.Lock()
 			summary.addEntries(entries)
+			summary.unstoredCount += unstoredCount
 			mutex.Unlock()
 		}
 		return nil

@@ -50,6 +50,8 @@ type Options struct {
 	// IgnoresSignatures, if set, is called after FindReplaced. If it returns true, the zone is compiled as an
 	// unsigned one, because the caller replaces its DNSSEC records.
 	IgnoresSignatures func() bool
+	// HasOwningLeaves stores the records of an NSEC3 chain only in its pages. The zone must have no other NSEC3 records.
+	HasOwningLeaves bool
 	// OnComment, if set, receives each line that starts with a semicolon, one call at a time.
 	OnComment func(line []byte)
 	// OnUnterminated, if set, receives the last record of each file that ends within the record's data, one call at a time.

@@ -39,7 +39,8 @@ type Counters struct {
 // Close releases the temporary file.
 func (z *Zone) Close() error { return z.stripes.close() }
 
-// VisitValues calls visit for every stripe, but no page, in no particular order. The arguments are valid only during the call.
+// VisitValues calls visit for every stripe, but no page, in no particular order. The stripes include the whole chain.
+// The arguments are valid only during the call.
 func (z *Zone) VisitValues(ctx context.Context, visit func(name, value []byte) error) (err error) {
 	var buffer []byte
 	for bucketIndex := 0; bucketIndex < bucketCount && err == nil; bucketIndex++ {
@@ -54,7 +55,7 @@ func (z *Zone) VisitValues(ctx context.Context, visit func(name, value []byte) e
 	return err
 }
 
-// VisitStripes calls visit for every stripe and page in ascending order of rank, until it returns an error.
+// VisitStripes calls visit for every stripe and page that is to be stored, in ascending order of rank, until it returns an error.
 // The arguments are valid only during the call. getRank runs concurrently, and its results must be
 // spread evenly, because 1/1,024 of the range is sorted in memory at a time.
 func (z *Zone) VisitStripes(ctx context.Context, getRank func(name []byte) uint32, visit func(name, value []byte) error) error {
@@ -75,13 +76,24 @@ func (z *Zone) VisitStripes(ctx context.Context, getRank func(name []byte) uint3
 		slices.Sort(sortKeys)
 		for _, key := range sortKeys {
 			name, value, _ := parseValue(buffer[uint32(key):])
-			if err := visit(name, value); err != nil {
+			if value, err = z.getStoredValue(name, value); err == nil && len(value) > 0 {
+				err = visit(name, value)
+			}
+			if err != nil {
 				return err
 			}
 		}
 		err = context.Cause(ctx)
 	}
 	return err
+}
+
+// getStoredValue returns value without the records that a leaf owns.
+func (z *Zone) getStoredValue(name, value []byte) ([]byte, error) {
+	if !z.Layout.HasOwningLeaves {
+		return value, nil
+	}
+	return zone.RemoveNSEC3(value, name, z.Layout.Apex)
 }
 
 // redistribute copies each named value to the bucket that getBucket returns for its name.

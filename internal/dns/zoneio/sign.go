@@ -14,6 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // ErrRemovesSignatures is the risk of replacing a signed zone by an unsigned one.
@@ -135,6 +136,7 @@ func (j *importJob) replaceSignatures(ctx context.Context, content *zonefile.Zon
 		keys.Signing.CompletedAt, keys.Signing.ScannedAt = keys.Now, keys.Now
 	}
 	j.signing = &Signing{keys.Signing, j.signing.Chain, j.signing.Origin}
+	options.HasOwningLeaves = j.Catalog.GetState().GetFormat() >= kv.Format4
 	signed, err := readBatches(ctx, options, func(emit func([]zone.Record) error) error {
 		return keys.SignZone(ctx, content, j.signing.Chain, serial, func(records []zone.Record) error {
 			j.counters.signedRecords.Add(int64(len(records)))

@@ -73,7 +73,7 @@ type snapshot struct {
 
 type snapshotFunc func(ctx context.Context, apex []byte) (*snapshot, error)
 
-// stripeVisitor receives stripes, which are valid only during the call. Without a view, a key may be zero.
+// stripeVisitor receives stripes and owning leaves, which are valid only during the call. Without a view, a key may be zero.
 type stripeVisitor func(items []kv.Item) error
 
 // takeSnapshot shows the zone at one instant, for which it pauses the updates.
@@ -306,7 +306,7 @@ func (s *snapshot) scanShard(
 			case s.ignoresLocks():
 				item.Value, err = transaction.GetOldValue(item.Value)
 			}
-			if zone.IsStripe(item.Value) || s.includesCopies && (zone.IsPage(item.Value) || mirror.IsMirror(item.Value)) {
+			if zone.HoldsRecords(item.Value) || s.includesCopies && (zone.IsPage(item.Value) || mirror.IsMirror(item.Value)) {
 				stripes = append(stripes, item)
 			} else if !s.ignoresLocks() && !zone.IsPage(item.Value) && !mirror.IsMirror(item.Value) {
 				err = intents.add(item)

@@ -63,7 +63,7 @@ const (
 	outputLocked
 	// outputMismatch means that the key does not hold the expected value.
 	outputMismatch
-	// outputDerived replaces the empty output of a lock for whose new value Evaluator.IsDerived holds.
+	// outputDerived replaces the empty output of a lock for whose change Evaluator.IsDerived holds.
 	outputDerived
 )
 
@@ -105,8 +105,8 @@ type Evaluator struct {
 	Mutate func(entry kv.Entry, value []byte, version kv.Index, mutation []byte, owner *Owner) kv.Evaluation
 	// ReleaseReservation returns value without the reservation of owner, if it has one.
 	ReleaseReservation func(value []byte, owner *Owner, isCommitted bool) []byte
-	// IsDerived reports whether a new value only repeats those of other keys, so that its change is not journaled.
-	IsDerived func(value []byte) bool
+	// IsDerived reports whether a change only repeats those of other keys, so that it is not journaled.
+	IsDerived func(oldValue, newValue []byte) bool
 	// RecordChange journals a committed change of the evaluated key. id is zero outside a transaction.
 	RecordChange func(entry kv.Entry, oldValue, newValue []byte, id kv.RequestID)
 	// RecordCommit journals that a transaction is committed, and will call RecordChange changeCount times.

@@ -109,7 +109,7 @@ func (r *Evaluator) evaluateAcquire(entry kv.Entry, held *lock, owner *Owner, is
 		output = binary.BigEndian.AppendUint64([]byte{outputVersion}, uint64(version))
 	case version == 0:
 		output = []byte{outputDeleted}
-	case r.IsDerived(held.newValue):
+	case r.IsDerived(held.oldValue, held.newValue):
 		output = []byte{outputDerived}
 	}
 	return kv.Evaluation{Changed: true, Value: held.encode(), Output: output}
@@ -117,7 +117,7 @@ func (r *Evaluator) evaluateAcquire(entry kv.Entry, held *lock, owner *Owner, is
 
 // releaseLock is lock.release, and journals a committed change.
 func (r *Evaluator) releaseLock(entry kv.Entry, held *lock, owner *Owner, isCommitted bool) bool {
-	if isCommitted && held.hasChange() && held.owners[0] == *owner && !r.IsDerived(held.newValue) {
+	if isCommitted && held.hasChange() && held.owners[0] == *owner && !r.IsDerived(held.oldValue, held.newValue) {
 		r.RecordChange(entry, held.oldValue, held.newValue, owner.getJournalID())
 	}
 	// The key may pass to the next owner without being stored plainly. A condition of owner must not hold for a retry then.
@@ -143,7 +143,7 @@ func (r *Evaluator) evaluateRelease(entry kv.Entry, held *lock, owner *Owner, is
 // evaluateUnlocked evaluates a mutation outside a transaction.
 func (r *Evaluator) evaluateUnlocked(entry kv.Entry, value []byte, version kv.Index, mutation []byte) kv.Evaluation {
 	evaluation := r.Mutate(entry, value, version, mutation, nil)
-	if evaluation.Changed && !r.IsDerived(evaluation.Value) {
+	if evaluation.Changed && !r.IsDerived(value, evaluation.Value) {
 		r.RecordChange(entry, value, evaluation.Value, kv.RequestID{})
 	}
 	return evaluation

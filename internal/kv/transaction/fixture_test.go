@@ -23,7 +23,7 @@ var testEvaluator = Evaluator{
 	ReleaseReservation: func(value []byte, _ *Owner, _ bool) []byte { return value },
 	RecordChange:       func(kv.Entry, []byte, []byte, kv.RequestID) {},
 	RecordCommit:       func(kv.Entry, kv.ZoneID, kv.RequestID, uint32) {},
-	IsDerived:          func([]byte) bool { return false },
+	IsDerived:          func(_, _ []byte) bool { return false },
 }
 
 // testTopology has one shard, and a catalog that never changes.

@@ -173,7 +173,7 @@ type Snapshot struct {
 	locks     []lock
 }
 
-// Add takes a scanned item whose tag is not kv.TagStripe. It copies what it keeps.
+// Add takes a scanned item that is neither a stripe, a page nor a mirror. It copies what it keeps.
 func (s *Snapshot) Add(item kv.Item) error {
 	if len(item.Value) > 0 && (kv.ValueTag(item.Value[0]) == kv.TagChildCount || kv.ValueTag(item.Value[0]) == kv.TagUseCount) {
 		return nil
@@ -205,7 +205,7 @@ func (s *Snapshot) Add(item kv.Item) error {
 	return nil
 }
 
-// ListStripes returns the stripes that the locked values stand for, once every shard is scanned. It reads
+// ListStripes returns the stripes and owning leaves that the locked values stand for, once every shard is scanned. It reads
 // the status records that it needs under the same pin.
 func (s *Snapshot) ListStripes(ctx context.Context, scanner kv.Scanner, pin kv.PinID, shardCount int) (values [][]byte, err error) {
 	for _, held := range s.intents {
@@ -235,5 +235,5 @@ func (s *Snapshot) ListStripes(ctx context.Context, scanner kv.Scanner, pin kv.P
 		value, _ := held.getVisible(isCommitted[held.owners[0]])
 		values = append(values, value)
 	}
-	return slices.DeleteFunc(values, func(value []byte) bool { return len(value) == 0 || kv.ValueTag(value[0]) != kv.TagStripe }), nil
+	return slices.DeleteFunc(values, func(value []byte) bool { return len(value) == 0 || !kv.ValueTag(value[0]).HoldsRecords() }), nil
 }

@@ -47,7 +47,7 @@ type dueSignatures struct {
 
 func (d *dueSignatures) isTruncated() bool { return max(len(d.names), len(d.keys)) >= maxDueCount }
 
-// scanZone lists stripes by name if no shard is unavailable, and every other value by key.
+// scanZone lists the records of stripes and owning leaves by name if no shard is unavailable, and every other value by key.
 func (m *Maintainer) scanZone(
 	ctx context.Context, served *catalog.Zone, keys *dnssec.Keys, unavailable []kv.ShardID,
 ) (scan *dnssec.Scan, due *dueSignatures, err error) {
@@ -62,11 +62,15 @@ func (m *Maintainer) scanZone(
 			}
 			switch names := scan.AddRecords(records); {
 			case len(names) == 0 || due.isTruncated():
-			case len(unavailable) > 0 || !zone.IsStripe(item.Value):
+			case len(unavailable) > 0 || !zone.HoldsRecords(item.Value):
 				due.keys = append(due.keys, item.Key)
 			default:
 				for _, name := range names {
-					due.names = append(due.names, bytes.Clone(name))
+					if served.Layout.IsCopiedEntry(item.Value, name) {
+						due.keys = append(due.keys, item.Key)
+					} else {
+						due.names = append(due.names, bytes.Clone(name))
+					}
 				}
 			}
 		}

@@ -128,7 +128,7 @@ func (g *gateway) transferZone(served *catalog.Zone) {
 				if err != nil {
 					return err
 				}
-				if len(value) > 0 && kv.ValueTag(value[0]) == kv.TagStripe {
+				if zone.HoldsRecords(value) {
 					records = append(records, view.Undo(item.Key, require(zone.ListRecords(value, served.Layout.Apex)))...)
 				}
 			}

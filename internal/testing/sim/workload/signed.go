@@ -62,6 +62,7 @@ func (z *Zones) ImportText(f *world.FrontEnd, denial dnssec.Denial, lines string
 			}
 			return nil
 		})
+		options.HasOwningLeaves = g.catalog.GetState().GetFormat() >= kv.Format4
 		content = require(zonefile.Read(ctx, strings.NewReader(string(require(text, err))), options))
 		defer content.Close()
 	}
