@@ -83,6 +83,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[setCellGroups](),
 	reflect.TypeFor[removeCell](),
 	reflect.TypeFor[changeLeases](),
+	reflect.TypeFor[recordOwningLeaves](),
 }
 
 func getCommandKind(entry command) int {

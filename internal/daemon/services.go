@@ -65,7 +65,7 @@ func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 	addService("follower", follower.Run)
 	addService("key maintainer", maintainer.Run).RunsWithoutQuorum = true
 	addService("mirror repair", func(ctx context.Context) { front.zones.RunMirrorRepairs(ctx, front.coordinator, s.logger) })
-	addService("migration", func(ctx context.Context) { front.zones.RunMigrations(ctx, s.logger) })
+	addService("migration", func(ctx context.Context) { front.zones.RunMigrations(ctx, front.coordinator, s.logger) })
 	addService(zonemonitor.ServiceName, monitor.Run)
 	addService(audit.ServiceName, s.auditor.Run)
 	services.Run(ctx, s.session.Peer)

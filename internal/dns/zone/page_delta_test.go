@@ -69,8 +69,18 @@ func FuzzPage(f *testing.F) {
 	chain := &Chain{IsHashed: true, HasDeltas: true}
 	value := makeLeaf(rand.New(rand.NewPCG(1, 0)), chain, 3, 0).appendValue(nil, chain)
 	f.Add(value, []byte{2})
+	owning := makeLeaf(rand.New(rand.NewPCG(1, 0)), chain, 3, 0)
+	owning.isOwner, owning.lower = true, owning.entries[1].Key
+	f.Add(owning.appendValue(nil, chain), []byte{2})
 	f.Fuzz(func(t *testing.T, value, key []byte) {
 		_, _, _ = SearchPage(value, key, nil, new([]byte))
+		if records, err := ListRecords(value, rootName); err == nil && IsOwningLeaf(value) {
+			removed, added := OmitCommonEntries(nil, value)
+			journaled, err := ListRecords(added, rootName)
+			require.NoError(t, err)
+			require.Empty(t, removed)
+			require.ElementsMatch(t, records, journaled)
+		}
 		if decoded, isValid := decodePage(value); isValid {
 			again, isValid := decodePage(decoded.appendValue(nil, chain))
 			require.True(t, isValid)

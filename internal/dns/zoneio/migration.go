@@ -8,6 +8,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -22,8 +23,8 @@ const (
 var ErrNarrowZone = errors.New("the fleet has grown, and the zone does not use all shards")
 
 // RunMigrations brings the stored form of the zones up to date, until ctx is done. It rebuilds, one at a time, those for which
-// findRebuildReason finds a reason, and adds hints. It tolerates a second instance, since a rebuild holds a lease.
-func (c *Cluster) RunMigrations(ctx context.Context, logger *slog.Logger) {
+// findRebuildReason finds a reason, adds hints and converts leaves. It tolerates a second instance, since a rebuild holds a lease.
+func (c *Cluster) RunMigrations(ctx context.Context, coordinator *update.Coordinator, logger *slog.Logger) {
 	var checkedVersion kv.CatalogVersion
 	for interval := migrationInterval; c.Store.Sleep(ctx, interval) == nil; {
 		state := c.Catalog.GetState()
@@ -34,7 +35,9 @@ func (c *Cluster) RunMigrations(ctx context.Context, logger *slog.Logger) {
 		singleton.ReportProgress(ctx, "rebuilds", err)
 		hintErr := c.AddHints(ctx, logger)
 		singleton.ReportProgress(ctx, "hints", hintErr)
-		if err == nil && hintErr == nil {
+		leafErr := c.ConvertLeaves(ctx, coordinator, logger)
+		singleton.ReportProgress(ctx, "pages", leafErr)
+		if err == nil && hintErr == nil && leafErr == nil {
 			checkedVersion, interval = state.Version, migrationInterval
 		} else {
 			interval = min(max(2*interval, migrationRetryInterval), maxMigrationRetryInterval)

@@ -43,8 +43,15 @@ type Process struct {
 // NewCluster returns the first process of a cluster that serves the given master files.
 func NewCluster(t testing.TB, zoneTexts ...string) *Process {
 	t.Helper()
+	return NewClusterOfFormat(t, kv.LatestFormat, zoneTexts...)
+}
+
+// NewClusterOfFormat is NewCluster with a choice of the storage format.
+func NewClusterOfFormat(t testing.TB, format kv.Format, zoneTexts ...string) *Process {
+	t.Helper()
 	key := catalog.NewTSIGKey("admin.", catalog.Scope{})
 	state := catalogtest.NewGenesis(t, kv.GroupSize, key)
+	state.Format = format
 	process := newProcess(t, kvtest.NewStore(state.ShardCount, update.Evaluate), state, key)
 	for _, text := range zoneTexts {
 		process.Import(text)
