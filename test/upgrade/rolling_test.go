@@ -1,11 +1,15 @@
 package upgrade
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/assert"
@@ -60,6 +64,12 @@ func TestRollingUpgradeOfSignedZoneFailsNoLookup(t *testing.T) {
 	cluster := startReleaseOf(t, kv.Format3, registryRecords)
 	ds := runRelease(t, cluster, "zone", "sign", "example.", "--denial", "nsec3-opt-out")
 	runRollingUpgrade(t, cluster)
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(cluster.Nodes, func(server *harness.Process) bool {
+			content, _ := os.ReadFile(server.Log)
+			return bytes.Contains(content, []byte("moved the NSEC3 records of a zone into its pages"))
+		})
+	}, time.Minute, 100*time.Millisecond)
 	validateZone(t, cluster, ds)
 }
 
