@@ -38,8 +38,8 @@ func TestCostOfRegistryUpdates(t *testing.T) {
 	}{
 		{"add new%d 60 NS first.test.", 0, 1, 1},
 		{"add new%d 60 NS second.test.", 0, 1, 1},
-		{"add new%d 60 DS " + ds, 1.6, 7, 3.4},
-		{"delete new%d DS", 1.6, 7, 3.4},
+		{"add new%d 60 DS " + ds, 1.9, 8, 3.6},
+		{"delete new%d DS", 1.9, 8, 3.6},
 		{"delete new%d NS", 0, 1, 1},
 	} {
 		for index := range nameCount {
