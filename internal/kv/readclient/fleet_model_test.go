@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/erasure"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
+	"github.com/stripedns/stripedns/internal/kv/ramtable"
 )
 
 // The model's network is that of virtual machines behind user-space tunnels: each server's link passes a limited
@@ -22,9 +24,10 @@ const (
 	modelShardsPerGroup = 10
 	modelNameCount      = 40_000_000
 	modelProviderCount  = 1000
+	// modelKeyCount bounds the stored values. The names beyond half of it share the other half, and so remain too rare to share reads.
+	modelKeyCount = 1 << 14
 	// These sizes are in bytes. Every name counts as existing.
 	modelPayloadLimit   = 1400
-	modelItemSize       = 28
 	modelPlainSize      = 60
 	modelDelegationSize = 150
 	modelPageSize       = 600
@@ -45,38 +48,7 @@ type modelLookup struct {
 	needsSibling, hasFailed bool
 }
 
-type modelDatagram struct {
-	from, to  *modelServer
-	requests  []quorumread.Request
-	responses []quorumread.Response
-	readyAt   quorumread.MonotonicTime
-	size      int
-}
-
-// modelServer is a ReadLoop without sockets. Its tables hold only the keys for which hasSibling is true.
-type modelServer struct {
-	fleet  *modelFleet
-	id     kv.ServerID
-	domain kv.Slot
-	reader *quorumread.Reader
-	load   loadMeter
-	tick   time.Duration
-
-	tickAt, nextLookupAt, linkFreeAt quorumread.MonotonicTime
-	nextStallAt                      quorumread.MonotonicTime
-	inbox, outbox                    []*modelDatagram
-	// outboxByServer is indexed by ServerID.
-	outboxByServer []*modelDatagram
-	isDown         bool
-	// isGateway servers are in no group, and reach every server.
-	isGateway bool
-	// lacksDomain hides domain from the schedule.
-	lacksDomain   bool
-	linkRate      int
-	receivedCount int
-}
-
-// modelFleet runs the Readers and the schedules of many servers in virtual time, with one group per server.
+// modelFleet runs the read loops of many servers in virtual time, with one group per server.
 type modelFleet struct {
 	random         *rand.Rand
 	now            quorumread.MonotonicTime
@@ -85,8 +57,12 @@ type modelFleet struct {
 	grid           *quorumread.Grid
 	servers        []*modelServer
 	groups         []kv.Group
+	// tables holds the fragments of all servers of each domain.
+	tables [kv.GroupSize]*ramtable.Tables
+	// isCell makes the groups those of a cell, whose core is down.
+	isCell bool
 	// inFlight is a ring that is indexed by the step in which a datagram reaches the link of its destination.
-	inFlight [2048][]*modelDatagram
+	inFlight [4096][]*modelDatagram
 	free     []*modelDatagram
 	// lookupRate is the total per second over the servers that are up, and drawName chooses each lookup's name.
 	lookupRate int
@@ -107,29 +83,44 @@ type modelFleet struct {
 	// A server stalls for meanStall on average, about once in 20 times that. lossRate is the share of datagrams that are lost.
 	meanStall time.Duration
 	lossRate  float64
+	// coreShare, unless 0, is the part of a core that each server has.
+	coreShare float64
 }
 
-func newModelFleet(serverCount int) *modelFleet {
+func newModelFleet(serverCount int) *modelFleet { return newModel(serverCount, false) }
+
+func newModel(serverCount int, isCell bool) *modelFleet {
 	f := &modelFleet{random: rand.New(rand.NewPCG(1, 2)), now: quorumread.MonotonicTime(time.Second),
-		groups: make([]kv.Group, serverCount/kv.GroupSize), payloadLimit: modelPayloadLimit}
+		groups: make([]kv.Group, serverCount/kv.GroupSize), payloadLimit: modelPayloadLimit, isCell: isCell}
+	for slot := range f.tables {
+		f.tables[slot] = ramtable.NewTables()
+		for shard := range kv.ShardID(len(f.groups) * modelShardsPerGroup) {
+			f.createTable(f.tables[slot], shard+1)
+		}
+	}
 	for index := range serverCount {
-		s := f.addProcess(kv.Slot(index / len(f.groups)))
+		s := f.addProcess(kv.Slot(index/len(f.groups)), false)
 		f.groups[index%len(f.groups)].Servers[s.domain] = s.id
 	}
 	f.grid = quorumread.NewGrid(f.groups)
 	return f
 }
 
-func (f *modelFleet) addProcess(domain kv.Slot) *modelServer {
-	s := &modelServer{fleet: f, id: kv.ServerID(len(f.servers) + 1), domain: domain, linkRate: modelLinkRate,
-		outboxByServer: make([]*modelDatagram, kv.GroupSize*len(f.groups)+2), nextLookupAt: f.now}
-	s.reader = quorumread.NewReader(quorumread.Config{Router: f, Output: s, LocalServer: s.id})
-	f.servers = append(f.servers, s)
-	return s
+func (f *modelFleet) createTable(tables *ramtable.Tables, shard kv.ShardID) {
+	create := tables.Create
+	if f.isCell {
+		create = tables.CreateInCell
+	}
+	table := create(shard)
+	table.Lock()
+	defer table.Unlock()
+	if table.SetView(kv.View{AsOf: 1}, true); f.isCell {
+		table.SetCellView(kv.Position{Term: 1, Index: 1}, []kv.Generation{1}, true)
+	}
 }
 
 // addGateway adds the one gateway, in domain 0. It then receives all lookups.
-func (f *modelFleet) addGateway() { f.addProcess(0).isGateway = true }
+func (f *modelFleet) addGateway() { f.addProcess(0, true) }
 
 func (f *modelFleet) isConnected(from, to *modelServer) bool {
 	return from.isGateway || to.isGateway || (from.domain < f.cutDomainCount) == (to.domain < f.cutDomainCount)
@@ -148,6 +139,9 @@ func makeZipfDraw() func(*rand.Rand) int {
 }
 
 func makeModelKey(name int) (key kv.Key) {
+	if kind, rank := name/modelNameCount, name%modelNameCount; rank >= modelKeyCount {
+		name = kind*modelNameCount + modelKeyCount/2 + rank%(modelKeyCount/2)
+	}
 	hash := rand.NewPCG(uint64(name), 0)
 	binary.BigEndian.PutUint64(key[:], 1<<32|hash.Uint64()>>32)
 	binary.BigEndian.PutUint64(key[8:], hash.Uint64())
@@ -156,10 +150,39 @@ func makeModelKey(name int) (key kv.Key) {
 
 func (f *modelFleet) Route(key kv.Key) (kv.ShardID, kv.Group, bool) {
 	shard := key.Shard(len(f.groups) * modelShardsPerGroup)
+	if f.isCell {
+		return shard, kv.Group{Servers: [kv.GroupSize]kv.ServerID{1001, 1002, 1003, 1004, 1005}}, true
+	}
 	return shard, f.groups[int(shard)%len(f.groups)], true
 }
 
-func (*modelFleet) RouteInCell(kv.Key) (kv.Group, bool) { return kv.Group{}, false }
+func (f *modelFleet) RouteInCell(key kv.Key) (kv.Group, bool) {
+	shard, _, _ := f.Route(key)
+	return kv.Group{Epoch: 1, Servers: f.groups[int(shard)%len(f.groups)].Servers}, f.isCell
+}
+
+// GetAddress uses the ID of a server as its port.
+func (f *modelFleet) GetAddress(server kv.ServerID) (netip.AddrPort, bool) {
+	return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(server)), int(server) <= len(f.servers)
+}
+
+func (*modelFleet) GetDomain(kv.ServerID) (kv.Slot, bool) { return 0, false }
+
+func (f *modelFleet) GetServerCount() int { return kv.GroupSize * len(f.groups) }
+
+func (f *modelFleet) GetCellSize() int {
+	if f.isCell {
+		return f.GetServerCount()
+	}
+	return 0
+}
+
+func (f *modelFleet) GetGrid() *quorumread.Grid {
+	if f.lacksCombiners {
+		return nil
+	}
+	return f.grid
+}
 
 func (f *modelFleet) ReportStaleRoute(kv.ShardID, kv.ServerID, kv.Epoch) {}
 
@@ -180,7 +203,7 @@ const failedLatency = time.Hour
 
 func (f *modelFleet) sumCounter(counter quorumread.Counter) (sum uint64) {
 	for _, s := range f.servers {
-		sum += s.reader.GetCounters()[counter]
+		sum += s.loop.reader.GetCounters()[counter]
 	}
 	return sum
 }
@@ -203,13 +226,10 @@ func (f *modelFleet) runFor(duration time.Duration) (result modelResult) {
 		}
 		*arrivals = (*arrivals)[:0]
 		for _, s := range up {
-			if hasGateway && !s.isGateway {
+			if s.meanLookupGap = meanGap; hasGateway && !s.isGateway || s.pausedPercent != 0 {
 				s.nextLookupAt = end
 			}
-			s.drawStall()
-			if f.now >= s.tickAt {
-				s.runIteration(meanGap)
-			}
+			s.runStep()
 		}
 	}
 	for _, s := range up {
@@ -226,110 +246,6 @@ func (f *modelFleet) runFor(duration time.Duration) (result modelResult) {
 	return result
 }
 
-func (s *modelServer) drawStall() {
-	if f := s.fleet; f.meanStall != 0 && f.now >= s.nextStallAt {
-		s.tickAt = max(s.tickAt, f.now.Add(time.Duration(f.random.ExpFloat64()*float64(f.meanStall))))
-		s.nextStallAt = s.tickAt.Add(time.Duration(f.random.ExpFloat64() * 20 * float64(f.meanStall)))
-	}
-}
-
-// useLink queues one datagram, or returns false if the queue is full.
-func (s *modelServer) useLink() bool {
-	if s.linkFreeAt.Sub(s.fleet.now) > modelMaxLinkQueue {
-		return false
-	}
-	s.linkFreeAt = max(s.linkFreeAt, s.fleet.now).Add(time.Second / time.Duration(s.linkRate))
-	return true
-}
-
-// runIteration follows ReadLoop.runIteration.
-func (s *modelServer) runIteration(meanLookupGap float64) {
-	f := s.fleet
-	for ; len(s.inbox) > 0 && s.inbox[0].readyAt <= f.now; s.inbox = s.inbox[1:] {
-		s.handleDatagram(s.inbox[0])
-	}
-	for ; s.nextLookupAt <= f.now; s.nextLookupAt = s.nextLookupAt.Add(time.Duration(f.random.ExpFloat64() * meanLookupGap)) {
-		s.startLookup()
-	}
-	if s.load.update(f.now) {
-		var policy quorumread.RelayPolicy
-		view := fleetView{serverCount: len(f.servers), grid: f.grid, frontEndID: uint32(s.id), queueingDelay: s.reader.GetQueueingDelay()}
-		if !s.lacksDomain {
-			view.domain = &s.domain
-		}
-		view.inferDomain(s.reader, f.now)
-		s.tick, policy = chooseSchedule(&s.load, view)
-		if f.lacksCombiners {
-			policy.Combine = quorumread.CombinePolicy{}
-		}
-		s.reader.SetRelayPolicy(policy)
-	}
-	s.reader.Tick(f.now)
-	s.reader.Flush(f.now)
-	s.tickAt = f.now.Add(s.tick)
-	for s.outboxByServer[s.id] != nil {
-		local := s.outboxByServer[s.id]
-		s.outboxByServer[s.id] = nil
-		s.handleDatagram(local)
-		s.reader.Flush(f.now)
-	}
-	for _, d := range s.outbox {
-		s.outboxByServer[d.to.id] = nil
-		if s.useLink() && f.isConnected(s, d.to) && (f.lossRate == 0 || f.random.Float64() >= f.lossRate) {
-			distance := time.Duration(f.sites[s.domain][d.to.domain]) * time.Millisecond / 2
-			arrivals := f.getInFlight(s.linkFreeAt.Add(modelOneWayDelay + distance))
-			*arrivals = append(*arrivals, d)
-		}
-	}
-	s.outbox = s.outbox[:0]
-}
-
-func (s *modelServer) handleDatagram(d *modelDatagram) {
-	for i := range d.responses {
-		s.reader.HandleResponse(s.fleet.now, d.from.id, &d.responses[i])
-	}
-	for i := range d.requests {
-		request := &d.requests[i]
-		if d.from != s {
-			s.load.itemCount++
-		}
-		valueSize := uint64(s.fleet.getValueSize(request.Key))
-		if !request.Operation.IsRelayed() {
-			response := quorumread.Response{ID: request.ID, SentAt: request.SentAt}
-			if request.Operation == quorumread.OperationRead && s.fleet.hasSibling(request.Key) {
-				response.Record = kv.Record{Kind: kv.Full, Version: 1, Data: erasure.Seal(request.Key, 1, []byte{byte(kv.TagHinted), 1, 0})}
-			}
-			s.Respond(valueSize/kv.DataFragments<<32|uint64(d.from.id), &response)
-		} else if !s.reader.StartRelay(s.fleet.now, valueSize<<32|uint64(d.from.id), request) {
-			s.Respond(uint64(d.from.id), &quorumread.Response{ID: request.ID, SentAt: request.SentAt, Status: quorumread.StatusUnavailable})
-		}
-	}
-	s.fleet.free = append(s.fleet.free, d)
-}
-
-// getDatagram returns a datagram with room for an item that has dataSize bytes of data.
-func (s *modelServer) getDatagram(to kv.ServerID, dataSize int) *modelDatagram {
-	size := modelItemSize + dataSize
-	if f := s.fleet; s.outboxByServer[to] == nil || to != s.id && s.outboxByServer[to].size+size > f.payloadLimit {
-		if len(f.free) == 0 {
-			f.free = append(f.free, &modelDatagram{})
-		}
-		d := f.free[len(f.free)-1]
-		*d = modelDatagram{from: s, to: f.servers[to-1], requests: d.requests[:0], responses: d.responses[:0]}
-		f.free, s.outboxByServer[to] = f.free[:len(f.free)-1], d
-		if to != s.id {
-			s.outbox = append(s.outbox, d)
-		}
-	}
-	s.outboxByServer[to].size += size
-	return s.outboxByServer[to]
-}
-
-func (s *modelServer) Send(server kv.ServerID, request *quorumread.Request) {
-	d := s.getDatagram(server, 0)
-	d.requests = append(d.requests, *request)
-}
-
 // getValueSize returns the size that the value of key would have in a real zone.
 func (f *modelFleet) getValueSize(key kv.Key) int {
 	switch {
@@ -341,72 +257,21 @@ func (f *modelFleet) getValueSize(key kv.Key) int {
 	return modelDelegationSize
 }
 
-// Respond takes the size of the response's data from the high half of requester.
-func (s *modelServer) Respond(requester uint64, response *quorumread.Response) {
-	dataSize := int(requester >> 32)
-	if response.Status != quorumread.StatusOK {
-		dataSize = 0
-	}
-	d := s.getDatagram(kv.ServerID(requester), dataSize)
-	d.responses = append(d.responses, *response)
-}
-
-func (s *modelServer) startLookup() {
-	f := s.fleet
-	if s.reader.GetWindowFill() >= 1 {
-		f.latencies = append(f.latencies, failedLatency)
+// storeValue gives the members the fragments of key, unless they have them.
+func (f *modelFleet) storeValue(key kv.Key) {
+	shard, _, _ := f.Route(key)
+	if f.tables[0].Get(shard).Get(key).HasValue() {
 		return
 	}
-	name, token := f.drawName(f.random), 2*uint64(len(f.lookups))
-	keys := []kv.Key{makeModelKey(name)}
-	if f.isRegistry && name%10 != 0 && (f.pageHitShare == 0 || f.random.Float64() >= f.pageHitShare) {
-		if keys = append(keys, makeModelKey(modelNameCount+name)); f.hasLocalPages {
-			copy(keys[1][:8], keys[0][:])
-		}
-		keys[1][0] = modelPageZone
+	value := make([]byte, f.getValueSize(key))
+	if f.hasSibling(key) {
+		value[0], value[1] = byte(kv.TagHinted), 1
 	}
-	f.lookups = append(f.lookups, modelLookup{arrivedAt: s.nextLookupAt, pendingCount: len(keys), needsSibling: f.hasSibling(keys[0])})
-	if name < f.knownHintCount {
-		s.DeliverHint(token, nil)
-	}
-	for index, key := range keys {
-		s.startRead(key, token+uint64(index))
+	sealed := erasure.Seal(key, 1, value)
+	for slot, tables := range f.tables {
+		table := tables.Get(shard)
+		table.Lock()
+		table.Put(key, kv.Record{Kind: kv.Fragment, Version: 1, Data: erasure.AppendFragment(nil, sealed, key.FragmentIndex(kv.Slot(slot)))})
+		table.Unlock()
 	}
 }
-
-func (s *modelServer) startRead(key kv.Key, token uint64) {
-	start := s.reader.Start
-	if token%2 == 0 && s.fleet.lookups[token/2].needsSibling {
-		start = s.reader.StartWithHint
-	}
-	s.load.countRead()
-	if !start(s.fleet.now, key, token) {
-		s.Complete(token, &Result{Err: kv.ErrOverloaded})
-	}
-}
-
-func (s *modelServer) Complete(token uint64, result *Result) {
-	if token%2 == 0 {
-		s.DeliverHint(token, nil)
-	}
-	f, lookup := s.fleet, &s.fleet.lookups[token/2]
-	lookup.hasFailed = lookup.hasFailed || result.Err != nil
-	lookup.pendingCount--
-	switch {
-	case lookup.pendingCount > 0:
-	case lookup.hasFailed:
-		f.latencies = append(f.latencies, failedLatency)
-	default:
-		f.latencies = append(f.latencies, f.now.Sub(lookup.arrivedAt))
-	}
-}
-
-func (s *modelServer) DeliverHint(token uint64, _ []byte) {
-	if lookup := &s.fleet.lookups[token/2]; lookup.needsSibling {
-		lookup.needsSibling = false
-		lookup.pendingCount++
-		s.startRead(makeModelKey(2*modelNameCount+s.fleet.random.IntN(modelProviderCount)), token+1)
-	}
-}
-
-func (s *modelServer) ReportCorruption(kv.ShardID, kv.Key, kv.ServerID) {}

@@ -73,7 +73,7 @@ func TestHotNamesHaveBoundedLoadWithoutConfiguredDomains(t *testing.T) {
 	t.Parallel()
 	f := newModelFleet(600)
 	for _, s := range f.servers {
-		s.lacksDomain = true
+		s.loop.client.options.Domain = nil
 	}
 	f.lookupRate, f.drawName = hotNameRate/10, makeZipfDraw()
 	f.runFor(500 * time.Millisecond)
@@ -89,19 +89,19 @@ func TestGatewayWithoutDomainUsesOnlyCombinersAtItsSite(t *testing.T) {
 	f := newModelFleet(20)
 	f.addGateway()
 	gateway := f.servers[len(f.servers)-1]
-	gateway.lacksDomain, f.sites = true, modelSites
+	gateway.loop.client.options.Domain, f.sites = nil, modelSites
 	f.lookupRate, f.drawName = 10_000, func(*rand.Rand) int { return 1 }
 	f.runFor(2 * time.Second)
 	requireBoundedLoad(t, f.runFor(time.Second), 55*time.Millisecond)
-	require.NotZero(t, gateway.reader.GetCounters()[quorumread.CountCombined])
+	require.NotZero(t, gateway.loop.reader.GetCounters()[quorumread.CountCombined])
 
 	for _, s := range f.servers {
 		s.isDown = s.domain == gateway.domain && !s.isGateway
 	}
 	requireBoundedLoad(t, f.runFor(time.Second), 200*time.Millisecond)
-	combinedCount := gateway.reader.GetCounters()[quorumread.CountCombined]
+	combinedCount := gateway.loop.reader.GetCounters()[quorumread.CountCombined]
 	requireBoundedLoad(t, f.runFor(time.Second), 80*time.Millisecond)
-	require.Equal(t, combinedCount, gateway.reader.GetCounters()[quorumread.CountCombined])
+	require.Equal(t, combinedCount, gateway.loop.reader.GetCounters()[quorumread.CountCombined])
 }
 
 func TestSaturatedGroupGetsNoMoreLoadAndRecovers(t *testing.T) {
@@ -118,7 +118,7 @@ func TestSaturatedLinksDelayLookupsAndFailNone(t *testing.T) {
 	t.Parallel()
 	f := newModelFleet(50)
 	f.lookupRate, f.drawName, f.isRegistry = 3000*len(f.servers), makeZipfDraw(), true
-	f.payloadLimit = math.MaxInt // Full datagrams of a normal size would need all that the links pass.
+	f.payloadLimit = math.MaxInt32 // Full datagrams of a normal size would need all that the links pass.
 	f.runFor(500 * time.Millisecond)
 	demand := 2 * f.runFor(200*time.Millisecond).meanRate
 	f.setLinkRate(demand * 2 / 3)
@@ -185,7 +185,7 @@ func TestGatewayAvoidsBusyCutOffRelays(t *testing.T) {
 	f.lookupRate, f.drawName = 40_000, func(random *rand.Rand) int { return random.IntN(modelNameCount) }
 	f.setLinkRate(10 * modelLinkRate)
 	f.runFor(time.Second)
-	require.NotZero(t, f.servers[0].tick)
+	require.NotZero(t, f.servers[0].loop.tick)
 	f.cutDomainCount = 1
 	result := f.runFor(time.Second)
 	require.Zero(t, result.failedShare)

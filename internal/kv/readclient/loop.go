@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stripedns/stripedns/internal/base/sched"
 	"github.com/stripedns/stripedns/internal/base/udp"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
@@ -58,8 +57,8 @@ type ReadLoop struct {
 	client *Client
 	// prefetchLookup is bound once, because a method value allocates.
 	prefetchLookup func(token uint64)
-	poller         *udp.Poller
-	yielder        *sched.Yielder
+	scheduler      scheduler
+	descriptors    *descriptors
 	// origin is time 0 of the reader.
 	origin     time.Time
 	context    context.Context
@@ -73,7 +72,7 @@ type ReadLoop struct {
 	sources []source
 	// port is this loop's socket of the peer port, and worker serves its requests. Both are nil until Client.Serve.
 	// ephemeral sends the requests that port cannot.
-	port, ephemeral  *transport.Socket
+	port, ephemeral  peerSocket
 	worker           *readserver.Worker
 	hasUsedEphemeral bool
 	// now is the time of Lock.
@@ -91,11 +90,19 @@ type ReadLoop struct {
 }
 
 func newReadLoop(client *Client, handler Handler) (*ReadLoop, error) {
-	l := &ReadLoop{client: client, handler: handler, prefetchLookup: handler.Prefetch, origin: time.Now().Add(-time.Second)}
-	l.context, l.cancel = context.WithCancel(context.Background())
-	if err := l.openDescriptors(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open a read loop: %w", err), l.stop())
+	opened := &descriptors{origin: time.Now().Add(-time.Second)}
+	if err := opened.open(client.options.Transport); err != nil {
+		return nil, errors.Join(fmt.Errorf("open a read loop: %w", err), opened.close(func() {}))
 	}
+	l := newUnstartedLoop(client, handler, opened, opened.socket)
+	l.descriptors, l.origin = opened, opened.origin
+	l.goroutines.Go(l.run)
+	return l, nil
+}
+
+func newUnstartedLoop(client *Client, handler Handler, scheduler scheduler, ephemeral peerSocket) *ReadLoop {
+	l := &ReadLoop{client: client, handler: handler, prefetchLookup: handler.Prefetch, scheduler: scheduler, ephemeral: ephemeral}
+	l.context, l.cancel = context.WithCancel(context.Background())
 	l.sender = sender{loop: l, destinations: make(map[kv.ServerID]*destination)}
 	l.requesters.inUse = make(map[uint64]*requester)
 	config := quorumread.Config{
@@ -111,45 +118,17 @@ func newReadLoop(client *Client, handler Handler) (*ReadLoop, error) {
 		config.MaxHeldBytes, config.CacheSize = maxHeldBytes, valueCacheSize
 	}
 	l.reader = quorumread.NewReader(config)
-	l.goroutines.Go(l.run)
-	return l, nil
-}
-
-func (l *ReadLoop) openDescriptors() (err error) {
-	if l.poller, err = udp.NewPoller(); err != nil {
-		return err
-	}
-	if l.yielder, err = sched.New(); err != nil {
-		return err
-	}
-	if l.ephemeral, err = l.client.options.Transport.NewSocket(); err != nil {
-		return err
-	}
-	return l.poller.Add(l.ephemeral.GetConn())
+	return l
 }
 
 // stop ends the loop's goroutines and closes its descriptors. The caller holds no lock.
-func (l *ReadLoop) stop() (err error) {
-	l.Close()
+func (l *ReadLoop) stop() error {
 	l.mutex.Lock()
+	l.handler = nil
 	l.cancel()
+	l.reader.FreeCache()
 	l.mutex.Unlock()
-	if l.poller != nil {
-		err = l.poller.Close()
-	}
-	l.goroutines.Wait()
-	if l.reader != nil {
-		l.mutex.Lock()
-		l.reader.FreeCache()
-		l.mutex.Unlock()
-	}
-	if l.yielder != nil {
-		err = errors.Join(err, l.yielder.Close())
-	}
-	if l.ephemeral != nil {
-		err = errors.Join(err, l.ephemeral.Close())
-	}
-	return err
+	return l.descriptors.close(l.goroutines.Wait)
 }
 
 // Close abandons the handler's unfinished lookups. The loop serves its socket of the peer port until the Client
@@ -166,14 +145,14 @@ func (l *ReadLoop) Close() {
 func (l *ReadLoop) Watch(conn udp.Pollable, poll func() (isBacklogged bool)) (unwatch func(), err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err := l.poller.Add(conn); err != nil {
+	if err := l.descriptors.Add(conn); err != nil {
 		return nil, err
 	}
 	l.sources = append(l.sources, source{conn, poll})
 	return func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.poller.Remove(conn)
+		l.descriptors.Remove(conn)
 		l.sources = slices.DeleteFunc(l.sources, func(s source) bool { return s.conn == conn })
 	}, nil
 }
@@ -182,11 +161,11 @@ func (l *ReadLoop) servePort(socket *transport.Socket, worker *readserver.Worker
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.port, l.worker = socket, worker
-	return l.poller.Add(socket.GetConn())
+	return l.descriptors.Add(socket.GetConn())
 }
 
 func (l *ReadLoop) readClock() quorumread.MonotonicTime {
-	return quorumread.MonotonicTime(time.Since(l.origin))
+	return quorumread.MonotonicTime(l.scheduler.getElapsedTime())
 }
 
 // Lock begins a critical section, which should start a whole batch of lookups.
@@ -272,7 +251,7 @@ func (l *ReadLoop) setTimer() {
 	if l.timerAt = dueAt; dueAt != 0 {
 		delay = max(dueAt.Sub(l.readClock()), 1)
 	}
-	l.poller.SetTimer(delay)
+	l.scheduler.SetTimer(delay)
 }
 
 func (l *ReadLoop) run() {
@@ -280,14 +259,14 @@ func (l *ReadLoop) run() {
 		hasBlocked := false
 		if mayWait {
 			var err error
-			if hasBlocked, err = l.poller.Wait(); err != nil {
+			if hasBlocked, err = l.descriptors.Wait(); err != nil {
 				return
 			}
 		}
 		if hasBlocked {
 			l.client.wakeUpCount.Add(1)
 		} else {
-			l.yielder.YieldIfDue()
+			l.descriptors.yielder.YieldIfDue()
 		}
 	}
 }
@@ -299,6 +278,9 @@ func (l *ReadLoop) run() {
 func (l *ReadLoop) runIteration() (mayWait bool) {
 	l.Lock()
 	defer l.mutex.Unlock()
+	if l.context.Err() != nil {
+		return false
+	}
 	startedAt := l.now
 	if l.timerAt <= startedAt {
 		l.timerAt = 0
@@ -345,11 +327,11 @@ func (l *ReadLoop) updateSchedule() {
 	policy.IsInCell = fleet.isCell
 	l.reader.SetRelayPolicy(policy)
 	l.publishLateness()
-	l.poller.IgnoreSockets(l.tick != 0)
+	l.scheduler.IgnoreSockets(l.tick != 0)
 }
 
 // drainSocket returns true if datagrams remain. A closed socket has none.
-func (l *ReadLoop) drainSocket(socket *transport.Socket) (isBacklogged bool) {
+func (l *ReadLoop) drainSocket(socket peerSocket) (isBacklogged bool) {
 	for range maxDrainCount {
 		datagrams, err := socket.TryRead()
 		if len(datagrams) > 0 {

@@ -484,7 +484,7 @@ func TestLoopStopsTickingAfterLoad(t *testing.T) {
 
 // A datagram that is left in a watched socket would keep the loop from blocking.
 func TestStrayDatagramOnUnusedSocketIsRead(t *testing.T) {
-	conn := startTestGroup(t).loops[0].ephemeral.GetConn()
+	conn := startTestGroup(t).loops[0].descriptors.socket.GetConn()
 	stray := testutil.RequireValue(net.Dial("udp", fmt.Sprintf("127.0.0.1:%d", conn.LocalAddress().Port())))
 	defer stray.Close()
 	testutil.RequireValue(stray.Write([]byte("stray")))

@@ -7,7 +7,6 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/readserver"
 	"github.com/stripedns/stripedns/internal/kv/readwire"
-	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
 // destination collects the requests for one server into a payload.
@@ -15,7 +14,7 @@ type destination struct {
 	server   kv.ServerID
 	requests readwire.Encoder
 	// socket, address and payloadLimit are refreshed for each flush; an unknown address is invalid.
-	socket       *transport.Socket
+	socket       peerSocket
 	address      netip.AddrPort
 	payloadLimit int
 	isQueued     bool
