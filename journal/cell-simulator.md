@@ -19,8 +19,8 @@ servers. The simulator now runs the production code of cells in every third seed
 2. **A pending value above 16 KiB could not be read 200 ms from the core,** in 1 of the next 10,000. A relay took two round trips to fetch it, and could not return
    it. The front end ignored that refusal because it had asked a second relay, and its own two round trips then ended after the timeout. It now reads directly at
    the first refusal, which still takes four round trips in all. `TestFarCellReadsALargePendingValue` scripts it.
-3. **A fill copies a corrupt fragment** from the home member of its slot, since one fragment cannot be verified. The core's scrub repairs its own copy, and a cell has
-   none. No answer is wrong, and the first lookup that decodes with it starts another fill. This is not fixed: the final comparison with the core skips the bytes
+3. **A fill copies a corrupt fragment** from the home member of its slot, since one fragment cannot be verified. The core's scrub repairs its own copy, and a cell had
+   none. No answer is wrong, and a lookup or the [scrub](cell-fills.md#repair-and-scrub) now repairs it. The scrub is slow, so the final comparison with the core skips the bytes
    of a fragment that the seed has corrupted.
 
 After both fixes, 10,000 further seeds with cells passed at bef000ad, in 2,360 s of CPU time, and 7,000 at cdbdd93a, where cells also fill each other.

@@ -50,8 +50,10 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 	if c.leases = p.newLeaseRunner(leaseloop.Options{}); !cell.HasNoLeases {
 		p.tables.HasLease = func(generation kv.Generation) bool { return c.leases.GetRemainingTime(generation) > 0 }
 	}
+	tuning := cellmember.GetDefaultTuning()
+	tuning.ScrubPause = p.config.Storage.ScrubPause.Duration
 	c.runner = cellloop.New(cellmember.Options{
-		Server: id, Slot: entry.Domain, Tables: p.tables, Send: p.sendMessage, Logger: p.logger, Tuning: cellmember.GetDefaultTuning(),
+		Server: id, Slot: entry.Domain, Tables: p.tables, Send: p.sendMessage, Logger: p.logger, Tuning: tuning,
 		GetHomeGroup: func(shard kv.ShardID) kv.Group {
 			group, _ := session.Routes.GetGroup(shard) // Every data shard has a group.
 			return group
@@ -67,7 +69,7 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 	session.Routes.Serve()
 	transport.Handle(session.Peer, storagerpc.ConfirmVersion, p.handleConfirmVersion)
 	transport.Handle(session.Peer, storagerpc.Repair, func(_ context.Context, request storagerpc.RepairRequest) (struct{}, error) {
-		c.runner.Repair(request.Shard)
+		c.runner.Repair(request.Shard, request.Key)
 		return struct{}{}, nil
 	})
 	clusterstatus.ServeCellReport(session.Peer, func() clusterstatus.CellReport { return c.getReport(front) })

@@ -5,8 +5,8 @@
 **Symptom.** Three members of a cell group hold corrupt fragments of different keys of one shard. Lookups find them at about the same time, while the core is paused. The cell then
 fails every lookup of that shard until the core returns, although each key had enough intact fragments.
 
-**Cause.** `cellmember.Member.Repair` drops the member's whole table and fills it again. Two members remain, and a fill needs three, another cell or the core.
+**Cause.** `cellmember.Member.Repair` dropped the member's whole table and filled it again. Two members remained, and a fill needs three, another cell or the core.
 
-**Open.** A repair should replace the one record, as it does in the core.
+**Fix.** A repair [replaces the one record](../cell-fills.md#repair-and-scrub), and the member serves meanwhile.
 
-**Test.** `TestKnownBugN318RepairsOfThreeMembersStopACellGroup` replays the seed.
+**Test.** `TestThreeMembersRepairAtOnceWithoutTheCore`.

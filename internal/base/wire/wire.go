@@ -83,8 +83,13 @@ func (r *Reader) ReadFixed(destination []byte) {
 }
 
 // ReadBytes reads a field of PutBytes, and returns nil for an empty one. The result aliases the encoding.
-func (r *Reader) ReadBytes() (data []byte) {
-	if size := r.ReadCount(1); size > 0 {
+func (r *Reader) ReadBytes() []byte { return r.ReadSlice(r.ReadNumber()) }
+
+// ReadSlice is ReadBytes for a field whose size is known.
+func (r *Reader) ReadSlice(size uint64) (data []byte) {
+	if size > uint64(len(r.rest)) {
+		r.Invalidate()
+	} else if size > 0 {
 		data, r.rest = r.rest[:size:size], r.rest[size:]
 	}
 	return data

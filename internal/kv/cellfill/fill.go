@@ -28,6 +28,13 @@ type Environment struct {
 	Timeout time.Duration
 	// roundTrips holds the shortest time in which each server has answered a search.
 	roundTrips map[kv.ServerID]time.Duration
+	// silent holds the servers that have not answered their last search in time.
+	silent map[kv.ServerID]bool
+	// delay is the mean time that the pages for this server have spent in queues.
+	delay          time.Duration
+	sent, received pacer
+	// fragments holds the data of the last decoded page.
+	fragments []byte
 }
 
 // source is one of the servers that a scan reads.
@@ -47,8 +54,6 @@ type Fill struct {
 	// End is the highest index of any source so far. The table is exact once the scan is done and the stream has reached End.
 	End    kv.Index
 	IsDone bool
-	// PrefersDecoding leaves out of the first search the servers in the member's slot, whose fragments no checksum verifies.
-	PrefersDecoding bool
 
 	// search is nil unless the fill looks for sources.
 	search *search
@@ -61,21 +66,24 @@ type Fill struct {
 	// page is the first source's reply while the others are asked, and otherwise nil.
 	page *cellwire.FillReply
 	// DueAt is the time of the next Advance.
-	DueAt         time.Duration
-	attemptCount  int
-	timeoutFactor time.Duration
-	isWaiting     bool
+	DueAt time.Duration
+	// requestedAt is the time of the last requests, and resumeAt the earliest for the next page.
+	requestedAt, resumeAt time.Duration
+	attemptCount          int
+	timeoutFactor         time.Duration
+	isWaiting             bool
 }
 
 // NewFill returns a fill that has sent nothing.
 func (e *Environment) NewFill(log cellwire.Log, base kv.Index) *Fill {
+	if e.roundTrips == nil {
+		e.roundTrips, e.silent = map[kv.ServerID]time.Duration{}, map[kv.ServerID]bool{}
+	}
 	return &Fill{env: e, log: log, base: base, End: base, timeoutFactor: 1}
 }
 
 func (e *Environment) recordRoundTrip(server kv.ServerID, roundTrip time.Duration) {
-	if e.roundTrips == nil {
-		e.roundTrips = map[kv.ServerID]time.Duration{}
-	}
+	delete(e.silent, server)
 	if shortest, isKnown := e.roundTrips[server]; !isKnown || roundTrip < shortest {
 		e.roundTrips[server] = roundTrip
 	}
@@ -105,10 +113,11 @@ func (f *Fill) Advance(now time.Duration, groups Groups) {
 	if len(f.sources) == 0 {
 		return
 	}
-	request := cellwire.FillRequest{Log: f.log, Base: f.base, Cursor: f.cursor}
+	request := cellwire.FillRequest{Log: f.log, Base: f.base, Cursor: f.cursor, Delay: f.env.delay}
 	asked := f.sources[:1]
 	if f.page != nil {
 		asked, request.Cursor = f.sources[1:], cellwire.Cursor{}
+		request.Keys = make([]kv.Key, 0, len(f.sources[0].records))
 		for _, record := range f.sources[0].records {
 			request.Keys = append(request.Keys, record.Key)
 		}
@@ -123,7 +132,7 @@ func (f *Fill) Advance(now time.Duration, groups Groups) {
 		}
 	}
 	f.attemptCount++
-	f.isWaiting, f.DueAt = true, now+f.getTimeout()
+	f.isWaiting, f.requestedAt, f.DueAt = true, now, now+f.getTimeout()
 }
 
 func (f *Fill) getTimeout() time.Duration { return f.timeoutFactor * f.env.Timeout }
@@ -147,7 +156,8 @@ func (f *Fill) abandonScan(failed ...kv.ServerID) {
 	f.sources, f.cursor, f.page, f.attemptCount, f.isWaiting, f.DueAt = nil, cellwire.Cursor{}, nil, 0, false, 0
 }
 
-// HandleReply returns the member's own fragments of a page that reply has completed. It may retain reply.
+// HandleReply returns the member's own fragments of a page that reply has completed, which are valid until the next call.
+// It may retain reply.
 func (f *Fill) HandleReply(now time.Duration, from kv.ServerID, reply *cellwire.FillReply) (fragments []kv.KeyedRecord, err error) {
 	if f.search != nil {
 		f.handleSearchReply(now, from, reply)
@@ -166,14 +176,15 @@ func (f *Fill) HandleReply(now time.Duration, from kv.ServerID, reply *cellwire.
 		f.abandonScan(from)
 		return nil, nil
 	}
-	if s.records, err = reply.Records.Unpack(); err != nil {
+	if s.records, err = reply.Records.AppendUnpacked(s.records[:0]); err != nil {
 		return nil, err
 	}
 	s.nonce, f.End = 0, max(f.End, reply.Applied)
 	if index == 0 {
 		f.page = reply
 	}
-	f.page.Pause = max(f.page.Pause, reply.Pause)
+	receivableAt := f.env.recordPage(f.requestedAt, now-f.requestedAt-f.env.roundTrips[from], len(reply.Records))
+	f.resumeAt = max(f.resumeAt, receivableAt, f.requestedAt+min(reply.Pause, f.env.Timeout))
 	if slices.ContainsFunc(f.sources, func(other source) bool { return other.nonce != 0 }) {
 		return nil, nil
 	}
@@ -193,20 +204,29 @@ func (f *Fill) finishPage(now time.Duration) []kv.KeyedRecord {
 			return nil
 		}
 	}
-	f.cursor, f.IsDone, f.DueAt, f.page = f.page.Next, f.page.IsLast, now+min(f.page.Pause, f.env.Timeout), nil
+	f.cursor, f.IsDone, f.DueAt, f.page = f.page.Next, f.page.IsLast, max(now, f.resumeAt), nil
+	if f.IsDone {
+		f.sources = nil
+	}
 	return fragments
 }
 
 // decodePage leaves out the keys that a source lacks. That source has written them above the base, so the stream delivers them.
 func (f *Fill) decodePage() (fragments []kv.KeyedRecord, isIntact bool) {
-	var data []byte
+	var remaining [kv.Quorum][]kv.KeyedRecord
+	for index := range remaining {
+		remaining[index] = f.sources[index].records
+	}
+	// Each result replaces a record that has been used.
+	data, fragments := f.env.fragments[:0], f.sources[0].records[:0]
+	defer func() { f.env.fragments = data }()
 	for _, listed := range f.sources[0].records {
 		var records [kv.GroupSize]kv.Record
 		foundCount := 0
-		for index := range f.sources {
+		for index, rest := range remaining {
 			// Each source answers in the order of the page.
-			if s := &f.sources[index]; len(s.records) > 0 && s.records[0].Key == listed.Key {
-				records[s.slot], s.records = s.records[0].Record, s.records[1:]
+			if len(rest) > 0 && rest[0].Key == listed.Key {
+				records[f.sources[index].slot], remaining[index] = rest[0].Record, rest[1:]
 				foundCount++
 			}
 		}

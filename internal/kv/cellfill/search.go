@@ -24,8 +24,9 @@ type candidate struct {
 	isHome, hasAnswered, isAvailable bool
 }
 
-// search finds the sources of a scan. It asks every candidate at once, and takes the first that suffice, so a near and idle one
-// wins. The core is the last choice, because all cells would otherwise fill from it at the same time.
+// search finds the sources of a scan. It asks every candidate at once, and takes the first member in the same slot of another cell, so a
+// near and idle one wins. Decoding moves over three times the bytes, from the members that the lookups of this cell depend on.
+// The core is the last choice, because all cells would otherwise fill from it at the same time.
 type search struct {
 	nonce      uint64
 	startedAt  time.Duration
@@ -40,8 +41,7 @@ func (f *Fill) startSearch(now time.Duration, groups Groups) {
 	add := func(group kv.Group, slot kv.Slot, isHome bool) {
 		server := group.Servers[slot]
 		isListed := slices.ContainsFunc(s.candidates, func(c candidate) bool { return c.server == server })
-		if server != 0 && server != groups.Own.Servers[ownSlot] && !isListed && !slices.Contains(f.excluded, server) &&
-			(slot != ownSlot || !f.PrefersDecoding) {
+		if server != 0 && server != groups.Own.Servers[ownSlot] && !isListed && !slices.Contains(f.excluded, server) {
 			s.candidates = append(s.candidates, candidate{source: source{server: server, slot: slot}, isHome: isHome})
 		}
 	}
@@ -64,6 +64,11 @@ func (f *Fill) handleSearchTimeout(now time.Duration) {
 	s := f.search
 	if !s.mayUseCore {
 		s.mayUseCore, f.DueAt = true, s.startedAt+f.getTimeout()
+		for _, c := range s.candidates {
+			if !c.hasAnswered {
+				f.env.silent[c.server] = true
+			}
+		}
 		f.tryChooseSources(now)
 		return
 	}
@@ -71,7 +76,7 @@ func (f *Fill) handleSearchTimeout(now time.Duration) {
 		// The core may be further away than the timeout.
 		f.raiseTimeout()
 	}
-	f.search, f.excluded, f.PrefersDecoding, f.DueAt = nil, nil, false, now+f.env.Timeout/searchDivisor
+	f.search, f.excluded, f.DueAt = nil, nil, now+f.env.Timeout/searchDivisor
 }
 
 func (f *Fill) handleSearchReply(now time.Duration, from kv.ServerID, reply *cellwire.FillReply) {
@@ -85,11 +90,14 @@ func (f *Fill) handleSearchReply(now time.Duration, from kv.ServerID, reply *cel
 
 func (f *Fill) tryChooseSources(now time.Duration) {
 	s := f.search
-	f.sources = f.chooseSources(false)
-	isCellAwaited := slices.ContainsFunc(s.candidates, func(c candidate) bool { return !c.isHome && !c.hasAnswered })
+	isAwaited := func(isMatch func(candidate) bool) bool {
+		return !s.mayUseCore && slices.ContainsFunc(s.candidates, func(c candidate) bool { return !c.hasAnswered && isMatch(c) })
+	}
+	switch f.sources = f.chooseSources(false); {
+	case len(f.sources) > 1 && isAwaited(func(c candidate) bool { return !c.isHome && c.slot == f.env.Slot && !f.env.silent[c.server] }):
+		f.sources = nil
 	// One fragment from the member in the same slot is cheaper for the core than three.
-	isCopyAwaited := slices.ContainsFunc(s.candidates, func(c candidate) bool { return c.isHome && !c.hasAnswered && c.slot == f.env.Slot })
-	if f.sources == nil && (s.mayUseCore || !isCellAwaited && !isCopyAwaited) {
+	case f.sources == nil && !isAwaited(func(c candidate) bool { return !c.isHome || c.slot == f.env.Slot }):
 		f.sources = f.chooseSources(true)
 	}
 	if f.sources != nil {

@@ -9,11 +9,17 @@
 package cellfill
 
 import (
+	"slices"
+
+	"github.com/stripedns/stripedns/internal/base/prefetch"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellwire"
 	"github.com/stripedns/stripedns/internal/kv/erasure"
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
 )
+
+// keysPerPrefetch is the number of keys whose cache misses overlap.
+const keysPerPrefetch = 32
 
 // Source is a table that has exactly the state of Log at Applied.
 type Source struct {
@@ -38,7 +44,10 @@ func Serve(source *Source, request *cellwire.FillRequest) *cellwire.FillReply {
 		refusal.Status = cellwire.FillBehind
 		return refusal
 	}
-	reply := &cellwire.FillReply{Log: request.Log, Nonce: request.Nonce, Applied: source.Applied, CatalogFloor: source.CatalogFloor}
+	reply := &cellwire.FillReply{
+		Log: request.Log, Nonce: request.Nonce, Applied: source.Applied, CatalogFloor: source.CatalogFloor, KeyCount: uint64(source.Table.Len()),
+	}
+	page := cellwire.FragmentWriter{Fragments: make([]byte, 0, estimateReplySize(source, request))}
 	var fragment []byte
 	isCorrupt, visitedSize := false, 0
 	addRecord := func(key kv.Key, record kv.Record) {
@@ -51,12 +60,21 @@ func Serve(source *Source, request *cellwire.FillRequest) *cellwire.FillReply {
 				return
 			}
 			fragment = erasure.AppendFragment(fragment[:0], record.Data, key.FragmentIndex(source.Slot))
-			record.Kind, record.Data = kv.Fragment, fragment
+			record.Data = fragment
 		}
-		reply.Records = reply.Records.Append(key, record)
+		page.Add(key, record.Version, record.Data)
 	}
-	for _, key := range request.Keys {
-		addRecord(key, source.Table.Get(key))
+	var batch prefetch.Batch
+	for keys := range slices.Chunk(request.Keys, keysPerPrefetch) {
+		for _, load := range []func(kv.Key, *prefetch.Batch){source.Table.PrefetchIndex, source.Table.PrefetchEntry} {
+			for _, key := range keys {
+				load(key, &batch)
+			}
+			batch.Flush()
+		}
+		for _, key := range keys {
+			addRecord(key, source.Table.Get(key))
+		}
 	}
 	if len(request.Keys) == 0 {
 		reply.Next = cellwire.Cursor{Table: source.TableID, ScanCursor: request.Cursor.ScanCursor}
@@ -67,5 +85,16 @@ func Serve(source *Source, request *cellwire.FillRequest) *cellwire.FillReply {
 	if isCorrupt {
 		return refusal
 	}
+	reply.Records = page.Fragments
 	return reply
+}
+
+// estimateReplySize only sizes an allocation. A page passes its limit by part of one step of the scan.
+func estimateReplySize(source *Source, request *cellwire.FillRequest) int {
+	tableSize := source.Table.GetLiveSize()
+	size := source.PageBytes
+	if len(request.Keys) > 0 {
+		size = min(size, tableSize/(source.Table.Len()+1)*len(request.Keys))
+	}
+	return min(size+size/8, tableSize)
 }

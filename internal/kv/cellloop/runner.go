@@ -84,7 +84,9 @@ func (r *Runner) PurgeZones(version kv.CatalogVersion, isDead func(kv.ZoneID) bo
 }
 
 // Repair is cellmember.Member.Repair.
-func (r *Runner) Repair(shard kv.ShardID) { r.runTask(func() { r.member.Repair(shard) }) }
+func (r *Runner) Repair(shard kv.ShardID, key kv.Key) {
+	r.runTask(func() { r.member.Repair(shard, key) })
+}
 
 // SetGroups is cellmember.Member.SetGroups.
 func (r *Runner) SetGroups(groups map[kv.ShardID][]kv.Group) {

@@ -3,6 +3,7 @@ package cellmember
 import (
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/prefetch"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellfill"
 	"github.com/stripedns/stripedns/internal/kv/cellwire"
@@ -10,18 +11,12 @@ import (
 
 // A server fills minFills shards at once, or one for each pageSpacing of the round trip to their sources.
 const (
-	minFills    = 2
+	minFills    = 4
 	pageSpacing = 4 * time.Millisecond
 )
 
-// Repair fills shard again, because a reader has found one of its records damaged.
-func (m *Member) Repair(shard kv.ShardID) {
-	if r, now := m.byShard[shard], m.options.Now(); r != nil && r.isExact() && now >= r.repairAt {
-		r.repairAt = now + m.options.Tuning.RepairInterval
-		r.startFill(r.asOf.Index, "a record is damaged")
-		r.fill.PrefersDecoding = true
-	}
-}
+// reserveFactor bounds the index that a source can make a table allocate, relative to the keys that it has sent.
+const reserveFactor = 64
 
 // startFill drops the records, and keeps the invalidations: the member may have acknowledged them.
 func (r *replica) startFill(base kv.Index, reason string) {
@@ -33,12 +28,12 @@ func (r *replica) startFill(base kv.Index, reason string) {
 	r.table.Lock()
 	r.table.Clear(m.newNonce())
 	r.table.Unlock()
-	r.fill, r.tombstones, r.tableID = m.fills.NewFill(r.log, base), nil, m.newNonce()
+	r.fill, r.tombstones, r.tableID, r.checker = m.fills.NewFill(r.log, base), nil, m.newNonce(), checker{}
 }
 
 // advanceFills returns the time of the next request or timeout.
 func (m *Member) advanceFills() (next time.Duration) {
-	next = never
+	next = m.advanceChecks()
 	load := 0
 	for _, r := range m.replicas {
 		load += r.getFillLoad()
@@ -80,12 +75,24 @@ func (r *replica) isScanning() bool { return r.fill != nil && !r.fill.IsDone }
 
 func (r *replica) handleFillReply(from kv.ServerID, reply *cellwire.FillReply) error {
 	m := r.member
-	m.raiseCatalogFloor(reply.CatalogFloor)
+	if m.raiseCatalogFloor(reply.CatalogFloor); r.fill == nil {
+		return r.handleCheckReply(from, reply)
+	}
 	fragments, err := r.fill.HandleReply(m.now, from, reply)
+	if len(fragments) > 0 {
+		r.table.Lock()
+		r.table.Reserve(int(min(reply.KeyCount, uint64(reserveFactor*(r.table.Len()+len(fragments))))))
+		r.table.Unlock()
+	}
+	var batch prefetch.Batch
+	for index := range fragments {
+		r.table.PrefetchIndex(fragments[index].Key, &batch)
+	}
+	batch.Flush()
 	m.Counters.FilledValues.Add(uint64(len(fragments)))
 	r.changeRecords(fragments, func(record *kv.KeyedRecord) {
 		// Whatever the stream has stored is newer.
-		if record.Kind == kv.Fragment && r.table.Get(record.Key).Kind == kv.Absent {
+		if r.table.Get(record.Key).Kind == kv.Absent {
 			r.table.Put(record.Key, record.Record)
 		}
 	})
@@ -104,6 +111,7 @@ func (r *replica) maybeFinishFill() {
 			r.table.Delete(key)
 		}
 	}
+	r.table.Reserve(0)
 	r.fill, r.tombstones = nil, nil
 	r.member.options.Logger.Debug("filled", "shard", r.log.Shard, "keys", r.table.Len())
 }
@@ -119,8 +127,10 @@ func (m *Member) serveFill(from kv.ServerID, r *replica, request *cellwire.FillR
 	}
 	startedAt := m.options.Now()
 	reply := cellfill.Serve(source, request)
+	var processorPause time.Duration
 	if getPause := m.options.GetBackgroundPause; getPause != nil {
-		reply.Pause = getPause(m.options.Now() - startedAt)
+		processorPause = getPause(m.options.Now() - startedAt)
 	}
+	m.fills.PaceReply(m.now, request, reply, processorPause)
 	m.outbox.Add(from, reply)
 }

@@ -66,8 +66,8 @@ type Tuning struct {
 	ReportInterval time.Duration
 	// FillTimeout is the first wait for a page of a fill.
 	FillTimeout time.Duration
-	// RepairInterval is the least time between two repairs of one shard.
-	RepairInterval time.Duration
+	// ScrubPause is the wait between two pages of the scrub. It is positive.
+	ScrubPause time.Duration
 	// MaxFills is the most shards that are filled at once from distant sources, each with one page in flight.
 	MaxFills int
 	// PageBytes ends a page that this member serves to another.
@@ -77,7 +77,7 @@ type Tuning struct {
 // GetDefaultTuning returns the production timers and limits.
 func GetDefaultTuning() Tuning {
 	return Tuning{
-		ReportInterval: 250 * time.Millisecond, FillTimeout: time.Second, RepairInterval: time.Minute, MaxFills: 32, PageBytes: pagemerge.PageBytes / 2,
+		ReportInterval: 250 * time.Millisecond, FillTimeout: time.Second, ScrubPause: 30 * time.Second, MaxFills: 32, PageBytes: pagemerge.PageBytes / 2,
 	}
 }
 
@@ -87,6 +87,8 @@ type Counters struct {
 	Invalidations, Values atomic.Uint64
 	// Fills counts the fills that have started, and FilledValues the values that they have stored.
 	Fills, FilledValues atomic.Uint64
+	// RepairedValues counts the damaged fragments that a read or a page of the scrub has revealed.
+	ScrubPages, RepairedValues atomic.Uint64
 }
 
 // Member is one cell server's part of the cluster. It is not safe for concurrent use, except for Counters.
@@ -101,6 +103,7 @@ type Member struct {
 	byShard  map[kv.ShardID]*replica
 	outbox   cellwire.Outbox
 	fills    cellfill.Environment
+	scrubber scrubber
 	purger   zonepurge.Purger
 }
 
@@ -153,7 +156,7 @@ func (m *Member) handleMessage(from kv.ServerID, message cellwire.Message) error
 	case *cellwire.FillRequest:
 		m.serveFill(from, r, message)
 	case *cellwire.FillReply:
-		if r != nil && r.fill != nil {
+		if r != nil {
 			return r.handleFillReply(from, message)
 		}
 	case *cellwire.Invalidate:

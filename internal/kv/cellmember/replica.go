@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellfill"
@@ -41,9 +40,8 @@ type replica struct {
 	tombstones []kv.Key
 	// tableID changes with each fill.
 	tableID uint64
-	// repairAt is the earliest time of the next repair.
-	repairAt time.Duration
 
+	checker
 	reporter
 }
 

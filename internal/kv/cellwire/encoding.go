@@ -186,7 +186,7 @@ func (m *Held) decode(r *wire.Reader) {
 }
 
 func (m *FillRequest) encode(w *wire.Writer) {
-	w.PutNumbers(m.Nonce, uint64(m.Base), uint64(len(m.Keys)))
+	w.PutNumbers(m.Nonce, uint64(m.Base), uint64(m.Delay), uint64(len(m.Keys)))
 	for index := range m.Keys {
 		w.PutFixed(m.Keys[index][:])
 	}
@@ -194,12 +194,12 @@ func (m *FillRequest) encode(w *wire.Writer) {
 }
 
 func (m *FillRequest) decode(r *wire.Reader) {
-	m.Nonce, m.Base = r.ReadNumber(), kv.Index(r.ReadNumber())
+	m.Nonce, m.Base, m.Delay = r.ReadNumber(), kv.Index(r.ReadNumber()), time.Duration(r.ReadNumber())
 	m.Keys, m.Cursor = wire.ReadList(r, kv.KeySize, func(key *kv.Key) { r.ReadFixed(key[:]) }), readCursor(r)
 }
 
 func (m *FillReply) encode(w *wire.Writer) {
-	w.PutNumbers(m.Nonce, uint64(m.Status), uint64(m.Applied), uint64(m.CatalogFloor), uint64(m.Pause))
+	w.PutNumbers(m.Nonce, uint64(m.Status), uint64(m.Applied), uint64(m.CatalogFloor), uint64(m.Pause), m.KeyCount)
 	w.PutBytes(m.Records)
 	putCursor(w, m.Next)
 	w.PutFlags(m.IsLast)
@@ -208,6 +208,6 @@ func (m *FillReply) encode(w *wire.Writer) {
 func (m *FillReply) decode(r *wire.Reader) {
 	m.Nonce, m.Status = r.ReadNumber(), FillStatus(min(r.ReadNumber(), uint64(FillRefused)))
 	m.Applied, m.CatalogFloor, m.Pause = kv.Index(r.ReadNumber()), kv.CatalogVersion(r.ReadNumber()), time.Duration(r.ReadNumber())
-	m.Records, m.Next = r.ReadBytes(), readCursor(r)
+	m.KeyCount, m.Records, m.Next = r.ReadNumber(), r.ReadBytes(), readCursor(r)
 	r.ReadFlags(&m.IsLast)
 }

@@ -105,6 +105,8 @@ type FillRequest struct {
 	// Keys selects the values. If it is empty, the request is for the page at Cursor.
 	Keys   []kv.Key
 	Cursor Cursor
+	// Delay is the time that the requester's last page has spent in queues.
+	Delay time.Duration
 }
 
 // FillStatus is the outcome of a FillRequest.
@@ -129,10 +131,12 @@ type FillReply struct {
 	Applied kv.Index
 	// CatalogFloor is a catalog version at which every zone that the source has purged was dead.
 	CatalogFloor kv.CatalogVersion
-	Records      pagemerge.Packed
+	Records      Fragments
+	// KeyCount is the size of the source's table.
+	KeyCount uint64
 	// Next continues the scan, unless IsLast.
 	Next   Cursor
 	IsLast bool
-	// Pause is the time that the receiver should wait before its next request.
+	// Pause is the time that the receiver should leave between its request and the next one.
 	Pause time.Duration
 }

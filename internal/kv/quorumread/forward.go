@@ -77,8 +77,9 @@ type forwardState struct {
 	wasForwarded bool
 	// wasPending says that any server has sent StatusPending.
 	wasPending bool
-	// partsVersion is the version of read.parts, or 0.
-	partsVersion kv.Index
+	// awaitsParts says that the timeout is that of the missing parts of a response that has ended.
+	awaitsParts  bool
+	partialValue partialValue
 }
 
 // getForwardRoute returns the group whose members are asked to perform the whole read.
@@ -185,6 +186,11 @@ func (f *forwarder) sendAttempt(r *read, slot kv.Slot) {
 }
 
 func (f *forwarder) handleTimeout(r *read) {
+	if r.awaitsParts {
+		// A path that loses parts would do so again.
+		f.readDirectly(r)
+		return
+	}
 	last := r.attempts[r.attemptCount-1]
 	f.reader.recordTimeout(last.route, last.slot, last.sentAt)
 	f.replaceRelay(r)
@@ -220,7 +226,7 @@ func (f *forwarder) replaceRelay(r *read) {
 
 func (f *forwarder) readDirectly(r *read) {
 	f.reader.counters[CountRelayFallbacks]++
-	r.phase = phaseReading
+	r.phase, r.awaitsParts = phaseReading, false
 	f.reader.requestQuorum(r)
 }
 
@@ -248,18 +254,27 @@ func (f *forwarder) handleResponse(r *read, server kv.ServerID, response *Respon
 			q.deliverHint(r, response.Data)
 		}
 	case StatusPart:
-		r.addPart(response, &q.reads.buffers)
+		if r.addPart(response, &q.reads.buffers) {
+			f.acceptResult(r, attempt, response, r.parts)
+		}
 	case StatusPending:
 		attempt.isPending, r.wasPending = true, true
-		if isAwaited {
+		if isAwaited && !r.awaitsParts {
 			q.setTimeout(r, max(r.dueAt, attempt.sentAt.Add(recoveryHedgeDelay)))
 		}
-	case StatusOK, StatusTooLarge:
-		hasValue := response.Status == StatusOK && (response.AsOf == 0 || r.addPart(response, &q.reads.buffers))
-		if hasValue {
-			f.acceptResult(r, attempt, response)
-		} else if isAwaited || response.Status == StatusTooLarge && r.phase == phaseForwarded {
-			// A path that loses or reorders parts would do so again, and the value is too large for any relay.
+	case StatusOK:
+		switch {
+		case response.AsOf == 0:
+			f.acceptResult(r, attempt, response, response.Data)
+		case r.addPart(response, &q.reads.buffers):
+			f.acceptResult(r, attempt, response, r.parts)
+		case r.phase == phaseForwarded:
+			r.awaitsParts = true
+			q.setTimeout(r, q.now.Add(maxReorderDelay))
+		}
+	case StatusTooLarge:
+		// The value is too large for any relay, so it does not matter which one says so.
+		if r.phase == phaseForwarded {
 			f.readDirectly(r)
 		}
 	case StatusUnavailable, StatusStreamFailed:
@@ -273,7 +288,7 @@ func (f *forwarder) handleResponse(r *read, server kv.ServerID, response *Respon
 }
 
 // acceptResult takes a result of any epoch, because the relay has applied the epoch rule to its own quorum.
-func (f *forwarder) acceptResult(r *read, attempt *forwardAttempt, response *Response) {
+func (f *forwarder) acceptResult(r *read, attempt *forwardAttempt, response *Response, value []byte) {
 	q := f.reader
 	if response.Epoch > r.route.homeEpoch {
 		q.reportStaleRoute(r.route, attempt.getPeer().server, response.Epoch)
@@ -292,12 +307,9 @@ func (f *forwarder) acceptResult(r *read, attempt *forwardAttempt, response *Res
 		// The indexes of another epoch may be those of a recovered shard, which has another log.
 		r.summary.StableIndex = 0
 	}
-	switch {
-	case response.Kind != kv.Full:
+	if response.Kind == kv.Full {
+		q.completeWithValue(r, value, response.Version)
+	} else {
 		q.completeWithValue(r, nil, 0)
-	case response.AsOf != 0:
-		q.completeWithValue(r, r.parts, response.Version)
-	default:
-		q.completeWithValue(r, response.Data, response.Version)
 	}
 }

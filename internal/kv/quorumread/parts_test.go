@@ -21,8 +21,8 @@ func TestRelayedValueNeedsAllPartsOfOneVersion(t *testing.T) {
 		order           []int
 		expectedVersion kv.Index
 	}{
-		{[]int{0, 1, 2}, 5}, {[]int{0, 1, 1, 2}, 5}, {[]int{0, 1, 3, 4, 5}, 6},
-		{[]int{0, 2}, 0}, {[]int{1, 2}, 0}, {[]int{1, 0, 2}, 0}, {[]int{0, 1, 5}, 0}, {[]int{0, 4, 2}, 0},
+		{[]int{0, 1, 2}, 5}, {[]int{0, 1, 1, 2}, 5}, {[]int{0, 1, 3, 4, 5}, 6}, {[]int{1, 0, 2}, 5}, {[]int{2, 1, 0}, 5}, {[]int{5, 0, 3, 1, 4}, 6},
+		{[]int{0, 2}, 0}, {[]int{1, 2}, 0}, {[]int{2, 2, 0}, 0}, {[]int{0, 1, 5}, 0}, {[]int{0, 4, 2}, 0},
 	} {
 		n := newTestNetwork(t, 5)
 		n.reader.SetRelayPolicy(RelayPolicy{IsEnabled: true})

@@ -126,7 +126,7 @@ type read struct {
 	// newestValue is the verified value of the reply that is written back.
 	newestValue []byte
 	cachedValue []byte
-	// parts is the prefix of a relayed value that has arrived.
+	// parts holds the data of partialValue.
 	parts []byte
 	// inlineData holds the initial arrays of the replies' data, so that a typical read is one block of memory.
 	inlineData [kv.GroupSize][inlineDataSize]byte

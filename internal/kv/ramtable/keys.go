@@ -92,17 +92,21 @@ func (t *Table) ListKeys() []kv.Key {
 }
 
 func (m *recordMap) appendKeys(keys []kv.Key, buckets []bucket) []kv.Key {
+	m.visitEntries(buckets, func(key kv.Key, _ kv.Record) { keys = append(keys, key) })
+	return keys
+}
+
+func (m *recordMap) visitEntries(buckets []bucket, visit func(kv.Key, kv.Record)) {
 	var entry kv.KeyedRecord
 	for index := range buckets {
 		m.prefetchKeys(&buckets[min(index+migrationPrefetchDistance, len(buckets)-1)])
 		for position, tag := range &buckets[index].tags {
 			if tag != 0 {
 				m.decodeEntry(cell{&buckets[index], position}.getLocation(), &entry)
-				keys = append(keys, entry.Key)
+				visit(entry.Key, entry.Record)
 			}
 		}
 	}
-	return keys
 }
 
 // keyScan relies on a key keeping its bucket until a resize moves it from the previous index to the
@@ -116,10 +120,13 @@ type keyScan struct {
 func (t *Table) advanceKeyScan(scan *keyScan) (hasKeys bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.records.advanceKeyScan(scan, keyScanStepBuckets)
+	buckets := t.records.takeBuckets(scan, keyScanStepBuckets)
+	scan.keys = slices.DeleteFunc(t.records.appendKeys(scan.keys[:0], buckets), func(key kv.Key) bool { return key.Zone().IsAuxiliary() })
+	return len(buckets) > 0
 }
 
-func (m *recordMap) advanceKeyScan(scan *keyScan, bucketCount int) (hasKeys bool) {
+// takeBuckets returns the next buckets of scan, which are none at its end.
+func (m *recordMap) takeBuckets(scan *keyScan, bucketCount int) []bucket {
 	if scan.generation < m.resizeCount-1 {
 		scan.generation, scan.bucketIndex = m.resizeCount-1, 0
 	}
@@ -131,10 +138,9 @@ func (m *recordMap) advanceKeyScan(scan *keyScan, bucketCount int) (hasKeys bool
 		buckets = m.previous.buckets
 	}
 	if scan.bucketIndex >= len(buckets) {
-		return false
+		return nil
 	}
 	buckets = buckets[scan.bucketIndex:min(scan.bucketIndex+bucketCount, len(buckets))]
-	scan.keys, scan.bucketIndex = m.appendKeys(scan.keys[:0], buckets), scan.bucketIndex+len(buckets)
-	scan.keys = slices.DeleteFunc(scan.keys, func(key kv.Key) bool { return key.Zone().IsAuxiliary() })
-	return true
+	scan.bucketIndex += len(buckets)
+	return buckets
 }

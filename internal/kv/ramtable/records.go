@@ -53,6 +53,7 @@ type recordMap struct {
 	resizeCount       int
 	addedKeys         keyLog
 	keyCount          int
+	reservedCount     int
 	fullCount         int
 	zoneKeyCounts     map[kv.ZoneID]int
 	// deadZones counts the keys that are left of each deleted zone, and deadKeyCount is their sum.
@@ -252,12 +253,12 @@ func (m *recordMap) compactPart(arenaIndex, scanSize int) {
 }
 
 func (m *recordMap) maybeStartResize() {
-	capacity := len(m.current.buckets) * bucketCapacity
-	isTooFull := m.keyCount*100 > capacity*maxLoadPercent
-	isTooEmpty := m.keyCount*100 < capacity*minLoadPercent && len(m.current.buckets) > migrationSpeed
+	capacity, keyCount := len(m.current.buckets)*bucketCapacity, max(m.keyCount, m.reservedCount)
+	isTooFull := keyCount*100 > capacity*maxLoadPercent
+	isTooEmpty := keyCount*100 < capacity*minLoadPercent && len(m.current.buckets) > migrationSpeed
 	if (isTooFull || isTooEmpty) && !m.isResizing() {
 		// The lower bound leaves room for the writes that arrive during the resize.
-		bucketCount := max(m.keyCount*100/(targetLoadPercent*bucketCapacity), len(m.current.buckets)/migrationSpeed) + 1
+		bucketCount := max(keyCount*100/(targetLoadPercent*bucketCapacity), len(m.current.buckets)/migrationSpeed) + 1
 		m.previous, m.current, m.migratedCount = m.current, makeIndex(bucketCount), 0
 		m.resizeCount++
 	}

@@ -14,13 +14,21 @@ type ScanCursor struct {
 // that is in the table throughout at least once, in no particular order. The cursor is invalid after Clear. Only the writer may call it.
 func (t *Table) ScanRecords(cursor *ScanCursor, visit func(kv.Key, kv.Record)) (hasMore bool) {
 	scan := keyScan{generation: cursor.ResizeCount, bucketIndex: cursor.BucketIndex}
-	if hasMore = t.records.advanceKeyScan(&scan, recordScanStepBuckets); hasMore {
-		for _, key := range scan.keys {
-			if record := t.records.get(key); record.HasValue() {
-				visit(key, record)
-			}
-		}
+	buckets := t.records.takeBuckets(&scan, recordScanStepBuckets)
+	for index := range buckets {
+		t.records.prefetchKeys(&buckets[index])
 	}
+	t.records.visitEntries(buckets, func(key kv.Key, record kv.Record) {
+		if record.HasValue() && !key.Zone().IsAuxiliary() && !t.records.isDead(key) {
+			visit(key, record)
+		}
+	})
 	*cursor = ScanCursor{ResizeCount: scan.generation, BucketIndex: scan.bucketIndex}
-	return hasMore
+	return len(buckets) > 0
+}
+
+// Reserve sizes the index for keyCount keys, and keeps it from shrinking until the next call. The caller holds the lock.
+func (t *Table) Reserve(keyCount int) {
+	t.records.reservedCount = keyCount
+	t.records.maybeStartResize()
 }

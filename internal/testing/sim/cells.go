@@ -77,7 +77,8 @@ func drawCells(random *rand.Rand, config *world.Config) {
 	}
 	config.MemberTuning = cellmember.Tuning{
 		ReportInterval: timeout / event.Choose[time.Duration](random, 1, 3), FillTimeout: timeout * event.Choose[time.Duration](random, 1, 3),
-		RepairInterval: 4 * timeout, MaxFills: event.Choose(random, 1, 8), PageBytes: event.Choose(random, 1, 200, pagemerge.PageBytes),
+		ScrubPause: timeout * event.Choose[time.Duration](random, 4, 100),
+		MaxFills:   event.Choose(random, 1, 8), PageBytes: event.Choose(random, 1, 200, pagemerge.PageBytes),
 	}
 }
 

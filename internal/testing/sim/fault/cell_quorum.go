@@ -35,7 +35,7 @@ func (i *Injector) forgetBeforeCommit(g cellGroup) {
 			i.setLinksFromCore(outdated, world.Disconnected)
 			paused.Pause()
 		},
-		event.Choose(i.Random, refilled.Restart, func() { refilled.Repair(g.shard) }),
+		event.Choose(i.Random, refilled.Restart, func() { refilled.Refill(g.shard) }),
 		func() {},
 		func() {
 			if paused.Resume(); i.DrawChance(0.5) {

@@ -26,7 +26,7 @@ func TestRestartedMemberWaitsForItsFence(t *testing.T) {
 func TestFillKeepsInvalidations(t *testing.T) {
 	c := newCellCluster(t)
 	c.writePastR(func() {
-		c.R.Repair(dataShard)
+		c.R.Refill(dataShard)
 		c.RunFor(10 * roundTrips)
 	})
 	c.readInCell(c.P, c.Q, c.R)

@@ -117,14 +117,33 @@ func TestReadRepairsACorruptFragmentOfACell(t *testing.T) {
 // A relay needs two round trips to the core for a large value, and then cannot return it. By then the front end has asked a second
 // relay. If it waited for that one too, its own read of the core would end after the timeout.
 func TestFarCellReadsALargePendingValue(t *testing.T) {
-	c := newCellCluster(t)
+	newCellCluster(t).readPendingValue(200*time.Millisecond, 100_000)
+}
+
+// N319: the network reorders the parts in which a relay returns the value, and there is no time for a second read of the core.
+func TestFarCellAcceptsPartsInAnyOrder(t *testing.T) {
+	for _, roundTrip := range []time.Duration{200 * time.Millisecond, 350 * time.Millisecond} {
+		c := newCellCluster(t)
+		c.readPendingValue(roundTrip, 15_000)
+		c.expect(c.Counts["parts of relayed values"] > 0, "a relay returns the value")
+	}
+}
+
+// readPendingValue requires a relayed read of a pending value of valueSize bytes to succeed at roundTrip from the core.
+func (c *cellCluster) readPendingValue(roundTrip time.Duration, valueSize int) {
+	c.t.Helper()
 	for _, inside := range c.Cells[0].Nodes {
 		for _, server := range c.Servers {
-			c.Network.SetRoundTrip(inside, server.GetNode(), 200*time.Millisecond)
+			c.Network.SetRoundTrip(inside, server.GetNode(), roundTrip)
 		}
 	}
 	key := kv.MakeShardKey(2, dataShard, 1, 0)
-	version := c.storeLargeValue(0, 0).Version
+	var version kv.Index
+	c.await("a large write", c.start(c.writer, func() bool {
+		result := c.writer.Write(context.Background(), kv.Write{Kind: kv.WriteCompareAndSwap, Key: key, Data: make([]byte, valueSize)})[0]
+		version = result.Version
+		return result.Err == nil
+	}))
 	c.AwaitConvergence()
 	// The deletion cannot commit, so the key stays pending.
 	c.isolate(c.Servers...)

@@ -60,7 +60,10 @@ var cellMutations = []mutation{
 	{"TestPendingReplyAnswersNoRead", []patch{suppress("kv/cellread/rule.go", "reply.IsPending")}},
 	{"TestDeferredLookupTakesNoEarlierRead", []patch{weaken("kv/quorumread/deferral.go", "lookup.sendOrder <= r.sendOrder")}},
 	{"TestFarCellReadsALargePendingValue", []patch{
-		suppress("kv/quorumread/forward.go", "response.Status == StatusTooLarge && r.phase == phaseForwarded"),
+		{"kv/quorumread/forward.go", "if r.phase == phaseForwarded {", "if r.phase == phaseForwarded && (!REMOVED || isAwaited) {"},
+	}},
+	{"TestFarCellAcceptsPartsInAnyOrder", []patch{
+		insertBefore("kv/quorumread/parts.go", "p := &r.partialValue", "if REMOVED && int(response.AsOf) != len(r.parts) { return false }"),
 	}},
 	// Rule 4: a member that starts answers only after its fence and its fill.
 	{"TestRestartedMemberWaitsForItsFence", []patch{{"kv/cellmember/replica.go", "r.isExact() && r.isFenced", "r.isExact() && (REMOVED || r.isFenced)"}}},
@@ -72,6 +75,7 @@ var cellMutations = []mutation{
 	}},
 	{"TestFillWaitsForTheStreamToPassItsSources", []patch{{"kv/cellmember/fill.go", "|| r.asOf.Index < r.fill.End", "|| !REMOVED && r.asOf.Index < r.fill.End"}}},
 	{"TestFillRestoresNoDeletedValue", []patch{weaken("kv/cellmember/fill.go", "r.table.Get(record.Key).Kind == kv.Absent")}},
+	{"TestRepairRestoresNoDeletedValue", []patch{weaken("kv/cellfill/check.go", "asOf <= g.applied")}},
 	// Rule 5: the active generations are part of the log.
 	{"TestMemberServesOnlyActiveGenerations", []patch{weaken("kv/ramtable/cell.go", "slices.Contains(t.cell.active, generation)")}},
 	{"TestOlderCatalogActivatesNoGenerationAgain", []patch{suppress("kv/cellfeed/generations.go", "f.plan.CatalogVersion < f.state.CatalogVersion")}},

@@ -136,9 +136,14 @@ func (s *CellServer) Restart() {
 	s.Start()
 }
 
-// Repair tells the member that a reader has found one of its records of shard id damaged.
-func (s *CellServer) Repair(id kv.ShardID) {
-	s.call(func(member *cellmember.Member) { member.Repair(id) })
+// Repair tells the member that a reader has found its record of key damaged.
+func (s *CellServer) Repair(id kv.ShardID, key kv.Key) {
+	s.call(func(member *cellmember.Member) { member.Repair(id, key) })
+}
+
+// Refill makes the member drop its records of shard id, as after damage to its index.
+func (s *CellServer) Refill(id kv.ShardID) {
+	s.call(func(member *cellmember.Member) { member.Refill(id) })
 }
 
 // call runs operation in the member's loop. It is dropped if the server is down or crashes first.

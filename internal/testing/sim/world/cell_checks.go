@@ -165,7 +165,7 @@ func (s *CellServer) checkEqual(id kv.ShardID, generation kv.Generation, home *S
 	slices.SortFunc(keys, kv.Key.Compare)
 	for _, key := range append(keys, anyCellKey) {
 		expected, _ := home.tables.Get(id).Read(key, nil)
-		// A cell has no scrub, and a fill can copy a corrupt fragment of the core. Only a read finds either.
+		// A fill can copy a corrupt fragment of the core, and the scrub may not have reached it.
 		mayBeCorrupt := s.world.corruptedSlots[keyVersion{key, expected.Version}].Contains(s.Slot)
 		switch actual, _ := s.read(id, key, generation); {
 		case actual.IsLockedMarker() && s.world.IsLocked(key) && actual.Version == expected.Version && actual.AsOf == expected.AsOf:

@@ -254,7 +254,7 @@ func (p *readerPorts) Send(to kv.ServerID, borrowed *quorumread.Request) {
 
 func (p *readerPorts) ReportCorruption(id kv.ShardID, key kv.Key, to kv.ServerID) {
 	if server := p.world.FindCellServer(to); server != nil {
-		p.callServer(&server.machine, key[:], func() { server.Repair(id) })
+		p.callServer(&server.machine, key[:], func() { server.Repair(id, key) })
 		return
 	}
 	server := p.world.GetServer(to)

@@ -1,0 +1,266 @@
+package cellmember
+
+import (
+	"bytes"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
+	"github.com/stripedns/stripedns/internal/kv/erasure"
+	"github.com/stripedns/stripedns/internal/kv/ramtable"
+)
+
+// fillValueSize gives the mean fragment of a signed registry zone.
+const fillValueSize = 100
+
+type fillPayload struct {
+	from, to  kv.ServerID
+	data      []byte
+	arrivesAt time.Duration
+}
+
+// fillFleet is cells of one group each, in virtual time. Each server sends through a link of its own, with one queue.
+type fillFleet struct {
+	tb                   testing.TB
+	shardCount, keyCount int
+	now                  time.Duration
+	// latency is the delay of each payload, and bytesPerSecond the rate of each link.
+	latency        func() time.Duration
+	bytesPerSecond int
+	groups         []kv.Group
+	members        []*Member
+	flushAt        []time.Duration
+	idleAt         []time.Duration
+	sentBytes      []int
+	inFlight       []fillPayload
+}
+
+func newFillFleet(tb testing.TB, cellCount, shardCount, keyCount int) *fillFleet {
+	tb.Helper()
+	count := cellCount*kv.GroupSize + 1
+	f := &fillFleet{
+		tb: tb, shardCount: shardCount, keyCount: keyCount, bytesPerSecond: 1 << 30, latency: func() time.Duration { return 50 * time.Microsecond },
+		members: make([]*Member, count), flushAt: make([]time.Duration, count), idleAt: make([]time.Duration, count), sentBytes: make([]int, count),
+	}
+	for cell := range cellCount {
+		group := kv.Group{Epoch: kv.Epoch(cell + 1)}
+		for slot := range group.Servers {
+			group.Servers[slot] = kv.ServerID(cell*kv.GroupSize + slot + 1)
+		}
+		f.groups = append(f.groups, group)
+	}
+	for id := 1; id < count; id++ {
+		f.restart(kv.ServerID(id))
+		for _, r := range f.members[id].replicas {
+			r.fill = nil
+			random, value := rand.New(rand.NewPCG(uint64(r.log.Shard), 0)), make([]byte, fillValueSize)
+			r.table.Lock()
+			for range keyCount {
+				key := kv.MakeShardKey(2, r.log.Shard, 1200, random.Uint64())
+				binary.BigEndian.PutUint64(key[8:], random.Uint64())
+				fragment := erasure.AppendFragment(nil, erasure.Seal(key, 200, value), key.FragmentIndex(r.member.options.Slot))
+				r.table.Put(key, kv.Record{Kind: kv.Fragment, Version: 200, Data: fragment})
+			}
+			r.table.Unlock()
+		}
+	}
+	tb.Cleanup(func() {
+		for _, m := range f.members[1:] {
+			m.Close()
+		}
+	})
+	return f
+}
+
+// restart leaves server id with empty tables that have joined their streams.
+func (f *fillFleet) restart(id kv.ServerID) {
+	if f.members[id] != nil {
+		f.members[id].Close()
+	}
+	groups := map[kv.ShardID][]kv.Group{}
+	for shard := range kv.ShardID(f.shardCount) {
+		groups[shard+1] = []kv.Group{f.groups[(id-1)/kv.GroupSize]}
+	}
+	m := New(Options{
+		Server: id, Slot: kv.Slot((id - 1) % kv.GroupSize), Tables: ramtable.NewTables(), Groups: groups, Tuning: GetDefaultTuning(),
+		GetHomeGroup: func(kv.ShardID) kv.Group { return kv.Group{} }, GetCellPlan: func(kv.ShardID) kv.CellPlan { return kv.CellPlan{Groups: f.groups} },
+		Now: func() time.Duration { return f.now }, Random: rand.New(rand.NewPCG(uint64(id), uint64(f.now))), Logger: slog.New(slog.DiscardHandler),
+		Send: func(to kv.ServerID, payload []byte) {
+			if to != 0 {
+				f.sentBytes[id] += len(payload)
+				f.idleAt[id] = max(f.idleAt[id], f.now) + time.Duration(len(payload))*time.Second/time.Duration(f.bytesPerSecond)
+				f.inFlight = append(f.inFlight, fillPayload{id, to, bytes.Clone(payload), f.idleAt[id] + f.latency()})
+			}
+		},
+	})
+	for _, r := range m.replicas {
+		require.NoError(f.tb, m.Receive(0, cellwire.Append(nil, &cellwire.Values{
+			Log: r.log, After: 300, Last: kv.Position{Term: 1, Index: 300}, Floor: 300, Fence: r.nonce, Active: []kv.Generation{r.group.Epoch},
+		})))
+	}
+	f.members[id], f.flushAt[id] = m, f.now
+}
+
+// refill restarts servers, and returns the time until they are filled.
+func (f *fillFleet) refill(servers ...kv.ServerID) time.Duration {
+	startedAt := f.now
+	clear(f.sentBytes)
+	for _, id := range servers {
+		f.restart(id)
+	}
+	for _, id := range servers {
+		for _, r := range f.members[id].replicas {
+			for !r.isExact() {
+				f.step()
+			}
+			require.Equal(f.tb, f.keyCount, r.table.Len())
+		}
+	}
+	return f.now - startedAt
+}
+
+func (f *fillFleet) step() {
+	id, first := kv.ServerID(1), -1
+	for other := range f.members[1:] {
+		if f.flushAt[other+1] < f.flushAt[id] {
+			id = kv.ServerID(other + 1)
+		}
+	}
+	f.now = f.flushAt[id]
+	for index, payload := range f.inFlight {
+		if payload.arrivesAt < f.now {
+			f.now, id, first = payload.arrivesAt, payload.to, index
+		}
+	}
+	if f.now > time.Hour {
+		f.tb.Fatal("the fills have not ended in an hour")
+	}
+	if first >= 0 {
+		payload := f.inFlight[first]
+		f.inFlight = append(f.inFlight[:first], f.inFlight[first+1:]...)
+		require.NoError(f.tb, f.members[id].Receive(payload.from, payload.data))
+	}
+	f.flushAt[id] = max(f.members[id].Flush(), f.now+time.Microsecond)
+}
+
+// listDomains returns the servers of the last two domains of every cell, and the others.
+func (f *fillFleet) listDomains() (restarted, survivors []kv.ServerID) {
+	for _, group := range f.groups {
+		restarted, survivors = append(restarted, group.Servers[kv.Quorum:]...), append(survivors, group.Servers[:kv.Quorum]...)
+	}
+	return restarted, survivors
+}
+
+// getMeanSentBytes returns the bytes that each of servers has sent, for each key of one member.
+func (f *fillFleet) getMeanSentBytes(servers []kv.ServerID) float64 {
+	total := 0
+	for _, id := range servers {
+		total += f.sentBytes[id]
+	}
+	return float64(total) / float64(len(servers)*f.shardCount*f.keyCount)
+}
+
+// addJitter gives each payload a latency of 0.2 ms and an exponential delay with the given mean, as between busy machines.
+func (f *fillFleet) addJitter(mean time.Duration) {
+	random := rand.New(rand.NewPCG(1, 2))
+	f.latency = func() time.Duration { return 200*time.Microsecond + time.Duration(random.ExpFloat64()*float64(mean)) }
+}
+
+func TestCellsCopyMostShardsFromEachOther(t *testing.T) {
+	f := newFillFleet(t, 8, 64, 50)
+	f.addJitter(2 * time.Millisecond)
+	restarted, survivors := f.listDomains()
+	f.refill(restarted...)
+	require.Less(t, f.getMeanSentBytes(survivors), f.getMeanSentBytes(restarted)/2)
+}
+
+func TestFillsYieldToQueuesAndStillEnd(t *testing.T) {
+	measureSourceRate := func(jitter time.Duration) float64 {
+		f := newFillFleet(t, 1, 4, 10_000)
+		f.addJitter(jitter)
+		restarted, survivors := f.listDomains()
+		duration := f.refill(restarted...)
+		return float64(f.sentBytes[survivors[0]]) / duration.Seconds()
+	}
+	require.Greater(t, measureSourceRate(0), 40e6)
+	require.InDelta(t, 7e6, measureSourceRate(3*time.Millisecond), 3e6)
+}
+
+func TestRepairRestoresALostKeyAndAWrongVersion(t *testing.T) {
+	f := newFillFleet(t, 1, 1, 10)
+	m := f.members[1]
+	table := m.replicas[0].table
+	keys := table.ListKeys()[:2]
+	var expected []kv.Record
+	for _, key := range keys {
+		record := table.Get(key)
+		record.Data = bytes.Clone(record.Data)
+		expected = append(expected, record)
+		m.Repair(1, key)
+	}
+	table.Lock()
+	table.Delete(keys[0])
+	table.Put(keys[1], kv.Record{Kind: kv.Fragment, Version: 1 << 30, Data: expected[1].Data})
+	table.Unlock()
+	for f.now < time.Second {
+		f.step()
+	}
+	require.Equal(t, expected, []kv.Record{table.Get(keys[0]), table.Get(keys[1])})
+	require.EqualValues(t, 2, m.Counters.RepairedValues.Load())
+}
+
+func TestScrubFillsATableWithADamagedKeyAgain(t *testing.T) {
+	f := newFillFleet(t, 1, 1, 10)
+	r := f.members[1].replicas[0]
+	key := r.table.ListKeys()[0]
+	// In the table's memory, the last byte of the key precedes the zone and a version of 2 bytes.
+	*(*byte)(unsafe.Add(unsafe.Pointer(&r.table.Get(key).Data[0]), -4)) ^= 1
+	require.False(t, r.table.Get(key).HasValue())
+	for f.now < 3*GetDefaultTuning().ScrubPause {
+		f.step()
+	}
+	require.True(t, r.isExact() && r.table.Get(key).HasValue())
+}
+
+// BenchmarkFill reports the CPU time of the sources and the receiver, without the network, for tables of the size of the target fleet's.
+func BenchmarkFill(b *testing.B) {
+	for name, cellCount := range map[string]int{"decode": 1, "copy": 2} {
+		b.Run(name, func(b *testing.B) {
+			f := newFillFleet(b, cellCount, 10, 40_000)
+			if cellCount > 1 {
+				// Only the other cell can serve.
+				f.members[2].Close()
+				f.members[3].Close()
+			}
+			for b.Loop() {
+				f.refill(1)
+			}
+			total := 0
+			for _, size := range f.sentBytes {
+				total += size
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*f.shardCount*f.keyCount), "ns/key")
+			b.ReportMetric(float64(total)/float64(f.shardCount*f.keyCount), "bytes/key")
+		})
+	}
+}
+
+// BenchmarkRefillOfTwoDomains reports virtual time and bytes for 18 cells whose servers have links of 15 MB/s and jitter.
+func BenchmarkRefillOfTwoDomains(b *testing.B) {
+	f := newFillFleet(b, 18, 100, 3000)
+	f.bytesPerSecond = 15e6
+	f.addJitter(2 * time.Millisecond)
+	restarted, survivors := f.listDomains()
+	for b.Loop() {
+		b.ReportMetric(float64(f.refill(restarted...))/float64(f.shardCount*f.keyCount), "virtual-ns/key")
+	}
+	b.ReportMetric(f.getMeanSentBytes(survivors), "survivor-bytes/key")
+	b.ReportMetric(f.getMeanSentBytes(restarted), "restarted-bytes/key")
+}
