@@ -29,6 +29,8 @@ type Cache struct {
 	// mutex serializes installations and guards subscribers.
 	mutex       sync.Mutex
 	subscribers []func(*State)
+	// replaced is closed and renewed after each installation.
+	replaced atomic.Pointer[chan struct{}]
 }
 
 // NewCache returns a Cache that holds state.
@@ -36,6 +38,7 @@ func NewCache(state *State) *Cache {
 	cache := &Cache{}
 	cache.persistedVersion.Store(uint64(state.Version))
 	cache.state.Store(state)
+	cache.replaced.Store(new(make(chan struct{})))
 	return cache
 }
 
@@ -62,6 +65,7 @@ func (c *Cache) Install(state *State) *State {
 		callback(state)
 	}
 	c.state.Store(state)
+	close(*c.replaced.Swap(new(make(chan struct{}))))
 	return state
 }
 

@@ -33,22 +33,27 @@ func (s *sharedRounds) join(ctx context.Context) error {
 	if s.isDisabled {
 		return s.execute(ctx)
 	}
-	s.mutex.Lock()
-	if s.next == nil {
-		s.next = &round{done: make(chan struct{})}
-	}
-	joined := s.next
-	if !s.isRunning {
-		s.isRunning = true
-		go s.runRounds(context.WithoutCancel(ctx))
-	}
-	s.mutex.Unlock()
+	joined := s.getNextRound(ctx)
 	select {
 	case <-joined.done:
 		return joined.err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// getNextRound returns a round that starts after the call.
+func (s *sharedRounds) getNextRound(ctx context.Context) *round {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.next == nil {
+		s.next = &round{done: make(chan struct{})}
+	}
+	if !s.isRunning {
+		s.isRunning = true
+		go s.runRounds(context.WithoutCancel(ctx))
+	}
+	return s.next
 }
 
 func (s *sharedRounds) runRounds(ctx context.Context) {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -25,13 +26,16 @@ func (r *resolution) makeBlockingStep(cluster *Cluster) blockingStep {
 		return r.makeIntentStep(cluster, index)
 	}
 	// The catalog shows whether a pending change was committed before the stripes were read.
+	known, name := r.state, bytes.Clone(r.name)
 	return func(ctx context.Context) (func(), error) {
-		state, err := cluster.Catalog.Refresh(ctx)
+		state, isCurrent, err := cluster.Catalog.RefreshWhilePending(ctx, known, name)
 		if err != nil {
 			return nil, fmt.Errorf("read the outcome of a pending catalog change: %w", err)
 		}
 		return func() {
-			r.confirmedRound = r.round
+			if isCurrent {
+				r.confirmedRound = r.round
+			}
 			r.adopt(state)
 		}, nil
 	}
