@@ -20,7 +20,7 @@ func ParseArbiter(result *WriteResult) Arbiter {
 	return Arbiter{Server: ServerID(server), Token: result.Version}
 }
 
-// NewArbitratedPause returns a WritePause that delays each write only until the leader has asked the arbiter, and for at most
+// NewArbitratedPause returns a WritePause that delays the commit of each write only until the leader has asked the arbiter, and for at most
 // timeout. The pause ends at the first write that the arbiter hears of after its period.
 func NewArbitratedPause(shard ShardID, timeout time.Duration, arbiter Arbiter) Write {
 	data := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(timeout)), uint64(arbiter.Server))

@@ -62,6 +62,7 @@ func (s *Sequencer) appendChunk(ctx context.Context, parts []*zoneRound, events 
 		}
 	})
 	for _, part := range parts {
+		s.countUpdates(part, byZone[part.zone.ID])
 		if part.err != nil && !isZoneError(part.err) {
 			return fmt.Errorf("zone %s: %w", part.zone.Name, part.err)
 		}

@@ -54,7 +54,7 @@ type committer struct {
 	slowestWriteAt time.Time
 }
 
-// recordSlowestWrite is journal.Orderer.OnResumption.
+// recordSlowestWrite is journal.PauseOptions.OnResumption.
 func (c *committer) recordSlowestWrite(duration time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

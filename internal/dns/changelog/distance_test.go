@@ -16,18 +16,12 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
 
 const roundTrip = 100 * time.Millisecond
 
-// distantStore takes as many round trips for each call as a busy cluster does. Its pauses end when the arbiter advances.
-type distantStore struct {
-	*kvtest.Store
-	// mutex keeps a write of the same virtual instant out of a pause, as a real shard does. The Store would fail that pause.
-	mutex       sync.Mutex
-	resumptions []kv.WriteResult
-}
+// distantStore takes as many round trips for each call as a busy cluster does.
+type distantStore struct{ *leaderStore }
 
 func (s *distantStore) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, error) {
 	if len(keys) == 0 {
@@ -49,24 +43,7 @@ func (s *distantStore) Write(ctx context.Context, writes ...kv.Write) []kv.Write
 		time.Sleep(2 * roundTrip)
 	}
 	defer time.Sleep(roundTrip / 2)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if writes[0].Kind == kv.WriteResume {
-		return s.resumptions
-	}
-	if writes[0].Kind == kv.WriteAdvanceArbiter {
-		s.resumptions = readCuts(ctx, s.Store)
-	}
-	return s.Store.Write(ctx, writes...)
-}
-
-// readCuts returns the results of the resumptions of a pause whose instant is now.
-func readCuts(ctx context.Context, store *kvtest.Store) (resumptions []kv.WriteResult) {
-	for shard := kv.ShardID(1); int(shard) <= store.GetShardCount(); shard++ {
-		token := store.Write(ctx, kv.NewArbitratedPause(shard, 0, kv.Arbiter{}))[0].Version
-		resumptions = append(resumptions, store.Write(ctx, kv.Write{Kind: kv.WriteResume, Shard: shard, ExpectedVersion: token})...)
-	}
-	return resumptions
+	return s.leaderStore.Write(ctx, writes...)
 }
 
 // Each transaction releases its locks five round trips after its commit. The time is virtual.
@@ -83,7 +60,7 @@ func TestRoundTripsFromACommitToItsSerial(t *testing.T) {
 			},
 			OnSeal: func(kv.ZoneID) {},
 		}}
-		runner.Log.Store = &distantStore{Store: c.Memory.NewView()}
+		runner.Log.Store = &distantStore{newLeaderStore(c.Memory.NewView())}
 		ctx, cancel := context.WithTimeout(t.Context(), updateCount*updateInterval+5*time.Second)
 		defer cancel()
 		var tasks sync.WaitGroup
@@ -111,6 +88,7 @@ func TestRoundTripsFromACommitToItsSerial(t *testing.T) {
 			}
 		}
 		require.Equal(t, 2*updateCount, recordCount)
+		t.Log("longest delay", longestDelay)
 		require.Less(t, longestDelay, 19*roundTrip)
 	})
 }

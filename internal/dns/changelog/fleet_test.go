@@ -21,7 +21,6 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
 
 var (
@@ -37,13 +36,11 @@ var (
 // keysPerReadStep is the number of keys that readclient.Client.Read requests at once.
 const keysPerReadStep = 512
 
-// fleetStore delays each call as a busy core does, in which a tenth of the leaders are slow. Its pauses end when the arbiter advances.
+// fleetStore delays each call as a busy core does, in which a tenth of the leaders are slow.
 type fleetStore struct {
-	*kvtest.Store
-	// mutex guards the fields below, and keeps updates out of the instant of a pause.
-	mutex            sync.Mutex
-	random, failures *rand.Rand
-	resumptions      []kv.WriteResult
+	// The mutex of leaderStore also guards the fields below.
+	*leaderStore
+	random *rand.Rand
 	// durations lists those of each kind of call.
 	durations map[string][]time.Duration
 }
@@ -103,18 +100,7 @@ func (s *fleetStore) Write(ctx context.Context, writes ...kv.Write) []kv.WriteRe
 	s.recordDuration(cmp.Or(kinds[writes[0].Kind], "write other values"), duration)
 	time.Sleep(duration - *fleetRoundTrip/2)
 	defer time.Sleep(*fleetRoundTrip / 2)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if writes[0].Kind == kv.WriteResume {
-		return s.resumptions
-	}
-	if writes[0].Kind == kv.WriteAdvanceArbiter {
-		s.resumptions = readCuts(ctx, s.Store)
-		if s.failures.IntN(100) < *fleetFailures {
-			s.resumptions[s.random.IntN(len(s.resumptions))] = kv.WriteResult{Outcome: kv.VersionMismatch}
-		}
-	}
-	return s.Store.Write(ctx, writes...)
+	return s.leaderStore.Write(ctx, writes...)
 }
 
 // sendUpdates returns the time of each acknowledgement. A quarter of the updates are transactions of three names, which release
@@ -158,8 +144,13 @@ func TestSerialsOfABusyFleet(t *testing.T) {
 		c.SetText("first", "first")()
 		c.RunRounds(3)
 		store := &fleetStore{
-			Store: c.Memory.NewView(), durations: map[string][]time.Duration{},
-			random: rand.New(rand.NewPCG(*fleetSeed, 0)), failures: rand.New(rand.NewPCG(*fleetSeed, 2)),
+			leaderStore: newLeaderStore(c.Memory.NewView()), durations: map[string][]time.Duration{}, random: rand.New(rand.NewPCG(*fleetSeed, 0)),
+		}
+		failures := rand.New(rand.NewPCG(*fleetSeed, 2))
+		store.onPeriodEnd = func(resumptions []kv.WriteResult) {
+			if failures.IntN(100) < *fleetFailures {
+				resumptions[failures.IntN(len(resumptions))] = kv.WriteResult{Outcome: kv.VersionMismatch}
+			}
 		}
 		var sealTimes []time.Time
 		runner := changelog.Runner{Log: c.GetLog(), Logger: slog.New(slog.DiscardHandler), Options: changelog.Options{

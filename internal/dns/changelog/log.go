@@ -122,7 +122,7 @@ func decodeValue[T storedValue](encoded []byte, value *T) error {
 
 func (l *Log) getJournals() journal.Journals {
 	state := l.Catalog.GetState()
-	return journal.Journals{Store: l.Store, ShardCount: state.ShardCount, MaxBytes: maxHistoryRead, RunAll: l.runAll}
+	return journal.Journals{Store: l.Store, ShardCount: state.ShardCount, Format: state.GetFormat(), MaxBytes: maxHistoryRead, RunAll: l.runAll}
 }
 
 func (l *Log) readCursor(ctx context.Context) (*cursor, error) {

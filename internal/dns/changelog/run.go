@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,18 +27,26 @@ const (
 	roundBurst = 3
 	// roundTimeout lets one round publish the largest backlog on a busy cluster.
 	roundTimeout = 10 * time.Minute
+	// seriesLength keeps the pauses going while a round is stored.
+	seriesLength = 6
 )
+
+// delayBounds are those of the buckets of sequencer_update_delay_seconds.
+var delayBounds = [...]float64{0.25, 0.5, 0.75, 1, 1.25, 1.5, 1.75, 2, 2.5, 3, 5, 10, 30}
 
 // Runner runs a Sequencer on a sequencerClock, and counts what it does.
 type Runner struct {
 	Log *Log
-	// Options needs none of Now, OnPause, OnResumption and StartTask.
+	// Options needs none of Now, OnDelay, OnPause, OnResumption, StartTask and SeriesLength.
 	Options Options
 	Logger  *slog.Logger
 
 	sealCount, failureCount, pauseCount, failedPauseCount atomic.Uint64
 	// lastSuccess is the Unix nanosecond of the last complete round; 0 while the Runner does not run.
 	lastSuccess atomic.Int64
+	// delayCounts holds the number of updates in each bucket of delayBounds, and then that of the others. delaySum is in microseconds.
+	delayCounts [len(delayBounds) + 1]atomic.Uint64
+	delaySum    atomic.Int64
 }
 
 // Run runs rounds until ctx is done.
@@ -58,6 +67,11 @@ func (r *Runner) Run(ctx context.Context) {
 		if r.pauseCount.Add(1); !hasSucceeded {
 			r.failedPauseCount.Add(1)
 		}
+	}
+	options.SeriesLength, options.OnDelay = seriesLength, func(delay time.Duration, updateCount int) {
+		bucket, _ := slices.BinarySearch(delayBounds[:], delay.Seconds())
+		r.delayCounts[bucket].Add(uint64(updateCount))
+		r.delaySum.Add(delay.Microseconds() * int64(updateCount))
 	}
 	warnings := rate.Sometimes{Interval: time.Minute}
 	reportFailure := func(err error) {
@@ -111,6 +125,14 @@ func (r *Runner) WriteMetrics(out metrics.Writer) {
 		"Time since the sequencer's last complete round; 0 on a server that does not run it.",
 		delay.Seconds(),
 	)
+	buckets, updateCount := map[float64]uint64{}, uint64(0)
+	for index := range r.delayCounts {
+		if updateCount += r.delayCounts[index].Load(); index < len(delayBounds) {
+			buckets[delayBounds[index]] = updateCount
+		}
+	}
+	out.WriteHistogram("sequencer_update_delay_seconds", "Upper bound of the time from the acknowledgement of an update until a transfer can have it.",
+		updateCount, float64(r.delaySum.Load())/1e6, buckets)
 	out.WriteCounter("sequencer_serials_total", "New serials that became available for transfers.", r.sealCount.Load())
 	out.WriteCounter("sequencer_pauses_total", "Pauses of all shards, by which the sequencer orders a busy zone.", r.pauseCount.Load())
 	out.WriteCounter("sequencer_failed_pauses_total", "Pauses that a slow or failed leader made useless.", r.failedPauseCount.Load())

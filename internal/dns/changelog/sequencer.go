@@ -55,10 +55,13 @@ type Options struct {
 	MaxEventMemory int
 	// MaxBacklog, unless 0, is journal.Journals.MaxBytes, and the bytes of one zone's events from which a round discards its history.
 	MaxBacklog int
-	// OnPause, OnResumption and StartTask are those of journal.Orderer.
+	// OnDelay, unless nil, receives an upper bound of the time from the acknowledgement of updateCount updates to their OnSeal.
+	OnDelay func(delay time.Duration, updateCount int)
+	// OnPause, OnResumption, StartTask and SeriesLength are those of journal.PauseOptions.
 	OnResumption func(duration time.Duration)
 	OnPause      func(hasSucceeded bool)
 	StartTask    func(task func(context.Context))
+	SeriesLength int
 }
 
 // Sequencer publishes the journals' changes. Several may run at once, at the cost of repeated work. It
@@ -66,7 +69,8 @@ type Options struct {
 type Sequencer struct {
 	log     *Log
 	options Options
-	orderer journal.Orderer
+	orderer *journal.Orderer
+	delays  delayMeter
 	// cursor is the last round, which is complete. If it is nil, the following fields are invalid.
 	cursor *cursor
 	// idleSince, unless zero, is the start of the first round since cursor was last checked or written.
@@ -74,8 +78,8 @@ type Sequencer struct {
 	// ends is the result of the last pass over the journals, and held has its unpublished events.
 	ends []uint64
 	held []journal.Event
-	// prefetched, unless nil, returns what was read from ends on while the last round was stored.
-	prefetched func() (journal.Reading, error)
+	// isBusy says that the last reading left events without an instant.
+	isBusy bool
 	// unfinished lists the participants that cursor.IsStarting waits for.
 	unfinished []kv.Key
 	// trimmed and weights hold, for each shard, the first record that exists and the weight of the published ones.
@@ -104,7 +108,9 @@ type Sequencer struct {
 func NewSequencer(log *Log, options Options) *Sequencer {
 	options.MaxEventMemory = cmp.Or(options.MaxEventMemory, defaultMaxEventMemory)
 	options.MaxBacklog = cmp.Or(options.MaxBacklog, maxHistoryRead)
-	orderer := journal.Orderer{Now: options.Now, OnPause: options.OnPause, OnResumption: options.OnResumption, StartTask: options.StartTask}
+	orderer := journal.NewOrderer(journal.PauseOptions{
+		Now: options.Now, OnPause: options.OnPause, OnResumption: options.OnResumption, StartTask: options.StartTask, SeriesLength: options.SeriesLength,
+	})
 	return &Sequencer{log: log, options: options, orderer: orderer, nextRaise: map[kv.ZoneID]time.Time{}}
 }
 
@@ -131,7 +137,7 @@ func (s *Sequencer) RunRound(ctx context.Context) (isBusy bool, err error) {
 	if s.zoneErr != nil {
 		err = fmt.Errorf("%w: %w", ErrZoneDelayed, s.zoneErr)
 	}
-	return s.hasRaised || len(s.held) > 0, err
+	return s.hasRaised || len(s.held) > 0 || s.orderer.IsPausing(), err
 }
 
 // checkCursor drops s.cursor if it is no longer the stored one. A sequencer that has events finds that out when it writes.
@@ -183,7 +189,8 @@ func (s *Sequencer) load(ctx context.Context) error {
 		}
 	}
 	s.ends, s.trimmed, s.weights, s.trim = round.To.Ends, round.Trimmed, make([]int, len(round.Trimmed)), nil
-	s.unsealed, s.lastResults, s.inherited, s.prefetched = map[kv.ZoneID]*uint32{}, map[kv.ZoneID]*zoneResults{}, nil, nil
+	s.unsealed, s.lastResults, s.inherited, s.isBusy = map[kv.ZoneID]*uint32{}, map[kv.ZoneID]*zoneResults{}, nil, false
+	s.orderer.Reset()
 	for index, start := range round.From.GetStarts() {
 		s.weights[index] = int(start-min(start, s.trimmed[index])) * eventWeight
 	}
@@ -221,20 +228,11 @@ func (s *Sequencer) handleReadError(ctx context.Context, round *cursor, err erro
 	return fmt.Errorf("discarded the history of every zone, so that secondaries make a full transfer: %w", err)
 }
 
-// makeReader returns a function that reads the new events at its first call.
-func (s *Sequencer) makeReader(ctx context.Context) func() (journal.Reading, error) {
+func (s *Sequencer) publishNewEvents(ctx context.Context) error {
 	journals := s.log.getJournals()
 	journals.MaxMemory, journals.MaxBytes = s.options.MaxEventMemory, s.options.MaxBacklog
-	return sync.OnceValues(func() (journal.Reading, error) { return s.orderer.ReadEvents(ctx, journals, s.ends, s.held) })
-}
-
-// publishNewEvents overlaps the pause for the next round with the writes of this one, since each takes about seven round trips.
-func (s *Sequencer) publishNewEvents(ctx context.Context) error {
-	if s.prefetched == nil {
-		s.prefetched = s.makeReader(ctx)
-	}
-	reading, err := s.prefetched()
-	if s.prefetched = nil; err != nil {
+	reading, err := s.orderer.ReadEvents(ctx, journals, s.ends, s.held)
+	if err != nil {
 		return s.handleReadError(ctx, s.cursor, err)
 	}
 	published, held := journal.Select(reading.Events)
@@ -254,23 +252,12 @@ func (s *Sequencer) publishNewEvents(ctx context.Context) error {
 		}
 		return s.load(ctx)
 	}
-	s.ends, s.held = reading.Ends, held
-	if len(published) == 0 || !s.orderer.NeedsPause(s.log.getJournals(), held) {
-		// A serial that precedes a failed cursor needs a further one, which only a busy zone gets anyway.
-		if s.cursor = nil; !s.followsRaise && storeRound() != nil {
-			return storeRound()
-		}
-		return s.applyRound(ctx, round, published, true, storeRound)
+	s.ends, s.held, s.isBusy = reading.Ends, held, journal.LacksInstant(held)
+	// A serial that precedes a failed cursor needs a further one, which only a busy zone gets anyway.
+	if s.cursor = nil; !s.isBusy && !s.followsRaise && storeRound() != nil {
+		return storeRound()
 	}
-	s.prefetched = s.makeReader(ctx)
-	s.log.runAll(2, func(index int) {
-		if index == 0 {
-			err = s.applyRound(ctx, round, published, true, storeRound)
-		} else {
-			_, _ = s.prefetched() // The next round takes the result.
-		}
-	})
-	return err
+	return s.applyRound(ctx, round, published, true, storeRound)
 }
 
 // shareCall is sync.OnceValue, but its callers wait on a channel. A wait on a mutex would stop the simulator's clock.
@@ -309,6 +296,9 @@ func (s *Sequencer) applyRound(ctx context.Context, round *cursor, events []jour
 	parts, err := s.divideRound(ctx, round, s.groupByZone(events), mayRaise, storeRound)
 	if err != nil {
 		return err
+	}
+	for _, part := range parts {
+		s.countUpdates(part, part.events)
 	}
 	return s.runParts(ctx, round, parts, storeRound)
 }
@@ -357,6 +347,7 @@ func (s *Sequencer) divideRound(
 			s.unsealed[s.inherited[0]] = nil
 		}
 	}
+	s.delays.startRound(round)
 	now := s.options.Now()
 	maps.DeleteFunc(s.nextRaise, func(_ kv.ZoneID, due time.Time) bool { return !due.After(now) || due.Sub(now) > raiseRetryDelay })
 	ids := slices.Sorted(maps.Keys(byZone))
@@ -372,6 +363,7 @@ func (s *Sequencer) divideRound(
 		}
 		if served == nil {
 			delete(s.unsealed, id)
+			delete(s.delays.waiting, id)
 			continue
 		}
 		_, isDelayed := s.nextRaise[id]
@@ -383,7 +375,9 @@ func (s *Sequencer) divideRound(
 			parts[len(parts)-1].reuseResults(previous)
 		}
 	}
-	clear(s.lastResults)
+	if len(parts) > 0 || !s.isBusy {
+		clear(s.lastResults)
+	}
 	return parts, nil
 }
 
@@ -405,12 +399,15 @@ func (s *Sequencer) recordResult(part *zoneRound) {
 	default:
 		s.nextRaise[id], s.zoneErr = part.startedAt.Add(raiseRetryDelay), fmt.Errorf("raise the serial of zone %s: %w", part.zone.Name, err)
 	}
-	if part.hasSealed && part.nextApex != nil && part.head.AheadSealCount > 0 && s.prefetched != nil {
+	if part.hasSealed && part.nextApex != nil && part.head.AheadSealCount > 0 && s.isBusy {
 		part.apex.Value = part.nextApex
 		s.lastResults[id] = &zoneResults{head: part.head, apex: part.apex}
 	}
 	if part.hasSealed {
 		s.options.OnSeal(id)
+		s.reportDelays(id)
+	} else if _, isUnsealed := s.unsealed[id]; !isUnsealed {
+		delete(s.delays.waiting, id)
 	}
 }
 

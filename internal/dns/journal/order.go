@@ -20,8 +20,9 @@ import (
 //
 //   - The reader makes two passes over the counters. For each zone in which the second pass finds no new
 //     update, the moment is between them. This costs the writers nothing, but fails in a busy zone.
-//   - The reader pauses every shard, ends the period of an arbiter, and resumes them (kv.NewArbitratedPause). A write that
-//     arrives meanwhile waits for one round trip to the arbiter.
+//   - The reader pauses every shard, ends the period of an arbiter, and resumes them (kv.NewArbitratedPause). A leader asks
+//     the arbiter about each write that arrives meanwhile, while it replicates that write. Its reply to the resumption carries the new
+//     records, so a busy zone costs no reads.
 type Instant uint64
 
 const (
@@ -32,18 +33,10 @@ const (
 	eventOverhead = 32
 	// maxPassesPerPause is enough for the transactions that commit just before a pause to release their locks.
 	maxPassesPerPause = 3
-	// slowPassDuration is the duration of a pass from which the next pause begins beside the remaining reads.
-	slowPassDuration = 50 * time.Millisecond
-	// minPauseTimeout is how long the other shards wait for a slow leader, if the last pause was short.
-	minPauseTimeout = 50 * time.Millisecond
-	// Each pause costs a log entry in every shard, so pauseIntervalPerShard allows about 2,000 such entries a second.
-	pauseIntervalPerShard = 500 * time.Microsecond
-	minPauseInterval      = 200 * time.Millisecond
-	maxPauseInterval      = 2 * time.Second
-	// Each change of a leader fails a pause, so the interval doubles only with each failure in a row beyond toleratedFailureCount.
-	// That bounds the share of the time in which writes wait for an arbiter that does not answer.
-	toleratedFailureCount = 2
-	maxIntervalDoublings  = 4
+	// During a series of pauses, a pass follows passInterval without a successful one. A transaction that has been incomplete
+	// for slowTransactionInstants is looked up as often.
+	passInterval            = time.Second
+	slowTransactionInstants = 8
 	// A backlog needs little memory. It may have backlogLimitFactor times Journals.MaxBytes, unless
 	// reading it takes over maxBacklogReadDuration: one round must read it again, and store it.
 	backlogLimitFactor     = 16
@@ -52,40 +45,47 @@ const (
 
 // Orderer reads the journals, and assigns an Instant to each event. It is not safe for concurrent use.
 type Orderer struct {
-	// Now spaces the pauses, and so affects only liveness.
-	Now func() time.Time
-	// OnPause, unless nil, is called after each pause.
-	OnPause func(hasSucceeded bool)
-	// OnResumption, unless nil, receives the time that the slowest shard took for the log entry that ends a pause.
-	OnResumption func(duration time.Duration)
-	// StartTask, unless nil, runs a task that may outlast the call of ReadEvents.
-	StartTask func(task func(context.Context))
-
+	pauser      pauser
 	lastInstant Instant
+	// instantAt is the time of lastInstant, and markedAt that of the last markFinished.
+	instantAt, markedAt time.Time
+	// hasNewInstant says that the last ReadEvents has found an Instant, so that the events without one need a later pause.
+	hasNewInstant bool
+	// needsPass says that markFinished has marked an event since the last successful ReadEvents.
+	needsPass bool
 	// batchSize, unless 0, is that of the next pass's first read of records. It follows their number and size in the last pass.
 	batchSize int
 	// backlogReadDuration is the time that was spent on reading the held summaries.
 	backlogReadDuration time.Duration
-	// nextPause, unless nil, receives the result of a pauseShards in such a task, which owns the following fields until then.
-	nextPause chan []kv.Index
-	// The last pause began at pausedAt, and the last leader answered after pauseDuration.
-	pausedAt      time.Time
-	pauseDuration time.Duration
-	// failureCount counts the failed pauses since the last success.
-	failureCount int
-	// timeoutMargin is added to the next timeout. It grows with each failed pause, and shrinks with each other.
-	timeoutMargin time.Duration
-	// arbiter was last found at the leader of the shard after arbiterOffset. Each failed pause tries the next shard.
-	arbiter       kv.Arbiter
-	arbiterOffset int
+}
+
+// NewOrderer returns an Orderer that needs a call of Reset.
+func NewOrderer(options PauseOptions) *Orderer {
+	return &Orderer{pauser: pauser{PauseOptions: options}}
+}
+
+// Reset precedes a ReadEvents that does not continue the last one. Every later Instant follows the call.
+func (o *Orderer) Reset() {
+	o.pauser.reset()
+	o.hasNewInstant = true
+}
+
+// IsPausing reports whether a series of pauses is running. ReadEvents then returns what the leaders have sent so far.
+func (o *Orderer) IsPausing() bool { return o.pauser.isDelivering() }
+
+// LacksInstant reports whether one of events has no Instant.
+func LacksInstant(events []Event) bool {
+	return slices.ContainsFunc(events, func(event Event) bool { return event.Instant == 0 })
 }
 
 // Reading is the result of Orderer.ReadEvents.
 type Reading struct {
 	// Events is sorted by CompareEvents. Beyond Journals.MaxMemory it has summaries; see IsSummary.
 	Events []Event
-	// Ends is the result of the last pass over the counters, and PreviousEnds that of the pass before it.
-	Ends, PreviousEnds []uint64
+	// Ends holds the positions up to which the journals were read.
+	Ends []uint64
+	// previousEnds, unless nil, says that Ends is the result of a pass, and holds what was known before that.
+	previousEnds []uint64
 }
 
 // ReadEvents returns held, which an earlier call has returned, together with the events from starts on.
@@ -105,29 +105,36 @@ func (o *Orderer) ReadEvents(ctx context.Context, journals Journals, starts []ui
 	if err := o.markFinished(ctx, journals, held); err != nil {
 		return Reading{}, err
 	}
-	pausedIndexes := o.getPausedIndexes(ctx, journals, held)
+	if o.hasNewInstant && LacksInstant(held) {
+		o.pauser.requestPauses(ctx, journals)
+	}
+	isPausing := o.IsPausing() && o.pauser.Now().Sub(o.instantAt).Abs() < passInterval
+	taken := o.pauser.tails.takeNews(journals.ShardCount)
+	if o.needsPass || len(taken.pauses) == 0 && !isPausing {
+		clear(taken.counters)
+	}
 	// The changes of a transaction that commits just before a pause follow the first pass.
-	needsSecondPass := pausedIndexes == nil || slices.ContainsFunc(held, func(event Event) bool { return event.Kind == Commit })
-	reading = Reading{Events: held, Ends: starts}
+	needsSecondPass := len(taken.pauses) == 0 || slices.ContainsFunc(held, func(event Event) bool { return event.Kind == Commit })
+	reading, o.hasNewInstant = Reading{Events: held, Ends: starts}, true
 	for passCount := 1; ; passCount++ {
-		starts, startedAt := reading.Ends, o.Now()
-		counters, err := reading.readCounters(ctx, journals)
-		if err == nil && pausedIndexes != nil && o.Now().Sub(startedAt) >= slowPassDuration {
-			o.startNextPause(journals)
-		}
-		if err == nil && needsSecondPass && !slices.Equal(reading.Ends, starts) {
-			counters, err = reading.readCounters(ctx, journals)
+		starts := reading.Ends
+		err := o.completeCounters(ctx, &reading, &journals, taken.counters)
+		if err == nil && reading.previousEnds != nil && needsSecondPass && !slices.Equal(reading.Ends, starts) {
+			clear(taken.counters)
+			err = o.completeCounters(ctx, &reading, &journals, taken.counters)
 		}
 		if needsSecondPass = false; err == nil {
-			err = o.addEvents(ctx, &reading, journals, starts, counters, &unorderedBytes)
+			err = o.addEvents(ctx, &reading, journals, starts, &taken, &unorderedBytes)
 		}
 		if err != nil {
 			return Reading{}, err
 		}
-		o.assignInstants(&reading, pausedIndexes)
-		if pausedIndexes == nil || passCount == maxPassesPerPause || len(listIncomplete(reading.Events, noInstant)) == 0 {
+		o.assignInstants(&reading, taken.pauses)
+		if len(taken.pauses) == 0 || reading.previousEnds == nil || passCount == maxPassesPerPause || len(listIncomplete(reading.Events, noInstant)) == 0 {
+			o.needsPass = false
 			return reading, nil
 		}
+		clear(taken.counters)
 	}
 }
 
@@ -143,45 +150,32 @@ func (o *Orderer) checkBacklog(journals *Journals, size int) error {
 	return nil
 }
 
-// NeedsPause reports whether ReadEvents would use a pause of the shards.
-func (o *Orderer) NeedsPause(journals Journals, held []Event) bool {
-	return slices.ContainsFunc(held, func(event Event) bool { return event.Instant == 0 }) && (o.nextPause != nil || o.isPauseDue(&journals))
-}
-
-// getPausedIndexes returns the result of pauseShards, or nil if held needs no pause.
-func (o *Orderer) getPausedIndexes(ctx context.Context, journals Journals, held []Event) (indexes []kv.Index) {
-	needsPause := o.NeedsPause(journals, held)
-	if o.nextPause != nil {
-		indexes, o.nextPause = <-o.nextPause, nil
-	} else if needsPause {
-		indexes = o.pauseWithRetries(ctx, &journals)
+// completeCounters reads each of counters that has no value or precedes r.Ends, and then sets r.Ends to their positions.
+func (o *Orderer) completeCounters(ctx context.Context, r *Reading, journals *Journals, counters []kv.ReadResult) error {
+	var shards []kv.ShardID
+	ends := make([]uint64, len(counters))
+	for index := range counters {
+		var isValid bool
+		if ends[index], isValid = parseCounter(counters[index].Value); !isValid || ends[index] < r.Ends[index] {
+			shards = append(shards, kv.ShardID(index+1))
+		}
 	}
-	// A new generation holds no events, and its shards may have lower indexes than at the pause.
-	if !needsPause {
-		return nil
+	sentAt := o.pauser.tails.getMoment(o.pauser.Now())
+	if err := journals.readCountersOf(ctx, shards, ends, counters); err != nil {
+		return err
 	}
-	return indexes
-}
-
-// startNextPause may begin a pause for the next ReadEvents. An Instant needs only a pass that follows its pause, however much later.
-func (o *Orderer) startNextPause(journals Journals) {
-	if o.StartTask == nil || o.nextPause != nil || o.Now().Sub(o.pausedAt).Abs() < o.getPauseInterval(&journals) {
-		return
+	for _, shard := range shards {
+		o.pauser.tails.addTail(journals, shard, kv.JournalTail{Version: counters[shard-1].Version, Value: counters[shard-1].Value}, sentAt)
 	}
-	result := make(chan []kv.Index, 1)
-	o.nextPause = result
-	o.StartTask(func(ctx context.Context) { result <- o.pauseWithRetries(ctx, &journals) })
-}
-
-// readCounters makes one pass over the counters.
-func (r *Reading) readCounters(ctx context.Context, journals Journals) (counters []kv.ReadResult, err error) {
-	r.PreviousEnds = r.Ends
-	r.Ends, counters, err = journals.readCounters(ctx)
-	return counters, err
+	if r.previousEnds = nil; len(shards) == len(counters) {
+		r.previousEnds = r.Ends
+	}
+	r.Ends = ends
+	return nil
 }
 
 // addEvents adds to r the events from starts up to r.Ends, and their size to *backlogSize.
-func (o *Orderer) addEvents(ctx context.Context, r *Reading, journals Journals, starts []uint64, counters []kv.ReadResult, backlogSize *int) error {
+func (o *Orderer) addEvents(ctx context.Context, r *Reading, journals Journals, starts []uint64, taken *news, backlogSize *int) error {
 	r.Events = slices.Clone(r.Events) // The caller keeps its events after an error.
 	size := 0
 	for _, event := range r.Events {
@@ -189,13 +183,13 @@ func (o *Orderer) addEvents(ctx context.Context, r *Reading, journals Journals, 
 			size += event.GetMemorySize()
 		}
 	}
-	reader, checkedAt := &batchReader{Journals: journals, batchSize: cmp.Or(o.batchSize, firstBatchSize)}, o.Now()
+	reader, checkedAt := &batchReader{Journals: journals, batchSize: cmp.Or(o.batchSize, firstBatchSize), known: taken.records}, o.pauser.Now()
 	reader.MaxBytes *= backlogLimitFactor
-	err := reader.visitEvents(ctx, &Cut{Ends: starts}, r.Ends, counters, func(event *Event) error {
+	err := reader.visitEvents(ctx, &Cut{Ends: starts}, r.Ends, taken.counters, func(event *Event) error {
 		*backlogSize += event.GetBacklogSize()
 		if r.Events, size = append(r.Events, *event), size+event.GetMemorySize(); size > journals.MaxMemory {
 			r.Events, size = summarize(r.Events), 0
-			now := o.Now()
+			now := o.pauser.Now()
 			o.backlogReadDuration, checkedAt = o.backlogReadDuration+now.Sub(checkedAt), now
 			return o.checkBacklog(&journals, *backlogSize)
 		}
@@ -220,8 +214,16 @@ func listIncomplete(events []Event, limit Instant) (indexes []int) {
 // record any more. Their missing events precede the first position that was read, their locks were purged with the zone,
 // or they precede the conversion and have no Commit.
 func (o *Orderer) markFinished(ctx context.Context, journals Journals, held []Event) error {
+	limit, now := o.lastInstant-1, o.pauser.Now()
+	if o.IsPausing() {
+		limit = o.lastInstant - min(o.lastInstant, slowTransactionInstants)
+		if now.Sub(o.markedAt).Abs() < passInterval {
+			return nil
+		}
+	}
+	o.markedAt = now
 	var ids []kv.RequestID
-	indexes := listIncomplete(held, o.lastInstant-1)
+	indexes := listIncomplete(held, limit)
 	for _, index := range indexes {
 		ids = append(ids, held[index].Transaction)
 	}
@@ -229,108 +231,32 @@ func (o *Orderer) markFinished(ctx context.Context, journals Journals, held []Ev
 	for position := range isFinished {
 		held[indexes[position]].IsFinished = isFinished[position]
 	}
+	o.needsPass = o.needsPass || slices.Contains(isFinished, true)
 	return err
 }
 
-// assignInstants uses the pause, unless pausedIndexes is nil, and then the moment between the two passes.
-func (o *Orderer) assignInstants(reading *Reading, pausedIndexes []kv.Index) {
+// assignInstants uses the pauses, and then the moment before a pass.
+func (o *Orderer) assignInstants(reading *Reading, pauses [][]kv.Index) {
+	if o.hasNewInstant = len(pauses) > 0 || reading.previousEnds != nil; !o.hasNewInstant {
+		return
+	}
 	isBusy := map[kv.ZoneID]bool{}
-	for index := range reading.Events {
-		event := &reading.Events[index]
-		if event.Position >= reading.PreviousEnds[event.Shard-1] {
+	for index := 0; index < len(reading.Events) && reading.previousEnds != nil; index++ {
+		if event := &reading.Events[index]; event.Position >= reading.previousEnds[event.Shard-1] {
 			isBusy[event.Key.Zone()] = true
 		}
 	}
-	o.lastInstant += 2
+	first := o.lastInstant + 1
+	o.lastInstant, o.instantAt = first+Instant(max(len(pauses), 1)), o.pauser.Now()
 	for index := range reading.Events {
-		switch event := &reading.Events[index]; {
-		case event.Instant != 0:
-		case pausedIndexes != nil && event.Version <= pausedIndexes[event.Shard-1]:
-			event.Instant = o.lastInstant - 1
-		case !isBusy[event.Key.Zone()]:
+		event := &reading.Events[index]
+		if event.Instant != 0 {
+			continue
+		}
+		if offset := slices.IndexFunc(pauses, func(indexes []kv.Index) bool { return event.Version <= indexes[event.Shard-1] }); offset >= 0 {
+			event.Instant = first + Instant(offset)
+		} else if reading.previousEnds != nil && !isBusy[event.Key.Zone()] {
 			event.Instant = o.lastInstant
 		}
 	}
-}
-
-func (o *Orderer) isPauseDue(journals *Journals) bool {
-	return o.Now().Sub(o.pausedAt).Abs() >= o.getPauseInterval(journals)
-}
-
-func (o *Orderer) getPauseInterval(journals *Journals) time.Duration {
-	interval := max(pauseIntervalPerShard*time.Duration(journals.ShardCount), minPauseInterval)
-	return min(interval<<min(max(o.failureCount-toleratedFailureCount, 0), maxIntervalDoublings), maxPauseInterval)
-}
-
-// advanceArbiter reports whether it has ended the period of o.arbiter. Either way, o.arbiter then has the next period, or is zero.
-func (o *Orderer) advanceArbiter(ctx context.Context, journals *Journals) bool {
-	shard := kv.ShardID(o.arbiterOffset%journals.ShardCount + 1)
-	result := journals.Store.Write(ctx, kv.Write{Kind: kv.WriteAdvanceArbiter, Shard: shard, ExpectedVersion: o.arbiter.Token})[0]
-	o.arbiter = kv.ParseArbiter(&result)
-	return result.Outcome != kv.VersionMismatch && result.Err == nil
-}
-
-// pauseWithRetries is pauseShards, which it repeats after a tolerated failure if the next pause is due. A failure then does not cost a round.
-func (o *Orderer) pauseWithRetries(ctx context.Context, journals *Journals) []kv.Index {
-	for {
-		if indexes := o.pauseShards(ctx, *journals); indexes != nil || o.failureCount > toleratedFailureCount || !o.isPauseDue(journals) {
-			return indexes
-		}
-	}
-}
-
-// pauseShards returns the index at which the log of each shard ended at one moment, or nil if a leader
-// has failed or has timed out. The events then wait for a later Instant.
-func (o *Orderer) pauseShards(ctx context.Context, journals Journals) []kv.Index {
-	o.pausedAt = o.Now()
-	indexes := o.pauseAndResume(ctx, &journals)
-	hasFailed := len(indexes) < journals.ShardCount
-	if o.OnPause != nil {
-		o.OnPause(!hasFailed)
-	}
-	if hasFailed {
-		o.failureCount++
-		o.timeoutMargin = min(2*o.timeoutMargin+minPauseTimeout, kv.MaxPauseTimeout)
-		o.arbiter, o.arbiterOffset = kv.Arbiter{}, o.arbiterOffset+1
-		return nil
-	}
-	o.failureCount, o.timeoutMargin = 0, o.timeoutMargin-o.timeoutMargin/8
-	return indexes
-}
-
-// pauseAndResume returns fewer indexes than there are shards after a failure.
-func (o *Orderer) pauseAndResume(ctx context.Context, journals *Journals) (indexes []kv.Index) {
-	if o.arbiter.Server == 0 {
-		if o.advanceArbiter(ctx, journals); o.arbiter.Server == 0 {
-			return nil
-		}
-		o.pauseDuration = min(max(o.Now().Sub(o.pausedAt), o.pauseDuration), kv.MaxPauseTimeout)
-	}
-	writes, timeout := make([]kv.Write, journals.ShardCount), minPauseTimeout+2*o.pauseDuration+o.timeoutMargin
-	for index := range writes {
-		writes[index] = kv.NewArbitratedPause(kv.ShardID(index+1), timeout, o.arbiter)
-	}
-	startedAt := o.Now()
-	pauses := journals.Store.Write(ctx, writes...)
-	o.pauseDuration = min(o.Now().Sub(startedAt).Abs(), kv.MaxPauseTimeout)
-	// A resumption before the end of the period would mislead another reader that shares the pause. The leaders need none.
-	if !o.advanceArbiter(ctx, journals) {
-		return nil
-	}
-	var resumptions []kv.Write
-	for index, result := range pauses {
-		if result.Err == nil {
-			resumptions = append(resumptions, kv.Write{Kind: kv.WriteResume, Shard: writes[index].Shard, ExpectedVersion: result.Version})
-		}
-	}
-	startedAt = o.Now()
-	for _, result := range journals.Store.Write(ctx, resumptions...) {
-		if result.Outcome == kv.Applied {
-			indexes = append(indexes, result.Version)
-		}
-	}
-	if o.OnResumption != nil {
-		o.OnResumption(o.Now().Sub(startedAt).Abs())
-	}
-	return indexes
 }

@@ -35,6 +35,7 @@ const (
 type Journals struct {
 	Store      kv.Store
 	ShardCount int
+	Format     kv.Format
 	// MaxBytes is the size from which a read of values or events returns ErrBacklog.
 	MaxBytes int
 	// MaxMemory is the sum of Event.GetMemorySize from which an Orderer keeps only summaries.
@@ -59,6 +60,8 @@ type batchReader struct {
 	batchSize, totalBytes int
 	// recordCount counts the records that visitEvents has listed.
 	recordCount int
+	// known holds records that need no read.
+	known map[kv.Key][]byte
 }
 
 func (j Journals) newBatchReader() *batchReader {
@@ -94,7 +97,9 @@ func (j Journals) getMaxBatchSize() int {
 
 // readBatch is kv.Store.Read with all keys in flight at once.
 func (j Journals) readBatch(ctx context.Context, keys []kv.Key) ([]kv.ReadResult, error) {
-	if len(keys) <= keysPerCall {
+	if len(keys) == 0 {
+		return nil, nil
+	} else if len(keys) <= keysPerCall {
 		return j.Store.Read(ctx, keys...)
 	}
 	calls := slices.Collect(slices.Chunk(keys, keysPerCall))
@@ -124,23 +129,32 @@ func (j Journals) ReadEnds(ctx context.Context) ([]uint64, error) {
 
 // readCounters is ReadEnds, and also returns the counter of each shard.
 func (j Journals) readCounters(ctx context.Context) ([]uint64, []kv.ReadResult, error) {
-	keys := make([]kv.Key, j.ShardCount)
-	for index := range keys {
-		keys[index] = j.MakeKey(kv.ShardID(index+1), counterSuffix)
+	shards, ends, counters := make([]kv.ShardID, j.ShardCount), make([]uint64, j.ShardCount), make([]kv.ReadResult, j.ShardCount)
+	for index := range shards {
+		shards[index] = kv.ShardID(index + 1)
+	}
+	return ends, counters, j.readCountersOf(ctx, shards, ends, counters)
+}
+
+// readCountersOf sets the elements of ends and counters that belong to shards.
+func (j Journals) readCountersOf(ctx context.Context, shards []kv.ShardID, ends []uint64, counters []kv.ReadResult) error {
+	keys := make([]kv.Key, len(shards))
+	for index, shard := range shards {
+		keys[index] = j.MakeKey(shard, counterSuffix)
 	}
 	// The counters are small, and the moments of one pass should be close together.
 	results, err := j.readBatch(ctx, keys)
 	if err != nil {
-		return nil, nil, fmt.Errorf("read the journals' counters: %w", err)
+		return fmt.Errorf("read the journals' counters: %w", err)
 	}
-	ends := make([]uint64, len(keys))
-	for index, result := range results {
-		var isValid bool
-		if ends[index], isValid = parseCounter(result.Value); !isValid {
-			return nil, nil, fmt.Errorf("counter of shard %d: %w", index+1, ErrLost)
+	for index, shard := range shards {
+		end, isValid := parseCounter(results[index].Value)
+		if !isValid {
+			return fmt.Errorf("counter of shard %d: %w", shard, ErrLost)
 		}
+		ends[shard-1], counters[shard-1] = end, results[index]
 	}
-	return ends, results, nil
+	return nil
 }
 
 // ReadUnpublished returns the events that are not in cut, sorted by CompareEvents.
@@ -257,6 +271,8 @@ func (r *batchReader) readRecordsOrCounters(ctx context.Context, locations []rec
 		switch end, _ := parseCounter(counter); {
 		case end/recordCapacity == number:
 			values[index] = counter
+		case r.findKnown(locations[index]) != nil:
+			values[index] = r.findKnown(locations[index])
 		case mayBeInRing(counter, number):
 			ringIndexes = append(ringIndexes, index)
 		default:
@@ -285,6 +301,14 @@ func (r *batchReader) readRecordsOrCounters(ctx context.Context, locations []rec
 			return nil, err
 		}
 	}
+}
+
+// findKnown returns the record at location, or nil if r.known lacks it.
+func (r *batchReader) findKnown(location recordLocation) []byte {
+	if value := r.known[r.MakeKey(location.shard, getRingSuffix(location.number))]; isRingRecord(value, location.number) {
+		return value
+	}
+	return r.known[r.MakeKey(location.shard, location.number)]
 }
 
 // makeRecordKeys returns the key of the record at each of the locations with those indexes, in the ring or outside it.

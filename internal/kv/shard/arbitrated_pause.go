@@ -5,36 +5,59 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// maxArbitratedPause bounds the time for which writes cost a round trip to the arbiter after the client has crashed.
-const maxArbitratedPause = 10 * time.Second
+const (
+	// maxArbitratedPause bounds the time for which the leader asks the arbiter after the client has crashed.
+	maxArbitratedPause = 10 * time.Second
+	// maxPauseCount lets the resumption of one pause arrive after several later pauses.
+	maxPauseCount = 8
+	// minQueryInterval separates the queries of a pause while one is unanswered, so that their rate does not follow that of the writes.
+	minQueryInterval = 20 * time.Millisecond
+	// maxTransferDeferral is the age of a pause from which a leadership transfer no longer waits for its resumption.
+	maxTransferDeferral = time.Second
+)
 
 // arbitratedPause finds where the log of a shard ends at one instant, and makes no write wait for another shard. The instant is the
 // end of a period at one server, the arbiter. A client pauses every shard, ends the period, and then resumes them.
 //
-// The leader holds each new write while it asks the arbiter. If the period still lasts, the write began before the instant, and
-// goes on. Otherwise the instant has passed, and the pause ends at the last entry. Every entry up to there is thus of a write
-// that began before the instant or has kv.Write.SkipsArbiter, and every later entry is appended after it.
+// The leader asks the arbiter about each new entry while it replicates that entry, and holds back the commit until the answer. If
+// the period still lasts, the entry was appended before the instant. Otherwise the instant has passed, and the pause ends before
+// that entry. Every entry up to there is thus of a write that began before the instant or has kv.Write.SkipsArbiter, and every
+// later entry commits after it.
 //
 // Nothing of this is replicated, and the timeouts affect only liveness. The entry of the kv.WriteResume proves that no other leader
 // has appended anything.
 type arbitratedPause struct {
-	// token is 0 before the first pause of the term, and after a write has passed without the arbiter's answer.
 	token   kv.Index
 	arbiter kv.Arbiter
-	// isActive is cleared at the end of the pause, which sets lastIndex.
-	isActive  bool
-	lastIndex kv.Index
-	// timeout limits the wait of one write, and endsAt the whole pause.
-	timeout, endsAt time.Duration
-	// held lists the waiting writes, which follow passedCount others.
-	held        []*write
-	passedCount int
-	// The last query covered queriedCount writes, and was sent at queriedAt.
-	queriedCount int
+	// hasEnded is set together with lastIndex. isResumed says that the log has the kv.WriteResume.
+	hasEnded, isResumed bool
+	lastIndex           kv.Index
+	// timeout limits the wait of one entry.
+	timeout, startedAt time.Duration
+	// held lists the entries that wait for the arbiter, in order.
+	held []heldEntry
+	// The last query covered the entries up to queriedIndex, and was sent at queriedAt.
+	queriedIndex kv.Index
 	queriedAt    time.Duration
+}
+
+type heldEntry struct {
+	index    kv.Index
+	loggedAt time.Duration
+}
+
+// pauseSet holds the latest pauses of one term, oldest first. They are independent of each other.
+type pauseSet struct {
+	pauses []*arbitratedPause
+	// delayed holds the MsgAppResp messages that would commit a held entry.
+	delayed []*raftpb.Message
+	// refusesUntil is the end of the wait for a leadership transfer, in which no pause starts.
+	refusesUntil time.Duration
 }
 
 // arbiterQuery asks whether a period still lasts, and returns with IsCurrent as the answer.
@@ -42,9 +65,9 @@ type arbiterQuery struct {
 	_      struct{} `cbor:",toarray"`
 	Period kv.Index
 	Pause  kv.Index
-	// WriteCount writes of that pause had arrived when the query was sent.
-	WriteCount int
-	IsCurrent  bool
+	// LastIndex was appended when the query was sent. A leader of kv.Format3 counts writes instead.
+	LastIndex kv.Index
+	IsCurrent bool
 }
 
 // arbiterState is a server's role as an arbiter. A token that has been replaced never returns.
@@ -72,63 +95,99 @@ func (p *writePipeline) advanceArbiter(w *write) {
 }
 
 // startArbitratedPause acknowledges a kv.WritePause without a log entry. It is idempotent, so that a resend does not undo the
-// end of its pause.
+// end of its pause. Before and during a leadership transfer it drops w, whose sender then finds the next leader.
 func (p *writePipeline) startArbitratedPause(w *write) {
 	if p.maybeRefuseLate(w) {
 		return
 	}
+	s := &p.arbitrated
 	timeout, arbiter := w.Write.ParsePause()
-	if p.arbitrated.token == 0 || p.arbitrated.arbiter != arbiter {
-		p.endArbitratedPause()
-		p.arbitrated = arbitratedPause{
-			token: kv.Index(p.env.newNonce()), arbiter: arbiter, isActive: true, timeout: timeout, endsAt: p.env.now + maxArbitratedPause,
+	position := slices.IndexFunc(s.pauses, func(pause *arbitratedPause) bool { return pause.arbiter == arbiter })
+	if position < 0 {
+		if p.env.now < s.refusesUntil {
+			return
 		}
+		if len(s.pauses) == maxPauseCount {
+			s.pauses = slices.Delete(s.pauses, 0, 1)
+		}
+		position = len(s.pauses)
+		s.pauses = append(s.pauses, &arbitratedPause{token: kv.Index(p.env.newNonce()), arbiter: arbiter, timeout: timeout, startedAt: p.env.now})
 	}
-	w.result = Result{Outcome: kv.Applied, Version: p.arbitrated.token}
+	w.result = Result{Outcome: kv.Applied, Version: s.pauses[position].token}
 	p.respond(w, Acknowledged)
 }
 
-// enqueue takes an accepted write.
-func (p *writePipeline) enqueue(w *write) {
-	if p.arbitrated.isActive && w.Write.Kind != kv.WriteResume && !w.Write.SkipsArbiter {
-		p.arbitrated.held = append(p.arbitrated.held, w)
-	} else {
-		p.queue = append(p.queue, w)
+// findPause returns nil if a held entry of the pause has timed out, or if another leader or too many later pauses have followed it.
+func (s *pauseSet) findPause(token kv.Index) *arbitratedPause {
+	for _, pause := range s.pauses {
+		if pause.token == token {
+			return pause
+		}
 	}
+	return nil
 }
 
 // resume returns the result that the entry of a kv.WriteResume gets.
 func (p *writePipeline) resume(token kv.Index) Result {
-	if token == 0 || token != p.arbitrated.token {
+	pause := p.arbitrated.findPause(token)
+	if pause == nil {
 		return Result{Outcome: kv.VersionMismatch}
 	}
-	p.endArbitratedPause()
-	return Result{Outcome: kv.Applied, Version: p.arbitrated.lastIndex}
+	p.endArbitratedPause(pause)
+	return Result{Outcome: kv.Applied, Version: pause.lastIndex}
 }
 
-func (p *writePipeline) endArbitratedPause() {
-	if a := &p.arbitrated; a.isActive {
-		p.queue = append(p.queue, a.held...)
-		a.isActive, a.lastIndex, a.held = false, p.store.log.getLastIndex(), nil
-	}
-}
-
-// queryArbiter asks about the writes that have arrived since the last query, and repeats that after a tick.
-func (p *writePipeline) queryArbiter() {
-	a, now := &p.arbitrated, p.env.now
-	if len(a.held) == 0 {
+func (p *writePipeline) endArbitratedPause(pause *arbitratedPause) {
+	if pause.hasEnded {
 		return
 	}
-	query := &arbiterQuery{Period: a.arbiter.Token, Pause: a.token, WriteCount: a.passedCount + len(a.held)}
-	switch {
-	case now-a.held[0].arrivedAt >= a.timeout || now >= a.endsAt:
-		p.endArbitratedPause()
-		a.token = 0
-	case a.arbiter.Server == p.env.options.Server:
-		p.handleArbiterReply(p.env.arbiter.answerQuery(query))
-	case query.WriteCount > a.queriedCount || now-a.queriedAt >= p.env.tuning.getTick():
-		a.queriedCount, a.queriedAt = query.WriteCount, now
-		p.env.send(a.arbiter.Server, message{Shard: p.store.shard, ArbiterQuery: query})
+	if pause.hasEnded, pause.lastIndex = true, p.store.log.getLastIndex(); len(pause.held) > 0 {
+		pause.lastIndex, pause.held = pause.held[0].index-1, nil
+	}
+}
+
+// holdEntries takes the writes that were just given an entry after lastIndex.
+func (p *writePipeline) holdEntries(lastIndex kv.Index) {
+	first := len(p.logged)
+	for first > 0 && p.logged[first-1].index > lastIndex {
+		first--
+	}
+	for _, pause := range p.arbitrated.pauses {
+		for _, w := range p.logged[first:] {
+			if w.Write.Kind == kv.WriteResume {
+				pause.isResumed = pause.isResumed || w.Write.ExpectedVersion == pause.token
+			} else if !pause.hasEnded && !w.Write.SkipsArbiter {
+				pause.held = append(pause.held, heldEntry{w.index, p.env.now})
+			}
+		}
+	}
+}
+
+// queryArbiters asks about the entries since the last query of each pause, repeats that after a tick, and drops the pauses that time out.
+func (p *writePipeline) queryArbiters() {
+	now := p.env.now
+	p.arbitrated.pauses = slices.DeleteFunc(p.arbitrated.pauses, func(pause *arbitratedPause) bool {
+		hasTimedOut := len(pause.held) > 0 && now-pause.held[0].loggedAt >= pause.timeout
+		return hasTimedOut || now-pause.startedAt >= maxArbitratedPause
+	})
+	for _, pause := range p.arbitrated.pauses {
+		if len(pause.held) == 0 {
+			continue
+		}
+		query := arbiterQuery{Period: pause.arbiter.Token, Pause: pause.token, LastIndex: pause.held[len(pause.held)-1].index}
+		dueAt := pause.queriedAt + minQueryInterval
+		if query.LastIndex == pause.queriedIndex {
+			dueAt = pause.queriedAt + p.env.tuning.getTick()
+		}
+		switch {
+		case pause.arbiter.Server == p.env.options.Server:
+			p.handleArbiterReply(p.env.arbiter.answerQuery(&query))
+		case pause.held[0].index > pause.queriedIndex || now >= dueAt:
+			pause.queriedIndex, pause.queriedAt = query.LastIndex, now
+			p.env.send(pause.arbiter.Server, message{Shard: p.store.shard, ArbiterQuery: new(query)})
+		default:
+			p.env.hedgeAt = min(p.env.hedgeAt, dueAt)
+		}
 	}
 }
 
@@ -139,16 +198,42 @@ func (s *arbiterState) answerQuery(query *arbiterQuery) *arbiterQuery {
 }
 
 func (p *writePipeline) handleArbiterReply(reply *arbiterQuery) {
-	a := &p.arbitrated
-	if reply.Pause != a.token {
-		return
+	pause := p.arbitrated.findPause(reply.Pause)
+	switch {
+	case pause == nil:
+	case reply.IsCurrent:
+		pause.held = slices.DeleteFunc(pause.held, func(entry heldEntry) bool { return entry.index <= reply.LastIndex })
+	default:
+		p.endArbitratedPause(pause)
 	}
-	if !reply.IsCurrent {
-		p.endArbitratedPause()
-		return
+}
+
+// tryDelay keeps the successful MsgAppResp m if it covers a held entry. That merely delays a message, as the network may.
+func (s *pauseSet) tryDelay(m *raftpb.Message) bool {
+	isHeld := slices.ContainsFunc(s.pauses, func(pause *arbitratedPause) bool {
+		return len(pause.held) > 0 && pause.held[0].index <= kv.Index(m.GetIndex())
+	})
+	if isHeld {
+		s.delayed = append(s.delayed, m)
 	}
-	if count := min(reply.WriteCount-a.passedCount, len(a.held)); count > 0 {
-		p.queue = append(p.queue, a.held[:count]...)
-		a.held, a.passedCount = slices.Delete(a.held, 0, count), a.passedCount+count
+	return isHeld
+}
+
+// advancePauses queries the arbiters, and passes the delayed messages to Raft again.
+func (r *replica) advancePauses() {
+	writes := &r.leader.writes
+	writes.queryArbiters()
+	delayed := writes.arbitrated.delayed
+	writes.arbitrated.delayed = nil
+	for _, m := range delayed {
+		r.step(m)
 	}
+}
+
+// tryDeferTransfer reports whether a leadership transfer would fail a pause. The caller asks again within interval.
+func (s *pauseSet) tryDeferTransfer(now, interval time.Duration) bool {
+	s.refusesUntil = now + interval
+	return slices.ContainsFunc(s.pauses, func(pause *arbitratedPause) bool {
+		return !pause.isResumed && now-pause.startedAt < maxTransferDeferral
+	})
 }

@@ -264,13 +264,13 @@ func (l *leader) needsReport(id RaftID) bool {
 // propose evaluates the queue and appends the results to the log, with no Raft input in between.
 // An entry is therefore proposed only in the term, and at the index, that it was evaluated for.
 func (l *leader) propose() {
-	l.writes.queryArbiter()
 	if !l.canPropose() {
 		return
 	}
 	l.writes.throttle.start(l.cells, &l.writes)
 	entries := l.appendCellEntry(l.writes.evaluateQueue())
 	if len(entries) > 0 {
+		l.writes.holdEntries(l.store.log.getLastIndex())
 		l.endQuiescence()
 		requireNoError(l.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(l.store.ID)), Entries: entries}))
 	}

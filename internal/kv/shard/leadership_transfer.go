@@ -68,7 +68,7 @@ func (l *leader) maybeTransferLeadership() {
 	}
 	if isSlow && l.resignation.IsAllowed(now) && l.progress.countReachable() > kv.Quorum {
 		l.resign()
-	} else if better := l.findBetterLeader(); better != 0 {
+	} else if better := l.findBetterLeader(); better != 0 && !l.writes.arbitrated.tryDeferTransfer(now, l.env.tuning.getRetryDelay()) {
 		l.progress.getPeer(better).fastSince = now
 		l.transferLeadership(better)
 	}
@@ -126,6 +126,7 @@ func (l *leader) transferLeadership(to RaftID) {
 	l.activeAt = l.env.now
 	// Raft gives up after a fixed time, but the candidate asks for votes only after a sync, which may wait for one in flight.
 	l.transferEnd = l.env.now + l.env.tuning.ElectionTimeout + l.raft.getQuorumRoundTrip() + 2*l.store.syncer.getTypicalDuration(l.env.tuning)
+	l.writes.arbitrated.refusesUntil = l.transferEnd
 	l.activateStandbys()
 	l.raft.TransferLeader(uint64(to))
 	// Raft would wait for the member to acknowledge the whole log, which a standby is in no hurry to do.

@@ -31,6 +31,7 @@ func (r *replica) flushRaft() (hasMoreWork bool) {
 		r.leader.raiseHeldIndex()
 		r.leader.releaseAppends()
 		r.leader.propose()
+		r.advancePauses()
 	}
 	for count := 0; count < readiesPerFlush && r.raft.HasReady(); count++ {
 		r.handleReady(r.raft.Ready())

@@ -52,7 +52,7 @@ type write struct {
 }
 
 // writePipeline takes the requests of one term from their arrival, through their evaluation, to their
-// acknowledgement. A pending write is held by a pause, in queue, in largeQueue, throttled, waiting for fetches, or in logged.
+// acknowledgement. A pending write is in queue, in largeQueue, throttled, waiting for fetches, or in logged.
 type writePipeline struct {
 	env      *environment
 	store    *replicaStore
@@ -72,7 +72,8 @@ type writePipeline struct {
 	logged []*write
 	// latency is the moving average of the time from a proposal to its acknowledgement.
 	latency    time.Duration
-	arbitrated arbitratedPause
+	arbitrated pauseSet
+	tail       tailCollector
 }
 
 func (p *writePipeline) init(node *raftNode, progress *progressTracker, cache *valueCache) {
@@ -114,7 +115,7 @@ func (p *writePipeline) submit(w *write) {
 		}
 		p.pending[w.ID] = w
 		p.pendingBytes += w.size
-		p.enqueue(w)
+		p.queue = append(p.queue, w)
 	}
 }
 
@@ -196,7 +197,7 @@ func (p *writePipeline) release(w *write) {
 
 // redirectAll sends the writers to the next leader, which finds their request IDs in the log.
 func (p *writePipeline) redirectAll() {
-	waiting := slices.Concat(p.queue, p.largeQueue, p.throttle.waiting, p.logged, p.arbitrated.held)
+	waiting := slices.Concat(p.queue, p.largeQueue, p.throttle.waiting, p.logged)
 	for _, f := range p.fetcher.queue {
 		waiting = append(waiting, f.waiting...)
 	}
@@ -217,6 +218,7 @@ func (p *writePipeline) acknowledge() {
 	for len(p.logged) > 0 && p.logged[0].index <= acknowledged {
 		w := p.logged[0]
 		p.logged[0], p.logged = nil, p.logged[1:]
+		p.collectTail(w)
 		p.forgetProposal(w)
 		p.latency += (p.env.now - w.loggedAt - p.latency) / latencySmoothing
 		p.complete(w, Acknowledged)

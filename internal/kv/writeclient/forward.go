@@ -435,7 +435,7 @@ func (f *Forwarder) sendThroughRelay(to kv.ServerID, w *pendingWrite) {
 }
 
 func (f *Forwarder) sendWrite(to kv.ServerID, w *pendingWrite, payload []byte) {
-	if (w.shard == kv.CatalogShard || len(w.write.Items) > maxDatagramItems) && f.options.SendOverTLS != nil {
+	if (w.shard == kv.CatalogShard || len(w.write.Items) > maxDatagramItems || w.write.AsksForJournalTail()) && f.options.SendOverTLS != nil {
 		f.options.SendOverTLS(to, payload)
 	} else {
 		f.options.Send(to, payload)

@@ -366,19 +366,28 @@ func TestSupersededSequencerWritesNoHead(t *testing.T) {
 	superseded := c.NewSequencer(store)
 	c.Sequencer = superseded
 	c.RunRounds(4)
-	c.SetText("new", low)()
 	winner := c.Memory.NewView()
+	c.Sequencer = c.NewSequencer(winner)
 	winner.WriteHook = func(write kv.Write) kvtest.Fault {
 		if write.Key.Zone() == c.Zone.ID.GetChangelogZone() {
-			winner.WriteHook = nil
-			_, err := superseded.RunRound(t.Context())
+			return kvtest.LoseRequest
+		}
+		return kvtest.NoFault
+	}
+	// The winner stores the cursor of the round that the other has just read, and then fails.
+	store.WriteHook = func(write kv.Write) kvtest.Fault {
+		if write.Kind == kv.WriteCompareAndSwap {
+			store.WriteHook = nil
+			c.SetText("new", low)()
+			_, err := c.Sequencer.RunRound(t.Context())
 			require.Error(t, err)
 		}
 		return kvtest.NoFault
 	}
-	c.Sequencer = c.NewSequencer(winner)
-	_, _ = c.Sequencer.RunRound(t.Context()) // It fails if the other has written the head.
-	require.Nil(t, winner.WriteHook)
+	_, err := superseded.RunRound(t.Context())
+	require.Error(t, err)
+	require.Nil(t, store.WriteHook)
+	winner.WriteHook = nil
 	c.RunRounds(4)
 	history, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, nil, nil)
 	require.NoError(t, err)

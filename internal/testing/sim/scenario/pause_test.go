@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,12 +48,52 @@ func TestLateCopyOfAPauseDelaysNoWrite(t *testing.T) {
 	c.verify()
 }
 
-func TestResumeDetectsALaterPause(t *testing.T) {
+func TestOverlappingPausesKeepTheirOwnIndexes(t *testing.T) {
 	c, arbiter, token := startArbitratedPause(t)
-	nextArbiter := kv.ParseArbiter(new(c.advanceArbiter(arbiter.Token)))
+	lastIndex, nextArbiter := getStatus(c.A).Applied, kv.ParseArbiter(new(c.advanceArbiter(arbiter.Token)))
+	nextToken := c.submit(kv.NewArbitratedPause(dataShard, kv.MaxPauseTimeout, nextArbiter)).Version
 	c.write()
-	c.submit(kv.NewArbitratedPause(dataShard, kv.MaxPauseTimeout, nextArbiter))
-	c.expectFailedResume(token)
+	require.Equal(t, kv.Applied, c.advanceArbiter(nextArbiter.Token).Outcome)
+	c.expectResumeAt(nextToken, getStatus(c.A).Applied)
+	c.expectResumeAt(token, lastIndex)
+}
+
+// The query about a write reaches the arbiter only after the period, so the write must not be visible before.
+func TestEntryAfterTheInstantCommitsAfterIt(t *testing.T) {
+	c, arbiter, token := startArbitratedPause(t)
+	c.setLink(c.A, c.GetServer(arbiter.Server), world.Buffering)
+	lastIndex, write := getStatus(c.A).Applied, c.startWrite()
+	if c.RunFor(roundTrips); getStatus(c.A).Applied != lastIndex {
+		t.Fatalf("%s the leader has applied index %d before the instant, expected %d", violationPrefix, getStatus(c.A).Applied, lastIndex)
+	}
+	require.Equal(t, kv.Applied, c.advanceArbiter(arbiter.Token).Outcome)
+	c.connect(c.A, c.GetServer(arbiter.Server))
+	c.await("the write", write)
+	c.expectResumeAt(token, lastIndex)
+}
+
+// The shard is paused nearly all the time while its preferred leader returns.
+func TestLeadershipTransferWaitsForTheResumption(t *testing.T) {
+	c, _, _ := startArbitratedPause(t)
+	c.isolate(c.A)
+	c.write()
+	c.connect(c.Servers...)
+	c.RunFor(time.Second)
+	require.NotEqual(t, c.A.ID, c.getLeader().ID)
+	for pauseCount := 0; c.getLeader() != c.A; pauseCount++ {
+		require.Less(t, pauseCount, 200, "the leadership has not returned")
+		arbiter := kv.ParseArbiter(new(c.advanceArbiter(0)))
+		token := c.submit(kv.NewArbitratedPause(dataShard, kv.MaxPauseTimeout, arbiter)).Version
+		for range 12 {
+			c.write()
+			c.RunFor(50 * time.Millisecond)
+		}
+		c.advanceArbiter(arbiter.Token)
+		if result := c.resume(token); result.Outcome != kv.Applied {
+			t.Fatalf("%s resumption %d has the outcome %d, expected Applied", violationPrefix, pauseCount, result.Outcome)
+		}
+	}
+	c.verify()
 }
 
 func TestResumeDetectsAnotherLeader(t *testing.T) {

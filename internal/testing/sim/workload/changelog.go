@@ -83,9 +83,10 @@ func (g *gateway) runSequencer(roundCount int) {
 		TrimWeight: 1, MaxEventMemory: []int{0, 1 << 10, 4 << 10}[g.world.Random.IntN(3)],
 		OnSeal: func(kv.ZoneID) { g.world.Counts["sealed serials"]++ },
 		StartTask: func(task func(context.Context)) {
-			g.world.Counts["pauses for the next round"]++
+			g.world.Counts["tasks of the sequencer"]++
 			task(context.Background())
 		},
+		SeriesLength: 2,
 		OnPause: func(hasSucceeded bool) {
 			g.world.Counts[fmt.Sprint("pauses of all shards with success ", hasSucceeded)]++
 		},

@@ -1,0 +1,149 @@
+package journal
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// maxSightingCount is about 13 s of pauses.
+const maxSightingCount = 64
+
+// tails holds what the leaders have sent with their resumptions, until Orderer.ReadEvents takes it. It is safe for concurrent use.
+type tails struct {
+	mutex sync.Mutex
+	// epoch counts the calls of reset, and sequence the received counters.
+	epoch, sequence uint64
+	shards          map[kv.ShardID]*shardTail
+	news
+}
+
+// news is the result of tails.takeNews.
+type news struct {
+	// pauses holds, for each pause that has succeeded, the index at which the log of each shard ended.
+	pauses [][]kv.Index
+	// counters has no Value for a shard whose counter must be read. The others include the events before those indexes.
+	counters []kv.ReadResult
+	records  map[kv.Key][]byte
+	// recordsSize counts the bytes of records.
+	recordsSize int
+}
+
+type shardTail struct {
+	counter kv.ReadResult
+	// receivedAt is the tails.sequence of counter.
+	receivedAt uint64
+	// sightings ascend in both fields.
+	sightings []sighting
+}
+
+// sighting says that no event from the position end on was acknowledged at time.
+type sighting struct {
+	end  uint64
+	time time.Time
+}
+
+// moment is the start of a request.
+type moment struct {
+	epoch, sequence uint64
+	time            time.Time
+}
+
+func (t *tails) getMoment(now time.Time) moment {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return moment{t.epoch, t.sequence, now}
+}
+
+// reset also discards the replies to every earlier request.
+func (t *tails) reset() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.epoch, t.news = t.epoch+1, news{}
+	for _, shard := range t.shards {
+		shard.counter = kv.ReadResult{}
+	}
+}
+
+// addTail takes the result of a request that was sent at sentAt. The zero value of tail says that the counter is unknown.
+func (t *tails) addTail(journals *Journals, id kv.ShardID, tail kv.JournalTail, sentAt moment) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if sentAt.epoch != t.epoch {
+		return
+	}
+	if t.shards == nil {
+		t.shards = map[kv.ShardID]*shardTail{}
+	}
+	if t.shards[id] == nil {
+		t.shards[id] = &shardTail{}
+	}
+	shard := t.shards[id]
+	if tail.Version == shard.counter.Version && tail.Value == nil {
+		tail.Value = shard.counter.Value
+	}
+	// Of two concurrent requests the higher version counts. Otherwise the later request does, so that a loss of data shows.
+	isNewer := shard.counter.Version != 0 && tail.Version >= shard.counter.Version
+	if isNewer || tail.Version == 0 || sentAt.sequence >= shard.receivedAt {
+		t.sequence++
+		shard.counter, shard.receivedAt = kv.ReadResult{Value: tail.Value, Version: tail.Version}, t.sequence
+	}
+	if end, isValid := parseCounter(tail.Value); isValid {
+		shard.addSighting(sighting{end, sentAt.time})
+	}
+	for _, record := range tail.Records {
+		if t.recordsSize += len(record.Value); t.recordsSize > journals.MaxMemory {
+			break
+		}
+		if t.records == nil {
+			t.records = map[kv.Key][]byte{}
+		}
+		t.records[record.Key] = record.Value
+	}
+}
+
+func (s *shardTail) addSighting(next sighting) {
+	if last := len(s.sightings) - 1; last >= 0 && next.time.Before(s.sightings[last].time) && next.end <= s.sightings[last].end {
+		return
+	}
+	s.sightings = append(slices.DeleteFunc(s.sightings, func(earlier sighting) bool { return earlier.end >= next.end }), next)
+	s.sightings = s.sightings[max(len(s.sightings)-maxSightingCount, 0):]
+}
+
+// addPause follows the addTail of every shard.
+func (t *tails) addPause(indexes []kv.Index, sentAt moment) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if sentAt.epoch == t.epoch {
+		t.pauses = append(t.pauses, indexes)
+	}
+}
+
+// takeNews returns the pauses and records since its last call, and the latest counters.
+func (t *tails) takeNews(shardCount int) (taken news) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	taken, t.news = t.news, news{}
+	taken.counters = make([]kv.ReadResult, shardCount)
+	for id, shard := range t.shards {
+		taken.counters[id-1] = shard.counter
+	}
+	return taken
+}
+
+// GetEarliestTime returns the last time at which event is known to have been unacknowledged, or the zero value.
+func (o *Orderer) GetEarliestTime(event *Event) time.Time {
+	t := &o.pauser.tails
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if shard := t.shards[event.Shard]; shard != nil {
+		for _, earlier := range slices.Backward(shard.sightings) {
+			if earlier.end <= event.Position {
+				return earlier.time
+			}
+		}
+	}
+	return time.Time{}
+}
