@@ -43,3 +43,9 @@ With links of 15 MB/s, the model's refill takes 8.2 µs for each key, and took 7
 A fragment has no checksum of its own, so both ask the other members for the same keys, and decode. Reusing the fill's decoding scan was rejected: it uses three fixed sources,
 so damage to different keys of two members would never let it end. The core's scrub reads its disk in key order, which a cell does not have.
 A check instead decides each key by itself, with all replies. It asks the core only for what the group cannot decode.
+
+## The memory guard
+
+Every cell holds the same data, so all would run out of memory together. A member therefore reports the core's first two levels with each acknowledgement, and the leader refuses
+imports and then growth. Dropping the member's shards instead would have sent the lookups of all cells to the core. The price is that one undersized cell stops growth until it is grown
+or removed, and `status` names its servers. A refused write causes no report, so a member repeats its pressure, and the leader forgets it after 2 s.

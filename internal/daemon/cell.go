@@ -17,9 +17,11 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellloop"
 	"github.com/stripedns/stripedns/internal/kv/cellmember"
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
 	"github.com/stripedns/stripedns/internal/kv/leaseloop"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/readserver"
+	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/controller"
@@ -60,6 +62,7 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 		},
 		GetCellPlan:  func(shard kv.ShardID) kv.CellPlan { return session.Catalog.GetState().GetCellPlan(shard) },
 		OnAttachment: session.Catalog.DeliverAttachment, OnCatalogVersion: c.follower.recordVersion, GetBackgroundPause: p.getBackgroundPause,
+		MeasureMemory: func() cellwire.MemoryPressure { return shard.MeasureCellPressure(hasMemoryFor) },
 	})
 	session.Catalog.GetCache().Subscribe(c.applyCatalog)
 	responder := readserver.NewResponder(p.tables)
@@ -122,6 +125,7 @@ func (c *cellStorage) getReport(front *frontEnd) clusterstatus.CellReport {
 		Build:          clusterstatus.Build{Version: buildinfo.GetVersion(), LatestFormat: kv.LatestFormat},
 		CatalogVersion: c.session.Catalog.GetState().Version, TableBytes: int64(c.tables.GetUsage().MemoryBytes), AvailableBytes: memory.MeasureAvailable(),
 		Serving: clusterstatus.ServedShards{}, Reads: *c.readRates.Load(), Traffic: front.dns.GetSnapshot(), IsFlooded: front.isFlooded(),
+		IsShortOfMemory: c.runner.IsShortOfMemory(),
 	}
 	for _, status := range c.runner.GetStatus() {
 		report.ShardCount++

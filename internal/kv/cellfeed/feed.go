@@ -42,6 +42,9 @@ type member struct {
 	fence       kv.Index
 	isFenceSent bool
 	valueTimer  retryTimer
+	// pressure is that of the last report, which arrived at reportedAt.
+	pressure   cellwire.MemoryPressure
+	reportedAt time.Duration
 }
 
 // Feed is the state of one term of one shard's leader. A new leader knows no earlier report.
@@ -109,6 +112,7 @@ func (f *Feed) HandleHeld(now time.Duration, server kv.ServerID, report *cellwir
 		f.addRange(m, report.Range)
 	}
 	f.addProgress(m, report)
+	m.pressure, m.reportedAt = report.Pressure, now
 	f.dueAt = 0
 }
 

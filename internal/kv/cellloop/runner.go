@@ -15,6 +15,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/metrics"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellmember"
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
 )
 
@@ -98,6 +99,13 @@ func (r *Runner) GetStatus() []cellmember.ShardStatus {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.member.GetStatus()
+}
+
+// IsShortOfMemory reports whether the server makes the core refuse imports.
+func (r *Runner) IsShortOfMemory() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.member.GetMemoryPressure() != cellwire.HasMemory
 }
 
 // WriteMetrics implements metrics.Source.

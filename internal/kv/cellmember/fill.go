@@ -33,7 +33,9 @@ func (r *replica) startFill(base kv.Index, reason string) {
 
 // advanceFills returns the time of the next request or timeout.
 func (m *Member) advanceFills() (next time.Duration) {
-	next = m.advanceChecks()
+	if next = m.advanceChecks(); m.memory.pressure == cellwire.RefusesGrowth {
+		return next
+	}
 	load := 0
 	for _, r := range m.replicas {
 		load += r.getFillLoad()

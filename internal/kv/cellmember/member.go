@@ -56,6 +56,8 @@ type Options struct {
 	OnCatalogVersion func(kv.CatalogVersion)
 	// GetBackgroundPause, unless nil, returns the pause after background work of that duration. It is 0 while no lookups wait.
 	GetBackgroundPause func(workDuration time.Duration) time.Duration
+	// MeasureMemory, unless nil, returns the server's pressure.
+	MeasureMemory func() cellwire.MemoryPressure
 
 	Tuning Tuning
 }
@@ -104,6 +106,7 @@ type Member struct {
 	outbox   cellwire.Outbox
 	fills    cellfill.Environment
 	scrubber scrubber
+	memory   memoryGuard
 	purger   zonepurge.Purger
 }
 
@@ -142,6 +145,7 @@ func (m *Member) Close() { m.SetGroups(nil) }
 func (m *Member) Receive(from kv.ServerID, payload []byte) error {
 	messages, err := cellwire.Decode(payload)
 	m.now = m.options.Now()
+	m.memory.uncheckedBytes += len(payload)
 	for _, message := range messages {
 		if err := m.handleMessage(from, message); err != nil {
 			return fmt.Errorf("shard %d: %w", message.GetLog().Shard, err)
@@ -177,7 +181,7 @@ func (m *Member) handleMessage(from kv.ServerID, message cellwire.Message) error
 // Flush runs the timers that are due and sends the messages. It returns the time by which it must be called again, even without input.
 func (m *Member) Flush() (next time.Duration) {
 	m.now = m.options.Now()
-	next = m.advanceFills()
+	next = min(m.checkMemory(), m.advanceFills())
 	hasMoreWork := m.purger.Advance(m.purgeZone)
 	for _, r := range m.replicas {
 		next = min(next, r.sendReport())

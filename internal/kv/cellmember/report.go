@@ -55,14 +55,14 @@ func (r *reporter) expirePending(asOf kv.Position) {
 // leader, or wakes the group so that it elects one. It returns the time of the next such report.
 func (r *replica) sendReport() (next time.Duration) {
 	m := r.member
-	report := cellwire.Held{Log: r.log, Range: r.held, Nonce: r.nonce, AsOf: r.asOf.Index, NeedsFence: !r.isFenced}
+	report := cellwire.Held{Log: r.log, Range: r.held, Nonce: r.nonce, AsOf: r.asOf.Index, NeedsFence: !r.isFenced, Pressure: m.memory.pressure}
 	if r.requester != 0 {
 		report.Echo = r.echo
 		m.outbox.Add(r.requester, &report)
 		r.requester, r.broadcastAt = 0, m.now+m.options.Tuning.ReportInterval
 	}
 	isWaiting := !r.isFenced || len(r.pending) > 0 || !r.isGroupActive() || r.fill != nil && r.asOf.Index < r.fill.End
-	if !isWaiting {
+	if !isWaiting && report.Pressure == cellwire.HasMemory {
 		return never
 	}
 	if m.now >= r.broadcastAt {

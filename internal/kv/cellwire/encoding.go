@@ -176,12 +176,13 @@ func (m *Values) decode(r *wire.Reader) {
 
 func (m *Held) encode(w *wire.Writer) {
 	putRange(w, m.Range)
-	w.PutNumbers(m.Nonce, uint64(m.AsOf), uint64(m.Echo))
+	w.PutNumbers(m.Nonce, uint64(m.AsOf), uint64(m.Echo), uint64(m.Pressure))
 	w.PutFlags(m.NeedsFence)
 }
 
 func (m *Held) decode(r *wire.Reader) {
 	m.Range, m.Nonce, m.AsOf, m.Echo = readRange(r), r.ReadNumber(), kv.Index(r.ReadNumber()), time.Duration(r.ReadNumber())
+	m.Pressure = MemoryPressure(min(r.ReadNumber(), uint64(RefusesGrowth)))
 	r.ReadFlags(&m.NeedsFence)
 }
 

@@ -88,7 +88,22 @@ type Held struct {
 	NeedsFence bool
 	// Echo is the SentAt of the last message that this one answers, or 0.
 	Echo time.Duration
+	// Pressure is repeated for as long as the member has any.
+	Pressure MemoryPressure
 }
+
+// MemoryPressure says how close a server of a cell is to running out of memory.
+type MemoryPressure uint8
+
+// The values are part of the wire format, and equal the first three of shard.DiskPressure.
+const (
+	// HasMemory refuses nothing.
+	HasMemory MemoryPressure = iota
+	// RefusesImports on any member makes the leader refuse loads.
+	RefusesImports
+	// RefusesGrowth stops the member's fills. On a quorum it makes the leader refuse the updates that enlarge a value.
+	RefusesGrowth
+)
 
 // Cursor is a position in the scan of one source. The zero value starts a scan.
 type Cursor struct {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
 )
 
 // DiskPressure says how close a disk is to being full. The members of a shard store the same amount,
@@ -35,13 +36,22 @@ func getZone(write *kv.Write) kv.ZoneID {
 	return write.Key.Zone()
 }
 
+// updatePressure takes the last reports of the home group and of the cells. cells may be nil.
+func (p *writePipeline) updatePressure(cells *cellGate) {
+	p.quorumPressure, p.isCellShortOfMemory = p.progress.getQuorumPressure(), false
+	if cells != nil {
+		ofAnyMember, ofQuorum := cells.GetPressure(p.env.now)
+		p.quorumPressure, p.isCellShortOfMemory = max(p.quorumPressure, DiskPressure(ofQuorum)), ofAnyMember != cellwire.HasMemory
+	}
+}
+
 // hasRoomForChanges reports whether the disks of the members admit write, which makes changes.
 func (p *writePipeline) hasRoomForChanges(write *kv.Write, changes []kv.Item) bool {
 	switch {
 	case p.store.shard == kv.CatalogShard || write.Class == kv.ClassCleanup || write.Class == kv.ClassSystem:
 		return true
 	case write.Class == kv.ClassImport:
-		return p.progress.countUnderPressure(DiskRefusesImports) == 0 ||
+		return p.progress.countUnderPressure(DiskRefusesImports) == 0 && !p.isCellShortOfMemory ||
 			!slices.ContainsFunc(changes, func(change kv.Item) bool { return len(change.Value) > 0 })
 	case p.quorumPressure == DiskRefusesGrowth && write.Class == kv.ClassClient:
 		return p.getGrowth(getZone(write), changes) <= 0

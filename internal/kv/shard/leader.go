@@ -268,7 +268,7 @@ func (l *leader) propose() {
 		return
 	}
 	l.writes.throttle.start(l.cells, &l.writes)
-	entries := l.appendCellEntry(l.writes.evaluateQueue())
+	entries := l.appendCellEntry(l.writes.evaluateQueue(l.cells))
 	if len(entries) > 0 {
 		l.writes.holdEntries(l.store.log.getLastIndex())
 		l.endQuiescence()

@@ -3,6 +3,8 @@ package shard
 import (
 	"slices"
 	"time"
+
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
 )
 
 const (
@@ -34,15 +36,26 @@ func (h *Host) checkMemory() {
 	}
 }
 
-func (h *Host) measureMemory() {
-	previous, level := h.memory.level, DiskRefusesUpdates
-	if hasMemory := h.options.HasMemory; hasMemory == nil || hasMemory(0, ImportMemoryReserve) {
-		level = DiskHasRoom
-	} else if hasMemory(0, GrowthMemoryReserve) {
-		level = DiskRefusesImports
-	} else if hasMemory(0, updateMemoryReserve) {
-		level = DiskRefusesGrowth
+func measurePressure(hasMemory func(recordCount, reserveBytes int) bool) DiskPressure {
+	switch {
+	case hasMemory == nil || hasMemory(0, ImportMemoryReserve):
+		return DiskHasRoom
+	case hasMemory(0, GrowthMemoryReserve):
+		return DiskRefusesImports
+	case hasMemory(0, updateMemoryReserve):
+		return DiskRefusesGrowth
+	default:
+		return DiskRefusesUpdates
 	}
+}
+
+// MeasureCellPressure applies the same reserves to the server of a cell. That keeps no log, so a deletion always fits.
+func MeasureCellPressure(hasMemory func(recordCount, reserveBytes int) bool) cellwire.MemoryPressure {
+	return cellwire.MemoryPressure(min(measurePressure(hasMemory), DiskRefusesGrowth))
+}
+
+func (h *Host) measureMemory() {
+	previous, level := h.memory.level, measurePressure(h.options.HasMemory)
 	if h.memory = (memoryPressure{level: level, checkedAt: h.now}); level != previous {
 		h.ReportDiskPressure()
 	}

@@ -34,8 +34,9 @@ type proposals struct {
 	open             openEntry
 	// evaluating is the write whose evaluation is running.
 	evaluating *write
-	// quorumPressure is the result of getQuorumPressure when the queue was last evaluated.
-	quorumPressure DiskPressure
+	// quorumPressure and isCellShortOfMemory date from the last evaluation of the queue.
+	quorumPressure      DiskPressure
+	isCellShortOfMemory bool
 }
 
 func (p *writePipeline) hasWork() bool {
@@ -43,7 +44,7 @@ func (p *writePipeline) hasWork() bool {
 }
 
 // evaluateQueue returns the entries that must be proposed next.
-func (p *writePipeline) evaluateQueue() (entries []*raftpb.Entry) {
+func (p *writePipeline) evaluateQueue(cells *cellGate) (entries []*raftpb.Entry) {
 	if p.entry.State == nil {
 		// The publications before this term are in the applied state now.
 		options := &p.env.options
@@ -52,7 +53,7 @@ func (p *writePipeline) evaluateQueue() (entries []*raftpb.Entry) {
 	}
 	p.admitLargeWrites()
 	if len(p.queue) > 0 {
-		p.quorumPressure = p.progress.getQuorumPressure()
+		p.updatePressure(cells)
 	}
 	open := &p.open
 	open.index = p.store.log.getLastIndex() + 1

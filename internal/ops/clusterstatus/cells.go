@@ -38,6 +38,8 @@ type CellReport struct {
 	Reads     CellReads
 	Traffic   listener.Snapshot
 	IsFlooded bool
+	// IsShortOfMemory says that the server makes the core refuse imports.
+	IsShortOfMemory bool
 }
 
 // ServedShards holds, for each generation whose reads a server answers, the first and the last shard of each range.
@@ -116,6 +118,7 @@ type CellServerStatus struct {
 	IsDraining    bool        `json:"draining"`
 	Build
 	Load
+	IsShortOfMemory bool `json:"short_of_memory,omitempty"`
 	// Error says why the server is unreachable.
 	Error string `json:"error,omitempty"`
 	// The server is a member for ShardCount shards, and answers reads for ServingCount.
@@ -205,7 +208,7 @@ func (c *CellStatus) addServer(server CellServerStatus, polled *Report) {
 	default:
 		server.State = ServerUp
 	}
-	server.Build, server.Load = report.Build, describeLoad(report.IsFlooded, report.Traffic)
+	server.Build, server.Load, server.IsShortOfMemory = report.Build, describeLoad(report.IsFlooded, report.Traffic), report.IsShortOfMemory
 	server.RecordCount, server.PendingCount, server.LagSeconds = report.RecordCount, report.PendingCount, report.Lag.Seconds()
 	c.Servers, c.LagSeconds = append(c.Servers, server), max(c.LagSeconds, server.LagSeconds)
 	c.QueriesPerSecond += report.Traffic.QueriesPerSecond

@@ -200,6 +200,7 @@ func (s *Status) addWarnings(list *problemList) {
 	for cell, server := range s.VisitCellServers {
 		name := fmt.Sprintf("server %d of %s", server.ID, cell.Name)
 		flooded = appendIf(flooded, server.IsFlooded, name)
+		shortOfMemory = appendIf(shortOfMemory, server.IsShortOfMemory, name)
 		unreachable = appendIf(unreachable, server.State == ServerUnreachable, name)
 	}
 	detail := formatList(flooded)

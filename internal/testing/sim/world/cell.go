@@ -7,6 +7,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellmember"
+	"github.com/stripedns/stripedns/internal/kv/cellwire"
 )
 
 // CellConfig describes a cell.
@@ -34,6 +35,8 @@ type CellServer struct {
 	Cell *Cell
 	// DropsPayloads drops invalidations, values and fills when they arrive, but neither reads nor lease messages.
 	DropsPayloads bool
+	// MemoryPressure is what the server measures.
+	MemoryPressure cellwire.MemoryPressure
 
 	member    *cellmember.Member
 	groups    map[kv.ShardID][]kv.Group
@@ -113,6 +116,7 @@ func (s *CellServer) Start() {
 		GetHomeGroup: func(id kv.ShardID) kv.Group { return s.topology.homeGroups[id] },
 		GetCellPlan:  func(id kv.ShardID) kv.CellPlan { return s.topology.getPlan(id) },
 		Now:          s.getTime, Random: w.NewRandom(), Logger: s.newLogger(), Tuning: w.Config.MemberTuning,
+		MeasureMemory: func() cellwire.MemoryPressure { return s.MemoryPressure },
 	})
 	s.scheduleFlush(0)
 	s.scheduleTopology()
