@@ -82,6 +82,9 @@ func (c *Cache) InstallEncoded(encoded []byte) (*State, error) {
 	if state.HashSecret != cached.HashSecret {
 		return nil, fmt.Errorf("catalog version %d belongs to another cluster: %w", state.Version, ErrInvalid)
 	}
+	if state.Realm != "" && state.Realm != cached.Realm {
+		return nil, fmt.Errorf("catalog version %d is redacted for %s: %w", state.Version, state.Realm, ErrInvalid)
+	}
 	return c.Install(state), nil
 }
 

@@ -37,6 +37,8 @@ type Options struct {
 	IsGateway bool
 	// IsInCell says that the process is a cell server, which gets new versions from its cell and is far from the metadata group.
 	IsInCell bool
+	// ReadThroughCore is set in a cell, which may not read the log. It returns what a State at knownVersion lacks of the current one.
+	ReadThroughCore func(ctx context.Context, knownVersion kv.CatalogVersion) ([]byte, error)
 	// Source is optional.
 	Source Source
 	// Attachments is nil only if every process is trusted, as in the simulator.

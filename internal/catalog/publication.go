@@ -19,7 +19,8 @@ type publisher struct {
 	receiptExpiry atomic.Uint64
 	publications  sharedRounds
 	// attachments leads from DeliverAttachment to Follow.
-	attachments chan []byte
+	attachments   chan []byte
+	lastRedaction atomic.Pointer[attachmentPair]
 }
 
 func newPublisher(log *commandLog) *publisher {

@@ -39,12 +39,26 @@ func (l *commandLog) getStateAfter(err error) (*State, error) {
 	return l.GetState(), nil
 }
 
-func (l *commandLog) readLatest(ctx context.Context) error {
-	_, _, err := l.readLog(ctx)
+func (l *commandLog) readLatest(ctx context.Context) (err error) {
+	if l.options.ReadThroughCore != nil {
+		err = l.readThroughCore(ctx)
+	} else {
+		_, _, err = l.readLog(ctx)
+	}
 	if err != nil && ctx.Err() == nil {
 		// A peer may know the outcome of a pending change, which spares the next caller this read.
 		_ = l.FetchFromPeers(ctx)
 	}
+	return err
+}
+
+func (l *commandLog) readThroughCore(ctx context.Context) error {
+	l.counters.logReads.Add(1)
+	encoded, err := l.options.ReadThroughCore(ctx, l.GetState().Version)
+	if err != nil {
+		return fmt.Errorf("read the metadata group through the core: %w: %w", kv.ErrNoQuorum, err)
+	}
+	_, err = l.cache.InstallEncoded(encoded)
 	return err
 }
 

@@ -31,6 +31,8 @@ type DatagramSecrets struct {
 type DatagramSecret struct {
 	Generation uint32
 	Secret     [32]byte
+	// Tags is the rest of a realm's secret, in a redacted State.
+	Tags []byte `cbor:",omitempty"`
 }
 
 // GetNewestGeneration returns the generation that the rotation in progress, if any, ends with.
@@ -51,8 +53,8 @@ func (d *DatagramSecrets) startRotation(now UnixMilli) {
 }
 
 // addSecret supersedes a generation that nobody sends with yet.
-func (d *DatagramSecrets) addSecret(secret [32]byte) {
-	added := DatagramSecret{Generation: d.GetNewestGeneration() + 1, Secret: secret}
+func (d *DatagramSecrets) addSecret(secret [32]byte, tags []byte) {
+	added := DatagramSecret{Generation: d.GetNewestGeneration() + 1, Secret: secret, Tags: tags}
 	d.Secrets = slices.DeleteFunc(slices.Clone(d.Secrets), func(older DatagramSecret) bool { return older.Generation > d.SendGeneration })
 	d.Secrets, d.NeedsSecret = append(d.Secrets, added), false
 }
@@ -80,8 +82,9 @@ func (o *fleetOperations) GetSettledIndex() kv.Index { return kv.Index(o.settled
 
 type advanceDatagramSecrets struct {
 	IfChangedAt, Now UnixMilli
-	// Secret is used by the step that adds one.
+	// Secret and Tags are used by the step that adds a DatagramSecret.
 	Secret [32]byte
+	Tags   []byte `cbor:",omitempty"`
 }
 
 func (c *advanceDatagramSecrets) apply(state *State) error {
@@ -91,7 +94,7 @@ func (c *advanceDatagramSecrets) apply(state *State) error {
 	}
 	switch newest := secrets.GetNewestGeneration(); {
 	case secrets.NeedsSecret:
-		secrets.addSecret(c.Secret)
+		secrets.addSecret(c.Secret, c.Tags)
 	case secrets.SendGeneration != newest:
 		secrets.SendGeneration = newest
 	case len(secrets.Secrets) > 0:

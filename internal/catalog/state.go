@@ -55,6 +55,8 @@ type State struct {
 	MaxGeneration kv.Generation `cbor:",omitempty"`
 	// CellLeases holds the witnesses and the revocations.
 	CellLeases celllease.State `cbor:",omitzero"`
+	// Realm, unless empty, says that the State is redacted for the cells of that realm.
+	Realm string `cbor:",omitempty"`
 	// MaxServerID is the highest ID ever assigned, in the core or in a cell; IDs are not reused.
 	MaxServerID kv.ServerID
 	// MaxGatewayID is the highest ID of a gateway that was added or removed. IDs are not reused.

@@ -60,7 +60,7 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 			group, _ := session.Routes.GetGroup(shard) // Every data shard has a group.
 			return group
 		},
-		GetCellPlan:  func(shard kv.ShardID) kv.CellPlan { return session.Catalog.GetState().GetCellPlan(shard) },
+		GetCellPlan:  p.getTrustedCellPlan,
 		OnAttachment: session.Catalog.DeliverAttachment, OnCatalogVersion: c.follower.recordVersion, GetBackgroundPause: p.getBackgroundPause,
 		MeasureMemory: func() cellwire.MemoryPressure { return shard.MeasureCellPressure(hasMemoryFor) },
 	})
@@ -71,7 +71,10 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 	p.registerMetrics(c, c.runner, responder)
 	session.Routes.Serve()
 	transport.Handle(session.Peer, storagerpc.ConfirmVersion, p.handleConfirmVersion)
-	transport.Handle(session.Peer, storagerpc.Repair, func(_ context.Context, request storagerpc.RepairRequest) (struct{}, error) {
+	transport.Handle(session.Peer, storagerpc.Repair, func(ctx context.Context, request storagerpc.RepairRequest) (struct{}, error) {
+		if err := p.checkCallerRealm(ctx); err != nil {
+			return struct{}{}, err
+		}
 		c.runner.Repair(request.Shard, request.Key)
 		return struct{}{}, nil
 	})
@@ -80,7 +83,7 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 	var err error
 	c.listener, err = session.Peer.Listen(p.config.Peer, session.Reads.GetIdleLoopCount(), transport.Handlers{
 		ServeSocket: func(socket *transport.Socket) error { return session.Reads.Serve(socket, responder) },
-		Message:     c.runner.HandleMessage, LeaseMessage: c.leases.HandleMessage,
+		Message:     c.runner.HandleMessage, AcceptsCellMessage: p.acceptsRealmMessage, LeaseMessage: c.leases.HandleMessage,
 	})
 	return c, err
 }

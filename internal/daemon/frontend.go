@@ -20,6 +20,8 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/httpapi"
 	"github.com/stripedns/stripedns/internal/httpapi/httpserver"
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/kv/transaction"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/presence"
@@ -72,28 +74,36 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 		dnsConfig.ServerCount, dnsConfig.IsInCell = len(cell.Servers), true
 		// A cleanup reads the core, and hundreds of servers meet each lock of a popular name.
 		backend.Cluster.MinIntentAge = transaction.AbandonTimeout
+		backend.Cluster.OnIntent = (&lockReporter{process: p, keys: map[kv.Key]bool{}}).recordLock
 	}
 	if f.dns, err = listener.Listen(dnsConfig, backend); err != nil {
 		return nil, err
 	}
 	checkReady := f.dns.CheckReady
+	var coreRoutes *kvclient.Routes
 	if cell != nil {
+		coreRoutes = session.Routes
 		readiness := &cellReadiness{process: p}
 		checkReady = func() error { return cmp.Or(f.dns.CheckReady(), readiness.checkReady()) }
 	} else if p.config.IsCoreServer() {
 		forward.Serve(session.Peer, f.dns.ServeForwarded)
+		p.serveCells(f)
 	}
 	clusterstatus.ServeTraffic(session.Peer, f.dns.GetSnapshot)
 	var describeGateway func() presence.Report
 	if p.config.Role == config.RoleGateway {
 		describeGateway = func() presence.Report { return p.describeGateway(f) }
 	}
-	f.http, err = p.listenHTTP(getCertificate, httpapi.NewHandler(httpapi.Backend{
+	handler := httpapi.NewHandler(httpapi.Backend{
 		Name: fmt.Sprintf("%s %d", p.config.Role, p.config.ID), Zones: zones, Coordinator: f.coordinator,
 		Fleet: clusterstatus.NewFleet(session.Routes), Server: p.getServerID(), CheckReady: checkReady, GetTraffic: f.dns.GetSnapshot,
 		Metrics: p.registry, ServesProfiles: p.config.Pprof, Logger: p.logger, RefreshSecondary: relay.Add, DescribeGateway: describeGateway,
-	}))
-	if err != nil {
+		CoreRoutes: coreRoutes,
+	})
+	if p.config.IsCoreServer() {
+		handler.ServeForwarded(session.Peer)
+	}
+	if f.http, err = p.listenHTTP(getCertificate, handler); err != nil {
 		return nil, err
 	}
 	p.registerMetrics(f.dns, f.coordinator, f.http)

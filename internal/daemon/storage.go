@@ -68,6 +68,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 			HasMemory:          hasMemoryFor,
 			IsOverloaded:       func() bool { return responder.GetQueueDelay() >= storagerpc.FloodedLookupDelay },
 			OnAttachment:       p.session.Catalog.DeliverAttachment,
+			RedactAttachment:   p.session.Catalog.RedactAttachment,
 			SaveCatalog:        s.logSaver.Save,
 			SharesLeaders:      func() bool { return p.session.Catalog.GetState().SharesLeaders() },
 			GetCellPlan:        func(id kv.ShardID) kv.CellPlan { return p.session.Catalog.GetState().GetCellPlan(id) },
@@ -91,6 +92,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	transport.Handle(peer, storagerpc.ConfirmVersion, s.handleConfirmVersion)
 	responder.Register(peer)
 	responder.RestrictCatalog(s.allowsCatalogDatagram)
+	responder.AcceptCellWriteBacks(peer, p.listOtherMembers)
 	p.session.Routes.Serve()
 	p.session.ServeAttachments()
 	p.session.ServeRegistration(p.deferredEntry)
@@ -103,8 +105,8 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	s.listener, err = peer.Listen(p.config.Peer, p.session.Reads.GetIdleLoopCount(), transport.Handlers{
 		ServeSocket: func(socket *transport.Socket) error { return p.session.Reads.Serve(socket, responder) },
 		Write:       s.runner.HandleWrite, DatagramWrite: s.runner.HandleDatagramWrite, GatewayWrite: s.handleGatewayWrite,
-		MayDelayReply: kvclient.MayDelayWrite,
-		Message:       s.runner.HandleMessage, LeaseMessage: s.leases.HandleMessage, Disconnect: s.runner.HandleDisconnect,
+		MayDelayReply: kvclient.MayDelayWrite, AcceptsCellMessage: acceptsCellMessage,
+		Message: s.runner.HandleMessage, LeaseMessage: s.leases.HandleMessage, Disconnect: s.runner.HandleDisconnect,
 		Connect: func(to transport.Target) { p.session.Routes.Introduce(id, to) },
 	})
 	return s, err

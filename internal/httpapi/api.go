@@ -29,6 +29,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/httpapi/rrset"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/presence"
 )
@@ -61,6 +62,8 @@ type Backend struct {
 	Zones       *zoneio.Cluster
 	Coordinator *update.Coordinator
 	Fleet       clusterstatus.Fleet
+	// CoreRoutes is nil unless the process is in a cell.
+	CoreRoutes *kvclient.Routes
 	// Server is the ID of the process, or 0 for a gateway.
 	Server kv.ServerID
 	// CheckReady returns nil if the process should receive DNS traffic.
@@ -88,6 +91,7 @@ type Handler struct {
 	zoneOperations    *slots.Pool
 	bufferedBodyBytes bodyShares
 	patchCapacity     *semaphore.Weighted
+	forwardSlots      *semaphore.Weighted
 	spoolFiles        *semaphore.Weighted
 	gate              sched.Gate
 	rejectionLogs     ratelimit.LogLimit
@@ -103,6 +107,7 @@ func NewHandler(backend Backend) *Handler {
 		mux: http.NewServeMux(), authenticator: authenticator{catalog: catalog},
 		zoneOperations: slots.NewPool(maxZoneOperations, maxSlowExports),
 		patchCapacity:  semaphore.NewWeighted(patchCapacityBytes),
+		forwardSlots:   semaphore.NewWeighted(maxForwardedCount),
 		spoolFiles:     semaphore.NewWeighted(maxSpoolFiles),
 		responseCounts: prometheus.NewCounterVec(
 			prometheus.CounterOpts{Name: "stripedns_http_responses_total", Help: "Responses of the HTTP port, except those of health checks."}, []string{"code"}),
@@ -121,6 +126,9 @@ func NewHandler(backend Backend) *Handler {
 	}
 	methodsByPath := map[string][]string{}
 	for _, route := range h.listAPIRoutes() {
+		if backend.CoreRoutes != nil && route.access == accessToken {
+			route.handle = h.forwardRequest
+		}
 		h.register(route)
 		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
 	}

@@ -29,7 +29,7 @@ type attachmentSigner struct {
 
 func (s attachmentSigner) Verify(commands, proof []byte) error {
 	author, err := s.VerifySignature(commands, proof)
-	if err == nil && author.Role == pki.RoleGateway {
+	if err == nil && author.Role != pki.RoleServer && author.Role != pki.RoleAdmin {
 		return fmt.Errorf("attachment of %s: %w", author, catalog.ErrForbiddenRole)
 	}
 	return err

@@ -23,6 +23,9 @@ import (
 // commandReadTimeout lets a command outlast a busy or restarting group. No resolver waits for it.
 const commandReadTimeout = 10 * time.Second
 
+// coreTimeout covers a handshake and a call at a round trip of 400 ms.
+const coreTimeout = 1500 * time.Millisecond
+
 // Session is one process's access to a cluster. The embedded Client is its kv.Store and kv.Scanner.
 type Session struct {
 	*kvclient.Client
@@ -62,21 +65,26 @@ func Open(options Options) (*Session, error) {
 		return nil, err
 	}
 	cell, _ := options.State.FindCellServer(options.Lookup.LocalServer)
-	catalog := catalog.NewCatalog(client, cache, catalog.Options{
+	catalogOptions := catalog.Options{
 		IsInCell:  cell != nil,
 		IsGateway: options.Peer.GetRole() == pki.RoleGateway, Source: routes, Attachments: attachmentSigner{options.Peer, routes},
-	})
+	}
+	if options.Peer.GetRole() == pki.RoleCell {
+		catalogOptions.ReadThroughCore = routes.RefreshState
+	}
+	catalog := catalog.NewCatalog(client, cache, catalogOptions)
 	return &Session{Client: client, Peer: options.Peer, Routes: routes, Reads: reads, Catalog: catalog}, nil
 }
 
 // Connect opens a session for a process with no stored catalog, which it fetches from one of the
 // servers at seeds. That copy can be slightly old; Catalog.Refresh returns a current one.
-func Connect(ctx context.Context, credentials *pki.Credentials, seeds []netip.AddrPort, logger *slog.Logger) (*Session, error) {
+// If no seed answers within coreTimeout, it also accepts the redacted and untrusted copy of one of cellServers.
+func Connect(ctx context.Context, credentials *pki.Credentials, seeds []netip.AddrPort, logger *slog.Logger, cellServers ...transport.Target) (*Session, error) {
 	if len(seeds) == 0 {
 		return nil, errors.New("connect to the cluster: no server address")
 	}
 	peer := transport.NewPeer(credentials, logger)
-	encoded, err := kvclient.FetchInitialState(ctx, peer, seeds)
+	encoded, err := fetchInitialState(ctx, peer, seeds, cellServers)
 	var state *catalog.State
 	if err == nil {
 		state, err = catalog.DecodeStateLazily(encoded)
@@ -86,6 +94,21 @@ func Connect(ctx context.Context, credentials *pki.Credentials, seeds []netip.Ad
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}
 	return Open(Options{Peer: peer, Lookup: readclient.Options{Timeout: commandReadTimeout}, State: state, Seeds: seeds, Logger: logger})
+}
+
+func fetchInitialState(ctx context.Context, peer *transport.Peer, seeds []netip.AddrPort, cellServers []transport.Target) ([]byte, error) {
+	var targets []transport.Target
+	for _, seed := range seeds {
+		targets = append(targets, transport.Target{Address: seed})
+	}
+	if len(cellServers) > 0 {
+		coreContext, cancel := context.WithTimeout(ctx, coreTimeout)
+		defer cancel()
+		if encoded, err := kvclient.FetchInitialState(coreContext, peer, targets); err == nil {
+			return encoded, nil
+		}
+	}
+	return kvclient.FetchInitialState(ctx, peer, append(targets, cellServers...))
 }
 
 // Close closes everything that the session holds.

@@ -22,27 +22,35 @@ func NewRoutes(peer *transport.Peer, cache *catalog.Cache, seeds []netip.AddrPor
 func newRoutes(peer *transport.Peer, source topology, seeds []netip.AddrPort) *kvclient.Routes {
 	var previous *catalog.State
 	source.cache.Subscribe(func(state *catalog.State) {
-		if previous == nil || !slices.Equal(previous.Servers, state.Servers) || !reflect.DeepEqual(previous.Datagram, state.Datagram) ||
+		if previous == nil || !slices.Equal(previous.ListAllServers(), state.ListAllServers()) || !reflect.DeepEqual(previous.Datagram, state.Datagram) ||
 			!slices.Equal(previous.RevokedCertificates, state.RevokedCertificates) || !slices.Equal(previous.RemovedGateways, state.RemovedGateways) {
-			peer.SetAccess(buildAccess(state))
+			peer.SetAccess(buildAccess(state, peer.GetRealm()))
 		}
 		previous = state
 	})
 	return kvclient.NewRoutes(peer, source, seeds, source.logger)
 }
 
-func buildAccess(state *catalog.State) transport.Access {
+func buildAccess(state *catalog.State, realm string) transport.Access {
 	access := transport.Access{
 		SendGeneration: state.Datagram.SendGeneration,
 		MinGeneration:  state.Datagram.MinGeneration,
 		IsRevoked: func(identity pki.Identity) bool {
 			return slices.Contains(state.RevokedCertificates, identity.Serial) ||
-				identity.Role == pki.RoleServer && state.IsServerRemoved(kv.ServerID(identity.ID)) ||
+				identity.Role.IsServer() && state.IsServerRemoved(kv.ServerID(identity.ID)) ||
 				identity.Role == pki.RoleGateway && state.IsGatewayRemoved(kv.ServerID(identity.ID))
 		},
 	}
 	for _, secret := range state.Datagram.Secrets {
-		access.Secrets = append(access.Secrets, transport.Secret{Generation: secret.Generation, Value: secret.Secret[:]})
+		access.Secrets = append(access.Secrets, transport.Secret{Generation: secret.Generation, Value: secret.GetValue()})
+	}
+	if realm == "" {
+		access.Realms = map[kv.ServerID]string{}
+		for _, cell := range state.Cells {
+			for _, server := range cell.Servers {
+				access.Realms[server.ID] = cell.GetRealm()
+			}
+		}
 	}
 	return access
 }
@@ -59,9 +67,9 @@ func (t topology) GetVersion() kv.CatalogVersion { return t.cache.GetState().Ver
 func (t topology) GetMaxServerID() kv.ServerID   { return t.cache.GetState().MaxServerID }
 func (t topology) SharesLeaders() bool           { return t.cache.GetState().SharesLeaders() }
 
-func (t topology) EncodeSince(knownVersion kv.CatalogVersion) (kv.CatalogVersion, []byte) {
+func (t topology) EncodeSince(knownVersion kv.CatalogVersion, realm string) (kv.CatalogVersion, []byte) {
 	state := t.cache.GetState()
-	return state.Version, state.EncodeSince(knownVersion)
+	return state.Version, state.EncodeRedactedSince(knownVersion, realm)
 }
 
 func (t topology) InstallEncoded(encoded []byte) error {

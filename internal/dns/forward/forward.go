@@ -14,7 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
-var forwardMethod = transport.Method[Update, timedResponse]{Name: "dns.forwardUpdate", Roles: []pki.Role{pki.RoleServer}}
+var forwardMethod = transport.Method[Update, timedResponse]{Name: "dns.forwardUpdate", Roles: []pki.Role{pki.RoleCell}}
 
 // Update is a request as a cell has received it. One without a Message is a probe.
 type Update struct {

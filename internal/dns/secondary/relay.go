@@ -9,6 +9,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -18,7 +19,7 @@ const (
 )
 
 // refreshMethod passes wire-format zone names to Follower.HandleNotify.
-var refreshMethod = transport.Method[[][]byte, struct{}]{Name: "secondary.refresh"}
+var refreshMethod = transport.Method[[][]byte, struct{}]{Name: "secondary.refresh", Roles: pki.AllRoles}
 
 // Serve makes the Follower receive what the Relay of any process sends.
 func (f *Follower) Serve(peer *transport.Peer) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -33,7 +34,7 @@ const (
 )
 
 // timeMethod returns the wall clock in Unix nanoseconds.
-var timeMethod = transport.Method[struct{}, int64]{Name: "signer.time"}
+var timeMethod = transport.Method[struct{}, int64]{Name: "signer.time", Roles: pki.AllRoles}
 
 // ServeTime makes peer report its clock. Every server must, since any can join the metadata group.
 func ServeTime(peer *transport.Peer) {

@@ -13,6 +13,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -26,8 +27,8 @@ const (
 )
 
 var (
-	pollMethod = transport.Method[pollRequest, pollResponse]{Name: "keyfilter.poll"}
-	pageMethod = transport.Method[pageRequest, page]{Name: "keyfilter.page"}
+	pollMethod = transport.Method[pollRequest, pollResponse]{Name: "keyfilter.poll", Roles: pki.AllRoles}
+	pageMethod = transport.Method[pageRequest, page]{Name: "keyfilter.page", Roles: pki.AllRoles}
 
 	errNotServing = errors.New("server is not a serving member of the shard")
 )

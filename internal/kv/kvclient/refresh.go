@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -24,7 +25,7 @@ const (
 )
 
 // getGroupMethod returns the newest group of a shard that the server knows.
-var getGroupMethod = transport.Method[kv.ShardID, kv.Group]{Name: "cluster.GetGroup"}
+var getGroupMethod = transport.Method[kv.ShardID, kv.Group]{Name: "cluster.GetGroup", Roles: pki.AllRoles}
 
 // Serve makes a server answer other processes' requests for groups and the catalog.
 func (r *Routes) Serve() {
@@ -36,10 +37,7 @@ func (r *Routes) Serve() {
 		return group, nil
 	})
 	transport.Handle(r.peer, introduceMethod, r.handleIntroduction)
-	transport.Handle(r.peer, fetchStateMethod, func(_ context.Context, knownVersion kv.CatalogVersion) (encodedState, error) {
-		version, data := r.topology.EncodeSince(knownVersion)
-		return encodedState{Version: version, Data: data}, nil
-	})
+	transport.Handle(r.peer, fetchStateMethod, r.handleFetchState)
 }
 
 // groupRefresh is the refresh state of one shard.

@@ -35,6 +35,7 @@ type Routes struct {
 	cells   atomic.Pointer[cellRoutes]
 	// stateSource is the server that last showed or supplied a newer catalog.
 	stateSource atomic.Uint32
+	coreContact coreContact
 	// sourceOffset and createdAt select the other servers that are asked for the catalog.
 	sourceOffset int
 	createdAt    time.Time

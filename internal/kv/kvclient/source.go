@@ -2,13 +2,14 @@ package kvclient
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -21,7 +22,7 @@ const stateSourcePeriod = time.Minute
 const stateSourceCount = 7
 
 // fetchStateMethod returns what the caller, at the given version, lacks of the server's catalog.
-var fetchStateMethod = transport.Method[kv.CatalogVersion, encodedState]{Name: "cluster.FetchState"}
+var fetchStateMethod = transport.Method[kv.CatalogVersion, encodedState]{Name: "cluster.FetchState", Roles: pki.AllRoles}
 
 type stateCall = hedgedCall[kv.CatalogVersion, encodedState]
 
@@ -29,6 +30,16 @@ type encodedState struct {
 	Version kv.CatalogVersion
 	// Data is the result of Topology.EncodeSince.
 	Data []byte
+}
+
+// handleFetchState redacts the catalog for a cell. A cell has only the copy of its own realm.
+func (r *Routes) handleFetchState(ctx context.Context, knownVersion kv.CatalogVersion) (encodedState, error) {
+	caller, ownRealm := transport.GetCaller(ctx), r.peer.GetRealm()
+	if ownRealm != "" && caller.Realm != ownRealm && caller.Role != pki.RoleAdmin {
+		return encodedState{}, fmt.Errorf("%w for %s", transport.ErrForbidden, caller)
+	}
+	version, data := r.topology.EncodeSince(knownVersion, caller.Realm)
+	return encodedState{Version: version, Data: data}, nil
 }
 
 // PreferStateSource makes the next FetchState ask server first, because it has shown a new version. Only the servers of
@@ -56,11 +67,11 @@ func (r *Routes) fetchState(ctx context.Context, knownVersion, minimumVersion kv
 	return newest, err
 }
 
-// FetchInitialState returns the encoded topology of one of the servers at seeds, for a process that has none.
-func FetchInitialState(ctx context.Context, peer *transport.Peer, seeds []netip.AddrPort) ([]byte, error) {
+// FetchInitialState returns the encoded topology of one of targets, for a process that has none.
+func FetchInitialState(ctx context.Context, peer *transport.Peer, targets []transport.Target) ([]byte, error) {
 	call := stateCall{peer: peer, method: fetchStateMethod, delay: commandHedgeDelay}
-	for _, index := range rand.Perm(len(seeds)) {
-		call.targets = append(call.targets, transport.Target{Address: seeds[index]})
+	for _, index := range rand.Perm(len(targets)) {
+		call.targets = append(call.targets, targets[index])
 	}
 	encoded, _, err := fetchNewestState(ctx, call, 0)
 	return encoded, err

@@ -19,7 +19,8 @@ type Topology interface {
 	// Subscribe calls apply with the present placement, and then with that of each newer copy, in order.
 	Subscribe(apply func(Placement))
 	// EncodeSince returns the version of the cached copy, and what a copy at knownVersion lacks of it.
-	EncodeSince(knownVersion kv.CatalogVersion) (kv.CatalogVersion, []byte)
+	// Unless realm is empty, that is redacted for its cells.
+	EncodeSince(knownVersion kv.CatalogVersion, realm string) (kv.CatalogVersion, []byte)
 	// InstallEncoded adopts the result of another process's EncodeSince.
 	InstallEncoded(encoded []byte) error
 }

@@ -357,6 +357,7 @@ func (l *ReadLoop) handleDatagram(datagram *transport.Datagram) {
 	// The wait for a tick is no sign of overload.
 	path, age := &datagram.ReturnPath, max(datagram.Age-l.tick, 0)
 	if datagram.Requests != nil && l.worker.Admit(l.origin.Add(time.Duration(l.now)), path.GetRequester(), len(datagram.Requests), age) {
+		l.worker.ServesCell = path.IsFromCell()
 		l.load.itemCount += l.worker.Serve(datagram.Requests, path.GetPayloadLimit(), l.getRequester(datagram))
 	}
 }

@@ -40,6 +40,10 @@ type Responder struct {
 	// queueDelay is the latest mean queue delay of a worker, measured at queueDelayAt (Unix nanoseconds).
 	queueDelay, queueDelayAt atomic.Int64
 	allowsCatalogDatagram    func(version kv.Index) bool
+	// The fields below are set by AcceptCellWriteBacks.
+	peer        *transport.Peer
+	listMembers func(kv.ShardID) []transport.Target
+	copySlots   chan struct{}
 }
 
 // NewResponder returns a responder for tables.
@@ -58,9 +62,12 @@ func (r *Responder) serveStream(ctx context.Context, payload []byte) ([]byte, er
 	}
 	r.requestCounts[request.Operation].Add(1)
 	var response quorumread.Response
-	if isCatalogWriteBack(&request) && transport.GetCaller(ctx).Role == pki.RoleGateway {
+	switch role := transport.GetCaller(ctx).Role; {
+	case role == pki.RoleCell && isRestrictedForCells(&request):
+		r.serveCellStream(ctx, &request, &response)
+	case role != pki.RoleServer && role != pki.RoleAdmin && isCatalogWriteBack(&request):
 		r.serveGatewayWriteBack(ctx, &request, &response)
-	} else {
+	default:
 		quorumread.Serve(r.tables, &request, &response)
 	}
 	items := readwire.Encoder{Version: readwire.GetVersion(payload)}
@@ -101,6 +108,9 @@ type Requester interface {
 
 // Worker serves the datagrams of one socket. It is not safe for concurrent use.
 type Worker struct {
+	// ServesCell says that the next payload is from a cell, and that this server is in the core.
+	ServesCell bool
+
 	responder *Responder
 	admission admission
 	requests  [quorumread.PrefetchBatchSize]quorumread.Request
@@ -149,6 +159,10 @@ func (w *Worker) Serve(payload []byte, payloadLimit int, requester Requester) (r
 func (w *Worker) serveRequest(request *quorumread.Request, maxDataSize int, requester Requester) {
 	w.counts[request.Operation]++
 	switch {
+	case w.ServesCell && isRestrictedForCells(request):
+		if !w.responder.serveCell(request, &w.response) {
+			return
+		}
 	case isCatalogRequest(request):
 		w.responder.serveCatalogDatagram(request, &w.response)
 	case request.Operation.IsRelayed() && requester.StartRelay(request):

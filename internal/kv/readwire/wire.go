@@ -9,6 +9,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -70,7 +71,7 @@ func GetVersion(payload []byte) Version {
 var ErrMalformed = errors.New("malformed lookup payload, or an unknown format version")
 
 // StreamMethod carries a payload of one request, and one of its response, if either does not fit a datagram.
-var StreamMethod = transport.Method[[]byte, []byte]{Name: "lookup.Serve"}
+var StreamMethod = transport.Method[[]byte, []byte]{Name: "lookup.Serve", Roles: pki.AllRoles}
 
 // GetMaxDataSize returns the size of the largest Data that fits a payload of payloadLimit bytes.
 func GetMaxDataSize(payloadLimit int) int { return payloadLimit - headerSize - maxItemOverhead }

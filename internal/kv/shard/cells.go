@@ -98,6 +98,9 @@ func (l *leader) gateEntries() {
 			requireNoError(c.decodeContent(logged.GetData()))
 			entry.Records, entry.CatalogVersion, entry.Attachment, entry.State = c.Values, c.Result.CatalogVersion, c.Attachment, c.cells
 		}
+		if redact := l.env.options.RedactAttachment; redact != nil && len(entry.Attachment) > 0 {
+			entry.Attachment = redact(entry.Attachment)
+		}
 		g.AddProposed(entry)
 	}
 	g.SetCommitted(l.store.Commit)

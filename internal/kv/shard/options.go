@@ -47,6 +47,8 @@ type Options struct {
 	GetFormat func() kv.Format
 	// SharesLeaders returns the argument of leadership.ListPreferredSlots. Safety does not depend on it.
 	SharesLeaders func() bool
+	// RedactAttachment, unless nil, returns the Data of a kv.WritePublish without what cells must not read.
+	RedactAttachment func([]byte) []byte
 	// GetCellPlan, unless nil, returns the cell groups of a data shard in the server's catalog. A leader calls it at every tick.
 	GetCellPlan func(kv.ShardID) kv.CellPlan
 	// RunAll calls task for each index below count, possibly concurrently, and returns when all have ended.

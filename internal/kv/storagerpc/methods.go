@@ -18,7 +18,7 @@ var (
 
 var (
 	// GetStatus describes the server and its replicas.
-	GetStatus = transport.Method[struct{}, Status]{Name: "node.status"}
+	GetStatus = transport.Method[struct{}, Status]{Name: "node.status", Roles: pki.AllRoles}
 	// ScanPinned returns one page of a pinned state. It fails with shard.ErrNotPinned on a member
 	// that has not applied the pin yet, or never will. Pass the pages of a quorum to pagemerge.Merge.
 	ScanPinned = transport.Method[ScanRequest, *pagemerge.Page]{Name: "node.scan"}
@@ -30,7 +30,7 @@ var (
 	// ConfirmVersion returns once the server has fetched the catalog of a version.
 	ConfirmVersion = transport.Method[kv.CatalogVersion, struct{}]{Name: "node.confirm", Roles: controllers}
 	// Repair makes the server verify its record of one key against the other members.
-	Repair = transport.Method[RepairRequest, struct{}]{Name: "node.repair"}
+	Repair = transport.Method[RepairRequest, struct{}]{Name: "node.repair", Roles: pki.AllRoles}
 
 	// ConfirmNotRestored is shard.Host.ConfirmNotRestored.
 	ConfirmNotRestored = transport.Method[struct{}, int]{Name: "node.unrestored", Roles: operators}

@@ -22,6 +22,7 @@ import (
 	"github.com/stripedns/stripedns/internal/ops/controller"
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
 	"github.com/stripedns/stripedns/internal/peer/pki"
+	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
 const (
@@ -61,13 +62,13 @@ func connect(ctx context.Context, path string, isObserver bool) (*Session, error
 	if err != nil {
 		return nil, err
 	}
-	credentials, seeds, err := parseAccess(file, isObserver)
+	credentials, seeds, cellServers, err := parseAccess(file, isObserver)
 	if err != nil {
 		return nil, &config.FileError{Path: path, Err: err}
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	session, err := clustersession.Connect(ctx, credentials, seeds, slog.New(slog.DiscardHandler))
+	session, err := clustersession.Connect(ctx, credentials, seeds, slog.New(slog.DiscardHandler), cellServers...)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoServer, err)
 	}
@@ -84,23 +85,26 @@ func connect(ctx context.Context, path string, isObserver bool) (*Session, error
 	return opened, nil
 }
 
-func parseAccess(file *config.Cluster, includesCells bool) (*pki.Credentials, []netip.AddrPort, error) {
+func parseAccess(file *config.Cluster, includesCells bool) (_ *pki.Credentials, seeds []netip.AddrPort, cellServers []transport.Target, _ error) {
 	if len(file.Credentials) == 0 {
-		return nil, nil, errors.New(`"credentials" is missing`)
+		return nil, nil, nil, errors.New(`"credentials" is missing`)
 	}
 	nodes := slices.Clip(file.Nodes)
 	for index := 0; includesCells && index < len(file.Cells); index++ {
 		nodes = append(nodes, file.Cells[index].Servers...)
 	}
-	seeds := make([]netip.AddrPort, len(nodes))
-	for i, node := range nodes {
-		var err error
-		if seeds[i], err = netip.ParseAddrPort(node.Peer); err != nil {
-			return nil, nil, fmt.Errorf("peer address %q of server %d: %w", node.Peer, node.ID, err)
+	for index, node := range nodes {
+		switch address, err := netip.ParseAddrPort(node.Peer); {
+		case err != nil:
+			return nil, nil, nil, fmt.Errorf("peer address %q of server %d: %w", node.Peer, node.ID, err)
+		case index < len(file.Nodes):
+			seeds = append(seeds, address)
+		default:
+			cellServers = append(cellServers, transport.Target{ID: node.ID, Address: address})
 		}
 	}
 	credentials, err := pki.ParseCredentials(file.Credentials)
-	return credentials, seeds, err
+	return credentials, seeds, cellServers, err
 }
 
 // NewCoordinator returns a Coordinator, and the credential for its requests.

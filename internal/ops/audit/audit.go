@@ -29,6 +29,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -49,7 +50,7 @@ const (
 const ServiceName singleton.Name = "auditor"
 
 // GetReport asks the server that runs the Auditor for its findings.
-var GetReport = transport.Method[struct{}, Report]{Name: "audit.report"}
+var GetReport = transport.Method[struct{}, Report]{Name: "audit.report", Roles: pki.AllRoles}
 
 // Report describes the marked zones.
 type Report struct {

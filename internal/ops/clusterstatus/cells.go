@@ -9,6 +9,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -19,7 +20,7 @@ const (
 	maxPendingShare = 0.25
 )
 
-var getCellReportMethod = transport.Method[struct{}, CellReport]{Name: "cell.report"}
+var getCellReportMethod = transport.Method[struct{}, CellReport]{Name: "cell.report", Roles: pki.AllRoles}
 
 // CellReport is what the server of a cell says about itself.
 type CellReport struct {

@@ -19,10 +19,11 @@ import (
 	"github.com/stripedns/stripedns/internal/ops/audit"
 	"github.com/stripedns/stripedns/internal/ops/presence"
 	"github.com/stripedns/stripedns/internal/ops/zonemonitor"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
-var getTrafficMethod = transport.Method[struct{}, listener.Snapshot]{Name: "frontend.traffic"}
+var getTrafficMethod = transport.Method[struct{}, listener.Snapshot]{Name: "frontend.traffic", Roles: pki.AllRoles}
 
 // Fleet calls the servers. Each call returns when the server replies or ctx is done.
 type Fleet interface {

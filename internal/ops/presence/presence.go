@@ -36,7 +36,7 @@ const (
 
 var (
 	reportMethod = transport.Method[Report, struct{}]{Name: "presence.report", Roles: []pki.Role{pki.RoleGateway}}
-	listMethod   = transport.Method[struct{}, []Report]{Name: "presence.list"}
+	listMethod   = transport.Method[struct{}, []Report]{Name: "presence.list", Roles: pki.AllRoles}
 )
 
 // Report describes a running gateway.

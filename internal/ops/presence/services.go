@@ -11,6 +11,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -26,7 +27,7 @@ const (
 // serviceStates holds the states of a member's services, and those that it has from the other members directly.
 type serviceStates map[kv.ServerID][]singleton.State
 
-var servicesMethod = transport.Method[struct{}, serviceStates]{Name: "presence.services"}
+var servicesMethod = transport.Method[struct{}, serviceStates]{Name: "presence.services", Roles: pki.AllRoles}
 
 // ListRunningServices returns the state of each instance that runs on a reachable member of the metadata group.
 func ListRunningServices(ctx context.Context, routes *kvclient.Routes) (running []singleton.State) {

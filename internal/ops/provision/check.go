@@ -25,13 +25,20 @@ func LoadProcess(path string) (config.Config, *pki.Credentials, error) {
 	return loaded, credentials, nil
 }
 
+func getCertificateRole(loaded *config.Config) pki.Role {
+	if loaded.Cell != "" {
+		return pki.RoleCell
+	}
+	return pki.Role(loaded.Role)
+}
+
 func checkFiles(loaded *config.Config) (*pki.Credentials, error) {
 	credentials, err := pki.LoadCredentials(loaded.Credentials)
 	if err != nil {
 		return nil, fmt.Errorf("credentials: %w", err)
 	}
-	if identity := credentials.Identity(); identity.Role != pki.Role(loaded.Role) || identity.ID != loaded.ID {
-		return nil, fmt.Errorf("credentials %s belong to %s %d, expected %s %d", loaded.Credentials, identity.Role, identity.ID, loaded.Role, loaded.ID)
+	if identity := credentials.Identity(); identity.Role != getCertificateRole(loaded) || identity.ID != loaded.ID {
+		return nil, fmt.Errorf("credentials %s belong to %s %d, expected %s %d", loaded.Credentials, identity.Role, identity.ID, getCertificateRole(loaded), loaded.ID)
 	}
 	if loaded.TLS.Certificate != "" {
 		if _, err := tls.LoadX509KeyPair(loaded.TLS.Certificate, loaded.TLS.Key); err != nil {

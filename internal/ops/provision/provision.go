@@ -204,7 +204,11 @@ func (p *process) write(directory string, authority *pki.Authority, state *catal
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := authority.Issue(pki.Role(loaded.Role), loaded.ID, p.hosts...)
+	subject := pki.Identity{Role: getCertificateRole(&loaded), ID: loaded.ID}
+	if cell := state.FindCell(loaded.Cell); cell != nil {
+		subject.Realm = cell.GetRealm()
+	}
+	credentials, err := authority.IssueFor(subject, p.hosts...)
 	if err != nil {
 		return nil, err
 	}
@@ -214,7 +218,7 @@ func (p *process) write(directory string, authority *pki.Authority, state *catal
 	return &loaded, cmp.Or(
 		credentials.Save(loaded.Credentials),
 		secretfile.CreateDirectory(loaded.StateDir),
-		catalog.WriteStateFile(loaded.GenesisPath(), state),
+		catalog.WriteStateFile(loaded.GenesisPath(), state.Redact(subject.Realm)),
 	)
 }
 

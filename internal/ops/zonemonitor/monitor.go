@@ -22,6 +22,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/xfrclient"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -44,7 +45,7 @@ const (
 )
 
 // GetReport returns the result of the last round.
-var GetReport = transport.Method[struct{}, Report]{Name: "zonemonitor.report"}
+var GetReport = transport.Method[struct{}, Report]{Name: "zonemonitor.report", Roles: pki.AllRoles}
 
 // Report lists what needs attention, the most urgent first.
 type Report struct {

@@ -87,14 +87,23 @@ func (a *Authority) CACertificate() string { return a.bundle.content.CACertifica
 // Issue returns credentials with a new key. hosts are the IP addresses and DNS names under which
 // HTTPS clients reach the subject.
 func (a *Authority) Issue(role Role, id uint32, hosts ...string) (*Credentials, error) {
+	return a.IssueFor(Identity{Role: role, ID: id}, hosts...)
+}
+
+// IssueFor is Issue for the role, the ID and the realm of subject. With a realm, the credentials hold only its datagram secret.
+func (a *Authority) IssueFor(subject Identity, hosts ...string) (*Credentials, error) {
 	template := &x509.Certificate{
 		Subject: pkix.Name{
-			CommonName:         Identity{Role: role, ID: id}.String(),
-			OrganizationalUnit: []string{string(role)},
-			SerialNumber:       strconv.FormatUint(uint64(id), 10),
+			CommonName:         subject.String(),
+			OrganizationalUnit: []string{string(subject.Role)},
+			SerialNumber:       strconv.FormatUint(uint64(subject.ID), 10),
 		},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
+	}
+	secret := a.bundle.content.DatagramSecret
+	if subject.Realm != "" {
+		template.Subject.Locality, secret = []string{subject.Realm}, secret.DeriveForRealm(subject.Realm)
 	}
 	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {
@@ -107,7 +116,7 @@ func (a *Authority) Issue(role Role, id uint32, hosts ...string) (*Credentials, 
 	if err != nil {
 		return nil, fmt.Errorf("issue %s: %w", template.Subject.CommonName, err)
 	}
-	content.CACertificate, content.DatagramSecret = a.CACertificate(), a.bundle.content.DatagramSecret
+	content.CACertificate, content.DatagramSecret = a.CACertificate(), secret
 	content.ClusterID = a.bundle.content.ClusterID
 	parsed, err := newBundle(content)
 	if err != nil {
@@ -135,7 +144,7 @@ func (a *Authority) Reissue(data []byte) (*Credentials, Identity, error) {
 	for _, address := range certificate.IPAddresses {
 		hosts = append(hosts, address.String())
 	}
-	rotated, err := a.Issue(old.Role, old.ID, hosts...)
+	rotated, err := a.IssueFor(old, hosts...)
 	return rotated, old, err
 }
 

@@ -26,7 +26,7 @@ type fileContent struct {
 	Certificate   string `json:"certificate"`
 	Key           string `json:"key"`
 	// DatagramSecret is that of generation 0.
-	DatagramSecret []byte `json:"datagram_secret"`
+	DatagramSecret DatagramSecret `json:"datagram_secret"`
 	// ClusterID is empty in a cluster that was created with storage format 1 or 2.
 	ClusterID kv.ClusterID `json:"cluster_id,omitempty"`
 }
@@ -42,7 +42,7 @@ func newBundle(content fileContent) (*bundle, error) {
 	if content.Format != fileFormat {
 		return nil, fmt.Errorf("format is %d, expected %d", content.Format, fileFormat)
 	}
-	if len(content.DatagramSecret) != DatagramSecretSize {
+	if len(content.DatagramSecret) != DatagramSecretSize && len(content.DatagramSecret) != realmSecretSize {
 		return nil, fmt.Errorf("datagram_secret has %d bytes, expected %d", len(content.DatagramSecret), DatagramSecretSize)
 	}
 	roots := x509.NewCertPool()

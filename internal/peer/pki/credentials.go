@@ -86,7 +86,7 @@ func (c *Credentials) Identity() Identity {
 func (c *Credentials) ExpiresAt() time.Time { return c.getBundle().keyPair.Leaf.NotAfter }
 
 // DatagramSecret returns the secret of generation 0. The caller must not modify it.
-func (c *Credentials) DatagramSecret() []byte { return c.getBundle().content.DatagramSecret }
+func (c *Credentials) DatagramSecret() DatagramSecret { return c.getBundle().content.DatagramSecret }
 
 // GetClusterID returns the empty ID if the cluster was created with storage format 1 or 2.
 func (c *Credentials) GetClusterID() kv.ClusterID { return c.getBundle().content.ClusterID }

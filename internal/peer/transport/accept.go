@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/tcp"
@@ -84,17 +85,17 @@ func (l *Listener) serveProtocol(c *connection, conn *tls.Conn, remote pki.Ident
 		server := newRPCServer(c, remote)
 		c.serve(conn, remote, server.handleFrame)
 		server.goroutines.Wait()
-	case negotiated == protocolWrite && l.handlers.Write != nil:
+	case negotiated == protocolWrite && l.handlers.Write != nil && slices.Contains(pki.WriterRoles, remote.Role):
 		reply := func(response []byte) { c.trySend(frame{kind: frameMessage, body: response}) }
 		handleWrite := l.handlers.Write
 		if remote.Role == pki.RoleGateway && l.handlers.GatewayWrite != nil {
 			handleWrite = l.handlers.GatewayWrite
 		}
 		c.serve(conn, remote, func(f frame) { handleWrite(f.body, reply) })
-	case negotiated == protocolStream && l.handlers.Message != nil && remote.Role == pki.RoleServer:
+	case negotiated == protocolStream && l.handlers.Message != nil && remote.Role.IsServer():
 		defer l.peer.shareStream(c, conn, kv.ServerID(remote.ID))()
 		l.serveMessages(c, conn, remote)
-	case negotiated == protocolLease && l.handlers.LeaseMessage != nil && remote.Role == pki.RoleServer:
+	case negotiated == protocolLease && l.handlers.LeaseMessage != nil && remote.Role.IsServer():
 		l.serveLeaseMessages(c, conn, remote)
 	default:
 		return false

@@ -67,8 +67,9 @@ type sessionKey [nonceOffset - tagOffset]byte
 type session struct {
 	key    sessionKey
 	cipher cipher.AEAD
-	// generation is that of the secret from which cipher is derived.
-	generation uint32
+	// secret is the one from which cipher is derived. realm is empty unless the requester is a cell, and this process is not.
+	secret *generation
+	realm  string
 	// The remaining fields are used only by the socket that derived the session for a requester.
 	isCached bool
 	// source is the address of the last request, and isSourceVerified says that it matches the source tag.
@@ -77,7 +78,7 @@ type session struct {
 }
 
 func newSession(g *generation, id sessionID) *session {
-	s := &session{cipher: g.deriveCipher(id), generation: g.Generation}
+	s := &session{cipher: g.deriveCipher(id), secret: g}
 	copy(s.key[copy(s.key[:], g.tag[:]):], id[:])
 	return s
 }

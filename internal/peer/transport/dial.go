@@ -180,7 +180,7 @@ func (p *Peer) dial(ctx context.Context, key connectionKey) (*tls.Conn, pki.Iden
 	var remote pki.Identity
 	config := p.credentials.NewPeerConfig(func(identity pki.Identity) error {
 		remote = identity
-		if identity.Role != pki.RoleServer || key.target.ID != 0 && kv.ServerID(identity.ID) != key.target.ID {
+		if isNamed := identity.Role.IsServer() && kv.ServerID(identity.ID) == key.target.ID; !isNamed && (key.target.ID != 0 || identity.Role != pki.RoleServer) {
 			return fmt.Errorf("the certificate is that of %s", identity)
 		}
 		return p.checkRevocation(identity)

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 )
 
 // maxRetiredCount bounds the retired generations that a keyring keeps, to tell their users that they
@@ -19,12 +20,11 @@ const maxRetiredCount = 3
 // Secret is one generation of the cluster's datagram secret.
 type Secret struct {
 	Generation uint32
-	Value      []byte
+	Value      pki.DatagramSecret
 }
 
-// filterTag is a constant derived from a secret. It lets the kernel discard junk and selects the
-// generation; it authenticates nothing, because anyone on the path can copy it.
-type filterTag [8]byte
+// filterTag lets the kernel discard junk, and selects the generation.
+type filterTag = pki.Tag
 
 type generation struct {
 	Secret
@@ -39,24 +39,25 @@ type keyring struct {
 	send generation
 	// minGeneration is the oldest generation that is not retired.
 	minGeneration uint32
+	// realms is Access.Realms.
+	realms map[kv.ServerID]string
 }
 
 func newGeneration(secret Secret) generation {
-	return generation{Secret: secret, tag: deriveTag(secret.Value, "stripedns datagram filter 1")}
+	return generation{Secret: secret, tag: secret.Value.GetFilterTag()}
 }
 
-// deriveBytes expands secret, which is uniformly random and needs no extraction step.
-func deriveBytes(secret []byte, label string, size int) []byte {
-	return mustSucceed(hkdf.Expand(sha256.New, secret, label, size))
-}
-
-func deriveTag(secret []byte, label string) filterTag {
-	return filterTag(deriveBytes(secret, label, len(filterTag{})))
+// deriveForRealm returns the generation of the cells in realm, or g if that is empty.
+func (g *generation) deriveForRealm(realm string) *generation {
+	if realm == "" {
+		return g
+	}
+	return &generation{Secret: Secret{Generation: g.Generation, Value: g.Value.DeriveForRealm(realm)}, tag: g.tag}
 }
 
 // deriveCipher returns the AES-128-GCM cipher of both directions of a session.
 func (g *generation) deriveCipher(id sessionID) cipher.AEAD {
-	key := deriveBytes(g.Value, "stripedns datagram key 1"+string(id[:]), 16)
+	key := g.Value.Derive("stripedns datagram key 1"+string(id[:]), 16)
 	return mustSucceed(cipher.NewGCM(mustSucceed(aes.NewCipher(key))))
 }
 
@@ -70,7 +71,7 @@ func mustSucceed[T any](value T, err error) T {
 
 // applyAccess returns the keyring that follows k.
 func (k *keyring) applyAccess(access *Access) *keyring {
-	updated := &keyring{send: k.send, minGeneration: access.MinGeneration}
+	updated := &keyring{send: k.send, minGeneration: access.MinGeneration, realms: access.Realms}
 	for _, secret := range access.Secrets {
 		updated.generations = append(updated.generations, newGeneration(secret))
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/tcp"
 	"github.com/stripedns/stripedns/internal/base/udp"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 )
 
 // Handlers receive the traffic of the peer port, apart from RPC (Handle). Traffic without a handler
@@ -36,6 +37,8 @@ type Handlers struct {
 	Message func(from kv.ServerID, message []byte)
 	// LeaseMessage is Message for SendLeaseMessage. It needs Message to be set.
 	LeaseMessage func(from kv.ServerID, message []byte)
+	// AcceptsCellMessage, unless nil, selects the messages of cells that reach Message.
+	AcceptsCellMessage func(from pki.Identity, message []byte) bool
 	// Connect, unless nil, is called when this server has dialed a connection for messages or calls, and by Listen for
 	// those that precede it. It must not block.
 	Connect func(to Target)

@@ -60,7 +60,11 @@ func (l *Listener) serveMessages(c *connection, conn *tls.Conn, remote pki.Ident
 			c.close(err)
 			return
 		}
-		l.handlers.Message(server, f.body)
+		if accepts := l.handlers.AcceptsCellMessage; remote.Role == pki.RoleServer || accepts != nil && accepts(remote, f.body) {
+			l.handlers.Message(server, f.body)
+		} else {
+			l.peer.counters.add(invalidDrops, 1)
+		}
 	})
 	if l.handlers.Disconnect != nil && l.ctx.Err() == nil {
 		l.handlers.Disconnect(server)

@@ -28,7 +28,7 @@ var (
 
 // Target names a server.
 type Target struct {
-	// ID must match the server's certificate; 0 accepts any server of the cluster.
+	// ID must match the server's certificate; 0 accepts any server of the core.
 	ID      kv.ServerID
 	Address netip.AddrPort
 }
@@ -47,6 +47,8 @@ type Access struct {
 	Secrets []Secret
 	// SendGeneration seals requests. Datagrams under a generation below MinGeneration are refused.
 	SendGeneration, MinGeneration uint32
+	// Realms holds the realm of each server of a cell. It is empty in a cell, whose Secrets are those of its own realm.
+	Realms map[kv.ServerID]string
 	// IsRevoked reports whether a certificate has lost access; nil revokes none.
 	IsRevoked func(pki.Identity) bool
 }
@@ -57,6 +59,7 @@ type Peer struct {
 	credentials *pki.Credentials
 	// serverID is 0 unless the process is a server.
 	serverID kv.ServerID
+	realm    string
 	logger   *slog.Logger
 	// preamble precedes the TLS handshake, so that junk connections cost no handshake.
 	preamble filterTag
@@ -86,7 +89,7 @@ func NewPeer(credentials *pki.Credentials, logger *slog.Logger) *Peer {
 	p := &Peer{
 		credentials:   credentials,
 		logger:        logger,
-		preamble:      deriveTag(credentials.DatagramSecret(), "stripedns stream preamble 1"),
+		preamble:      credentials.DatagramSecret().GetPreamble(),
 		idleTimeout:   defaultIdleTimeout,
 		rejectionLog:  rate.Sometimes{Interval: time.Minute},
 		proven:        provenAddresses{addresses: map[netip.Addr]bool{}},
@@ -95,8 +98,8 @@ func NewPeer(credentials *pki.Credentials, logger *slog.Logger) *Peer {
 		listeners:     map[*Listener]struct{}{},
 		sharedStreams: map[kv.ServerID]*connection{},
 	}
-	if identity := credentials.Identity(); identity.Role == pki.RoleServer {
-		p.serverID = kv.ServerID(identity.ID)
+	if identity := credentials.Identity(); identity.Role.IsServer() {
+		p.serverID, p.realm = kv.ServerID(identity.ID), identity.Realm
 	}
 	first := newGeneration(Secret{Value: credentials.DatagramSecret()})
 	p.keyring.Store(&keyring{generations: []generation{first}, send: first})
@@ -169,3 +172,6 @@ func (p *Peer) IsLocal(target Target) bool {
 
 // GetRole returns the role in the certificate of this process.
 func (p *Peer) GetRole() pki.Role { return p.credentials.Identity().Role }
+
+// GetRealm returns the realm in the certificate of this process, which is empty outside a cell.
+func (p *Peer) GetRealm() string { return p.realm }

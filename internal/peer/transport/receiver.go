@@ -43,6 +43,9 @@ func (p *ReturnPath) IsVerified() bool { return p.isVerified }
 // IsProven reports whether the address that responses go to is known to be in the cluster: it is verified, or has made a TLS connection.
 func (p *ReturnPath) IsProven() bool { return p.isProven }
 
+// IsFromCell reports whether the requester is a cell, and this process is not.
+func (p *ReturnPath) IsFromCell() bool { return p.session.realm != "" }
+
 // GetPayloadLimit returns the largest payload that fits the route to the requester.
 func (p *ReturnPath) GetPayloadLimit() int { return p.payloadLimit }
 
@@ -86,7 +89,7 @@ func (s *Socket) openDatagram(message *udp.Message, now time.Time) bool {
 }
 
 func (s *Socket) openRequests(h *header, sealed []byte, datagram *Datagram) bool {
-	requester := s.findSession(h.session)
+	requester := s.findSession(h.session, h.server)
 	if requester == nil {
 		return false
 	}
@@ -97,7 +100,7 @@ func (s *Socket) openRequests(h *header, sealed []byte, datagram *Datagram) bool
 		datagram.Requests = payload
 	case h.kind == kindProbe:
 		s.sealer.send(kindProbeEcho, &datagram.ReturnPath, payload)
-	case s.port.handleWrite != nil:
+	case s.port.handleWrite != nil && requester.realm == "":
 		ok = s.port.handleWrites(datagram.ReturnPath, bytes.Clone(payload))
 	}
 	return ok
@@ -137,7 +140,7 @@ func (s *Socket) splitExchange(key sessionKey, payload []byte, datagram *Datagra
 	}
 	copy(key[len(filterTag{}):], payload)
 	end := exchangeOverhead + int(binary.BigEndian.Uint16(payload[len(sessionID{}):]))
-	requester := s.findSession(key)
+	requester := s.findSession(key, datagram.Server)
 	if end > len(payload) || requester == nil {
 		return false
 	}
@@ -147,21 +150,25 @@ func (s *Socket) splitExchange(key sessionKey, payload []byte, datagram *Datagra
 	return true
 }
 
-// findSession returns nil on an ephemeral port, and for an unknown generation.
-func (s *Socket) findSession(key sessionKey) *session {
-	g := s.peer.keyring.Load().findGeneration(key.getTag())
+// findSession returns nil on an ephemeral port, and for an unknown generation. The ID of the sender selects the realm, so a cell that
+// names another sender cannot be decrypted.
+func (s *Socket) findSession(key sessionKey, sender kv.ServerID) *session {
+	keyring := s.peer.keyring.Load()
+	g, realm := keyring.findGeneration(key.getTag()), keyring.realms[sender]
 	if s.port == nil || g == nil {
 		return nil
 	}
-	if cached := s.port.sessions[key]; cached != nil {
+	if cached := s.port.sessions[key]; cached != nil && cached.realm == realm {
 		return cached
 	}
 	s.peer.counters.add(sessionDerivations, 1)
-	return newSession(g, key.getID())
+	derived := newSession(g.deriveForRealm(realm), key.getID())
+	derived.realm = realm
+	return derived
 }
 
 func (s *Socket) isRetired(checked *session) bool {
-	return checked.generation < s.peer.keyring.Load().minGeneration
+	return checked.secret.Generation < s.peer.keyring.Load().minGeneration
 }
 
 // acceptRequester is called only for an authentic datagram, so a forged one never enters the cache.

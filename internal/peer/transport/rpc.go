@@ -28,7 +28,7 @@ var (
 type Method[Request, Response any] struct {
 	// Name is unique in the cluster and has at most 255 bytes.
 	Name string
-	// Roles may call the method; empty allows every role.
+	// Roles lists those that may call the method. The default is pki.WriterRoles, so a cell may call only what names it.
 	Roles []pki.Role
 }
 

@@ -27,8 +27,12 @@ type rpcHandler func(ctx context.Context, caller pki.Identity, request []byte) (
 // Handle makes peer answer method, before or after Listen. Each call runs in its own goroutine;
 // its context ends when the caller cancels or the connection closes.
 func Handle[Request, Response any](peer *Peer, method Method[Request, Response], handler func(ctx context.Context, request Request) (Response, error)) {
+	roles := method.Roles
+	if len(roles) == 0 {
+		roles = pki.WriterRoles
+	}
 	peer.methods.Store(method.Name, rpcHandler(func(ctx context.Context, caller pki.Identity, encoded []byte) ([]byte, error) {
-		if len(method.Roles) > 0 && !slices.Contains(method.Roles, caller.Role) {
+		if !slices.Contains(roles, caller.Role) {
 			return nil, fmt.Errorf("%w for %s", ErrForbidden, caller)
 		}
 		var request Request

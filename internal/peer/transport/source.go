@@ -19,7 +19,7 @@ const (
 func (g *generation) deriveSourceTag(id sessionID, source netip.Addr) []byte {
 	address := source.As16()
 	label := "stripedns datagram source 1" + string(id[sourceTagEnd:]) + string(address[:])
-	return deriveBytes(g.Value, label, sourceTagEnd-sourceTagOffset)
+	return g.Value.Derive(label, sourceTagEnd-sourceTagOffset)
 }
 
 // findSourceAddress returns the address from which the socket sends to destination, which is invalid without a route.
@@ -38,9 +38,9 @@ func (s *Socket) findSourceAddress(destination netip.AddrPort) netip.Addr {
 // verifySource reports whether source matches the source tag of requester.
 func (s *Socket) verifySource(requester *session, source netip.Addr) bool {
 	if source != requester.source {
-		id, g := requester.key.getID(), s.peer.keyring.Load().findGeneration(requester.key.getTag())
+		id, g := requester.key.getID(), requester.secret
 		requester.source = source
-		requester.isSourceVerified = g != nil && subtle.ConstantTimeCompare(id[sourceTagOffset:sourceTagEnd], g.deriveSourceTag(id, source)) == 1
+		requester.isSourceVerified = subtle.ConstantTimeCompare(id[sourceTagOffset:sourceTagEnd], g.deriveSourceTag(id, source)) == 1
 	}
 	return requester.isSourceVerified
 }
