@@ -1,0 +1,46 @@
+package transport
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/peer/pki"
+	"github.com/stripedns/stripedns/internal/testing/testutil"
+)
+
+func TestCellCanSealDatagramsOnlyAsAServerOfItsRealm(t *testing.T) {
+	authority := newTestAuthority()
+	server := newTestPeer(t, authority, pki.RoleServer, 1)
+	server.SetAccess(Access{Realms: map[kv.ServerID]string{6: "tokyo", 11: "paris"}})
+	_, target := startListener(t, server, anyLoopbackPort, makeEchoHandlers(t))
+	cell := NewPeer(mustSucceed(authority.IssueFor(pki.Identity{Role: pki.RoleCell, ID: 6, Realm: "tokyo"})), slog.New(slog.DiscardHandler))
+	t.Cleanup(cell.Close)
+	socket := newTestSocket(t, cell)
+	requireEcho(t, socket, target, []byte("as server 6"))
+
+	// The server has cached the session, and must not use it for another sender.
+	claimedIDs := []kv.ServerID{0, 2, 11}
+	for _, cell.serverID = range claimedIDs {
+		socket.SendRequests(target.Address, []byte("as another process"))
+		socket.Flush()
+	}
+	testutil.WaitUntil(t, "the server has dropped each datagram", func() bool { return server.counters[invalidDrops].Load() == uint64(len(claimedIDs)) })
+	cell.serverID = 6
+	requireEcho(t, socket, target, []byte("as server 6 again"))
+}
+
+func TestSeedAddressMustBelongToTheCore(t *testing.T) {
+	authority := newTestAuthority()
+	cell := NewPeer(mustSucceed(authority.IssueFor(pki.Identity{Role: pki.RoleCell, ID: 6, Realm: "tokyo"})), slog.New(slog.DiscardHandler))
+	t.Cleanup(cell.Close)
+	_, target := startListener(t, cell, anyLoopbackPort, Handlers{})
+	client := newTestPeer(t, authority, pki.RoleServer, 1)
+	_, err := client.FetchIdentity(t.Context(), Target{Address: target.Address})
+	require.ErrorContains(t, err, "the certificate is that of cell-6")
+	identity, err := client.FetchIdentity(t.Context(), target)
+	require.NoError(t, err)
+	require.Equal(t, "tokyo", identity.Realm)
+}
