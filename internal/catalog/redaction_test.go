@@ -28,7 +28,7 @@ func collectSecretFields(root reflect.Type, visited map[reflect.Type]bool, field
 	case reflect.Struct:
 		for index := range root.NumField() {
 			field := root.Field(index)
-			if strings.HasSuffix(field.Name, "Secret") {
+			if strings.HasSuffix(field.Name, "Secret") && field.Type.Kind() != reflect.Bool {
 				fields[root.Name()+"."+field.Name] = true
 			}
 			collectSecretFields(field.Type, visited, fields)

@@ -14,8 +14,10 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/forward"
+	"github.com/stripedns/stripedns/internal/dns/tsig"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -55,6 +57,20 @@ func hasReceipt(rcode int) bool {
 
 func (e *exchange) isDatagram() bool {
 	return e.udp != nil || e.forwarded != nil && e.forwarded.isDatagram
+}
+
+// handleSignedInCell handles a request whose signature only the core can verify.
+func (w *worker) handleSignedInCell(e *exchange, message []byte, signer *tsig.Signer, credential *catalog.Credential) {
+	const reason = "a cell has no TSIG secret: sign only updates, or use a server of the core"
+	switch {
+	case e.request.Flags.Opcode() == dns.OpcodeUpdate:
+		w.handleUpdate(e, message, credential)
+	case e.request.Type == dns.TypeAXFR || e.request.Type == dns.TypeIXFR:
+		w.fail(e, failureTransferInCell)
+	default:
+		e.signer = signer
+		w.reject(e, newFailure(dns.RcodeNotAuth, dns.ExtendedErrorCodeProhibited, reason), reason)
+	}
 }
 
 // forwardUpdate passes a signed update to the core. e.signer is nil if only the core has the key. Anyone can send such a message,

@@ -41,8 +41,8 @@ func (w *worker) handleSigned(e *exchange, message []byte, mayRefresh bool) {
 		return
 	}
 	code := signer.GetError()
-	if w.server.backend.Forwarder != nil && credential != nil && credential.IsWithheld && e.request.Flags.Opcode() == dns.OpcodeUpdate {
-		w.handleUpdate(e, message, credential)
+	if w.server.backend.Forwarder != nil && credential != nil && credential.IsWithheld {
+		w.handleSignedInCell(e, message, signer, credential)
 		return
 	}
 	if mayRefresh && (code == dns.RcodeBadKey || code == dns.RcodeBadSig) {
