@@ -11,6 +11,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Cells in the catalog, and updates through a cell](cell-operations.md)
 - [Changing the members of cells](cell-changes.md)
 - [Fills and repairs in a cell](cell-fills.md)
+- [A cell's credentials can only read](cell-trust.md)
 - [Cells on many machines](cells-on-machines.md)
 - [The main job at full size, and where its time goes](full-size.md)
 - [Slow groups, and the packets of an update](update-packets.md)

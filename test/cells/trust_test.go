@@ -39,7 +39,18 @@ var cellMethods = []string{
 	"presence.services", "secondary.refresh", "signer.time", "transaction.reportLock", "zonemonitor.report",
 }
 
-const invalidDropsMetric = `stripedns_peer_drops_total{reason="invalid"}`
+// expectIncrease runs action, and waits until the sample of server's metrics with this name and labels has changed.
+func expectIncrease(t *testing.T, cluster *harness.Cluster, server *harness.Process, series string, action func()) {
+	readSample := func() string {
+		_, body := sendRequest(cluster, server, http.MethodGet, "/metrics", "")
+		sample := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` \S+$`).FindString(body)
+		require.NotEmpty(t, sample, series)
+		return sample
+	}
+	previous := readSample()
+	action()
+	testutil.WaitUntil(t, series+" has risen", func() bool { return readSample() != previous })
+}
 
 func newPeer(t *testing.T, process *harness.Process) *transport.Peer {
 	peer := transport.NewPeer(testutil.RequireValue(pki.LoadCredentials(process.LoadConfig().Credentials)), slog.New(slog.DiscardHandler))
@@ -150,9 +161,9 @@ func TestCellCertificateAllowsOnlyReads(t *testing.T) {
 
 	t.Run("messages", func(t *testing.T) {
 		for _, server := range []*harness.Process{core, cluster.Cells[1][0]} {
-			expected := server.ReadMetric(invalidDropsMetric) + 1
-			require.True(t, cell.SendMessage(getTarget(server), []byte("\x01 is no message of a cell")))
-			waitForMetric(t, server, invalidDropsMetric, expected)
+			expectIncrease(t, cluster, server, `stripedns_peer_drops_total{reason="invalid"}`, func() {
+				require.True(t, cell.SendMessage(getTarget(server), []byte("\x01 is no message of a cell")))
+			})
 		}
 	})
 
@@ -163,10 +174,13 @@ func TestCellCertificateAllowsOnlyReads(t *testing.T) {
 		for _, peer := range []*transport.Peer{cell, gateway} {
 			client := testutil.RequireValue(peer.NewWriteClient(func(kv.ServerID, []byte) { responders <- peer }))
 			defer client.Close()
-			rejectionCount := core.ReadMetric("stripedns_peer_rejected_connections_total")
-			require.True(t, client.Send(getTarget(core), request) && client.SendOverTLS(getTarget(core), request))
+			send := func() {
+				require.True(t, client.Send(getTarget(core), request) && client.SendOverTLS(getTarget(core), request))
+			}
 			if peer == cell {
-				waitForMetric(t, core, "stripedns_peer_rejected_connections_total", rejectionCount+1)
+				expectIncrease(t, cluster, core, "stripedns_peer_rejected_connections_total", send)
+			} else {
+				send()
 			}
 		}
 		testutil.WaitUntil(t, "the gateway has both responses", func() bool { return len(responders) >= 2 })

@@ -288,7 +288,7 @@ func (s *View) hasRecentEvacuation() bool {
 func (s *View) IsDeactivated(group catalog.CellGroup) bool {
 	isConfirmed := map[kv.ShardID]bool{}
 	s.visitReplicas(func(_ *catalog.Server, replica *shard.ReplicaStatus, _ *ShardView) {
-		if group.HasShard(replica.Shard) && replica.Serving && replica.CellVersion >= group.Since && !slices.Contains(replica.CellGenerations, group.Epoch) {
+		if group.HasShard(replica.Shard) && replica.HasDeactivated(group.Epoch, group.Since) {
 			isConfirmed[replica.Shard] = true
 		}
 	})

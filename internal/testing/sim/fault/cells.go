@@ -24,6 +24,8 @@ var cellKinds = []kind{
 	{"fills before a commit", withCellGroup((*Injector).forgetBeforeCommit)},
 	{"restarts beside a deposed leader", withCellGroup((*Injector).restartBesideDeposedLeader)},
 	{"replaced generations", withCellGroup((*Injector).replaceGeneration)},
+	{"abandoned generations", withCellGroup((*Injector).abandonGeneration)},
+	{"drained cells", withCellGroup((*Injector).drainCell)},
 	{"planned deactivations", withCellGroup((*Injector).dropGeneration)},
 	{"forced deactivations", withCellGroup((*Injector).endGeneration)},
 	{"corrupt records in a cell", func(i *Injector, _ *world.Server) bool {
@@ -102,10 +104,55 @@ func (i *Injector) addGeneration(id kv.ShardID, cell *world.Cell) {
 	i.AddGeneration(id, servers)
 }
 
+// retireGeneration drops group, and unlists it as soon as the controller may.
+func (i *Injector) retireGeneration(id kv.ShardID, group kv.Group) {
+	i.DropGeneration(id, group)
+	var poll func()
+	poll = func() {
+		if !i.TryUnlistGeneration(id, group) {
+			i.process.After(i.DrawDuration(i.Config.Tuning.ElectionTimeout), poll)
+		}
+	}
+	poll()
+}
+
+// abandonGeneration retires a new generation while some servers still list it, and others have never seen it.
+func (i *Injector) abandonGeneration(g cellGroup) {
+	previous := i.ListCellGroups(g.shard)
+	i.runSteps(i.Config.Tuning.ElectionTimeout,
+		func() { i.addGeneration(g.shard, i.GetCell(g.Group)) },
+		func() {
+			for _, server := range i.Servers {
+				if i.DrawChance(0.5) {
+					i.freeze(&server.IsCatalogFrozen)
+				}
+			}
+			for _, member := range i.drawMembers(g) {
+				i.freeze(&member.IsCatalogFrozen)
+			}
+			if groups := i.ListCellGroups(g.shard); len(groups) > len(previous) {
+				i.retireGeneration(g.shard, groups[len(groups)-1])
+			}
+		})
+}
+
+// drainCell retires every group of a cell, and later lists it again with any of its servers.
+func (i *Injector) drainCell(g cellGroup) {
+	cell := i.GetCell(g.Group)
+	for _, id := range i.ListDataShards() {
+		for _, group := range i.ListCellGroups(id) {
+			if i.GetCell(group) == cell {
+				i.retireGeneration(id, group)
+			}
+		}
+		i.afterFault(func() { i.addGeneration(id, cell) })
+	}
+}
+
 // replaceGeneration does not wait for the new generation, which safety must not need.
 func (i *Injector) replaceGeneration(g cellGroup) {
 	i.addGeneration(g.shard, i.GetCell(g.Group))
-	i.afterFault(func() { i.DropGeneration(g.shard, g.Group) })
+	i.afterFault(func() { i.retireGeneration(g.shard, g.Group) })
 }
 
 func (i *Injector) dropGeneration(g cellGroup) {
@@ -116,7 +163,7 @@ func (i *Injector) dropGeneration(g cellGroup) {
 		}
 		i.cutOffMembers(g)
 	}
-	i.DropGeneration(g.shard, g.Group)
+	i.retireGeneration(g.shard, g.Group)
 	i.afterFault(func() { i.addGeneration(g.shard, i.GetCell(g.Group)) })
 }
 

@@ -79,6 +79,10 @@ var cellMutations = []mutation{
 	// Rule 5: the active generations are part of the log.
 	{"TestMemberServesOnlyActiveGenerations", []patch{weaken("kv/ramtable/cell.go", "slices.Contains(t.cell.active, generation)")}},
 	{"TestOlderCatalogActivatesNoGenerationAgain", []patch{suppress("kv/cellfeed/generations.go", "f.plan.CatalogVersion < f.state.CatalogVersion")}},
+	{"TestUnlistedGenerationIsNotActivatedLater", []patch{
+		{"kv/cellfeed/generations.go", "needsVersion := len(", "needsVersion := !REMOVED && len("},
+		weaken("kv/shard/cell_status.go", "s.CellVersion >= since"),
+	}},
 	// Rule 6: a planned deactivation invalidates every key, and a forced one counts for earlier entries too.
 	{"TestPlannedDeactivationInvalidatesEveryKey", []patch{
 		insertAfter("kv/cellfeed/gate.go", "invalidation.Ending = f.changeState(entry.Index, *entry.State)", "if REMOVED { invalidation.Ending = nil }"),

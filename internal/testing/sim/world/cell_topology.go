@@ -166,6 +166,23 @@ func (w *World) DropGeneration(id kv.ShardID, group kv.Group) {
 	})
 }
 
+// TryUnlistGeneration does what the controller does with a retired group whose deactivation has committed. It returns false if it has to wait.
+func (w *World) TryUnlistGeneration(id kv.ShardID, group kv.Group) bool {
+	isRetired := func(t *cellTopology) bool { return slices.Contains(t.plans[id].Retired, group) }
+	if !isRetired(w.getTopology()) {
+		return true
+	}
+	since := w.topologies[slices.IndexFunc(w.topologies, isRetired)].version
+	for _, server := range w.Servers {
+		if status, _ := server.GetStatus(id); status.HasDeactivated(group.Epoch, since) {
+			w.Counts["unlisted generations"]++
+			w.changeTopology(func(t *cellTopology) { t.removeGroup(id, group) })
+			return true
+		}
+	}
+	return false
+}
+
 // finishReplacements drops each generation that a newer one of its cell replaces.
 func (w *World) finishReplacements() {
 	for _, id := range w.ListDataShards() {
