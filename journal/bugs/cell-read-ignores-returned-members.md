@@ -10,3 +10,6 @@ which is once a second after a long silence. A first timeout could also use up t
 
 **Measured** in virtual time, by `TestCellReadFindsReturnedMembersWhenAnAttackShifts`: the longest lookup fell from 980 ms to 44 ms. The rest is the time until
 the new targets count as silent.
+
+**A second cause** left a few lookups at 400 ms. The member that reads a pending key in the core had said so, and was then paused. Its front ends trusted that notice for 400 ms.
+They now wait only while that member answers other requests or a probe (`TestFrontEndLeavesAPendingRelayOnlyOnceItIsSilent`).

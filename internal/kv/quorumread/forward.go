@@ -14,6 +14,8 @@ const (
 	// paceBurstCount is the number of datagrams that a relay gets without pacing. Random arrivals at up to a
 	// third of the paced rate then rarely wait.
 	paceBurstCount = 4
+	// relayWatchInterval is the silence after which a front end probes the relay whose result it waits for.
+	relayWatchInterval = minSilenceLimit / 2
 )
 
 // RelayPolicy says whether a Reader passes its reads to a member. The zero value reads directly.
@@ -185,6 +187,27 @@ func (f *forwarder) sendAttempt(r *read, slot kv.Slot) {
 	q.sendRequest(r.getForwardRoute().peers[slot])
 }
 
+// watchPendingRelay extends the wait for a relay in a cell that waits for the core, for as long as that relay answers anything. It returns
+// false if r waits for no such relay.
+func (f *forwarder) watchPendingRelay(r *read) (isExtended bool) {
+	q := f.reader
+	if !q.isInCell() || r.phase != phaseForwarded || r.awaitsParts {
+		return false
+	}
+	attempt := &r.attempts[r.attemptCount-1]
+	p, deadline := attempt.getPeer(), attempt.sentAt.Add(recoveryHedgeDelay)
+	if !attempt.isPending || q.now >= deadline || q.isUnreachable(p) {
+		return false
+	}
+	if p.unansweredSince == 0 && q.now.Sub(p.heardAt) >= relayWatchInterval {
+		q.counters[CountProbes]++
+		q.request = Request{ID: cellBit, Operation: OperationProbe, SentAt: q.now}
+		q.sendRequest(p)
+	}
+	q.setTimeout(r, min(q.now.Add(relayWatchInterval), deadline))
+	return true
+}
+
 func (f *forwarder) handleTimeout(r *read) {
 	if r.awaitsParts {
 		// A path that loses parts would do so again.
@@ -259,7 +282,7 @@ func (f *forwarder) handleResponse(r *read, server kv.ServerID, response *Respon
 		}
 	case StatusPending:
 		attempt.isPending, r.wasPending = true, true
-		if isAwaited && !r.awaitsParts {
+		if isAwaited && !r.awaitsParts && !f.watchPendingRelay(r) {
 			q.setTimeout(r, max(r.dueAt, attempt.sentAt.Add(recoveryHedgeDelay)))
 		}
 	case StatusOK:

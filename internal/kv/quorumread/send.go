@@ -138,7 +138,7 @@ func (q *Reader) recordTimeout(route *route, slot kv.Slot, sentAt MonotonicTime)
 // complete the quorum; later ones turn to all. So does the first across sites, where a second would take too long,
 // and that of a relay, whose requests to its partners share datagrams and so cost little.
 func (q *Reader) handleTimeout(r *read) {
-	isPostponed := q.forwarder.postponeRetry(r)
+	isPostponed := q.forwarder.watchPendingRelay(r) || q.forwarder.postponeRetry(r)
 	if isPostponed {
 		return
 	}

@@ -37,3 +37,29 @@ func TestCellReadFindsReturnedMembersWhenAnAttackShifts(t *testing.T) {
 		})
 	}
 }
+
+// The member that reads a pending key in the core for its cell says so, and is then paused.
+func TestFrontEndLeavesAPendingRelayOnlyOnceItIsSilent(t *testing.T) {
+	const relayDelay = 300 * time.Millisecond
+	for _, isPaused := range []bool{false, true} {
+		key := makeTestKey(1)
+		n := newCellNetwork(t, key)
+		n.invalidate(key, 6, cellServers...)
+		n.reader.cell.findRoute(key).deferringSlot = 2
+		relay := n.members[cellServers[2]]
+		relay.reportsPending, relay.relayDelay = true, relayDelay
+		token := n.startLookup(key)
+		if n.runFor(5 * time.Millisecond); isPaused {
+			n.silence(cellServers[2])
+		}
+		n.runFor(100 * time.Millisecond)
+		if isDone := n.lookups[token].isDone; isDone != isPaused || n.lookups[token].Err != nil {
+			t.Errorf("isPaused = %t: isDone = %t and error %v after 100 ms, expected %t and none", isPaused, isDone, n.lookups[token].Err, isPaused)
+		}
+		n.runFor(time.Second)
+		if counters := n.reader.GetCounters(); !isPaused && counters[CountRelayHedges]+counters[CountRelayFallbacks] > 0 {
+			t.Errorf("counters = %v, expected no further relay and no direct read", counters)
+		}
+		n.checkIdle()
+	}
+}
