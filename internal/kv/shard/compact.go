@@ -60,8 +60,12 @@ func (c *command) encode() []byte {
 	return w.Writer
 }
 
-func (c *command) decode(encoded []byte) error {
-	if !isCompact(encoded) {
+func (c *command) decode(encoded []byte) (err error) {
+	if isCompressed(encoded) {
+		if encoded, err = decompressEntry(encoded); err != nil {
+			return err
+		}
+	} else if !isCompact(encoded) {
 		return c.decodeLegacy(encoded)
 	}
 	r := compactReader{wire.MakeReader(encoded[1:])}

@@ -48,6 +48,7 @@ func (h *Host) Receive(from kv.ServerID, payload []byte) error {
 	}
 	h.raiseDiskFormat(received.Format)
 	h.resumeTicks()
+	delete(h.outbox.silent, from)
 	h.rollbackDetector.observe(received.Sender)
 	h.reportRegression(from, received.Sender)
 	for i := range received.Messages {

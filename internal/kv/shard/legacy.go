@@ -37,4 +37,6 @@ func (c *command) decodeLegacy(encoded []byte) error {
 }
 
 // wasStoredAtOnce reports whether the records of the log entry data reached the disk together with the table.
-func wasStoredAtOnce(data []byte, recordCount int) bool { return !isCompact(data) && recordCount <= 1 }
+func wasStoredAtOnce(data []byte, recordCount int) bool {
+	return !isCompact(data) && !isCompressed(data) && recordCount <= 1
+}

@@ -22,6 +22,7 @@ type outbox struct {
 	queues map[kv.ServerID]*peerQueue
 	// urgentPeers lists the peers that the next flush sends to.
 	urgentPeers []kv.ServerID
+	silent      silentPeers
 	buffer      []byte
 }
 
@@ -34,6 +35,9 @@ type peerQueue struct {
 }
 
 func (o *outbox) add(to kv.ServerID, m *message, isUrgent bool, now time.Duration) {
+	if o.silent.isSuppressed(to, m) {
+		return
+	}
 	queue := o.queues[to]
 	if queue == nil {
 		if queue = (&peerQueue{}); o.queues == nil {

@@ -80,6 +80,11 @@ func (p *writePipeline) evaluateQueue(cells *cellGate) (entries []*raftpb.Entry)
 		}
 	}
 	entries = open.finish(entries, p.env.options.MakeHint)
+	if len(entries) > 0 && p.env.options.GetFormat() >= kv.Format4 {
+		for _, entry := range entries {
+			entry.Data = compressEntry(entry.Data, &p.store.server.scratch.valueBuffer)
+		}
+	}
 	clear(p.queue)
 	p.queue = p.queue[:0]
 	p.fetcher.sendFetches()

@@ -155,6 +155,7 @@ func (h *Host) pingMembers() {
 	}
 	partners := h.listPartners()
 	h.failures.startRound(partners)
+	h.outbox.silent.startRound(partners, h.now, h.tuning)
 	for server := range partners {
 		h.send(server, message{Ping: &ping{Run: h.rollbackDetector.own.Run, SentAt: h.now}})
 		if accused := h.failures.listAccused(); len(accused) > 0 {

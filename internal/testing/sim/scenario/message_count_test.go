@@ -60,3 +60,30 @@ func TestLostAcknowledgementIsSentAgain(t *testing.T) {
 	}
 	c.verify()
 }
+
+func TestSilentMembersGetOnlyPings(t *testing.T) {
+	c := newCluster(t)
+	c.startWriting()
+	c.isolate(c.D, c.E)
+	c.RunFor(3500 * time.Millisecond)
+	count := 0
+	c.OnPeerPayload = func(payload []byte) {
+		lines, _ := shard.DescribePayload(payload)
+		for _, line := range lines {
+			if strings.HasPrefix(line, "shard 1 ") && strings.Contains(line, "MsgHeartbeat") {
+				// Each heartbeat to B and C has a response.
+				if count++; strings.Contains(line, "MsgHeartbeatResp") {
+					count -= 2
+				}
+			}
+		}
+	}
+	if c.RunFor(2 * time.Second); count > 2 {
+		t.Fatalf("%s %d unanswered heartbeats, expected only those in flight", violationPrefix, count)
+	}
+	c.connect(c.Servers...)
+	applied := getStatus(c.A).Applied
+	if !c.RunUntil(1500*time.Millisecond, func() bool { return min(getStatus(c.D).Applied, getStatus(c.E).Applied) >= applied }) {
+		t.Fatalf("%s D and E lack index %d 1.5 s after their return", violationPrefix, applied)
+	}
+}

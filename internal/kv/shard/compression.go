@@ -1,0 +1,38 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// compressedVersion is the first byte of a log entry that is an S2 block of a compact command. It needs kv.Format4.
+const compressedVersion = 16
+
+// A lock holds an old and a new value that differ little, so entries of transactions shrink by a third. Smaller entries than
+// minCompressedSize hold none. Larger ones than maxCompressedSize are those of imports, whose limit is CPU time (journal/write-costs.md).
+const minCompressedSize, maxCompressedSize = 1 << 10, 16 << 10
+
+func isCompressed(data []byte) bool { return len(data) > 0 && data[0] == compressedVersion }
+
+// compressEntry returns the compact command data, compressed if that saves an eighth. It uses buffer as scratch space.
+func compressEntry(data []byte, buffer *[]byte) []byte {
+	if len(data) < minCompressedSize || len(data) > maxCompressedSize {
+		return data
+	}
+	*buffer = s2.Encode((*buffer)[:cap(*buffer)], data)
+	if len(*buffer) > len(data)-len(data)/8 {
+		return data
+	}
+	return append(append(make([]byte, 0, 1+len(*buffer)), compressedVersion), *buffer...)
+}
+
+// decompressEntry returns the compact command of a compressed entry, in new memory.
+func decompressEntry(data []byte) ([]byte, error) {
+	if size, err := s2.DecodedLen(data[1:]); err == nil && size <= maxCompressedSize {
+		if compact, err := s2.Decode(nil, data[1:]); err == nil && isCompact(compact) {
+			return compact, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: malformed compressed log entry of %d bytes", ErrFormat, len(data))
+}
