@@ -131,8 +131,10 @@ func appendShardKey(buffer []byte, prefix byte, shard kv.ShardID) []byte {
 	return binary.BigEndian.AppendUint32(append(buffer, prefix), uint32(shard))
 }
 
-func makeLogKey(shard kv.ShardID, index kv.Index) []byte {
-	return binary.BigEndian.AppendUint64(makeShardKey(prefixLog, shard), uint64(index))
+func makeLogKey(shard kv.ShardID, index kv.Index) []byte { return appendLogKey(nil, shard, index) }
+
+func appendLogKey(buffer []byte, shard kv.ShardID, index kv.Index) []byte {
+	return binary.BigEndian.AppendUint64(appendShardKey(buffer, prefixLog, shard), uint64(index))
 }
 
 // makeRecordRange returns the disk key bounds of the records from first to last, inclusive.

@@ -19,6 +19,8 @@ type environment struct {
 	now time.Duration
 	// hedgeAt is the earliest time at which a fetch or a write is due for a hedge, as of the last flush.
 	hedgeAt time.Duration
+	// hasOtherInput makes the next flush visit every replica, and not only those with hasInput.
+	hasOtherInput bool
 	// lag is the average lateness of the ticks. A server that lacks CPU receives its leaders' messages late, and
 	// would only make things worse with elections.
 	lag time.Duration

@@ -128,7 +128,7 @@ func (f *follower) sendReport() {
 	if leaderID := f.raft.getLeader(); leaderID != 0 {
 		f.last = current
 		current.Echo, current.Wake, current.Lag, f.next = f.next.Echo, f.next.Wake, f.env.lag, report{}
-		m := message{Report: &current}
+		m := message{Report: new(current)}
 		if current.Echo != 0 {
 			m.QuorumRoundTrip = f.raft.getQuorumRoundTrip()
 		}

@@ -29,8 +29,6 @@ type Host struct {
 	evacuator evacuator
 
 	nextTick time.Duration
-	// hasOtherInput makes the next flush visit every replica, and not only those with hasInput.
-	hasOtherInput bool
 	// active lists the replicas that the running flush has visited, or that have records left to reduce.
 	active   []*replica
 	received envelope
@@ -145,21 +143,22 @@ func (h *Host) Flush() (next time.Duration, err error) {
 		h.checkMemory()
 		h.scanner.advance()
 		h.piggybackHeartbeats()
+		visitsAll := h.hasOtherInput || isTickDue
+		h.hasOtherInput = false
 		for _, r := range h.replicas {
-			isVisited := r.hasInput || h.hasOtherInput || isTickDue
+			isVisited := r.hasInput || visitsAll || h.now >= r.dueAt
 			if isVisited || r.isReducing {
 				h.active = append(h.active, r)
 			}
 			if isVisited {
-				hasWork := r.flush()
-				hasMoreWork = hasMoreWork || hasWork
-				// Pending writes need the timers of their hedges.
-				r.hasInput = hasWork || (r.leader != nil && r.leader.writes.hasPendingWrites())
+				hasMoreWork = h.flushReplica(r) || hasMoreWork
 			}
+			h.hedgeAt = min(h.hedgeAt, r.dueAt)
 		}
-		h.hasOtherInput = false
 		hasMoreWork = h.applyLargeEntries() || hasMoreWork
 		h.spreadResignation()
+		// The sync overlaps the sends and the reduction.
+		h.commitAndStartSync(false)
 		if h.sendOutbox(); h.err == nil {
 			h.hedgeAt = min(h.hedgeAt, h.cellSender.Flush(h.now))
 		}
@@ -179,6 +178,16 @@ func (h *Host) Flush() (next time.Duration, err error) {
 		return min(h.nextTick, h.hedgeAt, h.scanner.nextScrubAt), nil
 	}
 	return min(h.nextTick, h.hedgeAt), nil
+}
+
+// flushReplica is r.flush, and schedules the next visit of r.
+func (h *Host) flushReplica(r *replica) (hasMoreWork bool) {
+	othersDueAt := h.hedgeAt
+	h.hedgeAt = math.MaxInt64
+	hasMoreWork = r.flush()
+	r.dueAt, h.hedgeAt = h.hedgeAt, othersDueAt
+	r.hasInput = hasMoreWork || (r.leader != nil && r.leader.needsEveryFlush())
+	return hasMoreWork
 }
 
 // Close stops serving and releases the tables and pins. It leaves the disk open.

@@ -82,6 +82,12 @@ func (l *leader) submit(w *write) {
 	l.writes.submit(w)
 }
 
+// needsEveryFlush reports whether a pending write may advance without a message, a sync or a timer of this shard.
+func (l *leader) needsEveryFlush() bool {
+	pending, logged := l.writes.pending, l.writes.logged
+	return len(pending) > 0 && (l.cells != nil || len(logged) != len(pending) || logged[len(logged)-1].loggedAt == l.env.now)
+}
+
 func (l *leader) resumeHeartbeats() { l.activeAt = l.env.now }
 
 func (l *leader) tick() (isBusy bool) {

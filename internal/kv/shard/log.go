@@ -87,7 +87,8 @@ func (l *raftLog) store(entries []*raftpb.Entry) {
 	}
 	w, first := compactWriter{append(d.valueBuffer[:0], compactVersion)}, kv.Index(entries[0].GetIndex())
 	w.putEntries(entries)
-	d.Set(makeLogKey(d.shard, first), w.Writer)
+	d.keyBuffer = appendLogKey(d.keyBuffer[:0], d.shard, first)
+	d.Set(d.keyBuffer, w.Writer)
 	d.valueBuffer, l.keyIndexes = w.Writer, append(l.keyIndexes, first)
 	l.appendEntries(entries)
 }

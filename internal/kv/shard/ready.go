@@ -33,7 +33,8 @@ func (r *replica) flushRaft() (hasMoreWork bool) {
 		r.leader.propose()
 		r.advancePauses()
 	}
-	for count := 0; count < readiesPerFlush && r.raft.HasReady(); count++ {
+	readyCount := 0
+	for ; readyCount < readiesPerFlush && r.raft.HasReady(); readyCount++ {
 		r.handleReady(r.raft.Ready())
 	}
 	if r.leader != nil {
@@ -51,8 +52,9 @@ func (r *replica) flushRaft() (hasMoreWork bool) {
 	}
 	if r.leader == nil {
 		r.follower.sendReport()
+		return readyCount == readiesPerFlush && r.raft.HasReady()
 	}
-	return r.raft.HasReady() || (r.leader != nil && r.leader.writes.hasWork() && r.leader.canPropose())
+	return r.raft.HasReady() || (r.leader.writes.hasWork() && r.leader.canPropose())
 }
 
 func isMembershipChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 }

@@ -37,7 +37,9 @@ type replica struct {
 
 	// hasInput says that the next flush must visit the replica, and isReducing that the last one has left reducible records.
 	hasInput, isReducing bool
-	announcedEpoch       kv.Epoch
+	// dueAt is the time from which a flush must visit the replica even without input.
+	dueAt          time.Duration
+	announcedEpoch kv.Epoch
 }
 
 func newReplica(h *Host, shard kv.ShardID) *replica {

@@ -78,7 +78,8 @@ func (l *leader) isStandby(id RaftID) bool {
 // activateStandbys sends the standbys what they lack, and starts a new probation for the whole group.
 func (l *leader) activateStandbys() {
 	if l.hasStandbys() {
-		*l.selector = standbySelector{}
+		// The group's other leaders release their appends in the next flush.
+		*l.selector, l.env.hasOtherInput = standbySelector{}, true
 		l.releaseAppends()
 	}
 }
@@ -122,7 +123,6 @@ func (l *leader) hedgeReplication() (next time.Duration) {
 	l.activateStandbys()
 	// The answers to a heartbeat say how far the standbys have applied.
 	l.startHeartbeat(false)
-	// The group's other leaders release their appends in the next flush.
 	return l.env.now
 }
 
