@@ -72,7 +72,6 @@ func Open(options Options) (*Host, error) {
 		formerMemberships: map[kv.ShardID]Membership{}, startIDs: map[kv.ShardID]RaftID{},
 	}
 	h.serverStore = serverStore{env: &h.environment, disk: options.Disk}
-	h.outbox.silent = silentPeers{}
 	h.countLeaders = h.countLedShards
 	h.tuning, h.nextTick = &h.options.Tuning, h.now
 	h.roundTrips = roundTripMeter{tuning: h.tuning, peers: map[kv.ServerID]*peerRoundTrip{}}

@@ -169,6 +169,9 @@ func (t *Tuning) getCandidacyDuration() time.Duration { return t.getTick() * 2 }
 // getMinHedgeDelay is the part of writePipeline.getHedgeDelay that does not follow the network.
 func (t *Tuning) getMinHedgeDelay() time.Duration { return t.getTick() / 5 }
 
+// getPacedSyncInterval halves the syncs of a busy core with cells, and adds no measurable latency (journal/write-costs.md).
+func (t *Tuning) getPacedSyncInterval() time.Duration { return t.getTick() / 6 }
+
 // getMinHeartbeatInterval is under a tick, so that jitter does not make a heartbeat skip one.
 func (t *Tuning) getMinHeartbeatInterval() time.Duration { return t.getTick() * 4 / 5 }
 

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"maps"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,21 +22,22 @@ type silence struct {
 }
 
 // startRound records that servers, the present partners, have been sent a ping.
-func (p silentPeers) startRound(servers map[kv.ServerID]bool, now time.Duration, tuning *Tuning) {
-	maps.DeleteFunc(p, func(server kv.ServerID, _ silence) bool { return !servers[server] })
+func (p *silentPeers) startRound(servers map[kv.ServerID]bool, now time.Duration, tuning *Tuning) {
+	previous := *p
+	*p = make(silentPeers, len(servers))
 	for server := range servers {
-		s, found := p[server]
+		s, found := previous[server]
 		if !found {
 			s.since = now
 		}
 		s.roundCount++
 		s.isSilent = s.roundCount >= silentRoundCount && now-s.since >= silentSlowTicks*tuning.getSlowTick()
-		p[server] = s
+		(*p)[server] = s
 	}
 }
 
 // isSuppressed reports whether m is part of a leader's regular traffic, and server is silent.
-func (p silentPeers) isSuppressed(server kv.ServerID, m *message) bool {
+func (p *silentPeers) isSuppressed(server kv.ServerID, m *message) bool {
 	isRegular := m.Notice != nil || m.Fetch != nil || m.raft.GetType() == raftpb.MsgApp || m.raft.GetType() == raftpb.MsgHeartbeat
-	return isRegular && p[server].isSilent
+	return isRegular && (*p)[server].isSilent
 }

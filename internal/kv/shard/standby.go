@@ -201,5 +201,11 @@ func (f *follower) syncAppended(entries []*raftpb.Entry) {
 	}
 	// The entries may have replaced acknowledged ones.
 	f.acknowledged, f.awaited, f.unsyncedSize = min(f.acknowledged, last-1), last, 0
-	f.store.requestSync()
+	if len(f.store.Cells.Groups) == 0 {
+		f.store.requestSync()
+		return
+	}
+	// The commit also waits for the cells, which take longer. Meanwhile the batches of the group's other leaders join the sync.
+	f.store.requireNextSync()
+	f.store.syncer.isPaced = true
 }

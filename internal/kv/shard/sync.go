@@ -23,6 +23,8 @@ type syncer struct {
 	synced Marker
 	// isRequested says that something was written, since the last sync began, which must be durable.
 	isRequested bool
+	// isPaced is the same for a sync that may wait until Tuning.getPacedSyncInterval after the last one began.
+	isPaced bool
 	// isRunning says that the sync which began at startedAt has not finished.
 	isRunning bool
 	// peersDueAt is the time from which a sync stores the peers' counters again.
@@ -114,7 +116,7 @@ func (h *Host) commitWithCounter() {
 		h.rollbackDetector.save(h.disk)
 	}
 	h.commit()
-	h.syncer.isRequested, h.syncer.isRunning, h.syncer.startedAt = false, true, h.now
+	h.syncer.isRequested, h.syncer.isPaced, h.syncer.isRunning, h.syncer.startedAt = false, false, true, h.now
 	for _, r := range h.replicas {
 		r.store.syncing, r.store.unsyncedTicks = r.store.saved, 0
 	}
@@ -124,6 +126,11 @@ func (h *Host) commitWithCounter() {
 // A commit without a sync makes nothing durable, so otherwise it commits only after a tick, or to
 // limit the size of the batch.
 func (h *Host) commitAndStartSync(hasTicked bool) {
+	if dueAt := h.syncer.startedAt + h.tuning.getPacedSyncInterval(); h.syncer.isPaced && h.now < dueAt {
+		h.hedgeAt = min(h.hedgeAt, dueAt)
+	} else if h.syncer.isPaced {
+		h.syncer.isRequested = true
+	}
 	if !h.syncer.isRequested || h.syncer.synced != h.state.Marker {
 		if hasTicked || h.disk.GetBatchSize() >= maxBatchSize {
 			h.commit()

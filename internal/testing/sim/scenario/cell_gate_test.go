@@ -122,3 +122,19 @@ func TestMemberKeepsTheHighestInvalidation(t *testing.T) {
 	c.readInCell(c.P, c.Q, c.R)
 	c.verify()
 }
+
+// A write arrives every 2 ms, and a sync takes 1 ms.
+func TestCoreWithCellsPacesItsSyncs(t *testing.T) {
+	const writeCount = 200
+	c := newCellCluster(t)
+	before := c.A.GetCounters().Syncs.Load()
+	var acknowledgements []func() bool
+	for index := range uint64(writeCount) {
+		item := kv.Item{Key: kv.MakeShardKey(c.key.Zone()+1, dataShard, 1, index), Value: []byte{1}}
+		load := kv.Write{Kind: kv.WriteLoad, Shard: dataShard, Items: []kv.Item{item}}
+		acknowledgements = append(acknowledgements, c.start(c.writer, func() bool { return c.writer.Write(t.Context(), load)[0].Err == nil }))
+		c.RunFor(2 * time.Millisecond)
+	}
+	c.expect(c.A.GetCounters().Syncs.Load()-before <= writeCount/3, "three writes share a sync")
+	c.expect(c.RunUntil(2*roundTrips, acknowledgements[writeCount-1]), "the last write is not left waiting")
+}

@@ -304,6 +304,7 @@ var mutations = []mutation{
 		insertAfter("kv/shard/standby.go", "group := l.store.Membership.GetGroup()", "if REMOVED { group.Servers[0] += 100 * kv.ServerID(l.store.shard) }"),
 	}},
 	{"TestSlowServerResignsFromItsIdleShards", []patch{weaken("kv/shard/leadership_transfer.go", "h.slowGroup[0] == 0")}},
+	{"TestCoreWithCellsPacesItsSyncs", []patch{weaken("kv/shard/standby.go", "len(f.store.Cells.Groups) == 0")}},
 	{"TestSilentMembersGetOnlyPings", []patch{suppress("kv/shard/outbox.go", "o.silent.isSuppressed(to, m)")}},
 	{"TestSurvivorsShareTheShardsOfFailedLeaders", []patch{weaken("kv/leadership/preference.go", "len(candidates) == 0")}},
 	{"TestLeaderOnANoisyMachineStays", []patch{insertBefore("kv/shard/leadership_transfer.go", "isSlow := ", "if REMOVED { l.env.noise = new(environment).noise }")}},
