@@ -80,12 +80,12 @@ func TestLeaderOnANoisyMachineStays(t *testing.T) {
 	c := newBusyGroup(t)
 	group := c.Servers[:kv.GroupSize]
 	before := countTransfers(group)
-	for _, milliseconds := range []time.Duration{140, 170, 200, 240, 150, 250, 230, 250} {
+	for _, milliseconds := range []time.Duration{140, 170, 200, 240, 150, 250, 280, 230, 270, 280} {
 		c.stallLinks(c.A, milliseconds*time.Millisecond)
-		c.RunFor(2 * time.Second)
+		c.RunFor(1510 * time.Millisecond)
 	}
 	if count := countTransfers(group) - before; count != 0 {
-		t.Fatalf("%s %d transfers after stalls of up to 250 ms, expected none", violationPrefix, count)
+		t.Fatalf("%s %d transfers after stalls of up to 280 ms, expected none", violationPrefix, count)
 	}
 	c.delayLinks(c.A, 400*time.Millisecond)
 	if !c.RunUntil(time.Second, func() bool { return c.hasNewLeader(dataShard) }) {
