@@ -36,6 +36,12 @@ func (r *Round) AddReply(generation kv.Generation, slot kv.Slot, reply *kv.Reply
 // HasPending reports whether a member holds an invalidation of the key.
 func (r *Round) HasPending() bool { return r.hasPending }
 
+// HasDisagreement reports whether members that have nothing pending hold different versions, as they do while a value arrives.
+func (r *Round) HasDisagreement() bool {
+	slots, _ := r.FindAgreement()
+	return slots != r.current
+}
+
 // FindAgreement returns the largest set of members that have nothing pending and hold one version, and the number
 // of further such members that the read needs. If that is 0, their version is the result.
 func (r *Round) FindAgreement() (slots kv.SlotSet, missingCount int) {

@@ -4,14 +4,15 @@ import "github.com/stripedns/stripedns/internal/kv"
 
 // cellRoutes is the part of a Placement that describes cells. It is immutable.
 type cellRoutes struct {
-	groups  []kv.Group
-	servers map[kv.ServerID]Location
+	groups    []kv.Group
+	neighbors [][]kv.Group
+	servers   map[kv.ServerID]Location
 	// members holds the servers of groups.
 	members map[kv.ServerID]bool
 }
 
 func newCellRoutes(placement *Placement) *cellRoutes {
-	c := &cellRoutes{groups: placement.CellGroups, servers: placement.CellServers, members: map[kv.ServerID]bool{}}
+	c := &cellRoutes{groups: placement.CellGroups, neighbors: placement.NeighborGroups, servers: placement.CellServers, members: map[kv.ServerID]bool{}}
 	for _, group := range c.groups {
 		for _, server := range group.Servers {
 			if group.Epoch != 0 {
@@ -31,7 +32,19 @@ func (c *cellRoutes) isInOtherCell(server kv.ServerID) bool {
 // RouteInCell returns the group of this process's cell that holds key. It returns false outside a cell, and for a key that
 // stays in the core.
 func (r *Routes) RouteInCell(key kv.Key) (kv.Group, bool) {
-	groups := r.cells.Load().groups
+	return r.selectCellGroup(r.cells.Load().groups, key)
+}
+
+// RouteInNeighbor is RouteInCell for an element of Placement.NeighborGroups, whose length is the modulus of index.
+func (r *Routes) RouteInNeighbor(key kv.Key, index int) (kv.Group, bool) {
+	neighbors := r.cells.Load().neighbors
+	if len(neighbors) == 0 {
+		return kv.Group{}, false
+	}
+	return r.selectCellGroup(neighbors[index%len(neighbors)], key)
+}
+
+func (r *Routes) selectCellGroup(groups []kv.Group, key kv.Key) (kv.Group, bool) {
 	if len(groups) == 0 || !key.IsInCells() {
 		return kv.Group{}, false
 	}

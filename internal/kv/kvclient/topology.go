@@ -33,6 +33,8 @@ type Placement struct {
 	// CellGroups holds the groups of this process's cell, indexed by shard. It is nil outside a cell. The Epoch of a group is
 	// its generation, or 0 if the shard has no group in the cell.
 	CellGroups []kv.Group
+	// NeighborGroups holds the same for each cell that this process's cell trusts. Its order differs between the servers of a cell.
+	NeighborGroups [][]kv.Group
 	// CellServers holds the servers of all cells. Servers holds only those of the core.
 	CellServers map[kv.ServerID]Location
 }

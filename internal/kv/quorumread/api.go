@@ -16,6 +16,8 @@ type Router interface {
 	// RouteInCell returns the group of this process's cell that holds key. Its Epoch is its generation. ok is false outside a cell,
 	// and unless key.IsInCells.
 	RouteInCell(key kv.Key) (group kv.Group, ok bool)
+	// RouteInNeighbor is RouteInCell for a cell that this process's cell trusts. Successive values of index select them all in turn.
+	RouteInNeighbor(key kv.Key, index int) (group kv.Group, ok bool)
 	// ReportStaleRoute asks for a refresh of the group of shard. server replied with epoch; if
 	// epoch is 0 it is not serving the shard, and if server is 0 too the group is silent.
 	// The Reader calls it repeatedly, and polls Route for the result.
@@ -205,6 +207,11 @@ const (
 	CountCoreReads
 	// CountCachedValues counts the reads in a cell whose members confirmed a cached value.
 	CountCachedValues
+	// CountNeighborReads counts the reads that were moved to a neighbor of the cell.
+	CountNeighborReads
+	// CountDeferred counts the deferred lookups that have ended, and CountDeferredMicroseconds sums the times for which they were deferred.
+	CountDeferred
+	CountDeferredMicroseconds
 	// CounterCount is the number of counters.
 	CounterCount
 )

@@ -14,23 +14,25 @@ const (
 	maxCellDelay   = recoveryHedgeDelay
 )
 
-// In a cell, a Reader has two halves of the same type. The outer one reads the core, and passes the keys of the cell to the inner one.
-// Each measures its own servers, and has its own window and RelayPolicy. They share the sequence and the stable histories.
+// In a cell, a Reader has three parts of the same type. The outer one reads the core, and passes the keys of the cell to a second one.
+// The third reads the cell's neighbors (neighbor.go). Each measures its own servers, and has its own window and RelayPolicy.
+// They share the sequence and the stable histories.
 
-// isInCell reports whether q is the half that reads the cell.
+// isInCell reports whether q is the part that reads the own cell or that which reads the neighbors.
 func (q *Reader) isInCell() bool { return q.core != nil }
 
-// getCellReader returns the half that reads the cell, and creates it at the first call.
+// getCellReader returns the part that reads the cell, and creates it at the first call.
 func (q *Reader) getCellReader() *Reader {
 	if q.cell == nil {
-		q.cell = newReader(q.config, q.sharedState)
+		q.cell, q.neighbor = newReader(q.config, q.sharedState), newReader(q.config, q.sharedState)
 		q.cell.core, q.cell.reads.lastID = q, cellBit
+		q.neighbor.core, q.neighbor.reads.lastID = q, neighborBit
 		q.deferrals = newDeferralSet(q.cell)
 	}
 	return q.cell
 }
 
-// selectByKey returns the half that starts the lookups of key.
+// selectByKey returns the part that starts the lookups of key.
 func (q *Reader) selectByKey(key kv.Key) *Reader {
 	if _, isInCell := q.config.Router.RouteInCell(key); isInCell {
 		return q.getCellReader()
@@ -38,17 +40,20 @@ func (q *Reader) selectByKey(key kv.Key) *Reader {
 	return q
 }
 
-// selectByID returns the half that has sent the request with id.
+// selectByID returns the part that has sent the request with id.
 func (q *Reader) selectByID(id RequestID) *Reader {
-	if id&cellBit != 0 && q.cell != nil {
+	switch {
+	case q.cell == nil || id&(cellBit|neighborBit) == 0:
+		return q
+	case id&cellBit != 0:
 		return q.cell
 	}
-	return q
+	return q.neighbor
 }
 
 // findCellRoute is findRoute in a cell. A new epoch of the home group makes a new route too, because it has another stable history.
 func (q *Reader) findCellRoute(key kv.Key) *route {
-	group, ok := q.config.Router.RouteInCell(key)
+	group, ok := q.findCellGroup(key)
 	home := q.core.findRoute(key)
 	if !ok || home == nil {
 		return nil
@@ -116,8 +121,11 @@ func (q *Reader) isFirstCellRead(r *read) bool {
 }
 
 // leaveCell ends a round that the members cannot answer. All front ends of the cell pass the pending keys of one home group to the same
-// healthy member, whose datagrams to the core then serve them all. Any other lookup is deferred here.
+// healthy member, whose datagrams to the core then serve them all. Any other lookup goes to a neighbor, or is deferred here.
 func (q *Reader) leaveCell(r *read, healthy kv.SlotSet) {
+	if !r.cellRound.HasPending() && !r.cellRound.HasDisagreement() && q.tryDetour(r) {
+		return
+	}
 	if r.cellRound.HasPending() && q.isFirstCellRead(r) {
 		q.counters[CountPendingReads]++
 		slot := healthy.FindNext(r.route.deferringSlot)
@@ -131,10 +139,10 @@ func (q *Reader) leaveCell(r *read, healthy kv.SlotSet) {
 	q.releaseRead(r)
 }
 
-// handleCellTimeout returns true if it has ended the round of r. The lookups of a group that is silent or very late are deferred, but r goes on,
-// since that group may still be faster than the core.
+// handleCellTimeout returns true if it has ended the round of r. The lookups of a late group go to a neighbor. Without one, those of a group
+// that is silent or very late are deferred, but r goes on, since that group may still be faster than the core.
 func (q *Reader) handleCellTimeout(r *read) (isEnded bool) {
-	age := q.now.Sub(r.startedAt)
+	hasFailed := q.now.Sub(r.startedAt) >= maxCellDelay || q.isGroupSilentFor(r.route, maxCellSilence)
 	switch {
 	case len(r.waiters) == 0 && !q.deferrals.hasLookups(r.key):
 		q.releaseRead(r)
@@ -142,7 +150,9 @@ func (q *Reader) handleCellTimeout(r *read) (isEnded bool) {
 	case r.cellRound.HasPending():
 		q.leaveCell(r, q.rankMembers(r.route).healthy)
 		return true
-	case age >= maxCellDelay, q.isGroupSilentFor(r.route, maxCellSilence):
+	case (hasFailed || q.isLate(r)) && q.tryDetour(r):
+		return true
+	case hasFailed:
 		q.deferrals.addLookups(r)
 	}
 	return false

@@ -165,10 +165,10 @@ func (q *Reader) probeMembers(route *route, slots kv.SlotSet) {
 		}
 		q.nextProbeCount = q.counters[CountLookups] + readsPerProbe
 		q.counters[CountProbes]++
-		q.request = Request{ID: q.reads.lastID & cellBit, Operation: OperationProbe, SentAt: q.now}
+		q.request = Request{ID: q.reads.lastID % idStep, Operation: OperationProbe, SentAt: q.now}
 		q.sendRequest(p)
 		if q.isStreamStalled(p) {
-			q.request = Request{ID: q.reads.lastID & cellBit, Operation: OperationProbe, UseStream: true}
+			q.request = Request{ID: q.reads.lastID % idStep, Operation: OperationProbe, UseStream: true}
 			q.sendRequest(p)
 		}
 	}

@@ -50,6 +50,7 @@ func (w *congestionWindow) getFill(lookupCount int) float64 {
 type groupWindow struct {
 	congestionWindow
 	roundTrips hedgeEstimator
+	detour     detour
 	// activeCount counts the sent, unfinished reads.
 	activeCount int
 }

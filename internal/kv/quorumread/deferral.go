@@ -21,8 +21,8 @@ const (
 type deferredLookup struct {
 	waiter
 	// sendOrder is that of the lookup's own read. Every read of the key with at least this one was sent after the lookup arrived.
-	sendOrder uint64
-	expiresAt MonotonicTime
+	sendOrder          uint64
+	addedAt, expiresAt MonotonicTime
 }
 
 // deferral holds the deferred lookups of one key.
@@ -78,7 +78,7 @@ func (s *deferralSet) addLookups(r *read) {
 	d.cellDueAt = q.now.Add(2 * deferralInterval)
 	q.reportPending(r, roleRelay)
 	for _, w := range r.waiters {
-		d.lookups = append(d.lookups, deferredLookup{w, r.sendOrder, r.startedAt.Add(q.config.Timeout)})
+		d.lookups = append(d.lookups, deferredLookup{w, r.sendOrder, q.now, r.startedAt.Add(q.config.Timeout)})
 	}
 	r.waiters, r.noticeAt = r.waiters[:0], 0
 	d.needsCoreRead, d.addedAt, d.expiresAt = true, q.now, GetEarlier(d.expiresAt, r.startedAt.Add(q.config.Timeout))
@@ -186,6 +186,8 @@ func (d *deferral) completeLookups(q *Reader, r *read, isSelected func(*deferred
 	for i := range d.lookups {
 		if lookup := &d.lookups[i]; isSelected(lookup) {
 			count++
+			q.counters[CountDeferred]++
+			q.counters[CountDeferredMicroseconds] += uint64(q.now.Sub(lookup.addedAt).Microseconds())
 			q.lookupCount--
 			q.completeWaiter(&lookup.waiter, r)
 		} else {

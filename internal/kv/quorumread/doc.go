@@ -34,6 +34,7 @@
 //
 // A server of a cell reads the cell's own groups, under the rule of package cellread (cell.go). A lookup that the rule does not answer,
 // mostly because its key is pending, is deferred: its key is read in the core and again in the cell, and the first result counts (deferral.go).
+// The reads of a group that is late or has no quorum go to the same shard's group in a trusted cell first (neighbor.go).
 //
 // # Latency
 //

@@ -37,7 +37,8 @@ type RelayPolicy struct {
 // SetRelayPolicy applies policy to the reads that are sent from now on.
 func (q *Reader) SetRelayPolicy(policy RelayPolicy) {
 	if policy.IsInCell {
-		q.getCellReader().forwarder.policy, policy = policy, RelayPolicy{}
+		q.getCellReader().forwarder.policy = policy
+		q.neighbor.forwarder.policy, policy = RelayPolicy{IsInCell: true, Domain: policy.Domain}, RelayPolicy{}
 	}
 	q.forwarder.policy = policy
 }

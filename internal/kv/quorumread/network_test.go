@@ -82,6 +82,7 @@ type testNetwork struct {
 	groups []kv.Group
 	// cellGroup holds every key, unless its Epoch is 0. secondCellGroup likewise takes shard 2.
 	cellGroup, secondCellGroup kv.Group
+	neighborGroups             []kv.Group
 	members                    map[kv.ServerID]*testMember
 	deliveries                 deliveryHeap
 	lookups                    []testLookup
@@ -163,6 +164,13 @@ func (n *testNetwork) RouteInCell(key kv.Key) (kv.Group, bool) {
 		return n.secondCellGroup, true
 	}
 	return n.cellGroup, n.cellGroup.Epoch != 0 && key.IsInCells()
+}
+
+func (n *testNetwork) RouteInNeighbor(_ kv.Key, index int) (kv.Group, bool) {
+	if len(n.neighborGroups) == 0 {
+		return kv.Group{}, false
+	}
+	return n.neighborGroups[index%len(n.neighborGroups)], true
 }
 
 func (n *testNetwork) ReportStaleRoute(_ kv.ShardID, server kv.ServerID, epoch kv.Epoch) {

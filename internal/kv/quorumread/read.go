@@ -14,9 +14,10 @@ import (
 const (
 	// forwardBit is set in the ID of a request whose Operation.IsRelayed, and clear in the ID of a round.
 	forwardBit RequestID = 1
-	// cellBit is set in the ID of a request to a cell.
-	cellBit RequestID = 2
-	idStep  RequestID = 4
+	// cellBit is set in the ID of a request to the own cell, and neighborBit in that of a request to a neighbor.
+	cellBit     RequestID = 2
+	neighborBit RequestID = 4
+	idStep      RequestID = 8
 )
 
 // role says on whose behalf a read is performed. A read has the highest role of its waiters. A relay passes no read
@@ -96,11 +97,15 @@ type readState struct {
 	// noticeAt is the time of the next call of notifyRequesters, or 0.
 	noticeAt    MonotonicTime
 	rereadCount int
+	// detourCount is the number of neighbors that the read's lookups have been passed to.
+	detourCount int
 	// heldBytes is the read's share of Reader.heldBytes and of charge, which is nil without a large reply.
 	heldBytes                       int
 	charge                          *groupCharge
 	role                            role
 	hasTimedOut, hasReportedPending bool
+	// wasCounted says that CountCellReads includes the read.
+	wasCounted bool
 	// hasStreamed says that the read was admitted to the streams.
 	hasStreamed bool
 	// needsHint says that a waiter needs the hint, and that no reply has arrived.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/prefetch"
+	"github.com/stripedns/stripedns/internal/base/ratelimit"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/coreread"
 	"github.com/stripedns/stripedns/internal/kv/valuecache"
@@ -35,7 +36,7 @@ type recentRead struct {
 	read *read
 }
 
-// sharedState is common to the halves of a Reader in a cell (cell.go).
+// sharedState is common to the parts of a Reader in a cell (cell.go).
 type sharedState struct {
 	counters Counters
 	// now is the time that was passed to the current call.
@@ -48,7 +49,8 @@ type sharedState struct {
 	// deferrals is nil outside a cell.
 	deferrals *deferralSet
 	// values holds the values that were read in a cell, each with its version (cached.go).
-	values valuecache.Cache
+	values         valuecache.Cache
+	neighborBudget ratelimit.Bucket
 }
 
 // Reader runs the quorum reads of one read loop. It is not safe for concurrent use.
@@ -56,8 +58,8 @@ type sharedState struct {
 type Reader struct {
 	*sharedState
 	config Config
-	// In a cell, each half refers to the other.
-	cell, core *Reader
+	// In a cell, the outer part has cell and neighbor, and those have core.
+	cell, neighbor, core *Reader
 
 	reads readSet
 	// queue holds the reads that are not sent yet, oldest first.
@@ -118,7 +120,7 @@ func (q *Reader) GetLookupCount() int { return q.lookupCount }
 // GetQueueLength returns the number of reads that wait for Flush.
 func (q *Reader) GetQueueLength() int {
 	if q.cell != nil {
-		return len(q.queue) + len(q.cell.queue)
+		return len(q.queue) + len(q.cell.queue) + len(q.neighbor.queue)
 	}
 	return len(q.queue)
 }
@@ -131,7 +133,7 @@ func (q *Reader) getActiveCount() int { return len(q.reads.active) }
 // GetDeadline returns when Tick and Flush must next be called, or 0 if the Reader is idle.
 func (q *Reader) GetDeadline() MonotonicTime {
 	if q.cell != nil {
-		return GetEarlier(GetEarlier(q.getOwnDeadline(), q.cell.getOwnDeadline()), q.deferrals.dueAt)
+		return GetEarlier(GetEarlier(q.getOwnDeadline(), q.cell.getOwnDeadline()), GetEarlier(q.neighbor.getOwnDeadline(), q.deferrals.dueAt))
 	}
 	return q.getOwnDeadline()
 }
@@ -191,6 +193,7 @@ func (q *Reader) Flush(now MonotonicTime) {
 	}
 	q.cell.flushQueue()
 	queueLength := len(q.cell.queue)
+	q.neighbor.flushQueue()
 	if q.flushQueue(); len(q.cell.queue) != queueLength {
 		// Output.Complete has started a lookup.
 		q.cell.retryAt = now
@@ -252,9 +255,16 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 		q.completeWithError(r, CountNoQuorum, kv.ErrNoQuorum)
 		return 0
 	}
-	if r.route != nil && r.route.window != nil && r.route.window.getFill(r.route.window.activeCount) >= maxGroupFill {
-		q.completeWithError(r, CountShed, kv.ErrOverloaded)
-		return 0
+	if r.route != nil && r.route.window != nil {
+		window := r.route.window
+		isFull := window.getFill(window.activeCount) >= maxGroupFill
+		if (isFull || q.now < window.detour.until) && !q.isNeighbor() && q.moveToNeighbor(r) {
+			return 0
+		}
+		if isFull {
+			q.completeWithError(r, CountShed, kv.ErrOverloaded)
+			return 0
+		}
 	}
 	if r.route == nil || r.route.activeCount >= shardWindow || q.config.Timeout > DefaultTimeout && q.window.isFull(q.getActiveCount()) {
 		return q.now.Add(minHedgeDelay)
@@ -272,8 +282,9 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 		q.forwarder.forwardRead(r, slot)
 		return 0
 	}
-	if q.isFirstCellRead(r) {
+	if q.isFirstCellRead(r) && !r.wasCounted {
 		q.counters[CountCellReads]++
+		r.wasCounted = true
 	}
 	q.startRound(r, round{phase: phaseReading})
 	return 0
@@ -453,6 +464,7 @@ func (q *Reader) Tick(now MonotonicTime) {
 	q.handleTimeouts()
 	if q.cell != nil {
 		q.cell.handleTimeouts()
+		q.neighbor.handleTimeouts()
 		q.deferrals.tick()
 	}
 }

@@ -184,6 +184,8 @@ func (f *modelFleet) GetGrid() *quorumread.Grid {
 	return f.grid
 }
 
+func (*modelFleet) RouteInNeighbor(kv.Key, int) (kv.Group, bool) { return kv.Group{}, false }
+
 func (f *modelFleet) ReportStaleRoute(kv.ShardID, kv.ServerID, kv.Epoch) {}
 
 func (f *modelFleet) getInFlight(at quorumread.MonotonicTime) *[]*modelDatagram {

@@ -92,6 +92,8 @@ func (*testGroup) Route(kv.Key) (kv.ShardID, kv.Group, bool) {
 
 func (*testGroup) RouteInCell(kv.Key) (kv.Group, bool) { return kv.Group{}, false }
 
+func (*testGroup) RouteInNeighbor(kv.Key, int) (kv.Group, bool) { return kv.Group{}, false }
+
 func (*testGroup) GetCellSize() int { return 0 }
 
 func (*testGroup) ReportStaleRoute(kv.ShardID, kv.ServerID, kv.Epoch) {}

@@ -81,6 +81,9 @@ func (c *Client) WriteMetrics(out metrics.Writer) {
 		{quorumread.CountCachedValues, "cell_cached_reads_total", "Reads in the cell whose members confirmed a cached value, and sent no fragments."},
 		{quorumread.CountPendingReads, "cell_pending_reads_total", "Reads in the cell that a pending key kept from answering."},
 		{quorumread.CountCoreReads, "cell_core_reads_total", "Reads in the core for keys that were pending, or whose cell group did not answer."},
+		{quorumread.CountNeighborReads, "cell_neighbor_reads_total", "Reads in a trusted cell, for a cell group that was late or did not answer."},
+		{quorumread.CountDeferred, "cell_deferred_lookups_total", "Lookups that have waited here for the core, or for a value from it."},
+		{quorumread.CountDeferredMicroseconds, "cell_deferred_microseconds_total", "Sum of the times for which those lookups have waited."},
 		{quorumread.CountNoQuorum, "quorum_failures_total", "Lookups that did not reach a quorum in time."},
 		{quorumread.CountShed, "quorum_shed_total", "Lookups shed because the front end's queue was full or too old."},
 	} {
