@@ -33,7 +33,7 @@
 #   limit-healthy    the same with all four
 #
 # The options are `uniform` for uniformly chosen updates, `direct` to send the updates to the core and not through a cell,
-# and `hot` for the Zipf exponent 1.38, which gives the top name 28% of the lookups.
+# `hot` for the Zipf exponent 1.38, which gives the top name 28% of the lookups, and `smooth` to send every 150 µs and not every 2 ms.
 #
 # IMPORTERS (default "0 1 2 ...") lists the machine that imports each build. The first one also checks the cluster's health.
 # PROFILE lists the machines that save a CPU profile of each step. STEP_SECONDS (default 12) is the default duration of a step.
@@ -181,8 +181,8 @@ is_attacked() {
 # select_step STEP sets the variables that describe the step, and this machine's part in it.
 select_step() {
   local name options machine core_machines=()
-  [[ $1 =~ ^([^:]+):([a-z-]+)((\+(uniform|direct|hot))*):([0-9]+):([0-9]+)(:([0-9]+))?$ ]] ||
-    exit_with_error "step is $1, expected BUILD:SCENARIO[+uniform][+direct][+hot]:RATE:UPDATE_RATE[:SECONDS]"
+  [[ $1 =~ ^([^:]+):([a-z-]+)((\+(uniform|direct|hot|smooth))*):([0-9]+):([0-9]+)(:([0-9]+))?$ ]] ||
+    exit_with_error "step is $1, expected BUILD:SCENARIO[+uniform][+direct][+hot][+smooth]:RATE:UPDATE_RATE[:SECONDS]"
   name=${BASH_REMATCH[1]} scenario=${BASH_REMATCH[2]} options=${BASH_REMATCH[3]} rate=${BASH_REMATCH[6]} update_rate=${BASH_REMATCH[7]}
   step_seconds=${BASH_REMATCH[9]:-${STEP_SECONDS:-12}} sender_count=0 sender_index='' run_flags=()
   ((step_seconds >= 4)) || exit_with_error "step $1 lasts $step_seconds s, expected at least 4"
@@ -252,6 +252,8 @@ send_load() {
   [[ $build == *signed* || $build != *plain* ]] && set -- --dnssec "$@"
   # A final check that overlapped the next step would take that step's updates for wrong answers.
   set -- --final-check-timeout "$((pause_seconds - 2))s" "$@"
+  # The generator shares the machine with its servers. It sends as often as the limit does.
+  [[ $options == *smooth* ]] || set -- --send-interval 2ms "$@"
   # shellcheck disable=SC2086
   STRIPEDNS_BENCH_TSIG=hmac-sha256:admin.:$(get_json_string secret) \
     "$bundle/generator" bench run --server "$servers" --start "$start" --duration "${seconds}s" --rate "$(divide_rate "$rate")" \

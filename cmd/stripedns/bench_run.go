@@ -101,6 +101,7 @@ in the environment variable ` + benchKeyVariable + `, as ALGORITHM:NAME:SECRET.`
 	flags.BoolVar(&f.lookups.FromResolvers, "resolvers", false, "send from 2,048 simulated resolvers in 127.0.0.0/8; the servers must be there too")
 	flags.BoolVar(&f.lookups.RotatesResolvers, "rotate-resolvers", false, "like --resolvers, but each query comes from the next one")
 	flags.IntVar(&f.lookups.WorkerCount, "workers", 0, "threads that send lookups; 0 follows the rate and the cores")
+	flags.DurationVar(&f.workload.SendInterval, "send-interval", 0, "send in batches this far apart, which counts toward the latency; the least is 150µs")
 	flags.StringVar(&f.updateRate, "update-rate", "0", "updates per second, or phases as RATE:DURATION,...")
 	flags.IntVar(&f.workload.Updates.Outstanding, "update-outstanding", 0, "keep this many updates in flight instead of following --update-rate")
 	flags.DurationVar(&f.duration, "duration", 10*time.Second, "duration of a rate without phases")

@@ -98,6 +98,9 @@ type Config struct {
 
 	// Timeout is the latency above which a request counts as lost.
 	Timeout time.Duration
+	// SendInterval is the least time between two wake-ups of a sender, if that exceeds 150 µs. It adds up to that much to each latency.
+	// A generator that shares a virtual machine with servers should set it, because each wake-up costs them CPU time (journal/neighbor-reads.md).
+	SendInterval time.Duration
 	// FinalCheckTimeout, if positive, ends the final check this long after the scheduled end of the load.
 	FinalCheckTimeout time.Duration
 	// Start is when the first request is scheduled, and identifies the run. Zero means now.
@@ -137,6 +140,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("nonexistent percentage is %v, expected 0 to 100", c.NonexistentPercent)
 	case c.Timeout <= 0 || c.Timeout > maxTimeout:
 		return fmt.Errorf("timeout is %v, expected more than 0 and at most %v", c.Timeout, maxTimeout)
+	case c.SendInterval < 0 || c.SendInterval > expiryInterval:
+		return fmt.Errorf("send interval is %v, expected 0 to %v", c.SendInterval, expiryInterval)
 	case c.FinalCheckTimeout < 0 || c.FinalCheckTimeout > maxDuration:
 		return fmt.Errorf("final check timeout is %v, expected 0 to %v", c.FinalCheckTimeout, maxDuration)
 	case c.GeneratorIndex < 0 || c.GeneratorIndex >= c.GeneratorCount:

@@ -122,7 +122,7 @@ func (w *worker) runOpenLoop(ctx context.Context, times iter.Seq[time.Duration])
 func (w *worker) pollUntil(ctx context.Context, deadline time.Duration) (now time.Duration) {
 	w.pollChannels()
 	for now = w.generator.readClock(); now < deadline && ctx.Err() == nil; {
-		sleepThread(min(max(deadline-now, minSleep), maxSleep))
+		sleepThread(max(min(deadline-now, maxSleep), minSleep, w.generator.config.SendInterval))
 		if now = w.generator.readClock(); now < deadline {
 			w.pollChannels()
 		}

@@ -107,7 +107,7 @@ func (f *Feed) HandleHeld(now time.Duration, server kv.ServerID, report *cellwir
 	if report.Log != f.log {
 		return
 	}
-	m.peer.recordReport(now, report.Echo, f.sender.tuning)
+	f.sender.recordReport(m.peer, now, report.Echo)
 	if report.Term == f.term {
 		f.addRange(m, report.Range)
 	}

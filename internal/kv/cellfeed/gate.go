@@ -23,8 +23,9 @@ type gate struct {
 }
 
 type encodedInvalidation struct {
-	index   kv.Index
-	encoded []byte
+	index      kv.Index
+	encoded    []byte
+	proposedAt time.Duration
 }
 
 // Entry is a log entry, as far as it concerns cells.
@@ -59,7 +60,7 @@ func (f *Feed) AddProposed(entry Entry) {
 		}
 	}
 	if !invalidation.IsEmpty() {
-		f.uncommitted, f.dueAt = append(f.uncommitted, encodedInvalidation{entry.Index, invalidation.Encode()}), 0
+		f.uncommitted, f.dueAt = append(f.uncommitted, encodedInvalidation{entry.Index, invalidation.Encode(), f.sender.now}), 0
 	}
 }
 
@@ -68,7 +69,12 @@ func (f *Feed) SetCommitted(commit kv.Index) {
 	if commit <= f.commit {
 		return
 	}
-	f.commit, f.uncommitted = commit, slices.Delete(f.uncommitted, 0, f.searchUncommitted(commit))
+	count := f.searchUncommitted(commit)
+	for _, entry := range f.uncommitted[:count] {
+		f.sender.Counters.Commits.Add(1)
+		f.sender.Counters.CommitMicroseconds.Add(uint64((f.sender.now - entry.proposedAt).Microseconds()))
+	}
+	f.commit, f.uncommitted = commit, slices.Delete(f.uncommitted, 0, count)
 	f.removeGates(func(g *gate) bool { return g.last <= commit })
 	for _, m := range f.members {
 		f.addRange(m, m.reported)

@@ -57,6 +57,10 @@ type Counters struct {
 	Payloads, Bytes atomic.Uint64
 	// Resends counts the timeouts after which invalidations or values were sent again, and Fills the requests to start a fill.
 	Resends, Fills atomic.Uint64
+	// Commits counts the committed entries that had an invalidation, and CommitMicroseconds sums the times since their proposals.
+	Commits, CommitMicroseconds atomic.Uint64
+	// Reports counts the reports that answered a message, and ReportMicroseconds sums those round trips.
+	Reports, ReportMicroseconds atomic.Uint64
 }
 
 // peer is what a server knows of one server of a cell.
@@ -75,8 +79,8 @@ type Sender struct {
 	feeds  []*Feed
 	peers  map[kv.ServerID]*peer
 	outbox cellwire.Outbox
-	// flushAt is the earliest time of the next flush.
-	flushAt time.Duration
+	// now is the time of the last call of Flush, and flushAt the earliest time at which the next one sends.
+	now, flushAt time.Duration
 	// freeBytes is what the running flush has left of Tuning.SharedWindowBytes.
 	freeBytes int
 	// queueDelay is the delay that all members that lack values have in common, and that is therefore in the server's own link.
@@ -90,7 +94,7 @@ func NewSender(tuning *Tuning, send func(to kv.ServerID, payload []byte)) *Sende
 
 // Flush sends what is due, and returns the time by which it must be called again.
 func (s *Sender) Flush(now time.Duration) (next time.Duration) {
-	if now >= s.flushAt && slices.ContainsFunc(s.feeds, func(feed *Feed) bool { return now >= feed.dueAt }) {
+	if s.now = now; now >= s.flushAt && slices.ContainsFunc(s.feeds, func(feed *Feed) bool { return now >= feed.dueAt }) {
 		s.flushFeeds(now)
 	}
 	next = never
@@ -144,13 +148,15 @@ func (s *Sender) queue(now time.Duration, to *member, message cellwire.Message) 
 	s.outbox.Add(to.server, message)
 }
 
-func (p *peer) recordReport(now, echo time.Duration, tuning *Tuning) {
+func (s *Sender) recordReport(p *peer, now, echo time.Duration) {
 	p.unansweredSince = never
 	if echo <= 0 || echo > now {
 		return
 	}
 	// The reports of a member that was paused say nothing of the path.
-	sample := min(now-echo, 2*tuning.MaxRetryDelay)
+	sample := min(now-echo, 2*s.tuning.MaxRetryDelay)
+	s.Counters.Reports.Add(1)
+	s.Counters.ReportMicroseconds.Add(uint64(sample.Microseconds()))
 	if p.roundTrip == 0 {
 		p.roundTrip, p.shortestRoundTrip = sample, sample
 	}

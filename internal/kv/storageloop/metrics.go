@@ -24,6 +24,10 @@ func (r *Runner) WriteMetrics(out metrics.Writer) {
 	out.WriteCounter("cell_feed_payloads_total", "Payloads of invalidations and values sent to cells.", cells.Payloads.Load())
 	out.WriteCounter("cell_feed_bytes_total", "Bytes of those payloads.", cells.Bytes.Load())
 	out.WriteCounter("cell_feed_resends_total", "Timeouts after which a member of a cell was sent its invalidations or values again.", cells.Resends.Load())
+	out.WriteCounter("cell_feed_commits_total", "Committed log entries that had to be invalidated in the cells.", cells.Commits.Load())
+	out.WriteCounter("cell_feed_commit_microseconds_total", "Sum of the times from the proposal of those entries to their commit.", cells.CommitMicroseconds.Load())
+	out.WriteCounter("cell_feed_reports_total", "Reports by which members of cells have answered.", cells.Reports.Load())
+	out.WriteCounter("cell_feed_report_microseconds_total", "Sum of the round trips of those reports.", cells.ReportMicroseconds.Load())
 	out.WriteCounter("cell_feed_fill_starts_total", "Requests to a member of a cell that it start a fill.", cells.Fills.Load())
 	out.WriteCounter("cell_fill_sent_bytes_total", "Record bytes sent to members of cells that are being filled.", host.Counters.FillBytesSent.Load())
 	out.WriteGauge("disk_pressure", "1 if the free disk space is too small for imports, 2 if also for updates that add data, 3 if for all, else 0.",
