@@ -195,6 +195,8 @@ select_step() {
   done
   if [[ $scenario =~ ^(refilled|cells-restarted|core-paused)$ ]] && ! $has_cells; then exit_with_error "step $1 needs a build with cells"; fi
   [[ $options == *uniform* ]] && run_flags+=(--uniform-updates)
+  # The generator shares the machine with its servers. It sends as often as the limit does.
+  [[ $options == *smooth* ]] || run_flags+=(--send-interval 2ms)
   [[ $options == *hot* ]] && run_flags+=(--zipf 1.38)
   if [[ $options == *direct* ]]; then
     ((${#core_machines[@]} > 0)) || exit_with_error "step $1 has no core to send its updates to"
@@ -252,8 +254,6 @@ send_load() {
   [[ $build == *signed* || $build != *plain* ]] && set -- --dnssec "$@"
   # A final check that overlapped the next step would take that step's updates for wrong answers.
   set -- --final-check-timeout "$((pause_seconds - 2))s" "$@"
-  # The generator shares the machine with its servers. It sends as often as the limit does.
-  [[ $options == *smooth* ]] || set -- --send-interval 2ms "$@"
   # shellcheck disable=SC2086
   STRIPEDNS_BENCH_TSIG=hmac-sha256:admin.:$(get_json_string secret) \
     "$bundle/generator" bench run --server "$servers" --start "$start" --duration "${seconds}s" --rate "$(divide_rate "$rate")" \
