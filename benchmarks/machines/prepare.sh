@@ -8,8 +8,9 @@
 # checkout again, and adds any clusters that it names.
 # INVENTORY_PREFIX is TOML for the top of the inventory, such as "groups_per_server=1".
 # SERVERS_PER_MACHINE (default 1) gives a few machines the servers of a larger fleet.
+# THREADS (default 0, for all cores) should then be each server's share of a machine's cores.
 # With CORE_SIZE, the first machines of each domain hold that many servers of the core, and the others form cells of
-# CELL_SIZE (default 30) servers. Copy the directory BUNDLE to every machine afterwards.
+# CELL_SIZE (default 30) servers. Each TRUST_GROUP_SIZE (default 1) of those trust each other. Copy the directory BUNDLE to every machine afterwards.
 set -euo pipefail
 bundle=$1
 mapfile -t addresses <"$2"
@@ -28,10 +29,11 @@ exit_with_error() { echo "$*" >&2 && exit 1; }
 
 # print_servers FIRST_PORT prints the inventory's servers by their position in the domain, which keeps those of a cell together.
 print_servers() {
-  local position domain port table=server
+  local position domain port cell_index table=server
   for ((position = 0; position < server_count / 5; position++)); do
     if ((5 * position >= core_size && (5 * position - core_size) % cell_size == 0)); then
-      printf '[[cell]]\nname = "cell%d"\n' $(((5 * position - core_size) / cell_size + 1))
+      cell_index=$(((5 * position - core_size) / cell_size))
+      printf '[[cell]]\nname = "cell%d"\ntrust_group = "group%d"\n' $((cell_index + 1)) $((cell_index / ${TRUST_GROUP_SIZE:-1} + 1))
       table=cell.server
     fi
     port=$(($1 + 3 * (position % servers_per_machine)))
@@ -55,7 +57,7 @@ for build in "$@"; do
   mkdir "$bundle/$name"
   [[ -z $binary ]] || cp "$binary" "$bundle/$name/stripedns"
   {
-    printf '%s\nconfig.pprof = true\nconfig.limits.exempt_loopback = true\n' "$inventory_prefix"
+    printf '%s\nconfig.pprof = true\nconfig.limits.exempt_loopback = true\nconfig.threads = %d\n' "$inventory_prefix" "${THREADS:-0}"
     print_servers "$port"
   } >"$bundle/$name/inventory.toml"
   "${binary:-$bundle/generator}" init --dir "$bundle/$name/deployment" "$bundle/$name/inventory.toml" >/dev/null 2>"$bundle/$name/init.log" ||

@@ -84,7 +84,9 @@ func (t topology) Subscribe(apply func(kvclient.Placement)) {
 		if all := state.ListAllServers(); !slices.Equal(servers, all) {
 			servers, locations, cellLocations = all, t.locateServers(state.Servers), t.locateServers(all[len(state.Servers):])
 		}
-		apply(kvclient.Placement{Groups: state.Groups, Servers: locations, CellGroups: listCellGroups(state, t.self), CellServers: cellLocations})
+		placement := kvclient.Placement{Groups: state.Groups, Servers: locations, CellServers: cellLocations}
+		placement.CellGroups, placement.NeighborGroups = listCellGroups(state, t.self)
+		apply(placement)
 	})
 }
 

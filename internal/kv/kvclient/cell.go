@@ -35,13 +35,15 @@ func (r *Routes) RouteInCell(key kv.Key) (kv.Group, bool) {
 	return r.selectCellGroup(r.cells.Load().groups, key)
 }
 
-// RouteInNeighbor is RouteInCell for an element of Placement.NeighborGroups, whose length is the modulus of index.
+// RouteInNeighbor is RouteInCell for the first element of Placement.NeighborGroups, from index on and cyclically, that serves key.
 func (r *Routes) RouteInNeighbor(key kv.Key, index int) (kv.Group, bool) {
 	neighbors := r.cells.Load().neighbors
-	if len(neighbors) == 0 {
-		return kv.Group{}, false
+	for offset := range neighbors {
+		if group, ok := r.selectCellGroup(neighbors[(index+offset)%len(neighbors)], key); ok {
+			return group, true
+		}
 	}
-	return r.selectCellGroup(neighbors[index%len(neighbors)], key)
+	return kv.Group{}, false
 }
 
 func (r *Routes) selectCellGroup(groups []kv.Group, key kv.Key) (kv.Group, bool) {
