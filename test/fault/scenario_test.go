@@ -63,6 +63,8 @@ type scenarioOptions struct {
 	updateRate int
 	// cellCount, unless 0, replaces that of cellCountVariable.
 	cellCount int
+	// trustsCells puts the cells in one trust group.
+	trustsCells bool
 	// networks selects the interfaces of the load. The default is DNS alone.
 	networks []history.Network
 	// settings are configuration keys with their values.
@@ -100,6 +102,9 @@ func runScenario(t *testing.T, options scenarioOptions, injectFaults func(*scena
 	}
 	if options.hasNarrowZones {
 		clusterOptions.Arguments = slices.Clone(harness.NarrowZoneArguments)
+	}
+	if options.trustsCells {
+		clusterOptions.Arguments = append(clusterOptions.Arguments, "--trust-cells")
 	}
 	for _, setting := range options.settings {
 		clusterOptions.Arguments = append(clusterOptions.Arguments, "--set", setting)
