@@ -46,6 +46,7 @@ A wider receipt would have changed the log, the disk and the catch-up. A part of
 The first detection took 500 ms, could choose the other paused domain for the copy, and probed a link for nearly every update that took over 100 ms.
 A probe now follows a silence of twice the link's latency, and a copy goes out once that probe is 100 ms late, to a server that has answered since.
 In `link_test.go`, with commits of 200 ms, 400 updates need 5 probes, the slowest takes 0.8 s across the pause, and a stall of all links sends no copy.
+With real processes on 3 busy cores, two pauses of two core domains began during 1,950 updates. In three alternating runs the slowest took 1,376 ms, over 2 s and 1,606 ms before, and 770, 672 and 590 ms afterwards.
 
 ### Slow servers of the core
 
