@@ -84,6 +84,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[removeCell](),
 	reflect.TypeFor[changeLeases](),
 	reflect.TypeFor[recordOwningLeaves](),
+	reflect.TypeFor[colocateZone](),
 }
 
 func getCommandKind(entry command) int {

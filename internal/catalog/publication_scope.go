@@ -24,7 +24,7 @@ func (s *State) getScope(since kv.CatalogVersion) *kv.CatalogScope {
 		}
 		switch entry := entry.(type) {
 		case *recordPublication, *setSigner, *recordGroups, *renewStaging, *abortStaging, *abortChange, *releaseBarrier, *releaseBarriers,
-			*raiseMaxTTL, *setFirstExpiry, *addCellServers, *setCellDraining, *setCellGroups, *removeCell, *changeLeases, *recordOwningLeaves:
+			*raiseMaxTTL, *setFirstExpiry, *addCellServers, *setCellDraining, *setCellGroups, *removeCell, *changeLeases, *recordOwningLeaves, *colocateZone:
 			// These forbid no write that was allowed before.
 		case *stageZone:
 			addServed(entry.Name)

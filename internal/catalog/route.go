@@ -50,10 +50,14 @@ func (s *State) routeFrom(name, suffix []byte, markers *zone.MarkerCache) (route
 	return route
 }
 
-// MakeKey returns the key of the stripe with this lower-case wire-format name. s must not be older than the staging of id.
+// MakeKey returns the key of the stripe with this lower-case wire-format name. s must not be older than the staging of id,
+// or its StagedZone.Colocate.
 func (s *State) MakeKey(id kv.ZoneID, stripe []byte) kv.Key {
 	if s.IsNarrowZone(id) {
 		return s.HashSecret.MakeNarrowKey(id, stripe)
+	}
+	if colocated := s.findColocatedZone(id); colocated != nil {
+		return s.HashSecret.MakeKeyAtPosition(id, stripe, zone.GetChainPosition(stripe, colocated.RootCount))
 	}
 	return s.HashSecret.MakeKey(id, stripe)
 }

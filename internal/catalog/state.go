@@ -42,6 +42,8 @@ type State struct {
 	ShardCount int
 	// FirstWideZone is the lowest zone ID whose keys use all shards. Use IsNarrowZone.
 	FirstWideZone kv.ZoneID `cbor:",omitempty"`
+	// ColocatedZones needs kv.Format4. It may include dead zones.
+	ColocatedZones []ColocatedZone `cbor:",omitempty"`
 	// GroupsPerServer is the number of distinct groups that the controller keeps each server in. It
 	// is 0 in a State that format 1 created, which did not record it.
 	GroupsPerServer int

@@ -37,6 +37,14 @@ func (s *HashSecret) MakeKey(zone ZoneID, name []byte) Key {
 	return key
 }
 
+// MakeKeyAtPosition is MakeKey with the shard that position selects. Adjacent positions share a shard, and the secret decides which.
+func (s *HashSecret) MakeKeyAtPosition(zone ZoneID, name []byte, position uint32) Key {
+	key := s.MakeKey(zone, name)
+	offset := siphash.Hash(binary.LittleEndian.Uint64(s[:])^uint64(zone), binary.LittleEndian.Uint64(s[8:]), nil)
+	binary.BigEndian.PutUint32(key[4:], position+uint32(offset))
+	return key
+}
+
 // The first 32 bits of a hash select the shard. A narrow key divides their range into NarrowShardCount spans, and shifts the
 // offset within the span right by NarrowShift. With 120 shards, each span thereby shrinks to a part of its first shard.
 const (

@@ -17,6 +17,7 @@ import (
 const updatePauseFactor = 20
 
 // unfilteredZone replaces the ID of an anchor at or below a flagged split point, whose names may exist without a stripe.
+// It also replaces that of a colocated zone, whose shards the program cannot compute.
 const unfilteredZone = anchorValue(kv.CatalogZone)
 
 // anchorValue is the ID of an anchor's zone, with narrowZoneFlag if catalog.State.IsNarrowZone.
@@ -81,7 +82,7 @@ func listAnchors(state *catalog.State) (map[anchorKey]anchorValue, error) {
 			if copy(key[:], name); state.Route([]byte(name)).Zone != served {
 				continue
 			}
-			if anchors[key] = value; isWithinFlagged(&served.Layout, []byte(name)) {
+			if anchors[key] = value; state.IsColocatedZone(served.ID) || isWithinFlagged(&served.Layout, []byte(name)) {
 				anchors[key] = unfilteredZone
 			}
 		}

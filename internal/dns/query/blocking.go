@@ -15,6 +15,9 @@ type blockingStep func(ctx context.Context) (apply func(), err error)
 
 // makeBlockingStep returns the step for which advance returned stepBlock.
 func (r *resolution) makeBlockingStep(cluster *Cluster) blockingStep {
+	if r.isContradicted {
+		return r.makeContradictionStep(cluster)
+	}
 	if version := r.seenCatalog; version > r.state.Version {
 		return func(ctx context.Context) (func(), error) {
 			state, err := cluster.Catalog.WaitForVersion(ctx, version)

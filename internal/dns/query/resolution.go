@@ -17,6 +17,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -122,6 +123,9 @@ type resolution struct {
 	isDNSSECOK  bool
 	// isStrict says that a proof has contradicted the answer. Every value is then read, and validated like a stripe.
 	isStrict bool
+	// isContradicted and contradictionDelay belong to makeContradictionStep.
+	isContradicted     bool
+	contradictionDelay time.Duration
 	// reachesApex says that an answer has led from the question's name to the apex.
 	reachesApex bool
 	// hasRestarted says that the reads in flight belong to discarded stripes.
@@ -172,7 +176,7 @@ func (r *resolution) begin(state *catalog.State, question Question, work *worksp
 	r.round, r.confirmedRound, r.seenCatalog, r.err = 1, 0, 0, nil
 	r.historyPosition = work.history.position
 	r.state, r.work, r.isDNSSECOK, r.isStrict = state, work, question.IsDNSSECOK, false
-	r.reachesApex = false
+	r.reachesApex, r.isContradicted, r.contradictionDelay = false, false, 0
 	r.locate(&r.route)
 	r.restart()
 }
@@ -280,6 +284,9 @@ func (r *resolution) advance(latest *catalog.State) step {
 		}
 	}
 	switch {
+	case status == zone.Unproven && r.state.IsColocatedZone(r.route.Zone.ID):
+		r.isContradicted = true
+		return stepBlock
 	case r.isPending && !r.isCatalogConfirmed():
 		return stepBlock
 	case status >= zone.Incomplete:

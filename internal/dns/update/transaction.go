@@ -1,6 +1,7 @@
 package update
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -109,6 +110,9 @@ func (e *execution) commit(ctx context.Context, txn Transaction) ([]kv.Index, er
 		return nil, err
 	}
 	changes.IsRepeatable = txn.isRepeatable || e.request.Update != nil
+	if e.request.Update != nil && firstState.IsColocatedZone(txn.Zone) {
+		changes.JournaledCount, changes.AllowsSingleEntry = txn.countChangesOfStripeAndPages()
+	}
 	versions, err := e.write(ctx, changes)
 	served := e.catalog.GetState().FindZoneByID(txn.Zone)
 	switch failure := findRoutingFailure(err); {
@@ -120,6 +124,20 @@ func (e *execution) commit(ctx context.Context, txn Transaction) ([]kv.Index, er
 		e.splitLater(served, txn.listStripes(served, zone.MinSplitSize))
 	}
 	return versions[:min(len(versions), requestedCount)], err
+}
+
+// countChangesOfStripeAndPages returns the number of changes that the journal records. It reports false unless t changes one stripe and
+// otherwise names only pages. The stripe alone then decides each answer, and a lookup detects a page that contradicts it.
+func (t *Transaction) countChangesOfStripeAndPages() (journaledCount int, _ bool) {
+	for index, mutation := range t.Mutations {
+		if mutation.Kind != MutationSwap && mutation.Kind != MutationCheck || index > 0 && !zone.IsPage(mutation.Value) {
+			return 0, false
+		}
+		if !bytes.Equal(mutation.Expected, mutation.Value) && !isDerived(mutation.Expected, mutation.Value) {
+			journaledCount++
+		}
+	}
+	return journaledCount, journaledCount > 0
 }
 
 // listStripes returns the names of the stripes other than known anchors whose mutations exceed minSize bytes.

@@ -2,6 +2,7 @@ package zone
 
 import (
 	"bytes"
+	"crypto/sha1"
 	"encoding/binary"
 	"slices"
 
@@ -61,7 +62,27 @@ func (c *Chain) getRootBound(index uint32) []byte {
 	if index == 0 || index == c.RootCount {
 		return nil
 	}
-	return binary.BigEndian.AppendUint32(nil, uint32((uint64(index)<<32+uint64(c.RootCount)-1)/uint64(c.RootCount)))
+	return binary.BigEndian.AppendUint32(nil, getRootPosition(index, c.RootCount))
+}
+
+func getRootPosition(index, rootCount uint32) uint32 {
+	return uint32((uint64(index)<<32 + uint64(rootCount) - 1) / uint64(rootCount))
+}
+
+// GetChainPosition returns the first 32 bits of the hash of a stripe's name, or of the lower bound of the page with that name.
+// The chain has rootCount roots, no salt and no extra iterations.
+func GetChainPosition(name []byte, rootCount uint32) uint32 {
+	var prefix [4]byte
+	switch {
+	case len(name) == 1+len(prefix) && name[0] == rootPageMark:
+		return getRootPosition(binary.BigEndian.Uint32(name[1:]), rootCount)
+	case len(name) >= 2 && name[0] == childPageMark:
+		copy(prefix[:], name[2:])
+	default:
+		hash := sha1.Sum(name)
+		prefix = [4]byte(hash[:])
+	}
+	return binary.BigEndian.Uint32(prefix[:])
 }
 
 // AppendRootName appends the name of the root page whose range holds key.

@@ -351,6 +351,11 @@ func (j *importJob) storeZone(ctx context.Context, content *zonefile.Zone) (err 
 				return err
 			}
 		}
+		if content.Layout.HasOwningLeaves && j.signing.Keys.Policy.IsColocated {
+			if err := j.staged.Colocate(ctx, content.Layout.Chain); err != nil {
+				return hideOutcome("colocate the zone", err)
+			}
+		}
 		j.counters.loadedStripes.Store(0)
 		if err = loadStripes(ctx, j.Store, j.Catalog.GetState(), j.staged.ID, content, &j.counters); err == nil {
 			err = j.loadUseCounts(ctx, content)

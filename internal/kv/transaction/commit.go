@@ -57,6 +57,10 @@ type ChangeSet struct {
 	IgnoresVersions bool
 	// IsRepeatable says that the caller has read the values, and reads them again after a *ConflictError.
 	IsRepeatable bool
+	// AllowsSingleEntry is explained in single_entry.go. It requires IsRepeatable, and JournaledCount: the number of mutations
+	// that call Evaluator.RecordChange if all succeed.
+	AllowsSingleEntry bool
+	JournaledCount    int
 }
 
 // WriteChanges applies the changes atomically, and returns the version of each key. With Joinable set, it may return
@@ -79,6 +83,11 @@ func (e *Execution) WriteChanges(ctx context.Context, changes *ChangeSet) ([]kv.
 	hasWaitedForKeys, err := e.admit(ctx, e.getTransactionDemand(changes))
 	if err == nil && hasWaitedForKeys {
 		err = e.checkAfterWait(ctx, changes)
+	}
+	if err == nil && e.mayWriteSingleEntry(changes) {
+		if versions, err := e.writeSingleEntry(ctx, changes); !errors.Is(err, errLocked) {
+			return versions, err
+		}
 	}
 	for err == nil {
 		if e.waitTimes != nil && e.isNearDeadline(ctx, attemptRoundCount) {

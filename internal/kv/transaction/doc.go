@@ -21,6 +21,7 @@
 //
 // An update of one key whose prerequisites this process has just checked for another update takes one round, under a
 // lease of their shared locks (lease.go).
+// A change of one shard whose readers tolerate it takes one write and no lock (single_entry.go).
 // Updates that queue for the same keys share one transaction (joint.go). An update whose values are outdated keeps its
 // locks and its turn while its caller reads them again (conflict.go).
 //

@@ -119,6 +119,8 @@ func (r *Evaluator) Evaluate(entry kv.Entry, value []byte, version kv.Index, ope
 		return NewMalformed()
 	}
 	switch kind := operation[0]; {
+	case kind == operationUnlocked:
+		return r.evaluateSingleEntry(entry, value, version, operation)
 	case kind == operationResolve || isLegacyIntent(value):
 		return evaluateOnIntent(value, operation)
 	case kind >= operationAcquire && kind <= operationLeave:

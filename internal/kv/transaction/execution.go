@@ -83,6 +83,8 @@ type Execution struct {
 	// their queues until the next attempt replaces it, so that no other writer changes the values that the caller reads meanwhile.
 	previous  *attempt
 	followers []*follower
+	// hasFailedSingleEntry says that a shard has canceled a write of writeSingleEntry.
+	hasFailedSingleEntry bool
 	// cleanups finish transactions after the response.
 	cleanups []func(context.Context) error
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // GetDefaultPolicy returns signatures of 14 days, a ZSK of 90 days, and a propagation delay of an hour.
@@ -65,6 +66,9 @@ func (m *Manager) SignZone(ctx context.Context, name catalog.Name, options SignO
 		}
 	}
 	options.Policy.IsOptOut = options.Denial == dnssec.NSEC3OptOut
+	if err := m.checkColocation(options.Policy, options.Denial.NewChain()); err != nil {
+		return nil, err
+	}
 	signing, err := m.makeFirstKeys(ctx, apex, records, options)
 	if err != nil {
 		return nil, err
@@ -86,19 +90,38 @@ func (m *Manager) SignZone(ctx context.Context, name catalog.Name, options SignO
 
 // Rebuild writes a zone again under a new ID, which chooses its split points and sizes its pages anew.
 // If the cluster signs it, it gets new signatures and a new chain: of the kind denial, unless that is empty.
-func (m *Manager) Rebuild(ctx context.Context, name catalog.Name, denial dnssec.Denial, progress func(zoneio.Progress)) (zoneio.Summary, error) {
+// isColocated, unless nil, replaces that of its policy.
+func (m *Manager) Rebuild(
+	ctx context.Context, name catalog.Name, denial dnssec.Denial, isColocated *bool, progress func(zoneio.Progress),
+) (zoneio.Summary, error) {
 	options := zoneio.Options{Progress: progress, FollowsUpdates: true}
-	if denial != "" {
+	if denial != "" || isColocated != nil {
 		options.ChooseSigning = func(replaced *catalog.Zone) (*zoneio.Signing, error) {
 			if replaced == nil || replaced.Signing == nil {
 				return nil, fmt.Errorf("the cluster does not sign zone %s, so it cannot change its chain", name)
 			}
-			signing := replaced.Signing.Clone()
-			signing.Policy.IsOptOut = denial == dnssec.NSEC3OptOut
-			return &zoneio.Signing{Keys: signing, Chain: denial.NewChain(), Origin: catalog.KeyOrigin{IsCommand: true}}, nil
+			signing, chain := replaced.Signing.Clone(), new(*replaced.Layout.Chain)
+			if denial != "" {
+				signing.Policy.IsOptOut, chain = denial == dnssec.NSEC3OptOut, denial.NewChain()
+			}
+			if isColocated != nil {
+				signing.Policy.IsColocated = *isColocated
+			}
+			return &zoneio.Signing{Keys: signing, Chain: chain, Origin: catalog.KeyOrigin{IsCommand: true}}, m.checkColocation(signing.Policy, chain)
 		}
 	}
 	return m.Zones.Rebuild(ctx, []byte(name), options)
+}
+
+func (m *Manager) checkColocation(policy catalog.SigningPolicy, chain *zone.Chain) error {
+	switch {
+	case policy.IsColocated && !chain.IsHashed:
+		return fmt.Errorf("only a zone with NSEC3 can be colocated: choose another --denial, or pass --colocate=false: %w", catalog.ErrInvalid)
+	case policy.IsColocated && m.Zones.Catalog.GetState().GetFormat() < kv.Format4:
+		return fmt.Errorf("colocate a zone: %w", kv.ErrUpgradeRequired)
+	default:
+		return nil
+	}
 }
 
 // UnsignZone removes a zone's keys, signatures and chain.
