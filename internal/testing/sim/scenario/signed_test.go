@@ -28,7 +28,11 @@ func TestLeaderRejectsSignedChanges(t *testing.T) { runSignedZones(t) }
 
 // runSignedZones checks lookups with DO while two front ends update a signed zone, and while one of them and the servers crash.
 func runSignedZones(t *testing.T) {
-	for seed, denial := range []dnssec.Denial{dnssec.NSEC3, dnssec.NSEC, dnssec.NSEC3OptOut} {
+	runSignedZonesWith(t, false, dnssec.NSEC3, dnssec.NSEC, dnssec.NSEC3OptOut)
+}
+
+func runSignedZonesWith(t *testing.T, isColocated bool, denials ...dnssec.Denial) {
+	for seed, denial := range denials {
 		group := kv.Group{Servers: [...]kv.ServerID{1, 2, 3, 4, 5}}
 		w := world.New(event.NewScheduler(uint64(seed)), world.Config{
 			ServerCount: 5, FrontEndCount: 3, Groups: []kv.Group{group, group, group},
@@ -36,6 +40,7 @@ func runSignedZones(t *testing.T) {
 		})
 		t.Cleanup(w.Close)
 		c, zones, random := &cluster{World: w, t: t}, workload.NewZones(w), rand.New(rand.NewPCG(uint64(seed), 0))
+		zones.IsColocated = isColocated
 		reader, writers := w.FrontEnds[0], w.FrontEnds[1:]
 		c.await("the import", c.start(reader, func() bool { return zones.ImportSigned(reader, denial) }))
 		updateCount, lookupCount := 0, 0

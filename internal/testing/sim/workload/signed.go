@@ -72,8 +72,11 @@ func (z *Zones) ImportText(f *world.FrontEnd, denial dnssec.Denial, lines string
 		return false
 	}
 	staged.Signing = keys.Signing
+	if z.IsColocated && content.Layout.HasOwningLeaves && staged.Colocate(ctx, content.Layout.Chain) != nil {
+		return false
+	}
 	return content.VisitStripes(ctx, crc32.ChecksumIEEE, func(name, value []byte) error {
-		item := kv.Item{Key: z.genesis.MakeKey(staged.ID, name), Value: slices.Clone(value)}
+		item := kv.Item{Key: g.catalog.GetState().MakeKey(staged.ID, name), Value: slices.Clone(value)}
 		return f.Write(ctx, kv.Write{Kind: kv.WriteLoad, Shard: item.Key.Shard(z.genesis.ShardCount), Items: []kv.Item{item}})[0].Err
 	}) == nil && staged.Commit(ctx, content.Layout, &content.SOA) == nil
 }

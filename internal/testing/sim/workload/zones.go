@@ -38,6 +38,9 @@ var ErrWrongAnswer = errors.New("wrong answer")
 
 // Zones drives the catalog, the update coordinator and the lookup core on two nested zones.
 type Zones struct {
+	// IsColocated applies to ImportText with NSEC3.
+	IsColocated bool
+
 	world   *world.World
 	genesis *catalog.State
 	// states lists, oldest first, the states that have been the newest in any cache.
