@@ -53,10 +53,10 @@ func (c *colocateZone) apply(state *State) error {
 	case state.IsNarrowZone(c.Zone.ID):
 		return fmt.Errorf("a narrow zone cannot be colocated: %w", ErrInvalid)
 	}
-	zones := slices.DeleteFunc(slices.Clone(state.ColocatedZones), func(other ColocatedZone) bool { return state.IsZoneDead(other.ID) })
-	if len(zones) >= maxColocatedZones {
-		return fmt.Errorf("the cluster already has %d colocated zones, which is the limit: %w", len(zones), ErrInvalid)
+	state.ColocatedZones = slices.DeleteFunc(slices.Clone(state.ColocatedZones), func(other ColocatedZone) bool { return state.IsZoneDead(other.ID) })
+	if len(state.ColocatedZones) >= maxColocatedZones {
+		return fmt.Errorf("the cluster already has %d colocated zones, which is the limit: %w", maxColocatedZones, ErrInvalid)
 	}
-	state.ColocatedZones = append(zones, c.Zone)
+	state.ColocatedZones = append(state.ColocatedZones, c.Zone)
 	return nil
 }
