@@ -120,17 +120,14 @@ func (q *Reader) isFirstCellRead(r *read) bool {
 	return q.isInCell() && len(r.waiters) > 0 && !r.wasForwarded && (r.role == roleFrontEnd || q.forwarder.policy.IsEnabled)
 }
 
-// leaveCell ends a round that the members cannot answer. All front ends of the cell pass the pending keys of one home group to the same
-// healthy member, whose datagrams to the core then serve them all. Any other lookup goes to a neighbor, or is deferred here.
+// leaveCell ends a round that the members cannot answer. Its lookups go to a neighbor, or to a relay if the key is pending, or are deferred here.
 func (q *Reader) leaveCell(r *read, healthy kv.SlotSet) {
 	if !r.cellRound.HasPending() && !r.cellRound.HasDisagreement() && q.tryDetour(r) {
 		return
 	}
 	if r.cellRound.HasPending() && q.isFirstCellRead(r) {
 		q.counters[CountPendingReads]++
-		slot := healthy.FindNext(r.route.deferringSlot)
-		if r.role == roleFrontEnd && healthy != 0 && !r.route.local.Contains(slot) {
-			q.forwarder.forwardRead(r, slot)
+		if q.tryForwardPending(r, healthy) {
 			return
 		}
 	}

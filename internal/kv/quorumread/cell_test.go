@@ -235,6 +235,33 @@ func TestPendingKeyGoesToOneMemberOfTheCell(t *testing.T) {
 	n.checkIdle()
 }
 
+func TestKeyThatStaysPendingSkipsTheMembers(t *testing.T) {
+	key := makeTestKey(1)
+	n := newCellNetwork(t, key)
+	n.invalidate(key, 6, cellServers...)
+	n.reader.cell.findRoute(key).deferringSlot = 2
+	relay := n.members[cellServers[2]]
+	relay.reportsPending = true
+	countReads := func(lookupCount int) uint64 {
+		before := n.reader.GetCounters()[CountReads]
+		for range lookupCount {
+			n.startLookup(key)
+			n.runFor(pendingKeyLifetime / 2)
+		}
+		return n.reader.GetCounters()[CountReads] - before
+	}
+	if first, later := countReads(1), countReads(10); first == 0 || later != 0 || relay.relayDatagramCount != 11 {
+		t.Errorf("read counts = %d and %d, relayed read count = %d; expected reads only for the first of 11 lookups", first, later, relay.relayDatagramCount)
+	}
+	relay.reportsPending = false
+	n.writeInCell(key, 6, cellServers...)
+	countReads(2)
+	if count := countReads(1); count != kv.Quorum || n.lookups[len(n.lookups)-1].Version != 6 {
+		t.Errorf("read count = %d after the value has arrived, expected %d and version 6", count, kv.Quorum)
+	}
+	n.checkIdle()
+}
+
 func TestSlowMemberOfACellGetsEachRequestOnce(t *testing.T) {
 	n := newCellNetwork(t, makeTestKey(0))
 	n.silence(9, 10)

@@ -282,7 +282,9 @@ func (f *forwarder) handleResponse(r *read, server kv.ServerID, response *Respon
 			f.acceptResult(r, attempt, response, r.parts)
 		}
 	case StatusPending:
-		attempt.isPending, r.wasPending = true, true
+		if attempt.isPending, r.wasPending = true, true; q.isInCell() {
+			q.pendingKeys.add(r.key, q.now)
+		}
 		if isAwaited && !r.awaitsParts && !f.watchPendingRelay(r) {
 			q.setTimeout(r, max(r.dueAt, attempt.sentAt.Add(recoveryHedgeDelay)))
 		}

@@ -2,7 +2,6 @@ package quorumread
 
 import (
 	"cmp"
-	"encoding/binary"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/prefetch"
@@ -51,6 +50,7 @@ type sharedState struct {
 	// values holds the values that were read in a cell, each with its version (cached.go).
 	values         valuecache.Cache
 	neighborBudget ratelimit.Bucket
+	pendingKeys    pendingKeyTable
 }
 
 // Reader runs the quorum reads of one read loop. It is not safe for concurrent use.
@@ -162,7 +162,7 @@ func (q *Reader) addWaiter(key kv.Key, w waiter) bool {
 		q.ownLookupCount++
 	}
 	q.counters[CountLookups]++
-	tag := binary.BigEndian.Uint64(key[8:])
+	tag := getKeyTag(key)
 	recent := &q.recentReads[tag%recentReadCount]
 	r := recent.read
 	if recent.tag == tag && r != nil && r.key == key && len(r.waiters) > 0 && r.phase == phaseQueued {
@@ -285,6 +285,10 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 	if q.isFirstCellRead(r) && !r.wasCounted {
 		q.counters[CountCellReads]++
 		r.wasCounted = true
+		if q.pendingKeys.contains(r.key, q.now) && q.tryForwardPending(r, q.rankMembers(r.route).healthy) {
+			q.counters[CountPendingReads]++
+			return 0
+		}
 	}
 	q.startRound(r, round{phase: phaseReading})
 	return 0
