@@ -7,6 +7,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [The protocol of cells](cells.md)
 - [Reads in a cell](cell-reads.md)
+- [A spare group in a neighbor](neighbor-reads.md)
 - [Cells in the simulator](cell-simulator.md)
 - [Cells in the catalog, and updates through a cell](cell-operations.md)
 - [Changing the members of cells](cell-changes.md)

@@ -34,7 +34,7 @@ func writeBreakdown(w io.Writer, s *step) {
 	}
 	fmt.Fprintln(w, "\nThree figures are the median, the 90th percentile and the maximum.")
 	fmt.Fprintln(w)
-	for _, note := range slices.Concat(describeLatencies(s, senders), describeCosts(s), describeOutcomes(s)) {
+	for _, note := range slices.Concat(describeLatencies(s, senders), describeCosts(s), describeWaits(s), describeOutcomes(s)) {
 		fmt.Fprintln(w, "-", note)
 	}
 }
@@ -118,6 +118,30 @@ func describeCosts(s *step) (notes []string) {
 	generator := s.result.Generator
 	return append(notes, fmt.Sprintf("The generators verified %d signatures, fell up to %v ms behind and dropped %d messages.",
 		generator.VerifiedSignatureCount, report.ConvertDuration(generator.MaxSendDelay), generator.DropCount))
+}
+
+// describeWaits says for what the updates and the pending lookups have waited.
+func describeWaits(s *step) (notes []string) {
+	counters := sumCounters(s.machines)
+	formatRatio := func(numerator, denominator string, factor float64, unit string) string {
+		return formatNumber(factor*counters["stripedns_"+numerator]/counters["stripedns_"+denominator], 1, unit)
+	}
+	if counters["stripedns_cell_feed_commits_total"] > 0 {
+		notes = append(notes, fmt.Sprintf("On average, a round of writes took %s, a commit %s, and a round trip from a leader to a cell %s.",
+			formatRatio("update_round_microseconds_total", "update_rounds_total", 1e-3, " ms"),
+			formatRatio("cell_feed_commit_microseconds_total", "cell_feed_commits_total", 1e-3, " ms"),
+			formatRatio("cell_feed_report_microseconds_total", "cell_feed_reports_total", 1e-3, " ms")))
+	}
+	if counters["stripedns_cell_deferred_lookups_total"] > 0 {
+		notes = append(notes, fmt.Sprintf("A pending key waited %s for the core on average. %s of the reads went to a neighbor, and %.0f leases lapsed.",
+			formatRatio("cell_deferred_microseconds_total", "cell_deferred_lookups_total", 1e-3, " ms"),
+			formatRatio("cell_neighbor_reads_total", "cell_reads_total", 100, "%"), counters["stripedns_cell_lease_lapses_total"]))
+	}
+	if count := counters["stripedns_sequencer_update_delay_seconds_count"]; count > 0 {
+		notes = append(notes, fmt.Sprintf("Of the %.0f updates that got a serial, %s had it within 2 s.", count,
+			formatRatio("sequencer_update_delay_seconds_bucket{le=2}", "sequencer_update_delay_seconds_count", 100, "%")))
+	}
+	return notes
 }
 
 func describeOutcomes(s *step) (notes []string) {

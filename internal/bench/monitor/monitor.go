@@ -191,6 +191,9 @@ func (m *Monitor) scrapeCounters(ctx context.Context, url string) map[string]flo
 	}
 	counters := map[string]float64{}
 	for name, family := range families {
+		if family.GetType() == dto.MetricType_HISTOGRAM && strings.HasPrefix(name, counterPrefix) {
+			addHistograms(counters, name, family.GetMetric())
+		}
 		if family.GetType() != dto.MetricType_COUNTER || !strings.HasPrefix(name, counterPrefix) {
 			continue
 		}
@@ -202,4 +205,14 @@ func (m *Monitor) scrapeCounters(ctx context.Context, url string) map[string]flo
 		}
 	}
 	return counters
+}
+
+// addHistograms adds the count and the buckets of each histogram to counters.
+func addHistograms(counters map[string]float64, name string, metrics []*dto.Metric) {
+	for _, metric := range metrics {
+		counters[name+"_count"] += float64(metric.GetHistogram().GetSampleCount())
+		for _, bucket := range metric.GetHistogram().GetBucket() {
+			counters[fmt.Sprintf("%s_bucket{le=%v}", name, bucket.GetUpperBound())] += float64(bucket.GetCumulativeCount())
+		}
+	}
 }
