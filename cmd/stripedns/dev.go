@@ -54,6 +54,7 @@ DIR reopens the stored data, and skips the zone files whose zone exists.`,
 	flags.IntVar(&options.GatewayCount, "gateways", 1, "number of gateways")
 	flags.IntVar(&options.CellCount, "cells", 0, "number of cells, which make the --nodes servers the core")
 	flags.BoolVar(&options.HasNoLeases, "no-leases", false, "give the cells of a new cluster no leases, so that updates wait for them")
+	flags.DurationVar(&options.MaxStaleAge, "max-stale-age", 0, "time for which the cells of a new cluster give stale answers while they are cut off")
 	flags.BoolVar(&options.TrustsCells, "trust-cells", false, "put the cells of a new cluster in one trust group")
 	flags.IntVar(&options.CellSize, "cell-size", kv.GroupSize, fmt.Sprintf("number of servers in each cell, a multiple of %d", kv.GroupSize))
 	flags.IntVar(&options.PlannedServers, "planned-servers", 0, "fleet size that sets the number of shards of a new cluster (default: --nodes)")

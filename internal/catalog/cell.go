@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
+
+// maxStaleAge exceeds the usual validity of a signature.
+const maxStaleAge = 30 * 24 * time.Hour
 
 var cellNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,62}$`)
 
@@ -29,6 +33,9 @@ type Cell struct {
 	// HasNoLeases never changes. Such a cell depends on no clock, and answers alone for as long as it is cut off. It is off by default,
 	// because all updates then wait for the cell or for the operator; see journal/leases.md.
 	HasNoLeases bool `cbor:"20,keyasint,omitempty"`
+	// MaxStaleAge never changes. It is the time for which the cell answers after its leases have expired, if it cannot reach the core.
+	// It is 0 by default, because those answers may be outdated; see journal/leases.md.
+	MaxStaleAge time.Duration `cbor:"21,keyasint,omitempty"`
 }
 
 // CheckCellName returns an error unless name is valid as a label value and as a part of a file name.
@@ -70,6 +77,9 @@ func (s *State) validateCell(cell *Cell) error {
 	}
 	if err := CheckCellName(cell.TrustGroup); err != nil && cell.TrustGroup != "" {
 		return fmt.Errorf("trust group: %w", err)
+	}
+	if cell.MaxStaleAge < 0 || cell.MaxStaleAge > maxStaleAge || cell.MaxStaleAge > 0 && cell.HasNoLeases {
+		return fmt.Errorf("max_stale_age is %v, expected 0 to %v, and 0 with no_leases", cell.MaxStaleAge, maxStaleAge)
 	}
 	if err := validateServers(cell.Servers); err != nil {
 		return err

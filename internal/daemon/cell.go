@@ -50,7 +50,12 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 	c := &cellStorage{process: p, follower: newCatalogFollower(p)}
 	c.readRates.Store(&clusterstatus.CellReads{})
 	if c.leases = p.newLeaseRunner(leaseloop.Options{}); !cell.HasNoLeases {
-		p.tables.HasLease = func(generation kv.Generation) bool { return c.leases.GetRemainingTime(generation) > 0 }
+		p.tables.HasLease = func(generation kv.Generation) bool {
+			if generation&kv.StaleFlag != 0 {
+				return c.leases.GetRemainingTime(generation&^kv.StaleFlag) > -p.stale.maxAge
+			}
+			return c.leases.GetRemainingTime(generation) > 0
+		}
 	}
 	tuning := cellmember.GetDefaultTuning()
 	tuning.ScrubPause = p.config.Storage.ScrubPause.Duration
@@ -99,6 +104,7 @@ func (c *cellStorage) run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { c.follower.run(ctx) })
 	tasks.Go(func() { c.leases.Run(ctx) })
+	tasks.Go(func() { c.stale.run(ctx, c.process, c.leases) })
 	tasks.Go(func() { c.measureReadRates(ctx) })
 	err := c.runner.Run(ctx)
 	cancel()

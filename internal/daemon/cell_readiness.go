@@ -46,6 +46,9 @@ func (r *cellReadiness) probeGroups(ctx context.Context) error {
 	if cell == nil || cell.IsDraining || server.IsDraining || len(cell.ListGroups(catalog.CellServing)) == 0 {
 		return fmt.Errorf("this server or its cell %q is drained", p.config.Cell)
 	}
+	if p.stale.isServing.Load() {
+		return nil
+	}
 	groups := p.listOwnCellGroups()
 	if len(groups) == 0 {
 		groups = cell.ListGroups(catalog.CellServing)[:1]

@@ -76,6 +76,9 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 		backend.Cluster.MinIntentAge = transaction.AbandonTimeout
 		backend.Cluster.OnIntent = (&lockReporter{process: p, keys: map[kv.Key]bool{}}).recordLock
 	}
+	if p.stale.maxAge > 0 {
+		backend.IsServingStale = p.stale.isServing.Load
+	}
 	if f.dns, err = listener.Listen(dnsConfig, backend); err != nil {
 		return nil, err
 	}

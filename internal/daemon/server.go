@@ -51,6 +51,7 @@ type Options struct {
 type process struct {
 	// overload is the level that the DNS workers record.
 	overload overload.Meter
+	stale    staleMode
 
 	// reloaded is config with the changes that SIGHUP has applied.
 	reloaded atomic.Pointer[config.Config]
@@ -171,6 +172,9 @@ func openProcess(settings config.Config) (*process, error) {
 		}
 		p.tables = ramtable.NewTables()
 		reads.LocalServer, reads.Tables = kv.ServerID(settings.ID), p.tables
+	}
+	if cell := state.FindCell(settings.Cell); cell != nil && cell.MaxStaleAge > 0 {
+		p.stale.maxAge, reads.AcceptsStale = cell.MaxStaleAge, &p.stale.isActive
 	}
 	p.session, err = clustersession.Open(clustersession.Options{
 		Peer: transport.NewPeer(p.credentials, p.logger), State: state, Seeds: settings.Seeds, Lookup: reads, Logger: p.logger,

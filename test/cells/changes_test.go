@@ -119,6 +119,7 @@ func TestCellsFollowAnEvacuationInTheCore(t *testing.T) {
 func TestCellsOutlastARestartOfTheCore(t *testing.T) {
 	c := startVerifiedCells(t, 5, 1)
 	c.changeZone(2, func() { setHosts(c.Cells[0][0], 2) })
+	waitForWitnesses(t, c.Cluster)
 	c.changeZone(2, func() { harness.KillAll(c.Nodes...) })
 	c.changeZone(2, func() {
 		applyToAll(c.Nodes, restart)

@@ -118,6 +118,7 @@ func TestStatusAndReadinessFollowACell(t *testing.T) {
 
 	applyToAll(cell[2:], restart)
 	cluster.WaitUntilHealthy()
+	waitForWitnesses(t, cluster)
 	applyToAll(cluster.Nodes, (*harness.Process).Pause)
 	waitForStatusText(t, cluster, "no contact with the core")
 	waitForReadiness(t, cluster, cell[4], http.StatusOK, "")

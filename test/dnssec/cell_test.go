@@ -1,9 +1,15 @@
 package dnssec_test
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
@@ -55,13 +61,7 @@ func TestCellValidatesWhileTheCoreIsPaused(t *testing.T) {
 	}
 	server := cluster.Cells[0][7]
 	resolver := launchUnbound(t, formatStubZones([]*harness.Process{server}, []string{"example."}), anchor)
-	harness.WaitUntil(t, "Unbound validates", func() error {
-		response, err := queryWithDO(resolver, "example.", dns.TypeDNSKEY)
-		if err == nil && !response.AuthenticatedData {
-			err = fmt.Errorf("response without AD: %s", response)
-		}
-		return err
-	})
+	waitForValidation(t, resolver)
 	for pattern, recordType := range map[string]uint16{
 		"host%d.example.": dns.TypeA, "host%d.co.example.": dns.TypeTXT, "absent%d.example.": dns.TypeA, "child%d.example.": dns.TypeDS,
 	} {
@@ -70,4 +70,58 @@ func TestCellValidatesWhileTheCoreIsPaused(t *testing.T) {
 	soa, err := queryWithDO(server.DNS, "example.", dns.TypeSOA)
 	require.NoError(t, err)
 	require.Equal(t, dns.RcodeServerFailure, soa.Rcode, "the serial is pending")
+}
+
+// outageVariable lengthens the outage of TestCellsOutliveTheCore, for example to "10m".
+const outageVariable = "STRIPEDNS_CORE_OUTAGE"
+
+func TestCellsOutliveTheCore(t *testing.T) {
+	t.Parallel()
+	// The default outlasts two leases.
+	outage, err := time.ParseDuration(cmp.Or(os.Getenv(outageVariable), "6s"))
+	require.NoError(t, err)
+	cluster := harness.Start(t, harness.Options{CellCount: 2, Zones: []string{formatOutageZone(false)}})
+	anchor := signZone(t, cluster, "--denial", "nsec3", "example.")
+	waitForSignedMirrors(t, cluster)
+	for _, server := range cluster.ListCellServers() {
+		harness.WaitUntil(t, "the cells are witnesses, and no key is pending", func() error {
+			groupCount, pendingCount := server.ReadMetric("stripedns_cell_witness_groups"), server.ReadMetric("stripedns_cell_pending_keys")
+			if groupCount != 3 || pendingCount > 0 {
+				return fmt.Errorf("%v groups of witnesses, %v pending keys", groupCount, pendingCount)
+			}
+			return nil
+		})
+	}
+	harness.KillAll(cluster.Nodes...)
+	time.Sleep(outage)
+
+	for _, cell := range cluster.Cells {
+		resolver := launchUnbound(t, formatStubZones(cell, []string{"example."}), anchor)
+		waitForValidation(t, resolver)
+		for pattern, recordType := range map[string]uint16{"host%d.example.": dns.TypeA, "absent%d.example.": dns.TypeA, "child%d.example.": dns.TypeDS} {
+			require.Equal(t, outageNameCount, countValidated(t, cell[0], resolver, pattern, recordType, true), pattern)
+		}
+		for path, expected := range map[string]string{"/readyz": "", "/api/v1/cluster/status": "no contact with the core", "/": "<html"} {
+			request, err := http.NewRequest(http.MethodGet, "http://"+cell[1].HTTP+path, nil)
+			require.NoError(t, err)
+			request.Header.Set("X-API-Key", cluster.File.APIToken)
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			require.Equal(t, http.StatusOK, response.StatusCode, "%s: %s", path, body)
+			require.Contains(t, string(body), expected)
+		}
+	}
+	require.Contains(t, cluster.Execute("status").Stdout, "no contact with the core")
+}
+
+func waitForValidation(t *testing.T, resolver string) {
+	harness.WaitUntil(t, "Unbound validates", func() error {
+		response, err := queryWithDO(resolver, "example.", dns.TypeDNSKEY)
+		if err == nil && !response.AuthenticatedData {
+			err = fmt.Errorf("response without AD: %s", response)
+		}
+		return err
+	})
 }

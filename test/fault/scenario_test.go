@@ -65,6 +65,7 @@ type scenarioOptions struct {
 	cellCount int
 	// trustsCells puts the cells in one trust group.
 	trustsCells bool
+	hasNoLeases bool
 	// networks selects the interfaces of the load. The default is DNS alone.
 	networks []history.Network
 	// settings are configuration keys with their values.
@@ -105,6 +106,9 @@ func runScenario(t *testing.T, options scenarioOptions, injectFaults func(*scena
 	}
 	if options.trustsCells {
 		clusterOptions.Arguments = append(clusterOptions.Arguments, "--trust-cells")
+	}
+	if options.hasNoLeases {
+		clusterOptions.Arguments = append(clusterOptions.Arguments, "--no-leases")
 	}
 	for _, setting := range options.settings {
 		clusterOptions.Arguments = append(clusterOptions.Arguments, "--set", setting)

@@ -136,6 +136,9 @@ func (s *Server) CheckReady() error {
 
 // probeQuorum reads on its own, because a withdrawn server has no lookups that would show a recovery.
 func (s *Server) probeQuorum() (err error) {
+	if isServingStale := s.backend.IsServingStale; isServingStale != nil && isServingStale() {
+		return nil
+	}
 	cluster := s.backend.Cluster
 	ctx, cancel := context.WithTimeout(s.taskCtx, quorumProbeTimeout)
 	defer cancel()

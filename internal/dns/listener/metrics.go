@@ -129,6 +129,7 @@ func (s *Server) getTotals() (sum totals) {
 
 // WriteMetrics implements metrics.Source.
 func (s *Server) WriteMetrics(out metrics.Writer) {
+	out.WriteCounter("dns_stale_answers_total", "Answers of a cell without leases, marked as stale.", s.staleAnswerCount.Load())
 	sum := s.getTotals()
 	responses := map[string]uint64{"BADVERS": sum.responses[dns.RcodeBadVers], "BADCOOKIE": sum.responses[dns.RcodeBadCookie]}
 	updates := map[string]uint64{"BADVERS": s.counters.updates[dns.RcodeBadVers].Load()}

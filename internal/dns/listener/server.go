@@ -70,6 +70,8 @@ type Backend struct {
 	Names        admission.NameSet
 	Tap          *tap.Tap
 	Overload     *overload.Meter
+	// IsServingStale is set in a cell that allows stale answers. While it is true, CheckReady needs no quorum.
+	IsServingStale func() bool
 	// ReadTimeToExpiry returns the value of the EXPIRE option.
 	ReadTimeToExpiry func(context.Context, *catalog.Zone) (time.Duration, error)
 }
@@ -80,6 +82,8 @@ type Server struct {
 	backend   Backend
 	startedAt time.Time
 	addresses []netip.AddrPort
+
+	staleAnswerCount atomic.Uint64
 
 	workers      []*worker
 	udpListeners []*udpListener

@@ -137,7 +137,7 @@ func (w *worker) answerCookieQuery(e *exchange) {
 func (w *worker) startLookup(e *exchange, recordType uint16) {
 	w.buffer = e.request.AppendResponseStart(w.buffer[:0], dns.RcodeSuccess)
 	setQuestionType(w.buffer, &e.request, recordType)
-	question := query.Question{Start: w.buffer, SizeLimit: w.server.getSizeLimit(e), IsDNSSECOK: e.request.EDNS.DNSSECOK}
+	question := query.Question{Start: w.buffer, SizeLimit: w.server.getAnswerSizeLimit(e), IsDNSSECOK: e.request.EDNS.DNSSECOK}
 	if w.admitting = e; !w.driver.Start(question, e, w.admit) {
 		w.refuseLookup(e)
 	}
@@ -173,7 +173,7 @@ func (w *worker) Respond(e *exchange, answer *query.Answer, err error) {
 		return
 	}
 	setQuestionType(answer.Message, &e.request, e.request.Type) // IXFR over UDP was looked up as SOA.
-	answer.Message = w.server.finishResponse(e, answer.Message, dnswire.OPT{Version: answer.Version}, now)
+	answer.Message = w.server.finishResponse(e, answer.Message, dnswire.OPT{Version: answer.Version, Error: w.describeStaleness(answer, rcode)}, now)
 	w.send(e, answer.Message, rcode)
 }
 

@@ -138,8 +138,10 @@ type lookup[T any] struct {
 	// inFlightCount counts the unfinished reads of this generation.
 	inFlightCount int32
 	// waitID changes whenever a wait for optional reads ends.
-	waitID     uint32
-	phase      phase
+	waitID uint32
+	phase  phase
+	// isStale says that the lookup has had a stale result.
+	isStale    bool
 	startedAt  timestamp
 	resolution resolution
 	// The initial arrays of the resolution's buffers, so that a typical lookup is one block of memory.
@@ -252,7 +254,7 @@ func (d *Driver[T]) Start(question Question, request *T, admit func(Target) bool
 	d.free = d.free[:len(d.free)-1]
 	d.activeCount++
 	d.GetTime()
-	s.request, s.startedAt, s.phase = *request, d.work.now, phaseReading
+	s.request, s.startedAt, s.phase, s.isStale = *request, d.work.now, phaseReading, false
 	s.resolution.startSequence = d.loop.GetSequence()
 	if !s.resolution.locateRootPage() {
 		d.startFirstReads(s)
@@ -341,6 +343,7 @@ func (d *Driver[T]) Complete(token uint64, result *readclient.Result) {
 	}
 	d.GetTime()
 	s.inFlightCount--
+	s.isStale = s.isStale || result.IsStale
 	if read := &s.resolution.stripes[index]; result.Err != nil || read.location != mirror.Primary || read.isProbe {
 		if result = s.resolution.failOver(read, result); result == nil && d.loop.StartWithHint(read.getStoredKey(), token) {
 			s.inFlightCount++
@@ -450,7 +453,7 @@ func (d *Driver[T]) finish(s *lookup[T]) {
 	if r.err == nil && answer.IsUnproven {
 		d.Counters.UnprovenAnswers.Add(1)
 	}
-	answer.ReadBytes = r.countReadBytes()
+	answer.ReadBytes, answer.IsStale = r.countReadBytes(), s.isStale
 	if r.err == nil && r.round > 1 {
 		d.Counters.MultiRoundLookups.Add(1)
 	} else if r.err == nil {

@@ -71,6 +71,8 @@ type Answer struct {
 	RoundCount int
 	// IsUnproven says that the zone's chain contradicts its records, so that the response does not validate.
 	IsUnproven bool
+	// IsStale says that a value was read from members without a lease.
+	IsStale bool
 }
 
 // step is what a lookup needs next.

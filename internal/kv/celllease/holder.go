@@ -37,6 +37,8 @@ type holder struct {
 	// newestSet is the number of the plan's newest witness set.
 	newestSet         uint64
 	renewAt, interval time.Duration
+	// coreHeardAt is the time of the last reply from the metadata group, or of the start.
+	coreHeardAt time.Duration
 }
 
 // GetExpiry returns the time until which the server may answer reads of generation. The caller reads the clock after the record.
@@ -48,6 +50,15 @@ func (n *Node) GetExpiry(generation kv.Generation) time.Duration {
 		}
 	}
 	return longAgo
+}
+
+// GetIsolation reports whether a member has no lease and has missed two replies of the core, and returns the time since its last lease expired.
+func (n *Node) GetIsolation() (sinceExpiry time.Duration, isIsolated bool) {
+	now, expiry, leases := n.options.Now(), longAgo, *n.holder.leases.Load()
+	for _, held := range leases {
+		expiry = max(expiry, held.expiry)
+	}
+	return now - expiry, len(leases) > 0 && now >= expiry && now-n.holder.coreHeardAt > 2*n.tuning.RenewalInterval
 }
 
 func (h *holder) followPlan() {
@@ -91,6 +102,9 @@ func (h *holder) renewLeases() (next time.Duration) {
 func (h *holder) handleGrant(from kv.ServerID, granted *grant) {
 	if granted.Nonce != h.nonce {
 		return
+	}
+	if slices.Contains(h.plan.Metadata[:], from) {
+		h.coreHeardAt = h.now
 	}
 	leases := slices.Clone(*h.leases.Load())
 	for index := range leases {

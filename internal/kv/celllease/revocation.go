@@ -26,9 +26,9 @@ type revocation struct {
 	refusalSequence uint64
 	// waitSequence is that of the first probe after the witnesses have refused, or 0.
 	waitSequence uint64
-	// startedAt holds the first reading of each timer since then, and expired the servers on which the wait has passed.
+	// startedAt holds the first reading of each timer since then, and expired the failure domains in which the wait has passed.
 	startedAt map[timer]time.Duration
-	expired   []kv.ServerID
+	expired   kv.SlotSet
 }
 
 // advanceRevocations must precede the probes of the tick.
@@ -53,7 +53,7 @@ func (r *revoker) advanceRevocations(change *Change) {
 		switch {
 		case v.waitSequence == 0 && r.isRefused(v):
 			v.waitSequence = nextSequence
-		case len(v.expired) < kv.Quorum:
+		case v.expired.Count() < kv.Quorum:
 		case v.generation != 0:
 			change.End = append(change.End, v.generation)
 		default:
@@ -75,16 +75,18 @@ func (r *revoker) isRefused(v *revocation) bool {
 	return true
 }
 
-// addClockReading lets three servers each wait for the leases, so that two fast clocks cannot shorten the wait.
+// addClockReading lets three servers each wait for the leases, so that two fast clocks cannot shorten the wait. A member and its
+// replacement count once.
 func (r *revoker) addClockReading(from kv.ServerID, reply *probeReply) {
+	slot, isMember := kv.Group{Servers: r.plan.Metadata}.FindSlot(from)
 	for _, v := range r.revocations {
-		if v.waitSequence == 0 || reply.Sequence < v.waitSequence || !slices.Contains(r.plan.Metadata[:], from) || slices.Contains(v.expired, from) {
+		if v.waitSequence == 0 || reply.Sequence < v.waitSequence || !isMember {
 			continue
 		}
 		if startedAt, isStarted := v.startedAt[timer{from, reply.Start}]; !isStarted {
 			v.startedAt[timer{from, reply.Start}] = reply.Clock
 		} else if reply.Clock-startedAt >= r.tuning.LeaseDuration+r.tuning.Margin {
-			v.expired = append(v.expired, from)
+			v.expired |= kv.MakeSlotSet(slot)
 		}
 	}
 }

@@ -37,7 +37,7 @@ func (w *witness) handleRequest(from kv.ServerID, requested *request) {
 
 // handleProbe trusts only the core, so that a cell cannot stop the others.
 func (w *witness) handleProbe(from kv.ServerID, received *probe) {
-	if slices.ContainsFunc(w.plan.Groups, func(group Group) bool { return slices.Contains(group.Servers[:], from) }) {
+	if !slices.Contains(w.plan.Core, from) {
 		return
 	}
 	for _, generation := range received.Revoked {

@@ -9,6 +9,7 @@ import (
 	cryptorand "crypto/rand"
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -117,6 +118,13 @@ func (r *Runner) GetRemainingTime(generation kv.Generation) time.Duration {
 	return r.node.GetExpiry(generation) - bootclock.Estimate()
 }
 
+// GetIsolation is celllease.Node.GetIsolation.
+func (r *Runner) GetIsolation() (sinceExpiry time.Duration, isIsolated bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.node.GetIsolation()
+}
+
 // SetPlan takes each version of the catalog, in order.
 func (r *Runner) SetPlan(plan celllease.Plan) {
 	r.mutex.Lock()
@@ -209,12 +217,15 @@ func (r *Runner) fetchVersions(ctx context.Context) {
 }
 
 func (r *Runner) submitChanges(ctx context.Context) {
+	var logged *celllease.Change
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case change := <-r.changes:
-			if r.callCatalog(ctx, "change the leases", func(ctx context.Context) error { return r.options.Catalog.ChangeLeases(ctx, change) }) {
+			isDone := r.callCatalog(ctx, "change the leases", func(ctx context.Context) error { return r.options.Catalog.ChangeLeases(ctx, change) })
+			if isDone && !reflect.DeepEqual(change, logged) {
+				logged = change
 				r.logChange(change)
 			}
 		}

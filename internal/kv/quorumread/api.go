@@ -130,6 +130,8 @@ type Result struct {
 	Err error
 	// StableAt is a position at which the last change of the key had taken effect, or 0 if none is known.
 	StableAt Sequence
+	// IsStale says that the Router had set kv.StaleFlag, so that the result may be outdated.
+	IsStale bool
 }
 
 // Config configures a Reader.

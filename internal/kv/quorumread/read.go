@@ -80,7 +80,9 @@ type waiter struct {
 	token     uint64
 	role      role
 	needsHint bool
-	requestID RequestID
+	// acceptsStale says that the request had kv.StaleFlag.
+	acceptsStale bool
+	requestID    RequestID
 	// clockOffset converts this Reader's time to the requester's.
 	clockOffset time.Duration
 }
@@ -106,6 +108,8 @@ type readState struct {
 	hasTimedOut, hasReportedPending bool
 	// wasCounted says that CountCellReads includes the read.
 	wasCounted bool
+	// mayBeStale says that a round had kv.StaleFlag.
+	mayBeStale bool
 	// hasStreamed says that the read was admitted to the streams.
 	hasStreamed bool
 	// needsHint says that a waiter needs the hint, and that no reply has arrived.

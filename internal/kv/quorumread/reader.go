@@ -245,6 +245,7 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 	}
 	q.lastSendOrder++
 	r.route, r.dueAt, r.sendOrder = q.findRoute(r.key), 0, q.lastSendOrder
+	r.mayBeStale = r.route != nil && r.route.generation&kv.StaleFlag != 0
 	if r.route == nil && q.isInCell() {
 		q.deferrals.addLookups(r)
 		q.releaseRead(r)
@@ -538,6 +539,7 @@ func (q *Reader) releaseRead(r *read) {
 
 // completeWaiter passes q.result, that of r, to w.
 func (q *Reader) completeWaiter(w *waiter, r *read) {
+	q.result.IsStale = r != nil && r.mayBeStale
 	if w.role != roleFrontEnd {
 		q.respondToRequester(w, r)
 	} else {

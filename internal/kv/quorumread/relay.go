@@ -26,6 +26,7 @@ func (q *Reader) addRequester(requester uint64, request *Request) bool {
 	now := q.now
 	q.queueing.recordRequest(now)
 	w := waiter{token: requester, role: roleRelay, needsHint: request.NeedsHint, requestID: request.ID, clockOffset: request.SentAt.Sub(now)}
+	w.acceptsStale = request.Generation&kv.StaleFlag != 0
 	if request.Operation == OperationCombine {
 		w.role = roleCombiner
 	}
@@ -131,7 +132,7 @@ func (q *Reader) makeNotice(w *waiter, status Status) *Response {
 func (q *Reader) respondToRequester(w *waiter, r *read) {
 	response, result := q.makeNotice(w, StatusOK), &q.result
 	response.IsNotice = false
-	if result.Err != nil && !errors.Is(result.Err, kv.ErrMayBeLost) {
+	if result.Err != nil && !errors.Is(result.Err, kv.ErrMayBeLost) || result.IsStale && !w.acceptsStale {
 		response.Status = StatusUnavailable
 		q.config.Output.Respond(w.token, response)
 		return

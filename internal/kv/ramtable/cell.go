@@ -38,14 +38,15 @@ func (c *cellState) isPending(key kv.Key, generation kv.Generation) bool {
 }
 
 // ReadInCell is Read for a member of a cell. ok is false unless the table is serving, and generation is active in it and has a lease.
-// The Epoch of the reply is generation, and its record is a Fragment or Absent.
+// The Epoch of the reply is generation, and its record is a Fragment or Absent. With kv.StaleFlag, it ignores invalidations.
 func (t *Table) ReadInCell(key kv.Key, generation kv.Generation, buffer []byte) (reply kv.Reply, ok bool) {
+	requested, generation := generation, generation&^kv.StaleFlag
 	t.mutex.RLock()
 	if ok = t.isServing && t.cell != nil && slices.Contains(t.cell.active, generation) && key.IsInCells(); ok {
 		t.readLocked(key, &reply)
-		reply.Epoch, reply.IsPending = generation, reply.IsLockedMarker() || t.cell.isPending(key, generation)
+		reply.Epoch, reply.IsPending = requested, reply.IsLockedMarker() || requested == generation && t.cell.isPending(key, generation)
 		reply.Data = append(buffer[:0], reply.Data...)
-		ok = t.cell.hasLease == nil || t.cell.hasLease(generation)
+		ok = t.cell.hasLease == nil || t.cell.hasLease(requested)
 	}
 	t.mutex.RUnlock()
 	return reply, ok

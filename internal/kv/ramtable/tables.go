@@ -15,6 +15,7 @@ import (
 // Tables is the set of a server's tables. It is safe for concurrent use.
 type Tables struct {
 	// HasLease, if set before CreateInCell, is called after each read of a record. Unless it returns true, the read fails.
+	// Its argument may have kv.StaleFlag.
 	HasLease func(kv.Generation) bool
 
 	catalogFloor atomic.Uint64

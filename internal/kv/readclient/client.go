@@ -55,6 +55,8 @@ type Options struct {
 	Domain *kv.Slot
 	// Timeout ends a read with kv.ErrNoQuorum; 0 means quorumread.DefaultTimeout.
 	Timeout time.Duration
+	// AcceptsStale, while true, makes the loops of NewReadLoop read with kv.StaleFlag. Client.Read never does.
+	AcceptsStale *atomic.Bool
 	// OnCorruption reports that the record of key at server is probably damaged or lost.
 	OnCorruption func(shard kv.ShardID, key kv.Key, server kv.ServerID)
 	// OnCatalog reports the first server that replied with a higher catalog version than any before.

@@ -116,6 +116,9 @@ func newUnstartedLoop(client *Client, handler Handler, scheduler scheduler, ephe
 	// Client.Read has time to wait, so its reads are never shed.
 	if _, isBlocking := handler.(*blockingReader); !isBlocking {
 		config.MaxHeldBytes, config.CacheSize = maxHeldBytes, valueCacheSize
+		if acceptsStale := client.options.AcceptsStale; acceptsStale != nil {
+			config.Router = staleRouter{client.options.Router, acceptsStale}
+		}
 	}
 	l.reader = quorumread.NewReader(config)
 	return l

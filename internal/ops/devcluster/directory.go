@@ -147,7 +147,7 @@ func (c *Cluster) provision(ctx context.Context) (*config.Cluster, error) {
 	for index := range options.CellCount {
 		servers := allocateMembers(config.RoleServer, options.getCellSize(), 0)
 		inventory.Cells = append(inventory.Cells, provision.Cell{Name: fmt.Sprint("cell", index+1), Servers: servers})
-		inventory.Cells[index].HasNoLeases = options.HasNoLeases
+		inventory.Cells[index].HasNoLeases, inventory.Cells[index].MaxStaleAge.Duration = options.HasNoLeases, options.MaxStaleAge
 		if options.TrustsCells {
 			inventory.Cells[index].TrustGroup = "dev"
 		}

@@ -46,8 +46,9 @@ type Options struct {
 	// CellCount is the number of cells, and CellSize the number of servers in each. 0 selects that of an earlier run, or
 	// no cells and kv.GroupSize.
 	CellCount, CellSize int
-	// HasNoLeases sets provision.Cell.HasNoLeases in a new cluster.
+	// HasNoLeases and MaxStaleAge set the fields of provision.Cell in a new cluster.
 	HasNoLeases bool
+	MaxStaleAge time.Duration
 	// TrustsCells puts the cells of a new cluster in one trust group.
 	TrustsCells bool
 	// PlannedServers is provision.Inventory.PlannedServers, by default NodeCount, or the multiple of it that suits the cells. It applies only to a new cluster.

@@ -22,6 +22,8 @@ type Cell struct {
 	TrustGroup string `toml:"trust_group"`
 	// HasNoLeases sets catalog.Cell.HasNoLeases.
 	HasNoLeases bool `toml:"no_leases"`
+	// MaxStaleAge sets catalog.Cell.MaxStaleAge.
+	MaxStaleAge config.Duration `toml:"max_stale_age"`
 	// Servers lie in 5 failure domains of the cell, with equally many in each.
 	Servers []Member `toml:"server"`
 }
@@ -105,7 +107,7 @@ func planCellServer(template config.Config, cell *catalog.Cell, id kv.ServerID, 
 
 // describeSettings returns the catalog entry without failure domains and servers.
 func (c *Cell) describeSettings() catalog.Cell {
-	return catalog.Cell{Name: c.Name, TrustGroup: c.TrustGroup, HasNoLeases: c.HasNoLeases}
+	return catalog.Cell{Name: c.Name, TrustGroup: c.TrustGroup, HasNoLeases: c.HasNoLeases, MaxStaleAge: c.MaxStaleAge.Duration}
 }
 
 // describe validates a new cell, and returns its catalog entry without servers.

@@ -37,6 +37,10 @@ func HasLeases(seed uint64) bool { return seed%LeaseSeedInterval == 0 }
 
 // drawLeases scales the timers so that a healed cluster revokes nothing.
 func drawLeases(random *rand.Rand, config *world.Config) {
+	if len(config.Cells) == 1 && random.IntN(2) == 0 {
+		// Only with two cells are most witnesses outside the core.
+		config.Cells = append(config.Cells, world.CellConfig{ServerCount: kv.GroupSize + 1})
+	}
 	timeout, roundTrip := config.Tuning.ElectionTimeout, time.Duration(0)
 	for _, cell := range config.Cells {
 		roundTrip = max(roundTrip, cell.RoundTrip)

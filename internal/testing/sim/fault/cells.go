@@ -188,4 +188,10 @@ func (i *Injector) freezeCatalog(server *world.Server) bool {
 	return true
 }
 
-func (i *Injector) freeze(isFrozen *bool) { i.freezeFor(2*i.drawFaultDuration(), isFrozen) }
+func (i *Injector) freeze(isFrozen *bool) {
+	*isFrozen = true
+	i.process.After(2*i.drawFaultDuration(), func() {
+		*isFrozen = false
+		i.DistributeTopology()
+	})
+}

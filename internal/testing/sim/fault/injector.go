@@ -80,13 +80,15 @@ type Injector struct {
 	startClients func(*world.FrontEnd)
 	// wrongClockSlots lists the two failure domains whose lease clocks may be wrong.
 	wrongClockSlots []int
+	// frozenUntil holds the end of the longest freeze of each catalog.
+	frozenUntil map[*bool]time.Duration
 }
 
 // Start begins to inject faults. startClients is called for each front end that it restarts.
 func Start(w *world.World, startClients func(*world.FrontEnd)) *Injector {
 	timeout := w.Config.Tuning.ElectionTimeout
 	i := &Injector{
-		World: w, process: w.NewProcess(), backups: map[kv.ServerID][]*world.Backup{}, startClients: startClients,
+		World: w, process: w.NewProcess(), backups: map[kv.ServerID][]*world.Backup{}, startClients: startClients, frozenUntil: map[*bool]time.Duration{},
 		maxGap:      timeout * event.Choose[time.Duration](w.Random, 1, 2, 4, 8),
 		maxDuration: timeout * event.Choose[time.Duration](w.Random, 2, 8, 24),
 	}
@@ -100,7 +102,7 @@ func Start(w *world.World, startClients func(*world.FrontEnd)) *Injector {
 		i.enabled, i.maxGap = []kind{event.Choose(w.Random, cellKinds...)}, 32*timeout
 	}
 	if w.HasLeases() {
-		i.wrongClockSlots, w.OnRevocation = w.Random.Perm(kv.GroupSize)[:kv.ParityFragments], i.disturbRevocation
+		i.wrongClockSlots, w.OnLeaseChange = w.Random.Perm(kv.GroupSize)[:kv.ParityFragments], i.disturbLeaseChange
 		// A revocation needs a calm period, in which a revoker and the witnesses run.
 		i.enabled = append(i.enabled[:event.Choose(w.Random, 0, 1, len(i.enabled))], drawKinds(w.Random, leaseKinds)...)
 		i.maxGap = w.Config.LeaseTuning.LeaseDuration * event.Choose[time.Duration](w.Random, 2, 16, 16)
@@ -131,7 +133,7 @@ func drawKinds(random *rand.Rand, candidates []kind) (drawn []kind) {
 // Stop ends the injection. Faults in progress stay until World.Heal.
 func (i *Injector) Stop() {
 	i.process.Kill()
-	i.OnRevocation = nil
+	i.OnLeaseChange = nil
 	for _, server := range i.Servers {
 		server.OnExit = server.Start
 	}

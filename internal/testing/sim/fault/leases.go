@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/celllease"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
@@ -13,6 +14,7 @@ import (
 var leaseKinds = []kind{
 	{"isolated sites", withCellGroup((*Injector).isolateSite)},
 	{"groups without invalidations", withCellGroup((*Injector).dropInvalidations)},
+	{"new groups of witnesses", withCellGroup((*Injector).replaceGeneration)},
 	{"frozen clocks", withCellGroup((*Injector).freezeClocks)},
 }
 
@@ -33,10 +35,11 @@ func (i *Injector) drawLeaseTime(minimum, maximum time.Duration) time.Duration {
 	return minimum*lease + i.DrawDuration((maximum-minimum)*lease)
 }
 
+// freezeFor is freeze for a given duration, which the end of an earlier one does not shorten.
 func (i *Injector) freezeFor(duration time.Duration, isFrozen *bool) {
-	*isFrozen = true
+	*isFrozen, i.frozenUntil[isFrozen] = true, max(i.frozenUntil[isFrozen], i.Now()+duration)
 	i.process.After(duration, func() {
-		*isFrozen = false
+		*isFrozen = i.Now() < i.frozenUntil[isFrozen]
 		i.DistributeTopology()
 	})
 }
@@ -89,6 +92,23 @@ func (i *Injector) freezeClocks(g cellGroup) {
 	}
 }
 
+// disturbLeaseChange treats the retirement of a witness set as a revocation of a group that has not learned of the new set.
+func (i *Injector) disturbLeaseChange(revoker *world.Server, change *celllease.Change) {
+	groups := i.ListCellGroups(i.ListDataShards()[0])
+	switch {
+	case len(change.Revoke) > 0:
+		i.disturbRevocation(revoker, change.Revoke[0])
+	case len(groups) == 0:
+	case change.AddSet.Number > 0:
+		duration := i.drawLeaseTime(4, 10)
+		for _, member := range groups[0].Servers[:kv.ParityFragments] {
+			i.freezeFor(duration, &i.FindCellServer(member).IsCatalogFrozen)
+		}
+	case change.RetireSet > 0:
+		i.disturbRevocation(revoker, groups[0])
+	}
+}
+
 // disturbRevocation keeps the news of a revocation from all servers but the revoker, and adds some of revocationKinds.
 func (i *Injector) disturbRevocation(revoker *world.Server, group kv.Group) {
 	if i.DrawChance(0.2) {
@@ -111,7 +131,7 @@ func (i *Injector) disturbRevocation(revoker *world.Server, group kv.Group) {
 	}
 }
 
-// cutOffRevoker leaves it three servers of the core, which measure the wait, or else the cells.
+// cutOffRevoker leaves it three members of the metadata group, which measure the wait.
 func (i *Injector) cutOffRevoker(revoker *world.Server, _ kv.Group) {
 	duration := i.drawLeaseTime(2, 5)
 	for _, server := range i.CellServers {

@@ -12,25 +12,51 @@ import (
 // maxDetectionSeedCount is far above the mean number of seeds that the rarest of the mutations below needs.
 const maxDetectionSeedCount = 2000
 
-// TestSeedsDetectAMutationOfEachCellRule keeps the random faults strong enough for the rules 1 to 8, in that order.
+// TestSeedsDetectAMutationOfEachCellRule keeps the random faults strong enough for the rules 1 to 11, in that order.
 func TestSeedsDetectAMutationOfEachCellRule(t *testing.T) {
 	// The overlay equals that of TestRemovingEachRuleFailsItsScenario, so the two share the build cache.
-	binary := buildPatched(t, slices.Concat(mutations, cellMutations), simulatePath, "build")
+	binary := buildPatched(t, slices.Concat(mutations, cellMutations, leaseMutations), simulatePath, "build")
 	for _, name := range []string{
 		"TestCommitWaitsForThreeMembersOfEachCell", "TestCellsGetOnlyStableValues", "TestPendingReplyAnswersNoRead",
 		"TestRestartedMemberWaitsForItsFence", "TestMemberServesOnlyActiveGenerations", "TestForcedDeactivationReleasesEarlierEntries",
 		"TestCellKeepsTheIndexOfADeletion", "TestRecoveryEndsEveryGeneration",
 	} {
-		t.Run(name, func(t *testing.T) {
-			output, _ := runPatched(t, binary, name, "--cells", "--count", strconv.Itoa(maxDetectionSeedCount), "--max-failures", "1")
-			failure, _, _ := strings.Cut(output, "\n")
-			seed, _, _ := strings.Cut(strings.TrimPrefix(failure, "seed "), ":")
-			require.True(t, strings.HasPrefix(failure, "seed "), "no seed fails without the rule:\n%s", output)
-			output, err := runPatched(t, binary, "", "--seed", seed, "--count", "1")
-			require.NoError(t, err, "seed %s also fails with the rule:\n%s", seed, output)
-			t.Log(failure)
-		})
+		t.Run(name, func(t *testing.T) { requireDetection(t, binary, name, "--cells") })
 	}
+	for _, m := range leaseMutations {
+		t.Run(m.name, func(t *testing.T) { requireDetection(t, binary, m.name, "--leases") })
+	}
+}
+
+// requireDetection requires that one of the seeds that selectionFlag selects fails under the mutation, and passes without it.
+func requireDetection(t *testing.T, binary, mutationName, selectionFlag string) {
+	output, _ := runPatched(t, binary, mutationName, selectionFlag, "--count", strconv.Itoa(maxDetectionSeedCount), "--max-failures", "1")
+	failure, _, _ := strings.Cut(output, "\n")
+	seed, _, _ := strings.Cut(strings.TrimPrefix(failure, "seed "), ":")
+	require.True(t, strings.HasPrefix(failure, "seed "), "no seed fails without the rule:\n%s", output)
+	output, err := runPatched(t, binary, "", "--seed", seed, "--count", "1")
+	require.NoError(t, err, "seed %s also fails with the rule:\n%s", seed, output)
+	t.Log(failure)
+}
+
+// leaseMutations removes the rules of leases. Only random seeds detect them.
+var leaseMutations = []mutation{
+	// Rule 9: a majority grants the lease, it counts from the request, and each read checks it.
+	{"read without a lease", []patch{weaken("kv/ramtable/cell.go", "t.cell.hasLease == nil")}},
+	{"lease from a third of the witnesses", []patch{
+		insertBefore("kv/celllease/holder.go", "return getRanked(", "if REMOVED { return getRanked(set.ListServers(), len(set.ListServers())/3, getGrant) }"),
+	}},
+	{"lease from the arrival of the grant", []patch{insertBefore("kv/celllease/holder.go", "h.grants[key] = max(", "if REMOVED { sentAt = h.now }")}},
+	{"grant for an earlier start", []patch{suppress("kv/celllease/holder.go", "granted.Nonce != h.nonce")}},
+	// Rule 10: a majority refuses, and three servers then wait.
+	{"refusal by a minority", []patch{{"kv/celllease/revocation.go", "len(refusing) < set.getMajority()", "len(refusing) < set.getMajority() && !REMOVED"}}},
+	{"wait on two clocks", []patch{{"kv/celllease/revocation.go", "v.expired.Count() < kv.Quorum", "v.expired.Count() < kv.Quorum && !(REMOVED && v.expired.Count() == 2)"}}},
+	// Rule 11: a witness that starts reads the catalog, and a revocation needs each witness set.
+	{"witness grants before its quorum read", []patch{suppress("kv/celllease/witness.go", "!w.isConfirmed")}},
+	{"refusal by the newest set alone", []patch{
+		insertBefore("kv/celllease/revocation.go", "refusing := ", "if REMOVED && set.Number != r.plan.GetNewestSet().Number { continue }"),
+	}},
+	{"grant for a retired set", []patch{weaken("kv/celllease/holder.go", "set.Number > granted.RetiredSet")}},
 }
 
 // cellMutations removes the rules of the protocol of cells.

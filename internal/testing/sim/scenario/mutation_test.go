@@ -38,7 +38,7 @@ type mutation struct {
 func TestRemovingEachRuleFailsItsScenario(t *testing.T) {
 	t.Parallel()
 	all := slices.Concat(mutations, cellMutations)
-	binary := buildPatched(t, all, ".", "test", "-c", "-vet=off")
+	binary := buildPatched(t, slices.Concat(all, leaseMutations), ".", "test", "-c", "-vet=off")
 	for _, m := range all {
 		t.Run(m.name, func(t *testing.T) {
 			if output, err := runPatched(t, binary, "", "-test.run", "^"+m.name+"$"); err != nil {

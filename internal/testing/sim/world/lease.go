@@ -14,14 +14,16 @@ import (
 // MaxLeaseClockDrift is the largest relative deviation of a correct lease clock.
 const MaxLeaseClockDrift = 0.02
 
-// ErrLeaseOutlivesGeneration means that a member with a correct clock holds the lease of a generation that a revocation has ended.
-var ErrLeaseOutlivesGeneration = errors.New("lease outlives its generation")
+// ErrEndedLease means that a member with a correct clock holds a lease of a generation, or from a witness set, that the revoker has ended.
+var ErrEndedLease = errors.New("lease after its end")
 
 // leaseState is a machine's part in the leases.
 type leaseState struct {
 	// node is that of the current or last process.
 	node    *celllease.Node
 	flushID int
+	// newestSet is the number of the newest witness set that node knows.
+	newestSet uint64
 	// The clock had the value clockBase at the virtual time clockSetAt.
 	clockBase, clockSetAt time.Duration
 	clockRate             float64
@@ -72,6 +74,7 @@ func (m *machine) confirmLeasePlan(read *cellTopology) {
 			m.confirmLeasePlan(read)
 			return
 		}
+		m.lease.newestSet = max(m.lease.newestSet, read.leases.GetNewestSet().Number)
 		m.lease.node.ConfirmPlan(m.world.getLeasePlan(read))
 		m.flushLeases()
 	})
@@ -79,6 +82,7 @@ func (m *machine) confirmLeasePlan(read *cellTopology) {
 
 func (m *machine) followLeasePlan() {
 	if m.world.HasLeases() {
+		m.lease.newestSet = max(m.lease.newestSet, m.topology.leases.GetNewestSet().Number)
 		m.lease.node.SetPlan(m.world.getLeasePlan(m.topology))
 		m.flushLeases()
 	}
@@ -166,15 +170,22 @@ func (w *World) changeLeases(revoker kv.ServerID, change *celllease.Change) {
 	for _, server := range w.CellServers {
 		server.checkLeases()
 	}
-	if len(change.Revoke) > 0 && w.OnRevocation != nil {
-		w.OnRevocation(w.GetServer(revoker), change.Revoke[0])
+	if w.OnLeaseChange != nil {
+		w.OnLeaseChange(w.GetServer(revoker), change)
 	}
 }
 
+// checkLeases requires that the server holds no lease of an ended generation, and none at all if it knows only ended witness sets.
 func (m *machine) checkLeases() {
-	for _, generation := range m.world.revokedGenerations {
+	forbidden := slices.Clip(m.world.revokedGenerations)
+	if sets := m.world.GetLeases().WitnessSets; len(sets) > 0 && m.lease.newestSet < sets[0].Number {
+		for _, group := range slices.Concat(m.world.generations...) {
+			forbidden = append(forbidden, group.Epoch)
+		}
+	}
+	for _, generation := range forbidden {
 		if remaining := m.lease.node.GetExpiry(generation) - m.readLeaseClock(); remaining > 0 && m.IsUp() && !m.lease.hasWrongClock {
-			m.world.Fail(fmt.Errorf("%w: server %d may serve generation %d for %v", ErrLeaseOutlivesGeneration, m.ID, generation, remaining))
+			m.world.Fail(fmt.Errorf("%w: server %d may serve generation %d for %v", ErrEndedLease, m.ID, generation, remaining))
 		}
 	}
 }

@@ -93,8 +93,8 @@ type World struct {
 	Counts map[string]uint64
 	// OnPeerPayload, unless nil, sees each payload that a server sends to another.
 	OnPeerPayload func(payload []byte)
-	// OnRevocation, unless nil, is called when the catalog has recorded that revoker revokes group.
-	OnRevocation func(revoker *Server, group kv.Group)
+	// OnLeaseChange, unless nil, is called when the catalog has recorded a change of revoker.
+	OnLeaseChange func(revoker *Server, change *celllease.Change)
 	// IsOperatorAbsent keeps AwaitConvergence from confirming or restarting a server.
 	IsOperatorAbsent bool
 	// IsLossAccepted makes every server answer from a recovered shard again.
