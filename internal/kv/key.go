@@ -40,9 +40,13 @@ func (s *HashSecret) MakeKey(zone ZoneID, name []byte) Key {
 // MakeKeyAtPosition is MakeKey with the shard that position selects. Adjacent positions share a shard, and the secret decides which.
 func (s *HashSecret) MakeKeyAtPosition(zone ZoneID, name []byte, position uint32) Key {
 	key := s.MakeKey(zone, name)
-	offset := siphash.Hash(binary.LittleEndian.Uint64(s[:])^uint64(zone), binary.LittleEndian.Uint64(s[8:]), nil)
-	binary.BigEndian.PutUint32(key[4:], position+uint32(offset))
+	binary.BigEndian.PutUint32(key[4:], position+s.GetPositionOffset(zone))
 	return key
+}
+
+// GetPositionOffset returns what MakeKeyAtPosition adds to each position. It is not 0.
+func (s *HashSecret) GetPositionOffset(zone ZoneID) uint32 {
+	return uint32(siphash.Hash(binary.LittleEndian.Uint64(s[:])^uint64(zone), binary.LittleEndian.Uint64(s[8:]), nil)) | 1
 }
 
 // The first 32 bits of a hash select the shard. A narrow key divides their range into NarrowShardCount spans, and shifts the

@@ -17,11 +17,11 @@ import (
 const updatePauseFactor = 20
 
 // unfilteredZone replaces the ID of an anchor at or below a flagged split point, whose names may exist without a stripe.
-// It also replaces that of a colocated zone, whose shards the program cannot compute.
 const unfilteredZone = anchorValue(kv.CatalogZone)
 
-// anchorValue is the ID of an anchor's zone, with narrowZoneFlag if catalog.State.IsNarrowZone.
-type anchorValue uint32
+// anchorValue is the ID of an anchor's zone, with narrowZoneFlag if catalog.State.IsNarrowZone. Its upper half
+// is kv.HashSecret.GetPositionOffset if the zone is colocated, and otherwise 0.
+type anchorValue uint64
 
 const narrowZoneFlag = 1 << 31
 
@@ -72,6 +72,8 @@ func listAnchors(state *catalog.State) (map[anchorKey]anchorValue, error) {
 		value := anchorValue(served.ID)
 		if state.IsNarrowZone(served.ID) {
 			value |= narrowZoneFlag
+		} else if state.IsColocatedZone(served.ID) {
+			value |= anchorValue(state.HashSecret.GetPositionOffset(served.ID)) << 32
 		}
 		for _, name := range append(slices.Collect(maps.Keys(served.Layout.Anchors)), string(served.Layout.Apex)) {
 			if len(name) > anchorKeySize {
@@ -82,7 +84,7 @@ func listAnchors(state *catalog.State) (map[anchorKey]anchorValue, error) {
 			if copy(key[:], name); state.Route([]byte(name)).Zone != served {
 				continue
 			}
-			if anchors[key] = value; state.IsColocatedZone(served.ID) || isWithinFlagged(&served.Layout, []byte(name)) {
+			if anchors[key] = value; isWithinFlagged(&served.Layout, []byte(name)) {
 				anchors[key] = unfilteredZone
 			}
 		}
@@ -113,7 +115,7 @@ func (f *Filter) installAnchors(anchors map[anchorKey]anchorValue) error {
 	}
 	for key, value := range anchors {
 		if installed, isInstalled := f.installedAnchors[key]; !isInstalled || installed != value {
-			if err := f.anchors.Put(key, uint32(value)); err != nil {
+			if err := f.anchors.Put(key, uint64(value)); err != nil {
 				return err
 			}
 			f.installedAnchors[key] = value

@@ -86,7 +86,7 @@ func (f *Filter) load(state *catalog.State) (err error) {
 	shardLimit := uint32(state.ShardCount + 1)
 	for target, spec := range map[**ebpf.Map]*ebpf.MapSpec{
 		&f.sharedMap:   {Type: ebpf.Array, KeySize: 4, ValueSize: sharedSize, MaxEntries: 1, Flags: unix.BPF_F_MMAPABLE},
-		&f.anchors:     {Type: ebpf.Hash, KeySize: anchorKeySize, ValueSize: 4, MaxEntries: maxAnchorCount, Flags: unix.BPF_F_NO_PREALLOC},
+		&f.anchors:     {Type: ebpf.Hash, KeySize: anchorKeySize, ValueSize: 8, MaxEntries: maxAnchorCount, Flags: unix.BPF_F_NO_PREALLOC},
 		&f.nameFilters: {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: shardLimit, InnerMap: describeBlockArray(1)},
 		&f.scratch:     {Type: ebpf.PerCPUArray, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(scratchMemory{})), MaxEntries: 1},
 	} {

@@ -39,6 +39,9 @@ var (
 	server, server6     = netip.MustParseAddrPort("192.0.2.53:53"), netip.MustParseAddrPort("[2001:db8::53]:53")
 )
 
+// longOrigin has almost the size of the longest anchor, so that its stripes reach the most blocks of SHA-1.
+var longOrigin = strings.Repeat(strings.Repeat("l", anchorKeySize/2-2)+".", 2)
+
 var halfFull = admission.Queue{Fill: 0.5}
 
 type fixture struct {
@@ -63,10 +66,14 @@ func (localRouter) GetTarget(kv.ServerID) (transport.Target, bool) { return tran
 func newFixture(t testing.TB, names ...[]byte) *fixture {
 	const apex = "$TTL 1\n@ SOA ns.other. hostmaster 1 1 1 1 1\n@ NS ns.other.\n"
 	splitPoints := querytest.FormatSplitPoint("co") + "provider NS ns.other.\n" + querytest.FormatSplitPoint("provider")
-	process := querytest.NewCluster(t, "$ORIGIN example.\n"+apex+splitPoints, "$ORIGIN a.nested.example.\n"+apex)
-	// The first zone is narrow, and the second is not.
+	process := querytest.NewCluster(t, "$ORIGIN example.\n"+apex+splitPoints, "$ORIGIN a.nested.example.\n"+apex,
+		"$ORIGIN c.\n"+apex, "$ORIGIN "+longOrigin+"\n"+apex)
+	// The first zone is narrow, the second is not, and the others are colocated.
 	state := new(*process.Catalog.GetState())
 	state.ShardCount, state.FirstWideZone = 120, state.Route(packName("a.nested.example.")).Zone.ID
+	for _, origin := range []string{"c.", longOrigin} {
+		state.ColocatedZones = append(state.ColocatedZones, catalog.ColocatedZone{ID: state.Route(packName(origin)).Zone.ID, RootCount: 1})
+	}
 	filter, err := Load(Options{
 		Addresses: []netip.AddrPort{server, netip.MustParseAddrPort("[::]:53")},
 		Exempt:    []netip.Prefix{netip.MustParsePrefix("203.0.113.128/25")},
@@ -91,7 +98,9 @@ func newFixture(t testing.TB, names ...[]byte) *fixture {
 		table := tables.Create(shard)
 		table.Lock()
 		for _, key := range keys {
-			table.Put(key, kv.Record{Kind: kv.Full, Version: 1, Data: []byte("x")})
+			if key.Shard(f.state.ShardCount) == shard {
+				table.Put(key, kv.Record{Kind: kv.Full, Version: 1, Data: []byte("x")})
+			}
 		}
 		table.SetView(kv.View{}, true)
 		table.Unlock()
@@ -172,13 +181,16 @@ func TestProgramComputesTheKeyOfEveryName(t *testing.T) {
 		return label
 	}
 	var existing, absent [][]byte
-	for _, origin := range [][]byte{packName("eXample."), packName("A.nested.example.")} {
+	for _, origin := range [][]byte{packName("eXample."), packName("A.nested.example."), packName("C.")} {
 		existing = append(existing, origin)
 		for length := 4; length <= maxLabelLength; length++ {
 			existing = append(existing, slices.Concat(drawLabel(length), origin),
 				slices.Concat(drawLabel(63), drawLabel(63), drawLabel(1+length%40), drawLabel(length), origin))
 			absent = append(absent, slices.Concat(drawLabel(length), origin))
 		}
+	}
+	for length := 1; length <= maxLabelLength; length++ {
+		existing = append(existing, slices.Concat(drawLabel(length), packName(longOrigin)))
 	}
 	f := newFixture(t, existing...)
 	for _, name := range existing {
@@ -324,10 +336,14 @@ func pinToOneProcessor(t *testing.T) {
 
 func BenchmarkProgram(b *testing.B) {
 	f := newFixture(b)
-	frame := buildFrame(resolver, server, buildQuery(packName("abcdefghijklmnopq.example.")))
-	_, perRun, err := testutil.RequireValue(f.getProgram(trafficControlHook)).Benchmark(frame, b.N, b.ResetTimer)
-	require.NoError(b, err)
-	b.ReportMetric(float64(perRun), "ns/op")
+	for _, origin := range []string{"example.", "c."} {
+		b.Run(origin, func(b *testing.B) {
+			frame := buildFrame(resolver, server, buildQuery(packName("abcdefghijklmnopq."+origin)))
+			_, perRun, err := testutil.RequireValue(f.getProgram(trafficControlHook)).Benchmark(frame, b.N, b.ResetTimer)
+			require.NoError(b, err)
+			b.ReportMetric(float64(perRun), "ns/op")
+		})
+	}
 }
 
 // The verifier of Linux 6.1 knows nothing about the result of most operations on two registers. A copy through the scratch

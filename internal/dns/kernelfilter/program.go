@@ -43,13 +43,17 @@ type scratchMemory struct {
 	DatagramCount uint64
 	// Shard is 0 if the name was not routed. Hash is keyfilter.HashKey of its stripe's key.
 	Shard, Hash uint64
+	// SHA1State has a sixth word only for the alignment of the following fields.
+	SHA1State [6]uint32
+	SHA1Words [sha1WordCount]uint32
 	// The packet is copied at once, so that its cache misses overlap. An IPv4 header is at the end of IPHeader.
 	_         [4]byte
 	IPHeader  [ipv6Size]byte
 	UDPHeader [udpSize]byte
 	DNSHeader [dnswire.HeaderSize]byte
-	// Name is in lower case, and followed by enough zeros for any suffix to be an anchorKey.
-	Name [256 + anchorKeySize + 8]byte
+	// Name is in lower case, and followed by enough zeros for any suffix to be an anchorKey. The verifier needs room
+	// for the last block of SHA-1 after any StripeStart.
+	Name [256 + max(anchorKeySize+8, maxSHA1BlockCount*sha1BlockSize)]byte
 }
 
 // The offsets of the fields, for load and store instructions.

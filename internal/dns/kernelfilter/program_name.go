@@ -86,7 +86,7 @@ func (a *assembler) routeName(onNoZone string) {
 		asm.Sub.Imm(remainingLabels, 1), asm.JNE.Imm(remainingLabels, 0, "try suffix"), asm.Ja.Label(onNoZone))
 	a.label("found anchor")
 	a.store(atAnchorStart, offset)
-	a.emit(asm.LoadMem(asm.R0, asm.R0, 0, asm.Word))
+	a.emit(asm.LoadMem(asm.R0, asm.R0, 0, asm.DWord))
 }
 
 // The state of SipHash.
@@ -122,15 +122,19 @@ func (a *assembler) hashStripe(state *catalog.State) {
 	a.squeezeWord(high)
 	a.emit(asm.Xor.Imm(v1, 0xdd))
 	a.squeezeWord(low)
-	a.emit(asm.Mov.Reg(asm.R0, high), asm.RSh.Imm(asm.R0, 32))
+	a.emit(asm.Mov.Reg(asm.R0, high), asm.RSh.Imm(asm.R0, 32), asm.LSh.Imm(high, 32), asm.Mov.Reg32(low, low), asm.Or.Reg(high, low))
+	a.store(atHash, high)
 	a.load(asm.R1, atShard, asm.DWord)
-	a.emit(asm.JLE.Imm(asm.R1, narrowZoneFlag-1, "select shard"), asm.Mov.Reg(asm.R1, asm.R0), asm.Mod.Imm(asm.R1, kv.NarrowSpan),
+	a.emit(asm.JLE.Imm(asm.R1, narrowZoneFlag-1, "select shard"), asm.RSh.Imm(asm.R1, 32), asm.JEq.Imm(asm.R1, 0, "narrow zone"))
+	a.hashStripeWithSHA1()
+	a.load(asm.R1, atShard, asm.DWord)
+	a.emit(asm.RSh.Imm(asm.R1, 32), asm.Add.Reg32(asm.R0, asm.R1), asm.Ja.Label("select shard"))
+	a.label("narrow zone")
+	a.emit(asm.Mov.Reg(asm.R1, asm.R0), asm.Mod.Imm(asm.R1, kv.NarrowSpan),
 		asm.Sub.Reg(asm.R0, asm.R1), asm.RSh.Imm(asm.R1, kv.NarrowShift), asm.Add.Reg(asm.R0, asm.R1))
 	a.label("select shard")
-	a.emit(asm.Mul.Imm(asm.R0, int32(state.ShardCount)), asm.RSh.Imm(asm.R0, 32),
-		asm.Add.Imm(asm.R0, 1), asm.LSh.Imm(high, 32), asm.Mov.Reg32(low, low), asm.Or.Reg(high, low))
+	a.emit(asm.Mul.Imm(asm.R0, int32(state.ShardCount)), asm.RSh.Imm(asm.R0, 32), asm.Add.Imm(asm.R0, 1))
 	a.store(atShard, asm.R0)
-	a.store(atHash, high)
 }
 
 func (a *assembler) absorbWord(word asm.Register) {
