@@ -29,6 +29,7 @@ func (c *Manager) WriteMetrics(out metrics.Writer) {
 		{"update_round_microseconds_total", "The duration of those rounds.", &c.Counters.RoundMicroseconds},
 		{"update_window_microseconds_total", "The time that updates waited for a permit of an admission window.", &c.Counters.WindowMicroseconds},
 		{"update_leased_writes_total", "Updates that reused the shared locks of their prerequisites.", &c.Counters.LeasedWrites},
+		{"update_single_entries_total", "Changes of a stripe and its pages that took one write, in a colocated zone.", &c.Counters.SingleEntries},
 		{"update_joined_total", "Updates that shared a transaction with others of the same stripes.", &c.Counters.JoinedUpdates},
 		{"update_splits_total", "Transactions that split oversized stripes.", &c.Counters.Splits},
 		{"update_swept_participants_total", "Parts of abandoned transactions that a sweep found.", &c.Counters.SweptParticipants},
