@@ -98,7 +98,8 @@ start_cluster() {
   # shellcheck disable=SC2034 # The calling scripts read it.
   load_seconds=$(get_seconds_since "$start")
   if is_registry_zone "$1"; then
-    taskset --cpu-list "$LOAD_CORES" "$binary" zone sign --cluster "$cluster_file" bench.test. --denial nsec3-opt-out >>"$OUTPUT_DIRECTORY/import.log" 2>&1
+    # shellcheck disable=SC2086 # SIGN_FLAGS is a list of words.
+    taskset --cpu-list "$LOAD_CORES" "$binary" zone sign --cluster "$cluster_file" bench.test. --denial nsec3-opt-out ${SIGN_FLAGS:-} >>"$OUTPUT_DIRECTORY/import.log" 2>&1
   fi
   wait_until is_reduced "$binary"
 }
