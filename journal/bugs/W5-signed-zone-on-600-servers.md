@@ -1,4 +1,4 @@
-# W5: 600 servers failed most lookups of a signed registry zone (open)
+# W5: 600 servers failed most lookups of a signed registry zone
 
 **Found by** a run on 300 virtual machines, which has not been repeated.
 
@@ -40,4 +40,7 @@ domains is limited, so a larger one may gain from them.
 6,041, 5,978 and 6,502 of 24,000 lookups, instead of 3,337, 3,070 and 3,274. The model with links of 15% rose only from 0% to 4%. The rule caused
 [N264](N264-late-group-sheds-other-groups.md), which breaks a promise at light load.
 
-**Test.** `TestKnownBugW5OverloadedFleetAnswersAlmostNothing` fails, with the build tag `knownbugs`.
+**Fix.** Reads that wait in a queue now shrink the window, each group has one, and the tick follows the queueing delay ([admission of lookups](../admission-of-lookups.md)).
+The run on 600 servers without cells has not been repeated.
+
+**Test.** `TestOverloadedLinksKeepAnsweringAndRecover`, which has the load and the limit of the former known-bug test.

@@ -68,14 +68,6 @@ func (q *Reader) findCellRoute(key kv.Key) *route {
 	return *known
 }
 
-func (q *Reader) getGroupWindow(firstMember *peer) *groupWindow {
-	if firstMember.window == nil {
-		firstMember.window = &groupWindow{congestionWindow: makeCongestionWindow(), roundTrips: hedgeEstimator{delay: initialHedgeDelay}}
-		q.groupWindows = append(q.groupWindows, firstMember.window)
-	}
-	return firstMember.window
-}
-
 // reportStaleRoute does nothing in a cell. Only the catalog changes its groups, and every reply shows the catalog's version.
 func (q *Reader) reportStaleRoute(route *route, server kv.ServerID, epoch kv.Epoch) {
 	if !q.isInCell() {
@@ -160,6 +152,11 @@ func (q *Reader) handleCellTimeout(r *read) (isEnded bool) {
 // Either would otherwise get a datagram in every tick.
 func (q *Reader) repeatInCell(r *read) {
 	q.setTimeout(r, q.now.Add(q.hedge.delay))
+	if q.queueing.answeredSentAt < r.roundStartedAt && q.now.Sub(q.queueing.heardAt) < q.hedge.delay {
+		// Responses arrive, but from no server one to so recent a request. A further request would only lengthen that queue.
+		r.timeoutCount--
+		return
+	}
 	rank, unreachable := q.rankMembers(r.route), q.getUnreachableSlots(r.route)
 	candidates, missingCount := r.getUnrequestedSlots(), kv.GroupSize
 	maxInterval := maxRetryInterval

@@ -1,7 +1,6 @@
 package quorumread
 
 import (
-	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
@@ -33,7 +32,7 @@ type route struct {
 	generation kv.Generation
 	homeEpoch  kv.Epoch
 	stable     *stableHistory
-	// window is nil in the core.
+	// window is nil in a route of combiners.
 	window *groupWindow
 	// deferringSlot is the member of a cell group that reads its pending keys in the core, while it is healthy.
 	deferringSlot kv.Slot
@@ -47,9 +46,8 @@ type route struct {
 }
 
 func (r *route) addActiveCount(delta int) {
-	if r.activeCount += delta; r.window != nil {
-		r.window.activeCount += delta
-	}
+	r.activeCount += delta
+	r.window.activeCount += delta
 }
 
 // ranking is a group's members at one instant. Healthy members have cost 0, so that jitter does not decide among them.
@@ -70,6 +68,11 @@ func (q *Reader) getCost(route *route, slot kv.Slot) time.Duration {
 	return cost
 }
 
+// getHealthyLimit returns the cost from which a server is clearly slower than one with the usual cost.
+func getHealthyLimit(usual time.Duration) time.Duration {
+	return minHedgeDelay + usual + min(usual, siteDistance)
+}
+
 // rankMembers judges health relative to the group's fastest quorum, and not by the hedge delay, which rises
 // with the latency of whichever members are in use. A member whose stream has stalled is unhealthy, since any reply of it may
 // need the stream. It keeps its cost, and so ranks before a silent one.
@@ -77,13 +80,16 @@ func (q *Reader) rankMembers(route *route) (rank ranking) {
 	for slot := range kv.AllSlots.All {
 		rank.costs[slot] = q.getCost(route, slot)
 	}
-	healthyLimit := minHedgeDelay
-	if sorted := rank.costs; slices.Max(sorted[:]) >= healthyLimit {
-		slices.Sort(sorted[:])
-		healthyLimit += sorted[kv.Quorum-1] + min(sorted[kv.Quorum-1], siteDistance)
-	}
+	healthyLimit := getHealthyLimit(findQuorumDelay(rank.costs))
+	var responsive kv.SlotSet
 	for slot, p := range &route.peers {
-		isHealthy := rank.costs[slot] < healthyLimit && p.silentSince == 0 && !q.isStreamStalled(p)
+		if rank.costs[slot] < healthyLimit && p.silentSince == 0 && !q.isStreamStalled(p) {
+			responsive |= kv.MakeSlotSet(kv.Slot(slot))
+		}
+	}
+	healthy := route.selectSteady(responsive)
+	for slot, p := range &route.peers {
+		isHealthy := healthy.Contains(kv.Slot(slot))
 		p.setHealthy(q.now, isHealthy)
 		switch {
 		case q.now < route.avoidUntil[slot]:
@@ -94,6 +100,30 @@ func (q *Reader) rankMembers(route *route) (rank ranking) {
 		}
 	}
 	return rank
+}
+
+// selectSteady removes from slots the members that are often paused, as long as a quorum remains. Their responses come too soon for a timeout.
+func (r *route) selectSteady(slots kv.SlotSet) kv.SlotSet {
+	var tails [kv.GroupSize]time.Duration
+	for slot, p := range &r.peers {
+		if tails[slot] = p.tailRoundTrip; !slots.Contains(kv.Slot(slot)) {
+			tails[slot] = DefaultTimeout
+		}
+	}
+	limit := getHealthyLimit(findQuorumDelay(tails))
+	for slot := range slots.All {
+		if tails[slot] >= limit && slots.Count() > kv.Quorum {
+			slots &^= kv.MakeSlotSet(slot)
+		}
+	}
+	return slots
+}
+
+// findQuorumDelay returns the third lowest of delays. It uses a sorting network, because every read calls it.
+func findQuorumDelay(delays [kv.GroupSize]time.Duration) time.Duration {
+	low := max(min(delays[0], delays[1]), min(delays[2], delays[3]))
+	high := min(max(delays[0], delays[1]), max(delays[2], delays[3]))
+	return max(min(low, high), min(max(low, high), delays[4]))
 }
 
 // chooseFirstMembers returns the members that a round asks at its start, if it has the replies of counted.

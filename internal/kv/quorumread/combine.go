@@ -166,7 +166,7 @@ func (f *forwarder) assignCombiner(r *read) (kv.Slot, bool) {
 		return 0, false
 	}
 	// Even a combiner at another site is faster than the wait for takeBypass.
-	slot, _ := f.findFirstRelay(combiners)
+	slot, _ := f.findFirstRelay(combiners, true)
 	r.combiners, r.maySkipCombiner = combiners, false
 	return slot, true
 }
@@ -178,7 +178,7 @@ func (f *forwarder) assignOptionalCombiner(r *read) bool {
 		return false
 	}
 	combiners, slot := f.findCombiners(r.route), f.policy.Domain
-	if combiners.local != 0 || combiners.peers[slot] == r.route.peers[slot] || !f.checkNearServer(combiners) {
+	if combiners.local != 0 || combiners.peers[slot] == r.route.peers[slot] || !f.checkNearServer(combiners, false) {
 		return false
 	}
 	r.combiners, r.maySkipCombiner = combiners, true

@@ -8,141 +8,203 @@ import (
 
 const (
 	// The window closes once the mean round trip of quorums exceeds both longestRoundTrip and the path's own round trip plus maxQueueingDelay.
+	// It then aims at the latter, but at least at half of longestRoundTrip, so that two rounds end before a client repeats its query.
 	longestRoundTrip    = 300 * time.Millisecond
 	maxQueueingDelay    = 100 * time.Millisecond
 	minCongestionWindow = 16
-	// The window then aims at congestedRoundTrip, because clients repeat slower lookups, which would sustain the overload. Its target returns to
-	// longestRoundTrip within 4 s, so that machines that are slow at any load are not taken for overloaded ones.
-	congestedRoundTrip    = 200 * time.Millisecond
-	targetRecoveryDivisor = 40
-	// A group of a cell gets no read above maxGroupFill. Queries are admitted by their name, and their proofs lie in other groups.
+	// A group gets no read of this front end above maxGroupFill. Queries are admitted by their name, and their proofs lie in other groups.
 	maxGroupFill = 2
-	// After drainQuorumCount quorums at the minimum window, the remaining delay is the path's own.
-	drainQuorumCount = 4 * minCongestionWindow
 )
 
-// congestionWindow limits the unfinished lookups of this front end. When the network or the whole fleet is overloaded,
-// its queues otherwise grow until every response is too late, and no lookup succeeds.
-//
-// Only completed quorums move it, so a group without a quorum does not slow the others.
+// congestionWindow limits the unfinished reads of this front end to those that its measured rate completes within a target delay.
+// When the network or the members are overloaded, their queues otherwise grow until every response is too late, and no lookup succeeds.
+// See journal/admission-of-lookups.md. The zero value is open.
 type congestionWindow struct {
-	size          float64
-	pathRoundTrip time.Duration
-	// congestedAt is the last time at which the mean round trip closed the window, or 0.
-	congestedAt MonotonicTime
+	// size is 0 while the window is open.
+	size                         float64
+	meanRoundTrip, pathRoundTrip time.Duration
+	// completedCount is the total of the reads that have had their quorum, and sampledAt the start of the last round in meanRoundTrip.
+	completedCount int
+	sampledAt      MonotonicTime
+	// limitedAt is the last time at which the window was closed, or at least half full.
+	limitedAt MonotonicTime
 	// minimumCount counts the late quorums in a row at the minimum size.
 	minimumCount int
 }
 
-func makeCongestionWindow() congestionWindow { return congestionWindow{size: MaxLookups} }
+// windowPosition describes a window at the start of a round.
+type windowPosition struct{ activeCount, completedCount int }
 
-func (w *congestionWindow) isFull(activeCount int) bool { return float64(activeCount) >= w.size }
-
-func (w *congestionWindow) getFill(lookupCount int) float64 {
-	if w.size == MaxLookups {
+// getFill opens a window that has limited nothing for as long as a read may take.
+func (w *congestionWindow) getFill(now MonotonicTime, activeCount int) float64 {
+	if w.size != 0 && now.Sub(w.limitedAt) > DefaultTimeout {
+		w.size = 0
+	}
+	if w.size == 0 {
 		return 0
 	}
-	return float64(lookupCount) / w.size
+	if 2*float64(activeCount) >= w.size {
+		w.limitedAt = now
+	}
+	return float64(activeCount) / w.size
 }
 
-// groupWindow is the window of one group of a cell. Each has its own, because a cell's few groups share no server, and a
-// slow machine must not cost the others their lookups.
+func (w *congestionWindow) getTarget() time.Duration {
+	return max(w.pathRoundTrip+maxQueueingDelay, longestRoundTrip/2)
+}
+
+// recordDelay takes a round that has had its quorum, or that is still waiting in a queue.
+//
+// By Little's law, the reads that have completed during the round, scaled to the target, are the size at which it would have met the target.
+// That holds however many reads were lost, and the late rounds of one queue all give the same size, so the window does not undershoot.
+func (w *congestionWindow) recordDelay(now, startedAt MonotonicTime, start windowPosition) {
+	duration, target := now.Sub(startedAt), w.getTarget()
+	if startedAt != w.sampledAt {
+		w.sampledAt = startedAt
+		w.meanRoundTrip += (duration - w.meanRoundTrip) / sampleWeightDivisor
+	}
+	delay := min(duration, w.meanRoundTrip)
+	size := max(float64(w.completedCount-start.completedCount)*float64(target)/float64(max(duration, 1)), minCongestionWindow)
+	switch {
+	case w.size == 0 && delay > max(longestRoundTrip, target):
+		w.size, w.limitedAt = size, now
+	case w.size == 0:
+	case delay > target:
+		w.size += min(size-w.size, 0) / sampleWeightDivisor
+	case w.meanRoundTrip < target:
+		w.size = min(w.size+1-float64(w.meanRoundTrip)/float64(target), MaxLookups)
+	}
+}
+
+// recordOverdue is recordDelay for a round that is still waiting, and so says nothing before it exceeds the target.
+func (w *congestionWindow) recordOverdue(now, startedAt MonotonicTime, start windowPosition) {
+	if now.Sub(startedAt) > w.getTarget() {
+		w.recordDelay(now, startedAt, start)
+	}
+}
+
+// recordQuorum is recordDelay for a round that has completed readCount reads.
+//
+// With few reads in flight at its start, no queue of this Reader's making has delayed the round, so it measures the path: a distant
+// Reader is not congested when its traffic starts, or when its path grows. So does a delay that remains at the minimum size.
+func (w *congestionWindow) recordQuorum(now, startedAt MonotonicTime, start windowPosition, readCount int) {
+	duration := now.Sub(startedAt)
+	if w.completedCount += readCount; w.size == 0 && start.activeCount < minCongestionWindow && duration <= recoveryHedgeDelay {
+		w.pathRoundTrip, w.meanRoundTrip = duration, duration
+	}
+	w.recordDelay(now, startedAt, start)
+	w.pathRoundTrip = min(w.pathRoundTrip, w.meanRoundTrip)
+	if w.minimumCount++; w.size == 0 || w.size > minCongestionWindow+1 || start.activeCount > maxGroupFill*minCongestionWindow {
+		w.minimumCount = 0
+	} else if w.minimumCount >= maxGroupFill*minCongestionWindow {
+		w.pathRoundTrip = min(w.meanRoundTrip, recoveryHedgeDelay)
+	}
+}
+
+// groupWindow is the window of one group, so that a slow machine does not cost the other groups their lookups.
+// A fleet can have too many groups for their windows to protect this process's own link, so the core also has one for all.
 type groupWindow struct {
 	congestionWindow
-	roundTrips hedgeEstimator
-	detour     detour
+	detour detour
 	// activeCount counts the sent, unfinished reads.
 	activeCount int
 }
 
-// GetWindowFill returns the used part of the congestion window of all keys, or 0 while that is fully open.
-func (q *Reader) GetWindowFill() float64 {
-	if q.cell != nil {
-		return q.cell.getLowestGroupFill()
+func (q *Reader) getGroupWindow(firstMember *peer) *groupWindow {
+	if firstMember.window == nil {
+		firstMember.window = &groupWindow{}
+		q.groupWindows = append(q.groupWindows, firstMember.window)
 	}
-	return q.window.getFill(q.ownLookupCount)
+	return firstMember.window
 }
 
-func (q *Reader) getLowestGroupFill() (lowest float64) {
-	for index, window := range q.groupWindows {
-		if fill := window.getFill(window.activeCount); index == 0 || fill < lowest {
-			lowest = fill
+// mayWait reports whether no resolver waits for the reads. They then queue at the common window, and are never shed.
+func (q *Reader) mayWait() bool { return q.config.Timeout > DefaultTimeout }
+
+func (q *Reader) getCommonFill() float64 {
+	if q.mayWait() {
+		return q.window.getFill(q.now, q.getActiveCount())
+	}
+	return q.window.getFill(q.now, q.ownLookupCount)
+}
+
+func (q *Reader) getGroupFill(group *groupWindow) float64 {
+	return group.getFill(q.now, group.activeCount)
+}
+
+// GetWindowFill returns the used part of the congestion window of all keys, or 0 while that is open.
+func (q *Reader) GetWindowFill(now MonotonicTime) (fill float64) {
+	if q.now = now; q.cell == nil {
+		return q.getCommonFill()
+	}
+	for index, group := range q.cell.groupWindows {
+		if groupFill := q.getGroupFill(group); index == 0 || groupFill < fill {
+			fill = groupFill
 		}
 	}
-	return lowest
+	return fill
 }
 
-// GetKeyWindowFill is GetWindowFill for the window that applies to key. The caller should begin few queries above 1, but may start the
+// GetKeyWindowFill is GetWindowFill for the windows that apply to key. The caller should begin few queries above 1, but may start the
 // further lookups of those that it has begun. The Reader delays neither them nor relayed reads, whose failure would waste the
-// work that was done for them. A Reader with a Timeout above DefaultTimeout has no such caller, and queues its reads instead.
-func (q *Reader) GetKeyWindowFill(key kv.Key) float64 {
-	if q.cell == nil {
-		return q.window.getFill(q.ownLookupCount)
+// work that was done for them. A group keeps its share of the common window, so the reads of a late one displace no others.
+func (q *Reader) GetKeyWindowFill(now MonotonicTime, key kv.Key) float64 {
+	if q.now = now; now.Sub(q.limitedAt) > DefaultTimeout {
+		return 0
 	}
-	if route := q.cell.findRoute(key); route != nil {
-		return route.window.getFill(route.window.activeCount)
+	q = q.selectByKey(key)
+	route := q.findRoute(key)
+	if route == nil {
+		return 0
 	}
-	return 0
+	// The queued reads have no group yet.
+	fill, readCount := q.getCommonFill(), route.window.activeCount+len(q.queue)/len(q.groupWindows)
+	if fill != 0 {
+		fill = min(fill, float64(readCount*len(q.groupWindows))/q.window.size)
+	}
+	return max(fill, route.window.getFill(now, readCount))
 }
 
-// measureWindow is called when r has its quorum, or its relay's result. meanRoundTrip is that of such reads.
-func (q *Reader) measureWindow(r *read, meanRoundTrip time.Duration) {
-	duration := q.now.Sub(r.roundStartedAt)
-	switch group := r.route.window; {
-	case q.config.Timeout > DefaultTimeout:
-		q.window.recordRound(duration, r.precedingCount)
-		q.window.recordQuorum(q.now, duration, meanRoundTrip, q.getActiveCount())
-	case group != nil && r.wasPending:
-		// The relay may have waited for the core.
-	case group != nil:
-		group.roundTrips.addSample(r.roundStartedAt, duration)
-		group.recordRound(duration, r.precedingCount)
-		group.recordQuorum(q.now, duration, group.roundTrips.mean, group.activeCount)
-	default:
-		if q.window.recordRound(duration, r.precedingCount); r.role == roleFrontEnd {
-			q.window.recordQuorum(q.now, duration, meanRoundTrip, q.ownLookupCount)
-		}
-	}
-}
-
-// recordRound takes the duration of a round at whose start precedingCount others were in flight. With few of those, no queue of this
-// Reader's making has delayed it, so it measures the path: a distant Reader is not congested when its traffic starts, or when its path grows.
-func (w *congestionWindow) recordRound(duration time.Duration, precedingCount int) {
-	if precedingCount < minCongestionWindow && duration <= recoveryHedgeDelay || duration < w.pathRoundTrip {
-		w.pathRoundTrip = duration
-	}
-}
-
-// recordQuorum moves the window in proportion to the distance of duration from the target, so that it settles without oscillation.
-// By Little's law, one round trip of late quorums leaves the size at which they would have met the target.
-func (w *congestionWindow) recordQuorum(now MonotonicTime, duration, meanRoundTrip time.Duration, activeCount int) {
-	lowestTarget := w.pathRoundTrip + maxQueueingDelay
-	isCongested := min(duration, meanRoundTrip) > max(longestRoundTrip, lowestTarget)
-	if isCongested {
-		w.size, w.congestedAt = min(w.size, float64(activeCount)), now
-	}
-	target := longestRoundTrip
-	if w.congestedAt != 0 {
-		target = min(congestedRoundTrip+now.Sub(w.congestedAt)/targetRecoveryDivisor, longestRoundTrip)
-	}
-	target = max(target, lowestTarget)
-	if duration <= target {
-		growth := (1 - float64(duration)/float64(target)) / 2
-		if duration < target/10 {
-			// The congestion has ended, and the next burst should find the window open.
-			growth = minCongestionWindow
-		}
-		w.size, w.minimumCount = min(w.size+growth, MaxLookups), 0
+// measureWindows is called when r has its quorum, or its relay's result. A relay in a cell may have waited for the core.
+func (q *Reader) measureWindows(r *read) {
+	if q.mayWait() {
+		q.window.recordQuorum(q.now, r.roundStartedAt, r.commonPosition, 1)
 		return
 	}
-	if 2*float64(activeCount) >= w.size {
-		w.size -= 1 - float64(target)/float64(duration)
+	if !q.isInCell() || !r.wasPending {
+		r.route.window.recordQuorum(q.now, r.roundStartedAt, r.groupPosition, 1)
 	}
-	if w.size > minCongestionWindow {
+	if !q.isInCell() && r.role == roleFrontEnd {
+		q.window.recordQuorum(q.now, r.roundStartedAt, r.commonPosition, len(r.waiters))
+	}
+	q.noteLimit(r.route)
+}
+
+func (q *Reader) noteLimit(route *route) {
+	if route.window.size != 0 || q.window.size != 0 {
+		q.limitedAt = q.now
+	}
+}
+
+// measureOverdue is called at each timeout of r. Once no quorum completes, only such reads show an overload. A read counts if responses
+// arrive, but only to earlier requests. It then waits in a queue, and its servers have not merely failed.
+func (q *Reader) measureOverdue(r *read) {
+	if q.now.Sub(r.roundStartedAt) <= longestRoundTrip {
 		return
 	}
-	w.size = minCongestionWindow
-	if w.minimumCount++; w.minimumCount >= drainQuorumCount {
-		w.pathRoundTrip = meanRoundTrip
+	isQueued := func(heardAt, answeredSentAt MonotonicTime) bool {
+		return q.now.Sub(heardAt) < maxQueueingDelay && answeredSentAt < r.roundStartedAt
 	}
+	if !q.isInCell() && r.role == roleFrontEnd && isQueued(q.queueing.heardAt, q.queueing.answeredSentAt) {
+		q.window.recordOverdue(q.now, r.roundStartedAt, r.commonPosition)
+	}
+	isGroupQueued := !q.isGroupSilentFor(r.route, maxQueueingDelay)
+	if r.phase == phaseForwarded {
+		relay := r.attempts[0].getPeer()
+		isGroupQueued = isQueued(relay.heardAt, relay.answeredSentAt)
+	}
+	if isGroupQueued && !q.mayWait() {
+		r.route.window.recordOverdue(q.now, r.roundStartedAt, r.groupPosition)
+	}
+	q.noteLimit(r.route)
 }

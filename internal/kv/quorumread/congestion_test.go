@@ -1,6 +1,7 @@
 package quorumread
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -58,7 +59,7 @@ func TestReadsWithALongTimeoutWaitForTheWindow(t *testing.T) {
 	for timeout, expected := range map[time.Duration]error{DefaultTimeout: kv.ErrOverloaded, 10 * time.Second: nil} {
 		n := newTestNetwork(t, 5)
 		n.reader.config.Timeout = timeout
-		n.reader.window.size = minCongestionWindow
+		n.reader.window, n.reader.limitedAt = congestionWindow{size: minCongestionWindow, limitedAt: n.now}, n.now
 		for _, member := range n.members {
 			member.delay = 50 * time.Millisecond
 		}
@@ -68,5 +69,40 @@ func TestReadsWithALongTimeoutWaitForTheWindow(t *testing.T) {
 		n.runFor(timeout)
 		n.checkIdle()
 		require.Equal(t, expected, n.lookups[511].Err, "error of the last read with timeout %v", timeout)
+	}
+}
+
+func TestOverloadedGroupCostsAnotherNoLookup(t *testing.T) {
+	n := newTestNetwork(t, 2*kv.GroupSize)
+	overloaded := kv.Group{Servers: [kv.GroupSize]kv.ServerID{1, 2, 3, 4, 5}}
+	n.groups = []kv.Group{overloaded, {Servers: [kv.GroupSize]kv.ServerID{6, 7, 8, 9, 10}}}
+	const capacity, duration = 300, 6 * time.Second
+	for _, server := range overloaded.Servers {
+		n.members[server].serviceTime = time.Second / (capacity * kv.Quorum / kv.GroupSize)
+	}
+	correctCount := 0
+	for index := range int(duration / (500 * time.Microsecond)) {
+		n.startLookup(makeTestKey(index))
+		n.runFor(500 * time.Microsecond)
+	}
+	n.runFor(2 * time.Second)
+	for index, lookup := range n.lookups {
+		if _, group, _ := n.Route(makeTestKey(index)); group != overloaded {
+			require.NoError(t, lookup.Err, "lookup %d", index)
+		} else if lookup.Err == nil && index >= len(n.lookups)*2/3 {
+			correctCount++
+		}
+	}
+	require.Greater(t, float64(correctCount), 0.7*capacity*duration.Seconds()/3, "correct answers in the last third")
+}
+
+func TestFindQuorumDelay(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		var delays [kv.GroupSize]time.Duration
+		for slot := range delays {
+			delays[slot] = time.Duration(random.IntN(6))
+		}
+		require.Equal(t, slices.Sorted(slices.Values(delays[:]))[kv.Quorum-1], findQuorumDelay(delays), "delays %v", delays)
 	}
 }

@@ -107,7 +107,7 @@ func (f *forwarder) chooseFirstHop(r *read) (kv.Slot, bool) {
 	if !f.policy.IsEnabled && r.role != roleCombiner {
 		return 0, false
 	}
-	return f.findFirstRelay(r.route)
+	return f.findFirstRelay(r.route, r.role == roleCombiner)
 }
 
 // takePacing returns 0 if r may be sent to its first hop now, or else the time at which it may.
@@ -124,19 +124,21 @@ func (f *forwarder) takePacing(r *read, slot kv.Slot, isForwarded bool) (dueAt M
 }
 
 // findFirstRelay returns the member of route that should get a read, or false if a direct read is faster.
-func (f *forwarder) findFirstRelay(route *route) (kv.Slot, bool) {
-	if f.checkNearServer(route) {
+func (f *forwarder) findFirstRelay(route *route, isHot bool) (kv.Slot, bool) {
+	if f.checkNearServer(route, isHot) {
 		return f.policy.Domain, true
 	}
 	return f.findOtherRelay(route)
 }
 
 // checkNearServer reports whether the server of route in this process's domain works, and probes it otherwise.
-func (f *forwarder) checkNearServer(route *route) bool {
+func (f *forwarder) checkNearServer(route *route, isHot bool) bool {
 	q, slot := f.reader, f.policy.Domain
 	p := route.peers[slot]
 	sharedDelay := q.getSharedDelay()
 	isHealthy := p.getCost(f.hedge.delay) < max(f.hedge.delay, sharedDelay) && p.getSilence(q.now) <= sharedDelay
+	// A server that is often paused responds too soon for a timeout. The servers of a hot group are all late in that way.
+	isHealthy = isHealthy && (isHot || p.tailRoundTrip < getHealthyLimit(q.domains[slot].tailRoundTrip))
 	p.setHealthy(q.now, isHealthy)
 	if isHealthy && q.now >= route.avoidUntil[slot] {
 		return true
@@ -234,11 +236,10 @@ func (f *forwarder) replaceRelay(r *read) {
 		return
 	}
 	if r.attemptCount < maxRelayCount {
-		findRelay := f.findOtherRelay
-		if skipsCombiner && !r.wasPending {
-			findRelay = f.findFirstRelay
+		slot, ok := f.policy.Domain, true
+		if !skipsCombiner || r.wasPending || !f.checkNearServer(r.route, false) {
+			slot, ok = f.findOtherRelay(r.route)
 		}
-		slot, ok := findRelay(r.route)
 		if ok && r.findAttempt(r.route.group.Servers[slot]) == nil {
 			f.reader.counters[CountRelayHedges]++
 			f.sendAttempt(r, slot)
@@ -326,7 +327,7 @@ func (f *forwarder) acceptResult(r *read, attempt *forwardAttempt, response *Res
 	}
 	// A front end that forwards every read has no other measure of the distance to the members.
 	q.hedge.delay = max(q.hedge.delay, f.hedge.getDistance()*3/2)
-	q.measureWindow(r, f.hedge.mean)
+	q.measureWindows(r)
 	r.summary = coreread.Summary{}
 	r.summary.AddReply(&response.Reply)
 	if response.Epoch != r.route.homeEpoch {

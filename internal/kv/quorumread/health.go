@@ -18,6 +18,8 @@ const (
 	lossGain  = 8
 	lossScale = 1024
 
+	// sampleWeightDivisor is that of a sample in the moving averages of round trips.
+	sampleWeightDivisor = 16
 	// A delay counts as distance once every round of one whole distancePeriod has had it.
 	distancePeriod = time.Second
 
@@ -30,6 +32,8 @@ const (
 type health struct {
 	// roundTrip follows the shortest recent samples, and meanRoundTrip includes the usual queueing.
 	roundTrip, meanRoundTrip time.Duration
+	// tailRoundTrip rises fast and falls slowly, so it stays high for a server that is often paused.
+	tailRoundTrip time.Duration
 	// shortestRoundTrip is the minimum of all samples.
 	shortestRoundTrip time.Duration
 	lossRate          int
@@ -48,9 +52,15 @@ func (h *health) recordResponse(now, sentAt MonotonicTime) {
 	// The estimate falls at once, so that one probe ends the effect of a past delay.
 	sample := now.Sub(sentAt)
 	if h.roundTrip = min(sample, (h.roundTrip+sample)/2); h.answeredSentAt == 0 {
-		h.roundTrip, h.shortestRoundTrip = sample, sample
+		h.roundTrip, h.shortestRoundTrip, h.tailRoundTrip = sample, sample, sample
 	}
 	h.shortestRoundTrip = min(h.shortestRoundTrip, sample)
+	if change := sample - h.tailRoundTrip; change > 0 {
+		h.tailRoundTrip += change / lossGain
+	} else {
+		// The rarer the probes are, the more each counts.
+		h.tailRoundTrip += min(change/(4*lossGain), change*min(sentAt.Sub(h.answeredSentAt), maxRetryInterval)/maxRetryInterval)
+	}
 	h.meanRoundTrip += (sample - h.meanRoundTrip) / 64
 	if sentAt <= h.lostSentAt {
 		// The request was late and not lost, and the round trip already shows that.
@@ -99,7 +109,7 @@ type peer struct {
 	// streamUnansweredSince is the time of the first stream request after the last stream response, or 0.
 	streamUnansweredSince MonotonicTime
 	pacer                 pacer
-	// window is that of the cell group whose first member is this server.
+	// window is that of the groups whose first member is this server.
 	window *groupWindow
 	// load is used if the server is in the Reader's own domain.
 	load groupLoad
@@ -180,8 +190,8 @@ func (e *hedgeEstimator) addSample(sentAt MonotonicTime, roundTrip time.Duration
 	e.lastSentAt = sentAt
 	// The cap keeps one stall of this process from delaying the hedges that follow it.
 	difference := min(roundTrip-e.mean, 2*e.delay)
-	e.mean += difference / 16
-	e.deviation += (difference.Abs() - e.deviation) / 16
+	e.mean += difference / sampleWeightDivisor
+	e.deviation += (difference.Abs() - e.deviation) / sampleWeightDivisor
 	e.delay = max(2*e.mean+4*e.deviation-min(e.getDistance(), maxQueueingDelay)/2, minHedgeDelay)
 }
 

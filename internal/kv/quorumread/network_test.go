@@ -268,7 +268,7 @@ func (n *testNetwork) Complete(token uint64, result *Result) {
 func (n *testNetwork) startLookup(key kv.Key) (token int) {
 	token = len(n.lookups)
 	n.lookups = append(n.lookups, testLookup{startedAt: n.now})
-	isRefused := n.reader.config.Timeout <= DefaultTimeout && n.reader.GetKeyWindowFill(key) >= 1
+	isRefused := n.reader.config.Timeout <= DefaultTimeout && n.reader.GetKeyWindowFill(n.now, key) >= 1
 	if isRefused || !n.reader.Start(n.now, key, uint64(token)) {
 		n.Complete(uint64(token), &Result{Err: kv.ErrOverloaded})
 	}

@@ -25,7 +25,7 @@ const (
 // the time between their requests, so one stall of this process adds little.
 type queueingMeter struct {
 	delay, shortestRoundTrip time.Duration
-	answeredSentAt           MonotonicTime
+	answeredSentAt, heardAt  MonotonicTime
 	// receivingTime is the time since the last response during which requests have kept arriving, the last one at requestedAt.
 	receivingTime time.Duration
 	requestedAt   MonotonicTime
@@ -37,7 +37,7 @@ func (m *queueingMeter) recordRequest(now MonotonicTime) {
 
 // recordResponse raises the estimate only if hasAskedNearServer. Otherwise the round trip may be the distance between sites.
 func (m *queueingMeter) recordResponse(now, sentAt MonotonicTime, hasAskedNearServer bool) {
-	m.receivingTime = 0
+	m.receivingTime, m.heardAt = 0, now
 	if sentAt <= m.answeredSentAt {
 		return
 	}

@@ -50,11 +50,10 @@ const (
 // round is one exchange of reads, or of write-backs, under one RequestID.
 type round struct {
 	// id is 0 while the read is queued or free.
-	id             RequestID
-	roundStartedAt MonotonicTime
-	// precedingCount is the number of other reads that were in flight at roundStartedAt.
-	precedingCount int
-	phase          phase
+	id                            RequestID
+	roundStartedAt                MonotonicTime
+	commonPosition, groupPosition windowPosition
+	phase                         phase
 	// requested members were sent a request. Of those, pending ones have not responded, and streaming
 	// ones were last asked with UseStream.
 	requested, pending, streaming kv.SlotSet

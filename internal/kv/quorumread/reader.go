@@ -43,6 +43,8 @@ type sharedState struct {
 	sequence Sequence
 	// ownLookupCount is the part of lookupCount with roleFrontEnd.
 	lookupCount, ownLookupCount int
+	// limitedAt is the last time at which a closed window has measured a read.
+	limitedAt MonotonicTime
 	// lastSendOrder is the highest read.sendOrder.
 	lastSendOrder uint64
 	// deferrals is nil outside a cell.
@@ -80,7 +82,7 @@ type Reader struct {
 	// hedge covers the requests of a quorum read.
 	hedge  hedgeEstimator
 	window congestionWindow
-	// groupWindows lists the windows of a cell's groups.
+	// groupWindows lists the windows of the groups.
 	groupWindows []*groupWindow
 	queueing     queueingMeter
 	forwarder    forwarder
@@ -105,7 +107,7 @@ func NewReader(config Config) *Reader {
 func newReader(config Config, shared *sharedState) *Reader {
 	q := &Reader{
 		sharedState: shared, config: config, peers: make(map[kv.ServerID]*peer), hedge: hedgeEstimator{delay: initialHedgeDelay},
-		window: makeCongestionWindow(), heldByGroup: make(map[[kv.GroupSize]*peer]*groupCharge),
+		heldByGroup: make(map[[kv.GroupSize]*peer]*groupCharge),
 	}
 	q.forwarder = forwarder{reader: q, hedge: hedgeEstimator{delay: 2 * initialHedgeDelay}, meanDatagramGap: time.Millisecond}
 	return q
@@ -251,15 +253,14 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 		q.releaseRead(r)
 		return 0
 	}
-	if r.route != nil && !q.isInCell() && r.route.activeCount > 0 && q.lookupCount > maxLookupsForSilentGroups && q.config.Timeout <= DefaultTimeout &&
+	if r.route != nil && !q.isInCell() && r.route.activeCount > 0 && q.lookupCount > maxLookupsForSilentGroups && !q.mayWait() &&
 		q.isGroupSilentFor(r.route, recoveryHedgeDelay) {
 		q.completeWithError(r, CountNoQuorum, kv.ErrNoQuorum)
 		return 0
 	}
-	if r.route != nil && r.route.window != nil {
-		window := r.route.window
-		isFull := window.getFill(window.activeCount) >= maxGroupFill
-		if (isFull || q.now < window.detour.until) && !q.isNeighbor() && q.moveToNeighbor(r) {
+	if r.route != nil && (r.role == roleFrontEnd || q.isInCell()) {
+		isFull := q.getGroupFill(r.route.window) >= maxGroupFill
+		if (isFull || q.now < r.route.window.detour.until) && q.isInCell() && !q.isNeighbor() && q.moveToNeighbor(r) {
 			return 0
 		}
 		if isFull {
@@ -267,7 +268,7 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 			return 0
 		}
 	}
-	if r.route == nil || r.route.activeCount >= shardWindow || q.config.Timeout > DefaultTimeout && q.window.isFull(q.getActiveCount()) {
+	if r.route == nil || r.route.activeCount >= shardWindow || q.mayWait() && q.getCommonFill() >= 1 {
 		return q.now.Add(minHedgeDelay)
 	}
 	slot, isForwarded := q.forwarder.chooseFirstHop(r)
@@ -318,7 +319,7 @@ func (q *Reader) findRoute(key kv.Key) *route {
 	known := q.getRouteEntry(shard)
 	if *known == nil || (*known).group != group {
 		*known = q.newRoute(shard, group)
-		(*known).homeEpoch, (*known).stable = group.Epoch, &stableHistory{}
+		(*known).homeEpoch, (*known).stable, (*known).window = group.Epoch, &stableHistory{}, q.getGroupWindow((*known).peers[0])
 	}
 	return *known
 }
@@ -448,7 +449,7 @@ func (q *Reader) measureResponse(p *peer, response *Response) {
 		q.hedge.limitDelay(q.now.Sub(response.SentAt))
 		q.delayLimitedAt = q.now
 		policy := &q.forwarder.policy
-		q.queueing.recordResponse(q.now, response.SentAt, policy.IsEnabled || p.domain == policy.Domain)
+		q.queueing.recordResponse(q.now, response.SentAt, policy.IsEnabled || policy.IsInCell || p.domain == policy.Domain)
 	}
 }
 
@@ -460,7 +461,7 @@ func (q *Reader) measureQuorum(r *read, sentAt MonotonicTime) {
 	}
 	q.hedge.addRound(q.now, q.now.Sub(r.roundStartedAt))
 	q.hedge.addSample(sentAt, q.now.Sub(sentAt))
-	q.measureWindow(r, q.hedge.mean)
+	q.measureWindows(r)
 }
 
 // Tick handles the timeouts that are due. Responses that have arrived should be handled first.
@@ -492,6 +493,7 @@ func (q *Reader) handleTimeouts() {
 		case now.Sub(r.startedAt) >= q.config.Timeout:
 			q.completeWithError(r, CountNoQuorum, kv.ErrNoQuorum)
 		default:
+			q.measureOverdue(r)
 			q.handleTimeout(r)
 		}
 	}

@@ -18,10 +18,9 @@ const (
 // replaceRound replaces the round of r with initial, under a new ID.
 func (q *Reader) replaceRound(r *read, initial round) {
 	q.reads.deactivate(r)
-	r.round, r.roundStartedAt, r.precedingCount = initial, q.now, q.getActiveCount()
-	if window := r.route.window; window != nil && q.config.Timeout <= DefaultTimeout {
-		r.precedingCount = window.activeCount
-	}
+	r.round, r.roundStartedAt = initial, q.now
+	r.commonPosition = windowPosition{q.getActiveCount(), q.window.completedCount}
+	r.groupPosition = windowPosition{r.route.window.activeCount, r.route.window.completedCount}
 	q.reads.activate(r)
 }
 
@@ -183,6 +182,10 @@ func (q *Reader) handleTimeout(r *read) {
 func (q *Reader) retransmit(r *read, slots kv.SlotSet) {
 	for slot := range slots.All {
 		p := r.route.peers[slot]
+		if r.pending.Contains(slot) && p.answeredSentAt < r.sentAt[slot] && q.now.Sub(p.heardAt) < q.hedge.delay {
+			// The member is still answering earlier requests.
+			continue
+		}
 		if r.pending.Contains(slot) && p.answeredSentAt > r.sentAt[slot] || p.takeRetry(q.now, q.hedge.delay) {
 			q.counters[CountRetransmissions]++
 			q.send(r, slot, false)

@@ -1,3 +1,5 @@
+//go:build !race
+
 package readclient
 
 import (
@@ -14,7 +16,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
 )
 
-// The model's network is that of virtual machines behind user-space tunnels: each server's link passes a limited
+// The model has one goroutine, so the race detector would only slow it down. Its network is that of virtual machines behind user-space tunnels: each server's link passes a limited
 // number of datagrams a second, in both directions together, and has a long queue.
 const (
 	modelStep           = 250 * time.Microsecond

@@ -1,3 +1,5 @@
+//go:build !race
+
 package readclient
 
 import (
@@ -19,8 +21,12 @@ const (
 	modelLookupCost    = 12 * time.Microsecond
 )
 
-// modelPausePeriod is the period of modelServer.pausedPercent.
-const modelPausePeriod = 30 * time.Millisecond
+const (
+	modelQueryBatchSize = 128
+	modelMaxQueryAge    = 200 * time.Millisecond
+	// modelPausePeriod is the period of modelServer.pausedPercent.
+	modelPausePeriod = 30 * time.Millisecond
+)
 
 type modelDatagram struct {
 	from, to            *modelServer
@@ -194,8 +200,18 @@ func (s *modelServer) TrySendExchange(to *transport.ReturnPath, responses []byte
 	return true
 }
 
+// startLookups reads one batch of queries, as the listener does. The socket has dropped those above modelMaxQueryAge.
 func (s *modelServer) startLookups() (isBacklogged bool) {
-	for f := s.fleet; s.nextLookupAt <= f.now; s.nextLookupAt = s.nextLookupAt.Add(time.Duration(f.random.ExpFloat64() * s.meanLookupGap)) {
+	f := s.fleet
+	for count := 0; s.nextLookupAt <= f.now; s.nextLookupAt = s.nextLookupAt.Add(time.Duration(f.random.ExpFloat64() * s.meanLookupGap)) {
+		if count == modelQueryBatchSize {
+			return true
+		}
+		if f.now.Sub(s.nextLookupAt) > modelMaxQueryAge {
+			f.latencies = append(f.latencies, failedLatency)
+			continue
+		}
+		count++
 		s.startLookup()
 	}
 	return false

@@ -194,10 +194,10 @@ func (l *ReadLoop) StartWithHint(key kv.Key, token uint64) bool {
 func (l *ReadLoop) GetSequence() quorumread.Sequence { return l.reader.GetSequence() }
 
 // GetWindowFill is quorumread.Reader.GetWindowFill. The caller holds the lock.
-func (l *ReadLoop) GetWindowFill() float64 { return l.reader.GetWindowFill() }
+func (l *ReadLoop) GetWindowFill() float64 { return l.reader.GetWindowFill(l.now) }
 
 // GetKeyWindowFill is quorumread.Reader.GetKeyWindowFill. The caller holds the lock.
-func (l *ReadLoop) GetKeyWindowFill(key kv.Key) float64 { return l.reader.GetKeyWindowFill(key) }
+func (l *ReadLoop) GetKeyWindowFill(key kv.Key) float64 { return l.reader.GetKeyWindowFill(l.now, key) }
 
 // ScheduleFlush makes the loop call Handler.Flush once delay has passed, so that the handler can
 // enforce its own deadlines. Only the earliest request is kept. The caller holds the lock.

@@ -176,7 +176,7 @@ func chooseSchedule(load *loadMeter, fleet fleetView) (tick time.Duration, polic
 // chooseTick returns a tick that exceeds limit only if the machine or the network is busy, or 0.
 func (m *loadMeter) chooseTick(limit, queueingDelay time.Duration) time.Duration {
 	tick := min(min(time.Duration(m.rate)*tickPerRate, limit)+latenessFactor*m.lateness, maxTickGrowth*limit)
-	tick = max(tick, min(queueingDelay/ticksPerQueueingDelay-max(tick, limit), maxTickGrowth*max(limit, maxTick)))
+	tick = max(tick, queueingDelay/ticksPerQueueingDelay-max(tick, limit))
 	if tick*time.Duration(m.rate) < minTickItemCount*time.Second {
 		return 0
 	}

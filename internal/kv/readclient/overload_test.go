@@ -1,0 +1,50 @@
+//go:build !race
+
+package readclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newRegistryModel(serverCount int, isCell bool) *modelFleet {
+	f := newModel(serverCount, isCell)
+	f.lookupRate, f.drawName, f.isRegistry = 3000*len(f.servers), makeZipfDraw(), true
+	f.runFor(400 * time.Millisecond)
+	return f
+}
+
+// measureCorrectPercent returns the correct answers of one second, in percent of the load.
+func (f *modelFleet) measureCorrectPercent() float64 {
+	return 100 * (1 - f.runFor(time.Second).failedShare) * float64(len(f.latencies)) / float64(f.lookupRate)
+}
+
+func TestOverloadedLinksKeepAnsweringAndRecover(t *testing.T) {
+	t.Parallel()
+	const linkPercent = 15
+	for serverCount, isCell := range map[int]bool{50: false, 30: true} {
+		f := newRegistryModel(serverCount, isCell)
+		demand := 2 * f.runFor(200*time.Millisecond).meanRate
+		f.setLinkRate(demand * linkPercent / 100)
+		f.runFor(3 * time.Second)
+		require.Greater(t, f.measureCorrectPercent(), linkPercent/2.0, "half of what the links could carry, with %d servers", serverCount)
+		f.setLinkRate(modelLinkRate)
+		f.runFor(time.Second)
+		requireBoundedLoad(t, f.runFor(200*time.Millisecond), 50*time.Millisecond)
+	}
+}
+
+func TestServersWithAThirdOfTheirTimeCostTheOthersLittle(t *testing.T) {
+	t.Parallel()
+	for serverCount, isCell := range map[int]bool{40: false, 30: true} {
+		f := newRegistryModel(serverCount, isCell)
+		healthyP99 := f.runFor(300 * time.Millisecond).p99
+		for index := range serverCount / 10 {
+			f.servers[index*len(f.groups)+index].pausedPercent = 67
+		}
+		f.runFor(time.Second)
+		requireBoundedLoad(t, f.runFor(time.Second), healthyP99*3/2)
+	}
+}
