@@ -49,3 +49,15 @@ A check instead decides each key by itself, with all replies. It asks the core o
 Every cell holds the same data, so all would run out of memory together. A member therefore reports the core's first two levels with each acknowledgement, and the leader refuses
 imports and then growth. Dropping the member's shards instead would have sent the lookups of all cells to the core. The price is that one undersized cell stops growth until it is grown
 or removed, and `status` names its servers. A refused write causes no report, so a member repeats its pressure, and the leader forgets it after 2 s.
+
+## With real processes
+
+All processes shared 3 cores of a busy machine, so these runs show CPU time and no network.
+
+- Two domains of a cell of five restarted empty, with 600,000 signed names and 5,400 lookups a second (`bench attack --attack restart-empty --scope cells`, one run each).
+  The cluster was healthy after 9.5 s before and 8.8 s afterwards, and p99 was 42 and 29 ms. Other changes of the read path are part of that difference.
+- An import of 600,000 signed names took 13.1, 14.0 and 12.8 s without cells, and 25.7, 24.8 and 26.6 s with three active cells of five, none of whose members had to be filled again.
+  In a further run the cells used 29 s of CPU time, and that of the core rose from 14 to 23 s, which is about 0.9 µs for each key and member.
+
+At full size the core's links limit such an import instead: it sends every fragment and invalidation to 18 cells, about 270 GB, which takes 30 machines 300 s at 30 MB/s (calculated).
+Only cells that pass values on to each other would shorten that. It is not built.
