@@ -31,5 +31,12 @@ func (c *Catalog) WriteMetrics(out metrics.Writer) {
 	out.WriteGauge("dnssec_signature_expiry_timestamp_seconds", "Earliest expiry of a signature; +Inf if there is none.", expiry)
 	out.WriteGauge("dnssec_overdue_zones", "Zones with a signature that should have been renewed.", float64(overdueCount))
 	out.WriteGauge("cluster_shards", "Data shards of the cluster.", float64(c.GetState().ShardCount))
+	cellSizes := map[string]int{}
+	for _, cell := range c.GetState().Cells {
+		if !cell.IsDraining {
+			cellSizes[cell.Name] = len(cell.Servers)
+		}
+	}
+	out.WriteGauges("cluster_cell_servers", "Servers of each cell that is not drained.", "cell", cellSizes)
 	out.WriteGauge("catalog_version", "Version of the cached catalog.", float64(c.GetState().Version))
 }

@@ -95,11 +95,12 @@ groups:
 
   - name: stripedns-cells
     rules:
-      # A group whose members are all down has no series, so it counts as 0 for a day.
+      # A group whose members are all down has no series, so it counts as 0 for a day, unless its cell is drained or removed.
       - record: stripedns:cell_group_serving_members
         expr: >-
-          sum by (cell, group) (stripedns_cell_info * on (instance) group_left () (sum by (instance) (stripedns_cell_shards{state!="serving"}) == bool 0))
-          or 0 * max by (cell, group) (max_over_time(stripedns_cell_info[1d]))
+          (sum by (cell, group) (stripedns_cell_info * on (instance) group_left () (sum by (instance) (stripedns_cell_shards{state!="serving"}) == bool 0))
+          or 0 * max by (cell, group) (max_over_time(stripedns_cell_info[1d])))
+          and on (cell) stripedns_cluster_cell_servers
       - alert: StripednsCellGroupUnavailable
         expr: stripedns:cell_group_serving_members < 3
         for: 3m

@@ -27,6 +27,12 @@ func TestDashboardShowsARealCell(t *testing.T) {
 	cluster.Cells[0][9].Kill()
 	page.waitForText("#health", "1 cell degraded")
 	page.waitForCount(`.cell .tile.unreachable[data-server="15"]`, 1)
+	// The other server of the domain takes all shards, and the dead one keeps its tile.
+	cluster.Cells[0][4].Restart()
+	page.waitForText("#health", "1 cell server unreachable")
+	page.waitForText(".cell h3", "healthy")
+	page.waitForCount(".cell .tile.up", 9)
+	page.waitForCount(`.cell .tile.unreachable[data-server="15"]`, 1)
 	page.expectNoProblems()
 }
 

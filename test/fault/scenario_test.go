@@ -63,6 +63,7 @@ type scenarioOptions struct {
 	updateRate int
 	// cellCount, unless 0, replaces that of cellCountVariable.
 	cellCount int
+	cellSize  int
 	// trustsCells puts the cells in one trust group.
 	trustsCells bool
 	hasNoLeases bool
@@ -98,7 +99,7 @@ func runScenario(t *testing.T, options scenarioOptions, injectFaults func(*scena
 		}
 	}
 	clusterOptions := harness.Options{
-		NodeCount: options.nodeCount, GatewayCount: 2, CellCount: cmp.Or(options.cellCount, getCellCount(t)), Binary: options.binary,
+		NodeCount: options.nodeCount, GatewayCount: 2, CellCount: cmp.Or(options.cellCount, getCellCount(t)), CellSize: options.cellSize, Binary: options.binary,
 		Zones: []string{formatZone(loadZone), formatZone(wildcardZone)},
 	}
 	if options.hasNarrowZones {

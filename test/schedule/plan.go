@@ -61,9 +61,9 @@ var (
 		},
 		{
 			name: "cells", syncDelay: time.Millisecond, environment: []string{"STRIPEDNS_FAULT_CELLS=1"},
-			// No earlier release has cells, a cluster with narrow zones refuses them, the tests of sites and TestCellGroupWithout... have their own, and TestStatusNames... injects no fault.
+			// No earlier release has cells, a cluster with narrow zones refuses them, some tests have their own, and TestStatusNames... injects no fault.
 			include: regexp.MustCompile(`^test/fault/`),
-			exclude: regexp.MustCompile(`Upgrade|Narrow|CutOffSite|DistantSites|CellGroupWithout|TestStatusNamesAServiceThatStallsEverywhere`),
+			exclude: regexp.MustCompile(`Upgrade|Narrow|CutOffSite|DistantSites|CellGroupWithout|CellMembersChange|TestStatusNamesAServiceThatStallsEverywhere`),
 		},
 		// These tests need the most syncs in a row.
 		{

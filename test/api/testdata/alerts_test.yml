@@ -84,7 +84,7 @@ tests:
             exp_annotations: {summary: "3 zones have records that a secondary may reject: status lists them."}
       - {alertname: StripednsZonesDamaged, eval_time: 13m, exp_alerts: []}
       - {alertname: StripednsInvalidRecords, eval_time: 13m, exp_alerts: []}
-  # In cell "a" one member of a group stops and one fills. The only scraped server of cell "b" stops.
+  # In cell "a" one member of a group stops and one fills. The only scraped server of cell "b" stops. Cell "c" is removed.
   - interval: 30s
     input_series:
       - {series: 'stripedns_cell_info{instance="1",cell="a",group="[1 2 3 4 5]"}', values: 1x40}
@@ -92,6 +92,10 @@ tests:
       - {series: 'stripedns_cell_info{instance="3",cell="a",group="[1 2 3 4 5]"}', values: 1x40}
       - {series: 'stripedns_cell_info{instance="4",cell="a",group="[1 2 3 4 5]"}', values: 1x40}
       - {series: 'stripedns_cell_info{instance="6",cell="b",group="[6 7 8 9 10]"}', values: 1x2 stale}
+      - {series: 'stripedns_cell_info{instance="11",cell="c",group="[11 12 13 14 15]"}', values: 1x2 stale}
+      - {series: 'stripedns_cluster_cell_servers{instance="1",cell="a"}', values: 5x40}
+      - {series: 'stripedns_cluster_cell_servers{instance="1",cell="b"}', values: 5x40}
+      - {series: 'stripedns_cluster_cell_servers{instance="1",cell="c"}', values: 5x2 stale}
       - {series: 'stripedns_cell_shards{instance="1",state="filling"}', values: 0x40}
       - {series: 'stripedns_cell_shards{instance="1",state="serving"}', values: 9x40}
       - {series: 'stripedns_cell_shards{instance="2",state="filling"}', values: 0x40}

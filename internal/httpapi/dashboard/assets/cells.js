@@ -1,4 +1,4 @@
-// Shows one card per cell: its figures, and a row of tiles for each group.
+// Shows one card per cell: its figures, and a column of tiles for each failure domain.
 import { createElement, formatCount, formatLatency, formatShare, getElement, updateChildren } from "./format.js";
 
 const groupSize = 5;
@@ -15,8 +15,11 @@ export function buildCells(status, createTile) {
   getElement("cells").hidden = !status.cells;
   getElement("cell-cards").replaceChildren(...(status.cells ?? []).map((cell) => {
     const card = { health: createElement("span", ""), figures: createElement("p", "muted") };
-    const rows = cell.groups.flatMap((group) =>
-      [createElement("span", "muted", `${group.first_shard}–${group.last_shard}`), ...group.servers.map(createTile)]);
+    const domains = cell.failure_domains.map((name) => cell.servers.filter((server) => server.failure_domain === name));
+    const rows = Array.from({ length: Math.max(...domains.map((servers) => servers.length)) }, (_, row) => [
+      createElement("span", "muted", `${row + 1}`),
+      ...domains.map((servers) => (row < servers.length ? createTile(servers[row].id) : createElement("span", ""))),
+    ]).flat();
     cards.set(cell.name, card);
     const element = createElement("div", "cell", createElement("h3", "", createElement("span", "", cell.name), card.health),
       card.figures, createElement("div", "groups", ...rows));
@@ -25,12 +28,13 @@ export function buildCells(status, createTile) {
   }));
 }
 
-function createHealthLabel({ groups }) {
+function createHealthLabel({ groups, draining, moving_shard_count: movingCount }) {
+  if (draining) return createElement("span", "label warning", groups.length + movingCount > 0 ? "draining" : "drained");
   const servingCount = Math.min(...groups.map((group) => group.serving_count));
   if (groups.some((group) => group.running_count < quorum)) return createElement("span", "label critical", "no quorum");
   if (servingCount < quorum) return createElement("span", "label warning", "not filled");
   if (servingCount < groupSize) return createElement("span", "label warning", servingCount === quorum ? "at risk" : "degraded");
-  return createElement("span", "label up", "healthy");
+  return createElement("span", "label up", movingCount > 0 ? "changing" : "healthy");
 }
 
 export function renderCells(status) {
