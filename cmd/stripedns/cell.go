@@ -129,6 +129,9 @@ They then fail every query, so first run "cell drain", and withdraw their routes
 	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) (err error) {
 		name := arguments[0]
 		if !*isStopped {
+			if session.Catalog.GetState().FindCell(name) != nil && len(session.ListRunningServers(ctx, name)) == 0 {
+				printMessage("No server of cell %s replies, so the drain needs the revocation of its leases. If the servers stay off, --stopped needs none.", name)
+			}
 			err = controller.DrainCell(ctx, session.Catalog, name, printDrainProgress)
 		}
 		if err == nil {

@@ -29,7 +29,7 @@ func TestDashboardShowsARealCell(t *testing.T) {
 	page.waitForCount(`.cell .tile.unreachable[data-server="15"]`, 1)
 	// The other server of the domain takes all shards, and the dead one keeps its tile.
 	cluster.Cells[0][4].Restart()
-	page.waitForText("#health", "1 cell server unreachable")
+	page.waitForText("#health", "1 front end unreachable")
 	page.waitForText(".cell h3", "healthy")
 	page.waitForCount(".cell .tile.up", 9)
 	page.waitForCount(`.cell .tile.unreachable[data-server="15"]`, 1)

@@ -77,7 +77,7 @@ func TestDeadCellServersAreReplacedUnderLoad(t *testing.T) {
 	cell[0].Kill()
 	cell[1].Pause()
 	waitForShardCounts(t, cluster, 0, 0, 5, 5, 5, 10, 10, 5, 5, 5)
-	waitForStatusText(t, cluster, "2 cell servers unreachable")
+	waitForStatusText(t, cluster, "2 front ends unreachable")
 	// This is the third failure among the members that the group had.
 	cell[2].Kill()
 	load.WaitForSteps()

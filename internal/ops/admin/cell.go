@@ -11,6 +11,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/provision"
 )
@@ -36,8 +37,8 @@ func (s *Session) DescribeCells(ctx context.Context) []clusterstatus.CellStatus 
 // states that those servers stay off, and the cell need not be drained.
 func (s *Session) RemoveCell(ctx context.Context, name string, isStopped bool) error {
 	if isStopped {
-		if err := s.checkCellStopped(ctx, name); err != nil {
-			return err
+		if running := s.ListRunningServers(ctx, name); len(running) > 0 {
+			return fmt.Errorf("nothing was changed: server %d of cell %q runs, and could return old answers; stop it, or omit --stopped", running[0], name)
 		}
 	}
 	err := s.Catalog.RemoveCell(ctx, name, isStopped)
@@ -68,16 +69,16 @@ func (s *Session) isCellDraining(name string) bool {
 	return cell != nil && cell.IsDraining
 }
 
-// checkCellStopped returns an error if a server of the cell replies. One that is silent may still run.
-func (s *Session) checkCellStopped(ctx context.Context, name string) error {
+// ListRunningServers returns the servers of a cell that reply. One that is silent may still run.
+func (s *Session) ListRunningServers(ctx context.Context, cellName string) (running []kv.ServerID) {
 	for _, cell := range s.DescribeCells(ctx) {
 		for _, server := range cell.Servers {
-			if cell.Name == name && server.State != clusterstatus.ServerUnreachable {
-				return fmt.Errorf("nothing was changed: server %d of cell %q runs, and could return old answers; stop it, or omit --stopped", server.ID, name)
+			if cell.Name == cellName && server.State != clusterstatus.ServerUnreachable {
+				running = append(running, server.ID)
 			}
 		}
 	}
-	return nil
+	return running
 }
 
 // WriteCellTable writes a header and one row with tab-separated columns for each cell.

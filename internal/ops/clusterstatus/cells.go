@@ -268,11 +268,7 @@ func (s *Status) addCellProblems(list *problemList) {
 		Warning, "at risk", "a group has 3 of 5 serving members, and survives no further failure")
 	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.ServingCount == kv.GroupSize-1 }),
 		Warning, "degraded", "a group has 4 of 5 serving members")
-	var lagging, pending, moving, replaced []string
-	for cell, server := range s.VisitCellServers {
-		replaced = appendIf(replaced, server.State == ServerUnreachable && server.ShardCount == 0 && !server.IsDraining && !cell.IsDraining, fmt.Sprint(server.ID))
-	}
-	list.addIf(len(replaced) > 0, Warning, FormatCount(len(replaced), "cell server")+" unreachable", formatList(replaced)+": other servers hold their shards")
+	var lagging, pending, moving []string
 	for _, cell := range s.Cells {
 		moving = appendIf(moving, cell.MovingShardCount > 0,
 			fmt.Sprintf("%s (%s, %d%% filled)", cell.Name, FormatCount(cell.MovingShardCount, "shard"), int(100*cell.FilledShare)))
