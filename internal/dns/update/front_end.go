@@ -236,6 +236,10 @@ func (e *execution) readStripesAndChain(ctx context.Context, routed *plan, keys 
 		if !routed.layout.HasOwningLeaves {
 			names = append(names, chain.AppendOwner(nil, hash, apex))
 		}
+		if routed.state.IsColocatedZone(routed.zone.ID) {
+			// Two of three changes need one of them, and here they share the datagrams of the stripe.
+			names = append(names, chain.ListAdjacentRootNames(hash)...)
+		}
 		e.chainKeys = routed.state.MakeKeys(routed.zone.ID, names)
 	}
 	e.prefetched = map[kv.Key]kv.ReadResult{}

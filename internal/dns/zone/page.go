@@ -90,6 +90,14 @@ func (c *Chain) AppendRootName(dst, key []byte) []byte {
 	return binary.BigEndian.AppendUint32(append(dst, rootPageMark), c.getRootIndex(key))
 }
 
+// ListAdjacentRootNames returns the names of the other roots that are next to that of key.
+func (c *Chain) ListAdjacentRootNames(key []byte) (names [][]byte) {
+	for _, step := range []uint32{1, c.RootCount - 1}[:min(c.RootCount-1, 2)] {
+		names = append(names, c.AppendRootName(nil, c.getRootBound((c.getRootIndex(key)+step)%c.RootCount)))
+	}
+	return names
+}
+
 func appendChildName(dst []byte, height uint8, lower []byte) []byte {
 	return append(append(dst, childPageMark, height), lower...)
 }
