@@ -2,6 +2,7 @@ package dnssec_test
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -41,9 +42,12 @@ func TestCostOfRegistryUpdates(t *testing.T) {
 		{"add new%d 60 DS " + ds, 1.9, 8, 3.6},
 		{"delete new%d DS", 1.9, 8, 3.6},
 		{"delete new%d NS", 0, 1, 1},
+		{"add secure%[1]d 60 NS first.test.\nadd secure%[1]d 60 DS " + ds, 1.9, 8, 3.6},
+		// The first write is the leader's refusal.
+		{"delete secure%d", 1.9, 9, 4.6},
 	} {
 		for index := range nameCount {
-			process.Update(origin, fmt.Sprintf(kind.command, index))
+			process.Update(origin, strings.Split(fmt.Sprintf(kind.command, index), "\n")...)
 			process.Coordinator.WaitForCleanups()
 		}
 		takeMean := func(counter *atomic.Int64) float64 { return float64(counter.Swap(0)) / nameCount }

@@ -26,6 +26,8 @@ type execution struct {
 	// prefetched holds what the present attempt has read ahead. chainKeys lists the keys that the last attempt needed besides its stripes.
 	prefetched map[kv.Key]kv.ReadResult
 	chainKeys  []kv.Key
+	// wasRefusedByLeaders says that the update has come to the front end after applyAtLeaders.
+	wasRefusedByLeaders bool
 	// scannedToken is the last result of requireOnlyApex.
 	scannedToken Mutation
 }

@@ -56,6 +56,7 @@ func (e *execution) applyAtLeadersOrFrontEnd(ctx context.Context, routed *plan) 
 		if versions, err := e.applyAtLeaders(ctx, routed.restrictForLeaders()); !isLostRace(err) {
 			return versions, err
 		}
+		e.wasRefusedByLeaders = true
 	} else {
 		var changedKeys []kv.Key
 		for index, key := range routed.keys {
@@ -226,10 +227,12 @@ func (e *execution) completeChanges(ctx context.Context, routed *plan, changes [
 }
 
 // readStripesAndChain returns the stripes at keys. In the same round it prefetches what the last attempt needed, or else the page
-// and the NSEC3 record of a name whose DS records change.
+// and the NSEC3 record of a name that probably enters or leaves the chain: its DS records change, or its delegation needs a signer.
 func (e *execution) readStripesAndChain(ctx context.Context, routed *plan, keys []kv.Key) ([]kv.ReadResult, error) {
 	chain, apex, changes := routed.layout.Chain, routed.layout.Apex, e.request.Update.Changes
-	index := slices.IndexFunc(changes, func(change zone.Change) bool { return change.Type == dns.TypeDS })
+	index := slices.IndexFunc(changes, func(change zone.Change) bool {
+		return change.Type == dns.TypeDS || e.wasRefusedByLeaders && (change.Kind == zone.DeleteName || change.Type == dns.TypeNS)
+	})
 	if e.chainKeys == nil && index >= 0 && chain != nil && chain.IsHashed {
 		hash := chain.AppendKey(nil, changes[index].Name, apex)
 		names := [][]byte{chain.AppendRootName(nil, hash)}
