@@ -3,7 +3,7 @@ package shard
 // handOverWithoutDatagrams passes on the leadership of every shard while this server suspects most of its partners. It can
 // still replicate if it has lost only UDP, but would never find a receiver, for its own slot or any other.
 func (h *Host) handOverWithoutDatagrams() {
-	if 2*len(h.failures.suspects) <= len(h.failures.partners) || h.now < h.evacuator.handoverAt {
+	if !h.failures.SuspectsMost() || h.now < h.evacuator.handoverAt {
 		return
 	}
 	for _, r := range h.replicas {
@@ -19,11 +19,11 @@ func (h *Host) handOverWithoutDatagrams() {
 
 // findLessAccusedVoter returns the responsive voter that the fewest voters suspect, or 0 if as few suspect this leader.
 func (l *leader) findLessAccusedVoter() (best RaftID) {
-	m, failures := &l.store.Membership, &l.env.failures
-	lowestCount := failures.countAccusers(l.env.options.Server, m, l.env.now)
+	m, failures := &l.store.Membership, l.env.failures
+	lowestCount := failures.CountAccusers(l.env.options.Server, m.GetGroup(), l.env.now)
 	for _, voter := range m.Voters {
-		count := failures.countAccusers(voter.Server, m, l.env.now)
-		if failures.isSuspected(voter.Server) {
+		count := failures.CountAccusers(voter.Server, m.GetGroup(), l.env.now)
+		if failures.IsSuspected(voter.Server) {
 			count++
 		}
 		if peer := l.progress.getPeer(voter.ID); count < lowestCount && peer.Serving && l.progress.isResponsive(peer) {

@@ -17,23 +17,12 @@ const pingShard kv.ShardID = math.MaxUint32
 // busyPingTicks separates the datagram pings of a host that ticks anyway. A failure is noticed only at the next ping.
 const busyPingTicks = 4
 
-// sendDatagramPings repeats each ping until it is answered or the partner is suspected, so that random loss evicts nobody.
-// It reports whether it needs the next tick soon.
+// sendDatagramPings reports whether it needs the next tick soon.
 func (h *Host) sendDatagramPings(isHostBusy bool) (isBusy bool) {
 	if h.options.SendDatagram == nil || !h.canEvacuate() {
 		return false
 	}
-	for server, p := range h.failures.partners {
-		if isHostBusy && !p.datagram.isAwaited && h.now-p.datagramSentAt >= busyPingTicks*h.tuning.getTick() {
-			p.isDatagramDue = true
-		}
-		if p.isDatagramDue || (p.datagram.isAwaited && p.stoppedRun == 0 && !h.failures.isSuspected(server)) {
-			h.sendDatagramPing(server)
-			isBusy = isBusy || !p.isDatagramDue
-			p.datagram.isAwaited, p.isDatagramDue, p.datagramSentAt = true, false, h.now
-		}
-	}
-	return isBusy
+	return h.failures.SendDatagramPings(h.now, busyPingTicks*h.tuning.getTick(), isHostBusy, h.sendDatagramPing)
 }
 
 func (h *Host) sendDatagramPing(to kv.ServerID) {
@@ -46,9 +35,7 @@ func (h *Host) sendDatagramPing(to kv.ServerID) {
 func (h *Host) ReceiveDatagram(from kv.ServerID, response *Response) {
 	h.resumeTicks()
 	roundTrip := h.now - time.Duration(binary.BigEndian.Uint64(response.ID[:]))
-	if p := h.failures.partners[from]; p != nil && h.failures.recordRoundTrip(from, roundTrip, h.now) {
-		p.datagram = pingState{}
-	}
+	h.failures.RecordDatagramPong(from, roundTrip, h.now)
 	for _, round := range h.evacuator.rounds {
 		if h.now < round.expiresAt && slices.Contains(round.awaited, from) {
 			h.send(from, message{OfferRequest: round.request})

@@ -102,7 +102,7 @@ func (r *replica) restoresRedundancy(slot kv.Slot, server kv.ServerID) bool {
 	voter := m.Voters[slot]
 	isSilent := h.now-r.leader.progress.getPeer(voter.ID).lastContactAt >= learnerPreemptionSlowTicks*h.tuning.getSlowTick()
 	// A voter's own server asks to join only after it has lost or retired that voter's Raft ID.
-	return server == voter.Server || isSilent || h.failures.isSuspected(voter.Server) || h.failures.countAccusers(voter.Server, m, h.now) >= kv.Quorum
+	return server == voter.Server || isSilent || h.failures.IsSuspected(voter.Server) || h.failures.CountAccusers(voter.Server, m.GetGroup(), h.now) >= kv.Quorum
 }
 
 // isMovingHealthyMember reports whether r, the leader, has a learner that restores no redundancy.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellfeed"
+	"github.com/stripedns/stripedns/internal/kv/failuredetector"
 	"github.com/stripedns/stripedns/internal/kv/leadership"
 )
 
@@ -39,7 +40,7 @@ type environment struct {
 	outbox           outbox
 	cellSender       *cellfeed.Sender
 	roundTrips       roundTripMeter
-	failures         failureDetector
+	failures         *failuredetector.Detector
 	pageLink         pageLink
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/failuredetector"
 )
 
 // An evacuation replaces the member on a failed server within seconds. Each group does that by itself, so it needs
@@ -27,7 +28,7 @@ const (
 	maxOfferRequests = 16
 	// settleSlowTicks is how long a server must have been connected before it offers. The servers of a domain return from
 	// an outage at slightly different times, and the first must not take the shards of the others.
-	settleSlowTicks = 2 * failureSlowTicks
+	settleSlowTicks = 2 * failuredetector.TimeoutSlowTicks
 	// A server with maxSharePercent of an even share of the shards takes no further group. The loss of half of a domain needs 200.
 	maxSharePercent = 250
 )
@@ -118,8 +119,7 @@ func (h *Host) canEvacuate() bool {
 // advanceEvacuations reports whether it needs the next tick soon.
 func (h *Host) advanceEvacuations() (isBusy bool) {
 	maps.DeleteFunc(h.evacuator.rounds, func(_ vacancy, round offerRound) bool { return h.now >= round.expiresAt+2*h.tuning.getSlowTick() })
-	isAccused := h.failures.accusedAt != 0 && h.now-h.failures.accusedAt < failureSlowTicks*h.tuning.getSlowTick()
-	if (len(h.failures.suspects) == 0 && !isAccused) || !h.canEvacuate() {
+	if (len(h.failures.ListSuspects()) == 0 && !h.failures.IsAccused(h.now)) || !h.canEvacuate() {
 		return false
 	}
 	// The metadata group comes first, because the replicas are sorted.
@@ -145,7 +145,7 @@ func (h *Host) findFailedSlot(r *replica) (failed kv.Slot, found bool) {
 	}
 	for offset := range kv.Slot(kv.GroupSize) {
 		slot := (firstSlot + offset) % kv.GroupSize
-		if !h.failures.hasFailed(m.Voters[slot].Server, m, h.now) || !h.mayDisplaceLearner(r, slot) {
+		if !h.failures.HasFailed(m.Voters[slot].Server, m.GetGroup(), h.now) || !h.mayDisplaceLearner(r, slot) {
 			continue
 		}
 		failed, found = slot, true
@@ -159,7 +159,7 @@ func (h *Host) findFailedSlot(r *replica) (failed kv.Slot, found bool) {
 // hasWorkingLearner reports whether r, the leader, has a learner that restores redundancy and answers.
 func (h *Host) hasWorkingLearner(r *replica) bool {
 	learner := r.store.Membership.Learner
-	return learner.ID != 0 && !h.failures.isSuspected(learner.Server) && !r.leader.isLearnerSilent() && !r.isMovingHealthyMember()
+	return learner.ID != 0 && !h.failures.IsSuspected(learner.Server) && !r.leader.isLearnerSilent() && !r.isMovingHealthyMember()
 }
 
 // mayDisplaceLearner reports whether a receiver for slot could become the learner of r, the leader (displacement.go).
@@ -208,7 +208,7 @@ func (h *Host) requestOffers(slot kv.Slot, request *offerRequest, excluded kv.Se
 		round.number = previous.number + 1
 	}
 	receivers := slices.DeleteFunc(slices.Clone(h.options.ListReceivers(slot)), func(server kv.ServerID) bool {
-		return server == h.options.Server || server == excluded || h.failures.isSuspected(server)
+		return server == h.options.Server || server == excluded || h.failures.IsSuspected(server)
 	})
 	slices.SortFunc(receivers, func(a, b kv.ServerID) int { return cmp.Compare(request.Vacancy.getRank(a), request.Vacancy.getRank(b)) })
 	for index := range min(len(receivers), maxOfferRequests) {
@@ -287,7 +287,7 @@ func (h *Host) handleOffer(from kv.ServerID, received offer) {
 func (h *Host) isAtQuorum(m *Membership) bool {
 	downCount := 0
 	for _, voter := range m.Voters {
-		if p := h.failures.partners[voter.Server]; h.failures.isSuspected(voter.Server) || (p != nil && p.stoppedRun != 0) {
+		if h.failures.IsSuspected(voter.Server) || h.failures.HasStopped(voter.Server) {
 			downCount++
 		}
 	}
@@ -296,7 +296,7 @@ func (h *Host) isAtQuorum(m *Membership) bool {
 
 // recordDeparture takes the loss of a shard for an evacuation if it closely follows a failure of this process. A start is none.
 func (h *Host) recordDeparture(r *replica) {
-	failedAt := max(h.failures.connectedSince, h.failures.accusedAt)
+	failedAt := h.failures.GetOwnFailureTime()
 	hasFailed := r.store.hasServed && failedAt > h.rollbackDetector.startedAt
 	if hasFailed && h.now-failedAt < 2*settleSlowTicks*h.tuning.getSlowTick() {
 		h.evacuator.unreliableUntil = h.now + h.tuning.ReturnDelay
@@ -310,11 +310,11 @@ func (h *Host) getSharePercent() int {
 
 // canReceive reports whether the server has the capacity for a further shard, beside those that it is still rebuilding.
 func (h *Host) canReceive(vacant vacancy, recordCount int) bool {
-	if !h.canEvacuate() || h.failures.isCongested || h.isDiskStalled() || h.now < h.scanner.refusesEvacuationsUntil {
+	if !h.canEvacuate() || h.failures.IsCongested() || h.isDiskStalled() || h.now < h.scanner.refusesEvacuationsUntil {
 		return false
 	}
 	slowTick, receivers := h.tuning.getSlowTick(), h.options.ListReceivers(h.options.Slot)
-	isSettled := h.now-h.failures.connectedSince >= settleSlowTicks*slowTick && h.now-h.failures.updatedAt < failureSlowTicks*slowTick
+	isSettled := h.failures.HasBeenConnected(settleSlowTicks*slowTick, h.now)
 	// The limits of load apply only to a group's first shard, so that they split no group.
 	isFull := (h.getSharePercent() >= maxSharePercent || h.options.IsOverloaded()) && !h.fillsVacancy(vacant)
 	if !isSettled || isFull || !slices.Contains(receivers, h.options.Server) || h.disk.GetPressure() != 0 {

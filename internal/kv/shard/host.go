@@ -84,12 +84,9 @@ func (h *Host) handleMessage(from kv.ServerID, sender diskPosition, m *message) 
 	case m.Pong != nil:
 		h.handlePong(from, sender.Run, m.Pong)
 	case m.Suspects != nil:
-		h.failures.recordSuspects(from, m.Suspects, h.now)
-		if slices.Contains(m.Suspects, h.options.Server) {
-			h.failures.accusedAt = h.now
-		}
+		h.failures.RecordSuspects(from, m.Suspects, h.now)
 	case m.IsStopping:
-		h.failures.getPartner(from).stoppedRun = sender.Run
+		h.failures.RecordStop(from, sender.Run)
 	case m.OfferRequest != nil:
 		h.handleOfferRequest(from, m.OfferRequest)
 	case m.Offer != nil && m.Offer.IsWithdrawn:

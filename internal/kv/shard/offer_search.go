@@ -16,7 +16,7 @@ const minSearchRound = 2
 func (h *Host) delegateSearch(request *offerRequest) {
 	number := h.evacuator.rounds[request.Vacancy].number
 	voters := slices.DeleteFunc(slices.Clone(request.Vacancy[:]), func(server kv.ServerID) bool {
-		return server == 0 || server == h.options.Server || h.failures.isSuspected(server)
+		return server == 0 || server == h.options.Server || h.failures.IsSuspected(server)
 	})
 	if number >= minSearchRound && len(voters) > 0 {
 		h.send(voters[number%len(voters)], message{OfferSearch: request})

@@ -154,11 +154,11 @@ func (h *Host) pingMembers() {
 		return
 	}
 	partners := h.listPartners()
-	h.failures.startRound(partners)
+	h.failures.StartRound(partners)
 	h.outbox.silent.startRound(partners, h.now, h.tuning)
 	for server := range partners {
 		h.send(server, message{Ping: &ping{Run: h.rollbackDetector.own.Run, SentAt: h.now}})
-		if accused := h.failures.listAccused(); len(accused) > 0 {
+		if accused := h.failures.ListAccused(); len(accused) > 0 {
 			h.send(server, message{Suspects: accused})
 		}
 	}
@@ -168,7 +168,7 @@ func (h *Host) handlePong(from kv.ServerID, senderRun uint64, pong *ping) {
 	if pong.Run != h.rollbackDetector.own.Run {
 		return
 	}
-	h.failures.recordPong(from, senderRun, h.now-pong.SentAt, h.now)
+	h.failures.RecordPong(from, senderRun, h.now-pong.SentAt, h.now)
 	if h.roundTrips.addSample(from, h.now-pong.SentAt) {
 		h.send(from, message{Ping: &ping{Run: pong.Run, SentAt: h.now}})
 	}
