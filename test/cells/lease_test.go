@@ -49,6 +49,7 @@ func TestStaleAnswersAreMarkedAndLimited(t *testing.T) {
 
 	waitForResponse(t, cell[0], "www.example.", dns.RcodeServerFailure, dns.ExtendedErrorCodeNoReachableAuthority)
 	waitForReadiness(t, cluster, cell[0], http.StatusServiceUnavailable, "")
+	waitForStatusText(t, cluster, "no majority of the witnesses")
 	applyToAll(cluster.Nodes, (*harness.Process).Resume)
 	waitForResponse(t, cell[0], "www.example.", dns.RcodeSuccess)
 }

@@ -64,15 +64,7 @@ func (r *revoker) advanceRevocations(change *Change) {
 
 // isRefused reports whether a majority of each witness set refuses the subject of v. A later set starts from a catalog that has it.
 func (r *revoker) isRefused(v *revocation) bool {
-	for _, set := range r.plan.WitnessSets {
-		refusing := slices.DeleteFunc(set.ListServers(), func(server kv.ServerID) bool {
-			return r.getPeer(server).confirmed < v.refusalSequence && !slices.Contains(r.plan.Stopped, server)
-		})
-		if len(refusing) < set.getMajority() {
-			return false
-		}
-	}
-	return true
+	return r.plan.ListMissingWitnesses(func(server kv.ServerID) bool { return r.getPeer(server).confirmed >= v.refusalSequence }) == nil
 }
 
 // addClockReading lets three servers each wait for the leases, so that two fast clocks cannot shorten the wait. A member and its

@@ -126,6 +126,18 @@ func (s *State) IsWitness(server kv.ServerID) bool {
 	return slices.Contains(s.listWitnesses(0), server) && !slices.Contains(s.Stopped, server)
 }
 
+// ListMissingWitnesses returns nil if a majority of each set has replied or is stopped, and else the other servers of the first set without one.
+func (s *State) ListMissingWitnesses(hasReplied func(kv.ServerID) bool) []kv.ServerID {
+	for _, set := range s.WitnessSets {
+		servers := set.ListServers()
+		missing := slices.DeleteFunc(slices.Clone(servers), func(server kv.ServerID) bool { return hasReplied(server) || slices.Contains(s.Stopped, server) })
+		if len(servers)-len(missing) < set.getMajority() {
+			return missing
+		}
+	}
+	return nil
+}
+
 // IsSuspended reports whether a generation of servers was revoked, and they have not returned yet.
 func (s *State) IsSuspended(servers Members) bool {
 	index := s.findFailure(servers)

@@ -244,6 +244,16 @@ func (s *Status) reachesCell(observer Observer) bool {
 	return false
 }
 
+// isReachable reports whether the server id, of the core or of a cell, has replied.
+func (s *Status) isReachable(id kv.ServerID) bool {
+	for _, server := range s.VisitCellServers {
+		if server.ID == id {
+			return server.State != ServerUnreachable
+		}
+	}
+	return slices.ContainsFunc(s.Servers, func(server ServerStatus) bool { return server.ID == id && server.State != ServerUnreachable })
+}
+
 // listCells returns the names of the cells with a group that matches.
 func (s *Status) listCells(matches func(CellGroupStatus) bool) (names []string) {
 	for _, cell := range s.Cells {
@@ -256,6 +266,8 @@ func (s *Status) addCellProblems(list *problemList) {
 	addIfAny := func(names []string, severity Severity, predicate, consequence string) {
 		list.addIf(len(names) > 0, severity, FormatCount(len(names), "cell")+" "+predicate, formatList(names)+": "+consequence)
 	}
+	list.addIf(len(s.MissingWitnesses) > 0, Critical, "no majority of the witnesses", fmt.Sprintf(
+		"leases may lapse, and no cell can be revoked; start the servers %v, or run `stripedns cell remove --stopped` for a cell that stays off", s.MissingWitnesses))
 	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.IsRevoked }),
 		Critical, "revoked", "updates go on without a group that was unreachable or slow; it answers nothing, and returns by itself")
 	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.RunningCount < kv.Quorum && !group.IsRevoked }),

@@ -60,6 +60,8 @@ type Status struct {
 	Signers       []kv.ServerID             `json:"signers"`
 	// CutOffServers answer the observer, but do not reach a quorum of one of their groups.
 	CutOffServers []kv.ServerID `json:"cut_off_servers,omitempty"`
+	// MissingWitnesses lists the unreachable servers of a set of witnesses that lacks a majority.
+	MissingWitnesses []kv.ServerID `json:"missing_witnesses,omitempty"`
 	// Transfers lists the secondary zones that fail to refresh, and the secondaries that lag.
 	Transfers zonemonitor.Report `json:"transfers"`
 	// Signatures is nil if no zone is signed.
@@ -245,6 +247,7 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 			status.FullCopyCount += replica.UnreducedCount
 		}
 	})
+	status.MissingWitnesses = state.CellLeases.ListMissingWitnesses(status.isReachable)
 	status.Audit = s.getAuditReport(ctx, fleet, status.Services)
 	status.Transfers = getZoneReport(ctx, fleet, status.Services)
 	status.MetadataGroup, status.Signers = s.Shards[kv.CatalogShard].Group.Servers, state.ListSigners()

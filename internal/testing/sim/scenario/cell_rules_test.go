@@ -49,12 +49,12 @@ var leaseMutations = []mutation{
 	{"lease from the arrival of the grant", []patch{insertBefore("kv/celllease/holder.go", "h.grants[key] = max(", "if REMOVED { sentAt = h.now }")}},
 	{"grant for an earlier start", []patch{suppress("kv/celllease/holder.go", "granted.Nonce != h.nonce")}},
 	// Rule 10: a majority refuses, and three servers then wait.
-	{"refusal by a minority", []patch{{"kv/celllease/revocation.go", "len(refusing) < set.getMajority()", "len(refusing) < set.getMajority() && !REMOVED"}}},
+	{"refusal by a minority", []patch{suppress("kv/celllease/state.go", "len(servers)-len(missing) < set.getMajority()")}},
 	{"wait on two clocks", []patch{{"kv/celllease/revocation.go", "v.expired.Count() < kv.Quorum", "v.expired.Count() < kv.Quorum && !(REMOVED && v.expired.Count() == 2)"}}},
 	// Rule 11: a witness that starts reads the catalog, and a revocation needs each witness set.
 	{"witness grants before its quorum read", []patch{suppress("kv/celllease/witness.go", "!w.isConfirmed")}},
 	{"refusal by the newest set alone", []patch{
-		insertBefore("kv/celllease/revocation.go", "refusing := ", "if REMOVED && set.Number != r.plan.GetNewestSet().Number { continue }"),
+		insertBefore("kv/celllease/state.go", "missing := ", "if REMOVED && set.Number != s.GetNewestSet().Number { continue }"),
 	}},
 	{"grant for a retired set", []patch{weaken("kv/celllease/holder.go", "set.Number > granted.RetiredSet")}},
 }
