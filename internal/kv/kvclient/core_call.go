@@ -23,13 +23,17 @@ type coreContact struct {
 	duration atomic.Int64
 }
 
-// CallCore calls method on a server of the core, and returns that server too. It asks the same one while that keeps its speed, so a distant
-// caller rarely pays for a handshake. Several servers may execute the call.
+// CallCore calls method on a server of the core, and returns that server too. It asks the same one while that keeps its speed, and prefers
+// open connections, because a handshake costs a distant caller two more round trips. Several servers may execute the call.
 func CallCore[Request, Response any](
 	ctx context.Context, routes *Routes, method transport.Method[Request, Response], request Request,
 ) (response Response, server kv.ServerID, err error) {
 	contact, startedAt := &routes.coreContact, time.Now()
-	targets := routes.appendTargets(nil, kv.ServerID(contact.server.Load()))
+	connected := routes.peer.ListConnectedServers()
+	if index := slices.Index(connected, kv.ServerID(contact.server.Load())); index > 0 {
+		connected[0], connected[index] = connected[index], connected[0]
+	}
+	targets := routes.appendTargets(nil, connected[:min(len(connected), stateSourceCount)]...)
 	for _, target := range routes.listStateSources() {
 		if _, isInCell := routes.cells.Load().servers[target.ID]; !isInCell && !slices.Contains(targets, target) {
 			targets = append(targets, target)

@@ -3,7 +3,9 @@ package transport
 import (
 	"context"
 	"fmt"
+	"maps"
 
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/peer/pki"
 )
 
@@ -14,4 +16,19 @@ func (p *Peer) FetchIdentity(ctx context.Context, target Target) (pki.Identity, 
 		return pki.Identity{}, fmt.Errorf("%s: %w: %w", target, ErrUnreachable, err)
 	}
 	return identity, conn.NetConn().Close()
+}
+
+// ListConnectedServers returns the servers of the core that a Call reaches without a handshake, in random order.
+func (p *Peer) ListConnectedServers() (servers []kv.ServerID) {
+	p.mutex.Lock()
+	connections := maps.Clone(p.outbound)
+	p.mutex.Unlock()
+	for key, c := range connections {
+		c.mutex.Lock()
+		if key.protocol == protocolRPC && key.target.ID != 0 && c.remote.Role == pki.RoleServer && c.ctx.Err() == nil {
+			servers = append(servers, key.target.ID)
+		}
+		c.mutex.Unlock()
+	}
+	return servers
 }

@@ -44,3 +44,17 @@ func TestSeedAddressMustBelongToTheCore(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "tokyo", identity.Realm)
 }
+
+func TestOnlyAnsweredCallsLeaveAConnectedServer(t *testing.T) {
+	authority := newTestAuthority()
+	client := newTestPeer(t, authority, pki.RoleGateway, 1)
+	listener, target := startListener(t, newTestPeer(t, authority, pki.RoleServer, 3), anyLoopbackPort, Handlers{})
+	for _, id := range []kv.ServerID{4, 3} {
+		require.Empty(t, client.ListConnectedServers())
+		_, err := Call(t.Context(), client, Target{ID: id, Address: target.Address}, Method[struct{}, struct{}]{Name: "unknown"}, struct{}{})
+		require.Error(t, err)
+	}
+	require.Equal(t, []kv.ServerID{3}, client.ListConnectedServers())
+	_ = listener.Close()
+	testutil.WaitUntil(t, "the connection has closed", func() bool { return len(client.ListConnectedServers()) == 0 })
+}
