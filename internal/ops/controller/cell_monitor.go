@@ -49,7 +49,7 @@ func (s *cellSupervisor) updateMonitors(ctx context.Context, state *catalog.Stat
 }
 
 func (s *cellSupervisor) runMonitor(ctx context.Context, id kv.ServerID, monitor *cellMonitor) {
-	for interval := time.Duration(0); s.store.Sleep(ctx, interval) == nil; {
+	for interval := cellStepInterval; s.store.Sleep(ctx, interval) == nil; {
 		cell, _ := s.catalog.GetState().FindCellServer(id)
 		if cell == nil {
 			return

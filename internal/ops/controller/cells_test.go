@@ -172,7 +172,8 @@ func (f *fakeCell) expectPlannedLayout() {
 func (f *fakeCell) waitForReply(ctx context.Context, server kv.ServerID, isFromCore bool) (serverFault, error) {
 	f.mutex.Lock()
 	fault := f.faults[server]
-	delay := time.Duration(f.random.Int64N(int64(fault.maxDelay) + 1))
+	// The race detector crashes on timers of a bubble that are due at their creation.
+	delay := time.Microsecond + time.Duration(f.random.Int64N(int64(fault.maxDelay)+1))
 	f.mutex.Unlock()
 	if fault.isPaused || fault.isCutOffFromCore && isFromCore {
 		delay = time.Hour
