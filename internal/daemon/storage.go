@@ -9,6 +9,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/journal"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -61,7 +62,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 		Host: shard.Options{
 			Cluster: state.HashSecret.GetClusterID(), PredatesClusterIDs: p.credentials.GetClusterID() == "",
 			Server: id, Slot: entry.Domain, ShardCount: state.ShardCount, Peers: listPeers(state, id), Stale: options.Stale,
-			Tables: p.tables, Evaluate: update.Evaluate, MakeHint: update.MakeHint, IsUndecided: transaction.IsUndecided,
+			Tables: p.tables, Evaluate: update.Evaluate, MakeHint: update.MakeHint, AbridgeTail: journal.AbridgeTail, IsUndecided: transaction.IsUndecided,
 			Send: p.sendMessage, SendDatagram: s.sendPing, Logger: p.logger, Tuning: p.getTuning(),
 			OnCatalogVersion: s.follower.recordVersion, OnGroup: s.handleGroup, ListReceivers: s.followReceivers(),
 			GetBackgroundPause: p.getBackgroundPause,

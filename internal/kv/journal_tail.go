@@ -54,3 +54,7 @@ func ParseJournalTail(encoded []byte) (tail JournalTail) {
 func (w *Write) AsksForJournalTail() bool {
 	return w.Kind == WriteResume && w.Key.Zone() == JournalZone
 }
+
+// TailAbridger may replace the values of the Records of a JournalTail by shorter ones. request is the Data of the WriteResume. It
+// runs at the shard's leader, must not block or panic, and must not modify a value.
+type TailAbridger func(records []Item, request []byte)

@@ -11,39 +11,41 @@ import (
 const delayResolution = 10 * time.Millisecond
 
 // delayMeter measures the time from the acknowledgement of each update to its serial. Events have no time, so it counts from the last
-// moment at which the journal is known to have lacked the event. The result is thus an upper bound.
+// moment at which the journal is known to have lacked the event. The result is thus too high, by up to the interval of the pauses.
 type delayMeter struct {
 	// waiting holds, for each zone, the number of published updates without a serial by their Unix nanosecond.
 	waiting map[kv.ZoneID]map[int64]int
-	// generation and round are those of the last cursor. isRepeated says that its updates were counted before.
-	generation, round uint64
-	isRepeated        bool
-	// startedAt is the time of the first cursor, and stands in for that of an event which precedes the first pass.
-	startedAt time.Time
+	// own is the last round that this sequencer has made. isCounted says that waiting has got its updates.
+	own       *cursor
+	isCounted bool
+	// isCounting says that the running round is own, for the first time.
+	isCounting bool
+	// adoptedAt is the time of the last round of another sequencer. No update counts from before it.
+	adoptedAt time.Time
 }
 
-// startRound precedes the calls of addEvents for round.
-func (m *delayMeter) startRound(round *cursor) {
-	m.isRepeated = m.waiting == nil || round.Generation == m.generation && round.Round == m.round
-	if m.waiting == nil {
-		m.waiting = map[kv.ZoneID]map[int64]int{}
+// startRound precedes the calls of countUpdates for round.
+func (m *delayMeter) startRound(round *cursor, now time.Time) {
+	if m.own == nil || round.Generation != m.own.Generation || round.Round != m.own.Round || round.Time != m.own.Time {
+		*m = delayMeter{waiting: map[kv.ZoneID]map[int64]int{}, own: round, isCounted: true}
+		if round.Time != 0 {
+			m.adoptedAt = time.UnixMicro(min(round.Time, now.UnixMicro()))
+		}
 	}
-	if m.generation, m.round = round.Generation, round.Round; m.startedAt.IsZero() && round.Time != 0 {
-		m.startedAt = time.UnixMicro(round.Time)
-	}
+	m.isCounting, m.isCounted = !m.isCounted, true
 }
 
 // countUpdates counts the updates among the events of part. Changes of the apex are left out, since most of them are serials.
 func (s *Sequencer) countUpdates(part *zoneRound, events []journal.Event) {
 	m, apexKey := &s.delays, s.log.makeApexKey(part.zone)
-	for index := 0; index < len(events) && !m.isRepeated; index++ {
+	for index := 0; index < len(events) && m.isCounting; index++ {
 		event := &events[index]
 		if event.Kind != journal.Commit && (event.Transaction != kv.RequestID{} || event.Key == apexKey) {
 			continue
 		}
 		earliest := s.orderer.GetEarliestTime(event)
-		if earliest.IsZero() {
-			earliest = m.startedAt
+		if earliest.Before(m.adoptedAt) {
+			earliest = m.adoptedAt
 		}
 		if earliest.IsZero() {
 			continue

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,8 +90,53 @@ func TestRoundTripsFromACommitToItsSerial(t *testing.T) {
 			}
 		}
 		require.Equal(t, 2*updateCount, recordCount)
-		t.Log("longest delay", longestDelay)
 		require.Less(t, longestDelay, 19*roundTrip)
+	})
+}
+
+// slowLeaderStore delays each write to shard 1, whose leader is the first arbiter, by slowLeaderDelay.
+type slowLeaderStore struct {
+	distantStore
+	slowAdvanceCount atomic.Int32
+}
+
+const slowLeaderDelay = 600 * time.Millisecond
+
+func (s *slowLeaderStore) Write(ctx context.Context, writes ...kv.Write) []kv.WriteResult {
+	if slices.ContainsFunc(writes, func(write kv.Write) bool { return write.GetShard(s.GetShardCount()) == 1 }) {
+		if time.Sleep(slowLeaderDelay); writes[0].Kind == kv.WriteAdvanceArbiter {
+			s.slowAdvanceCount.Add(1)
+		}
+	}
+	return s.distantStore.Write(ctx, writes...)
+}
+
+func TestSlowLeaderStopsNoSerialAndDoesNotStayTheArbiter(t *testing.T) {
+	const duration, measuredDuration = 30 * time.Second, 12 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		c := changelogtest.NewCluster(t)
+		store, sealCount, startedAt := &slowLeaderStore{distantStore: distantStore{newLeaderStore(c.Memory.NewView())}}, 0, time.Now()
+		runner := changelog.Runner{Log: c.GetLog(), Logger: slog.New(slog.DiscardHandler), Options: changelog.Options{
+			Commit: c.Coordinator.Commit, OnSeal: func(kv.ZoneID) {
+				if time.Since(startedAt) > duration-measuredDuration {
+					sealCount++
+				}
+			},
+		}}
+		runner.Log.Store = store
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		var tasks sync.WaitGroup
+		tasks.Go(func() { runner.Run(ctx) })
+		for number := 0; ctx.Err() == nil; number++ {
+			time.Sleep(20*time.Millisecond + time.Microsecond)
+			store.mutex.Lock()
+			c.SetText("text", fmt.Sprint("a", number))()
+			store.mutex.Unlock()
+		}
+		tasks.Wait()
+		require.GreaterOrEqual(t, sealCount, int(measuredDuration/(2*time.Second)))
+		require.LessOrEqual(t, store.slowAdvanceCount.Load(), int32(4))
 	})
 }
 

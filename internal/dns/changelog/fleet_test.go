@@ -15,8 +15,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/base/metrics"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/update"
@@ -24,13 +26,14 @@ import (
 )
 
 var (
-	fleetRate      = flag.Int("fleet-rate", 4000, "updates a second in TestSerialsOfABusyFleet")
-	fleetSeconds   = flag.Int("fleet-seconds", 8, "virtual duration of its load")
-	fleetRoundTrip = flag.Duration("fleet-round-trip", 70*time.Millisecond, "duration of its reads and of its writes without a log entry")
-	fleetFailures  = flag.Int("fleet-failures", 25, "percentage of its pauses that fail")
-	fleetStrings   = flag.Int("fleet-strings", 7, "strings of 80 bytes in each of its changes; 7 fill a journal record, and 1 resembles a registry")
-	fleetStalls    = flag.Int("fleet-stalls", 0, "percentage of the sequencer's logged writes that take up to 600 ms longer")
-	fleetSeed      = flag.Uint64("fleet-seed", 1, "its seed")
+	fleetRate       = flag.Int("fleet-rate", 4000, "updates a second in TestSerialsOfABusyFleet")
+	fleetSeconds    = flag.Int("fleet-seconds", 8, "virtual duration of its load")
+	fleetRoundTrip  = flag.Duration("fleet-round-trip", 70*time.Millisecond, "duration of its reads and of its writes without a log entry")
+	fleetFailures   = flag.Int("fleet-failures", 25, "percentage of its pauses that fail")
+	fleetStrings    = flag.Int("fleet-strings", 7, "strings of 80 bytes in each of its changes; 7 fill a journal record, and 1 resembles a registry")
+	fleetStalls     = flag.Int("fleet-stalls", 0, "percentage of the sequencer's logged writes that take up to 600 ms longer")
+	fleetDelegation = flag.Int("fleet-delegation", 0, "its changelog.Options.DelegationRate")
+	fleetSeed       = flag.Uint64("fleet-seed", 1, "its seed")
 )
 
 // keysPerReadStep is the number of keys that readclient.Client.Read requests at once.
@@ -96,7 +99,7 @@ func (s *fleetStore) Write(ctx context.Context, writes ...kv.Write) []kv.WriteRe
 		return nil
 	}
 	duration := s.drawDuration(writes)
-	kinds := map[kv.WriteKind]string{kv.WritePause: "pause", kv.WriteAdvanceArbiter: "advance the arbiter", kv.WriteResume: "resume", kv.WriteEvaluate: "trim"}
+	kinds := map[kv.WriteKind]string{kv.WritePause: "pause", kv.WriteAdvanceArbiter: "advance the arbiter", kv.WriteResume: "resume", kv.WriteEvaluate: "trim or copy"}
 	s.recordDuration(cmp.Or(kinds[writes[0].Kind], "write other values"), duration)
 	time.Sleep(duration - *fleetRoundTrip/2)
 	defer time.Sleep(*fleetRoundTrip / 2)
@@ -160,7 +163,8 @@ func TestSerialsOfABusyFleet(t *testing.T) {
 				defer store.mutex.Unlock()
 				return c.Coordinator.Commit(ctx, transaction)
 			},
-			OnSeal: func(kv.ZoneID) { sealTimes = append(sealTimes, time.Now()) },
+			DelegationRate: *fleetDelegation,
+			OnSeal:         func(kv.ZoneID) { sealTimes = append(sealTimes, time.Now()) },
 		}}
 		runner.Log.Store = store
 		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(*fleetSeconds+30)*time.Second)
@@ -204,6 +208,18 @@ func TestSerialsOfABusyFleet(t *testing.T) {
 		p99 := delays[len(delays)*99/100]
 		t.Logf("%d shards, %d serials; until a transfer can have an update: median %.2f s, p99 %.2f s, %.1f%% within 2 s", store.GetShardCount(),
 			len(history), delays[len(delays)/2].Seconds(), p99.Seconds(), 100*float64(timelyCount)/float64(len(delays)))
-		require.Less(t, p99, 4*time.Second)
+		require.Less(t, p99, 3*time.Second)
+
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(metrics.NewCollector(&runner))
+		families, err := registry.Gather()
+		require.NoError(t, err)
+		var delaySum time.Duration
+		for _, delay := range delays {
+			delaySum += delay
+		}
+		histogram := families[len(families)-1].GetMetric()[0].GetHistogram()
+		require.EqualValues(t, len(delays), histogram.GetSampleCount(), families[len(families)-1].GetName())
+		require.InDelta(t, 0.15, (histogram.GetSampleSum()-delaySum.Seconds())/float64(len(delays)), 0.15, "mean error of the histogram in seconds")
 	})
 }

@@ -17,6 +17,9 @@ const (
 	// maxBatchSize is exceeded only by a batch of one change, which still fits a value.
 	maxBatchSize  = 256 << 10
 	batchOverhead = 32
+	partOverhead  = 10
+	// maxSegmentWithParts bounds a segment together with its parts, which a trim deletes at once.
+	maxSegmentWithParts = 16 << 20
 	// A history keeps what is newer than minRetention, and minHistorySize bytes, whatever its catalog.HistoryRetention.
 	// A lack of disk space or memory leaves only the latter.
 	minRetention   = time.Minute
@@ -83,6 +86,18 @@ type batch struct {
 	Changes []byte `cbor:"3,keyasint"`
 	// Seal is set in the last batch of a round that changed the SOA record.
 	Seal *seal `cbor:"4,keyasint,omitempty"`
+	// Parts lists further changes, which the shards hold. The suffixes of their keys count from FirstPart. Both need kv.Format4.
+	Parts     []part `cbor:"5,keyasint,omitempty"`
+	FirstPart uint64 `cbor:"6,keyasint,omitempty"`
+}
+
+// getChangesSize includes the parts.
+func (b *batch) getChangesSize() int {
+	size := len(b.Changes)
+	for _, listed := range b.Parts {
+		size += listed.Size
+	}
+	return size
 }
 
 // seal ends the batches that lead from one serial to the next.
@@ -110,9 +125,18 @@ func (l *Log) makeApexKey(served *catalog.Zone) kv.Key {
 	return l.Catalog.GetState().MakeKey(served.ID, served.Layout.Apex)
 }
 
+// measureBatches returns the bytes that batches take in the cluster.
 func measureBatches(batches []batch) (size int) {
 	for index := range batches {
-		size += batchOverhead + len(batches[index].Changes)
+		size += batchOverhead + batches[index].getChangesSize()
+	}
+	return size
+}
+
+// measureListing is measureBatches without the values of the parts.
+func measureListing(batches []batch) (size int) {
+	for index := range batches {
+		size += batchOverhead + len(batches[index].Changes) + partOverhead*len(batches[index].Parts)
 	}
 	return size
 }
@@ -230,7 +254,7 @@ func (l *Log) moveTailToSegments(h *head, id kv.ZoneID) (segments []kv.Item) {
 	}
 	for len(h.Tail) > 0 {
 		count := 1
-		for count < len(h.Tail) && measureBatches(h.Tail[:count+1]) <= maxBatchSize {
+		for count < len(h.Tail) && measureListing(h.Tail[:count+1]) <= maxBatchSize && measureBatches(h.Tail[:count+1]) <= maxSegmentWithParts {
 			count++
 		}
 		key := l.makeSegmentKeys(id, h.Generation, h.NextSegment, h.NextSegment+1)[0]
@@ -241,9 +265,13 @@ func (l *Log) moveTailToSegments(h *head, id kv.ZoneID) (segments []kv.Item) {
 	return segments
 }
 
+func (h *head) isTrimDue(now int64, isShortOfSpace bool) bool {
+	return h.SegmentsSize > minHistorySize && (now >= h.TrimTime || isShortOfSpace)
+}
+
 // trimHistory removes old segments from h, and deletes them. If isShortOfSpace, it ignores the zone's retention and minRetention.
 func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, now int64, isShortOfSpace bool) error {
-	if h.SegmentsSize <= minHistorySize || now < h.TrimTime && !isShortOfSpace {
+	if !h.isTrimDue(now, isShortOfSpace) {
 		return nil
 	}
 	// A rebuild needs every change since the start of its copy.
@@ -264,7 +292,7 @@ func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, no
 	keys := l.makeSegmentKeys(served.ID, h.Generation, h.FirstSegment, min(h.NextSegment, h.FirstSegment+count))
 	results, err := l.getJournals().ReadValues(ctx, keys)
 	h.TrimTime = 0
-	var deletions []kv.Item
+	var deletions, parts []kv.Key
 	for index := 0; index < len(keys) && err == nil; index++ {
 		var batches []batch
 		if err = decodeValue(results[index].Value, &batches); len(batches) == 0 {
@@ -276,12 +304,16 @@ func (l *Log) trimHistory(ctx context.Context, h *head, served *catalog.Zone, no
 			break
 		}
 		for _, trimmed := range batches {
-			if trimmed.Seal != nil {
+			if parts = append(parts, l.listPartKeys(served.ID, &trimmed)...); trimmed.Seal != nil {
 				h.TrimmedSerial = &trimmed.Seal.To
 			}
 		}
 		h.FirstSegment, h.SegmentsSize = h.FirstSegment+1, h.SegmentsSize-int64(measureBatches(batches))
-		deletions = append(deletions, kv.Item{Key: keys[index]})
+		deletions = append(deletions, keys[index])
 	}
-	return cmp.Or(err, l.storeItems(ctx, deletions))
+	// Only its segment names a part.
+	if err := l.deleteKeys(ctx, parts); err != nil {
+		return err
+	}
+	return cmp.Or(err, l.deleteKeys(ctx, deletions))
 }

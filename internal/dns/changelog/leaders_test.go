@@ -36,7 +36,7 @@ func (s *leaderStore) Write(ctx context.Context, writes ...kv.Write) (results []
 		case kv.WritePause:
 		case kv.WriteResume:
 			result = s.resumptions[write.ExpectedVersion][write.Shard-1]
-			result.Output = s.readTail(ctx, write.Shard, write.Key)
+			result.Output = s.readTail(context.WithoutCancel(ctx), write.Shard, write.Key, write.Data)
 		case kv.WriteAdvanceArbiter:
 			s.endPeriod(ctx, write.ExpectedVersion)
 			fallthrough
@@ -58,7 +58,7 @@ func (s *leaderStore) endPeriod(ctx context.Context, period kv.Index) {
 	}
 }
 
-func (s *leaderStore) readTail(ctx context.Context, shard kv.ShardID, counterKey kv.Key) []byte {
+func (s *leaderStore) readTail(ctx context.Context, shard kv.ShardID, counterKey kv.Key, request []byte) []byte {
 	const recordCapacity, ringSize, firstRingSuffix = 64, 1024, 1 << 63
 	counters, _ := s.Read(ctx, counterKey)
 	tail := kv.JournalTail{Version: counters[0].Version, Value: counters[0].Value}
@@ -69,5 +69,6 @@ func (s *leaderStore) readTail(ctx context.Context, shard kv.ShardID, counterKey
 		tail.Records = append(tail.Records, kv.Item{Key: key, Value: records[0].Value})
 	}
 	s.nextRecords[shard] = end
+	journal.AbridgeTail(tail.Records, request)
 	return tail.Encode()
 }

@@ -85,6 +85,10 @@ type cursor struct {
 	ChunkSize int `cbor:"13,keyasint,omitempty"`
 	// Oversized lists the zones of a round with a ChunkSize that lose their history, because no transfer could deliver their events.
 	Oversized []kv.ZoneID `cbor:"14,keyasint,omitempty"`
+	// Delegated lists, in order, the zones whose changes of the round are in parts. The suffixes of each zone's parts count from
+	// FirstPart, which is random. Both need kv.Format4.
+	Delegated []kv.ZoneID `cbor:"15,keyasint,omitempty"`
+	FirstPart uint64      `cbor:"16,keyasint,omitempty"`
 
 	// version is that of the stored value; 0 if there is none.
 	version kv.Index

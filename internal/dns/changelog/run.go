@@ -131,7 +131,7 @@ func (r *Runner) WriteMetrics(out metrics.Writer) {
 			buckets[delayBounds[index]] = updateCount
 		}
 	}
-	out.WriteHistogram("sequencer_update_delay_seconds", "Upper bound of the time from the acknowledgement of an update until a transfer can have it.",
+	out.WriteHistogram("sequencer_update_delay_seconds", "Time from the acknowledgement of an update until a transfer can have it.",
 		updateCount, float64(r.delaySum.Load())/1e6, buckets)
 	out.WriteCounter("sequencer_serials_total", "New serials that became available for transfers.", r.sealCount.Load())
 	out.WriteCounter("sequencer_pauses_total", "Pauses of all shards, by which the sequencer orders a busy zone.", r.pauseCount.Load())

@@ -9,6 +9,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/journal"
 	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // change holds the records of a stripe's old and new value. Some may be in both.
@@ -40,19 +41,40 @@ func (c *change) findSeal() *seal {
 type roundEffect struct {
 	closing         *seal
 	hasPlainChanges bool
+	parts           []partPlan
 }
 
 // appendEvents adds the zone's events of a round, or of one chunk of it, to the tail and to effect. The batches depend only on the
 // arguments and h, so competing sequencers store the same segments.
-func (h *head) appendEvents(round *cursor, served *catalog.Zone, events []journal.Event, effect *roundEffect) error {
+func (h *head) appendEvents(round *cursor, served *catalog.Zone, apexKey kv.Key, events []journal.Event, effect *roundEffect) error {
+	isDelegated := slices.Contains(round.Delegated, served.ID)
+	var abridger journal.Abridger
 	var batches []batch
 	var decoder zone.Decoder
 	// digests holds each unit's change of zone.SumHashes.
 	digests := map[journal.UnitID]uint64{}
+	addChange := func(event *journal.Event, digest uint64, growth int64) {
+		if !effect.hasPlainChanges {
+			digests[event.GetUnitID()] += digest
+		}
+		// A change outside a transaction is a unit of its own, which settles the matter unless it may change the serial.
+		effect.hasPlainChanges = effect.hasPlainChanges || digest != 0 && event.Transaction == (kv.RequestID{}) && event.Key != apexKey
+		h.OpenDigest, h.Growth = h.OpenDigest+digest, h.Growth+growth
+		h.PeakGrowth = max(h.PeakGrowth, h.Growth)
+	}
 	var sealingUnits []journal.UnitID
 	for index := range events {
 		event := &events[index]
 		if event.Kind != journal.Change {
+			continue
+		}
+		if isDelegated && (event.IsAbridged() || event.Key != apexKey) {
+			abstract, err := abridger.GetAbstract(event, served.Layout.Apex)
+			if err != nil {
+				return fmt.Errorf("%w: change of key %s: %w", errMalformed, event.Key, err)
+			}
+			effect.parts = addToParts(effect.parts, event, int(abstract.EncodedSize))
+			addChange(event, abstract.Digest, int64(abstract.NewSize)-int64(abstract.OldSize))
 			continue
 		}
 		decoder.Reset()
@@ -73,12 +95,8 @@ func (h *head) appendEvents(round *cursor, served *catalog.Zone, events []journa
 			h.BatchCount++
 		}
 		batches[len(batches)-1].Changes = event.AppendChange(batches[len(batches)-1].Changes)
-		digest := zone.SumHashes(decoded.added) - zone.SumHashes(decoded.removed)
-		digests[event.GetUnitID()] += digest
-		h.OpenDigest += digest
+		addChange(event, zone.SumHashes(decoded.added)-zone.SumHashes(decoded.removed), int64(len(event.New)-len(event.Old)))
 		h.SignatureDigest = cmp.Or(zone.SumSOASignatures(decoded.added), h.SignatureDigest)
-		h.Growth += int64(len(event.New) - len(event.Old))
-		h.PeakGrowth = max(h.PeakGrowth, h.Growth)
 	}
 	// A unit that changes the serial is visible before the next one that does.
 	for _, id := range sealingUnits {
@@ -88,6 +106,7 @@ func (h *head) appendEvents(round *cursor, served *catalog.Zone, events []journa
 		effect.hasPlainChanges = effect.hasPlainChanges || digest != 0
 	}
 	h.Tail = append(h.Tail, batches...)
+	h.appendParts(round, effect.parts)
 	return nil
 }
 

@@ -88,7 +88,7 @@ func (h *History) findDeltaStart(ctx context.Context, end position) (start posit
 			start, previous, isWhole = position{segment, current.Number + 1}, current.Seal, true
 			return false
 		}
-		size += len(current.Changes)
+		size += current.getChangesSize()
 		start, isWhole = position{segment, current.Number}, current.Number == 0 && size <= maxHistoryRead
 		return size <= maxHistoryRead
 	})

@@ -3,6 +3,7 @@ package changelog
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -55,7 +56,9 @@ type Options struct {
 	MaxEventMemory int
 	// MaxBacklog, unless 0, is journal.Journals.MaxBytes, and the bytes of one zone's events from which a round discards its history.
 	MaxBacklog int
-	// OnDelay, unless nil, receives an upper bound of the time from the acknowledgement of updateCount updates to their OnSeal.
+	// DelegationRate, unless 0, is the bytes of changes a second from which the shards write the history of a zone.
+	DelegationRate int
+	// OnDelay, unless nil, receives the time from the acknowledgement of updateCount updates to their OnSeal.
 	OnDelay func(delay time.Duration, updateCount int)
 	// OnPause, OnResumption, StartTask and SeriesLength are those of journal.PauseOptions.
 	OnResumption func(duration time.Duration)
@@ -71,6 +74,7 @@ type Sequencer struct {
 	options Options
 	orderer *journal.Orderer
 	delays  delayMeter
+	rates   rateMeter
 	// cursor is the last round, which is complete. If it is nil, the following fields are invalid.
 	cursor *cursor
 	// idleSince, unless zero, is the start of the first round since cursor was last checked or written.
@@ -91,6 +95,8 @@ type Sequencer struct {
 	unsealed map[kv.ZoneID]*uint32
 	// lastResults has the argument of zoneRound.reuseResults for some zones of the last round.
 	lastResults map[kv.ZoneID]*zoneResults
+	// historyTrims holds each zoneRound.trim between the rounds.
+	historyTrims map[kv.ZoneID]*historyTrim
 	// nextRaise holds the time before which a zone gets no serial.
 	nextRaise map[kv.ZoneID]time.Time
 	// inherited lists, in order, the zones that cursor.NextInherited has yet to pass.
@@ -107,11 +113,12 @@ type Sequencer struct {
 // NewSequencer returns a Sequencer whose first round loads the cursor.
 func NewSequencer(log *Log, options Options) *Sequencer {
 	options.MaxEventMemory = cmp.Or(options.MaxEventMemory, defaultMaxEventMemory)
+	options.DelegationRate = cmp.Or(options.DelegationRate, defaultDelegationRate)
 	options.MaxBacklog = cmp.Or(options.MaxBacklog, maxHistoryRead)
 	orderer := journal.NewOrderer(journal.PauseOptions{
 		Now: options.Now, OnPause: options.OnPause, OnResumption: options.OnResumption, StartTask: options.StartTask, SeriesLength: options.SeriesLength,
 	})
-	return &Sequencer{log: log, options: options, orderer: orderer, nextRaise: map[kv.ZoneID]time.Time{}}
+	return &Sequencer{log: log, options: options, orderer: orderer, nextRaise: map[kv.ZoneID]time.Time{}, historyTrims: map[kv.ZoneID]*historyTrim{}}
 }
 
 // RunRound publishes what it can. isBusy says that the next round will probably find more.
@@ -275,9 +282,17 @@ func (s *Sequencer) makeRound(cut journal.Cut, published []journal.Event) *curso
 	round := *s.cursor
 	round.Round, round.Time, round.From, round.To, round.Trimmed = round.Round+1, s.options.Now().UnixMicro(), round.To, cut, s.trimmed
 	round.Changed, round.Unsealed, round.NextInherited = listZones(published), slices.Sorted(maps.Keys(s.unsealed)), kv.JournalZone
+	// A round with summaries is read again, with its values.
+	if round.Delegated, round.FirstPart = s.chooseDelegated(published), 0; slices.ContainsFunc(published, journal.IsSummary) {
+		round.Delegated = nil
+	} else if len(round.Delegated) > 0 {
+		id := s.log.Store.NewID()
+		round.FirstPart = binary.BigEndian.Uint64(id[8:])
+	}
 	if round.ChunkSize, round.Oversized = 0, nil; len(s.inherited) > 0 {
 		round.NextInherited = s.inherited[0]
 	}
+	s.delays.own, s.delays.isCounted = &round, false
 	return &round
 }
 
@@ -331,9 +346,17 @@ func (s *Sequencer) runParts(ctx context.Context, round *cursor, parts []*zoneRo
 // groupByZone also adds the events to s.weights.
 func (s *Sequencer) groupByZone(events []journal.Event) map[kv.ZoneID][]journal.Event {
 	byZone := map[kv.ZoneID][]journal.Event{}
+	isOneZone := true
+	for index := range events {
+		event := &events[index]
+		s.weights[event.Shard-1] += eventWeight + event.GetValuesSize()
+		isOneZone = isOneZone && event.Key.Zone() == events[0].Key.Zone()
+	}
+	if isOneZone && len(events) > 0 {
+		return map[kv.ZoneID][]journal.Event{events[0].Key.Zone(): events}
+	}
 	for _, event := range events {
 		byZone[event.Key.Zone()] = append(byZone[event.Key.Zone()], event)
-		s.weights[event.Shard-1] += eventWeight + len(event.Old) + len(event.New)
 	}
 	return byZone
 }
@@ -347,8 +370,8 @@ func (s *Sequencer) divideRound(
 			s.unsealed[s.inherited[0]] = nil
 		}
 	}
-	s.delays.startRound(round)
 	now := s.options.Now()
+	s.delays.startRound(round, now)
 	maps.DeleteFunc(s.nextRaise, func(_ kv.ZoneID, due time.Time) bool { return !due.After(now) || due.Sub(now) > raiseRetryDelay })
 	ids := slices.Sorted(maps.Keys(byZone))
 	for _, id := range slices.Sorted(maps.Keys(s.unsealed)) {
@@ -364,13 +387,16 @@ func (s *Sequencer) divideRound(
 		if served == nil {
 			delete(s.unsealed, id)
 			delete(s.delays.waiting, id)
+			delete(s.historyTrims, id)
 			continue
 		}
 		_, isDelayed := s.nextRaise[id]
 		parts = append(parts, &zoneRound{
 			log: s.log, options: &s.options, round: round, zone: served, hasEvents: byZone[id] != nil, events: byZone[id], startedAt: now,
 			mayRaise: mayRaise && !isDelayed, serial: s.unsealed[id], storeRound: storeRound, isOversized: slices.Contains(round.Oversized, id),
+			isBusy: s.isBusy, trim: s.historyTrims[id],
 		})
+		delete(s.historyTrims, id)
 		if previous := s.lastResults[id]; previous != nil {
 			parts[len(parts)-1].reuseResults(previous)
 		}
@@ -383,6 +409,9 @@ func (s *Sequencer) divideRound(
 
 func (s *Sequencer) recordResult(part *zoneRound) {
 	id := part.zone.ID
+	if part.trim != nil {
+		s.historyTrims[id] = part.trim
+	}
 	s.unsealed[id], s.zoneErr = part.serial, cmp.Or(s.zoneErr, part.historyErr)
 	if !part.head.needsSerial(part.zone, part.round) {
 		delete(s.unsealed, id)

@@ -133,6 +133,9 @@ func (h *History) releaseMemory() {
 // readDelta returns the delta at start, without the changes that cancel out, and the position after it.
 func (h *History) readDelta(ctx context.Context, start position) (*Delta, position, error) {
 	batches, end, err := h.readBatches(ctx, start)
+	if err == nil {
+		batches, err = h.readParts(ctx, batches)
+	}
 	if err != nil {
 		return nil, end, err
 	}
@@ -164,7 +167,7 @@ func (h *History) readBatches(ctx context.Context, next position) (batches []*ba
 			if current.Number != next.batch {
 				continue
 			}
-			batches, size, next.batch = append(batches, current), size+len(current.Changes), next.batch+1
+			batches, size, next.batch = append(batches, current), size+current.getChangesSize(), next.batch+1
 			if h.Budget != nil && !h.Budget.TryGrow(size) {
 				return nil, next, errMemoryInUse
 			}

@@ -151,6 +151,11 @@ func (l *Log) visitChangesSince(ctx context.Context, served *catalog.Zone, befor
 		return ErrOvertaken
 	}
 	slices.Reverse(batches)
+	if batches, err = history.readParts(ctx, batches); errors.Is(err, ErrNoHistory) {
+		return ErrOvertaken
+	} else if err != nil {
+		return err
+	}
 	return cmp.Or(visitChanges(batches, served, visit), visitEvents(after.unpublished, served, visit))
 }
 

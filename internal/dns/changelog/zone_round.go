@@ -37,6 +37,9 @@ type zoneRound struct {
 	storeRound func() error
 	// mayRaise says that the zone's last serial is old enough for another.
 	mayRaise bool
+	// isBusy says that the next round is waiting. trim, unless nil, was started by such a round.
+	isBusy bool
+	trim   *historyTrim
 	// serial is the last one that the history has reached, or nil for whichever the apex has.
 	serial *uint32
 
@@ -74,19 +77,31 @@ func isTooLarge(err error) bool {
 	return errors.Is(err, errOversized) || errors.Is(err, kv.ErrDiskFull)
 }
 
-// storeSegments stores segments as growth. Where the shards refuse that, they replace the oldest history, which advanceHead
+// storeSegments stores segments and the parts of the round as growth. Where the shards refuse that, they replace the oldest history, which advanceHead
 // then deletes. It returns kv.ErrDiskFull if there is no room for that either.
 func (z *zoneRound) storeSegments(ctx context.Context, segments []kv.Item) error {
-	err := z.log.storeSegments(ctx, z.zone.ID, z.head.version, segments, kv.ClassClient, z.storeRound)
+	err := z.storeInClass(ctx, segments, kv.ClassClient)
 	if !errors.Is(err, kv.ErrDiskFull) {
 		return err
 	}
 	z.isShortOfSpace = true
 	class := kv.ClassReplacement
-	if len(segments) == 1 && len(segments[0].Value) <= maxSystemSegmentSize {
+	if len(segments) == 1 && len(segments[0].Value) <= maxSystemSegmentSize && len(z.effect.parts) == 0 {
 		class = kv.ClassSystem
 	}
-	return z.log.storeSegments(ctx, z.zone.ID, z.head.version, segments, class, z.storeRound)
+	return z.storeInClass(ctx, segments, class)
+}
+
+func (z *zoneRound) storeInClass(ctx context.Context, segments []kv.Item, class kv.WriteClass) error {
+	var errs [2]error
+	z.log.runAll(len(errs), func(index int) {
+		if index == 0 {
+			errs[index] = z.log.storeSegments(ctx, z.zone.ID, z.head.version, segments, class, z.storeRound)
+		} else {
+			errs[index] = z.storeParts(ctx, class)
+		}
+	})
+	return cmp.Or(errs[:]...)
 }
 
 // appendChunk stores events in segments, unless the history has the round. No head lists those segments before run.
@@ -94,7 +109,7 @@ func (z *zoneRound) appendChunk(ctx context.Context, events []journal.Event) {
 	if z.loadHead(ctx); z.err != nil || z.head.Round >= z.round.Round {
 		return
 	}
-	if z.err = z.head.appendEvents(z.round, z.zone, events, &z.effect); z.err == nil {
+	if z.err = z.head.appendEvents(z.round, z.zone, z.log.makeApexKey(z.zone), events, &z.effect); z.err == nil {
 		z.err = z.storeSegments(ctx, z.log.moveTailToSegments(&z.head, z.zone.ID))
 	}
 }
@@ -123,6 +138,9 @@ func (z *zoneRound) run(ctx context.Context) {
 	} else if z.err == nil {
 		z.err = z.advanceHead(ctx)
 	}
+	if z.err != nil && len(z.effect.parts) > 0 && errors.Is(z.storeRound(), errSuperseded) {
+		z.discardParts(ctx)
+	}
 	if !isZoneError(z.err) {
 		return
 	}
@@ -142,8 +160,9 @@ func (z *zoneRound) run(ctx context.Context) {
 			return
 		}
 	}
-	z.err = z.writeHead(ctx)
-	if errors.Is(z.err, kv.ErrMayBeLost) {
+	if z.err = z.writeHead(ctx); z.err == nil {
+		z.discardParts(ctx)
+	} else if errors.Is(z.err, kv.ErrMayBeLost) {
 		z.err = nil // No process can read the head until the zone is repaired.
 	}
 }
@@ -189,7 +208,7 @@ func (z *zoneRound) advanceHead(ctx context.Context) (err error) {
 	var segments []kv.Item
 	stored, trimmed := *h, *h
 	if isChanged {
-		if err := h.appendEvents(z.round, z.zone, z.events, &z.effect); err != nil {
+		if err := h.appendEvents(z.round, z.zone, z.log.makeApexKey(z.zone), z.events, &z.effect); err != nil {
 			return err
 		}
 		h.finishRound(z.round, z.effect, z.getVisibleSerial())
@@ -204,7 +223,7 @@ func (z *zoneRound) advanceHead(ctx context.Context) (err error) {
 		case index == 0:
 			err = z.storeSegments(ctx, segments)
 		case index == 1 && isChanged:
-			trimErr = z.log.trimHistory(ctx, &trimmed, z.zone, z.round.Time, false)
+			trimErr = z.advanceTrim(ctx, &trimmed)
 		case index == 2 && z.hasTriedRaise:
 			raised, z.raiseErr = z.raiseSerial(ctx)
 		}
@@ -212,9 +231,8 @@ func (z *zoneRound) advanceHead(ctx context.Context) (err error) {
 	if z.isShortOfSpace && err == nil && trimErr == nil {
 		trimErr = z.log.trimHistory(ctx, &trimmed, z.zone, z.round.Time, true)
 	}
-	h.FirstSegment, h.TrimTime, h.TrimmedSerial = trimmed.FirstSegment, trimmed.TrimTime, trimmed.TrimmedSerial
-	h.SegmentsSize, err = h.SegmentsSize-stored.SegmentsSize+trimmed.SegmentsSize, cmp.Or(err, trimErr)
-	if err == nil && raised != nil {
+	h.applyTrim(&stored, &trimmed)
+	if err = cmp.Or(err, trimErr); err == nil && raised != nil {
 		isSealed := h.sealAhead(z.round, z.zone, raised, z.options.Now())
 		isChanged, z.hasSealed, z.serial = isChanged || isSealed, z.hasSealed || isSealed, cmp.Or(h.Serial, z.serial)
 	}
@@ -222,6 +240,47 @@ func (z *zoneRound) advanceHead(ctx context.Context) (err error) {
 		return err
 	}
 	return z.writeHead(ctx)
+}
+
+// historyTrim is a Log.trimHistory that no round waits for.
+type historyTrim struct {
+	before head
+	// after receives the trimmed head. If the trim has failed, a round repeats it and so reports the error.
+	after     chan head
+	hasFailed bool
+}
+
+// applyTrim repeats on h the Log.trimHistory that has made after from before.
+func (h *head) applyTrim(before, after *head) {
+	h.FirstSegment, h.TrimTime, h.TrimmedSerial = after.FirstSegment, after.TrimTime, after.TrimmedSerial
+	h.SegmentsSize += after.SegmentsSize - before.SegmentsSize
+}
+
+// advanceTrim trims h, the stored head. In a busy zone it leaves that to a task, whose result a later round takes.
+func (z *zoneRound) advanceTrim(ctx context.Context, h *head) error {
+	if z.trim == nil && (!z.isBusy || z.options.StartTask == nil || !h.isTrimDue(z.round.Time, false)) {
+		return z.log.trimHistory(ctx, h, z.zone, z.round.Time, false)
+	}
+	if z.trim == nil {
+		trim, log, served, now := &historyTrim{before: *h, after: make(chan head, 1)}, z.log, z.zone, z.round.Time
+		z.trim = trim
+		z.options.StartTask(func(ctx context.Context) {
+			trimmed := trim.before
+			trim.hasFailed = log.trimHistory(ctx, &trimmed, served, now, false) != nil
+			trim.after <- trimmed
+		})
+	}
+	if len(z.trim.after) == 0 {
+		return nil
+	}
+	trim, after := z.trim, <-z.trim.after
+	if z.trim = nil; trim.hasFailed {
+		return z.log.trimHistory(ctx, h, z.zone, z.round.Time, false)
+	}
+	if h.Generation == trim.before.Generation && h.FirstSegment == trim.before.FirstSegment {
+		h.applyTrim(&trim.before, &after)
+	}
+	return nil
 }
 
 func (z *zoneRound) writeHead(ctx context.Context) error {

@@ -115,11 +115,21 @@ func Select(events []Event) (published, held []Event) {
 			horizons[current.zone] = min(current.instant, cmp.Or(horizons[current.zone], noInstant))
 		}
 	}
-	for index, event := range events {
-		if units[index].instant >= cmp.Or(horizons[event.Key.Zone()], noInstant) {
-			held = append(held, event)
+	isHeld, heldCount := make([]bool, len(events)), 0
+	for index := range events {
+		if units[index].instant >= cmp.Or(horizons[units[index].zone], noInstant) {
+			isHeld[index], heldCount = true, heldCount+1
+		}
+	}
+	if heldCount == len(events) {
+		return nil, events
+	}
+	published, held = make([]Event, 0, len(events)-heldCount), slices.Grow(held, heldCount)
+	for index := range events {
+		if isHeld[index] {
+			held = append(held, events[index])
 		} else {
-			published = append(published, event)
+			published = append(published, events[index])
 		}
 	}
 	return published, held
@@ -130,19 +140,24 @@ func AreComplete(events []Event) bool {
 	return !slices.ContainsFunc(groupUnits(events), func(current *unit) bool { return !current.isComplete() })
 }
 
+type transactionID struct {
+	zone        kv.ZoneID
+	transaction kv.RequestID
+}
+
 // groupUnits returns the unit of each event.
 func groupUnits(events []Event) []*unit {
-	units, byID := make([]*unit, len(events)), map[UnitID]*unit{}
+	units, storage, byID := make([]*unit, len(events)), make([]unit, len(events)), make(map[transactionID]*unit, len(events)/4)
 	for index := range events {
 		event := &events[index]
-		id, instant := event.GetUnitID(), cmp.Or(event.Instant, noInstant)
-		if event.Transaction == (kv.RequestID{}) {
-			units[index] = &unit{zone: id.zone, instant: instant, isFinished: true}
+		id, instant := transactionID{event.Key.Zone(), event.Transaction}, cmp.Or(event.Instant, noInstant)
+		if storage[index] = (unit{zone: id.zone, instant: instant}); event.Transaction == (kv.RequestID{}) {
+			units[index], storage[index].isFinished = &storage[index], true
 			continue
 		}
 		current := byID[id]
 		if current == nil {
-			current = &unit{zone: id.zone, instant: instant}
+			current = &storage[index]
 			byID[id] = current
 		}
 		units[index] = current

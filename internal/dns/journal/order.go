@@ -31,6 +31,8 @@ const (
 
 	// eventOverhead is about the size of an event without its values.
 	eventOverhead = 32
+	// maxBufferedEvents is about half a second of 20,000 signed updates a second.
+	maxBufferedEvents = 32 << 10
 	// maxPassesPerPause is enough for the transactions that commit just before a pause to release their locks.
 	maxPassesPerPause = 3
 	// During a series of pauses, a pass follows passInterval without a successful one. A transaction that has been incomplete
@@ -55,6 +57,8 @@ type Orderer struct {
 	needsPass bool
 	// batchSize, unless 0, is that of the next pass's first read of records. It follows their number and size in the last pass.
 	batchSize int
+	// buffer has room for the new events of one call.
+	buffer []Event
 	// backlogReadDuration is the time that was spent on reading the held summaries.
 	backlogReadDuration time.Duration
 }
@@ -160,12 +164,12 @@ func (o *Orderer) completeCounters(ctx context.Context, r *Reading, journals *Jo
 			shards = append(shards, kv.ShardID(index+1))
 		}
 	}
-	sentAt := o.pauser.tails.getMoment(o.pauser.Now())
+	sentAt, startedAt := o.pauser.tails.getMoment(), o.pauser.Now()
 	if err := journals.readCountersOf(ctx, shards, ends, counters); err != nil {
 		return err
 	}
 	for _, shard := range shards {
-		o.pauser.tails.addTail(journals, shard, kv.JournalTail{Version: counters[shard-1].Version, Value: counters[shard-1].Value}, sentAt)
+		o.pauser.tails.addTail(journals, shard, kv.JournalTail{Version: counters[shard-1].Version, Value: counters[shard-1].Value}, sentAt, startedAt)
 	}
 	if r.previousEnds = nil; len(shards) == len(counters) {
 		r.previousEnds = r.Ends
@@ -176,28 +180,53 @@ func (o *Orderer) completeCounters(ctx context.Context, r *Reading, journals *Jo
 
 // addEvents adds to r the events from starts up to r.Ends, and their size to *backlogSize.
 func (o *Orderer) addEvents(ctx context.Context, r *Reading, journals Journals, starts []uint64, taken *news, backlogSize *int) error {
-	r.Events = slices.Clone(r.Events) // The caller keeps its events after an error.
 	size := 0
-	for _, event := range r.Events {
-		if !IsSummary(event) {
+	for index := range r.Events {
+		if event := &r.Events[index]; event.summarizedSize == 0 {
 			size += event.GetMemorySize()
 		}
 	}
 	reader, checkedAt := &batchReader{Journals: journals, batchSize: cmp.Or(o.batchSize, firstBatchSize), known: taken.records}, o.pauser.Now()
 	reader.MaxBytes *= backlogLimitFactor
+	added := o.buffer[:0]
 	err := reader.visitEvents(ctx, &Cut{Ends: starts}, r.Ends, taken.counters, func(event *Event) error {
 		*backlogSize += event.GetBacklogSize()
-		if r.Events, size = append(r.Events, *event), size+event.GetMemorySize(); size > journals.MaxMemory {
-			r.Events, size = summarize(r.Events), 0
+		if added, size = append(added, *event), size+event.GetMemorySize(); size > journals.MaxMemory {
+			r.Events, added, size = summarize(slices.Concat(r.Events, added)), nil, 0
 			now := o.pauser.Now()
 			o.backlogReadDuration, checkedAt = o.backlogReadDuration+now.Sub(checkedAt), now
 			return o.checkBacklog(&journals, *backlogSize)
 		}
 		return nil
 	})
-	slices.SortFunc(r.Events, CompareEvents)
+	// The result is a copy, because the caller keeps its events after an error.
+	r.Events = sortByShard(journals.ShardCount, r.Events, added)
+	if clear(added); cap(added) <= maxBufferedEvents {
+		o.buffer = added
+	}
 	o.batchSize = min(reader.batchSize, max(batchGrowthFactor*reader.recordCount, firstBatchSize))
 	return err
+}
+
+// sortByShard returns the events of lists in the order of CompareEvents. Those of each shard must be in that order already.
+func sortByShard(shardCount int, lists ...[]Event) []Event {
+	offsets := make([]int, shardCount+1)
+	for _, events := range lists {
+		for index := range events {
+			offsets[events[index].Shard]++
+		}
+	}
+	for shard := range shardCount {
+		offsets[shard+1] += offsets[shard]
+	}
+	sorted := make([]Event, offsets[shardCount])
+	for _, events := range lists {
+		for index := range events {
+			offset := &offsets[events[index].Shard-1]
+			sorted[*offset], *offset = events[index], *offset+1
+		}
+	}
+	return sorted
 }
 
 // listIncomplete returns the index of one event of each transaction that has committed before limit, and lacks an event.

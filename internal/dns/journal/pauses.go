@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	// That bounds the share of the time in which writes wait for an arbiter that does not answer.
 	toleratedFailureCount = 2
 	maxIntervalDoublings  = 4
+	// arbiterSlack is by how much the arbiter may answer later than a typical leader commits, before another server replaces it.
+	arbiterSlack = 10 * time.Millisecond
 	// maxResumeCalls bounds the concurrent calls of one resumption. The reply of one shard is useful before those of the others.
 	maxResumeCalls = 256
 )
@@ -47,8 +50,9 @@ type pauser struct {
 	pausedAt      time.Time
 	pauseDuration time.Duration
 	arbiter       kv.Arbiter
-	// arbiterOffset precedes the shard at whose leader arbiter was found.
-	arbiterOffset int
+	// arbiterShard is led by the server of arbiter. That took arbiterDuration to end the last period.
+	arbiterShard    kv.ShardID
+	arbiterDuration time.Duration
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -58,8 +62,12 @@ type pauser struct {
 	// failureCount counts the failed pauses since the last success. Each makes the next pause try another arbiter.
 	failureCount    int
 	needsNewArbiter bool
+	// fastShard, unless 0, is the next arbiterShard.
+	fastShard kv.ShardID
 	// timeoutMargin is added to the next timeout. It grows with each failed pause, and shrinks with each other.
 	timeoutMargin time.Duration
+	// abridgedZones is the Data of each resumption.
+	abridgedZones []byte
 }
 
 // requestPauses starts or extends the series. Without StartTask, it makes one pause if that is due.
@@ -92,6 +100,13 @@ func (p *pauser) reset() {
 	p.tails.reset()
 }
 
+// SetAbridgedZones makes the leaders abridge the changes of zones from the next pause on. It needs kv.Format4.
+func (o *Orderer) SetAbridgedZones(zones []AbridgedZone) {
+	o.pauser.mutex.Lock()
+	defer o.pauser.mutex.Unlock()
+	o.pauser.abridgedZones = encodeAbridgedZones(zones)
+}
+
 // isDelivering reports whether further tails are expected soon.
 func (p *pauser) isDelivering() bool {
 	p.mutex.Lock()
@@ -109,7 +124,10 @@ func (p *pauser) runSeries(ctx context.Context, journals *Journals) {
 			_ = journals.Store.Sleep(ctx, delay) // The pause fails too if ctx has ended.
 		}
 		resumptions := p.pauseShards(ctx, journals)
-		resume := func(ctx context.Context) { p.finishPause(p.resumeShards(ctx, journals, resumptions, beganAt)) }
+		arbiterDuration := p.arbiterDuration
+		resume := func(ctx context.Context) {
+			p.finishPause(p.resumeShards(ctx, journals, resumptions, beganAt, arbiterDuration))
+		}
 		// A leader of kv.Format3 has one pause at a time.
 		if journals.Format >= kv.Format4 && len(resumptions) == journals.ShardCount {
 			p.runTask(ctx, resume)
@@ -128,7 +146,7 @@ func (p *pauser) tryBeginPause(ctx context.Context) (beganAt moment, isBegun boo
 		return moment{}, false
 	}
 	p.remainingCount, p.runningCount = p.remainingCount-1, p.runningCount+1
-	return p.tails.getMoment(p.Now()), true
+	return p.tails.getMoment(), true
 }
 
 func (p *pauser) finishPause(hasSucceeded bool) {
@@ -156,9 +174,10 @@ func (p *pauser) getPauseDelay(journals *Journals) time.Duration {
 
 // advanceArbiter reports whether it has ended the period of p.arbiter. Either way, p.arbiter then has the next period, or is zero.
 func (p *pauser) advanceArbiter(ctx context.Context, journals *Journals) bool {
-	shard := kv.ShardID(p.arbiterOffset%journals.ShardCount + 1)
-	result := journals.Store.Write(ctx, kv.Write{Kind: kv.WriteAdvanceArbiter, Shard: shard, ExpectedVersion: p.arbiter.Token})[0]
-	p.arbiter = kv.ParseArbiter(&result)
+	startedAt := p.Now()
+	p.arbiterShard = max(p.arbiterShard, 1)
+	result := journals.Store.Write(ctx, kv.Write{Kind: kv.WriteAdvanceArbiter, Shard: p.arbiterShard, ExpectedVersion: p.arbiter.Token})[0]
+	p.arbiter, p.arbiterDuration = kv.ParseArbiter(&result), p.Now().Sub(startedAt)
 	return result.Outcome != kv.VersionMismatch && result.Err == nil
 }
 
@@ -167,9 +186,10 @@ func (p *pauser) pauseShards(ctx context.Context, journals *Journals) (resumptio
 	p.pausedAt = p.Now()
 	p.mutex.Lock()
 	if p.needsNewArbiter {
-		p.arbiter, p.arbiterOffset, p.needsNewArbiter = kv.Arbiter{}, p.arbiterOffset+1, false
+		p.arbiterShard = cmp.Or(p.fastShard, kv.ShardID(int(p.arbiterShard)%journals.ShardCount+1))
+		p.arbiter, p.needsNewArbiter, p.fastShard = kv.Arbiter{}, false, 0
 	}
-	margin := p.timeoutMargin
+	margin, abridgedZones := p.timeoutMargin, p.abridgedZones
 	p.mutex.Unlock()
 	if p.arbiter.Server == 0 {
 		if p.advanceArbiter(ctx, journals); p.arbiter.Server == 0 {
@@ -191,7 +211,7 @@ func (p *pauser) pauseShards(ctx context.Context, journals *Journals) (resumptio
 	for index, result := range pauses {
 		if shard := writes[index].Shard; result.Err == nil {
 			resumptions = append(resumptions, kv.Write{
-				Kind: kv.WriteResume, Shard: shard, ExpectedVersion: result.Version, Key: journals.MakeKey(shard, counterSuffix),
+				Kind: kv.WriteResume, Shard: shard, ExpectedVersion: result.Version, Key: journals.MakeKey(shard, counterSuffix), Data: abridgedZones,
 			})
 		}
 	}
@@ -199,26 +219,38 @@ func (p *pauser) pauseShards(ctx context.Context, journals *Journals) (resumptio
 }
 
 // resumeShards reports whether every shard has named the index at which its log ended at the instant.
-func (p *pauser) resumeShards(ctx context.Context, journals *Journals, resumptions []kv.Write, beganAt moment) (hasSucceeded bool) {
+func (p *pauser) resumeShards(ctx context.Context, journals *Journals, resumptions []kv.Write, beganAt moment, arbiterDuration time.Duration) bool {
 	if len(resumptions) == 0 {
 		return false
 	}
-	sentAt, indexes, isResumed := p.tails.getMoment(p.Now()), make([]kv.Index, journals.ShardCount), make([]bool, journals.ShardCount)
+	startedAt := p.Now()
+	sentAt, indexes, isResumed := p.tails.getMoment(), make([]kv.Index, journals.ShardCount), make([]bool, journals.ShardCount)
 	sentAt.epoch = beganAt.epoch
 	calls := slices.Collect(slices.Chunk(resumptions, 1+(len(resumptions)-1)/maxResumeCalls))
+	durations := make([]time.Duration, len(calls))
 	journals.RunAll(len(calls), func(call int) {
-		for index, result := range journals.Store.Write(ctx, calls[call]...) {
+		results := journals.Store.Write(ctx, calls[call]...)
+		durations[call] = p.Now().Sub(startedAt)
+		for index, result := range results {
 			if shard := calls[call][index].Shard; result.Err == nil {
 				indexes[shard-1], isResumed[shard-1] = result.Version, result.Outcome == kv.Applied
-				p.tails.addTail(journals, shard, kv.ParseJournalTail(result.Output), sentAt)
+				// A leader acknowledges in the order of its log, so the replies to all later events follow this one.
+				p.tails.addTail(journals, shard, kv.ParseJournalTail(result.Output), sentAt, p.Now())
 			}
 		}
 	})
 	if p.OnResumption != nil {
-		p.OnResumption(p.Now().Sub(sentAt.time).Abs())
+		p.OnResumption(p.Now().Sub(startedAt).Abs())
 	}
-	if hasSucceeded = !slices.Contains(isResumed, false); hasSucceeded {
-		p.tails.addPause(indexes, sentAt)
+	if slices.Contains(isResumed, false) {
+		return false
 	}
-	return hasSucceeded
+	p.tails.addPause(indexes, sentAt)
+	// An arbiter that answers later than the followers do delays the writes of every shard.
+	if sorted := slices.Sorted(slices.Values(durations)); arbiterDuration > sorted[len(sorted)/2]+arbiterSlack {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.needsNewArbiter, p.fastShard = true, calls[slices.Index(durations, sorted[0])][0].Shard
+	}
+	return true
 }

@@ -28,7 +28,9 @@ import (
 //	record  = TagJournal recordFormat (log_index event)...
 //	        | TagJournal ringRecordFormat number:u64 (log_index event)...
 //	event   = kind key [transaction_id] [old_size old prefix_size suffix_size middle_size middle | change_count]
+//	        | kind zone:u32 [transaction_id] digest:u64 old_size new_size encoded_size
 //
+// The last form is an abridged change, which is never stored.
 // The new value is the middle between a prefix and a suffix of the old value.
 // The position of an event is recordCapacity times the number of its record, plus its index in that record.
 const (
@@ -36,11 +38,14 @@ const (
 	recordFormat      = 2
 	ringCounterFormat = 3
 	ringRecordFormat  = 4
+	copyFormat        = 5
 	// counterHeaderSize is also that of a record in the ring.
 	counterHeaderSize     = 10
 	ringCounterHeaderSize = 18
 	// kindHasTransaction is set in the kind byte if a transaction ID follows.
 	kindHasTransaction = 0x80
+	kindIsAbridged     = 0x40
+	zoneSize           = 4
 
 	// counterSuffix and the numbers of the records are key suffixes in kv.JournalZone.
 	counterSuffix = 0
@@ -101,6 +106,8 @@ type Event struct {
 
 	// summarizedSize, unless 0, is the size of the events that this one stands for; see IsSummary.
 	summarizedSize int
+	// abstract replaces the values if IsAbridged.
+	abstract Abstract
 }
 
 // RecordChange journals the change of the evaluated key. The event has the values only if they hold records. Like the
@@ -169,12 +176,21 @@ func hasHeader(value []byte, format byte, size int) bool {
 }
 
 func (e *Event) appendTo(dst []byte) []byte {
-	if e.Transaction == (kv.RequestID{}) {
-		dst = append(append(dst, byte(e.Kind)), e.Key[:]...)
-	} else {
-		dst = append(append(append(dst, byte(e.Kind)|kindHasTransaction), e.Key[:]...), e.Transaction[:]...)
+	head, key := byte(e.Kind), e.Key[:]
+	if e.IsAbridged() {
+		head, key = head|kindIsAbridged, key[:zoneSize]
 	}
-	if e.Kind == Change {
+	if e.Transaction == (kv.RequestID{}) {
+		dst = append(append(dst, head), key...)
+	} else {
+		dst = append(append(append(dst, head|kindHasTransaction), key...), e.Transaction[:]...)
+	}
+	if e.IsAbridged() {
+		dst = binary.BigEndian.AppendUint64(dst, e.abstract.Digest)
+		for _, size := range [...]uint32{e.abstract.OldSize, e.abstract.NewSize, e.abstract.EncodedSize} {
+			dst = binary.AppendUvarint(dst, uint64(size))
+		}
+	} else if e.Kind == Change {
 		dst = append(binary.AppendUvarint(dst, uint64(len(e.Old))), e.Old...)
 		commonSize, prefixSize, suffixSize := min(len(e.Old), len(e.New)), 0, 0
 		for prefixSize < commonSize && e.Old[prefixSize] == e.New[prefixSize] {
@@ -223,11 +239,20 @@ func (e *Event) parse(data []byte) (rest []byte, err error) {
 		return size
 	}
 	head := take(1)[0]
-	e.Kind = Kind(head &^ kindHasTransaction)
-	if copy(e.Key[:], take(kv.KeySize)); head&kindHasTransaction != 0 {
+	e.Kind = Kind(head &^ (kindHasTransaction | kindIsAbridged))
+	isAbridged, keySize := head&kindIsAbridged != 0, uint64(kv.KeySize)
+	if isAbridged {
+		keySize = zoneSize
+	}
+	if copy(e.Key[:], take(keySize)); head&kindHasTransaction != 0 {
 		copy(e.Transaction[:], take(uint64(len(e.Transaction))))
 	}
-	if e.Kind == Change {
+	if isAbridged {
+		var digest [8]byte
+		copy(digest[:], take(uint64(len(digest))))
+		e.abstract = Abstract{binary.BigEndian.Uint64(digest[:]), uint32(takeSize()), uint32(takeSize()), uint32(takeSize())}
+		isValid = isValid && e.Kind == Change && e.IsAbridged()
+	} else if e.Kind == Change {
 		e.Old = take(takeSize())
 		prefixSize, suffixSize, oldSize := takeSize(), takeSize(), uint64(len(e.Old))
 		if middle := take(takeSize()); isValid && max(prefixSize, suffixSize) <= oldSize {
@@ -245,16 +270,24 @@ func (e *Event) parse(data []byte) (rest []byte, err error) {
 	return data, nil
 }
 
-// parseRecord appends the events of a record or a counter, the first of which is at location.
-func parseRecord(events []Event, value []byte, location Event) (_ []Event, err error) {
+// getHeaderSize returns the offset of the events in a record or a counter, or 0 for another value.
+func getHeaderSize(value []byte) int {
 	switch {
 	case hasHeader(value, ringCounterFormat, ringCounterHeaderSize):
-		value = value[ringCounterHeaderSize:]
+		return ringCounterHeaderSize
 	case hasHeader(value, counterFormat, counterHeaderSize) || hasHeader(value, ringRecordFormat, counterHeaderSize+1):
-		value = value[counterHeaderSize:]
+		return counterHeaderSize
 	case hasHeader(value, recordFormat, 3):
-		value = value[2:]
+		return 2
 	default:
+		return 0
+	}
+}
+
+// parseRecord appends the events of a record or a counter, the first of which is at location.
+func parseRecord(events []Event, value []byte, location Event) (_ []Event, err error) {
+	headerSize := getHeaderSize(value)
+	if value = value[headerSize:]; headerSize == 0 {
 		return nil, ErrLost
 	}
 	for ; len(value) > 0 && err == nil; location.Position++ {

@@ -9,15 +9,20 @@ import (
 // eventMemorySize is about the size of an Event. The chunks of a stored round depend on it, so it is part of the disk format.
 const eventMemorySize = 128
 
-// GetMemorySize returns about the bytes that e occupies.
-func (e *Event) GetMemorySize() int { return eventMemorySize + len(e.Old) + len(e.New) }
+// GetMemorySize returns about the bytes that e occupies with its values.
+func (e *Event) GetMemorySize() int { return eventMemorySize + e.GetValuesSize() }
+
+// GetValuesSize returns the bytes of Old and New, also if e is abridged.
+func (e *Event) GetValuesSize() int {
+	return len(e.Old) + len(e.New) + int(e.abstract.OldSize) + int(e.abstract.NewSize)
+}
 
 // IsSummary reports whether e is a result of summarize. It then has no values, and can stand for earlier events of its shard and zone.
 func IsSummary(e Event) bool { return e.summarizedSize > 0 }
 
 // GetBacklogSize returns what e counts toward Journals.MaxBytes.
 func (e *Event) GetBacklogSize() int {
-	return max(e.summarizedSize, eventOverhead+len(e.Old)+len(e.New))
+	return max(e.summarizedSize, eventOverhead+e.GetValuesSize())
 }
 
 // summarize keeps only what Select needs of events, which are in the order of each journal: the events of incomplete transactions,
@@ -27,7 +32,7 @@ func summarize(events []Event) (summaries []Event) {
 	indexes := map[UnitID]int{}
 	for index, current := range groupUnits(events) {
 		event := events[index]
-		event.Old, event.New, event.summarizedSize = nil, nil, event.GetBacklogSize()
+		event.Old, event.New, event.abstract, event.summarizedSize = nil, nil, Abstract{}, event.GetBacklogSize()
 		if current.missingCount == 0 {
 			event.Transaction = kv.RequestID{}
 			id := UnitID{zone: current.zone, shard: event.Shard}

@@ -46,15 +46,12 @@ type sighting struct {
 }
 
 // moment is the start of a request.
-type moment struct {
-	epoch, sequence uint64
-	time            time.Time
-}
+type moment struct{ epoch, sequence uint64 }
 
-func (t *tails) getMoment(now time.Time) moment {
+func (t *tails) getMoment() moment {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return moment{t.epoch, t.sequence, now}
+	return moment{t.epoch, t.sequence}
 }
 
 // reset also discards the replies to every earlier request.
@@ -68,7 +65,8 @@ func (t *tails) reset() {
 }
 
 // addTail takes the result of a request that was sent at sentAt. The zero value of tail says that the counter is unknown.
-func (t *tails) addTail(journals *Journals, id kv.ShardID, tail kv.JournalTail, sentAt moment) {
+// sightedAt is the sighting.time of that counter.
+func (t *tails) addTail(journals *Journals, id kv.ShardID, tail kv.JournalTail, sentAt moment, sightedAt time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if sentAt.epoch != t.epoch {
@@ -91,7 +89,7 @@ func (t *tails) addTail(journals *Journals, id kv.ShardID, tail kv.JournalTail, 
 		shard.counter, shard.receivedAt = kv.ReadResult{Value: tail.Value, Version: tail.Version}, t.sequence
 	}
 	if end, isValid := parseCounter(tail.Value); isValid {
-		shard.addSighting(sighting{end, sentAt.time})
+		shard.addSighting(sighting{end, sightedAt})
 	}
 	for _, record := range tail.Records {
 		if t.recordsSize += len(record.Value); t.recordsSize > journals.MaxMemory {

@@ -62,6 +62,9 @@ func Evaluate(entry kv.Entry, value []byte, version kv.Index, operation []byte) 
 	if len(operation) > 0 && operation[0] == journal.OperationTrim {
 		return journal.EvaluateTrim(entry, value, operation)
 	}
+	if len(operation) > 0 && operation[0] == journal.OperationCopy {
+		return journal.EvaluateCopy(entry, value, operation)
+	}
 	if len(operation) == 1 && operation[0] == operationRewrite {
 		// A lock is stored again at its release.
 		return kv.Evaluation{Changed: zone.IsStripe(value), Value: bytes.Clone(value)}

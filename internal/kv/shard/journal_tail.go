@@ -20,6 +20,8 @@ type tailCollector struct {
 	key       kv.Key
 	size      int
 	expiresAt time.Duration
+	// isAbridging says that the writer lacks the values, and will have the leader read its records again.
+	isAbridging bool
 }
 
 // collectTail takes each write directly before its acknowledgement, in the order of the log.
@@ -32,8 +34,12 @@ func (p *writePipeline) collectTail(w *write) {
 		if c.key != w.Write.Key || c.tail.Value == nil {
 			c.tail.Version, c.tail.Value = p.store.table.Get(w.Write.Key).Version, nil
 		}
+		if abridge := p.env.options.AbridgeTail; abridge != nil && len(w.Write.Data) > 0 {
+			abridge(c.tail.Records, w.Write.Data)
+		}
 		w.result.Output = c.tail.Encode()
 		c.key, c.expiresAt, c.tail.Records, c.size = w.Write.Key, p.env.now+tailLifetime, nil, 0
+		c.isAbridging = len(w.Write.Data) > 0
 	}
 	for _, change := range w.changes {
 		switch {
@@ -42,6 +48,9 @@ func (p *writePipeline) collectTail(w *write) {
 			c.tail.Version, c.tail.Value = w.index, change.Value
 		case len(change.Value) > 0 && w.Write.Kind != kv.WriteCompareAndSwap && c.size+len(change.Value) <= maxTailSize:
 			c.tail.Records, c.size = append(c.tail.Records, change), c.size+kv.KeySize+len(change.Value)
+			if c.isAbridging && !p.cache.contains(change.Key) {
+				p.cache.add(change.Key, w.index, change.Value)
+			}
 		}
 	}
 }

@@ -32,6 +32,8 @@ type Options struct {
 	Evaluate kv.Evaluator
 	// MakeHint, unless nil, is applied to each value that a leader stores.
 	MakeHint kv.HintMaker
+	// AbridgeTail, unless nil, is applied to the kv.JournalTail of each kv.WriteResume with Data.
+	AbridgeTail kv.TailAbridger
 	// IsUndecided is that of cellfeed.Buffer.
 	IsUndecided func(value []byte) bool
 	// Send hands payload to the network, which may lose, delay, duplicate or reorder it. It must not retain payload.

@@ -72,7 +72,6 @@ var mutations = []mutation{
 	{"TestOverlappingPausesKeepTheirOwnIndexes", []patch{weaken("kv/shard/arbitrated_pause.go", "pause.token == token")}},
 	{"TestGenerationStartsAlthoughRecordKeysAreReused", []patch{suppress("dns/changelog/log.go", "err == nil && result.Value == nil")}},
 	{"TestEveryRoundOfOverlappingTransactionsGetsASerial", []patch{
-		insertAfter("dns/changelog/seal.go", `internal/dns/zone"`, `"github.com/stripedns/stripedns/internal/kv"`),
 		{"dns/changelog/seal.go", "*h.Serial != closing.From", "REMOVED && h.AheadSealCount > 0 || *h.Serial != closing.From"},
 	}},
 	{"TestGenerationWaitsForEarlierLocks", []patch{suppress("dns/changelog/log.go", "len(unfinished) > 0")}},

@@ -86,7 +86,7 @@ func (g *gateway) runSequencer(roundCount int) {
 			g.world.Counts["tasks of the sequencer"]++
 			task(context.Background())
 		},
-		SeriesLength: 2,
+		SeriesLength: 2, DelegationRate: g.world.Random.IntN(2),
 		OnPause: func(hasSucceeded bool) {
 			g.world.Counts[fmt.Sprint("pauses of all shards with success ", hasSucceeded)]++
 		},

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/dns/journal"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/event"
@@ -253,7 +254,7 @@ func (s *Server) makeOptions(getTime func() time.Duration) shard.Options {
 	getWallTime := w.NewWallClock()
 	options := shard.Options{
 		Cluster: clusterID, Server: s.ID, Slot: s.Slot, Stale: s.isStale, Disk: &s.Disk, Tables: s.tables, Send: s.sendToPeer,
-		Evaluate: w.Config.Evaluate, MakeHint: w.Config.MakeHint, IsUndecided: w.Config.IsUndecided,
+		Evaluate: w.Config.Evaluate, MakeHint: w.Config.MakeHint, AbridgeTail: journal.AbridgeTail, IsUndecided: w.Config.IsUndecided,
 		StartSync: s.startSync,
 		Now:       getTime, Random: w.NewRandom(), Logger: s.newLogger(), Tuning: w.Config.Tuning,
 		RunAll: func(count int, task func(int)) {

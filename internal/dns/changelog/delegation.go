@@ -1,0 +1,174 @@
+package changelog
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/dns/journal"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+// The sequencer delegates the history of a very busy zone to the shards. It then receives only an abstract of each change, and
+// tells each leader which changes to copy from its journal into a part. The zone's batches list those parts. The changes of the apex
+// stay in the batches, because they include the serials.
+
+const (
+	// defaultDelegationRate is in bytes of changes a second. A delegated round waits for a write to every shard, and its readers
+	// read from every shard, so lower rates are better served by segments; see journal/serials-at-scale.md.
+	defaultDelegationRate = 4 << 20
+	// rateInterval is the time over which the rate of a zone is measured.
+	rateInterval = time.Second
+	// maxDelegatedZones keeps the request to each leader small.
+	maxDelegatedZones = 8
+)
+
+// part is a journal copy of some changes of a batch.
+type part struct {
+	_     struct{} `cbor:",toarray"`
+	Shard kv.ShardID
+	Size  int
+}
+
+// partPlan is a part that has yet to be written.
+type partPlan struct {
+	part
+	positions []uint64
+}
+
+// rateMeter finds the zones whose history is worth delegating.
+type rateMeter struct {
+	// sizes holds the bytes of each zone's changes since startedAt.
+	sizes     map[kv.ZoneID]int
+	startedAt time.Time
+	delegated []kv.ZoneID
+}
+
+// chooseDelegated takes the events of a new round, and returns its cursor.Delegated. A zone stays delegated down to half the rate.
+func (s *Sequencer) chooseDelegated(published []journal.Event) []kv.ZoneID {
+	m, now, isDelegated := &s.rates, s.options.Now(), map[kv.ZoneID]bool{}
+	if m.sizes == nil {
+		m.sizes, m.startedAt = map[kv.ZoneID]int{}, now
+	}
+	for index := range published {
+		event := &published[index]
+		if m.sizes[event.Key.Zone()] += event.GetBacklogSize(); event.IsAbridged() {
+			isDelegated[event.Key.Zone()] = true
+		}
+	}
+	state := s.log.Catalog.GetState()
+	if elapsed := now.Sub(m.startedAt).Abs(); elapsed >= rateInterval && state.GetFormat() >= kv.Format4 {
+		limit, previous := int(float64(s.options.DelegationRate)*elapsed.Seconds()), m.delegated
+		var zones []journal.AbridgedZone
+		m.delegated = nil
+		for _, id := range slices.Sorted(maps.Keys(m.sizes)) {
+			isFast := m.sizes[id] >= limit || slices.Contains(previous, id) && m.sizes[id] >= limit/2
+			if served := state.FindZoneByID(id); isFast && served != nil && len(zones) < maxDelegatedZones {
+				m.delegated, zones = append(m.delegated, id), append(zones, journal.AbridgedZone{ApexKey: s.log.makeApexKey(served), Apex: served.Layout.Apex})
+			}
+		}
+		s.orderer.SetAbridgedZones(zones)
+		m.sizes, m.startedAt = map[kv.ZoneID]int{}, now
+	}
+	for _, id := range m.delegated {
+		isDelegated[id] = true
+	}
+	return slices.Sorted(maps.Keys(isDelegated))
+}
+
+// addToParts adds event, whose shard is not lower than that of the last call, to plans.
+func addToParts(plans []partPlan, event *journal.Event, size int) []partPlan {
+	if last := len(plans) - 1; last < 0 || plans[last].Shard != event.Shard || plans[last].Size+size > maxBatchSize ||
+		len(plans[last].positions) == journal.MaxCopyCount {
+		plans = append(plans, partPlan{part: part{Shard: event.Shard}})
+	}
+	last := &plans[len(plans)-1]
+	last.Size, last.positions = last.Size+size, append(last.positions, event.Position)
+	return plans
+}
+
+// appendParts adds the batches that list plans to the tail.
+func (h *head) appendParts(round *cursor, plans []partPlan) {
+	size := 0
+	for index := range plans {
+		if size += plans[index].Size; index == 0 || size > maxBatchSize {
+			h.Tail = append(h.Tail, batch{Number: h.BatchCount, Time: round.Time, FirstPart: round.FirstPart + uint64(index)})
+			h.BatchCount, size = h.BatchCount+1, plans[index].Size
+		}
+		last := &h.Tail[len(h.Tail)-1]
+		last.Parts = append(last.Parts, plans[index].part)
+	}
+}
+
+func (l *Log) makePartKey(id kv.ZoneID, shard kv.ShardID, suffix uint64) kv.Key {
+	return kv.MakeShardKey(id.GetChangelogZone(), shard, l.Catalog.GetState().ShardCount, suffix)
+}
+
+// listPartKeys returns the key of each part of listing.
+func (l *Log) listPartKeys(id kv.ZoneID, listing *batch) (keys []kv.Key) {
+	for index, listed := range listing.Parts {
+		keys = append(keys, l.makePartKey(id, listed.Shard, listing.FirstPart+uint64(index)))
+	}
+	return keys
+}
+
+// storeParts has the leaders write the parts of the round. Its keys belong to one cursor, so every attempt writes the same values.
+func (z *zoneRound) storeParts(ctx context.Context, class kv.WriteClass) error {
+	var writes []kv.Write
+	for index, plan := range z.effect.parts {
+		writes = append(writes, journal.NewCopy(z.log.makePartKey(z.zone.ID, plan.Shard, z.round.FirstPart+uint64(index)), plan.positions, class))
+	}
+	return z.log.writeInBatches(ctx, writes, checkSwap)
+}
+
+// discardParts deletes the parts of a round that no head will list. After a failure they stay until the zone is purged.
+func (z *zoneRound) discardParts(ctx context.Context) {
+	listing := batch{FirstPart: z.round.FirstPart}
+	for _, plan := range z.effect.parts {
+		listing.Parts = append(listing.Parts, plan.part)
+	}
+	_ = z.log.deleteKeys(ctx, z.log.listPartKeys(z.zone.ID, &listing))
+}
+
+// deleteKeys makes one write for each shard, or for each kv.MaxBatchItems of its keys.
+func (l *Log) deleteKeys(ctx context.Context, keys []kv.Key) error {
+	var writes []kv.Write
+	for _, key := range slices.SortedFunc(slices.Values(keys), kv.Key.Compare) {
+		shard := key.Shard(l.Catalog.GetState().ShardCount)
+		if last := len(writes) - 1; last < 0 || writes[last].Shard != shard || len(writes[last].Items) == kv.MaxBatchItems {
+			writes = append(writes, kv.Write{Kind: kv.WriteLoad, Class: kv.ClassSystem, Shard: shard, SkipsArbiter: true})
+		}
+		last := &writes[len(writes)-1]
+		last.Items = append(last.Items, kv.Item{Key: key})
+	}
+	return l.writeInBatches(ctx, writes, func(result *kv.WriteResult) error { return result.Err })
+}
+
+// readParts returns batches with a batch of changes in place of each part, or ErrNoHistory if one is trimmed.
+func (h *History) readParts(ctx context.Context, batches []*batch) ([]*batch, error) {
+	var keys []kv.Key
+	for _, current := range batches {
+		keys = append(keys, h.log.listPartKeys(h.zone.ID, current)...)
+	}
+	journals := h.log.getJournals()
+	journals.MaxBytes = math.MaxInt // The caller has bounded the batches.
+	results, err := journals.ReadValues(ctx, keys)
+	if err != nil {
+		return nil, fmt.Errorf("read the zone's history: %w", err)
+	}
+	var whole []*batch
+	for _, current := range batches {
+		whole = append(whole, current)
+		for range current.Parts {
+			changes, isValid := journal.ParseCopy(results[0].Value)
+			if results = results[1:]; !isValid {
+				return nil, fmt.Errorf("a part of batch %d of zone %s is trimmed or malformed: %w", current.Number, h.zone.Name, ErrNoHistory)
+			}
+			whole = append(whole, &batch{Number: current.Number, Time: current.Time, Changes: changes})
+		}
+	}
+	return whole, nil
+}

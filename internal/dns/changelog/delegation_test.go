@@ -1,0 +1,233 @@
+package changelog_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/dns/changelog"
+	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
+	"github.com/stripedns/stripedns/internal/dns/journal"
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvtest"
+)
+
+const (
+	busyNameCount = 60
+	busyTextSize  = 1000
+)
+
+// busyCluster changes busyNameCount names after each instant and during each pass, so that every round needs a pause.
+type busyCluster struct {
+	*changelogtest.Cluster
+	t *testing.T
+	// isIdle stops the load. finish releases the last transaction, which thus straddles an instant.
+	isIdle      bool
+	finish      func()
+	changeCount int
+}
+
+// countingStore counts the copies, and the bytes of the sequencer's writes and of what it gets from the journals.
+type countingStore struct {
+	*leaderStore
+	byteCount, copyCount int
+}
+
+func (s *countingStore) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, error) {
+	results, err := s.leaderStore.Read(ctx, keys...)
+	for index, result := range results {
+		if keys[index].Zone() == kv.JournalZone {
+			s.byteCount += len(result.Value)
+		}
+	}
+	return results, err
+}
+
+func (s *countingStore) Write(ctx context.Context, writes ...kv.Write) []kv.WriteResult {
+	results := s.leaderStore.Write(ctx, writes...)
+	for index := range writes {
+		if s.byteCount += len(writes[index].Data) + len(results[index].Output); isCopy(&writes[index]) {
+			s.copyCount++
+		}
+	}
+	return results
+}
+
+func isCopy(write *kv.Write) bool {
+	return write.Kind == kv.WriteEvaluate && write.Data[0] == journal.OperationCopy
+}
+
+func newBusyCluster(t *testing.T) (*busyCluster, *countingStore) {
+	c := &busyCluster{Cluster: changelogtest.NewCluster(t), t: t, finish: func() {}}
+	c.DelegationRate = 1
+	store := c.newStore()
+	c.Sequencer = c.NewSequencer(store)
+	c.RunRounds(6)
+	require.Positive(t, store.copyCount)
+	return c, store
+}
+
+func (c *busyCluster) newStore() *countingStore {
+	store, isPausing := &countingStore{leaderStore: newLeaderStore(c.Memory.NewView())}, false
+	store.onPeriodEnd = func([]kv.WriteResult) { isPausing = true; c.changeNames() }
+	store.ReadHook = func(key kv.Key) error {
+		if key == kv.MakeShardKey(kv.JournalZone, 1, store.GetShardCount(), 0) && !isPausing {
+			c.changeNames()
+		}
+		return nil
+	}
+	return store
+}
+
+func (c *busyCluster) changeNames() {
+	if c.finish(); c.isIdle {
+		c.finish = func() {}
+		return
+	}
+	makeText := func() string {
+		c.changeCount++
+		return strings.TrimSpace(strings.Repeat(fmt.Sprintf("%0249d ", c.changeCount), busyTextSize/250))
+	}
+	c.SetText(makeText(), "@")()
+	for index := range busyNameCount {
+		c.SetText(makeText(), fmt.Sprint("n", index))()
+	}
+	c.finish = c.SetText(makeText(), c.FindLabel(1)+"-a", c.FindLabel(2)+"-b", c.FindLabel(3)+"-c")
+}
+
+// requireWholeHistory stops the load, and requires that the deltas from serial 1 lead to the full transfer.
+func (c *busyCluster) requireWholeHistory() {
+	c.t.Helper()
+	c.isIdle = true
+	c.changeNames()
+	c.RunRounds(6)
+	deltas, err := changelogtest.ReadDeltas(c.t.Context(), c.GetLog(), c.Zone, new(uint32(1)), nil)
+	require.NoError(c.t, err)
+	texts := map[string]string{}
+	for _, delta := range deltas {
+		for _, record := range delta.Removed[1:] {
+			require.Equal(c.t, string(record.Data[1:]), texts[string(record.Name)], "a removed record")
+			delete(texts, string(record.Name))
+		}
+		for _, record := range delta.Added[1:] {
+			require.Equal(c.t, dns.TypeTXT, record.Type)
+			require.NotContains(c.t, texts, string(record.Name))
+			texts[string(record.Name)] = string(record.Data[1:])
+		}
+	}
+	_, expected := c.Transfer()
+	require.Len(c.t, expected, busyNameCount+4)
+	require.Equal(c.t, expected, slices.Sorted(maps.Values(texts)))
+}
+
+// requireNoUnlistedPart compares the stored bytes of the history with those that its head accounts for.
+func (c *busyCluster) requireNoUnlistedPart() {
+	c.t.Helper()
+	size, _, err := c.GetLog().MeasureHistory(c.t.Context(), c.Zone.ID, c.Zone.GetSettings().History)
+	require.NoError(c.t, err)
+	require.InDelta(c.t, size, measureStoredHistory(c.Cluster), busyNameCount*busyTextSize/4)
+}
+
+func TestValuesOfADelegatedZoneBypassTheSequencer(t *testing.T) {
+	c, store := newBusyCluster(t)
+	byteCount, changeCount := store.byteCount, c.changeCount
+	c.RunRounds(10)
+	require.GreaterOrEqual(t, c.changeCount-changeCount, 10*busyNameCount)
+	require.Less(t, store.byteCount-byteCount, (c.changeCount-changeCount)*busyTextSize/4)
+	c.requireWholeHistory()
+	c.requireNoUnlistedPart()
+}
+
+func TestFullTransferUndoesDelegatedChanges(t *testing.T) {
+	c, _ := newBusyCluster(t)
+	var serial uint32
+	view, err := c.GetLog().OpenView(t.Context(), c.Zone, func() error {
+		serial = readSerial(t, c.Cluster)
+		c.RunRounds(4)
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, serial, view.SOA.GetSerial())
+	deltas, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, &serial, nil)
+	require.NoError(t, err)
+	require.Greater(t, len(deltas[0].Removed), busyNameCount)
+	require.Subset(t, view.ListUnvisited(), deltas[0].Removed[1:])
+}
+
+func TestSuccessorCompletesADelegatedRound(t *testing.T) {
+	for lostFrom := 0; ; lostFrom += 2 {
+		c, store := newBusyCluster(t)
+		writeCount := 0
+		store.WriteHook = func(write kv.Write) kvtest.Fault {
+			if write.Kind == kv.WriteEvaluate || write.Kind == kv.WriteCompareAndSwap {
+				if writeCount++; writeCount > lostFrom {
+					return kvtest.LoseRequest
+				}
+			}
+			return kvtest.NoFault
+		}
+		c.ClockOffset += time.Second
+		if _, err := c.Sequencer.RunRound(t.Context()); err == nil {
+			require.Greater(t, lostFrom, store.GetShardCount())
+			return
+		}
+		c.Sequencer = c.NewSequencer(c.Memory)
+		c.requireWholeHistory()
+	}
+}
+
+func TestSupersededSequencerDeletesItsParts(t *testing.T) {
+	c, store := newBusyCluster(t)
+	superseded, copyCount := c.Sequencer, store.copyCount
+	store.WriteHook = func(write kv.Write) kvtest.Fault {
+		if write.Kind == kv.WriteCompareAndSwap {
+			store.WriteHook, c.Sequencer = nil, c.NewSequencer(c.Memory)
+			c.finish()
+			c.finish = func() {}
+			c.RunRounds(2)
+		}
+		return kvtest.NoFault
+	}
+	c.ClockOffset += time.Second
+	_, err := superseded.RunRound(t.Context())
+	require.Error(t, err)
+	require.Greater(t, store.copyCount, copyCount)
+	c.requireWholeHistory()
+	c.requireNoUnlistedPart()
+}
+
+func TestPartsAreTrimmedOnFullDisks(t *testing.T) {
+	for _, refusedClasses := range [][]kv.WriteClass{{kv.ClassClient}, {kv.ClassClient, kv.ClassReplacement}} {
+		c, store := newBusyCluster(t)
+		for measureStoredHistory(c.Cluster) < 2<<20 {
+			c.RunRounds(1)
+		}
+		serial := readSerial(t, c.Cluster)
+		store.WriteHook = func(write kv.Write) kvtest.Fault {
+			if isCopy(&write) && slices.Contains(refusedClasses, write.Class) && write.GetShard(store.GetShardCount()) == 2 {
+				return kvtest.RefuseForSpace
+			}
+			return kvtest.NoFault
+		}
+		c.ClockOffset += time.Second
+		_, roundErr := c.Sequencer.RunRound(t.Context())
+		require.Less(t, measureStoredHistory(c.Cluster), 3<<19)
+		c.requireNoUnlistedPart()
+		store.WriteHook = nil
+		c.RunRounds(4)
+		if _, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, &serial, nil); len(refusedClasses) == 1 {
+			require.NoError(t, errors.Join(roundErr, err))
+		} else {
+			require.ErrorIs(t, roundErr, kv.ErrDiskFull)
+			require.ErrorIs(t, err, changelog.ErrNoHistory)
+		}
+	}
+}
