@@ -1,0 +1,35 @@
+# Leaders that stay
+
+**Problem.** In the run of 600 servers, the core made 30 to 44 leadership transfers in each step of 9 s. Each stalls a shard, and failed the sequencer's pause.
+
+## Cause
+
+The counters of the 18 machines that were not attacked gave three causes.
+
+| Step | Transfers | Cause |
+| --- | --- | --- |
+| Two domains paused | 30 and 33 | 48 shards elected a leader. Each had a fixed order of substitutes, and the first live one rarely wins, so two thirds moved again 3 s later. |
+| The step after one | 44 and 34 | Probably those 48 shards, on their return to the preferred leaders. This evens the load, and stays. |
+| No attack on the core, 36 s | 58 on all machines | Partly such returns. Some machines both gave up and regained 8 or 9 shards, which points to resignations after short stalls. The counters cannot prove that. |
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Let the first substitute campaign first | Not built. With three members left, only the one with the longest log can win, and under load that is an active follower and no standby. |
+| Transfer to the first substitute at once | Not built. It makes the same 32 transfers sooner, and the fixed order was not even within a group. |
+| **The winner stays unless it leads more than its share** | Built. |
+| More late heartbeats before any resignation | Not built. It would slow the reaction to every attack. |
+| **More of them only after a stall that ended by itself** | Built. The limit rises from 3 to at most 9 heartbeats for a minute. |
+
+## Results
+
+| Setting | Figure | Before | After |
+| --- | --- | --- | --- |
+| A core of 10 with a cell, two domains paused, 1,500 registry updates a second | Transfers | 6 | 1 / 0 |
+| A core of 30 with three cells, 10,000 a second, eight runs | Transfers, for 24 elected leaders | | 2 to 4 |
+| Virtual time: ten stalls of the leader's links, of 140 to 280 ms | Transfers | 3 | 0 |
+| A core of 10, whose processes each stop for about 90 ms in every 1.3 s, for 40 s | Transfers | 1 | 0 |
+
+I expected stopped processes to be the noise that matters. They rarely caused a resignation, because a leader reads the queued answers when it resumes. Stalls of the
+links do, and on those machines every packet passed a tunnel in user space. A stall beyond the election timeout still changes the leader.
