@@ -11,17 +11,21 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/base/metrics"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
+	"github.com/stripedns/stripedns/internal/dns/journal"
 	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -140,6 +144,36 @@ func (s *fleetStore) sendUpdates(c *changelogtest.Cluster) (times []time.Time) {
 	return times
 }
 
+// recordCountingStore counts the reads of journal records.
+type recordCountingStore struct {
+	kv.Store
+	recordCount atomic.Int64
+}
+
+func (s *recordCountingStore) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, error) {
+	for _, key := range keys {
+		if key.Zone() == kv.JournalZone && key.Compare(key.WithSuffix(journal.FirstRecord)) >= 0 {
+			s.recordCount.Add(1)
+		}
+	}
+	return s.Store.Read(ctx, keys...)
+}
+
+// startTransfer does what precedes the scan of a full transfer. Each of its two steps must leave most of the backlog to the sequencer.
+func (s *fleetStore) startTransfer(t *testing.T, c *changelogtest.Cluster) {
+	time.Sleep(3 * time.Second)
+	log, store, startedAt := c.GetLog(), &recordCountingStore{Store: s}, time.Now()
+	log.Store = store
+	start, err := log.WaitForViewStart(t.Context(), c.Zone.ID, 8*time.Second)
+	sealDelay := time.Since(startedAt)
+	if assert.NoError(t, err) {
+		_, err = log.OpenViewAt(t.Context(), c.Zone, &start, func(*zone.Record) error { return nil })
+		assert.NoError(t, err)
+	}
+	t.Logf("a full transfer has its serial after %v and its view after %v, and reads %d records", sealDelay, time.Since(startedAt), store.recordCount.Load())
+	assert.Less(t, store.recordCount.Load(), int64(max(6000, *fleetRate/2)))
+}
+
 // The time is virtual, so the sequencer's computation takes none. journal/serials-at-scale.md has the results at 20,000 updates a second.
 func TestSerialsOfABusyFleet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -171,6 +205,7 @@ func TestSerialsOfABusyFleet(t *testing.T) {
 		defer cancel()
 		var tasks sync.WaitGroup
 		tasks.Go(func() { runner.Run(ctx) })
+		tasks.Go(func() { store.startTransfer(t, c) })
 		updateTimes := store.sendUpdates(c)
 		store.mutex.Lock()
 		durations := maps.Clone(store.durations)

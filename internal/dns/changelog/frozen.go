@@ -73,7 +73,14 @@ func (l *Log) tryReadLastChanges(ctx context.Context, served *catalog.Zone, seri
 func (l *Log) checkReleased(ctx context.Context, current *cursor, id kv.ZoneID) error {
 	journals := l.getJournals()
 	journals.MaxBytes = maxUnpublishedRead
-	events, err := journals.ReadUnpublished(ctx, &current.To)
+	pass, err := journals.ReadPass(ctx)
+	if err != nil {
+		return err
+	}
+	events, err := journals.ReadUnpublished(ctx, &current.To, pass, false)
+	if errors.Is(err, journal.ErrBacklog) {
+		return ErrNotSealed // The sequencer will publish them.
+	}
 	if err == nil && !journal.AreComplete(slices.DeleteFunc(events, func(event journal.Event) bool { return event.Key.Zone() != id })) {
 		return ErrNotSealed
 	}
@@ -84,7 +91,7 @@ func (l *Log) checkReleased(ctx context.Context, current *cursor, id kv.ZoneID) 
 // join its present serial. After about timeout, it returns ErrNotSealed.
 func (l *Log) WaitUntilPublished(ctx context.Context, id kv.ZoneID, timeout time.Duration) error {
 	for poll := l.newPoller(timeout); ; {
-		state, err := l.readZoneState(ctx, id)
+		state, err := l.readZoneState(ctx, id, poll)
 		if err == nil && len(state.unpublished) == 0 || err != nil && !errors.Is(err, ErrOvertaken) {
 			return err
 		}

@@ -23,8 +23,11 @@ const (
 	maxReadAttempts = 10
 	// maxHistoryRead bounds the memory of one delta, and the backlog that the sequencer publishes.
 	maxHistoryRead = 256 << 20
-	// maxUnpublishedRead keeps the transfers from competing with a sequencer that has a backlog. It is about 10 s of 20,000 updates/s.
+	// maxUnpublishedRead keeps the transfers from competing with a sequencer that has a backlog.
 	maxUnpublishedRead = 32 << 20
+	// A reader waits for the sequencer if the journals have more than maxPromptRecords for it, and at most for backlogTimeout if it has no timeout of its own.
+	maxPromptRecords = 2048
+	backlogTimeout   = 4 * time.Second
 )
 
 var (
@@ -62,33 +65,41 @@ func (l *Log) readCursorAndHead(ctx context.Context, id kv.ZoneID) (*zoneState, 
 	return &zoneState{cursor: current, head: &stored}, nil
 }
 
-func (l *Log) readZoneState(ctx context.Context, id kv.ZoneID) (state *zoneState, err error) {
-	for range maxReadAttempts {
+// readZoneState leaves a large backlog to the sequencer for as long as poll allows, because the history is far cheaper to read than the journals.
+func (l *Log) readZoneState(ctx context.Context, id kv.ZoneID, poll *poller) (state *zoneState, err error) {
+	journals := l.getJournals()
+	journals.MaxBytes = maxUnpublishedRead
+	var pass *journal.Pass
+	for attemptCount := 0; attemptCount < maxReadAttempts; {
 		if state, err = l.readCursorAndHead(ctx, id); err != nil || state.cursor.version == 0 {
 			return state, err
 		}
-		if err = l.readUnpublished(ctx, state, id); !errors.Is(err, ErrOvertaken) && !errors.Is(err, journal.ErrLost) {
+		if state.head.Round > state.cursor.Round {
+			attemptCount, err = attemptCount+1, ErrOvertaken
+			continue
+		}
+		cut, isCutNewer := &state.cursor.To, pass != nil
+		if !state.isApplied(id) {
+			cut = &state.cursor.From
+		}
+		if pass == nil {
+			pass, err = journals.ReadPass(ctx)
+		}
+		if err == nil && pass.CountRecords(cut) > maxPromptRecords && poll.sleep(ctx) == nil {
+			continue
+		}
+		if err == nil {
+			state.unpublished, err = journals.ReadUnpublished(ctx, cut, pass, isCutNewer)
+		}
+		if attemptCount, pass = attemptCount+1, nil; !errors.Is(err, journal.ErrLost) {
 			break
 		}
 	}
-	return state, err
-}
-
-func (l *Log) readUnpublished(ctx context.Context, state *zoneState, id kv.ZoneID) error {
-	cut := &state.cursor.To
-	if state.head.Round > state.cursor.Round {
-		return ErrOvertaken
-	} else if !state.isApplied(id) {
-		cut = &state.cursor.From
-	}
-	journals := l.getJournals()
-	journals.MaxBytes = maxUnpublishedRead
-	events, err := journals.ReadUnpublished(ctx, cut)
-	state.unpublished = slices.DeleteFunc(events, func(event journal.Event) bool { return event.Key.Zone() != id })
+	state.unpublished = slices.DeleteFunc(state.unpublished, func(event journal.Event) bool { return event.Key.Zone() != id })
 	if served := l.Catalog.GetState().FindZoneByID(id); served != nil {
 		state.unpublished = state.head.removeSealedEvents(served, state.unpublished)
 	}
-	return err
+	return state, err
 }
 
 // checkFirstSerial returns ErrNotSealed while the zone may have changed since its serial, before the generation began.
@@ -147,13 +158,13 @@ func (p *poller) sleep(ctx context.Context) error {
 }
 
 func (l *Log) waitUntilSealed(ctx context.Context, id kv.ZoneID, poll *poller) (*zoneState, error) {
-	first, err := l.readZoneState(ctx, id)
+	first, err := l.readZoneState(ctx, id, poll)
 	for err == nil {
 		if err = l.checkFirstSerial(ctx, first, id); !errors.Is(err, ErrNotSealed) {
 			break
 		}
 		if err = poll.sleep(ctx); err == nil {
-			first, err = l.readZoneState(ctx, id)
+			first, err = l.readZoneState(ctx, id, poll)
 		}
 	}
 	if err != nil {

@@ -129,7 +129,7 @@ func (l *Log) ExtendView(ctx context.Context, served *catalog.Zone, view *View, 
 
 // visitChangesSince visits the changes after the last seal of before, in the order of each key.
 func (l *Log) visitChangesSince(ctx context.Context, served *catalog.Zone, before *zoneState, visit recordVisitor) error {
-	after, err := l.readZoneState(ctx, served.ID)
+	after, err := l.readZoneState(ctx, served.ID, l.newPoller(backlogTimeout))
 	if err != nil {
 		return err
 	}

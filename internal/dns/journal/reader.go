@@ -157,13 +157,38 @@ func (j Journals) readCountersOf(ctx context.Context, shards []kv.ShardID, ends 
 	return nil
 }
 
-// ReadUnpublished returns the events that are not in cut, sorted by CompareEvents.
-func (j Journals) ReadUnpublished(ctx context.Context, cut *Cut) ([]Event, error) {
+// Pass is one reading of every counter.
+type Pass struct {
+	ends     []uint64
+	counters []kv.ReadResult
+}
+
+// ReadPass returns a Pass that has every acknowledged event.
+func (j Journals) ReadPass(ctx context.Context) (*Pass, error) {
 	ends, counters, err := j.readCounters(ctx)
-	if err != nil {
-		return nil, err
+	return &Pass{ends, counters}, err
+}
+
+// CountRecords returns about the number of reads that ReadUnpublished takes.
+func (p *Pass) CountRecords(cut *Cut) int {
+	count := 0
+	for index, end := range p.ends {
+		count += int(end/recordCapacity - min(end, cut.Ends[index])/recordCapacity)
 	}
-	return j.readEvents(ctx, cut, ends, counters)
+	return count
+}
+
+// ReadUnpublished returns the events that are not in cut, sorted by CompareEvents: those of pass, and those that cut holds back.
+// isCutNewer says that cut was read after pass.
+func (j Journals) ReadUnpublished(ctx context.Context, cut *Cut, pass *Pass, isCutNewer bool) ([]Event, error) {
+	if !isCutNewer {
+		return j.readEvents(ctx, cut, pass.ends, pass.counters)
+	}
+	ends := slices.Clone(cut.Ends)
+	for index, end := range pass.ends {
+		ends[index] = max(ends[index], end)
+	}
+	return j.ReadEvents(ctx, cut, ends)
 }
 
 // ReadEvents returns the events before ends that are not in cut, sorted by CompareEvents.

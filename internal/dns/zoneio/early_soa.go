@@ -11,8 +11,9 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
-// earlySOADelay is the age from which a transfer sends its SOA record before the scan. Knot DNS waits 5 s for each message.
-const earlySOADelay = 2 * time.Second
+// earlySOADelay is the age from which a transfer sends its SOA record before the scan. Knot DNS waits 5 s for each message,
+// and the view of a busy zone takes up to 3 s.
+const earlySOADelay = time.Second
 
 var errSOAChanged = fmt.Errorf("the SOA record changed after the transfer had sent it: %w", catalog.ErrConflict)
 
