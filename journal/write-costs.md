@@ -31,7 +31,7 @@ six share an envelope. Their bytes made three of the four segments.
 | Only pings to a peer that has been silent for 2 s | The row above | Built |
 | Sharing write datagrams with 36 leaders | 0.7 datagrams by calculation, for 8 ms | Not built |
 
-Locks were 35% of the logged bytes, the journal 27% and pages 12%.
+Values with a hint were 35% of the logged bytes, the journal 27%, the sequencer's history 12% and pages without a hint 10%.
 
 ## The timers of a write
 

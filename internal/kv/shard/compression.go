@@ -9,8 +9,8 @@ import (
 // compressedVersion is the first byte of a log entry that is an S2 block of a compact command. It needs kv.Format4.
 const compressedVersion = 16
 
-// A lock holds an old and a new value that differ little, so entries of transactions shrink by a third. Smaller entries than
-// minCompressedSize hold none. Larger ones than maxCompressedSize are those of imports, whose limit is CPU time (journal/write-costs.md).
+// The entries of a registry's updates shrink by a third (journal/write-costs.md). One below minCompressedSize fills no packet, and
+// those above maxCompressedSize belong to imports, whose limit is CPU time.
 const minCompressedSize, maxCompressedSize = 1 << 10, 16 << 10
 
 func isCompressed(data []byte) bool { return len(data) > 0 && data[0] == compressedVersion }
