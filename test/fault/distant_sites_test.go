@@ -27,7 +27,7 @@ const sitesVariable = "STRIPEDNS_DISTANT_SITES"
 // siteRoundTrips holds the distance of the core and of each cell from the core. Two cells are as far apart as the farther is from the core.
 var siteRoundTrips = []time.Duration{0, 20 * time.Millisecond, 300 * time.Millisecond, 150 * time.Millisecond, 250 * time.Millisecond, 80 * time.Millisecond, 200 * time.Millisecond}
 
-// sitesRuleset gives each packet between processes its site plus 1 as DSCP, and passes it to the relay.
+// sitesRuleset gives each packet between processes its site plus 1 as DSCP, and passes it to the relay unless it is for a peer port of that site.
 const sitesRuleset = `table ip sites {
 	chain output {
 		type filter hook output priority 1;
@@ -38,7 +38,11 @@ const sitesRuleset = `table ip sites {
 	}
 }
 table netdev sites {
-	chain ingress { type filter hook ingress device lo priority 1; meta mark != %[1]d ip dscp != 0 fwd to %[4]s; }
+	chain ingress {
+		type filter hook ingress device lo priority 1;
+		%[5]s
+		meta mark != %[1]d ip dscp 1-7 fwd to %[4]s
+	}
 }`
 
 // separateSites delays the packets between sites. It holds those of the site in isolatedSite for an hour.
@@ -54,6 +58,10 @@ func (s *scenario) separateSites(isolatedSite *atomic.Int64) {
 		if peer, err := netip.ParseAddrPort(process.Peer); err == nil {
 			peerSites[peer.Port()] = site
 		}
+	}
+	var localRules []string
+	for port, site := range peerSites {
+		localRules = append(localRules, fmt.Sprintf("ip dscp %d th dport %d accept", site+1, port))
 	}
 	relay, err := attack.StartRelay(func(packet []byte) time.Duration {
 		from, protocol, ports := int(packet[1]>>2)-1, uint16(packet[9]), packet[4*(packet[0]&0x0f):]
@@ -75,11 +83,12 @@ func (s *scenario) separateSites(isolatedSite *atomic.Int64) {
 	})
 	require.NoError(s.t, err)
 	s.t.Cleanup(relay.Stop)
-	harness.RunProgram(s.t, fmt.Sprintf(sitesRuleset, attack.RelayedMark, strings.Join(clientPorts, ","), strings.Join(rules, "\n"), attack.RelayDevice), "nft", "-f", "-")
+	ruleset := fmt.Sprintf(sitesRuleset, attack.RelayedMark, strings.Join(clientPorts, ","), strings.Join(rules, "\n"), attack.RelayDevice, strings.Join(localRules, "\n"))
+	harness.RunProgram(s.t, ruleset, "nft", "-f", "-")
 	s.t.Cleanup(func() { harness.RunProgram(s.t, "delete table netdev sites", "nft", "-f", "-") })
 }
 
-// measurePhase sends 20 updates a second to a gateway, and logs the longest gap between their acknowledgements and the lookups at each site.
+// measurePhase sends 20 updates a second to a gateway, and logs the longest gap between their acknowledgements and the lookups at the running servers of each site.
 func (s *scenario) measurePhase(name string, duration time.Duration, inject func()) {
 	var mutex sync.Mutex
 	var updates sync.WaitGroup
@@ -109,6 +118,7 @@ func (s *scenario) measurePhase(name string, duration time.Duration, inject func
 	}
 	line := fmt.Sprintf("RESULT %s: gap %.2f s, update p50 %v, failed lookups", name, longestGap.Seconds(), append(latencies, 0)[len(latencies)/2].Round(time.Millisecond))
 	for _, cell := range s.Cells {
+		cell = slices.DeleteFunc(slices.Clone(cell), func(server *harness.Process) bool { return s.paused[server] })
 		lookupCount, failedCount := 0, 0
 		for _, operation := range s.listOperationsSince(start) {
 			if operation.Kind == history.Lookup && operation.Call < start+duration && slices.Contains(listAddresses(cell), operation.Address) {
@@ -120,6 +130,12 @@ func (s *scenario) measurePhase(name string, duration time.Duration, inject func
 		line += fmt.Sprintf(" %d/%d", failedCount, lookupCount)
 	}
 	s.t.Log(line)
+}
+
+func (s *scenario) logLapses(servers []*harness.Process) {
+	if os.Getenv(sitesVariable) == "leases" {
+		s.t.Logf("RESULT %v lapses at %d servers without a fault", s.sumMetric(servers, "stripedns_cell_lease_lapses_total"), len(servers))
+	}
 }
 
 func TestMeasureDistantSites(t *testing.T) {
@@ -137,6 +153,8 @@ func TestMeasureDistantSites(t *testing.T) {
 			time.Sleep(4 * time.Second)
 			s.measurePhase("no fault", phaseDuration/2, func() {})
 			s.measurePhase("two domains paused", phaseDuration, func() { s.pause(s.Domains(0, 1)...) })
+			s.logLapses(slices.DeleteFunc(s.ListCellServers(), func(server *harness.Process) bool { return s.paused[server] }))
+			others := slices.DeleteFunc(slices.Concat(s.Cells[farSite:]...), func(server *harness.Process) bool { return s.paused[server] })
 			s.restoreAll()
 			s.WaitUntilHealthy()
 			s.measurePhase("far site cut off", phaseDuration, func() { isolatedSite.Store(farSite) })
@@ -148,10 +166,7 @@ func TestMeasureDistantSites(t *testing.T) {
 			isolatedSite.Store(nearSite)
 			s.measurePhase("resumed, cut off", phaseDuration/2, s.restoreAll)
 			isolatedSite.Store(noSite)
-			if !options.hasNoLeases {
-				others := slices.Concat(s.Cells[farSite:]...)
-				t.Logf("RESULT lapses at the other sites: %v", s.sumMetric(others, "stripedns_cell_lease_lapses_total"))
-			}
+			s.logLapses(others)
 		})
 	})
 }
