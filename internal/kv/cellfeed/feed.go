@@ -65,9 +65,9 @@ type Feed struct {
 	members []*member
 	// uncommitted lists, in order, the entries above commit that have an invalidation.
 	uncommitted []encodedInvalidation
-	// samples holds the recent ends of the log, for ListOverdue.
-	samples []logSample
-	plan    kv.CellPlan
+	// lastHistory follows last, and medianHistory the entry that half of the gates have passed, for ListOverdue.
+	lastHistory, medianHistory indexHistory
+	plan                       kv.CellPlan
 	// startedAt holds the time of the last report of each server that is in no gate.
 	startedAt map[kv.ServerID]time.Duration
 	// dueAt is the time of the next flush.

@@ -7,53 +7,72 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// logSample says that the leader's log ended at last at the time seenAt.
-type logSample struct {
-	last   kv.Index
+// indexSample says that a rising index had this value at the time seenAt.
+type indexSample struct {
+	index  kv.Index
 	seenAt time.Duration
+}
+
+// indexHistory holds the recent values of a rising index.
+type indexHistory []indexSample
+
+// add records index, and returns the highest value that is known to be older than age, or 0.
+func (h *indexHistory) add(index kv.Index, now, age time.Duration) kv.Index {
+	if count := len(*h); count == 0 || (*h)[count-1].index < index {
+		*h = append(*h, indexSample{index, now})
+	}
+	for len(*h) > 1 && now-(*h)[1].seenAt >= age {
+		*h = (*h)[1:]
+	}
+	if now-(*h)[0].seenAt < age {
+		return 0
+	}
+	return (*h)[0].index
 }
 
 // ListOverdue returns the generations for which an entry or a large write has waited for timeout. It measures that from the first call
 // that saw the entry, so the caller repeats it at a much shorter interval.
 func (s *Sender) ListOverdue(now, timeout time.Duration) (overdue []kv.Generation) {
 	for _, f := range s.feeds {
-		overdueIndex := f.sampleLog(now, timeout)
-		for _, g := range f.gates {
-			quorumHeld := getQuorumIndex(&g.members, func(m *member) kv.Index { return m.held })
-			if f.findUncommitted(max(quorumHeld, g.after)) <= min(g.last, overdueIndex) || f.isBlockingLargeWrites(now, g, overdueIndex) {
-				overdue = append(overdue, g.generation)
-			}
-		}
+		overdue = f.appendOverdue(overdue, now, timeout)
 	}
 	slices.Sort(overdue)
 	return slices.Compact(overdue)
 }
 
-// isBlockingLargeWrites reports whether a silent group has used up the allowance. Large writes then wait without a log entry.
-// A group that still reports only slows them down.
-func (f *Feed) isBlockingLargeWrites(now time.Duration, g *gate, overdueIndex kv.Index) bool {
-	streamed, silentCount := getQuorumIndex(&g.members, func(m *member) kv.Index { return m.asOf }), 0
-	if streamed >= overdueIndex || f.buffer.getSize(streamed, maxIndex) < f.sender.tuning.MaxLagBytes {
-		return false
+// appendOverdue compares a group that still reports with the median one. A delay that they have in common is that of the leader or its link.
+func (f *Feed) appendOverdue(overdue []kv.Generation, now, timeout time.Duration) []kv.Generation {
+	passed, median := make([]kv.Index, len(f.gates)), f.last
+	for index, g := range f.gates {
+		passed[index] = f.last
+		if first := f.findUncommitted(max(getQuorumIndex(&g.members, func(m *member) kv.Index { return m.held }), g.after)); first <= min(g.last, f.last) {
+			passed[index] = first - 1
+		}
 	}
+	if len(passed) > 1 {
+		median = slices.Sorted(slices.Values(passed))[len(passed)/2]
+	}
+	oldProposed, oldMedian := f.lastHistory.add(f.last, now, timeout), f.medianHistory.add(median, now, timeout)
+	for index, g := range f.gates {
+		if passed[index] < oldMedian || (passed[index] < oldProposed || f.isBlockingLargeWrites(g, oldProposed)) && f.isQuorumSilent(now, g) {
+			overdue = append(overdue, g.generation)
+		}
+	}
+	return overdue
+}
+
+// isBlockingLargeWrites reports whether g lacks the values of oldIndex, and has used up the allowance. Large writes then wait without a log entry.
+func (f *Feed) isBlockingLargeWrites(g *gate, oldIndex kv.Index) bool {
+	streamed := getQuorumIndex(&g.members, func(m *member) kv.Index { return m.asOf })
+	return streamed < oldIndex && f.buffer.getSize(streamed, maxIndex) >= f.sender.tuning.MaxLagBytes
+}
+
+func (f *Feed) isQuorumSilent(now time.Duration, g *gate) bool {
+	silentCount := 0
 	for _, m := range g.members {
 		if m.peer.isSilent(now, f.sender.tuning) {
 			silentCount++
 		}
 	}
 	return silentCount > kv.ParityFragments
-}
-
-// sampleLog returns the last entry that is known to be older than timeout, or 0.
-func (f *Feed) sampleLog(now, timeout time.Duration) kv.Index {
-	if count := len(f.samples); count == 0 || f.samples[count-1].last < f.last {
-		f.samples = append(f.samples, logSample{f.last, now})
-	}
-	for len(f.samples) > 1 && now-f.samples[1].seenAt >= timeout {
-		f.samples = f.samples[1:]
-	}
-	if now-f.samples[0].seenAt < timeout {
-		return 0
-	}
-	return f.samples[0].last
 }

@@ -38,3 +38,21 @@ func TestSilentGroupIsOverdueIfItHoldsBackLargeWrites(t *testing.T) {
 	f.reportRange(cellwire.Range{}, 11, 12, 13)
 	require.Empty(t, f.sender.ListOverdue(2*time.Second, time.Second))
 }
+
+func TestDelayOfAllGroupsMakesNoneOverdue(t *testing.T) {
+	f := newTestFeed(firstGroup, secondGroup)
+	f.proposeWrite(2)
+	require.Empty(t, f.sender.ListOverdue(0, time.Second))
+	require.Empty(t, f.sender.ListOverdue(5*time.Second, time.Second))
+	f.reportRange(cellwire.Range{Term: testTerm, After: 10, Last: 11}, 11, 12, 13)
+	require.Empty(t, f.sender.ListOverdue(6*time.Second, time.Second))
+	require.Equal(t, []kv.Generation{secondGroup.Epoch}, f.sender.ListOverdue(7*time.Second, time.Second))
+}
+
+func TestSilentGroupsAreOverdueTogether(t *testing.T) {
+	f := newTestFeed(firstGroup, secondGroup)
+	f.proposeWrite(2)
+	f.sender.Flush(time.Millisecond)
+	require.Empty(t, f.sender.ListOverdue(0, time.Second))
+	require.Equal(t, []kv.Generation{firstGroup.Epoch, secondGroup.Epoch}, f.sender.ListOverdue(time.Second, time.Second))
+}
