@@ -110,7 +110,10 @@ type Node struct {
 // New returns a node without a lease, which grants none.
 func New(options Options) *Node {
 	n := &Node{options: options, tuning: &options.Tuning, nonce: options.Random.Uint64()}
-	n.holder.Node, n.holder.coreHeardAt, n.witness.Node = n, options.Now(), n
+	n.holder.Node, n.witness.Node = n, n
+	for slot := range n.holder.coreHeardAt {
+		n.holder.coreHeardAt[slot] = options.Now()
+	}
 	n.holder.leases.Store(new([]lease))
 	return n
 }
