@@ -3,6 +3,7 @@
 package readclient
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -47,4 +48,16 @@ func TestServersWithAThirdOfTheirTimeCostTheOthersLittle(t *testing.T) {
 		f.runFor(time.Second)
 		requireBoundedLoad(t, f.runFor(time.Second), healthyP99*3/2)
 	}
+}
+
+// Without longer ticks each read has datagrams of its own, and the links carry 7% of this load.
+func TestSmallFleetFillsItsDatagramsOnOverloadedLinks(t *testing.T) {
+	t.Parallel()
+	f := newModelFleet(10)
+	f.lookupRate, f.drawName, f.isRegistry = 200*len(f.servers), func(random *rand.Rand) int { return random.IntN(modelNameCount) }, true
+	f.runFor(time.Second)
+	f.setLinkRate(1000)
+	f.lookupRate = 900 * len(f.servers)
+	f.runFor(4 * time.Second)
+	require.Greater(t, f.measureCorrectPercent(), 40.0)
 }

@@ -148,8 +148,11 @@ func chooseSchedule(load *loadMeter, fleet fleetView) (tick time.Duration, polic
 		return load.chooseTick(limit, fleet.queueingDelay), quorumread.RelayPolicy{Domain: *fleet.domain}
 	}
 	interval := time.Duration(domainSize+kv.GroupSize-1) * timePerDatagram
-	if fleet.domain == nil || fleet.serverCount < minRelayServerCount {
+	if fleet.domain == nil {
 		return load.chooseTick(min(interval, maxTick), 0), policy
+	}
+	if fleet.serverCount < minRelayServerCount {
+		return load.chooseTick(min(interval, maxTick), fleet.queueingDelay), quorumread.RelayPolicy{Domain: *fleet.domain}
 	}
 	width := quorumread.GetGridWidth(domainSize)
 	combine := quorumread.CombinePolicy{

@@ -3,7 +3,7 @@
 // An Endpoint performs no I/O and reads no clock. It batches the messages for one server into frames, repeats lost ones on that link, and
 // limits the frames in flight by the link's queueing delay (window.go). The messages of a silent link go through one other server.
 //
-// No process uses it yet: journal/link-layer.md says what remains to be built and measured before reads move to it.
+// No process uses it: journal/link-layer.md compares it with the windows and ticks of the read loop.
 package link
 
 import (
