@@ -214,6 +214,10 @@ func (g *Gate) applyWindow(query *Query, network *Network) Verdict {
 	case !g.policy.state.isEstablished(network):
 		return UnknownSource
 	case float64(network.Cost.get(g.second)) >= MinQuota*(maxWindowFill-query.WindowFill)/(maxWindowFill-1):
+		// The window of one group says nothing about the network's other queries.
+		if g.level >= MaxGateLevel {
+			g.recordSource(query.Client, network, true)
+		}
 		return OverShare
 	}
 	return Admit

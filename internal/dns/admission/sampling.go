@@ -33,7 +33,8 @@ type sampler struct {
 	provedAt   time.Duration
 }
 
-type sourceCounts struct{ refused, passed int }
+// sourceCounts has earlierRefused of its refusals from before the current tick.
+type sourceCounts struct{ refused, passed, earlierRefused int }
 
 // recordSource counts a query by whether the quota of its source's cost has refused it.
 func (g *Gate) recordSource(client netip.Addr, network *Network, isRefused bool) {
@@ -44,10 +45,14 @@ func (g *Gate) recordSource(client netip.Addr, network *Network, isRefused bool)
 	if state := g.policy.state; network != &state.Newcomers {
 		source = state.hashNetwork(client)
 	}
-	if counts, isCounted := s.counts[source]; isRefused {
-		s.counts[source] = sourceCounts{counts.refused + 1, counts.passed}
-	} else if isCounted {
-		s.counts[source] = sourceCounts{counts.refused, counts.passed + 1}
+	counts, isCounted := s.counts[source]
+	if isRefused {
+		counts.refused++
+	} else {
+		counts.passed++
+	}
+	if isRefused || isCounted {
+		s.counts[source] = counts
 	}
 }
 
@@ -76,8 +81,13 @@ func (s *sampler) adjustShift(source Source) (hasChanged bool) {
 	counts, previous := s.counts[source], s.sampling[source]
 	shift, excess := previous, counts.refused/(counts.passed+2*MinQuota)
 	switch {
-	case counts.refused == 0:
-		shift--
+	case counts.refused == counts.earlierRefused:
+		shift = max(shift-1, 0)
+	case source != NewNetworks && excess == 0 && counts.refused > counts.passed:
+		// One tick has too few queries of this network for a decision.
+		counts.earlierRefused = counts.refused
+		s.counts[source] = counts
+		return false
 	case source == NewNetworks:
 		shift += bits.Len(uint(excess))
 	case shift > 0 || len(s.sampling) < maxSampledSources:
