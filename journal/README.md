@@ -66,6 +66,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [A leased cache at the front end](leased-cache.md)
 - [A zone without one of its groups](mirrors.md)
 - [CPU cost of a lookup](lookup-cost.md)
+- [The bytes and the CPU time of a lookup in a cell](cell-lookup-cost.md)
 - [Lookup latency and update pauses under attack](attack-latency.md)
 - [Latency under light load](light-load-latency.md)
 - [Peer transport](peer-transport.md)
