@@ -38,3 +38,22 @@ The cells are p99 at the others in ms, before the pauses and in their second and
 
 As a part of the cost, it ranked a member that an attack had just left beside one under attack, and reads took 3.8 requests. Applied to the relays of hot groups,
 it sent their reads to other domains, and p99 doubled when those failed.
+
+## 40 processes on 4 idle cores
+
+The load comes from 2,048 resolvers with a Zipf distribution. The cells give the answers of seconds 3 to 7, in percent of the capacity that the same cluster showed just before.
+That capacity varied from 85,000 to 125,000 a second, and the answers of an overload varied much less, so the percentages are rough.
+
+| Build | Twice the capacity | Three times | Ten times | Seconds after a spike until 99% are in time |
+| --- | --- | --- | --- | --- |
+| The old window | 81 / 109 / 98 | | 58 / 63 / 70 | |
+| The new windows | 91 / 100 / 90 | | 63 / 91 / 51 | |
+| The same, in a second series | | 100 / 81 / 78 | 58 / 36 / 35 | 4 / 5 / 5 |
+| With the sampling below | | 93 / 78 / 82 | 53 / 42 / 56 | 4 / 3 / 4 |
+
+**The windows gain nothing here,** because the processes lack CPU time, and the queue is that of their own sockets. At ten times the capacity they read half of the queries only to drop them for their age.
+The [socket filter](socket-filter.md) sampled few networks, because it ignored the refusals of a window, and needed 16 refusals within 100 ms. It now counts both over successive ticks,
+and drops 27% to 28% of that load instead of 2% to 3%. The goal of 80% at ten times is missed: it needs a drop that costs 2% of a lookup.
+
+**The spike** is twice the capacity for 3 s, between periods at 70%, from clients that repeat a query four times, 400 ms apart, at any server. A server cannot tell a repetition from a new query.
+In a fluid model, a fleet that answers its full capacity throughout needs 2.8 s to recover, so the goal of 1 s cannot be met by admission.
