@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -15,6 +16,8 @@ import (
 // The sequencer delegates the history of a very busy zone to the shards. It then receives only an abstract of each change, and
 // tells each leader which changes to copy from its journal into a part. The zone's batches list those parts. The changes of the apex
 // stay in the batches, because they include the serials.
+//
+// A head can precede the parts of the cursor's round, and a reader then waits for them. The parts of all earlier rounds are complete.
 
 const (
 	// defaultDelegationRate is in bytes of changes a second. A delegated round waits for a write to every shard, and its readers
@@ -24,6 +27,10 @@ const (
 	rateInterval = time.Second
 	// maxDelegatedZones keeps the request to each leader small.
 	maxDelegatedZones = 8
+	// shortageMemory is the time after a refusal for lack of space in which each head waits for its parts, so that the history can shrink.
+	shortageMemory = time.Minute
+	// partTimeout spans a change of the sequencer.
+	partTimeout = 8 * time.Second
 )
 
 // part is a journal copy of some changes of a batch.
@@ -124,6 +131,17 @@ func (z *zoneRound) storeParts(ctx context.Context, class kv.WriteClass) error {
 	return z.log.writeInBatches(ctx, writes, checkSwap)
 }
 
+// repeatParts stores the parts that the head of an interrupted attempt may list in vain.
+func (z *zoneRound) repeatParts(ctx context.Context) error {
+	if !z.hasEvents || z.head.Round != z.round.Round || z.head.IsInterrupted || !slices.Contains(z.round.Delegated, z.zone.ID) {
+		return nil
+	}
+	if err := new(head).appendEvents(z.round, z.zone, z.log.makeApexKey(z.zone), z.events, &z.effect); err != nil {
+		return err
+	}
+	return z.storeParts(ctx, kv.ClassSystem)
+}
+
 // discardParts deletes the parts of a round that no head will list. After a failure they stay until the zone is purged.
 func (z *zoneRound) discardParts(ctx context.Context) {
 	listing := batch{FirstPart: z.round.FirstPart}
@@ -147,27 +165,45 @@ func (l *Log) deleteKeys(ctx context.Context, keys []kv.Key) error {
 	return l.writeInBatches(ctx, writes, func(result *kv.WriteResult) error { return result.Err })
 }
 
-// readParts returns batches with a batch of changes in place of each part, or ErrNoHistory if one is trimmed.
+// readParts returns batches with a batch of changes after the listing of each part. It returns ErrNoHistory if a part is trimmed,
+// and ErrNotSealed if one is not written in time.
 func (h *History) readParts(ctx context.Context, batches []*batch) ([]*batch, error) {
+	var whole, missing []*batch
 	var keys []kv.Key
 	for _, current := range batches {
-		keys = append(keys, h.log.listPartKeys(h.zone.ID, current)...)
-	}
-	journals := h.log.getJournals()
-	journals.MaxBytes = math.MaxInt // The caller has bounded the batches.
-	results, err := journals.ReadValues(ctx, keys)
-	if err != nil {
-		return nil, fmt.Errorf("read the zone's history: %w", err)
-	}
-	var whole []*batch
-	for _, current := range batches {
-		whole = append(whole, current)
+		whole, keys = append(whole, current), append(keys, h.log.listPartKeys(h.zone.ID, current)...)
 		for range current.Parts {
-			changes, isValid := journal.ParseCopy(results[0].Value)
-			if results = results[1:]; !isValid {
-				return nil, fmt.Errorf("a part of batch %d of zone %s is trimmed or malformed: %w", current.Number, h.zone.Name, ErrNoHistory)
+			missing = append(missing, &batch{Number: current.Number, Time: current.Time})
+			whole = append(whole, missing[len(missing)-1])
+		}
+	}
+	journals, poll := h.log.getJournals(), h.log.newPoller(partTimeout)
+	journals.MaxBytes = math.MaxInt // The caller has bounded the batches.
+	for mayBePending := true; len(keys) > 0; {
+		results, err := journals.ReadValues(ctx, keys)
+		if err != nil {
+			return nil, fmt.Errorf("read the zone's history: %w", err)
+		}
+		missingCount := 0
+		for index, result := range results {
+			var isValid bool
+			if missing[index].Changes, isValid = journal.ParseCopy(result.Value); !isValid {
+				missing[missingCount], keys[missingCount], missingCount = missing[index], keys[index], missingCount+1
 			}
-			whole = append(whole, &batch{Number: current.Number, Time: current.Time, Changes: changes})
+		}
+		if missing, keys = missing[:missingCount], keys[:missingCount]; missingCount == 0 {
+			break
+		} else if !mayBePending {
+			return nil, fmt.Errorf("a part of batch %d of zone %s is trimmed or malformed: %w", missing[0].Number, h.zone.Name, ErrNoHistory)
+		}
+		current, err := h.log.readCursor(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if mayBePending = current.Time == missing[0].Time && current.Generation == h.head.Generation; mayBePending {
+			if err := cmp.Or(h.checkServed(ctx, results[0].CatalogVersion), poll.sleep(ctx)); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return whole, nil

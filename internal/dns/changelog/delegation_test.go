@@ -184,6 +184,29 @@ func TestSuccessorCompletesADelegatedRound(t *testing.T) {
 	}
 }
 
+func TestReaderWaitsForThePartsOfTheLastRound(t *testing.T) {
+	c, store := newBusyCluster(t)
+	serial := readSerial(t, c.Cluster)
+	store.WriteHook = func(write kv.Write) kvtest.Fault {
+		if isCopy(&write) {
+			return kvtest.LoseRequest
+		}
+		return kvtest.NoFault
+	}
+	c.ClockOffset += time.Second
+	_, err := c.Sequencer.RunRound(t.Context())
+	require.ErrorIs(t, err, kv.ErrUnknownOutcome)
+	_, err = changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, &serial, nil)
+	require.ErrorIs(t, err, changelog.ErrNotSealed)
+
+	log, view := c.GetLog(), c.Memory.NewView()
+	log.Store, c.Sequencer = view, c.NewSequencer(c.Memory)
+	view.SleepHook = func(time.Duration) { c.RunRounds(1) }
+	deltas, err := changelogtest.ReadDeltas(t.Context(), log, c.Zone, &serial, nil)
+	require.NoError(t, err)
+	require.Greater(t, len(deltas[0].Added), busyNameCount)
+}
+
 func TestSupersededSequencerDeletesItsParts(t *testing.T) {
 	c, store := newBusyCluster(t)
 	superseded, copyCount := c.Sequencer, store.copyCount
@@ -217,6 +240,7 @@ func TestPartsAreTrimmedOnFullDisks(t *testing.T) {
 			}
 			return kvtest.NoFault
 		}
+		c.RunRounds(1) // Its head does not wait for the parts, so they are stored anyway.
 		c.ClockOffset += time.Second
 		_, roundErr := c.Sequencer.RunRound(t.Context())
 		require.Less(t, measureStoredHistory(c.Cluster), 3<<19)

@@ -97,6 +97,8 @@ type Sequencer struct {
 	lastResults map[kv.ZoneID]*zoneResults
 	// historyTrims holds each zoneRound.trim between the rounds.
 	historyTrims map[kv.ZoneID]*historyTrim
+	// shortOfSpaceAt is the start of the last round in which a shard has refused history.
+	shortOfSpaceAt time.Time
 	// nextRaise holds the time before which a zone gets no serial.
 	nextRaise map[kv.ZoneID]time.Time
 	// inherited lists, in order, the zones that cursor.NextInherited has yet to pass.
@@ -394,7 +396,7 @@ func (s *Sequencer) divideRound(
 		parts = append(parts, &zoneRound{
 			log: s.log, options: &s.options, round: round, zone: served, hasEvents: byZone[id] != nil, events: byZone[id], startedAt: now,
 			mayRaise: mayRaise && !isDelayed, serial: s.unsealed[id], storeRound: storeRound, isOversized: slices.Contains(round.Oversized, id),
-			isBusy: s.isBusy, trim: s.historyTrims[id],
+			isBusy: s.isBusy, trim: s.historyTrims[id], wasShortOfSpace: now.Sub(s.shortOfSpaceAt).Abs() < shortageMemory,
 		})
 		delete(s.historyTrims, id)
 		if previous := s.lastResults[id]; previous != nil {
@@ -409,6 +411,9 @@ func (s *Sequencer) divideRound(
 
 func (s *Sequencer) recordResult(part *zoneRound) {
 	id := part.zone.ID
+	if part.isShortOfSpace || part.hasRefusedPart {
+		s.shortOfSpaceAt = part.startedAt
+	}
 	if part.trim != nil {
 		s.historyTrims[id] = part.trim
 	}

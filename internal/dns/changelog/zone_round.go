@@ -55,8 +55,10 @@ type zoneRound struct {
 	nextApex []byte
 
 	hasTriedRaise, hasSealed bool
-	// isShortOfSpace says that a shard has refused a segment as growth.
-	isShortOfSpace bool
+	// isShortOfSpace says that a shard has refused a segment or a part as growth, and wasShortOfSpace that one has done so lately.
+	isShortOfSpace, wasShortOfSpace bool
+	// defersParts says that the head may precede the parts. A refusal of one then only sets hasRefusedPart.
+	defersParts, hasRefusedPart bool
 	// err fails the round. raiseErr and historyErr concern only this zone; the latter has discarded its history.
 	err, raiseErr, historyErr error
 }
@@ -97,7 +99,7 @@ func (z *zoneRound) storeInClass(ctx context.Context, segments []kv.Item, class 
 	z.log.runAll(len(errs), func(index int) {
 		if index == 0 {
 			errs[index] = z.log.storeSegments(ctx, z.zone.ID, z.head.version, segments, class, z.storeRound)
-		} else {
+		} else if !z.defersParts {
 			errs[index] = z.storeParts(ctx, class)
 		}
 	})
@@ -202,18 +204,39 @@ func (z *zoneRound) readHeadAndApex(ctx context.Context) (err error) {
 }
 
 // advanceHead appends the events unless the history has them, and raises the serial if that is due.
-func (z *zoneRound) advanceHead(ctx context.Context) (err error) {
+func (z *zoneRound) advanceHead(ctx context.Context) error {
 	h := &z.head
 	isChanged := z.hasEvents && h.Round < z.round.Round
 	var segments []kv.Item
-	stored, trimmed := *h, *h
+	stored := *h
 	if isChanged {
 		if err := h.appendEvents(z.round, z.zone, z.log.makeApexKey(z.zone), z.events, &z.effect); err != nil {
 			return err
 		}
 		h.finishRound(z.round, z.effect, z.getVisibleSerial())
 		segments = z.log.moveTailToSegments(h, z.zone.ID)
+	} else if err := z.repeatParts(ctx); err != nil {
+		return err
 	}
+	if !isChanged || len(z.effect.parts) == 0 || z.wasShortOfSpace {
+		return z.storeHead(ctx, stored, segments, isChanged)
+	}
+	// The slowest shard takes about as long for its part as the other writes do together, so the head does not wait for it.
+	var errs [2]error
+	z.defersParts = true
+	z.log.runAll(len(errs), func(index int) {
+		if index == 0 {
+			errs[index] = z.storeHead(ctx, stored, segments, isChanged)
+		} else if errs[index] = z.storeParts(ctx, kv.ClassClient); errors.Is(errs[index], kv.ErrDiskFull) {
+			z.hasRefusedPart, errs[index] = true, z.storeParts(ctx, kv.ClassSystem)
+		}
+	})
+	return cmp.Or(errs[:]...)
+}
+
+// storeHead completes advanceHead, which has made z.head and segments from stored.
+func (z *zoneRound) storeHead(ctx context.Context, stored head, segments []kv.Item, isChanged bool) (err error) {
+	h, trimmed := &z.head, stored
 	z.serial, z.hasSealed = cmp.Or(h.Serial, z.serial), z.hasEvents && h.SealedRound == z.round.Round
 	z.hasTriedRaise = z.mayRaise && h.needsSerial(z.zone, z.round)
 	var raised *journal.Event
