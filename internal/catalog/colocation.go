@@ -35,7 +35,7 @@ func (s *State) IsColocatedZone(id kv.ZoneID) bool { return s.findColocatedZone(
 
 // Colocate changes the keys of the zone, so it must precede the first write. It needs kv.Format4.
 func (z *StagedZone) Colocate(ctx context.Context, chain *zone.Chain) error {
-	if !chain.HasEqualParameters(&zone.Chain{IsHashed: true}) {
+	if !chain.HasEqualParameters(&zone.Chain{IsHashed: true}) || !chain.HasBlocks {
 		return fmt.Errorf("zone %s needs NSEC3 without a salt and extra iterations to be colocated: %w", z.Name, ErrInvalid)
 	}
 	_, _, err := z.catalog.submit(ctx, &colocateZone{ColocatedZone{ID: z.ID, RootCount: chain.RootCount}})

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"encoding/binary"
+
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -53,13 +55,21 @@ func (s *State) routeFrom(name, suffix []byte, markers *zone.MarkerCache) (route
 // MakeKey returns the key of the stripe with this lower-case wire-format name. s must not be older than the staging of id,
 // or its StagedZone.Colocate.
 func (s *State) MakeKey(id kv.ZoneID, stripe []byte) kv.Key {
-	if s.IsNarrowZone(id) {
-		return s.HashSecret.MakeNarrowKey(id, stripe)
-	}
 	if colocated := s.findColocatedZone(id); colocated != nil {
 		return s.HashSecret.MakeKeyAtPosition(id, stripe, zone.GetChainPosition(stripe, colocated.RootCount))
 	}
-	return s.HashSecret.MakeKey(id, stripe)
+	key := s.makeHashedKey(id, stripe)
+	if block := zone.GetBlockName(stripe); block != nil {
+		return s.makeHashedKey(id, block).WithSuffix(binary.BigEndian.Uint64(key[8:]))
+	}
+	return key
+}
+
+func (s *State) makeHashedKey(id kv.ZoneID, name []byte) kv.Key {
+	if s.IsNarrowZone(id) {
+		return s.HashSecret.MakeNarrowKey(id, name)
+	}
+	return s.HashSecret.MakeKey(id, name)
 }
 
 // MakeKeys is MakeKey for several names.

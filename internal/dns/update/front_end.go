@@ -239,11 +239,13 @@ func (e *execution) readStripesAndChain(ctx context.Context, routed *plan, keys 
 		if !routed.layout.HasOwningLeaves {
 			names = append(names, chain.AppendOwner(nil, hash, apex))
 		}
-		if routed.state.IsColocatedZone(routed.zone.ID) {
-			// Two of three changes need one of them, and here they share the datagrams of the stripe.
-			names = append(names, chain.ListAdjacentRootNames(hash)...)
-		}
 		e.chainKeys = routed.state.MakeKeys(routed.zone.ID, names)
+		// Two of three changes need an adjacent root. In the shard of the first, it takes no further datagram.
+		for _, key := range routed.state.MakeKeys(routed.zone.ID, chain.ListAdjacentRootNames(hash)) {
+			if key.Shard(routed.state.ShardCount) == e.chainKeys[0].Shard(routed.state.ShardCount) {
+				e.chainKeys = append(e.chainKeys, key)
+			}
+		}
 	}
 	e.prefetched = map[kv.Key]kv.ReadResult{}
 	results, err := e.readZoneValues(ctx, routed.state, routed.zone, slices.Concat(keys, e.chainKeys))

@@ -25,6 +25,8 @@ type Chain struct {
 	RootCount uint32
 	// HasDeltas lets the leaves of a hashed chain store entries as deltas (page_delta.go).
 	HasDeltas bool `cbor:",omitempty"`
+	// HasBlocks gives each rootsPerBlock adjacent roots one shard. It needs kv.Format4.
+	HasBlocks bool `cbor:",omitempty"`
 }
 
 const (

@@ -30,6 +30,12 @@ const (
 	// Page names start with a byte that no domain name starts with.
 	rootPageMark  = 0x88
 	childPageMark = 0x89
+	// blockRootMark replaces rootPageMark with Chain.HasBlocks. The index of the block follows, and then one byte for the root within it.
+	blockRootMark     = 0x8a
+	blockRootNameSize = 1 + 4 + 1
+	// rootsPerBlock trades the shards that an update of the chain locks against the number of pages of one group that an
+	// attacker can name. See journal/owning-leaves.md.
+	rootsPerBlock = 8
 
 	// maxPageSize keeps a fragment of a page within one datagram.
 	maxPageSize = 3 << 10
@@ -70,12 +76,12 @@ func getRootPosition(index, rootCount uint32) uint32 {
 }
 
 // GetChainPosition returns the first 32 bits of the hash of a stripe's name, or of the lower bound of the page with that name.
-// The chain has rootCount roots, no salt and no extra iterations.
+// The chain has rootCount roots in blocks, no salt and no extra iterations.
 func GetChainPosition(name []byte, rootCount uint32) uint32 {
 	var prefix [4]byte
 	switch {
-	case len(name) == 1+len(prefix) && name[0] == rootPageMark:
-		return getRootPosition(binary.BigEndian.Uint32(name[1:]), rootCount)
+	case GetBlockName(name) != nil:
+		return getRootPosition(binary.BigEndian.Uint32(name[1:])*rootsPerBlock+uint32(name[blockRootNameSize-1]), rootCount)
 	case len(name) >= 2 && name[0] == childPageMark:
 		copy(prefix[:], name[2:])
 	default:
@@ -87,7 +93,19 @@ func GetChainPosition(name []byte, rootCount uint32) uint32 {
 
 // AppendRootName appends the name of the root page whose range holds key.
 func (c *Chain) AppendRootName(dst, key []byte) []byte {
-	return binary.BigEndian.AppendUint32(append(dst, rootPageMark), c.getRootIndex(key))
+	index := c.getRootIndex(key)
+	if c.HasBlocks {
+		return append(binary.BigEndian.AppendUint32(append(dst, blockRootMark), index/rootsPerBlock), byte(index%rootsPerBlock))
+	}
+	return binary.BigEndian.AppendUint32(append(dst, rootPageMark), index)
+}
+
+// GetBlockName returns the part of name that selects its shard if name is that of a root in a block, and otherwise nil.
+func GetBlockName(name []byte) []byte {
+	if len(name) != blockRootNameSize || name[0] != blockRootMark {
+		return nil
+	}
+	return name[:blockRootNameSize-1]
 }
 
 // ListAdjacentRootNames returns the names of the other roots that are next to that of key.

@@ -40,7 +40,7 @@ func (e *PageEditor) loadPage(name, lower []byte) *page {
 		return nil
 	}
 	loaded, isValid := decodePage(value)
-	loaded.isRoot, loaded.lower = name[0] == rootPageMark, lower
+	loaded.isRoot, loaded.lower = name[0] != childPageMark, lower
 	if !isValid || loaded.height > 0 && len(loaded.entries) == 0 {
 		e.err = fmt.Errorf("page %x of zone %s: %w", name, FormatName(e.apex), ErrCorruptStripe)
 		return nil

@@ -74,6 +74,7 @@ func buildZone(ctx context.Context, options Options, read func(*builder) error) 
 	}
 	if err == nil && b.result.Layout.Chain != nil {
 		b.result.Layout.HasOwningLeaves = options.HasOwningLeaves && b.result.Layout.Chain.IsHashed
+		b.result.Layout.Chain.HasBlocks = b.result.Layout.HasOwningLeaves
 		err = b.result.buildPages(ctx)
 	}
 	if err == nil {
