@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/assert"
@@ -15,9 +16,13 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
+	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/dns/zone/zonetest"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
+	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
 // newColocatedZone has the delegations d1 to d40, and hostCount other names.
@@ -92,4 +97,31 @@ func TestReplacementOfAColocatedZoneIsColocated(t *testing.T) {
 	}
 	require.True(t, process.Catalog.GetState().IsColocatedZone(findServed(process).ID))
 	requireEqualToRebuild(t, process)
+}
+
+// The receipt of a message lies in the shard that the replaced zone gave its name.
+func TestRepeatedMessageFindsItsReceiptInARetiredColocatedZone(t *testing.T) {
+	process := newColocatedZone(t, 1)
+	now := time.Now().Unix()
+	sendMessages := func() {
+		for index := range 20 {
+			message, err := zonetest.MakeUpdate(origin, fmt.Sprintf("add once%d 60 TXT first", index))
+			require.NoError(t, err)
+			parsed, err := zone.ParseUpdate(testutil.RequireValue(message.Pack()))
+			require.NoError(t, err)
+			process.Coordinator.Apply(t.Context(), update.Request{
+				Update: parsed, Credential: process.Catalog.GetState().FindCredential(catalog.TSIGKey, process.Key.Name),
+				SignedAt: now, Once: kv.Once{Fingerprint: uint64(index + 1), Expiry: now + 300, ReceivedAt: now},
+			})
+		}
+		process.Coordinator.WaitForCleanups()
+	}
+	sendMessages()
+	require.Contains(t, exportVerified(t, process), "once19.example.\t60\tIN\tTXT\t\"first\"")
+	for range 2 {
+		process.Import("example. 60 SOA ns. admin. 1 1 1 1 60\nexample. 60 NS ns.\n")
+	}
+	expected := exportVerified(t, process)
+	sendMessages()
+	require.Equal(t, expected, exportVerified(t, process))
 }
