@@ -38,7 +38,8 @@
 # IMPORTERS (default "0 1 2 ...") lists the machine that imports each build. The first one also checks the cluster's health.
 # PROFILE lists the machines that save a CPU profile of each step. STEP_SECONDS (default 12) is the default duration of a step.
 # ZONE_FLAGS go to `bench generate` and `bench run`, RUN_FLAGS only to the latter, and LIMIT_FLAGS to `machinetool limit`.
-# A BUILD whose name contains "plain" has the plain workload, and the others have the registry workload.
+# A BUILD whose name contains "plain" has the plain workload, and the others have the registry workload. One whose name
+# contains "colocated" signs its zone with --colocate.
 set -uo pipefail
 bundle=$(realpath "$(dirname "$0")")
 index=$1 data_directory=$2 output_directory=$3 name_count=$4 action=$5
@@ -111,12 +112,14 @@ record_import_phases() {
 }
 
 import_zone() {
+  local sign_flags=()
+  [[ $build == *colocated* ]] && sign_flags=(--colocate)
   wait_until_healthy 3m || return
   record_phase "the empty cluster is healthy"
   # The replacement of a signed zone is signed while it is imported, which saves an export.
   if [[ $build != *plain* ]]; then
     "$bundle/generator" bench generate --names 1 | run_admin_command zone import - || return
-    run_admin_command zone sign bench.test. --denial nsec3-opt-out || return
+    run_admin_command zone sign bench.test. --denial nsec3-opt-out "${sign_flags[@]}" || return
   fi
   "$bundle/generator" bench generate "${zone_flags[@]}" | run_admin_command zone import --replace --force - 2>&1 | record_import_phases || return
   record_phase "the zone is imported"
