@@ -21,7 +21,7 @@ type Tuning struct {
 	SharedWindowBytes int
 	// MaxLagBytes is the size of the values that a cell's quorum may lack before large writes wait.
 	MaxLagBytes int
-	// A flush that has sent to n servers is followed by the next after n times PayloadSpacing, and at most MaxInterval.
+	// A flush that has sent to n servers is followed by the next after n times PayloadSpacing, and at most MaxInterval, unless the server is saturated.
 	PayloadSpacing, MaxInterval time.Duration
 	// A message is repeated after two round trips and RetryDelay, which doubles up to MaxRetryDelay.
 	RetryDelay, MaxRetryDelay time.Duration
@@ -51,6 +51,9 @@ const nearRoundTrip = 10 * time.Millisecond
 
 // maxDistanceFactor bounds the burst that distant members get before their reports can show a queue.
 const maxDistanceFactor = 6
+
+// maxSpacingFactor bounds the growth of the time between two flushes of a saturated server.
+const maxSpacingFactor = 3
 
 // Counters holds a Sender's totals. Any goroutine may read them.
 type Counters struct {
@@ -102,7 +105,9 @@ func (s *Sender) Flush(now time.Duration) (next time.Duration) {
 		next = min(next, feed.dueAt)
 	}
 	if payloadCount, byteCount := s.outbox.Flush(s.send); payloadCount > 0 {
-		s.flushAt = now + min(time.Duration(payloadCount)*s.tuning.PayloadSpacing, s.tuning.MaxInterval)
+		// Fewer, larger payloads drain the queue of a saturated server, and add less than that queue to a commit.
+		spacing := min(time.Duration(payloadCount)*s.tuning.PayloadSpacing, s.tuning.MaxInterval)
+		s.flushAt = now + min(max(spacing, s.queueDelay/2), maxSpacingFactor*spacing)
 		s.Counters.Payloads.Add(uint64(payloadCount))
 		s.Counters.Bytes.Add(uint64(byteCount))
 	}
@@ -111,9 +116,12 @@ func (s *Sender) Flush(now time.Duration) (next time.Duration) {
 
 // flushFeeds gives the shared window to the feeds in turn.
 func (s *Sender) flushFeeds(now time.Duration) {
-	s.freeBytes, s.queueDelay = s.tuning.SharedWindowBytes, s.tuning.MaxRetryDelay
+	s.freeBytes, s.queueDelay = s.tuning.SharedWindowBytes, never
 	for _, feed := range s.feeds {
-		feed.visitInFlight(now, func(p *peer, _ int) { s.queueDelay = min(s.queueDelay, p.roundTrip-p.shortestRoundTrip) })
+		feed.visitInFlight(now, func(p *peer, _ int) { s.queueDelay = min(s.queueDelay, p.roundTrip-p.shortestRoundTrip, s.tuning.MaxRetryDelay) })
+	}
+	if s.queueDelay == never {
+		s.queueDelay = 0
 	}
 	for _, feed := range s.feeds {
 		feed.visitInFlight(now, s.chargeWindow)

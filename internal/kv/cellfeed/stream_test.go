@@ -31,11 +31,8 @@ func runImport(t *testing.T, getDelay func(kv.ServerID, int) time.Duration) (res
 	var (
 		now, linkFreeAt, usedTime time.Duration
 		deliveries                []delivery
-		groups                    []kv.Group
 	)
-	for cell := range kv.ServerID(18) {
-		groups = append(groups, kv.Group{Epoch: kv.Generation(cell + 1), Servers: [kv.GroupSize]kv.ServerID{5*cell + 1, 5*cell + 2, 5*cell + 3, 5*cell + 4, 5*cell + 5}})
-	}
+	groups := makeTestGroups(18)
 	f, asOf := newTestFeed(groups...), map[kv.ServerID]kv.Index{}
 	f.sender.send = func(to kv.ServerID, payload []byte) {
 		sendTime := time.Duration(len(payload)) * timePerByte
@@ -88,4 +85,11 @@ func TestImportFillsTheLinkWithoutALongQueue(t *testing.T) {
 			require.Less(t, result.maxQueueDelay, 500*time.Millisecond)
 		})
 	}
+}
+
+func makeTestGroups(cellCount kv.ServerID) (groups []kv.Group) {
+	for cell := range cellCount {
+		groups = append(groups, kv.Group{Epoch: kv.Generation(cell + 1), Servers: [kv.GroupSize]kv.ServerID{5*cell + 1, 5*cell + 2, 5*cell + 3, 5*cell + 4, 5*cell + 5}})
+	}
+	return groups
 }

@@ -297,6 +297,61 @@ func TestPendingKeysOfOneHomeGroupShareDatagrams(t *testing.T) {
 	}
 }
 
+func TestSlowCoreGetsFewerBatches(t *testing.T) {
+	const keyCount, slowDelay = 2000, 300 * time.Millisecond
+	n := newCellNetwork(t, makeTestKey(0))
+	n.silence(4, 5)
+	for _, server := range coreServers {
+		n.members[server].delay = 0
+	}
+	slow := n.members[3]
+	for index := range 2 * keyCount {
+		if index == keyCount {
+			slow.delay, slow.readDatagramCount = slowDelay, 0
+		}
+		n.invalidate(makeTestKey(index), 6, cellServers...)
+		n.startLookup(makeTestKey(index))
+		n.runFor(time.Second / keyCount)
+	}
+	count := slow.readDatagramCount
+	n.runFor(time.Second)
+	if limit := int(time.Second / deferralInterval / 2); count > limit {
+		t.Errorf("the slow member got %d datagrams in one second, expected at most %d", count, limit)
+	}
+	if p99 := getP99(n.lookups); p99 > 2*slowDelay+deferralInterval {
+		t.Errorf("p99 = %v, counters = %v; expected at most two round trips of %v", p99, n.reader.GetCounters(), slowDelay)
+	}
+	n.checkIdle()
+}
+
+func TestFrontEndWaitsForARelayThatWaitsForASlowCore(t *testing.T) {
+	key := makeTestKey(1)
+	n := newCellNetwork(t, key)
+	n.invalidate(key, 6, cellServers...)
+	n.reader.cell.findRoute(key).deferringSlot = 2
+	relay := n.members[cellServers[2]]
+	relay.reportsPending, relay.relayDelay = true, 2*recoveryHedgeDelay
+	token := n.startLookup(key)
+	n.runFor(time.Second)
+	if counters := n.reader.GetCounters(); n.lookups[token].Err != nil || counters[CountRelayHedges]+counters[CountCoreReads] != 0 {
+		t.Errorf("error = %v, counters = %v; expected the result of the first relay, and no read in the core", n.lookups[token].Err, counters)
+	}
+}
+
+func TestRelayReleasesItsRequestersOnlyIfItIsCutOffFromTheCore(t *testing.T) {
+	for _, silentCount := range []int{kv.Quorum, kv.GroupSize} {
+		key := makeTestKey(1)
+		n := newCellNetwork(t, key)
+		n.invalidate(key, 6, cellServers...)
+		n.silence(coreServers[:silentCount]...)
+		n.reader.StartRelay(n.now, 0, &Request{ID: 6 | forwardBit, Operation: OperationRelay, Key: key, SentAt: n.now, Generation: testGeneration})
+		n.runFor(recoveryHedgeDelay + maxCellSilence)
+		if isReleased := n.relayResponses[len(n.relayResponses)-1].Status == StatusUnavailable; isReleased != (silentCount == kv.GroupSize) {
+			t.Errorf("%d silent members of the core: responses = %+v", silentCount, n.relayResponses)
+		}
+	}
+}
+
 func TestSaturatedGroupOfACellCostsAnotherNoLookup(t *testing.T) {
 	const capacity = 1000
 	n := newCellNetwork(t, makeTestKey(0))

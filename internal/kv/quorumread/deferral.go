@@ -34,10 +34,12 @@ type deferral struct {
 	needsCoreRead, needsCellRead bool
 	// addedAt is the time of the last new lookup.
 	addedAt MonotonicTime
-	// expiresAt is the earliest of the lookups, or 0.
-	expiresAt MonotonicTime
+	// expiresAt is the earliest of the lookups, or 0. reviewAt is the next time to check whether this server still reaches the core.
+	expiresAt, reviewAt MonotonicTime
 	// coreDueAt and cellDueAt are the earliest times of the next reads.
 	coreDueAt, cellDueAt MonotonicTime
+	// dueAt is the time of the next action.
+	dueAt MonotonicTime
 }
 
 // deferralSet reads the keys of deferred lookups in the core, and again in the cell. Those reads have no waiter of their own:
@@ -71,7 +73,7 @@ func (s *deferralSet) addLookups(r *read) {
 	}
 	q, d := s.cell, s.byKey[r.key]
 	if d == nil {
-		d = &deferral{key: r.key}
+		d = &deferral{key: r.key, reviewAt: q.now.Add(recoveryHedgeDelay)}
 		s.byKey[r.key], s.all = d, append(s.all, d)
 	}
 	// A near core answers sooner, and the read of each further lookup repeats that of the earlier ones.
@@ -109,7 +111,7 @@ func (s *deferralSet) maybeReadCore(d *deferral) {
 		return
 	}
 	if home := q.core.findRoute(d.key); home != nil {
-		if dueAt := home.peers[0].pacer.take(q.now, deferralInterval, 1); dueAt != 0 {
+		if dueAt := q.core.takeBatch(home); dueAt != 0 {
 			d.coreDueAt = dueAt
 			return
 		}
@@ -121,13 +123,17 @@ func (s *deferralSet) maybeReadCore(d *deferral) {
 }
 
 func (s *deferralSet) schedule(d *deferral) {
-	s.dueAt = GetEarlier(s.dueAt, d.expiresAt)
+	d.dueAt = 0
+	if len(d.lookups) > 0 {
+		d.dueAt = GetEarlier(d.dueAt, min(d.expiresAt, max(d.reviewAt, s.cell.now)))
+	}
 	if len(d.lookups) > 0 && d.needsCellRead {
-		s.dueAt = GetEarlier(s.dueAt, max(d.cellDueAt, s.cell.now))
+		d.dueAt = GetEarlier(d.dueAt, max(d.cellDueAt, s.cell.now))
 	}
 	if d.needsCoreRead || len(d.lookups) == 0 {
-		s.dueAt = GetEarlier(s.dueAt, max(d.coreDueAt, s.cell.now))
+		d.dueAt = GetEarlier(d.dueAt, max(d.coreDueAt, s.cell.now))
 	}
+	s.dueAt = GetEarlier(s.dueAt, d.dueAt)
 }
 
 // tick starts the reads that are due, and ends the lookups that have expired.
@@ -138,7 +144,12 @@ func (s *deferralSet) tick() {
 	}
 	s.dueAt = 0
 	s.all = slices.DeleteFunc(s.all, func(d *deferral) bool {
+		if q.now < d.dueAt {
+			s.dueAt = GetEarlier(s.dueAt, d.dueAt)
+			return false
+		}
 		s.failLookups(d)
+		s.releaseRequesters(d)
 		if len(d.lookups) == 0 && q.now >= d.coreDueAt {
 			delete(s.byKey, d.key)
 			return true
@@ -166,6 +177,18 @@ func (s *deferralSet) failLookups(d *deferral) {
 		counter, limit, q.result.Err = CountShed, q.now.Add(q.config.Timeout-maxQueueDelay), kv.ErrOverloaded
 	}
 	q.counters[counter] += d.completeLookups(q, nil, func(lookup *deferredLookup) bool { return lookup.expiresAt <= limit })
+}
+
+// releaseRequesters lets the front ends ask elsewhere if this server is cut off from the core. They otherwise wait for it, however slow the core is.
+func (s *deferralSet) releaseRequesters(d *deferral) {
+	q := s.cell
+	if q.now < d.reviewAt {
+		return
+	}
+	if d.reviewAt = q.now.Add(maxCellSilence); q.core.isCutOffFrom(d.key) {
+		q.result = Result{Err: kv.ErrNoQuorum}
+		q.counters[CountCutOffNotices] += d.completeLookups(q, nil, func(lookup *deferredLookup) bool { return lookup.role != roleFrontEnd })
+	}
 }
 
 // handleResult passes q.result, the outcome of r in the cell or in the core, to the deferred lookups that r may answer.

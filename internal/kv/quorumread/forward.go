@@ -198,16 +198,16 @@ func (f *forwarder) watchPendingRelay(r *read) (isExtended bool) {
 		return false
 	}
 	attempt := &r.attempts[r.attemptCount-1]
-	p, deadline := attempt.getPeer(), attempt.sentAt.Add(recoveryHedgeDelay)
-	if !attempt.isPending || q.now >= deadline || q.isUnreachable(p) {
+	p := attempt.getPeer()
+	if !attempt.isPending || q.isUnreachable(p) {
 		return false
 	}
 	if p.unansweredSince == 0 && q.now.Sub(p.heardAt) >= relayWatchInterval {
 		q.counters[CountProbes]++
-		q.request = Request{ID: cellBit, Operation: OperationProbe, SentAt: q.now}
+		q.request = Request{ID: q.reads.lastID % idStep, Operation: OperationProbe, SentAt: q.now}
 		q.sendRequest(p)
 	}
-	q.setTimeout(r, min(q.now.Add(relayWatchInterval), deadline))
+	q.setTimeout(r, q.now.Add(relayWatchInterval))
 	return true
 }
 

@@ -109,6 +109,8 @@ type peer struct {
 	// streamUnansweredSince is the time of the first stream request after the last stream response, or 0.
 	streamUnansweredSince MonotonicTime
 	pacer                 pacer
+	// batches is that of the home groups whose first member is this server.
+	batches batchWindow
 	// window is that of the groups whose first member is this server.
 	window *groupWindow
 	// load is used if the server is in the Reader's own domain.

@@ -63,12 +63,12 @@ func (q *Reader) findCellGroup(key kv.Key) (group kv.Group, ok bool) {
 	return group, false
 }
 
-// isLate reports whether a neighbor would probably answer r sooner than its group. That takes an answer to some request since r was sent,
-// because this server's own link may have stalled.
+// isLate reports whether a neighbor would probably answer r sooner than its group. That takes an answer to a clearly later request,
+// or another late read of the group, because this server or its link may be the slow one.
 func (q *Reader) isLate(r *read) bool {
 	limit := min(max(q.hedge.delay, minDetourDelay), maxCellSilence) + 2*q.core.neighbor.hedge.getDistance()
-	return q.now.Sub(r.roundStartedAt) >= limit && q.queueing.answeredSentAt >= r.roundStartedAt &&
-		r.getUnrequestedSlots()&^q.getUnreachableSlots(r.route) == 0
+	isOvertaken := q.queueing.answeredSentAt.Sub(r.roundStartedAt) >= minDetourDelay/2 || r.roundStartedAt < r.route.window.detour.until
+	return q.now.Sub(r.roundStartedAt) >= limit && isOvertaken && r.getUnrequestedSlots()&^q.getUnreachableSlots(r.route) == 0
 }
 
 // tryDetour is called when the group of r is late or cannot answer. It returns true if it has ended r, and passed its lookups to a neighbor.

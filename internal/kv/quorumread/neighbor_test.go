@@ -119,10 +119,11 @@ func TestKeyThatIsPendingInTheNeighborIsReadInTheCore(t *testing.T) {
 func TestNeighborsAreReadAtABoundedRate(t *testing.T) {
 	n := newNeighborNetwork(t, makeTestKey(0), 1)
 	n.silence(7, 8)
-	n.runLoad(40000, time.Second, 1<<20, nil)
-	count, limit := n.reader.GetCounters()[CountNeighborReads], uint64((time.Second+maxQueueDelay)/neighborReadInterval)+1
+	const duration = 400 * time.Millisecond
+	n.runLoad(20000, duration, 1<<20, nil)
+	count, limit := n.reader.GetCounters()[CountNeighborReads], uint64((duration+maxQueueDelay)/neighborReadInterval)+1
 	if count > limit || count < limit/2 {
-		t.Errorf("neighbor read count = %d in one second, expected %d to %d", count, limit/2, limit)
+		t.Errorf("neighbor read count = %d in %v, expected %d to %d", count, duration, limit/2, limit)
 	}
 	n.runFor(3 * time.Second)
 	n.checkIdle()

@@ -186,7 +186,7 @@ func (q *Reader) retransmit(r *read, slots kv.SlotSet) {
 			// The member is still answering earlier requests.
 			continue
 		}
-		if r.pending.Contains(slot) && p.answeredSentAt > r.sentAt[slot] || p.takeRetry(q.now, q.hedge.delay) {
+		if r.pending.Contains(slot) && p.answeredSentAt > r.sentAt[slot] || !q.isQueuedInCore(r, slot) && p.takeRetry(q.now, q.hedge.delay) {
 			q.counters[CountRetransmissions]++
 			q.send(r, slot, false)
 		}
