@@ -85,8 +85,3 @@ Single runs on such hosts do not rank the latencies. Memory and updates do: each
   probed the same first buckets. No test had a table large enough to show it. Each filled table now has its own seed.
 - **Passing shards away from an overloaded leader,** by the lateness of its ticks, was written but never compared. It moved leaders back and forth during imports, and was dropped.
 - **Compaction of the RAM table** was the largest cost of a value in a cell. A prefetch lowered an overwrite from 2.8 to 1.7 µs. Compacting less often gives 1.1 µs for 13% more memory, which was not taken.
-
-## Questions for the second full size
-
-1. Do leases hold, and do 25 witnesses bear 540 members, on machines that lose half of their CPU time?
-2. What do neighbors, cached values and the cheaper updates leave of the tail with 18 cells, and do colocation and a shorter tick lower it further?

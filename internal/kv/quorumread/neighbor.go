@@ -74,7 +74,7 @@ func (q *Reader) isLate(r *read) bool {
 // tryDetour is called when the group of r is late or cannot answer. It returns true if it has ended r, and passed its lookups to a neighbor.
 func (q *Reader) tryDetour(r *read) bool {
 	d := q.findDetour(r.key)
-	if d == nil || len(r.waiters) == 0 {
+	if d == nil || len(r.waiters) == 0 || q.core.neighbor.findRoute(r.key) == nil {
 		return false
 	}
 	if !q.isNeighbor() {
@@ -92,7 +92,7 @@ func (q *Reader) tryDetour(r *read) bool {
 // moveToNeighbor replaces r by a queued read in the neighbor, unless there is none or the rate of such reads is at its bound.
 func (q *Reader) moveToNeighbor(r *read) (isMoved bool) {
 	neighbor, now := q.core.neighbor, time.Duration(q.now)
-	if len(r.waiters) == 0 || r.detourCount == maxDetourCount || neighbor.findRoute(r.key) == nil || q.neighborBudget.GetDebt(now) >= maxQueueDelay {
+	if len(r.waiters) == 0 || r.detourCount == maxDetourCount || q.neighborBudget.GetDebt(now) >= maxQueueDelay || neighbor.findRoute(r.key) == nil {
 		return false
 	}
 	q.neighborBudget.Charge(neighborReadInterval, 2*maxQueueDelay, now)
