@@ -32,9 +32,7 @@ The shorter tick lowered the median by 4 ms for 45% more packets in the cells, a
 
 | Change | In virtual time |
 | --- | --- |
-| A home group gets three batches for each round trip of queueing, and no more while four are unanswered. | A member that answers after 300 ms gets at most 41 datagrams a second, where the timer sent 83. |
+| A home group gets three batches for each round trip of queueing, and no more while four are unanswered. | A member that answers after 300 ms gets at most 41 datagrams a second, where the timer allows 83. |
 | A request of such a batch is repeated only after 100 ms and two of that member's round trips, or on evidence of a loss. | Without this, the same member got 120. |
 | A front end waits for a relay for as long as that answers. A relay that hears no member of the home group says so. | A result after 800 ms causes no further read. |
 | A leader whose members all answer late spaces its payloads by up to 48 ms in place of 16. | It sends a third of the payloads. One slow member changes nothing. |
-
-A limit on the size of a batch was not needed: by calculation, the three batches of 18 cells are fewer datagrams than the normal load, even at the bound of 4,000 reads a second.
