@@ -118,7 +118,9 @@ func (s *Sender) Flush(now time.Duration) (next time.Duration) {
 func (s *Sender) flushFeeds(now time.Duration) {
 	s.freeBytes, s.queueDelay = s.tuning.SharedWindowBytes, never
 	for _, feed := range s.feeds {
-		feed.visitInFlight(now, func(p *peer, _ int) { s.queueDelay = min(s.queueDelay, p.roundTrip-p.shortestRoundTrip, s.tuning.MaxRetryDelay) })
+		feed.visitInFlight(now, func(p *peer, _ int) {
+			s.queueDelay = min(s.queueDelay, p.roundTrip-p.shortestRoundTrip, s.tuning.MaxRetryDelay)
+		})
 	}
 	if s.queueDelay == never {
 		s.queueDelay = 0
