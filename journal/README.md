@@ -37,6 +37,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [Timers across sites, and slow leaders](elections.md)
 - [Finding new leaders after an attack](leader-discovery.md)
 - [Leaders under overload](leaders-under-overload.md)
+- [Leaders that stay](leader-transfers.md)
+- [The packets and the CPU time of a write](write-costs.md)
 - [Few logs in a small cluster that can still grow](narrow-zones.md)
 - [The release of an import's garbage](garbage-release.md)
 - [One format version for the whole cluster](format-version.md). **Writing formats 1 and 2 is superseded by [format-conversion](format-conversion.md).**

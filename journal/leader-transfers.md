@@ -31,5 +31,7 @@ The counters of the 18 machines that were not attacked gave three causes.
 | Virtual time: ten stalls of the leader's links, of 140 to 280 ms | Transfers | 3 | 0 |
 | A core of 10, whose processes each stop for about 90 ms in every 1.3 s, for 40 s | Transfers | 1 | 0 |
 
+A fleet without cells still gathers the shards of a group at one leader after 3 s, which took 46 to 51 transfers on 60 servers. They share packets and syncs there.
+
 I expected stopped processes to be the noise that matters. They rarely caused a resignation, because a leader reads the queued answers when it resumes. Stalls of the
 links do, and on those machines every packet passed a tunnel in user space. A stall beyond the election timeout still changes the leader.

@@ -49,10 +49,40 @@ A core of 30 with three cells of 5 took 10,000 registry updates a second on 32 i
 Shorter timers save about 10 ms for a tenth more packets, and the core of 600 servers was short of packets, so both stay. The sync overlaps the wait for the cells, so pacing it is free.
 Only a core with cells does so.
 
+## A core of 60
+
+Sixty servers without cells took 20,000 registry updates a second on 32 idle cores, with two domains stopped and 200,000 names. The builds ran alternately, and acknowledged every update.
+The new one also keeps NSEC3 records only in their pages, and has the new sequencer.
+
+| For each update | 2f04df9 | Now |
+| --- | --- | --- |
+| CPU µs, against a goal of 1,500 | 1,293 / 1,212 / 1,197 | 1,120 / 1,137 / 1,133 |
+| TCP segments | 6.1 / 5.4 / 5.5 | 4.0 / 4.0 / 4.0 |
+| Bytes on streams | 6,040 / 5,080 / 5,110 | 3,620 / 3,620 / 3,610 |
+| p50; p99, ms | 63 / 43 / 38; 410 / 270 / 217 | 46 / 46 / 44; 287 / 279 / 258 |
+
+**The peak of 100,000 is not shown,** because it needs about 60 cores. With all 60 servers on 28 cores and 4,096 updates in flight, the cores were saturated at 16,200 / 18,400 / 18,800 a second,
+and 1.6% to 3% of the updates were not acknowledged within 2 s. The peak needs 8,300 a second of each of the 12 groups. One group with 10 shards and 2,048 in flight took
+28,600 / 29,100 / 28,600 on 20 cores, and 16,200 / 16,500 / 17,300 while it fed 18 cells of 5 on 30 shared cores. One storage loop in each server therefore suffices. By projection the
+core takes twice the goal, but a front end of 12 groups shares fewer datagrams.
+
 ## Five servers against etcd
 
-**The limit.** Twice etcd needs about 200 µs for an update, summed over the five servers, which keep 6.5 of their 8 cores busy. They take about 310 µs with 120 shards, 213 µs with 10 shards,
-and 230 µs with 120 shards and four times as many updates in flight. The difference is paid for each log entry, which holds 1.3 updates.
+**Twice etcd is missed, and the rate is that of 2f04df9.** The systems ran alternately on 8 idle cores, with 50,000 names, 512 updates in flight, and 4 s after a warm-up of 2 s.
+
+| Updates/s | Three runs | CPU µs |
+| --- | --- | --- |
+| etcd 3.7.5 | 23,400 / 25,100 / 24,600 | 303 / 281 / 287 |
+| Replacements, 2f04df9 | 24,500 / 22,600 / 23,000 | 259 / 282 / 274 |
+| Replacements, now | 23,500 / 23,700 / 23,000 | 275 / 272 / 276 |
+| The same in a narrow zone | 31,700 / 29,900 / 31,000 | 189 / 211 / 194 |
+| The registry mix, 2f04df9 | 9,200 / 9,200 / 8,600 | 795 / 799 / 843 |
+| The registry mix, now | 10,000 / 10,700 / 10,300 | 728 / 682 / 711 |
+
+Without a warm-up, etcd took only 11,000 to 13,000, which first made the ratio look like 1.4.
+
+**The limit.** The servers keep 6.5 of their 8 cores busy, so twice etcd needs 135 µs for an update, summed over the five. About 80 of the present 275 µs are paid for the many log
+entries, each of which holds 1.3 updates, as the narrow zone shows.
 
 | Part | Share of the CPU time |
 | --- | --- |
@@ -62,7 +92,7 @@ and 230 µs with 120 shards and four times as many updates in flight. The differ
 | Other sockets | 8% |
 | The scheduler, the collector and the sequencer | 13% |
 
-No function outside the kernel takes over 3%. What stands in the way is the number of logs: only one log for several shards would remove a third of the time.
+No function outside the kernel takes over 3%. One log for several shards would give 1.3 times etcd. Twice would also need the front end, the sockets and the scheduler at half their cost.
 
 | Option | Result |
 | --- | --- |
@@ -70,5 +100,3 @@ No function outside the kernel takes over 3%. What stands in the way is the numb
 | Prefetch the state of all replicas that an envelope addresses | Dropped. I took the cost of an entry for cache misses, but handling input fell only from 9.0% to 8.9%. |
 | No linger, or 0.4 or 2 ms; four threads | Within the spread of 15% between equal runs |
 | Several storage loops in a server | Not built. A loop is 60% busy while the cores are 80% busy, and each further loop would divide the packets and syncs that the shards share. |
-
-One group with 10 shards and 16 cores took 17,500 registry updates a second with one loop in each server. The peak of 100,000 needs 8,300 of each of 12 groups.
