@@ -10,7 +10,7 @@ import (
 // number to two groups of a shard, and never lists a number again once it has dropped it.
 type Generation = Epoch
 
-// StaleFlag, in the generation of a read, accepts the records of a member whose lease has expired, if its cell allows that.
+// StaleFlag in the generation of a read accepts the records of a member whose lease has expired, if its cell allows that.
 const StaleFlag Generation = 1 << 31
 
 // Position locates a log entry. Unlike an Index, it also orders the entries of deposed leaders, which never commit.
