@@ -12,6 +12,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Cells in the simulator](cell-simulator.md)
 - [Cells in the catalog, and updates through a cell](cell-operations.md)
 - [Changing the members of cells](cell-changes.md)
+- [Leases of cells](leases.md)
 - [Fills and repairs in a cell](cell-fills.md)
 - [A cell's credentials can only read](cell-trust.md)
 - [Cells on many machines](cells-on-machines.md)

@@ -8,10 +8,19 @@ import (
 	"github.com/stripedns/stripedns/test/harness"
 )
 
-// The restarted server has not seen the import, and gets the catalog from its cell.
 func TestCellServerRestartsWhileTheCoreIsPaused(t *testing.T) {
 	cluster := startCluster(t, 2, 5)
 	waitForWitnesses(t, cluster)
+	restartWhileTheCoreIsPaused(t, cluster)
+}
+
+func TestSingleCellWithoutLeasesRestartsWhileTheCoreIsPaused(t *testing.T) {
+	t.Parallel()
+	restartWhileTheCoreIsPaused(t, harness.Start(t, harness.Options{CellCount: 1, Zones: []string{harness.ExampleZone}, Arguments: []string{"--no-leases"}}))
+}
+
+// The restarted server has not seen the import, and gets the catalog from its cell.
+func restartWhileTheCoreIsPaused(t *testing.T, cluster *harness.Cluster) {
 	cell := cluster.Cells[0]
 	cell[0].Kill()
 	cluster.ImportZone(formatHostZone(constantOrigin, 1))

@@ -13,8 +13,8 @@ import (
 	"github.com/stripedns/stripedns/internal/testing/sim/fault"
 )
 
-// quickSeedCount covers 400 seeds without cells and 200 with them.
-const quickSeedCount = 600
+// quickSeedCount covers 534 seeds without cells, 200 with cells, and 66 with cells that have leases.
+const quickSeedCount = 800
 
 // requiredEvents lists what the quick seeds must reach, besides every kind of fault.
 var requiredEvents = []string{
