@@ -5,7 +5,7 @@ import "github.com/stripedns/stripedns/internal/base/wire"
 // journalTailFormat is the first number of an encoded JournalTail.
 const journalTailFormat = 1
 
-// JournalTail is the Output of a WriteResume whose Key is in JournalZone. It spares the writer the quorum reads of what the
+// JournalTail is the Output of a WriteFetch, or of a WriteResume whose Key is in JournalZone. It spares the writer the quorum reads of what the
 // shard has journaled since the last such write. It may be incomplete, and a leader of Format3 sends none.
 type JournalTail struct {
 	// Version is that of Key at some moment after the request. Value is the acknowledged value of that version, or nil if the leader
@@ -52,9 +52,9 @@ func ParseJournalTail(encoded []byte) (tail JournalTail) {
 
 // AsksForJournalTail reports whether the result of w has a JournalTail, which does not fit a datagram.
 func (w *Write) AsksForJournalTail() bool {
-	return w.Kind == WriteResume && w.Key.Zone() == JournalZone
+	return w.Kind == WriteResume && w.Key.Zone() == JournalZone || w.Kind == WriteFetch
 }
 
-// TailAbridger may replace the values of the Records of a JournalTail by shorter ones. request is the Data of the WriteResume. It
+// TailAbridger may replace the values of the Records of a JournalTail by shorter ones. request is the Data of the write. It
 // runs at the shard's leader, must not block or panic, and must not modify a value.
 type TailAbridger func(records []Item, request []byte)

@@ -51,6 +51,9 @@ const (
 	// WriteAdvanceArbiter goes to the server that leads Shard, and has no log entry. If ExpectedVersion is the token of that
 	// server's Arbiter, it draws a new one, and otherwise ends with VersionMismatch. ParseArbiter takes either result.
 	WriteAdvanceArbiter
+	// WriteFetch changes nothing. Its Output is a JournalTail whose Records are the values of ReadKeys, which are in JournalZone, as far as they fit.
+	// Data is that of a WriteResume. It needs Format4.
+	WriteFetch
 )
 
 // WriteClass says on whose behalf a write is made, which decides whether a shard that is short of disk space admits it.

@@ -54,6 +54,17 @@ type rateMeter struct {
 	delegated []kv.ZoneID
 }
 
+// getJournals returns journals that may abridge the changes of the delegated zones.
+func (s *Sequencer) getJournals(delegated []kv.ZoneID) journal.Journals {
+	journals, state := s.log.getJournals(), s.log.Catalog.GetState()
+	for _, id := range delegated {
+		if served := state.FindZoneByID(id); served != nil {
+			journals.AbridgedZones = append(journals.AbridgedZones, journal.AbridgedZone{ApexKey: s.log.makeApexKey(served), Apex: served.Layout.Apex})
+		}
+	}
+	return journals
+}
+
 // chooseDelegated takes the events of a new round, and returns its cursor.Delegated. A zone stays delegated down to half the rate.
 func (s *Sequencer) chooseDelegated(published []journal.Event) []kv.ZoneID {
 	m, now, isDelegated := &s.rates, s.options.Now(), map[kv.ZoneID]bool{}
@@ -66,18 +77,14 @@ func (s *Sequencer) chooseDelegated(published []journal.Event) []kv.ZoneID {
 			isDelegated[event.Key.Zone()] = true
 		}
 	}
-	state := s.log.Catalog.GetState()
-	if elapsed := now.Sub(m.startedAt).Abs(); elapsed >= rateInterval && state.GetFormat() >= kv.Format4 {
+	if elapsed := now.Sub(m.startedAt).Abs(); elapsed >= rateInterval && s.log.Catalog.GetState().GetFormat() >= kv.Format4 {
 		limit, previous := int(float64(s.options.DelegationRate)*elapsed.Seconds()), m.delegated
-		var zones []journal.AbridgedZone
 		m.delegated = nil
 		for _, id := range slices.Sorted(maps.Keys(m.sizes)) {
-			isFast := m.sizes[id] >= limit || slices.Contains(previous, id) && m.sizes[id] >= limit/2
-			if served := state.FindZoneByID(id); isFast && served != nil && len(zones) < maxDelegatedZones {
-				m.delegated, zones = append(m.delegated, id), append(zones, journal.AbridgedZone{ApexKey: s.log.makeApexKey(served), Apex: served.Layout.Apex})
+			if (m.sizes[id] >= limit || slices.Contains(previous, id) && m.sizes[id] >= limit/2) && len(m.delegated) < maxDelegatedZones {
+				m.delegated = append(m.delegated, id)
 			}
 		}
-		s.orderer.SetAbridgedZones(zones)
 		m.sizes, m.startedAt = map[kv.ZoneID]int{}, now
 	}
 	for _, id := range m.delegated {

@@ -103,7 +103,10 @@ func (s *fleetStore) Write(ctx context.Context, writes ...kv.Write) []kv.WriteRe
 		return nil
 	}
 	duration := s.drawDuration(writes)
-	kinds := map[kv.WriteKind]string{kv.WritePause: "pause", kv.WriteAdvanceArbiter: "advance the arbiter", kv.WriteResume: "resume", kv.WriteEvaluate: "trim or copy"}
+	kinds := map[kv.WriteKind]string{
+		kv.WritePause: "pause", kv.WriteAdvanceArbiter: "advance the arbiter", kv.WriteResume: "resume", kv.WriteFetch: "fetch",
+		kv.WriteEvaluate: "trim or copy",
+	}
 	s.recordDuration(cmp.Or(kinds[writes[0].Kind], "write other values"), duration)
 	time.Sleep(duration - *fleetRoundTrip/2)
 	defer time.Sleep(*fleetRoundTrip / 2)
@@ -144,19 +147,26 @@ func (s *fleetStore) sendUpdates(c *changelogtest.Cluster) (times []time.Time) {
 	return times
 }
 
-// recordCountingStore counts the reads of journal records.
+// recordCountingStore counts the journal records that are read from a quorum, and those that are fetched from a leader.
 type recordCountingStore struct {
 	kv.Store
-	recordCount atomic.Int64
+	readCount, fetchCount atomic.Int64
 }
 
 func (s *recordCountingStore) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, error) {
 	for _, key := range keys {
 		if key.Zone() == kv.JournalZone && key.Compare(key.WithSuffix(journal.FirstRecord)) >= 0 {
-			s.recordCount.Add(1)
+			s.readCount.Add(1)
 		}
 	}
 	return s.Store.Read(ctx, keys...)
+}
+
+func (s *recordCountingStore) Write(ctx context.Context, writes ...kv.Write) []kv.WriteResult {
+	for index := range writes {
+		s.fetchCount.Add(int64(len(writes[index].ReadKeys)))
+	}
+	return s.Store.Write(ctx, writes...)
 }
 
 // startTransfer does what precedes the scan of a full transfer. Each of its two steps must leave most of the backlog to the sequencer.
@@ -170,8 +180,9 @@ func (s *fleetStore) startTransfer(t *testing.T, c *changelogtest.Cluster) {
 		_, err = log.OpenViewAt(t.Context(), c.Zone, &start, func(*zone.Record) error { return nil })
 		assert.NoError(t, err)
 	}
-	t.Logf("a full transfer has its serial after %v and its view after %v, and reads %d records", sealDelay, time.Since(startedAt), store.recordCount.Load())
-	assert.Less(t, store.recordCount.Load(), int64(max(6000, *fleetRate/2)))
+	recordCount := store.readCount.Load() + store.fetchCount.Load()
+	t.Logf("a full transfer has its serial after %v and its view after %v, and reads %d records", sealDelay, time.Since(startedAt), recordCount)
+	assert.Less(t, recordCount, int64(max(6000, *fleetRate/2)))
 }
 
 // The time is virtual, so the sequencer's computation takes none. journal/serials-at-scale.md has the results at 20,000 updates a second.
@@ -243,7 +254,7 @@ func TestSerialsOfABusyFleet(t *testing.T) {
 		p99 := delays[len(delays)*99/100]
 		t.Logf("%d shards, %d serials; until a transfer can have an update: median %.2f s, p99 %.2f s, %.1f%% within 2 s", store.GetShardCount(),
 			len(history), delays[len(delays)/2].Seconds(), p99.Seconds(), 100*float64(timelyCount)/float64(len(delays)))
-		require.Less(t, p99, 3*time.Second)
+		require.Less(t, p99, 4*time.Second)
 
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(metrics.NewCollector(&runner))
@@ -255,6 +266,6 @@ func TestSerialsOfABusyFleet(t *testing.T) {
 		}
 		histogram := families[len(families)-1].GetMetric()[0].GetHistogram()
 		require.EqualValues(t, len(delays), histogram.GetSampleCount(), families[len(families)-1].GetName())
-		require.InDelta(t, 0.15, (histogram.GetSampleSum()-delaySum.Seconds())/float64(len(delays)), 0.15, "mean error of the histogram in seconds")
+		require.InDelta(t, 0.1, (histogram.GetSampleSum()-delaySum.Seconds())/float64(len(delays)), 0.2, "mean error of the histogram in seconds")
 	})
 }

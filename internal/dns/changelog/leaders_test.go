@@ -37,6 +37,16 @@ func (s *leaderStore) Write(ctx context.Context, writes ...kv.Write) (results []
 		case kv.WriteResume:
 			result = s.resumptions[write.ExpectedVersion][write.Shard-1]
 			result.Output = s.readTail(context.WithoutCancel(ctx), write.Shard, write.Key, write.Data)
+		case kv.WriteFetch:
+			var tail kv.JournalTail
+			records, _ := s.Read(context.WithoutCancel(ctx), write.ReadKeys...)
+			for index, record := range records {
+				if record.Value != nil {
+					tail.Records = append(tail.Records, kv.Item{Key: write.ReadKeys[index], Value: record.Value})
+				}
+			}
+			journal.AbridgeTail(tail.Records, write.Data)
+			result.Output = tail.Encode()
 		case kv.WriteAdvanceArbiter:
 			s.endPeriod(ctx, write.ExpectedVersion)
 			fallthrough

@@ -27,8 +27,8 @@ const (
 	roundBurst = 3
 	// roundTimeout lets one round publish the largest backlog on a busy cluster.
 	roundTimeout = 10 * time.Minute
-	// seriesLength keeps the pauses going while a round is stored.
-	seriesLength = 6
+	// seriesLength keeps the leaders sending their records during a slow round. Otherwise the next one would be slower still.
+	seriesLength = 150
 )
 
 // delayBounds are those of the buckets of sequencer_update_delay_seconds.

@@ -77,6 +77,8 @@ type Sequencer struct {
 	rates   rateMeter
 	// cursor is the last round, which is complete. If it is nil, the following fields are invalid.
 	cursor *cursor
+	// generation is that of the last loaded cursor.
+	generation uint64
 	// idleSince, unless zero, is the start of the first round since cursor was last checked or written.
 	idleSince time.Time
 	// ends is the result of the last pass over the journals, and held has its unpublished events.
@@ -199,7 +201,14 @@ func (s *Sequencer) load(ctx context.Context) error {
 	}
 	s.ends, s.trimmed, s.weights, s.trim = round.To.Ends, round.Trimmed, make([]int, len(round.Trimmed)), nil
 	s.unsealed, s.lastResults, s.inherited, s.isBusy = map[kv.ZoneID]*uint32{}, map[kv.ZoneID]*zoneResults{}, nil, false
-	s.orderer.Reset()
+	if s.rates.delegated == nil {
+		s.rates.delegated = round.Delegated
+	}
+	// A failed round keeps what the leaders have sent meanwhile.
+	if s.orderer.Restart(); round.Generation != s.generation || round.IsStarting {
+		s.orderer.Reset()
+		s.generation = round.Generation
+	}
 	for index, start := range round.From.GetStarts() {
 		s.weights[index] = int(start-min(start, s.trimmed[index])) * eventWeight
 	}
@@ -215,7 +224,7 @@ func (s *Sequencer) load(ctx context.Context) error {
 	if round.ChunkSize > 0 {
 		return s.applyRoundInChunks(ctx, round)
 	}
-	events, err := s.log.getJournals().ReadEvents(ctx, &round.From, round.To.Ends)
+	events, err := s.getJournals(round.Delegated).ReadEvents(ctx, &round.From, round.To.Ends)
 	if err != nil {
 		return s.handleReadError(ctx, round, err)
 	}
@@ -238,7 +247,7 @@ func (s *Sequencer) handleReadError(ctx context.Context, round *cursor, err erro
 }
 
 func (s *Sequencer) publishNewEvents(ctx context.Context) error {
-	journals := s.log.getJournals()
+	journals := s.getJournals(s.rates.delegated)
 	journals.MaxMemory, journals.MaxBytes = s.options.MaxEventMemory, s.options.MaxBacklog
 	reading, err := s.orderer.ReadEvents(ctx, journals, s.ends, s.held)
 	if err != nil {

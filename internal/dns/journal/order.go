@@ -37,7 +37,9 @@ const (
 	maxPassesPerPause = 3
 	// During a series of pauses, a pass follows passInterval without a successful one. A transaction that has been incomplete
 	// for slowTransactionInstants is looked up as often.
-	passInterval            = time.Second
+	passInterval = time.Second
+	// busyPassInterval replaces it beside a very busy zone, whose next pause a pass would delay.
+	busyPassInterval        = 3 * time.Second
 	slowTransactionInstants = 8
 	// A backlog needs little memory. It may have backlogLimitFactor times Journals.MaxBytes, unless
 	// reading it takes over maxBacklogReadDuration: one round must read it again, and store it.
@@ -68,11 +70,14 @@ func NewOrderer(options PauseOptions) *Orderer {
 	return &Orderer{pauser: pauser{PauseOptions: options}}
 }
 
-// Reset precedes a ReadEvents that does not continue the last one. Every later Instant follows the call.
+// Reset makes every later Instant follow the call, and discards what the leaders have sent.
 func (o *Orderer) Reset() {
 	o.pauser.reset()
-	o.hasNewInstant = true
+	o.Restart()
 }
+
+// Restart precedes a ReadEvents whose held events have lost their Instant.
+func (o *Orderer) Restart() { o.hasNewInstant = true }
 
 // IsPausing reports whether a series of pauses is running. ReadEvents then returns what the leaders have sent so far.
 func (o *Orderer) IsPausing() bool { return o.pauser.isDelivering() }
@@ -111,8 +116,14 @@ func (o *Orderer) ReadEvents(ctx context.Context, journals Journals, starts []ui
 	}
 	if o.hasNewInstant && LacksInstant(held) {
 		o.pauser.requestPauses(ctx, journals)
+	} else if o.hasNewInstant {
+		o.pauser.shortenSeries()
 	}
-	isPausing := o.IsPausing() && o.pauser.Now().Sub(o.instantAt).Abs() < passInterval
+	interval := passInterval
+	if len(journals.AbridgedZones) > 0 {
+		interval = busyPassInterval
+	}
+	isPausing := o.IsPausing() && o.pauser.Now().Sub(o.instantAt).Abs() < interval
 	taken := o.pauser.tails.takeNews(journals.ShardCount)
 	if o.needsPass || len(taken.pauses) == 0 && !isPausing {
 		clear(taken.counters)
@@ -131,6 +142,7 @@ func (o *Orderer) ReadEvents(ctx context.Context, journals Journals, starts []ui
 			err = o.addEvents(ctx, &reading, journals, starts, &taken, &unorderedBytes)
 		}
 		if err != nil {
+			o.pauser.tails.putBack(taken)
 			return Reading{}, err
 		}
 		o.assignInstants(&reading, taken.pauses)

@@ -23,6 +23,8 @@ const (
 	maxIntervalDoublings  = 4
 	// arbiterSlack is by how much the arbiter may answer later than a typical leader commits, before another server replaces it.
 	arbiterSlack = 10 * time.Millisecond
+	// idlePauseCount pauses follow the last reading that needed one, in case the zone is busy again.
+	idlePauseCount = 4
 	// maxResumeCalls bounds the concurrent calls of one resumption. The reply of one shard is useful before those of the others.
 	maxResumeCalls = 256
 )
@@ -35,8 +37,8 @@ type PauseOptions struct {
 	OnPause func(hasSucceeded bool)
 	// OnResumption, unless nil, receives the time that the slowest shard took for the log entry that ends a pause.
 	OnResumption func(duration time.Duration)
-	// StartTask, unless nil, runs a task that may outlast the call of ReadEvents. The pauses then form a series, which ends
-	// SeriesLength pauses after the last call that needed one.
+	// StartTask, unless nil, runs a task that may outlast the call of ReadEvents. The pauses then form a series. It ends soon after a
+	// call that needs none, and otherwise SeriesLength pauses after the last call.
 	StartTask    func(task func(context.Context))
 	SeriesLength int
 }
@@ -77,7 +79,7 @@ func (p *pauser) requestPauses(ctx context.Context, journals Journals) {
 	}
 	p.mutex.Lock()
 	wasRunning := p.isSeriesRunning
-	p.remainingCount, p.isSeriesRunning = max(p.SeriesLength, 1), true
+	p.remainingCount, p.isSeriesRunning, p.abridgedZones = max(p.SeriesLength, 1), true, encodeAbridgedZones(journals.AbridgedZones)
 	p.mutex.Unlock()
 	if !wasRunning {
 		p.runTask(ctx, func(ctx context.Context) { p.runSeries(ctx, &journals) })
@@ -100,11 +102,11 @@ func (p *pauser) reset() {
 	p.tails.reset()
 }
 
-// SetAbridgedZones makes the leaders abridge the changes of zones from the next pause on. It needs kv.Format4.
-func (o *Orderer) SetAbridgedZones(zones []AbridgedZone) {
-	o.pauser.mutex.Lock()
-	defer o.pauser.mutex.Unlock()
-	o.pauser.abridgedZones = encodeAbridgedZones(zones)
+// shortenSeries follows a reading that has needed no pause.
+func (p *pauser) shortenSeries() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.remainingCount = min(p.remainingCount, idlePauseCount)
 }
 
 // isDelivering reports whether further tails are expected soon.

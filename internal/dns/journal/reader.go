@@ -36,6 +36,8 @@ type Journals struct {
 	Store      kv.Store
 	ShardCount int
 	Format     kv.Format
+	// AbridgedZones lists the zones whose changes a read may return without their values.
+	AbridgedZones []AbridgedZone
 	// MaxBytes is the size from which a read of values or events returns ErrBacklog.
 	MaxBytes int
 	// MaxMemory is the sum of Event.GetMemorySize from which an Orderer keeps only summaries.
@@ -62,6 +64,10 @@ type batchReader struct {
 	recordCount int
 	// known holds records that need no read.
 	known map[kv.Key][]byte
+	// fetched is the result of the last fetchRecords, which was for the next fetchedCount locations. fetchesNothing ends those calls.
+	fetched        map[kv.Key][]byte
+	fetchedCount   int
+	fetchesNothing bool
 }
 
 func (j Journals) newBatchReader() *batchReader {
@@ -231,7 +237,12 @@ func (r *batchReader) visitEvents(ctx context.Context, cut *Cut, ends []uint64, 
 	}
 	var events []Event
 	for r.recordCount += len(locations); len(locations) > 0; {
-		values, err := r.readRecordsOrCounters(ctx, locations, counters)
+		if r.fetchedCount == 0 {
+			if err := r.fetchRecords(ctx, locations, counters); err != nil {
+				return err
+			}
+		}
+		values, err := r.readRecordsOrCounters(ctx, locations[:r.fetchedCount], counters)
 		if err != nil {
 			return fmt.Errorf("read the journals: %w", err)
 		}
@@ -246,7 +257,7 @@ func (r *batchReader) visitEvents(ctx context.Context, cut *Cut, ends []uint64, 
 				}
 			}
 		}
-		locations = locations[len(values):]
+		locations, r.fetchedCount = locations[len(values):], r.fetchedCount-len(values)
 	}
 	return nil
 }
@@ -326,14 +337,6 @@ func (r *batchReader) readRecordsOrCounters(ctx context.Context, locations []rec
 			return nil, err
 		}
 	}
-}
-
-// findKnown returns the record at location, or nil if r.known lacks it.
-func (r *batchReader) findKnown(location recordLocation) []byte {
-	if value := r.known[r.MakeKey(location.shard, getRingSuffix(location.number))]; isRingRecord(value, location.number) {
-		return value
-	}
-	return r.known[r.MakeKey(location.shard, location.number)]
 }
 
 // makeRecordKeys returns the key of the record at each of the locations with those indexes, in the ring or outside it.

@@ -9,8 +9,13 @@ import (
 // eventMemorySize is about the size of an Event. The chunks of a stored round depend on it, so it is part of the disk format.
 const eventMemorySize = 128
 
-// GetMemorySize returns about the bytes that e occupies with its values.
-func (e *Event) GetMemorySize() int { return eventMemorySize + e.GetValuesSize() }
+// abridgedWeightDivisor is the ratio of the default Journals.MaxBytes to the default Journals.MaxMemory.
+const abridgedWeightDivisor = 4
+
+// GetMemorySize returns about the bytes that e occupies. A share of the absent values counts too, because a successor may have to read them.
+func (e *Event) GetMemorySize() int {
+	return eventMemorySize + len(e.Old) + len(e.New) + (int(e.abstract.OldSize)+int(e.abstract.NewSize))/abridgedWeightDivisor
+}
 
 // GetValuesSize returns the bytes of Old and New, also if e is abridged.
 func (e *Event) GetValuesSize() int {

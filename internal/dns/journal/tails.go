@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -129,6 +130,17 @@ func (t *tails) takeNews(shardCount int) (taken news) {
 		taken.counters[id-1] = shard.counter
 	}
 	return taken
+}
+
+// putBack undoes a takeNews whose caller has failed.
+func (t *tails) putBack(taken news) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if taken.records == nil {
+		taken.records = map[kv.Key][]byte{}
+	}
+	maps.Copy(taken.records, t.records)
+	t.news = news{pauses: append(taken.pauses, t.pauses...), records: taken.records, recordsSize: taken.recordsSize + t.recordsSize}
 }
 
 // GetEarliestTime returns the last time at which event is known to have been unacknowledged, or the zero value.

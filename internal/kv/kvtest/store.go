@@ -205,6 +205,8 @@ func (c *cluster) applyWrite(write kv.Write) kv.WriteResult {
 		output = (&evaluation.Entry{State: target, Now: time.Now}).EncodePublication()
 	case kv.WritePin:
 		target.pins[write.Pin] = maps.Clone(target.values)
+	case kv.WriteFetch:
+		target.index-- // It fails no pause, and returns no record.
 	case kv.WriteResume:
 		if write.ExpectedVersion != target.index-1 {
 			return kv.WriteResult{Outcome: kv.VersionMismatch}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -16,7 +17,9 @@ const (
 	// maxPauseCount lets the resumption of one pause arrive after several later pauses.
 	maxPauseCount = 8
 	// minQueryInterval separates the queries of a pause while one is unanswered, so that their rate does not follow that of the writes.
-	minQueryInterval = 20 * time.Millisecond
+	// Slow writes hide a longer wait, so queriesPerLatency of them in the time of one write suffice.
+	minQueryInterval  = 20 * time.Millisecond
+	queriesPerLatency = 5
 	// maxTransferDeferral is the age of a pause from which a leadership transfer no longer waits for its resumption.
 	maxTransferDeferral = time.Second
 )
@@ -37,18 +40,14 @@ type arbitratedPause struct {
 	// hasEnded is set together with lastIndex. isResumed says that the log has the kv.WriteResume.
 	hasEnded, isResumed bool
 	lastIndex           kv.Index
-	// timeout limits the wait of one entry.
-	timeout, startedAt time.Duration
+	// timeout limits the time from blockedAt on. That, unless 0, is when a follower first acknowledged held[0]. A leader whose own links
+	// or processors are slow thus fails no pause.
+	timeout, blockedAt, startedAt time.Duration
 	// held lists the entries that wait for the arbiter, in order.
-	held []heldEntry
+	held []kv.Index
 	// The last query covered the entries up to queriedIndex, and was sent at queriedAt.
 	queriedIndex kv.Index
 	queriedAt    time.Duration
-}
-
-type heldEntry struct {
-	index    kv.Index
-	loggedAt time.Duration
 }
 
 // pauseSet holds the latest pauses of one term, oldest first. They are independent of each other.
@@ -142,7 +141,7 @@ func (p *writePipeline) endArbitratedPause(pause *arbitratedPause) {
 		return
 	}
 	if pause.hasEnded, pause.lastIndex = true, p.store.log.getLastIndex(); len(pause.held) > 0 {
-		pause.lastIndex, pause.held = pause.held[0].index-1, nil
+		pause.lastIndex, pause.held = pause.held[0]-1, nil
 	}
 }
 
@@ -157,7 +156,7 @@ func (p *writePipeline) holdEntries(lastIndex kv.Index) {
 			if w.Write.Kind == kv.WriteResume {
 				pause.isResumed = pause.isResumed || w.Write.ExpectedVersion == pause.token
 			} else if !pause.hasEnded && !w.Write.SkipsArbiter {
-				pause.held = append(pause.held, heldEntry{w.index, p.env.now})
+				pause.held = append(pause.held, w.index)
 			}
 		}
 	}
@@ -167,22 +166,22 @@ func (p *writePipeline) holdEntries(lastIndex kv.Index) {
 func (p *writePipeline) queryArbiters() {
 	now := p.env.now
 	p.arbitrated.pauses = slices.DeleteFunc(p.arbitrated.pauses, func(pause *arbitratedPause) bool {
-		hasTimedOut := len(pause.held) > 0 && now-pause.held[0].loggedAt >= pause.timeout
+		hasTimedOut := len(pause.held) > 0 && pause.blockedAt != 0 && now-pause.blockedAt >= pause.timeout
 		return hasTimedOut || now-pause.startedAt >= maxArbitratedPause
 	})
 	for _, pause := range p.arbitrated.pauses {
 		if len(pause.held) == 0 {
 			continue
 		}
-		query := arbiterQuery{Period: pause.arbiter.Token, Pause: pause.token, LastIndex: pause.held[len(pause.held)-1].index}
-		dueAt := pause.queriedAt + minQueryInterval
+		query := arbiterQuery{Period: pause.arbiter.Token, Pause: pause.token, LastIndex: pause.held[len(pause.held)-1]}
+		dueAt := pause.queriedAt + max(minQueryInterval, p.latency/queriesPerLatency)
 		if query.LastIndex == pause.queriedIndex {
-			dueAt = pause.queriedAt + p.env.tuning.getTick()
+			dueAt = max(dueAt, pause.queriedAt+p.env.tuning.getTick())
 		}
 		switch {
 		case pause.arbiter.Server == p.env.options.Server:
 			p.handleArbiterReply(p.env.arbiter.answerQuery(&query))
-		case pause.held[0].index > pause.queriedIndex || now >= dueAt:
+		case pause.held[0] > pause.queriedIndex || now >= dueAt:
 			pause.queriedIndex, pause.queriedAt = query.LastIndex, now
 			p.env.send(pause.arbiter.Server, message{Shard: p.store.shard, ArbiterQuery: new(query)})
 		default:
@@ -202,17 +201,25 @@ func (p *writePipeline) handleArbiterReply(reply *arbiterQuery) {
 	switch {
 	case pause == nil:
 	case reply.IsCurrent:
-		pause.held = slices.DeleteFunc(pause.held, func(entry heldEntry) bool { return entry.index <= reply.LastIndex })
+		heldCount := len(pause.held)
+		if pause.held = slices.DeleteFunc(pause.held, func(index kv.Index) bool { return index <= reply.LastIndex }); len(pause.held) < heldCount {
+			pause.blockedAt = 0
+		}
 	default:
 		p.endArbitratedPause(pause)
 	}
 }
 
 // tryDelay keeps the successful MsgAppResp m if it covers a held entry. That merely delays a message, as the network may.
-func (s *pauseSet) tryDelay(m *raftpb.Message) bool {
-	isHeld := slices.ContainsFunc(s.pauses, func(pause *arbitratedPause) bool {
-		return len(pause.held) > 0 && pause.held[0].index <= kv.Index(m.GetIndex())
-	})
+func (p *writePipeline) tryDelay(m *raftpb.Message) (isHeld bool) {
+	s := &p.arbitrated
+	for _, pause := range s.pauses {
+		if len(pause.held) > 0 && pause.held[0] <= kv.Index(m.GetIndex()) {
+			if isHeld = true; RaftID(m.GetFrom()) != p.store.ID {
+				pause.blockedAt = cmp.Or(pause.blockedAt, p.env.now)
+			}
+		}
+	}
 	if isHeld {
 		s.delayed = append(s.delayed, m)
 	}

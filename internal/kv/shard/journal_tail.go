@@ -11,6 +11,8 @@ const (
 	tailLifetime = 5 * time.Second
 	// maxTailSize bounds the records of one tail. The writer reads further ones from a quorum.
 	maxTailSize = kv.MaxValueSize
+	// maxFetchCount bounds the keys of a kv.WriteFetch that the leader looks at.
+	maxFetchCount = 1024
 )
 
 // tailCollector builds the kv.JournalTail of the next kv.WriteResume from the writes that the leader acknowledges.
@@ -30,14 +32,13 @@ func (p *writePipeline) collectTail(w *write) {
 	if p.env.now >= c.expiresAt {
 		*c = tailCollector{}
 	}
-	if w.Write.AsksForJournalTail() {
+	if w.Write.Kind == kv.WriteFetch {
+		w.result.Output = p.encodeTail(w, &kv.JournalTail{Records: w.records})
+	} else if w.Write.AsksForJournalTail() {
 		if c.key != w.Write.Key || c.tail.Value == nil {
 			c.tail.Version, c.tail.Value = p.store.table.Get(w.Write.Key).Version, nil
 		}
-		if abridge := p.env.options.AbridgeTail; abridge != nil && len(w.Write.Data) > 0 {
-			abridge(c.tail.Records, w.Write.Data)
-		}
-		w.result.Output = c.tail.Encode()
+		w.result.Output = p.encodeTail(w, &c.tail)
 		c.key, c.expiresAt, c.tail.Records, c.size = w.Write.Key, p.env.now+tailLifetime, nil, 0
 		c.isAbridging = len(w.Write.Data) > 0
 	}
@@ -53,4 +54,28 @@ func (p *writePipeline) collectTail(w *write) {
 			}
 		}
 	}
+}
+
+func (p *writePipeline) encodeTail(w *write, tail *kv.JournalTail) []byte {
+	if abridge := p.env.options.AbridgeTail; abridge != nil && len(w.Write.Data) > 0 {
+		abridge(tail.Records, w.Write.Data)
+	}
+	return tail.Encode()
+}
+
+// fetchRecords sets w.records for a kv.WriteFetch, or returns false if w has to wait for fragments.
+func (p *writePipeline) fetchRecords(w *write) (isComplete bool) {
+	p.evaluating, w.records, isComplete = w, nil, true
+	totalSize := 0
+	for _, key := range w.Write.ReadKeys[:min(len(w.Write.ReadKeys), maxFetchCount)] {
+		if key.Zone() != kv.JournalZone {
+			continue
+		}
+		if version, size := p.GetVersion(key); version != 0 && totalSize+size <= maxTailSize {
+			value := p.GetValue(key, version)
+			w.records, totalSize, isComplete = append(w.records, kv.Item{Key: key, Value: key.RemoveHint(value)}), totalSize+size, isComplete && value != nil
+		}
+	}
+	p.evaluating = nil
+	return isComplete
 }

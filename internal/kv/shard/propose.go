@@ -130,6 +130,10 @@ func (p *writePipeline) buildCommand(w *write, index kv.Index) *command {
 		c.Attachment, c.Result.Output = w.Write.Data, p.entry.EncodePublication()
 	case kv.WritePin:
 		c.Pin = w.Write.Pin
+	case kv.WriteFetch:
+		if !p.fetchRecords(w) {
+			return nil
+		}
 	case kv.WriteResume:
 		c.Result = w.result
 	}

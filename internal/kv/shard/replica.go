@@ -155,7 +155,7 @@ func (r *replica) step(m *raftpb.Message) {
 		if m.GetReject() && r.leader != nil {
 			r.leader.activateStandbys()
 		} else if r.leader != nil {
-			if r.leader.writes.arbitrated.tryDelay(m) {
+			if r.leader.writes.tryDelay(m) {
 				return
 			}
 			r.leader.clampAcknowledgement(m)

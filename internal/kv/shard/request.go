@@ -105,7 +105,7 @@ func GetWriteSize(write *kv.Write) int {
 
 // ValidateWrite returns an error if no leader would accept write.
 func ValidateWrite(write *kv.Write) error {
-	if write.Kind < kv.WriteEvaluate || write.Kind > kv.WriteAdvanceArbiter {
+	if write.Kind < kv.WriteEvaluate || write.Kind > kv.WriteFetch {
 		return fmt.Errorf("unknown write kind %d", write.Kind)
 	}
 	if size := GetWriteSize(write); size > kv.MaxWriteSize {

@@ -49,6 +49,8 @@ type write struct {
 	result     Result
 	changes    []kv.Item
 	hasReceipt bool
+	// records is the result of a kv.WriteFetch.
+	records []kv.Item
 }
 
 // writePipeline takes the requests of one term from their arrival, through their evaluation, to their

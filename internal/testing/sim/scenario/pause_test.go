@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"testing"
@@ -70,6 +71,34 @@ func TestEntryAfterTheInstantCommitsAfterIt(t *testing.T) {
 	c.connect(c.A, c.GetServer(arbiter.Server))
 	c.await("the write", write)
 	c.expectResumeAt(token, lastIndex)
+}
+
+// Every message of the leader takes longer than the timeout of the pause.
+func TestSlowLeaderFailsNoPause(t *testing.T) {
+	const timeout = 40 * time.Millisecond
+	c := newClusterWithGroups(t, 1, []kv.Group{firstGroup})
+	arbiter := kv.ParseArbiter(new(c.advanceArbiter(0)))
+	token := c.submit(kv.NewArbitratedPause(dataShard, timeout, arbiter)).Version
+	c.setLinks([]*world.Server{c.A}, c.Servers, world.Buffering)
+	write := c.start(c.reader, func() bool {
+		return c.reader.Write(context.Background(), kv.Write{Kind: kv.WritePublish, Shard: dataShard, CatalogVersion: 1})[0].Err == nil
+	})
+	c.RunFor(3 * timeout)
+	c.connect(c.Servers...)
+	c.await("the write", write)
+	require.Equal(t, kv.Applied, c.advanceArbiter(arbiter.Token).Outcome)
+	c.expectResumeAt(token, getStatus(c.A).Applied)
+}
+
+// The leader has only a fragment of the record.
+func TestFetchReturnsAReducedRecord(t *testing.T) {
+	c := newCluster(t)
+	key, value := kv.MakeShardKey(kv.JournalZone, dataShard, 1, 20), bytes.Repeat([]byte{byte(kv.TagJournal)}, 5000)
+	c.submit(kv.Write{Kind: kv.WriteCompareAndSwap, CatalogVersion: kv.AnyCatalog, Key: key, Data: value})
+	c.RunFor(time.Minute)
+	result := c.submit(kv.Write{Kind: kv.WriteFetch, Shard: dataShard, ReadKeys: []kv.Key{key.WithSuffix(21), key}})
+	require.Equal(t, []kv.Item{{Key: key, Value: value}}, kv.ParseJournalTail(result.Output).Records)
+	c.verify()
 }
 
 // The shard is paused nearly all the time while its preferred leader returns.

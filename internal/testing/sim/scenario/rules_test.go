@@ -53,16 +53,19 @@ var mutations = []mutation{
 	{"TestPassOverABusyZoneOrdersNothing", []patch{weaken("dns/journal/order.go", "!isBusy[event.Key.Zone()]")}},
 	{"TestBusyZoneGetsSerialsByAPause", []patch{suppress("dns/journal/order.go", "LacksInstant(held)")}},
 	{"TestInterruptedPauseOrdersNothing", []patch{weaken("dns/journal/pauses.go", "result.Outcome == kv.Applied")}},
-	{"TestWriteDoesNotWaitForTheEndOfAnArbitratedPause", []patch{suppress("kv/shard/arbitrated_pause.go", "entry.index <= reply.LastIndex")}},
+	{"TestWriteDoesNotWaitForTheEndOfAnArbitratedPause", []patch{suppress("kv/shard/arbitrated_pause.go", "index <= reply.LastIndex")}},
 	{"TestWriteWithSkipsArbiterNeedsNoAnswer", []patch{weaken("kv/shard/arbitrated_pause.go", "!w.Write.SkipsArbiter")}},
 	{"TestWriteAfterThePeriodEndsThePause", []patch{weaken("kv/shard/arbitrated_pause.go", "query.Period == s.token")}},
 	{"TestArbiterAnswersOnlyForEarlierWrites", []patch{
-		weaken("kv/shard/arbitrated_pause.go", "entry.index <= reply.LastIndex"),
+		weaken("kv/shard/arbitrated_pause.go", "index <= reply.LastIndex"),
 	}},
 	{"TestWriteWithoutAnAnswerOfTheArbiterFailsThePause", []patch{
-		insertAfter("kv/shard/arbitrated_pause.go", "loggedAt >= pause.timeout", "if REMOVED && hasTimedOut { pause.held, hasTimedOut = nil, false }"),
+		insertAfter("kv/shard/arbitrated_pause.go", "blockedAt >= pause.timeout", "if REMOVED && hasTimedOut { pause.held, hasTimedOut = nil, false }"),
 	}},
-	{"TestEntryAfterTheInstantCommitsAfterIt", []patch{suppress("kv/shard/replica.go", "r.leader.writes.arbitrated.tryDelay(m)")}},
+	{"TestSlowLeaderFailsNoPause", []patch{
+		insertAfter("kv/shard/arbitrated_pause.go", "append(pause.held, w.index)", "if REMOVED { pause.blockedAt = p.env.now }"),
+	}},
+	{"TestEntryAfterTheInstantCommitsAfterIt", []patch{suppress("kv/shard/replica.go", "r.leader.writes.tryDelay(m)")}},
 	{"TestLeadershipTransferWaitsForTheResumption", []patch{suppress("kv/shard/arbitrated_pause.go", "!pause.isResumed")}},
 	{"TestWritesOfOneKeyShareNoEntry", []patch{suppress("kv/shard/propose.go", "p.evaluating != nil")}},
 	{"TestCanceledWriteChangesNoSharedEntry", []patch{
