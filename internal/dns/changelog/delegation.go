@@ -21,7 +21,7 @@ import (
 
 const (
 	// defaultDelegationRate is in bytes of changes a second. A delegated round waits for a write to every shard, and its readers
-	// read from every shard, so lower rates are better served by segments; see journal/serials-at-scale.md.
+	// read from every shard, so lower rates are better served by segments; see journal/pause-series.md.
 	defaultDelegationRate = 4 << 20
 	// rateInterval is the time over which the rate of a zone is measured.
 	rateInterval = time.Second

@@ -185,7 +185,7 @@ func (s *fleetStore) startTransfer(t *testing.T, c *changelogtest.Cluster) {
 	assert.Less(t, recordCount, int64(max(6000, *fleetRate/2)))
 }
 
-// The time is virtual, so the sequencer's computation takes none. journal/serials-at-scale.md has the results at 20,000 updates a second.
+// The time is virtual, so the sequencer's computation takes none. journal/pause-series.md has the results at 20,000 updates a second.
 func TestSerialsOfABusyFleet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := changelogtest.NewClusterOfSize(t, 60)

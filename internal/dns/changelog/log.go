@@ -6,7 +6,7 @@
 //  1. It reads the new journal records, and selects whole transactions from them in order (package journal).
 //  2. It stores that choice in the cursor, by compare-and-swap. This excludes a competing sequencer, and
 //     lets a successor repeat the rest of the round with the same result.
-//  3. It appends the changes to the history of each zone.
+//  3. It appends the changes to the history of each zone. For a very busy zone it has the shards do that; see delegation.go.
 //  4. It raises the serial in the apex stripe of each zone whose content has changed.
 //
 // Step 4 is an ordinary write, so it need not wait for step 2, and a later round finds it in the journal.
