@@ -22,6 +22,8 @@ type tailCollector struct {
 	key       kv.Key
 	size      int
 	expiresAt time.Duration
+	// sentIndex is the entry of that write. A resend gets no tail, since the writer probably ignores its second reply.
+	sentIndex kv.Index
 	// isAbridging says that the writer lacks the values, and will have the leader read its records again.
 	isAbridging bool
 }
@@ -34,13 +36,13 @@ func (p *writePipeline) collectTail(w *write) {
 	}
 	if w.Write.Kind == kv.WriteFetch {
 		w.result.Output = p.encodeTail(w, &kv.JournalTail{Records: w.records})
-	} else if w.Write.AsksForJournalTail() {
+	} else if w.Write.AsksForJournalTail() && w.index > c.sentIndex {
 		if c.key != w.Write.Key || c.tail.Value == nil {
 			c.tail.Version, c.tail.Value = p.store.table.Get(w.Write.Key).Version, nil
 		}
 		w.result.Output = p.encodeTail(w, &c.tail)
 		c.key, c.expiresAt, c.tail.Records, c.size = w.Write.Key, p.env.now+tailLifetime, nil, 0
-		c.isAbridging = len(w.Write.Data) > 0
+		c.isAbridging, c.sentIndex = len(w.Write.Data) > 0, w.index
 	}
 	for _, change := range w.changes {
 		switch {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"reflect"
 	"testing"
 	"time"
 
@@ -88,6 +89,26 @@ func TestSlowLeaderFailsNoPause(t *testing.T) {
 	c.await("the write", write)
 	require.Equal(t, kv.Applied, c.advanceArbiter(arbiter.Token).Outcome)
 	c.expectResumeAt(token, getStatus(c.A).Applied)
+}
+
+// The second reply to a resumption arrives after its sender has taken the first.
+func TestResendOfAResumptionTakesNoRecord(t *testing.T) {
+	c := newCluster(t)
+	counterKey := kv.MakeShardKey(kv.JournalZone, dataShard, 1, 0)
+	resumption := kv.Write{Kind: kv.WriteResume, Shard: dataShard, Key: counterKey}
+	request := &shard.Request{ID: kv.RequestID{1}, Shard: dataShard, Since: getStatus(c.A).Applied, Write: &resumption}
+	send := func() {
+		c.A.Call(func(host *shard.Host) { host.Submit(request, func(*shard.Response) {}) })
+		c.RunFor(roundTrips)
+	}
+	send()
+	records := []kv.Item{{Key: counterKey.WithSuffix(20), Value: []byte{byte(kv.TagJournal)}}}
+	c.submit(kv.Write{Kind: kv.WriteLoad, Shard: dataShard, Items: records})
+	send()
+	if actual := kv.ParseJournalTail(c.submit(resumption).Output).Records; !reflect.DeepEqual(actual, records) {
+		t.Fatalf("%s the next tail has the records %v, expected %v", violationPrefix, actual, records)
+	}
+	c.verify()
 }
 
 // The leader has only a fragment of the record.

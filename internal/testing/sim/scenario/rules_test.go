@@ -65,6 +65,7 @@ var mutations = []mutation{
 	{"TestSlowLeaderFailsNoPause", []patch{
 		insertAfter("kv/shard/arbitrated_pause.go", "append(pause.held, w.index)", "if REMOVED { pause.blockedAt = p.env.now }"),
 	}},
+	{"TestResendOfAResumptionTakesNoRecord", []patch{weaken("kv/shard/journal_tail.go", "w.index > c.sentIndex")}},
 	{"TestEntryAfterTheInstantCommitsAfterIt", []patch{suppress("kv/shard/replica.go", "r.leader.writes.tryDelay(m)")}},
 	{"TestLeadershipTransferWaitsForTheResumption", []patch{suppress("kv/shard/arbitrated_pause.go", "!pause.isResumed")}},
 	{"TestWritesOfOneKeyShareNoEntry", []patch{suppress("kv/shard/propose.go", "p.evaluating != nil")}},
