@@ -235,7 +235,7 @@ func TestPartsAreTrimmedOnFullDisks(t *testing.T) {
 		}
 		serial := readSerial(t, c.Cluster)
 		store.WriteHook = func(write kv.Write) kvtest.Fault {
-			if isCopy(&write) && slices.Contains(refusedClasses, write.Class) && write.GetShard(store.GetShardCount()) == 2 {
+			if isCopy(&write) && slices.Contains(refusedClasses, write.Class) && write.GetShard(store.GetShardCount())%2 == 0 {
 				return kvtest.RefuseForSpace
 			}
 			return kvtest.NoFault
