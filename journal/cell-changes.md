@@ -36,3 +36,20 @@ so new servers that have not started change nothing.
 | A server that was dead takes shards after 5 s, and twice as late after each further death. | In the test, a server that stalls every 23 s moves its shards 5 times, and 20 times without the rule. |
 
 A slow server is neither dead nor a target. The controller keeps these observations in memory, so a new controller starts with the shortest delay.
+
+## Measurements
+
+`benchmarks/cell-changes.sh` ran twice with a core of 10 and a cell of 10, 100,000 signed names, 1,000 lookups and 20 updates a second. All processes shared 3 cores of a
+machine with a load average of 130, so the times are upper bounds. Each is from the fault or the command until every cell is healthy in its new layout.
+
+| Change | Seconds | Failed or wrong lookups | Updates without NOERROR in 2 s, of 240 |
+| --- | --- | --- | --- |
+| A server is killed. | 5.4, 5.2 | 0, 0 | 0, 0 |
+| It returns. | 9.4, 8.4 | 0, 0 | 0, 0 |
+| A domain restarts. | 2.6, 2.1 | 0, 0 | 0, 0 |
+| The cell grows to 15. | 10.8, 7.4 | 0, 0 | 0, 0 |
+| A cell of 10 is added. | 18.1, 9.4 | 0, 0 | 24, 0 |
+| That cell is removed. | 7.2, 6.4 | 0, 0 | 0, 0 |
+
+The load lasted until 10 s after the change began. In the second run the updates were slowest, at 1.5 s, while the ten new processes started on the same cores. The first run was not traced.
+A group is activated before its fill, so updates wait for its servers when those are busiest.
