@@ -9,6 +9,20 @@ const (
 	fillTolerance = 0.25
 )
 
+// Discount returns q without the queries that arrived during the first allowance of its delay. A queue that may soon overflow keeps its
+// Fill, and one that is not empty keeps a Delay above 0.
+func (q Queue) Discount(allowance time.Duration) Queue {
+	if q.Delay <= 0 {
+		return q
+	}
+	remaining := max(q.Delay-allowance, 1)
+	if q.Fill < 1-fillTolerance {
+		q.Fill *= float64(remaining) / float64(q.Delay)
+	}
+	q.Delay = remaining
+	return q
+}
+
 // StallFilter hides from a Gate the backlog that a stall of the process has left in one queue, for as long as that shrinks.
 // Such a backlog shows no lack of capacity. The zero value is ready to use.
 type StallFilter struct {

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -30,4 +31,12 @@ func TestFullWindowRefusesTheBusiestNetworksFirst(t *testing.T) {
 	require.Zero(t, countAdmitted(Query{Client: makeAddress(forged), WindowFill: 1}, UnknownSource))
 	require.Zero(t, countAdmitted(Query{Client: makeAddress(forged), IsExempt: true, WindowFill: 1}, OverLimit))
 	require.Equal(t, 100, countAdmitted(Query{Client: makeAddress(carriers), IsProven: true, IsStream: true, WindowFill: 1.25}, OverLimit))
+}
+
+func TestDiscountHidesOnlyTheAllowedDelay(t *testing.T) {
+	const allowance = 300 * time.Millisecond
+	require.Equal(t, Queue{}, Queue{}.Discount(allowance))
+	require.Equal(t, Queue{Delay: allowance, Fill: 0.5}, Queue{Delay: allowance, Fill: 0.5}.Discount(0))
+	require.Equal(t, Queue{Delay: allowance, Fill: 0.25}, Queue{Delay: 2 * allowance, Fill: 0.5}.Discount(allowance))
+	require.Equal(t, Queue{Delay: 1, Fill: 0.8}, Queue{Delay: allowance / 2, Fill: 0.8}.Discount(allowance))
 }

@@ -87,6 +87,8 @@ type backlog struct {
 	// lateSince is the time since which every batch has exceeded lateAge, or zero. dropsLate lasts until the queue is empty.
 	lateSince time.Time
 	dropsLate bool
+	// stallAllowance is the part of a query's age that is no sign of an overload.
+	stallAllowance time.Duration
 }
 
 // recordDelay takes the admission.Queue.Delay of a batch.
@@ -103,7 +105,7 @@ func (b *backlog) recordDelay(delay time.Duration, now time.Time) {
 
 func (b *backlog) getMaxAge() time.Duration {
 	if b.dropsLate {
-		return admission.FullDelay
+		return admission.FullDelay + b.stallAllowance
 	}
 	return maxRequestAge
 }
@@ -120,7 +122,10 @@ func (b *backlog) update(w *worker, queue *admission.Queue) (duration time.Durat
 		duration = now.Sub(b.start)
 		w.server.backend.Overload.Record(min(queue.Delay, duration), now)
 	}
-	*queue = b.stallFilter.Apply(*queue, duration, w.server.policy)
+	if windows := w.driver.GetWindows(); windows != nil {
+		b.stallAllowance = windows.GetStallAllowance()
+	}
+	*queue = b.stallFilter.Apply(queue.Discount(b.stallAllowance), duration, w.server.policy)
 	b.recordDelay(queue.Delay, now)
 	return duration
 }

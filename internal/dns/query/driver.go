@@ -45,6 +45,7 @@ type ReadLoop interface {
 type WindowedLoop interface {
 	GetWindowFill() float64
 	GetKeyWindowFill(key kv.Key) float64
+	GetStallAllowance() time.Duration
 }
 
 var _ WindowedLoop = (*readclient.ReadLoop)(nil)

@@ -33,7 +33,15 @@ type congestionWindow struct {
 }
 
 // windowPosition describes a window at the start of a round.
-type windowPosition struct{ activeCount, completedCount int }
+type windowPosition struct {
+	activeCount, completedCount int
+	// stallAllowance is added to the limits of the round's delay.
+	stallAllowance time.Duration
+}
+
+// SetStallAllowance says how much later than usual a round may end because this machine gets its CPU time in intervals. Such a delay
+// closes no window, and half of it precedes the first timeout of a read.
+func (q *Reader) SetStallAllowance(allowance time.Duration) { q.stallAllowance = allowance }
 
 // getFill opens a window that has limited nothing for as long as a read may take.
 func (w *congestionWindow) getFill(now MonotonicTime, activeCount int) float64 {
@@ -58,7 +66,7 @@ func (w *congestionWindow) getTarget() time.Duration {
 // By Little's law, the reads that have completed during the round, scaled to the target, are the size at which it would have met the target.
 // That holds however many reads were lost, and the late rounds of one queue all give the same size, so the window does not undershoot.
 func (w *congestionWindow) recordDelay(now, startedAt MonotonicTime, start windowPosition) {
-	duration, target := now.Sub(startedAt), w.getTarget()
+	duration, target := now.Sub(startedAt), w.getTarget()+start.stallAllowance
 	if startedAt != w.sampledAt {
 		w.sampledAt = startedAt
 		w.meanRoundTrip += (duration - w.meanRoundTrip) / sampleWeightDivisor
@@ -66,7 +74,7 @@ func (w *congestionWindow) recordDelay(now, startedAt MonotonicTime, start windo
 	delay := min(duration, w.meanRoundTrip)
 	size := max(float64(w.completedCount-start.completedCount)*float64(target)/float64(max(duration, 1)), minCongestionWindow)
 	switch {
-	case w.size == 0 && delay > max(longestRoundTrip, target):
+	case w.size == 0 && delay > max(longestRoundTrip+start.stallAllowance, target):
 		w.size, w.limitedAt = size, now
 	case w.size == 0:
 	case delay > target:
@@ -78,7 +86,7 @@ func (w *congestionWindow) recordDelay(now, startedAt MonotonicTime, start windo
 
 // recordOverdue is recordDelay for a round that is still waiting, and so says nothing before it exceeds the target.
 func (w *congestionWindow) recordOverdue(now, startedAt MonotonicTime, start windowPosition) {
-	if now.Sub(startedAt) > w.getTarget() {
+	if now.Sub(startedAt) > w.getTarget()+start.stallAllowance {
 		w.recordDelay(now, startedAt, start)
 	}
 }

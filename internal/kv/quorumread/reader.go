@@ -44,7 +44,8 @@ type sharedState struct {
 	// ownLookupCount is the part of lookupCount with roleFrontEnd.
 	lookupCount, ownLookupCount int
 	// limitedAt is the last time at which a closed window has measured a read.
-	limitedAt MonotonicTime
+	limitedAt      MonotonicTime
+	stallAllowance time.Duration
 	// lastSendOrder is the highest read.sendOrder.
 	lastSendOrder uint64
 	// deferrals is nil outside a cell.
@@ -492,6 +493,8 @@ func (q *Reader) handleTimeouts() {
 			q.timeoutAt = GetEarlier(q.timeoutAt, GetEarlier(r.dueAt, r.noticeAt))
 		case now.Sub(r.startedAt) >= q.config.Timeout:
 			q.completeWithError(r, CountNoQuorum, kv.ErrNoQuorum)
+		case now.Sub(r.roundStartedAt) < q.stallAllowance/2:
+			q.setTimeout(r, r.roundStartedAt.Add(q.stallAllowance/2))
 		default:
 			q.measureOverdue(r)
 			q.handleTimeout(r)

@@ -19,8 +19,8 @@ const (
 func (q *Reader) replaceRound(r *read, initial round) {
 	q.reads.deactivate(r)
 	r.round, r.roundStartedAt = initial, q.now
-	r.commonPosition = windowPosition{q.getActiveCount(), q.window.completedCount}
-	r.groupPosition = windowPosition{r.route.window.activeCount, r.route.window.completedCount}
+	r.commonPosition = windowPosition{q.getActiveCount(), q.window.completedCount, q.stallAllowance}
+	r.groupPosition = windowPosition{r.route.window.activeCount, r.route.window.completedCount, q.stallAllowance}
 	q.reads.activate(r)
 }
 

@@ -212,15 +212,17 @@ func (f *modelFleet) sumCounter(counter quorumread.Counter) (sum uint64) {
 	return sum
 }
 
-// runFor returns the result of the lookups that ended within duration.
-func (f *modelFleet) runFor(duration time.Duration) (result modelResult) {
-	up := slices.DeleteFunc(slices.Clone(f.servers), func(s *modelServer) bool { return s.isDown })
-	meanGap, fallbackCount := float64(time.Second)*float64(len(up))/float64(f.lookupRate), f.sumCounter(quorumread.CountRelayFallbacks)
-	hasGateway := up[len(up)-1].isGateway
+func (f *modelFleet) listUp() []*modelServer {
+	return slices.DeleteFunc(slices.Clone(f.servers), func(s *modelServer) bool { return s.isDown })
+}
+
+// advance appends the lookups that end within duration to latencies.
+func (f *modelFleet) advance(duration time.Duration) {
+	up := f.listUp()
+	meanGap, hasGateway := float64(time.Second)*float64(len(up))/float64(f.lookupRate), up[len(up)-1].isGateway
 	if hasGateway {
 		meanGap /= float64(len(up))
 	}
-	f.latencies = f.latencies[:0]
 	for end := f.now.Add(duration); f.now < end; f.now = f.now.Add(modelStep) {
 		arrivals := f.getInFlight(f.now)
 		for _, d := range *arrivals {
@@ -236,6 +238,13 @@ func (f *modelFleet) runFor(duration time.Duration) (result modelResult) {
 			s.runStep()
 		}
 	}
+}
+
+// runFor returns the result of the lookups that ended within duration.
+func (f *modelFleet) runFor(duration time.Duration) (result modelResult) {
+	up, fallbackCount := f.listUp(), f.sumCounter(quorumread.CountRelayFallbacks)
+	f.latencies = f.latencies[:0]
+	f.advance(duration)
 	for _, s := range up {
 		rate := s.receivedCount * int(time.Second) / int(duration)
 		result.meanRate, result.maxRate, s.receivedCount = result.meanRate+rate/len(up), max(result.maxRate, rate), 0

@@ -207,7 +207,7 @@ func (s *modelServer) startLookups() (isBacklogged bool) {
 		if count == modelQueryBatchSize {
 			return true
 		}
-		if f.now.Sub(s.nextLookupAt) > modelMaxQueryAge {
+		if f.now.Sub(s.nextLookupAt) > modelMaxQueryAge+s.loop.GetStallAllowance() {
 			f.latencies = append(f.latencies, failedLatency)
 			continue
 		}

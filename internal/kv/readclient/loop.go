@@ -81,8 +81,9 @@ type ReadLoop struct {
 	sender     sender
 	requesters requesterTable
 
-	load loadMeter
-	tick time.Duration
+	load   loadMeter
+	stalls stallMeter
+	tick   time.Duration
 	// tickAt is the next tick, flushAt the time of a requested Handler.Flush, and timerAt that of the poller's timer.
 	tickAt, flushAt, timerAt quorumread.MonotonicTime
 	counters                 loopCounters
@@ -298,7 +299,12 @@ func (l *ReadLoop) runIteration() (mayWait bool) {
 		if l.tick != 0 {
 			l.load.recordLateness(startedAt.Sub(l.tickAt))
 		}
+		hasStalled := l.measureStall(startedAt.Sub(l.tickAt))
 		l.updateSchedule()
+		if hasStalled {
+			// A member that gets no new request has its old ones repeated, and a stall has delayed the new ones.
+			l.reader.Flush(l.now)
+		}
 		l.reader.Tick(l.now)
 		l.sendDatagrams()
 		l.tickAt = startedAt.Add(l.tick)

@@ -4,10 +4,13 @@ package readclient
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/kv/quorumread"
 )
 
 func newRegistryModel(serverCount int, isCell bool) *modelFleet {
@@ -60,4 +63,39 @@ func TestSmallFleetFillsItsDatagramsOnOverloadedLinks(t *testing.T) {
 	f.lookupRate = 900 * len(f.servers)
 	f.runFor(4 * time.Second)
 	require.Greater(t, f.measureCorrectPercent(), 40.0)
+}
+
+// The loop and the link of one front end are each stalled for 70% of the time, 50 ms at once on average.
+func TestStarvedFrontEndOfACellAnswersEveryLookup(t *testing.T) {
+	t.Parallel()
+	f := newModel(30, true)
+	f.addGateway()
+	f.stopTwoDomains()
+	starved := f.servers[len(f.servers)-1]
+	f.lookupRate, f.drawName, f.isRegistry = 6200, makeZipfDraw(), true
+	f.runFor(time.Second)
+	drawStall := func(mean time.Duration) time.Duration {
+		return min(time.Duration(f.random.ExpFloat64()*float64(mean)), 5*mean)
+	}
+	runStarved := func(duration time.Duration) (failedCount int) {
+		var nextStallAt [2]quorumread.MonotonicTime
+		for end := f.now.Add(duration); f.now < end; {
+			for index, freeAt := range []*quorumread.MonotonicTime{&starved.busyUntil, &starved.linkFreeAt} {
+				if f.now >= nextStallAt[index] {
+					*freeAt = max(*freeAt, f.now).Add(drawStall(50 * time.Millisecond))
+					nextStallAt[index] = freeAt.Add(drawStall(20 * time.Millisecond))
+				}
+			}
+			f.latencies = f.latencies[:0]
+			f.advance(time.Millisecond)
+			failedCount += len(slices.DeleteFunc(f.latencies, func(latency time.Duration) bool { return latency != failedLatency }))
+		}
+		return failedCount
+	}
+	before := *starved.loop.reader.GetCounters()
+	failedCount := runStarved(10 * time.Second)
+	after := starved.loop.reader.GetCounters()
+	repeatedCount := after[quorumread.CountRetransmissions] - before[quorumread.CountRetransmissions] + after[quorumread.CountHedges] - before[quorumread.CountHedges]
+	require.Zero(t, failedCount)
+	require.Less(t, repeatedCount, (after[quorumread.CountReads]-before[quorumread.CountReads])/1000)
 }

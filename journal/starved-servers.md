@@ -1,0 +1,21 @@
+# A cell's server that gets a third of its CPU time
+
+**The problem.** In the second run at full size, 3 of 162 machines lost 60% to 67% of their CPU time to their host, and caused most failed lookups. Their loops woke 20 times a second.
+They repeated up to 45,000 requests in 9 s, shed reads at their windows, and dropped queries for their age. Each of those rules took the machine's own stalls for a queue.
+
+**The change.** A loop averages over time the length of the stall that it is in, and tolerates eight times that, up to 600 ms. The windows and the queue of queries discount that allowance,
+and no read times out before half of it. After a stall, new requests leave before the timeouts are handled, because a member that gets none has its old ones repeated.
+
+| Option | Verdict |
+| --- | --- |
+| The longest recent stall | Not built. One stall of a healthy machine would delay its hedges for seconds. |
+| The same rule without cells | Not built. Processes that share a saturated core stall too, and there a long queue sustained a retry storm ([A-1](bugs/A-1-overload-collapses-relayed-reads.md)). |
+
+In the fleet model, the loop and the link of one front end are each stalled for 70% of the time, 50 ms at once on average. It gets 62,000 lookups in 10 s, with two domains down.
+
+| Rules | Failed lookups | Repeated requests and hedges |
+| --- | --- | --- |
+| Neither | 2,098 | 572 |
+| New requests first | 953 | 56 |
+| The allowance | 0 | 572 |
+| Both | 0 | 56 |
