@@ -9,6 +9,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/readserver"
+	"github.com/stripedns/stripedns/internal/kv/valuecache"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -64,7 +65,9 @@ type modelServer struct {
 func (f *modelFleet) addProcess(domain kv.Slot, isGateway bool) *modelServer {
 	s := &modelServer{fleet: f, id: kv.ServerID(len(f.servers) + 1), domain: domain, isGateway: isGateway, linkRate: modelLinkRate, nextLookupAt: f.now}
 	f.servers = append(f.servers, s)
-	s.loop = newUnstartedLoop(NewClient(Options{Router: f, LocalServer: s.id, Tables: f.tables[domain], Domain: &s.domain}), s, s, idleSocket{})
+	// The small cache holds under 2% of the model's keys.
+	client := NewClient(Options{Router: f, LocalServer: s.id, Tables: f.tables[domain], Domain: &s.domain})
+	s.loop = newUnstartedLoop(client, s, s, idleSocket{}, 2*valuecache.MinSize)
 	s.loop.port, s.loop.worker, s.loop.origin = s, readserver.NewResponder(f.tables[domain]).NewWorker(), time.Unix(0, 0)
 	s.loop.sources = []source{{poll: s.startLookups}}
 	return s

@@ -95,13 +95,13 @@ func newReadLoop(client *Client, handler Handler) (*ReadLoop, error) {
 	if err := opened.open(client.options.Transport); err != nil {
 		return nil, errors.Join(fmt.Errorf("open a read loop: %w", err), opened.close(func() {}))
 	}
-	l := newUnstartedLoop(client, handler, opened, opened.socket)
+	l := newUnstartedLoop(client, handler, opened, opened.socket, valueCacheSize)
 	l.descriptors, l.origin = opened, opened.origin
 	l.goroutines.Go(l.run)
 	return l, nil
 }
 
-func newUnstartedLoop(client *Client, handler Handler, scheduler scheduler, ephemeral peerSocket) *ReadLoop {
+func newUnstartedLoop(client *Client, handler Handler, scheduler scheduler, ephemeral peerSocket, cacheSize int) *ReadLoop {
 	l := &ReadLoop{client: client, handler: handler, prefetchLookup: handler.Prefetch, scheduler: scheduler, ephemeral: ephemeral}
 	l.context, l.cancel = context.WithCancel(context.Background())
 	l.sender = sender{loop: l, destinations: make(map[kv.ServerID]*destination)}
@@ -116,7 +116,7 @@ func newUnstartedLoop(client *Client, handler Handler, scheduler scheduler, ephe
 	}
 	// Client.Read has time to wait, so its reads are never shed.
 	if _, isBlocking := handler.(*blockingReader); !isBlocking {
-		config.MaxHeldBytes, config.CacheSize = maxHeldBytes, valueCacheSize
+		config.MaxHeldBytes, config.CacheSize = maxHeldBytes, cacheSize
 		if acceptsStale := client.options.AcceptsStale; acceptsStale != nil {
 			config.Router = staleRouter{client.options.Router, acceptsStale}
 		}
