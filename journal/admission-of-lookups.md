@@ -15,6 +15,7 @@ The cells give the correct answers of the fifth second, in percent of the load. 
 | Each group of the core has a window, and the tick follows the queueing delay without a cap. | 86 | 64 | 26 | 86 | 71 | 15 |
 | A cell sends no hedge while responses arrive only to earlier requests, and unsent reads count. | 88 | 63 | 25 | 87 | 58 | 15 |
 
+The model folds its names into 16,384 keys, so the cell's cache of values had too many hits in these runs. With a cache of 128 KiB, the cell's last row is 97, 50 and 13.
 A second after the links are restored, p99 is 17 to 24 ms in every case. The last row halved the hedges of a cell's first two seconds, and gained no answers.
 Those two seconds are still nearly lost at 15% and 30%, because the queues overflow before any read is 300 ms old.
 

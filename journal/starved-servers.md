@@ -13,9 +13,10 @@ and no read times out before half of it. After a stall, new requests leave befor
 
 In the fleet model, the loop and the link of one front end are each stalled for 70% of the time, 50 ms at once on average. It gets 62,000 lookups in 10 s, with two domains down.
 
-| Rules | Failed lookups | Repeated requests and hedges |
-| --- | --- | --- |
-| Neither | 2,098 | 572 |
-| New requests first | 953 | 56 |
-| The allowance | 0 | 572 |
-| Both | 0 | 56 |
+| Rules | Failed lookups | Repeated requests and hedges | Reads in the core |
+| --- | --- | --- | --- |
+| Before | 1,361 | 10,842 | 454 |
+| The allowance | 0 | 0 | 0 |
+
+The first version still deferred the lookups of a group that had been silent for 100 ms, and repeated their reads in the core 11,350 times. That limit now has the allowance too.
+Sending new requests first changes nothing in this run. In one with other random stalls, it lowered the repetitions from 572 to 56.

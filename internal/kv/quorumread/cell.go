@@ -131,7 +131,7 @@ func (q *Reader) leaveCell(r *read, healthy kv.SlotSet) {
 // handleCellTimeout returns true if it has ended the round of r. The lookups of a late group go to a neighbor. Without one, those of a group
 // that is silent or very late are deferred, but r goes on, since that group may still be faster than the core.
 func (q *Reader) handleCellTimeout(r *read) (isEnded bool) {
-	hasFailed := q.now.Sub(r.startedAt) >= maxCellDelay || q.isGroupSilentFor(r.route, maxCellSilence)
+	hasFailed := q.now.Sub(r.startedAt) >= maxCellDelay+q.stallAllowance/2 || q.isGroupSilentFor(r.route, maxCellSilence+q.stallAllowance)
 	switch {
 	case len(r.waiters) == 0 && !q.deferrals.hasLookups(r.key):
 		q.releaseRead(r)

@@ -40,7 +40,7 @@ type windowPosition struct {
 }
 
 // SetStallAllowance says how much later than usual a round may end because this machine gets its CPU time in intervals. Such a delay
-// closes no window, and half of it precedes the first timeout of a read.
+// closes no window and fails no group, and half of it precedes the first timeout of a read.
 func (q *Reader) SetStallAllowance(allowance time.Duration) { q.stallAllowance = allowance }
 
 // getFill opens a window that has limited nothing for as long as a read may take.

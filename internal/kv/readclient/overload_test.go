@@ -97,5 +97,6 @@ func TestStarvedFrontEndOfACellAnswersEveryLookup(t *testing.T) {
 	after := starved.loop.reader.GetCounters()
 	repeatedCount := after[quorumread.CountRetransmissions] - before[quorumread.CountRetransmissions] + after[quorumread.CountHedges] - before[quorumread.CountHedges]
 	require.Zero(t, failedCount)
+	require.Zero(t, after[quorumread.CountCoreReads])
 	require.Less(t, repeatedCount, (after[quorumread.CountReads]-before[quorumread.CountReads])/1000)
 }
