@@ -58,3 +58,6 @@ and drops 27% to 28% of that load instead of 2% to 3%. The goal of 80% at ten ti
 
 **The spike** is twice the capacity for 3 s, between periods at 70%, from clients that repeat a query four times, 400 ms apart, at any server. A server cannot tell a repetition from a new query.
 In a fluid model, a fleet that answers its full capacity throughout needs 2.8 s to recover, so the goal of 1 s cannot be met by admission.
+
+**Paused processes.** Four of 40 servers on 14 idle cores were stopped for 20 ms in every 30, at 72,000 lookups a second. p99 at the others went from 9.2 / 9.7 / 17.4 ms to 11.0 / 10.2 / 12.3.
+At 2f04df9 it went from 11.8 / 20.5 / 18.4 to 13.1 / 22.0 / 13.1, so that build meets the goal too: with ticks this short, a pause of 20 ms is a timeout.

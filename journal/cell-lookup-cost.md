@@ -41,5 +41,5 @@ A cell of 30 on 12 idle cores, with 1 M names, an MTU of 1,500 and no updates. T
 | 3,700 | Before | 47.6 / 42.1 / 41.8 | 1.31 / 1.32 / 1.33 | 1,607 / 1,612 / 1,610 |
 | 3,700 | After | 46.5 / 41.2 / 38.7 | 1.09 / 1.11 / 1.10 | 1,152 / 1,153 / 1,149 |
 
-Two fifths of the reads confirmed a cached value. That share falls with the size of the zone, and is 0 for uniform names. The datagrams are now at their limit, so only a longer tick
+The query and the response have about 700 of those bytes, which leaves 890 before and 435 after for the peers. Two fifths of the reads confirmed a cached value. That share falls with the size of the zone, and is 0 for uniform names. The datagrams are now at their limit, so only a longer tick
 saves more. The CPU time is about three times its limit, and the gain in it is within the spread of the runs.

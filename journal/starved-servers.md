@@ -20,3 +20,12 @@ In the fleet model, the loop and the link of one front end are each stalled for 
 
 The first version still deferred the lookups of a group that had been silent for 100 ms, and repeated their reads in the core 11,350 times. That limit now has the allowance too.
 Sending new requests first changes nothing in this run. In one with other random stalls, it lowered the repetitions from 572 to 56.
+
+One real server of a cell of 15 got 6,200 lookups a second for 6 s, and was stopped by signals for 50 ms at once on average. Each figure is one run, on a busy machine.
+
+| Share of the time in which it ran | Answered before, % | Hedges and repetitions | Answered after, % | Hedges and repetitions | p99 after, ms |
+| --- | --- | --- | --- | --- | --- |
+| 28% | 82.4 | 535 | 100 | 0 | 721 |
+| 20% | 88.6 | 8,143 | 100 | 0 | 1,114 |
+
+The price is latency: the median rose from about 260 ms to 370 and 720, because no query is dropped to shorten the queue.
