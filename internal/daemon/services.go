@@ -40,7 +40,7 @@ func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 	monitor := &zonemonitor.Monitor{Zones: front.zones, GetSources: s.getTransferSources}
 	monitor.Serve(s.session.Peer)
 	s.registerMetrics(monitor, notifier, sequencer, follower)
-	services := &presence.Services{Server: s.getServerID(), Routes: s.session.Routes, IsLeader: s.runner.LeadsCatalog}
+	services := &presence.Services{Server: s.getServerID(), Routes: s.session.Routes, IsLeader: s.runner.LeadsCatalog, IsDemoted: s.runner.IsDemoted}
 	addService := func(name singleton.Name, tasks ...func(context.Context)) *singleton.Service {
 		service := &singleton.Service{Name: name, Logger: s.logger, Run: func(ctx context.Context) {
 			// A read-only cluster only replaces its members.

@@ -16,6 +16,9 @@ const TimeoutSlowTicks = 2
 // congestionSlowTicks is how long a partner counts as slow after a round trip of half a slow tick or more.
 const congestionSlowTicks = 10
 
+// slowServerSlowTicks is how long a suspect that still sends messages counts as slow and not as failed.
+const slowServerSlowTicks = 30
+
 // Detector follows the partners of one server. It is not safe for concurrent use.
 type Detector struct {
 	self     kv.ServerID
@@ -28,6 +31,8 @@ type Detector struct {
 	connectedSince time.Duration
 	// accusedAt is when a partner last said that it suspects this server.
 	accusedAt time.Duration
+	// accusedSince starts the period up to accusedAt in which IsAccused was true.
+	accusedSince time.Duration
 	// isCongested says that most of the partners that answer, and at least two, are slow. The cause is then the network,
 	// the fleet's load or this server, and a rebuild would add load. The server accuses nobody and makes no offer.
 	isCongested bool
@@ -59,6 +64,8 @@ type partner struct {
 	datagramSentAt time.Duration
 	// slowUntil ends the time in which the partner counts as slow.
 	slowUntil time.Duration
+	// contactAt is when the last message of any kind arrived, and suspectedSince when the partner last became a suspect.
+	contactAt, suspectedSince time.Duration
 	// stoppedRun is the run that has announced its stop, or 0.
 	stoppedRun uint64
 	// suspects is the partner's own list, which arrived at reportedAt.
@@ -108,7 +115,17 @@ func (d *Detector) RecordSuspects(server kv.ServerID, suspects []kv.ServerID, no
 	p := d.getPartner(server)
 	p.suspects, p.reportedAt = suspects, now
 	if slices.Contains(suspects, d.self) {
+		if !d.IsAccused(now) {
+			d.accusedSince = now
+		}
 		d.accusedAt = now
+	}
+}
+
+// RecordContact takes the arrival of any message from server.
+func (d *Detector) RecordContact(server kv.ServerID, now time.Duration) {
+	if p := d.partners[server]; p != nil {
+		p.contactAt = now
 	}
 }
 
@@ -144,7 +161,9 @@ func (d *Detector) Update(now time.Duration) (hasNewSuspect bool) {
 		}
 		if isSilent && p.stoppedRun == 0 {
 			suspects = append(suspects, server)
-			hasNewSuspect = hasNewSuspect || !d.IsSuspected(server)
+			if !d.IsSuspected(server) {
+				hasNewSuspect, p.suspectedSince = true, now
+			}
 		}
 	}
 	slices.Sort(suspects)
@@ -210,6 +229,16 @@ func (d *Detector) HasFailed(server kv.ServerID, group kv.Group, now time.Durati
 	}
 	count += d.CountAccusers(server, group, now)
 	return count >= kv.Quorum
+}
+
+// IsMerelySlow reports whether server, for which HasFailed is true, still sends messages and has been a suspect for
+// less than slowServerSlowTicks.
+func (d *Detector) IsMerelySlow(server kv.ServerID, now time.Duration) bool {
+	contactAt, suspectedSince := now, d.accusedSince
+	if p := d.partners[server]; p != nil {
+		contactAt, suspectedSince = p.contactAt, p.suspectedSince
+	}
+	return now-contactAt < TimeoutSlowTicks*d.slowTick && now-suspectedSince < slowServerSlowTicks*d.slowTick
 }
 
 // CountAccusers returns the number of the other voters that have lately reported server as a suspect.

@@ -30,6 +30,7 @@ type environment struct {
 	// slowGroup is the group of a leader that has resigned during this flush, or zero.
 	slowGroup [kv.GroupSize]kv.ServerID
 	noise     leadership.Noise
+	demotion  *leadership.Demotion
 	// countLeaders is Host.countLedShards.
 	countLeaders func(kv.Group) [kv.GroupSize]int
 	// importEnd is the time until which the loads that this server has accepted may delay its peers.

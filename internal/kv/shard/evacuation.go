@@ -145,7 +145,7 @@ func (h *Host) findFailedSlot(r *replica) (failed kv.Slot, found bool) {
 	}
 	for offset := range kv.Slot(kv.GroupSize) {
 		slot := (firstSlot + offset) % kv.GroupSize
-		if !h.failures.HasFailed(m.Voters[slot].Server, m.GetGroup(), h.now) || !h.mayDisplaceLearner(r, slot) {
+		if !h.failures.HasFailed(m.Voters[slot].Server, m.GetGroup(), h.now) || h.toleratesSlowMember(m, slot) || !h.mayDisplaceLearner(r, slot) {
 			continue
 		}
 		failed, found = slot, true
@@ -154,6 +154,16 @@ func (h *Host) findFailedSlot(r *replica) (failed kv.Slot, found bool) {
 		}
 	}
 	return failed, found
+}
+
+// toleratesSlowMember reports whether the suspect in slot stays for now. With cells, most lookups do not read the core, and a rebuild
+// would load it more than one slow member does. A second suspect ends that, because a third would cost the group its quorum.
+func (h *Host) toleratesSlowMember(m *Membership, slot kv.Slot) bool {
+	server := m.Voters[slot].Server
+	hasOtherFailure := slices.ContainsFunc(m.Voters[:], func(other Member) bool {
+		return other.Server != server && (h.failures.HasFailed(other.Server, m.GetGroup(), h.now) || h.failures.HasStopped(other.Server))
+	})
+	return !hasOtherFailure && h.failures.IsMerelySlow(server, h.now) && h.feedsCells()
 }
 
 // hasWorkingLearner reports whether r, the leader, has a learner that restores redundancy and answers.

@@ -47,6 +47,7 @@ func (h *Host) Receive(from kv.ServerID, payload []byte) error {
 	h.raiseDiskFormat(received.Format)
 	h.resumeTicks()
 	delete(h.outbox.silent, from)
+	h.failures.RecordContact(from, h.now)
 	h.rollbackDetector.observe(received.Sender)
 	h.reportRegression(from, received.Sender)
 	for i := range received.Messages {
@@ -64,6 +65,7 @@ func (h *Host) handleMessage(from kv.ServerID, sender diskPosition, m *message) 
 	} else {
 		h.hasOtherInput = true
 	}
+	h.recordLoad(from, m.Load)
 	switch {
 	case m.CounterQuery:
 		h.handleCounterQuery(from, sender, m.UnprovenShards)
@@ -77,7 +79,7 @@ func (h *Host) handleMessage(from kv.ServerID, sender diskPosition, m *message) 
 		return h.handleRelayedResponse(m.RelayedResponse)
 	case m.Ping != nil:
 		if !h.isDiskStalled() {
-			h.send(from, message{Pong: m.Ping})
+			h.sendWithLoad(from, message{Pong: m.Ping})
 		}
 	case m.ArbiterQuery != nil:
 		h.send(from, message{Shard: m.Shard, ArbiterReply: h.arbiter.answerQuery(m.ArbiterQuery)})
@@ -220,6 +222,7 @@ func (h *Host) tick() {
 	lateness := min(h.now-h.nextTick, h.tuning.ElectionTimeout)
 	h.lag += (lateness - h.lag) / lagSmoothing
 	h.hasWarmedCache = false
+	h.updateDemotion()
 	h.detectFailures()
 	h.updateEstimates()
 	h.sendRemainingTime()

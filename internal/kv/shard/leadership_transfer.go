@@ -55,7 +55,7 @@ func (l *leader) maybeTransferLeadership() {
 			fastCount++
 		}
 		if peer := l.progress.getPeer(voter.ID); !isFast || !peer.Serving || peer.quorumRoundTrip > limit ||
-			l.env.failures.IsSuspected(voter.Server) {
+			l.env.failures.IsSuspected(voter.Server) || l.env.demotion.IsPartnerDemoted(voter.Server) {
 			peer.fastSince = now
 		}
 	}

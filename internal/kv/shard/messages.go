@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/leadership"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 )
 
@@ -79,6 +80,8 @@ type message struct {
 	// Ping is returned as Pong.
 	Ping *ping `cbor:"33,keyasint,omitzero"`
 	Pong *ping `cbor:"34,keyasint,omitzero"`
+	// Load accompanies a Ping or a Pong.
+	Load *leadership.Load `cbor:"37,keyasint,omitzero"`
 	// QuorumRoundTrip accompanies a Report that answers a heartbeat. It is the time in which the
 	// sender would reach a quorum if it led.
 	QuorumRoundTrip time.Duration `cbor:"35,keyasint,omitzero"`

@@ -9,6 +9,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 	"github.com/stripedns/stripedns/internal/kv/failuredetector"
+	"github.com/stripedns/stripedns/internal/kv/leadership"
 )
 
 // initialIndex is the index of a new group's state. It is above 0 so that a learner, whose log is
@@ -77,6 +78,7 @@ func Open(options Options) (*Host, error) {
 	h.tuning, h.nextTick = &h.options.Tuning, h.now
 	h.roundTrips = roundTripMeter{tuning: h.tuning, peers: map[kv.ServerID]*peerRoundTrip{}}
 	h.failures = failuredetector.New(options.Server, h.tuning.getSlowTick(), h.now)
+	h.demotion = leadership.NewDemotion(h.tuning.getSlowTick())
 	h.pageLink = pageLink{tuning: h.tuning, unanswered: map[kv.ServerID]unansweredRequests{}}
 	h.cellSender = cellfeed.NewSender(&h.tuning.Cells, options.Send)
 	h.evacuator.rounds = map[vacancy]offerRound{}

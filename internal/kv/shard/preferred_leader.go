@@ -15,6 +15,13 @@ func (s *replicaStore) isPreferredLeader() bool {
 // findBetterLeader returns the voter that should take the shard over, or 0.
 func (l *leader) findBetterLeader() RaftID {
 	env, voters := l.env, &l.store.Membership.Voters
+	if env.demotion.IsDemoted(env.now) {
+		// Writes wait during a transfer, so one that fails is not repeated at once.
+		if l.transferEnd != 0 && env.now < l.transferEnd+env.tuning.getSlowTick() {
+			return 0
+		}
+		return l.findSuccessorOfDemoted()
+	}
 	view := leadership.View{
 		Shard: l.store.shard, Group: l.store.Membership.GetGroup(), SharesLeaders: env.options.SharesLeaders(), LeaderSlot: env.options.Slot,
 		SlowTick: env.tuning.getSlowTick(),

@@ -157,7 +157,7 @@ func (h *Host) pingMembers() {
 	h.failures.StartRound(partners)
 	h.outbox.silent.startRound(partners, h.now, h.tuning)
 	for server := range partners {
-		h.send(server, message{Ping: &ping{Run: h.rollbackDetector.own.Run, SentAt: h.now}})
+		h.sendWithLoad(server, message{Ping: &ping{Run: h.rollbackDetector.own.Run, SentAt: h.now}})
 		if accused := h.failures.ListAccused(); len(accused) > 0 {
 			h.send(server, message{Suspects: accused})
 		}
@@ -170,7 +170,10 @@ func (h *Host) handlePong(from kv.ServerID, senderRun uint64, pong *ping) {
 	}
 	h.failures.RecordPong(from, senderRun, h.now-pong.SentAt, h.now)
 	if h.roundTrips.addSample(from, h.now-pong.SentAt) {
-		h.send(from, message{Ping: &ping{Run: pong.Run, SentAt: h.now}})
+		h.sendWithLoad(from, message{Ping: &ping{Run: pong.Run, SentAt: h.now}})
+	}
+	if base, found := h.roundTrips.getBaseRoundTrip(from); found {
+		h.demotion.AddSample(from, h.now-pong.SentAt-base)
 	}
 }
 

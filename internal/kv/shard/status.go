@@ -16,7 +16,7 @@ type Counters struct {
 	CatchUpPages, Truncations                  atomic.Uint64
 	RemovedLearners, ReplicationHedges         atomic.Uint64
 	RebuiltPages, PageBytesSent                atomic.Uint64
-	Evacuations                                atomic.Uint64
+	Evacuations, Demotions                     atomic.Uint64
 	ScrubbedPages, RepairedRecords             atomic.Uint64
 }
 

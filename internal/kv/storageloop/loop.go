@@ -96,6 +96,7 @@ func (l *loop) flushLocked() {
 	}
 	var next time.Duration
 	next, l.err = l.host.Flush()
+	l.isDemoted.Store(l.host.IsDemoted())
 	l.leadsCatalog.Store(l.err == nil && l.host.IsLeading(kv.CatalogShard))
 	now := l.now()
 	if next != l.deadline || next <= now {

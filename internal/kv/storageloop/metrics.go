@@ -44,6 +44,7 @@ func writeCounters(out metrics.Writer, c *shard.Counters) {
 	out.WriteCounter("shard_dropped_writes_total", "Write requests that a leader dropped at a limit or after their deadline.", c.DroppedWrites.Load())
 	out.WriteCounter("shard_elections_total", "Terms of leadership that this server began.", c.Elections.Load())
 	out.WriteCounter("shard_leadership_transfers_total", "Leadership transfers that this server requested.", c.LeadershipTransfers.Load())
+	out.WriteCounter("shard_demotions_total", "Times that this server transferred all leaderships because it was slow.", c.Demotions.Load())
 	out.WriteCounter("shard_replication_hedges_total", "Late writes for which a leader turned to all four followers.", c.ReplicationHedges.Load())
 	out.WriteCounter("shard_catch_ups_total", "Catch-ups past a truncated log.", c.CatchUps.Load())
 	out.WriteCounter("shard_catch_up_pages_total", "Pages received in catch-ups, without the last of each.", c.CatchUpPages.Load())

@@ -73,6 +73,7 @@ type Runner struct {
 	purge         atomic.Pointer[func(*shard.Host)]
 	droppedWrites atomic.Uint64
 	leadsCatalog  atomic.Bool
+	isDemoted     atomic.Bool
 	// wasRewritten says that the database replaces a corrupt one. Only Run and its Host's goroutine use it.
 	wasRewritten bool
 	// pageReads keeps half of the threads for lookups, however many processes export.
@@ -326,6 +327,9 @@ func (r *Runner) PurgeZones(version kv.CatalogVersion, isDead func(kv.ZoneID) bo
 	r.purge.Store(new(func(host *shard.Host) { host.PurgeZones(version, isDead) }))
 	r.tryEnqueue(func(*shard.Host) {})
 }
+
+// IsDemoted returns the result of shard.Host.IsDemoted at the last flush.
+func (r *Runner) IsDemoted() bool { return r.isDemoted.Load() }
 
 // LeadsCatalog reports whether the server led the catalog shard at its last flush.
 func (r *Runner) LeadsCatalog() bool { return r.leadsCatalog.Load() }

@@ -45,6 +45,8 @@ type Services struct {
 	Services []*singleton.Service
 	// IsLeader reports whether this server leads the metadata group.
 	IsLeader func() bool
+	// IsDemoted, unless nil, reports whether this server is much slower than the other members, which then run the services.
+	IsDemoted func() bool
 
 	// mutex guards the fields below.
 	mutex         sync.Mutex
@@ -133,6 +135,9 @@ func (s *Services) buildView() singleton.View {
 		view.Others = slices.Concat(slices.Collect(maps.Values(known))...)
 		view.IsEligible = isLeader || 1+len(direct) >= kv.Quorum
 		view.IsIsolated = !view.IsEligible
+		if s.IsDemoted != nil && s.IsDemoted() && len(view.Others) > 0 {
+			view.IsEligible = false
+		}
 	}
 	if view.IsEligible && !s.isEligible {
 		s.eligibleSince = time.Now()

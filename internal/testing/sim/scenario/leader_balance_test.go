@@ -13,17 +13,21 @@ import (
 func newBusyGroup(t *testing.T) *cluster {
 	t.Helper()
 	c := newClusterWithGroups(t, 1, slices.Repeat([]kv.Group{firstGroup}, 2*kv.GroupSize-1))
+	c.startWritingToAllShards(20 * time.Millisecond)
+	return c
+}
+
+func (c *cluster) startWritingToAllShards(interval time.Duration) {
 	for id := range kv.ShardID(c.GetShardCount()) {
 		item := kv.Item{Key: kv.MakeShardKey(c.key.Zone()+1, id+1, c.GetShardCount(), 0), Value: []byte{1}}
 		c.writer.GetProcess().Go(func() {
 			for {
-				c.writer.Write(t.Context(), kv.Write{Kind: kv.WriteLoad, Shard: id + 1, Items: []kv.Item{item}})
-				c.GetTask().Sleep(20 * time.Millisecond)
+				c.writer.Write(c.t.Context(), kv.Write{Kind: kv.WriteLoad, Shard: id + 1, Items: []kv.Item{item}})
+				c.GetTask().Sleep(interval)
 			}
 		})
 	}
 	c.RunFor(time.Second)
-	return c
 }
 
 func (c *cluster) countLedShards(servers []*world.Server) (counts []int) {
