@@ -82,6 +82,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Telling a flood from ordinary queries](flood-admission.md). **Its budgets are superseded by [admission-by-delay](admission-by-delay.md).**
 - [Admission by queueing delay](admission-by-delay.md)
 - [Windows from the measured rate, and paused servers](admission-of-lookups.md)
+- [A cell's server that gets a third of its CPU time](starved-servers.md)
 - [A link layer for reads (not chosen)](link-layer.md)
 - [Sampling a flood in the socket's filter](socket-filter.md)
 - [Where to drop a flood](kernel-filter.md)

@@ -134,3 +134,15 @@ The frames were divided among the 32 queues that a veth device allocates, and no
 admission takes for an overload. With the whole ring, two runs lost no query. The figures above precede this fix. With Zipf's law, the ratios to Knot were
 1.81 / 1.58 / 1.96 (plain) and 1.20 / 1.39 / 1.17 (registry) before it on an idle machine, and 2.18 / 2.22 / 1.95 and 1.88 / 1.78 / 1.54 after it on a busy one.
 The fix was not measured alone on one machine.
+
+## Five servers against Knot, with cells in the code
+
+`lookup-cost.sh` ran with 500,000 names and a Zipf distribution on idle cores, and the two builds alternated. Knot answered 55,000 to 71,000 registry lookups per CPU-second.
+
+| Build | On sockets, thousands per CPU-second | Times Knot's rate | With AF_XDP | Times Knot's rate |
+| --- | --- | --- | --- | --- |
+| 2f04df9 | 63 / 62 / 63 | 0.88 / 1.05 / 1.09 | 89 / 88 / 82 | 1.25 / 1.49 / 1.42 |
+| With cells | 63 / 55 / 48 | 0.91 / 0.90 / 0.87 | 86 / 82 / 67 | 1.24 / 1.33 / 1.21 |
+
+**The goals of 1.3 and 2 are missed,** and the later build is slower. Relative to the kernel's samples, a profile gives the routing of reads about 4% more of the time than before:
+the choice between cell and core, the windows of the groups and the estimate for paused servers. The rest of the difference was not traced. The [cached values](cell-lookup-cost.md) apply only in cells.
