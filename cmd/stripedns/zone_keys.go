@@ -89,8 +89,12 @@ func newKeysShowCommand() *cobra.Command {
 		if err := table.Flush(); err != nil {
 			return err
 		}
+		denial := string(description.Denial)
+		if description.IsColocated {
+			denial += ", colocated"
+		}
 		_, err = fmt.Printf("\ndenial: %s\nCDS records: %s\npropagation delay: %v\nearliest signature expiry: %s\nnext step: %s\nDS for the parent:\n%s\n",
-			description.Denial, description.CDS, time.Duration(description.PropagationDelaySeconds)*time.Second,
+			denial, description.CDS, time.Duration(description.PropagationDelaySeconds)*time.Second,
 			description.EarliestExpiry.Format(time.RFC3339), description.NextStep, strings.Join(description.DS, "\n"))
 		return err
 	})

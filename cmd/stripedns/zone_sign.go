@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -96,7 +97,16 @@ func addForceFlag(command *cobra.Command) {
 	command.Flags().Bool("force", false, "go on even if the DS records of a parent zone in this cluster then match no key")
 }
 
-const colocateUsage = "store each name in the shard of its NSEC3 proof"
+// addColocateFlag leaves *choice unchanged unless the flag is given.
+func addColocateFlag(flags *pflag.FlagSet, choice *catalog.Colocation, defaultText string) {
+	flags.BoolFunc("colocate", "store each name in the shard of its NSEC3 proof, or with =false do not (default: "+defaultText+")", func(text string) error {
+		isColocated, err := strconv.ParseBool(text)
+		if *choice = catalog.ColocationNever; isColocated {
+			*choice = catalog.ColocationAlways
+		}
+		return err
+	})
+}
 
 func newZoneSignCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -116,7 +126,7 @@ To take over a zone that was signed elsewhere, give its private keys with --key.
 	options := keymanager.SignOptions{Policy: keymanager.GetDefaultPolicy(), Progress: printProgress, Notify: printMessage}
 	flags := command.Flags()
 	flags.Var(&options.Denial, "denial", "nsec3, nsec3-opt-out for a zone of delegations, or nsec (default: that of a signed zone, or nsec3)")
-	flags.BoolVar(&options.Policy.IsColocated, "colocate", false, colocateUsage)
+	addColocateFlag(flags, &options.Policy.Colocation, "for a large zone")
 	algorithm := flags.String("algorithm", dns.AlgorithmToString[dns.ECDSAP256SHA256], algorithmNames)
 	addKeyFlag := func(name string, keyFlags uint16, usage string) {
 		flags.Func(name, usage, func(path string) error {
@@ -190,12 +200,10 @@ while the command runs, except that updates wait briefly at its end.`,
 	}
 	var denial dnssec.Denial
 	command.Flags().Var(&denial, "denial", "change the chain to nsec3, nsec3-opt-out or nsec")
-	isColocated := command.Flags().Bool("colocate", false, colocateUsage+" (default: unchanged)")
+	var colocation catalog.Colocation
+	addColocateFlag(command.Flags(), &colocation, "the earlier choice")
 	return withZone(command, noTimeout, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, _ []string) error {
-		if !command.Flags().Changed("colocate") {
-			isColocated = nil
-		}
-		summary, err := manager.Rebuild(ctx, name, denial, isColocated, printProgress)
+		summary, err := manager.Rebuild(ctx, name, denial, colocation, printProgress)
 		return printOnSuccess(err, "rebuilt zone %s: %d records", name, summary.RecordCount)
 	})
 }

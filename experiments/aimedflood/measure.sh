@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Compares a flood of random absent names with one whose names share a shard of a colocated zone (journal/colocation.md).
 # It starts a core of 5 and one cell on the loopback interface, and floods only that cell. Each server of the cell has one core.
-# SIGN_FLAGS=--colocate selects the placement. Run it in a network namespace of its own.
+# SIGN_FLAGS=--colocate=false selects the other placement. Run it in a network namespace of its own.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/../../benchmarks/common.sh"
 : "${NAMES:=200000}" "${CELL_SIZE:=20}" "${LOOKUP_RATE:=20000}" "${FLOOD_RATES:=0 15000 45000}" "${SECONDS_PER_RUN:=5}"

@@ -10,10 +10,59 @@ import (
 )
 
 // A *colocated* zone selects the shard of each stripe and page by its position in the NSEC3 chain. A name and its proof then lie
-// in one shard, so one log entry can change both. See SigningPolicy.IsColocated.
+// in one shard, so one log entry can change both. In return, anyone can compute names that one group answers. See journal/colocation.md.
 
-// maxColocatedZones bounds the search that each key takes. It includes the staged copies, but not the retired ones.
-const maxColocatedZones = 32
+// Colocation selects whether an NSEC3 zone is colocated. The values are part of the disk format.
+type Colocation uint8
+
+// The choices of colocation.
+const (
+	ColocationAutomatic Colocation = iota
+	ColocationAlways
+	ColocationNever
+)
+
+const (
+	// maxColocatedZones bounds the search that each key takes. It includes the staged copies, but not the retired ones.
+	maxColocatedZones = 32
+	// With fewer than minColocatedRootsPerShard, over a sixteenth of the chain's changes span two shards, and so take locks anyway.
+	// A zone with fewer than minColocatedRoots has too few changes to be worth the exposure.
+	minColocatedRootsPerShard, minColocatedRoots = 16, 4096
+	// maxColocatedServers bounds the servers whose lookups an attacker can direct at one group. With cells, they are those of one cell.
+	maxColocatedServers = 60
+)
+
+// ShouldColocate reports whether the staged zone id, whose leaves own their records, is to be colocated.
+func (s *State) ShouldColocate(id kv.ZoneID, choice Colocation, chain *zone.Chain) bool {
+	isSuitable := int(chain.RootCount) >= max(minColocatedRootsPerShard*s.ShardCount, minColocatedRoots) &&
+		(len(s.Cells) > 0 || len(s.Servers) <= maxColocatedServers)
+	return (choice == ColocationAlways || choice == ColocationAutomatic && isSuitable) && s.checkColocation(id) == nil
+}
+
+// CheckColocation returns the reason why the next import cannot be colocated, or nil.
+func (s *State) CheckColocation() error {
+	next := *s
+	next.Version++
+	next.maybeEndNarrowZones()
+	return next.checkColocation(kv.ZoneID(next.Version))
+}
+
+func (s *State) checkColocation(id kv.ZoneID) error {
+	liveCount := 0
+	for _, colocated := range s.ColocatedZones {
+		if !s.IsZoneDead(colocated.ID) {
+			liveCount++
+		}
+	}
+	switch {
+	case s.IsNarrowZone(id):
+		return fmt.Errorf("a narrow zone cannot be colocated: %w", ErrInvalid)
+	case liveCount >= maxColocatedZones:
+		return fmt.Errorf("the cluster already has %d colocated zones, which is the limit: %w", liveCount, ErrInvalid)
+	default:
+		return nil
+	}
+}
 
 // ColocatedZone holds the zone.Chain.RootCount of a colocated zone, whose chain has no salt and no extra iterations.
 type ColocatedZone struct {
@@ -33,15 +82,6 @@ func (s *State) findColocatedZone(id kv.ZoneID) *ColocatedZone {
 // IsColocatedZone has the same result in every State that serves id, or lists it in Receipts.RetiredZones.
 func (s *State) IsColocatedZone(id kv.ZoneID) bool { return s.findColocatedZone(id) != nil }
 
-func (s *State) countLiveColocatedZones() (count int) {
-	for _, colocated := range s.ColocatedZones {
-		if !s.IsZoneDead(colocated.ID) {
-			count++
-		}
-	}
-	return count
-}
-
 // Colocate changes the keys of the zone, so it must precede the first write. It needs kv.Format4.
 func (z *StagedZone) Colocate(ctx context.Context, chain *zone.Chain) error {
 	if !chain.HasEqualParameters(&zone.Chain{IsHashed: true}) || !chain.HasBlocks {
@@ -59,17 +99,15 @@ func (c *colocateZone) apply(state *State) error {
 		return fmt.Errorf("the lease of the import expired: %w", ErrAborted)
 	case state.IsColocatedZone(c.Zone.ID):
 		return errUnchanged
-	case state.IsNarrowZone(c.Zone.ID):
-		return fmt.Errorf("a narrow zone cannot be colocated: %w", ErrInvalid)
+	}
+	if err := state.checkColocation(c.Zone.ID); err != nil {
+		return err
 	}
 	state.ColocatedZones = slices.DeleteFunc(slices.Clone(state.ColocatedZones), func(other ColocatedZone) bool {
 		// A repeated message needs the keys of a retired zone to find its receipt.
 		return state.IsZoneDead(other.ID) &&
 			!slices.ContainsFunc(state.Receipts.RetiredZones, func(retired RetiredZone) bool { return retired.ID == other.ID })
 	})
-	if state.countLiveColocatedZones() >= maxColocatedZones {
-		return fmt.Errorf("the cluster already has %d colocated zones, which is the limit: %w", maxColocatedZones, ErrInvalid)
-	}
 	state.ColocatedZones = append(state.ColocatedZones, c.Zone)
 	return nil
 }

@@ -46,10 +46,8 @@ type SigningPolicy struct {
 	// PropagationSeconds is the time within which every secondary has a change.
 	PropagationSeconds int64
 	CDS                CDSMode `cbor:",omitempty"`
-	// IsColocated makes each import of the zone colocated, so that a change of DS records is one write in place of six. It is off by
-	// default, because anyone can then compute names that one group answers. Turn it on for a zone with many such updates whose lookups
-	// go to cells, which have few groups. It needs kv.Format4. See journal/colocation.md.
-	IsColocated bool `cbor:",omitempty" json:",omitempty"`
+	// Colocation applies to each import of the zone. A value other than ColocationAutomatic needs kv.Format4.
+	Colocation Colocation `cbor:",omitempty" json:",omitempty"`
 }
 
 // CDSMode selects the zone's CDS and CDNSKEY records. The values are part of the disk format.

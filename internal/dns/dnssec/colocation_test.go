@@ -33,7 +33,7 @@ func newColocatedZone(t *testing.T, hostCount int) *querytest.Process {
 	process.Sign(origin, dnssec.NSEC3OptOut)
 	_, err := process.Transfer.Rebuild(t.Context(), apex, zoneio.Options{ChooseSigning: func(served *catalog.Zone) (*zoneio.Signing, error) {
 		signing := served.Signing.Clone()
-		signing.Policy.IsColocated = true
+		signing.Policy.Colocation = catalog.ColocationAlways
 		return &zoneio.Signing{Keys: signing, Chain: dnssec.NSEC3OptOut.NewChain(), Origin: catalog.KeyOrigin{IsCommand: true}}, nil
 	}})
 	require.NoError(t, err)

@@ -351,7 +351,7 @@ func (j *importJob) storeZone(ctx context.Context, content *zonefile.Zone) (err 
 				return err
 			}
 		}
-		if content.Layout.HasOwningLeaves && j.signing.Keys.Policy.IsColocated {
+		if content.Layout.HasOwningLeaves && j.Catalog.GetState().ShouldColocate(j.staged.ID, j.signing.Keys.Policy.Colocation, content.Layout.Chain) {
 			if err := j.staged.Colocate(ctx, content.Layout.Chain); err != nil {
 				return hideOutcome("colocate the zone", err)
 			}

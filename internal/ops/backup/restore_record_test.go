@@ -78,7 +78,7 @@ func TestChangeOfTheChainSurvivesARestore(t *testing.T) {
 		source.Sign("test.", dnssec.NSEC)
 		target := newTestCluster(t)
 		target.restoreFrom(source, false)
-		_, err := target.getKeys().Rebuild(t.Context(), apex, dnssec.NSEC3, nil, nil)
+		_, err := target.getKeys().Rebuild(t.Context(), apex, dnssec.NSEC3, catalog.ColocationAutomatic, nil)
 		require.NoError(t, err)
 		source.appendKey(false, catalog.KeyPublished)
 		target.restoreFrom(source, false)
@@ -178,7 +178,7 @@ func TestStandbyClusterFollowsKeysAfterAFailedCommand(t *testing.T) {
 				}
 				return kvtest.NoFault
 			}
-			_, err := c.getKeys().Rebuild(ctx, apex, dnssec.NSEC3, nil, nil)
+			_, err := c.getKeys().Rebuild(ctx, apex, dnssec.NSEC3, catalog.ColocationAutomatic, nil)
 			require.Error(c.t, err)
 			c.Store.WriteHook = nil
 		},

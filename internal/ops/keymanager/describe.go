@@ -18,6 +18,8 @@ import (
 type Description struct {
 	Denial dnssec.Denial `json:"denial"`
 	Keys   []Key         `json:"keys"`
+	// IsColocated is catalog.State.IsColocatedZone.
+	IsColocated bool `json:"colocated,omitempty"`
 	// DS lists the records that the parent should have.
 	DS []string `json:"ds"`
 	// NextStep says what the zone's keys wait for.
@@ -55,6 +57,7 @@ func (m *Manager) DescribeZone(ctx context.Context, name catalog.Name) (*Descrip
 		NextStep: describeNextStep(served, signing, now), EarliestExpiry: time.Unix(signing.EarliestExpiry, 0).UTC(),
 		SignatureValiditySeconds: policy.ValiditySeconds, ZSKLifetimeSeconds: policy.ZSKLifetimeSeconds,
 		PropagationDelaySeconds: dnssec.GetPropagationTime(signing, now.Unix()) - now.Unix(), CDS: policy.CDS.String(),
+		IsColocated: m.Zones.Catalog.GetState().IsColocatedZone(served.ID),
 	}
 	for _, key := range signing.Keys {
 		described := Key{dnssec.GetKeyTag(key.Data), "ZSK", dnssec.GetAlgorithm(key.Data), key.State.String(), key.IsOffline}

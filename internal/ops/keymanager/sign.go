@@ -66,7 +66,7 @@ func (m *Manager) SignZone(ctx context.Context, name catalog.Name, options SignO
 		}
 	}
 	options.Policy.IsOptOut = options.Denial == dnssec.NSEC3OptOut
-	if err := m.checkColocation(options.Policy, options.Denial.NewChain()); err != nil {
+	if err := m.checkColocation(options.Policy.Colocation, options.Denial.NewChain()); err != nil {
 		return nil, err
 	}
 	signing, err := m.makeFirstKeys(ctx, apex, records, options)
@@ -90,12 +90,12 @@ func (m *Manager) SignZone(ctx context.Context, name catalog.Name, options SignO
 
 // Rebuild writes a zone again under a new ID, which chooses its split points and sizes its pages anew.
 // If the cluster signs it, it gets new signatures and a new chain: of the kind denial, unless that is empty.
-// isColocated, unless nil, replaces that of its policy.
+// colocation, unless automatic, replaces that of its policy.
 func (m *Manager) Rebuild(
-	ctx context.Context, name catalog.Name, denial dnssec.Denial, isColocated *bool, progress func(zoneio.Progress),
+	ctx context.Context, name catalog.Name, denial dnssec.Denial, colocation catalog.Colocation, progress func(zoneio.Progress),
 ) (zoneio.Summary, error) {
 	options := zoneio.Options{Progress: progress, FollowsUpdates: true}
-	if denial != "" || isColocated != nil {
+	if denial != "" || colocation != catalog.ColocationAutomatic {
 		options.ChooseSigning = func(replaced *catalog.Zone) (*zoneio.Signing, error) {
 			if replaced == nil || replaced.Signing == nil {
 				return nil, fmt.Errorf("the cluster does not sign zone %s, so it cannot change its chain", name)
@@ -104,23 +104,23 @@ func (m *Manager) Rebuild(
 			if denial != "" {
 				signing.Policy.IsOptOut, chain = denial == dnssec.NSEC3OptOut, denial.NewChain()
 			}
-			if isColocated != nil {
-				signing.Policy.IsColocated = *isColocated
-			}
-			return &zoneio.Signing{Keys: signing, Chain: chain, Origin: catalog.KeyOrigin{IsCommand: true}}, m.checkColocation(signing.Policy, chain)
+			signing.Policy.Colocation = cmp.Or(colocation, signing.Policy.Colocation)
+			return &zoneio.Signing{Keys: signing, Chain: chain, Origin: catalog.KeyOrigin{IsCommand: true}}, m.checkColocation(colocation, chain)
 		}
 	}
 	return m.Zones.Rebuild(ctx, []byte(name), options)
 }
 
-func (m *Manager) checkColocation(policy catalog.SigningPolicy, chain *zone.Chain) error {
-	switch {
-	case policy.IsColocated && !chain.IsHashed:
-		return fmt.Errorf("only a zone with NSEC3 can be colocated: choose another --denial, or pass --colocate=false: %w", catalog.ErrInvalid)
-	case policy.IsColocated && m.Zones.Catalog.GetState().GetFormat() < kv.Format4:
-		return fmt.Errorf("colocate a zone: %w", kv.ErrUpgradeRequired)
-	default:
+func (m *Manager) checkColocation(choice catalog.Colocation, chain *zone.Chain) error {
+	switch state := m.Zones.Catalog.GetState(); {
+	case choice != catalog.ColocationAutomatic && state.GetFormat() < kv.Format4:
+		return fmt.Errorf("--colocate: %w", kv.ErrUpgradeRequired)
+	case choice != catalog.ColocationAlways:
 		return nil
+	case !chain.IsHashed:
+		return fmt.Errorf("only a zone with NSEC3 can be colocated: choose another --denial: %w", catalog.ErrInvalid)
+	default:
+		return state.CheckColocation()
 	}
 }
 

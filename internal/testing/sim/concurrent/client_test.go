@@ -193,9 +193,9 @@ func (p *process) runCommand(ctx context.Context, random *rand.Rand) {
 	case served.Signing == nil && choice < 3:
 		name, err = "zone sign", p.signZone(ctx, denial)
 	case served.Signing == nil:
-		_, err = p.Rebuild(ctx, apex, "", nil, nil)
+		_, err = p.Rebuild(ctx, apex, "", catalog.ColocationAutomatic, nil)
 	case choice < 2:
-		_, err = p.Rebuild(ctx, apex, denial, nil, nil)
+		_, err = p.Rebuild(ctx, apex, denial, catalog.ColocationAutomatic, nil)
 	case choice < 4:
 		name, err = "zone keys roll", p.RollZSK(ctx, apex, keymanager.RollOptions{})
 	default:

@@ -1,0 +1,37 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/kv"
+)
+
+func TestChoiceOfColocation(t *testing.T) {
+	const id kv.ZoneID = 100
+	full := State{ShardCount: 10, Version: 100}
+	for other := range kv.ZoneID(maxColocatedZones) {
+		full.ColocatedZones, full.Stagings = append(full.ColocatedZones, ColocatedZone{ID: 2 + other}), append(full.Stagings, Staging{ID: 2 + other})
+	}
+	for name, test := range map[string]struct {
+		state     State
+		choice    Colocation
+		rootCount uint32
+		expected  bool
+	}{
+		"large zone":                {State{ShardCount: 120, Servers: make([]Server, 60)}, ColocationAutomatic, 4096, true},
+		"small zone":                {State{ShardCount: 10}, ColocationAutomatic, 4095, false},
+		"few roots in each shard":   {State{ShardCount: 1200}, ColocationAutomatic, 10_000, false},
+		"large fleet without cells": {State{ShardCount: 120, Servers: make([]Server, 65)}, ColocationAutomatic, 4096, false},
+		"large core with cells":     {State{ShardCount: 120, Servers: make([]Server, 65), Cells: make([]Cell, 1)}, ColocationAutomatic, 4096, true},
+		"never":                     {State{ShardCount: 10}, ColocationNever, 4096, false},
+		"always":                    {State{ShardCount: 10}, ColocationAlways, 1, true},
+		"narrow zone":               {State{ShardCount: 120, FirstWideZone: noWideZone}, ColocationAlways, 4096, false},
+		"limit":                     {full, ColocationAlways, 4096, false},
+	} {
+		require.Equal(t, test.expected, test.state.ShouldColocate(id, test.choice, &zone.Chain{RootCount: test.rootCount}), name)
+	}
+	require.ErrorContains(t, full.CheckColocation(), "already has 32 colocated zones")
+}
