@@ -3,6 +3,7 @@ package fault_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,9 +31,22 @@ func (s *scenario) validateResponses(options *history.Options) {
 }
 
 // Every response must validate, and every full transfer must pass dnssec-verify, also across rebuilds of the zone.
-func TestSignedZoneDuringFaults(t *testing.T) {
+func TestSignedZoneDuringFaults(t *testing.T) { runSignedZoneDuringFaults(t, signZone) }
+
+// A name and its pages change in one log entry, of which lookups can see a part.
+func TestColocatedZoneDuringFaults(t *testing.T) {
+	runSignedZoneDuringFaults(t, func(s *scenario, options *history.Options) {
+		signZone(s, options)
+		s.Run("zone", "rebuild", "--colocate", loadZone)
+		if description := s.Run("zone", "keys", "show", loadZone); !strings.Contains(description, "colocated") {
+			t.Fatalf("the zone is not colocated:\n%s", description)
+		}
+	})
+}
+
+func runSignedZoneDuringFaults(t *testing.T, prepare func(*scenario, *history.Options)) {
 	harness.RequireProgram(t, "dnssec-verify")
-	runScenario(t, scenarioOptions{prepare: signZone}, func(s *scenario) {
+	runScenario(t, scenarioOptions{prepare: prepare}, func(s *scenario) {
 		var verifiedCount, rebuildCount atomic.Int32
 		verifyZone := func(records []dns.RR) error { verifiedCount.Add(1); return history.VerifyZone(records) }
 		s.followSerials(verifyZone, func(serials *history.Serials) {
