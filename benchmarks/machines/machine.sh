@@ -39,7 +39,7 @@
 # PROFILE lists the machines that save a CPU profile of each step. STEP_SECONDS (default 12) is the default duration of a step.
 # ZONE_FLAGS go to `bench generate` and `bench run`, RUN_FLAGS only to the latter, and LIMIT_FLAGS to `machinetool limit`.
 # A BUILD whose name contains "plain" has the plain workload, and the others have the registry workload. One whose name
-# contains "colocated" signs its zone with --colocate.
+# contains "scattered" signs its zone with --colocate=false.
 set -uo pipefail
 bundle=$(realpath "$(dirname "$0")")
 index=$1 data_directory=$2 output_directory=$3 name_count=$4 action=$5
@@ -113,7 +113,7 @@ record_import_phases() {
 
 import_zone() {
   local sign_flags=()
-  [[ $build == *colocated* ]] && sign_flags=(--colocate)
+  [[ $build == *scattered* ]] && sign_flags=(--colocate=false)
   wait_until_healthy 3m || return
   record_phase "the empty cluster is healthy"
   # The replacement of a signed zone is signed while it is imported, which saves an export.
