@@ -65,6 +65,8 @@ The sequencer adds about one read for every two updates, beside its passes over 
 
 ## The design for NSEC3 records only in pages
 
+[owning-leaves](owning-leaves.md) supersedes this, and converts a zone in place.
+
 A first DS record changes the name's stripe, two stripes of NSEC3 records and one or two pages. Without those two stripes a transaction would
 have about 3 reads, 2.7 locks and 6.5 writes, and an average update a third fewer writes. These figures are projected.
 
