@@ -123,6 +123,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [DNSSEC: where the chain is stored, and who signs](dnssec.md)
 - [The cost of a proof](proof-pages.md). **Its cache of leaves is superseded by [N275](bugs/N275-cached-covering-record.md).**
 - [The cost of signed updates, and the time to their serial](signed-updates.md)
+- [NSEC3 records only in their pages](owning-leaves.md)
+- [A name in the shard of its proof](colocation.md)
 - [Renewing signatures beside updates](renewal.md)
 - [Key states: takeovers, waits and what a signer signs](key-states.md)
 
