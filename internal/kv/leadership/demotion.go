@@ -14,7 +14,7 @@ const (
 	// A window lasts windowPercent of a slow tick, and slowWindowCount slow ones in a row cause a demotion.
 	windowPercent   = 40
 	slowWindowCount = 4
-	// expirySlowTicks is the lifetime of a partner's Load and of its samples.
+	// expirySlowTicks is the lifetime of a partner's Load.
 	expirySlowTicks = 2
 	// The first demotion lasts minDemotionSlowTicks. Each further one doubles, unless the server has led for maxDemotionSlowTicks in between.
 	minDemotionSlowTicks, maxDemotionSlowTicks = 60, 960
@@ -46,9 +46,8 @@ type Demotion struct {
 type partnerLoad struct {
 	load       Load
 	reportedAt time.Duration
-	// queueingSum is that of sampleCount samples in the current window. meanQueueing is of the last window with samples, which ended at measuredAt.
+	// queueingSum is that of sampleCount samples in the current window.
 	queueingSum, sampleCount time.Duration
-	meanQueueing, measuredAt time.Duration
 }
 
 // NewDemotion returns the state of a server that is not demoted. slowTick is the unit of its periods.
@@ -100,25 +99,22 @@ func (d *Demotion) Update(now, lag time.Duration, isComparable bool) (hasStarted
 	return hasStarted
 }
 
-// closeWindow returns the lower median of the partners' mean queueing, or false if the window has no sample. A slow partner raises
-// only its own mean, whereas this server raises all.
+// closeWindow returns the lower median of the partners' mean queueing. A slow partner raises only its own mean, whereas this server
+// raises all. It returns false, and keeps the samples, until at least two partners and half of all have one.
 func (d *Demotion) closeWindow(now time.Duration) (queueing time.Duration, found bool) {
 	var means []time.Duration
 	for server, p := range d.partners {
 		if now-p.reportedAt >= expirySlowTicks*d.slowTick {
 			delete(d.partners, server)
-			continue
-		}
-		if p.sampleCount > 0 {
-			p.meanQueueing, p.measuredAt, found = p.queueingSum/p.sampleCount, now, true
-			p.queueingSum, p.sampleCount = 0, 0
-		}
-		if p.measuredAt != 0 && now-p.measuredAt < expirySlowTicks*d.slowTick {
-			means = append(means, p.meanQueueing)
+		} else if p.sampleCount > 0 {
+			means = append(means, p.queueingSum/p.sampleCount)
 		}
 	}
-	if !found {
+	if len(means) < kv.Quorum-1 || 2*len(means) < len(d.partners) {
 		return 0, false
+	}
+	for _, p := range d.partners {
+		p.queueingSum, p.sampleCount = 0, 0
 	}
 	slices.Sort(means)
 	return means[(len(means)-1)/2], true
