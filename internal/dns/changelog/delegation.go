@@ -146,7 +146,7 @@ func (z *zoneRound) repeatParts(ctx context.Context) error {
 	if err := new(head).appendEvents(z.round, z.zone, z.log.makeApexKey(z.zone), z.events, &z.effect); err != nil {
 		return err
 	}
-	return z.storeParts(ctx, kv.ClassSystem)
+	return z.storeParts(ctx, kv.ClassReplacement)
 }
 
 // discardParts deletes the parts of a round that no head will list. After a failure they stay until the zone is purged.

@@ -240,18 +240,27 @@ func TestPartsAreTrimmedOnFullDisks(t *testing.T) {
 			}
 			return kvtest.NoFault
 		}
-		c.RunRounds(1) // Its head does not wait for the parts, so they are stored anyway.
-		c.ClockOffset += time.Second
-		_, roundErr := c.Sequencer.RunRound(t.Context())
-		require.Less(t, measureStoredHistory(c.Cluster), 3<<19)
-		c.requireNoUnlistedPart()
+		// The first head does not wait for its parts, and the second does.
+		var roundErr error
+		for range 2 {
+			c.ClockOffset += time.Second
+			_, err := c.Sequencer.RunRound(t.Context())
+			roundErr = errors.Join(roundErr, err)
+			require.Less(t, measureStoredHistory(c.Cluster), 3<<19)
+		}
 		store.WriteHook = nil
 		c.RunRounds(4)
 		if _, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, &serial, nil); len(refusedClasses) == 1 {
 			require.NoError(t, errors.Join(roundErr, err))
+			c.requireNoUnlistedPart()
 		} else {
 			require.ErrorIs(t, roundErr, kv.ErrDiskFull)
 			require.ErrorIs(t, err, changelog.ErrNoHistory)
+			c.isIdle = true
+			c.RunRounds(6)
+			laterSerial, texts := c.Transfer()
+			require.Greater(t, laterSerial, serial+1)
+			require.Len(t, texts, busyNameCount+4)
 		}
 	}
 }

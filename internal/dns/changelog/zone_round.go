@@ -228,10 +228,23 @@ func (z *zoneRound) advanceHead(ctx context.Context) error {
 		if index == 0 {
 			errs[index] = z.storeHead(ctx, stored, segments, isChanged)
 		} else if errs[index] = z.storeParts(ctx, kv.ClassClient); errors.Is(errs[index], kv.ErrDiskFull) {
-			z.hasRefusedPart, errs[index] = true, z.storeParts(ctx, kv.ClassSystem)
+			z.hasRefusedPart, errs[index] = true, z.storeParts(ctx, kv.ClassReplacement)
 		}
 	})
-	return cmp.Or(errs[:]...)
+	z.isShortOfSpace = z.isShortOfSpace || z.hasRefusedPart
+	if errs[0] == nil && isZoneError(errs[1]) {
+		// The history is interrupted after the head that lists the missing part, and after the serial of that head.
+		z.storedHead = new(*h)
+		z.readApex(ctx)
+	}
+	if err := cmp.Or(errs[:]...); err != nil || !z.hasRefusedPart {
+		return err
+	}
+	// The shards may now refuse every update, so no later round would make room.
+	if err := z.log.trimHistory(ctx, h, z.zone, z.round.Time, true); err != nil {
+		return err
+	}
+	return z.writeHead(ctx)
 }
 
 // storeHead completes advanceHead, which has made z.head and segments from stored.
