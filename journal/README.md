@@ -107,7 +107,8 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [A serial that names one content](serials.md). **Its cut by timestamps is superseded by [serial-order](serial-order.md).**
 - [The order of updates across serials, without a clock](serial-order.md). **The pause without an arbiter is superseded by [format-conversion](format-conversion.md).**
-- [History and serials of a large, busy zone](serials-at-scale.md)
+- [History and serials of a large, busy zone](serials-at-scale.md). **Its sequencer is superseded by [pause-series](pause-series.md).**
+- [Pauses in a series, and a history in the shards](pause-series.md)
 - [A serial that lookups show before its changes](ambiguous-serials.md)
 - [The journal's keys during an outage](journal-keys.md)
 - [Applying a primary's changes](secondary.md)

@@ -62,6 +62,9 @@ The series now outlasts both, and a gap of 256 records or more is fetched from e
 
 **A full transfer read the unpublished records twice,** 2 s of them each time, and gave up at 32 MiB. It now fixes the ends of the journals, and waits until the history has all but 2,048 of those records.
 
+**Parts that followed their head were never refused at first,** since the head already listed them. `TestReplacementsDoNotFillTheDisks` then failed in 2 of 12 runs: no room
+was left for a compaction. They now have the classes of a segment, and a refusal interrupts the history after that head.
+
 **Overload.** Ten processes with two domains paused cannot take 20,000 registry updates a second. Their queues made each write take seconds, and a serial took 9 to 13 s with either variant.
 The sequencer's writes have no priority at a leader.
 
