@@ -9,6 +9,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Reads in a cell](cell-reads.md)
 - [A spare group in a neighbor](neighbor-reads.md)
 - [A slow machine in the core](slow-core.md)
+- [A slow server of the core leads nothing](slow-leaders.md)
 - [Cells in the simulator](cell-simulator.md)
 - [Cells in the catalog, and updates through a cell](cell-operations.md)
 - [Changing the members of cells](cell-changes.md)
