@@ -88,9 +88,10 @@ type Sequencer struct {
 	isBusy bool
 	// unfinished lists the participants that cursor.IsStarting waits for.
 	unfinished []kv.Key
-	// trimmed and weights hold, for each shard, the first record that exists and the weight of the published ones.
-	trimmed []uint64
-	weights []int
+	// trimmed and weights hold, for each shard, the first record that exists and the weight of those before the cursor's round.
+	// roundWeights holds the weight of that round, which no trim may delete yet.
+	trimmed               []uint64
+	weights, roundWeights []int
 	// trim, unless nil, is running.
 	trim *journalTrim
 	// unsealed maps each zone that needs a new serial to its present one, or to nil if that is unknown.
@@ -200,6 +201,7 @@ func (s *Sequencer) load(ctx context.Context) error {
 		}
 	}
 	s.ends, s.trimmed, s.weights, s.trim = round.To.Ends, round.Trimmed, make([]int, len(round.Trimmed)), nil
+	s.roundWeights = make([]int, len(round.Trimmed))
 	s.unsealed, s.lastResults, s.inherited, s.isBusy = map[kv.ZoneID]*uint32{}, map[kv.ZoneID]*zoneResults{}, nil, false
 	if s.rates.delegated == nil {
 		s.rates.delegated = round.Delegated
@@ -303,6 +305,9 @@ func (s *Sequencer) makeRound(cut journal.Cut, published []journal.Event) *curso
 	if round.ChunkSize, round.Oversized = 0, nil; len(s.inherited) > 0 {
 		round.NextInherited = s.inherited[0]
 	}
+	for index, weight := range s.roundWeights {
+		s.weights[index], s.roundWeights[index] = s.weights[index]+weight, 0
+	}
 	s.delays.own, s.delays.isCounted = &round, false
 	return &round
 }
@@ -354,13 +359,13 @@ func (s *Sequencer) runParts(ctx context.Context, round *cursor, parts []*zoneRo
 	return err
 }
 
-// groupByZone also adds the events to s.weights.
+// groupByZone also adds the events to s.roundWeights.
 func (s *Sequencer) groupByZone(events []journal.Event) map[kv.ZoneID][]journal.Event {
 	byZone := map[kv.ZoneID][]journal.Event{}
 	isOneZone := true
 	for index := range events {
 		event := &events[index]
-		s.weights[event.Shard-1] += eventWeight + event.GetValuesSize()
+		s.roundWeights[event.Shard-1] += eventWeight + event.GetValuesSize()
 		isOneZone = isOneZone && event.Key.Zone() == events[0].Key.Zone()
 	}
 	if isOneZone && len(events) > 0 {
@@ -475,6 +480,8 @@ func (s *Sequencer) findZone(ctx context.Context, id kv.ZoneID) (*catalog.Zone, 
 // journalTrim is a deletion of the records up to ends.
 type journalTrim struct {
 	ends []uint64
+	// weights is Sequencer.weights at its start.
+	weights []int
 	// reached receives the result of journal.Journals.Trim.
 	reached chan []uint64
 }
@@ -494,7 +501,7 @@ func (s *Sequencer) trimJournals(ctx context.Context, round *cursor) {
 		return
 	}
 	reached := make(chan []uint64, 1)
-	s.trim = &journalTrim{ends: ends, reached: reached}
+	s.trim = &journalTrim{ends: ends, weights: slices.Clone(s.weights), reached: reached}
 	trim := func(ctx context.Context) { reached <- s.log.getJournals().Trim(ctx, starts, ends) }
 	if s.options.StartTask != nil {
 		s.options.StartTask(trim)
@@ -510,7 +517,7 @@ func (s *Sequencer) tryFinishTrim() bool {
 		reached := <-s.trim.reached
 		for index, position := range reached {
 			if position > s.trimmed[index] && position == s.trim.ends[index] {
-				s.weights[index] = 0
+				s.weights[index] -= s.trim.weights[index]
 			}
 		}
 		s.trimmed, s.trim = reached, nil

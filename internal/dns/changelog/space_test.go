@@ -81,3 +81,20 @@ func TestHistoryWithoutSpaceForcesAFullTransfer(t *testing.T) {
 	laterSerial, _ := c.Transfer()
 	require.Equal(t, serial, laterSerial, "the serial of an idle zone")
 }
+
+// The trim during the second round can reach only the first. No update follows, as on a full disk.
+func TestJournalIsTrimmedAfterItsLastLargeRound(t *testing.T) {
+	c := changelogtest.NewCluster(t)
+	for round := range 2 {
+		for index := range 10 {
+			c.SetText(strings.TrimSpace(strings.Repeat(fmt.Sprintf("%0250d ", 10*round+index), 40)), "large")()
+		}
+		c.RunRounds(1)
+	}
+	c.RunRounds(6)
+	size := 0
+	for _, item := range c.Memory.ListItems(kv.JournalZone) {
+		size += len(item.Value)
+	}
+	require.Less(t, size, 32<<10)
+}
