@@ -62,11 +62,23 @@ The series now outlasts both, and a gap of 256 records or more is fetched from e
 
 **A full transfer read the unpublished records twice,** 2 s of them each time, and gave up at 32 MiB. It now fixes the ends of the journals, and waits until the history has all but 2,048 of those records.
 
-**Parts that followed their head were never refused at first,** since the head already listed them. `TestReplacementsDoNotFillTheDisks` then failed in 2 of 12 runs: no room
-was left for a compaction. They now have the classes of a segment, and a refusal interrupts the history after that head.
+**`TestReplacementsDoNotFillTheDisks` failed in 2 of 12 runs.** My first guess was that parts which followed their head were never refused. That was a fault, and they now have the
+classes of a segment, but the test failed again, before any part was written. A trim reset the weight of a journal, although it had to keep the running round. If
+the disks then refused every update, that round's records stayed for good. `TestJournalIsTrimmedAfterItsLastLargeRound` reproduces it.
 
 **Overload.** Ten processes with two domains paused cannot take 20,000 registry updates a second. Their queues made each write take seconds, and a serial took 9 to 13 s with either variant.
 The sequencer's writes have no priority at a leader.
+
+## On machines
+
+A core of 60 servers on 30 machines, without cells, took registry updates for 5 M names. The shares are those of `stripedns_sequencer_update_delay_seconds`.
+
+| Load | Within 2 s |
+| --- | --- |
+| One site, 20,000 / 60,000 / 100,000 updates a second, one run each | 100% / 100% / 17% |
+| 70 ms between all domains, 20,000 a second, two domains paused during the run, three runs | 56% / 39% / 63% |
+
+**The target, 99% in the second row, is missed.** Those runs last about 12 s and include the elections at the pause, during which no serial rises.
 
 ## What stands in the way
 
