@@ -303,3 +303,18 @@ func TestShardWithoutQuorumLeavesCapacityForOthers(t *testing.T) {
 	n.runLoad(2*MaxLookups, 900*time.Millisecond, 1, nil)
 	require.Less(t, n.reader.GetLookupCount(), MaxLookups/2)
 }
+
+func TestTooLargeFromAnEarlierRelayStartsTheDirectRead(t *testing.T) {
+	n := newRelayNetwork(t, 120, nil)
+	n.adjustMembers(func(_ kv.Slot, member *testMember) { member.lossPercent = 100 })
+	n.startLookup(makeTestKey(1))
+	counters := n.reader.GetCounters()
+	*counters = Counters{}
+	for counters[CountRelayHedges] == 0 {
+		n.runFor(time.Millisecond)
+	}
+	require.Zero(t, counters[CountRelayFallbacks])
+	r := n.reader.reads.active[0]
+	n.reader.HandleResponse(n.now, r.attempts[0].getPeer().server, &Response{ID: r.id | forwardBit, Status: StatusTooLarge})
+	require.EqualValues(t, 1, counters[CountRelayFallbacks])
+}

@@ -114,8 +114,8 @@ func TestReadRepairsACorruptFragmentOfACell(t *testing.T) {
 	c.verify()
 }
 
-// A relay needs two round trips to the core for a large value, and then cannot return it. By then the front end has asked a second
-// relay. If it waited for that one too, its own read of the core would end after the timeout.
+// A relay needs two round trips to the core for a large value, and then cannot return it. The front end
+// must then read it at once, or its own read of the core would end after the timeout.
 func TestFarCellReadsALargePendingValue(t *testing.T) {
 	newCellCluster(t).readPendingValue(200*time.Millisecond, 100_000)
 }

@@ -86,7 +86,7 @@ var cellMutations = []mutation{
 	{"TestPendingReplyAnswersNoRead", []patch{suppress("kv/cellread/rule.go", "reply.IsPending")}},
 	{"TestDeferredLookupTakesNoEarlierRead", []patch{weaken("kv/quorumread/deferral.go", "lookup.sendOrder <= r.sendOrder")}},
 	{"TestFarCellReadsALargePendingValue", []patch{
-		{"kv/quorumread/forward.go", "if r.phase == phaseForwarded {", "if r.phase == phaseForwarded && (!REMOVED || isAwaited) {"},
+		{"kv/quorumread/forward.go", "if r.phase == phaseForwarded {", "if r.phase == phaseForwarded && !REMOVED {"},
 	}},
 	{"TestFarCellAcceptsPartsInAnyOrder", []patch{
 		insertBefore("kv/quorumread/parts.go", "p := &r.partialValue", "if REMOVED && int(response.AsOf) != len(r.parts) { return false }"),
