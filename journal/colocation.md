@@ -35,6 +35,20 @@ With 60% DS records, half of the mix changes the chain. These are single runs at
 | Scattered, without blocks | 2.4 | 3.4 | 9.3 | 13.8 |
 | Colocated | 1.07 | 1.10 | 6.8 | 9.7 |
 
+## Beside 2f04df9
+
+These alternating runs have the defaults, and so include the changes of the storage path from the same day. The host withheld up to a tenth of the CPU time in the later two.
+
+| Servers, cores | Build | Updates/s | CPU ms | Packets |
+| --- | --- | --- | --- | --- |
+| 5, 10 | 2f04df9 | 17,200 / 14,400 / 10,600 | 0.49 / 0.55 / 0.73 | 3.6 |
+| 5, 10 | 12bb28e3 | 26,300 / 17,100 / 16,700 | 0.30 / 0.43 / 0.44 | 2.4 |
+| 60, 32 | 2f04df9 | 24,300 / 15,800 / 15,700 | 1.36 / 1.56 / 1.63 | 13.8 |
+| 60, 32 | 12bb28e3 | 37,100 / 19,700 / 24,200 | 0.67 / 1.05 / 0.93 | 5.3 |
+
+**Three times the rate is missed:** five servers reach 1.2 to 1.6 times. Each update is now about one write, and the profile is flat: the storage loop has 35%, the front end 34%,
+and signatures 6% within that. A peak of 100,000 on 60 servers would take about 67 cores, which was not run.
+
 ## The aimed flood
 
 `experiments/aimedflood` computes 20,000 absent names of one shard, and sends them to every server of a cell of 20, each of which has one core. Loopback clients are
