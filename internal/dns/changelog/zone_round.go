@@ -57,6 +57,8 @@ type zoneRound struct {
 	hasTriedRaise, hasSealed bool
 	// isShortOfSpace says that a shard has refused a segment or a part as growth, and wasShortOfSpace that one has done so lately.
 	isShortOfSpace, wasShortOfSpace bool
+	// addedSize is about the bytes that advanceHead adds to the history.
+	addedSize int
 	// defersParts says that the head may precede the parts. A refusal of one then only sets hasRefusedPart.
 	defersParts, hasRefusedPart bool
 	// err fails the round. raiseErr and historyErr concern only this zone; the latter has discarded its history.
@@ -86,13 +88,19 @@ func (z *zoneRound) storeSegments(ctx context.Context, segments []kv.Item) error
 	if !errors.Is(err, kv.ErrDiskFull) {
 		return err
 	}
-	z.isShortOfSpace = true
+	if z.isShortOfSpace = true; z.exceedsMinHistory() {
+		return err
+	}
 	class := kv.ClassReplacement
 	if len(segments) == 1 && len(segments[0].Value) <= maxSystemSegmentSize && len(z.effect.parts) == 0 {
 		class = kv.ClassSystem
 	}
 	return z.storeInClass(ctx, segments, class)
 }
+
+// exceedsMinHistory reports whether the round has added more to the history than full disks keep of it. Such a round could take
+// the room that a compaction needs.
+func (z *zoneRound) exceedsMinHistory() bool { return z.addedSize > minHistorySize }
 
 func (z *zoneRound) storeInClass(ctx context.Context, segments []kv.Item, class kv.WriteClass) error {
 	var errs [2]error
@@ -214,6 +222,7 @@ func (z *zoneRound) advanceHead(ctx context.Context) error {
 			return err
 		}
 		h.finishRound(z.round, z.effect, z.getVisibleSerial())
+		z.addedSize = measureBatches(h.Tail)
 		segments = z.log.moveTailToSegments(h, z.zone.ID)
 	} else if err := z.repeatParts(ctx); err != nil {
 		return err
@@ -228,7 +237,9 @@ func (z *zoneRound) advanceHead(ctx context.Context) error {
 		if index == 0 {
 			errs[index] = z.storeHead(ctx, stored, segments, isChanged)
 		} else if errs[index] = z.storeParts(ctx, kv.ClassClient); errors.Is(errs[index], kv.ErrDiskFull) {
-			z.hasRefusedPart, errs[index] = true, z.storeParts(ctx, kv.ClassReplacement)
+			if z.hasRefusedPart = true; !z.exceedsMinHistory() {
+				errs[index] = z.storeParts(ctx, kv.ClassReplacement)
+			}
 		}
 	})
 	z.isShortOfSpace = z.isShortOfSpace || z.hasRefusedPart
