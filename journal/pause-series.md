@@ -66,6 +66,9 @@ The series now outlasts both, and a gap of 256 records or more is fetched from e
 classes of a segment, but the test failed again, before any part was written. A trim reset the weight of a journal, although it had to keep the running round. If
 the disks then refused every update, that round's records stayed for good. `TestJournalIsTrimmedAfterItsLastLargeRound` reproduces it.
 
+It still failed in 1 of 40 runs. A stuck cluster had 1.8 MiB of history, and too little room beside three recycled log files for any compaction. Writing one segment at a time
+did not help (1 of 30). A round above 1 MiB is now dropped under pressure. The next 35 runs passed, which does not prove a cure at that rate. The rate before these changes was not measured.
+
 **Overload.** Ten processes with two domains paused cannot take 20,000 registry updates a second. Their queues made each write take seconds, and a serial took 9 to 13 s with either variant.
 The sequencer's writes have no priority at a leader.
 

@@ -98,3 +98,16 @@ func TestJournalIsTrimmedAfterItsLastLargeRound(t *testing.T) {
 	}
 	require.Less(t, size, 32<<10)
 }
+
+func TestRoundBeyondTheMinimalHistoryIsDroppedOnFullDisks(t *testing.T) {
+	c, previousSerial := newClusterWithoutSpace(t, kv.ClassClient)
+	for number := range 40 {
+		replaceTexts(c, number)
+	}
+	_, err := c.Sequencer.RunRound(t.Context())
+	require.ErrorIs(t, err, kv.ErrDiskFull)
+	c.RunRounds(6)
+	require.InDelta(t, 1<<20, measureStoredHistory(c), 1<<17)
+	serial, _ := c.Transfer()
+	require.Greater(t, serial, previousSerial)
+}
