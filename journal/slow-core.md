@@ -36,3 +36,8 @@ The shorter tick lowered the median by 4 ms for 45% more packets in the cells, a
 | A request of such a batch is repeated only after 100 ms and two of that member's round trips, or on evidence of a loss. | Without this, the same member got 120. |
 | A front end waits for a relay for as long as that answers. A relay that hears no member of the home group says so. | A result after 800 ms causes no further read. |
 | A leader whose members all answer late spaces its payloads by up to 48 ms in place of 16. | It sends a third of the payloads. One slow member changes nothing. |
+
+## Questions for the last run
+
+1. On the 30 machines of a core alone: what does an update cost, where is the peak, and do serials keep up with 70 ms between the domains and two of them paused?
+2. At full size with 40 M names: do these changes end the collapse, and does p99 hold while two domains of every cell are filled?
