@@ -216,6 +216,21 @@ func TestRepairRestoresALostKeyAndAWrongVersion(t *testing.T) {
 	require.EqualValues(t, 2, m.Counters.RepairedValues.Load())
 }
 
+func TestPurgedKeyIsNotReportedAsDamaged(t *testing.T) {
+	f := newFillFleet(t, 1, 1, 10)
+	m, log := f.members[1], &bytes.Buffer{}
+	m.options.Logger = slog.New(slog.NewTextHandler(log, nil))
+	key := m.replicas[0].table.ListKeys()[0]
+	m.Repair(1, key)
+	m.PurgeZones(3, func(zone kv.ZoneID) bool { return zone == key.Zone() })
+	m.purgeZone(key.Zone())
+	for f.now < time.Second {
+		f.step()
+	}
+	require.Empty(t, log.String())
+	require.False(t, m.replicas[0].table.Get(key).HasValue())
+}
+
 func TestScrubFillsATableWithADamagedKeyAgain(t *testing.T) {
 	f := newFillFleet(t, 1, 1, 10)
 	r := f.members[1].replicas[0]

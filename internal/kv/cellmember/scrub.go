@@ -109,6 +109,8 @@ func (r *replica) handleCheckReply(from kv.ServerID, reply *cellwire.FillReply) 
 	}
 	m := r.member
 	repaired, err := r.check.HandleReply(m.now, from, reply, r.table, r.asOf.Index)
+	// This member may have purged a dead zone before the others, which is no damage.
+	repaired = m.keepLive(repaired)
 	r.changeRecords(repaired, func(record *kv.KeyedRecord) {
 		r.table.Put(record.Key, record.Record)
 		m.Counters.RepairedValues.Add(1)
