@@ -41,3 +41,7 @@ The shorter tick lowered the median by 4 ms for 45% more packets in the cells, a
 
 1. On the 30 machines of a core alone: what does an update cost, where is the peak, and do serials keep up with 70 ms between the domains and two of them paused?
 2. At full size with 40 M names: do these changes end the collapse, and does p99 hold while two domains of every cell are filled?
+
+[Performance](../docs/performance.md#updates) answers the first. The collapse did not recur in seven steps with two domains out, although a machine of the core lost 64% to 72% of its time in six of them.
+A pending key waited 33 to 42 ms for the core, and the cells made at most 28,000 reads a second there. That run also had eight times the names, and [demoted](slow-leaders.md) slow leaders, so it does not
+show what each change gains. p99 did not hold during the fill. [Cells on many machines](cells-on-machines.md#where-the-time-goes) has the rest.
