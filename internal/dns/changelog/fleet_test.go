@@ -3,7 +3,9 @@ package changelog_test
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"flag"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -47,7 +49,6 @@ const keysPerReadStep = 512
 type fleetStore struct {
 	// The mutex of leaderStore also guards the fields below.
 	*leaderStore
-	random *rand.Rand
 	// durations lists those of each kind of call.
 	durations map[string][]time.Duration
 }
@@ -58,6 +59,17 @@ func drawWriteDuration(random *rand.Rand, shard kv.ShardID) time.Duration {
 		return 150*time.Millisecond + time.Duration(random.Int64N(int64(150*time.Millisecond)))
 	}
 	return 50*time.Millisecond + time.Duration(random.Int64N(int64(100*time.Millisecond)))
+}
+
+// newCallRandom returns a generator that depends only on the seed, the virtual time and callID. Concurrent calls that shared one
+// would draw in the order in which they are scheduled.
+func newCallRandom(callID []byte) *rand.Rand {
+	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Appendf(callID, " %d %d", *fleetSeed, time.Now().UnixNano()))))
+}
+
+// drawJitter keeps two calls from ending at the same virtual time, at which their order would be random.
+func drawJitter(random *rand.Rand) time.Duration {
+	return time.Duration(random.Int64N(int64(time.Millisecond)))
 }
 
 func (s *fleetStore) recordDuration(kind string, duration time.Duration) {
@@ -77,25 +89,24 @@ func (s *fleetStore) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult,
 		kind = "read records"
 	}
 	s.recordDuration(kind, duration)
-	time.Sleep(*fleetRoundTrip / 2)
+	time.Sleep(*fleetRoundTrip/2 + drawJitter(newCallRandom(fmt.Append(nil, keys[0], len(keys)))))
 	defer time.Sleep(duration - *fleetRoundTrip/2)
 	return s.Store.Read(ctx, keys...)
 }
 
 // drawDuration returns that of the slowest of writes.
 func (s *fleetStore) drawDuration(writes []kv.Write) (duration time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	random := newCallRandom(fmt.Append(nil, writes[0].Kind, writes[0].GetShard(s.GetShardCount()), len(writes)))
 	for index := range writes {
-		current := drawWriteDuration(s.random, writes[index].GetShard(s.GetShardCount()))
+		current := drawWriteDuration(random, writes[index].GetShard(s.GetShardCount()))
 		if !writes[index].IsLogged() {
 			current /= 3
-		} else if s.random.IntN(100) < *fleetStalls {
-			current += time.Duration(s.random.Int64N(int64(600 * time.Millisecond)))
+		} else if random.IntN(100) < *fleetStalls {
+			current += time.Duration(random.Int64N(int64(600 * time.Millisecond)))
 		}
 		duration = max(duration, current, *fleetRoundTrip)
 	}
-	return duration
+	return duration + drawJitter(random)
 }
 
 func (s *fleetStore) Write(ctx context.Context, writes ...kv.Write) []kv.WriteResult {
@@ -191,9 +202,7 @@ func TestSerialsOfABusyFleet(t *testing.T) {
 		c := changelogtest.NewClusterOfSize(t, 60)
 		c.SetText("first", "first")()
 		c.RunRounds(3)
-		store := &fleetStore{
-			leaderStore: newLeaderStore(c.Memory.NewView()), durations: map[string][]time.Duration{}, random: rand.New(rand.NewPCG(*fleetSeed, 0)),
-		}
+		store := &fleetStore{leaderStore: newLeaderStore(c.Memory.NewView()), durations: map[string][]time.Duration{}}
 		failures := rand.New(rand.NewPCG(*fleetSeed, 2))
 		store.onPeriodEnd = func(resumptions []kv.WriteResult) {
 			if failures.IntN(100) < *fleetFailures {

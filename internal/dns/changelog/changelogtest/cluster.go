@@ -44,6 +44,7 @@ func NewCluster(t testing.TB) *Cluster { return NewClusterOfSize(t, 5) }
 // NewClusterOfSize is NewCluster with the shards of serverCount servers.
 func NewClusterOfSize(t testing.TB, serverCount int) *Cluster {
 	state := catalogtest.NewGenesis(t, serverCount, catalog.NewTSIGKey("admin.", catalog.Scope{}))
+	state.HashSecret = kv.HashSecret{1} // A random one would give each run other shards, and so other counts and durations.
 	c := &Cluster{t: t, Memory: kvtest.NewStore(state.ShardCount, update.Evaluate)}
 	c.Memory.SleepHook = func(time.Duration) {}
 	zones := catalog.NewCatalog(c.Memory, catalog.NewCache(state), catalog.Options{DisableSharing: true})
