@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,9 @@ import (
 
 // printedLineCount limits the lines that the summary prints from each end of a failed job's log.
 const printedLineCount = 40
+
+// printedCauseCount limits the lines that formatCauses returns.
+const printedCauseCount = 5
 
 func (r result) formatStatus() string {
 	switch {
@@ -37,8 +41,21 @@ func (r result) formatFailure() string {
 	if os.Getenv("CI") == "true" {
 		environment = "CI=true "
 	}
-	return fmt.Sprintf("FAIL\t%s: %v; its %d cores were saturated for %.0f%% of %.0fs\n\tlog: %s\n\trepeat: %sgo run ./test/schedule -run '^%s$'\n",
-		r.job.name, r.err, r.coreCount, 100*r.saturation, r.duration.Seconds(), r.logPath, environment, r.job.name)
+	log, _ := os.ReadFile(r.logPath) // The excerpt reports an unreadable log.
+	return fmt.Sprintf("FAIL\t%s: %v; its %d cores were saturated for %.0f%% of %.0fs\n%s\tlog: %s\n\trepeat: %sgo run ./test/schedule -run '^%s$'\n",
+		r.job.name, r.err, r.coreCount, 100*r.saturation, r.duration.Seconds(), formatCauses(string(log)), r.logPath, environment, r.job.name)
+}
+
+// causePattern matches the lines that name a failed test, a failed assertion, a panic or a data race.
+var causePattern = regexp.MustCompile(`(?m)^\s*(--- FAIL: |Error Trace:|Error:|Messages:|panic: |fatal error: |WARNING: DATA RACE).*$`)
+
+// formatCauses returns the first causes in log, for a reader who sees only the end of the run's output.
+func formatCauses(log string) string {
+	var causes strings.Builder
+	for _, line := range causePattern.FindAllString(log, printedCauseCount) {
+		fmt.Fprintf(&causes, "\t%.200s\n", strings.Join(strings.Fields(line), " "))
+	}
+	return causes.String()
 }
 
 func readLogExcerpt(path string) string {

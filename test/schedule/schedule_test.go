@@ -124,6 +124,7 @@ func TestPassingJobsArePinned(t *testing.T) {
 func TestEveryKindOfFailureFailsTheRun(t *testing.T) {
 	for expected, failing := range map[string]*job{
 		"(?s)    the cause\n.*log: .*test-exit.1.log\n.*-run '\\^test/exit\\$'": makeScript("test/exit", "echo the cause; exit 1"),
+		"\n\t--- FAIL: TestA\n\tError: Not equal\n\tlog: ":                      makeScript("test/cause", `printf -- '--- FAIL: TestA\n  noise\n    Error:  \tNot equal\n'; exit 1`),
 		"test/signal: signal: killed":                                           makeScript("test/signal", "kill -9 $$"),
 		"test/empty: no test ran":                                               makeScript("test/empty", "echo testing: warning: no tests to run"),
 		"(?s)build/broken: exit status 1.*1 jobs did not run":                   makeScript("test/unbuilt", "true", makeScript("build/broken", "false")),
