@@ -65,8 +65,9 @@ type gateway struct {
 	coordinator *update.Coordinator
 	getTime     func() time.Time
 	// driver is created by the first lookup.
-	driver     *query.Driver[*pendingLookup]
-	sequencers []*changelog.Sequencer
+	driver        *query.Driver[*pendingLookup]
+	sequencers    []*changelog.Sequencer
+	cleansIntents bool
 }
 
 // MakeGenesis returns the first catalog of w. It has one TSIG key, which may change every zone.
@@ -339,6 +340,7 @@ func (g *gateway) repeatPrerequisite(zoneIndex int) {
 // Probe implements Workload.
 func (z *Zones) Probe(f *world.FrontEnd) bool {
 	g := z.getGateway(f)
+	g.cleansIntents = true
 	for zoneIndex := range history.ZoneCount {
 		for position := range history.NameCount {
 			if g.lookup(zoneIndex, position) == nil {

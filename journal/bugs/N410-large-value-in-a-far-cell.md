@@ -1,0 +1,13 @@
+# N410: a far cell fails a value of over 16 KiB that it must read from the core
+
+**Found by** seed 62604 of commit 16420adb, in which no member of a cell 200 ms from the core had a lease.
+
+**Cause.** The relay needs two round trips for such a value, one to learn its size and one over a stream. It then cannot return it in datagrams, and the front end
+makes the same two round trips. Four exceed the timeout of 1 s from about 250 ms on, or from 200 ms if the neighbors were tried first. No answer is wrong.
+
+**Not fixed.** The relay could return the value over a stream, which would halve the time.
+
+**Test.** `TestKnownBugN410FarCellFailsALargePendingValue` is expected to fail.
+
+Seed 150357 of that commit had a similar symptom, and another cause. The simulator's lookups did not report the abandoned locks that they met, as those of a server do,
+so two such locks cost every lookup ten round trips for ever. They now report them once the faults have ended.
