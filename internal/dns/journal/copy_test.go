@@ -35,7 +35,7 @@ func FuzzCopy(f *testing.F) {
 				return journal.EvaluateCopy(entry, value, operation)
 			}
 			for range 100 {
-				journal.RecordChange(entry, nil, append([]byte{byte(kv.TagStripe)}, make([]byte, 40)...), kv.RequestID{})
+				journal.RecordChange(entry, nil, append([]byte{byte(kv.TagStripe)}, make([]byte, 40)...), kv.RequestID{}, 0)
 			}
 			return kv.Evaluation{}
 		})

@@ -27,7 +27,7 @@ import (
 //	        | TagJournal ringCounterFormat end:u64 ring_start:u64 (log_index event)...
 //	record  = TagJournal recordFormat (log_index event)...
 //	        | TagJournal ringRecordFormat number:u64 (log_index event)...
-//	event   = kind key [transaction_id] [old_size old prefix_size suffix_size middle_size middle | change_count]
+//	event   = kind key [transaction_id] [author:u32] [old_size old prefix_size suffix_size middle_size middle | change_count]
 //	        | kind zone:u32 [transaction_id] digest:u64 old_size new_size encoded_size
 //
 // The last form is an abridged change, which is never stored.
@@ -45,6 +45,7 @@ const (
 	// kindHasTransaction is set in the kind byte if a transaction ID follows.
 	kindHasTransaction = 0x80
 	kindIsAbridged     = 0x40
+	kindHasAuthor      = 0x20
 	zoneSize           = 4
 
 	// counterSuffix and the numbers of the records are key suffixes in kv.JournalZone.
@@ -89,6 +90,8 @@ type Event struct {
 	Key kv.Key
 	// Transaction is zero for a change outside a transaction.
 	Transaction kv.RequestID
+	// Author is 0 except in a Change that a client has made, and that is not abridged.
+	Author kv.AuthorID
 	// Old and New are the stripe's values, possibly without common RRsets; empty if it does not exist.
 	Old, New []byte
 	// ChangeCount is, in a Commit, the number of the transaction's Change events in all shards.
@@ -112,10 +115,10 @@ type Event struct {
 
 // RecordChange journals the change of the evaluated key. The event has the values only if they hold records. Like the
 // following functions, it does nothing until Journals.Create has run.
-func RecordChange(entry kv.Entry, oldValue, newValue []byte, transaction kv.RequestID) {
+func RecordChange(entry kv.Entry, oldValue, newValue []byte, transaction kv.RequestID, author kv.AuthorID) {
 	event := Event{Kind: Change, Key: entry.GetKey(), Transaction: transaction}
 	if zone.HoldsRecords(oldValue) || zone.HoldsRecords(newValue) {
-		event.Old, event.New = oldValue, newValue
+		event.Old, event.New, event.Author = oldValue, newValue, author
 	}
 	appendEvent(entry, &event)
 }
@@ -179,11 +182,16 @@ func (e *Event) appendTo(dst []byte) []byte {
 	head, key := byte(e.Kind), e.Key[:]
 	if e.IsAbridged() {
 		head, key = head|kindIsAbridged, key[:zoneSize]
+	} else if e.Author != 0 {
+		head |= kindHasAuthor
 	}
 	if e.Transaction == (kv.RequestID{}) {
 		dst = append(append(dst, head), key...)
 	} else {
 		dst = append(append(append(dst, head|kindHasTransaction), key...), e.Transaction[:]...)
+	}
+	if head&kindHasAuthor != 0 {
+		dst = binary.BigEndian.AppendUint32(dst, uint32(e.Author))
 	}
 	if e.IsAbridged() {
 		dst = binary.BigEndian.AppendUint64(dst, e.abstract.Digest)
@@ -209,9 +217,9 @@ func (e *Event) appendTo(dst []byte) []byte {
 	return dst
 }
 
-// AppendChange appends the key and the values of a Change in the form that ParseEvents reads.
+// AppendChange appends the key, the author and the values of a Change in the form that ParseEvents reads.
 func (e *Event) AppendChange(dst []byte) []byte {
-	return (&Event{Kind: Change, Key: e.Key, Old: e.Old, New: e.New}).appendTo(dst)
+	return (&Event{Kind: Change, Key: e.Key, Author: e.Author, Old: e.Old, New: e.New}).appendTo(dst)
 }
 
 // ParseEvents returns the events that Event.AppendChange has encoded. They refer to data.
@@ -239,13 +247,18 @@ func (e *Event) parse(data []byte) (rest []byte, err error) {
 		return size
 	}
 	head := take(1)[0]
-	e.Kind = Kind(head &^ (kindHasTransaction | kindIsAbridged))
+	e.Kind = Kind(head &^ (kindHasTransaction | kindIsAbridged | kindHasAuthor))
 	isAbridged, keySize := head&kindIsAbridged != 0, uint64(kv.KeySize)
 	if isAbridged {
 		keySize = zoneSize
 	}
 	if copy(e.Key[:], take(keySize)); head&kindHasTransaction != 0 {
 		copy(e.Transaction[:], take(uint64(len(e.Transaction))))
+	}
+	if head&kindHasAuthor != 0 {
+		var author [kv.AuthorIDSize]byte
+		copy(author[:], take(kv.AuthorIDSize))
+		e.Author = kv.AuthorID(binary.BigEndian.Uint32(author[:]))
 	}
 	if isAbridged {
 		var digest [8]byte

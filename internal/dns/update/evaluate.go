@@ -47,11 +47,12 @@ func isDerived(oldValue, newValue []byte) bool {
 	return mirror.IsMirror(newValue)
 }
 
-func recordChange(entry kv.Entry, oldValue, newValue []byte, id kv.RequestID) {
+func recordChange(entry kv.Entry, oldValue, newValue []byte, id kv.RequestID, author kv.AuthorID) {
 	if zone.IsPage(newValue) {
 		oldValue, newValue = zone.OmitCommonEntries(oldValue, newValue)
+		author = 0 // The cluster maintains the records of a page.
 	}
-	journal.RecordChange(entry, oldValue, newValue, id)
+	journal.RecordChange(entry, oldValue, newValue, id, author)
 }
 
 // Evaluate is the kv.Evaluator of every shard, including the metadata group.

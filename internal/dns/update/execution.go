@@ -41,6 +41,9 @@ func (c *Coordinator) newExecution(request Request) *execution {
 // write applies changes, and returns the version of each key.
 func (e *execution) write(ctx context.Context, changes *transaction.ChangeSet) ([]kv.Index, error) {
 	changes.FindSharedKey = findCounterKey
+	if e.request.Credential != nil && e.catalog.GetState().GetFormat() >= kv.Format4 {
+		changes.Author = e.request.Credential.GetAuthorID()
+	}
 	versions, err := e.writer.WriteChanges(ctx, changes)
 	if repeated, isRepeated := errors.AsType[*transaction.RepeatedError](err); isRepeated {
 		// The shard does not know of a rejection that the front end has found.

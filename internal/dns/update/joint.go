@@ -55,14 +55,16 @@ type joint struct {
 	followerCount int
 }
 
-// addFollowers leaves out those that the first member's catalog refuses or routes differently.
+// addFollowers leaves out those that the first member's catalog refuses or routes differently, and those of another
+// credential, because the history lists the joint change under one.
 func (e *execution) addFollowers(j *joint) {
 	followers, first := e.writer.ListFollowers(), j.plans[0]
 	for _, request := range followers[j.followerCount:] {
 		follower := getMember(request)
 		routed, err := follower.request.route(first.state, first.zone, first.layout, e.writer.StartedAt)
 		if err == nil && slices.Equal(routed.keys, follower.routed.keys) && e.catalog.IsWritable(routed.zone, &routed.requirements) &&
-			!e.mayConflictWithApexDNAME(routed, follower.request.Update) {
+			!e.mayConflictWithApexDNAME(routed, follower.request.Update) &&
+			follower.request.Credential.GetAuthorID() == e.request.Credential.GetAuthorID() {
 			j.members, j.plans = append(j.members, follower), append(j.plans, routed)
 		}
 	}

@@ -38,6 +38,8 @@ type ChangeSet struct {
 	CatalogVersion kv.CatalogVersion
 	// Renew returns a catalog version of at least minimum under which they still are.
 	Renew func(ctx context.Context, minimum kv.CatalogVersion) (kv.CatalogVersion, error)
+	// Author is passed to Evaluator.RecordChange. Unless it is 0, it needs kv.Format4.
+	Author kv.AuthorID
 	// Class applies to the writes that store new values.
 	Class kv.WriteClass
 	// Once identifies the client's message, unless it is zero.
@@ -120,7 +122,7 @@ func (e *Execution) writeSingleKey(ctx context.Context, changes *ChangeSet) ([]k
 	key, hasWaited := changes.Keys[0], false
 	for {
 		result := e.writeThroughWindow(ctx, kv.Write{
-			Kind: kv.WriteEvaluate, CatalogVersion: changes.CatalogVersion, Key: key, Data: changes.Mutations[0], Once: changes.Once,
+			Kind: kv.WriteEvaluate, CatalogVersion: changes.CatalogVersion, Key: key, Data: changes.encodeMutation(0), Once: changes.Once,
 			Class: changes.Class,
 		})
 		err := cmp.Or(result.Err, checkRepeated(result))
@@ -364,7 +366,7 @@ func (a *attempt) makeLockWrite(current *part) kv.Write {
 	hasReleases := false
 	for _, index := range current.unlocked {
 		key := a.changes.Keys[index]
-		items = append(items, kv.Item{Key: key, Value: encodeAcquire(&a.owner, a.changes.IsExclusive[index], a.changes.Mutations[index], a.releases[key])})
+		items = append(items, kv.Item{Key: key, Value: encodeAcquire(&a.owner, a.changes.IsExclusive[index], a.changes.encodeMutation(index), a.releases[key])})
 		hasReleases = hasReleases || len(a.releases[key]) > 0
 	}
 	write := a.makeBatch(kv.AnyCatalog, items)

@@ -108,7 +108,7 @@ type Evaluator struct {
 	// IsDerived reports whether a change only repeats those of other keys, so that it is not journaled.
 	IsDerived func(oldValue, newValue []byte) bool
 	// RecordChange journals a committed change of the evaluated key. id is zero outside a transaction.
-	RecordChange func(entry kv.Entry, oldValue, newValue []byte, id kv.RequestID)
+	RecordChange func(entry kv.Entry, oldValue, newValue []byte, id kv.RequestID, author kv.AuthorID)
 	// RecordCommit journals that a transaction is committed, and will call RecordChange changeCount times.
 	RecordCommit func(entry kv.Entry, zone kv.ZoneID, id kv.RequestID, changeCount uint32)
 }

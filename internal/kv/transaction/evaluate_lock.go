@@ -94,13 +94,14 @@ func (r *Evaluator) evaluateAcquire(entry kv.Entry, held *lock, owner *Owner, is
 		return evaluation
 	}
 	held.removeWaiter(owner)
+	author, mutation := splitAuthor(mutation)
 	evaluation := r.Mutate(entry, held.oldValue, held.oldVersion, mutation, owner)
 	if mutation[0] == OperationReserve && evaluation.Changed {
 		held.oldValue, evaluation.Changed = evaluation.Value, false
 	}
 	held.owners, held.isExclusive = append(held.owners, *owner), isExclusive
 	if isExclusive && evaluation.Changed {
-		held.newValue, held.newVersion = evaluation.Value, entry.GetIndex()
+		held.newValue, held.newVersion, held.author = evaluation.Value, entry.GetIndex(), author
 	}
 	output := evaluation.Output
 	switch _, version := held.getVisible(true); {
@@ -118,7 +119,7 @@ func (r *Evaluator) evaluateAcquire(entry kv.Entry, held *lock, owner *Owner, is
 // releaseLock is lock.release, and journals a committed change.
 func (r *Evaluator) releaseLock(entry kv.Entry, held *lock, owner *Owner, isCommitted bool) bool {
 	if isCommitted && held.hasChange() && held.owners[0] == *owner && !r.IsDerived(held.oldValue, held.newValue) {
-		r.RecordChange(entry, held.oldValue, held.newValue, owner.getJournalID())
+		r.RecordChange(entry, held.oldValue, held.newValue, owner.getJournalID(), held.author)
 	}
 	// The key may pass to the next owner without being stored plainly. A condition of owner must not hold for a retry then.
 	// The index of entry itself can become the version of the next owner's change.
@@ -142,9 +143,10 @@ func (r *Evaluator) evaluateRelease(entry kv.Entry, held *lock, owner *Owner, is
 
 // evaluateUnlocked evaluates a mutation outside a transaction.
 func (r *Evaluator) evaluateUnlocked(entry kv.Entry, value []byte, version kv.Index, mutation []byte) kv.Evaluation {
+	author, mutation := splitAuthor(mutation)
 	evaluation := r.Mutate(entry, value, version, mutation, nil)
 	if evaluation.Changed && !r.IsDerived(value, evaluation.Value) {
-		r.RecordChange(entry, value, evaluation.Value, kv.RequestID{})
+		r.RecordChange(entry, value, evaluation.Value, kv.RequestID{}, author)
 	}
 	return evaluation
 }

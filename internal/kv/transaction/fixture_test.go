@@ -21,7 +21,7 @@ var testEvaluator = Evaluator{
 		return kv.Evaluation{Changed: true, Value: slices.Concat([]byte{byte(kv.TagStripe)}, mutation[1:])}
 	},
 	ReleaseReservation: func(value []byte, _ *Owner, _ bool) []byte { return value },
-	RecordChange:       func(kv.Entry, []byte, []byte, kv.RequestID) {},
+	RecordChange:       func(kv.Entry, []byte, []byte, kv.RequestID, kv.AuthorID) {},
 	RecordCommit:       func(kv.Entry, kv.ZoneID, kv.RequestID, uint32) {},
 	IsDerived:          func(_, _ []byte) bool { return false },
 }

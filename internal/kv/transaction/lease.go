@@ -125,7 +125,7 @@ func (e *Execution) writeUnderLease(ctx context.Context, changes *ChangeSet) ([]
 	}
 	write := e.makeBatch(changes.CatalogVersion, []kv.Item{
 		{Key: held.owner.statusKey, Value: encodeOwned(operationDecide, &held.owner, byte(phasePending), nil)},
-		{Key: changes.Keys[changes.HomeIndex], Value: changes.Mutations[changes.HomeIndex]},
+		{Key: changes.Keys[changes.HomeIndex], Value: changes.encodeMutation(changes.HomeIndex)},
 	})
 	write.Once, write.Class = changes.Once, changes.Class
 	result := e.writeThroughWindow(ctx, write)

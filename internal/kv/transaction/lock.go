@@ -76,7 +76,7 @@ func (o *Owner) isAbandoned(now time.Time) bool {
 
 // lock is the stored value of a key that transactions hold or wait for:
 //
-//	TagLock format flags old_version:u64 new_version:u64 owner_count:u16 old_size:u32 owner... waiter... old_value new_value
+//	TagLock format flags old_version:u64 new_version:u64 owner_count:u16 old_size:u32 [author:u32] owner... waiter... old_value new_value
 //
 // A plain value is a lock with no owner and no waiter.
 type lock struct {
@@ -91,10 +91,14 @@ type lock struct {
 	// newVersion is the index of the exclusive owner's write if that changes the value, and otherwise 0.
 	newVersion kv.Index
 	newValue   []byte
+	// author is that of newValue.
+	author kv.AuthorID
 }
 
 const (
 	lockHeaderSize = 3 + 8 + 8 + 2 + 4
+	// authoredLockFormat replaces recordFormat in a lock that has an author.
+	authoredLockFormat = 2
 
 	flagExclusive = 1 << 0
 	// The other bits of the flags count the waiters.
@@ -108,7 +112,8 @@ func parseLock(value []byte, version kv.Index) (lock, error) {
 	if !isLock(value) {
 		return lock{oldVersion: version, oldValue: value}, nil
 	}
-	if len(value) < lockHeaderSize || value[1] != recordFormat {
+	hasAuthor := len(value) >= lockHeaderSize+kv.AuthorIDSize && value[1] == authoredLockFormat
+	if !hasAuthor && (len(value) < lockHeaderSize || value[1] != recordFormat) {
 		return lock{}, ErrCorruptRecord
 	}
 	held := lock{
@@ -117,6 +122,9 @@ func parseLock(value []byte, version kv.Index) (lock, error) {
 		newVersion:  kv.Index(binary.BigEndian.Uint64(value[11:])),
 	}
 	ownerCount, oldSize, rest := int(binary.BigEndian.Uint16(value[19:])), int(binary.BigEndian.Uint32(value[21:])), value[lockHeaderSize:]
+	if hasAuthor {
+		held.author, rest = kv.AuthorID(binary.BigEndian.Uint32(rest)), rest[kv.AuthorIDSize:]
+	}
 	ownersSize := ownerCount * lockOwnerSize
 	valuesOffset := ownersSize + int(value[2]>>waiterCountShift)*lockOwnerSize
 	if valuesOffset+oldSize > len(rest) || held.isExclusive && ownerCount != 1 || held.newVersion != 0 && !held.isExclusive {
@@ -134,10 +142,14 @@ func (l *lock) encode() []byte {
 	if len(l.owners)+len(l.waiters) == 0 {
 		return bytes.Clone(l.oldValue)
 	}
-	value := make([]byte, 0, lockHeaderSize+(len(l.owners)+len(l.waiters))*lockOwnerSize+len(l.oldValue)+len(l.newValue))
+	value := make([]byte, 0, lockHeaderSize+kv.AuthorIDSize+(len(l.owners)+len(l.waiters))*lockOwnerSize+len(l.oldValue)+len(l.newValue))
 	value = append(value, byte(kv.TagLock), recordFormat, flagExclusive*encodeBool(l.isExclusive)|byte(len(l.waiters))<<waiterCountShift)
 	value = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, uint64(l.oldVersion)), uint64(l.newVersion))
 	value = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(value, uint16(len(l.owners))), uint32(len(l.oldValue)))
+	if l.author != 0 {
+		value[1] = authoredLockFormat
+		value = binary.BigEndian.AppendUint32(value, uint32(l.author))
+	}
 	for index := range l.owners {
 		value = l.owners[index].appendTo(value)
 	}
@@ -212,6 +224,6 @@ func (l *lock) release(owner *Owner, isCommitted bool, releaseReservation func([
 	}
 	l.oldValue, l.oldVersion = l.getVisible(isCommitted)
 	l.oldValue = releaseReservation(l.oldValue, owner, isCommitted)
-	l.owners, l.isExclusive, l.newValue, l.newVersion = slices.Delete(l.owners, index, index+1), false, nil, 0
+	l.owners, l.isExclusive, l.newValue, l.newVersion, l.author = slices.Delete(l.owners, index, index+1), false, nil, 0, 0
 	return true
 }

@@ -42,9 +42,10 @@ func (e *Execution) writeSingleEntry(ctx context.Context, changes *ChangeSet) ([
 	}
 	items := make([]kv.Item, len(changes.Keys))
 	for index, key := range changes.Keys {
-		operation := append(append(make([]byte, 0, unlockedHeaderSize+len(changes.Mutations[index])), operationUnlocked), id[:]...)
+		mutation := changes.encodeMutation(index)
+		operation := append(append(make([]byte, 0, unlockedHeaderSize+len(mutation)), operationUnlocked), id[:]...)
 		operation, changeCount = binary.BigEndian.AppendUint16(operation, uint16(changeCount)), 0
-		items[index] = kv.Item{Key: key, Value: append(operation, changes.Mutations[index]...)}
+		items[index] = kv.Item{Key: key, Value: append(operation, mutation...)}
 	}
 	for {
 		write := e.makeBatch(changes.CatalogVersion, items)
@@ -81,7 +82,8 @@ func (r *Evaluator) evaluateSingleEntry(entry kv.Entry, value []byte, version kv
 	case IsIntent(value):
 		return kv.Evaluation{Output: []byte{outputLocked}, CancelsWrite: true}
 	}
-	evaluation := r.Mutate(entry, value, version, operation[unlockedHeaderSize:], nil)
+	author, mutation := splitAuthor(operation[unlockedHeaderSize:])
+	evaluation := r.Mutate(entry, value, version, mutation, nil)
 	if len(evaluation.Output) > 0 {
 		return kv.Evaluation{Output: evaluation.Output, CancelsWrite: true}
 	}
@@ -90,7 +92,7 @@ func (r *Evaluator) evaluateSingleEntry(entry kv.Entry, value []byte, version kv
 		r.RecordCommit(entry, entry.GetKey().Zone(), id, uint32(changeCount))
 	}
 	if evaluation.Changed && !r.IsDerived(value, evaluation.Value) {
-		r.RecordChange(entry, value, evaluation.Value, id)
+		r.RecordChange(entry, value, evaluation.Value, id, author)
 	}
 	return evaluation
 }

@@ -27,7 +27,7 @@ func newCounterFixture(t *testing.T) (counterFixture, *journal.Cut) {
 		if len(operation) > 1 {
 			return journal.EvaluateTrim(entry, value, operation)
 		}
-		journal.RecordChange(entry, nil, []byte{byte(kv.TagStripe), operation[0]}, kv.RequestID{})
+		journal.RecordChange(entry, nil, []byte{byte(kv.TagStripe), operation[0]}, kv.RequestID{}, 0)
 		return kv.Evaluation{CancelsWrite: operation[0] == canceledNumber}
 	})
 	runAll := func(count int, task func(int)) {
