@@ -79,9 +79,11 @@ func (c credentialCommands) newCreate() *cobra.Command {
 	allowsUnknownZone := c.kind == catalog.APIToken
 	if c.kind == catalog.APIToken {
 		command.Flags().BoolVar(&scopeFlags.IsMonitoring, "monitoring", false, "allow only the metrics, the status and the dashboard")
+		command.Flags().BoolVar(&scopeFlags.IsOperator, "operator", false, "allow only what --monitoring does, and the operations on the fleet")
 		for _, limit := range []string{"zone", "subtree", "type", "apex"} {
-			command.MarkFlagsMutuallyExclusive("monitoring", limit)
+			command.MarkFlagsMutuallyExclusive("monitoring", "operator", limit)
 		}
+		command.MarkFlagsMutuallyExclusive("operator", "read-only")
 	} else {
 		addGatewaysFlag(command, &scopeFlags.AllowsGateways)
 		command.Flags().BoolVar(&allowsUnknownZone, "allow-unknown-zone", false, "accept a --zone that is not served yet")
@@ -208,7 +210,9 @@ func (c credentialCommands) newList() *cobra.Command {
 		table := newTable("NAME\tZONES\tSUBTREES\tTYPES\tREAD-ONLY\tAPEX\tGATEWAYS")
 		for _, entry := range listed {
 			zones := formatLimit(entry.Zones)
-			if entry.IsMonitoring {
+			if entry.IsOperator {
+				zones = "none (operator)"
+			} else if entry.IsMonitoring {
 				zones = "none (monitoring)"
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%t\t%t\t%t\n",

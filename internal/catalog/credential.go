@@ -183,6 +183,9 @@ func (c *putCredential) apply(state *State) error {
 	if err := credential.Validate(); err != nil {
 		return err
 	}
+	if credential.Scope.IsOperator && state.GetFormat() < kv.Format4 {
+		return fmt.Errorf("an operator's token needs storage format %d: %w", kv.Format4, kv.ErrUpgradeRequired)
+	}
 	if stored := state.credentials.get(credential.getKey()); stored != nil && c.ReplacedVersion != 0 && stored.Version != c.ReplacedVersion {
 		return fmt.Errorf("the rotation of %s %q %w", credential.Kind, credential.Name, ErrConflict)
 	}

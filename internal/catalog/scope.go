@@ -31,6 +31,8 @@ type Scope struct {
 	Apex       ApexAccess `cbor:",omitempty"`
 	// IsMonitoring allows the metrics and the status, and no zone.
 	IsMonitoring bool `cbor:",omitempty"`
+	// IsOperator extends IsMonitoring by the operations on the fleet.
+	IsOperator bool `cbor:",omitempty"`
 	// AllowsGateways says whether gateways get the secret of a TSIG key. It is nil for the default of State.WithholdsKey.
 	AllowsGateways *bool `cbor:",omitzero"`
 }

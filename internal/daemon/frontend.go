@@ -95,6 +95,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	clusterstatus.ServeTraffic(session.Peer, f.dns.GetSnapshot)
 	var describeGateway func() presence.Report
 	if p.config.Role == config.RoleGateway {
+		coreRoutes = session.Routes
 		describeGateway = func() presence.Report { return p.describeGateway(f) }
 	}
 	handler := httpapi.NewHandler(httpapi.Backend{

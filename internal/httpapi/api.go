@@ -62,7 +62,7 @@ type Backend struct {
 	Zones       *zoneio.Cluster
 	Coordinator *update.Coordinator
 	Fleet       clusterstatus.Fleet
-	// CoreRoutes is nil unless the process is in a cell.
+	// CoreRoutes is nil for a server of the core.
 	CoreRoutes *kvclient.Routes
 	// Server is the ID of the process, or 0 for a gateway.
 	Server kv.ServerID
@@ -126,7 +126,7 @@ func NewHandler(backend Backend) *Handler {
 	}
 	methodsByPath := map[string][]string{}
 	for _, route := range h.listAPIRoutes() {
-		if backend.CoreRoutes != nil && route.access == accessToken {
+		if backend.CoreRoutes != nil && (route.access == accessOperator || route.access == accessToken && backend.DescribeGateway == nil) {
 			route.handle = h.forwardRequest
 		}
 		h.register(route)

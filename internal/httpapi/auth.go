@@ -40,6 +40,8 @@ const (
 	// accessDashboard is accessMonitoring, and also takes the token as a Basic password. A browser repeats
 	// that by itself, even for another site's request, so these routes must change nothing.
 	accessDashboard
+	// accessOperator requires an operator's token. Only a server of the core runs the handler.
+	accessOperator
 )
 
 var (
@@ -101,6 +103,9 @@ func (h *Handler) authorize(e *exchange, required access) error {
 	}
 	if e.credential != nil {
 		httpserver.MarkBusy(e.request, e.credential.Name)
+		if required == accessOperator && !e.credential.Scope.IsOperator {
+			return e.forbid("operate the fleet, which needs a token from `stripedns token create NAME --operator`")
+		}
 		if scope := &e.credential.Scope; required == accessCluster && !scope.AllowsCluster() || required != accessToken && !scope.AllowsMonitoring() {
 			return e.forbid("read the state of the cluster")
 		}

@@ -18,6 +18,7 @@ import (
 )
 
 // A cell's certificate allows no write, so its servers pass each request about zones on to the core, which checks the token again.
+// Cells and gateways do the same with the operations on the fleet.
 
 const (
 	// maxForwardedBytes bounds the body of such a request, and that of its response.
@@ -29,8 +30,8 @@ const (
 )
 
 var (
-	forwardMethod = transport.Method[forwardedRequest, forwardedResponse]{Name: "http.forward", Roles: []pki.Role{pki.RoleCell}}
-	pingMethod    = transport.Method[struct{}, struct{}]{Name: "http.ping", Roles: []pki.Role{pki.RoleCell}}
+	forwardMethod = transport.Method[forwardedRequest, forwardedResponse]{Name: "http.forward", Roles: []pki.Role{pki.RoleCell, pki.RoleGateway}}
+	pingMethod    = transport.Method[struct{}, struct{}]{Name: "http.ping", Roles: []pki.Role{pki.RoleCell, pki.RoleGateway}}
 
 	errTooLargeForCell = fmt.Errorf("a cell forwards at most %d MiB: use a server of the core or a gateway", maxForwardedBytes>>20)
 )
@@ -47,7 +48,7 @@ type forwardedResponse struct {
 	Body       []byte
 }
 
-// forwardRequest handles a route of a server in a cell.
+// forwardRequest handles a route of a server in a cell, or of a gateway.
 func (h *Handler) forwardRequest(e *exchange) error {
 	ctx, cancel := context.WithTimeout(e.request.Context(), forwardTimeout)
 	defer cancel()

@@ -27,6 +27,8 @@ type browser struct {
 	lastID              int
 	// problems collects uncaught exceptions and violations of the content security policy.
 	problems []string
+	// operatorToken and readerToken are set for a simulated fleet.
+	operatorToken, readerToken string
 	// onEvent, if set, receives each event with its request ID, if any.
 	onEvent func(method, requestID string)
 }

@@ -3,24 +3,15 @@ package api_test
 import (
 	"errors"
 	"fmt"
-	"log/slog"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
 	"github.com/miekg/dns"
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
-	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/listener"
-	"github.com/stripedns/stripedns/internal/dns/update"
-	"github.com/stripedns/stripedns/internal/dns/zoneio"
-	"github.com/stripedns/stripedns/internal/httpapi"
 	"github.com/stripedns/stripedns/internal/httpapi/apitest"
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/kvtest"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/test/harness"
@@ -72,27 +63,6 @@ func TestDashboardShowsARealCluster(t *testing.T) {
 	gateway.Kill()
 	page.waitForText("#error:not([hidden])", "out of date")
 	page.expectNoProblems()
-}
-
-// openSimulatedFleet shows the dashboard of serverCount servers and of cells, whose status comes from fleet.
-func openSimulatedFleet(t *testing.T, serverCount int, fleet *apitest.Fleet, cellSizes ...int) *browser {
-	t.Parallel()
-	page := startBrowser(t)
-	credential, token := catalog.NewAPIToken("viewer", catalog.Scope{IsReadOnly: true})
-	genesis := catalogtest.DescribeGenesis(serverCount, cellSizes...)
-	genesis.Credentials = []catalog.Credential{credential}
-	state, err := catalog.NewGenesis(genesis)
-	require.NoError(t, err)
-	state.FailureDomains[4], fleet.State = markup, state
-	store := kvtest.NewStore(state.ShardCount, update.Evaluate)
-	server := httptest.NewServer(httpapi.NewHandler(httpapi.Backend{
-		Name: "server 3", Zones: &zoneio.Cluster{Store: store, Catalog: catalog.NewCatalog(store, catalog.NewCache(state), catalog.Options{})},
-		Fleet: fleet, GetTraffic: func() listener.Snapshot { return listener.Snapshot{} },
-		Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
-	}))
-	t.Cleanup(server.Close)
-	page.openDashboard(server.Listener.Addr().String(), token)
-	return page
 }
 
 // Each flooded server drops 99,000 queries of the flood a second, and loses 300 of its 1,000 others.

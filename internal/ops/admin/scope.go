@@ -18,6 +18,7 @@ type Scope struct {
 	// AllowsApex is nil for catalog.ApexDefault.
 	AllowsApex   *bool `json:"apex,omitempty"`
 	IsMonitoring bool  `json:"monitoring,omitempty"`
+	IsOperator   bool  `json:"operator,omitempty"`
 	// AllowsGateways is nil for the default.
 	AllowsGateways *bool `json:"gateways,omitempty"`
 }
@@ -30,6 +31,7 @@ func FormatScope(scope catalog.Scope) Scope {
 		Types:          formatAll(scope.Types, func(recordType uint16) string { return dns.Type(recordType).String() }),
 		IsReadOnly:     scope.IsReadOnly,
 		IsMonitoring:   scope.IsMonitoring,
+		IsOperator:     scope.IsOperator,
 		AllowsGateways: scope.AllowsGateways,
 	}
 	if scope.Apex != catalog.ApexDefault {
@@ -43,8 +45,8 @@ func (s Scope) Parse() (catalog.Scope, error) {
 	zones, zonesErr := parseAll(s.Zones, catalog.ParseName)
 	subtrees, subtreesErr := parseAll(s.Subtrees, catalog.ParseName)
 	types, typesErr := parseAll(s.Types, zonefile.ParseType)
-	scope := catalog.Scope{Zones: zones, Subtrees: subtrees, Types: types, IsReadOnly: s.IsReadOnly, IsMonitoring: s.IsMonitoring}
-	scope.AllowsGateways = s.AllowsGateways
+	scope := catalog.Scope{Zones: zones, Subtrees: subtrees, Types: types, IsReadOnly: s.IsReadOnly, IsMonitoring: s.IsMonitoring || s.IsOperator}
+	scope.AllowsGateways, scope.IsOperator = s.AllowsGateways, s.IsOperator
 	if s.AllowsApex != nil {
 		scope.Apex = catalog.ApexForbidden
 		if *s.AllowsApex {

@@ -20,6 +20,27 @@ export function updateChildren(parent, ...children) {
   });
 }
 
+// renderTable fills a table element. A row has a string or a node for each of headings. On a phone each row becomes a card.
+export function renderTable(table, headings, rows, emptyText = "None.") {
+  const createRow = (row) => createElement("tr", "", ...row.map((value, index) => {
+    const cell = createElement("td", "", value);
+    cell.dataset.heading = headings[index];
+    return cell;
+  }));
+  table.classList.add("data");
+  if (rows.length === 0) return updateChildren(table, createElement("caption", "muted", emptyText));
+  updateChildren(table, createElement("thead", "", createElement("tr", "", ...headings.map((heading) => createElement("th", "", heading)))),
+    createElement("tbody", "", ...rows.map(createRow)));
+}
+
+// createButton returns a button for a table row. updateChildren keeps an equal button and its handler, so label must identify the action.
+export function createButton(text, label, onClick) {
+  const button = createElement("button", "action", text);
+  button.ariaLabel = label;
+  button.addEventListener("click", onClick);
+  return button;
+}
+
 export const getElement = (id) => document.getElementById(id);
 
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");

@@ -6,6 +6,9 @@ import { renderFleet } from "./fleet.js";
 import { createElement, formatCount, formatPlural, getElement, updateChildren } from "./format.js";
 import { renderPlacement } from "./locate.js";
 import { fetchJSON } from "./request.js";
+import { renderView, startViews } from "./views.js";
+// Each of these modules registers a view. Their order is that of the tabs.
+import "./overview.js";
 
 const pollIntervalMs = 1000;
 // The status is stale once its successor is this late. A timer decides, because a request to a hung server does not fail.
@@ -83,6 +86,7 @@ async function updateStatus() {
   renderFleet(status);
   renderShards();
   renderPlacement(status);
+  renderView(status);
 }
 
 // pollStatus sends no request while the page is hidden.
@@ -97,5 +101,6 @@ async function pollStatus() {
   setTimeout(pollStatus, startedAt + pollIntervalMs - performance.now());
 }
 
+startViews();
 setInterval(renderHeadline, staleCheckIntervalMs);
 pollStatus();
