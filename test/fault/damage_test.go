@@ -129,7 +129,7 @@ func (s *scenario) recoverShards(isLagging bool) {
 		s.runUntilSuccess(command...)
 		s.restoreAll()
 		harness.WaitUntil(s.t, "every shard serves", s.checkShardsServe)
-		require.Positive(s.t, s.recorder.ReadEachOnce(listAddresses(s.Processes())), "no name was lost")
+		require.NotEmpty(s.t, s.recorder.ReadEachOnce(listAddresses(s.Processes())), "no name was lost")
 		s.runUntilSuccess("restore", "--replace", "--without-credentials", archive)
 		s.resumeLoad()
 	}

@@ -122,7 +122,7 @@ func TestOutdatedGatewaysFailNoFirstLookup(t *testing.T) {
 		for index, gateway := range s.Gateways {
 			s.restore(gateway)
 			start := time.Now()
-			require.Zero(s.t, s.recorder.ReadEachOnce([]string{gateway.DNS}), "failed lookups at gateway %d", index)
+			require.Empty(s.t, s.recorder.ReadEachOnce([]string{gateway.DNS}), "failed lookups at gateway %d", index)
 			s.t.Logf("gateway %d read every name %v after it resumed", index, time.Since(start))
 		}
 		s.waitForUpdates()

@@ -250,18 +250,20 @@ func (r *Recorder) ReadAll(ctx context.Context, addresses []string) error {
 	})
 }
 
-// ReadEachOnce records one lookup of every name through addresses, and returns the number that did not succeed.
-func (r *Recorder) ReadEachOnce(addresses []string) int64 {
-	var failedCount atomic.Int64
+// ReadEachOnce records one lookup of every name through addresses, and returns those that did not succeed.
+func (r *Recorder) ReadEachOnce(addresses []string) (failed []Operation) {
+	var mutex sync.Mutex
 	_ = r.visitNames(func(target *register, question view, index int) error {
 		operation := r.sendLookup(target, question, addresses[index%len(addresses)], UDP)
 		r.AppendOperation(operation)
 		if operation.Outcome != Succeeded {
-			failedCount.Add(1)
+			mutex.Lock()
+			defer mutex.Unlock()
+			failed = append(failed, operation)
 		}
 		return nil
 	})
-	return failedCount.Load()
+	return failed
 }
 
 // RecordSnapshot records the result of readZone, which returns all records of Options.Zone, as one
