@@ -175,6 +175,10 @@ func (q *Reader) GetKeyWindowFill(now MonotonicTime, key kv.Key) float64 {
 
 // measureWindows is called when r has its quorum, or its relay's result. A relay in a cell may have waited for the core.
 func (q *Reader) measureWindows(r *read) {
+	if q.now.Sub(r.roundStartedAt) > 2*q.config.Timeout {
+		// The round would have timed out, had this process not been suspended.
+		return
+	}
 	if q.mayWait() {
 		q.window.recordQuorum(q.now, r.roundStartedAt, r.commonPosition, 1)
 		return

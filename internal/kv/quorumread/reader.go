@@ -223,6 +223,10 @@ func (q *Reader) flushQueue() {
 		if i+1 < len(q.queue) {
 			q.values.PrefetchRecord(q.queue[i+1].key)
 		}
+		if r.sendOrder == 0 && now.Sub(r.startedAt) >= DefaultTimeout/2 {
+			// This process was suspended since the last Flush, and the query may have arrived only afterwards.
+			r.startedAt = now
+		}
 		retryAt := q.trySend(r)
 		switch {
 		case retryAt == 0:
