@@ -34,7 +34,7 @@ func newTokenCommand() *cobra.Command {
 }
 
 func (c credentialCommands) newParent(description string) *cobra.Command {
-	return newParentCommand(c.name, description, c.newCreate(), c.newRotate(), c.newRevoke(), c.newList())
+	return newParentCommand(c.name, description, c.newCreate(), c.newRotate(), c.newRevoke(), c.newLimit(), c.newList())
 }
 
 func (c credentialCommands) formatExample(arguments string) string {
@@ -49,6 +49,7 @@ func addScopeFlags(command *cobra.Command) *admin.Scope {
 	flags.StringArrayVar(&scope.Types, "type", nil, "allow only this record `TYPE`; repeatable")
 	flags.BoolVar(&scope.IsReadOnly, "read-only", false, "allow no change")
 	addOptionalBool(command, &scope.AllowsApex, "apex", "allow changes at the apex of a zone (default true, unless --type includes NS)")
+	addDeletionLimitFlags(command, scope)
 	return scope
 }
 
@@ -207,7 +208,7 @@ func (c credentialCommands) newList() *cobra.Command {
 			return printJSON(listed)
 		}
 		formatLimit := func(values []string) string { return cmp.Or(strings.Join(values, ","), "all") }
-		table := newTable("NAME\tZONES\tSUBTREES\tTYPES\tREAD-ONLY\tAPEX\tGATEWAYS")
+		table := newTable("NAME\tZONES\tSUBTREES\tTYPES\tREAD-ONLY\tAPEX\tGATEWAYS\tDELETIONS")
 		for _, entry := range listed {
 			zones := formatLimit(entry.Zones)
 			if entry.IsOperator {
@@ -215,8 +216,12 @@ func (c credentialCommands) newList() *cobra.Command {
 			} else if entry.IsMonitoring {
 				zones = "none (monitoring)"
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%t\t%t\t%t\n",
-				entry.Name, zones, formatLimit(entry.Subtrees), formatLimit(entry.Types), entry.IsReadOnly, *entry.AllowsApex, *entry.AllowsGateways)
+			deletions := "all"
+			if entry.DeletionLimit != nil {
+				deletions = entry.DeletionLimit.Parse().String()
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%t\t%t\t%t\t%s\n",
+				entry.Name, zones, formatLimit(entry.Subtrees), formatLimit(entry.Types), entry.IsReadOnly, *entry.AllowsApex, *entry.AllowsGateways, deletions)
 		}
 		return table.Flush()
 	})

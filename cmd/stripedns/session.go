@@ -46,32 +46,41 @@ func withConnection(
 	command *cobra.Command, defaultTimeout time.Duration, connect func(context.Context, string) (*admin.Session, error), run sessionFunc,
 ) *cobra.Command {
 	path := addClusterFlag(command)
-	timeout := command.Flags().Duration("timeout", defaultTimeout, "fail after this `DURATION`; 0 means no limit")
+	command.Flags().Duration("timeout", defaultTimeout, "fail after this `DURATION`; 0 means no limit")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		ctx := command.Context()
-		if *timeout != noTimeout {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, *timeout)
-			defer cancel()
-		}
-		session, err := connect(ctx, *path)
-		// A command with --wait also waits for the first server to listen.
-		for isWaiting, _ := command.Flags().GetBool("wait"); isWaiting && errors.Is(err, admin.ErrNoServer); {
-			if timeutil.Sleep(ctx, waitPollInterval) != nil {
-				break
+		return runWithTimeout(command, func(ctx context.Context) error {
+			session, err := connect(ctx, *path)
+			// A command with --wait also waits for the first server to listen.
+			for isWaiting, _ := command.Flags().GetBool("wait"); isWaiting && errors.Is(err, admin.ErrNoServer); {
+				if timeutil.Sleep(ctx, waitPollInterval) != nil {
+					break
+				}
+				session, err = connect(ctx, *path)
 			}
-			session, err = connect(ctx, *path)
-		}
-		if err == nil {
+			if err != nil {
+				return err
+			}
 			defer session.Close()
-			err = run(ctx, session, arguments)
-		}
-		if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			return fmt.Errorf("--timeout %v expired: %w", *timeout, err)
-		}
-		return err
+			return run(ctx, session, arguments)
+		})
 	}
 	return command
+}
+
+// runWithTimeout calls run under the command's --timeout.
+func runWithTimeout(command *cobra.Command, run func(context.Context) error) error {
+	ctx := command.Context()
+	timeout, _ := command.Flags().GetDuration("timeout")
+	if timeout != noTimeout {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	err := run(ctx)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("--timeout %v expired: %w", timeout, err)
+	}
+	return err
 }
 
 func addJSONFlag(command *cobra.Command, isJSON *bool) {

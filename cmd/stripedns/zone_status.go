@@ -1,27 +1,19 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/stripedns/stripedns/internal/catalog"
-	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/secondary"
-	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 )
-
-// sealTimeout is how long `zone changes` waits for the serial of the latest updates.
-const sealTimeout = 3 * time.Second
 
 // zoneStatus is the output of `zone status`. It holds no secret.
 type zoneStatus struct {
@@ -94,63 +86,4 @@ func formatList[T fmt.Stringer](values []T, ifEmpty string) string {
 		texts[index] = value.String()
 	}
 	return cmp.Or(strings.Join(texts, " "), ifEmpty)
-}
-
-func newZoneChangesCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "changes NAME",
-		Short: "Print what changed in a zone between two serials, and when",
-		Long: `Print what changed in a zone between two serials, and when.
-
-Each step from one serial to the next starts with a comment, which is followed
-by the removed records with "-" and the added ones with "+". The history begins
-when the zone was last imported, and drops its oldest steps as "zone retention"
-sets.`,
-		Example: "  stripedns zone changes --cluster cluster.json example. --from 2027010801",
-		Args:    cobra.ExactArgs(1),
-	}
-	from := command.Flags().Uint32("from", 0, "start at serial `N` (default: the oldest that is kept)")
-	to := command.Flags().Uint32("to", 0, "end at serial `N` (default: the present one)")
-	return withServedZone(command, noTimeout, func(ctx context.Context, session *admin.Session, served *catalog.Zone, _ []string) error {
-		log := session.Zones.GetLog()
-		if err := log.WaitUntilSealed(ctx, served.ID, sealTimeout); errors.Is(err, changelog.ErrNotSealed) {
-			printMessage("warning: %v", err)
-		} else if err != nil {
-			return err
-		}
-		soa, err := session.Zones.ReadSOA(ctx, served)
-		if err != nil {
-			return err
-		}
-		if !command.Flags().Changed("to") {
-			to = nil
-		}
-		if !command.Flags().Changed("from") {
-			from = nil
-		} else if *from == *cmp.Or(to, new(soa.GetSerial(0))) {
-			return nil
-		}
-		history, err := log.OpenHistory(ctx, served, from, to)
-		if errors.Is(err, changelog.ErrNoHistory) {
-			return fmt.Errorf("%w: run the command without --from and --to to see those that it has", err)
-		} else if err != nil {
-			return err
-		}
-		return printHistory(ctx, history)
-	})
-}
-
-func printHistory(ctx context.Context, history *changelog.History) error {
-	output := bufio.NewWriter(os.Stdout)
-	err := history.Visit(ctx, func(delta *changelog.Delta) error {
-		fmt.Fprintf(output, "; serial %d to %d at %s\n", delta.Removed[0].GetSerial(), delta.Added[0].GetSerial(),
-			delta.Time.UTC().Format("2006-01-02T15:04:05.000Z"))
-		// The comment says all about an SOA record of which only the serial has changed.
-		if zone.SumHashes(delta.Removed[:1]) == zone.SumHashes(delta.Added[:1]) {
-			delta.Removed, delta.Added = delta.Removed[1:], delta.Added[1:]
-		}
-		writeDifference(output, delta.Removed, delta.Added)
-		return nil
-	})
-	return cmp.Or(err, output.Flush())
 }

@@ -85,6 +85,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[changeLeases](),
 	reflect.TypeFor[recordOwningLeaves](),
 	reflect.TypeFor[colocateZone](),
+	reflect.TypeFor[setDeletionLimit](),
 }
 
 func getCommandKind(entry command) int {

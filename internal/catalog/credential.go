@@ -186,8 +186,14 @@ func (c *putCredential) apply(state *State) error {
 	if credential.Scope.IsOperator && state.GetFormat() < kv.Format4 {
 		return fmt.Errorf("an operator's token needs storage format %d: %w", kv.Format4, kv.ErrUpgradeRequired)
 	}
-	if stored := state.credentials.get(credential.getKey()); stored != nil && c.ReplacedVersion != 0 && stored.Version != c.ReplacedVersion {
-		return fmt.Errorf("the rotation of %s %q %w", credential.Kind, credential.Name, ErrConflict)
+	if stored := state.credentials.get(credential.getKey()); stored != nil && c.ReplacedVersion != 0 {
+		if stored.Version != c.ReplacedVersion {
+			return fmt.Errorf("the rotation of %s %q %w", credential.Kind, credential.Name, ErrConflict)
+		}
+		credential.Scope.DeletionLimit = stored.Scope.DeletionLimit // It changes without the version.
+	}
+	if err := state.checkDeletionLimit(credential.Scope.DeletionLimit); err != nil {
+		return err
 	}
 	if c.IsReplacement {
 		if err := (&revokeCredential{Kind: credential.Kind, Name: credential.Name}).apply(state); err != nil {
@@ -223,5 +229,6 @@ func (c *revokeCredential) apply(state *State) error {
 		state.tokensByHash.remove(string(credential.Secret))
 	}
 	state.CredentialVersion = state.Version
+	state.recordRevokedAuthor(credential)
 	return state.abortChangesOf(credential.getAuthor())
 }

@@ -33,6 +33,8 @@ type Scope struct {
 	IsMonitoring bool `cbor:",omitempty"`
 	// IsOperator extends IsMonitoring by the operations on the fleet.
 	IsOperator bool `cbor:",omitempty"`
+	// DeletionLimit needs kv.Format4. Use State.GetDeletionLimit, because it can change without Credential.Version.
+	DeletionLimit DeletionLimit `cbor:",omitzero"`
 	// AllowsGateways says whether gateways get the secret of a TSIG key. It is nil for the default of State.WithholdsKey.
 	AllowsGateways *bool `cbor:",omitzero"`
 }

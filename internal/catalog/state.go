@@ -70,8 +70,10 @@ type State struct {
 	Datagram DatagramSecrets
 	// RevokedCertificates is the sorted list of revoked serial numbers, in lower-case hexadecimal.
 	RevokedCertificates []string
-	// CredentialVersion is the last version that revoked or rotated a credential, or 0.
+	// CredentialVersion is the last version that revoked, rotated or limited a credential, or 0.
 	CredentialVersion kv.CatalogVersion
+	// RevokedAuthors lists the latest credentials that were revoked or rotated at kv.Format4. Use ListAuthors.
+	RevokedAuthors []credentialKey `cbor:",omitempty"`
 	// AdminCertificateExpiry is the latest expiry among the administrators' certificates, or 0.
 	AdminCertificateExpiry UnixMilli
 	// Stagings lists the imports in progress, sorted by ID.

@@ -93,6 +93,8 @@ type Handler struct {
 	patchCapacity     *semaphore.Weighted
 	forwardSlots      *semaphore.Weighted
 	spoolFiles        *semaphore.Weighted
+	feedReads         *semaphore.Weighted
+	feedWaits         *semaphore.Weighted
 	gate              sched.Gate
 	rejectionLogs     ratelimit.LogLimit
 	responseCounts    *prometheus.CounterVec
@@ -108,6 +110,8 @@ func NewHandler(backend Backend) *Handler {
 		zoneOperations: slots.NewPool(maxZoneOperations, maxSlowExports),
 		patchCapacity:  semaphore.NewWeighted(patchCapacityBytes),
 		forwardSlots:   semaphore.NewWeighted(maxForwardedCount),
+		feedReads:      semaphore.NewWeighted(maxFeedReads),
+		feedWaits:      semaphore.NewWeighted(maxFeedWaits),
 		spoolFiles:     semaphore.NewWeighted(maxSpoolFiles),
 		responseCounts: prometheus.NewCounterVec(
 			prometheus.CounterOpts{Name: "stripedns_http_responses_total", Help: "Responses of the HTTP port, except those of health checks."}, []string{"code"}),

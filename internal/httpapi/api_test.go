@@ -15,6 +15,7 @@ import (
 	"github.com/stripedns/stripedns/internal/httpapi/apitest"
 	"github.com/stripedns/stripedns/internal/httpapi/rrset"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/ops/changefeed"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 )
 
@@ -45,7 +46,8 @@ func TestOpenAPIMatchesRoutesAndTypes(t *testing.T) {
 	}
 	for name, value := range map[string]any{
 		"Zone": zoneResponse{}, "NewZone": createRequest{}, "RRset": rrset.RRset{}, "Record": rrset.Record{}, "Edit": rrset.Edit{}, "Patch": patchRequest{},
-		"Settings": zoneSettings{}, "Match": searchMatch{},
+		"Settings": zoneSettings{}, "Match": searchMatch{}, "Token": tokenDescription{},
+		"ChangePage": changefeed.Page{}, "Change": changefeed.Entry{}, "ChangedRecord": changefeed.Record{},
 		"Versions": patchResponse{}, "Server": serverDescription{}, "APIVersion": apiVersion{}, "Error": errorResponse{}, "Location": clusterstatus.Location{},
 	} {
 		var expected []string

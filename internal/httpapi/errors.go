@@ -8,6 +8,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/deletionlimit"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
@@ -55,6 +56,8 @@ func getStatusCode(err error) int {
 		return http.StatusUnauthorized
 	case errors.Is(err, update.ErrForbidden), errors.Is(err, catalog.ErrForbiddenRole):
 		return http.StatusForbidden
+	case errors.Is(err, deletionlimit.ErrExceeded):
+		return http.StatusTooManyRequests
 	case errors.Is(err, catalog.ErrNotFound), errors.Is(err, update.ErrZoneNotServed):
 		return http.StatusNotFound
 	case errors.Is(err, catalog.ErrExists), errors.Is(err, catalog.ErrConflict), errors.Is(err, kv.ErrUpgradeRequired),

@@ -181,6 +181,9 @@ func (h *Handler) deleteZone(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	if h.catalog.GetState().GetDeletionLimit(e.credential).IsSet() {
+		return e.forbid("delete a zone, because it has a limit on deletions")
+	}
 	ctx, cancel := context.WithTimeout(e.request.Context(), catalogTimeout)
 	defer cancel()
 	if err := h.backend.Zones.DeleteZone(ctx, apex); err != nil {

@@ -34,11 +34,18 @@ var errNoTransfer = errors.New("allows no transfer")
 
 // runExport runs export, which reads the whole zone, if the client may transfer that.
 func (h *Handler) runExport(e *exchange, served *catalog.Zone, export func() error) error {
+	if err := e.checkTransferAccess(served); err != nil {
+		return err
+	}
+	return h.runZoneOperation(e, export)
+}
+
+func (e *exchange) checkTransferAccess(served *catalog.Zone) error {
 	client, _ := netip.ParseAddrPort(e.request.RemoteAddr) // No network contains the zero address.
 	if !served.GetSettings().Access.AllowsTransfer(client.Addr(), true) {
 		return newError(http.StatusForbidden, "zone %s %w to %s, so read single names with rrset_name", served.Name, errNoTransfer, client.Addr())
 	}
-	return h.runZoneOperation(e, export)
+	return nil
 }
 
 // selectSource returns every record of the zone that the token may read. If its subtrees each lie within

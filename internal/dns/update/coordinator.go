@@ -77,7 +77,8 @@ func (c *Coordinator) Execute(ctx context.Context, request Request) (result Resu
 func (e *execution) getResult(ctx context.Context) Result {
 	result, err := e.run(ctx)
 	if err != nil {
-		return newFailure(e.checkRefusal(ctx, err))
+		result = newFailure(e.checkRefusal(ctx, err))
+		e.refundDeletions(ctx, result.RCode)
 	}
 	return result
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/deletionlimit"
 	"github.com/stripedns/stripedns/internal/dns/journal"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -65,6 +66,9 @@ func Evaluate(entry kv.Entry, value []byte, version kv.Index, operation []byte) 
 	}
 	if len(operation) > 0 && operation[0] == journal.OperationCopy {
 		return journal.EvaluateCopy(entry, value, operation)
+	}
+	if len(operation) > 0 && operation[0] == deletionlimit.OperationCount {
+		return deletionlimit.Evaluate(entry, value, operation)
 	}
 	if len(operation) == 1 && operation[0] == operationRewrite {
 		// A lock is stored again at its release.

@@ -8,6 +8,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/deletionlimit"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/transaction"
@@ -30,6 +31,8 @@ type execution struct {
 	wasRefusedByLeaders bool
 	// scannedToken is the last result of requireOnlyApex.
 	scannedToken Mutation
+	// charge is nil unless the update's deletions count against a limit.
+	charge *deletionlimit.Charge
 }
 
 func (c *Coordinator) newExecution(request Request) *execution {

@@ -56,7 +56,7 @@ type joint struct {
 }
 
 // addFollowers leaves out those that the first member's catalog refuses or routes differently, and those of another
-// credential, because the history lists the joint change under one.
+// credential, because the history lists the joint change under one. Each must have been charged under the same limit on deletions.
 func (e *execution) addFollowers(j *joint) {
 	followers, first := e.writer.ListFollowers(), j.plans[0]
 	for _, request := range followers[j.followerCount:] {
@@ -64,7 +64,8 @@ func (e *execution) addFollowers(j *joint) {
 		routed, err := follower.request.route(first.state, first.zone, first.layout, e.writer.StartedAt)
 		if err == nil && slices.Equal(routed.keys, follower.routed.keys) && e.catalog.IsWritable(routed.zone, &routed.requirements) &&
 			!e.mayConflictWithApexDNAME(routed, follower.request.Update) &&
-			follower.request.Credential.GetAuthorID() == e.request.Credential.GetAuthorID() {
+			follower.request.Credential.GetAuthorID() == e.request.Credential.GetAuthorID() &&
+			follower.routed.state.GetDeletionLimit(e.request.Credential) == first.state.GetDeletionLimit(e.request.Credential) {
 			j.members, j.plans = append(j.members, follower), append(j.plans, routed)
 		}
 	}
@@ -201,7 +202,8 @@ func (p *plan) removeOutdatedProofs(change *zone.ValueChange) []byte {
 // revalidate is the Transaction.Revalidate of the members.
 func (j *joint) revalidate(state *catalog.State) error {
 	first := j.plans[0]
-	if !isSameForWriters(first.zone, state.FindZoneByID(first.zone.ID)) ||
+	credential := j.members[0].request.Credential
+	if !isSameForWriters(first.zone, state.FindZoneByID(first.zone.ID)) || state.GetDeletionLimit(credential) != first.state.GetDeletionLimit(credential) ||
 		slices.ContainsFunc(j.members, func(m *member) bool { return authorize(state, m.request.Credential, m.request.Update) != nil }) {
 		return ErrStaleCatalog
 	}

@@ -63,6 +63,9 @@ func (e *execution) makePlan(ctx context.Context) (*plan, error) {
 			}
 			continue
 		}
+		if refusal == nil {
+			refusal = e.chargeDeletions(ctx, routed)
+		}
 		var isReady bool
 		var err error
 		if refusal != nil || len(routed.operations) == 0 {

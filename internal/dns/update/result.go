@@ -7,6 +7,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/deletionlimit"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -141,7 +142,7 @@ func newFailure(err error) Result {
 	} else if errors.Is(err, ErrZoneNotServed) {
 		result.RCode = dns.RcodeNotAuth
 	} else if errors.Is(err, ErrForbidden) || errors.Is(err, ErrTooManyStripes) || errors.Is(err, catalog.ErrZoneFrozen) ||
-		errors.Is(err, dnssec.ErrCannotSign) || errors.Is(err, kv.ErrUpgradeRequired) {
+		errors.Is(err, dnssec.ErrCannotSign) || errors.Is(err, kv.ErrUpgradeRequired) || errors.Is(err, deletionlimit.ErrExceeded) {
 		result.RCode = dns.RcodeRefused
 	}
 	return result

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -21,6 +22,22 @@ type Scope struct {
 	IsOperator   bool  `json:"operator,omitempty"`
 	// AllowsGateways is nil for the default.
 	AllowsGateways *bool `json:"gateways,omitempty"`
+	// DeletionLimit is nil for no limit.
+	DeletionLimit *DeletionLimit `json:"deletion_limit,omitempty"`
+}
+
+// DeletionLimit is a catalog.DeletionLimit in presentation format.
+type DeletionLimit struct {
+	Count         uint32 `json:"count"`
+	PeriodSeconds int64  `json:"period_seconds"`
+}
+
+// Parse returns the zero value for nil.
+func (l *DeletionLimit) Parse() catalog.DeletionLimit {
+	if l == nil {
+		return catalog.DeletionLimit{}
+	}
+	return catalog.DeletionLimit{Count: l.Count, Period: time.Duration(l.PeriodSeconds) * time.Second}
 }
 
 // FormatScope is the inverse of Scope.Parse.
@@ -37,6 +54,9 @@ func FormatScope(scope catalog.Scope) Scope {
 	if scope.Apex != catalog.ApexDefault {
 		formatted.AllowsApex = new(scope.AllowsApex())
 	}
+	if limit := scope.DeletionLimit; limit.IsSet() {
+		formatted.DeletionLimit = &DeletionLimit{Count: limit.Count, PeriodSeconds: int64(limit.Period / time.Second)}
+	}
 	return formatted
 }
 
@@ -46,7 +66,7 @@ func (s Scope) Parse() (catalog.Scope, error) {
 	subtrees, subtreesErr := parseAll(s.Subtrees, catalog.ParseName)
 	types, typesErr := parseAll(s.Types, zonefile.ParseType)
 	scope := catalog.Scope{Zones: zones, Subtrees: subtrees, Types: types, IsReadOnly: s.IsReadOnly, IsMonitoring: s.IsMonitoring || s.IsOperator}
-	scope.AllowsGateways, scope.IsOperator = s.AllowsGateways, s.IsOperator
+	scope.AllowsGateways, scope.IsOperator, scope.DeletionLimit = s.AllowsGateways, s.IsOperator, s.DeletionLimit.Parse()
 	if s.AllowsApex != nil {
 		scope.Apex = catalog.ApexForbidden
 		if *s.AllowsApex {

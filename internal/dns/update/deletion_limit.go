@@ -1,0 +1,61 @@
+package update
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/dns/deletionlimit"
+	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/zone"
+)
+
+// chargeDeletions counts the update's deletions against the limit of its credential, once. It costs a read if the update deletes
+// from an RRset without adding to it, and a write if that RRset exists.
+func (e *execution) chargeDeletions(ctx context.Context, routed *plan) error {
+	credential := e.request.Credential
+	limit := routed.state.GetDeletionLimit(credential)
+	if !limit.IsSet() || e.charge != nil {
+		return nil
+	}
+	count, err := e.countDeletions(ctx, routed)
+	if err != nil || count == 0 {
+		return err
+	}
+	charge := &deletionlimit.Charge{Key: routed.state.MakeCredentialKey(credential), Limit: limit, Time: e.now(), Count: count}
+	if err := charge.Add(ctx, e.store); err != nil {
+		return fmt.Errorf("%s %q: %w", credential.Kind, credential.Name, err)
+	}
+	e.charge = charge
+	return nil
+}
+
+func (e *execution) countDeletions(ctx context.Context, routed *plan) (count int, _ error) {
+	deletions, apex := deletionlimit.ListDeletions(e.request.Update.Changes), routed.layout.Apex
+	stripes, err := ReadRouted(ctx, e.store, e.catalog, routed.zone, deletions.ListNames()...)
+	if err != nil {
+		return 0, fmt.Errorf("read the records that the update deletes: %w", err)
+	}
+	for _, result := range stripes.Results {
+		records, err := zone.ListRecords(result.Value, apex)
+		if err != nil {
+			return 0, err
+		}
+		if routed.zone.Signing != nil {
+			records = dnssec.RemoveManaged(records, apex)
+		}
+		if slices.ContainsFunc(records, deletions.MayRemove) {
+			count++
+		}
+	}
+	return count, nil
+}
+
+// refundDeletions takes the RCODE of a failed update.
+func (e *execution) refundDeletions(ctx context.Context, rcode int) {
+	if e.charge != nil && rcode != dns.RcodeServerFailure {
+		e.charge.Refund(ctx, e.store)
+	}
+}
