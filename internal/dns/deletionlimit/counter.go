@@ -27,7 +27,7 @@ import (
 const (
 	// OperationCount is the first byte of the operation that Evaluate handles. It needs kv.Format4.
 	OperationCount byte = 0xf0
-	counterFormat       = 1
+	counterFormat  byte = 1
 	// A period has intervalsPerPeriod intervals, and a deletion counts from the end of its interval.
 	intervalsPerPeriod = 60
 	// maxIntervalCount bounds a counter whose front ends' clocks differ. Beyond it, the oldest interval joins the next.
