@@ -2,14 +2,10 @@ package fault_test
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-	"net/netip"
 	"os"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,65 +23,17 @@ const sitesVariable = "STRIPEDNS_DISTANT_SITES"
 // siteRoundTrips holds the distance of the core and of each cell from the core. Two cells are as far apart as the farther is from the core.
 var siteRoundTrips = []time.Duration{0, 20 * time.Millisecond, 300 * time.Millisecond, 150 * time.Millisecond, 250 * time.Millisecond, 80 * time.Millisecond, 200 * time.Millisecond}
 
-// sitesRuleset gives each packet between processes its site plus 1 as DSCP, and passes it to the relay unless it is for a peer port of that site.
-const sitesRuleset = `table ip sites {
-	chain output {
-		type filter hook output priority 1;
-		meta mark %[1]d accept
-		meta l4proto != { tcp, udp } accept
-		th sport { %[2]s } accept
-		%[3]s
-	}
-}
-table netdev sites {
-	chain ingress {
-		type filter hook ingress device lo priority 1;
-		%[5]s
-		meta mark != %[1]d ip dscp 1-7 fwd to %[4]s
-	}
-}`
-
-// separateSites delays the packets between sites. It holds those of the site in isolatedSite for an hour.
-func (s *scenario) separateSites(isolatedSite *atomic.Int64) {
-	// Processes share ephemeral ports, so the site of one is known only together with the peer port that it has sent to.
-	type flow struct{ protocol, ephemeralPort, peerPort uint16 }
-	peerSites, flowSites := map[uint16]int{}, map[flow]int{}
-	var clientPorts, rules []string
+// separateSites delays the packets between sites.
+func (s *scenario) separateSites() *attack.Sites {
+	var processes []attack.SiteProcess
 	for index, process := range s.Processes() {
 		site := 1 + slices.IndexFunc(s.Cells, func(cell []*harness.Process) bool { return slices.Contains(cell, process) })
-		rules = append(rules, fmt.Sprintf("meta skgid %d ip dscp set %d accept", baseGroupID+index, site+1))
-		clientPorts = append(clientPorts, fmt.Sprint(netip.MustParseAddrPort(process.DNS).Port()), fmt.Sprint(netip.MustParseAddrPort(process.HTTP).Port()))
-		if peer, err := netip.ParseAddrPort(process.Peer); err == nil {
-			peerSites[peer.Port()] = site
-		}
+		processes = append(processes, attack.SiteProcess{Site: site, GroupID: baseGroupID + index, DNS: process.DNS, HTTP: process.HTTP, Peer: process.Peer})
 	}
-	var localRules []string
-	for port, site := range peerSites {
-		localRules = append(localRules, fmt.Sprintf("ip dscp %d th dport %d accept", site+1, port))
-	}
-	relay, err := attack.StartRelay(func(packet []byte) time.Duration {
-		from, protocol, ports := int(packet[1]>>2)-1, uint16(packet[9]), packet[4*(packet[0]&0x0f):]
-		source, destination := binary.BigEndian.Uint16(ports), binary.BigEndian.Uint16(ports[2:])
-		to, isKnown := peerSites[destination]
-		if isKnown {
-			flowSites[flow{protocol, source, destination}] = from
-		} else {
-			to, isKnown = flowSites[flow{protocol, destination, source}]
-		}
-		switch {
-		case !isKnown || from == to:
-			return 0
-		case slices.Contains([]int{from, to}, int(isolatedSite.Load())):
-			return time.Hour
-		default:
-			return max(siteRoundTrips[from], siteRoundTrips[to]) / 2
-		}
-	})
+	sites, err := attack.StartSites(processes, siteRoundTrips, 0)
 	require.NoError(s.t, err)
-	s.t.Cleanup(relay.Stop)
-	ruleset := fmt.Sprintf(sitesRuleset, attack.RelayedMark, strings.Join(clientPorts, ","), strings.Join(rules, "\n"), attack.RelayDevice, strings.Join(localRules, "\n"))
-	harness.RunProgram(s.t, ruleset, "nft", "-f", "-")
-	s.t.Cleanup(func() { harness.RunProgram(s.t, "delete table netdev sites", "nft", "-f", "-") })
+	s.t.Cleanup(func() { require.NoError(s.t, sites.Close()) })
+	return sites
 }
 
 // measurePhase sends 20 updates a second to a gateway, and logs the longest gap between their acknowledgements and the lookups at the running servers of each site.
@@ -143,13 +91,11 @@ func TestMeasureDistantSites(t *testing.T) {
 	if os.Getenv(sitesVariable) == "" {
 		t.Skipf("this measurement runs only with %s", sitesVariable)
 	}
-	const noSite, nearSite, farSite, phaseDuration = -1, 1, 2, 8 * time.Second
+	const nearSite, farSite, phaseDuration = 1, 2, 8 * time.Second
 	harness.RunInNamespace(t, false, func() {
 		runScenario(t, options, func(s *scenario) {
-			var isolatedSite atomic.Int64
-			isolatedSite.Store(noSite)
 			s.trackFlows()
-			s.separateSites(&isolatedSite)
+			sites := s.separateSites()
 			time.Sleep(4 * time.Second)
 			s.measurePhase("no fault", phaseDuration/2, func() {})
 			s.measurePhase("two domains paused", phaseDuration, func() { s.pause(s.Domains(0, 1)...) })
@@ -157,15 +103,15 @@ func TestMeasureDistantSites(t *testing.T) {
 			others := slices.DeleteFunc(slices.Concat(s.Cells[farSite:]...), func(server *harness.Process) bool { return s.paused[server] })
 			s.restoreAll()
 			s.WaitUntilHealthy()
-			s.measurePhase("far site cut off", phaseDuration, func() { isolatedSite.Store(farSite) })
-			isolatedSite.Store(noSite)
+			s.measurePhase("far site cut off", phaseDuration, func() { sites.Isolate(farSite) })
+			sites.Isolate()
 			healedAt := time.Now()
 			s.WaitUntilHealthy()
 			t.Logf("RESULT healthy after %.1f s", time.Since(healedAt).Seconds())
 			s.measurePhase("near site paused", phaseDuration, func() { s.pause(s.Cells[nearSite-1]...) })
-			isolatedSite.Store(nearSite)
+			sites.Isolate(nearSite)
 			s.measurePhase("resumed, cut off", phaseDuration/2, s.restoreAll)
-			isolatedSite.Store(noSite)
+			sites.Isolate()
 			s.logLapses(others)
 		})
 	})

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -25,6 +26,20 @@ const (
 type corePlan struct {
 	domains               [kv.GroupSize][]int
 	gateways, flood, load []int
+	// sites, unless nil, replaces domains. It has the cores of the core and of each cell.
+	sites [][]int
+}
+
+// planSiteCores gives three quarters of the available cores to the sites. It returns the zero plan if there are too few.
+func planSiteCores(available []int, siteCount int) (plan corePlan) {
+	perSite := len(available) * 3 / 4 / siteCount
+	if perSite == 0 || len(available)-perSite*siteCount < minHarnessCoreCount {
+		return plan
+	}
+	rest := available[perSite*siteCount:]
+	plan.sites = slices.Collect(slices.Chunk(available[:perSite*siteCount], perSite))
+	plan.flood, plan.load = rest[:len(rest)/3], rest[len(rest)/3:]
+	return plan
 }
 
 // planCores divides the available cores. coresPerDomain 0 gives half of them to the servers, or

@@ -34,6 +34,7 @@ const startPollInterval = 100 * time.Millisecond
 
 // fleet is the cluster under attack.
 type fleet struct {
+	options  *Options
 	cluster  *devcluster.Cluster
 	session  *admin.Session
 	cores    corePlan
@@ -47,12 +48,14 @@ type fleet struct {
 // startFleet returns once the zone is imported and reduced to fragments.
 func startFleet(ctx context.Context, options *Options) (f *fleet, err error) {
 	directory := os.Getenv(directoryVariable)
-	f = &fleet{zonePath: filepath.Join(directory, "bench.zone")}
+	f = &fleet{options: options, zonePath: filepath.Join(directory, "bench.zone")}
 	available, err := listAvailableCores()
 	if err != nil {
 		return nil, err
 	}
-	if f.cores, err = planCores(available, options.CoresPerDomain, options.Cluster.GatewayCount > 0); err != nil {
+	if len(options.CellRoundTrips) > 0 {
+		f.cores = planSiteCores(available, 1+options.Cluster.CellCount)
+	} else if f.cores, err = planCores(available, options.CoresPerDomain, options.Cluster.GatewayCount > 0); err != nil {
 		return nil, err
 	}
 	if err := options.Workload.Zone.SaveMasterFile(f.zonePath); err != nil {
@@ -71,6 +74,8 @@ func startFleet(ctx context.Context, options *Options) (f *fleet, err error) {
 	if coreCount := len(f.cores.domains[0]); coreCount > 0 {
 		cluster.Threads = cmp.Or(cluster.Threads, max(2, coreCount*kv.GroupSize/(cluster.NodeCount+options.countCellServers())))
 		fmt.Fprintf(options.Progress, "cores: domains %v, gateways %v, flood %v, load %v\n", f.cores.domains, f.cores.gateways, f.cores.flood, f.cores.load)
+	} else if f.cores.sites != nil {
+		fmt.Fprintf(options.Progress, "cores: sites %v, flood %v, load %v\n", f.cores.sites, f.cores.flood, f.cores.load)
 	} else {
 		fmt.Fprintf(options.Progress, "cores: all processes share %d, so an attack that uses CPU time also slows the other servers\n", len(available))
 	}
@@ -139,7 +144,15 @@ func (f *fleet) prepareCommand(role config.Role, id kv.ServerID, command *exec.C
 		return
 	}
 	command.SysProcAttr.Credential = &syscall.Credential{Gid: baseGroupID + uint32(id), NoSetGroups: true}
-	pinCommand(command, f.cores.domains[getDomain(id)])
+	pinCommand(command, f.getCores(id))
+}
+
+// getCores returns the cores of a server, or nil if all processes share them.
+func (f *fleet) getCores(id kv.ServerID) []int {
+	if f.cores.sites != nil {
+		return f.cores.sites[f.options.getSite(id)]
+	}
+	return f.cores.domains[getDomain(id)]
 }
 
 func (f *fleet) loadPlacement(zone *registry.Zone) error {

@@ -45,7 +45,7 @@ func (f *fleet) replaceWithKnot(ctx context.Context, id kv.ServerID, origin stri
 		return err
 	}
 	f.cluster.Kill(config.RoleServer, id)
-	address, cores, path := f.getServer(id).DNS, f.cores.domains[getDomain(id)], filepath.Join(directory, "knot.conf")
+	address, cores, path := f.getServer(id).DNS, f.getCores(id), filepath.Join(directory, "knot.conf")
 	text := fmt.Sprintf(knotConfigFormat, strings.Replace(address, ":", "@", 1), directory, max(len(cores), 1), origin, zonePath)
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		return err

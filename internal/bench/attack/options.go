@@ -40,13 +40,17 @@ const (
 	StarveCPU Kind = "cpu"
 	// SlowDisk limits the server to Options.DiskIOPS writes per second.
 	SlowDisk Kind = "slow-disk"
+	// CutOff discards the packets between the server's site and the other sites. Clients still reach it.
+	CutOff Kind = "cut-off"
+	// PauseThenCutOff is Pause for half of the time, and CutOff for the rest. The server resumes with outdated records.
+	PauseThenCutOff Kind = "pause-then-cut-off"
 
 	floodPrefix = "flood-"
 )
 
 // ListKinds returns every Kind.
 func ListKinds() []Kind {
-	kinds := []Kind{None, Kill, RestartEmpty, Pause, Drop, Delay, StarveCPU, SlowDisk}
+	kinds := []Kind{None, Kill, RestartEmpty, Pause, Drop, Delay, StarveCPU, SlowDisk, CutOff, PauseThenCutOff}
 	for _, kind := range flood.Kinds {
 		kinds = append(kinds, Kind(floodPrefix+kind))
 	}
@@ -82,6 +86,8 @@ const (
 	Domains Selection = "domains"
 	// Random is Options.RandomPercent of the servers, whatever their groups.
 	Random Selection = "random"
+	// Scattered is Random among the servers of all cells together, so that some cells lose more than others.
+	Scattered Selection = "scattered"
 	// Holders selects the members that store the most popular names, up to Options.GroupLimit in any group.
 	Holders Selection = "holders"
 	// Leaders is the servers that lead the most shards, up to Options.GroupLimit in any group.
@@ -126,6 +132,8 @@ type Options struct {
 	Domains       []int
 	RandomPercent float64
 	GroupLimit    int
+	// TargetCells, unless empty, limits the cells with targets to those numbers, which count from 1.
+	TargetCells []int
 	// MoveInterval, if positive, is the time after which new targets are chosen.
 	MoveInterval time.Duration
 	// Seed selects random targets.
@@ -148,6 +156,10 @@ type Options struct {
 	CoresPerDomain int
 	// SiteRoundTrips, unless empty, holds the round trip between each pair of failure domains: 0-1, 0-2, ... 3-4.
 	SiteRoundTrips []time.Duration
+	// CellRoundTrips, unless empty, makes each cell a site at that round trip from the core. The updates then go to the core.
+	CellRoundTrips []time.Duration
+	// SiteLossPercent of the packets between those sites are lost.
+	SiteLossPercent float64
 	// MTU is that of the loopback interface.
 	MTU int
 	// Progress receives one line per step and per second.
@@ -184,7 +196,7 @@ func (o *Options) Validate() error {
 	errs := []error{
 		checkChoice("attack", o.Kind, ListKinds()...),
 		checkChoice("direction", o.Direction, Inbound, Outbound, Both),
-		checkChoice("targets", o.Targets, Domains, Random, Holders, Leaders),
+		checkChoice("targets", o.Targets, Domains, Random, Scattered, Holders, Leaders),
 		checkChoice("scope", o.Scope, CoreAndCells, CoreOnly, CellsOnly),
 		checkRange("drop", o.DropPercent, 0.01, 100),
 		checkRange("delay", o.Delay, time.Millisecond, 10*time.Second),
@@ -217,7 +229,7 @@ func (o *Options) Validate() error {
 	if o.MoveInterval != 0 {
 		errs = append(errs, checkRange("move", o.MoveInterval, 100*time.Millisecond, o.Duration))
 	}
-	errs = append(errs, o.validateSites(), o.validateCells())
+	errs = append(errs, o.validateSites(), o.validateCells(), o.validateCellSites())
 	for _, domain := range o.Domains {
 		errs = append(errs, checkRange("domains", domain, 0, kv.GroupSize-1))
 	}
@@ -228,6 +240,8 @@ func (o *Options) validateCells() error {
 	switch cluster := &o.Cluster; {
 	case cluster.CellCount == 0 && o.Scope == CellsOnly:
 		return errors.New("--scope cells needs --cells")
+	case o.Targets == Scattered && o.Scope != CellsOnly:
+		return errors.New("--targets scattered needs --scope cells")
 	case cluster.CellCount == 0:
 		return nil
 	case cluster.NodeCount%kv.GroupSize != 0:

@@ -24,6 +24,8 @@ const (
 	relayQueueLength   = 1 << 20
 	maxRelayBytes      = 1 << 30
 	ethernetHeaderSize = 14
+	// DropPacket is the delay of a packet that is lost.
+	DropPacket time.Duration = -1
 )
 
 // Relay delays packets without netem, which not every kernel has. nftables forwards them to the TAP
@@ -101,6 +103,9 @@ func (r *Relay) readPackets(ctx context.Context, getDelay func(packet []byte) ti
 		}
 		packet := frame[ethernetHeaderSize:length]
 		delay := getDelay(packet)
+		if delay == DropPacket {
+			continue
+		}
 		queue := queues[delay]
 		if queue == nil {
 			queue = make(chan delayedPacket, relayQueueLength)

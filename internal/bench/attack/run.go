@@ -45,6 +45,8 @@ const (
 	connectRate = 10_000
 	// onsetDuration is excluded from the steady period, up to half of the attack.
 	onsetDuration = 2 * time.Second
+	// siteSettleTime lets the servers measure the new round trips before the load starts.
+	siteSettleTime = 2 * time.Second
 )
 
 // run is the state of one call of Run.
@@ -53,7 +55,9 @@ type run struct {
 	fleet    *fleet
 	attacker attacker
 	monitor  *monitor.Monitor
-	record   report.Attack
+	// sites is nil without Options.CellRoundTrips.
+	sites  *Sites
+	record report.Attack
 }
 
 // Run performs one attack. The process must have been started by Isolate.
@@ -95,6 +99,13 @@ func Run(ctx context.Context, options Options) (*report.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.sites, err = startCellSites(&options, started.cluster.File); err != nil {
+		return nil, err
+	}
+	if r.sites != nil {
+		delayRelay = r.sites.Relay
+		bench.SleepUntil(ctx, time.Now().Add(siteSettleTime))
+	}
 	if delayRelay != nil {
 		defer delayRelay.Stop()
 	}
@@ -135,6 +146,8 @@ func (r *run) newAttacker() (attacker, error) {
 		return &networkAttack{options.Direction, formatDropAction(options.DropPercent)}, nil
 	case Delay:
 		return &networkAttack{options.Direction, "fwd to " + RelayDevice}, nil
+	case CutOff, PauseThenCutOff:
+		return cutOffAttack{options, r.sites, pauseAttack{r.fleet}}, nil
 	case StarveCPU:
 		return newCPUAttack(r.fleet, options.CPUPercent)
 	case SlowDisk:
@@ -160,10 +173,38 @@ func (r *run) buildWorkload(targets []kv.ServerID, rate float64, duration time.D
 	addresses, err := load.ResolveDNSAddresses(frontEnds)
 	workload.Lookups = []load.Stream{{Name: report.SeriesLookups, Transport: load.UDP, Servers: addresses, Schedule: load.Schedule{{Rate: rate, Duration: duration}}}}
 	workload.TSIG, workload.Updates.Servers, workload.FindShard = file.TSIG, addresses, r.fleet.findShard
+	if r.sites != nil && err == nil {
+		err = r.addSiteStreams(&workload, frontEnds, targets)
+	}
 	if r.options.UpdateRate > 0 {
 		workload.Updates.Schedule = load.Schedule{{Rate: r.options.UpdateRate, Duration: duration}}
 	}
 	return workload, err
+}
+
+// addSiteStreams divides the rate of the main lookups once more among the cells, as the series cell1, cell2 and so on. It sends the updates
+// to the core, unless all its servers are targets.
+func (r *run) addSiteStreams(workload *load.Config, frontEnds []config.Node, targets []kv.ServerID) error {
+	nodes := make([][]config.Node, 1+r.options.Cluster.CellCount)
+	nodes[0] = slices.DeleteFunc(slices.Clone(r.fleet.cluster.File.Nodes), func(node config.Node) bool { return slices.Contains(targets, node.ID) })
+	for _, node := range frontEnds {
+		nodes[r.options.getSite(node.ID)] = append(nodes[r.options.getSite(node.ID)], node)
+	}
+	step := workload.Lookups[0].Schedule[0]
+	step.Rate /= float64(r.options.Cluster.CellCount)
+	for site := range nodes {
+		addresses, err := load.ResolveDNSAddresses(nodes[site])
+		switch {
+		case err != nil:
+			return err
+		case len(addresses) == 0:
+		case site == 0:
+			workload.Updates.Servers = addresses
+		default:
+			workload.Lookups = append(workload.Lookups, load.Stream{Name: fmt.Sprint("cell", site), Transport: load.UDP, Servers: addresses, Schedule: load.Schedule{step}})
+		}
+	}
+	return nil
 }
 
 // measureCapacity returns the rate of correct lookups in a closed loop, with updates flowing.
@@ -311,9 +352,13 @@ func (r *run) findTargets(ctx context.Context, round int) (targets []kv.ServerID
 		}
 		targets = chooseTargets(r.options, core, round)
 	}
-	if r.options.Scope != CoreOnly {
-		for _, cell := range r.fleet.cells {
-			targets = append(targets, chooseTargets(r.options, cell, round)...)
+	if r.options.Targets == Scattered {
+		targets = chooseTargets(r.options, placement{precedingCount: r.options.Cluster.NodeCount, serverCount: r.options.countCellServers()}, round)
+	} else if r.options.Scope != CoreOnly {
+		for index, cell := range r.fleet.cells {
+			if len(r.options.TargetCells) == 0 || slices.Contains(r.options.TargetCells, index+1) {
+				targets = append(targets, chooseTargets(r.options, cell, round)...)
+			}
 		}
 	}
 	if len(targets) == 0 {
@@ -358,9 +403,9 @@ func (r *run) samplePeriods(ctx context.Context, start time.Time) {
 	measure := func(from, to time.Duration) report.Period {
 		to -= report.IntervalDuration
 		bench.SleepUntil(ctx, start.Add(from))
-		first := r.monitor.TakeSample(ctx)
+		firstTraffic, first := r.sites.getTraffic(nil), r.monitor.TakeSample(ctx)
 		bench.SleepUntil(ctx, start.Add(to))
-		return report.Period{From: from, To: to, Processes: r.monitor.TakeSample(ctx).Subtract(first)}
+		return report.Period{From: from, To: to, Sites: r.sites.getTraffic(firstTraffic), Processes: r.monitor.TakeSample(ctx).Subtract(first)}
 	}
 	options := r.options
 	r.record.Before = measure(options.Before/5, options.Before)

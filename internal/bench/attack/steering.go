@@ -52,7 +52,7 @@ func (f *fleet) steerDNSTraffic(targets []kv.ServerID) error {
 		}
 		number := pairNumberOffset + int(id)
 		script += fmt.Sprintf(steeringFormat, number, address.Port())
-		settings[fmt.Sprintf("/sys/class/net/server%d/queues/rx-0/rps_cpus", number)] = formatCoreMask(f.cores.domains[getDomain(id)])
+		settings[fmt.Sprintf("/sys/class/net/server%d/queues/rx-0/rps_cpus", number)] = formatCoreMask(f.getCores(id))
 		settings[fmt.Sprintf("/sys/class/net/client%d/queues/rx-0/rps_cpus", number)] = formatCoreMask(f.cores.load)
 	}
 	err := runProgram(script, "ip", "-batch", "-")

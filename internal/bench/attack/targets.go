@@ -43,7 +43,7 @@ func chooseTargets(options *Options, p placement, round int) (targets []kv.Serve
 				targets = append(targets, id)
 			}
 		}
-	case Random:
+	case Random, Scattered:
 		for _, index := range random.Perm(p.serverCount)[:int(math.Ceil(options.RandomPercent*float64(p.serverCount)/100))] {
 			targets = append(targets, kv.ServerID(p.precedingCount+index+1))
 		}

@@ -36,6 +36,14 @@ type Period struct {
 	From      time.Duration  `json:"from_ns"`
 	To        time.Duration  `json:"to_ns"`
 	Processes []ProcessUsage `json:"processes"`
+	// Sites has an element for the core and then for each cell, if they are at different sites.
+	Sites []SiteTraffic `json:"sites,omitempty"`
+}
+
+// SiteTraffic counts the IP packets that a site has sent to other sites, or they to it.
+type SiteTraffic struct {
+	PacketCount uint64 `json:"packet_count"`
+	ByteCount   uint64 `json:"byte_count"`
 }
 
 // Flood is the traffic that one port received.

@@ -79,8 +79,10 @@ type CellSummary struct {
 // AttackSummary covers the time from the start of the first round to the end of the last.
 type AttackSummary struct {
 	Series map[string]SeriesSummary `json:"series"`
-	Before UsageSummary             `json:"before"`
-	Steady UsageSummary             `json:"steady"`
+	// BeforeP99 has the p99 of each series in Attack.Before.
+	BeforeP99 map[string]Milliseconds `json:"before_p99_ms"`
+	Before    UsageSummary            `json:"before"`
+	Steady    UsageSummary            `json:"steady"`
 	// Groups covers the main lookups of the whole run, with the highest p99 first.
 	Groups []GroupSummary `json:"groups"`
 }
@@ -192,7 +194,7 @@ func summarizeCells(processes []ProcessUsage) (summary *CellSummary) {
 func (r *Result) summarizeAttack() *AttackSummary {
 	rounds := r.Attack.Rounds
 	summary := &AttackSummary{
-		Series: map[string]SeriesSummary{},
+		Series: map[string]SeriesSummary{}, BeforeP99: map[string]Milliseconds{},
 		Before: r.summarizeUsage(r.Attack.Before), Steady: r.summarizeUsage(r.Attack.Steady),
 	}
 	for _, series := range r.Series {
@@ -200,6 +202,8 @@ func (r *Result) summarizeAttack() *AttackSummary {
 			attacked := series.Slice(rounds[0].From, rounds[len(rounds)-1].To)
 			attacked.LongestPause = series.LongestPause
 			summary.Series[series.Name] = attacked.Summarize()
+			before := series.Slice(r.Attack.Before.From, r.Attack.Before.To)
+			summary.BeforeP99[series.Name] = before.Summarize().P99
 		}
 	}
 	byGroup := map[[kv.GroupSize]kv.ServerID][]Histogram{}
