@@ -31,6 +31,9 @@ import (
 // cellReadWindow is the period over which a cell server measures its rates of reads.
 const cellReadWindow = time.Second
 
+// minLoadedReads is more than the probes of an idle cell cause.
+const minLoadedReads = 100
+
 // cellStorage is what the server of a cell has in place of storage: fragments in RAM, and neither a disk nor a Raft group.
 type cellStorage struct {
 	*process
@@ -39,6 +42,9 @@ type cellStorage struct {
 	listener  *transport.Listener
 	follower  *catalogFollower
 	readRates atomic.Pointer[clusterstatus.CellReads]
+	responder *readserver.Responder
+	// isLoaded says that the server has sent or served minLoadedReads in the last cellReadWindow.
+	isLoaded atomic.Bool
 }
 
 func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
@@ -65,13 +71,14 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 			group, _ := session.Routes.GetGroup(shard) // Every data shard has a group.
 			return group
 		},
-		GetCellPlan:  p.getTrustedCellPlan,
+		GetCellPlan: func(shard kv.ShardID) kv.CellPlan { return session.Catalog.GetState().GetCellPlan(shard) },
+		IsForeign:   p.isForeign, IsLoaded: c.isLoaded.Load,
 		OnAttachment: session.Catalog.DeliverAttachment, OnCatalogVersion: c.follower.recordVersion, GetBackgroundPause: p.getBackgroundPause,
 		MeasureMemory: func() cellwire.MemoryPressure { return shard.MeasureCellPressure(hasMemoryFor) },
 	})
 	session.Catalog.GetCache().Subscribe(c.applyCatalog)
 	responder := readserver.NewResponder(p.tables)
-	responder.Overload = &p.overload
+	c.responder, responder.Overload = responder, &p.overload
 	responder.Register(session.Peer)
 	p.registerMetrics(c, c.runner, responder)
 	session.Routes.Serve()
@@ -114,6 +121,7 @@ func (c *cellStorage) run(ctx context.Context) error {
 
 func (c *cellStorage) measureReadRates(ctx context.Context) {
 	previousCounts, previousTime := map[quorumread.Counter]uint64{}, time.Now()
+	var previousServedCount uint64
 	for timeutil.Sleep(ctx, cellReadWindow) == nil {
 		now := time.Now()
 		measureRate := func(counter quorumread.Counter) float64 {
@@ -125,7 +133,9 @@ func (c *cellStorage) measureReadRates(ctx context.Context) {
 			ReadsPerSecond:   measureRate(quorumread.CountCellReads),
 			PendingPerSecond: measureRate(quorumread.CountPendingReads), CorePerSecond: measureRate(quorumread.CountCoreReads),
 		})
-		previousTime = now
+		servedCount := c.responder.GetReadCount()
+		c.isLoaded.Store(float64(servedCount-previousServedCount)+c.readRates.Load().ReadsPerSecond >= minLoadedReads)
+		previousTime, previousServedCount = now, servedCount
 	}
 }
 

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,8 +26,8 @@ var reportLockMethod = transport.Method[kv.Key, struct{}]{Name: "transaction.rep
 func acceptsCellMessage(_ pki.Identity, message []byte) bool { return cellwire.IsPayload(message) }
 
 // acceptsRealmMessage is the transport.Handlers.AcceptsCellMessage of a cell.
-func (p *process) acceptsRealmMessage(from pki.Identity, _ []byte) bool {
-	return from.Realm == p.session.Peer.GetRealm()
+func (p *process) acceptsRealmMessage(from pki.Identity, message []byte) bool {
+	return from.Realm == p.session.Peer.GetRealm() || cellwire.IsFillPayload(message)
 }
 
 // checkCallerRealm refuses the call of a cell in another realm.
@@ -39,15 +38,13 @@ func (p *process) checkCallerRealm(ctx context.Context) error {
 	return nil
 }
 
-// getTrustedCellPlan returns the groups from which this server of a cell may be filled.
-func (p *process) getTrustedCellPlan(shard kv.ShardID) kv.CellPlan {
+// isForeign reports whether the catalog lists server neither in the core nor in the realm of this server of a cell.
+func (p *process) isForeign(server kv.ServerID) bool {
 	state := p.session.Catalog.GetState()
-	plan := state.GetCellPlan(shard)
-	plan.Groups = slices.DeleteFunc(slices.Clone(plan.Groups), func(group kv.Group) bool {
-		cell, _ := state.FindCellServer(group.Servers[0])
+	if cell, _ := state.FindCellServer(server); cell != nil {
 		return cell.GetRealm() != p.session.Peer.GetRealm()
-	})
-	return plan
+	}
+	return state.FindServer(server) == nil
 }
 
 // listOtherMembers returns the servers of the home group of shard, except this one.

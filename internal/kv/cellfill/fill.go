@@ -26,6 +26,12 @@ type Environment struct {
 	Random *rand.Rand
 	// Timeout is the first wait for a reply.
 	Timeout time.Duration
+	// PageBytes is the size of the pages that this member serves.
+	PageBytes int
+	// IsLoaded, unless nil, reports whether the server serves lookups. Only then are its pages paced.
+	IsLoaded func() bool
+	// CoreScanCount is the number of fills for which IsCopyingCore is true. The member counts them again before each Advance.
+	CoreScanCount int
 	// roundTrips holds the shortest time in which each server has answered a search.
 	roundTrips map[kv.ServerID]time.Duration
 	// silent holds the servers that have not answered their last search in time.
@@ -54,6 +60,12 @@ type Fill struct {
 	// End is the highest index of any source so far. The table is exact once the scan is done and the stream has reached End.
 	End    kv.Index
 	IsDone bool
+	// Err, unless nil, says that the table may hold wrong records of a foreign cell. The member must start another fill.
+	Err error
+	// AvoidsForeignCells is for that fill.
+	AvoidsForeignCells bool
+	// verification is nil unless the source is foreign.
+	verification *verification
 
 	// search is nil unless the fill looks for sources.
 	search *search
@@ -71,7 +83,7 @@ type Fill struct {
 	requestedAt, resumeAt time.Duration
 	attemptCount          int
 	timeoutFactor         time.Duration
-	isWaiting             bool
+	isWaiting, isFromCore bool
 }
 
 // NewFill returns a fill that has sent nothing.
@@ -89,11 +101,19 @@ func (e *Environment) recordRoundTrip(server kv.ServerID, roundTrip time.Duratio
 	}
 }
 
-// IsRunning reports whether a search or a scan is under way.
-func (f *Fill) IsRunning() bool { return f.search != nil || len(f.sources) > 0 }
+// IsRunning reports whether a search, a scan or its verification is under way.
+func (f *Fill) IsRunning() bool {
+	return f.search != nil || len(f.sources) > 0 || f.verification != nil
+}
 
-// GetDistance returns the shortest round trip that was measured to the source of the scan, or 0 without one.
+// IsCopyingCore reports whether the fill scans the home member in its slot.
+func (f *Fill) IsCopyingCore() bool { return f.isFromCore && len(f.sources) > 0 }
+
+// GetDistance returns the shortest round trip that was measured to the source of the scan or to its verifier, or 0 without one.
 func (f *Fill) GetDistance() time.Duration {
+	if v := f.verification; v != nil && v.isScanned {
+		return f.env.roundTrips[v.verifier]
+	}
 	if len(f.sources) == 0 {
 		return 0
 	}
@@ -104,6 +124,20 @@ func (f *Fill) GetDistance() time.Duration {
 func (f *Fill) Advance(now time.Duration, groups Groups) {
 	if f.isWaiting && f.attemptCount >= maxAttempts {
 		f.abandonSilentSources()
+	}
+	switch v := f.verification; {
+	case f.Err != nil:
+		return
+	case v == nil:
+	case now >= v.deadline && v.isScanned:
+		f.Err = errVerifierFailed
+		return
+	case now >= v.deadline:
+		f.Err = errSourceFailed
+		return
+	case v.isScanned:
+		f.requestDigests(now)
+		return
 	}
 	if f.search != nil {
 		f.handleSearchTimeout(now)
@@ -152,6 +186,9 @@ func (f *Fill) abandonSilentSources() {
 }
 
 func (f *Fill) abandonScan(failed ...kv.ServerID) {
+	if f.verification != nil {
+		f.Err = errSourceFailed
+	}
 	f.excluded = append(f.excluded, failed...)
 	f.sources, f.cursor, f.page, f.attemptCount, f.isWaiting, f.DueAt = nil, cellwire.Cursor{}, nil, 0, false, 0
 }
@@ -162,6 +199,10 @@ func (f *Fill) HandleReply(now time.Duration, from kv.ServerID, reply *cellwire.
 	if f.search != nil {
 		f.handleSearchReply(now, from, reply)
 		return nil, nil
+	}
+	v := f.verification
+	if v != nil && v.isScanned {
+		return f.handleDigest(now, from, reply)
 	}
 	index := slices.IndexFunc(f.sources, func(s source) bool { return s.server == from && s.nonce == reply.Nonce && s.nonce != 0 })
 	if index < 0 {
@@ -179,7 +220,11 @@ func (f *Fill) HandleReply(now time.Duration, from kv.ServerID, reply *cellwire.
 	if s.records, err = reply.Records.AppendUnpacked(s.records[:0]); err != nil {
 		return nil, err
 	}
-	s.nonce, f.End = 0, max(f.End, reply.Applied)
+	if s.nonce = 0; v == nil {
+		f.End = max(f.End, reply.Applied)
+	} else if s.records, f.Err = v.takePage(reply, s.records); f.Err != nil {
+		return nil, nil
+	}
 	if index == 0 {
 		f.page = reply
 	}
@@ -207,6 +252,9 @@ func (f *Fill) finishPage(now time.Duration) []kv.KeyedRecord {
 	f.cursor, f.IsDone, f.DueAt, f.page = f.page.Next, f.page.IsLast, max(now, f.resumeAt), nil
 	if f.IsDone {
 		f.sources = nil
+		if f.IsDone = f.verification == nil; !f.IsDone {
+			f.startDigests(now)
+		}
 	}
 	return fragments
 }

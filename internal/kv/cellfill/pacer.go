@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// The rate of the pages that a server sends, and that of those it receives, is inversely proportional to the time that pages spend in
+	// While a server serves lookups, the rate of the pages that it sends, and that of those it receives, is inversely proportional to the time that pages spend in
 	// queues. From maxDelay on it is minBytesPerSecond, so that a fill ends under any load. See journal/cell-fills.md.
 	minBytesPerSecond = 8e6
 	maxDelay          = 4 * time.Millisecond
@@ -31,9 +31,11 @@ func getTransferTime(byteCount int, delay time.Duration) time.Duration {
 	return time.Duration(float64(byteCount) / minBytesPerSecond * float64(time.Second) * float64(min(max(delay, 0), maxDelay)) / float64(maxDelay))
 }
 
-// PaceReply sets the Pause of a reply that this server sends. processorPause is the pause that its processor needs after it.
+func (e *Environment) isLoaded() bool { return e.IsLoaded != nil && e.IsLoaded() }
+
+// PaceReply sets the Pause and IsLoaded of a reply that this server sends. processorPause is the pause that its processor needs after it.
 func (e *Environment) PaceReply(now time.Duration, request *cellwire.FillRequest, reply *cellwire.FillReply, processorPause time.Duration) {
-	if len(reply.Records) > 0 {
+	if reply.IsLoaded = e.isLoaded(); reply.IsLoaded && len(reply.Records) > 0 {
 		reply.Pause = e.sent.reserve(now, max(processorPause, getTransferTime(len(reply.Records), request.Delay)), e.Timeout) - now
 	}
 }
@@ -43,5 +45,8 @@ func (e *Environment) PaceReply(now time.Duration, request *cellwire.FillRequest
 func (e *Environment) recordPage(requestedAt, extraTime time.Duration, byteCount int) time.Duration {
 	delay := min(max(extraTime-time.Duration(byteCount)*timePerByte, 0), 2*maxDelay)
 	e.delay += (delay - e.delay) / delaySmoothing
+	if !e.isLoaded() {
+		return requestedAt
+	}
 	return e.received.reserve(requestedAt, getTransferTime(byteCount, e.delay), e.Timeout)
 }

@@ -11,22 +11,43 @@ import (
 // searchDivisor gives the share of the timeout for which a search waits for the cells before it takes the core.
 const searchDivisor = 4
 
+// A server fills minFills shards at once, or one for each pageSpacing of the round trip to their sources.
+const (
+	minFills    = 4
+	pageSpacing = 4 * time.Millisecond
+)
+
+// GetParallelism returns the number of shards that a server fills at once from sources at roundTrip. A page from a near source would
+// wait in a queue with the reads of lookups, whereas one from a far source is mostly on its way.
+func GetParallelism(roundTrip time.Duration) int { return max(int(roundTrip/pageSpacing), minFills) }
+
 // Groups lists the groups that hold a shard.
 type Groups struct {
 	Own, Home kv.Group
-	// Cells may include Own.
-	Cells []kv.Group
+	// Cells are trusted, and may include Own.
+	Cells, Foreign []kv.Group
 }
+
+// origin is the kind of group that a server is in.
+type origin uint8
+
+const (
+	ownGroup origin = iota
+	trustedCell
+	foreignCell
+	homeGroup
+)
 
 // candidate is a server that a search has asked.
 type candidate struct {
 	source
-	isHome, hasAnswered, isAvailable bool
+	origin                             origin
+	hasAnswered, isAvailable, isLoaded bool
+	tableBytes                         uint64
+	answeredAt                         time.Duration
 }
 
-// search finds the sources of a scan. It asks every candidate at once, and takes the first member in the same slot of another cell, so a
-// near and idle one wins. Decoding moves over three times the bytes, from the members that the lookups of this cell depend on.
-// The core is the last choice, because all cells would otherwise fill from it at the same time.
+// search finds the sources of a scan. It asks every candidate at once, so among equal ones a near and idle one wins.
 type search struct {
 	nonce      uint64
 	startedAt  time.Duration
@@ -37,20 +58,26 @@ type search struct {
 
 // startSearch asks the other members of the own and the home group, and the member in the same slot of each other group.
 func (f *Fill) startSearch(now time.Duration, groups Groups) {
+	f.isFromCore = false
 	s, ownSlot := &search{nonce: f.env.Random.Uint64() | 1, startedAt: now}, f.env.Slot
-	add := func(group kv.Group, slot kv.Slot, isHome bool) {
+	add := func(group kv.Group, slot kv.Slot, origin origin) {
 		server := group.Servers[slot]
 		isListed := slices.ContainsFunc(s.candidates, func(c candidate) bool { return c.server == server })
 		if server != 0 && server != groups.Own.Servers[ownSlot] && !isListed && !slices.Contains(f.excluded, server) {
-			s.candidates = append(s.candidates, candidate{source: source{server: server, slot: slot}, isHome: isHome})
+			s.candidates = append(s.candidates, candidate{source: source{server: server, slot: slot}, origin: origin})
 		}
 	}
 	for slot := range kv.Slot(kv.GroupSize) {
-		add(groups.Own, slot, false)
-		add(groups.Home, slot, true)
+		add(groups.Own, slot, ownGroup)
+		add(groups.Home, slot, homeGroup)
 	}
 	for _, group := range groups.Cells {
-		add(group, ownSlot, false)
+		add(group, ownSlot, trustedCell)
+	}
+	if !f.AvoidsForeignCells {
+		for _, group := range groups.Foreign {
+			add(group, ownSlot, foreignCell)
+		}
 	}
 	for _, c := range s.candidates {
 		// No zone has this key, so the reply only says whether the server can serve.
@@ -72,58 +99,121 @@ func (f *Fill) handleSearchTimeout(now time.Duration) {
 		f.tryChooseSources(now)
 		return
 	}
-	if !slices.ContainsFunc(s.candidates, func(c candidate) bool { return c.isHome && c.hasAnswered }) {
+	if !s.hasCoreAnswered() {
 		// The core may be further away than the timeout.
 		f.raiseTimeout()
 	}
 	f.search, f.excluded, f.DueAt = nil, nil, now+f.env.Timeout/searchDivisor
 }
 
+func (s *search) hasCoreAnswered() bool {
+	return slices.ContainsFunc(s.candidates, func(c candidate) bool { return c.origin == homeGroup && c.hasAnswered })
+}
+
 func (f *Fill) handleSearchReply(now time.Duration, from kv.ServerID, reply *cellwire.FillReply) {
 	s := f.search
-	if index := slices.IndexFunc(s.candidates, func(c candidate) bool { return c.server == from }); index >= 0 && reply.Nonce == s.nonce {
-		s.candidates[index].hasAnswered, s.candidates[index].isAvailable = true, reply.Status != cellwire.FillRefused
-		f.env.recordRoundTrip(from, now-s.startedAt)
-		f.tryChooseSources(now)
+	index := slices.IndexFunc(s.candidates, func(c candidate) bool { return c.server == from })
+	if index < 0 || reply.Nonce != s.nonce {
+		return
 	}
+	c := &s.candidates[index]
+	if c.origin == homeGroup && !s.hasCoreAnswered() {
+		// A distant core answers after the cells' time. Its member in the same slot must still get a chance.
+		if dueAt := now + f.env.Timeout/behindDivisor; s.mayUseCore || f.DueAt < dueAt {
+			s.mayUseCore, f.DueAt = false, dueAt
+		}
+	}
+	c.hasAnswered, c.isAvailable, c.isLoaded, c.tableBytes = true, reply.Status != cellwire.FillRefused, reply.IsLoaded, reply.TableBytes
+	c.answeredAt = now
+	f.env.recordRoundTrip(from, now-s.startedAt)
+	f.tryChooseSources(now)
 }
 
 func (f *Fill) tryChooseSources(now time.Duration) {
-	s := f.search
-	isAwaited := func(isMatch func(candidate) bool) bool {
-		return !s.mayUseCore && slices.ContainsFunc(s.candidates, func(c candidate) bool { return !c.hasAnswered && isMatch(c) })
-	}
-	switch f.sources = f.chooseSources(false); {
-	case len(f.sources) > 1 && isAwaited(func(c candidate) bool { return !c.isHome && c.slot == f.env.Slot && !f.env.silent[c.server] }):
-		f.sources = nil
-	// One fragment from the member in the same slot is cheaper for the core than three.
-	case f.sources == nil && !isAwaited(func(c candidate) bool { return !c.isHome || c.slot == f.env.Slot }):
-		f.sources = f.chooseSources(true)
-	}
-	if f.sources != nil {
+	if f.sources = f.chooseSources(now); f.sources != nil {
 		f.search, f.DueAt = nil, now
 	}
 }
 
-// chooseSources returns an available server in the member's slot, or else a quorum of the others, or nil. Two members of a group that
-// decode at once scan different sources, so that a key which one source has lost is not missing from a quorum.
-func (f *Fill) chooseSources(isHome bool) []source {
-	var others []source
+// chooseSources returns nil while a better choice may still answer. Decoding moves over three times the bytes of a copy, so it is the last
+// choice if the lookups of this cell depend on each of its sources. The core follows the cells, because all would otherwise fill from it at once.
+func (f *Fill) chooseSources(now time.Duration) []source {
+	s := f.search
+	isAwaited := func(origins ...origin) bool {
+		return !s.mayUseCore && slices.ContainsFunc(s.candidates, func(c candidate) bool {
+			isUseful := (c.origin == ownGroup || c.slot == f.env.Slot) && (!f.env.silent[c.server] || c.origin == homeGroup && s.hasCoreAnswered())
+			return !c.hasAnswered && isUseful && slices.Contains(origins, c.origin)
+		})
+	}
+	if trusted := f.findCopy(trustedCell); trusted != nil {
+		return []source{trusted.source}
+	}
+	own, isOwnCritical := f.chooseQuorum(ownGroup)
+	home, foreign := f.findCopy(homeGroup), f.findCopy(foreignCell)
+	// A digest of a few pages would save the core little.
+	isLarge := home == nil || home.tableBytes > uint64(digestPageFactor*f.env.PageBytes)
+	switch {
+	case own != nil && !isOwnCritical:
+		if isAwaited(trustedCell) {
+			return nil
+		}
+		return own
+	case home != nil && foreign != nil && isLarge:
+		f.startVerification(now, foreign.server, home)
+		return []source{foreign.source}
+	case isAwaited(ownGroup, trustedCell, homeGroup) || home != nil && isLarge && isAwaited(foreignCell):
+		return nil
+	case home != nil && isLarge && f.isCoreShareUsed(home):
+		// Another cell will probably have the shard soon.
+		f.search, f.DueAt = nil, now+f.env.Timeout/searchDivisor
+		return nil
+	case home != nil:
+		f.env.CoreScanCount++
+		f.isFromCore = true
+		return []source{home.source}
+	case own != nil:
+		return own
+	}
+	quorum, _ := f.chooseQuorum(homeGroup)
+	return quorum
+}
+
+// isCoreShareUsed reports whether the member copies its share of shards from the core already. The other cells that run copy the rest.
+func (f *Fill) isCoreShareUsed(home *candidate) bool {
+	cellCount := 1
+	for _, c := range f.search.candidates {
+		if c.hasAnswered && (c.origin == trustedCell || c.origin == foreignCell) {
+			cellCount++
+		}
+	}
+	return cellCount > 1 && f.env.CoreScanCount >= GetParallelism(f.env.roundTrips[home.server])/min(cellCount, minFills)
+}
+
+// findCopy returns an available server of origin in the member's slot, or nil. Of several it takes the one that has answered fastest.
+func (f *Fill) findCopy(origin origin) (found *candidate) {
+	for index := range f.search.candidates {
+		c := &f.search.candidates[index]
+		if c.origin == origin && c.isAvailable && c.slot == f.env.Slot && (found == nil || c.answeredAt < found.answeredAt) {
+			found = c
+		}
+	}
+	return found
+}
+
+// chooseQuorum returns three available servers of origin, or nil. isCritical says that they serve lookups, and that the group has no other.
+// Two members of a group that decode at once scan different sources, so that a key which one source has lost is not missing from a quorum.
+func (f *Fill) chooseQuorum(origin origin) (quorum []source, isCritical bool) {
 	rotation := int(f.log.Shard) + int(f.env.Slot)
 	for _, c := range f.search.candidates {
-		switch {
-		case c.isHome != isHome || !c.isAvailable:
-		case c.slot == f.env.Slot:
-			return []source{c.source}
-		default:
-			if others = append(others, c.source); c.slot < f.env.Slot {
+		if c.origin == origin && c.isAvailable {
+			if quorum, isCritical = append(quorum, c.source), isCritical || c.isLoaded; c.slot < f.env.Slot {
 				rotation--
 			}
 		}
 	}
-	if len(others) < kv.Quorum {
-		return nil
+	if len(quorum) < kv.Quorum {
+		return nil, false
 	}
-	rotation %= len(others)
-	return slices.Concat(others[rotation:], others[:rotation])[:kv.Quorum]
+	rotation %= len(quorum)
+	return slices.Concat(quorum[rotation:], quorum[:rotation])[:kv.Quorum], isCritical && len(quorum) == kv.Quorum
 }

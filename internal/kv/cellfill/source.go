@@ -5,7 +5,7 @@
 // missing until the stream delivers that write. The member is therefore complete once its stream has passed every source.
 //
 // The members in the same slot of the home group and of the other cells have the same fragments. Any three other members of
-// one group have enough to decode them.
+// one group have enough to decode them. A foreign cell, which is one of another realm, is not trusted: see digest.go.
 package cellfill
 
 import (
@@ -40,29 +40,36 @@ func Serve(source *Source, request *cellwire.FillRequest) *cellwire.FillReply {
 	if source == nil || source.Log != request.Log || request.Cursor.Table != 0 && request.Cursor.Table != source.TableID {
 		return refusal
 	}
-	if source.Applied < request.Base {
+	if source.Applied < max(request.Base, request.Digest.MinApplied) {
 		refusal.Status = cellwire.FillBehind
 		return refusal
 	}
 	reply := &cellwire.FillReply{
 		Log: request.Log, Nonce: request.Nonce, Applied: source.Applied, CatalogFloor: source.CatalogFloor, KeyCount: uint64(source.Table.Len()),
+		TableBytes: uint64(source.Table.GetLiveSize()),
 	}
 	page := cellwire.FragmentWriter{Fragments: make([]byte, 0, estimateReplySize(source, request))}
 	var fragment []byte
-	isCorrupt, visitedSize := false, 0
-	addRecord := func(key kv.Key, record kv.Record) {
-		if visitedSize += kv.KeySize + len(record.Data); !record.HasValue() || record.Version > request.Base || !key.IsInCells() {
-			return
+	isRefused, visitedSize := false, 0
+	// toFragment reports whether the reply covers record.
+	toFragment := func(key kv.Key, record *kv.Record) bool {
+		if !record.HasValue() || record.Version > request.Base || !key.IsInCells() {
+			return false
 		}
 		if record.Kind == kv.Full {
 			if _, err := erasure.Open(key, record.Version, record.Data); err != nil {
-				isCorrupt = true
-				return
+				isRefused = true
+				return false
 			}
 			fragment = erasure.AppendFragment(fragment[:0], record.Data, key.FragmentIndex(source.Slot))
 			record.Data = fragment
 		}
-		page.Add(key, record.Version, record.Data)
+		return true
+	}
+	addRecord := func(key kv.Key, record kv.Record) {
+		if visitedSize += kv.KeySize + len(record.Data); toFragment(key, &record) {
+			page.Add(key, record.Version, record.Data)
+		}
 	}
 	var batch prefetch.Batch
 	for keys := range slices.Chunk(request.Keys, keysPerPrefetch) {
@@ -75,14 +82,29 @@ func Serve(source *Source, request *cellwire.FillRequest) *cellwire.FillReply {
 		for _, key := range keys {
 			addRecord(key, source.Table.Get(key))
 		}
+		if len(page.Fragments) > sizeFactor*source.Table.GetLiveSize() {
+			// The request repeats its keys.
+			return refusal
+		}
 	}
-	if len(request.Keys) == 0 {
+	if digest := &request.Digest; digest.FirstBin < digest.EndBin {
+		binCount := max(digestPageFactor*source.PageBytes*ramtable.BinCount/(source.Table.GetLiveSize()+1), ramtable.BinCount/(source.Table.Len()+1), 1)
+		reply.EndBin = min(digest.FirstBin+binCount, digest.EndBin)
+		hasher, omitted := recordHasher{secret: digest.Secret}, slices.SortedFunc(slices.Values(request.Keys), kv.Key.Compare)
+		if !source.Table.VisitBins(digest.FirstBin, reply.EndBin, func(key kv.Key, record kv.Record) {
+			if _, isOmitted := slices.BinarySearchFunc(omitted, key, kv.Key.Compare); !isOmitted && toFragment(key, &record) {
+				reply.Sum += hasher.hashRecord(key, record)
+			}
+		}) {
+			return refusal
+		}
+	} else if len(request.Keys) == 0 {
 		reply.Next = cellwire.Cursor{Table: source.TableID, ScanCursor: request.Cursor.ScanCursor}
 		for !reply.IsLast && visitedSize < source.PageBytes {
 			reply.IsLast = !source.Table.ScanRecords(&reply.Next.ScanCursor, addRecord)
 		}
 	}
-	if isCorrupt {
+	if isRefused {
 		return refusal
 	}
 	reply.Records = page.Fragments
@@ -93,7 +115,7 @@ func Serve(source *Source, request *cellwire.FillRequest) *cellwire.FillReply {
 func estimateReplySize(source *Source, request *cellwire.FillRequest) int {
 	tableSize := source.Table.GetLiveSize()
 	size := source.PageBytes
-	if len(request.Keys) > 0 {
+	if len(request.Keys) > 0 || request.Digest.EndBin > 0 {
 		size = min(size, tableSize/(source.Table.Len()+1)*len(request.Keys))
 	}
 	return min(size+size/8, tableSize)

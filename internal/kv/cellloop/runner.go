@@ -126,6 +126,8 @@ func (r *Runner) WriteMetrics(out metrics.Writer) {
 	out.WriteCounter("cell_values_total", "Changed values and deletions received from the core.", counters.Values.Load())
 	out.WriteCounter("cell_fills_total", "Fills of a shard that have started.", counters.Fills.Load())
 	out.WriteCounter("cell_filled_values_total", "Values copied or decoded by fills.", counters.FilledValues.Load())
+	out.WriteCounters("cell_foreign_fills_total", "Fills from a cell of another realm, by their comparison with the core's digest.", "result",
+		map[string]uint64{"verified": counters.VerifiedFills.Load(), "mismatched": counters.MismatchedFills.Load()})
 	out.WriteCounter("cell_scrub_pages_total", "Pages that this cell server's scrub has compared with the other members.", counters.ScrubPages.Load())
 	out.WriteCounter("cell_repaired_values_total", "Damaged fragments that this cell server has replaced.", counters.RepairedValues.Load())
 }

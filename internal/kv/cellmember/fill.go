@@ -1,18 +1,15 @@
 package cellmember
 
 import (
+	"context"
+	"errors"
+	"log/slog"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/prefetch"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellfill"
 	"github.com/stripedns/stripedns/internal/kv/cellwire"
-)
-
-// A server fills minFills shards at once, or one for each pageSpacing of the round trip to their sources.
-const (
-	minFills    = 4
-	pageSpacing = 4 * time.Millisecond
 )
 
 // reserveFactor bounds the index that a source can make a table allocate, relative to the keys that it has sent.
@@ -37,8 +34,11 @@ func (m *Member) advanceFills() (next time.Duration) {
 		return next
 	}
 	load := 0
+	m.fills.CoreScanCount = 0
 	for _, r := range m.replicas {
-		load += r.getFillLoad()
+		if load += r.getFillLoad(); r.fill != nil && r.fill.IsCopyingCore() {
+			m.fills.CoreScanCount++
+		}
 	}
 	for _, r := range m.replicas {
 		if !r.isScanning() || !r.fill.IsRunning() && load >= m.options.Tuning.MaxFills {
@@ -47,6 +47,7 @@ func (m *Member) advanceFills() (next time.Duration) {
 		if m.now >= r.fill.DueAt {
 			load -= r.getFillLoad()
 			r.fill.Advance(m.now, r.listGroups())
+			r.replaceFailedFill()
 			load += r.getFillLoad()
 		}
 		next = min(next, r.fill.DueAt)
@@ -54,21 +55,26 @@ func (m *Member) advanceFills() (next time.Duration) {
 	return next
 }
 
-// getFillLoad returns the part of Tuning.MaxFills that the replica uses. A page from a near source would wait in a queue
-// with the reads of lookups, whereas one from a far source is mostly on its way.
+// getFillLoad returns the part of Tuning.MaxFills that the replica uses.
 func (r *replica) getFillLoad() int {
 	if !r.isScanning() || !r.fill.IsRunning() {
 		return 0
 	}
 	limit := r.member.options.Tuning.MaxFills
-	return max(limit/max(int(r.fill.GetDistance()/pageSpacing), minFills), 1)
+	return max(limit/cellfill.GetParallelism(r.fill.GetDistance()), 1)
 }
 
 func (r *replica) listGroups() cellfill.Groups {
 	options := &r.member.options
 	groups := cellfill.Groups{Own: r.group, Home: options.GetHomeGroup(r.log.Shard)}
 	if options.GetCellPlan != nil {
-		groups.Cells = options.GetCellPlan(r.log.Shard).Groups
+		for _, group := range options.GetCellPlan(r.log.Shard).Groups {
+			if r.member.isForeign(group.Servers[options.Slot]) {
+				groups.Foreign = append(groups.Foreign, group)
+			} else {
+				groups.Cells = append(groups.Cells, group)
+			}
+		}
 	}
 	return groups
 }
@@ -77,7 +83,10 @@ func (r *replica) isScanning() bool { return r.fill != nil && !r.fill.IsDone }
 
 func (r *replica) handleFillReply(from kv.ServerID, reply *cellwire.FillReply) error {
 	m := r.member
-	if m.raiseCatalogFloor(reply.CatalogFloor); r.fill == nil {
+	if !m.isForeign(from) {
+		m.raiseCatalogFloor(reply.CatalogFloor)
+	}
+	if r.fill == nil {
 		return r.handleCheckReply(from, reply)
 	}
 	fragments, err := r.fill.HandleReply(m.now, from, reply)
@@ -96,15 +105,40 @@ func (r *replica) handleFillReply(from kv.ServerID, reply *cellwire.FillReply) e
 		// Whatever the stream has stored is newer.
 		if r.table.Get(record.Key).Kind == kv.Absent {
 			r.table.Put(record.Key, record.Record)
+			r.fill.RecordStored(record)
 		}
 	})
+	r.replaceFailedFill()
 	r.publishView()
 	return err
+}
+
+// replaceFailedFill drops what a foreign cell has sent, if that cannot be verified. It reports whether it has.
+func (r *replica) replaceFailedFill() bool {
+	m, err := r.member, r.fill.Err
+	if err == nil {
+		return false
+	}
+	level := slog.LevelInfo
+	if errors.Is(err, cellfill.ErrDigestMismatch) {
+		level = slog.LevelWarn
+		m.Counters.MismatchedFills.Add(1)
+	}
+	m.options.Logger.Log(context.Background(), level, "discarding a fill from another cell", "shard", r.log.Shard, "source", r.fill.GetForeignSource(), "error", err)
+	r.startFill(r.asOf.Index, "")
+	r.fill.AvoidsForeignCells = true
+	return true
 }
 
 func (r *replica) maybeFinishFill() {
 	if r.fill == nil || !r.fill.IsDone || r.asOf.Index < r.fill.End {
 		return
+	}
+	if r.fill.Verify(); r.replaceFailedFill() {
+		return
+	}
+	if r.fill.GetForeignSource() != 0 {
+		r.member.Counters.VerifiedFills.Add(1)
 	}
 	r.table.Lock()
 	defer r.table.Unlock()

@@ -3,8 +3,10 @@ package cellmember
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 	"unsafe"
@@ -24,9 +26,11 @@ type fillPayload struct {
 	from, to  kv.ServerID
 	data      []byte
 	arrivesAt time.Duration
+	// isQueued says that arrivesAt includes the queue of the receiver's link.
+	isQueued bool
 }
 
-// fillFleet is cells of one group each, in virtual time. Each server sends through a link of its own, with one queue.
+// fillFleet is cells of one group each, in virtual time. Each server has a link of its own, with one queue. With a core, it has another for receiving.
 type fillFleet struct {
 	tb                   testing.TB
 	shardCount, keyCount int
@@ -40,6 +44,13 @@ type fillFleet struct {
 	idleAt         []time.Duration
 	sentBytes      []int
 	inFlight       []fillPayload
+	receivedAt     []time.Duration
+	// home is the group of the core, if there is one. A realm has realmSize consecutive groups.
+	home      kv.Group
+	realmSize int
+	isIdle    bool
+	// alter, unless nil, may change each message.
+	alter func(from kv.ServerID, message cellwire.Message)
 }
 
 func newFillFleet(tb testing.TB, cellCount, shardCount, keyCount int) *fillFleet {
@@ -48,6 +59,7 @@ func newFillFleet(tb testing.TB, cellCount, shardCount, keyCount int) *fillFleet
 	f := &fillFleet{
 		tb: tb, shardCount: shardCount, keyCount: keyCount, bytesPerSecond: 1 << 30, latency: func() time.Duration { return 50 * time.Microsecond },
 		members: make([]*Member, count), flushAt: make([]time.Duration, count), idleAt: make([]time.Duration, count), sentBytes: make([]int, count),
+		receivedAt: make([]time.Duration, count), realmSize: cellCount,
 	}
 	for cell := range cellCount {
 		group := kv.Group{Epoch: kv.Epoch(cell + 1)}
@@ -62,6 +74,10 @@ func newFillFleet(tb testing.TB, cellCount, shardCount, keyCount int) *fillFleet
 			r.fill = nil
 			random, value := rand.New(rand.NewPCG(uint64(r.log.Shard), 0)), make([]byte, fillValueSize)
 			r.table.Lock()
+			if cellCount > 1 && id >= count-kv.GroupSize {
+				// The last group may become the core, whose tables have no seed.
+				r.table.Clear(0)
+			}
 			for range keyCount {
 				key := kv.MakeShardKey(2, r.log.Shard, 1200, random.Uint64())
 				binary.BigEndian.PutUint64(key[8:], random.Uint64())
@@ -79,6 +95,24 @@ func newFillFleet(tb testing.TB, cellCount, shardCount, keyCount int) *fillFleet
 	return f
 }
 
+// makeHome turns the last group into the core.
+func (f *fillFleet) makeHome() {
+	f.groups, f.home = f.groups[:len(f.groups)-1], f.groups[len(f.groups)-1]
+}
+
+func (f *fillFleet) isHome(id kv.ServerID) bool { return slices.Contains(f.home.Servers[:], id) }
+
+func (f *fillFleet) getRealm(id kv.ServerID) int { return int(id-1) / kv.GroupSize / f.realmSize }
+
+// getTransferTime counts the links of two servers for a member of the core, which is twice the size of a cell in the target fleet.
+func (f *fillFleet) getTransferTime(id kv.ServerID, payload []byte) time.Duration {
+	duration := time.Duration(len(payload)) * time.Second / time.Duration(f.bytesPerSecond)
+	if f.isHome(id) {
+		return duration / 2
+	}
+	return duration
+}
+
 // restart leaves server id with empty tables that have joined their streams.
 func (f *fillFleet) restart(id kv.ServerID) {
 	if f.members[id] != nil {
@@ -90,13 +124,15 @@ func (f *fillFleet) restart(id kv.ServerID) {
 	}
 	m := New(Options{
 		Server: id, Slot: kv.Slot((id - 1) % kv.GroupSize), Tables: ramtable.NewTables(), Groups: groups, Tuning: GetDefaultTuning(),
-		GetHomeGroup: func(kv.ShardID) kv.Group { return kv.Group{} }, GetCellPlan: func(kv.ShardID) kv.CellPlan { return kv.CellPlan{Groups: f.groups} },
-		Now: func() time.Duration { return f.now }, Random: rand.New(rand.NewPCG(uint64(id), uint64(f.now))), Logger: slog.New(slog.DiscardHandler),
+		GetHomeGroup: func(kv.ShardID) kv.Group { return f.home }, GetCellPlan: func(kv.ShardID) kv.CellPlan { return kv.CellPlan{Groups: f.groups} },
+		IsLoaded:  func() bool { return !f.isIdle && !f.isHome(id) },
+		IsForeign: func(other kv.ServerID) bool { return !f.isHome(other) && f.getRealm(other) != f.getRealm(id) },
+		Now:       func() time.Duration { return f.now }, Random: rand.New(rand.NewPCG(uint64(id), uint64(f.now))), Logger: slog.New(slog.DiscardHandler),
 		Send: func(to kv.ServerID, payload []byte) {
 			if to != 0 {
 				f.sentBytes[id] += len(payload)
-				f.idleAt[id] = max(f.idleAt[id], f.now) + time.Duration(len(payload))*time.Second/time.Duration(f.bytesPerSecond)
-				f.inFlight = append(f.inFlight, fillPayload{id, to, bytes.Clone(payload), f.idleAt[id] + f.latency()})
+				f.idleAt[id] = max(f.idleAt[id], f.now) + f.getTransferTime(id, payload)
+				f.inFlight = append(f.inFlight, fillPayload{id, to, bytes.Clone(payload), f.idleAt[id] + f.latency(), false})
 			}
 		},
 	})
@@ -145,9 +181,28 @@ func (f *fillFleet) step() {
 	if first >= 0 {
 		payload := f.inFlight[first]
 		f.inFlight = append(f.inFlight[:first], f.inFlight[first+1:]...)
-		require.NoError(f.tb, f.members[id].Receive(payload.from, payload.data))
+		if !payload.isQueued && f.home != (kv.Group{}) {
+			f.receivedAt[id] = max(f.now, f.receivedAt[id]+f.getTransferTime(id, payload.data))
+			payload.arrivesAt, payload.isQueued = f.receivedAt[id], true
+			f.inFlight = append(f.inFlight, payload)
+			return
+		}
+		require.NoError(f.tb, f.members[id].Receive(payload.from, f.applyAlter(payload)))
 	}
 	f.flushAt[id] = max(f.members[id].Flush(), f.now+time.Microsecond)
+}
+
+func (f *fillFleet) applyAlter(payload fillPayload) (altered []byte) {
+	if f.alter == nil {
+		return payload.data
+	}
+	messages, err := cellwire.Decode(payload.data)
+	require.NoError(f.tb, err)
+	for _, message := range messages {
+		f.alter(payload.from, message)
+		altered = cellwire.Append(altered, message)
+	}
+	return altered
 }
 
 // listDomains returns the servers of the last two domains of every cell, and the others.
@@ -182,15 +237,17 @@ func TestCellsCopyMostShardsFromEachOther(t *testing.T) {
 }
 
 func TestFillsYieldToQueuesAndStillEnd(t *testing.T) {
-	measureSourceRate := func(jitter time.Duration) float64 {
-		f := newFillFleet(t, 1, 4, 10_000)
+	measureSourceRate := func(jitter time.Duration, isIdle bool) float64 {
+		f := newFillFleet(t, 1, 4, 40_000)
+		f.isIdle = isIdle
 		f.addJitter(jitter)
 		restarted, survivors := f.listDomains()
 		duration := f.refill(restarted...)
 		return float64(f.sentBytes[survivors[0]]) / duration.Seconds()
 	}
-	require.Greater(t, measureSourceRate(0), 40e6)
-	require.InDelta(t, 7e6, measureSourceRate(3*time.Millisecond), 3e6)
+	require.Greater(t, measureSourceRate(0, false), 40e6)
+	require.InDelta(t, 7e6, measureSourceRate(3*time.Millisecond, false), 3e6)
+	require.Greater(t, measureSourceRate(3*time.Millisecond, true), 20e6)
 }
 
 func TestRepairRestoresALostKeyAndAWrongVersion(t *testing.T) {
@@ -267,15 +324,30 @@ func BenchmarkFill(b *testing.B) {
 	}
 }
 
-// BenchmarkRefillOfTwoDomains reports virtual time and bytes for 18 cells whose servers have links of 15 MB/s and jitter.
-func BenchmarkRefillOfTwoDomains(b *testing.B) {
-	f := newFillFleet(b, 18, 100, 3000)
+// BenchmarkFleetFill models one group of the core and of each of 18 cells, whose servers have links of 15 MB/s and jitter. It scales the
+// virtual time to the 8 M keys of a member of the target fleet.
+func BenchmarkFleetFill(b *testing.B) {
+	const shardCount, keyCount, fullKeyCount = 20, 8000, 8e6
+	f := newFillFleet(b, 19, shardCount, keyCount)
+	f.makeHome()
 	f.bytesPerSecond = 15e6
 	f.addJitter(2 * time.Millisecond)
 	restarted, survivors := f.listDomains()
-	for b.Loop() {
-		b.ReportMetric(float64(f.refill(restarted...))/float64(f.shardCount*f.keyCount), "virtual-ns/key")
+	for _, c := range []struct {
+		name    string
+		servers []kv.ServerID
+		isIdle  bool
+	}{{"all-idle", slices.Concat(restarted, survivors), true}, {"two-domains-loaded", restarted, false}} {
+		for _, realmSize := range []int{1, 3} {
+			b.Run(fmt.Sprintf("%s/realm=%d", c.name, realmSize), func(b *testing.B) {
+				f.isIdle, f.realmSize = c.isIdle, realmSize
+				for b.Loop() {
+					b.ReportMetric(f.refill(c.servers...).Seconds()*fullKeyCount/(shardCount*keyCount), "projected-s")
+				}
+				b.ReportMetric(f.getMeanSentBytes(survivors), "first-domains-bytes/key")
+				b.ReportMetric(f.getMeanSentBytes(restarted), "last-domains-bytes/key")
+				b.ReportMetric(f.getMeanSentBytes(f.home.Servers[:]), "core-bytes/key")
+			})
+		}
 	}
-	b.ReportMetric(f.getMeanSentBytes(survivors), "survivor-bytes/key")
-	b.ReportMetric(f.getMeanSentBytes(restarted), "restarted-bytes/key")
 }

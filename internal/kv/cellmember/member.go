@@ -43,6 +43,10 @@ type Options struct {
 	GetHomeGroup func(kv.ShardID) kv.Group
 	// GetCellPlan, unless nil, returns the groups of a shard in all cells, which can fill each other.
 	GetCellPlan func(kv.ShardID) kv.CellPlan
+	// IsForeign, unless nil, selects the servers of other realms. The caller passes Receive only their cellwire.IsFillPayload.
+	IsForeign func(kv.ServerID) bool
+	// IsLoaded is that of cellfill.Environment.
+	IsLoaded func() bool
 	// Send hands payload to the network, which may lose, delay, duplicate or reorder it. It must not retain payload.
 	Send func(to kv.ServerID, payload []byte)
 	// Now returns the time since any fixed instant in the past.
@@ -89,6 +93,8 @@ type Counters struct {
 	Invalidations, Values atomic.Uint64
 	// Fills counts the fills that have started, and FilledValues the values that they have stored.
 	Fills, FilledValues atomic.Uint64
+	// VerifiedFills counts the fills from foreign cells that have matched the core's digest, and MismatchedFills those that have not.
+	VerifiedFills, MismatchedFills atomic.Uint64
 	// RepairedValues counts the damaged fragments that a read or a page of the scrub has revealed.
 	ScrubPages, RepairedValues atomic.Uint64
 }
@@ -113,7 +119,10 @@ type Member struct {
 // New returns a member with empty tables, which serve nothing.
 func New(options Options) *Member {
 	m := &Member{options: options, byShard: map[kv.ShardID]*replica{}}
-	m.fills = cellfill.Environment{Slot: options.Slot, Outbox: &m.outbox, Random: options.Random, Timeout: options.Tuning.FillTimeout}
+	m.fills = cellfill.Environment{
+		Slot: options.Slot, Outbox: &m.outbox, Random: options.Random, Timeout: options.Tuning.FillTimeout, PageBytes: options.Tuning.PageBytes,
+		IsLoaded: options.IsLoaded,
+	}
 	m.SetGroups(options.Groups)
 	return m
 }
@@ -227,6 +236,10 @@ func (m *Member) raiseCatalogFloor(version kv.CatalogVersion) {
 			m.options.OnCatalogVersion(version)
 		}
 	}
+}
+
+func (m *Member) isForeign(server kv.ServerID) bool {
+	return m.options.IsForeign != nil && m.options.IsForeign(server)
 }
 
 func (m *Member) newNonce() uint64 { return m.options.Random.Uint64() | 1 }

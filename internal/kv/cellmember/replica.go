@@ -153,6 +153,9 @@ func unpackFragments(packed pagemerge.Packed) ([]kv.KeyedRecord, error) {
 func (r *replica) applyRecords(records []kv.KeyedRecord) {
 	r.member.Counters.Values.Add(uint64(len(records)))
 	r.changeRecords(records, func(record *kv.KeyedRecord) {
+		if r.fill != nil {
+			r.fill.RecordStreamed(r.table, record)
+		}
 		switch {
 		case record.Kind == kv.Fragment:
 			r.table.Put(record.Key, record.Record)

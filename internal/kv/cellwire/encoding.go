@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/ramtable"
 )
 
 // payloadVersion is the first byte of a payload. It needs kv.Format4, and differs from that of every payload of package shard,
@@ -32,6 +34,12 @@ var ErrMalformed = errors.New("malformed cell payload, or an unknown format vers
 
 // IsPayload reports whether payload is for Decode.
 func IsPayload(payload []byte) bool { return len(payload) > 0 && payload[0] == payloadVersion }
+
+// IsFillPayload reports whether payload is well formed, and has only the messages of fills. A cell accepts no others from a foreign cell.
+func IsFillPayload(payload []byte) bool {
+	messages, err := Decode(payload)
+	return err == nil && !slices.ContainsFunc(messages, func(m Message) bool { return m.getKind() != kindFillRequest && m.getKind() != kindFillReply })
+}
 
 // Append adds message to payload, which may be empty.
 func Append(payload []byte, message Message) []byte {
@@ -192,23 +200,29 @@ func (m *FillRequest) encode(w *wire.Writer) {
 		w.PutFixed(m.Keys[index][:])
 	}
 	putCursor(w, m.Cursor)
+	w.PutNumbers(uint64(m.Digest.FirstBin), uint64(m.Digest.EndBin), m.Digest.Secret[0], m.Digest.Secret[1], uint64(m.Digest.MinApplied))
 }
 
 func (m *FillRequest) decode(r *wire.Reader) {
 	m.Nonce, m.Base, m.Delay = r.ReadNumber(), kv.Index(r.ReadNumber()), time.Duration(r.ReadNumber())
 	m.Keys, m.Cursor = wire.ReadList(r, kv.KeySize, func(key *kv.Key) { r.ReadFixed(key[:]) }), readCursor(r)
+	m.Digest = DigestRequest{FirstBin: readBin(r), EndBin: readBin(r), Secret: [2]uint64{r.ReadNumber(), r.ReadNumber()}, MinApplied: kv.Index(r.ReadNumber())}
 }
+
+func readBin(r *wire.Reader) int { return int(min(r.ReadNumber(), ramtable.BinCount)) }
 
 func (m *FillReply) encode(w *wire.Writer) {
 	w.PutNumbers(m.Nonce, uint64(m.Status), uint64(m.Applied), uint64(m.CatalogFloor), uint64(m.Pause), m.KeyCount)
 	w.PutBytes(m.Records)
 	putCursor(w, m.Next)
-	w.PutFlags(m.IsLast)
+	w.PutNumbers(m.TableBytes, m.Sum, uint64(m.EndBin))
+	w.PutFlags(m.IsLast, m.IsLoaded)
 }
 
 func (m *FillReply) decode(r *wire.Reader) {
 	m.Nonce, m.Status = r.ReadNumber(), FillStatus(min(r.ReadNumber(), uint64(FillRefused)))
 	m.Applied, m.CatalogFloor, m.Pause = kv.Index(r.ReadNumber()), kv.CatalogVersion(r.ReadNumber()), time.Duration(r.ReadNumber())
 	m.KeyCount, m.Records, m.Next = r.ReadNumber(), r.ReadBytes(), readCursor(r)
-	r.ReadFlags(&m.IsLast)
+	m.TableBytes, m.Sum, m.EndBin = r.ReadNumber(), r.ReadNumber(), readBin(r)
+	r.ReadFlags(&m.IsLast, &m.IsLoaded)
 }

@@ -19,6 +19,8 @@ func listSampleMessages() []Message {
 		&Values{Log: log, After: 8, Last: kv.Position{Term: 2, Index: 9}, SentAt: 13, Floor: 4, Fence: 77, CatalogVersion: 3, Active: []kv.Generation{1, 7}, Records: []byte("records")},
 		&Held{Log: log, Range: entries, Nonce: 77, AsOf: 6, NeedsFence: true, Echo: 12, Pressure: RefusesGrowth},
 		&FillRequest{Log: log, Nonce: 5, Base: 6, Keys: []kv.Key{kv.FirstKey(2), kv.MaxKey}, Cursor: cursor, Delay: 8},
+		&FillRequest{Log: log, Nonce: 5, Keys: []kv.Key{kv.MaxKey}, Digest: DigestRequest{FirstBin: 3, EndBin: ramtable.BinCount, Secret: [2]uint64{1, 1 << 63}, MinApplied: 7}},
+		&FillReply{Log: log, Nonce: 5, Records: []byte("records"), TableBytes: 70, IsLoaded: true, Sum: 1 << 63, EndBin: 4},
 		&FillReply{Log: log, Nonce: 5, Status: FillBehind, Applied: 7, CatalogFloor: 2, Records: []byte("records"), Next: cursor, IsLast: true, Pause: 3, KeyCount: 9},
 	}
 }
@@ -46,6 +48,15 @@ func TestTruncatedMessageIsMalformed(t *testing.T) {
 			_, err := Decode(payload[:size])
 			require.ErrorIs(t, err, ErrMalformed, "%T cut to %d of %d bytes", message, size, len(payload))
 		}
+	}
+}
+
+func TestFillPayloadHasNoOtherMessage(t *testing.T) {
+	const firstFillIndex = 3
+	messages := listSampleMessages()
+	require.True(t, IsFillPayload(encodeMessages(messages[firstFillIndex:])))
+	for _, other := range messages[:firstFillIndex] {
+		require.False(t, IsFillPayload(Append(encodeMessages(messages[firstFillIndex:]), other)), "%T", other)
 	}
 }
 

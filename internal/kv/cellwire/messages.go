@@ -122,6 +122,17 @@ type FillRequest struct {
 	Cursor Cursor
 	// Delay is the time that the requester's last page has spent in queues.
 	Delay time.Duration
+	// Digest, unless it has no bins, asks for a sum in place of a page. The sum omits Keys.
+	Digest DigestRequest
+}
+
+// DigestRequest asks a member of the home group for the sum of the keyed hashes of its fragments in some bins of ramtable.GetBin.
+type DigestRequest struct {
+	// The reply covers at least FirstBin, and no bin from EndBin on.
+	FirstBin, EndBin int
+	Secret           [2]uint64
+	// MinApplied is the index that the source must have reached.
+	MinApplied kv.Index
 }
 
 // FillStatus is the outcome of a FillRequest.
@@ -147,8 +158,13 @@ type FillReply struct {
 	// CatalogFloor is a catalog version at which every zone that the source has purged was dead.
 	CatalogFloor kv.CatalogVersion
 	Records      Fragments
-	// KeyCount is the size of the source's table.
-	KeyCount uint64
+	// KeyCount and TableBytes are the size of the source's table.
+	KeyCount, TableBytes uint64
+	// IsLoaded says that the source serves lookups.
+	IsLoaded bool
+	// Sum answers a DigestRequest for the bins from its FirstBin to below EndBin.
+	Sum    uint64
+	EndBin int
 	// Next continues the scan, unless IsLast.
 	Next   Cursor
 	IsLast bool

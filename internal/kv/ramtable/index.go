@@ -57,10 +57,12 @@ func (c cell) setLocation(l location) {
 	c.bucket.locationsHigh[c.position], c.bucket.locationsLow[c.position] = uint8(l>>32), uint32(l)
 }
 
-// hashKey mixes a key, whose leading bits are the same throughout a shard.
-func (m *recordMap) hashKey(key kv.Key) uint64 {
+func (m *recordMap) hashKey(key kv.Key) uint64 { return mixKey(key, m.hashSeed) }
+
+// mixKey hashes a key, whose leading bits are the same throughout a shard.
+func mixKey(key kv.Key, seed uint64) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(binary.BigEndian.Uint64(key[:])*multiplier^binary.BigEndian.Uint64(key[8:])^m.hashSeed, multiplier)
+	high, low := bits.Mul64(binary.BigEndian.Uint64(key[:])*multiplier^binary.BigEndian.Uint64(key[8:])^seed, multiplier)
 	return high ^ low
 }
 

@@ -19,7 +19,7 @@ func (t *Table) ScanRecords(cursor *ScanCursor, visit func(kv.Key, kv.Record)) (
 		t.records.prefetchKeys(&buckets[index])
 	}
 	t.records.visitEntries(buckets, func(key kv.Key, record kv.Record) {
-		if record.HasValue() && !key.Zone().IsAuxiliary() && !t.records.isDead(key) {
+		if t.records.isScanned(key, record) {
 			visit(key, record)
 		}
 	})
@@ -31,4 +31,42 @@ func (t *Table) ScanRecords(cursor *ScanCursor, visit func(kv.Key, kv.Record)) (
 func (t *Table) Reserve(keyCount int) {
 	t.records.reservedCount = keyCount
 	t.records.maybeStartResize()
+}
+
+// The hashes of all keys are divided into BinCount ranges, which are the same in every table of the core.
+const (
+	binShift = 52
+	BinCount = 1 << (64 - binShift)
+)
+
+// GetBin returns the range in which VisitBins finds key.
+func GetBin(key kv.Key) int { return int(mixKey(key, 0) >> binShift) }
+
+// VisitBins passes each record that ScanRecords would, and whose bin is at least first and below end, exactly once to visit.
+// It returns false if the table was cleared, and so has other hashes. Only the writer may call it.
+func (t *Table) VisitBins(first, end int, visit func(kv.Key, kv.Record)) (ok bool) {
+	m := &t.records
+	if m.hashSeed != 0 {
+		return false
+	}
+	for _, x := range []*index{&m.previous, &m.current} {
+		start, last := x.getHomeBucket(uint64(first)<<binShift), x.getHomeBucket(uint64(end)<<binShift-1)
+		count := min(last-start+1, len(x.buckets))
+		for count < len(x.buckets) && x.buckets[(start+count-1)%len(x.buckets)].overflowCount > 0 {
+			count++
+		}
+		wrappedCount := max(start+count-len(x.buckets), 0)
+		for _, buckets := range [][]bucket{x.buckets[start : start+count-wrappedCount], x.buckets[:wrappedCount]} {
+			m.visitEntries(buckets, func(key kv.Key, record kv.Record) {
+				if bin := GetBin(key); bin >= first && bin < end && m.isScanned(key, record) {
+					visit(key, record)
+				}
+			})
+		}
+	}
+	return true
+}
+
+func (m *recordMap) isScanned(key kv.Key, record kv.Record) bool {
+	return record.HasValue() && !key.Zone().IsAuxiliary() && !m.isDead(key)
 }

@@ -28,8 +28,9 @@ var requiredEvents = []string{
 	"pinned scans", "committed transactions", "completed zone change", "completed export", "transaction records in exports",
 	"sealed serials", "full transfers", "transferred deltas",
 	"probes with 2 domains down", "quiescent clusters", "durability checks",
-	"reads in a cell", "reads of pending keys", "filled values", "publications checked in cells", "reads in a cell while the core is paused",
+	"reads in a cell", "reads of pending keys", "filled values", "verified fills", "publications checked in cells", "reads in a cell while the core is paused",
 	"recoveries with cells", "lost cells", "ended revocations", "returns of revoked groups", "retired witness sets", "leases without the core",
+	"frozen clocks", "fast clocks", "restarts of witnesses",
 	move, drain, replacement, reinstallation, "faults during an operation",
 }
 

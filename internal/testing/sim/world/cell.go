@@ -116,6 +116,12 @@ func (s *CellServer) Start() {
 		GetHomeGroup: func(id kv.ShardID) kv.Group { return s.topology.homeGroups[id] },
 		GetCellPlan:  func(id kv.ShardID) kv.CellPlan { return s.topology.getPlan(id) },
 		Now:          s.getTime, Random: w.NewRandom(), Logger: s.newLogger(), Tuning: w.Config.MemberTuning,
+		// Every second server trusts the other cells, and every third is idle.
+		IsForeign: func(id kv.ServerID) bool {
+			other := w.FindCellServer(id)
+			return s.ID%2 == 0 && other != nil && other.Cell != s.Cell
+		},
+		IsLoaded:      func() bool { return s.ID%3 != 0 },
 		MeasureMemory: func() cellwire.MemoryPressure { return s.MemoryPressure },
 	})
 	s.scheduleFlush(0)
@@ -130,6 +136,8 @@ func (s *CellServer) Crash() {
 		s.process.Kill()
 		s.world.Counts["fills"] += s.member.Counters.Fills.Load()
 		s.world.Counts["filled values"] += s.member.Counters.FilledValues.Load()
+		s.world.Counts["verified fills"] += s.member.Counters.VerifiedFills.Load()
+		s.world.Counts["fills with another digest"] += s.member.Counters.MismatchedFills.Load()
 		s.member.Close()
 	}
 }
