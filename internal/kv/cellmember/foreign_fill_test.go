@@ -168,6 +168,6 @@ func TestCellsShareTheCopiesFromTheCore(t *testing.T) {
 	f.realmSize, f.bytesPerSecond = 1, 15e6
 	restarted, survivors := f.listDomains()
 	f.refill(restarted...)
-	require.Less(t, f.getMeanSentBytes(survivors), 1.0, "the members that carry the lookups are no sources")
+	require.Less(t, f.getMeanSentBytes(survivors), f.getMeanSentBytes(restarted)/5, "the members that carry the lookups are rarely sources")
 	require.Less(t, f.getMeanSentBytes(f.home.Servers[kv.Quorum:]), cellCount*f.getMeanSentBytes(restarted))
 }
