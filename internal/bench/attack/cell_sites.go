@@ -96,7 +96,7 @@ func StartSites(processes []SiteProcess, roundTrips []time.Duration, lossPercent
 	ruleset := fmt.Sprintf(cellSitesRuleset, RelayedMark, joinNumbers(clientPorts), strings.Join(markRules, "\n"), RelayDevice,
 		strings.Join(localRules, "\n"), joinNumbers(slices.Concat(peerPorts...)))
 	if err := runProgram(ruleset, "nft", "--file", "-"); err != nil {
-		s.Relay.Stop()
+		s.Stop()
 		return nil, err
 	}
 	return s, nil

@@ -21,9 +21,10 @@ func TestBinsCoverEachKeyOnce(t *testing.T) {
 		}
 		if table.records.isResizing() || len(expected)%97 == 0 {
 			var actual []kv.Key
-			for first, end := 0, 0; first < BinCount; first = end {
-				end = min(first+1+random.IntN(1<<random.IntN(13)), BinCount)
+			for first := 0; first < BinCount; {
+				end := min(first+1+random.IntN(1<<random.IntN(13)), BinCount)
 				require.True(t, table.VisitBins(first, end, func(key kv.Key, _ kv.Record) { actual = append(actual, key) }))
+				first = end
 			}
 			slices.SortFunc(actual, kv.Key.Compare)
 			slices.SortFunc(expected, kv.Key.Compare)
