@@ -158,6 +158,8 @@ func printProgress(progress zoneio.Progress) {
 		printMessage("signing: %d records", progress.SignedRecords)
 	case progress.CheckedRecords > 0:
 		printMessage("checking: %d records", progress.CheckedRecords)
+	case progress.ScannedRecords > 0:
+		printMessage("reading: %d records", progress.ScannedRecords)
 	default:
 		printMessage("reading: %d MiB", progress.ParsedBytes>>20)
 	}

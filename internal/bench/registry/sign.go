@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/miekg/dns"
@@ -41,7 +42,10 @@ func (z *Zone) WriteSignedMasterFile(ctx context.Context, w io.Writer, denial dn
 	}}
 	output, soa := bufio.NewWriterSize(w, writeSize), content.SOA.ToRecord(z.wireOrigin, 0)
 	fmt.Fprintf(output, "%s\n%s", header, zonefile.AppendRecord(nil, &soa))
+	var mutex sync.Mutex
 	err = keys.SignZone(ctx, content, denial.NewChain(), content.SOA.GetSerial(0), func(records []zone.Record) (err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
 		for index := 0; index < len(records) && err == nil; index++ {
 			if records[index].Type != dns.TypeSOA {
 				_, err = output.Write(zonefile.AppendRecord(output.AvailableBuffer(), &records[index]))

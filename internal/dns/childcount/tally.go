@@ -4,48 +4,52 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// Tally passes on the values of a whole zone that is being imported, and adds its counters.
+// Tally counts the children of the split points of a whole zone that is being imported.
 type Tally struct {
 	zone Zone
-	emit func(key kv.Key, value []byte)
+	// splitPoints holds the value of each split point until its children are known; nil if it has no stripe.
+	splitPoints map[string]*[]byte
+
+	mutex sync.Mutex
 	// counts holds both kinds of counters.
 	counts map[kv.Key]int64
-	// splitPoints holds the value of each split point until its children are known; nil if it has no stripe.
-	splitPoints map[string][]byte
 }
 
-// NewTally returns a Tally that passes each value to emit, which must not retain it. The layout must know every marker.
-func (z Zone) NewTally(emit func(key kv.Key, value []byte)) *Tally {
-	t := &Tally{zone: z, emit: emit, counts: map[kv.Key]int64{}, splitPoints: map[string][]byte{}}
+// NewTally returns an empty Tally. The layout must know every marker.
+func (z Zone) NewTally() *Tally {
+	t := &Tally{zone: z, counts: map[kv.Key]int64{}, splitPoints: map[string]*[]byte{}}
 	for name := range z.Layout.VisitSplitPoints {
 		if z.Layout.CountsChildren() {
-			t.splitPoints[name] = nil
+			t.splitPoints[name] = new([]byte)
 			t.countChild([]byte(name))
 		}
 	}
 	return t
 }
 
-// AddValue takes a stripe or a page.
-func (t *Tally) AddValue(name, value []byte) {
-	if _, isSplitPoint := t.splitPoints[string(name)]; isSplitPoint {
-		t.splitPoints[string(name)] = bytes.Clone(value)
-		return
+// AddValue takes a stripe or a page, and reports whether Finish emits it. It is safe for concurrent use.
+func (t *Tally) AddValue(name, value []byte) (isHeld bool) {
+	if held := t.splitPoints[string(name)]; held != nil {
+		*held = bytes.Clone(value)
+		return true
 	}
 	if len(t.splitPoints) > 0 && zone.Exists(value, false, t.zone.Layout.Chain != nil) {
 		t.countChild(name)
 	}
-	t.emit(t.zone.State.MakeKey(t.zone.ID, name), value)
+	return false
 }
 
 func (t *Tally) countChild(name []byte) {
 	if t.zone.IsCounted(name) {
 		key := t.zone.GetShardCounterKey(name)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
 		if t.counts[key]++; t.counts[key] == 1 {
 			t.counts[t.zone.getTotalCounterKey(zone.TrimLabel(name))]++
 		}
@@ -53,9 +57,9 @@ func (t *Tally) countChild(name []byte) {
 }
 
 // Finish emits the stripes of the split points, and the counters.
-func (t *Tally) Finish() (err error) {
+func (t *Tally) Finish(emit func(key kv.Key, value []byte)) (err error) {
 	for _, text := range slices.Sorted(maps.Keys(t.splitPoints)) {
-		name, value := []byte(text), t.splitPoints[text]
+		name, value := []byte(text), *t.splitPoints[text]
 		// A split point without records gets a stripe too, because it would otherwise have no version.
 		if isChildless := t.counts[t.zone.getTotalCounterKey(name)] == 0; isChildless || len(value) == 0 {
 			if value, err = zone.CopyWithChildless(value, name, t.zone.Layout.Apex, isChildless); err != nil {
@@ -63,11 +67,11 @@ func (t *Tally) Finish() (err error) {
 			}
 		}
 		if len(value) > 0 {
-			t.emit(t.zone.State.MakeKey(t.zone.ID, name), value)
+			emit(t.zone.State.MakeKey(t.zone.ID, name), value)
 		}
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(t.counts), kv.Key.Compare) {
-		t.emit(key, (&Counter{Count: t.counts[key]}).Encode())
+		emit(key, (&Counter{Count: t.counts[key]}).Encode())
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"math/big"
+	"runtime"
 	"slices"
 	"time"
 
@@ -149,13 +150,15 @@ func VerifyZone(ctx context.Context, content *zonefile.Zone, now int64) error {
 		return err
 	}
 	verifier := NewVerifier(content.Layout.Apex, anchors.ApexRecords, now)
-	return visitInJobs(ctx, content, func(_ context.Context, stripes []zone.Stripe) error {
-		for _, stripe := range stripes {
-			if zone.IsBelowAny(stripe.Name, anchors.occluders) && !holdsNSEC3(stripe.Records) {
-				continue
-			}
-			if err := verifier.VerifyStripe(stripe.Records, nil); err != nil {
-				return err
+	return content.ShareRecords(ctx, runtime.GOMAXPROCS(0), func(batches iter.Seq[zonefile.Batch]) error {
+		for current := range batches {
+			for _, stripe := range current.Stripes {
+				if zone.IsBelowAny(stripe.Name, anchors.occluders) && !holdsNSEC3(stripe.Records) {
+					continue
+				}
+				if err := verifier.VerifyStripe(stripe.Records, nil); err != nil {
+					return err
+				}
 			}
 		}
 		return nil

@@ -1,13 +1,14 @@
 package dnssec
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
+	"runtime"
 	"slices"
-	"strings"
 	"sync"
-	"unique"
 
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
@@ -17,13 +18,18 @@ import (
 )
 
 const (
-	// recordsPerJob makes a call of the Signer take about 10 ms, far more than its round trip.
-	recordsPerJob = 512
-	// concurrentJobCount keeps several cores of each of five signers busy.
-	concurrentJobCount = 32
+	// linksPerJob makes a call of the Signer take about 10 ms, far more than its round trip.
+	linksPerJob = 256
+	// minJobCount keeps several cores of each of five signers busy.
+	minJobCount = 32
 	// hashedLabelSize is what an NSEC3 record's owner adds to the apex.
 	hashedLabelSize = 33
+	// maxRecentAncestors bounds the names that one goroutine remembers, so that it does not add a parent for each of its children.
+	maxRecentAncestors = 1 << 12
 )
+
+// getJobCount returns the number of concurrent calls of the Signer.
+func getJobCount() int { return max(minJobCount, 2*runtime.GOMAXPROCS(0)) }
 
 // zoneSigner is the state of one SignZone.
 type zoneSigner struct {
@@ -33,20 +39,15 @@ type zoneSigner struct {
 	// occluders holds the anchors whose children are outside the zone's authority.
 	occluders map[string]bool
 	chainTTL  uint32
+	// bitmaps holds the chain key and the type bitmap of each name in the chain. A key may repeat with an empty bitmap.
+	bitmaps *zonefile.Sorter
+	emit    func([]zone.Record) error
 
-	// mutex guards names, Signing.MaxTTL and the calls of emit.
+	// mutex guards Signing.MaxTTL.
 	mutex sync.Mutex
-	names []chainName
-	emit  func([]zone.Record) error
 }
 
-// chainName takes about 50 bytes, because few bitmaps are distinct.
-type chainName struct {
-	key    string
-	bitmap unique.Handle[string]
-}
-
-// SignZone passes every record of the signed form of content to emit, one call at a time and in no
+// SignZone passes every record of the signed form of content to emit, from several goroutines and in no
 // particular order. It replaces the records of the managed types, and gives the SOA record serial.
 // It raises k.Signing.MaxTTL, so that state must not be shared.
 func (k *Keys) SignZone(
@@ -62,7 +63,9 @@ func (k *Keys) SignZone(
 		return err
 	}
 	s.occluders = anchors.occluders
-	if err := visitInJobs(ctx, content, s.signJob); err != nil {
+	s.bitmaps = content.NewSorter(chain.IsHashed)
+	defer s.bitmaps.Close()
+	if err := content.ShareRecords(ctx, getJobCount(), func(batches iter.Seq[zonefile.Batch]) error { return s.signStripes(ctx, batches) }); err != nil {
 		return err
 	}
 	return s.signChain(ctx)
@@ -79,95 +82,107 @@ type Anchors struct {
 // ReadAnchors reads the apex and the split points of content.
 func ReadAnchors(ctx context.Context, content *zonefile.Zone) (*Anchors, error) {
 	anchors, apex := &Anchors{occluders: map[string]bool{}}, content.Layout.Apex
-	return anchors, content.VisitValues(ctx, func(name, value []byte) error {
-		if route := content.Layout.Route(name); !route.IsAnchor() {
-			return nil
-		}
-		records, err := zone.ListRecords(slices.Clone(value), apex)
+	return anchors, content.VisitAnchors(ctx, func(name []byte, records []zone.Record) {
 		if len(name) == len(apex) {
 			anchors.ApexRecords = records
 		}
 		if occludesChildren(records, name, apex) {
 			anchors.occluders[string(name)] = true
 		}
-		return err
 	})
 }
 
-// visitInJobs passes the stripes of content to concurrent calls of runJob.
-func visitInJobs(ctx context.Context, content *zonefile.Zone, runJob func(context.Context, []zone.Stripe) error) error {
-	jobs, ctx := errgroup.WithContext(ctx)
-	jobs.SetLimit(concurrentJobCount)
-	var stripes []zone.Stripe
-	decoder, recordCount := new(zone.Decoder), 0
-	startJob := func(stripes []zone.Stripe) { jobs.Go(func() error { return runJob(ctx, stripes) }) }
-	err := content.VisitValues(ctx, func(_, value []byte) error {
-		stripe, err := decoder.Decode(slices.Clone(value), content.Layout.Apex)
-		stripes, recordCount = append(stripes, stripe), recordCount+len(stripe.Records)
-		if recordCount >= recordsPerJob {
-			startJob(stripes)
-			stripes, decoder, recordCount = nil, new(zone.Decoder), 0
-		}
-		return err
-	})
-	startJob(stripes)
-	return cmp.Or(jobs.Wait(), err)
-}
-
-func (s *zoneSigner) signJob(ctx context.Context, stripes []zone.Stripe) error {
+// signStripes emits the stripes with their signatures, and adds their names to s.bitmaps.
+func (s *zoneSigner) signStripes(ctx context.Context, batches iter.Seq[zonefile.Batch]) (err error) {
 	var output []zone.Record
-	var names []chainName
-	pending := batch{Keys: s.Keys}
-	for index := range stripes {
-		records := s.replaceManaged(&stripes[index], s.layout.Chain)
-		setSerial(records, s.Apex, s.serial)
-		if output = append(output, records...); zone.IsBelowAny(stripes[index].Name, s.occluders) {
-			continue
+	var key []byte
+	pending, writer, isAdded := batch{Keys: s.Keys}, s.bitmaps.NewWriter(), map[string]bool{}
+	addName := func(name, bitmap []byte) {
+		if bitmap == nil {
+			if isAdded[string(name)] {
+				return
+			}
+			if len(isAdded) == maxRecentAncestors {
+				clear(isAdded)
+			}
+			isAdded[string(name)] = true
 		}
-		pending.addStripe(&output, records, nil)
-		visitChainNames(records, &s.layout, s.Signing.Policy.IsOptOut, func(name, bitmap []byte) {
-			names = append(names, chainName{string(s.layout.Chain.AppendKey(nil, name, s.Apex)), unique.Make(string(bitmap))})
-		})
+		key = s.layout.Chain.AppendKey(key[:0], name, s.Apex)
+		err = cmp.Or(err, writer.Add(ctx, key, bitmap))
 	}
-	return s.finishJob(ctx, &pending, &output, names)
+	for current := range batches {
+		output = output[:0]
+		for index := range current.Stripes {
+			stripe := &current.Stripes[index]
+			records := stripe.Records
+			if len(stripe.Name) == len(s.Apex) || slices.ContainsFunc(records, func(record zone.Record) bool { return IsManagedType(record.Type, false) }) {
+				records = s.replaceManaged(stripe, s.layout.Chain)
+				setSerial(records, s.Apex, s.serial)
+			}
+			if output = append(output, records...); !zone.IsBelowAny(stripe.Name, s.occluders) {
+				pending.addStripe(&output, records, nil)
+				visitChainNames(records, &s.layout, s.Signing.Policy.IsOptOut, addName)
+			}
+		}
+		if err == nil {
+			err = s.finishJob(ctx, &pending, &output)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writer.Flush(ctx)
 }
 
-func (s *zoneSigner) finishJob(ctx context.Context, pending *batch, output *[]zone.Record, names []chainName) error {
+func (s *zoneSigner) finishJob(ctx context.Context, pending *batch, output *[]zone.Record) error {
 	if err := pending.finish(ctx); err != nil {
 		return err
 	}
+	maxTTL := s.findMaxTTL(*output)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.names, s.Signing.MaxTTL = append(s.names, names...), max(s.Signing.MaxTTL, s.findMaxTTL(*output))
+	s.Signing.MaxTTL = max(s.Signing.MaxTTL, maxTTL)
+	s.mutex.Unlock()
 	return s.emit(*output)
 }
 
 func (s *zoneSigner) signChain(ctx context.Context) error {
-	// Of the entries for one name, that with a bitmap comes first and stays.
-	slices.SortFunc(s.names, func(a, b chainName) int {
-		if order := strings.Compare(a.key, b.key); order != 0 {
-			return order
-		}
-		return cmp.Compare(len(b.bitmap.Value()), len(a.bitmap.Value()))
-	})
-	names := slices.CompactFunc(s.names, func(a, b chainName) bool { return a.key == b.key })
 	jobs, jobContext := errgroup.WithContext(ctx)
-	jobs.SetLimit(concurrentJobCount)
-	for start := 0; start < len(names) && jobContext.Err() == nil; start += recordsPerJob / 2 {
-		jobs.Go(func() error {
-			var output []zone.Record
-			pending := batch{Keys: s.Keys}
-			for index := start; index < min(start+recordsPerJob/2, len(names)); index++ {
-				own, next := names[index], names[(index+1)%len(names)]
-				record := makeChainRecord(&s.layout, []byte(own.key), []byte(next.key), []byte(own.bitmap.Value()), s.Signing.Policy.IsOptOut,
-					s.chainTTL)
-				output = append(output, record)
-				pending.addRRset(&output, []zone.Record{record}, nil)
+	jobs.SetLimit(getJobCount())
+	startJob := func(names []zonefile.Entry) { jobs.Go(func() error { return s.signLinks(jobContext, names) }) }
+	var names []zonefile.Entry
+	var firstKey []byte
+	err := s.bitmaps.Visit(jobContext, func(sorted []zonefile.Entry) error {
+		if len(names) == 0 {
+			firstKey = bytes.Clone(sorted[0].Key)
+		}
+		for _, entry := range sorted {
+			if last := len(names) - 1; last < 0 || !bytes.Equal(entry.Key, names[last].Key) {
+				if len(names) == linksPerJob {
+					startJob(append(names, entry))
+					names = make([]zonefile.Entry, 0, linksPerJob+1)
+				}
+				names = append(names, entry)
+			} else if len(entry.Value) > 0 {
+				names[last] = entry
 			}
-			return s.finishJob(jobContext, &pending, &output, nil)
-		})
+		}
+		return nil
+	})
+	if err == nil && len(names) > 0 {
+		startJob(append(names, zonefile.Entry{Key: firstKey}))
 	}
-	return cmp.Or(jobs.Wait(), context.Cause(ctx))
+	return cmp.Or(jobs.Wait(), err)
+}
+
+// signLinks emits the signed chain record of each of the consecutive names but the last.
+func (s *zoneSigner) signLinks(ctx context.Context, names []zonefile.Entry) error {
+	output, pending := make([]zone.Record, 0, 2*len(names)), batch{Keys: s.Keys}
+	for index, own := range names[:len(names)-1] {
+		record := makeChainRecord(&s.layout, own.Key, names[index+1].Key, own.Value, s.Signing.Policy.IsOptOut, s.chainTTL)
+		output = append(output, record)
+		pending.addRRset(&output, []zone.Record{record}, nil)
+	}
+	return s.finishJob(ctx, &pending, &output)
 }
 
 func setSerial(records []zone.Record, apex []byte, serial uint32) {
@@ -179,12 +194,16 @@ func setSerial(records []zone.Record, apex []byte, serial uint32) {
 // UnsignZone is SignZone that only removes the records of the managed types.
 func UnsignZone(ctx context.Context, content *zonefile.Zone, serial uint32, emit func([]zone.Record) error) error {
 	apex := content.Layout.Apex
-	return content.VisitValues(ctx, func(_, value []byte) error {
-		records, err := zone.ListRecords(value, apex)
-		if err != nil {
-			return err
+	return content.ShareRecords(ctx, runtime.GOMAXPROCS(0), func(batches iter.Seq[zonefile.Batch]) error {
+		for current := range batches {
+			records := RemoveManaged(current.Records, apex)
+			if soa := zone.FindSOA(records); soa != nil && len(soa.Name) == len(apex) {
+				soa.Data = zone.CopyWithSerial(soa.Data, serial)
+			}
+			if err := emit(records); err != nil {
+				return err
+			}
 		}
-		setSerial(records, apex, serial)
-		return emit(RemoveManaged(records, apex))
+		return nil
 	})
 }

@@ -24,6 +24,8 @@ const (
 	smallListedShare = 0.25
 	// listedOverhead is what the encoding adds to a name.
 	listedOverhead = 3
+	// maxLargeBuckets bounds the buckets of one partition that are partitioned again at once.
+	maxLargeBuckets = 16
 )
 
 // builder holds what the workers of both passes share.
@@ -64,7 +66,7 @@ func buildZone(ctx context.Context, options Options, read func(*builder) error) 
 	case b.records == nil:
 		err = &Error{Err: errors.New("the zone has no records, expected at least an SOA record")}
 	default:
-		err = cmp.Or(b.encodePartition(ctx, b.records), b.faults.getError(), b.writeEmptyMarkers())
+		err = cmp.Or(b.encodePartition(ctx, b.records), b.faults.getError(), b.writeEmptyMarkers(), b.records.close())
 	}
 	if err == nil && b.result.SOA.Data == nil {
 		err = &Error{Err: fmt.Errorf("the zone %s has no SOA record at its apex", zone.FormatName(b.result.Layout.Apex))}
@@ -100,12 +102,20 @@ func (b *builder) encodePartition(ctx context.Context, records *partition) error
 		}
 		return nil
 	})
-	for bucketIndex := 0; bucketIndex < bucketCount && err == nil; bucketIndex++ {
-		if records.buckets[bucketIndex].size > b.limits.bucketSize {
-			err = b.encodeLargeBucket(ctx, records, bucketIndex)
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	// Above 80 million names, every bucket is large.
+	return runParallel(ctx, min(runtime.GOMAXPROCS(0), maxLargeBuckets), bucketCount, func(bucketIndexes iter.Seq[int]) error {
+		for bucketIndex := range bucketIndexes {
+			if records.buckets[bucketIndex].size > b.limits.bucketSize {
+				if err := b.encodeLargeBucket(ctx, records, bucketIndex); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
 }
 
 func (b *builder) encodeLargeBucket(ctx context.Context, parent *partition, bucketIndex int) error {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"iter"
 	"runtime"
 	"slices"
@@ -54,7 +53,7 @@ type chainChecker struct {
 func (z *Zone) CheckChainNames(ctx context.Context, listNames func(*zone.Stripe) iter.Seq[ChainName]) error {
 	c := chainChecker{Zone: z}
 	for _, field := range []**spool{&c.links, &c.names, &c.parents} {
-		*field = newSpool(z.stripes.directory, z.stripes.blockSize)
+		*field = z.stripes.newSibling()
 		defer (*field).close()
 	}
 	isAllOptOut, err := c.collectLinks(ctx)
@@ -72,10 +71,7 @@ func (z *Zone) CheckChainNames(ctx context.Context, listNames func(*zone.Stripe)
 
 // getBucketIndex keeps the order of hashes. That of NSEC keys is not needed, because only opt-out depends on the covering record.
 func (c *chainChecker) getBucketIndex(key []byte) int {
-	if c.Layout.Chain.IsHashed {
-		return int(binary.BigEndian.Uint16(key)) * bucketCount >> 16
-	}
-	return int(crc32.ChecksumIEEE(key) % bucketCount)
+	return getBucketIndex(key, c.Layout.Chain.IsHashed)
 }
 
 // stripeMapper passes the keys and values that it derives from a stripe to emit, which copies them.
@@ -83,25 +79,19 @@ type stripeMapper func(stripe *zone.Stripe, emit func(key, value []byte))
 
 // mapStripes fills output from all stripes. Each worker calls newMapper once.
 func (c *chainChecker) mapStripes(ctx context.Context, output *spool, newMapper func() stripeMapper) error {
-	return runParallel(ctx, runtime.GOMAXPROCS(0), bucketCount, func(bucketIndexes iter.Seq[int]) (err error) {
-		var input, encoded []byte
+	return c.ShareValues(ctx, runtime.GOMAXPROCS(0), func(values Values) (err error) {
+		var encoded []byte
 		var decoder zone.Decoder
 		writer, mapStripe := spoolWriter{spool: output}, newMapper()
 		emit := func(key, value []byte) {
 			encoded = appendValue(encoded[:0], key, value)
 			err = cmp.Or(err, writer.add(ctx, c.getBucketIndex(key), encoded))
 		}
-		for bucketIndex := range bucketIndexes {
-			input, err = c.stripes.readBucket(input[:0], bucketIndex)
-			for rest := input; len(rest) > 0 && err == nil; decoder.Reset() {
-				_, value, size := parseValue(rest)
-				if rest = rest[size:]; zone.IsPage(value) {
-					continue
-				}
-				var stripe zone.Stripe
-				if stripe, err = decoder.Decode(value, c.Layout.Apex); err == nil {
-					mapStripe(&stripe, emit)
-				}
+		for _, value := range values {
+			decoder.Reset()
+			var stripe zone.Stripe
+			if stripe, err = decoder.Decode(value, c.Layout.Apex); err == nil {
+				mapStripe(&stripe, emit)
 			}
 			if err != nil {
 				return err

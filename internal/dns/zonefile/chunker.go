@@ -24,6 +24,8 @@ const (
 	// maxEntrySize limits a line, or the lines that parentheses join, in bytes.
 	maxEntrySize    = 1 << 20
 	maxIncludeDepth = 8
+	// maxRunSize bounds the bytes that measurePlainLines searches, which it may do for each line.
+	maxRunSize = 2 << 10
 )
 
 // chunk is a run of whole entries that a worker can parse on its own. Every line ends in LF.
@@ -47,14 +49,28 @@ type chunker struct {
 	onComment      func(line []byte)
 	onUnterminated func(UnterminatedRecord)
 
-	// parser has the state before the entries at pendingOffsets.
-	parser         parser
-	pendingOffsets []int
-	current        chunk
+	// parser has the state before the entries in pending.
+	parser  parser
+	pending []pendingEntries
+	current chunk
 	// last is the position of the last line read.
 	last         position
 	hasRecord    bool
 	includeDepth int
+}
+
+// pendingEntries locates entries in the current chunk: one at offset, and one in each further line that ends before runEnd.
+type pendingEntries struct{ offset, runEnd int }
+
+// measurePlainLines returns the size of the whole lines at the start of data that need no interpretation: they have no directive,
+// comment, parenthesis, carriage return or byte order mark.
+func measurePlainLines(data []byte) int {
+	for _, special := range []byte("($;\r\xef") {
+		if index := bytes.IndexByte(data, special); index >= 0 {
+			data = data[:index]
+		}
+	}
+	return bytes.LastIndexByte(data, '\n') + 1
 }
 
 // entryStart locates an entry in the current chunk.
@@ -70,17 +86,31 @@ func (c *chunker) readFile(reader io.Reader, fileName string) error {
 		return fmt.Errorf("read the master file: %w", err)
 	}
 	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(reader, 64<<10), unicode.BOMOverride(transform.Nop)))
-	scanner.Buffer(nil, maxEntrySize)
-	isTerminated := false
+	scanner.Buffer(make([]byte, 32<<10), maxEntrySize)
+	var brackets lexer
+	isTerminated, isRun := false, false
 	scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
+		if isRun = false; c.hasRecord && brackets.depth == 0 {
+			if size := measurePlainLines(data[:min(len(data), maxRunSize, c.chunkSize)]); size > 0 {
+				isRun = true
+				return size, data[:size], nil
+			}
+		}
 		advance, line := scanLine(data, isAtEnd)
 		isTerminated = advance > len(line)
 		return advance, line, nil
 	})
 	c.lines = append(c.lines, lineRun{c.last + 1, fileName, 1})
-	var brackets lexer
 	var entry entryStart
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
+		if isRun {
+			lineCount := bytes.Count(scanner.Bytes(), []byte{'\n'})
+			c.last, lineNumber = c.last+position(lineCount), lineNumber+lineCount-1
+			if err := c.addPlainLines(scanner.Bytes()); err != nil {
+				return err
+			}
+			continue
+		}
 		if c.last++; brackets.depth == 0 {
 			entry = entryStart{len(c.current.text), c.last}
 		}
@@ -122,14 +152,24 @@ func (c *chunker) readFile(reader io.Reader, fileName string) error {
 	}
 }
 
+func (c *chunker) addPlainLines(lines []byte) error {
+	offset := len(c.current.text)
+	c.current.text, c.pending = append(c.current.text, lines...), append(c.pending, pendingEntries{offset, offset + len(lines)})
+	return c.flushIfFull()
+}
+
 // finishEntry handles the entry that ends the chunk. next describes the line after it.
 func (c *chunker) finishEntry(entry entryStart, next lineRun) error {
 	text := c.current.text[entry.offset:]
 	if c.hasRecord && !mayBeDirective(text) {
-		c.pendingOffsets = append(c.pendingOffsets, entry.offset)
+		c.pending = append(c.pending, pendingEntries{entry.offset, entry.offset})
 	} else if err := c.interpretEntry(entry, next); err != nil {
 		return err
 	}
+	return c.flushIfFull()
+}
+
+func (c *chunker) flushIfFull() error {
 	if len(c.current.text) >= c.chunkSize {
 		return c.flush()
 	}
@@ -181,8 +221,8 @@ func (c *chunker) inferApex(first *zone.Record) []byte {
 func (c *chunker) skipPending() {
 	p := &c.parser
 	needsOwner, needsTTL := true, p.ttlSource != ttlFromDirective
-	for index := len(c.pendingOffsets) - 1; index >= 0 && (needsOwner || needsTTL); index-- {
-		text := c.current.text[c.pendingOffsets[index]:]
+	for len(c.pending) > 0 && (needsOwner || needsTTL) {
+		text := c.popPending()
 		if _, _, err := p.lexer.readEntry(text); err != nil || len(p.lexer.tokens) == 0 {
 			continue
 		}
@@ -196,7 +236,17 @@ func (c *chunker) skipPending() {
 			needsTTL = false
 		}
 	}
-	c.pendingOffsets = c.pendingOffsets[:0]
+	c.pending = c.pending[:0]
+}
+
+// popPending removes the last pending entry, and returns the chunk's text from its start.
+func (c *chunker) popPending() []byte {
+	last := &c.pending[len(c.pending)-1]
+	last.runEnd = last.offset + bytes.LastIndexByte(c.current.text[last.offset:max(last.runEnd-1, last.offset)], '\n') + 1
+	if last.runEnd == last.offset {
+		c.pending = c.pending[:len(c.pending)-1]
+	}
+	return c.current.text[last.runEnd:]
 }
 
 // flush dispatches the current chunk and starts the next.

@@ -15,7 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -117,6 +117,42 @@ func ReadRecords(ctx context.Context, records iter.Seq2[zone.Record, error], opt
 			return nil
 		})
 		return cmp.Or(group.Wait(), err)
+	})
+}
+
+// ReadBatches is ReadRecords for the records that produce passes to emit, which is safe for concurrent use. It requires Options.Origin.
+func ReadBatches(ctx context.Context, produce func(emit func([]zone.Record) error) error, options Options) (*Zone, error) {
+	return buildZone(ctx, options, func(b *builder) error {
+		start := sync.OnceValue(func() error { return b.setApex(nil) })
+		var mutex sync.Mutex
+		var idleWriters []*partitionWriter
+		var last position
+		var firstErr error
+		err := produce(func(records []zone.Record) error {
+			err := start()
+			mutex.Lock()
+			if firstErr = cmp.Or(firstErr, err); firstErr != nil {
+				defer mutex.Unlock()
+				return firstErr
+			}
+			if len(idleWriters) == 0 {
+				idleWriters = append(idleWriters, b.records.newWriter())
+			}
+			writer, at := idleWriters[len(idleWriters)-1], last+1
+			idleWriters, last = idleWriters[:len(idleWriters)-1], last+position(len(records))
+			mutex.Unlock()
+			for index := 0; index < len(records) && err == nil; index++ {
+				err = b.addRecord(ctx, writer, &records[index], at+position(index))
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			idleWriters, firstErr = append(idleWriters, writer), cmp.Or(firstErr, err)
+			return err
+		})
+		for _, writer := range idleWriters {
+			err = cmp.Or(err, writer.flush(ctx))
+		}
+		return cmp.Or(firstErr, err)
 	})
 }
 

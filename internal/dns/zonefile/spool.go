@@ -10,18 +10,26 @@ import (
 	"sync/atomic"
 )
 
-// bucketCount gives buckets of 4 MiB for 40 million names.
-const bucketCount = 1024
+const (
+	// bucketCount gives buckets of 4 MiB for 40 million names.
+	bucketCount = 1024
+	// fileCount lets several cores write at once, which a file system does not allow for one file.
+	fileCount = 8
+)
 
-// spool holds bucketCount sequences of bytes, each in memory up to blockSize and beyond that in a
-// shared temporary file. Data appended in one call stays in one block.
+// spool holds bucketCount sequences of bytes, each in memory up to blockSize and beyond that in one of
+// the temporary files. Data appended in one call stays in one block.
 type spool struct {
 	directory string
 	blockSize int
-	// openFile creates the file when the first block is written.
-	openFile func() (*os.File, error)
-	fileSize atomic.Int64
-	buckets  [bucketCount]bucket
+	files     [fileCount]spoolFile
+	buckets   [bucketCount]bucket
+}
+
+type spoolFile struct {
+	// open creates the file when the first block is written.
+	open func() (*os.File, error)
+	size atomic.Int64
 }
 
 type bucket struct {
@@ -38,15 +46,22 @@ type block struct {
 }
 
 func newSpool(directory string, blockSize int) *spool {
-	return &spool{directory: directory, blockSize: blockSize, openFile: sync.OnceValues(func() (*os.File, error) {
-		file, err := os.CreateTemp(directory, "stripedns-import-")
-		if err != nil {
-			return nil, err
-		}
-		// An unlinked file disappears even if the process is killed.
-		return file, os.Remove(file.Name())
-	})}
+	s := &spool{directory: directory, blockSize: blockSize}
+	for index := range s.files {
+		s.files[index].open = sync.OnceValues(func() (*os.File, error) {
+			file, err := os.CreateTemp(directory, "stripedns-import-")
+			if err != nil {
+				return nil, err
+			}
+			// An unlinked file disappears even if the process is killed.
+			return file, os.Remove(file.Name())
+		})
+	}
+	return s
 }
+
+// newSibling returns an empty spool with the settings of s.
+func (s *spool) newSibling() *spool { return newSpool(s.directory, s.blockSize) }
 
 // append is safe for concurrent use.
 func (s *spool) append(bucketIndex int, data []byte) error {
@@ -55,22 +70,23 @@ func (s *spool) append(bucketIndex int, data []byte) error {
 	defer b.mutex.Unlock()
 	b.size += len(data)
 	if len(b.tail) > 0 && len(b.tail)+len(data) > s.blockSize {
-		if err := s.writeBlock(b, b.tail); err != nil {
+		if err := s.writeBlock(bucketIndex, b.tail); err != nil {
 			return err
 		}
 		b.tail = b.tail[:0]
 	}
 	if len(data) >= s.blockSize {
-		return s.writeBlock(b, data)
+		return s.writeBlock(bucketIndex, data)
 	}
 	b.tail = append(b.tail, data...)
 	return nil
 }
 
-func (s *spool) writeBlock(b *bucket, data []byte) error {
-	file, err := s.openFile()
+func (s *spool) writeBlock(bucketIndex int, data []byte) error {
+	b, target := &s.buckets[bucketIndex], &s.files[bucketIndex%fileCount]
+	file, err := target.open()
 	if err == nil {
-		offset := s.fileSize.Add(int64(len(data))) - int64(len(data))
+		offset := target.size.Add(int64(len(data))) - int64(len(data))
 		b.blocks = append(b.blocks, block{offset, len(data)})
 		_, err = file.WriteAt(data, offset)
 	}
@@ -89,7 +105,7 @@ func (s *spool) readBlock(dst []byte, bucketIndex, blockIndex int) ([]byte, erro
 	if blockIndex == len(b.blocks) {
 		return append(dst, b.tail...), nil
 	}
-	file, err := s.openFile()
+	file, err := s.files[bucketIndex%fileCount].open()
 	if err != nil {
 		return nil, err
 	}
@@ -110,12 +126,15 @@ func (s *spool) readBucket(dst []byte, bucketIndex int) (_ []byte, err error) {
 	return dst, err
 }
 
-func (s *spool) close() error {
-	if s.fileSize.Load() == 0 {
-		return nil
+// close may be repeated.
+func (s *spool) close() (err error) {
+	for index := range s.files {
+		if s.files[index].size.Swap(0) > 0 {
+			file, openErr := s.files[index].open()
+			err = errors.Join(err, openErr, file.Close())
+		}
 	}
-	file, err := s.openFile()
-	return errors.Join(err, file.Close())
+	return err
 }
 
 // writerBufferSize makes the average append to a bucket 512 bytes, which amortizes its lock.

@@ -12,7 +12,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
-// Zone is a validated zone, encoded as stripes. It holds a temporary file until Close.
+// Zone is a validated zone, encoded as stripes. It holds temporary files until Close.
 type Zone struct {
 	// Layout knows every marker.
 	Layout zone.Layout
@@ -36,56 +36,123 @@ type Counters struct {
 	CheckedRecords atomic.Int64
 }
 
-// Close releases the temporary file.
+// Close releases the temporary files.
 func (z *Zone) Close() error { return z.stripes.close() }
 
-// VisitValues calls visit for every stripe, but no page, in no particular order. The stripes include the whole chain.
-// The arguments are valid only during the call.
-func (z *Zone) VisitValues(ctx context.Context, visit func(name, value []byte) error) (err error) {
-	var buffer []byte
-	for bucketIndex := 0; bucketIndex < bucketCount && err == nil; bucketIndex++ {
-		buffer, err = z.stripes.readBucket(buffer[:0], bucketIndex)
-		for rest := buffer; len(rest) > 0 && err == nil; {
-			name, value, size := parseValue(rest)
-			if rest = rest[size:]; !zone.IsPage(value) {
-				err = cmp.Or(visit(name, value), context.Cause(ctx))
+// valuesPerWorker keeps a small zone from starting many goroutines, each of which has buffers.
+const valuesPerWorker = 256
+
+// Values yields names with their stripes. Both are valid until the next.
+type Values = iter.Seq2[[]byte, []byte]
+
+// ShareValues runs work in up to workerCount goroutines, which share the stripes in no particular order. The stripes include the
+// whole chain. The values of all goroutines end after an error of one.
+func (z *Zone) ShareValues(ctx context.Context, workerCount int, work func(values Values) error) error {
+	return z.stripes.visitEntries(ctx, min(workerCount, int(z.StripeCount/valuesPerWorker)+1), func(values Values) error {
+		return work(func(yield func(name, value []byte) bool) {
+			for name, value := range values {
+				if !zone.IsPage(value) && !yield(name, value) {
+					return
+				}
 			}
-		}
-	}
-	return err
+		})
+	})
 }
 
-// VisitStripes calls visit for every stripe and page that is to be stored, in ascending order of rank, until it returns an error.
-// The arguments are valid only during the call. getRank runs concurrently, and its results must be
-// spread evenly, because 1/1,024 of the range is sorted in memory at a time.
-func (z *Zone) VisitStripes(ctx context.Context, getRank func(name []byte) uint32, visit func(name, value []byte) error) error {
-	ranked := newSpool(z.stripes.directory, z.stripes.blockSize)
-	defer ranked.close()
-	err := redistribute(ctx, z.stripes, ranked, func(name []byte) int { return int(uint64(getRank(name)) * bucketCount >> 32) })
-	var buffer []byte
-	var sortKeys []uint64
-	for bucketIndex := 0; bucketIndex < bucketCount && err == nil; bucketIndex++ {
-		if buffer, err = ranked.readBucket(buffer[:0], bucketIndex); err != nil {
-			return err
+// recordsPerBatch makes the signatures of a Batch take about 10 ms, far more than the round trip to a signer.
+const recordsPerBatch = 512
+
+// Batch holds decoded stripes. It is valid until the next.
+type Batch struct {
+	Stripes []zone.Stripe
+	// Records holds those of all Stripes.
+	Records []zone.Record
+}
+
+// ShareRecords is ShareValues for decoded stripes.
+func (z *Zone) ShareRecords(ctx context.Context, workerCount int, work func(batches iter.Seq[Batch]) error) error {
+	return z.ShareValues(ctx, workerCount, func(values Values) error {
+		var decodeErr error
+		err := work(func(yield func(Batch) bool) {
+			var batch Batch
+			var decoder zone.Decoder
+			// copies holds the values, to which the records refer. When it grows, earlier records keep the old array.
+			var copies []byte
+			for _, value := range values {
+				copies = append(copies, value...)
+				var stripe zone.Stripe
+				if stripe, decodeErr = decoder.Decode(slices.Clip(copies[len(copies)-len(value):]), z.Layout.Apex); decodeErr != nil {
+					return
+				}
+				stripe.Records = slices.Clip(stripe.Records)
+				if batch = (Batch{append(batch.Stripes, stripe), append(batch.Records, stripe.Records...)}); len(batch.Records) < recordsPerBatch {
+					continue
+				}
+				if !yield(batch) {
+					return
+				}
+				batch, copies = Batch{batch.Stripes[:0], batch.Records[:0]}, copies[:0]
+				decoder.Reset()
+			}
+			if len(batch.Stripes) > 0 {
+				yield(batch)
+			}
+		})
+		return cmp.Or(decodeErr, err)
+	})
+}
+
+// VisitValues is ShareValues with one goroutine, which calls visit.
+func (z *Zone) VisitValues(ctx context.Context, visit func(name, value []byte) error) error {
+	return z.ShareValues(ctx, 1, func(values Values) error {
+		for name, value := range values {
+			if err := visit(name, value); err != nil {
+				return err
+			}
 		}
-		sortKeys = sortKeys[:0]
-		for offset := 0; offset < len(buffer); {
-			name, _, size := parseValue(buffer[offset:])
-			sortKeys, offset = append(sortKeys, uint64(getRank(name))<<32|uint64(offset)), offset+size
-		}
-		slices.Sort(sortKeys)
-		for _, key := range sortKeys {
-			name, value, _ := parseValue(buffer[uint32(key):])
-			if value, err = z.getStoredValue(name, value); err == nil && len(value) > 0 {
-				err = visit(name, value)
+		return nil
+	})
+}
+
+// VisitSorted calls visit for every stripe and page that is to be stored, in ascending order of key and until it returns an error.
+// appendKey runs concurrently, and before the first visit. It appends a key that starts with a hash, or nothing to omit the value.
+func (z *Zone) VisitSorted(ctx context.Context, appendKey func(dst, name, value []byte) []byte, visit func(key, value []byte) error) error {
+	sorter := z.NewSorter(true)
+	defer sorter.Close()
+	err := z.stripes.visitEntries(ctx, min(runtime.GOMAXPROCS(0), int(z.StripeCount/valuesPerWorker)+1), func(values Values) error {
+		writer := sorter.NewWriter()
+		var key []byte
+		for name, value := range values {
+			stored, err := z.getStoredValue(name, value)
+			if err == nil && len(stored) > 0 {
+				if key = appendKey(key[:0], name, stored); len(key) > 0 {
+					err = writer.Add(ctx, key, stored)
+				}
 			}
 			if err != nil {
 				return err
 			}
 		}
-		err = context.Cause(ctx)
+		return writer.Flush(ctx)
+	})
+	if err != nil {
+		return err
 	}
-	return err
+	return sorter.Visit(ctx, func(sorted []Entry) (err error) {
+		for index := 0; index < len(sorted) && err == nil; index++ {
+			err = visit(sorted[index].Key, sorted[index].Value)
+		}
+		return err
+	})
+}
+
+// VisitStripes is VisitSorted in the order of getRank, and passes names in place of keys.
+func (z *Zone) VisitStripes(ctx context.Context, getRank func(name []byte) uint32, visit func(name, value []byte) error) error {
+	const rankSize = 4
+	appendKey := func(dst, name, _ []byte) []byte {
+		return append(binary.BigEndian.AppendUint32(dst, getRank(name)), name...)
+	}
+	return z.VisitSorted(ctx, appendKey, func(key, value []byte) error { return visit(key[rankSize:], value) })
 }
 
 // getStoredValue returns value without the records that a leaf owns.
@@ -94,25 +161,6 @@ func (z *Zone) getStoredValue(name, value []byte) ([]byte, error) {
 		return value, nil
 	}
 	return zone.RemoveNSEC3(value, name, z.Layout.Apex)
-}
-
-// redistribute copies each named value to the bucket that getBucket returns for its name.
-func redistribute(ctx context.Context, from, to *spool, getBucket func(name []byte) int) error {
-	return runParallel(ctx, runtime.GOMAXPROCS(0), bucketCount, func(bucketIndexes iter.Seq[int]) (err error) {
-		writer := spoolWriter{spool: to}
-		var buffer []byte
-		for bucketIndex := range bucketIndexes {
-			buffer, err = from.readBucket(buffer[:0], bucketIndex)
-			for rest := buffer; len(rest) > 0 && err == nil; {
-				name, _, size := parseValue(rest)
-				err, rest = writer.add(ctx, getBucket(name), rest[:size]), rest[size:]
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return writer.flush(ctx)
-	})
 }
 
 // parseValue reads the entry at the start of data, and returns its size too.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"iter"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -55,15 +57,13 @@ func digestContent(ctx context.Context, content *zonefile.Zone) (*contentDigest,
 	return digest, visitRecords(ctx, content, digest.add)
 }
 
-// visitRecords passes the records of each stripe to visit. They are valid only during the call.
+// visitRecords passes the records of each stripe to visit, from several goroutines. They are valid only during the call.
 func visitRecords(ctx context.Context, content *zonefile.Zone, visit func([]zone.Record)) error {
-	return content.VisitValues(ctx, func(_, value []byte) error {
-		if !zone.IsStripe(value) {
-			return nil
+	return content.ShareRecords(ctx, runtime.GOMAXPROCS(0), func(batches iter.Seq[zonefile.Batch]) error {
+		for batch := range batches {
+			visit(batch.Records)
 		}
-		records, err := zone.ListRecords(value, content.Layout.Apex)
-		visit(records)
-		return err
+		return nil
 	})
 }
 

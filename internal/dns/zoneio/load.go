@@ -75,21 +75,23 @@ func (l *loader) finish(ctx context.Context) error {
 
 func loadStripes(ctx context.Context, store kv.Store, state *catalog.State, id kv.ZoneID, content *zonefile.Zone, counters *progressCounters) error {
 	l, ctx := newLoader(ctx, store, state, id, counters)
-	// The rank is a key's position within its shard's hash range. All shards then receive their keys
-	// at the same time and in ascending order, which spares their disks most compactions.
-	getRank := func(name []byte) uint32 {
-		key := state.MakeKey(id, name)
-		return binary.BigEndian.Uint32(key[4:]) * uint32(state.ShardCount)
-	}
 	content.Layout.HasCounters, content.Layout.HasHints = true, true
-	counted := childcount.Zone{State: state, ID: id, Layout: &content.Layout}
-	tally := counted.NewTally(func(key kv.Key, value []byte) { l.addValue(ctx, key, value) })
-	err := content.VisitStripes(ctx, getRank, func(name, value []byte) error {
-		tally.AddValue(name, value)
+	tally := childcount.Zone{State: state, ID: id, Layout: &content.Layout}.NewTally()
+	// The order is that of a key's position within its shard's hash range. All shards then receive their keys
+	// at the same time and in ascending order, which spares their disks most compactions.
+	appendKey := func(dst, name, value []byte) []byte {
+		if tally.AddValue(name, value) {
+			return dst
+		}
+		key := state.MakeKey(id, name)
+		return append(binary.BigEndian.AppendUint32(dst, binary.BigEndian.Uint32(key[4:])*uint32(state.ShardCount)), key[:]...)
+	}
+	err := content.VisitSorted(ctx, appendKey, func(key, value []byte) error {
+		l.addValue(ctx, kv.Key(key[len(key)-kv.KeySize:]), value)
 		return nil
 	})
 	if err == nil {
-		err = tally.Finish()
+		err = tally.Finish(func(key kv.Key, value []byte) { l.addValue(ctx, key, value) })
 	}
 	if err != nil {
 		return cmp.Or(l.writes.Wait(), err)

@@ -14,6 +14,8 @@ const progressInterval = time.Second
 type Progress struct {
 	// ParsedBytes counts the master file text read so far.
 	ParsedBytes int64
+	// ScannedRecords counts the records that a rebuild has read from the served zone.
+	ScannedRecords int64
 	// CheckedRecords starts to count when all input has been read.
 	CheckedRecords int64
 	// SignedRecords counts the output of signing, if the cluster signs the zone.
@@ -26,7 +28,7 @@ type Progress struct {
 
 type progressCounters struct {
 	zonefile.Counters
-	signedRecords, stripeCount, loadedStripes, loadedBytes atomic.Int64
+	scannedRecords, signedRecords, stripeCount, loadedStripes, loadedBytes atomic.Int64
 }
 
 // startReporting calls report, unless it is nil, every progressInterval until stop returns.
@@ -44,7 +46,10 @@ func (c *progressCounters) startReporting(report func(Progress)) (stop func()) {
 			case <-ticks:
 				// loadedStripes includes the counters of the split points, which stripeCount does not.
 				stripeCount, loadedStripes := c.stripeCount.Load(), c.loadedStripes.Load()
-				report(Progress{c.ParsedBytes.Load(), c.CheckedRecords.Load(), c.signedRecords.Load(), stripeCount, min(loadedStripes, stripeCount), nil})
+				report(Progress{
+					ParsedBytes: c.ParsedBytes.Load(), ScannedRecords: c.scannedRecords.Load(), CheckedRecords: c.CheckedRecords.Load(),
+					SignedRecords: c.signedRecords.Load(), StripeCount: stripeCount, LoadedStripes: min(loadedStripes, stripeCount),
+				})
 			}
 		}
 	})

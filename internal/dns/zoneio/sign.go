@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/miekg/dns"
@@ -66,32 +65,27 @@ func (j *importJob) readServed(ctx context.Context, options zonefile.Options) (*
 	if j.originalID = j.replaced.ID; j.replaced.Layout.Chain == nil {
 		options.IgnoresSignatures = func() bool { return true } // Updates may add any DNSSEC record to an unsigned zone.
 	}
-	if !j.isFollowing {
-		return readBatches(ctx, options, func(emit func([]zone.Record) error) error { return j.ExportRecords(ctx, options.Origin, emit) })
+	takeSnapshot := j.takeSnapshot
+	if j.isFollowing {
+		takeSnapshot = j.takeSerialSnapshot
 	}
-	served := j.replaced
-	content, err := readBatches(ctx, options, func(emit func([]zone.Record) error) error { return j.TransferZone(ctx, served, emit) })
+	content, err := readBatches(ctx, options, func(emit func([]zone.Record) error) error {
+		_, err := j.exportZone(ctx, options.Origin, takeSnapshot, func(records []zone.Record) error {
+			j.counters.scannedRecords.Add(int64(len(records)))
+			return emit(records)
+		})
+		return err
+	})
 	if err == nil {
 		j.startSerial = content.SOA.GetSerial(0)
 	}
 	return content, err
 }
 
-// readBatches compiles the records that produce passes to emit, one call at a time.
+// readBatches compiles the records that produce passes to emit, which is safe for concurrent use.
 func readBatches(ctx context.Context, options zonefile.Options, produce func(emit func([]zone.Record) error) error) (*zonefile.Zone, error) {
 	options.IsRestore = true // The records have been accepted before.
-	return zonefile.ReadRecords(ctx, func(yield func(zone.Record, error) bool) {
-		isStopped := false
-		err := produce(func(records []zone.Record) error {
-			if isStopped = isStopped || slices.ContainsFunc(records, func(record zone.Record) bool { return !yield(record, nil) }); isStopped {
-				return context.Canceled
-			}
-			return nil
-		})
-		if err != nil && !isStopped {
-			yield(zone.Record{}, err)
-		}
-	}, options)
+	return zonefile.ReadBatches(ctx, produce, options)
 }
 
 // chooseSigning runs once the served zone is frozen. By default, what replaces a zone that the cluster

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/miekg/dns"
@@ -55,8 +56,11 @@ func (z *Zones) ImportText(f *world.FrontEnd, denial dnssec.Denial, lines string
 	if denial == "" {
 		keys.Signing = nil
 	} else {
+		var mutex sync.Mutex
 		var text []byte
 		err := keys.SignZone(ctx, content, denial.NewChain(), 1, func(records []zone.Record) error {
+			mutex.Lock()
+			defer mutex.Unlock()
 			for index := range records {
 				text = zonefile.AppendRecord(text, &records[index])
 			}
