@@ -54,6 +54,12 @@ type Scanner interface {
 	ReleasePin(ctx context.Context, pin PinID)
 }
 
+// SeekingScanner is a Scanner that need not read the keys before a given one.
+type SeekingScanner interface {
+	// ScanPinnedFrom is Scanner.ScanPinned for the keys from first to the end of its zone.
+	ScanPinnedFrom(ctx context.Context, shard ShardID, pin PinID, first Key, visit func([]Item) error) error
+}
+
 // SurvivorScanner reads what a recovered shard still has.
 type SurvivorScanner interface {
 	// ScanSurvivors is Scanner.ScanPinned that does not fail with ErrMayBeLost. Any value may be missing or outdated.

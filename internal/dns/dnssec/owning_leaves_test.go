@@ -32,22 +32,19 @@ func findServed(process *querytest.Process) *catalog.Zone {
 func countNSEC3Records(t *testing.T, process *querytest.Process) (inStripes, inLeaves int) {
 	t.Helper()
 	process.Coordinator.WaitForCleanups()
-	require.NoError(t, process.Transfer.ScanValues(t.Context(), findServed(process), nil, func(items []kv.Item) error {
-		for _, item := range items {
-			if !zone.HoldsRecords(item.Value) {
-				continue
-			}
-			records, err := zone.ListRecords(item.Value, apex)
-			assert.NoError(t, err)
-			count := len(slices.DeleteFunc(records, func(record zone.Record) bool { return record.Type != dns.TypeNSEC3 }))
-			if zone.IsStripe(item.Value) {
-				inStripes += count
-			} else {
-				inLeaves += count
-			}
+	for _, item := range process.Store.ListItems(findServed(process).ID) {
+		if !zone.HoldsRecords(item.Value) {
+			continue
 		}
-		return nil
-	}))
+		records, err := zone.ListRecords(item.Value, apex)
+		assert.NoError(t, err)
+		count := len(slices.DeleteFunc(records, func(record zone.Record) bool { return record.Type != dns.TypeNSEC3 }))
+		if zone.IsStripe(item.Value) {
+			inStripes += count
+		} else {
+			inLeaves += count
+		}
+	}
 	return inStripes, inLeaves
 }
 

@@ -13,35 +13,47 @@ import (
 // Scan examines the records of a zone, in any order of their names, for signatures to renew.
 type Scan struct {
 	keys *Keys
+	ScanSummary
+}
+
+// ScanSummary is what a Scan has found.
+type ScanSummary struct {
 	// EarliestExpiry is that of the signatures once those that are due have been renewed. It is in Unix seconds.
 	EarliestExpiry int64
 	// MaxTTL is the catalog.Signing.MaxTTL that the scanned signatures need.
 	MaxTTL uint32
-	// hasOtherKeys says that a key which no longer signs has signed a record.
-	hasOtherKeys bool
-	// imbalance is 0 if every RRset that one key has signed has the signatures of the other keys too.
-	imbalance int
+	// HasOtherKeys says that a key which no longer signs has signed a record.
+	HasOtherKeys bool
+	// Imbalance is 0 if every RRset that one key has signed has the signatures of the other keys too.
+	Imbalance int
 }
 
 // NewScan returns an empty scan.
 func (k *Keys) NewScan() *Scan {
-	return &Scan{keys: k, EarliestExpiry: math.MaxInt64}
+	return &Scan{keys: k, ScanSummary: ScanSummary{EarliestExpiry: math.MaxInt64}}
 }
 
 // MatchesKeys reports whether exactly the signing keys have signed the records.
-func (s *Scan) MatchesKeys() bool { return !s.hasOtherKeys && s.imbalance == 0 }
+func (s *ScanSummary) MatchesKeys() bool { return !s.HasOtherKeys && s.Imbalance == 0 }
+
+// Merge adds the scan of other records.
+func (s *ScanSummary) Merge(other ScanSummary) {
+	*s = ScanSummary{
+		min(s.EarliestExpiry, other.EarliestExpiry), max(s.MaxTTL, other.MaxTTL), s.HasOtherKeys || other.HasOtherKeys, s.Imbalance + other.Imbalance,
+	}
+}
 
 // AddRecords returns the names whose signatures the Editor would change. That needs all records of a name in one call.
 func (s *Scan) AddRecords(records []zone.Record) (dueNames [][]byte) {
 	s.MaxTTL = max(s.MaxTTL, s.keys.findMaxTTL(records))
 	for run := range groupRecords(records, haveSameName) {
-		isDue, imbalance := false, s.imbalance
+		isDue, imbalance := false, s.Imbalance
 		for index := range run {
 			if run[index].Type == dns.TypeRRSIG {
 				isDue = s.addSignature(&run[index]) || isDue
 			}
 		}
-		if isDue || s.imbalance != imbalance {
+		if isDue || s.Imbalance != imbalance {
 			dueNames = append(dueNames, run[0].Name)
 		}
 	}
@@ -53,11 +65,11 @@ func (s *Scan) addSignature(record *zone.Record) (isDue bool) {
 	index := slices.IndexFunc(keys, func(key *catalog.SigningKey) bool { return isMadeBy(record.Data, key.Data) })
 	switch {
 	case index < 0:
-		s.hasOtherKeys = true
+		s.HasOtherKeys = true
 	case index == 0:
-		s.imbalance += len(keys) - 1
+		s.Imbalance += len(keys) - 1
 	default:
-		s.imbalance--
+		s.Imbalance--
 	}
 	expiry := GetExpiry(record.Data, s.keys.Now)
 	isDue = index < 0 || !keys[index].IsOffline && s.keys.isDue(record.Data)

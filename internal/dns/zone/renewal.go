@@ -93,6 +93,11 @@ func (l *Layout) EncodeRenewal(oldValue, newValue []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return l.EncodeRecordRenewal(oldRecords, newRecords), nil
+}
+
+// EncodeRecordRenewal is EncodeRenewal for results of ListValueRecords.
+func (l *Layout) EncodeRecordRenewal(oldRecords, newRecords []Record) []byte {
 	var flags byte
 	if l.Chain.IsHashed {
 		flags |= renewalIsHashed
@@ -116,7 +121,7 @@ func (l *Layout) EncodeRenewal(oldValue, newValue []byte) ([]byte, error) {
 			renewal = appendField(renewal, signature.Data)
 		}
 	}
-	return renewal, nil
+	return renewal
 }
 
 // EvaluateRenewal returns value after the replacements of renewal whose RRset and signatures are unchanged. It reports false if

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -50,27 +49,36 @@ func (c *Cluster) FindUnavailableShards(ctx context.Context) (unavailable []kv.S
 // SkipShards returns a Cluster whose exports leave out the unavailable shards. No barrier can be published
 // without them, so the exports may also hold part of an update. The caller calls release afterwards.
 func (c *Cluster) SkipShards(ctx context.Context, unavailable []kv.ShardID) (skipping *Cluster, release func(), err error) {
+	pin, release, err := c.PinAvailableShards(ctx, unavailable)
+	if err != nil {
+		return nil, nil, err
+	}
+	skipping = new(*c)
+	skipping.partial = &partialSnapshot{pin: pin, unavailable: unavailable}
+	return skipping, release, nil
+}
+
+// PinAvailableShards pins each of the other shards at its own instant, and pauses no update. The caller calls release afterwards.
+func (c *Cluster) PinAvailableShards(ctx context.Context, unavailable []kv.ShardID) (_ kv.PinID, release func(), _ error) {
 	random := c.Store.NewID()
-	partial := &partialSnapshot{pin: kv.PinID(binary.BigEndian.Uint64(random[:]) | 1), unavailable: unavailable}
+	pin := kv.PinID(binary.BigEndian.Uint64(random[:]) | 1)
 	var writes []kv.Write
 	for index := range c.Catalog.GetState().ShardCount {
-		if shard := kv.ShardID(index + 1); !partial.skips(shard) {
-			writes = append(writes, kv.Write{Kind: kv.WritePin, Shard: shard, Pin: partial.pin})
+		if shard := kv.ShardID(index + 1); !slices.Contains(unavailable, shard) {
+			writes = append(writes, kv.Write{Kind: kv.WritePin, Shard: shard, Pin: pin})
 		}
 	}
 	if len(writes) == 0 {
-		return nil, nil, fmt.Errorf("no shard is available: %w", kv.ErrNoQuorum)
+		return 0, nil, fmt.Errorf("no shard is available: %w", kv.ErrNoQuorum)
 	}
-	release = func() { c.Scanner.ReleasePin(ctx, partial.pin) }
+	release = func() { c.Scanner.ReleasePin(ctx, pin) }
 	for index, result := range c.Store.Write(ctx, writes...) {
 		if result.Err != nil {
 			release()
-			return nil, nil, fmt.Errorf("pin shard %d: %w", writes[index].Shard, result.Err)
+			return 0, nil, fmt.Errorf("pin shard %d: %w", writes[index].Shard, result.Err)
 		}
 	}
-	skipping = new(*c)
-	skipping.partial = partial
-	return skipping, release, nil
+	return pin, release, nil
 }
 
 // SkipDamagedShards is SkipShards for the exports of damaged zones. unavailable lists the shards that answer no read at all.
@@ -80,18 +88,6 @@ func (c *Cluster) SkipDamagedShards(ctx context.Context, damaged, unavailable []
 		skipping.partial.unavailable, skipping.partial.resolvesLocks = slices.Concat(damaged, unavailable), len(unavailable) == 0
 	}
 	return skipping, release, err
-}
-
-// ScanValues passes the stripes, pages and mirrors of a zone to visit, one call at a time, except those in the unavailable
-// shards. Like ScanRecords, it pauses no update. The items are valid only during the call.
-func (c *Cluster) ScanValues(ctx context.Context, served *catalog.Zone, unavailable []kv.ShardID, visit func([]kv.Item) error) error {
-	skipping, release, err := c.SkipShards(ctx, unavailable)
-	if err != nil {
-		return err
-	}
-	defer release()
-	scanned, serialized := &snapshot{cluster: skipping, entry: served, pin: skipping.partial.pin, includesCopies: true}, serializeCalls(visit)
-	return scanned.scanStripes(ctx, func() stripeVisitor { return serialized })
 }
 
 // skips is false for a nil partialSnapshot.

@@ -87,6 +87,11 @@ func (c *Client) ScanPinnedZones(
 	return c.scanPages(ctx, storagerpc.ScanRequest{Pin: storagerpc.Pin{Shard: shard, ID: pin}, First: kv.FirstKey(first), Last: kv.LastKey(last)}, visit)
 }
 
+// ScanPinnedFrom implements kv.SeekingScanner.
+func (c *Client) ScanPinnedFrom(ctx context.Context, shard kv.ShardID, pin kv.PinID, first kv.Key, visit func([]kv.Item) error) error {
+	return c.scanPages(ctx, storagerpc.ScanRequest{Pin: storagerpc.Pin{Shard: shard, ID: pin}, First: first, Last: kv.LastKey(first.Zone())}, visit)
+}
+
 // ScanSurvivors implements kv.SurvivorScanner.
 func (c *Client) ScanSurvivors(ctx context.Context, shard kv.ShardID, pin kv.PinID, zone kv.ZoneID, visit func([]kv.Item) error) error {
 	request := storagerpc.ScanRequest{Pin: storagerpc.Pin{Shard: shard, ID: pin}, First: kv.FirstKey(zone), Last: kv.LastKey(zone), AcceptsDamage: true}

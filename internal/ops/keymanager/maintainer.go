@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
@@ -33,6 +34,8 @@ type Maintainer struct {
 	Manager
 	Coordinator *update.Coordinator
 	Logger      *slog.Logger
+	// remote is set by Serve.
+	remote *remoteServers
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -40,6 +43,7 @@ type Maintainer struct {
 	notBefore map[kv.ZoneID]time.Time
 	// partialScans holds the last scan of each zone whose passes fail because shards are unavailable.
 	partialScans map[kv.ZoneID]partialScan
+	pacer        *overload.Pacer
 }
 
 // Run returns when ctx is done.
@@ -176,7 +180,7 @@ func (m *Maintainer) runPass(ctx context.Context, id kv.ZoneID, isDue bool) erro
 			}
 		}
 		// This removes a ZONEMD record that an earlier release has signed, and otherwise writes nothing that is not due.
-		return m.renewNames(ctx, id, nil, [][]byte{keys.Apex})
+		return m.renewNames(ctx, id, [][]byte{keys.Apex})
 	}
 	isNewPolicy := served.Signing.ScannedAt == 0
 	if served.Signing.CompletedAt == 0 || isNewPolicy {
@@ -186,7 +190,7 @@ func (m *Maintainer) runPass(ctx context.Context, id kv.ZoneID, isDue bool) erro
 		}
 	}
 	// A failure to renew some values fails the pass, but only after the other values are renewed.
-	apexErr := m.renewNames(ctx, id, nil, [][]byte{keys.Apex})
+	apexErr := m.renewNames(ctx, id, [][]byte{keys.Apex})
 	if apexErr != nil {
 		apexErr = fmt.Errorf("sign the apex: %w", apexErr)
 	}
@@ -199,9 +203,8 @@ func (m *Maintainer) runPass(ctx context.Context, id kv.ZoneID, isDue bool) erro
 		tasks.Go(func() error { return m.renewMirrored(ctx, served) })
 	}
 	var soa zone.SOA
-	scan, due, err := m.scanZone(ctx, served, keys, nil)
+	scan, err := m.renewZone(ctx, served, keys, nil)
 	if err == nil {
-		tasks.Go(func() error { return m.renewDue(ctx, served, due, keys.Now) })
 		soa, err = m.Zones.ReadSOA(ctx, served)
 	}
 	if apexErr != nil || err != nil {
@@ -221,7 +224,7 @@ func (m *Maintainer) runPass(ctx context.Context, id kv.ZoneID, isDue bool) erro
 		// The catalog lowers the TTL only if the step retires a ZSK.
 		next = step.Next
 		next.MaxTTL = scan.MaxTTL
-	case next.CompletedAt == 0 && !due.isTruncated():
+	case next.CompletedAt == 0:
 		tasks.Go(func() error {
 			completedAt, err := m.findCompletionTime(ctx, served, keys)
 			if err == nil && completedAt != 0 {
@@ -230,7 +233,7 @@ func (m *Maintainer) runPass(ctx context.Context, id kv.ZoneID, isDue bool) erro
 			return err
 		})
 	}
-	if err := tasks.Wait(); err != nil || due.isTruncated() {
+	if err := tasks.Wait(); err != nil {
 		return err
 	}
 	next.ScannedAt, next.EarliestExpiry = keys.Now, scan.EarliestExpiry
@@ -261,7 +264,7 @@ func (m *Maintainer) tryAddNextZSK(ctx context.Context, state *catalog.State, ke
 }
 
 // findCompletionTime returns the present time if a serial has every earlier change, and no signature of an inactive key.
-// Otherwise it returns 0. Unlike the scan of scanZone, a serial can miss no record, and is what secondaries get.
+// Otherwise it returns 0. Unlike the scan of renewZone, a serial can miss no record, and is what secondaries get.
 func (m *Maintainer) findCompletionTime(ctx context.Context, served *catalog.Zone, keys *dnssec.Keys) (int64, error) {
 	if err := m.Zones.WaitForSerial(ctx, served); err != nil {
 		return 0, err
