@@ -43,6 +43,7 @@ ARCHIVE "-" is standard output, which is complete only if the exit code is 0.`,
 		if err != nil {
 			return err
 		}
+		defer startScanProgress(session.Zones)()
 		gaps, err := backup.FindGaps(ctx, session.Zones)
 		if err != nil {
 			return err
@@ -172,6 +173,7 @@ requires --with-credentials or --without-credentials.`,
 		if err := loadSecrets(session); err != nil {
 			return err
 		}
+		options.Progress = getRestoreProgress()
 		return logChange(command, session, "", "", reportRestore(backup.Restore(ctx, session.Zones, arguments[0], options)))
 	})
 }

@@ -136,6 +136,7 @@ if the exit code is 0.`,
 		if err != nil {
 			return err
 		}
+		defer startScanProgress(session.Zones)()
 		return session.Zones.ExportSerial(ctx, []byte(name), os.Stdout)
 	})
 }

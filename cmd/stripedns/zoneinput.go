@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -148,19 +149,21 @@ func (i *zoneInput) makePrimary(ctx context.Context) (*catalog.Primary, error) {
 	}, nil
 }
 
-func printProgress(progress zoneio.Progress) {
+func printProgress(progress zoneio.Progress) { printMessage("%s", formatProgress(progress)) }
+
+func formatProgress(progress zoneio.Progress) string {
 	switch {
 	case progress.RestartCause != nil:
-		printMessage("starting again: %v", progress.RestartCause)
+		return fmt.Sprintf("starting again: %v", progress.RestartCause)
 	case progress.StripeCount > 0:
-		printMessage("storing: %d of %d names (%d%%)", progress.LoadedStripes, progress.StripeCount, 100*progress.LoadedStripes/progress.StripeCount)
+		return fmt.Sprintf("storing: %d of %d names (%d%%)", progress.LoadedStripes, progress.StripeCount, 100*progress.LoadedStripes/progress.StripeCount)
 	case progress.SignedRecords > 0:
-		printMessage("signing: %d records", progress.SignedRecords)
+		return fmt.Sprintf("signing: %d records", progress.SignedRecords)
 	case progress.CheckedRecords > 0:
-		printMessage("checking: %d records", progress.CheckedRecords)
+		return fmt.Sprintf("checking: %d records", progress.CheckedRecords)
 	case progress.ScannedRecords > 0:
-		printMessage("reading: %d records", progress.ScannedRecords)
+		return fmt.Sprintf("reading: %d records", progress.ScannedRecords)
 	default:
-		printMessage("reading: %d MiB", progress.ParsedBytes>>20)
+		return fmt.Sprintf("reading: %d MiB", progress.ParsedBytes>>20)
 	}
 }

@@ -64,7 +64,9 @@ func (c *Cluster) writeMasterFile(ctx context.Context, apex []byte, takeSnapshot
 		if records[0].Type == dns.TypeSOA {
 			*text = append(*text, ExportStartComment+"\n"...)
 		}
-		digest.add(records)
+		if digest.add(records); c.exportCounters != nil {
+			c.exportCounters.scannedRecords.Add(int64(len(records)))
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		_, err := writer.Write(*text)

@@ -14,7 +14,7 @@ const progressInterval = time.Second
 type Progress struct {
 	// ParsedBytes counts the master file text read so far.
 	ParsedBytes int64
-	// ScannedRecords counts the records that a rebuild has read from the served zone.
+	// ScannedRecords counts the records that a rebuild or an export has read from the served zone.
 	ScannedRecords int64
 	// CheckedRecords starts to count when all input has been read.
 	CheckedRecords int64
@@ -29,6 +29,12 @@ type Progress struct {
 type progressCounters struct {
 	zonefile.Counters
 	scannedRecords, signedRecords, stripeCount, loadedStripes, loadedBytes atomic.Int64
+}
+
+// ReportExports reports the records in the master files that c writes, as Options.Progress does. It must precede every other use of c.
+func (c *Cluster) ReportExports(report func(Progress)) (stop func()) {
+	c.exportCounters = new(progressCounters)
+	return c.exportCounters.startReporting(report)
 }
 
 // startReporting calls report, unless it is nil, every progressInterval until stop returns.

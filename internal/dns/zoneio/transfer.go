@@ -32,6 +32,8 @@ type Cluster struct {
 	// GetLateness, unless nil, is the signal of the overload.Pacer of each scan of a zone.
 	GetLateness func() time.Duration
 
+	// exportCounters is set by ReportExports.
+	exportCounters *progressCounters
 	// shared is set by ShareSnapshot.
 	shared *sharedSnapshot
 	// partial is set by SkipShards.

@@ -66,9 +66,11 @@ type zoneEntry struct {
 	// Name is in presentation format.
 	Name string `json:"name"`
 	// File is the name of the master file in the archive.
-	File     string                `json:"file"`
-	Labels   catalog.ZoneLabels    `json:"labels,omitzero"`
-	Settings *catalog.ZoneSettings `json:"settings,omitempty"`
+	File string `json:"file"`
+	// BlockSizes lists the compressed blocks of File, if it has several.
+	BlockSizes []int                 `json:"block_sizes,omitempty"`
+	Labels     catalog.ZoneLabels    `json:"labels,omitzero"`
+	Settings   *catalog.ZoneSettings `json:"settings,omitempty"`
 	// DNSSEC is nil unless the cluster signs the zone.
 	DNSSEC *keymanager.SavedKeys `json:"dnssec,omitempty"`
 	// IsUnsigned says that the zone's DNSSEC records, if any, are ordinary data. It is nil in the backups of earlier releases.
@@ -294,7 +296,7 @@ func (w *writer) addZone(ctx context.Context, zone *catalog.Zone, fileName strin
 	if err := os.Remove(spool.Name()); err != nil {
 		return err
 	}
-	spooled := zip.NewWriter(spool)
+	spooled, compressor := newBlockArchive(spool)
 	file, err := w.createFile(spooled, fileName)
 	if err != nil {
 		return err
@@ -316,7 +318,9 @@ func (w *writer) addZone(ctx context.Context, zone *catalog.Zone, fileName strin
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	entry.File = fileName
+	if entry.File = fileName; len(compressor.sizes) > 1 {
+		entry.BlockSizes = compressor.sizes
+	}
 	if w.contents.Zones = append(w.contents.Zones, entry); entry.DNSSEC != nil && !entry.lacksKeys(zone.Name) {
 		w.summary.KeyBackups = append(w.summary.KeyBackups, w.contents.describeKeys(zone.Name, entry.DNSSEC))
 		w.summary.sealedKeys = append(w.summary.sealedKeys, entry.DNSSEC.Sealed[0])

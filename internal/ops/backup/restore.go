@@ -62,6 +62,8 @@ type RestoreOptions struct {
 	SigningSecret *signer.Secret
 	// TSIGSecrets, if set, withholds keys from the gateways.
 	TSIGSecrets *tsigstore.Store
+	// Progress, if set, is zoneio.Options.Progress for the import of each zone.
+	Progress func(catalog.Name, zoneio.Progress)
 	// IsKept, if set, selects stored credentials that stay as they are.
 	IsKept func(*catalog.Credential) bool
 }

@@ -160,7 +160,7 @@ func (z *zoneRestoration) isArchiveNewer(known *catalog.Zone) bool {
 
 // readZone is the zoneio.Source of the zone's master file.
 func (z *zoneRestoration) readZone(ctx context.Context, options zonefile.Options) (*zonefile.Zone, error) {
-	text, err := z.file.Open()
+	text, err := openBlocks(z.file, z.entry.BlockSizes)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +174,7 @@ func (z *zoneRestoration) readZone(ctx context.Context, options zonefile.Options
 
 // verifyChecksum returns an error if the zone's file is damaged.
 func (z *zoneRestoration) verifyChecksum() error {
-	text, err := z.file.Open()
+	text, err := openBlocks(z.file, z.entry.BlockSizes)
 	if err != nil {
 		return err
 	}
@@ -230,6 +230,9 @@ func (z *zoneRestoration) attemptImport(ctx context.Context) error {
 			// The time of the backup is the latest at which a zone without RefreshedAt can have been refreshed.
 			return secondary.KeepRefreshTime(z.cluster, cmp.Or(z.entry.RefreshedAt, z.contents.CreatedAt))(ctx, id, soa)
 		},
+	}
+	if z.options.Progress != nil {
+		options.Progress = func(progress zoneio.Progress) { z.options.Progress(z.Name, progress) }
 	}
 	if z.isServed() && z.present.IsSecondary() {
 		options.RefreshedID = z.present.ID // The import then fails if the zone is promoted meanwhile.
