@@ -14,7 +14,7 @@ export STRIPEDNS_CLUSTER=$cluster_file
 [[ -e $zone_file ]] || generate_zone "$zone_file"
 
 read_server_ticks() { jq -r '"/proc/\(.nodes[].pid)/stat"' "$cluster_file" | xargs cat | awk '{ sum += $14 + $15 } END { print sum }'; }
-read_written_mib() { jq -r '"/proc/\(.nodes[].pid)/io"' "$cluster_file" | xargs cat | awk '/^wchar/ { sum += $2 } END { printf "%d", sum / 2^20 }'; }
+read_written_mib() { jq -r '"/proc/\(.nodes[].pid)/io"' "$cluster_file" | xargs cat | awk '/^write_bytes/ { sum += $2 } END { printf "%d", sum / 2^20 }'; }
 get_token_header() { jq -r '"Authorization: Bearer \(.api_token)"' "$cluster_file"; }
 read_metric() { jq -r '"http://\(.nodes[].http)/metrics"' "$cluster_file" | xargs curl --silent --header "$(get_token_header)" | awk -v name="$1" 'index($1, name) == 1 { print $2 }'; }
 
@@ -82,12 +82,13 @@ measure_operation() {
     wait "$load_pid" || true
     p99=$(read_summary "$1" '.series.lookups | "\(.p99_ms | fixed) (\(.correct_percent | fixed)% correct)"')
   fi
-  print_row "$1" "$repeat" "$seconds" "${command_usage[@]}" $((ticks / 100)) "$written_mib" "$p99"
-  [[ -z $profile_pid ]] || wait "$profile_pid"
+  start=$EPOCHREALTIME
   wait_until is_idle
+  print_row "$1" "$repeat" "$seconds" "$(get_seconds_since "($start + 1)")" "${command_usage[@]}" $((ticks / 100)) "$written_mib" "$p99"
+  [[ -z $profile_pid ]] || wait "$profile_pid"
 }
 
-print_header operation run seconds 'command CPU s' 'command peak MiB' 'server CPU s' 'MiB written by servers' 'lookup p99 ms'
+print_header operation run seconds 'then busy for s' 'command CPU s' 'command peak MiB' 'server CPU s' 'MiB to disk by servers' 'lookup p99 ms'
 for repeat in $(seq "$REPEATS"); do
   rm -rf "$work_directory/cluster" "$work_directory/backup.age"
   is_signed=''

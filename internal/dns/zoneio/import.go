@@ -357,7 +357,7 @@ func (j *importJob) storeZone(ctx context.Context, content *zonefile.Zone) (err 
 			}
 		}
 		j.counters.loadedStripes.Store(0)
-		if err = loadStripes(ctx, j.Store, j.Catalog.GetState(), j.staged.ID, content, &j.counters); err == nil {
+		if err = j.loadStripes(ctx, j.staged.ID, content, &j.counters); err == nil {
 			err = j.loadUseCounts(ctx, content)
 		}
 	}

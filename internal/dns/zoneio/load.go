@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/childcount"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
@@ -27,6 +28,10 @@ const (
 
 	loadTimeout     = 45 * time.Second
 	overloadBackoff = 20 * time.Millisecond
+
+	// valueLoadDuration gives a paced load at least 100,000 values a second for each five servers.
+	valueLoadDuration = 500 * time.Nanosecond
+	valuesPerPause    = 1024
 )
 
 // ErrLoadFailed means that a shard did not acknowledge its part of a zone. Nothing became visible.
@@ -73,8 +78,9 @@ func (l *loader) finish(ctx context.Context) error {
 	return l.writes.Wait()
 }
 
-func loadStripes(ctx context.Context, store kv.Store, state *catalog.State, id kv.ZoneID, content *zonefile.Zone, counters *progressCounters) error {
-	l, ctx := newLoader(ctx, store, state, id, counters)
+func (c *Cluster) loadStripes(ctx context.Context, id kv.ZoneID, content *zonefile.Zone, counters *progressCounters) error {
+	state := c.Catalog.GetState()
+	l, ctx := newLoader(ctx, c.Store, state, id, counters)
 	content.Layout.HasCounters, content.Layout.HasHints = true, true
 	tally := childcount.Zone{State: state, ID: id, Layout: &content.Layout}.NewTally()
 	// The order is that of a key's position within its shard's hash range. All shards then receive their keys
@@ -86,8 +92,13 @@ func loadStripes(ctx context.Context, store kv.Store, state *catalog.State, id k
 		key := state.MakeKey(id, name)
 		return append(binary.BigEndian.AppendUint32(dst, binary.BigEndian.Uint32(key[4:])*uint32(state.ShardCount)), key[:]...)
 	}
+	pacer, valueCount := &overload.Pacer{GetLateness: c.GetLateness}, 0
+	stepDuration := valuesPerPause * valueLoadDuration * kv.GroupSize / time.Duration(max(len(state.Servers), kv.GroupSize))
 	err := content.VisitSorted(ctx, appendKey, func(key, value []byte) error {
 		l.addValue(ctx, kv.Key(key[len(key)-kv.KeySize:]), value)
+		if valueCount++; valueCount%valuesPerPause == 0 {
+			return pacer.WaitForStep(ctx, stepDuration)
+		}
 		return nil
 	})
 	if err == nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -107,7 +108,7 @@ func (j *importJob) replaceSignatures(ctx context.Context, content *zonefile.Zon
 	if j.signing.Keys == nil {
 		return readBatches(ctx, options, func(emit func([]zone.Record) error) error { return dnssec.UnsignZone(ctx, content, serial, emit) })
 	}
-	keys, err := dnssec.NewKeys(ctx, j.Signer, apex, j.signing.Keys.Clone())
+	keys, err := dnssec.NewKeys(ctx, pacedSigner{j.Signer, &overload.Pacer{GetLateness: j.GetLateness}}, apex, j.signing.Keys.Clone())
 	if err != nil {
 		return nil, err
 	}
@@ -141,6 +142,22 @@ func (j *importJob) replaceSignatures(ctx context.Context, content *zonefile.Zon
 		return nil, fmt.Errorf("sign zone %s: %w", zone.FormatName(apex), err)
 	}
 	return signed, nil
+}
+
+// signatureDuration is a signer's share of the time for one signature. It gives a paced signing at least 10,000 a second.
+const signatureDuration = 5 * time.Microsecond
+
+// pacedSigner yields to the lookups of the signers.
+type pacedSigner struct {
+	dnssec.TimedSigner
+	pacer *overload.Pacer
+}
+
+func (s pacedSigner) Sign(ctx context.Context, apex, key []byte, messages [][]byte) ([][]byte, error) {
+	if err := s.pacer.WaitForStep(ctx, time.Duration(len(messages))*signatureDuration); err != nil {
+		return nil, err
+	}
+	return s.TimedSigner.Sign(ctx, apex, key, messages)
 }
 
 // checkInputKeys refuses an input with a DNSKEY record that signing would drop. A key that has signed the input is

@@ -29,6 +29,7 @@ type Client struct {
 	// loadBudgets maps a kv.ShardID to a *semaphore.Weighted of maxLoadBytesPerShard.
 	loadBudgets    sync.Map
 	sourceLateness atomic.Pointer[latenessReport]
+	isPolling      atomic.Bool
 	closed         chan struct{}
 }
 

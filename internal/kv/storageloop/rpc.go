@@ -3,6 +3,7 @@ package storageloop
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/base/buildinfo"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
@@ -20,6 +21,7 @@ const exportPageScale = 4
 func (r *Runner) Serve(peer *transport.Peer) {
 	transport.Handle(peer, storagerpc.GetStatus, func(ctx context.Context, _ struct{}) (storagerpc.Status, error) { return r.GetStatus(ctx) })
 	transport.Handle(peer, storagerpc.ScanPinned, r.scanPinned)
+	transport.Handle(peer, storagerpc.GetLateness, r.getLateness)
 	// A release waits for the pin's readers, which may wait for the disk, so it runs outside the loop.
 	transport.Handle(peer, storagerpc.ReleasePin, func(ctx context.Context, pin kv.PinID) (struct{}, error) {
 		pins, err := call(ctx, r, func(host *shard.Host) (*shard.Pins, error) { return &host.Pins, nil })
@@ -79,6 +81,10 @@ func (r *Runner) confirmReplicas(ctx context.Context, confirm func(*shard.Host) 
 }
 
 // scanPinned reports the lateness of lookups, so that the reader can yield to lookups.
+func (r *Runner) getLateness(context.Context, struct{}) (time.Duration, error) {
+	return r.options.GetLookupLateness(), nil
+}
+
 func (r *Runner) scanPinned(ctx context.Context, request storagerpc.ScanRequest) (*pagemerge.Page, error) {
 	host := r.host.Load()
 	if host == nil {

@@ -22,6 +22,8 @@ var (
 	// ScanPinned returns one page of a pinned state. It fails with shard.ErrNotPinned on a member
 	// that has not applied the pin yet, or never will. Pass the pages of a quorum to pagemerge.Merge.
 	ScanPinned = transport.Method[ScanRequest, *pagemerge.Page]{Name: "node.scan"}
+	// GetLateness returns the time that the server's lookups wait for a processor. Earlier builds lack it.
+	GetLateness = transport.Method[struct{}, time.Duration]{Name: "node.lateness"}
 	// ReleasePin frees the pinned states of all shards of the server before their timeout.
 	ReleasePin = transport.Method[kv.PinID, struct{}]{Name: "node.release"}
 	// Adopt makes the server take its slot of a shard over from the present member. It returns at

@@ -74,7 +74,7 @@ func connect(ctx context.Context, path string, isObserver bool) (*Session, error
 	}
 	signers := signer.NewClient(session.Routes, session.Catalog, nil)
 	session.Catalog.SetAgreedClock(signers)
-	zones := &zoneio.Cluster{Store: session, Scanner: session, Catalog: session.Catalog, Signer: signers, GetLateness: session.GetLateness}
+	zones := &zoneio.Cluster{Store: session, Scanner: session, Catalog: session.Catalog, Signer: signers, GetLateness: session.PollLateness}
 	opened := &Session{
 		Session: session, File: file, Path: path,
 		Zones: zones, Keys: &keymanager.Manager{Zones: zones, Signers: signers},
