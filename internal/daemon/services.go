@@ -61,7 +61,7 @@ func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 	addService(controllerName, controller.NewController(controller.NewFleet(s.session.Routes), catalog, s.session, controller.Options{
 		DeadTimeout: s.config.Storage.DeadServerTimeout.Duration, ConfirmVersion: s.confirmVersion, Logger: s.logger,
 	}).Run)
-	addService("sequencer", sequencer.Run, notifier.Run)
+	addService("sequencer", sequencer.Run, notifier.Run).IsUrgent = true
 	addService("follower", follower.Run)
 	addService("key maintainer", maintainer.Run).RunsWithoutQuorum = true
 	addService("mirror repair", func(ctx context.Context) { front.zones.RunMirrorRepairs(ctx, front.coordinator, s.logger) })

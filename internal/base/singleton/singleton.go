@@ -42,6 +42,8 @@ type State struct {
 	IsSettled bool
 	// BusySubjects lists, in order, the subjects of the work in progress, which can outlast IsRunning; see BeginWork.
 	BusySubjects []string
+	// IsSilent is set by the other members, and says that Member has probably failed.
+	IsSilent bool
 }
 
 func compareStates(a, b State) int {
@@ -67,6 +69,8 @@ type Service struct {
 	Logger *slog.Logger
 	// RunsWithoutQuorum makes every member run the service that has reached no quorum of the group for stallTimeout.
 	RunsWithoutQuorum bool
+	// IsUrgent moves the service as soon as its State.IsSilent is set.
+	IsUrgent bool
 
 	// mutex guards the fields below.
 	mutex    sync.Mutex
@@ -191,7 +195,7 @@ func (s *Service) Update(ctx context.Context, view View) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	others := slices.DeleteFunc(slices.Clone(view.Others), func(other State) bool { return other.Service != s.Name })
+	others := slices.DeleteFunc(slices.Clone(view.Others), func(other State) bool { return other.Service != s.Name || s.IsUrgent && other.IsSilent })
 	s.state.Service, s.state.Member, s.state.IsPreferred = s.Name, view.Member, view.IsPreferred
 	switch {
 	case s.state.IsRunning:

@@ -146,6 +146,7 @@ func (z *zoneRound) repeatParts(ctx context.Context) error {
 	if err := new(head).appendEvents(z.round, z.zone, z.log.makeApexKey(z.zone), z.events, &z.effect); err != nil {
 		return err
 	}
+	z.defersParts = true
 	return z.storeParts(ctx, kv.ClassReplacement)
 }
 

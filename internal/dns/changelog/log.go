@@ -89,6 +89,8 @@ type cursor struct {
 	// FirstPart, which is random. Both need kv.Format4.
 	Delegated []kv.ZoneID `cbor:"15,keyasint,omitempty"`
 	FirstPart uint64      `cbor:"16,keyasint,omitempty"`
+	// IsBusy is a hint that the next round needs a pause.
+	IsBusy bool `cbor:"17,keyasint,omitempty"`
 
 	// version is that of the stored value; 0 if there is none.
 	version kv.Index
@@ -191,13 +193,19 @@ func checkSwap(result *kv.WriteResult) error {
 // Start returns once the shards journal their changes. An import calls it first, so that its zone has an
 // exact history from the imported serial on.
 func (l *Log) Start(ctx context.Context) error {
-	current, err := l.readCursor(ctx)
-	if err == nil && current.version == 0 {
-		if err = l.startGeneration(ctx, current); errors.Is(err, errSuperseded) {
-			return nil
-		}
-	}
+	_, err := l.readOrCreateCursor(ctx)
 	return err
+}
+
+func (l *Log) readOrCreateCursor(ctx context.Context) (*cursor, error) {
+	current, err := l.readCursor(ctx)
+	if err != nil || current.version != 0 {
+		return current, err
+	}
+	if err := l.startGeneration(ctx, current); err != nil && !errors.Is(err, errSuperseded) {
+		return nil, err
+	}
+	return l.readCursor(ctx)
 }
 
 // startGeneration replaces previous by a cursor at the present ends of the journals.

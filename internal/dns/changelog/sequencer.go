@@ -184,10 +184,7 @@ func (s *Sequencer) finishStart(ctx context.Context) (isFinished bool, err error
 
 // load continues from the stored cursor, whose round may be incomplete.
 func (s *Sequencer) load(ctx context.Context) error {
-	if err := s.log.Start(ctx); err != nil {
-		return err
-	}
-	round, err := s.log.readCursor(ctx)
+	round, err := s.log.readOrCreateCursor(ctx)
 	if err != nil {
 		return err
 	}
@@ -223,6 +220,10 @@ func (s *Sequencer) load(ctx context.Context) error {
 	for _, id := range round.Unsealed {
 		s.unsealed[id] = nil
 	}
+	readsAhead := round.IsBusy && !round.IsStarting && s.options.StartTask != nil
+	if readsAhead {
+		s.orderer.StartPauses(ctx, s.getLimitedJournals())
+	}
 	if round.ChunkSize > 0 {
 		return s.applyRoundInChunks(ctx, round)
 	}
@@ -232,7 +233,30 @@ func (s *Sequencer) load(ctx context.Context) error {
 	}
 	s.held = slices.DeleteFunc(slices.Clone(events), func(event journal.Event) bool { return round.To.Includes(&event) })
 	events = slices.DeleteFunc(events, func(event journal.Event) bool { return !round.To.Includes(&event) })
-	return s.applyRound(ctx, round, events, false, func() error { return nil })
+	s.log.runAll(2, func(index int) {
+		if index == 0 {
+			err = s.applyRound(ctx, round, events, false, func() error { return nil })
+		} else if readsAhead {
+			s.readBacklog(ctx)
+		}
+	})
+	return err
+}
+
+// readBacklog adds to s.held the events that have accumulated during a change of the sequencer. After an error, the next round reads them.
+func (s *Sequencer) readBacklog(ctx context.Context) {
+	journals := s.getLimitedJournals()
+	s.orderer.WaitForCounters(ctx, journals)
+	if reading, err := s.orderer.ReadEvents(ctx, journals, s.ends, s.held); err == nil {
+		s.ends, s.held = reading.Ends, reading.Events
+	}
+}
+
+// getLimitedJournals returns the journals of a new round.
+func (s *Sequencer) getLimitedJournals() journal.Journals {
+	journals := s.getJournals(s.rates.delegated)
+	journals.MaxMemory, journals.MaxBytes = s.options.MaxEventMemory, s.options.MaxBacklog
+	return journals
 }
 
 // handleReadError starts a new generation if a record is missing although the cursor has not moved, or if the
@@ -249,9 +273,7 @@ func (s *Sequencer) handleReadError(ctx context.Context, round *cursor, err erro
 }
 
 func (s *Sequencer) publishNewEvents(ctx context.Context) error {
-	journals := s.getJournals(s.rates.delegated)
-	journals.MaxMemory, journals.MaxBytes = s.options.MaxEventMemory, s.options.MaxBacklog
-	reading, err := s.orderer.ReadEvents(ctx, journals, s.ends, s.held)
+	reading, err := s.orderer.ReadEvents(ctx, s.getLimitedJournals(), s.ends, s.held)
 	if err != nil {
 		return s.handleReadError(ctx, s.cursor, err)
 	}
@@ -263,6 +285,7 @@ func (s *Sequencer) publishNewEvents(ctx context.Context) error {
 		published, held = nil, reading.Events
 	} else {
 		round, s.hasSkippedZone, s.idleSince = s.makeRound(cut, published), false, time.Time{}
+		round.IsBusy = journal.LacksInstant(held)
 		storeRound = shareCall(func() error { return s.log.writeCursor(ctx, round) })
 	}
 	if slices.ContainsFunc(published, journal.IsSummary) {

@@ -41,6 +41,9 @@ const (
 	// busyPassInterval replaces it beside a very busy zone, whose next pause a pass would delay.
 	busyPassInterval        = 3 * time.Second
 	slowTransactionInstants = 8
+	// A leader sends its counter from the second resumption on.
+	pausesPerCounter    = 2
+	counterPollInterval = 10 * time.Millisecond
 	// A backlog needs little memory. It may have backlogLimitFactor times Journals.MaxBytes, unless
 	// reading it takes over maxBacklogReadDuration: one round must read it again, and store it.
 	backlogLimitFactor     = 16
@@ -78,6 +81,21 @@ func (o *Orderer) Reset() {
 
 // Restart precedes a ReadEvents whose held events have lost their Instant.
 func (o *Orderer) Restart() { o.hasNewInstant = true }
+
+// StartPauses starts the series of pauses before the first ReadEvents. It needs PauseOptions.StartTask.
+func (o *Orderer) StartPauses(ctx context.Context, journals Journals) {
+	o.pauser.requestPauses(ctx, journals)
+}
+
+// WaitForCounters follows StartPauses. It returns once the leaders send their counters, which spares ReadEvents its passes, or after
+// passInterval.
+func (o *Orderer) WaitForCounters(ctx context.Context, journals Journals) {
+	for remaining := passInterval; remaining > 0 && o.IsPausing() && o.pauser.tails.countPauses() < pausesPerCounter; remaining -= counterPollInterval {
+		if journals.Store.Sleep(ctx, counterPollInterval) != nil {
+			return
+		}
+	}
+}
 
 // IsPausing reports whether a series of pauses is running. ReadEvents then returns what the leaders have sent so far.
 func (o *Orderer) IsPausing() bool { return o.pauser.isDelivering() }

@@ -120,6 +120,13 @@ func (t *tails) addPause(indexes []kv.Index, sentAt moment) {
 	}
 }
 
+// countPauses returns the number of pauses that takeNews would return.
+func (t *tails) countPauses() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.pauses)
+}
+
 // takeNews returns the pauses and records since its last call, and the latest counters.
 func (t *tails) takeNews(shardCount int) (taken news) {
 	t.mutex.Lock()

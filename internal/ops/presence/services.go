@@ -16,12 +16,14 @@ import (
 )
 
 const (
-	servicePollInterval   = 500 * time.Millisecond
+	servicePollInterval   = 250 * time.Millisecond
 	serviceUpdateInterval = 100 * time.Millisecond
 	// exchangePeriod is the time in which members that become eligible together learn each other's states.
-	exchangePeriod = 2 * (servicePollInterval + serviceUpdateInterval)
+	exchangePeriod = 1200 * time.Millisecond
 	// maxServiceStateAge is the silence after which a member's services move.
 	maxServiceStateAge = 2 * time.Second
+	// A member is silent once its reply is older than silenceTimeout plus the duration of that call.
+	silenceTimeout = 3 * servicePollInterval
 )
 
 // serviceStates holds the states of a member's services, and those that it has from the other members directly.
@@ -59,6 +61,11 @@ type serviceReply struct {
 	server     kv.ServerID
 	states     serviceStates
 	receivedAt time.Time
+	duration   time.Duration
+}
+
+func (r *serviceReply) isOverdue(now time.Time) bool {
+	return now.Sub(r.receivedAt) >= silenceTimeout+r.duration
 }
 
 // Run returns when ctx is done and every service has ended.
@@ -87,26 +94,51 @@ func (s *Services) pollMember(ctx context.Context, slot int) {
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, maxServiceStateAge)
+		startedAt := time.Now()
 		states, err := kvclient.Call(callContext, s.Routes, group.Servers[slot], servicesMethod, struct{}{})
 		cancel()
 		if err == nil {
 			s.mutex.Lock()
-			s.replies[slot] = serviceReply{group.Servers[slot], states, time.Now()}
+			s.replies[slot] = serviceReply{group.Servers[slot], states, time.Now(), time.Since(startedAt)}
 			s.mutex.Unlock()
 		}
 	}
 }
 
-// mergeRepliesLocked returns the states from the members themselves, and those that they have passed on.
+// mergeRepliesLocked returns the states from the members themselves, and those that they have passed on. A state is
+// silent only if this server hears from a quorum, and no member of that quorum hears from the state's member.
 func (s *Services) mergeRepliesLocked() (direct, indirect serviceStates) {
 	direct, indirect = serviceStates{}, serviceStates{}
+	now, heardCount := time.Now(), 1
 	for _, reply := range s.replies {
-		if time.Since(reply.receivedAt) < maxServiceStateAge {
-			direct[reply.server] = reply.states[reply.server]
-			maps.Copy(indirect, reply.states)
+		if !reply.isOverdue(now) {
+			heardCount++
+		}
+	}
+	for _, reply := range s.replies {
+		if now.Sub(reply.receivedAt) >= maxServiceStateAge {
+			continue
+		}
+		isSilent := reply.isOverdue(now) && heardCount >= kv.Quorum
+		direct[reply.server] = markSilent(reply.states[reply.server], isSilent)
+		for server, states := range reply.states {
+			if !isHeard(indirect[server]) {
+				indirect[server] = markSilent(states, isSilent || !isHeard(states))
+			}
 		}
 	}
 	return direct, indirect
+}
+
+func isHeard(states []singleton.State) bool { return len(states) > 0 && !states[0].IsSilent }
+
+// markSilent returns a copy of states with that IsSilent.
+func markSilent(states []singleton.State, isSilent bool) []singleton.State {
+	states = slices.Clone(states)
+	for index := range states {
+		states[index].IsSilent = isSilent
+	}
+	return states
 }
 
 func (s *Services) handlePoll(context.Context, struct{}) (serviceStates, error) {
@@ -130,7 +162,9 @@ func (s *Services) buildView() singleton.View {
 	if slices.Contains(group.Servers[:], s.Server) {
 		// The states that are passed on keep one broken link from starting a second instance.
 		direct, known := s.mergeRepliesLocked()
-		maps.Copy(known, direct)
+		for server, states := range direct {
+			known[server] = markSilent(states, !isHeard(known[server]))
+		}
 		delete(known, s.Server)
 		view.Others = slices.Concat(slices.Collect(maps.Values(known))...)
 		view.IsEligible = isLeader || 1+len(direct) >= kv.Quorum
