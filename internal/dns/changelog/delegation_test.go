@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
@@ -263,4 +264,44 @@ func TestPartsAreTrimmedOnFullDisks(t *testing.T) {
 			require.Len(t, texts, busyNameCount+4)
 		}
 	}
+}
+
+// recordingBudget grants up to limit bytes.
+type recordingBudget struct{ limit, size, peakSize int }
+
+func (b *recordingBudget) TryGrow(size int) bool {
+	if size <= b.limit {
+		b.size, b.peakSize = size, max(b.peakSize, size)
+	}
+	return size <= b.limit
+}
+
+func (b *recordingBudget) Release() { b.size = 0 }
+
+// Each delta has about 130 KB, and its parts take a round trip.
+func TestReaderFetchesSeveralDeltasAtOnceWithinItsBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := newBusyCluster(t)
+		serial := readSerial(t, c.Cluster)
+		c.RunRounds(24)
+		expected, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, &serial, nil)
+		require.NoError(t, err)
+		for limit, maxRoundTrips := range map[int]int{1 << 30: len(expected) / 2, 200_000: len(expected) + 2} {
+			log, budget := c.GetLog(), &recordingBudget{limit: limit}
+			log.Store = &distantStore{newLeaderStore(c.Memory.NewView())}
+			history, err := log.OpenHistory(t.Context(), c.Zone, &serial, nil)
+			require.NoError(t, err)
+			var actual []*changelog.Delta
+			history.Budget = budget
+			startedAt := time.Now()
+			require.NoError(t, history.Visit(t.Context(), func(delta *changelog.Delta) error {
+				actual = append(actual, delta)
+				return nil
+			}))
+			require.Equal(t, expected, actual, "limit=%d", limit)
+			require.LessOrEqual(t, int(time.Since(startedAt)/roundTrip), maxRoundTrips, "limit=%d", limit)
+			require.Less(t, budget.peakSize, 600_000, "limit=%d", limit)
+			require.Zero(t, budget.size, "limit=%d", limit)
+		}
+	})
 }

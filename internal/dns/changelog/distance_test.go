@@ -32,7 +32,7 @@ func (s *distantStore) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResul
 	if keys[0] == kv.MakeShardKey(kv.JournalZone, 1, s.GetShardCount(), 0) {
 		defer time.Sleep(roundTrip) // Some counter needs a write-back.
 	}
-	time.Sleep(roundTrip / 2)
+	time.Sleep(roundTrip/2 + drawJitter(newCallRandom(fmt.Append(nil, keys[0], len(keys)))))
 	defer time.Sleep(roundTrip / 2)
 	return s.Store.Read(ctx, keys...)
 }
@@ -41,7 +41,8 @@ func (s *distantStore) Write(ctx context.Context, writes ...kv.Write) []kv.Write
 	if len(writes) == 0 {
 		return nil
 	}
-	if time.Sleep(roundTrip / 2); writes[0].IsLogged() {
+	jitter := drawJitter(newCallRandom(fmt.Append(nil, writes[0].Kind, writes[0].GetShard(s.GetShardCount()), len(writes))))
+	if time.Sleep(roundTrip/2 + jitter); writes[0].IsLogged() {
 		time.Sleep(2 * roundTrip)
 	}
 	defer time.Sleep(roundTrip / 2)

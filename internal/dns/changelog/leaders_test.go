@@ -82,3 +82,10 @@ func (s *leaderStore) readTail(ctx context.Context, shard kv.ShardID, counterKey
 	journal.AbridgeTail(tail.Records, request)
 	return tail.Encode()
 }
+
+// forgetTails makes each leader send no record with its next resumption, like one that has just been elected.
+func (s *leaderStore) forgetTails() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.nextRecords)
+}

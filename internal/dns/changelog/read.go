@@ -194,20 +194,24 @@ func (l *Log) waitUntilSealed(ctx context.Context, id kv.ZoneID, poll *poller) (
 // WaitForSeal returns once the history has reached serial, which the zone's apex has shown. The apex shows
 // a serial before it is sealed. After about timeout, it returns ErrNotSealed.
 func (l *Log) WaitForSeal(ctx context.Context, id kv.ZoneID, serial uint32, timeout time.Duration) error {
+	_, err := l.waitForSeal(ctx, id, serial, timeout)
+	return err
+}
+
+func (l *Log) waitForSeal(ctx context.Context, id kv.ZoneID, serial uint32, timeout time.Duration) (*zoneState, error) {
 	for poll := l.newPoller(timeout); ; {
 		state, err := l.readCursorAndHead(ctx, id)
 		switch {
 		case err != nil:
-			return err
+			return nil, err
 		case state.head.Serial == nil:
 			// The serial may be the imported one, which gets no seal.
-			_, err = l.waitUntilSealed(ctx, id, poll)
-			return err
+			return l.waitUntilSealed(ctx, id, poll)
 		case !zone.IsSerialNewer(serial, *state.head.Serial):
-			return nil
+			return state, nil
 		}
 		if err := cmp.Or(l.checkNotRebuilt(ctx, id), poll.sleep(ctx)); err != nil {
-			return err
+			return nil, err
 		}
 	}
 }

@@ -34,7 +34,7 @@ type MemoryBudget interface {
 	Release()
 }
 
-// History is a range of consecutive deltas of a zone. It reads them on demand, and holds one delta and at most
+// History is a range of consecutive deltas of a zone. It reads them on demand, and holds one delta, maxQueuedBytes of others, and at most
 // segmentsPerRead segments beyond maxCachedBytes. It is not safe for concurrent use.
 type History struct {
 	// Budget, unless nil, limits the memory of the deltas.
@@ -48,6 +48,8 @@ type History struct {
 	// cache maps the number of a segment to its batches, or to nil if it is trimmed.
 	cache       map[uint64][]batch
 	cachedBytes int
+	// queuedBytes is the size of the earlier deltas that Visit still holds.
+	queuedBytes int
 }
 
 // position precedes a batch, which is the first of a later segment unless it is in segment. The head's tail counts as the segment NextSegment.
@@ -60,6 +62,19 @@ func (l *Log) OpenHistory(ctx context.Context, served *catalog.Zone, first, last
 	if err != nil {
 		return nil, err
 	}
+	return l.openHistoryAt(ctx, served, state, first, last)
+}
+
+// OpenHistoryAfterSeal is WaitForSeal for serial, followed by OpenHistory from first to the latest seal.
+func (l *Log) OpenHistoryAfterSeal(ctx context.Context, served *catalog.Zone, first, serial uint32, timeout time.Duration) (*History, error) {
+	state, err := l.waitForSeal(ctx, served.ID, serial, timeout)
+	if err != nil {
+		return nil, err
+	}
+	return l.openHistoryAt(ctx, served, state, &first, nil)
+}
+
+func (l *Log) openHistoryAt(ctx context.Context, served *catalog.Zone, state *zoneState, first, last *uint32) (*History, error) {
 	h := &History{log: l, zone: served, head: state.head, cache: map[uint64][]batch{}}
 	if err := h.checkServed(ctx, h.head.catalogVersion); err != nil {
 		return nil, err
@@ -89,24 +104,6 @@ func (l *Log) OpenHistory(ctx context.Context, served *catalog.Zone, first, last
 // IsEmpty reports whether the range has no delta.
 func (h *History) IsEmpty() bool { return h.start == h.end }
 
-// Visit passes the deltas to visit, oldest first, until that fails. It returns ErrNoHistory if a trim overtakes it, or if
-// Budget refuses the first delta. It waits for the memory of a later one.
-func (h *History) Visit(ctx context.Context, visit func(*Delta) error) error {
-	for start := h.start; start.batch < h.end.batch; {
-		delta, end, err := h.readDelta(ctx, start)
-		if err == nil {
-			start, err = end, visit(delta)
-		}
-		if h.releaseMemory(); errors.Is(err, errMemoryInUse) && start != h.start {
-			err = h.log.Store.Sleep(ctx, memoryRetryDelay)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // ReadLastSOA returns the SOA record at the end of the range, which must not be empty.
 func (h *History) ReadLastSOA(ctx context.Context) (zone.Record, error) {
 	defer h.releaseMemory()
@@ -130,18 +127,15 @@ func (h *History) releaseMemory() {
 	}
 }
 
-// readDelta returns the delta at start, without the changes that cancel out, and the position after it.
-func (h *History) readDelta(ctx context.Context, start position) (*Delta, position, error) {
-	batches, end, err := h.readBatches(ctx, start)
-	if err == nil {
-		batches, err = h.readParts(ctx, batches)
-	}
+// sumBatches returns the delta of a result of readBatches, without the changes that cancel out. It may run beside the other methods.
+func (h *History) sumBatches(ctx context.Context, batches []*batch) (*Delta, error) {
+	batches, err := h.readParts(ctx, batches)
 	if err != nil {
-		return nil, end, err
+		return nil, err
 	}
 	delta, err := sumChanges(func(visit recordVisitor) error { return visitChanges(batches, h.zone, visit) })
 	delta.Time = time.UnixMicro(batches[len(batches)-1].Time)
-	return &delta, end, h.checkDelta(&delta, err)
+	return &delta, h.checkDelta(&delta, err)
 }
 
 // checkDelta takes the results of sumChanges.
@@ -168,7 +162,7 @@ func (h *History) readBatches(ctx context.Context, next position) (batches []*ba
 				continue
 			}
 			batches, size, next.batch = append(batches, current), size+current.getChangesSize(), next.batch+1
-			if h.Budget != nil && !h.Budget.TryGrow(size) {
+			if h.Budget != nil && !h.Budget.TryGrow(h.queuedBytes+size) {
 				return nil, next, errMemoryInUse
 			}
 			if current.Seal != nil {

@@ -180,10 +180,11 @@ func (c *follower) applyLastDeltas(ctx context.Context) error {
 
 func (c *follower) applyDeltas(ctx context.Context) error {
 	// A zone that has never changed has no history.
-	if soa, err := c.ReadSOA(ctx, c.replaced); err != nil || soa.GetSerial(0) == c.serial {
+	soa, err := c.ReadSOA(ctx, c.replaced)
+	if err != nil || soa.GetSerial(0) == c.serial {
 		return err
 	}
-	history, err := c.openNewDeltas(ctx, c.replaced, c.serial)
+	history, err := c.openNewDeltas(ctx, c.replaced, c.serial, &soa)
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (c *Cluster) TransferChanges(ctx context.Context, served *catalog.Zone, ser
 	if soa.FollowsClock() {
 		return changelog.ErrNoHistory
 	}
-	history, err := c.openNewDeltas(ctx, served, serial)
+	history, err := c.openNewDeltas(ctx, served, serial, &soa)
 	if err != nil {
 		return err
 	}
@@ -100,14 +100,7 @@ func (c *Cluster) TransferChanges(ctx context.Context, served *catalog.Zone, ser
 	return visit([]zone.Record{last})
 }
 
-// openNewDeltas returns the deltas from serial up to at least every serial that an SOA query has shown.
-func (c *Cluster) openNewDeltas(ctx context.Context, served *catalog.Zone, serial uint32) (*changelog.History, error) {
-	soa, err := c.ReadSOA(ctx, served)
-	if err == nil {
-		err = c.GetLog().WaitForSeal(ctx, served.ID, soa.GetSerial(0), sealTimeout)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return c.GetLog().OpenHistory(ctx, served, &serial, nil)
+// openNewDeltas returns the deltas from serial up to at least that of soa, a result of ReadSOA.
+func (c *Cluster) openNewDeltas(ctx context.Context, served *catalog.Zone, serial uint32, soa *zone.SOA) (*changelog.History, error) {
+	return c.GetLog().OpenHistoryAfterSeal(ctx, served, serial, soa.GetSerial(0), sealTimeout)
 }
