@@ -12,6 +12,7 @@ import (
 	"github.com/stripedns/stripedns/internal/bench/flood"
 	"github.com/stripedns/stripedns/internal/bench/registry"
 	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 )
@@ -65,6 +66,11 @@ no other address can be given. The flood ends after --duration, or on SIGINT or 
 	flags.Float64Var(&options.Rate, "rate", 100_000, "datagrams or connections per port and second")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "duration, at most "+flood.MaxDuration.String())
 	flags.IntVar(&options.NetworkCount, "networks", 0, "number of simulated resolvers of its own; 0 uses those of the ordinary load")
+	flags.BoolVar(&options.SharesNetworks, "shared", false, "take the --networks from the most popular resolvers of the ordinary load")
+	flags.Func("suffix", "put the random labels of --kind subdomains below this `NAME`", func(text string) (err error) {
+		options.Suffix, err = zone.ParseName(text)
+		return err
+	})
 	flags.DurationVar(&options.Ramp, "ramp", 0, "time in which the rate rises exponentially from a thousandth of --rate")
 	flags.IntVar(&options.ThreadCount, "threads", 0, "threads that send datagrams; 0 is one per core")
 	addJSONFlag(command, &isJSON)
@@ -73,16 +79,16 @@ no other address can be given. The flood ends after --duration, or on SIGINT or 
 }
 
 // findPopularGroup returns a test for the names that share the group of the zone's most popular name.
-func findPopularGroup(ctx context.Context, clusterPath string, zone *registry.Zone) (isInGroup func(name []byte) bool, err error) {
+func findPopularGroup(ctx context.Context, clusterPath string, names *registry.Zone) (isInGroup func(name []byte) bool, err error) {
 	session, err := admin.Connect(ctx, clusterPath)
 	if err != nil {
 		return nil, err
 	}
 	defer session.Close()
-	state, popularName := session.Catalog.GetState(), zone.AppendName(nil, 0)
+	state, popularName := session.Catalog.GetState(), names.AppendName(nil, 0)
 	served := state.Route(popularName).Zone
 	if served == nil {
-		return nil, fmt.Errorf("the cluster does not serve zone %s", zone.Spec().Origin)
+		return nil, fmt.Errorf("the cluster does not serve zone %s", names.Spec().Origin)
 	}
 	getServers := func(name []byte) [kv.GroupSize]kv.ServerID {
 		return state.Groups[state.MakeKey(served.ID, name).Shard(state.ShardCount)].Servers

@@ -130,17 +130,13 @@ groups:
 
   - name: stripedns-lookups
     rules:
-      # Queries that are dropped as part of a flood are left out. StripednsSheddingQueries reports them.
-      - record: stripedns:dns_lost_queries:rate1m
-        expr: sum(rate(stripedns_dns_dropped_total{reason=~"expired|receive_buffer|send_buffer"}[1m]))
+      # The queries of a flood are left out. StripednsSheddingQueries reports them.
       - alert: StripednsLookupFailures
-        expr: >-
-          (sum(rate(stripedns_dns_responses_total{rcode="SERVFAIL"}[1m])) + stripedns:dns_lost_queries:rate1m)
-          / (sum(rate(stripedns_dns_responses_total[1m])) + stripedns:dns_lost_queries:rate1m) > 0.001
+        expr: sum(rate(stripedns_dns_ordinary_failures_total[1m])) / sum(rate(stripedns_dns_ordinary_queries_total[1m])) > 0.001
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of queries get no response or SERVFAIL."
+          summary: "{{ $value | humanizePercentage }} of the ordinary queries get no response, SERVFAIL, or TC from a limit."
       - alert: StripednsRefusedQueries
         expr: sum(rate(stripedns_dns_responses_total{rcode="REFUSED"}[5m])) / sum(rate(stripedns_dns_responses_total[5m])) > 0.25
         for: 5m
@@ -180,7 +176,7 @@ groups:
       - alert: StripednsSheddingQueries
         expr: >-
           rate(stripedns_dns_shed_total[1m])
-          + sum without (reason) (rate(stripedns_dns_dropped_total{reason=~"expired|flood|receive_buffer"}[1m])) > 10
+          + sum without (reason) (rate(stripedns_dns_dropped_total{reason=~"expired|flood|rate_limit|receive_buffer"}[1m])) > 10
         for: 1m
         labels: {severity: warning}
         annotations:

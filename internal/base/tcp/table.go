@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -24,7 +25,8 @@ type Policy[C comparable] struct {
 
 // Table tracks open connections. It is safe for concurrent use.
 type Table[C comparable] struct {
-	policy Policy[C]
+	policy   Policy[C]
+	maxCount atomic.Int64
 
 	mutex   sync.Mutex
 	entries map[C]*entry
@@ -47,13 +49,23 @@ type entry struct {
 
 // NewTable returns an empty table. It lowers MaxCount to the table's share of the file descriptors.
 func NewTable[C comparable](policy Policy[C]) *Table[C] {
+	t := &Table[C]{policy: policy, entries: map[C]*entry{}, byClient: map[netip.Prefix]*clientConnections{}}
+	t.SetLimits(policy.MaxCount, policy.MaxCountPerClient)
+	return t
+}
+
+// SetLimits replaces those of the policy for further connections.
+func (t *Table[C]) SetLimits(maxCount, maxCountPerClient int) {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
-	if share := limit.Cur / descriptorShareDivisor; uint64(policy.MaxCount) > share {
-		slog.Warn("RLIMIT_NOFILE lowers a limit on connections", "rlimit", limit.Cur, "configured", policy.MaxCount, "effective", share)
-		policy.MaxCount = int(share)
+	if share := limit.Cur / descriptorShareDivisor; uint64(maxCount) > share {
+		slog.Warn("RLIMIT_NOFILE lowers a limit on connections", "rlimit", limit.Cur, "configured", maxCount, "effective", share)
+		maxCount = int(share)
 	}
-	return &Table[C]{policy: policy, entries: map[C]*entry{}, byClient: map[netip.Prefix]*clientConnections{}}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.maxCount.Store(int64(maxCount))
+	t.policy.MaxCountPerClient = maxCountPerClient
 }
 
 // Add registers connection. At a limit it evicts an idle connection, or returns false if it finds
@@ -64,7 +76,7 @@ func (t *Table[C]) Add(connection C, client netip.Prefix) bool {
 	if own := t.byClient[client]; client.IsValid() && own != nil && own.count >= t.policy.MaxCountPerClient && !t.evictOldestLocked(&own.candidates) {
 		return false
 	}
-	if len(t.entries) >= t.policy.MaxCount && !t.evictOldestLocked(&t.candidates) {
+	if len(t.entries) >= t.GetMaxCount() && !t.evictOldestLocked(&t.candidates) {
 		return false
 	}
 	if t.byClient[client] == nil {
@@ -149,7 +161,7 @@ func (t *Table[C]) removeLocked(connection C) {
 }
 
 // GetMaxCount returns the effective Policy.MaxCount. It takes no lock.
-func (t *Table[C]) GetMaxCount() int { return t.policy.MaxCount }
+func (t *Table[C]) GetMaxCount() int { return int(t.maxCount.Load()) }
 
 // Len returns the number of registered connections.
 func (t *Table[C]) Len() int {

@@ -87,6 +87,10 @@ type Options struct {
 	Ramp time.Duration
 	// NetworkCount, if positive, replaces the resolvers of the ordinary load by that many others, each in its own network.
 	NetworkCount int
+	// SharesNetworks makes those the most popular resolvers of the ordinary load.
+	SharesNetworks bool
+	// Suffix, if set, is the wire-format name below which a Subdomains flood has its random labels.
+	Suffix []byte
 	// IsInGroup selects the lower-case wire-format names of a Group flood.
 	IsInGroup func(name []byte) bool
 	// ThreadCount is the number of threads that send datagrams. 0 selects one per core.
@@ -115,6 +119,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("flood ramp is %v, expected 0 to the duration %v", o.Ramp, o.Duration)
 	case o.NetworkCount < 0 || o.NetworkCount > MaxNetworkCount:
 		return fmt.Errorf("flood network count is %d, expected 0 to %d", o.NetworkCount, MaxNetworkCount)
+	case o.Suffix != nil && (o.Kind != Subdomains || len(o.Suffix) > maxSuffixSize):
+		return fmt.Errorf("a flood's suffix needs the kind %s, and at most %d bytes", Subdomains, maxSuffixSize)
 	case o.ThreadCount < 0 || o.ThreadCount > maxThreadCount:
 		return fmt.Errorf("flood thread count is %d, expected 0 to %d", o.ThreadCount, maxThreadCount)
 	}
@@ -166,7 +172,7 @@ func Run(ctx context.Context, options Options) ([]report.Flood, error) {
 	ctx, cancel := context.WithTimeout(ctx, options.Duration)
 	defer cancel()
 	for _, p := range ports {
-		if p.kind.HasQueries() {
+		if p.kind.HasQueries() && !options.SharesNetworks {
 			err = errors.Join(err, proveNetworks(ctx, p, options.NetworkCount, pool[0][0]))
 		}
 	}

@@ -16,6 +16,7 @@ import (
 const (
 	// subdomainLength makes a collision with an existing name impossible: those have at most 16 letters.
 	subdomainLength = 17
+	maxSuffixSize   = dnswire.MaxNameLength - 1 - subdomainLength
 	minJunkSize     = 32
 	maxJunkSize     = 256
 	// maxPoolSize bounds the existing names of a flood, and maxPoolScan the names that are examined for them.
@@ -71,11 +72,16 @@ type datagramSource struct {
 func newDatagramSource(options *Options, pool namePool) *datagramSource {
 	popularName := options.Zone.AppendName(nil, 0)
 	subdomain := append(make([]byte, 1+subdomainLength), popularName[1+popularName[0]:]...)
+	if options.Suffix != nil {
+		subdomain = append(subdomain[:1+subdomainLength], options.Suffix...)
+	}
 	subdomain[0] = subdomainLength
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], rand.Uint64())
 	drawResolver := load.NewResolverSampler()
-	if options.NetworkCount > 0 {
+	if options.NetworkCount > 0 && options.SharesNetworks {
+		drawResolver = func() netip.Addr { return load.GetResolverAddress(rand.Uint64N(uint64(options.NetworkCount))) }
+	} else if options.NetworkCount > 0 {
 		drawResolver = func() netip.Addr { return getNetworkAddress(rand.IntN(options.NetworkCount)) }
 	}
 	return &datagramSource{

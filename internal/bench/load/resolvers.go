@@ -18,7 +18,7 @@ func CanSimulateClients(server netip.AddrPort) bool {
 // Zipf distribution, so most resolvers send few queries. It is not safe for concurrent use.
 func NewResolverSampler() func() netip.Addr {
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), minZipfExponent, 1, resolverCount-1)
-	return func() netip.Addr { return getResolverAddress(zipf.Uint64()) }
+	return func() netip.Addr { return GetResolverAddress(zipf.Uint64()) }
 }
 
 // newResolverRotation returns a function that returns each resolver's address in turn.
@@ -26,11 +26,12 @@ func newResolverRotation() func() netip.Addr {
 	index := rand.Uint64N(resolverCount)
 	return func() netip.Addr {
 		index = (index + 1) % resolverCount
-		return getResolverAddress(index)
+		return GetResolverAddress(index)
 	}
 }
 
-func getResolverAddress(index uint64) netip.Addr {
+// GetResolverAddress returns that of a simulated resolver. Index 0 is the most popular.
+func GetResolverAddress(index uint64) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, 16 + byte(index>>8), byte(index), 53})
 }
 

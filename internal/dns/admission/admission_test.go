@@ -316,7 +316,7 @@ func TestExemptClientLosesOnlyItsUnknownNamesInAnOverload(t *testing.T) {
 
 func TestConfiguredLimitIsSharedLikeTheCapacity(t *testing.T) {
 	m := newModel(1)
-	m.gate.policy.options.MaxLookupsPerSecond = 1000
+	m.gate.policy.SetMaxLookupsPerSecond(1000)
 	ordinary := m.addStream(stream{rate: 300, firstNetwork: resolvers, networkCount: 1})
 	m.run(time.Second)
 	flood := m.addStream(stream{rate: 1000, firstNetwork: resolvers, networkCount: 1, absentShare: 1})

@@ -192,7 +192,7 @@ func (g *Gate) Admit(query *Query) (verdict Verdict, ticket Ticket) {
 			g.counts.refusedNames++
 		}
 	}
-	if rate := g.policy.options.MaxLookupsPerSecond; verdict == Admit && rate > 0 {
+	if rate := g.policy.maxLookupsPerSecond.Load(); verdict == Admit && rate > 0 {
 		interval := time.Second / time.Duration(rate)
 		hasToken := g.policy.limit.TryTake(interval, FullDelay+interval, g.now)
 		if !hasToken {
@@ -330,6 +330,18 @@ func (g *Gate) AdmitInvalid(request *Query) bool {
 	}
 	g.advanceSample()
 	return g.judgeSuspect(request, g.observe(request.Client, request.getFlags()), Invalid) == Admit
+}
+
+// RecordBlocked counts a query that an operator's rule has refused, and that Admit therefore does not see. If those alone
+// overload the worker, the socket filter still has to take over the new networks.
+func (g *Gate) RecordBlocked(client netip.Addr) {
+	if g.counts.total++; !g.isOverloaded {
+		return
+	}
+	g.lookupBalance.add(-1)
+	if state := g.policy.state; g.level > LevelStep && !state.isEstablished(g.observe(client, 0)) {
+		g.recordSource(client, &state.Newcomers, true)
+	}
 }
 
 // MayReadStream reports whether the next query of a connection from client may be read now. A connection can wait, so it gives

@@ -90,8 +90,9 @@ type Policy struct {
 	// limit is the queue that Options.MaxLookupsPerSecond would have, and truncations limits the responses with TC.
 	limit, truncations ratelimit.SharedBucket
 	// standingTime is a time.Duration. It grows while a queue is above overload.TargetDelay, and shrinks otherwise.
-	standingTime atomic.Int64
-	gateCount    atomic.Int32
+	standingTime        atomic.Int64
+	gateCount           atomic.Int32
+	maxLookupsPerSecond atomic.Int64
 	// streamCosts holds the part of Network.Cost that connections have caused, for each bucket of State.History.
 	streamCosts [HistoryBucketCount]Counter
 
@@ -118,11 +119,15 @@ func NewPolicy(options Options) *Policy {
 	if options.GetKernelDrops == nil {
 		p.options.GetKernelDrops = func() (none [VerdictCount]uint64) { return none }
 	}
+	p.SetMaxLookupsPerSecond(options.MaxLookupsPerSecond)
 	p.state.HashSeed = options.HashSeed
 	p.state.advanceClock()
 	p.state.Level.Store(int64(-FullLevel))
 	return p
 }
+
+// SetMaxLookupsPerSecond replaces Options.MaxLookupsPerSecond.
+func (p *Policy) SetMaxLookupsPerSecond(rate int) { p.maxLookupsPerSecond.Store(int64(rate)) }
 
 // GetState returns the state that filters read.
 func (p *Policy) GetState() *State { return p.state }

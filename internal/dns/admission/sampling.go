@@ -56,6 +56,17 @@ func (g *Gate) recordSource(client netip.Addr, network *Network, isRefused bool)
 	}
 }
 
+// IsSampling reports whether the sockets pass only a sample from some source.
+func (g *Gate) IsSampling() bool { return len(g.sampler.sampling) > 0 }
+
+// GetSampleShift returns the element of Sampling that applies to client.
+func (g *Gate) GetSampleShift(client netip.Addr) int {
+	if state := g.policy.state; state.isEstablished(g.observe(client, 0)) {
+		return g.sampler.sampling[state.hashNetwork(client)]
+	}
+	return g.sampler.sampling[NewNetworks]
+}
+
 // UpdateSampling follows each batch. While sampling is not empty, it must also be called without queries, every FullDelay.
 // The result is valid until the next call.
 func (g *Gate) UpdateSampling(queue Queue, now time.Duration) (sampling Sampling, hasChanged bool) {

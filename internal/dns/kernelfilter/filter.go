@@ -19,10 +19,12 @@ import (
 	"net/netip"
 	"runtime"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/link"
+	"github.com/cilium/ebpf/ringbuf"
 	"golang.org/x/sys/unix"
 
 	"github.com/stripedns/stripedns/internal/catalog"
@@ -47,6 +49,8 @@ type sharedMemory struct {
 	hasAnchors atomic.Uint32
 	// anchorLengths[n] is not 0 if an anchor of n bytes was ever in the map.
 	anchorLengths [256]atomic.Uint32
+	// sampleMask is one less than the number of drops for each sample, which is a power of 2.
+	sampleMask atomic.Uint32
 }
 
 // Options configures a Filter.
@@ -64,6 +68,8 @@ type Filter struct {
 	options Options
 	// nameFilters holds one array of blocks per shard, and scratch one scratchMemory per processor.
 	sharedMap, anchors, nameFilters, scratch *ebpf.Map
+	sampleRing                               *ebpf.Map
+	sampleReader                             *ringbuf.Reader
 	// shared stays mapped for the life of the process, because an admission.Policy refers to it.
 	shared   *sharedMemory
 	programs map[*hook]*ebpf.Program
@@ -88,6 +94,7 @@ func (f *Filter) load(state *catalog.State) (err error) {
 		&f.sharedMap:   {Type: ebpf.Array, KeySize: 4, ValueSize: sharedSize, MaxEntries: 1, Flags: unix.BPF_F_MMAPABLE},
 		&f.anchors:     {Type: ebpf.Hash, KeySize: anchorKeySize, ValueSize: 8, MaxEntries: maxAnchorCount, Flags: unix.BPF_F_NO_PREALLOC},
 		&f.nameFilters: {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: shardLimit, InnerMap: describeBlockArray(1)},
+		&f.sampleRing:  {Type: ebpf.RingBuf, MaxEntries: sampleRingBytes},
 		&f.scratch:     {Type: ebpf.PerCPUArray, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(scratchMemory{})), MaxEntries: 1},
 	} {
 		if *target, err = ebpf.NewMap(spec); err != nil {
@@ -95,6 +102,11 @@ func (f *Filter) load(state *catalog.State) (err error) {
 		}
 		f.closers = append(f.closers, *target)
 	}
+	if f.sampleReader, err = ringbuf.NewReader(f.sampleRing); err != nil {
+		return err
+	}
+	f.sampleReader.SetDeadline(time.Unix(1, 0))
+	f.closers = append(f.closers, f.sampleReader)
 	memory, err := mapMemory(f.sharedMap)
 	if err != nil {
 		return err

@@ -43,6 +43,8 @@ type scratchMemory struct {
 	DatagramCount uint64
 	// Shard is 0 if the name was not routed. Hash is keyfilter.HashKey of its stripe's key.
 	Shard, Hash uint64
+	// Verdict and SampleMask describe a drop. Type has the bytes after the name, which prepareName erases.
+	Verdict, SampleMask, Type uint64
 	// SHA1State has a sixth word only for the alignment of the following fields.
 	SHA1State [6]uint32
 	SHA1Words [sha1WordCount]uint32
@@ -79,6 +81,9 @@ const (
 	atDatagramCount = int16(unsafe.Offsetof(scratchMemory{}.DatagramCount))
 	atShard         = int16(unsafe.Offsetof(scratchMemory{}.Shard))
 	atHash          = int16(unsafe.Offsetof(scratchMemory{}.Hash))
+	atVerdict       = int16(unsafe.Offsetof(scratchMemory{}.Verdict))
+	atSampleMask    = int16(unsafe.Offsetof(scratchMemory{}.SampleMask))
+	atType          = int16(unsafe.Offsetof(scratchMemory{}.Type))
 	atName          = int16(unsafe.Offsetof(scratchMemory{}.Name))
 )
 
@@ -132,6 +137,7 @@ func (f *Filter) assemble(hook *hook, state *catalog.State) asm.Instructions {
 	hook.deliver(a)
 	a.label("pass")
 	a.emit(asm.Mov.Imm(asm.R0, hook.passResult), asm.Return())
+	a.sampleAndDrop()
 	return a.code
 }
 

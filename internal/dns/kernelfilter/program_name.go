@@ -37,6 +37,8 @@ func (a *assembler) prepareName(onMalformed string) {
 	a.store(atNameEnd, offset)
 	a.load(size, atNameEnd, asm.DWord)
 	a.addressName(asm.R1, size)
+	a.emit(asm.LoadMem(asm.R0, asm.R1, atName, asm.Half))
+	a.store(atType, asm.R0)
 	a.emit(asm.Mov.Imm(asm.R0, 0))
 	for padding := int16(0); padding <= anchorKeySize; padding += 8 {
 		a.emit(asm.StoreMem(asm.R1, atName+padding, asm.R0, asm.DWord))

@@ -46,7 +46,9 @@ func (a *assembler) drop(verdict admission.Verdict) {
 	a.load(asm.R1, atDatagramCount, asm.DWord)
 	a.emit(asm.Add.Reg(asm.R0, asm.R1))
 	a.store(counter, asm.R0)
-	a.emit(asm.Mov.Imm(asm.R0, a.hook.dropResult), asm.Return())
+	a.emit(asm.Mov.Imm(asm.R0, int32(verdict)))
+	a.store(atVerdict, asm.R0)
+	a.emit(asm.Ja.Label("sample"))
 }
 
 // addToBalance leaves the balance at offset unchanged if the sum is outside its range.

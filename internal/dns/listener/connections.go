@@ -73,7 +73,7 @@ func (s *Server) acceptConnections(listener streamListener) {
 
 // getLimitedPrefix returns the addresses that share a connection limit with client, or zero if it has none.
 func (s *Server) getLimitedPrefix(client netip.Addr) netip.Prefix {
-	if containsAddress(s.config.RateLimit.Exempt, client) || containsAddress(s.config.Proxies, client) {
+	if containsAddress(s.limits.Load().RateLimit.Exempt, client) || containsAddress(s.config.Proxies, client) {
 		return netip.Prefix{}
 	}
 	return netip.PrefixFrom(client, min(client.BitLen(), clientIPv6Bits)).Masked()

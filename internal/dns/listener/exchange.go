@@ -87,7 +87,7 @@ func describeError(err error) failure {
 func (s *Server) getSizeLimit(e *exchange) int {
 	limit := dnswire.MaxMessageSize
 	if e.isDatagram() {
-		limit = max(min(int(e.request.EDNS.UDPSize), s.config.MaxUDPSize), dnswire.MinUDPSize)
+		limit = max(min(int(e.request.EDNS.UDPSize), s.limits.Load().MaxUDPSize), dnswire.MinUDPSize)
 	}
 	return limit - s.getTrailerSize(e)
 }
@@ -123,7 +123,7 @@ func (s *Server) getTrailerSize(e *exchange) (size int) {
 // finishResponse appends the OPT and TSIG records. The caller sets the Rcode, Version and Error of opt.
 func (s *Server) finishResponse(e *exchange, message []byte, opt dnswire.OPT, now time.Time) []byte {
 	if edns := &e.request.EDNS; edns.Present {
-		opt.UDPSize, opt.DNSSECOK = uint16(s.config.MaxUDPSize), edns.DNSSECOK
+		opt.UDPSize, opt.DNSSECOK = uint16(s.limits.Load().MaxUDPSize), edns.DNSSECOK
 		if !edns.RequestsVersion {
 			opt.Version = dnswire.Version{}
 		}

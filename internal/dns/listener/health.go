@@ -38,7 +38,12 @@ type Snapshot struct {
 	LookupP99        time.Duration `json:"lookup_p99_ns"`
 	// QueriesPerSecond counts every query that reached the socket, answered or not.
 	QueriesPerSecond float64 `json:"queries_per_second"`
-	// UnansweredShare is the share of them that clients saw fail: no response, or SERVFAIL.
+	// OrdinaryQueriesPerSecond leaves out an attack. OrdinaryFailedShare of those got no response, SERVFAIL, or TC from a limit.
+	OrdinaryQueriesPerSecond float64 `json:"ordinary_queries_per_second"`
+	OrdinaryFailedShare      float64 `json:"ordinary_failed_share"`
+	// BlockedShare is the share of all queries that a rule has dropped or truncated.
+	BlockedShare float64 `json:"blocked_share"`
+	// UnansweredShare is the share of all queries that got no response, or SERVFAIL.
 	UnansweredShare float64 `json:"unanswered_share"`
 	// TruncatedShare is the share of them that got an empty response with TC from a limit.
 	TruncatedShare float64 `json:"truncated_share"`
@@ -62,6 +67,8 @@ type sampler struct {
 	sampledAt time.Time
 	previous  totals
 	snapshot  Snapshot
+	// These are the sums over all snapshots.
+	ordinaryCount, ordinaryFailedCount float64
 }
 
 // GetSnapshot returns the recent rates and latencies. It takes no lock that a lookup holds for long.
@@ -74,6 +81,10 @@ func (s *Server) sampleIfDue(now time.Time) Snapshot {
 	if elapsed := now.Sub(state.sampledAt); elapsed >= sampleInterval {
 		current := s.getTotals()
 		state.snapshot = current.compareWith(&state.previous, elapsed)
+		count, failedCount := s.queryStats.EndPeriod(current.describePeriod(&state.previous, elapsed, &state.snapshot), *s.rules.Load())
+		if state.ordinaryCount, state.ordinaryFailedCount = state.ordinaryCount+count, state.ordinaryFailedCount+failedCount; count > 0 {
+			state.snapshot.OrdinaryQueriesPerSecond, state.snapshot.OrdinaryFailedShare = count/elapsed.Seconds(), failedCount/count
+		}
 		state.sampledAt, state.previous = now, current
 	}
 	return state.snapshot
@@ -86,11 +97,17 @@ func (t *totals) compareWith(earlier *totals, elapsed time.Duration) Snapshot {
 	failedCount := max(float64(t.responses[dns.RcodeServerFailure]-earlier.responses[dns.RcodeServerFailure])-refusedCount, 0)
 	shedCount := refusedCount + countDrops(dropExpired) + countDrops(dropFlood) + countDrops(dropReceiveBuffer)
 	floodTruncatedCount := float64(t.floodTruncatedCount - earlier.floodTruncatedCount)
-	queryCount := max(lookupCount+shedCount+floodTruncatedCount, 1)
+	ruleTruncatedCount := float64(t.ruleTruncatedCount - earlier.ruleTruncatedCount)
+	arrivalCount := lookupCount + shedCount + floodTruncatedCount + ruleTruncatedCount + countDrops(dropRule)
+	// The rate limit drops only responses that would have had TC.
+	truncatedCount := float64(t.truncatedCount-earlier.truncatedCount) + floodTruncatedCount + ruleTruncatedCount - countDrops(dropRateLimit)
+	withheldCount := countDrops(dropSendBuffer) + countDrops(dropRateLimit) + countDrops(dropUnresolvedNeighbor) + countDrops(dropRule)
+	queryCount := max(arrivalCount, 1)
 	return Snapshot{
-		QueriesPerSecond:       (lookupCount + shedCount + floodTruncatedCount) / elapsed.Seconds(),
-		UnansweredShare:        min((shedCount+failedCount+countDrops(dropSendBuffer))/queryCount, 1),
-		TruncatedShare:         min((float64(t.truncatedCount-earlier.truncatedCount)+floodTruncatedCount)/queryCount, 1),
+		QueriesPerSecond:       arrivalCount / elapsed.Seconds(),
+		UnansweredShare:        min((shedCount+failedCount+withheldCount)/queryCount, 1),
+		TruncatedShare:         min(max(truncatedCount, 0)/queryCount, 1),
+		BlockedShare:           (ruleTruncatedCount + countDrops(dropRule)) / queryCount,
 		FloodShare:             countDrops(dropFlood) / queryCount,
 		LookupsPerSecond:       lookupCount / elapsed.Seconds(),
 		LookupP50:              t.latency.getQuantileSince(&earlier.latency, 0.5),

@@ -23,11 +23,12 @@ const (
 	dropProxyHeader
 	dropRateLimit
 	dropUnresolvedNeighbor
+	dropRule
 	dropReasonCount
 )
 
 var dropReasons = [dropReasonCount]string{
-	"not_request", "expired", "flood", "receive_buffer", "send_buffer", "checksum", "proxy_header", "rate_limit", "unresolved_neighbor",
+	"not_request", "expired", "flood", "receive_buffer", "send_buffer", "checksum", "proxy_header", "rate_limit", "unresolved_neighbor", "rule",
 }
 
 // The reasons for which the server ends or refuses a connection, besides the idle timeout.
@@ -49,6 +50,7 @@ type workerCounters struct {
 	// refusals counts the dropped requests by verdict, and floodTruncatedCount the refused ones that got TC.
 	refusals            [admission.VerdictCount]atomic.Uint64
 	floodTruncatedCount atomic.Uint64
+	ruleTruncatedCount  atomic.Uint64
 	latency             latencyHistogram
 }
 
@@ -71,6 +73,7 @@ type totals struct {
 	refusals                                   [admission.VerdictCount]uint64
 	floodTruncatedCount, filteredCount         uint64
 	extraReads, blockingSteps, lateGlue        uint64
+	ruleTruncatedCount, kernelDropCount        uint64
 	xdpResponseCount                           uint64
 	multiRoundCount                            uint64
 	unprovenCount                              uint64
@@ -90,6 +93,7 @@ func (s *Server) getTotals() (sum totals) {
 			sum.refusals[verdict] += w.counters.refusals[verdict].Load()
 		}
 		sum.floodTruncatedCount += w.counters.floodTruncatedCount.Load()
+		sum.ruleTruncatedCount += w.counters.ruleTruncatedCount.Load()
 		sum.shedCount += w.counters.shedCount.Load()
 		sum.truncatedCount += w.counters.truncatedCount.Load()
 		sum.extraReads += w.driver.Counters.ExtraReads.Load()
@@ -115,6 +119,7 @@ func (s *Server) getTotals() (sum totals) {
 	}
 	for verdict, count := range s.backend.KernelFilter.GetDropCounts() {
 		sum.refusals[verdict] += count
+		sum.kernelDropCount += count
 	}
 	sum.drops[dropFlood] += sum.filteredCount
 	for _, count := range sum.refusals {
@@ -161,6 +166,7 @@ func (s *Server) WriteMetrics(out metrics.Writer) {
 	})
 	out.WriteCounter("dns_flood_truncated_total", "Queries that were taken for a flood, and got a response with TC.", sum.floodTruncatedCount)
 	s.writeZoneMetrics(out)
+	s.writeOrdinaryMetrics(out)
 	out.WriteCounter("dns_shed_total", "Lookups answered with SERVFAIL because of overload.", sum.shedCount)
 	out.WriteCounter("dns_rate_limited_total", "Responses truncated by the rate limit.", sum.truncatedCount)
 	out.WriteCounter("dns_rejected_total", "Requests without a valid signature or permission.", s.counters.rejectedCount.Load())

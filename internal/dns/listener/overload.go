@@ -33,6 +33,7 @@ func (w *worker) startBatch(queue admission.Queue) {
 	w.gate.StartBatch(queue, now.Sub(s.startedAt))
 	if now.Sub(w.sampledAt) >= sampleInterval/10 {
 		w.sampledAt = now
+		w.sampler.Adjust(now)
 		s.sampleIfDue(now)
 	}
 }
@@ -40,7 +41,11 @@ func (w *worker) startBatch(queue admission.Queue) {
 // refreshKernelLevel keeps the level and the time of the kernel filter current while no query reaches a worker.
 func (w *worker) refreshKernelLevel(ctx context.Context) {
 	for timeutil.Sleep(ctx, admission.FullDelay/2) == nil {
-		w.driver.RunBatch(func() { w.startBatch(admission.Queue{}) })
+		drops := w.server.backend.KernelFilter.TakeSamples()
+		w.driver.RunBatch(func() {
+			w.countKernelDrops(drops)
+			w.startBatch(admission.Queue{})
+		})
 	}
 }
 
@@ -52,7 +57,7 @@ func (w *worker) admitLookup(target query.Target) bool {
 	}
 	w.verdict, e.ticket = w.gate.Admit(&admission.Query{
 		Key: target.Key, IsAnchor: target.IsAnchor, IsNarrow: target.IsNarrow, Prefix: target.Prefix, AnchorPrefix: target.AnchorPrefix,
-		Client: e.client.Addr(), IsProven: e.isProven, IsExempt: containsAddress(s.config.ExemptFromQuotas, e.client.Addr()), IsStream: e.tcp != nil,
+		Client: e.client.Addr(), IsProven: e.isProven, IsExempt: s.isExemptFromQuotas(e.client.Addr()), IsStream: e.tcp != nil,
 		WindowFill: windowFill,
 	})
 	w.zoneCounts.recordQuery(target.Key.Zone(), e.request.Type, w.verdict == admission.Admit)
@@ -61,7 +66,7 @@ func (w *worker) admitLookup(target query.Target) bool {
 
 // admitInvalid reports whether a request that causes no lookup gets its response. If not, it has counted the drop.
 func (w *worker) admitInvalid(e *exchange) bool {
-	isExempt := e.signer != nil && e.signer.GetError() == 0 || e.udp != nil && containsAddress(w.server.config.ExemptFromQuotas, e.client.Addr())
+	isExempt := e.signer != nil && e.signer.GetError() == 0 || e.udp != nil && w.server.isExemptFromQuotas(e.client.Addr())
 	if isExempt || w.gate.AdmitInvalid(&admission.Query{Client: e.client.Addr(), IsProven: e.isProven, IsStream: e.tcp != nil}) {
 		return true
 	}
@@ -75,6 +80,7 @@ func (w *worker) refuseLookup(e *exchange) {
 		w.Respond(e, nil, kv.ErrOverloaded)
 		return
 	}
+	w.sampler.CountOutcome(e.client.Addr(), classifyRefusal(w.verdict), 1)
 	if w.gate.MayTruncate(w.verdict) {
 		w.counters.floodTruncatedCount.Add(1)
 		w.sendTruncated(e, dns.RcodeSuccess)

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -27,22 +28,25 @@ const fullResponses, emptyResponses responseClass = 0, 1
 
 // rateLimiter is a table of token buckets that hold one second of responses. All workers share it.
 type rateLimiter struct {
-	config RateLimit
+	config atomic.Pointer[RateLimit]
 	seed   maphash.Seed
 	// getBuckets allocates on first use.
 	getBuckets func() *[rateLimitBucketCount]ratelimit.SharedBucket
 }
 
 func newRateLimiter(config RateLimit) *rateLimiter {
-	return &rateLimiter{config: config, seed: maphash.MakeSeed(), getBuckets: sync.OnceValue(
+	limiter := &rateLimiter{seed: maphash.MakeSeed(), getBuckets: sync.OnceValue(
 		func() *[rateLimitBucketCount]ratelimit.SharedBucket {
 			return new([rateLimitBucketCount]ratelimit.SharedBucket)
 		})}
+	limiter.config.Store(&config)
+	return limiter
 }
 
 // appliesTo reports whether the response of e is limited. A signature proves no address, because anyone can repeat it.
 func (l *rateLimiter) appliesTo(e *exchange) bool {
-	return !l.config.Disabled && !e.isProven && !containsAddress(l.config.Exempt, e.client.Addr())
+	config := l.config.Load()
+	return !config.Disabled && !e.isProven && !containsAddress(config.Exempt, e.client.Addr())
 }
 
 func (l *rateLimiter) classify(source []byte, rcode int) responseClass {
@@ -51,11 +55,11 @@ func (l *rateLimiter) classify(source []byte, rcode int) responseClass {
 
 // admitIdentical counts one response. source is query.Answer.Source, which is the same for the names that one record can answer.
 func (l *rateLimiter) admitIdentical(client netip.Addr, source []byte, rcode int, now time.Duration) bool {
-	return l.take(client, l.classify(source, rcode), time.Second/time.Duration(l.config.ResponsesPerSecond), now)
+	return l.take(client, l.classify(source, rcode), time.Second/time.Duration(l.config.Load().ResponsesPerSecond), now)
 }
 
 func (l *rateLimiter) admitBytes(client netip.Addr, class responseClass, size int, now time.Duration) bool {
-	return l.take(client, class, min(time.Duration(size)*time.Second/time.Duration(l.config.BytesPerSecond), time.Second), now)
+	return l.take(client, class, min(time.Duration(size)*time.Second/time.Duration(l.config.Load().BytesPerSecond), time.Second), now)
 }
 
 func (l *rateLimiter) take(client netip.Addr, class responseClass, cost, now time.Duration) bool {

@@ -38,7 +38,7 @@ func (w *worker) handleSamplingTimeout() {
 func (l *udpListener) setSampling(sampling admission.Sampling) error {
 	s := l.worker.server
 	program, err := socketfilter.Compile(sampling, socketfilter.Options{
-		State: s.policy.GetState(), IsIPv4: l.conn.LocalAddress().Addr().Is4(), Exempt: slices.Concat(s.config.Proxies, s.config.ExemptFromQuotas),
+		State: s.policy.GetState(), IsIPv4: l.conn.LocalAddress().Addr().Is4(), Exempt: slices.Concat(s.config.Proxies, s.limits.Load().ExemptFromQuotas),
 	})
 	if err == nil {
 		err = l.conn.SetFilter(program)

@@ -32,6 +32,8 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/kernelfilter"
 	"github.com/stripedns/stripedns/internal/dns/query"
+	"github.com/stripedns/stripedns/internal/dns/querystats"
+	"github.com/stripedns/stripedns/internal/dns/rule"
 	"github.com/stripedns/stripedns/internal/dns/tap"
 	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/update"
@@ -82,6 +84,11 @@ type Server struct {
 	backend   Backend
 	startedAt time.Time
 	addresses []netip.AddrPort
+
+	// limits is config with the changes of SetLimits.
+	limits     atomic.Pointer[Config]
+	rules      atomic.Pointer[rule.Set]
+	queryStats *querystats.Recorder
 
 	staleAnswerCount atomic.Uint64
 
@@ -140,7 +147,9 @@ func Listen(config Config, backend Backend) (*Server, error) {
 	}
 	s.taskCtx, s.cancelTasks = context.WithCancel(context.Background())
 	s.connections, s.policy = s.newConnectionTable(), s.newPolicy()
-	s.sampler.sampledAt = s.startedAt
+	s.sampler.sampledAt, s.queryStats = s.startedAt, querystats.NewRecorder(s.startedAt)
+	s.limits.Store(&config)
+	s.SetRules(nil)
 	if err := s.open(); err != nil {
 		return nil, errors.Join(err, s.close())
 	}

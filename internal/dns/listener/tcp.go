@@ -171,7 +171,7 @@ func (c *tcpConnection) waitUntilReadable() bool {
 	for !c.isStopped && (c.requestCount >= maxPipelinedRequests || len(c.output) >= maxOutputBytes) {
 		c.changed.Wait()
 	}
-	return !c.isStopped && c.conn.SetReadDeadline(time.Now().Add(c.worker.server.config.TCPIdleTimeout)) == nil
+	return !c.isStopped && c.conn.SetReadDeadline(time.Now().Add(c.worker.server.limits.Load().TCPIdleTimeout)) == nil
 }
 
 // waitForOutputSpace returns once the client has accepted most of the queued responses.
@@ -276,7 +276,7 @@ func (c *tcpConnection) writeBlocked() {
 	for len(c.output) > 0 && !c.isAborted {
 		// Appends to output leave these bytes unchanged.
 		chunk := c.output[:min(len(c.output), maxOutputBytes)]
-		timeout := max(server.config.TCPIdleTimeout, c.minWriteTimeout)
+		timeout := max(server.limits.Load().TCPIdleTimeout, c.minWriteTimeout)
 		c.mutex.Unlock()
 		err := c.conn.SetWriteDeadline(time.Now().Add(timeout))
 		if err == nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/query"
+	"github.com/stripedns/stripedns/internal/dns/querystats"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -24,6 +25,8 @@ type worker struct {
 	gate       *admission.Gate
 	zoneCounts zoneCounts
 	counters   workerCounters
+	sampler    *querystats.Sampler
+	sample     querystats.Sample
 	yielder    *sched.Yielder
 	// streamTurn is held by the one TCP connection that competes with the UDP sockets for the worker.
 	streamTurn chan struct{}
@@ -48,7 +51,7 @@ type worker struct {
 }
 
 func newWorker(server *Server) (*worker, error) {
-	w := &worker{server: server, gate: server.policy.NewGate(), streamTurn: make(chan struct{}, 1)}
+	w := &worker{server: server, gate: server.policy.NewGate(), sampler: server.queryStats.NewSampler(), streamTurn: make(chan struct{}, 1)}
 	w.admit = w.admitLookup
 	var err error
 	if w.yielder, err = sched.New(); err != nil {
@@ -81,6 +84,7 @@ func (w *worker) handleMessage(message []byte) bool {
 		w.fail(e, failure{rcode: dns.RcodeNotImplemented})
 	case err != nil:
 		w.fail(e, failure{rcode: dns.RcodeFormatError})
+	case !w.screenQuery(e):
 	case e.request.TSIGOffset != 0:
 		w.handleSigned(e, message, true)
 	default:
@@ -157,6 +161,7 @@ func (w *worker) Respond(e *exchange, answer *query.Answer, err error) {
 		w.counters.latency.record(latency)
 	}
 	if err != nil {
+		w.sampler.CountOutcome(e.client.Addr(), querystats.Failed, 1)
 		w.sendFailure(e, describeError(err))
 		return
 	}
@@ -166,10 +171,12 @@ func (w *worker) Respond(e *exchange, answer *query.Answer, err error) {
 		w.zoneCounts.get(answer.Key.Zone()).nameErrorCount++
 	}
 	if rcode == dns.RcodeRefused {
+		w.countAnswer(e, rcode, true)
 		w.sendFailure(e, newFailure(rcode, dns.ExtendedErrorCodeNotAuthoritative, "not authoritative"))
 		return
 	}
-	if !w.checkRateLimit(e, answer.Source, rcode, len(answer.Message)) {
+	isAdmitted := w.checkRateLimit(e, answer.Source, rcode, len(answer.Message))
+	if w.countAnswer(e, rcode, isAdmitted); !isAdmitted {
 		return
 	}
 	setQuestionType(answer.Message, &e.request, e.request.Type) // IXFR over UDP was looked up as SOA.

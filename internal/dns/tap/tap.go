@@ -37,7 +37,7 @@ const (
 
 // Options configures a Tap.
 type Options struct {
-	// Network is "unix" or "tcp".
+	// Network is "unix" or "tcp". An empty Address turns the log off.
 	Network, Address string
 	// SampleInterval is the mean number of queries for each one that is logged.
 	SampleInterval int
@@ -56,16 +56,38 @@ type Event struct {
 
 // Tap is safe for concurrent use.
 type Tap struct {
-	options              Options
+	options atomic.Pointer[Options]
+	// changed tells Run of another collector.
+	changed              chan struct{}
 	queue                chan Event
 	sentCount, lostCount atomic.Uint64
 }
 
 // New returns a tap. The caller must call Run.
-func New(options Options) *Tap { return &Tap{options: options, queue: make(chan Event, queueLength)} }
+func New(options Options) *Tap {
+	t := &Tap{queue: make(chan Event, queueLength), changed: make(chan struct{}, 1)}
+	t.options.Store(&options)
+	return t
+}
+
+// SetOptions applies options while the tap runs.
+func (t *Tap) SetOptions(options Options) {
+	if t.options.Swap(&options).Address != options.Address {
+		select {
+		case t.changed <- struct{}{}:
+		default:
+		}
+	}
+}
 
 // DrawSample reports whether to log the next query. A nil Tap logs none.
-func (t *Tap) DrawSample() bool { return t != nil && rand.IntN(t.options.SampleInterval) == 0 }
+func (t *Tap) DrawSample() bool {
+	if t == nil {
+		return false
+	}
+	options := t.options.Load()
+	return options.Address != "" && rand.IntN(options.SampleInterval) == 0
+}
 
 // Add queues a copy of event. It does not block.
 func (t *Tap) Add(event Event) {
@@ -80,21 +102,31 @@ func (t *Tap) Add(event Event) {
 // Run connects to the collector, and again after each failure, until ctx is done.
 func (t *Tap) Run(ctx context.Context) {
 	// Only the first of a series of failures is logged.
-	for loggedAtCount := ^uint64(0); ; {
-		err := t.writeEvents(ctx)
-		if ctx.Err() == nil && loggedAtCount != t.sentCount.Load() {
-			loggedAtCount = t.sentCount.Load()
-			t.options.Logger.Warn("the dnstap collector is unavailable", "address", t.options.Address, "error", err)
+	for loggedAtCount := ^uint64(0); ctx.Err() == nil; {
+		var retry <-chan time.Time
+		if options := t.options.Load(); options.Address != "" {
+			err := t.writeEvents(ctx, options)
+			if t.options.Load().Address != options.Address {
+				loggedAtCount = ^uint64(0)
+				continue
+			}
+			if err != nil && ctx.Err() == nil && loggedAtCount != t.sentCount.Load() {
+				loggedAtCount = t.sentCount.Load()
+				options.Logger.Warn("the dnstap collector is unavailable", "address", options.Address, "error", err)
+			}
+			retry = time.After(retryInterval)
 		}
-		if timeutil.Sleep(ctx, retryInterval) != nil {
-			return
+		select {
+		case <-retry:
+		case <-t.changed:
+		case <-ctx.Done():
 		}
 	}
 }
 
 // writeEvents uses the frame writer directly, because dnstap.NewSocketWriter neither reconnects nor stops.
-func (t *Tap) writeEvents(ctx context.Context) error {
-	conn, err := tcp.NewDialer(ioTimeout).DialContext(ctx, t.options.Network, t.options.Address)
+func (t *Tap) writeEvents(ctx context.Context, options *Options) error {
+	conn, err := tcp.NewDialer(ioTimeout).DialContext(ctx, options.Network, options.Address)
 	if err != nil {
 		return err
 	}
@@ -109,6 +141,11 @@ func (t *Tap) writeEvents(ctx context.Context) error {
 		var first Event
 		select {
 		case first = <-t.queue:
+		case <-t.changed:
+			if t.options.Load().Address != options.Address {
+				return writer.Close()
+			}
+			continue
 		case <-ctx.Done():
 			return writer.Close()
 		}
@@ -150,7 +187,7 @@ func (t *Tap) convert(event Event) *dnstap.Dnstap {
 	} else {
 		message.QueryMessage = event.Message
 	}
-	return &dnstap.Dnstap{Type: dnstap.Dnstap_MESSAGE.Enum(), Identity: []byte(t.options.Identity), Message: message}
+	return &dnstap.Dnstap{Type: dnstap.Dnstap_MESSAGE.Enum(), Identity: []byte(t.options.Load().Identity), Message: message}
 }
 
 // WriteMetrics implements metrics.Source.

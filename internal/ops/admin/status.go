@@ -58,7 +58,7 @@ func writeSummary(output io.Writer, status *clusterstatus.Status) {
 	fmt.Fprintf(output, "%d servers, %s, %d shards, %s, %s\n%.0f queries a second, of which %s fail\n",
 		len(status.Servers), FormatCount(len(status.Gateways), "gateway"), status.ShardCount, FormatCount(status.ZoneCount, "zone"), stripes,
 		status.Totals.QueriesPerSecond, clusterstatus.FormatShare(status.Totals.FailedShare))
-	if totals := status.Totals; totals.RefusedShare > 0 || totals.FloodQueriesPerSecond > 0 {
+	if totals := status.Totals; totals.RefusedShare > 0 || totals.FloodQueriesPerSecond+totals.BlockedQueriesPerSecond > 0 {
 		fmt.Fprintf(output, "%s of all queries are unanswered, floods included, and %s are refused\n",
 			clusterstatus.FormatShare(totals.UnansweredShare), clusterstatus.FormatShare(totals.RefusedShare))
 	}
@@ -87,6 +87,14 @@ func writeAudit(output io.Writer, report *audit.Report) {
 	}
 }
 
+// formatState also counts a flood of the DNS port alone, as the dashboard does.
+func formatState(state clusterstatus.ServerState, load *clusterstatus.Load) clusterstatus.ServerState {
+	if state == clusterstatus.ServerUp && load.IsFlooded {
+		return clusterstatus.ServerFlooded
+	}
+	return state
+}
+
 // formatLoad returns the columns QUERIES/S and FAILED.
 func formatLoad(state clusterstatus.ServerState, load *clusterstatus.Load) string {
 	if state == clusterstatus.ServerUnreachable {
@@ -103,7 +111,7 @@ func writeServers(table io.Writer, servers []clusterstatus.ServerStatus, isCompl
 		fmt.Fprintln(table, "\nSERVER\tDOMAIN\tPEER\tSTATE\tSERVING\tLEADING\tRECORDS\tQUERIES/S\tFAILED\tDETAIL")
 	}
 	for _, server := range listed {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d/%d\t%d\t%d\t%s\t%s%s\n", server.ID, server.FailureDomain, server.Peer, server.State,
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d/%d\t%d\t%d\t%s\t%s%s\n", server.ID, server.FailureDomain, server.Peer, formatState(server.State, &server.Load),
 			server.ServingCount, server.ShardCount, server.LeadingCount, server.RecordCount, formatLoad(server.State, &server.Load), server.Rebuild, server.Error)
 	}
 	if omittedCount := len(servers) - len(listed); omittedCount > 0 {
@@ -116,7 +124,7 @@ func writeGateways(table io.Writer, gateways []clusterstatus.GatewayStatus) {
 		fmt.Fprintln(table, "\nGATEWAY\tDNS\tSTATE\tQUERIES/S\tFAILED")
 	}
 	for _, gateway := range gateways {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", gateway.ID, gateway.DNS, gateway.State, formatLoad(gateway.State, &gateway.Load))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", gateway.ID, gateway.DNS, formatState(gateway.State, &gateway.Load), formatLoad(gateway.State, &gateway.Load))
 	}
 }
 

@@ -43,7 +43,7 @@ func writeCells(table io.Writer, status *clusterstatus.Status, isComplete bool) 
 	}
 	for cell, server := range status.VisitCellServers {
 		if isComplete || server.State != clusterstatus.ServerUp || server.IsFlooded {
-			servers = append(servers, fmt.Sprintf("%d\t%s\t%s\t%s\t%s\t%d/%d\t%d\t%s\t%s\t%s", server.ID, cell.Name, server.FailureDomain, server.Peer, server.State,
+			servers = append(servers, fmt.Sprintf("%d\t%s\t%s\t%s\t%s\t%d/%d\t%d\t%s\t%s\t%s", server.ID, cell.Name, server.FailureDomain, server.Peer, formatState(server.State, &server.Load),
 				server.ServingCount, server.ShardCount, server.RecordCount, formatLag(server.LagSeconds), formatLoad(server.State, &server.Load), server.Error))
 		}
 	}

@@ -48,11 +48,15 @@ type TrafficTotals struct {
 	// part of a flood.
 	QueriesPerSecond      float64 `json:"queries_per_second"`
 	FloodQueriesPerSecond float64 `json:"flood_queries_per_second"`
-	// FailedShare is the share of the other queries that got no response or SERVFAIL, and TruncatedShare that of
-	// all queries that got an empty response, which asks the client to use TCP.
+	// BlockedQueriesPerSecond were dropped or truncated by a rule.
+	BlockedQueriesPerSecond float64 `json:"blocked_queries_per_second"`
+	// OrdinaryQueriesPerSecond leaves out an attack.
+	OrdinaryQueriesPerSecond float64 `json:"ordinary_queries_per_second"`
+	// FailedShare is the share of the ordinary queries that got no response, SERVFAIL, or TC from a limit, and TruncatedShare that of
+	// all queries that got such an empty response, which asks the client to use TCP.
 	FailedShare    float64 `json:"failed_share"`
 	TruncatedShare float64 `json:"truncated_share"`
-	// UnansweredShare is FailedShare with the floods, and RefusedShare the share of all queries that got REFUSED.
+	// UnansweredShare is the share of all queries that got no response or SERVFAIL, and RefusedShare that with REFUSED.
 	UnansweredShare float64 `json:"unanswered_share"`
 	RefusedShare    float64 `json:"refused_share"`
 	// UpdatesPerSecond counts the acknowledged updates, and FailedUpdatesPerSecond those that got SERVFAIL.
@@ -82,14 +86,17 @@ func (s *Status) visitFrontEnds(yield func(ServerState, *Load) bool) {
 }
 
 func (s *Status) sumTraffic() (totals TrafficTotals) {
-	var failedRate, truncatedRate, refusedRate float64
+	var failedRate, unansweredRate, truncatedRate, refusedRate float64
 	for state, load := range s.visitFrontEnds {
 		// A build of format 1 reports only the lookups that it answered.
 		rate := max(load.Traffic.QueriesPerSecond, load.Traffic.LookupsPerSecond)
 		totals.QueriesPerSecond += rate
 		totals.FloodQueriesPerSecond += rate * load.Traffic.FloodShare
 		totals.UpdatesPerSecond += load.Traffic.UpdatesPerSecond
-		failedRate += rate * (1 - load.Traffic.FloodShare) * load.FailedShare
+		totals.BlockedQueriesPerSecond += rate * load.Traffic.BlockedShare
+		totals.OrdinaryQueriesPerSecond += load.Traffic.OrdinaryQueriesPerSecond
+		failedRate += load.Traffic.OrdinaryQueriesPerSecond * load.FailedShare
+		unansweredRate += rate * load.Traffic.UnansweredShare
 		totals.FailedUpdatesPerSecond += load.Traffic.FailedUpdatesPerSecond
 		refusedRate += rate * load.Traffic.RefusedShare
 		truncatedRate += rate * load.Traffic.TruncatedShare
@@ -97,8 +104,8 @@ func (s *Status) sumTraffic() (totals TrafficTotals) {
 			totals.SilentCount++
 		}
 	}
-	totals.FailedShare = divide(failedRate, totals.QueriesPerSecond-totals.FloodQueriesPerSecond)
-	totals.UnansweredShare = divide(failedRate+totals.FloodQueriesPerSecond, totals.QueriesPerSecond)
+	totals.FailedShare = divide(failedRate, totals.OrdinaryQueriesPerSecond)
+	totals.UnansweredShare = divide(unansweredRate, totals.QueriesPerSecond)
 	totals.RefusedShare = divide(refusedRate, totals.QueriesPerSecond)
 	totals.TruncatedShare = divide(truncatedRate, totals.QueriesPerSecond)
 	return totals
@@ -142,6 +149,8 @@ func (s *Status) listProblems(observer Observer) []Problem {
 	s.addTransferWarnings(&list)
 	s.addServiceProblems(&list)
 	s.addDistanceWarning(&list)
+	list.addIf(s.Totals.BlockedQueriesPerSecond > 0, Notice, "rules block queries",
+		fmt.Sprintf("%.0f a second; `stripedns rule list` shows the rules", s.Totals.BlockedQueriesPerSecond))
 	list.addIf(s.Rebuild != nil, Notice, "rebuilding", s.describeRebuilds())
 	list.addIf(s.PendingMoveCount > 0, Notice, "rebalancing", FormatCount(s.PendingMoveCount, "shard")+" due to move")
 	laggingCount := len(s.UnhealthyShards) - s.DegradedCount - s.AtRiskCount - s.UnavailableCount
@@ -174,7 +183,7 @@ func (s *Status) addCriticalProblems(list *problemList) {
 func (s *Status) addQueryProblem(list *problemList) {
 	totals := s.Totals
 	list.addIf(totals.FailedShare > maxFailedShare, Critical, FormatShare(totals.FailedShare)+" of queries fail",
-		fmt.Sprintf("%.0f a second get no response or SERVFAIL", totals.FailedShare*(totals.QueriesPerSecond-totals.FloodQueriesPerSecond)))
+		fmt.Sprintf("%.0f ordinary queries a second get no response, SERVFAIL, or TC from a limit", totals.FailedShare*totals.OrdinaryQueriesPerSecond))
 }
 
 func (s *Status) addWarnings(list *problemList) {
@@ -205,7 +214,7 @@ func (s *Status) addWarnings(list *problemList) {
 	}
 	detail := formatList(flooded)
 	if rate := s.Totals.FloodQueriesPerSecond; rate > 0 {
-		detail += fmt.Sprintf("; %.0f queries a second are dropped as a flood, so %s of all queries are unanswered", rate, FormatShare(s.Totals.UnansweredShare))
+		detail += fmt.Sprintf("; %.0f queries a second are dropped as a flood, so %s of all queries are unanswered; `stripedns top` shows their sources and names", rate, FormatShare(s.Totals.UnansweredShare))
 	}
 	list.addIf(len(flooded) > 0, Warning, FormatCount(len(flooded), "front end")+" flooded", detail)
 	list.addIf(s.Totals.RefusedShare > maxRefusedShare && s.hasRepeatedRefusals(), Warning, FormatShare(s.Totals.RefusedShare)+" of queries refused",

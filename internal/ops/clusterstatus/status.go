@@ -128,14 +128,19 @@ type GatewayStatus struct {
 type Load struct {
 	// IsFlooded is also true for a flood of the DNS port alone, which does not change the state of a server.
 	IsFlooded bool `json:"flooded"`
-	// FailedShare is the share of queries that got no response or SERVFAIL, without those dropped as part of a flood.
+	// FailedShare is the share of the ordinary queries that got no response, SERVFAIL, or TC from a limit.
 	FailedShare float64           `json:"failed_share"`
 	Traffic     listener.Snapshot `json:"traffic"`
 }
 
 // describeLoad counts any drop of a flood as flooded, so that no query is left out of FailedShare without a warning.
 func describeLoad(isFlooded bool, traffic listener.Snapshot) Load {
-	return Load{isFlooded || traffic.FloodShare > 0, divide(traffic.UnansweredShare-traffic.FloodShare, 1-traffic.FloodShare), traffic}
+	if traffic.OrdinaryQueriesPerSecond == 0 && traffic.BlockedShare == 0 {
+		// A build of format 3 makes no estimate.
+		traffic.OrdinaryQueriesPerSecond = traffic.QueriesPerSecond * (1 - traffic.FloodShare)
+		traffic.OrdinaryFailedShare = divide(traffic.UnansweredShare-traffic.FloodShare, 1-traffic.FloodShare)
+	}
+	return Load{isFlooded || traffic.FloodShare > 0, traffic.OrdinaryFailedShare, traffic}
 }
 
 // ServerStatus is the state of one server.

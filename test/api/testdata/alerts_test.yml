@@ -21,6 +21,8 @@ tests:
       - {series: stripedns_hedges_total, values: 0+300x40 12000+9000x40}
       - {series: stripedns_member_shed_datagrams_total, values: 0x40 0+3000x40}
       - {series: stripedns_dns_shed_total, values: 0x80}
+      - {series: stripedns_dns_ordinary_queries_total, values: 0+30000x80}
+      - {series: stripedns_dns_ordinary_failures_total, values: 0x40 0+300x40}
       - {series: 'stripedns_dns_dropped_total{reason="flood"}', values: 0x40 0+3000x40}
       - {series: 'stripedns_dns_dropped_total{reason="expired"}', values: 0x80}
       - {series: 'stripedns_dns_dropped_total{reason="not_request"}', values: 0+3000x80}
@@ -38,17 +40,18 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 39m
         exp_samples: [{value: 21}]
-  # Queries are lost in the receive buffer, while every response is NOERROR.
+  # Ordinary queries are dropped beside a flood, while every response is NOERROR.
   - interval: 30s
     input_series:
       - {series: 'stripedns_dns_responses_total{rcode="NOERROR"}', values: 0+820x10}
       - {series: 'stripedns_dns_responses_total{rcode="SERVFAIL"}', values: 0x10}
-      - {series: 'stripedns_dns_dropped_total{reason="receive_buffer"}', values: 0+180x10}
+      - {series: stripedns_dns_ordinary_queries_total, values: 0+1000x10}
+      - {series: stripedns_dns_ordinary_failures_total, values: 0+180x10}
       - {series: 'stripedns_dns_dropped_total{reason="flood"}', values: 0+9000x10}
     alert_rule_test:
       - alertname: StripednsLookupFailures
         eval_time: 4m
-        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: 18% of queries get no response or SERVFAIL.}}]
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "18% of the ordinary queries get no response, SERVFAIL, or TC from a limit."}}]
   # A zone is overdue from minute 20 to minute 30. The catalog of process b is outdated throughout, and proves nothing.
   - interval: 1m
     input_series:

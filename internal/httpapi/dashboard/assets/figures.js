@@ -17,9 +17,10 @@ function describeFailures(traffic, { totals }) {
     totals.silent_count > 0 && `without ${formatPlural(totals.silent_count, "front end")} that cannot report`,
     totals.flood_queries_per_second > 0 &&
       `without ${formatCount(totals.flood_queries_per_second)} a second dropped as a flood, with which ${formatShare(totals.unanswered_share)} are unanswered`,
+    totals.blocked_queries_per_second > 0 && `${formatCount(totals.blocked_queries_per_second)} a second blocked by rules`,
     totals.refused_share > 0 && `${formatShare(totals.refused_share)} more refused`,
-    totals.truncated_share > 0 && `${formatShare(totals.truncated_share)} more truncated by a limit`,
-  ].filter(Boolean).join(" · ") || "dropped, shed or SERVFAIL";
+    totals.truncated_share > 0 && `${formatShare(totals.truncated_share)} of all truncated`,
+  ].filter(Boolean).join(" · ") || "of ordinary clients: dropped, truncated or SERVFAIL";
 }
 
 const figures = [
