@@ -131,6 +131,10 @@ type Driver[T any] struct {
 	intents       intentTable
 	// roundTime is a moving average of the duration of the lookups that took one round.
 	roundTime time.Duration
+	// offloader is loop, or nil.
+	offloader     offloadingLoop
+	offloadCount  uint64
+	offloadBuffer []byte
 }
 
 type lookup[T any] struct {
@@ -142,9 +146,14 @@ type lookup[T any] struct {
 	waitID uint32
 	phase  phase
 	// isStale says that the lookup has had a stale result.
-	isStale    bool
-	startedAt  timestamp
-	resolution resolution
+	isStale bool
+	// isExecution says that the lookup is that of another server, and has execution in place of request.
+	isExecution bool
+	execution   readclient.Execution
+	// offloadToken is 0 unless another server's answer may still end the lookup.
+	offloadToken uint64
+	startedAt    timestamp
+	resolution   resolution
 	// The initial arrays of the resolution's buffers, so that a typical lookup is one block of memory.
 	// The second stripe is that of sibling glue or of a CNAME target.
 	inlineStripes [2]stripeRead
@@ -163,6 +172,8 @@ const (
 	phaseOptional
 	// phaseSuspended ends with a blocking step or with Flush.
 	phaseSuspended
+	// phaseOffloaded has started no read, and ends with CompleteOffload.
+	phaseOffloaded
 	// phaseAnswered lasts until the prefetched reads have ended, whose values are still cached.
 	phaseAnswered
 )
@@ -192,7 +203,9 @@ func NewDriver[T any](cluster Cluster, sink Sink[T]) (*Driver[T], error) {
 	d.work.pages.MaxSize = getPageCacheSize(cluster.DriverCount)
 	d.prefetcher, _ = sink.(PrefetchingSink[T])
 	var err error
-	d.loop, err = cluster.NewReadLoop(d)
+	if d.loop, err = cluster.NewReadLoop(d); err == nil {
+		d.offloader, _ = d.loop.(offloadingLoop)
+	}
 	return d, err
 }
 
@@ -242,6 +255,29 @@ func (d *Driver[T]) GetWindows() WindowedLoop {
 // Start begins a lookup with a copy of request, unless admit returns false for the key of the
 // name's stripe. The Driver must be locked. Sink.Respond may be called before Start returns.
 func (d *Driver[T]) Start(question Question, request *T, admit func(Target) bool) (isAdmitted bool) {
+	s := d.prepareLookup(question)
+	if d.offloader != nil {
+		d.offloader.CountQuery()
+	}
+	if !admit(s.resolution.getTarget()) {
+		return false
+	}
+	d.activateLookup(s)
+	switch s.request = *request; {
+	case d.offloader != nil && d.offloader.MayOffload(s.resolution.stripes[0].key):
+		d.offload(s, question)
+	case !s.resolution.locateRootPage():
+		d.startFirstReads(s)
+	default:
+		if d.staged = append(d.staged, s); len(d.staged) == maxStagedLookups {
+			d.startStaged()
+		}
+	}
+	return true
+}
+
+// prepareLookup routes question in a lookup that stays free until activateLookup.
+func (d *Driver[T]) prepareLookup(question Question) *lookup[T] {
 	if len(d.free) == 0 {
 		d.free = append(d.free, newLookup[T](len(d.lookups)))
 		d.lookups = append(d.lookups, d.free[0])
@@ -249,20 +285,15 @@ func (d *Driver[T]) Start(question Question, request *T, admit func(Target) bool
 	s := d.free[len(d.free)-1]
 	prefetch.Value(d.free[max(len(d.free)-2, 0)])
 	s.resolution.begin(d.cluster.Catalog.GetState(), question, &d.work)
-	if !admit(s.resolution.getTarget()) {
-		return false
-	}
+	return s
+}
+
+func (d *Driver[T]) activateLookup(s *lookup[T]) {
 	d.free = d.free[:len(d.free)-1]
 	d.activeCount++
 	d.GetTime()
-	s.request, s.startedAt, s.phase, s.isStale = *request, d.work.now, phaseReading, false
+	s.startedAt, s.phase, s.isStale, s.isExecution = d.work.now, phaseReading, false, false
 	s.resolution.startSequence = d.loop.GetSequence()
-	if !s.resolution.locateRootPage() {
-		d.startFirstReads(s)
-	} else if d.staged = append(d.staged, s); len(d.staged) == maxStagedLookups {
-		d.startStaged()
-	}
-	return true
 }
 
 // startStaged continues the lookups that search the page cache, whose cache misses then overlap.
@@ -392,7 +423,7 @@ func (d *Driver[T]) advance(s *lookup[T]) {
 	d.GetTime()
 	s.waitID++
 	s.phase = phaseReading
-	if r := &s.resolution; d.prefetcher != nil && r.route.Zone != nil {
+	if r := &s.resolution; d.prefetcher != nil && !s.isExecution && r.route.Zone != nil {
 		source, rcode := r.predictSource()
 		d.prefetcher.PrefetchResponse(&s.request, source, rcode)
 	}
@@ -460,9 +491,17 @@ func (d *Driver[T]) finish(s *lookup[T]) {
 	} else if r.err == nil {
 		d.roundTime += (d.getElapsedTime(s) - d.roundTime) / 64
 	}
-	d.sink.Respond(&s.request, answer, r.err)
+	d.respond(s, answer, r.err)
+}
+
+func (d *Driver[T]) respond(s *lookup[T], answer *Answer, err error) {
+	if s.isExecution {
+		d.finishExecution(s, answer, err)
+	} else {
+		d.sink.Respond(&s.request, answer, err)
+	}
 	d.activeCount--
-	s.phase = phaseAnswered
+	s.phase, s.offloadToken = phaseAnswered, 0
 	d.releaseIfIdle(s)
 }
 

@@ -8,7 +8,7 @@
 // Under light load a loop wakes for each datagram. Otherwise it wakes once per tick (tick.go), handles all that
 // has arrived, and sends one datagram to each server, with both its requests (sender.go) and its responses
 // (requester.go). Data that does not fit a datagram travels by RPC (stream.go). Client.Read offers the same
-// reads to code that may block (blocking.go).
+// reads to code that may block (blocking.go). In a cell, a loop that is short of CPU time passes whole lookups to other servers (offload.go).
 package readclient
 
 import (
@@ -74,6 +74,7 @@ type Client struct {
 	counters                                                   [quorumread.CounterCount]atomic.Uint64
 	datagramCounts                                             [distanceCount]atomic.Uint64
 	malformedCount, localReadCount, wakeUpCount, exchangeCount atomic.Uint64
+	offloadedCount, offloadFallbackCount, executedCount        atomic.Uint64
 	// lateness is the latest of a ticking loop, which measured it at latenessAt, in Unix nanoseconds.
 	lateness, latenessAt atomic.Int64
 

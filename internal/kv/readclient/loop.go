@@ -80,10 +80,13 @@ type ReadLoop struct {
 	reader     *quorumread.Reader
 	sender     sender
 	requesters requesterTable
+	offloader  offloader
 
 	load   loadMeter
 	stalls stallMeter
-	tick   time.Duration
+	// pollInterval, unless 0, is the time between two reads of the peer port within a tick.
+	tick, pollInterval time.Duration
+	isBacklogged       bool
 	// tickAt is the next tick, flushAt the time of a requested Handler.Flush, and timerAt that of the poller's timer.
 	tickAt, flushAt, timerAt quorumread.MonotonicTime
 	counters                 loopCounters
@@ -233,6 +236,7 @@ func (l *ReadLoop) flushHandler() {
 }
 
 func (l *ReadLoop) sendDatagrams() {
+	l.flushOffloads()
 	if l.reader.GetQueueLength() > 0 {
 		// The time since Lock is not part of any round trip.
 		l.now = l.readClock()
@@ -246,7 +250,9 @@ func (l *ReadLoop) sendDatagrams() {
 func (l *ReadLoop) setTimer() {
 	dueAt := l.tickAt
 	if l.tick == 0 {
-		dueAt = quorumread.GetEarlier(l.reader.GetDeadline(), l.flushAt)
+		dueAt = quorumread.GetEarlier(l.reader.GetDeadline(), quorumread.GetEarlier(l.flushAt, l.offloader.hedgeAt))
+	} else if l.pollInterval != 0 {
+		dueAt = findNextPoll(l.readClock(), l.tickAt, l.pollInterval)
 	}
 	if dueAt == l.timerAt || dueAt != 0 && l.timerAt != 0 && l.timerAt < dueAt {
 		return
@@ -286,33 +292,42 @@ func (l *ReadLoop) runIteration() (mayWait bool) {
 		return false
 	}
 	startedAt := l.now
+	l.offloader.utilization.recordWakeUp(startedAt, l.timerAt)
 	if l.timerAt <= startedAt {
 		l.timerAt = 0
 	}
 	isBacklogged := l.port != nil && l.drainSocket(l.port)
 	// A server rarely uses its ephemeral socket, and reading it would cost a system call in every tick.
 	isBacklogged = (l.hasUsedEphemeral || l.tick == 0) && l.drainSocket(l.ephemeral) || isBacklogged
-	for _, s := range l.sources {
-		isBacklogged = s.poll() || isBacklogged
+	// The reads of a query wait for the tick anyway.
+	if startedAt >= l.tickAt || l.pollInterval == 0 || l.isBacklogged {
+		for _, s := range l.sources {
+			isBacklogged = s.poll() || isBacklogged
+		}
 	}
+	l.isBacklogged = isBacklogged
 	if startedAt >= l.tickAt {
 		if l.tick != 0 {
 			l.load.recordLateness(startedAt.Sub(l.tickAt))
 		}
-		hasStalled := l.measureStall(startedAt.Sub(l.tickAt))
-		l.updateSchedule()
-		if hasStalled {
-			// A member that gets no new request has its old ones repeated, and a stall has delayed the new ones.
+		l.measureStall(startedAt.Sub(l.tickAt))
+		if l.updateSchedule(); l.tick != 0 && l.client.options.Router.GetCellSize() != 0 {
+			// A key that the local table shows as pending then joins this tick's reads in the core. After a stall, the
+			// new requests also keep the old ones from being repeated.
+			l.now = l.readClock()
 			l.reader.Flush(l.now)
+			l.sender.serveAllLocalRequests()
 		}
 		l.reader.Tick(l.now)
 		l.sendDatagrams()
 		l.tickAt = startedAt.Add(l.tick)
 	}
 	l.flushHandler()
-	if isBacklogged || l.tick != 0 && l.readClock() >= l.tickAt {
+	endedAt := l.readClock()
+	if isBacklogged || l.tick != 0 && endedAt >= l.tickAt {
 		return false
 	}
+	l.offloader.utilization.waitingSince = endedAt
 	l.setTimer()
 	return true
 }
@@ -333,7 +348,7 @@ func (l *ReadLoop) updateSchedule() {
 	}
 	var policy quorumread.RelayPolicy
 	l.tick, policy = chooseSchedule(&l.load, fleet)
-	policy.IsInCell = fleet.isCell
+	policy.IsInCell, l.pollInterval = fleet.isCell, choosePollInterval(&l.load, fleet, l.tick)
 	l.reader.SetRelayPolicy(policy)
 	l.publishLateness()
 	l.scheduler.IgnoreSockets(l.tick != 0)
@@ -347,6 +362,7 @@ func (l *ReadLoop) drainSocket(socket peerSocket) (isBacklogged bool) {
 			// A response must not seem to precede the time that its sender has added to SentAt.
 			if l.now = l.readClock(); l.tick == 0 {
 				l.load.recordLateness(datagrams[0].Age)
+				l.offloader.utilization.recordLateness(datagrams[0].Age)
 			}
 		}
 		for i := range datagrams {
@@ -360,14 +376,22 @@ func (l *ReadLoop) drainSocket(socket peerSocket) (isBacklogged bool) {
 }
 
 func (l *ReadLoop) handleDatagram(datagram *transport.Datagram) {
-	if datagram.Responses != nil {
+	if readwire.IsOffload(datagram.Responses) {
+		l.handleOffloadResponses(datagram.Server, datagram.Responses)
+	} else if datagram.Responses != nil {
 		l.handleResponses(datagram.Server, datagram.Responses)
 	}
 	// The wait for a tick is no sign of overload.
 	path, age := &datagram.ReturnPath, max(datagram.Age-l.tick, 0)
-	if datagram.Requests != nil && l.worker.Admit(l.origin.Add(time.Duration(l.now)), path.GetRequester(), len(datagram.Requests), age) {
+	switch {
+	case datagram.Requests == nil || !l.worker.Admit(l.origin.Add(time.Duration(l.now)), path.GetRequester(), len(datagram.Requests), age):
+	case readwire.IsOffload(datagram.Requests):
+		l.handleOffloadRequests(datagram)
+	default:
+		r := l.getRequester(datagram)
+		r.responses.Version = readwire.GetVersion(datagram.Requests)
 		l.worker.ServesCell = path.IsFromCell()
-		l.load.itemCount += l.worker.Serve(datagram.Requests, path.GetPayloadLimit(), l.getRequester(datagram))
+		l.load.itemCount += l.worker.Serve(datagram.Requests, path.GetPayloadLimit(), r)
 	}
 }
 

@@ -95,6 +95,9 @@ func (c *Client) WriteMetrics(out metrics.Writer) {
 			"other":   c.datagramCounts[otherDomain].Load(),
 			"unknown": c.datagramCounts[unknownDomain].Load(),
 		})
+	out.WriteCounter("cell_offloaded_lookups_total", "Lookups passed to another server of the cell for lack of CPU time.", c.offloadedCount.Load())
+	out.WriteCounter("cell_offload_fallbacks_total", "Offloaded lookups that were declined or late, and then performed here.", c.offloadFallbackCount.Load())
+	out.WriteCounter("cell_executed_lookups_total", "Lookups that this server has answered for another one.", c.executedCount.Load())
 	out.WriteCounter("read_exchanges_total", "Datagrams sent for reads that carried both responses and requests.", c.exchangeCount.Load())
 	out.WriteCounter("read_loop_wakeups_total", "Times that a read loop resumed after it had blocked.", c.wakeUpCount.Load())
 	out.WriteCounter("local_reads_total", "Requests that this front end served from its own tables.", c.localReadCount.Load())

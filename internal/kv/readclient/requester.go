@@ -12,7 +12,7 @@ import (
 const maxUnprovenDataSize = kv.KeySize
 
 // requester collects the responses for one socket of another process. It is a readserver.Requester.
-// It is in use while it has unsent responses or unfinished relayed reads.
+// It is in use while it has unsent responses or unfinished relayed reads or executions.
 type requester struct {
 	loop *ReadLoop
 	// index is its position in requesterTable.all.
@@ -20,9 +20,12 @@ type requester struct {
 	path   transport.ReturnPath
 	server kv.ServerID
 	// responses is not empty only while isQueued.
-	responses  readwire.Encoder
-	isQueued   bool
-	relayCount int
+	responses readwire.Encoder
+	// results and needsOffloadResponse are the same for offloaded lookups, and for a probe.
+	results              readwire.OffloadItems
+	needsOffloadResponse bool
+	isQueued             bool
+	relayCount           int
 }
 
 // requesterTable holds a loop's requesters. The size of a tick and quorumread.MaxLookups bound it.
@@ -47,7 +50,6 @@ func (l *ReadLoop) getRequester(datagram *transport.Datagram) *requester {
 		t.inUse[id] = r
 	}
 	r.path, r.server = datagram.ReturnPath, datagram.Server
-	r.responses.Version = readwire.GetVersion(datagram.Requests)
 	r.enqueue()
 	return r
 }
@@ -101,6 +103,7 @@ func (l *ReadLoop) flushResponses() {
 		default:
 			r.sendResponses()
 		}
+		r.sendOffloadResponses()
 		r.isQueued = false
 		if r.relayCount == 0 {
 			delete(t.inUse, r.path.GetRequester())

@@ -123,9 +123,7 @@ func (s *sender) sendPayload(d *destination) {
 
 // flush serves the local requests first, so that the reads that follow from their hints share the datagrams that it then sends.
 func (s *sender) flush() {
-	for len(s.localRequests) > 0 || len(s.localResponses) > 0 {
-		s.serveLocalRequests()
-	}
+	s.serveAllLocalRequests()
 	l := s.loop
 	l.flushResponses()
 	for _, d := range s.queued {
@@ -136,6 +134,12 @@ func (s *sender) flush() {
 	l.ephemeral.Flush()
 	if l.port != nil {
 		l.port.Flush()
+	}
+}
+
+func (s *sender) serveAllLocalRequests() {
+	for len(s.localRequests) > 0 || len(s.localResponses) > 0 {
+		s.serveLocalRequests()
 	}
 }
 

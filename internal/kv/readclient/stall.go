@@ -34,12 +34,11 @@ func (m *stallMeter) getAllowance() time.Duration {
 // GetStallAllowance returns the delay that the stalls of this machine explain, or 0 outside a cell. The caller holds the lock.
 func (l *ReadLoop) GetStallAllowance() time.Duration { return l.stalls.getAllowance() }
 
-func (l *ReadLoop) measureStall(lateness time.Duration) (hasStalled bool) {
+func (l *ReadLoop) measureStall(lateness time.Duration) {
 	if l.tick != 0 && l.client.options.Router.GetCellSize() != 0 {
 		l.stalls.recordTick(l.tick, lateness)
 	} else {
 		l.stalls = stallMeter{}
 	}
 	l.reader.SetStallAllowance(l.stalls.getAllowance())
-	return l.stalls.mean != 0 && lateness >= minStall
 }

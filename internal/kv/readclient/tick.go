@@ -47,10 +47,12 @@ const (
 	// half of the fleet, so that a relay saves more datagrams than its hop adds.
 	minRelayServerCount = 20
 	// A cell of up to maxDirectCellSize servers reads directly, which halves the hops and the bytes (journal/cell-reads.md). A server then sends one
-	// datagram in each tick to each server of three domains, or one in timePerCellDatagram. A direct lookup waits for about two ticks.
+	// datagram in each tick to each server of three domains, or one in timePerCellDatagram. A direct lookup waits for its own tick and for those of its members.
 	maxDirectCellSize   = 60
 	timePerCellDatagram = 200 * time.Microsecond
 	maxCellTick         = 2 * maxTick
+	// minPollInterval bounds the wake-ups between the ticks of a cell, which take about 20 µs each (journal/cell-ticks.md).
+	minPollInterval = time.Millisecond
 	// groupBudgetRate is the rate of datagrams that a server may get from all front ends together before its group is
 	// hot. combinedRate bounds what a combiner gets from its front ends, and what a relay gets from its combiners.
 	groupBudgetRate = 4000
@@ -184,4 +186,18 @@ func (m *loadMeter) chooseTick(limit, queueingDelay time.Duration) time.Duration
 		return 0
 	}
 	return tick
+}
+
+// choosePollInterval divides the tick of a cell. A response then waits for no tick of its receiver, which costs wake-ups but no datagram.
+// A loop that wakes late gains little from that, and polls less often.
+func choosePollInterval(load *loadMeter, fleet fleetView, tick time.Duration) time.Duration {
+	if pollCount := tick / max(minPollInterval, latenessFactor*load.lateness); fleet.isCell && pollCount > 1 {
+		return tick / pollCount
+	}
+	return 0
+}
+
+// findNextPoll returns the last time before tickAt, by a multiple of interval, that is at least a quarter of interval after now.
+func findNextPoll(now, tickAt quorumread.MonotonicTime, interval time.Duration) quorumread.MonotonicTime {
+	return tickAt.Add(-max(tickAt.Sub(now)-interval/4, 0) / interval * interval)
 }
