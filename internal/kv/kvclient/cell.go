@@ -57,6 +57,9 @@ func (r *Routes) selectCellGroup(groups []kv.Group, key kv.Key) (kv.Group, bool)
 // GetCellSize returns the number of members of this process's cell, or 0 outside a cell.
 func (r *Routes) GetCellSize() int { return len(r.cells.Load().members) }
 
+// GetCellServerCount returns the number of servers in all cells.
+func (r *Routes) GetCellServerCount() int { return len(r.cells.Load().servers) }
+
 // findLocation finds a server of the core or of any cell.
 func (r *Routes) findLocation(server kv.ServerID) (Location, bool) {
 	location, ok := (*r.servers.Load())[server]

@@ -1,6 +1,7 @@
 package quorumread
 
 import (
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
@@ -124,6 +125,29 @@ func findQuorumDelay(delays [kv.GroupSize]time.Duration) time.Duration {
 	low := max(min(delays[0], delays[1]), min(delays[2], delays[3]))
 	high := min(max(delays[0], delays[1]), max(delays[2], delays[3]))
 	return max(min(low, high), min(max(low, high), delays[4]))
+}
+
+// memberChoice is the result of findFirstChoice for a group of peers during one flush.
+type memberChoice struct {
+	flushID           uint64
+	peers             [kv.GroupSize]*peer
+	chosen, unhealthy kv.SlotSet
+}
+
+// findFirstChoice returns the members that a round of r asks first, and the unhealthy ones. No response and no timeout is handled during
+// a flush, so its reads of one group share the choice, unless their shard avoids a member.
+func (q *Reader) findFirstChoice(r *read) (chosen, unhealthy kv.SlotSet) {
+	route, shared := r.route, &r.route.window.choice
+	isShared := q.flushID != 0 && r.counted == 0 && slices.Max(route.avoidUntil[:]) <= q.now
+	if isShared && shared.flushID == q.flushID && shared.peers == route.peers {
+		return shared.chosen, shared.unhealthy
+	}
+	rank := q.rankMembers(route)
+	chosen, unhealthy = q.chooseFirstMembers(route, &rank, r.counted), kv.AllSlots&^rank.healthy
+	if isShared && chosen.Count() == kv.Quorum {
+		*shared = memberChoice{q.flushID, route.peers, chosen, unhealthy}
+	}
+	return chosen, unhealthy
 }
 
 // chooseFirstMembers returns the members that a round asks at its start, if it has the replies of counted.

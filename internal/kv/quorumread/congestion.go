@@ -114,6 +114,7 @@ func (w *congestionWindow) recordQuorum(now, startedAt MonotonicTime, start wind
 type groupWindow struct {
 	congestionWindow
 	detour detour
+	choice memberChoice
 	// activeCount counts the sent, unfinished reads.
 	activeCount int
 }

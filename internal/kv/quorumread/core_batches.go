@@ -7,8 +7,12 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// maxQueuedBatchCount is the number of unanswered batches to one home group, beyond those that its distance keeps in transit.
-const maxQueuedBatchCount = 3
+const (
+	// maxQueuedBatchCount is the number of unanswered batches to one home group, beyond those that its distance keeps in transit.
+	maxQueuedBatchCount = 3
+	// batchIntervalPerCell gives a home group no more batches from few cells than it gets from the 18 of the full size.
+	batchIntervalPerCell = deferralInterval / 18
+)
 
 // batchWindow spaces the reads of deferred keys in one home group, which therefore share datagrams. A slow core keeps keys pending for longer, so
 // a fixed rate of batches would keep it slow. Its answers clock the batches instead (journal/slow-core.md).
@@ -17,6 +21,15 @@ type batchWindow struct {
 	sentAt []MonotonicTime
 	// blockedUntil spares the other keys the decision.
 	lastAt, blockedUntil MonotonicTime
+}
+
+// getBatchInterval is deferralInterval, or less if few cells share a near core, and the deferred keys are far from their budget.
+func (q *Reader) getBatchInterval() time.Duration {
+	cellCount := q.forwarder.policy.CellCount
+	if cellCount == 0 || q.hedge.getDistance() != 0 || q.deferrals.budget.GetDebt(time.Duration(q.now)) > deferralInterval {
+		return deferralInterval
+	}
+	return min(max(time.Duration(cellCount)*batchIntervalPerCell, minHedgeDelay), deferralInterval)
 }
 
 // takeBatch returns 0 if a read may go to home now, or else the time at which to ask again. The reads of one instant are one batch.
@@ -30,7 +43,7 @@ func (q *Reader) takeBatch(home *route) (dueAt MonotonicTime) {
 	}
 	answeredSentAt, distance, roundTrip := home.measureQuorum()
 	distance = max(distance, q.hedge.getDistance())
-	interval := max(deferralInterval, min(roundTrip-distance, recoveryHedgeDelay)/maxQueuedBatchCount)
+	interval := max(q.getBatchInterval(), min(roundTrip-distance, recoveryHedgeDelay)/maxQueuedBatchCount)
 	if w.blockedUntil = w.lastAt.Add(interval); w.lastAt != 0 && q.now < w.blockedUntil {
 		return w.blockedUntil
 	}

@@ -106,7 +106,7 @@ func (s *deferralSet) maybeReadCore(d *deferral) {
 	if !d.needsCoreRead || q.now < d.coreDueAt {
 		return
 	}
-	d.coreDueAt = q.now.Add(s.getInterval(d))
+	d.coreDueAt = q.now.Add(max(q.core.getBatchInterval(), q.now.Sub(d.addedAt)/4))
 	if s.budget.GetDebt(time.Duration(q.now)) >= maxQueueDelay {
 		return
 	}

@@ -32,13 +32,15 @@ type RelayPolicy struct {
 	// is saturated every read times out, no group stands out as hot, and retries would keep the link saturated.
 	RetryInterval time.Duration
 	Combine       CombinePolicy
+	// CellCount is the number of cells that share the core, or 0 if that is unknown.
+	CellCount int
 }
 
 // SetRelayPolicy applies policy to the reads that are sent from now on.
 func (q *Reader) SetRelayPolicy(policy RelayPolicy) {
 	if policy.IsInCell {
 		q.getCellReader().forwarder.policy = policy
-		q.neighbor.forwarder.policy, policy = RelayPolicy{IsInCell: true, Domain: policy.Domain}, RelayPolicy{}
+		q.neighbor.forwarder.policy, policy = RelayPolicy{IsInCell: true, Domain: policy.Domain}, RelayPolicy{CellCount: policy.CellCount}
 	}
 	q.forwarder.policy = policy
 }

@@ -80,6 +80,8 @@ type Reader struct {
 	domains [kv.GroupSize]health
 	// preferredSlot starts the order in which a process that is not a member chooses healthy members.
 	preferredSlot kv.Slot
+	// flushID identifies the running call of flushQueue, or is 0.
+	flushID uint64
 	// hedge covers the requests of a quorum read.
 	hedge  hedgeEstimator
 	window congestionWindow
@@ -217,10 +219,11 @@ func (q *Reader) flushQueue() {
 	// datagrams few and full, while the load still rotates over the group.
 	q.preferredSlot = kv.Slot((kv.GroupSize - q.queue[0].key.FragmentIndex(0)) % kv.GroupSize)
 	keptCount := 0
+	q.flushID = q.lastSendOrder + 1
 	// Output.Complete may append to the queue.
 	for i := 0; i < len(q.queue); i++ {
 		r := q.queue[i]
-		if i+1 < len(q.queue) {
+		if q.isInCell() && i+1 < len(q.queue) {
 			q.values.PrefetchRecord(q.queue[i+1].key)
 		}
 		if r.sendOrder == 0 && now.Sub(r.startedAt) >= DefaultTimeout/2 {
@@ -242,7 +245,7 @@ func (q *Reader) flushQueue() {
 		}
 	}
 	clear(q.queue[keptCount:])
-	q.queue = q.queue[:keptCount]
+	q.queue, q.flushID = q.queue[:keptCount], 0
 }
 
 // trySend starts the first round of a queued read, or fails it, and returns 0, or else returns when to try again.

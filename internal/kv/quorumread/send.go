@@ -34,12 +34,11 @@ func (q *Reader) startRound(r *read, initial round) {
 
 func (q *Reader) requestQuorum(r *read) {
 	q.setTimeout(r, q.now.Add(q.hedge.delay))
-	rank := q.rankMembers(r.route)
-	chosen := q.chooseFirstMembers(r.route, &rank, r.counted)
+	chosen, unhealthy := q.findFirstChoice(r)
 	for slot := range chosen.All {
 		q.send(r, slot, false)
 	}
-	q.probeMembers(r.route, kv.AllSlots&^(rank.healthy|chosen))
+	q.probeMembers(r.route, unhealthy&^chosen)
 }
 
 // reread starts r again on route. Its new requests still follow the start of all its lookups.

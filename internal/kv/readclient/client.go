@@ -40,6 +40,8 @@ type Router interface {
 	GetServerCount() int
 	// GetCellSize returns the size of this process's cell, or 0 outside a cell.
 	GetCellSize() int
+	// GetCellServerCount returns the size of all cells together.
+	GetCellServerCount() int
 	// GetGrid returns the grid of the present members.
 	GetGrid() *quorumread.Grid
 }

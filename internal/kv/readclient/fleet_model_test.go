@@ -179,6 +179,8 @@ func (f *modelFleet) GetCellSize() int {
 	return 0
 }
 
+func (f *modelFleet) GetCellServerCount() int { return f.GetCellSize() }
+
 func (f *modelFleet) GetGrid() *quorumread.Grid {
 	if f.lacksCombiners {
 		return nil

@@ -349,6 +349,9 @@ func (l *ReadLoop) updateSchedule() {
 	var policy quorumread.RelayPolicy
 	l.tick, policy = chooseSchedule(&l.load, fleet)
 	policy.IsInCell, l.pollInterval = fleet.isCell, choosePollInterval(&l.load, fleet, l.tick)
+	if fleet.isCell {
+		policy.CellCount = options.Router.GetCellServerCount() / fleet.serverCount
+	}
 	l.reader.SetRelayPolicy(policy)
 	l.publishLateness()
 	l.scheduler.IgnoreSockets(l.tick != 0)

@@ -96,6 +96,8 @@ func (*testGroup) RouteInNeighbor(kv.Key, int) (kv.Group, bool) { return kv.Grou
 
 func (*testGroup) GetCellSize() int { return 0 }
 
+func (*testGroup) GetCellServerCount() int { return 0 }
+
 func (*testGroup) ReportStaleRoute(kv.ShardID, kv.ServerID, kv.Epoch) {}
 
 func (g *testGroup) GetAddress(server kv.ServerID) (netip.AddrPort, bool) {
