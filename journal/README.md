@@ -84,6 +84,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [Admission by queueing delay](admission-by-delay.md)
 - [Windows from the measured rate, and paused servers](admission-of-lookups.md)
 - [A cell's server that gets a third of its CPU time](starved-servers.md)
+- [Offloading the lookups of a starved server](offloaded-lookups.md)
+- [The ticks that a lookup in a cell waits for](cell-ticks.md)
 - [A link layer for reads (not chosen)](link-layer.md)
 - [Sampling a flood in the socket's filter](socket-filter.md)
 - [Where to drop a flood](kernel-filter.md)

@@ -384,3 +384,28 @@ func TestSaturatedGroupOfACellCostsAnotherNoLookup(t *testing.T) {
 		t.Errorf("answered lookups = %v in 4 s, expected all %d of the first group, and 90%% of the second's capacity", successCounts, len(tokens[0]))
 	}
 }
+
+func TestFewCellsReadANearCoreMoreOften(t *testing.T) {
+	const keyCount = 1000
+	for cellCount, expectedInterval := range map[int]time.Duration{1: minHedgeDelay, 9: deferralInterval / 2, 18: deferralInterval, 40: deferralInterval} {
+		n := newCellNetwork(t, makeTestKey(0))
+		n.reader.SetRelayPolicy(RelayPolicy{IsInCell: true, CellCount: cellCount})
+		for _, server := range coreServers {
+			n.members[server].delay = n.members[cellServers[1]].delay
+		}
+		for index := range keyCount {
+			n.invalidate(makeTestKey(index), 6, cellServers...)
+			n.startLookup(makeTestKey(index))
+			n.runFor(time.Second / keyCount)
+		}
+		n.runFor(time.Second)
+		if p99 := getP99(n.lookups); p99 > expectedInterval+2*time.Millisecond {
+			t.Errorf("p99 with %d cells = %v, expected about %v", cellCount, p99, expectedInterval)
+		}
+		for _, server := range coreServers {
+			if count, limit := n.members[server].readDatagramCount, int(time.Second/expectedInterval)*11/10; count > limit {
+				t.Errorf("server %d got %d datagrams in one second from one of %d cells, expected at most %d", server, count, cellCount, limit)
+			}
+		}
+	}
+}

@@ -100,3 +100,15 @@ func TestStarvedFrontEndOfACellAnswersEveryLookup(t *testing.T) {
 	require.Zero(t, after[quorumread.CountCoreReads])
 	require.Less(t, repeatedCount, (after[quorumread.CountReads]-before[quorumread.CountReads])/1000)
 }
+
+// A lookup waits half a tick for its own, and about one for those of its members. Without the polls it also waits for its next one.
+func TestResponsesInACellWaitForNoTick(t *testing.T) {
+	t.Parallel()
+	f := newRegistryModel(30, true)
+	f.stopTwoDomains()
+	f.lookupRate = 6170 * len(f.listUp())
+	f.runFor(time.Second)
+	result := f.runFor(300 * time.Millisecond)
+	require.Less(t, result.p50, 2*modelOneWayDelay+f.listUp()[0].loop.tick*7/4)
+	require.Less(t, result.datagramsPerLookup, 0.9)
+}
