@@ -17,6 +17,11 @@ const (
 	// maxRateExcess bounds the average by the latest count. After a burst, the average alone would keep a loop ticking for 300 ms.
 	maxRateExcess = 4
 
+	// A loop reports its lateness from minBusyRate items a second, averaged over sustainedPeriod. The polls of the sequencer stay below
+	// that, although each of them makes the loop tick. Background work would otherwise yield in a cluster without lookups.
+	minBusyRate     = 6000
+	sustainedPeriod = 500 * time.Millisecond
+
 	// A loop ticks once a tick would hold minTickItemCount items, and so saves wake-ups.
 	minTickItemCount = 2
 	// tickPerRate lengthens the tick with the load, so that latency rises gradually. On an idle machine the
@@ -66,6 +71,8 @@ type loadMeter struct {
 	itemCount, rate int
 	// readCount and readRate are the same for the lookups alone.
 	readCount, readRate int
+	// sustainedRate is rate over sustainedPeriod.
+	sustainedRate int
 	// lateness is a moving average of the time by which a wake-up follows its tick or its datagram.
 	lateness time.Duration
 }
@@ -87,9 +94,12 @@ func (m *loadMeter) update(now quorumread.MonotonicTime) bool {
 		return false
 	}
 	m.rate, m.readRate = averageRate(m.rate, m.itemCount, elapsed), averageRate(m.readRate, m.readCount, elapsed)
+	m.sustainedRate += (m.itemCount*int(time.Second)/int(elapsed) - m.sustainedRate) * int(min(elapsed, sustainedPeriod)) / int(sustainedPeriod)
 	m.intervalStart, m.itemCount, m.readCount = now, 0, 0
 	return true
 }
+
+func (m *loadMeter) isBusy() bool { return m.sustainedRate >= minBusyRate }
 
 // averageRate adds an interval with count events to rate. It weighs more the longer it is, so that the rate is low again after a pause.
 func averageRate(rate, count int, elapsed time.Duration) int {
@@ -98,7 +108,7 @@ func averageRate(rate, count int, elapsed time.Duration) int {
 }
 
 func (l *ReadLoop) publishLateness() {
-	if l.tick != 0 {
+	if l.tick != 0 && l.load.isBusy() {
 		l.client.lateness.Store(int64(l.load.lateness))
 		l.client.latenessAt.Store(time.Now().UnixNano())
 	}
