@@ -29,6 +29,7 @@ func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 	maintainer := &keymanager.Maintainer{
 		Manager: keymanager.Manager{Zones: front.zones, Signers: s.signers}, Coordinator: front.coordinator, Logger: s.logger,
 	}
+	maintainer.Serve(s.session.Peer, s.session.Routes)
 	sequencer := &changelog.Runner{
 		Log: front.zones.GetLog(), Logger: s.logger,
 		Options: changelog.Options{
