@@ -22,23 +22,31 @@ func listOversizedZones(events []journal.Event, maxBytes int) []kv.ZoneID {
 	return slices.DeleteFunc(listZones(events), func(id kv.ZoneID) bool { return sizes[id] <= maxBytes })
 }
 
+// weighEvent returns what event counts toward ChunkSize, which does not depend on whether a leader has abridged it.
+func (c *cursor) weighEvent(event *journal.Event) int {
+	if slices.Contains(c.Delegated, event.Key.Zone()) {
+		return event.GetAbridgedMemorySize()
+	}
+	return event.GetMemorySize()
+}
+
 // applyRoundInChunks is applyRound for the stored cursor, if that has a ChunkSize. It reads the events itself, and sets s.held.
 func (s *Sequencer) applyRoundInChunks(ctx context.Context, round *cursor) error {
 	changed, storeRound := map[kv.ZoneID][]journal.Event{}, func() error { return nil }
 	for _, id := range round.Changed {
 		changed[id] = []journal.Event{}
 	}
-	parts, err := s.divideRound(ctx, round, changed, false, storeRound)
+	parts, err := s.divideRound(ctx, round, changed, round.IsBusy, storeRound)
 	if err != nil {
 		return err
 	}
 	var chunk []journal.Event
-	journals, size := s.log.getJournals(), 0
+	journals, size := s.getJournals(round.Delegated), 0
 	s.held, journals.MaxBytes = nil, math.MaxInt // The sequencer that stored the round has checked its size.
 	err = journals.VisitEvents(ctx, &round.From, round.To.Ends, func(event *journal.Event) (err error) {
 		if !round.To.Includes(event) {
 			s.held = append(s.held, *event)
-		} else if chunk, size = append(chunk, *event), size+event.GetMemorySize(); size >= round.ChunkSize {
+		} else if chunk, size = append(chunk, *event), size+round.weighEvent(event); size >= round.ChunkSize {
 			err = s.appendChunk(ctx, parts, chunk)
 			chunk, size = nil, 0
 		}

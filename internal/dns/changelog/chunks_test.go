@@ -3,6 +3,7 @@ package changelog_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"runtime"
 	"strings"
 	"testing"
@@ -55,7 +56,7 @@ func TestSequencerNeedsLessMemoryThanItsBacklog(t *testing.T) {
 		c.SetText(text, fmt.Sprint("a", index), fmt.Sprint("b", index))()
 	}
 	store, initialBytes := &measuringStore{Store: c.Memory}, measureHeap()
-	c.MaxEventMemory = maxEventMemory
+	c.MaxEventMemory, c.DelegationRate = maxEventMemory, math.MaxInt32 // The values pass through the sequencer.
 	c.Sequencer = c.NewSequencer(store)
 	c.RunRounds(3)
 	t.Logf("%d MiB for a backlog of %d MiB", (store.peakBytes-initialBytes)>>20, nameCount*len(text)>>20)

@@ -25,6 +25,8 @@ const (
 	defaultDelegationRate = 4 << 20
 	// rateInterval is the time over which the rate of a zone is measured.
 	rateInterval = time.Second
+	// maxPartsInFlight bounds the copies that one leader makes at once, each of which can fetch hundreds of records from its group.
+	maxPartsInFlight = 4
 	// maxDelegatedZones keeps the request to each leader small.
 	maxDelegatedZones = 8
 	// shortageMemory is the time after a refusal for lack of space in which each head waits for its parts, so that the history can shrink.
@@ -65,9 +67,13 @@ func (s *Sequencer) getJournals(delegated []kv.ZoneID) journal.Journals {
 	return journals
 }
 
-// chooseDelegated takes the events of a new round, and returns its cursor.Delegated. A zone stays delegated down to half the rate.
+// chooseDelegated takes the events of a new round, and returns its cursor.Delegated. A zone is delegated once its changes amount to
+// one rateInterval at the rate, which a backlog does at once. It stays delegated down to half the rate.
 func (s *Sequencer) chooseDelegated(published []journal.Event) []kv.ZoneID {
 	m, now, isDelegated := &s.rates, s.options.Now(), map[kv.ZoneID]bool{}
+	if s.log.Catalog.GetState().GetFormat() < kv.Format4 {
+		return nil
+	}
 	if m.sizes == nil {
 		m.sizes, m.startedAt = map[kv.ZoneID]int{}, now
 	}
@@ -77,14 +83,18 @@ func (s *Sequencer) chooseDelegated(published []journal.Event) []kv.ZoneID {
 			isDelegated[event.Key.Zone()] = true
 		}
 	}
-	if elapsed := now.Sub(m.startedAt).Abs(); elapsed >= rateInterval && s.log.Catalog.GetState().GetFormat() >= kv.Format4 {
-		limit, previous := int(float64(s.options.DelegationRate)*elapsed.Seconds()), m.delegated
-		m.delegated = nil
-		for _, id := range slices.Sorted(maps.Keys(m.sizes)) {
-			if (m.sizes[id] >= limit || slices.Contains(previous, id) && m.sizes[id] >= limit/2) && len(m.delegated) < maxDelegatedZones {
-				m.delegated = append(m.delegated, id)
-			}
+	elapsed, limit := now.Sub(m.startedAt).Abs(), int(float64(s.options.DelegationRate)*rateInterval.Seconds())
+	if elapsed >= rateInterval {
+		m.delegated = slices.DeleteFunc(slices.Clone(m.delegated), func(id kv.ZoneID) bool {
+			return float64(m.sizes[id]) < float64(s.options.DelegationRate)*elapsed.Seconds()/2
+		})
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.sizes)) {
+		if m.sizes[id] >= limit && !slices.Contains(m.delegated, id) && len(m.delegated) < maxDelegatedZones {
+			m.delegated = append(slices.Clip(m.delegated), id)
 		}
+	}
+	if elapsed >= rateInterval {
 		m.sizes, m.startedAt = map[kv.ZoneID]int{}, now
 	}
 	for _, id := range m.delegated {
@@ -93,15 +103,18 @@ func (s *Sequencer) chooseDelegated(published []journal.Event) []kv.ZoneID {
 	return slices.Sorted(maps.Keys(isDelegated))
 }
 
-// addToParts adds event, whose shard is not lower than that of the last call, to plans.
-func addToParts(plans []partPlan, event *journal.Event, size int) []partPlan {
-	if last := len(plans) - 1; last < 0 || plans[last].Shard != event.Shard || plans[last].Size+size > maxBatchSize ||
-		len(plans[last].positions) == journal.MaxCopyCount {
-		plans = append(plans, partPlan{part: part{Shard: event.Shard}})
+// addToParts takes the events of each shard in the order of its journal.
+func (e *roundEffect) addToParts(event *journal.Event, size int) {
+	index, isFound := e.lastParts[event.Shard]
+	if !isFound || e.parts[index].Size+size > maxBatchSize || len(e.parts[index].positions) == journal.MaxCopyCount {
+		if e.lastParts == nil {
+			e.lastParts = map[kv.ShardID]int{}
+		}
+		index, e.lastParts[event.Shard] = len(e.parts), len(e.parts)
+		e.parts = append(e.parts, partPlan{part: part{Shard: event.Shard}})
 	}
-	last := &plans[len(plans)-1]
+	last := &e.parts[index]
 	last.Size, last.positions = last.Size+size, append(last.positions, event.Position)
-	return plans
 }
 
 // appendParts adds the batches that list plans to the tail.
@@ -131,19 +144,39 @@ func (l *Log) listPartKeys(id kv.ZoneID, listing *batch) (keys []kv.Key) {
 
 // storeParts has the leaders write the parts of the round. Its keys belong to one cursor, so every attempt writes the same values.
 func (z *zoneRound) storeParts(ctx context.Context, class kv.WriteClass) error {
-	var writes []kv.Write
+	var steps [][]kv.Write
+	partCounts := map[kv.ShardID]int{}
 	for index, plan := range z.effect.parts {
-		writes = append(writes, journal.NewCopy(z.log.makePartKey(z.zone.ID, plan.Shard, z.round.FirstPart+uint64(index)), plan.positions, class))
+		step := partCounts[plan.Shard] / maxPartsInFlight
+		if partCounts[plan.Shard]++; step == len(steps) {
+			steps = append(steps, nil)
+		}
+		steps[step] = append(steps[step], journal.NewCopy(z.log.makePartKey(z.zone.ID, plan.Shard, z.round.FirstPart+uint64(index)), plan.positions, class))
 	}
-	return z.log.writeInBatches(ctx, writes, checkSwap)
+	for _, writes := range steps {
+		if err := z.log.writeInBatches(ctx, writes, checkSwap); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mayLackParts reports whether the stored head lists the parts of the round, which an interrupted attempt may not have written.
+func (z *zoneRound) mayLackParts() bool {
+	return z.hasEvents && z.head.Round == z.round.Round && !z.head.IsInterrupted && slices.Contains(z.round.Delegated, z.zone.ID)
+}
+
+// planParts adds events to z.effect, and leaves the head unchanged.
+func (z *zoneRound) planParts(events []journal.Event) error {
+	return new(head).appendEvents(z.round, z.zone, z.log.makeApexKey(z.zone), events, &z.effect)
 }
 
 // repeatParts stores the parts that the head of an interrupted attempt may list in vain.
 func (z *zoneRound) repeatParts(ctx context.Context) error {
-	if !z.hasEvents || z.head.Round != z.round.Round || z.head.IsInterrupted || !slices.Contains(z.round.Delegated, z.zone.ID) {
+	if !z.mayLackParts() {
 		return nil
 	}
-	if err := new(head).appendEvents(z.round, z.zone, z.log.makeApexKey(z.zone), z.events, &z.effect); err != nil {
+	if err := z.planParts(z.events); err != nil {
 		return err
 	}
 	z.defersParts = true

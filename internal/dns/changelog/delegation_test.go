@@ -305,3 +305,62 @@ func TestReaderFetchesSeveralDeltasAtOnceWithinItsBudget(t *testing.T) {
 		}
 	})
 }
+
+// newDelegatedBacklog returns a cluster whose next round has nameCount changes in several chunks, and a zone that was idle before.
+func newDelegatedBacklog(t *testing.T, nameCount int) *changelogtest.Cluster {
+	c := changelogtest.NewCluster(t)
+	c.MaxEventMemory, c.DelegationRate = nameCount*len(recordText)/2, nameCount*len(recordText)/2
+	c.Sequencer = c.NewSequencer(c.Memory)
+	c.RunRounds(2)
+	c.ClockOffset += time.Hour
+	for index := range nameCount / 2 {
+		c.SetText(recordText, fmt.Sprint("a", index), fmt.Sprint("b", index))()
+	}
+	return c
+}
+
+func TestValuesOfABacklogAreNotWrittenByTheSequencer(t *testing.T) {
+	const nameCount = 2000
+	c, writtenBytes := newDelegatedBacklog(t, nameCount), 0
+	store := newLeaderStore(c.Memory.NewView())
+	store.WriteHook = func(write kv.Write) kvtest.Fault {
+		writtenBytes += len(write.Data)
+		return kvtest.NoFault
+	}
+	c.Sequencer = c.NewSequencer(store)
+	c.RunRounds(4)
+	require.Less(t, writtenBytes, 20*nameCount)
+	deltas, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, new(uint32(1)), nil)
+	require.NoError(t, err)
+	require.Len(t, deltas, 1)
+	require.Len(t, deltas[0].Added, 1+nameCount)
+}
+
+// A sequencer whose leaders abridge the records loses each of its writes in turn, or from that one on all of its copies. Its successor reads the values.
+func TestSuccessorCompletesADelegatedBacklog(t *testing.T) {
+	const nameCount = 300
+	for _, losesOnlyCopies := range []bool{false, true} {
+		for writeLimit, isReached := 0, true; isReached; writeLimit += 3 {
+			c, writeCount := newDelegatedBacklog(t, nameCount), 0
+			store := newLeaderStore(c.Memory.NewView())
+			store.WriteHook = func(write kv.Write) kvtest.Fault {
+				if isCopy(&write) || write.Kind == kv.WriteCompareAndSwap && !losesOnlyCopies {
+					if writeCount++; writeCount > writeLimit {
+						return kvtest.LoseRequest
+					}
+				}
+				return kvtest.NoFault
+			}
+			predecessor := c.NewSequencer(store)
+			for count, err := 0, error(nil); count < 2 && err == nil; count++ {
+				_, err = predecessor.RunRound(t.Context())
+			}
+			isReached, c.Sequencer = writeCount > writeLimit, c.NewSequencer(c.Memory)
+			require.True(t, isReached || writeLimit >= store.GetShardCount(), "only %d writes", writeCount)
+			c.RunRounds(4)
+			actual, err := describeHistory(t, c, 1)
+			require.NoError(t, err, "losesOnlyCopies=%t writeLimit=%d", losesOnlyCopies, writeLimit)
+			require.Equal(t, nameCount, strings.Count(actual, "+"), "losesOnlyCopies=%t writeLimit=%d", losesOnlyCopies, writeLimit)
+		}
+	}
+}

@@ -81,7 +81,7 @@ type cursor struct {
 	// IsStarting says that a transaction which locked before the generation began may be unfinished. The
 	// journals do not show such locks, so a serial could divide it.
 	IsStarting bool `cbor:"12,keyasint,omitempty"`
-	// ChunkSize, unless 0, says that the round is appended in chunks of that journal.Event.GetMemorySize.
+	// ChunkSize, unless 0, says that the round is appended in chunks of that weight; see weighEvent.
 	ChunkSize int `cbor:"13,keyasint,omitempty"`
 	// Oversized lists the zones of a round with a ChunkSize that lose their history, because no transfer could deliver their events.
 	Oversized []kv.ZoneID `cbor:"14,keyasint,omitempty"`

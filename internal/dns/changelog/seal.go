@@ -42,6 +42,8 @@ type roundEffect struct {
 	closing         *seal
 	hasPlainChanges bool
 	parts           []partPlan
+	// lastParts holds the index of the last of parts in each shard.
+	lastParts map[kv.ShardID]int
 }
 
 // appendEvents adds the zone's events of a round, or of one chunk of it, to the tail and to effect. The batches depend only on the
@@ -73,7 +75,7 @@ func (h *head) appendEvents(round *cursor, served *catalog.Zone, apexKey kv.Key,
 			if err != nil {
 				return fmt.Errorf("%w: change of key %s: %w", errMalformed, event.Key, err)
 			}
-			effect.parts = addToParts(effect.parts, event, int(abstract.EncodedSize))
+			effect.addToParts(event, int(abstract.EncodedSize))
 			addChange(event, abstract.Digest, int64(abstract.NewSize)-int64(abstract.OldSize))
 			continue
 		}
@@ -106,12 +108,12 @@ func (h *head) appendEvents(round *cursor, served *catalog.Zone, apexKey kv.Key,
 		effect.hasPlainChanges = effect.hasPlainChanges || digest != 0
 	}
 	h.Tail = append(h.Tail, batches...)
-	h.appendParts(round, effect.parts)
 	return nil
 }
 
 // finishRound follows the last appendEvents of round. visibleSerial, unless nil, is one that the apex showed after all events were visible.
 func (h *head) finishRound(round *cursor, effect roundEffect, visibleSerial *uint32) {
+	h.appendParts(round, effect.parts)
 	if h.Round = round.Round; effect.hasPlainChanges {
 		h.HasPlainChanges, h.SerialAfterChanges = true, visibleSerial
 	}

@@ -235,7 +235,7 @@ func (s *Sequencer) load(ctx context.Context) error {
 	events = slices.DeleteFunc(events, func(event journal.Event) bool { return !round.To.Includes(&event) })
 	s.log.runAll(2, func(index int) {
 		if index == 0 {
-			err = s.applyRound(ctx, round, events, false, func() error { return nil })
+			err = s.applyRound(ctx, round, events, round.IsBusy, func() error { return nil })
 		} else if readsAhead {
 			s.readBacklog(ctx)
 		}
@@ -318,10 +318,7 @@ func (s *Sequencer) makeRound(cut journal.Cut, published []journal.Event) *curso
 	round := *s.cursor
 	round.Round, round.Time, round.From, round.To, round.Trimmed = round.Round+1, s.options.Now().UnixMicro(), round.To, cut, s.trimmed
 	round.Changed, round.Unsealed, round.NextInherited = listZones(published), slices.Sorted(maps.Keys(s.unsealed)), kv.JournalZone
-	// A round with summaries is read again, with its values.
-	if round.Delegated, round.FirstPart = s.chooseDelegated(published), 0; slices.ContainsFunc(published, journal.IsSummary) {
-		round.Delegated = nil
-	} else if len(round.Delegated) > 0 {
+	if round.Delegated, round.FirstPart = s.chooseDelegated(published), 0; len(round.Delegated) > 0 {
 		id := s.log.Store.NewID()
 		round.FirstPart = binary.BigEndian.Uint64(id[8:])
 	}

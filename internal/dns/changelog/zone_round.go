@@ -59,7 +59,7 @@ type zoneRound struct {
 	isShortOfSpace, wasShortOfSpace bool
 	// addedSize is about the bytes that advanceHead adds to the history.
 	addedSize int
-	// defersParts says that the head may precede the parts. A refusal of one then only sets hasRefusedPart.
+	// defersParts says that storeSegments writes no part. A refusal of one then only sets hasRefusedPart.
 	defersParts, hasRefusedPart bool
 	// err fails the round. raiseErr and historyErr concern only this zone; the latter has discarded its history.
 	err, raiseErr, historyErr error
@@ -116,9 +116,15 @@ func (z *zoneRound) storeInClass(ctx context.Context, segments []kv.Item, class 
 
 // appendChunk stores events in segments, unless the history has the round. No head lists those segments before run.
 func (z *zoneRound) appendChunk(ctx context.Context, events []journal.Event) {
-	if z.loadHead(ctx); z.err != nil || z.head.Round >= z.round.Round {
+	if z.loadHead(ctx); z.err == nil && z.mayLackParts() {
+		z.err = z.planParts(events)
+	}
+	if z.err != nil || z.head.Round >= z.round.Round {
 		return
 	}
+	// The plans of the parts are complete only after the last chunk.
+	z.defersParts = true
+	defer func() { z.defersParts = false }()
 	if z.err = z.head.appendEvents(z.round, z.zone, z.log.makeApexKey(z.zone), events, &z.effect); z.err == nil {
 		z.err = z.storeSegments(ctx, z.log.moveTailToSegments(&z.head, z.zone.ID))
 	}

@@ -17,6 +17,11 @@ func (e *Event) GetMemorySize() int {
 	return eventMemorySize + len(e.Old) + len(e.New) + (int(e.abstract.OldSize)+int(e.abstract.NewSize))/abridgedWeightDivisor
 }
 
+// GetAbridgedMemorySize returns the GetMemorySize that e has once it is abridged.
+func (e *Event) GetAbridgedMemorySize() int {
+	return eventMemorySize + e.GetValuesSize()/abridgedWeightDivisor
+}
+
 // GetValuesSize returns the bytes of Old and New, also if e is abridged.
 func (e *Event) GetValuesSize() int {
 	return len(e.Old) + len(e.New) + int(e.abstract.OldSize) + int(e.abstract.NewSize)
