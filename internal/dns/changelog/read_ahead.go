@@ -17,10 +17,13 @@ const (
 	minConcurrentSize = 64 << 10
 )
 
-// queuedDelta is the result of History.sumBatches once done is closed.
+// deltaDecoder takes the batches of a delta, whose changes have size bytes, and returns the call of the visitor. Several may run at once.
+type deltaDecoder func(batches []*batch, size int) (visit func() error, _ error)
+
+// queuedDelta has the results of a deltaDecoder once done is closed.
 type queuedDelta struct {
 	size  int
-	delta *Delta
+	visit func() error
 	err   error
 	done  chan struct{}
 }
@@ -28,6 +31,13 @@ type queuedDelta struct {
 // Visit passes the deltas to visit, oldest first, until that fails. It returns ErrNoHistory if a trim overtakes it, or if
 // Budget refuses the first delta. It waits for the memory of a later one.
 func (h *History) Visit(ctx context.Context, visit func(*Delta) error) error {
+	return h.visitDeltas(ctx, func(batches []*batch, _ int) (func() error, error) {
+		delta, err := h.sumBatches(batches)
+		return func() error { return visit(delta) }, err
+	})
+}
+
+func (h *History) visitDeltas(ctx context.Context, decode deltaDecoder) error {
 	var tasks sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
@@ -41,7 +51,7 @@ func (h *History) Visit(ctx context.Context, visit func(*Delta) error) error {
 		if next.batch < h.end.batch && len(queue) < queueLimit && h.queuedBytes < maxQueuedBytes {
 			switch batches, end, err := h.readBatches(ctx, next); {
 			case err == nil:
-				queue, next = append(queue, h.queueDelta(ctx, batches, &tasks)), end
+				queue, next = append(queue, h.queueDelta(ctx, batches, decode, &tasks)), end
 			case len(queue) > 0:
 				queueLimit = 0 // The read is repeated after the queued deltas.
 			case !errors.Is(err, errMemoryInUse) || next == h.start:
@@ -65,7 +75,7 @@ func (h *History) Visit(ctx context.Context, visit func(*Delta) error) error {
 		if first.err != nil {
 			return first.err
 		}
-		if err := visit(first.delta); err != nil {
+		if err := first.visit(); err != nil {
 			return err
 		}
 		if queue[0], queue, h.queuedBytes = nil, queue[1:], h.queuedBytes-first.size; len(queue) == 0 {
@@ -76,20 +86,22 @@ func (h *History) Visit(ctx context.Context, visit func(*Delta) error) error {
 	return nil
 }
 
-func (h *History) queueDelta(ctx context.Context, batches []*batch, tasks *sync.WaitGroup) *queuedDelta {
+func (h *History) queueDelta(ctx context.Context, batches []*batch, decode deltaDecoder, tasks *sync.WaitGroup) *queuedDelta {
 	queued, hasParts := &queuedDelta{done: make(chan struct{})}, false
 	for _, current := range batches {
 		queued.size, hasParts = queued.size+current.getChangesSize(), hasParts || len(current.Parts) > 0
 	}
 	h.queuedBytes += queued.size
-	sum := func() {
+	prepare := func() {
 		defer close(queued.done)
-		queued.delta, queued.err = h.sumBatches(ctx, batches)
+		if batches, queued.err = h.readParts(ctx, batches); queued.err == nil {
+			queued.visit, queued.err = decode(batches, queued.size)
+		}
 	}
 	if h.log.IsSequential || !hasParts && queued.size < minConcurrentSize {
-		sum()
+		prepare()
 	} else {
-		tasks.Go(sum)
+		tasks.Go(prepare)
 	}
 	return queued
 }

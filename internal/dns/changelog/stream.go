@@ -127,12 +127,8 @@ func (h *History) releaseMemory() {
 	}
 }
 
-// sumBatches returns the delta of a result of readBatches, without the changes that cancel out. It may run beside the other methods.
-func (h *History) sumBatches(ctx context.Context, batches []*batch) (*Delta, error) {
-	batches, err := h.readParts(ctx, batches)
-	if err != nil {
-		return nil, err
-	}
+// sumBatches returns the delta of a result of readParts, without the changes that cancel out.
+func (h *History) sumBatches(batches []*batch) (*Delta, error) {
 	delta, err := sumChanges(func(visit recordVisitor) error { return visitChanges(batches, h.zone, visit) })
 	delta.Time = time.UnixMicro(batches[len(batches)-1].Time)
 	return &delta, h.checkDelta(&delta, err)

@@ -89,9 +89,10 @@ func (c *Cluster) TransferChanges(ctx context.Context, served *catalog.Zone, ser
 		return err
 	}
 	opening := []zone.Record{last}
-	err = history.Visit(ctx, func(delta *changelog.Delta) error {
-		records := slices.Concat(opening, delta.Removed, delta.Added)
-		opening = nil
+	err = history.VisitRecords(ctx, func(records []zone.Record) error {
+		if opening != nil {
+			records, opening = slices.Concat(opening, records), nil
+		}
 		return visit(records)
 	})
 	if err != nil {
