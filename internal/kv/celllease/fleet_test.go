@@ -36,6 +36,8 @@ type fleet struct {
 	blockedSince map[kv.Generation]time.Duration
 	// longestBlock is the longest such wait so far.
 	longestBlock time.Duration
+	// revokerID leads the catalog.
+	revokerID kv.ServerID
 }
 
 type testServer struct {
@@ -54,7 +56,7 @@ func newFleet(t *testing.T, coreSize, cellSize int, roundTrips ...time.Duration)
 	f := &fleet{
 		Scheduler: event.NewScheduler(1), t: t, tuning: GetDefaultTuning(), roundTrips: append([]time.Duration{0}, roundTrips...),
 		plan: Plan{CatalogVersion: 1, Metadata: Members{1, 2, 3, 4, 5}}, cutOff: map[int]bool{}, slow: map[Members]bool{},
-		blockedSince: map[kv.Generation]time.Duration{},
+		blockedSince: map[kv.Generation]time.Duration{}, revokerID: 1,
 	}
 	addServer := func(site int) kv.ServerID {
 		f.servers = append(f.servers, &testServer{fleet: f, id: kv.ServerID(len(f.servers) + 1), site: site})
@@ -180,7 +182,7 @@ func (s *testServer) start() {
 		},
 	}
 	if s.site == coreSite {
-		options.IsRevoker = func() bool { return s.id == 1 }
+		options.IsRevoker = func() bool { return s.id == s.revokerID }
 	}
 	s.node = New(options)
 	s.node.SetPlan(s.plan)
@@ -190,7 +192,7 @@ func (s *testServer) start() {
 
 func (s *testServer) readCatalog(install func(Plan)) {
 	s.process.After(catalogDelay+s.roundTrips[s.site], func() {
-		if s.site == coreSite || s.isInReach() && s.getServer(1).isInReach() {
+		if s.site == coreSite || s.isInReach() && s.getServer(s.revokerID).isInReach() {
 			install(s.plan)
 			s.flush()
 		}

@@ -103,7 +103,7 @@ type Node struct {
 
 	holder  holder
 	witness witness
-	// revoker is nil unless Options.IsRevoker.
+	// revoker is nil outside the metadata group, and only observes unless Options.IsRevoker.
 	revoker *revoker
 }
 
@@ -164,14 +164,15 @@ func (n *Node) Flush() (next time.Duration) {
 	if n.options.IsRevoker == nil || len(n.plan.Groups)+len(n.plan.WitnessSets) == 0 {
 		return next
 	}
-	if !n.options.IsRevoker() {
+	isRevoker := n.options.IsRevoker()
+	if !isRevoker && !slices.Contains(n.plan.Metadata[:], n.options.Server) {
 		n.revoker = nil
 		return min(next, n.now+n.tuning.ProbeInterval)
 	}
 	if n.revoker == nil {
 		n.revoker = newRevoker(n)
 	}
-	return min(next, n.revoker.tick())
+	return min(next, n.revoker.tick(isRevoker))
 }
 
 // ReportGates takes the generations for which a log entry of this server has waited for Tuning.GateTimeout.

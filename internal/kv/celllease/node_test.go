@@ -56,6 +56,21 @@ func TestUpdatesResumeWithinFiveSecondsOfACutOff(t *testing.T) {
 	}
 }
 
+func TestSuccessorOfTheRevokerRevokesWithoutDelay(t *testing.T) {
+	t.Parallel()
+	for _, f := range []*fleet{newWorldwideFleet(t), newFleet(t, 5, 5, 100*millisecond)} {
+		f.cutOff[1] = true
+		f.getServer(1).process.Kill()
+		f.getServer(3).process.Kill()
+		f.runFor(time.Second)
+		f.revokerID = 4
+		f.runFor(20 * time.Second)
+		require.Empty(t, f.blockedSince)
+		t.Logf("entries waited for %v", f.longestBlock)
+		require.Less(t, f.longestBlock, 4800*millisecond)
+	}
+}
+
 func TestGroupWithTwoRunningMembersIsRevokedAlone(t *testing.T) {
 	t.Parallel()
 	f := newWorldwideFleet(t)

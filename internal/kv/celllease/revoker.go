@@ -77,13 +77,17 @@ func (r *revoker) handleMessage(from kv.ServerID, version kv.CatalogVersion, rec
 }
 
 // tick returns the time of the next one.
-func (r *revoker) tick() (next time.Duration) {
+func (r *revoker) tick(isActive bool) (next time.Duration) {
 	interval := r.tuning.GetTickInterval()
 	if r.now < r.tickedAt+interval {
 		return r.tickedAt + interval
 	}
 	elapsed := min(r.now-r.tickedAt, 2*interval)
 	r.uptime, r.tickedAt = r.uptime+elapsed, r.now
+	if !isActive {
+		r.observeAsStandby(elapsed)
+		return r.now + interval
+	}
 	var change Change
 	r.advanceRevocations(&change)
 	r.detector.addRevocations(&change, elapsed)
@@ -98,6 +102,18 @@ func (r *revoker) tick() (next time.Duration) {
 	return r.now + interval
 }
 
+// observeAsStandby keeps the detector current and decides nothing. A successor would otherwise have to wait for Tuning.SettleTime.
+// The witnesses in cells send their requests anyway, so it probes only the metadata group.
+func (r *revoker) observeAsStandby(elapsed time.Duration) {
+	r.revocations, r.submitted, r.probedVersion = nil, Change{}, 0
+	clear(r.detector.recoveries)
+	r.detector.addRevocations(&Change{}, elapsed)
+	if r.uptime-r.probedAt >= r.tuning.RenewalInterval {
+		r.probedAt = r.uptime
+		r.sendProbe(r.plan.Metadata[:])
+	}
+}
+
 // sendProbes also tells the leaders of the shards that the catalog has changed. No publication could, because it would wait for the cells.
 func (r *revoker) sendProbes() {
 	var targets []kv.ServerID
@@ -109,11 +125,15 @@ func (r *revoker) sendProbes() {
 	if len(r.revocations) > 0 {
 		targets = append(targets, r.plan.Metadata[:]...)
 	}
+	slices.Sort(targets)
+	r.sendProbe(slices.Compact(targets))
+}
+
+func (r *revoker) sendProbe(targets []kv.ServerID) {
 	r.lastProbe.Sequence++
 	sent := &probe{probeID: r.lastProbe, RetiredSet: r.plan.RetiredSet}
 	for _, group := range r.plan.Revoked {
 		sent.Revoked = append(sent.Revoked, group.Epoch)
 	}
-	slices.Sort(targets)
-	r.send(sent, slices.Compact(targets)...)
+	r.send(sent, targets...)
 }
