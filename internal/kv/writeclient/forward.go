@@ -7,6 +7,7 @@ package writeclient
 import (
 	"cmp"
 	"container/heap"
+	"container/list"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -123,6 +124,12 @@ type hint struct {
 	directAt, probedAt time.Duration
 	// checkedAt is when other members were last asked for the leader without a timeout.
 	checkedAt time.Duration
+	// Other members are next asked after a timeout from searchDueAt on. searchCount counts those searches.
+	searchDueAt time.Duration
+	searchCount int
+	// writes holds the shard's writes in flight. They were last sent to confirmedTarget, or follow a later hint.
+	writes          list.List
+	confirmedTarget kv.ServerID
 }
 
 func (h *hint) getTarget() kv.ServerID { return cmp.Or(h.relay, h.leader) }
@@ -162,6 +169,8 @@ type pendingWrite struct {
 	redirectCount                 int
 	resendAt, deadline, startedAt time.Duration
 	heapIndex                     int
+	// element is its position in hint.writes.
+	element *list.Element
 }
 
 // New returns an idle Forwarder.
@@ -207,7 +216,8 @@ func (f *Forwarder) Submit(now time.Duration, write kv.Write, done func(kv.Write
 	w.resendAt = min(now+f.getResendDelay(w), w.deadline)
 	heap.Push(&f.timers, w)
 	f.sendToLeader(now, w)
-	if h := f.getHint(w.shard); max(h.respondedAt, h.checkedAt) < f.leaderLostAt {
+	h := f.getHint(w.shard)
+	if w.element = h.writes.PushBack(w); max(h.respondedAt, h.checkedAt) < f.leaderLostAt {
 		h.checkedAt = now
 		f.checkLeader(w)
 	}
@@ -247,7 +257,9 @@ func (f *Forwarder) Receive(now time.Duration, server kv.ServerID, payload []byt
 	}
 	h := f.getHint(w.shard)
 	if response.Kind != shard.NotLeader {
-		h.recordResponse(now, server, response)
+		if h.recordResponse(now, server, response); response.Applied == h.applied && h.getTarget() != h.confirmedTarget {
+			f.redirectOthers(now, w)
+		}
 		if response.Kind == shard.Acknowledged && w.silentLeader != 0 && w.silentLeader != h.leader {
 			f.leaderLostAt = now
 		}
@@ -306,6 +318,19 @@ func (f *Forwarder) redirect(now time.Duration, w *pendingWrite, server, leader 
 	f.sendToLeader(now, w)
 }
 
+// redirectOthers sends the other writes of the shard to the leader that has answered w, so that none waits for its own timeout.
+func (f *Forwarder) redirectOthers(now time.Duration, w *pendingWrite) {
+	h := f.getHint(w.shard)
+	h.confirmedTarget = h.getTarget()
+	for element := h.writes.Front(); element != nil; element = element.Next() {
+		if other, _ := element.Value.(*pendingWrite); other != w && other.target != h.confirmedTarget {
+			other.resendAt = min(now+f.getResendDelay(other), other.deadline)
+			heap.Fix(&f.timers, other.heapIndex)
+			f.sendToLeader(now, other)
+		}
+	}
+}
+
 // Tick resends and expires the writes that are due.
 func (f *Forwarder) Tick(now time.Duration) {
 	for len(f.timers) > 0 && f.timers[0].resendAt <= now {
@@ -330,8 +355,9 @@ func (f *Forwarder) Tick(now time.Duration) {
 		w.resendAt, w.redirectCount = min(now+delay, w.deadline), 0
 		heap.Fix(&f.timers, 0)
 		f.sendToLeader(now, w)
-		if !isLeaderBusy {
-			f.askOtherMembers(w)
+		if !isLeaderBusy && now >= h.searchDueAt {
+			h.searchDueAt, h.searchCount = now+min(delay, maxResendFactor*firstResendDelay), h.searchCount+1
+			f.askOtherMembers(w, h)
 		}
 	}
 }
@@ -345,11 +371,13 @@ func (f *Forwarder) isQueuedAtLeader(now time.Duration, w *pendingWrite, delay t
 }
 
 // askOtherMembers asks two members beside the target. They know a new leader, or wake up and elect one. Of any three, one is up.
-func (f *Forwarder) askOtherMembers(w *pendingWrite) {
-	servers := f.options.GetGroup(w.shard).Servers
+// The writes of a shard share these searches, which would otherwise multiply the load of the members that must elect a leader.
+func (f *Forwarder) askOtherMembers(w *pendingWrite, h *hint) {
+	oldest, _ := h.writes.Front().Value.(*pendingWrite)
+	servers, needsRelay := f.options.GetGroup(w.shard).Servers, max(w.resendCount, oldest.resendCount) >= relayResendCount
 	for i := range kv.ParityFragments {
-		if other := servers[(int(w.id[0])+w.resendCount*kv.ParityFragments+i)%kv.GroupSize]; other != w.target {
-			f.sendToOther(other, w, i == 0 && w.resendCount >= relayResendCount)
+		if other := servers[(h.searchCount*kv.ParityFragments+i)%kv.GroupSize]; other != w.target {
+			f.sendToOther(other, w, i == 0 && needsRelay)
 		}
 	}
 }
@@ -382,6 +410,7 @@ func (f *Forwarder) expire(w *pendingWrite) {
 func (f *Forwarder) finish(w *pendingWrite, result kv.WriteResult) {
 	delete(f.pending, w.id)
 	heap.Remove(&f.timers, w.heapIndex)
+	f.getHint(w.shard).writes.Remove(w.element)
 	w.done(result)
 }
 

@@ -1,0 +1,36 @@
+package writeclient
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/shard"
+)
+
+// The leader, server 2, is silent for a second, in which a write starts every 10 ms.
+func TestWritesOfAShardShareTheSearchForItsLeader(t *testing.T) {
+	const writeCount, gap = 100, 10 * time.Millisecond
+	f := newFixture(t, kv.WriteEvaluate)
+	f.respond(shard.Response{Kind: shard.Acknowledged, Applied: 10, Result: shard.Result{Outcome: kv.Applied}})
+	for range writeCount {
+		f.now += gap
+		f.forwarder.Tick(f.now)
+		f.forwarder.Submit(f.now, kv.Write{Kind: kv.WriteEvaluate, Key: kv.FirstKey(1), Once: kv.Once{Expiry: 1}}, func(kv.WriteResult) {})
+	}
+	searches := slices.DeleteFunc(f.sent, func(request sentRequest) bool { return request.to == 2 })
+	require.NotEmpty(t, searches)
+	require.LessOrEqual(t, len(searches), kv.ParityFragments*int(writeCount*gap/firstResendDelay))
+
+	f.sent = []sentRequest{{4, searches[0].Request}}
+	f.respond(shard.Response{Kind: shard.Leading, Leader: 4, Applied: 11})
+	redirectedIDs := map[kv.RequestID]bool{}
+	for _, request := range f.sent[1:] {
+		require.EqualValues(t, 4, request.to)
+		redirectedIDs[request.ID] = true
+	}
+	require.Len(t, redirectedIDs, writeCount)
+}
