@@ -89,7 +89,6 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 		readiness := &cellReadiness{process: p}
 		checkReady = func() error { return cmp.Or(f.dns.CheckReady(), readiness.checkReady()) }
 	} else if p.config.IsCoreServer() {
-		forward.Serve(session.Peer, f.dns.ServeForwarded)
 		p.serveCells(f)
 	}
 	clusterstatus.ServeTraffic(session.Peer, f.dns.GetSnapshot)

@@ -27,6 +27,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/catalog/clustersession"
 	"github.com/stripedns/stripedns/internal/config"
+	"github.com/stripedns/stripedns/internal/dns/forward"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -117,6 +118,7 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 		if err != nil {
 			return err
 		}
+		forward.Serve(p.session.Peer, front.dns.ServeForwarded, storage.runner.IsDemoted)
 		group.Go(func() error { return storage.run(backContext) })
 		group.Go(func() error {
 			if err := p.waitUntilRegistered(frontContext); err != nil {

@@ -120,7 +120,9 @@ func (c *Client) sendCopy(ctx context.Context, l *link, number int, update Updat
 	if l.recordLatency(now.Sub(startedAt)); err == nil && now.Sub(startedAt) < maxReadingDuration {
 		l.lastReading.Store(&clockReading{response.SentAt, now})
 	}
-	if err != nil && ctx.Err() == nil {
+	if err == nil {
+		l.isSlow.Store(response.IsSlow)
+	} else if ctx.Err() == nil {
 		l.fail()
 	}
 	outcomes <- outcome{number, response.Response, err}

@@ -45,15 +45,18 @@ type timedResponse struct {
 	Response Response `cbor:"1,keyasint"`
 	// SentAt is the server's clock in Unix nanoseconds.
 	SentAt int64 `cbor:"2,keyasint"`
+	// IsSlow asks the cell to prefer other servers.
+	IsSlow bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Handler applies an update. Its error wraps kv.ErrOverloaded if it has not started to.
 type Handler func(context.Context, Update) (Response, error)
 
-// Serve makes a server of the core pass updates and probes to handle.
-func Serve(peer *transport.Peer, handle Handler) {
+// Serve makes a server of the core pass updates and probes to handle. isSlow reports whether it is much slower than the
+// other servers. The latencies do not show that while each commit waits for it, whichever server has the update.
+func Serve(peer *transport.Peer, handle Handler, isSlow func() bool) {
 	transport.Handle(peer, forwardMethod, func(ctx context.Context, update Update) (timedResponse, error) {
 		response, err := handle(ctx, update)
-		return timedResponse{response, time.Now().UnixNano()}, err
+		return timedResponse{response, time.Now().UnixNano(), isSlow()}, err
 	})
 }

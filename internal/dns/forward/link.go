@@ -41,6 +41,8 @@ type link struct {
 	busySince   atomic.Pointer[time.Time]
 	lastReading atomic.Pointer[clockReading]
 	latency     atomic.Pointer[latencyEstimate]
+	// isSlow is that of the last timedResponse.
+	isSlow atomic.Bool
 
 	// mutex orders the changes of period with the closing of failed, after which no period starts.
 	mutex  sync.Mutex
@@ -129,6 +131,7 @@ func (l *link) probe(ctx context.Context) (hasAnswered bool) {
 		return false
 	}
 	l.lastReading.Store(&clockReading{response.SentAt, time.Now()})
+	l.isSlow.Store(response.IsSlow)
 	l.roundTrip = min(l.roundTrip, time.Since(startedAt))
 	l.setResponsive(true)
 	// This probe serves the requests that were made meanwhile.
@@ -202,13 +205,18 @@ func (l *link) recordLatency(duration time.Duration) {
 	l.latency.Store(next)
 }
 
-// getCost is lowest for an idle link without a recent latency, and highest for one whose pending updates have not ended for that long.
+// getCost is lowest for an idle link without a recent latency, and highest for one whose pending updates have not ended for that long,
+// or whose server reports itself as slow.
 func (l *link) getCost() float64 {
 	pendingCount, latency := float64(l.pendingCount.Load()), l.latency.Load()
-	if latency == nil || time.Since(latency.measuredAt) >= latencyLifetime {
-		return pendingCount * math.Pow(latencyLifetime.Seconds(), latencyExponent)
+	switch stalledCost := math.Pow(latencyLifetime.Seconds(), latencyExponent); {
+	case l.isSlow.Load():
+		return (pendingCount + 1) * stalledCost
+	case latency == nil || time.Since(latency.measuredAt) >= latencyLifetime:
+		return pendingCount * stalledCost
+	default:
+		return (pendingCount + 1) * math.Exp(latencyExponent*latency.logSeconds)
 	}
-	return (pendingCount + 1) * math.Exp(latencyExponent*latency.logSeconds)
 }
 
 // clockReading says that the server's clock showed at least serverTime at the local instant receivedAt.

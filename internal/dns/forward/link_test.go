@@ -90,3 +90,35 @@ func TestStallOfAllLinksSendsFewCopies(t *testing.T) {
 	result := runLoad(t, func(kv.ServerID) bool { return true }, 800*time.Millisecond)
 	require.Less(t, result.copyCount, 5)
 }
+
+func TestSlowServerGetsUpdatesOnlyWhileNoOtherAnswers(t *testing.T) {
+	const slowServer = 3
+	state := catalogtest.NewGenesis(t, 5)
+	synctest.Test(t, func(t *testing.T) {
+		var slowCount atomic.Int64
+		var areOthersPaused atomic.Bool
+		client := &Client{getState: func() *catalog.State { return state }}
+		client.call = func(ctx context.Context, server kv.ServerID, update Update) (timedResponse, error) {
+			delay := 2 * time.Millisecond
+			if server == slowServer && len(update.Message) > 0 {
+				slowCount.Add(1)
+			} else if server != slowServer && areOthersPaused.Load() {
+				delay = time.Hour
+			}
+			return timedResponse{Response: Response{IsFinal: true}, IsSlow: server == slowServer}, timeutil.Sleep(ctx, delay)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		go client.Run(ctx)
+		time.Sleep(time.Second)
+		for _, expectedCount := range []int64{0, 20} {
+			for range 20 {
+				_, err := client.Forward(ctx, Update{Message: []byte("update")})
+				require.NoError(t, err)
+			}
+			require.Equal(t, expectedCount, slowCount.Load())
+			areOthersPaused.Store(true)
+		}
+		cancel()
+		time.Sleep(time.Second)
+	})
+}

@@ -46,6 +46,7 @@ func NewCoordinator(store kv.Store, catalog *catalog.Catalog, options Options) *
 	if options.Now == nil {
 		options.Now = time.Now
 	}
+	store = retryingStore{store}
 	return &Coordinator{
 		store: store, catalog: catalog, now: options.Now, signer: options.Signer, scanner: options.Scanner,
 		Manager: transaction.NewManager(store, topology{catalog}, options.Now),
