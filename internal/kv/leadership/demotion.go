@@ -147,6 +147,14 @@ func (d *Demotion) IsPartnerDemoted(server kv.ServerID) bool {
 	return p != nil && p.load.IsDemoted
 }
 
+// GetPartnerDelay returns the Load.Delay that server has lately reported, or 0.
+func (d *Demotion) GetPartnerDelay(server kv.ServerID) time.Duration {
+	if p := d.partners[server]; p != nil {
+		return p.load.Delay
+	}
+	return 0
+}
+
 // CanTakeOver reports whether server has lately reported a Load with which it would lead no worse than this demoted server.
 func (d *Demotion) CanTakeOver(server kv.ServerID) bool {
 	p := d.partners[server]

@@ -18,6 +18,8 @@ const (
 	returnSlowTicks = 10
 	// fallbackSlowTicks is the same for the next choices of a group that shares its leader.
 	fallbackSlowTicks = 3
+	// slowBalancingSlowTicks outlasts the backlog of writes after an election.
+	slowBalancingSlowTicks = 5
 	// A member may lead imbalancePercent more shards than the mean, rounded up.
 	imbalancePercent = 10
 )
@@ -71,6 +73,21 @@ func (v *View) ChooseSuccessor(countLeaders func() [kv.GroupSize]int) (successor
 	return v.chooseLeastLoaded(countLeaders())
 }
 
+// getBalancingDelay returns the time for which a member must have been fast to take a shard for balance. Writes wait for the
+// election, and right after a failure they have waited already. A transfer that needs the vote of a slow member therefore comes later.
+func (v *View) getBalancingDelay() time.Duration {
+	fastCount, shortDelay := 1, v.SlowTick/3
+	for slot, duration := range v.FastDurations {
+		if kv.Slot(slot) != v.LeaderSlot && duration >= shortDelay {
+			fastCount++
+		}
+	}
+	if fastCount < kv.Quorum {
+		return slowBalancingSlowTicks * v.SlowTick
+	}
+	return shortDelay
+}
+
 // chooseLeastLoaded returns the fast member that leads the fewest shards, if the leader has more than its share. Elections favor
 // the members with the longest logs, so one survivor can win all shards of a failed server.
 func (v *View) chooseLeastLoaded(ledCounts [kv.GroupSize]int) (successor kv.Slot, found bool) {
@@ -83,7 +100,7 @@ func (v *View) chooseLeastLoaded(ledCounts [kv.GroupSize]int) (successor kv.Slot
 		// A member that leads nothing has lately failed or resigned, and may do so again.
 		required := returnSlowTicks * v.SlowTick
 		if ledCounts[slot] > 0 {
-			required = v.SlowTick / 3
+			required = v.getBalancingDelay()
 		}
 		if slot != v.LeaderSlot && v.FastDurations[slot] >= required {
 			candidates = append(candidates, slot)

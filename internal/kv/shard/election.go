@@ -44,6 +44,8 @@ type electionTimer struct {
 	hasDeferred bool
 	// voteEnd is when the election in which the member last voted would be over on fast disks; 0 if it has heard a leader since.
 	voteEnd time.Duration
+	// voterDelay is the time for which the slowest voter may leave a request unread. With two members down, every election needs it.
+	voterDelay time.Duration
 }
 
 // candidacy is a member's request for pre-votes.
@@ -97,10 +99,10 @@ func (t *electionTimer) isCampaignSlow(now time.Duration) bool {
 // getSilence returns the time since a leader was last heard.
 func (t *electionTimer) getSilence(now time.Duration) time.Duration { return now - t.lastContactAt }
 
-// getElectionDelay returns what the network and the disks add to an election: two round trips, the candidate's sync and the voters'.
+// getElectionDelay returns what the network, the disks and a slow voter add to an election: two round trips, the candidate's sync and the voters'.
 // Each sync may wait for one in flight. The limit keeps one stalled disk from prolonging the support of a failed candidate.
 func (t *electionTimer) getElectionDelay(roundTrip time.Duration) time.Duration {
-	return 2*roundTrip + electionSyncCount*min(t.syncer.duration, t.tuning.ElectionTimeout)
+	return 2*roundTrip + t.voterDelay + electionSyncCount*min(t.syncer.duration, t.tuning.ElectionTimeout)
 }
 
 // recordVote starts the period of isVotePending. A leadership transfer has no pre-votes that would defer the campaigns. Its
@@ -114,7 +116,7 @@ func (t *electionTimer) recordVote(now time.Duration, isForItself bool) {
 
 // isVotePending reports whether the election in which the member last voted may still be waiting for syncs.
 func (t *electionTimer) isVotePending(now, roundTrip time.Duration) bool {
-	return t.voteEnd != 0 && now < t.voteEnd+2*roundTrip+electionSyncCount*t.syncer.getTypicalDuration(t.tuning)
+	return t.voteEnd != 0 && now < t.voteEnd+2*roundTrip+t.voterDelay+electionSyncCount*t.syncer.getTypicalDuration(t.tuning)
 }
 
 // isDue reports whether to campaign. The timeout grows by the round trip in which a woken leader

@@ -63,6 +63,15 @@ func (f *follower) getElectionRoundTrip() time.Duration {
 	return f.env.roundTrips.getElectionRoundTrip(&f.store.Membership)
 }
 
+// updateVoterDelay takes the loads that the voters report, which they do only in a core with cells.
+func (f *follower) updateVoterDelay() {
+	var longest time.Duration
+	for _, voter := range f.store.Membership.Voters {
+		longest = max(longest, f.env.demotion.GetPartnerDelay(voter.Server))
+	}
+	f.election.voterDelay = min(lagFactor*longest, 2*f.env.tuning.ElectionTimeout)
+}
+
 // admitPreVote reports whether Raft should see the request m.
 func (f *follower) admitPreVote(m *raftpb.Message) bool {
 	received := candidacy{logPosition{m.GetLogTerm(), kv.Index(m.GetIndex())}, RaftID(m.GetFrom())}
@@ -90,6 +99,7 @@ func (f *follower) tick(canCampaign bool) (isBusy, hasLostCampaign bool) {
 		return false, false
 	}
 	f.resumeHeartbeats()
+	f.updateVoterDelay()
 	// An active leader's heartbeats are under 3 ticks apart; the fourth tolerates their delay.
 	if f.election.getSilence(now) >= tuning.getRetryDelay()+tuning.getTick() {
 		f.next.Wake = true

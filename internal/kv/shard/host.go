@@ -295,6 +295,14 @@ func (h *Host) dropReplica(r *replica) {
 	h.syncer.isRequested = true
 }
 
+// wakeCatalogFollower follows the failure of leader in a data shard. A quiescent catalog shard would miss that leader only after seconds,
+// and the revocation of a cell that has failed with it needs the catalog.
+func (h *Host) wakeCatalogFollower(leader kv.ServerID) {
+	if r := h.findReplica(kv.CatalogShard); r != nil && r.raft.findLeaderServer() == leader && h.feedsCells() {
+		r.follower.resumeHeartbeats()
+	}
+}
+
 // Suspect wakes the shards that server is a member of, because it has started or may have stopped.
 func (h *Host) Suspect(server kv.ServerID) {
 	h.beginCall()

@@ -66,12 +66,22 @@ func (l *leader) maybeTransferLeadership() {
 	if !l.canTransfer() {
 		return
 	}
-	if isSlow && l.resignation.IsAllowed(now) && l.progress.countReachable() > kv.Quorum {
+	if isSlow && l.resignation.IsAllowed(now) && l.hasSpareMember(fastCount) {
 		l.resign()
 	} else if better := l.findBetterLeader(); better != 0 && !l.writes.arbitrated.tryDeferTransfer(now, l.env.tuning.getRetryDelay()) {
 		l.progress.getPeer(better).fastSince = now
 		l.transferLeadership(better)
 	}
+}
+
+// hasSpareMember reports whether more than a quorum is reachable. Otherwise any leader would wait for the same members. fastCount includes
+// the leader. If one follower answers in time, the leader's own links work, and a short silence of the others is not its fault.
+func (l *leader) hasSpareMember(fastCount int) bool {
+	maxSilence := l.env.tuning.getSlowTick()
+	if fastCount > 1 {
+		maxSilence = l.env.tuning.getRetryDelay()
+	}
+	return l.progress.countReachable(maxSilence) > kv.Quorum
 }
 
 // resign tells the followers to elect another leader at once. A slow leader cannot choose one
@@ -90,6 +100,13 @@ func (l *leader) resign() {
 	l.resignation.RecordOwnResignation(now, tuning.getSlowTick())
 	l.env.slowGroup = l.store.Membership.GetGroup().Servers
 	l.raft.announceResignation()
+}
+
+// recordDeposition follows the end of the term. If the followers have replaced a slow leader before it could resign, its idle shards resign.
+func (l *leader) recordDeposition() {
+	if l.lateness.IsRaised() && l.transferEnd == 0 && l.resignationEnd == 0 && l.progress.countReachable(l.env.tuning.getSlowTick()) > kv.Quorum {
+		l.env.slowGroup = l.store.Membership.GetGroup().Servers
+	}
 }
 
 // spreadResignation makes every leader of slowGroup resign. They share the slow links, but one with
@@ -125,7 +142,9 @@ func (l *leader) transferLeadership(to RaftID) {
 	l.env.Counters.LeadershipTransfers.Add(1)
 	l.activeAt = l.env.now
 	// Raft gives up after a fixed time, but the candidate asks for votes only after a sync, which may wait for one in flight.
-	l.transferEnd = l.env.now + l.env.tuning.ElectionTimeout + l.raft.getQuorumRoundTrip() + 2*l.store.syncer.getTypicalDuration(l.env.tuning)
+	// The latency of the writes shows the disks of the followers, if those are slower than the leader's.
+	syncDuration := max(l.store.syncer.getTypicalDuration(l.env.tuning), min(l.writes.latency, l.env.tuning.getSlowTick()))
+	l.transferEnd = l.env.now + l.env.tuning.ElectionTimeout + l.raft.getQuorumRoundTrip() + 2*syncDuration
 	l.writes.arbitrated.refusesUntil = l.transferEnd
 	l.activateStandbys()
 	l.raft.TransferLeader(uint64(to))

@@ -121,11 +121,10 @@ func (t *progressTracker) countCurrent() int {
 	return count
 }
 
-// countReachable returns the number of serving voters that were heard in the last slow tick,
-// including the leader. With only a quorum of them, any leader would wait for this server.
-func (t *progressTracker) countReachable() (count int) {
+// countReachable returns the number of serving voters that were heard within maxSilence, including the leader.
+func (t *progressTracker) countReachable(maxSilence time.Duration) (count int) {
 	for _, voter := range t.store.Membership.Voters {
-		if peer := t.getPeer(voter.ID); peer.Serving && t.env.now-peer.lastContactAt < t.env.tuning.getSlowTick() {
+		if peer := t.getPeer(voter.ID); peer.Serving && t.env.now-peer.lastContactAt < maxSilence {
 			count++
 		}
 	}

@@ -128,6 +128,7 @@ func (r *replica) updateRole() {
 	status := r.raft.BasicStatus()
 	isLeader := status.RaftState == raft.StateLeader
 	if r.leader != nil && (!isLeader || r.leader.term != status.GetTerm()) {
+		r.leader.recordDeposition()
 		r.stopLeading()
 		r.follower = newFollower(r.raft)
 	}

@@ -184,7 +184,12 @@ func (r *replica) tick() (isBusy bool) {
 		isBusy = r.leader.tick()
 	} else {
 		var hasLostCampaign bool
-		if isBusy, hasLostCampaign = r.follower.tick(r.restoreCheck == nil); hasLostCampaign {
+		leader := r.raft.getLeader()
+		isBusy, hasLostCampaign = r.follower.tick(r.restoreCheck == nil)
+		if leader != 0 && r.raft.getLeader() == 0 {
+			r.host.wakeCatalogFollower(r.raft.findServer(leader))
+		}
+		if hasLostCampaign {
 			// The silence may mean that this member was removed.
 			r.joiner.sendJoin(0)
 			r.joiner.queryDomain()
