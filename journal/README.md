@@ -10,6 +10,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [A spare group in a neighbor](neighbor-reads.md)
 - [A slow machine in the core](slow-core.md)
 - [A slow server of the core leads nothing](slow-leaders.md)
+- [The updates that missed 2 s when two domains were paused](updates-in-a-pause.md)
 - [Cells in the simulator](cell-simulator.md)
 - [Cells in the catalog, and updates through a cell](cell-operations.md)
 - [Changing the members of cells](cell-changes.md)
