@@ -146,3 +146,27 @@ The fix was not measured alone on one machine.
 
 **The goals of 1.3 and 2 are missed,** and the later build is slower. Relative to the kernel's samples, a profile gives the routing of reads about 4% more of the time than before:
 the choice between cell and core, the windows of the groups and the estimate for paused servers. The rest of the difference was not traced. The [cached values](cell-lookup-cost.md) apply only in cells.
+
+## The difference from 2f04df9, and the roofline
+
+**Method.** `lookup-cost.sh` with 300,000 names, and five servers on only three cores. One build gave 46,000 to 55,000 lookups per CPU-second, and later 56,000 to 74,000, so the rates
+rank nothing below a tenth. The builds were compared by their `perf` samples per 100 samples of the kernel, without its idle loop, in alternating runs. A whole profile is about 340.
+
+| Build | Samples in `quorumread` and `coreread` | In all of user space |
+| --- | --- | --- |
+| 2f04df9 | 29.5 / 29.7 | 233 / 237 |
+| With cells | 34.7 / 37.3 | 232 / 250 |
+| The reads of one flush share their choice of members | 33.1 / 31.6 / 30.7 / 32.3 / 32.7 | 247 / 237 / 244 / 246 / 248 |
+| And profile-guided optimization | Inlining moves them | 228 / 235 / 233 |
+
+The only difference that exceeds the spread is the routing of reads, with 2% of the time: the ranking of members, the windows and the test for a cell. Sharing the choice removes over half of it.
+Peer datagrams, wake-ups, the members' work and the answers cost the same. The totals still differ by 2% to 3%, which is not traced.
+
+**The roofline.** The kernel has 29% of the time, and Knot answered 1.6 to 1.8 times as many lookups in these runs. With no user space at all, the servers would reach about twice Knot's rate on sockets.
+For 1.3 times, user space would have to fall to a fifth, or by half at the ratio of 0.9 that five idle cores give (calculated). It has no part above a seventh of its time: the reads' state, the tables, the answer and the driver each have about that. The loop allocates nothing, and
+the scheduler has 1%. **The goals of 1.3 and 2 remain missed,** and two quorum reads of three fragments each for one lookup are what stands in the way.
+
+| Tried, and not kept | Result |
+| --- | --- |
+| Profile-guided optimization, a third time | 4% of the time. A build with an empty cache takes 3.9 CPU-minutes for each variant, and shares nothing with the tests. |
+| Prefetch twice the mean size of an entry, for the pages | `memmove` 17.6; 17.3, and the prefetching rises by more. |

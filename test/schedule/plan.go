@@ -63,7 +63,7 @@ var (
 			name: "cells", syncDelay: time.Millisecond, environment: []string{"STRIPEDNS_FAULT_CELLS=1"},
 			// No earlier release has cells, a cluster with narrow zones refuses them, some tests have their own, and TestStatusNames... injects no fault.
 			include: regexp.MustCompile(`^test/fault/`),
-			exclude: regexp.MustCompile(`Upgrade|Narrow|CutOffSite|DistantSites|CellGroupWithout|CellMembersChange|TestStatusNamesAServiceThatStallsEverywhere`),
+			exclude: regexp.MustCompile(`Upgrade|Narrow|CutOffSite|DistantSites|CellGroupWithout|StarvedServerOfACell|CellMembersChange|TestStatusNamesAServiceThatStallsEverywhere`),
 		},
 		// These tests need the most syncs in a row.
 		{
