@@ -117,6 +117,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [The journal's keys during an outage](journal-keys.md)
 - [Applying a primary's changes](secondary.md)
 - [Undoing a range of serials](undo.md)
+- [The author of a change, the limit on deletions, and importing a difference](audit-and-reconciliation.md)
 - [Import and export](import.md)
 - [Replacing a zone without losing updates](replacement.md)
 - [The freeze at the end of a rebuild](rebuild-freeze.md)

@@ -14,6 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/buildinfo"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/ops/reconcile"
 )
 
 // The exit codes besides 0.
@@ -93,7 +94,7 @@ func markRunErrors(command *cobra.Command) {
 }
 
 func hasUnknownOutcome(err error) bool {
-	return errors.Is(err, kv.ErrUnknownOutcome) || errors.Is(err, catalog.ErrUnpublished)
+	return errors.Is(err, kv.ErrUnknownOutcome) || errors.Is(err, catalog.ErrUnpublished) || errors.Is(err, reconcile.ErrIncomplete)
 }
 
 // reportError prints err and returns the exit code.

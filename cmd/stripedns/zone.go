@@ -43,16 +43,22 @@ confirmation or --force if it deletes more than 1% of the records, if the input
 seems to end inside a record, or if it is an export that is incomplete or older
 than a change of the zone.
 
+--diff makes a served zone equal to the input by ordinary updates, and keeps
+its history and the names that other updates change meanwhile. It needs the same
+confirmations. After exit code 3, a part is applied: repeat the command.
+
 With --follow the zone stays a secondary of --from-primary: it applies that
 server's changes, and accepts no update until "zone promote".`,
 		Example: `  stripedns zone import --cluster cluster.json example.zone
   stripedns zone import --cluster cluster.json --replace big.zone.gz
+  stripedns zone import --cluster cluster.json --diff --dry-run example.zone
   stripedns zone import --cluster cluster.json --origin example. --from-primary 192.0.2.1 --key-file transfer.key --follow`,
 	}
 	input := addZoneInput(command)
 	mayReplace := command.Flags().Bool("replace", false, "replace the zone if it exists")
 	isForced := command.Flags().Bool("force", false, "import even if the input may be truncated or does not validate, or a replacement discards updates")
 	isFollowing := command.Flags().Bool("follow", false, "keep following --from-primary as a secondary")
+	diff := addZoneDiff(command)
 	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
 		source, options, err := input.open(arguments)
 		if err != nil {
@@ -66,6 +72,9 @@ server's changes, and accepts no update until "zone promote".`,
 		options.Replace, options.AllowsBogus = *mayReplace, *isForced
 		if !*isForced {
 			options.AcceptRisk = func(risk error) error { return confirmRisk(ctx, risk) }
+		}
+		if diff.isEnabled {
+			return diff.run(ctx, session, source, options)
 		}
 		summary, err := session.Zones.Import(ctx, source, options)
 		if err := logChange(command, session, cmp.Or(catalog.Name(summary.Apex), catalog.Name(options.Origin)), "", err); err != nil {
@@ -104,7 +113,7 @@ func newZoneCheckCommand() *cobra.Command {
 	return command
 }
 
-func printSummary(format string, summary zoneio.Summary) {
+func printInputWarnings(summary zoneio.Summary) {
 	if summary.ClearedTTLCount > 0 {
 		printMessage("warning: the TTL of %d records exceeds %d and was set to 0 (RFC 2181, section 8)", summary.ClearedTTLCount, zone.MaxTTL)
 	}
@@ -114,7 +123,10 @@ func printSummary(format string, summary zoneio.Summary) {
 	if summary.AdjustedTTLCount > 0 {
 		printMessage("warning: the TTL of %d records was lowered to the lowest TTL of their RRset", summary.AdjustedTTLCount)
 	}
-	if summary.DeletedCount > 0 {
+}
+
+func printSummary(format string, summary zoneio.Summary) {
+	if printInputWarnings(summary); summary.DeletedCount > 0 {
 		printMessage("the replacement has deleted at least %s", admin.FormatCount(summary.DeletedCount, "record"))
 	}
 	fmt.Printf(format, catalog.Name(summary.Apex), summary.RecordCount)

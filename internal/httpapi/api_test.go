@@ -46,7 +46,7 @@ func TestOpenAPIMatchesRoutesAndTypes(t *testing.T) {
 	}
 	for name, value := range map[string]any{
 		"Zone": zoneResponse{}, "NewZone": createRequest{}, "RRset": rrset.RRset{}, "Record": rrset.Record{}, "Edit": rrset.Edit{}, "Patch": patchRequest{},
-		"Settings": zoneSettings{}, "Match": searchMatch{}, "Token": tokenDescription{},
+		"Settings": zoneSettings{}, "Match": searchMatch{}, "Token": tokenDescription{}, "Diff": diffResponse{}, "DiffChange": diffChange{},
 		"ChangePage": changefeed.Page{}, "Change": changefeed.Entry{}, "ChangedRecord": changefeed.Record{},
 		"Versions": patchResponse{}, "Server": serverDescription{}, "APIVersion": apiVersion{}, "Error": errorResponse{}, "Location": clusterstatus.Location{},
 	} {

@@ -49,6 +49,7 @@ func (h *Handler) listAPIRoutes() []route {
 		{http.MethodDelete, zonePath, accessToken, h.logChange("delete zone", h.deleteZone)},
 		{http.MethodGet, zonePath + "/export", accessToken, h.exportZone},
 		{http.MethodGet, zonePath + "/changes", accessToken, h.getChanges},
+		{http.MethodPost, zonePath + "/diff", accessToken, h.logChange("diff", h.diffZone)},
 		{http.MethodGet, zonePath + "/cryptokeys", accessToken, h.getCryptokeys},
 		{http.MethodGet, zonePath + "/cryptokeys/{cryptokey_id}", accessToken, h.getCryptokeys},
 		{http.MethodPut, zonePath + "/notify", accessToken, h.confirmZone("Nothing to do: each new serial is sent to the secondaries that `stripedns zone notify` lists")},

@@ -65,6 +65,8 @@ type Options struct {
 	OnOutOfZone func(name []byte)
 	// MaxGeneratedSize, unless 0, limits the bytes of text that all $GENERATE directives together stand for.
 	MaxGeneratedSize int
+	// MaxTextSize, unless 0, limits the bytes of the text after its decompression.
+	MaxTextSize int
 	// Progress, if set, receives running counts.
 	Progress *Counters
 
@@ -238,7 +240,11 @@ func (b *builder) readText(ctx context.Context, reader io.Reader, fileName, incl
 	c.onComment, c.onUnterminated = b.options.OnComment, b.options.OnUnterminated
 	c.parser.origin, c.parser.countGenerated = b.options.Origin, b.countGenerated
 	c.current = chunk{start: 1, state: c.parser.parserState}
+	textSize := 0
 	c.dispatch = func(next chunk) ([]byte, error) {
+		if textSize += len(next.text); b.options.MaxTextSize > 0 && textSize > b.options.MaxTextSize {
+			return nil, &Error{Err: fmt.Errorf("%w: the text has more than %d bytes", zone.ErrTooLarge, b.options.MaxTextSize)}
+		}
 		worker := <-idleWorkers
 		if worker == nil {
 			worker = &chunkWorker{builder: b, writer: b.records.newWriter()}

@@ -152,8 +152,8 @@ func (c *comparison) countDeleted() (deletedCount, servedCount int64) {
 	return deletedCount, servedCount
 }
 
-func (c *comparison) checkReduction() error {
-	if deletedCount, servedCount := c.countDeleted(); deletedCount > largeReductionCount && 100*deletedCount > largeReductionPercent*servedCount {
+func checkReduction(deletedCount, servedCount int64) error {
+	if deletedCount > largeReductionCount && 100*deletedCount > largeReductionPercent*servedCount {
 		return fmt.Errorf("the replacement would delete at least %d of the %d served records, so %w", deletedCount, servedCount, ErrLargeReduction)
 	}
 	return nil

@@ -204,10 +204,16 @@ func (j *importJob) run(ctx context.Context, source Source) (Summary, error) {
 	return summary, nil
 }
 
-// prepareCluster starts the changelog if the format has one, and returns how to read the source.
-func (j *importJob) prepareCluster(ctx context.Context) (zonefile.Options, error) {
+// makeReadOptions returns options that collect what the safeguards need to know of the input.
+func (j *importJob) makeReadOptions() zonefile.Options {
 	options := zonefile.Options{Origin: j.options.Origin, Progress: &j.counters.Counters, OnComment: j.comments.addComment}
 	options.OnUnterminated = func(record zonefile.UnterminatedRecord) { j.unterminated = append(j.unterminated, record) }
+	return options
+}
+
+// prepareCluster starts the changelog if the format has one, and returns how to read the source.
+func (j *importJob) prepareCluster(ctx context.Context) (zonefile.Options, error) {
+	options := j.makeReadOptions()
 	options.FindReplaced = func(apex []byte) (soa *zone.SOA, err error) {
 		if j.replacedSOA, err = j.freezeReplaced(ctx, apex); err != nil {
 			return nil, err

@@ -43,9 +43,9 @@ func (j *importJob) acceptRisks(ctx context.Context, content *zonefile.Zone) (de
 	if err != nil {
 		return 0, accept(hideOutcome("the input cannot be compared with the served zone", err))
 	}
-	deletedCount, _ = compared.countDeleted()
+	deletedCount, servedCount := compared.countDeleted()
 	return deletedCount, accept(j.checkOutdatedExport(compared), j.checkRepeatedSerial(ctx, content, compared),
-		errors.Join(compared.checkUnterminated(), compared.checkReduction()), j.checkInputDS(ctx, compared))
+		errors.Join(compared.checkUnterminated(), checkReduction(deletedCount, servedCount)), j.checkInputDS(ctx, compared))
 }
 
 func (j *importJob) checkExportEnd() error {

@@ -112,39 +112,64 @@ func (p *pageRead) run(ctx context.Context) error {
 	if cursor.zoneTag = makeZoneTag(p.Zones.Catalog.GetState(), p.Zone); query.Cursor != nil && query.Cursor.zoneTag != cursor.zoneTag {
 		return fmt.Errorf("the cursor is not of the present history of zone %s, which begins at its last import, signing or rebuild: %w", p.Zone.Name, ErrGap)
 	}
-	if !query.IsFollowing {
-		if err := p.Zones.GetLog().WaitUntilSealed(ctx, p.Zone.ID, sealTimeout); err != nil && !errors.Is(err, changelog.ErrNotSealed) {
-			return err
-		}
-	}
-	var history *changelog.History
 	var err error
-	isAtOldest := false
 	switch {
 	case query.Cursor != nil:
 		*cursor = *query.Cursor
 	case query.From != nil:
 		cursor.serial = *query.From
+	case query.StartsNow:
+		if err = p.waitUntilSealed(ctx); err == nil {
+			cursor.serial, err = p.Zones.ReadSealedSerial(ctx, p.Zone)
+		}
+		return err
 	default:
-		cursor.serial, err = p.Zones.ReadSealedSerial(ctx, p.Zone)
-		isAtOldest = !query.StartsNow
+		err = p.addOldestSteps(ctx)
 	}
-	switch {
-	case err != nil:
-	case isAtOldest:
-		history, err = p.Zones.GetLog().OpenHistory(ctx, p.Zone, nil, query.To)
-	default:
-		history, err = p.Zones.OpenChanges(ctx, p.Zone, cursor.serial, query.To)
+	if err == nil {
+		err = p.addNextSteps(ctx)
 	}
-	if err != nil || history == nil {
+	// Only the last page of a backlog waits, so that a reader can catch up with a busy zone.
+	if err != nil || query.IsFollowing || query.To != nil {
 		return err
 	}
+	if err := p.waitUntilSealed(ctx); err != nil {
+		return err
+	}
+	return p.addNextSteps(ctx)
+}
+
+func (p *pageRead) waitUntilSealed(ctx context.Context) error {
+	if err := p.Zones.GetLog().WaitUntilSealed(ctx, p.Zone.ID, sealTimeout); !errors.Is(err, changelog.ErrNotSealed) {
+		return err
+	}
+	return nil
+}
+
+// addOldestSteps starts at the present serial if the history is empty.
+func (p *pageRead) addOldestSteps(ctx context.Context) (err error) {
+	if p.page.Cursor.serial, err = p.Zones.ReadSealedSerial(ctx, p.Zone); err != nil {
+		return err
+	}
+	history, err := p.Zones.GetLog().OpenHistory(ctx, p.Zone, nil, p.query.To)
+	if err != nil {
+		return err
+	}
+	isFirst := true
 	return history.VisitSteps(ctx, func(step *changelog.Step) error {
-		if isAtOldest {
-			cursor.serial, isAtOldest = step.From, false
+		if isFirst {
+			p.page.Cursor.serial, isFirst = step.From, false
 		}
 		return p.addStep(ctx, step)
 	})
+}
+
+func (p *pageRead) addNextSteps(ctx context.Context) error {
+	history, err := p.Zones.OpenChanges(ctx, p.Zone, p.page.Cursor.serial, p.query.To)
+	if err != nil || history == nil {
+		return err
+	}
+	return history.VisitSteps(ctx, func(step *changelog.Step) error { return p.addStep(ctx, step) })
 }
 
 func (p *pageRead) addStep(ctx context.Context, step *changelog.Step) error {

@@ -5,7 +5,7 @@ import { fetchJSON } from "./request.js";
 
 const actionTimeoutMs = 30000;
 const dialog = getElement("action");
-const tokens = { operator: "", reader: "" };
+const tokens = { operator: "", reader: "", writer: "" };
 let isReaderDeclined = false;
 
 // openDialog returns the result of send(token), or undefined if the user cancels. It shows an exception of send, and stays open.
@@ -42,10 +42,16 @@ function openDialog({ title, lines, button, tokenKind, tokenLabel, send }) {
 }
 
 // runAction shows title and the consequences in lines, and sends the request once the user confirms it with an operator's token.
-// It returns { body, headers }, or undefined if the user cancels.
-export const runAction = ({ title, lines = [], button = "Confirm", method = "POST", path, body }) => openDialog({
-  title, lines, button, tokenKind: "operator", tokenLabel: "A token from: stripedns token create NAME --operator",
-  send: (token) => fetchJSON(path, { method, body, token, timeoutMs: actionTimeoutMs }),
+// It returns { body, headers }, or undefined if the user cancels. onFailure receives the exception of each failed attempt.
+export const runAction = ({
+  title, lines = [], button = "Confirm", method = "POST", path, body, timeoutMs = actionTimeoutMs, onFailure,
+  tokenKind = "operator", tokenLabel = "A token from: stripedns token create NAME --operator",
+}) => openDialog({
+  title, lines, button, tokenKind, tokenLabel,
+  send: (token) => fetchJSON(path, { method, body, token, timeoutMs }).catch((error) => {
+    onFailure?.(error);
+    throw error;
+  }),
 });
 
 // fetchWithToken is fetchJSON for zone data, which a monitoring token cannot read. It asks for a token if it has none that works.

@@ -9,6 +9,8 @@ import { fetchJSON } from "./request.js";
 import { renderView, startViews } from "./views.js";
 // Each of these modules registers a view. Their order is that of the tabs.
 import "./overview.js";
+import "./changes.js";
+import "./reconcile.js";
 
 const pollIntervalMs = 1000;
 // The status is stale once its successor is this late. A timer decides, because a request to a hung server does not fail.
