@@ -23,6 +23,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Costs that grow with the fleet](fleet-scale.md)
 - [The final build on 120 machines](real-machines.md)
 - [Storage format 3 on virtual machines](machine-check.md)
+- [Reports, sites and changes of many servers](fleet-operations.md)
 - [The baseline](baseline.md)
 
 ## Storage and replication

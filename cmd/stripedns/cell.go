@@ -89,28 +89,6 @@ func newCellListCommand() *cobra.Command {
 	})
 }
 
-func newCellDrainCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "drain NAME",
-		Short: "Stop keeping a cell current, and wait until no update depends on it",
-		Long: `Stop keeping a cell current, and wait until no update depends on it.
-
-Its servers fail /readyz, and answer the queries that still arrive by reading the
-core. They can then be stopped together. The drain continues if the command is
-interrupted.`,
-		Example: "  stripedns cell drain --cluster cluster.json tokyo",
-		Args:    cobra.ExactArgs(1),
-	}
-	isCanceled := command.Flags().Bool("cancel", false, "end the drain, so that the cell is filled again")
-	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
-		name := arguments[0]
-		if *isCanceled {
-			return printOnSuccess(session.Catalog.SetCellDraining(ctx, name, false), "cell %s is filled again", name)
-		}
-		return printOnSuccess(controller.DrainCell(ctx, session.Catalog, name, printDrainProgress), "drained cell %s", name)
-	})
-}
-
 func newCellRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove NAME",

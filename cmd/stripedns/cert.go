@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/big"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,8 +16,40 @@ import (
 )
 
 func newCertCommand() *cobra.Command {
-	return newParentCommand("cert", "Rotate and revoke the certificates of servers, gateways and administrators",
-		newCertRotateCommand(), newCertRevokeCommand())
+	return newParentCommand("cert", "List, rotate and revoke the certificates of servers, gateways and administrators",
+		newCertListCommand(), newCertRotateCommand(), newCertRevokeCommand())
+}
+
+func newCertListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "Print the certificate that each process presents, and the revoked ones",
+		Example: "  stripedns cert list --cluster cluster.json",
+		Args:    cobra.NoArgs,
+	}
+	var isJSON bool
+	addJSONFlag(command, &isJSON)
+	return withSession(command, shortTimeout, func(ctx context.Context, session *admin.Session, _ []string) error {
+		listed, err := session.ListCertificates(ctx)
+		if err != nil {
+			return err
+		}
+		if isJSON {
+			return printJSON(listed)
+		}
+		table := newTable("PROCESS\tNAME\tSITE\tSTATE\tEXPIRES\tSERIAL")
+		for _, entry := range listed {
+			process, expiry := "-", "-"
+			if entry.Role != "" {
+				process = entry.FormatProcess()
+			}
+			if !entry.ExpiresAt.IsZero() {
+				expiry = entry.ExpiresAt.UTC().Format(time.DateOnly)
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", process, cmp.Or(entry.Name, "-"), cmp.Or(entry.Site, "-"), entry.State, expiry, cmp.Or(entry.Serial, "-"))
+		}
+		return table.Flush()
+	})
 }
 
 func newCertRotateCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 
 func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Change the cluster as a whole", newClusterUpgradeCommand(), newClusterRegroupCommand(),
-		newRotateSigningSecretCommand())
+		newTransferServersCommand(), newRotateSigningSecretCommand())
 }
 
 func newClusterRegroupCommand() *cobra.Command {

@@ -49,7 +49,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Try it:", newDemoCommand(), newDevCommand(), newBenchCommand())
 	addGroup(root, "Run a process:", newServerCommand(), newGatewayCommand(), newConfigCommand())
 	addGroup(root, "Manage data:", newZoneCommand(), newRecordCommand(), newLocateCommand(), newKeyCommand(), newTokenCommand(), newBackupCommand(), newRestoreCommand())
-	addGroup(root, "Manage a cluster:", newInitCommand(), newStatusCommand(), newNodeCommand(), newCellCommand(), newShardCommand(), newClusterCommand(), newCertCommand())
+	addGroup(root, "Manage a cluster:", newInitCommand(), newStatusCommand(), newNodeCommand(), newCellCommand(), newDomainCommand(), newShardCommand(), newClusterCommand(), newCertCommand())
 	root.AddCommand(newVersionCommand())
 	markRunErrors(root)
 	makeFlagsDecimal(root)

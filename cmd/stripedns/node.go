@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,12 +15,13 @@ import (
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/admin"
+	"github.com/stripedns/stripedns/internal/ops/fleetchange"
 	"github.com/stripedns/stripedns/internal/ops/provision"
 )
 
 func newNodeCommand() *cobra.Command {
-	return newParentCommand("node", "Add, replace, drain, remove and confirm servers while the cluster runs",
-		newNodeAddCommand(), newNodeReplaceCommand(), newNodeDrainCommand(), newNodeRemoveCommand(), newNodeConfirmCommand())
+	return newParentCommand("node", "Add, replace, label, drain, remove and confirm servers while the cluster runs",
+		newNodeAddCommand(), newNodeReplaceCommand(), newNodeLabelCommand(), newNodeDrainCommand(), newNodeRemoveCommand(), newNodeConfirmCommand())
 }
 
 // additionFlags holds the flags that `node add` and `node replace` share.
@@ -34,6 +36,8 @@ func addAdditionFlags(command *cobra.Command) *additionFlags {
 	flags, member := command.Flags(), &addition.Member
 	flags.TextVar(&member.Address, "address", netip.Addr{}, fmt.Sprintf("`IP` of the machine, with the ports %d (DNS), %d (HTTP) and %d (peer)",
 		provision.DefaultDNSPort, provision.DefaultHTTPPort, provision.DefaultPeerPort))
+	flags.StringVar(&member.Name, "name", "", "`NAME` of the process, which its NSID shows")
+	flags.StringVar(&member.Site, "site", "", "`SITE` of the process (default: that of the replaced or the newest server of the domain)")
 	flags.StringArrayVar(&addition.dns, "dns", nil, "DNS listen address `IP:PORT`; repeatable")
 	flags.TextVar(&member.HTTP, "http", netip.AddrPort{}, "HTTP listen address `IP:PORT`")
 	flags.TextVar(&member.Peer, "peer", netip.AddrPort{}, "peer listen address `IP:PORT`")
@@ -146,46 +150,52 @@ servers, and then run "shard recover --gone" with the same cluster.json.`,
 	})
 }
 
-func newNodeDrainCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "drain ID",
-		Short: "Move every shard off a server, and wait until that is done",
-		Long: `Move every shard off a server, to others of its failure domain, and wait until
-that is done. The drain continues if the command is interrupted.`,
-		Example: "  stripedns node drain --cluster cluster.json 3",
-		Args:    cobra.ExactArgs(1),
-	}
-	isCanceled := command.Flags().Bool("cancel", false, "end the drain, so that the server takes shards again")
-	return withServerID(command, noTimeout, func(ctx context.Context, session *admin.Session, id kv.ServerID) error {
-		if *isCanceled {
-			return printOnSuccess(session.Catalog.SetDraining(ctx, id, false), "server %d takes shards again", id)
-		}
-		return printOnSuccess(session.DrainServer(ctx, id, printDrainProgress), "drained server %d", id)
-	})
-}
-
 func newNodeRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "remove [--gateway] ID",
-		Short:   "Drain a server, running or dead, remove it and revoke its access",
-		Example: "  stripedns node remove --cluster cluster.json 3",
-		Args:    cobra.ExactArgs(1),
+		Use:   "remove (SERVERS... | --gateway ID)",
+		Short: "Drain servers, running or dead, remove them and revoke their access",
+		Long:  "Drain servers, running or dead. Then remove all or none of them, and revoke their access.\n\n" + fleetchange.SelectorHelp,
+		Example: `  stripedns node remove --cluster cluster.json 3
+  stripedns node remove --cluster cluster.json site=paris,draining=true`,
+		Args: cobra.MinimumNArgs(1),
 	}
 	isGateway := command.Flags().Bool("gateway", false, "remove the gateway with this ID")
 	confirm := addConfirmation(command)
-	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
-		role := config.RoleServer
-		if *isGateway {
-			role = config.RoleGateway
-		}
-		return confirm("Remove %s %s from the cluster, and revoke its access permanently?", role, arguments[0])
+	const question = "Remove %s from the cluster, and revoke the access permanently?"
+	// The question about one ID needs no connection.
+	isSingleID := func(arguments []string) bool {
+		return len(arguments) == 1 && strings.Trim(arguments[0], "0123456789") == ""
 	}
-	return withServerID(command, noTimeout, func(ctx context.Context, session *admin.Session, id kv.ServerID) error {
-		const message = "removed %s %d: stop its process and delete its directory"
-		if *isGateway {
-			return printOnSuccess(session.RemoveGateway(ctx, id), message, config.RoleGateway, id)
+	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
+		switch {
+		case *isGateway && !isSingleID(arguments):
+			return fmt.Errorf("--gateway takes one ID, not %q", arguments)
+		case *isGateway:
+			return confirm(question, "gateway "+arguments[0])
+		case isSingleID(arguments):
+			return confirm(question, "server "+arguments[0])
+		default:
+			return nil
 		}
-		return printOnSuccess(session.RemoveServer(ctx, id, printDrainProgress), message, config.RoleServer, id)
+	}
+	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
+		const message = "removed %s: stop each process and delete its directory"
+		if *isGateway {
+			id, err := parseID("gateway", arguments[0])
+			if err != nil {
+				return err
+			}
+			return printOnSuccess(session.RemoveGateway(ctx, kv.ServerID(id)), message, fmt.Sprint("gateway ", id))
+		}
+		ids, err := session.CheckRemoval(ctx, arguments)
+		if err == nil && !isSingleID(arguments) {
+			printMessage("The removal covers %s.", fleetchange.FormatServers(ids))
+			err = confirm(question, "them")
+		}
+		if err != nil {
+			return err
+		}
+		return printOnSuccess(session.RemoveServers(ctx, ids, printDrainProgress), message, fleetchange.FormatServers(ids))
 	})
 }
 

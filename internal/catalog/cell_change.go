@@ -79,7 +79,7 @@ func (c *addCellServers) apply(state *State) error {
 	if state.FirstWideZone == noWideZone {
 		state.FirstWideZone = kv.ZoneID(state.Version)
 	}
-	return state.addCellServers(c.Cell)
+	return cmp.Or(state.addCellServers(c.Cell), state.checkLabels())
 }
 
 func (s *State) addCellServers(added Cell) error {

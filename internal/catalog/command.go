@@ -86,6 +86,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[recordOwningLeaves](),
 	reflect.TypeFor[colocateZone](),
 	reflect.TypeFor[setDeletionLimit](),
+	reflect.TypeFor[changeFleet](),
 }
 
 func getCommandKind(entry command) int {

@@ -28,6 +28,8 @@ type Server struct {
 	IsPlannedSigner bool `cbor:"8,keyasint,omitempty"`
 	// Rank, unless 0, stands for ID in the order of a cell's servers, so that a replacement gets the shards of its predecessor.
 	Rank kv.ServerID `cbor:"9,keyasint,omitempty"`
+	// Label needs kv.Format4.
+	Label
 }
 
 func compareServers(a, b Server) int { return cmp.Compare(a.ID, b.ID) }
@@ -121,8 +123,8 @@ func (c *addServer) apply(state *State) error {
 	}
 	state.Servers = append(slices.Clip(state.Servers), c.Server)
 	state.MaxServerID = c.Server.ID
-	if c.Server.Replaces == 0 {
-		return nil
+	if err := state.checkLabels(); err != nil || c.Server.Replaces == 0 {
+		return err
 	}
 	replaced := state.FindServer(c.Server.Replaces)
 	if replaced == nil || replaced.ID == c.Server.ID {
@@ -179,7 +181,7 @@ func (c *removeServer) apply(state *State) error {
 	if shardCount := len(state.ListShards(c.ID)); !server.IsDraining || shardCount > 0 {
 		return fmt.Errorf("server %d is not drained (it holds %d shards): %w", c.ID, shardCount, ErrInvalid)
 	}
-	if err := state.checkKeyCopies(c.ID, c.KeysCountedAfter); err != nil {
+	if err := cmp.Or(state.CheckNoTransferServer(c.ID), state.checkKeyCopies(c.ID, c.KeysCountedAfter)); err != nil {
 		return err
 	}
 	state.recordSignerRemoval(c.ID)

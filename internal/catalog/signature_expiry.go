@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
@@ -53,6 +54,8 @@ type SignatureStatus struct {
 	OverdueZone      string    `json:"overdue_zone,omitempty"`
 	OverdueExpiry    time.Time `json:"overdue_expiry,omitzero"`
 	ExpiredZoneCount int       `json:"expired_zone_count"`
+	// UnexpiredZones lists the overdue zones that have not expired yet, sorted by name.
+	UnexpiredZones []string `json:"overdue_unexpired_zones,omitempty"`
 }
 
 // GetSignatureStatus returns nil if there is no such zone.
@@ -78,7 +81,12 @@ func (s *State) GetSignatureStatus(now time.Time) (status *SignatureStatus) {
 		}
 		if now.Unix() > expiry.ExpiresAt {
 			status.ExpiredZoneCount++
+		} else if now.Unix() > expiry.OverdueAt {
+			status.UnexpiredZones = append(status.UnexpiredZones, served.Name.String())
 		}
+	}
+	if status != nil {
+		slices.Sort(status.UnexpiredZones)
 	}
 	return status
 }

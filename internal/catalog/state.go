@@ -49,6 +49,10 @@ type State struct {
 	GroupsPerServer int
 	// FailureDomains holds the name of the domain of each Slot.
 	FailureDomains [kv.GroupSize]string
+	// FormerDomains holds the slot of each earlier name of a failure domain.
+	FormerDomains map[string]kv.Slot `cbor:",omitempty"`
+	// TransferServers, unless empty, lists the only servers that talk to other name servers. It is sorted.
+	TransferServers []kv.ServerID `cbor:",omitempty"`
 	// Servers is sorted by ID.
 	Servers []Server
 	// Cells needs kv.Format4. Their servers are not in Servers, which is then the core.
@@ -152,6 +156,9 @@ func NewGenesis(genesis Genesis) (*State, error) {
 		return nil, err
 	}
 	if err := state.validate(); err != nil {
+		return nil, err
+	}
+	if err := state.checkLabels(); err != nil {
 		return nil, err
 	}
 	for _, credential := range genesis.Credentials {

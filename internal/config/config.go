@@ -68,6 +68,9 @@ type Config struct {
 	DelegateLookups bool `toml:"delegate_lookups,omitempty"`
 	// FailureDomain names the failure domain of a gateway, whose servers then relay its reads. A server's is in the catalog.
 	FailureDomain string `toml:"failure_domain,omitempty"`
+	// Name and Site label a gateway. A server's are in the catalog.
+	Name string `toml:"name,omitempty"`
+	Site string `toml:"site,omitempty"`
 	// Pprof serves Go profiles under /debug/pprof/ on the HTTP address.
 	Pprof bool `toml:"pprof"`
 

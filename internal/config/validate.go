@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+
+	"github.com/stripedns/stripedns/internal/catalog"
 	"time"
 )
 
@@ -42,10 +44,12 @@ func (c *Config) validateRole() error {
 		return errors.New("a gateway takes neither peer nor data_dir")
 	case c.Role == RoleGateway && c.SigningSecret != "":
 		return errors.New("a gateway has no peer port, so it cannot be a signer: remove signing_secret")
+	case c.Role == RoleServer && c.Name+c.Site != "":
+		return errors.New("a server takes neither name nor site: set them with `stripedns node label`")
 	case c.Log.Format != LogText && c.Log.Format != LogJSON:
 		return fmt.Errorf("log.format is %q, expected %q or %q", c.Log.Format, LogText, LogJSON)
 	}
-	return nil
+	return catalog.Label{Name: c.Name, Site: c.Site}.Validate()
 }
 
 func (c *Config) validateAddresses() error {

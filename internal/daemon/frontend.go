@@ -23,6 +23,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/kv/transaction"
+	"github.com/stripedns/stripedns/internal/ops/certificates"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/presence"
 )
@@ -61,6 +62,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 		return nil, err
 	}
 	backend.TSIGSecrets = p.tsigSecrets
+	backend.SendsTransfers = func(state *catalog.State) bool { return state.SendsTransfers(p.getServerID()) }
 	relay := secondary.NewRelay(session.Routes)
 	backend.ReadTimeToExpiry = func(ctx context.Context, served *catalog.Zone) (time.Duration, error) {
 		return secondary.ReadTimeToExpiry(ctx, f.zones, served)
@@ -82,6 +84,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	if f.dns, err = listener.Listen(dnsConfig, backend); err != nil {
 		return nil, err
 	}
+	session.Catalog.GetCache().Subscribe(func(state *catalog.State) { f.dns.SetNSID(p.getIdentity(state)) })
 	checkReady := f.dns.CheckReady
 	var coreRoutes *kvclient.Routes
 	if cell != nil {
@@ -101,6 +104,9 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 		Name: fmt.Sprintf("%s %d", p.config.Role, p.config.ID), Zones: zones, Coordinator: f.coordinator,
 		Fleet: clusterstatus.NewFleet(session.Routes), Server: p.getServerID(), CheckReady: checkReady, GetTraffic: f.dns.GetSnapshot,
 		Metrics: p.registry, ServesProfiles: p.config.Pprof, Logger: p.logger, RefreshSecondary: relay.Add, DescribeGateway: describeGateway,
+		ListCertificates: func(ctx context.Context, state *catalog.State) ([]certificates.Certificate, error) {
+			return certificates.List(ctx, session.Peer, session.Routes, state)
+		},
 		CoreRoutes: coreRoutes,
 	})
 	if p.config.IsCoreServer() {
@@ -134,7 +140,7 @@ func (p *process) listenHTTP(getCertificate certificateFunc, handler *httpapi.Ha
 func (p *process) getDNSConfig() listener.Config {
 	limits := p.config.Limits
 	result := listener.Config{
-		Addresses: p.config.DNS, NSID: fmt.Sprintf("%s%d", p.config.Role, p.config.ID),
+		Addresses: p.config.DNS, NSID: p.getDefaultName(),
 		RateLimit:     listener.RateLimit{Disabled: limits.ResponsesPerSecond == 0, ResponsesPerSecond: limits.ResponsesPerSecond},
 		XDPInterfaces: p.config.XDPInterfaces,
 		UDPWorkers:    p.config.DNSWorkers, MaxUDPSize: limits.MaxUDPSize, MaxLookupsPerSecond: limits.LookupsPerSecond,

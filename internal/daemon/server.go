@@ -14,7 +14,6 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -34,6 +33,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/ramtable"
 	"github.com/stripedns/stripedns/internal/kv/readclient"
 	"github.com/stripedns/stripedns/internal/ops/presence"
+	"github.com/stripedns/stripedns/internal/ops/siteprobe"
 	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
@@ -134,6 +134,10 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 		describe := func() presence.Report { return p.describeGateway(front) }
 		group.Go(func() error { presence.Announce(frontContext, p.session.Routes, describe); return nil })
 	}
+	if settings.Role == config.RoleServer {
+		prober := &siteprobe.Prober{Server: p.getServerID(), GetState: p.session.Catalog.GetState}
+		group.Go(func() error { return prober.Run(backContext, p.session.Peer) })
+	}
 	for _, task := range []func(context.Context){p.persistCatalog, p.followCatalog, p.sendRepairs, p.exitAfterSnapshotResume, manageMemory} {
 		group.Go(func() error { task(backContext); return nil })
 	}
@@ -200,11 +204,11 @@ func findDomain(settings config.Config, state *catalog.State) (*kv.Slot, error) 
 	if settings.FailureDomain == "" {
 		return nil, nil
 	}
-	index := slices.Index(state.FailureDomains[:], settings.FailureDomain)
-	if index < 0 {
+	slot, isFound := state.FindFailureDomain(settings.FailureDomain)
+	if !isFound {
 		return nil, fmt.Errorf("failure_domain is %q, expected one of %q", settings.FailureDomain, state.FailureDomains)
 	}
-	return new(kv.Slot(index)), nil
+	return &slot, nil
 }
 
 func (p *process) registerMetrics(sources ...metrics.Source) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/notify"
 	"github.com/stripedns/stripedns/internal/dns/secondary"
+	"github.com/stripedns/stripedns/internal/dns/xfrrelay"
 	"github.com/stripedns/stripedns/internal/ops/audit"
 	"github.com/stripedns/stripedns/internal/ops/controller"
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
@@ -36,9 +37,11 @@ func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 			Commit: front.coordinator.Commit, SignSOA: maintainer.SignSOA, OnSeal: notifier.NotifyZone,
 		},
 	}
-	follower := &secondary.Follower{Zones: front.zones, GetSources: s.getTransferSources, Coordinator: front.coordinator, Logger: s.logger}
+	relay := &xfrrelay.Relay{Server: s.getServerID(), Routes: s.session.Routes, GetState: catalog.GetState, GetSources: s.getTransferSources}
+	relay.Serve(s.session.Peer)
+	follower := &secondary.Follower{Zones: front.zones, Dial: relay.Dial, Coordinator: front.coordinator, Logger: s.logger}
 	follower.Serve(s.session.Peer)
-	monitor := &zonemonitor.Monitor{Zones: front.zones, GetSources: s.getTransferSources}
+	monitor := &zonemonitor.Monitor{Zones: front.zones, Dial: relay.Dial}
 	monitor.Serve(s.session.Peer)
 	s.registerMetrics(monitor, notifier, sequencer, follower)
 	services := &presence.Services{Server: s.getServerID(), Routes: s.session.Routes, IsLeader: s.runner.LeadsCatalog, IsDemoted: s.runner.IsDemoted}
@@ -67,7 +70,7 @@ func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 	addService("key maintainer", maintainer.Run).RunsWithoutQuorum = true
 	addService("mirror repair", func(ctx context.Context) { front.zones.RunMirrorRepairs(ctx, front.coordinator, s.logger) })
 	addService("migration", func(ctx context.Context) { front.zones.RunMigrations(ctx, front.coordinator, s.logger) })
-	addService(zonemonitor.ServiceName, monitor.Run)
+	addService(zonemonitor.ServiceName, monitor.Run).RunsWithoutQuorum = true
 	addService(audit.ServiceName, s.auditor.Run)
 	services.Run(ctx, s.session.Peer)
 }

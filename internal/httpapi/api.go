@@ -9,6 +9,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	_ "embed"
 	"fmt"
 	"log/slog"
@@ -30,6 +31,7 @@ import (
 	"github.com/stripedns/stripedns/internal/httpapi/rrset"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
+	"github.com/stripedns/stripedns/internal/ops/certificates"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/presence"
 )
@@ -71,6 +73,8 @@ type Backend struct {
 	GetTraffic func() listener.Snapshot
 	// DescribeGateway is nil unless the process is a gateway.
 	DescribeGateway func() presence.Report
+	// ListCertificates is certificates.List.
+	ListCertificates func(context.Context, *catalog.State) ([]certificates.Certificate, error)
 	// RefreshSecondary asks for a refresh of a secondary zone, and does not block.
 	RefreshSecondary func(catalog.Name)
 	// Metrics is served at /metrics, and receives the metrics of the API.
@@ -88,6 +92,7 @@ type Handler struct {
 	mux               *http.ServeMux
 	authenticator     authenticator
 	status            statusCache
+	certificates      certificateCache
 	zoneOperations    *slots.Pool
 	bufferedBodyBytes bodyShares
 	patchCapacity     *semaphore.Weighted

@@ -57,6 +57,9 @@ func (h *Handler) listAPIRoutes() []route {
 		{http.MethodPut, zonePath + "/rectify", accessToken, h.confirmZone("Rectified")},
 		{http.MethodGet, "/api/v1/cluster/status", accessDashboard, h.getStatus},
 		{http.MethodGet, "/api/v1/cluster/locate", accessDashboard, h.locateName},
+		{http.MethodGet, "/api/v1/cluster/certificates", accessDashboard, h.listCertificates},
+		{http.MethodGet, "/api/v1/cluster/plan", accessDashboard, h.getFleetPlan},
+		{http.MethodPost, "/api/v1/cluster/changes", accessOperator, h.logChange("change fleet", h.changeFleet)},
 	}
 }
 

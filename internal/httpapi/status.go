@@ -44,6 +44,7 @@ type statusResponse struct {
 
 // encodedStatus is the result of one poll.
 type encodedStatus struct {
+	status                *clusterstatus.Status
 	plain, compressed     []byte
 	producedAt, expiresAt time.Time
 }
@@ -88,7 +89,7 @@ func (h *Handler) pollStatus() (*encodedStatus, error) {
 	writer := gzip.NewWriter(&buffer)
 	_, err = writer.Write(plain)
 	err = errors.Join(err, writer.Close())
-	return &encodedStatus{plain, buffer.Bytes(), time.Now(), startedAt.Add(interval)}, err
+	return &encodedStatus{status, plain, buffer.Bytes(), time.Now(), startedAt.Add(interval)}, err
 }
 
 func (c *statusCache) getStatus(poll func() (*encodedStatus, error)) (*encodedStatus, error) {

@@ -146,12 +146,12 @@ groups:
       # The thresholds are bounds of the histogram, because a quantile inside a bucket is only an estimate.
       - alert: StripednsLookupLatencyHigh
         expr: >-
-          1 - sum(rate(stripedns_dns_lookup_duration_seconds_bucket{le="0.0192"}[1m]))
-          / sum(rate(stripedns_dns_lookup_duration_seconds_bucket{le="+Inf"}[1m])) > 0.01
+          1 - sum by (site) (rate(stripedns_dns_lookup_duration_seconds_bucket{le="0.2"}[1m]) * on (instance) group_left (site) stripedns_process_info)
+          / sum by (site) (rate(stripedns_dns_lookup_duration_seconds_bucket{le="+Inf"}[1m]) * on (instance) group_left (site) stripedns_process_info) > 0.01
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of lookups take over 19.2 ms."
+          summary: "{{ $value | humanizePercentage }} of the lookups at site {{ $labels.site }} take over 200 ms."
       - alert: StripednsLookupLatencyCritical
         expr: >-
           1 - sum(rate(stripedns_dns_lookup_duration_seconds_bucket{le="0.2048"}[1m]))

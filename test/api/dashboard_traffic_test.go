@@ -3,6 +3,7 @@ package api_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -100,6 +101,8 @@ func TestDashboardLocatesNamesThatOthersAnswer(t *testing.T) {
 	} {
 		page.submitName(name)
 		page.waitForText("#location", name+" is answered by "+expected)
+		stored := decodeJSON[clusterstatus.Location](t, cluster.Run("locate", "--json", expected[strings.LastIndex(expected, " ")+1:]))
+		page.waitForText("#location", fmt.Sprintf("stripe %s of zone example. is in shard %d.", stored.Stripe, stored.Shard))
 		for _, server := range cluster.Locate(name) {
 			page.waitForCount(fmt.Sprintf(`#fragments [data-server="%d"]`, server.ID), 1)
 		}

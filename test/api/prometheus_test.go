@@ -72,7 +72,12 @@ func TestMetricsAndAlertsAreDocumented(t *testing.T) {
 			t.Errorf("alerts.yml names %s, which is not a bound of the histogram", bucket)
 		}
 	}
-	for _, name := range findAll(`(stripedns_\w+)`, page+rules) {
+	report := readRepositoryFile(t, "packaging/prometheus/report.yml")
+	for _, bound := range findAll(`(le="[^"]+")`, report) {
+		require.Contains(t, metrics, `stripedns_dns_zone_response_duration_seconds_bucket{transport="udp",zone="other",`+bound)
+	}
+	// A colon precedes the names that the rules record.
+	for _, name := range findAll(`[^:](stripedns_\w+)`, page+rules+report) {
 		if !slices.Contains(served, strings.TrimSuffix(name, "_bucket")) {
 			t.Errorf("docs/monitoring.md or alerts.yml names %s, which no server has", name)
 		}
@@ -154,7 +159,8 @@ func TestAlertsFollowFailures(t *testing.T) {
 }
 
 func TestRulesFireOnSyntheticSeries(t *testing.T) {
-	command := exec.Command(harness.RequireProgram(t, "promtool"), "test", "rules", filepath.Join("testdata", "alerts_test.yml"))
+	command := exec.Command(harness.RequireProgram(t, "promtool"), "test", "rules", "alerts_test.yml", "report_test.yml", "report_calendar_test.yml")
+	command.Dir = "testdata"
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}

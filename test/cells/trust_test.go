@@ -34,6 +34,7 @@ import (
 
 // cellMethods lists every call that the certificate of a cell allows.
 var cellMethods = []string{
+	"site.pings",
 	"audit.report", "cell.report", "cluster.FetchState", "cluster.GetGroup", "cluster.RefreshState", "dns.forwardUpdate", "frontend.traffic",
 	"http.forward", "http.ping", "keyfilter.page", "keyfilter.poll", "lookup.Serve", "node.repair", "node.status", "presence.list",
 	"presence.services", "secondary.refresh", "signer.time", "transaction.reportLock", "zonemonitor.report",

@@ -61,6 +61,27 @@ func (w Writer) WriteHistogram(name, help string, count uint64, sum float64, buc
 	w <- prometheus.MustNewConstHistogram(describe(name, help), count, sum, buckets)
 }
 
+// Family is a metric with any number of labels.
+type Family struct {
+	out         Writer
+	description *prometheus.Desc
+}
+
+// NewFamily returns a metric whose samples go to w.
+func (w Writer) NewFamily(name, help string, labels ...string) Family {
+	return Family{w, describe(name, help, labels...)}
+}
+
+// WriteCounter adds one counter.
+func (f Family) WriteCounter(value uint64, labelValues ...string) {
+	f.out <- prometheus.MustNewConstMetric(f.description, prometheus.CounterValue, float64(value), labelValues...)
+}
+
+// WriteHistogram adds one histogram. buckets maps each upper bound to its cumulative count.
+func (f Family) WriteHistogram(count uint64, sum float64, buckets map[float64]uint64, labelValues ...string) {
+	f.out <- prometheus.MustNewConstHistogram(f.description, count, sum, buckets, labelValues...)
+}
+
 func describe(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("stripedns_"+name, help, labels, nil)
 }

@@ -49,7 +49,10 @@ type exchange struct {
 	expireSeconds uint32
 	// isSampled says that the query and its response go to the dnstap log.
 	isSampled bool
-	request   dnswire.Request
+	// nsid is set only if the request asks for it. The size of the response depends on it, so SetNSID must not change it.
+	nsid       string
+	accounting accounting
+	request    dnswire.Request
 }
 
 // failure is a response with no records.
@@ -112,7 +115,7 @@ func (s *Server) getTrailerSize(e *exchange) (size int) {
 		size += expireOptionSize
 	}
 	if edns.RequestsNSID {
-		size += dnswire.OptionHeaderSize + len(s.config.NSID)
+		size += dnswire.OptionHeaderSize + len(e.nsid)
 	}
 	if len(e.request.Cookie()) > 0 {
 		size += dnswire.OptionHeaderSize + cookieSize
@@ -131,7 +134,7 @@ func (s *Server) finishResponse(e *exchange, message []byte, opt dnswire.OPT, no
 			opt.ExpireSeconds = e.expireSeconds
 		}
 		if edns.RequestsNSID {
-			opt.NSID = s.config.NSID
+			opt.NSID = e.nsid
 		}
 		if cookie := e.request.Cookie(); len(cookie) > 0 {
 			renewed := s.cookieSecrets.list(uint32(now.Unix()))[0].makeCookie(cookie, e.client.Addr(), now.Unix())

@@ -36,6 +36,8 @@ type Snapshot struct {
 	LookupsPerSecond float64       `json:"lookups_per_second"`
 	LookupP50        time.Duration `json:"lookup_p50_ns"`
 	LookupP99        time.Duration `json:"lookup_p99_ns"`
+	// LookupCounts lets GetLookupQuantile combine several front ends.
+	LookupCounts LatencyCounts `json:"-" cbor:"lookup_counts,omitzero"`
 	// QueriesPerSecond counts every query that reached the socket, answered or not.
 	QueriesPerSecond float64 `json:"queries_per_second"`
 	// OrdinaryQueriesPerSecond leaves out an attack. OrdinaryFailedShare of those got no response, SERVFAIL, or TC from a limit.
@@ -110,6 +112,7 @@ func (t *totals) compareWith(earlier *totals, elapsed time.Duration) Snapshot {
 		BlockedShare:           (ruleTruncatedCount + countDrops(dropRule)) / queryCount,
 		FloodShare:             countDrops(dropFlood) / queryCount,
 		LookupsPerSecond:       lookupCount / elapsed.Seconds(),
+		LookupCounts:           t.latency.getCountsSince(&earlier.latency),
 		LookupP50:              t.latency.getQuantileSince(&earlier.latency, 0.5),
 		LookupP99:              t.latency.getQuantileSince(&earlier.latency, 0.99),
 		ShedShare:              shedCount / queryCount,

@@ -9,6 +9,9 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 )
 
+// SetNSID replaces Config.NSID, under the same limit.
+func (s *Server) SetNSID(nsid string) { s.nsid.Store(new(nsid[:min(len(nsid), maxNSIDLength)])) }
+
 // isIdentityQuery reports whether request asks which server answers (RFC 4892).
 func isIdentityQuery(request *dnswire.Request) bool {
 	return request.Class == dns.ClassCHAOS && (request.Type == dns.TypeTXT || request.Type == dns.TypeANY) &&
@@ -22,7 +25,7 @@ func (w *worker) answerIdentityQuery(e *exchange) {
 	if !w.admitInvalid(e) {
 		return
 	}
-	identity := w.server.config.NSID
+	identity := *w.server.nsid.Load()
 	message := e.request.AppendResponseStart(w.buffer[:0], dns.RcodeSuccess)
 	dnswire.SetFlags(message, dnswire.GetFlags(message)|dnswire.FlagAuthoritative)
 	dnswire.SetAnswerCount(message, 1)

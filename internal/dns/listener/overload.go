@@ -60,7 +60,7 @@ func (w *worker) admitLookup(target query.Target) bool {
 		Client: e.client.Addr(), IsProven: e.isProven, IsExempt: s.isExemptFromQuotas(e.client.Addr()), IsStream: e.tcp != nil,
 		WindowFill: windowFill,
 	})
-	w.zoneCounts.recordQuery(target.Key.Zone(), e.request.Type, w.verdict == admission.Admit)
+	w.countLookup(e, target.Key.Zone(), w.verdict == admission.Admit)
 	return w.verdict == admission.Admit
 }
 
@@ -71,6 +71,7 @@ func (w *worker) admitInvalid(e *exchange) bool {
 		return true
 	}
 	w.counters.refusals[admission.Invalid].Add(1)
+	w.countOutcome(e, nil)
 	return false
 }
 

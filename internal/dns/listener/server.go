@@ -58,6 +58,8 @@ type Updater interface {
 
 // Backend is what a Server needs from the rest of the process.
 type Backend struct {
+	// SendsTransfers, unless nil, reports whether this process may send zone transfers.
+	SendsTransfers func(*catalog.State) bool
 	Cluster        query.Cluster
 	Updater        Updater
 	TransferSource TransferSource
@@ -90,6 +92,7 @@ type Server struct {
 	rules      atomic.Pointer[rule.Set]
 	queryStats *querystats.Recorder
 
+	nsid             atomic.Pointer[string]
 	staleAnswerCount atomic.Uint64
 
 	workers      []*worker
@@ -150,6 +153,7 @@ func Listen(config Config, backend Backend) (*Server, error) {
 	s.sampler.sampledAt, s.queryStats = s.startedAt, querystats.NewRecorder(s.startedAt)
 	s.limits.Store(&config)
 	s.SetRules(nil)
+	s.SetNSID(config.NSID)
 	if err := s.open(); err != nil {
 		return nil, errors.Join(err, s.close())
 	}

@@ -18,7 +18,6 @@ import (
 	"github.com/stripedns/stripedns/internal/base/metrics"
 	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/tap"
-	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
@@ -54,24 +53,6 @@ stripedns_dns_zone_queries_total{type="other",zone="example."} 1
 stripedns_dns_zone_queries_total{type="MX",zone="other"} 1
 stripedns_dns_zone_queries_total{type="other",zone="other"} 0
 `), "stripedns_dns_zone_queries_total", "stripedns_dns_zone_nxdomain_total"))
-}
-
-func TestBusiestZonesGetTheLabels(t *testing.T) {
-	const firstID, lateID = 100, 9000
-	var sums zoneTotals
-	for scrape := range 2 {
-		var counts zoneCounts
-		for range 10 * scrape {
-			counts.recordQuery(lateID, dns.TypeA, true)
-		}
-		for id := kv.ZoneID(firstID); id < lateID; id++ {
-			counts.recordQuery(id, dns.TypeA, true)
-		}
-		require.LessOrEqual(t, len(counts.byZone), maxCountedZones+1)
-		sums.add(counts.byZone, func(id kv.ZoneID) bool { return id >= firstID && id <= lateID })
-		require.Len(t, sums.byZone, maxLabeledZones+1)
-	}
-	require.EqualValues(t, 10, sums.byZone[lateID].countQueries())
 }
 
 func TestDnstapLogsQueriesAndResponsesAfterAReconnect(t *testing.T) {

@@ -36,6 +36,7 @@ const (
 
 var (
 	errZoneNotServed     = errors.New("zone is not served")
+	errNoTransferServer  = errors.New("only the cluster's transfer servers send zones")
 	errTransferForbidden = errors.New("the key was revoked or rotated, or the zone's address lists exclude the client")
 )
 
@@ -105,7 +106,7 @@ func (t *transferStream) serve(ctx context.Context) {
 		outcome = newFailure(dns.RcodeNotAuth, dns.ExtendedErrorCodeNotAuthoritative, err.Error())
 	case errors.Is(err, changelog.ErrNotSealed):
 		outcome = newFailure(dns.RcodeServerFailure, dns.ExtendedErrorCodeNotReady, err.Error())
-	case errors.Is(err, errTransferForbidden):
+	case errors.Is(err, errTransferForbidden), errors.Is(err, errNoTransferServer):
 		outcome = newFailure(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, err.Error())
 	default:
 		outcome = describeError(err)
@@ -174,6 +175,8 @@ func (t *transferStream) runInSlot(ctx context.Context, pool *slots.Pool, transf
 		return errZoneNotServed
 	case !served.GetSettings().Access.AllowsTransfer(t.exchange.client.Addr(), t.credential != nil):
 		return errTransferForbidden
+	case t.server.backend.SendsTransfers != nil && !t.server.backend.SendsTransfers(state):
+		return errNoTransferServer
 	case served.IsExpired:
 		return catalog.ErrZoneExpired
 	default:

@@ -42,8 +42,9 @@ type worker struct {
 	signerAddresses map[netip.Addr]bool
 
 	// current is the request being dispatched, and buffer holds a response being built.
-	current exchange
-	buffer  []byte
+	current   exchange
+	buffer    []byte
+	lowerName []byte
 	// udpListeners, xdpSockets and unflushed have responses that the next Flush sends.
 	udpListeners []*udpListener
 	xdpSockets   []*xdp.Socket
@@ -71,6 +72,10 @@ func (w *worker) handleMessage(message []byte) bool {
 	e := &w.current
 	e.signer, e.expireSeconds = nil, 0
 	err := e.request.Parse(message)
+	e.accounting = accounting{isQuery: e.request.Flags.Opcode() == dns.OpcodeQuery, hasName: err == nil}
+	if e.request.EDNS.RequestsNSID {
+		e.nsid = *w.server.nsid.Load()
+	}
 	e.isProven = e.isProven || err == nil && len(e.request.Cookie()) == cookieSize && w.server.isValidCookie(e, w.driver.GetTime())
 	e.isSampled = err == nil && w.server.backend.Tap.DrawSample() && e.request.Flags.Opcode() == dns.OpcodeQuery
 	if e.isSampled {
@@ -168,7 +173,7 @@ func (w *worker) Respond(e *exchange, answer *query.Answer, err error) {
 	w.gate.RecordAnswer(answer.Key, e.ticket, answer.Exists, answer.ReadBytes+len(answer.Message))
 	rcode := dnswire.GetFlags(answer.Message).Rcode()
 	if rcode == dns.RcodeNameError {
-		w.zoneCounts.get(answer.Key.Zone()).nameErrorCount++
+		w.getZoneTraffic(answer.Key.Zone()).nameErrorCount++
 	}
 	if rcode == dns.RcodeRefused {
 		w.countAnswer(e, rcode, true)
@@ -201,11 +206,13 @@ func (w *worker) sendFailure(e *exchange, outcome failure) {
 // send queues the only response of an exchange for the next Flush.
 func (w *worker) send(e *exchange, message []byte, rcode int) {
 	w.counters.responses[rcode].Add(1)
+	e.accounting.hasExtendedRcode = rcode >= dns.RcodeBadVers
 	w.enqueue(e, message)
 }
 
 // enqueue ends an exchange with message, or without a response if that is nil.
 func (w *worker) enqueue(e *exchange, message []byte) {
+	w.countOutcome(e, message)
 	if e.isSampled && message != nil {
 		w.tapMessage(e, message, true)
 	}

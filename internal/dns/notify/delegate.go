@@ -51,14 +51,23 @@ func (n *Notifier) sendFrom(ctx context.Context, server kv.ServerID, target dest
 	return nil
 }
 
-// getNextServer cycles through this server and the metadata group, whose members are in distinct failure domains. Any of them
-// can run the Notifier, so the secondaries accept their addresses.
-func (n *Notifier) getNextServer(failed kv.ServerID) kv.ServerID {
-	servers := []kv.ServerID{n.server}
-	for _, member := range n.Catalog.GetState().Groups[kv.CatalogShard].Servers {
+// listSenders returns the transfer servers, or else this server and the metadata group, whose members are in distinct failure domains.
+// Any of those can run the Notifier, so the secondaries accept their addresses.
+func (n *Notifier) listSenders() []kv.ServerID {
+	state, servers := n.Catalog.GetState(), []kv.ServerID{n.server}
+	if len(state.TransferServers) > 0 {
+		return state.TransferServers
+	}
+	for _, member := range state.Groups[kv.CatalogShard].Servers {
 		if member != n.server && n.delegate != nil {
 			servers = append(servers, member)
 		}
 	}
-	return servers[(slices.Index(servers, failed)+1)%len(servers)]
+	return servers
+}
+
+// chooseSender returns the sender that is stepCount positions after previous, or the first if previous is none any more.
+func (n *Notifier) chooseSender(previous kv.ServerID, stepCount int) kv.ServerID {
+	servers := n.listSenders()
+	return servers[max(slices.Index(servers, previous)+stepCount, 0)%len(servers)]
 }

@@ -139,6 +139,7 @@ func (n *Notifier) runSender(ctx context.Context, target destination, changed ch
 			if served == nil || shared.slots.Acquire(ctx, 1) != nil {
 				break
 			}
+			server = n.chooseSender(server, 0)
 			err := n.sendFrom(ctx, server, target)
 			shared.slots.Release(1)
 			if err == nil {
@@ -149,7 +150,7 @@ func (n *Notifier) runSender(ctx context.Context, target destination, changed ch
 			if n.failedCount.Add(1); attempt == 1 && ctx.Err() == nil {
 				n.Logger.Warn("NOTIFY failed", "zone", served.Name.String(), "secondary", target.address, "error", err)
 			}
-			server = n.getNextServer(server)
+			server = n.chooseSender(server, 1)
 			// A secondary that refuses is asked again only for a newer serial.
 			if errors.As(err, new(*xfrclient.RcodeError)) || attempt == maxAttempts {
 				_ = timeutil.Sleep(ctx, responseTimeout)

@@ -22,6 +22,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/dns/xfrclient"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -42,8 +43,8 @@ type Follower struct {
 	Zones       *zoneio.Cluster
 	Coordinator *update.Coordinator
 	Logger      *slog.Logger
-	// GetSources returns the local addresses of transfers.
-	GetSources func() []netip.Addr
+	// Dial, unless nil, connects to a primary.
+	Dial xfrclient.DialFunc
 
 	appliedCount, fullTransferCount, failureCount atomic.Uint64
 

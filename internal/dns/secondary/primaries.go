@@ -183,7 +183,7 @@ func (f *Follower) refreshInSlot(
 			return confirmation{}, errUnassigned
 		}
 	}
-	result, err := f.refreshFrom(ctx, served, NewServer(served.GetSettings().Primary, address, f.GetSources()...))
+	result, err := f.refreshFrom(ctx, served, f.newServer(served, address))
 	f.recordResponse(address, err)
 	return result, err
 }
@@ -223,7 +223,7 @@ func (f *Follower) hasNewerSerial(
 }
 
 func (f *Follower) querySerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort) (uint32, error) {
-	server := NewServer(served.GetSettings().Primary, address, f.GetSources()...)
+	server := f.newServer(served, address)
 	return server.QuerySerial(ctx, served.Layout.Apex)
 }
 

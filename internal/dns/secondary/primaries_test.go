@@ -48,7 +48,7 @@ func startPrimary(t *testing.T, getSerial func(queryType uint16) int) netip.Addr
 
 func (f *fixture) newFollower() *Follower {
 	return &Follower{
-		Zones: f.Cluster, Logger: slog.New(slog.DiscardHandler), GetSources: func() []netip.Addr { return nil },
+		Zones: f.Cluster, Logger: slog.New(slog.DiscardHandler),
 		primaries: map[netip.AddrPort]*primaryState{},
 	}
 }

@@ -31,11 +31,17 @@ const (
 )
 
 // NewServer returns one address of a primary as the target of requests.
-func NewServer(primary *catalog.Primary, address netip.AddrPort, sources ...netip.Addr) xfrclient.Server {
+func NewServer(primary *catalog.Primary, address netip.AddrPort) xfrclient.Server {
 	return xfrclient.Server{
 		Address: address.String(), KeyName: primary.KeyName, Algorithm: primary.Algorithm, Secret: primary.Secret,
-		TLSName: primary.TLSName, TLSAuthorities: primary.TLSAuthorities, Sources: sources,
+		TLSName: primary.TLSName, TLSAuthorities: primary.TLSAuthorities,
 	}
+}
+
+func (f *Follower) newServer(served *catalog.Zone, address netip.AddrPort) xfrclient.Server {
+	server := NewServer(served.GetSettings().Primary, address)
+	server.Dial = f.Dial
+	return server
 }
 
 // errLowerSerial fails a refresh until the zone has expired. Then the primary's copy replaces the zone, as in BIND and Knot.

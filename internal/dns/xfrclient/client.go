@@ -46,12 +46,18 @@ type Server struct {
 	TLSAuthorities []byte
 	// Sources holds the local address for each address family. For another family the system chooses it.
 	Sources []netip.Addr
+	// Dial, unless nil, replaces Sources for TCP. Address must then have an IP address.
+	Dial DialFunc
 }
 
-func (s *Server) dial(ctx context.Context, network string) (net.Conn, error) {
-	dialer, address := tcp.NewDialer(dialTimeout), net.JoinHostPort(SplitAddress(s.Address))
+// DialFunc opens a TCP connection.
+type DialFunc func(context.Context, netip.AddrPort) (net.Conn, error)
+
+// DialFrom connects to address, from the one of sources that has its address family.
+func DialFrom(ctx context.Context, network, address string, sources []netip.Addr) (net.Conn, error) {
+	dialer := tcp.NewDialer(dialTimeout)
 	remote, _ := netip.ParseAddrPort(address) // A host name matches no source.
-	for _, source := range s.Sources {
+	for _, source := range sources {
 		switch {
 		case source.BitLen() != remote.Addr().BitLen():
 		case network == "udp":
@@ -60,8 +66,24 @@ func (s *Server) dial(ctx context.Context, network string) (net.Conn, error) {
 			dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
 		}
 	}
+	return dialer.DialContext(ctx, network, address)
+}
+
+func (s *Server) dialPlain(ctx context.Context, network string) (net.Conn, error) {
+	address := net.JoinHostPort(SplitAddress(s.Address))
+	if s.Dial == nil || network != "tcp" {
+		return DialFrom(ctx, network, address, s.Sources)
+	}
+	remote, err := netip.ParseAddrPort(address)
+	if err != nil {
+		return nil, err
+	}
+	return s.Dial(ctx, remote)
+}
+
+func (s *Server) dial(ctx context.Context, network string) (net.Conn, error) {
 	if s.TLSName == "" {
-		return dialer.DialContext(ctx, network, address)
+		return s.dialPlain(ctx, network)
 	}
 	config := &tls.Config{ServerName: s.TLSName, MinVersion: tls.VersionTLS13, NextProtos: []string{dnswire.TLSProtocol}}
 	if len(s.TLSAuthorities) > 0 {
@@ -70,7 +92,18 @@ func (s *Server) dial(ctx context.Context, network string) (net.Conn, error) {
 			return nil, errors.New("the TLS authorities hold no PEM certificate")
 		}
 	}
-	return (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, network, address)
+	plain, err := s.dialPlain(ctx, network)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	connection := tls.Client(plain, config)
+	if err := connection.HandshakeContext(ctx); err != nil {
+		_ = plain.Close() // err is the one to report.
+		return nil, err
+	}
+	return connection, nil
 }
 
 // RcodeError is a response with an RCODE other than NOERROR.

@@ -15,6 +15,7 @@ import (
 	"github.com/stripedns/stripedns/internal/ops/audit"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/presence"
+	"github.com/stripedns/stripedns/internal/ops/siteprobe"
 	"github.com/stripedns/stripedns/internal/ops/zonemonitor"
 )
 
@@ -30,6 +31,8 @@ type Fleet struct {
 	EditTraffic func(kv.ServerID, *listener.Snapshot)
 	// EditCell, if set, changes the report of a cell server, or returns why it is unreachable.
 	EditCell func(kv.ServerID, *clusterstatus.CellReport) error
+	// EditPing, if set, changes one of the pings that each server sends to the first five, every 5 s.
+	EditPing func(from kv.ServerID, sample *siteprobe.Sample)
 	// PollCount counts the calls of GetServerStatus.
 	PollCount atomic.Int64
 }
@@ -82,6 +85,19 @@ func (f *Fleet) GetCellReport(ctx context.Context, server kv.ServerID) (report c
 		}
 	}
 	return report, err
+}
+
+// GetPingReport implements clusterstatus.Fleet.
+func (f *Fleet) GetPingReport(_ context.Context, server kv.ServerID) (siteprobe.Report, error) {
+	report := siteprobe.Report{Uptime: time.Hour}
+	for age := time.Second; age < siteprobe.Window && f.EditPing != nil; age += 5 * time.Second {
+		for target := range kv.ServerID(kv.GroupSize) {
+			sample := siteprobe.Sample{Target: target + 1, Age: age, RoundTrip: time.Millisecond}
+			f.EditPing(server, &sample)
+			report.Samples = append(report.Samples, sample)
+		}
+	}
+	return report, nil
 }
 
 // GetAuditReport implements clusterstatus.Fleet.

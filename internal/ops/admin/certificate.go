@@ -7,17 +7,9 @@ import (
 	"math/big"
 	"slices"
 	"strings"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/stripedns/stripedns/internal/ops/presence"
-)
-
-const (
-	// identityTimeout bounds the wait for a server that is paused or cut off.
-	identityTimeout        = 3 * time.Second
-	parallelHandshakeCount = 256
+	"github.com/stripedns/stripedns/internal/ops/certificates"
+	"github.com/stripedns/stripedns/internal/peer/pki"
 )
 
 // ErrCertificateInUse means that a running server or gateway has no other certificate than one that is to be revoked.
@@ -41,16 +33,16 @@ func (s *Session) ParseSerials(texts []string) (serials []*big.Int, _ error) {
 // CheckCertificatesUnused returns ErrCertificateInUse if a running process presents one of serials. unchecked names the
 // processes that have not answered.
 func (s *Session) CheckCertificatesUnused(ctx context.Context, serials []*big.Int) (unchecked []string, _ error) {
-	processes, err := s.listCertificates(ctx)
+	listed, err := s.ListCertificates(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var uses []string
-	for _, process := range processes {
-		if process.serial == "" {
-			unchecked = append(unchecked, process.name)
-		} else if slices.ContainsFunc(serials, func(serial *big.Int) bool { return serial.Text(16) == process.serial }) {
-			uses = append(uses, process.name+" uses "+process.serial)
+	for _, entry := range listed {
+		if entry.State == certificates.Unknown {
+			unchecked = append(unchecked, entry.FormatProcess())
+		} else if entry.State == certificates.InUse && slices.ContainsFunc(serials, func(serial *big.Int) bool { return serial.Text(16) == entry.Serial }) {
+			uses = append(uses, entry.FormatProcess()+" uses "+entry.Serial)
 		}
 	}
 	if len(uses) > 0 {
@@ -59,38 +51,23 @@ func (s *Session) CheckCertificatesUnused(ctx context.Context, serials []*big.In
 	return unchecked, nil
 }
 
-// processCertificate has an empty serial if the process has not answered.
-type processCertificate struct{ name, serial string }
-
-// listCertificates makes a handshake with each server, and waits for the next report of each gateway.
-func (s *Session) listCertificates(ctx context.Context) ([]processCertificate, error) {
+// ListCertificates returns the certificate of this session, those of certificates.List, and the gateways' unused ones of the cluster file.
+func (s *Session) ListCertificates(ctx context.Context) ([]certificates.Certificate, error) {
 	state, err := s.Catalog.Refresh(ctx)
 	if err != nil {
 		return nil, err
 	}
-	servers := state.ListAllServers()
-	processes := make([]processCertificate, len(servers))
-	var calls errgroup.Group
-	calls.SetLimit(parallelHandshakeCount)
-	calls.Go(func() error { return presence.WaitForNewReports(ctx, s.Routes) })
-	for index, server := range servers {
-		calls.Go(func() error {
-			callCtx, cancel := context.WithTimeout(ctx, identityTimeout)
-			defer cancel()
-			target, _ := s.Routes.GetTarget(server.ID)
-			identity, _ := s.Peer.FetchIdentity(callCtx, target)
-			processes[index] = processCertificate{fmt.Sprint("server ", server.ID), identity.Serial}
-			return ctx.Err()
+	listed, err := certificates.List(ctx, s.Peer, s.Routes, state)
+	for _, gateway := range s.File.Gateways {
+		isRunning := slices.ContainsFunc(listed, func(entry certificates.Certificate) bool {
+			return entry.Role == pki.RoleGateway && entry.ID == gateway.ID && entry.State == certificates.InUse
 		})
-	}
-	if err := calls.Wait(); err != nil {
-		return nil, fmt.Errorf("ask the processes for their certificates: %w", err)
-	}
-	for _, report := range presence.List(ctx, s.Routes) {
-		if !report.IsRecent() {
-			report.Serial = ""
+		for _, serial := range gateway.Serials {
+			if isRunning && !slices.ContainsFunc(listed, func(entry certificates.Certificate) bool { return entry.Serial == serial }) {
+				listed = append(listed, certificates.Certificate{Role: pki.RoleGateway, ID: gateway.ID, State: certificates.Unused, Serial: serial})
+			}
 		}
-		processes = append(processes, processCertificate{fmt.Sprint("gateway ", report.ID), report.Serial})
 	}
-	return processes, ctx.Err()
+	own := certificates.Certificate{Role: pki.RoleAdmin, ID: 1, State: certificates.InUse, Serial: s.serial, ExpiresAt: s.expiresAt}
+	return append([]certificates.Certificate{own}, listed...), err
 }

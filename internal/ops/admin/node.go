@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/controller"
+	"github.com/stripedns/stripedns/internal/ops/fleetchange"
 	"github.com/stripedns/stripedns/internal/ops/provision"
 )
 
@@ -20,48 +22,64 @@ import (
 func (s *Session) AddNode(ctx context.Context, addition provision.Addition) (id kv.ServerID, directory string, err error) {
 	err = config.EditCluster(s.Path, func(file *config.Cluster) (err error) {
 		id, directory, err = provision.Add(ctx, s.Catalog, file, addition)
+		s.updateDomainNames(file)
 		return err
 	})
 	return id, directory, err
 }
 
-// DrainServer returns once the server holds no slot. onProgress receives the number of slots left.
-func (s *Session) DrainServer(ctx context.Context, id kv.ServerID, onProgress func(int)) error {
-	return controller.DrainServer(ctx, s.fleet, s.Catalog, id, onProgress)
-}
-
-// RemoveServer drains a server, revokes its access, and removes it from the cluster file.
-func (s *Session) RemoveServer(ctx context.Context, id kv.ServerID, onProgress func(int)) error {
+// CheckRemoval returns the servers that selectors match, or why they cannot all be removed.
+func (s *Session) CheckRemoval(ctx context.Context, selectors []string) ([]kv.ServerID, error) {
 	state, err := s.Catalog.Refresh(ctx)
 	if err != nil {
+		return nil, err
+	}
+	ids, err := fleetchange.SelectServers(state, selectors)
+	for _, id := range ids {
+		err = cmp.Or(err, state.CheckNoTransferServer(id))
+	}
+	return ids, cmp.Or(err, checkSignerRemoval(ids, state.ListSigners(), state.ListSignedZones()))
+}
+
+// RemoveServers drains the servers of CheckRemoval, revokes the access of all or none of them, and removes them from the cluster file.
+// onProgress receives the number of shards left.
+func (s *Session) RemoveServers(ctx context.Context, ids []kv.ServerID, onProgress func(int)) error {
+	if err := fleetchange.PlanDrain(ids).Apply(ctx, s.Catalog); err != nil {
 		return err
 	}
-	if err := checkSignerRemoval(id, state.ListSigners(), state.ListSignedZones()); err != nil {
+	if err := controller.WaitForServerDrains(ctx, s.fleet, s.Catalog, ids, onProgress); err != nil {
 		return err
 	}
-	if err := s.DrainServer(ctx, id, onProgress); err != nil {
-		return err
-	}
-	if err := s.removeDrainedServer(ctx, id); err != nil {
+	if err := s.removeDrainedServers(ctx, ids); err != nil {
 		return err
 	}
 	return s.UnlistRemovedServers()
 }
 
-// removeDrainedServer first gives the other signers enough copies of each private key, if the server is a signer.
-func (s *Session) removeDrainedServer(ctx context.Context, id kv.ServerID) error {
+// removeDrainedServers first gives the other signers enough copies of each private key, if one of the servers is a signer.
+func (s *Session) removeDrainedServers(ctx context.Context, ids []kv.ServerID) error {
 	for {
 		state, err := s.Catalog.Refresh(ctx)
 		if err != nil {
 			return err
 		}
-		if slices.Contains(state.Signers, id) {
-			if err := s.copyKeysOfSigner(ctx, state, id); err != nil {
-				return fmt.Errorf("server %d is drained, but not removed: %w", id, err)
+		hasSigner := slices.ContainsFunc(ids, func(id kv.ServerID) bool { return slices.Contains(state.Signers, id) })
+		if hasSigner {
+			if err := s.copyKeysOfSigners(ctx, state, ids); err != nil {
+				return fmt.Errorf("%s: drained, but not removed: %w", fleetchange.FormatServers(ids), err)
 			}
-			err = s.Catalog.RemoveSigner(ctx, id, state)
-		} else {
-			err = s.Catalog.RemoveServer(ctx, id)
+		}
+		switch {
+		case len(ids) > 1:
+			change := catalog.FleetChange{Removals: ids}
+			if hasSigner {
+				change.KeysCountedAfter = state.Version
+			}
+			err = s.Catalog.ChangeFleet(ctx, change)
+		case hasSigner:
+			err = s.Catalog.RemoveSigner(ctx, ids[0], state)
+		default:
+			err = s.Catalog.RemoveServer(ctx, ids[0])
 		}
 		if !errors.Is(err, catalog.ErrConflict) || timeutil.Sleep(ctx, removalRetryInterval) != nil {
 			return err
@@ -69,12 +87,11 @@ func (s *Session) removeDrainedServer(ctx context.Context, id kv.ServerID) error
 	}
 }
 
-func (s *Session) copyKeysOfSigner(ctx context.Context, state *catalog.State, id kv.ServerID) error {
-	zones := state.ListSignedZones()
-	if err := checkSignerRemoval(id, state.ListSigners(), zones); err != nil {
+func (s *Session) copyKeysOfSigners(ctx context.Context, state *catalog.State, ids []kv.ServerID) error {
+	if err := checkSignerRemoval(ids, state.ListSigners(), state.ListSignedZones()); err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(state.ListSigners(), func(other kv.ServerID) bool { return other == id })
+	others := slices.DeleteFunc(state.ListSigners(), func(other kv.ServerID) bool { return slices.Contains(ids, other) })
 	if err := s.signers.CopyAllKeys(ctx, others, state); err != nil {
 		return fmt.Errorf("each private key needs a copy on %d other signers: %w; start or add signers, "+
 			"or restore or unsign a zone whose key is lost", signer.MinCount, err)
@@ -82,14 +99,15 @@ func (s *Session) copyKeysOfSigner(ctx context.Context, state *catalog.State, id
 	return nil
 }
 
-// checkSignerRemoval returns an error if a zone is signed, and too few signers would remain without server id.
-func checkSignerRemoval(id kv.ServerID, signers []kv.ServerID, zones []*catalog.Zone) error {
+// checkSignerRemoval returns an error if a zone is signed, and too few signers would remain without the servers ids.
+func checkSignerRemoval(ids, signers []kv.ServerID, zones []*catalog.Zone) error {
 	index := slices.IndexFunc(zones, func(served *catalog.Zone) bool { return served.Signing != nil })
-	if index < 0 || !slices.Contains(signers, id) || len(signers) > signer.MinCount {
+	removed := slices.DeleteFunc(slices.Clone(ids), func(id kv.ServerID) bool { return !slices.Contains(signers, id) })
+	if index < 0 || len(removed) == 0 || len(signers)-len(removed) >= signer.MinCount {
 		return nil
 	}
 	return fmt.Errorf("server %d is a signer, and the private keys of zone %s need %d others, but there are %d: "+
-		"first create another with `stripedns node add --signer`, and start it", id, zones[index].Name, signer.MinCount, len(signers)-1)
+		"first create another with `stripedns node add --signer`, and start it", removed[0], zones[index].Name, signer.MinCount, len(signers)-len(removed))
 }
 
 // RemoveGateway revokes every certificate of a gateway, and removes it from the cluster file.

@@ -25,6 +25,7 @@ func WriteStatus(output io.Writer, status *clusterstatus.Status, isComplete bool
 	writeServers(table, status.Servers, isComplete || len(status.Servers) <= maxListedRows)
 	writeCells(table, status, isComplete)
 	writeGateways(table, status.Gateways)
+	writeSites(table, status.Sites, isComplete)
 	if isComplete {
 		fmt.Fprintln(table, "\nSERVICE\tSERVER")
 		for _, service := range status.Services {
@@ -66,6 +67,9 @@ func writeSummary(output io.Writer, status *clusterstatus.Status) {
 		fmt.Fprintf(output, "%.0f updates a second are acknowledged, and %.0f fail\n", totals.UpdatesPerSecond, totals.FailedUpdatesPerSecond)
 	}
 	fmt.Fprintf(output, "Metadata group: servers %v. Signers: servers %v.\n", status.MetadataGroup, status.Signers)
+	if len(status.TransferServers) > 0 {
+		fmt.Fprintf(output, "NOTIFY and transfers: servers %v.\n", status.TransferServers)
+	}
 	if signatures := status.Signatures; signatures != nil {
 		fmt.Fprintf(output, "Earliest signature expiry: %s (%s)\n", signatures.EarliestExpiry.Format(time.RFC3339), signatures.EarliestZone)
 	}
@@ -108,11 +112,12 @@ func writeServers(table io.Writer, servers []clusterstatus.ServerStatus, isCompl
 		return server.State == clusterstatus.ServerUp && !server.IsFlooded && !isComplete
 	})
 	if len(listed) > 0 {
-		fmt.Fprintln(table, "\nSERVER\tDOMAIN\tPEER\tSTATE\tSERVING\tLEADING\tRECORDS\tQUERIES/S\tFAILED\tDETAIL")
+		fmt.Fprintln(table, "\nSERVER\tDOMAIN\tPEER\tSTATE\tSERVING\tLEADING\tRECORDS\tQUERIES/S\tFAILED\tNAME\tSITE\tDETAIL")
 	}
 	for _, server := range listed {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d/%d\t%d\t%d\t%s\t%s%s\n", server.ID, server.FailureDomain, server.Peer, formatState(server.State, &server.Load),
-			server.ServingCount, server.ShardCount, server.LeadingCount, server.RecordCount, formatLoad(server.State, &server.Load), server.Rebuild, server.Error)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d/%d\t%d\t%d\t%s\t%s\t%s\t%s%s\n", server.ID, server.FailureDomain, server.Peer, formatState(server.State, &server.Load),
+			server.ServingCount, server.ShardCount, server.LeadingCount, server.RecordCount, formatLoad(server.State, &server.Load),
+			server.Name, server.Site, server.Rebuild, server.Error)
 	}
 	if omittedCount := len(servers) - len(listed); omittedCount > 0 {
 		fmt.Fprintf(table, "%s up (list them with --all)\n", FormatCount(omittedCount, "server"))

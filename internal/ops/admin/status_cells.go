@@ -9,7 +9,7 @@ import (
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 )
 
-const cellTableHeader = "CELL\tSERVERS\tSERVING GROUPS\tLAG\tPENDING READS\tQUERIES/S\tFILLED\tCHANGE"
+const cellTableHeader = "CELL\tSERVERS\tSERVING GROUPS\tLAG\tPENDING READS\tQUERIES/S\tP50\tP99\tFILLED\tCHANGE"
 
 func formatCellRow(cell *clusterstatus.CellStatus) string {
 	servingCount, change := 0, ""
@@ -26,8 +26,9 @@ func formatCellRow(cell *clusterstatus.CellStatus) string {
 	case cell.MovingShardCount > 0:
 		change = "moving " + FormatCount(cell.MovingShardCount, "shard")
 	}
-	return fmt.Sprintf("%s\t%d\t%d/%d\t%s\t%s\t%.0f\t%d%%\t%s", cell.Name, len(cell.Servers), servingCount, len(cell.Groups),
-		formatLag(cell.LagSeconds), clusterstatus.FormatShare(cell.PendingShare), cell.QueriesPerSecond, int(100*cell.FilledShare), change)
+	return fmt.Sprintf("%s\t%d\t%d/%d\t%s\t%s\t%.0f\t%s\t%s\t%d%%\t%s", cell.Name, len(cell.Servers), servingCount, len(cell.Groups),
+		formatLag(cell.LagSeconds), clusterstatus.FormatShare(cell.PendingShare), cell.QueriesPerSecond,
+		formatLatency(cell.LookupP50), formatLatency(cell.LookupP99), int(100*cell.FilledShare), change)
 }
 
 // writeCells lists every cell. Unless isComplete is set, it lists only the groups and servers that need attention.
@@ -43,13 +44,13 @@ func writeCells(table io.Writer, status *clusterstatus.Status, isComplete bool) 
 	}
 	for cell, server := range status.VisitCellServers {
 		if isComplete || server.State != clusterstatus.ServerUp || server.IsFlooded {
-			servers = append(servers, fmt.Sprintf("%d\t%s\t%s\t%s\t%s\t%d/%d\t%d\t%s\t%s\t%s", server.ID, cell.Name, server.FailureDomain, server.Peer, formatState(server.State, &server.Load),
-				server.ServingCount, server.ShardCount, server.RecordCount, formatLag(server.LagSeconds), formatLoad(server.State, &server.Load), server.Error))
+			servers = append(servers, fmt.Sprintf("%d\t%s\t%s\t%s\t%s\t%d/%d\t%d\t%s\t%s\t%s\t%s", server.ID, cell.Name, server.FailureDomain, server.Peer, formatState(server.State, &server.Load),
+				server.ServingCount, server.ShardCount, server.RecordCount, formatLag(server.LagSeconds), formatLoad(server.State, &server.Load), server.Name, server.Error))
 		}
 	}
 	writeRows(table, cellTableHeader, cells, true)
 	writeRows(table, "CELL\tSHARDS\tGROUP\tSERVING", groups, isComplete)
-	writeRows(table, "SERVER\tCELL\tDOMAIN\tPEER\tSTATE\tSERVING\tRECORDS\tLAG\tQUERIES/S\tFAILED\tDETAIL", servers, isComplete)
+	writeRows(table, "SERVER\tCELL\tDOMAIN\tPEER\tSTATE\tSERVING\tRECORDS\tLAG\tQUERIES/S\tFAILED\tNAME\tDETAIL", servers, isComplete)
 }
 
 func writeRows(table io.Writer, header string, rows []string, isComplete bool) {

@@ -85,8 +85,8 @@ type CellStatus struct {
 	MovingShardCount int                  `json:"moving_shard_count"`
 	FailureDomains   [kv.GroupSize]string `json:"failure_domains"`
 	// LagSeconds is the highest lag of a server.
-	LagSeconds       float64 `json:"lag_seconds"`
-	QueriesPerSecond float64 `json:"queries_per_second"`
+	LagSeconds float64 `json:"lag_seconds"`
+	LoadSummary
 	CellReads
 	// PendingShare is the share of the reads that met a pending key.
 	PendingShare float64 `json:"pending_share"`
@@ -110,7 +110,8 @@ type CellGroupStatus struct {
 
 // CellServerStatus is the state of one server of a cell: ServerUnreachable, ServerFilling, ServerWaiting or ServerUp.
 type CellServerStatus struct {
-	ID            kv.ServerID `json:"id"`
+	ID kv.ServerID `json:"id"`
+	catalog.Label
 	FailureDomain string      `json:"failure_domain"`
 	Peer          string      `json:"peer"`
 	DNS           string      `json:"dns,omitempty"`
@@ -150,7 +151,7 @@ func describeCell(state *catalog.State, cell *catalog.Cell, reports map[kv.Serve
 	for _, server := range cell.Servers {
 		described := CellServerStatus{
 			ID: server.ID, FailureDomain: cell.FailureDomains[server.Domain], Peer: server.Peer, DNS: server.DNS, HTTP: server.HTTP,
-			IsDraining: server.IsDraining,
+			IsDraining: server.IsDraining, Label: describeLabel(state, server.ID),
 		}
 		for shard, groups := range state.ListCellGroups(server.ID) {
 			if described.ShardCount++; slices.ContainsFunc(groups, func(group kv.Group) bool { return reports[server.ID].cell.Serving.Contains(group.Epoch, shard) }) {
@@ -160,6 +161,11 @@ func describeCell(state *catalog.State, cell *catalog.Cell, reports map[kv.Serve
 		shardCount, servingCount = shardCount+described.ShardCount, servingCount+described.ServingCount
 		status.addServer(described, reports[server.ID])
 	}
+	var loads []*Load
+	for index := range status.Servers {
+		loads = append(loads, &status.Servers[index].Load)
+	}
+	status.LoadSummary = summarizeLoads(loads)
 	moving, coveredCount := map[kv.ShardID]bool{}, 0
 	for _, group := range cell.Groups {
 		if group.Stage == catalog.CellServing {
@@ -212,7 +218,6 @@ func (c *CellStatus) addServer(server CellServerStatus, polled *Report) {
 	server.Build, server.Load, server.IsShortOfMemory = report.Build, describeLoad(report.IsFlooded, report.Traffic), report.IsShortOfMemory
 	server.RecordCount, server.PendingCount, server.LagSeconds = report.RecordCount, report.PendingCount, report.Lag.Seconds()
 	c.Servers, c.LagSeconds = append(c.Servers, server), max(c.LagSeconds, server.LagSeconds)
-	c.QueriesPerSecond += report.Traffic.QueriesPerSecond
 	c.ReadsPerSecond += report.Reads.ReadsPerSecond
 	c.PendingPerSecond += report.Reads.PendingPerSecond
 	c.CorePerSecond += report.Reads.CorePerSecond

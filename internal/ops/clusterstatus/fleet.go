@@ -18,6 +18,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/audit"
 	"github.com/stripedns/stripedns/internal/ops/presence"
+	"github.com/stripedns/stripedns/internal/ops/siteprobe"
 	"github.com/stripedns/stripedns/internal/ops/zonemonitor"
 	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
@@ -30,6 +31,7 @@ type Fleet interface {
 	GetServerStatus(ctx context.Context, server kv.ServerID) (storagerpc.Status, error)
 	GetTraffic(ctx context.Context, server kv.ServerID) (listener.Snapshot, error)
 	GetCellReport(ctx context.Context, server kv.ServerID) (CellReport, error)
+	GetPingReport(ctx context.Context, server kv.ServerID) (siteprobe.Report, error)
 	GetAuditReport(ctx context.Context, server kv.ServerID) (audit.Report, error)
 	GetZoneReport(ctx context.Context, server kv.ServerID) (zonemonitor.Report, error)
 	// ListGateways returns the last report of each gateway.
@@ -58,6 +60,10 @@ func (f rpcFleet) GetTraffic(ctx context.Context, server kv.ServerID) (listener.
 
 func (f rpcFleet) GetCellReport(ctx context.Context, server kv.ServerID) (CellReport, error) {
 	return kvclient.Call(ctx, f.routes, server, getCellReportMethod, struct{}{})
+}
+
+func (f rpcFleet) GetPingReport(ctx context.Context, server kv.ServerID) (siteprobe.Report, error) {
+	return kvclient.Call(ctx, f.routes, server, siteprobe.GetReport, struct{}{})
 }
 
 func (f rpcFleet) GetAuditReport(ctx context.Context, server kv.ServerID) (audit.Report, error) {

@@ -27,10 +27,12 @@ type Location struct {
 	// Exists says whether records are stored at or below Name. It is nil if the stripe cannot be read.
 	Exists *bool `json:"exists"`
 	// AnsweredBy names the delegation, DNAME record or wildcard that answers for a name that does not exist.
-	AnsweredBy string     `json:"answered_by,omitempty"`
-	Zone       string     `json:"zone"`
-	Stripe     string     `json:"stripe"`
-	Shard      kv.ShardID `json:"shard"`
+	AnsweredBy string `json:"answered_by,omitempty"`
+	// Wildcard is the location of the wildcard that answers, if one does.
+	Wildcard *Location  `json:"wildcard,omitempty"`
+	Zone     string     `json:"zone"`
+	Stripe   string     `json:"stripe"`
+	Shard    kv.ShardID `json:"shard"`
 	// Nodes is indexed by failure domain.
 	Nodes [kv.GroupSize]kv.ServerID `json:"nodes"`
 	// Cells holds, by the name of the cell, the servers of the shard's group there, indexed like Nodes.
@@ -62,15 +64,26 @@ func Locate(ctx context.Context, fleet Fleet, store kv.Store, zoneCatalog *catal
 	}
 	stripe, exists := findStripe(ctx, store, zoneCatalog, served, name)
 	var answeredBy string
+	var wildcard catalog.Name
 	if exists != nil && !*exists {
 		var err error
-		if answeredBy, err = findAnsweringName(ctx, store, zoneCatalog, served, name); err != nil {
+		if answeredBy, wildcard, err = findAnsweringName(ctx, store, zoneCatalog, served, name); err != nil {
 			exists = nil
 		}
 	}
+	location := locateStripe(ctx, fleet, state, served, stripe)
+	location.Name, location.Exists, location.AnsweredBy = name.String(), exists, answeredBy
+	if wildcard != "" {
+		stripe, exists = findStripe(ctx, store, zoneCatalog, served, wildcard)
+		location.Wildcard = locateStripe(ctx, fleet, state, served, stripe)
+		location.Wildcard.Name, location.Wildcard.Exists = wildcard.String(), exists
+	}
+	return location, nil
+}
+
+func locateStripe(ctx context.Context, fleet Fleet, state *catalog.State, served *catalog.Zone, stripe []byte) *Location {
 	key := state.MakeKey(served.ID, stripe)
 	location := &Location{
-		Name: name.String(), Exists: exists, AnsweredBy: answeredBy,
 		Zone: served.Name.String(), Stripe: zone.FormatName(stripe), Shard: key.Shard(state.ShardCount),
 	}
 	location.Nodes = findGroup(ctx, fleet, state, location.Shard).Servers
@@ -83,7 +96,7 @@ func Locate(ctx context.Context, fleet Fleet, store kv.Store, zoneCatalog *catal
 	for slot := range location.Fragments {
 		location.Fragments[slot] = key.FragmentIndex(kv.Slot(slot))
 	}
-	return location, nil
+	return location
 }
 
 // findStripe reads the stripes above name, which say where they are split. If that fails, it returns the
@@ -118,8 +131,10 @@ func readNode(routed *update.RoutedStripes, name []byte) (types []uint16, exists
 	return types, exists, err
 }
 
-// findAnsweringName describes what answers for a name that does not exist, or returns "" for NXDOMAIN.
-func findAnsweringName(ctx context.Context, store kv.Store, zones *catalog.Catalog, served *catalog.Zone, name catalog.Name) (string, error) {
+// findAnsweringName describes what answers for a name that does not exist, or returns "" for NXDOMAIN. wildcard is empty unless one answers.
+func findAnsweringName(
+	ctx context.Context, store kv.Store, zones *catalog.Catalog, served *catalog.Zone, name catalog.Name,
+) (description string, wildcard catalog.Name, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	var ancestors, wildcards [][]byte
@@ -131,26 +146,25 @@ func findAnsweringName(ctx context.Context, store kv.Store, zones *catalog.Catal
 	}
 	routed, err := update.ReadRouted(ctx, store, zones, served, slices.Concat(ancestors, wildcards)...)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
-	var description string
 	for index, ancestor := range slices.Backward(ancestors) {
 		types, exists, err := readNode(routed, ancestor)
 		_, hasWildcard, wildcardErr := readNode(routed, wildcards[index])
 		switch {
 		case err != nil || wildcardErr != nil:
-			return "", cmp.Or(err, wildcardErr)
+			return "", "", cmp.Or(err, wildcardErr)
 		case slices.Contains(types, dns.TypeNS) && len(ancestor) > len(served.Name):
-			return "the delegation " + zone.FormatName(ancestor), nil
+			return "the delegation " + zone.FormatName(ancestor), "", nil
 		case slices.Contains(types, dns.TypeDNAME):
-			return "the DNAME record of " + zone.FormatName(ancestor), nil
+			return "the DNAME record of " + zone.FormatName(ancestor), "", nil
 		case hasWildcard:
-			description = "the wildcard " + zone.FormatName(wildcards[index])
+			description, wildcard = "the wildcard "+zone.FormatName(wildcards[index]), catalog.Name(wildcards[index])
 		case exists:
-			description = "" // Only the wildcard of the closest existing ancestor applies (RFC 4592).
+			description, wildcard = "", "" // Only the wildcard of the closest existing ancestor applies (RFC 4592).
 		}
 	}
-	return description, nil
+	return description, wildcard, nil
 }
 
 // findGroup asks the recorded members, because the record lags behind a move. A quorum of replies

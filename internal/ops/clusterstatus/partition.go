@@ -12,7 +12,8 @@ import (
 func (s *View) markCutOffMembers() (cutOff []kv.ServerID) {
 	for id := range s.Shards {
 		view := &s.Shards[id]
-		if view.isHealthy() || view.CountServing() < kv.Quorum {
+		// A new member has not measured its partners yet, but its leader finds it current.
+		if view.CountServing() < kv.Quorum || view.leader != nil && view.leader.CurrentCount >= view.CountServing() {
 			continue
 		}
 		for slot, isServing := range view.isServing {

@@ -149,6 +149,7 @@ func (s *Status) listProblems(observer Observer) []Problem {
 	s.addTransferWarnings(&list)
 	s.addServiceProblems(&list)
 	s.addDistanceWarning(&list)
+	s.addSiteProblems(&list)
 	list.addIf(s.Totals.BlockedQueriesPerSecond > 0, Notice, "rules block queries",
 		fmt.Sprintf("%.0f a second; `stripedns rule list` shows the rules", s.Totals.BlockedQueriesPerSecond))
 	list.addIf(s.Rebuild != nil, Notice, "rebuilding", s.describeRebuilds())

@@ -58,6 +58,8 @@ type Status struct {
 	// MetadataGroup is indexed by failure domain. Signers lists the servers that hold the DNSSEC keys.
 	MetadataGroup [kv.GroupSize]kv.ServerID `json:"metadata_group"`
 	Signers       []kv.ServerID             `json:"signers"`
+	// TransferServers, unless empty, lists the only servers that send NOTIFY and transfers.
+	TransferServers []kv.ServerID `json:"transfer_servers,omitempty"`
 	// CutOffServers answer the observer, but do not reach a quorum of one of their groups.
 	CutOffServers []kv.ServerID `json:"cut_off_servers,omitempty"`
 	// MissingWitnesses lists the unreachable servers of a set of witnesses that lacks a majority.
@@ -86,6 +88,7 @@ type Status struct {
 	Servers        []ServerStatus       `json:"servers"`
 	Gateways       []GatewayStatus      `json:"gateways"`
 	Cells          []CellStatus         `json:"cells,omitempty"`
+	Sites          []SiteStatus         `json:"sites"`
 	Services       []ServiceStatus      `json:"services"`
 	// UnhealthyShards is sorted by the number of serving members, fewest first.
 	UnhealthyShards []ShardStatus `json:"unhealthy_shards"`
@@ -116,7 +119,8 @@ type Build struct {
 
 // GatewayStatus is the state of one gateway: ServerUp or ServerUnreachable.
 type GatewayStatus struct {
-	ID    kv.ServerID `json:"id"`
+	ID kv.ServerID `json:"id"`
+	catalog.Label
 	DNS   string      `json:"dns,omitempty"`
 	HTTP  string      `json:"http,omitempty"`
 	State ServerState `json:"state"`
@@ -145,7 +149,8 @@ func describeLoad(isFlooded bool, traffic listener.Snapshot) Load {
 
 // ServerStatus is the state of one server.
 type ServerStatus struct {
-	ID            kv.ServerID `json:"id"`
+	ID kv.ServerID `json:"id"`
+	catalog.Label
 	FailureDomain string      `json:"failure_domain"`
 	Peer          string      `json:"peer"`
 	DNS           string      `json:"dns,omitempty"`
@@ -227,12 +232,14 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 	go func() { services <- describeServices(ctx, fleet) }()
 	cells := make(chan []CellStatus, 1)
 	go func() { cells <- DescribeCells(ctx, fleet, state) }()
+	pings := make(chan map[kv.ServerID]*Report, 1)
+	go func() { pings <- pollPings(ctx, fleet, state) }()
 	s := newView(state, pollServers(ctx, pollWithTraffic(fleet), state.Servers, len(state.Servers)))
 	s.confirmLagging(ctx, fleet)
 	cutOff := s.markCutOffMembers()
 	status := &Status{
-		CutOffServers: cutOff,
-		Format:        state.GetStoredFormat(), Gateways: <-gateways, Cells: <-cells,
+		CutOffServers: cutOff, TransferServers: state.TransferServers,
+		Format: state.GetStoredFormat(), Gateways: <-gateways, Cells: <-cells,
 		CatalogVersion: state.Version, ZoneCount: state.CountZones(), ShardCount: state.ShardCount,
 		MetadataServingCount: s.Shards[kv.CatalogShard].CountServing(), Services: <-services,
 		Signatures:      state.GetSignatureStatus(time.Now()),
@@ -272,7 +279,7 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 	status.AtRiskShare = float64(status.countDataShards(kv.Quorum, kv.Quorum)) / float64(state.ShardCount)
 	status.UnavailableShare = float64(status.countDataShards(0, kv.Quorum-1)) / float64(state.ShardCount)
 	status.addFailingAnswers(s)
-	status.Totals = status.sumTraffic()
+	status.Totals, status.Sites = status.sumTraffic(), status.describeSites(<-pings)
 	if status.Problems = status.listProblems(observer); status.MetadataServingCount >= kv.Quorum && state.CheckConverted() != nil {
 		readOnly := Problem{Critical, "read-only", "updates and transfers are refused, and no signature is renewed, until `stripedns cluster upgrade`"}
 		status.Problems = slices.Insert(status.Problems, 0, readOnly)
@@ -301,7 +308,7 @@ func describeGateways(reports []presence.Report, expected []GatewayStatus) []Gat
 	for index, report := range reports {
 		gateway := &gateways[index]
 		*gateway = GatewayStatus{ID: report.ID, DNS: report.DNS, HTTP: report.HTTP, State: ServerUnreachable,
-			Build: Build{report.Build, report.LatestFormat}}
+			Build: Build{report.Build, report.LatestFormat}, Label: catalog.Label{Name: report.GetName(), Site: report.Site}}
 		if report.IsRecent() {
 			gateway.State, gateway.Load = ServerUp, describeLoad(report.IsFlooded, report.Traffic)
 		}
@@ -361,7 +368,7 @@ func (s *View) describeServer(server *catalog.Server) ServerStatus {
 	reported := s.Reports[server.ID]
 	status := ServerStatus{
 		ID: server.ID, FailureDomain: s.State.FailureDomains[server.Domain], Peer: server.Peer, DNS: server.DNS, HTTP: server.HTTP,
-		IsDraining: server.IsDraining, LookupDelaySeconds: reported.LookupDelay.Seconds(), Rebuild: s.sumRebuilds(server, reported),
+		Label: describeLabel(s.State, server.ID), IsDraining: server.IsDraining, LookupDelaySeconds: reported.LookupDelay.Seconds(), Rebuild: s.sumRebuilds(server, reported),
 	}
 	for index := range s.Shards {
 		if view := &s.Shards[index]; view.Group.Servers[server.Domain] == server.ID {

@@ -13,6 +13,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
+	"github.com/stripedns/stripedns/internal/ops/siteprobe"
 )
 
 // replyTimeout is how long a poll waits after the last reply. Measuring from the last reply keeps it
@@ -34,8 +35,9 @@ type Report struct {
 	// traffic is polled only for a Status.
 	traffic listener.Snapshot
 	// cell is the whole report of a cell server.
-	cell CellReport
-	err  error
+	cell  CellReport
+	pings siteprobe.Report
+	err   error
 }
 
 // pollFunc asks one server.

@@ -29,6 +29,9 @@ func (s *Status) addSignatureProblem(list *problemList) {
 	if signatures.ExpiredZoneCount > 0 {
 		list.addIf(true, Critical, FormatCount(signatures.ExpiredZoneCount, "zone")+" with expired signatures", "the first expired "+first)
 		overdueDetail = "this count includes the expired zones"
+		if len(signatures.UnexpiredZones) > 0 {
+			overdueDetail += "; the others are " + formatList(signatures.UnexpiredZones)
+		}
 	}
 	list.addIf(true, Critical, FormatCount(signatures.OverdueZoneCount, "zone")+" with overdue signatures", overdueDetail)
 }

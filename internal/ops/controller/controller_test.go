@@ -24,6 +24,7 @@ import (
 	"github.com/stripedns/stripedns/internal/ops/audit"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/presence"
+	"github.com/stripedns/stripedns/internal/ops/siteprobe"
 	"github.com/stripedns/stripedns/internal/ops/zonemonitor"
 )
 
@@ -332,6 +333,10 @@ func (*fakeFleet) GetCellReport(context.Context, kv.ServerID) (clusterstatus.Cel
 
 func (*fakeFleet) GetTraffic(context.Context, kv.ServerID) (listener.Snapshot, error) {
 	return listener.Snapshot{}, nil
+}
+
+func (*fakeFleet) GetPingReport(context.Context, kv.ServerID) (siteprobe.Report, error) {
+	return siteprobe.Report{}, nil
 }
 
 func (*fakeFleet) GetAuditReport(context.Context, kv.ServerID) (audit.Report, error) {

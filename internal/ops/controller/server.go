@@ -3,12 +3,14 @@ package controller
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
+	"github.com/stripedns/stripedns/internal/ops/fleetchange"
 )
 
 const drainPollInterval = 200 * time.Millisecond
@@ -20,14 +22,24 @@ func DrainServer(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog,
 	if err := zoneCatalog.SetDraining(ctx, id, true); err != nil {
 		return err
 	}
-	return waitForDrain(ctx, zoneCatalog, fmt.Sprint("server ", id), onProgress, func(state *catalog.State) (int, bool) {
-		if cell, server := state.FindCellServer(id); cell != nil {
-			return cell.CountShards(id), server.IsDraining
+	return WaitForServerDrains(ctx, fleet, zoneCatalog, []kv.ServerID{id}, onProgress)
+}
+
+// WaitForServerDrains is DrainServer for servers that are already draining.
+func WaitForServerDrains(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, ids []kv.ServerID, onProgress func(shardCount int)) error {
+	return waitForDrain(ctx, zoneCatalog, fleetchange.FormatServers(ids), onProgress, func(state *catalog.State) (shardCount int, isDraining bool) {
+		getView := sync.OnceValue(func() *clusterstatus.View { return clusterstatus.CollectView(ctx, fleet, state) })
+		for _, id := range ids {
+			switch server, isFound := state.FindFleetServer(id); {
+			case !isFound || !server.IsDraining:
+				return 0, false
+			case server.Cell != nil:
+				shardCount += server.Cell.CountShards(id)
+			default:
+				shardCount += countMemberships(getView(), id)
+			}
 		}
-		if server := state.FindServer(id); server == nil || !server.IsDraining {
-			return 0, false
-		}
-		return countMemberships(clusterstatus.CollectView(ctx, fleet, state), id), true
+		return shardCount, true
 	})
 }
 
@@ -36,6 +48,11 @@ func DrainCell(ctx context.Context, zoneCatalog *catalog.Catalog, name string, o
 	if err := zoneCatalog.SetCellDraining(ctx, name, true); err != nil {
 		return err
 	}
+	return WaitForCellDrain(ctx, zoneCatalog, name, onProgress)
+}
+
+// WaitForCellDrain is DrainCell for a cell that is already draining.
+func WaitForCellDrain(ctx context.Context, zoneCatalog *catalog.Catalog, name string, onProgress func(shardCount int)) error {
 	return waitForDrain(ctx, zoneCatalog, "cell "+name, onProgress, func(state *catalog.State) (shardCount int, isDraining bool) {
 		cell := state.FindCell(name)
 		if cell == nil {
@@ -67,7 +84,7 @@ func waitForDrain(
 			return nil
 		}
 		if err := timeutil.Sleep(ctx, max(drainPollInterval, pollIntervalPerServer*time.Duration(len(state.Servers)))); err != nil {
-			return fmt.Errorf("%s is still draining, with %d shards left: %w", subject, shardCount, err)
+			return fmt.Errorf("the drain of %s goes on, with %d shards left: %w", subject, shardCount, err)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -43,8 +44,11 @@ var (
 type Report struct {
 	ID kv.ServerID
 	// Serial identifies the gateway's certificate.
-	Serial string
-	Build  string
+	Serial    string
+	ExpiresAt time.Time `json:",omitzero"`
+	// Name and Site may be empty.
+	Name, Site string
+	Build      string
 	// LatestFormat is the highest format that the build supports.
 	LatestFormat kv.Format
 	DNS, HTTP    string
@@ -53,6 +57,9 @@ type Report struct {
 	// Age is the time since a server received the report. The gateway leaves it 0.
 	Age time.Duration
 }
+
+// GetName returns the gateway's name, or one such as "gateway1".
+func (r *Report) GetName() string { return cmp.Or(r.Name, fmt.Sprint("gateway", r.ID)) }
 
 // IsRecent reports whether the gateway is still reporting.
 func (r *Report) IsRecent() bool { return r.Age < maxReportAge }

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -197,5 +198,16 @@ func (a *Addition) resolveFailureDomain(state *catalog.State) error {
 		return fmt.Errorf("failure domain is %q, expected one of %q", a.Member.FailureDomain, state.FailureDomains)
 	}
 	a.Member.FailureDomain = state.FailureDomains[index]
+	a.Member.inheritSite(state.Servers, kv.Slot(index), a.Replaces)
 	return nil
+}
+
+// inheritSite gives a new server without a site that of the server which it replaces, or else that of the newest in its domain.
+func (m *Member) inheritSite(servers []catalog.Server, domain kv.Slot, replaces kv.ServerID) {
+	for _, server := range slices.Backward(servers) {
+		if server.ID == replaces || replaces == 0 && server.Domain == domain {
+			m.Site = cmp.Or(m.Site, server.Site)
+			return
+		}
+	}
 }

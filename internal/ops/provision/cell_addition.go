@@ -101,6 +101,9 @@ func (a *CellAddition) planCells(state *catalog.State, cluster *config.Cluster, 
 		}
 		plan, seen := cellPlan{entry: entry}, addressOwners{}
 		for index, member := range cell.Servers {
+			if existing := state.FindCell(cell.Name); existing != nil {
+				member.inheritSite(existing.Servers, kv.Slot(findDomain(entry.FailureDomains[:], member.FailureDomain)), a.replaces)
+			}
 			planned, err := planCellServer(a.Config, &entry, nextID, member)
 			if err == nil {
 				err = seen.add(config.RoleServer, &planned.node)

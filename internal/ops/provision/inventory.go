@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/catalog/placement"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/signer"
@@ -59,6 +60,7 @@ func (i *Inventory) getPlannedServers() int {
 
 // Member describes the addresses of one server or gateway.
 type Member struct {
+	catalog.Label
 	// FailureDomain names the site, rack or provider of a server. A cluster has exactly 5.
 	// It is optional for a gateway, whose reads are then relayed by the servers of that domain.
 	FailureDomain string `toml:"failure_domain"`
@@ -190,8 +192,10 @@ type process struct {
 	signingSecret *signer.Secret
 	// tsigSecret is the secret of the admin key for a founding server, if the catalog lacks it.
 	tsigSecret []byte
-	config     config.Config
-	node       config.Node
+	// label is that of a server.
+	label  catalog.Label
+	config config.Config
+	node   config.Node
 	// hosts are the addresses under which HTTPS clients reach the process.
 	hosts []string
 }
@@ -212,9 +216,11 @@ func planProcess(template config.Config, role config.Role, id uint32, member Mem
 		planned.config.DataDir = cmp.Or(template.DataDir, "data")
 	}
 	if role == config.RoleServer {
-		planned.node.Peer = member.advertise(member.Peer).String()
+		planned.node.Peer, planned.label = member.advertise(member.Peer).String(), member.Label
+	} else {
+		planned.config.Name, planned.config.Site = cmp.Or(member.Name, template.Name), cmp.Or(member.Site, template.Site)
 	}
-	return planned, planned.config.Validate()
+	return planned, cmp.Or(member.Validate(), planned.config.Validate())
 }
 
 func (m *Member) applyDefaults(role config.Role) error {

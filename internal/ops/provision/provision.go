@@ -173,7 +173,7 @@ func (p *process) addTo(cluster *config.Cluster) {
 func (p *process) describeServer(domains [kv.GroupSize]string) catalog.Server {
 	return catalog.Server{
 		ID: p.node.ID, Domain: kv.Slot(slices.Index(domains[:], p.node.FailureDomain)),
-		Peer: p.node.Peer, DNS: p.node.DNS, HTTP: p.node.HTTP,
+		Peer: p.node.Peer, DNS: p.node.DNS, HTTP: p.node.HTTP, Label: p.label,
 	}
 }
 

@@ -99,8 +99,8 @@ type round struct {
 // Monitor polls the zones. It is a metrics.Source.
 type Monitor struct {
 	Zones *zoneio.Cluster
-	// GetSources returns the local addresses of the queries to secondaries.
-	GetSources func() []netip.Addr
+	// Dial connects to a secondary.
+	Dial xfrclient.DialFunc
 
 	// latest is nil unless Run is running and has completed a round.
 	latest atomic.Pointer[round]
@@ -221,7 +221,7 @@ func (m *Monitor) querySecondary(ctx context.Context, served *catalog.Zone, addr
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	state := SecondaryState{Zone: served.Name.String(), Address: address.String()}
-	server := xfrclient.Server{Address: state.Address, Sources: m.GetSources()}
+	server := xfrclient.Server{Address: state.Address, Dial: m.Dial}
 	serial, err := server.QuerySerial(ctx, served.Layout.Apex)
 	if err == nil {
 		state.Serial = &serial

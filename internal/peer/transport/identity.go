@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"maps"
 
@@ -9,13 +10,13 @@ import (
 	"github.com/stripedns/stripedns/internal/peer/pki"
 )
 
-// FetchIdentity returns the certificate that target presents in a new handshake, which makes it adopt a replaced credentials file.
-func (p *Peer) FetchIdentity(ctx context.Context, target Target) (pki.Identity, error) {
-	conn, identity, err := p.dial(ctx, connectionKey{target: target, protocol: protocolRPC})
+// FetchCertificate returns the certificate that target presents in a new handshake, which makes it adopt a replaced credentials file.
+func (p *Peer) FetchCertificate(ctx context.Context, target Target) (*x509.Certificate, error) {
+	conn, _, err := p.dial(ctx, connectionKey{target: target, protocol: protocolRPC})
 	if err != nil {
-		return pki.Identity{}, fmt.Errorf("%s: %w: %w", target, ErrUnreachable, err)
+		return nil, fmt.Errorf("%s: %w: %w", target, ErrUnreachable, err)
 	}
-	return identity, conn.NetConn().Close()
+	return conn.ConnectionState().PeerCertificates[0], conn.NetConn().Close()
 }
 
 // ListConnectedServers returns the servers of the core that a Call reaches without a handshake, in random order.

@@ -38,9 +38,11 @@ func TestSeedAddressMustBelongToTheCore(t *testing.T) {
 	t.Cleanup(cell.Close)
 	_, target := startListener(t, cell, anyLoopbackPort, Handlers{})
 	client := newTestPeer(t, authority, pki.RoleServer, 1)
-	_, err := client.FetchIdentity(t.Context(), Target{Address: target.Address})
+	_, err := client.FetchCertificate(t.Context(), Target{Address: target.Address})
 	require.ErrorContains(t, err, "the certificate is that of cell-6")
-	identity, err := client.FetchIdentity(t.Context(), target)
+	certificate, err := client.FetchCertificate(t.Context(), target)
+	require.NoError(t, err)
+	identity, err := pki.GetIdentity(certificate)
 	require.NoError(t, err)
 	require.Equal(t, "tokyo", identity.Realm)
 }

@@ -121,6 +121,8 @@ func (s *Socket) openResponses(h *header, sealed []byte, datagram *Datagram) boo
 		datagram.Responses = payload
 	case ok && h.kind == kindExchange:
 		return s.splitExchange(h.session, payload, datagram)
+	case ok && h.kind == kindProbeEcho && s.onEcho != nil:
+		s.onEcho(payload)
 	case ok && h.kind == kindProbeEcho:
 		s.paths.confirmSize(datagram.ReturnPath.remote, len(payload))
 	case ok && h.kind == kindStaleSecret:

@@ -39,6 +39,9 @@ type Socket struct {
 	paths                pathTable
 	exchange             []byte
 
+	// onEcho, unless nil, receives the echoes of probes in place of paths.
+	onEcho func(payload []byte)
+
 	reader    *udp.Reader
 	datagrams []Datagram
 }

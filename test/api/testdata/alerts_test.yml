@@ -29,7 +29,9 @@ tests:
       - {series: 'stripedns_dns_responses_total{rcode="NOERROR"}', values: 0+30000x80}
       - {series: 'stripedns_dns_responses_total{rcode="SERVFAIL"}', values: 0x40 0+300x40}
       - {series: 'stripedns_dns_responses_total{rcode="REFUSED"}', values: 0+300x40 12000+30000x40}
-      - {series: 'stripedns_dns_lookup_duration_seconds_bucket{le="0.0192"}', values: 0+30000x40 1200000+20000x39}
+      - {series: 'stripedns_dns_lookup_duration_seconds_bucket{le="0.2"}', values: 0+30000x40 1200000+20000x39}
+      - {series: 'stripedns_dns_lookup_duration_seconds_bucket{le="0.0192"}', values: 0x80}
+      - {series: 'stripedns_process_info{site="paris"}', values: 1x80}
       - {series: 'stripedns_dns_lookup_duration_seconds_bucket{le="0.2048"}', values: 0+30000x40 1200000+20000x39}
       - {series: 'stripedns_dns_lookup_duration_seconds_bucket{le="+Inf"}', values: 0+30000x80}
       - {series: 'stripedns_dns_updates_total{rcode="NOERROR"}', values: 0+300x80}

@@ -19,23 +19,28 @@ function openDialog({ title, lines, button, tokenKind, tokenLabel, send }) {
   updateChildren(error, isSecureContext ? "" : "The page sends no token over plain HTTP. Open it with https://.");
   [input.value, submit.disabled] = [tokens[tokenKind], !isSecureContext];
   return new Promise((resolve) => {
-    let result;
-    getElement("action-cancel").onclick = () => dialog.close();
+    let isSending = false;
+    const finish = (result) => {
+      input.value = "";
+      dialog.close();
+      resolve(result);
+    };
+    // A request that was sent cannot be canceled. The close event can arrive after the next dialog has opened.
+    getElement("action-cancel").onclick = () => isSending || finish();
+    dialog.oncancel = (event) => isSending && event.preventDefault();
+    dialog.onclose = () => dialog.open || isSending || finish();
     getElement("action-form").onsubmit = async (event) => {
       event.preventDefault();
-      submit.disabled = true;
+      const token = input.value.trim();
+      submit.disabled = isSending = true;
       try {
-        result = await send(input.value.trim());
-        tokens[tokenKind] = input.value.trim();
-        dialog.close();
+        finish(await send(token));
+        tokens[tokenKind] = token;
       } catch (failure) {
         updateChildren(error, failure.message);
+        if (!dialog.open) dialog.showModal();
       }
-      submit.disabled = false;
-    };
-    dialog.onclose = () => {
-      input.value = "";
-      resolve(result);
+      submit.disabled = isSending = false;
     };
     dialog.showModal();
   });

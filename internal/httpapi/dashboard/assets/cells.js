@@ -42,6 +42,6 @@ export function renderCells(status) {
     const card = cards.get(cell.name);
     const lag = cell.lag_seconds > 0 ? `lag ${formatLatency(cell.lag_seconds * 1e9)}` : "no lag";
     updateChildren(card.health, createHealthLabel(cell));
-    updateChildren(card.figures, `${formatCount(cell.queries_per_second)} queries/s · ${lag} · ${formatShare(cell.pending_share)} pending`);
+    updateChildren(card.figures, `${formatCount(cell.queries_per_second)} queries/s · ${lag} · ${formatShare(cell.pending_share)} pending · p99\u00a0${formatLatency(cell.lookup_p99_ns).replace(" ", "\u00a0")}`);
   }
 }

@@ -57,6 +57,7 @@ function renderSelection() {
   const details = [
     [process.title, createStateLabel(getState(process))],
     ["DNS address", process.dns ?? "–"],
+    ["Name and site", [process.name, process.site].filter(Boolean).join(", ") || "–"],
     ...storage,
     ["Queries per second", whenReachable(formatCount(process.traffic.queries_per_second))],
     ["Failed", whenReachable(formatShare(process.failed_share))],
@@ -109,7 +110,7 @@ export function renderFleet(status) {
     ...status.gateways.map((gateway) => ({ ...gateway, title: `Gateway ${gateway.id}` })),
     ...listCellServers(status).map((server) => ({ ...server, title: `Server ${server.id} of ${server.cell}` })),
   ];
-  const key = processes.map((process) => process.title).join();
+  const key = JSON.stringify([status.failure_domains, processes.map((process) => process.title)]);
   if (key !== layoutKey) buildTiles(status);
   layoutKey = key;
   for (const process of processes) {

@@ -26,8 +26,8 @@ export function renderPlacement(newStatus = status) {
   }));
 }
 
-function describePlacement({ name, exists, answered_by: answeredBy, stripe, zone, shard }) {
-  if (answeredBy) return `${name} is answered by ${answeredBy} Its stripe ${stripe} of zone ${zone} is in shard ${shard}.`;
+function describePlacement({ name, exists, answered_by: answeredBy, stripe, zone, shard, wildcard }) {
+  if (answeredBy) return `${name} is answered by ${answeredBy} Its stripe ${wildcard?.stripe ?? stripe} of zone ${zone} is in shard ${wildcard?.shard ?? shard}.`;
   if (exists === false) return `No such name: zone ${zone} stores no record at or below ${name}`;
   const caveat = exists ? "" : " The shard cannot be read, so it is unknown whether the name exists.";
   return `Stripe ${stripe} of zone ${zone} is in shard ${shard}.${caveat}`;
@@ -37,7 +37,7 @@ async function followName(name, number) {
   if (!document.hidden) {
     const result = await fetchJSON(`api/v1/cluster/locate?${new URLSearchParams({ name })}`).catch((error) => error);
     if (number !== requestNumber) return;
-    placement = result.body?.exists === false && !result.body.answered_by ? undefined : result.body;
+    placement = result.body?.exists === false && !result.body.answered_by ? undefined : result.body?.wildcard ?? result.body;
     updateChildren(getElement("location"), result.body ? describePlacement(result.body) : result.message);
     renderPlacement();
     if (result.isFinal) return;

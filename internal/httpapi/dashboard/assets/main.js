@@ -11,6 +11,8 @@ import { renderView, startViews } from "./views.js";
 import "./overview.js";
 import "./changes.js";
 import "./reconcile.js";
+import "./sites.js";
+import "./operations.js";
 
 const pollIntervalMs = 1000;
 // The status is stale once its successor is this late. A timer decides, because a request to a hung server does not fail.
