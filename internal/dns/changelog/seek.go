@@ -13,6 +13,17 @@ import (
 // maxRunDeltaBatches keeps each delta of a serialRun within maxHistoryRead.
 const maxRunDeltaBatches = maxHistoryRead / maxBatchSize
 
+// A delta of a history whose segments average largeSegmentSize usually spans up to largeDeltaSegments of them.
+const largeSegmentSize, largeDeltaSegments = maxBatchSize / 4, 3
+
+// getSegmentsPerDelta returns the number of segments that a search reads for each delta, so that it seldom needs a further round trip.
+func (h *head) getSegmentsPerDelta() uint64 {
+	if h.SegmentsSize >= int64(h.NextSegment-h.FirstSegment)*largeSegmentSize {
+		return largeDeltaSegments
+	}
+	return 1
+}
+
 // serialRun describes the latest seals. Those after its first one end whole deltas, and their serials ascend without a wrap.
 type serialRun struct {
 	// FirstBatch has the seal that leads to FirstSerial, and LastBatch the latest seal.
@@ -124,7 +135,7 @@ func (h *History) skipNewerSeals(ctx context.Context, end position, serial uint3
 // as a seal before every run.
 func (h *History) findNextSeal(ctx context.Context, first, end uint64) (position, *seal, error) {
 	for number := first; number < end; number++ {
-		segment, err := h.getSegment(ctx, number, number, min(number+min(number-first+1, segmentsPerRead), end))
+		segment, err := h.getSegment(ctx, number, number, min(number+min(number-first+h.head.getSegmentsPerDelta(), segmentsPerRead), end))
 		if err != nil || segment == nil {
 			return position{segment: number}, &seal{}, err
 		}
@@ -139,7 +150,7 @@ func (h *History) findNextSeal(ctx context.Context, first, end uint64) (position
 func (h *History) visitBackward(ctx context.Context, end position, visit func(current *batch, segment uint64) bool) error {
 	for number := end.segment; ; number-- {
 		// The reads grow with the distance from the newest segment, which most searches do not leave.
-		count := min(h.head.NextSegment-number, segmentsPerRead, number+1-h.head.FirstSegment)
+		count := min(max(h.head.NextSegment-number, h.expectedSegments), segmentsPerRead, number+1-h.head.FirstSegment)
 		segment, err := h.getSegment(ctx, number, number+1-count, number+1)
 		for index := range slices.Backward(segment) {
 			if segment[index].Number < end.batch && !visit(&segment[index], number) {

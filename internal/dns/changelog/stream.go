@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxCachedBytes of segments stay in memory when further ones are read, so that a short range is read only once.
-	maxCachedBytes = 1 << 20
+	maxCachedBytes = 4 << 20
 	// memoryRetryDelay separates the attempts to reserve the memory of a delta.
 	memoryRetryDelay = 500 * time.Millisecond
 )
@@ -48,6 +48,8 @@ type History struct {
 	// cache maps the number of a segment to its batches, or to nil if it is trimmed.
 	cache       map[uint64][]batch
 	cachedBytes int
+	// expectedSegments is about the number of segments from the start of the range on, or 0.
+	expectedSegments uint64
 	// queuedBytes is the size of the earlier deltas that Visit still holds.
 	queuedBytes int
 }
@@ -84,6 +86,9 @@ func (l *Log) openHistoryAt(ctx context.Context, served *catalog.Zone, state *zo
 	}
 	if first != nil && last == nil && h.head.Serial != nil && *first == *h.head.Serial {
 		return h, nil
+	}
+	if first != nil && h.head.Serial != nil {
+		h.expectedSegments = uint64(*h.head.Serial-*first) * h.head.getSegmentsPerDelta()
 	}
 	closing, err := h.findEnd(ctx, last)
 	if h.start, h.lastStart = h.end, h.end; err != nil {

@@ -2,6 +2,7 @@ package changelog_test
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -153,4 +154,26 @@ func TestOnlyALaterDeltaWaitsForMemory(t *testing.T) {
 	budget.isExhausted = false
 	require.NoError(t, history.Visit(t.Context(), visit))
 	require.Equal(t, []uint32{2, 3, 4}, serials)
+}
+
+// Knot DNS waits 5 s for the first message, and a segment of a busy zone takes two round trips. Each delta here fills two of them.
+func TestRoundTripsBeforeTheFirstRecordOfABusyZone(t *testing.T) {
+	c, text := changelogtest.NewCluster(t), strings.Repeat(makeSegmentText(0)+" ", 20)
+	for number := range 40 {
+		for index := range 7 {
+			c.SetText(text+"end", fmt.Sprint("n", number, "-", index))()
+		}
+		c.RunRounds(2)
+	}
+	serial := readSerial(t, c)
+	for deltaCount, maxReadCalls := range map[uint32]int64{1: 4, 4: 5, 12: 8, 36: 8} {
+		var readCalls int64
+		c.Memory.ReadCalls.Store(0)
+		err := c.TransferChanges(t.Context(), c.Zone, serial-deltaCount, func([]zone.Record) error {
+			readCalls = c.Memory.ReadCalls.Load()
+			return io.EOF
+		})
+		require.ErrorIs(t, err, io.EOF)
+		require.LessOrEqual(t, readCalls, maxReadCalls, "deltaCount=%d", deltaCount)
+	}
 }
