@@ -17,7 +17,7 @@ Specification 10 allows 500 ms and 1,500 ms for 95% of them, and counts five tim
 - Subtracting the sample of a minute ago would also count the increase that creates a series. But a new Prometheus would then count each process's whole
   lifetime. The rules use `rate`, and the usual series exist from 0.
 
-COST
+Counting a lookup by zone, type, transport, family, RCODE and latency takes 24 ns and no allocation (`BenchmarkZoneCounters`, on a busy machine).
 
 ## Pings between sites
 
@@ -28,7 +28,7 @@ A dead server would look like 8% loss at a site of 12, and for a minute after it
 answer the poll, or that was not running at the time. A late echo counts as an answer, so a paused server is no loss either. The warning needs a loss in
 each third of the minute, and so takes at least 40 s.
 
-SITES
+`benchmarks/fleet_operations.sh` drops 15% of the datagrams to one cell's peer ports. After 45 s the status said "12% between the servers of cell3".
 
 ## Draining a domain
 
