@@ -1,6 +1,10 @@
 package kvclient
 
-import "github.com/stripedns/stripedns/internal/kv"
+import (
+	"slices"
+
+	"github.com/stripedns/stripedns/internal/kv"
+)
 
 // cellRoutes is the part of a Placement that describes cells. It is immutable.
 type cellRoutes struct {
@@ -9,6 +13,8 @@ type cellRoutes struct {
 	servers   map[kv.ServerID]Location
 	// members holds the servers of groups.
 	members map[kv.ServerID]bool
+	// neighborServers lists those of neighbors, in order.
+	neighborServers []kv.ServerID
 }
 
 func newCellRoutes(placement *Placement) *cellRoutes {
@@ -20,13 +26,22 @@ func newCellRoutes(placement *Placement) *cellRoutes {
 			}
 		}
 	}
+	for _, groups := range c.neighbors {
+		for _, group := range groups {
+			if group.Epoch != 0 {
+				c.neighborServers = append(c.neighborServers, group.Servers[:]...)
+			}
+		}
+	}
+	slices.Sort(c.neighborServers)
+	c.neighborServers = slices.Clone(slices.Compact(c.neighborServers))
 	return c
 }
 
-// isInOtherCell reports whether server belongs to a cell, and this process does not belong to the same one.
-func (c *cellRoutes) isInOtherCell(server kv.ServerID) bool {
+// isInOtherRealm reports whether server belongs to a cell, which is neither that of this process nor a neighbor.
+func (c *cellRoutes) isInOtherRealm(server kv.ServerID) bool {
 	_, isInCell := c.servers[server]
-	return isInCell && !c.members[server]
+	return isInCell && !c.members[server] && !slices.Contains(c.neighborServers, server)
 }
 
 // RouteInCell returns the group of this process's cell that holds key. It returns false outside a cell, and for a key that

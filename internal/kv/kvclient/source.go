@@ -43,9 +43,9 @@ func (r *Routes) handleFetchState(ctx context.Context, knownVersion kv.CatalogVe
 }
 
 // PreferStateSource makes the next FetchState ask server first, because it has shown a new version. Only the servers of
-// a cell take the catalog from one of that cell.
+// a cell and of its neighbors take the catalog from one of that cell.
 func (r *Routes) PreferStateSource(server kv.ServerID) {
-	if !r.cells.Load().isInOtherCell(server) {
+	if !r.cells.Load().isInOtherRealm(server) {
 		r.stateSource.Store(uint32(server))
 	}
 }
@@ -86,6 +86,10 @@ func (r *Routes) listStateSources() []transport.Target {
 	targets := r.appendTargets(nil, kv.ServerID(r.stateSource.Load()))
 	targets = r.appendTargets(targets, servers[:min(len(servers), stateSourceCount)]...)
 	targets = targets[:min(len(targets), stateSourceCount)]
+	if neighbors := r.cells.Load().neighborServers; len(neighbors) > 0 {
+		// A cell that is cut off from the core needs the catalog of the neighbor that it reads.
+		targets = slices.Insert(targets, min(len(targets), kv.Quorum), r.appendTargets(nil, neighbors[rand.IntN(len(neighbors))])...)
+	}
 	for i := 0; i < len(r.seeds) && len(targets) < stateSourceCount+kv.Quorum; i++ {
 		seed := r.seeds[(offset+i)%len(r.seeds)]
 		if !slices.ContainsFunc(targets, func(target transport.Target) bool { return target.Address == seed }) {
