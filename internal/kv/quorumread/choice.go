@@ -15,6 +15,8 @@ const (
 	domainSilenceWeight = 16
 	// siteDistance is the difference between two round trips from which it is taken for distance, and not for jitter.
 	siteDistance = 10 * time.Millisecond
+	// distantCoreRoundTrip is the distance from which a hedge and its timeout take over a quarter of DefaultTimeout.
+	distantCoreRoundTrip = DefaultTimeout / 10
 	// readsPerProbe bounds the probes by the load, so that an idle fleet with many dead servers stays idle.
 	readsPerProbe = 16
 )
@@ -154,10 +156,11 @@ func (q *Reader) findFirstChoice(r *read) (chosen, unhealthy kv.SlotSet) {
 //
 // Across sites a hedge takes a second wide-area round trip, so a member asks all others at once and takes the first
 // replies. Its requests to its partners share datagrams, and so cost little. A delay that its own domain shows too is
-// queueing, which those further reads would sustain.
+// queueing, which those further reads would sustain. A cell does the same with a distant core, from which a hedge may not return in time.
 func (q *Reader) chooseFirstMembers(route *route, rank *ranking, counted kv.SlotSet) kv.SlotSet {
 	chosen := q.chooseMembers(route, rank, kv.AllSlots&^counted, kv.Quorum-counted.Count())
-	if route.local == 0 || q.hedge.getDistance()-q.domains[route.local.First()].meanRoundTrip < siteDistance {
+	isDistantCore := q.cell != nil && q.hedge.getDistance() >= distantCoreRoundTrip
+	if !isDistantCore && (route.local == 0 || q.hedge.getDistance()-q.domains[route.local.First()].meanRoundTrip < siteDistance) {
 		return chosen
 	}
 	for slot := range (kv.AllSlots &^ counted).All {
