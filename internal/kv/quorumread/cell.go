@@ -136,7 +136,8 @@ func (q *Reader) handleCellTimeout(r *read) (isEnded bool) {
 	case len(r.waiters) == 0 && !q.deferrals.hasLookups(r.key):
 		q.releaseRead(r)
 		return true
-	case r.cellRound.HasPending():
+	case r.cellRound.HasPending() || r.cellRound.HasDisagreement():
+		// A member that lags may wait for a distant retransmission, and the silent ones would hold r in the window of its group.
 		q.leaveCell(r, q.rankMembers(r.route).healthy)
 		return true
 	case (hasFailed || q.isLate(r)) && q.tryDetour(r):

@@ -96,6 +96,11 @@ func TestCellRead(t *testing.T) {
 			n.writeInCore(key, 6)
 			n.silence(9, 10)
 		}, 6, 1},
+		{"one member lags and two are silent", func(n *testNetwork) {
+			n.writeInCell(key, 6, 6, 8, 9, 10)
+			n.writeInCore(key, 6)
+			n.silence(9, 10)
+		}, 6, 1},
 		{"three members are silent", func(n *testNetwork) { n.silence(7, 8, 9) }, 5, 1},
 		{"three members serve another generation", func(n *testNetwork) {
 			for _, server := range cellServers[2:] {
@@ -147,6 +152,28 @@ func TestPendingKeyIsResolvedInTheCellWhileTheCoreIsDown(t *testing.T) {
 }
 
 // The key changes every millisecond and stays pending, so a lookup that shares an earlier read in the core gets too old a version.
+func TestFailureInADistantCoreCostsNoSecondRoundTrip(t *testing.T) {
+	const distance = 400 * time.Millisecond
+	key := makeTestKey(1)
+	for _, failed := range coreServers {
+		n := newCellNetwork(t, key)
+		for _, server := range coreServers {
+			n.members[server].delay = distance
+		}
+		n.invalidate(key, 6, cellServers...)
+		for range 10 {
+			n.startLookup(key)
+			n.runFor(DefaultTimeout)
+		}
+		n.silence(failed)
+		token := n.startLookup(key)
+		n.runFor(2 * DefaultTimeout)
+		if lookup := &n.lookups[token]; lookup.Err != nil || lookup.latency > distance+distance/4 {
+			t.Errorf("without server %d: error = %v, latency = %v; expected about %v", failed, lookup.Err, lookup.latency, distance)
+		}
+	}
+}
+
 func TestDeferredLookupsShareOnlyLaterReads(t *testing.T) {
 	key := makeTestKey(1)
 	n := newCellNetwork(t, key)
