@@ -62,7 +62,7 @@ type Fill struct {
 	IsDone bool
 	// Err, unless nil, says that the table may hold wrong records of a foreign cell. The member must start another fill.
 	Err error
-	// AvoidsForeignCells is for that fill.
+	// AvoidsForeignCells is for that fill, and for one that has stored a page.
 	AvoidsForeignCells bool
 	// verification is nil unless the source is foreign.
 	verification *verification
@@ -249,6 +249,8 @@ func (f *Fill) finishPage(now time.Duration) []kv.KeyedRecord {
 			return nil
 		}
 	}
+	// The sums of a later verification would lack these records.
+	f.AvoidsForeignCells = true
 	f.cursor, f.IsDone, f.DueAt, f.page = f.page.Next, f.page.IsLast, max(now, f.resumeAt), nil
 	if f.IsDone {
 		f.sources = nil

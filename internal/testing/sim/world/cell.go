@@ -1,6 +1,7 @@
 package world
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -189,6 +190,9 @@ func (s *CellServer) receive(from kv.ServerID, payload []byte) {
 	s.call(func(member *cellmember.Member) {
 		s.passPayload(from, payload, member.Receive)
 		s.checkLastConfirmed()
+		if w := s.world; member.Counters.MismatchedFills.Load() > 0 && w.purge.version == 0 && len(w.corruptedSlots) == 0 {
+			w.Fail(fmt.Errorf("%w: a fill of server %d misses the core's digest without a purge or a corruption", ErrCellDiverges, s.ID))
+		}
 	})
 }
 
