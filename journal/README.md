@@ -91,6 +91,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [A link layer for reads (not chosen)](link-layer.md)
 - [Sampling a flood in the socket's filter](socket-filter.md)
 - [Where to drop a flood](kernel-filter.md)
+- [The failed share of ordinary clients](ordinary-failures.md)
+- [Top lists and rules](rules.md)
 - [AF_XDP on the DNS port](af-xdp.md)
 - [Sending UDP responses as segments](dns-response-segmentation.md)
 - [miekg/dns v1 or v2](dns-library.md)

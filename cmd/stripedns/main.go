@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Run a process:", newServerCommand(), newGatewayCommand(), newConfigCommand())
 	addGroup(root, "Manage data:", newZoneCommand(), newRecordCommand(), newLocateCommand(), newKeyCommand(), newTokenCommand(), newBackupCommand(), newRestoreCommand())
 	addGroup(root, "Manage a cluster:", newInitCommand(), newStatusCommand(), newNodeCommand(), newCellCommand(), newDomainCommand(), newShardCommand(), newClusterCommand(), newCertCommand())
+	addGroup(root, "Stop an attack:", newTopCommand(), newRuleCommand())
 	root.AddCommand(newVersionCommand())
 	markRunErrors(root)
 	makeFlagsDecimal(root)

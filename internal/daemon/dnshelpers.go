@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/kernelfilter"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/dns/tap"
@@ -66,15 +66,9 @@ func (p *process) addDNSHelpers(settings listener.Config, backend *listener.Back
 	follower := keyfilter.NewFollower(state.ShardCount, options)
 	backend.Names, tasks = follower, append(tasks, follower.Run)
 	p.registerMetrics(follower)
-	if dnstap := p.config.Dnstap; dnstap.Collector != "" {
-		backend.Tap = tap.New(tap.Options{
-			Network: dnstap.GetNetwork(), Address: dnstap.Collector, SampleInterval: cmp.Or(dnstap.SampleInterval, tap.DefaultSampleInterval),
-			Identity: settings.NSID, Logger: p.logger,
-		})
-		tasks = append(tasks, backend.Tap.Run)
-		p.registerMetrics(backend.Tap)
-	}
-	return tasks, nil
+	backend.Tap = tap.New(p.getTapOptions(p.config.Dnstap, settings.NSID))
+	p.registerMetrics(backend.Tap)
+	return append(tasks, backend.Tap.Run), nil
 }
 
 func (p *process) startKernelFilter(settings listener.Config) (*kernelfilter.Filter, error) {
@@ -95,9 +89,9 @@ func (p *process) startKernelFilter(settings listener.Config) (*kernelfilter.Fil
 
 // listQuotaExemptions covers the programs of this machine, but not the rest of 127.0.0.0/8, which
 // only a simulation of other clients uses.
-func (p *process) listQuotaExemptions() (networks []netip.Prefix) {
-	if p.config.Limits.ExemptLoopback {
+func listQuotaExemptions(limits config.Limits) (networks []netip.Prefix) {
+	if limits.ExemptLoopback {
 		networks = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32"), netip.MustParsePrefix("::1/128")}
 	}
-	return append(networks, p.config.Limits.ExemptNetworks...)
+	return append(networks, limits.ExemptNetworks...)
 }

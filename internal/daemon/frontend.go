@@ -34,6 +34,7 @@ const floodedShedShare = 0.25
 // frontEnd is the part that servers and gateways have in common: the DNS and HTTP ports.
 type frontEnd struct {
 	dns         *listener.Server
+	limits      *liveLimits
 	dnsTasks    []func(context.Context)
 	coordinator *update.Coordinator
 	zones       *zoneio.Cluster
@@ -48,7 +49,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	if err != nil {
 		return nil, err
 	}
-	dnsConfig := p.getDNSConfig()
+	dnsConfig := p.getDNSConfig(p.config.Limits)
 	dnsConfig.TLSAddresses, dnsConfig.GetCertificate = p.config.DNSOverTLS, getCertificate
 	dnsConfig.ServerCount = len(session.Catalog.GetState().Servers)
 	backend := listener.Backend{
@@ -107,7 +108,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 		ListCertificates: func(ctx context.Context, state *catalog.State) ([]certificates.Certificate, error) {
 			return certificates.List(ctx, session.Peer, session.Routes, state)
 		},
-		CoreRoutes: coreRoutes,
+		CoreRoutes: coreRoutes, Defense: p.addRules(f, backend.Tap),
 	})
 	if p.config.IsCoreServer() {
 		handler.ServeForwarded(session.Peer)
@@ -137,8 +138,7 @@ func (p *process) listenHTTP(getCertificate certificateFunc, handler *httpapi.Ha
 	}, handler)
 }
 
-func (p *process) getDNSConfig() listener.Config {
-	limits := p.config.Limits
+func (p *process) getDNSConfig(limits config.Limits) listener.Config {
 	result := listener.Config{
 		Addresses: p.config.DNS, NSID: p.getDefaultName(),
 		RateLimit:     listener.RateLimit{Disabled: limits.ResponsesPerSecond == 0, ResponsesPerSecond: limits.ResponsesPerSecond},
@@ -146,7 +146,7 @@ func (p *process) getDNSConfig() listener.Config {
 		UDPWorkers:    p.config.DNSWorkers, MaxUDPSize: limits.MaxUDPSize, MaxLookupsPerSecond: limits.LookupsPerSecond,
 		MaxTCPConnections: limits.TCPConnections, MaxTCPConnectionsPerClient: limits.TCPConnectionsPerClient, TCPIdleTimeout: limits.TCPIdleTimeout.Duration,
 	}
-	result.Proxies, result.ExemptFromQuotas = p.config.ProxyNetworks, p.listQuotaExemptions()
+	result.Proxies, result.ExemptFromQuotas = p.config.ProxyNetworks, listQuotaExemptions(limits)
 	result.RateLimit.BytesPerSecond = limits.ResponseBytesPerSecond
 	for _, secret := range p.config.CookieSecrets {
 		result.CookieSecrets = append(result.CookieSecrets, secret)

@@ -101,7 +101,7 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 
 	ctx, stop := p.delayShutdown(ctx, front)
 	defer stop()
-	go p.reloadOnHangup(ctx, options.Hangups, options.ConfigPath)
+	go p.reloadOnHangup(ctx, options.Hangups, options.ConfigPath, front.limits)
 	backContext, stopBack := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBack()
 	group, frontContext := errgroup.WithContext(ctx)

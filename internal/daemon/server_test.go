@@ -24,13 +24,13 @@ func TestConfigDefaultsEqualPackageDefaults(t *testing.T) {
 		NSID: "server0", MaxUDPSize: listener.DefaultMaxUDPSize, RateLimit: listener.RateLimit{ResponsesPerSecond: listener.DefaultResponsesPerSecond},
 		MaxTCPConnections: listener.DefaultMaxTCPConnections, MaxTCPConnectionsPerClient: listener.DefaultMaxTCPConnectionsPerClient,
 		TCPIdleTimeout: listener.DefaultTCPIdleTimeout,
-	}, p.getDNSConfig())
+	}, p.getDNSConfig(p.config.Limits))
 }
 
 func TestRateLimitSettings(t *testing.T) {
 	network := netip.MustParsePrefix("192.0.2.0/24")
 	p := &process{config: config.Config{Limits: config.Limits{ExemptLoopback: true, ExemptNetworks: []netip.Prefix{network}}}}
-	require.Equal(t, listener.RateLimit{Disabled: true, Exempt: append(listener.ListLoopbackPrefixes(), network)}, p.getDNSConfig().RateLimit)
+	require.Equal(t, listener.RateLimit{Disabled: true, Exempt: append(listener.ListLoopbackPrefixes(), network)}, p.getDNSConfig(p.config.Limits).RateLimit)
 }
 
 func TestReadCatalogFallsBackToGenesis(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 )
 
 // reloadOnHangup applies the reloadable keys of the configuration file at path after each SIGHUP, until ctx is done.
-func (p *process) reloadOnHangup(ctx context.Context, hangups <-chan os.Signal, path string) {
+func (p *process) reloadOnHangup(ctx context.Context, hangups <-chan os.Signal, path string, limits *liveLimits) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -26,7 +26,14 @@ func (p *process) reloadOnHangup(ctx context.Context, hangups <-chan os.Signal, 
 		}
 		applied := *p.reloaded.Load()
 		applied.DrainDelay, applied.TransferSources, applied.Log.Level = loaded.DrainDelay, loaded.TransferSources, loaded.Log.Level
+		previousLimits := applied.Limits
+		applied.Limits, applied.Dnstap = loaded.Limits, loaded.Dnstap
+		if len(applied.KernelFilterInterfaces)+len(applied.XDPInterfaces) > 0 {
+			// The kernel's program contains the exemptions.
+			applied.Limits.ExemptLoopback, applied.Limits.ExemptNetworks = previousLimits.ExemptLoopback, previousLimits.ExemptNetworks
+		}
 		p.reloaded.Store(&applied)
+		limits.apply()
 		p.logLevel.Set(applied.Log.Level)
 		p.logger.Info("reloaded the configuration", "path", path)
 		if keys, err := applied.ListChangedKeys(&loaded); err != nil || len(keys) > 0 {

@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,6 +65,7 @@ type Backend struct {
 	Zones       *zoneio.Cluster
 	Coordinator *update.Coordinator
 	Fleet       clusterstatus.Fleet
+	Defense     Defense
 	// CoreRoutes is nil for a server of the core.
 	CoreRoutes *kvclient.Routes
 	// Server is the ID of the process, or 0 for a gateway.
@@ -93,6 +95,8 @@ type Handler struct {
 	authenticator     authenticator
 	status            statusCache
 	certificates      certificateCache
+	topPolls          sync.Map
+	rulePoll          sharedPoll
 	zoneOperations    *slots.Pool
 	bufferedBodyBytes bodyShares
 	patchCapacity     *semaphore.Weighted

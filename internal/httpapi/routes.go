@@ -60,6 +60,10 @@ func (h *Handler) listAPIRoutes() []route {
 		{http.MethodGet, "/api/v1/cluster/certificates", accessDashboard, h.listCertificates},
 		{http.MethodGet, "/api/v1/cluster/plan", accessDashboard, h.getFleetPlan},
 		{http.MethodPost, "/api/v1/cluster/changes", accessOperator, h.logChange("change fleet", h.changeFleet)},
+		{http.MethodGet, topPath, accessDashboard, h.getTop},
+		{http.MethodGet, rulesPath, accessDashboard, h.listRules},
+		{http.MethodPost, rulesPath, accessOperator, h.logChange("add rule", h.addRule)},
+		{http.MethodDelete, rulesPath + "/{rule_id}", accessOperator, h.logChange("remove rule", h.removeRule)},
 	}
 }
 

@@ -37,7 +37,7 @@ var cellMethods = []string{
 	"site.pings",
 	"audit.report", "cell.report", "cluster.FetchState", "cluster.GetGroup", "cluster.RefreshState", "dns.forwardUpdate", "frontend.traffic",
 	"http.forward", "http.ping", "keyfilter.page", "keyfilter.poll", "lookup.Serve", "node.repair", "node.status", "presence.list",
-	"presence.services", "secondary.refresh", "signer.time", "transaction.reportLock", "zonemonitor.report",
+	"presence.services", "rule.ask", "rule.relay", "rule.sync", "secondary.refresh", "signer.time", "transaction.reportLock", "zonemonitor.report",
 }
 
 // expectIncrease runs action, and waits until the sample of server's metrics with this name and labels has changed.

@@ -80,11 +80,18 @@ func Open(options Options) (*Session, error) {
 // servers at seeds. That copy can be slightly old; Catalog.Refresh returns a current one.
 // If no seed answers within coreTimeout, it also accepts the redacted and untrusted copy of one of cellServers.
 func Connect(ctx context.Context, credentials *pki.Credentials, seeds []netip.AddrPort, logger *slog.Logger, cellServers ...transport.Target) (*Session, error) {
+	return ConnectWithin(ctx, coreTimeout, credentials, seeds, logger, cellServers)
+}
+
+// ConnectWithin is Connect, and asks cellServers too once the core has been silent for coreWait.
+func ConnectWithin(
+	ctx context.Context, coreWait time.Duration, credentials *pki.Credentials, seeds []netip.AddrPort, logger *slog.Logger, cellServers []transport.Target,
+) (*Session, error) {
 	if len(seeds) == 0 {
 		return nil, errors.New("connect to the cluster: no server address")
 	}
 	peer := transport.NewPeer(credentials, logger)
-	encoded, err := fetchInitialState(ctx, peer, seeds, cellServers)
+	encoded, err := fetchInitialState(ctx, coreWait, peer, seeds, cellServers)
 	var state *catalog.State
 	if err == nil {
 		state, err = catalog.DecodeStateLazily(encoded)
@@ -96,13 +103,13 @@ func Connect(ctx context.Context, credentials *pki.Credentials, seeds []netip.Ad
 	return Open(Options{Peer: peer, Lookup: readclient.Options{Timeout: commandReadTimeout}, State: state, Seeds: seeds, Logger: logger})
 }
 
-func fetchInitialState(ctx context.Context, peer *transport.Peer, seeds []netip.AddrPort, cellServers []transport.Target) ([]byte, error) {
+func fetchInitialState(ctx context.Context, coreWait time.Duration, peer *transport.Peer, seeds []netip.AddrPort, cellServers []transport.Target) ([]byte, error) {
 	var targets []transport.Target
 	for _, seed := range seeds {
 		targets = append(targets, transport.Target{Address: seed})
 	}
 	if len(cellServers) > 0 {
-		coreContext, cancel := context.WithTimeout(ctx, coreTimeout)
+		coreContext, cancel := context.WithTimeout(ctx, coreWait)
 		defer cancel()
 		if encoded, err := kvclient.FetchInitialState(coreContext, peer, targets); err == nil {
 			return encoded, nil

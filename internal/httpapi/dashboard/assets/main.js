@@ -9,6 +9,7 @@ import { fetchJSON } from "./request.js";
 import { renderView, startViews } from "./views.js";
 // Each of these modules registers a view. Their order is that of the tabs.
 import "./overview.js";
+import "./attack.js";
 import "./changes.js";
 import "./reconcile.js";
 import "./sites.js";

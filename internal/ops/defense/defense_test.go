@@ -1,0 +1,129 @@
+package defense
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/querystats"
+	"github.com/stripedns/stripedns/internal/dns/rule"
+	"github.com/stripedns/stripedns/internal/peer/pki"
+	"github.com/stripedns/stripedns/internal/testing/testutil"
+)
+
+var (
+	startTime = time.Unix(1e9, 0).UTC()
+	dropAny   = rule.Rule{Action: rule.Drop, Types: []string{"ANY"}}
+)
+
+type fixture struct {
+	*store
+	authority *pki.Authority
+}
+
+func newFixture() *fixture {
+	f := &fixture{authority: testutil.RequireValue(pki.NewAuthority())}
+	f.store = newStore(testutil.RequireValue(f.authority.Issue(pki.RoleServer, 1)).VerifySignature)
+	return f
+}
+
+func newEntry(source rule.Rule, issuedAfter, duration time.Duration) retainedEntry {
+	issuedAt := startTime.Add(issuedAfter)
+	return retainedEntry{Entry{ID: source.GetID(), Rule: source, IssuedAt: issuedAt, ExpiresAt: issuedAt.Add(duration)}, issuedAt.Add(duration)}
+}
+
+func (f *fixture) sign(role pki.Role, entry retainedEntry) signedEntry {
+	author, message := testutil.RequireValue(f.authority.Issue(role, 2)), testutil.RequireValue(entry.encode())
+	return signedEntry{message, testutil.RequireValue(author.Sign(message))}
+}
+
+func TestStoreAcceptsOnlyEntriesOfAdministratorsAndTheCore(t *testing.T) {
+	f, entry := newFixture(), newEntry(dropAny, 0, time.Hour)
+	require.ErrorIs(t, f.add(f.sign(pki.RoleGateway, entry), false, startTime), catalog.ErrForbiddenRole)
+	require.Error(t, f.add(newFixture().sign(pki.RoleAdmin, entry), false, startTime), "another cluster's administrator")
+	extended := signedEntry{f.sign(pki.RoleAdmin, newEntry(dropAny, 0, 2*time.Hour)).Message, f.sign(pki.RoleAdmin, entry).Proof}
+	require.Error(t, f.add(extended, false, startTime))
+	require.ErrorContains(t, f.add(f.sign(pki.RoleAdmin, newEntry(dropAny, 2*time.Hour, time.Hour)), false, startTime), "but the time here is")
+	inCell := newStore(func([]byte, []byte) (pki.Identity, error) { return pki.Identity{Role: pki.RoleCell}, nil })
+	require.ErrorIs(t, inCell.add(f.sign(pki.RoleAdmin, entry), false, startTime), catalog.ErrForbiddenRole)
+	require.Empty(t, f.list(startTime))
+	require.NoError(t, f.merge([]signedEntry{f.sign(pki.RoleAdmin, entry), f.sign(pki.RoleServer, newEntry(dropAny, 1, time.Hour))}, false, startTime))
+	require.Equal(t, startTime.Add(1), f.find(entry.ID).IssuedAt)
+}
+
+func TestRemovedRuleDoesNotReturn(t *testing.T) {
+	f, entry := newFixture(), newEntry(dropAny, 0, time.Hour)
+	added := f.sign(pki.RoleAdmin, entry)
+	removal := f.sign(pki.RoleAdmin, retainedEntry{Entry{ID: entry.ID, IsRemoved: true, IssuedAt: startTime.Add(time.Second)}, entry.ExpiresAt})
+	other := newStore(f.verify)
+	require.NoError(t, f.merge([]signedEntry{added, removal}, false, startTime))
+	require.NoError(t, other.merge([]signedEntry{removal, added}, false, startTime))
+	require.Equal(t, getDigest(f.list(startTime)), getDigest(other.list(startTime)))
+	require.True(t, other.find(entry.ID).IsRemoved)
+	require.Empty(t, f.list(entry.ExpiresAt))
+	require.NoError(t, f.add(added, false, entry.ExpiresAt))
+	require.Nil(t, f.find(entry.ID))
+}
+
+func TestSettingOfACellPrecedesThatOfTheFleet(t *testing.T) {
+	inFleet := &storedEntry{retainedEntry: newEntry(rule.Rule{Action: rule.Override, Setting: rule.LookupsPerSecond, Value: 1}, 0, time.Hour)}
+	inCell := new(*inFleet)
+	inCell.Cell, inCell.Value = "cell1", 2
+	for _, entries := range [][]*storedEntry{{inFleet, inCell}, {inCell, inFleet}} {
+		rules, settings := compileEntries(entries)
+		require.Empty(t, rules)
+		require.Equal(t, map[string]int{rule.LookupsPerSecond: 2}, settings)
+	}
+}
+
+func TestAttackedSuffixPrecedesItsZone(t *testing.T) {
+	const zone = "\x07example\x00"
+	suffixes := map[string]float64{zone: 1000, "\x06victim" + zone: 700, "\x01a\x06victim" + zone: 699.5}
+	for index := range 50 {
+		suffixes[fmt.Sprintf("\x02%02d%s", index, zone)] = 2
+	}
+	reported := reply{report: report{Top: querystats.Top{QueriesPerSecond: 1000, Suffixes: suffixes}}}
+	rows := sumTops("", []reply{reported, reported}, 3).Suffixes
+	require.Equal(t, TopRow{"a.victim.example.", 1399, 0.6995}, rows[0])
+	require.Equal(t, "example.", rows[1].Key)
+	require.LessOrEqual(t, len(rows), 3)
+}
+
+func TestTopHasOnlyValidTextFromACompromisedCell(t *testing.T) {
+	const escape = "\x1b[2J"
+	top := sumTops("", []reply{
+		{id: 7, cell: "cell1", failure: escape},
+		{report: report{Top: querystats.Top{QueriesPerSecond: math.NaN()}}},
+		{report: report{Top: querystats.Top{
+			QueriesPerSecond: 10, Networks: map[string]float64{escape: 5, "192.0.2.0/24": math.Inf(1)}, Types: map[string]float64{escape: 5, "A": 20},
+			Suffixes: map[string]float64{"": 5, "\x3fshort": 5, "\x04" + escape + "\x00": 5},
+		}}},
+	}, DefaultRowCount)
+	require.Equal(t, &Top{
+		QueriesPerSecond: 10, Networks: []TopRow{}, Suffixes: []TopRow{{`\027\0912j.`, 5, 0.5}}, Types: []TopRow{{"A", 10, 1}},
+		Coverage: Coverage{3, []MissingFrontEnd{{"server 7 of cell1", `\x1b[2J`}}},
+	}, top)
+	_, err := json.Marshal(top)
+	require.NoError(t, err)
+}
+
+func TestOrdinaryShareIsWeightedByRate(t *testing.T) {
+	replies := []reply{{report: report{OrdinaryRate: 300, CandidateShare: 1}}, {report: report{OrdinaryRate: 100}}, {failure: noReply}}
+	require.Equal(t, new(0.75), measureOrdinaryShare(dropAny, replies))
+	require.Nil(t, measureOrdinaryShare(dropAny, replies[2:]))
+	require.Equal(t, new(0.9), measureOrdinaryShare(rule.Rule{Action: rule.Override, Setting: rule.LookupsPerSecond, Value: 10}, replies[1:]))
+}
+
+func FuzzDecodeEntry(f *testing.F) {
+	f.Add(testutil.RequireValue(new(newEntry(dropAny, 0, time.Hour)).encode()))
+	f.Fuzz(func(_ *testing.T, message []byte) {
+		if entry, err := decodeEntry(message); err == nil {
+			compileEntries([]*storedEntry{{retainedEntry: entry}})
+		}
+	})
+}
