@@ -261,7 +261,7 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 	})
 	status.MissingWitnesses = state.CellLeases.ListMissingWitnesses(status.isReachable)
 	status.Audit = s.getAuditReport(ctx, fleet, status.Services)
-	status.Transfers = getZoneReport(ctx, fleet, status.Services)
+	status.Transfers = s.getZoneReport(ctx, fleet, status.Services)
 	status.MetadataGroup, status.Signers = s.Shards[kv.CatalogShard].Group.Servers, state.ListSigners()
 	status.DamagedZones = s.listDamagedZones()
 	for served := range state.VisitZones {

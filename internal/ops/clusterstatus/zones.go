@@ -6,15 +6,27 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/zonemonitor"
 )
 
-// getZoneReport returns the zero Report if the zone monitor does not answer.
-func getZoneReport(ctx context.Context, fleet Fleet, services []ServiceStatus) (report zonemonitor.Report) {
+// getZoneReport returns the zero Report if the zone monitor does not answer. Without a quorum the metadata group lists no service,
+// and each reachable member may run a monitor. The one that ran before the outage knows the most.
+func (s *View) getZoneReport(ctx context.Context, fleet Fleet, services []ServiceStatus) (report zonemonitor.Report) {
+	servers := s.Shards[kv.CatalogShard].Group.Servers[:]
 	if index := slices.IndexFunc(services, func(service ServiceStatus) bool { return service.Name == zonemonitor.ServiceName }); index >= 0 {
-		ctx, cancel := context.WithTimeout(ctx, replyTimeout)
-		defer cancel()
-		report, _ = fleet.GetZoneReport(ctx, services[index].Server)
+		servers = []kv.ServerID{services[index].Server}
+	}
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	countProblems := func(report zonemonitor.Report) int { return report.FailingZoneCount + report.LaggingSecondaryCount }
+	for _, server := range servers {
+		if polled := s.Reports[server]; len(servers) > 1 && (polled == nil || polled.err != nil) {
+			continue
+		}
+		if received, _ := fleet.GetZoneReport(ctx, server); countProblems(received) > countProblems(report) {
+			report = received
+		}
 	}
 	return report
 }
