@@ -79,9 +79,16 @@ func waitForFailedShare(t *testing.T, cluster *harness.Cluster, rate int, lowest
 	return status
 }
 
+// sendOrdinaryLoad gives the front end a baseline that no longer adopts every rate at once.
+func sendOrdinaryLoad(t *testing.T, cluster *harness.Cluster) {
+	for range 2 {
+		waitForFailedShare(t, cluster, 300, 0, 0.05)
+	}
+}
+
 func TestFailedShareInAnOverload(t *testing.T) {
 	cluster, _ := startRegistry(t, "--set", "limits.exempt_loopback=false")
-	waitForFailedShare(t, cluster, 300, 0, 0.05)
+	sendOrdinaryLoad(t, cluster)
 	cluster.Run("rule", "set", "limits.lookups_per_second=500", "--yes")
 	status := waitForFailedShare(t, cluster, 1500, 0.4, 1)
 	require.Contains(t, status.Summarize(), "of queries fail")
@@ -97,7 +104,7 @@ func TestFailedShareUnderTheRateLimit(t *testing.T) {
 
 func TestFailedShareLeavesOutAFlood(t *testing.T) {
 	cluster, names := startRegistry(t, "--set", "limits.lookups_per_second=700")
-	waitForFailedShare(t, cluster, 300, 0, 0.05)
+	sendOrdinaryLoad(t, cluster)
 	startSuffixFlood(t, cluster.Nodes[0], names, false)
 	waitForNameSet(t, cluster.Nodes[0], floodMetric)
 	waitForFailedShare(t, cluster, 300, 0, 0.3)
@@ -113,10 +120,7 @@ func TestFailedShareLeavesOutAFlood(t *testing.T) {
 func TestTwoCommandsStopAFloodOfOneSuffix(t *testing.T) {
 	cluster, names := startRegistry(t, "--set", "limits.lookups_per_second=700")
 	target := cluster.Nodes[0]
-	// The first seconds of traffic are ordinary at any rate.
-	for range 2 {
-		waitForFailedShare(t, cluster, 300, 0, 0.05)
-	}
+	sendOrdinaryLoad(t, cluster)
 	// The flood takes away the NXDOMAIN answers of its resolvers.
 	startSuffixFlood(t, target, names, true)
 	waitForNameSet(t, target, floodMetric)

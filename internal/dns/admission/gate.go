@@ -99,6 +99,7 @@ type Gate struct {
 	second              uint32
 	level, highestLevel Level
 	isOverloaded        bool
+	wasNewcomer         bool
 	// addedDelay is the integral term of the controller. It grows while the queue of an overload is longer than twice
 	// overload.TargetDelay, and shrinks otherwise, so the level that a flood needs does not take a long queue.
 	addedDelay   time.Duration
@@ -184,6 +185,7 @@ func (g *Gate) IsNetworkProven(client netip.Addr) bool {
 func (g *Gate) Admit(query *Query) (verdict Verdict, ticket Ticket) {
 	g.counts.total++
 	network := g.observe(query.Client, query.getFlags())
+	g.wasNewcomer = !query.IsExempt && !query.IsStream && !g.policy.state.isEstablished(network)
 	if verdict = g.applyWindow(query, network); verdict != Admit {
 		return verdict, Ticket{}
 	}
@@ -202,6 +204,9 @@ func (g *Gate) Admit(query *Query) (verdict Verdict, ticket Ticket) {
 	}
 	return verdict, ticket
 }
+
+// WasNewcomer reports whether the last query of Admit shares the quota of the new networks.
+func (g *Gate) WasNewcomer() bool { return g.wasNewcomer }
 
 // applyWindow continues the quota of a network's cost below MinQuota, down to 0 at maxWindowFill. Thousands of networks that are each within
 // MinQuota can otherwise exceed the capacity of the members.

@@ -59,12 +59,12 @@ func (g *Gate) recordSource(client netip.Addr, network *Network, isRefused bool)
 // IsSampling reports whether the sockets pass only a sample from some source.
 func (g *Gate) IsSampling() bool { return len(g.sampler.sampling) > 0 }
 
-// GetSampleShift returns the element of Sampling that applies to client.
-func (g *Gate) GetSampleShift(client netip.Addr) int {
+// GetSampleShift returns the element of Sampling that applies to client, and whether that is the one of NewNetworks.
+func (g *Gate) GetSampleShift(client netip.Addr) (shift int, isNewcomer bool) {
 	if state := g.policy.state; state.isEstablished(g.observe(client, 0)) {
-		return g.sampler.sampling[state.hashNetwork(client)]
+		return g.sampler.sampling[state.hashNetwork(client)], false
 	}
-	return g.sampler.sampling[NewNetworks]
+	return g.sampler.sampling[NewNetworks], true
 }
 
 // UpdateSampling follows each batch. While sampling is not empty, it must also be called without queries, every FullDelay.

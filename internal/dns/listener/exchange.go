@@ -45,6 +45,8 @@ type exchange struct {
 	// signer is nil unless the request is signed.
 	signer *tsig.Signer
 	ticket admission.Ticket
+	// isNewcomer is admission.Gate.WasNewcomer for the lookup.
+	isNewcomer bool
 	// expireSeconds, unless 0, is the value of the response's EXPIRE option.
 	expireSeconds uint32
 	// isSampled says that the query and its response go to the dnstap log.

@@ -21,7 +21,7 @@ func (w *worker) countAnswer(e *exchange, rcode int, isSent bool) {
 	case isSent:
 		outcome = querystats.Answered
 	}
-	w.sampler.CountOutcome(e.client.Addr(), outcome, 1)
+	w.sampler.CountOutcome(e.client.Addr(), e.isNewcomer, outcome, 1)
 }
 
 // classifyRefusal counts a hot name against its source, because ordinary clients ask for that name too.

@@ -60,6 +60,7 @@ func (w *worker) admitLookup(target query.Target) bool {
 		Client: e.client.Addr(), IsProven: e.isProven, IsExempt: s.isExemptFromQuotas(e.client.Addr()), IsStream: e.tcp != nil,
 		WindowFill: windowFill,
 	})
+	e.isNewcomer = w.gate.WasNewcomer()
 	w.countLookup(e, target.Key.Zone(), w.verdict == admission.Admit)
 	return w.verdict == admission.Admit
 }
@@ -81,7 +82,7 @@ func (w *worker) refuseLookup(e *exchange) {
 		w.Respond(e, nil, kv.ErrOverloaded)
 		return
 	}
-	w.sampler.CountOutcome(e.client.Addr(), classifyRefusal(w.verdict), 1)
+	w.sampler.CountOutcome(e.client.Addr(), e.isNewcomer, classifyRefusal(w.verdict), 1)
 	if w.gate.MayTruncate(w.verdict) {
 		w.counters.floodTruncatedCount.Add(1)
 		w.sendTruncated(e, dns.RcodeSuccess)

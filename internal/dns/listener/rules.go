@@ -5,6 +5,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/kernelfilter"
 	"github.com/stripedns/stripedns/internal/dns/querystats"
@@ -32,8 +33,9 @@ func (w *worker) screenQuery(e *exchange) bool {
 	weight := 1
 	if w.gate.IsSampling() && e.udp != nil && e.neighbor == nil && e.remote == e.client && !w.server.isExemptFromQuotas(e.client.Addr()) {
 		// The socket filter has dropped the others.
-		weight <<= w.gate.GetSampleShift(e.client.Addr())
-		w.sampler.CountOutcome(e.client.Addr(), querystats.SourceRefused, weight-1)
+		shift, isNewcomer := w.gate.GetSampleShift(e.client.Addr())
+		weight <<= shift
+		w.sampler.CountOutcome(e.client.Addr(), isNewcomer, querystats.SourceRefused, weight-1)
 	}
 	rules, isSampled := *w.server.rules.Load(), w.sampler.CountQuery()
 	if len(rules) == 0 && !isSampled {
@@ -81,7 +83,7 @@ func (w *worker) addSample(sample *querystats.Sample, weight float64, isRefused 
 // countKernelDrops adds a sample of the kernel filter's drops to the statistics.
 func (w *worker) countKernelDrops(drops []kernelfilter.DropSample) {
 	for _, drop := range drops {
-		w.sampler.CountOutcome(drop.Client, classifyRefusal(drop.Verdict), drop.Weight)
+		w.sampler.CountOutcome(drop.Client, drop.Verdict == admission.UnknownSource, classifyRefusal(drop.Verdict), drop.Weight)
 		if w.sampler.CountQuery() {
 			w.addSample(&querystats.Sample{Query: rule.Query{Client: drop.Client, Name: drop.Name, Type: drop.Type}}, float64(drop.Weight), true)
 		}

@@ -166,7 +166,7 @@ func (w *worker) Respond(e *exchange, answer *query.Answer, err error) {
 		w.counters.latency.record(latency)
 	}
 	if err != nil {
-		w.sampler.CountOutcome(e.client.Addr(), querystats.Failed, 1)
+		w.sampler.CountOutcome(e.client.Addr(), e.isNewcomer, querystats.Failed, 1)
 		w.sendFailure(e, describeError(err))
 		return
 	}

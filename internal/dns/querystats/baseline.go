@@ -26,12 +26,14 @@ type baseline struct {
 	usualRate float64
 	// coverage is the share of the ordinary queries that the networks of the panel send, and nameErrorShare that for nonexistent names.
 	coverage, nameErrorShare float64
+	// The share of the new networks falls after a start, which the recent value follows. The mean of the history bounds a flood's effect on it.
+	recentNewcomerShare, meanNewcomerShare float64
 	// panelWeight is the historyWeight of nameErrorShare.
 	panelWeight float64
 }
 
 // learn adds a period without an overload. One above the usual rate counts less, because it may be an attack.
-func (b *baseline) learn(queryCount, seconds float64, panelCounts outcomeCounts) {
+func (b *baseline) learn(queryCount, seconds float64, panelCounts outcomeCounts, newcomerShare float64) {
 	rate := queryCount / seconds
 	if rate >= fullWeight {
 		b.busyPeriodCount++
@@ -54,12 +56,16 @@ func (b *baseline) learn(queryCount, seconds float64, panelCounts outcomeCounts)
 		b.nameErrorShare += (divide(panelCounts[NameError]+panelCounts[NameRefused], total) - b.nameErrorShare) * divide(panelWeight, b.panelWeight)
 	}
 	b.historyWeight = min(b.historyWeight+weight, maxHistoryWeight)
+	b.recentNewcomerShare += (newcomerShare - b.recentNewcomerShare) * weight / min(b.historyWeight, fullWeight)
+	b.meanNewcomerShare += (newcomerShare - b.meanNewcomerShare) * weight / b.historyWeight
 	for index := range b.queries {
 		if rand.Float64()*b.historyWeight < weight {
 			b.queries[index] = b.pending[rand.IntN(len(b.pending))]
 		}
 	}
 }
+
+func (b *baseline) getNewcomerShare() float64 { return min(b.recentNewcomerShare, b.meanNewcomerShare) }
 
 // isKnown is false until the baseline has as much weight as one busy period.
 func (b *baseline) isKnown() bool { return b.historyWeight >= fullWeight }

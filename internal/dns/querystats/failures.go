@@ -12,6 +12,7 @@ import (
 // A front end cannot tell an ordinary query from one of a flood. Its limits, however, treat all queries alike that share a network
 // and a kind of name. An ordinary query therefore fails as often as all queries of its network and kind do. The workers count the
 // outcomes for the networks of the baseline, the panel, and EndPeriod weights each network by its share of the baseline.
+// The new networks share one quota, and most are in no sample, so they count as one further network.
 
 const (
 	// A network whose slot is taken is left out, which happens to at most an eighth of them.
@@ -87,10 +88,12 @@ func (p *panel) rebuild(queries []*rule.Query) {
 	}
 }
 
-// CountOutcome records count queries of client.
-func (s *Sampler) CountOutcome(client netip.Addr, outcome Outcome, count int) {
+// CountOutcome records count queries of client. isNewcomer says that they share the quota of the new networks.
+func (s *Sampler) CountOutcome(client netip.Addr, isNewcomer bool, outcome Outcome, count int) {
 	p := &s.recorder.panel
-	if slot, key := p.findSlot(client); p.keys[slot].Load() == key {
+	if isNewcomer {
+		s.newcomerOutcomes[outcome].Add(uint32(count))
+	} else if slot, key := p.findSlot(client); p.keys[slot].Load() == key {
 		s.outcomes[slot][outcome].Add(uint32(count))
 	}
 }
@@ -112,9 +115,13 @@ func (r *Recorder) EndPeriod(period Period, rules rule.Set) (ordinaryCount, fail
 	defer r.mutex.Unlock()
 	b, excludedCount := &r.baseline, period.SuspectCount+period.BlockedCount
 	ordinaryCount, failedCount = max(period.QueryCount-excludedCount, 0), max(period.UnansweredCount-excludedCount, 0)
-	total, panelCount, answeredShare := r.takeOutcomes()
+	total, panelCount, answeredShare := r.takePanelCounts()
+	newcomers := r.takeCounts(func(sampler *Sampler) *outcomeCounters { return &sampler.newcomerOutcomes })
 	if period.RefusedCount+period.RateLimitedCount > 0 && b.isKnown() && total.sum() > 0 {
 		ordinaryCount = min(panelCount/b.coverage/(1-min(period.LostShare, 0.999)), period.QueryCount-period.BlockedCount)
+		if newcomers.sum() > 0 {
+			answeredShare += (newcomers.getAnsweredShare(b.nameErrorShare) - answeredShare) * b.getNewcomerShare()
+		}
 		failedCount = ordinaryCount * (1 - answeredShare*(1-period.LostShare))
 	}
 	if period.BlockedCount > 0 && b.isKnown() {
@@ -124,36 +131,58 @@ func (r *Recorder) EndPeriod(period Period, rules rule.Set) (ordinaryCount, fail
 		}
 	}
 	if count := period.QueryCount - period.BlockedCount; len(b.pending) > 0 && count > 0 && period.RefusedCount <= maxCalmRefusedShare*count {
-		b.learn(count, period.Duration.Seconds(), total)
+		b.learn(count, period.Duration.Seconds(), total, divide(newcomers.sum(), count))
 		r.panel.rebuild(b.queries)
 	}
 	b.pending = nil
 	return ordinaryCount, min(failedCount, ordinaryCount)
 }
 
-// takeOutcomes resets the counters of the panel. It returns their sum, the ordinary queries among those, and the answered share of the baseline.
-func (r *Recorder) takeOutcomes() (total outcomeCounts, ordinaryCount, answeredShare float64) {
-	var weightSum, answeredSum float64
-	nameErrorShare := r.baseline.nameErrorShare
-	for _, slot := range r.panel.slots {
-		var counts outcomeCounts
-		for _, sampler := range r.samplers {
-			for outcome := range outcomeCount {
-				if counter := &sampler.outcomes[slot][outcome]; counter.Load() > 0 {
-					count := float64(counter.Swap(0))
-					counts[outcome], total[outcome] = counts[outcome]+count, total[outcome]+count
-				}
+// takeCounts resets the counters that selectCounters returns, and returns their sum over all workers.
+func (r *Recorder) takeCounts(selectCounters func(*Sampler) *outcomeCounters) (counts outcomeCounts) {
+	for _, sampler := range r.samplers {
+		for outcome := range outcomeCount {
+			if counter := &selectCounters(sampler)[outcome]; counter.Load() > 0 {
+				counts[outcome] += float64(counter.Swap(0))
 			}
 		}
-		count, unknownCount := counts.sum(), counts[NameError]+counts[NameRefused]
+	}
+	return counts
+}
+
+// getAnsweredShare returns the probability of an answer for an ordinary query from the source of c.
+func (c outcomeCounts) getAnsweredShare(nameErrorShare float64) float64 {
+	return (1 - divide(c[SourceRefused], c.sum())) * (1 - nameErrorShare*divide(c[NameRefused], c[NameError]+c[NameRefused])) *
+		(1 - divide(c[Failed], c[Failed]+c[NameError]+c[Answered]))
+}
+
+// takePanelCounts resets the counters of the panel. It returns their sum, the ordinary queries among those, and the answered share of the baseline.
+func (r *Recorder) takePanelCounts() (total outcomeCounts, ordinaryCount, answeredShare float64) {
+	// The networks without a query in the period are represented by those with at most maxRareCount, each for at most maxSilentFactor.
+	const maxRareCount, maxSilentFactor = 2, 8
+	var weightSum, answeredSum, silentWeight, rareWeight, rareAnsweredSum float64
+	nameErrorShare := r.baseline.nameErrorShare
+	for _, slot := range r.panel.slots {
+		counts := r.takeCounts(func(sampler *Sampler) *outcomeCounters { return &sampler.outcomes[slot] })
+		count, weight := counts.sum(), float64(r.panel.weights[slot])
 		if count == 0 {
+			silentWeight += weight
 			continue
 		}
-		weight := float64(r.panel.weights[slot])
-		weightSum += weight
-		answeredSum += weight * (1 - counts[SourceRefused]/count) * (1 - nameErrorShare*divide(counts[NameRefused], unknownCount)) *
-			(1 - divide(counts[Failed], counts[Failed]+counts[NameError]+counts[Answered]))
-		ordinaryCount += min(count, (count-unknownCount+1)/(1-nameErrorShare))
+		for outcome := range counts {
+			total[outcome] += counts[outcome]
+		}
+		answered := weight * counts.getAnsweredShare(nameErrorShare)
+		if weightSum, answeredSum = weightSum+weight, answeredSum+answered; count <= maxRareCount {
+			rareWeight, rareAnsweredSum = rareWeight+weight, rareAnsweredSum+answered
+		}
+		ordinaryCount += min(count, (count-counts[NameError]-counts[NameRefused]+1)/(1-nameErrorShare))
+	}
+	if rareWeight > 0 {
+		// The baseline's queries from new networks are among the silent ones, and EndPeriod adds those.
+		silentWeight = max(silentWeight-r.baseline.getNewcomerShare()*(weightSum+silentWeight), 0)
+		factor := min(silentWeight/rareWeight, maxSilentFactor)
+		weightSum, answeredSum = weightSum+factor*rareWeight, answeredSum+factor*rareAnsweredSum
 	}
 	return total, ordinaryCount, divide(answeredSum, weightSum)
 }

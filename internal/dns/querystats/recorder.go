@@ -48,6 +48,7 @@ type Sampler struct {
 	queryCount, sampleCount int
 	adjustedAt              time.Time
 	outcomes                [panelSlotCount]outcomeCounters
+	newcomerOutcomes        outcomeCounters
 }
 
 // NewSampler returns the Sampler of a further worker.

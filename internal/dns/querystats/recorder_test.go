@@ -18,6 +18,9 @@ import (
 
 const apex, victim = "\x07example\x00", "\x06victim\x07example\x00"
 
+// firstNewNetwork is the lowest number of a network that is new.
+const firstNewNetwork = 10_000
+
 // model is a front end with one worker, in virtual time.
 type model struct {
 	*Recorder
@@ -95,7 +98,7 @@ func (m *model) handleQuery(period *Period, source stream, number int) {
 	case outcome == SourceRefused:
 		period.RefusedCount++
 	}
-	m.sampler.CountOutcome(sample.Client, outcome, 1)
+	m.sampler.CountOutcome(sample.Client, network >= firstNewNetwork, outcome, 1)
 }
 
 func TestFailedShareIsThatOfOrdinaryClients(t *testing.T) {
@@ -116,6 +119,13 @@ func TestFailedShareIsThatOfOrdinaryClients(t *testing.T) {
 		_, actual := m.run(12, test.streams...)
 		require.InDelta(t, test.expected, actual, 0.02, name)
 	}
+}
+
+func TestNewNetworksFailInTheirUsualShare(t *testing.T) {
+	m, ordinary := newModel(), newOrdinary(1800, NameError)
+	m.run(10, ordinary, stream{200, firstNewNetwork, 200, apex, endWith(Answered)})
+	_, share := m.run(3, ordinary, stream{50_000, firstNewNetwork + 200, 30_000, apex, endWith(SourceRefused)})
+	require.InDelta(t, 0.1, share, 0.001)
 }
 
 func TestOverloadWithoutABaselineCountsAllButSuspectNames(t *testing.T) {
@@ -183,7 +193,7 @@ func BenchmarkQuery(b *testing.B) {
 					sample.Name = fmt.Appendf(sample.Name[:0], "\x03www\x08%08x%s", rand.Uint32(), apex)
 					m.sampler.AddSample(&sample, m.now)
 				}
-				if m.sampler.CountOutcome(sample.Client, Answered, 1); number%(rate/10) == 0 {
+				if m.sampler.CountOutcome(sample.Client, false, Answered, 1); number%(rate/10) == 0 {
 					m.now = m.now.Add(100 * time.Millisecond)
 					m.sampler.Adjust(m.now)
 				}
