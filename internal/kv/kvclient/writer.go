@@ -59,8 +59,8 @@ func (w *writer) submit(write kv.Write, done func(kv.WriteResult)) {
 // MayDelayWrite reports whether an encoded shard.Request and its response may wait to share a datagram. That holds for the writes of updates.
 // A probe finds a leader, and the sender of any other write waits for the slowest of all shards.
 func MayDelayWrite(payload []byte) bool {
-	request, err := shard.DecodeRequest(payload)
-	return err == nil && request.Write != nil && (request.Write.Kind == kv.WriteEvaluate || request.Write.Kind == kv.WriteBatch)
+	kind := shard.PeekWriteKind(payload)
+	return kind == kv.WriteEvaluate || kind == kv.WriteBatch
 }
 
 func (w *writer) send(server kv.ServerID, payload []byte) {

@@ -3,6 +3,7 @@ package ramtable
 import (
 	"fmt"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,6 +25,11 @@ type region struct {
 func roundUp(size, unit int) int { return (size + unit - 1) / unit * unit }
 
 func (r *region) isMapped() bool { return len(r.bytes) > maxHeapRegionSize }
+
+// contains reports whether data starts in the region.
+func (r *region) contains(data []byte) bool {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(data)))-uintptr(unsafe.Pointer(unsafe.SliceData(r.bytes))) < uintptr(len(r.bytes))
+}
 
 // grow makes the region at least size bytes long. It may move. Like the Go runtime, it panics
 // when the kernel refuses memory.

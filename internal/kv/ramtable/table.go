@@ -1,6 +1,7 @@
 package ramtable
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 
@@ -53,9 +54,12 @@ func (t *Table) Put(key kv.Key, record kv.Record) {
 		t.Delete(key)
 		return
 	}
-	// record.Data may alias memory that the put moves. Most values fit the stack.
-	var buffer [1024]byte
-	record.Data = append(buffer[:0], record.Data...)
+	for arenaIndex := range arenaCount {
+		// The put may move the arena.
+		if t.records.arenas[arenaIndex].contains(record.Data) {
+			record.Data = bytes.Clone(record.Data)
+		}
+	}
 	t.records.put(key, record)
 }
 

@@ -166,6 +166,24 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 	return request, r.finish("request")
 }
 
+// PeekWriteKind returns the kind of the write in the wire form of a Request, or 0 for a probe. It checks nothing after that field.
+func PeekWriteKind(encoded []byte) kv.WriteKind {
+	if !isCompact(encoded) {
+		return 0
+	}
+	// The ID is followed by four numbers, and by a byte of flags each for the request and the write.
+	const numberCount, flagsSize, hasWriteFlag = 4, 2, 1 << 1
+	r := wire.MakeReader(encoded[1:])
+	r.ReadSlice(uint64(len(kv.RequestID{})))
+	for range numberCount {
+		r.ReadNumber()
+	}
+	if flags := r.ReadSlice(flagsSize); len(flags) == 0 || flags[0]&hasWriteFlag == 0 {
+		return 0
+	}
+	return kv.WriteKind(r.ReadNumber())
+}
+
 func (r *compactReader) readWrite(write *kv.Write) {
 	hasScope := false
 	r.ReadFlags(&write.IsAtomic, &hasScope)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"reflect"
 	"testing"
 
@@ -111,6 +112,7 @@ func FuzzDecodeCompact(f *testing.F) {
 	sent := makeFilledEnvelope()
 	f.Add(appendEnvelope(nil, kv.LatestFormat, sent.Sender, sent.Messages))
 	f.Add(makeFilled[Request]().Encode())
+	f.Add((&Request{LeaderDeadline: LeaderDeadline{Leader: 1, Deadline: 1}}).Encode())
 	f.Add(makeFilled[Response]().Encode())
 	f.Add(makeFilled[command]().encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -118,7 +120,9 @@ func FuzzDecodeCompact(f *testing.F) {
 		_, _ = DecodeResponse(data)
 		_ = decodeEnvelope(data, &envelope{})
 		_ = new(decodedEntry).decode(1, data)
+		kind := PeekWriteKind(data)
 		if request, err := DecodeRequest(data); err == nil {
+			require.Equal(t, cmp.Or(request.Write, &kv.Write{}).Kind, kind)
 			again, err := DecodeRequest(request.Encode())
 			require.NoError(t, err)
 			require.Equal(t, request, again)

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -18,6 +17,8 @@ type Host struct {
 
 	// replicas is sorted by shard, so that the order of work does not depend on a map's.
 	replicas []*replica
+	// replicaShards holds the shard of each, so that a search reads no replica.
+	replicaShards []kv.ShardID
 	// provenIDs is the list in the runtime marker.
 	provenIDs, provenIDBuffer []ReplicaID
 	// formerMemberships tells a restored peer where the shards went that this server has left.
@@ -196,7 +197,7 @@ func (h *Host) Close() {
 		r.cache.clear()
 		h.options.Tables.Drop(r.store.shard)
 	}
-	h.replicas, h.replicaStores = nil, nil
+	h.replicas, h.replicaShards, h.replicaStores = nil, nil, nil
 }
 
 func (h *Host) stopServing() {
@@ -259,7 +260,7 @@ func (h *Host) releaseBuffers() {
 }
 
 func (h *Host) searchReplica(shard kv.ShardID) (int, bool) {
-	return slices.BinarySearchFunc(h.replicas, shard, func(r *replica, shard kv.ShardID) int { return cmp.Compare(r.store.shard, shard) })
+	return slices.BinarySearch(h.replicaShards, shard)
 }
 
 func (h *Host) findReplica(shard kv.ShardID) *replica {
@@ -274,6 +275,7 @@ func (h *Host) addReplica(shard kv.ShardID) *replica {
 	position, found := h.searchReplica(shard)
 	if !found {
 		h.replicas = slices.Insert(h.replicas, position, newReplica(h, shard))
+		h.replicaShards = slices.Insert(h.replicaShards, position, shard)
 		h.replicaStores = slices.Insert(h.replicaStores, position, h.replicas[position].store)
 	}
 	return h.replicas[position]
@@ -291,6 +293,7 @@ func (h *Host) dropReplica(r *replica) {
 	r.store.receipts.clear(h.disk, r.store.shard)
 	h.options.Tables.Drop(r.store.shard)
 	h.replicas = slices.DeleteFunc(h.replicas, func(other *replica) bool { return other == r })
+	h.replicaShards = slices.DeleteFunc(h.replicaShards, func(shard kv.ShardID) bool { return shard == r.store.shard })
 	h.replicaStores = slices.DeleteFunc(h.replicaStores, func(store *replicaStore) bool { return store == r.store })
 	h.syncer.isRequested = true
 }

@@ -63,11 +63,11 @@ func (p *writePipeline) evaluateQueue(cells *cellGate) (entries []*raftpb.Entry)
 		}
 		mayShare := mayShareEntry(w)
 		if !mayShare {
-			entries = open.finish(entries, p.env.options.MakeHint)
+			entries = p.finishEntry(entries)
 		}
 		c := p.buildCommand(w, open.index)
 		if c == nil && open.hasConflict {
-			entries = open.finish(entries, p.env.options.MakeHint)
+			entries = p.finishEntry(entries)
 			c = p.buildCommand(w, open.index)
 		}
 		if c != nil {
@@ -76,10 +76,10 @@ func (p *writePipeline) evaluateQueue(cells *cellGate) (entries []*raftpb.Entry)
 			open.add(w, c)
 		}
 		if !mayShare || open.isFull() {
-			entries = open.finish(entries, p.env.options.MakeHint)
+			entries = p.finishEntry(entries)
 		}
 	}
-	entries = open.finish(entries, p.env.options.MakeHint)
+	entries = p.finishEntry(entries)
 	if len(entries) > 0 && p.env.options.GetFormat() >= kv.Format4 {
 		for _, entry := range entries {
 			entry.Data = compressEntry(entry.Data, &p.store.server.scratch.valueBuffer)
@@ -89,6 +89,10 @@ func (p *writePipeline) evaluateQueue(cells *cellGate) (entries []*raftpb.Entry)
 	p.queue = p.queue[:0]
 	p.fetcher.sendFetches()
 	return entries
+}
+
+func (p *writePipeline) finishEntry(entries []*raftpb.Entry) []*raftpb.Entry {
+	return p.open.finish(entries, p.env.options.MakeHint, &p.store.server.scratch.valueBuffer)
 }
 
 // buildCommand returns the command that w becomes at index, or nil if it needs no new entry now.

@@ -71,13 +71,13 @@ func (e *openEntry) isFull() bool {
 	return len(e.writes) == maxSharingWrites || e.size >= maxSharedSize
 }
 
-// finish appends the entry to entries unless it is empty, and starts the next one.
-func (e *openEntry) finish(entries []*raftpb.Entry, makeHint kv.HintMaker) []*raftpb.Entry {
+// finish appends the entry to entries unless it is empty, and starts the next one. It uses buffer as scratch space.
+func (e *openEntry) finish(entries []*raftpb.Entry, makeHint kv.HintMaker, buffer *[]byte) []*raftpb.Entry {
 	c := e.command
 	if c == nil {
 		return entries
 	}
-	c.Values = make(pagemerge.Packed, 0, e.size)
+	c.Values = pagemerge.Packed(slices.Grow((*buffer)[:0], e.size))
 	for _, w := range e.writes {
 		for _, item := range w.changes {
 			record := kv.Record{Kind: kv.Full, Data: item.Value}
@@ -90,6 +90,7 @@ func (e *openEntry) finish(entries []*raftpb.Entry, makeHint kv.HintMaker) []*ra
 		}
 	}
 	clear(e.writes)
+	*buffer = c.Values
 	*e = openEntry{index: e.index + 1, writes: e.writes[:0]}
 	return append(entries, &raftpb.Entry{Data: c.encode()})
 }

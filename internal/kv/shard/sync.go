@@ -200,6 +200,10 @@ func (s *replicaSync) countUnsyncedTick(applied kv.Index) bool {
 
 // deferUntilSync passes m to deliver once everything that the replica has written so far is durable.
 func (s *replicaSync) deferUntilSync(m *raftpb.Message, deliver func(*raftpb.Message)) {
+	if len(s.held) == 0 && s.requiredCounter <= s.syncer.synced.Counter {
+		deliver(m)
+		return
+	}
 	s.held = append(s.held, heldMessage{s.requiredCounter, m})
 	s.releaseHeld(deliver)
 }
