@@ -38,6 +38,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [The write path, from its roofline](write-path.md)
 - [What an update costs](update-path.md). **Superseded by [write-path](write-path.md) and [write-batching](write-batching.md).**
 - [The cost of many shards, and of a fleet's low rate](update-cost.md)
+- [The roofline of five servers, and why each has one storage loop](update-roofline.md)
 - [Timers across sites, and slow leaders](elections.md)
 - [Finding new leaders after an attack](leader-discovery.md)
 - [Leaders under overload](leaders-under-overload.md)
