@@ -47,3 +47,6 @@ One run of `NAMES=16000000 DURATION=90s REPEATS=1 benchmarks/reconcile.sh`, with
 | Names that were kept | 7,506 |
 | Transfers to Knot after its first | 9 incremental, and no full one |
 | The feed of 181,000 changes | 3.2 s as JSON, and 1.2 s with a filter for one name |
+
+On 2 cores with 2 M unsigned names and no load, a comparison took 7.4 s where an export took 2.9 s, with 286 MiB and temporary files of 2.3 times the file.
+It applied 2,300 changes a second. The sorter holds 13 of its 1,024 buckets, which at 160 M names are about 0.5 GiB before garbage collection (calculated, not run).

@@ -83,6 +83,9 @@ func (d *zoneDiff) run(ctx context.Context, session *admin.Session, source zonei
 	fmt.Fprintf(output, "; zone %s: %s %s and %s %d; %d kept, %d refused\n",
 		apex, verbs[0], admin.FormatCount(summary.RemovedCount, "record"), verbs[1], summary.AddedCount, summary.KeptCount, summary.RefusedCount)
 	if errors.Is(err, reconcile.ErrIncomplete) {
+		if errors.Is(err, context.Canceled) {
+			err = fmt.Errorf("interrupted; %w", reconcile.ErrIncomplete)
+		}
 		err = fmt.Errorf("%w: repeat the command with --since %d", err, plan.Since)
 	}
 	if err = cmp.Or(err, output.Flush()); d.isDryRun {

@@ -17,6 +17,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/httpapi/apitest"
 	"github.com/stripedns/stripedns/internal/ops/changefeed"
 	"github.com/stripedns/stripedns/test/harness"
 )
@@ -206,4 +207,20 @@ func TestDashboardReconcilesAZoneAndShowsItsChanges(t *testing.T) {
 	page.waitForText("#changes-list li:last-child", "www.example.token admin")
 	cluster.ImportZone(harness.ExampleZone, "--replace")
 	page.waitForText("#view-changes .view-error", "export the zone, and continue from the serial")
+}
+
+func TestZoneViewsAskForATokenInALargeFleet(t *testing.T) {
+	page := openLargeFleet(t, &apitest.Fleet{})
+	page.waitForText("#inventory", "18 cells with 540 servers")
+	page.openView("reconcile")
+	page.expectFitsScreens("reconcile-empty")
+	page.openView("changes")
+	page.evaluate(`document.getElementById("changes-zone").value = "absent."`)
+	page.click("#changes-panel form button")
+	page.confirmAction(page.operatorToken)
+	page.waitForText("#action-error", "cannot access zone absent.")
+	page.confirmAction(page.readerToken)
+	page.waitForText("#action-error", "absent.")
+	page.waitForValue(`document.getElementById("action-error").textContent.includes("cannot access")`, false)
+	page.expectFitsScreens("changes-empty")
 }
