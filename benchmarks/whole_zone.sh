@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times the operations on a whole zone, with the CPU time of the command and of the servers, and the command's memory.
-# OPERATIONS selects those after the import. With LOOKUP_RATE, verified lookups run beside each, and beside an idle period.
+# OPERATIONS selects those after the import. With LOOKUP_RATE, verified lookups run beside each, and "idle" is an operation too.
 # PROFILE_SECONDS saves a CPU profile of the first server from the start of each.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
@@ -64,9 +64,9 @@ measure_operation() {
   if ((LOOKUP_RATE > 0)) && [[ $1 != import ]]; then
     [[ -n ${is_signed:-} ]] || flags=(--dnssec=false)
     taskset --cpu-list "$LOAD_CORES" "$STRIPEDNS" bench run --cluster "$cluster_file" --zone "$zone_file" --rate "$LOOKUP_RATE" --duration 1h \
-      --no-final-check "${flags[@]}" --json "$OUTPUT_DIRECTORY/$1.json" >"$OUTPUT_DIRECTORY/$1.txt" 2>&1 &
+      --no-final-check --live "${flags[@]}" &>"$OUTPUT_DIRECTORY/$1.txt" &
     load_pid=$!
-    sleep 2
+    wait_until grep --quiet '^ *2 ' "$OUTPUT_DIRECTORY/$1.txt"
   fi
   if ((PROFILE_SECONDS > 0)); then
     curl --silent --output "$OUTPUT_DIRECTORY/$1.pprof" --header "$(get_token_header)" \
@@ -78,9 +78,11 @@ measure_operation() {
   seconds=$(get_seconds_since "$start") ticks=$(($(read_server_ticks) - ticks)) written_mib=$(($(read_written_mib) - written_mib))
   [[ $1 != sign ]] || is_signed=1
   if [[ -n $load_pid ]]; then
+    wait_until grep --quiet "^ *$((${seconds%.*} + 4)) " "$OUTPUT_DIRECTORY/$1.txt"
     kill -INT "$load_pid"
     wait "$load_pid" || true
-    p99=$(read_summary "$1" '.series.lookups | "\(.p99_ms | fixed) (\(.correct_percent | fixed)% correct)"')
+    p99=$(awk -v last=$((${seconds%.*} + 3)) '$1 + 0 > 2 && $1 <= last { print $4, $5 + $6 }' "$OUTPUT_DIRECTORY/$1.txt" | sort --general-numeric-sort |
+      awk '{ values[NR] = $1; failed += $2 } END { printf "%s / %s / %d", values[int(NR / 2) + 1], values[NR], failed }')
   fi
   start=$EPOCHREALTIME
   wait_until is_idle
@@ -88,7 +90,8 @@ measure_operation() {
   [[ -z $profile_pid ]] || wait "$profile_pid"
 }
 
-print_header operation run seconds 'then busy for s' 'command CPU s' 'command peak MiB' 'server CPU s' 'MiB to disk by servers' 'lookup p99 ms'
+print_header operation run seconds 'then busy for s' 'command CPU s' 'command peak MiB' 'server CPU s' 'MiB to disk by servers' \
+  'lookup p99 ms of the median second / of the worst / failed lookups'
 for repeat in $(seq "$REPEATS"); do
   rm -rf "$work_directory/cluster" "$work_directory/backup.age"
   is_signed=''
