@@ -9,9 +9,9 @@ import (
 // compressedVersion is the first byte of a log entry that is an S2 block of a compact command. It needs kv.Format4.
 const compressedVersion = 16
 
-// The entries of a registry's updates shrink by a third (journal/write-costs.md). One below minCompressedSize fills no packet, and
-// those above maxCompressedSize belong to imports, whose limit is CPU time.
-const minCompressedSize, maxCompressedSize = 1 << 10, 16 << 10
+// The entries of a registry's updates shrink by a third (journal/write-costs.md). One below minCompressedSize fills no packet.
+// maxCompressedSize covers those of imports, whose limit is the disk (journal/whole-zone.md).
+const minCompressedSize, maxCompressedSize = 1 << 10, 256 << 10
 
 func isCompressed(data []byte) bool { return len(data) > 0 && data[0] == compressedVersion }
 
