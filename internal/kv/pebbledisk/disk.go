@@ -54,13 +54,14 @@ type Options struct {
 type Disk struct {
 	reader
 	*markerFile
-	space    spaceManager
-	buffers  bufferUsage
-	queue    commitQueue
-	options  Options
-	thread   *sched.SyncThread
-	database *pebble.DB
-	batch    *pebble.Batch
+	space     spaceManager
+	buffers   bufferUsage
+	queue     commitQueue
+	options   Options
+	scheduler deferringScheduler
+	thread    *sched.SyncThread
+	database  *pebble.DB
+	batch     *pebble.Batch
 	// sequence is the number of the last committed batch.
 	sequence uint64
 	// isOpen is false while the database opens or closes. Pebble returns the errors of its log then.
@@ -96,7 +97,9 @@ func (d *Disk) openDatabase() error {
 	if err := os.Chmod(path, 0o700); err != nil { //nolint:gosec // A directory needs its search permission.
 		return err
 	}
-	database, err := pebble.Open(path, getPebbleOptions(d.options, yieldingFS{vfs.Default, d.thread, d.checkRotation}))
+	options := getPebbleOptions(d.options, yieldingFS{vfs.Default, d.thread, d.checkRotation})
+	d.scheduler.CompactionScheduler, options.Experimental.CompactionScheduler = options.Experimental.CompactionScheduler, &d.scheduler
+	database, err := pebble.Open(path, options)
 	if err != nil {
 		return fmt.Errorf("open data directory %s: %w", d.options.DataDirectory, markLostFile(err))
 	}
@@ -140,6 +143,9 @@ func getPebbleOptions(options Options, fileSystem vfs.FS) *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { options.OnFailure(info.Details) },
 		},
 	}
+	// Pebble would split each flush into ever more files, with a sync for each, for concurrent compactions that this database lacks.
+	result.FlushSplitBytes = 1 << 50
+	result.TargetFileSizes[0], result.TargetFileSizes[1] = 16<<20, 4<<20
 	result.Experimental.FileCacheShards = 1
 	// The default scheduler wakes ten times a second, which was most of an idle server's CPU time.
 	// It does so only to follow changes of the compaction concurrency, which is fixed here.

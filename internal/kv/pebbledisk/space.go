@@ -41,7 +41,8 @@ type spaceManager struct {
 	uncheckedBytes         int
 	uncommitted            []keyRange
 	hasUncommittedDeletion bool
-	checks                 chan struct{}
+	// checks and writes each get a signal after spaceCheckBytes of writes.
+	checks, writes chan struct{}
 
 	// mutex guards deleted, the ranges that are not estimated yet.
 	mutex    sync.Mutex
@@ -57,6 +58,7 @@ type keyRange struct{ lower, upper []byte }
 func (d *Disk) startSpaceManager() {
 	ctx, stop := context.WithCancel(context.Background())
 	d.space.stop, d.space.checks, d.space.reclaims = stop, make(chan struct{}, 1), make(chan struct{}, 1)
+	d.space.writes = make(chan struct{}, 1)
 	d.measurePressure()
 	d.space.workers.Go(func() {
 		for ctx.Err() == nil {
@@ -74,6 +76,7 @@ func (d *Disk) startSpaceManager() {
 		}
 	})
 	d.space.workers.Go(func() { d.applyLargeQueues(ctx) })
+	d.space.workers.Go(func() { d.deferCompactions(ctx) })
 	d.space.workers.Go(func() { d.reclaimRanges(ctx) })
 	d.space.workers.Go(func() { d.releaseIdleBuffers(ctx) })
 }
@@ -95,6 +98,7 @@ func (s *spaceManager) recordCommit(size int) {
 	if s.uncheckedBytes += size; s.uncheckedBytes >= spaceCheckBytes {
 		s.uncheckedBytes = 0
 		signal(s.checks)
+		signal(s.writes)
 	}
 	if s.hasUncommittedDeletion {
 		s.hasUncommittedDeletion = false
