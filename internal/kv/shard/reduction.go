@@ -5,8 +5,12 @@ import (
 	"slices"
 )
 
-// parallelReductionCount is the least work for which a replica gets a goroutine.
-const parallelReductionCount = 2048
+const (
+	// minParallelReductions is the least work for which a replica gets a goroutine. One log entry of an import has more.
+	minParallelReductions = 512
+	// backlogReductions is the work of a replica with Tuning.ParallelBacklog.
+	backlogReductions = 2048
+)
 
 // writeRecorder is a Disk that records Set and Delete, so that a goroutine other than the loop's can make them.
 type writeRecorder struct {
@@ -70,12 +74,17 @@ func (h *Host) reduceInBackground() {
 	}
 }
 
+// areReducible reports whether the oldest count records are.
+func (s *recordStore) areReducible(count int) bool {
+	return len(s.unreduced) >= count && s.getUnreduced()[count-1].version <= s.reducible
+}
+
 func (h *Host) reduceAtFullSpeed() {
 	var backlogged []*replica
 	for _, r := range h.active {
 		switch {
 		case r.raft == nil || !r.hasReducible():
-		case len(r.store.unreduced) >= h.tuning.ParallelBacklog:
+		case len(r.store.unreduced) >= h.tuning.ParallelBacklog || r.store.areReducible(minParallelReductions):
 			backlogged = append(backlogged, r)
 		default:
 			r.store.reduce(r.store.addedCount + reductionsPerStep)
@@ -87,7 +96,11 @@ func (h *Host) reduceAtFullSpeed() {
 			store, shared := &backlogged[index].store.recordStore, backlogged[index].store.disk
 			recorders[index].Disk = shared.Disk
 			store.disk = shardDisk{Disk: &recorders[index], shard: shared.shard, scratch: &scratch{}}
-			store.reduce(max(store.addedCount, parallelReductionCount) + reductionsPerStep)
+			count := minParallelReductions
+			if len(store.unreduced) >= h.tuning.ParallelBacklog {
+				count = backlogReductions
+			}
+			store.reduce(max(store.addedCount, count) + reductionsPerStep)
 			store.disk = shared
 		})
 	}

@@ -160,7 +160,7 @@ func (r *Runner) runHost(ctx context.Context, onFailure, abort func(error)) (err
 	options.Stale = options.Stale && r.host.Load() == nil
 	options.Disk, options.Random = opened, rand.New(rand.NewChaCha8(seed))
 	options.Now = func() time.Duration { return time.Since(start) }
-	options.GetWallTime, options.RunAll = time.Now, runOnSpareThreads
+	options.GetWallTime, options.RunAll = time.Now, r.runOnSpareThreads
 	l := &loop{Runner: r, now: options.Now, timer: time.NewTimer(0)}
 	l.mutex.Lock()
 	syncs := newSyncWorker(opened, l.tryRun)
@@ -196,10 +196,14 @@ func (r *Runner) rewriteDatabase(host *shard.Host, abort func(error)) error {
 	return errRewritten
 }
 
-// runOnSpareThreads implements shard.Options.RunAll. It leaves half of the threads to lookups.
-func runOnSpareThreads(count int, task func(index int)) {
+// runOnSpareThreads implements shard.Options.RunAll. It leaves half of the threads to the lookups of a busy server, and otherwise one.
+func (r *Runner) runOnSpareThreads(count int, task func(index int)) {
+	threadCount := runtime.GOMAXPROCS(0) - 1
+	if r.options.GetLookupLateness() > 0 {
+		threadCount = runtime.GOMAXPROCS(0) / 2
+	}
 	var group errgroup.Group
-	group.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
+	group.SetLimit(max(threadCount, 1))
 	for index := range count {
 		group.Go(func() error { task(index); return nil })
 	}
