@@ -123,6 +123,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Undoing a range of serials](undo.md)
 - [The author of a change, the limit on deletions, and importing a difference](audit-and-reconciliation.md)
 - [Import and export](import.md)
+- [Whole-zone work on all cores](whole-zone.md)
 - [Replacing a zone without losing updates](replacement.md)
 - [The freeze at the end of a rebuild](rebuild-freeze.md)
 - [The backup format](backup.md)
