@@ -6,7 +6,7 @@ servers that share one disk and have the 120 shards of a core of 60.
 
 ## Limits
 
-These are CPU times for one name, from profiles of 1 M names on 4 cores. A name has 0.2 signatures.
+These are CPU times for one name, from profiles of 1 M names on 4 cores. A name has 0.26 signatures.
 
 | Operation | Work | Least time for 16 M names on 32 cores |
 | --- | --- | --- |
@@ -27,12 +27,24 @@ These are CPU times for one name, from profiles of 1 M names on 4 cores. A name 
 | One file for each flush | None by itself: 6.6 and 6.8 GB |
 | With it, no compaction during a burst | 3 M names: 6.8 to 5.4 GB, or 4.8 to 3.2 GB with compression |
 | The last three together | 16 M names on 32 cores: 38 to 19 GB during the import, **but 40.2 s before and 41.5 s after.** Compactions follow for at least 15 s. |
+| Reduction on several threads for any number of shards, and all threads but one without lookups | 16 M names: import 41.5 to 26.8 s, and signing 68 to 58 s, on another machine of the same type |
 
-On 32 cores, 16 M names were then imported in 41.5 s, against 46.4 s for 2f04df9, and signed in 68 s. That was before the reduction ran in parallel.
+## Beside 2f04df9
+
+This is one run of each build with 16 M names, on one machine with 32 cores. Each operation started 12 s after the last, while compactions still ran.
+
+| Operation | 2f04df9 | Now | Target | Written by the servers, GiB |
+| --- | --- | --- | --- | --- |
+| Import | 51.2 s | 26.8 s | Three times faster: **missed,** at 1.9 | 39 and 17 |
+| First signing | 123.3 s | 57.7 s | Three times faster: **missed,** at 2.1 | 67 and 33 |
+| Renewal of 4.1 M signatures | Stopped after 50 s and 291,000 | 63.8 s | Five times faster: 11 times at that average rate, which is a projection | 27 until then, and 43 |
+
+The import spends 3 s on the file and 24 s on the load, at 700 to 870 MiB/s and half of the cores. The signing spends 7 s on the scan, 14 s on signatures and
+compilation at up to 80% of the cores, and 36 s on the load, in whose second half the machine waits for the disk. Both targets need fewer writes for each name.
 
 ## Lookups beside it
 
-On 32 cores with 1 M names, and 100,000 lookups a second from the same cores, no lookup failed. Restore did not finish within the run's timeout.
+On 32 cores with 1 M names, and 100,000 lookups a second from the same cores, no lookup failed. This run preceded the parallel reduction. Restore did not finish within the run's timeout.
 
 | Work | Seconds | p99 of the median second, ms | Of the worst second |
 | --- | --- | --- | --- |
