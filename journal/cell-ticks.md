@@ -43,7 +43,7 @@ In the model of a cell of 30 with a round trip of 2 ms, they lower p50 from 9.7 
 ## Result
 
 A cell of 30 with two domains paused, 33,000 lookups and 300 updates a second, on 4 cores that it shared with the generator. That rate suffices for the whole tick.
-The three seconds in which the benchmark read the servers' metrics had a p99 of 35 to 410 ms with both builds, so the table has the median second. The builds alternated.
+The first, third and last second had a p99 of 35 to 410 ms with both builds, probably because the benchmark then reads the servers' metrics, so the table has the median second. The builds alternated.
 
 | Build | p50, ms | p99 of the median second, ms | CPU time with the core and the updates, µs |
 | --- | --- | --- | --- |
@@ -52,3 +52,4 @@ The three seconds in which the benchmark read the servers' metrics had a p99 of 
 
 The polls alone ran at 111,000 lookups a second on 32 cores, for 6 s. In the one round in which the host withheld little CPU time, p50 fell from 8.7 to 6.8 ms and p99 from 21.5 to 18.9 ms with 1,000 updates a second, and the CPU time
 rose from 50 to 60 µs. Without updates, p99 was 13.3 ms at 38 µs. In the two other rounds the guest waited 65 to 236 s for its host, and p99 was 40 to 590 ms with both builds.
+The final build has not run at that rate, so **the target of 15 ms with updates is not shown.**
