@@ -17,7 +17,7 @@ Specification 10 allows 500 ms and 1,500 ms for 95% of them, and counts five tim
 - Subtracting the sample of a minute ago would also count the increase that creates a series. But a new Prometheus would then count each process's whole
   lifetime. The rules use `rate`, and the usual series exist from 0.
 
-Counting a lookup by zone, type, transport, family, RCODE and latency takes 24 ns and no allocation (`BenchmarkZoneCounters`, on a busy machine).
+Counting a lookup by zone, type, transport, family, RCODE and latency takes 15 to 24 ns and no allocation (`BenchmarkZoneCounters`, on a busy machine).
 
 ## Pings between sites
 
@@ -28,7 +28,9 @@ A dead server would look like 8% loss at a site of 12, and for a minute after it
 answer the poll, or that was not running at the time. A late echo counts as an answer, so a paused server is no loss either. The warning needs a loss in
 each third of the minute, and so takes at least 40 s.
 
-`benchmarks/fleet_operations.sh` drops 15% of the datagrams to one cell's peer ports. After 45 s the status said "12% between the servers of cell3".
+`benchmarks/fleet_operations.sh` drops 15% of the datagrams to one cell's peer ports. With a core of 60 and 18 cells of 5, the status then said
+"14% between the servers of cell3". Those 150 servers saturated their 3 cores. In two runs `status` took 0.3 and 0.7 s, `cert list` 1.1 and 0.6 s,
+and the drain of half a domain 12 s.
 
 ## Draining a domain
 
