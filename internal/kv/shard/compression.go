@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/klauspost/compress/s2"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // compressedVersion is the first byte of a log entry that is an S2 block of a compact command. It needs kv.Format4.
@@ -14,6 +15,18 @@ const compressedVersion = 16
 const minCompressedSize, maxCompressedSize = 1 << 10, 256 << 10
 
 func isCompressed(data []byte) bool { return len(data) > 0 && data[0] == compressedVersion }
+
+// getDecompressedSize returns the size of the commands in entries, which determines the memory that their records take.
+func getDecompressedSize(entries []*raftpb.Entry) (total int) {
+	for _, entry := range entries {
+		size := len(entry.GetData())
+		if isCompressed(entry.GetData()) {
+			size, _ = s2.DecodedLen(entry.GetData()[1:]) // decompressEntry reports a malformed entry.
+		}
+		total += size
+	}
+	return total
+}
 
 // compressEntry returns the compact command data, compressed if that saves an eighth. It uses buffer as scratch space.
 func compressEntry(data []byte, buffer *[]byte) []byte {

@@ -71,7 +71,7 @@ func (r *replica) handleReady(ready raft.Ready) {
 	}
 	if len(ready.Entries) > 0 {
 		r.follower.syncAppended(ready.Entries)
-		r.host.memory.uncheckedBytes += getDataSize(ready.Entries)
+		r.host.memory.uncheckedBytes += getDecompressedSize(ready.Entries)
 		// A membership change is proposed after the previous one is committed. A member that restarted with both entries
 		// and without that commit index could campaign two configurations behind, whose quorums overlap no current one.
 		r.store.isUnsaved = r.store.isUnsaved || slices.ContainsFunc(ready.Entries, isMembershipChange)
