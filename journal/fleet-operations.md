@@ -28,9 +28,9 @@ A dead server would look like 8% loss at a site of 12, and for a minute after it
 answer the poll, or that was not running at the time. A late echo counts as an answer, so a paused server is no loss either. The warning needs a loss in
 each third of the minute, and so takes at least 40 s.
 
-`benchmarks/fleet_operations.sh` drops 15% of the datagrams to one cell's peer ports. With a core of 60 and 18 cells of 5, the status then said
-"14% between the servers of cell3". Those 150 servers saturated their 3 cores. In two runs `status` took 0.3 and 0.7 s, `cert list` 1.1 and 0.6 s,
-and the drain of half a domain 12 s.
+`benchmarks/fleet_operations.sh` drops 15% of the datagrams to one cell's peer ports. It ran three times with a core of 60 and 18 cells of 30, on 32 cores, with 50,000 names and no load.
+After 45 s, which is less than the window, the status named that cell with 10% to 13%. `status` took 0.7 s, `cert list` 0.8 to 1.0 s, the labels of 600 servers 0.6 to 0.8 s,
+the drain of two cells 3.8 to 5.0 s, and that of half a domain 5.6 to 5.9 s.
 
 ## Draining a domain
 
