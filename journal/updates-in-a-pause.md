@@ -43,6 +43,9 @@ Each change by itself, in virtual time:
 
 The flag of a demoted server and the shared search were not measured alone.
 
+The first version of that search had no bound. In simulator seed 3399 a deposed leader and its successor both confirmed each resend, which sent all writes to the other one again, without end.
+A write now follows at most two changes of the leader between two timeouts.
+
 ## Three scenarios that passed by chance
 
 The shared search changed the order of messages, and three scenarios failed. With other seeds of the scheduler, they had failed before too.

@@ -32,6 +32,8 @@ const (
 	maxAdaptiveResendDelay = 300 * time.Millisecond
 	// relayResendCount is the resend from which a follower is also asked to relay the write.
 	relayResendCount = 2
+	// maxLeaderChanges is explained at pendingWrite.mayFollowLeader.
+	maxLeaderChanges = 2
 	// A publication or a pin goes to every shard at once, and each resend wakes 3 servers. Its resend
 	// delay is at least broadcastResendSpacing for each write in flight, up to maxBroadcastResendDelay,
 	// so that resends do not overload a large fleet that is merely slow.
@@ -165,10 +167,10 @@ type pendingWrite struct {
 	resendCount int
 	// silentLeader is the presumed leader at the first timeout, or 0.
 	silentLeader kv.ServerID
-	// redirectCount is the number of immediate resends since the last timer.
-	redirectCount                 int
-	resendAt, deadline, startedAt time.Duration
-	heapIndex                     int
+	// redirectCount and leaderChangeCount are the numbers of immediate resends since the last timer, after answers of followers and of leaders.
+	redirectCount, leaderChangeCount int
+	resendAt, deadline, startedAt    time.Duration
+	heapIndex                        int
 	// element is its position in hint.writes.
 	element *list.Element
 }
@@ -282,7 +284,10 @@ func (f *Forwarder) Receive(now time.Duration, server kv.ServerID, payload []byt
 	case shard.Late:
 		f.adoptLeaderClock(now, w, h.leader, result.Output)
 	case shard.Leading:
-		if w.payload == nil || w.target != h.getTarget() {
+		if w.payload == nil {
+			f.sendToLeader(now, w)
+		} else if w.mayFollowLeader(h) {
+			w.leaderChangeCount++
 			f.sendToLeader(now, w)
 		}
 	case shard.NotLeader:
@@ -318,12 +323,19 @@ func (f *Forwarder) redirect(now time.Duration, w *pendingWrite, server, leader 
 	f.sendToLeader(now, w)
 }
 
+// mayFollowLeader reports whether w is sent at once to the target that a leader's response has named. A deposed leader and its
+// successor may both answer, and each resend draws a further response, so their number is bounded between two timers.
+func (w *pendingWrite) mayFollowLeader(h *hint) bool {
+	return w.target != h.getTarget() && w.leaderChangeCount < maxLeaderChanges
+}
+
 // redirectOthers sends the other writes of the shard to the leader that has answered w, so that none waits for its own timeout.
 func (f *Forwarder) redirectOthers(now time.Duration, w *pendingWrite) {
 	h := f.getHint(w.shard)
 	h.confirmedTarget = h.getTarget()
 	for element := h.writes.Front(); element != nil; element = element.Next() {
-		if other, _ := element.Value.(*pendingWrite); other != w && other.target != h.confirmedTarget {
+		if other, _ := element.Value.(*pendingWrite); other != w && other.mayFollowLeader(h) {
+			other.leaderChangeCount++
 			other.resendAt = min(now+f.getResendDelay(other), other.deadline)
 			heap.Fix(&f.timers, other.heapIndex)
 			f.sendToLeader(now, other)
@@ -352,7 +364,7 @@ func (f *Forwarder) Tick(now time.Duration) {
 		if isLeaderBusy {
 			delay = max(delay, now-w.startedAt)
 		}
-		w.resendAt, w.redirectCount = min(now+delay, w.deadline), 0
+		w.resendAt, w.redirectCount, w.leaderChangeCount = min(now+delay, w.deadline), 0, 0
 		heap.Fix(&f.timers, 0)
 		f.sendToLeader(now, w)
 		if !isLeaderBusy && now >= h.searchDueAt {

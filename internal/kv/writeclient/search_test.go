@@ -34,3 +34,22 @@ func TestWritesOfAShardShareTheSearchForItsLeader(t *testing.T) {
 	}
 	require.Len(t, redirectedIDs, writeCount)
 }
+
+// Servers 2 and 4 both take themselves for the leader, and confirm each copy of a write that they cannot commit.
+func TestTwoLeadersCauseBoundedResends(t *testing.T) {
+	const writeCount, maxRequestCount = 10, 1000
+	f := newFixture(t, kv.WriteEvaluate)
+	f.respond(shard.Response{Kind: shard.Acknowledged, Applied: 10, Result: shard.Result{Outcome: kv.Applied}})
+	f.sent = nil
+	for range writeCount {
+		f.forwarder.Submit(f.now, kv.Write{Kind: kv.WriteEvaluate, Key: kv.FirstKey(1)}, func(kv.WriteResult) {})
+	}
+	f.sent = slices.Insert(f.sent, 1, sentRequest{4, f.sent[0].Request})
+	for requestCount := 0; len(f.sent) > 0; requestCount++ {
+		require.Less(t, requestCount, maxRequestCount)
+		request := f.sent[0]
+		f.sent = f.sent[1:]
+		response := shard.Response{ID: request.ID, Kind: shard.Leading, Leader: request.to, Applied: 10}
+		require.NoError(t, f.forwarder.Receive(f.now, request.to, response.Encode()))
+	}
+}
