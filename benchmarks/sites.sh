@@ -4,7 +4,7 @@
 # shellcheck source=benchmarks/common.sh
 . "$(dirname "$0")/common.sh"
 : "${ROUND_TRIPS:=0,20ms,80ms,150ms,200ms,250ms,300ms}" "${NAMES:=200000}" "${RATE:=7000}" "${UPDATE_RATE:=200}" "${DURATION:=12s}" "${FLOOD_RATE:=100000}"
-: "${CASES:=no_fault transactions two_domains cut_off paused_and_cut_off scattered flood lossy}"
+: "${CASES:=no_fault transactions two_domains cut_off paused_and_cut_off scattered core_killed flood lossy}"
 IFS=, read -ra round_trips <<<"$ROUND_TRIPS"
 cell_count=${#round_trips[@]} exit_status=0
 readonly whole_site=(--scope cells --domains '0,1,2,3,4') middle_cell=$(((cell_count + 1) / 2))
@@ -38,6 +38,7 @@ run_two_domains() { run_case --attack pause --domains 0,1; }
 run_cut_off() { run_case --attack cut-off "${whole_site[@]}" --target-cells "$cell_count" --target-rate 2000; }
 run_paused_and_cut_off() { run_case --attack pause-then-cut-off "${whole_site[@]}" --target-cells 2 --target-rate 2000; }
 run_scattered() { run_case --attack pause --scope cells --targets scattered --random 40 --target-seed "${SEED:-1}"; }
+run_core_killed() { run_case --attack kill --scope core --domains 0,1,2,3,4 --duration "${CORE_OUTAGE:-$DURATION}"; }
 
 run_flood() {
   run_case --attack flood-reference --flood-rate "$FLOOD_RATE" "${whole_site[@]}" --target-cells "$middle_cell" --before "$DURATION"
