@@ -17,6 +17,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [Leases of cells](leases.md)
 - [Fills and repairs in a cell](cell-fills.md)
 - [A cell's credentials can only read](cell-trust.md)
+- [Digests of fills, and their sources](fill-digests.md)
+- [Cells at distant sites](distant-sites.md)
 - [Cells on many machines](cells-on-machines.md)
 - [The main job at full size, and where its time goes](full-size.md)
 - [Slow groups, and the packets of an update](update-packets.md)

@@ -32,12 +32,7 @@ The simulator calls the trusted path, so only unit and process tests cover this 
 
 ## Fills
 
-A fill from another cell trusts that cell for as long as the values stay. The design asked for a digest from the core. A fill has no snapshot, and the core holds full copies and
-locks where a cell holds fragments and markers, so the two have no common state to hash. A hash for each page would also miss the keys that a source omits.
-Cells therefore fill each other only inside a trust group. Eighteen cells without one would copy 260 GB from the core after a restart of all (calculated).
-
-A digest is still possible. Each member would keep a sum of the keyed hashes of its keys and versions, which the stream updates, and compare it with the sum that the leader sends
-with each stable index. That proves which versions it has. Their fragments would need a checksum that a cell cannot forge, which is a change of the stored format.
+A fill from another cell would trust that cell for as long as the values stay. It is therefore [checked against a digest](fill-digests.md) from the core.
 
 ## The HTTP API
 

@@ -22,7 +22,7 @@ six cells of five, 20 to 300 ms away, under 600 lookups and 150 updates a second
 | Failed lookups at the other sites, of about 2,950 | 1 to 3, all at 300 ms | 1 to 5, all at 300 ms |
 | It is resumed while it is cut off | It answers nothing. | It answers the names that are not pending. |
 
-The few failed lookups occur in both settings, and were not traced. Leases are the default, because without them the worst of all sites decides whether any update succeeds.
+The few failed lookups occur in both settings, and are [traced](distant-sites.md#what-failed) to the reads in a distant core. Leases are the default, because without them the worst of all sites decides whether any update succeeds.
 
 With the core killed for 10 minutes under updates, three cells answered 99.96% of 1.2 million lookups, and none wrongly (`bench attack --cells 3 --attack kill --scope core --domains 0,1,2,3,4`, 100,000 signed
 names, 200 uniform updates a second). The 0.02% of the reads that met a pending key account for the rest. With `STRIPEDNS_CORE_OUTAGE=10m`, Unbound validated every answer of `TestCellsOutliveTheCore`.
