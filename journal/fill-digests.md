@@ -32,7 +32,7 @@ for which one link needs 26 s. Each three cells trust each other. The model is p
 | Digests, no pacing while idle, and a copy from the core in place of decoding from the last three members | 83 s | 220 | 116 s | 0.004 |
 | A member copies only its share of shards from the core at once | 58 s | 104 | 85 s | 0.1 |
 | The same without any trust group (785 s and 148 s before) | 57 s | 103 | 85 s | 0.4 |
-| The same with pacing while idle | PACED | | | |
+| The same with pacing while idle | 89 s | 96 | | |
 
 The pacer was blamed, but the copies from the core cost more. Under load the floor of 8 MB/s allows 49 s. The rest is the first copy of each shard, and sources that several receivers choose at once.
 This has not run on many machines.

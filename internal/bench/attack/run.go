@@ -45,8 +45,8 @@ const (
 	connectRate = 10_000
 	// onsetDuration is excluded from the steady period, up to half of the attack.
 	onsetDuration = 2 * time.Second
-	// siteSettleTime lets the servers measure the new round trips before the load starts.
-	siteSettleTime = 2 * time.Second
+	// siteSettleTime precedes the load. BBR sizes its window by the shortest round trip of the last 10 s, which is that before the sites.
+	siteSettleTime = 11 * time.Second
 )
 
 // run is the state of one call of Run.
