@@ -28,6 +28,8 @@ const (
 	// An Agent compares its entries with each of two sources once in syncInterval. It changes a source after a failure, and after
 	// syncsPerSource, in case that one is cut off or compromised.
 	syncInterval, syncsPerSource = 3 * time.Second, 100
+	// gatewaySyncInterval applies to a gateway's source in a cell, which is its only one while the core is down.
+	gatewaySyncInterval = 400 * time.Millisecond
 	// maxExpiryWait bounds the effect of a step of the wall clock on the expiry of a rule.
 	maxExpiryWait = 10 * time.Second
 	trialLabel    = "trial"
@@ -238,6 +240,10 @@ func (a *Agent) answer(asked request) (reply report) {
 
 // followSources merges the entries of a server of the own cell or core if isNear, and otherwise those of one outside.
 func (a *Agent) followSources(ctx context.Context, isNear bool) {
+	interval := syncInterval
+	if a.options.IsGateway && !isNear {
+		interval = gatewaySyncInterval
+	}
 	for offset, syncCount := int(a.options.ID), 1; ; syncCount++ {
 		if sources := a.listSources(isNear); len(sources) > 0 {
 			callContext, cancel := context.WithTimeout(ctx, syncInterval)
@@ -246,7 +252,7 @@ func (a *Agent) followSources(ctx context.Context, isNear bool) {
 			}
 			cancel()
 		}
-		if timeutil.Sleep(ctx, syncInterval) != nil {
+		if timeutil.Sleep(ctx, interval) != nil {
 			return
 		}
 	}
