@@ -16,11 +16,12 @@ None of the rejected options was built. The history is 512 sampled queries, whic
 ## What was wrong at first
 
 - The share of nonexistent names averaged in the first period, whose sample was a single network. The estimate was 17% for a true 25%. Each period now weighs by its counts.
+- The sample holds only networks that the front end has seen, which an overload treats better than new ones. Four seconds after a start, the estimate was 49% for a true 66%, and 33% for 25% under the rate limit.
+  The new networks are now a class of their own, and silent networks are represented by the rare ones. Six runs of each then gave 62% to 68%, and 19% to 25%.
 - The kernel filter hid its drops from both this estimate and `top`. It now copies a sample of them to a ring buffer.
 - The load generator counts a truncated response as failed, and a resolver pays two more round trips for it, so TC from a limit counts too.
 
 ## What remains
 
 A flood that comes in bursts empties a token bucket and loses more than the ordinary queries of its network, which arrive between the bursts. With 100 ordinary
-resolvers just above the rate limit, the estimate was 7.3% for a true 1.2%. Networks that are too rare to be in the history are assumed to fare like the others: beside forged addresses, 8 s after the start,
-it was 0% for a true 1%. docs/performance.md has the other figures.
+resolvers just above the rate limit, the estimate was 7.3% for a true 1.2%. docs/performance.md has the other figures.
