@@ -14,8 +14,8 @@ The ID is a hash of the conditions, so two operators who block the same suffix m
 Gateways have no peer port. Polling twice a second would not return their counts, so each keeps a call open at the members of the metadata group.
 
 The first version took 4.3 s to apply a rule beside a paused core, on 22 processes. It waited 1.5 s for the core's catalog, and 1.5 s for silent servers to measure the rule's effect.
-Those waits are now 100 ms, and 150 to 450 ms. On 600 servers the last of them still took 2.2 to 4.1 s, probably the gateways, which then compared their rules every 3 s.
-They now do so every 400 ms. `limits.exempt_networks` was first exempt from rules too, but it lists the large resolvers, through which such floods come.
+Those waits are now 100 ms, and 150 to 450 ms. On 600 servers the last of them still took 2.2 to 4.1 s, because of the gateways, which then compared their rules every 3 s.
+They now do so every 400 ms, and it takes 1.5 to 1.7 s. `limits.exempt_networks` was first exempt from rules too, but it lists the large resolvers, through which such floods come.
 
 ## The sketch
 
