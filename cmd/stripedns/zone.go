@@ -45,7 +45,8 @@ than a change of the zone.
 
 --diff makes a served zone equal to the input by ordinary updates, and keeps
 its history and the names that other updates change meanwhile. It needs the same
-confirmations. After exit code 3, a part is applied: repeat the command.
+confirmations. After exit code 3, a part is applied: repeat the command with
+the --since that it prints.
 
 With --follow the zone stays a secondary of --from-primary: it applies that
 server's changes, and accepts no update until "zone promote".`,

@@ -68,8 +68,27 @@ func (d Deletions) ListNames() (names [][]byte) {
 	return names
 }
 
-// MayRemove reports whether the RRset of a stored record can vanish.
-func (d Deletions) MayRemove(record zone.Record) bool {
-	edit := d[string(record.Name)]
-	return edit != nil && edit.mayRemove(record.Type)
+// CountIn returns the number of names at which an RRset of the stored records can vanish. A name below a delegation
+// in records counts as the closest such delegation.
+func (d Deletions) CountIn(records []zone.Record, apex []byte) int {
+	isDelegation, isCounted := map[string]bool{}, map[string]bool{}
+	for _, record := range records {
+		if record.Type == dns.TypeNS {
+			isDelegation[string(record.Name)] = true
+		}
+	}
+	for _, record := range records {
+		if edit := d[string(record.Name)]; edit == nil || !edit.mayRemove(record.Type) {
+			continue
+		}
+		countedName := record.Name
+		for ancestor := record.Name; len(ancestor) > len(apex); ancestor = zone.TrimLabel(ancestor) {
+			if isDelegation[string(ancestor)] {
+				countedName = ancestor
+				break
+			}
+		}
+		isCounted[string(countedName)] = true
+	}
+	return len(isCounted)
 }

@@ -1,6 +1,6 @@
 // Package deletionlimit enforces a credential's catalog.DeletionLimit.
 //
-// A deletion is a stripe, such as a delegation with its glue, in which an update can remove an existing RRset (count.go). Each credential
+// A deletion is a name, or a delegation with its glue, at which an update can remove an existing RRset (count.go). Each credential
 // has one counter in the store, which all front ends share. A front end adds to it before it writes the update, and subtracts again only if
 // the update is certainly not applied. A failure therefore makes the count too high, and never too low.
 package deletionlimit

@@ -3,7 +3,6 @@ package update
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/miekg/dns"
 
@@ -32,12 +31,13 @@ func (e *execution) chargeDeletions(ctx context.Context, routed *plan) error {
 	return nil
 }
 
-func (e *execution) countDeletions(ctx context.Context, routed *plan) (count int, _ error) {
+func (e *execution) countDeletions(ctx context.Context, routed *plan) (int, error) {
 	deletions, apex := deletionlimit.ListDeletions(e.request.Update.Changes), routed.layout.Apex
 	stripes, err := ReadRouted(ctx, e.store, e.catalog, routed.zone, deletions.ListNames()...)
 	if err != nil {
 		return 0, fmt.Errorf("read the records that the update deletes: %w", err)
 	}
+	var stored []zone.Record
 	for _, result := range stripes.Results {
 		records, err := zone.ListRecords(result.Value, apex)
 		if err != nil {
@@ -46,11 +46,9 @@ func (e *execution) countDeletions(ctx context.Context, routed *plan) (count int
 		if routed.zone.Signing != nil {
 			records = dnssec.RemoveManaged(records, apex)
 		}
-		if slices.ContainsFunc(records, deletions.MayRemove) {
-			count++
-		}
+		stored = append(stored, records...)
 	}
-	return count, nil
+	return deletions.CountIn(stored, apex), nil
 }
 
 // refundDeletions takes the RCODE of a failed update.

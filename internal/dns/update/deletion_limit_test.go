@@ -54,6 +54,20 @@ func TestWhatCountsAsADeletion(t *testing.T) {
 	}
 }
 
+// A name with few children is not split, so its stripe holds several registered names (N420).
+func TestDeletionsInOneStripeCountSeparately(t *testing.T) {
+	f := newFixture(t)
+	front := f.startFrontEnd()
+	f.requireRCode(front, dns.RcodeSuccess, "add a.co 60 NS ns.a.co.test.", "add ns.a.co 60 A 192.0.2.1", "add b.co 60 NS ns.example.",
+		"add c.co 60 A 192.0.2.1", "add c.co 60 AAAA 2001:db8::1", "add d.co 60 A 192.0.2.1")
+	deleteAll := []string{"delete a.co NS", "delete ns.a.co A", "delete b.co NS", "delete c.co", "delete d.co A"}
+	f.setDeletionLimit(3)
+	f.requireRCode(front, dns.RcodeRefused, deleteAll...)
+	f.setDeletionLimit(4)
+	f.requireRCode(front, dns.RcodeSuccess, deleteAll...)
+	require.Equal(t, 4, f.readUsedDeletions())
+}
+
 func TestDeletionLimitHoldsAcrossFrontEnds(t *testing.T) {
 	const frontEndCount, namesPerFrontEnd, limit = 4, 20, 25
 	f := newFixture(t)

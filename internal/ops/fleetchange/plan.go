@@ -89,6 +89,9 @@ func NewPlan(state *catalog.State, getStatus func() *clusterstatus.Status, reque
 	if err := cmp.Or(request.checkFields(), plan()); err != nil {
 		return nil, err
 	}
+	if state.GetFormat() < kv.Format4 && len(p.Change.Drains) != 1 {
+		return nil, kv.ErrUpgradeRequired
+	}
 	next, err := state.TryFleetChange(p.Change)
 	if err != nil {
 		return nil, err

@@ -191,6 +191,8 @@ func TestPreviousFormatDrainsOnlyOneServer(t *testing.T) {
 	state.Format = kv.MinFormat
 	f := newFixture(t, state)
 	f.expectRefusal(fleetchange.Request{Action: fleetchange.DrainServers, Servers: []string{"1-2"}}, kv.ErrUpgradeRequired.Error())
+	_, err := fleetchange.NewPlan(state, nil, fleetchange.Request{Action: fleetchange.RenameDomain, Domain: "fd0", Name: new("paris")})
+	require.ErrorIs(t, err, kv.ErrUpgradeRequired, "a dry run must not succeed")
 	require.ErrorIs(t, f.AddServer(t.Context(), catalog.Server{ID: 16, Peer: "a:1", Label: catalog.Label{Site: "paris"}}), kv.ErrUpgradeRequired)
 	f.expectApplied(fleetchange.Request{Action: fleetchange.DrainServers, Servers: []string{"1"}})
 }

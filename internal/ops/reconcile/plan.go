@@ -34,7 +34,7 @@ var ErrZoneTooLarge = errors.New("the served zone is too large for this interfac
 
 // Options configures MakePlan.
 type Options struct {
-	// Options supplies Origin, Progress and AcceptRisk. Without AcceptRisk, an export is an input like any other.
+	// Options supplies Origin, Progress and AcceptRisk. If that is nil, every risk is accepted.
 	zoneio.Options
 	// Since, unless nil, is a serial from before the input was made. The default is that of an export, or else the present one.
 	Since *uint32
@@ -97,7 +97,7 @@ func (p *Plan) compare(ctx context.Context, inspection *zoneio.Inspection, optio
 	}
 	var risks []error
 	since := options.Since
-	if since == nil && options.AcceptRisk != nil {
+	if since == nil {
 		if since, err = inspection.FindExportSerial(ctx); errors.Is(err, zoneio.ErrOutdatedExport) {
 			risks = append(risks, fmt.Errorf("the input does not have the serial of its export, or the history lacks it; %w", err))
 		} else if err != nil {

@@ -178,7 +178,10 @@ func TestEditedExportKeepsLaterUpdates(t *testing.T) {
 		require.ErrorIs(f.t, err, zoneio.ErrOutdatedExport)
 		_, err = f.makePlan(edited, Options{Since: new(uint32(99))})
 		require.ErrorIs(f.t, err, changelog.ErrNoHistory)
-		require.Equal(f.t, []string{"applied later.test."}, f.reconcile(edited, Options{}))
+		// The acceptance of every risk, as by --force, keeps the update too (N421).
+		require.Equal(f.t, []string{"kept later.test."}, f.reconcile(edited, Options{}))
+		require.Equal(f.t, []string{"applied later.test."}, f.reconcile(edited, Options{Since: new(uint32(3))}))
+		require.Equal(f.t, []string{"applied b.test."}, f.reconcile(strings.NewReplacer("admin.test. 1 ", "admin.test. 99 ", "192.0.2.2", "192.0.2.9").Replace(edited), Options{}))
 	})
 }
 
