@@ -10,8 +10,8 @@ const (
 	baselineSize = 512
 	// A period weighs as much as its queries, up to fullWeight, so that no rate of a flood outweighs the time before it.
 	fullWeight = 100
-	// maxHistoryWeight makes the baseline forget with a time constant of 30 minutes.
-	maxHistoryWeight = 1800 * fullWeight
+	// maxHistoryWeight makes the baseline forget with a time constant of 30 minutes, and maxDailyWeight with one of a day.
+	maxHistoryWeight, maxDailyWeight = 1800 * fullWeight, 86400 * fullWeight
 	// The usual rate follows the first startPeriodCount busy periods at once, and then rises by at most maxRateStep in a period.
 	startPeriodCount, maxRateStep = 3, 1.01
 )
@@ -21,7 +21,10 @@ type baseline struct {
 	// queries is empty, or has baselineSize elements. pending has the samples of the current period.
 	queries, pending []*rule.Query
 	historyWeight    float64
-	busyPeriodCount  int
+	// dailyQueries is like queries, but a flood below the capacity takes hours, not minutes, to become a part of it.
+	dailyQueries    []*rule.Query
+	dailyWeight     float64
+	busyPeriodCount int
 	// usualRate is in queries per second.
 	usualRate float64
 	// coverage is the share of the ordinary queries that the networks of the panel send, and nameErrorShare that for nonexistent names.
@@ -46,7 +49,7 @@ func (b *baseline) learn(queryCount, seconds float64, panelCounts outcomeCounts,
 	discount := min(b.usualRate/rate, 1)
 	weight := min(queryCount, fullWeight) * discount * discount
 	if len(b.queries) == 0 {
-		b.queries = make([]*rule.Query, baselineSize)
+		b.queries, b.dailyQueries = make([]*rule.Query, baselineSize), make([]*rule.Query, baselineSize)
 	} else {
 		total := panelCounts.sum()
 		// The panel grows with the first periods, so its coverage forgets quickly.
@@ -58,9 +61,16 @@ func (b *baseline) learn(queryCount, seconds float64, panelCounts outcomeCounts,
 	b.historyWeight = min(b.historyWeight+weight, maxHistoryWeight)
 	b.recentNewcomerShare += (newcomerShare - b.recentNewcomerShare) * weight / min(b.historyWeight, fullWeight)
 	b.meanNewcomerShare += (newcomerShare - b.meanNewcomerShare) * weight / b.historyWeight
-	for index := range b.queries {
-		if rand.Float64()*b.historyWeight < weight {
-			b.queries[index] = b.pending[rand.IntN(len(b.pending))]
+	b.dailyWeight = min(b.dailyWeight+weight, maxDailyWeight)
+	b.replaceQueries(b.queries, weight/b.historyWeight)
+	b.replaceQueries(b.dailyQueries, weight/b.dailyWeight)
+}
+
+// replaceQueries replaces each of queries by one of b.pending, with the given probability.
+func (b *baseline) replaceQueries(queries []*rule.Query, probability float64) {
+	for index := range queries {
+		if rand.Float64() < probability {
+			queries[index] = b.pending[rand.IntN(len(b.pending))]
 		}
 	}
 }
@@ -70,14 +80,14 @@ func (b *baseline) getNewcomerShare() float64 { return min(b.recentNewcomerShare
 // isKnown is false until the baseline has as much weight as one busy period.
 func (b *baseline) isKnown() bool { return b.historyWeight >= fullWeight }
 
-func (b *baseline) getShare(matches func(*rule.Query) bool) float64 {
+func getShare(queries []*rule.Query, matches func(*rule.Query) bool) float64 {
 	count := 0
-	for _, query := range b.queries {
+	for _, query := range queries {
 		if matches(query) {
 			count++
 		}
 	}
-	return divide(float64(count), float64(len(b.queries)))
+	return divide(float64(count), float64(len(queries)))
 }
 
 // MeasureOrdinary returns the usual rate of queries, and the share of the baseline that matches. The rate is 0 without a baseline.
@@ -87,7 +97,7 @@ func (r *Recorder) MeasureOrdinary(matches func(*rule.Query) bool) (queriesPerSe
 	if !r.baseline.isKnown() {
 		return 0, 0
 	}
-	return r.baseline.usualRate, r.baseline.getShare(matches)
+	return r.baseline.usualRate, getShare(r.baseline.queries, matches)
 }
 
 // divide returns the share of part in whole, or 0 if there is nothing.

@@ -125,7 +125,7 @@ func (r *Recorder) EndPeriod(period Period, rules rule.Set) (ordinaryCount, fail
 		failedCount = ordinaryCount * (1 - answeredShare*(1-period.LostShare))
 	}
 	if period.BlockedCount > 0 && b.isKnown() {
-		if share := b.getShare(rules.Blocks); share > maxAttackShare {
+		if share := getShare(b.queries, rules.Blocks); share > maxAttackShare && getShare(b.dailyQueries, rules.Blocks) > maxAttackShare {
 			blockedCount := min(period.BlockedCount, share*b.usualRate*period.Duration.Seconds())
 			ordinaryCount, failedCount, b.pending = ordinaryCount+blockedCount, failedCount+blockedCount, nil
 		}

@@ -133,21 +133,35 @@ func TestOverloadWithoutABaselineCountsAllButSuspectNames(t *testing.T) {
 	require.Equal(t, []float64{4000, 0.75}, []float64{rate, share})
 }
 
+func blockSuffix(suffix string) rule.Set {
+	return rule.Set{rule.Compile(rule.Rule{Action: rule.Drop, Suffixes: []string{suffix}}, new(atomic.Uint64))}
+}
+
 func TestRulesFailOnlyTheQueriesOfTheBaseline(t *testing.T) {
-	block := func(suffix string) rule.Set {
-		return rule.Set{rule.Compile(rule.Rule{Action: rule.Drop, Suffixes: []string{suffix}}, new(atomic.Uint64))}
-	}
 	m, ordinary, flood := newModel(), newOrdinary(1000, NameError), stream{20_000, 0, 100, victim, endWith(NameError)}
 	m.run(10, ordinary)
 	m.run(10, ordinary, flood) // It is below the capacity.
-	rate, share := m.MeasureOrdinary(block("victim.example.").Blocks)
+	rate, share := m.MeasureOrdinary(blockSuffix("victim.example.").Blocks)
 	require.InDelta(t, 1000, rate, 200)
 	require.Less(t, share, 0.05)
-	m.rules = block("victim.example.")
+	m.rules = blockSuffix("victim.example.")
 	rate, share = m.run(2, ordinary, flood)
 	require.Equal(t, []float64{1000, 0}, []float64{rate, share})
-	m.rules = block("example.")
+	m.rules = blockSuffix("example.")
 	_, share = m.run(30, ordinary, flood)
+	require.Equal(t, 1.0, share)
+}
+
+// A flood below the capacity enters the sample of the last half hour within minutes (N422).
+func TestBlockingAnAbsorbedFloodIsNoFailure(t *testing.T) {
+	m, ordinary, flood := newModel(), newOrdinary(100, NameError), stream{200, 0, 100, victim, endWith(Answered)}
+	m.run(4*3600, ordinary)
+	m.run(600, ordinary, flood)
+	m.rules = blockSuffix("victim.example.")
+	_, share := m.run(2, ordinary, flood)
+	require.Zero(t, share)
+	m.rules = blockSuffix("example.")
+	_, share = m.run(2, ordinary, flood)
 	require.Equal(t, 1.0, share)
 }
 
