@@ -16,7 +16,7 @@ import (
 // WriteMetrics implements metrics.Source.
 func (p *process) WriteMetrics(out metrics.Writer) {
 	out.WriteGauges("build_info", "Always 1; the label names the build of the process.", "version", map[string]int{buildinfo.GetVersion(): 1})
-	label := catalog.Label{Name: cmp.Or(p.config.Name, p.getDefaultName()), Site: cmp.Or(p.config.Site, p.config.FailureDomain)}
+	label := catalog.Label{Name: cmp.Or(p.config.Name, p.getDefaultName()), Site: p.getGatewaySite(p.session.Catalog.GetState())}
 	if server, isFound := p.session.Catalog.GetState().FindFleetServer(p.getServerID()); isFound {
 		label = catalog.Label{Name: server.GetName(), Site: server.GetSite()}
 	}
@@ -36,10 +36,18 @@ func (p *process) getIdentity(state *catalog.State) string {
 	return catalog.Label{Name: p.config.Name, Site: p.config.Site}.FormatIdentity(p.getDefaultName())
 }
 
+// getGatewaySite defaults to the present name of the failure domain, which may have been renamed since the file was written.
+func (p *process) getGatewaySite(state *catalog.State) string {
+	if slot, isFound := state.FindFailureDomain(p.config.FailureDomain); isFound {
+		return cmp.Or(p.config.Site, state.FailureDomains[slot])
+	}
+	return p.config.Site
+}
+
 func (p *process) describeGateway(front *frontEnd) presence.Report {
 	return presence.Report{
 		ID: kv.ServerID(p.config.ID), Serial: p.credentials.Identity().Serial, Build: buildinfo.GetVersion(), LatestFormat: kv.LatestFormat,
-		ExpiresAt: p.credentials.ExpiresAt(), Name: p.config.Name, Site: cmp.Or(p.config.Site, p.config.FailureDomain),
+		ExpiresAt: p.credentials.ExpiresAt(), Name: p.config.Name, Site: p.getGatewaySite(p.session.Catalog.GetState()),
 		DNS: p.config.DNS[0].String(), HTTP: p.config.HTTP.String(), IsFlooded: front.isFlooded(), Traffic: front.dns.GetSnapshot(),
 	}
 }

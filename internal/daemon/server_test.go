@@ -33,6 +33,17 @@ func TestRateLimitSettings(t *testing.T) {
 	require.Equal(t, listener.RateLimit{Disabled: true, Exempt: append(listener.ListLoopbackPrefixes(), network)}, p.getDNSConfig(p.config.Limits).RateLimit)
 }
 
+func TestGatewaySiteFollowsARenamedDomain(t *testing.T) {
+	state := catalogtest.NewGenesis(t, kv.GroupSize)
+	p := &process{config: config.Config{FailureDomain: state.FailureDomains[1]}}
+	renamed, err := state.TryFleetChange(catalog.FleetChange{Rename: &catalog.DomainRename{From: p.config.FailureDomain, To: "lyon"}})
+	require.NoError(t, err)
+	require.Equal(t, "lyon", p.getGatewaySite(renamed))
+	p.config.Site = "nice"
+	require.Equal(t, "nice", p.getGatewaySite(renamed))
+	require.Empty(t, (&process{}).getGatewaySite(renamed))
+}
+
 func TestReadCatalogFallsBackToGenesis(t *testing.T) {
 	p := &process{config: config.Config{StateDir: t.TempDir()}, logger: slog.New(slog.DiscardHandler)}
 	expectVersion := func(expected kv.CatalogVersion) {

@@ -78,7 +78,7 @@ type Rule struct {
 func (r Rule) Normalize() (Rule, error) {
 	var networkErr, suffixErr, typeErr error
 	r.Networks, networkErr = normalizeList("networks", r.Networks, MaxNetworkCount, ParseNetwork, netip.Prefix.String)
-	r.Suffixes, suffixErr = normalizeList("suffixes", r.Suffixes, maxSuffixCount, zone.ParseName, FormatName)
+	r.Suffixes, suffixErr = normalizeList("suffixes", r.Suffixes, maxSuffixCount, parseSuffix, FormatName)
 	r.Types, typeErr = normalizeList("types", r.Types, maxTypeCount, ParseType, FormatType)
 	if err := cmp.Or(networkErr, suffixErr, typeErr, r.checkAction(), checkText("cell", r.Cell), checkText("comment", r.Comment)); err != nil {
 		return Rule{}, fmt.Errorf("%w: %w", err, catalog.ErrInvalid)
@@ -133,6 +133,14 @@ func normalizeList[T any](field string, texts []string, maxCount int, parse func
 	}
 	slices.Sort(result)
 	return slices.Compact(result), nil
+}
+
+// parseSuffix refuses a wildcard, which would match only a literal "*". FormatName writes that as \042.
+func parseSuffix(text string) ([]byte, error) {
+	if strings.Contains(text, "*") {
+		return nil, fmt.Errorf(`suffix is %.80q, expected a name without "*": a suffix matches every name below it`, text)
+	}
+	return zone.ParseName(text)
 }
 
 // ParseNetwork accepts a prefix without host bits, or one address.

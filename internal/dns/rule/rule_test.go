@@ -31,6 +31,7 @@ func TestNormalizeRefusesInvalidRules(t *testing.T) {
 		"one of the suffixes is empty":  {Action: Drop, Suffixes: []string{""}},
 		"host bits, unlike 192.0.2.0/2": {Action: Drop, Networks: []string{"192.0.2.1/24"}},
 		"expected an address":           {Action: Drop, Networks: []string{"::ffff:192.0.2.1"}},
+		`a name without "*"`:            {Action: Drop, Suffixes: []string{"*.victim.example"}},
 		"the limit is 256":              {Action: Drop, Networks: make([]string, 257)},
 		"no rule applies to transfers":  {Action: Drop, Types: []string{"TYPE252"}},
 		"expected a mnemonic":           {Action: Drop, Types: []string{"TYPE65536"}},
