@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -26,13 +27,20 @@ const (
 // ErrInexactScan means that a pinned scan returned a state that the shard never had.
 var ErrInexactScan = errors.New("pinned scan is not a point-in-time view")
 
+// Scenarios use values above maxCompressibleValueSize to fill logs and links, so those must keep their size in a compressed entry.
+const maxCompressibleValueSize = 16 << 10
+
 // makeValue returns the bytes of id. The upper half of an ID is the size of its padding.
 func makeValue(id history.ValueID) []byte {
 	if id == 0 {
 		return nil
 	}
 	size := valueIDSize + int(id>>32)
-	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, uint64(id)), size/valueIDSize+1)[:size]
+	value := bytes.Repeat(binary.BigEndian.AppendUint64(nil, uint64(id)), size/valueIDSize+1)[:size]
+	if size > maxCompressibleValueSize {
+		_, _ = rand.NewChaCha8([32]byte(value)).Read(value[valueIDSize:]) // It never fails.
+	}
+	return value
 }
 
 // MakeRegisterHint is a kv.HintMaker. An odd ID is its value's hint.
