@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -155,7 +156,13 @@ func TestRulesFailOnlyTheQueriesOfTheBaseline(t *testing.T) {
 // A flood below the capacity enters the sample of the last half hour within minutes (N422).
 func TestBlockingAnAbsorbedFloodIsNoFailure(t *testing.T) {
 	m, ordinary, flood := newModel(), newOrdinary(100, NameError), stream{200, 0, 100, victim, endWith(Answered)}
-	m.run(4*3600, ordinary)
+	m.run(10, ordinary)
+	// Four hours of the same queries.
+	m.baseline.pending = slices.Clone(m.baseline.queries)
+	for range 4 * 3600 {
+		m.baseline.learn(100, 1, outcomeCounts{}, 0)
+	}
+	m.baseline.pending = nil
 	m.run(600, ordinary, flood)
 	m.rules = blockSuffix("victim.example.")
 	_, share := m.run(2, ordinary, flood)
