@@ -27,7 +27,7 @@ func waitForNSID(t *testing.T, process *harness.Process, expected string) {
 	query.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_NSID{Code: dns.EDNS0NSID}}
 	harness.WaitUntil(t, "the NSID is "+expected, func() error {
 		response, err := dns.Exchange(query, process.DNS)
-		if err == nil && response.IsEdns0().Option[0].String() != fmt.Sprintf("%x", expected) {
+		if err == nil && !strings.Contains(response.String(), fmt.Sprintf("NSID: %x ", expected)) {
 			return fmt.Errorf("the response is %v", response)
 		}
 		return err

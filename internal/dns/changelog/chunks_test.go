@@ -25,7 +25,7 @@ import (
 // measuringStore records the largest live heap at any of its calls, without the values that it has stored.
 type measuringStore struct {
 	kv.Store
-	storedBytes, peakBytes int
+	storedBytes, peakBytes, copyCount int
 }
 
 func measureHeap() int {
@@ -41,7 +41,13 @@ func (s *measuringStore) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadRes
 }
 
 func (s *measuringStore) Write(ctx context.Context, writes ...kv.Write) []kv.WriteResult {
-	s.peakBytes = max(s.peakBytes, measureHeap()-s.storedBytes)
+	heapBytes := measureHeap()
+	s.peakBytes = max(s.peakBytes, heapBytes-s.storedBytes)
+	if len(writes) > 0 && isCopy(&writes[0]) {
+		// The shards store values that are not in the writes.
+		defer func() { s.copyCount, s.storedBytes = s.copyCount+1, s.storedBytes+measureHeap()-heapBytes }()
+		return s.Store.Write(ctx, writes...)
+	}
 	for index := range writes {
 		s.storedBytes += len(writes[index].Data)
 	}
@@ -49,6 +55,11 @@ func (s *measuringStore) Write(ctx context.Context, writes ...kv.Write) []kv.Wri
 }
 
 func TestSequencerNeedsLessMemoryThanItsBacklog(t *testing.T) {
+	t.Run("the shards copy the values", func(t *testing.T) { checkMemoryOfABacklog(t, 0) })
+	t.Run("the values pass through the sequencer", func(t *testing.T) { checkMemoryOfABacklog(t, math.MaxInt32) })
+}
+
+func checkMemoryOfABacklog(t *testing.T, delegationRate int) {
 	const nameCount, stringCount, maxEventMemory = 6000, 32, 4 << 20
 	c := changelogtest.NewCluster(t)
 	text := strings.TrimSpace(strings.Repeat(strings.Repeat("x", 250)+" ", stringCount))
@@ -56,11 +67,12 @@ func TestSequencerNeedsLessMemoryThanItsBacklog(t *testing.T) {
 		c.SetText(text, fmt.Sprint("a", index), fmt.Sprint("b", index))()
 	}
 	store, initialBytes := &measuringStore{Store: c.Memory}, measureHeap()
-	c.MaxEventMemory, c.DelegationRate = maxEventMemory, math.MaxInt32 // The values pass through the sequencer.
+	c.MaxEventMemory, c.DelegationRate = maxEventMemory, delegationRate
 	c.Sequencer = c.NewSequencer(store)
 	c.RunRounds(3)
 	t.Logf("%d MiB for a backlog of %d MiB", (store.peakBytes-initialBytes)>>20, nameCount*len(text)>>20)
 	require.Less(t, store.peakBytes-initialBytes, 4*maxEventMemory)
+	require.Equal(t, delegationRate == 0, store.copyCount > 0)
 	actual, err := describeHistory(t, c, 1)
 	require.NoError(t, err)
 	require.Equal(t, []int{nameCount, 1}, []int{strings.Count(actual, "+"), strings.Count(actual, "=")})

@@ -223,31 +223,37 @@ func (f *fillFleet) getMeanSentBytes(servers []kv.ServerID) float64 {
 }
 
 // addJitter gives each payload a latency of 0.2 ms and an exponential delay with the given mean, as between busy machines.
-func (f *fillFleet) addJitter(mean time.Duration) {
-	random := rand.New(rand.NewPCG(1, 2))
+func (f *fillFleet) addJitter(mean time.Duration, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 2))
 	f.latency = func() time.Duration { return 200*time.Microsecond + time.Duration(random.ExpFloat64()*float64(mean)) }
 }
 
 func TestCellsCopyMostShardsFromEachOther(t *testing.T) {
 	f := newFillFleet(t, 8, 64, 50)
-	f.addJitter(2 * time.Millisecond)
+	f.addJitter(2*time.Millisecond, 1)
 	restarted, survivors := f.listDomains()
 	f.refill(restarted...)
 	require.Less(t, f.getMeanSentBytes(survivors), f.getMeanSentBytes(restarted)/2)
 }
 
 func TestFillsYieldToQueuesAndStillEnd(t *testing.T) {
-	measureSourceRate := func(jitter time.Duration, isIdle bool) float64 {
-		f := newFillFleet(t, 1, 4, 40_000)
+	measureSourceRate := func(jitter time.Duration, seed uint64, isIdle bool) float64 {
+		f := newFillFleet(t, 1, 4, 10_000)
 		f.isIdle = isIdle
-		f.addJitter(jitter)
+		f.addJitter(jitter, seed)
 		restarted, survivors := f.listDomains()
 		duration := f.refill(restarted...)
 		return float64(f.sentBytes[survivors[0]]) / duration.Seconds()
 	}
-	require.Greater(t, measureSourceRate(0, false), 40e6)
-	require.InDelta(t, 7e6, measureSourceRate(3*time.Millisecond, false), 3e6)
-	require.Greater(t, measureSourceRate(3*time.Millisecond, true), 20e6)
+	require.Greater(t, measureSourceRate(0, 1, false), 40e6)
+	// The rate of one seed varies by 30%.
+	const seedCount = 6
+	meanRate := 0.0
+	for seed := range uint64(seedCount) {
+		meanRate += measureSourceRate(3*time.Millisecond, 1+seed, false) / seedCount
+	}
+	require.InDelta(t, 7e6, meanRate, 3e6)
+	require.Greater(t, measureSourceRate(3*time.Millisecond, 1, true), 20e6)
 }
 
 func TestRepairRestoresALostKeyAndAWrongVersion(t *testing.T) {
@@ -331,7 +337,7 @@ func BenchmarkFleetFill(b *testing.B) {
 	f := newFillFleet(b, 19, shardCount, keyCount)
 	f.makeHome()
 	f.bytesPerSecond = 15e6
-	f.addJitter(2 * time.Millisecond)
+	f.addJitter(2*time.Millisecond, 1)
 	restarted, survivors := f.listDomains()
 	for _, c := range []struct {
 		name    string

@@ -84,6 +84,11 @@ func TestRenewalOutlastsWritesThatTimeOut(t *testing.T) {
 		func(t *testing.T, z *dueZone) error {
 			return z.renewValues(t.Context(), z.listDueKeys(t), renewalTimeout)
 		},
+		func(t *testing.T, z *dueZone) error {
+			s := &step{served: z.served, keys: z.keys}
+			names, _ := s.listNamesAndKeys(z.process.Store.ListItems(z.served.ID))
+			return z.renewNames(t.Context(), z.served.ID, names)
+		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			z := newDueZone(t, 3, dnssec.NSEC)
@@ -127,10 +132,11 @@ func TestRenewalIsPacedUntilItIsLate(t *testing.T) {
 	}
 }
 
-// Only the values in the write that fails may stay due.
+// Only the values in the write that fails may stay due. Each shard has more batches than run at once.
 func TestPassContinuesAfterAFailedRenewal(t *testing.T) {
-	for _, failedName := range []string{"example.", "host1.example."} {
-		z := newDueZone(t, 1500, dnssec.NSEC)
+	// The apex is read again, whereas the other values are written as they were scanned.
+	for failedName, expectedErr := range map[string]error{"example.": kv.ErrNoQuorum, "host1.example.": kv.ErrDiskFull} {
+		z := newDueZone(t, 4000, dnssec.NSEC)
 		failedKey := z.process.GetKey(failedName)
 		var mutex sync.Mutex
 		var refused []kv.Key
@@ -151,7 +157,7 @@ func TestPassContinuesAfterAFailedRenewal(t *testing.T) {
 			}
 			return kvtest.RefuseForSpace
 		}
-		require.Error(t, z.runPass(t.Context(), z.served.ID, false))
+		require.ErrorIs(t, z.runPass(t.Context(), z.served.ID, true), expectedErr)
 		due := z.listDueKeys(t)
 		require.Contains(t, due, failedKey)
 		require.Subset(t, append(refused, failedKey), due)
