@@ -240,3 +240,25 @@ only once took the test from 4.9 s to between 3.2 and 4.0 s.
 
 `TestSaturatedLinksDelayLookupsAndFailNone` failed with a p99 of 310 ms once the fleet model limited the size of a datagram, because full datagrams then needed all of
 its links. It keeps the unlimited datagrams that it had before, and its limits.
+
+## Review of the tests that changed after 16420adb
+
+A reader who had written none of them compared each modified or deleted test, simulator check and benchmark with its earlier form. Those that are not
+listed changed only in names or signatures, or became stricter. That includes the mutation scenarios and the tests of elections and leases.
+
+| Test | Difference | Verdict |
+| --- | --- | --- |
+| `TestFillsYieldToQueuesAndStillEnd` | Its tables grew from 10,000 to 40,000 keys. With 10,000 the rate is now 10.15 MB/s, and the limit is 10. | Replaced. Six seeds give 6.4 to 11.5 MB/s at 16420adb and 6.8 to 12.1 now, so the test had passed by its seed. It has 10,000 keys and its limits again, for the mean of those seeds: 9.2 before, 9.4 now. |
+| `TestSequencerNeedsLessMemoryThanItsBacklog` | It turned the delegation off, so the default path had no limit on its heap. | Restored. Both paths have the limit of 16 MiB, and need 11 and 7 MiB for a backlog of 45 MiB. |
+| `TestRenewalOutlastsWritesThatTimeOut` | No write of a renewal by name timed out. | Restored as a third case. |
+| `TestPassContinuesAfterAFailedRenewal` | It accepted any error, and the batches of a shard all started before one could fail. | Restored: it requires the injected error, and has 4,000 names. Up to 128 values may stay due instead of exactly 64 names, because that is the new batch, but only those of the refused write. |
+| `TestRenewalIsPacedUntilItIsLate` | It runs a whole pass, and has two more cases. | Stricter. The limit for each name is the same. |
+| `TestConcurrentRenewalsGetSeparateRangesOfNames` | It was deleted with `divideNames`. | Needed. A pass is now divided by shard. |
+| The changelog's models | Each call has its own random generator, and up to 1 ms of jitter. | As strict. The limits and distributions are the same, but a seed gives other durations. |
+| The simulator's `recordIntent` | From the first probe on, a lookup that meets an abandoned lock starts its cleanup. | Looser for the probes, and right: every front end does that. The checks are the same, and the operations before the first probe still meet the locks. |
+| The simulator's values above 16 KiB | They are random. | As strict. The compression of entries would otherwise shrink that workload. |
+| `benchmarks/serials.sh` | The attack starts 10 s after the delay instead of 4 s. The measurement still starts 12 s after the attack. | Slightly easier, because the elections that the delay causes are 6 s older. It now also reports the period with the onset. |
+| The synthetic series of the alerts | The latency warning needs 200 ms at a site instead of 19.2 ms, and the alert on failures reads the ordinary queries. | The rules were meant to change. The same number of alerts fire. |
+
+The new tests were read for dependence on the clock, on unseeded randomness and on the order of goroutines. `waitForNSID` would have panicked on a response without
+the option. The tests of `querystats` and of the kernel filter's sample use the unseeded generators of the product, with wide tolerances. They passed 200 and 100 runs.
