@@ -136,32 +136,34 @@ func TestRenewalIsPacedUntilItIsLate(t *testing.T) {
 func TestPassContinuesAfterAFailedRenewal(t *testing.T) {
 	// The apex is read again, whereas the other values are written as they were scanned.
 	for failedName, expectedErr := range map[string]error{"example.": kv.ErrNoQuorum, "host1.example.": kv.ErrDiskFull} {
-		z := newDueZone(t, 4000, dnssec.NSEC)
-		failedKey := z.process.GetKey(failedName)
-		var mutex sync.Mutex
-		var refused []kv.Key
-		z.process.Store.ReadHook = func(key kv.Key) error {
-			if key == failedKey {
-				return kv.ErrNoQuorum
+		synctest.Test(t, func(t *testing.T) {
+			z := newDueZone(t, 4000, dnssec.NSEC)
+			failedKey := z.process.GetKey(failedName)
+			var mutex sync.Mutex
+			var refused []kv.Key
+			z.process.Store.ReadHook = func(key kv.Key) error {
+				if key == failedKey {
+					return kv.ErrNoQuorum
+				}
+				return nil
 			}
-			return nil
-		}
-		z.process.Store.WriteHook = func(write kv.Write) kvtest.Fault {
-			if !slices.ContainsFunc(write.Items, func(item kv.Item) bool { return item.Key == failedKey }) {
-				return kvtest.NoFault
+			z.process.Store.WriteHook = func(write kv.Write) kvtest.Fault {
+				if !slices.ContainsFunc(write.Items, func(item kv.Item) bool { return item.Key == failedKey }) {
+					return kvtest.NoFault
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, item := range write.Items {
+					refused = append(refused, item.Key)
+				}
+				return kvtest.RefuseForSpace
 			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, item := range write.Items {
-				refused = append(refused, item.Key)
-			}
-			return kvtest.RefuseForSpace
-		}
-		require.ErrorIs(t, z.runPass(t.Context(), z.served.ID, true), expectedErr)
-		due := z.listDueKeys(t)
-		require.Contains(t, due, failedKey)
-		require.Subset(t, append(refused, failedKey), due)
-		require.LessOrEqual(t, len(due), valuesPerBatch)
+			require.ErrorIs(t, z.runPass(t.Context(), z.served.ID, true), expectedErr)
+			due := z.listDueKeys(t)
+			require.Contains(t, due, failedKey)
+			require.Subset(t, append(refused, failedKey), due)
+			require.LessOrEqual(t, len(due), valuesPerBatch)
+		})
 	}
 }
 
