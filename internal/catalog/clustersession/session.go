@@ -23,8 +23,8 @@ import (
 // commandReadTimeout lets a command outlast a busy or restarting group. No resolver waits for it.
 const commandReadTimeout = 10 * time.Second
 
-// coreTimeout covers a handshake and a call at a round trip of 400 ms.
-const coreTimeout = 1500 * time.Millisecond
+// CoreTimeout covers a handshake and a call at a round trip of 400 ms.
+const CoreTimeout = 1500 * time.Millisecond
 
 // Session is one process's access to a cluster. The embedded Client is its kv.Store and kv.Scanner.
 type Session struct {
@@ -78,9 +78,9 @@ func Open(options Options) (*Session, error) {
 
 // Connect opens a session for a process with no stored catalog, which it fetches from one of the
 // servers at seeds. That copy can be slightly old; Catalog.Refresh returns a current one.
-// If no seed answers within coreTimeout, it also accepts the redacted and untrusted copy of one of cellServers.
+// If no seed answers within CoreTimeout, it also accepts the redacted and untrusted copy of one of cellServers.
 func Connect(ctx context.Context, credentials *pki.Credentials, seeds []netip.AddrPort, logger *slog.Logger, cellServers ...transport.Target) (*Session, error) {
-	return ConnectWithin(ctx, coreTimeout, credentials, seeds, logger, cellServers)
+	return ConnectWithin(ctx, CoreTimeout, credentials, seeds, logger, cellServers)
 }
 
 // ConnectWithin is Connect, and asks cellServers too once the core has been silent for coreWait.

@@ -5,13 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"strings"
 	"text/tabwriter"
 	"time"
 
-	"github.com/stripedns/stripedns/internal/catalog/clustersession"
-	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/rule"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/defense"
@@ -22,21 +19,7 @@ const defenseCoreWait = 100 * time.Millisecond
 
 // ConnectForDefense opens a session that supports only NewDefenseClient and GetRuleAuthor. It does not wait for a silent core.
 func ConnectForDefense(ctx context.Context, path string) (*Session, error) {
-	file, err := config.LoadCluster(path)
-	if err != nil {
-		return nil, err
-	}
-	credentials, seeds, cellServers, err := parseAccess(file, true)
-	if err != nil {
-		return nil, &config.FileError{Path: path, Err: err}
-	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	session, err := clustersession.ConnectWithin(ctx, defenseCoreWait, credentials, seeds, slog.New(slog.DiscardHandler), cellServers)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNoServer, err)
-	}
-	return &Session{Session: session, File: file, Path: path, serial: credentials.Identity().Serial}, nil
+	return openSession(ctx, path, true, defenseCoreWait)
 }
 
 // NewDefenseClient returns the client for the top lists and the rules. It needs no quorum, and no server of the core.

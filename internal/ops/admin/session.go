@@ -57,7 +57,8 @@ func ConnectAsObserver(ctx context.Context, path string) (*Session, error) {
 	return connect(ctx, path, true)
 }
 
-func connect(ctx context.Context, path string, isObserver bool) (*Session, error) {
+// openSession returns a Session without the clients of zones, keys and the fleet. coreWait is that of clustersession.ConnectWithin.
+func openSession(ctx context.Context, path string, isObserver bool, coreWait time.Duration) (*Session, error) {
 	file, err := config.LoadCluster(path)
 	if err != nil {
 		return nil, err
@@ -68,21 +69,27 @@ func connect(ctx context.Context, path string, isObserver bool) (*Session, error
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	session, err := clustersession.Connect(ctx, credentials, seeds, slog.New(slog.DiscardHandler), cellServers...)
+	session, err := clustersession.ConnectWithin(ctx, coreWait, credentials, seeds, slog.New(slog.DiscardHandler), cellServers)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoServer, err)
 	}
-	signers := signer.NewClient(session.Routes, session.Catalog, nil)
-	session.Catalog.SetAgreedClock(signers)
-	zones := &zoneio.Cluster{Store: session, Scanner: session, Catalog: session.Catalog, Signer: signers, GetLateness: session.PollLateness}
-	opened := &Session{
-		Session: session, File: file, Path: path,
-		Zones: zones, Keys: &keymanager.Manager{Zones: zones, Signers: signers},
-		TSIGSecrets: &tsigstore.Store{Routes: session.Routes, Catalog: session.Catalog},
-		fleet:       controller.NewFleet(session.Routes), signers: signers, serial: credentials.Identity().Serial, expiresAt: credentials.ExpiresAt(),
+	return &Session{Session: session, File: file, Path: path, serial: credentials.Identity().Serial, expiresAt: credentials.ExpiresAt()}, nil
+}
+
+func connect(ctx context.Context, path string, isObserver bool) (*Session, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	s, err := openSession(ctx, path, isObserver, clustersession.CoreTimeout)
+	if err != nil {
+		return nil, err
 	}
-	opened.recordCertificateExpiry(ctx)
-	return opened, nil
+	s.signers, s.fleet = signer.NewClient(s.Routes, s.Catalog, nil), controller.NewFleet(s.Routes)
+	s.Catalog.SetAgreedClock(s.signers)
+	s.Zones = &zoneio.Cluster{Store: s.Session, Scanner: s.Session, Catalog: s.Catalog, Signer: s.signers, GetLateness: s.PollLateness}
+	s.Keys = &keymanager.Manager{Zones: s.Zones, Signers: s.signers}
+	s.TSIGSecrets = &tsigstore.Store{Routes: s.Routes, Catalog: s.Catalog}
+	s.recordCertificateExpiry(ctx)
+	return s, nil
 }
 
 func parseAccess(file *config.Cluster, includesCells bool) (_ *pki.Credentials, seeds []netip.AddrPort, cellServers []transport.Target, _ error) {
