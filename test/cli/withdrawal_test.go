@@ -63,7 +63,7 @@ func TestRevokedPeerThatPollsGetsNoNewSecret(t *testing.T) {
 	running := harness.Start(t, harness.Options{})
 	credentials := testutil.RequireValue(pki.LoadCredentials(running.Gateways[0].LoadConfig().Credentials))
 	seeds := []netip.AddrPort{netip.MustParseAddrPort(running.File.Nodes[0].Peer)}
-	session := testutil.RequireValue(clustersession.Connect(t.Context(), credentials, seeds, slog.New(slog.DiscardHandler)))
+	session := testutil.RequireValue(clustersession.Connect(t.Context(), clustersession.CoreTimeout, credentials, seeds, slog.New(slog.DiscardHandler)))
 	defer func() { _ = session.Close() }()
 	ctx, stopPolling := context.WithCancel(t.Context())
 	var poller sync.WaitGroup

@@ -78,14 +78,9 @@ func Open(options Options) (*Session, error) {
 
 // Connect opens a session for a process with no stored catalog, which it fetches from one of the
 // servers at seeds. That copy can be slightly old; Catalog.Refresh returns a current one.
-// If no seed answers within CoreTimeout, it also accepts the redacted and untrusted copy of one of cellServers.
-func Connect(ctx context.Context, credentials *pki.Credentials, seeds []netip.AddrPort, logger *slog.Logger, cellServers ...transport.Target) (*Session, error) {
-	return ConnectWithin(ctx, CoreTimeout, credentials, seeds, logger, cellServers)
-}
-
-// ConnectWithin is Connect, and asks cellServers too once the core has been silent for coreWait.
-func ConnectWithin(
-	ctx context.Context, coreWait time.Duration, credentials *pki.Credentials, seeds []netip.AddrPort, logger *slog.Logger, cellServers []transport.Target,
+// If no seed answers within coreWait, it also accepts the redacted and untrusted copy of one of cellServers.
+func Connect(
+	ctx context.Context, coreWait time.Duration, credentials *pki.Credentials, seeds []netip.AddrPort, logger *slog.Logger, cellServers ...transport.Target,
 ) (*Session, error) {
 	if len(seeds) == 0 {
 		return nil, errors.New("connect to the cluster: no server address")

@@ -82,7 +82,7 @@ func newFakeCluster(t testing.TB, serverCount int) *fakeCluster {
 
 func (c *fakeCluster) connect(t testing.TB) *clustersession.Session {
 	t.Helper()
-	session, err := clustersession.Connect(t.Context(), testutil.RequireValue(c.authority.Issue(pki.RoleAdmin, 1)), c.seeds, discardLogger)
+	session, err := clustersession.Connect(t.Context(), clustersession.CoreTimeout, testutil.RequireValue(c.authority.Issue(pki.RoleAdmin, 1)), c.seeds, discardLogger)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = session.Close() })
 	return session
@@ -109,7 +109,7 @@ func TestConnectSkipsStoppedAndSilentServers(t *testing.T) {
 			t.Fatal("Connect returned the catalog of another cluster")
 		}
 	}
-	_, err := clustersession.Connect(t.Context(), testutil.RequireValue(c.authority.Issue(pki.RoleAdmin, 1)), c.seeds[:1], discardLogger)
+	_, err := clustersession.Connect(t.Context(), clustersession.CoreTimeout, testutil.RequireValue(c.authority.Issue(pki.RoleAdmin, 1)), c.seeds[:1], discardLogger)
 	if !errors.Is(err, transport.ErrUnreachable) {
 		t.Errorf("error = %v, expected ErrUnreachable", err)
 	}

@@ -57,7 +57,7 @@ func ConnectAsObserver(ctx context.Context, path string) (*Session, error) {
 	return connect(ctx, path, true)
 }
 
-// openSession returns a Session without the clients of zones, keys and the fleet. coreWait is that of clustersession.ConnectWithin.
+// openSession returns a Session without the clients of zones, keys and the fleet. coreWait is that of clustersession.Connect.
 func openSession(ctx context.Context, path string, isObserver bool, coreWait time.Duration) (*Session, error) {
 	file, err := config.LoadCluster(path)
 	if err != nil {
@@ -69,7 +69,7 @@ func openSession(ctx context.Context, path string, isObserver bool, coreWait tim
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	session, err := clustersession.ConnectWithin(ctx, coreWait, credentials, seeds, slog.New(slog.DiscardHandler), cellServers)
+	session, err := clustersession.Connect(ctx, coreWait, credentials, seeds, slog.New(slog.DiscardHandler), cellServers...)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoServer, err)
 	}
