@@ -20,6 +20,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Digests of fills, and their sources](fill-digests.md)
 - [Cells at distant sites](distant-sites.md)
 - [Cells on many machines](cells-on-machines.md)
+- [A whole core and one cell on machines](core-and-one-cell.md)
 - [The main job at full size, and where its time goes](full-size.md)
 - [Slow groups, and the packets of an update](update-packets.md)
 - [Costs that grow with the fleet](fleet-scale.md)
