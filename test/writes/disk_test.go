@@ -54,6 +54,14 @@ func makeBulkyZone(origin string, sizeMiB int) string {
 	return text.String()
 }
 
+// fillDisk leaves freeMiB of free space.
+func fillDisk(t *testing.T, node *harness.Process, freeMiB int64) {
+	t.Helper()
+	var usage unix.Statfs_t
+	require.NoError(t, unix.Statfs(node.DataDir, &usage))
+	require.NoError(t, os.WriteFile(filepath.Join(node.DataDir, "filler"), make([]byte, int64(usage.Bavail)*usage.Bsize-freeMiB<<20), 0o600))
+}
+
 func waitForPressure(t *testing.T, expected float64, nodes ...*harness.Process) {
 	t.Helper()
 	for _, node := range nodes {
@@ -163,9 +171,7 @@ func TestReplacementsDoNotFillTheDisks(t *testing.T) {
 	}
 	require.Equal(t, dns.RcodeSuccess, replaceValue())
 	for _, node := range c.Nodes {
-		var usage unix.Statfs_t
-		require.NoError(t, unix.Statfs(node.DataDir, &usage))
-		require.NoError(t, os.WriteFile(filepath.Join(node.DataDir, "filler"), make([]byte, int64(usage.Bavail)*usage.Bsize-freeMiB<<20), 0o600))
+		fillDisk(t, node, freeMiB)
 	}
 	for range updateCount {
 		if rcode := replaceValue(); rcode != dns.RcodeSuccess {
@@ -184,4 +190,28 @@ func TestReplacementsDoNotFillTheDisks(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The group has room, so only the server's own limit protects its disk.
+func TestOneServerWithAFullDiskKeepsRunningAndCatchesUp(t *testing.T) {
+	const freeMiB, valuesMiB = 7, 3
+	c := startOnSmallDisks(t, harness.ExampleZone)
+	gateway, full, random, data := c.Gateways[0], c.Nodes[0], rand.NewChaCha8([32]byte{}), make([]byte, 20_000)
+	fillDisk(t, full, freeMiB)
+	// The log, the journal and the history of these updates exceed the free space.
+	for index := range valuesMiB << 20 / len(data) {
+		_, _ = random.Read(data)
+		update := harness.NewReplacement(t, "example.", fmt.Sprintf("large%d.example. 300 TYPE65280 \\# %d %x", index, len(data), data))
+		harness.WaitUntil(t, "the update is applied", func() error {
+			require.True(t, full.IsRunning(), "server %d has exited", full.ID)
+			response, err := harness.Exchange("tcp", gateway.DNS, update, &c.File.TSIG)
+			if err == nil && response.Rcode != dns.RcodeSuccess {
+				err = fmt.Errorf("RCODE %s", dns.RcodeToString[response.Rcode])
+			}
+			return err
+		})
+	}
+	full.ExpectAnswer("www.example.", dns.TypeA, "192.0.2.1")
+	require.NoError(t, os.Truncate(filepath.Join(full.DataDir, "filler"), 0))
+	c.WaitUntilHealthy()
 }

@@ -55,6 +55,7 @@ type Disk struct {
 	reader
 	*markerFile
 	space     spaceManager
+	logSpace  logSpace
 	buffers   bufferUsage
 	queue     commitQueue
 	options   Options
@@ -78,6 +79,7 @@ func Open(options Options) (*Disk, error) {
 		options.getDiskUsage = vfs.Default.GetDiskUsage
 	}
 	d := &Disk{options: options, thread: thread, queue: commitQueue{wakeups: make(chan struct{}, 1)}}
+	d.logSpace.getPressure = d.GetPressure
 	if err := d.openDatabase(); err != nil {
 		return nil, errors.Join(err, thread.Close())
 	}
@@ -97,7 +99,7 @@ func (d *Disk) openDatabase() error {
 	if err := os.Chmod(path, 0o700); err != nil { //nolint:gosec // A directory needs its search permission.
 		return err
 	}
-	options := getPebbleOptions(d.options, yieldingFS{vfs.Default, d.thread, d.checkRotation})
+	options := getPebbleOptions(d.options, yieldingFS{vfs.Default, d.thread, d.checkRotation, &d.logSpace})
 	d.scheduler.CompactionScheduler, options.Experimental.CompactionScheduler = options.Experimental.CompactionScheduler, &d.scheduler
 	database, err := pebble.Open(path, options)
 	if err != nil {

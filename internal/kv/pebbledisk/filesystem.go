@@ -16,6 +16,8 @@ import (
 // page cache allocates folios as large as a write, and each later sync then goes through a whole one.
 const maxLogBufferSize = 16 << 10
 
+const logSuffix = ".log"
+
 // yieldingFS keeps the syncs of the files that Pebble writes from delaying lookups. It also keeps the errors of a log rotation from
 // Pebble, whose panic cannot be recovered during a flush.
 type yieldingFS struct {
@@ -23,6 +25,7 @@ type yieldingFS struct {
 	thread *sched.SyncThread
 	// checkRotation returns its argument, unless that is an error of a possible rotation. It does not return then.
 	checkRotation func(error) error
+	logSpace      *logSpace
 }
 
 func (f yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -31,7 +34,14 @@ func (f yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 }
 
 func (f yieldingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.logSpace.isScarce() {
+		if err := f.logSpace.truncateLogs(oldName); err != nil {
+			return f.wrapFile(newName, nil, err)
+		}
+	}
+	f.logSpace.mutex.Lock()
 	file, err := f.FS.ReuseForWrite(oldName, newName, category)
+	f.logSpace.mutex.Unlock()
 	return f.wrapFile(newName, file, err)
 }
 
@@ -46,13 +56,13 @@ func (f yieldingFS) OpenDir(name string) (vfs.File, error) {
 func (f yieldingFS) Unwrap() vfs.FS { return f.FS }
 
 func (f yieldingFS) wrapFile(name string, file vfs.File, err error) (vfs.File, error) {
-	switch isLog := strings.HasSuffix(name, ".log"); {
+	switch isLog := strings.HasSuffix(name, logSuffix); {
 	case err != nil && isLog:
 		return nil, f.checkRotation(err)
 	case err != nil:
 		return nil, err
 	case isLog:
-		return &logFile{File: file, name: name, thread: f.thread, checkRotation: f.checkRotation}, nil
+		return &logFile{File: file, name: name, thread: f.thread, checkRotation: f.checkRotation, space: f.logSpace}, nil
 	default:
 		return yieldingFile{file}, nil
 	}
@@ -75,10 +85,18 @@ type logFile struct {
 	vfs.File
 	name   string
 	thread *sched.SyncThread
+	space  *logSpace
 	buffer []byte
 	// err is the first error of a write or a sync. After it, only a rotation calls SyncData or Close.
 	err           error
 	checkRotation func(error) error
+}
+
+func (f *logFile) Preallocate(offset, length int64) error {
+	if f.space.isScarce() {
+		return nil
+	}
+	return f.File.Preallocate(offset, length)
 }
 
 func (f *logFile) Write(data []byte) (int, error) {

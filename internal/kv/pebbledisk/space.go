@@ -3,6 +3,7 @@ package pebbledisk
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 	reservedWriteBuffers = 8
 	// minFreeWriteBuffers covers the two buffers of hasRoomForCompaction, and the writes in flight when they are first refused.
 	minFreeWriteBuffers = 3
+	// maxFullReserve bounds the free space, beside that for a flush, below which the disk is full. It covers the commitQueue.
+	maxFullReserve = maxQueueSize
 	// importMargin exceeds the data of the loads that a server has in flight when they are first refused.
 	importMargin = 32 << 20
 	// reclaimDivisor starts a compaction once that fraction of the tables is known to be deleted.
@@ -119,17 +122,21 @@ func (d *Disk) GetPressure() shard.DiskPressure { return shard.DiskPressure(d.sp
 // can rewrite them all before it deletes any.
 func (d *Disk) measurePressure() {
 	usage, err := d.options.getDiskUsage(d.options.DataDirectory)
-	if err != nil {
+	logs, logErr := d.measureLogs()
+	if err = errors.Join(err, logErr); err != nil {
 		d.options.Logger.Warn("cannot measure the free disk space", "directory", d.options.DataDirectory, "error", err)
 		return
 	}
 	metrics := d.database.Metrics()
-	available := int64(usage.AvailBytes + metrics.DiskSpaceUsage())
+	// Pebble's metrics keep the former size of a truncated log.
+	available := int64(usage.AvailBytes+metrics.DiskSpaceUsage()-metrics.WAL.PhysicalSize-metrics.WAL.ObsoletePhysicalSize) + logs.size
 	required := 2*metrics.Total().TablesSize + reservedWriteBuffers*int64(d.options.MemoryBytes)
 	// A compaction flushes the write buffers, and then copies every table.
 	compactionSize := metrics.Total().TablesSize + 2*int64(metrics.WAL.Size)
 	pressure := shard.DiskHasRoom
 	switch {
+	case int64(usage.AvailBytes) < int64(metrics.WAL.Size)+min(d.getCompactionReserve(), maxFullReserve):
+		pressure = shard.DiskIsFull
 	case int64(usage.AvailBytes) < compactionSize+minFreeWriteBuffers*int64(d.options.MemoryBytes):
 		pressure = shard.DiskRefusesUpdates
 	case available < required:
@@ -144,9 +151,12 @@ func (d *Disk) measurePressure() {
 	}
 	if pressure > previous {
 		d.options.Logger.Warn("the disk is nearly full", "directory", d.options.DataDirectory, "available_bytes", available,
-			"required_bytes", required+importMargin, "refuses_updates", pressure >= shard.DiskRefusesGrowth)
+			"required_bytes", required+importMargin, "refuses_updates", pressure >= shard.DiskRefusesGrowth, "refuses_log_entries", pressure == shard.DiskIsFull)
 	}
 }
+
+// getCompactionReserve returns the space for the writes that arrive during a compaction.
+func (d *Disk) getCompactionReserve() int64 { return 2 * int64(d.options.MemoryBytes) }
 
 // Delete implements shard.Disk.
 func (d *Disk) Delete(key []byte) {
@@ -184,6 +194,9 @@ func (d *Disk) reclaimRanges(ctx context.Context) {
 			return
 		case <-d.space.reclaims:
 		}
+		if err := d.releaseLogs(); err != nil {
+			d.options.Logger.Warn("cannot free the space of obsolete logs", "directory", d.options.DataDirectory, "error", err)
+		}
 		// The tables do not grow while updates are refused, and no estimate counts the deletion of single keys.
 		if d.GetPressure() >= shard.DiskRefusesGrowth && d.space.hasDeletedKeys.Swap(false) {
 			hasDeletedKeys, liveSize = true, 0
@@ -193,7 +206,7 @@ func (d *Disk) reclaimRanges(ctx context.Context) {
 		isMuchDeleted := deletedBytes >= max(uint64(size)/reclaimDivisor, spaceCheckBytes)
 		// New tables also hold log entries that have been truncated since.
 		mayHaveGarbage := hasDeletedKeys || size > compactedSize+compactedSize/reclaimDivisor ||
-			d.GetPressure() == shard.DiskRefusesUpdates && d.database.Metrics().WAL.Size >= spaceCheckBytes
+			d.GetPressure() >= shard.DiskRefusesUpdates && d.database.Metrics().WAL.Size >= spaceCheckBytes
 		if !isMuchDeleted && (!mayHaveGarbage || !d.space.isTight.Load()) {
 			continue
 		}
@@ -218,7 +231,11 @@ func (d *Disk) reclaimRanges(ctx context.Context) {
 func (d *Disk) hasRoomForCompaction(ctx context.Context, tableSize int64, liveSize *int64) bool {
 	usage, err := d.options.getDiskUsage(d.options.DataDirectory)
 	unflushedSize := int64(d.database.Metrics().WAL.Size)
-	room := int64(usage.AvailBytes) - 2*int64(d.options.MemoryBytes) - unflushedSize
+	reserve := d.getCompactionReserve()
+	if d.GetPressure() == shard.DiskIsFull {
+		reserve = min(reserve, spaceCheckBytes) // The server takes no log entries.
+	}
+	room := int64(usage.AvailBytes) - reserve - unflushedSize
 	if err != nil || room >= tableSize+unflushedSize {
 		return err == nil
 	}

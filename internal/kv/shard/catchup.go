@@ -53,7 +53,7 @@ const (
 )
 
 func (c *catchUp) start(source RaftID, term uint64) {
-	if c.store.Phase == Following && c.term != term {
+	if c.store.Phase == Following && c.term != term && !c.store.isFull() {
 		c.source, c.term, c.request = source, term, changesRequest{ReceiptsAfter: c.store.Applied}
 		c.requestChanges(max(c.store.Applied, c.store.Base))
 	}
@@ -74,7 +74,7 @@ func (c *catchUp) sendChangesRequest() {
 func (c *catchUp) tick() (isBusy bool) {
 	switch {
 	case !c.isRunning():
-	case c.term != c.raft.getTerm():
+	case c.term != c.raft.getTerm() || c.store.isFull():
 		c.stop()
 	case c.env.now-c.sentAt >= c.env.tuning.getSlowTick()/2 && c.env.pageLink.isIdle(c.env.now, c.sentAt):
 		c.isQueued = true
@@ -159,7 +159,7 @@ func (s *replicaStore) encodeSnapshot() []byte {
 }
 
 func (c *catchUp) handleChanges(from RaftID, page *changes) error {
-	if !c.isRunning() || page.Nonce != c.request.Nonce || page.Term != c.term || c.term != c.raft.getTerm() {
+	if !c.isRunning() || page.Nonce != c.request.Nonce || page.Term != c.term || c.term != c.raft.getTerm() || c.store.isFull() {
 		c.env.pageLink.recordDelivery(c.env.now, 0)
 		return nil
 	}

@@ -24,10 +24,43 @@ const (
 	// DiskRefusesUpdates on a quorum makes the leader refuse every update. Even a deletion adds a log entry, a journal
 	// record and history, whose space only a compaction returns.
 	DiskRefusesUpdates
+	// DiskIsFull protects a member whose group still has room. It takes no log entries of data shards, as if they were lost,
+	// and gives up its leaderships. It keeps answering lookups, and catches up once it has room.
+	DiskIsFull
 )
 
 // ReportDiskPressure makes the next Flush tell the leaders of idle shards too that the disk's pressure has changed.
 func (h *Host) ReportDiskPressure() { h.hasOtherInput = true }
+
+// isFull reports whether the member must store no further writes. The catalog is exempt, because its deletions of zones make room.
+func (s *replicaStore) isFull() bool {
+	return s.shard != kv.CatalogShard && s.server.disk.GetPressure() == DiskIsFull
+}
+
+// trackFullDisk runs at each tick.
+func (s *serverStore) trackFullDisk() {
+	if s.disk.GetPressure() != DiskIsFull {
+		s.fullSince = 0
+	} else if s.fullSince == 0 {
+		s.fullSince = s.env.now
+	}
+}
+
+// hasUnusableDisk reports whether the disk is stalled, or has been full for as long. The groups then replace the server.
+func (s *serverStore) hasUnusableDisk() bool {
+	return s.isDiskStalled() || s.fullSince != 0 && s.env.now-s.fullSince >= stallSlowTicks*s.env.tuning.getSlowTick()
+}
+
+// findSuccessorOfFull returns the responsive voter that has applied the most among those whose disks are not full, or 0.
+func (t *progressTracker) findSuccessorOfFull() (successor RaftID) {
+	var applied kv.Index
+	for _, voter := range t.store.Membership.Voters {
+		if peer := t.getPeer(voter.ID); peer.DiskPressure != DiskIsFull && peer.Serving && t.isResponsive(peer) && peer.Applied >= applied {
+			successor, applied = voter.ID, peer.Applied
+		}
+	}
+	return successor
+}
 
 func getZone(write *kv.Write) kv.ZoneID {
 	if len(write.Items) > 0 {
@@ -39,6 +72,9 @@ func getZone(write *kv.Write) kv.ZoneID {
 // updatePressure takes the last reports of the home group and of the cells. cells may be nil.
 func (p *writePipeline) updatePressure(cells *cellGate) {
 	p.quorumPressure, p.isCellShortOfMemory = p.progress.getQuorumPressure(), false
+	if p.store.isFull() {
+		p.quorumPressure = DiskIsFull
+	}
 	if cells != nil {
 		ofAnyMember, ofQuorum := cells.GetPressure(p.env.now)
 		p.quorumPressure, p.isCellShortOfMemory = max(p.quorumPressure, DiskPressure(ofQuorum)), ofAnyMember != cellwire.HasMemory
@@ -66,7 +102,7 @@ func (p *writePipeline) hasRoomForLargeWrite() bool {
 }
 
 // getQuorumPressure returns the lowest pressure that the fullest member of a live quorum has, or DiskHasRoom without
-// such a quorum. A minority with full disks may stop. The leader then protects each of the remaining members.
+// such a quorum. A minority with full disks takes no entries. The leader then protects each of the remaining members.
 func (t *progressTracker) getQuorumPressure() DiskPressure {
 	pressures := make([]DiskPressure, 0, kv.GroupSize)
 	for _, voter := range t.store.Membership.Voters {

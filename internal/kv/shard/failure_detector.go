@@ -9,7 +9,7 @@ func (h *Host) detectFailures() {
 		h.failures.ClearSuspects()
 		return
 	}
-	if h.isDiskStalled() {
+	if h.hasUnusableDisk() {
 		h.failures.RecordStalledDisk(h.now)
 	}
 	if h.failures.Update(h.now) {

@@ -79,7 +79,7 @@ func (h *Host) handleMessage(from kv.ServerID, sender diskPosition, m *message) 
 	case m.RelayedResponse != nil:
 		return h.handleRelayedResponse(m.RelayedResponse)
 	case m.Ping != nil:
-		if !h.isDiskStalled() {
+		if !h.hasUnusableDisk() {
 			h.sendWithLoad(from, message{Pong: m.Ping})
 		}
 	case m.ArbiterQuery != nil:
@@ -224,6 +224,7 @@ func (h *Host) tick() {
 	h.lag += (lateness - h.lag) / lagSmoothing
 	h.hasWarmedCache = false
 	h.updateDemotion()
+	h.trackFullDisk()
 	h.detectFailures()
 	h.updateEstimates()
 	h.sendRemainingTime()

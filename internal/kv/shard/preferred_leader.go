@@ -15,10 +15,13 @@ func (s *replicaStore) isPreferredLeader() bool {
 // findBetterLeader returns the voter that should take the shard over, or 0.
 func (l *leader) findBetterLeader() RaftID {
 	env, voters := l.env, &l.store.Membership.Voters
-	if env.demotion.IsDemoted(env.now) {
+	if isFull := l.store.isFull(); isFull || env.demotion.IsDemoted(env.now) {
 		// Writes wait during a transfer, so one that fails is not repeated at once.
 		if l.transferEnd != 0 && env.now < l.transferEnd+env.tuning.getSlowTick() {
 			return 0
+		}
+		if isFull {
+			return l.progress.findSuccessorOfFull()
 		}
 		return l.findSuccessorOfDemoted()
 	}

@@ -145,6 +145,9 @@ func (r *replica) step(m *raftpb.Message) {
 		r.follower.lastAcknowledgement = logPosition{}
 	case raftpb.MsgApp:
 		r.follower.recordLeaderContact(m.GetTerm())
+		if len(m.GetEntries()) > 0 && r.store.isFull() {
+			return
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.follower.expireLeaderLease()
 		r.resumeHeartbeats()

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/zonepurge"
@@ -23,6 +24,8 @@ type serverStore struct {
 	memory           memoryPressure
 	rollbackDetector rollbackDetector
 	purger           zonepurge.Purger
+	// fullSince is the first tick of the present period of DiskIsFull, or 0.
+	fullSince time.Duration
 	// err is the first disk error. After it the host neither sends nor acknowledges.
 	err error
 

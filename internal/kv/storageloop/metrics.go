@@ -30,7 +30,7 @@ func (r *Runner) WriteMetrics(out metrics.Writer) {
 	out.WriteCounter("cell_feed_report_microseconds_total", "Sum of the round trips of those reports.", cells.ReportMicroseconds.Load())
 	out.WriteCounter("cell_feed_fill_starts_total", "Requests to a member of a cell that it start a fill.", cells.Fills.Load())
 	out.WriteCounter("cell_fill_sent_bytes_total", "Record bytes sent to members of cells that are being filled.", host.Counters.FillBytesSent.Load())
-	out.WriteGauge("disk_pressure", "1 if the free disk space is too small for imports, 2 if also for updates that add data, 3 if for all, else 0.",
+	out.WriteGauge("disk_pressure", "1 if the free disk space is too small for imports, 2 if also for updates that add data, 3 if for all, 4 if full, else 0.",
 		float64(r.disk.Load().GetPressure()))
 	ctx, cancel := context.WithTimeout(context.Background(), collectTimeout)
 	defer cancel()

@@ -163,7 +163,7 @@ type ServerStatus struct {
 	IsDraining bool   `json:"draining"`
 	// AwaitedServers lists the servers whose answers this one needs after a reboot, before it resumes.
 	AwaitedServers []kv.ServerID `json:"awaited_servers,omitempty"`
-	// DiskPressure is 1 if the free disk space is too small for imports, 2 if also for updates that add data, and 3 if for all.
+	// DiskPressure is 1 if the free disk space is too small for imports, 2 if also for updates that add data, 3 if for all, and 4 if full.
 	DiskPressure shard.DiskPressure `json:"disk_pressure"`
 	// IsShortOfMemory says that the server takes no import and no further shard.
 	IsShortOfMemory bool `json:"short_of_memory,omitempty"`

@@ -121,3 +121,50 @@ func TestLastThreeMembersKeepTheirDiskSpace(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.NoError(t, c.submitOfClass(kv.ClassClient, 200))
 }
+
+// A is the leader at the start.
+func TestMembersWithFullDisksTakeNoEntriesUntilTheyHaveRoom(t *testing.T) {
+	c := newCluster(t)
+	c.write()
+	c.setPressure(shard.DiskIsFull, c.A, c.B)
+	c.RunFor(5 * time.Second)
+	appliedByA, appliedByB := getStatus(c.A).Applied, getStatus(c.B).Applied
+	for range 30 {
+		require.NotContains(t, []kv.ServerID{c.A.ID, c.B.ID}, c.getLeader().ID)
+		c.write()
+		c.RunFor(time.Second)
+	}
+	require.Equal(t, appliedByA, getStatus(c.A).Applied)
+	require.Equal(t, appliedByB, getStatus(c.B).Applied)
+
+	c.setPressure(shard.DiskHasRoom, c.A, c.B)
+	c.AwaitConvergence()
+	c.verify()
+}
+
+func TestMemberWithAFullDiskPostponesItsCatchUp(t *testing.T) {
+	c := newCluster(t)
+	c.setPressure(shard.DiskIsFull, c.E)
+	applied := getStatus(c.E).Applied
+	c.truncateLogPast(c.E)
+	c.connect(c.Servers...)
+	c.RunFor(5 * time.Second)
+	require.Equal(t, applied, getStatus(c.E).Applied)
+
+	c.setPressure(shard.DiskHasRoom, c.E)
+	c.AwaitConvergence()
+	c.verify()
+}
+
+func TestMemberWhoseDiskStaysFullIsReplaced(t *testing.T) {
+	c := newEvacuatingCluster(t)
+	c.startWriting()
+	c.setPressure(shard.DiskIsFull, c.B)
+	c.RunFor(3 * time.Second)
+	c.setPressure(shard.DiskHasRoom, c.B)
+	c.requireEpochAfter(30*time.Second, 0)
+
+	c.setPressure(shard.DiskIsFull, c.B)
+	c.RunFor(30 * time.Second)
+	require.False(t, c.isMember(c.B))
+}
