@@ -21,10 +21,24 @@ The aborts of 50,000 refused transactions also filled the last 3 MiB. After a re
 
 **Not chosen.** Counting the journal as growth refuses every update at the second level, even the correction of one address, and leaves the renewals' history unbounded.
 Dropping the history at the second level interrupts it in every round, so no transfer would succeed under load.
-Refusing updates for one full member would let one disk stop its shards, so a minority can still fill up and exit.
+Refusing updates for one full member would let one disk stop its shards.
 
 **Measured** on the first version. The original load for 120 s, on 3 busy cores: 5,601 updates applied and 32 refused in an unsigned zone, and 2,410 and 286 in a signed one. No server exited.
 
-**Tests.** `TestReplacementsDoNotFillTheDisks`, `TestDisksThatCannotCompactRefuseReplacements`, `TestLastThreeMembersKeepTheirDiskSpace`,
+**The second cause: obsolete logs.** With 16 copies of the process test on 8 busy cores, 26 of 100 runs still failed. In 4 a server exited, and in 22 updates never resumed.
+Pebble preallocates each write-ahead log (2.2 MiB here), and keeps up to five obsolete ones for reuse. A flush that falls behind adds a log, and its space never returns.
+A listing showed two or three logs on most servers. The failing ones reported 9 MB instead of 13 MB as available, which matches four. Such a server stays at the third level, and has no room to compact.
+Three of them refuse updates for good. One alone keeps taking its group's writes until a flush fails. The first guess, a member that is merely ahead in its cycle, explained only the exit.
+
+From the third level on, a server now flushes, truncates the obsolete logs, and preallocates none. Disabling the reuse altogether was not chosen, because each sync would then write file metadata.
+
+**A full minority.** A fourth level begins at 4 MiB beside the unflushed writes. The member drops appends and catch-up pages of data shards, which Raft treats as a loss, and transfers its leaderships.
+It may then compact into all but 1 MiB. After 8 s it counts as failed, as with a stalled disk, because the others keep full copies for it. The catalog is exempt, so a zone can be deleted.
+Dropping appends at the third level was not chosen: a whole group at that level must still commit serials. Retrying a failed flush was not either, because the next write of the log fails too, and Pebble cannot continue after that.
+A server still exits if another program takes the last 4 MiB, or if a compaction that Pebble starts by itself does not fit. Under the same load, the process test then passed 120 of 120 runs.
+
+**Tests.** `TestOneServerWithAFullDiskKeepsRunningAndCatchesUp`, `TestLogsKeepNoUnusedSpaceWhileUpdatesAreRefused`, `TestMembersWithFullDisksTakeNoEntriesUntilTheyHaveRoom`,
+`TestMemberWithAFullDiskPostponesItsCatchUp`, `TestMemberWhoseDiskStaysFullIsReplaced`,
+`TestReplacementsDoNotFillTheDisks`, `TestDisksThatCannotCompactRefuseReplacements`, `TestLastThreeMembersKeepTheirDiskSpace`,
 `TestQuorumWithoutMemoryForTheLogRefusesReplacements`, `TestUpdatesAreRefusedUntilTheWriteBuffersHaveRoom`, `TestRefusedTransactionsWriteNothingAfterTheFirst`,
 `TestNewHistoryReplacesTheOldestOnFullDisks` and `TestHistoryWithoutSpaceForcesAFullTransfer`.
