@@ -639,3 +639,12 @@ timed out for that reason. Floods were not repeated in this check.
 `TestZoneChangesDuringFaults` reported "value was not written". The import had printed its success, but the test recorded it as not
 applied: its random kill timer ended as the command exited with 0, and `os/exec` then returns the context's error. The test now
 decides by the exit code, so that import must be visible.
+
+## Offloading, foreign fills, renewal on the shards and the faster takeover
+
+A tester who wrote none of these ran 14 scenarios on real processes with the fault suite's recorder. Commit 30d47efb passed with 1,104,827 operations and 252 faults, and commit 48332e4a with 637,131 and 207.
+No update was lost and no answer was wrong. The scenarios covered starved servers, stale answers, withdrawn keys, fills after the loss of whole cells, a catalog from a neighbor, resent and contended updates,
+killed imports, a rolling upgrade from 2f04df9, signing, renewal beside a rollover, killed sequencers, and backlogs on both sides of 256 MiB. The checks caught five of five planted violations.
+
+With the race detector on saturated cores, the renewal exceeded its 2 minutes and the fills did not end in 8. Neither was traced, and no race was reported.
+Not checked: lost unsynced writes, distance, and imports on nearly full disks. From reading only, a record that moves to another page after a renewal's pin keeps its old signature until the next scan.
