@@ -8,7 +8,7 @@
 IFS=, read -ra round_trips <<<"$ROUND_TRIPS"
 cell_count=${#round_trips[@]} exit_status=0
 readonly whole_site=(--scope cells --domains '0,1,2,3,4') middle_cell=$(((cell_count + 1) / 2))
-require_programs nsenter pgrep
+require_programs nsenter pgrep dig unbound
 
 # start_case ARGUMENT... starts `bench attack` for the case in $name.
 start_case() {
@@ -38,7 +38,6 @@ run_two_domains() { run_case --attack pause --domains 0,1; }
 run_cut_off() { run_case --attack cut-off "${whole_site[@]}" --target-cells "$cell_count" --target-rate 2000; }
 run_paused_and_cut_off() { run_case --attack pause-then-cut-off "${whole_site[@]}" --target-cells 2 --target-rate 2000; }
 run_scattered() { run_case --attack pause --scope cells --targets scattered --random 40 --target-seed "${SEED:-1}"; }
-run_core_killed() { run_case --attack kill --scope core --domains 0,1,2,3,4 --duration "${CORE_OUTAGE:-$DURATION}"; }
 
 run_flood() {
   run_case --attack flood-reference --flood-rate "$FLOOD_RATE" "${whole_site[@]}" --target-cells "$middle_cell" --before "$DURATION"
@@ -50,6 +49,54 @@ run_flood() {
 }
 
 run_inside() { nsenter --net --target "$namespace_pid" "$@"; }
+
+# wait_for_load waits until the case in $name has started its load, and sets cluster_file and namespace_pid.
+wait_for_load() {
+  wait_until grep --quiet unanswered "$OUTPUT_DIRECTORY/$name.txt"
+  cluster_file=$(find "$work_directory" -name cluster.json) namespace_pid=$(pgrep --parent "$last_pid")
+}
+
+# count_validations sends the queries in the file $1 to a new Unbound that asks all cells, and counts the responses by rcode and AD flag.
+count_validations() {
+  local servers unbound_pid port=26998
+  mapfile -t servers < <(jq --raw-output '.cells[].servers[].dns | sub(":"; "@")' "$cluster_file")
+  run_inside dig +noall +answer "@${servers[0]%@*}" -p "${servers[0]#*@}" bench.test. DNSKEY >"$work_directory/anchors"
+  cat >"$work_directory/unbound.conf" <<CONFIG
+server:
+  interface: 127.0.0.1@$port
+  do-not-query-localhost: no
+  local-zone: "test." nodefault
+  qname-minimisation: no
+  aggressive-nsec: no
+  username: ""
+  chroot: ""
+  pidfile: ""
+  use-syslog: no
+  trust-anchor-file: "$work_directory/anchors"
+stub-zone:
+  name: bench.test.
+$(printf '  stub-addr: %s\n' "${servers[@]}")
+CONFIG
+  nsenter --net --target "$namespace_pid" unbound -d -c "$work_directory/unbound.conf" 2>"$OUTPUT_DIRECTORY/unbound.log" &
+  unbound_pid=$!
+  last_pid=$unbound_pid wait_until grep --quiet 'start of service' "$OUTPUT_DIRECTORY/unbound.log"
+  echo "Unbound's responses to $(wc --lines <"$1") queries:"
+  run_inside timeout 18 dig +noall +comments +dnssec +tries=1 +time=1 @127.0.0.1 -p "$port" -f "$1" |
+    awk '/status:/ { rcode = $6 } /^;; flags:/ { count[rcode (/ ad[ ;]/ ? " with" : " without") " AD"]++ } END { for (key in count) print count[key], key }' || exit_status=1
+  kill "$unbound_pid"
+}
+
+# run_core_killed also validates 200 DS records and 200 denials in 20 s by which it extends CORE_OUTAGE. With opt-out, a valid denial has no AD flag.
+run_core_killed() {
+  local outage=${CORE_OUTAGE:-$DURATION}
+  generate_zone "$work_directory/bench.zone"
+  awk '$2 == "DS" && count++ < 200 { print $1 ".bench.test. DS"; print "absent-" $1 ".bench.test. A" }' "$work_directory/bench.zone" >"$work_directory/queries"
+  start_case --attack kill --scope core --domains 0,1,2,3,4 --duration "${outage}20s"
+  wait_for_load
+  sleep 4s "$outage"
+  count_validations "$work_directory/queries"
+  finish_case
+}
 
 # time_command ARGUMENT... runs a stripedns command in the cluster, and prints its duration.
 time_command() {
@@ -64,8 +111,7 @@ run_lossy() {
   (cd "$repository" && go build -o "$work_directory/seriallag" ./benchmarks/seriallag)
   NAMES=${IMPORT_NAMES:-50000} generate_zone "$zone_file" --origin second.test.
   ROUND_TRIPS=${ROUND_TRIPS%,*},400ms start_case --attack none --scope core --domains 0 --update-pattern two-name --site-loss 1 --timeout 5s --duration "${LOSSY_DURATION:-60s}"
-  wait_until grep --quiet unanswered "$OUTPUT_DIRECTORY/$name.txt"
-  cluster_file=$(find "$work_directory" -name cluster.json) namespace_pid=$(pgrep --parent "$last_pid")
+  wait_for_load
   read -r server key_name secret < <(jq --raw-output '"\(.nodes[2].dns) \(.tsig.name) \(.tsig.secret)"' "$cluster_file")
   run_inside "$work_directory/seriallag" -server "$server" -key-name "$key_name" -secret "$secret" -rate 20 -duration 10s || exit_status=1
   time_command zone import "$zone_file"
