@@ -52,4 +52,15 @@ The first, third and last second had a p99 of 35 to 410 ms with both builds, pro
 
 The polls alone ran at 111,000 lookups a second on 32 cores, for 6 s. In the one round in which the host withheld little CPU time, p50 fell from 8.7 to 6.8 ms and p99 from 21.5 to 18.9 ms with 1,000 updates a second, and the CPU time
 rose from 50 to 60 µs. Without updates, p99 was 13.3 ms at 38 µs. In the two other rounds the guest waited 65 to 236 s for its host, and p99 was 40 to 590 ms with both builds.
-The final build has not run at that rate, so **the target of 15 ms with updates is not shown.**
+The next section has later runs at that rate.
+
+## One cell on 32 idle cores
+
+These are three alternating runs of the [documented command](../docs/performance.md#under-attack). No lookup or update failed. **Two of the three runs miss the target of 15 ms,** by up to 1.1 ms.
+The p50 alone is nearly half of the target. These runs did not measure where that time goes.
+
+| Figure, ms | Commit 16420adb | Commit 0942ffab |
+| --- | --- | --- |
+| p50 | 9.7 / 9.5 / 9.0 | 6.8 / 6.8 / 7.0 |
+| p99 | 21.0 / 20.5 / 18.9 | 15.9 / 14.6 / 16.1 |
+| p99 of the worst second | 31.2 / 27.6 / 23.0 | 24.6 / 23.6 / 23.6 |

@@ -62,7 +62,22 @@ of a busy machine. The runs alternate, and the later ones were short of CPU time
 | Knot's full transfers | 1 / 1 / 1 | 1 / 1 / 1 |
 | Serials by which Knot lags at the end | 11 / 8 / 30 | 5 / 6 / 10 |
 
-**Neither target is shown at 20,000 updates a second.**
+## At 20,000 updates a second
+
+**Both targets are missed.** Commit 0942ffab ran twice on 32 cores, with `NODES=15 UPDATE_RATE=20000`, `--cores-per-domain 5`, 30 measured seconds and the other settings above.
+In the second run, the guest waited 310 CPU-seconds for its host, against 1 in the first.
+
+| Figure | Two runs |
+| --- | --- |
+| Updates acknowledged within 2 s | 85% / 69% |
+| Median time until the acknowledgement, ms | 573 / 1,114 |
+| Serial within 2 s, from 12 s after the pause | 1.7% / 0.01% |
+| Serials in those 30 s, and mean delay | 22, 3.6 s / 8, 17.5 s |
+| Median time until an IXFR has delivered an update, s | 7.7 / 22 |
+| Transfers that the new Knot completed in 30 s | 0 / 0 |
+
+The cluster is overloaded: it does not acknowledge the offered rate, and a round of the sequencer takes 1.4 s even in the first run.
+In the second run, Knot's refresh failed, with its next attempt over 5 minutes later. The cause of that failure has not been traced.
 
 ## Not built
 
