@@ -188,11 +188,13 @@ func TestEditedExportKeepsLaterUpdates(t *testing.T) {
 func TestTruncatedInputIsRefused(t *testing.T) {
 	text := apexText + "$GENERATE 1-100 d$ NS ns.example.\nlast NS ns.example.net.\n"
 	runTest(t, text, func(f *fixture) {
-		exported := export(f.t, f.client)
+		// The order of an export is random, so a cut before its last record could remove the apex.
+		exported := strings.Replace(export(f.t, f.client), "ns.example.net.\n", "ns.other.\n", 1)
+		lastLineOffset := strings.LastIndex(strings.TrimSuffix(exported, "\n"), "\n") + 1
 		for input, expected := range map[string]error{
-			strings.Replace(text, "1-100", "1-80", 1):                               zoneio.ErrLargeReduction,
-			strings.TrimSuffix(text, "et.\n"):                                       zoneio.ErrTruncatedRecord,
-			exported[:strings.LastIndex(exported, "ns.example.\n")] + "ns.other.\n": zoneio.ErrIncompleteExport,
+			strings.Replace(text, "1-100", "1-80", 1): zoneio.ErrLargeReduction,
+			strings.TrimSuffix(text, "et.\n"):         zoneio.ErrTruncatedRecord,
+			exported[:lastLineOffset]:                 zoneio.ErrIncompleteExport,
 		} {
 			_, err := f.makePlan(input, Options{Options: zoneio.Options{AcceptRisk: refuseRisk}})
 			require.ErrorIs(f.t, err, expected)
