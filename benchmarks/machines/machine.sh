@@ -36,6 +36,7 @@
 # `hot` for the Zipf exponent 1.38, which gives the top name 28% of the lookups, and `smooth` to send every 150 µs and not every 2 ms.
 #
 # IMPORTERS (default "0 1 2 ...") lists the machine that imports each build. The first one also checks the cluster's health.
+# With CELLS_START_LATER set, the import does not wait for the cells. Their machines are then needed only once it has ended.
 # PROFILE lists the machines that save a CPU profile of each step. STEP_SECONDS (default 12) is the default duration of a step.
 # ZONE_FLAGS go to `bench generate` and `bench run`, RUN_FLAGS only to the latter, and LIMIT_FLAGS to `machinetool limit`.
 # A BUILD whose name contains "plain" has the plain workload, and the others have the registry workload. One whose name
@@ -114,8 +115,9 @@ record_import_phases() {
 import_zone() {
   local sign_flags=()
   [[ $build == *scattered* ]] && sign_flags=(--colocate=false)
-  wait_until_healthy 3m || return
-  record_phase "the empty cluster is healthy"
+  # A cluster is not healthy without its cells, so the core then gets a fixed time for its elections.
+  if [[ -v CELLS_START_LATER ]]; then sleep 10; else wait_until_healthy 3m || return; fi
+  record_phase "the import starts"
   # The replacement of a signed zone is signed while it is imported, which saves an export.
   if [[ $build != *plain* ]]; then
     "$bundle/generator" bench generate --names 1 | run_admin_command zone import - || return
@@ -123,7 +125,7 @@ import_zone() {
   fi
   "$bundle/generator" bench generate "${zone_flags[@]}" | run_admin_command zone import --replace --force - 2>&1 | record_import_phases || return
   record_phase "the zone is imported"
-  wait_until_healthy 5m || return
+  wait_until_healthy 20m || return
   record_phase "the loaded cluster is healthy"
 }
 
