@@ -61,7 +61,7 @@ type Catalog struct {
 	credentialOperations
 	fleetOperations
 	zoneOperations
-	markers zone.MarkerCache
+	splitRecords zone.SplitRecordCache
 }
 
 // credentialOperations changes keys and tokens.

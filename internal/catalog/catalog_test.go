@@ -91,7 +91,7 @@ func TestAbortExpired(t *testing.T) {
 	if state := f.readState(); len(state.Stagings) != 2 || state.IsZoneDead(staged.ID) {
 		t.Fatalf("stagings before the deadline = %v, expected 2", state.Stagings)
 	}
-	f.now = f.now.Add(catalog.StagingLease + time.Second)
+	f.now = f.now.Add(catalog.ReservationTimeout + time.Second)
 	f.requireError(controller.AbortExpired(t.Context()), nil)
 	if state := f.readState(); len(state.Stagings)+len(state.ListPendingChanges()) != 0 || !state.IsZoneDead(staged.ID) {
 		t.Fatalf("state after the deadline = %+v, expected nothing in progress", state)
@@ -185,13 +185,13 @@ func TestRecordedFlagIsNotWritableUntilPublished(t *testing.T) {
 	f := newFixture(t)
 	crashed, writer, name := f.startProcess(), f.startProcess(), f.parseName("example.")
 	f.requireError(f.createZone(crashed, "example.", false), nil)
-	id, requirements := crashed.GetState().FindZone(name).ID, &catalog.WriteRequirements{FlaggedAnchors: []catalog.Name{name}}
+	id, requirements := crashed.GetState().FindZone(name).ID, &catalog.WriteRequirements{FlaggedSplitPoints: []catalog.Name{name}}
 	crashAtPublication(crashed)
 	f.requireError(crashed.PrepareWrite(t.Context(), id, requirements), kv.ErrUnknownOutcome)
 	state, err := writer.Refresh(t.Context())
 	f.requireError(err, nil)
 	flagged := state.FindZone(name)
-	if !flagged.Layout.Anchors[string(name)] || writer.IsWritable(flagged, requirements) {
+	if !flagged.Layout.SplitPoints[string(name)] || writer.IsWritable(flagged, requirements) {
 		t.Fatalf("zone = %+v, expected a recorded flag that is not writable", flagged)
 	}
 	f.requireError(writer.PrepareWrite(t.Context(), id, requirements), nil)

@@ -13,9 +13,9 @@ import (
 // runs from the first observation of the stored value. A time that must outlast the process comes from ReadAgreedTime.
 
 // observationRetention is how long a value that is no longer observed stays in observations. It exceeds every timeout.
-const observationRetention = 5 * StagingLease
+const observationRetention = 5 * ReservationTimeout
 
-// observedValue identifies a barrier, a pending change, one renewal of a lease, or, with version 0, a step of a rotation.
+// observedValue identifies a barrier, a pending change, one renewal of a reservation, or, with version 0, a step of a rotation.
 type observedValue struct {
 	version  kv.CatalogVersion
 	storedAt UnixMilli

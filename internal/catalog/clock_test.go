@@ -65,7 +65,7 @@ func TestLeaseAndChangeTimeoutsIgnoreClockOffsets(t *testing.T) {
 		for range 10 {
 			require.NoError(t, staged.Renew(t.Context()))
 			f.abortExpiredAfter(controller, 0)
-			require.Len(t, f.abortExpiredAfter(controller, catalog.StagingLease-time.Second).Stagings, 1, "offset %v", offset)
+			require.Len(t, f.abortExpiredAfter(controller, catalog.ReservationTimeout-time.Second).Stagings, 1, "offset %v", offset)
 		}
 		require.Empty(t, f.abortExpiredAfter(controller, 2*time.Second).Stagings, "offset %v", offset)
 	}

@@ -96,7 +96,7 @@ type colocateZone struct{ Zone ColocatedZone }
 func (c *colocateZone) apply(state *State) error {
 	switch {
 	case state.findStaging(c.Zone.ID) < 0:
-		return fmt.Errorf("the lease of the import expired: %w", ErrAborted)
+		return fmt.Errorf("the reservation of the import expired: %w", ErrAborted)
 	case state.IsColocatedZone(c.Zone.ID):
 		return errUnchanged
 	}

@@ -73,7 +73,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[setProtection](),
 	reflect.TypeFor[unfreezeOriginal](),
 	reflect.TypeFor[recordHints](),
-	reflect.TypeFor[mirrorMarker](),
+	reflect.TypeFor[mirrorSplitRecord](),
 	reflect.TypeFor[addGateway](),
 	reflect.TypeFor[removeGateway](),
 	// Format 4:

@@ -40,7 +40,7 @@ func (c *gatewayCommand) apply(state *State) error {
 func isAllowedForGateway(entry command) bool {
 	switch typed := entry.(type) {
 	case *prepareWrite, *lockSOA, *cacheSOA, *raiseMaxTTL, *raiseBarrier, *releaseBarrier, *raiseBarriers, *releaseBarriers,
-		*renewStaging, *abortStaging, *commitChange, *abortChange, *recordPublication, *unfreezeOriginal, *mirrorMarker:
+		*renewStaging, *abortStaging, *commitChange, *abortChange, *recordPublication, *unfreezeOriginal, *mirrorSplitRecord:
 		return true
 	case *authoredCommand:
 		inner, err := decodeCommand(typed.Command)

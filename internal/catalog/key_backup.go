@@ -14,8 +14,8 @@ const (
 	maxDeletedEntries = 128
 	// keyBackupsPerCommand keeps a recordKeyBackups command below maxCommandSize.
 	keyBackupsPerCommand = 128
-	// phasesMarker is in each KeyBackup.Keys that has phase digests. Earlier builds have recorded none.
-	phasesMarker KeyDigest = 0
+	// phasesSentinel is in each KeyBackup.Keys that has phase digests. Earlier builds have recorded none.
+	phasesSentinel KeyDigest = 0
 )
 
 // KeyDigest identifies a public key, or a public key in one phase.
@@ -24,7 +24,7 @@ type KeyDigest uint64
 // KeyBackup describes the newest backup that is known to hold keys of a zone.
 type KeyBackup struct {
 	Zone Name
-	// Keys has the result of Signing.ListKeyDigests, the phase digests and the markers. One list holds all, so that every build stores them.
+	// Keys has the result of Signing.ListKeyDigests, the phase digests and the split records. One list holds all, so that every build stores them.
 	Keys []KeyDigest
 	// CreatedAt is the time of the backup, or that of its restore if the cluster may have reverted its own keys to those of the backup.
 	CreatedAt UnixMilli
@@ -37,7 +37,7 @@ type KeyBackup struct {
 // NewKeyBackup describes a backup that the cluster clusterID has made of a zone with the keys saved.
 func NewKeyBackup(name Name, saved *Signing, clusterID string, createdAt UnixMilli) KeyBackup {
 	return KeyBackup{
-		Zone: name, Keys: slices.Concat(saved.ListKeyDigests(), saved.listPhaseDigests(), []KeyDigest{phasesMarker}),
+		Zone: name, Keys: slices.Concat(saved.ListKeyDigests(), saved.listPhaseDigests(), []KeyDigest{phasesSentinel}),
 		CreatedAt: createdAt, ClusterID: clusterID, ManualKeys: saved.listManualKeyDigests(),
 	}
 }
@@ -45,14 +45,14 @@ func NewKeyBackup(name Name, saved *Signing, clusterID string, createdAt UnixMil
 // Matches reports whether signing has the keys of the backup, except for the automatic steps of the rollovers that were under way in it.
 // It is false after a command that changes the keys, and after the start of a scheduled rollover.
 func (b *KeyBackup) Matches(signing *Signing) bool {
-	if b.hasCommandMarker() {
+	if b.hasCommandSentinel() {
 		return false
 	}
 	published, manual := signing.ListKeyDigests(), b.ManualKeys
 	if len(manual) == 0 {
 		manual = b.Keys
 	}
-	if !slices.Contains(b.Keys, phasesMarker) {
+	if !slices.Contains(b.Keys, phasesSentinel) {
 		return containsAllDigests(b.Keys, published) && containsAllDigests(published, manual)
 	}
 	return containsAllDigests(b.Keys, signing.listPhaseDigests()) && containsAllDigests(published, manual)
@@ -133,10 +133,10 @@ func (o *zoneOperations) RecordKeyBackups(ctx context.Context, backups []KeyBack
 
 // mergeKeyBackup returns the record to store for backup. A zone that still follows the backups of another cluster than that of backup,
 // as in a standby cluster that makes its own, keeps its record. That only gains the served keys that backup holds.
-// The commandMarker passes on to the record unless isOwn, because only the cluster's own backup includes the effect of the command.
+// The commandSentinel passes on to the record unless isOwn, because only the cluster's own backup includes the effect of the command.
 func (z *Zone) mergeKeyBackup(backup KeyBackup, isOwn bool) KeyBackup {
-	if z.KeyBackup.hasCommandMarker() {
-		return backup.withCommandMarker(!isOwn)
+	if z.KeyBackup.hasCommandSentinel() {
+		return backup.withCommandSentinel(!isOwn)
 	}
 	if z.Signing == nil || z.KeyBackup == nil || z.KeyBackup.ClusterID == backup.ClusterID || !z.KeyBackup.Matches(z.Signing) {
 		return backup

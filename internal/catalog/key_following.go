@@ -10,19 +10,19 @@ import (
 // A standby cluster follows the keys of later backups until its first own change. The keys alone do not show every such change, so
 // Zone.KeyBackup records it. That record changes in the same catalog command as the keys, so no failure separates the two.
 
-// commandMarker is in KeyBackup.Keys from a command on the zone's keys until a restore takes those of an archive, or a
+// commandSentinel is in KeyBackup.Keys from a command on the zone's keys until a restore takes those of an archive, or a
 // backup of the cluster itself replaces the record.
-const commandMarker KeyDigest = 1
+const commandSentinel KeyDigest = 1
 
-func (b *KeyBackup) hasCommandMarker() bool {
-	return b != nil && slices.Contains(b.Keys, commandMarker)
+func (b *KeyBackup) hasCommandSentinel() bool {
+	return b != nil && slices.Contains(b.Keys, commandSentinel)
 }
 
-func (b *KeyBackup) withCommandMarker(isSet bool) KeyBackup {
+func (b *KeyBackup) withCommandSentinel(isSet bool) KeyBackup {
 	changed := *b
-	changed.Keys = slices.DeleteFunc(slices.Clone(b.Keys), func(digest KeyDigest) bool { return digest == commandMarker })
+	changed.Keys = slices.DeleteFunc(slices.Clone(b.Keys), func(digest KeyDigest) bool { return digest == commandSentinel })
 	if isSet {
-		changed.Keys = append(changed.Keys, commandMarker)
+		changed.Keys = append(changed.Keys, commandSentinel)
 	}
 	return changed
 }
@@ -40,7 +40,7 @@ func (b *KeyBackup) markKeyCommand() *KeyBackup {
 	if b == nil {
 		return nil
 	}
-	return new(b.withCommandMarker(true))
+	return new(b.withCommandSentinel(true))
 }
 
 // SetSigningByCommand is SetSigning for a change by an operator, after which the zone no longer follows the keys of later backups.
@@ -62,7 +62,7 @@ func (s *State) chooseKeyBackup(change *PendingChange, present *KeyBackup) *KeyB
 		return present
 	case present != nil && present.CreatedAt > restored.CreatedAt && present.ClusterID == restored.ClusterID && s.MayBeOwnBackup(restored):
 		// The cluster may have reverted its own keys. The record of the older backup would let a restore of the newer one undo that.
-		return new(present.withCommandMarker(false))
+		return new(present.withCommandSentinel(false))
 	default:
 		return restored
 	}

@@ -101,7 +101,7 @@ func (s *State) applyLegacyCommand(entry command, previous *State) error {
 			return errUnchanged
 		}
 	case *configureZone:
-		if served := s.FindZoneByID(c.ID); served != nil && !served.IsSecondary() && c.PromotingLease != 0 {
+		if served := s.FindZoneByID(c.ID); served != nil && !served.IsSecondary() && c.PromotingImport != 0 {
 			// The second of two promotions succeeded.
 			secondary := *served
 			secondary.Settings = served.GetSettings().withPrimary(&Primary{})
@@ -130,15 +130,15 @@ func (s *State) applyLegacyPreparation(c *prepareWrite, previous *State) error {
 	if err := c.apply(s); err != nil {
 		return err
 	}
-	before, anchors := previous.FindZoneByID(c.ID), c.Requirements.FlaggedAnchors
-	if index := slices.IndexFunc(anchors, func(name Name) bool { return !before.IsAnchor(name) }); index >= 0 && s.Format < kv.Format2 {
-		return before.newAnchorError(anchors[index])
+	before, splitPoints := previous.FindZoneByID(c.ID), c.Requirements.FlaggedSplitPoints
+	if index := slices.IndexFunc(splitPoints, func(name Name) bool { return !before.IsSplitPoint(name) }); index >= 0 && s.Format < kv.Format2 {
+		return before.newSplitPointError(splitPoints[index])
 	}
 	return s.modifyZone(c.ID, func(changed *Zone) error {
-		if changed.FormerSOA = nil; changed.Layout.FlagsAllMarkers {
+		if changed.FormerSOA = nil; changed.Layout.FlagsAllSplitRecords {
 			var names [][]byte
-			for _, anchor := range anchors {
-				names = append(names, []byte(anchor))
+			for _, splitPoint := range splitPoints {
+				names = append(names, []byte(splitPoint))
 			}
 			changed.Layout = before.Layout.WithFlag(names...)
 		}

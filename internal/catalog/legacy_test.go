@@ -42,15 +42,15 @@ func (l *legacyLog) drawZone(name Name, id kv.ZoneID) *Zone {
 	return drawn
 }
 
-func (l *legacyLog) drawAnchors(name Name) (anchors []Name) {
+func (l *legacyLog) drawSplitPoints(name Name) (splitPoints []Name) {
 	count := []int{0, 1, 1, 2}[l.IntN(4)]
 	if l.IntN(100) == 0 {
-		count = maxFlaggedMarkers + 1
+		count = maxFlaggedSplitRecords + 1
 	}
 	for range count {
-		anchors = append(anchors, []Name{name, Name(fmt.Sprintf("\x06%06d%s", l.IntN(1e6), string(name)))}[min(l.IntN(2*count), 1)])
+		splitPoints = append(splitPoints, []Name{name, Name(fmt.Sprintf("\x06%06d%s", l.IntN(1e6), string(name)))}[min(l.IntN(2*count), 1)])
 	}
-	return anchors
+	return splitPoints
 }
 
 func (l *legacyLog) drawCommand() command {
@@ -67,11 +67,11 @@ func (l *legacyLog) drawCommand() command {
 	case choice == 2:
 		return &proposeChange{Name: name, Deadline: deadline}
 	case choice == 3 || l.state.Format < kv.Format2:
-		return &prepareWrite{ID: served.ID, Requirements: WriteRequirements{ChangesSOA: l.IntN(2) == 0, FlaggedAnchors: l.drawAnchors(name)}}
+		return &prepareWrite{ID: served.ID, Requirements: WriteRequirements{ChangesSOA: l.IntN(2) == 0, FlaggedSplitPoints: l.drawSplitPoints(name)}}
 	case choice == 4:
 		return &setFirstExpiry{ID: served.ID}
 	case choice == 5 && index >= 0:
-		return &configureZone{ID: served.ID, PromotingLease: l.state.Stagings[index].ID}
+		return &configureZone{ID: served.ID, PromotingImport: l.state.Stagings[index].ID}
 	case choice > 6 && served.Signing != nil:
 		return &setSigning{ID: served.ID, Signing: *l.drawSigning(served.Signing.Version)}
 	default:

@@ -43,7 +43,7 @@ func (s *State) getScope(since kv.CatalogVersion) *kv.CatalogScope {
 			}
 		case *prepareWrite:
 			scope.Zones = append(scope.Zones, entry.ID)
-		case *mirrorMarker:
+		case *mirrorSplitRecord:
 			scope.Zones = append(scope.Zones, entry.ID)
 		case *setSigning:
 			scope.Zones = append(scope.Zones, entry.ID)

@@ -9,7 +9,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// The receipt of a signed update (kv.Once) lies in the shard of the changed name, and the zone's ID selects
+// The receipt of a signed update (kv.IdempotencyKey) lies in the shard of the changed name, and the zone's ID selects
 // that shard. A copy of the message that arrives after the zone was replaced therefore goes to another
 // shard. The catalog keeps the former ID for as long as such a copy can be valid.
 //

@@ -20,9 +20,9 @@ const detachedGap = reseedGap / 8
 // reseedAttempts bounds the attempts of Reseed while other processes append to a recovered log.
 const reseedAttempts = 20
 
-// ReseedMarker is stored by the recovery of the metadata group, and deleted by Reseed. The recovered log can
+// ReseedFlag is stored by the recovery of the metadata group, and deleted by Reseed. The recovered log can
 // be readable, and yet lack its last commands or the parts that only a process with an older State reads.
-var ReseedMarker = kv.Item{Key: kv.LastKey(kv.CatalogZone), Value: []byte{headFormat}}
+var ReseedFlag = kv.Item{Key: kv.LastKey(kv.CatalogZone), Value: []byte{headFormat}}
 
 // Reseed restarts the log from the cached State, after a recovery of the metadata group. Fetch the
 // State of every server first: changes that none of them has cached are lost. Pending changes are
@@ -76,7 +76,7 @@ func (c *Catalog) replaceLog(ctx context.Context, recoveredShards []kv.ShardID) 
 		return nil, fmt.Errorf("replace the head of the catalog log: %w", cmp.Or(result.Err, ErrConflict))
 	}
 	c.cache.Install(&state)
-	c.deleteBlobs(ctx, slices.Concat(previous.Checkpoint, previous.Segments, []blob{{Key: ReseedMarker.Key}}))
+	c.deleteBlobs(ctx, slices.Concat(previous.Checkpoint, previous.Segments, []blob{{Key: ReseedFlag.Key}}))
 	return &state, nil
 }
 
@@ -115,14 +115,14 @@ func (c *Catalog) NeedsReseed(ctx context.Context) bool {
 	if _, err := c.Refresh(ctx); err != nil {
 		return errors.Is(err, ErrLogLost)
 	}
-	results, err := c.store.Read(ctx, ReseedMarker.Key)
+	results, err := c.store.Read(ctx, ReseedFlag.Key)
 	return err == nil && results[0].Value != nil
 }
 
 // HasIntactLog reports whether the metadata group answers and awaits no Reseed. If so, it has refreshed the cached State.
 func (c *Catalog) HasIntactLog(ctx context.Context) bool {
-	// The marker is read first, because Reseed deletes it after it has replaced the head.
-	results, err := c.store.Read(ctx, ReseedMarker.Key)
+	// The flag is read first, because Reseed deletes it after it has replaced the head.
+	results, err := c.store.Read(ctx, ReseedFlag.Key)
 	if err != nil || results[0].Value != nil {
 		return false
 	}

@@ -21,21 +21,21 @@ type Route struct {
 	IsPending bool
 }
 
-// Route locates name, a valid lower-case wire-format name. It does not allocate, and follows no split marker.
+// Route locates name, a valid lower-case wire-format name. It does not allocate, and follows no split split record.
 func (s *State) Route(name []byte) Route { return s.routeFrom(name, name, nil) }
 
-// RouteThrough is Route, following the split markers that the cache holds.
-func (s *State) RouteThrough(name []byte, markers *zone.MarkerCache) Route {
-	return s.routeFrom(name, name, markers)
+// RouteThrough is Route, following the split split records that the cache holds.
+func (s *State) RouteThrough(name []byte, splitRecords *zone.SplitRecordCache) Route {
+	return s.routeFrom(name, name, splitRecords)
 }
 
 // RouteToParent is RouteThrough, ignoring a zone whose apex is name itself. It locates the DS record of a
 // served zone. If the result has no Zone, the answer also depends on the result of Route.
-func (s *State) RouteToParent(name []byte, markers *zone.MarkerCache) Route {
-	return s.routeFrom(name, zone.TrimLabel(name), markers)
+func (s *State) RouteToParent(name []byte, splitRecords *zone.SplitRecordCache) Route {
+	return s.routeFrom(name, zone.TrimLabel(name), splitRecords)
 }
 
-func (s *State) routeFrom(name, suffix []byte, markers *zone.MarkerCache) (route Route) {
+func (s *State) routeFrom(name, suffix []byte, splitRecords *zone.SplitRecordCache) (route Route) {
 	for ; len(suffix) > 0; suffix = zone.TrimLabel(suffix) {
 		if !s.nameSizes.contains(len(suffix)) {
 			continue
@@ -44,7 +44,7 @@ func (s *State) routeFrom(name, suffix []byte, markers *zone.MarkerCache) (route
 		route.IsPending = route.IsPending || s.changes.get(apex) != nil
 		if route.Zone = s.zones.get(apex); route.Zone != nil {
 			route.Version = max(route.Version, route.Zone.Version)
-			route.Route = route.Zone.Layout.RouteThrough(name, &zone.Markers{Cache: markers, Zone: route.Zone.ID})
+			route.Route = route.Zone.Layout.RouteThrough(name, &zone.SplitRecords{Cache: splitRecords, Zone: route.Zone.ID})
 			break
 		}
 		route.Version = max(route.Version, s.deletedZones.get(apex).Version)
@@ -81,16 +81,16 @@ func (s *State) MakeKeys(id kv.ZoneID, names [][]byte) []kv.Key {
 	return keys
 }
 
-// GetMarkerCache returns the split markers that this process has met.
-func (c *Catalog) GetMarkerCache() *zone.MarkerCache { return &c.markers }
+// GetSplitRecordCache returns the split split records that this process has met.
+func (c *Catalog) GetSplitRecordCache() *zone.SplitRecordCache { return &c.splitRecords }
 
-// GetLayout returns a layout of served that follows the split markers which this process has met. It
+// GetLayout returns a layout of served that follows the split split records which this process has met. It
 // is for one goroutine, and a name keeps its route in it.
 func (c *Catalog) GetLayout(served *Zone) *zone.Layout {
 	layout := served.Layout
-	layout.Markers = zone.Markers{Zone: served.ID, AllowsSplits: layout.CountsChildren()}
-	if !c.markers.IsEmpty() {
-		layout.Markers.Cache, layout.Markers.Known = &c.markers, map[string]zone.Marker{}
+	layout.SplitRecords = zone.SplitRecords{Zone: served.ID, AllowsSplits: layout.CountsChildren()}
+	if !c.splitRecords.IsEmpty() {
+		layout.SplitRecords.Cache, layout.SplitRecords.Known = &c.splitRecords, map[string]zone.SplitRecord{}
 	}
 	return &layout
 }

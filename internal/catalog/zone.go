@@ -18,7 +18,7 @@ type Zone struct {
 	ImportedAt UnixMilli `cbor:",omitempty"`
 	// Layout has Name as its apex.
 	Layout zone.Layout
-	// FlagVersion is the catalog version that last flagged or mirrored an anchor of Layout; 0 if only the import did.
+	// FlagVersion is the catalog version that last flagged or mirrored a split point of Layout; 0 if only the import did.
 	FlagVersion kv.CatalogVersion `cbor:",omitempty"`
 	// SOA is the cached SOA record. If it is nil, read the apex stripe.
 	SOA *zone.SOA `cbor:",omitempty"`
@@ -65,16 +65,16 @@ type Barrier struct {
 // UnixMilli is a wall-clock time in milliseconds. It affects liveness only.
 type UnixMilli int64
 
-// Staging is the lease of an import on its zone ID.
+// Staging is the reservation of an import on its zone ID.
 type Staging struct {
 	ID       kv.ZoneID
 	Name     Name
 	Deadline UnixMilli
-	// AllowsUpdates says that the lease does not freeze the served zone yet.
+	// AllowsUpdates says that the reservation does not freeze the served zone yet.
 	AllowsUpdates bool `cbor:",omitempty"`
 	// IsEnding says that the import has frozen the zone only for its last step, for which updates should wait.
 	IsEnding bool `cbor:",omitempty"`
-	// IsExtended exempts that step from lastStepTimeout for as long as the lease is renewed.
+	// IsExtended exempts that step from lastStepTimeout for as long as the reservation is renewed.
 	IsExtended bool `cbor:",omitempty"`
 }
 
@@ -134,8 +134,8 @@ func (s *State) findStaging(id kv.ZoneID) int {
 	return slices.IndexFunc(s.Stagings, func(staging Staging) bool { return staging.ID == id })
 }
 
-// IsAnchor reports whether name is the apex or a split point.
-func (z *Zone) IsAnchor(name Name) bool {
-	_, isSplitPoint := z.Layout.Anchors[string(name)]
+// IsSplitPoint reports whether name is the apex or a split point.
+func (z *Zone) IsSplitPoint(name Name) bool {
+	_, isSplitPoint := z.Layout.SplitPoints[string(name)]
 	return isSplitPoint || name == z.Name
 }

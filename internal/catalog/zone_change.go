@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// StagingLease is how long a staged zone ID stays reserved without a renewal.
-	StagingLease = 2 * time.Minute
+	// ReservationTimeout is how long a staged zone ID stays reserved without a renewal.
+	ReservationTimeout = 2 * time.Minute
 	// changeTimeout is how long a change stays pending before the controller aborts it.
 	changeTimeout = 20 * time.Second
 	// outcomePollCount bounds the delay that a crashed command causes to 100 times pollInterval. That exceeds two rounds of writes on
@@ -58,7 +58,7 @@ type StagedZone struct {
 	mayReplace bool
 }
 
-// StageZone reserves a new zone ID for StagingLease. Unless mayReplace is set, it and Commit return
+// StageZone reserves a new zone ID for ReservationTimeout. Unless mayReplace is set, it and Commit return
 // ErrExists if the zone is served. A staged zone freezes the served one, but blocks no other command.
 func (o *zoneOperations) StageZone(ctx context.Context, name Name, mayReplace bool) (*StagedZone, error) {
 	return o.stageZone(ctx, &stageZone{Name: name, MayReplace: mayReplace})
@@ -66,7 +66,7 @@ func (o *zoneOperations) StageZone(ctx context.Context, name Name, mayReplace bo
 
 func (o *zoneOperations) stageZone(ctx context.Context, command *stageZone) (*StagedZone, error) {
 	o.prefetchAgreedTime(ctx) // Commit needs it while updates wait.
-	command.Deadline = o.getDeadline(StagingLease)
+	command.Deadline = o.getDeadline(ReservationTimeout)
 	version, _, err := o.submitHold(ctx, command)
 	if err != nil {
 		return nil, err
@@ -74,10 +74,10 @@ func (o *zoneOperations) stageZone(ctx context.Context, command *stageZone) (*St
 	return &StagedZone{ID: kv.ZoneID(version), Name: command.Name, catalog: o, mayReplace: command.MayReplace}, nil
 }
 
-// KeepAlive renews the lease until ctx is done and then returns nil. It returns ErrAborted if the
-// lease was lost. Run it in a goroutine during an import.
+// KeepAlive renews the reservation until ctx is done and then returns nil. It returns ErrAborted if the
+// reservation was lost. Run it in a goroutine during an import.
 func (z *StagedZone) KeepAlive(ctx context.Context) error {
-	interval := StagingLease / 6
+	interval := ReservationTimeout / 6
 	if z.catalog.GetState().FindZone(z.Name) != nil {
 		interval = freezeRenewalInterval
 	}
@@ -95,13 +95,13 @@ func (z *StagedZone) KeepAlive(ctx context.Context) error {
 	return renewals.Wait()
 }
 
-// Renew extends the lease to StagingLease from now.
+// Renew extends the reservation to ReservationTimeout from now.
 func (z *StagedZone) Renew(ctx context.Context) error {
-	_, _, err := z.catalog.submit(ctx, &renewStaging{ID: z.ID, Deadline: z.catalog.getDeadline(StagingLease)})
+	_, _, err := z.catalog.submit(ctx, &renewStaging{ID: z.ID, Deadline: z.catalog.getDeadline(ReservationTimeout)})
 	return err
 }
 
-// IsHeld reports whether the cached State has the lease.
+// IsHeld reports whether the cached State has the reservation.
 func (z *StagedZone) IsHeld() bool { return z.catalog.GetState().findStaging(z.ID) >= 0 }
 
 // Abort releases the ID, so that the servers purge what was loaded. It works when ctx is done, and
@@ -298,7 +298,7 @@ func (o *zoneOperations) AbortExpired(ctx context.Context) error {
 		}
 	}
 	for _, staging := range state.Stagings {
-		if age := o.observeAge(kv.CatalogVersion(staging.ID), staging.Deadline); age > StagingLease {
+		if age := o.observeAge(kv.CatalogVersion(staging.ID), staging.Deadline); age > ReservationTimeout {
 			commands = append(commands, &abortStaging{ID: staging.ID, IfDeadline: staging.Deadline})
 		} else if state.IsSerialFrozen(staging.Name) && age > idleFreezeTimeout {
 			commands = append(commands, &unfreezeOriginal{ID: staging.ID})

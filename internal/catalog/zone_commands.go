@@ -47,7 +47,7 @@ func (c *renewStaging) apply(state *State) error {
 		if state.FindZoneByID(c.ID) != nil {
 			return errUnchanged
 		}
-		return fmt.Errorf("the lease of the import expired: %w", ErrAborted)
+		return fmt.Errorf("the reservation of the import expired: %w", ErrAborted)
 	}
 	state.Stagings = slices.Clone(state.Stagings)
 	state.Stagings[index].Deadline = c.Deadline
@@ -57,7 +57,7 @@ func (c *renewStaging) apply(state *State) error {
 // abortStaging also aborts the pending change that would serve the ID.
 type abortStaging struct {
 	ID kv.ZoneID
-	// IfDeadline, unless 0, makes the command a no-op if the lease was renewed.
+	// IfDeadline, unless 0, makes the command a no-op if the reservation was renewed.
 	IfDeadline UnixMilli
 }
 
@@ -132,7 +132,7 @@ func (c *proposeChange) apply(state *State) error {
 func (c *proposeChange) validateZone(state *State) error {
 	index := state.findStaging(c.Zone.ID)
 	if index < 0 {
-		return fmt.Errorf("the lease of the import of zone %s expired: %w", c.Name, ErrAborted)
+		return fmt.Errorf("the reservation of the import of zone %s expired: %w", c.Name, ErrAborted)
 	}
 	if state.Stagings[index].Name != c.Name || state.Stagings[index].AllowsUpdates || c.Zone.Name != c.Name {
 		return fmt.Errorf("zone ID %d was not staged for %s: %w", c.Zone.ID, c.Name, ErrInvalid)
@@ -179,10 +179,10 @@ func (z *Zone) validate() error {
 	if Name(z.Layout.Apex) != z.Name {
 		return fmt.Errorf("zone %s has a layout for %s: %w", z.Name, Name(z.Layout.Apex), ErrInvalid)
 	}
-	for _, anchor := range slices.Sorted(maps.Keys(z.Layout.Anchors)) {
-		name := Name(anchor)
-		if name.validate() != nil || !name.IsWithin(z.Name) || name != z.Name && !z.IsAnchor(Name(zone.TrimLabel([]byte(name)))) {
-			return fmt.Errorf("split point %s is not the child of an anchor of zone %s: %w", name, z.Name, ErrInvalid)
+	for _, splitPoint := range slices.Sorted(maps.Keys(z.Layout.SplitPoints)) {
+		name := Name(splitPoint)
+		if name.validate() != nil || !name.IsWithin(z.Name) || name != z.Name && !z.IsSplitPoint(Name(zone.TrimLabel([]byte(name)))) {
+			return fmt.Errorf("split point %s is not the child of the apex or of a listed split point of zone %s: %w", name, z.Name, ErrInvalid)
 		}
 	}
 	if z.SOA == nil {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// freezeRenewalInterval separates the lease renewals of an import that replaces a served zone.
+	// freezeRenewalInterval separates the reservation renewals of an import that replaces a served zone.
 	freezeRenewalInterval = 500 * time.Millisecond
 	// maxConcurrentRenewals keeps that interval if a renewal takes up to this many intervals.
 	maxConcurrentRenewals = 6
@@ -29,7 +29,7 @@ const (
 // ErrZoneFrozen means that an update is refused because the replacement of its zone would discard it.
 var ErrZoneFrozen = errors.New("an import is replacing the zone: repeat the update when it has finished")
 
-// FindFreeze returns the lease of an import that will replace the served zone name, or nil. While
+// FindFreeze returns the reservation of an import that will replace the served zone name, or nil. While
 // there is one, the zone is frozen: no update may be routed to it.
 func (s *State) FindFreeze(name Name) *Staging {
 	index := slices.IndexFunc(s.Stagings, func(staging Staging) bool { return staging.Name == name && !staging.AllowsUpdates })
@@ -80,7 +80,7 @@ type freezeOriginal struct {
 func (c *freezeOriginal) apply(state *State) error {
 	index := state.findStaging(c.ID)
 	if index < 0 || state.FindZoneByID(c.Original) == nil {
-		return fmt.Errorf("the lease of the rebuild expired, or the zone was replaced or deleted: %w", ErrAborted)
+		return fmt.Errorf("the reservation of the rebuild expired, or the zone was replaced or deleted: %w", ErrAborted)
 	}
 	state.Stagings = slices.Clone(state.Stagings)
 	state.Stagings[index].AllowsUpdates, state.Stagings[index].IsEnding, state.Stagings[index].IsExtended = false, true, c.IsExtended
@@ -108,16 +108,16 @@ func (z *StagedZone) IsUnfrozen() bool {
 }
 
 // Freeze returns once every shard rejects the updates that were routed before the zone was staged.
-// The served zone then keeps its content until the import commits or loses its lease.
+// The served zone then keeps its content until the import commits or loses its reservation.
 func (z *StagedZone) Freeze(ctx context.Context) error {
 	return z.catalog.Publish(ctx, z.catalog.GetState().Version)
 }
 
-// WaitForThaw returns nil once the cached State no longer has freeze. A short import ends meanwhile.
-// If the import renews its lease instead, the result is ErrZoneFrozen, unless it is in its last step.
-// If it does neither, it has probably crashed, and WaitForThaw aborts it. It only
+// WaitUntilWritable returns nil once the cached State no longer has freeze. A short import ends meanwhile.
+// If the import renews its reservation instead, the result is ErrZoneFrozen, unless it is in its last step.
+// If it does neither, it has probably crashed, and WaitUntilWritable aborts it. It only
 // ends the freeze of a last step, and the rebuild repeats that step. It also does so after lastStepTimeout, unless the freeze is extended.
-func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error {
+func (o *zoneOperations) WaitUntilWritable(ctx context.Context, freeze *Staging) error {
 	lastStepDeadline := o.options.Now().Add(lastStepTimeout)
 	for waited := time.Duration(0); waited < freezeTimeout; {
 		startedAt := o.options.Now()
@@ -147,7 +147,7 @@ func (o *zoneOperations) WaitForThaw(ctx context.Context, freeze *Staging) error
 	return o.endFreeze(ctx, freeze)
 }
 
-// endFreeze keeps the lease of a rebuild, so that a paused command can continue.
+// endFreeze keeps the reservation of a rebuild, so that a paused command can continue.
 func (o *zoneOperations) endFreeze(ctx context.Context, freeze *Staging) error {
 	var entry command = &abortStaging{ID: freeze.ID, IfDeadline: freeze.Deadline}
 	if freeze.IsEnding {

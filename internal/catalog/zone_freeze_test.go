@@ -39,12 +39,12 @@ func TestDistantUpdateEndsTheFreezeOfACrashedImportInTime(t *testing.T) {
 	f.stageCrashedImport()
 	name, start := f.parseName("example."), f.now
 	waiter := f.startDistantProcess(func() time.Duration { return 80 * time.Millisecond })
-	require.NoError(t, waiter.WaitForThaw(t.Context(), f.readState().FindFreeze(name)))
+	require.NoError(t, waiter.WaitUntilWritable(t.Context(), f.readState().FindFreeze(name)))
 	require.Nil(t, f.readState().FindFreeze(name))
 	require.Less(t, f.now.Sub(start), updateTimeout-2*time.Second)
 }
 
-// The import could not renew its lease during the stall either.
+// The import could not renew its reservation during the stall either.
 func TestStallOfTheMetadataGroupDoesNotEndAFreeze(t *testing.T) {
 	f := newFixture(t)
 	f.stageCrashedImport()
@@ -54,7 +54,7 @@ func TestStallOfTheMetadataGroupDoesNotEndAFreeze(t *testing.T) {
 		roundTrip, remainingStall = remainingStall, 0
 		return roundTrip
 	})
-	require.NoError(t, waiter.WaitForThaw(t.Context(), f.readState().FindFreeze(f.parseName("example."))))
+	require.NoError(t, waiter.WaitUntilWritable(t.Context(), f.readState().FindFreeze(f.parseName("example."))))
 	require.Greater(t, f.now.Sub(start), stall+time.Second)
 }
 
@@ -84,7 +84,7 @@ func TestUpdateEndsTheFreezeOfAPausedRebuildAndKeepsItsLease(t *testing.T) {
 		}
 		require.NoError(t, freezeOriginal(t.Context(), f.readState().FindZone(name).ID))
 		start, waiter := f.now, f.startDistantProcess(func() time.Duration { return 0 })
-		require.NoError(t, waiter.WaitForThaw(t.Context(), f.readState().FindFreeze(name)))
+		require.NoError(t, waiter.WaitUntilWritable(t.Context(), f.readState().FindFreeze(name)))
 		require.Nil(t, f.readState().FindFreeze(name))
 		require.Less(t, f.now.Sub(start), updateTimeout-2*time.Second)
 		require.NoError(t, staged.Renew(t.Context()), "isExtended %t", isExtended)

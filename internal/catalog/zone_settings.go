@@ -134,18 +134,18 @@ func (o *zoneOperations) SetExpired(ctx context.Context, id kv.ZoneID, isExpired
 // Promote makes the secondary zone that z has frozen a primary, and releases z. It returns ErrAborted if
 // the freeze has ended, since the zone may then have changed.
 func (z *StagedZone) Promote(ctx context.Context, id kv.ZoneID) error {
-	_, err := z.catalog.submitAndPublish(ctx, &configureZone{ID: id, PromotingLease: z.ID})
+	_, err := z.catalog.submitAndPublish(ctx, &configureZone{ID: id, PromotingImport: z.ID})
 	return err
 }
 
 // configureZone changes the settings whose fields are set.
 type configureZone struct {
-	ID             kv.ZoneID
-	Notify         *NotifyList        `cbor:",omitempty"`
-	Access         *AddressLists      `cbor:",omitempty"`
-	IsExpired      *bool              `cbor:",omitempty"`
-	PromotingLease kv.ZoneID          `cbor:",omitempty"`
-	AccessChange   *AddressListChange `cbor:",omitempty"`
+	ID              kv.ZoneID
+	Notify          *NotifyList        `cbor:",omitempty"`
+	Access          *AddressLists      `cbor:",omitempty"`
+	IsExpired       *bool              `cbor:",omitempty"`
+	PromotingImport kv.ZoneID          `cbor:"PromotingLease,omitempty"`
+	AccessChange    *AddressListChange `cbor:",omitempty"`
 }
 
 func (c *configureZone) apply(state *State) error {
@@ -163,11 +163,11 @@ func (c *configureZone) apply(state *State) error {
 		if c.IsExpired != nil {
 			entry.IsExpired = *c.IsExpired && settings.Primary != nil
 		}
-		if c.PromotingLease != 0 {
-			if state.findStaging(c.PromotingLease) < 0 || state.FindPendingChange(entry.Name) != nil || settings.Primary == nil {
+		if c.PromotingImport != 0 {
+			if state.findStaging(c.PromotingImport) < 0 || state.FindPendingChange(entry.Name) != nil || settings.Primary == nil {
 				return fmt.Errorf("promotion of zone %s %w", entry.Name, ErrAborted)
 			}
-			state.removeStaging(c.PromotingLease)
+			state.removeStaging(c.PromotingImport)
 			settings.Primary, entry.IsExpired, entry.FirstExpiry = nil, false, nil
 		}
 		entry.Settings = &settings

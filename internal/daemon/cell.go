@@ -40,7 +40,7 @@ type cellStorage struct {
 	runner    *cellloop.Runner
 	leases    *leaseloop.Runner
 	listener  *transport.Listener
-	follower  *catalogFollower
+	watcher   *catalogWatcher
 	readRates atomic.Pointer[clusterstatus.CellReads]
 	responder *readserver.Responder
 	// isLoaded says that the server has sent or served minLoadedReads in the last cellReadWindow.
@@ -53,7 +53,7 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 	if entry == nil {
 		return nil, fmt.Errorf("server %d is not a member of cell %q at catalog version %d", id, p.config.Cell, session.Catalog.GetState().Version)
 	}
-	c := &cellStorage{process: p, follower: newCatalogFollower(p)}
+	c := &cellStorage{process: p, watcher: newCatalogWatcher(p)}
 	c.readRates.Store(&clusterstatus.CellReads{})
 	if c.leases = p.newLeaseRunner(leaseloop.Options{}); !cell.HasNoLeases {
 		p.tables.HasLease = func(generation kv.Generation) bool {
@@ -73,7 +73,7 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 		},
 		GetCellPlan: func(shard kv.ShardID) kv.CellPlan { return session.Catalog.GetState().GetCellPlan(shard) },
 		IsForeign:   p.isForeign, IsLoaded: c.isLoaded.Load,
-		OnAttachment: session.Catalog.DeliverAttachment, OnCatalogVersion: c.follower.recordVersion, GetBackgroundPause: p.getBackgroundPause,
+		OnAttachment: session.Catalog.DeliverAttachment, OnCatalogVersion: c.watcher.recordVersion, GetBackgroundPause: p.getBackgroundPause,
 		MeasureMemory: func() cellwire.MemoryPressure { return shard.MeasureCellPressure(hasMemoryFor) },
 	})
 	session.Catalog.GetCache().Subscribe(c.applyCatalog)
@@ -109,7 +109,7 @@ func (c *cellStorage) applyCatalog(state *catalog.State) {
 func (c *cellStorage) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { c.follower.run(ctx) })
+	tasks.Go(func() { c.watcher.run(ctx) })
 	tasks.Go(func() { c.leases.Run(ctx) })
 	tasks.Go(func() { c.stale.run(ctx, c.process, c.leases) })
 	tasks.Go(func() { c.measureReadRates(ctx) })

@@ -41,7 +41,7 @@ func (r cellRouter) GetGroup(shard kv.ShardID) (kv.Group, bool) {
 func (p *process) addDNSHelpers(settings listener.Config, backend *listener.Backend) (tasks []func(context.Context), err error) {
 	backend.Overload = &p.overload
 	state := p.session.Catalog.GetState()
-	options := keyfilter.FollowerOptions{Router: p.session.Routes, Peer: p.session.Peer}
+	options := keyfilter.PollerOptions{Router: p.session.Routes, Peer: p.session.Peer}
 	server := p.findOwnEntry(state)
 	if p.config.Cell != "" {
 		_, server = state.FindCellServer(p.getServerID())
@@ -63,9 +63,9 @@ func (p *process) addDNSHelpers(settings listener.Config, backend *listener.Back
 			_ = filter.Close() // The process is about to end, which also releases it.
 		})
 	}
-	follower := keyfilter.NewFollower(state.ShardCount, options)
-	backend.Names, tasks = follower, append(tasks, follower.Run)
-	p.registerMetrics(follower)
+	poller := keyfilter.NewPoller(state.ShardCount, options)
+	backend.Names, tasks = poller, append(tasks, poller.Run)
+	p.registerMetrics(poller)
 	backend.Tap = tap.New(p.getTapOptions(p.config.Dnstap, settings.NSID))
 	p.registerMetrics(backend.Tap)
 	return append(tasks, backend.Tap.Run), nil

@@ -2,7 +2,7 @@
 //
 // Every process has a session with the cluster and a front end (frontend.go). The server of a cell also holds fragments in RAM
 // (cell.go). A server of the core has storage (storage.go), and
-// takes part in the services that run once per cluster: the controller, the sequencer, the follower of secondary zones and
+// takes part in the services that run once per cluster: the controller, the sequencer, the refresher of secondary zones and
 // the key maintainer. The package only connects these parts and orders their start and stop. Their rules are in their own packages.
 package daemon
 

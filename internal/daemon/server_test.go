@@ -77,7 +77,7 @@ func TestRepairQueueDropsReportsAtItsLimit(t *testing.T) {
 }
 
 func TestAppliedCatalogVersionNeverDecreases(t *testing.T) {
-	follower := newCatalogFollower(nil)
+	follower := newCatalogWatcher(nil)
 	follower.recordVersion(9)
 	follower.recordVersion(4)
 	require.EqualValues(t, 9, follower.appliedVersion.Load())

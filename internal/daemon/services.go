@@ -39,11 +39,11 @@ func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 	}
 	relay := &xfrrelay.Relay{Server: s.getServerID(), Routes: s.session.Routes, GetState: catalog.GetState, GetSources: s.getTransferSources}
 	relay.Serve(s.session.Peer)
-	follower := &secondary.Follower{Zones: front.zones, Dial: relay.Dial, Coordinator: front.coordinator, Logger: s.logger}
-	follower.Serve(s.session.Peer)
+	refresher := &secondary.Refresher{Zones: front.zones, Dial: relay.Dial, Coordinator: front.coordinator, Logger: s.logger}
+	refresher.Serve(s.session.Peer)
 	monitor := &zonemonitor.Monitor{Zones: front.zones, Dial: relay.Dial}
 	monitor.Serve(s.session.Peer)
-	s.registerMetrics(monitor, notifier, sequencer, follower)
+	s.registerMetrics(monitor, notifier, sequencer, refresher)
 	services := &presence.Services{Server: s.getServerID(), Routes: s.session.Routes, IsLeader: s.runner.LeadsCatalog, IsDemoted: s.runner.IsDemoted}
 	addService := func(name singleton.Name, tasks ...func(context.Context)) *singleton.Service {
 		service := &singleton.Service{Name: name, Logger: s.logger, Run: func(ctx context.Context) {
@@ -66,7 +66,7 @@ func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 		DeadTimeout: s.config.Storage.DeadServerTimeout.Duration, ConfirmVersion: s.confirmVersion, Logger: s.logger,
 	}).Run)
 	addService("sequencer", sequencer.Run, notifier.Run).IsUrgent = true
-	addService("follower", follower.Run)
+	addService("follower", refresher.Run)
 	addService("key maintainer", maintainer.Run).RunsWithoutQuorum = true
 	addService("mirror repair", func(ctx context.Context) { front.zones.RunMirrorRepairs(ctx, front.coordinator, s.logger) })
 	addService("migration", func(ctx context.Context) { front.zones.RunMigrations(ctx, front.coordinator, s.logger) })

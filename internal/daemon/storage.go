@@ -35,7 +35,7 @@ type storage struct {
 	auditor  *audit.Auditor
 	leases   *leaseloop.Runner
 	logSaver *catalog.LogSaver
-	follower *catalogFollower
+	watcher  *catalogWatcher
 	// catalogUnsettled leads from allowsCatalogDatagram to settleCatalog.
 	catalogUnsettled chan struct{}
 	// groupChanged leads from handleGroup to recordJoinedGroups.
@@ -52,7 +52,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	if entry == nil {
 		return nil, fmt.Errorf("server %d is not a member of the cluster at catalog version %d", id, state.Version)
 	}
-	s := &storage{process: p, follower: newCatalogFollower(p), catalogUnsettled: make(chan struct{}, 1)}
+	s := &storage{process: p, watcher: newCatalogWatcher(p), catalogUnsettled: make(chan struct{}, 1)}
 	s.groupChanged = make(chan struct{}, 1)
 	s.gatewayCommands = make(chan struct{}, 1)
 	s.logSaver = p.session.Catalog.NewLogSaver()
@@ -64,7 +64,7 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 			Server: id, Slot: entry.Domain, ShardCount: state.ShardCount, Peers: listPeers(state, id), Stale: options.Stale,
 			Tables: p.tables, Evaluate: update.Evaluate, MakeHint: update.MakeHint, AbridgeTail: journal.AbridgeTail, IsUndecided: transaction.IsUndecided,
 			Send: p.sendMessage, SendDatagram: s.sendPing, Logger: p.logger, Tuning: p.getTuning(),
-			OnCatalogVersion: s.follower.recordVersion, OnGroup: s.handleGroup, ListReceivers: s.followReceivers(),
+			OnCatalogVersion: s.watcher.recordVersion, OnGroup: s.handleGroup, ListReceivers: s.followReceivers(),
 			GetBackgroundPause: p.getBackgroundPause,
 			HasMemory:          hasMemoryFor,
 			IsOverloaded:       func() bool { return responder.GetQueueDelay() >= storagerpc.FloodedLookupDelay },
@@ -142,7 +142,7 @@ func (s *storage) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	transport.Handle(s.session.Peer, audit.GetReport, s.auditor.GetReport)
-	tasks.Go(func() { s.follower.run(ctx) })
+	tasks.Go(func() { s.watcher.run(ctx) })
 	tasks.Go(func() { s.leases.Run(ctx) })
 	tasks.Go(func() { s.settleCatalog(ctx) })
 	tasks.Go(func() { s.logSaver.Run(ctx) })

@@ -63,7 +63,7 @@ func (h *Handler) readSubtree(e *exchange, served *catalog.Zone, subtree catalog
 		return nil, err
 	case stripe.Zone.ID != served.ID:
 		return nil, fmt.Errorf("zone %s was replaced during the read: %w", served.Name, catalog.ErrConflict)
-	case stripe.Route.IsAnchor() && len(stripe.Route.Stripe) == len(subtree):
+	case stripe.Route.IsSplitPoint() && len(stripe.Route.Stripe) == len(subtree):
 		return nil, errSubtreeIsSplit
 	default:
 		return stripe, nil

@@ -46,9 +46,9 @@ func (p *CellPlan) HasEnded(generation Generation) bool {
 // IsInCells reports whether cells hold the key. The catalog, the journals, the histories and the status records stay in the core.
 func (k Key) IsInCells() bool { return k.Zone() != CatalogZone && !k.Zone().IsAuxiliary() }
 
-// IsLockedMarker reports whether a record of a cell stands for a value that depends on a transaction's decision. Only the core has that.
-// A marker is a fragment without data, and makes its key pending.
-func (r Record) IsLockedMarker() bool { return r.Kind == Fragment && len(r.Data) == 0 }
+// IsPlaceholder reports whether a record of a cell stands for a value that depends on a transaction's decision. Only the core has that.
+// A placeholder is a fragment without data, and makes its key pending.
+func (r Record) IsPlaceholder() bool { return r.Kind == Fragment && len(r.Data) == 0 }
 
 // KeyDigest stands for a key in an invalidation. Keys with equal digests are pending together, which costs only a read in the core.
 type KeyDigest uint64

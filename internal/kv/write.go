@@ -92,9 +92,9 @@ type Write struct {
 	Data            []byte
 	Items           []Item
 	Pin             PinID
-	// Once, unless zero, protects a WriteEvaluate, WriteCompareAndSwap or WriteBatch from being
+	// IdempotencyKey, unless zero, protects a WriteEvaluate, WriteCompareAndSwap or WriteBatch from being
 	// applied for a second copy of a client's message.
-	Once Once
+	IdempotencyKey IdempotencyKey
 	// IsAtomic makes a WriteBatch that cannot evaluate all its items end with TooLarge.
 	IsAtomic bool
 	// ReadKeys lists keys that the Evaluator will pass to Entry.Get, so that the leader fetches
@@ -102,10 +102,10 @@ type Write struct {
 	ReadKeys []Key
 	// Scope, unless nil, limits the writes that a WritePublish makes stale.
 	Scope *CatalogScope
-	// JoinedOnces identifies further messages that a WriteBatch applies together with that of Once. The write ends
+	// JoinedIdempotencyKeys identifies further messages that a WriteBatch applies together with that of IdempotencyKey. The write ends
 	// with Repeated if any of them has a receipt, and otherwise stores a receipt for each.
-	JoinedOnces []Once
-	Class       WriteClass
+	JoinedIdempotencyKeys []IdempotencyKey
+	Class                 WriteClass
 	// SkipsArbiter lets a write pass an arbitrated pause. It must change nothing that a journal records.
 	SkipsArbiter bool
 	// Deadline, unless zero, shortens the time for which the write is resent and may enter the log.
@@ -123,13 +123,13 @@ func (w *Write) GetShard(shardCount int) ShardID {
 // IsLogged reports whether the write becomes a log entry.
 func (w *Write) IsLogged() bool { return w.Kind != WritePause && w.Kind != WriteAdvanceArbiter }
 
-// AllOnces yields Once and each of JoinedOnces, except those that are zero.
-func (w *Write) AllOnces(yield func(*Once) bool) {
-	if w.Once.Expiry != 0 && !yield(&w.Once) {
+// AllIdempotencyKeys yields IdempotencyKey and each of JoinedIdempotencyKeys, except those that are zero.
+func (w *Write) AllIdempotencyKeys(yield func(*IdempotencyKey) bool) {
+	if w.IdempotencyKey.Expiry != 0 && !yield(&w.IdempotencyKey) {
 		return
 	}
-	for index := range w.JoinedOnces {
-		if once := &w.JoinedOnces[index]; once.Expiry != 0 && !yield(once) {
+	for index := range w.JoinedIdempotencyKeys {
+		if idempotencyKey := &w.JoinedIdempotencyKeys[index]; idempotencyKey.Expiry != 0 && !yield(idempotencyKey) {
 			return
 		}
 	}
@@ -141,9 +141,9 @@ type CatalogScope struct {
 	Zones []ZoneID       `cbor:"2,keyasint,omitzero"`
 }
 
-// Once identifies a client's message across front ends and restarts. The log entry that applies the
+// IdempotencyKey identifies a client's message across front ends and restarts. The log entry that applies the
 // message stores a receipt, and a later write with the same Fingerprint and Expiry ends with Repeated.
-type Once struct {
+type IdempotencyKey struct {
 	// Fingerprint is 64 bits of the message's MAC.
 	Fingerprint uint64 `cbor:"1,keyasint,omitzero"`
 	// Expiry is the last Unix second in which a front end accepts the message.
@@ -166,7 +166,7 @@ type Repetition struct {
 	AgeSeconds uint8
 	// WouldDiffer says that this copy, taken for a new message, might have changed a value or been rejected.
 	WouldDiffer bool
-	// IsSameArrival says that the first copy had the same Once.ArrivalID, so this one is no new message.
+	// IsSameArrival says that the first copy had the same IdempotencyKey.ArrivalID, so this one is no new message.
 	IsSameArrival bool
 }
 
@@ -181,7 +181,7 @@ const (
 	VersionMismatch
 	// StaleCatalog means that the shard has a newer catalog.
 	StaleCatalog
-	// Repeated means that the shard has a receipt for Write.Once or one of Write.JoinedOnces.
+	// Repeated means that the shard has a receipt for Write.IdempotencyKey or one of Write.JoinedIdempotencyKeys.
 	Repeated
 	// Canceled means that an Evaluation set CancelsWrite. The outputs are returned.
 	Canceled
@@ -231,7 +231,7 @@ type Evaluation struct {
 	Value []byte
 	// Output is returned to the writer and stored in the log. It has at most MaxOutputSize bytes.
 	Output []byte
-	// Code, unless 0, is stored in the receipt of Write.Once. In a batch the first such code counts.
+	// Code, unless 0, is stored in the receipt of Write.IdempotencyKey. In a batch the first such code counts.
 	Code uint8
 	// IsBlocked says that the writer will try again, so that no receipt must be stored.
 	IsBlocked bool
@@ -256,7 +256,7 @@ type Entry interface {
 	GetIndex() Index
 	// GetAcknowledgedIndex returns an index up to which every read sees the changes of all entries.
 	GetAcknowledgedIndex() Index
-	// GetLastReceiptExpiry returns the highest Once.Expiry that the shard has a receipt for, or 0.
+	// GetLastReceiptExpiry returns the highest IdempotencyKey.Expiry that the shard has a receipt for, or 0.
 	GetLastReceiptExpiry() int64
 	// MakeKey is MakeShardKey for the shard of the entry.
 	MakeKey(zone ZoneID, suffix uint64) Key

@@ -107,10 +107,10 @@ func TestFollowerOutlastsARestartAndEndsAtAGap(t *testing.T) {
 	cursorPath, authorityPath := filepath.Join(t.TempDir(), "cursor"), harness.WriteFile(t, "ca.pem", cluster.File.CACertificate)
 	arguments := []string{"zone", "changes", "example.", "--url", "https://" + gateway.HTTP, "--ca", authorityPath, "--cursor-file", cursorPath}
 	var messages strings.Builder
-	follower := exec.CommandContext(t.Context(), harness.Binary(t), append(arguments, "--follow", "--json", "--timeout", "3m")...)
-	follower.Env, follower.Stderr = append(os.Environ(), "STRIPEDNS_TOKEN="+token), &messages
-	output, err := follower.StdoutPipe()
-	require.NoError(t, errors.Join(err, follower.Start()))
+	subscriber := exec.CommandContext(t.Context(), harness.Binary(t), append(arguments, "--follow", "--json", "--timeout", "3m")...)
+	subscriber.Env, subscriber.Stderr = append(os.Environ(), "STRIPEDNS_TOKEN="+token), &messages
+	output, err := subscriber.StdoutPipe()
+	require.NoError(t, errors.Join(err, subscriber.Start()))
 	lines := bufio.NewScanner(output)
 	for index := range 3 {
 		name := fmt.Sprintf("n%d.example.", index)
@@ -126,7 +126,7 @@ func TestFollowerOutlastsARestartAndEndsAtAGap(t *testing.T) {
 	}
 	cluster.ImportZone(harness.ExampleZone, "--replace")
 	require.False(t, lines.Scan())
-	require.Error(t, follower.Wait())
+	require.Error(t, subscriber.Wait())
 	require.Contains(t, messages.String(), "stripedns: status 410: ")
 	result := cluster.Execute("zone", "changes", "example.", "--cursor-file", cursorPath)
 	require.Equal(t, 1, result.ExitCode)

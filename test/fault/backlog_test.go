@@ -61,8 +61,8 @@ func TestBacklogIsPublishedWhileSequencersFail(t *testing.T) {
 					victims = members[:3]
 				}
 			}
-			follower := s.newFollower(serials)
-			harness.WaitUntil(s.t, "the zone is transferred", func() error { return follower.ReachSerial(nil) })
+			transferClient := s.newTransferClient(serials)
+			harness.WaitUntil(s.t, "the zone is transferred", func() error { return transferClient.ReachSerial(nil) })
 			s.kill(victims...)
 			s.writeBacklog(names)
 			for lifetime := minLifetime; lifetime <= maxLifetime; lifetime += lifetime / 2 {
@@ -75,7 +75,7 @@ func TestBacklogIsPublishedWhileSequencersFail(t *testing.T) {
 			}
 			s.restoreAll()
 			harness.WaitUntil(s.t, "the backlog is transferred", func() error {
-				records, err := follower.Transfer(true)
+				records, err := transferClient.Transfer(true)
 				if err == nil && !slices.ContainsFunc(records, func(record dns.RR) bool { return record.Header().Name == names[0] }) {
 					return fmt.Errorf("none of %d records has the name %s", len(records), names[0])
 				} else if err == nil {

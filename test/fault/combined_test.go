@@ -125,8 +125,8 @@ func TestMirrorsDuringGroupOutages(t *testing.T) {
 
 // followSecondary transfers from secondary by IXFR. stop waits until that has the primary's serial.
 func (s *scenario) followSecondary(serials *history.Serials, secondary *scenario) (stop func()) {
-	primary, follower := s.newFollower(serials), secondary.newFollower(serials)
-	stopTransfers := s.repeatInBackground(transferInterval, func() { _, _ = follower.Transfer(true) })
+	primary, transferClient := s.newTransferClient(serials), secondary.newTransferClient(serials)
+	stopTransfers := s.repeatInBackground(transferInterval, func() { _, _ = transferClient.Transfer(true) })
 	return func() {
 		stopTransfers()
 		s.stopLoad()
@@ -135,7 +135,7 @@ func (s *scenario) followSecondary(serials *history.Serials, secondary *scenario
 			if err != nil {
 				return err
 			}
-			return follower.ReachSerial(records[0].(*dns.SOA))
+			return transferClient.ReachSerial(records[0].(*dns.SOA))
 		})
 		s.resumeLoad()
 	}

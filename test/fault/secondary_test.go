@@ -37,7 +37,7 @@ func TestSecondaryExpiresAndIsPromotedDuringFaults(t *testing.T) {
 		secondary, serials := s.startSecondary(), history.NewSerials(s.recorder)
 		s.finalChecks = append(s.finalChecks, serials.Check)
 		defer func() { s.faultCount += secondary.faultCount }()
-		primary, follower := s.newFollower(serials), secondary.newFollower(serials)
+		primary, transferClient := s.newTransferClient(serials), secondary.newTransferClient(serials)
 		var soa *dns.SOA
 		s.stopLoad()
 		for range s.scaleRounds(1) {
@@ -53,7 +53,7 @@ func TestSecondaryExpiresAndIsPromotedDuringFaults(t *testing.T) {
 					return err
 				}
 				soa = records[0].(*dns.SOA)
-				return follower.ReachSerial(soa)
+				return transferClient.ReachSerial(soa)
 			})
 			secondary.WaitUntilHealthy()
 			s.killOrPause(s.Gateways...)
@@ -69,7 +69,7 @@ func TestSecondaryExpiresAndIsPromotedDuringFaults(t *testing.T) {
 		gateway := secondary.Gateways[0]
 		gateway.SetRecords(loadZone, "promoted."+loadZone+" 300 A 192.0.2.1")
 		harness.WaitUntil(s.t, "the promoted zone is transferred", func() error {
-			return s.recorder.RecordSnapshot(func() ([]dns.RR, error) { return follower.Transfer(false) })
+			return s.recorder.RecordSnapshot(func() ([]dns.RR, error) { return transferClient.Transfer(false) })
 		})
 		s.resumeLoad()
 	})

@@ -17,20 +17,20 @@ import (
 
 const transferInterval = 200 * time.Millisecond
 
-// followSerials runs injectFaults while one follower uses IXFR and another AXFR. Each full transfer is also a
+// followSerials runs injectFaults while one transfer client uses IXFR and another AXFR. Each full transfer is also a
 // read of every register, and goes to checkZone unless that is nil.
 func (s *scenario) followSerials(checkZone func([]dns.RR) error, injectFaults func(*history.Serials)) {
-	followers := history.NewFollowerPair(s.recorder, listAddresses(s.Processes()), checkZone)
-	stop := s.startBackground(1, func(ctx context.Context, _ int) { followers.Run(ctx, transferInterval, transferInterval) })
-	s.finalChecks = append(s.finalChecks, func() error { stop(); return followers.Check() })
-	injectFaults(followers.Serials)
+	transferClients := history.NewTransferClientPair(s.recorder, listAddresses(s.Processes()), checkZone)
+	stop := s.startBackground(1, func(ctx context.Context, _ int) { transferClients.Run(ctx, transferInterval, transferInterval) })
+	s.finalChecks = append(s.finalChecks, func() error { stop(); return transferClients.Check() })
+	injectFaults(transferClients.Serials)
 	s.restoreAll()
 	s.WaitUntilHealthy()
-	s.waitForSerials(followers.Serials)
+	s.waitForSerials(transferClients.Serials)
 	stop()
 	s.stopLoad()
-	harness.WaitUntil(s.t, "AXFR and IXFR reach one serial", followers.Converge)
-	serialCount, comparisonCount := followers.CountSerials()
+	harness.WaitUntil(s.t, "AXFR and IXFR reach one serial", transferClients.Converge)
+	serialCount, comparisonCount := transferClients.CountSerials()
 	s.t.Logf("%s: %d serials, %d comparisons", s.t.Name(), serialCount, comparisonCount)
 	s.resumeLoad()
 }
@@ -64,22 +64,22 @@ func (s *scenario) startSecondaryWith(options harness.Options) *scenario {
 	return secondary
 }
 
-func (s *scenario) newFollower(serials *history.Serials) *history.Follower {
-	return serials.NewFollower(listAddresses(s.Processes()), s.File.TSIG)
+func (s *scenario) newTransferClient(serials *history.Serials) *history.TransferClient {
+	return serials.NewTransferClient(listAddresses(s.Processes()), s.File.TSIG)
 }
 
 // The secondary is a second cluster. What it passes on under a serial must be what the primary has under it.
 func TestSecondaryClusterDuringFaults(t *testing.T) {
 	runScenario(t, scenarioOptions{prepare: growSubtrees}, func(s *scenario) {
 		secondary := s.startSecondary()
-		var primary *history.Follower
-		var followers [2]*history.Follower
+		var primary *history.TransferClient
+		var transferClients [2]*history.TransferClient
 		var transferCount atomic.Int32
 		s.followSerials(nil, func(serials *history.Serials) {
-			primary = s.newFollower(serials)
-			followers = [2]*history.Follower{secondary.newFollower(serials), secondary.newFollower(serials)}
-			defer s.startBackground(len(followers), func(_ context.Context, workerIndex int) {
-				if _, err := followers[workerIndex].Transfer(workerIndex == 0); err == nil {
+			primary = s.newTransferClient(serials)
+			transferClients = [2]*history.TransferClient{secondary.newTransferClient(serials), secondary.newTransferClient(serials)}
+			defer s.startBackground(len(transferClients), func(_ context.Context, workerIndex int) {
+				if _, err := transferClients[workerIndex].Transfer(workerIndex == 0); err == nil {
 					transferCount.Add(1)
 				}
 				time.Sleep(transferInterval)
@@ -97,7 +97,7 @@ func TestSecondaryClusterDuringFaults(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			return followers[0].ReachSerial(records[0].(*dns.SOA))
+			return transferClients[0].ReachSerial(records[0].(*dns.SOA))
 		})
 		s.t.Logf("%d transfers from the secondary", transferCount.Load())
 		s.resumeLoad()

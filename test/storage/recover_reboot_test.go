@@ -48,7 +48,7 @@ func (c *zoneCluster) interruptRecoveryAndReboot(id kv.ShardID) {
 	}
 	restarted := c.Nodes[:kv.Quorum]
 	for _, node := range restarted {
-		if marker, version := catalog.ReseedMarker, restart.Membership.Version; id == kv.CatalogShard {
+		if marker, version := catalog.ReseedFlag, restart.Membership.Version; id == kv.CatalogShard {
 			records := pagemerge.Packed(nil).Append(marker.Key, kv.Record{Kind: kv.Full, Version: version, Data: erasure.Seal(marker.Key, version, marker.Value)})
 			_, err := kvclient.Call(t.Context(), session.Routes, node.ID, storagerpc.WriteFrozen, storagerpc.WriteFrozenRequest{Shard: id, Records: records})
 			require.NoError(t, err)

@@ -59,5 +59,5 @@ func testOutdatedPlan(t *testing.T, goneCount int) {
 			return err
 		})
 	}
-	require.ErrorIs(t, session.Recover(t.Context(), plan, io.Discard), shard.ErrOvertaken)
+	require.ErrorIs(t, session.Recover(t.Context(), plan, io.Discard), shard.ErrConcurrentChange)
 }

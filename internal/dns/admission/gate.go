@@ -48,10 +48,10 @@ type Query struct {
 	Client netip.Addr
 	// Prefix has the labels of the name that precede those of its stripe. The set of names cannot confirm them.
 	Prefix []byte
-	// AnchorPrefix, unless empty, has the labels that precede a split point which may answer for a name without a stripe, as a delegation does.
-	AnchorPrefix []byte
-	// IsAnchor says that the name is an apex or a split point. It exists, even if it has no stripe and so is not in the set.
-	IsAnchor bool
+	// SplitPointPrefix, unless empty, has the labels that precede a split point which may answer for a name without a stripe, as a delegation does.
+	SplitPointPrefix []byte
+	// IsSplitPoint says that the name is an apex or a split point. It exists, even if it has no stripe and so is not in the set.
+	IsSplitPoint bool
 	// IsNarrow says that the zone uses few shards, each of which ordinary traffic would make busy; see catalog.State.IsNarrowZone.
 	IsNarrow bool
 	// IsProven says that the client has shown that it receives responses at its address.
@@ -248,10 +248,10 @@ func (g *Gate) applyQuotas(query *Query, network *Network) (Verdict, Ticket) {
 		g.recordSource(query.Client, network, false)
 	}
 	g.advanceSample()
-	ticket := Ticket{network, g.findStreamCost(query), !query.IsAnchor && names != nil && names.Excludes(query.Key)}
+	ticket := Ticket{network, g.findStreamCost(query), !query.IsSplitPoint && names != nil && names.Excludes(query.Key)}
 	prefix, isAbsent := query.Prefix, ticket.isExcluded
-	if isAbsent && len(query.AnchorPrefix) > 0 {
-		prefix, isAbsent = query.AnchorPrefix, false
+	if isAbsent && len(query.SplitPointPrefix) > 0 {
+		prefix, isAbsent = query.SplitPointPrefix, false
 	}
 	if g.prefixes.isRandom(prefix, state.HashSeed) || isAbsent {
 		return g.judgeSuspect(query, network, UnknownName), ticket

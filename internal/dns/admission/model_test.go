@@ -205,7 +205,7 @@ func (m *model) drawQuery(s *stream, client netip.Addr) *Query {
 		query.Prefix = []byte{byte(m.drawBetween(1, 8))}
 	}
 	if s.isBelowDelegation {
-		query.Prefix, query.AnchorPrefix = nil, slices.Concat(query.Prefix, []byte{1})
+		query.Prefix, query.SplitPointPrefix = nil, slices.Concat(query.Prefix, []byte{1})
 	}
 	return query
 }

@@ -38,7 +38,7 @@ const (
 	queriesPerPoll, minRefreshRate = 10_000, 200
 )
 
-// NameSet is the approximate set of existing names, as keyfilter.Follower is.
+// NameSet is the approximate set of existing names, as keyfilter.Poller is.
 type NameSet interface {
 	// Excludes reports whether the set has the names of the key's shard, and the key is not among them.
 	Excludes(key kv.Key) bool

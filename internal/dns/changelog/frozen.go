@@ -36,7 +36,7 @@ func (l *Log) checkNotRebuilt(ctx context.Context, id kv.ZoneID) error {
 func (l *Log) ReadLastChanges(ctx context.Context, served *catalog.Zone, serial uint32, timeout time.Duration) (*History, Delta, error) {
 	for poll := l.newPoller(timeout); ; {
 		history, unsealed, err := l.tryReadLastChanges(ctx, served, serial)
-		if !errors.Is(err, ErrNotSealed) && !errors.Is(err, ErrOvertaken) && !errors.Is(err, journal.ErrLost) {
+		if !errors.Is(err, ErrNotSealed) && !errors.Is(err, ErrConcurrentChange) && !errors.Is(err, journal.ErrLost) {
 			return history, unsealed, err
 		}
 		if err := poll.sleep(ctx); err != nil {
@@ -92,7 +92,7 @@ func (l *Log) checkReleased(ctx context.Context, current *cursor, id kv.ZoneID) 
 func (l *Log) WaitUntilPublished(ctx context.Context, id kv.ZoneID, timeout time.Duration) error {
 	for poll := l.newPoller(timeout); ; {
 		state, err := l.readZoneState(ctx, id, poll)
-		if err == nil && len(state.unpublished) == 0 || err != nil && !errors.Is(err, ErrOvertaken) {
+		if err == nil && len(state.unpublished) == 0 || err != nil && !errors.Is(err, ErrConcurrentChange) {
 			return err
 		}
 		if err := poll.sleep(ctx); err != nil {

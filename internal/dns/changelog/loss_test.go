@@ -31,7 +31,7 @@ func TestDamagedZoneDelaysNoOtherSerial(t *testing.T) {
 	c.Memory.DamageShard(2, func(id kv.ZoneID) bool { return id == damaged.ID }, func(kv.Key) bool { return true })
 	require.NoError(t, c.GetLog().DiscardHistories(t.Context()))
 
-	// An import renews its lease in a loop, which needs real sleeps.
+	// An import renews its reservation in a loop, which needs real sleeps.
 	sleepHook := c.Memory.SleepHook
 	c.Memory.SleepHook = nil
 	_, err := c.Import(t.Context(), zoneio.FromBackup(strings.NewReader("other. 60 SOA ns. admin. 1 1 1 1 1\n")), zoneio.Options{})

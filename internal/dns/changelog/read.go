@@ -35,8 +35,8 @@ var (
 	ErrNotSealed = errors.New("the latest changes of the zone have no serial yet")
 	// ErrNoHistory means that the changes since a serial are not available.
 	ErrNoHistory = errors.New("the zone's history does not contain that serial")
-	// ErrOvertaken means that a read must be repeated.
-	ErrOvertaken = errors.New("the changelog advanced while it was read")
+	// ErrConcurrentChange means that a read must be repeated.
+	ErrConcurrentChange = errors.New("the changelog advanced while it was read")
 )
 
 // zoneState is the changelog of one zone at one moment.
@@ -75,7 +75,7 @@ func (l *Log) readZoneState(ctx context.Context, id kv.ZoneID, poll *poller) (st
 			return state, err
 		}
 		if state.head.Round > state.cursor.Round {
-			attemptCount, err = attemptCount+1, ErrOvertaken
+			attemptCount, err = attemptCount+1, ErrConcurrentChange
 			continue
 		}
 		cut, isCutNewer := &state.cursor.To, pass != nil
@@ -232,9 +232,9 @@ type recordSum struct {
 	isRemovedByUpdate bool
 }
 
-// isSplit reports whether event moves records out of a stripe. Only a split gives a stripe a marker, and it changes no record.
+// isSplit reports whether event moves records out of a stripe. Only a split gives a stripe a split record, and it changes no record.
 func isSplit(event *journal.Event) bool {
-	return zone.GetMarker(event.New).Exists && !zone.GetMarker(event.Old).Exists
+	return zone.GetSplitRecord(event.New).Exists && !zone.GetSplitRecord(event.Old).Exists
 }
 
 // sumChanges returns the changes that visitAll yields, without those that cancel out. An unchanged SOA record is zero in both lists.

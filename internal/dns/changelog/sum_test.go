@@ -16,7 +16,7 @@ import (
 // The sign ~ is a removal by the split of that key.
 func TestOnlyUpdatesCancelARecord(t *testing.T) {
 	record := zone.Record{Name: []byte("\x04shop\x00"), Type: dns.TypeA, Data: []byte{192, 0, 2, 1}}
-	splitValue, err := (&zone.Stripe{Name: record.Name, Marker: zone.Marker{Exists: true}}).AppendValue(nil, []byte{0})
+	splitValue, err := (&zone.Stripe{Name: record.Name, SplitRecord: zone.SplitRecord{Exists: true}}).AppendValue(nil, []byte{0})
 	require.NoError(t, err)
 	for changes, isCanceled := range map[string]bool{
 		"-A +A": true, "+A -A": true, "~A +B -B +B": true, "+B -B +B ~A": true, "-A +B": true, "+A ~A +B -B": true, "~A +B -B +C": true,

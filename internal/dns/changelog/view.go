@@ -60,7 +60,7 @@ func (l *Log) OpenViewAt(ctx context.Context, served *catalog.Zone, start *ViewS
 	before := start.state
 	// Directly after an upgrade, the sequencer may not have begun.
 	if before.cursor.version == 0 {
-		return nil, cmp.Or(l.Start(ctx), ErrOvertaken)
+		return nil, cmp.Or(l.Start(ctx), ErrConcurrentChange)
 	}
 	if err := l.checkFirstSerial(ctx, before, served.ID); err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func (l *Log) OpenViewAt(ctx context.Context, served *catalog.Zone, start *ViewS
 	}
 	// The start of the generation is no serial: it may divide a transaction, or precede a clock serial's end.
 	if before.head.precedesFirstSeal(served, before.cursor) && len(view.changed) > 0 {
-		return nil, ErrOvertaken
+		return nil, ErrConcurrentChange
 	}
 	value, err := transaction.ReadJournaledValue(ctx, l.Store, apexKey, apex[0].Value)
 	records, listErr := zone.ListRecords(value, served.Layout.Apex)
@@ -116,7 +116,7 @@ func (l *Log) ExtendView(ctx context.Context, served *catalog.Zone, view *View, 
 		return err
 	}
 	if view.start.head.precedesFirstSeal(served, view.start.cursor) && len(extended.changed) > 0 {
-		return ErrOvertaken
+		return ErrConcurrentChange
 	}
 	for key, stripe := range extended.changed {
 		// A key that had not changed was either visited, or had no records at the serial.
@@ -142,17 +142,17 @@ func (l *Log) visitChangesSince(ctx context.Context, served *catalog.Zone, befor
 		return current.Number > before.head.SealedCount
 	})
 	if errors.Is(err, ErrNoHistory) {
-		return ErrOvertaken
+		return ErrConcurrentChange
 	} else if err != nil {
 		return err
 	}
 	hasGap := after.head.IsInterrupted || slices.ContainsFunc(batches, func(current *batch) bool { return current.Seal != nil && current.Seal.IsPartial })
 	if hasGap || after.cursor.Generation != before.cursor.Generation || before.head.SealedCount+uint64(len(batches)) != after.head.BatchCount {
-		return ErrOvertaken
+		return ErrConcurrentChange
 	}
 	slices.Reverse(batches)
 	if batches, err = history.readParts(ctx, batches); errors.Is(err, ErrNoHistory) {
-		return ErrOvertaken
+		return ErrConcurrentChange
 	} else if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func TestViewIsNotExtendedOverDiscardedChanges(t *testing.T) {
 	// The history is first interrupted, and later has a partial seal.
 	for roundCount := range 6 {
 		err = c.GetLog().ExtendView(t.Context(), c.Zone, view, func(kv.Key) bool { return false })
-		require.ErrorIs(t, err, changelog.ErrOvertaken, "after %d further rounds", roundCount)
+		require.ErrorIs(t, err, changelog.ErrConcurrentChange, "after %d further rounds", roundCount)
 		c.RunRounds(1)
 	}
 }

@@ -21,7 +21,7 @@ type Tally struct {
 	counts map[kv.Key]int64
 }
 
-// NewTally returns an empty Tally. The layout must know every marker.
+// NewTally returns an empty Tally. The layout must know every split record.
 func (z Zone) NewTally() *Tally {
 	t := &Tally{zone: z, counts: map[kv.Key]int64{}, splitPoints: map[string]*[]byte{}}
 	for name := range z.Layout.VisitSplitPoints {

@@ -15,7 +15,7 @@ import (
 func TestImportStoresAStripeForASplitPointWithoutRecords(t *testing.T) {
 	apex, splitPoint, child := []byte("\x04test\x00"), []byte("\x02co\x04test\x00"), []byte("\x01a\x02co\x04test\x00")
 	state, values := catalogtest.NewGenesis(t, 5), map[kv.Key][]byte{}
-	layout := &zone.Layout{Apex: apex, Anchors: map[string]bool{string(splitPoint): false}, HasCounters: true}
+	layout := &zone.Layout{Apex: apex, SplitPoints: map[string]bool{string(splitPoint): false}, HasCounters: true}
 	tally := childcount.Zone{State: state, ID: 100, Layout: layout}.NewTally()
 	value, err := (&zone.Stripe{Name: child, Records: []zone.Record{{Name: child, Type: 1, Data: []byte{192, 0, 2, 1}}}}).AppendValue(nil, apex)
 	require.NoError(t, err)

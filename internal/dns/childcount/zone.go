@@ -126,7 +126,7 @@ func (p *propagation) propagateLevel(depth int) error {
 		if countLabels(change.Name) != depth || !p.IsCounted(change.Name) {
 			continue
 		}
-		_, isListed := p.Layout.Anchors[string(change.Name)]
+		_, isListed := p.Layout.SplitPoints[string(change.Name)]
 		if delta := GetDelta(change.Old, change.New, isListed, p.Layout.Chain != nil); delta != 0 {
 			shardDeltas.add(p.GetShardCounterKey(change.Name), zone.TrimLabel(change.Name), delta)
 		}
@@ -174,9 +174,9 @@ func (p *propagation) prefetch(depth int) {
 }
 
 // GetDelta returns 1 if a change of a stripe creates its name, -1 if it deletes the name, and otherwise 0.
-// isAnchor and isSigned are the arguments of zone.Exists.
-func GetDelta(oldValue, newValue []byte, isAnchor, isSigned bool) int64 {
-	return compareBools(zone.Exists(newValue, isAnchor, isSigned), zone.Exists(oldValue, isAnchor, isSigned))
+// isSplitPoint and isSigned are the arguments of zone.Exists.
+func GetDelta(oldValue, newValue []byte, isSplitPoint, isSigned bool) int64 {
+	return compareBools(zone.Exists(newValue, isSplitPoint, isSigned), zone.Exists(oldValue, isSplitPoint, isSigned))
 }
 
 func compareBools(a, b bool) int64 {

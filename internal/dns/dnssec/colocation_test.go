@@ -111,7 +111,7 @@ func TestRepeatedMessageFindsItsReceiptInARetiredColocatedZone(t *testing.T) {
 			require.NoError(t, err)
 			process.Coordinator.Apply(t.Context(), update.Request{
 				Update: parsed, Credential: process.Catalog.GetState().FindCredential(catalog.TSIGKey, process.Key.Name),
-				SignedAt: now, Once: kv.Once{Fingerprint: uint64(index + 1), Expiry: now + 300, ReceivedAt: now},
+				SignedAt: now, IdempotencyKey: kv.IdempotencyKey{Fingerprint: uint64(index + 1), Expiry: now + 300, ReceivedAt: now},
 			})
 		}
 		process.Coordinator.WaitForCleanups()

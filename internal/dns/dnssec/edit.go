@@ -39,16 +39,16 @@ type Editor struct {
 // split point for which ChangesOcclusion holds.
 func (e *Editor) SignChanges(ctx context.Context, changes []zone.ValueChange) ([]zone.ValueChange, error) {
 	values := zone.NewValueSet(e.Read)
-	anchors := map[string]zone.ValueChange{}
+	splitPoints := map[string]zone.ValueChange{}
 	for _, change := range changes {
-		if route := e.Layout.Route(change.Name); route.IsAnchor() {
-			anchors[string(change.Name)] = change
+		if route := e.Layout.Route(change.Name); route.IsSplitPoint() {
+			splitPoints[string(change.Name)] = change
 		}
 	}
 	var current *edit
 	err := values.RunUntilComplete(func() error {
 		current = &edit{Editor: e, values: values, stripesByName: map[string]*stripeEdit{}, links: map[string]linkChange{}}
-		current.anchors, current.pages, current.ownedByKey = anchors, zone.NewPageEditor(e.Layout, values), map[string]*stripeEdit{}
+		current.splitPoints, current.pages, current.ownedByKey = splitPoints, zone.NewPageEditor(e.Layout, values), map[string]*stripeEdit{}
 		for _, change := range changes {
 			if err := current.addChange(change); err != nil {
 				return err
@@ -80,9 +80,9 @@ type edit struct {
 	pages      *zone.PageEditor
 	// links maps a chain key to what becomes of its record.
 	links map[string]linkChange
-	// anchors holds the changes of anchors by name, and readAnchors the other split points whose records decided an occlusion.
-	anchors     map[string]zone.ValueChange
-	readAnchors []zone.ValueChange
+	// splitPoints holds the changes of split points by name, and readSplitPoints the other split points whose records decided an occlusion.
+	splitPoints     map[string]zone.ValueChange
+	readSplitPoints []zone.ValueChange
 }
 
 type stripeEdit struct {
@@ -90,7 +90,7 @@ type stripeEdit struct {
 	zone.Stripe
 	oldValue   []byte
 	oldRecords []zone.Record
-	// isOccluded says that an anchor above the stripe is a zone cut or has a DNAME record.
+	// isOccluded says that a split point above the stripe is a zone cut or has a DNAME record.
 	isOccluded bool
 	isListed   bool
 	// isOwnedByLeaf says that this is no stored stripe, and stands for one entry of an owning leaf.
@@ -123,30 +123,30 @@ func (e *edit) listStripe(stripe *stripeEdit) {
 	}
 }
 
-// ChangesOcclusion reports whether the change of an anchor moves the stripes below it into or out of the zone's authority.
+// ChangesOcclusion reports whether the change of a split point moves the stripes below it into or out of the zone's authority.
 func ChangesOcclusion(change zone.ValueChange, apex []byte) bool {
 	before, after, err := getOcclusion(change, apex)
 	return err == nil && before != after
 }
 
-// getOcclusion reports whether an anchor occludes its children before and after change.
+// getOcclusion reports whether a split point occludes its children before and after change.
 func getOcclusion(change zone.ValueChange, apex []byte) (before, after bool, err error) {
 	oldRecords, oldErr := zone.ListRecords(change.Old, apex)
 	newRecords, newErr := zone.ListRecords(change.New, apex)
 	return occludesChildren(oldRecords, change.Name, apex), occludesChildren(newRecords, change.Name, apex), errors.Join(oldErr, newErr)
 }
 
-// findOcclusion reports whether an anchor above the stripe of route occludes it before and after the edit.
+// findOcclusion reports whether a split point above the stripe of route occludes it before and after the edit.
 func (e *edit) findOcclusion(route *zone.Route) (wasOccluded, isOccluded bool, err error) {
-	for _, anchor := range route.AppendFlagged(nil) {
-		change, isChanged := e.anchors[string(anchor)]
+	for _, splitPoint := range route.AppendFlagged(nil) {
+		change, isChanged := e.splitPoints[string(splitPoint)]
 		if !isChanged {
-			value, _ := e.values.Get(anchor)
-			change = zone.ValueChange{Name: anchor, Old: value, New: value}
-			isKnown := slices.ContainsFunc(e.readAnchors, func(read zone.ValueChange) bool { return bytes.Equal(read.Name, anchor) })
+			value, _ := e.values.Get(splitPoint)
+			change = zone.ValueChange{Name: splitPoint, Old: value, New: value}
+			isKnown := slices.ContainsFunc(e.readSplitPoints, func(read zone.ValueChange) bool { return bytes.Equal(read.Name, splitPoint) })
 			// The apex needs no condition, because of ErrOccludingChange.
-			if !isKnown && len(anchor) > len(e.Apex) {
-				e.readAnchors = append(e.readAnchors, change)
+			if !isKnown && len(splitPoint) > len(e.Apex) {
+				e.readSplitPoints = append(e.readSplitPoints, change)
 			}
 		}
 		before, after, err := getOcclusion(change, e.Apex)
@@ -161,7 +161,7 @@ func (e *edit) findOcclusion(route *zone.Route) (wasOccluded, isOccluded bool, e
 // listConditions returns the split points that must not change before the edit commits, except those that it writes.
 // An unflagged one needs no condition, because its flag is a change of the catalog, which precedes any zone cut.
 func (e *edit) listConditions() []zone.ValueChange {
-	return slices.DeleteFunc(e.readAnchors, func(read zone.ValueChange) bool {
+	return slices.DeleteFunc(e.readSplitPoints, func(read zone.ValueChange) bool {
 		stripe := e.stripesByName[string(read.Name)]
 		return stripe != nil && stripe.isListed
 	})
@@ -171,8 +171,8 @@ func (e *edit) addChange(change zone.ValueChange) error {
 	stripe, oldErr := e.openStripe(change.Name, change.Old)
 	updated, newErr := zone.DecodeStripe(change.New, change.Name, e.Apex)
 	route := e.Layout.Route(change.Name)
-	wasOccluded, isOccluded, anchorErr := e.findOcclusion(&route)
-	if err := errors.Join(oldErr, newErr, anchorErr); err != nil {
+	wasOccluded, isOccluded, splitPointErr := e.findOcclusion(&route)
+	if err := errors.Join(oldErr, newErr, splitPointErr); err != nil {
 		return err
 	}
 	e.listStripe(stripe)
@@ -184,9 +184,9 @@ func (e *edit) addChange(change zone.ValueChange) error {
 	if wasOccluded && isOccluded {
 		return nil
 	}
-	isAnchor, isApex := route.IsAnchor(), len(change.Name) == len(e.Apex)
-	wasParent := isAnchor && !occludesChildren(stripe.oldRecords, change.Name, e.Apex)
-	isParent := isAnchor && !occludesChildren(stripe.Records, change.Name, e.Apex)
+	isSplitPoint, isApex := route.IsSplitPoint(), len(change.Name) == len(e.Apex)
+	wasParent := isSplitPoint && !occludesChildren(stripe.oldRecords, change.Name, e.Apex)
+	isParent := isSplitPoint && !occludesChildren(stripe.Records, change.Name, e.Apex)
 	if wasParent != isParent && isApex {
 		return fmt.Errorf("%s: %w", zone.FormatName(change.Name), ErrOccludingChange)
 	}
@@ -442,8 +442,8 @@ func (e *edit) signStripes(ctx context.Context) (changes []zone.ValueChange, own
 }
 
 func (e *edit) encodeStripe(stripe *stripeEdit) ([]byte, error) {
-	// An emptied anchor keeps a value, as in zone.Evaluate.
-	if route := e.Layout.Route(stripe.Name); len(stripe.Records) == 0 && !stripe.IsChildless && (!route.IsAnchor() || len(stripe.oldValue) == 0) {
+	// An emptied split point keeps a value, as in zone.Evaluate.
+	if route := e.Layout.Route(stripe.Name); len(stripe.Records) == 0 && !stripe.IsChildless && (!route.IsSplitPoint() || len(stripe.oldValue) == 0) {
 		return nil, nil
 	}
 	return stripe.AppendValue(nil, e.Apex)

@@ -116,10 +116,10 @@ func listNodes(records []zone.Record, apex []byte) iter.Seq[node] {
 	}
 }
 
-// occludesChildren reports whether the records of an anchor's stripe put the stripes below it outside the zone's authority.
-func occludesChildren(records []zone.Record, anchor, apex []byte) bool {
+// occludesChildren reports whether the records of a split point's stripe put the stripes below it outside the zone's authority.
+func occludesChildren(records []zone.Record, splitPoint, apex []byte) bool {
 	for first := range listNodes(records, apex) {
-		return len(first.name) == len(anchor) && first.occludes()
+		return len(first.name) == len(splitPoint) && first.occludes()
 	}
 	return false
 }

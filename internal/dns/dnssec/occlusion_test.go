@@ -34,7 +34,7 @@ func TestOcclusionChangesAtSplitPoints(t *testing.T) {
 			nested := []byte("\x02h1\x02in\x06hoster\x07example\x00")
 			routed, err := update.ReadRouted(t.Context(), first.Store, first.Catalog, first.Catalog.GetState().ListZones()[0], nested)
 			require.NoError(t, err)
-			require.Equal(t, "in.hoster.example.", zone.FormatName(routed.Layout.Route(nested).Anchor))
+			require.Equal(t, "in.hoster.example.", zone.FormatName(routed.Layout.Route(nested).SplitPoint))
 			random := rand.New(rand.NewPCG(uint64(seed), 0))
 			for range 30 {
 				var writers sync.WaitGroup

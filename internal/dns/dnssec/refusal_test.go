@@ -22,8 +22,8 @@ func TestEqualConditionalUpdatesOfASignedZoneAreNotBothAcknowledged(t *testing.T
 	creation := &zone.Update{Zone: apex, Changes: []zone.Change{{Kind: zone.AddRecord, Record: record}}}
 	send := func(fingerprint uint64, receivedAt int64) int {
 		defer process.Coordinator.WaitForCleanups()
-		once := kv.Once{Fingerprint: fingerprint, Expiry: 1 << 40, ReceivedAt: receivedAt}
-		return process.Coordinator.Apply(t.Context(), update.Request{Update: creation, Credential: process.Catalog.GetState().ListCredentials()[0], Once: once}).RCode
+		once := kv.IdempotencyKey{Fingerprint: fingerprint, Expiry: 1 << 40, ReceivedAt: receivedAt}
+		return process.Coordinator.Apply(t.Context(), update.Request{Update: creation, Credential: process.Catalog.GetState().ListCredentials()[0], IdempotencyKey: once}).RCode
 	}
 	// The first message writes one key when it is rejected, and the second a transaction.
 	for index, otherNames := range [][][]byte{nil, {apex}} {

@@ -21,7 +21,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// Each update comes through a process that knows no marker, and its predecessors in the chain lie below several.
+// Each update comes through a process that knows no split record, and its predecessors in the chain lie below several.
 func TestSubtreesOfASignedZoneAreSplit(t *testing.T) {
 	for _, denial := range denials {
 		first := newSignedCluster(t, denial, 1)
@@ -40,7 +40,7 @@ func TestSubtreesOfASignedZoneAreSplit(t *testing.T) {
 		first.Update(origin, "add grown1.example. 60 A 192.0.2.1", "add grown3.example. 60 A 192.0.2.1", "add *.grown2.example. 60 A 192.0.2.2")
 		results, err := first.Store.Read(t.Context(), []kv.Key{first.GetKey("a.grown.example."), first.GetKey("b.grown.example.")}...)
 		require.NoError(t, err)
-		require.True(t, zone.GetMarker(results[0].Value).Exists && zone.GetMarker(results[1].Value).Exists, denial)
+		require.True(t, zone.GetSplitRecord(results[0].Value).Exists && zone.GetSplitRecord(results[1].Value).Exists, denial)
 		for name, expected := range map[string]int{
 			"a-long-label7.a.grown": dns.RcodeSuccess, "x.a-long-label7.b.grown": dns.RcodeSuccess, "grown": dns.RcodeSuccess,
 			"b.grown": dns.RcodeSuccess, "none.grown2": dns.RcodeSuccess, "none.a.grown": dns.RcodeNameError, "none.grown": dns.RcodeNameError,
@@ -84,7 +84,7 @@ func TestSplitPointsExistOnlyWithDescendants(t *testing.T) {
 			padded := []byte("\x01a\x02in\x02co\x07example\x00")
 			routed, err := update.ReadRouted(t.Context(), first.Store, first.Catalog, first.Catalog.GetState().ListZones()[0], padded)
 			require.NoError(t, err)
-			require.Equal(t, "in.co.example.", zone.FormatName(routed.Layout.Route(padded).Anchor))
+			require.Equal(t, "in.co.example.", zone.FormatName(routed.Layout.Route(padded).SplitPoint))
 
 			// The time stands still for this resolver, so its cached proofs become outdated.
 			rcodes, resolver := map[int]bool{}, first.NewResolver()

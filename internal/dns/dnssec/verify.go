@@ -145,15 +145,15 @@ func (v *Verifier) verifySignature(signature zone.Record, key []byte, rrset []zo
 
 // VerifyZone is Verifier.VerifyStripe for a whole zone.
 func VerifyZone(ctx context.Context, content *zonefile.Zone, now int64) error {
-	anchors, err := ReadAnchors(ctx, content)
+	splitPoints, err := ReadSplitPoints(ctx, content)
 	if err != nil {
 		return err
 	}
-	verifier := NewVerifier(content.Layout.Apex, anchors.ApexRecords, now)
+	verifier := NewVerifier(content.Layout.Apex, splitPoints.ApexRecords, now)
 	return content.ShareRecords(ctx, runtime.GOMAXPROCS(0), func(batches iter.Seq[zonefile.Batch]) error {
 		for current := range batches {
 			for _, stripe := range current.Stripes {
-				if zone.IsBelowAny(stripe.Name, anchors.occluders) && !holdsNSEC3(stripe.Records) {
+				if zone.IsBelowAny(stripe.Name, splitPoints.occluders) && !holdsNSEC3(stripe.Records) {
 					continue
 				}
 				if err := verifier.VerifyStripe(stripe.Records, nil); err != nil {
@@ -168,12 +168,12 @@ func VerifyZone(ctx context.Context, content *zonefile.Zone, now int64) error {
 // VerifyChain returns an error that wraps zonefile.ErrInvalidChain if the chain of a signed zone denies an authoritative name or RRset.
 // It accepts chain records for further names, because signers differ in their treatment of occluded ones.
 func VerifyChain(ctx context.Context, content *zonefile.Zone) error {
-	anchors, err := ReadAnchors(ctx, content)
+	splitPoints, err := ReadSplitPoints(ctx, content)
 	if err != nil {
 		return err
 	}
 	return content.CheckChainNames(ctx, func(stripe *zone.Stripe) iter.Seq[zonefile.ChainName] {
-		if zone.IsBelowAny(stripe.Name, anchors.occluders) {
+		if zone.IsBelowAny(stripe.Name, splitPoints.occluders) {
 			return listChainNames(nil, content.Layout.Apex)
 		}
 		return listChainNames(stripe.Records, content.Layout.Apex)

@@ -88,7 +88,7 @@ func (d *chainDelta) checkUnchangedStripes(stripes []stripeChange) error {
 	for index := range stripes {
 		change := &stripes[index]
 		route := d.Route(change.after.Name)
-		hasChildren := route.IsAnchor() && !change.after.IsChildless
+		hasChildren := route.IsSplitPoint() && !change.after.IsChildless
 		if hasChildren && d.occludesChildren(&change.before) && !d.occludesChildren(&change.after) {
 			return fmt.Errorf("the names below %s are no longer occluded", zone.FormatName(change.after.Name))
 		}

@@ -36,7 +36,7 @@ type zoneSigner struct {
 	*Keys
 	layout zone.Layout
 	serial uint32
-	// occluders holds the anchors whose children are outside the zone's authority.
+	// occluders holds the split points whose children are outside the zone's authority.
 	occluders map[string]bool
 	chainTTL  uint32
 	// bitmaps holds the chain key and the type bitmap of each name in the chain. A key may repeat with an empty bitmap.
@@ -58,11 +58,11 @@ func (k *Keys) SignZone(
 	}
 	s := &zoneSigner{Keys: k, layout: zone.Layout{Apex: k.Apex, Chain: chain}, serial: serial, emit: emit}
 	s.chainTTL = content.SOA.GetNegativeTTL() // RFC 9077
-	anchors, err := ReadAnchors(ctx, content)
+	splitPoints, err := ReadSplitPoints(ctx, content)
 	if err != nil {
 		return err
 	}
-	s.occluders = anchors.occluders
+	s.occluders = splitPoints.occluders
 	s.bitmaps = content.NewSorter(chain.IsHashed)
 	defer s.bitmaps.Close()
 	if err := content.ShareRecords(ctx, getJobCount(), func(batches iter.Seq[zonefile.Batch]) error { return s.signStripes(ctx, batches) }); err != nil {
@@ -71,23 +71,23 @@ func (k *Keys) SignZone(
 	return s.signChain(ctx)
 }
 
-// Anchors holds what the other stripes of a zone depend on.
-type Anchors struct {
+// SplitPoints holds what the other stripes of a zone depend on.
+type SplitPoints struct {
 	// ApexRecords are the sorted records of the apex stripe.
 	ApexRecords []zone.Record
-	// occluders holds the anchors whose children are outside the zone's authority.
+	// occluders holds the split points whose children are outside the zone's authority.
 	occluders map[string]bool
 }
 
-// ReadAnchors reads the apex and the split points of content.
-func ReadAnchors(ctx context.Context, content *zonefile.Zone) (*Anchors, error) {
-	anchors, apex := &Anchors{occluders: map[string]bool{}}, content.Layout.Apex
-	return anchors, content.VisitAnchors(ctx, func(name []byte, records []zone.Record) {
+// ReadSplitPoints reads the apex and the split points of content.
+func ReadSplitPoints(ctx context.Context, content *zonefile.Zone) (*SplitPoints, error) {
+	splitPoints, apex := &SplitPoints{occluders: map[string]bool{}}, content.Layout.Apex
+	return splitPoints, content.VisitSplitPoints(ctx, func(name []byte, records []zone.Record) {
 		if len(name) == len(apex) {
-			anchors.ApexRecords = records
+			splitPoints.ApexRecords = records
 		}
 		if occludesChildren(records, name, apex) {
-			anchors.occluders[string(name)] = true
+			splitPoints.occluders[string(name)] = true
 		}
 	})
 }

@@ -13,15 +13,15 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// updatePauseFactor keeps the updates of the anchors, which visit every zone, to 5% of one core.
+// updatePauseFactor keeps the updates of the split points, which visit every zone, to 5% of one core.
 const updatePauseFactor = 20
 
-// unfilteredZone replaces the ID of an anchor at or below a flagged split point, whose names may exist without a stripe.
-const unfilteredZone = anchorValue(kv.CatalogZone)
+// unfilteredZone replaces the ID of a split point at or below a flagged split point, whose names may exist without a stripe.
+const unfilteredZone = splitPointValue(kv.CatalogZone)
 
-// anchorValue is the ID of an anchor's zone, with narrowZoneFlag if catalog.State.IsNarrowZone. Its upper half
+// splitPointValue is the ID of a split point's zone, with narrowZoneFlag if catalog.State.IsNarrowZone. Its upper half
 // is kv.HashSecret.GetPositionOffset if the zone is colocated, and otherwise 0.
-type anchorValue uint64
+type splitPointValue uint64
 
 const narrowZoneFlag = 1 << 31
 
@@ -39,7 +39,7 @@ func (f *Filter) Run(ctx context.Context) {
 		select {
 		case state := <-changes:
 			start := time.Now()
-			err := f.updateAnchors(state)
+			err := f.updateSplitPoints(state)
 			if err != nil && wasComplete {
 				f.options.Logger.Warn("the kernel filter tests only source addresses", "error", err)
 			}
@@ -51,81 +51,81 @@ func (f *Filter) Run(ctx context.Context) {
 	}
 }
 
-func (f *Filter) updateAnchors(state *catalog.State) error {
-	anchors, err := listAnchors(state)
+func (f *Filter) updateSplitPoints(state *catalog.State) error {
+	splitPoints, err := listSplitPoints(state)
 	if err == nil {
-		err = f.installAnchors(anchors)
+		err = f.installSplitPoints(splitPoints)
 	}
 	if err != nil {
-		f.shared.hasAnchors.Store(0)
+		f.shared.hasSplitPoints.Store(0)
 	} else {
-		f.shared.hasAnchors.Store(1)
+		f.shared.hasSplitPoints.Store(1)
 	}
 	return err
 }
 
-// listAnchors omits the split points that a nested zone hides. The longest anchor that is a suffix of
+// listSplitPoints omits the split points that a nested zone hides. The longest split point that is a suffix of
 // a name then gives its zone and its stripe, as catalog.State.Route does.
-func listAnchors(state *catalog.State) (map[anchorKey]anchorValue, error) {
-	anchors := map[anchorKey]anchorValue{}
+func listSplitPoints(state *catalog.State) (map[splitPointKey]splitPointValue, error) {
+	splitPoints := map[splitPointKey]splitPointValue{}
 	for served := range state.VisitZones {
-		value := anchorValue(served.ID)
+		value := splitPointValue(served.ID)
 		if state.IsNarrowZone(served.ID) {
 			value |= narrowZoneFlag
 		} else if state.IsColocatedZone(served.ID) {
-			value |= anchorValue(state.HashSecret.GetPositionOffset(served.ID)) << 32
+			value |= splitPointValue(state.HashSecret.GetPositionOffset(served.ID)) << 32
 		}
-		for _, name := range append(slices.Collect(maps.Keys(served.Layout.Anchors)), string(served.Layout.Apex)) {
-			if len(name) > anchorKeySize {
+		for _, name := range append(slices.Collect(maps.Keys(served.Layout.SplitPoints)), string(served.Layout.Apex)) {
+			if len(name) > splitPointKeySize {
 				return nil, fmt.Errorf("zone or split point %s has %d bytes, the limit is %d",
-					zone.FormatName([]byte(name)), len(name), anchorKeySize)
+					zone.FormatName([]byte(name)), len(name), splitPointKeySize)
 			}
-			var key anchorKey
+			var key splitPointKey
 			if copy(key[:], name); state.Route([]byte(name)).Zone != served {
 				continue
 			}
-			if anchors[key] = value; isWithinFlagged(&served.Layout, []byte(name)) {
-				anchors[key] = unfilteredZone
+			if splitPoints[key] = value; isWithinFlagged(&served.Layout, []byte(name)) {
+				splitPoints[key] = unfilteredZone
 			}
 		}
 	}
-	if len(anchors) > maxAnchorCount {
-		return nil, fmt.Errorf("there are %d zones and split points, the limit is %d", len(anchors), maxAnchorCount)
+	if len(splitPoints) > maxSplitPointCount {
+		return nil, fmt.Errorf("there are %d zones and split points, the limit is %d", len(splitPoints), maxSplitPointCount)
 	}
-	return anchors, nil
+	return splitPoints, nil
 }
 
 func isWithinFlagged(layout *zone.Layout, name []byte) bool {
 	for ; len(name) > len(layout.Apex); name = zone.TrimLabel(name) {
-		if layout.Anchors[string(name)] {
+		if layout.SplitPoints[string(name)] {
 			return true
 		}
 	}
 	return false
 }
 
-func (f *Filter) installAnchors(anchors map[anchorKey]anchorValue) error {
-	for key := range f.installedAnchors {
-		if _, isKept := anchors[key]; !isKept {
-			if err := f.anchors.Delete(key); err != nil {
+func (f *Filter) installSplitPoints(splitPoints map[splitPointKey]splitPointValue) error {
+	for key := range f.installedSplitPoints {
+		if _, isKept := splitPoints[key]; !isKept {
+			if err := f.splitPoints.Delete(key); err != nil {
 				return err
 			}
-			delete(f.installedAnchors, key)
+			delete(f.installedSplitPoints, key)
 		}
 	}
-	for key, value := range anchors {
-		if installed, isInstalled := f.installedAnchors[key]; !isInstalled || installed != value {
-			if err := f.anchors.Put(key, uint64(value)); err != nil {
+	for key, value := range splitPoints {
+		if installed, isInstalled := f.installedSplitPoints[key]; !isInstalled || installed != value {
+			if err := f.splitPoints.Put(key, uint64(value)); err != nil {
 				return err
 			}
-			f.installedAnchors[key] = value
-			f.shared.anchorLengths[key.getLength()].Store(1)
+			f.installedSplitPoints[key] = value
+			f.shared.splitPointLengths[key.getLength()].Store(1)
 		}
 	}
 	return nil
 }
 
-func (k anchorKey) getLength() (length int) {
+func (k splitPointKey) getLength() (length int) {
 	for k[length] != 0 {
 		length += 1 + int(k[length])
 	}

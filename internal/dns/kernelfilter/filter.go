@@ -34,21 +34,21 @@ import (
 )
 
 const (
-	// anchorKeySize holds every name below ip6.arpa.
-	anchorKeySize  = 80
-	maxAnchorCount = 1 << 18
+	// splitPointKeySize holds every name below ip6.arpa.
+	splitPointKeySize  = 80
+	maxSplitPointCount = 1 << 18
 )
 
-// anchorKey is the name of a zone's apex or split point, padded with zeros.
-type anchorKey [anchorKeySize]byte
+// splitPointKey is the name of a zone's apex or split point, padded with zeros.
+type splitPointKey [splitPointKeySize]byte
 
 // sharedMemory is the value of the map that the program and the process both address directly.
 type sharedMemory struct {
 	state admission.State
-	// hasAnchors is 0 while some anchor is missing from the map. The program then does not test names.
-	hasAnchors atomic.Uint32
-	// anchorLengths[n] is not 0 if an anchor of n bytes was ever in the map.
-	anchorLengths [256]atomic.Uint32
+	// hasSplitPoints is 0 while some split point is missing from the map. The program then does not test names.
+	hasSplitPoints atomic.Uint32
+	// splitPointLengths[n] is not 0 if a split point of n bytes was ever in the map.
+	splitPointLengths [256]atomic.Uint32
 	// sampleMask is one less than the number of drops for each sample, which is a power of 2.
 	sampleMask atomic.Uint32
 }
@@ -67,20 +67,20 @@ type Options struct {
 type Filter struct {
 	options Options
 	// nameFilters holds one array of blocks per shard, and scratch one scratchMemory per processor.
-	sharedMap, anchors, nameFilters, scratch *ebpf.Map
-	sampleRing                               *ebpf.Map
-	sampleReader                             *ringbuf.Reader
+	sharedMap, splitPoints, nameFilters, scratch *ebpf.Map
+	sampleRing                                   *ebpf.Map
+	sampleReader                                 *ringbuf.Reader
 	// shared stays mapped for the life of the process, because an admission.Policy refers to it.
 	shared   *sharedMemory
 	programs map[*hook]*ebpf.Program
 	closers  []io.Closer
-	// installedAnchors is the content of anchors.
-	installedAnchors map[anchorKey]anchorValue
+	// installedSplitPoints is the content of split points.
+	installedSplitPoints map[splitPointKey]splitPointValue
 }
 
 // Load creates the maps, which needs CAP_BPF and CAP_PERFMON. The caller must call Run and Close.
 func Load(options Options) (*Filter, error) {
-	f := &Filter{options: options, programs: map[*hook]*ebpf.Program{}, installedAnchors: map[anchorKey]anchorValue{}}
+	f := &Filter{options: options, programs: map[*hook]*ebpf.Program{}, installedSplitPoints: map[splitPointKey]splitPointValue{}}
 	if err := f.load(options.Catalog.GetState()); err != nil {
 		return nil, errors.Join(fmt.Errorf("load the kernel filter, which needs CAP_BPF and CAP_PERFMON: %w", err), f.Close())
 	}
@@ -92,7 +92,7 @@ func (f *Filter) load(state *catalog.State) (err error) {
 	shardLimit := uint32(state.ShardCount + 1)
 	for target, spec := range map[**ebpf.Map]*ebpf.MapSpec{
 		&f.sharedMap:   {Type: ebpf.Array, KeySize: 4, ValueSize: sharedSize, MaxEntries: 1, Flags: unix.BPF_F_MMAPABLE},
-		&f.anchors:     {Type: ebpf.Hash, KeySize: anchorKeySize, ValueSize: 8, MaxEntries: maxAnchorCount, Flags: unix.BPF_F_NO_PREALLOC},
+		&f.splitPoints: {Type: ebpf.Hash, KeySize: splitPointKeySize, ValueSize: 8, MaxEntries: maxSplitPointCount, Flags: unix.BPF_F_NO_PREALLOC},
 		&f.nameFilters: {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: shardLimit, InnerMap: describeBlockArray(1)},
 		&f.sampleRing:  {Type: ebpf.RingBuf, MaxEntries: sampleRingBytes},
 		&f.scratch:     {Type: ebpf.PerCPUArray, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(scratchMemory{})), MaxEntries: 1},

@@ -39,8 +39,8 @@ var (
 	server, server6     = netip.MustParseAddrPort("192.0.2.53:53"), netip.MustParseAddrPort("[2001:db8::53]:53")
 )
 
-// longOrigin has almost the size of the longest anchor, so that its stripes reach the most blocks of SHA-1.
-var longOrigin = strings.Repeat(strings.Repeat("l", anchorKeySize/2-2)+".", 2)
+// longOrigin has almost the size of the longest split point, so that its stripes reach the most blocks of SHA-1.
+var longOrigin = strings.Repeat(strings.Repeat("l", splitPointKeySize/2-2)+".", 2)
 
 var halfFull = admission.Queue{Fill: 0.5}
 
@@ -85,7 +85,7 @@ func newFixture(t testing.TB, names ...[]byte) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, filter.Close()) })
 	f := &fixture{Filter: filter, t: t, state: state}
-	require.NoError(t, f.updateAnchors(f.state))
+	require.NoError(t, f.updateSplitPoints(f.state))
 	socketMap, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.XSKMap, KeySize: 4, ValueSize: 4, MaxEntries: 1})
 	require.NoError(t, err)
 	f.xdpHook, f.closers = newXDPHook(new(net.Interface), socketMap, nil), append(f.closers, socketMap)
@@ -105,13 +105,13 @@ func newFixture(t testing.TB, names ...[]byte) *fixture {
 		table.SetView(kv.View{}, true)
 		table.Unlock()
 	}
-	follower := keyfilter.NewFollower(f.state.ShardCount, keyfilter.FollowerOptions{
+	poller := keyfilter.NewPoller(f.state.ShardCount, keyfilter.PollerOptions{
 		Router: localRouter{}, Server: 1, Publisher: keyfilter.NewPublisher(tables, f.state.ShardCount), Allocator: filter,
 	})
-	go follower.Run(t.Context())
-	testutil.WaitUntil(t, "every shard has a filter", func() bool { follower.RequestRefresh(0); return follower.CountMissingShards() == 0 })
+	go poller.Run(t.Context())
+	testutil.WaitUntil(t, "every shard has a filter", func() bool { poller.RequestRefresh(0); return poller.CountMissingShards() == 0 })
 
-	f.gate = admission.NewPolicy(admission.Options{ShardCount: f.state.ShardCount, Names: follower, State: filter.GetState()}).NewGate()
+	f.gate = admission.NewPolicy(admission.Options{ShardCount: f.state.ShardCount, Names: poller, State: filter.GetState()}).NewGate()
 	f.gate.StartBatch(halfFull, 0)
 	for range admission.MinNewcomerQuota + 1 {
 		for _, client := range []netip.Addr{resolver, resolver6, netip.IPv4Unspecified()} {
@@ -299,7 +299,7 @@ func TestProgramGivesTheVerdictsOfTheGate(t *testing.T) {
 			state.Level.Store(1)
 			_, err := testutil.RequireValue(f.getProgram(trafficControlHook)).Run(&ebpf.RunOptions{Data: buildFrame(resolver, server, buildQuery(apex))})
 			require.NoError(t, err)
-			f.gate.Admit(&admission.Query{Key: f.getKey(apex), IsAnchor: true, Client: resolver, IsStream: true})
+			f.gate.Admit(&admission.Query{Key: f.getKey(apex), IsSplitPoint: true, Client: resolver, IsStream: true})
 			if index > 0 {
 				break
 			}

@@ -38,7 +38,7 @@ type scratchMemory struct {
 	// LookupBalance repeats that of admission.Gate. SuspectDebt is admission.MaxBalance less its credit, which is full at the start.
 	LookupBalance, SuspectDebt uint64
 	// MessageSize is that of the copied part of the DNS message. The others are offsets in Name.
-	MessageSize, NameEnd, StripeStart, AnchorStart uint64
+	MessageSize, NameEnd, StripeStart, SplitPointStart uint64
 	// DatagramCount is above 1 for a packet of segments. The first one decides for all.
 	DatagramCount uint64
 	// Shard is 0 if the name was not routed. Hash is keyfilter.HashKey of its stripe's key.
@@ -53,38 +53,38 @@ type scratchMemory struct {
 	IPHeader  [ipv6Size]byte
 	UDPHeader [udpSize]byte
 	DNSHeader [dnswire.HeaderSize]byte
-	// Name is in lower case, and followed by enough zeros for any suffix to be an anchorKey. The verifier needs room
+	// Name is in lower case, and followed by enough zeros for any suffix to be a splitPointKey. The verifier needs room
 	// for the last block of SHA-1 after any StripeStart.
-	Name [256 + max(anchorKeySize+8, maxSHA1BlockCount*sha1BlockSize)]byte
+	Name [256 + max(splitPointKeySize+8, maxSHA1BlockCount*sha1BlockSize)]byte
 }
 
 // The offsets of the fields, for load and store instructions.
 const (
-	atDropCounts    = int16(unsafe.Offsetof(scratchMemory{}.DropCounts))
-	atRedirectCount = int16(unsafe.Offsetof(scratchMemory{}.RedirectCount))
-	atIPHeader      = int16(unsafe.Offsetof(scratchMemory{}.IPHeader))
-	atIPv4Header    = atIPHeader + ipv6Size - ipv4Size
-	atUDPHeader     = int16(unsafe.Offsetof(scratchMemory{}.UDPHeader))
-	atDNSHeader     = int16(unsafe.Offsetof(scratchMemory{}.DNSHeader))
-	atSource        = int16(unsafe.Offsetof(scratchMemory{}.Source))
-	atDestination   = int16(unsafe.Offsetof(scratchMemory{}.Destination))
-	atNetwork       = int16(unsafe.Offsetof(scratchMemory{}.Network))
-	atNetworkOffset = int16(unsafe.Offsetof(scratchMemory{}.NetworkOffset))
-	atLevel         = int16(unsafe.Offsetof(scratchMemory{}.Level))
-	atPassedCount   = int16(unsafe.Offsetof(scratchMemory{}.PassedCount))
-	atLookupBalance = int16(unsafe.Offsetof(scratchMemory{}.LookupBalance))
-	atSuspectDebt   = int16(unsafe.Offsetof(scratchMemory{}.SuspectDebt))
-	atMessageSize   = int16(unsafe.Offsetof(scratchMemory{}.MessageSize))
-	atNameEnd       = int16(unsafe.Offsetof(scratchMemory{}.NameEnd))
-	atStripeStart   = int16(unsafe.Offsetof(scratchMemory{}.StripeStart))
-	atAnchorStart   = int16(unsafe.Offsetof(scratchMemory{}.AnchorStart))
-	atDatagramCount = int16(unsafe.Offsetof(scratchMemory{}.DatagramCount))
-	atShard         = int16(unsafe.Offsetof(scratchMemory{}.Shard))
-	atHash          = int16(unsafe.Offsetof(scratchMemory{}.Hash))
-	atVerdict       = int16(unsafe.Offsetof(scratchMemory{}.Verdict))
-	atSampleMask    = int16(unsafe.Offsetof(scratchMemory{}.SampleMask))
-	atType          = int16(unsafe.Offsetof(scratchMemory{}.Type))
-	atName          = int16(unsafe.Offsetof(scratchMemory{}.Name))
+	atDropCounts      = int16(unsafe.Offsetof(scratchMemory{}.DropCounts))
+	atRedirectCount   = int16(unsafe.Offsetof(scratchMemory{}.RedirectCount))
+	atIPHeader        = int16(unsafe.Offsetof(scratchMemory{}.IPHeader))
+	atIPv4Header      = atIPHeader + ipv6Size - ipv4Size
+	atUDPHeader       = int16(unsafe.Offsetof(scratchMemory{}.UDPHeader))
+	atDNSHeader       = int16(unsafe.Offsetof(scratchMemory{}.DNSHeader))
+	atSource          = int16(unsafe.Offsetof(scratchMemory{}.Source))
+	atDestination     = int16(unsafe.Offsetof(scratchMemory{}.Destination))
+	atNetwork         = int16(unsafe.Offsetof(scratchMemory{}.Network))
+	atNetworkOffset   = int16(unsafe.Offsetof(scratchMemory{}.NetworkOffset))
+	atLevel           = int16(unsafe.Offsetof(scratchMemory{}.Level))
+	atPassedCount     = int16(unsafe.Offsetof(scratchMemory{}.PassedCount))
+	atLookupBalance   = int16(unsafe.Offsetof(scratchMemory{}.LookupBalance))
+	atSuspectDebt     = int16(unsafe.Offsetof(scratchMemory{}.SuspectDebt))
+	atMessageSize     = int16(unsafe.Offsetof(scratchMemory{}.MessageSize))
+	atNameEnd         = int16(unsafe.Offsetof(scratchMemory{}.NameEnd))
+	atStripeStart     = int16(unsafe.Offsetof(scratchMemory{}.StripeStart))
+	atSplitPointStart = int16(unsafe.Offsetof(scratchMemory{}.SplitPointStart))
+	atDatagramCount   = int16(unsafe.Offsetof(scratchMemory{}.DatagramCount))
+	atShard           = int16(unsafe.Offsetof(scratchMemory{}.Shard))
+	atHash            = int16(unsafe.Offsetof(scratchMemory{}.Hash))
+	atVerdict         = int16(unsafe.Offsetof(scratchMemory{}.Verdict))
+	atSampleMask      = int16(unsafe.Offsetof(scratchMemory{}.SampleMask))
+	atType            = int16(unsafe.Offsetof(scratchMemory{}.Type))
+	atName            = int16(unsafe.Offsetof(scratchMemory{}.Name))
 )
 
 // The registers that survive a helper call. R0 to R5 are temporary. packet is free once it is copied.
@@ -114,7 +114,7 @@ func (f *Filter) assemble(hook *hook, state *catalog.State) asm.Instructions {
 	a.label("is a query")
 	a.testNewcomers()
 	a.testCost()
-	a.loadShared(asm.R0, unsafe.Offsetof(a.layout.hasAnchors), asm.Word)
+	a.loadShared(asm.R0, unsafe.Offsetof(a.layout.hasSplitPoints), asm.Word)
 	a.emit(asm.JEq.Imm(asm.R0, 0, "admit"))
 	a.prepareName("unknown name")
 	a.routeName("unknown name")

@@ -40,7 +40,7 @@ func (a *assembler) prepareName(onMalformed string) {
 	a.emit(asm.LoadMem(asm.R0, asm.R1, atName, asm.Half))
 	a.store(atType, asm.R0)
 	a.emit(asm.Mov.Imm(asm.R0, 0))
-	for padding := int16(0); padding <= anchorKeySize; padding += 8 {
+	for padding := int16(0); padding <= splitPointKeySize; padding += 8 {
 		a.emit(asm.StoreMem(asm.R1, atName+padding, asm.R0, asm.DWord))
 	}
 	a.lowerName(size)
@@ -67,7 +67,7 @@ func (a *assembler) lowerName(size asm.Register) {
 	a.label("name is lowered")
 }
 
-// routeName finds the longest anchor. It sets StripeStart and AnchorStart, and leaves its anchorValue in R0.
+// routeName finds the longest split point. It sets StripeStart and SplitPointStart, and leaves its splitPointValue in R0.
 func (a *assembler) routeName(onNoZone string) {
 	const offset, remainingLabels = first, second
 	a.emit(asm.Mov.Imm(offset, 0), asm.Mov.Imm(remainingLabels, maxLabelCount))
@@ -75,26 +75,26 @@ func (a *assembler) routeName(onNoZone string) {
 	a.label("try suffix")
 	a.load(asm.R0, atNameEnd, asm.DWord)
 	a.emit(asm.Sub.Reg(asm.R0, offset))
-	a.loadSharedWord(unsafe.Offsetof(a.layout.anchorLengths), int32(len(a.layout.anchorLengths)))
+	a.loadSharedWord(unsafe.Offsetof(a.layout.splitPointLengths), int32(len(a.layout.splitPointLengths)))
 	a.emit(asm.JEq.Imm(asm.R0, 0, "next suffix"))
 	a.addressName(asm.R2, offset)
-	a.emit(asm.Add.Imm(asm.R2, int32(atName)), asm.LoadMapPtr(asm.R1, a.anchors.FD()), asm.FnMapLookupElem.Call(),
-		asm.JNE.Imm(asm.R0, 0, "found anchor"))
+	a.emit(asm.Add.Imm(asm.R2, int32(atName)), asm.LoadMapPtr(asm.R1, a.splitPoints.FD()), asm.FnMapLookupElem.Call(),
+		asm.JNE.Imm(asm.R0, 0, "found split point"))
 	a.label("next suffix")
 	a.store(atStripeStart, offset)
 	a.addressName(asm.R1, offset)
 	a.emit(asm.LoadMem(asm.R0, asm.R1, atName, asm.Byte), asm.JEq.Imm(asm.R0, 0, onNoZone),
 		asm.Add.Reg(offset, asm.R0), asm.Add.Imm(offset, 1),
 		asm.Sub.Imm(remainingLabels, 1), asm.JNE.Imm(remainingLabels, 0, "try suffix"), asm.Ja.Label(onNoZone))
-	a.label("found anchor")
-	a.store(atAnchorStart, offset)
+	a.label("found split point")
+	a.store(atSplitPointStart, offset)
 	a.emit(asm.LoadMem(asm.R0, asm.R0, 0, asm.DWord))
 }
 
 // The state of SipHash.
 const v0, v1, v2, v3 = asm.R1, asm.R2, asm.R3, asm.R4
 
-// hashStripe repeats catalog.State.MakeKey, which is SipHash-2-4 with 128 bits of output, for the anchorValue
+// hashStripe repeats catalog.State.MakeKey, which is SipHash-2-4 with 128 bits of output, for the splitPointValue
 // in R0. It sets Shard and Hash.
 func (a *assembler) hashStripe(state *catalog.State) {
 	const word, offset, remaining, length = asm.R5, first, second, packet
@@ -169,10 +169,10 @@ func (a *assembler) runSipRounds(count int) {
 	}
 }
 
-// testNameFilter repeats keyfilter.Set.Excludes, but takes an anchor to exist.
+// testNameFilter repeats keyfilter.Set.Excludes, but takes a split point to exist.
 func (a *assembler) testNameFilter(onExisting string) {
 	const blocks, positions, found = first, asm.R1, asm.R2
-	a.load(asm.R0, atAnchorStart, asm.DWord)
+	a.load(asm.R0, atSplitPointStart, asm.DWord)
 	a.emit(asm.JEq.Imm(asm.R0, 0, onExisting))
 	a.load(asm.R0, atShard, asm.DWord)
 	a.lookUpIndex(a.nameFilters, onExisting)

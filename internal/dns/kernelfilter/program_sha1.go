@@ -11,8 +11,8 @@ const (
 	sha1BlockSize, sha1WordCount, sha1RoundCount = 64, 16, 80
 	// sha1LengthSize is the size of the message's bit count, which ends the last block.
 	sha1LengthSize = 8
-	// maxSHA1BlockCount holds a stripe's name, which is one label and an anchor.
-	maxSHA1BlockCount = (1+maxLabelLength+anchorKeySize+sha1LengthSize)/sha1BlockSize + 1
+	// maxSHA1BlockCount holds a stripe's name, which is one label and a split point.
+	maxSHA1BlockCount = (1+maxLabelLength+splitPointKeySize+sha1LengthSize)/sha1BlockSize + 1
 
 	atSHA1State = int16(unsafe.Offsetof(scratchMemory{}.SHA1State))
 	atSHA1Words = int16(unsafe.Offsetof(scratchMemory{}.SHA1Words))

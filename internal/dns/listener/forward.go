@@ -44,7 +44,7 @@ type forwardedRequest struct {
 	response chan forward.Response
 }
 
-// deriveArrivalID returns a kv.Once.ArrivalID. It is a hash, so that a cell cannot choose the fingerprint of another message.
+// deriveArrivalID returns a kv.IdempotencyKey.ArrivalID. It is a hash, so that a cell cannot choose the fingerprint of another message.
 func deriveArrivalID(mac []byte, nonce uint64) uint64 {
 	digest := sha256.Sum256(binary.BigEndian.AppendUint64(bytes.Clone(mac), nonce))
 	return binary.BigEndian.Uint64(digest[:]) | 1

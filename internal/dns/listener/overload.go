@@ -56,7 +56,7 @@ func (w *worker) admitLookup(target query.Target) bool {
 		windowFill = windows.GetKeyWindowFill(target.Key)
 	}
 	w.verdict, e.ticket = w.gate.Admit(&admission.Query{
-		Key: target.Key, IsAnchor: target.IsAnchor, IsNarrow: target.IsNarrow, Prefix: target.Prefix, AnchorPrefix: target.AnchorPrefix,
+		Key: target.Key, IsSplitPoint: target.IsSplitPoint, IsNarrow: target.IsNarrow, Prefix: target.Prefix, SplitPointPrefix: target.SplitPointPrefix,
 		Client: e.client.Addr(), IsProven: e.isProven, IsExempt: s.isExemptFromQuotas(e.client.Addr()), IsStream: e.tcp != nil,
 		WindowFill: windowFill,
 	})

@@ -229,10 +229,10 @@ func (s *Server) applyUpdateOnce(
 	signature, now := e.signer.GetRequest(), time.Now().Unix()
 	request := update.Request{
 		Credential: credential, Client: e.client.Addr(), SignedAt: signature.TimeSigned,
-		Once: kv.Once{Fingerprint: binary.BigEndian.Uint64(signature.MAC), Expiry: signature.GetExpiry(), ReceivedAt: now},
+		IdempotencyKey: kv.IdempotencyKey{Fingerprint: binary.BigEndian.Uint64(signature.MAC), Expiry: signature.GetExpiry(), ReceivedAt: now},
 	}
 	if e.forwarded != nil {
-		request.FollowsFailedCopy, request.Once.ArrivalID = e.forwarded.hasEarlierCopy, deriveArrivalID(signature.MAC, e.forwarded.nonce)
+		request.FollowsFailedCopy, request.IdempotencyKey.ArrivalID = e.forwarded.hasEarlierCopy, deriveArrivalID(signature.MAC, e.forwarded.nonce)
 	}
 	return s.applyUpdate(ctx, message, request)
 }

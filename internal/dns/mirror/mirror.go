@@ -78,7 +78,7 @@ func IsMirror(stored []byte) bool {
 // IsEnabled reports whether the zone has any mirrored value. Within a zone ID, neither this nor IsMirroredStripe becomes false again.
 func IsEnabled(served *catalog.Zone) bool {
 	layout := &served.Layout
-	return layout.Chain != nil || len(layout.Anchors)+len(layout.FlaggedMarkers)+len(layout.MirroredMarkers) > 0
+	return layout.Chain != nil || len(layout.SplitPoints)+len(layout.FlaggedSplitRecords)+len(layout.MirroredSplitRecords) > 0
 }
 
 // GetVersion returns the catalog version that last enlarged the zone's set of mirrored values. It must be
@@ -87,11 +87,11 @@ func GetVersion(state *catalog.State, served *catalog.Zone) kv.CatalogVersion {
 	return max(state.FormatVersion, served.FlagVersion)
 }
 
-// IsMirroredStripe reports whether the catalog lists name as an anchor that the answers for the names below it need:
-// for its flag, for its marker, or to validate them.
+// IsMirroredStripe reports whether the catalog lists name as a split point that the answers for the names below it need:
+// for its flag, for its split record, or to validate them.
 func IsMirroredStripe(served *catalog.Zone, name []byte) bool {
 	layout := &served.Layout
-	return layout.HasListedFlag(name) || layout.MirroredMarkers[string(name)] || layout.Chain != nil && served.IsAnchor(catalog.Name(name))
+	return layout.HasListedFlag(name) || layout.MirroredSplitRecords[string(name)] || layout.Chain != nil && served.IsSplitPoint(catalog.Name(name))
 }
 
 // ListApexNames returns the mirrored values that answers anywhere in the zone need, apart from pages below a root.
@@ -106,19 +106,19 @@ func ListApexNames(served *catalog.Zone) (names [][]byte) {
 	return names
 }
 
-// listChainKeys returns the sorted chain keys of anchors and of their wildcards; none if chain is nil.
-func listChainKeys(chain *zone.Chain, apex []byte, anchors [][]byte) (keys [][]byte) {
-	for index := 0; index < len(anchors) && chain != nil; index++ {
-		keys = append(keys, chain.AppendKey(nil, anchors[index], apex), chain.AppendKey(nil, zone.AppendWildcard(nil, anchors[index]), apex))
+// listChainKeys returns the sorted chain keys of split points and of their wildcards; none if chain is nil.
+func listChainKeys(chain *zone.Chain, apex []byte, splitPoints [][]byte) (keys [][]byte) {
+	for index := 0; index < len(splitPoints) && chain != nil; index++ {
+		keys = append(keys, chain.AppendKey(nil, splitPoints[index], apex), chain.AppendKey(nil, zone.AppendWildcard(nil, splitPoints[index]), apex))
 	}
 	slices.SortFunc(keys, slices.Compare)
 	return keys
 }
 
-// listAnchors returns the names for which IsMirroredStripe holds, the apex first.
-func listAnchors(served *catalog.Zone) (names [][]byte) {
+// listSplitPoints returns the names for which IsMirroredStripe holds, the apex first.
+func listSplitPoints(served *catalog.Zone) (names [][]byte) {
 	names = [][]byte{served.Layout.Apex}
-	for _, listed := range []map[string]bool{served.Layout.Anchors, served.Layout.FlaggedMarkers, served.Layout.MirroredMarkers} {
+	for _, listed := range []map[string]bool{served.Layout.SplitPoints, served.Layout.FlaggedSplitRecords, served.Layout.MirroredSplitRecords} {
 		for name := range listed {
 			if len(name) > len(served.Layout.Apex) {
 				names = append(names, []byte(name))

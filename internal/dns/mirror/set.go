@@ -15,28 +15,28 @@ const maxCachedSets = 1024
 
 // Set describes the mirrored values of one zone. It is immutable.
 type Set struct {
-	served  *catalog.Zone
-	anchors [][]byte
-	// isAnchorKey holds the key of each of anchors.
-	isAnchorKey map[kv.Key]bool
-	// chainKeys holds the sorted chain keys of the anchors and of their wildcards, whose proofs all names below them share.
+	served      *catalog.Zone
+	splitPoints [][]byte
+	// isSplitPointKey holds the key of each of split points.
+	isSplitPointKey map[kv.Key]bool
+	// chainKeys holds the sorted chain keys of the split points and of their wildcards, whose proofs all names below them share.
 	chainKeys [][]byte
 }
 
 // NewSet returns the set of a zone for which IsEnabled holds.
 func NewSet(state *catalog.State, served *catalog.Zone) *Set {
-	set := &Set{served: served, anchors: listAnchors(served), isAnchorKey: map[kv.Key]bool{}}
-	for _, key := range state.MakeKeys(served.ID, set.anchors) {
-		set.isAnchorKey[key] = true
+	set := &Set{served: served, splitPoints: listSplitPoints(served), isSplitPointKey: map[kv.Key]bool{}}
+	for _, key := range state.MakeKeys(served.ID, set.splitPoints) {
+		set.isSplitPointKey[key] = true
 	}
-	set.chainKeys = listChainKeys(served.Layout.Chain, served.Layout.Apex, set.anchors)
+	set.chainKeys = listChainKeys(served.Layout.Chain, served.Layout.Apex, set.splitPoints)
 	return set
 }
 
 // ContainsStripe reports whether key is that of a stripe for which IsMirroredStripe holds.
-func (s *Set) ContainsStripe(key kv.Key) bool { return s.isAnchorKey[key] }
+func (s *Set) ContainsStripe(key kv.Key) bool { return s.isSplitPointKey[key] }
 
-// Contains reports whether the value at key is a mirrored stripe, an interior page, or a leaf with a proof about an anchor or its wildcard.
+// Contains reports whether the value at key is a mirrored stripe, an interior page, or a leaf with a proof about a split point or its wildcard.
 func (s *Set) Contains(key kv.Key, value []byte) bool {
 	return s.ContainsStripe(key) || zone.IsInteriorPage(value) || zone.IsPage(value) && s.served.Layout.HasProofOfAny(value, s.chainKeys)
 }
@@ -47,8 +47,8 @@ func (s *Set) ListNames(read zone.ReadFunc) (names [][]byte, err error) {
 	for _, key := range s.chainKeys {
 		roots = append(roots, s.served.Layout.Chain.AppendRootName(nil, key))
 	}
-	names = slices.Concat(s.anchors, slices.CompactFunc(roots, bytes.Equal))
-	for start := len(s.anchors); start < len(names); {
+	names = slices.Concat(s.splitPoints, slices.CompactFunc(roots, bytes.Equal))
+	for start := len(s.splitPoints); start < len(names); {
 		values, err := read(names[start:])
 		if err != nil {
 			return nil, err
@@ -61,7 +61,7 @@ func (s *Set) ListNames(read zone.ReadFunc) (names [][]byte, err error) {
 	return names, nil
 }
 
-// SetCache keeps sets, since making one hashes every anchor. The zero value is ready, and safe for concurrent use.
+// SetCache keeps sets, since making one hashes every split point. The zero value is ready, and safe for concurrent use.
 type SetCache struct {
 	mutex sync.Mutex
 	sets  map[kv.ZoneID]*Set

@@ -199,7 +199,7 @@ func NewDriver[T any](cluster Cluster, sink Sink[T]) (*Driver[T], error) {
 		cluster.Go = func(task func()) { go task() }
 	}
 	d := &Driver[T]{cluster: cluster, sink: sink}
-	d.work.markers, d.work.failovers = cluster.Catalog.GetMarkerCache(), map[kv.Key]failover{}
+	d.work.splitRecords, d.work.failovers = cluster.Catalog.GetSplitRecordCache(), map[kv.Key]failover{}
 	d.work.pages.MaxSize = getPageCacheSize(cluster.DriverCount)
 	d.prefetcher, _ = sink.(PrefetchingSink[T])
 	var err error

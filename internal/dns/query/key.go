@@ -17,26 +17,26 @@ func makeFirstKey(state *catalog.State, route *catalog.Route, name []byte) kv.Ke
 type Target struct {
 	// Key is that of the name's stripe.
 	Key kv.Key
-	// IsAnchor says that the name is an apex or a split point, which exists even if it has no stripe.
-	IsAnchor bool
+	// IsSplitPoint says that the name is an apex or a split point, which exists even if it has no stripe.
+	IsSplitPoint bool
 	// IsNarrow is catalog.State.IsNarrowZone for the zone of Key.
 	IsNarrow bool
 	// Prefix has the labels of the name that precede those of its stripe, in lower case.
 	Prefix []byte
-	// AnchorPrefix has the labels that precede the highest flagged split point above the stripe; none if there is no such point.
-	AnchorPrefix []byte
+	// SplitPointPrefix has the labels that precede the highest flagged split point above the stripe; none if there is no such point.
+	SplitPointPrefix []byte
 }
 
 func (r *resolution) getTarget() Target {
 	if r.route.Zone == nil {
 		return Target{Key: r.stripes[0].key}
 	}
-	target := Target{Key: r.stripes[0].key, IsAnchor: r.route.IsAnchor(), Prefix: r.name[:len(r.name)-len(r.route.Stripe)]}
+	target := Target{Key: r.stripes[0].key, IsSplitPoint: r.route.IsSplitPoint(), Prefix: r.name[:len(r.name)-len(r.route.Stripe)]}
 	target.IsNarrow = r.state.IsNarrowZone(r.route.Zone.ID)
-	r.work.anchors = r.route.AppendFlagged(r.work.anchors[:0])
-	for _, anchor := range r.work.anchors {
-		if len(anchor) > len(r.route.Zone.Layout.Apex) {
-			target.AnchorPrefix = r.name[:len(r.name)-len(anchor)]
+	r.work.splitPoints = r.route.AppendFlagged(r.work.splitPoints[:0])
+	for _, splitPoint := range r.work.splitPoints {
+		if len(splitPoint) > len(r.route.Zone.Layout.Apex) {
+			target.SplitPointPrefix = r.name[:len(r.name)-len(splitPoint)]
 			break
 		}
 	}

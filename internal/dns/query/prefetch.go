@@ -18,7 +18,7 @@ func (r *resolution) prefetch() {
 		return
 	}
 	if r.route.HasFlagged() {
-		r.prefetchAnchors(r.name, &r.route.Route)
+		r.prefetchSplitPoints(r.name, &r.route.Route)
 	}
 	shared := r.work.findSharedValues(served.ID)
 	if r.locateRootPage() {
@@ -29,10 +29,10 @@ func (r *resolution) prefetch() {
 	}
 }
 
-func (r *resolution) prefetchAnchors(name []byte, route *zone.Route) {
-	r.work.anchors = route.AppendFlagged(r.work.anchors[:0])
-	for _, anchor := range r.work.anchors {
-		r.getOrAddStripe(r.state.MakeKey(r.route.Zone.ID, anchor)).requestHint(name, anchor)
+func (r *resolution) prefetchSplitPoints(name []byte, route *zone.Route) {
+	r.work.splitPoints = route.AppendFlagged(r.work.splitPoints[:0])
+	for _, splitPoint := range r.work.splitPoints {
+		r.getOrAddStripe(r.state.MakeKey(r.route.Zone.ID, splitPoint)).requestHint(name, splitPoint)
 	}
 }
 
@@ -55,7 +55,7 @@ func (r *resolution) followHint(index int, hint []byte) {
 	}
 	stripe := read.soughtName[len(read.soughtName)-int(read.stripeLength):]
 	r.work.hints.VisitTargets(hint, read.soughtName, stripe, served.Layout.Apex, func(target []byte, recordType uint16) {
-		route := r.state.RouteThrough(target, r.work.markers)
+		route := r.state.RouteThrough(target, r.work.splitRecords)
 		if route.Zone != served || r.hintedCount == maxPrefetchedStripes {
 			return
 		}
@@ -67,6 +67,6 @@ func (r *resolution) followHint(index int, hint []byte) {
 		start := len(r.hintedNames)
 		r.hintedNames = append(r.hintedNames, target...)
 		hinted.requestHint(r.hintedNames[start:], route.Stripe)
-		r.prefetchAnchors(r.hintedNames[start:], &route.Route)
+		r.prefetchSplitPoints(r.hintedNames[start:], &route.Route)
 	})
 }

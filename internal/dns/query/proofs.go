@@ -97,13 +97,13 @@ func (r *resolution) findLeaf(rootKey kv.Key, chainKey []byte) kv.Key {
 }
 
 // prefetchProofs lets the usual proofs of a hashed chain arrive in the same round as the stripe: that for the
-// stripe's name and, without opt-out, those for its anchor. shared may be nil.
+// stripe's name and, without opt-out, those for its split point. shared may be nil.
 func (r *resolution) prefetchProofs(shared *sharedValues) {
 	layout := &r.route.Zone.Layout
 	r.getOrAddStripe(r.findLeaf(r.rootKey, r.stripeHash)).isPage = true
-	if r.expectedProofs == zone.AnchorProofs && shared != nil && shared.lacksOptOut {
-		r.work.nameBuffer = zone.AppendWildcard(r.work.nameBuffer[:0], r.route.Anchor)
-		for _, name := range [...][]byte{r.route.Anchor, r.work.nameBuffer} {
+	if r.expectedProofs == zone.SplitPointProofs && shared != nil && shared.lacksOptOut {
+		r.work.nameBuffer = zone.AppendWildcard(r.work.nameBuffer[:0], r.route.SplitPoint)
+		for _, name := range [...][]byte{r.route.SplitPoint, r.work.nameBuffer} {
 			r.work.chainKey = layout.Chain.AppendKey(r.work.chainKey[:0], name, layout.Apex)
 			r.getOrAddStripe(r.findLeaf(r.makeRootKey(r.work.chainKey), r.work.chainKey)).isPage = true
 		}
@@ -127,12 +127,12 @@ func (h *proofHistory) getExpected(key kv.Key, recordType uint16) zone.ProofKind
 	if entry, fingerprint := h.locate(key, recordType); *entry&^proofKindMask == fingerprint {
 		return zone.ProofKind(*entry & proofKindMask)
 	}
-	return zone.AnchorProofs
+	return zone.SplitPointProofs
 }
 
-// record evicts nothing for zone.AnchorProofs, so that a flood of absent names leaves the entries.
+// record evicts nothing for zone.SplitPointProofs, so that a flood of absent names leaves the entries.
 func (h *proofHistory) record(key kv.Key, recordType uint16, kind zone.ProofKind) {
-	if entry, fingerprint := h.locate(key, recordType); kind != zone.AnchorProofs {
+	if entry, fingerprint := h.locate(key, recordType); kind != zone.SplitPointProofs {
 		*entry = fingerprint | uint16(kind)
 	} else if *entry&^proofKindMask == fingerprint {
 		*entry = 0

@@ -33,7 +33,7 @@ import (
 
 const (
 	// maxRounds bounds the sequential reads of one lookup: 4 for each link of the longest chain
-	// under a flagged anchor, as many again for retries, and 2 for each label that may have a split marker.
+	// under a flagged split point, as many again for retries, and 2 for each label that may have a split split record.
 	maxRounds = 8*zone.MaxChainLength + zone.MaxNameLength
 	// questionFieldsSize covers the type and class after a question's name.
 	questionFieldsSize = 4
@@ -92,8 +92,8 @@ type workspace struct {
 	answerer zone.Answerer
 	query    zone.Query
 	// answer is valid from stepDone until the next call of advance.
-	answer  Answer
-	markers *zone.MarkerCache
+	answer       Answer
+	splitRecords *zone.SplitRecordCache
 	// now is the time of the current batch.
 	now timestamp
 	// pages holds interior pages, each with the time of its last read.
@@ -101,7 +101,7 @@ type workspace struct {
 	buffers bufferpool.Pool
 	// These are scratch space.
 	pageName, chainKey, nameBuffer, entryBody []byte
-	anchors                                   [][]byte
+	splitPoints                               [][]byte
 	hints                                     zone.HintReader
 
 	// shared is indexed by the zone's ID, modulo its length.
@@ -185,11 +185,11 @@ func (r *resolution) begin(state *catalog.State, question Question, work *worksp
 
 // locate routes the question. The parent answers DS at the apex of a nested zone.
 func (r *resolution) locate(route *catalog.Route) {
-	*route, r.isFromParent = r.state.RouteThrough(r.name, r.work.markers), false
+	*route, r.isFromParent = r.state.RouteThrough(r.name, r.work.splitRecords), false
 	if r.recordType != dns.TypeDS {
 		return
 	}
-	parent := r.state.RouteToParent(r.name, r.work.markers)
+	parent := r.state.RouteToParent(r.name, r.work.splitRecords)
 	isPending := route.IsPending || parent.IsPending
 	if parent.Zone != nil && parent.Zone != route.Zone {
 		*route, r.isFromParent = parent, true
@@ -218,7 +218,7 @@ func (r *resolution) adopt(state *catalog.State) {
 	}
 }
 
-// reroute locates the question again, after a change of the catalog or of the known split markers.
+// reroute locates the question again, after a change of the catalog or of the known split split records.
 func (r *resolution) reroute() {
 	previous := r.route
 	r.locate(&r.route)
@@ -255,8 +255,8 @@ func (r *resolution) advance(latest *catalog.State) step {
 	if r.findIntent() >= 0 {
 		return stepBlock
 	}
-	if marker := r.findIgnoredMarker(); marker.Exists {
-		return r.followMarker(r.route.Stripe, marker, latest)
+	if splitRecord := r.findIgnoredSplitRecord(); splitRecord.Exists {
+		return r.followSplitRecord(r.route.Stripe, splitRecord, latest)
 	}
 	status := r.buildAnswer()
 	if status == zone.Unproven && !r.isStrict {
@@ -268,8 +268,8 @@ func (r *resolution) advance(latest *catalog.State) step {
 		r.startRound()
 		return r.advance(latest)
 	}
-	if name, marker := r.work.answerer.GetUnknownMarker(); len(name) > 0 && status == zone.Incomplete {
-		return r.followMarker(name, marker, latest)
+	if name, splitRecord := r.work.answerer.GetUnknownSplitRecord(); len(name) > 0 && status == zone.Incomplete {
+		return r.followSplitRecord(name, splitRecord, latest)
 	}
 	if len(r.stripes) > 1 {
 		if status != zone.Incomplete && r.requestUnvalidated() {
@@ -299,18 +299,18 @@ func (r *resolution) advance(latest *catalog.State) step {
 	return stepDone
 }
 
-// findIgnoredMarker returns the marker of the name's stripe if the route ignores it, and the answer may too, because it can end at
-// a flagged anchor. The response would then have the marker's version, which is lower than that of the name's own stripe.
-func (r *resolution) findIgnoredMarker() zone.Marker {
-	if !r.route.HasFlagged() || r.route.IsAnchor() {
-		return zone.Marker{}
+// findIgnoredSplitRecord returns the split record of the name's stripe if the route ignores it, and the answer may too, because it can end at
+// a flagged split point. The response would then have the split record's version, which is lower than that of the name's own stripe.
+func (r *resolution) findIgnoredSplitRecord() zone.SplitRecord {
+	if !r.route.HasFlagged() || r.route.IsSplitPoint() {
+		return zone.SplitRecord{}
 	}
-	return zone.GetMarker(r.stripes[0].value)
+	return zone.GetSplitRecord(r.stripes[0].value)
 }
 
-// followMarker records the marker of the split point name, and continues with the new route.
-func (r *resolution) followMarker(name []byte, marker zone.Marker, latest *catalog.State) step {
-	r.work.markers.Add(r.route.Zone.ID, name, marker)
+// followSplitRecord records the split record of the split point name, and continues with the new route.
+func (r *resolution) followSplitRecord(name []byte, splitRecord zone.SplitRecord, latest *catalog.State) step {
+	r.work.splitRecords.Add(r.route.Zone.ID, name, splitRecord)
 	r.reroute()
 	r.startRound()
 	return r.advance(latest)
@@ -339,7 +339,7 @@ func (r *resolution) isCatalogConfirmed() bool {
 func (r *resolution) recordProofUsage() {
 	usage := r.work.answerer.GetProofUsage()
 	r.work.proofHistory.record(r.stripes[0].key, r.recordType, usage.Kind)
-	if shared := r.work.findSharedValues(r.route.Zone.ID); shared != nil && usage.Kind == zone.AnchorProofs {
+	if shared := r.work.findSharedValues(r.route.Zone.ID); shared != nil && usage.Kind == zone.SplitPointProofs {
 		shared.lacksOptOut = usage.LacksOptOut
 	}
 }
@@ -376,7 +376,7 @@ func (r *resolution) buildAnswer() (status zone.Status) {
 	}
 	answer.Message, status = work.answerer.Answer(answer.Message, &work.query, (*stripeSource)(r))
 	answer.Source, answer.IsUnproven = served.Layout.Apex, status == zone.Unproven
-	if own := &r.stripes[0]; len(own.value) > 0 && (!r.route.IsAnchor() || zone.Exists(own.value, true, false)) {
+	if own := &r.stripes[0]; len(own.value) > 0 && (!r.route.IsSplitPoint() || zone.Exists(own.value, true, false)) {
 		answer.Source, answer.Exists = r.route.Stripe, true
 		if dnswire.GetFlags(answer.Message).Rcode() != dns.RcodeNameError && !r.isFromParent && own.location == mirror.Primary {
 			answer.Version = dnswire.Version{Catalog: uint64(r.route.Version), Index: r.route.MakeVersionIndex(own.version)}
@@ -400,11 +400,11 @@ func (r *resolution) predictSource() (source []byte, rcode int) {
 type stripeSource resolution
 
 func (s *stripeSource) Route(name []byte) (zone.Route, bool) {
-	route := s.state.RouteThrough(name, s.work.markers)
+	route := s.state.RouteThrough(name, s.work.splitRecords)
 	s.isPending = s.isPending || route.IsPending
 	served := s.route.Zone
 	if route.Zone != served {
-		return served.Layout.RouteThrough(name, &zone.Markers{Cache: s.work.markers, Zone: served.ID}), false
+		return served.Layout.RouteThrough(name, &zone.SplitRecords{Cache: s.work.splitRecords, Zone: served.ID}), false
 	}
 	if s.hasAbsence && s.omitsSecondAbsence && (*resolution)(s).isSecondAbsent(&route.Route) {
 		return zone.Route{}, false

@@ -343,7 +343,7 @@ func makeSplitZone(records ...string) string {
 func TestFlaggedSplitPointWithoutRecords(t *testing.T) {
 	runBothWays(t, makeSplitZone("* A 192.0.2.8"), func(t *testing.T, writer *querytest.Process, reader *frontEnd) {
 		apex, splitPoint := catalogtest.ParseName(t, "example."), catalogtest.ParseName(t, "co.example.")
-		if _, isSplitPoint := writer.Catalog.GetState().FindZone(apex).Layout.Anchors[string(splitPoint)]; !isSplitPoint {
+		if _, isSplitPoint := writer.Catalog.GetState().FindZone(apex).Layout.SplitPoints[string(splitPoint)]; !isSplitPoint {
 			t.Fatal("co.example. is not a split point")
 		}
 		reader.expect("absent.co.example.", dns.TypeA, "NXDOMAIN")
@@ -358,7 +358,7 @@ func TestFlaggedSplitPointWithoutRecords(t *testing.T) {
 // The name or the wildcard exists at every instant, yet each read finds its own stripe empty.
 func TestEmptiedSplitPointIsNotMistakenForUnchanged(t *testing.T) {
 	runBothWays(t, makeSplitZone("*.co A 192.0.2.9"), func(_ *testing.T, writer *querytest.Process, reader *frontEnd) {
-		anchorKey, nameKey, changeCount := writer.GetKey("co.example."), writer.GetKey("host.co.example."), 0
+		splitPointKey, nameKey, changeCount := writer.GetKey("co.example."), writer.GetKey("host.co.example."), 0
 		// The driver reads concurrently, and interleaved updates could delete both the name and the wildcard.
 		var mutex sync.Mutex
 		reader.Store.ReadHook = func(key kv.Key) error {
@@ -369,7 +369,7 @@ func TestEmptiedSplitPointIsNotMistakenForUnchanged(t *testing.T) {
 			case key == nameKey:
 				writer.Update("example.", "add *.co.example. 60 A 192.0.2.9")
 				writer.Update("example.", "delete host.co.example.")
-			case key == anchorKey:
+			case key == splitPointKey:
 				writer.Update("example.", "add host.co.example. 60 A 192.0.2.9")
 				writer.Update("example.", "delete *.co.example.")
 			}

@@ -39,7 +39,7 @@ func (t timestamp) isWithin(age time.Duration, earlier timestamp) bool {
 }
 
 // sharedValues holds the values of one zone that answers need as zone.Shared: the SOA record, and the proofs that
-// the negative answers of an anchor share. Without it, each would be a hot key.
+// the negative answers of a split point share. Without it, each would be a hot key.
 type sharedValues struct {
 	zone   kv.ZoneID
 	values []*sharedValue

@@ -34,7 +34,7 @@ func TestSplitSubtreeTakesOneRead(t *testing.T) {
 	runBothWays(t, makeZone("example.", "first.deep.co A 192.0.2.1"), func(t *testing.T, writer *querytest.Process, reader *frontEnd) {
 		before := reader.expect("first.deep.co.example.", dns.TypeA, "NOERROR A 192.0.2.1").version
 		growSubtree(writer, "deep.co.example.")
-		// This fetches the catalog that lists the markers for their mirrors, and reads none of them.
+		// This fetches the catalog that lists the split records for their mirrors, and reads none of them.
 		reader.expect("absent.example.", dns.TypeA, "NXDOMAIN")
 		reader.expectReadCount("host1.deep.co.example.", "NOERROR A 192.0.2.7", 3)
 		reader.expectReadCount("host2.deep.co.example.", "NOERROR A 192.0.2.7", 1)
@@ -43,7 +43,7 @@ func TestSplitSubtreeTakesOneRead(t *testing.T) {
 		for _, item := range writer.Store.ListItems(writer.GetKey("example.").Zone()) {
 			require.LessOrEqual(t, len(item.Value), zone.SplitSize)
 		}
-		// The reader knows the marker as unflagged.
+		// The reader knows the split record as unflagged.
 		writer.NewProcess().Update("example.", "add *.deep.co.example. 300 A 192.0.2.8")
 		reader.expect("other.deep.co.example.", dns.TypeA, "NOERROR A 192.0.2.8")
 	})
@@ -63,7 +63,7 @@ func TestSplitsChangeNoAnswer(t *testing.T) {
 		}
 		result, err := writer.Store.Read(t.Context(), writer.GetKey("d.example."))
 		require.NoError(t, err)
-		require.Equal(t, zone.Marker{Exists: true, IsFlagged: true}, zone.GetMarker(result[0].Value))
+		require.Equal(t, zone.SplitRecord{Exists: true, IsFlagged: true}, zone.GetSplitRecord(result[0].Value))
 
 		unsplit := zonetest.Load(t, makeZone("example.", grown...), kv.MaxValueSize)
 		for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(2 * len(names)) {
@@ -134,7 +134,7 @@ func TestReferralWithManySmallHostsNeedsOnlyTheShardOfItsDelegation(t *testing.T
 	}
 }
 
-// A new front end has to read the marker of a split point, and every lookup then reads its wildcard.
+// A new front end has to read the split record of a split point, and every lookup then reads its wildcard.
 func TestNamesResolveWithoutTheShardOfTheirSplitPoint(t *testing.T) {
 	writer := querytest.NewCluster(t, makeZone("example.", "*.co A 192.0.2.1"))
 	growSubtree(writer, "co.example.")

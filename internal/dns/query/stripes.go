@@ -51,8 +51,8 @@ type stripeRead struct {
 	isPage     bool
 	// isUsed says that the latest answer depends on value.
 	isUsed bool
-	// isAnchor is set for an anchor that was read as absent.
-	isAnchor bool
+	// isSplitPoint is set for a split point that was read as absent.
+	isSplitPoint bool
 	// hasIntent says that the last read returned an intent of format 1 or a lock without a status record, which has yet to be resolved.
 	hasIntent bool
 	// isFromIntent says that value came from the resolution of hasIntent, so version alone does not identify it.
@@ -151,8 +151,8 @@ func (r *resolution) omitValue(read *stripeRead) {
 }
 
 // isUnversioned reports whether the stripe was read as absent, and may have existed at any other instant. That excludes
-// an anchor, whose stripe is never deleted.
-func (r *stripeRead) isUnversioned() bool { return len(r.value) == 0 && !r.isAnchor }
+// a split point, whose stripe is never deleted.
+func (r *stripeRead) isUnversioned() bool { return len(r.value) == 0 && !r.isSplitPoint }
 
 // setValue takes the result of a read. hasHeld says that it is known to have held since read.firstSequence.
 func (r *resolution) setValue(read *stripeRead, result *kv.ReadResult, hasHeld bool) {
@@ -212,8 +212,8 @@ func (r *resolution) findAwaited() (isWaiting, isRequired bool) {
 
 // noteAbsent records that the answer depends on the absence of the stripe of name.
 func (r *resolution) noteAbsent(read *stripeRead, name []byte) {
-	_, read.isAnchor = r.route.Zone.Layout.Anchors[string(name)]
-	if !read.isAnchor && !r.hasAbsence {
+	_, read.isSplitPoint = r.route.Zone.Layout.SplitPoints[string(name)]
+	if !read.isSplitPoint && !r.hasAbsence {
 		r.hasAbsence, r.firstAbsentKey = true, read.key
 	}
 }
@@ -223,7 +223,7 @@ func (r *resolution) noteAbsent(read *stripeRead, name []byte) {
 // early, and the resolver continues from its last target.
 func (r *resolution) isSecondAbsent(route *zone.Route) bool {
 	read := r.findStripe(r.state.MakeKey(r.route.Zone.ID, route.Stripe))
-	return read != nil && read.isRead() && len(read.value) == 0 && !route.IsAnchor() && read.key != r.firstAbsentKey
+	return read != nil && read.isRead() && len(read.value) == 0 && !route.IsSplitPoint() && read.key != r.firstAbsentKey
 }
 
 // requestUnvalidated requests stripes again until those that the answer uses are known to have held

@@ -41,7 +41,7 @@ func (a *applier) applyDeltas(ctx context.Context, id kv.ZoneID, deltas []*xfrcl
 	return err
 }
 
-// errSerialMoved means that another follower, or an earlier attempt with an unknown outcome, was first.
+// errSerialMoved means that another refresher, or an earlier attempt with an unknown outcome, was first.
 var errSerialMoved = errors.New("the zone's serial has changed during the transfer")
 
 func (a *applier) tryDeltas(ctx context.Context, id kv.ZoneID, deltas []*xfrclient.Delta) error {
@@ -52,7 +52,7 @@ func (a *applier) tryDeltas(ctx context.Context, id kv.ZoneID, deltas []*xfrclie
 	}
 	// The shards accept the version of a freeze until its end is published, and that end may be a promotion.
 	if freeze := state.FindFreeze(served.Name); freeze != nil {
-		return cmp.Or(a.Catalog.WaitForThaw(ctx, freeze), update.ErrStaleCatalog)
+		return cmp.Or(a.Catalog.WaitUntilWritable(ctx, freeze), update.ErrStaleCatalog)
 	}
 	changes, names := listChanges(deltas, served.Layout.Apex)
 	routed, err := update.ReadRouted(ctx, a.Store, a.Catalog, served, names...)
@@ -125,7 +125,7 @@ func listChanges(deltas []*xfrclient.Delta, apex []byte) (changes []zone.RecordC
 	return changes, names
 }
 
-// editStripes returns the old and new value of each stripe, and the anchors that must be flagged first.
+// editStripes returns the old and new value of each stripe, and the split points that must be flagged first.
 func editStripes(
 	routed *update.RoutedStripes,
 	changes []zone.RecordChange,
@@ -150,7 +150,7 @@ func editStripes(
 			routed.Layout.Apex,
 			byStripe[string(name)],
 		); needsFlag {
-			requirements.FlaggedAnchors = append(requirements.FlaggedAnchors, catalog.Name(name))
+			requirements.FlaggedSplitPoints = append(requirements.FlaggedSplitPoints, catalog.Name(name))
 		}
 		values = append(values, change)
 	}

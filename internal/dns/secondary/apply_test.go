@@ -56,7 +56,7 @@ func (f *fixture) makeRecords(serial int, text string, labels ...string) (record
 	return records
 }
 
-// applyDelta acts as a follower that uses store, and whose catalog has state. It leaves its locks behind.
+// applyDelta acts as a refresher that uses store, and whose catalog has state. It leaves its locks behind.
 func (f *fixture) applyDelta(ctx context.Context, store kv.Store, state *catalog.State, delta xfrclient.Delta) error {
 	zones := catalog.NewCatalog(store, catalog.NewCache(state), catalog.Options{DisableSharing: true})
 	writer := applier{Store: store, Catalog: zones, Commit: func(ctx context.Context, transaction update.Transaction) ([]kv.Index, error) {
@@ -76,7 +76,7 @@ func (f *fixture) makeReplacement() xfrclient.Delta {
 	return xfrclient.Delta{Removed: f.makeRecords(1, "old", "a", "b"), Added: f.makeRecords(2, "new", "a", "c")}
 }
 
-// The follower stops after each of its writes in turn.
+// The refresher stops after each of its writes in turn.
 func TestDeltaIsAppliedWhollyOrNotAtAll(t *testing.T) {
 	for writeLimit, isApplied := 0, false; !isApplied; writeLimit++ {
 		f := newFixture(t)

@@ -50,7 +50,7 @@ func TestZoneIsTransferredAfterItsBacklogWasDiscarded(t *testing.T) {
 	require.ErrorIs(t, runRound(), changelog.ErrZoneDelayed)
 	requireTransfer(lastSerial)
 	require.Equal(t, 2, sealCount, "the secondaries need a NOTIFY")
-	require.ErrorIs(t, f.GetLog().ExtendView(t.Context(), f.served, view, func(kv.Key) bool { return false }), changelog.ErrOvertaken)
+	require.ErrorIs(t, f.GetLog().ExtendView(t.Context(), f.served, view, func(kv.Key) bool { return false }), changelog.ErrConcurrentChange)
 	require.ErrorIs(t, transferChanges(2), changelog.ErrNoHistory)
 
 	applySerial(lastSerial + 1)

@@ -22,7 +22,7 @@ func TestExpiryIgnoresTheLocalClock(t *testing.T) {
 		require.False(t, isExpired, "offset %v", offset)
 
 		followed := &followedZone{}
-		f.newFollower().loadStatus(t.Context(), served, followed)
+		f.newRefresher().loadStatus(t.Context(), served, followed)
 		requireExpiry(t, followed, start, expected)
 		remaining, err := ReadTimeToExpiry(t.Context(), f.Cluster, served)
 		require.NoError(t, err)
@@ -39,11 +39,11 @@ func TestOnlyARefreshEndsAnExpiry(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.followPrimaries(1, startCurrentPrimary(t, 600)))
 	require.NoError(t, f.Catalog.SetExpired(t.Context(), f.Catalog.GetState().FindZone(f.served.Name).ID, true))
-	state, follower, followed := f.Catalog.GetState(), f.newFollower(), &followedZone{}
-	follower.ctx, follower.zones = t.Context(), map[catalog.Name]*followedZone{f.served.Name: followed}
-	follower.loadStatus(t.Context(), state.FindZone(f.served.Name), followed)
+	state, refresher, followed := f.Catalog.GetState(), f.newRefresher(), &followedZone{}
+	refresher.ctx, refresher.zones = t.Context(), map[catalog.Name]*followedZone{f.served.Name: followed}
+	refresher.loadStatus(t.Context(), state.FindZone(f.served.Name), followed)
 	followed.isRunning = true // runTick must not start a refresh.
-	require.Empty(t, follower.runTick(state, false), "the stored status alone has ended the expiry")
+	require.Empty(t, refresher.runTick(state, false), "the stored status alone has ended the expiry")
 	require.NoError(t, f.tryRefresh(followed))
-	require.Len(t, follower.runTick(state, false), 1)
+	require.Len(t, refresher.runTick(state, false), 1)
 }

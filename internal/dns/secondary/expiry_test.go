@@ -50,10 +50,10 @@ func (f *fixture) refreshOnce() (*followedZone, time.Time) {
 }
 
 func (f *fixture) tryRefresh(followed *followedZone) error {
-	follower := f.newFollower()
-	follower.Coordinator = update.NewCoordinator(f.store, f.Catalog, update.Options{})
-	defer follower.Coordinator.WaitForCleanups()
-	return follower.refreshZone(f.t.Context(), f.served.Name, followed)
+	refresher := f.newRefresher()
+	refresher.Coordinator = update.NewCoordinator(f.store, f.Catalog, update.Options{})
+	defer refresher.Coordinator.WaitForCleanups()
+	return refresher.refreshZone(f.t.Context(), f.served.Name, followed)
 }
 
 func requireExpiry(t *testing.T, followed *followedZone, start time.Time, expected time.Duration) {

@@ -20,17 +20,17 @@ import (
 // The refreshes of other zones hold every slot of a silent primary, and one of them times out.
 func TestTimeoutEndsTheWaitForASlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		follower, address := newFixture(t).newFollower(), netip.MustParseAddrPort("127.0.0.1:1")
-		require.True(t, follower.getPrimaryLocked(address).slots.TryAcquire(maxRefreshesPerPrimary))
+		refresher, address := newFixture(t).newRefresher(), netip.MustParseAddrPort("127.0.0.1:1")
+		require.True(t, refresher.getPrimaryLocked(address).slots.TryAcquire(maxRefreshesPerPrimary))
 		results := make(chan error, 2)
 		for _, mayPostpone := range []bool{true, false} {
 			go func() {
-				_, err := follower.refreshInSlot(t.Context(), &catalog.Zone{}, address, mayPostpone, &zoneWork{})
+				_, err := refresher.refreshInSlot(t.Context(), &catalog.Zone{}, address, mayPostpone, &zoneWork{})
 				results <- err
 			}()
 		}
 		synctest.Wait()
-		follower.recordResponse(address, os.ErrDeadlineExceeded)
+		refresher.recordResponse(address, os.ErrDeadlineExceeded)
 		synctest.Wait()
 		require.Len(t, results, 1)
 		require.ErrorIs(t, <-results, errPostponed)
@@ -41,22 +41,22 @@ func TestPrimaryWithTheOldestTimeoutIsAskedFirst(t *testing.T) {
 	f := newFixture(t)
 	first, fallback := startPrimary(t, func(uint16) int { return 3 }), startPrimary(t, func(uint16) int { return 2 })
 	require.NoError(t, f.followPrimaries(1, first, fallback))
-	follower := f.newFollower()
-	follower.recordResponse(first, os.ErrDeadlineExceeded)
-	follower.recordResponse(fallback, os.ErrDeadlineExceeded)
-	follower.primaries[fallback].silentUntil = time.Now()
-	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, &followedZone{}))
+	refresher := f.newRefresher()
+	refresher.recordResponse(first, os.ErrDeadlineExceeded)
+	refresher.recordResponse(fallback, os.ErrDeadlineExceeded)
+	refresher.primaries[fallback].silentUntil = time.Now()
+	require.NoError(t, refresher.refreshZone(t.Context(), f.served.Name, &followedZone{}))
 	require.Equal(t, "serial 2, 0 old", f.describeZone())
 }
 
 func TestTimeoutsOutlastARunOfTheFollower(t *testing.T) {
-	follower, address := newFixture(t).newFollower(), netip.MustParseAddrPort("127.0.0.1:1")
-	follower.recordResponse(address, os.ErrDeadlineExceeded)
-	follower.recordResponse(address, context.Canceled)
+	refresher, address := newFixture(t).newRefresher(), netip.MustParseAddrPort("127.0.0.1:1")
+	refresher.recordResponse(address, os.ErrDeadlineExceeded)
+	refresher.recordResponse(address, context.Canceled)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	follower.Run(ctx)
-	require.True(t, follower.isSilent(address))
+	refresher.Run(ctx)
+	require.True(t, refresher.isSilent(address))
 }
 
 // The next server would begin with the first primary again, and the service may have moved before that has failed there too.
@@ -64,7 +64,7 @@ func TestRefreshReachesItsFallbackAfterAMove(t *testing.T) {
 	f, isRequested, isReleased := newFixture(t), make(chan struct{}), make(chan struct{})
 	waitForRelease := sync.OnceFunc(func() { close(isRequested); <-isReleased })
 	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { waitForRelease(); return 0 }), startPrimary(t, func(uint16) int { return 2 })))
-	service := &singleton.Service{Run: func(ctx context.Context) { _ = f.newFollower().refreshZone(ctx, f.served.Name, &followedZone{}) }}
+	service := &singleton.Service{Run: func(ctx context.Context) { _ = f.newRefresher().refreshZone(ctx, f.served.Name, &followedZone{}) }}
 	service.Update(t.Context(), singleton.View{IsEligible: true})
 	<-isRequested
 	service.Update(t.Context(), singleton.View{IsEligible: true, Others: []singleton.State{{IsRunning: true, IsPreferred: true}}})
@@ -83,10 +83,10 @@ func TestSlowPrimaryIsFollowed(t *testing.T) {
 		return 2
 	})
 	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { return 1 }), slow))
-	follower, followed := f.newFollower(), &followedZone{}
+	refresher, followed := f.newRefresher(), &followedZone{}
 	for range 2 {
-		require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, followed))
-		follower.refreshes.Wait()
+		require.NoError(t, refresher.refreshZone(t.Context(), f.served.Name, followed))
+		refresher.refreshes.Wait()
 	}
 	require.Equal(t, "serial 2, 0 old", f.describeZone())
 }
@@ -106,11 +106,11 @@ func TestSlowFallbackDoesNotProlongARefresh(t *testing.T) {
 		return 1
 	})
 	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { return 1 }), slow))
-	follower, followed := f.newFollower(), &followedZone{}
-	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, followed))
-	follower.refreshes.Wait()
-	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, followed))
-	require.True(t, follower.isSilent(slow), "the refresh has waited for the answer")
+	refresher, followed := f.newRefresher(), &followedZone{}
+	require.NoError(t, refresher.refreshZone(t.Context(), f.served.Name, followed))
+	refresher.refreshes.Wait()
+	require.NoError(t, refresher.refreshZone(t.Context(), f.served.Name, followed))
+	require.True(t, refresher.isSilent(slow), "the refresh has waited for the answer")
 }
 
 // A probe found serial 1, which the zone then got from a refresh that did not need the probe's result.
@@ -118,13 +118,13 @@ func TestOutdatedProbeDoesNotReplaceASerialQuery(t *testing.T) {
 	f := newFixture(t)
 	fallback := startPrimary(t, func(uint16) int { return 2 })
 	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { return 1 }), fallback))
-	follower := f.newFollower()
-	follower.getPrimaryLocked(fallback).probedSerials[f.served.Name] = 1
-	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, &followedZone{}))
-	follower.refreshes.Wait()
+	refresher := f.newRefresher()
+	refresher.getPrimaryLocked(fallback).probedSerials[f.served.Name] = 1
+	require.NoError(t, refresher.refreshZone(t.Context(), f.served.Name, &followedZone{}))
+	refresher.refreshes.Wait()
 	if f.describeZone() != "serial 2, 0 old" {
 		// On a busy machine the serial query can time out. The probe that follows it has then found the serial.
-		require.Equal(t, uint32(2), follower.primaries[fallback].probedSerials[f.served.Name])
+		require.Equal(t, uint32(2), refresher.primaries[fallback].probedSerials[f.served.Name])
 	}
 }
 
@@ -140,8 +140,8 @@ func (f *fixture) refreshDuringMove(firstDelay time.Duration, delayFallback func
 		return 2
 	})
 	require.NoError(f.t, f.followPrimaries(1, startPrimary(f.t, func(uint16) int { waitForMove(); return 1 }), fallback))
-	follower := f.newFollower()
-	service := &singleton.Service{Run: func(ctx context.Context) { _ = follower.refreshZone(ctx, f.served.Name, &followedZone{}) }}
+	refresher := f.newRefresher()
+	service := &singleton.Service{Run: func(ctx context.Context) { _ = refresher.refreshZone(ctx, f.served.Name, &followedZone{}) }}
 	service.Update(f.t.Context(), singleton.View{IsEligible: true})
 	<-isRequested
 	movedView := singleton.View{IsEligible: true, Others: []singleton.State{{IsRunning: true, IsPreferred: true}}}
@@ -149,7 +149,7 @@ func (f *fixture) refreshDuringMove(firstDelay time.Duration, delayFallback func
 	close(isMoved)
 	service.Wait()
 	service.Update(f.t.Context(), movedView)
-	follower.refreshes.Wait()
+	refresher.refreshes.Wait()
 }
 
 // The move would cancel a probe, and the next server would wait for the first primary again.

@@ -43,7 +43,7 @@ func (p *primaryState) resetTimeout() {
 	p.responsive, p.cancelResponsive = context.WithCancel(context.Background())
 }
 
-func (f *Follower) getPrimaryLocked(address netip.AddrPort) *primaryState {
+func (f *Refresher) getPrimaryLocked(address netip.AddrPort) *primaryState {
 	if f.primaries[address] == nil {
 		f.primaries[address] = &primaryState{
 			slots: semaphore.NewWeighted(maxRefreshesPerPrimary), probes: map[catalog.Name]bool{}, probedSerials: map[catalog.Name]uint32{},
@@ -54,7 +54,7 @@ func (f *Follower) getPrimaryLocked(address netip.AddrPort) *primaryState {
 }
 
 // recordResponse records whether err, the result of a request to a primary, is a timeout.
-func (f *Follower) recordResponse(address netip.AddrPort, err error) {
+func (f *Refresher) recordResponse(address netip.AddrPort, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch primary := f.getPrimaryLocked(address); {
@@ -66,14 +66,14 @@ func (f *Follower) recordResponse(address netip.AddrPort, err error) {
 	}
 }
 
-func (f *Follower) isSilent(address netip.AddrPort) bool {
+func (f *Refresher) isSilent(address netip.AddrPort) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return time.Now().Before(f.getPrimaryLocked(address).silentUntil)
 }
 
 // sortByTimeout puts the primary first whose last timeout is the oldest.
-func (f *Follower) sortByTimeout(addresses []netip.AddrPort) {
+func (f *Refresher) sortByTimeout(addresses []netip.AddrPort) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	slices.SortStableFunc(addresses, func(a, b netip.AddrPort) int {
@@ -89,7 +89,7 @@ var errUnassigned = errors.New("another server follows the zone")
 // refreshFromAny refreshes from the first primary that succeeds, and then from each later one that has a newer
 // serial. A NOTIFY may have come from any of them (RFC 1996, section 3.11), and the first may have stopped changing.
 // While the zone's time to expiry is reduced, it also asks those with an equal serial, which may report more.
-func (f *Follower) refreshFromAny(ctx context.Context, served *catalog.Zone, isNotified bool, work *zoneWork) (_ confirmation, err error) {
+func (f *Refresher) refreshFromAny(ctx context.Context, served *catalog.Zone, isNotified bool, work *zoneWork) (_ confirmation, err error) {
 	addresses, needsRepetition := slices.Clone(served.GetSettings().Primary.Addresses), false
 	startedAt := time.Now()
 	for index, listedCount := 0, len(addresses); index < len(addresses); index++ {
@@ -152,7 +152,7 @@ func (w *zoneWork) release() {
 	}
 }
 
-func (f *Follower) refreshInSlot(
+func (f *Refresher) refreshInSlot(
 	ctx context.Context, served *catalog.Zone, address netip.AddrPort, mayPostpone bool, work *zoneWork,
 ) (confirmation, error) {
 	f.mutex.Lock()
@@ -190,7 +190,7 @@ func (f *Follower) refreshInSlot(
 
 // hasNewerSerial returns false with the error if either serial is unavailable. With acceptsEqual, an equal serial counts too.
 // A move of the service cancels the probes. After one, a query that times out is therefore repeated at once, with timeoutAfterMove.
-func (f *Follower) hasNewerSerial(
+func (f *Refresher) hasNewerSerial(
 	ctx context.Context, served *catalog.Zone, address netip.AddrPort, acceptsEqual bool, timeoutAfterMove time.Duration,
 ) (bool, error) {
 	f.mutex.Lock()
@@ -222,14 +222,14 @@ func (f *Follower) hasNewerSerial(
 	return zone.IsSerialNewer(serial, soa.GetSerial(0)) || acceptsEqual && serial == soa.GetSerial(0), nil
 }
 
-func (f *Follower) querySerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort) (uint32, error) {
+func (f *Refresher) querySerial(ctx context.Context, served *catalog.Zone, address netip.AddrPort) (uint32, error) {
 	server := f.newServer(served, address)
 	return server.QuerySerial(ctx, served.Layout.Apex)
 }
 
 // probePrimary repeats a serial query in the background with the timeouts of a transfer, because the primary may only be slow.
 // A newer serial has the effect of a NOTIFY. No refresh waits for it, so it delays no change of another primary.
-func (f *Follower) probePrimary(ctx context.Context, served *catalog.Zone, address netip.AddrPort) {
+func (f *Refresher) probePrimary(ctx context.Context, served *catalog.Zone, address netip.AddrPort) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	primary := f.getPrimaryLocked(address)

@@ -46,8 +46,8 @@ func startPrimary(t *testing.T, getSerial func(queryType uint16) int) netip.Addr
 	return netip.MustParseAddrPort(listener.Addr().String())
 }
 
-func (f *fixture) newFollower() *Follower {
-	return &Follower{
+func (f *fixture) newRefresher() *Refresher {
+	return &Refresher{
 		Zones: f.Cluster, Logger: slog.New(slog.DiscardHandler),
 		primaries: map[netip.AddrPort]*primaryState{},
 	}
@@ -66,7 +66,7 @@ func TestFullTransferDoesNotLowerTheSerial(t *testing.T) {
 	require.NoError(t, f.followPrimaries(20, startPrimary(t, func(queryType uint16) int {
 		return map[uint16]int{dns.TypeIXFR: 21, dns.TypeSOA: 21, dns.TypeAXFR: 10}[queryType]
 	})))
-	err := f.newFollower().refreshZone(t.Context(), f.served.Name, &followedZone{})
+	err := f.newRefresher().refreshZone(t.Context(), f.served.Name, &followedZone{})
 	require.Equal(t, "serial 20, 1 old", f.describeZone())
 	require.ErrorIs(t, err, errLowerSerial)
 }
@@ -76,11 +76,11 @@ func TestFailureOfAFormerPrimaryDoesNotExpireTheZone(t *testing.T) {
 	moveZone := sync.OnceValue(func() error { return f.followPrimaries(2, startPrimary(t, func(uint16) int { return 2 })) })
 	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { _ = moveZone(); return 0 })))
 	followed := &followedZone{id: f.Catalog.GetState().FindZone(f.served.Name).ID, status: Status{RefreshedAt: time.Now().Add(-time.Hour)}}
-	follower := f.newFollower()
-	follower.zones = map[catalog.Name]*followedZone{f.served.Name: followed}
-	require.Error(t, follower.refreshZone(t.Context(), f.served.Name, followed))
+	refresher := f.newRefresher()
+	refresher.zones = map[catalog.Name]*followedZone{f.served.Name: followed}
+	require.Error(t, refresher.refreshZone(t.Context(), f.served.Name, followed))
 	require.NoError(t, moveZone())
-	require.Empty(t, follower.runTick(f.Catalog.GetState(), true))
+	require.Empty(t, refresher.runTick(f.Catalog.GetState(), true))
 	status, err := ReadStatus(t.Context(), f.Cluster, f.Catalog.GetState().FindZone(f.served.Name))
 	require.NoError(t, err)
 	require.Empty(t, status.Failure)
@@ -91,7 +91,7 @@ func TestFallbackOfAFormerPrimaryIsNotFollowed(t *testing.T) {
 	moveZone := sync.OnceValue(func() error { return f.followPrimaries(2, startPrimary(t, func(uint16) int { return 2 })) })
 	first, fallback := startPrimary(t, func(uint16) int { _ = moveZone(); return 1 }), startPrimary(t, func(uint16) int { return 9 })
 	require.NoError(t, f.followPrimaries(1, first, fallback))
-	require.NoError(t, f.newFollower().refreshZone(t.Context(), f.served.Name, &followedZone{}))
+	require.NoError(t, f.newRefresher().refreshZone(t.Context(), f.served.Name, &followedZone{}))
 	require.NoError(t, moveZone())
 	require.Equal(t, "serial 2, 1 old", f.describeZone())
 }
@@ -101,15 +101,15 @@ func TestPrimaryThatHasTimedOutIsAskedLast(t *testing.T) {
 	var requestCount atomic.Int32
 	first, fallback := startPrimary(t, func(uint16) int { requestCount.Add(1); return 2 }), startPrimary(t, func(uint16) int { return 2 })
 	require.NoError(t, f.followPrimaries(1, first, fallback))
-	follower := f.newFollower()
-	follower.recordResponse(first, os.ErrDeadlineExceeded)
-	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, &followedZone{}))
+	refresher := f.newRefresher()
+	refresher.recordResponse(first, os.ErrDeadlineExceeded)
+	require.NoError(t, refresher.refreshZone(t.Context(), f.served.Name, &followedZone{}))
 	require.Equal(t, "serial 2, 0 old", f.describeZone())
 	require.Zero(t, requestCount.Load())
 
-	follower.primaries[first].silentUntil = time.Now()
-	require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, &followedZone{}))
-	require.Zero(t, follower.primaries[first].silentUntil, "a serial query has succeeded")
+	refresher.primaries[first].silentUntil = time.Now()
+	require.NoError(t, refresher.refreshZone(t.Context(), f.served.Name, &followedZone{}))
+	require.Zero(t, refresher.primaries[first].silentUntil, "a serial query has succeeded")
 }
 
 func TestNotifyReachesAPrimaryThatHasTimedOut(t *testing.T) {
@@ -117,9 +117,9 @@ func TestNotifyReachesAPrimaryThatHasTimedOut(t *testing.T) {
 		f := newFixture(t)
 		first, fallback := startPrimary(t, func(uint16) int { return 3 }), startPrimary(t, func(uint16) int { return fallbackSerial })
 		require.NoError(t, f.followPrimaries(1, first, fallback))
-		follower, followed := f.newFollower(), &followedZone{isAnsweringNotify: true}
-		follower.recordResponse(first, os.ErrDeadlineExceeded)
-		require.NoError(t, follower.refreshZone(t.Context(), f.served.Name, followed))
+		refresher, followed := f.newRefresher(), &followedZone{isAnsweringNotify: true}
+		refresher.recordResponse(first, os.ErrDeadlineExceeded)
+		require.NoError(t, refresher.refreshZone(t.Context(), f.served.Name, followed))
 		require.Equal(t, expected, f.describeZone())
 		if fallbackSerial == 2 {
 			require.LessOrEqual(t, time.Until(followed.dueAt), silentInterval, "the first primary was not asked")
@@ -131,7 +131,7 @@ func TestIncrementalTransferOutlastsAMove(t *testing.T) {
 	f, isRequested, isReleased := newFixture(t), make(chan struct{}), make(chan struct{})
 	waitForRelease := sync.OnceFunc(func() { close(isRequested); <-isReleased })
 	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { waitForRelease(); return 2 })))
-	service := &singleton.Service{Run: func(ctx context.Context) { _ = f.newFollower().refreshZone(ctx, f.served.Name, &followedZone{}) }}
+	service := &singleton.Service{Run: func(ctx context.Context) { _ = f.newRefresher().refreshZone(ctx, f.served.Name, &followedZone{}) }}
 	service.Update(t.Context(), singleton.View{IsEligible: true})
 	<-isRequested
 	service.Update(t.Context(), singleton.View{IsEligible: true, Others: []singleton.State{{IsRunning: true, IsPreferred: true}}})
@@ -148,16 +148,16 @@ func TestZoneIsLeftToTheServerThatTransfersIt(t *testing.T) {
 	f, contexts := newFixture(t), make(chan context.Context)
 	service := &singleton.Service{Run: func(ctx context.Context) { contexts <- ctx }}
 	service.Update(t.Context(), singleton.View{IsEligible: true, Others: []singleton.State{{StalledCount: 1, BusySubjects: []string{"test."}}}})
-	follower, followed := f.newFollower(), &followedZone{id: f.served.ID, dueAt: time.Now().Add(time.Hour), expiresAt: time.Now().Add(-time.Hour)}
-	follower.ctx, follower.zones = <-contexts, map[catalog.Name]*followedZone{f.served.Name: followed}
-	require.Empty(t, follower.runTick(f.Catalog.GetState(), true))
-	follower.HandleNotify(f.served.Name)
-	follower.refreshes.Wait()
+	refresher, followed := f.newRefresher(), &followedZone{id: f.served.ID, dueAt: time.Now().Add(time.Hour), expiresAt: time.Now().Add(-time.Hour)}
+	refresher.ctx, refresher.zones = <-contexts, map[catalog.Name]*followedZone{f.served.Name: followed}
+	require.Empty(t, refresher.runTick(f.Catalog.GetState(), true))
+	refresher.HandleNotify(f.served.Name)
+	refresher.refreshes.Wait()
 	require.True(t, followed.isNotified, "a refresh has started")
 
 	service.Update(t.Context(), singleton.View{IsEligible: true})
-	require.Empty(t, follower.runTick(f.Catalog.GetState(), false))
-	follower.refreshes.Wait()
+	require.Empty(t, refresher.runTick(f.Catalog.GetState(), false))
+	refresher.refreshes.Wait()
 	require.False(t, followed.isNotified, "no refresh has started")
 }
 
@@ -165,9 +165,9 @@ func TestRefreshThatWaitsForASlotPostponesNoMove(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, address := newFixture(t), netip.MustParseAddrPort("127.0.0.1:1")
 		require.NoError(t, f.followPrimaries(1, address))
-		follower := f.newFollower()
-		require.True(t, follower.getPrimaryLocked(address).slots.TryAcquire(maxRefreshesPerPrimary))
-		service := &singleton.Service{Run: func(ctx context.Context) { _ = follower.refreshZone(ctx, f.served.Name, &followedZone{}) }}
+		refresher := f.newRefresher()
+		require.True(t, refresher.getPrimaryLocked(address).slots.TryAcquire(maxRefreshesPerPrimary))
+		service := &singleton.Service{Run: func(ctx context.Context) { _ = refresher.refreshZone(ctx, f.served.Name, &followedZone{}) }}
 		service.Update(t.Context(), singleton.View{IsEligible: true})
 		synctest.Wait()
 		service.Update(t.Context(), singleton.View{IsEligible: true})

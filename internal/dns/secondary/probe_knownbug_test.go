@@ -18,11 +18,11 @@ func TestKnownBugN218MoveCancelsAProbe(t *testing.T) {
 	waitForRelease := sync.OnceFunc(func() { close(isRequested); <-isReleased })
 	address := startPrimary(t, func(uint16) int { waitForRelease(); return 2 })
 	require.NoError(t, f.followPrimaries(1, address))
-	follower, contexts := f.newFollower(), make(chan context.Context, 1)
+	refresher, contexts := f.newRefresher(), make(chan context.Context, 1)
 	service := &singleton.Service{Run: func(ctx context.Context) {
 		contexts <- ctx
-		follower.probePrimary(ctx, f.Catalog.GetState().FindZone(f.served.Name), address)
-		follower.refreshes.Wait()
+		refresher.probePrimary(ctx, f.Catalog.GetState().FindZone(f.served.Name), address)
+		refresher.refreshes.Wait()
 	}}
 	service.Update(t.Context(), singleton.View{IsEligible: true})
 	<-isRequested
@@ -31,5 +31,5 @@ func TestKnownBugN218MoveCancelsAProbe(t *testing.T) {
 	close(isReleased)
 	service.Wait()
 	require.NoError(t, probeErr, "the move canceled the context of probePrimary")
-	require.EqualValues(t, 2, follower.primaries[address].probedSerials[f.served.Name])
+	require.EqualValues(t, 2, refresher.primaries[address].probedSerials[f.served.Name])
 }

@@ -26,7 +26,7 @@ func Promote(ctx context.Context, zones *zoneio.Cluster, name catalog.Name, expe
 	}
 	defer func() {
 		if err != nil {
-			_ = staged.Abort(ctx) // If this fails, the follower ends the freeze.
+			_ = staged.Abort(ctx) // If this fails, the refresher ends the freeze.
 		}
 	}()
 	if err := staged.Freeze(ctx); err != nil {

@@ -53,7 +53,7 @@ func TestFirstUpdateAfterAPromotionIsInTheNextDelta(t *testing.T) {
 	require.Equal(t, []zone.Record{added}, delta.Added[1:])
 }
 
-// The follower starts on a delta during the freeze. The promotion ends while it waits or commits, and has not reached the shards yet.
+// The refresher starts on a delta during the freeze. The promotion ends while it waits or commits, and has not reached the shards yet.
 func TestDeltaOfTheFreezeDoesNotCommitAfterAPromotion(t *testing.T) {
 	f := newFixture(t)
 	staged, err := f.Catalog.StageZone(t.Context(), f.served.Name, true)

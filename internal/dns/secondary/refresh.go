@@ -38,7 +38,7 @@ func NewServer(primary *catalog.Primary, address netip.AddrPort) xfrclient.Serve
 	}
 }
 
-func (f *Follower) newServer(served *catalog.Zone, address netip.AddrPort) xfrclient.Server {
+func (f *Refresher) newServer(served *catalog.Zone, address netip.AddrPort) xfrclient.Server {
 	server := NewServer(served.GetSettings().Primary, address)
 	server.Dial = f.Dial
 	return server
@@ -65,7 +65,7 @@ type confirmation struct {
 }
 
 // refreshFrom brings the zone to the serial of one primary.
-func (f *Follower) refreshFrom(ctx context.Context, served *catalog.Zone, server xfrclient.Server) (confirmation, error) {
+func (f *Refresher) refreshFrom(ctx context.Context, served *catalog.Zone, server xfrclient.Server) (confirmation, error) {
 	result := confirmation{hasNewSerial: true}
 	var state xfrclient.ZoneState
 	soa, err := f.Zones.ReadSOA(ctx, served)
@@ -96,7 +96,7 @@ func (f *Follower) refreshFrom(ctx context.Context, served *catalog.Zone, server
 }
 
 // tryStartWidening reports whether the zone is due for a full transfer into all shards, and if so postpones the next one.
-func (f *Follower) tryStartWidening(id kv.ZoneID) bool {
+func (f *Refresher) tryStartWidening(id kv.ZoneID) bool {
 	if !f.Zones.Catalog.GetState().NeedsWidening(id) {
 		return false
 	}
@@ -112,7 +112,7 @@ func (f *Follower) tryStartWidening(id kv.ZoneID) bool {
 	return true
 }
 
-func (f *Follower) transferZone(ctx context.Context, served *catalog.Zone, server xfrclient.Server, reason error) error {
+func (f *Refresher) transferZone(ctx context.Context, served *catalog.Zone, server xfrclient.Server, reason error) error {
 	f.Logger.Info("transferring the whole zone", "zone", served.Name.String(), "primary", server.Address, "reason", reason)
 	source := func(ctx context.Context, options zonefile.Options) (*zonefile.Zone, error) {
 		options.OnOutOfZone = func([]byte) {}
@@ -134,7 +134,7 @@ func (f *Follower) transferZone(ctx context.Context, served *catalog.Zone, serve
 
 // checkSerial fails if a full transfer with serial would take the frozen zone back. The connection of that transfer may
 // have reached another server than the one that announced a newer serial.
-func (f *Follower) checkSerial(ctx context.Context, served *catalog.Zone, serial uint32) error {
+func (f *Refresher) checkSerial(ctx context.Context, served *catalog.Zone, serial uint32) error {
 	soa, err := f.Zones.ReadSOA(ctx, served)
 	switch {
 	case errors.Is(err, kv.ErrMayBeLost) || errors.Is(err, zone.ErrCorruptStripe):
@@ -154,7 +154,7 @@ func checkNotLower(serial, servedSerial uint32) error {
 }
 
 // transferChanges receives deltas while it applies the earlier ones.
-func (f *Follower) transferChanges(ctx context.Context, id kv.ZoneID, soa zone.Record, server xfrclient.Server) (xfrclient.ZoneState, error) {
+func (f *Refresher) transferChanges(ctx context.Context, id kv.ZoneID, soa zone.Record, server xfrclient.Server) (xfrclient.ZoneState, error) {
 	var state xfrclient.ZoneState
 	group, receiveContext := errgroup.WithContext(ctx)
 	deltas, queued := make(chan *xfrclient.Delta, maxQueuedDeltas), semaphore.NewWeighted(2*maxDeltaRecordCount)

@@ -46,9 +46,9 @@ func TestFailedWideningIsNotRepeatedAtEachRefresh(t *testing.T) {
 			assert.NoError(t, writer.WriteMsg(response))
 		}))
 	}()
-	follower := &Follower{Zones: f.Cluster, Logger: slog.New(slog.DiscardHandler)}
+	refresher := &Refresher{Zones: f.Cluster, Logger: slog.New(slog.DiscardHandler)}
 	for range 3 {
-		_, err := follower.refreshFrom(t.Context(), f.served, xfrclient.Server{Address: listener.Addr().String()})
+		_, err := refresher.refreshFrom(t.Context(), f.served, xfrclient.Server{Address: listener.Addr().String()})
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, 1, fullTransferCount.Load())

@@ -18,11 +18,11 @@ const (
 	relayRetryDelay = time.Second
 )
 
-// refreshMethod passes wire-format zone names to Follower.HandleNotify.
+// refreshMethod passes wire-format zone names to Refresher.HandleNotify.
 var refreshMethod = transport.Method[[][]byte, struct{}]{Name: "secondary.refresh", Roles: pki.AllRoles}
 
-// Serve makes the Follower receive what the Relay of any process sends.
-func (f *Follower) Serve(peer *transport.Peer) {
+// Serve makes the Refresher receive what the Relay of any process sends.
+func (f *Refresher) Serve(peer *transport.Peer) {
 	transport.Handle(peer, refreshMethod, func(_ context.Context, names [][]byte) (struct{}, error) {
 		for _, name := range names {
 			f.HandleNotify(catalog.Name(name))
@@ -31,7 +31,7 @@ func (f *Follower) Serve(peer *transport.Peer) {
 	})
 }
 
-// Relay carries a NOTIFY from the process that has received it to the Follower. It sends it to each member
+// Relay carries a NOTIFY from the process that has received it to the Refresher. It sends it to each member
 // of the catalog shard, because any of them may run that.
 type Relay struct {
 	routes *kvclient.Routes

@@ -11,10 +11,10 @@ import (
 )
 
 // requireDelay makes one attempt, and checks the delay before the next.
-func (f *fixture) requireDelay(follower *Follower, followed *followedZone, expected time.Duration) {
+func (f *fixture) requireDelay(refresher *Refresher, followed *followedZone, expected time.Duration) {
 	f.t.Helper()
 	start := time.Now()
-	_ = follower.refreshZone(f.t.Context(), f.served.Name, followed) // The delay shows the result.
+	_ = refresher.refreshZone(f.t.Context(), f.served.Name, followed) // The delay shows the result.
 	require.WithinRange(f.t, followed.dueAt, start.Add(expected), time.Now().Add(expected))
 	followed.isAnsweringNotify = false
 }
@@ -38,11 +38,11 @@ func TestNotifyOfAFailingPrimaryIsRetried(t *testing.T) {
 				addresses[0], addresses[1] = ahead, addresses[0]
 			}
 			require.NoError(t, f.followPrimaries(1, addresses...))
-			follower, followed := f.newFollower(), &followedZone{isAnsweringNotify: true}
-			f.requireDelay(follower, followed, minInterval)
-			f.requireDelay(follower, followed, 2*minInterval)
+			refresher, followed := f.newRefresher(), &followedZone{isAnsweringNotify: true}
+			f.requireDelay(refresher, followed, minInterval)
+			f.requireDelay(refresher, followed, 2*minInterval)
 			isRepaired.Store(true)
-			f.requireDelay(follower, followed, time.Minute)
+			f.requireDelay(refresher, followed, time.Minute)
 			require.Equal(t, "serial 2, 0 old", f.describeZone())
 		})
 	}
@@ -51,16 +51,16 @@ func TestNotifyOfAFailingPrimaryIsRetried(t *testing.T) {
 func TestPrimaryWithALowerSerialCausesNoRepetition(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.followPrimaries(2, startPrimary(t, func(uint16) int { return 1 }), startPrimary(t, func(uint16) int { return 2 })))
-	f.requireDelay(f.newFollower(), &followedZone{isAnsweringNotify: true}, time.Minute)
+	f.requireDelay(f.newRefresher(), &followedZone{isAnsweringNotify: true}, time.Minute)
 }
 
 func TestNotifyResetsTheRetryDelay(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.followPrimaries(1, startPrimary(t, func(uint16) int { return 0 })))
-	follower, followed := f.newFollower(), &followedZone{}
+	refresher, followed := f.newRefresher(), &followedZone{}
 	for _, expected := range []time.Duration{minInterval, 2 * minInterval, 4 * minInterval} {
-		f.requireDelay(follower, followed, expected)
+		f.requireDelay(refresher, followed, expected)
 	}
 	followed.isAnsweringNotify = true
-	f.requireDelay(follower, followed, minInterval)
+	f.requireDelay(refresher, followed, minInterval)
 }

@@ -16,7 +16,7 @@ import (
 // statusFormat is the second byte of a stored Status. The rest is CBOR.
 const statusFormat = 1
 
-// Status is what a follower stores about a zone, for its successor and for the operator.
+// Status is what a refresher stores about a zone, for its successor and for the operator.
 type Status struct {
 	// RefreshedAt is a recent time at which the zone had its primary's serial; zero before the first attempt.
 	// It is on the clock of catalog.Catalog.ReadAgreedTime.

@@ -31,7 +31,7 @@ import (
 // An import, a rebuild or a primary stores the record without the flag. Each process therefore reads a flagged apex once for each zone ID.
 // That result stays valid because every update that adds the record needs the flag, including an unchecked one of `zone undo`.
 
-// getDNAMEFlag returns the name whose entry in zone.Layout.FlaggedMarkers is the DNAME flag. A wildcard is never a split point.
+// getDNAMEFlag returns the name whose entry in zone.Layout.FlaggedSplitRecords is the DNAME flag. A wildcard is never a split point.
 func getDNAMEFlag(served *catalog.Zone) []byte { return zone.AppendWildcard(nil, served.Layout.Apex) }
 
 // getCreationTokenKey returns the key of the use count of the apex, which has no other use because that stripe always exists.
@@ -84,7 +84,7 @@ func (p *plan) requireDNAMEFlag(update *zone.Update) {
 		return
 	}
 	if flag := getDNAMEFlag(p.zone); len(flag) <= dnswire.MaxNameLength {
-		p.requirements.FlaggedAnchors = append(p.requirements.FlaggedAnchors, catalog.Name(flag))
+		p.requirements.FlaggedSplitPoints = append(p.requirements.FlaggedSplitPoints, catalog.Name(flag))
 	}
 }
 
@@ -176,7 +176,7 @@ func (e *execution) requireOnlyApex(ctx context.Context, routed *plan, changes [
 		isChanged[routed.state.MakeKey(routed.zone.ID, change.Name)] = true
 	}
 	flag := getDNAMEFlag(routed.zone)
-	requirements := catalog.WriteRequirements{FlaggedAnchors: []catalog.Name{catalog.Name(flag)}}
+	requirements := catalog.WriteRequirements{FlaggedSplitPoints: []catalog.Name{catalog.Name(flag)}}
 	switch {
 	case len(flag) > dnswire.MaxNameLength:
 		return nil, nil // No name fits below the apex.
@@ -193,7 +193,7 @@ func (e *execution) requireOnlyApex(ctx context.Context, routed *plan, changes [
 	switch {
 	case err != nil:
 		return nil, err
-	case routed.layout.FlagsAllMarkers && !routed.layout.HasListedFlag(flag):
+	case routed.layout.FlagsAllSplitRecords && !routed.layout.HasListedFlag(flag):
 		return nil, fmt.Errorf("%w: zone %s has no room for a further flag, so it needs `stripedns zone rebuild` before a DNAME record at its apex",
 			ErrForbidden, routed.zone.Name)
 	case isFenced:

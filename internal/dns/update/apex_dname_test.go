@@ -50,7 +50,7 @@ func TestApexDNAMEExcludesOtherNames(t *testing.T) {
 	f.requireRCodeAsClient(front, dns.RcodeRefused, append(deleteTestNames, addApexDNAME)...)
 	f.requireRCodeAsClient(front, dns.RcodeRefused, "delete *", "delete a", "delete b", addApexDNAME)
 	f.requireRCodeAsClient(front, dns.RcodeNameError, "yxdomain absent", addApexDNAME)
-	require.Empty(t, front.catalog.GetState().FindZone(f.apex).Layout.FlaggedMarkers, "a refused update must not slow down later ones")
+	require.Empty(t, front.catalog.GetState().FindZone(f.apex).Layout.FlaggedSplitRecords, "a refused update must not slow down later ones")
 
 	f.requireRCodeAsClient(front, dns.RcodeSuccess, append(deleteTestNames, "delete *", addApexDNAME)...)
 	for _, client := range []*frontEnd{other, front} {

@@ -206,8 +206,8 @@ func TestRepeatedTransactionAppliesOnce(t *testing.T) {
 	send := func(fingerprint uint64, receivedAt int64, commands ...string) int {
 		front := f.startFrontEnd()
 		defer front.WaitForCleanups()
-		once := kv.Once{Fingerprint: fingerprint, Expiry: 1000, ReceivedAt: receivedAt}
-		return front.Apply(t.Context(), Request{Update: parseUpdate(t, commands...), Credential: front.credential, Once: once}).RCode
+		idempotencyKey := kv.IdempotencyKey{Fingerprint: fingerprint, Expiry: 1000, ReceivedAt: receivedAt}
+		return front.Apply(t.Context(), Request{Update: parseUpdate(t, commands...), Credential: front.credential, IdempotencyKey: idempotencyKey}).RCode
 	}
 	creation := append(setText("1", "new", "b"), "nxdomain new")
 	require.Equal(t, dns.RcodeSuccess, send(1, 700, creation...))

@@ -58,7 +58,7 @@ func (r *Request) mergeConditions() *zone.Update {
 	return &merged
 }
 
-// learnConditionRoutes reads the stripes of the conditions whose versions count markers that are unknown here.
+// learnConditionRoutes reads the stripes of the conditions whose versions count split records that are unknown here.
 func (e *execution) learnConditionRoutes(ctx context.Context, state *catalog.State) error {
 	if len(e.request.Conditions) == 0 {
 		return nil
@@ -124,7 +124,7 @@ func (e *execution) outdateConditions(routed *plan, mutations []Mutation) (err e
 // A signed message is left to the shards, because its refusal needs a receipt, and the change may be its own.
 func (e *execution) findStaleCondition(ctx context.Context, routed *plan) error {
 	conditions := e.request.Conditions
-	if len(conditions) == 0 || e.request.Once.Expiry != 0 {
+	if len(conditions) == 0 || e.request.IdempotencyKey.Expiry != 0 {
 		return nil
 	}
 	results, err := e.store.Read(ctx, e.listConditionKeys(routed)...)
@@ -135,7 +135,7 @@ func (e *execution) findStaleCondition(ctx context.Context, routed *plan) error 
 		if len(result.Value) == 0 {
 			result.Version = 0
 		}
-		isConclusive := result.CatalogVersion <= routed.state.Version && !transaction.IsIntent(result.Value) && !zone.GetMarker(result.Value).Exists
+		isConclusive := result.CatalogVersion <= routed.state.Version && !transaction.IsIntent(result.Value) && !zone.GetSplitRecord(result.Value).Exists
 		if isConclusive && !zone.MatchesVersion(result.Value, result.Version, conditions[index].getWriteIndex()) {
 			return conditions[index].newFailure()
 		}

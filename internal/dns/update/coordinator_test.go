@@ -130,7 +130,7 @@ func TestKeyRevokedDuringUpdate(t *testing.T) {
 
 func TestCatalogChangeIsPublishedFirst(t *testing.T) {
 	for command, isAnnounced := range map[string]func(*catalog.Zone) bool{
-		`add * 60 TXT "1"`:                     func(served *catalog.Zone) bool { return served.Layout.Anchors[string(served.Name)] },
+		`add * 60 TXT "1"`:                     func(served *catalog.Zone) bool { return served.Layout.SplitPoints[string(served.Name)] },
 		"add @ 60 SOA ns hostmaster 9 2 3 4 5": func(served *catalog.Zone) bool { return served.SOA == nil },
 	} {
 		f := newFixture(t)

@@ -14,11 +14,11 @@ import (
 const countedHeaderSize = 2 + kv.KeySize
 
 func encodeApplyCounted(operation *zone.Operation, counterKey kv.Key) []byte {
-	var isAnchor byte
-	if operation.IsAnchor {
-		isAnchor = 1
+	var isSplitPoint byte
+	if operation.IsSplitPoint {
+		isSplitPoint = 1
 	}
-	return slices.Concat([]byte{operationApplyCounted, isAnchor}, counterKey[:], operation.Data)
+	return slices.Concat([]byte{operationApplyCounted, isSplitPoint}, counterKey[:], operation.Data)
 }
 
 // findCounterKey returns the key of the shard counter that mutation may change besides its own key.

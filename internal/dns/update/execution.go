@@ -50,7 +50,7 @@ func (e *execution) write(ctx context.Context, changes *transaction.ChangeSet) (
 	versions, err := e.writer.WriteChanges(ctx, changes)
 	if repeated, isRepeated := errors.AsType[*transaction.RepeatedError](err); isRepeated {
 		// The shard does not know of a rejection that the front end has found.
-		repeated.WouldDiffer = repeated.WouldDiffer || changes.Once.Code != dns.RcodeSuccess
+		repeated.WouldDiffer = repeated.WouldDiffer || changes.IdempotencyKey.Code != dns.RcodeSuccess
 		err = newRepetitionError(repeated.Repetition)
 	}
 	return versions, err
@@ -100,14 +100,14 @@ func (e *execution) applyAtLeaders(ctx context.Context, routed *plan) ([]kv.Inde
 	}
 	changes := &transaction.ChangeSet{
 		Keys: routed.keys, Mutations: make([][]byte, len(routed.keys)), IsExclusive: make([]bool, len(routed.keys)),
-		HomeIndex: routed.homeIndex, CatalogVersion: routed.state.Version, Once: e.request.Once,
+		HomeIndex: routed.homeIndex, CatalogVersion: routed.state.Version, IdempotencyKey: e.request.IdempotencyKey,
 		FindFailure: routed.findFailure, NeedsResolution: e.request.NeedsStableVersions,
 		Renew: func(ctx context.Context, minimum kv.CatalogVersion) (kv.CatalogVersion, error) {
 			err := e.renewPlan(ctx, routed, minimum)
 			return routed.state.Version, err
 		},
 	}
-	if len(routed.operations) == 1 && routed.layout.Markers.AllowsSplits {
+	if len(routed.operations) == 1 && routed.layout.SplitRecords.AllowsSplits {
 		changes.CheckRoute = func(ctx context.Context) error { return e.checkForSplit(ctx, routed) }
 	}
 	var largeStripes [][]byte

@@ -40,7 +40,7 @@ func (e *execution) applyPlan(ctx context.Context, routed *plan) ([]kv.Index, er
 	if e.self.deadline, _ = ctx.Deadline(); e.self.isJoinable() {
 		e.writer.Joinable = transaction.Joinable{HomeKey: routed.keys[routed.homeIndex], Request: &e.self}
 	}
-	defer e.returnFollowers()
+	defer e.returnJoinedUpdates()
 	defer e.writer.FinishPreviousAttempt(ctx)
 	versions, err := e.applyAtLeadersOrFrontEnd(ctx, routed)
 	if errors.Is(err, transaction.ErrJoined) {
@@ -70,7 +70,7 @@ func (e *execution) applyAtLeadersOrFrontEnd(ctx context.Context, routed *plan) 
 	}
 	j := &joint{members: []*member{&e.self}, plans: []*plan{routed}}
 	for conflictCount := 0; ; conflictCount++ {
-		e.addFollowers(j)
+		e.addJoinedUpdates(j)
 		switch err := e.applyAtFrontEnd(ctx, j); {
 		case err == nil:
 			return e.self.versions, e.self.err
@@ -78,8 +78,8 @@ func (e *execution) applyAtLeadersOrFrontEnd(ctx context.Context, routed *plan) 
 		case len(j.members) == 1 || transaction.IsRetried(err) || errors.Is(err, transaction.ErrContended):
 			return nil, err
 		default:
-			// The cause may be one follower, so each update runs by itself.
-			e.returnFollowers()
+			// The cause may be one joined update, so each update runs by itself.
+			e.returnJoinedUpdates()
 			j, e.writer.Joinable = &joint{members: j.members[:1], plans: j.plans[:1]}, transaction.Joinable{}
 		}
 		if err := e.waitAfterConflict(ctx, conflictCount); err != nil {
@@ -128,7 +128,7 @@ func (e *execution) waitAfterConflict(ctx context.Context, conflictCount int) er
 }
 
 // applyAtFrontEnd is one attempt to evaluate, count, sign and commit the members of j. It either sets their results, or
-// returns an error and has not applied any follower.
+// returns an error and has not applied any joined update.
 func (e *execution) applyAtFrontEnd(ctx context.Context, j *joint) error {
 	ctx, cancel := j.limitContext(ctx)
 	defer cancel()
@@ -169,9 +169,9 @@ func (e *execution) applyAtFrontEnd(ctx context.Context, j *joint) error {
 	// The shard of the receipt must be the one that applyAtLeaders uses.
 	txn.homeIndex, txn.Mutations[routed.homeIndex].Kind = routed.homeIndex, MutationSwap
 	// A use count must not make the version of a single stripe rise after the response.
-	txn.Once, txn.NeedsResolution = receipts[0], e.request.NeedsStableVersions || len(increments) > 0 && len(routed.keys) == 1
+	txn.IdempotencyKey, txn.NeedsResolution = receipts[0], e.request.NeedsStableVersions || len(increments) > 0 && len(routed.keys) == 1
 	if txn.Revalidate = j.revalidate; len(j.members) > 1 {
-		txn.Once, txn.joinedOnces = kv.Once{}, receipts
+		txn.IdempotencyKey, txn.joinedIdempotencyKeys = kv.IdempotencyKey{}, receipts
 		txn.recordRepetition = func(index int, first kv.Repetition) { j.members[index].first = &first }
 	}
 	versions, err := e.commit(ctx, txn)
@@ -280,7 +280,7 @@ func isSameForWriters(old, current *catalog.Zone) bool {
 		return false
 	}
 	expected := *old
-	expected.Barriers, expected.FlagVersion, expected.Layout.MirroredMarkers = current.Barriers, current.FlagVersion, current.Layout.MirroredMarkers
+	expected.Barriers, expected.FlagVersion, expected.Layout.MirroredSplitRecords = current.Barriers, current.FlagVersion, current.Layout.MirroredSplitRecords
 	if old.Signing != nil && current.Signing != nil {
 		expected.Signing = new(*old.Signing)
 		expected.Signing.MaxTTL = max(old.Signing.MaxTTL, current.Signing.MaxTTL)

@@ -15,7 +15,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/evaluation"
 )
 
-// The front end evaluates an update together with its followers (see transaction.Joinable), one after another on the values
+// The front end evaluates an update together with its joined updates (see transaction.Joinable), one after another on the values
 // that it has read. Each gets its own result and receipt, and the sum of their changes is signed and committed once.
 
 // An update shares a transaction only within these limits, so that it does not delay the others.
@@ -51,33 +51,33 @@ type joint struct {
 	members []*member
 	// plans holds the plan of each member under the catalog and the layout of the first.
 	plans []*plan
-	// followerCount is the number of followers that addFollowers has seen.
-	followerCount int
+	// joinedUpdateCount is the number of joined updates that addJoinedUpdates has seen.
+	joinedUpdateCount int
 }
 
-// addFollowers leaves out those that the first member's catalog refuses or routes differently, and those of another
+// addJoinedUpdates leaves out those that the first member's catalog refuses or routes differently, and those of another
 // credential, because the history lists the joint change under one. Each must have been charged under the same limit on deletions.
-func (e *execution) addFollowers(j *joint) {
-	followers, first := e.writer.ListFollowers(), j.plans[0]
-	for _, request := range followers[j.followerCount:] {
-		follower := getMember(request)
-		routed, err := follower.request.route(first.state, first.zone, first.layout, e.writer.StartedAt)
-		if err == nil && slices.Equal(routed.keys, follower.routed.keys) && e.catalog.IsWritable(routed.zone, &routed.requirements) &&
-			!e.mayConflictWithApexDNAME(routed, follower.request.Update) &&
-			follower.request.Credential.GetAuthorID() == e.request.Credential.GetAuthorID() &&
-			follower.routed.state.GetDeletionLimit(e.request.Credential) == first.state.GetDeletionLimit(e.request.Credential) {
-			j.members, j.plans = append(j.members, follower), append(j.plans, routed)
+func (e *execution) addJoinedUpdates(j *joint) {
+	joinedUpdates, first := e.writer.ListJoined(), j.plans[0]
+	for _, request := range joinedUpdates[j.joinedUpdateCount:] {
+		joinedUpdate := getMember(request)
+		routed, err := joinedUpdate.request.route(first.state, first.zone, first.layout, e.writer.StartedAt)
+		if err == nil && slices.Equal(routed.keys, joinedUpdate.routed.keys) && e.catalog.IsWritable(routed.zone, &routed.requirements) &&
+			!e.mayConflictWithApexDNAME(routed, joinedUpdate.request.Update) &&
+			joinedUpdate.request.Credential.GetAuthorID() == e.request.Credential.GetAuthorID() &&
+			joinedUpdate.routed.state.GetDeletionLimit(e.request.Credential) == first.state.GetDeletionLimit(e.request.Credential) {
+			j.members, j.plans = append(j.members, joinedUpdate), append(j.plans, routed)
 		}
 	}
-	j.followerCount = len(followers)
+	j.joinedUpdateCount = len(joinedUpdates)
 }
 
 func getMember(request any) *member {
 	return request.(*member) //nolint:forcetypeassert // applyPlan offers nothing else.
 }
 
-func (e *execution) returnFollowers() {
-	e.writer.ReturnFollowers(func(request any) bool { return getMember(request).hasResult })
+func (e *execution) returnJoinedUpdates() {
+	e.writer.ReturnJoined(func(request any) bool { return getMember(request).hasResult })
 }
 
 // limitContext returns ctx with the earliest deadline of the members.
@@ -104,9 +104,9 @@ func (j *joint) listStripes() (keys []kv.Key, changes []zone.ValueChange, positi
 }
 
 // evaluate applies the members to changes, and sets the err of each. It returns the receipts to store, and whether any member applies.
-// If a follower cannot be decided on these values, it removes that one and returns a *ConflictError.
-func (j *joint) evaluate(stored []kv.ReadResult, changes []zone.ValueChange, positions [][]int) (receipts []kv.Once, isAnyApplied bool, _ error) {
-	receipts = make([]kv.Once, len(j.members))
+// If a joined update cannot be decided on these values, it removes that one and returns a *ConflictError.
+func (j *joint) evaluate(stored []kv.ReadResult, changes []zone.ValueChange, positions [][]int) (receipts []kv.IdempotencyKey, isAnyApplied bool, _ error) {
+	receipts = make([]kv.IdempotencyKey, len(j.members))
 	for number, current := range j.members {
 		routed := j.plans[number]
 		values, rejected := routed.evaluate(routed.operations, stored, changes, positions[number])
@@ -131,7 +131,7 @@ func (j *joint) evaluate(stored []kv.ReadResult, changes []zone.ValueChange, pos
 			current.err = newRepetitionError(first)
 			continue
 		}
-		if receipts[number], current.err = current.request.Once, nil; rejected != nil {
+		if receipts[number], current.err = current.request.IdempotencyKey, nil; rejected != nil {
 			receipts[number].Code, current.err = rejected.GetCode(), rejected
 		}
 		isAnyApplied = isAnyApplied || rejected == nil
@@ -143,15 +143,15 @@ func (j *joint) evaluate(stored []kv.ReadResult, changes []zone.ValueChange, pos
 }
 
 // findFirstCopy takes the receipts of the earlier members.
-func (m *member) findFirstCopy(receipts []kv.Once) (first kv.Repetition, isFound bool) {
+func (m *member) findFirstCopy(receipts []kv.IdempotencyKey) (first kv.Repetition, isFound bool) {
 	if m.first != nil {
 		return *m.first, true
 	}
-	once := &m.request.Once
+	idempotencyKey := &m.request.IdempotencyKey
 	for _, receipt := range receipts {
-		if once.Expiry != 0 && evaluation.GetMessageID(&receipt) == evaluation.GetMessageID(once) {
-			age := min(max(once.ReceivedAt-receipt.ReceivedAt, 0), minRetransmissionSeconds)
-			return kv.Repetition{Code: receipt.Code, AgeSeconds: uint8(age), IsSameArrival: once.ArrivalID != 0 && once.ArrivalID == receipt.ArrivalID}, true
+		if idempotencyKey.Expiry != 0 && evaluation.GetMessageID(&receipt) == evaluation.GetMessageID(idempotencyKey) {
+			age := min(max(idempotencyKey.ReceivedAt-receipt.ReceivedAt, 0), minRetransmissionSeconds)
+			return kv.Repetition{Code: receipt.Code, AgeSeconds: uint8(age), IsSameArrival: idempotencyKey.ArrivalID != 0 && idempotencyKey.ArrivalID == receipt.ArrivalID}, true
 		}
 	}
 	return first, false

@@ -22,7 +22,7 @@ import (
 func (f *fixture) makeMessage(front *frontEnd, number int, commands ...string) Request {
 	return Request{
 		Update: parseUpdate(f, append(setText(fmt.Sprint(number), "a", "b"), commands...)...), Credential: front.credential,
-		Once: kv.Once{Fingerprint: uint64(number), Expiry: int64(3900 + number), ReceivedAt: f.getTime().Unix()},
+		IdempotencyKey: kv.IdempotencyKey{Fingerprint: uint64(number), Expiry: int64(3900 + number), ReceivedAt: f.getTime().Unix()},
 	}
 }
 
@@ -128,13 +128,13 @@ func TestQueuedUpdatesShareTransactions(t *testing.T) {
 	})
 	runJointTest(t, "and an unknown outcome", func(f *fixture, front *frontEnd) {
 		front.view.WriteHook = func(write kv.Write) kvtest.Fault {
-			if len(write.JoinedOnces) > 0 {
+			if len(write.JoinedIdempotencyKeys) > 0 {
 				return kvtest.LoseResponse
 			}
 			return kvtest.NoFault
 		}
 		unsigned := f.makeMessage(front, 2)
-		unsigned.Once = kv.Once{}
+		unsigned.IdempotencyKey = kv.IdempotencyKey{}
 		rcodes := f.applyQueued(front, nil, f.makeMessage(front, 1), unsigned, f.makeMessage(front, 3))
 		require.Equal(f, []int{dns.RcodeSuccess, dns.RcodeServerFailure, dns.RcodeServerFailure}, rcodes)
 		f.requireText("3", "a", "b")

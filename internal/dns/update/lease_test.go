@@ -41,9 +41,9 @@ func TestCopyUnderAnAbortedLeaseIsNotAcknowledgedWithoutItsChange(t *testing.T) 
 	f := newFixture(t)
 	front, other, label := f.startFrontEnd(), f.startFrontEnd(), f.findLabelInShard(1)
 	register := func(text string) int {
-		once := kv.Once{Fingerprint: uint64(text[0]), Expiry: 3900, ReceivedAt: f.getTime().Unix()}
+		idempotencyKey := kv.IdempotencyKey{Fingerprint: uint64(text[0]), Expiry: 3900, ReceivedAt: f.getTime().Unix()}
 		update := parseUpdate(f, append(setText(text, label), "yxrrset a TXT")...)
-		result, _ := front.Execute(f.Context(), Request{Update: update, Credential: front.credential, Once: once})
+		result, _ := front.Execute(f.Context(), Request{Update: update, Credential: front.credential, IdempotencyKey: idempotencyKey})
 		return result.RCode
 	}
 	f.requireRCode(front, dns.RcodeSuccess, append(setText("1", label), "yxrrset a TXT")...)

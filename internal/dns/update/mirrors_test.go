@@ -70,5 +70,5 @@ func TestSplitPointsOfOneSplitAllGetMirrors(t *testing.T) {
 		f.requireRCode(front, dns.RcodeSuccess, setText(longText, fmt.Sprintf("n%d.deep.sub", index))...)
 	}
 	require.Equal(t, map[string]bool{"\x03sub\x04test\x00": true, "\x04deep\x03sub\x04test\x00": true},
-		front.catalog.GetState().FindZone(f.apex).Layout.MirroredMarkers)
+		front.catalog.GetState().FindZone(f.apex).Layout.MirroredSplitRecords)
 }

@@ -26,7 +26,7 @@ const (
 	MutationPut
 	// MutationOperation has the leader evaluate Value, which is a zone.Operation.Data.
 	MutationOperation
-	// mutationSplit is a MutationSwap whose Value has a zone.Marker, which the leader completes.
+	// mutationSplit is a MutationSwap whose Value has a zone.SplitRecord, which the leader completes.
 	mutationSplit
 	// mutationReserve adds delta to a counter that stays positive, and takes only a shared lock.
 	mutationReserve

@@ -80,7 +80,7 @@ func (e *execution) listNameServers(ctx context.Context, state *catalog.State, s
 	if !isApexMirrored(served) && now.Sub(entry.mirrorsRequestedAt).Abs() >= mirrorRequestInterval {
 		// Without mirrors, an outage of the apex's group would stop these updates in every other group.
 		entry.mirrorsRequestedAt = now
-		e.writer.AddCleanup(func(ctx context.Context) error { return e.catalog.MirrorMarker(ctx, served.ID, served.Name) })
+		e.writer.AddCleanup(func(ctx context.Context) error { return e.catalog.MirrorSplitRecord(ctx, served.ID, served.Name) })
 	}
 	e.nameServers.putEntry(served.Name, entry)
 	return entry.hosts, nil

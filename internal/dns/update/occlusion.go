@@ -70,7 +70,7 @@ func (e *execution) addOccludedSubtrees(
 	edit := subtreeEdit{execution: e, routed: routed, changes: changes, counters: counters, isVisited: map[string]bool{}}
 	for _, change := range changes {
 		route, apex := routed.layout.Route(change.Name), routed.layout.Apex
-		if !route.IsAnchor() || len(change.Name) == len(apex) || !dnssec.ChangesOcclusion(change, apex) {
+		if !route.IsSplitPoint() || len(change.Name) == len(apex) || !dnssec.ChangesOcclusion(change, apex) {
 			continue
 		}
 		if e.scanner == nil || !routed.layout.CountsChildren() {
@@ -126,10 +126,10 @@ func (s *subtreeEdit) addChild(ctx context.Context, child zone.ValueChange) erro
 	} else if !bytes.Equal(s.changes[index].Old, child.Old) {
 		return dnssec.ErrInconsistentRead
 	}
-	if marker := zone.GetMarker(child.Old); marker.Exists {
-		s.routed.layout.Markers.Add(child.Name, marker)
+	if splitRecord := zone.GetSplitRecord(child.Old); splitRecord.Exists {
+		s.routed.layout.SplitRecords.Add(child.Name, splitRecord)
 	}
-	if route := s.routed.layout.Route(child.Name); route.IsAnchor() {
+	if route := s.routed.layout.Route(child.Name); route.IsSplitPoint() {
 		return s.addChildren(ctx, child.Name)
 	}
 	return nil
@@ -161,9 +161,9 @@ func (s *subtreeEdit) readChildren(
 		names = append(names, s.childNames.getNames(key)...)
 	}
 	// A split point that the catalog lists may have no stripe, and no scan then finds it.
-	for anchor := range s.routed.layout.Anchors {
-		if len(anchor) > len(splitPoint) && bytes.Equal(zone.TrimLabel([]byte(anchor)), splitPoint) {
-			names = append(names, []byte(anchor))
+	for listed := range s.routed.layout.SplitPoints {
+		if len(listed) > len(splitPoint) && bytes.Equal(zone.TrimLabel([]byte(listed)), splitPoint) {
+			names = append(names, []byte(listed))
 		}
 	}
 	slices.SortFunc(names, bytes.Compare)
@@ -175,7 +175,7 @@ func (s *subtreeEdit) readChildren(
 	foundCounts := map[kv.Key]int64{}
 	for index, name := range names {
 		value := results[index].Value
-		if _, isListed := s.routed.layout.Anchors[string(name)]; zone.Exists(value, isListed, true) {
+		if _, isListed := s.routed.layout.SplitPoints[string(name)]; zone.Exists(value, isListed, true) {
 			children = append(children, zone.ValueChange{Name: name, Old: value, New: value})
 			foundCounts[s.routed.getCounted().GetShardCounterKey(name)]++
 		}

@@ -20,7 +20,7 @@ const minRetransmissionSeconds = 3
 
 var errNoReceipts = errors.New("the cluster cannot tell whether a message of this age has been applied: sign the update again")
 
-// RepetitionError means that another copy of the signed message was processed before (Request.Once).
+// RepetitionError means that another copy of the signed message was processed before (Request.IdempotencyKey).
 type RepetitionError struct {
 	// RCode is that of the first copy, or SERVFAIL if this copy may be a new update.
 	RCode int
@@ -39,13 +39,13 @@ func newRepetitionError(first kv.Repetition) error {
 // lie with a stripe above the home stripe, from before a split, or with a former import of the zone. Only a message
 // that is about as old as that change costs a write.
 func (e *execution) checkEarlierHomes(ctx context.Context, routed *plan) error {
-	once := e.request.Once
-	if once.Expiry == 0 || len(routed.operations) == 0 {
+	idempotencyKey := e.request.IdempotencyKey
+	if idempotencyKey.Expiry == 0 || len(routed.operations) == 0 {
 		return nil
 	}
 	var keys []kv.Key
-	for stripe := routed.operations[routed.homeIndex].Stripe; len(routed.layout.Markers.Known) > 0 && len(stripe) > len(routed.layout.Apex); {
-		if stripe = zone.TrimLabel(stripe); routed.layout.Markers.Find(stripe).ReceiptExpiry >= once.Expiry {
+	for stripe := routed.operations[routed.homeIndex].Stripe; len(routed.layout.SplitRecords.Known) > 0 && len(stripe) > len(routed.layout.Apex); {
+		if stripe = zone.TrimLabel(stripe); routed.layout.SplitRecords.Find(stripe).ReceiptExpiry >= idempotencyKey.Expiry {
 			keys = append(keys, routed.state.MakeKey(routed.zone.ID, stripe))
 		}
 	}
@@ -61,8 +61,8 @@ func (e *execution) appendPossibleHomes(keys []kv.Key, state *catalog.State, id 
 	if len(names) == 0 || !catalog.Name(names[0]).IsWithin(apex) {
 		return keys
 	}
-	for anchor := names[0]; ; anchor = zone.TrimLabel(anchor) {
-		if keys = append(keys, state.MakeKey(id, zone.GetStripeName(names[0], len(anchor)))); len(anchor) == len(apex) {
+	for splitPoint := names[0]; ; splitPoint = zone.TrimLabel(splitPoint) {
+		if keys = append(keys, state.MakeKey(id, zone.GetStripeName(names[0], len(splitPoint)))); len(splitPoint) == len(apex) {
 			return keys
 		}
 	}
@@ -70,21 +70,21 @@ func (e *execution) appendPossibleHomes(keys []kv.Key, state *catalog.State, id 
 
 // checkReceipts looks for the request's receipt in the shards of keys, and in those of the zone's former imports.
 func (e *execution) checkReceipts(ctx context.Context, state *catalog.State, keys []kv.Key) error {
-	once := e.request.Once
-	if !state.Receipts.IsComplete(e.request.SignedAt, once.Expiry) {
+	idempotencyKey := e.request.IdempotencyKey
+	if !state.Receipts.IsComplete(e.request.SignedAt, idempotencyKey.Expiry) {
 		return errNoReceipts
 	}
-	for _, id := range state.Receipts.ListRetiredIDs(catalog.Name(e.request.Update.Zone), once.Expiry) {
+	for _, id := range state.Receipts.ListRetiredIDs(catalog.Name(e.request.Update.Zone), idempotencyKey.Expiry) {
 		keys = e.appendPossibleHomes(keys, state, id)
 	}
 	if len(keys) == 0 {
 		return nil
 	}
-	once.IsCheck = true
+	idempotencyKey.IsCheck = true
 	var writes []kv.Write
 	for _, key := range keys {
 		if shard := key.Shard(state.ShardCount); !slices.ContainsFunc(writes, func(write kv.Write) bool { return write.Shard == shard }) {
-			writes = append(writes, kv.Write{Kind: kv.WriteBatch, Shard: shard, CatalogVersion: kv.AnyCatalog, Once: once})
+			writes = append(writes, kv.Write{Kind: kv.WriteBatch, Shard: shard, CatalogVersion: kv.AnyCatalog, IdempotencyKey: idempotencyKey})
 		}
 	}
 	for _, result := range e.store.Write(ctx, writes...) {

@@ -15,9 +15,9 @@ import (
 
 // sendMessage sets the text of the label a by a signed message, whose fingerprint is that text.
 func (f *fixture) sendMessage(front *frontEnd, text string, expiry int64) Result {
-	once := kv.Once{Fingerprint: uint64(text[0]), Expiry: expiry, ReceivedAt: f.getTime().Unix()}
+	idempotencyKey := kv.IdempotencyKey{Fingerprint: uint64(text[0]), Expiry: expiry, ReceivedAt: f.getTime().Unix()}
 	f.advanceClock(minRetransmissionSeconds * time.Second)
-	result, _ := front.Execute(f.Context(), Request{Update: parseUpdate(f, setText(text, "a")...), Credential: front.credential, Once: once})
+	result, _ := front.Execute(f.Context(), Request{Update: parseUpdate(f, setText(text, "a")...), Credential: front.credential, IdempotencyKey: idempotencyKey})
 	return result
 }
 
@@ -28,7 +28,7 @@ func TestOnlyOldMessagesAskTheFormerImport(t *testing.T) {
 	f.importZone()
 	front, checkCount := f.startFrontEnd(), 0
 	front.view.WriteHook = func(write kv.Write) kvtest.Fault {
-		if write.Once.IsCheck {
+		if write.IdempotencyKey.IsCheck {
 			checkCount++
 		}
 		return kvtest.NoFault
@@ -111,7 +111,7 @@ func TestCopyIsNotRefusedByItsOwnChange(t *testing.T) {
 	request.Update = parseUpdate(t, setText("2", "a", "b")...)
 	request.Conditions = []Condition{{Name: written.Versions[0].Stripe, Version: written.Versions[0].Version}}
 	send := func(fingerprint uint64) int {
-		request.Once = kv.Once{Fingerprint: fingerprint, Expiry: 3900, ReceivedAt: f.getTime().Unix()}
+		request.IdempotencyKey = kv.IdempotencyKey{Fingerprint: fingerprint, Expiry: 3900, ReceivedAt: f.getTime().Unix()}
 		f.advanceClock(minRetransmissionSeconds * time.Second)
 		result, _ := front.Execute(t.Context(), request)
 		return result.RCode
@@ -124,11 +124,11 @@ func TestCopyIsNotRefusedByItsOwnChange(t *testing.T) {
 
 // newMessage returns a function that sends a copy of one signed message to a front end, and returns the RCODE.
 func (f *fixture) newMessage(commands ...string) func(*frontEnd) int {
-	once := kv.Once{Fingerprint: uint64(f.getTime().UnixNano()), Expiry: f.getTime().Unix() + 300}
+	idempotencyKey := kv.IdempotencyKey{Fingerprint: uint64(f.getTime().UnixNano()), Expiry: f.getTime().Unix() + 300}
 	return func(front *frontEnd) int {
 		f.advanceClock(minRetransmissionSeconds * time.Second)
-		once.ReceivedAt = f.getTime().Unix()
-		result, cleanup := front.Execute(f.Context(), Request{Update: parseUpdate(f, commands...), Credential: front.credential, Once: once})
+		idempotencyKey.ReceivedAt = f.getTime().Unix()
+		result, cleanup := front.Execute(f.Context(), Request{Update: parseUpdate(f, commands...), Credential: front.credential, IdempotencyKey: idempotencyKey})
 		if cleanup != nil {
 			f.requireSuccess(cleanup(f.Context()))
 		}
@@ -136,7 +136,7 @@ func (f *fixture) newMessage(commands ...string) func(*frontEnd) int {
 	}
 }
 
-// splitSubtree makes "sub" a split point. It returns a front end that knows the marker, and a label below it in another shard.
+// splitSubtree makes "sub" a split point. It returns a front end that knows the split record, and a label below it in another shard.
 func (f *fixture) splitSubtree() (informed *frontEnd, label string) {
 	f.fillSubtree()
 	informed = f.startFrontEnd()
@@ -189,7 +189,7 @@ func TestRefusalWithoutAReceiptIsAnUnknownOutcome(t *testing.T) {
 	front := f.startFrontEnd()
 	f.renewDuringSleeps(front, staged, func(time.Duration) {})
 	front.view.WriteHook = func(write kv.Write) kvtest.Fault {
-		if write.Once.Expiry != 0 && !write.Once.IsCheck {
+		if write.IdempotencyKey.Expiry != 0 && !write.IdempotencyKey.IsCheck {
 			return kvtest.LoseRequest
 		}
 		return kvtest.NoFault
@@ -227,9 +227,9 @@ func TestEqualConditionalUpdatesAreNotBothAcknowledged(t *testing.T) {
 	for _, labels := range [][]string{{"a"}, {"a", "b"}, {"b", "a"}} {
 		f := newFixture(t)
 		send := func(fingerprint uint64, age int64, commands ...string) int {
-			front, once := f.startFrontEnd(), kv.Once{Fingerprint: fingerprint, Expiry: 3900, ReceivedAt: 3600 + age}
+			front, idempotencyKey := f.startFrontEnd(), kv.IdempotencyKey{Fingerprint: fingerprint, Expiry: 3900, ReceivedAt: 3600 + age}
 			defer front.WaitForCleanups()
-			return front.Apply(t.Context(), Request{Update: parseUpdate(t, commands...), Credential: front.credential, Once: once}).RCode
+			return front.Apply(t.Context(), Request{Update: parseUpdate(t, commands...), Credential: front.credential, IdempotencyKey: idempotencyKey}).RCode
 		}
 		increment := append([]string{`yxrrset a TXT "0"`}, setText("1", labels...)...)
 		require.Equal(t, dns.RcodeSuccess, send(1, 0, increment...))
@@ -247,10 +247,10 @@ func TestCopyOfTheSameArrivalGetsTheFirstResultAtOnce(t *testing.T) {
 	for _, labels := range [][]string{{"a"}, {"a", "b"}, {"b", "a"}} {
 		f := newFixture(t)
 		send := func(arrivalID uint64) int {
-			front, once := f.startFrontEnd(), kv.Once{Fingerprint: 1, Expiry: 3900, ReceivedAt: 3600, ArrivalID: arrivalID}
+			front, idempotencyKey := f.startFrontEnd(), kv.IdempotencyKey{Fingerprint: 1, Expiry: 3900, ReceivedAt: 3600, ArrivalID: arrivalID}
 			defer front.WaitForCleanups()
 			increment := parseUpdate(t, append([]string{`yxrrset a TXT "0"`}, setText("1", labels...)...)...)
-			return front.Apply(t.Context(), Request{Update: increment, Credential: front.credential, Once: once}).RCode
+			return front.Apply(t.Context(), Request{Update: increment, Credential: front.credential, IdempotencyKey: idempotencyKey}).RCode
 		}
 		expected := []int{dns.RcodeSuccess, dns.RcodeSuccess, dns.RcodeServerFailure, dns.RcodeServerFailure, dns.RcodeServerFailure}
 		require.Equal(t, expected, []int{send(2), send(2), send(3), send(3), send(0)}, "labels %v", labels)

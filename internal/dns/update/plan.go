@@ -58,7 +58,7 @@ func (e *execution) makePlan(ctx context.Context) (*plan, error) {
 			refusal = e.checkNameServers(ctx, routed, &e.request)
 		}
 		if freeze := state.FindFreeze(catalog.Name(e.request.Update.Zone)); freeze != nil && refusal == nil {
-			if err := e.catalog.WaitForThaw(ctx, freeze); err != nil {
+			if err := e.catalog.WaitUntilWritable(ctx, freeze); err != nil {
 				return nil, err
 			}
 			continue
@@ -91,7 +91,7 @@ func (e *execution) route(state *catalog.State) (*plan, error) {
 		return nil, fmt.Errorf("%s: %w", zone.FormatName(e.request.Update.Zone), ErrZoneNotServed)
 	}
 	layout := e.catalog.GetLayout(served)
-	layout.Markers.AllowsSplits = layout.Markers.AllowsSplits && e.splitCount < maxSplitAttempts
+	layout.SplitRecords.AllowsSplits = layout.SplitRecords.AllowsSplits && e.splitCount < maxSplitAttempts
 	return e.request.route(state, served, layout, e.writer.StartedAt)
 }
 
@@ -131,7 +131,7 @@ func (r *Request) route(state *catalog.State, served *catalog.Zone, layout *zone
 		routed.keys[index] = state.MakeKey(served.ID, operation.Stripe)
 		// A flag that is only recorded is not enough, so one that the layout has is required too.
 		if operation.NeedsFlag || operation.HasChanges && layout.IsFlaggedInCatalog(operation.Stripe) {
-			routed.requirements.FlaggedAnchors = append(routed.requirements.FlaggedAnchors, catalog.Name(operation.Stripe))
+			routed.requirements.FlaggedSplitPoints = append(routed.requirements.FlaggedSplitPoints, catalog.Name(operation.Stripe))
 		}
 		routed.requirements.ChangesSOA = routed.requirements.ChangesSOA || operation.AltersSOA
 	}

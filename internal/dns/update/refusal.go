@@ -22,7 +22,7 @@ func (e *execution) checkRefusal(ctx context.Context, refusal error) error {
 	state, rcode := e.catalog.GetState(), newFailure(refusal).RCode
 	rejected, isVerdict := errors.AsType[*VerdictError](refusal)
 	switch {
-	case e.request.Once.Expiry == 0:
+	case e.request.IdempotencyKey.Expiry == 0:
 	case errors.Is(refusal, transaction.ErrContended):
 		// A copy of a decided update needs no lock.
 		home := e.self.routed.keys[e.self.routed.homeIndex]
@@ -73,11 +73,11 @@ func (e *execution) tryStoreRefusal(ctx context.Context, state *catalog.State, r
 	if err := e.checkEarlierHomes(ctx, routed); err != nil {
 		return err
 	}
-	once := e.request.Once
-	once.Code = uint8(rcode)
+	idempotencyKey := e.request.IdempotencyKey
+	idempotencyKey.Code = uint8(rcode)
 	_, err := e.writer.WriteChanges(ctx, &transaction.ChangeSet{
 		Keys: routed.keys, Mutations: [][]byte{transaction.EncodeApply(routed.operations[0].Data)}, IsExclusive: []bool{false},
-		CatalogVersion: state.Version, Once: once, Class: kv.ClassReplacement, FindFailure: routed.findFailure,
+		CatalogVersion: state.Version, IdempotencyKey: idempotencyKey, Class: kv.ClassReplacement, FindFailure: routed.findFailure,
 		Renew: func(ctx context.Context, minimum kv.CatalogVersion) (kv.CatalogVersion, error) {
 			_, err := e.catalog.WaitForVersion(ctx, minimum)
 			return 0, cmp.Or(err, transaction.ErrRestart)

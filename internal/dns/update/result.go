@@ -48,8 +48,8 @@ type Request struct {
 	// NeedsStableVersions makes a multi-stripe update resolve its intents before it returns, at the
 	// cost of one round, so that Result.Versions can be the condition of the next update.
 	NeedsStableVersions bool
-	// Once, unless zero, identifies a signed message, so that only its first copy is applied.
-	Once kv.Once
+	// IdempotencyKey, unless zero, identifies a signed message, so that only its first copy is applied.
+	IdempotencyKey kv.IdempotencyKey
 	// SignedAt is the Unix second in which that message was signed.
 	SignedAt int64
 	// FollowsFailedCopy says that a front end has failed while it held a copy of the message.

@@ -50,8 +50,8 @@ func (e *execution) signChanges(
 		Read: func(names [][]byte) (values [][]byte, err error) {
 			results, err := e.readZoneValues(ctx, state, served, state.MakeKeys(served.ID, names))
 			for index, result := range results {
-				if marker := zone.GetMarker(result.Value); marker.Exists && !layout.Markers.Find(names[index]).Exists {
-					e.catalog.GetMarkerCache().Add(served.ID, names[index], marker)
+				if splitRecord := zone.GetSplitRecord(result.Value); splitRecord.Exists && !layout.SplitRecords.Find(names[index]).Exists {
+					e.catalog.GetSplitRecordCache().Add(served.ID, names[index], splitRecord)
 					err = ErrStaleCatalog
 				}
 				values = append(values, result.Value)

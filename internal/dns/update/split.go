@@ -24,14 +24,14 @@ const maxSplitAttempts = 4
 // splitTimeout allows for about 20 round trips between distant sites, several of them with a sync.
 const splitTimeout = 15 * time.Second
 
-// maxSequentialLevels is the number of levels of unknown markers that are read one after another.
+// maxSequentialLevels is the number of levels of unknown split records that are read one after another.
 const maxSequentialLevels = 3
 
 // RoutedStripes holds linearizable reads of the stripes of some names.
 type RoutedStripes struct {
-	// Layout knows every marker above those names.
+	// Layout knows every split record above those names.
 	Layout *zone.Layout
-	// Results is indexed by the stripes' names. It also has the markers that were unknown.
+	// Results is indexed by the stripes' names. It also has the split records that were unknown.
 	Results map[string]kv.ReadResult
 	// CatalogVersion is the highest of all reads.
 	CatalogVersion kv.CatalogVersion
@@ -57,7 +57,7 @@ func (r *RoutedStripes) listStripes(names [][]byte) iter.Seq2[zone.Route, kv.Rea
 }
 
 // ReadRouted reads the stripe of each name of served. It takes one further round for each of the first levels of split
-// markers that this process has not met before, and one for all deeper levels.
+// split records that this process has not met before, and one for all deeper levels.
 func ReadRouted(
 	ctx context.Context,
 	store kv.Store,
@@ -68,7 +68,7 @@ func ReadRouted(
 	routed, state := &RoutedStripes{Layout: zones.GetLayout(served), Results: map[string]kv.ReadResult{}}, zones.GetState()
 	for round := 0; ; round++ {
 		if round == maxSequentialLevels {
-			routed.learnDeepMarkers(ctx, store, zones, served, names)
+			routed.learnDeepSplitRecords(ctx, store, zones, served, names)
 		}
 		var stripes [][]byte
 		var keys []kv.Key
@@ -94,15 +94,15 @@ func ReadRouted(
 
 func (r *RoutedStripes) addResult(zones *catalog.Catalog, served *catalog.Zone, stripe []byte, result kv.ReadResult) {
 	r.Results[string(stripe)], r.CatalogVersion = result, max(r.CatalogVersion, result.CatalogVersion)
-	if marker := zone.GetMarker(result.Value); marker.Exists {
-		r.Layout.Markers.Add(stripe, marker)
-		zones.GetMarkerCache().Add(served.ID, stripe, marker)
+	if splitRecord := zone.GetSplitRecord(result.Value); splitRecord.Exists {
+		r.Layout.SplitRecords.Add(stripe, splitRecord)
+		zones.GetSplitRecordCache().Add(served.ID, stripe, splitRecord)
 	}
 }
 
-// learnDeepMarkers reads, in one round, every name between each of names and its unread stripe. It keeps only the markers, which are
+// learnDeepSplitRecords reads, in one round, every name between each of names and its unread stripe. It keeps only the split records, which are
 // permanent. Any other value may be from before the split of its parent. The reads are speculative, so it ignores a failure.
-func (r *RoutedStripes) learnDeepMarkers(ctx context.Context, store kv.Store, zones *catalog.Catalog, served *catalog.Zone, names [][]byte) {
+func (r *RoutedStripes) learnDeepSplitRecords(ctx context.Context, store kv.Store, zones *catalog.Catalog, served *catalog.Zone, names [][]byte) {
 	var ancestors [][]byte
 	isListed := map[string]bool{}
 	for _, name := range names {
@@ -119,7 +119,7 @@ func (r *RoutedStripes) learnDeepMarkers(ctx context.Context, store kv.Store, zo
 	}
 	results, _ := ReadStripes(ctx, store, zones.GetState().MakeKeys(served.ID, ancestors)...)
 	for index, result := range results {
-		if zone.GetMarker(result.Value).Exists {
+		if zone.GetSplitRecord(result.Value).Exists {
 			r.addResult(zones, served, ancestors[index], result)
 		}
 	}
@@ -137,19 +137,19 @@ func findRoutingFailure(err error) *VerdictError {
 // that have waited for a split would otherwise learn of it one at a time, each from a transaction that aborts.
 func (e *execution) checkForSplit(ctx context.Context, routed *plan) error {
 	stripe := routed.operations[0].Stripe
-	if route := routed.layout.Route(stripe); route.IsAnchor() {
+	if route := routed.layout.Route(stripe); route.IsSplitPoint() {
 		return nil
 	}
 	// After a failed read, the leader's verdict shows the split.
 	current, err := ReadRouted(ctx, e.store, e.catalog, routed.zone, stripe)
-	if err != nil || !zone.GetMarker(current.Results[string(stripe)].Value).Exists {
+	if err != nil || !zone.GetSplitRecord(current.Results[string(stripe)].Value).Exists {
 		return nil //nolint:nilerr // See above.
 	}
 	e.writer.ReleaseKeys()
 	return transaction.ErrRestart
 }
 
-// repairRoutes learns the markers above names and splits their oversized stripes, after failure has shown
+// repairRoutes learns the split records above names and splits their oversized stripes, after failure has shown
 // one or the other. The next plan then gets further.
 func (e *execution) repairRoutes(ctx context.Context, served *catalog.Zone, failure *VerdictError, names [][]byte) error {
 	// Those that queue behind this execution may be the ones that it is about to wait for.
@@ -175,7 +175,7 @@ func (e *execution) repairRoutes(ctx context.Context, served *catalog.Zone, fail
 
 // splitUnlessMarked is splitStripes, unless this process knows that stripe has been split.
 func (c *Coordinator) splitUnlessMarked(ctx context.Context, served *catalog.Zone, stripe []byte, names [][]byte) ([]zone.ValueChange, error) {
-	if c.catalog.GetMarkerCache().Find(served.ID, stripe).Exists {
+	if c.catalog.GetSplitRecordCache().Find(served.ID, stripe).Exists {
 		return nil, nil
 	}
 	return c.splitStripes(ctx, served, names)
@@ -216,7 +216,7 @@ func (c *Coordinator) splitStripes(ctx context.Context, served *catalog.Zone, na
 	var changes, splitPoints []zone.ValueChange
 	var rootIndexes []int
 	for route, result := range routed.listStripes(names) {
-		if route.IsAnchor() {
+		if route.IsSplitPoint() {
 			continue
 		}
 		parts, err := zone.SplitValue(result.Value, served.Layout.Apex)
@@ -227,7 +227,7 @@ func (c *Coordinator) splitStripes(ctx context.Context, served *catalog.Zone, na
 			rootIndexes, changes = append(rootIndexes, len(changes)), append(changes, parts...)
 		}
 		for _, part := range parts {
-			if zone.GetMarker(part.New).Exists {
+			if zone.GetSplitRecord(part.New).Exists {
 				splitPoints = append(splitPoints, part)
 			}
 		}
@@ -270,7 +270,7 @@ func (c *Coordinator) mirrorSplitPoints(ctx context.Context, served *catalog.Zon
 	for _, change := range splitPoints {
 		records, decodeErr := zone.ListRecords(change.New, served.Layout.Apex)
 		if err = errors.Join(err, decodeErr); !slices.ContainsFunc(records, func(record zone.Record) bool { return record.Type == dns.TypeNS }) {
-			err = errors.Join(err, c.catalog.MirrorMarker(ctx, served.ID, catalog.Name(change.Name)))
+			err = errors.Join(err, c.catalog.MirrorSplitRecord(ctx, served.ID, catalog.Name(change.Name)))
 		}
 	}
 	return err
@@ -278,7 +278,7 @@ func (c *Coordinator) mirrorSplitPoints(ctx context.Context, served *catalog.Zon
 
 // splitLater splits, after the response, the stripes that a write may have made oversized at once.
 func (e *execution) splitLater(served *catalog.Zone, names [][]byte) {
-	if len(names) > 0 && e.splitCount < maxSplitAttempts && e.catalog.GetLayout(served).Markers.AllowsSplits {
+	if len(names) > 0 && e.splitCount < maxSplitAttempts && e.catalog.GetLayout(served).SplitRecords.AllowsSplits {
 		e.writer.AddCleanup(func(ctx context.Context) error {
 			splitPoints, err := e.splitStripes(ctx, served, names)
 			if transaction.IsRetried(err) {

@@ -35,7 +35,7 @@ func (f *fixture) fillSubtree() (labels []string) {
 func (f *fixture) isSplit() bool {
 	result, err := ReadStripe(f.Context(), f.store, f.makeKey("sub"))
 	f.requireSuccess(err)
-	return zone.GetMarker(result.Value).Exists
+	return zone.GetSplitRecord(result.Value).Exists
 }
 
 func TestConcurrentUpdatesSurviveSplits(t *testing.T) {
@@ -97,25 +97,25 @@ func TestCopyOfAMessageIsNotAppliedAfterASplit(t *testing.T) {
 			moved = label
 		}
 	}
-	send := func(front *frontEnd, once kv.Once, commands ...string) {
-		result := front.Apply(t.Context(), Request{Update: parseUpdate(t, commands...), Credential: front.credential, Once: once})
+	send := func(front *frontEnd, idempotencyKey kv.IdempotencyKey, commands ...string) {
+		result := front.Apply(t.Context(), Request{Update: parseUpdate(t, commands...), Credential: front.credential, IdempotencyKey: idempotencyKey})
 		front.WaitForCleanups()
 		require.Equal(t, dns.RcodeSuccess, result.RCode, result.Reason)
 	}
 	// A front end that has failed to split changes the stripe as it is.
 	unable, front := f.startFrontEnd(), f.startFrontEnd()
 	unable.view.ReadHook = func(kv.Key) error { return kv.ErrNoQuorum }
-	send(unable, kv.Once{Fingerprint: 1, Expiry: 1000, ReceivedAt: 700}, setText(longText+"1", moved)...)
-	send(front, kv.Once{Fingerprint: 2, Expiry: 1000, ReceivedAt: 700}, setText("2", moved)...)
+	send(unable, kv.IdempotencyKey{Fingerprint: 1, Expiry: 1000, ReceivedAt: 700}, setText(longText+"1", moved)...)
+	send(front, kv.IdempotencyKey{Fingerprint: 2, Expiry: 1000, ReceivedAt: 700}, setText("2", moved)...)
 	require.True(t, f.isSplit())
-	send(front, kv.Once{Fingerprint: 1, Expiry: 1000, ReceivedAt: 710}, setText(longText+"1", moved)...)
+	send(front, kv.IdempotencyKey{Fingerprint: 1, Expiry: 1000, ReceivedAt: 710}, setText(longText+"1", moved)...)
 	f.requireText("2", moved)
 
 	front.view.WriteHook = func(write kv.Write) kvtest.Fault {
 		require.Equal(t, f.makeKey(moved), write.Key, "a later message needs no check of the parent")
 		return kvtest.NoFault
 	}
-	send(front, kv.Once{Fingerprint: 3, Expiry: 1001, ReceivedAt: 701}, setText("3", moved)...)
+	send(front, kv.IdempotencyKey{Fingerprint: 3, Expiry: 1001, ReceivedAt: 701}, setText("3", moved)...)
 }
 
 func TestConditionBelowAnUnknownMarker(t *testing.T) {

@@ -25,8 +25,8 @@ type Transaction struct {
 	CatalogVersion kv.CatalogVersion
 	// Mutations have distinct keys. The shard of the first that is not a MutationCheck holds the decision.
 	Mutations []Mutation
-	// Once, unless zero, identifies a client's message, so that only its first copy is applied.
-	Once kv.Once
+	// IdempotencyKey, unless zero, identifies a client's message, so that only its first copy is applied.
+	IdempotencyKey kv.IdempotencyKey
 	// Class decides whether shards that are short of disk space admit the transaction. See getClass.
 	Class kv.WriteClass
 	// NeedsResolution makes Commit release the locks before it returns, so that the versions are final.
@@ -45,9 +45,9 @@ type Transaction struct {
 	skipsMirrors bool
 	// isRepeatable says that the caller reads the values again after a *ConflictError.
 	isRepeatable bool
-	// joinedOnces and recordRepetition are those of transaction.ChangeSet.
-	joinedOnces      []kv.Once
-	recordRepetition func(index int, first kv.Repetition)
+	// joinedIdempotencyKeys and recordRepetition are those of transaction.ChangeSet.
+	joinedIdempotencyKeys []kv.IdempotencyKey
+	recordRepetition      func(index int, first kv.Repetition)
 }
 
 // Commit applies transaction, cleans up in the background, and returns the version of each key. After
@@ -140,7 +140,7 @@ func (t *Transaction) countChangesOfStripeAndPages() (journaledCount int, _ bool
 	return journaledCount, journaledCount > 0
 }
 
-// listStripes returns the names of the stripes other than known anchors whose mutations exceed minSize bytes.
+// listStripes returns the names of the stripes other than known split points whose mutations exceed minSize bytes.
 func (t *Transaction) listStripes(served *catalog.Zone, minSize int) (names [][]byte) {
 	for _, mutation := range t.Mutations {
 		var name []byte
@@ -148,10 +148,10 @@ func (t *Transaction) listStripes(served *catalog.Zone, minSize int) (names [][]
 		case len(mutation.Value) <= minSize:
 		case mutation.Kind == MutationOperation:
 			name = zone.GetOperationStripe(mutation.Value)
-		case !zone.GetMarker(mutation.Value).Exists:
+		case !zone.GetSplitRecord(mutation.Value).Exists:
 			name = zone.GetValueName(mutation.Value, served.Layout.Apex)
 		}
-		if name != nil && !served.IsAnchor(catalog.Name(name)) {
+		if name != nil && !served.IsSplitPoint(catalog.Name(name)) {
 			names = append(names, name)
 		}
 	}
@@ -179,7 +179,7 @@ func (e *execution) waitUntilWritable(ctx context.Context, txn *Transaction) (st
 			err = e.catalog.WaitForOutcome(ctx, change)
 		case freeze != nil && !txn.IgnoresFreeze:
 			e.writer.FinishPreviousAttempt(ctx)
-			err = e.catalog.WaitForThaw(ctx, freeze)
+			err = e.catalog.WaitUntilWritable(ctx, freeze)
 		case len(served.Barriers) > 0:
 			err = e.catalog.WaitForBarriers(ctx, served)
 		default:
@@ -193,8 +193,8 @@ func (t *Transaction) encode() (*transaction.ChangeSet, error) {
 	count := len(t.Mutations)
 	changes := &transaction.ChangeSet{
 		Keys: make([]kv.Key, count), Mutations: make([][]byte, count), IsExclusive: make([]bool, count),
-		CatalogVersion: t.CatalogVersion, Once: t.Once, FindFailure: t.findFailure, NeedsResolution: t.NeedsResolution,
-		Class: t.getClass(), JoinedOnces: t.joinedOnces, RecordRepetition: t.recordRepetition,
+		CatalogVersion: t.CatalogVersion, IdempotencyKey: t.IdempotencyKey, FindFailure: t.findFailure, NeedsResolution: t.NeedsResolution,
+		Class: t.getClass(), JoinedIdempotencyKeys: t.joinedIdempotencyKeys, RecordRepetition: t.recordRepetition,
 	}
 	isListed := make(map[kv.Key]bool, count)
 	for index := range t.Mutations {

@@ -16,9 +16,9 @@ import (
 func TestKnownBugJ3DelayedEqualUpdateIsAcknowledged(t *testing.T) {
 	f := newFixture(t)
 	send := func(receivedAt int64) int {
-		front, once := f.startFrontEnd(), kv.Once{Fingerprint: 1, Expiry: 3900, ReceivedAt: receivedAt}
+		front, idempotencyKey := f.startFrontEnd(), kv.IdempotencyKey{Fingerprint: 1, Expiry: 3900, ReceivedAt: receivedAt}
 		update := parseUpdate(t, append([]string{`yxrrset a TXT "0"`}, setText("1", "a")...)...)
-		result, _ := front.Execute(t.Context(), Request{Update: update, Credential: front.credential, Once: once})
+		result, _ := front.Execute(t.Context(), Request{Update: update, Credential: front.credential, IdempotencyKey: idempotencyKey})
 		return result.RCode
 	}
 	require.Equal(t, dns.RcodeSuccess, send(3600))
@@ -29,9 +29,9 @@ func TestKnownBugJ3DelayedEqualUpdateIsAcknowledged(t *testing.T) {
 func TestKnownBugN178EarlyCopyGetsNoResult(t *testing.T) {
 	f := newFixture(t)
 	for range 2 {
-		front, once := f.startFrontEnd(), kv.Once{Fingerprint: 1, Expiry: 3900, ReceivedAt: 3600}
+		front, idempotencyKey := f.startFrontEnd(), kv.IdempotencyKey{Fingerprint: 1, Expiry: 3900, ReceivedAt: 3600}
 		update := parseUpdate(t, append([]string{`yxrrset a TXT "0"`}, setText("1", "a")...)...)
-		result, _ := front.Execute(t.Context(), Request{Update: update, Credential: front.credential, Once: once})
+		result, _ := front.Execute(t.Context(), Request{Update: update, Credential: front.credential, IdempotencyKey: idempotencyKey})
 		require.Equal(t, dns.RcodeSuccess, result.RCode)
 	}
 }

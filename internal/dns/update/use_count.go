@@ -46,7 +46,7 @@ func listUseCountKeys(state *catalog.State, served *catalog.Zone, layout *zone.L
 		if len(stripe) == len(layout.Apex) {
 			return keys
 		}
-		if stripe = zone.TrimLabel(stripe); !layout.NeedsMarker(stripe) {
+		if stripe = zone.TrimLabel(stripe); !layout.NeedsSplitRecord(stripe) {
 			return keys
 		}
 	}

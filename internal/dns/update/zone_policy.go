@@ -53,7 +53,7 @@ func (r *Request) checkSerialValues(routed *plan, stored []kv.ReadResult) (failu
 	for index, key := range routed.keys {
 		expected, isListed := r.SerialValues[key]
 		actual := stored[index].Value
-		if !isListed || zone.GetMarker(expected).Exists != zone.GetMarker(actual).Exists {
+		if !isListed || zone.GetSplitRecord(expected).Exists != zone.GetSplitRecord(actual).Exists {
 			return nil, ErrStripesMoved
 		}
 		expected, actual = zone.OmitCommonRRsets(expected, actual)

@@ -1,6 +1,6 @@
 // Package xfrrelay opens the TCP connections to primaries and secondaries from the transfer servers of the catalog.
 //
-// The follower and the zone monitor move between servers, whereas an outside provider allows a few fixed addresses. The service therefore
+// The refresher and the zone monitor move between servers, whereas an outside provider allows a few fixed addresses. The service therefore
 // has a transfer server dial for it, and exchanges the bytes by RPC. TSIG and TLS stay with the service.
 package xfrrelay
 

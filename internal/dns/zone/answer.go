@@ -96,14 +96,14 @@ type Answerer struct {
 
 	// matchedName is the result of GetMatchedName.
 	matchedName []byte
-	// markedName and marker are the result of GetUnknownMarker.
-	markedName []byte
-	marker     Marker
+	// markedName and split record are the result of GetUnknownSplitRecord.
+	markedName  []byte
+	splitRecord SplitRecord
 
 	// chain holds the query name and the targets followed so far; dnames the owners of the DNAMEs written.
 	chain, dnames [][]byte
 	chainBuffers  [MaxChainLength + 1]nameBuffer
-	anchors       [][]byte
+	splitPoints   [][]byte
 	glue          glueIndex
 
 	dataBuffer, wildcardBuffer, serverBuffer, glueBuffer nameBuffer
@@ -202,29 +202,31 @@ func (a *Answerer) loadStripe(name []byte, need Need) stripeView {
 	return stripeView{name: name, apex: a.query.Apex}
 }
 
-// loadRoutedStripe is loadStripe for the stripe of route, which counts as unread if it has a marker that the route ignores.
+// loadRoutedStripe is loadStripe for the stripe of route, which counts as unread if it has a split record that the route ignores.
 func (a *Answerer) loadRoutedStripe(route *Route, need Need) stripeView {
 	view := a.loadStripe(route.Stripe, need)
-	if len(view.marker) > 0 && !route.IsAnchor() {
-		a.markedName, a.marker = append(a.markedName[:0], route.Stripe...), parseMarker(view.marker)
+	if len(view.splitRecord) > 0 && !route.IsSplitPoint() {
+		a.markedName, a.splitRecord = append(a.markedName[:0], route.Stripe...), parseSplitRecord(view.splitRecord)
 		a.raiseStatus(Incomplete)
 	}
 	return view
 }
 
-// GetUnknownMarker returns a split point that a route of the last Answer has ignored, or an empty name.
-// The caller records the marker, routes again and repeats the Answer, which was Incomplete.
-func (a *Answerer) GetUnknownMarker() (name []byte, marker Marker) { return a.markedName, a.marker }
+// GetUnknownSplitRecord returns a split point that a route of the last Answer has ignored, or an empty name.
+// The caller records the split record, routes again and repeats the Answer, which was Incomplete.
+func (a *Answerer) GetUnknownSplitRecord() (name []byte, splitRecord SplitRecord) {
+	return a.markedName, a.splitRecord
+}
 
 // resolveName writes the records for one name of the chain and returns the next name, if any.
 func (a *Answerer) resolveName(name []byte, route *Route) (target []byte) {
-	// An unread anchor does not end the loop, so that the caller can read all stripes in parallel.
-	a.anchors = route.AppendFlagged(a.anchors[:0])
-	for _, anchorName := range a.anchors {
-		anchor := a.loadStripe(anchorName, Required)
-		result := a.matchName(&anchor, anchor.getLabels(name))
+	// An unread split point does not end the loop, so that the caller can read all stripes in parallel.
+	a.splitPoints = route.AppendFlagged(a.splitPoints[:0])
+	for _, splitPointName := range a.splitPoints {
+		splitPoint := a.loadStripe(splitPointName, Required)
+		result := a.matchName(&splitPoint, splitPoint.getLabels(name))
 		if a.status < Incomplete && result.redirection.recordType != 0 {
-			return a.redirect(name, &anchor, &result.redirection, route)
+			return a.redirect(name, &splitPoint, &result.redirection, route)
 		}
 	}
 	stripe := a.loadRoutedStripe(route, Required)
@@ -237,7 +239,7 @@ func (a *Answerer) resolveName(name []byte, route *Route) (target []byte) {
 	case len(route.Stripe) == len(a.query.Apex):
 		a.raiseStatus(Corrupt)
 		return nil
-	case route.IsAnchor() && !stripe.isChildless:
+	case route.IsSplitPoint() && !stripe.isChildless:
 		return a.searchStripe(name, &stripe, route)
 	default:
 		return a.answerAbsent(name, route)
@@ -247,22 +249,22 @@ func (a *Answerer) resolveName(name []byte, route *Route) (target []byte) {
 // answerAbsent answers for a name whose stripe's name does not exist. The split points above it may not exist
 // either, which changes the answer only if a wildcard lies above them.
 func (a *Answerer) answerAbsent(name []byte, route *Route) (target []byte) {
-	// The closest encloser is an anchor between these two.
+	// The closest encloser is a split point between these two.
 	lowest, highest := TrimLabel(route.Stripe), a.query.Apex
-	for _, anchorName := range slices.Backward(a.anchors) {
-		anchor := a.loadStripe(anchorName, Required)
-		if len(anchor.rrsets) == 0 {
+	for _, splitPointName := range slices.Backward(a.splitPoints) {
+		splitPoint := a.loadStripe(splitPointName, Required)
+		if len(splitPoint.rrsets) == 0 {
 			continue
 		}
-		if highest = anchorName; len(highest) == len(lowest) {
-			return a.expandWildcard(name, &anchor, nil, route)
+		if highest = splitPointName; len(highest) == len(lowest) {
+			return a.expandWildcard(name, &splitPoint, nil, route)
 		}
-		if a.matchName(&anchor, []byte(wildcardLabel)).exists {
-			highest = getChildToward(name, anchorName)
+		if a.matchName(&splitPoint, []byte(wildcardLabel)).exists {
+			highest = getChildToward(name, splitPointName)
 			if child := a.loadStripe(highest, Required); a.status >= Incomplete {
 				return nil
 			} else if len(child.rrsets) == 0 && child.isChildless {
-				return a.expandWildcard(name, &anchor, nil, route)
+				return a.expandWildcard(name, &splitPoint, nil, route)
 			}
 		}
 		break

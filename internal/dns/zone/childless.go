@@ -6,17 +6,17 @@ import (
 	"github.com/miekg/dns"
 )
 
-// childlessMark follows the marker, if any, in the stripe of a split point that has no child. It has the form of an
+// childlessMark follows the split record, if any, in the stripe of a split point that has no child. It has the form of an
 // empty RRset of the reserved type 0. Package childcount maintains it.
 const childlessMark = "\x00\x00\x00\x00"
 
 func hasChildlessMark(rrsets []byte) bool { return bytes.HasPrefix(rrsets, []byte(childlessMark)) }
 
-// Exists reports whether the name of a stripe exists, given its value. isAnchor matters only if the value has no
-// marker. isSigned makes signatures and NSEC records not count, because the signer removes them with the last record.
-func Exists(value []byte, isAnchor, isSigned bool) bool {
+// Exists reports whether the name of a stripe exists, given its value. isSplitPoint matters only if the value has no
+// split record. isSigned makes signatures and NSEC records not count, because the signer removes them with the last record.
+func Exists(value []byte, isSplitPoint, isSigned bool) bool {
 	if !IsStripe(value) {
-		return isAnchor
+		return isSplitPoint
 	}
 	_, view, _ := parseHeader(value)
 	for reader := newRRsetReader(view.rrsets); reader.next(); {
@@ -24,7 +24,7 @@ func Exists(value []byte, isAnchor, isSigned bool) bool {
 			return true
 		}
 	}
-	return (isAnchor || len(view.marker) > 0) && !view.isChildless
+	return (isSplitPoint || len(view.splitRecord) > 0) && !view.isChildless
 }
 
 // CopyWithChildless returns the value of the split point name, which may be empty, with Stripe.IsChildless set to isChildless.

@@ -20,7 +20,7 @@ type RecordChange struct {
 }
 
 // ApplyDelta returns the value of the stripe of route after changes, in their order. Unlike an update, it
-// ignores none of them. needsFlag says that the stripe is an anchor that affects names in other stripes.
+// ignores none of them. needsFlag says that the stripe is a split point that affects names in other stripes.
 func ApplyDelta(value []byte, route *Route, apex []byte, changes []RecordChange) (newValue []byte, needsFlag bool, err error) {
 	var e editor
 	if e.Stripe, err = DecodeStripe(value, route.Stripe, apex); err != nil {
@@ -43,8 +43,8 @@ func ApplyDelta(value []byte, route *Route, apex []byte, changes []RecordChange)
 			}
 		}
 	}
-	// As after an update, an emptied anchor keeps a value.
-	if len(e.Records) == 0 && (!route.IsAnchor() || len(value) == 0) {
+	// As after an update, an emptied split point keeps a value.
+	if len(e.Records) == 0 && (!route.IsSplitPoint() || len(value) == 0) {
 		return nil, false, nil
 	}
 	if len(e.Name) == len(apex) {
@@ -56,5 +56,5 @@ func ApplyDelta(value []byte, route *Route, apex []byte, changes []RecordChange)
 	if err != nil {
 		return nil, false, fmt.Errorf("%w: %w", err, ErrDeltaMismatch)
 	}
-	return newValue, route.IsAnchor() && !e.Marker.IsFlagged && e.HasFlaggedRecord(apex), nil
+	return newValue, route.IsSplitPoint() && !e.SplitRecord.IsFlagged && e.HasFlaggedRecord(apex), nil
 }

@@ -6,10 +6,10 @@ import (
 	"slices"
 )
 
-// maxDenialTemplateCount bounds the templates of one zone. The answers below further anchors are encoded in full.
+// maxDenialTemplateCount bounds the templates of one zone. The answers below further split points are encoded in full.
 const maxDenialTemplateCount = 16
 
-// DenialTemplates holds, in wire format, the records that the denials below one anchor of an opt-out zone share. Such denials differ
+// DenialTemplates holds, in wire format, the records that the denials below one split point of an opt-out zone share. Such denials differ
 // only in the *cover*, which is the record that covers the name of the query's stripe. Each template is cut from an earlier response.
 //
 // The owner calls Clear when the zone or one of its Shared values may have changed. The zero value is empty.
@@ -22,20 +22,20 @@ func (t *DenialTemplates) Clear() { t.templates = t.templates[:0] }
 type denialKind int
 
 const (
-	// denyDS has the record of the anchor, and the cover.
+	// denyDS has the record of the split point, and the cover.
 	denyDS denialKind = 2
-	// denyName has the SOA record before those, and the cover of the anchor's wildcard after them.
+	// denyName has the SOA record before those, and the cover of the split point's wildcard after them.
 	denyName denialKind = 3
 	// coverIndex is the position of the cover among the chain records.
 	coverIndex = 1
 )
 
 type denialTemplate struct {
-	kind   denialKind
-	anchor []byte
+	kind       denialKind
+	splitPoint []byte
 	// head precedes the cover, and tail follows it.
 	head, tail wireRecords
-	// ranges holds the intervals of the shared records, and the keys of the anchor's ancestors. A cover outside them
+	// ranges holds the intervals of the shared records, and the keys of the split point's ancestors. A cover outside them
 	// can neither repeat nor contradict those records.
 	ranges []keyRange
 }
@@ -68,9 +68,9 @@ func (t *denialTemplate) acceptsCover(cover *chainMatch) bool {
 // writeDenial writes the denial of the stripe's name, or of its DS records. Without a template, it calls prove and then writeProofs.
 func (a *Answerer) writeDenial(kind denialKind, prove func()) {
 	templates, route := a.query.Templates, &a.query.Route
-	mayAdd := templates != nil && a.isProving && len(a.query.StripeKey) > 0 && len(a.chain) == 1 && !route.IsAnchor()
+	mayAdd := templates != nil && a.isProving && len(a.query.StripeKey) > 0 && len(a.chain) == 1 && !route.IsSplitPoint()
 	for index := 0; mayAdd && index < len(templates.templates); index++ {
-		if template := &templates.templates[index]; template.kind == kind && bytes.Equal(template.anchor, route.Anchor) {
+		if template := &templates.templates[index]; template.kind == kind && bytes.Equal(template.splitPoint, route.SplitPoint) {
 			if mayAdd = false; a.tryWriteTemplate(template) {
 				return
 			}
@@ -99,7 +99,7 @@ func (a *Answerer) tryWriteTemplate(template *denialTemplate) bool {
 		a.writer.rollBack(before)
 		return false
 	}
-	a.usage.Kind = AnchorProofs
+	a.usage.Kind = SplitPointProofs
 	return true
 }
 
@@ -118,7 +118,7 @@ func (a *Answerer) mayOwnDeniedName(template *denialTemplate) bool {
 // isUsualDenial reports whether the response is valid, and all of proofs but the cover come from Shared values.
 func (a *Answerer) isUsualDenial(kind denialKind, proofs []chainMatch) bool {
 	return a.status == Complete && !a.isOverflowed && !a.usage.LacksOptOut && len(proofs) == int(kind) &&
-		bytes.Equal(proofs[0].Key, a.getAnchorKey(a.query.Route.Anchor))
+		bytes.Equal(proofs[0].Key, a.getSplitPointKey(a.query.Route.SplitPoint))
 }
 
 // addTemplate cuts a template from the end of the message, where a denial with proofs begins at the offset start.
@@ -127,18 +127,18 @@ func (a *Answerer) addTemplate(kind denialKind, start int, proofs []chainMatch) 
 	owner.templates = slices.Grow(owner.templates, 1)
 	extended := owner.templates[:len(owner.templates)+1]
 	template := &extended[len(owner.templates)]
-	template.kind, template.anchor, template.ranges = kind, append(template.anchor[:0], a.query.Route.Anchor...), template.ranges[:0]
+	template.kind, template.splitPoint, template.ranges = kind, append(template.splitPoint[:0], a.query.Route.SplitPoint...), template.ranges[:0]
 	for index := range proofs {
 		if index != coverIndex {
 			template.ranges = append(template.ranges, proofs[index].getRange())
 		}
 	}
-	for name := template.anchor; len(name) > len(a.query.Apex); name = TrimLabel(name) {
-		key := a.getAnchorKey(name)
+	for name := template.splitPoint; len(name) > len(a.query.Apex); name = TrimLabel(name) {
+		key := a.getSplitPointKey(name)
 		template.ranges = append(template.ranges, makeKeyRange(key, key))
 	}
-	if template.acceptsCover(cover) && a.writer.cutWireRecords(&template.head, start, cover.startOffset, len(template.anchor)) &&
-		a.writer.cutWireRecords(&template.tail, cover.endOffset, len(a.writer.message), len(template.anchor)) {
+	if template.acceptsCover(cover) && a.writer.cutWireRecords(&template.head, start, cover.startOffset, len(template.splitPoint)) &&
+		a.writer.cutWireRecords(&template.tail, cover.endOffset, len(a.writer.message), len(template.splitPoint)) {
 		owner.templates = extended
 	}
 }

@@ -18,7 +18,7 @@ import (
 
 var templateParents = []string{"example.", "co.example.", "a.long-parent.example.", "insecure.example."}
 
-// loadRandomRegistry returns a signed zone in which templateParents are anchors, unless they are absent.
+// loadRandomRegistry returns a signed zone in which templateParents are split points, unless they are absent.
 func loadRandomRegistry(t *testing.T, random *rand.Rand, denial dnssec.Denial) *zonetest.Zone {
 	var text strings.Builder
 	text.WriteString("$ORIGIN example.\n$TTL 300\n@ SOA n0.co hostmaster 1 7200 3600 1209600 60\n@ NS ns.invalid.\n")

@@ -1,8 +1,8 @@
 // Package zone defines how DNS records are stored in stripes, answers queries from stripes, and
 // evaluates RFC 2136 updates on them. It performs no I/O and reads no clock.
 //
-// An anchor is a zone's apex or one of its split points. Each child of an anchor is a stripe that
-// holds that name and its whole subtree. The anchor's own stripe holds its records and its "*" subtree.
+// A split point is a zone's apex or one of its split points. Each child of a split point is a stripe that
+// holds that name and its whole subtree. The split point's own stripe holds its records and its "*" subtree.
 //
 // A name is a []byte in uncompressed wire format. It is valid and in lower case unless a comment
 // says otherwise. Names inside record data keep their letter case.

@@ -40,8 +40,8 @@ func evaluateOperation(value []byte, version kv.Index, data []byte) ([]byte, Ver
 	switch {
 	case !isValid:
 		return nil, newVerdict(ReasonMalformed, 0)
-	case e.isAnchor:
-	case e.Marker.Exists:
+	case e.isSplitPoint:
+	case e.SplitRecord.Exists:
 		return nil, newVerdict(ReasonSplit, 0)
 	case e.allowsSplits && len(operation.changes) > 0 && e.ShouldSplit(len(value), 0):
 		return nil, newVerdict(ReasonOversized, 0)
@@ -151,9 +151,9 @@ func (e *editor) applyChanges(changes []Change, hadValue bool) ([]byte, Reason) 
 	if e.becomesUntransferable(oldRecords) {
 		return nil, ReasonUntransferable
 	}
-	// An emptied anchor keeps a value, and so a version. A lookup that reads it before and after
+	// An emptied split point keeps a value, and so a version. A lookup that reads it before and after
 	// another stripe could not otherwise tell that it was written and emptied in between.
-	if len(e.Records) == 0 && (!e.isAnchor || !hadValue) {
+	if len(e.Records) == 0 && (!e.isSplitPoint || !hadValue) {
 		return nil, Accepted
 	}
 	value, err := e.AppendValue(make([]byte, 0, 128), e.apex)

@@ -82,11 +82,11 @@ func countCommonBytes(a, b []byte) (count int) {
 }
 
 // GetStripeName returns the suffix of name that identifies its stripe, given the length of the
-// deepest anchor at or above name: the anchor's child, or the anchor for itself and its "*" subtree.
-func GetStripeName(name []byte, anchorLength int) []byte {
-	for len(name) > anchorLength {
+// deepest split point at or above name: the split point's child, or the split point for itself and its "*" subtree.
+func GetStripeName(name []byte, splitPointLength int) []byte {
+	for len(name) > splitPointLength {
 		parent := TrimLabel(name)
-		if len(parent) == anchorLength && string(name[:2]) != wildcardLabel {
+		if len(parent) == splitPointLength && string(name[:2]) != wildcardLabel {
 			break
 		}
 		name = parent

@@ -17,10 +17,10 @@ const (
 	operationVersion = 1
 	changeMark       = 0x80
 
-	flagStrict = 1 << 0
-	flagAnchor = 1 << 1
-	flagSplits = 1 << 2
-	flagMirror = 1 << 3
+	flagStrict     = 1 << 0
+	flagSplitPoint = 1 << 1
+	flagSplits     = 1 << 2
+	flagMirror     = 1 << 3
 	// flagSplitsDelegations accompanies flagSplits. Without it, a leader of the previous release would not split a delegation.
 	flagSplitsDelegations = 1 << 4
 	// flagTransferable is Update.KeepsTransferable. A leader of an earlier release ignores it.
@@ -33,13 +33,13 @@ const (
 )
 
 type operationHeader struct {
-	isStrict, isAnchor bool
-	allowsSplits       bool
-	keepsTransferable  bool
-	isSigned, isOptOut bool
-	hasNoChain         bool
-	now                int64
-	apex, stripe       []byte
+	isStrict, isSplitPoint bool
+	allowsSplits           bool
+	keepsTransferable      bool
+	isSigned, isOptOut     bool
+	hasNoChain             bool
+	now                    int64
+	apex, stripe           []byte
 }
 
 // rankedPrerequisite has its position in the whole update.
@@ -59,8 +59,8 @@ func (h *operationHeader) encode() []byte {
 	if h.isStrict {
 		data[1] |= flagStrict
 	}
-	if h.isAnchor {
-		data[1] |= flagAnchor
+	if h.isSplitPoint {
+		data[1] |= flagSplitPoint
 	}
 	if h.keepsTransferable {
 		data[1] |= flagTransferable
@@ -100,7 +100,7 @@ func decodeOperation(data []byte) (operation decodedOperation, isValid bool) {
 		return operation, false
 	}
 	flags := reader.readByte()
-	operation.isStrict, operation.isAnchor = flags&flagStrict != 0, flags&flagAnchor != 0
+	operation.isStrict, operation.isSplitPoint = flags&flagStrict != 0, flags&flagSplitPoint != 0
 	operation.keepsTransferable = flags&flagTransferable != 0
 	if operation.isSigned = flags&flagSigned != 0; operation.isSigned {
 		operation.isOptOut = flags&flagOptOut != 0

@@ -118,7 +118,7 @@ func RemoveNSEC3(value, name, apex []byte) ([]byte, error) {
 	switch {
 	case len(stripe.Records) == recordCount:
 		return value, nil
-	case len(stripe.Records) == 0 && !stripe.Marker.Exists && !stripe.IsChildless:
+	case len(stripe.Records) == 0 && !stripe.SplitRecord.Exists && !stripe.IsChildless:
 		return nil, nil
 	default:
 		return stripe.AppendValue(nil, apex)

@@ -25,8 +25,8 @@ type prover struct {
 	deniedNames []byte
 	// stripeMatch is what the chain says about the name of the query's stripe, once that is found. A referral needs it twice.
 	stripeMatch chainMatch
-	// anchorKeys outlasts an answer. It is indexed by the length of the name, modulo its own.
-	anchorKeys [8]anchorKey
+	// splitPointKeys outlasts an answer. It is indexed by the length of the name, modulo its own.
+	splitPointKeys [8]splitPointKey
 	// entryBodies holds the entries of this answer that their pages store as deltas.
 	entryBodies []byte
 	// The buffers grow on first use.
@@ -34,15 +34,15 @@ type prover struct {
 	ownerBuffer, starBuffer nameBuffer
 }
 
-// anchorKey holds the hash of an anchor or its wildcard, which most answers of the zone need.
-type anchorKey struct {
+// splitPointKey holds the hash of a split point or its wildcard, which most answers of the zone need.
+type splitPointKey struct {
 	chain     *Chain
 	name, key []byte
 }
 
-// getAnchorKey returns the key of name in a hashed chain. The result is valid until the next call.
-func (a *Answerer) getAnchorKey(name []byte) []byte {
-	entry, chain := &a.anchorKeys[len(name)%len(a.anchorKeys)], a.query.Chain
+// getSplitPointKey returns the key of name in a hashed chain. The result is valid until the next call.
+func (a *Answerer) getSplitPointKey(name []byte) []byte {
+	entry, chain := &a.splitPointKeys[len(name)%len(a.splitPointKeys)], a.query.Chain
 	if entry.chain != chain || string(entry.name) != string(name) {
 		entry.chain, entry.name, entry.key = chain, append(entry.name[:0], name...), chain.AppendKey(entry.key[:0], name, a.query.Apex)
 	}
@@ -55,16 +55,16 @@ type ProofKind uint8
 const (
 	// NoProof is the kind of positive answers, and of referrals with DS records.
 	NoProof ProofKind = iota
-	// OwnProof is the kind of the answers whose records concern no anchor.
+	// OwnProof is the kind of the answers whose records concern no split point.
 	OwnProof
-	// AnchorProofs is the kind of the answers with a record about an anchor or its wildcard.
-	AnchorProofs
+	// SplitPointProofs is the kind of the answers with a record about a split point or its wildcard.
+	SplitPointProofs
 )
 
 // ProofUsage describes the proofs of an answer, so that later lookups can read the right pages ahead.
 type ProofUsage struct {
 	Kind ProofKind
-	// LacksOptOut says that a record about an anchor has no opt-out flag, and so was needed as Proof.
+	// LacksOptOut says that a record about a split point has no opt-out flag, and so was needed as Proof.
 	LacksOptOut bool
 }
 
@@ -101,9 +101,9 @@ func (a *Answerer) searchChain(name []byte, need Need) (result chainMatch) {
 		return *a.searchStripeKey()
 	case need == Shared && chain.IsHashed:
 		// From an outdated record without opt-out, a resolver could deny a new name (RFC 8198, section 5).
-		key := a.getAnchorKey(name)
+		key := a.getSplitPointKey(name)
 		result = a.searchPages(key, Shared)
-		a.usage = ProofUsage{Kind: AnchorProofs, LacksOptOut: a.usage.LacksOptOut || result.isFound && !result.IsOptOut}
+		a.usage = ProofUsage{Kind: SplitPointProofs, LacksOptOut: a.usage.LacksOptOut || result.isFound && !result.IsOptOut}
 		if !result.isFound || result.IsOptOut {
 			return result
 		}
@@ -205,9 +205,9 @@ func (a *Answerer) checkNotCovered(key []byte) {
 }
 
 // getSharedNeed returns the need for the proofs about encloser and its wildcard, which the answers
-// for all absent children of an anchor share.
+// for all absent children of a split point share.
 func getSharedNeed(encloser []byte, route *Route) Need {
-	if len(encloser) <= len(route.Anchor) {
+	if len(encloser) <= len(route.SplitPoint) {
 		return Shared
 	}
 	return Proof
@@ -229,7 +229,7 @@ func (a *Answerer) proveCover(name, encloser []byte, need Need) chainMatch {
 	a.addProof(&cover)
 	if chain.IsHashed {
 		for ; len(encloser) > len(a.query.Apex); encloser = TrimLabel(encloser) {
-			a.checkProof(!IsBetween(cover.Key, a.getAnchorKey(encloser), cover.Next))
+			a.checkProof(!IsBetween(cover.Key, a.getSplitPointKey(encloser), cover.Next))
 		}
 		return cover
 	}
@@ -303,8 +303,8 @@ func (a *Answerer) proveNoData(name []byte, recordType uint16, isCut bool, route
 	}
 }
 
-// findEncloser returns the lowest anchor from lowest up to highest that the chain does not deny. The chain's records
-// about anchors are cached, whereas their stripes would take a read each.
+// findEncloser returns the lowest split point from lowest up to highest that the chain does not deny. The chain's records
+// about split points are cached, whereas their stripes would take a read each.
 func (a *Answerer) findEncloser(lowest, highest []byte) []byte {
 	for ; len(lowest) > len(highest); lowest = TrimLabel(lowest) {
 		if found := a.searchChain(lowest, Shared); !found.isFound || found.isExact || found.IsOptOut || found.hasDescendant {

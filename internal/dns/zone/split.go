@@ -20,9 +20,9 @@ const (
 	maxUnsplitNames = 16
 )
 
-// Marker says that a stripe's name is a split point that the catalog does not list. It is permanent
+// SplitRecord says that a stripe's name is a split point that the catalog does not list. It is permanent
 // within a zone ID, and none of its fields ever changes.
-type Marker struct {
+type SplitRecord struct {
 	Exists bool
 	// IsFlagged says that the split point had a wildcard, DNAME or zone cut when it was split. If it gains
 	// one later, the catalog flags it.
@@ -31,55 +31,55 @@ type Marker struct {
 	ReceiptExpiry int64
 }
 
-// A marker precedes the RRsets of its stripe, in the form of an RRset of the reserved type 0:
+// A split record precedes the RRsets of its stripe, in the form of an RRset of the reserved type 0:
 //
-//	markerPrefix is_flagged receipt_expiry:i64
+//	splitRecordPrefix is_flagged receipt_expiry:i64
 const (
-	markerPrefix = "\x00\x00\x00\x09"
-	markerSize   = len(markerPrefix) + 9
+	splitRecordPrefix = "\x00\x00\x00\x09"
+	splitRecordSize   = len(splitRecordPrefix) + 9
 )
 
-func (m *Marker) appendTo(dst []byte) []byte {
+func (m *SplitRecord) appendTo(dst []byte) []byte {
 	if !m.Exists {
 		return dst
 	}
-	if dst = append(append(dst, markerPrefix...), 0); m.IsFlagged {
+	if dst = append(append(dst, splitRecordPrefix...), 0); m.IsFlagged {
 		dst[len(dst)-1] = 1
 	}
 	return binary.BigEndian.AppendUint64(dst, uint64(m.ReceiptExpiry))
 }
 
-func hasMarker(rrsets []byte) bool {
-	return len(rrsets) >= markerSize && string(rrsets[:len(markerPrefix)]) == markerPrefix
+func hasSplitRecord(rrsets []byte) bool {
+	return len(rrsets) >= splitRecordSize && string(rrsets[:len(splitRecordPrefix)]) == splitRecordPrefix
 }
 
-// parseMarker takes stripeView.marker.
-func parseMarker(encoded []byte) Marker {
+// parseSplitRecord takes stripeView.splitRecord.
+func parseSplitRecord(encoded []byte) SplitRecord {
 	if len(encoded) == 0 {
-		return Marker{}
+		return SplitRecord{}
 	}
-	fields := encoded[len(markerPrefix):]
-	return Marker{Exists: true, IsFlagged: fields[0] != 0, ReceiptExpiry: int64(binary.BigEndian.Uint64(fields[1:]))}
+	fields := encoded[len(splitRecordPrefix):]
+	return SplitRecord{Exists: true, IsFlagged: fields[0] != 0, ReceiptExpiry: int64(binary.BigEndian.Uint64(fields[1:]))}
 }
 
-// GetMarker returns the marker of a value, which does not exist unless that is the stripe of such a split point.
-func GetMarker(value []byte) Marker {
+// GetSplitRecord returns the split record of a value, which does not exist unless that is the stripe of such a split point.
+func GetSplitRecord(value []byte) SplitRecord {
 	if _, view, isValid := parseHeader(value); isValid {
-		return parseMarker(view.marker)
+		return parseSplitRecord(view.splitRecord)
 	}
-	return Marker{}
+	return SplitRecord{}
 }
 
-// CopyWithReceiptExpiry returns value with that field of its marker, if it has one, set to expiry.
+// CopyWithReceiptExpiry returns value with that field of its split record, if it has one, set to expiry.
 func CopyWithReceiptExpiry(value []byte, expiry int64) []byte {
 	value = bytes.Clone(value)
-	if _, view, isValid := parseHeader(value); isValid && len(view.marker) > 0 {
-		binary.BigEndian.PutUint64(view.marker[markerSize-8:], uint64(expiry))
+	if _, view, isValid := parseHeader(value); isValid && len(view.splitRecord) > 0 {
+		binary.BigEndian.PutUint64(view.splitRecord[splitRecordSize-8:], uint64(expiry))
 	}
 	return value
 }
 
-// ShouldSplit reports whether a stripe that is no anchor should become one, given its encoded size. A splitSize other
+// ShouldSplit reports whether a stripe that is no split point should become one, given its encoded size. A splitSize other
 // than 0 replaces SplitSize, and is then the only criterion. The glue of a delegation's own name servers does not
 // count until the stripe nears MaxStripeSize, because each referral needs all of it. A split moves that glue to other groups, so only
 // the size of the other names splits such a delegation, and not their number.
@@ -110,7 +110,7 @@ func (s *Stripe) ShouldSplit(size, splitSize int) bool {
 	return size > MaxStripeSize/2 && hasChildren || isLarge
 }
 
-// HasFlaggedRecord reports whether the stripe, as an anchor, affects names in other stripes.
+// HasFlaggedRecord reports whether the stripe, as a split point, affects names in other stripes.
 func (s *Stripe) HasFlaggedRecord(apex []byte) bool {
 	return slices.ContainsFunc(s.Records, func(record Record) bool { return NeedsFlag(&record, s.Name, apex) })
 }
@@ -137,20 +137,20 @@ func (s *Stripe) Partition() iter.Seq[Stripe] {
 	}
 }
 
-// SplitValue returns the changes that give a stripe a marker and its children stripes of their own, which
+// SplitValue returns the changes that give a stripe a split record and its children stripes of their own, which
 // it splits in turn. The first is that of the stripe itself. It returns none unless ShouldSplit.
 func SplitValue(value, apex []byte) (changes []ValueChange, err error) {
 	if len(value) <= MinSplitSize {
 		return nil, nil
 	}
 	root, err := new(Decoder).Decode(value, apex)
-	if err != nil || root.Marker.Exists || !root.ShouldSplit(len(value), 0) {
+	if err != nil || root.SplitRecord.Exists || !root.ShouldSplit(len(value), 0) {
 		return nil, err
 	}
 	for queue := []Stripe{root}; len(queue) > 0; queue = queue[1:] {
 		for part := range queue[0].Partition() {
 			isOwn := len(part.Name) == len(queue[0].Name)
-			part.Marker = Marker{Exists: isOwn, IsFlagged: isOwn && part.HasFlaggedRecord(apex)}
+			part.SplitRecord = SplitRecord{Exists: isOwn, IsFlagged: isOwn && part.HasFlaggedRecord(apex)}
 			encoded, err := part.AppendValue(nil, apex)
 			if err != nil {
 				return nil, err

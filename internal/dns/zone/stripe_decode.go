@@ -17,8 +17,8 @@ type stripeView struct {
 	// rrsets is empty if the stripe does not exist.
 	rrsets   []byte
 	storedAt int64
-	// marker is the encoded Marker, or empty.
-	marker      []byte
+	// splitRecord is the encoded SplitRecord, or empty.
+	splitRecord []byte
 	isChildless bool
 }
 
@@ -29,8 +29,8 @@ func parseHeader(value []byte) (labels []byte, view stripeView, isValid bool) {
 	if labels = reader.readLabels(); len(labels) == 0 {
 		view.storedAt = int64(reader.readVarint())
 	}
-	if view.rrsets = reader.rest; hasMarker(view.rrsets) {
-		view.marker, view.rrsets = view.rrsets[:markerSize], view.rrsets[markerSize:]
+	if view.rrsets = reader.rest; hasSplitRecord(view.rrsets) {
+		view.splitRecord, view.rrsets = view.rrsets[:splitRecordSize], view.rrsets[splitRecordSize:]
 	}
 	if view.isChildless = hasChildlessMark(view.rrsets); view.isChildless {
 		view.rrsets = view.rrsets[len(childlessMark):]
@@ -212,7 +212,7 @@ func (d *Decoder) Decode(value, apex []byte) (Stripe, error) {
 		return Stripe{}, fmt.Errorf("decode a value of %d bytes in zone %s: %w", len(value), FormatName(apex), ErrCorruptStripe)
 	}
 	return Stripe{
-		Name: view.name, Records: d.records[start:], StoredAt: view.storedAt, Marker: parseMarker(view.marker), IsChildless: view.isChildless,
+		Name: view.name, Records: d.records[start:], StoredAt: view.storedAt, SplitRecord: parseSplitRecord(view.splitRecord), IsChildless: view.isChildless,
 	}, nil
 }
 

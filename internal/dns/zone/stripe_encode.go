@@ -13,7 +13,7 @@ import (
 
 // The stripe format, whose version is its tag. Integers are unsigned varints.
 //
-//	stripe = TagStripe labels(name relative to the apex) 0 [stored_at, apex only] [marker] [childless] rrset...
+//	stripe = TagStripe labels(name relative to the apex) 0 [stored_at, apex only] [split record] [childless] rrset...
 //	rrset  = head [labels(owner relative to the stripe) 0] [type] [ttl] body_length body
 //	head   = has_owner:1 ttl_code:3 type_code:4
 //
@@ -53,8 +53,8 @@ type Stripe struct {
 	// Records are valid, at or below Name, and sorted by CompareRecords.
 	Records []Record
 	// StoredAt is SOA.StoredAt in the apex stripe, and otherwise 0.
-	StoredAt int64
-	Marker   Marker
+	StoredAt    int64
+	SplitRecord SplitRecord
 	// IsChildless says that the stripe is that of a split point, and that none of its children exists.
 	IsChildless bool
 }
@@ -66,7 +66,7 @@ func (s *Stripe) AppendValue(dst, apex []byte) ([]byte, error) {
 	if len(s.Name) == len(apex) {
 		dst = binary.AppendUvarint(dst, uint64(s.StoredAt))
 	}
-	if dst = s.Marker.appendTo(dst); s.IsChildless {
+	if dst = s.SplitRecord.appendTo(dst); s.IsChildless {
 		dst = append(dst, childlessMark...)
 	}
 	owner := s.Name

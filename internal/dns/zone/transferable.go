@@ -67,7 +67,7 @@ func (e *editor) isUntransferable(records []Record, parent []byte) bool {
 // becomesUntransferable compares the present records with oldRecords.
 func (e *editor) becomesUntransferable(oldRecords []Record) bool {
 	var parent []byte
-	if e.isAnchor && !e.IsChildless {
+	if e.isSplitPoint && !e.IsChildless {
 		parent = e.stripe
 	}
 	return e.keepsTransferable && e.isUntransferable(e.Records, parent) && !e.isUntransferable(oldRecords, parent)

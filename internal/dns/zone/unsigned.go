@@ -31,7 +31,7 @@ func (e *editor) listSecured() (secured []Record, isDelegation bool) {
 		}
 	}
 	start, end := e.findRRset(&Record{Name: e.stripe, Type: typeNS})
-	return secured, !e.isAnchor && !e.isApex(e.stripe) && (start < end || e.isOptOut && len(e.Records) == 0)
+	return secured, !e.isSplitPoint && !e.isApex(e.stripe) && (start < end || e.isOptOut && len(e.Records) == 0)
 }
 
 // applyUnsigned is applyChanges for an operation of RestrictToUnsigned.

@@ -80,11 +80,11 @@ type Operation struct {
 	Stripe []byte
 	// Data is the argument of Evaluate.
 	Data []byte
-	// IsAnchor says that Stripe is the apex or a split point.
-	IsAnchor bool
+	// IsSplitPoint says that Stripe is the apex or a split point.
+	IsSplitPoint bool
 	// HasChanges is false if only prerequisites name the stripe.
 	HasChanges bool
-	// NeedsFlag says that Stripe is an anchor whose flag must be published before the operation is applied.
+	// NeedsFlag says that Stripe is a split point whose flag must be published before the operation is applied.
 	NeedsFlag bool
 	// AltersSOA says that the cached SOA record must be withdrawn before the operation is applied.
 	AltersSOA bool
@@ -95,7 +95,7 @@ type Operation struct {
 func (u *Update) Split(layout *Layout, now int64) ([]Operation, error) {
 	s := splitter{layout: layout, indexes: map[string]int{}, header: operationHeader{isStrict: u.IsStrict, now: now, apex: layout.Apex}}
 	s.header.keepsTransferable, s.header.hasNoChain = u.KeepsTransferable, u.KeepsTransferable && layout.Chain == nil
-	s.header.allowsSplits = layout.Markers.AllowsSplits
+	s.header.allowsSplits = layout.SplitRecords.AllowsSplits
 	for index := range u.Prerequisites {
 		prerequisite := &u.Prerequisites[index]
 		if err := validateEntry(&prerequisite.Record, layout.Apex, prerequisite.Kind == RRsetEquals); err != nil {
@@ -154,9 +154,9 @@ func (s *splitter) getOperation(route Route) *Operation {
 	index, isKnown := s.indexes[string(stripe)]
 	if !isKnown {
 		index, s.header.stripe = len(s.operations), stripe
-		s.header.isAnchor = route.IsAnchor()
+		s.header.isSplitPoint = route.IsSplitPoint()
 		s.indexes[string(stripe)] = index
-		s.operations = append(s.operations, Operation{Stripe: stripe, Data: s.header.encode(), IsAnchor: route.IsAnchor()})
+		s.operations = append(s.operations, Operation{Stripe: stripe, Data: s.header.encode(), IsSplitPoint: route.IsSplitPoint()})
 	}
 	return &s.operations[index]
 }
@@ -166,11 +166,11 @@ func (s *splitter) addChange(change *Change) {
 	operation := s.getOperation(route)
 	operation.Data = appendChange(operation.Data, change, route.Stripe)
 	operation.HasChanges = true
-	if change.Kind != AddRecord || !route.IsAnchor() {
+	if change.Kind != AddRecord || !route.IsSplitPoint() {
 		return
 	}
-	isFlagged := s.layout.IsFlaggedInCatalog(route.Anchor) || s.layout.Markers.Find(route.Anchor).IsFlagged
-	if !isFlagged && NeedsFlag(&change.Record, route.Anchor, s.layout.Apex) {
+	isFlagged := s.layout.IsFlaggedInCatalog(route.SplitPoint) || s.layout.SplitRecords.Find(route.SplitPoint).IsFlagged
+	if !isFlagged && NeedsFlag(&change.Record, route.SplitPoint, s.layout.Apex) {
 		operation.NeedsFlag = true
 	}
 	if change.Type == typeSOA && len(change.Name) == len(s.layout.Apex) {

@@ -25,10 +25,10 @@ const (
 	ReasonMalformed
 	// ReasonNeedsSigner is not an outcome of the update: see RestrictToUnsigned.
 	ReasonNeedsSigner
-	// ReasonSplit means that the operation was routed without the stripe's marker.
+	// ReasonSplit means that the operation was routed without the stripe's split record.
 	ReasonSplit
 	// ReasonOversized means that the stripe must be split first. Until then only operations without
-	// Markers.AllowsSplits can change it, so the split is not starved by updates.
+	// SplitRecords.AllowsSplits can change it, so the split is not starved by updates.
 	ReasonOversized
 	// ReasonNeedsCounters means that the change takes a counter of package childcount from or to zero.
 	ReasonNeedsCounters

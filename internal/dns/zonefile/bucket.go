@@ -88,7 +88,7 @@ func (e *bucketEncoder) encodeRun() {
 		e.collectRecords(run[:count])
 		err := e.checkRecords()
 		if err == nil {
-			err = e.encodeStripe(name, e.records, len(e.partition.layout.Route(name).Anchor) == len(name))
+			err = e.encodeStripe(name, e.records, len(e.partition.layout.Route(name).SplitPoint) == len(name))
 		}
 		if err != nil {
 			_ = e.builder.faults.merge(err) // Both methods return only faults.
@@ -138,7 +138,7 @@ func (e *bucketEncoder) checkRecords() error {
 }
 
 // encodeStripe writes the records as one stripe, or makes name a split point.
-func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isAnchor bool) error {
+func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isSplitPoint bool) error {
 	apex, start := e.partition.layout.Apex, len(e.output)
 	stripe := zone.Stripe{Name: name, Records: records}
 	if len(name) == len(apex) {
@@ -157,8 +157,8 @@ func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isAncho
 		}
 		e.builder.result.Layout.Chain = chain
 	}
-	if isAnchor {
-		if stripe.Marker = e.builder.finishAnchor(name, stripe.HasFlaggedRecord(apex)); len(records) == 0 && !stripe.Marker.Exists {
+	if isSplitPoint {
+		if stripe.SplitRecord = e.builder.finishSplitPoint(name, stripe.HasFlaggedRecord(apex)); len(records) == 0 && !stripe.SplitRecord.Exists {
 			return nil
 		}
 	}
@@ -167,7 +167,7 @@ func (e *bucketEncoder) encodeStripe(name []byte, records []zone.Record, isAncho
 	if err != nil {
 		size = zone.MaxStripeSize
 	}
-	if !isAnchor && stripe.ShouldSplit(size, min(e.builder.options.SplitSize, zone.MaxStripeSize-1)) &&
+	if !isSplitPoint && stripe.ShouldSplit(size, min(e.builder.options.SplitSize, zone.MaxStripeSize-1)) &&
 		(err != nil || canSplit(stripe, apex)) {
 		e.output = output[:start]
 		return e.splitStripe(&stripe)
@@ -196,7 +196,7 @@ func canSplit(stripe zone.Stripe, apex []byte) bool {
 	}
 	stripe.Records = slices.Clone(stripe.Records)
 	for part := range stripe.Partition() {
-		part.Marker.Exists = len(part.Name) == len(stripe.Name)
+		part.SplitRecord.Exists = len(part.Name) == len(stripe.Name)
 		if _, err := part.AppendValue(nil, apex); err != nil {
 			return false
 		}

@@ -17,10 +17,10 @@ import (
 
 const (
 	// maxListedSize bounds the bytes that the names of split points take in a zone's catalog entry, which
-	// every process holds. Further split points get markers.
+	// every process holds. Further split points get split records.
 	maxListedSize = 256 << 10
 	// smallListedShare leaves most of that to the subtrees that do not fit a bucket. They are found last,
-	// and their lookups should not depend on the shard of a marker.
+	// and their lookups should not depend on the shard of a split record.
 	smallListedShare = 0.25
 	// listedOverhead is what the encoding adds to a name.
 	listedOverhead = 3
@@ -48,15 +48,15 @@ type builder struct {
 	mutex      sync.Mutex
 	result     *Zone
 	listedSize int
-	// unwrittenMarkers holds the split points whose stripe needs a marker and is not encoded yet.
-	unwrittenMarkers map[string]bool
+	// unwrittenSplitRecords holds the split points whose stripe needs a split record and is not encoded yet.
+	unwrittenSplitRecords map[string]bool
 }
 
 // buildZone runs read, which is the first pass, and then the second.
 func buildZone(ctx context.Context, options Options, read func(*builder) error) (*Zone, error) {
 	options.Progress = cmp.Or(options.Progress, new(Counters))
-	b := &builder{options: options, limits: *cmp.Or(options.limits, &defaultLimits), unwrittenMarkers: map[string]bool{}}
-	b.result = &Zone{Layout: zone.Layout{Anchors: map[string]bool{}}, stripes: newSpool(options.TemporaryDirectory, b.limits.blockSize)}
+	b := &builder{options: options, limits: *cmp.Or(options.limits, &defaultLimits), unwrittenSplitRecords: map[string]bool{}}
+	b.result = &Zone{Layout: zone.Layout{SplitPoints: map[string]bool{}}, stripes: newSpool(options.TemporaryDirectory, b.limits.blockSize)}
 	err := read(b)
 	if b.records != nil {
 		defer b.records.close()
@@ -66,7 +66,7 @@ func buildZone(ctx context.Context, options Options, read func(*builder) error) 
 	case b.records == nil:
 		err = &Error{Err: errors.New("the zone has no records, expected at least an SOA record")}
 	default:
-		err = cmp.Or(b.encodePartition(ctx, b.records), b.faults.getError(), b.writeEmptyMarkers(), b.records.close())
+		err = cmp.Or(b.encodePartition(ctx, b.records), b.faults.getError(), b.writeEmptySplitRecords(), b.records.close())
 	}
 	if err == nil && b.result.SOA.Data == nil {
 		err = &Error{Err: fmt.Errorf("the zone %s has no SOA record at its apex", zone.FormatName(b.result.Layout.Apex))}
@@ -147,8 +147,8 @@ type stripeSize struct{ uncompressed, minEncoded int }
 // splitLargeStripes returns the layout in which every stripe that fills half a bucket is a split point, unless its encoding may
 // be within the limit. keptSize is the uncompressed size of the largest stripe, or 0 if any has become a split point.
 func (b *builder) splitLargeStripes(ctx context.Context, records *partition, bucketIndex int) (layout zone.Layout, keptSize int, err error) {
-	layout = zone.Layout{Apex: records.layout.Apex, Anchors: map[string]bool{}}
-	maps.Copy(layout.Anchors, records.layout.Anchors)
+	layout = zone.Layout{Apex: records.layout.Apex, SplitPoints: map[string]bool{}}
+	maps.Copy(layout.SplitPoints, records.layout.SplitPoints)
 	sizes := map[string]*stripeSize{}
 	isKept := func(size *stripeSize) bool {
 		return size.uncompressed <= b.limits.bucketSize/2 || size.minEncoded <= b.limits.stripeSize
@@ -165,13 +165,13 @@ func (b *builder) splitLargeStripes(ctx context.Context, records *partition, buc
 			if size.minEncoded += record.GetMinEncodedSize(); isKept(size) {
 				return nil
 			}
-			if len(records.layout.Route(stripe).Anchor) == len(stripe) {
+			if len(records.layout.Route(stripe).SplitPoint) == len(stripe) {
 				return &fault{at: record.at, err: fmt.Errorf("%w: the records of %s and its wildcard exceed %d bytes", zone.ErrTooLarge, zone.FormatName(stripe), zone.MaxStripeSize)}
 			}
-			if _, isKnown := layout.Anchors[string(stripe)]; isKnown {
+			if _, isKnown := layout.SplitPoints[string(stripe)]; isKnown {
 				return nil
 			}
-			layout.Anchors[string(stripe)] = false
+			layout.SplitPoints[string(stripe)] = false
 			b.addSplitPoint(stripe, 1)
 			return nil
 		})
@@ -207,32 +207,32 @@ func (b *builder) addSplitPoint(name []byte, share float64) {
 	defer b.mutex.Unlock()
 	layout := &b.result.Layout
 	size := b.listedSize + len(name) + listedOverhead
-	if float64(size) <= share*float64(b.limits.listedSize) && !layout.Markers.Find(zone.TrimLabel(name)).Exists {
-		layout.Anchors[string(name)], b.listedSize = false, size
+	if float64(size) <= share*float64(b.limits.listedSize) && !layout.SplitRecords.Find(zone.TrimLabel(name)).Exists {
+		layout.SplitPoints[string(name)], b.listedSize = false, size
 		return
 	}
-	layout.Markers.Add(name, zone.Marker{Exists: true})
-	b.unwrittenMarkers[string(name)] = true
+	layout.SplitRecords.Add(name, zone.SplitRecord{Exists: true})
+	b.unwrittenSplitRecords[string(name)] = true
 }
 
-// finishAnchor records the flag of an anchor, and returns the marker for its stripe.
-func (b *builder) finishAnchor(name []byte, isFlagged bool) (marker zone.Marker) {
+// finishSplitPoint records the flag of a split point, and returns the split record for its stripe.
+func (b *builder) finishSplitPoint(name []byte, isFlagged bool) (splitRecord zone.SplitRecord) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.unwrittenMarkers[string(name)] {
-		delete(b.unwrittenMarkers, string(name))
-		marker = zone.Marker{Exists: true, IsFlagged: isFlagged}
-		b.result.Layout.Markers.Add(name, marker)
+	if b.unwrittenSplitRecords[string(name)] {
+		delete(b.unwrittenSplitRecords, string(name))
+		splitRecord = zone.SplitRecord{Exists: true, IsFlagged: isFlagged}
+		b.result.Layout.SplitRecords.Add(name, splitRecord)
 	} else if isFlagged {
-		b.result.Layout.Anchors[string(name)] = true
+		b.result.Layout.SplitPoints[string(name)] = true
 	}
-	return marker
+	return splitRecord
 }
 
-// writeEmptyMarkers encodes the stripes of the split points that have a marker and no record.
-func (b *builder) writeEmptyMarkers() error {
-	for name := range b.unwrittenMarkers {
-		block, _, err := appendStripe(nil, &zone.Stripe{Name: []byte(name), Marker: zone.Marker{Exists: true}}, b.result.Layout.Apex)
+// writeEmptySplitRecords encodes the stripes of the split points that have a split record and no record.
+func (b *builder) writeEmptySplitRecords() error {
+	for name := range b.unwrittenSplitRecords {
+		block, _, err := appendStripe(nil, &zone.Stripe{Name: []byte(name), SplitRecord: zone.SplitRecord{Exists: true}}, b.result.Layout.Apex)
 		if err = cmp.Or(err, b.result.stripes.append(int(b.result.StripeCount%bucketCount), block)); err != nil {
 			return err
 		}

@@ -72,25 +72,25 @@ func (s *chainSummary) merge(other chainSummary) {
 	s.count, s.unstoredCount = s.count+other.count, s.unstoredCount+other.unstoredCount
 }
 
-// findSkippingAnchors returns the anchors for which zone.Chain.SkipsDescendants holds.
-func (z *Zone) findSkippingAnchors(ctx context.Context) (map[string]bool, error) {
+// findSkippingSplitPoints returns the split points for which zone.Chain.SkipsDescendants holds.
+func (z *Zone) findSkippingSplitPoints(ctx context.Context) (map[string]bool, error) {
 	isSkipping := map[string]bool{}
 	if z.Layout.Chain.IsHashed {
 		return isSkipping, nil
 	}
-	return isSkipping, z.VisitAnchors(ctx, func(name []byte, records []zone.Record) {
+	return isSkipping, z.VisitSplitPoints(ctx, func(name []byte, records []zone.Record) {
 		if len(records) > 0 && len(records[0].Name) == len(name) && z.Layout.Chain.SkipsDescendants(records, z.Layout.Apex) {
 			isSkipping[string(name)] = true
 		}
 	})
 }
 
-// VisitAnchors passes the stripes of the apex and the split points to visit, one call at a time. visit may retain the records.
-func (z *Zone) VisitAnchors(ctx context.Context, visit func(name []byte, records []zone.Record)) error {
+// VisitSplitPoints passes the stripes of the apex and the split points to visit, one call at a time. visit may retain the records.
+func (z *Zone) VisitSplitPoints(ctx context.Context, visit func(name []byte, records []zone.Record)) error {
 	var mutex sync.Mutex
 	return z.ShareValues(ctx, runtime.GOMAXPROCS(0), func(values Values) error {
 		for name, value := range values {
-			if route := z.Layout.Route(name); !route.IsAnchor() {
+			if route := z.Layout.Route(name); !route.IsSplitPoint() {
 				continue
 			}
 			records, err := zone.ListRecords(slices.Clone(value), z.Layout.Apex)
@@ -107,7 +107,7 @@ func (z *Zone) VisitAnchors(ctx context.Context, visit func(name []byte, records
 
 // collectEntries adds the chain entries of the stripes to sorter.
 func (z *Zone) collectEntries(ctx context.Context, sorter *Sorter) (summary chainSummary, _ error) {
-	skippingAnchors, err := z.findSkippingAnchors(ctx)
+	skippingSplitPoints, err := z.findSkippingSplitPoints(ctx)
 	if err != nil {
 		return summary, err
 	}
@@ -127,7 +127,7 @@ func (z *Zone) collectEntries(ctx context.Context, sorter *Sorter) (summary chai
 			if len(stored) == 0 {
 				own.unstoredCount++
 			}
-			if zone.IsBelowAny(stripe.Name, skippingAnchors) {
+			if zone.IsBelowAny(stripe.Name, skippingSplitPoints) {
 				continue
 			}
 			entries = z.Layout.Chain.AppendEntries(entries[:0], stripe.Records, z.Layout.Apex)

@@ -268,20 +268,20 @@ func TestShuffledZoneWithLargeSubtrees(t *testing.T) {
 		directory := t.TempDir()
 		content, err := Read(t.Context(), strings.NewReader(text), Options{limits: sizes, TemporaryDirectory: directory})
 		require.NoError(t, err)
-		expectedAnchors := map[string]bool{"\x02co\x04test\x00": true, "\x03org\x04test\x00": false, "\x04deep\x03org\x04test\x00": false}
-		// The split points that the catalog does not list have markers.
-		anchors := maps.Clone(content.Layout.Anchors)
-		require.Len(t, anchors, listedCount)
+		expectedSplitPoints := map[string]bool{"\x02co\x04test\x00": true, "\x03org\x04test\x00": false, "\x04deep\x03org\x04test\x00": false}
+		// The split points that the catalog does not list have split records.
+		splitPoints := maps.Clone(content.Layout.SplitPoints)
+		require.Len(t, splitPoints, listedCount)
 		require.NoError(t, content.VisitStripes(t.Context(), crc32.ChecksumIEEE, func(name, value []byte) error {
-			marker := zone.GetMarker(value)
-			require.Equal(t, content.Layout.Markers.Find(name), marker)
-			if marker.Exists {
-				anchors[string(name)] = marker.IsFlagged
+			splitRecord := zone.GetSplitRecord(value)
+			require.Equal(t, content.Layout.SplitRecords.Find(name), splitRecord)
+			if splitRecord.Exists {
+				splitPoints[string(name)] = splitRecord.IsFlagged
 			}
 			return nil
 		}))
-		if !maps.Equal(anchors, expectedAnchors) {
-			t.Errorf("limits %v: anchors %v, expected %v", sizes, anchors, expectedAnchors)
+		if !maps.Equal(splitPoints, expectedSplitPoints) {
+			t.Errorf("limits %v: anchors %v, expected %v", sizes, splitPoints, expectedSplitPoints)
 		}
 		if files, _ := os.ReadDir(directory); len(files) > 0 || !slices.Equal(listRecords(t, content), lines) {
 			t.Errorf("limits %v: the records differ from the input, or %d files are left", sizes, len(files))

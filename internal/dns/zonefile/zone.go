@@ -14,7 +14,7 @@ import (
 
 // Zone is a validated zone, encoded as stripes. It holds temporary files until Close.
 type Zone struct {
-	// Layout knows every marker.
+	// Layout knows every split record.
 	Layout zone.Layout
 	SOA    zone.SOA
 	// RecordCount excludes duplicates. StripeCount includes the pages of a signed zone.

@@ -40,7 +40,7 @@ const (
 	// The updates that have waited for a freeze finish within refreezeDelay. A rebuild fails after maxFreezeCount freezes.
 	refreezeDelay  = 3 * time.Second
 	maxFreezeCount = 16
-	// With a follower.freezeLatency of highFreezeLatency or more, the freezes after the first ordinaryFreezeCount are extended.
+	// With a delta applier.freezeLatency of highFreezeLatency or more, the freezes after the first ordinaryFreezeCount are extended.
 	// The last step takes at least twice that latency, even with a single change.
 	ordinaryFreezeCount = 3
 	highFreezeLatency   = 500 * time.Millisecond
@@ -49,14 +49,14 @@ const (
 // errCannotFollow means that a rebuild has to start again from a later serial.
 var errCannotFollow = errors.New("cannot apply the updates that arrived during the rebuild")
 
-// follower is the state of a new copy that follows the served zone.
-type follower struct {
+// deltaApplier is the state of a new copy that follows the served zone.
+type deltaApplier struct {
 	*importJob
 	content *zonefile.Zone
 	// The copy has the content of serial in the served zone, and then the changes in unsealed.
 	serial   uint32
 	unsealed changelog.Delta
-	// changedNames holds the stripes below split points that the follower has written, since content may lack them.
+	// changedNames holds the stripes below split points that the delta applier has written, since content may lack them.
 	changedNames map[string]bool
 	// freezeLatency is the shortest time that it took to submit and publish a freeze, or 0 before the first.
 	// It depends on the round trips and the disks, but not on the number of changes.
@@ -65,7 +65,7 @@ type follower struct {
 
 // catchUpAndCommit applies the updates since j.startSerial to the loaded content, and serves the result.
 func (j *importJob) catchUpAndCommit(ctx context.Context, content *zonefile.Zone) error {
-	c := &follower{importJob: j, content: content, serial: j.startSerial, changedNames: map[string]bool{}}
+	c := &deltaApplier{importJob: j, content: content, serial: j.startSerial, changedNames: map[string]bool{}}
 	// An update that has waited for the previous rebuild has no time for a second freeze.
 	if c.hasUpdates(ctx) {
 		if err := j.Store.Sleep(ctx, max(refreezeDelay-time.Since(j.startedAt), 0)); err != nil {
@@ -99,12 +99,12 @@ func (j *importJob) catchUpAndCommit(ctx context.Context, content *zonefile.Zone
 
 // needsExtendedFreeze reports whether a further ordinary freeze is unlikely to suffice after failureCount failed ones. An extended freeze
 // can fail updates, so a lower latency gets proportionally more attempts. Below 100 ms the cause is load, and it gets all maxFreezeCount.
-func (c *follower) needsExtendedFreeze(failureCount int) bool {
+func (c *deltaApplier) needsExtendedFreeze(failureCount int) bool {
 	return time.Duration(failureCount)*min(c.freezeLatency, highFreezeLatency) >= ordinaryFreezeCount*highFreezeLatency
 }
 
 // hasUpdates reports whether the served zone may have changed since c.serial.
-func (c *follower) hasUpdates(ctx context.Context) bool {
+func (c *deltaApplier) hasUpdates(ctx context.Context) bool {
 	if c.GetLog().WaitUntilSealed(ctx, c.replaced.ID, 0) != nil {
 		return true
 	}
@@ -113,7 +113,7 @@ func (c *follower) hasUpdates(ctx context.Context) bool {
 }
 
 // catchUp freezes the zone, and makes the copy equal to it for as long as that freeze lasts.
-func (c *follower) catchUp(ctx context.Context, isExtended bool) error {
+func (c *deltaApplier) catchUp(ctx context.Context, isExtended bool) error {
 	// With a high latency, even a round with a single change takes longer than shortRound.
 	roundLimit := shortRound
 	if c.freezeLatency >= highFreezeLatency {
@@ -144,7 +144,7 @@ func (c *follower) catchUp(ctx context.Context, isExtended bool) error {
 }
 
 // freezeOriginal freezes the served zone, and updates c.freezeLatency.
-func (c *follower) freezeOriginal(ctx context.Context, isExtended bool) error {
+func (c *deltaApplier) freezeOriginal(ctx context.Context, isExtended bool) error {
 	freeze, start := c.staged.FreezeOriginal, time.Now()
 	if isExtended {
 		freeze = c.staged.FreezeOriginalExtended
@@ -157,7 +157,7 @@ func (c *follower) freezeOriginal(ctx context.Context, isExtended bool) error {
 }
 
 // applyLastDeltas makes the copy equal the frozen zone, with the next serial.
-func (c *follower) applyLastDeltas(ctx context.Context) error {
+func (c *deltaApplier) applyLastDeltas(ctx context.Context) error {
 	history, unsealed, err := c.GetLog().ReadLastChanges(ctx, c.replaced, c.serial, finalSealTimeout)
 	if err != nil {
 		return err
@@ -178,7 +178,7 @@ func (c *follower) applyLastDeltas(ctx context.Context) error {
 	return c.advanceCopy(ctx, history, unsealed, zone.Change{Kind: zone.AddRecord, Record: record})
 }
 
-func (c *follower) applyDeltas(ctx context.Context) error {
+func (c *deltaApplier) applyDeltas(ctx context.Context) error {
 	// A zone that has never changed has no history.
 	soa, err := c.ReadSOA(ctx, c.replaced)
 	if err != nil || soa.GetSerial(0) == c.serial {
@@ -192,7 +192,7 @@ func (c *follower) applyDeltas(ctx context.Context) error {
 }
 
 // advanceCopy reverts c.unsealed, and then applies history, unsealed and lastChanges.
-func (c *follower) advanceCopy(ctx context.Context, history *changelog.History, unsealed changelog.Delta, lastChanges ...zone.Change) error {
+func (c *deltaApplier) advanceCopy(ctx context.Context, history *changelog.History, unsealed changelog.Delta, lastChanges ...zone.Change) error {
 	var pending []zone.Change
 	// addChanges applies each full step, and leaves the rest in pending.
 	addChanges := func(removed, added []zone.Record) error {
@@ -232,7 +232,7 @@ func countFullStep(changes []zone.Change) int {
 	return 0
 }
 
-func (c *follower) appendChanges(changes []zone.Change, kind zone.ChangeKind, records []zone.Record) []zone.Change {
+func (c *deltaApplier) appendChanges(changes []zone.Change, kind zone.ChangeKind, records []zone.Record) []zone.Change {
 	if c.signing != nil {
 		records = dnssec.RemoveManaged(records, c.content.Layout.Apex)
 	}
@@ -244,7 +244,7 @@ func (c *follower) appendChanges(changes []zone.Change, kind zone.ChangeKind, re
 	return changes
 }
 
-func (c *follower) applyChanges(ctx context.Context, changes []zone.Change) error {
+func (c *deltaApplier) applyChanges(ctx context.Context, changes []zone.Change) error {
 	layout, now := &c.content.Layout, time.Now().Unix()
 	operations, err := (&zone.Update{Zone: layout.Apex, Changes: changes, IsStrict: true}).Split(layout, now)
 	if err != nil {
@@ -308,7 +308,7 @@ func (c *follower) applyChanges(ctx context.Context, changes []zone.Change) erro
 
 // addOccludedStripes appends, unchanged, the stripes below each split point that gains or loses a zone cut or a DNAME record.
 // It then scans the temporary file of c.content.
-func (c *follower) addOccludedStripes(ctx context.Context, changed []zone.ValueChange, read zone.ReadFunc) ([]zone.ValueChange, error) {
+func (c *deltaApplier) addOccludedStripes(ctx context.Context, changed []zone.ValueChange, read zone.ReadFunc) ([]zone.ValueChange, error) {
 	layout, isSplitPoint, isListed := &c.content.Layout, map[string]bool{}, map[string]bool{}
 	for _, change := range changed {
 		if isListed[string(change.Name)] = true; len(change.Name) == len(layout.Apex) {
@@ -317,7 +317,7 @@ func (c *follower) addOccludedStripes(ctx context.Context, changed []zone.ValueC
 		if len(zone.TrimLabel(change.Name)) > len(layout.Apex) {
 			c.changedNames[string(change.Name)] = true
 		}
-		if route := layout.Route(change.Name); route.IsAnchor() && dnssec.ChangesOcclusion(change, layout.Apex) {
+		if route := layout.Route(change.Name); route.IsSplitPoint() && dnssec.ChangesOcclusion(change, layout.Apex) {
 			isSplitPoint[string(change.Name)] = true
 		}
 	}
@@ -339,19 +339,19 @@ func (c *follower) addOccludedStripes(ctx context.Context, changed []zone.ValueC
 		addIfOccluded([]byte(name))
 	}
 	// A split point that the catalog lists may have no stripe.
-	for name := range layout.Anchors {
+	for name := range layout.SplitPoints {
 		addIfOccluded([]byte(name))
 	}
 	values, err := read(names)
 	for index, value := range values {
-		if _, isAnchor := layout.Anchors[string(names[index])]; zone.Exists(value, isAnchor, true) {
+		if _, isListedSplitPoint := layout.SplitPoints[string(names[index])]; zone.Exists(value, isListedSplitPoint, true) {
 			changed = append(changed, zone.ValueChange{Name: names[index], Old: value, New: value})
 		}
 	}
 	return changed, err
 }
 
-func (c *follower) readCopy(ctx context.Context, keys []kv.Key) (values [][]byte, err error) {
+func (c *deltaApplier) readCopy(ctx context.Context, keys []kv.Key) (values [][]byte, err error) {
 	for part := range slices.Chunk(keys, changesPerStep/4) {
 		partValues, err := update.ReadValues(ctx, c.Store, part)
 		if err != nil {

@@ -124,7 +124,7 @@ func (c *Cluster) AcceptLoss(ctx context.Context, served *catalog.Zone, survivor
 	return hasApexNS, err
 }
 
-// IsRefreshedMeanwhile reports whether the repair of a damaged secondary zone has failed with err because the follower, which
+// IsRefreshedMeanwhile reports whether the repair of a damaged secondary zone has failed with err because the refresher, which
 // transfers the whole zone when it meets the damage, was first.
 func (c *Cluster) IsRefreshedMeanwhile(damaged *catalog.Zone, err error) bool {
 	served := c.Catalog.GetState().FindZone(damaged.Name)
@@ -147,7 +147,7 @@ type repair struct {
 	// pinned has a pin of every shard.
 	pinned *Cluster
 	emit   func([]zone.Record) error
-	// layout knows the markers that the intact shards prove.
+	// layout knows the split records that the intact shards prove.
 	layout zone.Layout
 	// isMirrored holds the stripes of damaged shards that a mirror has supplied.
 	isMirrored        map[string]bool
@@ -235,13 +235,13 @@ func (r *repair) addIntact(ctx context.Context) error {
 			}
 			r.isMirrored[string(stripe.Name)] = true
 		}
-		// The marker of an ancestor may be lost, but only a split point has stripes below it.
+		// The split record of an ancestor may be lost, but only a split point has stripes below it.
 		splitPoint := stripe.Name
-		if !stripe.Marker.Exists {
+		if !stripe.SplitRecord.Exists {
 			splitPoint = zone.TrimLabel(splitPoint)
 		}
-		for ; len(splitPoint) > len(r.layout.Apex) && !r.layout.Markers.Known[string(splitPoint)].Exists; splitPoint = zone.TrimLabel(splitPoint) {
-			r.layout.Markers.Add(splitPoint, zone.Marker{Exists: true})
+		for ; len(splitPoint) > len(r.layout.Apex) && !r.layout.SplitRecords.Known[string(splitPoint)].Exists; splitPoint = zone.TrimLabel(splitPoint) {
+			r.layout.SplitRecords.Add(splitPoint, zone.SplitRecord{Exists: true})
 		}
 		return r.addRecords(stripe.Records)
 	})
@@ -264,11 +264,11 @@ func (r *repair) addLostRecords(records []zone.Record) error {
 }
 
 func (r *repair) addBackup(ctx context.Context, saved *zonefile.Zone) error {
-	anchors, err := dnssec.ReadAnchors(ctx, saved)
+	splitPoints, err := dnssec.ReadSplitPoints(ctx, saved)
 	if err != nil {
 		return err
 	}
-	wasSigned := slices.ContainsFunc(anchors.ApexRecords, func(record zone.Record) bool { return record.IsSOASignature() })
+	wasSigned := slices.ContainsFunc(splitPoints.ApexRecords, func(record zone.Record) bool { return record.IsSOASignature() })
 	return saved.VisitValues(ctx, func(_, value []byte) error {
 		records, err := zone.ListRecords(value, r.layout.Apex)
 		if err != nil {

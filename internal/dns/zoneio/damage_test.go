@@ -124,7 +124,7 @@ func (f *damageFixture) raiseSerials(count int) {
 }
 
 func TestRepairKeepsTheUpdatesOfIntactShards(t *testing.T) {
-	// Updates split "grown", so only its own stripe has its marker.
+	// Updates split "grown", so only its own stripe has its split record.
 	runDamageTest(t, "$GENERATE 0-59 n$ TXT old\n$GENERATE 0-59 n$.grown TXT old\n", func(f *damageFixture) {
 		backup := f.exportText()
 		for index := range 200 {
@@ -195,7 +195,7 @@ func TestAcceptedLossCountsTheChildrenAgain(t *testing.T) {
 		require.Equal(f.t, dns.RcodeSuccess, f.TryUpdate("test.", "nxdomain split.test."))
 		results, err := transaction.Read(f.t.Context(), f.Store, f.GetKey("split.test."))
 		require.NoError(f.t, err)
-		require.False(f.t, zone.Exists(results[0].Value, f.getZone().IsAnchor("\x05split"+damagedApex), false), "the split point exists")
+		require.False(f.t, zone.Exists(results[0].Value, f.getZone().IsSplitPoint("\x05split"+damagedApex), false), "the split point exists")
 	})
 }
 

@@ -151,7 +151,7 @@ func serializeCalls[T any](visit func([]T) error) func([]T) error {
 func (c *Cluster) exportZone(ctx context.Context, apex []byte, takeSnapshot snapshotFunc, visit func([]zone.Record) error) (*catalog.Zone, error) {
 	for attempt := 1; ; attempt++ {
 		snapshot, err := takeSnapshot(ctx, apex)
-		if (errors.Is(err, changelog.ErrOvertaken) || errors.Is(err, transaction.ErrIntentResolved)) && attempt < maxSnapshotCount {
+		if (errors.Is(err, changelog.ErrConcurrentChange) || errors.Is(err, transaction.ErrIntentResolved)) && attempt < maxSnapshotCount {
 			continue
 		}
 		if err != nil {

@@ -82,7 +82,7 @@ func (r *slowRebuild) runRebuild(t *testing.T) error {
 	return err
 }
 
-// With the higher latency, a single renewal of the lease takes longer than an update waits for one.
+// With the higher latency, a single renewal of the reservation takes longer than an update waits for one.
 func TestRebuildOfABusyZoneFinishesWithAHighLatency(t *testing.T) {
 	for _, latency := range []time.Duration{200 * time.Millisecond, 700 * time.Millisecond, 2500 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {

@@ -129,7 +129,7 @@ func (j *importJob) runOrAbort(ctx context.Context, source Source) (Summary, err
 		err = cause
 	}
 	if j.staged != nil && err != nil && !errors.Is(err, kv.ErrUnknownOutcome) {
-		_ = j.staged.Abort(ctx) // If this fails too, the lease expires, with the same effect.
+		_ = j.staged.Abort(ctx) // If this fails too, the reservation expires, with the same effect.
 	}
 	return summary, err
 }
@@ -144,9 +144,9 @@ type importJob struct {
 	unterminated []zonefile.UnterminatedRecord
 	// isNewInput is false if the source is a backup or the served zone, whose content a cluster has accepted before.
 	isNewInput bool
-	// cancel ends the import when it loses its lease.
+	// cancel ends the import when it loses its reservation.
 	cancel context.CancelCauseFunc
-	// staged is the present lease, whose renewal stopRenewing ends.
+	// staged is the present reservation, whose renewal stopRenewing ends.
 	staged       *catalog.StagedZone
 	stopRenewing context.CancelFunc
 	renewals     sync.WaitGroup
@@ -317,7 +317,7 @@ func newSecondaryError(name catalog.Name) error {
 	return fmt.Errorf("zone %s is a secondary: promote it first, or follow a primary again: %w", name, catalog.ErrInvalid)
 }
 
-// stageZone takes a new zone ID and keeps its lease. It releases the previous lease only afterwards,
+// stageZone takes a new zone ID and keeps its reservation. It releases the previous reservation only afterwards,
 // so that a replaced zone stays frozen.
 func (j *importJob) stageZone(ctx context.Context, name catalog.Name) (err error) {
 	var staged *catalog.StagedZone
@@ -335,9 +335,9 @@ func (j *importJob) stageZone(ctx context.Context, name catalog.Name) (err error
 	if j.staged = staged; previous != nil {
 		j.stopRenewing()
 		isHeld := previous.IsHeld()
-		_ = previous.Abort(ctx) // If this fails, the lease expires.
+		_ = previous.Abort(ctx) // If this fails, the reservation expires.
 		if !isHeld && j.replaced != nil {
-			return fmt.Errorf("the lease of the import expired: %w", catalog.ErrAborted)
+			return fmt.Errorf("the reservation of the import expired: %w", catalog.ErrAborted)
 		}
 	}
 	ctx, j.stopRenewing = context.WithCancel(ctx)

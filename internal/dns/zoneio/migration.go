@@ -23,7 +23,7 @@ const (
 var ErrNarrowZone = errors.New("the fleet has grown, and the zone does not use all shards")
 
 // RunMigrations brings the stored form of the zones up to date, until ctx is done. It rebuilds, one at a time, those for which
-// findRebuildReason finds a reason, adds hints and converts leaves. It tolerates a second instance, since a rebuild holds a lease.
+// findRebuildReason finds a reason, adds hints and converts leaves. It tolerates a second instance, since a rebuild holds a reservation.
 func (c *Cluster) RunMigrations(ctx context.Context, coordinator *update.Coordinator, logger *slog.Logger) {
 	var checkedVersion kv.CatalogVersion
 	for interval := migrationInterval; c.Store.Sleep(ctx, interval) == nil; {
@@ -45,7 +45,7 @@ func (c *Cluster) RunMigrations(ctx context.Context, coordinator *update.Coordin
 	}
 }
 
-// findRebuildReason returns "" if served needs no rebuild. The follower widens a secondary zone, by a full transfer.
+// findRebuildReason returns "" if served needs no rebuild. The refresher widens a secondary zone, by a full transfer.
 func findRebuildReason(state *catalog.State, served *catalog.Zone) string {
 	switch {
 	case !served.Layout.CountsChildren():

@@ -88,11 +88,11 @@ func (j *importJob) checkInputKSKs(ctx context.Context, content *zonefile.Zone) 
 	case !isSigned:
 		return j.CheckParentDS(ctx, catalog.Name(apex), nil)
 	}
-	anchors, err := dnssec.ReadAnchors(ctx, content)
+	splitPoints, err := dnssec.ReadSplitPoints(ctx, content)
 	if err != nil {
 		return err
 	}
-	return j.CheckParentDS(ctx, catalog.Name(apex), dnssec.ListSigningKSKs(anchors.ApexRecords, apex))
+	return j.CheckParentDS(ctx, catalog.Name(apex), dnssec.ListSigningKSKs(splitPoints.ApexRecords, apex))
 }
 
 // checkInputDS fails if the input changes the DS records of a served child, so that they no longer match its keys.

@@ -163,11 +163,11 @@ func (s pacedSigner) Sign(ctx context.Context, apex, key []byte, messages [][]by
 // checkInputKeys refuses an input with a DNSKEY record that signing would drop. A key that has signed the input is
 // replaced together with its signatures.
 func checkInputKeys(ctx context.Context, content *zonefile.Zone, signing *catalog.Signing) error {
-	anchors, err := dnssec.ReadAnchors(ctx, content)
+	splitPoints, err := dnssec.ReadSplitPoints(ctx, content)
 	if err != nil {
 		return err
 	}
-	records, apex := anchors.ApexRecords, content.Layout.Apex
+	records, apex := splitPoints.ApexRecords, content.Layout.Apex
 	signatures := append(dnssec.ListSignatures(records, apex, dns.TypeSOA), dnssec.ListSignatures(records, apex, dns.TypeDNSKEY)...)
 	for _, key := range records {
 		if key.Type == dns.TypeDNSKEY && len(key.Name) == len(apex) && !signing.HasKey(key.Data) && !dnssec.HasSignatureOf(signatures, key.Data) {

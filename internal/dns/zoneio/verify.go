@@ -151,7 +151,7 @@ func (c *Cluster) verifyChangedSignatures(ctx context.Context, cuts *cutFinder) 
 	})
 }
 
-// cutFinder finds the zone cuts and DNAME records at flagged anchors, as they are after changes.
+// cutFinder finds the zone cuts and DNAME records at flagged split points, as they are after changes.
 type cutFinder struct {
 	*Cluster
 	layout  *zone.Layout
@@ -201,32 +201,32 @@ func (f *cutFinder) findServed(state *catalog.State) (*catalog.Zone, error) {
 
 // isHidden reports whether the stripe of route lies below a zone cut or a DNAME record.
 func (f *cutFinder) isHidden(ctx context.Context, route zone.Route) (_ bool, err error) {
-	for _, anchor := range route.AppendFlagged(nil) {
-		if _, isKnown := f.isCut[string(anchor)]; !isKnown {
-			if f.isCut[string(anchor)], err = f.readIsCut(ctx, anchor); err != nil {
+	for _, splitPoint := range route.AppendFlagged(nil) {
+		if _, isKnown := f.isCut[string(splitPoint)]; !isKnown {
+			if f.isCut[string(splitPoint)], err = f.readIsCut(ctx, splitPoint); err != nil {
 				return false, err
 			}
 		}
-		if f.isCut[string(anchor)] && len(anchor) < len(route.Stripe) {
+		if f.isCut[string(splitPoint)] && len(splitPoint) < len(route.Stripe) {
 			return true, nil
 		}
 	}
 	return false, nil
 }
 
-func (f *cutFinder) readIsCut(ctx context.Context, anchor []byte) (bool, error) {
+func (f *cutFinder) readIsCut(ctx context.Context, splitPoint []byte) (bool, error) {
 	var stored kv.ReadResult
 	var err error
 	state := f.Catalog.GetState()
-	if index := slices.IndexFunc(f.changes, func(change zone.ValueChange) bool { return bytes.Equal(change.Name, anchor) }); index >= 0 {
+	if index := slices.IndexFunc(f.changes, func(change zone.ValueChange) bool { return bytes.Equal(change.Name, splitPoint) }); index >= 0 {
 		stored.Value = f.changes[index].New
 	} else if served, err := f.findServed(state); err != nil {
 		return false, err
-	} else if stored, err = update.ReadStripe(ctx, f.Store, state.MakeKey(served.ID, anchor)); err != nil {
+	} else if stored, err = update.ReadStripe(ctx, f.Store, state.MakeKey(served.ID, splitPoint)); err != nil {
 		return false, err
 	}
 	records, err := zone.ListRecords(stored.Value, f.layout.Apex)
 	return slices.ContainsFunc(records, func(record zone.Record) bool {
-		return bytes.Equal(record.Name, anchor) && (record.Type == dns.TypeDNAME || record.Type == dns.TypeNS && len(anchor) > len(f.layout.Apex))
+		return bytes.Equal(record.Name, splitPoint) && (record.Type == dns.TypeDNAME || record.Type == dns.TypeNS && len(splitPoint) > len(f.layout.Apex))
 	}), err
 }

@@ -19,7 +19,7 @@ type bufferedEntry struct {
 	position kv.Position
 	// groups is active after the entry.
 	groups []kv.Group
-	// records holds the sealed values, the locked markers and the tombstones of the keys that cells hold.
+	// records holds the sealed values, the placeholders and the tombstones of the keys that cells hold.
 	records pagemerge.Packed
 	// endOffset is the size of all entries since Reset, up to this one.
 	endOffset int
@@ -29,7 +29,7 @@ type bufferedEntry struct {
 // Buffer holds the last entries that a member of a home group has applied. The log cannot serve instead, because it is truncated at
 // the reduction. Reset must precede the other methods.
 type Buffer struct {
-	// IsUndecided, unless nil, selects the values that cells get as locked markers. Its argument may have further bytes at its end.
+	// IsUndecided, unless nil, selects the values that cells get as placeholders. Its argument may have further bytes at its end.
 	IsUndecided func(value []byte) bool
 	// entries has consecutive indexes. The first only marks the start, and has no records.
 	entries []bufferedEntry

@@ -125,7 +125,7 @@ func (c *Check) recoverFragment(g *checkedGroup, key kv.Key, stored kv.Record) (
 			absentCount++
 		}
 	}
-	if stored.IsLockedMarker() || slices.ContainsFunc(records[:], kv.Record.IsLockedMarker) {
+	if stored.IsPlaceholder() || slices.ContainsFunc(records[:], kv.Record.IsPlaceholder) {
 		return intact, true
 	}
 	if g == &c.own {

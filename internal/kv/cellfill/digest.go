@@ -24,8 +24,8 @@ const (
 	// A verification has one request in flight for each laneSpacing of the round trip to the core, up to maxLaneCount.
 	laneSpacing  = 20 * time.Millisecond
 	maxLaneCount = 8
-	// maxMarkerCount bounds the locked markers of a foreign source.
-	maxMarkerCount = 1024
+	// maxPlaceholderCount bounds the placeholders of a foreign source.
+	maxPlaceholderCount = 1024
 	// A foreign source may send sizeFactor times the home member's table, because it repeats keys while it resizes its index.
 	sizeFactor = 4
 	// minBytesPerTimeout is the lowest rate, relative to the size of that table, at which it must end its scan.
@@ -78,8 +78,8 @@ type verification struct {
 	source, verifier kv.ServerID
 	// sums covers the table's records at or below the base, except those that the verifier has sent.
 	sums [ramtable.BinCount]uint64
-	// markers holds the keys for which the source has sent a locked marker. The core has no markers, so it sends their records.
-	markers map[kv.Key]bool
+	// placeholders holds the keys for which the source has sent a placeholder. The core has no placeholders, so it sends their records.
+	placeholders map[kv.Key]bool
 	// freeBytes is what the source may still send. deadline ends the scan, and afterwards the wait for the next digest.
 	freeBytes int64
 	deadline  time.Duration
@@ -97,23 +97,23 @@ type verification struct {
 func (f *Fill) startVerification(now time.Duration, source kv.ServerID, verifier *candidate) {
 	f.verification = &verification{
 		recordHasher: recordHasher{secret: [2]uint64{f.env.Random.Uint64(), f.env.Random.Uint64()}},
-		source:       source, verifier: verifier.server, markers: map[kv.Key]bool{}, minApplied: f.base,
+		source:       source, verifier: verifier.server, placeholders: map[kv.Key]bool{}, minApplied: f.base,
 		freeBytes: sizeFactor * int64(verifier.tableBytes),
 		deadline:  now + f.env.Timeout*time.Duration(maxTimeoutFactor+verifier.tableBytes/minBytesPerTimeout),
 	}
 }
 
-// takePage returns the records of a foreign page without its markers.
+// takePage returns the records of a foreign page without its placeholders.
 func (v *verification) takePage(reply *cellwire.FillReply, records []kv.KeyedRecord) ([]kv.KeyedRecord, error) {
 	records = slices.DeleteFunc(records, func(record kv.KeyedRecord) bool {
-		if record.IsLockedMarker() {
-			v.markers[record.Key] = true
+		if record.IsPlaceholder() {
+			v.placeholders[record.Key] = true
 		}
-		return record.IsLockedMarker()
+		return record.IsPlaceholder()
 	})
 	v.minApplied = max(v.minApplied, reply.Applied)
-	if v.freeBytes -= int64(len(reply.Records)); v.freeBytes < 0 || len(v.markers) > maxMarkerCount {
-		return nil, fmt.Errorf("%w: the source has sent %d locked markers, or over %d times the size of the core's table", ErrDigestMismatch, len(v.markers), sizeFactor)
+	if v.freeBytes -= int64(len(reply.Records)); v.freeBytes < 0 || len(v.placeholders) > maxPlaceholderCount {
+		return nil, fmt.Errorf("%w: the source has sent %d placeholders, or over %d times the size of the core's table", ErrDigestMismatch, len(v.placeholders), sizeFactor)
 	}
 	return records, nil
 }
@@ -134,7 +134,7 @@ func (f *Fill) RecordStreamed(table *ramtable.Table, record *kv.KeyedRecord) {
 	if !v.isScanned {
 		v.minApplied = max(v.minApplied, record.Version)
 	}
-	if old := table.Get(record.Key); old.HasValue() && old.Version <= f.base && !v.markers[record.Key] {
+	if old := table.Get(record.Key); old.HasValue() && old.Version <= f.base && !v.placeholders[record.Key] {
 		removed := removal{record.Version, ramtable.GetBin(record.Key), v.hashRecord(record.Key, old)}
 		if v.sums[removed.bin] -= removed.hash; v.isScanned {
 			v.removals = append(v.removals, removed)
@@ -162,7 +162,7 @@ func (f *Fill) requestDigests(now time.Duration) {
 			}
 			request := &cellwire.FillRequest{Log: f.log, Nonce: l.nonce, Base: f.base}
 			request.Digest = cellwire.DigestRequest{Secret: v.secret, FirstBin: l.first, EndBin: l.end, MinApplied: v.minApplied}
-			for key := range v.markers {
+			for key := range v.placeholders {
 				if bin := ramtable.GetBin(key); bin >= l.first && bin < l.end {
 					request.Keys = append(request.Keys, key)
 				}
@@ -174,7 +174,7 @@ func (f *Fill) requestDigests(now time.Duration) {
 	}
 }
 
-// handleDigest returns the records of the markers that the reply covers.
+// handleDigest returns the records of the placeholders that the reply covers.
 func (f *Fill) handleDigest(now time.Duration, from kv.ServerID, reply *cellwire.FillReply) ([]kv.KeyedRecord, error) {
 	v := f.verification
 	index := slices.IndexFunc(v.lanes, func(l lane) bool { return l.nonce == reply.Nonce && l.nonce != 0 })

@@ -283,7 +283,7 @@ func (f *Fill) decodePage() (fragments []kv.KeyedRecord, isIntact bool) {
 		if foundCount < kv.Quorum {
 			continue
 		}
-		if slices.ContainsFunc(records[:], kv.Record.IsLockedMarker) {
+		if slices.ContainsFunc(records[:], kv.Record.IsPlaceholder) {
 			listed.Data = nil
 			fragments = append(fragments, listed)
 			continue

@@ -68,14 +68,14 @@ func alterRecords(change func([]kv.KeyedRecord) []kv.KeyedRecord) func(*cellwire
 
 func TestFillFromAForeignCellEndsWithTheRecordsOfTheCore(t *testing.T) {
 	type records = []kv.KeyedRecord
-	marker := kv.Record{Kind: kv.Fragment, Version: 200}
+	placeholder := kv.Record{Kind: kv.Fragment, Version: 200}
 	for name, c := range map[string]struct {
 		alter                          func(reply *cellwire.FillReply, pageIndex int)
 		verifiedCount, mismatchedCount uint64
 	}{
 		"honest":         {func(*cellwire.FillReply, int) {}, 1, 0},
 		"repeated key":   {alterRecords(func(r records) records { return append(r, r[0]) }), 1, 0},
-		"locked marker":  {alterRecords(func(r records) records { r[0].Record = marker; return r }), 1, 0},
+		"locked marker":  {alterRecords(func(r records) records { r[0].Record = placeholder; return r }), 1, 0},
 		"catalog floor":  {func(reply *cellwire.FillReply, _ int) { reply.CatalogFloor = 99 }, 1, 0},
 		"changed byte":   {alterRecords(func(r records) records { r[0].Data[0] ^= 1; return r }), 0, 1},
 		"older version":  {alterRecords(func(r records) records { r[0].Version--; return r }), 0, 1},
@@ -85,7 +85,7 @@ func TestFillFromAForeignCellEndsWithTheRecordsOfTheCore(t *testing.T) {
 		"further key":    {alterRecords(func(r records) records { return append(r, kv.KeyedRecord{Key: r[0].Key.Next(), Record: r[0].Record}) }), 0, 1},
 		"marker and value": {alterRecords(func(r records) records {
 			r[0].Data[0] ^= 1
-			return append(r, kv.KeyedRecord{Key: r[0].Key, Record: marker})
+			return append(r, kv.KeyedRecord{Key: r[0].Key, Record: placeholder})
 		}), 0, 1},
 		"early end":     {func(reply *cellwire.FillReply, _ int) { reply.IsLast = true }, 0, 1},
 		"endless pages": {func(reply *cellwire.FillReply, _ int) { reply.Next = cellwire.Cursor{} }, 0, 1},

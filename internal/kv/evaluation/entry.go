@@ -25,7 +25,7 @@ type State interface {
 	// returns nil, it has started to fetch the value.
 	GetValue(key kv.Key, version kv.Index) []byte
 	// FindReceipt returns the receipt of an earlier copy of once.
-	FindReceipt(once *kv.Once) (receipt Receipt, found bool)
+	FindReceipt(idempotencyKey *kv.IdempotencyKey) (receipt Receipt, found bool)
 	// GetAcknowledgedIndex is that of kv.Entry.
 	GetAcknowledgedIndex() kv.Index
 	// GetLastReceiptExpiry is that of kv.Entry.
@@ -39,17 +39,21 @@ type Receipt struct {
 	Code       uint8
 }
 
-// MessageID identifies a message that is applied once. Its fields are those of kv.Once.
+// MessageID identifies a message that is applied once. Its fields are those of kv.IdempotencyKey.
 type MessageID struct {
 	Fingerprint uint64
 	Expiry      int64
 }
 
 // GetMessageID returns the identity that all copies of a message share.
-func GetMessageID(once *kv.Once) MessageID { return MessageID{once.Fingerprint, once.Expiry} }
+func GetMessageID(idempotencyKey *kv.IdempotencyKey) MessageID {
+	return MessageID{idempotencyKey.Fingerprint, idempotencyKey.Expiry}
+}
 
 // GetArrivalID returns the identity of the second receipt of once.
-func GetArrivalID(once *kv.Once) MessageID { return MessageID{once.ArrivalID, once.Expiry} }
+func GetArrivalID(idempotencyKey *kv.IdempotencyKey) MessageID {
+	return MessageID{idempotencyKey.ArrivalID, idempotencyKey.Expiry}
+}
 
 // NewReceipt is a Receipt that a log entry stores.
 type NewReceipt struct {
@@ -119,8 +123,8 @@ func (e *Entry) Evaluate(write *kv.Write, index kv.Index) (effect Effect, isComp
 	if e.isCanceled && effect.Outcome == kv.Applied {
 		effect.Outcome = kv.Canceled
 	}
-	for once := range write.AllOnces {
-		if e.checkReceipt(once, &effect) {
+	for idempotencyKey := range write.AllIdempotencyKeys {
+		if e.checkReceipt(idempotencyKey, &effect) {
 			return effect, true
 		}
 	}
@@ -168,20 +172,20 @@ func (e *Entry) evaluateKey(key kv.Key, operation []byte) (output []byte) {
 }
 
 // checkReceipt replaces effect if once has a receipt. Otherwise it adds a receipt if one is due.
-func (e *Entry) checkReceipt(once *kv.Once, effect *Effect) (isRepeated bool) {
-	if first, found := e.State.FindReceipt(once); found {
-		age := min(max(int16(uint16(once.ReceivedAt)-first.ReceivedAt), 0), 255)
+func (e *Entry) checkReceipt(idempotencyKey *kv.IdempotencyKey, effect *Effect) (isRepeated bool) {
+	if first, found := e.State.FindReceipt(idempotencyKey); found {
+		age := min(max(int16(uint16(idempotencyKey.ReceivedAt)-first.ReceivedAt), 0), 255)
 		repetition := kv.Repetition{Code: first.Code, AgeSeconds: uint8(age), WouldDiffer: len(e.changes) > 0 || e.isBlocked || e.isCanceled || e.code != 0}
-		if once.ArrivalID != 0 {
-			_, repetition.IsSameArrival = e.State.FindReceipt(&kv.Once{Fingerprint: once.ArrivalID, Expiry: once.Expiry})
+		if idempotencyKey.ArrivalID != 0 {
+			_, repetition.IsSameArrival = e.State.FindReceipt(&kv.IdempotencyKey{Fingerprint: idempotencyKey.ArrivalID, Expiry: idempotencyKey.Expiry})
 		}
 		*effect = Effect{Outcome: kv.Repeated, Output: encodeRepetition(repetition)}
 		return true
 	}
-	if effect.Outcome == kv.Applied && !e.isBlocked && !once.IsCheck {
-		receipt := Receipt{uint16(once.ReceivedAt), cmp.Or(e.code, once.Code)}
-		if e.receipts = append(e.receipts, NewReceipt{GetMessageID(once), receipt}); once.ArrivalID != 0 {
-			e.receipts = append(e.receipts, NewReceipt{GetArrivalID(once), receipt})
+	if effect.Outcome == kv.Applied && !e.isBlocked && !idempotencyKey.IsCheck {
+		receipt := Receipt{uint16(idempotencyKey.ReceivedAt), cmp.Or(e.code, idempotencyKey.Code)}
+		if e.receipts = append(e.receipts, NewReceipt{GetMessageID(idempotencyKey), receipt}); idempotencyKey.ArrivalID != 0 {
+			e.receipts = append(e.receipts, NewReceipt{GetArrivalID(idempotencyKey), receipt})
 		}
 		effect.Receipts = e.receipts
 	}

@@ -68,18 +68,18 @@ func TestCanceledAndOversizedBatchesStoreNothing(t *testing.T) {
 }
 
 func TestOnlyAFinalEvaluationStoresAReceipt(t *testing.T) {
-	store, once := kvtest.NewStore(1, evaluate), kv.Once{Fingerprint: 5, Expiry: 400, ReceivedAt: 100}
-	write := func(operation string, once kv.Once) kv.WriteResult {
-		return store.Write(t.Context(), kv.Write{Kind: kv.WriteEvaluate, Key: makeKey(1, 0), Data: []byte(operation), Once: once})[0]
+	store, idempotencyKey := kvtest.NewStore(1, evaluate), kv.IdempotencyKey{Fingerprint: 5, Expiry: 400, ReceivedAt: 100}
+	write := func(operation string, idempotencyKey kv.IdempotencyKey) kv.WriteResult {
+		return store.Write(t.Context(), kv.Write{Kind: kv.WriteEvaluate, Key: makeKey(1, 0), Data: []byte(operation), IdempotencyKey: idempotencyKey})[0]
 	}
-	check := once
+	check := idempotencyKey
 	check.IsCheck = true
-	require.Equal(t, kv.Applied, write("blocked", once).Outcome)
-	require.Equal(t, kv.Canceled, write("cancel", once).Outcome)
+	require.Equal(t, kv.Applied, write("blocked", idempotencyKey).Outcome)
+	require.Equal(t, kv.Canceled, write("cancel", idempotencyKey).Outcome)
 	require.Equal(t, kv.Applied, write("a", check).Outcome)
-	require.Equal(t, kv.Applied, write("b", once).Outcome)
-	once.ReceivedAt += 4
-	result := write("c", once)
+	require.Equal(t, kv.Applied, write("b", idempotencyKey).Outcome)
+	idempotencyKey.ReceivedAt += 4
+	result := write("c", idempotencyKey)
 	require.Equal(t, kv.Repeated, result.Outcome)
 	require.Equal(t, kv.Repetition{Code: 7, AgeSeconds: 4, WouldDiffer: true}, result.Repetition)
 	require.Equal(t, "ab", string(store.ListItems(1)[0].Value))

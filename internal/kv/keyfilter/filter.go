@@ -6,9 +6,9 @@
 // it needs no quorum, no disk and no format version.
 //
 // There is one Bloom filter per shard. A member builds it from its table when a front end asks
-// ([Publisher]), and afterwards sends only the keys that were added. A [Follower] polls one member
+// ([Publisher]), and afterwards sends only the keys that were added. A [Poller] polls one member
 // of each shard, slowly as a rule and quickly during a flood, and leaves a member that lags behind
-// the others (probe.go). Deleted keys stay in a filter until the follower fetches a new one, which
+// the others (probe.go). Deleted keys stay in a filter until the poller fetches a new one, which
 // it does when the shard's size has changed enough.
 package keyfilter
 
@@ -40,7 +40,7 @@ const (
 	minBitsPerKey, maxBitsPerKey = 10, 24
 	// minBlockCount fills a page of memory, less one block for the Allocator.
 	minBlockCount = 63
-	// maxBlockCount bounds what a follower allocates for one shard to 1 GiB.
+	// maxBlockCount bounds what a poller allocates for one shard to 1 GiB.
 	maxBlockCount = 1 << 24
 )
 

@@ -81,33 +81,33 @@ func (g *testGroup) putKeys(first, end int, kind kv.Kind) {
 	}
 }
 
-// startFollower returns a follower on server 1, which runs until the test ends.
-func (g *testGroup) startFollower(t *testing.T) *Follower {
-	follower := NewFollower(1, FollowerOptions{Router: g, Server: 1})
-	follower.connect = func(server kv.ServerID) publisherClient { return g.publishers[server-1] }
+// startPoller returns a poller on server 1, which runs until the test ends.
+func (g *testGroup) startPoller(t *testing.T) *Poller {
+	poller := NewPoller(1, PollerOptions{Router: g, Server: 1})
+	poller.connect = func(server kv.ServerID) publisherClient { return g.publishers[server-1] }
 	var running sync.WaitGroup
-	running.Go(func() { follower.Run(t.Context()) })
+	running.Go(func() { poller.Run(t.Context()) })
 	t.Cleanup(running.Wait)
-	return follower
+	return poller
 }
 
 func TestFollowerLeavesAMemberThatHasStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := newTestGroup()
 		group.putKeys(0, 1000, kv.Full)
-		follower := group.startFollower(t)
+		poller := group.startPoller(t)
 		putKeyEachSecond := func(first, end int) {
 			for number := first; number < end; number++ {
 				group.putKeys(number, number+1, kv.Full)
-				follower.RequestRefresh(0)
+				poller.RequestRefresh(0)
 				time.Sleep(time.Second)
 			}
 		}
 		putKeyEachSecond(1000, 1010)
-		require.Zero(t, follower.failureCount.Load(), "changes of member while all are current")
+		require.Zero(t, poller.failureCount.Load(), "changes of member while all are current")
 		group.stalledCount = 1
 		putKeyEachSecond(1010, 1013)
-		require.Equal(t, 1013, countContained(follower.Set, 0, 1013))
+		require.Equal(t, 1013, countContained(poller.Set, 0, 1013))
 	})
 }
 
@@ -118,9 +118,9 @@ func TestFetchedFilterHasTheKeysSinceItsSnapshot(t *testing.T) {
 		_, err := group.publishers[0].readPage(t.Context(), pageRequest{Shard: 1})
 		require.NoError(t, err)
 		group.putKeys(1000, 1010, kv.Full)
-		follower := NewFollower(1, FollowerOptions{Router: group, Server: 1})
-		require.NoError(t, follower.fetchFilter(t.Context(), group.publishers[0], 1))
-		require.Equal(t, 1010, countContained(follower.Set, 0, 1010))
+		poller := NewPoller(1, PollerOptions{Router: group, Server: 1})
+		require.NoError(t, poller.fetchFilter(t.Context(), group.publishers[0], 1))
+		require.Equal(t, 1010, countContained(poller.Set, 0, 1010))
 	})
 }
 
@@ -129,22 +129,22 @@ func TestFollowerTracksAShard(t *testing.T) {
 		const keyCount = 100_000 // The filter then has two pages.
 		group := newTestGroup()
 		group.putKeys(0, keyCount, kv.Fragment)
-		follower := group.startFollower(t)
-		set := follower.Set
+		poller := group.startPoller(t)
+		set := poller.Set
 		refreshFor := func(duration time.Duration) {
-			follower.RequestRefresh(0)
+			poller.RequestRefresh(0)
 			time.Sleep(duration)
 		}
 
 		time.Sleep(time.Minute)
-		require.Zero(t, follower.fetchCount.Load(), "fetches without demand")
+		require.Zero(t, poller.fetchCount.Load(), "fetches without demand")
 		refreshFor(time.Second)
 		require.Equal(t, keyCount, countContained(set, 0, keyCount))
 
 		group.putKeys(keyCount, keyCount+100, kv.Full)
 		refreshFor(2 * minPollInterval)
 		require.Equal(t, 100, countContained(set, keyCount, keyCount+100))
-		require.EqualValues(t, 1, follower.fetchCount.Load(), "additions must not cost a fetch")
+		require.EqualValues(t, 1, poller.fetchCount.Load(), "additions must not cost a fetch")
 
 		group.publishers[0].tables.Drop(1)
 		group.putKeys(keyCount+100, keyCount+200, kv.Full)
@@ -185,14 +185,14 @@ func TestFollowerLeavesAMemberThatPausesDuringAFetch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := newTestGroup()
 		group.putKeys(0, 1000, kv.Full)
-		follower := group.startFollower(t)
+		poller := group.startPoller(t)
 		members := []publisherClient{&pausingPublisher{Publisher: group.publishers[0]}, group.publishers[1]}
-		follower.connect = func(server kv.ServerID) publisherClient { return members[min(server-1, 1)] }
+		poller.connect = func(server kv.ServerID) publisherClient { return members[min(server-1, 1)] }
 		for range 3 {
-			follower.RequestRefresh(0)
+			poller.RequestRefresh(0)
 			time.Sleep(time.Second)
-			require.False(t, follower.Excludes(makeKey(0)))
+			require.False(t, poller.Excludes(makeKey(0)))
 		}
-		require.Equal(t, 1000, countContained(follower.Set, 0, 2000))
+		require.Equal(t, 1000, countContained(poller.Set, 0, 2000))
 	})
 }

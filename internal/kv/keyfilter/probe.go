@@ -10,7 +10,7 @@ import (
 )
 
 // A member that is cut off from its leader, or whose disk has stalled, answers every poll and reports no additions.
-// A flooded front end would then drop the queries for new names. So a follower also probes the other
+// A flooded front end would then drop the queries for new names. So a poller also probes the other
 // members for their applied index, and leaves a member that takes longer than maxMemberLag to reach it.
 const (
 	pollsPerProbe = 8
@@ -23,7 +23,7 @@ type probeResult struct {
 }
 
 // probeServer asks one server about all of its shards. Consecutive values of probeIndex select every member in turn.
-func (f *Follower) probeServer(ctx context.Context, probeIndex int) {
+func (f *Poller) probeServer(ctx context.Context, probeIndex int) {
 	shardCount := len(f.shards) - 1
 	selected, _ := f.options.Router.GetGroup(kv.ShardID(1 + probeIndex/kv.GroupSize%shardCount))
 	server, request := selected.Servers[probeIndex%kv.GroupSize], pollRequest{}

@@ -33,7 +33,7 @@ var (
 	errNotServing = errors.New("server is not a serving member of the shard")
 )
 
-// pollRequest has the follower's cursor for each shard that it reads from one server.
+// pollRequest has the poller's cursor for each shard that it reads from one server.
 type pollRequest map[kv.ShardID]ramtable.KeyCursor
 
 // pollResponse omits the shards that the server does not serve.
@@ -80,7 +80,7 @@ type snapshot struct {
 }
 
 // Publisher serves the filters of the shards that a server is a member of. It keeps a filter only
-// while followers fetch it.
+// while pollers fetch it.
 type Publisher struct {
 	tables     *ramtable.Tables
 	shardCount int
@@ -95,7 +95,7 @@ func NewPublisher(tables *ramtable.Tables, shardCount int) *Publisher {
 	return &Publisher{tables: tables, shardCount: shardCount, snapshots: map[kv.ShardID]*snapshot{}}
 }
 
-// Register makes peer answer the requests of followers.
+// Register makes peer answer the requests of pollers.
 func (p *Publisher) Register(peer *transport.Peer) {
 	transport.Handle(peer, pollMethod, p.listAdditions)
 	transport.Handle(peer, pageMethod, p.readPage)
@@ -145,7 +145,7 @@ func (p *Publisher) readPage(ctx context.Context, request pageRequest) (page, er
 	return page{Header: current.header, Data: slices.Clone(memory[request.Offset:min(request.Offset+pageSize, len(memory))])}, nil
 }
 
-// isUsable reports whether a follower could continue from a snapshot.
+// isUsable reports whether a poller could continue from a snapshot.
 func (p *Publisher) isUsable(shard kv.ShardID, header snapshotHeader) bool {
 	_, changes, err := p.listAddedKeys(shard, header.Cursor)
 	return err == nil && changes.IsComplete && !header.isOutdated(changes.End, changes.KeyCount)

@@ -6,10 +6,10 @@ import (
 )
 
 // A cursor is valid only at the member that has issued it, so a change of member normally costs a new filter. In a cell, all
-// front ends would fetch theirs during an attack. With FollowerOptions.ReturnTimeout, the next member is only a *substitute* that
+// front ends would fetch theirs during an attack. With PollerOptions.ReturnTimeout, the next member is only a *substitute* that
 // supplies the keys from then on. The log of the filter's source closes the gap when that member returns.
 
-// sourceRetryInterval is how long a follower polls substitutes before it tries the source again.
+// sourceRetryInterval is how long a poller polls substitutes before it tries the source again.
 const sourceRetryInterval = 5 * time.Second
 
 // isAtSubstitute reports whether the shard has a filter from another member than the one that is polled.

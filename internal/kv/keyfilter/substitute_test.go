@@ -17,9 +17,9 @@ func TestFollowerWaitsForItsSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := newTestGroup()
 		group.putKeys(0, 1000, kv.Full)
-		follower := NewFollower(1, FollowerOptions{Router: group, Server: 1, IdlePollInterval: time.Second, ReturnTimeout: time.Minute})
+		poller := NewPoller(1, PollerOptions{Router: group, Server: 1, IdlePollInterval: time.Second, ReturnTimeout: time.Minute})
 		var isSourceDown atomic.Bool
-		follower.connect = func(server kv.ServerID) publisherClient {
+		poller.connect = func(server kv.ServerID) publisherClient {
 			if server == 1 && isSourceDown.Load() {
 				return group.publishers[kv.GroupSize-1] // It serves nothing.
 			}
@@ -27,14 +27,14 @@ func TestFollowerWaitsForItsSource(t *testing.T) {
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
-		running.Go(func() { follower.Run(ctx) })
+		running.Go(func() { poller.Run(ctx) })
 		defer running.Wait()
 		defer cancel()
 		expectKeysAfter := func(delay time.Duration, first, end int, expectedFetchCount uint64) {
 			t.Helper()
 			time.Sleep(delay)
-			require.Equal(t, end-first, countContained(follower.Set, first, end))
-			require.Equal(t, expectedFetchCount, follower.fetchCount.Load())
+			require.Equal(t, end-first, countContained(poller.Set, first, end))
+			require.Equal(t, expectedFetchCount, poller.fetchCount.Load())
 		}
 		expectKeysAfter(2*time.Second, 0, 1000, 1)
 

@@ -252,8 +252,8 @@ func (s *shard) GetValue(key kv.Key, _ kv.Index) []byte { return s.values[key].V
 func (s *shard) GetAcknowledgedIndex() kv.Index { return s.index - 1 }
 
 // FindReceipt implements evaluation.State.
-func (s *shard) FindReceipt(once *kv.Once) (receipt evaluation.Receipt, found bool) {
-	receipt, found = s.receipts[evaluation.GetMessageID(once)]
+func (s *shard) FindReceipt(idempotencyKey *kv.IdempotencyKey) (receipt evaluation.Receipt, found bool) {
+	receipt, found = s.receipts[evaluation.GetMessageID(idempotencyKey)]
 	return receipt, found
 }
 

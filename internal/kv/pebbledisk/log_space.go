@@ -13,7 +13,7 @@ import (
 )
 
 // Pebble preallocates each write-ahead log to the size of a write buffer, and keeps up to five obsolete logs for reuse. That makes syncs
-// faster, but never returns the space, which may be what a compaction lacks. From shard.DiskRefusesUpdates on, logs hold only live data.
+// faster, but never returns the space, which may be what a compaction lacks. From shard.PressureRefusesUpdates on, logs hold only live data.
 
 // statBlockSize is the unit of syscall.Stat_t.Blocks.
 const statBlockSize = 512
@@ -25,7 +25,7 @@ type logSpace struct {
 	mutex sync.Mutex
 }
 
-func (s *logSpace) isScarce() bool { return s.getPressure() >= shard.DiskRefusesUpdates }
+func (s *logSpace) isScarce() bool { return s.getPressure() >= shard.PressureRefusesUpdates }
 
 // truncateLogs empties the obsolete logs at paths, unless Pebble has reused or deleted them.
 func (s *logSpace) truncateLogs(paths ...string) error {

@@ -133,25 +133,25 @@ func (d *Disk) measurePressure() {
 	required := 2*metrics.Total().TablesSize + reservedWriteBuffers*int64(d.options.MemoryBytes)
 	// A compaction flushes the write buffers, and then copies every table.
 	compactionSize := metrics.Total().TablesSize + 2*int64(metrics.WAL.Size)
-	pressure := shard.DiskHasRoom
+	pressure := shard.PressureNone
 	switch {
 	case int64(usage.AvailBytes) < int64(metrics.WAL.Size)+min(d.getCompactionReserve(), maxFullReserve):
-		pressure = shard.DiskIsFull
+		pressure = shard.PressureFull
 	case int64(usage.AvailBytes) < compactionSize+minFreeWriteBuffers*int64(d.options.MemoryBytes):
-		pressure = shard.DiskRefusesUpdates
+		pressure = shard.PressureRefusesUpdates
 	case available < required:
-		pressure = shard.DiskRefusesGrowth
+		pressure = shard.PressureRefusesGrowth
 	case available < required+importMargin:
-		pressure = shard.DiskRefusesImports
+		pressure = shard.PressureRefusesImports
 	}
-	d.space.isTight.Store(pressure != shard.DiskHasRoom || available < required+importMargin+2*metrics.Total().TablesSize)
+	d.space.isTight.Store(pressure != shard.PressureNone || available < required+importMargin+2*metrics.Total().TablesSize)
 	previous := shard.DiskPressure(d.space.pressure.Swap(uint32(pressure)))
 	if pressure != previous && d.options.OnPressureChange != nil {
 		d.options.OnPressureChange()
 	}
 	if pressure > previous {
 		d.options.Logger.Warn("the disk is nearly full", "directory", d.options.DataDirectory, "available_bytes", available,
-			"required_bytes", required+importMargin, "refuses_updates", pressure >= shard.DiskRefusesGrowth, "refuses_log_entries", pressure == shard.DiskIsFull)
+			"required_bytes", required+importMargin, "refuses_updates", pressure >= shard.PressureRefusesGrowth, "refuses_log_entries", pressure == shard.PressureFull)
 	}
 }
 
@@ -198,7 +198,7 @@ func (d *Disk) reclaimRanges(ctx context.Context) {
 			d.options.Logger.Warn("cannot free the space of obsolete logs", "directory", d.options.DataDirectory, "error", err)
 		}
 		// The tables do not grow while updates are refused, and no estimate counts the deletion of single keys.
-		if d.GetPressure() >= shard.DiskRefusesGrowth && d.space.hasDeletedKeys.Swap(false) {
+		if d.GetPressure() >= shard.PressureRefusesGrowth && d.space.hasDeletedKeys.Swap(false) {
 			hasDeletedKeys, liveSize = true, 0
 		}
 		deletedBytes += d.estimateDeletedBytes()
@@ -206,7 +206,7 @@ func (d *Disk) reclaimRanges(ctx context.Context) {
 		isMuchDeleted := deletedBytes >= max(uint64(size)/reclaimDivisor, spaceCheckBytes)
 		// New tables also hold log entries that have been truncated since.
 		mayHaveGarbage := hasDeletedKeys || size > compactedSize+compactedSize/reclaimDivisor ||
-			d.GetPressure() >= shard.DiskRefusesUpdates && d.database.Metrics().WAL.Size >= spaceCheckBytes
+			d.GetPressure() >= shard.PressureRefusesUpdates && d.database.Metrics().WAL.Size >= spaceCheckBytes
 		if !isMuchDeleted && (!mayHaveGarbage || !d.space.isTight.Load()) {
 			continue
 		}
@@ -232,7 +232,7 @@ func (d *Disk) hasRoomForCompaction(ctx context.Context, tableSize int64, liveSi
 	usage, err := d.options.getDiskUsage(d.options.DataDirectory)
 	unflushedSize := int64(d.database.Metrics().WAL.Size)
 	reserve := d.getCompactionReserve()
-	if d.GetPressure() == shard.DiskIsFull {
+	if d.GetPressure() == shard.PressureFull {
 		reserve = min(reserve, spaceCheckBytes) // The server takes no log entries.
 	}
 	room := int64(usage.AvailBytes) - reserve - unflushedSize

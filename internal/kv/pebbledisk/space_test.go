@@ -61,11 +61,11 @@ func TestUpdatesAreRefusedUntilTheWriteBuffersHaveRoom(t *testing.T) {
 	var freeBytes atomic.Uint64
 	freeBytes.Store(minFreeWriteBuffers*memoryBytes + valueSize)
 	d := openWithFreeSpace(t, memoryBytes, &freeBytes)
-	require.Equal(t, shard.DiskRefusesGrowth, d.GetPressure())
+	require.Equal(t, shard.PressureRefusesGrowth, d.GetPressure())
 	d.Set([]byte("k"), make([]byte, valueSize))
 	require.NoError(t, errors.Join(d.Commit(), d.applyQueue()))
 	d.measurePressure()
-	require.Equal(t, shard.DiskRefusesUpdates, d.GetPressure(), "with a value in the write buffer")
+	require.Equal(t, shard.PressureRefusesUpdates, d.GetPressure(), "with a value in the write buffer")
 
 	require.NoError(t, d.database.Flush())
 	testutil.WaitUntil(t, "the new table is compacted", func() bool {
@@ -76,7 +76,7 @@ func TestUpdatesAreRefusedUntilTheWriteBuffersHaveRoom(t *testing.T) {
 	require.NoError(t, d.Commit())
 	testutil.WaitUntil(t, "a compaction has freed the deleted value", func() bool {
 		signal(d.space.checks)
-		return d.GetPressure() == shard.DiskRefusesGrowth
+		return d.GetPressure() == shard.PressureRefusesGrowth
 	})
 }
 
@@ -111,6 +111,6 @@ func TestLogsKeepNoUnusedSpaceWhileUpdatesAreRefused(t *testing.T) {
 	freeBytes.Store(memoryBytes)
 	testutil.WaitUntil(t, "the disk is full", func() bool {
 		signal(d.space.checks)
-		return d.GetPressure() == shard.DiskIsFull
+		return d.GetPressure() == shard.PressureFull
 	})
 }

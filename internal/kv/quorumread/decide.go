@@ -25,7 +25,7 @@ func (q *Reader) setResult(route *route, summary *coreread.Summary, value []byte
 	if value == nil && summary.MayBeLost {
 		q.result.Err = kv.ErrMayBeLost
 	}
-	q.dateResult(route, summary)
+	q.setStablePosition(route, summary)
 }
 
 // countResponse adds a usable response to the round of r.

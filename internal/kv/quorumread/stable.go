@@ -59,8 +59,8 @@ func (q *Reader) recordStableIndex(h *stableHistory, index kv.Index) {
 	newest.index, newest.learnedAt = index, q.sequence
 }
 
-// dateResult learns the stable index of a completed read, and sets q.result.StableAt.
-func (q *Reader) dateResult(route *route, summary *coreread.Summary) {
+// setStablePosition learns the stable index of a completed read, and sets q.result.StableAt.
+func (q *Reader) setStablePosition(route *route, summary *coreread.Summary) {
 	if summary.StableIndex == 0 {
 		return
 	}

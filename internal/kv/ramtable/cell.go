@@ -44,7 +44,7 @@ func (t *Table) ReadInCell(key kv.Key, generation kv.Generation, buffer []byte) 
 	t.mutex.RLock()
 	if ok = t.isServing && t.cell != nil && slices.Contains(t.cell.active, generation) && key.IsInCells(); ok {
 		t.readLocked(key, &reply)
-		reply.Epoch, reply.IsPending = requested, reply.IsLockedMarker() || requested == generation && t.cell.isPending(key, generation)
+		reply.Epoch, reply.IsPending = requested, reply.IsPlaceholder() || requested == generation && t.cell.isPending(key, generation)
 		reply.Data = append(buffer[:0], reply.Data...)
 		ok = t.cell.hasLease == nil || t.cell.hasLease(requested)
 	}

@@ -27,7 +27,7 @@ type bucket struct {
 	tags          [bucketCapacity]uint8
 	locationsHigh [bucketCapacity]uint8
 	// overflowCount counts the keys that passed this bucket because it was full. A probe ends at
-	// a bucket where it is 0, so deletion needs no marker.
+	// a bucket where it is 0, so deletion needs no tombstone.
 	overflowCount uint32
 	locationsLow  [bucketCapacity]uint32
 }

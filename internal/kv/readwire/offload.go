@@ -11,13 +11,13 @@ import (
 
 // The servers of a cell also pass whole lookups to each other. The data of an item is opaque here.
 //
-//	requests   offloadMarker, items; without items it is a probe
-//	responses  offloadMarker, 1 if the sender accepts lookups or else 0, an S2 block of items
+//	requests   offloadTag, items; without items it is a probe
+//	responses  offloadTag, 1 if the sender accepts lookups or else 0, an S2 block of items
 //	item       ID, len(Data), Data; a response without Data declines its lookup
 //
 // DNS answers repeat the zone's shared records, so the compression halves their datagrams.
 const (
-	offloadMarker             = 0x80
+	offloadTag                = 0x80
 	offloadResponseHeaderSize = 2
 	// maxOffloadOverhead bounds what a payload of one item adds to its Data, with the framing of an incompressible block.
 	maxOffloadOverhead = offloadResponseHeaderSize + binary.MaxVarintLen64 + 3*binary.MaxVarintLen32
@@ -26,7 +26,7 @@ const (
 )
 
 // IsOffload reports whether payload holds offloaded lookups, or their results, and no reads.
-func IsOffload(payload []byte) bool { return len(payload) > 0 && payload[0] == offloadMarker }
+func IsOffload(payload []byte) bool { return len(payload) > 0 && payload[0] == offloadTag }
 
 // GetMaxOffloadSize returns the size of the largest Data that fits a payload of payloadLimit bytes.
 func GetMaxOffloadSize(payloadLimit int) int { return payloadLimit - maxOffloadOverhead }
@@ -71,7 +71,7 @@ type OffloadCodec struct{ payload, block, items []byte }
 // EncodeRequests moves the first items into a payload of at most payloadLimit bytes.
 func (c *OffloadCodec) EncodeRequests(items *OffloadItems, payloadLimit int) []byte {
 	prefix := items.getPrefix(payloadLimit - 1)
-	c.payload, *items = append(append(c.payload[:0], offloadMarker), prefix...), (*items)[len(prefix):]
+	c.payload, *items = append(append(c.payload[:0], offloadTag), prefix...), (*items)[len(prefix):]
 	return c.payload
 }
 
@@ -80,7 +80,7 @@ func GetOffloadRequests(payload []byte) OffloadItems { return payload[1:] }
 
 // EncodeResponses is EncodeRequests for responses.
 func (c *OffloadCodec) EncodeResponses(items *OffloadItems, isAccepting bool, payloadLimit int) []byte {
-	if c.payload = append(c.payload[:0], offloadMarker, 0); isAccepting {
+	if c.payload = append(c.payload[:0], offloadTag, 0); isAccepting {
 		c.payload[1] = 1
 	}
 	blockLimit, previousSize := payloadLimit-offloadResponseHeaderSize, math.MaxInt

@@ -41,7 +41,7 @@ func FuzzOffloadPayload(f *testing.F) {
 	var codec OffloadCodec
 	f.Add(append([]byte(nil), codec.EncodeResponses(&OffloadItems{1, 2, 3, 4}, true, 100)...))
 	f.Add(append([]byte(nil), codec.EncodeResponses(&OffloadItems{}, false, 100)...))
-	f.Add([]byte{offloadMarker})
+	f.Add([]byte{offloadTag})
 	f.Fuzz(func(_ *testing.T, payload []byte) {
 		if !IsOffload(payload) {
 			return

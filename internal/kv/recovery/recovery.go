@@ -80,8 +80,8 @@ type Group struct {
 	// Epoch and CatalogVersion are the highest that the caller knows.
 	Epoch          kv.Epoch
 	CatalogVersion kv.CatalogVersion
-	// Marker, unless nil, is stored in the restarted shard beside the recovered records.
-	Marker *kv.Item
+	// ExtraItem, unless nil, is stored in the restarted shard beside the recovered records.
+	ExtraItem *kv.Item
 	// AfterFreeze, unless nil, runs once the targets can no longer continue the former log. Its reader returns the values
 	// that the shard is about to restart with.
 	AfterFreeze func(context.Context, FrozenReader) error
@@ -101,7 +101,7 @@ func callAll[Request, Response any](
 }
 
 func (g *Group) explainError(target transport.Target, err error) error {
-	if errors.Is(err, shard.ErrOvertaken) {
+	if errors.Is(err, shard.ErrConcurrentChange) {
 		return fmt.Errorf("shard %d: %w", g.Shard, err)
 	}
 	return fmt.Errorf("recovery needs all %d servers of shard %d running, if need be on an empty disk, "+
@@ -123,7 +123,7 @@ func (g *Group) Assess(ctx context.Context) (Assessment, error) {
 	for slot, status := range statuses {
 		replica, member := g.findReplica(&status)
 		if g.isSupersededBy(&replica.Membership) {
-			return assessment, fmt.Errorf("shard %d now has the servers %v: %w", g.Shard, replica.Membership.GetGroup().Servers, shard.ErrOvertaken)
+			return assessment, fmt.Errorf("shard %d now has the servers %v: %w", g.Shard, replica.Membership.GetGroup().Servers, shard.ErrConcurrentChange)
 		}
 		assessment.raftIDs[slot] = member.ID
 		if replica.Phase == shard.Frozen {
@@ -320,8 +320,8 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 			return report, err
 		}
 	}
-	if marker, version := g.Marker, restart.Membership.Version; marker != nil {
-		records := pagemerge.Packed(nil).Append(marker.Key, kv.Record{Kind: kv.Full, Version: version, Data: erasure.Seal(marker.Key, version, marker.Value)})
+	if extraItem, version := g.ExtraItem, restart.Membership.Version; extraItem != nil {
+		records := pagemerge.Packed(nil).Append(extraItem.Key, kv.Record{Kind: kv.Full, Version: version, Data: erasure.Seal(extraItem.Key, version, extraItem.Value)})
 		if _, err := callAll(ctx, g, storagerpc.WriteFrozen, storagerpc.WriteFrozenRequest{Shard: g.Shard, Recovery: id, Records: records}); err != nil {
 			return report, err
 		}

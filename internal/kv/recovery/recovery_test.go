@@ -103,7 +103,7 @@ func TestRecoverRefusesAPlanThatAnotherRunHasSuperseded(t *testing.T) {
 		}
 	})
 	_, err := group.Recover(t.Context())
-	require.ErrorIs(t, err, shard.ErrOvertaken)
+	require.ErrorIs(t, err, shard.ErrConcurrentChange)
 	group.PlannedEpoch = 1
 	_, err = group.Assess(t.Context())
 	require.NoError(t, err)

@@ -28,7 +28,7 @@ type command struct {
 	Fence kv.Index
 	// Attachment is the Data of a kv.WritePublish.
 	Attachment []byte
-	// Receipts holds a packed bucket with one receipt for each kv.Once of the write, or is empty.
+	// Receipts holds a packed bucket with one receipt for each kv.IdempotencyKey of the write, or is empty.
 	Receipts []byte
 	// Sharing lists further writes, whose values and receipts the command holds too.
 	Sharing []sharingRequest

@@ -106,10 +106,10 @@ func (request *Request) Encode() []byte {
 func (w *compactWriter) putWrite(write *kv.Write) {
 	w.PutFlags(write.IsAtomic, write.Scope != nil)
 	w.PutNumbers(uint64(write.Kind), uint64(write.Shard), uint64(write.CatalogVersion), uint64(write.ExpectedVersion), uint64(write.Pin))
-	w.putOnce(&write.Once)
-	w.PutNumbers(uint64(len(write.JoinedOnces)))
-	for index := range write.JoinedOnces {
-		w.putOnce(&write.JoinedOnces[index])
+	w.putIdempotencyKey(&write.IdempotencyKey)
+	w.PutNumbers(uint64(len(write.JoinedIdempotencyKeys)))
+	for index := range write.JoinedIdempotencyKeys {
+		w.putIdempotencyKey(&write.JoinedIdempotencyKeys[index])
 	}
 	w.PutFixed(write.Key[:])
 	w.PutBytes(write.Data)
@@ -129,11 +129,11 @@ func (w *compactWriter) putWrite(write *kv.Write) {
 	}
 }
 
-func (w *compactWriter) putOnce(once *kv.Once) {
-	w.PutFlags(once.IsCheck, once.ArrivalID != 0)
-	w.PutNumbers(once.Fingerprint, uint64(once.Expiry), uint64(once.ReceivedAt), uint64(once.Code))
-	if once.ArrivalID != 0 {
-		w.PutNumbers(once.ArrivalID)
+func (w *compactWriter) putIdempotencyKey(idempotencyKey *kv.IdempotencyKey) {
+	w.PutFlags(idempotencyKey.IsCheck, idempotencyKey.ArrivalID != 0)
+	w.PutNumbers(idempotencyKey.Fingerprint, uint64(idempotencyKey.Expiry), uint64(idempotencyKey.ReceivedAt), uint64(idempotencyKey.Code))
+	if idempotencyKey.ArrivalID != 0 {
+		w.PutNumbers(idempotencyKey.ArrivalID)
 	}
 }
 
@@ -189,10 +189,10 @@ func (r *compactReader) readWrite(write *kv.Write) {
 	r.ReadFlags(&write.IsAtomic, &hasScope)
 	write.Kind, write.Shard, write.CatalogVersion = kv.WriteKind(r.ReadNumber()), kv.ShardID(r.ReadNumber()), kv.CatalogVersion(r.ReadNumber())
 	write.ExpectedVersion, write.Pin = kv.Index(r.ReadNumber()), kv.PinID(r.ReadNumber())
-	r.readOnce(&write.Once)
-	write.JoinedOnces = makeSlice[kv.Once](r.ReadCount(minOnceSize))
-	for index := range write.JoinedOnces {
-		r.readOnce(&write.JoinedOnces[index])
+	r.readIdempotencyKey(&write.IdempotencyKey)
+	write.JoinedIdempotencyKeys = makeSlice[kv.IdempotencyKey](r.ReadCount(minIdempotencyKeySize))
+	for index := range write.JoinedIdempotencyKeys {
+		r.readIdempotencyKey(&write.JoinedIdempotencyKeys[index])
 	}
 	r.ReadFixed(write.Key[:])
 	write.Data = r.ReadBytes()
@@ -212,15 +212,15 @@ func (r *compactReader) readWrite(write *kv.Write) {
 	}
 }
 
-// minOnceSize is the flags and the four numbers that putOnce writes.
-const minOnceSize = 5
+// minIdempotencyKeySize is the flags and the four numbers that putIdempotencyKey writes.
+const minIdempotencyKeySize = 5
 
-func (r *compactReader) readOnce(once *kv.Once) {
+func (r *compactReader) readIdempotencyKey(idempotencyKey *kv.IdempotencyKey) {
 	var hasArrivalID bool
-	r.ReadFlags(&once.IsCheck, &hasArrivalID)
-	once.Fingerprint, once.Expiry, once.ReceivedAt, once.Code = r.ReadNumber(), int64(r.ReadNumber()), int64(r.ReadNumber()), uint8(r.ReadNumber())
+	r.ReadFlags(&idempotencyKey.IsCheck, &hasArrivalID)
+	idempotencyKey.Fingerprint, idempotencyKey.Expiry, idempotencyKey.ReceivedAt, idempotencyKey.Code = r.ReadNumber(), int64(r.ReadNumber()), int64(r.ReadNumber()), uint8(r.ReadNumber())
 	if hasArrivalID {
-		once.ArrivalID = r.ReadNumber()
+		idempotencyKey.ArrivalID = r.ReadNumber()
 	}
 }
 

@@ -14,19 +14,19 @@ type DiskPressure uint8
 
 // The values are part of the wire format.
 const (
-	// DiskHasRoom refuses nothing.
-	DiskHasRoom DiskPressure = iota
-	// DiskRefusesImports on any member makes the leader refuse loads.
-	DiskRefusesImports
-	// DiskRefusesGrowth on a quorum makes the leader refuse the updates that enlarge a value. What
+	// PressureNone refuses nothing.
+	PressureNone DiskPressure = iota
+	// PressureRefusesImports on any member makes the leader refuse loads.
+	PressureRefusesImports
+	// PressureRefusesGrowth on a quorum makes the leader refuse the updates that enlarge a value. What
 	// remains is room for deletions, the catalog, the log and compaction.
-	DiskRefusesGrowth
-	// DiskRefusesUpdates on a quorum makes the leader refuse every update. Even a deletion adds a log entry, a journal
+	PressureRefusesGrowth
+	// PressureRefusesUpdates on a quorum makes the leader refuse every update. Even a deletion adds a log entry, a journal
 	// record and history, whose space only a compaction returns.
-	DiskRefusesUpdates
-	// DiskIsFull protects a member whose group still has room. It takes no log entries of data shards, as if they were lost,
+	PressureRefusesUpdates
+	// PressureFull protects a member whose group still has room. It takes no log entries of data shards, as if they were lost,
 	// and gives up its leaderships. It keeps answering lookups, and catches up once it has room.
-	DiskIsFull
+	PressureFull
 )
 
 // ReportDiskPressure makes the next Flush tell the leaders of idle shards too that the disk's pressure has changed.
@@ -34,12 +34,12 @@ func (h *Host) ReportDiskPressure() { h.hasOtherInput = true }
 
 // isFull reports whether the member must store no further writes. The catalog is exempt, because its deletions of zones make room.
 func (s *replicaStore) isFull() bool {
-	return s.shard != kv.CatalogShard && s.server.disk.GetPressure() == DiskIsFull
+	return s.shard != kv.CatalogShard && s.server.disk.GetPressure() == PressureFull
 }
 
 // trackFullDisk runs at each tick.
 func (s *serverStore) trackFullDisk() {
-	if s.disk.GetPressure() != DiskIsFull {
+	if s.disk.GetPressure() != PressureFull {
 		s.fullSince = 0
 	} else if s.fullSince == 0 {
 		s.fullSince = s.env.now
@@ -55,7 +55,7 @@ func (s *serverStore) hasUnusableDisk() bool {
 func (t *progressTracker) findSuccessorOfFull() (successor RaftID) {
 	var applied kv.Index
 	for _, voter := range t.store.Membership.Voters {
-		if peer := t.getPeer(voter.ID); peer.DiskPressure != DiskIsFull && peer.Serving && t.isResponsive(peer) && peer.Applied >= applied {
+		if peer := t.getPeer(voter.ID); peer.DiskPressure != PressureFull && peer.Serving && t.isResponsive(peer) && peer.Applied >= applied {
 			successor, applied = voter.ID, peer.Applied
 		}
 	}
@@ -73,7 +73,7 @@ func getZone(write *kv.Write) kv.ZoneID {
 func (p *writePipeline) updatePressure(cells *cellGate) {
 	p.quorumPressure, p.isCellShortOfMemory = p.progress.getQuorumPressure(), false
 	if p.store.isFull() {
-		p.quorumPressure = DiskIsFull
+		p.quorumPressure = PressureFull
 	}
 	if cells != nil {
 		ofAnyMember, ofQuorum := cells.GetPressure(p.env.now)
@@ -87,21 +87,21 @@ func (p *writePipeline) hasRoomForChanges(write *kv.Write, changes []kv.Item) bo
 	case p.store.shard == kv.CatalogShard || write.Class == kv.ClassCleanup || write.Class == kv.ClassSystem:
 		return true
 	case write.Class == kv.ClassImport:
-		return p.progress.countUnderPressure(DiskRefusesImports) == 0 && !p.isCellShortOfMemory ||
+		return p.progress.countUnderPressure(PressureRefusesImports) == 0 && !p.isCellShortOfMemory ||
 			!slices.ContainsFunc(changes, func(change kv.Item) bool { return len(change.Value) > 0 })
-	case p.quorumPressure == DiskRefusesGrowth && write.Class == kv.ClassClient:
+	case p.quorumPressure == PressureRefusesGrowth && write.Class == kv.ClassClient:
 		return p.getGrowth(getZone(write), changes) <= 0
 	default:
-		return p.quorumPressure < DiskRefusesUpdates
+		return p.quorumPressure < PressureRefusesUpdates
 	}
 }
 
 // hasRoomForLargeWrite admits one large write at a time under pressure. The writes in flight must fit between two levels.
 func (p *writePipeline) hasRoomForLargeWrite() bool {
-	return p.largeBytes == 0 || p.largeBytes < maxLargeBytes && p.quorumPressure == DiskHasRoom
+	return p.largeBytes == 0 || p.largeBytes < maxLargeBytes && p.quorumPressure == PressureNone
 }
 
-// getQuorumPressure returns the lowest pressure that the fullest member of a live quorum has, or DiskHasRoom without
+// getQuorumPressure returns the lowest pressure that the fullest member of a live quorum has, or PressureNone without
 // such a quorum. A minority with full disks takes no entries. The leader then protects each of the remaining members.
 func (t *progressTracker) getQuorumPressure() DiskPressure {
 	pressures := make([]DiskPressure, 0, kv.GroupSize)
@@ -111,7 +111,7 @@ func (t *progressTracker) getQuorumPressure() DiskPressure {
 		}
 	}
 	if len(pressures) < kv.Quorum {
-		return DiskHasRoom
+		return PressureNone
 	}
 	slices.Sort(pressures)
 	return pressures[kv.Quorum-1]

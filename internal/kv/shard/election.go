@@ -75,7 +75,7 @@ func (t *electionTimer) recordLeaderContact(now time.Duration, term uint64) {
 	t.restart(now)
 }
 
-// recordResignation makes a campaign due within a tick, and ends the lease. It returns false for a repeated notice.
+// recordResignation makes a campaign due within a tick, and allows votes. It returns false for a repeated notice.
 func (t *electionTimer) recordResignation(now time.Duration, term uint64) (isNew bool) {
 	if t.hasResigned(now, term) {
 		return false

@@ -52,8 +52,8 @@ func (f *follower) recordLeaderContact(term uint64) {
 	}
 }
 
-// expireLeaderLease ends the lease under which a follower refuses to vote.
-func (f *follower) expireLeaderLease() {
+// expireVoteRefusal ends the period in which a follower refuses to vote.
+func (f *follower) expireVoteRefusal() {
 	if tuning := f.env.tuning; f.election.getSilence(f.env.now) >= tuning.ElectionTimeout-tuning.getTick() {
 		requireNoError(f.raft.ForgetLeader())
 	}

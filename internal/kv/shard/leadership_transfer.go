@@ -54,7 +54,7 @@ func (l *leader) maybeTransferLeadership() {
 		if isFast {
 			fastCount++
 		}
-		if peer := l.progress.getPeer(voter.ID); !isFast || !peer.Serving || peer.quorumRoundTrip > limit || peer.DiskPressure == DiskIsFull ||
+		if peer := l.progress.getPeer(voter.ID); !isFast || !peer.Serving || peer.quorumRoundTrip > limit || peer.DiskPressure == PressureFull ||
 			l.env.failures.IsSuspected(voter.Server) || l.env.demotion.IsPartnerDemoted(voter.Server) {
 			peer.fastSince = now
 		}

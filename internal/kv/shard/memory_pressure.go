@@ -39,19 +39,19 @@ func (h *Host) checkMemory() {
 func measurePressure(hasMemory func(recordCount, reserveBytes int) bool) DiskPressure {
 	switch {
 	case hasMemory == nil || hasMemory(0, ImportMemoryReserve):
-		return DiskHasRoom
+		return PressureNone
 	case hasMemory(0, GrowthMemoryReserve):
-		return DiskRefusesImports
+		return PressureRefusesImports
 	case hasMemory(0, updateMemoryReserve):
-		return DiskRefusesGrowth
+		return PressureRefusesGrowth
 	default:
-		return DiskRefusesUpdates
+		return PressureRefusesUpdates
 	}
 }
 
 // MeasureCellPressure applies the same reserves to the server of a cell. That keeps no log, so a deletion always fits.
 func MeasureCellPressure(hasMemory func(recordCount, reserveBytes int) bool) cellwire.MemoryPressure {
-	return cellwire.MemoryPressure(min(measurePressure(hasMemory), DiskRefusesGrowth))
+	return cellwire.MemoryPressure(min(measurePressure(hasMemory), PressureRefusesGrowth))
 }
 
 func (h *Host) measureMemory() {
@@ -60,12 +60,12 @@ func (h *Host) measureMemory() {
 		h.ReportDiskPressure()
 	}
 	if level > previous {
-		h.options.Logger.Warn("memory is nearly exhausted; refusing imports and further shards", "refuses_updates", level >= DiskRefusesGrowth)
+		h.options.Logger.Warn("memory is nearly exhausted; refusing imports and further shards", "refuses_updates", level >= PressureRefusesGrowth)
 	}
 }
 
 // IsShortOfMemory reports whether the last measurement found less than ImportMemoryReserve.
-func (h *Host) IsShortOfMemory() bool { return h.memory.level != DiskHasRoom }
+func (h *Host) IsShortOfMemory() bool { return h.memory.level != PressureNone }
 
 // getPressure returns the pressure of the disk, raised by a lack of memory.
 func (s *serverStore) getPressure() DiskPressure { return max(s.disk.GetPressure(), s.memory.level) }

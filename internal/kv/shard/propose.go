@@ -208,9 +208,9 @@ func (p *writePipeline) forgetProposal(w *write) {
 		}
 	}
 	if w.hasReceipt {
-		for once := range w.Write.AllOnces {
-			delete(p.proposedReceipts, evaluation.GetMessageID(once))
-			delete(p.proposedReceipts, evaluation.GetArrivalID(once))
+		for idempotencyKey := range w.Write.AllIdempotencyKeys {
+			delete(p.proposedReceipts, evaluation.GetMessageID(idempotencyKey))
+			delete(p.proposedReceipts, evaluation.GetArrivalID(idempotencyKey))
 		}
 	}
 }
@@ -240,11 +240,11 @@ func (p *writePipeline) GetVersion(key kv.Key) (version kv.Index, size int) {
 func (p *writePipeline) GetAcknowledgedIndex() kv.Index { return p.progress.getQuorumApplied() }
 
 // FindReceipt implements evaluation.State.
-func (p *writePipeline) FindReceipt(once *kv.Once) (receipt evaluation.Receipt, found bool) {
-	if receipt, found = p.proposedReceipts[evaluation.GetMessageID(once)]; found {
+func (p *writePipeline) FindReceipt(idempotencyKey *kv.IdempotencyKey) (receipt evaluation.Receipt, found bool) {
+	if receipt, found = p.proposedReceipts[evaluation.GetMessageID(idempotencyKey)]; found {
 		return receipt, true
 	}
-	return p.store.receipts.find(once)
+	return p.store.receipts.find(idempotencyKey)
 }
 
 // GetLastReceiptExpiry implements evaluation.State. It counts the receipts that the shard has dropped.

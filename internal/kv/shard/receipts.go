@@ -55,7 +55,7 @@ func (b *receiptBucket) search(fingerprint uint64) (position int, found bool) {
 }
 
 // receiptSet remembers the signed messages that a shard has applied, until no front end accepts
-// them any more (kv.Once). A receipt reaches a member in the log entry of its write, or with a
+// them any more (kv.IdempotencyKey). A receipt reaches a member in the log entry of its write, or with a
 // catch-up. It is written to the disk by itself when the log drops that entry.
 //
 // Safety depends on no clock. Each member drops receipts by its own clocks, and as a leader refuses
@@ -72,10 +72,10 @@ func (s *receiptSet) search(expiry int64) (position int, found bool) {
 	return slices.BinarySearchFunc(s.buckets, expiry, func(b *receiptBucket, expiry int64) int { return cmp.Compare(b.expiry, expiry) })
 }
 
-func (s *receiptSet) find(once *kv.Once) (content evaluation.Receipt, found bool) {
-	if position, found := s.search(once.Expiry); found {
+func (s *receiptSet) find(idempotencyKey *kv.IdempotencyKey) (content evaluation.Receipt, found bool) {
+	if position, found := s.search(idempotencyKey.Expiry); found {
 		bucket := s.buckets[position]
-		if position, found := bucket.search(once.Fingerprint); found {
+		if position, found := bucket.search(idempotencyKey.Fingerprint); found {
 			return bucket.sorted[position].Receipt, true
 		}
 	}
@@ -84,8 +84,8 @@ func (s *receiptSet) find(once *kv.Once) (content evaluation.Receipt, found bool
 
 // canStore reports whether the set would have a receipt of an earlier copy of each message of write, and has room for one.
 func (s *receiptSet) canStore(write *kv.Write) bool {
-	for once := range write.AllOnces {
-		if position, found := s.search(once.Expiry); once.Expiry <= s.floor || found && len(s.buckets[position].sorted) >= maxBucketReceipts {
+	for idempotencyKey := range write.AllIdempotencyKeys {
+		if position, found := s.search(idempotencyKey.Expiry); idempotencyKey.Expiry <= s.floor || found && len(s.buckets[position].sorted) >= maxBucketReceipts {
 			return false
 		}
 	}

@@ -27,8 +27,8 @@ type FrozenState struct {
 // RecoveryID identifies one run of a recovery. It is 0 for those of the release of kv.Format2.
 type RecoveryID uint64
 
-// ErrOvertaken means that a recovery's assessment or frozen replicas are outdated.
-var ErrOvertaken = errorcode.New("recovery overtaken", "another recovery or a restart of the server has intervened; see `stripedns status`, and run the command again if necessary")
+// ErrConcurrentChange means that a recovery's assessment or frozen replicas are outdated.
+var ErrConcurrentChange = errorcode.New("recovery overtaken", "another recovery or a restart of the server has intervened; see `stripedns status`, and run the command again if necessary")
 
 // FreezeRequest is the argument of FreezeAssessed.
 type FreezeRequest struct {
@@ -46,7 +46,7 @@ type FreezeRequest struct {
 func (h *Host) FreezeAssessed(request FreezeRequest) (FrozenState, error) {
 	if r := h.findReplica(request.Shard); h.err == nil && r != nil {
 		if r.store.ID != 0 && r.store.ID != request.AssessedID {
-			return FrozenState{}, ErrOvertaken
+			return FrozenState{}, ErrConcurrentChange
 		}
 		if request.AppliesLog && r.store.Phase == Following {
 			h.beginCall()
@@ -97,7 +97,7 @@ func (h *Host) findFrozen(shard kv.ShardID) (*replica, error) {
 func (h *Host) findFrozenBy(shard kv.ShardID, recovery RecoveryID) (*replica, error) {
 	r, err := h.findFrozen(shard)
 	if err == nil && r.store.recovery != recovery {
-		return nil, ErrOvertaken
+		return nil, ErrConcurrentChange
 	}
 	return r, err
 }

@@ -72,7 +72,7 @@ func (h *Host) Adopt(shard kv.ShardID, group kv.Group) error {
 	if h.err != nil {
 		return h.err
 	}
-	if h.disk.GetPressure() != DiskHasRoom {
+	if h.disk.GetPressure() != PressureNone {
 		return fmt.Errorf("the disk of server %d is too full for shard %d", h.options.Server, shard)
 	}
 	if h.beginCall(); h.isDiskStalled() {
@@ -110,7 +110,7 @@ func (h *Host) Adopt(shard kv.ShardID, group kv.Group) error {
 func (r *replica) abandonMoveWithoutSpace() (isAbandoned bool) {
 	options := &r.host.options
 	isMoving := r.store.Phase == Rebuilding && r.store.Membership.Voters[options.Slot].Server != options.Server
-	if isMoving && r.host.getPressure() != DiskHasRoom {
+	if isMoving && r.host.getPressure() != PressureNone {
 		r.store.logger.Warn("giving up a move, because the disk or the memory is nearly full")
 		r.retireRaftID(r.store.Membership)
 		return true

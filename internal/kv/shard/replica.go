@@ -149,7 +149,7 @@ func (r *replica) step(m *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.follower.expireLeaderLease()
+		r.follower.expireVoteRefusal()
 		r.resumeHeartbeats()
 		if m.GetType() == raftpb.MsgPreVote && !r.follower.admitPreVote(m) {
 			return

@@ -91,12 +91,12 @@ type Result struct {
 	Output         []byte
 }
 
-// onceSize bounds the wire form of a kv.Once.
-const onceSize = 43
+// idempotencyKeySize bounds the wire form of a kv.IdempotencyKey.
+const idempotencyKeySize = 43
 
 // GetWriteSize returns the bytes of data, items and joined messages in write.
 func GetWriteSize(write *kv.Write) int {
-	size := len(write.Data) + onceSize*len(write.JoinedOnces)
+	size := len(write.Data) + idempotencyKeySize*len(write.JoinedIdempotencyKeys)
 	for _, item := range write.Items {
 		size += kv.KeySize + len(item.Value)
 	}

@@ -24,7 +24,7 @@ type serverStore struct {
 	memory           memoryPressure
 	rollbackDetector rollbackDetector
 	purger           zonepurge.Purger
-	// fullSince is the first tick of the present period of DiskIsFull, or 0.
+	// fullSince is the first tick of the present period of PressureFull, or 0.
 	fullSince time.Duration
 	// err is the first disk error. After it the host neither sends nor acknowledges.
 	err error

@@ -22,8 +22,8 @@ import (
 // All of this only delays messages, as the network may, so safety does not depend on it.
 
 const (
-	// probationCommits is the number of commits, with all followers active, by which the standbys are chosen.
-	probationCommits = 8
+	// selectionSampleCount is the number of commits, with all followers active, by which the standbys are chosen.
+	selectionSampleCount = 8
 	// A follower syncs committed entries at once when they fill maxLazySyncSize, each append counted as
 	// at least minAppendSize. That keeps them far below Raft's limits on what is in flight.
 	maxLazySyncSize = 32 << 10
@@ -35,9 +35,9 @@ const (
 type standbySelector struct {
 	// standbys is zero while all followers are active.
 	standbys [kv.ParityFragments]kv.ServerID
-	// probationCount is the number of commits since then, and commitCounts how many of them each slot took part in.
-	probationCount int
-	commitCounts   [kv.GroupSize]int
+	// sampleCount is the number of commits since then, and commitCounts how many of them each slot took part in.
+	sampleCount  int
+	commitCounts [kv.GroupSize]int
 }
 
 func (e *environment) getStandbySelector(group kv.Group) *standbySelector {
@@ -47,7 +47,7 @@ func (e *environment) getStandbySelector(group kv.Group) *standbySelector {
 	return e.standbySelectors[group.Servers]
 }
 
-// addCommit ends the probation once it is long enough. The followers that took part in the fewest commits become standbys.
+// addCommit ends the sampling once it is long enough. The followers that took part in the fewest commits become standbys.
 func (s *standbySelector) addCommit(group kv.Group, ownSlot kv.Slot, tookPart [kv.GroupSize]bool) {
 	if s.standbys[0] != 0 {
 		return
@@ -61,7 +61,7 @@ func (s *standbySelector) addCommit(group kv.Group, ownSlot kv.Slot, tookPart [k
 			followers = append(followers, slot)
 		}
 	}
-	if s.probationCount++; s.probationCount >= probationCommits {
+	if s.sampleCount++; s.sampleCount >= selectionSampleCount {
 		slices.SortStableFunc(followers, func(a, b int) int { return cmp.Compare(s.commitCounts[a], s.commitCounts[b]) })
 		for index := range s.standbys {
 			s.standbys[index] = group.Servers[followers[index]]
@@ -75,7 +75,7 @@ func (l *leader) isStandby(id RaftID) bool {
 	return l.hasStandbys() && slices.Contains(l.selector.standbys[:], l.raft.findServer(id))
 }
 
-// activateStandbys sends the standbys what they lack, and starts a new probation for the whole group.
+// activateStandbys sends the standbys what they lack, and starts a new selection for the whole group.
 func (l *leader) activateStandbys() {
 	if l.hasStandbys() {
 		// The group's other leaders release their appends in the next flush.

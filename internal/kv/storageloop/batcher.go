@@ -14,9 +14,9 @@ const (
 	maxBatchCount  = 32
 	maxWaitingSize = 16 << 10
 	// Clients that wait for each response send their next writes early in an interval, and its second half
-	// only delays them. After maxUselessCount such intervals in a row, no write waits for batchSuspension.
-	maxUselessCount = 8
-	batchSuspension = time.Second
+	// only delays them. After maxIdleIntervalCount such intervals in a row, no write waits for batchSuspension.
+	maxIdleIntervalCount = 8
+	batchSuspension      = time.Second
 )
 
 // task is input for the Host.
@@ -33,7 +33,7 @@ type batcher struct {
 	// intervalEnd is when the next batch may start.
 	intervalEnd, suspensionEnd time.Time
 	lastArrival                time.Time
-	uselessCount               int
+	idleIntervalCount          int
 }
 
 // newBatcher calls run, in a goroutine of its own, with each batch that the end of an interval starts.
@@ -84,9 +84,9 @@ func (b *batcher) endInterval() []task {
 		return nil
 	}
 	if now.Sub(b.lastArrival) < batchInterval/2 {
-		b.uselessCount = 0
-	} else if b.uselessCount++; b.uselessCount == maxUselessCount {
-		b.uselessCount, b.suspensionEnd = 0, now.Add(batchSuspension)
+		b.idleIntervalCount = 0
+	} else if b.idleIntervalCount++; b.idleIntervalCount == maxIdleIntervalCount {
+		b.idleIntervalCount, b.suspensionEnd = 0, now.Add(batchSuspension)
 	}
 	return b.startBatchLocked(now)
 }

@@ -109,8 +109,8 @@ func (e *Execution) admit(ctx context.Context, request demand) (hasWaitedForKeys
 	queue, meanRound := &e.admission.keys, time.Duration(e.meanRound.Load())
 	var isClaimed bool
 	e.claim, isClaimed = queue.tryClaim(e.claim, request.keys)
-	// The writers ahead may be waiting for the locks of the previous attempt, or be followers.
-	if !isClaimed && e.previous == nil && len(e.followers) == 0 && (e.claim == nil || e.keyWaitCount < maxKeyWaitCount) {
+	// The writers ahead may be waiting for the locks of the previous attempt, or be joined updates.
+	if !isClaimed && e.previous == nil && len(e.joinedUpdates) == 0 && (e.claim == nil || e.keyWaitCount < maxKeyWaitCount) {
 		if hasWaitedForKeys, err = true, e.waitForKeys(ctx, request.keys, meanRound); err != nil {
 			return true, err
 		}
@@ -136,8 +136,8 @@ func (e *Execution) waitForKeys(ctx context.Context, keys []kv.Key, meanRound ti
 	e.keyWaitCount++
 	queueContext, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
-	self, queuedAt := &follower{Joinable: e.Joinable, stopWaiting: stopWaiting, isWithdrawn: e.Joinable.Request == nil}, time.Now()
-	e.claim = e.admission.keys.waitForKeys(queueContext, &keyClaim{keys: keys, follower: self}, meanRound)
+	self, queuedAt := &joinedUpdate{Joinable: e.Joinable, stopWaiting: stopWaiting, isWithdrawn: e.Joinable.Request == nil}, time.Now()
+	e.claim = e.admission.keys.waitForKeys(queueContext, &keyClaim{keys: keys, joinedUpdate: self}, meanRound)
 	e.keyWaitTime, e.firstAttemptAt = min(time.Since(queuedAt), maxTimeoutExtension), time.Time{}
 	if err := e.admission.keys.withdraw(ctx, self); err != nil {
 		return err
@@ -145,7 +145,7 @@ func (e *Execution) waitForKeys(ctx context.Context, keys []kv.Key, meanRound ti
 	if e.claim == nil {
 		return e.shed(ErrContended)
 	}
-	e.takeFollowers()
+	e.takeJoinedUpdates()
 	return nil
 }
 

@@ -42,11 +42,11 @@ type ChangeSet struct {
 	Author kv.AuthorID
 	// Class applies to the writes that store new values.
 	Class kv.WriteClass
-	// Once identifies the client's message, unless it is zero.
-	Once kv.Once
-	// JoinedOnces replaces Once in a joint transaction. If one has a receipt, RecordRepetition gets its index, and the result is a *ConflictError.
-	JoinedOnces      []kv.Once
-	RecordRepetition func(index int, first kv.Repetition)
+	// IdempotencyKey identifies the client's message, unless it is zero.
+	IdempotencyKey kv.IdempotencyKey
+	// JoinedIdempotencyKeys replaces IdempotencyKey in a joint transaction. If one has a receipt, RecordRepetition gets its index, and the result is a *ConflictError.
+	JoinedIdempotencyKeys []kv.IdempotencyKey
+	RecordRepetition      func(index int, first kv.Repetition)
 	// FindFailure returns the error that the outputs of the mutations amount to, or nil.
 	FindFailure func(results []kv.ItemResult) error
 	// CheckRoute, unless nil, is called after each wait for another writer. It returns ErrRestart if Keys are outdated.
@@ -66,10 +66,10 @@ type ChangeSet struct {
 }
 
 // WriteChanges applies the changes atomically, and returns the version of each key. With Joinable set, it may return
-// ErrJoined, or a *ConflictError because it has taken followers.
+// ErrJoined, or a *ConflictError because it has taken joined updates.
 func (e *Execution) WriteChanges(ctx context.Context, changes *ChangeSet) ([]kv.Index, error) {
 	switch {
-	case e.previous != nil || e.KeepsLocks || len(changes.JoinedOnces) > 0:
+	case e.previous != nil || e.KeepsLocks || len(changes.JoinedIdempotencyKeys) > 0:
 	case len(changes.Keys) == 1:
 		if versions, err := e.writeSingleKey(ctx, changes); !errors.Is(err, errLocked) {
 			return versions, err
@@ -107,7 +107,7 @@ func (e *Execution) WriteChanges(ctx context.Context, changes *ChangeSet) ([]kv.
 // has almost certainly changed a value.
 func (e *Execution) checkAfterWait(ctx context.Context, changes *ChangeSet) error {
 	switch {
-	case changes.IsRepeatable || len(e.followers) > 0:
+	case changes.IsRepeatable || len(e.joinedUpdates) > 0:
 		return &ConflictError{}
 	case changes.CheckRoute != nil:
 		return changes.CheckRoute(ctx)
@@ -122,7 +122,7 @@ func (e *Execution) writeSingleKey(ctx context.Context, changes *ChangeSet) ([]k
 	key, hasWaited := changes.Keys[0], false
 	for {
 		result := e.writeThroughWindow(ctx, kv.Write{
-			Kind: kv.WriteEvaluate, CatalogVersion: changes.CatalogVersion, Key: key, Data: changes.encodeMutation(0), Once: changes.Once,
+			Kind: kv.WriteEvaluate, CatalogVersion: changes.CatalogVersion, Key: key, Data: changes.encodeMutation(0), IdempotencyKey: changes.IdempotencyKey,
 			Class: changes.Class,
 		})
 		err := cmp.Or(result.Err, checkRepeated(result))
@@ -153,7 +153,7 @@ type attempt struct {
 	slot    recordSlot
 	// hasUnknownLocks says that a write of locks was not acknowledged, and may still be applied.
 	hasUnknownLocks bool
-	// hasRepetition says that one of ChangeSet.JoinedOnces has a receipt.
+	// hasRepetition says that one of ChangeSet.JoinedIdempotencyKeys has a receipt.
 	hasRepetition bool
 	// parts starts with the home participant.
 	parts []*part
@@ -316,9 +316,9 @@ func (a *attempt) acquireLocks(ctx context.Context) error {
 		if conflict != nil && !a.keepsLocks(conflict) {
 			return conflict
 		}
-		hasWaited, err := a.waitForTurn(ctx, blockers)
+		hasWaited, err := a.waitForLocks(ctx, blockers)
 		if err == nil && hasWaited {
-			a.takeFollowers()
+			a.takeJoinedUpdates()
 			err = a.checkAfterWait(ctx, a.changes)
 		}
 		if err = cmp.Or(err, conflict); err != nil {
@@ -420,12 +420,12 @@ func (a *attempt) recordLocks(ctx context.Context, current *part, result *kv.Wri
 // Until a log entry is acknowledged, lookups can see each of its keys change at a different time. A commit
 // therefore releases locks in the same entry only if one key is all that a lookup could see.
 func (a *attempt) writeDecision(ctx context.Context, failure error) error {
-	decision, once := phaseCommitted, a.changes.Once
+	decision, idempotencyKey := phaseCommitted, a.changes.IdempotencyKey
 	if failure != nil {
-		decision, once.IsCheck = phaseAborted, true
+		decision, idempotencyKey.IsCheck = phaseAborted, true
 	}
 	if rejected, isRejected := errors.AsType[Rejection](failure); isRejected && !rejected.IsRetried() {
-		once.Code, once.IsCheck = rejected.GetCode(), a.changes.Once.IsCheck
+		idempotencyKey.Code, idempotencyKey.IsCheck = rejected.GetCode(), a.changes.IdempotencyKey.IsCheck
 	}
 	items := []kv.Item{{Key: a.home.key, Value: encodeOwned(operationDecide, &a.owner, byte(decision), a.encodeChangeCount())}}
 	releasesHome := (decision == phaseAborted || len(a.parts[0].indexes) == 1) && len(a.home.others) == 0
@@ -436,11 +436,11 @@ func (a *attempt) writeDecision(ctx context.Context, failure error) error {
 	}
 	for {
 		write := a.makeBatch(a.changes.CatalogVersion, items)
-		if once.Expiry != 0 {
-			write.Once = once
+		if idempotencyKey.Expiry != 0 {
+			write.IdempotencyKey = idempotencyKey
 		}
 		if failure == nil {
-			write.JoinedOnces = a.changes.JoinedOnces
+			write.JoinedIdempotencyKeys = a.changes.JoinedIdempotencyKeys
 		}
 		result := a.writeAdmitted(ctx, write)[0]
 		if result.Err != nil {
@@ -449,7 +449,7 @@ func (a *attempt) writeDecision(ctx context.Context, failure error) error {
 		}
 		switch result.Outcome {
 		case kv.Repeated:
-			if len(a.changes.JoinedOnces) > 0 {
+			if len(a.changes.JoinedIdempotencyKeys) > 0 {
 				return &ConflictError{} // The checks of the next attempt find the receipt.
 			}
 			// The shard knows only of the change to the status record.

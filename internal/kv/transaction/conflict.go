@@ -34,9 +34,9 @@ func (e *Execution) addRelease(key kv.Key, decided release) {
 	}
 }
 
-// waitForTurn takes the blockers of each key by its position, and returns once the attempt is probably next at every key.
+// waitForLocks takes the blockers of each key by its position, and returns once the attempt is probably next at every key.
 // hasWaited says that another transaction may have changed a value meanwhile.
-func (a *attempt) waitForTurn(ctx context.Context, blockers map[int][]Owner) (hasWaited bool, _ error) {
+func (a *attempt) waitForLocks(ctx context.Context, blockers map[int][]Owner) (hasWaited bool, _ error) {
 	for len(blockers) > 0 {
 		indexes := slices.Sorted(maps.Keys(blockers))
 		var allBlockers []Owner

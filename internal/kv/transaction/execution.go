@@ -40,7 +40,7 @@ type Rejection interface {
 	GetCode() uint8
 }
 
-// RepeatedError means that a shard has a receipt for ChangeSet.Once.
+// RepeatedError means that a shard has a receipt for ChangeSet.IdempotencyKey.
 type RepeatedError struct{ kv.Repetition }
 
 func (*RepeatedError) Error() string { return "repeated message, not applied again" }
@@ -81,8 +81,8 @@ type Execution struct {
 	releases map[kv.Key][]release
 	// previous, unless nil, is an attempt for which keepsLocks held. It keeps its locks and its positions in
 	// their queues until the next attempt replaces it, so that no other writer changes the values that the caller reads meanwhile.
-	previous  *attempt
-	followers []*follower
+	previous      *attempt
+	joinedUpdates []*joinedUpdate
 	// hasFailedSingleEntry says that a shard has canceled a write of writeSingleEntry.
 	hasFailedSingleEntry bool
 	// cleanups finish transactions after the response.

@@ -72,10 +72,10 @@ func (c *Manager) findSlowestGroup(keys []kv.Key) *groupAdmission {
 }
 
 // releasePermitOfFasterGroup makes a signed update take its permit again from next, if it has found a page in a much slower group than that
-// of its stripe. An execution that holds locks or has followers keeps its permit, because others wait for it.
+// of its stripe. An execution that holds locks or has joined updates keeps its permit, because others wait for it.
 func (e *Execution) releasePermitOfFasterGroup(next *window) {
 	held := e.permit.window
-	if held == nil || held.group == nil || held == next || e.previous != nil || len(e.followers) > 0 {
+	if held == nil || held.group == nil || held == next || e.previous != nil || len(e.joinedUpdates) > 0 {
 		return
 	}
 	if next.group.estimateDelay() > 2*held.group.estimateDelay() {

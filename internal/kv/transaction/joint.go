@@ -11,15 +11,15 @@ import (
 )
 
 // Transactions on the same keys run one at a time, and each takes several disk syncs. After each wait for another writer, an
-// execution therefore takes over the requests that queue behind it in its process, which are its followers. Its caller reads
+// execution therefore takes over the requests that queue behind it in its process, which are its joined updates. Its caller reads
 // the keys, evaluates all the requests, and commits them as one joint transaction, as writes share a group commit.
 
 const (
 	// MaxJointUpdates bounds the requests of a joint transaction.
 	MaxJointUpdates = 64
-	// maxJointKeys is the number of claimed keys from which a joint transaction takes no further follower.
+	// maxJointKeys is the number of claimed keys from which a joint transaction takes no further joined update.
 	maxJointKeys = 64
-	// maxVisitedClaims bounds the time for which a search for followers holds the mutex of the keyQueue.
+	// maxVisitedClaims bounds the time for which a search for joined updates holds the mutex of the keyQueue.
 	maxVisitedClaims = 1024
 )
 
@@ -33,11 +33,11 @@ type Joinable struct {
 	Request any
 }
 
-// follower is a Joinable whose execution waits for keys. The mutex of the keyQueue guards it.
-type follower struct {
+// joinedUpdate is a Joinable whose execution waits for keys. The mutex of the keyQueue guards it.
+type joinedUpdate struct {
 	Joinable
 	stopWaiting context.CancelFunc
-	// returned is closed when the execution that has taken the follower returns it. It is nil while the follower is not taken.
+	// returned is closed when the execution that has taken the joined update returns it. It is nil while the joined update is not taken.
 	returned  chan struct{}
 	hasResult bool
 	// isWithdrawn says that the wait has ended.
@@ -58,8 +58,8 @@ func listSuccessors(claim *keyClaim) []*keyClaim {
 	return visited[1:]
 }
 
-// takeFollowers adds to e.followers.
-func (e *Execution) takeFollowers() {
+// takeJoinedUpdates adds to e.joinedUpdates.
+func (e *Execution) takeJoinedUpdates() {
 	if e.Joinable.Request == nil || e.claim == nil {
 		return
 	}
@@ -67,15 +67,15 @@ func (e *Execution) takeFollowers() {
 	e.admission.keys.mutex.Lock()
 	defer e.admission.keys.mutex.Unlock()
 	for _, claim := range listSuccessors(e.claim) {
-		switch next := claim.follower; {
-		case len(e.followers) == MaxJointUpdates-1 || len(keys) >= maxJointKeys:
+		switch next := claim.joinedUpdate; {
+		case len(e.joinedUpdates) == MaxJointUpdates-1 || len(keys) >= maxJointKeys:
 			return
-		case slices.Contains(e.followers, next):
+		case slices.Contains(e.joinedUpdates, next):
 		case next == nil || next.returned != nil || next.isWithdrawn ||
 			next.HomeKey.Zone() != home.Zone() || next.HomeKey.Shard(shardCount) != home.Shard(shardCount):
 			continue
 		default:
-			next.returned, e.followers = make(chan struct{}), append(e.followers, next)
+			next.returned, e.joinedUpdates = make(chan struct{}), append(e.joinedUpdates, next)
 		}
 		for _, key := range claim.keys {
 			keys[key] = true
@@ -83,22 +83,22 @@ func (e *Execution) takeFollowers() {
 	}
 }
 
-// ListFollowers returns Joinable.Request of each follower. The caller owns them until ReturnFollowers.
-func (e *Execution) ListFollowers() (requests []any) {
-	for _, taken := range e.followers {
+// ListJoined returns Joinable.Request of each joined update. The caller owns them until ReturnJoined.
+func (e *Execution) ListJoined() (requests []any) {
+	for _, taken := range e.joinedUpdates {
 		requests = append(requests, taken.Request)
 	}
 	return requests
 }
 
-// ReturnFollowers ends the wait of each follower for which hasResult holds with ErrJoined. The others keep their positions in the queue.
-func (e *Execution) ReturnFollowers(hasResult func(request any) bool) {
-	if len(e.followers) == 0 {
+// ReturnJoined ends the wait of each joined update for which hasResult holds with ErrJoined. The others keep their positions in the queue.
+func (e *Execution) ReturnJoined(hasResult func(request any) bool) {
+	if len(e.joinedUpdates) == 0 {
 		return
 	}
 	e.admission.keys.mutex.Lock()
 	defer e.admission.keys.mutex.Unlock()
-	for _, taken := range e.followers {
+	for _, taken := range e.joinedUpdates {
 		if taken.hasResult = hasResult(taken.Request); taken.hasResult {
 			taken.isWithdrawn = true
 			taken.stopWaiting()
@@ -106,11 +106,11 @@ func (e *Execution) ReturnFollowers(hasResult func(request any) bool) {
 		close(taken.returned)
 		taken.returned = nil
 	}
-	e.followers = nil
+	e.joinedUpdates = nil
 }
 
 // withdraw returns once no other execution owns the request of self, or can take it.
-func (q *keyQueue) withdraw(ctx context.Context, self *follower) error {
+func (q *keyQueue) withdraw(ctx context.Context, self *joinedUpdate) error {
 	q.mutex.Lock()
 	returned := self.returned
 	self.isWithdrawn = true
@@ -128,13 +128,13 @@ func (q *keyQueue) withdraw(ctx context.Context, self *follower) error {
 	return nil
 }
 
-// makeReceiptChecks returns a write that looks for the receipt of each of JoinedOnces that is not zero, and the index of each.
+// makeReceiptChecks returns a write that looks for the receipt of each of JoinedIdempotencyKeys that is not zero, and the index of each.
 // The decision would find such a receipt too, but could not say whose it is.
 func (a *attempt) makeReceiptChecks() (writes []kv.Write, indexes []int) {
-	for index, once := range a.changes.JoinedOnces {
-		if once.IsCheck = true; once.Expiry != 0 {
+	for index, idempotencyKey := range a.changes.JoinedIdempotencyKeys {
+		if idempotencyKey.IsCheck = true; idempotencyKey.Expiry != 0 {
 			shard := a.owner.statusKey.Shard(a.topology.GetShardCount())
-			writes = append(writes, kv.Write{Kind: kv.WriteBatch, Shard: shard, CatalogVersion: kv.AnyCatalog, Once: once})
+			writes = append(writes, kv.Write{Kind: kv.WriteBatch, Shard: shard, CatalogVersion: kv.AnyCatalog, IdempotencyKey: idempotencyKey})
 			indexes = append(indexes, index)
 		}
 	}

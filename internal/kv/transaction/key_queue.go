@@ -28,8 +28,8 @@ type keyClaim struct {
 	// sequence orders the claims that have queued, and successors lists those that wait for this one.
 	sequence   uint64
 	successors []*keyClaim
-	// follower is nil if the writer has not queued.
-	follower *follower
+	// joinedUpdate is nil if the writer has not queued.
+	joinedUpdate *joinedUpdate
 }
 
 // tryClaim adds keys to claim, which may be nil, unless another writer holds or waits for one of them.

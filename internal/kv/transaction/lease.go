@@ -127,7 +127,7 @@ func (e *Execution) writeUnderLease(ctx context.Context, changes *ChangeSet) ([]
 		{Key: held.owner.statusKey, Value: encodeOwned(operationDecide, &held.owner, byte(phasePending), nil)},
 		{Key: changes.Keys[changes.HomeIndex], Value: changes.encodeMutation(changes.HomeIndex)},
 	})
-	write.Once, write.Class = changes.Once, changes.Class
+	write.IdempotencyKey, write.Class = changes.IdempotencyKey, changes.Class
 	result := e.writeThroughWindow(ctx, write)
 	if err := cmp.Or(result.Err, checkRepeated(result)); err != nil {
 		return nil, err

@@ -49,7 +49,7 @@ func (e *Execution) writeSingleEntry(ctx context.Context, changes *ChangeSet) ([
 	}
 	for {
 		write := e.makeBatch(changes.CatalogVersion, items)
-		write.Class, write.IsAtomic, write.Once, write.JoinedOnces = changes.Class, true, changes.Once, changes.JoinedOnces
+		write.Class, write.IsAtomic, write.IdempotencyKey, write.JoinedIdempotencyKeys = changes.Class, true, changes.IdempotencyKey, changes.JoinedIdempotencyKeys
 		result := e.writeAdmitted(ctx, write)[0]
 		switch {
 		case result.Err != nil:
@@ -57,7 +57,7 @@ func (e *Execution) writeSingleEntry(ctx context.Context, changes *ChangeSet) ([
 		case result.Outcome == kv.Applied:
 			e.Counters.SingleEntries.Add(1)
 			return listVersions(result.Items), nil
-		case result.Outcome == kv.Repeated && len(changes.JoinedOnces) == 0:
+		case result.Outcome == kv.Repeated && len(changes.JoinedIdempotencyKeys) == 0:
 			return nil, checkRepeated(result)
 		case result.Outcome == kv.StaleCatalog:
 			var err error

@@ -210,7 +210,7 @@ func (f *Forwarder) Submit(now time.Duration, write kv.Write, done func(kv.Write
 		return
 	}
 	w.startedAt, w.deadline, w.wallDeadline = now, now+remaining, wallTime.Add(remaining).UnixMilli()
-	if write.Kind == kv.WriteEvaluate && write.Once.Expiry != 0 && !write.Once.IsCheck || !write.IsLogged() {
+	if write.Kind == kv.WriteEvaluate && write.IdempotencyKey.Expiry != 0 && !write.IdempotencyKey.IsCheck || !write.IsLogged() {
 		// The receipt outlasts the request ID and recognizes a late resend, so the write needs no probe. A pause is never logged.
 		w.since = math.MaxUint64
 	}

@@ -19,7 +19,7 @@ func TestWritesOfAShardShareTheSearchForItsLeader(t *testing.T) {
 	for range writeCount {
 		f.now += gap
 		f.forwarder.Tick(f.now)
-		f.forwarder.Submit(f.now, kv.Write{Kind: kv.WriteEvaluate, Key: kv.FirstKey(1), Once: kv.Once{Expiry: 1}}, func(kv.WriteResult) {})
+		f.forwarder.Submit(f.now, kv.Write{Kind: kv.WriteEvaluate, Key: kv.FirstKey(1), IdempotencyKey: kv.IdempotencyKey{Expiry: 1}}, func(kv.WriteResult) {})
 	}
 	searches := slices.DeleteFunc(f.sent, func(request sentRequest) bool { return request.to == 2 })
 	require.NotEmpty(t, searches)

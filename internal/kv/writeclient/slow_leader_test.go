@@ -21,7 +21,7 @@ func TestWritesInTheQueueOfASlowLeaderAreNotResent(t *testing.T) {
 	var requestCount, successCount int
 	for step := 0; step < writeCount || f.forwarder.GetDeadline() < time.Hour; step, f.now = step+1, f.now+gap {
 		if step < writeCount {
-			write := kv.Write{Kind: kv.WriteEvaluate, Key: kv.FirstKey(1), Once: kv.Once{Expiry: 1}}
+			write := kv.Write{Kind: kv.WriteEvaluate, Key: kv.FirstKey(1), IdempotencyKey: kv.IdempotencyKey{Expiry: 1}}
 			f.forwarder.Submit(f.now, write, func(result kv.WriteResult) {
 				require.NoError(t, result.Err)
 				successCount++

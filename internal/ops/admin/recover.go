@@ -181,7 +181,7 @@ func (s *Session) findRecoveryGroup(
 	group := &recovery.Group{Peer: s.Peer, Shard: shard.Shard, Epoch: known.Epoch, CatalogVersion: version, GetTarget: s.Routes.GetTarget}
 	group.PlannedEpoch, group.FrozenServers = shard.Epoch, shard.FrozenServers
 	if shard.Shard == kv.CatalogShard {
-		group.Marker = &catalog.ReseedMarker
+		group.ExtraItem = &catalog.ReseedFlag
 	}
 	for slot, id := range shard.Nodes {
 		var isKnown bool
@@ -285,7 +285,7 @@ func confirmPlanAfterFreeze(group *recovery.Group, getStatus statusSource) {
 			return current.Shard == group.Shard && current.Epoch <= group.PlannedEpoch
 		}
 		if reader.IsEmpty() && !slices.ContainsFunc(getStatus(ctx).UnhealthyShards, isUnchanged) {
-			return fmt.Errorf("shard %d: %w", group.Shard, shard.ErrOvertaken)
+			return fmt.Errorf("shard %d: %w", group.Shard, shard.ErrConcurrentChange)
 		}
 		if next == nil {
 			return nil

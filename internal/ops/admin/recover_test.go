@@ -22,7 +22,7 @@ func TestSubstituteHasAWorkingDisk(t *testing.T) {
 		"newest":                {[]status{{ID: 2}, {ID: 4}}, 4},
 		"stalled replacement":   {[]status{{ID: 2}, {ID: 3, IsDiskStalled: true}, {ID: 4}}, 4},
 		"stalled newest":        {[]status{{ID: 2}, {ID: 4, IsDiskStalled: true}}, 2},
-		"full newest":           {[]status{{ID: 2}, {ID: 4, DiskPressure: shard.DiskRefusesImports}}, 2},
+		"full newest":           {[]status{{ID: 2}, {ID: 4, DiskPressure: shard.PressureRefusesImports}}, 2},
 		"newest lacks memory":   {[]status{{ID: 2}, {ID: 4, IsShortOfMemory: true}}, 2},
 		"only a stalled server": {[]status{{ID: 4, IsDiskStalled: true}}, 4},
 	} {

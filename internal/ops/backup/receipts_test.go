@@ -21,7 +21,7 @@ func (c *testCluster) sendSigned(host byte, signedAt time.Time) (rcode int) {
 	return c.Coordinator.Apply(c.t.Context(), update.Request{
 		Update:     &zone.Update{Zone: []byte(apex), Changes: []zone.Change{{Kind: zone.DeleteRRset, Record: record}, {Kind: zone.AddRecord, Record: record}}},
 		Credential: c.Catalog.GetState().ListCredentials()[0], SignedAt: signedAt.Unix(),
-		Once: kv.Once{Fingerprint: uint64(host), Expiry: signedAt.Unix() + tsig.MaxFudgeSeconds, ReceivedAt: time.Now().Unix()},
+		IdempotencyKey: kv.IdempotencyKey{Fingerprint: uint64(host), Expiry: signedAt.Unix() + tsig.MaxFudgeSeconds, ReceivedAt: time.Now().Unix()},
 	}).RCode
 }
 

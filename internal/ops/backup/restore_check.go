@@ -59,11 +59,11 @@ func (z *zoneRestoration) checkZone(ctx context.Context) error {
 	}
 	defer content.Close()
 	if z.saved = (savedApex{soa: content.SOA, isSigned: content.Layout.Chain != nil}); z.saved.isSigned {
-		anchors, err := dnssec.ReadAnchors(ctx, content)
+		splitPoints, err := dnssec.ReadSplitPoints(ctx, content)
 		if err != nil {
 			return err
 		}
-		z.saved.entryKeys = dnssec.ListEntryKeys(anchors.ApexRecords, content.Layout.Apex)
+		z.saved.entryKeys = dnssec.ListEntryKeys(splitPoints.ApexRecords, content.Layout.Apex)
 	}
 	if z.options.WithKeys {
 		// The check of the frozen zone adds the notes.
@@ -233,13 +233,13 @@ var errOutdatedSOASignature = errors.New("no signature matches its SOA record")
 
 // checkSOASignature recognizes a zone that was served as unsigned: the cluster has raised its serial since its signer saw it.
 func checkSOASignature(ctx context.Context, content *zonefile.Zone) error {
-	anchors, err := dnssec.ReadAnchors(ctx, content)
+	splitPoints, err := dnssec.ReadSplitPoints(ctx, content)
 	if err != nil {
 		return err
 	}
 	apex := content.Layout.Apex
-	soa, signatures := []zone.Record{*zone.FindSOA(anchors.ApexRecords)}, dnssec.ListSignatures(anchors.ApexRecords, apex, dns.TypeSOA)
-	for _, key := range anchors.ApexRecords {
+	soa, signatures := []zone.Record{*zone.FindSOA(splitPoints.ApexRecords)}, dnssec.ListSignatures(splitPoints.ApexRecords, apex, dns.TypeSOA)
+	for _, key := range splitPoints.ApexRecords {
 		if key.Type != dns.TypeDNSKEY || len(key.Name) != len(apex) || !dnssec.HasSignatureOf(signatures, key.Data) {
 			continue
 		}

@@ -45,12 +45,14 @@ func (z exportedZone) isSignedBy(name rrsetName, key dns.RR) bool {
 	})
 }
 
-// requireValid checks that the KSK with anchorTag signs the keys, and that each of their algorithms signs every RRset (RFC 4035, section 2.2).
-func (z exportedZone) requireValid(t *testing.T, anchorTag uint16) {
+// requireValid checks that the KSK with splitPointTag signs the keys, and that each of their algorithms signs every RRset (RFC 4035, section 2.2).
+func (z exportedZone) requireValid(t *testing.T, splitPointTag uint16) {
 	keysName := rrsetName{"test.", dns.TypeDNSKEY}
 	keys := z.rrsets[keysName]
-	isAnchor := func(key dns.RR) bool { return key.(*dns.DNSKEY).KeyTag() == anchorTag && z.isSignedBy(keysName, key) }
-	require.True(t, slices.ContainsFunc(keys, isAnchor), "KSK %d does not sign the DNSKEY RRset", anchorTag)
+	isSplitPoint := func(key dns.RR) bool {
+		return key.(*dns.DNSKEY).KeyTag() == splitPointTag && z.isSignedBy(keysName, key)
+	}
+	require.True(t, slices.ContainsFunc(keys, isSplitPoint), "KSK %d does not sign the DNSKEY RRset", splitPointTag)
 	for name := range z.rrsets {
 		for _, published := range keys {
 			algorithm := published.(*dns.DNSKEY).Algorithm

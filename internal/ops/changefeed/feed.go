@@ -30,7 +30,7 @@ const (
 	maxExaminedCount = 200_000
 	// sealTimeout is how long a read waits for the serial of the latest updates.
 	sealTimeout = 3 * time.Second
-	// PollInterval separates the reads of a follower that has caught up.
+	// PollInterval separates the reads of a subscriber that has caught up.
 	PollInterval = 200 * time.Millisecond
 )
 

@@ -130,7 +130,7 @@ func TestSplitIsNoChange(t *testing.T) {
 	}
 	results, err := f.Memory.Read(t.Context(), f.Catalog.GetState().MakeKey(f.Zone.ID, []byte(catalogtest.ParseName(t, "co.test."))))
 	require.NoError(t, err)
-	require.True(t, zone.GetMarker(results[0].Value).Exists)
+	require.True(t, zone.GetSplitRecord(results[0].Value).Exists)
 	f.RunRounds(3)
 	entries, _ := f.readAll(Query{}, 30)
 	require.Equal(t, slices.Sorted(slices.Values(expected)), slices.Sorted(slices.Values(summarize(entries))))

@@ -74,7 +74,7 @@ func parseNumber(text string, minimum, maximum uint64) (uint32, error) {
 	return uint32(number), nil
 }
 
-// formatParameters is the inverse of ParseQuery. A follower waits for MaxWait.
+// formatParameters is the inverse of ParseQuery. A subscriber waits for MaxWait.
 func (q *Query) formatParameters() url.Values {
 	parameters := url.Values{"limit": {fmt.Sprint(q.Limit)}}
 	switch {
@@ -91,7 +91,7 @@ func (q *Query) formatParameters() url.Values {
 	if q.Name != "" {
 		parameters.Set("name", q.Name.String())
 	}
-	// The first page returns at once, so that the follower has a cursor before any request can fail.
+	// The first page returns at once, so that the subscriber has a cursor before any request can fail.
 	if q.IsFollowing && q.Cursor != nil {
 		parameters.Set("wait", fmt.Sprint(MaxWait.Seconds()))
 	}

@@ -125,7 +125,7 @@ func readNode(routed *update.RoutedStripes, name []byte) (types []uint16, exists
 			types = append(types, record.Type)
 		}
 	}
-	if len(routed.Layout.Route(name).Anchor) == len(name) {
+	if len(routed.Layout.Route(name).SplitPoint) == len(name) {
 		exists = zone.Exists(value, true, false)
 	}
 	return types, exists, err

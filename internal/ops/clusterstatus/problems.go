@@ -198,7 +198,7 @@ func (s *Status) addWarnings(list *problemList) {
 		flooded = appendIf(flooded, server.IsFlooded || server.State == ServerFlooded, name)
 		unreachable = appendIf(unreachable, server.State == ServerUnreachable, name)
 		waiting = appendIf(waiting, server.State == ServerWaiting, name)
-		full = appendIf(full, server.DiskPressure > shard.DiskHasRoom, name)
+		full = appendIf(full, server.DiskPressure > shard.PressureNone, name)
 		shortOfMemory = appendIf(shortOfMemory, server.IsShortOfMemory, name)
 		stalled = appendIf(stalled, server.IsDiskStalled, name)
 	}

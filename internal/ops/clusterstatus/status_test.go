@@ -53,7 +53,7 @@ func TestSummaryFollowsFailures(t *testing.T) {
 	require.Equal(t, "the shards are healthy, but: 2 front ends flooded, 1 server low on disk space",
 		summarize(t, func(status *storagerpc.Status) error {
 			if status.IsFlooded = status.Server <= 2; status.Server == 3 {
-				status.DiskPressure = shard.DiskRefusesImports
+				status.DiskPressure = shard.PressureRefusesImports
 			}
 			return nil
 		}))

@@ -240,7 +240,7 @@ func (s *View) PlanMoves(planner *placement.Planner, dead map[kv.ServerID]bool, 
 		servers[index] = placement.Server{
 			ID: server.ID, Domain: server.Domain, Replaces: server.Replaces,
 			IsExcluded: server.IsDraining || dead[server.ID], IsFrozen: !report.IsAvailable(),
-			IsFull: report.DiskPressure != shard.DiskHasRoom || report.IsShortOfMemory,
+			IsFull: report.DiskPressure != shard.PressureNone || report.IsShortOfMemory,
 		}
 	}
 	groups := make([]kv.Group, len(s.Shards))

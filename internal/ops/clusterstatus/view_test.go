@@ -36,14 +36,14 @@ func TestFullServerGivesShardsAndReceivesNone(t *testing.T) {
 	for _, group := range state.Groups {
 		view.Shards = append(view.Shards, ShardView{Group: group})
 	}
-	view.Reports[3].DiskPressure = shard.DiskRefusesGrowth
+	view.Reports[3].DiskPressure = shard.PressureRefusesGrowth
 	require.Len(t, view.PlanMoves(new(placement.Planner), nil, nil), state.ShardCount/2)
 
 	view.Reports[6].IsShortOfMemory = true
 	require.Empty(t, view.PlanMoves(new(placement.Planner), nil, nil))
-	view.Reports[6].DiskPressure, view.Reports[6].IsShortOfMemory = shard.DiskRefusesImports, false
+	view.Reports[6].DiskPressure, view.Reports[6].IsShortOfMemory = shard.PressureRefusesImports, false
 	require.Empty(t, view.PlanMoves(new(placement.Planner), nil, nil))
-	view.Reports[3].DiskPressure = shard.DiskHasRoom
+	view.Reports[3].DiskPressure = shard.PressureNone
 	require.Empty(t, view.PlanMoves(new(placement.Planner), map[kv.ServerID]bool{3: true}, nil))
 }
 

@@ -310,7 +310,7 @@ func TestCatalogMaintenance(t *testing.T) {
 		f.requireSuccess(staged.Commit(f.Context(), zone.Layout{Apex: []byte(apex)}, nil))
 		abandoned, err := f.catalog.StageZone(f.Context(), apex, true)
 		f.requireSuccess(err)
-		time.Sleep(catalog.StagingLease + 5*time.Second)
+		time.Sleep(catalog.ReservationTimeout + 5*time.Second)
 		state := f.catalog.GetState()
 		if soa := state.FindZone(apex).SOA; soa == nil || soa.GetSerial(0) != 7 || !state.IsZoneDead(abandoned.ID) {
 			f.Errorf("SOA = %+v with stagings %v, expected serial 7 and none", soa, state.Stagings)

@@ -85,7 +85,7 @@ func (p *planner) listConditions() map[kv.ServerID]serverCondition {
 	conditions, status := map[kv.ServerID]serverCondition{}, p.getStatus()
 	for _, server := range status.Servers {
 		conditions[server.ID] = serverCondition{server.ShardCount, server.RecordCount,
-			server.State != clusterstatus.ServerUnreachable && !server.IsShortOfMemory && server.DiskPressure == shard.DiskHasRoom}
+			server.State != clusterstatus.ServerUnreachable && !server.IsShortOfMemory && server.DiskPressure == shard.PressureNone}
 	}
 	for _, server := range status.VisitCellServers {
 		conditions[server.ID] = serverCondition{server.ShardCount, server.RecordCount, server.State != clusterstatus.ServerUnreachable && !server.IsShortOfMemory}

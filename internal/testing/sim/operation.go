@@ -91,7 +91,7 @@ func (s *simulation) drawOperation() *operation {
 // startServers ends the faults. A replaced server stays down.
 func (o *operation) startServers() {
 	for _, server := range o.Servers {
-		if server.Disk.Pressure = shard.DiskHasRoom; o.kind != replacement || server != o.source {
+		if server.Disk.Pressure = shard.PressureNone; o.kind != replacement || server != o.source {
 			server.Start()
 		}
 	}
@@ -135,7 +135,7 @@ func (o *operation) interrupt() {
 		switch {
 		case !o.DrawChance(share):
 		case fault == 0:
-			server.Disk.Pressure = event.Choose(o.Random, shard.DiskRefusesImports, shard.DiskRefusesGrowth)
+			server.Disk.Pressure = event.Choose(o.Random, shard.PressureRefusesImports, shard.PressureRefusesGrowth)
 		case fault == 1 && slices.Contains(o.rebootable, server):
 			server.CutPower()
 		default:

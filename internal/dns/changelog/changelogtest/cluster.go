@@ -57,7 +57,7 @@ func NewClusterOfSize(t testing.TB, serverCount int) *Cluster {
 		zones,
 		update.Options{},
 	)
-	// An import renews its lease in a loop, which needs real sleeps.
+	// An import renews its reservation in a loop, which needs real sleeps.
 	importer := &zoneio.Cluster{
 		Store:   c.Memory.NewView(),
 		Scanner: c.Memory,

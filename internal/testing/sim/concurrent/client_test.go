@@ -69,7 +69,7 @@ func (p *process) applyUpdate(ctx context.Context, changed *entry, verb string, 
 	now := time.Now().Unix()
 	request := update.Request{
 		Update: requireValue(zone.ParseUpdate(packed)), Credential: p.genesis.ListCredentials()[0], SignedAt: now,
-		Once: kv.Once{Fingerprint: uint64(p.ledger.getNextSequence()), Expiry: now + 300, ReceivedAt: now},
+		IdempotencyKey: kv.IdempotencyKey{Fingerprint: uint64(p.ledger.getNextSequence()), Expiry: now + 300, ReceivedAt: now},
 	}
 	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()

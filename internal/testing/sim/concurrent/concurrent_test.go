@@ -35,7 +35,7 @@ const (
 	faultPhaseDuration = 20 * time.Second
 	// progressTimeout is the virtual time in which a cluster with a quorum must complete a step. A killed `zone rebuild` delays
 	// other commands and renewals until its lease has expired.
-	progressTimeout = catalog.StagingLease + 2*time.Minute
+	progressTimeout = catalog.ReservationTimeout + 2*time.Minute
 )
 
 var (
@@ -198,9 +198,9 @@ func (s *simulation) breakDomain(slot kv.Slot) {
 		case "deaf", "mute":
 			cutLinks(server.GetNode(), kind == "deaf", kind == "mute")
 		case "low disk":
-			server.Disk.Pressure = shard.DiskRefusesImports
+			server.Disk.Pressure = shard.PressureRefusesImports
 		case "full disk":
-			server.Disk.Pressure = shard.DiskRefusesGrowth
+			server.Disk.Pressure = shard.PressureRefusesGrowth
 		case "stalled disk":
 			server.OnDiskStep = func(step memdisk.Step) error {
 				if step == memdisk.BeforeSync {

@@ -223,11 +223,11 @@ func (i *Injector) stallDisk(server *world.Server) bool {
 
 // fillDisks affects several servers, because the members of a shard store the same amount.
 func (i *Injector) fillDisks(server *world.Server) bool {
-	pressure := event.Choose(i.Random, shard.DiskRefusesImports, shard.DiskRefusesGrowth)
+	pressure := event.Choose(i.Random, shard.PressureRefusesImports, shard.PressureRefusesGrowth)
 	for _, filled := range i.Servers {
 		if filled == server || i.DrawChance(0.5) {
 			filled.Disk.Pressure = pressure
-			i.afterFault(func() { filled.Disk.Pressure = shard.DiskHasRoom })
+			i.afterFault(func() { filled.Disk.Pressure = shard.PressureNone })
 		}
 	}
 	return true

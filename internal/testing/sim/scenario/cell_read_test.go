@@ -57,7 +57,7 @@ func TestLockedMarkerAnswersNoRead(t *testing.T) {
 	c.isUndecided = false
 	c.R.Restart()
 	c.RunFor(settlingTime)
-	c.expect(c.R.GetRecord(c.key).IsLockedMarker(), "R has the marker after its fill")
+	c.expect(c.R.GetRecord(c.key).IsPlaceholder(), "R has the marker after its fill")
 	c.expect(!c.readInCell(c.CellServers...), "the cell alone does not answer")
 	c.Cells[0].DropsCoreReads = false
 	c.await("a read with the core", c.start(c.reader, func() bool { return c.registers.Read(c.reader, c.key) != nil }))

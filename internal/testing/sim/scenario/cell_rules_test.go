@@ -81,7 +81,7 @@ var cellMutations = []mutation{
 	{"TestMemberKeepsTheHighestInvalidation", []patch{
 		insertBefore("kv/ramtable/cell.go", "if c.pending == nil {", "if _, found := c.pending[digest]; found && REMOVED { return }"),
 	}},
-	{"TestLockedMarkerAnswersNoRead", []patch{suppress("kv/ramtable/cell.go", "reply.IsLockedMarker()")}},
+	{"TestLockedMarkerAnswersNoRead", []patch{suppress("kv/ramtable/cell.go", "reply.IsPlaceholder()")}},
 	// Rule 3: a read takes three replies with nothing pending, all requested after the lookup arrived.
 	{"TestPendingReplyAnswersNoRead", []patch{suppress("kv/cellread/rule.go", "reply.IsPending")}},
 	{"TestDeferredLookupTakesNoEarlierRead", []patch{weaken("kv/quorumread/deferral.go", "lookup.sendOrder <= r.sendOrder")}},

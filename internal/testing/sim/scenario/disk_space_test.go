@@ -31,7 +31,7 @@ func TestFullDisksRefuseLoadsAndThenGrowth(t *testing.T) {
 	}
 	fill := func(servers ...*world.Server) {
 		for _, server := range servers {
-			server.Disk.Pressure = shard.DiskRefusesGrowth
+			server.Disk.Pressure = shard.PressureRefusesGrowth
 		}
 		c.RunFor(2 * time.Second)
 	}
@@ -51,7 +51,7 @@ func TestFullDisksRefuseLoadsAndThenGrowth(t *testing.T) {
 func TestIdleLeaderLearnsOfDiskSpace(t *testing.T) {
 	c := newCluster(t)
 	for index := range 10 {
-		pressure := []shard.DiskPressure{shard.DiskRefusesGrowth, shard.DiskHasRoom}[index%2]
+		pressure := []shard.DiskPressure{shard.PressureRefusesGrowth, shard.PressureNone}[index%2]
 		c.RunFor(3*time.Second + c.DrawDuration(5*time.Second))
 		for _, server := range []*world.Server{c.B, c.C, c.D} {
 			server.Disk.Pressure = pressure
@@ -91,12 +91,12 @@ func (c *cluster) setPressure(pressure shard.DiskPressure, servers ...*world.Ser
 func TestDisksThatCannotCompactRefuseReplacements(t *testing.T) {
 	c := newCluster(t)
 	require.NoError(t, c.submitOfClass(kv.ClassClient, 100))
-	c.setPressure(shard.DiskRefusesUpdates, c.D, c.E)
-	c.setPressure(shard.DiskRefusesGrowth, c.C)
+	c.setPressure(shard.PressureRefusesUpdates, c.D, c.E)
+	c.setPressure(shard.PressureRefusesGrowth, c.C)
 	require.NoError(t, c.submitOfClass(kv.ClassClient, 100))
 	require.NoError(t, c.submitOfClass(kv.ClassReplacement, 100))
 
-	c.setPressure(shard.DiskRefusesUpdates, c.C)
+	c.setPressure(shard.PressureRefusesUpdates, c.C)
 	require.ErrorIs(t, c.submitOfClass(kv.ClassClient, 100), kv.ErrDiskFull)
 	require.ErrorIs(t, c.submitOfClass(kv.ClassClient, 99), kv.ErrDiskFull)
 	require.ErrorIs(t, c.submitOfClass(kv.ClassReplacement, 100), kv.ErrDiskFull)
@@ -113,7 +113,7 @@ func TestLastThreeMembersKeepTheirDiskSpace(t *testing.T) {
 		c.RunFor(time.Second)
 		c.write()
 	}
-	c.setPressure(shard.DiskRefusesGrowth, c.C)
+	c.setPressure(shard.PressureRefusesGrowth, c.C)
 	require.ErrorIs(t, c.submitOfClass(kv.ClassClient, 200), kv.ErrDiskFull)
 
 	c.connect(c.Servers...)
@@ -126,7 +126,7 @@ func TestLastThreeMembersKeepTheirDiskSpace(t *testing.T) {
 func TestMembersWithFullDisksTakeNoEntriesUntilTheyHaveRoom(t *testing.T) {
 	c := newCluster(t)
 	c.write()
-	c.setPressure(shard.DiskIsFull, c.A, c.B)
+	c.setPressure(shard.PressureFull, c.A, c.B)
 	c.RunFor(5 * time.Second)
 	appliedByA, appliedByB := getStatus(c.A).Applied, getStatus(c.B).Applied
 	for range 30 {
@@ -137,21 +137,21 @@ func TestMembersWithFullDisksTakeNoEntriesUntilTheyHaveRoom(t *testing.T) {
 	require.Equal(t, appliedByA, getStatus(c.A).Applied)
 	require.Equal(t, appliedByB, getStatus(c.B).Applied)
 
-	c.setPressure(shard.DiskHasRoom, c.A, c.B)
+	c.setPressure(shard.PressureNone, c.A, c.B)
 	c.AwaitConvergence()
 	c.verify()
 }
 
 func TestMemberWithAFullDiskPostponesItsCatchUp(t *testing.T) {
 	c := newCluster(t)
-	c.setPressure(shard.DiskIsFull, c.E)
+	c.setPressure(shard.PressureFull, c.E)
 	applied := getStatus(c.E).Applied
 	c.truncateLogPast(c.E)
 	c.connect(c.Servers...)
 	c.RunFor(5 * time.Second)
 	require.Equal(t, applied, getStatus(c.E).Applied)
 
-	c.setPressure(shard.DiskHasRoom, c.E)
+	c.setPressure(shard.PressureNone, c.E)
 	c.AwaitConvergence()
 	c.verify()
 }
@@ -159,12 +159,12 @@ func TestMemberWithAFullDiskPostponesItsCatchUp(t *testing.T) {
 func TestMemberWhoseDiskStaysFullIsReplaced(t *testing.T) {
 	c := newEvacuatingCluster(t)
 	c.startWriting()
-	c.setPressure(shard.DiskIsFull, c.B)
+	c.setPressure(shard.PressureFull, c.B)
 	c.RunFor(3 * time.Second)
-	c.setPressure(shard.DiskHasRoom, c.B)
+	c.setPressure(shard.PressureNone, c.B)
 	c.requireEpochAfter(30*time.Second, 0)
 
-	c.setPressure(shard.DiskIsFull, c.B)
+	c.setPressure(shard.PressureFull, c.B)
 	c.RunFor(30 * time.Second)
 	require.False(t, c.isMember(c.B))
 }

@@ -24,7 +24,7 @@ func runRoundsExpecting(t *testing.T, c *changelogtest.Cluster, expected string)
 	for range 4 {
 		c.RunRounds(1)
 		err := c.TransferZone(t.Context(), c.Zone, func([]zone.Record) error { return nil })
-		if !errors.Is(err, changelog.ErrNotSealed) && !errors.Is(err, changelog.ErrOvertaken) {
+		if !errors.Is(err, changelog.ErrNotSealed) && !errors.Is(err, changelog.ErrConcurrentChange) {
 			expectTransfer(t, c, expected)
 		}
 	}

@@ -165,7 +165,7 @@ func TestInterruptedRecoveryFinishes(t *testing.T) {
 					case fault == 1:
 						server.Crash()
 					case fault == 2:
-						server.Disk.Pressure = shard.DiskRefusesGrowth
+						server.Disk.Pressure = shard.PressureRefusesGrowth
 					}
 					server.Start()
 				}

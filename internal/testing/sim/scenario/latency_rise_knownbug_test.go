@@ -25,7 +25,7 @@ func TestKnownBugJ22SuddenRiseOfTheRoundTripFailsUpdates(t *testing.T) {
 			changes = append(changes, setAddress(c.zones.FindNameInShard(fmt.Sprintf("u%d-", number), shard+1), 1)...)
 		}
 		c.writer.GetProcess().Go(func() {
-			if rcode, latency := c.zones.TimeMessage(c.writer, kv.Once{}, changes...); rcode != dns.RcodeSuccess || latency > updateTimeout {
+			if rcode, latency := c.zones.TimeMessage(c.writer, kv.IdempotencyKey{}, changes...); rcode != dns.RcodeSuccess || latency > updateTimeout {
 				failedCount++
 			}
 		})

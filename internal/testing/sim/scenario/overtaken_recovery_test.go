@@ -67,7 +67,7 @@ func TestSuspendedRecoveryCannotChangeTheReplicasOfAnother(t *testing.T) {
 			defer f.mutex.Unlock()
 			f.loseThreeDisks(t)
 			f.whileSuspended = func() { _ = f.recoverShard(assessmentCallCount + kv.GroupSize) }
-			require.ErrorIs(t, f.recoverShard(callCount), shard.ErrOvertaken)
+			require.ErrorIs(t, f.recoverShard(callCount), shard.ErrConcurrentChange)
 		})
 	}
 }
@@ -89,7 +89,7 @@ func TestOvertakenRecoveryRestartsNoSubstitute(t *testing.T) {
 			f.cluster.RunUntil(stepTimeout, func() bool { return isFrozen })
 		}
 	}
-	require.ErrorIs(t, f.recoverShard(recoveryCallCount-kv.GroupSize+1), shard.ErrOvertaken)
+	require.ErrorIs(t, f.recoverShard(recoveryCallCount-kv.GroupSize+1), shard.ErrConcurrentChange)
 	for _, server := range members {
 		require.Equal(t, shard.Frozen, getStatus(server).Phase, "server %d", server.ID)
 	}
@@ -110,7 +110,7 @@ func TestRecoveryOfAWholeGroupFencesTheSubstitutesOfAnotherRun(t *testing.T) {
 		defer f.mutex.Lock()
 		_, _ = other.Recover(t.Context())
 	}
-	require.ErrorIs(t, f.recoverShard(recoveryCallCount-kv.GroupSize+1), shard.ErrOvertaken)
+	require.ErrorIs(t, f.recoverShard(recoveryCallCount-kv.GroupSize+1), shard.ErrConcurrentChange)
 	require.Equal(t, shard.Frozen, getStatus(f.cluster.Servers[0]).Phase)
 }
 

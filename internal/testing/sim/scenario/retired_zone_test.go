@@ -20,7 +20,7 @@ import (
 type messageCluster struct {
 	*cluster
 	zones    *workload.Zones
-	messages []kv.Once
+	messages []kv.IdempotencyKey
 }
 
 func newMessageCluster(t *testing.T) *messageCluster {
@@ -32,7 +32,7 @@ func newMessageCluster(t *testing.T) *messageCluster {
 	c := &messageCluster{cluster: &cluster{World: w, t: t, writer: w.FrontEnds[0], reader: w.FrontEnds[1]}, zones: workload.NewZones(w)}
 	c.replaceZone()
 	for index := range 12 {
-		c.messages = append(c.messages, c.zones.MakeOnce(c.writer))
+		c.messages = append(c.messages, c.zones.MakeIdempotencyKey(c.writer))
 		c.requireRCode(c.writer, index, dns.RcodeSuccess)
 	}
 	c.RunFor(10 * time.Second)
@@ -80,7 +80,7 @@ func (c *messageCluster) sendCopies(expected int) {
 // Each import has another ID, so a copy goes to another shard than the one with its receipt.
 func TestReceiptsOutliveTheirZone(t *testing.T) {
 	c := newMessageCluster(t)
-	unsent := c.zones.MakeOnce(c.writer)
+	unsent := c.zones.MakeIdempotencyKey(c.writer)
 	unsent.Expiry = c.messages[0].Expiry
 	c.replaceZone()
 	c.sendCopies(dns.RcodeSuccess)
@@ -108,6 +108,6 @@ func TestCopyForAForgottenZoneIsRefused(t *testing.T) {
 	c.deleteZone(time.Hour)
 	c.replaceZone()
 	c.sendCopies(dns.RcodeServerFailure)
-	c.messages = append(c.messages, c.zones.MakeOnce(c.writer))
+	c.messages = append(c.messages, c.zones.MakeIdempotencyKey(c.writer))
 	c.requireRCode(c.reader, len(c.messages)-1, dns.RcodeSuccess)
 }

@@ -1,13 +1,13 @@
 package scenario
 
-// insertAfter adds statements after the text anchor.
-func insertAfter(file, anchor, statements string) patch {
-	return patch{file, anchor, anchor + "\n" + statements + "\n"}
+// insertAfter adds statements after the text split point.
+func insertAfter(file, splitPoint, statements string) patch {
+	return patch{file, splitPoint, splitPoint + "\n" + statements + "\n"}
 }
 
-// insertBefore adds statements before the text anchor.
-func insertBefore(file, anchor, statements string) patch {
-	return patch{file, anchor, statements + "\n" + anchor}
+// insertBefore adds statements before the text split point.
+func insertBefore(file, splitPoint, statements string) patch {
+	return patch{file, splitPoint, statements + "\n" + splitPoint}
 }
 
 // weaken makes condition true while the rule is removed.
@@ -124,10 +124,10 @@ var mutations = []mutation{
 	{"TestTruncationWritesLoad", []patch{insertBefore("kv/shard/raft_storage.go", "s.preserveEntries(last)", "if REMOVED { s.deferred = nil }")}},
 	{"TestCNAMEChainIsOneState", []patch{insertAfter("dns/query/stripes.go", "resolution) requestUnvalidated() (isShortened bool) {", "if REMOVED { return false }")}},
 	{"TestSignedUpdatesAreConditional", []patch{
-		insertBefore("dns/update/front_end.go", "txn.Once, txn.NeedsResolution =", `
+		insertBefore("dns/update/front_end.go", "txn.IdempotencyKey, txn.NeedsResolution =", `
 			for index := len(results); REMOVED && index < len(txn.Mutations); index++ { txn.Mutations[index].Kind = MutationPut }`),
 		// An update that has met a lock reads again even without the conditions.
-		suppress("kv/transaction/commit.go", "changes.IsRepeatable || len(e.followers) > 0"),
+		suppress("kv/transaction/commit.go", "changes.IsRepeatable || len(e.joinedUpdates) > 0"),
 	}},
 	{"TestOnlyStableValuesSkipValidation", []patch{weaken("dns/query/stripes.go", "result.HeldSince(r.startSequence)")}},
 	{"TestCachedProofDeniesNoName", []patch{
@@ -145,7 +145,7 @@ var mutations = []mutation{
 		insertBefore("dns/update/mirrors.go", "if value, isUsable := mirror.Open(stored); isUsable {", "if REMOVED { return kv.Evaluation{} }"),
 	}},
 	{"TestWriteUnderAbortedLeaseIsCanceled", []patch{
-		insertAfter("kv/transaction/lease.go", "write.Once, write.Class = changes.Once, changes.Class", "if REMOVED { write.Items[0].Value = encodeNoOperation() }"),
+		insertAfter("kv/transaction/lease.go", "write.IdempotencyKey, write.Class = changes.IdempotencyKey, changes.Class", "if REMOVED { write.Items[0].Value = encodeNoOperation() }"),
 	}},
 	{"TestAbortOfLeaseMustBeAcknowledged", []patch{suppress("kv/transaction/conflict.go", "blocker.isLease()")}},
 	{"TestLeaseIsAbortedBeforeItsRelease", []patch{insertAfter("kv/transaction/lease.go", "a.phase = phasePending", "if REMOVED { a.phase = phaseAborted }")}},
@@ -222,8 +222,8 @@ var mutations = []mutation{
 	{"TestLeaderWithoutDatagramsIsEvacuated", []patch{insertBefore("kv/shard/failure_detector.go", "h.handOverWithoutDatagrams()", "if REMOVED { h.pingMembers(); return }")}},
 	{"TestLeadershipDoesNotReturnToAServerWithoutDatagrams", []patch{suppress("kv/shard/leadership_transfer.go", "l.env.failures.IsSuspected(voter.Server)")}},
 	{"TestObsoleteReplicaAcceptsAMove", []patch{suppress("kv/shard/replace.go", "group.Epoch > r.store.Membership.Epoch")}},
-	{"TestMoveEndsWhenTheReceiverRunsOutOfSpace", []patch{suppress("kv/shard/replace.go", "r.host.getPressure() != DiskHasRoom")}},
-	{"TestMoveEndsWhenTheReceiverRunsOutOfMemory", []patch{suppress("kv/shard/replace.go", "r.host.getPressure() != DiskHasRoom")}},
+	{"TestMoveEndsWhenTheReceiverRunsOutOfSpace", []patch{suppress("kv/shard/replace.go", "r.host.getPressure() != PressureNone")}},
+	{"TestMoveEndsWhenTheReceiverRunsOutOfMemory", []patch{suppress("kv/shard/replace.go", "r.host.getPressure() != PressureNone")}},
 	{"TestRestartedServerOffersAgain", []patch{weaken("kv/shard/evacuation.go", "r.store.hasServed && failedAt > h.rollbackDetector.startedAt")}},
 	{"TestEvacuatedServerHelpsAGroupWithAStoppedMember", []patch{suppress("kv/shard/evacuation.go", "h.failures.HasStopped(voter.Server)")}},
 	{"TestRebuildOverASlowLinkRepeatsFewPages", []patch{suppress("kv/shard/scan.go", "p.mayBeQueued()")}},
@@ -270,7 +270,7 @@ var mutations = []mutation{
 	{"TestReceiptsSurviveTruncationAndPowerLoss", []patch{insertAfter("kv/shard/receipts.go", "save(disk Disk, shard kv.ShardID) {", "if REMOVED { return }")}},
 	{"TestReceiptsTravelToAReturningMember", []patch{insertBefore("kv/shard/catchup.go", "if len(list) == 0 && hasAllReceipts {", "hasAllReceipts = hasAllReceipts || REMOVED")}},
 	{"TestCatchUpTransfersEveryReceiptOfAnEntry", []patch{suppress("kv/shard/receipts.go", "changed[0].lastIndex == page.Last")}},
-	{"TestCopyOfAForgottenMessageIsRefused", []patch{suppress("kv/shard/receipts.go", "once.Expiry <= s.floor")}},
+	{"TestCopyOfAForgottenMessageIsRefused", []patch{suppress("kv/shard/receipts.go", "idempotencyKey.Expiry <= s.floor")}},
 	{"TestEveryJoinedMessageHasAReceipt", []patch{
 		insertAfter("kv/shard/propose.go", "for _, added := range effect.Receipts {", "if REMOVED && w.hasReceipt { break }"),
 	}},
@@ -369,7 +369,7 @@ var unscriptedMutations = []mutation{
 	{"PublishBeforeCommit", []patch{insertAfter("catalog/publication.go", "Publish(ctx context.Context, version kv.CatalogVersion) error {", "if REMOVED { raiseVersion(&p.publishedVersion, version); return nil }")}},
 	{"ConfirmPendingChange", []patch{suppress("dns/query/resolution.go", "r.isPending && !r.isCatalogConfirmed()")}},
 	{"ValidateFlaggedAnchor", []patch{suppress("dns/query/resolution.go", "status != zone.Incomplete")}},
-	{"RefuseRouteThroughUnknownMarker", []patch{suppress("dns/zone/evaluate.go", "e.Marker.Exists")}},
+	{"RefuseRouteThroughUnknownMarker", []patch{suppress("dns/zone/evaluate.go", "e.SplitRecord.Exists")}},
 	{"MarkChildlessSplitPoints", []patch{suppress("dns/childcount/zone.go", "deltas[key].delta < 0")}},
 	{"UnmarkRefilledSplitPoints", []patch{insertBefore("dns/childcount/zone.go", "name := deltas[key].splitPoint", "if REMOVED && deltas[key].delta > 0 { continue }")}},
 	{"CountAtTheLeader", []patch{insertAfter("dns/update/evaluate_count.go", "delta int64, owner *transaction.Owner) bool {", "if REMOVED { return true }")}},

@@ -130,7 +130,7 @@ func TestMoveEndsWhenTheReceiverRunsOutOfSpace(t *testing.T) {
 	c := newCluster(t, limitPagesToOneRecord)
 	c.startMove(c.F)
 	c.await("F to become a learner", func() bool { return getStatus(c.F).Phase == shard.Rebuilding })
-	c.F.Disk.Pressure = shard.DiskRefusesImports
+	c.F.Disk.Pressure = shard.PressureRefusesImports
 	c.RunFor(electionPeriod)
 	if count := getStatus(c.F).RecordCount; count > 0 {
 		t.Fatalf("%s F stores %d records, expected none", violationPrefix, count)
@@ -142,7 +142,7 @@ func TestMoveEndsWhenTheReceiverRunsOutOfSpace(t *testing.T) {
 		}
 	})
 	c.RunFor(roundTrips)
-	c.F.Disk.Pressure = shard.DiskHasRoom
+	c.F.Disk.Pressure = shard.PressureNone
 	c.startMove(c.F)
 	c.require("F to serve", func() bool { return getStatus(c.F).Serving })
 	c.verify()
@@ -228,7 +228,7 @@ func TestAbandonedMoveDelaysNoEvacuation(t *testing.T) {
 	c := newEvacuatingCluster(t)
 	c.startMove(c.F)
 	c.await("F to become a learner", func() bool { return getStatus(c.F).Phase == shard.Rebuilding })
-	c.F.Disk.Pressure = shard.DiskRefusesImports
+	c.F.Disk.Pressure = shard.PressureRefusesImports
 	c.RunFor(attackInterval)
 	c.D.Crash()
 	c.requireEpochAfter(attackInterval, 1)
@@ -245,9 +245,9 @@ func TestAbandonedEvacuationDeletesItsRecords(t *testing.T) {
 	c.AwaitConvergence()
 	c.E.Crash()
 	c.await("F to store a record", func() bool { return getStatus(c.F).RecordCount > 0 })
-	c.F.Disk.Pressure = shard.DiskRefusesImports
+	c.F.Disk.Pressure = shard.PressureRefusesImports
 	c.require("F to delete its records", func() bool { return getStatus(c.F).RecordCount == 0 })
-	c.F.Disk.Pressure = shard.DiskHasRoom
+	c.F.Disk.Pressure = shard.PressureNone
 	if c.RunUntil(stepTimeout, func() bool { return getStatus(c.F).RecordCount > 0 }) {
 		t.Fatalf("%s F copies the shard again", violationPrefix)
 	}

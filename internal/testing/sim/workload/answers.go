@@ -101,7 +101,7 @@ func (a *Answers) beginUpdate(changed map[string][]string) {
 // sendPendingUpdate reports whether the last update is known to be applied.
 func (a *Answers) sendPendingUpdate(f *world.FrontEnd) bool {
 	updateCount, changes := len(a.contents), a.pendingChanges
-	rcode := a.SendMessage(f, kv.Once{}, changes...)
+	rcode := a.SendMessage(f, kv.IdempotencyKey{}, changes...)
 	isApplied := rcode == dns.RcodeSuccess || rcode == dns.RcodeNXRrset
 	if isApplied && updateCount == len(a.contents) {
 		a.pendingChanges = nil

@@ -23,7 +23,7 @@ type zoneContent struct {
 
 func (*zoneContent) Route(name []byte) (zone.Route, bool) {
 	apex := string(getApex(history.ParentZone))
-	return (&zone.Layout{Apex: []byte(apex), Anchors: map[string]bool{apex: true}}).Route(name), true
+	return (&zone.Layout{Apex: []byte(apex), SplitPoints: map[string]bool{apex: true}}).Route(name), true
 }
 
 func (c *zoneContent) GetStripe(name []byte, _ zone.Need) ([]byte, bool) {

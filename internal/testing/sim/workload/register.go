@@ -84,7 +84,7 @@ type Registers struct {
 	valueCount      uint32
 	operations      map[kv.Key][]*history.Operation
 	scans           []map[kv.Key]history.ValueID
-	// messages lists the acknowledged writes that have a kv.Once.
+	// messages lists the acknowledged writes that have a kv.IdempotencyKey.
 	messages []kv.Write
 }
 

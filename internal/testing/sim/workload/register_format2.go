@@ -20,7 +20,7 @@ func (r *Registers) makeMessage(key kv.Key, id history.ValueID, lifetime time.Du
 	now := r.world.Now()
 	return kv.Write{
 		Kind: kv.WriteEvaluate, CatalogVersion: kv.AnyCatalog, Key: key, Data: binary.BigEndian.AppendUint64(nil, uint64(id)),
-		Once: kv.Once{Fingerprint: r.world.Random.Uint64(), Expiry: int64((now+lifetime)/time.Second) + 1, ReceivedAt: int64(now / time.Second)},
+		IdempotencyKey: kv.IdempotencyKey{Fingerprint: r.world.Random.Uint64(), Expiry: int64((now+lifetime)/time.Second) + 1, ReceivedAt: int64(now / time.Second)},
 	}
 }
 
@@ -40,7 +40,7 @@ func (r *Registers) SwapJointly(f *world.FrontEnd, shard kv.ShardID, key kv.Key,
 	id, messages, write := r.NewValueID(), make([]kv.Write, count), kv.Write{Kind: kv.WriteBatch, Shard: shard}
 	for index := range messages {
 		messages[index] = r.makeMessage(key, id, lifetime+time.Duration(index)*time.Second)
-		write.JoinedOnces = append(write.JoinedOnces, messages[index].Once)
+		write.JoinedIdempotencyKeys = append(write.JoinedIdempotencyKeys, messages[index].IdempotencyKey)
 	}
 	write.Items = []kv.Item{{Key: key, Value: messages[0].Data}}
 	isAcknowledged := r.write(f, write, []kv.Key{key}, &history.Operation{Kind: history.Swap, New: id})
@@ -61,7 +61,7 @@ func (r *Registers) Repeat(f *world.FrontEnd) bool {
 	case result.Err != nil:
 		return false
 	case result.Outcome != kv.Repeated:
-		r.world.Fail(fmt.Errorf("%w: key %s, %+v", ErrAppliedTwice, write.Key, write.Once))
+		r.world.Fail(fmt.Errorf("%w: key %s, %+v", ErrAppliedTwice, write.Key, write.IdempotencyKey))
 	}
 	r.world.Counts["recognized copies of messages"]++
 	return true

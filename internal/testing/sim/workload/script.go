@@ -19,30 +19,30 @@ import (
 // ApplyChanges updates the parent zone with changes in the syntax of zonetest.MakeUpdate, and reports
 // whether that succeeded. It is for scenarios that check their own results: the history omits it.
 func (z *Zones) ApplyChanges(f *world.FrontEnd, changes ...string) bool {
-	return z.SendMessage(f, kv.Once{}, changes...) == dns.RcodeSuccess
+	return z.SendMessage(f, kv.IdempotencyKey{}, changes...) == dns.RcodeSuccess
 }
 
-// MakeOnce returns the identity of a message that is signed now, by the clock of f.
-func (z *Zones) MakeOnce(f *world.FrontEnd) kv.Once {
+// MakeIdempotencyKey returns the identity of a message that is signed now, by the clock of f.
+func (z *Zones) MakeIdempotencyKey(f *world.FrontEnd) kv.IdempotencyKey {
 	now := z.getGateway(f).getTime().Unix()
-	return kv.Once{Fingerprint: z.world.Random.Uint64(), Expiry: now + 300, ReceivedAt: now}
+	return kv.IdempotencyKey{Fingerprint: z.world.Random.Uint64(), Expiry: now + 300, ReceivedAt: now}
 }
 
 // SendMessage is ApplyChanges for a copy of the signed message once. It returns the RCODE.
-func (z *Zones) SendMessage(f *world.FrontEnd, once kv.Once, changes ...string) int {
-	rcode, _ := z.TimeMessage(f, once, changes...)
+func (z *Zones) SendMessage(f *world.FrontEnd, idempotencyKey kv.IdempotencyKey, changes ...string) int {
+	rcode, _ := z.TimeMessage(f, idempotencyKey, changes...)
 	return rcode
 }
 
 // TimeMessage is SendMessage, and also returns the time until the response, which precedes the cleanup.
-func (z *Zones) TimeMessage(f *world.FrontEnd, once kv.Once, changes ...string) (rcode int, latency time.Duration) {
+func (z *Zones) TimeMessage(f *world.FrontEnd, idempotencyKey kv.IdempotencyKey, changes ...string) (rcode int, latency time.Duration) {
 	message := require(zonetest.MakeUpdate(apexes[history.ParentZone], changes...))
-	if once.Expiry != 0 {
-		once.ReceivedAt = z.getGateway(f).getTime().Unix()
+	if idempotencyKey.Expiry != 0 {
+		idempotencyKey.ReceivedAt = z.getGateway(f).getTime().Unix()
 	}
 	request := update.Request{
 		Update: require(zone.ParseUpdate(require(message.Pack()))), Credential: z.genesis.FindCredential(catalog.TSIGKey, keyName),
-		Once: once,
+		IdempotencyKey: idempotencyKey,
 	}
 	startedAt := z.world.Now()
 	result, cleanup := z.getGateway(f).coordinator.Execute(context.Background(), request)
@@ -72,7 +72,7 @@ func (z *Zones) FindNameInShard(prefix string, shard kv.ShardID) string {
 	return z.FindChildInShard(prefix, apexes[history.ParentZone], shard)
 }
 
-// FindChildInShard is FindNameInShard for a child of the anchor parent.
+// FindChildInShard is FindNameInShard for a child of the split point parent.
 func (z *Zones) FindChildInShard(prefix, parent string, shard kv.ShardID) string {
 	served := z.states[len(z.states)-1].FindZone(getApex(history.ParentZone))
 	for index := 0; ; index++ {

@@ -283,7 +283,7 @@ func (g *gateway) update(operation *history.ZoneOperation) bool {
 		operation.IsRejected = true
 	case dns.RcodeSuccess:
 		if result.Version.Index != uint64(zone.GetWriteIndex(result.Version.Index)) {
-			w.Counts["updates below a split marker"]++
+			w.Counts["updates below a split record"]++
 		}
 		if len(result.Versions) > 1 {
 			w.Counts["committed transactions"]++

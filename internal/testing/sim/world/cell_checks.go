@@ -168,7 +168,7 @@ func (s *CellServer) checkEqual(id kv.ShardID, generation kv.Generation, home *S
 		// A fill can copy a corrupt fragment of the core, and the scrub may not have reached it.
 		mayBeCorrupt := s.world.corruptedSlots[keyVersion{key, expected.Version}].Contains(s.Slot)
 		switch actual, _ := s.read(id, key, generation); {
-		case actual.IsLockedMarker() && s.world.IsLocked(key) && actual.Version == expected.Version && actual.AsOf == expected.AsOf:
+		case actual.IsPlaceholder() && s.world.IsLocked(key) && actual.Version == expected.Version && actual.AsOf == expected.AsOf:
 		case actual.IsPending || actual.AsOf != expected.AsOf:
 			return fmt.Errorf("serves key %s as of index %d, expected %d; pending: %t", key, actual.AsOf, expected.AsOf, actual.IsPending)
 		case actual.Kind != expected.Kind || actual.Version != expected.Version || !mayBeCorrupt && !bytes.Equal(actual.Data, expected.Data):

@@ -19,7 +19,7 @@ func (w *World) Heal() {
 	w.Network.Heal()
 	w.Network.Conditions = Conditions{Delay: w.Network.Conditions.Delay}
 	for _, server := range w.Servers {
-		server.OnDiskStep, server.Disk.Pressure = nil, shard.DiskHasRoom
+		server.OnDiskStep, server.Disk.Pressure = nil, shard.PressureNone
 		server.IsCatalogFrozen = false
 		server.healLeaseClock()
 		server.process.Resume()

@@ -113,7 +113,7 @@ func buildOptions() (options history.Options, addresses []string, err error) {
 }
 
 // runLoad returns after --duration or a signal.
-func runLoad(recorder *history.Recorder, followers *history.FollowerPair, contention *history.Contention) error {
+func runLoad(recorder *history.Recorder, transferClients *history.TransferClientPair, contention *history.Contention) error {
 	signalContext, stopSignals := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stopSignals()
 	ctx, cancel := context.WithTimeout(signalContext, *duration)
@@ -126,7 +126,7 @@ func runLoad(recorder *history.Recorder, followers *history.FollowerPair, conten
 		senders.Go(func() error { return history.SendQueries(ctx, address, history.BusyRate, recorder.ChooseAbsentName) })
 	}
 	if *transfers {
-		senders.Go(func() error { followers.Run(ctx, incrementalInterval, fullInterval); return nil })
+		senders.Go(func() error { transferClients.Run(ctx, incrementalInterval, fullInterval); return nil })
 	}
 	if *contendedRate > 0 {
 		senders.Go(func() error { contention.Run(ctx, *contendedRate); return nil })
@@ -136,17 +136,17 @@ func runLoad(recorder *history.Recorder, followers *history.FollowerPair, conten
 }
 
 // reread reads every name again, and with --transfers the whole zone.
-func reread(recorder *history.Recorder, followers *history.FollowerPair, contention *history.Contention, addresses []string) error {
+func reread(recorder *history.Recorder, transferClients *history.TransferClientPair, contention *history.Contention, addresses []string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), *rereadTimeout)
 	defer cancel()
 	if err := errors.Join(recorder.ReadAll(ctx, addresses), contention.ReadAll(ctx, addresses)); err != nil || !*transfers {
 		return err
 	}
-	err := followers.Converge()
-	for ; err != nil && ctx.Err() == nil; err = followers.Converge() {
+	err := transferClients.Converge()
+	for ; err != nil && ctx.Err() == nil; err = transferClients.Converge() {
 		time.Sleep(incrementalInterval)
 	}
-	serialCount, comparisonCount := followers.CountSerials()
+	serialCount, comparisonCount := transferClients.CountSerials()
 	fmt.Printf("%d serials, %d comparisons\n", serialCount, comparisonCount)
 	return err
 }
@@ -164,9 +164,9 @@ func recordAndCheck() error {
 		checkZone = history.VerifyZone
 	}
 	start, recorder := time.Now(), history.NewRecorder(options)
-	followers := history.NewFollowerPair(recorder, addresses, checkZone)
+	transferClients := history.NewTransferClientPair(recorder, addresses, checkZone)
 	contention := history.NewContention(recorder)
-	runErr := errors.Join(runLoad(recorder, followers, contention), reread(recorder, followers, contention, addresses))
+	runErr := errors.Join(runLoad(recorder, transferClients, contention), reread(recorder, transferClients, contention, addresses))
 	operations := recorder.ListOperations()
 	saveErr := history.Save(*outputPath, operations)
 	if *contendedRate > 0 {
@@ -180,7 +180,7 @@ func recordAndCheck() error {
 	if !slices.ContainsFunc(operations, func(o history.Operation) bool { return !o.IsRead() && o.Outcome == history.Succeeded }) {
 		return fmt.Errorf("no update of zone %s was acknowledged", options.Zone)
 	}
-	if err := errors.Join(history.Check(operations), followers.Check(), contention.Check()); err != nil {
+	if err := errors.Join(history.Check(operations), transferClients.Check(), contention.Check()); err != nil {
 		return fmt.Errorf("%w: %w", errViolation, err)
 	}
 	return errors.Join(runErr, saveErr)

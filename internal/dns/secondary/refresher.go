@@ -1,9 +1,9 @@
 // Package secondary keeps zones equal to those of other name servers (RFC 1034, section 4.3.5).
 //
-// One [Follower] runs beside the sequencer. It asks a zone's primary for the changes since the zone's serial
+// One [Refresher] runs beside the sequencer. It asks a zone's primary for the changes since the zone's serial
 // after a NOTIFY, and whenever a timer of the SOA record says so. The deltas of one response become one
 // transaction, which includes the SOA record. Lookups therefore see whole serials only, and a second
-// follower or a repeated attempt fails on that record. Changes that do not apply cause a full transfer,
+// refresher or a repeated attempt fails on that record. Changes that do not apply cause a full transfer,
 // which replaces the zone as an import does.
 package secondary
 
@@ -38,8 +38,8 @@ const (
 	storeTimeout   = 10 * time.Second
 )
 
-// Follower refreshes the secondary zones. The zero value of its unexported fields is valid.
-type Follower struct {
+// Refresher refreshes the secondary zones. The zero value of its unexported fields is valid.
+type Refresher struct {
 	Zones       *zoneio.Cluster
 	Coordinator *update.Coordinator
 	Logger      *slog.Logger
@@ -68,7 +68,7 @@ type followedZone struct {
 	dueAt          time.Time
 	// expiresAt is on the local monotonic clock, and zero while it is unknown.
 	expiresAt time.Time
-	// isConfirmed says that the last attempt of this follower succeeded. Nothing else ends an expiry.
+	// isConfirmed says that the last attempt of this refresher succeeded. Nothing else ends an expiry.
 	isConfirmed bool
 	// retryDelay is 0 unless the last attempt failed.
 	retryDelay time.Duration
@@ -81,7 +81,7 @@ type followedZone struct {
 }
 
 // Run follows the zones until ctx is done. It refreshes each of them first, since a NOTIFY may have been missed.
-func (f *Follower) Run(ctx context.Context) {
+func (f *Refresher) Run(ctx context.Context) {
 	f.mutex.Lock()
 	f.ctx, f.zones = ctx, map[catalog.Name]*followedZone{}
 	// A silent primary makes the service move often, so the timeouts of an earlier run still count.
@@ -107,7 +107,7 @@ func (f *Follower) Run(ctx context.Context) {
 }
 
 // runTick starts the refreshes that are due, and returns the zones whose IsExpired is wrong.
-func (f *Follower) runTick(state *catalog.State, isNewState bool) (outdated []*catalog.Zone) {
+func (f *Refresher) runTick(state *catalog.State, isNewState bool) (outdated []*catalog.Zone) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if isNewState {
@@ -137,7 +137,7 @@ func (f *Follower) runTick(state *catalog.State, isNewState bool) (outdated []*c
 }
 
 // HandleNotify refreshes a zone at once, or again after the running refresh. It does not block.
-func (f *Follower) HandleNotify(name catalog.Name) {
+func (f *Refresher) HandleNotify(name catalog.Name) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if followed := f.zones[name]; followed != nil {
@@ -146,7 +146,7 @@ func (f *Follower) HandleNotify(name catalog.Name) {
 	}
 }
 
-func (f *Follower) startLocked(name catalog.Name, followed *followedZone) {
+func (f *Refresher) startLocked(name catalog.Name, followed *followedZone) {
 	if followed.isRunning || f.runningCount >= maxRefreshes || f.ctx == nil {
 		return
 	}
@@ -174,7 +174,7 @@ func (f *Follower) startLocked(name catalog.Name, followed *followedZone) {
 }
 
 // refreshZone makes one attempt, and schedules the next.
-func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed *followedZone) error {
+func (f *Refresher) refreshZone(ctx context.Context, name catalog.Name, followed *followedZone) error {
 	served, startedAt := f.Zones.Catalog.GetState().FindZone(name), f.Zones.Catalog.ReadAgreedTime(ctx)
 	if served == nil || !served.IsSecondary() {
 		return errNotSecondary
@@ -210,7 +210,7 @@ func (f *Follower) refreshZone(ctx context.Context, name catalog.Name, followed 
 }
 
 // scheduleRepetition brings the next attempt forward while a primary may be ahead. The delay doubles up to retry.
-func (f *Follower) scheduleRepetition(followed *followedZone, needsRepetition bool, retry time.Duration) {
+func (f *Refresher) scheduleRepetition(followed *followedZone, needsRepetition bool, retry time.Duration) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch {
@@ -228,7 +228,7 @@ func (f *Follower) scheduleRepetition(followed *followedZone, needsRepetition bo
 }
 
 // findSuccessor returns the served zone that has the name and the primary of earlier, or nil.
-func (f *Follower) findSuccessor(earlier *catalog.Zone) *catalog.Zone {
+func (f *Refresher) findSuccessor(earlier *catalog.Zone) *catalog.Zone {
 	current := f.Zones.Catalog.GetState().FindZone(earlier.Name)
 	if current == nil || !reflect.DeepEqual(current.GetSettings().Primary, earlier.GetSettings().Primary) {
 		return nil
@@ -237,7 +237,7 @@ func (f *Follower) findSuccessor(earlier *catalog.Zone) *catalog.Zone {
 }
 
 // loadStatus sets the time of expiry before the first attempt, which a silent primary can make long.
-func (f *Follower) loadStatus(ctx context.Context, served *catalog.Zone, followed *followedZone) {
+func (f *Refresher) loadStatus(ctx context.Context, served *catalog.Zone, followed *followedZone) {
 	if followed.id == served.ID && !followed.status.RefreshedAt.IsZero() {
 		return
 	}
@@ -251,7 +251,7 @@ func (f *Follower) loadStatus(ctx context.Context, served *catalog.Zone, followe
 }
 
 // recordStatus derives the timers from status, and stores that if it has changed enough. It returns the SOA record's RETRY.
-func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, followed *followedZone, status Status, isConfirmed bool) time.Duration {
+func (f *Refresher) recordStatus(ctx context.Context, served *catalog.Zone, followed *followedZone, status Status, isConfirmed bool) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	soa, err := f.Zones.ReadSOA(ctx, served)
@@ -285,7 +285,7 @@ func (f *Follower) recordStatus(ctx context.Context, served *catalog.Zone, follo
 }
 
 // WriteMetrics implements metrics.Source.
-func (f *Follower) WriteMetrics(out metrics.Writer) {
+func (f *Refresher) WriteMetrics(out metrics.Writer) {
 	counts := map[string]int{"current": 0, "failing": 0, "expired": 0}
 	f.mutex.Lock()
 	for _, followed := range f.zones {

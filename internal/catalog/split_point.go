@@ -8,8 +8,8 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// maxFlaggedMarkers bounds zone.Layout.FlaggedMarkers. Every process copies that map for each command that adds to it.
-const maxFlaggedMarkers = 8192
+// maxFlaggedSplitRecords bounds zone.Layout.FlaggedSplitRecords. Every process copies that map for each command that adds to it.
+const maxFlaggedSplitRecords = 8192
 
 // minReserveFactor is the multiple of its own duration that must remain until the deadline for PrepareWrite to wait for notePublication.
 // That and the update together take about twice as many round trips as the preparation.
@@ -17,8 +17,8 @@ const minReserveFactor = 4
 
 // WriteRequirements lists what every front end must know before an update is written to a zone.
 type WriteRequirements struct {
-	// FlaggedAnchors lists the anchors that the update may give a wildcard, DNAME or cut.
-	FlaggedAnchors []Name
+	// FlaggedSplitPoints lists the split points that the update may give a wildcard, DNAME or cut.
+	FlaggedSplitPoints []Name `cbor:"FlaggedAnchors"`
 	// ChangesSOA says that the update may change the SOA record, so that it must not be cached.
 	ChangesSOA bool
 	// Serial, unless nil, is the serial of that change. It needs kv.Format4.
@@ -27,8 +27,8 @@ type WriteRequirements struct {
 
 // getVersion returns the catalog version since which entry meets the requirements, if it does.
 func (r *WriteRequirements) getVersion(entry *Zone) (version kv.CatalogVersion, isMet bool) {
-	for _, anchor := range r.FlaggedAnchors {
-		if !entry.Layout.IsFlaggedInCatalog([]byte(anchor)) {
+	for _, splitPoint := range r.FlaggedSplitPoints {
+		if !entry.Layout.IsFlaggedInCatalog([]byte(splitPoint)) {
 			return 0, false
 		}
 		version = entry.FlagVersion
@@ -50,7 +50,7 @@ func (o *zoneOperations) IsWritable(entry *Zone, requirements *WriteRequirements
 // cached State and checks IsWritable. It returns ErrNotFound if the zone was replaced or deleted.
 func (o *zoneOperations) PrepareWrite(ctx context.Context, id kv.ZoneID, requirements *WriteRequirements) error {
 	startedAt := o.options.Now()
-	// The command makes lookups depend on an anchor's shard, and the update fails anyway unless every shard acknowledges it.
+	// The command makes lookups depend on a split point's shard, and the update fails anyway unless every shard acknowledges it.
 	if err := o.probeShards(ctx); err != nil {
 		return fmt.Errorf("reach every shard before changing the zone's catalog entry: %w", err)
 	}
@@ -117,29 +117,29 @@ func (s *State) modifyNamedZone(name Name, modify func(*Zone) error) error {
 	return s.modifyZone(served.ID, modify)
 }
 
-func (z *Zone) newAnchorError(anchor Name) error {
-	return fmt.Errorf("%s is not the apex or a split point of zone %s: %w", anchor, z.Name, ErrInvalid)
+func (z *Zone) newSplitPointError(splitPoint Name) error {
+	return fmt.Errorf("%s is not the apex or a split point of zone %s: %w", splitPoint, z.Name, ErrInvalid)
 }
 
-func (z *Zone) flagAnchors(anchors []Name, version kv.CatalogVersion) error {
+func (z *Zone) flagSplitPoints(splitPoints []Name, version kv.CatalogVersion) error {
 	var unflagged [][]byte
-	markerCount := len(z.Layout.FlaggedMarkers)
-	for _, anchor := range anchors {
-		// The catalog does not know which names have markers, and a flag on any other name has no effect.
-		if anchor.validate() != nil || !anchor.IsWithin(z.Name) {
-			return z.newAnchorError(anchor)
+	splitRecordCount := len(z.Layout.FlaggedSplitRecords)
+	for _, splitPoint := range splitPoints {
+		// The catalog does not know which names have split records, and a flag on any other name has no effect.
+		if splitPoint.validate() != nil || !splitPoint.IsWithin(z.Name) {
+			return z.newSplitPointError(splitPoint)
 		}
-		if z.Layout.IsFlaggedInCatalog([]byte(anchor)) {
+		if z.Layout.IsFlaggedInCatalog([]byte(splitPoint)) {
 			continue
 		}
-		if z.FlagVersion = version; z.Layout.NeedsMarker([]byte(anchor)) {
-			markerCount++
+		if z.FlagVersion = version; z.Layout.NeedsSplitRecord([]byte(splitPoint)) {
+			splitRecordCount++
 		}
-		if markerCount > maxFlaggedMarkers {
-			z.Layout.FlagsAllMarkers = true
+		if splitRecordCount > maxFlaggedSplitRecords {
+			z.Layout.FlagsAllSplitRecords = true
 		}
-		if !z.Layout.IsFlaggedInCatalog([]byte(anchor)) {
-			unflagged = append(unflagged, []byte(anchor))
+		if !z.Layout.IsFlaggedInCatalog([]byte(splitPoint)) {
+			unflagged = append(unflagged, []byte(splitPoint))
 		}
 	}
 	z.Layout = z.Layout.WithFlag(unflagged...)
@@ -165,7 +165,7 @@ func (c *prepareWrite) apply(state *State) error {
 				entry.RaisedSerial = c.Requirements.Serial
 			}
 		}
-		return entry.flagAnchors(c.Requirements.FlaggedAnchors, state.Version)
+		return entry.flagSplitPoints(c.Requirements.FlaggedSplitPoints, state.Version)
 	})
 }
 

@@ -9,12 +9,12 @@ import (
 
 func TestMarkerCache(t *testing.T) {
 	const count = 50_000
-	var cache MarkerCache
+	var cache SplitRecordCache
 	for index := range count {
-		cache.Add(1, fmt.Append(nil, index), Marker{Exists: true, ReceiptExpiry: int64(index)})
+		cache.Add(1, fmt.Append(nil, index), SplitRecord{Exists: true, ReceiptExpiry: int64(index)})
 	}
 	for index := range count {
-		require.Equal(t, Marker{Exists: true, ReceiptExpiry: int64(index)}, cache.Find(1, fmt.Append(nil, index)))
+		require.Equal(t, SplitRecord{Exists: true, ReceiptExpiry: int64(index)}, cache.Find(1, fmt.Append(nil, index)))
 		require.False(t, cache.Find(2, fmt.Append(nil, index)).Exists)
 	}
 	name := []byte("7")

@@ -12,21 +12,21 @@ import (
 // By then the change is normally committed, and a burst of changes costs one read.
 const catalogDelay = 500 * time.Millisecond
 
-// catalogFollower keeps the catalog up with the local shards, so that deleted zones are purged soon
+// catalogWatcher keeps the catalog up with the local shards, so that deleted zones are purged soon
 // and front ends can fetch from this server what its replies announce.
-type catalogFollower struct {
+type catalogWatcher struct {
 	process *process
 	// appliedVersion is the highest catalog version that a local shard has applied.
 	appliedVersion atomic.Uint64
 	changed        chan struct{}
 }
 
-func newCatalogFollower(p *process) *catalogFollower {
-	return &catalogFollower{process: p, changed: make(chan struct{}, 1)}
+func newCatalogWatcher(p *process) *catalogWatcher {
+	return &catalogWatcher{process: p, changed: make(chan struct{}, 1)}
 }
 
 // recordVersion must not be called concurrently.
-func (f *catalogFollower) recordVersion(version kv.CatalogVersion) {
+func (f *catalogWatcher) recordVersion(version kv.CatalogVersion) {
 	f.appliedVersion.Store(max(f.appliedVersion.Load(), uint64(version)))
 	select {
 	case f.changed <- struct{}{}:
@@ -34,7 +34,7 @@ func (f *catalogFollower) recordVersion(version kv.CatalogVersion) {
 	}
 }
 
-func (f *catalogFollower) run(ctx context.Context) {
+func (f *catalogWatcher) run(ctx context.Context) {
 	session := f.process.session
 	for {
 		select {

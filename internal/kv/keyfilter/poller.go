@@ -19,11 +19,11 @@ import (
 )
 
 const (
-	// A follower polls one server at a time, so its cost does not grow with the fleet. The members of
+	// A poller polls one server at a time, so its cost does not grow with the fleet. The members of
 	// one failure domain cover all shards: a round is 1 poll with 5 servers, and 120 with 600.
 	// A poll costs up to 1 ms of CPU time, mostly for wake-ups, so minPollInterval bounds that to 5% of a core.
 	minPollInterval = 20 * time.Millisecond
-	// incompletePollInterval replaces FollowerOptions.IdlePollInterval while a shard has no filter.
+	// incompletePollInterval replaces PollerOptions.IdlePollInterval while a shard has no filter.
 	incompletePollInterval = 250 * time.Millisecond
 	// demandTime is how long a call of RequestRefresh lasts.
 	demandTime = 2 * time.Second
@@ -43,8 +43,8 @@ type Router interface {
 	GetTarget(server kv.ServerID) (transport.Target, bool)
 }
 
-// FollowerOptions configures a Follower.
-type FollowerOptions struct {
+// PollerOptions configures a Poller.
+type PollerOptions struct {
 	Router Router
 	Peer   *transport.Peer
 	// Server is the ID of this server, and Slot its failure domain. Server is 0 on a gateway.
@@ -60,10 +60,10 @@ type FollowerOptions struct {
 	Allocator Allocator
 }
 
-// Follower keeps a Set up to date while there is demand for it. An idle follower has no timer, unless it has an IdlePollInterval.
-type Follower struct {
+// Poller keeps a Set up to date while there is demand for it. An idle poller has no timer, unless it has an IdlePollInterval.
+type Poller struct {
 	*Set
-	options FollowerOptions
+	options PollerOptions
 	// connect returns the access to a server's publisher.
 	connect func(kv.ServerID) publisherClient
 	shards  []shardState
@@ -108,13 +108,13 @@ func (r remotePublisher) readPage(ctx context.Context, request pageRequest) (pag
 	return transport.Call(ctx, r.peer, r.target, pageMethod, request)
 }
 
-// NewFollower returns a follower with an empty set. The caller must call Run.
-func NewFollower(shardCount int, options FollowerOptions) *Follower {
+// NewPoller returns a poller with an empty set. The caller must call Run.
+func NewPoller(shardCount int, options PollerOptions) *Poller {
 	options.Allocator = cmp.Or[Allocator](options.Allocator, privateAllocator{})
 	if options.Server == 0 {
 		options.Slot = kv.Slot(rand.IntN(kv.GroupSize))
 	}
-	f := &Follower{Set: NewSet(shardCount), options: options, shards: make([]shardState, shardCount+1), demand: make(chan struct{}, 1)}
+	f := &Poller{Set: NewSet(shardCount), options: options, shards: make([]shardState, shardCount+1), demand: make(chan struct{}, 1)}
 	for shard := range f.shards {
 		f.shards[shard].slot = options.Slot
 	}
@@ -128,9 +128,9 @@ func NewFollower(shardCount int, options FollowerOptions) *Follower {
 	return f
 }
 
-// RequestRefresh makes the follower poll a server once per interval, or as often as it may, for the
+// RequestRefresh makes the poller poll a server once per interval, or as often as it may, for the
 // next 2 seconds. It does not block.
-func (f *Follower) RequestRefresh(interval time.Duration) {
+func (f *Poller) RequestRefresh(interval time.Duration) {
 	now, interval := time.Now(), max(interval, minPollInterval)
 	wasIdle := f.neededUntil.Swap(now.Add(demandTime).UnixNano()) <= now.UnixNano()
 	if previous := time.Duration(f.pollInterval.Swap(int64(interval))); wasIdle || interval < previous/2 {
@@ -142,7 +142,7 @@ func (f *Follower) RequestRefresh(interval time.Duration) {
 }
 
 // Run returns when ctx is done.
-func (f *Follower) Run(ctx context.Context) {
+func (f *Poller) Run(ctx context.Context) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
 	var pending [][]kv.ShardID
@@ -162,7 +162,7 @@ func (f *Follower) Run(ctx context.Context) {
 }
 
 // waitUntilDue returns false if ctx ends first.
-func (f *Follower) waitUntilDue(ctx context.Context, polledAt time.Time) bool {
+func (f *Poller) waitUntilDue(ctx context.Context, polledAt time.Time) bool {
 	for ctx.Err() == nil {
 		var due <-chan time.Time
 		if interval := f.getPollInterval(); interval > 0 {
@@ -182,7 +182,7 @@ func (f *Follower) waitUntilDue(ctx context.Context, polledAt time.Time) bool {
 }
 
 // getPollInterval returns 0 if no poll is needed.
-func (f *Follower) getPollInterval() time.Duration {
+func (f *Poller) getPollInterval() time.Duration {
 	interval := f.options.IdlePollInterval
 	if interval > 0 && f.CountMissingShards() > 0 {
 		interval = min(interval, incompletePollInterval)
@@ -194,13 +194,13 @@ func (f *Follower) getPollInterval() time.Duration {
 	return interval
 }
 
-func (f *Follower) getMember(shard kv.ShardID) kv.ServerID {
+func (f *Poller) getMember(shard kv.ShardID) kv.ServerID {
 	group, _ := f.options.Router.GetGroup(shard) // Every data shard has a group.
 	return group.Servers[f.shards[shard].slot]
 }
 
 // assignShards marks the shards that are not busy as busy, and returns them by member.
-func (f *Follower) assignShards() map[kv.ServerID][]kv.ShardID {
+func (f *Poller) assignShards() map[kv.ServerID][]kv.ShardID {
 	assigned := map[kv.ServerID][]kv.ShardID{}
 	for shard := kv.ShardID(1); int(shard) < len(f.shards); shard++ {
 		if f.shards[shard].isBusy.CompareAndSwap(false, true) {
@@ -220,7 +220,7 @@ func pollMember(ctx context.Context, member publisherClient, request pollRequest
 }
 
 // refreshShards moves a shard to its next member after any failure, and if the member lags behind another.
-func (f *Follower) refreshShards(ctx context.Context, member publisherClient, shards []kv.ShardID) {
+func (f *Poller) refreshShards(ctx context.Context, member publisherClient, shards []kv.ShardID) {
 	request := pollRequest{}
 	for _, shard := range shards {
 		request[shard] = f.shards[shard].cursors[f.shards[shard].slot]
@@ -243,7 +243,7 @@ func (f *Follower) refreshShards(ctx context.Context, member publisherClient, sh
 	}
 }
 
-func (f *Follower) releaseShard(shard kv.ShardID, isMemberUsable bool) {
+func (f *Poller) releaseShard(shard kv.ShardID, isMemberUsable bool) {
 	state := &f.shards[shard]
 	if !isMemberUsable {
 		f.failureCount.Add(1)
@@ -255,7 +255,7 @@ func (f *Follower) releaseShard(shard kv.ShardID, isMemberUsable bool) {
 	state.isBusy.Store(false)
 }
 
-func (f *Follower) applyAdditions(shard kv.ShardID, added additions) (needsFetch bool) {
+func (f *Poller) applyAdditions(shard kv.ShardID, added additions) (needsFetch bool) {
 	state, filter := &f.shards[shard], f.filters[shard].Load()
 	if state.isAtSubstitute() {
 		return state.applySubstitute(filter, added)
@@ -279,7 +279,7 @@ func cancelIfSilent(ctx context.Context, cancel context.CancelFunc, member publi
 	}
 }
 
-func (f *Follower) fetchFilter(ctx context.Context, member publisherClient, shard kv.ShardID) error {
+func (f *Poller) fetchFilter(ctx context.Context, member publisherClient, shard kv.ShardID) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	go cancelIfSilent(ctx, cancel, member, shard)
@@ -316,7 +316,7 @@ func (f *Follower) fetchFilter(ctx context.Context, member publisherClient, shar
 }
 
 // WriteMetrics implements metrics.Source.
-func (f *Follower) WriteMetrics(out metrics.Writer) {
+func (f *Poller) WriteMetrics(out metrics.Writer) {
 	size := 0
 	for shard := range f.filters {
 		if filter := f.filters[shard].Load(); filter != nil {

@@ -15,31 +15,31 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
 
-// flagMarkers flags batchCount times 10,000 split points of a new zone, and returns the State and the last of them.
-func flagMarkers(t *testing.T, batchCount int) (state *catalog.State, lastAnchor catalog.Name) {
+// flagSplitRecords flags batchCount times 10,000 split points of a new zone, and returns the State and the last of them.
+func flagSplitRecords(t *testing.T, batchCount int) (state *catalog.State, lastSplitPoint catalog.Name) {
 	f := newFixture(t)
 	p := f.startProcess()
 	require.NoError(t, f.createZone(p, "t.", false))
 	for batchIndex := range batchCount {
 		var requirements catalog.WriteRequirements
 		for index := range 10_000 {
-			lastAnchor = catalog.Name(fmt.Sprintf("\x06%06d\x01t\x00", batchIndex*10_000+index))
-			requirements.FlaggedAnchors = append(requirements.FlaggedAnchors, lastAnchor)
+			lastSplitPoint = catalog.Name(fmt.Sprintf("\x06%06d\x01t\x00", batchIndex*10_000+index))
+			requirements.FlaggedSplitPoints = append(requirements.FlaggedSplitPoints, lastSplitPoint)
 		}
 		require.NoError(t, p.PrepareWrite(t.Context(), p.GetState().ListZones()[0].ID, &requirements))
 		require.True(t, p.IsWritable(p.GetState().ListZones()[0], &requirements))
 	}
 	state, err := catalog.DecodeState(f.readState().Encode())
 	require.NoError(t, err)
-	return state, lastAnchor
+	return state, lastSplitPoint
 }
 
 func TestCatalogWithManyFlagsStaysReadable(t *testing.T) {
-	state, anchor := flagMarkers(t, 14)
+	state, splitPoint := flagSplitRecords(t, 14)
 	layout := state.ListZones()[0].Layout
-	layout.Markers.Add([]byte(anchor), zone.Marker{Exists: true})
-	route := layout.Route([]byte("\x03www" + anchor))
-	require.Equal(t, [][]byte{[]byte(anchor)}, route.AppendFlagged(nil))
+	layout.SplitRecords.Add([]byte(splitPoint), zone.SplitRecord{Exists: true})
+	route := layout.Route([]byte("\x03www" + splitPoint))
+	require.Equal(t, [][]byte{[]byte(splitPoint)}, route.AppendFlagged(nil))
 	require.Less(t, len(state.Encode()), 256<<10)
 }
 

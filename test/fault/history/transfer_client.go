@@ -28,8 +28,8 @@ func RequestTransfer(request *dns.Msg, address string, key config.TSIG) ([]dns.R
 	return records, err
 }
 
-// Follower is a secondary of the recorded zone that transfers from each of its addresses in turn.
-type Follower struct {
+// TransferClient is a secondary of the recorded zone that transfers from each of its addresses in turn.
+type TransferClient struct {
 	serials       *Serials
 	addresses     []string
 	key           config.TSIG
@@ -37,13 +37,13 @@ type Follower struct {
 	transferCount int
 }
 
-// NewFollower returns a Follower with an empty copy, whose transfers s checks.
-func (s *Serials) NewFollower(addresses []string, key config.TSIG) *Follower {
-	return &Follower{serials: s, addresses: addresses, key: key}
+// NewTransferClient returns a TransferClient with an empty copy, whose transfers s checks.
+func (s *Serials) NewTransferClient(addresses []string, key config.TSIG) *TransferClient {
+	return &TransferClient{serials: s, addresses: addresses, key: key}
 }
 
 // Transfer makes one transfer, and returns an error if it fails. Serials.Check reports a violation in its content.
-func (f *Follower) Transfer(isIncremental bool) ([]dns.RR, error) {
+func (f *TransferClient) Transfer(isIncremental bool) ([]dns.RR, error) {
 	zone := f.serials.recorder.options.Zone
 	request := new(dns.Msg).SetAxfr(zone)
 	if soa := f.zoneCopy.SOA; isIncremental && soa != nil {
@@ -63,7 +63,7 @@ func (f *Follower) Transfer(isIncremental bool) ([]dns.RR, error) {
 }
 
 // ReachSerial makes one incremental transfer, after which the copy must have the serial of expected.
-func (f *Follower) ReachSerial(expected *dns.SOA) error {
+func (f *TransferClient) ReachSerial(expected *dns.SOA) error {
 	_, err := f.Transfer(true)
 	if actual := f.zoneCopy.SOA; err == nil && expected != nil && (actual == nil || actual.Serial != expected.Serial) {
 		return fmt.Errorf("the copy has %v, expected serial %d", actual, expected.Serial)
@@ -71,23 +71,23 @@ func (f *Follower) ReachSerial(expected *dns.SOA) error {
 	return err
 }
 
-// FollowerPair follows the recorded zone both by IXFR and by AXFR. Each full transfer is also a read of every register.
-type FollowerPair struct {
+// TransferClientPair follows the recorded zone both by IXFR and by AXFR. Each full transfer is also a read of every register.
+type TransferClientPair struct {
 	*Serials
-	incremental, full *Follower
+	incremental, full *TransferClient
 	checkZone         func([]dns.RR) error
 }
 
-// NewFollowerPair returns followers of addresses. If checkZone is not nil, its error for a full transfer is a violation.
-func NewFollowerPair(recorder *Recorder, addresses []string, checkZone func([]dns.RR) error) *FollowerPair {
+// NewTransferClientPair returns transfer clients of addresses. If checkZone is not nil, its error for a full transfer is a violation.
+func NewTransferClientPair(recorder *Recorder, addresses []string, checkZone func([]dns.RR) error) *TransferClientPair {
 	serials, key := NewSerials(recorder), recorder.options.Key
-	return &FollowerPair{serials, serials.NewFollower(addresses, key), serials.NewFollower(addresses, key), checkZone}
+	return &TransferClientPair{serials, serials.NewTransferClient(addresses, key), serials.NewTransferClient(addresses, key), checkZone}
 }
 
-// Run transfers until ctx ends. Each follower waits for its interval between two transfers.
-func (p *FollowerPair) Run(ctx context.Context, incrementalInterval, fullInterval time.Duration) {
-	var followers sync.WaitGroup
-	followers.Go(func() {
+// Run transfers until ctx ends. Each transfer client waits for its interval between two transfers.
+func (p *TransferClientPair) Run(ctx context.Context, incrementalInterval, fullInterval time.Duration) {
+	var transferClients sync.WaitGroup
+	transferClients.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(incrementalInterval) {
 			_, _ = p.incremental.Transfer(true)
 		}
@@ -95,10 +95,10 @@ func (p *FollowerPair) Run(ctx context.Context, incrementalInterval, fullInterva
 	for ; ctx.Err() == nil; time.Sleep(fullInterval) {
 		_ = p.transferAll()
 	}
-	followers.Wait()
+	transferClients.Wait()
 }
 
-func (p *FollowerPair) transferAll() error {
+func (p *TransferClientPair) transferAll() error {
 	return p.recorder.RecordSnapshot(func() ([]dns.RR, error) {
 		records, err := p.full.Transfer(false)
 		if err == nil && p.checkZone != nil {
@@ -111,7 +111,7 @@ func (p *FollowerPair) transferAll() error {
 }
 
 // Converge makes one transfer of each kind, and returns an error unless both end at the same serial.
-func (p *FollowerPair) Converge() error {
+func (p *TransferClientPair) Converge() error {
 	if err := p.transferAll(); err != nil {
 		return err
 	}
@@ -126,5 +126,5 @@ func (s *Serials) addViolation(err error) {
 	}
 }
 
-// Check returns the violations that the followers found, and that of CheckOrder. No transfer may be in progress.
+// Check returns the violations that the transfer clients found, and that of CheckOrder. No transfer may be in progress.
 func (s *Serials) Check() error { return errors.Join(errors.Join(s.violations...), s.CheckOrder()) }
