@@ -1,11 +1,3 @@
-// Package catalog holds the description of the cluster: its servers, groups, credentials and zones.
-//
-// The catalog is a replicated state machine. Its log of commands is stored in shard 0, and a
-// [State] is the result of a prefix of that log. Every process keeps the newest State it knows in a
-// [Cache], and reads and changes the log through a [Catalog].
-//
-// A version is published once a quorum of every data shard has applied it. From then on, every
-// read shows it and every write that was routed under an older version is rejected.
 package catalog
 
 import (

@@ -1,12 +1,3 @@
-// Package kv defines the identifiers, records and requests that all layers share.
-// It performs no I/O.
-//
-// [Store] is the interface through which the layers above read and write. Three implementations exist: package kvclient for
-// a real cluster, package kvtest in memory, and the simulator's. The packages below kv implement the store:
-//
-//   - A read passes through readclient and quorumread in the front end, and readserver and ramtable in each member.
-//   - A write passes through writeclient in the front end, and storageloop, shard, evaluation and pebbledisk in the members.
-//   - Package erasure codes the values. Packages pagemerge and recovery restore them from other members.
 package kv
 
 // The geometry of the code. Quorums follow from it; changing it changes the storage format.

@@ -1,5 +1,3 @@
-// Package fault_test injects faults into clusters of real processes under load, and checks what the
-// clients recorded against the promises.
 package fault_test
 
 import (

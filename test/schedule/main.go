@@ -1,5 +1,3 @@
-// Command schedule runs every test and linter of the module, each as a job on cores of its own. It runs in the directory of
-// go.mod, and uses the cores of its CPU affinity mask. docs/testing.md describes the jobs.
 package main
 
 import (

@@ -1,6 +1,3 @@
-// Package overload holds the one measure of how short of capacity a process is: the time for which lookups wait in a queue.
-//
-// The DNS workers and the members' read service record their delays in a Meter, and background work reads it.
 package overload
 
 import (

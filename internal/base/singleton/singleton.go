@@ -1,11 +1,3 @@
-// Package singleton runs each background service on one member of a group, and moves it when it makes no progress.
-//
-// A service reports the result of each attempt for each of its subjects, such as zones. A subject that has failed
-// for stallTimeout is stalled. The members exchange their counts of stalled subjects, and each applies the same
-// rule: the service belongs to the member with the lowest count. A member that does not run the service remembers
-// its last count for a while, so a service that fails everywhere tries each member once and then stays.
-//
-// Members with different views can run a service twice. Each service must therefore be safe beside a second instance.
 package singleton
 
 import (

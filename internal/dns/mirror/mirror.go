@@ -1,11 +1,3 @@
-// Package mirror keeps the values that most answers of a zone need readable while their group has no quorum.
-//
-// Such a value has Count *mirrors*: copies in other shards, which a lookup reads if it cannot read the *primary*.
-// The transaction that changes the primary also writes its mirrors, so a mirror that exists has the current
-// records, and reading it is linearizable. Only the signatures and the SOA serial change in one copy alone, which lets
-// the others be renewed while one is unavailable.
-//
-// Set.Contains says which values are mirrored. The package performs no I/O of its own.
 package mirror
 
 import (

@@ -1,16 +1,3 @@
-// Package query answers one DNS question from the cluster: it routes the name through the
-// catalog, reads the stripes that the answer needs, and checks that they are consistent.
-//
-// The rules are in one state machine, which performs no I/O. A [Driver] runs many at once on a loop,
-// with no goroutine or allocation per lookup.
-//
-// Most lookups take one round of reads. They prefetch what the answer will probably need (prefetch.go), and the
-// stable index of each shard shows that those values held at one instant (stripes.go).
-//
-// An answer is built only from reads that were sent after the question arrived, and:
-//   - no read showed a newer catalog than the one that routed the name;
-//   - if a pending catalog change affects the name, the catalog was read after the stripes;
-//   - all stripes that the answer uses held their values at one instant.
 package query
 
 import (

@@ -15,4 +15,28 @@
 //
 // The gate never waits for values, because an entry of an earlier term becomes stable only with the end of the new leader's log.
 // A cell that lags slows down the proposals instead; see Feed.GetAllowance.
+//
+// # What each rule prevents
+//
+// A position is the term and the index of a log entry, ordered by term first. An entry is stable once three home members have applied it. A
+// generation is one activation of five members of a cell. Package cellmember implements the rules of the member.
+//
+//   - The leader holds back the commit, and not only the acknowledgement. Otherwise a lookup in the core could return the new value, and a
+//     later one in a cell the old.
+//   - A new leader discards earlier reports, and invalidates each entry that it does not know to be committed. Otherwise an entry that its
+//     predecessor had only replicated would commit unseen.
+//   - Values carry the versions and hints of the core. A lock with a new value arrives as a locked marker, which counts as pending.
+//     Otherwise a cell could return a value that a later read of the core misses.
+//   - An invalidation ends when the member's values have passed its position, and a fill clears none. With an index alone, a deposed
+//     leader's entry could end the invalidation of its successor's.
+//   - A member answers only for a generation that is active in its values and that its own catalog has listed. Otherwise a group could
+//     answer although no entry waits for it.
+//   - A deactivation invalidates every key of its generation. Otherwise the members that miss it would keep answering.
+//   - A publication of the catalog invalidates no key, but a member's replies carry its version before the member reports. Otherwise a
+//     front end could route to a zone that was replaced.
+//   - The recovery of a shard ends every generation, so the cells must be stopped first. They would otherwise keep writes that the recovery
+//     has lost.
+//
+// The catalog, the journals and the status records of transactions stay in the core, so their entries need no invalidation. A member's
+// reports count as soon as it has started, before its fill.
 package cellfeed

@@ -1,16 +1,3 @@
-// Package celllease lets updates go on without a cell group that is cut off, dead or slow. A member of a cell answers only while it holds
-// a lease of its generation (holder.go). A majority of the witnesses grants that lease (witness.go). The revoker makes them refuse it, waits
-// until it has expired (revocation.go), and then ends the generation in the catalog, after which no log entry waits for it.
-//
-// A Node has no goroutine, clock or socket. Its owner calls Receive as input arrives, and Flush at the time that Flush returns. Package
-// leaseloop drives it on a real machine, and the simulator drives it from a seed.
-//
-// # Invariants
-//
-//   - A lease counts from the sending of a request, and needs a majority of one witness set.
-//   - A revocation is in the catalog before a witness hears of it. A witness that starts therefore finds what it has forgotten.
-//   - A generation or a witness set ends only after a majority of every set has refused it, and three servers have then each waited for the lease.
-//   - All other timers affect only availability.
 package celllease
 
 import (

@@ -1,5 +1,3 @@
-// Package failuredetector finds the failed partners of a server, which are the other members of its shards, from pings over
-// streams and in datagrams. It performs no I/O, and safety does not depend on it.
 package failuredetector
 
 import (

@@ -1,8 +1,3 @@
-// Package kvclient connects a process to the shards of a cluster. Routes knows which servers hold
-// each shard, and Client reads and writes them.
-//
-// No request waits for a directory service. Every process routes by a cached Topology, which may be outdated:
-// members report their epoch in each reply, and a newer one makes Routes fetch the group from that member.
 package kvclient
 
 import (

@@ -1,7 +1,3 @@
-// Package leadership decides which member of a group should lead a shard, and when a leader is slow enough to resign.
-//
-// Each change of leader stalls the shard's writes, so a leader stays unless the change gains more than that. The package performs
-// no I/O, and safety does not depend on its decisions. Package shard measures the members and carries the decisions out.
 package leadership
 
 import (

@@ -1,11 +1,3 @@
-// Package pebbledisk implements shard.Disk with one Pebble instance and a marker file.
-//
-// Lookups are served from RAM, so Pebble is tuned for writes and rare scans. All shards of a server share one batch. It is
-// committed without a sync, and a later Sync makes every earlier batch durable.
-//
-// A disk that has lost writes looks valid by itself, so three records expose that. Sequence keys show a gap inside the
-// database (sequence.go). The marker lies outside the data directory, and shows that the directory was restored
-// (marker.go). The runtime marker, which a reboot erases, shows that only the process has restarted (runtimemarker.go).
 package pebbledisk
 
 import (

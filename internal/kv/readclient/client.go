@@ -1,14 +1,3 @@
-// Package readclient runs quorum reads over the network.
-//
-// The cost of a lookup is set by its datagrams and by the wake-ups that they cause, so a ReadLoop is built to
-// save both. One goroutine handles everything that a DNS worker reads or serves: the queries, the responses to
-// its reads, and, on a server, its share of the peer port's requests (package readserver). A lookup costs no
-// goroutine, timer or allocation.
-//
-// Under light load a loop wakes for each datagram. Otherwise it wakes once per tick (tick.go), handles all that
-// has arrived, and sends one datagram to each server, with both its requests (sender.go) and its responses
-// (requester.go). Data that does not fit a datagram travels by RPC (stream.go). Client.Read offers the same
-// reads to code that may block (blocking.go). In a cell, a loop that is short of CPU time passes whole lookups to other servers (offload.go).
 package readclient
 
 import (

@@ -1,5 +1,3 @@
-// Package readwire encodes the requests and responses of quorum reads. One payload holds many of either, and
-// package transport seals it into a datagram. It performs no I/O.
 package readwire
 
 import (

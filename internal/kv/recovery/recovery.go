@@ -1,5 +1,3 @@
-// Package recovery restarts a shard that has lost a quorum of its disks, from what is left on the
-// five servers of its group. It can lose acknowledged updates, so only an operator starts it.
 package recovery
 
 import (

@@ -57,4 +57,28 @@
 // many shards. A write, a starting peer or a closed connection resumes them.
 //
 // Each of these rules has a scenario in package testing/sim/scenario that fails without it.
+//
+// # Writes
+//
+// The leader evaluates a write against the end of its log, so the writes of one key do not wait for each other. It has the whole old value
+// if that is not reduced yet or is in its cache (value_cache.go). Otherwise it fetches two fragments of exactly its own version (fetch.go).
+// The small writes of a batch share one log entry unless they change the same key (shared_entry.go), and large entries are compressed
+// (compression.go). Only maxLargeBytes of large values are evaluated at a time, and other writes pass those that wait.
+//
+// One entry can change several keys. Other writes and pins see all of its changes or none. A lookup reads one key, so it is sure to see all
+// of them only after the acknowledgement.
+//
+// While a shard has recent writes, its leader sends each member a notice with the striped index, and the member reports how far it has
+// applied. While the shard has standbys, the notice is the only heartbeat. Otherwise Raft's own heartbeat precedes it, which makes Raft
+// resend what was lost.
+//
+// # Resources
+//
+// A leader refuses imports, then updates that enlarge a value, and then all updates, as the members run short of disk space (disk_space.go)
+// or memory (memory_pressure.go). While growth is refused, new history replaces a zone's oldest, whatever its retention. Changes that the
+// history cannot store cost the secondaries a full transfer. A zone can always be deleted. A server that refuses imports also receives no
+// shard, and gives up a move that it has begun.
+//
+// A shard keeps at most maxReceipts receipts. Beyond that it drops the oldest early, and refuses the messages that were signed that long
+// ago.
 package shard

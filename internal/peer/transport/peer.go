@@ -1,6 +1,3 @@
-// Package transport carries the traffic between the processes of a cluster: sealed datagrams for
-// fragment reads and small writes, and mutual TLS for Raft messages, large writes and RPC.
-// No send blocks on a slow or unreachable peer. The formats are in docs/peer-protocol.md.
 package transport
 
 import (

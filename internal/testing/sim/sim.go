@@ -1,5 +1,3 @@
-// Package sim runs the production protocol code in a deterministic simulation. A seed selects a
-// cluster, a workload and a sequence of faults; the same seed always gives the same run.
 package sim
 
 import (
