@@ -168,3 +168,4 @@ Each entry records one design decision: the problem, the options with their meas
 - [RFC review](rfc-review.md)
 - [Audit against dependencies, RFCs and defaults](dependency-audit.md)
 - [Packages by layer](package-layout.md)
+- [A short manual, and where the details went](documents.md)
