@@ -139,7 +139,19 @@ the zones that exist.
 
 A key or token that the cluster lacks, or has with another secret, may have been
 revoked or rotated since the backup. Unless the cluster is new, restore then
-requires --with-credentials or --without-credentials.`,
+requires --with-credentials or --without-credentials.
+
+Nothing is restored if a saved primary zone is served as a secondary. Without
+--with-keys, the same holds if a zone that is signed elsewhere would lose its
+signatures or its KSK, or get a lower serial; if that zone is damaged, only it is
+left out. A served secondary zone with a later serial stays as it is, and the EXPIRE
+time of a restored one counts from its last refresh.
+
+An incomplete archive may hold part of an update. A zone without its private keys
+is restored with its last signatures, and accepts no update.
+
+Without --with-keys, a standby cluster takes the keys of later backups only until
+it changes a zone's keys, policy or chain itself, or starts a scheduled rollover.`,
 		Example: "  stripedns restore --cluster cluster.json backup.age",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -23,7 +23,14 @@ func newDevCommand() *cobra.Command {
 DIR/cluster.json appears when the cluster is ready. It lists the addresses, the
 secrets, the logs and the command that restarts each process; dev itself
 restarts none. SIGINT or SIGTERM stops the processes. A second run on the same
-DIR reopens the stored data, and skips the zone files whose zone exists.`,
+DIR reopens the stored data, and skips the zone files whose zone exists. It keeps the
+servers, ports and settings of the first run, and creates a new cluster only if every
+data directory is empty. Until it is ready, commands can use DIR/dev.json.
+
+Servers go to the failure domains fd0 to fd4 in turn. Keep the ports below the
+ephemeral range, which starts at 32768. dev turns on limits.exempt_loopback,
+tls.allow_plaintext and pprof, and sets drain_delay to 0. Above 15 servers per
+core, it raises storage.election_timeout to 20 ms for each.`,
 		Example: `  stripedns dev --zone example.zone
   stripedns dev --cells 2 --cell-size 10 --zone example.zone
   stripedns dev --dir /tmp/fleet --nodes 100 --set 'log.level="debug"'`,

@@ -28,7 +28,13 @@ a server again. Without --accept-data-loss the command prints what may be lost a
 changes nothing. After an interruption, run it again.
 
 With cells, first stop the cell servers that hold the shards, which the command
-lists, and confirm that with --cells-stopped. Start them again afterwards.`,
+lists, and confirm that with --cells-stopped. Start them again afterwards.
+
+A server from "node replace --accept-data-loss" joins the cluster through this
+command, so it must run meanwhile, with the release of the other members. Otherwise,
+or if it exits because the metadata group has regained its quorum, delete its
+directory and create it again. If it is lost after it has joined, replace it too,
+and add its ID to --gone. If that ID is not found, replace the original server again.`,
 		Example: `  stripedns shard recover --cluster cluster.json
   stripedns shard recover --cluster cluster.json --accept-data-loss 17`,
 	}

@@ -227,7 +227,11 @@ func newRotateSigningSecretCommand() *cobra.Command {
 		Long: `Replace the secret that encrypts the DNSSEC keys, on every signer and in its file.
 
 The old secret opens no later backup. The file keeps it, so older backups still
-restore. Every signer must be reachable.`,
+restore. Every signer must be reachable. Until the command has succeeded, the old
+secret may open new keys, so repeat it before you copy the file or create a signer.
+
+If a signer is lost meanwhile, run "node replace", this command, which then fails
+only at that signer, "node remove", and this command again.`,
 		Example: "  stripedns cluster rotate-signing-secret --cluster cluster.json",
 	}
 	getSecretPath := addSigningSecretFlag(command)

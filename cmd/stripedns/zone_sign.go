@@ -118,7 +118,10 @@ Exit code 0 means that signed answers are served. From then on the cluster signs
 every update, renews the signatures and rolls the ZSK. Lookups and updates continue
 while the command runs, except that updates wait briefly at its end.
 
-To take over a zone that was signed elsewhere, give its private keys with --key.`,
+To take over a zone that was signed elsewhere, give its private keys with --key.
+Each KSK that signs now must be able to go on signing. The command names each further
+DNSKEY record, which becomes a standby, foreign or retired key. If you give only a KSK,
+or a key with both roles, it signs everything until a new ZSK has taken over.`,
 		Example: `  stripedns zone sign --cluster cluster.json example.
   stripedns zone sign --cluster cluster.json --denial nsec3-opt-out tld.
   stripedns zone sign --cluster cluster.json --key Kexample.+013+04711.private --key Kexample.+013+31589.private example.`,

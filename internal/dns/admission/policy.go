@@ -13,6 +13,13 @@
 // A flood of unknown names that is far above the capacity gets less than that rule would admit (breaker.go). Of a source whose
 // queries are mostly refused for their cost, the sockets pass only a sample (sampling.go).
 //
+// For example, 100 resolvers start to send random names to a front end that can look up a third of them. Their suspect counts rise
+// to thousands, whereas that of an ordinary resolver stays near 0, because each existing name subtracts 2. The quota falls until it
+// crosses the former, and then the breaker opens. The flooding resolvers' queries for existing names are not suspect, and are answered.
+//
+// A front end can have capacity while the members that it reads have none. The congestion window of its reads therefore counts as a
+// further queue (Query.WindowFill), so that a query is refused whole, before its first read.
+//
 // Nothing here decides an answer, reads a clock or draws a random number. A [Policy] is shared by a front end's workers, and
 // each has a [Gate].
 package admission
