@@ -1,10 +1,11 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes the build of its time, and
-[the documents](../docs/architecture.md) describe the present one. Each file in [bugs](bugs/) has the cause of one bug, and starts with its ID.
+[the documents](../docs/architecture.md) describe the present one. A superseded entry names its successor at its top. The [bugs](bugs/README.md) have an index of their own.
 
 ## Cells and the whole fleet
 
+- [The final design at full size, and its limits](limits.md)
 - [The protocol of cells](cells.md)
 - [Reads in a cell](cell-reads.md)
 - [A spare group in a neighbor](neighbor-reads.md)
@@ -12,17 +13,17 @@ Each entry records one design decision: the problem, the options with their meas
 - [A slow server of the core leads nothing](slow-leaders.md)
 - [The updates that missed 2 s when two domains were paused](updates-in-a-pause.md)
 - [Cells in the simulator](cell-simulator.md)
-- [Cells in the catalog, and updates through a cell](cell-operations.md)
+- [Cells in the catalog, and updates through a cell](cell-operations.md). **Its fixed cell groups are superseded by [cell-changes](cell-changes.md).**
 - [Changing the members of cells](cell-changes.md)
 - [Leases of cells](leases.md)
-- [Fills and repairs in a cell](cell-fills.md)
+- [Fills and repairs in a cell](cell-fills.md). **Its order of sources is superseded by [fill-digests](fill-digests.md).**
 - [A cell's credentials can only read](cell-trust.md)
 - [Digests of fills, and their sources](fill-digests.md)
 - [Cells at distant sites](distant-sites.md)
 - [Cells on many machines](cells-on-machines.md)
 - [A whole core and one cell on machines](core-and-one-cell.md)
 - [The main job at full size, and where its time goes](full-size.md)
-- [Slow groups, and the packets of an update](update-packets.md)
+- [Slow groups, and the packets of an update](update-packets.md). **Its design for NSEC3 records is superseded by [owning-leaves](owning-leaves.md).**
 - [Costs that grow with the fleet](fleet-scale.md)
 - [The final build on 120 machines](real-machines.md)
 - [Storage format 3 on virtual machines](machine-check.md)
@@ -72,7 +73,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [A grid of combiners, and retries under congestion](grid.md)
 - [Cut-off relays, and the tail across sites](cut-off-relays.md)
 - [One state for each batch of reads](batched-reads.md)
-- [Reading a name and its flagged anchor at one instant](anchor-reads.md)
+- [Reading a name and its flagged anchor at one instant](anchor-reads.md). **Its sequence of reads is superseded by [stable-index](stable-index.md), and remains only as the fallback.**
 - [One round trip for a registry lookup](one-round-lookups.md). **Its cache of leaves is superseded by [N275](bugs/N275-cached-covering-record.md).**
 - [A leased cache at the front end](leased-cache.md)
 - [A zone without one of its groups](mirrors.md)
@@ -105,7 +106,7 @@ Each entry records one design decision: the problem, the options with their meas
 ## Updates and transactions
 
 - [Multi-stripe updates](transactions.md). **The protocol of format 1 is superseded by [format-conversion](format-conversion.md).**
-- [One admission for updates](update-admission.md)
+- [One admission for updates](update-admission.md). **Its windows for the whole cluster are superseded by those for each group in [update-packets](update-packets.md).**
 - [Contended updates on slow disks](contended-updates.md)
 - [Contended signed updates held back the serial](blocked-transactions.md). **Its journal event is superseded by [signed-updates](signed-updates.md).**
 - [Receipts across imports, and the deadline of an update](receipts-and-deadlines.md)
@@ -117,7 +118,7 @@ Each entry records one design decision: the problem, the options with their meas
 ## Serials, imports and backups
 
 - [A serial that names one content](serials.md). **Its cut by timestamps is superseded by [serial-order](serial-order.md).**
-- [The order of updates across serials, without a clock](serial-order.md). **The pause without an arbiter is superseded by [format-conversion](format-conversion.md).**
+- [The order of updates across serials, without a clock](serial-order.md). **The pause without an arbiter is superseded by [format-conversion](format-conversion.md), and the single pause of a round by [pause-series](pause-series.md).**
 - [History and serials of a large, busy zone](serials-at-scale.md). **Its sequencer is superseded by [pause-series](pause-series.md).**
 - [Pauses in a series, and a history in the shards](pause-series.md)
 - [Serials after a failure, and transfers at a distance](sequencer-takeover.md)
@@ -135,12 +136,12 @@ Each entry records one design decision: the problem, the options with their meas
 
 ## DNSSEC
 
-- [DNSSEC: where the chain is stored, and who signs](dnssec.md)
+- [DNSSEC: where the chain is stored, and who signs](dnssec.md). **Its separate stripes for NSEC3 records are superseded by [owning-leaves](owning-leaves.md).**
 - [The cost of a proof](proof-pages.md). **Its cache of leaves is superseded by [N275](bugs/N275-cached-covering-record.md).**
 - [The cost of signed updates, and the time to their serial](signed-updates.md)
 - [NSEC3 records only in their pages](owning-leaves.md)
 - [A name in the shard of its proof](colocation.md)
-- [Renewing signatures beside updates](renewal.md)
+- [Renewing signatures beside updates](renewal.md). **Its pass on one server is superseded by [whole-zone](whole-zone.md).**
 - [Key states: takeovers, waits and what a signer signs](key-states.md)
 
 ## Interfaces and access

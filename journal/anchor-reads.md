@@ -1,5 +1,7 @@
 # Reading a name and its flagged anchor at one instant
 
+**Its sequence of reads is superseded by [stable-index](stable-index.md), and remains only as the fallback.**
+
 ## Problem
 
 A wildcard, DNAME or cut at an anchor lies in another stripe than the names below it. Reading anchor,

@@ -1,5 +1,7 @@
 # Contended signed updates held back the serial
 
+**Its journal event is superseded by [signed-updates](signed-updates.md).**
+
 **Problem.** With syncs of 30 ms, the creations in `TestSignedZoneDuringFaults` exceed what the few pages of its chain can take. They waited at
 the shards for their whole 5 s, with locks on their other keys. A serial waited for every transaction that had a lock, and each transfer for a serial.
 

@@ -1,5 +1,7 @@
 # Fills and repairs in a cell
 
+**Its order of sources is superseded by [fill-digests](fill-digests.md).**
+
 **Problem.** At full size, two domains of every cell that restarted empty were not filled after 36 s, and p99 was 270 ms meanwhile
 ([cells-on-machines.md](cells-on-machines.md)). A repair dropped the member's whole table ([N318](bugs/N318-repairs-stop-a-cell-group.md)), and cells had no scrub.
 

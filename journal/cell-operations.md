@@ -1,5 +1,7 @@
 # Cells in the catalog, and updates through a cell
 
+**Its fixed cell groups are superseded by [cell-changes](cell-changes.md).**
+
 ## The catalog
 
 Eighteen cells and 1,200 shards have 21,600 cell groups. Stored one by one, at about 30 bytes each, they would add 650 KB to every snapshot (calculated).

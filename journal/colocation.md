@@ -16,7 +16,7 @@ The entry has only one stripe for that reason. A change that crosses a shard's b
 
 ## Updates
 
-The registry mix at saturation, with 500,000 names on idle cores, in three alternating runs of `update_capacity.py`. The scattered build had no blocks of roots yet.
+The registry mix at saturation, with 500,000 names on idle cores, in three alternating runs of a script that is not in the repository. The scattered build had no blocks of roots yet.
 
 | Servers, cores | Placement | Updates/s | CPU ms | Writes | Packets | Network KB |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Audit against dependencies, RFCs and defaults
 
-A reader who had not written the code compared it with the source of raft 3.7.0, Pebble 2.1.7,
+A model that had not written the code compared it with the source of raft 3.7.0, Pebble 2.1.7,
 miekg/dns and renameio, with the socket calls, and with the DNS RFCs. The simulator, the fuzz targets
 and the conformance tests all passed before, so each fault below is one that they could not see.
 

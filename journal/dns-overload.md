@@ -1,6 +1,6 @@
 # Overload and floods on the DNS port
 
-The flood detector of "Random subdomains" was replaced later: see flood-admission.md.
+**Its flood detector is superseded by [flood-admission](flood-admission.md).**
 
 ## The flooded port starved the peer port
 

@@ -1,5 +1,7 @@
 # DNSSEC: where the chain is stored, and who signs
 
+**Its separate stripes for NSEC3 records are superseded by [owning-leaves](owning-leaves.md).**
+
 ## Problem
 
 A signed answer needs signatures, and a proof of nonexistence needs the chain record that precedes a name.

@@ -1,6 +1,6 @@
 # Who fans out
 
-[relay.md](relay.md) has the design that replaced both of these.
+**Superseded by [relay](relay.md).**
 
 **Problem.** In a large fleet a front end's datagrams carry one read each, so a lookup costs 6 of them.
 

@@ -165,5 +165,5 @@ All 900 saved examples are of that kind, and none is a stale read.
 
 The failures on 120 servers centered on one or two machines that got about half of their usual CPU time, so they may be chance. But no real run showed a gain that would outweigh them.
 The 600 servers had no idle CPU time, and the rule delayed only 390,000 reads for 7 M lookups. I infer that reads went to the relays of other domains, each of which has its own pacer.
-So the model's cause is not confirmed on real machines: none of these runs had a packet limit with CPU time to spare, and the budget did not allow another run of 300 machines.
+So the model's cause is not confirmed on real machines: none of these runs had a packet limit with CPU time to spare, and no further run of 300 machines was made.
 The next things to try are one pacer for each group, a bound on retries as a share of first attempts, and a model that charges CPU time.

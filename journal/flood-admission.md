@@ -1,6 +1,6 @@
 # Telling a flood from ordinary queries
 
-The budgets and shares of this entry were replaced: see [admission-by-delay.md](admission-by-delay.md). The set of names remains.
+**Its budgets are superseded by [admission-by-delay](admission-by-delay.md).**
 
 ## Problem
 

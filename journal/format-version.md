@@ -1,5 +1,7 @@
 # One format version for the whole cluster
 
+**Writing formats 1 and 2 is superseded by [format-conversion](format-conversion.md).**
+
 **Problem.** The first release checked every disk and wire format for exactly version 1, and matched RPC errors by their text.
 Any added field, or any reworded error, would have broken a rolling upgrade. Nothing showed which build a process ran.
 

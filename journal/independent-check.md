@@ -642,7 +642,7 @@ decides by the exit code, so that import must be visible.
 
 ## Offloading, foreign fills, renewal on the shards and the faster takeover
 
-A tester who wrote none of these ran 14 scenarios on real processes with the fault suite's recorder. Commit 30d47efb passed with 1,104,827 operations and 252 faults, and commit 48332e4a with 637,131 and 207.
+A model that wrote none of these ran 14 scenarios on real processes with the fault suite's recorder. Commit 30d47efb passed with 1,104,827 operations and 252 faults, and commit 48332e4a with 637,131 and 207.
 No update was lost and no answer was wrong. The scenarios covered starved servers, stale answers, withdrawn keys, fills after the loss of whole cells, a catalog from a neighbor, resent and contended updates,
 killed imports, a rolling upgrade from 2f04df9, signing, renewal beside a rollover, killed sequencers, and backlogs on both sides of 256 MiB. The checks caught five of five planted violations.
 

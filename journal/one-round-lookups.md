@@ -1,5 +1,7 @@
 # One round trip for a registry lookup
 
+**Its cache of leaves is superseded by [N275](bugs/N275-cached-covering-record.md).**
+
 **Problem.** At five sites the registry workload had a p99 of 217 ms without an attack. [stable-index.md](stable-index.md) describes the two mechanisms
 in the store. This file describes their use for DNS, and what else set the tail.
 

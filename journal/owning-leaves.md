@@ -21,7 +21,7 @@ on five servers, and the mix then still takes 0.35 to 0.39 ms, against 0.54 at 2
 | Eight adjacent roots share a shard, and the first round reads both neighbours there | 3 | 3.9 | 1.1 | 6.0 |
 | [Colocation](colocation.md) | 3 | 4.1 | 1.1 | 1 |
 
-The second row was run beside 2f04df9 with `update_capacity.py` (five servers and the generator on 10 idle cores, 500,000 names, three alternating runs):
+The second row was run beside 2f04df9 with a script that is not in the repository (five servers and the generator on 10 idle cores, 500,000 names, three alternating runs):
 
 | Build | Updates/s | CPU ms | Disk KB | Network KB |
 | --- | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # The cost of a proof
 
+**Its cache of leaves is superseded by [N275](bugs/N275-cached-covering-record.md).**
+
 **Problem.** On 120 machines a registry lookup took 1.48 times the peer datagrams of a plain one, against a target of 1.3, because about half of the
 lookups read a page of the NSEC3 chain in another group. A fleet's registry lookups per CPU-second were to double against a6faf98, and had risen by a quarter at most.
 [one-round-lookups.md](one-round-lookups.md#the-page-of-a-proof) has the first attempt.

@@ -1,5 +1,7 @@
 # Renewing signatures beside updates
 
+**Its pass on one server is superseded by [whole-zone](whole-zone.md).**
+
 **Problem.** On a machine whose transactions took 200 to 1,000 ms, signatures of 20 s and 40 s expired. One cluster on one core, with syncs of 80 ms,
 reproduced both failures at the first attempt.
 

@@ -1,5 +1,7 @@
 # The order of updates across serials, without a clock
 
+**The pause without an arbiter is superseded by [format-conversion](format-conversion.md), and the single pause of a round by [pause-series](pause-series.md).**
+
 **Problem.** The sequencer cut the journals at a timestamp of the leaders. With a clock skew above the duration of one update, a serial
 could hold an update B without an update A that was acknowledged before B was sent. With the sequencer's clock an hour ahead, a scenario
 gave the serial `1-first 2-second`.

@@ -1,5 +1,7 @@
 # History and serials of a large, busy zone
 
+**Its sequencer is superseded by [pause-series](pause-series.md).**
+
 ## The history streams forward
 
 **Problem.** A reader collected its range newest first, and gave up at 256 MiB: 50 s of a registry at 20,000 updates a second. A new secondary

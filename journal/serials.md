@@ -1,5 +1,7 @@
 # A serial that names one content
 
+**Its cut by timestamps is superseded by [serial-order](serial-order.md).**
+
 **Problem.** The serial was a clock, so a secondary copied the whole zone at every refresh, a restore lowered the serial, and an SOA
 prerequisite detected nothing. A real serial needs a consistent cut through up to 1,200 independent logs, several times a second, for any
 of 100,000 zones, without a counter that every update touches.

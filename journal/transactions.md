@@ -1,5 +1,7 @@
 # Multi-stripe updates
 
+**The protocol of format 1 is superseded by [format-conversion](format-conversion.md).**
+
 ## Format 1
 
 The protocol is the designed one: status, intents, decision, then resolution. Two names take 3.0 and 3.1 times as long as one at the median (12.4 against 4.2 ms, 14.1 against 4.5 ms), against a target of 4. These points were left open. The alternatives were reasoned about, not built.

@@ -1,5 +1,7 @@
 # One admission for updates
 
+**Its windows for the whole cluster are superseded by those for each group in [update-packets](update-packets.md).**
+
 Two key queues and three kinds of limiter were taken in an order that depended on the commit path. A signed update held a permit while it
 waited for a key, and an unsigned one did the reverse, so both stalled for 1 s when the window was full.
 

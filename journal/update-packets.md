@@ -1,5 +1,7 @@
 # Slow groups, and the packets of an update
 
+**Its design for NSEC3 records is superseded by [owning-leaves](owning-leaves.md).**
+
 **Problem.** On machines, a core of 60 with 18 cells and two domains paused acknowledged 72% to 90% of 20,000 registry updates a second
 within 2 s. An update cost the core 35 packets, of which 7 were write datagrams, and its slowest machines saturate at about 20,000 packets a second.
 

@@ -1,5 +1,7 @@
 # What an update costs
 
+**Superseded by [write-path](write-path.md) and [write-batching](write-batching.md).**
+
 All figures: 5 servers, a gateway and the generator on one 8-core VM, 200,000 names, 7 s per run, one run each. A wake-up costs
 about 100 us there, and a sync of batch and marker 2 to 6 ms under load.
 

@@ -33,7 +33,7 @@
 // # Crashed commands
 //
 // The next command or update on a zone completes its pending change, and the controller otherwise aborts it after changeTimeout. The
-// controller also releases a barrier after barrierTimeout, deletes a partly loaded zone after StagingLease, and publishes a revocation as
-// soon as every shard has a quorum. Each process measures these timeouts on its own monotonic clock, from when it first saw the entry or
-// its last renewal (clock.go). A restart or a move of the controller can therefore only lengthen them.
+// controller also releases a barrier after barrierTimeout, deletes a partly loaded zone after ReservationTimeout, and publishes a
+// revocation as soon as every shard has a quorum. Each process measures these timeouts on its own monotonic clock, from when it first saw
+// the entry or its last renewal (clock.go). A restart or a move of the controller can therefore only lengthen them.
 package catalog

@@ -13,8 +13,8 @@
 //
 //   - The controller moves members, and aborts abandoned catalog changes.
 //   - The sequencer groups changes into serials. It is urgent, so it moves sooner than the others when its member is silent.
-//   - The follower refreshes secondary zones. After a move, its old member finishes the transfers in progress, and the new one takes each
-//     of those zones afterwards.
+//   - The refresher, which the status calls follower, keeps secondary zones current. After a move, its old member finishes the transfers in
+//     progress, and the new one takes each of those zones afterwards.
 //   - The key maintainer renews signatures and rolls keys over. While the metadata group has no quorum, it runs on each remaining member.
 //   - The mirror repair creates the mirrors of package mirror.
 //   - The migration converts stored zones after an upgrade or the growth of the fleet.

@@ -12,13 +12,13 @@
 // If a child's shard is unavailable, the writer changes the stripe as it is, and a later update splits it. Three rules keep a split
 // invisible to clients:
 //
-//   - The child's shard may have a lower log index than the parent's. The top 8 bits of a version's index therefore count the split markers
+//   - The child's shard may have a lower log index than the parent's. The top 8 bits of a version's index therefore count the split records
 //     above the stripe, so that no version decreases.
-//   - Lookups of a child must also read a split point that has a wildcard, a DNAME record or a zone cut, so the marker has a flag for that.
-//     If the split point gains such a record later, the flag is first published in the catalog. After 8,192 such flags, every marker of the
-//     zone counts as flagged until the zone is imported again or rebuilt.
-//   - A resent message goes to the child's shard, which has no receipt of its first copy. The marker therefore holds the latest expiry
-//     among the receipts of the parent's shard, and a message that expires no later is looked up there too.
+//   - Lookups of a child must also read a split point that has a wildcard, a DNAME record or a zone cut, so the split record has a flag for
+//     that. If the split point gains such a record later, the flag is first published in the catalog. After 8,192 such flags, every split
+//     record of the zone counts as flagged until the zone is imported again or rebuilt.
+//   - A resent message goes to the child's shard, which has no receipt of its first copy. The split record therefore holds the latest
+//     expiry among the receipts of the parent's shard, and a message that expires no later is looked up there too.
 //
 // # Conditions on absent stripes
 //
@@ -28,6 +28,6 @@
 // above are added to it.
 //
 // The leader increments the count in the log entry of the change. If the update names several stripes or several such names, or lies below
-// a marker, the front end reads the counts and increments them in a transaction. The keys differ in each import, so each shard also lists
-// the names that have a count. An import that replaces the zone reads these lists, and gives each name a count that it has never had.
+// a split record, the front end reads the counts and increments them in a transaction. The keys differ in each import, so each shard also
+// lists the names that have a count. An import that replaces the zone reads these lists, and gives each name a count that it has never had.
 package update

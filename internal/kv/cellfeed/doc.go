@@ -25,8 +25,8 @@
 //     later one in a cell the old.
 //   - A new leader discards earlier reports, and invalidates each entry that it does not know to be committed. Otherwise an entry that its
 //     predecessor had only replicated would commit unseen.
-//   - Values carry the versions and hints of the core. A lock with a new value arrives as a locked marker, which counts as pending.
-//     Otherwise a cell could return a value that a later read of the core misses.
+//   - Values carry the versions and hints of the core. A lock with a new value arrives as a placeholder, which counts as pending. Otherwise
+//     a cell could return a value that a later read of the core misses.
 //   - An invalidation ends when the member's values have passed its position, and a fill clears none. With an index alone, a deposed
 //     leader's entry could end the invalidation of its successor's.
 //   - A member answers only for a generation that is active in its values and that its own catalog has listed. Otherwise a group could
