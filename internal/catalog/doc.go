@@ -16,7 +16,7 @@
 //   - An import or a deletion of a zone is recorded as pending, published, and committed. The command also publishes the commit before it
 //     returns (zone_change.go).
 //   - Before the first wildcard or DNAME record at an apex is written, a flag is published that makes lookups read the apex too
-//     (anchor.go).
+//     (split_point.go).
 //   - The revocation of a key or token is recorded and published (credential.go).
 //   - A barrier is published, and released once every shard is pinned. While it stands, no write of the zone takes effect and no status
 //     record of a commit is deleted, so the pins hold the decision for every lock in them (barrier.go).

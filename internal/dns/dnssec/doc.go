@@ -5,7 +5,7 @@
 // the zone valid: new signatures, the chain records of the changed names and of their predecessors, and
 // the pages that index those. The caller commits them as one transaction that is conditional on every
 // old value, so no reader ever sees a record without its signature. Renewal is the same edit without a
-// change. [GetNextStep] is the state machine of key rollovers.
+// change. [ListSteps] is the state machine of key rollovers.
 //
 // Package zone answers queries from the result, and package signer holds the private keys.
 package dnssec
