@@ -24,7 +24,7 @@ DIR/cluster.json appears when the cluster is ready. It lists the addresses, the
 secrets, the logs and the command that restarts each process; dev itself
 restarts none. SIGINT or SIGTERM stops the processes. A second run on the same
 DIR reopens the stored data, and skips the zone files whose zone exists. It keeps the
-servers, ports and settings of the first run, and creates a new cluster only if every
+servers, gateways and ports of the first run, and creates a new cluster only if every
 data directory is empty. Until it is ready, commands can use DIR/dev.json.
 
 Servers go to the failure domains fd0 to fd4 in turn. Keep the ports below the

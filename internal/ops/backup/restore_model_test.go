@@ -246,7 +246,7 @@ func (c *modelCluster) checkLaterArchive(archive modelArchive) (rule string) {
 	return "standby"
 }
 
-// The rule of docs/operations.md: a cluster follows the keys of the later backups of its source, until it changes its keys by itself.
+// The rule in the help of restore: a cluster follows the keys of the later backups of its source, until it changes its keys by itself.
 // The automatic steps of a restored rollover are no such change, and neither are the cluster's own backups or an interrupted restore.
 func TestRestoreChoosesTheKeysOfAModel(t *testing.T) {
 	const seedCount, stepCount = 60, 70
