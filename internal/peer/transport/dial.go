@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/stripedns/stripedns/internal/base/tcp"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/peer/pki"
@@ -26,8 +24,6 @@ const (
 	// stay longer, because a server has few and an election should not wait for a handshake.
 	defaultIdleTimeout = 20 * time.Second
 	streamIdleTimeout  = 10 * time.Minute
-	// minRetransmitTimeout exceeds the 40 ms for which TCP delays an acknowledgement.
-	minRetransmitTimeout = 50 * time.Millisecond
 	// redialDelay is how long one-way messages are dropped after a failed connection attempt.
 	redialDelay = 50 * time.Millisecond
 )
@@ -41,25 +37,6 @@ const (
 	protocolWrite  protocol = "stripedns-write/1"
 	protocolRPC    protocol = "stripedns-rpc/1"
 )
-
-// getAckTimeout returns how long sent data may stay unacknowledged before the connection is
-// replaced. It bounds TCP's exponential back-off, and so the delay after a partition heals.
-func (p protocol) getAckTimeout() time.Duration {
-	switch p {
-	case protocolStream:
-		return 700 * time.Millisecond
-	case protocolLease:
-		return leaseAckTimeout
-	default:
-		return 5 * time.Second
-	}
-}
-
-func (p protocol) setTimeouts(raw syscall.RawConn) error {
-	// Linux before 6.15 lacks the option and keeps 200 ms, which only lengthens stalls on a lossy link.
-	_ = tcp.SetOption(raw, unix.TCP_RTO_MIN_US, int(minRetransmitTimeout.Microseconds()))
-	return tcp.SetOption(raw, unix.TCP_USER_TIMEOUT, int(p.getAckTimeout().Milliseconds()))
-}
 
 type connectionKey struct {
 	target   Target
@@ -186,7 +163,9 @@ func (p *Peer) dial(ctx context.Context, key connectionKey) (*tls.Conn, pki.Iden
 		return p.checkRevocation(identity)
 	})
 	config.NextProtos = []string{string(key.protocol)}
-	conn := tls.Client(newStreamSocket(socket), config)
+	stream := newStreamSocket(socket)
+	stream.setProtocol(key.protocol)
+	conn := tls.Client(stream, config)
 	if _, err = socket.Write(p.preamble[:]); err == nil {
 		err = p.runHandshake(ctx, conn)
 	}

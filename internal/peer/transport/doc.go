@@ -77,5 +77,5 @@
 //   - A call beyond maxConcurrentCalls fails as overloaded.
 //   - Beyond maxUnidentifiedCount connections without a preamble, the oldest is closed. Beyond maxInboundCount in all, the new one is.
 //
-// A connection is replaced when its data stays unacknowledged, and closed when it is unused.
+// A connection is replaced when its data stays unacknowledged for a timeout that grows with its round trip, and closed when it is unused.
 package transport

@@ -25,9 +25,7 @@ func (p *Peer) SendLeaseMessage(target Target, message []byte) bool {
 
 // serveLeaseMessages passes the messages of c, which either side may have dialed, to the handler.
 func (l *Listener) serveLeaseMessages(c *connection, conn *tls.Conn, remote pki.Identity) {
-	if err := protocolLease.setTimeouts(conn.NetConn().(*streamSocket).raw); err != nil {
-		c.close(err)
-	}
+	conn.NetConn().(*streamSocket).setProtocol(protocolLease)
 	server := kv.ServerID(remote.ID)
 	defer l.peer.leaseConnections.CompareAndDelete(server, c)
 	c.serve(conn, remote, func(f frame) {

@@ -25,9 +25,10 @@ func (p *Peer) SendMessage(target Target, message []byte) bool {
 // until unshare is called. With both directions on one connection, a reply carries the TCP
 // acknowledgement that would otherwise be a packet of its own; see journal/fleet-scale.md.
 func (p *Peer) shareStream(c *connection, conn *tls.Conn, server kv.ServerID) (unshare func()) {
-	if server >= p.serverID || protocolStream.setTimeouts(conn.NetConn().(*streamSocket).raw) != nil {
+	if server >= p.serverID {
 		return func() {}
 	}
+	conn.NetConn().(*streamSocket).setProtocol(protocolStream)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sharedStreams[server] = c

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -29,6 +30,9 @@ type streamSocket struct {
 	backlog     []byte
 	// isFlushing says that flushBacklog is sending earlier bytes.
 	isFlushing bool
+	// protocol, unless empty, selects the timeouts, which were last set at timeoutsSetAt.
+	protocol      protocol
+	timeoutsSetAt time.Time
 }
 
 // rawCall is one direction of a socket.
@@ -79,6 +83,9 @@ func (s *streamSocket) startBuffering() {
 func (s *streamSocket) Write(buffer []byte) (sentCount int, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if err := s.refreshTimeoutsLocked(); err != nil {
+		return 0, err
+	}
 	if !s.isBuffering {
 		return s.Conn.Write(buffer)
 	}
