@@ -7,6 +7,10 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
+// graceRoundTrips is the number of its own round trips by which a group that still reports may be later than a near one. Each lost
+// segment, and each doubling of TCP's window at the start of an import, costs an invalidation one (journal/distant-sites.md).
+const graceRoundTrips = 3
+
 // indexSample says that a rising index had this value at the time seenAt.
 type indexSample struct {
 	index  kv.Index
@@ -16,18 +20,24 @@ type indexSample struct {
 // indexHistory holds the recent values of a rising index.
 type indexHistory []indexSample
 
-// add records index, and returns the highest value that is known to be older than age, or 0.
-func (h *indexHistory) add(index kv.Index, now, age time.Duration) kv.Index {
+// add records index, and drops the values that findOlder does not need for an age of up to maxAge.
+func (h *indexHistory) add(index kv.Index, now, maxAge time.Duration) {
 	if count := len(*h); count == 0 || (*h)[count-1].index < index {
 		*h = append(*h, indexSample{index, now})
 	}
-	for len(*h) > 1 && now-(*h)[1].seenAt >= age {
+	for len(*h) > 1 && now-(*h)[1].seenAt >= maxAge {
 		*h = (*h)[1:]
 	}
-	if now-(*h)[0].seenAt < age {
-		return 0
+}
+
+// findOlder returns the highest value that is known to be older than age, or 0.
+func (h *indexHistory) findOlder(now, age time.Duration) kv.Index {
+	for _, sample := range slices.Backward(*h) {
+		if now-sample.seenAt >= age {
+			return sample.index
+		}
 	}
-	return (*h)[0].index
+	return 0
 }
 
 // ListOverdue returns the generations for which an entry or a large write has waited for timeout. It measures that from the first call
@@ -41,6 +51,7 @@ func (s *Sender) ListOverdue(now, timeout time.Duration) (overdue []kv.Generatio
 }
 
 // appendOverdue compares a group that still reports with the median one. A delay that they have in common is that of the leader or its link.
+// The distance of a group at most doubles its timeout.
 func (f *Feed) appendOverdue(overdue []kv.Generation, now, timeout time.Duration) []kv.Generation {
 	passed, median := make([]kv.Index, len(f.gates)), f.last
 	for index, g := range f.gates {
@@ -52,13 +63,26 @@ func (f *Feed) appendOverdue(overdue []kv.Generation, now, timeout time.Duration
 	if len(passed) > 1 {
 		median = slices.Sorted(slices.Values(passed))[len(passed)/2]
 	}
-	oldProposed, oldMedian := f.lastHistory.add(f.last, now, timeout), f.medianHistory.add(median, now, timeout)
+	f.lastHistory.add(f.last, now, timeout)
+	f.medianHistory.add(median, now, 2*timeout)
+	oldProposed := f.lastHistory.findOlder(now, timeout)
 	for index, g := range f.gates {
+		oldMedian := f.medianHistory.findOlder(now, timeout+min(graceRoundTrips*g.getDistance(), timeout))
 		if passed[index] < oldMedian || (passed[index] < oldProposed || f.isBlockingLargeWrites(g, oldProposed)) && f.isQuorumSilent(now, g) {
 			overdue = append(overdue, g.generation)
 		}
 	}
 	return overdue
+}
+
+// getDistance returns the shortest round trip that any member of g has had, or 0 before the first.
+func (g *gate) getDistance() (distance time.Duration) {
+	for _, m := range g.members {
+		if shortest := m.peer.shortestRoundTrip; shortest != 0 && (distance == 0 || shortest < distance) {
+			distance = shortest
+		}
+	}
+	return distance
 }
 
 // isBlockingLargeWrites reports whether g lacks the values of oldIndex, and has used up the allowance. Large writes then wait without a log entry.

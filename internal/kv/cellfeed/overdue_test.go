@@ -56,3 +56,34 @@ func TestSilentGroupsAreOverdueTogether(t *testing.T) {
 	require.Empty(t, f.sender.ListOverdue(0, time.Second))
 	require.Equal(t, []kv.Generation{firstGroup.Epoch, secondGroup.Epoch}, f.sender.ListOverdue(time.Second, time.Second))
 }
+
+func TestDistanceExtendsTheTimeoutOfAGroupThatReports(t *testing.T) {
+	for roundTrip, expectedTimeout := range map[time.Duration]time.Duration{
+		time.Millisecond: 1003 * time.Millisecond, 100 * time.Millisecond: 1300 * time.Millisecond,
+		400 * time.Millisecond: 2 * time.Second, time.Minute: 2 * time.Second,
+	} {
+		f, start := newTestFeed(firstGroup, secondGroup), time.Hour
+		for _, server := range secondGroup.Servers {
+			f.HandleHeld(start, server, &cellwire.Held{Log: f.log, Nonce: 1, Echo: start - roundTrip})
+			// A delay that begins later is no distance.
+			f.HandleHeld(start, server, &cellwire.Held{Log: f.log, Nonce: 1, Echo: start - roundTrip - time.Second})
+		}
+		f.proposeWrite(2)
+		f.reportRange(cellwire.Range{Term: testTerm, After: 10, Last: 11}, 11, 12, 13)
+		require.Empty(t, f.sender.ListOverdue(start, time.Second))
+		require.Empty(t, f.sender.ListOverdue(start+expectedTimeout-1, time.Second), "round trip %v", roundTrip)
+		require.Equal(t, []kv.Generation{secondGroup.Epoch}, f.sender.ListOverdue(start+expectedTimeout, time.Second), "round trip %v", roundTrip)
+	}
+}
+
+func TestDistanceDoesNotExtendTheTimeoutOfASilentGroup(t *testing.T) {
+	f, start := newTestFeed(firstGroup, secondGroup), time.Hour
+	for _, server := range secondGroup.Servers {
+		f.HandleHeld(start, server, &cellwire.Held{Log: f.log, Nonce: 1, Echo: start - 200*time.Millisecond})
+	}
+	f.proposeWrite(2)
+	f.sender.Flush(start)
+	f.reportRange(cellwire.Range{Term: testTerm, After: 10, Last: 11}, 11, 12, 13)
+	require.Empty(t, f.sender.ListOverdue(start, time.Second))
+	require.Equal(t, []kv.Generation{secondGroup.Epoch}, f.sender.ListOverdue(start+time.Second, time.Second))
+}

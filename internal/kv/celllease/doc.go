@@ -24,9 +24,9 @@
 // # The revoker
 //
 // The revoker is the leader of the metadata group. The other members observe too, so that a successor revokes without delay. It revokes a
-// group that is silent, or that keeps reporting later than Tuning.GateTimeout (detector.go). It revokes nothing while it cannot reach a
-// majority of the witnesses, because the core may then be the one that is cut off. If entries wait for running groups in most cells, it
-// takes the shard's leader to be at fault.
+// group that is silent, or that keeps reporting later than Tuning.GateTimeout, or up to twice that at a distance (detector.go). It revokes
+// nothing while it cannot reach a majority of the witnesses, because the core may then be the one that is cut off. If entries wait for
+// running groups in most cells, it takes the shard's leader to be at fault.
 //
 // A revoked group returns under a new generation once it has been heard for Tuning.ReturnDelay. Each further revocation quadruples that
 // delay, up to Tuning.MaxReturnDelay. The revoker replaces a group of witnesses that has been silent for Tuning.WitnessTimeout.
