@@ -50,11 +50,15 @@ run_flood() {
 
 run_inside() { nsenter --net --target "$namespace_pid" "$@"; }
 
-# wait_for_load waits until the case in $name has started its load, and sets cluster_file and namespace_pid.
+# wait_for_load waits until the case in $name has started its load, and sets cluster_file and namespace_pid. It links the logs of the
+# servers, which the case deletes at its end.
 wait_for_load() {
   wait_until grep --quiet unanswered "$OUTPUT_DIRECTORY/$name.txt"
   cluster_file=$(find "$work_directory" -name cluster.json) namespace_pid=$(pgrep --parent "$last_pid")
+  jq --raw-output '.nodes[].log' "$cluster_file" | xargs ln --backup=numbered --target-directory "$(mktemp --directory "$work_directory/$name-logs-XXXX")"
 }
+
+count_revocations() { echo "revocations since the start: $(cat "$work_directory/$name"-logs-*/* | grep --count 'revoking a cell group' || true)"; }
 
 # count_validations sends the queries in the file $1 to a new Unbound that asks all cells, and counts the responses by rcode and AD flag.
 count_validations() {
@@ -117,6 +121,7 @@ run_lossy() {
   time_command zone import "$zone_file"
   time_command zone sign second.test. --denial nsec3-opt-out
   finish_case
+  count_revocations
 }
 
 print_header case 'p99 of each cell, ms' 'their failed lookups' wrong 'answered by the targets %' 'updates acknowledged %' 'p50 ms' 'p99 ms' 'longest pause ms'

@@ -39,6 +39,8 @@ type fleet struct {
 	session  *admin.Session
 	cores    corePlan
 	zonePath string
+	// sites is nil without Options.CellRoundTrips.
+	sites *Sites
 	// core and cells hold the placements at the start.
 	core      placement
 	cells     []placement
@@ -64,6 +66,11 @@ func startFleet(ctx context.Context, options *Options) (f *fleet, err error) {
 	cluster := options.Cluster
 	cluster.Directory, cluster.ZoneFiles = filepath.Join(directory, "cluster"), []string{f.zonePath}
 	cluster.Progress = options.Progress
+	// A connection that is older than the delay keeps wrong estimates of its path (journal/distant-sites.md).
+	cluster.PrepareNetwork = func(file *config.Cluster) (err error) {
+		f.sites, err = startCellSites(options, file)
+		return err
+	}
 	cluster.PrepareCommand = func(role config.Role, id kv.ServerID, command *exec.Cmd) {
 		f.prepareCommand(role, id, command)
 		// This attack restarts no server, so each disk is mounted once.

@@ -45,8 +45,6 @@ const (
 	connectRate = 10_000
 	// onsetDuration is excluded from the steady period, up to half of the attack.
 	onsetDuration = 2 * time.Second
-	// siteSettleTime precedes the load. BBR sizes its window by the shortest round trip of the last 10 s, which is that before the sites.
-	siteSettleTime = 11 * time.Second
 )
 
 // run is the state of one call of Run.
@@ -99,12 +97,8 @@ func Run(ctx context.Context, options Options) (*report.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.sites, err = startCellSites(&options, started.cluster.File); err != nil {
-		return nil, err
-	}
-	if r.sites != nil {
+	if r.sites = started.sites; r.sites != nil {
 		delayRelay = r.sites.Relay
-		bench.SleepUntil(ctx, time.Now().Add(siteSettleTime))
 	}
 	if delayRelay != nil {
 		defer delayRelay.Stop()

@@ -107,6 +107,11 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 	if err := waitUntilFree(ctx, addresses); err != nil {
 		return fmt.Errorf("%w: stop the process that uses this port", err)
 	}
+	if c.options.PrepareNetwork != nil {
+		if err := c.options.PrepareNetwork(c.File); err != nil {
+			return err
+		}
+	}
 	c.options.report("starting %d servers and %s in %s", len(c.File.Nodes), admin.FormatCount(len(c.File.Gateways), "gateway"), c.options.Directory)
 	if cells := c.File.Cells; len(cells) > 0 {
 		c.options.report("starting %s of %d servers", admin.FormatCount(len(cells), "cell"), len(cells[0].Servers))

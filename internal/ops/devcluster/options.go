@@ -67,6 +67,8 @@ type Options struct {
 	Settings []string
 	// Executable is the stripedns binary. "" selects the running one.
 	Executable string
+	// PrepareNetwork, if set, is called once with the addresses of all processes, before the first starts.
+	PrepareNetwork func(file *config.Cluster) error
 	// PrepareCommand, if set, may change each command before it starts. SysProcAttr is not nil.
 	PrepareCommand func(role config.Role, id kv.ServerID, command *exec.Cmd)
 	// Progress receives one line per step. It may be nil.
