@@ -1,9 +1,13 @@
 package kv
 
-import "github.com/stripedns/stripedns/internal/base/wire"
+import (
+	"time"
+
+	"github.com/stripedns/stripedns/internal/base/wire"
+)
 
 // journalTailFormat is the first number of an encoded JournalTail.
-const journalTailFormat = 1
+const journalTailFormat = 2
 
 // JournalTail is the Output of a WriteFetch, or of a WriteResume whose Key is in JournalZone. It spares the writer the quorum reads of what the
 // shard has journaled since the last such write. It may be incomplete, and a leader of Format3 sends none.
@@ -14,11 +18,19 @@ type JournalTail struct {
 	Value   []byte
 	// Records holds other values that acknowledged evaluations have stored in JournalZone, in order.
 	Records []Item
+	// Timestamps dates the acknowledgements since the leader's last tail, in ascending order of Index.
+	Timestamps []AcknowledgementAge
+}
+
+// AcknowledgementAge says that no entry from Index on was acknowledged more than Age before the reply. Age has whole milliseconds.
+type AcknowledgementAge struct {
+	Index Index
+	Age   time.Duration
 }
 
 // Encode returns the wire form.
 func (t *JournalTail) Encode() []byte {
-	size := 32 + len(t.Value)
+	size := 32 + len(t.Value) + 8*len(t.Timestamps)
 	for index := range t.Records {
 		size += KeySize + 3 + len(t.Records[index].Value)
 	}
@@ -29,6 +41,10 @@ func (t *JournalTail) Encode() []byte {
 	for index := range t.Records {
 		w.PutFixed(t.Records[index].Key[:])
 		w.PutBytes(t.Records[index].Value)
+	}
+	w.PutNumbers(uint64(len(t.Timestamps)))
+	for _, timestamp := range t.Timestamps {
+		w.PutNumbers(uint64(timestamp.Index), uint64(timestamp.Age.Milliseconds()))
 	}
 	return w
 }
@@ -43,6 +59,9 @@ func ParseJournalTail(encoded []byte) (tail JournalTail) {
 	tail.Records = wire.ReadList(&r, KeySize, func(record *Item) {
 		r.ReadFixed(record.Key[:])
 		record.Value = r.ReadBytes()
+	})
+	tail.Timestamps = wire.ReadList(&r, 2, func(timestamp *AcknowledgementAge) {
+		timestamp.Index, timestamp.Age = Index(r.ReadNumber()), time.Duration(uint32(r.ReadNumber()))*time.Millisecond
 	})
 	if !r.IsComplete() {
 		return JournalTail{}

@@ -11,7 +11,8 @@ import (
 const delayResolution = 10 * time.Millisecond
 
 // delayMeter measures the time from the acknowledgement of each update to its serial. Events have no time, so it counts from the last
-// moment at which the journal is known to have lacked the event. The result is thus too high, by up to the interval of the pauses.
+// moment at which the journal is known to have lacked the event. The result is thus too high: by up to 25 ms if the leader has sent
+// kv.JournalTail.Timestamps, and otherwise by up to the interval of the readings.
 type delayMeter struct {
 	// waiting holds, for each zone, the number of published updates without a serial by their Unix nanosecond.
 	waiting map[kv.ZoneID]map[int64]int

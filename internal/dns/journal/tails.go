@@ -3,14 +3,15 @@ package journal
 import (
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// maxSightingCount is about 13 s of pauses.
-const maxSightingCount = 64
+// maxSightingCount is at least 10 s of a busy leader's kv.JournalTail.Timestamps.
+const maxSightingCount = 512
 
 // tails holds what the leaders have sent with their resumptions, until Orderer.ReadEvents takes it. It is safe for concurrent use.
 type tails struct {
@@ -40,9 +41,9 @@ type shardTail struct {
 	sightings []sighting
 }
 
-// sighting says that no event from the position end on was acknowledged at time.
+// sighting says that no event from the log index end on was acknowledged at time.
 type sighting struct {
-	end  uint64
+	end  kv.Index
 	time time.Time
 }
 
@@ -89,8 +90,11 @@ func (t *tails) addTail(journals *Journals, id kv.ShardID, tail kv.JournalTail, 
 		t.sequence++
 		shard.counter, shard.receivedAt = kv.ReadResult{Value: tail.Value, Version: tail.Version}, t.sequence
 	}
-	if end, isValid := parseCounter(tail.Value); isValid {
-		shard.addSighting(sighting{end, sightedAt})
+	for _, timestamp := range tail.Timestamps {
+		shard.addSighting(sighting{timestamp.Index, sightedAt.Add(-timestamp.Age)})
+	}
+	if tail.Version != 0 {
+		shard.addSighting(sighting{tail.Version + 1, sightedAt})
 	}
 	for _, record := range tail.Records {
 		if t.recordsSize += len(record.Value); t.recordsSize > journals.MaxMemory {
@@ -103,11 +107,25 @@ func (t *tails) addTail(journals *Journals, id kv.ShardID, tail kv.JournalTail, 
 	}
 }
 
+// countSightings returns the number of sightings whose end is at most index.
+func (s *shardTail) countSightings(index kv.Index) int {
+	return sort.Search(len(s.sightings), func(position int) bool { return s.sightings[position].end > index })
+}
+
+// addSighting drops next if another sighting implies it, and otherwise those that it implies.
 func (s *shardTail) addSighting(next sighting) {
-	if last := len(s.sightings) - 1; last >= 0 && next.time.Before(s.sightings[last].time) && next.end <= s.sightings[last].end {
+	end := s.countSightings(next.end)
+	if end > 0 && !s.sightings[end-1].time.Before(next.time) {
 		return
 	}
-	s.sightings = append(slices.DeleteFunc(s.sightings, func(earlier sighting) bool { return earlier.end >= next.end }), next)
+	start := end
+	if start > 0 && s.sightings[start-1].end == next.end {
+		start--
+	}
+	for end < len(s.sightings) && !s.sightings[end].time.After(next.time) {
+		end++
+	}
+	s.sightings = slices.Replace(s.sightings, start, end, next)
 	s.sightings = s.sightings[max(len(s.sightings)-maxSightingCount, 0):]
 }
 
@@ -156,10 +174,8 @@ func (o *Orderer) GetEarliestTime(event *Event) time.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if shard := t.shards[event.Shard]; shard != nil {
-		for _, earlier := range slices.Backward(shard.sightings) {
-			if earlier.end <= event.Position {
-				return earlier.time
-			}
+		if count := shard.countSightings(event.Version); count > 0 {
+			return shard.sightings[count-1].time
 		}
 	}
 	return time.Time{}

@@ -13,6 +13,9 @@ const (
 	maxTailSize = kv.MaxValueSize
 	// maxFetchCount bounds the keys of a kv.WriteFetch that the leader looks at.
 	maxFetchCount = 1024
+	// A leader records the time of one acknowledgement in each timestampInterval, and keeps the last maxTimestampCount.
+	timestampInterval = 25 * time.Millisecond
+	maxTimestampCount = 256
 )
 
 // tailCollector builds the kv.JournalTail of the next kv.WriteResume from the writes that the leader acknowledges.
@@ -26,13 +29,35 @@ type tailCollector struct {
 	sentIndex kv.Index
 	// isAbridging says that the writer lacks the values, and will have the leader read its records again.
 	isAbridging bool
+	// timestamps outlasts expiresAt, so that the first tail of a leader or for a writer has them too.
+	timestamps []acknowledgementTime
+}
+
+type acknowledgementTime struct {
+	index kv.Index
+	time  time.Duration
+}
+
+func (c *tailCollector) addTimestamp(index kv.Index, now time.Duration) {
+	last := len(c.timestamps) - 1
+	if last < 0 || index > c.timestamps[last].index && now-c.timestamps[last].time >= timestampInterval {
+		c.timestamps = append(c.timestamps[max(len(c.timestamps)+1-maxTimestampCount, 0):], acknowledgementTime{index, now})
+	}
+}
+
+func (c *tailCollector) takeTimestamps(now time.Duration) (ages []kv.AcknowledgementAge) {
+	for _, timestamp := range c.timestamps {
+		ages = append(ages, kv.AcknowledgementAge{Index: timestamp.index, Age: now - timestamp.time})
+	}
+	c.timestamps = c.timestamps[:0]
+	return ages
 }
 
 // collectTail takes each write directly before its acknowledgement, in the order of the log.
 func (p *writePipeline) collectTail(w *write) {
 	c := &p.tail
 	if p.env.now >= c.expiresAt {
-		*c = tailCollector{}
+		*c = tailCollector{timestamps: c.timestamps}
 	}
 	if w.Write.Kind == kv.WriteFetch {
 		w.result.Output = p.encodeTail(w, &kv.JournalTail{Records: w.records})
@@ -40,9 +65,13 @@ func (p *writePipeline) collectTail(w *write) {
 		if c.key != w.Write.Key || c.tail.Value == nil {
 			c.tail.Version, c.tail.Value = p.store.table.Get(w.Write.Key).Version, nil
 		}
+		c.tail.Timestamps = c.takeTimestamps(p.env.now)
 		w.result.Output = p.encodeTail(w, &c.tail)
 		c.key, c.expiresAt, c.tail.Records, c.size = w.Write.Key, p.env.now+tailLifetime, nil, 0
 		c.isAbridging, c.sentIndex = len(w.Write.Data) > 0, w.index
+	}
+	if len(w.changes) > 0 {
+		c.addTimestamp(w.index, p.env.now)
 	}
 	for _, change := range w.changes {
 		switch {

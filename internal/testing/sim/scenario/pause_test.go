@@ -111,6 +111,22 @@ func TestResendOfAResumptionTakesNoRecord(t *testing.T) {
 	c.verify()
 }
 
+// The first resumption of a leader dates the earlier acknowledgements too, and the next one does not repeat them.
+func TestResumptionDatesTheAcknowledgements(t *testing.T) {
+	c := newCluster(t)
+	counterKey := kv.MakeShardKey(kv.JournalZone, dataShard, 1, 0)
+	resumption := kv.Write{Kind: kv.WriteResume, Shard: dataShard, Key: counterKey}
+	index := c.submit(kv.Write{Kind: kv.WriteCompareAndSwap, CatalogVersion: kv.AnyCatalog, Key: counterKey, Data: []byte{byte(kv.TagJournal)}}).Version
+	c.RunFor(2 * time.Second)
+	timestamps := kv.ParseJournalTail(c.submit(resumption).Output).Timestamps
+	require.NotEmpty(t, timestamps)
+	last := timestamps[len(timestamps)-1]
+	require.LessOrEqual(t, last.Index, index)
+	require.InDelta(t, 2.1, last.Age.Seconds(), 0.1)
+	require.Empty(t, kv.ParseJournalTail(c.submit(resumption).Output).Timestamps)
+	c.verify()
+}
+
 // The leader has only a fragment of the record.
 func TestFetchReturnsAReducedRecord(t *testing.T) {
 	c := newCluster(t)
