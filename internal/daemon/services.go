@@ -34,7 +34,8 @@ func (s *storage) runServices(ctx context.Context, front *frontEnd) {
 	sequencer := &changelog.Runner{
 		Log: front.zones.GetLog(), Logger: s.logger,
 		Options: changelog.Options{
-			Commit: front.coordinator.Commit, SignSOA: maintainer.SignSOA, OnSeal: notifier.NotifyZone,
+			Commit: front.coordinator.Commit, ReleaseCommitted: front.coordinator.ReleaseCommitted,
+			SignSOA: maintainer.SignSOA, OnSeal: notifier.NotifyZone,
 		},
 	}
 	relay := &xfrrelay.Relay{Server: s.getServerID(), Routes: s.session.Routes, GetState: catalog.GetState, GetSources: s.getTransferSources}

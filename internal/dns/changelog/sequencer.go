@@ -45,6 +45,8 @@ type Options struct {
 	Now func() time.Time
 	// Commit is update.Coordinator.Commit.
 	Commit func(context.Context, update.Transaction) ([]kv.Index, error)
+	// ReleaseCommitted, unless nil, is update.Coordinator.ReleaseCommitted. It needs StartTask.
+	ReleaseCommitted func(context.Context, []kv.RequestID) error
 	// SignSOA, unless nil, returns the RRSIG records for the new SOA record of a signed zone; none if the
 	// cluster does not sign that zone.
 	SignSOA func(ctx context.Context, served *catalog.Zone, soa zone.Record) ([]zone.Record, error)
@@ -70,11 +72,12 @@ type Options struct {
 // Sequencer publishes the journals' changes. Several may run at once, at the cost of repeated work. It
 // blocks only in its Log and Options, and is not safe for concurrent use.
 type Sequencer struct {
-	log     *Log
-	options Options
-	orderer *journal.Orderer
-	delays  delayMeter
-	rates   rateMeter
+	log      *Log
+	options  Options
+	orderer  *journal.Orderer
+	delays   delayMeter
+	rates    rateMeter
+	releaser releaser
 	// cursor is the last round, which is complete. If it is nil, the following fields are invalid.
 	cursor *cursor
 	// generation is that of the last loaded cursor.
@@ -123,7 +126,10 @@ func NewSequencer(log *Log, options Options) *Sequencer {
 	orderer := journal.NewOrderer(journal.PauseOptions{
 		Now: options.Now, OnPause: options.OnPause, OnResumption: options.OnResumption, StartTask: options.StartTask, SeriesLength: options.SeriesLength,
 	})
-	return &Sequencer{log: log, options: options, orderer: orderer, nextRaise: map[kv.ZoneID]time.Time{}, historyTrims: map[kv.ZoneID]*historyTrim{}}
+	return &Sequencer{
+		log: log, options: options, orderer: orderer, nextRaise: map[kv.ZoneID]time.Time{}, historyTrims: map[kv.ZoneID]*historyTrim{},
+		releaser: releaser{attemptedAt: map[kv.RequestID]time.Time{}, semaphore: make(chan struct{}, maxReleaseTasks)},
+	}
 }
 
 // RunRound publishes what it can. isBusy says that the next round will probably find more.
@@ -278,6 +284,7 @@ func (s *Sequencer) publishNewEvents(ctx context.Context) error {
 		return s.handleReadError(ctx, s.cursor, err)
 	}
 	published, held := journal.Select(reading.Events)
+	s.releaseOverdue(held)
 	round, storeRound := s.cursor, func() error { return nil }
 	cut := round.To.Extend(published, held)
 	// A cut cannot list the events that a held summary stands for.

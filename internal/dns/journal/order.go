@@ -269,6 +269,17 @@ func listIncomplete(events []Event, limit Instant) (indexes []int) {
 	return indexes
 }
 
+// ListOverdueCommits returns the Commit of each transaction among events whose changes should have been read by now.
+func (o *Orderer) ListOverdueCommits(events []Event, shardCount int) (commits []*Event) {
+	deadline := o.pauser.Now().Add(-o.pauser.getReleaseTimeout(shardCount))
+	for index, current := range groupUnits(events) {
+		if event := &events[index]; event.Kind == Commit && !current.isComplete() && o.GetEarliestTime(event).Before(deadline) {
+			commits = append(commits, event)
+		}
+	}
+	return commits
+}
+
 // markFinished sets Event.IsFinished in the transactions that have been incomplete for two passes, and have no status
 // record any more. Their missing events precede the first position that was read, their locks were purged with the zone,
 // or they precede the conversion and have no Commit.

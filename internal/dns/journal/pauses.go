@@ -68,6 +68,8 @@ type pauser struct {
 	fastShard kv.ShardID
 	// timeoutMargin is added to the next timeout. It grows with each failed pause, and shrinks with each other.
 	timeoutMargin time.Duration
+	// writeDuration is that of the median resumption of the last successful pause.
+	writeDuration time.Duration
 	// abridgedZones is the Data of each resumption.
 	abridgedZones []byte
 }
@@ -165,12 +167,22 @@ func (p *pauser) finishPause(hasSucceeded bool) {
 	}
 }
 
+func getPauseInterval(shardCount int) time.Duration {
+	return max(pauseIntervalPerShard*time.Duration(shardCount), minPauseInterval)
+}
+
+// getReleaseTimeout returns twice the usual time from the acknowledgement of a commit until the tails have its releases.
+func (p *pauser) getReleaseTimeout(shardCount int) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return 2 * (getPauseInterval(shardCount) + p.writeDuration)
+}
+
 // getPauseDelay returns the time until the next pause is due.
 func (p *pauser) getPauseDelay(journals *Journals) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	interval := max(pauseIntervalPerShard*time.Duration(journals.ShardCount), minPauseInterval)
-	interval = min(interval<<min(max(p.failureCount-toleratedFailureCount, 0), maxIntervalDoublings), maxPauseInterval)
+	interval := min(getPauseInterval(journals.ShardCount)<<min(max(p.failureCount-toleratedFailureCount, 0), maxIntervalDoublings), maxPauseInterval)
 	return interval - p.Now().Sub(p.pausedAt).Abs()
 }
 
@@ -248,10 +260,11 @@ func (p *pauser) resumeShards(ctx context.Context, journals *Journals, resumptio
 		return false
 	}
 	p.tails.addPause(indexes, sentAt)
+	sorted := slices.Sorted(slices.Values(durations))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	// An arbiter that answers later than the followers do delays the writes of every shard.
-	if sorted := slices.Sorted(slices.Values(durations)); arbiterDuration > sorted[len(sorted)/2]+arbiterSlack {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
+	if p.writeDuration = sorted[len(sorted)/2]; arbiterDuration > p.writeDuration+arbiterSlack {
 		p.needsNewArbiter, p.fastShard = true, calls[slices.Index(durations, sorted[0])][0].Shard
 	}
 	return true

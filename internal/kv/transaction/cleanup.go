@@ -85,7 +85,17 @@ func isMalformedItem(item kv.ItemResult) bool { return isMalformed(item.Output) 
 // releaseLocks releases the keys of a decided transaction, and deletes the record of every participant but
 // its home. The results start with those of the home, if that has keys.
 func (c *Manager) releaseLocks(ctx context.Context, state *transactionState) ([][]kv.ItemResult, error) {
-	var writes []kv.Write
+	results, err := c.writeCleanup(ctx, state, c.makeReleases(state)...)
+	if err == nil {
+		if state.others = nil; state.home != nil {
+			state.home.keys = nil
+		}
+	}
+	return results, err
+}
+
+// makeReleases returns the writes of releaseLocks.
+func (c *Manager) makeReleases(state *transactionState) (writes []kv.Write) {
 	isCommitted := state.phase == phaseCommitted
 	if state.home != nil && !isCommitted && len(state.home.others) == 0 {
 		state.home, state.others = nil, append(state.others, state.home)
@@ -103,13 +113,7 @@ func (c *Manager) releaseLocks(ctx context.Context, state *transactionState) ([]
 		write.SkipsArbiter = other.derivedCount == len(other.keys)
 		writes = append(writes, write)
 	}
-	results, err := c.writeCleanup(ctx, state, writes...)
-	if err == nil {
-		if state.others = nil; state.home != nil {
-			state.home.keys = nil
-		}
-	}
-	return results, err
+	return writes
 }
 
 // finish removes everything that a transaction has stored, and aborts it first unless it is decided.
@@ -161,29 +165,60 @@ func (c *Manager) FinishAbandoned(ctx context.Context, key kv.Key) error {
 		if err := c.abortAll(ctx, state.zone, []Owner{record.owner}, outcomes); err != nil {
 			return err
 		}
-		if state.others, err = c.readOthers(ctx, record); err != nil {
+		if found, err = c.readOtherRecords(ctx, record); err != nil {
 			return err
 		}
-		state.home, state.phase = record, outcomes[record.owner]
+		state.home, state.others, state.phase = record, record.listOthers(found), outcomes[record.owner]
 	}
 	return c.finish(ctx, state)
 }
 
-// readOthers returns a participant for each of home.others.
-func (c *Manager) readOthers(ctx context.Context, home *participant) (others []*participant, _ error) {
-	isLockedKey := func(key kv.Key) bool { return key.Zone() != kv.TransactionZone }
-	found, err := readParticipants(ctx, c.store, slices.DeleteFunc(slices.Clone(home.others), isLockedKey)...)
-	for _, key := range home.others {
+// ReleaseCommitted releases the locks of the committed transactions among ids, which are results of Owner.getJournalID, whatever their
+// age. It leaves their status records to their front ends or to a sweep.
+func (c *Manager) ReleaseCommitted(ctx context.Context, ids []kv.RequestID) error {
+	homes, err := readParticipants(ctx, c.store, listStatusKeys(ids)...)
+	if err != nil {
+		return err
+	}
+	homes = slices.DeleteFunc(homes, func(home *participant) bool {
+		return home.phase != phaseCommitted || !slices.Contains(ids, home.owner.getJournalID())
+	})
+	found, err := c.readOtherRecords(ctx, homes...)
+	if err != nil {
+		return err
+	}
+	var writes []kv.Write
+	for _, home := range homes {
+		writes = append(writes, c.makeReleases(&transactionState{phase: phaseCommitted, home: home, others: home.listOthers(found)})...)
+	}
+	_, err = c.writeBatches(ctx, writes...)
+	return err
+}
+
+func isLockedKey(key kv.Key) bool { return key.Zone() != kv.TransactionZone }
+
+// readOtherRecords returns the existing records that homes list.
+func (c *Manager) readOtherRecords(ctx context.Context, homes ...*participant) ([]*participant, error) {
+	var keys []kv.Key
+	for _, home := range homes {
+		keys = append(keys, home.others...)
+	}
+	return readParticipants(ctx, c.store, slices.DeleteFunc(keys, isLockedKey)...)
+}
+
+// listOthers returns a participant for each of p.others. found is a result of readOtherRecords.
+func (p *participant) listOthers(found []*participant) (others []*participant) {
+	for _, key := range p.others {
 		// If the transaction has finished meanwhile, another may have reused its keys.
-		switch index := slices.IndexFunc(found, func(other *participant) bool { return other.key == key && other.owner == home.owner }); {
+		switch index := slices.IndexFunc(found, func(other *participant) bool { return other.key == key && other.owner == p.owner }); {
 		case index >= 0:
 			others = append(others, found[index])
 		case isLockedKey(key):
-			others = append(others, &participant{owner: home.owner, keys: []kv.Key{key}})
+			others = append(others, &participant{owner: p.owner, keys: []kv.Key{key}})
 		default:
 			// The entry that deleted the record may not be acknowledged yet. A write after it waits for that.
-			others = append(others, &participant{key: key, owner: home.owner})
+			others = append(others, &participant{key: key, owner: p.owner})
 		}
 	}
-	return others, err
+	return others
 }

@@ -82,17 +82,22 @@ func ReadFinished(ctx context.Context, store kv.Store, ids []kv.RequestID) (isFi
 	return isFinished, err
 }
 
-// readJournaledPhases takes results of Owner.getJournalID.
-func readJournaledPhases(ctx context.Context, store kv.Store, ids []kv.RequestID) (phases []phase, _ error) {
-	if len(ids) == 0 {
-		return nil, nil
-	}
+// listStatusKeys takes results of Owner.getJournalID.
+func listStatusKeys(ids []kv.RequestID) []kv.Key {
 	keys := make([]kv.Key, len(ids))
 	for index, id := range ids {
 		keys[index] = kv.FirstKey(kv.TransactionZone)
 		copy(keys[index][4:], id[4:])
 	}
-	results, err := store.Read(ctx, keys...)
+	return keys
+}
+
+// readJournaledPhases takes results of Owner.getJournalID.
+func readJournaledPhases(ctx context.Context, store kv.Store, ids []kv.RequestID) (phases []phase, _ error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	results, err := store.Read(ctx, listStatusKeys(ids)...)
 	if err != nil {
 		return nil, fmt.Errorf("read transaction status: %w", err)
 	}

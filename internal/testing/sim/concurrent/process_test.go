@@ -106,6 +106,7 @@ func (p *process) startServices(slot kv.Slot) {
 	maintainer := &keymanager.Maintainer{Manager: p.Manager, Coordinator: p.coordinator, Logger: logger}
 	sequencer := &changelog.Runner{Log: p.Zones.GetLog(), Logger: logger, Options: changelog.Options{
 		Commit: p.coordinator.Commit, SignSOA: maintainer.SignSOA, OnSeal: func(kv.ZoneID) { p.countEvent("serials") },
+		ReleaseCommitted: p.coordinator.ReleaseCommitted,
 		// A seed writes too little to reach the default.
 		DelegationRate: 200,
 	}}
