@@ -16,11 +16,13 @@ import (
 const (
 	// commitTimeout lets the commit of a serial take the locks of a contended apex on a slow cluster, which needs up to 8 writes in series.
 	commitTimeout = 30 * time.Second
-	// A round waits for a commit for minCommitWait plus commitWaitFactor times committer.baseDuration, or plus
-	// committer.slowestWrite if that is longer, and at most for maxCommitWait.
+	// A round waits for a commit for minCommitWait plus commitWaitFactor times committer.baseDuration, and at most for maxCommitWait.
+	// During a series of pauses it also waits until minCommitWait after runningCommit.overtakenAt.
 	minCommitWait    = 200 * time.Millisecond
 	commitWaitFactor = 2
 	maxCommitWait    = 3 * time.Second
+	// commitPollInterval is the interval at which a round checks whether a late commit is overtaken.
+	commitPollInterval = 50 * time.Millisecond
 	// baseSmoothing is the number of commits over which committer.baseDuration rises.
 	baseSmoothing = 8
 	// slowCommitMemory is the time after a slow commit in which no round waits for the next one of its zone.
@@ -42,23 +44,34 @@ type committer struct {
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex
-	running map[kv.ZoneID]bool
+	running map[kv.ZoneID]*runningCommit
 	// slowAt holds the end of the last commit of each zone, if that was slow.
 	slowAt map[kv.ZoneID]time.Time
 	// failures holds the zones whose last commit has failed.
 	failures map[kv.ZoneID]commitFailure
 	// baseDuration follows the shortest recent commits. It is 0 before the first.
 	baseDuration time.Duration
-	// slowestWrite is the duration of the last write to every shard, which ended at slowestWriteAt. A commit that takes no longer has met no lock.
-	slowestWrite   time.Duration
-	slowestWriteAt time.Time
+	// resumedAt is the end of the last resumption.
+	resumedAt time.Time
 }
 
-// recordSlowestWrite is journal.PauseOptions.OnResumption.
-func (c *committer) recordSlowestWrite(duration time.Duration) {
+type runningCommit struct {
+	startedAt time.Time
+	// overtakenAt, unless zero, is the end of the first resumption that began after startedAt. Until then the commit may be late because
+	// a shard is. That delays every zone, so a round that continued without the commit would gain nothing, and lose its serial.
+	overtakenAt time.Time
+}
+
+// recordResumption is journal.PauseOptions.OnResumption.
+func (c *committer) recordResumption(duration time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.slowestWrite, c.slowestWriteAt = duration, time.Now()
+	c.resumedAt = time.Now()
+	for _, running := range c.running {
+		if running.overtakenAt.IsZero() && c.resumedAt.Sub(running.startedAt) >= duration {
+			running.overtakenAt = c.resumedAt
+		}
+	}
 }
 
 type commitFailure struct {
@@ -71,7 +84,7 @@ func (c *committer) findFailure() (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for id, failure := range c.failures {
-		if c.running[id] || time.Since(failure.at) < raiseRetryDelay {
+		if c.running[id] != nil || time.Since(failure.at) < raiseRetryDelay {
 			err = fmt.Errorf("%w: raise the serial of zone ID %d: %w", ErrZoneDelayed, id, failure.err)
 		} else {
 			delete(c.failures, id)
@@ -82,11 +95,11 @@ func (c *committer) findFailure() (err error) {
 
 // commitSerial is Options.Commit, and may return errCommitRunning.
 func (c *committer) commitSerial(ctx context.Context, transaction update.Transaction) ([]kv.Index, error) {
-	waitTimeout, isStarted := c.tryStartCommit(transaction.Zone)
-	if !isStarted {
+	running, wasSlow := c.tryStartCommit(transaction.Zone)
+	if running == nil {
 		return nil, errCommitRunning
 	}
-	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var versions []kv.Index
 	result := make(chan error)
@@ -94,9 +107,8 @@ func (c *committer) commitSerial(ctx context.Context, transaction update.Transac
 		commitContext, cancel := context.WithTimeout(taskContext, commitTimeout)
 		defer cancel()
 		var err error
-		startedAt := time.Now()
 		versions, err = c.commit(commitContext, transaction)
-		c.finishCommit(transaction.Zone, time.Since(startedAt), err)
+		c.finishCommit(transaction.Zone, err)
 		select {
 		case result <- err:
 		case <-ctx.Done():
@@ -105,43 +117,58 @@ func (c *committer) commitSerial(ctx context.Context, transaction update.Transac
 			}
 		}
 	})
-	select {
-	case err := <-result:
-		return versions, err
-	case <-ctx.Done():
-		return nil, errCommitRunning
+	for !wasSlow {
+		c.mutex.Lock()
+		remaining := c.getRemainingWaitLocked(running)
+		c.mutex.Unlock()
+		if remaining <= 0 {
+			break
+		}
+		select {
+		case err := <-result:
+			return versions, err
+		case <-ctx.Done():
+			return nil, errCommitRunning
+		case <-time.After(remaining):
+		}
 	}
+	return nil, errCommitRunning
 }
 
-func (c *committer) tryStartCommit(id kv.ZoneID) (waitTimeout time.Duration, isStarted bool) {
+// tryStartCommit returns nil if the commit must not start.
+func (c *committer) tryStartCommit(id kv.ZoneID) (_ *runningCommit, wasSlow bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.running[id] || len(c.running) >= maxRunningCommits {
-		return 0, false
+	if c.running[id] != nil || len(c.running) >= maxRunningCommits {
+		return nil, false
 	}
-	c.running[id] = true
-	if slowAt, wasSlow := c.slowAt[id]; wasSlow && time.Since(slowAt) < slowCommitMemory {
-		return 0, true
-	}
-	return c.getWaitTimeoutLocked(), true
+	c.running[id] = &runningCommit{startedAt: time.Now()}
+	slowAt, wasSlow := c.slowAt[id]
+	return c.running[id], wasSlow && time.Since(slowAt) < slowCommitMemory
 }
 
-func (c *committer) getWaitTimeoutLocked() time.Duration {
-	expected := commitWaitFactor * cmp.Or(c.baseDuration, maxCommitWait)
-	if time.Since(c.slowestWriteAt) < slowCommitMemory {
-		expected = max(expected, c.slowestWrite)
+// getRemainingWaitLocked returns a negative duration if running is slow. A positive one may be followed by another.
+func (c *committer) getRemainingWaitLocked(running *runningCommit) time.Duration {
+	elapsed := time.Since(running.startedAt)
+	remaining := minCommitWait + commitWaitFactor*cmp.Or(c.baseDuration, maxCommitWait) - elapsed
+	if !running.overtakenAt.IsZero() {
+		remaining = max(remaining, minCommitWait-time.Since(running.overtakenAt))
+	} else if time.Since(c.resumedAt) < maxCommitWait {
+		remaining = max(remaining, commitPollInterval)
 	}
-	return min(minCommitWait+expected, maxCommitWait)
+	return min(remaining, maxCommitWait-elapsed)
 }
 
-func (c *committer) finishCommit(id kv.ZoneID, duration time.Duration, err error) {
+func (c *committer) finishCommit(id kv.ZoneID, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	running := c.running[id]
+	duration := time.Since(running.startedAt)
 	delete(c.running, id)
 	if delete(c.failures, id); err != nil && !isRaiseRetried(err) {
 		c.failures[id] = commitFailure{time.Now(), err}
 	}
-	if delete(c.slowAt, id); duration > c.getWaitTimeoutLocked() {
+	if delete(c.slowAt, id); c.getRemainingWaitLocked(running) < 0 {
 		maps.DeleteFunc(c.slowAt, func(_ kv.ZoneID, slowAt time.Time) bool { return time.Since(slowAt) >= slowCommitMemory })
 		c.slowAt[id] = time.Now()
 	}

@@ -80,7 +80,7 @@ func (r *Runner) Run(ctx context.Context) {
 		warnings.Do(func() { r.Logger.Warn("serials are delayed", "error", err) })
 	}
 	commits := &committer{
-		commit: r.Options.Commit, startTask: options.StartTask, running: map[kv.ZoneID]bool{}, slowAt: map[kv.ZoneID]time.Time{},
+		commit: r.Options.Commit, startTask: options.StartTask, running: map[kv.ZoneID]*runningCommit{}, slowAt: map[kv.ZoneID]time.Time{},
 		failures: map[kv.ZoneID]commitFailure{},
 		onFailure: func(id kv.ZoneID, err error) {
 			if served := r.Log.Catalog.GetState().FindZoneByID(id); served != nil && ctx.Err() == nil && !isRaiseRetried(err) {
@@ -88,7 +88,7 @@ func (r *Runner) Run(ctx context.Context) {
 			}
 		},
 	}
-	options.Commit, options.OnResumption = commits.commitSerial, commits.recordSlowestWrite
+	options.Commit, options.OnResumption = commits.commitSerial, commits.recordResumption
 	sequencer := NewSequencer(r.Log, options)
 	interval := max(minRoundInterval, roundIntervalPerShard*time.Duration(r.Log.Catalog.GetState().ShardCount))
 	limiter := rate.NewLimiter(rate.Every(interval), roundBurst)

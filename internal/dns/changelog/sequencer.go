@@ -87,7 +87,7 @@ type Sequencer struct {
 	// ends is the result of the last pass over the journals, and held has its unpublished events.
 	ends []uint64
 	held []journal.Event
-	// isBusy says that the last reading left events without an instant.
+	// isBusy says that the last reading left events without an instant, or that pauses are running.
 	isBusy bool
 	// unfinished lists the participants that cursor.IsStarting waits for.
 	unfinished []kv.Key
@@ -302,7 +302,7 @@ func (s *Sequencer) publishNewEvents(ctx context.Context) error {
 		}
 		return s.load(ctx)
 	}
-	s.ends, s.held, s.isBusy = reading.Ends, held, journal.LacksInstant(held)
+	s.ends, s.held, s.isBusy = reading.Ends, held, journal.LacksInstant(held) || s.orderer.IsPausing()
 	// A serial that precedes a failed cursor needs a further one, which only a busy zone gets anyway.
 	if s.cursor = nil; !s.isBusy && !s.followsRaise && storeRound() != nil {
 		return storeRound()
@@ -476,6 +476,9 @@ func (s *Sequencer) recordResult(part *zoneRound) {
 	}
 	if part.hasSealed && part.nextApex != nil && part.head.AheadSealCount > 0 && s.isBusy {
 		part.apex.Value = part.nextApex
+		s.lastResults[id] = &zoneResults{head: part.head, apex: part.apex}
+	} else if part.isApexCached && !part.hasSealed && !part.hasTriedRaise && part.historyErr == nil && s.isBusy {
+		// The round came before minSerialInterval had passed.
 		s.lastResults[id] = &zoneResults{head: part.head, apex: part.apex}
 	}
 	if part.hasSealed {
