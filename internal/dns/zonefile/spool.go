@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 const (
@@ -15,15 +17,31 @@ const (
 	bucketCount = 1024
 	// fileCount lets several cores write at once, which a file system does not allow for one file.
 	fileCount = 8
+	// compressionVariable names the environment variable that makes the temporary files 2.3 times smaller if it is not empty. That is off by default,
+	// because it about doubles the command's CPU time. Use it if $TMPDIR is too small (journal/limits.md).
+	compressionVariable = "STRIPEDNS_COMPRESS_TEMPORARY_FILES"
+)
+
+// The options are valid, so neither call can fail.
+var (
+	getBlockEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(64<<10))
+		return encoder
+	})
+	getBlockDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+		return decoder
+	})
 )
 
 // spool holds bucketCount sequences of bytes, each in memory up to blockSize and beyond that in one of
 // the temporary files. Data appended in one call stays in one block.
 type spool struct {
-	directory string
-	blockSize int
-	files     [fileCount]spoolFile
-	buckets   [bucketCount]bucket
+	directory    string
+	blockSize    int
+	isCompressed bool
+	files        [fileCount]spoolFile
+	buckets      [bucketCount]bucket
 }
 
 type spoolFile struct {
@@ -46,7 +64,7 @@ type block struct {
 }
 
 func newSpool(directory string, blockSize int) *spool {
-	s := &spool{directory: directory, blockSize: blockSize}
+	s := &spool{directory: directory, blockSize: blockSize, isCompressed: os.Getenv(compressionVariable) != ""}
 	for index := range s.files {
 		s.files[index].open = sync.OnceValues(func() (*os.File, error) {
 			file, err := os.CreateTemp(directory, "stripedns-import-")
@@ -83,6 +101,9 @@ func (s *spool) append(bucketIndex int, data []byte) error {
 }
 
 func (s *spool) writeBlock(bucketIndex int, data []byte) error {
+	if s.isCompressed {
+		data = getBlockEncoder().EncodeAll(data, make([]byte, 0, len(data)/2))
+	}
 	b, target := &s.buckets[bucketIndex], &s.files[bucketIndex%fileCount]
 	file, err := target.open()
 	if err == nil {
@@ -111,7 +132,10 @@ func (s *spool) readBlock(dst []byte, bucketIndex, blockIndex int) ([]byte, erro
 	}
 	start, location := len(dst), b.blocks[blockIndex]
 	dst = slices.Grow(dst, location.length)[:start+location.length]
-	if _, err := file.ReadAt(dst[start:], location.offset); err != nil {
+	if _, err = file.ReadAt(dst[start:], location.offset); err == nil && s.isCompressed {
+		dst, err = getBlockDecoder().DecodeAll(slices.Clone(dst[start:]), dst[:start])
+	}
+	if err != nil {
 		return nil, fmt.Errorf("read a temporary file: %w", err)
 	}
 	return dst, nil
