@@ -4,6 +4,7 @@ run:
   tests: true
   build-tags:
     - knownbugs
+    - promises
   timeout: 10m
   allow-parallel-runners: true
 

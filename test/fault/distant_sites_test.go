@@ -24,13 +24,13 @@ const sitesVariable = "STRIPEDNS_DISTANT_SITES"
 var siteRoundTrips = []time.Duration{0, 20 * time.Millisecond, 300 * time.Millisecond, 150 * time.Millisecond, 250 * time.Millisecond, 80 * time.Millisecond, 200 * time.Millisecond}
 
 // separateSites delays the packets between sites.
-func (s *scenario) separateSites() *attack.Sites {
+func (s *scenario) separateSites(roundTrips []time.Duration) *attack.Sites {
 	var processes []attack.SiteProcess
 	for index, process := range s.Processes() {
 		site := 1 + slices.IndexFunc(s.Cells, func(cell []*harness.Process) bool { return slices.Contains(cell, process) })
 		processes = append(processes, attack.SiteProcess{Site: site, GroupID: baseGroupID + index, DNS: process.DNS, HTTP: process.HTTP, Peer: process.Peer})
 	}
-	sites, err := attack.StartSites(processes, siteRoundTrips, 0)
+	sites, err := attack.StartSites(processes, roundTrips, 0)
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { require.NoError(s.t, sites.Close()) })
 	return sites
@@ -95,7 +95,7 @@ func TestMeasureDistantSites(t *testing.T) {
 	harness.RunInNamespace(t, false, func() {
 		runScenario(t, options, func(s *scenario) {
 			s.trackFlows()
-			sites := s.separateSites()
+			sites := s.separateSites(siteRoundTrips)
 			time.Sleep(4 * time.Second)
 			s.measurePhase("no fault", phaseDuration/2, func() {})
 			s.measurePhase("two domains paused", phaseDuration, func() { s.pause(s.Domains(0, 1)...) })

@@ -48,12 +48,17 @@ chain output { type filter hook output priority 0; meta l4proto != { tcp, udp } 
 chain input { type filter hook input priority 0; }
 }
 `, &sets, &rules), "nft", "-f", "-")
-	for i, process := range s.Processes() {
-		prefix := []string{harness.RequireProgram(s.t, "setpriv"), "--regid", fmt.Sprint(baseGroupID + i), "--clear-groups", "--pdeathsig", "keep"}
-		process.Command = slices.Concat(prefix, process.Command)
-		process.Restart()
+	for _, process := range s.Processes() {
+		s.restartWithGroupID(process)
 	}
 	s.WaitUntilHealthy()
+}
+
+func (s *scenario) restartWithGroupID(process *harness.Process) {
+	groupID := fmt.Sprint(baseGroupID + slices.Index(s.Processes(), process))
+	prefix := []string{harness.RequireProgram(s.t, "setpriv"), "--regid", groupID, "--clear-groups", "--pdeathsig", "keep"}
+	process.Command = slices.Concat(prefix, process.Command)
+	process.Restart()
 }
 
 // dropPackets drops percent of the packets that senders send to receivers. Clients are not affected.

@@ -247,7 +247,7 @@ func (c *Contention) sendCopy(target *epoch, update *sharedUpdate, request *dns.
 
 // sendLookup completes and records lookup. It returns an error if there is no answer.
 func (c *Contention) sendLookup(target *epoch, lookup sharedLookup) (sharedLookup, error) {
-	operation, queryType := Operation{Question: target.Names[lookup.NameIndex], Address: lookup.Address, Network: TCP}, dns.TypeA
+	operation, queryType := Operation{Kind: Lookup, Question: target.Names[lookup.NameIndex], Address: lookup.Address, Network: TCP}, dns.TypeA
 	if lookup.IsCounter {
 		operation.Network, queryType = UDP, dns.TypeTXT
 	}
