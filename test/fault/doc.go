@@ -45,4 +45,5 @@
 //	combined                        several of these at once
 //
 // Each name is that of a file, without _test.go. The script flooded-latency measures promise 4 at two flooded front ends.
+// The files promises*_test.go have the build tag promises, and benchmarks/promises.sh runs them.
 package fault
