@@ -7,10 +7,11 @@ const (
 	// heartbeats in a row end the leadership, and so does one in four for long, as when TCP stalls on a lossy link.
 	lateWeight      = 5
 	minPenaltyLimit = 3 * lateWeight
-	// The limit is noiseFactor times the highest penalty that has decayed to 0 within noiseSlowTicks, up to maxPenaltyLimit.
-	noiseFactor     = 3
+	// The limit rises by noiseFactor times the highest penalty that has decayed to 0 within noiseSlowTicks, up to maxPenaltyLimit.
+	// That outlasts a stall of one election timeout, after which the followers campaign anyway.
+	noiseFactor     = 2
 	noiseSlowTicks  = 60
-	maxPenaltyLimit = 9 * lateWeight
+	maxPenaltyLimit = 7 * lateWeight
 	// maxBackoffSlowTicks limits the wait between two resignations of a server that stays slow.
 	maxBackoffSlowTicks = 30
 )
@@ -47,7 +48,7 @@ func MakeLateness(now, slowTick time.Duration, noise *Noise) Lateness {
 // AddHeartbeat reports whether the leader is slow enough to resign.
 func (l *Lateness) AddHeartbeat(now time.Duration, isLate bool) (isAtLimit bool) {
 	noisePenalty := l.noise.getPeakPenalty(now)
-	limit := min(max(noiseFactor*noisePenalty, minPenaltyLimit), maxPenaltyLimit)
+	limit := min(minPenaltyLimit+noiseFactor*noisePenalty, maxPenaltyLimit)
 	if isLate {
 		l.penalty = min(l.penalty+lateWeight, limit)
 	} else {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"flag"
 	"os"
 	"slices"
 	"testing"
@@ -23,6 +24,8 @@ const (
 	// violationPrefix marks a failure of a check, as opposed to a script that went wrong.
 	violationPrefix = "VIOLATION"
 )
+
+var schedulerSeed = flag.Uint64("scheduler-seed", 1, "the seed of the message order and of the timers in the scenarios that use startCluster")
 
 // firstGroup holds the servers E, A, B, C and D.
 var firstGroup = kv.Group{Servers: [...]kv.ServerID{1, 2, 3, 4, 5}}
@@ -76,7 +79,7 @@ func makeConfig(spareCount int, otherGroups []kv.Group, adjustments ...func(*sha
 
 func startCluster(t *testing.T, config world.Config) *cluster {
 	t.Helper()
-	w := world.New(event.NewScheduler(1), config)
+	w := world.New(event.NewScheduler(*schedulerSeed), config)
 	t.Cleanup(w.Close)
 	c := &cluster{
 		World: w, t: t, E: w.Servers[0], A: w.Servers[1], B: w.Servers[2], C: w.Servers[3], D: w.Servers[4], F: w.Servers[5],

@@ -71,19 +71,43 @@ func TestSurvivorsShareTheShardsOfFailedLeaders(t *testing.T) {
 	}
 }
 
-// stallLinks delays the messages of server that are sent during duration until its end.
-func (c *cluster) stallLinks(server *world.Server, duration time.Duration) {
+// stallLinks delays the messages of server that are sent during duration until its end, except on its links to spared.
+func (c *cluster) stallLinks(server *world.Server, duration time.Duration, spared ...world.Node) {
 	const step = 10 * time.Millisecond
 	for remaining := duration; remaining >= 0; remaining -= step {
 		c.delayLinks(server, 2*remaining)
+		for _, node := range spared {
+			c.Network.SetRoundTrip(server.GetNode(), node, 0)
+		}
 		c.RunFor(step)
 	}
+}
+
+// staggerTicks gives the ticks of servers different phases, as on separate machines. Servers that have started at one instant
+// campaign at one instant too, and may split the vote.
+func (c *cluster) staggerTicks(servers []*world.Server) {
+	for _, server := range servers {
+		server.GetProcess().Pause()
+	}
+	c.RunFor(50 * time.Millisecond)
+	for _, server := range servers {
+		server.GetProcess().Resume()
+		c.RunFor(10 * time.Millisecond)
+	}
+	c.RunFor(time.Second)
 }
 
 func TestLeaderOnANoisyMachineStays(t *testing.T) {
 	c := newBusyGroup(t)
 	group := c.Servers[:kv.GroupSize]
+	c.staggerTicks(group)
 	before := countTransfers(group)
+	// A leader without a pending write notices only the stalls that delay a report of its standbys. Writes therefore arrive during
+	// the first ones. Whatever the phase of the ticks, one of these makes a heartbeat late before any makes three.
+	for _, milliseconds := range []time.Duration{150, 160, 170, 180} {
+		c.stallLinks(c.A, milliseconds*time.Millisecond, c.writer.Node)
+		c.RunFor(1510 * time.Millisecond)
+	}
 	for _, milliseconds := range []time.Duration{140, 170, 200, 240, 150, 250, 280, 230, 270, 280} {
 		c.stallLinks(c.A, milliseconds*time.Millisecond)
 		c.RunFor(1510 * time.Millisecond)
