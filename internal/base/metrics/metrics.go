@@ -33,14 +33,6 @@ func (w Writer) WriteCounters(name, help, label string, values map[string]uint64
 	}
 }
 
-// WriteCounterMatrix writes one counter for each pair of label values.
-func (w Writer) WriteCounterMatrix(name, help string, labels [2]string, values map[[2]string]uint64) {
-	description := describe(name, help, labels[:]...)
-	for labelValues, value := range values {
-		w <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value), labelValues[:]...)
-	}
-}
-
 // WriteGauges adds a gauge with one label. values is keyed by the label's value.
 func (w Writer) WriteGauges(name, help, label string, values map[string]int) {
 	for labelValue, value := range values {

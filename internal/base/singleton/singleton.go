@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 )
 
 const (
@@ -254,7 +256,7 @@ func (s *Service) startLocked(ctx context.Context, now time.Time) {
 func (s *Service) stopLocked(now time.Time) {
 	s.state.IsRunning, s.state.IsSettled, s.isDraining = false, false, true
 	if s.state.StalledCount > 0 {
-		s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
+		s.retryDelay = timeutil.DoubleDelay(s.retryDelay, minRetryDelay, maxRetryDelay)
 		s.retryAt = now.Add(s.retryDelay)
 		s.Logger.Warn("moving a stalled service to another server", "service", s.Name, "error", s.state.Failure)
 	}

@@ -1,4 +1,4 @@
-// Package timeutil adds cancellation to the waits of package time.
+// Package timeutil holds the waits and the backoff of retries.
 package timeutil
 
 import (

@@ -17,8 +17,11 @@ func (w *Writer) PutNumbers(numbers ...uint64) {
 func (w *Writer) PutFixed(data []byte) { *w = append(*w, data...) }
 
 // PutBytes appends the length of data, and then data.
-func (w *Writer) PutBytes(data []byte) {
-	*w = append(binary.AppendUvarint(*w, uint64(len(data))), data...)
+func (w *Writer) PutBytes(data []byte) { *w = AppendField(*w, data) }
+
+// AppendField is Writer.PutBytes for a slice.
+func AppendField(dst, data []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(data))), data...)
 }
 
 // PutFlags appends up to 8 flags as one byte.
@@ -47,6 +50,12 @@ func (r *Reader) Invalidate() { r.rest, r.isInvalid = nil, true }
 // HasMore reports whether any bytes remain.
 func (r *Reader) HasMore() bool { return len(r.rest) > 0 }
 
+// GetRest returns the bytes that remain.
+func (r *Reader) GetRest() []byte { return r.rest }
+
+// Skip consumes size bytes, which must remain.
+func (r *Reader) Skip(size int) { r.rest = r.rest[size:] }
+
 // IsInvalid reports whether a field was malformed.
 func (r *Reader) IsInvalid() bool { return r.isInvalid }
 
@@ -62,6 +71,12 @@ func (r *Reader) ReadNumber() uint64 {
 	}
 	r.rest = r.rest[size:]
 	return number
+}
+
+// ReadSigned reads a varint of binary.AppendVarint.
+func (r *Reader) ReadSigned() int64 {
+	number := r.ReadNumber()
+	return int64(number>>1) ^ -int64(number&1)
 }
 
 // ReadCount reads a number of elements that follow, and that take at least minSize bytes each.
@@ -82,17 +97,40 @@ func (r *Reader) ReadFixed(destination []byte) {
 	r.rest = r.rest[copy(destination, r.rest):]
 }
 
-// ReadBytes reads a field of PutBytes, and returns nil for an empty one. The result aliases the encoding.
-func (r *Reader) ReadBytes() []byte { return r.ReadSlice(r.ReadNumber()) }
+// ReadBytes is ReadField, but returns nil for an empty field.
+func (r *Reader) ReadBytes() []byte {
+	if data := r.ReadField(); len(data) > 0 {
+		return data
+	}
+	return nil
+}
 
-// ReadSlice is ReadBytes for a field whose size is known.
+// ReadField reads a field of PutBytes. The result aliases the encoding.
+func (r *Reader) ReadField() []byte {
+	if data := r.rest; len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
+		end := 1 + int(data[0])
+		r.rest = data[end:]
+		return data[1:end:end]
+	}
+	return r.ReadSlice(r.ReadNumber())
+}
+
+// ReadSlice is ReadField for a field whose size is known.
 func (r *Reader) ReadSlice(size uint64) (data []byte) {
 	if size > uint64(len(r.rest)) {
 		r.Invalidate()
-	} else if size > 0 {
-		data, r.rest = r.rest[:size:size], r.rest[size:]
+		return nil
 	}
+	data, r.rest = r.rest[:size:size], r.rest[size:]
 	return data
+}
+
+// ReadOctet reads one byte.
+func (r *Reader) ReadOctet() byte {
+	if data := r.ReadSlice(1); data != nil {
+		return data[0]
+	}
+	return 0
 }
 
 // ReadFlags reads a field of PutFlags. A set bit beyond flags is malformed.
@@ -115,4 +153,17 @@ func ReadList[T any](r *Reader, minSize int, readElement func(*T)) (list []T) {
 		readElement(&list[index])
 	}
 	return list
+}
+
+// PutNumberList appends the length of numbers, and then each.
+func PutNumberList[T ~uint32](w *Writer, numbers []T) {
+	w.PutNumbers(uint64(len(numbers)))
+	for _, number := range numbers {
+		w.PutNumbers(uint64(number))
+	}
+}
+
+// ReadNumberList reads a field of PutNumberList.
+func ReadNumberList[T ~uint32](r *Reader) []T {
+	return ReadList(r, 1, func(number *T) { *number = T(r.ReadNumber()) })
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -31,18 +32,15 @@ func ParseCounter(value []byte) (counter Counter) {
 	if !IsCounter(value) {
 		return Counter{}
 	}
-	count, size := binary.Varint(value[1:])
-	if size <= 0 {
+	reader := wire.MakeReader(value[1:])
+	for counter.Count = reader.ReadSigned(); reader.HasMore(); {
+		var key kv.Key
+		reader.ReadFixed(key[:])
+		counter.reservations = append(counter.reservations, reservation{key, reader.ReadSigned()})
+	}
+	if reader.IsInvalid() {
 		return Counter{}
 	}
-	for rest := value[1+size:]; len(rest) > 0; rest = rest[kv.KeySize+size:] {
-		var delta int64
-		if delta, size = binary.Varint(rest[min(kv.KeySize, len(rest)):]); size <= 0 {
-			return Counter{}
-		}
-		counter.reservations = append(counter.reservations, reservation{kv.Key(rest), delta})
-	}
-	counter.Count = count
 	return counter
 }
 

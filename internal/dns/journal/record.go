@@ -17,6 +17,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -233,54 +234,42 @@ func ParseEvents(data []byte) (events []Event, err error) {
 
 // parse sets the fields that appendTo has encoded at the start of data.
 func (e *Event) parse(data []byte) (rest []byte, err error) {
-	isValid := true
-	take := func(size uint64) (field []byte) {
-		if isValid = isValid && size <= uint64(len(data)); isValid {
-			field, data = slices.Clip(data[:size]), data[size:]
-		}
-		return field
-	}
-	takeSize := func() uint64 {
-		size, length := binary.Uvarint(data)
-		isValid = isValid && length > 0
-		take(uint64(length))
-		return size
-	}
-	head := take(1)[0]
+	reader, isValid := wire.MakeReader(data), true
+	head := reader.ReadOctet()
 	e.Kind = Kind(head &^ (kindHasTransaction | kindIsAbridged | kindHasAuthor))
-	isAbridged, keySize := head&kindIsAbridged != 0, uint64(kv.KeySize)
+	isAbridged, keySize := head&kindIsAbridged != 0, kv.KeySize
 	if isAbridged {
 		keySize = zoneSize
 	}
-	if copy(e.Key[:], take(keySize)); head&kindHasTransaction != 0 {
-		copy(e.Transaction[:], take(uint64(len(e.Transaction))))
+	if reader.ReadFixed(e.Key[:keySize]); head&kindHasTransaction != 0 {
+		reader.ReadFixed(e.Transaction[:])
 	}
 	if head&kindHasAuthor != 0 {
 		var author [kv.AuthorIDSize]byte
-		copy(author[:], take(kv.AuthorIDSize))
+		reader.ReadFixed(author[:])
 		e.Author = kv.AuthorID(binary.BigEndian.Uint32(author[:]))
 	}
 	if isAbridged {
 		var digest [8]byte
-		copy(digest[:], take(uint64(len(digest))))
-		e.abstract = Abstract{binary.BigEndian.Uint64(digest[:]), uint32(takeSize()), uint32(takeSize()), uint32(takeSize())}
-		isValid = isValid && e.Kind == Change && e.IsAbridged()
+		reader.ReadFixed(digest[:])
+		e.abstract = Abstract{binary.BigEndian.Uint64(digest[:]), uint32(reader.ReadNumber()), uint32(reader.ReadNumber()), uint32(reader.ReadNumber())}
+		isValid = e.Kind == Change && e.IsAbridged()
 	} else if e.Kind == Change {
-		e.Old = take(takeSize())
-		prefixSize, suffixSize, oldSize := takeSize(), takeSize(), uint64(len(e.Old))
-		if middle := take(takeSize()); isValid && max(prefixSize, suffixSize) <= oldSize {
+		e.Old = reader.ReadField()
+		prefixSize, suffixSize, oldSize := reader.ReadNumber(), reader.ReadNumber(), uint64(len(e.Old))
+		if middle := reader.ReadField(); max(prefixSize, suffixSize) <= oldSize {
 			e.New = slices.Concat(e.Old[:prefixSize], middle, e.Old[oldSize-suffixSize:])
 		} else {
 			isValid = false
 		}
 	}
 	if e.Kind == Commit {
-		e.ChangeCount = uint32(takeSize())
+		e.ChangeCount = uint32(reader.ReadNumber())
 	}
-	if !isValid || e.Kind < Change || e.Kind > Commit {
+	if !isValid || reader.IsInvalid() || e.Kind < Change || e.Kind > Commit {
 		return nil, ErrLost
 	}
-	return data, nil
+	return reader.GetRest(), nil
 }
 
 // getHeaderSize returns the offset of the events in a record or a counter, or 0 for another value.

@@ -119,7 +119,7 @@ func (c *tcpConnection) handleBatch(reader *bufio.Reader, buffer []byte) (messag
 	}
 	w := c.worker
 	w.server.connections.MarkActive(c)
-	for backoff := overload.TargetDelay; err == nil; backoff = min(2*backoff, maxQuotaBackoff) {
+	for backoff := overload.TargetDelay; err == nil; backoff = timeutil.DoubleDelay(backoff, overload.TargetDelay, maxQuotaBackoff) {
 		isHandled, queuedAt := false, time.Now()
 		w.streamTurn <- struct{}{}
 		w.yielder.YieldIfDue()

@@ -134,7 +134,7 @@ func (n *Notifier) NotifyZone(id kv.ZoneID) {
 func (n *Notifier) runSender(ctx context.Context, target destination, changed chan struct{}, shared *secondary) {
 	for n.takeChange(target, changed) {
 		server := kv.ServerID(shared.server.Load())
-		for attempt, delay := 1, firstRetryDelay; ; attempt, delay = attempt+1, min(2*delay, maxRetryDelay) {
+		for attempt, delay := 1, firstRetryDelay; ; attempt, delay = attempt+1, timeutil.DoubleDelay(delay, firstRetryDelay, maxRetryDelay) {
 			served := findListingZone(n.Catalog.GetState(), target)
 			if served == nil || shared.slots.Acquire(ctx, 1) != nil {
 				break

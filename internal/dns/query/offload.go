@@ -3,6 +3,7 @@ package query
 import (
 	"encoding/binary"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -76,22 +77,18 @@ func parseAnswer(data []byte, answer *Answer) (catalogVersion kv.CatalogVersion,
 	if len(data) <= kv.KeySize {
 		return 0, false
 	}
-	flags, key, data := data[0], kv.Key(data[1:]), data[1+kv.KeySize:]
-	var fields [6]uint64
+	flags, key, reader := data[0], kv.Key(data[1:]), wire.MakeReader(data[1+kv.KeySize:])
+	var fields [5]uint64
 	for index := range fields {
-		field, size := binary.Uvarint(data)
-		if size <= 0 {
-			return 0, false
-		}
-		fields[index], data = field, data[size:]
+		fields[index] = reader.ReadNumber()
 	}
-	sourceSize := fields[5]
-	if sourceSize > zone.MaxNameLength || len(data) < int(sourceSize) {
+	source := reader.ReadField()
+	if reader.IsInvalid() || len(source) > zone.MaxNameLength {
 		return 0, false
 	}
 	*answer = Answer{
 		Key: key, Exists: flags&existsFlag != 0, IsUnproven: flags&unprovenFlag != 0, Version: dnswire.Version{Catalog: fields[1], Index: fields[2]},
-		ReadBytes: int(uint32(fields[3])), RoundCount: int(uint16(fields[4])), Source: data[:sourceSize], Message: append(answer.Message[:0], data[sourceSize:]...),
+		ReadBytes: int(uint32(fields[3])), RoundCount: int(uint16(fields[4])), Source: source, Message: append(answer.Message[:0], reader.GetRest()...),
 	}
 	return kv.CatalogVersion(fields[0]), true
 }

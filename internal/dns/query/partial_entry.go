@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -16,7 +17,7 @@ const minContradictionDelay, maxContradictionDelay = time.Millisecond, 64 * time
 
 // makeContradictionStep waits, and then discards all reads.
 func (r *resolution) makeContradictionStep(cluster *Cluster) blockingStep {
-	r.contradictionDelay = min(max(2*r.contradictionDelay, minContradictionDelay), maxContradictionDelay)
+	r.contradictionDelay = timeutil.DoubleDelay(r.contradictionDelay, minContradictionDelay, maxContradictionDelay)
 	r.isContradicted = false
 	delay, name := r.contradictionDelay, zone.FormatName(r.name)
 	return func(ctx context.Context) (func(), error) {

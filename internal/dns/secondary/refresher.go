@@ -268,7 +268,7 @@ func (f *Refresher) recordStatus(ctx context.Context, served *catalog.Zone, foll
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	followed.id, followed.status, followed.isConfirmed = served.ID, status, isConfirmed
-	if followed.retryDelay = max(min(2*followed.retryDelay, retry), minInterval); status.Failure == "" {
+	if followed.retryDelay = timeutil.DoubleDelay(followed.retryDelay, minInterval, max(retry, minInterval)); status.Failure == "" {
 		followed.retryDelay = 0
 	} else if followed.isAnsweringNotify {
 		followed.retryDelay = minInterval // The delay of earlier failures says nothing about a primary that has just sent NOTIFY.

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
@@ -40,29 +39,11 @@ func (p *plan) getCreationTokenKey() kv.Key {
 }
 
 // apexDNAMECache holds, by zone name, whether the apex had a DNAME record when this process first read it.
-type apexDNAMECache struct {
-	mutex   sync.Mutex
-	entries map[catalog.Name]apexDNAMEEntry
-}
+type apexDNAMECache = zoneCache[apexDNAMEEntry]
 
 type apexDNAMEEntry struct {
 	zoneID   kv.ZoneID
 	hasDNAME bool
-}
-
-func (c *apexDNAMECache) getEntry(name catalog.Name) apexDNAMEEntry {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.entries[name]
-}
-
-func (c *apexDNAMECache) putEntry(name catalog.Name, entry apexDNAMEEntry) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.entries == nil {
-		c.entries = map[catalog.Name]apexDNAMEEntry{}
-	}
-	c.entries[name] = entry
 }
 
 // mayConflictWithApexDNAME reports whether the front end must evaluate update, so that it can call checkApexDNAME. Under a

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/miekg/dns"
@@ -24,10 +23,7 @@ const nameServerCacheTTL = time.Second
 const mirrorRequestInterval = time.Minute
 
 // nameServerCache holds the targets of the NS records at each zone's apex.
-type nameServerCache struct {
-	mutex   sync.Mutex
-	entries map[catalog.Name]nameServerEntry
-}
+type nameServerCache = zoneCache[nameServerEntry]
 
 type nameServerEntry struct {
 	zoneID kv.ZoneID
@@ -37,21 +33,6 @@ type nameServerEntry struct {
 	location mirror.Location
 	// mirrorsRequestedAt is the last time at which this process asked the catalog for mirrors of the apex.
 	mirrorsRequestedAt time.Time
-}
-
-func (c *nameServerCache) getEntry(name catalog.Name) nameServerEntry {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.entries[name]
-}
-
-func (c *nameServerCache) putEntry(name catalog.Name, entry nameServerEntry) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.entries == nil {
-		c.entries = map[catalog.Name]nameServerEntry{}
-	}
-	c.entries[name] = entry
 }
 
 // listNameServers returns a list that was current less than nameServerCacheTTL before the call. A failed read does not show that the

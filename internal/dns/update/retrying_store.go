@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -17,7 +18,7 @@ type retryingStore struct{ kv.Store }
 
 // Read implements kv.Store.
 func (s retryingStore) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, error) {
-	for delay := minShedDelay; ; delay = min(2*delay, maxShedDelay) {
+	for delay := minShedDelay; ; delay = timeutil.DoubleDelay(delay, minShedDelay, maxShedDelay) {
 		results, err := s.Store.Read(ctx, keys...)
 		if _, hasDeadline := ctx.Deadline(); !hasDeadline || !errors.Is(err, kv.ErrOverloaded) || s.Sleep(ctx, delay) != nil {
 			return results, err

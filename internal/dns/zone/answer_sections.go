@@ -15,7 +15,7 @@ func (a *Answerer) writeRRset(to section, owner []byte, stripe *stripeView, set 
 			return false
 		}
 	}
-	a.checkFormat(reader.isMalformed)
+	a.checkFormat(reader.IsInvalid())
 	return true
 }
 
@@ -99,7 +99,7 @@ func (a *Answerer) writeReferral(cut []byte, stripe *stripeView, servers *rrset,
 	if a.isProving {
 		a.writeCutProof(cut, stripe, route)
 	}
-	if a.checkFormat(reader.isMalformed); a.isOverflowed || !mayHaveGlue {
+	if a.checkFormat(reader.IsInvalid()); a.isOverflowed || !mayHaveGlue {
 		return
 	}
 	hasSiblings, fits := true, true

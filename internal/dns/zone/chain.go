@@ -11,6 +11,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 )
 
@@ -249,11 +250,11 @@ func (c *Chain) AppendEntries(entries []ChainEntry, records []Record, apex []byt
 		if !isInChain || len(entries) > 0 && bytes.Equal(entries[len(entries)-1].Key, key) {
 			continue
 		}
-		body := appendField(binary.AppendUvarint(nil, uint64(record.TTL)), record.Data)
+		body := wire.AppendField(binary.AppendUvarint(nil, uint64(record.TTL)), record.Data)
 		// RRSIG sorts before NSEC and NSEC3.
 		for other := index - 1; other >= 0 && bytes.Equal(records[other].Name, record.Name); other-- {
 			if signature := &records[other]; signature.Type == dns.TypeRRSIG && signature.GetCoveredType() == record.Type {
-				body = appendField(binary.AppendUvarint(body, uint64(signature.TTL)), signature.Data)
+				body = wire.AppendField(binary.AppendUvarint(body, uint64(signature.TTL)), signature.Data)
 			}
 		}
 		entries = append(entries, ChainEntry{key, body})
@@ -304,9 +305,9 @@ func isHashedOwner(name, apex []byte) bool {
 
 // GetLink returns the entry's chain record. It reports false if the entry is malformed.
 func (c *Chain) GetLink(entry ChainEntry) (Link, bool) {
-	reader := fieldReader{rest: entry.Body}
-	reader.readVarint()
-	return c.ParseLink(reader.readField())
+	reader := wire.MakeReader(entry.Body)
+	reader.ReadNumber()
+	return c.ParseLink(reader.ReadField())
 }
 
 // GetNextKey returns the key of the record that follows entry, according to entry itself.

@@ -36,10 +36,10 @@ func (a *Answerer) findGlueNode(stripe *stripeView, server []byte) []byte {
 func (v *stripeView) indexNodes() (nodes map[string][]byte, isMalformed bool) {
 	nodes = make(map[string][]byte)
 	reader := newRRsetReader(v.rrsets)
-	for rest := reader.rest; reader.next(); rest = reader.rest {
+	for rest := reader.GetRest(); reader.next(); rest = reader.GetRest() {
 		// The RRsets of one owner are adjacent.
 		start := len(v.rrsets) - len(rest) - len(nodes[string(reader.owner)])
-		nodes[string(reader.owner)] = v.rrsets[start : len(v.rrsets)-len(reader.rest)]
+		nodes[string(reader.owner)] = v.rrsets[start : len(v.rrsets)-len(reader.GetRest())]
 	}
-	return nodes, reader.isMalformed
+	return nodes, reader.IsInvalid()
 }

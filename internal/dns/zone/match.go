@@ -23,7 +23,7 @@ func (v *stripeView) matchName(labels []byte, queryType uint16) match {
 	var result match
 	reader := newRRsetReader(v.rrsets)
 	var nodeStart []byte
-	for rest := reader.rest; reader.next(); rest = reader.rest {
+	for rest := reader.GetRest(); reader.next(); rest = reader.GetRest() {
 		// Most owners are neither an ancestor nor a closer encloser, which their last bytes show.
 		shared := countCommonBytes(reader.owner, labels)
 		if shared > result.encloserLength || shared == len(reader.owner) {
@@ -43,11 +43,11 @@ func (v *stripeView) matchName(labels []byte, queryType uint16) match {
 			if nodeStart == nil {
 				nodeStart = rest
 			}
-			result.node = nodeStart[:len(nodeStart)-len(reader.rest)]
+			result.node = nodeStart[:len(nodeStart)-len(reader.GetRest())]
 			result.addRRset(&reader.rrset, queryType)
 		}
 	}
-	result.exists, result.isMalformed = result.encloserLength == len(labels), reader.isMalformed
+	result.exists, result.isMalformed = result.encloserLength == len(labels), reader.IsInvalid()
 	return result
 }
 

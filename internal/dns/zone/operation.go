@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -81,7 +82,7 @@ func (h *operationHeader) encode() []byte {
 func appendOperationRecord(dst []byte, kind byte, record *Record, stripe []byte) []byte {
 	dst = appendRelativeName(append(dst, kind), record.Name, stripe)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(record.Type)), uint64(record.TTL))
-	return appendField(dst, record.Data)
+	return wire.AppendField(dst, record.Data)
 }
 
 func appendPrerequisite(dst []byte, prerequisite *Prerequisite, index int, stripe []byte) []byte {
@@ -95,11 +96,11 @@ func appendChange(dst []byte, change *Change, stripe []byte) []byte {
 
 // decodeOperation validates the records again, so that no peer can make a leader store a malformed stripe.
 func decodeOperation(data []byte) (operation decodedOperation, isValid bool) {
-	reader := fieldReader{rest: data}
-	if reader.readByte() != operationVersion {
+	reader := wire.MakeReader(data)
+	if reader.ReadOctet() != operationVersion {
 		return operation, false
 	}
-	flags := reader.readByte()
+	flags := reader.ReadOctet()
 	operation.isStrict, operation.isSplitPoint = flags&flagStrict != 0, flags&flagSplitPoint != 0
 	operation.keepsTransferable = flags&flagTransferable != 0
 	if operation.isSigned = flags&flagSigned != 0; operation.isSigned {
@@ -108,34 +109,34 @@ func decodeOperation(data []byte) (operation decodedOperation, isValid bool) {
 		operation.hasNoChain = flags&flagNoChain != 0
 	}
 	operation.allowsSplits = flags&flagSplits != 0
-	operation.now, operation.apex = int64(reader.readVarint()), reader.readName()
-	operation.stripe = reader.readNameBelow(operation.apex)
-	for len(reader.rest) > 0 {
-		kind := reader.readByte()
+	operation.now, operation.apex = int64(reader.ReadNumber()), readName(&reader)
+	operation.stripe = readNameBelow(&reader, operation.apex)
+	for reader.HasMore() {
+		kind := reader.ReadOctet()
 		record := Record{
-			Name: reader.readNameBelow(operation.stripe),
-			Type: uint16(reader.readVarint()), TTL: uint32(reader.readVarint()), Data: reader.readField(),
+			Name: readNameBelow(&reader, operation.stripe),
+			Type: uint16(reader.ReadNumber()), TTL: uint32(reader.ReadNumber()), Data: reader.ReadField(),
 		}
 		switch {
 		case kind >= byte(NameInUse) && kind <= byte(VersionEquals):
-			index, version := uint32(reader.readVarint()), kv.Index(reader.readVarint())
+			index, version := uint32(reader.ReadNumber()), kv.Index(reader.ReadNumber())
 			operation.prerequisites = append(operation.prerequisites, rankedPrerequisite{Prerequisite{PrerequisiteKind(kind), record, version}, index})
 		case kind >= changeMark+byte(AddRecord) && kind <= changeMark+byte(DeleteName):
 			operation.changes = append(operation.changes, Change{ChangeKind(kind - changeMark), record})
 		default:
-			reader.fail()
+			reader.Invalidate()
 		}
 		if (kind == byte(RRsetEquals) || kind == changeMark+byte(AddRecord)) && record.Validate() != nil {
-			reader.fail()
+			reader.Invalidate()
 		}
 	}
-	return operation, !reader.isMalformed
+	return operation, !reader.IsInvalid()
 }
 
-func (r *fieldReader) readNameBelow(ancestor []byte) []byte {
-	labels := r.readLabels()
+func readNameBelow(r *wire.Reader, ancestor []byte) []byte {
+	labels := readLabels(r)
 	if len(labels)+len(ancestor) > MaxNameLength {
-		r.fail()
+		r.Invalidate()
 	} else if len(labels) > 0 {
 		return slices.Concat(labels, ancestor)
 	}

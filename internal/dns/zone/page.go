@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -129,15 +130,15 @@ type pageView struct {
 }
 
 func openPage(value []byte) (view pageView, isValid bool) {
-	reader := fieldReader{rest: value}
-	if kv.ValueTag(reader.readByte()) == kv.TagOwningLeaf {
-		view.lower = reader.readField()
+	reader := wire.MakeReader(value)
+	if kv.ValueTag(reader.ReadOctet()) == kv.TagOwningLeaf {
+		view.lower = reader.ReadField()
 	} else {
-		view.height = reader.readByte()
+		view.height = reader.ReadOctet()
 	}
-	view.upper = reader.readField()
-	view.entries.fieldReader = reader
-	return view, IsPage(value) && !reader.isMalformed
+	view.upper = reader.ReadField()
+	view.entries.Reader = reader
+	return view, IsPage(value) && !reader.IsInvalid()
 }
 
 func isBelowBound(key, upper []byte) bool { return len(upper) == 0 || bytes.Compare(key, upper) < 0 }
@@ -153,7 +154,7 @@ func (v *pageView) findEntry(key []byte) (found storedEntry, isFound bool) {
 		}
 		found, isFound = v.entries.current, true
 	}
-	return found, isFound && !v.entries.isMalformed
+	return found, isFound && !v.entries.IsInvalid()
 }
 
 // SearchPage returns the entry of a leaf that matches or covers key. It may append the entry's body to *bodies. If the search
@@ -194,9 +195,9 @@ func (p *page) getName(chain *Chain) []byte {
 
 func (p *page) appendValue(dst []byte, chain *Chain) []byte {
 	if p.isOwner {
-		return hashedChain.appendPageEntries(appendField(appendField(append(dst, byte(kv.TagOwningLeaf)), p.lower), p.upper), p.entries)
+		return hashedChain.appendPageEntries(wire.AppendField(wire.AppendField(append(dst, byte(kv.TagOwningLeaf)), p.lower), p.upper), p.entries)
 	}
-	return chain.appendPageEntries(appendField(append(dst, byte(kv.TagPage), p.height), p.upper), p.entries)
+	return chain.appendPageEntries(wire.AppendField(append(dst, byte(kv.TagPage), p.height), p.upper), p.entries)
 }
 
 func (p *page) searchKey(key []byte) (index int, isFound bool) {

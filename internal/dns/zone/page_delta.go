@@ -3,6 +3,8 @@ package zone
 import (
 	"bytes"
 	"crypto/sha1"
+
+	"github.com/stripedns/stripedns/internal/base/wire"
 )
 
 // Neighbors in an NSEC3 chain usually differ only in their hashes and signatures. With Chain.HasDeltas, a leaf stores such an
@@ -27,17 +29,17 @@ type deltaBase struct {
 
 // parseDeltaBase reports false unless body has an NSEC3 record and a signature.
 func parseDeltaBase(body []byte) (base deltaBase, isValid bool) {
-	reader := fieldReader{rest: body}
-	reader.readVarint()
-	data := reader.readField()
-	dataOffset := len(body) - len(reader.rest) - len(data)
-	reader.readVarint()
-	signature := reader.readField()
+	reader := wire.MakeReader(body)
+	reader.ReadNumber()
+	data := reader.ReadField()
+	dataOffset := len(body) - len(reader.GetRest()) - len(data)
+	reader.ReadNumber()
+	signature := reader.ReadField()
 	if len(data) < nsec3FixedSize || len(signature) < expirationOffset+validityPeriodSize {
 		return deltaBase{}, false
 	}
 	nextOffset := nsec3FixedSize + int(data[nsec3FixedSize-1]) + 1
-	return deltaBase{body, dataOffset + nextOffset, len(body) - len(reader.rest) - len(signature) + expirationOffset}, len(data) >= nextOffset+sha1.Size
+	return deltaBase{body, dataOffset + nextOffset, len(body) - len(reader.GetRest()) - len(signature) + expirationOffset}, len(data) >= nextOffset+sha1.Size
 }
 
 // getNext returns the next hash of body, which has the layout of b.
@@ -78,11 +80,11 @@ func (c *Chain) appendPageEntries(dst []byte, entries []ChainEntry) []byte {
 	for index, entry := range entries {
 		if hasBase && bytes.Equal(entry.Key, base.getNext(entries[index-1].Body)) {
 			if delta := base.makeDelta(entry.Body); delta != nil {
-				dst = appendField(appendField(dst, nil), delta)
+				dst = wire.AppendField(wire.AppendField(dst, nil), delta)
 				continue
 			}
 		}
-		dst = appendField(appendField(dst, entry.Key), entry.Body)
+		dst = wire.AppendField(wire.AppendField(dst, entry.Key), entry.Body)
 		if c.HasDeltas {
 			base, hasBase = parseDeltaBase(entry.Body)
 		}
@@ -110,20 +112,20 @@ func (e *storedEntry) decode(bodies *[]byte) ChainEntry {
 
 // entryReader iterates over the entries of a page.
 type entryReader struct {
-	fieldReader
+	wire.Reader
 	current    storedEntry
 	hasCurrent bool
 }
 
 // next reports false at the end, and at a malformed entry.
 func (r *entryReader) next() bool {
-	if len(r.rest) == 0 {
+	if !r.HasMore() {
 		return false
 	}
-	key, body, entry := r.readField(), r.readField(), &r.current
+	key, body, entry := r.ReadField(), r.ReadField(), &r.current
 	if len(key) > 0 || !r.hasCurrent {
 		entry.key, entry.base.body, entry.delta, r.hasCurrent = key, body, nil, true
-		return !r.isMalformed
+		return !r.IsInvalid()
 	}
 	hasBase := true
 	if entry.delta != nil {
@@ -132,7 +134,7 @@ func (r *entryReader) next() bool {
 		entry.key = entry.base.getNext(entry.base.body)
 	}
 	if entry.delta = body; !hasBase || !entry.base.acceptsDelta(body) {
-		r.fail()
+		r.Invalidate()
 	}
-	return !r.isMalformed
+	return !r.IsInvalid()
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/base/wire"
 )
 
 // makeLeaf returns entries of the size that P-256 gives. With the given probability each of their fields, and each link, is unusual.
@@ -27,10 +29,10 @@ func makeLeaf(random *rand.Rand, chain *Chain, entryCount int, deviationProbabil
 	leaf := new(page)
 	for index := range byte(entryCount) {
 		link := Link{bytes.Repeat([]byte{index + 1 + drawDeviation()}, sha1.Size), []byte{0, 6, 0x20 + drawDeviation(), 0, 0, 0, 0, 0x12}, drawDeviation() == 0}
-		body := appendField([]byte{60 + drawDeviation()}, chain.AppendLink(nil, link))
+		body := wire.AppendField([]byte{60 + drawDeviation()}, chain.AppendLink(nil, link))
 		for range 1 + drawDeviation() - drawDeviation() {
 			signature := slices.Concat([]byte{0, 50, 13, 2, 0, 0, 0, 60 + drawDeviation()}, drawBytes(8), []byte{0, drawDeviation(), 1, 'z', 0}, drawBytes(64))
-			body = appendField(append(body, 60), signature)
+			body = wire.AppendField(append(body, 60), signature)
 		}
 		leaf.putEntry(ChainEntry{bytes.Repeat([]byte{index}, sha1.Size), body})
 	}
@@ -59,7 +61,7 @@ func TestOnlyChainsWithDeltasShortenEntries(t *testing.T) {
 	leaf := makeLeaf(rand.New(rand.NewPCG(1, 0)), chain, 5, 0)
 	whole := leaf.appendValue(nil, chain)
 	for _, entry := range leaf.entries {
-		require.True(t, bytes.Contains(whole, appendField(appendField(nil, entry.Key), entry.Body)))
+		require.True(t, bytes.Contains(whole, wire.AppendField(wire.AppendField(nil, entry.Key), entry.Body)))
 	}
 	chain.HasDeltas = true
 	require.Less(t, len(leaf.appendValue(nil, chain)), len(whole)*3/4)

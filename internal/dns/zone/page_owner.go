@@ -7,6 +7,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -66,13 +67,13 @@ func (d *Decoder) decodeLeaf(value, apex []byte) (Stripe, error) {
 
 // appendEntryRecords appends the records in the body of an entry, sorted by CompareRecords. They refer to owner and body.
 func (c *Chain) appendEntryRecords(records []Record, owner, body []byte) (_ []Record, isValid bool) {
-	start, record, reader := len(records), Record{Name: owner, Type: c.GetType()}, fieldReader{rest: body}
-	for ; len(reader.rest) > 0; record.Type = dns.TypeRRSIG {
-		record.TTL, record.Data = uint32(reader.readVarint()), reader.readField()
+	start, record, reader := len(records), Record{Name: owner, Type: c.GetType()}, wire.MakeReader(body)
+	for ; reader.HasMore(); record.Type = dns.TypeRRSIG {
+		record.TTL, record.Data = uint32(reader.ReadNumber()), reader.ReadField()
 		records = append(records, record)
 	}
 	slices.SortFunc(records[start:], func(a, b Record) int { return CompareRecords(&a, &b) })
-	return records, !reader.isMalformed
+	return records, !reader.IsInvalid()
 }
 
 // OmitCommonEntries takes two values of one page, and returns two owning leaves with the owned entries that differ. Each is

@@ -14,7 +14,7 @@ func decodePage(value []byte) (decoded *page, isValid bool) {
 	for isValid && view.entries.next() {
 		decoded.entries = append(decoded.entries, view.entries.current.decode(&bodies))
 	}
-	return decoded, isValid && !view.entries.isMalformed
+	return decoded, isValid && !view.entries.IsInvalid()
 }
 
 func newCorruptPageError(value, apex []byte) error {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 )
 
@@ -332,8 +333,8 @@ func (v *stripeView) isChainOnly() bool {
 // It reports whether they fit.
 func (a *Answerer) writeSignatures(to section, owner, node []byte, recordType uint16, maxTTL uint32) bool {
 	for reader := newRRsetReader(node); reader.next(); {
-		for signatures := (fieldReader{rest: reader.body}); reader.recordType == dns.TypeRRSIG && len(signatures.rest) > 0; {
-			record := Record{Name: owner, Type: dns.TypeRRSIG, TTL: min(reader.ttl, maxTTL), Data: signatures.readField()}
+		for signatures := wire.MakeReader(reader.body); reader.recordType == dns.TypeRRSIG && signatures.HasMore(); {
+			record := Record{Name: owner, Type: dns.TypeRRSIG, TTL: min(reader.ttl, maxTTL), Data: signatures.ReadField()}
 			if len(record.Data) >= 2 && record.GetCoveredType() == recordType && !a.writer.writeRecord(to, &record) {
 				return false
 			}
@@ -375,8 +376,8 @@ func (a *Answerer) writeProof(entry *chainMatch) (fits bool) {
 	}
 	entry.startOffset, fits = len(a.writer.message), true
 	record := Record{Name: a.query.Chain.AppendOwner(a.ownerBuffer[:0], entry.Key, a.query.Apex), Type: a.query.Chain.GetType()}
-	for reader := (fieldReader{rest: entry.Body}); len(reader.rest) > 0 && fits; record.Type = dns.TypeRRSIG {
-		record.TTL, record.Data = min(uint32(reader.readVarint()), maxTTL), reader.readField()
+	for reader := wire.MakeReader(entry.Body); reader.HasMore() && fits; record.Type = dns.TypeRRSIG {
+		record.TTL, record.Data = min(uint32(reader.ReadNumber()), maxTTL), reader.ReadField()
 		if record.Type == dns.TypeRRSIG {
 			fits = a.writer.writeWithSameOwner(sectionAuthority, &record)
 		} else {

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/base/wire"
 )
 
 // A *renewal* replaces the signatures and the TTL of RRsets in a stripe or a page. Each replacement depends only on its own
@@ -49,7 +51,7 @@ func groupSignedRRsets(records []Record) map[rrsetID]signedRRset {
 func (s signedRRset) getDigest() []byte {
 	var identities []byte
 	for _, record := range slices.Concat(s.members, s.signatures) {
-		identities = appendField(identities, record.AppendIdentity(nil))
+		identities = wire.AppendField(identities, record.AppendIdentity(nil))
 	}
 	digest := sha256.Sum256(identities)
 	return digest[:]
@@ -105,7 +107,7 @@ func (l *Layout) EncodeRecordRenewal(oldRecords, newRecords []Record) []byte {
 	if l.Chain.HasDeltas {
 		flags |= renewalHasDeltas
 	}
-	renewal := appendField(binary.AppendUvarint(append(bytes.Clone(l.Apex), flags), uint64(l.Chain.Iterations)), l.Chain.Salt)
+	renewal := wire.AppendField(binary.AppendUvarint(append(bytes.Clone(l.Apex), flags), uint64(l.Chain.Iterations)), l.Chain.Salt)
 	oldRRsets, newRRsets := groupSignedRRsets(oldRecords), groupSignedRRsets(newRecords)
 	for index := range newRecords {
 		id := getCoveredID(&newRecords[index])
@@ -118,7 +120,7 @@ func (l *Layout) EncodeRecordRenewal(oldRecords, newRecords []Record) []byte {
 		renewal = append(binary.AppendUvarint(append(renewal, id.owner...), uint64(id.recordType)), before.getDigest()...)
 		renewal = binary.AppendUvarint(binary.AppendUvarint(renewal, uint64(after.signatures[0].TTL)), uint64(len(after.signatures)))
 		for _, signature := range after.signatures {
-			renewal = appendField(renewal, signature.Data)
+			renewal = wire.AppendField(renewal, signature.Data)
 		}
 	}
 	return renewal
@@ -127,12 +129,12 @@ func (l *Layout) EncodeRecordRenewal(oldRecords, newRecords []Record) []byte {
 // EvaluateRenewal returns value after the replacements of renewal whose RRset and signatures are unchanged. It reports false if
 // an argument is malformed, or the result exceeds MaxStripeSize.
 func EvaluateRenewal(value, renewal []byte) (renewed []byte, isValid bool) {
-	reader := fieldReader{rest: renewal}
-	apex, flags := reader.readName(), reader.readByte()
+	reader := wire.MakeReader(renewal)
+	apex, flags := readName(&reader), reader.ReadOctet()
 	layout := Layout{Apex: apex, Chain: &Chain{
-		IsHashed: flags&renewalIsHashed != 0, HasDeltas: flags&renewalHasDeltas != 0, Iterations: uint16(reader.readVarint()), Salt: reader.readField(),
+		IsHashed: flags&renewalIsHashed != 0, HasDeltas: flags&renewalHasDeltas != 0, Iterations: uint16(reader.ReadNumber()), Salt: reader.ReadField(),
 	}}
-	if reader.isMalformed {
+	if reader.IsInvalid() {
 		return nil, false
 	}
 	records, err := layout.ListValueRecords(new(Decoder), value)
@@ -140,9 +142,9 @@ func EvaluateRenewal(value, renewal []byte) (renewed []byte, isValid bool) {
 		return nil, false
 	}
 	rrsets, isChanged := groupSignedRRsets(records), false
-	for len(reader.rest) > 0 {
+	for reader.HasMore() {
 		id, oldDigest, signatures := readReplacement(&reader)
-		if reader.isMalformed {
+		if reader.IsInvalid() {
 			return nil, false
 		}
 		if rrset := rrsets[id]; len(rrset.members) > 0 && bytes.Equal(rrset.getDigest(), oldDigest) {
@@ -165,19 +167,19 @@ func EvaluateRenewal(value, renewal []byte) (renewed []byte, isValid bool) {
 }
 
 // readReplacement fails reader unless it has at least one signature, and each is a valid record that covers the RRset.
-func readReplacement(reader *fieldReader) (id rrsetID, oldDigest []byte, signatures []Record) {
-	owner := reader.readName()
-	id, oldDigest = rrsetID{string(owner), uint16(reader.readVarint())}, reader.readBytes(sha256.Size)
-	ttl := uint32(reader.readVarint())
-	for count := reader.readVarint(); count > 0 && !reader.isMalformed; count-- {
-		signature := Record{Name: owner, Type: dns.TypeRRSIG, TTL: ttl, Data: reader.readField()}
+func readReplacement(reader *wire.Reader) (id rrsetID, oldDigest []byte, signatures []Record) {
+	owner := readName(reader)
+	id, oldDigest = rrsetID{string(owner), uint16(reader.ReadNumber())}, reader.ReadSlice(sha256.Size)
+	ttl := uint32(reader.ReadNumber())
+	for count := reader.ReadNumber(); count > 0 && !reader.IsInvalid(); count-- {
+		signature := Record{Name: owner, Type: dns.TypeRRSIG, TTL: ttl, Data: reader.ReadField()}
 		if signature.Validate() != nil || signature.GetCoveredType() != id.recordType {
-			reader.fail()
+			reader.Invalidate()
 		}
 		signatures = append(signatures, signature)
 	}
 	if len(signatures) == 0 {
-		reader.fail()
+		reader.Invalidate()
 	}
 	return id, oldDigest, signatures
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -24,18 +25,18 @@ type stripeView struct {
 
 // parseHeader returns the stripe's name relative to the apex, and a view without names.
 func parseHeader(value []byte) (labels []byte, view stripeView, isValid bool) {
-	reader := fieldReader{rest: value}
-	tag := kv.ValueTag(reader.readByte())
-	if labels = reader.readLabels(); len(labels) == 0 {
-		view.storedAt = int64(reader.readVarint())
+	reader := wire.MakeReader(value)
+	tag := kv.ValueTag(reader.ReadOctet())
+	if labels = readLabels(&reader); len(labels) == 0 {
+		view.storedAt = int64(reader.ReadNumber())
 	}
-	if view.rrsets = reader.rest; hasSplitRecord(view.rrsets) {
+	if view.rrsets = reader.GetRest(); hasSplitRecord(view.rrsets) {
 		view.splitRecord, view.rrsets = view.rrsets[:splitRecordSize], view.rrsets[splitRecordSize:]
 	}
 	if view.isChildless = hasChildlessMark(view.rrsets); view.isChildless {
 		view.rrsets = view.rrsets[len(childlessMark):]
 	}
-	return labels, view, tag == kv.TagStripe && !reader.isMalformed
+	return labels, view, tag == kv.TagStripe && !reader.IsInvalid()
 }
 
 // IsApexStripe reports whether value is the stripe of its zone's apex.
@@ -73,16 +74,16 @@ type rrset struct {
 
 // rrsetReader iterates over the RRsets of a stripe.
 type rrsetReader struct {
-	fieldReader
+	wire.Reader
 	rrset
 }
 
 func newRRsetReader(rrsets []byte) rrsetReader {
-	return rrsetReader{fieldReader: fieldReader{rest: rrsets}}
+	return rrsetReader{Reader: wire.MakeReader(rrsets)}
 }
 
 func (r *rrsetReader) next() bool {
-	data := r.rest
+	data := r.GetRest()
 	if len(data) == 0 {
 		return false
 	}
@@ -90,7 +91,7 @@ func (r *rrsetReader) next() bool {
 	if head&headHasOwner != 0 {
 		length := MeasureName(data[1:])
 		if length == 0 {
-			r.fail()
+			r.Invalidate()
 			return false
 		}
 		r.owner, offset = data[1:length], 1+length
@@ -99,24 +100,25 @@ func (r *rrsetReader) next() bool {
 	// Scans spend their time here, so the usual short form is decoded without calls.
 	if r.recordType != 0 && r.ttl != 0 && offset < len(data) {
 		if end := offset + 1 + int(data[offset]); data[offset] < 0x80 && end <= len(data) {
-			r.body, r.rest = data[offset+1:end], data[end:]
+			r.body = data[offset+1 : end]
+			r.Skip(end)
 			return true
 		}
 	}
-	if r.rest = data[offset:]; r.recordType == 0 {
-		r.recordType = uint16(r.readVarint())
+	if r.Skip(offset); r.recordType == 0 {
+		r.recordType = uint16(r.ReadNumber())
 	}
 	if r.ttl == 0 {
-		r.ttl = uint32(r.readVarint())
+		r.ttl = uint32(r.ReadNumber())
 	}
-	r.body = r.readField()
-	return !r.isMalformed
+	r.body = r.ReadField()
+	return !r.IsInvalid()
 }
 
 func (v *stripeView) findSOA() (SOA, bool) {
 	for reader := newRRsetReader(v.rrsets); reader.next(); {
 		if reader.recordType == typeSOA {
-			data := (&fieldReader{rest: reader.body}).readField()
+			data := new(wire.MakeReader(reader.body)).ReadField()
 			_, _, isValid := getDataLayout(typeSOA).findNames(data)
 			return SOA{TTL: reader.ttl, Data: data, StoredAt: v.storedAt}, isValid
 		}
@@ -129,40 +131,40 @@ type nameBuffer [MaxNameLength]byte
 
 // dataReader iterates over the records of an RRset.
 type dataReader struct {
-	fieldReader
+	wire.Reader
 	recordType uint16
 	// data is the current record's data. For a name type it lies in the buffer given to next.
 	data []byte
 }
 
 func (s *rrset) readData() dataReader {
-	return dataReader{fieldReader: fieldReader{rest: s.body}, recordType: s.recordType}
+	return dataReader{Reader: wire.MakeReader(s.body), recordType: s.recordType}
 }
 
 // next advances to the next record. The buffer must be unchanged since the previous call.
 func (r *dataReader) next(stripe *stripeView, buffer *nameBuffer) bool {
-	if len(r.rest) == 0 {
+	if !r.HasMore() {
 		return false
 	}
 	switch size := getFixedSize(r.recordType); {
 	case size > 0:
-		r.data = r.readBytes(size)
+		r.data = r.ReadSlice(uint64(size))
 	case IsNameType(r.recordType):
 		r.readTarget(stripe, buffer)
 	default:
-		r.data = r.readField()
+		r.data = r.ReadField()
 	}
-	return !r.isMalformed
+	return !r.IsInvalid()
 }
 
 func (r *dataReader) readTarget(stripe *stripeView, buffer *nameBuffer) {
 	length := 0
-	for length < len(r.rest) && r.rest[length]-1 < MaxLabelLength {
-		length += 1 + int(r.rest[length])
+	for rest := r.GetRest(); length < len(rest) && rest[length]-1 < MaxLabelLength; {
+		length += 1 + int(rest[length])
 	}
-	labels := r.readBytes(length)
+	labels := r.ReadSlice(uint64(length))
 	var suffix []byte
-	switch token := r.readByte(); {
+	switch token := r.ReadOctet(); {
 	case token == suffixRoot:
 		suffix = rootName
 	case token == suffixApex:
@@ -174,8 +176,8 @@ func (r *dataReader) readTarget(stripe *stripeView, buffer *nameBuffer) {
 			suffix = TrimLabel(suffix)
 		}
 	}
-	if r.isMalformed || len(suffix) == 0 || length+len(suffix) > MaxNameLength {
-		r.fail()
+	if r.IsInvalid() || len(suffix) == 0 || length+len(suffix) > MaxNameLength {
+		r.Invalidate()
 		return
 	}
 	// The suffix moves first, because it may lie in the buffer.
@@ -208,7 +210,7 @@ func (d *Decoder) Decode(value, apex []byte) (Stripe, error) {
 	for isValid && reader.next() {
 		isValid = d.decodeRRset(&view, &reader.rrset)
 	}
-	if !isValid || reader.isMalformed || len(view.name) > MaxNameLength {
+	if !isValid || reader.IsInvalid() || len(view.name) > MaxNameLength {
 		return Stripe{}, fmt.Errorf("decode a value of %d bytes in zone %s: %w", len(value), FormatName(apex), ErrCorruptStripe)
 	}
 	return Stripe{
@@ -238,7 +240,7 @@ func (d *Decoder) decodeRRset(view *stripeView, set *rrset) (isValid bool) {
 		}
 		d.records = append(d.records, record)
 	}
-	return !reader.isMalformed && len(record.Name) <= MaxNameLength
+	return !reader.IsInvalid() && len(record.Name) <= MaxNameLength
 }
 
 func (d *Decoder) joinName(labels, suffix []byte) []byte {

@@ -56,9 +56,9 @@ func newRRsetFilter(value []byte) (filter rrsetFilter, isValid bool) {
 }
 
 func (f *rrsetFilter) advance() {
-	start := f.rest
+	start := f.GetRest()
 	if f.current = nil; f.next() {
-		f.current = start[:len(start)-len(f.rest)]
+		f.current = start[:len(start)-len(f.GetRest())]
 	}
 }
 

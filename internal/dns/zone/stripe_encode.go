@@ -8,6 +8,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -118,7 +119,7 @@ func (s *Stripe) appendBody(dst []byte, records []Record, apex []byte) []byte {
 		case IsNameType(record.Type):
 			dst, previous = s.appendTarget(dst, record.Data, previous, apex), record.Data
 		default:
-			dst = appendField(dst, record.Data)
+			dst = wire.AppendField(dst, record.Data)
 		}
 	}
 	var length [binary.MaxVarintLen64]byte

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/stripedns/stripedns/internal/base/ratelimit"
 )
 
 const (
@@ -19,13 +21,14 @@ const (
 type loadWindow struct {
 	mutex sync.Mutex
 	// changed signals the end of a write.
-	changed                   sync.Cond
-	limitBytes, inFlightBytes int64
-	minLatency                time.Duration
+	changed       sync.Cond
+	bytes         ratelimit.Window
+	inFlightBytes int64
+	minLatency    time.Duration
 }
 
 func newLoadWindow() *loadWindow {
-	w := &loadWindow{limitBytes: minWindowBytes, minLatency: math.MaxInt64}
+	w := &loadWindow{bytes: ratelimit.Window{Size: minWindowBytes, MinSize: minWindowBytes, MaxSize: math.MaxFloat64}, minLatency: math.MaxInt64}
 	w.changed.L = &w.mutex
 	return w
 }
@@ -34,7 +37,7 @@ func newLoadWindow() *loadWindow {
 func (w *loadWindow) acquire(size int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for w.inFlightBytes >= w.limitBytes {
+	for float64(w.inFlightBytes) >= w.bytes.Size {
 		w.changed.Wait()
 	}
 	w.inFlightBytes += size
@@ -44,10 +47,9 @@ func (w *loadWindow) release(size int64, latency time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.minLatency = min(w.minLatency, latency); latency-w.minLatency > maxQueueDelay {
-		w.limitBytes = max(w.limitBytes-size/2, minWindowBytes)
-	} else if 2*w.inFlightBytes >= w.limitBytes {
-		// A window that is not used does not grow.
-		w.limitBytes += size
+		w.bytes.Resize(-float64(size / 2))
+	} else if w.bytes.IsUsed(float64(w.inFlightBytes)) {
+		w.bytes.Resize(float64(size))
 	}
 	w.inFlightBytes -= size
 	w.changed.Broadcast()

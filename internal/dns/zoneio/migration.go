@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/singleton"
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -40,7 +41,7 @@ func (c *Cluster) RunMigrations(ctx context.Context, coordinator *update.Coordin
 		if err == nil && hintErr == nil && leafErr == nil {
 			checkedVersion, interval = state.Version, migrationInterval
 		} else {
-			interval = min(max(2*interval, migrationRetryInterval), maxMigrationRetryInterval)
+			interval = timeutil.DoubleDelay(interval, migrationRetryInterval, maxMigrationRetryInterval)
 		}
 	}
 }

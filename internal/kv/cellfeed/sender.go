@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellwire"
 )
@@ -189,7 +190,7 @@ func (t *retryTimer) advance(now time.Duration, isWaiting bool, p *peer, tuning 
 		return false
 	}
 	if hasExpired = t.dueAt != 0 && now >= t.dueAt; hasExpired || t.dueAt == 0 {
-		t.delay = min(max(2*t.delay, tuning.RetryDelay), tuning.MaxRetryDelay)
+		t.delay = timeutil.DoubleDelay(t.delay, tuning.RetryDelay, tuning.MaxRetryDelay)
 		if t.dueAt = now + 2*p.roundTrip + t.delay; p.isSilent(now, tuning) {
 			// The repetitions of all shards then share a payload.
 			t.dueAt = t.dueAt.Truncate(tuning.MaxRetryDelay) + tuning.MaxRetryDelay

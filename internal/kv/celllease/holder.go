@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -96,7 +97,7 @@ func (h *holder) renewLeases() (next time.Duration) {
 		h.send(renewal, slices.Compact(servers)...)
 		// All servers get a new plan together, and must not stay in phase.
 		jitter := time.Duration(h.options.Random.Int64N(int64(h.interval/8) + 1))
-		h.renewAt, h.interval = h.now+h.interval-jitter, min(2*h.interval, h.tuning.RenewalInterval)
+		h.renewAt, h.interval = h.now+h.interval-jitter, timeutil.DoubleDelay(h.interval, 0, h.tuning.RenewalInterval)
 	}
 	return h.renewAt
 }

@@ -117,24 +117,13 @@ func Describe(payload []byte) string {
 	return fmt.Sprintf("%T%+v at catalog version %d", m, m, version)
 }
 
-func putGenerations(w *wire.Writer, generations []kv.Generation) {
-	w.PutNumbers(uint64(len(generations)))
-	for _, generation := range generations {
-		w.PutNumbers(uint64(generation))
-	}
-}
-
-func readGenerations(r *wire.Reader) []kv.Generation {
-	return wire.ReadList(r, 1, func(generation *kv.Generation) { *generation = kv.Generation(r.ReadNumber()) })
-}
-
 func (m *request) encode(w *wire.Writer) {
 	w.PutNumbers(m.Nonce, uint64(m.SentAt))
-	putGenerations(w, m.Generations)
+	wire.PutNumberList(w, m.Generations)
 }
 
 func (m *request) decode(r *wire.Reader) {
-	m.Nonce, m.SentAt, m.Generations = r.ReadNumber(), time.Duration(r.ReadNumber()), readGenerations(r)
+	m.Nonce, m.SentAt, m.Generations = r.ReadNumber(), time.Duration(r.ReadNumber()), wire.ReadNumberList[kv.Generation](r)
 }
 
 func (m *grant) encode(w *wire.Writer) {
@@ -149,11 +138,11 @@ func (m *grant) decode(r *wire.Reader) {
 
 func (m *probe) encode(w *wire.Writer) {
 	w.PutNumbers(m.Nonce, m.Sequence, m.RetiredSet)
-	putGenerations(w, m.Revoked)
+	wire.PutNumberList(w, m.Revoked)
 }
 
 func (m *probe) decode(r *wire.Reader) {
-	m.Nonce, m.Sequence, m.RetiredSet, m.Revoked = r.ReadNumber(), r.ReadNumber(), r.ReadNumber(), readGenerations(r)
+	m.Nonce, m.Sequence, m.RetiredSet, m.Revoked = r.ReadNumber(), r.ReadNumber(), r.ReadNumber(), wire.ReadNumberList[kv.Generation](r)
 }
 
 func (m *probeReply) encode(w *wire.Writer) {
@@ -164,6 +153,6 @@ func (m *probeReply) decode(r *wire.Reader) {
 	m.Nonce, m.Sequence, m.Start, m.Clock = r.ReadNumber(), r.ReadNumber(), r.ReadNumber(), time.Duration(r.ReadNumber())
 }
 
-func (m *complaint) encode(w *wire.Writer) { putGenerations(w, m.Generations) }
+func (m *complaint) encode(w *wire.Writer) { wire.PutNumberList(w, m.Generations) }
 
-func (m *complaint) decode(r *wire.Reader) { m.Generations = readGenerations(r) }
+func (m *complaint) decode(r *wire.Reader) { m.Generations = wire.ReadNumberList[kv.Generation](r) }

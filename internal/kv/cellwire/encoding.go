@@ -103,17 +103,6 @@ func readRange(r *wire.Reader) Range {
 	return entries
 }
 
-func putGenerations(w *wire.Writer, generations []kv.Generation) {
-	w.PutNumbers(uint64(len(generations)))
-	for _, generation := range generations {
-		w.PutNumbers(uint64(generation))
-	}
-}
-
-func readGenerations(r *wire.Reader) []kv.Generation {
-	return wire.ReadList(r, 1, func(generation *kv.Generation) { *generation = kv.Generation(r.ReadNumber()) })
-}
-
 func putCursor(w *wire.Writer, cursor Cursor) {
 	w.PutNumbers(cursor.Table, uint64(cursor.ResizeCount), uint64(cursor.BucketIndex))
 }
@@ -144,7 +133,7 @@ func (i *Invalidation) Encode() []byte {
 	for _, digest := range i.Keys {
 		w = binary.BigEndian.AppendUint64(w, uint64(digest))
 	}
-	putGenerations(&w, i.Ending)
+	wire.PutNumberList(&w, i.Ending)
 	w.PutBytes(i.Attachment)
 	return w
 }
@@ -159,7 +148,7 @@ func (m *Invalidate) DecodeEntries() (entries []Invalidation, err error) {
 			r.ReadFixed(encoded[:])
 			*digest = kv.KeyDigest(binary.BigEndian.Uint64(encoded[:]))
 		})
-		entry.Ending, entry.Attachment = readGenerations(&r), r.ReadBytes()
+		entry.Ending, entry.Attachment = wire.ReadNumberList[kv.Generation](&r), r.ReadBytes()
 		entries = append(entries, entry)
 	}
 	if !r.IsComplete() {
@@ -171,7 +160,7 @@ func (m *Invalidate) DecodeEntries() (entries []Invalidation, err error) {
 func (m *Values) encode(w *wire.Writer) {
 	putRange(w, Range{Term: m.Last.Term, After: m.After, Last: m.Last.Index})
 	w.PutNumbers(uint64(m.SentAt), uint64(m.Floor), m.Fence, uint64(m.CatalogVersion))
-	putGenerations(w, m.Active)
+	wire.PutNumberList(w, m.Active)
 	w.PutBytes(m.Records)
 }
 
@@ -179,7 +168,7 @@ func (m *Values) decode(r *wire.Reader) {
 	entries := readRange(r)
 	m.After, m.Last = entries.After, kv.Position{Term: entries.Term, Index: entries.Last}
 	m.SentAt, m.Floor, m.Fence = time.Duration(r.ReadNumber()), kv.Index(r.ReadNumber()), r.ReadNumber()
-	m.CatalogVersion, m.Active, m.Records = kv.CatalogVersion(r.ReadNumber()), readGenerations(r), r.ReadBytes()
+	m.CatalogVersion, m.Active, m.Records = kv.CatalogVersion(r.ReadNumber()), wire.ReadNumberList[kv.Generation](r), r.ReadBytes()
 }
 
 func (m *Held) encode(w *wire.Writer) {

@@ -39,7 +39,9 @@ func (f Fragments) AppendUnpacked(records []kv.KeyedRecord) ([]kv.KeyedRecord, e
 		header := r.ReadNumber()
 		r.ReadFixed(record.Key[header&1*sharedPrefixSize:])
 		record.Version = kv.Index(r.ReadNumber())
-		record.Data = r.ReadSlice(header >> 1)
+		if record.Data = r.ReadSlice(header >> 1); len(record.Data) == 0 {
+			record.Data = nil
+		}
 		records = append(records, record)
 	}
 	if !r.IsComplete() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -60,14 +61,13 @@ func ParseResult(kind kv.WriteKind, result kv.WriteResult) kv.WriteResult {
 			ReceiptExpiry: int64(binary.BigEndian.Uint64(encoded)), Time: time.Unix(0, int64(binary.BigEndian.Uint64(encoded[8:]))),
 		}
 	case kind == kv.WriteBatch:
-		for result.Output = nil; len(encoded) > 0; {
-			version, size := binary.Uvarint(encoded)
-			if size <= 0 || size >= len(encoded) || size+1+int(encoded[size]) > len(encoded) {
-				return kv.WriteResult{Err: errors.Join(errMalformedResult, kv.ErrUnknownOutcome)}
-			}
-			end := size + 1 + int(encoded[size])
-			result.Items = append(result.Items, kv.ItemResult{Version: kv.Index(version), Output: encoded[size+1 : end : end]})
-			encoded = encoded[end:]
+		reader := wire.MakeReader(encoded)
+		for result.Output = nil; reader.HasMore(); {
+			item := kv.ItemResult{Version: kv.Index(reader.ReadNumber()), Output: reader.ReadSlice(uint64(reader.ReadOctet()))}
+			result.Items = append(result.Items, item)
+		}
+		if reader.IsInvalid() {
+			return kv.WriteResult{Err: errors.Join(errMalformedResult, kv.ErrUnknownOutcome)}
 		}
 	}
 	return result

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -93,7 +94,7 @@ func (d *Demotion) Update(now, lag time.Duration, isComparable bool) (hasStarted
 		if now-d.endsAt >= maxDemotionSlowTicks*d.slowTick {
 			d.duration = 0
 		}
-		d.duration = min(max(2*d.duration, minDemotionSlowTicks*d.slowTick), maxDemotionSlowTicks*d.slowTick)
+		d.duration = timeutil.DoubleDelay(d.duration, minDemotionSlowTicks*d.slowTick, maxDemotionSlowTicks*d.slowTick)
 	}
 	d.endsAt = now + d.duration
 	return hasStarted

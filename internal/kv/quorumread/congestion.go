@@ -3,6 +3,7 @@ package quorumread
 import (
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/ratelimit"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -20,8 +21,8 @@ const (
 // When the network or the members are overloaded, their queues otherwise grow until every response is too late, and no lookup succeeds.
 // See journal/admission-of-lookups.md. The zero value is open.
 type congestionWindow struct {
-	// size is 0 while the window is open.
-	size                         float64
+	// Size is 0 while the window is open.
+	ratelimit.Window
 	meanRoundTrip, pathRoundTrip time.Duration
 	// completedCount is the total of the reads that have had their quorum, and sampledAt the start of the last round in meanRoundTrip.
 	completedCount int
@@ -45,16 +46,16 @@ func (q *Reader) SetStallAllowance(allowance time.Duration) { q.stallAllowance =
 
 // getFill opens a window that has limited nothing for as long as a read may take.
 func (w *congestionWindow) getFill(now MonotonicTime, activeCount int) float64 {
-	if w.size != 0 && now.Sub(w.limitedAt) > DefaultTimeout {
-		w.size = 0
+	if w.Size != 0 && now.Sub(w.limitedAt) > DefaultTimeout {
+		w.Size = 0
 	}
-	if w.size == 0 {
+	if w.Size == 0 {
 		return 0
 	}
-	if 2*float64(activeCount) >= w.size {
+	if w.IsUsed(float64(activeCount)) {
 		w.limitedAt = now
 	}
-	return float64(activeCount) / w.size
+	return float64(activeCount) / w.Size
 }
 
 func (w *congestionWindow) getTarget() time.Duration {
@@ -74,13 +75,13 @@ func (w *congestionWindow) recordDelay(now, startedAt MonotonicTime, start windo
 	delay := min(duration, w.meanRoundTrip)
 	size := max(float64(w.completedCount-start.completedCount)*float64(target)/float64(max(duration, 1)), minCongestionWindow)
 	switch {
-	case w.size == 0 && delay > max(longestRoundTrip+start.stallAllowance, target):
-		w.size, w.limitedAt = size, now
-	case w.size == 0:
+	case w.Size == 0 && delay > max(longestRoundTrip+start.stallAllowance, target):
+		w.Window, w.limitedAt = ratelimit.Window{Size: size, MinSize: minCongestionWindow, MaxSize: MaxLookups}, now
+	case w.Size == 0:
 	case delay > target:
-		w.size += min(size-w.size, 0) / sampleWeightDivisor
+		w.Resize(min(size-w.Size, 0) / sampleWeightDivisor)
 	case w.meanRoundTrip < target:
-		w.size = min(w.size+1-float64(w.meanRoundTrip)/float64(target), MaxLookups)
+		w.Resize(1 - float64(w.meanRoundTrip)/float64(target))
 	}
 }
 
@@ -97,12 +98,12 @@ func (w *congestionWindow) recordOverdue(now, startedAt MonotonicTime, start win
 // Reader is not congested when its traffic starts, or when its path grows. So does a delay that remains at the minimum size.
 func (w *congestionWindow) recordQuorum(now, startedAt MonotonicTime, start windowPosition, readCount int) {
 	duration := now.Sub(startedAt)
-	if w.completedCount += readCount; w.size == 0 && start.activeCount < minCongestionWindow && duration <= recoveryHedgeDelay {
+	if w.completedCount += readCount; w.Size == 0 && start.activeCount < minCongestionWindow && duration <= recoveryHedgeDelay {
 		w.pathRoundTrip, w.meanRoundTrip = duration, duration
 	}
 	w.recordDelay(now, startedAt, start)
 	w.pathRoundTrip = min(w.pathRoundTrip, w.meanRoundTrip)
-	if w.minimumCount++; w.size == 0 || w.size > minCongestionWindow+1 || start.activeCount > maxGroupFill*minCongestionWindow {
+	if w.minimumCount++; w.Size == 0 || w.Size > minCongestionWindow+1 || start.activeCount > maxGroupFill*minCongestionWindow {
 		w.minimumCount = 0
 	} else if w.minimumCount >= maxGroupFill*minCongestionWindow {
 		w.pathRoundTrip = min(w.meanRoundTrip, recoveryHedgeDelay)
@@ -169,7 +170,7 @@ func (q *Reader) GetKeyWindowFill(now MonotonicTime, key kv.Key) float64 {
 	// The queued reads have no group yet.
 	fill, readCount := q.getCommonFill(), route.window.activeCount+len(q.queue)/len(q.groupWindows)
 	if fill != 0 {
-		fill = min(fill, float64(readCount*len(q.groupWindows))/q.window.size)
+		fill = min(fill, float64(readCount*len(q.groupWindows))/q.window.Size)
 	}
 	return max(fill, route.window.getFill(now, readCount))
 }
@@ -194,7 +195,7 @@ func (q *Reader) measureWindows(r *read) {
 }
 
 func (q *Reader) noteLimit(route *route) {
-	if route.window.size != 0 || q.window.size != 0 {
+	if route.window.Size != 0 || q.window.Size != 0 {
 		q.limitedAt = q.now
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/base/ratelimit"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -59,7 +60,8 @@ func TestReadsWithALongTimeoutWaitForTheWindow(t *testing.T) {
 	for timeout, expected := range map[time.Duration]error{DefaultTimeout: kv.ErrOverloaded, 10 * time.Second: nil} {
 		n := newTestNetwork(t, 5)
 		n.reader.config.Timeout = timeout
-		n.reader.window, n.reader.limitedAt = congestionWindow{size: minCongestionWindow, limitedAt: n.now}, n.now
+		closed := ratelimit.Window{Size: minCongestionWindow, MinSize: minCongestionWindow, MaxSize: MaxLookups}
+		n.reader.window, n.reader.limitedAt = congestionWindow{Window: closed, limitedAt: n.now}, n.now
 		for _, member := range n.members {
 			member.delay = 50 * time.Millisecond
 		}

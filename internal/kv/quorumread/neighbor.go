@@ -3,6 +3,7 @@ package quorumread
 import (
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -35,7 +36,7 @@ func (d *detour) open(now MonotonicTime) {
 	case now < d.until:
 		return
 	case d.until != 0 && now.Sub(d.until) < maxCellSilence+d.period:
-		d.period = min(2*d.period, maxDetourPeriod)
+		d.period = timeutil.DoubleDelay(d.period, minDetourPeriod, maxDetourPeriod)
 	default:
 		d.period = minDetourPeriod
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/ratelimit"
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/kv/readwire"
@@ -113,7 +114,7 @@ func (o *offloader) extendPeriod(now quorumread.MonotonicTime) {
 	switch {
 	case now < o.until:
 	case now.Sub(o.until) < o.period:
-		o.period = min(2*o.period, maxOffloadPeriod)
+		o.period = timeutil.DoubleDelay(o.period, minOffloadPeriod, maxOffloadPeriod)
 	default:
 		o.period = minOffloadPeriod
 	}

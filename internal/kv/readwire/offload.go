@@ -6,6 +6,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
@@ -41,17 +42,11 @@ func (items *OffloadItems) Append(id uint64, data []byte) {
 
 // Take removes the first item. It returns false if there is none, or if that is malformed.
 func (items *OffloadItems) Take() (id uint64, data []byte, ok bool) {
-	id, idSize := binary.Uvarint(*items)
-	if idSize <= 0 {
+	reader := wire.MakeReader(*items)
+	if id, data = reader.ReadNumber(), reader.ReadField(); reader.IsInvalid() {
 		return 0, nil, false
 	}
-	dataSize, lengthSize := binary.Uvarint((*items)[idSize:])
-	if lengthSize <= 0 || dataSize > uint64(len(*items)-idSize-lengthSize) {
-		return 0, nil, false
-	}
-	start := idSize + lengthSize
-	end := start + int(dataSize)
-	data, *items = (*items)[start:end:end], (*items)[end:]
+	*items = reader.GetRest()
 	return id, data, true
 }
 

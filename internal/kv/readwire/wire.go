@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/quorumread"
 	"github.com/stripedns/stripedns/internal/peer/pki"
@@ -203,74 +204,56 @@ func (e *Encoder) appendReply(reply *kv.Reply, hasContext bool) {
 
 // Decoder reads the items of one payload. After an error, err is set and no item remains.
 type Decoder struct {
-	remaining []byte
-	version   Version
-	lastID    quorumread.RequestID
-	sentAt    quorumread.MonotonicTime
-	context   itemContext
-	err       error
+	reader  wire.Reader
+	version Version
+	lastID  quorumread.RequestID
+	sentAt  quorumread.MonotonicTime
+	context itemContext
 }
 
 // MakeDecoder reads the header of payload.
 func MakeDecoder(payload []byte) Decoder {
 	version := GetVersion(payload)
 	if version == 0 {
-		return Decoder{err: ErrMalformed}
+		var malformed Decoder
+		malformed.reader.Invalidate()
+		return malformed
 	}
 	sentAt := quorumread.MonotonicTime(binary.LittleEndian.Uint64(payload[2:]))
-	return Decoder{remaining: payload[headerSize:], version: version, sentAt: sentAt}
+	return Decoder{reader: wire.MakeReader(payload[headerSize:]), version: version, sentAt: sentAt}
 }
 
 // HasMore reports whether any bytes remain.
-func (d *Decoder) HasMore() bool { return len(d.remaining) > 0 }
+func (d *Decoder) HasMore() bool { return d.reader.HasMore() }
 
 // Err returns ErrMalformed if decoding has failed.
-func (d *Decoder) Err() error { return d.err }
-
-func (d *Decoder) fail() { d.remaining, d.err = nil, ErrMalformed }
+func (d *Decoder) Err() error {
+	if d.reader.IsInvalid() {
+		return ErrMalformed
+	}
+	return nil
+}
 
 func (d *Decoder) readUvarint(maxValue uint64) uint64 {
-	value, size := binary.Uvarint(d.remaining)
-	if size <= 0 || value > maxValue {
-		d.fail()
+	value := d.reader.ReadNumber()
+	if value > maxValue {
+		d.reader.Invalidate()
 		return 0
 	}
-	d.remaining = d.remaining[size:]
-	return value
-}
-
-func (d *Decoder) readBytes(size uint64) []byte {
-	if size > uint64(len(d.remaining)) {
-		d.fail()
-		return nil
-	}
-	data := d.remaining[:size:size]
-	d.remaining = d.remaining[size:]
-	return data
-}
-
-func (d *Decoder) readVarint() int64 {
-	value, size := binary.Varint(d.remaining)
-	if size <= 0 {
-		d.fail()
-		return 0
-	}
-	d.remaining = d.remaining[size:]
 	return value
 }
 
 func (d *Decoder) readID() quorumread.RequestID {
-	d.lastID += quorumread.RequestID(d.readVarint())
+	d.lastID += quorumread.RequestID(d.reader.ReadSigned())
 	return d.lastID
 }
 
 // ReadRequest fills request, whose data aliases the payload. It returns false at the end or on an error.
 func (d *Decoder) ReadRequest(request *quorumread.Request) bool {
-	if len(d.remaining) == 0 {
+	if !d.HasMore() {
 		return false
 	}
-	itemType := d.remaining[0]
-	d.remaining = d.remaining[1:]
+	itemType := d.reader.ReadOctet()
 	*request = quorumread.Request{
 		Operation: quorumread.Operation(itemType &^ (contextFlag | hintFlag | fragmentMask)), NeedsHint: itemType&hintFlag != 0, SentAt: d.sentAt,
 	}
@@ -278,7 +261,7 @@ func (d *Decoder) ReadRequest(request *quorumread.Request) bool {
 		request.AcceptsFragment, request.FragmentIndex = true, int(itemType&fragmentMask>>fragmentShift)-1
 	}
 	if request.Operation >= quorumread.OperationCount || request.FragmentIndex >= kv.GroupSize || itemType&contextFlag != 0 && d.version < Version3 {
-		d.fail()
+		d.reader.Invalidate()
 		return false
 	}
 	request.ID = d.readID()
@@ -288,12 +271,12 @@ func (d *Decoder) ReadRequest(request *quorumread.Request) bool {
 		d.readShortKey(request, itemType&contextFlag != 0)
 	default:
 		request.Shard = kv.ShardID(d.readUvarint(math.MaxUint32))
-		copy(request.Key[:], d.readBytes(kv.KeySize))
+		copy(request.Key[:], d.reader.ReadSlice(kv.KeySize))
 	}
 	if request.Operation == quorumread.OperationWriteBack {
 		d.readReply(&request.WriteBack, true)
 	}
-	return d.err == nil
+	return !d.reader.IsInvalid()
 }
 
 func (d *Decoder) readShortKey(request *quorumread.Request, hasContext bool) {
@@ -303,7 +286,7 @@ func (d *Decoder) readShortKey(request *quorumread.Request, hasContext bool) {
 	}
 	shardAndFlag := d.readUvarint(math.MaxUint32<<1 | 1)
 	request.Generation, request.Shard, request.Key = d.context.generation, kv.ShardID(shardAndFlag>>1), kv.FirstKey(d.context.zone)
-	copy(request.Key[zoneSize:], d.readBytes(kv.KeySize-zoneSize))
+	copy(request.Key[zoneSize:], d.reader.ReadSlice(kv.KeySize-zoneSize))
 	if shardAndFlag&1 != 0 {
 		request.CachedVersion = kv.Index(d.readUvarint(math.MaxUint64))
 	}
@@ -311,14 +294,13 @@ func (d *Decoder) readShortKey(request *quorumread.Request, hasContext bool) {
 
 // ReadResponse fills response, whose data aliases the payload. It returns false at the end or on an error.
 func (d *Decoder) ReadResponse(response *quorumread.Response) bool {
-	if len(d.remaining) == 0 {
+	if !d.HasMore() {
 		return false
 	}
-	itemType := d.remaining[0]
-	d.remaining = d.remaining[1:]
+	itemType := d.reader.ReadOctet()
 	response.Status, response.ID, response.SentAt = quorumread.Status(itemType&^(contextFlag|pendingFlag)), d.readID(), d.sentAt
 	if response.Status > quorumread.StatusFragment || itemType&contextFlag != 0 && d.version < Version3 {
-		d.fail()
+		d.reader.Invalidate()
 	}
 	if hasReply(response.Status) {
 		d.readReply(&response.Reply, itemType&contextFlag != 0 || d.version < Version3)
@@ -327,9 +309,9 @@ func (d *Decoder) ReadResponse(response *quorumread.Response) bool {
 		response.Reply = kv.Reply{}
 	}
 	if response.Status == quorumread.StatusHint {
-		response.Data = d.readBytes(d.readUvarint(kv.MaxHintSize))
+		response.Data = d.reader.ReadSlice(d.readUvarint(kv.MaxHintSize))
 	}
-	return d.err == nil
+	return !d.reader.IsInvalid()
 }
 
 // ReadBatch returns the prefix of items that readItem fills.
@@ -355,7 +337,7 @@ func (d *Decoder) readReply(reply *kv.Reply, hasContext bool) {
 	if d.version >= Version3 {
 		size, hasApplied = size>>1, size&1 != 0
 	}
-	reply.Kind, reply.Data = kv.Kind(sizeAndKind&(1<<kindBits-1)), d.readBytes(size)
+	reply.Kind, reply.Data = kv.Kind(sizeAndKind&(1<<kindBits-1)), d.reader.ReadSlice(size)
 	reply.MayBeLost = reply.Kind == kv.Absent && len(reply.Data) > 0
 	if reply.MayBeLost {
 		reply.Data = nil
@@ -365,7 +347,7 @@ func (d *Decoder) readReply(reply *kv.Reply, hasContext bool) {
 		return
 	}
 	if reply.Applied = reply.AsOf; hasApplied {
-		reply.Applied += kv.Index(d.readVarint())
+		reply.Applied += kv.Index(d.reader.ReadSigned())
 	}
 	if reply.Kind == kv.Absent {
 		reply.AbsentSince, reply.Version = reply.Version, 0

@@ -41,7 +41,7 @@ func decodeAll[Item any](payload []byte, readItem func(*Decoder, *Item) bool) (i
 	for readItem(&d, &item) {
 		items = append(items, item)
 	}
-	return items, d.err
+	return items, d.Err()
 }
 
 func checkRoundTrip[Item any](

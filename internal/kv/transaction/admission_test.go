@@ -20,7 +20,7 @@ func TestSmallAndLargeTransactionsHaveSeparateCapacities(t *testing.T) {
 		defer manager.WaitForCleanups()
 		return commit(ctx, manager, isClient, newPuts(keyCount))
 	}
-	manager.getGroup(1).small.runningCost = int(transactionLimits.initialSize)
+	manager.getGroup(1).small.runningCost = int(transactionLimits.Size)
 	require.ErrorIs(t, commitKeys(true, 2, 200*time.Millisecond), kv.ErrOverloaded)
 	require.NoError(t, commitKeys(false, maxSmallCost+1, time.Minute))
 	require.NoError(t, commitKeys(false, 2, time.Minute), "only a client needs a permit")
@@ -34,7 +34,7 @@ func TestSmallAndLargeTransactionsHaveSeparateCapacities(t *testing.T) {
 func TestPermitHolderDoesNotWaitForAnUpdateWithoutPermit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		manager := newTestManager()
-		manager.getGroup(1).small.size = 1
+		manager.getGroup(1).small.Size = 1
 		start, changes, signed := time.Now(), newPuts(2), manager.NewExecution()
 		signed.IsClient, signed.IsConcurrent, changes.IsRepeatable = true, true, true
 		require.NoError(t, signed.AdmitBeforeRead(t.Context(), nil, changes.Keys[:1]))
@@ -55,7 +55,7 @@ func TestPermitHolderDoesNotWaitForAnUpdateWithoutPermit(t *testing.T) {
 
 func TestQueuedTransactionThatWouldMissItsDeadlineIsShed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		large, cost, start := newWindow(largeTransactionLimits), int(largeTransactionLimits.maxSize), time.Now()
+		large, cost, start := newWindow(largeTransactionLimits), int(largeTransactionLimits.MaxSize), time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
 		first := large.acquire(ctx, cost, 0)
@@ -73,13 +73,13 @@ func TestQueuedTransactionThatWouldMissItsDeadlineIsShed(t *testing.T) {
 
 func TestWindowShrinksWhenTheSumOfTheRoundsIsSlow(t *testing.T) {
 	small := newWindow(transactionLimits)
-	small.baseDuration, small.runningCost = time.Millisecond, int(small.size)/2
+	small.baseDuration, small.runningCost = time.Millisecond, int(small.Size)/2
 	recordRounds := func(roundCount int) (sizeChange float64) {
-		previousSize, granted := small.size, small.acquire(t.Context(), 1, 0)
+		previousSize, granted := small.Size, small.acquire(t.Context(), 1, 0)
 		granted.roundCount, granted.writeDuration = roundCount, time.Duration(roundCount)*minSlowDuration/2
 		granted.recordResponse(true)
 		granted.release()
-		return small.size - previousSize
+		return small.Size - previousSize
 	}
 	require.Positive(t, recordRounds(1))
 	require.Negative(t, recordRounds(3))

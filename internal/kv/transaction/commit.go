@@ -55,8 +55,6 @@ type ChangeSet struct {
 	FindSharedKey func(mutation []byte) (key kv.Key, isFound bool)
 	// NeedsResolution asks for the versions that the keys have after their locks are released.
 	NeedsResolution bool
-	// IgnoresVersions says that the client neither requires nor receives a version.
-	IgnoresVersions bool
 	// IsRepeatable says that the caller has read the values, and reads them again after a *ConflictError.
 	IsRepeatable bool
 	// AllowsSingleEntry is explained in single_entry.go. It requires IsRepeatable, and JournaledCount: the number of mutations

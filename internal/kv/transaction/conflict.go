@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -113,7 +114,7 @@ func (e *Execution) waitForBlockers(ctx context.Context, zone kv.ZoneID, self *O
 		e.waitTimes = map[Owner]time.Duration{}
 	}
 	outcomes := map[Owner]phase{}
-	for delay := minPollDelay; len(blockers) > 0; delay = min(2*delay, maxPollDelay) {
+	for delay := minPollDelay; len(blockers) > 0; delay = timeutil.DoubleDelay(delay, minPollDelay, maxPollDelay) {
 		polled := blockers
 		if self.hasStatusKey() {
 			polled = append(slices.Clip(blockers), *self)

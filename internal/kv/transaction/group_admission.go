@@ -28,7 +28,7 @@ func (c *Manager) getGroup(shard kv.ShardID) *groupAdmission {
 	group := c.admission.groups[servers]
 	if group == nil {
 		groupCount := c.topology.CountGroups()
-		group = &groupAdmission{single: newWindow(singleWriteLimits.divide(groupCount)), small: newWindow(transactionLimits.divide(groupCount))}
+		group = &groupAdmission{single: newWindow(divideWindow(singleWriteLimits, groupCount)), small: newWindow(divideWindow(transactionLimits, groupCount))}
 		if group.small.group = group; c.topology.HasCells() {
 			group.single.allowance, group.small.allowance = cellAllowance, cellAllowance
 		}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/stripedns/stripedns/internal/base/ratelimit"
 )
 
 const (
@@ -20,39 +22,36 @@ const (
 	// cellAllowance extends those bounds for each round in a cluster with cells. A write then waits for the slowest cell, whose delay
 	// varies widely and does not depend on the window.
 	cellAllowance = 300 * time.Millisecond
-	// minGroupSize and initialGroupSize bound windowLimits.divide.
+	// minGroupSize and initialGroupSize bound divideWindow.
 	minGroupSize, initialGroupSize = 8, 32
 	// A slow update takes windowDecrease from the size. Any other adds up to maxWindowIncrease, and less the nearer it is
 	// to being slow. One fast update thus outweighs several that wait for an unavailable shard.
 	maxWindowIncrease, windowDecrease = 2, 0.5
 )
 
-// windowLimits holds sums of costs.
-type windowLimits struct{ minSize, initialSize, maxSize float64 }
-
+// The initial windows count sums of costs.
 var (
-	transactionLimits      = windowLimits{minSize: 8, initialSize: 64, maxSize: 2048}
-	singleWriteLimits      = windowLimits{minSize: 128, initialSize: 512, maxSize: 4096}
-	largeTransactionLimits = windowLimits{minSize: MaxLargeCost, initialSize: MaxLargeCost, maxSize: MaxLargeCost}
+	transactionLimits      = ratelimit.Window{MinSize: 8, Size: 64, MaxSize: 2048}
+	singleWriteLimits      = ratelimit.Window{MinSize: 128, Size: 512, MaxSize: 4096}
+	largeTransactionLimits = ratelimit.Window{MinSize: MaxLargeCost, Size: MaxLargeCost, MaxSize: MaxLargeCost}
 )
 
-// divide returns the limits for one of groupCount groups. One group may get all updates, so maxSize stays.
-func (l windowLimits) divide(groupCount int) windowLimits {
-	l.minSize, l.initialSize = max(l.minSize/float64(groupCount), minGroupSize), max(l.initialSize/float64(groupCount), initialGroupSize)
+// divideWindow returns the part of l for one of groupCount groups. One group may get all updates, so MaxSize stays.
+func divideWindow(l ratelimit.Window, groupCount int) ratelimit.Window {
+	l.MinSize, l.Size = max(l.MinSize/float64(groupCount), minGroupSize), max(l.Size/float64(groupCount), initialGroupSize)
 	return l
 }
 
 // window is a congestion window. No constant suits every cluster: if more updates run than it
 // completes within their deadline, all of them cost writes and time out.
 type window struct {
-	windowLimits
 	// group is nil unless this is groupAdmission.small.
 	group *groupAdmission
 	// allowance is cellAllowance or 0.
 	allowance time.Duration
 	// mutex guards the fields below.
-	mutex       sync.Mutex
-	size        float64
+	mutex sync.Mutex
+	ratelimit.Window
 	runningCost int
 	// baseDuration is the duration of a round without congestion. It is the shortest one since an update was slow
 	// although few others were running, which shows that the cause is distance or the disks.
@@ -66,8 +65,8 @@ type windowWaiter struct {
 	granted chan permit
 }
 
-func newWindow(limits windowLimits) *window {
-	return &window{windowLimits: limits, size: limits.initialSize, baseDuration: maxSlowDuration / slowFactor}
+func newWindow(limits ratelimit.Window) *window {
+	return &window{Window: limits, baseDuration: maxSlowDuration / slowFactor}
 }
 
 // permit is the right of one update to run. The methods of the zero value do nothing.
@@ -75,7 +74,7 @@ type permit struct {
 	window     *window
 	cost       int
 	admittedAt time.Time
-	// isUncongested says that the running cost was at most minSize at its admission.
+	// isUncongested says that the running cost was at most MinSize at its admission.
 	isUncongested bool
 	// writeDuration is the sum over roundCount rounds of writes.
 	writeDuration time.Duration
@@ -84,9 +83,9 @@ type permit struct {
 
 // acquire returns the zero permit if the update has waited too long. Otherwise the caller must call release.
 func (w *window) acquire(ctx context.Context, cost int, meanRound time.Duration) permit {
-	cost = min(cost, int(w.minSize))
 	w.mutex.Lock()
-	if w.waiters.Len() == 0 && w.runningCost+cost <= int(w.size) {
+	cost = min(cost, int(w.MinSize))
+	if w.waiters.Len() == 0 && w.runningCost+cost <= int(w.Size) {
 		defer w.mutex.Unlock()
 		return w.issuePermit(cost)
 	}
@@ -112,13 +111,13 @@ func (w *window) acquire(ctx context.Context, cost int, meanRound time.Duration)
 
 func (w *window) issuePermit(cost int) permit {
 	w.runningCost += cost
-	return permit{window: w, cost: cost, admittedAt: time.Now(), isUncongested: w.runningCost <= int(w.minSize)}
+	return permit{window: w, cost: cost, admittedAt: time.Now(), isUncongested: w.runningCost <= int(w.MinSize)}
 }
 
 func (w *window) admitWaiters() {
 	for w.waiters.Len() > 0 {
 		waiter := w.waiters.Front().Value.(*windowWaiter) //nolint:forcetypeassert // The list holds nothing else.
-		if w.runningCost+waiter.cost > int(w.size) {
+		if w.runningCost+waiter.cost > int(w.Size) {
 			return
 		}
 		w.waiters.Remove(w.waiters.Front())
@@ -150,12 +149,11 @@ func (p *permit) recordResponse(isDecided bool) {
 	case isSlow && isDecided && p.isUncongested:
 		w.baseDuration = duration
 	case isSlow:
-		w.size = max(w.size-windowDecrease, w.minSize)
+		w.Resize(-windowDecrease)
 	case isDecided:
 		w.baseDuration = min(w.baseDuration, duration)
-		// A window that is not used would grow without evidence that the cluster can carry it.
-		if 2*w.runningCost >= int(w.size) {
-			w.size = min(w.size+maxWindowIncrease*(1-duration.Seconds()/slowDuration.Seconds()), w.maxSize)
+		if w.IsUsed(float64(w.runningCost)) {
+			w.Resize(maxWindowIncrease * (1 - duration.Seconds()/slowDuration.Seconds()))
 		}
 	}
 	w.admitWaiters()

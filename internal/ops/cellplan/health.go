@@ -1,6 +1,10 @@
 package cellplan
 
-import "time"
+import (
+	"time"
+
+	"github.com/stripedns/stripedns/internal/base/timeutil"
+)
 
 const (
 	// deadSilence is the silence after which a server is dead if another server of its cell cannot reach it either. It exceeds a restart.
@@ -49,7 +53,7 @@ func (d *Detector) AddReply(now time.Time, isFlooded bool) {
 		if d.repliedAt.Sub(d.returnedAt) > maxReturnDelay {
 			d.returnDelay = 0
 		}
-		d.returnDelay, d.returnedAt = min(max(2*d.returnDelay, minReturnDelay), maxReturnDelay), now
+		d.returnDelay, d.returnedAt = timeutil.DoubleDelay(d.returnDelay, minReturnDelay, maxReturnDelay), now
 	}
 	if !health.IsResponsive || d.isFlooded {
 		d.availableSince = now

@@ -262,7 +262,8 @@ func TestReplacementWaitsForItsServer(t *testing.T) {
 		f.requireSuccess(f.catalog.AddServer(f.Context(), catalog.Server{ID: 21, Peer: "192.0.2.1:1", Replaces: 1}))
 		f.requireMovesAfter(time.Minute, 0)
 		f.setFault(f.paused, false, 21)
-		f.requireSuccess(DrainServer(f.Context(), f, f.catalog, 1, nil))
+		f.requireSuccess(f.catalog.SetDraining(f.Context(), 1, true))
+		f.requireSuccess(WaitForServerDrains(f.Context(), f, f.catalog, []kv.ServerID{1}, nil))
 		f.requireSuccess(f.catalog.RemoveServer(f.Context(), 1))
 		f.requireMovesAfter(time.Hour, len(expected))
 		if state := f.catalog.GetState(); !slices.Equal(state.ListShards(21), expected) || !state.IsServerRemoved(1) || state.Datagram.MinGeneration != 1 {

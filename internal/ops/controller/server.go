@@ -15,17 +15,8 @@ import (
 
 const drainPollInterval = 200 * time.Millisecond
 
-// DrainServer marks a server as draining and returns once it is a member of no shard. The server may
-// be dead. onProgress, if not nil, is called with the number of shards left whenever that changes.
-// The controller continues the drain if ctx ends first.
-func DrainServer(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, id kv.ServerID, onProgress func(shardCount int)) error {
-	if err := zoneCatalog.SetDraining(ctx, id, true); err != nil {
-		return err
-	}
-	return WaitForServerDrains(ctx, fleet, zoneCatalog, []kv.ServerID{id}, onProgress)
-}
-
-// WaitForServerDrains is DrainServer for servers that are already draining.
+// WaitForServerDrains returns once the draining servers ids, which may be dead, are members of no shard. onProgress, if not nil,
+// is called with the number of shards left whenever that changes. The controller continues the drain if ctx ends first.
 func WaitForServerDrains(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, ids []kv.ServerID, onProgress func(shardCount int)) error {
 	return waitForDrain(ctx, zoneCatalog, fleetchange.FormatServers(ids), onProgress, func(state *catalog.State) (shardCount int, isDraining bool) {
 		getView := sync.OnceValue(func() *clusterstatus.View { return clusterstatus.CollectView(ctx, fleet, state) })
@@ -43,7 +34,7 @@ func WaitForServerDrains(ctx context.Context, fleet Fleet, zoneCatalog *catalog.
 	})
 }
 
-// DrainCell is DrainServer for a whole cell.
+// DrainCell marks a cell as draining, and waits as WaitForServerDrains does.
 func DrainCell(ctx context.Context, zoneCatalog *catalog.Catalog, name string, onProgress func(shardCount int)) error {
 	if err := zoneCatalog.SetCellDraining(ctx, name, true); err != nil {
 		return err
