@@ -5,11 +5,19 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
-// maxNarrowCoreCount separates the jobs that start first, because later many cores would be idle until enough are free for one.
-const maxNarrowCoreCount = 4
+const (
+	// maxNarrowCoreCount separates the jobs that start first, because later many cores would be idle until enough are free for one.
+	maxNarrowCoreCount = 4
+	// A light job mostly waits for timers, and uses at most lightPercent of a core on average. The light jobs share poolCoreCount cores.
+	// Each has lightThreadCount threads, and so few run at once that the others leave it as many cores.
+	lightPercent     = 40
+	poolCoreCount    = 6
+	lightThreadCount = 2
+)
 
 func listAllowedCores() (cores []int, err error) {
 	var set unix.CPUSet
@@ -34,8 +42,8 @@ func sortJobs(jobs []*job) {
 	})
 }
 
-// dispatchJobs starts the jobs in order, each on cores that no other job has, and waits for all. A job that asks for more
-// cores than exist gets all of them.
+// dispatchJobs starts the jobs in order, and waits for all. The light jobs come first, and share cores only with each other.
+// A job that asks for more cores than exist gets all of them.
 func dispatchJobs(jobs []*job, cores []int, run func(j *job, assigned []int)) {
 	freeCores := make(chan int, len(cores))
 	release := func(released []int) {
@@ -50,7 +58,14 @@ func dispatchJobs(jobs []*job, cores []int, run func(j *job, assigned []int)) {
 		return acquired
 	}
 	release(cores)
-	for _, j := range jobs {
+	if lightJobs := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return !j.isLight() }); len(lightJobs) > 0 {
+		pool := acquire(min(poolCoreCount, lightThreadCount*len(lightJobs)))
+		go func() {
+			defer release(pool)
+			runLightJobs(lightJobs, pool, run)
+		}()
+	}
+	for _, j := range slices.DeleteFunc(slices.Clone(jobs), (*job).isLight) {
 		assigned := acquire(j.coreCount)
 		go func() {
 			defer release(assigned)
@@ -58,4 +73,16 @@ func dispatchJobs(jobs []*job, cores []int, run func(j *job, assigned []int)) {
 		}()
 	}
 	acquire(len(cores))
+}
+
+func runLightJobs(jobs []*job, pool []int, run func(j *job, assigned []int)) {
+	var group errgroup.Group
+	group.SetLimit(1 + max(len(pool)-lightThreadCount, 0)*100/lightPercent)
+	for _, j := range jobs {
+		group.Go(func() error {
+			run(j, pool)
+			return nil
+		})
+	}
+	_ = group.Wait() // No function returns an error.
 }

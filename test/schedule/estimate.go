@@ -9,10 +9,13 @@ import (
 
 // estimate says what a job needs.
 type estimate struct {
+	// coreCount is 0 for a light job; see lightPercent.
 	coreCount int
 	// expectedDuration only orders the jobs.
 	expectedDuration time.Duration
 }
+
+func (e estimate) isLight() bool { return e.coreCount == 0 }
 
 //go:embed estimates.tsv
 var estimateTable string
@@ -24,8 +27,8 @@ func applyEstimates(jobs []*job, table string) error {
 	for _, row := range parseTable(table) {
 		var parsed estimate
 		var seconds int
-		if _, err := fmt.Sscan(strings.Join(row[1:], " "), &parsed.coreCount, &seconds); err != nil || parsed.coreCount < 1 {
-			return fmt.Errorf("estimates.tsv: row %q must have a name, a positive number of cores and a number of seconds", row)
+		if _, err := fmt.Sscan(strings.Join(row[1:], " "), &parsed.coreCount, &seconds); err != nil || parsed.coreCount < 0 {
+			return fmt.Errorf("estimates.tsv: row %q must have a name, a number of cores of at least 0 and a number of seconds", row)
 		}
 		parsed.expectedDuration = time.Duration(seconds) * time.Second
 		estimates[row[0]] = parsed

@@ -112,6 +112,10 @@ func runProcess(ctx context.Context, j *job, cores []int, logPath string) (cpuTi
 	command := exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", strings.Join(coreList, ",")}, j.command...)...)
 	command.Dir, command.Stdout, command.Stderr = j.directory, logFile, logFile
 	command.Env = slices.Concat(command.Environ(), j.environment, []string{binaries.OwnCoresVariable + "=1"})
+	if j.coreCount < lightThreadCount && !j.isBuild() {
+		// A job on one core keeps the concurrency of two, and a light job does not grow with the pool.
+		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(lightThreadCount))
+	}
 	// Linux divides CPU time among sessions first, and each server has its own. In one session, all jobs would have one server's share.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }

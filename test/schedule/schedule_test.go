@@ -51,6 +51,34 @@ func TestEachJobRunsOnceOnItsOwnCores(t *testing.T) {
 	}
 }
 
+func TestLightJobsShareCoresOnlyWithEachOther(t *testing.T) {
+	for coreCount, expectedConcurrency := range map[int]int{1: 1, 2: 1, 3: 3, 32: 11} {
+		synctest.Test(t, func(t *testing.T) {
+			jobs := slices.Repeat([]*job{{estimate: estimate{2, time.Second}}, {estimate: estimate{0, time.Second}}}, 50)
+			var mutex sync.Mutex
+			users, runCount, concurrency := map[int][]*job{}, 0, 0
+			dispatchJobs(jobs, rand.Perm(coreCount), func(j *job, assigned []int) {
+				mutex.Lock()
+				runCount++
+				for _, core := range assigned {
+					assert.True(t, len(users[core]) == 0 || j.isLight() && users[core][0].isLight(), "users of core %d of %d", core, coreCount)
+					users[core] = append(users[core], j)
+					concurrency = max(concurrency, len(users[core]))
+				}
+				mutex.Unlock()
+				time.Sleep(j.expectedDuration)
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, core := range assigned {
+					users[core] = users[core][1:]
+				}
+			})
+			require.Equal(t, len(jobs), runCount)
+			require.Equal(t, expectedConcurrency, concurrency, "%d cores", coreCount)
+		})
+	}
+}
+
 func TestLongestJobOverlapsTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		jobs := append(slices.Repeat([]*job{{estimate: estimate{2, time.Second}}}, 10), &job{estimate: estimate{2, 10 * time.Second}})
@@ -94,7 +122,7 @@ func TestUnknownJobGetsTheFirstMatchingDefault(t *testing.T) {
 	jobs := []*job{{name: "a/known"}, {name: "a/new"}, {name: "b/new"}}
 	require.NoError(t, applyEstimates(jobs, "# Comment\na/*\t4\t90\n*\t2\t20\na/known\t1\t5\t0.3\ndeleted\t1\t1\n"))
 	require.Equal(t, []estimate{{1, 5 * time.Second}, {4, 90 * time.Second}, {2, 20 * time.Second}}, []estimate{jobs[0].estimate, jobs[1].estimate, jobs[2].estimate})
-	require.ErrorContains(t, applyEstimates(jobs, "*\t0\t20\n"), "positive number of cores")
+	require.ErrorContains(t, applyEstimates(jobs, "*\t-1\t20\n"), "number of cores of at least 0")
 	require.ErrorContains(t, applyEstimates(jobs, "a/*\t1\t20\n"), "no row for b/new")
 }
 
