@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -22,7 +23,7 @@ func main() {
 	var name []byte
 	for number, remaining := 0, *nameCount; remaining > 0; number++ {
 		name = fmt.Appendf(name[:0], "\x0cx%011d\x05bench\x04test\x00", number)
-		if zone.GetChainPosition(name, 1) <= math.MaxUint32/max(*partCount, 1) {
+		if nsec.GetChainPosition(name, 1) <= math.MaxUint32/max(*partCount, 1) {
 			remaining--
 			_, _ = fmt.Fprintln(output, zone.FormatName(name), "A") // Flush returns the error.
 		}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -33,7 +33,7 @@ const (
 )
 
 // ShouldColocate reports whether the staged zone id, whose leaves own their records, is to be colocated.
-func (s *State) ShouldColocate(id kv.ZoneID, choice Colocation, chain *zone.Chain) bool {
+func (s *State) ShouldColocate(id kv.ZoneID, choice Colocation, chain *nsec.Chain) bool {
 	isSuitable := int(chain.RootCount) >= max(minColocatedRootsPerShard*s.ShardCount, minColocatedRoots) &&
 		(len(s.Cells) > 0 || len(s.Servers) <= maxColocatedServers)
 	return (choice == ColocationAlways || choice == ColocationAutomatic && isSuitable) && s.checkColocation(id) == nil
@@ -64,7 +64,7 @@ func (s *State) checkColocation(id kv.ZoneID) error {
 	}
 }
 
-// ColocatedZone holds the zone.Chain.RootCount of a colocated zone, whose chain has no salt and no extra iterations.
+// ColocatedZone holds the nsec.Chain.RootCount of a colocated zone, whose chain has no salt and no extra iterations.
 type ColocatedZone struct {
 	ID        kv.ZoneID
 	RootCount uint32
@@ -83,8 +83,8 @@ func (s *State) findColocatedZone(id kv.ZoneID) *ColocatedZone {
 func (s *State) IsColocatedZone(id kv.ZoneID) bool { return s.findColocatedZone(id) != nil }
 
 // Colocate changes the keys of the zone, so it must precede the first write. It needs kv.Format4.
-func (z *StagedZone) Colocate(ctx context.Context, chain *zone.Chain) error {
-	if !chain.HasEqualParameters(&zone.Chain{IsHashed: true}) || !chain.HasBlocks {
+func (z *StagedZone) Colocate(ctx context.Context, chain *nsec.Chain) error {
+	if !chain.HasEqualParameters(&nsec.Chain{IsHashed: true}) || !chain.HasBlocks {
 		return fmt.Errorf("zone %s needs NSEC3 without a salt and extra iterations to be colocated: %w", z.Name, ErrInvalid)
 	}
 	_, _, err := z.catalog.submit(ctx, &colocateZone{ColocatedZone{ID: z.ID, RootCount: chain.RootCount}})

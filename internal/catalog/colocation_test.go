@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -31,7 +31,7 @@ func TestChoiceOfColocation(t *testing.T) {
 		"narrow zone":               {State{ShardCount: 120, FirstWideZone: noWideZone}, ColocationAlways, 4096, false},
 		"limit":                     {full, ColocationAlways, 4096, false},
 	} {
-		require.Equal(t, test.expected, test.state.ShouldColocate(id, test.choice, &zone.Chain{RootCount: test.rootCount}), name)
+		require.Equal(t, test.expected, test.state.ShouldColocate(id, test.choice, &nsec.Chain{RootCount: test.rootCount}), name)
 	}
 	require.ErrorContains(t, full.CheckColocation(), "already has 32 colocated zones")
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -24,7 +25,7 @@ func (f *fixture) commitSignedZone(p process, counted *catalog.State) error {
 	staged.Signing = &catalog.Signing{Policy: catalog.SigningPolicy{ValiditySeconds: 60}, KeysStoredAfter: counted.Version, Keys: []catalog.SigningKey{
 		{Data: []byte("first KSK"), IsKSK: true, State: catalog.KeyActive}, {Data: []byte("first ZSK"), State: catalog.KeyActive},
 	}}
-	return staged.Commit(f.Context(), zone.Layout{Apex: []byte(staged.Name), Chain: &zone.Chain{RootCount: 1}}, makeSOA(1))
+	return staged.Commit(f.Context(), zone.Layout{Apex: []byte(staged.Name), Chain: &nsec.Chain{RootCount: 1}}, makeSOA(1))
 }
 
 func (f *fixture) addPendingKey(p process, counted *catalog.State) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -33,7 +34,7 @@ func (l *legacyLog) drawSigning(version kv.CatalogVersion) *Signing {
 func (l *legacyLog) drawZone(name Name, id kv.ZoneID) *Zone {
 	drawn := &Zone{Name: name, ID: id, Layout: zone.Layout{Apex: []byte(name)}, SOA: &zone.SOA{Data: make([]byte, 22)}}
 	if choice := l.IntN(3); choice > 0 && l.state.Format >= kv.Format2 {
-		if drawn.Layout.Chain = (&zone.Chain{RootCount: 1}); choice == 1 {
+		if drawn.Layout.Chain = (&nsec.Chain{RootCount: 1}); choice == 1 {
 			drawn.Signing = l.drawSigning(0)
 		} else {
 			drawn.Settings = &ZoneSettings{Primary: &Primary{}}

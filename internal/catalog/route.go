@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/binary"
 
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -56,10 +57,10 @@ func (s *State) routeFrom(name, suffix []byte, splitRecords *zone.SplitRecordCac
 // or its StagedZone.Colocate.
 func (s *State) MakeKey(id kv.ZoneID, stripe []byte) kv.Key {
 	if colocated := s.findColocatedZone(id); colocated != nil {
-		return s.HashSecret.MakeKeyAtPosition(id, stripe, zone.GetChainPosition(stripe, colocated.RootCount))
+		return s.HashSecret.MakeKeyAtPosition(id, stripe, nsec.GetChainPosition(stripe, colocated.RootCount))
 	}
 	key := s.makeHashedKey(id, stripe)
-	if block := zone.GetBlockName(stripe); block != nil {
+	if block := nsec.GetBlockName(stripe); block != nil {
 		return s.makeHashedKey(id, block).WithSuffix(binary.BigEndian.Uint64(key[8:]))
 	}
 	return key

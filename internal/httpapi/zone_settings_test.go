@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
-	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 )
 
 func TestSettingIsAppliedOrRefused(t *testing.T) {
@@ -30,7 +30,7 @@ func TestSettingIsAppliedOrRefused(t *testing.T) {
 func TestSettingsOfASignedSecondaryMayOnlyBeRepeated(t *testing.T) {
 	primary := &catalog.Primary{Addresses: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:53")}}
 	served := &catalog.Zone{Name: "\x00", Settings: &catalog.ZoneSettings{Primary: primary}}
-	served.Layout.Chain = &zone.Chain{IsHashed: true, Iterations: 5, Salt: []byte{0xab}}
+	served.Layout.Chain = &nsec.Chain{IsHashed: true, Iterations: 5, Salt: []byte{0xab}}
 	for body, isAccepted := range map[string]bool{
 		`{"kind":"Slave","masters":["192.0.2.1"],"dnssec":true,"presigned":true,"nsec3param":"1 0 5 AB"}`: true,
 		`{"masters":["192.0.2.1:53"]}`: true, `{"masters":["192.0.2.1:54"]}`: false, `{"masters":[]}`: false,

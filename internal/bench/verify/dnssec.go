@@ -8,6 +8,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/bench/registry"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -66,7 +67,7 @@ func (c *Checker) findProof(name, apex []byte) proof {
 	if len(c.response.securing) == 0 {
 		return proofNone
 	}
-	chain := zone.Chain{IsHashed: c.response.securing[0].Type == dns.TypeNSEC3}
+	chain := nsec.Chain{IsHashed: c.response.securing[0].Type == dns.TypeNSEC3}
 	c.key = chain.AppendKey(c.key[:0], name, apex)
 	key := c.key
 	for _, record := range c.response.securing {
@@ -80,7 +81,7 @@ func (c *Checker) findProof(name, apex []byte) proof {
 		if !chain.IsHashed {
 			nextKey = chain.AppendKey(buffers[1][:0], link.Next, apex)
 		}
-		switch isCovered := zone.IsBetween(ownKey, key, nextKey); {
+		switch isCovered := nsec.IsBetween(ownKey, key, nextKey); {
 		case bytes.Equal(ownKey, key):
 			return proofMatch
 		case isCovered && link.IsOptOut:

@@ -3,7 +3,7 @@ package dnssec
 import (
 	"fmt"
 
-	"github.com/stripedns/stripedns/internal/dns/zone"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 )
 
 // Denial selects how a zone proves that a name or type does not exist. It implements pflag.Value.
@@ -17,7 +17,7 @@ const (
 )
 
 // GetDenial returns the kind of a chain.
-func GetDenial(chain *zone.Chain, isOptOut bool) Denial {
+func GetDenial(chain *nsec.Chain, isOptOut bool) Denial {
 	switch {
 	case !chain.IsHashed:
 		return NSEC
@@ -29,7 +29,7 @@ func GetDenial(chain *zone.Chain, isOptOut bool) Denial {
 }
 
 // NewChain returns the parameters of a chain of this kind.
-func (d Denial) NewChain() *zone.Chain { return &zone.Chain{IsHashed: d != NSEC} }
+func (d Denial) NewChain() *nsec.Chain { return &nsec.Chain{IsHashed: d != NSEC} }
 
 func (d Denial) String() string { return string(d) }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -48,7 +49,7 @@ func (e *Editor) SignChanges(ctx context.Context, changes []zone.ValueChange) ([
 	var current *edit
 	err := values.RunUntilComplete(func() error {
 		current = &edit{Editor: e, values: values, stripesByName: map[string]*stripeEdit{}, links: map[string]linkChange{}}
-		current.splitPoints, current.pages, current.ownedByKey = splitPoints, zone.NewPageEditor(e.Layout, values), map[string]*stripeEdit{}
+		current.splitPoints, current.pages, current.ownedByKey = splitPoints, nsec.NewPageEditor(e.Layout.Chain, e.Layout.Apex, values.Get), map[string]*stripeEdit{}
 		for _, change := range changes {
 			if err := current.addChange(change); err != nil {
 				return err
@@ -77,7 +78,7 @@ type edit struct {
 	stripesByName map[string]*stripeEdit
 	// ownedByKey holds, by chain key, those of the edited records that a leaf owns.
 	ownedByKey map[string]*stripeEdit
-	pages      *zone.PageEditor
+	pages      *nsec.PageEditor
 	// links maps a chain key to what becomes of its record.
 	links map[string]linkChange
 	// splitPoints holds the changes of split points by name, and readSplitPoints the other split points whose records decided an occlusion.
@@ -207,7 +208,7 @@ func holdsNSEC3(records []zone.Record) bool {
 }
 
 // replaceManaged returns the records of stripe without those of a managed type, and with the key records if it is the apex.
-func (k *Keys) replaceManaged(stripe *zone.Stripe, chain *zone.Chain) []zone.Record {
+func (k *Keys) replaceManaged(stripe *zone.Stripe, chain *nsec.Chain) []zone.Record {
 	records := RemoveManaged(stripe.Records, k.Apex)
 	if len(stripe.Name) > len(k.Apex) {
 		return records
@@ -266,7 +267,8 @@ func (e *edit) openHolder(key, owner []byte) (*stripeEdit, error) {
 		return holder, nil
 	}
 	if e.Layout.Chain.IsHashed {
-		if records, isOwned, isRead := e.pages.FindOwnedRecords(key); isOwned || !isRead {
+		if entry, isOwned, isRead := e.pages.FindOwnedEntry(key); isOwned || !isRead {
+			records := zone.ListOwnedRecords(entry, e.Apex)
 			holder := newStripeEdit(zone.Stripe{Name: owner, Records: records})
 			e.ownedByKey[string(key)], holder.isOwnedByLeaf = holder, true
 			return holder, nil
@@ -329,7 +331,7 @@ func (e *edit) loadPredecessor(key []byte, isInChain bool) ([]byte, *chainRecord
 		return nil, nil, err
 	}
 	if !previous.exists || isInChain && !bytes.Equal(previous.nextKey, key) ||
-		!isInChain && !zone.IsBetween(entry.Key, key, previous.nextKey) {
+		!isInChain && !nsec.IsBetween(entry.Key, key, previous.nextKey) {
 		return nil, nil, ErrInconsistentRead
 	}
 	return entry.Key, previous, nil
@@ -403,7 +405,7 @@ func (e *edit) setChainTTL(records []zone.Record) {
 }
 
 // signStripes signs and encodes the listed stripes.
-func (e *edit) signStripes(ctx context.Context) (changes []zone.ValueChange, owned zone.EntryChange, _ error) {
+func (e *edit) signStripes(ctx context.Context) (changes []zone.ValueChange, owned nsec.EntryChange, _ error) {
 	pending, signatures := batch{Keys: &e.Keys}, make([][]zone.Record, len(e.stripes))
 	for index, stripe := range e.stripes {
 		e.setChainTTL(stripe.Records)
@@ -428,8 +430,8 @@ func (e *edit) signStripes(ctx context.Context) (changes []zone.ValueChange, own
 	for index, stripe := range e.stripes {
 		stripe.Records = append(stripe.Records, signatures[index]...)
 		if sortRecords(stripe.Records); stripe.isOwnedByLeaf {
-			owned.Removed = e.Layout.Chain.AppendEntries(owned.Removed, stripe.oldRecords, e.Apex)
-			owned.Added = e.Layout.Chain.AppendEntries(owned.Added, stripe.Records, e.Apex)
+			owned.Removed = zone.AppendChainEntries(owned.Removed, e.Layout.Chain, stripe.oldRecords, e.Apex)
+			owned.Added = zone.AppendChainEntries(owned.Added, e.Layout.Chain, stripe.Records, e.Apex)
 			continue
 		}
 		value, err := e.encodeStripe(stripe)

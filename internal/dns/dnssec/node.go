@@ -7,6 +7,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -151,7 +152,7 @@ func (n *node) listDataTypes() (types []uint16) {
 }
 
 // makeBitmap returns the type bitmap of the node's chain record; nil if it is to have none.
-func (n *node) makeBitmap(chain *zone.Chain, isOptOut bool) []byte {
+func (n *node) makeBitmap(chain *nsec.Chain, isOptOut bool) []byte {
 	types := n.listDataTypes()
 	hasSignatures := !chain.IsHashed || slices.ContainsFunc(types, n.isSigned)
 	if len(types) == 0 || isOptOut && !hasSignatures {
@@ -203,7 +204,7 @@ func visitChainNames(records []zone.Record, layout *zone.Layout, isOptOut bool, 
 
 // makeChainRecord returns the chain record that has key and whose successor has nextKey.
 func makeChainRecord(layout *zone.Layout, key, nextKey, bitmap []byte, isOptOut bool, ttl uint32) zone.Record {
-	chain, link := layout.Chain, zone.Link{Next: nextKey, Bitmap: bitmap, IsOptOut: isOptOut}
+	chain, link := layout.Chain, nsec.Link{Next: nextKey, Bitmap: bitmap, IsOptOut: isOptOut}
 	if !chain.IsHashed {
 		link.Next = chain.AppendOwner(nil, nextKey, layout.Apex)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 )
@@ -15,7 +16,7 @@ import (
 // chainDelta holds what changes of stripes do to the chain records, by chain key.
 type chainDelta struct {
 	*zone.Layout
-	oldLinks, newLinks map[string]zone.Link
+	oldLinks, newLinks map[string]nsec.Link
 	// alteredKeys holds the keys whose record is removed or gets another bitmap. The value is true once a changed stripe accounts for that.
 	alteredKeys map[string]bool
 }
@@ -33,7 +34,7 @@ type chainRequirement struct {
 // has accepted changes. Its error wraps zone.ErrDeltaMismatch if the chain denies a name or a type, and also if that depends on unchanged
 // stripes. readPages returns the pages as they are before the changes. isHidden reports whether a stripe is occluded after them.
 func VerifyChainChanges(layout *zone.Layout, changes []zone.ValueChange, readPages zone.ReadFunc, isHidden func(stripe []byte) (bool, error)) error {
-	delta := chainDelta{Layout: layout, oldLinks: map[string]zone.Link{}, newLinks: map[string]zone.Link{}, alteredKeys: map[string]bool{}}
+	delta := chainDelta{Layout: layout, oldLinks: map[string]nsec.Link{}, newLinks: map[string]nsec.Link{}, alteredKeys: map[string]bool{}}
 	stripes := make([]stripeChange, len(changes))
 	for index, change := range changes {
 		before, oldErr := zone.DecodeStripe(change.Old, change.Name, layout.Apex)
@@ -60,7 +61,7 @@ func VerifyChainChanges(layout *zone.Layout, changes []zone.ValueChange, readPag
 	var unmet []chainRequirement
 	pages := zone.NewValueSet(readPages)
 	err := pages.RunUntilComplete(func() error {
-		editor := zone.NewPageEditor(layout, pages)
+		editor := nsec.NewPageEditor(layout.Chain, layout.Apex, pages.Get)
 		unmet = slices.DeleteFunc(slices.Clone(requirements), func(requirement chainRequirement) bool { return delta.isMet(&requirement, editor) })
 		return nil
 	})
@@ -74,8 +75,8 @@ func VerifyChainChanges(layout *zone.Layout, changes []zone.ValueChange, readPag
 	return err
 }
 
-func (d *chainDelta) addLinks(links map[string]zone.Link, records []zone.Record) {
-	for _, entry := range d.Chain.AppendEntries(nil, records, d.Apex) {
+func (d *chainDelta) addLinks(links map[string]nsec.Link, records []zone.Record) {
+	for _, entry := range zone.AppendChainEntries(nil, d.Chain, records, d.Apex) {
 		links[string(entry.Key)], _ = d.Chain.GetLink(entry)
 	}
 }
@@ -106,7 +107,7 @@ func (d *chainDelta) checkUnchangedStripes(stripes []stripeChange) error {
 }
 
 // hasChangedInterval reports whether a record of links with the flag isOptOut has no equal in others, apart from its bitmap.
-func hasChangedInterval(links, others map[string]zone.Link, isOptOut bool) bool {
+func hasChangedInterval(links, others map[string]nsec.Link, isOptOut bool) bool {
 	for key, link := range links {
 		if other := others[key]; link.IsOptOut == isOptOut && (other.IsOptOut != isOptOut || !bytes.Equal(other.Next, link.Next)) {
 			return true
@@ -171,7 +172,7 @@ func (d *chainDelta) appendRequirements(requirements []chainRequirement, change 
 }
 
 // isMet reads the pages only if no changed stripe has the chain record. checkUnchangedStripes has shown that opt-out in them still applies.
-func (d *chainDelta) isMet(requirement *chainRequirement, pages *zone.PageEditor) bool {
+func (d *chainDelta) isMet(requirement *chainRequirement, pages *nsec.PageEditor) bool {
 	link, hasRecord := d.newLinks[string(requirement.key)]
 	if !hasRecord {
 		entry, isFound := pages.FindEntry(requirement.key)

@@ -13,6 +13,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 )
@@ -51,7 +52,7 @@ type zoneSigner struct {
 // particular order. It replaces the records of the managed types, and gives the SOA record serial.
 // It raises k.Signing.MaxTTL, so that state must not be shared.
 func (k *Keys) SignZone(
-	ctx context.Context, content *zonefile.Zone, chain *zone.Chain, serial uint32, emit func([]zone.Record) error,
+	ctx context.Context, content *zonefile.Zone, chain *nsec.Chain, serial uint32, emit func([]zone.Record) error,
 ) error {
 	if chain.IsHashed && len(k.Apex)+hashedLabelSize > zone.MaxNameLength {
 		return fmt.Errorf("the name of zone %s leaves no room for NSEC3 hashes: use NSEC", zone.FormatName(k.Apex))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -99,7 +100,7 @@ func ListApexNames(served *catalog.Zone) (names [][]byte) {
 }
 
 // listChainKeys returns the sorted chain keys of split points and of their wildcards; none if chain is nil.
-func listChainKeys(chain *zone.Chain, apex []byte, splitPoints [][]byte) (keys [][]byte) {
+func listChainKeys(chain *nsec.Chain, apex []byte, splitPoints [][]byte) (keys [][]byte) {
 	for index := 0; index < len(splitPoints) && chain != nil; index++ {
 		keys = append(keys, chain.AppendKey(nil, splitPoints[index], apex), chain.AppendKey(nil, zone.AppendWildcard(nil, splitPoints[index]), apex))
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -38,7 +39,7 @@ func (s *Set) ContainsStripe(key kv.Key) bool { return s.isSplitPointKey[key] }
 
 // Contains reports whether the value at key is a mirrored stripe, an interior page, or a leaf with a proof about a split point or its wildcard.
 func (s *Set) Contains(key kv.Key, value []byte) bool {
-	return s.ContainsStripe(key) || zone.IsInteriorPage(value) || zone.IsPage(value) && s.served.Layout.HasProofOfAny(value, s.chainKeys)
+	return s.ContainsStripe(key) || nsec.IsInteriorPage(value) || nsec.IsPage(value) && s.served.Layout.Chain.HasProofOfAny(value, s.chainKeys, s.served.Layout.Apex)
 }
 
 // ListNames returns the mirrored stripes, and the mirrored pages at or below the roots that hold their proofs.
@@ -55,7 +56,7 @@ func (s *Set) ListNames(read zone.ReadFunc) (names [][]byte, err error) {
 		}
 		start = len(names)
 		for _, value := range values {
-			names = append(names, zone.ListChildPages(value, s.chainKeys)...)
+			names = append(names, nsec.ListChildPages(value, s.chainKeys)...)
 		}
 	}
 	return names, nil

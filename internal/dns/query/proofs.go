@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/valuecache"
@@ -25,7 +26,7 @@ func getPageCacheSize(driverCount int) int {
 func (r *resolution) getPage(name []byte) (value []byte, isRead bool) {
 	key := r.state.MakeKey(r.route.Zone.ID, name)
 	if !r.isStrict {
-		if page := r.work.pages.Find(key, 0); page != nil && zone.IsInteriorPage(page.GetValue()) {
+		if page := r.work.pages.Find(key, 0); page != nil && nsec.IsInteriorPage(page.GetValue()) {
 			r.refreshInteriorPage(key, page)
 			return page.GetValue(), true
 		}
@@ -51,7 +52,7 @@ func (r *resolution) refreshInteriorPage(key kv.Key, page valuecache.Record) {
 
 // cachePage keeps a page that has been read, if it is an interior page or replaces a cached one.
 func (r *resolution) cachePage(read *stripeRead) {
-	if pages := &r.work.pages; zone.IsInteriorPage(read.value) || pages.Find(read.key, 0) != nil {
+	if pages := &r.work.pages; nsec.IsInteriorPage(read.value) || pages.Find(read.key, 0) != nil {
 		pages.Store(read.key, 0, uint64(r.work.now), read.value)
 	}
 }
@@ -79,14 +80,14 @@ func (r *resolution) locateRootPage() bool {
 // findLeaf follows the cached interior pages from rootKey toward chainKey, and returns the key of the page at which they end.
 func (r *resolution) findLeaf(rootKey kv.Key, chainKey []byte) kv.Key {
 	work, key := r.work, rootKey
-	for range zone.MaxPageVisits {
+	for range nsec.MaxPageVisits {
 		page := work.pages.Find(key, 0)
-		if page == nil || !zone.IsInteriorPage(page.GetValue()) {
+		if page == nil || !nsec.IsInteriorPage(page.GetValue()) {
 			break
 		}
 		var isValid bool
 		work.entryBody = work.entryBody[:0]
-		_, work.pageName, isValid = zone.SearchPage(page.GetValue(), chainKey, work.pageName[:0], &work.entryBody)
+		_, work.pageName, isValid = nsec.SearchPage(page.GetValue(), chainKey, work.pageName[:0], &work.entryBody)
 		if !isValid || len(work.pageName) == 0 {
 			break
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/deletionlimit"
 	"github.com/stripedns/stripedns/internal/dns/journal"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/transaction"
@@ -41,16 +42,16 @@ var evaluator = transaction.Evaluator{
 
 // isDerived reports whether a change affects only copies of records.
 func isDerived(oldValue, newValue []byte) bool {
-	if zone.IsPage(newValue) {
-		removed, added := zone.OmitCommonEntries(oldValue, newValue)
+	if nsec.IsPage(newValue) {
+		removed, added := nsec.OmitCommonEntries(oldValue, newValue)
 		return len(removed)+len(added) == 0
 	}
 	return mirror.IsMirror(newValue)
 }
 
 func recordChange(entry kv.Entry, oldValue, newValue []byte, id kv.RequestID, author kv.AuthorID) {
-	if zone.IsPage(newValue) {
-		oldValue, newValue = zone.OmitCommonEntries(oldValue, newValue)
+	if nsec.IsPage(newValue) {
+		oldValue, newValue = nsec.OmitCommonEntries(oldValue, newValue)
 		author = 0 // The cluster maintains the records of a page.
 	}
 	journal.RecordChange(entry, oldValue, newValue, id, author)

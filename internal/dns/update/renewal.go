@@ -10,6 +10,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/transaction"
@@ -151,7 +152,7 @@ func (e *execution) convertToRenewals(layout *zone.Layout, swaps Transaction) (r
 		}
 		renewal, err := layout.EncodeRenewal(unwrapMirror(swap.Expected), unwrapMirror(swap.Value))
 		if err != nil || len(swap.Expected) == 0 ||
-			!zone.IsPage(swap.Expected) && !bytes.Equal(evaluateRenewal(swap.Expected, renewal).Value, swap.Value) {
+			!nsec.IsPage(swap.Expected) && !bytes.Equal(evaluateRenewal(swap.Expected, renewal).Value, swap.Value) {
 			return Transaction{}, false
 		}
 		single := swaps

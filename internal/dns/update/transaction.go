@@ -10,6 +10,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/transaction"
@@ -130,7 +131,7 @@ func (e *execution) commit(ctx context.Context, txn Transaction) ([]kv.Index, er
 // otherwise names only pages. The stripe alone then decides each answer, and a lookup detects a page that contradicts it.
 func (t *Transaction) countChangesOfStripeAndPages() (journaledCount int, _ bool) {
 	for index, mutation := range t.Mutations {
-		if mutation.Kind != MutationSwap && mutation.Kind != MutationCheck || index > 0 && !zone.IsPage(mutation.Value) {
+		if mutation.Kind != MutationSwap && mutation.Kind != MutationCheck || index > 0 && !nsec.IsPage(mutation.Value) {
 			return 0, false
 		}
 		if !bytes.Equal(mutation.Expected, mutation.Value) && !isDerived(mutation.Expected, mutation.Value) {

@@ -7,6 +7,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 )
 
 // MaxChainLength is the number of CNAME and DNAME redirections that one response follows.
@@ -52,7 +53,7 @@ type Query struct {
 	// SOA is the cached SOA record. If it is nil, negative answers need the apex stripe.
 	SOA *SOA
 	// Chain is nil unless the zone is signed. IsDNSSECOK is the query's DO flag.
-	Chain      *Chain
+	Chain      *nsec.Chain
 	IsDNSSECOK bool
 	// StripeKey, unless empty, is the key of Route.Stripe in a hashed chain.
 	StripeKey []byte

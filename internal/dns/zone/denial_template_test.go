@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zone/zonetest"
@@ -79,9 +80,9 @@ func TestTemplatesDoNotChangeResponses(t *testing.T) {
 			request := new(dns.Msg).SetQuestion(name, []uint16{dns.TypeA, dns.TypeA, dns.TypeDS}[random.IntN(3)]).SetEdns0(1232, random.IntN(10) > 0)
 			start, query := source.MakeQuery(t, request, []int{1232, 300 + random.IntN(600)}[random.IntN(2)])
 			query.StripeKey = query.Chain.AppendKey(nil, query.Route.Stripe, query.Apex)
-			cover, _, _ := zone.SearchPage(other.Values[string(other.Layout.Chain.AppendRootName(nil, query.StripeKey))], query.StripeKey, nil, new([]byte))
+			cover, _, _ := nsec.SearchPage(other.Values[string(other.Layout.Chain.AppendRootName(nil, query.StripeKey))], query.StripeKey, nil, new([]byte))
 			source.proofZone = source.Zone
-			if link, _ := query.Chain.GetLink(cover); random.IntN(2) == 0 && zone.IsBetween(cover.Key, query.StripeKey, link.Next) {
+			if link, _ := query.Chain.GetLink(cover); random.IntN(2) == 0 && nsec.IsBetween(cover.Key, query.StripeKey, link.Next) {
 				source.proofZone = other
 			}
 			buildResponse := func() (text string, rcode int, status zone.Status) {

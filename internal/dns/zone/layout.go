@@ -3,6 +3,7 @@ package zone
 import (
 	"maps"
 
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -16,7 +17,7 @@ type Layout struct {
 	// Invariant: the parent of each is in this map, or the apex.
 	SplitPoints map[string]bool `cbor:"Anchors"`
 	// Chain is nil unless the zone is signed.
-	Chain *Chain `cbor:",omitempty"`
+	Chain *nsec.Chain `cbor:",omitempty"`
 	// FlaggedSplitRecords holds the split points whose split records were unflagged, and that have needed the flag since.
 	FlaggedSplitRecords map[string]bool `cbor:"FlaggedMarkers,omitempty"`
 	// FlagsAllSplitRecords says that FlaggedSplitRecords was full, so that every split record counts as flagged.

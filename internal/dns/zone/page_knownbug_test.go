@@ -8,11 +8,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 )
 
 // One transaction writes every changed page, so their number must not grow with the names that the zone once had.
 func TestKnownBugN22EditWritesEveryEmptiedLeaf(t *testing.T) {
-	model := &pageModel{Layout: Layout{Apex: []byte("\x04test\x00"), Chain: &Chain{}}}
+	model := &pageModel{Layout: Layout{Apex: []byte("\x04test\x00"), Chain: &nsec.Chain{}}}
 	for number := range 1500 {
 		model.keys = append(model.keys, model.makeKey(number))
 	}

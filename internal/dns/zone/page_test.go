@@ -2,6 +2,8 @@ package zone
 
 import (
 	"bytes"
+	"crypto/sha1"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,11 +12,14 @@ import (
 
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
+
+	"github.com/stripedns/stripedns/internal/base/wire"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 )
 
 func TestChainKeys(t *testing.T) {
 	// The order is that of RFC 4034, section 6.1, and the hash that of RFC 5155, appendix A.
-	apex, chain := []byte("\x07example\x00"), &Chain{}
+	apex, chain := []byte("\x07example\x00"), &nsec.Chain{}
 	var previous []byte
 	for index, text := range []string{"", "a.", "yljkjljk.a.", "z.a.", "zabc.a.", `a\000.`, "z.", `\000.z.`, `\001.z.`, "*.z.", `\200.z.`} {
 		name, err := ParseName(text + "example.")
@@ -24,7 +29,7 @@ func TestChainKeys(t *testing.T) {
 		require.Equal(t, name, chain.AppendOwner(nil, key, apex))
 		previous = key
 	}
-	chain = &Chain{IsHashed: true, Iterations: 12, Salt: []byte{0xaa, 0xbb, 0xcc, 0xdd}}
+	chain = &nsec.Chain{IsHashed: true, Iterations: 12, Salt: []byte{0xaa, 0xbb, 0xcc, 0xdd}}
 	require.Equal(t, "0p9mhaveqvm6t7vbl5lop2u3t2rp3tom.example.", FormatName(chain.AppendOwner(nil, chain.AppendKey(nil, apex, apex), apex)))
 }
 
@@ -45,7 +50,7 @@ func (m *pageModel) makeKey(number int) string {
 func (m *pageModel) encodeStripes(t *testing.T) map[string][]byte {
 	stripes := map[string][]byte{}
 	for index, key := range m.keys {
-		link, name := Link{Next: []byte(m.keys[(index+1)%len(m.keys)])}, m.Chain.AppendOwner(nil, []byte(key), m.Apex)
+		link, name := nsec.Link{Next: []byte(m.keys[(index+1)%len(m.keys)])}, m.Chain.AppendOwner(nil, []byte(key), m.Apex)
 		if !m.Chain.IsHashed {
 			link.Next = m.Chain.AppendOwner(nil, link.Next, m.Apex)
 		}
@@ -59,14 +64,14 @@ func (m *pageModel) encodeStripes(t *testing.T) map[string][]byte {
 }
 
 func (m *pageModel) buildPages(t *testing.T) {
-	var entries []ChainEntry
+	var entries []nsec.ChainEntry
 	m.stripes, m.pages = m.encodeStripes(t), map[string][]byte{}
 	for _, key := range m.keys {
 		records, err := ListRecords(m.stripes[string(m.Chain.AppendOwner(nil, []byte(key), m.Apex))], m.Apex)
 		require.NoError(t, err)
-		entries = m.Chain.AppendEntries(entries, records, m.Apex)
+		entries = AppendChainEntries(entries, m.Chain, records, m.Apex)
 	}
-	builder := NewPageBuilder(m.Chain, m.Apex, len(entries), entries[len(entries)-1], func(name, value []byte) error {
+	builder := nsec.NewPageBuilder(m.Chain, m.Apex, len(entries), entries[len(entries)-1], func(name, value []byte) error {
 		m.pages[string(name)] = slices.Clone(value)
 		return nil
 	})
@@ -95,7 +100,7 @@ func (m *pageModel) editPages(t *testing.T) {
 	require.NoError(t, err)
 	for _, change := range pages {
 		require.Equal(t, m.pages[string(change.Name)], change.Old)
-		require.Less(t, len(change.New), 2*maxPageSize)
+		require.Less(t, len(change.New), 2*nsec.MaxPageSize)
 		m.pages[string(change.Name)] = change.New
 	}
 	m.stripes = stripes
@@ -107,7 +112,7 @@ type stalePages struct{ current, earlier map[string][]byte }
 func (stalePages) Route([]byte) (Route, bool) { return Route{}, true }
 
 func (s stalePages) GetStripe(name []byte, _ Need) ([]byte, bool) {
-	if value := s.earlier[string(name)]; IsInteriorPage(value) {
+	if value := s.earlier[string(name)]; nsec.IsInteriorPage(value) {
 		return value, true
 	}
 	return s.current[string(name)], true
@@ -117,7 +122,7 @@ func TestPagesFindEveryPredecessor(t *testing.T) {
 	const nameCount = 1500
 	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		m := pageModel{Layout: Layout{Apex: []byte("\x01z\x00"), Chain: &Chain{IsHashed: seed%2 == 0 || seed >= 4, HasDeltas: seed >= 4}}}
+		m := pageModel{Layout: Layout{Apex: []byte("\x01z\x00"), Chain: &nsec.Chain{IsHashed: seed%2 == 0 || seed >= 4, HasDeltas: seed >= 4}}}
 		toggleKey := func(number int) {
 			if index, isFound := slices.BinarySearch(m.keys, m.makeKey(number)); !isFound {
 				m.keys = slices.Insert(m.keys, index, m.makeKey(number))
@@ -157,7 +162,7 @@ func TestPagesFindEveryPredecessor(t *testing.T) {
 // Leaves are never merged, so after many deletions one record spans hundreds of them.
 func TestRoundsOfAnEditDoNotDependOnItsLeaves(t *testing.T) {
 	for _, isHashed := range []bool{false, true} {
-		model := &pageModel{Layout: Layout{Apex: []byte("\x04test\x00"), Chain: &Chain{IsHashed: isHashed}}}
+		model := &pageModel{Layout: Layout{Apex: []byte("\x04test\x00"), Chain: &nsec.Chain{IsHashed: isHashed}}}
 		setKeys := func(count int) {
 			model.keys = nil
 			for number := range count {
@@ -180,10 +185,10 @@ func TestRoundsOfAnEditDoNotDependOnItsLeaves(t *testing.T) {
 func TestOccludedNSECIsNotIndexed(t *testing.T) {
 	apex, cut, below := []byte("\x01z\x00"), []byte("\x01a\x01z\x00"), []byte("\x01b\x01a\x01z\x00")
 	records := []Record{{Name: cut, Type: dns.TypeNS, Data: apex}, {Name: cut, Type: dns.TypeNSEC, Data: apex}, {Name: below, Type: dns.TypeNSEC, Data: apex}}
-	require.Len(t, new(Chain).AppendEntries(nil, records, apex), 1)
-	require.Len(t, new(Chain).AppendEntries(nil, records[1:], apex), 2)
+	require.Len(t, AppendChainEntries(nil, new(nsec.Chain), records, apex), 1)
+	require.Len(t, AppendChainEntries(nil, new(nsec.Chain), records[1:], apex), 2)
 	records[1].Data = below
-	require.Len(t, new(Chain).AppendEntries(nil, records, apex), 2, "the chain continues below the cut")
+	require.Len(t, AppendChainEntries(nil, new(nsec.Chain), records, apex), 2, "the chain continues below the cut")
 }
 
 // The stripes below a split point are not part of the change that moves them out of the chain or back into it.
@@ -192,7 +197,7 @@ func TestChangeOfOnlyOneLinkNeedsNewPages(t *testing.T) {
 	for _, skippedCount := range []int{1, 60} {
 		for start := range 29 {
 			for _, isSkippedFirst := range []bool{false, true} {
-				model := &pageModel{Layout: Layout{Apex: []byte("\x01z\x00"), Chain: &Chain{}}}
+				model := &pageModel{Layout: Layout{Apex: []byte("\x01z\x00"), Chain: &nsec.Chain{}}}
 				for number := range 90 {
 					model.keys = append(model.keys, model.makeKey(number))
 				}
@@ -210,4 +215,24 @@ func TestChangeOfOnlyOneLinkNeedsNewPages(t *testing.T) {
 			}
 		}
 	}
+}
+
+func FuzzOwningLeaf(f *testing.F) {
+	chain, key := &nsec.Chain{IsHashed: true, HasDeltas: true}, make([]byte, sha1.Size)
+	entry := nsec.ChainEntry{Key: key, Body: wire.AppendField([]byte{60}, chain.AppendLink(nil, nsec.Link{Next: key}))}
+	builder := nsec.NewPageBuilder(chain, rootName, 1, entry, func(_, value []byte) error {
+		f.Add(slices.Clone(value))
+		return nil
+	})
+	builder.HasOwningLeaves = true
+	require.NoError(f, errors.Join(builder.Add(entry), builder.Finish()))
+	f.Fuzz(func(t *testing.T, value []byte) {
+		if records, err := ListRecords(value, rootName); err == nil && nsec.IsOwningLeaf(value) {
+			removed, added := nsec.OmitCommonEntries(nil, value)
+			journaled, err := ListRecords(added, rootName)
+			require.NoError(t, err)
+			require.Empty(t, removed)
+			require.ElementsMatch(t, records, journaled)
+		}
+	})
 }

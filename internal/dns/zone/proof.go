@@ -7,6 +7,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 )
 
 // This file adds the signatures and the proofs of nonexistence to the answers of a signed zone
@@ -37,7 +38,7 @@ type prover struct {
 
 // splitPointKey holds the hash of a split point or its wildcard, which most answers of the zone need.
 type splitPointKey struct {
-	chain     *Chain
+	chain     *nsec.Chain
 	name, key []byte
 }
 
@@ -74,8 +75,8 @@ func (a *Answerer) GetProofUsage() ProofUsage { return a.usage }
 
 // chainMatch is what the chain says about one name.
 type chainMatch struct {
-	ChainEntry
-	Link
+	nsec.ChainEntry
+	nsec.Link
 	// isFound is false if a page is unread or has no entry. The status is then raised.
 	isFound bool
 	// isExact says that the record belongs to the name. Otherwise it covers the name.
@@ -128,14 +129,14 @@ func (a *Answerer) searchStripeKey() *chainMatch {
 
 func (a *Answerer) searchPages(key []byte, need Need) (result chainMatch) {
 	a.pageName = a.query.Chain.AppendRootName(a.pageName[:0], key)
-	for range MaxPageVisits {
+	for range nsec.MaxPageVisits {
 		value, isRead := a.source.GetStripe(a.pageName, need)
 		if !isRead {
 			a.raiseStatus(Incomplete)
 			return chainMatch{}
 		}
 		var isValid bool
-		result.ChainEntry, a.pageName, isValid = SearchPage(value, key, a.pageName[:0], &a.entryBodies)
+		result.ChainEntry, a.pageName, isValid = nsec.SearchPage(value, key, a.pageName[:0], &a.entryBodies)
 		if !isValid {
 			break
 		}
@@ -201,7 +202,7 @@ func (a *Answerer) checkNotCovered(key []byte) {
 			a.nextKey = a.query.Chain.AppendKey(a.nextKey[:0], next, a.query.Apex)
 			next = a.nextKey
 		}
-		a.checkProof(!IsBetween(a.proofs[index].Key, key, next))
+		a.checkProof(!nsec.IsBetween(a.proofs[index].Key, key, next))
 	}
 }
 
@@ -230,7 +231,7 @@ func (a *Answerer) proveCover(name, encloser []byte, need Need) chainMatch {
 	a.addProof(&cover)
 	if chain.IsHashed {
 		for ; len(encloser) > len(a.query.Apex); encloser = TrimLabel(encloser) {
-			a.checkProof(!IsBetween(cover.Key, a.getSplitPointKey(encloser), cover.Next))
+			a.checkProof(!nsec.IsBetween(cover.Key, a.getSplitPointKey(encloser), cover.Next))
 		}
 		return cover
 	}
@@ -318,7 +319,7 @@ func (a *Answerer) findEncloser(lowest, highest []byte) []byte {
 // isChainOnly reports whether the stripe holds nothing but an NSEC3 record and its signatures.
 // Such a name does not exist (RFC 5155, section 7.2.8).
 func (v *stripeView) isChainOnly() bool {
-	if !isHashedOwner(v.name, v.apex) {
+	if !nsec.IsHashedOwner(v.name, v.apex) {
 		return false
 	}
 	for reader := newRRsetReader(v.rrsets); reader.next(); {

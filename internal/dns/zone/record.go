@@ -3,9 +3,12 @@ package zone
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"net"
+	"slices"
 
 	"github.com/miekg/dns"
 
@@ -241,3 +244,27 @@ func newRecordError(records []Record, index, otherIndex int, cause error) error 
 	record := &records[index]
 	return &RecordError{index, otherIndex, fmt.Errorf("%s %s: %w", FormatName(record.Name), rdata.FormatType(record.Type), cause)}
 }
+
+// GetCoveredType returns the type that an RRSIG record signs, and otherwise the record's own type.
+func (r *Record) GetCoveredType() uint16 {
+	if r.Type == dns.TypeRRSIG {
+		return binary.BigEndian.Uint16(r.Data)
+	}
+	return r.Type
+}
+
+// GetCanonicalData returns the data that a signature covers (RFC 4034, section 6.2; RFC 6840, section 5.1). It may be r.Data.
+func (r *Record) GetCanonicalData() []byte {
+	layout := getDataLayout(r.Type)
+	// An A6 record has a prefix length, the remaining bits of the address, and a name unless that length is 0 (RFC 2874).
+	if r.Type == typeA6 && len(r.Data) > 0 {
+		layout = dataLayout{prefixSize: 1 + net.IPv6len - int(min(r.Data[0], 8*net.IPv6len))/8, nameCount: 1}
+	}
+	start, end, isValid := layout.findNames(r.Data)
+	if !isValid || start == end || r.Type == dns.TypeNSEC {
+		return r.Data
+	}
+	return append(dnswire.AppendLower(slices.Clone(r.Data[:start]), r.Data[start:end]), r.Data[end:]...)
+}
+
+const typeA6 = 38

@@ -9,6 +9,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/base/wire"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 )
 
 // A *renewal* replaces the signatures and the TTL of RRsets in a stripe or a page. Each replacement depends only on its own
@@ -61,7 +62,7 @@ func (s signedRRset) getDigest() []byte {
 // sorted by CompareRecords.
 func (l *Layout) ListValueRecords(decoder *Decoder, value []byte) ([]Record, error) {
 	switch {
-	case IsPage(value):
+	case nsec.IsPage(value):
 		return l.listPageRecords(value)
 	case IsStripe(value):
 		stripe, err := decoder.Decode(value, l.Apex)
@@ -73,7 +74,7 @@ func (l *Layout) ListValueRecords(decoder *Decoder, value []byte) ([]Record, err
 
 // ReplaceValueRecords returns value with records, which are the result of ListValueRecords with other signatures.
 func (l *Layout) ReplaceValueRecords(value []byte, records []Record) ([]byte, error) {
-	if IsPage(value) {
+	if nsec.IsPage(value) {
 		return l.replacePageRecords(value, records)
 	}
 	stripe, err := new(Decoder).Decode(value, l.Apex)
@@ -131,7 +132,7 @@ func (l *Layout) EncodeRecordRenewal(oldRecords, newRecords []Record) []byte {
 func EvaluateRenewal(value, renewal []byte) (renewed []byte, isValid bool) {
 	reader := wire.MakeReader(renewal)
 	apex, flags := readName(&reader), reader.ReadOctet()
-	layout := Layout{Apex: apex, Chain: &Chain{
+	layout := Layout{Apex: apex, Chain: &nsec.Chain{
 		IsHashed: flags&renewalIsHashed != 0, HasDeltas: flags&renewalHasDeltas != 0, Iterations: uint16(reader.ReadNumber()), Salt: reader.ReadField(),
 	}}
 	if reader.IsInvalid() {

@@ -1,16 +1,16 @@
 package zone
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/stripedns/stripedns/internal/base/wire"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// ErrCorruptStripe means that a value is not a well-formed stripe.
-var ErrCorruptStripe = errors.New("malformed stripe")
+// ErrCorruptStripe means that a value is not a well-formed stripe or page.
+var ErrCorruptStripe = nsec.ErrCorruptValue
 
 // stripeView is an encoded stripe with the names that its suffix tokens refer to.
 type stripeView struct {
@@ -200,7 +200,7 @@ func (d *Decoder) Reset() { d.records, d.names = d.records[:0], d.names[:0] }
 // Decode returns the content of value, which stays valid until Reset or a change to value.
 // The SOA record has its stored serial. An owning leaf yields a Stripe without a name, with the records that it owns.
 func (d *Decoder) Decode(value, apex []byte) (Stripe, error) {
-	if IsOwningLeaf(value) {
+	if nsec.IsOwningLeaf(value) {
 		return d.decodeLeaf(value, apex)
 	}
 	start := len(d.records)

@@ -43,3 +43,6 @@ func (s *ValueSet) RunUntilComplete(compute func() error) error {
 		s.missingNames = nil
 	}
 }
+
+// ValueChange is a change of the stripe or page that has Name. An absent value is empty.
+type ValueChange struct{ Name, Old, New []byte }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -31,7 +32,7 @@ func (z *Zone) buildPages(ctx context.Context) error {
 	writer := spoolWriter{spool: z.stripes}
 	var encoded []byte
 	var writeErr error
-	pages := zone.NewPageBuilder(chain, apex, summary.count, summary.last, func(name, value []byte) error {
+	pages := nsec.NewPageBuilder(chain, apex, summary.count, summary.last, func(name, value []byte) error {
 		encoded, z.StripeCount = appendValue(encoded[:0], name, value), z.StripeCount+1
 		writeErr = writer.add(ctx, int(z.StripeCount/pagesPerAppend%bucketCount), encoded)
 		return writeErr
@@ -39,7 +40,7 @@ func (z *Zone) buildPages(ctx context.Context) error {
 	pages.HasOwningLeaves, z.StripeCount = z.Layout.HasOwningLeaves, z.StripeCount-summary.unstoredCount
 	err = sorter.Visit(ctx, func(sorted []Entry) error {
 		for _, entry := range sorted {
-			if err := pages.Add(zone.ChainEntry{Key: entry.Key, Body: entry.Value}); writeErr != nil {
+			if err := pages.Add(nsec.ChainEntry{Key: entry.Key, Body: entry.Value}); writeErr != nil {
 				return writeErr
 			} else if err != nil {
 				return &Error{Err: fmt.Errorf("%w: %w", ErrInvalidChain, err)}
@@ -62,7 +63,7 @@ type chainSummary struct {
 	// unstoredCount is the number of stripes of which getStoredValue leaves nothing.
 	unstoredCount int64
 	// last has the highest key.
-	last zone.ChainEntry
+	last nsec.ChainEntry
 }
 
 func (s *chainSummary) merge(other chainSummary) {
@@ -72,14 +73,14 @@ func (s *chainSummary) merge(other chainSummary) {
 	s.count, s.unstoredCount = s.count+other.count, s.unstoredCount+other.unstoredCount
 }
 
-// findSkippingSplitPoints returns the split points for which zone.Chain.SkipsDescendants holds.
+// findSkippingSplitPoints returns the split points for which zone.SkipsDescendants holds.
 func (z *Zone) findSkippingSplitPoints(ctx context.Context) (map[string]bool, error) {
 	isSkipping := map[string]bool{}
 	if z.Layout.Chain.IsHashed {
 		return isSkipping, nil
 	}
 	return isSkipping, z.VisitSplitPoints(ctx, func(name []byte, records []zone.Record) {
-		if len(records) > 0 && len(records[0].Name) == len(name) && z.Layout.Chain.SkipsDescendants(records, z.Layout.Apex) {
+		if len(records) > 0 && len(records[0].Name) == len(name) && zone.SkipsDescendants(z.Layout.Chain, records, z.Layout.Apex) {
 			isSkipping[string(name)] = true
 		}
 	})
@@ -113,7 +114,7 @@ func (z *Zone) collectEntries(ctx context.Context, sorter *Sorter) (summary chai
 	}
 	var mutex sync.Mutex
 	err = z.ShareValues(ctx, runtime.GOMAXPROCS(0), func(values Values) error {
-		var entries []zone.ChainEntry
+		var entries []nsec.ChainEntry
 		var decoder zone.Decoder
 		var own chainSummary
 		writer := sorter.NewWriter()
@@ -130,7 +131,7 @@ func (z *Zone) collectEntries(ctx context.Context, sorter *Sorter) (summary chai
 			if zone.IsBelowAny(stripe.Name, skippingSplitPoints) {
 				continue
 			}
-			entries = z.Layout.Chain.AppendEntries(entries[:0], stripe.Records, z.Layout.Apex)
+			entries = zone.AppendChainEntries(entries[:0], z.Layout.Chain, stripe.Records, z.Layout.Apex)
 			for _, entry := range entries {
 				own.merge(chainSummary{count: 1, last: entry})
 				if err := writer.Add(ctx, entry.Key, entry.Body); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -106,7 +107,7 @@ func (c *chainChecker) collectLinks(ctx context.Context) (isAllOptOut bool, _ er
 	chain := c.Layout.Chain
 	err := c.mapStripes(ctx, c.links, func() stripeMapper {
 		return func(stripe *zone.Stripe, emit func(key, value []byte)) {
-			for _, entry := range chain.AppendEntries(nil, stripe.Records, c.Layout.Apex) {
+			for _, entry := range zone.AppendChainEntries(nil, chain, stripe.Records, c.Layout.Apex) {
 				link, _ := chain.GetLink(entry)
 				if emit(entry.Key, chain.AppendLink(nil, link)); !link.IsOptOut {
 					lacksOptOut.Store(true)
@@ -156,7 +157,7 @@ func encodeRule(rule chainRule, name []byte, types []uint16) []byte {
 
 type keyedLink struct {
 	key []byte
-	zone.Link
+	nsec.Link
 }
 
 // readLinks returns the chain records of a bucket in ascending order of key.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -51,7 +52,7 @@ func (z *Zone) ShareValues(ctx context.Context, workerCount int, work func(value
 	return z.stripes.visitEntries(ctx, min(workerCount, int(z.StripeCount/valuesPerWorker)+1), func(values Values) error {
 		return work(func(yield func(name, value []byte) bool) {
 			for name, value := range values {
-				if !zone.IsPage(value) && !yield(name, value) {
+				if !nsec.IsPage(value) && !yield(name, value) {
 					return
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/stripedns/stripedns/internal/dns/mirror"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/transaction"
@@ -20,7 +21,7 @@ func (c *Cluster) ScanValues(ctx context.Context, shard kv.ShardID, pin kv.PinID
 			if transaction.IsIntent(item.Value) {
 				item.Value, err = transaction.GetOldValue(item.Value)
 			}
-			if err == nil && (zone.IsStripe(item.Value) || zone.IsPage(item.Value) || mirror.IsMirror(item.Value)) {
+			if err == nil && (zone.IsStripe(item.Value) || nsec.IsPage(item.Value) || mirror.IsMirror(item.Value)) {
 				err = visit(item)
 			}
 			if err != nil {

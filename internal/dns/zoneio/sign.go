@@ -12,6 +12,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -26,7 +27,7 @@ const followAttempts = 3
 // Signing says how an import replaces the DNSSEC records of its input. The zero value removes them.
 type Signing struct {
 	Keys   *catalog.Signing
-	Chain  *zone.Chain
+	Chain  *nsec.Chain
 	Origin catalog.KeyOrigin
 }
 

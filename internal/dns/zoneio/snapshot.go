@@ -17,6 +17,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/transaction"
@@ -306,9 +307,9 @@ func (s *snapshot) scanShard(
 			case s.ignoresLocks():
 				item.Value, err = transaction.GetOldValue(item.Value)
 			}
-			if zone.HoldsRecords(item.Value) || s.includesCopies && (zone.IsPage(item.Value) || mirror.IsMirror(item.Value)) {
+			if zone.HoldsRecords(item.Value) || s.includesCopies && (nsec.IsPage(item.Value) || mirror.IsMirror(item.Value)) {
 				stripes = append(stripes, item)
-			} else if !s.ignoresLocks() && !zone.IsPage(item.Value) && !mirror.IsMirror(item.Value) {
+			} else if !s.ignoresLocks() && !nsec.IsPage(item.Value) && !mirror.IsMirror(item.Value) {
 				err = intents.add(item)
 			}
 			if err != nil {

@@ -6,14 +6,14 @@ import (
 	"fmt"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
-	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
 // SavedKeys is what a backup holds of a zone that the cluster signs. Its JSON form is part of the backup format.
 type SavedKeys struct {
 	Signing catalog.Signing    `json:"signing"`
-	Chain   zone.Chain         `json:"chain"`
+	Chain   nsec.Chain         `json:"chain"`
 	Sealed  []signer.SealedKey `json:"sealed_keys"`
 }
 

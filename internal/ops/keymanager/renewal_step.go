@@ -16,6 +16,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -204,7 +205,7 @@ func (s *step) listNamesAndKeys(items []kv.Item) (names [][]byte, keys []kv.Key)
 		}
 		records, _ := s.served.Layout.ListValueRecords(new(zone.Decoder), item.Value) // scanValues has decoded it.
 		for _, name := range s.keys.NewScan().AddRecords(records) {
-			if s.served.Layout.IsCopiedEntry(item.Value, name) {
+			if nsec.IsCopiedEntry(item.Value, name, s.served.Layout.Apex) {
 				keys = append(keys, item.Key)
 			} else {
 				names = append(names, name)

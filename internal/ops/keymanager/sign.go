@@ -10,6 +10,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -111,7 +112,7 @@ func (m *Manager) Rebuild(
 	return m.Zones.Rebuild(ctx, []byte(name), options)
 }
 
-func (m *Manager) checkColocation(choice catalog.Colocation, chain *zone.Chain) error {
+func (m *Manager) checkColocation(choice catalog.Colocation, chain *nsec.Chain) error {
 	switch state := m.Zones.Catalog.GetState(); {
 	case choice != catalog.ColocationAutomatic && state.GetFormat() < kv.Format4:
 		return fmt.Errorf("--colocate: %w", kv.ErrUpgradeRequired)

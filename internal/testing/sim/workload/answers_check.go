@@ -9,6 +9,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
+	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/testing/sim/history"
 )
@@ -93,7 +94,7 @@ func deniesName(record dns.RR, name string) bool {
 	switch record := record.(type) {
 	case *dns.NSEC:
 		return !dns.IsSubDomain(record.Hdr.Name, name) &&
-			zone.IsBetween(getCanonicalKey(record.Hdr.Name), getCanonicalKey(name), getCanonicalKey(record.NextDomain))
+			nsec.IsBetween(getCanonicalKey(record.Hdr.Name), getCanonicalKey(name), getCanonicalKey(record.NextDomain))
 	case *dns.NSEC3:
 		return record.Flags == 0 && record.Cover(name) && !record.Match(name)
 	default:

@@ -1,4 +1,4 @@
-package zone
+package nsec
 
 import (
 	"bytes"

@@ -1,33 +1,27 @@
-package zone
+package nsec
 
 import (
 	"bytes"
-	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 )
 
-// ErrChainChanged means that a change signs a zone, removes its signatures or gives it other NSEC3
-// parameters, or that the changed records do not link up with the indexed ones. Its pages must then be built again by an import.
-var ErrChainChanged = errors.New("the change replaces the zone's NSEC3 or NSEC chain")
+// PageChange is a change of the page that has Name. An absent value is empty.
+type PageChange struct{ Name, Old, New []byte }
 
-// ValueChange is a change of the stripe or page that has Name. An absent value is empty.
-type ValueChange struct{ Name, Old, New []byte }
-
-// PageEditor changes the pages of one zone in memory. Its results are valid only if its ValueSet stays complete.
+// PageEditor changes the pages of one zone in memory. Its results are valid only if every page that it has asked for was read.
 type PageEditor struct {
-	chain  *Chain
-	apex   []byte
-	values *ValueSet
-	pages  map[string]*page
-	err    error
+	chain   *Chain
+	apex    []byte
+	getPage func(name []byte) (value []byte, isRead bool)
+	pages   map[string]*page
+	err     error
 }
 
-// NewPageEditor returns an editor for a signed zone.
-func NewPageEditor(layout *Layout, values *ValueSet) *PageEditor {
-	return &PageEditor{chain: layout.Chain, apex: layout.Apex, values: values, pages: map[string]*page{}}
+// NewPageEditor returns an editor that asks getPage for the pages.
+func NewPageEditor(chain *Chain, apex []byte, getPage func(name []byte) (value []byte, isRead bool)) *PageEditor {
+	return &PageEditor{chain: chain, apex: apex, getPage: getPage, pages: map[string]*page{}}
 }
 
 // loadPage returns nil if the page is unread or malformed.
@@ -35,14 +29,14 @@ func (e *PageEditor) loadPage(name, lower []byte) *page {
 	if loaded := e.pages[string(name)]; loaded != nil {
 		return loaded
 	}
-	value, isRead := e.values.Get(name)
+	value, isRead := e.getPage(name)
 	if !isRead {
 		return nil
 	}
 	loaded, isValid := decodePage(value)
 	loaded.isRoot, loaded.lower = name[0] != childPageMark, lower
 	if !isValid || loaded.height > 0 && len(loaded.entries) == 0 {
-		e.err = fmt.Errorf("page %x of zone %s: %w", name, FormatName(e.apex), ErrCorruptStripe)
+		e.err = fmt.Errorf("page %x of zone %s: %w", name, formatName(e.apex), ErrCorruptValue)
 		return nil
 	}
 	e.pages[string(name)] = loaded
@@ -95,16 +89,16 @@ func (e *PageEditor) FindEntry(key []byte) (ChainEntry, bool) {
 	return leaf.entries[leaf.findAtOrBefore(key)], true
 }
 
-// RequestRoots has the ValueSet read the roots from the key start to the key end, before the round in which visitLeaves would ask for them.
+// RequestRoots asks for the roots from the key start to the key end, before the round in which visitLeaves would ask for them.
 func (e *PageEditor) RequestRoots(start, end []byte) {
 	for index, last := e.chain.getRootIndex(start), e.chain.getRootIndex(end); ; index = (index + 1) % e.chain.RootCount {
-		if e.values.Get(e.chain.AppendRootName(nil, e.chain.getRootBound(index))); index == last {
+		if e.getPage(e.chain.AppendRootName(nil, e.chain.getRootBound(index))); index == last {
 			return
 		}
 	}
 }
 
-// requestDescendants has the ValueSet read the pages below parent, which may be nil, that overlap the keys from start to before end.
+// requestDescendants asks for the pages below parent, which may be nil, that overlap the keys from start to before end.
 // That takes one round for each level. Each leaf names its successor, but following those takes one round for each leaf.
 func (e *PageEditor) requestDescendants(parent *page, start, end []byte) {
 	if parent == nil || parent.height == 0 {
@@ -144,38 +138,25 @@ func (e *PageEditor) visitLeaves(entry ChainEntry, visit func(*page)) {
 	}
 }
 
-// EntryChange replaces entries that leaves own. Every leaf that holds one of them becomes a condition, even if nothing changes.
+// EntryChange replaces entries. Every leaf that holds one of them becomes a condition, even if nothing changes.
 type EntryChange struct{ Removed, Added []ChainEntry }
 
-// applyChanges updates the pages for changes of stripes and of owned entries.
-func (e *PageEditor) applyChanges(stripes []ValueChange, owned EntryChange) error {
-	removed, added := slices.Clip(owned.Removed), slices.Clip(owned.Added)
-	for _, change := range stripes {
-		oldRecords, oldErr := ListRecords(change.Old, e.apex)
-		newRecords, newErr := ListRecords(change.New, e.apex)
-		if err := errors.Join(oldErr, newErr); err != nil {
-			return err
-		}
-		before, after := e.chain.AppendEntries(nil, oldRecords, e.apex), e.chain.AppendEntries(nil, newRecords, e.apex)
-		if !slices.EqualFunc(before, after, ChainEntry.isEqual) {
-			removed, added = append(removed, before...), append(added, after...)
-		}
-	}
-	for _, entry := range removed {
+// ApplyChanges updates the pages.
+func (e *PageEditor) ApplyChanges(change EntryChange) {
+	for _, entry := range change.Removed {
 		e.visitLeaves(entry, func(leaf *page) {
 			if index, isFound := leaf.searchKey(entry.Key); isFound {
 				leaf.entries = slices.Delete(leaf.entries, index, index+1)
 			}
 		})
 	}
-	for _, entry := range added {
+	for _, entry := range change.Added {
 		e.visitLeaves(entry, func(leaf *page) { leaf.putEntry(entry) })
 	}
-	return nil
 }
 
-// hasBrokenLeaf reports whether the entries of an edited leaf do not cover its range exactly.
-func (e *PageEditor) hasBrokenLeaf() bool {
+// HasBrokenLeaf reports whether the entries of an edited leaf do not cover its range exactly.
+func (e *PageEditor) HasBrokenLeaf() bool {
 	for _, current := range e.pages {
 		if current.isEdited && current.height == 0 && !e.isLinked(current) {
 			return true
@@ -209,47 +190,8 @@ func (e *PageEditor) isLinked(leaf *page) bool {
 	return bytes.Compare(next, reached) <= 0 || !isBelowBound(next, leaf.upper)
 }
 
-// IndexChanges returns the changes of pages that go with another signer's changes of stripes; none for an unsigned zone.
-// All must be written in one transaction, on the condition of their old values. The error may be ErrChainChanged.
-func IndexChanges(layout *Layout, stripes []ValueChange, read ReadFunc) ([]ValueChange, error) {
-	// The signer may have broken its chain. A change of a split point can also move the NSEC records of unchanged stripes
-	// out of the chain, or back into it (Chain.SkipsDescendants).
-	return NewValueSet(read).indexChanges(layout, stripes, EntryChange{}, true)
-}
-
-// IndexChanges is the function of that name for the cluster's own signer, which may have read some of the pages.
-func (s *ValueSet) IndexChanges(layout *Layout, stripes []ValueChange, owned EntryChange) ([]ValueChange, error) {
-	return s.indexChanges(layout, stripes, owned, false)
-}
-
-func (s *ValueSet) indexChanges(layout *Layout, stripes []ValueChange, owned EntryChange, checksLinks bool) (pages []ValueChange, err error) {
-	if index := slices.IndexFunc(stripes, func(change ValueChange) bool { return bytes.Equal(change.Name, layout.Apex) }); index >= 0 {
-		records, err := ListRecords(stripes[index].New, layout.Apex)
-		if err != nil {
-			return nil, err
-		}
-		// As in a full transfer, a secondary zone whose signed apex announces no chain counts as unsigned.
-		if announced, _ := FindChain(records, layout.Apex); !layout.Chain.HasEqualParameters(announced) {
-			return nil, ErrChainChanged
-		}
-	}
-	if layout.Chain == nil {
-		return nil, nil
-	}
-	err = s.RunUntilComplete(func() (err error) {
-		editor := NewPageEditor(layout, s)
-		if err = editor.applyChanges(stripes, owned); err == nil && checksLinks && editor.hasBrokenLeaf() {
-			err = cmp.Or(editor.err, ErrChainChanged)
-		} else if err == nil {
-			pages, err = editor.Finish()
-		}
-		return err
-	})
-	return pages, err
-}
-
 // Finish splits oversized pages, and returns the changed ones.
-func (e *PageEditor) Finish() ([]ValueChange, error) {
+func (e *PageEditor) Finish() ([]PageChange, error) {
 	for height, hasHigher := uint8(0), true; hasHigher; height++ {
 		hasHigher = false
 		for _, name := range slices.Sorted(maps.Keys(e.pages)) {
@@ -260,10 +202,10 @@ func (e *PageEditor) Finish() ([]ValueChange, error) {
 			}
 		}
 	}
-	var changes []ValueChange
+	var changes []PageChange
 	for _, name := range slices.Sorted(maps.Keys(e.pages)) {
 		if current := e.pages[name]; current.isEdited {
-			changes = append(changes, ValueChange{Name: []byte(name), Old: current.stored, New: current.appendValue(nil, e.chain)})
+			changes = append(changes, PageChange{Name: []byte(name), Old: current.stored, New: current.appendValue(nil, e.chain)})
 		}
 	}
 	return changes, e.err

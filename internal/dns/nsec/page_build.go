@@ -1,4 +1,4 @@
-package zone
+package nsec
 
 import (
 	"bytes"
@@ -40,7 +40,7 @@ func NewPageBuilder(chain *Chain, apex []byte, entryCount int, last ChainEntry, 
 // Add takes the entries in ascending order of key. They must stay unchanged until Finish.
 func (b *PageBuilder) Add(entry ChainEntry) error {
 	if next := b.chain.GetNextKey(b.previous, b.apex); !bytes.Equal(next, entry.Key) {
-		formatOwner := func(key []byte) string { return FormatName(b.chain.AppendOwner(nil, key, b.apex)) }
+		formatOwner := func(key []byte) []byte { return formatName(b.chain.AppendOwner(nil, key, b.apex)) }
 		return fmt.Errorf("the %s chain is broken: the record at %s names %s as the next, but the next is at %s",
 			dns.Type(b.chain.GetType()), formatOwner(b.previous.Key), formatOwner(next), formatOwner(entry.Key))
 	}
@@ -48,7 +48,7 @@ func (b *PageBuilder) Add(entry ChainEntry) error {
 		b.finishRoot()
 		b.startRoot()
 	}
-	if b.leafSize > 0 && b.leafSize+entry.getSize() > maxPageSize {
+	if b.leafSize > 0 && b.leafSize+entry.getSize() > MaxPageSize {
 		b.finishLeaf(entry.Key)
 		b.leaf, b.leafSize = page{lower: entry.Key}, 0
 	} else if bytes.Equal(entry.Key, b.leaf.lower) {

@@ -1,4 +1,4 @@
-package zone
+package nsec
 
 import (
 	"bytes"
@@ -38,8 +38,8 @@ const (
 	// attacker can name. See journal/owning-leaves.md.
 	rootsPerBlock = 8
 
-	// maxPageSize keeps a fragment of a page within one datagram.
-	maxPageSize = 3 << 10
+	// MaxPageSize keeps a fragment of a page within one datagram.
+	MaxPageSize = 3 << 10
 	// entriesPerRoot trades the size of a read against the copies of predecessors, one for each leaf.
 	// See journal/cell-lookup-cost.md.
 	entriesPerRoot = 2
@@ -223,7 +223,7 @@ func (p *page) getSize() (size int) {
 
 // split divides an oversized page into non-root pages of about half the limit. It returns nil if the page can stay whole.
 func (p *page) split() (parts []*page) {
-	if p.getSize() <= maxPageSize {
+	if p.getSize() <= MaxPageSize {
 		return nil
 	}
 	part, size := &page{isOwner: p.isOwner, height: p.height, lower: p.lower}, 0
@@ -234,7 +234,7 @@ func (p *page) split() (parts []*page) {
 			parts[0].putEntry(entry) // It is the predecessor of the lower bound.
 			continue
 		// Two entries in each part make every level smaller than the one below it.
-		case size > maxPageSize/2 && len(part.entries) >= 2:
+		case size > MaxPageSize/2 && len(part.entries) >= 2:
 			part.upper, part, size = entry.Key, &page{isOwner: p.isOwner, height: p.height, lower: entry.Key}, 0
 			parts = append(parts, part)
 		}

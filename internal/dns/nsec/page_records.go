@@ -1,9 +1,12 @@
-package zone
+package nsec
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/stripedns/stripedns/internal/dns/rdata"
 )
 
 // decodePage returns a page without its name. Only an owning leaf has its lower bound.
@@ -17,34 +20,32 @@ func decodePage(value []byte) (decoded *page, isValid bool) {
 	return decoded, isValid && !view.entries.IsInvalid()
 }
 
-func newCorruptPageError(value, apex []byte) error {
-	return fmt.Errorf("decode a page of %d bytes in zone %s: %w", len(value), FormatName(apex), ErrCorruptStripe)
+// ErrCorruptValue means that a stored page or stripe is malformed.
+var ErrCorruptValue = errors.New("malformed stripe")
+
+func formatName(name []byte) []byte { return rdata.AppendNameText(nil, name) }
+
+// NewCorruptPageError returns an ErrCorruptValue for the page value.
+func NewCorruptPageError(value, apex []byte) error {
+	return fmt.Errorf("decode a page of %d bytes in zone %s: %w", len(value), formatName(apex), ErrCorruptValue)
 }
 
-// listPageRecords returns the chain records and signatures of a page, which may refer to value. Those of one name
-// are adjacent, and sorted by CompareRecords.
-func (l *Layout) listPageRecords(value []byte) (records []Record, err error) {
+// ListEntries returns the entries of a page, which may refer to value.
+func ListEntries(value []byte) (entries []ChainEntry, isValid bool) {
 	decoded, isValid := decodePage(value)
-	for index := 0; index < len(decoded.entries) && isValid; index++ {
-		entry := decoded.entries[index]
-		records, isValid = l.Chain.appendEntryRecords(records, l.Chain.AppendOwner(nil, entry.Key, l.Apex), entry.Body)
-	}
-	if !isValid {
-		return nil, newCorruptPageError(value, l.Apex)
-	}
-	return records, nil
+	return decoded.entries, isValid
 }
 
-// replacePageRecords returns the page with records, which are the result of listPageRecords with other signatures.
-func (l *Layout) replacePageRecords(value []byte, records []Record) ([]byte, error) {
+// ReplaceEntries returns the page value with entries in place of those that have their keys.
+func (c *Chain) ReplaceEntries(value []byte, entries []ChainEntry, apex []byte) ([]byte, error) {
 	decoded, isValid := decodePage(value)
 	if !isValid {
-		return nil, newCorruptPageError(value, l.Apex)
+		return nil, NewCorruptPageError(value, apex)
 	}
-	for _, entry := range l.Chain.AppendEntries(nil, records, l.Apex) {
+	for _, entry := range entries {
 		decoded.putEntry(entry)
 	}
-	return decoded.appendValue(nil, l.Chain), nil
+	return decoded.appendValue(nil, c), nil
 }
 
 // hasKeyInRange reports whether one of the sorted keys is at least start and below end. An empty end is infinite.
@@ -54,10 +55,10 @@ func hasKeyInRange(keys [][]byte, start, end []byte) bool {
 }
 
 // HasProofOfAny reports whether value is a leaf with a record that matches or covers one of the sorted chainKeys.
-func (l *Layout) HasProofOfAny(value []byte, chainKeys [][]byte) bool {
+func (c *Chain) HasProofOfAny(value []byte, chainKeys [][]byte, apex []byte) bool {
 	decoded, isValid := decodePage(value)
 	return isValid && decoded.height == 0 && slices.ContainsFunc(decoded.entries, func(entry ChainEntry) bool {
-		next := l.Chain.GetNextKey(entry, l.Apex)
+		next := c.GetNextKey(entry, apex)
 		if bytes.Compare(entry.Key, next) < 0 {
 			return hasKeyInRange(chainKeys, entry.Key, next)
 		}

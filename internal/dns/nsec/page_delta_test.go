@@ -1,4 +1,4 @@
-package zone
+package nsec
 
 import (
 	"bytes"
@@ -76,12 +76,12 @@ func FuzzPage(f *testing.F) {
 	f.Add(owning.appendValue(nil, chain), []byte{2})
 	f.Fuzz(func(t *testing.T, value, key []byte) {
 		_, _, _ = SearchPage(value, key, nil, new([]byte))
-		if records, err := ListRecords(value, rootName); err == nil && IsOwningLeaf(value) {
+		if entries, isValid := ListOwnedEntries(value); isValid && IsOwningLeaf(value) {
 			removed, added := OmitCommonEntries(nil, value)
-			journaled, err := ListRecords(added, rootName)
-			require.NoError(t, err)
+			journaled, isValid := ListOwnedEntries(added)
+			require.True(t, isValid)
 			require.Empty(t, removed)
-			require.ElementsMatch(t, records, journaled)
+			require.ElementsMatch(t, entries, journaled)
 		}
 		if decoded, isValid := decodePage(value); isValid {
 			again, isValid := decodePage(decoded.appendValue(nil, chain))
