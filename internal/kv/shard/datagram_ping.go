@@ -37,8 +37,8 @@ func (h *Host) ReceiveDatagram(from kv.ServerID, response *Response) {
 	roundTrip := h.now - time.Duration(binary.BigEndian.Uint64(response.ID[:]))
 	h.failures.RecordDatagramPong(from, roundTrip, h.now)
 	for _, round := range h.evacuator.rounds {
-		if h.now < round.expiresAt && slices.Contains(round.awaited, from) {
-			h.send(from, message{OfferRequest: round.request})
+		if h.now < round.ExpiresAt && slices.Contains(round.Awaited, from) {
+			h.send(from, message{OfferRequest: round.Request})
 		}
 	}
 }

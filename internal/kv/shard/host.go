@@ -99,7 +99,7 @@ func (h *Host) handleMessage(from kv.ServerID, sender diskPosition, m *message) 
 	case m.OfferSearch != nil:
 		h.handleOfferSearch(from, m.OfferSearch)
 	case m.FoundOffer != nil:
-		h.handleFoundOffer(from, *m.FoundOffer)
+		h.evacuator.rounds.SetFinder(*m.FoundOffer, from)
 	case m.Invitation != nil:
 		h.handleInvitation(from, m.Shard, m.Invitation)
 	case r != nil:

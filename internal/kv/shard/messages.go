@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/evacuation"
 	"github.com/stripedns/stripedns/internal/kv/leadership"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 )
@@ -93,12 +94,12 @@ type message struct {
 	Suspects   []kv.ServerID `cbor:"51,keyasint,omitzero"`
 	IsStopping bool          `cbor:"52,keyasint,omitzero"`
 	// OfferRequest, Offer and Invitation find the server that replaces a failed one.
-	OfferRequest *offerRequest `cbor:"53,keyasint,omitzero"`
-	Offer        *offer        `cbor:"54,keyasint,omitzero"`
-	Invitation   *invitation   `cbor:"55,keyasint,omitzero"`
+	OfferRequest *evacuation.OfferRequest `cbor:"53,keyasint,omitzero"`
+	Offer        *evacuation.Offer        `cbor:"54,keyasint,omitzero"`
+	Invitation   *invitation              `cbor:"55,keyasint,omitzero"`
 	// OfferSearch asks a voter to request offers in place of its leader, and FoundOffer says that it has got one.
-	OfferSearch *offerRequest `cbor:"80,keyasint,omitzero"`
-	FoundOffer  *vacancy      `cbor:"81,keyasint,omitzero"`
+	OfferSearch *evacuation.OfferRequest `cbor:"80,keyasint,omitzero"`
+	FoundOffer  *evacuation.Vacancy      `cbor:"81,keyasint,omitzero"`
 	// ArbiterQuery is returned as ArbiterReply.
 	ArbiterQuery *arbiterQuery `cbor:"70,keyasint,omitzero"`
 	ArbiterReply *arbiterQuery `cbor:"71,keyasint,omitzero"`

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellfeed"
+	"github.com/stripedns/stripedns/internal/kv/evacuation"
 	"github.com/stripedns/stripedns/internal/kv/failuredetector"
 	"github.com/stripedns/stripedns/internal/kv/leadership"
 )
@@ -81,7 +82,7 @@ func Open(options Options) (*Host, error) {
 	h.demotion = leadership.NewDemotion(h.tuning.getSlowTick())
 	h.pageLink = pageLink{tuning: h.tuning, unanswered: map[kv.ServerID]unansweredRequests{}}
 	h.cellSender = cellfeed.NewSender(&h.tuning.Cells, options.Send)
-	h.evacuator.rounds = map[vacancy]offerRound{}
+	h.evacuator.rounds = evacuation.Rounds{}
 	h.scanner = scanner{host: h, nextScrubAt: h.now + h.tuning.ScrubPause}
 	if h.fail(h.load()) || h.fail(h.checkMarker()) {
 		h.Close()
