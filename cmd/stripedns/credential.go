@@ -11,26 +11,27 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 )
 
 // credentialCommands builds the subcommands that `key` and `token` share.
 type credentialCommands struct {
-	kind catalog.CredentialKind
+	kind access.Kind
 	// name is that of the parent command.
 	name string
 }
 
 func newKeyCommand() *cobra.Command {
-	commands := credentialCommands{catalog.TSIGKey, "key"}
+	commands := credentialCommands{access.TSIGKey, "key"}
 	parent := commands.newParent("Manage the TSIG keys that sign updates and zone transfers")
 	parent.AddCommand(newKeyImportCommand())
 	return parent
 }
 
 func newTokenCommand() *cobra.Command {
-	return credentialCommands{catalog.APIToken, "token"}.newParent("Manage the tokens of the HTTP API")
+	return credentialCommands{access.APIToken, "token"}.newParent("Manage the tokens of the HTTP API")
 }
 
 func (c credentialCommands) newParent(description string) *cobra.Command {
@@ -77,8 +78,8 @@ func (c credentialCommands) newCreate() *cobra.Command {
 	scopeFlags := addScopeFlags(command)
 	addJSONFlag(command, &isJSON)
 	// A token may name a zone that it is going to create. A key cannot create zones.
-	allowsUnknownZone := c.kind == catalog.APIToken
-	if c.kind == catalog.APIToken {
+	allowsUnknownZone := c.kind == access.APIToken
+	if c.kind == access.APIToken {
 		command.Flags().BoolVar(&scopeFlags.IsMonitoring, "monitoring", false, "allow only the metrics, the status and the dashboard")
 		command.Flags().BoolVar(&scopeFlags.IsOperator, "operator", false, "allow only what --monitoring does, and the operations on the fleet")
 		for _, limit := range []string{"zone", "subtree", "type", "apex"} {
@@ -135,7 +136,7 @@ func (c credentialCommands) newRotate() *cobra.Command {
 	}
 	addJSONFlag(command, &isJSON)
 	var allowsGateways *bool
-	if c.kind == catalog.TSIGKey {
+	if c.kind == access.TSIGKey {
 		addGatewaysFlag(command, &allowsGateways)
 	}
 	confirm := addConfirmation(command)

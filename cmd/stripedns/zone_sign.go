@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/ops/admin"
@@ -37,7 +38,7 @@ func warnOfShortValidity(ctx context.Context, manager *keymanager.Manager, name 
 }
 
 // addPolicyFlags returns a function that applies the flags that were given to a policy.
-func addPolicyFlags(flags *pflag.FlagSet) func(*catalog.SigningPolicy) error {
+func addPolicyFlags(flags *pflag.FlagSet) func(*zonekeys.SigningPolicy) error {
 	defaultPolicy := keymanager.GetDefaultPolicy()
 	addFlag := func(name string, seconds int64, usage string) func(*int64) {
 		value := flags.Duration(name, time.Duration(seconds)*time.Second, usage)
@@ -53,8 +54,8 @@ func addPolicyFlags(flags *pflag.FlagSet) func(*catalog.SigningPolicy) error {
 	setDelay := addFlag("propagation-delay", defaultPolicy.PropagationSeconds,
 		"`DURATION` within which every secondary has a change; from 1h on, it is at least the SOA's REFRESH plus RETRY")
 	cds := flags.String("cds", defaultPolicy.CDS.String(), "`MODE` of the CDS and CDNSKEY records: rollover, always or delete")
-	return func(policy *catalog.SigningPolicy) error {
-		cdsMode, err := catalog.ParseCDSMode(*cds)
+	return func(policy *zonekeys.SigningPolicy) error {
+		cdsMode, err := zonekeys.ParseCDSMode(*cds)
 		if err != nil {
 			return err
 		}
@@ -98,11 +99,11 @@ func addForceFlag(command *cobra.Command) {
 }
 
 // addColocateFlag leaves *choice unchanged unless the flag is given.
-func addColocateFlag(flags *pflag.FlagSet, choice *catalog.Colocation, defaultText string) {
+func addColocateFlag(flags *pflag.FlagSet, choice *zonekeys.Colocation, defaultText string) {
 	flags.BoolFunc("colocate", "store each name in the shard of its NSEC3 proof, or with =false do not (default: "+defaultText+")", func(text string) error {
 		isColocated, err := strconv.ParseBool(text)
-		if *choice = catalog.ColocationNever; isColocated {
-			*choice = catalog.ColocationAlways
+		if *choice = zonekeys.ColocationNever; isColocated {
+			*choice = zonekeys.ColocationAlways
 		}
 		return err
 	})
@@ -203,7 +204,7 @@ while the command runs, except that updates wait briefly at its end.`,
 	}
 	var denial dnssec.Denial
 	command.Flags().Var(&denial, "denial", "change the chain to nsec3, nsec3-opt-out or nsec")
-	var colocation catalog.Colocation
+	var colocation zonekeys.Colocation
 	addColocateFlag(command.Flags(), &colocation, "the earlier choice")
 	return withZone(command, noTimeout, func(ctx context.Context, manager *keymanager.Manager, name catalog.Name, _ []string) error {
 		summary, err := manager.Rebuild(ctx, name, denial, colocation, printProgress)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/secondary"
 	"github.com/stripedns/stripedns/internal/dns/xfrclient"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -96,7 +97,7 @@ replaces the previous one, and each secondary is notified at once.`,
 		list := catalog.NotifyList{Addresses: addresses}
 		if *keyName != "" {
 			name, err := catalog.ParseName(*keyName)
-			if list.KeyName = name.String(); err != nil || session.Catalog.GetState().FindCredential(catalog.TSIGKey, list.KeyName) == nil {
+			if list.KeyName = name.String(); err != nil || session.Catalog.GetState().FindCredential(access.TSIGKey, list.KeyName) == nil {
 				return fmt.Errorf("TSIG key %s %w", *keyName, catalog.ErrNotFound)
 			}
 		}

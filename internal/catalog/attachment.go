@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -51,11 +52,11 @@ func (p *publisher) BuildAttachment(ctx context.Context, versions VersionRange) 
 }
 
 func (p *publisher) signAttachment(commands *commandRange) (_ []byte, err error) {
-	signed := signedAttachment{Commands: encodeTagged(commandsFormat, commands)}
+	signed := signedAttachment{Commands: schema.EncodeTagged(commandsFormat, commands)}
 	if signed.Proof, err = p.options.Attachments.Sign(signed.Commands); err != nil {
 		return nil, err
 	}
-	return encodeTagged(signedAttachmentFormat, &signed), nil
+	return schema.EncodeTagged(signedAttachmentFormat, &signed), nil
 }
 
 // getAttachment returns the Data of the publication of state. Without one, the servers read the log.
@@ -65,7 +66,7 @@ func (p *publisher) getAttachment(ctx context.Context, state *State) (attachment
 	case state.Datagram.IsRotating():
 		// The commands hold the new secret, and a datagram is sealed with the old one.
 	case p.options.Attachments == nil:
-		attachment = encodeTagged(commandsFormat, state.listCommandsSince(since))
+		attachment = schema.EncodeTagged(commandsFormat, state.listCommandsSince(since))
 	case len(state.listCommandsSince(since).Commands) == 0:
 	case p.options.IsGateway:
 		attachment, _ = p.options.Attachments.FetchAttachment(ctx, VersionRange{Since: since, Last: state.Version})

@@ -4,31 +4,23 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 )
-
-// Author identifies one secret of a credential. The zero value is an administrator or the controller.
-type Author struct {
-	Key     credentialKey
-	Version kv.CatalogVersion
-}
 
 type authorKey struct{}
 
 // WithAuthor makes every command that is submitted under the returned context conditional on
 // credential. The log decides the condition, so a front end that is paused between its own check and
 // the command cannot act for a credential that was revoked meanwhile. Such a command fails with ErrRevoked.
-func WithAuthor(ctx context.Context, credential *Credential) context.Context {
-	return context.WithValue(ctx, authorKey{}, credential.getAuthor())
+func WithAuthor(ctx context.Context, credential *access.Credential) context.Context {
+	return context.WithValue(ctx, authorKey{}, credential.GetAuthor())
 }
 
 func withoutAuthor(ctx context.Context) context.Context {
-	return context.WithValue(ctx, authorKey{}, Author{})
+	return context.WithValue(ctx, authorKey{}, access.Author{})
 }
 
-func (c *Credential) getAuthor() Author { return Author{Key: c.getKey(), Version: c.Version} }
-
-func (s *State) checkAuthor(author Author) error {
+func (s *State) checkAuthor(author access.Author) error {
 	if current := s.credentials.get(author.Key); current == nil || current.Version != author.Version {
 		return ErrRevoked
 	}
@@ -37,8 +29,8 @@ func (s *State) checkAuthor(author Author) error {
 
 // bindAuthor returns the command to append for entry under ctx.
 func (s *State) bindAuthor(ctx context.Context, entry command) (command, error) {
-	author, _ := ctx.Value(authorKey{}).(Author)
-	if author == (Author{}) {
+	author, _ := ctx.Value(authorKey{}).(access.Author)
+	if author == (access.Author{}) {
 		return entry, nil
 	}
 	if err := s.checkAuthor(author); err != nil {
@@ -50,7 +42,7 @@ func (s *State) bindAuthor(ctx context.Context, entry command) (command, error) 
 
 // authoredCommand applies Command only while the credential of Author is current.
 type authoredCommand struct {
-	Author  Author
+	Author  access.Author
 	Command []byte
 }
 
@@ -73,7 +65,7 @@ func (c *authoredCommand) apply(state *State) error {
 }
 
 // abortChangesOf aborts the pending changes that author proposed.
-func (s *State) abortChangesOf(author Author) error {
+func (s *State) abortChangesOf(author access.Author) error {
 	for _, change := range s.changes.listValuesWhere(func(change *PendingChange) bool { return change.Author == author }) {
 		if err := (&abortChange{Name: change.Name, Version: change.Version}).apply(s); err != nil {
 			return err

@@ -8,13 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
 
 // createAuthor stores a token, and returns a context that acts on its behalf.
 func (f *fixture) createAuthor(p process, name string) context.Context {
-	credential, token := catalog.NewAPIToken(name, catalog.Scope{})
+	credential, token := access.NewAPIToken(name, access.Scope{})
 	require.NoError(f, p.CreateCredential(f.Context(), credential))
 	return catalog.WithAuthor(f.Context(), p.GetState().FindAPIToken(token))
 }
@@ -32,7 +33,7 @@ func TestRevokedAuthorCannotDeleteAZone(t *testing.T) {
 			// The writes that follow the commit only publish it.
 			if writeCount++; writeCount == pauseIndex+1 && f.readState().FindZone(name) != nil {
 				isPaused = true
-				require.NoError(t, administrator.RevokeCredential(t.Context(), catalog.APIToken, "registrar"))
+				require.NoError(t, administrator.RevokeCredential(t.Context(), access.APIToken, "registrar"))
 				require.Empty(t, f.readState().ListPendingChanges(), "another process could commit the change")
 			}
 			return kvtest.NoFault
@@ -47,8 +48,8 @@ func TestUnpublishedRotationIsCompletedLater(t *testing.T) {
 	f := newFixture(t)
 	command, controller := f.startProcess(), f.startProcess()
 	crashAtPublication(command)
-	require.NoError(t, command.CreateCredential(t.Context(), catalog.NewTSIGKey("registrar.", catalog.Scope{})))
-	require.ErrorIs(t, command.ReplaceCredential(t.Context(), catalog.NewTSIGKey("registrar.", catalog.Scope{})), catalog.ErrUnpublished)
+	require.NoError(t, command.CreateCredential(t.Context(), access.NewTSIGKey("registrar.", access.Scope{})))
+	require.ErrorIs(t, command.ReplaceCredential(t.Context(), access.NewTSIGKey("registrar.", access.Scope{})), catalog.ErrUnpublished)
 	state, err := controller.Refresh(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, controller.PublishRevocations(t.Context()))
@@ -59,7 +60,7 @@ func TestCatalogIsReadOnlyUntilTheConversion(t *testing.T) {
 	f := newFixture(t)
 	f.genesis.Format = 0
 	p := f.startProcess()
-	monitoring, _ := catalog.NewAPIToken("monitoring", catalog.Scope{IsMonitoring: true})
+	monitoring, _ := access.NewAPIToken("monitoring", access.Scope{IsMonitoring: true})
 	require.ErrorIs(t, p.CreateCredential(t.Context(), monitoring), kv.ErrUpgradeRequired)
 	require.ErrorIs(t, f.createZone(p, "example.", false), kv.ErrUpgradeRequired)
 	require.NoError(t, p.RecordAdminCertificate(t.Context(), 1))
@@ -78,13 +79,13 @@ func TestApexAccess(t *testing.T) {
 	f := newFixture(t)
 	apex, child := f.parseName("example."), f.parseName("child.example.")
 	for _, test := range []struct {
-		scope    catalog.Scope
+		scope    access.Scope
 		expected bool
 	}{
-		{catalog.Scope{}, true},
-		{catalog.Scope{Apex: catalog.ApexForbidden}, false},
-		{catalog.Scope{Types: []uint16{dns.TypeNS, dns.TypeDS}}, false},
-		{catalog.Scope{Types: []uint16{dns.TypeNS}, Apex: catalog.ApexAllowed}, true},
+		{access.Scope{}, true},
+		{access.Scope{Apex: access.ApexForbidden}, false},
+		{access.Scope{Types: []uint16{dns.TypeNS, dns.TypeDS}}, false},
+		{access.Scope{Types: []uint16{dns.TypeNS}, Apex: access.ApexAllowed}, true},
 	} {
 		require.Equal(t, test.expected, test.scope.AllowsChange(apex, apex, dns.TypeNS), "%+v", test.scope)
 		require.True(t, test.scope.AllowsChange(apex, child, dns.TypeNS), "%+v", test.scope)

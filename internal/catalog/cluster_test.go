@@ -9,27 +9,28 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
 func TestCredentialLifecycle(t *testing.T) {
 	f := newFixture(t)
 	p := f.startProcess()
-	original, originalToken := catalog.NewAPIToken("owner", catalog.Scope{})
-	rotated, rotatedToken := catalog.NewAPIToken("owner", catalog.Scope{})
+	original, originalToken := access.NewAPIToken("owner", access.Scope{})
+	rotated, rotatedToken := access.NewAPIToken("owner", access.Scope{})
 	f.requireError(p.ReplaceCredential(t.Context(), original), catalog.ErrNotFound)
 	f.requireError(p.CreateCredential(t.Context(), original), nil)
 	f.requireError(p.CreateCredential(t.Context(), rotated), catalog.ErrExists)
-	f.requireError(p.CreateCredential(t.Context(), catalog.NewTSIGKey("Owner", catalog.Scope{})), nil)
+	f.requireError(p.CreateCredential(t.Context(), access.NewTSIGKey("Owner", access.Scope{})), nil)
 	stored := f.readState().FindAPIToken(originalToken)
 	f.requireError(p.ReplaceCredential(t.Context(), rotated), nil)
 	state := f.readState()
 	if state.IsCredentialCurrent(stored) || state.FindAPIToken(originalToken) != nil || state.FindAPIToken(rotatedToken) == nil {
 		t.Fatal("the rotation did not replace the token")
 	}
-	f.requireError(p.RevokeCredential(t.Context(), catalog.APIToken, "owner"), nil)
+	f.requireError(p.RevokeCredential(t.Context(), access.APIToken, "owner"), nil)
 	state = f.readState()
-	if state.FindAPIToken(rotatedToken) != nil || state.FindCredential(catalog.TSIGKey, "OWNER.") == nil || f.getLowestShardVersion() != state.Version {
+	if state.FindAPIToken(rotatedToken) != nil || state.FindCredential(access.TSIGKey, "OWNER.") == nil || f.getLowestShardVersion() != state.Version {
 		t.Fatalf("credentials = %v, expected only the key, in a published version", state.ListCredentials())
 	}
 }
@@ -37,10 +38,10 @@ func TestCredentialLifecycle(t *testing.T) {
 func TestRepeatedRevocationCompletesThePublication(t *testing.T) {
 	f := newFixture(t)
 	crashed := f.startProcess()
-	f.requireError(crashed.CreateCredential(t.Context(), catalog.NewTSIGKey("owner.", catalog.Scope{})), nil)
+	f.requireError(crashed.CreateCredential(t.Context(), access.NewTSIGKey("owner.", access.Scope{})), nil)
 	crashAtPublication(crashed)
-	f.requireError(crashed.RevokeCredential(t.Context(), catalog.TSIGKey, "owner."), kv.ErrUnknownOutcome)
-	f.requireError(f.startProcess().RevokeCredential(t.Context(), catalog.TSIGKey, "owner."), catalog.ErrNotFound)
+	f.requireError(crashed.RevokeCredential(t.Context(), access.TSIGKey, "owner."), kv.ErrUnknownOutcome)
+	f.requireError(f.startProcess().RevokeCredential(t.Context(), access.TSIGKey, "owner."), catalog.ErrNotFound)
 	if actual, expected := f.getLowestShardVersion(), f.readState().Version; actual != expected {
 		t.Errorf("published version = %d, expected %d", actual, expected)
 	}
@@ -48,15 +49,15 @@ func TestRepeatedRevocationCompletesThePublication(t *testing.T) {
 
 func TestInvalidCredentials(t *testing.T) {
 	f := newFixture(t)
-	for _, modify := range []func(*catalog.Credential){
-		func(key *catalog.Credential) { key.Kind = 0 },
-		func(key *catalog.Credential) { key.Name = "a..b." },
-		func(key *catalog.Credential) { key.Algorithm = dns.HmacSHA1 },
-		func(key *catalog.Credential) { key.Secret = key.Secret[:15] },
-		func(key *catalog.Credential) { key.Scope.Subtrees = []catalog.Name{"\x05a"} },
-		func(key *catalog.Credential) { key.Kind, key.Name = catalog.APIToken, "two words" },
+	for _, modify := range []func(*access.Credential){
+		func(key *access.Credential) { key.Kind = 0 },
+		func(key *access.Credential) { key.Name = "a..b." },
+		func(key *access.Credential) { key.Algorithm = dns.HmacSHA1 },
+		func(key *access.Credential) { key.Secret = key.Secret[:15] },
+		func(key *access.Credential) { key.Scope.Subtrees = []catalog.Name{"\x05a"} },
+		func(key *access.Credential) { key.Kind, key.Name = access.APIToken, "two words" },
 	} {
-		key := catalog.NewTSIGKey("owner.", catalog.Scope{})
+		key := access.NewTSIGKey("owner.", access.Scope{})
 		modify(&key)
 		f.requireError(f.startProcess().CreateCredential(t.Context(), key), catalog.ErrInvalid)
 	}
@@ -64,7 +65,7 @@ func TestInvalidCredentials(t *testing.T) {
 
 func TestScope(t *testing.T) {
 	f := newFixture(t)
-	scope := catalog.Scope{Zones: []catalog.Name{f.parseName("test.")}, Subtrees: []catalog.Name{f.parseName("a.test.")}, Types: []uint16{dns.TypeTXT}}
+	scope := access.Scope{Zones: []catalog.Name{f.parseName("test.")}, Subtrees: []catalog.Name{f.parseName("a.test.")}, Types: []uint16{dns.TypeTXT}}
 	for _, test := range []struct {
 		zone, name string
 		recordType uint16
@@ -82,7 +83,7 @@ func TestScope(t *testing.T) {
 			t.Errorf("%+v: actual %t", test, actual)
 		}
 	}
-	if scope.AllowsWholeZone(f.parseName("test.")) || scope.AllowsCluster() || !(&catalog.Scope{}).AllowsCluster() {
+	if scope.AllowsWholeZone(f.parseName("test.")) || scope.AllowsCluster() || !(&access.Scope{}).AllowsCluster() {
 		t.Error("only the empty scope should allow the whole zone and the cluster")
 	}
 }

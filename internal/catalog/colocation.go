@@ -5,22 +5,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // A *colocated* zone selects the shard of each stripe and page by its position in the NSEC3 chain. A name and its proof then lie
 // in one shard, so one log entry can change both. In return, anyone can compute names that one group answers. See journal/colocation.md.
-
-// Colocation selects whether an NSEC3 zone is colocated. The values are part of the disk format.
-type Colocation uint8
-
-// The choices of colocation.
-const (
-	ColocationAutomatic Colocation = iota
-	ColocationAlways
-	ColocationNever
-)
 
 const (
 	// maxColocatedZones bounds the search that each key takes. It includes the staged copies, but not the retired ones.
@@ -33,10 +24,10 @@ const (
 )
 
 // ShouldColocate reports whether the staged zone id, whose leaves own their records, is to be colocated.
-func (s *State) ShouldColocate(id kv.ZoneID, choice Colocation, chain *nsec.Chain) bool {
+func (s *State) ShouldColocate(id kv.ZoneID, choice zonekeys.Colocation, chain *nsec.Chain) bool {
 	isSuitable := int(chain.RootCount) >= max(minColocatedRootsPerShard*s.ShardCount, minColocatedRoots) &&
 		(len(s.Cells) > 0 || len(s.Servers) <= maxColocatedServers)
-	return (choice == ColocationAlways || choice == ColocationAutomatic && isSuitable) && s.checkColocation(id) == nil
+	return (choice == zonekeys.ColocationAlways || choice == zonekeys.ColocationAutomatic && isSuitable) && s.checkColocation(id) == nil
 }
 
 // CheckColocation returns the reason why the next import cannot be colocated, or nil.

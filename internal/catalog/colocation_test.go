@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -17,19 +18,19 @@ func TestChoiceOfColocation(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		state     State
-		choice    Colocation
+		choice    zonekeys.Colocation
 		rootCount uint32
 		expected  bool
 	}{
-		"large zone":                {State{ShardCount: 120, Servers: make([]Server, 60)}, ColocationAutomatic, 4096, true},
-		"small zone":                {State{ShardCount: 10}, ColocationAutomatic, 4095, false},
-		"few roots in each shard":   {State{ShardCount: 1200}, ColocationAutomatic, 10_000, false},
-		"large fleet without cells": {State{ShardCount: 120, Servers: make([]Server, 65)}, ColocationAutomatic, 4096, false},
-		"large core with cells":     {State{ShardCount: 120, Servers: make([]Server, 65), Cells: make([]Cell, 1)}, ColocationAutomatic, 4096, true},
-		"never":                     {State{ShardCount: 10}, ColocationNever, 4096, false},
-		"always":                    {State{ShardCount: 10}, ColocationAlways, 1, true},
-		"narrow zone":               {State{ShardCount: 120, FirstWideZone: noWideZone}, ColocationAlways, 4096, false},
-		"limit":                     {full, ColocationAlways, 4096, false},
+		"large zone":                {State{ShardCount: 120, Servers: make([]Server, 60)}, zonekeys.ColocationAutomatic, 4096, true},
+		"small zone":                {State{ShardCount: 10}, zonekeys.ColocationAutomatic, 4095, false},
+		"few roots in each shard":   {State{ShardCount: 1200}, zonekeys.ColocationAutomatic, 10_000, false},
+		"large fleet without cells": {State{ShardCount: 120, Servers: make([]Server, 65)}, zonekeys.ColocationAutomatic, 4096, false},
+		"large core with cells":     {State{ShardCount: 120, Servers: make([]Server, 65), Cells: make([]Cell, 1)}, zonekeys.ColocationAutomatic, 4096, true},
+		"never":                     {State{ShardCount: 10}, zonekeys.ColocationNever, 4096, false},
+		"always":                    {State{ShardCount: 10}, zonekeys.ColocationAlways, 1, true},
+		"narrow zone":               {State{ShardCount: 120, FirstWideZone: noWideZone}, zonekeys.ColocationAlways, 4096, false},
+		"limit":                     {full, zonekeys.ColocationAlways, 4096, false},
 	} {
 		require.Equal(t, test.expected, test.state.ShouldColocate(id, test.choice, &nsec.Chain{RootCount: test.rootCount}), name)
 	}

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -94,7 +95,7 @@ func getCommandKind(entry command) int {
 }
 
 func encodeCommand(entry command) ([]byte, error) {
-	encoded := encodeTagged(byte(getCommandKind(entry)), entry)
+	encoded := schema.EncodeTagged(byte(getCommandKind(entry)), entry)
 	if len(encoded) > maxCommandSize {
 		return nil, fmt.Errorf("catalog change of %d bytes exceeds the limit of %d: %w", len(encoded), maxCommandSize, ErrInvalid)
 	}

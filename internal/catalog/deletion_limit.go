@@ -6,24 +6,14 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // The bounds of DeletionLimit.Period.
 const minDeletionPeriod, maxDeletionPeriod = time.Second, 31 * 24 * time.Hour
 
-// DeletionLimit allows a credential Count deletions in any Period; see package deletionlimit. The zero value allows any number.
-type DeletionLimit struct {
-	Count  uint32
-	Period time.Duration
-}
-
-// IsSet reports whether there is a limit.
-func (l DeletionLimit) IsSet() bool { return l != DeletionLimit{} }
-
-func (l DeletionLimit) String() string { return fmt.Sprintf("%d in %v", l.Count, l.Period) }
-
-func (s *State) checkDeletionLimit(limit DeletionLimit) error {
+func (s *State) checkDeletionLimit(limit access.DeletionLimit) error {
 	switch {
 	case !limit.IsSet():
 		return nil
@@ -38,25 +28,25 @@ func (s *State) checkDeletionLimit(limit DeletionLimit) error {
 }
 
 // GetDeletionLimit returns the limit that credential, which may be from another State, has in s.
-func (s *State) GetDeletionLimit(credential *Credential) DeletionLimit {
-	return cmp.Or(s.credentials.get(credential.getKey()), credential).Scope.DeletionLimit
+func (s *State) GetDeletionLimit(credential *access.Credential) access.DeletionLimit {
+	return cmp.Or(s.credentials.get(credential.GetKey()), credential).Scope.DeletionLimit
 }
 
 // MakeCredentialKey returns the key of the credential's value in kv.CredentialZone. A rotation does not change it.
-func (s *State) MakeCredentialKey(credential *Credential) kv.Key {
-	return s.HashSecret.MakeKey(kv.CredentialZone, []byte(credential.getKey()))
+func (s *State) MakeCredentialKey(credential *access.Credential) kv.Key {
+	return s.HashSecret.MakeKey(kv.CredentialZone, []byte(credential.GetKey()))
 }
 
 // SetDeletionLimit changes the limit of a credential, and keeps its secret. When it returns nil, every front end applies the limit.
-func (o *credentialOperations) SetDeletionLimit(ctx context.Context, kind CredentialKind, name string, limit DeletionLimit) error {
+func (o *credentialOperations) SetDeletionLimit(ctx context.Context, kind access.Kind, name string, limit access.DeletionLimit) error {
 	_, err := o.submitAndPublish(ctx, &setDeletionLimit{Kind: kind, Name: name, Limit: limit})
 	return err
 }
 
 type setDeletionLimit struct {
-	Kind  CredentialKind
+	Kind  access.Kind
 	Name  string
-	Limit DeletionLimit
+	Limit access.DeletionLimit
 }
 
 func (c *setDeletionLimit) apply(state *State) error {
@@ -69,7 +59,7 @@ func (c *setDeletionLimit) apply(state *State) error {
 	}
 	changed := *stored
 	changed.Scope.DeletionLimit = c.Limit
-	if state.credentials.put(changed.getKey(), &changed); changed.Kind == APIToken {
+	if state.credentials.put(changed.GetKey(), &changed); changed.Kind == access.APIToken {
 		state.tokensByHash.put(string(changed.Secret), &changed)
 	}
 	state.CredentialVersion = state.Version

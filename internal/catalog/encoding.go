@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
+	"github.com/stripedns/stripedns/internal/catalog/access"
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -22,36 +22,11 @@ const (
 	serverFormat            byte = 7
 )
 
-// Strings are encoded as byte strings because wire-format names are not UTF-8.
-var (
-	encodingMode = requireMode(cbor.EncOptions{
-		Sort: cbor.SortCoreDeterministic, String: cbor.StringToByteString, FieldName: cbor.FieldNameToTextString, NilContainers: cbor.NilContainerAsEmpty,
-	}.EncMode())
-	decodingMode = requireMode(cbor.DecOptions{
-		ByteStringToString: cbor.ByteStringToStringAllowed, MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24,
-	}.DecMode())
-)
-
-func requireMode[M any](mode M, err error) M {
-	if err != nil {
-		panic(err)
-	}
-	return mode
-}
-
-func encodeTagged(tag byte, value any) []byte {
-	encoded, err := encodingMode.Marshal(value)
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", value, err))
-	}
-	return append([]byte{tag}, encoded...)
-}
-
 func decodeTagged(tag byte, encoded []byte, value any) error {
 	if len(encoded) == 0 || encoded[0] != tag {
 		return fmt.Errorf("decode %T: first byte is not %d: %w", value, tag, ErrCorrupt)
 	}
-	if err := decodingMode.Unmarshal(encoded[1:], value); err != nil {
+	if err := schema.DecodingMode.Unmarshal(encoded[1:], value); err != nil {
 		return fmt.Errorf("decode %T: %w: %w", value, err, ErrCorrupt)
 	}
 	return nil
@@ -63,7 +38,7 @@ type snapshot struct {
 	Zones          []*Zone
 	Changes        []*PendingChange
 	DeletedZones   []deletedZone
-	Credentials    []*Credential
+	Credentials    []*access.Credential
 	Rejections     []rejection
 	RejectionFloor kv.CatalogVersion
 	// UnpublishedCommands lets a process that starts from the snapshot attach them to a publication.
@@ -99,7 +74,7 @@ func (s *State) Encode() []byte {
 	} else {
 		encoded.Zones = s.zones.listValues()
 	}
-	return encodeTagged(versionedSnapshotFormat, encoded)
+	return schema.EncodeTagged(versionedSnapshotFormat, encoded)
 }
 
 func isSnapshot(encoded []byte) bool {
@@ -149,9 +124,9 @@ func decodeState(encoded []byte, previous *zoneTable, isLazy bool) (*State, erro
 	}
 	state.changes = newTable(decoded.Changes, func(change *PendingChange) Name { return indexName(change.Name) })
 	state.deletedZones = newTable(decoded.DeletedZones, func(zone deletedZone) Name { return indexName(zone.Name) })
-	state.credentials = newTable(decoded.Credentials, (*Credential).getKey)
-	tokens := slices.DeleteFunc(decoded.Credentials, func(credential *Credential) bool { return credential.Kind != APIToken })
-	state.tokensByHash = newTable(tokens, func(token *Credential) string { return string(token.Secret) })
+	state.credentials = newTable(decoded.Credentials, (*access.Credential).GetKey)
+	tokens := slices.DeleteFunc(decoded.Credentials, func(credential *access.Credential) bool { return credential.Kind != access.APIToken })
+	state.tokensByHash = newTable(tokens, func(token *access.Credential) string { return string(token.Secret) })
 	state.rejections, state.rejectionFloor = decoded.Rejections, decoded.RejectionFloor
 	if kv.CatalogVersion(len(decoded.UnpublishedCommands)) < state.Version {
 		state.recentCommands = decoded.UnpublishedCommands
@@ -170,7 +145,7 @@ func (s *State) EncodeSince(knownVersion kv.CatalogVersion) []byte {
 		return s.Encode()
 	}
 	commands := s.recentCommands[len(s.recentCommands)-int(missingCount):]
-	return encodeTagged(commandsFormat, &commandRange{FirstVersion: knownVersion + 1, Commands: commands})
+	return schema.EncodeTagged(commandsFormat, &commandRange{FirstVersion: knownVersion + 1, Commands: commands})
 }
 
 // listCommandsSince returns the newest commands after version, up to maxAttachmentSize bytes.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -61,7 +62,7 @@ func buildCatalog(t testing.TB, genesis *catalog.State, zoneCount int, onWrite f
 }
 
 func FuzzInstallEncoded(f *testing.F) {
-	genesis := catalogtest.NewGenesis(f, 5, catalog.NewTSIGKey("admin.", catalog.Scope{}))
+	genesis := catalogtest.NewGenesis(f, 5, access.NewTSIGKey("admin.", access.Scope{}))
 	state := buildCatalog(f, genesis, 2, func(kv.Write) {}).GetState()
 	f.Add(state.Encode())
 	f.Add(state.EncodeSince(genesis.Version))

@@ -4,13 +4,14 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // An operation that returns one of these errors has changed nothing.
 var (
 	// ErrInvalid means that an argument is malformed or exceeds a limit.
-	ErrInvalid = errors.New("invalid argument")
+	ErrInvalid = schema.ErrInvalid
 	// ErrExists means that the zone, credential or server already exists.
 	ErrExists = errors.New("already exists")
 	// ErrNotFound means that the zone, credential or server does not exist.

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 )
 
 // WriteStateFile atomically replaces the file at path with state and a checksum, with mode 0600.
@@ -18,7 +20,7 @@ func ReadStateFile(path string) (*State, error) { return readFile(path, DecodeSt
 
 // WriteServerFile is WriteStateFile for the entry of one server.
 func WriteServerFile(path string, server Server) error {
-	return writeFile(path, encodeTagged(serverFormat, server))
+	return writeFile(path, schema.EncodeTagged(serverFormat, server))
 }
 
 // ReadServerFile reads a file that WriteServerFile wrote.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -14,7 +15,7 @@ var ErrForbiddenRole = errors.New("a gateway's certificate does not allow this c
 
 // WithholdsKey reports whether a new secret of a TSIG key with scope is kept from the gateways. By default that holds for
 // a key that may change every zone.
-func (s *State) WithholdsKey(scope *Scope) bool {
+func (s *State) WithholdsKey(scope *access.Scope) bool {
 	if scope.AllowsGateways != nil {
 		return !*scope.AllowsGateways
 	}

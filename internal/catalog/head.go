@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -73,7 +74,7 @@ func Evaluate(_ kv.Entry, value []byte, _ kv.Index, operation []byte) kv.Evaluat
 		log.Tail.Commands = append(log.Tail.Commands, bytes.Clone(request.Command))
 	}
 	output := binary.BigEndian.AppendUint64(nil, uint64(log.Tail.getNextVersion()-1))
-	return kv.Evaluation{Changed: true, Value: encodeTagged(headFormat, log), Output: output}
+	return kv.Evaluation{Changed: true, Value: schema.EncodeTagged(headFormat, log), Output: output}
 }
 
 func (h *head) compact(request *headOperation) bool {

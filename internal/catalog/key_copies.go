@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -15,11 +16,6 @@ import (
 type KeyVersions struct {
 	SignerRemovedAt kv.CatalogVersion `cbor:",omitempty"`
 	KeyAddedAt      kv.CatalogVersion `cbor:",omitempty"`
-}
-
-// NeedsPrivateKey reports whether the signers must hold the key. A retired ZSK signs nothing more, and may never have been imported.
-func (k *SigningKey) NeedsPrivateKey() bool {
-	return !k.IsOffline && (k.IsKSK || k.State != KeyRetired)
 }
 
 // ListSignedZones returns the zones that the cluster signs, including those of pending changes.
@@ -33,16 +29,16 @@ func (s *State) ListSignedZones() []*Zone {
 
 // admitKeys records that next, which may be nil, becomes the state of zone name. If a signer has left since a new key
 // was stored, the error wraps cause.
-func (s *State) admitKeys(name Name, next *Signing, cause error) error {
+func (s *State) admitKeys(name Name, next *zonekeys.Signing, cause error) error {
 	if next == nil {
 		return nil
 	}
-	var known []SigningKey
+	var known []zonekeys.SigningKey
 	if served := s.FindZone(name); served != nil && served.Signing != nil {
 		known = served.Signing.Keys
 	}
 	for _, key := range next.Keys {
-		isKnown := slices.ContainsFunc(known, func(old SigningKey) bool { return old.NeedsPrivateKey() && bytes.Equal(old.Data, key.Data) })
+		isKnown := slices.ContainsFunc(known, func(old zonekeys.SigningKey) bool { return old.NeedsPrivateKey() && bytes.Equal(old.Data, key.Data) })
 		if isKnown || !key.NeedsPrivateKey() {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -22,8 +23,8 @@ func (f *fixture) addDedicatedSigners(p process) {
 func (f *fixture) commitSignedZone(p process, counted *catalog.State) error {
 	staged, err := p.StageZone(f.Context(), f.parseName("example."), true)
 	f.requireError(err, nil)
-	staged.Signing = &catalog.Signing{Policy: catalog.SigningPolicy{ValiditySeconds: 60}, KeysStoredAfter: counted.Version, Keys: []catalog.SigningKey{
-		{Data: []byte("first KSK"), IsKSK: true, State: catalog.KeyActive}, {Data: []byte("first ZSK"), State: catalog.KeyActive},
+	staged.Signing = &zonekeys.Signing{Policy: zonekeys.SigningPolicy{ValiditySeconds: 60}, KeysStoredAfter: counted.Version, Keys: []zonekeys.SigningKey{
+		{Data: []byte("first KSK"), IsKSK: true, State: zonekeys.KeyActive}, {Data: []byte("first ZSK"), State: zonekeys.KeyActive},
 	}}
 	return staged.Commit(f.Context(), zone.Layout{Apex: []byte(staged.Name), Chain: &nsec.Chain{RootCount: 1}}, makeSOA(1))
 }
@@ -31,7 +32,7 @@ func (f *fixture) commitSignedZone(p process, counted *catalog.State) error {
 func (f *fixture) addPendingKey(p process, counted *catalog.State) error {
 	served := f.readState().FindZone(f.parseName("example."))
 	next := served.Signing.Clone()
-	next.Keys, next.KeysStoredAfter = append(next.Keys, catalog.SigningKey{Data: []byte("next ZSK"), State: catalog.KeyPending}), counted.Version
+	next.Keys, next.KeysStoredAfter = append(next.Keys, zonekeys.SigningKey{Data: []byte("next ZSK"), State: zonekeys.KeyPending}), counted.Version
 	return p.SetSigning(f.Context(), served.ID, next)
 }
 

@@ -92,7 +92,7 @@ func (s *State) applyLegacyCommand(entry command, previous *State) error {
 			return err
 		}
 		return s.modifyZone(c.ID, func(changed *Zone) error {
-			changed.Signing = c.Signing.withMaxTTL(previous.FindZoneByID(c.ID).Signing.MaxTTL)
+			changed.Signing = c.Signing.WithMaxTTL(previous.FindZoneByID(c.ID).Signing.MaxTTL)
 			changed.Signing.Version = s.Version
 			return nil
 		})

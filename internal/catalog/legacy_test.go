@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/catalog/schema"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -20,14 +22,14 @@ type legacyLog struct {
 	state *State
 }
 
-func (l *legacyLog) drawSigning(version kv.CatalogVersion) *Signing {
-	makeKey := func(isKSK bool, state KeyState, id int) SigningKey {
-		return SigningKey{Data: []byte{1, 0, 3, 13, byte(id), 1}, IsKSK: isKSK, State: state}
+func (l *legacyLog) drawSigning(version kv.CatalogVersion) *zonekeys.Signing {
+	makeKey := func(isKSK bool, state zonekeys.KeyState, id int) zonekeys.SigningKey {
+		return zonekeys.SigningKey{Data: []byte{1, 0, 3, 13, byte(id), 1}, IsKSK: isKSK, State: state}
 	}
 	activeID := l.IntN(2)
-	return &Signing{
-		Version: version, Policy: SigningPolicy{ValiditySeconds: 1}, MaxTTL: l.Uint32N(100),
-		Keys: []SigningKey{makeKey(true, KeyActive, 9), makeKey(false, KeyActive, activeID), makeKey(false, KeyRetired, 1-activeID)},
+	return &zonekeys.Signing{
+		Version: version, Policy: zonekeys.SigningPolicy{ValiditySeconds: 1}, MaxTTL: l.Uint32N(100),
+		Keys: []zonekeys.SigningKey{makeKey(true, zonekeys.KeyActive, 9), makeKey(false, zonekeys.KeyActive, activeID), makeKey(false, zonekeys.KeyRetired, 1-activeID)},
 	}
 }
 
@@ -98,7 +100,7 @@ func TestLegacyCommandsGiveTheStateOfThePreviousRelease(t *testing.T) {
 			log.state, err = log.state.applyCommands(log.state.Version+1, [][]byte{encoded})
 			require.NoError(t, err)
 			s := log.state
-			digest.Write(encodeTagged(0, []any{
+			digest.Write(schema.EncodeTagged(0, []any{
 				s.getCommandResult(s.Version) == nil, s.FindZone("\x01a\x00"), s.FindZone("\x01b\x00"),
 				s.Stagings, s.KeyVersions, s.DeletedEntries, s.Receipts, s.FormatVersion, len(s.Servers),
 			}))

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -128,7 +129,7 @@ func (l *commandLog) readBlobs(ctx context.Context, blobs []blob) ([][]byte, err
 // modifyHead runs operation at the leader and returns the log's version after it.
 func (l *commandLog) modifyHead(ctx context.Context, operation *headOperation) (kv.CatalogVersion, error) {
 	result := l.store.Write(ctx, kv.Write{
-		Kind: kv.WriteEvaluate, CatalogVersion: kv.AnyCatalog, Key: headKey, Data: encodeTagged(OperationTag, operation),
+		Kind: kv.WriteEvaluate, CatalogVersion: kv.AnyCatalog, Key: headKey, Data: schema.EncodeTagged(OperationTag, operation),
 	})[0]
 	if result.Err != nil {
 		return 0, fmt.Errorf("write to the metadata group: %w", result.Err)
@@ -199,7 +200,7 @@ func (s *State) prepareCommand(ctx context.Context, entry command) ([]byte, erro
 // segments are as large as the last one. It ignores failures: the next writer compacts again.
 // state must include log.
 func (l *commandLog) compactLog(ctx context.Context, state *State, log *head) {
-	tail := encodeTagged(commandsFormat, &log.Tail)
+	tail := schema.EncodeTagged(commandsFormat, &log.Tail)
 	if len(tail) <= maxTailSize || l.options.IsGateway {
 		return
 	}

@@ -43,7 +43,7 @@ type mirrorSplitRecord struct {
 
 func (c *mirrorSplitRecord) apply(state *State) error {
 	return state.modifyZone(c.ID, func(entry *Zone) error {
-		if c.Name.validate() != nil || !c.Name.IsWithin(entry.Name) || c.Name != entry.Name && entry.IsSplitPoint(c.Name) {
+		if c.Name.Validate() != nil || !c.Name.IsWithin(entry.Name) || c.Name != entry.Name && entry.IsSplitPoint(c.Name) {
 			return fmt.Errorf("%s is no split point with a split record in zone %s: %w", c.Name, entry.Name, ErrInvalid)
 		}
 		if !entry.mayMirrorSplitRecord(c.Name) {

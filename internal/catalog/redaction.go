@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/catalog/access"
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/peer/pki"
 )
@@ -29,7 +31,7 @@ func (s *State) Redact(realm string) *State {
 	redacted := *s
 	redacted.Realm, redacted.recentCommands = realm, redactCommands(s.recentCommands, realm)
 	redacted.Datagram.Secrets = mapValues(s.Datagram.Secrets, func(secret DatagramSecret) DatagramSecret { return secret.redact(realm) })
-	redacted.credentials = newTable(mapValues(s.credentials.listValues(), redactCredential), (*Credential).getKey)
+	redacted.credentials = newTable(mapValues(s.credentials.listValues(), redactCredential), (*access.Credential).GetKey)
 	redacted.DeletedEntries = mapValues(s.DeletedEntries, func(entry Zone) Zone { return *redactZone(&entry) })
 	redacted.changes = newTable(mapValues(s.changes.listValues(), func(change *PendingChange) *PendingChange {
 		copied := *change
@@ -64,8 +66,8 @@ func redactSecret(secret []byte) []byte {
 	return hash[:]
 }
 
-func redactCredential(credential *Credential) *Credential {
-	if credential.Kind != TSIGKey || credential.IsWithheld {
+func redactCredential(credential *access.Credential) *access.Credential {
+	if credential.Kind != access.TSIGKey || credential.IsWithheld {
 		return credential
 	}
 	redacted := *credential
@@ -127,7 +129,7 @@ func redactCommand(encoded []byte, realm string) []byte {
 	default:
 		return encoded
 	}
-	return encodeTagged(encoded[0], entry)
+	return schema.EncodeTagged(encoded[0], entry)
 }
 
 // attachmentPair is an argument and the result of RedactAttachment.

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/stripedns/stripedns/internal/catalog/access"
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -73,11 +75,11 @@ func newSecretHistory(t *testing.T) (states []*State, secrets [][]byte) {
 		require.NoError(t, state.getCommandResult(state.Version), "%T", entry)
 		states = append(states, state)
 	}
-	key, rotated, datagram := NewTSIGKey("client", Scope{}), NewTSIGKey("client", Scope{}), NewTSIGKey("datagram", Scope{}).Secret
+	key, rotated, datagram := access.NewTSIGKey("client", access.Scope{}), access.NewTSIGKey("client", access.Scope{}), access.NewTSIGKey("datagram", access.Scope{}).Secret
 	apply(&putCredential{Credential: key})
 	inner, err := encodeCommand(&putCredential{Credential: rotated, IsReplacement: true})
 	require.NoError(t, err)
-	apply(&authoredCommand{Author: state.FindCredential(TSIGKey, "client").getAuthor(), Command: inner})
+	apply(&authoredCommand{Author: state.FindCredential(access.TSIGKey, "client").GetAuthor(), Command: inner})
 	apply(&revokeCertificate{SerialNumber: "1"})
 	apply(&advanceDatagramSecrets{IfChangedAt: state.Datagram.ChangedAt, Secret: [32]byte(datagram)})
 
@@ -120,10 +122,12 @@ func TestRedactedCommandsLeadToTheRedactedState(t *testing.T) {
 // lengthSigner takes the length of the commands for their proof.
 type lengthSigner struct{}
 
-func (lengthSigner) Sign(commands []byte) ([]byte, error) { return encodeTagged(0, len(commands)), nil }
+func (lengthSigner) Sign(commands []byte) ([]byte, error) {
+	return schema.EncodeTagged(0, len(commands)), nil
+}
 
 func (lengthSigner) Verify(commands, proof []byte) error {
-	if !bytes.Equal(proof, encodeTagged(0, len(commands))) {
+	if !bytes.Equal(proof, schema.EncodeTagged(0, len(commands))) {
 		return errUnsignedAttachment
 	}
 	return nil
@@ -150,6 +154,6 @@ func TestRedactedAttachmentHoldsTheCommandsAfterTheLastDatagramSecret(t *testing
 		require.NoError(t, err)
 		require.Equal(t, states[newest].Redact(testRealm).Encode(), actual.Encode())
 	}
-	forged := signedAttachment{Commands: encodeTagged(commandsFormat, states[1].listCommandsSince(GenesisVersion))}
-	require.Nil(t, leader.RedactAttachment(encodeTagged(signedAttachmentFormat, &forged)), "the leader must not sign it")
+	forged := signedAttachment{Commands: schema.EncodeTagged(commandsFormat, states[1].listCommandsSince(GenesisVersion))}
+	require.Nil(t, leader.RedactAttachment(schema.EncodeTagged(signedAttachmentFormat, &forged)), "the leader must not sign it")
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -67,7 +68,7 @@ func (c *Catalog) replaceLog(ctx context.Context, recoveredShards []kv.ShardID) 
 	}
 	result := c.store.Write(ctx, kv.Write{
 		Kind: kv.WriteCompareAndSwap, CatalogVersion: kv.AnyCatalog, Key: headKey, ExpectedVersion: results[0].Version,
-		Data: encodeTagged(headFormat, &head{Checkpoint: checkpoint, Tail: commandRange{FirstVersion: state.Version + 1}}),
+		Data: schema.EncodeTagged(headFormat, &head{Checkpoint: checkpoint, Tail: commandRange{FirstVersion: state.Version + 1}}),
 	})[0]
 	if result.Outcome != kv.Applied {
 		if result.Err == nil {

@@ -126,7 +126,7 @@ func (z *Zone) flagSplitPoints(splitPoints []Name, version kv.CatalogVersion) er
 	splitRecordCount := len(z.Layout.FlaggedSplitRecords)
 	for _, splitPoint := range splitPoints {
 		// The catalog does not know which names have split records, and a flag on any other name has no effect.
-		if splitPoint.validate() != nil || !splitPoint.IsWithin(z.Name) {
+		if splitPoint.Validate() != nil || !splitPoint.IsWithin(z.Name) {
 			return z.newSplitPointError(splitPoint)
 		}
 		if z.Layout.IsFlaggedInCatalog([]byte(splitPoint)) {

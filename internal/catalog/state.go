@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/placement"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/celllease"
@@ -69,7 +70,7 @@ type State struct {
 	// CredentialVersion is the last version that revoked, rotated or limited a credential, or 0.
 	CredentialVersion kv.CatalogVersion
 	// RevokedAuthors lists the latest credentials that were revoked or rotated at kv.Format4. Use ListAuthors.
-	RevokedAuthors []credentialKey `cbor:",omitempty"`
+	RevokedAuthors []access.Key `cbor:",omitempty"`
 	// AdminCertificateExpiry is the latest expiry among the administrators' certificates, or 0.
 	AdminCertificateExpiry UnixMilli
 	// Stagings lists the imports in progress, sorted by ID.
@@ -87,8 +88,8 @@ type State struct {
 	deletedZones table[Name, deletedZone]
 	// nameSizes contains the size of every key of zones, changes and deletedZones.
 	nameSizes    byteSet
-	credentials  table[credentialKey, *Credential]
-	tokensByHash table[string, *Credential]
+	credentials  table[access.Key, *access.Credential]
+	tokensByHash table[string, *access.Credential]
 	// cellPlans is indexed by shard, and derived from Cells.
 	cellPlans []kv.CellPlan
 	// rejections lists every rejected command with a version above rejectionFloor.
@@ -106,7 +107,7 @@ type Genesis struct {
 	// Cells have only a name, failure domains and servers.
 	Cells []Cell
 	// Credentials come from NewTSIGKey and NewAPIToken.
-	Credentials    []Credential
+	Credentials    []access.Credential
 	TrustsGateways bool
 	// HasNarrowZones makes the first zones narrow; see State.IsNarrowZone.
 	HasNarrowZones bool

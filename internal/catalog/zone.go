@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/catalog/access"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -39,11 +41,11 @@ type Zone struct {
 	// NeedsAudit says that the zone may hold records which are no longer valid as input.
 	NeedsAudit bool `cbor:",omitempty"`
 	// Signing is nil unless the cluster signs the zone. Invariant: Layout.Chain is then set.
-	Signing *Signing `cbor:",omitempty"`
+	Signing *zonekeys.Signing `cbor:",omitempty"`
 	// SourceExport is set if the content was imported from an export of this zone. It survives a rebuild.
 	SourceExport SourceExport `cbor:",omitzero"`
 	// KeyBackup is nil until a backup of the zone's keys is recorded. It survives a replacement of the zone.
-	KeyBackup *KeyBackup `cbor:",omitempty"`
+	KeyBackup *zonekeys.KeyBackup `cbor:",omitempty"`
 	// FirstExpiry is set only if HasForeignSignatures, and once the zone has been scanned.
 	FirstExpiry *SignatureExpiry `cbor:",omitempty"`
 	// Barriers lists the exports that are pinning shards. While there is one, no update of the
@@ -61,9 +63,6 @@ type Barrier struct {
 	// Deadline is on the clock of the export. Earlier releases remove the barrier then, and this one after barrierTimeout.
 	Deadline UnixMilli
 }
-
-// UnixMilli is a wall-clock time in milliseconds. It affects liveness only.
-type UnixMilli int64
 
 // Staging is the reservation of an import on its zone ID.
 type Staging struct {
@@ -85,7 +84,7 @@ type PendingChange struct {
 	Version  kv.CatalogVersion
 	Deadline UnixMilli
 	// Author proposed the change. Revoking its credential aborts the change.
-	Author Author `cbor:",omitzero"`
+	Author access.Author `cbor:",omitzero"`
 	// Zone is the new entry; nil for a deletion.
 	Zone *Zone `cbor:",omitempty"`
 	// SetsOnlyPrimary says that every setting but Primary is that of the served zone at the commit.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -35,8 +36,8 @@ type StagedZone struct {
 	ID   kv.ZoneID
 	Name Name
 	// Signing is set before Commit if the cluster has signed the content.
-	Signing   *Signing
-	KeyOrigin KeyOrigin
+	Signing   *zonekeys.Signing
+	KeyOrigin zonekeys.KeyOrigin
 	// Settings, unless nil, take the place of the replaced zone's.
 	Settings *ZoneSettings
 	// Primary, unless nil, takes the place of Settings.Primary, and the replaced zone's other settings stay.

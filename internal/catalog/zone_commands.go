@@ -9,6 +9,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -22,7 +23,7 @@ type stageZone struct {
 }
 
 func (c *stageZone) apply(state *State) error {
-	if err := c.Name.validate(); err != nil {
+	if err := c.Name.Validate(); err != nil {
 		return err
 	}
 	if !c.MayReplace && state.FindZone(c.Name) != nil {
@@ -170,7 +171,7 @@ func (c *proposeChange) checkAssumptions(state *State) error {
 
 // validate checks what routing and negative answers rely on.
 func (z *Zone) validate() error {
-	if err := z.Name.validate(); err != nil {
+	if err := z.Name.Validate(); err != nil {
 		return err
 	}
 	if chain := z.Layout.Chain; chain != nil && chain.RootCount == 0 || z.Signing != nil && (chain == nil || z.Signing.Validate() != nil) {
@@ -181,7 +182,7 @@ func (z *Zone) validate() error {
 	}
 	for _, splitPoint := range slices.Sorted(maps.Keys(z.Layout.SplitPoints)) {
 		name := Name(splitPoint)
-		if name.validate() != nil || !name.IsWithin(z.Name) || name != z.Name && !z.IsSplitPoint(Name(zone.TrimLabel([]byte(name)))) {
+		if name.Validate() != nil || !name.IsWithin(z.Name) || name != z.Name && !z.IsSplitPoint(Name(zone.TrimLabel([]byte(name)))) {
 			return fmt.Errorf("split point %s is not the child of the apex or of a listed split point of zone %s: %w", name, z.Name, ErrInvalid)
 		}
 	}
@@ -217,7 +218,7 @@ func (c *commitChange) apply(state *State) error {
 	state.raisePublication(c.PublishedVersion, c.ReceiptExpiry)
 	var labels ZoneLabels
 	var settings *ZoneSettings
-	var keyBackup *KeyBackup
+	var keyBackup *zonekeys.KeyBackup
 	var maxTTL uint32
 	if deleted := state.FindDeletedEntry(c.Name); deleted != nil {
 		keyBackup = deleted.KeyBackup
@@ -251,7 +252,7 @@ func (c *commitChange) apply(state *State) error {
 		created.Settings = settings.withPrimary(created.Settings.Primary)
 	}
 	if created.Signing != nil {
-		created.Signing = created.Signing.withMaxTTL(maxTTL)
+		created.Signing = created.Signing.WithMaxTTL(maxTTL)
 	}
 	state.deletedZones.remove(c.Name)
 	state.removeStaging(created.ID)

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -78,7 +79,7 @@ func (s *ZoneSettings) IsEqual(other *ZoneSettings) bool {
 func (s *ZoneSettings) encodeNormalized() []byte {
 	rest := *s
 	rest.Notify, rest.Access = NotifyList{}, AddressLists{}
-	return slices.Concat(encodeTagged(0, &rest), encodeTagged(0, &s.Notify), encodeTagged(0, &s.Access))
+	return slices.Concat(schema.EncodeTagged(0, &rest), schema.EncodeTagged(0, &s.Notify), schema.EncodeTagged(0, &s.Access))
 }
 
 func (s *ZoneSettings) withPrimary(primary *Primary) *ZoneSettings {

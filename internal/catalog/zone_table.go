@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/s2"
 
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -69,7 +70,7 @@ func newZoneBucket(index zoneIndex) *zoneBucket {
 			zones := slices.SortedFunc(maps.Values(index.byName), compareZoneNames)
 			return &encodedZoneBucket{
 				IDs:   slices.Sorted(maps.Keys(index.byID)),
-				Zones: s2.Encode(nil, encodeTagged(zoneBucketFormat, zones)),
+				Zones: s2.Encode(nil, schema.EncodeTagged(zoneBucketFormat, zones)),
 			}
 		}),
 	}

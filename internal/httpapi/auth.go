@@ -12,6 +12,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/httpapi/httpserver"
 )
@@ -26,11 +27,11 @@ const (
 	unknownTokenTimeout = 2 * time.Second
 )
 
-// access is what a route requires before its handler runs.
-type access uint8
+// accessLevel is what a route requires before its handler runs.
+type accessLevel uint8
 
 const (
-	accessPublic access = iota
+	accessPublic accessLevel = iota
 	// accessToken requires a token. The handler checks its scope.
 	accessToken
 	// accessCluster requires a token that is not limited to zones, subtrees or types.
@@ -58,7 +59,7 @@ type authenticator struct {
 
 // findCredential returns nil for an unknown token, and an error if it cannot confirm that. A change needs no recent catalog, because the
 // cluster rejects it if the token has been revoked.
-func (a *authenticator) findCredential(ctx context.Context, token string, isChange bool) (*catalog.Credential, error) {
+func (a *authenticator) findCredential(ctx context.Context, token string, isChange bool) (*access.Credential, error) {
 	credential, refreshedAt := a.catalog.GetState().FindAPIToken(token), a.refreshedAt.Load()
 	timeout := unknownTokenTimeout
 	if credential != nil {
@@ -90,7 +91,7 @@ func extractToken(request *http.Request, allowsBasic bool) string {
 }
 
 // authorize sets e.credential, or returns why the request is rejected.
-func (h *Handler) authorize(e *exchange, required access) error {
+func (h *Handler) authorize(e *exchange, required accessLevel) error {
 	if required == accessPublic {
 		return nil
 	}
@@ -154,12 +155,12 @@ func (h *Handler) refreshState(e *exchange) (*catalog.State, error) {
 }
 
 // isZoneVisible reports whether scope includes any name of the zone.
-func isZoneVisible(scope *catalog.Scope, apex catalog.Name) bool {
+func isZoneVisible(scope *access.Scope, apex catalog.Name) bool {
 	return scope.AllowsName(apex, apex) || len(listSubtrees(scope, apex)) > 0
 }
 
 // listSubtrees returns the subtrees of scope that start within the zone.
-func listSubtrees(scope *catalog.Scope, apex catalog.Name) (subtrees []catalog.Name) {
+func listSubtrees(scope *access.Scope, apex catalog.Name) (subtrees []catalog.Name) {
 	for _, subtree := range scope.Subtrees {
 		if scope.AllowsZone(apex) && subtree.IsWithin(apex) {
 			subtrees = append(subtrees, subtree)

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 )
 
@@ -106,7 +106,7 @@ func TestRevokedTokenIsRejected(t *testing.T) {
 	} {
 		revoked := f.withScope("revoked", admin.Scope{})
 		revoked.expectStatus(http.StatusOK, http.MethodGet, "/api", "")
-		require.NoError(t, f.other.Catalog.RevokeCredential(t.Context(), catalog.APIToken, "revoked"))
+		require.NoError(t, f.other.Catalog.RevokeCredential(t.Context(), access.APIToken, "revoked"))
 		time.Sleep(call.delay)
 		revoked.expectStatus(http.StatusUnauthorized, call.method, call.path, call.body)
 	}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/slots"
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/httpapi/httpserver"
 )
 
@@ -26,7 +26,7 @@ type exchange struct {
 	http.ResponseWriter
 	request *http.Request
 	// credential is nil on a public route.
-	credential *catalog.Credential
+	credential *access.Credential
 	// statusCode is 0 until the response has started.
 	statusCode int
 	// logAttributes describes the subject of a change.

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/httpapi/apitest"
@@ -74,7 +74,7 @@ func (f *fixture) withToken(token string) *fixture {
 func (f *fixture) withScope(name string, text admin.Scope) *fixture {
 	f.t.Helper()
 	scope, err := text.Parse()
-	credential, token := catalog.NewAPIToken(name, scope)
+	credential, token := access.NewAPIToken(name, scope)
 	require.NoError(f.t, errors.Join(err, f.other.Catalog.CreateCredential(f.t.Context(), credential)))
 	return f.withToken(token)
 }

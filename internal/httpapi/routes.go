@@ -23,7 +23,7 @@ This command creates one:
 // route is one method and path, in the syntax of http.ServeMux.
 type route struct {
 	method, path string
-	access       access
+	access       accessLevel
 	handle       func(*exchange) error
 }
 

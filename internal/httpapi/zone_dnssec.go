@@ -8,6 +8,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/rdata"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -35,7 +36,7 @@ func describeKeys(served *catalog.Zone) []cryptokey {
 		return keys
 	}
 	for _, key := range served.Signing.Keys {
-		if key.State == catalog.KeyForeign {
+		if key.State == zonekeys.KeyForeign {
 			continue
 		}
 		described := cryptokey{
@@ -53,7 +54,7 @@ func describeKeys(served *catalog.Zone) []cryptokey {
 		}
 		if index := slices.IndexFunc(keys, func(listed cryptokey) bool { return listed.DNSKEY == described.DNSKEY }); index >= 0 {
 			keys[index].KeyType, keys[index].Active = "csk", keys[index].Active || described.Active
-		} else if key.State != catalog.KeyPending {
+		} else if key.State != zonekeys.KeyPending {
 			keys = append(keys, described)
 		}
 	}

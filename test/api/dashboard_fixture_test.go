@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/dns/update"
@@ -36,9 +37,9 @@ func openLargeFleet(t *testing.T, fleet *apitest.Fleet, editBackend ...func(*htt
 func openGenesis(t *testing.T, genesis catalog.Genesis, fleet *apitest.Fleet, editBackend ...func(*httpapi.Backend)) *browser {
 	t.Parallel()
 	page := startBrowser(t)
-	reader, readerToken := catalog.NewAPIToken("viewer", catalog.Scope{IsReadOnly: true})
-	operator, operatorToken := catalog.NewAPIToken("operator", catalog.Scope{IsMonitoring: true, IsOperator: true})
-	genesis.Credentials, page.readerToken, page.operatorToken = []catalog.Credential{reader, operator}, readerToken, operatorToken
+	reader, readerToken := access.NewAPIToken("viewer", access.Scope{IsReadOnly: true})
+	operator, operatorToken := access.NewAPIToken("operator", access.Scope{IsMonitoring: true, IsOperator: true})
+	genesis.Credentials, page.readerToken, page.operatorToken = []access.Credential{reader, operator}, readerToken, operatorToken
 	state, err := catalog.NewGenesis(genesis)
 	require.NoError(t, err)
 	state.FailureDomains[4], fleet.State = markup, state

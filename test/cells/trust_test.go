@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/erasure"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
@@ -235,7 +236,7 @@ func TestCellHoldsNoSecretOfTheCore(t *testing.T) {
 	state := testutil.RequireValue(fetchState(t, newPeer(t, cluster.Gateways[0]), cluster.Nodes[0]))
 	firstSecret := testutil.RequireValue(pki.ParseCredentials(cluster.File.Credentials)).DatagramSecret()
 	secrets := map[string][]byte{
-		"the admin key": state.FindCredential(catalog.TSIGKey, "admin").Secret, "the new key": state.FindCredential(catalog.TSIGKey, "client").Secret,
+		"the admin key": state.FindCredential(access.TSIGKey, "admin").Secret, "the new key": state.FindCredential(access.TSIGKey, "client").Secret,
 		"the first datagram secret": []byte(base64.StdEncoding.EncodeToString(firstSecret[:30])), "the next one": state.Datagram.Secrets[0].Secret[:],
 	}
 	peer := newPeer(t, server)

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 	"github.com/stripedns/stripedns/test/harness"
@@ -59,7 +60,7 @@ func TestGatewayCertificateCannotAdminister(t *testing.T) {
 	session, err := admin.Connect(t.Context(), path)
 	require.NoError(t, err)
 	defer session.Close()
-	credential, _ := catalog.NewAPIToken("other", catalog.Scope{})
+	credential, _ := access.NewAPIToken("other", access.Scope{})
 	require.Error(t, catalog.NewCatalog(session, session.Catalog.GetCache(), catalog.Options{}).CreateCredential(t.Context(), credential))
 	require.NotContains(t, cluster.Run("token", "list"), "other")
 
@@ -152,7 +153,7 @@ func TestGatewaysLackUnrestrictedKeys(t *testing.T) {
 	defer session.Close()
 	for _, key := range withheld {
 		require.False(t, isAccepted(gateway, key) || containsSecret(t, directory, key), key.Name)
-		stored, err := session.FindCredential(t.Context(), catalog.TSIGKey, key.Name)
+		stored, err := session.FindCredential(t.Context(), access.TSIGKey, key.Name)
 		require.NoError(t, err)
 		_, err = session.TSIGSecrets.FetchSecret(t.Context(), stored)
 		require.ErrorContains(t, err, "forbidden for gateway")

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 	"github.com/stripedns/stripedns/internal/ops/admin"
@@ -26,14 +27,14 @@ func TestServersIgnoreTheCatalogInAGatewayPublication(t *testing.T) {
 	state := session.Catalog.GetState()
 	otherLog := catalog.NewCatalog(kvtest.NewStore(state.ShardCount, catalog.Evaluate), catalog.NewCache(state), catalog.Options{})
 	require.NoError(t, otherLog.Reseed(t.Context()))
-	token, _ := catalog.NewAPIToken("other", catalog.Scope{})
+	token, _ := access.NewAPIToken("other", access.Scope{})
 	require.NoError(t, otherLog.CreateCredential(t.Context(), token))
 
 	write := kv.Write{Kind: kv.WritePublish, Shard: 1, CatalogVersion: state.Version, Data: otherLog.GetState().Encode()}
 	harness.WaitUntil(t, "the publication", func() error { return session.Write(t.Context(), write)[0].Err })
 	harness.WaitUntil(t, "the rejection of the attachment", func() error {
 		require.NoError(t, session.FetchNewestCatalog(t.Context()))
-		require.Nil(t, session.Catalog.GetState().FindCredential(catalog.APIToken, "other"))
+		require.Nil(t, session.Catalog.GetState().FindCredential(access.APIToken, "other"))
 		for _, node := range cluster.Nodes {
 			if node.ReadMetric("stripedns_catalog_skipped_attachments_total") == 0 {
 				return errors.New("a server has skipped no attachment")

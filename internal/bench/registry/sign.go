@@ -12,7 +12,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -36,9 +36,9 @@ func (z *Zone) WriteSignedMasterFile(ctx context.Context, w io.Writer, denial dn
 	if err != nil {
 		return err
 	}
-	keys := dnssec.Keys{Apex: z.wireOrigin, Signer: key, Now: time.Now().Unix(), Signing: &catalog.Signing{
-		Policy: catalog.SigningPolicy{IsOptOut: denial == dnssec.NSEC3OptOut, ValiditySeconds: int64(signatureValidity.Seconds())}, KeyTTL: TTL,
-		Keys: []catalog.SigningKey{{Data: key.Public, IsKSK: true, State: catalog.KeyActive}, {Data: key.Public, State: catalog.KeyActive}},
+	keys := dnssec.Keys{Apex: z.wireOrigin, Signer: key, Now: time.Now().Unix(), Signing: &zonekeys.Signing{
+		Policy: zonekeys.SigningPolicy{IsOptOut: denial == dnssec.NSEC3OptOut, ValiditySeconds: int64(signatureValidity.Seconds())}, KeyTTL: TTL,
+		Keys: []zonekeys.SigningKey{{Data: key.Public, IsKSK: true, State: zonekeys.KeyActive}, {Data: key.Public, State: zonekeys.KeyActive}},
 	}}
 	output, soa := bufio.NewWriterSize(w, writeSize), content.SOA.ToRecord(z.wireOrigin, 0)
 	fmt.Fprintf(output, "%s\n%s", header, zonefile.AppendRecord(nil, &soa))

@@ -8,11 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
 // NewGenesis returns the first State of a cluster whose servers are assigned to domains in turn.
-func NewGenesis(t testing.TB, serverCount int, credentials ...catalog.Credential) *catalog.State {
+func NewGenesis(t testing.TB, serverCount int, credentials ...access.Credential) *catalog.State {
 	t.Helper()
 	genesis := DescribeGenesis(serverCount)
 	genesis.Credentials = credentials

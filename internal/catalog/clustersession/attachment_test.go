@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
@@ -27,7 +28,7 @@ func newPeer(t *testing.T, authority *pki.Authority, role pki.Role, id uint32) *
 }
 
 func createToken(t *testing.T, author *catalog.Catalog, name string) {
-	token, _ := catalog.NewAPIToken(name, catalog.Scope{})
+	token, _ := access.NewAPIToken(name, access.Scope{})
 	require.NoError(t, author.CreateCredential(t.Context(), token))
 }
 
@@ -111,6 +112,6 @@ func TestGatewayPublishesTheCommandsThatAServerHasRead(t *testing.T) {
 	}
 	state := deliver(t, genesis, peer, attachment)
 	require.Equal(t, otherLog.GetState().Version, state.Version)
-	require.NotNil(t, state.FindCredential(catalog.APIToken, "genuine"))
-	require.Nil(t, state.FindCredential(catalog.APIToken, "other"))
+	require.NotNil(t, state.FindCredential(access.APIToken, "genuine"))
+	require.Nil(t, state.FindCredential(access.APIToken, "other"))
 }

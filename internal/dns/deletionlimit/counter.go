@@ -1,4 +1,4 @@
-// Package deletionlimit enforces a credential's catalog.DeletionLimit.
+// Package deletionlimit enforces a credential's access.DeletionLimit.
 //
 // A deletion is a name, or a delegation with its glue, at which an update can remove an existing RRset (count.go). Each credential
 // has one counter in the store, which all front ends share. A front end adds to it before it writes the update, and subtracts again only if
@@ -16,6 +16,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/wire"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
@@ -97,12 +98,12 @@ func Evaluate(entry kv.Entry, value, operation []byte) kv.Evaluation {
 // Charge is the deletions of one update.
 type Charge struct {
 	Key   kv.Key
-	Limit catalog.DeletionLimit
+	Limit access.DeletionLimit
 	Time  time.Time
 	Count int
 }
 
-func getCutoff(limit catalog.DeletionLimit, now time.Time) uint64 {
+func getCutoff(limit access.DeletionLimit, now time.Time) uint64 {
 	return uint64(max(now.Add(-limit.Period).Unix(), 0))
 }
 
@@ -143,7 +144,7 @@ type Usage struct {
 }
 
 // ReadUsage returns nil if credential has no limit in state.
-func ReadUsage(ctx context.Context, store kv.Store, state *catalog.State, credential *catalog.Credential, now time.Time) (*Usage, error) {
+func ReadUsage(ctx context.Context, store kv.Store, state *catalog.State, credential *access.Credential, now time.Time) (*Usage, error) {
 	limit := state.GetDeletionLimit(credential)
 	if !limit.IsSet() {
 		return nil, nil

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
@@ -22,7 +22,7 @@ func newStore() *kvtest.Store {
 func TestNoPeriodExceedsTheLimit(t *testing.T) {
 	for _, period := range []time.Duration{time.Second, 100 * time.Second, time.Hour} {
 		store, random, now := newStore(), rand.New(rand.NewPCG(1, 2)), time.Unix(1_800_000_000, 0)
-		limit := catalog.DeletionLimit{Count: 50, Period: period}
+		limit := access.DeletionLimit{Count: 50, Period: period}
 		var times []time.Time
 		for range 5000 {
 			now = now.Add(time.Duration(random.Int64N(int64(period / 100))))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/errorcode"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -32,9 +33,9 @@ func (k *Keys) AuthorizeMessage(key, message []byte) error {
 	}
 	recordType := binary.BigEndian.Uint16(message)
 	needsKSK := len(owner) == len(k.Apex) && IsKeyType(recordType)
-	if !slices.ContainsFunc(k.Signing.Keys, func(listed catalog.SigningKey) bool {
+	if !slices.ContainsFunc(k.Signing.Keys, func(listed zonekeys.SigningKey) bool {
 		// Front ends use a retired ZSK until its retirement is published.
-		isRetiring := listed.State == catalog.KeyRetired && listed.CompletedAt == 0 && k.Signing.CompletedAt == 0
+		isRetiring := listed.State == zonekeys.KeyRetired && listed.CompletedAt == 0 && k.Signing.CompletedAt == 0
 		return listed.IsKSK == needsKSK && (listed.IsSigning() || isRetiring) && bytes.Equal(listed.Data, key)
 	}) {
 		return fmt.Errorf("%w: key %d does not sign %s records", ErrNotAuthorized, GetKeyTag(key), dns.Type(recordType))

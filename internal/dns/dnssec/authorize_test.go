@@ -7,7 +7,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
@@ -20,16 +20,16 @@ func (s *authorizingSigner) Sign(_ context.Context, _, key []byte, messages [][]
 }
 
 func TestSignerSignsOnlyWhatTheKeyStateImplies(t *testing.T) {
-	makeKey := func(id byte, isKSK bool, state catalog.KeyState) catalog.SigningKey {
-		return catalog.SigningKey{Data: []byte{1, 0, 3, dns.ED25519, id}, IsKSK: isKSK, State: state}
+	makeKey := func(id byte, isKSK bool, state zonekeys.KeyState) zonekeys.SigningKey {
+		return zonekeys.SigningKey{Data: []byte{1, 0, 3, dns.ED25519, id}, IsKSK: isKSK, State: state}
 	}
-	signer := &authorizingSigner{dnssec.Keys{Apex: apex, Now: 1_800_000_000, Signing: &catalog.Signing{
-		Policy: catalog.SigningPolicy{ValiditySeconds: 86400, CDS: catalog.CDSAlways},
-		Keys: []catalog.SigningKey{
-			makeKey(1, true, catalog.KeyActive), makeKey(2, false, catalog.KeyActive), makeKey(3, false, catalog.KeyPending),
+	signer := &authorizingSigner{dnssec.Keys{Apex: apex, Now: 1_800_000_000, Signing: &zonekeys.Signing{
+		Policy: zonekeys.SigningPolicy{ValiditySeconds: 86400, CDS: zonekeys.CDSAlways},
+		Keys: []zonekeys.SigningKey{
+			makeKey(1, true, zonekeys.KeyActive), makeKey(2, false, zonekeys.KeyActive), makeKey(3, false, zonekeys.KeyPending),
 		},
 	}}}
-	signWithState := func(recordType uint16, change func(*catalog.Signing)) error {
+	signWithState := func(recordType uint16, change func(*zonekeys.Signing)) error {
 		caller := dnssec.Keys{Apex: apex, Now: signer.Now, Signing: signer.Signing.Clone(), Signer: signer}
 		change(caller.Signing)
 		var rrset []zone.Record
@@ -42,16 +42,16 @@ func TestSignerSignsOnlyWhatTheKeyStateImplies(t *testing.T) {
 		return err
 	}
 	for _, recordType := range []uint16{dns.TypeA, dns.TypeDNSKEY, dns.TypeCDS, dns.TypeCDNSKEY} {
-		require.NoError(t, signWithState(recordType, func(*catalog.Signing) {}))
+		require.NoError(t, signWithState(recordType, func(*zonekeys.Signing) {}))
 	}
 	for _, recordType := range []uint16{dns.TypeDNSKEY, dns.TypeCDS, dns.TypeCDNSKEY} {
-		err := signWithState(recordType, func(s *catalog.Signing) { s.Keys = append(s.Keys, makeKey(4, true, catalog.KeyForeign)) })
+		err := signWithState(recordType, func(s *zonekeys.Signing) { s.Keys = append(s.Keys, makeKey(4, true, zonekeys.KeyForeign)) })
 		require.ErrorIs(t, err, dnssec.ErrNotAuthorized)
 	}
-	for name, change := range map[string]func(*catalog.Signing){
-		"pending ZSK":   func(s *catalog.Signing) { s.Keys[2].State = catalog.KeyActive },
-		"KSK as ZSK":    func(s *catalog.Signing) { s.Keys[0].IsKSK = false },
-		"long validity": func(s *catalog.Signing) { s.Policy.ValiditySeconds *= 2 },
+	for name, change := range map[string]func(*zonekeys.Signing){
+		"pending ZSK":   func(s *zonekeys.Signing) { s.Keys[2].State = zonekeys.KeyActive },
+		"KSK as ZSK":    func(s *zonekeys.Signing) { s.Keys[0].IsKSK = false },
+		"long validity": func(s *zonekeys.Signing) { s.Policy.ValiditySeconds *= 2 },
 	} {
 		require.ErrorIs(t, signWithState(dns.TypeA, change), dnssec.ErrNotAuthorized, name)
 	}

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/update"
@@ -33,8 +35,8 @@ func newColocatedZone(t *testing.T, hostCount int) *querytest.Process {
 	process.Sign(origin, dnssec.NSEC3OptOut)
 	_, err := process.Transfer.Rebuild(t.Context(), apex, zoneio.Options{ChooseSigning: func(served *catalog.Zone) (*zoneio.Signing, error) {
 		signing := served.Signing.Clone()
-		signing.Policy.Colocation = catalog.ColocationAlways
-		return &zoneio.Signing{Keys: signing, Chain: dnssec.NSEC3OptOut.NewChain(), Origin: catalog.KeyOrigin{IsCommand: true}}, nil
+		signing.Policy.Colocation = zonekeys.ColocationAlways
+		return &zoneio.Signing{Keys: signing, Chain: dnssec.NSEC3OptOut.NewChain(), Origin: zonekeys.KeyOrigin{IsCommand: true}}, nil
 	}})
 	require.NoError(t, err)
 	require.True(t, process.Catalog.GetState().IsColocatedZone(findServed(process).ID))
@@ -110,7 +112,7 @@ func TestRepeatedMessageFindsItsReceiptInARetiredColocatedZone(t *testing.T) {
 			parsed, err := zone.ParseUpdate(testutil.RequireValue(message.Pack()))
 			require.NoError(t, err)
 			process.Coordinator.Apply(t.Context(), update.Request{
-				Update: parsed, Credential: process.Catalog.GetState().FindCredential(catalog.TSIGKey, process.Key.Name),
+				Update: parsed, Credential: process.Catalog.GetState().FindCredential(access.TSIGKey, process.Key.Name),
 				SignedAt: now, IdempotencyKey: kv.IdempotencyKey{Fingerprint: uint64(index + 1), Expiry: now + 300, ReceivedAt: now},
 			})
 		}

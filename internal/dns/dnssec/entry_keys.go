@@ -8,7 +8,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -36,9 +36,9 @@ func ListEntryKeys(records []zone.Record, apex []byte) [][]byte {
 }
 
 // ListLastingKSKs returns the data of the KSKs that sign the DNSKEY RRset, and that no rollover is about to remove.
-func ListLastingKSKs(signing *catalog.Signing) (keys [][]byte) {
+func ListLastingKSKs(signing *zonekeys.Signing) (keys [][]byte) {
 	for _, key := range signing.Keys {
-		if key.IsKSK && key.IsSigning() && key.State != catalog.KeyRetired {
+		if key.IsKSK && key.IsSigning() && key.State != zonekeys.KeyRetired {
 			keys = append(keys, key.Data)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/crypto/cryptobyte"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -57,8 +57,8 @@ func MakeDS(apex, key []byte, ttl uint32) zone.Record {
 
 // listEntryKeys returns the keys that the parent should refer to: the ready KSK or else the active ones, and the KSKs of
 // other operators. Of the zone's own, those with the SEP flag suffice.
-func listEntryKeys(signing *catalog.Signing) [][]byte {
-	listKSKs := func(state catalog.KeyState) (keys [][]byte) {
+func listEntryKeys(signing *zonekeys.Signing) [][]byte {
+	listKSKs := func(state zonekeys.KeyState) (keys [][]byte) {
 		for _, key := range signing.Keys {
 			if key.IsKSK && key.State == state {
 				keys = append(keys, key.Data)
@@ -66,18 +66,18 @@ func listEntryKeys(signing *catalog.Signing) [][]byte {
 		}
 		return keys
 	}
-	keys := listKSKs(catalog.KeyReady)
+	keys := listKSKs(zonekeys.KeyReady)
 	if len(keys) == 0 {
-		keys = listKSKs(catalog.KeyActive)
+		keys = listKSKs(zonekeys.KeyActive)
 	}
 	if slices.ContainsFunc(keys, func(key []byte) bool { return HasFlag(key, dns.SEP) }) {
 		keys = slices.DeleteFunc(keys, func(key []byte) bool { return !HasFlag(key, dns.SEP) })
 	}
-	return append(keys, listKSKs(catalog.KeyForeign)...)
+	return append(keys, listKSKs(zonekeys.KeyForeign)...)
 }
 
 // ListDS returns the DS records that the parent should have.
-func ListDS(signing *catalog.Signing, apex []byte) (records []zone.Record) {
+func ListDS(signing *zonekeys.Signing, apex []byte) (records []zone.Record) {
 	for _, key := range listEntryKeys(signing) {
 		records = append(records, MakeDS(apex, key, signing.KeyTTL))
 	}
@@ -85,7 +85,7 @@ func ListDS(signing *catalog.Signing, apex []byte) (records []zone.Record) {
 }
 
 // ListKeyRecords returns the DNSKEY, CDS and CDNSKEY records of the apex, sorted.
-func ListKeyRecords(signing *catalog.Signing, apex []byte) (records []zone.Record) {
+func ListKeyRecords(signing *zonekeys.Signing, apex []byte) (records []zone.Record) {
 	addRecord := func(recordType uint16, data []byte) {
 		records = append(records, zone.Record{Name: apex, Type: recordType, TTL: signing.KeyTTL, Data: data})
 	}
@@ -94,10 +94,10 @@ func ListKeyRecords(signing *catalog.Signing, apex []byte) (records []zone.Recor
 			addRecord(dns.TypeDNSKEY, key.Data)
 		}
 	}
-	if signing.Policy.CDS == catalog.CDSDelete {
+	if signing.Policy.CDS == zonekeys.CDSDelete {
 		addRecord(dns.TypeCDS, []byte{0, 0, 0, 0, 0})
 		addRecord(dns.TypeCDNSKEY, []byte{0, 0, 3, 0, 0})
-	} else if signing.Policy.CDS == catalog.CDSAlways || FindKey(signing, true, catalog.KeyReady) >= 0 {
+	} else if signing.Policy.CDS == zonekeys.CDSAlways || FindKey(signing, true, zonekeys.KeyReady) >= 0 {
 		for _, key := range listEntryKeys(signing) {
 			addRecord(dns.TypeCDS, MakeDS(apex, key, 0).Data)
 			addRecord(dns.TypeCDNSKEY, key)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -20,9 +20,9 @@ import (
 
 // ListFutureRRsets returns the distinct DNSKEY, CDS and CDNSKEY RRsets that the zone can have until its pending keys are
 // active, in whichever order the steps become due.
-func ListFutureRRsets(signing *catalog.Signing, apex []byte) (rrsets [][]zone.Record) {
+func ListFutureRRsets(signing *zonekeys.Signing, apex []byte) (rrsets [][]zone.Record) {
 	isVisited, isListed := map[string]bool{}, map[[sha256.Size]byte]bool{}
-	for queue := []*catalog.Signing{signing}; len(queue) > 0; queue = queue[1:] {
+	for queue := []*zonekeys.Signing{signing}; len(queue) > 0; queue = queue[1:] {
 		var keyStates []byte
 		for _, key := range queue[0].Keys {
 			keyStates = append(append(keyStates, key.Data...), byte(key.State))
@@ -114,7 +114,7 @@ func formatLibraryName(name []byte) string {
 
 // LoadOfflineSignatures returns a copy of the state with the valid, unexpired signatures that its offline
 // KSKs have made over the future RRsets, among those that it has and those in signatures.
-func (k *Keys) LoadOfflineSignatures(signatures []zone.Record) (*catalog.Signing, error) {
+func (k *Keys) LoadOfflineSignatures(signatures []zone.Record) (*zonekeys.Signing, error) {
 	next, loadedCount := k.Signing.Clone(), 0
 	next.OfflineSignatures, next.CompletedAt = nil, 0
 	for _, rrset := range ListFutureRRsets(k.Signing, k.Apex) {
@@ -126,12 +126,12 @@ func (k *Keys) LoadOfflineSignatures(signatures []zone.Record) (*catalog.Signing
 			}
 		}
 		for _, signature := range signatures {
-			isValid := slices.ContainsFunc(k.Signing.Keys, func(key catalog.SigningKey) bool {
-				return key.IsOffline && key.State != catalog.KeyForeign && Verify(signature, k.Apex, key.Data, rrset) == nil &&
+			isValid := slices.ContainsFunc(k.Signing.Keys, func(key zonekeys.SigningKey) bool {
+				return key.IsOffline && key.State != zonekeys.KeyForeign && Verify(signature, k.Apex, key.Data, rrset) == nil &&
 					binary.BigEndian.Uint32(signature.Data[rrsigTTLOffset:]) == rrset[0].TTL
 			})
 			if isValid && GetExpiry(signature.Data, k.Now) > k.Now {
-				next.OfflineSignatures = append(next.OfflineSignatures, catalog.OfflineSignature{Digest: digest, Data: signature.Data})
+				next.OfflineSignatures = append(next.OfflineSignatures, zonekeys.OfflineSignature{Digest: digest, Data: signature.Data})
 				loadedCount++
 			}
 		}

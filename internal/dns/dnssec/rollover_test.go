@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
@@ -30,7 +31,7 @@ func activateNewZSK(t testing.TB, process *querytest.Process) uint16 {
 	t.Helper()
 	served, newKey := getServedZone(process), process.GenerateKey(false)
 	next := served.Signing.Clone()
-	next.Keys[dnssec.FindKey(next, false, catalog.KeyActive)].State = catalog.KeyRetired
+	next.Keys[dnssec.FindKey(next, false, zonekeys.KeyActive)].State = zonekeys.KeyRetired
 	next.Keys = append(next.Keys, newKey)
 	require.NoError(t, process.Catalog.SetSigning(t.Context(), served.ID, next))
 	require.NoError(t, process.Catalog.Publish(t.Context(), process.Catalog.GetState().Version))
@@ -147,12 +148,12 @@ func TestCachedProofsDoNotOutliveTheirKey(t *testing.T) {
 
 // A resolver that has the other operator's DNSKEY RRset could not validate the signatures of a new ZSK.
 func TestForeignKeySuspendsScheduledRollovers(t *testing.T) {
-	makeKey := func(id byte, state catalog.KeyState, dueAt int64) catalog.SigningKey {
-		return catalog.SigningKey{Data: []byte{1, 0, 3, dns.ED25519, id}, State: state, DueAt: dueAt}
+	makeKey := func(id byte, state zonekeys.KeyState, dueAt int64) zonekeys.SigningKey {
+		return zonekeys.SigningKey{Data: []byte{1, 0, 3, dns.ED25519, id}, State: state, DueAt: dueAt}
 	}
-	signing := &catalog.Signing{Keys: []catalog.SigningKey{makeKey(1, catalog.KeyActive, 0), makeKey(2, catalog.KeyPending, 1000)}}
+	signing := &zonekeys.Signing{Keys: []zonekeys.SigningKey{makeKey(1, zonekeys.KeyActive, 0), makeKey(2, zonekeys.KeyPending, 1000)}}
 	require.Len(t, dnssec.ListSteps(signing), 1)
-	signing.Keys = append(signing.Keys, makeKey(3, catalog.KeyForeign, 0))
+	signing.Keys = append(signing.Keys, makeKey(3, zonekeys.KeyForeign, 0))
 	require.Empty(t, dnssec.ListSteps(signing))
 	signing.Keys[1].DueAt = 0
 	require.Len(t, dnssec.ListSteps(signing), 1, "a rollover on request")

@@ -6,7 +6,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 )
 
@@ -20,7 +20,7 @@ type Scan struct {
 type ScanSummary struct {
 	// EarliestExpiry is that of the signatures once those that are due have been renewed. It is in Unix seconds.
 	EarliestExpiry int64
-	// MaxTTL is the catalog.Signing.MaxTTL that the scanned signatures need.
+	// MaxTTL is the zonekeys.Signing.MaxTTL that the scanned signatures need.
 	MaxTTL uint32
 	// HasOtherKeys says that a key which no longer signs has signed a record.
 	HasOtherKeys bool
@@ -62,7 +62,7 @@ func (s *Scan) AddRecords(records []zone.Record) (dueNames [][]byte) {
 
 func (s *Scan) addSignature(record *zone.Record) (isDue bool) {
 	keys := s.keys.listKeys(&zone.Record{Name: record.Name, Type: record.GetCoveredType()})
-	index := slices.IndexFunc(keys, func(key *catalog.SigningKey) bool { return isMadeBy(record.Data, key.Data) })
+	index := slices.IndexFunc(keys, func(key *zonekeys.SigningKey) bool { return isMadeBy(record.Data, key.Data) })
 	switch {
 	case index < 0:
 		s.HasOtherKeys = true

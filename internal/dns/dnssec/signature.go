@@ -12,7 +12,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -54,14 +54,14 @@ type TimedSigner interface {
 // Keys signs the records of one zone at one instant.
 type Keys struct {
 	Apex    []byte
-	Signing *catalog.Signing
+	Signing *zonekeys.Signing
 	Signer  Signer
 	// Now is in Unix seconds.
 	Now int64
 }
 
 // NewKeys returns the keys of a zone at the present time of signer.
-func NewKeys(ctx context.Context, signer TimedSigner, apex []byte, signing *catalog.Signing) (*Keys, error) {
+func NewKeys(ctx context.Context, signer TimedSigner, apex []byte, signing *zonekeys.Signing) (*Keys, error) {
 	now, err := signer.GetTime(ctx)
 	return &Keys{Apex: apex, Signing: signing, Signer: signer, Now: now}, err
 }
@@ -137,7 +137,7 @@ func getDigest(rrset []zone.Record) [sha256.Size]byte {
 }
 
 // listKeys returns the keys that must sign the RRset of member.
-func (k *Keys) listKeys(member *zone.Record) (keys []*catalog.SigningKey) {
+func (k *Keys) listKeys(member *zone.Record) (keys []*zonekeys.SigningKey) {
 	needsKSK := len(member.Name) == len(k.Apex) && IsKeyType(member.Type)
 	for index := range k.Signing.Keys {
 		if key := &k.Signing.Keys[index]; key.IsKSK == needsKSK && key.IsSigning() {
@@ -160,7 +160,7 @@ func (k *Keys) findOfflineSignature(rrset []zone.Record, key []byte) (best []byt
 }
 
 // GetScanIntervalSeconds returns the time from one scan for due signatures to the next.
-func GetScanIntervalSeconds(policy catalog.SigningPolicy) int64 {
+func GetScanIntervalSeconds(policy zonekeys.SigningPolicy) int64 {
 	return (policy.ValiditySeconds + scansPerValidity - 1) / scansPerValidity
 }
 
@@ -177,7 +177,7 @@ func (k *Keys) GetEarliestNewExpiry() int64 {
 	return k.Now + k.Signing.Policy.ValiditySeconds - k.Signing.Policy.ValiditySeconds/jitterDivisor
 }
 
-// findMaxTTL returns the value of catalog.Signing.MaxTTL that the new signatures among records need. An expired
+// findMaxTTL returns the value of zonekeys.Signing.MaxTTL that the new signatures among records need. An expired
 // signature is useless whichever keys the zone has, so a TTL counts only up to the validity.
 func (k *Keys) findMaxTTL(records []zone.Record) (ttl uint32) {
 	for index := range records {
@@ -196,7 +196,7 @@ type batch struct {
 }
 
 type request struct {
-	key *catalog.SigningKey
+	key *zonekeys.SigningKey
 	// signature lacks its signature field. It is appended to output when it is complete.
 	signature zone.Record
 	message   []byte

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/update"
@@ -87,7 +88,7 @@ func TestVersionConditionDetectsARestoredValue(t *testing.T) {
 		parsed, err := zone.ParseUpdate(packed)
 		require.NoError(t, err)
 		defer coordinator.WaitForCleanups()
-		credential := process.Catalog.GetState().FindCredential(catalog.TSIGKey, process.Key.Name)
+		credential := process.Catalog.GetState().FindCredential(access.TSIGKey, process.Key.Name)
 		return coordinator.Apply(t.Context(), update.Request{Update: parsed, Credential: credential, Conditions: conditions, NeedsStableVersions: true})
 	}
 	other := newCoordinator(func() {})

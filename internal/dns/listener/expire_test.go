@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/admission"
 )
 
@@ -25,7 +26,7 @@ func TestQueriesForTheExpiryDoNotDelayANewKey(t *testing.T) {
 	request := f.pack(newQuery("example.", dns.TypeSOA, &dns.EDNS0_EXPIRE{Code: dns.EDNS0EXPIRE, Empty: true}))
 	f.handleBatch(admission.Queue{}, 2*maxKeyRefreshes, func(int) []byte { return request })
 	require.Positive(t, f.taskCount.Load())
-	created := catalog.NewTSIGKey("owner.", catalog.Scope{})
+	created := access.NewTSIGKey("owner.", access.Scope{})
 	require.NoError(t, f.admin.Catalog.CreateCredential(t.Context(), created))
 	f.expectSigned("tcp", f.newAddition("new.example."), created, dns.RcodeSuccess)
 }

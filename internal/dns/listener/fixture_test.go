@@ -13,7 +13,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/testing/testutil"
@@ -142,14 +142,14 @@ func (f *fixture) pack(request *dns.Msg) []byte {
 	return message
 }
 
-func (f *fixture) sign(request *dns.Msg, key catalog.Credential, signedAt time.Time) (message []byte, mac string) {
+func (f *fixture) sign(request *dns.Msg, key access.Credential, signedAt time.Time) (message []byte, mac string) {
 	f.t.Helper()
 	message, mac, err := dns.TsigGenerate(request.SetTsig(key.Name, key.Algorithm, 300, signedAt.Unix()), encodeSecret(key), "", false)
 	require.NoError(f.t, err)
 	return message, mac
 }
 
-func encodeSecret(key catalog.Credential) string {
+func encodeSecret(key access.Credential) string {
 	return base64.StdEncoding.EncodeToString(key.Secret)
 }
 

@@ -14,7 +14,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/forward"
 	"github.com/stripedns/stripedns/internal/dns/tsig"
@@ -60,7 +60,7 @@ func (e *exchange) isDatagram() bool {
 }
 
 // handleSignedInCell handles a request whose signature only the core can verify.
-func (w *worker) handleSignedInCell(e *exchange, message []byte, signer *tsig.Signer, credential *catalog.Credential) {
+func (w *worker) handleSignedInCell(e *exchange, message []byte, signer *tsig.Signer, credential *access.Credential) {
 	const reason = "a cell has no TSIG secret: sign only updates, or use a server of the core"
 	switch {
 	case e.request.Flags.Opcode() == dns.OpcodeUpdate:

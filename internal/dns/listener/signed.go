@@ -12,7 +12,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/tsig"
 	"github.com/stripedns/stripedns/internal/dns/update"
@@ -76,14 +76,14 @@ func (w *worker) isAuthentic(e *exchange, message []byte) bool {
 	return err == nil && signer.GetError() == 0
 }
 
-func (w *worker) verify(request *dnswire.Request, message []byte) (*tsig.Signer, *catalog.Credential, error) {
+func (w *worker) verify(request *dnswire.Request, message []byte) (*tsig.Signer, *access.Credential, error) {
 	offset := int(request.TSIGOffset)
 	record, err := tsig.Parse(message, offset)
 	if err != nil {
 		return nil, nil, err
 	}
 	var key tsig.Key
-	credential := w.server.backend.Cluster.Catalog.GetState().FindCredential(catalog.TSIGKey, zone.FormatName(record.KeyName))
+	credential := w.server.backend.Cluster.Catalog.GetState().FindCredential(access.TSIGKey, zone.FormatName(record.KeyName))
 	if credential != nil {
 		if secret := w.server.backend.TSIGSecrets.FindSecret(credential); secret != nil {
 			key = tsig.Key{Algorithm: credential.Algorithm, Secret: secret}
@@ -113,10 +113,10 @@ func (w *worker) tryAfterKeyRefresh(e exchange, keyName string, handle func(*exc
 }
 
 // refreshKey returns the current TSIG key with this name, or nil if there is none or name is empty. A server then has its secret.
-func (s *Server) refreshKey(ctx context.Context, name string) (key *catalog.Credential, err error) {
+func (s *Server) refreshKey(ctx context.Context, name string) (key *access.Credential, err error) {
 	_, err = s.backend.Cluster.Catalog.RefreshLimited(ctx)
 	if name != "" {
-		key = s.backend.Cluster.Catalog.GetState().FindCredential(catalog.TSIGKey, name)
+		key = s.backend.Cluster.Catalog.GetState().FindCredential(access.TSIGKey, name)
 	}
 	if key != nil && s.backend.TSIGSecrets != nil {
 		_, fetchErr := s.backend.TSIGSecrets.FetchSecret(ctx, key)
@@ -168,7 +168,7 @@ func describeExchange(e *exchange) []slog.Attr {
 	return append(make([]slog.Attr, 0, 7), slog.String("key", keyName), slog.String("client", e.client.String()), slog.String("zone", zoneName))
 }
 
-func (w *worker) handleUpdate(e *exchange, message []byte, credential *catalog.Credential) {
+func (w *worker) handleUpdate(e *exchange, message []byte, credential *access.Credential) {
 	if credential == nil {
 		w.reject(e, newFailure(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "an update needs a TSIG signature"), "unsigned")
 		return
@@ -183,7 +183,7 @@ func (w *worker) handleUpdate(e *exchange, message []byte, credential *catalog.C
 	}
 }
 
-func (w *worker) tryStartUpdate(e *exchange, message []byte, credential *catalog.Credential) bool {
+func (w *worker) tryStartUpdate(e *exchange, message []byte, credential *access.Credential) bool {
 	if w.server.backend.Forwarder != nil {
 		return w.forwardUpdate(*e, message)
 	}
@@ -198,7 +198,7 @@ func (e *exchange) getArrival() time.Time {
 	return time.Unix(0, e.receivedAt)
 }
 
-func (s *Server) serveUpdate(ctx context.Context, e *exchange, message []byte, credential *catalog.Credential) {
+func (s *Server) serveUpdate(ctx context.Context, e *exchange, message []byte, credential *access.Credential) {
 	ctx, cancel := context.WithDeadline(ctx, e.getArrival().Add(updateTimeout))
 	defer cancel()
 	outcome, firstName, isReplay := s.applyUpdateOnce(ctx, e, message, credential)
@@ -224,7 +224,7 @@ func (s *Server) serveUpdate(ctx context.Context, e *exchange, message []byte, c
 
 // applyUpdateOnce applies only the first copy of a message. The shards recognize the others.
 func (s *Server) applyUpdateOnce(
-	ctx context.Context, e *exchange, message []byte, credential *catalog.Credential,
+	ctx context.Context, e *exchange, message []byte, credential *access.Credential,
 ) (outcome failure, firstName string, isReplay bool) {
 	signature, now := e.signer.GetRequest(), time.Now().Unix()
 	request := update.Request{

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/update"
@@ -25,7 +26,7 @@ func (f *fixture) newAddition(name string) *dns.Msg {
 }
 
 // expectSigned sends a signed request and verifies the signature of its response.
-func (f *fixture) expectSigned(network string, request *dns.Msg, key catalog.Credential, expected int) *dns.Msg {
+func (f *fixture) expectSigned(network string, request *dns.Msg, key access.Credential, expected int) *dns.Msg {
 	f.t.Helper()
 	message, mac := f.sign(request, key, time.Now())
 	response, raw := f.expectRcode(network, message, expected)
@@ -35,7 +36,7 @@ func (f *fixture) expectSigned(network string, request *dns.Msg, key catalog.Cre
 	return response
 }
 
-func (f *fixture) expectTSIGError(key catalog.Credential, signedAt time.Time, expected int) {
+func (f *fixture) expectTSIGError(key access.Credential, signedAt time.Time, expected int) {
 	f.t.Helper()
 	message, _ := f.sign(f.newAddition("rejected.example."), key, signedAt)
 	if response, _ := f.expectRcode("udp", message, dns.RcodeNotAuth); int(response.IsTsig().Error) != expected {
@@ -76,16 +77,16 @@ func TestUnauthenticatedUpdates(t *testing.T) {
 	if actual := findOption[*dns.EDNS0_EDE](response); !strings.Contains(actual.ExtraText, "TSIG") {
 		t.Errorf("extended error = %v", actual)
 	}
-	f.expectTSIGError(catalog.NewTSIGKey("unknown.", catalog.Scope{}), time.Now(), dns.RcodeBadKey)
-	f.expectTSIGError(catalog.NewTSIGKey("admin.", catalog.Scope{}), time.Now(), dns.RcodeBadSig)
+	f.expectTSIGError(access.NewTSIGKey("unknown.", access.Scope{}), time.Now(), dns.RcodeBadKey)
+	f.expectTSIGError(access.NewTSIGKey("admin.", access.Scope{}), time.Now(), dns.RcodeBadSig)
 	f.expectTSIGError(f.admin.Key, time.Now().Add(-time.Hour), dns.RcodeBadTime)
 	testutil.WaitUntil(t, "the rejection is logged", func() bool { return f.log.Contains("result=BADKEY") })
 }
 
 func TestKeysChangeWithoutRestart(t *testing.T) {
 	f := startServer(t, Config{})
-	scope := catalog.Scope{Subtrees: []catalog.Name{catalogtest.ParseName(t, "owner.example.")}}
-	created, rotated := catalog.NewTSIGKey("owner.", scope), catalog.NewTSIGKey("owner.", scope)
+	scope := access.Scope{Subtrees: []catalog.Name{catalogtest.ParseName(t, "owner.example.")}}
+	created, rotated := access.NewTSIGKey("owner.", scope), access.NewTSIGKey("owner.", scope)
 	require.NoError(t, f.admin.Catalog.CreateCredential(t.Context(), created))
 	f.expectSigned("udp", f.newAddition("a.owner.example."), created, dns.RcodeSuccess)
 	f.expectSigned("udp", f.newAddition("other.example."), created, dns.RcodeRefused)
@@ -175,7 +176,7 @@ func TestTransferErrors(t *testing.T) {
 	}
 	message, _ := f.sign(newQuery("www.example.", dns.TypeAXFR), f.admin.Key, time.Now())
 	f.expectRcode("tcp", message, dns.RcodeNotAuth)
-	require.NoError(t, f.admin.Catalog.RevokeCredential(t.Context(), catalog.TSIGKey, "admin."))
+	require.NoError(t, f.admin.Catalog.RevokeCredential(t.Context(), access.TSIGKey, "admin."))
 	f.expectSigned("tcp", newQuery("example.", dns.TypeAXFR), f.admin.Key, dns.RcodeRefused)
 }
 
@@ -210,7 +211,7 @@ func TestSlowReaderGetsTheWholeTransfer(t *testing.T) {
 
 func TestKeyIsNotRejectedFromAnUnconfirmedCatalog(t *testing.T) {
 	f := startServer(t, Config{})
-	created := catalog.NewTSIGKey("new.", catalog.Scope{})
+	created := access.NewTSIGKey("new.", access.Scope{})
 	require.NoError(t, f.admin.Catalog.CreateCredential(t.Context(), created))
 	message, _ := f.sign(f.newAddition("new.example."), created, time.Now())
 	require.True(t, f.keyRefreshSlots.TryAcquire(maxKeyRefreshes))
@@ -224,14 +225,14 @@ func TestKeyIsNotRejectedFromAnUnconfirmedCatalog(t *testing.T) {
 
 func TestKeyThatIsImportedAgainHasItsNewScope(t *testing.T) {
 	f := startServer(t, Config{})
-	key := catalog.NewTSIGKey("owner.", catalog.Scope{Subtrees: []catalog.Name{catalogtest.ParseName(t, "owner.example.")}})
+	key := access.NewTSIGKey("owner.", access.Scope{Subtrees: []catalog.Name{catalogtest.ParseName(t, "owner.example.")}})
 	require.NoError(t, f.admin.Catalog.CreateCredential(t.Context(), key))
 	f.expectSigned("udp", f.newAddition("owner.example."), key, dns.RcodeSuccess)
 	require.NoError(t, f.admin.Catalog.RevokeCredential(t.Context(), key.Kind, key.Name))
-	key.Scope = catalog.Scope{}
+	key.Scope = access.Scope{}
 	require.NoError(t, f.admin.Catalog.CreateCredential(t.Context(), key))
 	f.expectSigned("udp", f.newAddition("other.example."), key, dns.RcodeSuccess)
 
-	require.NoError(t, f.admin.Catalog.ReplaceCredential(t.Context(), catalog.NewTSIGKey(key.Name, catalog.Scope{})))
+	require.NoError(t, f.admin.Catalog.ReplaceCredential(t.Context(), access.NewTSIGKey(key.Name, access.Scope{})))
 	f.expectSigned("udp", f.newAddition("rejected.example."), key, dns.RcodeRefused)
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/slots"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -47,7 +48,7 @@ type TransferSource interface {
 }
 
 // handleTransfer answers AXFR (RFC 5936) and IXFR (RFC 1995).
-func (w *worker) handleTransfer(e *exchange, message []byte, credential *catalog.Credential, mayRefresh bool) {
+func (w *worker) handleTransfer(e *exchange, message []byte, credential *access.Credential, mayRefresh bool) {
 	s, apex := w.server, catalog.Name(dnswire.AppendLower(nil, e.request.Name()))
 	served := s.backend.Cluster.Catalog.GetState().FindZone(apex)
 	serial, hasSerial := zone.ParseAuthoritySerial(message)
@@ -83,7 +84,7 @@ type transferStream struct {
 	server     *Server
 	exchange   exchange
 	apex       catalog.Name
-	credential *catalog.Credential
+	credential *access.Credential
 	// serial is the client's, for IXFR.
 	serial      uint32
 	writer      zone.TransferWriter

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 )
 
 const (
@@ -33,7 +33,7 @@ func newUpdateQueue() updateQueue {
 }
 
 // tryStartUpdate serves a copy of message in a task. It returns false if too many updates are in progress.
-func (s *Server) tryStartUpdate(e exchange, message []byte, credential *catalog.Credential) bool {
+func (s *Server) tryStartUpdate(e exchange, message []byte, credential *access.Credential) bool {
 	queue, size := s.updateQueue, int64(len(message))
 	if size <= maxUncountedUpdateBytes {
 		copied := bytes.Clone(message)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/sched"
 	"github.com/stripedns/stripedns/internal/base/xdp"
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/query"
@@ -103,7 +103,7 @@ func isImplemented(opcode int) bool {
 }
 
 // dispatch handles a well-formed request. credential is the key that signed it, if any.
-func (w *worker) dispatch(e *exchange, message []byte, credential *catalog.Credential) {
+func (w *worker) dispatch(e *exchange, message []byte, credential *access.Credential) {
 	switch request := &e.request; {
 	case request.EDNS.Version != 0:
 		w.fail(e, failure{rcode: dns.RcodeBadVers})

@@ -22,6 +22,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/metrics"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/xfrclient"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -195,7 +196,7 @@ func (n *Notifier) sendMessage(ctx context.Context, target destination) (err err
 		return errNotListed
 	}
 	server := xfrclient.Server{Address: target.address.String(), KeyName: served.GetSettings().Notify.KeyName, Sources: n.GetSources()}
-	if key := state.FindCredential(catalog.TSIGKey, server.KeyName); key != nil {
+	if key := state.FindCredential(access.TSIGKey, server.KeyName); key != nil {
 		server.Algorithm = key.Algorithm
 		if server.Secret, err = n.TSIGSecrets.FetchSecret(ctx, key); err != nil {
 			return err

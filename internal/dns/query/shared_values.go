@@ -63,7 +63,7 @@ type sharedValue struct {
 	value []byte
 	// readAt is 0 until the first read.
 	readAt, usedAt, failedAt timestamp
-	// signingVersion is the version of the zone's catalog.Signing at the last read. After it has risen, value may hold
+	// signingVersion is the version of the zone's zonekeys.Signing at the last read. After it has risen, value may hold
 	// a signature whose key is about to be removed.
 	signingVersion kv.CatalogVersion
 }

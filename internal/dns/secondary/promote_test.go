@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
@@ -19,7 +20,7 @@ import (
 
 // The former primary has the promoted serial, and continues from it by IXFR. The sequencer runs only while Promote waits, and at the end.
 func TestFirstUpdateAfterAPromotionIsInTheNextDelta(t *testing.T) {
-	f := newFixtureWithGenesis(t, catalogtest.NewGenesis(t, 5, catalog.NewTSIGKey("admin.", catalog.Scope{})))
+	f := newFixtureWithGenesis(t, catalogtest.NewGenesis(t, 5, access.NewTSIGKey("admin.", access.Scope{})))
 	coordinator, now := update.NewCoordinator(f.store, f.Catalog, update.Options{}), time.Now()
 	log := f.GetLog()
 	log.Store, log.IsSequential = f.store.NewView(), true

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
 )
@@ -64,7 +65,7 @@ func (c *Client) FetchKey(ctx context.Context, name KeyName) (SealedKey, error) 
 }
 
 // ListKeyNames returns the keys of a zone that the signers hold. signing may be nil.
-func ListKeyNames(apex []byte, signing *catalog.Signing) (names []KeyName) {
+func ListKeyNames(apex []byte, signing *zonekeys.Signing) (names []KeyName) {
 	if signing == nil {
 		return nil
 	}

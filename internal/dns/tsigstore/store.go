@@ -22,6 +22,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/secretfile"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/peer/pki"
@@ -59,7 +60,7 @@ func hashSecret(secret []byte) []byte {
 }
 
 // Withhold returns key with the hash in place of its secret.
-func Withhold(key catalog.Credential) catalog.Credential {
+func Withhold(key access.Credential) access.Credential {
 	key.Secret, key.IsWithheld = hashSecret(key.Secret), true
 	return key
 }
@@ -73,7 +74,7 @@ func WriteSecret(directory string, secret []byte) error {
 }
 
 // FindSecret returns the secret of key without I/O, or nil if this process lacks it. The Store of a gateway is nil.
-func (s *Store) FindSecret(key *catalog.Credential) []byte {
+func (s *Store) FindSecret(key *access.Credential) []byte {
 	if !key.IsWithheld {
 		return key.Secret
 	}
@@ -86,7 +87,7 @@ func (s *Store) FindSecret(key *catalog.Credential) []byte {
 }
 
 // FetchSecret is FindSecret that also reads the disk, and asks the servers.
-func (s *Store) FetchSecret(ctx context.Context, key *catalog.Credential) ([]byte, error) {
+func (s *Store) FetchSecret(ctx context.Context, key *access.Credential) ([]byte, error) {
 	if secret := s.FindSecret(key); secret != nil {
 		return secret, nil
 	}
@@ -159,9 +160,9 @@ func callServers[T any](
 
 // Prepare returns the form of a new credential that the catalog stores. If that lacks the secret, a quorum of the metadata
 // group has synced the secret, so that it survives as the catalog does.
-func (s *Store) Prepare(ctx context.Context, credential catalog.Credential) (catalog.Credential, error) {
+func (s *Store) Prepare(ctx context.Context, credential access.Credential) (access.Credential, error) {
 	state := s.Catalog.GetState()
-	if credential.Kind != catalog.TSIGKey || !state.WithholdsKey(&credential.Scope) {
+	if credential.Kind != access.TSIGKey || !state.WithholdsKey(&credential.Scope) {
 		return credential, nil
 	}
 	if err := credential.Validate(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -97,11 +98,11 @@ func TestZoneReplacedDuringUpdate(t *testing.T) {
 
 func TestScope(t *testing.T) {
 	f := newFixture(t)
-	scope := catalog.Scope{Subtrees: []catalog.Name{catalogtest.ParseName(t, "a.test.")}, Types: []uint16{dns.TypeTXT}}
-	startWithKey := func(name string, scope catalog.Scope) *frontEnd {
-		f.requireSuccess(f.admin.CreateCredential(t.Context(), catalog.NewTSIGKey(name, scope)))
+	scope := access.Scope{Subtrees: []catalog.Name{catalogtest.ParseName(t, "a.test.")}, Types: []uint16{dns.TypeTXT}}
+	startWithKey := func(name string, scope access.Scope) *frontEnd {
+		f.requireSuccess(f.admin.CreateCredential(t.Context(), access.NewTSIGKey(name, scope)))
 		front := f.startFrontEnd()
-		front.credential = f.admin.GetState().FindCredential(catalog.TSIGKey, name)
+		front.credential = f.admin.GetState().FindCredential(access.TSIGKey, name)
 		return front
 	}
 	owner := startWithKey("owner.", scope)
@@ -109,8 +110,8 @@ func TestScope(t *testing.T) {
 	for _, command := range []string{"delete a", "add a 60 A 192.0.2.1", "delete b TXT"} {
 		f.requireRCode(owner, dns.RcodeRefused, append(setText("2", "a"), command)...)
 	}
-	f.requireRCode(startWithKey("reader.", catalog.Scope{IsReadOnly: true}), dns.RcodeRefused, setText("2", "a")...)
-	f.requireRCode(startWithKey("other.", catalog.Scope{Zones: scope.Subtrees}), dns.RcodeRefused, setText("2", "a")...)
+	f.requireRCode(startWithKey("reader.", access.Scope{IsReadOnly: true}), dns.RcodeRefused, setText("2", "a")...)
+	f.requireRCode(startWithKey("other.", access.Scope{Zones: scope.Subtrees}), dns.RcodeRefused, setText("2", "a")...)
 	f.requireText("1", "a")
 }
 
@@ -121,7 +122,7 @@ func TestKeyRevokedDuringUpdate(t *testing.T) {
 		runBeforeWrite(
 			front,
 			writeNumber,
-			func() { f.requireSuccess(f.admin.RevokeCredential(t.Context(), catalog.TSIGKey, "admin.")) },
+			func() { f.requireSuccess(f.admin.RevokeCredential(t.Context(), access.TSIGKey, "admin.")) },
 		)
 		f.requireRCode(front, dns.RcodeRefused, setText("1", labels...)...)
 		f.requireText("0", labels...)

@@ -10,19 +10,19 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/deletionlimit"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
 
 func (f *fixture) setDeletionLimit(count uint32) {
-	f.requireSuccess(f.admin.SetDeletionLimit(f.Context(), catalog.TSIGKey, "admin.", catalog.DeletionLimit{Count: count, Period: time.Hour}))
+	f.requireSuccess(f.admin.SetDeletionLimit(f.Context(), access.TSIGKey, "admin.", access.DeletionLimit{Count: count, Period: time.Hour}))
 }
 
 func (f *fixture) readUsedDeletions() int {
 	state := f.admin.GetState()
-	usage, err := deletionlimit.ReadUsage(f.Context(), f.store, state, state.FindCredential(catalog.TSIGKey, "admin."), f.getTime())
+	usage, err := deletionlimit.ReadUsage(f.Context(), f.store, state, state.FindCredential(access.TSIGKey, "admin."), f.getTime())
 	f.requireSuccess(err)
 	return int(usage.UsedCount)
 }
@@ -125,9 +125,9 @@ func TestDeletionWithUnknownOutcomeStaysCounted(t *testing.T) {
 
 func TestJointTransactionHasOneCredential(t *testing.T) {
 	runJointTest(t, "two keys", func(f *fixture, front *frontEnd) {
-		f.requireSuccess(front.catalog.CreateCredential(f.Context(), catalog.NewTSIGKey("other.", catalog.Scope{})))
+		f.requireSuccess(front.catalog.CreateCredential(f.Context(), access.NewTSIGKey("other.", access.Scope{})))
 		requests := []Request{f.makeMessage(front, 1), f.makeMessage(front, 2), f.makeMessage(front, 3)}
-		requests[2].Credential = front.catalog.GetState().FindCredential(catalog.TSIGKey, "other.")
+		requests[2].Credential = front.catalog.GetState().FindCredential(access.TSIGKey, "other.")
 		require.Equal(f, make([]int, 3), f.applyQueued(front, nil, requests...))
 		require.Zero(f, front.Counters.JoinedUpdates.Load())
 		f.requireText("3", "a", "b")

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zone/zonetest"
@@ -45,7 +46,7 @@ type fixture struct {
 type frontEnd struct {
 	*Coordinator
 	view       *kvtest.Store
-	credential *catalog.Credential
+	credential *access.Credential
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -53,7 +54,7 @@ func newFixture(t testing.TB) *fixture {
 }
 
 func newClusterFixture(t testing.TB, cluster catalog.Genesis) *fixture {
-	cluster.Credentials = []catalog.Credential{catalog.NewTSIGKey("admin.", catalog.Scope{})}
+	cluster.Credentials = []access.Credential{access.NewTSIGKey("admin.", access.Scope{})}
 	genesis, err := catalog.NewGenesis(cluster)
 	require.NoError(t, err)
 	genesis.HashSecret = kv.HashSecret{1}
@@ -94,7 +95,7 @@ func (f *fixture) startFrontEnd() *frontEnd {
 	view, state := f.store.NewView(), f.admin.GetState()
 	view.SleepHook = f.advanceClock
 	zoneCatalog := catalog.NewCatalog(view, catalog.NewCache(state), catalog.Options{Now: f.getTime, DisableSharing: true})
-	return &frontEnd{NewCoordinator(view, zoneCatalog, Options{Now: f.getTime}), view, state.FindCredential(catalog.TSIGKey, "admin.")}
+	return &frontEnd{NewCoordinator(view, zoneCatalog, Options{Now: f.getTime}), view, state.FindCredential(access.TSIGKey, "admin.")}
 }
 
 // replaceInputs restarts the front end's Coordinator with another store and clock.

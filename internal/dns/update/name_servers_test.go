@@ -8,7 +8,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -19,7 +19,7 @@ import (
 // startRegistrar returns a cluster, and a function that adds an address to ns2 as a registrar, after advancing its front end's clock.
 func startRegistrar(t *testing.T) (process *querytest.Process, addAddress func(elapsed time.Duration) error) {
 	process = querytest.NewCluster(t, "$ORIGIN test.\n@ 60 SOA ns admin 1 1 1 1 1\n@ NS ns\n")
-	credential, _ := catalog.NewAPIToken("registrar", catalog.Scope{Types: []uint16{dns.TypeNS, dns.TypeA}})
+	credential, _ := access.NewAPIToken("registrar", access.Scope{Types: []uint16{dns.TypeNS, dns.TypeA}})
 	require.NoError(t, process.Catalog.CreateCredential(t.Context(), credential))
 	var clockOffset atomic.Int64
 	start := time.Now()

@@ -12,6 +12,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -155,7 +156,7 @@ func findNewestSerial(update *zone.Update) (newest *uint32) {
 
 // authorize checks the changes against the scope. Prerequisites may name anything in the zone,
 // because they reveal no more than queries do.
-func authorize(state *catalog.State, credential *catalog.Credential, update *zone.Update) error {
+func authorize(state *catalog.State, credential *access.Credential, update *zone.Update) error {
 	if credential == nil || !state.IsCredentialCurrent(credential) {
 		return fmt.Errorf("%w: the key or token is revoked", ErrForbidden)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/deletionlimit"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
@@ -35,7 +36,7 @@ var (
 type Request struct {
 	Update *zone.Update
 	// Credential is what the client proved possession of, as found in a catalog.State.
-	Credential *catalog.Credential
+	Credential *access.Credential
 	// Client is the address of a DNS client, to which the zone's address lists apply.
 	Client netip.Addr
 	// NextSOA is set by changelog.Log.PrepareSOAPrerequisite, without which a prerequisite on the SOA

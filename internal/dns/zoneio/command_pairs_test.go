@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/secondary"
@@ -58,9 +59,9 @@ func makeSign(keyTTL uint32) zoneCommand {
 			if replaced == nil || replaced.Signing != nil {
 				return nil, errors.New("the zone is missing or signed")
 			}
-			return &zoneio.Signing{Chain: dnssec.NSEC.NewChain(), Keys: &catalog.Signing{
-				Policy: catalog.SigningPolicy{ValiditySeconds: 86400}, KeyTTL: keyTTL,
-				Keys: []catalog.SigningKey{p.GenerateKey(true), p.GenerateKey(false)},
+			return &zoneio.Signing{Chain: dnssec.NSEC.NewChain(), Keys: &zonekeys.Signing{
+				Policy: zonekeys.SigningPolicy{ValiditySeconds: 86400}, KeyTTL: keyTTL,
+				Keys: []zonekeys.SigningKey{p.GenerateKey(true), p.GenerateKey(false)},
 			}}, nil
 		})(ctx, p)
 	}

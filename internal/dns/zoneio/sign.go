@@ -11,6 +11,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -26,9 +27,9 @@ const followAttempts = 3
 
 // Signing says how an import replaces the DNSSEC records of its input. The zero value removes them.
 type Signing struct {
-	Keys   *catalog.Signing
+	Keys   *zonekeys.Signing
 	Chain  *nsec.Chain
-	Origin catalog.KeyOrigin
+	Origin zonekeys.KeyOrigin
 }
 
 // Rebuild replaces a served zone by its own content.
@@ -163,7 +164,7 @@ func (s pacedSigner) Sign(ctx context.Context, apex, key []byte, messages [][]by
 
 // checkInputKeys refuses an input with a DNSKEY record that signing would drop. A key that has signed the input is
 // replaced together with its signatures.
-func checkInputKeys(ctx context.Context, content *zonefile.Zone, signing *catalog.Signing) error {
+func checkInputKeys(ctx context.Context, content *zonefile.Zone, signing *zonekeys.Signing) error {
 	splitPoints, err := dnssec.ReadSplitPoints(ctx, content)
 	if err != nil {
 		return err

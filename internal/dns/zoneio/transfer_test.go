@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -37,7 +38,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	state := catalogtest.NewGenesis(t, 5, catalog.NewTSIGKey("admin.", catalog.Scope{}))
+	state := catalogtest.NewGenesis(t, 5, access.NewTSIGKey("admin.", access.Scope{}))
 	store := kvtest.NewStore(state.ShardCount, update.Evaluate)
 	return &fixture{&Cluster{Store: store, Scanner: store, Catalog: catalog.NewCatalog(store, catalog.NewCache(state), catalog.Options{})}, t, store}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
@@ -42,7 +43,7 @@ func applyCommands(t *testing.T, coordinator *update.Coordinator, state *catalog
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	defer coordinator.WaitForCleanups()
-	return coordinator.Apply(ctx, update.Request{Update: parsed, Credential: state.FindCredential(catalog.TSIGKey, "admin."), Conditions: conditions}).RCode
+	return coordinator.Apply(ctx, update.Request{Update: parsed, Credential: state.FindCredential(access.TSIGKey, "admin."), Conditions: conditions}).RCode
 }
 
 // createIfVersion creates the name label on the condition that it has version, and deletes it again. It returns the first RCODE.

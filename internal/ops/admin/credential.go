@@ -9,6 +9,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/provision"
@@ -21,12 +22,12 @@ type Secret struct {
 	Token string `json:"token,omitempty"`
 }
 
-func generateCredential(kind catalog.CredentialKind, name string, scope catalog.Scope) (catalog.Credential, Secret) {
-	if kind == catalog.APIToken {
-		credential, token := catalog.NewAPIToken(name, scope)
+func generateCredential(kind access.Kind, name string, scope access.Scope) (access.Credential, Secret) {
+	if kind == access.APIToken {
+		credential, token := access.NewAPIToken(name, scope)
 		return credential, Secret{TSIG: config.TSIG{Name: name}, Token: token}
 	}
-	credential := catalog.NewTSIGKey(name, scope)
+	credential := access.NewTSIGKey(name, scope)
 	return credential, Secret{TSIG: provision.DescribeKey(&credential)}
 }
 
@@ -53,8 +54,8 @@ func (s *Session) CheckZonesExist(ctx context.Context, zones []catalog.Name) err
 }
 
 // CreateCredential stores a credential with a random secret. See MayBeStored.
-func (s *Session) CreateCredential(ctx context.Context, kind catalog.CredentialKind, name string, scope catalog.Scope) (Secret, error) {
-	if _, err := catalog.ParseName(name); err != nil && kind == catalog.TSIGKey {
+func (s *Session) CreateCredential(ctx context.Context, kind access.Kind, name string, scope access.Scope) (Secret, error) {
+	if _, err := catalog.ParseName(name); err != nil && kind == access.TSIGKey {
 		return Secret{}, err
 	}
 	credential, secret := generateCredential(kind, name, scope)
@@ -62,7 +63,7 @@ func (s *Session) CreateCredential(ctx context.Context, kind catalog.CredentialK
 }
 
 // storeCredential creates or replaces a credential that has its secret.
-func (s *Session) storeCredential(ctx context.Context, credential catalog.Credential, isReplacement bool) (err error) {
+func (s *Session) storeCredential(ctx context.Context, credential access.Credential, isReplacement bool) (err error) {
 	if credential, err = s.TSIGSecrets.Prepare(ctx, credential); err != nil {
 		return err
 	}
@@ -73,8 +74,8 @@ func (s *Session) storeCredential(ctx context.Context, credential catalog.Creden
 }
 
 // ImportKey stores a TSIG key that exists elsewhere.
-func (s *Session) ImportKey(ctx context.Context, key config.TSIG, scope catalog.Scope) (err error) {
-	credential := catalog.NewTSIGKey(key.Name, scope)
+func (s *Session) ImportKey(ctx context.Context, key config.TSIG, scope access.Scope) (err error) {
+	credential := access.NewTSIGKey(key.Name, scope)
 	credential.Algorithm = dns.Fqdn(key.Algorithm)
 	if credential.Secret, err = key.DecodeSecret(); err != nil {
 		return err
@@ -83,7 +84,7 @@ func (s *Session) ImportKey(ctx context.Context, key config.TSIG, scope catalog.
 }
 
 // FindCredential returns the stored credential. The final dot of a key's name is optional.
-func (s *Session) FindCredential(ctx context.Context, kind catalog.CredentialKind, name string) (*catalog.Credential, error) {
+func (s *Session) FindCredential(ctx context.Context, kind access.Kind, name string) (*access.Credential, error) {
 	state, err := s.Catalog.Refresh(ctx)
 	if err != nil {
 		return nil, err
@@ -96,13 +97,13 @@ func (s *Session) FindCredential(ctx context.Context, kind catalog.CredentialKin
 
 // RotateCredential gives a credential a new random secret, and keeps its scope and algorithm. If it
 // is one of the cluster file's own, that file is updated. allowsGateways, unless nil, replaces that field of the scope. See MayBeStored.
-func (s *Session) RotateCredential(ctx context.Context, kind catalog.CredentialKind, name string, allowsGateways *bool) (Secret, error) {
+func (s *Session) RotateCredential(ctx context.Context, kind access.Kind, name string, allowsGateways *bool) (Secret, error) {
 	old, err := s.FindCredential(ctx, kind, name)
 	if err != nil {
 		return Secret{}, err
 	}
 	credential, secret := generateCredential(kind, old.Name, old.Scope)
-	if kind == catalog.TSIGKey {
+	if kind == access.TSIGKey {
 		credential.Algorithm, credential.Scope.AllowsGateways = old.Algorithm, cmp.Or(allowsGateways, old.Scope.AllowsGateways)
 		secret.TSIG = provision.DescribeKey(&credential)
 	}
@@ -117,7 +118,7 @@ func (s *Session) RotateCredential(ctx context.Context, kind catalog.CredentialK
 		if isStored = err == nil || errors.Is(err, catalog.ErrUnpublished); !isStored {
 			return err
 		}
-		if kind == catalog.TSIGKey {
+		if kind == access.TSIGKey {
 			file.TSIG = secret.TSIG
 		} else {
 			file.APIToken = secret.Token
@@ -131,8 +132,8 @@ func (s *Session) RotateCredential(ctx context.Context, kind catalog.CredentialK
 }
 
 // IsOwnCredential reports whether credential is the TSIG key or the API token that the cluster file holds.
-func (s *Session) IsOwnCredential(credential *catalog.Credential) bool {
-	if credential.Kind == catalog.TSIGKey {
+func (s *Session) IsOwnCredential(credential *access.Credential) bool {
+	if credential.Kind == access.TSIGKey {
 		return credential.Name == s.File.TSIG.Name
 	}
 	return credential.Name == provision.AdminName

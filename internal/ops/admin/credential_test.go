@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/clustersession"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
@@ -26,7 +26,7 @@ func TestRotationLocksTheClusterFileBeforeItChangesTheCatalog(t *testing.T) {
 		File: &config.Cluster{Nodes: []config.Node{{ID: 1}}}, Path: filepath.Join(directory, "cluster.json"),
 	}
 	require.NoError(t, session.File.Save(session.Path))
-	_, err := session.CreateCredential(t.Context(), catalog.APIToken, provision.AdminName, catalog.Scope{})
+	_, err := session.CreateCredential(t.Context(), access.APIToken, provision.AdminName, access.Scope{})
 	require.NoError(t, err)
 	lock, err := os.Open(directory)
 	require.NoError(t, err)
@@ -40,7 +40,7 @@ func TestRotationLocksTheClusterFileBeforeItChangesTheCatalog(t *testing.T) {
 		_ = syscall.Flock(int(lock.Fd()), syscall.LOCK_UN)
 		return kvtest.NoFault
 	}
-	secret, err := session.RotateCredential(t.Context(), catalog.APIToken, provision.AdminName, nil)
+	secret, err := session.RotateCredential(t.Context(), access.APIToken, provision.AdminName, nil)
 	require.NoError(t, err)
 	require.ErrorIs(t, <-lockResults, syscall.EWOULDBLOCK)
 	file, err := config.LoadCluster(session.Path)

@@ -7,10 +7,11 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 )
 
-// Scope is a catalog.Scope in presentation format.
+// Scope is a access.Scope in presentation format.
 type Scope struct {
 	Zones      []string `json:"zones,omitempty"`
 	Subtrees   []string `json:"subtrees,omitempty"`
@@ -26,22 +27,22 @@ type Scope struct {
 	DeletionLimit *DeletionLimit `json:"deletion_limit,omitempty"`
 }
 
-// DeletionLimit is a catalog.DeletionLimit in presentation format.
+// DeletionLimit is a access.DeletionLimit in presentation format.
 type DeletionLimit struct {
 	Count         uint32 `json:"count"`
 	PeriodSeconds int64  `json:"period_seconds"`
 }
 
 // Parse returns the zero value for nil.
-func (l *DeletionLimit) Parse() catalog.DeletionLimit {
+func (l *DeletionLimit) Parse() access.DeletionLimit {
 	if l == nil {
-		return catalog.DeletionLimit{}
+		return access.DeletionLimit{}
 	}
-	return catalog.DeletionLimit{Count: l.Count, Period: time.Duration(l.PeriodSeconds) * time.Second}
+	return access.DeletionLimit{Count: l.Count, Period: time.Duration(l.PeriodSeconds) * time.Second}
 }
 
 // FormatScope is the inverse of Scope.Parse.
-func FormatScope(scope catalog.Scope) Scope {
+func FormatScope(scope access.Scope) Scope {
 	formatted := Scope{
 		Zones:          formatAll(scope.Zones, catalog.Name.String),
 		Subtrees:       formatAll(scope.Subtrees, catalog.Name.String),
@@ -51,7 +52,7 @@ func FormatScope(scope catalog.Scope) Scope {
 		IsOperator:     scope.IsOperator,
 		AllowsGateways: scope.AllowsGateways,
 	}
-	if scope.Apex != catalog.ApexDefault {
+	if scope.Apex != access.ApexDefault {
 		formatted.AllowsApex = new(scope.AllowsApex())
 	}
 	if limit := scope.DeletionLimit; limit.IsSet() {
@@ -61,16 +62,16 @@ func FormatScope(scope catalog.Scope) Scope {
 }
 
 // Parse converts the names and types to wire format.
-func (s Scope) Parse() (catalog.Scope, error) {
+func (s Scope) Parse() (access.Scope, error) {
 	zones, zonesErr := parseAll(s.Zones, catalog.ParseName)
 	subtrees, subtreesErr := parseAll(s.Subtrees, catalog.ParseName)
 	types, typesErr := parseAll(s.Types, zonefile.ParseType)
-	scope := catalog.Scope{Zones: zones, Subtrees: subtrees, Types: types, IsReadOnly: s.IsReadOnly, IsMonitoring: s.IsMonitoring || s.IsOperator}
+	scope := access.Scope{Zones: zones, Subtrees: subtrees, Types: types, IsReadOnly: s.IsReadOnly, IsMonitoring: s.IsMonitoring || s.IsOperator}
 	scope.AllowsGateways, scope.IsOperator, scope.DeletionLimit = s.AllowsGateways, s.IsOperator, s.DeletionLimit.Parse()
 	if s.AllowsApex != nil {
-		scope.Apex = catalog.ApexForbidden
+		scope.Apex = access.ApexForbidden
 		if *s.AllowsApex {
-			scope.Apex = catalog.ApexAllowed
+			scope.Apex = access.ApexAllowed
 		}
 	}
 	return scope, cmp.Or(zonesErr, subtreesErr, typesErr)

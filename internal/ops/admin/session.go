@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/clustersession"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/signer"
@@ -115,7 +116,7 @@ func parseAccess(file *config.Cluster, includesCells bool) (_ *pki.Credentials, 
 }
 
 // NewCoordinator returns a Coordinator, and the credential for its requests.
-func (s *Session) NewCoordinator() (*update.Coordinator, *catalog.Credential, error) {
+func (s *Session) NewCoordinator() (*update.Coordinator, *access.Credential, error) {
 	credential := s.Catalog.GetState().FindAPIToken(s.File.APIToken)
 	if credential == nil {
 		return nil, nil, fmt.Errorf("the api_token of %s is unknown or revoked", s.Path)

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/secondary"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/tsigstore"
@@ -92,15 +93,15 @@ func (e *zoneEntry) getSettings() catalog.ZoneSettings {
 	return *cmp.Or(e.Settings, new(catalog.ZoneSettings))
 }
 
-func (m *manifest) describeKeys(name catalog.Name, saved *keymanager.SavedKeys) catalog.KeyBackup {
-	return catalog.NewKeyBackup(name, &saved.Signing, m.ClusterID, catalog.UnixMilli(m.CreatedAt.UnixMilli()))
+func (m *manifest) describeKeys(name catalog.Name, saved *keymanager.SavedKeys) zonekeys.KeyBackup {
+	return zonekeys.NewKeyBackup(name, &saved.Signing, m.ClusterID, catalog.UnixMilli(m.CreatedAt.UnixMilli()))
 }
 
 // Summary describes what was saved or restored.
 type Summary struct {
 	ZoneCount, CredentialCount int
 	// KeyBackups is for catalog.Catalog.RecordKeyBackups, once the archive is on disk.
-	KeyBackups []catalog.KeyBackup
+	KeyBackups []zonekeys.KeyBackup
 	// Zones is set by Restore.
 	Zones []ZoneResult
 	// Omissions is set by Write. Unless it is empty, the archive is incomplete.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
@@ -23,7 +24,7 @@ import (
 
 const apex = "\x04test\x00"
 
-func newCluster(t *testing.T, credentials ...catalog.Credential) (*zoneio.Cluster, *kvtest.Store) {
+func newCluster(t *testing.T, credentials ...access.Credential) (*zoneio.Cluster, *kvtest.Store) {
 	state := catalogtest.NewGenesis(t, 5, credentials...)
 	store := kvtest.NewStore(state.ShardCount, update.Evaluate)
 	return &zoneio.Cluster{Store: store, Scanner: store, Catalog: catalog.NewCatalog(store, catalog.NewCache(state), catalog.Options{})}, store
@@ -91,18 +92,18 @@ func TestZoneDeletedDuringBackupIsLeftOut(t *testing.T) {
 }
 
 func TestConflictingKeyChangesNothing(t *testing.T) {
-	savedKey := catalog.NewTSIGKey("owner.", catalog.Scope{IsReadOnly: true})
+	savedKey := access.NewTSIGKey("owner.", access.Scope{IsReadOnly: true})
 	source, _ := newCluster(t, savedKey)
 	require.NoError(t, importZone(t, source, "192.0.2.1"))
 	path, _ := writeArchive(t, source)
-	target, _ := newCluster(t, catalog.NewTSIGKey("owner.", catalog.Scope{}))
+	target, _ := newCluster(t, access.NewTSIGKey("owner.", access.Scope{}))
 	if _, err := Restore(t.Context(), target, path, RestoreOptions{}); !errors.Is(err, catalog.ErrExists) || target.Catalog.GetState().CountZones() != 0 {
 		t.Fatalf("Restore error = %v, expected ErrExists and no zone", err)
 	}
 	if _, err := Restore(t.Context(), target, path, RestoreOptions{Replace: true}); err != nil {
 		t.Fatal(err)
 	}
-	if actual := target.Catalog.GetState().FindCredential(catalog.TSIGKey, "owner."); string(actual.Secret) != string(savedKey.Secret) || !actual.Scope.IsReadOnly {
+	if actual := target.Catalog.GetState().FindCredential(access.TSIGKey, "owner."); string(actual.Secret) != string(savedKey.Secret) || !actual.Scope.IsReadOnly {
 		t.Errorf("restored key = %+v, expected %+v", actual, savedKey)
 	}
 }

@@ -3,11 +3,11 @@ package backup
 import (
 	"fmt"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/ops/admin"
 )
 
-// credentialEntry is a catalog.Credential in a form that does not change with the catalog format.
+// credentialEntry is a access.Credential in a form that does not change with the catalog format.
 type credentialEntry struct {
 	IsToken   bool   `json:"is_token"`
 	Name      string `json:"name"`
@@ -17,21 +17,21 @@ type credentialEntry struct {
 	Scope  admin.Scope `json:"scope"`
 }
 
-func encodeCredential(credential *catalog.Credential) credentialEntry {
+func encodeCredential(credential *access.Credential) credentialEntry {
 	return credentialEntry{
-		IsToken: credential.Kind == catalog.APIToken, Name: credential.Name, Algorithm: credential.Algorithm,
+		IsToken: credential.Kind == access.APIToken, Name: credential.Name, Algorithm: credential.Algorithm,
 		Secret: credential.Secret, Scope: admin.FormatScope(credential.Scope),
 	}
 }
 
-func (e *credentialEntry) decode() (catalog.Credential, error) {
+func (e *credentialEntry) decode() (access.Credential, error) {
 	scope, err := e.Scope.Parse()
 	if err != nil {
-		return catalog.Credential{}, fmt.Errorf("credential %s: %w", e.Name, err)
+		return access.Credential{}, fmt.Errorf("credential %s: %w", e.Name, err)
 	}
-	credential := catalog.Credential{Kind: catalog.TSIGKey, Name: e.Name, Algorithm: e.Algorithm, Secret: e.Secret, Scope: scope}
+	credential := access.Credential{Kind: access.TSIGKey, Name: e.Name, Algorithm: e.Algorithm, Secret: e.Secret, Scope: scope}
 	if e.IsToken {
-		credential.Kind = catalog.APIToken
+		credential.Kind = access.APIToken
 	}
 	return credential, nil
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/tsig"
 	"github.com/stripedns/stripedns/internal/dns/tsigstore"
@@ -65,7 +66,7 @@ type RestoreOptions struct {
 	// Progress, if set, is zoneio.Options.Progress for the import of each zone.
 	Progress func(catalog.Name, zoneio.Progress)
 	// IsKept, if set, selects stored credentials that stay as they are.
-	IsKept func(*catalog.Credential) bool
+	IsKept func(*access.Credential) bool
 }
 
 type restoration struct {
@@ -73,7 +74,7 @@ type restoration struct {
 	options     RestoreOptions
 	contents    manifest
 	zones       []*zoneRestoration
-	credentials []catalog.Credential
+	credentials []access.Credential
 	// checkedState is the catalog against which resolveConflicts has checked credentials.
 	checkedState *catalog.State
 	// keptZones describes the served zones that stay as they are.
@@ -122,7 +123,7 @@ func Restore(ctx context.Context, cluster *zoneio.Cluster, path string, options 
 var errCredentialChanged = errors.New("another command has created, rotated or revoked it during the restore, so it stays as it is")
 
 // storeCredential replaces only the credential that resolveConflicts has seen.
-func (r *restoration) storeCredential(ctx context.Context, saved catalog.Credential) (err error) {
+func (r *restoration) storeCredential(ctx context.Context, saved access.Credential) (err error) {
 	zones, credential := r.cluster.Catalog, saved
 	if r.options.TSIGSecrets != nil {
 		if credential, err = r.options.TSIGSecrets.Prepare(ctx, saved); err != nil {
@@ -225,7 +226,7 @@ func (r *restoration) resolveConflicts(ctx context.Context) error {
 		}
 	}
 	r.checkedState = state
-	r.credentials = slices.DeleteFunc(r.credentials, func(credential catalog.Credential) bool { return r.isSkipped(state, &credential) })
+	r.credentials = slices.DeleteFunc(r.credentials, func(credential access.Credential) bool { return r.isSkipped(state, &credential) })
 	for _, credential := range r.credentials {
 		if !r.options.WithCredentials && state.Version > catalog.GenesisVersion {
 			return fmt.Errorf("%s %s %w", credential.Kind, credential.Name, ErrCredentialsDiffer)
@@ -265,7 +266,7 @@ func (r *restoration) selectRepairs(ctx context.Context, state *catalog.State) e
 	return nil
 }
 
-func (r *restoration) isSkipped(state *catalog.State, credential *catalog.Credential) bool {
+func (r *restoration) isSkipped(state *catalog.State, credential *access.Credential) bool {
 	stored := state.FindCredential(credential.Kind, credential.Name)
 	if stored == nil || r.options.WithoutCredentials {
 		return r.options.WithoutCredentials

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 )
@@ -16,16 +16,16 @@ func TestRestoreKeepsACredentialThatChangesMeanwhile(t *testing.T) {
 		t.Run(change, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, source *testCluster) {
 				ctx, target := t.Context(), newTestCluster(t)
-				saved, savedToken := catalog.NewAPIToken("first", catalog.Scope{})
-				other, otherToken := catalog.NewAPIToken("second", catalog.Scope{})
-				changed, changedToken := catalog.NewAPIToken("first", catalog.Scope{IsReadOnly: true})
+				saved, savedToken := access.NewAPIToken("first", access.Scope{})
+				other, otherToken := access.NewAPIToken("second", access.Scope{})
+				changed, changedToken := access.NewAPIToken("first", access.Scope{IsReadOnly: true})
 				require.NoError(t, source.Catalog.CreateCredential(ctx, saved))
 				require.NoError(t, source.Catalog.CreateCredential(ctx, other))
 				path, _ := source.writeBackup()
 				options := RestoreOptions{WithCredentials: true, Replace: change == "rotation" || change == "revocation"}
-				options.IsKept = func(stored *catalog.Credential) bool { return stored.Kind == catalog.TSIGKey }
+				options.IsKept = func(stored *access.Credential) bool { return stored.Kind == access.TSIGKey }
 				if options.Replace {
-					previous, _ := catalog.NewAPIToken("first", catalog.Scope{})
+					previous, _ := access.NewAPIToken("first", access.Scope{})
 					require.NoError(t, target.Catalog.CreateCredential(ctx, previous))
 				}
 				restorer := target.NewProcess()
@@ -38,7 +38,7 @@ func TestRestoreKeepsACredentialThatChangesMeanwhile(t *testing.T) {
 					case change == "rotation":
 						require.NoError(t, target.Catalog.ReplaceCredential(ctx, changed))
 					case change == "revocation":
-						require.NoError(t, target.Catalog.RevokeCredential(ctx, catalog.APIToken, "first"))
+						require.NoError(t, target.Catalog.RevokeCredential(ctx, access.APIToken, "first"))
 					default:
 						require.NoError(t, target.Catalog.CreateCredential(ctx, saved))
 					}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
@@ -47,7 +48,7 @@ func TestLaterArchiveDoesNotReactivateRetiredKeys(t *testing.T) {
 	} {
 		runWithCluster(t, func(t *testing.T, source *testCluster) {
 			target := newTestCluster(t)
-			copyZone := func() []catalog.SigningKey {
+			copyZone := func() []zonekeys.SigningKey {
 				path, _ := source.writeBackup()
 				require.NoError(t, target.restoreBackup(path, RestoreOptions{Replace: true}))
 				return target.getZone().Signing.Keys
@@ -55,14 +56,14 @@ func TestLaterArchiveDoesNotReactivateRetiredKeys(t *testing.T) {
 			source.Sign("test.", dnssec.NSEC)
 			signing, standby := source.getZone().Signing.Clone(), source.GenerateKey(true)
 			published := standby
-			published.State = catalog.KeyPublished
+			published.State = zonekeys.KeyPublished
 			signing.Keys = append(signing.Keys, published)
 			require.NoError(t, source.Catalog.SetSigning(t.Context(), source.getZone().ID, signing))
 			copyZone()
 			signing = target.getZone().Signing.Clone()
-			former := signing.Keys[dnssec.FindKey(signing, true, catalog.KeyActive)]
-			former.State = catalog.KeyPublished
-			if signing.Keys = []catalog.SigningKey{standby, signing.Keys[dnssec.FindKey(signing, false, catalog.KeyActive)]}; test.rollsZSK {
+			former := signing.Keys[dnssec.FindKey(signing, true, zonekeys.KeyActive)]
+			former.State = zonekeys.KeyPublished
+			if signing.Keys = []zonekeys.SigningKey{standby, signing.Keys[dnssec.FindKey(signing, false, zonekeys.KeyActive)]}; test.rollsZSK {
 				signing.Keys[1] = target.GenerateKey(false)
 			}
 			if !test.removesKSK {
@@ -83,28 +84,28 @@ func TestLaterArchiveDoesNotReactivateRetiredKeys(t *testing.T) {
 func TestStandbyClusterFollowsKeysAfterFinishingARestoredRollover(t *testing.T) {
 	for name, test := range map[string]struct {
 		isKSK                       bool
-		formerState, successorState catalog.KeyState
+		formerState, successorState zonekeys.KeyState
 	}{
-		"retired ZSK":   {false, catalog.KeyRetired, catalog.KeyActive},
-		"published ZSK": {false, catalog.KeyActive, catalog.KeyPublished},
-		"retired KSK":   {true, catalog.KeyRetired, catalog.KeyActive},
+		"retired ZSK":   {false, zonekeys.KeyRetired, zonekeys.KeyActive},
+		"published ZSK": {false, zonekeys.KeyActive, zonekeys.KeyPublished},
+		"retired KSK":   {true, zonekeys.KeyRetired, zonekeys.KeyActive},
 	} {
 		runWithCluster(t, func(t *testing.T, source *testCluster) {
 			target := newTestCluster(t)
-			copyZone := func() []catalog.KeyDigest {
+			copyZone := func() []zonekeys.KeyDigest {
 				path, _ := source.writeBackup()
 				require.NoError(t, target.restoreBackup(path, RestoreOptions{Replace: true}))
 				return target.getZone().Signing.ListKeyDigests()
 			}
 			source.Sign("test.", dnssec.NSEC)
 			signing, successor := source.getZone().Signing.Clone(), source.GenerateKey(test.isKSK)
-			formerIndex := dnssec.FindKey(signing, test.isKSK, catalog.KeyActive)
+			formerIndex := dnssec.FindKey(signing, test.isKSK, zonekeys.KeyActive)
 			signing.Keys[formerIndex].State, successor.State = test.formerState, test.successorState
 			signing.Keys = append(signing.Keys, successor)
 			require.NoError(t, source.Catalog.SetSigning(t.Context(), source.getZone().ID, signing))
 			copyZone()
 			signing = target.getZone().Signing.Clone()
-			successor.State = catalog.KeyActive
+			successor.State = zonekeys.KeyActive
 			signing.Keys[formerIndex] = successor
 			signing.Keys = signing.Keys[:len(signing.Keys)-1]
 			require.NoError(t, target.Catalog.SetSigning(t.Context(), target.getZone().ID, signing))
@@ -141,7 +142,7 @@ func TestRecordOfAnEarlierBuildChoosesTheKeys(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, source *testCluster) {
 				source.Sign("test.", dnssec.NSEC)
 				signing, standby := source.getZone().Signing.Clone(), source.GenerateKey(true)
-				standby.State = catalog.KeyStandby
+				standby.State = zonekeys.KeyStandby
 				signing.Keys = append(signing.Keys, standby)
 				require.NoError(t, source.Catalog.SetSigning(t.Context(), source.getZone().ID, signing))
 				target := newTestCluster(t)
@@ -151,7 +152,7 @@ func TestRecordOfAnEarlierBuildChoosesTheKeys(t *testing.T) {
 				if record.Keys = signing.ListKeyDigests(); !hasManualKeys {
 					record.ManualKeys = nil
 				}
-				require.NoError(t, target.Catalog.RecordKeyBackups(t.Context(), []catalog.KeyBackup{record}))
+				require.NoError(t, target.Catalog.RecordKeyBackups(t.Context(), []zonekeys.KeyBackup{record}))
 				require.Equal(t, record, *target.getZone().KeyBackup)
 
 				source.Sign("test.", dnssec.NSEC)

@@ -14,7 +14,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -38,10 +38,10 @@ func (s generatingSigners) GenerateKey(_ context.Context, _ []byte, keyType sign
 type keyStates map[uint16]string
 
 // getKeyStates omits the successor of the ZSK, which each cluster generates in advance.
-func getKeyStates(signing *catalog.Signing) keyStates {
+func getKeyStates(signing *zonekeys.Signing) keyStates {
 	states := keyStates{}
 	for _, key := range signing.Keys {
-		if key.State != catalog.KeyPending || key.DueAt == 0 {
+		if key.State != zonekeys.KeyPending || key.DueAt == 0 {
 			states[dnssec.GetKeyTag(key.Data)] = map[bool]string{true: "KSK ", false: "ZSK "}[key.IsKSK] + key.State.String()
 		}
 	}
@@ -49,7 +49,7 @@ func getKeyStates(signing *catalog.Signing) keyStates {
 }
 
 // listNextStates returns the results of the automatic steps that continue a rollover, or else of those that start a scheduled one.
-func listNextStates(signing *catalog.Signing, startsRollover bool) (states []*catalog.Signing) {
+func listNextStates(signing *zonekeys.Signing, startsRollover bool) (states []*zonekeys.Signing) {
 	for _, step := range dnssec.ListSteps(signing) {
 		if len(getKeyStates(step.Next)) > len(getKeyStates(signing)) == startsRollover {
 			states = append(states, step.Next)
@@ -59,7 +59,7 @@ func listNextStates(signing *catalog.Signing, startsRollover bool) (states []*ca
 }
 
 // getFinalStates returns the keys once the rollovers of signing have ended, or wait for the operator.
-func getFinalStates(signing *catalog.Signing) keyStates {
+func getFinalStates(signing *zonekeys.Signing) keyStates {
 	if next := listNextStates(signing, false); len(next) > 0 {
 		return getFinalStates(next[0])
 	}
@@ -67,9 +67,9 @@ func getFinalStates(signing *catalog.Signing) keyStates {
 }
 
 // canReach reports whether the rollovers of signing can pass through target without the operator.
-func canReach(signing *catalog.Signing, target keyStates) bool {
+func canReach(signing *zonekeys.Signing, target keyStates) bool {
 	return maps.Equal(getKeyStates(signing), target) ||
-		slices.ContainsFunc(listNextStates(signing, false), func(next *catalog.Signing) bool { return canReach(next, target) })
+		slices.ContainsFunc(listNextStates(signing, false), func(next *zonekeys.Signing) bool { return canReach(next, target) })
 }
 
 // keyChange is the effect of a command, or of the start of a scheduled rollover, on one key. state is empty for a removal.
@@ -85,9 +85,9 @@ type modelCluster struct {
 	changes map[keyChange]bool
 }
 
-func (c *modelCluster) getSigning() *catalog.Signing { return c.getZone().Signing }
+func (c *modelCluster) getSigning() *zonekeys.Signing { return c.getZone().Signing }
 
-func (c *modelCluster) setRandomSigning(choices []*catalog.Signing) {
+func (c *modelCluster) setRandomSigning(choices []*zonekeys.Signing) {
 	if len(choices) > 0 {
 		require.NoError(c.t, c.Catalog.SetSigning(c.t.Context(), c.getZone().ID, choices[c.random.IntN(len(choices))]))
 	}
@@ -99,11 +99,11 @@ func (c *modelCluster) runMaintainer() {
 		c.setRandomSigning(listNextStates(c.getSigning(), false))
 	}
 	next := c.getSigning().Clone()
-	if dnssec.FindKey(next, false, catalog.KeyPending) < 0 && dnssec.FindKey(next, false, catalog.KeyPublished) < 0 && !dnssec.HasSeveralAlgorithms(next) {
+	if dnssec.FindKey(next, false, zonekeys.KeyPending) < 0 && dnssec.FindKey(next, false, zonekeys.KeyPublished) < 0 && !dnssec.HasSeveralAlgorithms(next) {
 		key := c.GenerateKeyOfAlgorithm(dnssec.GetAlgorithm(next.Keys[0].Data), false)
-		key.State, key.DueAt = catalog.KeyPending, time.Now().Unix()+1
+		key.State, key.DueAt = zonekeys.KeyPending, time.Now().Unix()+1
 		next.Keys = append(next.Keys, key)
-		c.setRandomSigning([]*catalog.Signing{next})
+		c.setRandomSigning([]*zonekeys.Signing{next})
 	}
 }
 
@@ -112,8 +112,8 @@ func (c *modelCluster) changeKeys() {
 	ctx, signing := c.t.Context(), c.getSigning()
 	manager := &keymanager.Manager{Zones: c.Transfer, Signers: generatingSigners{cluster: c.testCluster}}
 	options := keymanager.RollOptions{NeedsNewKey: c.random.IntN(4) == 0}
-	ready, standby := dnssec.FindKey(signing, true, catalog.KeyReady), dnssec.FindKey(signing, true, catalog.KeyStandby)
-	retired := dnssec.FindKey(signing, false, catalog.KeyRetired)
+	ready, standby := dnssec.FindKey(signing, true, zonekeys.KeyReady), dnssec.FindKey(signing, true, zonekeys.KeyStandby)
+	retired := dnssec.FindKey(signing, false, zonekeys.KeyRetired)
 	var err error
 	switch choice := c.random.IntN(8); {
 	case retired >= 0 && !dnssec.HasSeveralAlgorithms(signing) && c.random.IntN(3) > 0:
@@ -149,7 +149,7 @@ func (c *modelCluster) changeKeys() {
 }
 
 // forceKeyRemoval first records that the signatures of key are replaced, as the maintainer does.
-func (c *testCluster) forceKeyRemoval(key catalog.SigningKey) error {
+func (c *testCluster) forceKeyRemoval(key zonekeys.SigningKey) error {
 	signing := c.getZone().Signing.Clone()
 	signing.CompletedAt = time.Now().Unix()
 	require.NoError(c.t, c.Catalog.SetSigning(c.t.Context(), c.getZone().ID, signing))
@@ -183,7 +183,7 @@ func (c *testCluster) interruptRestore(path string, lastWrite int32, isKilled, w
 
 type modelArchive struct {
 	path    string
-	signing *catalog.Signing
+	signing *zonekeys.Signing
 	changes map[keyChange]bool
 }
 

@@ -16,14 +16,14 @@ import (
 	"github.com/klauspost/compress/zip"
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvtest"
 	"github.com/stripedns/stripedns/internal/ops/keymanager"
 )
 
-func (c *testCluster) appendKey(isKSK bool, state catalog.KeyState) catalog.SigningKey {
+func (c *testCluster) appendKey(isKSK bool, state zonekeys.KeyState) zonekeys.SigningKey {
 	signing, key := c.getZone().Signing.Clone(), c.GenerateKey(isKSK)
 	key.State = state
 	signing.Keys = append(signing.Keys, key)
@@ -41,17 +41,17 @@ func (c *testCluster) restoreFrom(source *testCluster, withKeys bool) keyStates 
 func TestForcedRemovalSurvivesRestoresUntilWithKeys(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, source *testCluster) {
 		source.Sign("test.", dnssec.NSEC)
-		retired, target := source.appendKey(false, catalog.KeyRetired), newTestCluster(t)
+		retired, target := source.appendKey(false, zonekeys.KeyRetired), newTestCluster(t)
 		target.restoreFrom(source, false)
 		require.NoError(t, target.forceKeyRemoval(retired))
 		expected := getKeyStates(target.getZone().Signing)
 		for range 3 {
 			target.writeBackup()
-			source.appendKey(true, catalog.KeyStandby)
+			source.appendKey(true, zonekeys.KeyStandby)
 			require.Equal(t, expected, target.restoreFrom(source, false))
 		}
 		for _, withKeys := range []bool{true, false} {
-			source.appendKey(true, catalog.KeyStandby)
+			source.appendKey(true, zonekeys.KeyStandby)
 			require.Equal(t, getKeyStates(source.getZone().Signing), target.restoreFrom(source, withKeys), "withKeys %t", withKeys)
 		}
 	})
@@ -63,13 +63,13 @@ func TestPolicyCommandSurvivesARestore(t *testing.T) {
 		target := newTestCluster(t)
 		target.restoreFrom(source, false)
 		manager := &keymanager.Manager{Zones: target.Transfer, Signers: generatingSigners{cluster: target}}
-		require.NoError(t, manager.SetPolicy(t.Context(), apex, func(policy *catalog.SigningPolicy) error {
-			policy.CDS = catalog.CDSDelete
+		require.NoError(t, manager.SetPolicy(t.Context(), apex, func(policy *zonekeys.SigningPolicy) error {
+			policy.CDS = zonekeys.CDSDelete
 			return nil
 		}))
-		source.appendKey(false, catalog.KeyPublished)
+		source.appendKey(false, zonekeys.KeyPublished)
 		target.restoreFrom(source, false)
-		require.Equal(t, catalog.CDSDelete, target.getZone().Signing.Policy.CDS)
+		require.Equal(t, zonekeys.CDSDelete, target.getZone().Signing.Policy.CDS)
 	})
 }
 
@@ -78,9 +78,9 @@ func TestChangeOfTheChainSurvivesARestore(t *testing.T) {
 		source.Sign("test.", dnssec.NSEC)
 		target := newTestCluster(t)
 		target.restoreFrom(source, false)
-		_, err := target.getKeys().Rebuild(t.Context(), apex, dnssec.NSEC3, catalog.ColocationAutomatic, nil)
+		_, err := target.getKeys().Rebuild(t.Context(), apex, dnssec.NSEC3, zonekeys.ColocationAutomatic, nil)
 		require.NoError(t, err)
-		source.appendKey(false, catalog.KeyPublished)
+		source.appendKey(false, zonekeys.KeyPublished)
 		target.restoreFrom(source, false)
 		require.Contains(t, target.exportZone(apex), "NSEC3PARAM")
 	})
@@ -93,7 +93,7 @@ func TestFormerSourceFollowsKeysAfterWithKeys(t *testing.T) {
 		second := newTestCluster(t)
 		second.restoreFrom(first, false)
 		first.restoreFrom(second, true)
-		second.appendKey(true, catalog.KeyStandby)
+		second.appendKey(true, zonekeys.KeyStandby)
 		require.Equal(t, getKeyStates(second.getZone().Signing), first.restoreFrom(second, false))
 	})
 }
@@ -127,7 +127,7 @@ func TestStandbyClusterFollowsKeysAfterARestoreIsKilledAtItsCommit(t *testing.T)
 					target.deleteZone()
 				case "with keys":
 					target.restoreFrom(source, false)
-					target.appendKey(true, catalog.KeyStandby)
+					target.appendKey(true, zonekeys.KeyStandby)
 				}
 				source.Sign("test.", dnssec.NSEC)
 				path, _ := source.writeBackup()
@@ -165,8 +165,8 @@ func TestStandbyClusterFollowsKeysAfterAFailedCommand(t *testing.T) {
 			staged, err := c.Catalog.StageZone(ctx, apex, true)
 			require.NoError(c.t, err)
 			manager := &keymanager.Manager{Zones: c.Transfer, Signers: generatingSigners{cluster: c}}
-			require.Error(c.t, manager.SetPolicy(ctx, apex, func(policy *catalog.SigningPolicy) error {
-				policy.CDS = catalog.CDSDelete
+			require.Error(c.t, manager.SetPolicy(ctx, apex, func(policy *zonekeys.SigningPolicy) error {
+				policy.CDS = zonekeys.CDSDelete
 				return nil
 			}))
 			require.NoError(c.t, staged.Abort(ctx))
@@ -178,7 +178,7 @@ func TestStandbyClusterFollowsKeysAfterAFailedCommand(t *testing.T) {
 				}
 				return kvtest.NoFault
 			}
-			_, err := c.getKeys().Rebuild(ctx, apex, dnssec.NSEC3, catalog.ColocationAutomatic, nil)
+			_, err := c.getKeys().Rebuild(ctx, apex, dnssec.NSEC3, zonekeys.ColocationAutomatic, nil)
 			require.Error(c.t, err)
 			c.Store.WriteHook = nil
 		},
@@ -222,7 +222,7 @@ func editManifest(t *testing.T, path string, edit func(*manifest)) string {
 	return file.Name()
 }
 
-// writeUnrecordedBackup leaves no catalog.KeyBackup, like a backup before kv.Format3. The previous release writes no cluster ID.
+// writeUnrecordedBackup leaves no zonekeys.KeyBackup, like a backup before kv.Format3. The previous release writes no cluster ID.
 func (c *testCluster) writeUnrecordedBackup(hasClusterID bool) string {
 	time.Sleep(time.Second)
 	file, err := os.Create(filepath.Join(c.t.TempDir(), "backup.zip"))
@@ -289,14 +289,14 @@ func TestRecordOfABackupKeepsAConcurrentPolicyCommand(t *testing.T) {
 		recorder := &testCluster{Process: target.NewProcess(), t: t}
 		_, summary := recorder.writeBackup()
 		manager := &keymanager.Manager{Zones: target.Transfer, Signers: generatingSigners{cluster: target}}
-		require.NoError(t, manager.SetPolicy(t.Context(), apex, func(policy *catalog.SigningPolicy) error {
-			policy.CDS = catalog.CDSDelete
+		require.NoError(t, manager.SetPolicy(t.Context(), apex, func(policy *zonekeys.SigningPolicy) error {
+			policy.CDS = zonekeys.CDSDelete
 			return nil
 		}))
 		require.NoError(t, recorder.Catalog.RecordKeyBackups(t.Context(), summary.KeyBackups))
-		source.appendKey(false, catalog.KeyPublished)
+		source.appendKey(false, zonekeys.KeyPublished)
 		target.restoreFrom(source, false)
-		require.Equal(t, catalog.CDSDelete, target.getZone().Signing.Policy.CDS)
+		require.Equal(t, zonekeys.CDSDelete, target.getZone().Signing.Policy.CDS)
 	})
 }
 

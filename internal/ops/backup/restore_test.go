@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/secondary"
@@ -330,7 +331,7 @@ func TestRestoreIgnoresAZoneThatWasDeletedBeforeTheSavedOne(t *testing.T) {
 func TestLaterArchiveReplacesOnlyTheKeysOfItsOwnCluster(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, source *testCluster) {
 		target := newTestCluster(t)
-		copyZone := func() []catalog.KeyDigest {
+		copyZone := func() []zonekeys.KeyDigest {
 			target.writeBackup()
 			source.Sign("test.", dnssec.NSEC)
 			path, _ := source.writeBackup()
@@ -354,7 +355,7 @@ func TestFullStripeRestoresDuringAnAlgorithmRollover(t *testing.T) {
 		c.Import(formatZone("test.", "192.0.2.1") + "$GENERATE 1-3000 $.*.full 60 A 192.0.2.1\n")
 		c.Sign("test.", dnssec.NSEC3)
 		signing, introduced := c.getZone().Signing.Clone(), c.GenerateKey(false)
-		introduced.State = catalog.KeyIntroduced
+		introduced.State = zonekeys.KeyIntroduced
 		signing.Keys = append(signing.Keys, introduced)
 		require.NoError(t, c.Catalog.SetSigning(t.Context(), c.getZone().ID, signing))
 		path, _ := c.writeBackup()
@@ -381,23 +382,23 @@ func TestRestoreDoesNotRevertASecondaryZone(t *testing.T) {
 }
 
 func TestBackupOfUnpublishedKeysBecomesOutdated(t *testing.T) {
-	for name, change := range map[string]func(*catalog.Signing){
-		"the KSK is published": func(signing *catalog.Signing) { signing.Keys[2].State = catalog.KeyPublished },
-		"the ZSK is published": func(signing *catalog.Signing) { signing.Keys[3].State = catalog.KeyActive },
-		"offline signatures are loaded": func(signing *catalog.Signing) {
-			signing.OfflineSignatures = []catalog.OfflineSignature{{Data: make([]byte, 99)}}
+	for name, change := range map[string]func(*zonekeys.Signing){
+		"the KSK is published": func(signing *zonekeys.Signing) { signing.Keys[2].State = zonekeys.KeyPublished },
+		"the ZSK is published": func(signing *zonekeys.Signing) { signing.Keys[3].State = zonekeys.KeyActive },
+		"offline signatures are loaded": func(signing *zonekeys.Signing) {
+			signing.OfflineSignatures = []zonekeys.OfflineSignature{{Data: make([]byte, 99)}}
 		},
 	} {
 		runWithCluster(t, func(t *testing.T, c *testCluster) {
-			changeSigning := func(change func(*catalog.Signing)) {
+			changeSigning := func(change func(*zonekeys.Signing)) {
 				signing := c.getZone().Signing.Clone()
 				change(signing)
 				require.NoError(t, c.Catalog.SetSigning(t.Context(), c.getZone().ID, signing))
 			}
 			c.Sign("test.", dnssec.NSEC)
-			changeSigning(func(signing *catalog.Signing) {
+			changeSigning(func(signing *zonekeys.Signing) {
 				signing.Keys = append(signing.Keys, c.GenerateKey(true), c.GenerateKey(false))
-				signing.Keys[2].State, signing.Keys[3].State = catalog.KeyPending, catalog.KeyIntroduced
+				signing.Keys[2].State, signing.Keys[3].State = zonekeys.KeyPending, zonekeys.KeyIntroduced
 			})
 			c.writeBackup()
 			require.False(t, c.getZone().LacksKeyBackup())
@@ -412,7 +413,7 @@ func TestRestoreReportsExpiredOfflineSignatures(t *testing.T) {
 		const validity = 30 * 24 * time.Hour
 		c.Sign("test.", dnssec.NSEC)
 		keys := dnssec.Keys{Apex: []byte(apex), Signing: c.getZone().Signing.Clone(), Now: time.Now().Unix()}
-		ksk := &keys.Signing.Keys[dnssec.FindKey(keys.Signing, true, catalog.KeyActive)]
+		ksk := &keys.Signing.Keys[dnssec.FindKey(keys.Signing, true, zonekeys.KeyActive)]
 		ksk.IsOffline = true
 		rrset := dnssec.ListKeyRecords(keys.Signing, keys.Apex)
 		signature, err := dnssec.SignOffline(t.Context(), c.Transfer.Signer, ksk.Data, rrset, keys.Now, time.Now().Add(validity).Unix())

@@ -11,7 +11,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 )
 
@@ -90,7 +90,7 @@ func TestBackupAtEachStepOfARolloverValidatesInANewCluster(t *testing.T) {
 					}
 					// The parent may have the DS record of any of these, or a cache may.
 					for _, key := range archive.signing.Keys {
-						if key.IsKSK && slices.Contains([]catalog.KeyState{catalog.KeyReady, catalog.KeyActive, catalog.KeyRetired}, key.State) {
+						if key.IsKSK && slices.Contains([]zonekeys.KeyState{zonekeys.KeyReady, zonekeys.KeyActive, zonekeys.KeyRetired}, key.State) {
 							restored.requireValid(t, dnssec.GetKeyTag(key.Data))
 						}
 					}

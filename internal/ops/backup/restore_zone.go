@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zip"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/secondary"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -130,7 +131,7 @@ func (z *zoneRestoration) chooseSigning(ctx context.Context, replaced *catalog.Z
 
 // describeSavedKeys returns the record of the archive's keys. mayBeReverted says that an operator may have chosen the zone's keys over later ones.
 // The cluster has no record of its backups before its conversion, so the result then has the present time, and none of them counts as newer.
-func (z *zoneRestoration) describeSavedKeys(mayBeReverted bool, readTime func() time.Time) catalog.KeyBackup {
+func (z *zoneRestoration) describeSavedKeys(mayBeReverted bool, readTime func() time.Time) zonekeys.KeyBackup {
 	record := z.contents.describeKeys(z.Name, z.entry.DNSSEC)
 	if mayBeReverted && z.cluster.Catalog.GetState().MayBeOwnBackup(&record) {
 		record.CreatedAt = max(record.CreatedAt, catalog.UnixMilli(readTime().UnixMilli()))
@@ -153,8 +154,8 @@ func (z *zoneRestoration) isArchiveNewer(known *catalog.Zone) bool {
 		return false
 	}
 	oldKeys := slices.Concat(earlier.Keys, known.Signing.ListKeyDigests())
-	hasPublishedKey := slices.ContainsFunc(saved.ListKeyDigests(), func(digest catalog.KeyDigest) bool { return !slices.Contains(oldKeys, digest) })
-	hasRemovedKey := slices.ContainsFunc(known.Signing.Keys, func(key catalog.SigningKey) bool { return key.IsPublished() && !saved.HasKey(key.Data) })
+	hasPublishedKey := slices.ContainsFunc(saved.ListKeyDigests(), func(digest zonekeys.KeyDigest) bool { return !slices.Contains(oldKeys, digest) })
+	hasRemovedKey := slices.ContainsFunc(known.Signing.Keys, func(key zonekeys.SigningKey) bool { return key.IsPublished() && !saved.HasKey(key.Data) })
 	return !earlier.Matches(saved) || hasPublishedKey || hasRemovedKey
 }
 
@@ -275,12 +276,12 @@ func (z *zoneRestoration) chooseLabels() catalog.ZoneLabels {
 func (z *zoneRestoration) storeWithOneAlgorithm(ctx context.Context, source zoneio.Source, options zoneio.Options, cause error) error {
 	options.ChooseSigning = func(replaced *catalog.Zone) (*zoneio.Signing, error) {
 		signing, err := z.chooseSigning(ctx, replaced)
-		if err != nil || signing == nil || dnssec.FindKey(signing.Keys, false, catalog.KeyIntroduced) < 0 {
+		if err != nil || signing == nil || dnssec.FindKey(signing.Keys, false, zonekeys.KeyIntroduced) < 0 {
 			return nil, cmp.Or(err, cause)
 		}
 		signing.Keys = signing.Keys.Clone()
-		signing.Keys.Keys = slices.DeleteFunc(signing.Keys.Keys, func(key catalog.SigningKey) bool {
-			return key.State == catalog.KeyIntroduced || key.State == catalog.KeyPending
+		signing.Keys.Keys = slices.DeleteFunc(signing.Keys.Keys, func(key zonekeys.SigningKey) bool {
+			return key.State == zonekeys.KeyIntroduced || key.State == zonekeys.KeyPending
 		})
 		return signing, nil
 	}

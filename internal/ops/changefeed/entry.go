@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/rdata"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -64,7 +65,7 @@ func listAuthors(state *catalog.State) map[kv.AuthorID]*Credential {
 	authors := map[kv.AuthorID]*Credential{}
 	for _, listed := range state.ListAuthors() {
 		author := &Credential{Kind: KindToken, Name: listed.Name}
-		if listed.Kind == catalog.TSIGKey {
+		if listed.Kind == access.TSIGKey {
 			author.Kind = KindKey
 		}
 		if other := authors[listed.GetAuthorID()]; other != nil {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -73,7 +74,7 @@ type Reader struct {
 	Zones *zoneio.Cluster
 	Zone  *catalog.Zone
 	// Scope, unless nil, hides the records outside it.
-	Scope *catalog.Scope
+	Scope *access.Scope
 }
 
 // pageRead is the state of one ReadPage.

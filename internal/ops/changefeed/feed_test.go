@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/changelog/changelogtest"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -30,12 +31,12 @@ func newFixture(t *testing.T) *fixture {
 // applyAs performs an update with the token name, which it creates if necessary.
 func (f *fixture) applyAs(name string, commands ...string) {
 	f.t.Helper()
-	if f.Catalog.GetState().FindCredential(catalog.APIToken, name) == nil {
-		credential, _ := catalog.NewAPIToken(name, catalog.Scope{})
+	if f.Catalog.GetState().FindCredential(access.APIToken, name) == nil {
+		credential, _ := access.NewAPIToken(name, access.Scope{})
 		require.NoError(f.t, f.Catalog.CreateCredential(f.t.Context(), credential))
 	}
 	request := f.NewRequest(commands...)
-	request.Credential = f.Catalog.GetState().FindCredential(catalog.APIToken, name)
+	request.Credential = f.Catalog.GetState().FindCredential(access.APIToken, name)
 	require.NoError(f.t, f.Coordinator.Apply(f.t.Context(), request).Err)
 	f.Coordinator.WaitForCleanups()
 }
@@ -84,7 +85,7 @@ func TestEachChangeOfASerialHasItsCredential(t *testing.T) {
 		f.applyAs("first", "add a 60 A 192.0.2.1")
 		f.applyAs("second", "delete a A", "add a 60 A 192.0.2.2", "add b 60 NS ns.b.test.", "add ns.b 60 A 192.0.2.3")
 		f.applyAs("first", "delete a")
-		require.NoError(t, f.Catalog.RevokeCredential(t.Context(), catalog.APIToken, "second"))
+		require.NoError(t, f.Catalog.RevokeCredential(t.Context(), access.APIToken, "second"))
 		f.RunRounds(3)
 		entries, _ := f.readAll(Query{Cursor: &start, Name: catalogtest.ParseName(t, "a.test.")}, 10)
 		require.Equal(t, []string{"first a.test. +192.0.2.1", "second a.test. -192.0.2.1 +192.0.2.2", "first a.test. -192.0.2.2"}, summarize(entries))

@@ -6,13 +6,14 @@ import (
 	"fmt"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 )
 
 // SavedKeys is what a backup holds of a zone that the cluster signs. Its JSON form is part of the backup format.
 type SavedKeys struct {
-	Signing catalog.Signing    `json:"signing"`
+	Signing zonekeys.Signing   `json:"signing"`
 	Chain   nsec.Chain         `json:"chain"`
 	Sealed  []signer.SealedKey `json:"sealed_keys"`
 }
@@ -39,7 +40,7 @@ func (m *Manager) SaveKeys(ctx context.Context, served *catalog.Zone) (*SavedKey
 }
 
 // CopyKeys returns a copy of the state of zone name for an import, once enough signers have its private keys.
-func (m *Manager) CopyKeys(ctx context.Context, name catalog.Name, signing *catalog.Signing) (*catalog.Signing, error) {
+func (m *Manager) CopyKeys(ctx context.Context, name catalog.Name, signing *zonekeys.Signing) (*zonekeys.Signing, error) {
 	state, copied := m.Zones.Catalog.GetState(), signing.Clone()
 	copied.KeysStoredAfter = state.Version
 	return copied, m.Signers.CopyKeys(ctx, state.ListSigners(), signer.ListKeyNames([]byte(name), signing))

@@ -10,6 +10,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
 )
@@ -61,7 +62,7 @@ func (m *Manager) DescribeZone(ctx context.Context, name catalog.Name) (*Descrip
 	}
 	for _, key := range signing.Keys {
 		described := Key{dnssec.GetKeyTag(key.Data), "ZSK", dnssec.GetAlgorithm(key.Data), key.State.String(), key.IsOffline}
-		if key.IsKSK || key.State == catalog.KeyForeign && dnssec.HasFlag(key.Data, dns.SEP) {
+		if key.IsKSK || key.State == zonekeys.KeyForeign && dnssec.HasFlag(key.Data, dns.SEP) {
 			described.Role = "KSK"
 		}
 		if dnssec.HasFlag(key.Data, dns.REVOKE) {
@@ -94,15 +95,15 @@ func (m *Manager) CheckValidity(ctx context.Context, name catalog.Name) (warning
 }
 
 // FormatDS returns the DS records for the parent as lines of a master file.
-func FormatDS(signing *catalog.Signing, name catalog.Name) (lines []string) {
+func FormatDS(signing *zonekeys.Signing, name catalog.Name) (lines []string) {
 	for _, record := range dnssec.ListDS(signing, []byte(name)) {
 		lines = append(lines, strings.TrimSpace(string(zonefile.AppendRecord(nil, &record))))
 	}
 	return lines
 }
 
-func describeNextStep(served *catalog.Zone, signing *catalog.Signing, now time.Time) string {
-	if ready := dnssec.FindKey(signing, true, catalog.KeyReady); ready >= 0 {
+func describeNextStep(served *catalog.Zone, signing *zonekeys.Signing, now time.Time) string {
+	if ready := dnssec.FindKey(signing, true, zonekeys.KeyReady); ready >= 0 {
 		return fmt.Sprintf("replace the DS record at the parent, then run `stripedns zone keys confirm %s %d`", served.Name, dnssec.GetKeyTag(signing.Keys[ready].Data))
 	}
 	if signing.CompletedAt == 0 {

@@ -14,6 +14,7 @@ import (
 	"github.com/stripedns/stripedns/internal/base/overload"
 	"github.com/stripedns/stripedns/internal/base/singleton"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -132,7 +133,7 @@ func (m *Maintainer) forgetUnsignedZones(ctx context.Context, state *catalog.Sta
 }
 
 // findDueStep returns the rollover step that may be taken at now, or nil.
-func findDueStep(apex []byte, signing *catalog.Signing, now int64) *dnssec.Step {
+func findDueStep(apex []byte, signing *zonekeys.Signing, now int64) *dnssec.Step {
 	if signing.CompletedAt == 0 {
 		return nil
 	}
@@ -144,7 +145,7 @@ func findDueStep(apex []byte, signing *catalog.Signing, now int64) *dnssec.Step 
 	return nil
 }
 
-func getScanInterval(signing *catalog.Signing) time.Duration {
+func getScanInterval(signing *zonekeys.Signing) time.Duration {
 	return time.Duration(dnssec.GetScanIntervalSeconds(signing.Policy)) * time.Second
 }
 
@@ -254,7 +255,7 @@ func (m *Maintainer) runPass(ctx context.Context, id kv.ZoneID, isDue bool) erro
 
 // tryAddNextZSK reports whether it has added a key to next. With too few signers for a new key, the pass still records its
 // scan and its step, and a later one tries again.
-func (m *Maintainer) tryAddNextZSK(ctx context.Context, state *catalog.State, keys *dnssec.Keys, next *catalog.Signing) bool {
+func (m *Maintainer) tryAddNextZSK(ctx context.Context, state *catalog.State, keys *dnssec.Keys, next *zonekeys.Signing) bool {
 	keyCount := len(next.Keys)
 	next.KeysStoredAfter = state.Version
 	if err := m.addNextZSK(ctx, keys.Apex, next, keys.Now); err != nil && ctx.Err() == nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/signer"
@@ -41,7 +42,7 @@ func TestLongerValidityIsPublishedAndThenScannedTwice(t *testing.T) {
 	key, signers := process.GetKey("example."), offsetSigners{signer: process.Transfer.Signer}
 	maintainer := &Maintainer{Manager: Manager{Zones: process.Transfer, Signers: signers}, Coordinator: process.Coordinator}
 	getZone := func() *catalog.Zone { return process.Catalog.GetState().FindZoneByID(key.Zone()) }
-	require.NoError(t, maintainer.SetPolicy(t.Context(), getZone().Name, func(policy *catalog.SigningPolicy) error {
+	require.NoError(t, maintainer.SetPolicy(t.Context(), getZone().Name, func(policy *zonekeys.SigningPolicy) error {
 		policy.ValiditySeconds *= 20
 		return nil
 	}))

@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -86,7 +87,7 @@ func (m *Manager) SignSOA(ctx context.Context, served *catalog.Zone, soa zone.Re
 }
 
 // changeSigning stores what change makes of a copy of the zone's state. It repeats that after a concurrent change.
-func (m *Manager) changeSigning(ctx context.Context, name catalog.Name, change func(*dnssec.Keys) (*catalog.Signing, error)) error {
+func (m *Manager) changeSigning(ctx context.Context, name catalog.Name, change func(*dnssec.Keys) (*zonekeys.Signing, error)) error {
 	for {
 		served, err := m.FindSignedZone(ctx, name)
 		if err != nil {
@@ -118,7 +119,7 @@ func (m *Manager) changeSigning(ctx context.Context, name catalog.Name, change f
 }
 
 // addOfflineSignatures returns keys.Signing with m.OfflineSignatures, if its key records are signed or are those of previous.
-func (m *Manager) addOfflineSignatures(keys *dnssec.Keys, previous *catalog.Signing) (_ *catalog.Signing, err error) {
+func (m *Manager) addOfflineSignatures(keys *dnssec.Keys, previous *zonekeys.Signing) (_ *zonekeys.Signing, err error) {
 	if len(m.OfflineSignatures) > 0 {
 		keys.Signing, err = keys.LoadOfflineSignatures(m.OfflineSignatures)
 		if err != nil {
@@ -134,13 +135,13 @@ func (m *Manager) addOfflineSignatures(keys *dnssec.Keys, previous *catalog.Sign
 
 func haveSameData(a, b zone.Record) bool { return a.Type == b.Type && bytes.Equal(a.Data, b.Data) }
 
-func hasKeyTag(signing *catalog.Signing, public []byte) bool {
-	return slices.ContainsFunc(signing.Keys, func(key catalog.SigningKey) bool { return dnssec.GetKeyTag(key.Data) == dnssec.GetKeyTag(public) })
+func hasKeyTag(signing *zonekeys.Signing, public []byte) bool {
+	return slices.ContainsFunc(signing.Keys, func(key zonekeys.SigningKey) bool { return dnssec.GetKeyTag(key.Data) == dnssec.GetKeyTag(public) })
 }
 
 // addKey generates a key whose tag no other key of the zone has, since signatures name keys only by tag.
 func (m *Manager) addKey(
-	ctx context.Context, apex []byte, signing *catalog.Signing, keyType signer.KeyType, key catalog.SigningKey,
+	ctx context.Context, apex []byte, signing *zonekeys.Signing, keyType signer.KeyType, key zonekeys.SigningKey,
 ) (err error) {
 	for key.Data == nil || hasKeyTag(signing, key.Data) {
 		if key.Data, err = m.Signers.GenerateKey(ctx, apex, keyType, key.IsKSK); err != nil {
@@ -152,11 +153,11 @@ func (m *Manager) addKey(
 }
 
 // getKeyType returns the algorithm and size of the active key of a role.
-func getKeyType(signing *catalog.Signing, isKSK bool) signer.KeyType {
-	return signer.GetKeyType(signing.Keys[dnssec.FindKey(signing, isKSK, catalog.KeyActive)].Data)
+func getKeyType(signing *zonekeys.Signing, isKSK bool) signer.KeyType {
+	return signer.GetKeyType(signing.Keys[dnssec.FindKey(signing, isKSK, zonekeys.KeyActive)].Data)
 }
 
-func getZSKDueTime(policy catalog.SigningPolicy, now int64) int64 {
+func getZSKDueTime(policy zonekeys.SigningPolicy, now int64) int64 {
 	if policy.ZSKLifetimeSeconds == 0 {
 		return never
 	}
@@ -165,7 +166,7 @@ func getZSKDueTime(policy catalog.SigningPolicy, now int64) int64 {
 
 // rescheduleZSK returns the DueAt of a pending ZSK under policy, given that under the lifetime oldLifetimeSeconds. The lifetime
 // counts from the same time as before. 0 is a requested rollover, which stays due.
-func rescheduleZSK(dueAt, oldLifetimeSeconds int64, policy catalog.SigningPolicy, now int64) int64 {
+func rescheduleZSK(dueAt, oldLifetimeSeconds int64, policy zonekeys.SigningPolicy, now int64) int64 {
 	switch dueAt {
 	case 0:
 		return 0
@@ -177,30 +178,30 @@ func rescheduleZSK(dueAt, oldLifetimeSeconds int64, policy catalog.SigningPolicy
 }
 
 // addNextZSK keeps the successor of the active ZSK ready, so that an offline KSK can sign it ahead of time.
-func (m *Manager) addNextZSK(ctx context.Context, apex []byte, signing *catalog.Signing, now int64) error {
-	if dnssec.FindKey(signing, false, catalog.KeyPending) >= 0 || dnssec.FindKey(signing, false, catalog.KeyPublished) >= 0 ||
+func (m *Manager) addNextZSK(ctx context.Context, apex []byte, signing *zonekeys.Signing, now int64) error {
+	if dnssec.FindKey(signing, false, zonekeys.KeyPending) >= 0 || dnssec.FindKey(signing, false, zonekeys.KeyPublished) >= 0 ||
 		dnssec.HasSeveralAlgorithms(signing) {
 		return nil
 	}
-	key := catalog.SigningKey{State: catalog.KeyPending, DueAt: getZSKDueTime(signing.Policy, now)}
+	key := zonekeys.SigningKey{State: zonekeys.KeyPending, DueAt: getZSKDueTime(signing.Policy, now)}
 	return m.addKey(ctx, apex, signing, getKeyType(signing, false), key)
 }
 
 // LoadSignatures stores the signatures that an offline KSK has made over dnssec.ListFutureRRsets.
 func (m *Manager) LoadSignatures(ctx context.Context, name catalog.Name, signatures []zone.Record) error {
 	signatures = slices.DeleteFunc(signatures, func(record zone.Record) bool { return !bytes.Equal(record.Name, []byte(name)) })
-	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*catalog.Signing, error) { return keys.LoadOfflineSignatures(signatures) })
+	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*zonekeys.Signing, error) { return keys.LoadOfflineSignatures(signatures) })
 }
 
 // SetPolicy changes a zone's policy. Signatures take a new validity when they are renewed.
-func (m *Manager) SetPolicy(ctx context.Context, name catalog.Name, change func(*catalog.SigningPolicy) error) error {
-	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*catalog.Signing, error) {
+func (m *Manager) SetPolicy(ctx context.Context, name catalog.Name, change func(*zonekeys.SigningPolicy) error) error {
+	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*zonekeys.Signing, error) {
 		signing := keys.Signing
 		lifetime, cdsMode := signing.Policy.ZSKLifetimeSeconds, signing.Policy.CDS
 		if err := change(&signing.Policy); err != nil {
 			return nil, err
 		}
-		if index := dnssec.FindKey(signing, false, catalog.KeyPending); index >= 0 && lifetime != signing.Policy.ZSKLifetimeSeconds {
+		if index := dnssec.FindKey(signing, false, zonekeys.KeyPending); index >= 0 && lifetime != signing.Policy.ZSKLifetimeSeconds {
 			signing.Keys[index].DueAt = rescheduleZSK(signing.Keys[index].DueAt, lifetime, signing.Policy, keys.Now)
 		}
 		if signing.Policy.CDS != cdsMode {

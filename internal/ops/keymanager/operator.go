@@ -11,6 +11,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/secretfile"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 )
@@ -19,19 +20,19 @@ import (
 
 // AddStandbyKSK publishes a further KSK: a new one, or the offline key with the data of this DNSKEY record.
 func (m *Manager) AddStandbyKSK(ctx context.Context, name catalog.Name, offlineKey []byte) error {
-	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*catalog.Signing, error) {
+	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*zonekeys.Signing, error) {
 		if dnssec.HasSeveralAlgorithms(keys.Signing) {
 			return nil, fmt.Errorf("an algorithm rollover of zone %s is under way", name)
 		}
 		keys.Signing.CompletedAt = 0
-		return keys.Signing, m.addKSK(ctx, keys, getKeyType(keys.Signing, true), offlineKey, catalog.KeyStandby)
+		return keys.Signing, m.addKSK(ctx, keys, getKeyType(keys.Signing, true), offlineKey, zonekeys.KeyStandby)
 	})
 }
 
 // PublishForeignKeys adds the DNSKEY records with this data, unless the zone has them.
 // An invalid key causes catalog.ErrInvalid.
 func (m *Manager) PublishForeignKeys(ctx context.Context, name catalog.Name, foreign [][]byte) error {
-	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*catalog.Signing, error) {
+	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*zonekeys.Signing, error) {
 		signing := keys.Signing
 		if dnssec.HasSeveralAlgorithms(signing) {
 			return nil, fmt.Errorf("an algorithm rollover of zone %s is under way: %w", name, catalog.ErrInvalid)
@@ -45,7 +46,7 @@ func (m *Manager) PublishForeignKeys(ctx context.Context, name catalog.Name, for
 				return nil, fmt.Errorf("%w: %w", err, catalog.ErrInvalid)
 			}
 			isKSK := dnssec.HasFlag(data, dns.SEP) && !dnssec.HasFlag(data, dns.REVOKE)
-			signing.Keys = append(signing.Keys, catalog.SigningKey{Data: data, IsKSK: isKSK, IsOffline: true, State: catalog.KeyForeign})
+			signing.Keys = append(signing.Keys, zonekeys.SigningKey{Data: data, IsKSK: isKSK, IsOffline: true, State: zonekeys.KeyForeign})
 		}
 		return signing, nil
 	})
@@ -54,15 +55,15 @@ func (m *Manager) PublishForeignKeys(ctx context.Context, name catalog.Name, for
 // RemoveKey removes a foreign or standby key. If isForced, it also ends the wait of a retired ZSK, whose cached
 // signatures then become invalid.
 func (m *Manager) RemoveKey(ctx context.Context, name catalog.Name, keyTag uint16, isForced bool) error {
-	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*catalog.Signing, error) {
+	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*zonekeys.Signing, error) {
 		signing := keys.Signing
-		index := slices.IndexFunc(signing.Keys, func(key catalog.SigningKey) bool { return dnssec.GetKeyTag(key.Data) == keyTag })
+		index := slices.IndexFunc(signing.Keys, func(key zonekeys.SigningKey) bool { return dnssec.GetKeyTag(key.Data) == keyTag })
 		if index < 0 {
 			return nil, fmt.Errorf("zone %s has no key with the tag %d", name, keyTag)
 		}
 		switch key := signing.Keys[index]; {
-		case key.State == catalog.KeyForeign || key.State == catalog.KeyStandby:
-		case key.IsKSK || key.State != catalog.KeyRetired:
+		case key.State == zonekeys.KeyForeign || key.State == zonekeys.KeyStandby:
+		case key.IsKSK || key.State != zonekeys.KeyRetired:
 			return nil, fmt.Errorf("key %d is %s, expected a foreign key, a standby KSK or a retired ZSK", keyTag, key.State)
 		case key.CompletedAt == 0 && signing.CompletedAt == 0:
 			return nil, fmt.Errorf("zone %s still has signatures of ZSK %d: wait until they are replaced", name, keyTag)

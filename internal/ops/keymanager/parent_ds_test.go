@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/rdata"
@@ -51,7 +52,7 @@ func formatDS(key []byte, digestType uint8) string {
 
 func (d *delegation) setDS(key []byte) { d.Import(parentZone + formatDS(key, dns.SHA384)) }
 
-func (d *delegation) addKSK(state catalog.KeyState) []byte {
+func (d *delegation) addKSK(state zonekeys.KeyState) []byte {
 	key, signing := d.GenerateKey(true), d.getChild().Signing.Clone()
 	key.State = state
 	signing.Keys, signing.KeysStoredAfter = append(signing.Keys, key), d.Catalog.GetState().Version
@@ -78,7 +79,7 @@ func TestUnsignIsRefusedBelowAServedDS(t *testing.T) {
 
 func TestConfirmationIsRefusedWithoutTheServedDS(t *testing.T) {
 	runWithDelegation(t, func(t *testing.T, d *delegation) {
-		next := d.addKSK(catalog.KeyReady)
+		next := d.addKSK(zonekeys.KeyReady)
 		require.ErrorIs(t, d.ConfirmDS(t.Context(), childApex, dnssec.GetKeyTag(next), time.Hour), zoneio.ErrUnmatchedDS)
 		// The tag and the algorithm match, but not the digest.
 		wrong := querytest.ParseRecord(t, formatDS(next, dns.SHA256)).(*dns.DS)
@@ -92,7 +93,7 @@ func TestConfirmationIsRefusedWithoutTheServedDS(t *testing.T) {
 
 func TestOnlyKSKWithAServedDSIsNotRemoved(t *testing.T) {
 	runWithDelegation(t, func(t *testing.T, d *delegation) {
-		standby := d.addKSK(catalog.KeyStandby)
+		standby := d.addKSK(zonekeys.KeyStandby)
 		d.setDS(standby)
 		require.ErrorIs(t, d.RemoveKey(t.Context(), childApex, dnssec.GetKeyTag(standby), false), zoneio.ErrUnmatchedDS)
 		require.ErrorIs(t, d.RollKSK(t.Context(), childApex, RollOptions{NeedsNewKey: true}), zoneio.ErrUnmatchedDS)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
@@ -111,7 +112,7 @@ func (m *Maintainer) renewZone(ctx context.Context, served *catalog.Zone, keys *
 }
 
 // getPacingDuration returns the time for which a pass yields to lookups. That delays a regular one by at most one scan interval.
-func getPacingDuration(signing *catalog.Signing, now int64) time.Duration {
+func getPacingDuration(signing *zonekeys.Signing, now int64) time.Duration {
 	if signing.ScannedAt == 0 {
 		return time.Duration(signing.EarliestExpiry-now) * time.Second / 4 // The policy has changed.
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/mirror"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
@@ -111,13 +112,13 @@ func TestRenewalIsPacedUntilItIsLate(t *testing.T) {
 	const hostCount = 200
 	for _, test := range []struct {
 		name    string
-		change  func(signing *catalog.Signing, now int64)
+		change  func(signing *zonekeys.Signing, now int64)
 		isPaced bool
 	}{
-		{"due", func(s *catalog.Signing, now int64) { s.ScannedAt = now - dnssec.GetScanIntervalSeconds(s.Policy) }, true},
-		{"late", func(s *catalog.Signing, now int64) { s.ScannedAt = now - 3*dnssec.GetScanIntervalSeconds(s.Policy) }, false},
-		{"new policy", func(s *catalog.Signing, now int64) { s.ScannedAt, s.EarliestExpiry = 0, now+3600 }, true},
-		{"new policy, expired", func(s *catalog.Signing, now int64) { s.ScannedAt, s.EarliestExpiry = 0, now }, false},
+		{"due", func(s *zonekeys.Signing, now int64) { s.ScannedAt = now - dnssec.GetScanIntervalSeconds(s.Policy) }, true},
+		{"late", func(s *zonekeys.Signing, now int64) { s.ScannedAt = now - 3*dnssec.GetScanIntervalSeconds(s.Policy) }, false},
+		{"new policy", func(s *zonekeys.Signing, now int64) { s.ScannedAt, s.EarliestExpiry = 0, now+3600 }, true},
+		{"new policy, expired", func(s *zonekeys.Signing, now int64) { s.ScannedAt, s.EarliestExpiry = 0, now }, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			z := newDueZone(t, hostCount, dnssec.NSEC)

@@ -9,6 +9,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 )
@@ -21,23 +22,23 @@ type RollOptions struct {
 	NeedsNewKey bool
 }
 
-func hasOfflineKSK(signing *catalog.Signing) bool {
-	return slices.ContainsFunc(signing.Keys, func(key catalog.SigningKey) bool { return key.IsOffline && key.IsSigning() })
+func hasOfflineKSK(signing *zonekeys.Signing) bool {
+	return slices.ContainsFunc(signing.Keys, func(key zonekeys.SigningKey) bool { return key.IsOffline && key.IsSigning() })
 }
 
 // deletePendingKeys is safe at any time, because a pending key is in no cache.
-func deletePendingKeys(signing *catalog.Signing, isKSK bool) {
-	signing.Keys = slices.DeleteFunc(signing.Keys, func(key catalog.SigningKey) bool {
-		return key.IsKSK == isKSK && key.State == catalog.KeyPending
+func deletePendingKeys(signing *zonekeys.Signing, isKSK bool) {
+	signing.Keys = slices.DeleteFunc(signing.Keys, func(key zonekeys.SigningKey) bool {
+		return key.IsKSK == isKSK && key.State == zonekeys.KeyPending
 	})
 }
 
 // removeOnlineStandbyKeys removes those that a compromised signer has, since any published key can sign records. That needs
 // no wait, because a standby key has no DS record. A revoked one validates nothing.
-func removeOnlineStandbyKeys(signing *catalog.Signing) {
+func removeOnlineStandbyKeys(signing *zonekeys.Signing) {
 	keyCount := len(signing.Keys)
-	signing.Keys = slices.DeleteFunc(signing.Keys, func(key catalog.SigningKey) bool {
-		return key.State == catalog.KeyStandby && !key.IsOffline && !dnssec.HasFlag(key.Data, dns.REVOKE)
+	signing.Keys = slices.DeleteFunc(signing.Keys, func(key zonekeys.SigningKey) bool {
+		return key.State == zonekeys.KeyStandby && !key.IsOffline && !dnssec.HasFlag(key.Data, dns.REVOKE)
 	})
 	if len(signing.Keys) < keyCount {
 		signing.CompletedAt = 0
@@ -46,31 +47,31 @@ func removeOnlineStandbyKeys(signing *catalog.Signing) {
 
 // RollZSK starts a ZSK rollover. It takes a new key, because a compromised signer has the pending one too.
 func (m *Manager) RollZSK(ctx context.Context, name catalog.Name, options RollOptions) error {
-	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*catalog.Signing, error) {
+	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*zonekeys.Signing, error) {
 		signing := keys.Signing
-		pending, published := dnssec.FindKey(signing, false, catalog.KeyPending), dnssec.FindKey(signing, false, catalog.KeyPublished)
+		pending, published := dnssec.FindKey(signing, false, zonekeys.KeyPending), dnssec.FindKey(signing, false, zonekeys.KeyPublished)
 		switch {
 		case dnssec.HasSeveralAlgorithms(signing):
 			return nil, fmt.Errorf("an algorithm rollover of zone %s is under way", name)
 		case published >= 0 && !options.NeedsNewKey:
 			return nil, fmt.Errorf("a ZSK rollover of zone %s is under way: --new-key starts it again", name)
 		case published >= 0:
-			signing.Keys[published].State, signing.Keys[published].CompletedAt, signing.CompletedAt = catalog.KeyRetired, 0, 0
+			signing.Keys[published].State, signing.Keys[published].CompletedAt, signing.CompletedAt = zonekeys.KeyRetired, 0, 0
 		case pending >= 0 && hasOfflineKSK(signing) && !options.NeedsNewKey:
 			signing.Keys[pending].DueAt = 0
 			return signing, nil
 		}
 		deletePendingKeys(signing, false)
-		return signing, m.addKey(ctx, keys.Apex, signing, getKeyType(signing, false), catalog.SigningKey{State: catalog.KeyPending})
+		return signing, m.addKey(ctx, keys.Apex, signing, getKeyType(signing, false), zonekeys.SigningKey{State: zonekeys.KeyPending})
 	})
 }
 
 // RollKSK starts a KSK rollover: to options.OfflineKey, or else to the standby KSK, or else to a new key.
 func (m *Manager) RollKSK(ctx context.Context, name catalog.Name, options RollOptions) error {
-	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*catalog.Signing, error) {
+	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*zonekeys.Signing, error) {
 		signing := keys.Signing
-		if dnssec.HasSeveralAlgorithms(signing) || slices.ContainsFunc(signing.Keys, func(key catalog.SigningKey) bool {
-			return key.IsKSK && (key.State == catalog.KeyPublished || key.State == catalog.KeyReady || key.State == catalog.KeyRetired)
+		if dnssec.HasSeveralAlgorithms(signing) || slices.ContainsFunc(signing.Keys, func(key zonekeys.SigningKey) bool {
+			return key.IsKSK && (key.State == zonekeys.KeyPublished || key.State == zonekeys.KeyReady || key.State == zonekeys.KeyRetired)
 		}) {
 			return nil, fmt.Errorf("a KSK rollover of zone %s is under way", name)
 		}
@@ -78,20 +79,20 @@ func (m *Manager) RollKSK(ctx context.Context, name catalog.Name, options RollOp
 		if options.NeedsNewKey {
 			removeOnlineStandbyKeys(signing)
 		}
-		standby := slices.IndexFunc(signing.Keys, func(key catalog.SigningKey) bool {
-			return key.State == catalog.KeyStandby && !dnssec.HasFlag(key.Data, dns.REVOKE)
+		standby := slices.IndexFunc(signing.Keys, func(key zonekeys.SigningKey) bool {
+			return key.State == zonekeys.KeyStandby && !dnssec.HasFlag(key.Data, dns.REVOKE)
 		})
 		if standby >= 0 && options.OfflineKey == nil && !options.NeedsNewKey {
 			// The key keeps its completion time, so the wait for its DNSKEY record has usually passed.
-			signing.Keys[standby].State = catalog.KeyPublished
+			signing.Keys[standby].State = zonekeys.KeyPublished
 			return signing, nil
 		}
-		return signing, m.addKSK(ctx, keys, getKeyType(signing, true), options.OfflineKey, catalog.KeyPending)
+		return signing, m.addKSK(ctx, keys, getKeyType(signing, true), options.OfflineKey, zonekeys.KeyPending)
 	})
 }
 
 // addKSK generates the key unless offlineKey is set.
-func (m *Manager) addKSK(ctx context.Context, keys *dnssec.Keys, keyType signer.KeyType, offlineKey []byte, state catalog.KeyState) error {
+func (m *Manager) addKSK(ctx context.Context, keys *dnssec.Keys, keyType signer.KeyType, offlineKey []byte, state zonekeys.KeyState) error {
 	if offlineKey != nil {
 		if err := checkAddedKey(keys.Signing, offlineKey, keyType.Algorithm); err != nil {
 			return err
@@ -103,12 +104,12 @@ func (m *Manager) addKSK(ctx context.Context, keys *dnssec.Keys, keyType signer.
 			return fmt.Errorf("key %d is revoked or not a zone key, expected the flags 257", dnssec.GetKeyTag(offlineKey))
 		}
 	}
-	key := catalog.SigningKey{Data: offlineKey, IsKSK: true, IsOffline: offlineKey != nil, State: state}
+	key := zonekeys.SigningKey{Data: offlineKey, IsKSK: true, IsOffline: offlineKey != nil, State: state}
 	return m.addKey(ctx, keys.Apex, keys.Signing, keyType, key)
 }
 
 // checkAddedKey enforces one algorithm, because each that is published must sign every record (RFC 4035, section 2.2).
-func checkAddedKey(signing *catalog.Signing, key []byte, algorithm uint8) error {
+func checkAddedKey(signing *zonekeys.Signing, key []byte, algorithm uint8) error {
 	if dnssec.GetAlgorithm(key) != algorithm {
 		return fmt.Errorf("key %d has algorithm %d, expected that of the zone, %d", dnssec.GetKeyTag(key), dnssec.GetAlgorithm(key), algorithm)
 	}
@@ -120,10 +121,10 @@ func checkAddedKey(signing *catalog.Signing, key []byte, algorithm uint8) error 
 
 // RollAlgorithm starts the move to new keys of another algorithm. offlineKey, unless nil, is the new KSK.
 func (m *Manager) RollAlgorithm(ctx context.Context, name catalog.Name, algorithm uint8, offlineKey []byte) error {
-	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*catalog.Signing, error) {
+	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (*zonekeys.Signing, error) {
 		signing, keyType := keys.Signing, signer.KeyType{Algorithm: algorithm}
 		for _, key := range signing.Keys {
-			if key.State != catalog.KeyActive && key.State != catalog.KeyPending {
+			if key.State != zonekeys.KeyActive && key.State != zonekeys.KeyPending {
 				return nil, fmt.Errorf("key %d of zone %s is %s, expected only active keys: wait for the end of its rollover, or remove it",
 					dnssec.GetKeyTag(key.Data), name, key.State)
 			}
@@ -138,18 +139,18 @@ func (m *Manager) RollAlgorithm(ctx context.Context, name catalog.Name, algorith
 		deletePendingKeys(signing, false)
 		signing.CompletedAt = 0
 		keyType.MinBitCount = getKeyType(signing, true).MinBitCount
-		if err := m.addKSK(ctx, keys, keyType, offlineKey, catalog.KeyPending); err != nil {
+		if err := m.addKSK(ctx, keys, keyType, offlineKey, zonekeys.KeyPending); err != nil {
 			return nil, err
 		}
 		keyType.MinBitCount = getKeyType(signing, false).MinBitCount
-		return signing, m.addKey(ctx, keys.Apex, signing, keyType, catalog.SigningKey{State: catalog.KeyIntroduced})
+		return signing, m.addKey(ctx, keys.Apex, signing, keyType, zonekeys.SigningKey{State: zonekeys.KeyIntroduced})
 	})
 }
 
 // ConfirmDS ends the wait of a KSK rollover. keyTag names the KSK whose DS record the parent now serves.
 func (m *Manager) ConfirmDS(ctx context.Context, name catalog.Name, keyTag uint16, parentTTL time.Duration) error {
-	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (next *catalog.Signing, err error) {
-		ready := dnssec.FindKey(keys.Signing, true, catalog.KeyReady)
+	return m.changeSigning(ctx, name, func(keys *dnssec.Keys) (next *zonekeys.Signing, err error) {
+		ready := dnssec.FindKey(keys.Signing, true, zonekeys.KeyReady)
 		if ready >= 0 && dnssec.GetKeyTag(keys.Signing.Keys[ready].Data) != keyTag {
 			return nil, fmt.Errorf("the new KSK of zone %s has the tag %d, not %d", name, dnssec.GetKeyTag(keys.Signing.Keys[ready].Data), keyTag)
 		}

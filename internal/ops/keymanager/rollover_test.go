@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/query/querytest"
 	"github.com/stripedns/stripedns/internal/dns/signer"
@@ -47,10 +48,10 @@ func TestZSKLifetimeChangeKeepsTheRollover(t *testing.T) {
 	maintainer, signers := newSignedZone(t)
 	getZone := func() *catalog.Zone { return maintainer.Zones.Catalog.GetState().FindZone(smallApex) }
 	getDueTime := func() int64 {
-		return getZone().Signing.Keys[dnssec.FindKey(getZone().Signing, false, catalog.KeyPending)].DueAt
+		return getZone().Signing.Keys[dnssec.FindKey(getZone().Signing, false, zonekeys.KeyPending)].DueAt
 	}
 	setLifetime := func(dayCount int64) {
-		require.NoError(t, maintainer.SetPolicy(t.Context(), smallApex, func(policy *catalog.SigningPolicy) error {
+		require.NoError(t, maintainer.SetPolicy(t.Context(), smallApex, func(policy *zonekeys.SigningPolicy) error {
 			policy.ZSKLifetimeSeconds = dayCount * secondsInDay
 			return nil
 		}))
@@ -76,7 +77,7 @@ func TestImportDoesNotRestartTheWaitOfARollover(t *testing.T) {
 		maintainer, _ := newSignedZone(t)
 		getZone := func() *catalog.Zone { return maintainer.Zones.Catalog.GetState().FindZone(smallApex) }
 		signing := getZone().Signing.Clone()
-		published := catalog.SigningKey{State: catalog.KeyPublished}
+		published := zonekeys.SigningKey{State: zonekeys.KeyPublished}
 		require.NoError(t, maintainer.addKey(t.Context(), []byte(smallApex), signing, getKeyType(signing, false), published))
 		dnssec.SetCompletionTime(signing, time.Now().Unix())
 		require.NoError(t, maintainer.Zones.Catalog.SetSigning(t.Context(), getZone().ID, signing))
@@ -105,19 +106,19 @@ func TestPassIsRecordedWithoutANewKey(t *testing.T) {
 	signers.offsetSeconds = dnssec.GetScanIntervalSeconds(getZone().Signing.Policy)
 	require.NoError(t, maintainer.runPass(t.Context(), getZone().ID, true))
 	require.False(t, isPassDue(getZone(), time.Now().Unix()+signers.offsetSeconds))
-	require.Negative(t, dnssec.FindKey(getZone().Signing, false, catalog.KeyPending))
+	require.Negative(t, dnssec.FindKey(getZone().Signing, false, zonekeys.KeyPending))
 
 	maintainer.Signers = generatingSigners{signers}
 	require.NoError(t, maintainer.runPass(t.Context(), getZone().ID, false))
-	require.Positive(t, dnssec.FindKey(getZone().Signing, false, catalog.KeyPending))
+	require.Positive(t, dnssec.FindKey(getZone().Signing, false, zonekeys.KeyPending))
 }
 
 func TestNewKSKRemovesTheOnlineStandbyKey(t *testing.T) {
 	maintainer, _ := newSignedZone(t)
-	getSigning := func() *catalog.Signing { return maintainer.Zones.Catalog.GetState().FindZone(smallApex).Signing }
+	getSigning := func() *zonekeys.Signing { return maintainer.Zones.Catalog.GetState().FindZone(smallApex).Signing }
 	require.NoError(t, maintainer.AddStandbyKSK(t.Context(), smallApex, nil))
-	standby := getSigning().Keys[dnssec.FindKey(getSigning(), true, catalog.KeyStandby)].Data
+	standby := getSigning().Keys[dnssec.FindKey(getSigning(), true, zonekeys.KeyStandby)].Data
 	require.NoError(t, maintainer.RollKSK(t.Context(), smallApex, RollOptions{NeedsNewKey: true}))
 	require.False(t, getSigning().HasKey(standby))
-	require.Positive(t, dnssec.FindKey(getSigning(), true, catalog.KeyPending))
+	require.Positive(t, dnssec.FindKey(getSigning(), true, zonekeys.KeyPending))
 }

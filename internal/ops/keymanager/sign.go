@@ -9,6 +9,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/nsec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
@@ -19,9 +20,9 @@ import (
 )
 
 // GetDefaultPolicy returns signatures of 14 days, a ZSK of 90 days, and a propagation delay of an hour.
-func GetDefaultPolicy() catalog.SigningPolicy {
+func GetDefaultPolicy() zonekeys.SigningPolicy {
 	const daySeconds = 24 * 3600
-	return catalog.SigningPolicy{ValiditySeconds: 14 * daySeconds, ZSKLifetimeSeconds: 90 * daySeconds, PropagationSeconds: 3600}
+	return zonekeys.SigningPolicy{ValiditySeconds: 14 * daySeconds, ZSKLifetimeSeconds: 90 * daySeconds, PropagationSeconds: 3600}
 }
 
 // SignOptions configures the first signing of a zone.
@@ -29,7 +30,7 @@ type SignOptions struct {
 	// Denial defaults to that of a zone that is signed already, and otherwise to NSEC3.
 	Denial dnssec.Denial
 	// Policy.IsOptOut follows from Denial.
-	Policy catalog.SigningPolicy
+	Policy zonekeys.SigningPolicy
 	// Algorithm is that of generated keys.
 	Algorithm uint8
 	// KeyFiles lists private keys to import.
@@ -42,7 +43,7 @@ type SignOptions struct {
 }
 
 // SignZone signs a served zone, and has the cluster keep it signed.
-func (m *Manager) SignZone(ctx context.Context, name catalog.Name, options SignOptions) (*catalog.Signing, error) {
+func (m *Manager) SignZone(ctx context.Context, name catalog.Name, options SignOptions) (*zonekeys.Signing, error) {
 	served, err := m.FindZone(ctx, name)
 	switch err = cmp.Or(err, m.Zones.Catalog.GetState().CheckConverted()); {
 	case err != nil:
@@ -93,10 +94,10 @@ func (m *Manager) SignZone(ctx context.Context, name catalog.Name, options SignO
 // If the cluster signs it, it gets new signatures and a new chain: of the kind denial, unless that is empty.
 // colocation, unless automatic, replaces that of its policy.
 func (m *Manager) Rebuild(
-	ctx context.Context, name catalog.Name, denial dnssec.Denial, colocation catalog.Colocation, progress func(zoneio.Progress),
+	ctx context.Context, name catalog.Name, denial dnssec.Denial, colocation zonekeys.Colocation, progress func(zoneio.Progress),
 ) (zoneio.Summary, error) {
 	options := zoneio.Options{Progress: progress, FollowsUpdates: true}
-	if denial != "" || colocation != catalog.ColocationAutomatic {
+	if denial != "" || colocation != zonekeys.ColocationAutomatic {
 		options.ChooseSigning = func(replaced *catalog.Zone) (*zoneio.Signing, error) {
 			if replaced == nil || replaced.Signing == nil {
 				return nil, fmt.Errorf("the cluster does not sign zone %s, so it cannot change its chain", name)
@@ -106,17 +107,17 @@ func (m *Manager) Rebuild(
 				signing.Policy.IsOptOut, chain = denial == dnssec.NSEC3OptOut, denial.NewChain()
 			}
 			signing.Policy.Colocation = cmp.Or(colocation, signing.Policy.Colocation)
-			return &zoneio.Signing{Keys: signing, Chain: chain, Origin: catalog.KeyOrigin{IsCommand: true}}, m.checkColocation(colocation, chain)
+			return &zoneio.Signing{Keys: signing, Chain: chain, Origin: zonekeys.KeyOrigin{IsCommand: true}}, m.checkColocation(colocation, chain)
 		}
 	}
 	return m.Zones.Rebuild(ctx, []byte(name), options)
 }
 
-func (m *Manager) checkColocation(choice catalog.Colocation, chain *nsec.Chain) error {
+func (m *Manager) checkColocation(choice zonekeys.Colocation, chain *nsec.Chain) error {
 	switch state := m.Zones.Catalog.GetState(); {
-	case choice != catalog.ColocationAutomatic && state.GetFormat() < kv.Format4:
+	case choice != zonekeys.ColocationAutomatic && state.GetFormat() < kv.Format4:
 		return fmt.Errorf("--colocate: %w", kv.ErrUpgradeRequired)
-	case choice != catalog.ColocationAlways:
+	case choice != zonekeys.ColocationAlways:
 		return nil
 	case !chain.IsHashed:
 		return fmt.Errorf("only a zone with NSEC3 can be colocated: choose another --denial: %w", catalog.ErrInvalid)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/zone"
@@ -32,8 +32,8 @@ type takeover struct {
 }
 
 // makeFirstKeys returns the key state with which the cluster starts to sign a zone. The signers then have its keys.
-func (m *Manager) makeFirstKeys(ctx context.Context, apex []byte, records []zone.Record, options SignOptions) (*catalog.Signing, error) {
-	keys, err := dnssec.NewKeys(ctx, m.Signers, apex, &catalog.Signing{Policy: options.Policy, KeysStoredAfter: m.Zones.Catalog.GetState().Version})
+func (m *Manager) makeFirstKeys(ctx context.Context, apex []byte, records []zone.Record, options SignOptions) (*zonekeys.Signing, error) {
+	keys, err := dnssec.NewKeys(ctx, m.Signers, apex, &zonekeys.Signing{Policy: options.Policy, KeysStoredAfter: m.Zones.Catalog.GetState().Version})
 	if err != nil {
 		return nil, err
 	}
@@ -64,10 +64,10 @@ func (m *Manager) makeFirstKeys(ctx context.Context, apex []byte, records []zone
 }
 
 func (m *Manager) generateActiveKeys(ctx context.Context, keys *dnssec.Keys, keyType signer.KeyType) error {
-	if err := m.addKey(ctx, keys.Apex, keys.Signing, keyType, catalog.SigningKey{IsKSK: true, State: catalog.KeyActive}); err != nil {
+	if err := m.addKey(ctx, keys.Apex, keys.Signing, keyType, zonekeys.SigningKey{IsKSK: true, State: zonekeys.KeyActive}); err != nil {
 		return err
 	}
-	return m.addKey(ctx, keys.Apex, keys.Signing, keyType, catalog.SigningKey{State: catalog.KeyActive})
+	return m.addKey(ctx, keys.Apex, keys.Signing, keyType, zonekeys.SigningKey{State: zonekeys.KeyActive})
 }
 
 // storeFirstKeys imports the given keys, and adds the successor of the ZSK.
@@ -77,9 +77,9 @@ func (m *Manager) storeFirstKeys(ctx context.Context, t *takeover) error {
 			return err
 		}
 	}
-	if dnssec.HasFlag(t.Signing.Keys[dnssec.FindKey(t.Signing, false, catalog.KeyActive)].Data, dns.SEP) {
+	if dnssec.HasFlag(t.Signing.Keys[dnssec.FindKey(t.Signing, false, zonekeys.KeyActive)].Data, dns.SEP) {
 		// A combined signing key hands its ZSK role over at once.
-		return m.addKey(ctx, t.Apex, t.Signing, getKeyType(t.Signing, false), catalog.SigningKey{State: catalog.KeyPending})
+		return m.addKey(ctx, t.Apex, t.Signing, getKeyType(t.Signing, false), zonekeys.SigningKey{State: zonekeys.KeyPending})
 	}
 	return m.addNextZSK(ctx, t.Apex, t.Signing, t.Now)
 }
@@ -138,7 +138,7 @@ func (t *takeover) readKeys(files []signer.KeyFile) error {
 	if err != nil {
 		return err
 	}
-	t.Signing.Keys = append(t.Signing.Keys, catalog.SigningKey{Data: zsk, State: catalog.KeyActive})
+	t.Signing.Keys = append(t.Signing.Keys, zonekeys.SigningKey{Data: zsk, State: zonekeys.KeyActive})
 	return t.addActiveKSKs(zsk)
 }
 
@@ -175,11 +175,11 @@ func (t *takeover) addActiveKSKs(zsk []byte) error {
 			isKSK = true
 		}
 		if isKSK {
-			t.Signing.Keys = append(t.Signing.Keys, catalog.SigningKey{Data: key, IsKSK: true, IsOffline: !isGiven, State: catalog.KeyActive})
+			t.Signing.Keys = append(t.Signing.Keys, zonekeys.SigningKey{Data: key, IsKSK: true, IsOffline: !isGiven, State: zonekeys.KeyActive})
 		}
 	}
-	if dnssec.FindKey(t.Signing, true, catalog.KeyActive) < 0 {
-		t.Signing.Keys = append(t.Signing.Keys, catalog.SigningKey{Data: zsk, IsKSK: true, State: catalog.KeyActive})
+	if dnssec.FindKey(t.Signing, true, zonekeys.KeyActive) < 0 {
+		t.Signing.Keys = append(t.Signing.Keys, zonekeys.SigningKey{Data: zsk, IsKSK: true, State: zonekeys.KeyActive})
 	}
 	return nil
 }
@@ -196,7 +196,7 @@ func (t *takeover) completeState() error {
 			"or give the algorithm of the zone's DNSKEY records with --algorithm")
 	}
 	for index, key := range t.Signing.Keys {
-		if earlier := (&catalog.Signing{Keys: t.Signing.Keys[:index]}); hasKeyTag(earlier, key.Data) && !earlier.HasKey(key.Data) {
+		if earlier := (&zonekeys.Signing{Keys: t.Signing.Keys[:index]}); hasKeyTag(earlier, key.Data) && !earlier.HasKey(key.Data) {
 			return fmt.Errorf("two keys have the tag %d, by which signatures name them: replace one first", dnssec.GetKeyTag(key.Data))
 		}
 	}
@@ -204,34 +204,34 @@ func (t *takeover) completeState() error {
 	return t.loadOfflineSignatures()
 }
 
-func (t *takeover) classifyInactiveKey(key []byte) catalog.SigningKey {
+func (t *takeover) classifyInactiveKey(key []byte) zonekeys.SigningKey {
 	switch isGiven := t.findGiven(key) != nil; {
 	case isGiven && dnssec.HasFlag(key, dns.SEP):
 		t.addNote("key %d stays as a standby KSK without a DS record, until `stripedns zone keys remove`", key)
-		return catalog.SigningKey{Data: key, IsKSK: true, State: catalog.KeyStandby}
+		return zonekeys.SigningKey{Data: key, IsKSK: true, State: zonekeys.KeyStandby}
 	case isGiven || t.hasSigned(key, dns.TypeSOA) && !dnssec.HasFlag(key, dns.SEP):
 		t.addNote("ZSK %d retires, and is removed once no cache can hold its signatures", key)
-		return catalog.SigningKey{Data: key, State: catalog.KeyRetired}
+		return zonekeys.SigningKey{Data: key, State: zonekeys.KeyRetired}
 	default:
 		t.addNote("key %d stays as a foreign key that signs nothing here, until `stripedns zone keys remove`", key)
-		return catalog.SigningKey{Data: key, IsOffline: true, State: catalog.KeyForeign}
+		return zonekeys.SigningKey{Data: key, IsOffline: true, State: zonekeys.KeyForeign}
 	}
 }
 
 // chooseCDSMode selects the mode that asks the parent for what the zone's CDS and CDNSKEY records ask for.
 func (t *takeover) chooseCDSMode() {
 	present := t.listRecords(dns.TypeCDS, dns.TypeCDNSKEY)
-	if len(present) == 0 || t.Signing.Policy.CDS != catalog.CDSDuringRollover {
+	if len(present) == 0 || t.Signing.Policy.CDS != zonekeys.CDSDuringRollover {
 		return
 	}
-	for _, mode := range []catalog.CDSMode{catalog.CDSAlways, catalog.CDSDelete} {
+	for _, mode := range []zonekeys.CDSMode{zonekeys.CDSAlways, zonekeys.CDSDelete} {
 		t.Signing.Policy.CDS = mode
 		isEquivalent := slices.Equal(listRequestedKeys(present), listRequestedKeys(dnssec.ListKeyRecords(t.Signing, t.Apex)))
 		if isEquivalent && t.loadOfflineSignatures() == nil {
 			return
 		}
 	}
-	t.Signing.Policy.CDS = catalog.CDSDuringRollover
+	t.Signing.Policy.CDS = zonekeys.CDSDuringRollover
 	t.notes = append(t.notes, "the zone's CDS and CDNSKEY records are removed: `stripedns zone keys policy --cds` publishes new ones")
 }
 

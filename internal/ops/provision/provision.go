@@ -17,6 +17,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/secretfile"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/placement"
 	"github.com/stripedns/stripedns/internal/config"
 	"github.com/stripedns/stripedns/internal/dns/signer"
@@ -114,8 +115,8 @@ func Provision(ctx context.Context, inventory *Inventory, directory, clusterFile
 
 // createGenesis returns the first catalog, and the cluster file without its processes and certificates.
 func createGenesis(processes []*process, domains [kv.GroupSize]string, inventory *Inventory) (*config.Cluster, *catalog.State, error) {
-	key := catalog.NewTSIGKey(AdminName, catalog.Scope{})
-	tokenCredential, token := catalog.NewAPIToken(AdminName, catalog.Scope{})
+	key := access.NewTSIGKey(AdminName, access.Scope{})
+	tokenCredential, token := access.NewAPIToken(AdminName, access.Scope{})
 	cluster := &config.Cluster{TSIG: DescribeKey(&key), APIToken: token}
 	var withheldSecret []byte
 	if !inventory.TrustsGateways {
@@ -126,7 +127,7 @@ func createGenesis(processes []*process, domains [kv.GroupSize]string, inventory
 		HasNarrowZones: inventory.HasNarrowZones,
 		FailureDomains: domains,
 		Placement:      placement.Options{ShardCount: placement.ChooseShardCount(inventory.getPlannedServers()), GroupsPerServer: inventory.GroupsPerServer},
-		Credentials:    []catalog.Credential{key, tokenCredential},
+		Credentials:    []access.Credential{key, tokenCredential},
 	}
 	for _, planned := range processes {
 		if planned.config.IsCoreServer() {
@@ -143,7 +144,7 @@ func createGenesis(processes []*process, domains [kv.GroupSize]string, inventory
 }
 
 // DescribeKey returns a TSIG key in the form that clients use.
-func DescribeKey(key *catalog.Credential) config.TSIG {
+func DescribeKey(key *access.Credential) config.TSIG {
 	return config.TSIG{
 		Name:      key.Name,
 		Algorithm: strings.TrimSuffix(key.Algorithm, "."),

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
@@ -62,7 +63,7 @@ type Summary struct {
 // Updater performs updates with a credential.
 type Updater struct {
 	Coordinator *update.Coordinator
-	Credential  *catalog.Credential
+	Credential  *access.Credential
 }
 
 // run is the state of one Apply.

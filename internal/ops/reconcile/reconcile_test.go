@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/deletionlimit"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
@@ -63,7 +64,7 @@ func (f *fixture) makePlan(text string, options Options) (*Plan, error) {
 
 // apply returns "OUTCOME NAME" for each change.
 func (f *fixture) apply(plan *Plan) (lines []string, err error) {
-	updater := &Updater{f.Coordinator, f.Catalog.GetState().FindCredential(catalog.TSIGKey, "admin.")}
+	updater := &Updater{f.Coordinator, f.Catalog.GetState().FindCredential(access.TSIGKey, "admin.")}
 	_, err = plan.Apply(f.t.Context(), updater, func(change *Change) error {
 		lines = append(lines, fmt.Sprint(change.Outcome, " ", zone.FormatName(slices.Concat(change.Removed, change.Added)[0].Name)))
 		return nil
@@ -207,7 +208,7 @@ func TestTruncatedInputIsRefused(t *testing.T) {
 func TestIncompleteRunCanBeRepeated(t *testing.T) {
 	runTest(t, apexText+"$GENERATE 1-100 d$ NS ns.example.\n", func(f *fixture) {
 		setLimit := func(count uint32) {
-			require.NoError(f.t, f.Catalog.SetDeletionLimit(f.t.Context(), catalog.TSIGKey, "admin.", catalog.DeletionLimit{Count: count, Period: time.Hour}))
+			require.NoError(f.t, f.Catalog.SetDeletionLimit(f.t.Context(), access.TSIGKey, "admin.", access.DeletionLimit{Count: count, Period: time.Hour}))
 		}
 		setLimit(30)
 		plan, err := f.makePlan(apexText, Options{})

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/update"
@@ -43,7 +44,7 @@ func NewCluster(t testing.TB) *Cluster { return NewClusterOfSize(t, 5) }
 
 // NewClusterOfSize is NewCluster with the shards of serverCount servers.
 func NewClusterOfSize(t testing.TB, serverCount int) *Cluster {
-	state := catalogtest.NewGenesis(t, serverCount, catalog.NewTSIGKey("admin.", catalog.Scope{}))
+	state := catalogtest.NewGenesis(t, serverCount, access.NewTSIGKey("admin.", access.Scope{}))
 	state.HashSecret = kv.HashSecret{1} // A random one would give each run other shards, and so other counts and durations.
 	c := &Cluster{t: t, Memory: kvtest.NewStore(state.ShardCount, update.Evaluate)}
 	c.Memory.SleepHook = func(time.Duration) {}

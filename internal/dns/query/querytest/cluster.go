@@ -14,6 +14,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/udp"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/dns/query"
 	"github.com/stripedns/stripedns/internal/dns/update"
@@ -33,7 +34,7 @@ type Process struct {
 	Coordinator *update.Coordinator
 	Transfer    *zoneio.Cluster
 	// Key is a TSIG key without limits.
-	Key catalog.Credential
+	Key access.Credential
 	// LacksStableIndex makes the read loops return neither a stable index nor hints.
 	LacksStableIndex bool
 
@@ -49,7 +50,7 @@ func NewCluster(t testing.TB, zoneTexts ...string) *Process {
 // NewClusterOfFormat is NewCluster with a choice of the storage format.
 func NewClusterOfFormat(t testing.TB, format kv.Format, zoneTexts ...string) *Process {
 	t.Helper()
-	key := catalog.NewTSIGKey("admin.", catalog.Scope{})
+	key := access.NewTSIGKey("admin.", access.Scope{})
 	state := catalogtest.NewGenesis(t, kv.GroupSize, key)
 	state.Format = format
 	process := newProcess(t, kvtest.NewStore(state.ShardCount, update.Evaluate), state, key)
@@ -64,7 +65,7 @@ func (p *Process) NewProcess() *Process {
 	return newProcess(p.t, p.Store.NewView(), p.Catalog.GetState(), p.Key)
 }
 
-func newProcess(t testing.TB, store *kvtest.Store, state *catalog.State, key catalog.Credential) *Process {
+func newProcess(t testing.TB, store *kvtest.Store, state *catalog.State, key access.Credential) *Process {
 	catalog := catalog.NewCatalog(store, catalog.NewCache(state), catalog.Options{})
 	return &Process{
 		Store: store, Catalog: catalog, Coordinator: update.NewCoordinator(store, catalog, update.Options{Scanner: store, Signer: testSigner{}}),
@@ -91,7 +92,7 @@ func (p *Process) TryUpdate(apex string, changes ...string) int {
 	require.NoError(p.t, err)
 	ctx, cancel := context.WithTimeout(p.t.Context(), time.Minute)
 	defer cancel()
-	credential := p.Catalog.GetState().FindCredential(catalog.TSIGKey, p.Key.Name)
+	credential := p.Catalog.GetState().FindCredential(access.TSIGKey, p.Key.Name)
 	return p.Coordinator.Apply(ctx, update.Request{Update: parsed, Credential: credential}).RCode
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/signer"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
@@ -35,27 +36,27 @@ type usedKeyTag struct {
 }
 
 // GenerateKey returns an active key with which every process can sign. Its tag is unique, as the key manager ensures within a zone.
-func (p *Process) GenerateKey(isKSK bool) catalog.SigningKey {
+func (p *Process) GenerateKey(isKSK bool) zonekeys.SigningKey {
 	return p.GenerateKeyOfAlgorithm(dns.ED25519, isKSK)
 }
 
 // GenerateKeyOfAlgorithm is GenerateKey with a choice of the algorithm.
-func (p *Process) GenerateKeyOfAlgorithm(algorithm uint8, isKSK bool) catalog.SigningKey {
+func (p *Process) GenerateKeyOfAlgorithm(algorithm uint8, isKSK bool) zonekeys.SigningKey {
 	key, err := signer.GenerateKey(algorithm, isKSK)
 	require.NoError(p.t, err)
 	if _, isUsed := usedKeyTags.LoadOrStore(usedKeyTag{p.t, dnssec.GetKeyTag(key.Public)}, true); isUsed {
 		return p.GenerateKeyOfAlgorithm(algorithm, isKSK)
 	}
 	privateKeys.Store(string(key.Public), key)
-	return catalog.SigningKey{Data: key.Public, IsKSK: isKSK, State: catalog.KeyActive}
+	return zonekeys.SigningKey{Data: key.Public, IsKSK: isKSK, State: zonekeys.KeyActive}
 }
 
 // Sign has the cluster sign a served zone with new keys.
 func (p *Process) Sign(apex string, denial dnssec.Denial) {
 	p.t.Helper()
-	signing := &zoneio.Signing{Chain: denial.NewChain(), Keys: &catalog.Signing{
-		Policy: catalog.SigningPolicy{IsOptOut: denial == dnssec.NSEC3OptOut, ValiditySeconds: 86400}, KeyTTL: 300,
-		Keys: []catalog.SigningKey{p.GenerateKey(true), p.GenerateKey(false)},
+	signing := &zoneio.Signing{Chain: denial.NewChain(), Keys: &zonekeys.Signing{
+		Policy: zonekeys.SigningPolicy{IsOptOut: denial == dnssec.NSEC3OptOut, ValiditySeconds: 86400}, KeyTTL: 300,
+		Keys: []zonekeys.SigningKey{p.GenerateKey(true), p.GenerateKey(false)},
 	}}
 	options := zoneio.Options{ChooseSigning: func(*catalog.Zone) (*zoneio.Signing, error) { return signing, nil }}
 	_, err := p.Transfer.Rebuild(p.t.Context(), []byte(catalogtest.ParseName(p.t, apex)), options)

@@ -13,6 +13,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/update"
@@ -172,7 +173,7 @@ func (p *process) runReadModifyWrite(ctx context.Context, random *rand.Rand) {
 
 func (p *process) signZone(ctx context.Context, denial dnssec.Denial) error {
 	_, err := p.SignZone(ctx, apex, keymanager.SignOptions{
-		Denial: denial, Algorithm: dns.ED25519, Policy: catalog.SigningPolicy{ValiditySeconds: validitySeconds},
+		Denial: denial, Algorithm: dns.ED25519, Policy: zonekeys.SigningPolicy{ValiditySeconds: validitySeconds},
 	})
 	return err
 }
@@ -193,9 +194,9 @@ func (p *process) runCommand(ctx context.Context, random *rand.Rand) {
 	case served.Signing == nil && choice < 3:
 		name, err = "zone sign", p.signZone(ctx, denial)
 	case served.Signing == nil:
-		_, err = p.Rebuild(ctx, apex, "", catalog.ColocationAutomatic, nil)
+		_, err = p.Rebuild(ctx, apex, "", zonekeys.ColocationAutomatic, nil)
 	case choice < 2:
-		_, err = p.Rebuild(ctx, apex, denial, catalog.ColocationAutomatic, nil)
+		_, err = p.Rebuild(ctx, apex, denial, zonekeys.ColocationAutomatic, nil)
 	case choice < 4:
 		name, err = "zone keys roll", p.RollZSK(ctx, apex, keymanager.RollOptions{})
 	default:

@@ -8,6 +8,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zone/zonetest"
@@ -41,7 +42,7 @@ func (z *Zones) TimeMessage(f *world.FrontEnd, idempotencyKey kv.IdempotencyKey,
 		idempotencyKey.ReceivedAt = z.getGateway(f).getTime().Unix()
 	}
 	request := update.Request{
-		Update: require(zone.ParseUpdate(require(message.Pack()))), Credential: z.genesis.FindCredential(catalog.TSIGKey, keyName),
+		Update: require(zone.ParseUpdate(require(message.Pack()))), Credential: z.genesis.FindCredential(access.TSIGKey, keyName),
 		IdempotencyKey: idempotencyKey,
 	}
 	startedAt := z.world.Now()

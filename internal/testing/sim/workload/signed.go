@@ -12,7 +12,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/zonekeys"
 	"github.com/stripedns/stripedns/internal/dns/dnssec"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/dns/zonefile"
@@ -46,9 +46,9 @@ const soaLine = "@ 60 SOA ns.invalid. admin.invalid. 1 60 60 60 60\n"
 func (z *Zones) ImportText(f *world.FrontEnd, denial dnssec.Denial, lines string) bool {
 	ctx, g, name := context.Background(), z.getGateway(f), getApex(history.ParentZone)
 	key := []byte{1, 1, 3, dns.ECDSAP256SHA256, 1}
-	keys := dnssec.Keys{Apex: []byte(name), Signer: digestSigner{}, Now: startTime, Signing: &catalog.Signing{
-		Policy: catalog.SigningPolicy{IsOptOut: denial == dnssec.NSEC3OptOut, ValiditySeconds: 86400},
-		Keys:   []catalog.SigningKey{{Data: key, IsKSK: true, State: catalog.KeyActive}, {Data: key, State: catalog.KeyActive}},
+	keys := dnssec.Keys{Apex: []byte(name), Signer: digestSigner{}, Now: startTime, Signing: &zonekeys.Signing{
+		Policy: zonekeys.SigningPolicy{IsOptOut: denial == dnssec.NSEC3OptOut, ValiditySeconds: 86400},
+		Keys:   []zonekeys.SigningKey{{Data: key, IsKSK: true, State: zonekeys.KeyActive}, {Data: key, State: zonekeys.KeyActive}},
 	}}
 	options := zonefile.Options{Origin: keys.Apex, IsRestore: true}
 	content := require(zonefile.Read(ctx, strings.NewReader(soaLine+lines), options))

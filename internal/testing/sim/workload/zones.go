@@ -12,6 +12,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/catalog/access"
 	"github.com/stripedns/stripedns/internal/dns/changelog"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/dns/query"
@@ -74,7 +75,7 @@ type gateway struct {
 func MakeGenesis(w *world.World) *catalog.State {
 	genesis := catalog.Genesis{
 		FailureDomains: [...]string{"a", "b", "c", "d", "e"},
-		Credentials:    []catalog.Credential{catalog.NewTSIGKey(keyName, catalog.Scope{})},
+		Credentials:    []access.Credential{access.NewTSIGKey(keyName, access.Scope{})},
 	}
 	clear(genesis.Credentials[0].Secret)
 	for _, server := range w.Servers {
@@ -265,7 +266,7 @@ func (g *gateway) update(operation *history.ZoneOperation) bool {
 	w, ctx := g.world, context.Background()
 	request := update.Request{
 		Update:              makeUpdate(g.begin(operation)),
-		Credential:          g.genesis.FindCredential(catalog.TSIGKey, keyName),
+		Credential:          g.genesis.FindCredential(access.TSIGKey, keyName),
 		NeedsStableVersions: w.DrawChance(0.2),
 		FollowsFailedCopy:   len(w.Cells) > 0 && w.DrawChance(0.2),
 	}

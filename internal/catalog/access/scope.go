@@ -1,9 +1,13 @@
-package catalog
+package access
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/miekg/dns"
+
+	"github.com/stripedns/stripedns/internal/catalog/schema"
 )
 
 // ApexAccess says whether a credential may change the records at the apex of a zone.
@@ -21,9 +25,9 @@ const (
 // Scope limits a credential. An empty list does not limit it.
 type Scope struct {
 	// Zones lists apex names.
-	Zones []Name `cbor:",omitempty"`
+	Zones []schema.Name `cbor:",omitempty"`
 	// Subtrees lists names; each allows itself and the names below it.
-	Subtrees []Name `cbor:",omitempty"`
+	Subtrees []schema.Name `cbor:",omitempty"`
 	// Types lists record types.
 	Types []uint16 `cbor:",omitempty"`
 	// IsReadOnly forbids every change.
@@ -40,22 +44,22 @@ type Scope struct {
 }
 
 // AllowsZone reports whether the scope includes any part of the zone.
-func (s *Scope) AllowsZone(zone Name) bool {
+func (s *Scope) AllowsZone(zone schema.Name) bool {
 	return !s.IsMonitoring && (len(s.Zones) == 0 || slices.Contains(s.Zones, zone))
 }
 
 // AllowsName reports whether the scope includes some record type of a name in zone.
-func (s *Scope) AllowsName(zone, name Name) bool {
+func (s *Scope) AllowsName(zone, name schema.Name) bool {
 	return s.AllowsZone(zone) && (len(s.Subtrees) == 0 || slices.ContainsFunc(s.Subtrees, name.IsWithin))
 }
 
 // AllowsRRset reports whether the scope includes an RRset. Type ANY needs a scope without Types.
-func (s *Scope) AllowsRRset(zone, name Name, recordType uint16) bool {
+func (s *Scope) AllowsRRset(zone, name schema.Name, recordType uint16) bool {
 	return s.AllowsName(zone, name) && (len(s.Types) == 0 || recordType != dns.TypeANY && slices.Contains(s.Types, recordType))
 }
 
 // AllowsWholeZone reports whether the scope includes every record of the zone, as a transfer needs.
-func (s *Scope) AllowsWholeZone(zone Name) bool { return s.AllowsRRset(zone, zone, dns.TypeANY) }
+func (s *Scope) AllowsWholeZone(zone schema.Name) bool { return s.AllowsRRset(zone, zone, dns.TypeANY) }
 
 // AllowsCluster reports whether the scope includes every record of every zone.
 func (s *Scope) AllowsCluster() bool {
@@ -66,7 +70,7 @@ func (s *Scope) AllowsCluster() bool {
 func (s *Scope) AllowsMonitoring() bool { return s.IsMonitoring || s.AllowsCluster() }
 
 // AllowsChange reports whether the scope allows changing an RRset. Type ANY at the apex stands for the zone as a whole.
-func (s *Scope) AllowsChange(zone, name Name, recordType uint16) bool {
+func (s *Scope) AllowsChange(zone, name schema.Name, recordType uint16) bool {
 	return !s.IsReadOnly && s.AllowsRRset(zone, name, recordType) && (name != zone || s.AllowsApex()) &&
 		(!s.IsLimitedToDelegations() || !hasWildcardLabel(zone, name))
 }
@@ -77,7 +81,7 @@ func (s *Scope) IsLimitedToDelegations() bool {
 }
 
 // hasWildcardLabel also covers a name below a wildcard, which makes the wildcard exist as an empty non-terminal.
-func hasWildcardLabel(zone, name Name) bool {
+func hasWildcardLabel(zone, name schema.Name) bool {
 	for ; len(name) > len(zone); name = name[1+name[0]:] {
 		if name[:2] == "\x01*" {
 			return true
@@ -90,3 +94,14 @@ func hasWildcardLabel(zone, name Name) bool {
 func (s *Scope) AllowsApex() bool {
 	return s.Apex == ApexAllowed || s.Apex == ApexDefault && !slices.Contains(s.Types, dns.TypeNS)
 }
+
+// DeletionLimit allows a credential Count deletions in any Period; see package deletionlimit. The zero value allows any number.
+type DeletionLimit struct {
+	Count  uint32
+	Period time.Duration
+}
+
+// IsSet reports whether there is a limit.
+func (l DeletionLimit) IsSet() bool { return l != DeletionLimit{} }
+
+func (l DeletionLimit) String() string { return fmt.Sprintf("%d in %v", l.Count, l.Period) }
