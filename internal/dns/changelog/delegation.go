@@ -67,6 +67,33 @@ func (s *Sequencer) getJournals(delegated []kv.ZoneID) journal.Journals {
 	return journals
 }
 
+// delegateBacklog has the leaders abridge the further changes of each zone whose unpublished events amount to one rateInterval at the
+// rate. Until the end of their round, those would otherwise arrive whole.
+func (s *Sequencer) delegateBacklog(events []journal.Event) {
+	if s.log.Catalog.GetState().GetFormat() < kv.Format4 {
+		return
+	}
+	sizes, previousCount := map[kv.ZoneID]int{}, len(s.rates.delegated)
+	for index := range events {
+		if id := events[index].Key.Zone(); !slices.Contains(s.rates.delegated, id) {
+			sizes[id] += events[index].GetBacklogSize()
+		}
+	}
+	if s.addDelegated(sizes); len(s.rates.delegated) > previousCount {
+		s.orderer.SetAbridgedZones(s.getJournals(s.rates.delegated).AbridgedZones)
+	}
+}
+
+// addDelegated takes the bytes of each zone's changes within one rateInterval.
+func (s *Sequencer) addDelegated(sizes map[kv.ZoneID]int) {
+	m, limit := &s.rates, int(float64(s.options.DelegationRate)*rateInterval.Seconds())
+	for _, id := range slices.Sorted(maps.Keys(sizes)) {
+		if sizes[id] >= limit && !slices.Contains(m.delegated, id) && len(m.delegated) < maxDelegatedZones {
+			m.delegated = append(slices.Clip(m.delegated), id)
+		}
+	}
+}
+
 // chooseDelegated takes the events of a new round, and returns its cursor.Delegated. A zone is delegated once its changes amount to
 // one rateInterval at the rate, which a backlog does at once. It stays delegated down to half the rate.
 func (s *Sequencer) chooseDelegated(published []journal.Event) []kv.ZoneID {
@@ -83,18 +110,13 @@ func (s *Sequencer) chooseDelegated(published []journal.Event) []kv.ZoneID {
 			isDelegated[event.Key.Zone()] = true
 		}
 	}
-	elapsed, limit := now.Sub(m.startedAt).Abs(), int(float64(s.options.DelegationRate)*rateInterval.Seconds())
+	elapsed := now.Sub(m.startedAt).Abs()
 	if elapsed >= rateInterval {
 		m.delegated = slices.DeleteFunc(slices.Clone(m.delegated), func(id kv.ZoneID) bool {
 			return float64(m.sizes[id]) < float64(s.options.DelegationRate)*elapsed.Seconds()/2
 		})
 	}
-	for _, id := range slices.Sorted(maps.Keys(m.sizes)) {
-		if m.sizes[id] >= limit && !slices.Contains(m.delegated, id) && len(m.delegated) < maxDelegatedZones {
-			m.delegated = append(slices.Clip(m.delegated), id)
-		}
-	}
-	if elapsed >= rateInterval {
+	if s.addDelegated(m.sizes); elapsed >= rateInterval {
 		m.sizes, m.startedAt = map[kv.ZoneID]int{}, now
 	}
 	for _, id := range m.delegated {

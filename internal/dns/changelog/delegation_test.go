@@ -364,3 +364,24 @@ func TestSuccessorCompletesADelegatedBacklog(t *testing.T) {
 		}
 	}
 }
+
+// A transaction without its release holds every later change back, so no round measures the rate of the zone.
+func TestValuesOfAHeldBacklogBypassTheSequencer(t *testing.T) {
+	const roundCount = 20
+	c := &busyCluster{Cluster: changelogtest.NewCluster(t), t: t, finish: func() {}}
+	c.DelegationRate = 2 * busyNameCount * busyTextSize
+	store := c.newStore()
+	c.Sequencer = c.NewSequencer(store)
+	labels := []string{c.FindLabel(1) + "-held", c.FindLabel(2) + "-held", c.FindLabel(3) + "-held"}
+	finish := c.SetText("held", labels...)
+	c.RunRounds(roundCount)
+	require.Equal(t, uint32(1), readSerial(t, c.Cluster))
+	require.Less(t, store.byteCount, roundCount*busyNameCount*busyTextSize)
+
+	finish()
+	for _, label := range labels {
+		result, _ := c.Coordinator.Execute(t.Context(), c.NewRequest("delete "+label+" TXT"))
+		require.NoError(t, result.Err)
+	}
+	c.requireWholeHistory()
+}

@@ -285,6 +285,7 @@ func (s *Sequencer) publishNewEvents(ctx context.Context) error {
 	}
 	published, held := journal.Select(reading.Events)
 	s.releaseOverdue(held)
+	s.delegateBacklog(reading.Events)
 	round, storeRound := s.cursor, func() error { return nil }
 	cut := round.To.Extend(published, held)
 	// A cut cannot list the events that a held summary stands for.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,9 +26,11 @@ type periodicStallStore struct {
 	distantStore
 	startedAt     time.Time
 	stallDuration time.Duration
+	// slowRoundDuration delays the first compare-and-swap after warmupDuration.
+	slowRoundDuration atomic.Int64
 }
 
-const stallPeriod = 2900 * time.Millisecond
+const stallPeriod, warmupDuration = 2900 * time.Millisecond, 5 * time.Second
 
 func (s *periodicStallStore) waitForEndOfStall() {
 	time.Sleep(s.stallDuration - time.Since(s.startedAt)%stallPeriod)
@@ -36,6 +39,9 @@ func (s *periodicStallStore) waitForEndOfStall() {
 func (s *periodicStallStore) Write(ctx context.Context, writes ...kv.Write) []kv.WriteResult {
 	if len(writes) > 0 && writes[0].IsLogged() {
 		s.waitForEndOfStall()
+		if writes[0].Kind == kv.WriteCompareAndSwap && time.Since(s.startedAt) > warmupDuration {
+			time.Sleep(time.Duration(s.slowRoundDuration.Swap(0)))
+		}
 	}
 	return s.distantStore.Write(ctx, writes...)
 }
@@ -48,20 +54,23 @@ func (s *periodicStallStore) runLocked(action func()) {
 
 // busyZoneRun is a sequencer beside a transaction of two names every 50 ms, in virtual time.
 type busyZoneRun struct {
-	updateCount   int
-	stallDuration time.Duration
+	updateCount, maxEventMemory      int
+	stallDuration, slowRoundDuration time.Duration
 	// abandonedNameCounts maps each transaction whose front end stops after the commit to its number of names.
 	abandonedNameCounts map[int]int
 
-	// releasedCount is the number of transactions that the sequencer has passed to Options.ReleaseCommitted after the first 5 s.
-	releasedCount int
+	// releasedCount is the number of transactions that the sequencer has passed to Options.ReleaseCommitted after warmupDuration, and
+	// rereadCount that of the journal records that it has read or fetched since then.
+	releasedCount, rereadCount int
 }
 
-// measureDelays returns the sorted times from the commit of each update after the first 5 s until its seal.
+// measureDelays returns the sorted times from the commit of each update after warmupDuration until its seal.
 func (r *busyZoneRun) measureDelays(t *testing.T) (delays []time.Duration) {
-	const updateInterval, warmupCount = 50*time.Millisecond + time.Microsecond, 100
+	const updateInterval = 50*time.Millisecond + time.Microsecond
+	const warmupCount = int(warmupDuration / updateInterval)
 	c := changelogtest.NewCluster(t)
-	store := &periodicStallStore{distantStore{newLeaderStore(c.Memory.NewView())}, time.Now(), r.stallDuration}
+	store := &periodicStallStore{distantStore: distantStore{newLeaderStore(c.Memory.NewView())}, startedAt: time.Now(), stallDuration: r.stallDuration}
+	store.slowRoundDuration.Store(int64(r.slowRoundDuration))
 	var sealTimes, commitTimes []time.Time
 	runner := changelog.Runner{Log: c.GetLog(), Logger: slog.New(slog.DiscardHandler), Options: changelog.Options{
 		Commit: func(ctx context.Context, transaction update.Transaction) (versions []kv.Index, err error) {
@@ -74,15 +83,20 @@ func (r *busyZoneRun) measureDelays(t *testing.T) (delays []time.Duration) {
 		ReleaseCommitted: func(ctx context.Context, ids []kv.RequestID) (err error) {
 			time.Sleep(3*roundTrip + 2*time.Nanosecond)
 			store.runLocked(func() {
-				if err = c.Coordinator.ReleaseCommitted(ctx, ids); time.Since(store.startedAt) > warmupCount*updateInterval {
+				if err = c.Coordinator.ReleaseCommitted(ctx, ids); time.Since(store.startedAt) > warmupDuration {
 					r.releasedCount += len(ids)
 				}
 			})
 			return err
 		},
-		OnSeal: func(kv.ZoneID) { sealTimes = append(sealTimes, time.Now()) },
+		OnSeal: func(kv.ZoneID) { sealTimes = append(sealTimes, time.Now()) }, MaxEventMemory: r.maxEventMemory,
 	}}
-	runner.Log.Store = store
+	counter := &recordCountingStore{Store: store}
+	runner.Log.Store = counter
+	time.AfterFunc(warmupDuration, func() {
+		counter.readCount.Store(0)
+		counter.fetchCount.Store(0)
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(r.updateCount)*updateInterval+10*time.Second)
 	defer cancel()
 	var tasks sync.WaitGroup
@@ -104,6 +118,7 @@ func (r *busyZoneRun) measureDelays(t *testing.T) (delays []time.Duration) {
 		commitTimes, nameCounts = append(commitTimes, time.Now()), append(nameCounts, len(labels))
 	}
 	tasks.Wait()
+	r.rereadCount = int(counter.readCount.Load() + counter.fetchCount.Load())
 
 	deltas, err := changelogtest.ReadDeltas(t.Context(), c.GetLog(), c.Zone, nil, nil)
 	require.NoError(t, err)
@@ -141,5 +156,14 @@ func TestStallOfTheShardsDelaysASerialOnlyByItsDuration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		run := busyZoneRun{updateCount: 800, stallDuration: 900 * time.Millisecond}
 		require.Less(t, slices.Max(run.measureDelays(t)), 20*roundTrip+run.stallDuration)
+	})
+}
+
+// The events of the slow round's 12 s exceed the memory limit about twice. One round in chunks would read all their records again.
+func TestBacklogOfASlowRoundIsPublishedFromTheTails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		run := busyZoneRun{updateCount: 600, maxEventMemory: 48 << 10, slowRoundDuration: 12 * time.Second}
+		require.Less(t, slices.Max(run.measureDelays(t)), 25*roundTrip+run.slowRoundDuration)
+		require.Zero(t, run.rereadCount)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -44,6 +45,9 @@ const (
 	// A leader sends its counter from the second resumption on.
 	pausesPerCounter    = 2
 	counterPollInterval = 10 * time.Millisecond
+	// maxEstimatedPercent of Journals.MaxMemory leaves room for the error of an estimate.
+	maxEstimatedPercent = 75
+	maxSampleCount      = 1024
 	// A backlog needs little memory. It may have backlogLimitFactor times Journals.MaxBytes, unless
 	// reading it takes over maxBacklogReadDuration: one round must read it again, and store it.
 	backlogLimitFactor     = 16
@@ -64,6 +68,10 @@ type Orderer struct {
 	batchSize int
 	// buffer has room for the new events of one call.
 	buffer []Event
+	// sampleSize is the Event.GetMemorySize of the events in the last sampleCount records.
+	sampleSize, sampleCount int
+	// isPartial says that the last reading has left pauses to the next one.
+	isPartial bool
 	// backlogReadDuration is the time that was spent on reading the held summaries.
 	backlogReadDuration time.Duration
 }
@@ -85,6 +93,13 @@ func (o *Orderer) Restart() { o.hasNewInstant = true }
 // StartPauses starts the series of pauses before the first ReadEvents. It needs PauseOptions.StartTask.
 func (o *Orderer) StartPauses(ctx context.Context, journals Journals) {
 	o.pauser.requestPauses(ctx, journals)
+}
+
+// SetAbridgedZones changes what the running series of pauses requests, before the next ReadEvents does.
+func (o *Orderer) SetAbridgedZones(zones []AbridgedZone) {
+	o.pauser.mutex.Lock()
+	defer o.pauser.mutex.Unlock()
+	o.pauser.abridgedZones = encodeAbridgedZones(zones)
 }
 
 // WaitForCounters follows StartPauses. It returns once the leaders send their counters, which spares ReadEvents its passes, or after
@@ -157,6 +172,7 @@ func (o *Orderer) ReadEvents(ctx context.Context, journals Journals, starts []ui
 			err = o.completeCounters(ctx, &reading, &journals, taken.counters)
 		}
 		if needsSecondPass = false; err == nil {
+			o.isPartial = passCount == 1 && o.limitReading(&reading, &journals, starts, &taken)
 			err = o.addEvents(ctx, &reading, journals, starts, &taken, &unorderedBytes)
 		}
 		if err != nil {
@@ -170,6 +186,39 @@ func (o *Orderer) ReadEvents(ctx context.Context, journals Journals, starts []ui
 		}
 		clear(taken.counters)
 	}
+}
+
+// limitReading ends r with an earlier pause if all of taken would exceed Journals.MaxMemory, and puts the later pauses back. Otherwise
+// one slow round would leave a backlog that must be read twice, which makes the next round as slow.
+func (o *Orderer) limitReading(r *Reading, journals *Journals, starts []uint64, taken *news) (isLimited bool) {
+	// Event.IsFinished holds only for a reading of the whole journals.
+	if len(taken.pauses) < 2 || o.needsPass || o.sampleCount == 0 || slices.ContainsFunc(r.Events, IsSummary) {
+		return false
+	}
+	remainingSize := journals.MaxMemory * maxEstimatedPercent / 100
+	for index := range r.Events {
+		remainingSize -= r.Events[index].GetMemorySize()
+	}
+	cut, maxRecordCount := &Cut{Ends: starts}, remainingSize/(1+o.sampleSize/o.sampleCount)
+	isWithinLimit := func(ends []uint64) bool { return (&Pass{ends: ends}).CountRecords(cut) <= maxRecordCount }
+	if isWithinLimit(r.Ends) {
+		return false
+	}
+	for count := len(taken.pauses) - 1; count > 0; count-- {
+		ends := slices.Clone(r.Ends)
+		for index, end := range taken.pauses[count-1].ends {
+			if end != 0 {
+				ends[index] = min(ends[index], max(end, starts[index]))
+			}
+		}
+		if isWithinLimit(ends) {
+			later := news{pauses: slices.Clone(taken.pauses[count:]), records: maps.Clone(taken.records), recordsSize: taken.recordsSize}
+			o.pauser.tails.putBack(later)
+			r.Ends, r.previousEnds, taken.pauses, taken.recordsSize = ends, nil, taken.pauses[:count], 0
+			return true
+		}
+	}
+	return false
 }
 
 // checkBacklog returns ErrBacklog if one round cannot publish a backlog of size bytes.
@@ -218,9 +267,9 @@ func (o *Orderer) addEvents(ctx context.Context, r *Reading, journals Journals, 
 	}
 	reader, checkedAt := &batchReader{Journals: journals, batchSize: cmp.Or(o.batchSize, firstBatchSize), known: taken.records}, o.pauser.Now()
 	reader.MaxBytes *= backlogLimitFactor
-	added := o.buffer[:0]
+	added, addedSize := o.buffer[:0], 0
 	err := reader.visitEvents(ctx, &Cut{Ends: starts}, r.Ends, taken.counters, func(event *Event) error {
-		*backlogSize += event.GetBacklogSize()
+		*backlogSize, addedSize = *backlogSize+event.GetBacklogSize(), addedSize+event.GetMemorySize()
 		if added, size = append(added, *event), size+event.GetMemorySize(); size > journals.MaxMemory {
 			r.Events, added, size = summarize(slices.Concat(r.Events, added)), nil, 0
 			now := o.pauser.Now()
@@ -233,6 +282,12 @@ func (o *Orderer) addEvents(ctx context.Context, r *Reading, journals Journals, 
 	r.Events = sortByShard(journals.ShardCount, r.Events, added)
 	if clear(added); cap(added) <= maxBufferedEvents {
 		o.buffer = added
+	}
+	if o.sampleCount > maxSampleCount {
+		o.sampleSize, o.sampleCount = o.sampleSize/o.sampleCount*maxSampleCount/2, maxSampleCount/2
+	}
+	if err == nil {
+		o.sampleSize, o.sampleCount = o.sampleSize+addedSize, o.sampleCount+(&Pass{ends: r.Ends}).CountRecords(&Cut{Ends: starts})
 	}
 	o.batchSize = min(reader.batchSize, max(batchGrowthFactor*reader.recordCount, firstBatchSize))
 	return err
@@ -271,6 +326,9 @@ func listIncomplete(events []Event, limit Instant) (indexes []int) {
 
 // ListOverdueCommits returns the Commit of each transaction among events whose changes should have been read by now.
 func (o *Orderer) ListOverdueCommits(events []Event, shardCount int) (commits []*Event) {
+	if o.isPartial {
+		return nil
+	}
 	deadline := o.pauser.Now().Add(-o.pauser.getReleaseTimeout(shardCount))
 	for index, current := range groupUnits(events) {
 		if event := &events[index]; event.Kind == Commit && !current.isComplete() && o.GetEarliestTime(event).Before(deadline) {
@@ -284,6 +342,9 @@ func (o *Orderer) ListOverdueCommits(events []Event, shardCount int) (commits []
 // record any more. Their missing events precede the first position that was read, their locks were purged with the zone,
 // or they precede the conversion and have no Commit.
 func (o *Orderer) markFinished(ctx context.Context, journals Journals, held []Event) error {
+	if o.isPartial {
+		return nil
+	}
 	limit, now := o.lastInstant-1, o.pauser.Now()
 	if o.IsPausing() {
 		limit = o.lastInstant - min(o.lastInstant, slowTransactionInstants)
@@ -306,7 +367,7 @@ func (o *Orderer) markFinished(ctx context.Context, journals Journals, held []Ev
 }
 
 // assignInstants uses the pauses, and then the moment before a pass.
-func (o *Orderer) assignInstants(reading *Reading, pauses [][]kv.Index) {
+func (o *Orderer) assignInstants(reading *Reading, pauses []pauseResult) {
 	if o.hasNewInstant = len(pauses) > 0 || reading.previousEnds != nil; !o.hasNewInstant {
 		return
 	}
@@ -323,7 +384,7 @@ func (o *Orderer) assignInstants(reading *Reading, pauses [][]kv.Index) {
 		if event.Instant != 0 {
 			continue
 		}
-		if offset := slices.IndexFunc(pauses, func(indexes []kv.Index) bool { return event.Version <= indexes[event.Shard-1] }); offset >= 0 {
+		if offset := slices.IndexFunc(pauses, func(pause pauseResult) bool { return event.Version <= pause.indexes[event.Shard-1] }); offset >= 0 {
 			event.Instant = first + Instant(offset)
 		} else if reading.previousEnds != nil && !isBusy[event.Key.Zone()] {
 			event.Instant = o.lastInstant

@@ -24,13 +24,21 @@ type tails struct {
 
 // news is the result of tails.takeNews.
 type news struct {
-	// pauses holds, for each pause that has succeeded, the index at which the log of each shard ended.
-	pauses [][]kv.Index
+	// pauses holds those that have succeeded.
+	pauses []pauseResult
 	// counters has no Value for a shard whose counter must be read. The others include the events before those indexes.
 	counters []kv.ReadResult
 	records  map[kv.Key][]byte
 	// recordsSize counts the bytes of records.
 	recordsSize int
+}
+
+// pauseResult has slices that are indexed by the shard ID minus 1.
+type pauseResult struct {
+	// indexes holds the index at which each log ended.
+	indexes []kv.Index
+	// ends holds a position after the events up to that index, or 0 if the leader has sent no counter.
+	ends []uint64
 }
 
 type shardTail struct {
@@ -133,9 +141,16 @@ func (s *shardTail) addSighting(next sighting) {
 func (t *tails) addPause(indexes []kv.Index, sentAt moment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if sentAt.epoch == t.epoch {
-		t.pauses = append(t.pauses, indexes)
+	if sentAt.epoch != t.epoch {
+		return
 	}
+	ends := make([]uint64, len(indexes))
+	for id, shard := range t.shards {
+		if end, isValid := parseCounter(shard.counter.Value); isValid {
+			ends[id-1] = end
+		}
+	}
+	t.pauses = append(t.pauses, pauseResult{indexes, ends})
 }
 
 // countPauses returns the number of pauses that takeNews would return.
@@ -157,7 +172,7 @@ func (t *tails) takeNews(shardCount int) (taken news) {
 	return taken
 }
 
-// putBack undoes a takeNews whose caller has failed.
+// putBack undoes a takeNews, or the part of it that is in taken.
 func (t *tails) putBack(taken news) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
