@@ -38,6 +38,9 @@ type changedStripe struct {
 
 // ViewStart names a sealed serial of a zone. The zero value stands for the latest one.
 type ViewStart struct {
+	// ApexRecords is set by OpenViewAt before it calls pin. It holds the apex's present records, which may have changed since the serial.
+	ApexRecords []zone.Record
+
 	id    kv.ZoneID
 	state *zoneState
 }
@@ -70,6 +73,7 @@ func (l *Log) OpenViewAt(ctx context.Context, served *catalog.Zone, start *ViewS
 	if err != nil {
 		return nil, fmt.Errorf("read the zone's apex: %w", err)
 	}
+	start.ApexRecords = listApexRecords(served, apex[0].Value)
 	// The pin is a later entry in the log of the apex, so afterwards the journal shows every change that the read does.
 	if err := pin(before.predictSOA(served, apex[0].Value)); err != nil {
 		return nil, err
@@ -93,6 +97,13 @@ func (l *Log) OpenViewAt(ctx context.Context, served *catalog.Zone, start *ViewS
 		view.SOA.Data = zone.CopyWithSerial(soa.Data, stored.GetSerial(time.Now().Unix()))
 	}
 	return view, nil
+}
+
+// listApexRecords returns nil if stored is malformed.
+func listApexRecords(served *catalog.Zone, stored []byte) []zone.Record {
+	value, _ := transaction.GetOldValue(stored)
+	records, _ := zone.ListRecords(value, served.Layout.Apex)
+	return slices.DeleteFunc(records, func(record zone.Record) bool { return len(record.Name) != len(served.Layout.Apex) })
 }
 
 // predictSOA returns the SOA record of the stored apex with the last sealed serial, or nil if either is unknown.

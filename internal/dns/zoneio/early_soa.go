@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/catalog"
@@ -18,9 +19,15 @@ const earlySOADelay = time.Second
 var errSOAChanged = fmt.Errorf("the SOA record changed after the transfer had sent it: %w", catalog.ErrConflict)
 
 // TransferCurrentZone is WaitForSerial followed by TransferZone. If that is slow, it passes the SOA record
-// to visit as soon as it is known, and calls flush.
+// to visit as soon as it is known, and calls flush. It bridges later delays with records of the apex; see keepalive.
 func (c *Cluster) TransferCurrentZone(ctx context.Context, served *catalog.Zone, visit func([]zone.Record) error, flush func() error) error {
-	early := &earlySOA{visit: visit, flush: flush, dueAt: c.Catalog.GetTime().Add(earlySOADelay)}
+	output := &keepalive{visit: visit, flush: flush}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { output.run(ctx) })
+	early := &earlySOA{output: output, dueAt: c.Catalog.GetTime().Add(earlySOADelay)}
 	var err error
 	if early.start, err = c.GetLog().WaitForViewStart(ctx, served.ID, sealTimeout); err != nil {
 		return c.explainMissingApex(ctx, served.ID, err)
@@ -33,24 +40,24 @@ func (c *Cluster) TransferCurrentZone(ctx context.Context, served *catalog.Zone,
 		if isFirstCall = false; isSent {
 			return nil
 		}
-		return visit(records)
+		return output.addRecords(records)
 	})
 }
 
 // earlySOA sends the first record of a slow transfer, and then holds each attempt of that transfer to the record's serial.
 type earlySOA struct {
-	visit func([]zone.Record) error
-	flush func() error
-	dueAt time.Time
+	output *keepalive
+	dueAt  time.Time
 	// start is the serial of the next attempt.
 	start changelog.ViewStart
-	// sent is nil until visit has received the SOA record.
+	// sent is nil until output has received the SOA record.
 	sent *zone.Record
 }
 
 // openView is changelog.Log.OpenView for one attempt. The View has the SOA record e.sent, unless that is nil.
 func (e *earlySOA) openView(ctx context.Context, log *changelog.Log, served *catalog.Zone, pin func() error) (*changelog.View, error) {
 	view, err := log.OpenViewAt(ctx, served, &e.start, func(expectedSOA *zone.Record) error {
+		e.output.setApex(e.start.ApexRecords)
 		if err := e.sendIfDue(expectedSOA, log.Catalog.GetTime()); err != nil {
 			return err
 		}
@@ -73,8 +80,8 @@ func (e *earlySOA) sendIfDue(soa *zone.Record, now time.Time) error {
 		return nil
 	}
 	e.sent = soa
-	if err := e.visit([]zone.Record{*soa}); err != nil {
+	if err := e.output.addRecords([]zone.Record{*soa}); err != nil {
 		return err
 	}
-	return e.flush()
+	return e.output.flushRecords()
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
@@ -81,4 +82,59 @@ func TestTransferFailsIfItsEarlySOARecordWasWrong(t *testing.T) {
 	}, func() {})
 	require.ErrorIs(t, err, catalog.ErrConflict)
 	require.Equal(t, []string{"serial 2", "flush", "pin"}, trace)
+}
+
+// transferWithSlowPin returns the records of a transfer whose serial takes 2 s and whose pins take 13 s of virtual time, and the longest
+// time between two of its messages. onSeal runs once the serial is sealed.
+func transferWithSlowPin(t *testing.T, onSeal func(*changelogtest.Cluster)) (records []string, longestGap time.Duration, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		c := changelogtest.NewCluster(t)
+		require.NoError(t, c.Coordinator.Apply(t.Context(), c.NewRequest("add @ 60 NS a.", "add @ 60 NS b.", "add @ 60 NS c.", "add d 60 NS a.")).Err)
+		store := c.Memory.NewView()
+		store.SleepHook = func(time.Duration) {
+			time.Sleep(2 * time.Second)
+			c.RunRounds(3)
+			onSeal(c)
+		}
+		store.WriteHook = func(write kv.Write) kvtest.Fault {
+			if write.Kind == kv.WritePin && write.Shard == 1 {
+				time.Sleep(13 * time.Second)
+			}
+			return kvtest.NoFault
+		}
+		frontEnd := &zoneio.Cluster{Store: store, Scanner: store, Catalog: catalog.NewCatalog(store, c.Catalog.GetCache(), catalog.Options{DisableSharing: true})}
+		flushedAt := time.Now()
+		flush := func() error {
+			longestGap, flushedAt = max(longestGap, time.Since(flushedAt)), time.Now()
+			return nil
+		}
+		err = frontEnd.TransferCurrentZone(t.Context(), c.Zone, func(batch []zone.Record) error {
+			for _, record := range batch {
+				if description := zone.FormatName(record.Name) + " " + dns.Type(record.Type).String(); record.Type == dns.TypeNS {
+					records = append(records, description+" "+zone.FormatName(record.Data))
+				} else {
+					records = append(records, description)
+				}
+			}
+			return nil
+		}, flush)
+		require.NoError(t, flush())
+	})
+	return records, longestGap, err
+}
+
+func TestSlowTransferSendsRecordsOfTheApexAhead(t *testing.T) {
+	records, longestGap, err := transferWithSlowPin(t, func(*changelogtest.Cluster) {})
+	require.NoError(t, err)
+	require.Less(t, longestGap, 4*time.Second)
+	require.Equal(t, []string{"test. SOA", "test. NS a.", "test. NS b.", "test. NS c.", "test. NS ns.", "d.test. NS a.", "test. SOA"}, records)
+}
+
+func TestTransferFailsIfARecordThatItSentAheadIsNotInItsSerial(t *testing.T) {
+	records, _, err := transferWithSlowPin(t, func(c *changelogtest.Cluster) {
+		require.NoError(t, c.Coordinator.Apply(t.Context(), c.NewRequest("add @ 60 NS 0.")).Err)
+	})
+	require.ErrorIs(t, err, catalog.ErrConflict)
+	require.Contains(t, records, "test. NS 0.")
+	require.NotContains(t, records[1:], "test. SOA")
 }
