@@ -126,6 +126,24 @@ start_node() {
   node_pids[$1]=$last_pid
 }
 
+# stall_process PID PERCENT SECONDS stops the process for random intervals of 50 ms on average, so that it runs for PERCENT of the time.
+stall_process() {
+  local signal duration pipe=$work_directory/silence-$1
+  [[ -e $pipe ]] || mkfifo "$pipe"
+  awk -v share="$2" -v end="$3" -v seed="${STALL_SEED:-1}" 'BEGIN {
+    for (srand(seed); time < end; time += stall + run) {
+      stall = -0.05 * log(rand() * 0.993 + 0.007); run = -0.05 * log(1 - rand()) * share / (100 - share)
+      printf "STOP %.4f\nCONT %.4f\n", stall, run
+    }
+  }' | while read -r signal duration; do
+    kill "-$signal" "$1"
+    read -rt "$duration" <>"$pipe" || true
+  done
+}
+
+# sum_memory PID... prints the processes' proportional set size in bytes.
+sum_memory() { for pid in "$@"; do cat "/proc/$pid/smaps_rollup"; done | awk '$1 == "Pss:" { size += $2 } END { printf "%.0f\n", size * 1024 }'; }
+
 is_knot_serving() { dig @127.0.0.1 -p "$BASE_PORT" +tries=1 +time=1 bench.test. SOA | grep 'status: NOERROR'; }
 
 # start_knot ZONE_FILE [SECTIONS ZONE_SETTINGS] starts Knot DNS, waits until it serves the zone, and sets load_seconds.

@@ -9,21 +9,6 @@ source "$(dirname "$0")/common.sh"
 split_cores 30 1
 zone_file=$work_directory/bench.zone
 generate_zone "$zone_file"
-mkfifo "$work_directory/silence"
-
-# stall_process PID PERCENT stops and continues the process at random intervals, for SECONDS_PER_LOAD.
-stall_process() {
-  local signal duration
-  awk -v share="$2" -v end="$SECONDS_PER_LOAD" 'BEGIN {
-    for (srand(1); time < end; time += stall + run) {
-      stall = -0.05 * log(rand() * 0.993 + 0.007); run = -0.05 * log(1 - rand()) * share / (100 - share)
-      printf "STOP %.4f\nCONT %.4f\n", stall, run
-    }
-  }' | while read -r signal duration; do
-    kill "-$signal" "$1"
-    read -rt "$duration" <>"$work_directory/silence" || true
-  done
-}
 
 list_servers() { jq -r "[$1.servers[] | select(.failure_domain | test(\"[$2]\$\"))] | $3" "$cluster_file"; }
 
@@ -43,7 +28,7 @@ for repeat in $(seq "$REPEATS"); do
       load_flags=(--zone "$zone_file" --send-interval 2ms --duration "${SECONDS_PER_LOAD}s")
       run_load "$name-others" "${load_flags[@]}" --rate "$OTHER_RATE" --server "$(list_servers '.cells[0]' 234 '.[1:] | map(.dns) | join(",")')" &
       others_pid=$!
-      (taskset --pid --cpu-list "$LOAD_CORES" "$BASHPID" >/dev/null && stall_process "$starved_pid" "$share") &
+      (taskset --pid --cpu-list "$LOAD_CORES" "$BASHPID" >/dev/null && stall_process "$starved_pid" "$share" "$SECONDS_PER_LOAD") &
       stall_pid=$!
       run_load "$name" "${load_flags[@]}" --rate "$RATE" --server "$(list_servers '.cells[0]' 234 '.[0].dns')" --pid "$starved_pid"
       wait "$others_pid" "$stall_pid"

@@ -3,6 +3,8 @@
 # cluster as a secondary, and the first transfer of many small zones. PARTS selects among them.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
+# shellcheck source=benchmarks/knot-common.sh
+source "$(dirname "$0")/knot-common.sh"
 : "${PARTS:=journal propagation secondary zones}" "${NAMES:=2000000}" "${DURATION:=10s}" "${OUTSTANDING:=512}"
 : "${SAMPLES:=20}" "${CHANGES:=300000}" "${ZONES:=40}"
 require_programs knotd named dig
@@ -11,60 +13,14 @@ log "$(knotd --version)"
 
 zone_file=$work_directory/bench.zone
 generate_zone "$zone_file"
-(cd "$repository" && go build -o "$work_directory/transferlag" ./benchmarks/transferlag)
-secret=$(head -c 32 /dev/urandom | base64)
-echo "key bench. { algorithm hmac-sha256; secret \"$secret\"; };" >"$work_directory/bench.key"
 primary_port=$((BASE_PORT + 100)) secondary_port=$((BASE_PORT + 101))
 
-run_command() { "$STRIPEDNS" "$@" --cluster "$cluster_file" >>"$OUTPUT_DIRECTORY/commands.log" 2>&1; }
-has_zone() { dig @127.0.0.1 -p "$1" +tries=1 +time=1 "$2" SOA | grep 'status: NOERROR'; }
 get_cluster_port() { read_node 0 .dns | sed 's/.*://'; }
 
 # measure_lag PRIMARY_PORT SECONDARY_PORT ARGUMENT...
 measure_lag() {
   taskset --cpu-list "$LOAD_CORES" "$work_directory/transferlag" -primary "127.0.0.1:$1" -secondary "127.0.0.1:$2" \
     -key-name bench. -secret "$secret" "${@:3}"
-}
-
-# start_peer PORT REMOTE_PORT ZONE_SETTING ZONE... starts Knot DNS, and waits until it serves the zones.
-start_peer() {
-  local directory zone
-  directory=$(mktemp -d "$work_directory/knotXXXX")
-  cat >"$directory/knot.conf" <<CONFIG
-server:
-  listen: 127.0.0.1@$1
-  rundir: $directory
-  background-workers: 8
-database:
-  storage: $directory
-key:
-  - id: bench.
-    algorithm: hmac-sha256
-    secret: $secret
-remote:
-  - id: other
-    address: 127.0.0.1@$2
-    key: bench.
-acl:
-  - id: signed
-    key: bench.
-    action: [transfer, update, notify]
-  - id: unsigned
-    address: 127.0.0.1
-    action: notify
-template:
-  - id: default
-    storage: $directory
-    acl: [signed, unsigned]
-    zonefile-sync: -1
-    journal-max-depth: 100000
-    journal-max-usage: 1G
-$3
-zone:
-$(printf '  - domain: %s\n' "${@:4}")
-CONFIG
-  start_process "knot-$1" knotd --config "$directory/knot.conf"
-  for zone in "${@:4}"; do wait_until has_zone "$1" "$zone"; done
 }
 
 # The comparison is a build whose shards record nothing.
@@ -84,7 +40,7 @@ measure_journal() {
 }
 
 measure_propagation() {
-  local label='ms until visible at Knot: median, highest'
+  local label='ms until visible at Knot: median, highest; median ms of the update'
   for repeat in $(seq "$REPEATS"); do
     start_peer "$primary_port" "$secondary_port" "    file: $zone_file"$'\n    notify: other' bench.test.
     start_peer "$secondary_port" "$primary_port" '    master: other' bench.test.

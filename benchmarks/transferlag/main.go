@@ -1,4 +1,4 @@
-// Command transferlag updates a primary, and measures when a secondary shows the change.
+// Command transferlag updates a primary, and measures when its secondaries show the change.
 package main
 
 import (
@@ -7,6 +7,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/miekg/dns"
@@ -20,10 +21,10 @@ const (
 
 var (
 	primary     = flag.String("primary", "", "HOST:PORT that takes the updates")
-	secondary   = flag.String("secondary", "", "HOST:PORT that follows the primary")
+	secondary   = flag.String("secondary", "", "HOST:PORT that follows the primary; with -samples, a list with commas")
 	keyName     = flag.String("key-name", "admin.", "name of the HMAC-SHA256 key")
 	secret      = flag.String("secret", "", "the key's secret in base64")
-	sampleCount = flag.Int("samples", 0, "print the median and highest delay in ms of this many single updates")
+	sampleCount = flag.Int("samples", 0, "send this many single updates, and print in ms the median and highest delay, and the median latency of an update")
 	changeCount = flag.Int("changes", 0, "add this many names, then send NOTIFY, and print the names that the secondary adds per second")
 )
 
@@ -33,14 +34,18 @@ func main() {
 		measureBacklog()
 		return
 	}
-	delays := make([]time.Duration, *sampleCount)
+	delays, latencies := make([]time.Duration, *sampleCount), make([]time.Duration, *sampleCount)
 	for index := range delays {
 		// Knot schedules NOTIFY in whole seconds, so the updates must fall on every part of a second.
 		time.Sleep(rand.N(time.Second))
-		delays[index] = waitUntilVisible(addNames(1))
+		sentAt := time.Now()
+		name := addNames(1)
+		latencies[index] = time.Since(sentAt)
+		delays[index] = waitUntilVisible(name)
 	}
 	slices.Sort(delays)
-	fmt.Println(delays[len(delays)/2].Milliseconds(), delays[len(delays)-1].Milliseconds())
+	slices.Sort(latencies)
+	fmt.Printf("%.1f %.1f %.1f\n", delays[len(delays)/2].Seconds()*1000, delays[len(delays)-1].Seconds()*1000, latencies[len(delays)/2].Seconds()*1000)
 }
 
 func measureBacklog() {
@@ -78,11 +83,14 @@ func exchange(address string, request *dns.Msg) *dns.Msg {
 	return response
 }
 
+// waitUntilVisible queries the secondaries in turn, and returns the time until the last one has shown name.
 func waitUntilVisible(name string) time.Duration {
 	startedAt := time.Now()
-	for len(exchange(*secondary, new(dns.Msg).SetQuestion(name, dns.TypeA)).Answer) == 0 {
-		if time.Sleep(time.Millisecond); time.Since(startedAt) > waitTimeout {
-			log.Fatalf("%s does not show %s after %v", *secondary, name, waitTimeout)
+	for address := range strings.SplitSeq(*secondary, ",") {
+		for len(exchange(address, new(dns.Msg).SetQuestion(name, dns.TypeA)).Answer) == 0 {
+			if time.Sleep(time.Millisecond); time.Since(startedAt) > waitTimeout {
+				log.Fatalf("%s does not show %s after %v", address, name, waitTimeout)
+			}
 		}
 	}
 	return time.Since(startedAt)
