@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Settings and functions that the benchmark scripts share. docs/benchmarking.md lists the settings.
+# Settings and functions that the benchmark scripts share. docs/benchmarking.md lists the main settings.
 set -euo pipefail
 
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)

@@ -7,7 +7,7 @@
 source "$(dirname "$0")/common.sh"
 # shellcheck source=benchmarks/knot-common.sh
 source "$(dirname "$0")/knot-common.sh"
-: "${NAMES:=1000000}" "${SAMPLES:=9}" "${RATE:=3000}" "${FLOOD_RATE:=300000}" "${DURATION:=4s}"
+: "${NAMES:=1000000}" "${SAMPLES:=3}" "${RATE:=3000}" "${FLOOD_RATE:=300000}" "${DURATION:=4s}"
 : "${DEV_FLAGS:=--threads 1 --set limits.exempt_loopback=false}"
 require_programs knotd dig
 split_cores 5

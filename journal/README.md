@@ -6,6 +6,7 @@ Each entry records one design decision: the problem, the options with their meas
 ## Cells and the whole fleet
 
 - [The final design at full size, and its limits](limits.md)
+- [The final figures beside 2f04df9](final-figures.md)
 - [The protocol of cells](cells.md)
 - [Reads in a cell](cell-reads.md)
 - [A spare group in a neighbor](neighbor-reads.md)

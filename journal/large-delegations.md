@@ -13,7 +13,7 @@ the referrals lacked their glue, because the read was late.
 
 A customer's referral then reads only its hosts, since glue needs no flagged anchor. The provider's own referral reads the split point, the
 queried name and its glue in one round. The glue of a delegation's own name servers does not count toward a split, because it would only add reads.
-[performance.md](../docs/performance.md#delegations-with-many-hosts) has the figures. Updates of the hosts of one provider in a signed zone kept their rate: 706 against 719 a second
+performance.md (`docs/performance.md` at commit 7c2b969d) has the figures. Updates of the hosts of one provider in a signed zone kept their rate: 706 against 719 a second
 for 16 clients, in one run.
 
 **What was missed at first.** `www.provider` has no stripe after the split, so the defence against floods took it for a nonexistent name. Below a flagged

@@ -54,7 +54,7 @@ Rates are operations per second with the usual clients, and then with ten times 
 
 The two changes of the second axfr row were not measured apart. In a heap profile before them, held records were 90 of 362 MB, and the
 pages and batches of scans most of the rest. Lookups, the secondary, IXFR and monitoring passed unchanged. No run saw wrong data.
-[Performance](../docs/performance.md#overload-of-each-interface) has the figures of the final code.
+Performance (`docs/performance.md` at commit 7c2b969d) has the figures of the final code.
 
 The limits cost nothing measurable without overload. On a quiet machine with 32 cores, alternately, for the admission of small
 transactions, the window and the shared scans together:

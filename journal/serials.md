@@ -157,7 +157,7 @@ The writes took 7. An update waits for up to one whole round before its pause, s
 | Without the second pass before the first read of records, in a zone with transactions | 1.95 |
 
 On real processes the first and the third change gave a median of 1.75 s, against 1.80 s, in one run each. The writes had become the bottleneck, and each
-reading waited for them. With the second change the median is 1.44 to 1.53 s; [performance](../docs/performance.md#updates-between-sites) has all runs.
+reading waited for them. With the second change the median is 1.44 to 1.53 s; performance (`docs/performance.md` at commit 7c2b969d) has all runs.
 Half again as many pauses left the median and the p99 of updates within 4%.
 
 | Not built | Reason |

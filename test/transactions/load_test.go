@@ -1,5 +1,5 @@
 // Package transactions_test checks contended, large and abandoned transactions and online splits on real
-// processes. Its benchmarks give the figures of docs/performance.md.
+// processes. Its benchmarks measure their rates and latencies.
 package transactions_test
 
 import (
