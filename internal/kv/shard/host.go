@@ -242,8 +242,10 @@ func (h *Host) tick() {
 	isBusy = h.outbox.expire(h.now-lazyTicks*h.tuning.getTick()) || isBusy
 	h.Pins.tick(h.now)
 	h.nextTick = h.now + h.tuning.getSlowTick()
-	if isBusy {
+	if isBusy || h.outbox.silent.hasSilentServer() {
 		h.pingMembers()
+	}
+	if isBusy {
 		h.nextTick = h.now + h.tuning.getTick()
 	} else {
 		h.releaseBuffers()

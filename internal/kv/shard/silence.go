@@ -36,6 +36,17 @@ func (p *silentPeers) startRound(servers map[kv.ServerID]bool, now time.Duration
 	}
 }
 
+// hasSilentServer reports whether even an idle host must ping. A server that returns with an empty disk knows no shard, and
+// sends nothing but answers.
+func (p *silentPeers) hasSilentServer() bool {
+	for _, s := range *p {
+		if s.isSilent {
+			return true
+		}
+	}
+	return false
+}
+
 // isSuppressed reports whether m is part of a leader's regular traffic, and server is silent.
 func (p *silentPeers) isSuppressed(server kv.ServerID, m *message) bool {
 	isRegular := m.Notice != nil || m.Fetch != nil || m.raft.GetType() == raftpb.MsgApp || m.raft.GetType() == raftpb.MsgHeartbeat

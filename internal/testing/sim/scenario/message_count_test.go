@@ -87,3 +87,22 @@ func TestSilentMembersGetOnlyPings(t *testing.T) {
 		t.Fatalf("%s D and E lack index %d 1.5 s after their return", violationPrefix, applied)
 	}
 }
+
+// No failure detector pings, and F announces its start to nobody, because it got the shard by a move.
+func TestIdleLeaderRebuildsASilentMemberThatReturnsEmpty(t *testing.T) {
+	c := newCluster(t)
+	c.startMove(c.F)
+	c.await("the move to F", func() bool { return getStatus(c.F).Serving })
+	c.AwaitConvergence()
+	c.F.Crash()
+	for deadline := c.Now() + 5*time.Second; c.Now() < deadline; c.RunFor(100 * time.Millisecond) {
+		c.write()
+	}
+	c.RunFor(10 * time.Second)
+	c.emptyDisks(c.F)
+	c.F.Start()
+	if !c.RunUntil(5*time.Second, func() bool { return getStatus(c.F).Serving }) {
+		t.Fatalf("%s F does not serve 5 s after its return", violationPrefix)
+	}
+	c.verify()
+}
