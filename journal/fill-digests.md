@@ -20,6 +20,7 @@ the digest, and its bytes and time are bounded by the size of the core's table. 
 causes a false mismatch, which costs one more fill from a trusted source.
 
 The simulator fails a mismatch without a purge or a corruption. That found one bug in 1,500 seeds: a fill that had stored pages of a trusted source, lost it, and went on with a foreign one.
+A run of 100,000 found [two false mismatches](bugs/N530-false-digest-mismatch.md).
 
 ## Where the time went
 

@@ -83,8 +83,12 @@ type verification struct {
 	// freeBytes is what the source may still send. deadline ends the scan, and afterwards the wait for the next digest.
 	freeBytes int64
 	deadline  time.Duration
+	// sizeIndex is the verifier's index when it had the size that bounds freeBytes. The source must have reached it, because it could
+	// otherwise hold records that the verifier had deleted.
+	sizeIndex kv.Index
 
-	// minApplied is the highest index of the source, or of a removal during the scan.
+	// minApplied is the highest index of the source, or of a streamed record until the end of the scan. The sums lack the
+	// records that those have overwritten.
 	minApplied kv.Index
 	// lanes is empty and isScanned false until the scan has ended.
 	isScanned bool
@@ -97,9 +101,9 @@ type verification struct {
 func (f *Fill) startVerification(now time.Duration, source kv.ServerID, verifier *candidate) {
 	f.verification = &verification{
 		recordHasher: recordHasher{secret: [2]uint64{f.env.Random.Uint64(), f.env.Random.Uint64()}},
-		source:       source, verifier: verifier.server, placeholders: map[kv.Key]bool{}, minApplied: f.base,
-		freeBytes: sizeFactor * int64(verifier.tableBytes),
-		deadline:  now + f.env.Timeout*time.Duration(maxTimeoutFactor+verifier.tableBytes/minBytesPerTimeout),
+		source:       source, verifier: verifier.server, placeholders: map[kv.Key]bool{}, minApplied: f.End,
+		freeBytes: sizeFactor * int64(verifier.tableBytes), sizeIndex: verifier.applied,
+		deadline: now + f.env.Timeout*time.Duration(maxTimeoutFactor+verifier.tableBytes/minBytesPerTimeout),
 	}
 }
 
@@ -127,6 +131,7 @@ func (f *Fill) RecordStored(record *kv.KeyedRecord) {
 
 // RecordStreamed must precede each change of table by a record of the stream.
 func (f *Fill) RecordStreamed(table *ramtable.Table, record *kv.KeyedRecord) {
+	f.End = max(f.End, record.Version)
 	v := f.verification
 	if v == nil {
 		return

@@ -57,7 +57,7 @@ type Fill struct {
 	env  *Environment
 	log  cellwire.Log
 	base kv.Index
-	// End is the highest index of any source so far. The table is exact once the scan is done and the stream has reached End.
+	// End is the highest index of any source or streamed record so far. The table is exact once the scan is done and the stream has reached End.
 	End    kv.Index
 	IsDone bool
 	// Err, unless nil, says that the table may hold wrong records of a foreign cell. The member must start another fill.
@@ -148,6 +148,9 @@ func (f *Fill) Advance(now time.Duration, groups Groups) {
 		return
 	}
 	request := cellwire.FillRequest{Log: f.log, Base: f.base, Cursor: f.cursor, Delay: f.env.delay}
+	if f.verification != nil {
+		request.Digest.MinApplied = f.verification.sizeIndex
+	}
 	asked := f.sources[:1]
 	if f.page != nil {
 		asked, request.Cursor = f.sources[1:], cellwire.Cursor{}

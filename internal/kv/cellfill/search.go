@@ -43,8 +43,10 @@ type candidate struct {
 	source
 	origin                             origin
 	hasAnswered, isAvailable, isLoaded bool
-	tableBytes                         uint64
-	answeredAt                         time.Duration
+	// tableBytes is the size of its table at the index applied.
+	tableBytes uint64
+	applied    kv.Index
+	answeredAt time.Duration
 }
 
 // search finds the sources of a scan. It asks every candidate at once, so among equal ones a near and idle one wins.
@@ -124,7 +126,7 @@ func (f *Fill) handleSearchReply(now time.Duration, from kv.ServerID, reply *cel
 		}
 	}
 	c.hasAnswered, c.isAvailable, c.isLoaded, c.tableBytes = true, reply.Status != cellwire.FillRefused, reply.IsLoaded, reply.TableBytes
-	c.answeredAt = now
+	c.applied, c.answeredAt = reply.Applied, now
 	f.env.recordRoundTrip(from, now-s.startedAt)
 	f.tryChooseSources(now)
 }

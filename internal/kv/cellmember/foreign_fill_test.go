@@ -148,6 +148,49 @@ func TestDigestMatchesATableThatChanges(t *testing.T) {
 	}
 }
 
+// streamEntry delivers records, as the entry at index 301, to server id at arrivesAt.
+func (f *fillFleet) streamEntry(id kv.ServerID, arrivesAt time.Duration, keys []kv.Key, record kv.Record) {
+	values := &cellwire.Values{Log: cellwire.Log{Shard: 1}, After: 300, Last: kv.Position{Term: 1, Index: 301}}
+	record.Version = values.Last.Index
+	for _, key := range keys {
+		values.Records = values.Records.Append(key, record)
+	}
+	f.inFlight = append(f.inFlight, fillPayload{0, id, cellwire.Append(nil, values), arrivesAt, true})
+}
+
+func TestLaggingMemberCausesNoMismatch(t *testing.T) {
+	const lag = 300 * time.Millisecond
+	for name, c := range map[string]struct {
+		leading  kv.ServerID
+		keyCount int
+		record   kv.Record
+	}{
+		"the receiver overwrites a key before it chooses its source": {receiverID, 1, kv.Record{Kind: kv.Fragment, Data: []byte("new")}},
+		"the core deletes most keys before the source does":          {homeID, foreignKeyCount * 5 / 6, kv.Record{Kind: kv.Tombstone}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newForeignFleet(t)
+			f.members[receiverID].fills.PageBytes = 1 << 10
+			keys := f.getReplica(homeID).table.ListKeys()
+			slices.SortFunc(keys, kv.Key.Compare)
+			for _, id := range []kv.ServerID{receiverID, foreignID, homeID} {
+				arrivesAt := lag
+				if id == c.leading {
+					arrivesAt = 0
+				}
+				f.streamEntry(id, arrivesAt, keys[:c.keyCount], c.record)
+			}
+			counters := f.runUntilFilled()
+			for len(f.inFlight) > 0 {
+				f.step()
+			}
+			f.requireRecordsOfCore()
+			require.Zero(t, counters.MismatchedFills.Load())
+			require.EqualValues(t, 1, counters.VerifiedFills.Load())
+		})
+	}
+}
+
 func TestForeignCellIsNoSourceWithoutItsVerifier(t *testing.T) {
 	f := newForeignFleet(t)
 	f.members[homeID].Close()

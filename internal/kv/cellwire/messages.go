@@ -131,7 +131,7 @@ type DigestRequest struct {
 	// The reply covers at least FirstBin, and no bin from EndBin on.
 	FirstBin, EndBin int
 	Secret           [2]uint64
-	// MinApplied is the index that the source must have reached.
+	// MinApplied is the index that the source must have reached, also for a page.
 	MinApplied kv.Index
 }
 
