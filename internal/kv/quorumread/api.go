@@ -121,6 +121,8 @@ type Response struct {
 	SentAt MonotonicTime
 	// IsNotice tells Output.Respond that the final response follows. It is not sent.
 	IsNotice bool
+	// ExceedsRelayLimit, with StatusTooLarge, says that no relay can return the value, because it is above maxSplitValueSize.
+	ExceedsRelayLimit bool
 }
 
 // Result is the outcome of a lookup. Value is valid only during Output.Complete.

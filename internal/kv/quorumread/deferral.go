@@ -32,6 +32,8 @@ type deferral struct {
 	// needsCoreRead says that a lookup was added after the last read in the core was started.
 	// needsCellRead says that a read in the cell has ended without a result since the last one was started.
 	needsCoreRead, needsCellRead bool
+	// needsStreams says that a relay has reported ExceedsRelayLimit for the key.
+	needsStreams bool
 	// addedAt is the time of the last new lookup.
 	addedAt MonotonicTime
 	// expiresAt is the earliest of the lookups, or 0. reviewAt is the next time to check whether this server still reaches the core.
@@ -119,7 +121,7 @@ func (s *deferralSet) maybeReadCore(d *deferral) {
 	s.budget.Charge(coreReadInterval, 2*maxQueueDelay, time.Duration(q.now))
 	d.needsCoreRead = false
 	q.counters[CountCoreReads]++
-	q.core.enqueueRead(d.key)
+	q.core.enqueueRead(d.key).needsStreams = d.needsStreams
 }
 
 func (s *deferralSet) schedule(d *deferral) {

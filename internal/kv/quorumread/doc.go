@@ -71,7 +71,7 @@
 // end to ask elsewhere, but continues the read, and its result is still accepted.
 //
 // If a combiner is silent or cut off, the front end asks those of two other domains. It reads directly only if all three are silent, and
-// then only within its budget. The catalog, and values above maxSplitValueSize, are always read directly.
+// then only within its budget. The catalog, and values above maxSplitValueSize, are always read directly (large_deferral.go).
 //
 // # Limits under overload
 //

@@ -257,6 +257,14 @@ func (f *forwarder) readDirectly(r *read) {
 	f.reader.requestQuorum(r)
 }
 
+func (f *forwarder) handleTooLarge(r *read, response *Response) {
+	if q := f.reader; response.ExceedsRelayLimit && q.isInCell() {
+		q.deferrals.takeOverLargeRead(q, r)
+	} else {
+		f.readDirectly(r)
+	}
+}
+
 // findAttempt returns the request of this round to server, or nil.
 func (r *read) findAttempt(server kv.ServerID) *forwardAttempt {
 	for i := range r.attemptCount {
@@ -304,7 +312,7 @@ func (f *forwarder) handleResponse(r *read, server kv.ServerID, response *Respon
 	case StatusTooLarge:
 		// The value is too large for any relay, so it does not matter which one says so.
 		if r.phase == phaseForwarded {
-			f.readDirectly(r)
+			f.handleTooLarge(r, response)
 		}
 	case StatusUnavailable, StatusStreamFailed:
 		attempt.isPending = false

@@ -20,6 +20,10 @@ func FitResponse(request *Request, response *Response, maxDataSize int) {
 		response.Data = response.Data[:0]
 		return
 	}
+	valueSize := copySize
+	if response.Kind == kv.Fragment {
+		valueSize *= kv.DataFragments
+	}
 	if request.AcceptsFragment && response.Kind == kv.Full && copySize/kv.DataFragments <= maxDataSize {
 		extended := erasure.AppendFragment(response.Data, response.Data, request.FragmentIndex)
 		response.Status, response.Kind = StatusFragment, kv.Fragment
@@ -27,6 +31,7 @@ func FitResponse(request *Request, response *Response, maxDataSize int) {
 	}
 	if len(response.Data) > maxDataSize {
 		response.Status, response.Data = StatusTooLarge, response.Data[:0]
+		response.ExceedsRelayLimit = request.Operation == OperationRead && valueSize > maxSplitValueSize
 	}
 }
 

@@ -111,6 +111,8 @@ type readState struct {
 	mayBeStale bool
 	// hasStreamed says that the read was admitted to the streams.
 	hasStreamed bool
+	// needsStreams says that the value is known to exceed a datagram.
+	needsStreams bool
 	// needsHint says that a waiter needs the hint, and that no reply has arrived.
 	needsHint bool
 	newest    kv.Slot

@@ -408,6 +408,9 @@ func (q *Reader) handleResponse(server kv.ServerID, response *Response) {
 
 func (q *Reader) handleMemberResponse(r *read, slot kv.Slot, response *Response) {
 	if response.Status == StatusTooLarge || response.Status == StatusFragment && r.needsCopies {
+		if response.ExceedsRelayLimit && q.deferrals != nil && !q.isInCell() {
+			q.deferrals.refuseRequesters(r.key)
+		}
 		q.handleTooLarge(r, slot, response.SentAt)
 		return
 	}

@@ -133,7 +133,9 @@ func (q *Reader) respondToRequester(w *waiter, r *read) {
 	response, result := q.makeNotice(w, StatusOK), &q.result
 	response.IsNotice = false
 	if result.Err != nil && !errors.Is(result.Err, kv.ErrMayBeLost) || result.IsStale && !w.acceptsStale {
-		response.Status = StatusUnavailable
+		if response.Status = StatusUnavailable; errors.Is(result.Err, errExceedsRelayLimit) {
+			response.Status, response.ExceedsRelayLimit = StatusTooLarge, true
+		}
 		q.config.Output.Respond(w.token, response)
 		return
 	}

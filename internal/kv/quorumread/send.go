@@ -35,8 +35,10 @@ func (q *Reader) startRound(r *read, initial round) {
 func (q *Reader) requestQuorum(r *read) {
 	q.setTimeout(r, q.now.Add(q.hedge.delay))
 	chosen, unhealthy := q.findFirstChoice(r)
+	useStream := r.needsStreams && q.hasStreamCapacity(r.route)
+	r.hasStreamed = r.hasStreamed || useStream
 	for slot := range chosen.All {
-		q.send(r, slot, false)
+		q.send(r, slot, useStream)
 	}
 	q.probeMembers(r.route, unhealthy&^chosen)
 }

@@ -26,21 +26,23 @@ import (
 // A reply ends with Applied - AsOf, a signed varint, and an Absent one has AbsentSince in place of Version.
 //
 // Version3 omits the context of an item if it equals that of the previous one, or is zero in the first. contextFlag in the
-// Operation or the Status says that it is present. A Status with pendingFlag has a reply with IsPending.
+// Operation or the Status says that it is present. A Status with pendingFlag has a reply with IsPending, and StatusTooLarge with
+// relayLimitFlag has ExceedsRelayLimit.
 //
 //	request   Operation, ID; except for a probe: [Generation, zone], Shard<<1 | is cached, Key without its zone, [CachedVersion]; for a write-back: reply
 //	reply     [Epoch, CatalogVersion], AsOf, Version, (len(Data)<<1 | has Applied)<<2 | Kind, Data, [Applied - AsOf]
 //
 // The reply of a write-back always has its context.
 const (
-	contextFlag   = 0x80
-	zoneSize      = 4
-	pendingFlag   = 0x40
-	fragmentShift = 3
-	fragmentMask  = 7 << fragmentShift
-	hintFlag      = 0x40
-	headerSize    = 10
-	kindBits      = 2
+	contextFlag    = 0x80
+	zoneSize       = 4
+	pendingFlag    = 0x40
+	relayLimitFlag = pendingFlag
+	fragmentShift  = 3
+	fragmentMask   = 7 << fragmentShift
+	hintFlag       = 0x40
+	headerSize     = 10
+	kindBits       = 2
 	// maxItemOverhead bounds the size of a request or response without its Data.
 	maxItemOverhead = 1 + kv.KeySize + 5*binary.MaxVarintLen64 + 3*binary.MaxVarintLen32
 )
@@ -161,7 +163,8 @@ func hasReply(status quorumread.Status) bool {
 func (e *Encoder) AppendResponse(response *quorumread.Response) {
 	start := max(len(e.payload), headerSize)
 	e.beginItem(uint8(response.Status), response.ID, response.SentAt)
-	if hasReply(response.Status) {
+	switch {
+	case hasReply(response.Status):
 		if response.IsPending {
 			e.payload[start] |= pendingFlag
 		}
@@ -171,8 +174,10 @@ func (e *Encoder) AppendResponse(response *quorumread.Response) {
 			e.payload[start] |= contextFlag
 		}
 		e.appendReply(&response.Reply, hasContext)
-	} else if response.Status == quorumread.StatusHint {
+	case response.Status == quorumread.StatusHint:
 		e.payload = append(binary.AppendUvarint(e.payload, uint64(len(response.Data))), response.Data...)
+	case response.ExceedsRelayLimit && Version(e.payload[0]) >= Version3:
+		e.payload[start] |= relayLimitFlag
 	}
 }
 
@@ -308,6 +313,7 @@ func (d *Decoder) ReadResponse(response *quorumread.Response) bool {
 	} else {
 		response.Reply = kv.Reply{}
 	}
+	response.ExceedsRelayLimit = response.Status == quorumread.StatusTooLarge && itemType&relayLimitFlag != 0 && d.version >= Version3
 	if response.Status == quorumread.StatusHint {
 		response.Data = d.reader.ReadSlice(d.readUvarint(kv.MaxHintSize))
 	}

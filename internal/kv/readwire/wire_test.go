@@ -109,6 +109,14 @@ var pendingResponses = []quorumread.Response{
 	{ID: 10, Reply: kv.Reply{View: largestReply.View, Record: largestReply.Record}},
 }
 
+func TestOnlyVersion3ReportsTheRelayLimit(t *testing.T) {
+	responses := []quorumread.Response{{ID: 1, Status: quorumread.StatusTooLarge, ExceedsRelayLimit: true}, {ID: 2, Status: quorumread.StatusTooLarge}}
+	checkRoundTrip(t, Version3, responses, (*Encoder).AppendResponse, (*Decoder).ReadResponse)
+	if payload := encodeAll(Version2, responses, (*Encoder).AppendResponse); payload[headerSize] != byte(quorumread.StatusTooLarge) {
+		t.Errorf("status = %#x in Version2, expected no flag", payload[headerSize])
+	}
+}
+
 func TestCellMessagesRoundTrip(t *testing.T) {
 	requests := []quorumread.Request{
 		{ID: 6, Shard: 3, Generation: math.MaxUint32, AcceptsFragment: true, FragmentIndex: 4},

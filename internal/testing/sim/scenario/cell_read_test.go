@@ -120,6 +120,15 @@ func TestFarCellReadsALargePendingValue(t *testing.T) {
 	newCellCluster(t).readPendingValue(200*time.Millisecond, 100_000)
 }
 
+// N410: the relay cannot return the value, and the timeout allows no third round trip.
+func TestFarCellReadsALargeValueInTwoRoundTrips(t *testing.T) {
+	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 380 * time.Millisecond} {
+		for _, valueSize := range []int{17_000, 100_000} {
+			newCellCluster(t).readPendingValue(roundTrip, valueSize)
+		}
+	}
+}
+
 // N319: the network reorders the parts in which a relay returns the value, and there is no time for a second read of the core.
 func TestFarCellAcceptsPartsInAnyOrder(t *testing.T) {
 	for _, roundTrip := range []time.Duration{200 * time.Millisecond, 350 * time.Millisecond} {

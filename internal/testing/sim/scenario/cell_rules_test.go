@@ -88,6 +88,7 @@ var cellMutations = []mutation{
 	{"TestFarCellReadsALargePendingValue", []patch{
 		{"kv/quorumread/forward.go", "if r.phase == phaseForwarded {", "if r.phase == phaseForwarded && !REMOVED {"},
 	}},
+	{"TestFarCellReadsALargeValueInTwoRoundTrips", []patch{suppress("kv/quorumread/send.go", "r.needsStreams")}},
 	{"TestFarCellAcceptsPartsInAnyOrder", []patch{
 		insertBefore("kv/quorumread/parts.go", "p := &r.partialValue", "if REMOVED && int(response.AsOf) != len(r.parts) { return false }"),
 	}},

@@ -309,6 +309,7 @@ var mutations = []mutation{
 	{"TestSlowServerResignsFromItsIdleShards", []patch{weaken("kv/shard/leadership_transfer.go", "h.slowGroup[0] == 0")}},
 	{"TestCoreWithCellsPacesItsSyncs", []patch{weaken("kv/shard/standby.go", "len(f.store.Cells.Groups) == 0")}},
 	{"TestSilentMembersGetOnlyPings", []patch{suppress("kv/shard/outbox.go", "o.silent.isSuppressed(to, m)")}},
+	{"TestIdleLeaderRebuildsASilentMemberThatReturnsEmpty", []patch{suppress("kv/shard/host.go", "h.outbox.silent.hasSilentServer()")}},
 	{"TestSurvivorsShareTheShardsOfFailedLeaders", []patch{weaken("kv/leadership/preference.go", "len(candidates) == 0")}},
 	{"TestLeaderOnANoisyMachineStays", []patch{insertBefore("kv/shard/leadership_transfer.go", "isSlow := ", "if REMOVED { l.env.noise = new(environment).noise }")}},
 	{"TestLeaderDoesNotResignDuringAnImport", []patch{suppress("kv/shard/leadership_transfer.go", "l.env.now < l.env.importEnd")}},
