@@ -416,6 +416,7 @@ Each file has the symptom and the cause of one bug, and its fix if it has one. T
 - [N422: blocking a flood made the failed share 37% to 86%, although every ordinary query was answered](N422-blocked-flood-counts-as-failures.md)
 - [N530: an honest fill from another cell missed the core's digest](N530-false-digest-mismatch.md)
 - [N531: an idle leader never rebuilt a silent member that returned empty](N531-idle-leader-ignores-silent-member.md)
+- [N532: entries without values used up the window of a cell's stream](N532-window-counts-empty-entries.md)
 - [V3: two updates could stall each other through their lock order](V3-lock-order-of-admission.md)
 - [V4: contended signed updates stalled transfers on slow disks](V4-contended-signed-updates-on-slow-disks.md)
 - [V5: three timeouts counted only their sleeps](V5-timeouts-count-only-sleeps.md)

@@ -88,6 +88,12 @@ func (b *Buffer) getOffset(index kv.Index) int { return b.getEntry(index).endOff
 // getSize returns the bytes of the buffered entries above after, up to and including last.
 func (b *Buffer) getSize(after, last kv.Index) int { return b.getOffset(last) - b.getOffset(after) }
 
+// getValueSize is getSize without entryOverhead, which is not sent.
+func (b *Buffer) getValueSize(after, last kv.Index) int {
+	entryCount := int(b.getEntry(last).position.Index) - int(b.getEntry(after).position.Index)
+	return b.getSize(after, last) - entryCount*entryOverhead
+}
+
 // codeFragments returns the records that the member in slot stores of the entries above after, up to and including last.
 func (b *Buffer) codeFragments(slot kv.Slot, after, last kv.Index) pagemerge.Packed {
 	fragments := make(pagemerge.Packed, 0, b.getSize(after, last)/2)

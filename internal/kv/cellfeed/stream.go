@@ -114,7 +114,7 @@ func (f *Feed) takeWindow(m *member) kv.Index {
 		return m.streamed
 	}
 	last := m.streamed + kv.Index(sort.Search(int(f.stable-m.streamed), func(count int) bool {
-		return f.buffer.getSize(m.asOf, m.streamed+kv.Index(count)) >= f.sender.tuning.WindowBytes
+		return f.buffer.getValueSize(m.asOf, m.streamed+kv.Index(count)) >= f.sender.tuning.WindowBytes
 	}))
 	size := f.buffer.getSize(m.streamed, last)
 	if size > smallChunkSize && f.sender.freeBytes <= 0 {

@@ -87,6 +87,25 @@ func TestImportFillsTheLinkWithoutALongQueue(t *testing.T) {
 	}
 }
 
+func TestWindowCountsOnlyTheValuesThatAreSent(t *testing.T) {
+	const lastIndex = testStart + 10_000
+	f := newTestFeed(firstGroup)
+	f.HandleHeld(1, 11, &cellwire.Held{Log: f.log, Nonce: 1, AsOf: testStart})
+	for index := kv.Index(testStart + 1); index <= lastIndex; index++ {
+		record := kv.KeyedRecord{Key: kv.FirstKey(kv.JournalZone), Record: kv.Record{Kind: kv.Full, Version: index}}
+		if index >= lastIndex-1 {
+			record.Key = kv.FirstKey(2)
+			record.Data = erasure.Seal(record.Key, index, make([]byte, f.sender.tuning.WindowBytes))
+		}
+		f.AddProposed(Entry{Index: index})
+		f.buffer.AddApplied(1, kv.Position{Term: testTerm, Index: index}, []kv.Group{firstGroup}, []kv.KeyedRecord{record})
+	}
+	f.SetCommitted(lastIndex)
+	f.SetStable(lastIndex, 0)
+	f.sender.Flush(time.Millisecond)
+	require.EqualValues(t, lastIndex-1, f.gates[0].members[0].streamed, "the first value fills the window")
+}
+
 func makeTestGroups(cellCount kv.ServerID) (groups []kv.Group) {
 	for cell := range cellCount {
 		groups = append(groups, kv.Group{Epoch: kv.Generation(cell + 1), Servers: [kv.GroupSize]kv.ServerID{5*cell + 1, 5*cell + 2, 5*cell + 3, 5*cell + 4, 5*cell + 5}})
