@@ -128,11 +128,10 @@ func (c *TimedConn) addSampleLocked() *unix.TCPInfo {
 }
 
 // readInfo returns nil if the connection is closed.
-func (c *TimedConn) readInfo() (info *unix.TCPInfo) {
-	_ = c.raw.Control(func(fd uintptr) {
-		if result, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			info = result
-		}
-	})
+func (c *TimedConn) readInfo() *unix.TCPInfo {
+	info, err := ReadInfo(c.raw)
+	if err != nil {
+		return nil
+	}
 	return info
 }

@@ -26,6 +26,18 @@ func SetOption(raw syscall.RawConn, name, value int) error {
 	return setSocketOption(raw, unix.IPPROTO_TCP, name, value)
 }
 
+// SetCongestionControl selects the algorithm of a socket, which may be connected.
+func SetCongestionControl(raw syscall.RawConn, name string) (err error) {
+	controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) })
+	return errors.Join(controlErr, os.NewSyscallError("setsockopt", err))
+}
+
+// ReadInfo returns the kernel's statistics of a connection.
+func ReadInfo(raw syscall.RawConn) (info *unix.TCPInfo, err error) {
+	controlErr := raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	return info, errors.Join(controlErr, os.NewSyscallError("getsockopt", err))
+}
+
 func setSocketOption(raw syscall.RawConn, level, name, value int) (err error) {
 	controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), level, name, value) })
 	return errors.Join(controlErr, os.NewSyscallError("setsockopt", err))

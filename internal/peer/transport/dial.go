@@ -123,7 +123,7 @@ func (p *Peer) scheduleIdleCheck(key connectionKey, c *connection) {
 func connect(ctx context.Context, key connectionKey) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	dialer := tcp.NewDialer(connectTimeout, key.protocol.setTimeouts)
+	dialer := tcp.NewDialer(connectTimeout, func(raw syscall.RawConn) error { return key.protocol.setTimeouts(raw, 0) })
 	type result struct {
 		socket net.Conn
 		err    error

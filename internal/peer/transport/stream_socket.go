@@ -30,9 +30,10 @@ type streamSocket struct {
 	backlog     []byte
 	// isFlushing says that flushBacklog is sending earlier bytes.
 	isFlushing bool
-	// protocol, unless empty, selects the timeouts, which were last set at timeoutsSetAt.
-	protocol      protocol
-	timeoutsSetAt time.Time
+	// protocol, unless empty, selects the TCP options, which were last set at optionsSetAt.
+	protocol     protocol
+	optionsSetAt time.Time
+	losses       lossHistory
 }
 
 // rawCall is one direction of a socket.
@@ -83,7 +84,7 @@ func (s *streamSocket) startBuffering() {
 func (s *streamSocket) Write(buffer []byte) (sentCount int, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.refreshTimeoutsLocked(); err != nil {
+	if err := s.refreshOptionsLocked(); err != nil {
 		return 0, err
 	}
 	if !s.isBuffering {

@@ -38,8 +38,24 @@ func TestWriteRefreshesTheAckTimeout(t *testing.T) {
 	require.Equal(t, outdatedTimeout, readTimeoutAfterWrite(), "a socket without a protocol keeps its timeout")
 	socket.setProtocol(protocolStream)
 	require.GreaterOrEqual(t, readTimeoutAfterWrite(), protocolStream.getAckTimeout(0))
-	socket.timeoutsSetAt = time.Now().Add(time.Hour)
-	require.Equal(t, outdatedTimeout, readTimeoutAfterWrite(), "within timeoutRefreshInterval")
-	socket.timeoutsSetAt = time.Now().Add(-timeoutRefreshInterval)
+	socket.optionsSetAt = time.Now().Add(time.Hour)
+	require.Equal(t, outdatedTimeout, readTimeoutAfterWrite(), "within optionRefreshInterval")
+	socket.optionsSetAt = time.Now().Add(-optionRefreshInterval)
 	require.GreaterOrEqual(t, readTimeoutAfterWrite(), protocolStream.getAckTimeout(0))
+}
+
+func TestLongPathUsesBBROnlyWhileItLosesPackets(t *testing.T) {
+	var history lossHistory
+	start := time.Now()
+	choose := func(elapsed, distance time.Duration, retransmissionCount uint32) string {
+		return history.chooseCongestionControl(start.Add(elapsed), &unix.TCPInfo{
+			Min_rtt: uint32(distance.Microseconds()), Rtt: uint32(time.Second.Microseconds()), Total_retrans: retransmissionCount,
+		})
+	}
+	require.Equal(t, "cubic", choose(0, minLongRoundTrip, 0))
+	require.Equal(t, "bbr", choose(time.Second, minLongRoundTrip, 1))
+	require.Equal(t, "bbr", choose(2*time.Second, minLongRoundTrip, 2))
+	require.Equal(t, "bbr", choose(time.Second+lossMemory, minLongRoundTrip, 2))
+	require.Equal(t, "cubic", choose(2*time.Second+lossMemory, minLongRoundTrip, 2))
+	require.Empty(t, choose(time.Minute, time.Millisecond, 3), "a queue is no distance")
 }
