@@ -14,7 +14,8 @@
 //   - The active generations are part of the log (generations.go). Only the catalog can end one without an entry.
 //
 // The gate never waits for values, because an entry of an earlier term becomes stable only with the end of the new leader's log.
-// A cell that lags slows down the proposals instead; see Feed.GetAllowance.
+// A cell that lags slows down the proposals instead; see Feed.GetAllowance. A near cell gets its invalidations only in time for the
+// report of the farthest (distance.go).
 //
 // # What each rule prevents
 //

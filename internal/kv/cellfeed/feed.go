@@ -127,11 +127,12 @@ func (f *Feed) flush(now time.Duration) {
 	f.dueAt, f.needsWindow = never, false
 	// The members that lack the most get the shared window first.
 	slices.SortStableFunc(f.members, func(a, b *member) int { return cmp.Compare(a.streamed, b.streamed) })
-	invalidations, values := map[kv.Index][]byte{}, map[chunk][]byte{}
+	invalidations, values, farthest := map[cellwire.Range][]byte{}, map[chunk][]byte{}, f.getFarthestDistance()
 	for _, m := range f.members {
-		f.sendInvalidations(now, m, invalidations)
+		last, nextDueAt := f.findDue(now, m.peer.getInvalidationDelay(farthest, f.sender.tuning))
+		f.sendInvalidations(now, m, last, invalidations)
 		f.sendValues(now, m, values)
-		f.dueAt = min(f.dueAt, m.invalidationTimer.getDeadline(), m.valueTimer.getDeadline())
+		f.dueAt = min(f.dueAt, nextDueAt, m.invalidationTimer.getDeadline(), m.valueTimer.getDeadline())
 	}
 }
 

@@ -122,30 +122,29 @@ func (f *Feed) addRange(m *member, reported cellwire.Range) {
 	}
 }
 
-// sendInvalidations sends m those that it has not been sent, or all that it lacks after a timeout. The leader's first message
-// is sent even if it is empty, because it asks for a report. encodings caches Invalidate.Entries by Range.After.
-func (f *Feed) sendInvalidations(now time.Duration, m *member, encodings map[kv.Index][]byte) {
+// sendInvalidations sends m those up to last that it has not been sent, or all that it lacks after a timeout. The leader's first message
+// is sent even if it is empty, because it asks for a report. encodings caches Invalidate.Entries.
+func (f *Feed) sendInvalidations(now time.Duration, m *member, last kv.Index, encodings map[cellwire.Range][]byte) {
 	tuning := f.sender.tuning
 	isFirst := m.nonce == 0 && m.invalidationTimer.dueAt == 0
-	hasExpired := m.invalidationTimer.advance(now, m.nonce == 0 || f.findUncommitted(m.held) != maxIndex, m.peer, tuning)
+	hasExpired := m.invalidationTimer.advance(now, m.nonce == 0 || f.findUncommitted(m.held) <= last, m.peer, tuning)
 	if hasExpired {
 		f.sender.Counters.Resends.Add(1)
 		m.invalidated = m.held
 	}
 	after := max(m.invalidated, m.held, f.commit)
-	unsent := f.uncommitted[f.searchUncommitted(after):]
+	sent := cellwire.Range{Term: f.term, After: after, Last: max(after, last)}
+	unsent := f.uncommitted[f.searchUncommitted(sent.After):f.searchUncommitted(sent.Last)]
 	if !isFirst && !hasExpired && (len(unsent) == 0 || m.peer.isSilent(now, tuning)) {
 		return
 	}
-	entries, isCached := encodings[after]
+	entries, isCached := encodings[sent]
 	if !isCached {
 		for _, entry := range unsent {
 			entries = append(entries, entry.encoded...)
 		}
-		encodings[after] = entries
+		encodings[sent] = entries
 	}
-	m.invalidated = f.last
-	f.sender.queue(now, m, &cellwire.Invalidate{
-		Log: f.log, Range: cellwire.Range{Term: f.term, After: after, Last: f.last}, SentAt: now, Entries: entries,
-	})
+	m.invalidated = sent.Last
+	f.sender.queue(now, m, &cellwire.Invalidate{Log: f.log, Range: sent, SentAt: now, Entries: entries})
 }

@@ -101,6 +101,8 @@ func (f *Feed) addGate(after kv.Index, group kv.Group) {
 func (f *Feed) removeGates(isRemoved func(*gate) bool) {
 	gateCount := len(f.gates)
 	if f.gates = slices.DeleteFunc(f.gates, isRemoved); len(f.gates) < gateCount {
+		// The farthest distance may have fallen.
+		f.dueAt = 0
 		f.members = slices.DeleteFunc(f.members, func(m *member) bool {
 			return !slices.ContainsFunc(f.gates, func(g *gate) bool { return g.members[m.slot] == m })
 		})

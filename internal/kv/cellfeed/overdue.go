@@ -75,16 +75,6 @@ func (f *Feed) appendOverdue(overdue []kv.Generation, now, timeout time.Duration
 	return overdue
 }
 
-// getDistance returns the shortest round trip that any member of g has had, or 0 before the first.
-func (g *gate) getDistance() (distance time.Duration) {
-	for _, m := range g.members {
-		if shortest := m.peer.shortestRoundTrip; shortest != 0 && (distance == 0 || shortest < distance) {
-			distance = shortest
-		}
-	}
-	return distance
-}
-
 // isBlockingLargeWrites reports whether g lacks the values of oldIndex, and has used up the allowance. Large writes then wait without a log entry.
 func (f *Feed) isBlockingLargeWrites(g *gate, oldIndex kv.Index) bool {
 	streamed := getQuorumIndex(&g.members, func(m *member) kv.Index { return m.asOf })

@@ -26,6 +26,8 @@ type Tuning struct {
 	PayloadSpacing, MaxInterval time.Duration
 	// A message is repeated after two round trips and RetryDelay, which doubles up to MaxRetryDelay.
 	RetryDelay, MaxRetryDelay time.Duration
+	// ReportMargin is the time by which the report of a near member is meant to precede that of the farthest group.
+	ReportMargin time.Duration
 }
 
 // GetDefaultTuning returns the production timers and limits.
@@ -36,7 +38,7 @@ func GetDefaultTuning() Tuning {
 		WindowBytes: 256 << 10, SharedWindowBytes: 2 << 20, MaxLagBytes: 512 << 10,
 		// A leader thereby sends about 3,000 payloads a second, until it has more than 50 receivers.
 		PayloadSpacing: 300 * time.Microsecond, MaxInterval: 16 * time.Millisecond,
-		RetryDelay: 60 * time.Millisecond, MaxRetryDelay: 500 * time.Millisecond,
+		RetryDelay: 60 * time.Millisecond, MaxRetryDelay: 500 * time.Millisecond, ReportMargin: 50 * time.Millisecond,
 	}
 }
 
