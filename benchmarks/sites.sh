@@ -4,7 +4,7 @@
 # shellcheck source=benchmarks/common.sh
 . "$(dirname "$0")/common.sh"
 : "${ROUND_TRIPS:=0,20ms,80ms,150ms,200ms,250ms,300ms}" "${NAMES:=200000}" "${RATE:=7000}" "${UPDATE_RATE:=200}" "${DURATION:=12s}" "${FLOOD_RATE:=100000}"
-: "${CASES:=no_fault transactions two_domains cut_off paused_and_cut_off scattered core_killed flood lossy}"
+: "${CASES:=no_fault transactions two_domains cut_off paused_and_cut_off scattered core_killed flood flood_control lossy}"
 IFS=, read -ra round_trips <<<"$ROUND_TRIPS"
 cell_count=${#round_trips[@]} exit_status=0
 readonly whole_site=(--scope cells --domains '0,1,2,3,4') middle_cell=$(((cell_count + 1) / 2))
@@ -39,8 +39,12 @@ run_cut_off() { run_case --attack cut-off "${whole_site[@]}" --target-cells "$ce
 run_paused_and_cut_off() { run_case --attack pause-then-cut-off "${whole_site[@]}" --target-cells 2 --target-rate 2000; }
 run_scattered() { run_case --attack pause --scope cells --targets scattered --random 40 --target-seed "${SEED:-1}"; }
 
-run_flood() {
-  run_case --attack flood-reference --flood-rate "$FLOOD_RATE" "${whole_site[@]}" --target-cells "$middle_cell" --before "$DURATION"
+run_flood() { measure_flood flood-reference; }
+run_flood_control() { measure_flood none; }
+
+# measure_flood KIND applies that attack to the middle cell, and also prints the figures from before it.
+measure_flood() {
+  run_case --attack "$1" --flood-rate "$FLOOD_RATE" "${whole_site[@]}" --target-cells "$middle_cell" --before "$DURATION"
   # shellcheck disable=SC2016 # $seconds is a jq variable.
   jq --raw-output --argjson site "$middle_cell" '
     "p99 before the flood: \(.summary.attack.before_p99_ms | with_entries(select(.key | startswith("cell"))) | map(. * 100 | round / 100))",

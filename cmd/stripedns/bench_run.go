@@ -36,6 +36,7 @@ func registerWorkloadFlags(flags *pflag.FlagSet, workload *load.Config) {
 	flags.StringVar((*string)(&workload.UpdatePattern), "update-pattern", string(workload.UpdatePattern),
 		"one-name, two-name, hot-name, or registry, which is the default of that workload")
 	flags.BoolVar(&workload.HasUniformUpdates, "uniform-updates", false, "choose every updated name uniformly, and none by its popularity")
+	flags.BoolVar(&workload.SkipsReadBack, "no-read-back", false, "do not prefer the names of just acknowledged updates in lookups, which finds fewer stale answers")
 	flags.StringVar((*string)(&workload.Updates.Transport), "update-transport", string(load.UDP), "udp, tcp, or api for HTTPS (bench run only)")
 	flags.DurationVar(&workload.Timeout, "timeout", workload.Timeout, "latency above which a request counts as lost")
 }

@@ -94,7 +94,10 @@ type Config struct {
 	UpdatePattern UpdatePattern
 	// HasUniformUpdates chooses every updated name uniformly, whatever ZipfExponent is.
 	HasUniformUpdates bool
-	TSIG              config.TSIG
+	// SkipsReadBack draws every lookup by popularity alone. It is off because few others than the read-backs can be stale. Turn it on as a
+	// control at distant cells, where a read-back outruns any real client (journal/distant-sites.md).
+	SkipsReadBack bool
+	TSIG          config.TSIG
 
 	// Timeout is the latency above which a request counts as lost.
 	Timeout time.Duration

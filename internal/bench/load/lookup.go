@@ -46,7 +46,7 @@ func (g *Generator) newLookupSampler(stream *Stream) func() uint32 {
 	picker, nonexistentPercent := newPicker(&g.config, rand.Uint64()), *cmp.Or(stream.NonexistentPercent, &g.config.NonexistentPercent)
 	var drawCount uint
 	return func() uint32 {
-		if drawCount++; drawCount%readBackInterval == 0 {
+		if drawCount++; drawCount%readBackInterval == 0 && !g.config.SkipsReadBack {
 			select {
 			case index := <-g.acknowledged:
 				return index
