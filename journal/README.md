@@ -49,7 +49,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Leaders under overload](leaders-under-overload.md)
 - [Leaders that stay](leader-transfers.md)
 - [The packets and the CPU time of a write](write-costs.md)
-- [Few logs in a small cluster that can still grow](narrow-zones.md)
+- [Few logs in a small cluster that can still grow](narrow-zones.md). **Superseded by [unused-mechanisms](unused-mechanisms.md).**
 - [The release of an import's garbage](garbage-release.md)
 - [One format version for the whole cluster](format-version.md). **Writing formats 1 and 2 is superseded by [format-conversion](format-conversion.md).**
 - [Writing only format 3 and later](format-conversion.md)
@@ -169,5 +169,6 @@ Each entry records one design decision: the problem, the options with their meas
 - [Maintainer review](maintainer-review.md)
 - [RFC review](rfc-review.md)
 - [Audit against dependencies, RFCs and defaults](dependency-audit.md)
+- [Four mechanisms that might cost more than they give](unused-mechanisms.md)
 - [Packages by layer](package-layout.md)
 - [A short manual, and where the details went](documents.md)

@@ -35,3 +35,16 @@ A fleet without cells still gathers the shards of a group at one leader after 3 
 
 I expected stopped processes to be the noise that matters. They rarely caused a resignation, because a leader reads the queued answers when it resumes. Stalls of the
 links do, and on those machines every packet passed a tunnel in user space. A stall beyond the election timeout still changes the leader.
+
+## The scenario of the noisy machine passed by chance
+
+`TestLeaderOnANoisyMachineStays` failed on 13 of 24 seeds of the scheduler. The product and the test each had two faults.
+
+| Where | Fault | Change |
+| --- | --- | --- |
+| Product | The limit was three times the noise and at least three late heartbeats, so a stall with one late heartbeat changed nothing. | The limit is three plus twice the noise. |
+| Product | At nine heartbeats, a new leader could take over 1 s, although no leader survives a stall that long. | The limit is at most seven. |
+| Test | Its stalls also held the writes back. A leader without a pending write noticed only a fifth of the short ones. | Four short stalls during writes precede the same ten. |
+| Test | All servers ticked at one instant, so four campaigned together and split the vote. 5 of 60 seeds elected late, and one was traced. | Their ticks are staggered. |
+
+It now passes on 100 of 100 seeds, with the same limits. More short stalls alone left 13 failures in 60. A single stall during writes left 2 in 100, whether it lasted 170 or 180 ms.

@@ -1,5 +1,7 @@
 # Few logs in a small cluster that can still grow
 
+**Superseded by [unused-mechanisms](unused-mechanisms.md): no new cluster has narrow zones.**
+
 **Problem.** `init` gives five servers 120 shards, so that they can grow to 600. A log entry then holds 1.3 updates, and the cluster took as many
 updates as etcd ([update-cost](update-cost.md)). The goals were three times that rate, and a p99 of 25 ms at 20,000 a second.
 

@@ -65,7 +65,6 @@ core, it raises storage.election_timeout to 20 ms for each.`,
 	flags.BoolVar(&options.TrustsCells, "trust-cells", false, "put the cells of a new cluster in one trust group")
 	flags.IntVar(&options.CellSize, "cell-size", kv.GroupSize, fmt.Sprintf("number of servers in each cell, a multiple of %d", kv.GroupSize))
 	flags.IntVar(&options.PlannedServers, "planned-servers", 0, "fleet size that sets the number of shards of a new cluster (default: --nodes)")
-	flags.BoolVar(&options.HasNarrowZones, "narrow-zones", false, "store the first zones of a new cluster in 10 shards; needs --planned-servers 60")
 	flags.IntVar(&options.GroupsPerServer, "groups-per-server", 0,
 		fmt.Sprintf("distinct groups that each server of a new cluster is in (default %d)", placement.DefaultGroupsPerServer))
 	flags.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, fmt.Sprintf("first `PORT`; each process takes %d", devcluster.PortsPerProcess))

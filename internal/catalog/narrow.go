@@ -8,10 +8,9 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-// A cluster of one group has many shards only so that it can grow. Each has its own Raft log, so updates that are spread over all
-// of them rarely share a log entry. Such a cluster therefore stores its zones as narrow zones, in kv.NarrowShardCount
-// shards. Every server holds every shard there, so this changes neither the load nor the exposure of any server. Once the
-// fleet has grown, a rebuild gives each narrow zone a new ID, whose keys use all shards. See journal/narrow-zones.md.
+// The release of format 3 could create a cluster of one group whose first zones are narrow: they lie in kv.NarrowShardCount shards.
+// No new cluster has any. Once such a fleet has grown, a rebuild gives each narrow zone a new ID, whose keys use all shards.
+// See journal/unused-mechanisms.md.
 
 const (
 	// noWideZone is State.FirstWideZone while every new zone is narrow. It is above every ID of a DNS zone, and below the auxiliary ones.

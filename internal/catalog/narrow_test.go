@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,8 +16,9 @@ import (
 
 func newNarrowCatalog(t *testing.T) *catalog.Catalog {
 	servers := catalogtest.NewGenesis(t, kv.GroupSize).Servers
-	state, err := catalog.NewGenesis(catalog.Genesis{Servers: servers, Placement: placement.Options{ShardCount: 120}, HasNarrowZones: true})
+	state, err := catalog.NewGenesis(catalog.Genesis{Servers: servers, Placement: placement.Options{ShardCount: 120}})
 	require.NoError(t, err)
+	state.FirstWideZone = math.MaxInt32 // As in a cluster that the release of format 3 has created with narrow zones.
 	return catalog.NewCatalog(kvtest.NewStore(state.ShardCount, catalog.Evaluate), catalog.NewCache(state), catalog.Options{})
 }
 
@@ -81,8 +83,9 @@ func TestWideningWaitsUntilEveryDomainHasGrown(t *testing.T) {
 	servers := catalogtest.NewGenesis(t, 2*kv.GroupSize).Servers
 	servers[len(servers)-1].Domain = servers[0].Domain
 	id := stageNumberedZone(t, newNarrowCatalog(t), 0)
-	grown, err := catalog.NewGenesis(catalog.Genesis{Servers: servers, Placement: placement.Options{ShardCount: 120}, HasNarrowZones: true})
+	grown, err := catalog.NewGenesis(catalog.Genesis{Servers: servers, Placement: placement.Options{ShardCount: 120}})
 	require.NoError(t, err)
+	grown.FirstWideZone = math.MaxInt32
 	require.True(t, grown.IsNarrowZone(id))
 	require.False(t, grown.NeedsWidening(id))
 }

@@ -109,8 +109,6 @@ type Genesis struct {
 	// Credentials come from NewTSIGKey and NewAPIToken.
 	Credentials    []access.Credential
 	TrustsGateways bool
-	// HasNarrowZones makes the first zones narrow; see State.IsNarrowZone.
-	HasNarrowZones bool
 }
 
 func listCandidates(servers []Server) []placement.Server {
@@ -137,9 +135,6 @@ func NewGenesis(genesis Genesis) (*State, error) {
 		Servers:          slices.SortedFunc(slices.Values(genesis.Servers), compareServers),
 		Groups:           groups,
 		TrustsGateways:   genesis.TrustsGateways,
-	}
-	if genesis.HasNarrowZones {
-		state.FirstWideZone = noWideZone
 	}
 	_, _ = rand.Read(state.HashSecret[:]) // crypto/rand.Read never returns an error.
 	for _, server := range state.Servers {

@@ -77,9 +77,9 @@ func TestRepairQueueDropsReportsAtItsLimit(t *testing.T) {
 }
 
 func TestAppliedCatalogVersionNeverDecreases(t *testing.T) {
-	follower := newCatalogWatcher(nil)
-	follower.recordVersion(9)
-	follower.recordVersion(4)
-	require.EqualValues(t, 9, follower.appliedVersion.Load())
-	require.Len(t, follower.changed, 1)
+	watcher := newCatalogWatcher(nil)
+	watcher.recordVersion(9)
+	watcher.recordVersion(4)
+	require.EqualValues(t, 9, watcher.appliedVersion.Load())
+	require.Len(t, watcher.changed, 1)
 }

@@ -14,7 +14,7 @@ func TestNarrowZonesUseAllShardsAfterTheFleetHasGrown(t *testing.T) {
 	primary := harness.Start(t, harness.Options{Zones: []string{"$ORIGIN followed.\n" + records}})
 	primary.Run("zone", "access", "followed.", "--unsigned-transfer-from", "127.0.0.0/8")
 	cluster := harness.Start(t, harness.Options{
-		Zones: []string{makeCounterZone(fillerCount), "$ORIGIN signed.\n" + records}, Arguments: harness.NarrowZoneArguments,
+		Zones: []string{makeCounterZone(fillerCount), "$ORIGIN signed.\n" + records}, HasNarrowZones: true,
 	})
 	cluster.Run("zone", "sign", "signed.")
 	cluster.Run("zone", "import", "--origin", "followed.", "--from-primary", primary.Gateways[0].DNS, "--follow")

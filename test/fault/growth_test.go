@@ -1,7 +1,6 @@
 package fault_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -31,7 +30,7 @@ func runGrowth(t *testing.T, prepare func(*scenario, *history.Options), checkZon
 	runScenario(t, scenarioOptions{hasNarrowZones: true, settings: []string{growthSetting}, prepare: prepare}, func(s *scenario) {
 		var options harness.Options
 		if s.isLongRun {
-			options.Arguments = slices.Concat(harness.NarrowZoneArguments, []string{"--set", growthSetting})
+			options.HasNarrowZones, options.Arguments = true, []string{"--set", growthSetting}
 		}
 		secondary := s.startSecondaryWith(options)
 		s.followSerials(checkZone, func(serials *history.Serials) {

@@ -69,7 +69,7 @@ type scenarioOptions struct {
 	networks []history.Network
 	// settings are configuration keys with their values.
 	settings []string
-	// hasNarrowZones starts the cluster with harness.NarrowZoneArguments.
+	// hasNarrowZones is harness.Options.HasNarrowZones.
 	hasNarrowZones bool
 	// binary is the program that starts the cluster. The default is this build.
 	binary string
@@ -98,10 +98,7 @@ func runScenario(t *testing.T, options scenarioOptions, injectFaults func(*scena
 	}
 	clusterOptions := harness.Options{
 		NodeCount: options.nodeCount, GatewayCount: 2, CellCount: cmp.Or(options.cellCount, getCellCount(t)), CellSize: options.cellSize, Binary: options.binary,
-		Zones: []string{formatZone(loadZone), formatZone(wildcardZone)},
-	}
-	if options.hasNarrowZones {
-		clusterOptions.Arguments = slices.Clone(harness.NarrowZoneArguments)
+		Zones: []string{formatZone(loadZone), formatZone(wildcardZone)}, HasNarrowZones: options.hasNarrowZones,
 	}
 	if options.trustsCells {
 		clusterOptions.Arguments = append(clusterOptions.Arguments, "--trust-cells")

@@ -40,6 +40,8 @@ type Options struct {
 	Zones []string
 	// Binary is the program that runs the cluster; the default is this build.
 	Binary string
+	// HasNarrowZones starts 5 servers whose stored zones are narrow.
+	HasNarrowZones bool
 	// Arguments are appended to the `dev` command, such as "--set", `storage.dead_server_timeout="2s"`.
 	Arguments []string
 }
@@ -80,7 +82,11 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	cluster := newCluster(t, t.TempDir())
 	cluster.devCommand = slices.Concat([]string{cmp.Or(options.Binary, Binary(t)), "dev", "--dir", cluster.Directory}, command, options.Arguments)
-	cluster.StartDev()
+	if options.HasNarrowZones {
+		cluster.startWithNarrowZones()
+	} else {
+		cluster.StartDev()
+	}
 	return cluster
 }
 

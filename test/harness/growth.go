@@ -2,18 +2,35 @@ package harness
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/devcluster"
 )
 
-// NarrowZoneArguments are the Options.Arguments that give 5 servers defaultShardCount shards and narrow zones.
-var NarrowZoneArguments = []string{"--planned-servers", "60", "--narrow-zones"}
-
 const defaultShardCount = 120
+
+// startWithNarrowZones lets the last release that had narrow zones create the cluster with defaultShardCount shards, and upgrades it.
+func (c *Cluster) startWithNarrowZones() {
+	c.t.Helper()
+	command := c.devCommand
+	c.devCommand = slices.Concat([]string{BuildRelease(c.t, kv.Format3)}, command[1:], []string{"--planned-servers", "60", "--narrow-zones"})
+	c.StartDev()
+	c.Stop()
+	c.devCommand = command
+	c.StartDev()
+	WaitUntil(c.t, "the upgrade succeeds", func() error {
+		if result := c.Execute("cluster", "upgrade"); result.ExitCode != 0 {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	c.WaitUntilHealthy()
+}
 
 // StartNewServer runs a `node add` or `node replace` command and starts the server.
 func (c *Cluster) StartNewServer(arguments ...string) *Process {
@@ -63,7 +80,7 @@ func (c *Cluster) readLocation(name string) (location clusterstatus.Location) {
 	return location
 }
 
-// IsNarrowZone reports whether 10 names of the zone all lie in the shards of narrow zones. It requires NarrowZoneArguments.
+// IsNarrowZone reports whether 10 names of the zone all lie in the shards of narrow zones. It requires Options.HasNarrowZones.
 func (c *Cluster) IsNarrowZone(apex string) bool {
 	c.t.Helper()
 	for index := range 10 {

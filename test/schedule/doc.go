@@ -16,6 +16,6 @@
 //
 // The scheduler finds the tests by itself, and starts the longest jobs first. estimates.tsv gives each job its cores and its expected
 // duration, and has defaults for new ones. Each run writes the measured durations and CPU times to bin/test/profile.tsv. Give a cluster at
-// least 2 cores, and a third more than it uses on average. bin/test/logs keeps the logs of the jobs, and those of the servers of a failed
-// test.
+// least 2 cores, and a third more than it uses on average. One that mostly waits can be a light job (dispatch.go), and those share a pool of cores.
+// bin/test/logs keeps the logs of the jobs, and those of the servers of a failed test.
 package main

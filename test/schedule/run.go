@@ -49,20 +49,24 @@ func newRunner(output io.Writer, logDirectory string) *runner {
 
 func formatFileName(name string) string { return strings.ReplaceAll(name, "/", "-") }
 
-// runBuilds starts each build, on all cores, as soon as those that it needs have ended.
+// runBuilds starts each build, on all cores, as soon as those that it needs have ended. At most one runs for each core,
+// because a linker needs up to a gigabyte.
 func (r *runner) runBuilds(ctx context.Context, builds []*job, cores []int) {
 	ended := map[*job]chan struct{}{}
 	for _, build := range builds {
 		ended[build] = make(chan struct{})
 	}
 	var group sync.WaitGroup
+	slots := make(chan struct{}, len(cores))
 	for _, build := range builds {
 		group.Go(func() {
 			defer close(ended[build])
 			for _, needed := range build.builds {
 				<-ended[needed]
 			}
+			slots <- struct{}{}
 			r.runJob(ctx, build, cores)
+			<-slots
 		})
 	}
 	group.Wait()

@@ -107,7 +107,7 @@ func waitUntilIdle(c *harness.Cluster) {
 	}
 }
 
-// measureLookups reports what dnsperf gets for random names, after a pass that fills the caches of markers.
+// measureLookups reports what dnsperf gets for random names, after a pass that fills the caches of split records.
 func measureLookups(b *testing.B, c *harness.Cluster, label, recordType string, nameCount int, getName func(int) string) {
 	var queries strings.Builder
 	for range 500_000 {
@@ -187,7 +187,7 @@ func BenchmarkReverseZone(b *testing.B) {
 			}
 			c := harness.Start(b, harness.Options{Zones: []string{text.String()}})
 			measureLookups(b, c, "lookups, "+label, "PTR", nameCount, getName)
-			// The lookups have filled the gateway's cache of markers, as they do in service.
+			// The lookups have filled the gateway's cache of split records, as they do in service.
 			measureLoad(b, c, "updates, "+label, 64, 1, loadDuration, replaceRecords(apex, nameCount, func(index, value int) dns.RR {
 				header := dns.RR_Header{Name: getName(index), Rrtype: dns.TypePTR, Class: dns.ClassINET, Ttl: 300}
 				return &dns.PTR{Hdr: header, Ptr: fmt.Sprintf("host%d.example.", value)}

@@ -104,7 +104,7 @@ func TestDeltaMustFitTheZone(t *testing.T) {
 	require.ErrorIs(t, f.applyDelta(t.Context(), f.store, state, f.makeReplacement()), errSerialMoved)
 }
 
-func TestPromotionFencesTheFollower(t *testing.T) {
+func TestPromotionFencesTheRefresher(t *testing.T) {
 	f := newFixture(t)
 	earlierState := f.Catalog.GetState()
 	_, err := Promote(t.Context(), f.Cluster, f.served.Name, 1)

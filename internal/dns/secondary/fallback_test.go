@@ -49,7 +49,7 @@ func TestPrimaryWithTheOldestTimeoutIsAskedFirst(t *testing.T) {
 	require.Equal(t, "serial 2, 0 old", f.describeZone())
 }
 
-func TestTimeoutsOutlastARunOfTheFollower(t *testing.T) {
+func TestTimeoutsOutlastARunOfTheRefresher(t *testing.T) {
 	refresher, address := newFixture(t).newRefresher(), netip.MustParseAddrPort("127.0.0.1:1")
 	refresher.recordResponse(address, os.ErrDeadlineExceeded)
 	refresher.recordResponse(address, context.Canceled)

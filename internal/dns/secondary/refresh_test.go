@@ -2,6 +2,7 @@ package secondary
 
 import (
 	"log/slog"
+	"math"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -21,9 +22,10 @@ import (
 func TestFailedWideningIsNotRepeatedAtEachRefresh(t *testing.T) {
 	newGenesis := func(serverCount int) *catalog.State {
 		state, err := catalog.NewGenesis(catalog.Genesis{
-			Servers: catalogtest.NewGenesis(t, serverCount).Servers, Placement: placement.Options{ShardCount: 120}, HasNarrowZones: true,
+			Servers: catalogtest.NewGenesis(t, serverCount).Servers, Placement: placement.Options{ShardCount: 120},
 		})
 		require.NoError(t, err)
+		state.FirstWideZone = math.MaxInt32 // As in a cluster that the release of format 3 has created with narrow zones.
 		return state
 	}
 	f, grown := newFixtureWithGenesis(t, newGenesis(kv.GroupSize)), newGenesis(2*kv.GroupSize)

@@ -21,7 +21,7 @@ const (
 	operationPut   byte = 6
 	// operationSplit is the mutation of mutationSplit, in the form of operationSwap.
 	operationSplit byte = 13
-	// operationApplyCounted is transaction.OperationApply for the child of a split point: is_anchor shard_counter_key zone_operation.
+	// operationApplyCounted is transaction.OperationApply for the child of a split point: is_split_point shard_counter_key zone_operation.
 	operationApplyCounted byte = 14
 	// operationAtVersion is followed by the expected version (8 bytes) and another mutation.
 	operationAtVersion byte = 16

@@ -75,7 +75,7 @@ func TestFillFromAForeignCellEndsWithTheRecordsOfTheCore(t *testing.T) {
 	}{
 		"honest":         {func(*cellwire.FillReply, int) {}, 1, 0},
 		"repeated key":   {alterRecords(func(r records) records { return append(r, r[0]) }), 1, 0},
-		"locked marker":  {alterRecords(func(r records) records { r[0].Record = placeholder; return r }), 1, 0},
+		"placeholder":    {alterRecords(func(r records) records { r[0].Record = placeholder; return r }), 1, 0},
 		"catalog floor":  {func(reply *cellwire.FillReply, _ int) { reply.CatalogFloor = 99 }, 1, 0},
 		"changed byte":   {alterRecords(func(r records) records { r[0].Data[0] ^= 1; return r }), 0, 1},
 		"older version":  {alterRecords(func(r records) records { r[0].Version--; return r }), 0, 1},
@@ -83,7 +83,7 @@ func TestFillFromAForeignCellEndsWithTheRecordsOfTheCore(t *testing.T) {
 		"swapped keys":   {alterRecords(func(r records) records { r[0].Key, r[1].Key = r[1].Key, r[0].Key; return r }), 0, 1},
 		"omitted key":    {alterRecords(func(r records) records { return r[1:] }), 0, 1},
 		"further key":    {alterRecords(func(r records) records { return append(r, kv.KeyedRecord{Key: r[0].Key.Next(), Record: r[0].Record}) }), 0, 1},
-		"marker and value": {alterRecords(func(r records) records {
+		"placeholder and value": {alterRecords(func(r records) records {
 			r[0].Data[0] ^= 1
 			return append(r, kv.KeyedRecord{Key: r[0].Key, Record: placeholder})
 		}), 0, 1},

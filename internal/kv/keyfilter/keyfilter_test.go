@@ -91,7 +91,7 @@ func (g *testGroup) startPoller(t *testing.T) *Poller {
 	return poller
 }
 
-func TestFollowerLeavesAMemberThatHasStalled(t *testing.T) {
+func TestPollerLeavesAMemberThatHasStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := newTestGroup()
 		group.putKeys(0, 1000, kv.Full)
@@ -124,7 +124,7 @@ func TestFetchedFilterHasTheKeysSinceItsSnapshot(t *testing.T) {
 	})
 }
 
-func TestFollowerTracksAShard(t *testing.T) {
+func TestPollerTracksAShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const keyCount = 100_000 // The filter then has two pages.
 		group := newTestGroup()
@@ -181,7 +181,7 @@ func (p *pausingPublisher) readPage(ctx context.Context, _ pageRequest) (page, e
 	return page{}, ctx.Err()
 }
 
-func TestFollowerLeavesAMemberThatPausesDuringAFetch(t *testing.T) {
+func TestPollerLeavesAMemberThatPausesDuringAFetch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := newTestGroup()
 		group.putKeys(0, 1000, kv.Full)

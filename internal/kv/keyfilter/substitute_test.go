@@ -13,7 +13,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
-func TestFollowerWaitsForItsSource(t *testing.T) {
+func TestPollerWaitsForItsSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := newTestGroup()
 		group.putKeys(0, 1000, kv.Full)

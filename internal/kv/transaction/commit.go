@@ -72,8 +72,8 @@ func (e *Execution) WriteChanges(ctx context.Context, changes *ChangeSet) ([]kv.
 		if versions, err := e.writeSingleKey(ctx, changes); !errors.Is(err, errLocked) {
 			return versions, err
 		}
-	case changes.isLeasable():
-		if versions, err := e.writeUnderLease(ctx, changes); !errors.Is(err, errNoLease) {
+	case changes.mayUseCachedLock():
+		if versions, err := e.writeUnderCachedLock(ctx, changes); !errors.Is(err, errNoCachedLock) {
 			return versions, err
 		}
 	}

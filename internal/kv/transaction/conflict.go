@@ -135,8 +135,8 @@ func (e *Execution) waitForBlockers(ctx context.Context, zone kv.ZoneID, self *O
 			waitTime, wasSeen := e.waitTimes[blocker]
 			switch delete(phases, blocker); {
 			case !isListed:
-			case blocker.isLease():
-				// A read may show an abort before the writes under the lease are visible. An acknowledged write does not.
+			case blocker.isCachedLock():
+				// A read may show an abort before the writes under the cached lock are visible. An acknowledged write does not.
 				victims = append(victims, blocker)
 			case current == phaseCommitted || current == phaseAborted:
 				outcomes[blocker] = current

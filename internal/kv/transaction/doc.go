@@ -20,7 +20,7 @@
 // the home shard's abort floor, which refuses the record when it arrives.
 //
 // An update of one key whose prerequisites this process has just checked for another update takes one round, under a
-// lease of their shared locks (lease.go).
+// cached lock (cached_lock.go).
 // A change of one shard whose readers tolerate it takes one write and no lock (single_entry.go).
 // Updates that queue for the same keys share one transaction (joint.go). An update whose values are outdated keeps its
 // locks and its turn while its caller reads them again (conflict.go).

@@ -45,7 +45,7 @@ type Manager struct {
 	slotPool     slotPool
 	admission    *admission
 	cleanupQueue cleanupQueue
-	leases       leaseTable
+	cachedLocks  cachedLockTable
 	failedShards failedShards
 	// fullShards holds those that have refused a write with kv.ErrDiskFull, until one admits a probe.
 	fullShards failedShards

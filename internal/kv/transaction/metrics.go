@@ -8,9 +8,9 @@ import (
 
 // Counters are the metrics of the writers of one process.
 type Counters struct {
-	Transactions, Conflicts, Restarts, StaleCatalogs, FailedCleanups         atomic.Uint64
-	ShedTransactions, SweptParticipants, Splits, LeasedWrites, JoinedUpdates atomic.Uint64
-	Rounds, RoundMicroseconds, WindowMicroseconds, SingleEntries             atomic.Uint64
+	Transactions, Conflicts, Restarts, StaleCatalogs, FailedCleanups             atomic.Uint64
+	ShedTransactions, SweptParticipants, Splits, CachedLockWrites, JoinedUpdates atomic.Uint64
+	Rounds, RoundMicroseconds, WindowMicroseconds, SingleEntries                 atomic.Uint64
 }
 
 // WriteMetrics implements metrics.Source.
@@ -28,7 +28,7 @@ func (c *Manager) WriteMetrics(out metrics.Writer) {
 		{"update_rounds_total", "Rounds of writes before the responses to updates.", &c.Counters.Rounds},
 		{"update_round_microseconds_total", "The duration of those rounds.", &c.Counters.RoundMicroseconds},
 		{"update_window_microseconds_total", "The time that updates waited for a permit of an admission window.", &c.Counters.WindowMicroseconds},
-		{"update_leased_writes_total", "Updates that reused the shared locks of their prerequisites.", &c.Counters.LeasedWrites},
+		{"update_leased_writes_total", "Updates that reused the shared locks of their prerequisites.", &c.Counters.CachedLockWrites},
 		{"update_single_entries_total", "Changes of a stripe and its pages that took one write, in a colocated zone.", &c.Counters.SingleEntries},
 		{"update_joined_total", "Updates that shared a transaction with others of the same stripes.", &c.Counters.JoinedUpdates},
 		{"update_splits_total", "Transactions that split oversized stripes.", &c.Counters.Splits},

@@ -225,7 +225,7 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 		}
 		if len(report.Thawed) > 0 {
 			fmt.Fprintf(output, "shard %s: servers %v rebuild from the others\n", formatShard(group.Shard), report.Thawed)
-			// The metadata group may have had no quorum to show the marker of the interrupted recovery until now.
+			// The metadata group may have had no quorum to show the flag of the interrupted recovery until now.
 			plan.needsReseed = plan.needsReseed || group.Shard == kv.CatalogShard && s.Catalog.NeedsReseed(ctx)
 			continue
 		}

@@ -120,7 +120,7 @@ func (c *Cluster) provision(ctx context.Context) (*config.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	inventory := &provision.Inventory{Config: template, GroupsPerServer: options.GroupsPerServer, HasNarrowZones: options.HasNarrowZones}
+	inventory := &provision.Inventory{Config: template, GroupsPerServer: options.GroupsPerServer}
 	var addresses []netip.AddrPort
 	allocate := func(processIndex, offset int) netip.AddrPort {
 		address := netip.AddrPortFrom(Loopback, uint16(options.BasePort+processIndex*PortsPerProcess+offset))

@@ -53,8 +53,6 @@ type Options struct {
 	TrustsCells bool
 	// PlannedServers is provision.Inventory.PlannedServers, by default NodeCount, or the multiple of it that suits the cells. It applies only to a new cluster.
 	PlannedServers int
-	// HasNarrowZones is provision.Inventory.HasNarrowZones.
-	HasNarrowZones bool
 	// GroupsPerServer is provision.Inventory.GroupsPerServer. It applies only to a new cluster.
 	GroupsPerServer int
 	// BasePort is the first port. 0 selects that of an earlier run, or DefaultBasePort.

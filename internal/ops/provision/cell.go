@@ -2,7 +2,6 @@ package provision
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -71,9 +70,6 @@ func (i *Inventory) planCells(owners addressOwners) (processes []*process, err e
 }
 
 func (i *Inventory) planCell(cell Cell, firstID int, owners addressOwners) (processes []*process, err error) {
-	if i.HasNarrowZones {
-		return nil, errors.New("narrow_zones needs a cluster without cells")
-	}
 	entry, err := cell.describe(placement.ChooseShardCount(i.getPlannedServers()))
 	if err != nil {
 		return nil, err

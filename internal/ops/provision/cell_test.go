@@ -73,7 +73,6 @@ func TestInventoryNamesAnInvalidCell(t *testing.T) {
 		{lastServer, strings.Replace(lastServer, "rack4", "rack5", 1), `cell "tokyo": the [[cell.server]] entries name 6 failure domains`},
 		{lastServer, lastServer + "[[cell]]\nname = \"empty\"", `cell "empty": the [[cell.server]] entries name 0 failure domains`},
 		{"10.0.2.10", "10.0.0.1", `cell "tokyo": [[cell.server]] number 10: address 10.0.0.1:8053 belongs to server 1`},
-		{"[[server]]", "narrow_zones = true\n[[server]]", `cell "paris": narrow_zones needs a cluster without cells`},
 	} {
 		_, err := loadInventoryText(t, strings.Replace(formatCellInventory(), testCase.old, testCase.new, 1))
 		require.ErrorContains(t, err, testCase.expected)

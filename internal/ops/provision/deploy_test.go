@@ -115,7 +115,7 @@ func TestBadInventoryWritesNothing(t *testing.T) {
 		fiveServers + "[config]\ndata_dir = \"../shared\"":                            "outside the directory of the process",
 		fiveServers + "[config.tls]\nallow_plaintext = true":                          "needs a loopback http address",
 		"groups_per_server = 11\n" + fiveServers:                                      "groups_per_server is 11",
-		"planned_servers = 50\nnarrow_zones = true\n" + fiveServers:                   "narrow_zones needs",
+		"narrow_zones = true\n" + fiveServers:                                         "narrow_zones",
 		"planned_servers = 4\n" + fiveServers:                                         "planned_servers is 4",
 		strings.Replace(fiveServers, "192.0.2.2", "ns2.net", 1):                       "line 6: server.address",
 	} {

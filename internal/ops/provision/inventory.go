@@ -36,9 +36,6 @@ type Inventory struct {
 	// PlannedServers is the size that the fleet will grow to. It fixes the number of shards.
 	// The default is ChoosePlannedServers(minDefaultPlannedServers), so that the shards divide evenly.
 	PlannedServers int `toml:"planned_servers"`
-	// HasNarrowZones gives five servers about 1.3 times the update rate. It is off because growth then rebuilds the zones, which ends
-	// their history for undo and IXFR. Turn it on for a busy small cluster that may grow. See journal/narrow-zones.md.
-	HasNarrowZones bool `toml:"narrow_zones"`
 	// GroupsPerServer sets placement.Options.GroupsPerServer; 0 selects its default. More groups
 	// spread a failed server's load wider, but random failures take a quorum more often. Raise it
 	// only if a server's partners lack the capacity for that load; see journal/partners-per-server.md.
@@ -87,9 +84,6 @@ func LoadInventory(path string) (*Inventory, error) {
 func (i *Inventory) planProcesses() (processes []*process, domains [kv.GroupSize]string, err error) {
 	if err := checkTemplate(&i.Config); err != nil {
 		return nil, domains, err
-	}
-	if i.HasNarrowZones && (len(i.Servers) != kv.GroupSize || i.getPlannedServers() != minDefaultPlannedServers) {
-		return nil, domains, fmt.Errorf("narrow_zones needs %d servers and planned_servers = %d", kv.GroupSize, minDefaultPlannedServers)
 	}
 	if i.PlannedServers != 0 && (i.PlannedServers < len(i.Servers) || i.PlannedServers > maxPlannedServers) {
 		return nil, domains, fmt.Errorf("planned_servers is %d, expected %d to %d", i.PlannedServers, len(i.Servers), maxPlannedServers)

@@ -124,7 +124,6 @@ func createGenesis(processes []*process, domains [kv.GroupSize]string, inventory
 	}
 	genesis := catalog.Genesis{
 		TrustsGateways: inventory.TrustsGateways,
-		HasNarrowZones: inventory.HasNarrowZones,
 		FailureDomains: domains,
 		Placement:      placement.Options{ShardCount: placement.ChooseShardCount(inventory.getPlannedServers()), GroupsPerServer: inventory.GroupsPerServer},
 		Credentials:    []access.Credential{key, tokenCredential},

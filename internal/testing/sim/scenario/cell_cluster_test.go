@@ -20,7 +20,7 @@ type cellCluster struct {
 	P, Q, R, S, T *world.CellServer
 	// group is the cell's first generation.
 	group kv.Group
-	// isUndecided makes the values that the core applies count as locks, which the cell gets as markers.
+	// isUndecided makes the values that the core applies count as locks, which the cell gets as placeholders.
 	isUndecided bool
 }
 

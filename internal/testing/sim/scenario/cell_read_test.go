@@ -48,7 +48,7 @@ func TestDeferredLookupTakesNoEarlierRead(t *testing.T) {
 	c.verify()
 }
 
-// A marker has the lock's version and no data, so only the core can answer. It survives a fill, and is no corruption.
+// A placeholder has the lock's version and no data, so only the core can answer. It survives a fill, and is no corruption.
 func TestLockedMarkerAnswersNoRead(t *testing.T) {
 	c := newCellCluster(t)
 	c.isUndecided = true
@@ -57,7 +57,7 @@ func TestLockedMarkerAnswersNoRead(t *testing.T) {
 	c.isUndecided = false
 	c.R.Restart()
 	c.RunFor(settlingTime)
-	c.expect(c.R.GetRecord(c.key).IsPlaceholder(), "R has the marker after its fill")
+	c.expect(c.R.GetRecord(c.key).IsPlaceholder(), "R has the placeholder after its fill")
 	c.expect(!c.readInCell(c.CellServers...), "the cell alone does not answer")
 	c.Cells[0].DropsCoreReads = false
 	c.await("a read with the core", c.start(c.reader, func() bool { return c.registers.Read(c.reader, c.key) != nil }))

@@ -144,11 +144,11 @@ var mutations = []mutation{
 	{"TestMirrorsOfAnUnsignedZoneAreCurrent", []patch{
 		insertBefore("dns/update/mirrors.go", "if value, isUsable := mirror.Open(stored); isUsable {", "if REMOVED { return kv.Evaluation{} }"),
 	}},
-	{"TestWriteUnderAbortedLeaseIsCanceled", []patch{
-		insertAfter("kv/transaction/lease.go", "write.IdempotencyKey, write.Class = changes.IdempotencyKey, changes.Class", "if REMOVED { write.Items[0].Value = encodeNoOperation() }"),
+	{"TestWriteUnderAbortedCachedLockIsCanceled", []patch{
+		insertAfter("kv/transaction/cached_lock.go", "write.IdempotencyKey, write.Class = changes.IdempotencyKey, changes.Class", "if REMOVED { write.Items[0].Value = encodeNoOperation() }"),
 	}},
-	{"TestAbortOfLeaseMustBeAcknowledged", []patch{suppress("kv/transaction/conflict.go", "blocker.isLease()")}},
-	{"TestLeaseIsAbortedBeforeItsRelease", []patch{insertAfter("kv/transaction/lease.go", "a.phase = phasePending", "if REMOVED { a.phase = phaseAborted }")}},
+	{"TestAbortOfCachedLockMustBeAcknowledged", []patch{suppress("kv/transaction/conflict.go", "blocker.isCachedLock()")}},
+	{"TestCachedLockIsAbortedBeforeItsRelease", []patch{insertAfter("kv/transaction/cached_lock.go", "a.phase = phasePending", "if REMOVED { a.phase = phaseAborted }")}},
 	{"TestCreationDuringLastDeletion", []patch{
 		insertBefore("dns/update/count.go", "if change.IsReservable {", "if REMOVED { mutation.Kind = MutationPut }"),
 	}},

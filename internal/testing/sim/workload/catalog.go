@@ -84,7 +84,7 @@ func (g *gateway) importZone(zoneIndex int) bool {
 			return false
 		}
 	}
-	_ = staged.Abort(ctx) // The lease expires otherwise.
+	_ = staged.Abort(ctx) // The reservation expires otherwise.
 	return false
 }
 

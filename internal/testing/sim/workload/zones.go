@@ -327,7 +327,7 @@ func (z *Zones) RunOperation(f *world.FrontEnd, isWrite bool) {
 	}
 }
 
-// repeatPrerequisite changes one name several times on the same condition, which the coordinator leases.
+// repeatPrerequisite changes one name several times on the same condition, whose lock the coordinator caches.
 func (g *gateway) repeatPrerequisite(zoneIndex int) {
 	position := g.world.Random.IntN(history.NameCount)
 	before := g.lookup(zoneIndex, (position+1)%history.NameCount)

@@ -15,7 +15,7 @@ func TestRepeatedPrerequisiteTakesOneWrite(t *testing.T) {
 	f := newFixture(t)
 	front, label, writeCount := f.startFrontEnd(), f.findLabelInShard(1), 0
 	front.view.WriteHook = func(kv.Write) kvtest.Fault { writeCount++; return kvtest.NoFault }
-	// The cleanups do not run, so the lease stays until it is aborted or swept.
+	// The cleanups do not run, so the cached lock stays until it is aborted or swept.
 	register := func(text string, expectedRCode int, prerequisites ...string) Result {
 		writeCount = 0
 		result, _ := f.execute(front, append(setText(text, label), append(prerequisites, "yxrrset a TXT")...)...)
@@ -37,7 +37,7 @@ func TestRepeatedPrerequisiteTakesOneWrite(t *testing.T) {
 }
 
 // Two updates with the same content, ID and second of signing are the same bytes.
-func TestCopyUnderAnAbortedLeaseIsNotAcknowledgedWithoutItsChange(t *testing.T) {
+func TestCopyUnderAnAbortedCachedLockIsNotAcknowledgedWithoutItsChange(t *testing.T) {
 	f := newFixture(t)
 	front, other, label := f.startFrontEnd(), f.startFrontEnd(), f.findLabelInShard(1)
 	register := func(text string) int {
@@ -50,7 +50,7 @@ func TestCopyUnderAnAbortedLeaseIsNotAcknowledgedWithoutItsChange(t *testing.T) 
 	for _, text := range []string{"2", "3"} {
 		require.Equal(t, dns.RcodeSuccess, register(text))
 	}
-	require.NotZero(t, front.Counters.LeasedWrites.Load())
+	require.NotZero(t, front.Counters.CachedLockWrites.Load())
 	f.requireRCode(other, dns.RcodeSuccess, setText("4", label)...)
 	f.requireRCode(other, dns.RcodeSuccess, setText("1", "a")...)
 	require.Equal(t, dns.RcodeServerFailure, register("3"))

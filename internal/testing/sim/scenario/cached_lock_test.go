@@ -9,9 +9,9 @@ import (
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
 )
 
-// acquireLease has the writer register two names of shard 1 on the condition that c.second exists, so that it holds a
-// lease. It returns a third name, and the changes that register it.
-func (c *twoShards) acquireLease() (name string, changes []string) {
+// acquireCachedLock has the writer register two names of shard 1 on the condition that c.second exists, so that it holds a
+// cached lock. It returns a third name, and the changes that register it.
+func (c *twoShards) acquireCachedLock() (name string, changes []string) {
 	c.apply("delete *.test.", addName(c.second))
 	c.AwaitConvergence()
 	for _, prefix := range []string{"one", "two", "three"} {
@@ -25,10 +25,10 @@ func (c *twoShards) acquireLease() (name string, changes []string) {
 	return name, changes
 }
 
-// Another front end aborts a lease and deletes the name that it requires. The owner of the lease then registers a name.
-func TestWriteUnderAbortedLeaseIsCanceled(t *testing.T) {
+// Another front end aborts a cached lock and deletes the name that it requires. The owner of the cached lock then registers a name.
+func TestWriteUnderAbortedCachedLockIsCanceled(t *testing.T) {
 	c := newTwoShards(t)
-	name, changes := c.acquireLease()
+	name, changes := c.acquireCachedLock()
 	c.apply("delete " + c.second)
 	c.await("the registration", c.startUpdate(c.writer, new(bool), changes...))
 	if c.exists(name) {
@@ -36,11 +36,11 @@ func TestWriteUnderAbortedLeaseIsCanceled(t *testing.T) {
 	}
 }
 
-// Only the leader has applied a registration under a lease, and the abort of that lease. Another front end reads the abort
+// Only the leader has applied a registration under a cached lock, and the abort of that cached lock. Another front end reads the abort
 // there, and deletes the required name. A lookup at three other members then misses the registration, which appears later.
-func TestAbortOfLeaseMustBeAcknowledged(t *testing.T) {
+func TestAbortOfCachedLockMustBeAcknowledged(t *testing.T) {
 	c := newTwoShards(t)
-	name, changes := c.acquireLease()
+	name, changes := c.acquireCachedLock()
 	members := c.listLeaderFirst()
 	before := getStatus(members[0]).Applied
 	c.setLinks(members[:1], members[1:], world.Buffering)
@@ -63,11 +63,11 @@ func TestAbortOfLeaseMustBeAcknowledged(t *testing.T) {
 	}
 }
 
-// A registration under a lease is delayed until the lease has expired. Its owner has released the lock, but its abort is
+// A registration under a cached lock is delayed until the cached lock has expired. Its owner has released the lock, but its abort is
 // delayed too, and another front end has deleted the required name.
-func TestLeaseIsAbortedBeforeItsRelease(t *testing.T) {
+func TestCachedLockIsAbortedBeforeItsRelease(t *testing.T) {
 	c := newTwoShards(t)
-	name, changes := c.acquireLease()
+	name, changes := c.acquireCachedLock()
 	c.delayFirstShard(c.writer)
 	hasEnded := c.startUpdate(c.writer, new(bool), changes...)
 	c.RunFor(500 * time.Millisecond)
