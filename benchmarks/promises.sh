@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: benchmarks/promises.sh [--planted] [DURATION [SEED]]
 # Checks the promises on clusters with cells, under power losses, wrong clocks, distance, partitions, kills and pauses, and prints a table.
-# Each of 7 campaigns starts faults for DURATION (default 90s). The default run takes about 10 minutes on 7 cores.
+# Each campaign starts faults for DURATION (default 2m). The default run takes about 10 minutes on 7 cores.
 # The exit code is 1 after a violation or an inconclusive campaign.
 # With --planted, it instead requires that the check reports each of a list of planted violations.
 # ONLY is a regular expression that selects campaigns or planted violations.
@@ -14,7 +14,7 @@ if [[ ${1:-} == --planted ]]; then
   test_name=TestDetectPlantedViolations
   shift
 fi
-readonly duration=${1:-90s} seed=${2:-1}
+readonly duration=${1:-2m} seed=${2:-1}
 mkdir -p "${OUTPUT_DIRECTORY:=bin/results/promises}"
 run_directory=$(mktemp -d "$(realpath "$OUTPUT_DIRECTORY")/seed$seed-XXXX")
 commit=$(git describe --always --dirty --exclude '*')

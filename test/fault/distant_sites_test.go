@@ -23,12 +23,16 @@ const sitesVariable = "STRIPEDNS_DISTANT_SITES"
 // siteRoundTrips holds the distance of the core and of each cell from the core. Two cells are as far apart as the farther is from the core.
 var siteRoundTrips = []time.Duration{0, 20 * time.Millisecond, 300 * time.Millisecond, 150 * time.Millisecond, 250 * time.Millisecond, 80 * time.Millisecond, 200 * time.Millisecond}
 
+// getSite returns the number of the cell of process, or 0.
+func (s *scenario) getSite(process *harness.Process) int {
+	return 1 + slices.IndexFunc(s.Cells, func(cell []*harness.Process) bool { return slices.Contains(cell, process) })
+}
+
 // separateSites delays the packets between sites.
-func (s *scenario) separateSites(roundTrips []time.Duration) *attack.Sites {
+func (s *scenario) separateSites(roundTrips []time.Duration, getSite func(*harness.Process) int) *attack.Sites {
 	var processes []attack.SiteProcess
 	for index, process := range s.Processes() {
-		site := 1 + slices.IndexFunc(s.Cells, func(cell []*harness.Process) bool { return slices.Contains(cell, process) })
-		processes = append(processes, attack.SiteProcess{Site: site, GroupID: baseGroupID + index, DNS: process.DNS, HTTP: process.HTTP, Peer: process.Peer})
+		processes = append(processes, attack.SiteProcess{Site: getSite(process), GroupID: baseGroupID + index, DNS: process.DNS, HTTP: process.HTTP, Peer: process.Peer})
 	}
 	sites, err := attack.StartSites(processes, roundTrips, 0)
 	require.NoError(s.t, err)
@@ -95,7 +99,7 @@ func TestMeasureDistantSites(t *testing.T) {
 	harness.RunInNamespace(t, false, func() {
 		runScenario(t, options, func(s *scenario) {
 			s.trackFlows()
-			sites := s.separateSites(siteRoundTrips)
+			sites := s.separateSites(siteRoundTrips, s.getSite)
 			time.Sleep(4 * time.Second)
 			s.measurePhase("no fault", phaseDuration/2, func() {})
 			s.measurePhase("two domains paused", phaseDuration, func() { s.pause(s.Domains(0, 1)...) })

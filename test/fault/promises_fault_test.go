@@ -19,7 +19,9 @@ const (
 	revocationTimeout = 12 * time.Second
 	// evacuationTimeout is the longest time that promise 6 gives for a replacement.
 	evacuationTimeout = 15 * time.Second
-	attackDuration    = 5 * time.Second
+	// witnessTimeout is the silence after which a group of witnesses is replaced.
+	witnessTimeout = 30 * time.Second
+	attackDuration = 5 * time.Second
 	// floodRate is per server. It is far below that of test/fault/flooded-latency, because all servers share their cores.
 	floodRate = 5000
 )
@@ -114,6 +116,28 @@ func restartCoreDuringRevocation(r *promiseRun) {
 	r.waitForRevokedCell()
 }
 
+// cutOffWitnesses cuts off a cell until its witnesses are replaced. It then returns with the old set, as another cell is cut off.
+func cutOffWitnesses(r *promiseRun) {
+	order := r.random.Perm(len(r.Cells))
+	first, second := r.Cells[order[0]], r.Cells[order[1]]
+	r.partition(first, r.listOthers(first))
+	time.Sleep(witnessTimeout)
+	r.sleepUpTo(8 * time.Second)
+	r.reconnectAll()
+	r.partition(second, r.listOthers(slices.Concat(first, second)))
+	r.partition(first, r.Nodes)
+	r.waitForRevokedCell()
+}
+
+// stopClocksOfCutOffCell is within the promises only for a cell without leases.
+func stopClocksOfCutOffCell(r *promiseRun) {
+	cell := r.chooseCell()
+	r.recordFault("wrong clocks", cell...)
+	r.changeClocks(cell, func(_ *harness.Process, clockError *machine.ClockError) { clockError.DriftPerMille = -900 })
+	cutOffCell(r)
+	r.changeClocks(cell, func(_ *harness.Process, clockError *machine.ClockError) { clockError.DriftPerMille = 0 })
+}
+
 func cutOffCore(r *promiseRun) {
 	r.partition(slices.Concat(r.Nodes, r.Gateways), r.ListCellServers())
 	time.Sleep(7 * time.Second)
@@ -187,6 +211,57 @@ func cutPowerOfLastQuorum(r *promiseRun) {
 	r.cutPower(r.chooseServers(2)...)
 	time.Sleep(4 * time.Second)
 	r.cutPower(r.Nodes...)
+}
+
+// interruptCommand runs a command, and calls interrupt at its end or within limit, whichever is first. It restores the processes for the command.
+func (r *promiseRun) interruptCommand(limit time.Duration, interrupt func(), arguments ...string) {
+	var result harness.Result
+	done := make(chan struct{})
+	go func() { result = r.Execute(arguments...); close(done) }()
+	select {
+	case <-done:
+	case <-time.After(time.Duration(r.random.Int64N(int64(limit)))):
+	}
+	interrupt()
+	r.startProcesses(r.frontEnds...)
+	<-done
+	r.logEvent(fmt.Sprintf("%v has the exit code %d", arguments[:2], result.ExitCode))
+}
+
+// cutPowerDuringImport replaces staticZone by the same records, so each of them must remain whatever the outcome is.
+func cutPowerDuringImport(r *promiseRun) {
+	path := harness.WriteFile(r.t, "static.zone", formatStaticZone())
+	for range 3 {
+		r.interruptCommand(2*time.Second, func() { r.cutPower(r.Nodes...) }, "zone", "import", "--replace", "--force", path)
+		r.recoverCluster()
+	}
+	harness.WaitUntil(r.t, "the imported zone is exported", func() error {
+		records, err := r.exportZone(staticZone)
+		if expected := staticNameCount + 2; err == nil && len(records) != expected {
+			r.report.addViolation(commandPromise, fmt.Errorf("the export of %s has %d records, expected %d", staticZone, len(records), expected))
+		}
+		return err
+	})
+}
+
+func cutPowerDuringDrain(r *promiseRun) {
+	servers := r.listServers()
+	for _, drained := range []*harness.Process{r.Nodes[r.random.IntN(len(r.Nodes))], servers[r.random.IntN(len(servers))]} {
+		command := []string{"node", "drain", fmt.Sprint(drained.ID)}
+		r.recordFault("drain", drained)
+		r.interruptCommand(2*time.Second, func() { r.cutPower(r.Nodes...) }, append(command, "--timeout", "10s")...)
+		r.runUntilSuccess(append(command, "--cancel")...)
+		r.sleepUpTo(time.Second)
+		r.cutPower(r.Nodes...)
+		r.recoverCluster()
+	}
+}
+
+func rebuildZoneDuringFaults(r *promiseRun) {
+	for range 2 {
+		r.recordFault("zone rebuild")
+		r.interruptCommand(6*time.Second, func() { r.failProcesses(r.chooseServers(2 + 3*r.random.IntN(2))...) }, "zone", "rebuild", loadZone, "--timeout", "20s")
+	}
 }
 
 // loseTwoDisks leaves the last updates on one disk.

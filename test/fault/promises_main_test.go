@@ -30,11 +30,14 @@ import (
 const (
 	reportFileName = "report.json"
 	// campaignTimeout is added to the duration.
-	campaignTimeout = 15 * time.Minute
+	campaignTimeout  = 15 * time.Minute
+	coresPerCampaign = 2
+	// syncDelay gives a power loss the time to fall between a write and its sync.
+	syncDelay = 4 * time.Millisecond
 )
 
 var (
-	durationFlag = flag.Duration("duration", 90*time.Second, "time for which each campaign starts further faults")
+	durationFlag = flag.Duration("duration", 2*time.Minute, "time for which each campaign starts further faults")
 	seedFlag     = flag.Uint64("seed", 1, "seed of the faults and the requests")
 	outputFlag   = flag.String("output", "", "directory of the logs and the histories")
 	onlyFlag     = flag.String("only", "", "regular expression that selects campaigns or planted violations by name")
@@ -53,7 +56,7 @@ type campaignResult struct {
 func buildWithClocks(t *testing.T, patches ...binaries.Patch) string {
 	path, root := filepath.Join(t.TempDir(), "stripedns"), harness.ModuleRoot(t)
 	goRoot := strings.TrimSpace(harness.RunProgram(t, "", "go", "env", "GOROOT"))
-	require.NoError(t, binaries.WriteOverlay(root, path+".overlay", append(machine.ListClockPatches(goRoot), patches...)))
+	require.NoError(t, binaries.WriteOverlay(root, path+".overlay", slices.Concat(machine.ListClockPatches(goRoot), binaries.ListSyncDelayPatches(syncDelay), patches)))
 	command, err := binaries.PrepareBuild(root, path, 0, "-overlay", path+".overlay")
 	require.NoError(t, err)
 	harness.RunProgram(t, "", "go", slices.Concat([]string{"-C", root}, command[1:])...)
@@ -100,7 +103,7 @@ func (r *campaignResult) getVerdict(promises ...promise) string {
 
 func newCampaignGroup() *errgroup.Group {
 	group := new(errgroup.Group)
-	group.SetLimit(max(runtime.NumCPU()/coresPerScenario, 1))
+	group.SetLimit(max(runtime.NumCPU()/coresPerCampaign, 1))
 	return group
 }
 

@@ -77,19 +77,19 @@ var plantedViolations = []plantedViolation{
 	},
 	{
 		name: "no-receipts", campaign: "power", expected: oncePromise, faults: []fault{cutPowerOfCell},
-		patches: patchSource("dns/listener/signed.go", "Fingerprint: binary.BigEndian.Uint64(signature.MAC)", "Fingerprint: binary.BigEndian.Uint64(signature.MAC) + uint64(now)"),
+		patches: patchSource("dns/listener/signed.go", "Fingerprint: binary.BigEndian.Uint64(signature.MAC)", "Fingerprint: binary.BigEndian.Uint64(signature.MAC) + uint64(time.Now().UnixNano())"),
 	},
 	{
 		name: "wrong-signature", campaign: "clocks", expected: signaturePromise, faults: []fault{cutPowerOfCell},
-		patches: patchSource("dns/dnssec/signature.go", "pending.signature.Data, fields = append(", "if fields[0][0] == 0 { fields[0][1]++ }; pending.signature.Data, fields = append("),
+		patches: patchSource("dns/dnssec/signature.go", "pending.signature.Data, fields = append(", "if fields[0][0] < 16 { fields[0][1]++ }; pending.signature.Data, fields = append("),
 	},
 	{
 		name: "transfer-with-later-changes", campaign: "power", expected: serialPromise, faults: []fault{failRandomProcesses},
 		patches: patchSource("dns/changelog/view.go", "increment int) {", "increment int) { if true { return }"),
 	},
 	{
-		name: "catalog-not-published", campaign: "sites", expected: commandPromise, faults: []fault{cutOffCore},
-		patches: patchSource("catalog/publication.go", "return p.publications.join(ctx)", "return nil"),
+		name: "catalog-not-published", campaign: "sites", expected: commandPromise, faults: []fault{partitionDomains, cutOffCore},
+		patches: patchSource("catalog/publication.go", "return p.publications.join(ctx)", "if version > 30 { return nil }; return p.publications.join(ctx)"),
 	},
 }
 

@@ -24,7 +24,9 @@ type campaign struct {
 	name string
 	// roundTrips holds the distance of each cell from the core.
 	roundTrips []time.Duration
-	cluster    scenarioOptions
+	// coreRoundTrips puts the first servers of the core at sites of their own.
+	coreRoundTrips []time.Duration
+	cluster        scenarioOptions
 	// denial is the kind of chain of loadZone, or empty for an unsigned zone.
 	denial string
 	// hasWrongClocks gives every process a wrong rate and time of day, and two failure domains any clock.
@@ -50,16 +52,16 @@ func listRoundTrips(milliseconds ...time.Duration) (roundTrips []time.Duration) 
 var campaigns = []campaign{
 	{
 		name: "sites", roundTrips: listRoundTrips(20, 150, 300), denial: "nsec3-opt-out", evidence: []event{revocation, cellReplacement},
-		faults: []fault{cutOffCell, cutOffCellOneWay, resumeCellWhileCutOff, cutOffCore, partitionDomains, replaceCellDuringFaults},
+		faults: []fault{cutOffCell, cutOffCellOneWay, resumeCellWhileCutOff, cutOffCore, partitionDomains, replaceCellDuringFaults, cutOffWitnesses},
 	},
 	{
 		name: "power", roundTrips: listRoundTrips(2, 40), evidence: []event{lostWrites},
-		faults: []fault{cutPowerOfAll, cutPowerOfCore, cutPowerOfCell, cutPowerDuringRecovery, cutPowerOfLastQuorum, loseTwoDisks, failRandomProcesses},
+		faults: []fault{cutPowerOfAll, cutPowerOfCore, cutPowerOfCell, cutPowerDuringRecovery, cutPowerOfLastQuorum, cutPowerDuringImport, loseTwoDisks, failRandomProcesses},
 	},
 	{
 		name: "clocks", roundTrips: listRoundTrips(10, 80), cluster: scenarioOptions{trustsCells: true}, denial: "nsec3", hasWrongClocks: true,
 		evidence: []event{revocation, wrongDate},
-		faults:   []fault{cutOffCell, cutOffCellFromCore, suspendCell, cutOffCore, failRandomProcesses, partitionDomains},
+		faults:   []fault{cutOffCell, cutOffCellFromCore, suspendCell, cutOffCore, failRandomProcesses, partitionDomains, rebuildZoneDuringFaults},
 	},
 	{
 		name: "one-cell", roundTrips: listRoundTrips(30), hasWrongClocks: true, evidence: []event{revocation, wrongDate},
@@ -71,7 +73,15 @@ var campaigns = []campaign{
 	},
 	{
 		name: "spreading", roundTrips: listRoundTrips(20), cluster: scenarioOptions{nodeCount: 10, cellSize: 10},
-		faults: []fault{failHalfOfEachDomain, cutPowerOfAll, cutOffCell},
+		faults: []fault{failHalfOfEachDomain, cutPowerOfAll, cutPowerDuringDrain, cutPowerDuringImport, cutOffCell},
+	},
+	{
+		name: "wide-core", roundTrips: listRoundTrips(60), coreRoundTrips: listRoundTrips(10, 40, 70, 100), hasWrongClocks: true, evidence: []event{lostWrites},
+		faults: []fault{cutPowerOfCore, cutPowerOfLastQuorum, cutPowerDuringImport, cutOffCell, partitionDomains, failRandomProcesses, rebuildZoneDuringFaults},
+	},
+	{
+		name: "no-leases", roundTrips: listRoundTrips(5), cluster: scenarioOptions{hasNoLeases: true}, denial: "nsec3", evidence: []event{lostWrites},
+		faults: []fault{stopClocksOfCutOffCell, cutPowerOfCell, cutPowerOfCore, cutPowerDuringRecovery, failRandomProcesses, rebuildZoneDuringFaults},
 	},
 	{
 		name: "latency", roundTrips: listRoundTrips(2, 20), measuresLatency: true,
@@ -140,7 +150,12 @@ func (r *promiseRun) prepareCluster(s *scenario, options *history.Options) {
 		r.installMachine(process)
 	}
 	s.trackFlows()
-	s.separateSites(slices.Concat([]time.Duration{0}, r.roundTrips))
+	s.separateSites(slices.Concat([]time.Duration{0}, r.roundTrips, r.coreRoundTrips), func(process *harness.Process) int {
+		if index := slices.Index(s.Nodes, process); index >= 0 && index < len(r.coreRoundTrips) {
+			return 1 + len(s.Cells) + index
+		}
+		return s.getSite(process)
+	})
 }
 
 func (r *promiseRun) runUnderLoad() {

@@ -28,7 +28,7 @@ func PrepareBuild(moduleRoot, outputPath string, syncDelay time.Duration, flags 
 	command = append([]string{"go", "build", "-buildvcs=false", "-o", outputPath}, flags...)
 	if syncDelay > 0 {
 		overlayPath := outputPath + ".overlay"
-		command, err = append(command, "-overlay", overlayPath), WriteOverlay(moduleRoot, overlayPath, listSyncDelayPatches(syncDelay))
+		command, err = append(command, "-overlay", overlayPath), WriteOverlay(moduleRoot, overlayPath, ListSyncDelayPatches(syncDelay))
 	}
 	return append(command, "./cmd/stripedns"), err
 }

@@ -12,8 +12,8 @@ import (
 // Patch replaces the only occurrence of Original in the file at Path, which is absolute or relative to go.mod.
 type Patch struct{ Path, Original, Replacement string }
 
-// listSyncDelayPatches returns the patches that add delay to each sync of a server's log.
-func listSyncDelayPatches(delay time.Duration) []Patch {
+// ListSyncDelayPatches returns the patches that add delay to each sync of a server's log.
+func ListSyncDelayPatches(delay time.Duration) []Patch {
 	const path, call, imports = "internal/kv/pebbledisk/filesystem.go", "err := f.thread.AppendAndSync(", "import ("
 	return []Patch{
 		{path, imports, imports + `delaytime "time";`},
