@@ -49,8 +49,17 @@ func (s *State) IsStaged(name Name) bool {
 	return slices.ContainsFunc(s.Stagings, func(staging Staging) bool { return staging.Name == name })
 }
 
-// StageCopy is StageZone for a copy of a served zone, whose updates continue until FreezeOriginal.
+// StageCopy is StageZone for a copy of a served zone, whose updates continue until FreezeOriginal. An import of that zone
+// makes the copy fail, so StageCopy aborts a crashed one, as an update does.
 func (o *zoneOperations) StageCopy(ctx context.Context, name Name) (*StagedZone, error) {
+	for _, staging := range o.GetState().Stagings {
+		if staging.Name != name || staging.AllowsUpdates || staging.IsEnding {
+			continue
+		}
+		if err := o.WaitUntilWritable(ctx, &staging); err != nil && !errors.Is(err, ErrZoneFrozen) {
+			return nil, err
+		}
+	}
 	return o.stageZone(ctx, &stageZone{Name: name, MayReplace: true, AllowsUpdates: true})
 }
 

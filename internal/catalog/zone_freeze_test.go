@@ -44,6 +44,23 @@ func TestDistantUpdateEndsTheFreezeOfACrashedImportInTime(t *testing.T) {
 	require.Less(t, f.now.Sub(start), updateTimeout-2*time.Second)
 }
 
+func TestRebuildAbortsCrashedImports(t *testing.T) {
+	f := newFixture(t)
+	f.stageCrashedImport()
+	name := f.parseName("example.")
+	_, err := f.startProcess().StageZone(t.Context(), name, true)
+	require.NoError(t, err)
+	author := f.startDistantProcess(func() time.Duration { return 0 })
+	state, err := author.Refresh(t.Context())
+	require.NoError(t, err)
+	served := state.FindZone(name)
+	staged, err := author.StageCopy(t.Context(), name)
+	require.NoError(t, err)
+	staged.OriginalID = served.ID
+	require.NoError(t, staged.FreezeOriginal(t.Context(), served.ID))
+	require.NoError(t, staged.Commit(t.Context(), served.Layout, served.SOA))
+}
+
 // The import could not renew its reservation during the stall either.
 func TestStallOfTheMetadataGroupDoesNotEndAFreeze(t *testing.T) {
 	f := newFixture(t)
