@@ -5,6 +5,8 @@ package fault_test
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -132,6 +134,7 @@ func TestRunCampaign(t *testing.T) {
 
 func (r *promiseRun) prepareCluster(s *scenario, options *history.Options) {
 	r.scenario, r.frontEnds = s, s.Processes()
+	s.random = rand.New(rand.NewPCG(options.Seed, uint64(crc32.ChecksumIEEE([]byte(r.name)))))
 	r.probes = history.NewRecorder(history.Options{Validate: func(*dns.Msg) error { return nil }})
 	s.recorder = r.probes // The events of the set-up need a clock.
 	if r.denial == "" {
