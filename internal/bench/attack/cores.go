@@ -33,12 +33,13 @@ type corePlan struct {
 // planSiteCores gives three quarters of the available cores to the sites. It returns the zero plan if there are too few.
 func planSiteCores(available []int, siteCount int) (plan corePlan) {
 	perSite := len(available) * 3 / 4 / siteCount
-	if perSite == 0 || len(available)-perSite*siteCount < minHarnessCoreCount {
+	if perSite == 0 || len(available)-perSite*siteCount < minHarnessCoreCount-1 { // Cells exclude gateways.
 		return plan
 	}
 	rest := available[perSite*siteCount:]
 	plan.sites = slices.Collect(slices.Chunk(available[:perSite*siteCount], perSite))
-	plan.flood, plan.load = rest[:len(rest)/3], rest[len(rest)/3:]
+	floodCount := max(len(rest)/3, 1)
+	plan.flood, plan.load = rest[:floodCount], rest[floodCount:]
 	return plan
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -56,7 +57,9 @@ func startFleet(ctx context.Context, options *Options) (f *fleet, err error) {
 		return nil, err
 	}
 	if len(options.CellRoundTrips) > 0 {
-		f.cores = planSiteCores(available, 1+options.Cluster.CellCount)
+		if f.cores = planSiteCores(available, 1+options.Cluster.CellCount); options.Kind == Spike {
+			f.cores.flood, f.cores.load = nil, slices.Concat(f.cores.flood, f.cores.load)
+		}
 	} else if f.cores, err = planCores(available, options.CoresPerDomain, options.Cluster.GatewayCount > 0); err != nil {
 		return nil, err
 	}

@@ -44,13 +44,15 @@ const (
 	CutOff Kind = "cut-off"
 	// PauseThenCutOff is Pause for half of the time, and CutOff for the rest. The server resumes with outdated records.
 	PauseThenCutOff Kind = "pause-then-cut-off"
+	// Spike raises the rate of the verified lookups that are sent to the targets to Options.FloodRate.
+	Spike Kind = "spike"
 
 	floodPrefix = "flood-"
 )
 
 // ListKinds returns every Kind.
 func ListKinds() []Kind {
-	kinds := []Kind{None, Kill, RestartEmpty, Pause, Drop, Delay, StarveCPU, SlowDisk, CutOff, PauseThenCutOff}
+	kinds := []Kind{None, Kill, RestartEmpty, Pause, Drop, Delay, StarveCPU, SlowDisk, CutOff, PauseThenCutOff, Spike}
 	for _, kind := range flood.Kinds {
 		kinds = append(kinds, Kind(floodPrefix+kind))
 	}
@@ -64,7 +66,7 @@ func (k Kind) getFloodKind() (kind flood.Kind, isFlood bool) {
 
 func (k Kind) hasQueries() bool {
 	kind, isFlood := k.getFloodKind()
-	return isFlood && kind.HasQueries()
+	return k == Spike || isFlood && kind.HasQueries()
 }
 
 // Direction selects packets, as seen from a target.
@@ -120,6 +122,8 @@ type Options struct {
 	FloodNetworkCount int
 	// TargetRate is the rate of the lookups that are sent to the targets.
 	TargetRate float64
+	// RetryCount is load.Stream.RetryCount of those lookups.
+	RetryCount int
 	// NewNameAge, if positive, adds SeriesNewNames: lookups of names that were created this long before.
 	NewNameAge time.Duration
 	// KernelFilter restarts the targets with the kernel filter on the interface that the flood arrives on.
@@ -132,7 +136,7 @@ type Options struct {
 	Domains       []int
 	RandomPercent float64
 	GroupLimit    int
-	// TargetCells, unless empty, limits the cells with targets to those numbers, which count from 1.
+	// TargetCells, unless empty, limits the cells with targets to those numbers, which count from 1. Each round shifts them by their count.
 	TargetCells []int
 	// MoveInterval, if positive, is the time after which new targets are chosen.
 	MoveInterval time.Duration
@@ -206,6 +210,7 @@ func (o *Options) Validate() error {
 		checkRange("flood-ramp", o.FloodRamp, 0, o.Duration),
 		checkRange("flood-networks", o.FloodNetworkCount, 0, flood.MaxNetworkCount),
 		checkRange("target-rate", o.TargetRate, 1, 1e6),
+		checkRange("retries", o.RetryCount, 0, load.MaxRetryCount),
 		checkRange("new-name-age", o.NewNameAge, 0, o.Duration),
 		checkRange("random", o.RandomPercent, 0.01, 100),
 		checkRange("group-limit", o.GroupLimit, 1, kv.GroupSize),
@@ -225,6 +230,9 @@ func (o *Options) Validate() error {
 	}
 	if o.KernelFilter && (!o.Kind.hasQueries() || o.MoveInterval != 0 || o.Knot) {
 		errs = append(errs, errors.New("--kernel-filter needs a flood of queries, and excludes --move and --knot"))
+	}
+	if o.Kind == Spike && (o.FloodRate == 0 || o.MoveInterval != 0) {
+		errs = append(errs, errors.New("--attack spike needs --flood-rate, and excludes --move"))
 	}
 	if o.MoveInterval != 0 {
 		errs = append(errs, checkRange("move", o.MoveInterval, 100*time.Millisecond, o.Duration))
@@ -246,13 +254,23 @@ func (o *Options) validateCells() error {
 		return nil
 	case cluster.NodeCount%kv.GroupSize != 0:
 		return fmt.Errorf("--nodes is %d, expected a multiple of %d with --cells", cluster.NodeCount, kv.GroupSize)
-	case cluster.GatewayCount != 0 || o.MoveInterval != 0 || len(o.SiteRoundTrips) > 0 || o.Knot || o.Kind == floodPrefix+Kind(flood.Group):
-		return errors.New("--cells excludes --gateways, --move, --sites, --knot and --attack flood-group")
+	case cluster.GatewayCount != 0 || len(o.SiteRoundTrips) > 0 || o.Knot || o.Kind == floodPrefix+Kind(flood.Group):
+		return errors.New("--cells excludes --gateways, --sites, --knot and --attack flood-group")
+	case o.MoveInterval != 0 && len(o.TargetCells) == 0:
+		return errors.New("--move with --cells needs --target-cells")
 	case o.Kind == SlowDisk && o.Scope != CoreOnly:
 		return errors.New("--attack slow-disk needs --scope core, because a cell has no disk")
 	default:
 		return nil
 	}
+}
+
+func (o *Options) buildSpikeSchedule() load.Schedule {
+	schedule := load.Schedule{{Rate: o.TargetRate, Duration: o.Before}, {Rate: o.FloodRate, Duration: o.Duration}}
+	if o.After > 0 {
+		schedule = append(schedule, load.Phase{Rate: o.TargetRate, Duration: o.After})
+	}
+	return schedule
 }
 
 func (o *Options) countCellServers() int {

@@ -69,7 +69,7 @@ func Run(ctx context.Context, options Options) (*report.Result, error) {
 	if err := raiseOwnPriority(); err != nil {
 		return nil, err
 	}
-	if options.MoveInterval > 0 {
+	if options.MoveInterval > 0 && options.Cluster.CellCount == 0 {
 		// Every server is a target at some time, so only gateways are front ends that are not attacked.
 		options.Cluster.GatewayCount = cmp.Or(options.Cluster.GatewayCount, 2)
 	}
@@ -154,6 +154,10 @@ func (r *run) newAttacker() (attacker, error) {
 // buildWorkload returns the main lookups and the updates, through the front ends that are not targets.
 func (r *run) buildWorkload(targets []kv.ServerID, rate float64, duration time.Duration) (load.Config, error) {
 	workload, file := r.options.Workload, r.fleet.cluster.File
+	if r.options.MoveInterval > 0 {
+		// Every cell is a target at some time, so all get the load.
+		targets = nil
+	}
 	frontEnds := file.Gateways
 	if len(frontEnds) == 0 {
 		frontEnds = slices.DeleteFunc(bench.ListLookupServers(file), func(node config.Node) bool { return slices.Contains(targets, node.ID) })
@@ -322,7 +326,9 @@ func (r *run) addSideStreams(workload *load.Config, targets []kv.ServerID) error
 		if probes.Servers, err = load.ResolveDNSAddresses(attacked); err != nil {
 			return err
 		}
-		if r.options.Kind.hasQueries() {
+		if probes.RetryCount = r.options.RetryCount; r.options.Kind == Spike {
+			probes.FromResolvers, probes.Schedule = true, r.options.buildSpikeSchedule()
+		} else if r.options.Kind.hasQueries() {
 			probes.FromResolvers, probes.NonexistentPercent = true, new(0.0)
 			nonexistent := probes
 			nonexistent.Name, nonexistent.NonexistentPercent = SeriesNonexistent, new(100.0)
@@ -350,7 +356,7 @@ func (r *run) findTargets(ctx context.Context, round int) (targets []kv.ServerID
 		targets = chooseTargets(r.options, placement{precedingCount: r.options.Cluster.NodeCount, serverCount: r.options.countCellServers()}, round)
 	} else if r.options.Scope != CoreOnly {
 		for index, cell := range r.fleet.cells {
-			if len(r.options.TargetCells) == 0 || slices.Contains(r.options.TargetCells, index+1) {
+			if isTargetCell(r.options, index, round) {
 				targets = append(targets, chooseTargets(r.options, cell, round)...)
 			}
 		}

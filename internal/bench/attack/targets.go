@@ -29,6 +29,13 @@ type placement struct {
 // getDomain returns the failure domain of a server of devcluster.
 func getDomain(id kv.ServerID) int { return int(id-1) % kv.GroupSize }
 
+// isTargetCell reports whether the cell at index has targets in round. Both count from 0.
+func isTargetCell(options *Options, index, round int) bool {
+	return len(options.TargetCells) == 0 || slices.ContainsFunc(options.TargetCells, func(number int) bool {
+		return (number-1+round*len(options.TargetCells))%options.Cluster.CellCount == index
+	})
+}
+
 // chooseTargets returns the targets among the servers of p in one round, which counts from 0.
 func chooseTargets(options *Options, p placement, round int) (targets []kv.ServerID) {
 	random := rand.New(rand.NewPCG(options.Seed, uint64(round)))

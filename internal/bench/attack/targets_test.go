@@ -110,3 +110,15 @@ func TestRunRefusesToStartOutsideItsNamespaces(t *testing.T) {
 		t.Errorf("error = %v, expected one about namespaces", err)
 	}
 }
+
+func TestMovingAttackVisitsEachCellInTurn(t *testing.T) {
+	options := NewOptions()
+	options.Cluster.CellCount, options.TargetCells = 3, []int{2}
+	for round, expectedIndex := range []int{1, 2, 0, 1} {
+		for index := range options.Cluster.CellCount {
+			if actual := isTargetCell(&options, index, round); actual != (index == expectedIndex) {
+				t.Errorf("isTargetCell of index %d in round %d = %v, expected only index %d", index, round, actual, expectedIndex)
+			}
+		}
+	}
+}

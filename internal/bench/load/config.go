@@ -62,6 +62,8 @@ type Stream struct {
 	// RotatesResolvers makes them take turns. No two responses of a batch then have one destination, as with real
 	// resolvers, which use a new source port for each query.
 	RotatesResolvers bool
+	// RetryCount is the number of times that an unanswered lookup over UDP is repeated. Its latency counts from the first attempt.
+	RetryCount int
 	// NonexistentPercent, if not nil, replaces that of the Config.
 	NonexistentPercent *float64
 	// Cluster gives the API transport the HTTP addresses of Servers, the token and the authority.
@@ -198,6 +200,8 @@ func (s *Stream) validate() error {
 		return fmt.Errorf("simulated resolvers need transport %s and servers in 127.0.0.0/8, not %s to %v", UDP, s.Transport, s.Servers)
 	case s.Outstanding < 0 || s.Outstanding > maxOutstanding:
 		return fmt.Errorf("outstanding count is %d, expected 0 to %d", s.Outstanding, maxOutstanding)
+	case s.RetryCount < 0 || s.RetryCount > MaxRetryCount:
+		return fmt.Errorf("retry count is %d, expected 0 to %d", s.RetryCount, MaxRetryCount)
 	case s.WorkerCount < 0 || s.WorkerCount > maxWorkerCount:
 		return fmt.Errorf("worker count is %d, expected 0 to %d", s.WorkerCount, maxWorkerCount)
 	}

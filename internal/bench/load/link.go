@@ -38,9 +38,11 @@ func openLink(stream *Stream, timeout time.Duration, receive receiveFunc) (link,
 		return openAPILink(stream, timeout, receive)
 	case Client:
 		return openClientLink(stream.Servers, timeout, receive)
-	default:
-		return openUDPLink(stream, receive)
 	}
+	if stream.RetryCount > 0 {
+		return openRetryingLink(stream, receive)
+	}
+	return openUDPLink(stream, receive)
 }
 
 const socketBufferBytes = 4 << 20
