@@ -41,7 +41,7 @@ type revoker struct {
 
 func newRevoker(n *Node) *revoker {
 	r := &revoker{Node: n, tickedAt: n.now, peers: map[kv.ServerID]*peer{}, lastProbe: probeID{Nonce: n.options.Random.Uint64()}}
-	r.detector = detector{revoker: r, suspects: map[kv.Generation]*suspect{}, recoveries: map[Failure]time.Duration{}}
+	r.detector = detector{revoker: r, suspects: map[kv.Generation]*suspect{}, recoveries: map[Failure]recovery{}}
 	return r
 }
 

@@ -2,6 +2,7 @@ package celllease
 
 import (
 	"slices"
+	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
 )
@@ -25,13 +26,29 @@ func (r *revoker) changeWitnesses(change *Change) {
 	}
 	// Cells that start together join in one set.
 	isRecent := newest.Number > 1 && r.uptime-r.newestSetAt < r.tuning.RenewalInterval
-	if groups := r.chooseWitnesses(newest.Groups); !slices.Equal(groups, newest.Groups) && !isRecent && len(r.plan.WitnessSets) < maxWitnessSets {
+	if groups := r.chooseWitnesses(newest.Groups, r.getWitnessTimeout(&newest)); !slices.Equal(groups, newest.Groups) && !isRecent && len(r.plan.WitnessSets) < maxWitnessSets {
 		change.AddSet = WitnessSet{Number: newest.Number + 1, Groups: groups}
 	}
 }
 
-// chooseWitnesses keeps the groups of current that still run, and adds one running group of each further cell.
-func (r *revoker) chooseWitnesses(current []Members) []Members {
+// getWitnessTimeout returns the silence after which a group of set is replaced. Without a majority of set, the leases of the running cells
+// are about to lapse. If no cell is heard, the core may be the one that is cut off, and a new set would help none.
+func (r *revoker) getWitnessTimeout(set *WitnessSet) time.Duration {
+	timeout := r.tuning.SilenceTimeout
+	isHeard := func(group Group) bool { return r.getSilence(group.Servers[:], kv.Quorum) < timeout/2 }
+	if set.Number > 0 && r.getSilence(set.ListServers(), set.getMajority()) >= timeout && slices.ContainsFunc(r.plan.Groups, isHeard) {
+		return timeout
+	}
+	return r.tuning.WitnessTimeout
+}
+
+// isRunning is false for each group that getWitnessTimeout may have replaced, which would otherwise join again.
+func (r *revoker) isRunning(group Group) bool {
+	return !r.plan.IsSuspended(group.Servers) && r.getSilence(group.Servers[:], kv.Quorum) < r.tuning.SilenceTimeout
+}
+
+// chooseWitnesses keeps the groups of current that were heard within timeout, and adds one running group of each further cell.
+func (r *revoker) chooseWitnesses(current []Members, timeout time.Duration) []Members {
 	var chosen []Group
 	addGroup := func(group Group) {
 		if group.MayWitness && len(chosen) < maxWitnessCells && !slices.ContainsFunc(chosen, func(other Group) bool { return other.Cell == group.Cell }) {
@@ -40,13 +57,13 @@ func (r *revoker) chooseWitnesses(current []Members) []Members {
 	}
 	for _, members := range current {
 		for _, group := range r.plan.Groups {
-			if group.Servers == members && min(r.getSilence(members[:], kv.Quorum), r.uptime) < r.tuning.WitnessTimeout {
+			if group.Servers == members && min(r.getSilence(members[:], kv.Quorum), r.uptime) < timeout {
 				addGroup(group)
 			}
 		}
 	}
 	for _, group := range r.plan.Groups {
-		if !r.plan.IsSuspended(group.Servers) && r.detector.isQuorumHeard(group.Servers) {
+		if r.isRunning(group) {
 			addGroup(group)
 		}
 	}
