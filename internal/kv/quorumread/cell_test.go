@@ -436,3 +436,34 @@ func TestFewCellsReadANearCoreMoreOften(t *testing.T) {
 		}
 	}
 }
+
+func TestFloodOfAPendingKeyIsAnsweredWhileTheCoreAnswers(t *testing.T) {
+	const interval, lookupCount = 20 * time.Microsecond, 25_000
+	key := makeTestKey(1)
+	for _, isCoreSilent := range []bool{false, true} {
+		n := newCellNetwork(t, key)
+		n.invalidate(key, 6, cellServers...)
+		if isCoreSilent {
+			n.silence(coreServers...)
+		}
+		peakCount := 0
+		for index := range lookupCount {
+			n.startLookup(key)
+			if index%50 == 0 {
+				n.runFor(50 * interval)
+			}
+			peakCount = max(peakCount, n.reader.GetLookupCount())
+		}
+		n.runFor(3 * time.Second)
+		if peakCount <= maxLookupsForSilentGroups || peakCount > MaxLookups/2 {
+			t.Errorf("peak of unfinished lookups = %d, expected %d to %d", peakCount, maxLookupsForSilentGroups+1, MaxLookups/2)
+		}
+		// The first lookups are shed before any result has arrived.
+		for index, lookup := range n.lookups[lookupCount/2:] {
+			if (lookup.Err != nil) != isCoreSilent {
+				t.Fatalf("error of lookup %d = %v with isCoreSilent = %v", lookupCount/2+index, lookup.Err, isCoreSilent)
+			}
+		}
+		n.checkIdle()
+	}
+}

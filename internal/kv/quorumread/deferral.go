@@ -34,8 +34,8 @@ type deferral struct {
 	needsCoreRead, needsCellRead bool
 	// needsStreams says that a relay has reported ExceedsRelayLimit for the key.
 	needsStreams bool
-	// addedAt is the time of the last new lookup.
-	addedAt MonotonicTime
+	// addedAt is the time of the last new lookup, and answeredAt that of the last result, or 0.
+	addedAt, answeredAt MonotonicTime
 	// expiresAt is the earliest of the lookups, or 0. reviewAt is the next time to check whether this server still reaches the core.
 	expiresAt, reviewAt MonotonicTime
 	// coreDueAt and cellDueAt are the earliest times of the next reads.
@@ -172,10 +172,12 @@ func (s *deferralSet) tick() {
 
 // failLookups ends the expired lookups of d. While many lookups are unfinished, it also sheds those that have waited for
 // maxQueueDelay and for which the budget allows no read in the core, so that they leave room for the groups that answer.
+// A popular key always needs a further read, so it is exempt while its results arrive. Admission bounds a flood of it.
 func (s *deferralSet) failLookups(d *deferral) {
 	q, counter, limit := s.cell, CountNoQuorum, s.cell.now
 	q.result = Result{Err: kv.ErrNoQuorum}
-	if d.needsCoreRead && q.lookupCount > maxLookupsForSilentGroups && q.config.Timeout <= DefaultTimeout {
+	isAnswered := d.answeredAt != 0 && q.now.Sub(d.answeredAt) < maxQueueDelay
+	if d.needsCoreRead && !isAnswered && q.lookupCount > maxLookupsForSilentGroups && q.config.Timeout <= DefaultTimeout {
 		counter, limit, q.result.Err = CountShed, q.now.Add(q.config.Timeout-maxQueueDelay), kv.ErrOverloaded
 	}
 	q.counters[counter] += d.completeLookups(q, nil, func(lookup *deferredLookup) bool { return lookup.expiresAt <= limit })
@@ -200,6 +202,7 @@ func (s *deferralSet) handleResult(q *Reader, r *read) {
 	if d == nil {
 		return
 	}
+	d.answeredAt = q.now
 	d.completeLookups(q, r, func(lookup *deferredLookup) bool { return lookup.sendOrder <= r.sendOrder })
 	s.schedule(d)
 }
