@@ -19,8 +19,11 @@ import (
 )
 
 const (
-	// concurrency is the number of updates in progress. Each locks one stripe at most, so other updates do not wait for them.
-	concurrency   = 64
+	// The number of updates in progress is the one that starts an update every targetUpdateInterval, but at least minConcurrency.
+	// Each locks one stripe at most, so other updates do not wait for them.
+	minConcurrency       = 64
+	targetUpdateInterval = 250 * time.Microsecond
+
 	updateTimeout = 10 * time.Second
 	maxAttempts   = 10
 	retryDelay    = 500 * time.Millisecond
@@ -76,6 +79,8 @@ type run struct {
 	mayHaveChanged bool
 	postponed      []*group
 	isLastRound    bool
+	// shortestUpdate is the least time that an applied update has taken, or 0. It follows the distance to the farthest cell, and no queue.
+	shortestUpdate time.Duration
 }
 
 // Apply passes each change to report, in the order of their names, once it has its outcome. If updater is nil, it only plans them.
@@ -138,7 +143,7 @@ func (r *run) applyGroups(ctx context.Context, groups []*group) error {
 		}
 	}
 	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.SetLimit(concurrency)
+	tasks.SetLimit(max(minConcurrency, int(r.shortestUpdate/targetUpdateInterval)))
 	for _, stripe := range stripes {
 		tasks.Go(func() (err error) {
 			for index := 0; index < len(byStripe[stripe]) && err == nil; index++ {
@@ -156,6 +161,9 @@ func (r *run) applyGroups(ctx context.Context, groups []*group) error {
 
 func (r *run) reportGroup(current *group) error {
 	r.mayHaveChanged = r.mayHaveChanged || current.mayBeApplied
+	if current.Outcome == Applied && (r.shortestUpdate == 0 || current.updateDuration < r.shortestUpdate) {
+		r.shortestUpdate = current.updateDuration
+	}
 	switch outcome := current.Outcome; {
 	case outcome == unchanged || outcome == Planned && r.updater != nil:
 		return nil
@@ -220,7 +228,9 @@ func (r *run) applyGroup(ctx context.Context, current *group, isOutdated bool) e
 		// An update that is abandoned would delay the other writers of its stripe.
 		updateContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), updateTimeout)
 		current.request.Credential = r.updater.Credential
+		startedAt := time.Now()
 		result = r.updater.Coordinator.Apply(updateContext, current.request)
+		current.updateDuration = time.Since(startedAt)
 		cancel()
 		rejected, isRejected := errors.AsType[*update.VerdictError](result.Err)
 		switch {

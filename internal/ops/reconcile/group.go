@@ -3,6 +3,7 @@ package reconcile
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -22,6 +23,8 @@ type group struct {
 	request update.Request
 	// mayBeApplied says that an update of the group has succeeded, or has had an unknown outcome.
 	mayBeApplied bool
+	// updateDuration is the time that its last update has taken.
+	updateDuration time.Duration
 }
 
 // evaluate sets g.Change and g.request from a read of the names.

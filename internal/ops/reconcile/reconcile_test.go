@@ -241,3 +241,24 @@ func TestReplacementEndsTheRun(t *testing.T) {
 		f.expectContent(apexText)
 	})
 }
+
+func TestRateDoesNotFallWithTheDistanceOfCells(t *testing.T) {
+	const nameCount, writeDuration = 4 * namesPerRead, 80 * time.Millisecond
+	formatZone := func(host string) string {
+		return fmt.Sprintf("%s$GENERATE 1-%d d$ NS %s.example.\n", apexText, nameCount, host)
+	}
+	runTest(t, formatZone("old"), func(f *fixture) {
+		plan, err := f.makePlan(formatZone("new"), Options{})
+		require.NoError(f.t, err)
+		f.Store.WriteHook = func(kv.Write) kvtest.Fault {
+			time.Sleep(writeDuration)
+			return kvtest.NoFault
+		}
+		startedAt := time.Now()
+		lines, err := f.apply(plan)
+		require.NoError(f.t, err)
+		require.Len(f.t, lines, nameCount)
+		require.Less(f.t, time.Since(startedAt), nameCount/minConcurrency*writeDuration/2, "virtual time")
+		f.expectContent(formatZone("new"))
+	})
+}
