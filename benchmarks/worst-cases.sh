@@ -4,7 +4,7 @@
 # BINARIES lists builds of the servers, which take turns. Each figure covers the whole run, which begins 4 s before the trigger.
 # shellcheck source=benchmarks/common.sh
 . "$(dirname "$0")/common.sh"
-: "${ROUND_TRIPS:=0,20ms,80ms}" "${NAMES:=100000}" "${RATE:=6000}" "${UPDATE_RATE:=100}" "${DURATION:=12s}" "${AFTER:=8s}" "${BINARIES:=}"
+: "${ROUND_TRIPS=0,20ms,80ms}" "${NAMES:=100000}" "${RATE:=6000}" "${UPDATE_RATE:=100}" "${DURATION:=12s}" "${AFTER:=8s}" "${BINARIES:=}"
 readonly all_domains=(--domains '0,1,2,3,4')
 readonly whole_cells=(--scope cells "${all_domains[@]}") no_attack=(--attack none --scope core --domains 0)
 readonly default_cases=(control uniform hot_name update_burst replacement diff slow_cell slow_cells witnesses witness_flood moving_flood moving_cut_off retry_storm restart)
