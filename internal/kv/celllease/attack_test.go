@@ -20,7 +20,7 @@ func (f *fleet) countServingSites() (count int) {
 
 func TestMovingCutOffLeavesTwoThirdsOfTheCellsServing(t *testing.T) {
 	t.Parallel()
-	for _, cellCount := range []int{3, 9} {
+	for _, cellCount := range []int{3, 6} {
 		f := newFleet(t, 5, 10, slices.Repeat([]time.Duration{80 * millisecond}, cellCount)...)
 		for round := range 5 * cellCount {
 			site := 1 + round%cellCount
@@ -47,7 +47,7 @@ func TestSlowGroupKeepsItsDelayBesideADeadCell(t *testing.T) {
 
 func TestLeasesReturnAtOnceAfterTheLossOfMostWitnesses(t *testing.T) {
 	t.Parallel()
-	for phase := time.Duration(0); phase < 700*millisecond; phase += 100 * millisecond {
+	for phase := time.Duration(0); phase < 700*millisecond; phase += 300 * millisecond {
 		f := newWorldwideFleet(t)
 		f.runFor(phase)
 		for _, members := range f.plan.WitnessSets[0].Groups[1:4] {

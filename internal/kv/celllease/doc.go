@@ -29,7 +29,9 @@
 // running groups in most cells, it takes the shard's leader to be at fault.
 //
 // A revoked group returns under a new generation once it has been heard for Tuning.ReturnDelay. Each further revocation quadruples that
-// delay, up to Tuning.MaxReturnDelay. The revoker replaces a group of witnesses that has been silent for Tuning.WitnessTimeout.
+// delay, up to Tuning.MaxReturnDelay. While over a third of the groups are suspended, in several cells, one that was cut off gets only
+// the first delay. The revoker replaces a group of witnesses that has been silent for Tuning.WitnessTimeout, or for
+// Tuning.SilenceTimeout if the set lacks a majority.
 //
 // A cell's server asks each witness for the leases of all its shards in one message, on a connection that carries nothing else.
 package celllease
