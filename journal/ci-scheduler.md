@@ -16,7 +16,7 @@ have failed CI before ([N172](bugs/N172-fault-scenarios-without-cpu-time.md)).
 | A network namespace for each job | Rejected. It needs root, and the builds inside tests would not reach the module proxy. The locks of the ports became abstract sockets instead. |
 | **One job for each cluster test or other package, on its own cores, the longest first** | Built. The price is the idle time of reserved cores. |
 
-The dispatcher starts jobs strictly in order. It does not backfill, so a few cores are idle while the next job waits for its last one.
+The first dispatcher started jobs strictly in order. It did not backfill, so a few cores were idle while the next job waited for its last one.
 Jobs of more than 4 cores start first, because later they would make many cores wait.
 
 ## What pinning and tmpfs would have weakened
@@ -60,3 +60,17 @@ The last six jobs ended within 3 s, so there is no tail.
 The CPU time alone would take 7.5 minutes, and the reserved cores take 14.7. The difference is the slack of each cluster, and tests that wait
 for timeouts. The estimates then gave each fault scenario a third more cores than its mean use, which reserves 4% less.
 A margin of a fifth would save only another 1%, and so would a single core for the tests that mostly wait. Both were rejected for the risk of starvation.
+
+## A pool for the jobs that wait, and backfilling
+
+With 796 jobs the run took 953 s, after 27 s of builds. The jobs reserved 29,060 core-seconds and used about 13,000, so neither the builds nor a tail mattered.
+The table has the times of a model of the dispatcher, which was given that run's durations. It overestimates that run by 17 s.
+
+| Change | Model, s |
+| --- | --- |
+| None | 970 |
+| 54 cluster tests that use at most 0.4 cores share a pool of 6, eleven at a time. Four single-threaded packages get one core. The estimates are current. | 874 |
+| A job that fits passes a waiting one of up to 4 cores. | about 860 |
+
+The light jobs took 1,111 s and 214 CPU seconds, so over 3 cores of the pool stay idle, where each job had 2. With six at a time on 3 cores, each passed three times. They keep their two threads. The tests of faults, floods
+and known bugs keep their own cores, because their load comes in bursts or is not counted. Sorting all jobs by width would save 5 s more, but would run only fault scenarios at first.

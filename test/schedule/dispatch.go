@@ -42,37 +42,31 @@ func sortJobs(jobs []*job) {
 	})
 }
 
-// dispatchJobs starts the jobs in order, and waits for all. The light jobs come first, and share cores only with each other.
-// A job that asks for more cores than exist gets all of them.
+// dispatchJobs runs the jobs, and waits for all. The light jobs come first, and share cores only with each other. The others start
+// in order, except that a job which fits passes the narrow ones that do not. A job that asks for more cores than exist gets all of them.
 func dispatchJobs(jobs []*job, cores []int, run func(j *job, assigned []int)) {
-	freeCores := make(chan int, len(cores))
-	release := func(released []int) {
-		for _, core := range released {
-			freeCores <- core
-		}
+	freeCores, released := slices.Clone(cores), make(chan []int)
+	start := func(coreCount int, work func(assigned []int)) {
+		assigned := slices.Clone(freeCores[:min(coreCount, len(cores))])
+		freeCores = freeCores[len(assigned):]
+		go func() {
+			work(assigned)
+			released <- assigned
+		}()
 	}
-	acquire := func(count int) (acquired []int) {
-		for range min(count, len(cores)) {
-			acquired = append(acquired, <-freeCores)
-		}
-		return acquired
-	}
-	release(cores)
 	if lightJobs := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return !j.isLight() }); len(lightJobs) > 0 {
-		pool := acquire(min(poolCoreCount, lightThreadCount*len(lightJobs)))
-		go func() {
-			defer release(pool)
-			runLightJobs(lightJobs, pool, run)
-		}()
+		start(min(poolCoreCount, lightThreadCount*len(lightJobs)), func(pool []int) { runLightJobs(lightJobs, pool, run) })
 	}
-	for _, j := range slices.DeleteFunc(slices.Clone(jobs), (*job).isLight) {
-		assigned := acquire(j.coreCount)
-		go func() {
-			defer release(assigned)
-			run(j, assigned)
-		}()
+	for waiting := slices.DeleteFunc(slices.Clone(jobs), (*job).isLight); len(waiting) > 0 || len(freeCores) < len(cores); {
+		index := slices.IndexFunc(waiting, func(j *job) bool { return min(j.coreCount, len(cores)) <= len(freeCores) })
+		if index < 0 || index > 0 && waiting[0].coreCount > maxNarrowCoreCount {
+			freeCores = append(freeCores, <-released...)
+			continue
+		}
+		next := waiting[index]
+		waiting = slices.Delete(waiting, index, index+1)
+		start(next.coreCount, func(assigned []int) { run(next, assigned) })
 	}
-	acquire(len(cores))
 }
 
 func runLightJobs(jobs []*job, pool []int, run func(j *job, assigned []int)) {

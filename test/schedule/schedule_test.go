@@ -89,6 +89,15 @@ func TestLongestJobOverlapsTheOthers(t *testing.T) {
 	})
 }
 
+func TestJobThatFitsPassesANarrowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		jobs := []*job{{estimate: estimate{3, time.Second}}, {estimate: estimate{4, time.Second}}, {estimate: estimate{1, time.Second}}}
+		start := time.Now()
+		dispatchJobs(jobs, []int{0, 1, 2, 3}, func(j *job, _ []int) { time.Sleep(j.expectedDuration) })
+		require.Equal(t, 2*time.Second, time.Since(start))
+	})
+}
+
 func TestDiscoveryFindsTheFunctionsThatGoTestRuns(t *testing.T) {
 	var tested testPackage
 	for _, name := range []string{"Test", "TestA", "Test_b", "Test1", "TestÄ", "Testify", "FuzzC", "Example", "BenchmarkD", "TestMainly", "(f *fixture) TestE"} {
