@@ -352,6 +352,9 @@ func (j *importJob) stageZone(ctx context.Context, name catalog.Name) (err error
 func (j *importJob) storeZone(ctx context.Context, content *zonefile.Zone) (err error) {
 	j.counters.stripeCount.Store(content.StripeCount)
 	for attempt := 1; attempt == 1 || errors.Is(err, ErrLoadFailed) && attempt <= loadAttempts; attempt++ {
+		if attempt > 1 {
+			j.counters.restartCause.Store(new(err))
+		}
 		if j.staged == nil || attempt > 1 {
 			if err := j.stageZone(ctx, catalog.Name(content.Layout.Apex)); err != nil {
 				return err

@@ -34,7 +34,7 @@ func TestLoadWindowKeepsTheShardsBusyAndTheirQueueShort(t *testing.T) {
 			var writes sync.WaitGroup
 			for range c.importCount {
 				writes.Go(func() {
-					window := newLoadWindow()
+					window := newLoadWindow(minWindowBytes)
 					for range batchCount / c.importCount {
 						window.acquire(maxBatchSize)
 						writes.Go(func() {

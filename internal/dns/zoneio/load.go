@@ -45,8 +45,11 @@ type loader struct {
 	batchSize int
 	batches   []batch
 	writes    *errgroup.Group
-	window    *loadWindow
-	counters  *progressCounters
+	// window is that of all shards. It grows as long as most are fast, so shardWindows keep its writes from piling up at the slowest leader.
+	// There they would outlast their request IDs, and finally loadTimeout.
+	window       *loadWindow
+	shardWindows []*loadWindow
+	counters     *progressCounters
 }
 
 type batch struct {
@@ -57,7 +60,10 @@ type batch struct {
 
 // newLoader returns a loader for the staged zone id, and the context for its methods.
 func newLoader(ctx context.Context, store kv.Store, state *catalog.State, id kv.ZoneID, counters *progressCounters) (*loader, context.Context) {
-	l := &loader{store: store, state: state, id: id, batches: make([]batch, state.ShardCount), counters: counters, window: newLoadWindow()}
+	l := &loader{store: store, state: state, id: id, batches: make([]batch, state.ShardCount), counters: counters, window: newLoadWindow(minWindowBytes)}
+	for range state.ShardCount {
+		l.shardWindows = append(l.shardWindows, newLoadWindow(1))
+	}
 	l.batchSize = min(max(batchBudget/state.ShardCount, minBatchSize), maxBatchSize)
 	l.writes, ctx = errgroup.WithContext(ctx)
 	l.writes.SetLimit(min(writesPerShard*state.ShardCount, maxWriteCount))
@@ -121,15 +127,19 @@ func (b *batch) add(key kv.Key, value []byte, batchSize int) (full []kv.Item) {
 	return full
 }
 
-// startWrite blocks while the window is full, or the limit of writes is in flight.
+// startWrite blocks while a window is full, or the limit of writes is in flight.
 func (l *loader) startWrite(ctx context.Context, shard kv.ShardID, items []kv.Item) {
 	if len(items) == 0 {
 		return
 	}
-	size := measureItems(items)
+	size, shardWindow := measureItems(items), l.shardWindows[shard-1]
+	shardWindow.acquire(size)
 	l.window.acquire(size)
 	l.writes.Go(func() error {
-		defer func(startedAt time.Time) { l.window.release(size, time.Since(startedAt)) }(time.Now())
+		defer func(startedAt time.Time) {
+			shardWindow.release(size, time.Since(startedAt))
+			l.window.release(size, time.Since(startedAt))
+		}(time.Now())
 		return l.writeBatch(ctx, shard, items)
 	})
 }

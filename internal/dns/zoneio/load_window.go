@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// minWindowBytes is also the initial size of a window.
+	// minWindowBytes is the least size of the window of all shards.
 	minWindowBytes = 256 << 10
 	// maxQueueDelay is how much longer than the fastest one a write may take before the window shrinks.
 	maxQueueDelay = 500 * time.Millisecond
@@ -27,8 +27,9 @@ type loadWindow struct {
 	minLatency    time.Duration
 }
 
-func newLoadWindow() *loadWindow {
-	w := &loadWindow{bytes: ratelimit.Window{Size: minWindowBytes, MinSize: minWindowBytes, MaxSize: math.MaxFloat64}, minLatency: math.MaxInt64}
+// newLoadWindow returns a window of minBytes, which must be positive. The last write may exceed the window.
+func newLoadWindow(minBytes float64) *loadWindow {
+	w := &loadWindow{bytes: ratelimit.Window{Size: minBytes, MinSize: minBytes, MaxSize: math.MaxFloat64}, minLatency: math.MaxInt64}
 	w.changed.L = &w.mutex
 	return w
 }

@@ -22,13 +22,15 @@ type Progress struct {
 	SignedRecords int64
 	// StripeCount is 0 until the zone is validated. Then LoadedStripes counts up to it.
 	StripeCount, LoadedStripes int64
-	// RestartCause is set, in one report, when a rebuild starts again.
+	// RestartCause is set, in one report, when a rebuild or a load starts again.
 	RestartCause error
 }
 
 type progressCounters struct {
 	zonefile.Counters
 	scannedRecords, signedRecords, stripeCount, loadedStripes, loadedBytes atomic.Int64
+	// restartCause is cleared by the next report.
+	restartCause atomic.Pointer[error]
 }
 
 // ReportExports reports the records in the master files that c writes, as Options.Progress does. It must precede every other use of c.
@@ -45,11 +47,13 @@ func (c *progressCounters) startReporting(report func(Progress)) (stop func()) {
 	var reporter sync.WaitGroup
 	done := make(chan struct{})
 	reporter.Go(func() {
+		defer c.reportRestart(report)
 		for ticks := time.Tick(progressInterval); ; {
 			select {
 			case <-done:
 				return
 			case <-ticks:
+				c.reportRestart(report)
 				// loadedStripes includes the counters of the split points, which stripeCount does not.
 				stripeCount, loadedStripes := c.stripeCount.Load(), c.loadedStripes.Load()
 				report(Progress{
@@ -62,5 +66,11 @@ func (c *progressCounters) startReporting(report func(Progress)) (stop func()) {
 	return func() {
 		close(done)
 		reporter.Wait()
+	}
+}
+
+func (c *progressCounters) reportRestart(report func(Progress)) {
+	if cause := c.restartCause.Swap(nil); cause != nil {
+		report(Progress{RestartCause: *cause})
 	}
 }

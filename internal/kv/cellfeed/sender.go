@@ -131,13 +131,17 @@ func (s *Sender) flushFeeds(now time.Duration) {
 	for _, feed := range s.feeds {
 		feed.visitInFlight(now, s.chargeWindow)
 	}
+	// Only the feeds that have found the window open lose their turn. Otherwise chance would pick the next, and some would wait many turns.
+	servedCount := 0
 	for _, feed := range s.feeds {
+		if s.freeBytes > 0 {
+			servedCount++
+		}
 		if now >= feed.dueAt || feed.needsWindow {
 			feed.flush(now)
 		}
 	}
-	first := s.feeds[0]
-	s.feeds = append(slices.Delete(s.feeds, 0, 1), first)
+	s.feeds = append(s.feeds[servedCount:], s.feeds[:servedCount]...)
 }
 
 func (s *Sender) chargeWindow(p *peer, byteCount int) {

@@ -1,6 +1,7 @@
 package cellfeed
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -111,4 +112,49 @@ func makeTestGroups(cellCount kv.ServerID) (groups []kv.Group) {
 		groups = append(groups, kv.Group{Epoch: kv.Generation(cell + 1), Servers: [kv.GroupSize]kv.ServerID{5*cell + 1, 5*cell + 2, 5*cell + 3, 5*cell + 4, 5*cell + 5}})
 	}
 	return groups
+}
+
+// Each feed always has large values for its cell, and the shared window opens after a varying number of flushes.
+func TestFeedsTakeTheSharedWindowInTurn(t *testing.T) {
+	const feedCount, turnCount = 8, 400
+	tuning := GetDefaultTuning()
+	tuning.SharedWindowBytes, tuning.RetryDelay, tuning.MaxRetryDelay = 1, time.Hour, time.Hour
+	sender := NewSender(&tuning, func(kv.ServerID, []byte) {})
+	key, groups := kv.FirstKey(2), makeTestGroups(1)
+	records := []kv.KeyedRecord{{Key: key, Record: kv.Record{Kind: kv.Full, Version: 1, Data: erasure.Seal(key, 1, make([]byte, 4*smallChunkSize))}}}
+	var feeds []*Feed
+	for shard := range kv.ShardID(feedCount) {
+		buffer := &Buffer{}
+		buffer.Reset(kv.Position{Term: testTerm, Index: testStart}, groups)
+		f := sender.NewFeed(buffer, Start{Log: cellwire.Log{Shard: shard + 1}, Term: testTerm, Index: testStart, State: State{Groups: groups}}, kv.CellPlan{Groups: groups})
+		for index := kv.Index(testStart + 1); index < testStart+turnCount/feedCount; index++ {
+			f.AddProposed(Entry{Index: index})
+			f.SetCommitted(index)
+			buffer.AddApplied(0, kv.Position{Term: testTerm, Index: index}, groups, records)
+			f.SetStable(index, 0)
+		}
+		for _, m := range f.members {
+			f.HandleHeld(0, m.server, &cellwire.Held{Log: f.log, Nonce: 1, AsOf: testStart})
+		}
+		feeds = append(feeds, f)
+	}
+	random, turnCounts := rand.New(rand.NewPCG(1, 1)), make([]int, feedCount)
+	now := time.Duration(0)
+	for range turnCount {
+		for range 1 + random.IntN(2*feedCount) {
+			now += time.Millisecond
+			feeds[0].dueAt = 0
+			sender.Flush(now)
+		}
+		for index, f := range feeds {
+			for _, m := range f.members {
+				if m.streamed > m.asOf {
+					turnCounts[index]++
+					f.HandleHeld(now, m.server, &cellwire.Held{Log: f.log, Nonce: 1, AsOf: m.streamed})
+				}
+			}
+		}
+		require.LessOrEqual(t, slices.Max(turnCounts)-slices.Min(turnCounts), 1, "turns of each feed: %v", turnCounts)
+	}
+	require.Greater(t, slices.Min(turnCounts), turnCount/feedCount/2)
 }
