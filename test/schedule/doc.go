@@ -1,4 +1,4 @@
-// Command schedule runs every test and linter of the module, each as a job on cores of its own. It runs in the directory of
+// Command schedule runs every test and linter of the module, each as a job with cores to spare. It runs in the directory of
 // go.mod, and uses the cores of its CPU affinity mask.
 //
 // The name of a job starts with its kind:
