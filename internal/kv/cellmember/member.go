@@ -114,6 +114,8 @@ type Member struct {
 	scrubber scrubber
 	memory   memoryGuard
 	purger   zonepurge.Purger
+	// sweepAt is the earliest time of the next step of a sweep.
+	sweepAt time.Duration
 }
 
 // New returns a member with empty tables, which serve nothing.
@@ -192,14 +194,36 @@ func (m *Member) Flush() (next time.Duration) {
 	m.now = m.options.Now()
 	next = min(m.checkMemory(), m.advanceFills())
 	hasMoreWork := m.purger.Advance(m.purgeZone)
+	next = min(next, m.advanceSweep())
 	for _, r := range m.replicas {
 		next = min(next, r.sendReport())
-		hasMoreWork = r.table.Sweep() || hasMoreWork
 	}
 	if m.outbox.Flush(m.options.Send); hasMoreWork {
 		return m.now
 	}
 	return next
+}
+
+// advanceSweep frees a part of the memory of purged zones, and returns the time of the next step. All servers of all cells purge
+// a zone at once, so a read finds no member with spare time.
+func (m *Member) advanceSweep() (next time.Duration) {
+	if m.now < m.sweepAt {
+		return m.sweepAt
+	}
+	startedAt := m.options.Now()
+	if !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.table.Sweep() }) {
+		return never
+	}
+	endedAt := m.options.Now()
+	m.sweepAt = endedAt + m.getBackgroundPause(endedAt-startedAt)
+	return m.sweepAt
+}
+
+func (m *Member) getBackgroundPause(workDuration time.Duration) time.Duration {
+	if m.options.GetBackgroundPause == nil {
+		return 0
+	}
+	return m.options.GetBackgroundPause(workDuration)
 }
 
 // PurgeZones deletes the records of the zones that are dead at catalog version, soon and whenever they arrive later. isDead must stay valid.
