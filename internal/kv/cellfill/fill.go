@@ -32,6 +32,8 @@ type Environment struct {
 	IsLoaded func() bool
 	// CoreScanCount is the number of fills for which IsCopyingCore is true. The member counts them again before each Advance.
 	CoreScanCount int
+	// LacksQuorum says that LacksQuorum is true of an unfinished fill. The member sets it together with CoreScanCount.
+	LacksQuorum bool
 	// roundTrips holds the shortest time in which each server has answered a search.
 	roundTrips map[kv.ServerID]time.Duration
 	// silent holds the servers that have not answered their last search in time.
@@ -64,6 +66,8 @@ type Fill struct {
 	Err error
 	// AvoidsForeignCells is for that fill, and for one that has stored a page.
 	AvoidsForeignCells bool
+	// LacksQuorum says that three members of the own group did not serve the shard at the last search.
+	LacksQuorum bool
 	// verification is nil unless the source is foreign.
 	verification *verification
 
@@ -232,7 +236,9 @@ func (f *Fill) HandleReply(now time.Duration, from kv.ServerID, reply *cellwire.
 		f.page = reply
 	}
 	receivableAt := f.env.recordPage(f.requestedAt, now-f.requestedAt-f.env.roundTrips[from], len(reply.Records))
-	f.resumeAt = max(f.resumeAt, receivableAt, f.requestedAt+min(reply.Pause, f.env.Timeout))
+	if f.resumeAt = max(f.resumeAt, receivableAt); !f.isFromCore || !f.env.isUrgent() {
+		f.resumeAt = max(f.resumeAt, f.requestedAt+min(reply.Pause, f.env.Timeout))
+	}
 	if slices.ContainsFunc(f.sources, func(other source) bool { return other.nonce != 0 }) {
 		return nil, nil
 	}

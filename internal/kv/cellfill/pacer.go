@@ -33,9 +33,13 @@ func getTransferTime(byteCount int, delay time.Duration) time.Duration {
 
 func (e *Environment) isLoaded() bool { return e.IsLoaded != nil && e.IsLoaded() }
 
+// isUrgent reports whether the server gets lookups that its cell cannot answer before the fills end. They overload the core and this
+// server, so a pause of either would only prolong that. A cell that serves keeps its pauses as a source.
+func (e *Environment) isUrgent() bool { return e.LacksQuorum && e.isLoaded() }
+
 // PaceReply sets the Pause and IsLoaded of a reply that this server sends. processorPause is the pause that its processor needs after it.
 func (e *Environment) PaceReply(now time.Duration, request *cellwire.FillRequest, reply *cellwire.FillReply, processorPause time.Duration) {
-	if reply.IsLoaded = e.isLoaded(); reply.IsLoaded && len(reply.Records) > 0 {
+	if reply.IsLoaded = e.isLoaded(); reply.IsLoaded && !e.isUrgent() && len(reply.Records) > 0 {
 		reply.Pause = e.sent.reserve(now, max(processorPause, getTransferTime(len(reply.Records), request.Delay)), e.Timeout) - now
 	}
 }
@@ -45,7 +49,7 @@ func (e *Environment) PaceReply(now time.Duration, request *cellwire.FillRequest
 func (e *Environment) recordPage(requestedAt, extraTime time.Duration, byteCount int) time.Duration {
 	delay := min(max(extraTime-time.Duration(byteCount)*timePerByte, 0), 2*maxDelay)
 	e.delay += (delay - e.delay) / delaySmoothing
-	if !e.isLoaded() {
+	if !e.isLoaded() || e.isUrgent() {
 		return requestedAt
 	}
 	return e.received.reserve(requestedAt, getTransferTime(byteCount, e.delay), e.Timeout)

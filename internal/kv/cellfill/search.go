@@ -132,6 +132,14 @@ func (f *Fill) handleSearchReply(now time.Duration, from kv.ServerID, reply *cel
 }
 
 func (f *Fill) tryChooseSources(now time.Duration) {
+	// The member itself does not serve.
+	missingCount := 1
+	for _, c := range f.search.candidates {
+		if c.origin == ownGroup && !c.isAvailable && (c.hasAnswered || f.env.silent[c.server]) {
+			missingCount++
+		}
+	}
+	f.LacksQuorum = missingCount > kv.ParityFragments
 	if f.sources = f.chooseSources(now); f.sources != nil {
 		f.search, f.DueAt = nil, now
 	}

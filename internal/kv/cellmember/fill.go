@@ -34,8 +34,9 @@ func (m *Member) advanceFills() (next time.Duration) {
 		return next
 	}
 	load := 0
-	m.fills.CoreScanCount = 0
+	m.fills.CoreScanCount, m.fills.LacksQuorum = 0, false
 	for _, r := range m.replicas {
+		m.fills.LacksQuorum = m.fills.LacksQuorum || r.isScanning() && r.fill.LacksQuorum
 		if load += r.getFillLoad(); r.fill != nil && r.fill.IsCopyingCore() {
 			m.fills.CoreScanCount++
 		}
@@ -163,10 +164,6 @@ func (m *Member) serveFill(from kv.ServerID, r *replica, request *cellwire.FillR
 	}
 	startedAt := m.options.Now()
 	reply := cellfill.Serve(source, request)
-	var processorPause time.Duration
-	if getPause := m.options.GetBackgroundPause; getPause != nil {
-		processorPause = getPause(m.options.Now() - startedAt)
-	}
-	m.fills.PaceReply(m.now, request, reply, processorPause)
+	m.fills.PaceReply(m.now, request, reply, m.getBackgroundPause(m.options.Now()-startedAt))
 	m.outbox.Add(from, reply)
 }
