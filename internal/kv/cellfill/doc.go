@@ -19,5 +19,5 @@
 //
 // Cells that start together therefore each copy a few shards from the core, and the rest from each other. After a mismatch of a digest,
 // which the deletion of a zone can also cause, the member discards the copy and uses a trusted source. A server without lookups fills at
-// full speed, and one with lookups slows down as its pages wait in queues (pacer.go).
+// full speed, and one with lookups slows down as its pages wait in queues, unless its group has no quorum (pacer.go).
 package cellfill

@@ -21,7 +21,7 @@ func (f *fleet) countServingSites() (count int) {
 func TestMovingCutOffLeavesTwoThirdsOfTheCellsServing(t *testing.T) {
 	t.Parallel()
 	for _, cellCount := range []int{3, 6} {
-		f := newFleet(t, 5, 10, slices.Repeat([]time.Duration{80 * millisecond}, cellCount)...)
+		f := newFleet(t, 5, 30/cellCount, slices.Repeat([]time.Duration{80 * millisecond}, cellCount)...)
 		for round := range 5 * cellCount {
 			site := 1 + round%cellCount
 			f.cutOff[site] = true
