@@ -4,7 +4,7 @@
 # shellcheck source=benchmarks/common.sh
 . "$(dirname "$0")/common.sh"
 : "${ROUND_TRIPS:=0,20ms,80ms,150ms,200ms,250ms,300ms}" "${NAMES:=200000}" "${RATE:=7000}" "${UPDATE_RATE:=200}" "${DURATION:=12s}" "${FLOOD_RATE:=100000}"
-: "${CASES:=no_fault transactions two_domains cut_off paused_and_cut_off scattered core_killed flood flood_control lossy}"
+: "${CASES:=no_fault transactions registry_mix two_domains cut_off paused_and_cut_off scattered core_killed flood flood_control lossy}"
 IFS=, read -ra round_trips <<<"$ROUND_TRIPS"
 cell_count=${#round_trips[@]} exit_status=0
 readonly whole_site=(--scope cells --domains '0,1,2,3,4') middle_cell=$(((cell_count + 1) / 2))
@@ -34,6 +34,17 @@ run_case() { start_case "$@" && finish_case; }
 
 run_no_fault() { run_case --attack none --scope core --domains 0 --update-pattern one-name; }
 run_transactions() { run_case --attack none --scope core --domains 0 --update-pattern two-name; }
+
+run_registry_mix() {
+  start_case --attack none --scope core --domains 0
+  wait_for_load
+  finish_case
+  count_revocations
+  # shellcheck disable=SC2016 # $seconds is a jq variable.
+  jq --raw-output '.result.attack.steady | ((.to_ns - .from_ns) / 1e9) as $seconds |
+    "bytes/s between each site and the others, the core first: \([.sites[].byte_count / $seconds | round])"' "$OUTPUT_DIRECTORY/$name.json"
+}
+
 run_two_domains() { run_case --attack pause --domains 0,1; }
 run_cut_off() { run_case --attack cut-off "${whole_site[@]}" --target-cells "$cell_count" --target-rate 2000; }
 run_paused_and_cut_off() { run_case --attack pause-then-cut-off "${whole_site[@]}" --target-cells 2 --target-rate 2000; }
