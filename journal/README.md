@@ -165,7 +165,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Verifying a registry's updates](registry-workload.md)
 - [Popular updates and the limit in a fleet benchmark](fleet-benchmark.md)
 - [Overload of each interface](overload-check.md)
-- [The check after narrow zones, renewals without locks and joint updates](independent-check.md)
+- [The check of cells under power losses, wrong clocks and distance](independent-check.md)
 - [Maintainer review](maintainer-review.md)
 - [RFC review](rfc-review.md)
 - [Audit against dependencies, RFCs and defaults](dependency-audit.md)

@@ -1,3 +1,71 @@
+# The check of cells under power losses, wrong clocks and distance
+
+A model that wrote none of the product built `benchmarks/promises.sh` and ran it. **No run showed a wrong answer or a lost update.** It found
+[one bug](#a-killed-import-blocked-zone-sign) that delayed commands, which is fixed.
+
+The table adds three runs on 7 cores of one machine. Seed 4 ran on `373c8061`, which has that fix. Seed 2 ran on `35a178bc`, which had seven of the nine campaigns, for 150 s each.
+Seed 3 ran on a state between the two. Rows overlap, and a full transfer counts as one operation per register.
+Lookups without an answer count only for promise 4. A fault is one injection into any number of processes.
+
+| Promise | How checked | Operations | Faults | Result |
+| --- | --- | --- | --- | --- |
+| 1 | Names that are written once, in every later lookup and AXFR, and at the end without 2 domains | 860,442 | 758 | Holds |
+| 2 | Linearizability and versions of changing names, at all front ends of the core and the cells | 1,868,166 | 758 | Holds |
+| 3 | Every answer and transfer against unique values, and 20,000 imported names | 4,097,661 | 758 | Holds |
+| 4, at light load | Open-loop lookups from the start of each attack; a failure counts as infinite | 66,664 | 23 | Holds: the worst p99 of each run is 50, 51 and 103 ms |
+| 5, never half-applied | Updates of several names, in lookups and AXFR | 819,346 | 758 | Holds |
+| 5, without a quorum | Updates sent while 3 or 5 domains of the core are down | 3,461 | 493 | Holds |
+| 6 | Every name is read after half of each domain of the core and of a cell has failed | 62,624 | 73 | Holds |
+| Contended and repeated updates apply once | One order of all conditional updates of 4 names, their copies and their lookups | 73,145 | 758 | Holds |
+| Signed answers validate | Signatures and NSEC or NSEC3 proofs of each answer | 1,091,939 | 347 | Holds |
+| A serial is one content | IXFR against AXFR; `dnssec-verify` of each signed AXFR | 6,414 | 758 | Holds |
+| A zone command has the effect that its exit code states | Linearizability of names and ZSK under `import --replace`, `--diff`, `sign`, `unsign` and `delete` | 523,372 | 758 | Holds |
+
+The faults were 256 power losses, 130 pauses, 106 kills, 95 settings of wrong clocks, 82 partitions, 31 one-way partitions or losses, 18 cells removed and added,
+16 zone rebuilds, 6 drains, 6 suspensions, 6 lost pairs of disks and 6 floods. The power losses changed or removed 1,402 files, and updates went on without a cut-off cell 48 times.
+Clients got 101,370 acknowledgements, and 2,232 of 3,874 zone commands succeeded. The others were killed, met a fault, or did not fit the zone's state, such as `sign` of a signed zone.
+
+## Method
+
+Each campaign has a core, two gateways and one to three cells at 2 to 300 ms, as 12 to 22 processes. One spreads the core itself over up to 100 ms, and one has a cell without leases.
+
+- **Power.** Each process has its own ext4 file system on a loop device. After SIGKILL it is shut down without a flush and mounted again. The runtime marker and the uptime are reset.
+  Each sync of a log takes 4 ms more, so that a loss can fall between a write and its sync.
+- **Clocks.** A time namespace offers only fixed offsets, and none of the wall clock. A build overlay therefore adds an error, from a mapped file, to `time.Now`, `CLOCK_BOOTTIME` and the timestamps of datagrams.
+  In four campaigns the cells run 1.9% slow and the core 1.9% fast, and the clocks of two domains stand still, run at up to ten times the rate, or step by up to a year.
+- **Load.** Beside the fault suite's recorder, four counters are read at every front end directly after each acknowledgement. The operator of the zone commands generates each ZSK, so a signature shows which `zone sign` is in effect.
+
+## Planted violations
+
+`benchmarks/promises.sh --planted` reported all 14 on `b2263153`, each under its promise.
+
+| Promise | Patched bug | Fault beyond the promise |
+| --- | --- | --- |
+| 1 | The log is not synced | |
+| 2 | A read ignores the lease; a commit precedes the invalidation; a lease ignores a suspension | Three slow clocks in a cell |
+| 3 | An address is changed after its checksum | |
+| 4 | | Three domains paused |
+| 5 | A lock is read as committed | An outage of two domains is recorded as one without a quorum |
+| 6 | | Evacuation is turned off |
+| The other four | No copy is recognized; wrong signatures; a transfer has later changes; the catalog is not published | |
+
+The first attempt missed three. Copies within one second were still recognized, and one wrong signature in 256 reached no sampled answer, so only other rows reported those two. The third broke the set-up.
+
+## A killed import blocked zone sign
+
+A killed `zone import --replace` keeps its reservation for 2 minutes, and only an update of the zone aborted it earlier. In a zone without updates, `zone sign`, `zone unsign` and `zone rebuild` failed meanwhile with
+"another command replaces it", as they do in `2f04df9`. They now abort it as an update does, after 2 s. `TestRebuildAbortsCrashedImports` requires that.
+
+## Mistakes of the checks
+
+- The first overlay left the cells silent. A timerfd followed the host's clock and so expired before its time on a slow one, and the read loop did not set it again. A real machine has one clock for both.
+  The overlay now makes the loop set its timer after each wake-up.
+- The contended load signed its lookups by mistake, so cells rejected them, and the `cells/` jobs read those names only in the core. They are now unsigned.
+- With times of day up to 100 s off, `zone sign` and imports of signed zones failed, because three clocks must agree within a minute. That is a clear refusal, and the campaigns now stay within 25 s.
+
+**Not checked:** promise 4 at 45% load or under a full flood, torn sectors, separate machines, the HTTP API, `max_stale_age`, key rollovers and upgrades. On ext4 any sync commits all directory changes, so a missing sync of a directory
+can pass. Timers keep the host's rate on a slow clock. A cell that stays revoked for 14 s is replaced, so the longer return delays never end.
+
 # The check after narrow zones, renewals without locks and joint updates
 
 A model that wrote none of these changes checked those since `4aeba2a`. **No run showed a wrong answer or a lost update. One showed a
