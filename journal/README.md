@@ -123,6 +123,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [History and serials of a large, busy zone](serials-at-scale.md). **Its sequencer is superseded by [pause-series](pause-series.md).**
 - [Pauses in a series, and a history in the shards](pause-series.md)
 - [Serials after a failure, and transfers at a distance](sequencer-takeover.md)
+- [What stopped the serials](serial-stalls.md)
 - [A serial that lookups show before its changes](ambiguous-serials.md)
 - [The journal's keys during an outage](journal-keys.md)
 - [Applying a primary's changes](secondary.md)

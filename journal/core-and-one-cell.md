@@ -54,5 +54,5 @@ and over 200 ms at three fifths. With two domains paused and no neighbor, a thir
 1. **Not shown.** Both builds acknowledge nearly every update with one cell, so this cluster does not reproduce the misses of the full size. At 70 ms the misses fell from 0.054% to about 0.01%, against one run before.
 2. **No gain in p99, for about a tenth more CPU time.** Without updates, p50 fell from 22 to 18 ms in one pair of runs. Offloading relieves a server of its own lookups, but not of serving its fragments,
    so it can only show beside neighbors. Both changes stay until a run with neighbors has judged them.
-3. **Missed:** 34% to 69% within 2 s. Without distance the new build was worse, with 63% to 98.5% against 88% to 100%. That is not traced. The shorter timeout of the [takeover](sequencer-takeover.md) may expire during the stall of a host.
+3. **Missed:** 34% to 69% within 2 s. Without distance the new build was worse, with 63% to 98.5% against 88% to 100%. I suspected the shorter timeout of the [takeover](sequencer-takeover.md), [wrongly](serial-stalls.md).
 4. **The import was not faster:** 31 s against 25 s. The importer had 5 cores, and its signing took 14 s and 12 s of that. The new build ran second, while the other cluster compacted.

@@ -26,7 +26,8 @@
 // locks and its turn while its caller reads them again (conflict.go).
 //
 // Clocks decide only who waits and when a transaction counts as abandoned. Each server sweeps the
-// participant records of the shards that it leads, and finishes the abandoned ones.
+// participant records of the shards that it leads, and finishes the abandoned ones. The sequencer releases the locks of a committed one
+// sooner, with Manager.ReleaseCommitted.
 //
 // # Why the steps are separate
 //
