@@ -28,8 +28,12 @@ measure_slow_servers() {
 }
 
 measure_goodput() {
-  # bench run fails if no lookup succeeds, so the table has the wrong answers.
-  run_lookups "times$1" --rate $((capacity * $1)) --duration 7s --timeout 1s || true
+  rm -f "$OUTPUT_DIRECTORY/times$1-$repeat.json"
+  # bench run writes no result if its first query fails, as in a cluster that has not recovered from the previous load.
+  if ! run_lookups "times$1" --rate $((capacity * $1)) --duration 7s --timeout 1s && [[ ! -e $OUTPUT_DIRECTORY/times$1-$repeat.json ]]; then
+    print_row "% of the capacity answered at $1 times" "$repeat" 'failed to start'
+    return
+  fi
   print_row "% of the capacity answered at $1 times; wrong answers; the generator's highest send delay in ms" "$repeat" \
     "$(read_lookups "times$1" "[.seconds[2:7][].correct] | add / 5 * 100 / $capacity"); $(read_lookups "times$1" .wrong); $(
       jq '.result.generator.max_send_delay_ns / 1e6 | round' "$OUTPUT_DIRECTORY/times$1-$repeat.json")"
