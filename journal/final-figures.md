@@ -77,7 +77,7 @@ The target is 25 tuning constants. The count is of the numeric constants outside
 | Build | `quorumread` | `readclient` | `readserver` | All | Tuning |
 | --- | --- | --- | --- | --- | --- |
 | 2f04df9 | 50 | 23 | 7 | 80 | 61 |
-| Present | 69 | 43 | 9 | 121 | About 95 |
+| ebe8f9a1 | 69 | 43 | 9 | 121 | About 95 |
 
 **The count rose.** Cells, neighbors, offloading and stalls added their own rules, and the one link layer that was to replace the relays, the pacers and the grid was not adopted. `tick.go` alone has 23.
 
