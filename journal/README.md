@@ -17,6 +17,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Cells in the catalog, and updates through a cell](cell-operations.md). **Its fixed cell groups are superseded by [cell-changes](cell-changes.md).**
 - [Changing the members of cells](cell-changes.md)
 - [Leases of cells](leases.md)
+- [The traffic that cells handle worst](worst-traffic.md)
 - [Fills and repairs in a cell](cell-fills.md). **Its order of sources is superseded by [fill-digests](fill-digests.md).**
 - [A cell's credentials can only read](cell-trust.md)
 - [Digests of fills, and their sources](fill-digests.md)

@@ -49,7 +49,7 @@ at 35 µs each (calculated), on 25 of 600 servers.
 
 Two paused domains leave 15 of 25 witnesses, and the loss of a witness site as well leaves 12. A majority of the groups, each by three members, would survive that.
 It is worse when a random 40% of the cells' servers fail: it lacks a majority with a probability of 9.7%, against 2.1% (calculated, with the core running). The two kinds of majority
-do not intersect, so they cannot be combined. The plain majority stays, and a new witness set restores the leases after 30 s.
+do not intersect, so they cannot be combined. The plain majority stays, and a new witness set restores the leases after 30 s, which is [now 1.1 s](worst-traffic.md).
 
 ## What failed
 
