@@ -1,3 +1,7 @@
+// Each fleet runs in one goroutine, so the race detector would only multiply the duration of these tests.
+
+//go:build !race
+
 package celllease
 
 import (
@@ -20,8 +24,8 @@ func (f *fleet) countServingSites() (count int) {
 
 func TestMovingCutOffLeavesTwoThirdsOfTheCellsServing(t *testing.T) {
 	t.Parallel()
-	for _, cellCount := range []int{3, 6} {
-		f := newFleet(t, 5, 30/cellCount, slices.Repeat([]time.Duration{80 * millisecond}, cellCount)...)
+	for _, cellCount := range []int{3, 9} {
+		f := newFleet(t, 5, 10, slices.Repeat([]time.Duration{80 * millisecond}, cellCount)...)
 		for round := range 5 * cellCount {
 			site := 1 + round%cellCount
 			f.cutOff[site] = true
@@ -47,7 +51,7 @@ func TestSlowGroupKeepsItsDelayBesideADeadCell(t *testing.T) {
 
 func TestLeasesReturnAtOnceAfterTheLossOfMostWitnesses(t *testing.T) {
 	t.Parallel()
-	for phase := time.Duration(0); phase < 700*millisecond; phase += 300 * millisecond {
+	for phase := time.Duration(0); phase < 700*millisecond; phase += 100 * millisecond {
 		f := newWorldwideFleet(t)
 		f.runFor(phase)
 		for _, members := range f.plan.WitnessSets[0].Groups[1:4] {

@@ -108,11 +108,23 @@ func TestLeaderOnANoisyMachineStays(t *testing.T) {
 		c.stallLinks(c.A, milliseconds*time.Millisecond, c.writer.Node)
 		c.RunFor(1510 * time.Millisecond)
 	}
+	c.checkLeaderSurvivesOnlyShortStalls(before)
+}
+
+// The result depends on the phase of the ticks, so this test fails for some values of -scheduler-seed (journal/leader-transfers.md).
+func TestLeaderWithoutEarlierStallsStays(t *testing.T) {
+	c := newBusyGroup(t)
+	c.checkLeaderSurvivesOnlyShortStalls(countTransfers(c.Servers[:kv.GroupSize]))
+}
+
+func (c *cluster) checkLeaderSurvivesOnlyShortStalls(previousTransferCount uint64) {
+	t, group := c.t, c.Servers[:kv.GroupSize]
+	t.Helper()
 	for _, milliseconds := range []time.Duration{140, 170, 200, 240, 150, 250, 280, 230, 270, 280} {
 		c.stallLinks(c.A, milliseconds*time.Millisecond)
 		c.RunFor(1510 * time.Millisecond)
 	}
-	if count := countTransfers(group) - before; count != 0 {
+	if count := countTransfers(group) - previousTransferCount; count != 0 {
 		t.Fatalf("%s %d transfers after stalls of up to 280 ms, expected none", violationPrefix, count)
 	}
 	c.delayLinks(c.A, 400*time.Millisecond)
