@@ -8,7 +8,7 @@
 3. Does an import get through with 18 active cells? It failed twice on smaller clusters, and its remedy had run only in virtual time.
 
 All runs used `benchmarks/machines/` on virtual machines of 5 cores with an MTU of 1,500, and the registry workload. No answer was wrong in any of them.
-[Performance](../docs/performance.md#600-servers) has the figures at full size, which are from commit f60cd00e. [Neighbors](neighbor-reads.md) and [a slow core](slow-core.md) have the runs that led to it.
+The figures at full size here are from commit f60cd00e and earlier, and [a later entry](limits.md) has the final ones. [Neighbors](neighbor-reads.md) and [a slow core](slow-core.md) have the runs that led to it.
 
 ## Where the time goes
 

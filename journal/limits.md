@@ -10,7 +10,43 @@
 All runs used `benchmarks/machines/` with the registry workload, on virtual machines of 5 cores with an MTU of 1,500 and two servers of two threads each. Two domains of the core and of every cell were paused,
 unless stated. **No answer was wrong in any of them.** The hosts withheld between 3% and 23% of the CPU time, and that share changes p99 more than any change of the code, so each row gives it.
 
-FINAL
+## The brief's target
+
+This is commit 1d317833 on a core of 60 and 18 cells of 30, with 40 M signed names, 2 M lookups and 20,000 updates a second. [Performance](../docs/performance.md#600-servers) has all six runs, each of which met the target.
+The tables are from the first paused run, which had the highest p99 of the three together with the second, at 5.9 times the limit. The *limit* is one batched round trip to the first two of four machines of the cell, in the same cluster.
+
+| | p50, ms | p99, ms | p99 of the median machine | Of the 90th percentile | Of the slowest |
+| --- | --- | --- | --- | --- | --- |
+| Limit | 3.6 | 17 | 8 | 25 | 55 |
+| Lookups | 14 | 100 | 70 | 94 | 516 |
+
+| Machines that are not attacked | Count | Servers computing | Servers in the kernel | Generator | Network and other | Withheld | Idle | Disk busy | Packets/s | MB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cells, the fastest 90% by p99 | 145 | 12% | 6% | 7% | 16% | 4% | 54% | 0% | 11,500 | 7.2 |
+| Cells, the slowest 10% | 17 | 12% | 7% | 9% | 12% | 26% | 35% | 0% | 9,100 | 6.2 |
+| The slowest machine | 1 | 7% | 8% | 9% | 0% | 68% | 12% | 0% | 2,900 | 1.7 |
+| Core | 18 | 19% | 9% | 0% | 28% | 7% | 38% | 26% | 25,800 | 16.5 |
+| Its least idle machine | 1 | 13% | 9% | 0% | 16% | 36% | 25% | 51% | 19,300 | 11.9 |
+
+| Cost | Servers' CPU time | Packets | Bytes |
+| --- | --- | --- | --- |
+| A lookup in a cell, with the cell's share of the updates | 72 µs | 0.91 | 574 |
+| An update in the core, with the feed of 18 cells | 1.25 ms | 23 | 14,800 |
+
+| Phase | Seconds |
+| --- | --- |
+| The importer reads, checks and signs | 30, 20 and 93 |
+| The core stores the zone, before the cells start | 64 |
+| All cells fill at once | 124 |
+
+**Why the last ones were last.** The two slowest machines lost 64% and 68% of their CPU time to their hosts. Such a machine used to fail 0.07% of the fleet's lookups. In this run it failed none, and at most 0.006% in the others.
+
+**What stands in the way of twice the limit,** which is 34 ms.
+
+1. The machines are half idle, so they wait. A round of writes takes 141 ms, so 4.4% of the reads find their key pending. That is more than 1%, so those reads set p99: they go to a relay, wait 30 ms on average for the core, and often read a proof afterwards.
+   With uniformly chosen updates, 0.3% to 0.4% are pending, and the median machine's p99 was 36 ms in place of 70, in two other runs.
+2. The median lookup takes 14 ms against 3.6, because it waits for the [ticks](cell-ticks.md) of its server and of the members. Shorter ticks cost 45% more packets.
+3. A lookup waits for its own machine and for three others, where the limit waits for two. The slow machines raise the fleet's p99 to 1.4 times that of the median machine.
 
 ## What offloading and the polls gain
 
@@ -30,11 +66,16 @@ I had expected that offloading would decide whether lookups fail. None failed wi
 
 ## The limits
 
-Each row raises one thing from the brief's target. *Held* means a p99 within 200 ms, under 0.01% failed, and 99.9% of the updates acknowledged. Each figure is one run.
+Each row raises one thing from the brief's target. *Held* means a p99 within 200 ms, under 0.01% failed, and 99.9% of the updates acknowledged. Each figure is one run, so a dimension has few points, and the true limit lies somewhere between them.
 
 | Dimension | Highest value that held | What broke beyond it |
 | --- | --- | --- |
-LIMITS
+| Lookups | 2 M a second. At 5 M, p99 was 172 ms, but 0.12% failed. | One read loop in each server, and then the machines' CPU time |
+| Names | 160 M, the highest that was tried | Nothing in the servers. The importer's temporary files did not fit its disk. |
+| Updates | 40,000 a second with 18 cells, and 70,000 with three | Serials, and at 100,000 the core's CPU time |
+| Distance | 300 ms with uniform updates. [Small cells](distant-sites.md) worked at 1 s. | Lookups of names that are changing take the round trip to the core. |
+| Servers | 600. With 1,200 the lookups held. | The updates, for lack of processors in the core |
+| Cells | 18 for a core of 60 | With 54, first the import, which is fixed, and then the core's packets |
 
 ### Lookups
 
@@ -92,7 +133,7 @@ The updates' times include their own way to the core and back. With the document
 
 1,200 servers ran four to a machine, as a core of 120 and 18 cells of 60, with 4 M names (commit add69761). In two runs p99 was 129 and 121 ms, and at most 2 lookups failed, but only 99.75% and 98.5% of the updates were acknowledged.
 Twice the servers on the same machines share half as many datagrams: a lookup took 2.1 packets in place of 0.9, an update 32 in place of 22, and 3.8 threads waited for each core machine's processors in place of 1.2.
-A round of writes took 270 ms, and serials almost stopped. More servers need more machines.
+A round of writes took 270 ms, and serials almost stopped. That was not measured again after the [sequencer's fixes](serial-stalls.md), nor were the higher rates of updates.
 
 ### Cells, and an import that started again
 
@@ -111,3 +152,7 @@ and returns to the end of the queue. After 40 s its outcome is unknown, which en
 
 The turn used to pass at every flush, whether or not the window was open, so chance chose the next feed, and one waited for 36 s.
 Keeping a waiting write from expiring would also have worked, but would have changed the rule that keeps a late copy from overwriting an update.
+
+With commit 1d317833, the import into 54 cells finished at the first attempt, and stored the zone in 80 s. **The updates then broke:** 26% of 20,000 a second were acknowledged in time, and 51% of 10,000 in the next step, which began before the cluster had recovered.
+Lookup p99 was 410 ms, because 11% of the reads were pending. Each leader sends to 270 members, and the core's machines passed 43,000 packets a second in place of 26,000, with 35% of their time in the network. A commit took 550 ms.
+Passing invalidations and values on inside a cell would cut those packets by up to five, at the price of a hop. It is not built.
