@@ -262,3 +262,26 @@ listed changed only in names or signatures, or became stricter. That includes th
 
 The new tests were read for dependence on the clock, on unseeded randomness and on the order of goroutines. `waitForNSID` would have panicked on a response without
 the option. The tests of `querystats` and of the kernel filter's sample use the unseeded generators of the product, with wide tolerances. They passed 200 and 100 runs.
+
+## Review of the changes after 7c2b969d
+
+A reader who had written none of them compared each changed test with its earlier form. The simulator's checks, those of the digests included, changed only in names.
+
+| Test | Difference | Verdict |
+| --- | --- | --- |
+| `TestLeaderOnANoisyMachineStays` | Four short stalls precede its ten, and the ticks are staggered. | Easier. The first form is back as `TestLeaderWithoutEarlierStallsStays`. It passes with its seed, and with 17 of 24 seeds of the scheduler; the new form passes with all 24. |
+| The tests of attacks in `celllease` | They had shrunk from nine cells to six of half the size, and from seven phases to three. | Restored. They pass, take 23 s, and are left out under the race detector, because each fleet has one goroutine. |
+| The tests of narrow zones | Release 2f04df9 creates their clusters, which are then upgraded. | As strict. The faults and limits are the same. |
+| The scheduler's pool | 54 cluster tests share six cores. | It hides no failure, because no job is skipped or repeated. Those tests have less spare CPU time. |
+
+The new tests of ten packages passed 40 runs. Those of `changelog`, `zoneio`, `reconcile` and `transport` also passed 12 with the race detector.
+
+| Mechanism | Experiment | Result |
+| --- | --- | --- |
+| Partial readings, and releases by the sequencer | 400 random runs of `busyZoneRun`, with 3 to 32 KiB for events, stalls and stopped front ends. 120 concurrent seeds with 2 to 32 KiB. | Every update was whole and in order, through 2,528 partial readings. The seeds passed, with 18 partial readings and 148 calls to release. Five of the first 120 runs needed over 10 s after their last update, so all got 60 s. |
+| Records of the apex in a silent transfer | A build whose pins take 9 s, with Knot DNS, BIND, NSD and dig. | All four took a signed zone, and the three servers had the same records as the cluster. RFC 5936 allows any order. |
+| The same, at its limits | An unsigned zone, and zones that have had no update. | Knot gave up. Each NS or DNSKEY record, or signature of one, bridges 3 s, and the unsigned zone has only one. Before its first seal a zone has no early SOA record, so nothing bridges (N246). |
+| Renames and moves | The exported fields, tags and string literals of both commits were compared. | Each renamed field that is encoded by name has its old name as a tag. Only `narrow_zones` and `--narrow-zones` are gone. |
+
+The other mechanisms were only read. The delayed invalidations have one weakness. A leader that first hears a cell while that is slow takes up to 1 s for its distance, and delays the other cells as long.
+By the code, it then reports that cell as late only after about 3 s instead of 2 s.
