@@ -26,6 +26,20 @@ servers. The simulator now runs the production code of cells in every third seed
 After both fixes, 10,000 further seeds with cells passed at bef000ad, in 2,360 s of CPU time, and 7,000 at cdbdd93a, where cells also fill each other.
 A run of 100,000 at 48845bf5 stopped at its tenth failure, after 69,363. All ten lose availability, and none safety: [N318](bugs/N318-repairs-stop-a-cell-group.md) and [N319](bugs/N319-far-cell-fails-a-large-value.md).
 
+## The first 100,000 seeds that passed
+
+Commit 7c2b969d failed five of about 95,000 seeds, after which that run was stopped. None gave a wrong answer or lost data.
+
+| Seeds | Cause |
+| --- | --- |
+| 9264, 16704, 19983 | [An honest fill missed the core's digest](bugs/N530-false-digest-mismatch.md), for two reasons. |
+| 19210 | [An idle leader did not ping a silent member](bugs/N531-idle-leader-ignores-silent-member.md). |
+| 72816 | [The drawn window was too slow for the timeout](bugs/N532-window-counts-empty-entries.md). That is only mitigated. |
+
+With those fixes and that of [N410](bugs/N410-large-value-in-a-far-cell.md), seeds 1 to 100,000 passed at 06f703be, and again at b82c1939. No check, limit or workload was changed.
+Both ran as `simulate --seed N --count 500` or `250` in parallel processes, the second in 14 minutes on 32 shared cores. A change of the protocol gives most seeds another run, so a pass proves no
+fix: each has a test of its own. The profile is flat, and profile-guided optimization saved 2% in one run of 80 seeds.
+
 ## The first faults were too weak
 
 With crashes, pauses and partitions of random members, 150 seeds detected 16 of 26 mutations, and missed the removal of the whole fence.
