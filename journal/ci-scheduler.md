@@ -74,3 +74,5 @@ The table has the times of a model of the dispatcher, which was given that run's
 
 The light jobs took 1,111 s and 214 CPU seconds, so over 3 cores of the pool stay idle, where each job had 2. With six at a time on 3 cores, each passed three times. They keep their two threads. The tests of faults, floods
 and known bugs keep their own cores, because their load comes in bursts or is not counted. Sorting all jobs by width would save 5 s more, but would run only fault scenarios at first.
+
+The first whole run with the pool took 970 s, while other work shared the cores. The 116 jobs that ask for more than 2 cores all passed on 2 at commit 93dc2854, without `CI`, in eight parts that ran side by side.

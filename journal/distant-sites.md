@@ -22,8 +22,9 @@ each third run, and with the second of `core_killed`. Updates are uniform. Unles
 | `core_killed` for 20 s, `--zipf 0`, 6,000 lookups/s (before the change of the congestion control) | 99.82 / 99.89 / 99.84% answered | Missed |
 | The same on 200,000 names, which is the target fleet's ratio of updates to names | 99.92 / 99.90 / 99.86%. Unbound answered 399 / 400 / 399 of 400 queries, with no SERVFAIL. | Met once |
 
-**The flood's effect on the other cells is still not shown.** `flood_control` repeats `flood` without the attack, but the pair needs about 32 idle cores, and has not run there. On shared cores the p99 before the flood varied by more
-than the tenth of the target. At 0942ffab, the other cells' p99 changed by a factor of 0.8 to 2.2 with read-backs, and the site's traffic to them by under 2%.
+**The flood's effect on the other cells misses its target of a tenth.** Commit 1d317833 ran `flood` and `flood_control` six times on 32 idle cores, with seven cells, `DURATION=10s` and `--no-read-back`. No lookup of another cell failed.
+Their p99 was 1.7 to 2.8 ms before the flood. During it, it was at most 3.0 ms in two runs, up to 5.0 ms in three, and 102 ms at the two farthest cells in one. Without the flood it stayed within 2.9 ms, but changed by a factor of 0.6 to 1.3.
+The flooded site's traffic to the others changed by under 4%, and the median update not at all. The sites share one kernel and its memory, which may be the cause. That is not traced.
 
 ## Distance
 
