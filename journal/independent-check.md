@@ -25,6 +25,8 @@ The faults were 256 power losses, 130 pauses, 106 kills, 95 settings of wrong cl
 16 zone rebuilds, 6 drains, 6 suspensions, 6 lost pairs of disks and 6 floods. The power losses changed or removed 1,402 files, and updates went on without a cut-off cell 48 times.
 Clients got 101,370 acknowledgements, and 2,232 of 3,874 zone commands succeeded. The others were killed, met a fault, or did not fit the zone's state, such as `sign` of a signed zone.
 
+**The repetition after the last fix** was seed 5 on `05aa7810`, on 14 cores with 150 s for each campaign. Every row held, with 1,563,625 operations and 299 faults, of which 92 were power losses and 33 wrong clocks. The worst p99 was 49 ms.
+
 ## Method
 
 Each campaign has a core, two gateways and one to three cells at 2 to 300 ms, as 12 to 22 processes. One spreads the core itself over up to 100 ms, and one has a cell without leases.
