@@ -162,6 +162,9 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 	}
 	if hasLeaderDeadline {
 		request.LeaderDeadline = LeaderDeadline{Leader: kv.ServerID(r.ReadNumber()), Deadline: int64(r.ReadNumber())}
+		if request.LeaderDeadline.Leader == 0 {
+			r.Invalidate()
+		}
 	}
 	return request, r.finish("request")
 }
