@@ -17,10 +17,12 @@ const (
 	Format3 Format = 3
 	// Format4 adds cells and the routing of reads between them.
 	Format4 Format = 4
+	// Format5 extends the messages, log entries and catalog commands of cells.
+	Format5 Format = 5
 	// MinFormat is the lowest format that this build writes. catalog/legacy.go converts the earlier ones.
 	MinFormat = Format3
 	// LatestFormat is the highest format that this build supports, and that of a new cluster.
-	LatestFormat = Format4
+	LatestFormat = Format5
 )
 
 // ErrUpgradeRequired means that a request needs a higher format than the cluster has.

@@ -20,7 +20,7 @@ const (
 )
 
 // ReleaseCommits holds the release that defines each earlier format.
-var ReleaseCommits = map[kv.Format]string{kv.Format1: "6ad9bea", kv.Format2: "a6faf98", kv.Format3: "2f04df9"}
+var ReleaseCommits = map[kv.Format]string{kv.Format1: "6ad9bea", kv.Format2: "a6faf98", kv.Format3: "2f04df9", kv.Format4: "f74660f3"}
 
 // PrepareBuild returns the command that builds this source at outputPath, with syncDelay added to each sync of a server's log.
 // A positive syncDelay writes files beside outputPath.
