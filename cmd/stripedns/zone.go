@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -39,9 +40,9 @@ The zone becomes visible all at once. Exit code 0 means that every record is
 saved and served; after exit code 1 nothing has changed.
 
 While --replace runs, the zone accepts no update. The replacement needs a
-confirmation or --force if it deletes more than 1% of the records, if the input
-seems to end inside a record, or if it is an export that is incomplete or older
-than a change of the zone.
+confirmation or --force if it deletes more records than --expect-deletions, if
+the input seems to end inside a record, or if it is an export that is incomplete
+or older than a change of the zone.
 
 --diff makes a served zone equal to the input by ordinary updates, and keeps
 its history and the names that other updates change meanwhile. It needs the same
@@ -59,6 +60,8 @@ server's changes, and accepts no update until "zone promote".`,
 	mayReplace := command.Flags().Bool("replace", false, "replace the zone if it exists")
 	isForced := command.Flags().Bool("force", false, "import even if the input may be truncated or does not validate, or a replacement discards updates")
 	isFollowing := command.Flags().Bool("follow", false, "keep following --from-primary as a secondary")
+	expectedDeletions := command.Flags().Uint32("expect-deletions", 0,
+		"let --replace or --diff delete up to `N` records without a confirmation (default: 1% of the zone, but from 10 to 100)")
 	diff := addZoneDiff(command)
 	return withSession(command, noTimeout, func(ctx context.Context, session *admin.Session, arguments []string) error {
 		source, options, err := input.open(arguments)
@@ -71,6 +74,9 @@ server's changes, and accepts no update until "zone promote".`,
 			}
 		}
 		options.Replace, options.AllowsBogus = *mayReplace, *isForced
+		if command.Flags().Changed("expect-deletions") {
+			options.ExpectedDeletions = expectedDeletions
+		}
 		if !*isForced {
 			options.AcceptRisk = func(risk error) error { return confirmRisk(ctx, risk) }
 		}
@@ -89,6 +95,9 @@ server's changes, and accepts no update until "zone promote".`,
 func confirmRisk(ctx context.Context, risk error) error {
 	if isInteractive() {
 		return askForConfirmation(ctx, fmt.Sprintf("warning: %v. Import the zone?", risk))
+	}
+	if errors.Is(risk, zoneio.ErrLargeReduction) {
+		return fmt.Errorf("%w: if it is complete, allow the deletions with --expect-deletions, or use --force to skip every check", risk)
 	}
 	return fmt.Errorf("%w: use --force to import the zone anyway", risk)
 }

@@ -14,6 +14,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -156,7 +157,7 @@ func (c *changesCommand) printFeed(ctx context.Context, readPage readPageFunc) e
 		}
 		err, hasRead = c.printPage(page), true
 		if err == nil && c.cursorPath != "" && (query.Cursor == nil || *query.Cursor != page.Cursor) {
-			err = secretfile.Write(c.cursorPath, []byte(page.Cursor.String()+"\n"))
+			err = storeCursor(os.Stdout, c.cursorPath, page.Cursor)
 		}
 		if query = query.Continue(page); err != nil || !page.HasMore && !query.IsFollowing {
 			break
@@ -165,6 +166,18 @@ func (c *changesCommand) printFeed(ctx context.Context, readPage readPageFunc) e
 		}
 	}
 	return err
+}
+
+// syncer is the part of os.File that storeCursor uses.
+type syncer interface{ Sync() error }
+
+// storeCursor makes output durable first, so that a power loss cannot keep the cursor and lose the entries before it.
+func storeCursor(output syncer, path string, cursor changefeed.Cursor) error {
+	// fsync(2) returns EINVAL for a pipe, a socket or a terminal.
+	if err := output.Sync(); err != nil && !errors.Is(err, syscall.EINVAL) {
+		return err
+	}
+	return secretfile.Write(path, []byte(cursor.String()+"\n"))
 }
 
 func (c *changesCommand) loadQuery() (changefeed.Query, error) {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,13 +81,19 @@ func (d *zoneDiff) run(ctx context.Context, session *admin.Session, source zonei
 	}
 	fmt.Fprintf(output, "; zone %s: %s %s and %s %d; %d kept, %d refused\n",
 		apex, verbs[0], admin.FormatCount(summary.RemovedCount, "record"), verbs[1], summary.AddedCount, summary.KeptCount, summary.RefusedCount)
+	if outputErr := output.Flush(); err == nil && outputErr != nil {
+		// Only a repetition can list the kept names again.
+		if err = outputErr; !d.isDryRun && summary.RemovedCount+summary.AddedCount > 0 {
+			err = fmt.Errorf("%w; %w", err, reconcile.ErrIncomplete)
+		}
+	}
 	if errors.Is(err, reconcile.ErrIncomplete) {
 		if errors.Is(err, context.Canceled) {
 			err = fmt.Errorf("interrupted; %w", reconcile.ErrIncomplete)
 		}
 		err = fmt.Errorf("%w: repeat the command with --since %d", err, plan.Since)
 	}
-	if err = cmp.Or(err, output.Flush()); d.isDryRun {
+	if d.isDryRun {
 		return err
 	}
 	return logChange(d.command, session, apex, "", err)

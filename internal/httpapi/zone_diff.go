@@ -61,8 +61,8 @@ func (r *diffResponse) addChange(change *reconcile.Change) error {
 
 // diffRequest holds the parameters of a request.
 type diffRequest struct {
-	isDryRun, isForced bool
-	since              *uint32
+	isDryRun, isForced       bool
+	since, expectedDeletions *uint32
 }
 
 // parseDiffRequest refuses an unknown parameter, because a misspelled dry_run would change the zone.
@@ -76,18 +76,25 @@ func parseDiffRequest(e *exchange) (request diffRequest, err error) {
 		case name == "force":
 			request.isForced, err = e.parseBoolParameter(name, false)
 		case name == "since":
-			serial, parseErr := strconv.ParseUint(values[0], 10, 32)
-			if request.since = new(uint32(serial)); parseErr != nil {
-				err = fmt.Errorf("parameter since is %.64q, expected a serial", values[0])
-			}
+			request.since, err = parseUint32Parameter(name, values[0], "a serial")
+		case name == "expect_deletions":
+			request.expectedDeletions, err = parseUint32Parameter(name, values[0], "a number of records")
 		default:
-			err = fmt.Errorf("parameter %.64q is unknown, expected dry_run, force or since", name)
+			err = fmt.Errorf("parameter %.64q is unknown, expected dry_run, expect_deletions, force or since", name)
 		}
 		if err != nil {
 			return request, rejectInput(err)
 		}
 	}
 	return request, nil
+}
+
+func parseUint32Parameter(name, text, description string) (*uint32, error) {
+	number, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return nil, fmt.Errorf("parameter %s is %.64q, expected %s", name, text, description)
+	}
+	return new(uint32(number)), nil
 }
 
 func (h *Handler) diffZone(e *exchange) error {
@@ -132,11 +139,16 @@ func (h *Handler) diffZone(e *exchange) error {
 func (h *Handler) runDiff(e *exchange, apex catalog.Name, request diffRequest, content []byte, response *diffResponse) error {
 	ctx, cancel := context.WithTimeout(e.request.Context(), catalogTimeout)
 	defer cancel()
-	options := reconcile.Options{Options: zoneio.Options{Origin: []byte(apex)}, Since: request.since, MaxServedCount: maxDiffServedCount}
+	options := reconcile.Options{
+		Options: zoneio.Options{Origin: []byte(apex), ExpectedDeletions: request.expectedDeletions}, Since: request.since, MaxServedCount: maxDiffServedCount,
+	}
 	if !request.isForced {
 		options.AcceptRisk = func(risk error) error {
 			if response.Warnings = append(response.Warnings, risk.Error()); request.isDryRun {
 				return nil
+			}
+			if errors.Is(risk, zoneio.ErrLargeReduction) {
+				return rejectInput(fmt.Errorf("%w: if it is complete, allow the deletions with expect_deletions, or use force=true to skip every check", risk))
 			}
 			return rejectInput(fmt.Errorf("%w: use force=true to apply the difference anyway", risk))
 		}

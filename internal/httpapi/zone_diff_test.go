@@ -30,6 +30,8 @@ func TestDiff(t *testing.T) {
 	require.Len(t, send(f, http.StatusOK, "", large).Changes, 20)
 	require.Len(t, send(f, http.StatusOK, "?dry_run=true", exampleZone).Warnings, 1)
 	require.Contains(t, send(f, http.StatusUnprocessableEntity, "", exampleZone).Error, "20 of the 27 served records")
+	require.Empty(t, send(f, http.StatusOK, "?dry_run=true&expect_deletions=20", exampleZone).Warnings)
+	send(f, http.StatusUnprocessableEntity, "?expect_deletions=19", exampleZone)
 	limited := f.withScope("limited", admin.Scope{DeletionLimit: &admin.DeletionLimit{Count: 5, PeriodSeconds: 3600}})
 	require.EqualValues(t, 5, send(limited, http.StatusFailedDependency, "?force=true", exampleZone).RemovedCount)
 	send(limited, http.StatusTooManyRequests, "?force=true", exampleZone)

@@ -24,6 +24,8 @@ const (
 	// A replacement is a large reduction if it deletes more than both of these parts of the served records.
 	largeReductionPercent = 1
 	largeReductionCount   = 10
+	// maxUnexpectedDeletions is the number of records beyond which a reduction of any zone is large.
+	maxUnexpectedDeletions = 100
 	// An inventory has countersPerRecord counters for each record of the input, within these bounds. The upper one takes 16 MiB.
 	countersPerRecord, minCounterCount, maxCounterCount = 16, 1 << 16, 1 << 22
 )
@@ -152,9 +154,14 @@ func (c *comparison) countDeleted() (deletedCount, servedCount int64) {
 	return deletedCount, servedCount
 }
 
-func checkReduction(deletedCount, servedCount int64) error {
-	if deletedCount > largeReductionCount && 100*deletedCount > largeReductionPercent*servedCount {
-		return fmt.Errorf("the replacement would delete at least %d of the %d served records, so %w", deletedCount, servedCount, ErrLargeReduction)
+func (j *importJob) checkReduction(deletedCount, servedCount int64) error {
+	limit := min(max(largeReductionCount, largeReductionPercent*servedCount/100), maxUnexpectedDeletions)
+	if j.options.ExpectedDeletions != nil {
+		limit = int64(*j.options.ExpectedDeletions)
+	}
+	if deletedCount > limit {
+		return fmt.Errorf("the replacement would delete at least %d of the %d served records, and up to %d are expected, so %w",
+			deletedCount, servedCount, limit, ErrLargeReduction)
 	}
 	return nil
 }

@@ -106,3 +106,18 @@ func TestIncludedFileThatEndsInsideARecordIsRefused(t *testing.T) {
 	_, err := f.Import(t.Context(), FromFile(path), guardedReplacement)
 	require.ErrorContains(t, err, "part.zone: line 2 has no line break, and its data is the start of the served ns.example.net.")
 }
+
+func TestSmallPartOfALargeZoneNeedsAnExpectedCount(t *testing.T) {
+	f, options := newFixture(t), guardedReplacement
+	f.requireImport(smallZone + formatDelegations(1, 20000, "ns."))
+	text := smallZone + formatDelegations(1, 19810, "ns.")
+	for _, options.ExpectedDeletions = range []*uint32{nil, new(uint32(0)), new(uint32(189))} {
+		_, err := f.importText(text, options)
+		require.ErrorIs(t, err, ErrLargeReduction)
+	}
+	options.ExpectedDeletions = new(uint32(190))
+	_, err := f.importText(ExportStartComment+"\n"+text, options)
+	require.ErrorIs(t, err, ErrIncompleteExport)
+	_, err = f.importText(text, options)
+	require.NoError(t, err)
+}

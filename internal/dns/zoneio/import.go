@@ -32,6 +32,8 @@ type Options struct {
 	// AcceptRisk, if set, makes the import check its input, and compare it with a served zone. It is called with
 	// each reason why data may be lost, such as ErrLargeReduction, and its error ends the import.
 	AcceptRisk func(risk error) error
+	// ExpectedDeletions, unless nil, is the number of records that the input may delete without ErrLargeReduction.
+	ExpectedDeletions *uint32
 	// AllowsBogus lets an input with wrong or expired signatures replace a zone that resolvers accept. It also
 	// allows a chain that lacks a name or a type.
 	AllowsBogus bool

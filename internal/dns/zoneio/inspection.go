@@ -32,7 +32,7 @@ type Inspection struct {
 	stopReporting func()
 }
 
-// Inspect reads and validates the input for a zone that accepts updates. It uses Origin and Progress of options.
+// Inspect reads and validates the input for a zone that accepts updates. It uses Origin, Progress and ExpectedDeletions of options.
 // checkZone is called before the input is read, if the origin is known, and otherwise at its first record. The caller closes the result.
 func (c *Cluster) Inspect(ctx context.Context, source Source, options Options, checkZone func(*catalog.Zone) error) (*Inspection, error) {
 	j := &importJob{Cluster: c, options: options}
@@ -156,6 +156,7 @@ func (i *Inspection) FindExportSerial(ctx context.Context) (*uint32, error) {
 // ListRisks follows Compare. It returns the reasons why the input is probably a mistake, if it deletes deletedCount of servedCount records.
 func (i *Inspection) ListRisks(ctx context.Context, deletedCount, servedCount int64) []error {
 	return slices.DeleteFunc([]error{
-		i.job.checkExportEnd(), errors.Join(i.compared.checkUnterminated(), checkReduction(deletedCount, servedCount)), i.job.checkInputDS(ctx, &i.compared),
+		i.job.checkExportEnd(), errors.Join(i.compared.checkUnterminated(), i.job.checkReduction(deletedCount, servedCount)),
+		i.job.checkInputDS(ctx, &i.compared),
 	}, func(risk error) bool { return risk == nil })
 }

@@ -45,7 +45,7 @@ func (j *importJob) acceptRisks(ctx context.Context, content *zonefile.Zone) (de
 	}
 	deletedCount, servedCount := compared.countDeleted()
 	return deletedCount, accept(j.checkOutdatedExport(compared), j.checkRepeatedSerial(ctx, content, compared),
-		errors.Join(compared.checkUnterminated(), checkReduction(deletedCount, servedCount)), j.checkInputDS(ctx, compared))
+		errors.Join(compared.checkUnterminated(), j.checkReduction(deletedCount, servedCount)), j.checkInputDS(ctx, compared))
 }
 
 func (j *importJob) checkExportEnd() error {

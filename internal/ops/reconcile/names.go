@@ -17,9 +17,9 @@ import (
 // The entries of a nameSorter:
 //
 //	key   = hash:u32 name
-//	value = side sum:u64 record_count:uvarint [(type ttl data)...]
+//	value = side sum:u64 record_count:uvarint [(type ttl data)... | type...]
 //
-// Only the input has the records.
+// The input has the records, and the served side their types.
 const hashSize = 4
 
 // side says where an entry comes from.
@@ -73,6 +73,8 @@ type nameDifference struct {
 	isChanged bool
 	// encodedRecords holds those of the input.
 	encodedRecords []byte
+	// servedTypes holds the type of each served record. encode omits it.
+	servedTypes []byte
 }
 
 func (d *nameDifference) encode() []byte {
@@ -97,6 +99,21 @@ func (d *nameDifference) listRecords() (records []zone.Record) {
 		records = append(records, zone.Record{Name: d.name, Type: uint16(r.ReadNumber()), TTL: uint32(r.ReadNumber()), Data: r.ReadBytes()})
 	}
 	return records
+}
+
+// countDeleted returns by how many records the RRsets shrink. A record that is added to one RRset offsets no deletion from another.
+func (d *nameDifference) countDeleted() (deletedCount int64) {
+	sizes := map[uint16]int{}
+	for _, record := range d.listRecords() {
+		sizes[record.Type]++
+	}
+	for r := wire.MakeReader(d.servedTypes); r.HasMore(); {
+		recordType := uint16(r.ReadNumber())
+		if sizes[recordType]--; sizes[recordType] < 0 {
+			deletedCount++
+		}
+	}
+	return deletedCount
 }
 
 // nameSorter brings together the entries of each name. add is safe for concurrent use.
@@ -148,10 +165,14 @@ func (s *nameSorter) add(ctx context.Context, from side, records []zone.Record) 
 		key = append(binary.BigEndian.AppendUint32(key[:0], uint32(maphash.Bytes(s.hasher.seed, name))), name...)
 		value = binary.BigEndian.AppendUint64(append(value[:0], byte(from)), sum.sum)
 		value.PutNumbers(uint64(sum.recordCount))
-		for index := 0; index < count && from == sideInput; index++ {
-			if record := &run[index]; !s.hasher.isMaintained(record) {
+		for index := range run {
+			switch record := &run[index]; {
+			case s.hasher.isMaintained(record):
+			case from == sideInput:
 				value.PutNumbers(uint64(record.Type), uint64(record.TTL))
 				value.PutBytes(record.Data)
+			case from == sideServed:
+				value.PutNumbers(uint64(record.Type))
 			}
 		}
 		if err := writer.Add(ctx, key, value); err != nil {
@@ -173,7 +194,7 @@ func (s *nameSorter) visitNames(ctx context.Context, visit func(*nameDifference)
 	return s.Visit(ctx, func(entries []zonefile.Entry) error {
 		for len(entries) > 0 {
 			key := entries[0].Key
-			for name = (nameDifference{name: key[hashSize:]}); len(entries) > 0 && bytes.Equal(entries[0].Key, key); entries = entries[1:] {
+			for name = (nameDifference{name: key[hashSize:], servedTypes: name.servedTypes[:0]}); len(entries) > 0 && bytes.Equal(entries[0].Key, key); entries = entries[1:] {
 				name.addEntry(entries[0].Value)
 			}
 			if err := visit(&name); err != nil {
@@ -192,6 +213,7 @@ func (d *nameDifference) addEntry(value []byte) {
 		d.input, d.encodedRecords = digest{sum, int64(count)}, value[9+size:]
 	case sideServed:
 		d.served = digest{d.served.sum + sum, d.served.recordCount + int64(count)}
+		d.servedTypes = append(d.servedTypes, value[9+size:]...)
 	case sideChanged:
 		d.isChanged = true
 	}

@@ -34,7 +34,7 @@ var ErrZoneTooLarge = errors.New("the served zone is too large for this interfac
 
 // Options configures MakePlan.
 type Options struct {
-	// Options supplies Origin, Progress and AcceptRisk. If that is nil, every risk is accepted.
+	// Options supplies Origin, Progress, ExpectedDeletions and AcceptRisk. If that is nil, every risk is accepted.
 	zoneio.Options
 	// Since, unless nil, is a serial from before the input was made. The default is that of an export, or else the present one.
 	Since *uint32
@@ -54,7 +54,7 @@ type Plan struct {
 	hasher hasher
 	// groups has the nameDifferences of each group under one key.
 	groups *zonefile.Sorter
-	// differenceCount counts those names. deletedCount is the number of records by which they shrink, and servedCount that of all.
+	// differenceCount counts those names. deletedCount is the number of records by which their RRsets shrink, and servedCount that of all.
 	differenceCount, deletedCount, servedCount int64
 }
 
@@ -154,7 +154,7 @@ func (p *Plan) sortDifferences(ctx context.Context, names *nameSorter, inputLayo
 			return nil
 		}
 		if p.differenceCount++; !name.isChanged {
-			p.deletedCount += max(name.served.recordCount-name.input.recordCount, 0)
+			p.deletedCount += name.countDeleted()
 		}
 		// The slices would keep a whole bucket of the sorter in memory.
 		name.name, name.encodedRecords = bytes.Clone(name.name), bytes.Clone(name.encodedRecords)

@@ -262,3 +262,15 @@ func TestRateDoesNotFallWithTheDistanceOfCells(t *testing.T) {
 		f.expectContent(formatZone("new"))
 	})
 }
+
+func TestAdditionOfAnotherTypeOffsetsNoDeletion(t *testing.T) {
+	const delegations = apexText + "$GENERATE 1-40 d$ NS a.example.\n"
+	runTest(t, delegations+"$GENERATE 1-40 d$ DS 1 13 2 "+strings.Repeat("5c", 32)+"\n", func(f *fixture) {
+		text, options := delegations+"$GENERATE 1-40 d$ NS b.example.\n", Options{Options: zoneio.Options{AcceptRisk: refuseRisk}}
+		_, err := f.makePlan(text, options)
+		require.ErrorIs(f.t, err, zoneio.ErrLargeReduction)
+		require.ErrorContains(f.t, err, "at least 40 of")
+		options.ExpectedDeletions = new(uint32(40))
+		require.Len(f.t, f.reconcile(text, options), 40)
+	})
+}
