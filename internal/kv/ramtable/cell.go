@@ -45,8 +45,8 @@ func (t *Table) ReadInCell(key kv.Key, generation kv.Generation, buffer []byte) 
 	if ok = t.isServing && t.cell != nil && slices.Contains(t.cell.active, generation) && key.IsInCells(); ok {
 		t.readLocked(key, &reply)
 		reply.Epoch, reply.IsPending = requested, reply.IsPlaceholder() || requested == generation && t.cell.isPending(key, generation)
-		if reply.Kind == kv.Tombstone {
-			// A partial fill has deleted the key after the view.
+		if reply.Version > reply.AsOf {
+			// The member has changed the key after its view, as a partial fill does.
 			reply.Record, reply.AbsentSince, reply.IsPending = kv.Record{}, reply.Version, true
 		}
 		reply.Data = append(buffer[:0], reply.Data...)
