@@ -21,7 +21,6 @@ import (
 	"github.com/stripedns/stripedns/internal/httpapi"
 	"github.com/stripedns/stripedns/internal/httpapi/httpserver"
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/kv/transaction"
 	"github.com/stripedns/stripedns/internal/ops/certificates"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
@@ -70,8 +69,9 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	}
 	backend.OnNotify, f.dnsTasks = relay.Add, append(f.dnsTasks, relay.Run)
 	cell := session.Catalog.GetState().FindCell(p.config.Cell)
+	var forwarder *forward.Client
 	if cell != nil {
-		forwarder := forward.NewClient(p.getServerID(), session.Routes, session.Catalog.GetState)
+		forwarder = forward.NewClient(p.getServerID(), session.Routes, session.Catalog.GetState)
 		p.registerMetrics(forwarder)
 		backend.Forwarder, f.dnsTasks = forwarder, append(f.dnsTasks, forwarder.Run)
 		dnsConfig.ServerCount, dnsConfig.IsInCell = len(cell.Servers), true
@@ -87,9 +87,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	}
 	session.Catalog.GetCache().Subscribe(func(state *catalog.State) { f.dns.SetNSID(p.getIdentity(state)) })
 	checkReady := f.dns.CheckReady
-	var coreRoutes *kvclient.Routes
 	if cell != nil {
-		coreRoutes = session.Routes
 		readiness := &cellReadiness{process: p}
 		checkReady = func() error { return cmp.Or(f.dns.CheckReady(), readiness.checkReady()) }
 	} else if p.config.IsCoreServer() {
@@ -98,7 +96,8 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 	clusterstatus.ServeTraffic(session.Peer, f.dns.GetSnapshot)
 	var describeGateway func() presence.Report
 	if p.config.Role == config.RoleGateway {
-		coreRoutes = session.Routes
+		forwarder = forward.NewGatewayClient(session.Routes, session.Catalog.GetState)
+		f.dnsTasks = append(f.dnsTasks, forwarder.Run)
 		describeGateway = func() presence.Report { return p.describeGateway(f) }
 	}
 	handler := httpapi.NewHandler(httpapi.Backend{
@@ -108,7 +107,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 		ListCertificates: func(ctx context.Context, state *catalog.State) ([]certificates.Certificate, error) {
 			return certificates.List(ctx, session.Peer, session.Routes, state)
 		},
-		CoreRoutes: coreRoutes, Defense: p.addRules(f, backend.Tap),
+		Forwarder: forwarder, Defense: p.addRules(f, backend.Tap),
 	})
 	if p.config.IsCoreServer() {
 		handler.ServeForwarded(session.Peer)

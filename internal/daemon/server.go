@@ -118,7 +118,7 @@ func Run(ctx context.Context, settings config.Config, options Options) (err erro
 		if err != nil {
 			return err
 		}
-		forward.Serve(p.session.Peer, front.dns.ServeForwarded, storage.runner.IsDemoted)
+		forward.Serve(p.session.Peer, front.dns.ServeForwarded, storage.runner.IsDemoted, front.dns.CheckQuorum)
 		group.Go(func() error { return storage.run(backContext) })
 		group.Go(func() error {
 			if err := p.waitUntilRegistered(frontContext); err != nil {

@@ -26,12 +26,13 @@ import (
 	"github.com/stripedns/stripedns/internal/base/sched"
 	"github.com/stripedns/stripedns/internal/base/slots"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/forward"
 	"github.com/stripedns/stripedns/internal/dns/listener"
 	"github.com/stripedns/stripedns/internal/dns/update"
 	"github.com/stripedns/stripedns/internal/dns/zoneio"
+	"github.com/stripedns/stripedns/internal/httpapi/httpserver"
 	"github.com/stripedns/stripedns/internal/httpapi/rrset"
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/ops/certificates"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
 	"github.com/stripedns/stripedns/internal/ops/presence"
@@ -44,6 +45,8 @@ const (
 
 	// clusterTimeout limits a read or an update. It spans several changes of leader.
 	clusterTimeout = 5 * time.Second
+	// changeTimeout counts from the arrival of a change. It spans the upload of a body and catalogTimeout.
+	changeTimeout = 30*time.Second + catalogTimeout
 	// maxZoneOperations bounds the concurrent imports and exports, which need memory and scan every shard.
 	maxZoneOperations = 4
 	// maxSlowExports is the number of exports to slow clients that run beside those.
@@ -66,8 +69,8 @@ type Backend struct {
 	Coordinator *update.Coordinator
 	Fleet       clusterstatus.Fleet
 	Defense     Defense
-	// CoreRoutes is nil for a server of the core.
-	CoreRoutes *kvclient.Routes
+	// Forwarder is nil for a server of the core.
+	Forwarder *forward.Client
 	// Server is the ID of the process, or 0 for a gateway.
 	Server kv.ServerID
 	// CheckReady returns nil if the process should receive DNS traffic.
@@ -100,7 +103,7 @@ type Handler struct {
 	zoneOperations    *slots.Pool
 	bufferedBodyBytes bodyShares
 	patchCapacity     *semaphore.Weighted
-	forwardSlots      *semaphore.Weighted
+	largeParts        *semaphore.Weighted
 	spoolFiles        *semaphore.Weighted
 	feedReads         *semaphore.Weighted
 	feedWaits         *semaphore.Weighted
@@ -118,7 +121,7 @@ func NewHandler(backend Backend) *Handler {
 		mux: http.NewServeMux(), authenticator: authenticator{catalog: catalog},
 		zoneOperations: slots.NewPool(maxZoneOperations, maxSlowExports),
 		patchCapacity:  semaphore.NewWeighted(patchCapacityBytes),
-		forwardSlots:   semaphore.NewWeighted(maxForwardedCount),
+		largeParts:     semaphore.NewWeighted(maxLargeParts),
 		feedReads:      semaphore.NewWeighted(maxFeedReads),
 		feedWaits:      semaphore.NewWeighted(maxFeedWaits),
 		spoolFiles:     semaphore.NewWeighted(maxSpoolFiles),
@@ -139,7 +142,7 @@ func NewHandler(backend Backend) *Handler {
 	}
 	methodsByPath := map[string][]string{}
 	for _, route := range h.listAPIRoutes() {
-		if backend.CoreRoutes != nil && (route.access == accessOperator || route.access == accessToken && backend.DescribeGateway == nil) {
+		if backend.Forwarder != nil && (route.access == accessOperator || route.access == accessToken && backend.DescribeGateway == nil) {
 			route.handle = h.forwardRequest
 		}
 		h.register(route)
@@ -201,10 +204,22 @@ func (h *Handler) register(route route) {
 	})
 }
 
-// logChange logs each call of handle with the token's name, the client and the result.
+// runChange refuses a change that has waited for clusterTimeout, because its client may have sent a later one to another server.
+func runChange(e *exchange, handle func(*exchange) error) error {
+	arrival := httpserver.GetArrival(e.request)
+	if wait := time.Since(arrival); wait >= clusterTimeout {
+		return newError(http.StatusServiceUnavailable, "nothing has changed: the request has waited for %.1f s, and must start within %v", wait.Seconds(), clusterTimeout)
+	}
+	ctx, cancel := context.WithDeadline(e.request.Context(), arrival.Add(changeTimeout))
+	defer cancel()
+	e.request = e.request.WithContext(ctx)
+	return handle(e)
+}
+
+// logChange runs handle as a change, and logs each call with the token's name, the client and the result.
 func (h *Handler) logChange(message string, handle func(*exchange) error) func(*exchange) error {
 	return func(e *exchange) error {
-		err := handle(e)
+		err := runChange(e, handle)
 		attributes := append([]slog.Attr{slog.String("token", e.credential.Name), slog.String("client", e.request.RemoteAddr)}, e.logAttributes...)
 		if err == nil {
 			attributes = append(attributes, slog.Int("result", e.statusCode))

@@ -49,19 +49,22 @@ func (s *bodyShares) tryAdd(name string, size int64) bool {
 
 // countedBody takes from capacity each byte that it returns after the first maxUncountedBodyBytes.
 type countedBody struct {
-	exchange  *exchange
-	reader    io.Reader
-	capacity  *bodyShares
-	byteCount int64
+	exchange *exchange
+	reader   io.Reader
+	capacity *bodyShares
+	// extraCopyCount is the number of further copies of the body that the request will hold.
+	extraCopyCount int64
+	byteCount      int64
 }
 
 func (b *countedBody) Read(buffer []byte) (int, error) {
 	count, err := b.reader.Read(buffer)
 	if b.byteCount += int64(count); b.byteCount > maxUncountedBodyBytes {
-		if !b.capacity.tryAdd(b.exchange.credential.Name, b.byteCount-b.exchange.bodyBytes) {
+		heldBytes := b.byteCount * (1 + b.extraCopyCount)
+		if !b.capacity.tryAdd(b.exchange.credential.Name, heldBytes-b.exchange.bodyBytes) {
 			return 0, errTooManyLargeRequests
 		}
-		b.exchange.bodyBytes = b.byteCount
+		b.exchange.bodyBytes = heldBytes
 	}
 	return count, err
 }

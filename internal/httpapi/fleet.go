@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -72,6 +73,9 @@ func (h *Handler) changeFleet(e *exchange) error {
 		return err
 	}
 	e.logAttributes = append(e.logAttributes, slog.String("change", plan.Summary))
+	if err := e.request.Context().Err(); err != nil {
+		return fmt.Errorf("nothing has changed: %w", err)
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(e.request.Context()), clusterTimeout)
 	defer cancel()
 	if err := plan.Apply(ctx, h.catalog); err != nil {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -9,129 +8,172 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"strconv"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/dns/forward"
+	"github.com/stripedns/stripedns/internal/httpapi/httpserver"
 	"github.com/stripedns/stripedns/internal/kv"
-	"github.com/stripedns/stripedns/internal/kv/kvclient"
 	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
 // A cell's certificate allows no write, so its servers pass each request about zones on to the core, which checks the token again.
-// Cells and gateways do the same with the operations on the fleet.
+// Cells and gateways do the same with the operations on the fleet. The core applies its own deadlines to the arrival in the cell,
+// and the cell reads the response in parts, so the result is that of a direct request. forward_server.go has the core's side.
 
 const (
-	// maxForwardedBytes bounds the body of such a request, and that of its response.
+	// maxForwardedBytes bounds the body of such a request, and a part of its response.
 	maxForwardedBytes = 8 << 20
-	// maxForwardedCount bounds those in progress at each end. At capacity a request waits.
-	maxForwardedCount = 32
-	// forwardTimeout ends the wait for a server that has stopped. It exceeds the import of maxForwardedBytes.
-	forwardTimeout = 25 * time.Second
+	// forwardedBodyCopyCount counts the message, its encoding, its frame and the connection's queue.
+	forwardedBodyCopyCount = 4
+	// A part has up to smallPartBytes, which every connection may hold. maxLargeParts at once may have largePartBytes.
+	smallPartBytes, largePartBytes = 64 << 10, 512 << 10
+	maxLargeParts                  = 32
+	// returnTimeout is the time for a message between a cell and the core.
+	returnTimeout = 2 * time.Second
 )
 
 var (
-	forwardMethod = transport.Method[forwardedRequest, forwardedResponse]{Name: "http.forward", Roles: []pki.Role{pki.RoleCell, pki.RoleGateway}}
-	pingMethod    = transport.Method[struct{}, struct{}]{Name: "http.ping", Roles: []pki.Role{pki.RoleCell, pki.RoleGateway}}
+	forwardMethod  = transport.Method[forwardedRequest, forwardedResponse]{Name: "http.forward", Roles: []pki.Role{pki.RoleCell, pki.RoleGateway}}
+	readPartMethod = transport.Method[partRequest, forwardedResponse]{Name: "http.readPart", Roles: []pki.Role{pki.RoleCell, pki.RoleGateway}}
 
 	errTooLargeForCell = fmt.Errorf("a cell forwards at most %d MiB: use a server of the core or a gateway", maxForwardedBytes>>20)
 )
 
+// forwardedRequest has only Message and Client in a release before kv.Format5, whose response is always complete.
 type forwardedRequest struct {
 	// Message is the request in HTTP/1.1.
 	Message []byte
 	Client  string
+	// ArrivedAt is in Unix nanoseconds on the clock of the core's server.
+	ArrivedAt int64
+	// MaxPartBytes bounds the Body of the response.
+	MaxPartBytes int64
 }
 
+// forwardedResponse is one part of a response.
 type forwardedResponse struct {
+	// StatusCode and Header are set in the first part.
 	StatusCode int
 	Header     http.Header
 	Body       []byte
+	// StreamID is empty in the last part.
+	StreamID string `cbor:",omitempty"`
+}
+
+// partRequest asks for the next part of a response, or with a MaxPartBytes of 0 for none of the others.
+type partRequest struct {
+	StreamID     string
+	MaxPartBytes int64
 }
 
 // forwardRequest handles a route of a server in a cell, or of a gateway.
 func (h *Handler) forwardRequest(e *exchange) error {
-	ctx, cancel := context.WithTimeout(e.request.Context(), forwardTimeout)
-	defer cancel()
-	body, err := io.ReadAll(&countedBody{exchange: e, reader: io.LimitReader(e.request.Body, maxForwardedBytes+1), capacity: &h.bufferedBodyBytes})
-	switch {
-	case errors.Is(err, errTooManyLargeRequests):
+	message, err := h.encodeRequest(e)
+	if err != nil {
 		return err
-	case err != nil:
-		return newError(http.StatusBadRequest, "read the body: %w", err)
-	case len(body) > maxForwardedBytes:
-		return newError(http.StatusRequestEntityTooLarge, "%w", errTooLargeForCell)
 	}
-	request, message := e.request.Clone(ctx), &bytes.Buffer{}
-	request.Body, request.ContentLength, request.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
-	if err := request.Write(message); err != nil {
-		return newError(http.StatusBadRequest, "%w", err)
+	arrival := httpserver.GetArrival(e.request)
+	ctx, cancel := context.WithDeadline(e.request.Context(), arrival.Add(clusterTimeout))
+	defer cancel()
+	session, err := h.backend.Forwarder.OpenSession(ctx)
+	if err != nil {
+		return newError(http.StatusServiceUnavailable, "nothing has changed: no server of the core has taken the request within %v of its arrival", clusterTimeout)
 	}
-	// The request may be executed only once, so a ping chooses a server that runs.
-	_, server, err := kvclient.CallCore(ctx, h.backend.CoreRoutes, pingMethod, struct{}{})
+	if ctx = e.request.Context(); e.request.Method == http.MethodPatch {
+		ctx, cancel = context.WithDeadline(ctx, arrival.Add(clusterTimeout+returnTimeout))
+		defer cancel()
+	}
+	request := forwardedRequest{Message: message, Client: e.request.RemoteAddr, ArrivedAt: session.ConvertTime(arrival), MaxPartBytes: smallPartBytes}
+	first, err := forward.Call(ctx, session, forwardMethod, request)
+	if h.releaseBody(e); err == nil && first.StatusCode == http.StatusBadGateway {
+		// A release before kv.Format5 replaces a large or aborted response in this way, also after a change.
+		err = fmt.Errorf("%w: %s", kv.ErrUnknownOutcome, first.Body)
+	}
 	if err == nil {
-		err = h.forwardSlots.Acquire(ctx, 1)
+		err = h.relayResponse(e, session, first)
 	}
 	if err != nil {
-		return newError(http.StatusServiceUnavailable, "nothing has changed: no server of the core takes the request: %w", err)
+		return describeForwardingError(e, err)
 	}
-	defer h.forwardSlots.Release(1)
-	response, err := kvclient.Call(ctx, h.backend.CoreRoutes, server, forwardMethod, forwardedRequest{Message: message.Bytes(), Client: request.RemoteAddr})
-	if err != nil {
-		return fmt.Errorf("%w: server %d of the core: %w", kv.ErrUnknownOutcome, server, err)
-	}
-	maps.Copy(e.Header(), response.Header)
-	e.WriteHeader(response.StatusCode)
-	_, _ = e.Write(response.Body) // It fails only if the client has gone, or the status allows no body.
 	return nil
 }
 
-// ServeForwarded makes a server of the core answer the requests that cells forward.
-func (h *Handler) ServeForwarded(peer *transport.Peer) {
-	transport.Handle(peer, pingMethod, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
-	transport.Handle(peer, forwardMethod, h.handleForwarded)
-}
-
-func (h *Handler) handleForwarded(ctx context.Context, forwarded forwardedRequest) (response forwardedResponse, err error) {
-	request, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(forwarded.Message)))
-	if err != nil {
-		return response, err
-	}
-	if err := h.forwardSlots.Acquire(ctx, 1); err != nil {
-		return response, err
-	}
-	defer h.forwardSlots.Release(1)
-	request.RemoteAddr = forwarded.Client
-	recorder := &responseRecorder{forwardedResponse: forwardedResponse{StatusCode: http.StatusOK, Header: http.Header{}}}
-	defer func() {
-		// net/http would close the connection.
-		if cause := recover(); cause != nil || recorder.isTooLarge {
-			failure := &responseRecorder{forwardedResponse: forwardedResponse{Header: http.Header{}}}
-			reason := fmt.Errorf("the response is incomplete: %v", cause)
-			if recorder.isTooLarge {
-				reason = errTooLargeForCell
-			}
-			(&exchange{ResponseWriter: failure, request: request}).writeError(newError(http.StatusBadGateway, "%w", reason))
-			response = failure.forwardedResponse
+// encodeRequest returns the forwardedRequest.Message.
+func (h *Handler) encodeRequest(e *exchange) ([]byte, error) {
+	if e.request.PathValue("zone_id") != "" {
+		if _, err := e.getApex(); err != nil {
+			return nil, err
 		}
-	}()
-	h.ServeHTTP(recorder, request.WithContext(ctx))
-	return recorder.forwardedResponse, nil
-}
-
-// responseRecorder is an http.ResponseWriter.
-type responseRecorder struct {
-	forwardedResponse
-	isTooLarge bool
-}
-
-func (r *responseRecorder) Header() http.Header { return r.forwardedResponse.Header }
-
-func (r *responseRecorder) WriteHeader(statusCode int) { r.StatusCode = statusCode }
-
-func (r *responseRecorder) Write(data []byte) (int, error) {
-	if r.isTooLarge = r.isTooLarge || len(r.Body)+len(data) > maxForwardedBytes; r.isTooLarge {
-		return 0, errTooLargeForCell
 	}
-	r.Body = append(r.Body, data...)
-	return len(data), nil
+	reader := io.LimitReader(e.request.Body, maxForwardedBytes+1)
+	body, err := io.ReadAll(&countedBody{exchange: e, reader: reader, capacity: &h.bufferedBodyBytes, extraCopyCount: forwardedBodyCopyCount})
+	switch {
+	case errors.Is(err, errTooManyLargeRequests):
+		return nil, err
+	case err != nil:
+		return nil, newError(http.StatusBadRequest, "read the body: %w", err)
+	case len(body) > maxForwardedBytes:
+		return nil, newError(http.StatusRequestEntityTooLarge, "%w", errTooLargeForCell)
+	}
+	request, message := e.request.Clone(e.request.Context()), &bytes.Buffer{}
+	request.Body, request.ContentLength, request.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
+	if err := request.Write(message); err != nil {
+		return nil, newError(http.StatusBadRequest, "%w", err)
+	}
+	return message.Bytes(), nil
+}
+
+// describeForwardingError gives an error of forward.Call or relayResponse the status that says what may have changed.
+func describeForwardingError(e *exchange, err error) error {
+	if !errors.Is(err, kv.ErrUnknownOutcome) {
+		return newError(http.StatusServiceUnavailable, "nothing has changed: %w", err)
+	}
+	// A diff is the only change that is not atomic.
+	if isDryRun, _ := e.parseBoolParameter("dry_run", false); e.request.Pattern == http.MethodPost+" "+zonePath+"/diff" && !isDryRun {
+		return newError(http.StatusFailedDependency, "an unknown part of the diff is applied: %w", err)
+	}
+	return newError(http.StatusServiceUnavailable, "%w", err)
+}
+
+// relayResponse passes on the response that starts with first. Its error wraps kv.ErrUnknownOutcome.
+func (h *Handler) relayResponse(e *exchange, session *forward.Session, first forwardedResponse) error {
+	maps.Copy(e.Header(), first.Header)
+	if first.StreamID == "" {
+		if len(first.Body) > 0 {
+			e.Header().Set("Content-Length", strconv.Itoa(len(first.Body)))
+		}
+		e.WriteHeader(first.StatusCode)
+		_, _ = e.Write(first.Body) // It fails only if the client has gone, or the status allows no body.
+		return nil
+	}
+	body := newStream(e, first.StatusCode, first.Header.Get("Content-Type"))
+	_, err := body.Write(first.Body)
+	for isComplete := false; err == nil && !isComplete; {
+		isComplete, err = h.relayPart(e.request.Context(), session, first.StreamID, body)
+	}
+	if err == nil {
+		err = body.finish("")
+	}
+	if err == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(e.request.Context()), returnTimeout)
+	defer cancel()
+	_, _ = forward.Call(ctx, session, readPartMethod, partRequest{StreamID: first.StreamID}) // Otherwise writeTimeout ends the stream.
+	return fmt.Errorf("%w: the response with status %d is incomplete: %w", kv.ErrUnknownOutcome, first.StatusCode, err)
+}
+
+func (h *Handler) relayPart(ctx context.Context, session *forward.Session, streamID string, output io.Writer) (isLast bool, err error) {
+	request := partRequest{StreamID: streamID, MaxPartBytes: smallPartBytes}
+	if h.largeParts.TryAcquire(1) {
+		defer h.largeParts.Release(1)
+		request.MaxPartBytes = largePartBytes
+	}
+	part, err := forward.Call(ctx, session, readPartMethod, request)
+	if err == nil {
+		_, err = output.Write(part.Body)
+	}
+	return part.StreamID == "", err
 }

@@ -15,8 +15,8 @@ import (
 const (
 	// maxFeedReads bounds the pages that are read at once, each of which holds the changes of a serial in memory. Further requests wait.
 	maxFeedReads = 4
-	// maxFeedWaits bounds the requests that wait for a change. It leaves half of maxForwardedCount to the updates from cells.
-	maxFeedWaits = maxForwardedCount / 2
+	// maxFeedWaits bounds the requests that wait for a change.
+	maxFeedWaits = 16
 	// feedReadTimeout spans a change of the sequencer.
 	feedReadTimeout = 20 * time.Second
 )

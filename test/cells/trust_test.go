@@ -37,7 +37,7 @@ import (
 var cellMethods = []string{
 	"site.pings",
 	"audit.report", "cell.report", "cluster.FetchState", "cluster.GetGroup", "cluster.RefreshState", "dns.forwardUpdate", "frontend.traffic",
-	"http.forward", "http.ping", "keyfilter.page", "keyfilter.poll", "lookup.Serve", "node.repair", "node.status", "presence.list",
+	"http.forward", "http.ping", "http.readPart", "keyfilter.page", "keyfilter.poll", "lookup.Serve", "node.repair", "node.status", "presence.list",
 	"presence.services", "rule.ask", "rule.relay", "rule.sync", "secondary.refresh", "signer.time", "transaction.reportLock", "zonemonitor.report",
 }
 

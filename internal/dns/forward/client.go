@@ -1,18 +1,21 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/miekg/dns"
+
 	"github.com/stripedns/stripedns/internal/base/metrics"
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
+	"github.com/stripedns/stripedns/internal/dns/dnswire"
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
 )
@@ -27,11 +30,14 @@ const (
 
 type callFunc func(ctx context.Context, server kv.ServerID, update Update) (timedResponse, error)
 
-// Client forwards the updates of one cell server. It is safe for concurrent use, and is a metrics.Source.
+// Client forwards the requests of one cell server or gateway. It is safe for concurrent use, and is a metrics.Source.
 type Client struct {
 	self     kv.ServerID
 	getState func() *catalog.State
+	routes   *kvclient.Routes
 	call     callFunc
+	// firstUse, unless nil, delays the links until it has a value.
+	firstUse chan struct{}
 	// links is indexed by failure domain. An element is nil while no server of the domain is known to answer.
 	links [kv.GroupSize]atomic.Pointer[link]
 
@@ -40,13 +46,28 @@ type Client struct {
 
 // NewClient returns the Client of cell server self. The caller must call Run.
 func NewClient(self kv.ServerID, routes *kvclient.Routes, getState func() *catalog.State) *Client {
-	return &Client{self: self, getState: getState, call: func(ctx context.Context, server kv.ServerID, update Update) (timedResponse, error) {
+	return &Client{self: self, getState: getState, routes: routes, call: func(ctx context.Context, server kv.ServerID, update Update) (timedResponse, error) {
 		return kvclient.Call(ctx, routes, server, forwardMethod, update)
 	}}
 }
 
+// NewGatewayClient returns a Client that offers only OpenSession. Few gateways ever need it, so it has no links before that call.
+// The caller must call Run.
+func NewGatewayClient(routes *kvclient.Routes, getState func() *catalog.State) *Client {
+	ping := func(ctx context.Context, server kv.ServerID, _ Update) (timedResponse, error) {
+		return kvclient.Call(ctx, routes, server, pingMethod, struct{}{})
+	}
+	return &Client{getState: getState, routes: routes, call: ping, firstUse: make(chan struct{}, 1)}
+}
+
 // Run maintains the links until ctx is done.
 func (c *Client) Run(ctx context.Context) {
+	if c.firstUse != nil {
+		select {
+		case <-ctx.Done():
+		case <-c.firstUse:
+		}
+	}
 	var domains sync.WaitGroup
 	for domain := range kv.Slot(kv.GroupSize) {
 		domains.Go(func() {
@@ -86,23 +107,6 @@ func (c *Client) maintainLink(ctx context.Context, domain kv.Slot, server kv.Ser
 	}
 }
 
-// chooseLink returns the link with the lowest cost, or nil. It leaves out the silent ones, and those that have not answered since answeredSince.
-func (c *Client) chooseLink(firstIndex uint64, answeredSince time.Time) (chosen *link) {
-	lowestCost := math.Inf(1)
-	for offset := range uint64(kv.GroupSize) {
-		l := c.links[(firstIndex+offset)%kv.GroupSize].Load()
-		if l == nil || l.period.Load().hasEnded() {
-			continue
-		}
-		if l.lastReading.Load().receivedAt.Before(answeredSince) {
-			signal(l.probeRequests)
-		} else if cost := l.getCost(); cost < lowestCost {
-			chosen, lowestCost = l, cost
-		}
-	}
-	return chosen
-}
-
 // outcome is the result of one copy of an update.
 type outcome struct {
 	// number counts the copies from 1.
@@ -112,20 +116,60 @@ type outcome struct {
 }
 
 func (c *Client) sendCopy(ctx context.Context, l *link, number int, update Update, outcomes chan<- outcome) {
-	startedAt, reading := time.Now(), l.lastReading.Load()
-	update.ArrivedAt += reading.serverTime + int64(startedAt.Sub(reading.receivedAt)) - startedAt.UnixNano()
-	response, err := c.call(ctx, l.server, update)
-	l.pendingCount.Add(-1)
-	now := time.Now()
-	if l.recordLatency(now.Sub(startedAt)); err == nil && now.Sub(startedAt) < maxReadingDuration {
-		l.lastReading.Store(&clockReading{response.SentAt, now})
+	startedAt := time.Now()
+	update.ArrivedAt = l.convertTime(update.ArrivedAt)
+	response, err := l.send(ctx, update)
+	latency := time.Since(startedAt)
+	if err == nil && !response.IsFinal {
+		// A rejection needs no commit, so a server that rejects everything would otherwise be the fastest.
+		latency = max(latency, latencyLifetime)
 	}
-	if err == nil {
-		l.isSlow.Store(response.IsSlow)
-	} else if ctx.Err() == nil {
-		l.fail()
+	l.recordLatency(latency)
+	outcomes <- outcome{number, response, err}
+}
+
+// mayHaveStarted reports whether the server may have executed a call that has ended with err.
+func mayHaveStarted(err error) bool { return !errors.Is(err, kv.ErrOverloaded) }
+
+// isServerFailure reports whether the response is SERVFAIL, the only one that leaves the outcome open.
+func (r *Response) isServerFailure() bool {
+	return len(r.Message) >= dnswire.HeaderSize && dnswire.GetFlags(r.Message).Rcode() == dns.RcodeServerFailure
+}
+
+// copyLedger decides the outcome of an update from those of its copies.
+type copyLedger struct {
+	// unknownCount counts the copies that have ended, and may have been applied.
+	sentCount, pendingCount, unknownCount int
+	// final holds for every copy. last is the response to the last copy, and failure any SERVFAIL.
+	final, last, failure *Response
+}
+
+// mayBeApplied reports whether any copy may have been applied, or may yet be.
+func (l *copyLedger) mayBeApplied() bool { return l.pendingCount+l.unknownCount > 0 }
+
+func (l *copyLedger) recordOutcome(result outcome) {
+	switch l.pendingCount--; {
+	case result.err != nil:
+		if mayHaveStarted(result.err) {
+			l.unknownCount++
+		}
+		return
+	case result.response.IsFinal:
+		l.final = &result.response
+	case result.response.isServerFailure():
+		l.failure, l.unknownCount = &result.response, l.unknownCount+1
 	}
-	outcomes <- outcome{number, response.Response, err}
+	if result.number == l.sentCount {
+		l.last = &result.response
+	}
+}
+
+// getResponse returns nil if no response is true of all copies. A rejection says that nothing has changed, but knows only its own copy.
+func (l *copyLedger) getResponse() *Response {
+	if l.mayBeApplied() {
+		return cmp.Or(l.final, l.failure)
+	}
+	return cmp.Or(l.final, l.last)
 }
 
 // Forward returns the response of the core. ctx must have a deadline. After an error the outcome is unknown.
@@ -133,11 +177,10 @@ func (c *Client) Forward(ctx context.Context, update Update) (Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sequence, outcomes := c.updateCount.Add(1), make(chan outcome, maxCopies)
-	// newest carries the last copy. Once that is sent, an earlier one decides only with a final response.
+	// newest carries the last copy.
 	var newest *link
-	var provisional *Response
-	sentCount, pendingCount, unknownCount := 0, 0, 0
-	for update.Nonce = rand.Uint64(); ctx.Err() == nil; {
+	var copies copyLedger
+	for update.Nonce = rand.Uint64(); ctx.Err() == nil && copies.final == nil; {
 		var retry <-chan time.Time
 		var silent <-chan struct{}
 		var period *responsivePeriod
@@ -146,8 +189,8 @@ func (c *Client) Forward(ctx context.Context, update Update) (Response, error) {
 			period = newest.period.Load()
 		}
 		switch {
-		case provisional != nil || sentCount == maxCopies:
-		case period != nil && !period.hasEnded():
+		case copies.last != nil || copies.sentCount == maxCopies:
+		case period != nil && !period.hasEnded() && !c.isOutranked(newest):
 			silent = period.ended
 		default:
 			l := c.chooseLink(sequence, period.getEnd())
@@ -155,15 +198,15 @@ func (c *Client) Forward(ctx context.Context, update Update) (Response, error) {
 				retry = time.After(linkPollInterval)
 				break
 			}
-			if update.HasEarlierCopy = pendingCount+unknownCount > 0; sentCount > 0 {
+			if update.HasEarlierCopy = copies.mayBeApplied(); copies.sentCount > 0 {
 				c.copyCount.Add(1)
 			}
-			newest, sentCount, pendingCount = l, sentCount+1, pendingCount+1
+			newest, copies.sentCount, copies.pendingCount = l, copies.sentCount+1, copies.pendingCount+1
 			l.addPending()
-			go c.sendCopy(ctx, l, sentCount, update, outcomes)
+			go c.sendCopy(ctx, l, copies.sentCount, update, outcomes)
 			continue
 		}
-		if pendingCount == 0 && retry == nil {
+		if copies.pendingCount == 0 && retry == nil {
 			break
 		}
 		select {
@@ -171,21 +214,14 @@ func (c *Client) Forward(ctx context.Context, update Update) (Response, error) {
 		case <-retry:
 		case <-silent:
 		case result := <-outcomes:
-			switch pendingCount--; {
-			case result.err == nil && result.response.IsFinal:
-				return result.response, nil
-			case result.err == nil && result.number == sentCount:
-				provisional = &result.response
-			case result.err != nil && !errors.Is(result.err, kv.ErrOverloaded):
-				unknownCount++
-			}
+			copies.recordOutcome(result)
 		}
 	}
-	if provisional != nil {
-		return *provisional, nil
+	if response := copies.getResponse(); response != nil {
+		return *response, nil
 	}
 	c.failureCount.Add(1)
-	return Response{}, fmt.Errorf("no response from the core to %d copies of the update: %w", sentCount, kv.ErrUnknownOutcome)
+	return Response{}, fmt.Errorf("no conclusive response from the core to %d copies of the update: %w", copies.sentCount, kv.ErrUnknownOutcome)
 }
 
 // WriteMetrics implements metrics.Source.
@@ -196,8 +232,14 @@ func (c *Client) WriteMetrics(out metrics.Writer) {
 			linkCount++
 		}
 	}
+	rankCounts := map[linkRank]int{}
+	for _, candidate := range c.listCandidates(nil, 0) {
+		rankCounts[candidate.rank]++
+	}
+	out.WriteGauges("cell_core_links_avoided", "Linked servers of the core that get requests only if no other answers.", "reason",
+		map[string]int{"clock": rankCounts[rankWrongClock], "quorum": rankCounts[rankNoQuorum]})
 	out.WriteGauge("cell_core_links", "Failure domains of the core in which a server accepts this cell server's updates.", float64(linkCount))
 	out.WriteCounter("cell_forwarded_updates_total", "DNS updates that this cell server has passed on to the core.", c.updateCount.Load())
-	out.WriteCounter("cell_forwarded_copies_total", "Further copies of those, sent after a server of the core had fallen silent.", c.copyCount.Load())
-	out.WriteCounter("cell_forward_failures_total", "Forwarded updates that got no response from the core.", c.failureCount.Load())
+	out.WriteCounter("cell_forwarded_copies_total", "Further copies of those, sent after a server of the core had fallen silent or lost its quorum.", c.copyCount.Load())
+	out.WriteCounter("cell_forward_failures_total", "Forwarded updates that got no conclusive response from the core.", c.failureCount.Load())
 }

@@ -9,12 +9,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/miekg/dns"
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/base/timeutil"
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/catalog/catalogtest"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/testing/testutil"
 )
 
 const (
@@ -69,10 +71,16 @@ func respondAfter(delay time.Duration, response Response, err error) func(contex
 	}
 }
 
+func makeResponse(rcode int) Response {
+	return Response{Message: testutil.RequireValue(new(dns.Msg).SetRcode(new(dns.Msg), rcode).Pack()), IsFinal: rcode == dns.RcodeSuccess}
+}
+
 func TestForward(t *testing.T) {
-	applied, unmet, unknown := Response{Message: []byte("NOERROR"), IsFinal: true}, Response{Message: []byte("NXRRSET")}, Response{Message: []byte("SERVFAIL")}
+	applied, unmet, unknown := makeResponse(dns.RcodeSuccess), makeResponse(dns.RcodeRefused), makeResponse(dns.RcodeServerFailure)
+	rejected := makeResponse(dns.RcodeNotAuth)
 	for name, testCase := range map[string]struct {
-		core     *fakeCore
+		core *fakeCore
+		// expected is zero for kv.ErrUnknownOutcome.
 		expected Response
 		// expectedFlags holds HasEarlierCopy of each copy.
 		expectedFlags []bool
@@ -90,6 +98,18 @@ func TestForward(t *testing.T) {
 		"a broken connection leaves the outcome unknown": {
 			&fakeCore{firstCopy: respondAfter(0, Response{}, errors.New("connection reset")), laterCopy: unknown}, unknown, []bool{false, true},
 		},
+		"a rejected signature does not disprove a copy whose connection broke": {
+			&fakeCore{firstCopy: respondAfter(0, Response{}, errors.New("connection reset")), laterCopy: rejected}, Response{}, []bool{false, true},
+		},
+		"a rejected signature does not disprove a copy in a paused server": {
+			&fakeCore{firstCopy: respondAfter(time.Hour, applied, nil), stallsProbes: true, laterCopy: rejected}, Response{}, []bool{false, true},
+		},
+		"a rejected signature does not disprove a late SERVFAIL": {
+			&fakeCore{firstCopy: respondAfter(2*time.Second, unknown, nil), stallsProbes: true, laterCopy: rejected}, unknown, []bool{false, true},
+		},
+		"two rejections are definite": {
+			&fakeCore{firstCopy: respondAfter(2*time.Second, rejected, nil), stallsProbes: true, laterCopy: rejected}, rejected, []bool{false, true},
+		},
 		"a draining server has not started": {
 			&fakeCore{firstCopy: respondAfter(0, Response{}, kv.ErrOverloaded), laterCopy: unmet}, unmet, []bool{false, false},
 		},
@@ -106,7 +126,11 @@ func TestForward(t *testing.T) {
 				cancel()
 				running.Wait()
 				time.Sleep(time.Second)
-				require.NoError(t, err)
+				if testCase.expected.Message == nil {
+					require.ErrorIs(t, err, kv.ErrUnknownOutcome)
+				} else {
+					require.NoError(t, err)
+				}
 				require.Equal(t, testCase.expected, actual)
 				require.Len(t, testCase.core.copies, len(testCase.expectedFlags))
 				for index, sent := range testCase.core.copies {
@@ -116,6 +140,33 @@ func TestForward(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first copy gets SERVFAIL while the second is on its way, and a draining server then refuses the second.
+func TestACopyAfterServerFailureIsNotDefinite(t *testing.T) {
+	state := catalogtest.NewGenesis(t, 5)
+	synctest.Test(t, func(t *testing.T) {
+		unknown := makeResponse(dns.RcodeServerFailure)
+		core := &fakeCore{firstCopy: respondAfter(time.Second, unknown, nil), stallsProbes: true, laterCopy: makeResponse(dns.RcodeRefused)}
+		var copyCount atomic.Int64
+		client := &Client{getState: func() *catalog.State { return state }}
+		client.call = func(ctx context.Context, server kv.ServerID, update Update) (timedResponse, error) {
+			if len(update.Message) > 0 && copyCount.Add(1) == 2 {
+				time.Sleep(2 * time.Second)
+				return timedResponse{}, kv.ErrOverloaded
+			}
+			return core.call(ctx, server, update)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		go client.Run(ctx)
+		actual, err := client.Forward(ctx, Update{Message: []byte("update")})
+		cancel()
+		time.Sleep(time.Second)
+		require.NoError(t, err)
+		require.Equal(t, unknown, actual)
+		require.Len(t, core.copies, 2)
+		require.True(t, core.copies[1].HasEarlierCopy)
+	})
 }
 
 func TestSlowHandshakeDoesNotDelayTheCopy(t *testing.T) {

@@ -1,20 +1,28 @@
-// Package forward carries signed DNS updates from a cell to the core.
+// Package forward carries signed DNS updates and requests of the API from a cell to the core.
 //
-// The message stays unchanged, so the cell needs no TSIG secret: a server of the core verifies it, applies it and signs the response.
-// A Client keeps a link to one server in each failure domain of the core. If that server falls silent while another answers,
-// the Client sends a copy of the update to that one. The shards apply only one copy of a signed message.
+// A Client keeps a link to one server in each failure domain of the core. Both kinds of request share the choice among the links
+// (selection.go), the conversion of their arrival to the server's clock, and the rule for an unknown outcome.
+//
+// A DNS message stays unchanged, so the cell needs no TSIG secret: a server of the core verifies it, applies it and signs the response.
+// If that server falls silent or loses its quorum while another answers, the Client sends a copy of the update to that one.
+// The shards apply only one copy of a signed message. Any other request is sent once, through a Session.
 package forward
 
 import (
 	"context"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
-var forwardMethod = transport.Method[Update, timedResponse]{Name: "dns.forwardUpdate", Roles: []pki.Role{pki.RoleCell}}
+var (
+	forwardMethod = transport.Method[Update, timedResponse]{Name: "dns.forwardUpdate", Roles: []pki.Role{pki.RoleCell}}
+	// pingMethod is the probe of a gateway, which forwards no updates. The response of a release before kv.Format5 is empty.
+	pingMethod = transport.Method[struct{}, timedResponse]{Name: "http.ping", Roles: []pki.Role{pki.RoleCell, pki.RoleGateway}}
+)
 
 // Update is a request as a cell has received it. One without a Message is a probe.
 type Update struct {
@@ -47,6 +55,8 @@ type timedResponse struct {
 	SentAt int64 `cbor:"2,keyasint"`
 	// IsSlow asks the cell to prefer other servers.
 	IsSlow bool `cbor:"3,keyasint,omitempty"`
+	// LacksQuorum says that the server's last check has reached no quorum. It sets IsSlow too, for the cells of earlier releases.
+	LacksQuorum bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Handler applies an update. Its error wraps kv.ErrOverloaded if it has not started to.
@@ -54,9 +64,35 @@ type Handler func(context.Context, Update) (Response, error)
 
 // Serve makes a server of the core pass updates and probes to handle. isSlow reports whether it is much slower than the
 // other servers. The latencies do not show that while each commit waits for it, whichever server has the update.
-func Serve(peer *transport.Peer, handle Handler, isSlow func() bool) {
-	transport.Handle(peer, forwardMethod, func(ctx context.Context, update Update) (timedResponse, error) {
+// checkQuorum returns an error if the server reaches no quorum, and may block.
+func Serve(peer *transport.Peer, handle Handler, isSlow func() bool, checkQuorum func() error) {
+	quorum := &quorumMonitor{check: checkQuorum}
+	respond := func(ctx context.Context, update Update) (timedResponse, error) {
+		if len(update.Message) == 0 {
+			quorum.startCheck()
+		}
 		response, err := handle(ctx, update)
-		return timedResponse{response, time.Now().UnixNano(), isSlow()}, err
-	})
+		lacksQuorum := quorum.hasFailed.Load()
+		return timedResponse{Response: response, SentAt: time.Now().UnixNano(), IsSlow: lacksQuorum || isSlow(), LacksQuorum: lacksQuorum}, err
+	}
+	transport.Handle(peer, forwardMethod, respond)
+	transport.Handle(peer, pingMethod, func(ctx context.Context, _ struct{}) (timedResponse, error) { return respond(ctx, Update{}) })
+}
+
+// quorumCheckInterval separates the end of a check from the start of the next.
+const quorumCheckInterval = 250 * time.Millisecond
+
+// quorumMonitor runs check in the background, because a probe that waited for it would make its link silent.
+type quorumMonitor struct {
+	check             func() error
+	isBusy, hasFailed atomic.Bool
+}
+
+func (m *quorumMonitor) startCheck() {
+	if m.isBusy.CompareAndSwap(false, true) {
+		go func() {
+			m.hasFailed.Store(m.check() != nil)
+			time.AfterFunc(quorumCheckInterval, func() { m.isBusy.Store(false) })
+		}()
+	}
 }

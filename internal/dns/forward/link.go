@@ -41,8 +41,8 @@ type link struct {
 	busySince   atomic.Pointer[time.Time]
 	lastReading atomic.Pointer[clockReading]
 	latency     atomic.Pointer[latencyEstimate]
-	// isSlow is that of the last timedResponse.
-	isSlow atomic.Bool
+	// isSlow and lacksQuorum are those of the last timedResponse.
+	isSlow, lacksQuorum atomic.Bool
 
 	// mutex orders the changes of period with the closing of failed, after which no period starts.
 	mutex  sync.Mutex
@@ -59,9 +59,9 @@ type responsivePeriod struct {
 
 func (p *responsivePeriod) hasEnded() bool { return isClosed(p.ended) }
 
-// getEnd returns endedAt, or the zero time for a nil period.
+// getEnd returns endedAt, or the zero time for a period that is nil or has not ended.
 func (p *responsivePeriod) getEnd() time.Time {
-	if p == nil {
+	if p == nil || !p.hasEnded() {
 		return time.Time{}
 	}
 	return p.endedAt
@@ -131,7 +131,7 @@ func (l *link) probe(ctx context.Context) (hasAnswered bool) {
 		return false
 	}
 	l.lastReading.Store(&clockReading{response.SentAt, time.Now()})
-	l.isSlow.Store(response.IsSlow)
+	l.recordHealth(response)
 	l.roundTrip = min(l.roundTrip, time.Since(startedAt))
 	l.setResponsive(true)
 	// This probe serves the requests that were made meanwhile.
@@ -140,6 +140,33 @@ func (l *link) probe(ctx context.Context) (hasAnswered bool) {
 	default:
 	}
 	return true
+}
+
+// recordHealth starts a new period when the server loses its quorum, which wakes the updates that wait for it.
+func (l *link) recordHealth(response timedResponse) {
+	l.isSlow.Store(response.IsSlow)
+	if !l.lacksQuorum.Swap(response.LacksQuorum) && response.LacksQuorum {
+		l.setResponsive(false)
+		l.setResponsive(true)
+	}
+}
+
+// send makes a call that addPending has counted, and records what its result shows about the server.
+func (l *link) send(ctx context.Context, update Update) (Response, error) {
+	startedAt := time.Now()
+	response, err := l.call(ctx, l.server, update)
+	l.pendingCount.Add(-1)
+	if err != nil {
+		if ctx.Err() == nil {
+			l.fail()
+		}
+		return Response{}, err
+	}
+	if now := time.Now(); now.Sub(startedAt) < maxReadingDuration {
+		l.lastReading.Store(&clockReading{response.SentAt, now})
+	}
+	l.recordHealth(response)
+	return response.Response, nil
 }
 
 // waitUntilProbeIsDue returns false if the link fails or ctx ends first.
@@ -223,4 +250,15 @@ func (l *link) getCost() float64 {
 type clockReading struct {
 	serverTime int64
 	receivedAt time.Time
+}
+
+// estimateServerTime returns the earliest possible time on the server's clock at the local instant now.
+func (r *clockReading) estimateServerTime(now time.Time) int64 {
+	return r.serverTime + int64(now.Sub(r.receivedAt))
+}
+
+// convertTime returns the earliest possible time on the server's clock for a time on this process's clock, both in Unix nanoseconds.
+func (l *link) convertTime(localTime int64) int64 {
+	now := time.Now()
+	return localTime + l.lastReading.Load().estimateServerTime(now) - now.UnixNano()
 }

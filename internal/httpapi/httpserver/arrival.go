@@ -88,8 +88,13 @@ func recordArrivals(handler http.Handler) http.Handler {
 	})
 }
 
+// WithArrival returns the context of a request that another process has received at arrival.
+func WithArrival(ctx context.Context, arrival time.Time) context.Context {
+	return context.WithValue(ctx, bodyKey{}, &timedBody{arrivalEstimate: arrivalEstimate{arrival: arrival}})
+}
+
 // GetArrival returns a time before which the last bytes that were read of request would not have reached this machine, even without
-// a stall of this process. For a request of another server than Server, it returns the present time.
+// a stall of this process. For a request of another server than Server, it returns the time of WithArrival, or else the present time.
 func GetArrival(request *http.Request) time.Time {
 	if body, isTimed := request.Context().Value(bodyKey{}).(*timedBody); isTimed {
 		return body.arrival

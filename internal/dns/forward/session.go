@@ -1,0 +1,89 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/stripedns/stripedns/internal/base/timeutil"
+	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/kvclient"
+	"github.com/stripedns/stripedns/internal/peer/transport"
+)
+
+// A call of a Session lasts as long as its server answers a probe every watchInterval, each within watchTimeout.
+const watchInterval, watchTimeout = 5 * time.Second, 20 * time.Second
+
+var errServerSilent = fmt.Errorf("it has answered no probe for %v", watchTimeout)
+
+// Session carries a request that may be executed only once to one server of the core.
+type Session struct {
+	routes *kvclient.Routes
+	link   *link
+}
+
+// OpenSession returns the best server that answers a probe now. It tries until ctx is done.
+func (c *Client) OpenSession(ctx context.Context) (*Session, error) {
+	signal(c.firstUse)
+	for firstIndex := rand.Uint64N(kv.GroupSize); ctx.Err() == nil; {
+		if l := c.chooseLink(firstIndex, time.Time{}); l == nil {
+			_ = timeutil.Sleep(ctx, linkPollInterval)
+		} else if l.confirmResponsive(ctx) && !c.isOutranked(l) {
+			return &Session{routes: c.routes, link: l}, nil
+		}
+	}
+	return nil, fmt.Errorf("no server of the core answers: %w", ctx.Err())
+}
+
+// confirmResponsive reports whether the server answers a probe before the link falls silent.
+func (l *link) confirmResponsive(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	period, result := l.period.Load(), make(chan error, 1)
+	l.addPending()
+	go func() {
+		_, err := l.send(ctx, Update{})
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err == nil
+	case <-period.ended:
+		return false
+	}
+}
+
+// ConvertTime returns the earliest possible time on the server's clock for localTime, in Unix nanoseconds.
+func (s *Session) ConvertTime(localTime time.Time) int64 {
+	return s.link.convertTime(localTime.UnixNano())
+}
+
+// Call runs method on the server of session. Its error wraps kv.ErrUnknownOutcome, unless the handler has not started.
+// The handler's error must wrap kv.ErrOverloaded only in that case.
+func Call[Request, Response any](ctx context.Context, session *Session, method transport.Method[Request, Response], request Request) (Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(session.link.waitUntilSilent(ctx)) }()
+	response, err := kvclient.Call(ctx, session.routes, session.link.server, method, request)
+	switch {
+	case err == nil || !mayHaveStarted(err):
+		return response, err
+	case ctx.Err() != nil:
+		err = context.Cause(ctx)
+	}
+	return response, fmt.Errorf("%w: server %d of the core: %w", kv.ErrUnknownOutcome, session.link.server, err)
+}
+
+// waitUntilSilent returns errServerSilent, or the error of ctx. A probe that a draining server refuses counts as answered.
+func (l *link) waitUntilSilent(ctx context.Context) error {
+	for timeutil.Sleep(ctx, watchInterval) == nil {
+		probeContext, cancel := context.WithTimeout(ctx, watchTimeout)
+		_, err := l.call(probeContext, l.server, Update{})
+		if cancel(); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			return errServerSilent
+		}
+	}
+	return ctx.Err()
+}
