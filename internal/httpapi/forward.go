@@ -13,7 +13,6 @@ import (
 
 	"github.com/stripedns/stripedns/internal/dns/forward"
 	"github.com/stripedns/stripedns/internal/httpapi/httpserver"
-	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/peer/pki"
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
@@ -89,7 +88,7 @@ func (h *Handler) forwardRequest(e *exchange) error {
 	first, err := forward.Call(ctx, session, forwardMethod, request)
 	if h.releaseBody(e); err == nil && first.StatusCode == http.StatusBadGateway {
 		// A release before kv.Format5 replaces a large or aborted response in this way, also after a change.
-		err = fmt.Errorf("%w: %s", kv.ErrUnknownOutcome, first.Body)
+		err = fmt.Errorf("%w: %s", forward.ErrResponseLost, first.Body)
 	}
 	if err == nil {
 		err = h.relayResponse(e, session, first)
@@ -127,7 +126,7 @@ func (h *Handler) encodeRequest(e *exchange) ([]byte, error) {
 
 // describeForwardingError gives an error of forward.Call or relayResponse the status that says what may have changed.
 func describeForwardingError(e *exchange, err error) error {
-	if !errors.Is(err, kv.ErrUnknownOutcome) {
+	if !errors.Is(err, forward.ErrResponseLost) {
 		return newError(http.StatusServiceUnavailable, "nothing has changed: %w", err)
 	}
 	// A diff is the only change that is not atomic.
@@ -137,7 +136,7 @@ func describeForwardingError(e *exchange, err error) error {
 	return newError(http.StatusServiceUnavailable, "%w", err)
 }
 
-// relayResponse passes on the response that starts with first. Its error wraps kv.ErrUnknownOutcome.
+// relayResponse passes on the response that starts with first. Its error wraps forward.ErrResponseLost.
 func (h *Handler) relayResponse(e *exchange, session *forward.Session, first forwardedResponse) error {
 	maps.Copy(e.Header(), first.Header)
 	if first.StreamID == "" {
@@ -162,7 +161,7 @@ func (h *Handler) relayResponse(e *exchange, session *forward.Session, first for
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(e.request.Context()), returnTimeout)
 	defer cancel()
 	_, _ = forward.Call(ctx, session, readPartMethod, partRequest{StreamID: first.StreamID}) // Otherwise writeTimeout ends the stream.
-	return fmt.Errorf("%w: the response with status %d is incomplete: %w", kv.ErrUnknownOutcome, first.StatusCode, err)
+	return fmt.Errorf("%w after its status %d: %w", forward.ErrResponseLost, first.StatusCode, err)
 }
 
 func (h *Handler) relayPart(ctx context.Context, session *forward.Session, streamID string, output io.Writer) (isLast bool, err error) {

@@ -268,14 +268,14 @@ func TestTheStatusOfALostResponseSaysWhatMayHaveChanged(t *testing.T) {
 	require.NotContains(t, f.expectStatus(http.StatusServiceUnavailable, http.MethodPost, zonesPath, "{}"), "nothing has changed")
 }
 
-// getOverHTTP10 returns the response, whose body has been read.
-func getOverHTTP10(f *fixture, path string) (response *http.Response, body []byte) {
+func getOverHTTP10(f *fixture, path string) (statusCode int, contentLength int64, body []byte) {
 	conn := testutil.RequireValue(net.Dial("tcp", f.server.Listener.Addr().String()))
 	defer conn.Close()
 	testutil.RequireValue(fmt.Fprintf(conn, "GET %s HTTP/1.0\r\nX-API-Key: %s\r\n\r\n", path, f.token))
-	response = testutil.RequireValue(http.ReadResponse(bufio.NewReader(conn), nil))
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	require.NoError(f.t, err)
 	defer response.Body.Close()
-	return response, testutil.RequireValue(io.ReadAll(response.Body))
+	return response.StatusCode, response.ContentLength, testutil.RequireValue(io.ReadAll(response.Body))
 }
 
 func TestAnIncompleteResponseNeverLooksCompleteThroughACell(t *testing.T) {
@@ -283,9 +283,9 @@ func TestAnIncompleteResponseNeverLooksCompleteThroughACell(t *testing.T) {
 	// The first export is one part, and the second several.
 	for name, delegationCount := range map[string]int{"small.": 100, "large.": 5000} {
 		f.expectStatus(http.StatusCreated, http.MethodPost, zonesPath+"?rrsets=false", formatNewZone(name, delegationCount))
-		response, body := getOverHTTP10(f.fixture, zonesPath+"/"+name+"/export")
-		require.Equal(t, http.StatusOK, response.StatusCode)
-		require.EqualValues(t, len(body), response.ContentLength)
+		statusCode, contentLength, body := getOverHTTP10(f.fixture, zonesPath+"/"+name+"/export")
+		require.Equal(t, http.StatusOK, statusCode)
+		require.EqualValues(t, len(body), contentLength)
 		require.Equal(t, delegationCount+1, strings.Count(string(body), "\tNS\t"))
 	}
 
@@ -295,8 +295,8 @@ func TestAnIncompleteResponseNeverLooksCompleteThroughACell(t *testing.T) {
 		}
 		return f.server.handlePartRequest(ctx, request)
 	})
-	response, _ := getOverHTTP10(f.fixture, zonesPath+"/large./export")
-	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	statusCode, _, _ := getOverHTTP10(f.fixture, zonesPath+"/large./export")
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
 	_, _, err := f.send(http.MethodGet, zonesPath+"/large./export", "")
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	requireNoStreams(t, f)

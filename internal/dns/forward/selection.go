@@ -43,10 +43,13 @@ func (c *Client) listCandidates(buffer []candidate, firstIndex uint64) []candida
 	}
 	slices.Sort(times)
 	for index, listed := range candidates {
-		if listed.lacksQuorum.Load() {
+		switch {
+		case listed.lacksQuorum.Load():
 			candidates[index].rank = rankNoQuorum
-		} else if time.Duration(listed.serverTime-times[len(times)/2]).Abs() > maxClockDeviation {
+		case time.Duration(listed.serverTime-times[len(times)/2]).Abs() > maxClockDeviation:
 			candidates[index].rank = rankWrongClock
+		default:
+			candidates[index].rank = rankHealthy
 		}
 	}
 	return candidates

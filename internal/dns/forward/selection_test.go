@@ -145,7 +145,12 @@ func TestACallLastsAsLongAsItsServerAnswers(t *testing.T) {
 	runWithFault(t, serverFault{}, func(t *testing.T, _ *Client, core *faultyCore) {
 		time.AfterFunc(workDuration, func() { core.fault.Store(&serverFault{isPaused: true}) })
 		startedAt := time.Now()
-		require.ErrorIs(t, newLink(faultyServer, core.call).waitUntilSilent(t.Context()), errServerSilent)
+		ctx, cancel := newLink(faultyServer, core.call).startCall(t.Context())
+		defer cancel()
+		_, hasDeadline := ctx.Deadline()
+		require.True(t, hasDeadline, "package transport would add a timeout of a minute")
+		<-ctx.Done()
+		require.ErrorIs(t, context.Cause(ctx), errServerSilent)
 		require.WithinRange(t, time.Now(), startedAt.Add(workDuration+watchTimeout), startedAt.Add(workDuration+watchInterval+watchTimeout))
 	})
 }

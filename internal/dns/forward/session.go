@@ -13,10 +13,18 @@ import (
 	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
-// A call of a Session lasts as long as its server answers a probe every watchInterval, each within watchTimeout.
-const watchInterval, watchTimeout = 5 * time.Second, 20 * time.Second
+const (
+	// A call of a Session lasts as long as its server answers a probe every watchInterval, each within watchTimeout.
+	watchInterval, watchTimeout = 5 * time.Second, 20 * time.Second
+	// maxCallDuration replaces the default timeout of package transport, which would cancel a change before its own deadline.
+	maxCallDuration = time.Hour
+)
 
-var errServerSilent = fmt.Errorf("it has answered no probe for %v", watchTimeout)
+var (
+	// ErrResponseLost means that the server may have executed a request.
+	ErrResponseLost = errors.New("the outcome is unknown, because the response of the core is lost")
+	errServerSilent = fmt.Errorf("no probe was answered for %v", watchTimeout)
+)
 
 // Session carries a request that may be executed only once to one server of the core.
 type Session struct {
@@ -60,12 +68,11 @@ func (s *Session) ConvertTime(localTime time.Time) int64 {
 	return s.link.convertTime(localTime.UnixNano())
 }
 
-// Call runs method on the server of session. Its error wraps kv.ErrUnknownOutcome, unless the handler has not started.
+// Call runs method on the server of session. Its error wraps ErrResponseLost, unless the handler has not started.
 // The handler's error must wrap kv.ErrOverloaded only in that case.
 func Call[Request, Response any](ctx context.Context, session *Session, method transport.Method[Request, Response], request Request) (Response, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() { cancel(session.link.waitUntilSilent(ctx)) }()
+	ctx, cancel := session.link.startCall(ctx)
+	defer cancel()
 	response, err := kvclient.Call(ctx, session.routes, session.link.server, method, request)
 	switch {
 	case err == nil || !mayHaveStarted(err):
@@ -73,7 +80,15 @@ func Call[Request, Response any](ctx context.Context, session *Session, method t
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)
 	}
-	return response, fmt.Errorf("%w: server %d of the core: %w", kv.ErrUnknownOutcome, session.link.server, err)
+	return response, fmt.Errorf("%w: server %d: %w", ErrResponseLost, session.link.server, err)
+}
+
+// startCall returns the context of a call, which ends when the server falls silent.
+func (l *link) startCall(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, maxCallDuration)
+	ctx, cancelWithCause := context.WithCancelCause(ctx)
+	go func() { cancelWithCause(l.waitUntilSilent(ctx)) }()
+	return ctx, cancel
 }
 
 // waitUntilSilent returns errServerSilent, or the error of ctx. A probe that a draining server refuses counts as answered.
