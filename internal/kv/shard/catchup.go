@@ -31,6 +31,8 @@ type catchUp struct {
 	request changesRequest
 	// firstSentAt is 0 until it is sent, and sentAt is its last transmission.
 	firstSentAt, sentAt time.Duration
+	// isInherited says that earlier leaders have sent pages. Those omit the values that were overwritten in their state.
+	isInherited bool
 	// isQueued says that request waits for a slot of the scanner.
 	isQueued bool
 }
@@ -52,10 +54,13 @@ const (
 	requestOverhead = 64
 )
 
+// start continues after the last page, whichever leader has sent it, because all have the same committed entries.
 func (c *catchUp) start(source RaftID, term uint64) {
 	if c.store.Phase == Following && c.term != term && !c.store.isFull() {
-		c.source, c.term, c.request = source, term, changesRequest{ReceiptsAfter: c.store.Applied}
-		c.requestChanges(max(c.store.Applied, c.store.Base))
+		first := max(c.store.Applied, c.store.Base)
+		c.source, c.term, c.isInherited = source, term, max(c.request.After, c.request.ReceiptsAfter) > first
+		c.request.ReceiptsAfter = max(c.request.ReceiptsAfter, c.store.Applied)
+		c.requestChanges(max(c.request.After, first))
 	}
 }
 
@@ -194,6 +199,12 @@ func (c *catchUp) handleChanges(from RaftID, page *changes) error {
 	}
 	if _, err := decode[snapshotState](snapshot.GetData()); err != nil {
 		return err
+	}
+	if c.isInherited && snapshot.GetMetadata().GetTerm() != page.Term {
+		// The leader has applied no entry of its term, so its state may precede a write for which an earlier page has omitted a value.
+		c.request = changesRequest{}
+		c.start(from, page.Term)
+		return nil
 	}
 	return c.raft.Step(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(uint64(from)), To: new(uint64(c.store.ID)), Term: new(page.Term), Snapshot: snapshot,

@@ -1,9 +1,11 @@
 package scenario
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/erasure"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/memdisk"
@@ -139,6 +141,54 @@ func TestCatchUpSendsAChangedKeyOnce(t *testing.T) {
 	c.A.Call(func(host *shard.Host) { sentBytes = host.Counters.CatchUpBytesSent.Load() })
 	if c.RunFor(roundTrips); sentBytes == 0 || sentBytes > maxBytes {
 		t.Errorf("catch-up sent %d bytes for %d writes of one key, expected 1 to %d", sentBytes, writeCount, maxBytes)
+	}
+	c.verify()
+}
+
+// loadKeys stores keyCount new keys, each by a log entry of its own.
+func (c *cluster) loadKeys(keyCount int) {
+	c.t.Helper()
+	for index := range uint64(keyCount) {
+		key := kv.MakeShardKey(2, dataShard, 1, index)
+		load := kv.Write{Kind: kv.WriteLoad, Shard: dataShard, CatalogVersion: kv.AnyCatalog, Items: []kv.Item{{Key: key, Value: key[:]}}}
+		c.await("a load", c.start(c.writer, func() bool { return c.writer.Write(context.Background(), load)[0].Err == nil }))
+	}
+}
+
+func TestCatchUpContinuesUnderTheNextLeader(t *testing.T) {
+	const keyCount = 40
+	c := newCluster(t, shortenLog, func(tuning *shard.Tuning) { tuning.PageBytes = 1 })
+	c.isolate(c.C)
+	c.loadKeys(keyCount)
+	c.truncateLogPast(c.C)
+	c.connect(c.Servers...)
+	counters := c.C.GetCounters()
+	c.await("half of the pages", func() bool { return counters.CatchUpPages.Load() == keyCount/2 })
+	c.A.Crash()
+	c.await("C to catch up", func() bool { return counters.CatchUps.Load() > 0 })
+	if pageCount := counters.CatchUpPages.Load(); pageCount > keyCount+2 {
+		t.Fatalf("%s the catch-up took %d pages for %d keys", violationPrefix, pageCount, keyCount)
+	}
+	c.verify()
+}
+
+// Only A applies a second write of the key, so its pages omit the first. The next leader cannot commit that write without C.
+func TestInheritedCatchUpNeedsTheStateOfItsEarlierPages(t *testing.T) {
+	c := newCluster(t, shortenLog, func(tuning *shard.Tuning) { tuning.PageBytes = 1 })
+	c.isolate(c.C)
+	c.write()
+	c.loadKeys(3)
+	c.RunFor(3 * time.Second)
+	c.applyOnlyAtLeader(c.registers.NewValueID())
+	c.connect(c.A, c.C)
+	counters := c.C.GetCounters()
+	c.await("the first page", func() bool { return counters.CatchUpPages.Load() > 0 })
+	c.A.Crash()
+	c.E.Crash()
+	c.connect(c.Servers...)
+	c.await("C to catch up", func() bool { return counters.CatchUps.Load() > 0 })
+	if version, expected := c.C.GetRecord(c.key).Version, min(c.B.GetRecord(c.key).Version, c.D.GetRecord(c.key).Version); version < expected {
+		t.Fatalf("%s C has caught up with version %d of the key, expected at least %d", violationPrefix, version, expected)
 	}
 	c.verify()
 }

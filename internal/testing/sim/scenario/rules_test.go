@@ -340,6 +340,8 @@ var mutations = []mutation{
 	{"TestNewLeaderServesCatchUp", []patch{
 		insertBefore("kv/shard/catchup.go", "var reply *changes", "if REMOVED && l.store.Applied < l.firstIndex { return }"),
 	}},
+	{"TestCatchUpContinuesUnderTheNextLeader", []patch{insertBefore("kv/shard/catchup.go", "first := max(", "if REMOVED { c.request = changesRequest{} }")}},
+	{"TestInheritedCatchUpNeedsTheStateOfItsEarlierPages", []patch{suppress("kv/shard/catchup.go", "snapshot.GetMetadata().GetTerm() != page.Term")}},
 	{"TestResentCatchUpRequestFollowsTheLog", []patch{
 		insertAfter("kv/shard/catchup.go", "sendChangesRequest() {",
 			"if REMOVED { defer func(applied kv.Index) { c.store.Applied = applied }(c.store.Applied); c.store.Applied = 0 }"),
