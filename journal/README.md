@@ -5,6 +5,8 @@ Each entry records one design decision: the problem, the options with their meas
 
 ## Cells and the whole fleet
 
+- [Long attacks at full size, and the collapse after their end](return-at-full-size.md)
+- [Members of cells that return](recovery-of-cells.md)
 - [The final design at full size, and its limits](limits.md)
 - [The final figures beside 2f04df9](final-figures.md)
 - [The protocol of cells](cells.md)

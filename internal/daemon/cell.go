@@ -72,6 +72,7 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 			return group
 		},
 		GetCellPlan: func(shard kv.ShardID) kv.CellPlan { return session.Catalog.GetState().GetCellPlan(shard) },
+		GetFormat:   func() kv.Format { return session.Catalog.GetState().GetFormat() },
 		IsForeign:   p.isForeign, IsLoaded: c.isLoaded.Load,
 		OnAttachment: session.Catalog.DeliverAttachment, OnCatalogVersion: c.watcher.recordVersion, GetBackgroundPause: p.getBackgroundPause,
 		MeasureMemory: func() cellwire.MemoryPressure { return shard.MeasureCellPressure(hasMemoryFor) },

@@ -417,6 +417,14 @@ Each file has the symptom and the cause of one bug, and its fix if it has one. T
 - [N530: an honest fill from another cell missed the core's digest](N530-false-digest-mismatch.md)
 - [N531: an idle leader never rebuilt a silent member that returned empty](N531-idle-leader-ignores-silent-member.md)
 - [N532: entries without values used up the window of a cell's stream](N532-window-counts-empty-entries.md)
+- [N561: the backlog of returned members stopped the values of those that serve](N561-backlog-starves-quorum.md)
+- [N562: a leader with an empty buffer made serving members discard their shards](N562-empty-buffer-discards-shards.md)
+- [N563: a member that lacked a minute of updates needed both a whole fill and a backlog](N563-fill-and-backlog.md)
+- [N565: each new term restarted a catch-up from its first page](N565-catch-up-restarts.md)
+- [N583: `--diff` deleted every DS record without a confirmation](N583-diff-deletes-every-ds-record.md)
+- [N584: a file that lacked its last 1% deleted those names without a question](N584-file-without-its-last-percent.md)
+- [N587: after a power loss, `zone changes --cursor-file` omitted changes](N587-cursor-outlasts-the-output.md)
+- [N590: `--diff` changed the zone and exited with 1](N590-diff-exits-with-1-after-a-change.md)
 - [V3: two updates could stall each other through their lock order](V3-lock-order-of-admission.md)
 - [V4: contended signed updates stalled transfers on slow disks](V4-contended-signed-updates-on-slow-disks.md)
 - [V5: three timeouts counted only their sleeps](V5-timeouts-count-only-sleeps.md)

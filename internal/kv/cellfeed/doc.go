@@ -15,7 +15,7 @@
 //
 // The gate never waits for values, because an entry of an earlier term becomes stable only with the end of the new leader's log.
 // A cell that lags slows down the proposals instead; see Feed.GetAllowance. A near cell gets its invalidations only in time for the
-// report of the farthest (distance.go).
+// report of the farthest (distance.go). The values of the members that serve go before the backlog of the others (window.go).
 //
 // # What each rule prevents
 //

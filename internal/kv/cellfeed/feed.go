@@ -35,6 +35,8 @@ type member struct {
 	nonce uint64
 	// asOf is the last entry whose values it has reported, and streamed the last whose values were sent.
 	asOf, streamed kv.Index
+	// isFilling is that of the last report. isSpare selects the member's window.
+	isFilling, isSpare bool
 	// The member was asked for a report at probedAt, when it had been sent the entries up to probed.
 	probed   kv.Index
 	probedAt time.Duration
@@ -72,8 +74,10 @@ type Feed struct {
 	startedAt map[kv.ServerID]time.Duration
 	// dueAt is the time of the next flush.
 	dueAt time.Duration
-	// needsWindow says that the last flush has left values for lack of the shared window.
-	needsWindow bool
+	// needsWindow says that the last flush has left values for lack of a window, and isFlushing that the running one includes the feed.
+	needsWindow, isFlushing bool
+	// encodings caches Values.Records during a flush.
+	encodings map[chunk][]byte
 }
 
 // NewFeed starts a feed, which sends from buffer. The caller passes each entry after start to AddProposed.
@@ -83,12 +87,15 @@ func (s *Sender) NewFeed(buffer *Buffer, start Start, plan kv.CellPlan) *Feed {
 		proposedCatalog: start.CatalogVersion, plan: plan, startedAt: map[kv.ServerID]time.Duration{},
 	}
 	f.changeState(start.Index, start.State)
-	s.feeds = append(s.feeds, f)
+	s.quorums.feeds, s.spares.feeds = append(s.quorums.feeds, f), append(s.spares.feeds, f)
 	return f
 }
 
 // Close ends the feed.
-func (f *Feed) Close() { f.sender.removeFeed(f) }
+func (f *Feed) Close() {
+	f.sender.quorums.removeFeed(f)
+	f.sender.spares.removeFeed(f)
+}
 
 // SetStable takes an index that three members of the home group have applied, this one included, and the shard's catalog version.
 func (f *Feed) SetStable(stable kv.Index, catalogVersion kv.CatalogVersion) {
@@ -123,17 +130,29 @@ func (f *Feed) findMember(server kv.ServerID) *member {
 	return nil
 }
 
-func (f *Feed) flush(now time.Duration) {
-	f.dueAt, f.needsWindow = never, false
-	// The members that lack the most get the shared window first.
+// flushQuorums sends the invalidations of all members, and the values of those that are not spare. Those that lack the most are first.
+func (f *Feed) flushQuorums(now time.Duration) {
+	f.dueAt, f.needsWindow, f.encodings = never, false, map[chunk][]byte{}
 	slices.SortStableFunc(f.members, func(a, b *member) int { return cmp.Compare(a.streamed, b.streamed) })
-	invalidations, values, farthest := map[cellwire.Range][]byte{}, map[chunk][]byte{}, f.getFarthestDistance()
+	invalidations, farthest := map[cellwire.Range][]byte{}, f.getFarthestDistance()
 	for _, m := range f.members {
 		last, nextDueAt := f.findDue(now, m.peer.getInvalidationDelay(farthest, f.sender.tuning))
-		f.sendInvalidations(now, m, last, invalidations)
-		f.sendValues(now, m, values)
-		f.dueAt = min(f.dueAt, nextDueAt, m.invalidationTimer.getDeadline(), m.valueTimer.getDeadline())
+		if f.sendInvalidations(now, m, last, invalidations); !m.isSpare {
+			f.sendValues(now, m)
+		}
+		f.dueAt = min(f.dueAt, nextDueAt)
 	}
+}
+
+// flushSpares ends the flush. The members that lack the least are first, because they are the next that a quorum can use.
+func (f *Feed) flushSpares(now time.Duration) {
+	for _, m := range slices.Backward(f.members) {
+		if m.isSpare {
+			f.sendValues(now, m)
+		}
+		f.dueAt = min(f.dueAt, m.invalidationTimer.getDeadline(), m.valueTimer.getDeadline())
+	}
+	f.encodings = nil
 }
 
 // getQuorumIndex returns the highest index that getIndex returns for a quorum of members.

@@ -127,7 +127,7 @@ func (f *Feed) addRange(m *member, reported cellwire.Range) {
 func (f *Feed) sendInvalidations(now time.Duration, m *member, last kv.Index, encodings map[cellwire.Range][]byte) {
 	tuning := f.sender.tuning
 	isFirst := m.nonce == 0 && m.invalidationTimer.dueAt == 0
-	hasExpired := m.invalidationTimer.advance(now, m.nonce == 0 || f.findUncommitted(m.held) <= last, m.peer, tuning)
+	hasExpired := m.invalidationTimer.advance(now, m.nonce == 0 || f.findUncommitted(m.held) <= last || f.postponesFill(now, m), m.peer, tuning)
 	if hasExpired {
 		f.sender.Counters.Resends.Add(1)
 		m.invalidated = m.held

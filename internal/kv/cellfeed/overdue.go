@@ -43,7 +43,7 @@ func (h *indexHistory) findOlder(now, age time.Duration) kv.Index {
 // ListOverdue returns the generations for which an entry or a large write has waited for timeout. It measures that from the first call
 // that saw the entry, so the caller repeats it at a much shorter interval.
 func (s *Sender) ListOverdue(now, timeout time.Duration) (overdue []kv.Generation) {
-	for _, f := range s.feeds {
+	for _, f := range s.quorums.feeds {
 		overdue = f.appendOverdue(overdue, now, timeout)
 	}
 	slices.Sort(overdue)

@@ -13,12 +13,12 @@ import (
 
 // Tuning holds timers and limits. They affect speed and availability, never safety.
 type Tuning struct {
-	// BufferBytes and BufferAge bound the Buffer of one shard. A member that lags further is filled again.
+	// BufferBytes and BufferAge bound the Buffer of one shard. A member that lags further gets the rest by a fill.
 	BufferBytes int
 	BufferAge   time.Duration
 	// WindowBytes bounds the values in flight to one member of one shard, and so the time that they delay an invalidation.
 	WindowBytes int
-	// SharedWindowBytes bounds the values in flight to all members, and so the time that they delay Raft on the server's own link.
+	// SharedWindowBytes bounds the values in flight to the quorums of all generations (window.go), and so the time that they delay Raft on the server's own link.
 	SharedWindowBytes int
 	// MaxLagBytes is the size of the values that a cell's quorum may lack before large writes wait.
 	MaxLagBytes int
@@ -35,7 +35,7 @@ func GetDefaultTuning() Tuning {
 	return Tuning{
 		// A shard of the target fleet logs about 100 KB of values a second.
 		BufferBytes: 8 << 20, BufferAge: time.Minute,
-		WindowBytes: 256 << 10, SharedWindowBytes: 2 << 20, MaxLagBytes: 512 << 10,
+		WindowBytes: 256 << 10, SharedWindowBytes: 1200 << 10, MaxLagBytes: 512 << 10,
 		// A leader thereby sends about 3,000 payloads a second, until it has more than 50 receivers.
 		PayloadSpacing: 300 * time.Microsecond, MaxInterval: 16 * time.Millisecond,
 		RetryDelay: 60 * time.Millisecond, MaxRetryDelay: 500 * time.Millisecond, ReportMargin: 50 * time.Millisecond,
@@ -47,13 +47,6 @@ const never time.Duration = math.MaxInt64
 
 // roundTripSmoothing is the number of reports over which peer.roundTrip averages.
 const roundTripSmoothing = 8
-
-// nearRoundTrip is the longest round trip, beyond the queue of the server's own link, at which bytes in flight count fully toward
-// Tuning.SharedWindowBytes. Most of those to a farther or slower member have left that link, and must not keep the others waiting.
-const nearRoundTrip = 10 * time.Millisecond
-
-// maxDistanceFactor bounds the burst that distant members get before their reports can show a queue.
-const maxDistanceFactor = 6
 
 // maxSpacingFactor bounds the growth of the time between two flushes of a saturated server.
 const maxSpacingFactor = 3
@@ -74,6 +67,8 @@ type peer struct {
 	roundTrip, shortestRoundTrip time.Duration
 	// unansweredSince is when the oldest message without a later report was sent, or never.
 	unansweredSince time.Duration
+	// resumedAt is the time of the first report after the last silence.
+	resumedAt time.Duration
 }
 
 // Sender sends the messages of all feeds of one server. A packet costs far more than an invalidation, so it spaces its flushes.
@@ -82,13 +77,12 @@ type Sender struct {
 
 	tuning *Tuning
 	send   func(to kv.ServerID, payload []byte)
-	feeds  []*Feed
 	peers  map[kv.ServerID]*peer
 	outbox cellwire.Outbox
 	// now is the time of the last call of Flush, and flushAt the earliest time at which the next one sends.
 	now, flushAt time.Duration
-	// freeBytes is what the running flush has left of Tuning.SharedWindowBytes.
-	freeBytes int
+	// Each window has every feed.
+	quorums, spares window
 	// queueDelay is the delay that all members that lack values have in common, and that is therefore in the server's own link.
 	queueDelay time.Duration
 }
@@ -100,11 +94,11 @@ func NewSender(tuning *Tuning, send func(to kv.ServerID, payload []byte)) *Sende
 
 // Flush sends what is due, and returns the time by which it must be called again.
 func (s *Sender) Flush(now time.Duration) (next time.Duration) {
-	if s.now = now; now >= s.flushAt && slices.ContainsFunc(s.feeds, func(feed *Feed) bool { return now >= feed.dueAt }) {
+	if s.now = now; now >= s.flushAt && slices.ContainsFunc(s.quorums.feeds, func(feed *Feed) bool { return now >= feed.dueAt }) {
 		s.flushFeeds(now)
 	}
 	next = never
-	for _, feed := range s.feeds {
+	for _, feed := range s.quorums.feeds {
 		next = min(next, feed.dueAt)
 	}
 	if payloadCount, byteCount := s.outbox.Flush(s.send); payloadCount > 0 {
@@ -115,42 +109,6 @@ func (s *Sender) Flush(now time.Duration) (next time.Duration) {
 		s.Counters.Bytes.Add(uint64(byteCount))
 	}
 	return max(next, s.flushAt)
-}
-
-// flushFeeds gives the shared window to the feeds in turn.
-func (s *Sender) flushFeeds(now time.Duration) {
-	s.freeBytes, s.queueDelay = s.tuning.SharedWindowBytes, never
-	for _, feed := range s.feeds {
-		feed.visitInFlight(now, func(p *peer, _ int) {
-			s.queueDelay = min(s.queueDelay, p.roundTrip-p.shortestRoundTrip, s.tuning.MaxRetryDelay)
-		})
-	}
-	if s.queueDelay == never {
-		s.queueDelay = 0
-	}
-	for _, feed := range s.feeds {
-		feed.visitInFlight(now, s.chargeWindow)
-	}
-	// Only the feeds that have found the window open lose their turn. Otherwise chance would pick the next, and some would wait many turns.
-	servedCount := 0
-	for _, feed := range s.feeds {
-		if s.freeBytes > 0 {
-			servedCount++
-		}
-		if now >= feed.dueAt || feed.needsWindow {
-			feed.flush(now)
-		}
-	}
-	s.feeds = append(s.feeds[servedCount:], s.feeds[:servedCount]...)
-}
-
-func (s *Sender) chargeWindow(p *peer, byteCount int) {
-	near := nearRoundTrip + s.queueDelay
-	s.freeBytes -= byteCount / int(max(min(p.shortestRoundTrip/near, maxDistanceFactor), (p.roundTrip-p.shortestRoundTrip)/near, 1))
-}
-
-func (s *Sender) removeFeed(feed *Feed) {
-	s.feeds = slices.DeleteFunc(s.feeds, func(other *Feed) bool { return other == feed })
 }
 
 func (s *Sender) getPeer(server kv.ServerID) *peer {
@@ -166,11 +124,14 @@ func (s *Sender) queue(now time.Duration, to *member, message cellwire.Message) 
 }
 
 func (s *Sender) recordReport(p *peer, now, echo time.Duration) {
-	p.unansweredSince = never
-	if echo <= 0 || echo > now {
+	// The messages that have waited for a paused member say nothing of the path. Only the first counts, in case the path has become slow.
+	isSample := echo > 0 && echo >= p.resumedAt && echo <= now
+	if p.isSilent(now, s.tuning) {
+		p.resumedAt = now
+	}
+	if p.unansweredSince = never; !isSample {
 		return
 	}
-	// The reports of a member that was paused say nothing of the path.
 	sample := min(now-echo, 2*s.tuning.MaxRetryDelay)
 	s.Counters.Reports.Add(1)
 	s.Counters.ReportMicroseconds.Add(uint64(sample.Microseconds()))

@@ -8,7 +8,7 @@ import (
 	"github.com/stripedns/stripedns/internal/kv/cellwire"
 )
 
-// smallChunkSize is the size of the values that pass a full shared window, so that the import of one shard delays no updates of another.
+// smallChunkSize is the most that a member may lack to pass a full window, so that the import of one shard delays no updates of another.
 const smallChunkSize = 16 << 10
 
 // chunk names the Records of one Values message. The members in one slot of all cells usually get the same.
@@ -32,10 +32,10 @@ func (f *Feed) GetAllowance() int {
 }
 
 // visitInFlight passes each responsive member that lacks values, with the size of those that it has been sent.
-func (f *Feed) visitInFlight(now time.Duration, visit func(p *peer, byteCount int)) {
+func (f *Feed) visitInFlight(now time.Duration, visit func(m *member, byteCount int)) {
 	for _, m := range f.members {
 		if m.asOf < f.stable && m.asOf >= f.buffer.getFloor() && !m.peer.isSilent(now, f.sender.tuning) {
-			visit(m.peer, f.buffer.getSize(m.asOf, m.streamed))
+			visit(m, f.buffer.getSize(m.asOf, m.streamed))
 		}
 	}
 }
@@ -45,7 +45,7 @@ func (f *Feed) addProgress(m *member, report *cellwire.Held) {
 	if report.Nonce != m.nonce {
 		m.nonce, m.asOf, m.streamed, m.probed, m.fence, m.valueTimer = report.Nonce, 0, 0, 0, 0, retryTimer{}
 	}
-	if report.AsOf > m.asOf {
+	if m.isFilling = report.IsFilling; report.AsOf > m.asOf {
 		m.asOf, m.streamed, m.valueTimer = report.AsOf, max(m.streamed, report.AsOf), retryTimer{}
 	}
 	if m.asOf < m.probed && report.Echo >= m.probedAt {
@@ -62,8 +62,8 @@ func (f *Feed) addProgress(m *member, report *cellwire.Held) {
 }
 
 // sendValues continues the stream of m within the windows. After a timeout it sends a message even if that is empty, as a probe.
-// A silent member gets only those. encodings caches Values.Records.
-func (f *Feed) sendValues(now time.Duration, m *member, encodings map[chunk][]byte) {
+// A silent member gets only those.
+func (f *Feed) sendValues(now time.Duration, m *member) {
 	tuning, floor := f.sender.tuning, f.buffer.getFloor()
 	isFenceStable := m.fence != 0 && m.fence <= f.stable
 	hasExpired := m.valueTimer.advance(now, m.nonce != 0 && f.stable >= floor && (m.asOf < f.stable || isFenceStable), m.peer, tuning)
@@ -74,7 +74,7 @@ func (f *Feed) sendValues(now time.Duration, m *member, encodings map[chunk][]by
 		}
 	}
 	isSilent := m.peer.isSilent(now, tuning)
-	if m.valueTimer.dueAt == 0 || m.streamed > f.stable || isSilent && !hasExpired {
+	if m.valueTimer.dueAt == 0 || m.streamed > f.stable || isSilent && !hasExpired || f.postponesFill(now, m) {
 		return
 	}
 	message := &cellwire.Values{Log: f.log, After: m.streamed, SentAt: now, CatalogVersion: f.appliedCatalog}
@@ -94,17 +94,23 @@ func (f *Feed) sendValues(now time.Duration, m *member, encodings map[chunk][]by
 		message.Fence, m.isFenceSent = m.nonce, true
 	}
 	sent := chunk{m.slot, message.After, last}
-	if encodings[sent] == nil {
-		encodings[sent] = f.buffer.codeFragments(sent.slot, sent.after, sent.last)
+	if f.encodings[sent] == nil {
+		f.encodings[sent] = f.buffer.codeFragments(sent.slot, sent.after, sent.last)
 	}
 	entry := f.buffer.getEntry(last)
-	message.Last, message.Records, m.streamed = entry.position, encodings[sent], last
+	message.Last, message.Records, m.streamed = entry.position, f.encodings[sent], last
 	for _, group := range entry.groups {
 		if group.Servers[m.slot] == m.server {
 			message.Active = append(message.Active, group.Epoch)
 		}
 	}
 	f.sender.queue(now, m, message)
+}
+
+// postponesFill reports whether m needs a fill, and is silent. The order to fill would wait in the socket of a paused member, which
+// would then need every value since that order as well. It is probed with invalidations instead.
+func (f *Feed) postponesFill(now time.Duration, m *member) bool {
+	return m.streamed < f.buffer.getFloor() && m.peer.isSilent(now, f.sender.tuning)
 }
 
 // takeWindow returns the last stable entry that m may be sent. The entry that fills a window may exceed it.
@@ -116,11 +122,10 @@ func (f *Feed) takeWindow(m *member) kv.Index {
 	last := m.streamed + kv.Index(sort.Search(int(f.stable-m.streamed), func(count int) bool {
 		return f.buffer.getValueSize(m.asOf, m.streamed+kv.Index(count)) >= f.sender.tuning.WindowBytes
 	}))
-	size := f.buffer.getSize(m.streamed, last)
-	if size > smallChunkSize && f.sender.freeBytes <= 0 {
+	if last > m.streamed && f.buffer.getSize(m.streamed, f.stable) > smallChunkSize && f.sender.getWindow(m).freeBytes <= 0 {
 		f.needsWindow = true
 		return m.streamed
 	}
-	f.sender.chargeWindow(m.peer, size)
+	f.sender.chargeWindow(m, f.buffer.getSize(m.streamed, last))
 	return last
 }

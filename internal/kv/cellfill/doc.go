@@ -1,8 +1,11 @@
-// Package cellfill copies a shard to an empty member of a cell. It performs no I/O.
+// Package cellfill copies a shard to a member of a cell that is empty or has missed entries. It performs no I/O.
 //
 // The member first joins the stream of values at some stable entry, the base. It then needs only the keys whose last write is at or
 // below the base, so a source may change while it is scanned, and needs no snapshot. A key that the source has since overwritten is
 // missing until the stream delivers that write. The member is therefore complete once its stream has passed every source.
+//
+// A member that was exact at some index keeps its table, and makes a partial fill. That first reads the keys that were deleted since then
+// from any trusted server (deletions.go), and then scans only for the values that were written since then.
 //
 // The members in the same slot of the home group and of the other cells have the same fragments. Any three other members of
 // one group have enough to decode them. A foreign cell, which is one of another realm, is not trusted: see digest.go.

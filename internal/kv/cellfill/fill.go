@@ -54,19 +54,24 @@ type source struct {
 	records []kv.KeyedRecord
 }
 
-// Fill reads the values of one shard that were written at or below a base.
+// Fill reads the values of one shard that were written above Since and at or below a base.
 type Fill struct {
 	env  *Environment
 	log  cellwire.Log
 	base kv.Index
+	// Since is 0 for an empty table. A partial fill adds to a table that was exact at that index.
+	Since kv.Index
+	// While needsDeletions is true, the fill has read the deletions up to deletedUpTo, and has not begun its scan.
+	needsDeletions bool
+	deletedUpTo    kv.Index
 	// End is the highest index of any source or streamed record so far. The table is exact once the scan is done and the stream has reached End.
 	End    kv.Index
 	IsDone bool
-	// Err, unless nil, says that the table may hold wrong records of a foreign cell. The member must start another fill.
+	// Err, unless nil, says that the table may hold wrong records of a foreign cell, or deleted ones. The member must clear it, and start another fill.
 	Err error
 	// AvoidsForeignCells is for that fill, and for one that has stored a page.
 	AvoidsForeignCells bool
-	// LacksQuorum says that three members of the own group did not serve the shard at the last search.
+	// LacksQuorum says that three members of the own group did not serve the shard at the last search. A partial fill stops no member.
 	LacksQuorum bool
 	// verification is nil unless the source is foreign.
 	verification *verification
@@ -91,11 +96,14 @@ type Fill struct {
 }
 
 // NewFill returns a fill that has sent nothing.
-func (e *Environment) NewFill(log cellwire.Log, base kv.Index) *Fill {
+func (e *Environment) NewFill(log cellwire.Log, since, base kv.Index) *Fill {
 	if e.roundTrips == nil {
 		e.roundTrips, e.silent = map[kv.ServerID]time.Duration{}, map[kv.ServerID]bool{}
 	}
-	return &Fill{env: e, log: log, base: base, End: base, timeoutFactor: 1}
+	return &Fill{
+		env: e, log: log, base: base, End: base, timeoutFactor: 1, Since: since, deletedUpTo: since, needsDeletions: since != 0,
+		AvoidsForeignCells: since != 0,
+	}
 }
 
 func (e *Environment) recordRoundTrip(server kv.ServerID, roundTrip time.Duration) {
@@ -151,7 +159,8 @@ func (f *Fill) Advance(now time.Duration, groups Groups) {
 	if len(f.sources) == 0 {
 		return
 	}
-	request := cellwire.FillRequest{Log: f.log, Base: f.base, Cursor: f.cursor, Delay: f.env.delay}
+	request := f.makeRequest()
+	request.Cursor, request.Delay = f.cursor, f.env.delay
 	if f.verification != nil {
 		request.Digest.MinApplied = f.verification.sizeIndex
 	}
@@ -174,6 +183,13 @@ func (f *Fill) Advance(now time.Duration, groups Groups) {
 	}
 	f.attemptCount++
 	f.isWaiting, f.requestedAt, f.DueAt = true, now, now+f.getTimeout()
+}
+
+func (f *Fill) makeRequest() cellwire.FillRequest {
+	if f.needsDeletions {
+		return cellwire.FillRequest{Log: f.log, Base: f.base, Since: f.deletedUpTo, ListsDeletions: true}
+	}
+	return cellwire.FillRequest{Log: f.log, Base: f.base, Since: f.Since}
 }
 
 func (f *Fill) getTimeout() time.Duration { return f.timeoutFactor * f.env.Timeout }
@@ -200,7 +216,7 @@ func (f *Fill) abandonScan(failed ...kv.ServerID) {
 	f.sources, f.cursor, f.page, f.attemptCount, f.isWaiting, f.DueAt = nil, cellwire.Cursor{}, nil, 0, false, 0
 }
 
-// HandleReply returns the member's own fragments of a page that reply has completed, which are valid until the next call.
+// HandleReply returns the member's own fragments or the tombstones of a page that reply has completed, which are valid until the next call.
 // It may retain reply.
 func (f *Fill) HandleReply(now time.Duration, from kv.ServerID, reply *cellwire.FillReply) (fragments []kv.KeyedRecord, err error) {
 	if f.search != nil {
@@ -250,6 +266,9 @@ func (f *Fill) HandleReply(now time.Duration, from kv.ServerID, reply *cellwire.
 }
 
 func (f *Fill) finishPage(now time.Duration) []kv.KeyedRecord {
+	if f.needsDeletions {
+		return f.finishDeletionPage(now)
+	}
 	fragments := f.sources[0].records
 	if len(f.sources) > 1 {
 		var isIntact bool

@@ -43,6 +43,7 @@ type candidate struct {
 	source
 	origin                             origin
 	hasAnswered, isAvailable, isLoaded bool
+	status                             cellwire.FillStatus
 	// tableBytes is the size of its table at the index applied.
 	tableBytes uint64
 	applied    kv.Index
@@ -81,9 +82,11 @@ func (f *Fill) startSearch(now time.Duration, groups Groups) {
 			add(group, ownSlot, foreignCell)
 		}
 	}
+	// No zone has this key, so the reply only says whether the server can serve.
+	request := f.makeRequest()
+	request.Nonce, request.Keys = s.nonce, []kv.Key{kv.FirstKey(kv.ProbeZone)}
 	for _, c := range s.candidates {
-		// No zone has this key, so the reply only says whether the server can serve.
-		f.env.Outbox.Add(c.server, &cellwire.FillRequest{Log: f.log, Nonce: s.nonce, Base: f.base, Keys: []kv.Key{kv.FirstKey(kv.ProbeZone)}})
+		f.env.Outbox.Add(c.server, &request)
 	}
 	f.search, f.DueAt = s, now+f.getTimeout()/searchDivisor
 }
@@ -100,6 +103,9 @@ func (f *Fill) handleSearchTimeout(now time.Duration) {
 		}
 		f.tryChooseSources(now)
 		return
+	}
+	if f.needsDeletions {
+		f.chooseDeletionSource(true)
 	}
 	if !s.hasCoreAnswered() {
 		// The core may be further away than the timeout.
@@ -126,7 +132,7 @@ func (f *Fill) handleSearchReply(now time.Duration, from kv.ServerID, reply *cel
 		}
 	}
 	c.hasAnswered, c.isAvailable, c.isLoaded, c.tableBytes = true, reply.Status != cellwire.FillRefused, reply.IsLoaded, reply.TableBytes
-	c.applied, c.answeredAt = reply.Applied, now
+	c.status, c.applied, c.answeredAt = reply.Status, reply.Applied, now
 	f.env.recordRoundTrip(from, now-s.startedAt)
 	f.tryChooseSources(now)
 }
@@ -139,7 +145,7 @@ func (f *Fill) tryChooseSources(now time.Duration) {
 			missingCount++
 		}
 	}
-	f.LacksQuorum = missingCount > kv.ParityFragments
+	f.LacksQuorum = f.Since == 0 && missingCount > kv.ParityFragments
 	if f.sources = f.chooseSources(now); f.sources != nil {
 		f.search, f.DueAt = nil, now
 	}
@@ -147,7 +153,11 @@ func (f *Fill) tryChooseSources(now time.Duration) {
 
 // chooseSources returns nil while a better choice may still answer. Decoding moves over three times the bytes of a copy, so it is the last
 // choice if the lookups of this cell depend on each of its sources. The core follows the cells, because all would otherwise fill from it at once.
+// A partial fill moves few bytes, and so always prefers its own group.
 func (f *Fill) chooseSources(now time.Duration) []source {
+	if f.needsDeletions {
+		return f.chooseDeletionSource(false)
+	}
 	s := f.search
 	isAwaited := func(origins ...origin) bool {
 		return !s.mayUseCore && slices.ContainsFunc(s.candidates, func(c candidate) bool {
@@ -161,9 +171,9 @@ func (f *Fill) chooseSources(now time.Duration) []source {
 	own, isOwnCritical := f.chooseQuorum(ownGroup)
 	home, foreign := f.findCopy(homeGroup), f.findCopy(foreignCell)
 	// A digest of a few pages would save the core little.
-	isLarge := home == nil || home.tableBytes > uint64(digestPageFactor*f.env.PageBytes)
+	isLarge := f.Since == 0 && (home == nil || home.tableBytes > uint64(digestPageFactor*f.env.PageBytes))
 	switch {
-	case own != nil && !isOwnCritical:
+	case own != nil && (!isOwnCritical || f.Since != 0):
 		if isAwaited(trustedCell) {
 			return nil
 		}

@@ -15,8 +15,9 @@ const keysPerPrefetch = 32
 
 // Source is a table that has exactly the state of Log at Applied.
 type Source struct {
-	Log   cellwire.Log
-	Table *ramtable.Table
+	Log       cellwire.Log
+	Table     *ramtable.Table
+	Deletions *Deletions
 	// TableID is not 0, and changes whenever the table starts again.
 	TableID      uint64
 	Slot         kv.Slot
@@ -30,6 +31,10 @@ type Source struct {
 func Serve(source *Source, request *cellwire.FillRequest) *cellwire.FillReply {
 	refusal := &cellwire.FillReply{Log: request.Log, Nonce: request.Nonce, Status: cellwire.FillRefused}
 	if source == nil || source.Log != request.Log || request.Cursor.Table != 0 && request.Cursor.Table != source.TableID {
+		return refusal
+	}
+	if request.ListsDeletions && !source.Deletions.hasAll(request.Since, source.Applied) {
+		refusal.Status = cellwire.FillLacksDeletions
 		return refusal
 	}
 	if source.Applied < max(request.Base, request.Digest.MinApplied) {
@@ -59,7 +64,10 @@ func Serve(source *Source, request *cellwire.FillRequest) *cellwire.FillReply {
 		return true
 	}
 	addRecord := func(key kv.Key, record kv.Record) {
-		if visitedSize += kv.KeySize + len(record.Data); toFragment(key, &record) {
+		if visitedSize += kv.KeySize; record.Version <= request.Since {
+			return
+		}
+		if visitedSize += len(record.Data); toFragment(key, &record) {
 			page.Add(key, record.Version, record.Data)
 		}
 	}
@@ -90,6 +98,8 @@ func Serve(source *Source, request *cellwire.FillRequest) *cellwire.FillReply {
 		}) {
 			return refusal
 		}
+	} else if len(request.Keys) == 0 && request.ListsDeletions {
+		reply.IsLast = source.Deletions.readPage(request.Since, request.Base, source.PageBytes, &page)
 	} else if len(request.Keys) == 0 {
 		reply.Next = cellwire.Cursor{Table: source.TableID, ScanCursor: request.Cursor.ScanCursor}
 		for !reply.IsLast && visitedSize < source.PageBytes {

@@ -125,6 +125,7 @@ func (r *Runner) WriteMetrics(out metrics.Writer) {
 	out.WriteCounter("cell_invalidations_total", "Invalidations of keys received from the core.", counters.Invalidations.Load())
 	out.WriteCounter("cell_values_total", "Changed values and deletions received from the core.", counters.Values.Load())
 	out.WriteCounter("cell_fills_total", "Fills of a shard that have started.", counters.Fills.Load())
+	out.WriteCounter("cell_partial_fills_total", "Fills that copy only the changes that the member has missed.", counters.PartialFills.Load())
 	out.WriteCounter("cell_filled_values_total", "Values copied or decoded by fills.", counters.FilledValues.Load())
 	out.WriteCounters("cell_foreign_fills_total", "Fills from a cell of another realm, by their comparison with the core's digest.", "result",
 		map[string]uint64{"verified": counters.VerifiedFills.Load(), "mismatched": counters.MismatchedFills.Load()})

@@ -1,9 +1,11 @@
 package cellmember
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/stripedns/stripedns/internal/base/prefetch"
@@ -15,18 +17,41 @@ import (
 // reserveFactor bounds the index that a source can make a table allocate, relative to the keys that it has sent.
 const reserveFactor = 64
 
+// catchUp brings the member past the entries up to base, which its leader no longer has. It keeps every record if it can.
+func (r *replica) catchUp(base kv.Index) {
+	since := r.asOf.Index
+	if r.fill != nil {
+		since = r.fill.Since
+	}
+	if since == 0 || !r.member.hasFormat(kv.Format5) {
+		r.startFill(base, "it has fallen behind its leader's buffer")
+		return
+	}
+	r.member.options.Logger.Debug("filling the changes of a shard", "shard", r.log.Shard, "since", since, "base", base)
+	r.member.Counters.PartialFills.Add(1)
+	r.setFill(since, base)
+}
+
 // startFill drops the records, and keeps the invalidations: the member may have acknowledged them.
 func (r *replica) startFill(base kv.Index, reason string) {
 	m := r.member
-	if r.isExact() {
+	if r.isExact() || r.isFillPartial() {
 		m.options.Logger.Warn("filling a shard again", "shard", r.log.Shard, "reason", reason, "as_of", r.asOf.Index, "base", base)
 	}
-	m.Counters.Fills.Add(1)
 	r.table.Lock()
 	r.table.Clear(m.newNonce())
 	r.table.Unlock()
-	r.fill, r.tombstones, r.tableID, r.checker = m.fills.NewFill(r.log, base), nil, m.newNonce(), checker{}
+	r.tombstones = nil
+	r.setFill(0, base)
 }
+
+func (r *replica) setFill(since, base kv.Index) {
+	m := r.member
+	m.Counters.Fills.Add(1)
+	r.fill, r.fillBase, r.tableID, r.checker = m.fills.NewFill(r.log, since, base), base, m.newNonce(), checker{}
+}
+
+func (r *replica) isFillPartial() bool { return r.fill != nil && r.fill.Since != 0 }
 
 // advanceFills returns the time of the next request or timeout.
 func (m *Member) advanceFills() (next time.Duration) {
@@ -104,8 +129,8 @@ func (r *replica) handleFillReply(from kv.ServerID, reply *cellwire.FillReply) e
 	m.Counters.FilledValues.Add(uint64(len(fragments)))
 	r.changeRecords(fragments, func(record *kv.KeyedRecord) {
 		// Whatever the stream has stored is newer.
-		if r.table.Get(record.Key).Kind == kv.Absent {
-			r.table.Put(record.Key, record.Record)
+		if r.table.Get(record.Key).Version < record.Version {
+			r.putDuringFill(record)
 			r.fill.RecordStored(record)
 		}
 	})
@@ -114,11 +139,22 @@ func (r *replica) handleFillReply(from kv.ServerID, reply *cellwire.FillReply) e
 	return err
 }
 
-// replaceFailedFill drops what a foreign cell has sent, if that cannot be verified. It reports whether it has.
+// putDuringFill keeps a tombstone until the fill ends, because a page may still bring the deleted value.
+func (r *replica) putDuringFill(record *kv.KeyedRecord) {
+	if r.table.Put(record.Key, record.Record); record.Kind == kv.Tombstone {
+		r.tombstones = append(r.tombstones, record.Key)
+	}
+}
+
+// replaceFailedFill drops the records of a fill that cannot end or cannot be verified. It reports whether it has.
 func (r *replica) replaceFailedFill() bool {
 	m, err := r.member, r.fill.Err
 	if err == nil {
 		return false
+	}
+	if r.isFillPartial() {
+		r.startFill(r.asOf.Index, err.Error())
+		return true
 	}
 	level := slog.LevelInfo
 	if errors.Is(err, cellfill.ErrDigestMismatch) {
@@ -143,11 +179,15 @@ func (r *replica) maybeFinishFill() {
 	}
 	r.table.Lock()
 	defer r.table.Unlock()
+	var deleted []kv.KeyedRecord
 	for _, key := range r.tombstones {
-		if r.table.Get(key).Kind == kv.Tombstone {
+		if record := r.table.Get(key); record.Kind == kv.Tombstone {
+			deleted = append(deleted, kv.KeyedRecord{Key: key, Record: record})
 			r.table.Delete(key)
 		}
 	}
+	slices.SortStableFunc(deleted, func(a, b kv.KeyedRecord) int { return cmp.Compare(a.Version, b.Version) })
+	r.deletions.Add(cmp.Or(r.fill.Since, r.fillBase), r.asOf.Index, deleted, r.table.Len())
 	r.table.Reserve(0)
 	r.fill, r.tombstones = nil, nil
 	r.member.options.Logger.Debug("filled", "shard", r.log.Shard, "keys", r.table.Len())
@@ -158,7 +198,7 @@ func (m *Member) serveFill(from kv.ServerID, r *replica, request *cellwire.FillR
 	var source *cellfill.Source
 	if r != nil && r.isExact() {
 		source = &cellfill.Source{
-			Log: r.log, Table: r.table, TableID: r.tableID, Slot: m.options.Slot, Applied: r.asOf.Index,
+			Log: r.log, Table: r.table, Deletions: &r.deletions, TableID: r.tableID, Slot: m.options.Slot, Applied: r.asOf.Index,
 			CatalogFloor: m.options.Tables.GetCatalogFloor(), PageBytes: m.options.Tuning.PageBytes,
 		}
 	}

@@ -125,6 +125,7 @@ func (f *fillFleet) restart(id kv.ServerID) {
 	m := New(Options{
 		Server: id, Slot: kv.Slot((id - 1) % kv.GroupSize), Tables: ramtable.NewTables(), Groups: groups, Tuning: GetDefaultTuning(),
 		GetHomeGroup: func(kv.ShardID) kv.Group { return f.home }, GetCellPlan: func(kv.ShardID) kv.CellPlan { return kv.CellPlan{Groups: f.groups} },
+		GetFormat: func() kv.Format { return kv.LatestFormat },
 		IsLoaded:  func() bool { return !f.isIdle && !f.isHome(id) },
 		IsForeign: func(other kv.ServerID) bool { return !f.isHome(other) && f.getRealm(other) != f.getRealm(id) },
 		Now:       func() time.Duration { return f.now }, Random: rand.New(rand.NewPCG(uint64(id), uint64(f.now))), Logger: slog.New(slog.DiscardHandler),

@@ -7,8 +7,8 @@
 // # Invariants
 //
 //   - A report names only invalidations that the table already shows to lookups, and a catalog version that its replies already carry.
-//   - The values follow the stable entries of the log without a gap. An invalidation ends only when they have passed its position.
-//   - A table serves only if it is exact, and has passed the fence of this start. It may acknowledge before either.
+//   - The values follow the stable entries of the log, and a fill closes any gap. An invalidation ends only when they have passed its position.
+//   - A table serves only a view at which it was exact, and that has passed the fence of this start. It may acknowledge before either.
 //   - It serves only generations that the catalog has given this start. A leader with an older catalog may still list an ended one as active.
 //   - Timers affect only availability.
 package cellmember
@@ -43,6 +43,8 @@ type Options struct {
 	GetHomeGroup func(kv.ShardID) kv.Group
 	// GetCellPlan, unless nil, returns the groups of a shard in all cells, which can fill each other.
 	GetCellPlan func(kv.ShardID) kv.CellPlan
+	// GetFormat returns the cluster's format.
+	GetFormat func() kv.Format
 	// IsForeign, unless nil, selects the servers of other realms. The caller passes Receive only their cellwire.IsFillPayload.
 	IsForeign func(kv.ServerID) bool
 	// IsLoaded is that of cellfill.Environment.
@@ -91,8 +93,8 @@ func GetDefaultTuning() Tuning {
 type Counters struct {
 	// Invalidations and Values count keys.
 	Invalidations, Values atomic.Uint64
-	// Fills counts the fills that have started, and FilledValues the values that they have stored.
-	Fills, FilledValues atomic.Uint64
+	// Fills counts the fills that have started, PartialFills those that have kept the table, and FilledValues the values that they have stored.
+	Fills, PartialFills, FilledValues atomic.Uint64
 	// VerifiedFills counts the fills from foreign cells that have matched the core's digest, and MismatchedFills those that have not.
 	VerifiedFills, MismatchedFills atomic.Uint64
 	// RepairedValues counts the damaged fragments that a read or a page of the scrub has revealed.
@@ -265,5 +267,7 @@ func (m *Member) raiseCatalogFloor(version kv.CatalogVersion) {
 func (m *Member) isForeign(server kv.ServerID) bool {
 	return m.options.IsForeign != nil && m.options.IsForeign(server)
 }
+
+func (m *Member) hasFormat(format kv.Format) bool { return m.options.GetFormat() >= format }
 
 func (m *Member) newNonce() uint64 { return m.options.Random.Uint64() | 1 }

@@ -35,9 +35,11 @@ type replica struct {
 	// asOf is the last entry of the stream, or zero before the first. active lists the server's generations at that entry.
 	asOf   kv.Position
 	active []kv.Generation
-	// fill is nil unless the table lacks values from before the stream. tombstones lists the keys that the stream has deleted meanwhile.
+	// fill is nil unless the table lacks values from before the stream. tombstones lists the keys that were deleted meanwhile.
 	fill       *cellfill.Fill
+	fillBase   kv.Index
 	tombstones []kv.Key
+	deletions  cellfill.Deletions
 	// tableID changes with each fill.
 	tableID uint64
 
@@ -123,13 +125,17 @@ func (r *replica) handleValues(from kv.ServerID, message *cellwire.Values) error
 	}
 	r.requestReport(from, message.SentAt)
 	if r.asOf.Index < message.Floor && message.After == message.Last.Index {
-		r.startFill(message.Last.Index, "it has fallen behind its leader's buffer")
+		r.catchUp(message.Last.Index)
 	} else if message.After > r.asOf.Index || r.asOf.Index == 0 {
 		return nil
 	}
 	if message.Last.Index > r.asOf.Index {
 		r.member.raiseCatalogFloor(message.CatalogVersion)
-		r.applyRecords(slices.DeleteFunc(records, func(record kv.KeyedRecord) bool { return record.Version <= r.asOf.Index }))
+		records = slices.DeleteFunc(records, func(record kv.KeyedRecord) bool { return record.Version <= r.asOf.Index })
+		if r.fill == nil {
+			r.deletions.Add(r.asOf.Index, message.Last.Index, records, r.table.Len())
+		}
+		r.applyRecords(records)
 		r.asOf, r.active = message.Last, message.Active
 		r.expirePending(r.asOf)
 	}
@@ -153,18 +159,14 @@ func unpackFragments(packed pagemerge.Packed) ([]kv.KeyedRecord, error) {
 func (r *replica) applyRecords(records []kv.KeyedRecord) {
 	r.member.Counters.Values.Add(uint64(len(records)))
 	r.changeRecords(records, func(record *kv.KeyedRecord) {
-		if r.fill != nil {
-			r.fill.RecordStreamed(r.table, record)
-		}
 		switch {
+		case r.fill != nil:
+			r.fill.RecordStreamed(r.table, record)
+			r.putDuringFill(record)
 		case record.Kind == kv.Fragment:
 			r.table.Put(record.Key, record.Record)
-		case r.fill == nil:
-			r.table.DeleteAt(record.Key, record.Version)
 		default:
-			// A page may still bring the deleted value.
-			r.table.Put(record.Key, record.Record)
-			r.tombstones = append(r.tombstones, record.Key)
+			r.table.DeleteAt(record.Key, record.Version)
 		}
 	})
 }
@@ -180,8 +182,11 @@ func (r *replica) changeRecords(records []kv.KeyedRecord, change func(*kv.KeyedR
 	}
 }
 
+// publishView leaves the view of a partial fill where the table was exact. The member thus serves like any that lags, and no invalidation ends.
 func (r *replica) publishView() {
-	r.maybeFinishFill()
+	if r.maybeFinishFill(); r.isFillPartial() {
+		return
+	}
 	served := r.active
 	if isUnlisted := func(generation kv.Generation) bool { return !slices.Contains(r.listed, generation) }; slices.ContainsFunc(served, isUnlisted) {
 		served = slices.DeleteFunc(slices.Clone(served), isUnlisted)

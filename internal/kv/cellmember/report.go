@@ -56,6 +56,7 @@ func (r *reporter) expirePending(asOf kv.Position) {
 func (r *replica) sendReport() (next time.Duration) {
 	m := r.member
 	report := cellwire.Held{Log: r.log, Range: r.held, Nonce: r.nonce, AsOf: r.asOf.Index, NeedsFence: !r.isFenced, Pressure: m.memory.pressure}
+	report.IsFilling = r.fill != nil && m.hasFormat(kv.Format5)
 	if r.requester != 0 {
 		report.Echo = r.echo
 		m.outbox.Add(r.requester, &report)

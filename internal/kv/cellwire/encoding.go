@@ -25,6 +25,8 @@ const (
 	kindHeld
 	kindFillRequest
 	kindFillReply
+	// kindPartialFillRequest is a FillRequest that is followed by its Since and its ListsDeletions.
+	kindPartialFillRequest
 )
 
 const digestSize = 8
@@ -38,7 +40,9 @@ func IsPayload(payload []byte) bool { return len(payload) > 0 && payload[0] == p
 // IsFillPayload reports whether payload is well formed, and has only the messages of fills. A cell accepts no others from a foreign cell.
 func IsFillPayload(payload []byte) bool {
 	messages, err := Decode(payload)
-	return err == nil && !slices.ContainsFunc(messages, func(m Message) bool { return m.getKind() != kindFillRequest && m.getKind() != kindFillReply })
+	return err == nil && !slices.ContainsFunc(messages, func(m Message) bool {
+		return !slices.Contains([]kind{kindFillRequest, kindPartialFillRequest, kindFillReply}, m.getKind())
+	})
 }
 
 // Append adds message to payload, which may be empty.
@@ -69,14 +73,16 @@ func Decode(payload []byte) (messages []Message, err error) {
 			message = &Values{Log: log}
 		case uint64(kindHeld):
 			message = &Held{Log: log}
-		case uint64(kindFillRequest):
+		case uint64(kindFillRequest), uint64(kindPartialFillRequest):
 			message = &FillRequest{Log: log}
 		case uint64(kindFillReply):
 			message = &FillReply{Log: log}
 		default:
 			return nil, ErrMalformed
 		}
-		message.decode(&r)
+		if message.decode(&r); messageKind == uint64(kindPartialFillRequest) {
+			message.(*FillRequest).decodeSince(&r)
+		}
 		messages = append(messages, message)
 	}
 	if !r.IsComplete() {
@@ -85,11 +91,17 @@ func Decode(payload []byte) (messages []Message, err error) {
 	return messages, nil
 }
 
-func (*Invalidate) getKind() kind  { return kindInvalidate }
-func (*Values) getKind() kind      { return kindValues }
-func (*Held) getKind() kind        { return kindHeld }
-func (*FillRequest) getKind() kind { return kindFillRequest }
-func (*FillReply) getKind() kind   { return kindFillReply }
+func (*Invalidate) getKind() kind { return kindInvalidate }
+func (*Values) getKind() kind     { return kindValues }
+func (*Held) getKind() kind       { return kindHeld }
+func (*FillReply) getKind() kind  { return kindFillReply }
+
+func (m *FillRequest) getKind() kind {
+	if m.Since != 0 {
+		return kindPartialFillRequest
+	}
+	return kindFillRequest
+}
 
 func putRange(w *wire.Writer, entries Range) {
 	w.PutNumbers(entries.Term, uint64(entries.After), uint64(entries.Last-entries.After))
@@ -174,13 +186,13 @@ func (m *Values) decode(r *wire.Reader) {
 func (m *Held) encode(w *wire.Writer) {
 	putRange(w, m.Range)
 	w.PutNumbers(m.Nonce, uint64(m.AsOf), uint64(m.Echo), uint64(m.Pressure))
-	w.PutFlags(m.NeedsFence)
+	w.PutFlags(m.NeedsFence, m.IsFilling)
 }
 
 func (m *Held) decode(r *wire.Reader) {
 	m.Range, m.Nonce, m.AsOf, m.Echo = readRange(r), r.ReadNumber(), kv.Index(r.ReadNumber()), time.Duration(r.ReadNumber())
 	m.Pressure = MemoryPressure(min(r.ReadNumber(), uint64(RefusesGrowth)))
-	r.ReadFlags(&m.NeedsFence)
+	r.ReadFlags(&m.NeedsFence, &m.IsFilling)
 }
 
 func (m *FillRequest) encode(w *wire.Writer) {
@@ -190,12 +202,23 @@ func (m *FillRequest) encode(w *wire.Writer) {
 	}
 	putCursor(w, m.Cursor)
 	w.PutNumbers(uint64(m.Digest.FirstBin), uint64(m.Digest.EndBin), m.Digest.Secret[0], m.Digest.Secret[1], uint64(m.Digest.MinApplied))
+	if m.Since != 0 {
+		w.PutNumbers(uint64(m.Since))
+		w.PutFlags(m.ListsDeletions)
+	}
 }
 
 func (m *FillRequest) decode(r *wire.Reader) {
 	m.Nonce, m.Base, m.Delay = r.ReadNumber(), kv.Index(r.ReadNumber()), time.Duration(r.ReadNumber())
 	m.Keys, m.Cursor = wire.ReadList(r, kv.KeySize, func(key *kv.Key) { r.ReadFixed(key[:]) }), readCursor(r)
 	m.Digest = DigestRequest{FirstBin: readBin(r), EndBin: readBin(r), Secret: [2]uint64{r.ReadNumber(), r.ReadNumber()}, MinApplied: kv.Index(r.ReadNumber())}
+}
+
+func (m *FillRequest) decodeSince(r *wire.Reader) {
+	if m.Since = kv.Index(r.ReadNumber()); m.Since == 0 {
+		r.Invalidate()
+	}
+	r.ReadFlags(&m.ListsDeletions)
 }
 
 func readBin(r *wire.Reader) int { return int(min(r.ReadNumber(), ramtable.BinCount)) }
@@ -209,7 +232,7 @@ func (m *FillReply) encode(w *wire.Writer) {
 }
 
 func (m *FillReply) decode(r *wire.Reader) {
-	m.Nonce, m.Status = r.ReadNumber(), FillStatus(min(r.ReadNumber(), uint64(FillRefused)))
+	m.Nonce, m.Status = r.ReadNumber(), FillStatus(min(r.ReadNumber(), uint64(FillLacksDeletions)))
 	m.Applied, m.CatalogFloor, m.Pause = kv.Index(r.ReadNumber()), kv.CatalogVersion(r.ReadNumber()), time.Duration(r.ReadNumber())
 	m.KeyCount, m.Records, m.Next = r.ReadNumber(), r.ReadBytes(), readCursor(r)
 	m.TableBytes, m.Sum, m.EndBin = r.ReadNumber(), r.ReadNumber(), readBin(r)

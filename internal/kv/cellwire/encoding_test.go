@@ -17,9 +17,11 @@ func listSampleMessages() []Message {
 	return []Message{
 		&Invalidate{Log: log, Range: entries, SentAt: 12, Entries: sampleInvalidation.Encode()},
 		&Values{Log: log, After: 8, Last: kv.Position{Term: 2, Index: 9}, SentAt: 13, Floor: 4, Fence: 77, CatalogVersion: 3, Active: []kv.Generation{1, 7}, Records: []byte("records")},
-		&Held{Log: log, Range: entries, Nonce: 77, AsOf: 6, NeedsFence: true, Echo: 12, Pressure: RefusesGrowth},
+		&Held{Log: log, Range: entries, Nonce: 77, AsOf: 6, NeedsFence: true, IsFilling: true, Echo: 12, Pressure: RefusesGrowth},
 		&FillRequest{Log: log, Nonce: 5, Base: 6, Keys: []kv.Key{kv.FirstKey(2), kv.MaxKey}, Cursor: cursor, Delay: 8},
 		&FillRequest{Log: log, Nonce: 5, Keys: []kv.Key{kv.MaxKey}, Digest: DigestRequest{FirstBin: 3, EndBin: ramtable.BinCount, Secret: [2]uint64{1, 1 << 63}, MinApplied: 7}},
+		&FillRequest{Log: log, Nonce: 5, Base: 9, Since: 4, ListsDeletions: true},
+		&FillReply{Log: log, Nonce: 5, Status: FillLacksDeletions},
 		&FillReply{Log: log, Nonce: 5, Records: []byte("records"), TableBytes: 70, IsLoaded: true, Sum: 1 << 63, EndBin: 4},
 		&FillReply{Log: log, Nonce: 5, Status: FillBehind, Applied: 7, CatalogFloor: 2, Records: []byte("records"), Next: cursor, IsLast: true, Pause: 3, KeyCount: 9},
 	}

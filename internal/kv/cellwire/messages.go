@@ -86,6 +86,8 @@ type Held struct {
 	// AsOf is the last entry whose values it has, or 0.
 	AsOf       kv.Index
 	NeedsFence bool
+	// IsFilling says that the member lacks values at or below AsOf. It needs kv.Format5.
+	IsFilling bool
 	// Echo is the SentAt of the last message that this one answers, or 0.
 	Echo time.Duration
 	// Pressure is repeated for as long as the member has any.
@@ -117,6 +119,10 @@ type FillRequest struct {
 	Log
 	Nonce uint64
 	Base  kv.Index
+	// Since, unless 0, leaves out what was written at or below it. It needs kv.Format5.
+	Since kv.Index
+	// ListsDeletions asks for the keys that were deleted above Since, as records without data, in the order of their versions.
+	ListsDeletions bool
 	// Keys selects the values. If it is empty, the request is for the page at Cursor.
 	Keys   []kv.Key
 	Cursor Cursor
@@ -146,6 +152,8 @@ const (
 	FillBehind
 	// FillRefused means that the source lacks the shard, or the table of the cursor.
 	FillRefused
+	// FillLacksDeletions means that the source does not remember all those that ListsDeletions asks for.
+	FillLacksDeletions
 )
 
 // FillReply answers the FillRequest with the same Nonce.

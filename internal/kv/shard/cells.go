@@ -52,6 +52,9 @@ func (s *replicaStore) getCellLog() cellwire.Log {
 // bufferForCells takes the records of the applied entry at index.
 func (s *replicaStore) bufferForCells(index kv.Index, records []kv.KeyedRecord) {
 	s.cellBuffer.AddApplied(s.env.now, kv.Position{Term: s.log.getTerm(index), Index: index}, s.Cells.Groups, records)
+	if len(s.Cells.Groups) > 0 {
+		s.cellDeletions.Add(index-1, index, records, s.table.Len())
+	}
 }
 
 func (r *replica) trimCellBuffer() {
@@ -195,7 +198,7 @@ func (h *Host) serveFill(to kv.ServerID, r *replica, request *cellwire.FillReque
 	if r != nil && r.store.isServing && request.Shard != kv.CatalogShard {
 		source = &cellfill.Source{
 			Log: r.store.getCellLog(), Table: r.store.table, TableID: r.store.barrier.nonce, Slot: h.options.Slot, Applied: r.store.Applied,
-			CatalogFloor: h.state.CatalogFloor, PageBytes: h.tuning.PageBytes,
+			Deletions: &r.store.cellDeletions, CatalogFloor: h.state.CatalogFloor, PageBytes: h.tuning.PageBytes,
 		}
 	}
 	var reply *cellwire.FillReply

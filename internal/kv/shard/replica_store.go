@@ -8,6 +8,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/kv"
 	"github.com/stripedns/stripedns/internal/kv/cellfeed"
+	"github.com/stripedns/stripedns/internal/kv/cellfill"
 )
 
 // Phase is a replica's stage of life.
@@ -81,6 +82,8 @@ type replicaStore struct {
 	requests   requestHistory
 	receipts   receiptSet
 	cellBuffer cellfeed.Buffer
+	// cellDeletions lets the members of cells fill only what they have missed.
+	cellDeletions cellfill.Deletions
 	// postponed holds the committed entries after Applied that this flush has yet to apply (parallel_apply.go).
 	postponed []*raftpb.Entry
 	// damagedAt is the catalog version of the last recovery by an operator, or 0.

@@ -113,7 +113,7 @@ func (s *CellServer) Start() {
 	s.flushAt, s.groups = math.MaxInt64, s.topology.listGroupsOf(s.ID)
 	s.getTime, s.clockRate = s.newClock()
 	s.member = cellmember.New(cellmember.Options{
-		Server: s.ID, Slot: s.Slot, Tables: s.tables, Groups: s.groups, Send: s.sendToPeer,
+		Server: s.ID, Slot: s.Slot, Tables: s.tables, Groups: s.groups, Send: s.sendToPeer, GetFormat: w.GetFormat,
 		GetHomeGroup: func(id kv.ShardID) kv.Group { return s.topology.homeGroups[id] },
 		GetCellPlan:  func(id kv.ShardID) kv.CellPlan { return s.topology.getPlan(id) },
 		Now:          s.getTime, Random: w.NewRandom(), Logger: s.newLogger(), Tuning: w.Config.MemberTuning,
@@ -136,6 +136,7 @@ func (s *CellServer) Crash() {
 		s.world.Tracef("node %d: == crash", s.ID)
 		s.process.Kill()
 		s.world.Counts["fills"] += s.member.Counters.Fills.Load()
+		s.world.Counts["partial fills"] += s.member.Counters.PartialFills.Load()
 		s.world.Counts["filled values"] += s.member.Counters.FilledValues.Load()
 		s.world.Counts["verified fills"] += s.member.Counters.VerifiedFills.Load()
 		s.world.Counts["fills with another digest"] += s.member.Counters.MismatchedFills.Load()
@@ -148,6 +149,9 @@ func (s *CellServer) Restart() {
 	s.Crash()
 	s.Start()
 }
+
+// GetCounters returns those of the running process.
+func (s *CellServer) GetCounters() *cellmember.Counters { return &s.member.Counters }
 
 // Repair tells the member that a reader has found its record of key damaged.
 func (s *CellServer) Repair(id kv.ShardID, key kv.Key) {

@@ -19,8 +19,8 @@ var ErrCellDiverges = errors.New("cell diverges from the core")
 // anyCellKey is a key that cells hold and no client writes.
 var anyCellKey = kv.FirstKey(1)
 
-// read returns the reply that the server would give now.
-func (s *CellServer) read(id kv.ShardID, key kv.Key, generation kv.Generation) (kv.Reply, bool) {
+// Read returns the reply that the server would give now.
+func (s *CellServer) Read(id kv.ShardID, key kv.Key, generation kv.Generation) (kv.Reply, bool) {
 	if table := s.tables.Get(id); table != nil && s.IsUp() {
 		return table.ReadInCell(key, generation, nil)
 	}
@@ -35,7 +35,7 @@ func (w *World) CountServing(id kv.ShardID, group kv.Group) int {
 // listAnswering returns the members of group that would give a reply for key that isSelected and is not pending.
 func (w *World) listAnswering(id kv.ShardID, key kv.Key, group kv.Group, isSelected func(*kv.Reply) bool) (members []kv.ServerID) {
 	for _, member := range group.Servers {
-		if reply, ok := w.FindCellServer(member).read(id, key, group.Epoch); ok && !reply.IsPending && isSelected(&reply) {
+		if reply, ok := w.FindCellServer(member).Read(id, key, group.Epoch); ok && !reply.IsPending && isSelected(&reply) {
 			members = append(members, member)
 		}
 	}
@@ -57,7 +57,7 @@ func (s *CellServer) checkLastConfirmed() {
 	for id, key := range w.lastConfirmed {
 		id := kv.ShardID(id)
 		for _, group := range s.groups[id] {
-			if reply, ok := s.read(id, key, group.Epoch); ok && reply.AsOf < w.confirmed[key] && !w.isPurged(key) {
+			if reply, ok := s.Read(id, key, group.Epoch); ok && reply.AsOf < w.confirmed[key] && !w.isPurged(key) {
 				w.checkVisibleInCells(id, key, w.confirmed[key])
 			}
 		}
@@ -79,7 +79,8 @@ func (w *World) checkPublished(id kv.ShardID, version kv.CatalogVersion) {
 // checkCellReply compares what a cell's member replies for key with the home members that have applied at least as much.
 // A reader uses such a reply without a write-back, so its version counts as seen by a client.
 func (w *World) checkCellReply(server kv.ServerID, key kv.Key, reply *kv.Reply) {
-	if w.isPurged(key) || reply.MayBeLost {
+	// A member that has changed the key after its view withholds the record.
+	if w.isPurged(key) || reply.MayBeLost || reply.IsPending && reply.AbsentSince > reply.AsOf {
 		return
 	}
 	w.confirm(key, reply.Version)
@@ -154,7 +155,7 @@ func (w *World) IsLocked(key kv.Key) bool {
 // checkEqual compares the server's replies for shard id with those of home, which is the member of the same slot in the core.
 func (s *CellServer) checkEqual(id kv.ShardID, generation kv.Generation, home *Server) error {
 	status, _ := home.GetStatus(id)
-	if reply, ok := s.read(id, anyCellKey, generation); !ok || reply.CatalogVersion < status.CatalogVersion {
+	if reply, ok := s.Read(id, anyCellKey, generation); !ok || reply.CatalogVersion < status.CatalogVersion {
 		return fmt.Errorf("does not serve catalog version %d", status.CatalogVersion)
 	}
 	keys := slices.DeleteFunc(home.tables.Get(id).ListKeys(), func(key kv.Key) bool { return !key.IsInCells() })
@@ -167,7 +168,7 @@ func (s *CellServer) checkEqual(id kv.ShardID, generation kv.Generation, home *S
 		expected, _ := home.tables.Get(id).Read(key, nil)
 		// A fill can copy a corrupt fragment of the core, and the scrub may not have reached it.
 		mayBeCorrupt := s.world.corruptedSlots[keyVersion{key, expected.Version}].Contains(s.Slot)
-		switch actual, _ := s.read(id, key, generation); {
+		switch actual, _ := s.Read(id, key, generation); {
 		case actual.IsPlaceholder() && s.world.IsLocked(key) && actual.Version == expected.Version && actual.AsOf == expected.AsOf:
 		case actual.IsPending || actual.AsOf != expected.AsOf:
 			return fmt.Errorf("serves key %s as of index %d, expected %d; pending: %t", key, actual.AsOf, expected.AsOf, actual.IsPending)
