@@ -259,7 +259,7 @@ func (f *Refresher) recordStatus(ctx context.Context, served *catalog.Zone, foll
 	if err == nil {
 		refresh, retry, expire = soa.GetTimers()
 	}
-	isStale := status.RefreshedAt.Sub(followed.stored.RefreshedAt).Abs() > min(statusInterval, expire/8) || followed.id != served.ID
+	isStale := status.RefreshedAt.Sub(followed.stored.RefreshedAt).Abs() > getMaxStatusLag(expire) || followed.id != served.ID
 	if !status.RefreshedAt.IsZero() && (isStale || status.Failure != followed.stored.Failure || status.IsFromImport != followed.stored.IsFromImport) &&
 		writeStatus(ctx, f.Zones, served.ID, status) == nil {
 		followed.stored = status

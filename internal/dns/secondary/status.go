@@ -27,11 +27,17 @@ type Status struct {
 	IsFromImport bool `cbor:"3,keyasint,omitempty"`
 }
 
-// GetExpiry returns when the zone expires without a further refresh. It must not expire between two successful ones, whatever its timers say.
-func (s *Status) GetExpiry(soa *zone.SOA) time.Time {
+// GetExpiry returns when the zone expires without a further refresh.
+func (s *Status) GetExpiry(soa *zone.SOA) time.Time { return s.RefreshedAt.Add(getLifetime(soa)) }
+
+// getLifetime returns the time from a refresh to the expiry. A zone must not expire between two successful ones, whatever its timers say.
+func getLifetime(soa *zone.SOA) time.Duration {
 	refresh, _, expire := soa.GetTimers()
-	return s.RefreshedAt.Add(max(expire, refresh+2*minInterval))
+	return max(expire, refresh+2*minInterval)
 }
+
+// getMaxStatusLag returns the time by which a refresh must differ from the stored one to be stored.
+func getMaxStatusLag(expire time.Duration) time.Duration { return min(statusInterval, expire/8) }
 
 func makeStatusKey(zones *zoneio.Cluster, id kv.ZoneID) kv.Key {
 	return zones.Catalog.GetState().MakeKey(id.GetChangelogZone(), []byte("secondary"))
