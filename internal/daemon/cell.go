@@ -56,12 +56,8 @@ func (p *process) listenCellStorage(front *frontEnd) (*cellStorage, error) {
 	c := &cellStorage{process: p, watcher: newCatalogWatcher(p)}
 	c.readRates.Store(&clusterstatus.CellReads{})
 	if c.leases = p.newLeaseRunner(leaseloop.Options{}); !cell.HasNoLeases {
-		p.tables.HasLease = func(generation kv.Generation) bool {
-			if generation&kv.StaleFlag != 0 {
-				return c.leases.GetRemainingTime(generation&^kv.StaleFlag) > -p.stale.maxAge
-			}
-			return c.leases.GetRemainingTime(generation) > 0
-		}
+		p.tables.HasLease = func(generation kv.Generation) bool { return c.leases.GetRemainingTime(generation) > 0 }
+		p.stale.connect(p, c.leases)
 	}
 	tuning := cellmember.GetDefaultTuning()
 	tuning.ScrubPause = p.config.Storage.ScrubPause.Duration
@@ -112,7 +108,7 @@ func (c *cellStorage) run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { c.watcher.run(ctx) })
 	tasks.Go(func() { c.leases.Run(ctx) })
-	tasks.Go(func() { c.stale.run(ctx, c.process, c.leases) })
+	tasks.Go(func() { c.stale.run(ctx, c.process) })
 	tasks.Go(func() { c.measureReadRates(ctx) })
 	err := c.runner.Run(ctx)
 	cancel()

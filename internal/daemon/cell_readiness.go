@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -46,8 +47,8 @@ func (r *cellReadiness) probeGroups(ctx context.Context) error {
 	if cell == nil || cell.IsDraining || server.IsDraining || len(cell.ListGroups(catalog.CellServing)) == 0 {
 		return fmt.Errorf("this server or its cell %q is drained", p.config.Cell)
 	}
-	if p.stale.isServing.Load() {
-		return nil
+	if snapshot := p.stale.active.Load(); snapshot != nil {
+		return cmp.Or(snapshot.checkSignatures(p.stale.now()), p.probeSnapshot(ctx))
 	}
 	groups := p.listOwnCellGroups()
 	if len(groups) == 0 {
@@ -58,6 +59,18 @@ func (r *cellReadiness) probeGroups(ctx context.Context) error {
 		probes.Go(func() error { return probeCellGroup(ctx, clusterstatus.NewFleet(p.session.Routes), group) })
 	}
 	return probes.Wait()
+}
+
+// probeSnapshot is probeCellGroup for stale answers. It reads each shard of the server's groups, and the catalog that their lookups need.
+func (p *process) probeSnapshot(ctx context.Context) error {
+	results, err := p.session.Reads.ReadAsLookup(ctx, p.listProbeKeys(kv.ProbeZone)...)
+	for index := 0; index < len(results) && err == nil; index++ {
+		_, err = p.session.Catalog.WaitForVersion(ctx, results[index].CatalogVersion)
+	}
+	if err != nil {
+		return fmt.Errorf("the groups of this server give no stale answers: %w", err)
+	}
+	return nil
 }
 
 // probeCellGroup returns nil once a quorum serves each shard of group.

@@ -58,6 +58,18 @@ func (p *process) listOtherMembers(shard kv.ShardID) (targets []transport.Target
 	return targets
 }
 
+// listCellPeers returns the other servers of this server's cell.
+func (p *process) listCellPeers() (targets []transport.Target) {
+	if cell := p.session.Catalog.GetState().FindCell(p.config.Cell); cell != nil {
+		for _, server := range cell.Servers {
+			if target, isKnown := p.session.Routes.GetTarget(server.ID); isKnown && server.ID != p.getServerID() {
+				targets = append(targets, target)
+			}
+		}
+	}
+	return targets
+}
+
 // serveCells lets the front end of a server of the core do what the cells must not.
 func (p *process) serveCells(front *frontEnd) {
 	p.session.Routes.ServeRefreshes(func(ctx context.Context) error {

@@ -68,9 +68,12 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 		return secondary.ReadTimeToExpiry(ctx, f.zones, served)
 	}
 	backend.OnNotify, f.dnsTasks = relay.Add, append(f.dnsTasks, relay.Run)
+	expiries := &secondary.ExpiryWatcher{Zones: zones}
+	backend.Cluster.HasExpired, f.dnsTasks = expiries.HasExpired, append(f.dnsTasks, expiries.Run)
 	cell := session.Catalog.GetState().FindCell(p.config.Cell)
 	var forwarder *forward.Client
 	if cell != nil {
+		expiries.ShareInCell(session.Peer, p.listCellPeers)
 		forwarder = forward.NewClient(p.getServerID(), session.Routes, session.Catalog.GetState)
 		p.registerMetrics(forwarder)
 		backend.Forwarder, f.dnsTasks = forwarder, append(f.dnsTasks, forwarder.Run)
@@ -80,7 +83,7 @@ func (p *process) listenFrontEnd() (*frontEnd, error) {
 		backend.Cluster.OnIntent = (&lockReporter{process: p, keys: map[kv.Key]bool{}}).recordLock
 	}
 	if p.stale.maxAge > 0 {
-		backend.IsServingStale = p.stale.isServing.Load
+		backend.ReadAsLookup = session.Reads.ReadAsLookup
 	}
 	if f.dns, err = listener.Listen(dnsConfig, backend); err != nil {
 		return nil, err

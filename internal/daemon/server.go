@@ -180,7 +180,7 @@ func openProcess(settings config.Config) (*process, error) {
 		reads.LocalServer, reads.Tables = kv.ServerID(settings.ID), p.tables
 	}
 	if cell := state.FindCell(settings.Cell); cell != nil && cell.MaxStaleAge > 0 {
-		p.stale.maxAge, reads.AcceptsStale = cell.MaxStaleAge, &p.stale.isActive
+		p.stale.maxAge, reads.GetSnapshot = cell.MaxStaleAge, p.stale.getSnapshot
 	}
 	p.session, err = clustersession.Open(clustersession.Options{
 		Peer: transport.NewPeer(p.credentials, p.logger), State: state, Seeds: settings.Seeds, Lookup: reads, Logger: p.logger,

@@ -10,8 +10,20 @@ import (
 // number to two groups of a shard, and never lists a number again once it has dropped it.
 type Generation = Epoch
 
-// StaleFlag in the generation of a read accepts the records of a member whose lease has expired, if its cell allows that.
+// SnapshotID names the contents of a cell at one instant, which the members still serve after their leases have expired. A stale read
+// carries it in place of its generation. It has StaleFlag, or is 0 for the current contents.
+type SnapshotID = Generation
+
+// StaleFlag tells a SnapshotID from a Generation.
 const StaleFlag Generation = 1 << 31
+
+// GetSnapshot returns the generation of a read if that is a SnapshotID, and else 0.
+func (e Epoch) GetSnapshot() SnapshotID {
+	if e&StaleFlag == 0 {
+		return 0
+	}
+	return e
+}
 
 // Position locates a log entry. Unlike an Index, it also orders the entries of deposed leaders, which never commit.
 type Position struct {

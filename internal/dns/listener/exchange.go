@@ -13,6 +13,7 @@ import (
 	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/dns/admission"
 	"github.com/stripedns/stripedns/internal/dns/dnswire"
+	"github.com/stripedns/stripedns/internal/dns/query"
 	"github.com/stripedns/stripedns/internal/dns/tsig"
 	"github.com/stripedns/stripedns/internal/dns/zone"
 	"github.com/stripedns/stripedns/internal/kv"
@@ -79,6 +80,8 @@ func describeError(err error) failure {
 		return newFailure(dns.RcodeServerFailure, dns.ExtendedErrorCodeNoReachableAuthority, "no quorum")
 	case errors.Is(err, catalog.ErrZoneExpired):
 		return newFailure(dns.RcodeServerFailure, dns.ExtendedErrorCodeInvalidData, "the secondary zone has expired")
+	case errors.Is(err, query.ErrSignatureExpired):
+		return newFailure(dns.RcodeServerFailure, dns.ExtendedErrorCodeSignatureExpired, "a stale signature has expired")
 	case errors.Is(err, kv.ErrMayBeLost):
 		return newFailure(dns.RcodeServerFailure, dns.ExtendedErrorCodeInvalidData, "the name's records may have been lost")
 	case errors.Is(err, zone.ErrCorruptStripe):

@@ -156,17 +156,17 @@ func (s *Server) CheckReady() error {
 
 // probeQuorum reads on its own, because a withdrawn server has no lookups that would show a recovery.
 func (s *Server) probeQuorum() (err error) {
-	if isServingStale := s.backend.IsServingStale; isServingStale != nil && isServingStale() {
-		return nil
+	cluster, read := s.backend.Cluster, s.backend.ReadAsLookup
+	if read == nil {
+		read = cluster.Store.Read
 	}
-	cluster := s.backend.Cluster
 	ctx, cancel := context.WithTimeout(s.taskCtx, quorumProbeTimeout)
 	defer cancel()
 	probeErrors := make(chan error, quorumProbeCount)
 	for range quorumProbeCount {
 		go func() {
 			name := cluster.Store.NewID()
-			results, err := cluster.Store.Read(ctx, cluster.Catalog.GetState().MakeKey(kv.ProbeZone, name[:]))
+			results, err := read(ctx, cluster.Catalog.GetState().MakeKey(kv.ProbeZone, name[:]))
 			if err == nil {
 				// The shard has a quorum even if the catalog arrives only for a later probe.
 				_, _ = cluster.Catalog.WaitForVersion(ctx, results[0].CatalogVersion)

@@ -37,6 +37,7 @@ import (
 	"github.com/stripedns/stripedns/internal/dns/tap"
 	"github.com/stripedns/stripedns/internal/dns/tsigstore"
 	"github.com/stripedns/stripedns/internal/dns/update"
+	"github.com/stripedns/stripedns/internal/kv"
 )
 
 const (
@@ -74,8 +75,8 @@ type Backend struct {
 	Names        admission.NameSet
 	Tap          *tap.Tap
 	Overload     *overload.Meter
-	// IsServingStale is set in a cell that allows stale answers. While it is true, CheckReady needs no quorum.
-	IsServingStale func() bool
+	// ReadAsLookup is set in a cell that allows stale answers. It replaces Cluster.Store, which reads none, in the probes of CheckReady.
+	ReadAsLookup func(context.Context, ...kv.Key) ([]kv.ReadResult, error)
 	// ReadTimeToExpiry returns the value of the EXPIRE option.
 	ReadTimeToExpiry func(context.Context, *catalog.Zone) (time.Duration, error)
 }

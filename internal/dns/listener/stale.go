@@ -17,7 +17,7 @@ var (
 
 // getAnswerSizeLimit is getSizeLimit for a lookup, which may become stale after its start.
 func (s *Server) getAnswerSizeLimit(e *exchange) int {
-	if s.backend.IsServingStale != nil && e.request.EDNS.Present {
+	if s.backend.ReadAsLookup != nil && e.request.EDNS.Present {
 		return s.getSizeLimit(e) - staleErrorSize
 	}
 	return s.getSizeLimit(e)

@@ -177,7 +177,11 @@ func (w *worker) Respond(e *exchange, answer *query.Answer, err error) {
 	}
 	if rcode == dns.RcodeRefused {
 		w.countAnswer(e, rcode, true)
-		w.sendFailure(e, newFailure(rcode, dns.ExtendedErrorCodeNotAuthoritative, "not authoritative"))
+		code := dns.ExtendedErrorCodeNotAuthoritative
+		if staleness := w.describeStaleness(answer, rcode); staleness != nil {
+			code = staleness.Code
+		}
+		w.sendFailure(e, newFailure(rcode, code, "not authoritative"))
 		return
 	}
 	isAdmitted := w.checkRateLimit(e, answer.Source, rcode, len(answer.Message))

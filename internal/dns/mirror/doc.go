@@ -18,7 +18,7 @@
 // A primary and its mirrors lie a third of the shards apart, and package placement keeps them from lying all in one group. A background
 // service creates the mirrors after a zone is imported, signed or rebuilt. A front end that has failed to read a primary goes directly to a
 // mirror until the primary answers again. The SOA serial rises only in the primary, so a query for the SOA record then gets SERVFAIL, and a
-// negative answer shows an older serial.
+// negative answer shows an older serial. A cell can still read such a primary, and changes to a mirror once the primary's signatures are overdue.
 //
 // # Limits
 //

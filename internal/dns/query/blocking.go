@@ -18,6 +18,9 @@ func (r *resolution) makeBlockingStep(cluster *Cluster) blockingStep {
 	if r.isContradicted {
 		return r.makeContradictionStep(cluster)
 	}
+	if len(r.candidates) > 0 {
+		return r.makeComparisonStep(cluster)
+	}
 	if version := r.seenCatalog; version > r.state.Version {
 		return func(ctx context.Context) (func(), error) {
 			state, err := cluster.Catalog.WaitForVersion(ctx, version)
@@ -61,6 +64,6 @@ func (r *resolution) makeIntentStep(cluster *Cluster, index int) blockingStep {
 func (r *resolution) deliverResolved(index int, result *kv.ReadResult) {
 	read := &r.stripes[index]
 	r.seenCatalog = max(r.seenCatalog, result.CatalogVersion)
-	read.sentRound, read.hasIntent, read.isFromIntent = r.round, false, true
+	read.sentRound, read.hasIntent, read.isFromIntent, read.snapshot = r.round, false, true, 0
 	r.setValue(read, result, false)
 }

@@ -67,6 +67,8 @@ type Cluster struct {
 	OnIntent func(kv.Key)
 	// MinIntentAge, if set, leaves out the intents that no lookup has met that long before.
 	MinIntentAge time.Duration
+	// HasExpired, if set, reports whether a secondary zone has expired although the catalog does not say so. It must not block.
+	HasExpired func(kv.ZoneID) bool
 	// DriverCount is the number of drivers that divide the memory of the page caches among them; 0 counts as 1.
 	DriverCount int
 	// Now and Go, if set, replace time.Now and the go statement.
@@ -200,6 +202,7 @@ func NewDriver[T any](cluster Cluster, sink Sink[T]) (*Driver[T], error) {
 	}
 	d := &Driver[T]{cluster: cluster, sink: sink}
 	d.work.splitRecords, d.work.failovers = cluster.Catalog.GetSplitRecordCache(), map[kv.Key]failover{}
+	d.work.comparisons, d.work.hasExpired = map[kv.Key]comparison{}, cluster.HasExpired
 	d.work.pages.MaxSize = getPageCacheSize(cluster.DriverCount)
 	d.prefetcher, _ = sink.(PrefetchingSink[T])
 	var err error
@@ -375,7 +378,7 @@ func (d *Driver[T]) Complete(token uint64, result *readclient.Result) {
 	}
 	d.GetTime()
 	s.inFlightCount--
-	s.isStale = s.isStale || result.IsStale
+	s.isStale = s.isStale || result.Snapshot != 0
 	if read := &s.resolution.stripes[index]; result.Err != nil || read.location != mirror.Primary || read.isProbe {
 		if result = s.resolution.failOver(read, result); result == nil && d.loop.StartWithHint(read.getStoredKey(), token) {
 			s.inFlightCount++
@@ -479,6 +482,9 @@ func (d *Driver[T]) startBlockingStep(s *lookup[T]) {
 func (d *Driver[T]) finish(s *lookup[T]) {
 	r, answer := &s.resolution, &d.work.answer
 	d.abandonDiscardedReads(s)
+	if r.err == nil && s.isStale {
+		r.err = r.finishStaleAnswer(answer)
+	}
 	if r.err == nil && len(r.stripes) > 1 {
 		d.startReads(s) // The answer may have found an interior page that is due for a refresh.
 	}

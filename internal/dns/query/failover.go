@@ -44,11 +44,15 @@ func (r *resolution) hasMirrorRead() bool {
 	return false
 }
 
-// applyFailover sends the last of r.stripes to the mirror that has last answered for it, if any. It may append a probe.
+// applyFailover sends the last of r.stripes to the mirror that has last answered for it, or that has later signatures. It may append a probe.
 func (r *resolution) applyFailover() {
 	read := &r.stripes[len(r.stripes)-1]
 	known, isKnown := r.work.failovers[read.key]
-	if !isKnown || !r.acceptsMirror() {
+	if !r.acceptsMirror() {
+		return
+	}
+	if !isKnown {
+		read.location, _ = r.work.findComparison(read.key)
 		return
 	}
 	read.location = known.location

@@ -58,7 +58,7 @@ type Answer struct {
 	RoundCount int
 	// IsUnproven says that the zone's chain contradicts its records, so that the response does not validate.
 	IsUnproven bool
-	// IsStale says that a value was read from members without a lease.
+	// IsStale says that a value was read from a snapshot of the cell.
 	IsStale bool
 }
 
@@ -81,6 +81,8 @@ type workspace struct {
 	// answer is valid from stepDone until the next call of advance.
 	answer       Answer
 	splitRecords *zone.SplitRecordCache
+	// hasExpired is Cluster.HasExpired.
+	hasExpired func(kv.ZoneID) bool
 	// now is the time of the current batch.
 	now timestamp
 	// pages holds interior pages, each with the time of its last read.
@@ -95,9 +97,10 @@ type workspace struct {
 	shared       [4096]*sharedValues
 	history      versionHistory
 	proofHistory proofHistory
-	// failovers is indexed by the key of the primary.
-	failovers  map[kv.Key]failover
-	mirrorSets mirror.SetCache
+	// failovers and comparisons are indexed by the key of the primary.
+	failovers   map[kv.Key]failover
+	comparisons map[kv.Key]comparison
+	mirrorSets  mirror.SetCache
 }
 
 // resolution is the state machine of one lookup. Its buffers are reused by the next begin.
@@ -115,6 +118,8 @@ type resolution struct {
 	// isContradicted and contradictionDelay belong to makeContradictionStep.
 	isContradicted     bool
 	contradictionDelay time.Duration
+	// candidates belongs to makeComparisonStep.
+	candidates []candidate
 	// reachesApex says that an answer has led from the question's name to the apex.
 	reachesApex bool
 	// hasRestarted says that the reads in flight belong to discarded stripes.
@@ -165,7 +170,7 @@ func (r *resolution) begin(state *catalog.State, question Question, work *worksp
 	r.round, r.confirmedRound, r.seenCatalog, r.err = 1, 0, 0, nil
 	r.historyPosition = work.history.position
 	r.state, r.work, r.isDNSSECOK, r.isStrict = state, work, question.IsDNSSECOK, false
-	r.reachesApex, r.isContradicted, r.contradictionDelay = false, false, 0
+	r.reachesApex, r.isContradicted, r.contradictionDelay, r.candidates = false, false, 0, nil
 	r.locate(&r.route)
 	r.restart()
 }
@@ -281,6 +286,9 @@ func (r *resolution) advance(latest *catalog.State) step {
 	case status >= zone.Incomplete:
 		r.err = fmt.Errorf("answer %s: %w", zone.FormatName(r.name), zone.ErrCorruptStripe)
 	case r.isDNSSECOK && r.route.Zone != nil && r.route.Zone.Layout.Chain != nil:
+		if r.err == nil && r.needsComparison() {
+			return stepBlock
+		}
 		r.recordProofUsage()
 	}
 	return stepDone
@@ -352,7 +360,7 @@ func (r *resolution) buildAnswer() (status zone.Status) {
 		dnswire.SetFlags(answer.Message, dnswire.GetFlags(answer.Message)|dns.RcodeRefused)
 		return zone.Complete
 	}
-	if served.IsExpired {
+	if served.IsExpired || served.IsSecondary() && work.hasExpired != nil && work.hasExpired(served.ID) {
 		r.err = catalog.ErrZoneExpired
 		return zone.Complete
 	}

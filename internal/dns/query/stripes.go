@@ -19,6 +19,8 @@ type stripeRead struct {
 	// value is in buffer, or in the memory of a ReadResult while isBorrowed is set.
 	value, buffer []byte
 	version       kv.Index
+	// snapshot is that of the latest result.
+	snapshot kv.SnapshotID
 	// soughtName, unless nil, selects the targets of the stripe's hint. The last stripeLength bytes name the stripe.
 	soughtName []byte
 	// lock, unless nil, is the result of the latest read, which value does not reflect yet.
@@ -74,7 +76,7 @@ func (r *stripeRead) awaitRead() { r.isAwaited, r.isRequested = true, !r.isInFli
 
 func (r *resolution) addStripe(key kv.Key) *stripeRead {
 	index := len(r.stripes)
-	if r.appendStripe(key); len(r.work.failovers) > 0 {
+	if r.appendStripe(key); len(r.work.failovers)+len(r.work.comparisons) > 0 {
 		r.applyFailover()
 	}
 	return &r.stripes[index]
@@ -120,7 +122,7 @@ func (r *resolution) deliver(read *stripeRead, result *readclient.Result, sequen
 		r.omitValue(read)
 		return
 	}
-	r.seenCatalog = max(r.seenCatalog, result.CatalogVersion)
+	r.seenCatalog, read.snapshot = max(r.seenCatalog, result.CatalogVersion), result.Snapshot
 	result.Value = read.key.RemoveHint(result.Value)
 	transaction.RemoveIdleLock(&result.ReadResult)
 	switch {

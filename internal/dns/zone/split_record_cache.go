@@ -45,7 +45,14 @@ func hashSplitRecord(seedIndex int, zone kv.ZoneID, name []byte) uint64 {
 	return (maphash.Bytes(splitRecordSeeds[seedIndex], name) + uint64(zone)*0x9e3779b97f4a7c15) | 1<<63
 }
 
-// IsEmpty reports whether no split record was ever added.
+// Clear removes every split record, so that lookups read them again.
+func (c *SplitRecordCache) Clear() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.table.Store(nil)
+}
+
+// IsEmpty reports whether the cache has no split record.
 func (c *SplitRecordCache) IsEmpty() bool { return c.table.Load() == nil }
 
 // Find returns the split record of name, which does not exist if it is unknown. It does not allocate.

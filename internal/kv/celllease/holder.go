@@ -38,8 +38,6 @@ type holder struct {
 	// newestSet is the number of the plan's newest witness set.
 	newestSet         uint64
 	renewAt, interval time.Duration
-	// coreHeardAt holds the time of the last reply from each slot of the metadata group, or that of the start.
-	coreHeardAt [kv.GroupSize]time.Duration
 }
 
 // GetExpiry returns the time until which the server may answer reads of generation. The caller reads the clock after the record.
@@ -51,17 +49,6 @@ func (n *Node) GetExpiry(generation kv.Generation) time.Duration {
 		}
 	}
 	return longAgo
-}
-
-// GetIsolation reports whether a member has no lease and has missed two replies of a quorum of the metadata group,
-// and returns the time since its last lease expired.
-func (n *Node) GetIsolation() (sinceExpiry time.Duration, isIsolated bool) {
-	now, expiry, leases := n.options.Now(), longAgo, *n.holder.leases.Load()
-	for _, held := range leases {
-		expiry = max(expiry, held.expiry)
-	}
-	quorumHeardAt := slices.Sorted(slices.Values(n.holder.coreHeardAt[:]))[kv.GroupSize-kv.Quorum]
-	return now - expiry, len(leases) > 0 && now >= expiry && now-quorumHeardAt > 2*n.tuning.RenewalInterval
 }
 
 func (h *holder) followPlan() {
@@ -105,9 +92,6 @@ func (h *holder) renewLeases() (next time.Duration) {
 func (h *holder) handleGrant(from kv.ServerID, granted *grant) {
 	if granted.Nonce != h.nonce {
 		return
-	}
-	if slot := slices.Index(h.plan.Metadata[:], from); slot >= 0 {
-		h.coreHeardAt[slot] = h.now
 	}
 	leases := slices.Clone(*h.leases.Load())
 	for index := range leases {

@@ -98,9 +98,6 @@ type Node struct {
 func New(options Options) *Node {
 	n := &Node{options: options, tuning: &options.Tuning, nonce: options.Random.Uint64()}
 	n.holder.Node, n.witness.Node = n, n
-	for slot := range n.holder.coreHeardAt {
-		n.holder.coreHeardAt[slot] = options.Now()
-	}
 	n.holder.leases.Store(new([]lease))
 	return n
 }

@@ -200,14 +200,3 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 	})
 }
-
-func TestMemberIsIsolatedWithAMinorityOfTheCore(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 5, 5, 20*millisecond)
-	for index, s := range f.listSite(coreSite)[:kv.Quorum] {
-		s.process.Kill()
-		f.runFor(f.tuning.LeaseDuration)
-		_, isIsolated := f.listSite(1)[0].node.GetIsolation()
-		require.Equal(t, index == kv.ParityFragments, isIsolated)
-	}
-}

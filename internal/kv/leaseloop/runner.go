@@ -62,6 +62,7 @@ type Runner struct {
 	changes                 chan *celllease.Change
 	planChanged, planBehind chan struct{}
 	neededVersion           atomic.Uint64
+	announcedVersion        atomic.Uint64
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -82,6 +83,7 @@ func New(options Options) *Runner {
 		Server: options.Server, Send: r.send, Now: bootclock.Read, Random: rand.New(rand.NewChaCha8(seed)), Logger: options.Logger,
 		OnCatalogVersion: func(version kv.CatalogVersion) {
 			r.neededVersion.Store(max(r.neededVersion.Load(), uint64(version)))
+			r.announcedVersion.Store(max(r.announcedVersion.Load(), uint64(version)))
 			trySend(r.planBehind, struct{}{})
 		},
 		IsRevoker: options.IsRevoker, Submit: r.queueChange, Tuning: r.tuning,
@@ -118,11 +120,9 @@ func (r *Runner) GetRemainingTime(generation kv.Generation) time.Duration {
 	return r.node.GetExpiry(generation) - bootclock.Estimate()
 }
 
-// GetIsolation is celllease.Node.GetIsolation.
-func (r *Runner) GetIsolation() (sinceExpiry time.Duration, isIsolated bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.node.GetIsolation()
+// GetAnnouncedVersion returns the highest catalog version that a lease message has shown ahead of the plan. It takes no lock.
+func (r *Runner) GetAnnouncedVersion() kv.CatalogVersion {
+	return kv.CatalogVersion(r.announcedVersion.Load())
 }
 
 // SetPlan takes each version of the catalog, in order.

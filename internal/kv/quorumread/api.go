@@ -132,8 +132,8 @@ type Result struct {
 	Err error
 	// StableAt is a position at which the last change of the key had taken effect, or 0 if none is known.
 	StableAt Sequence
-	// IsStale says that the Router had set kv.StaleFlag, so that the result may be outdated.
-	IsStale bool
+	// Snapshot, unless 0, is what the Router had given in place of a generation. The result may then be outdated.
+	Snapshot kv.SnapshotID
 }
 
 // Config configures a Reader.

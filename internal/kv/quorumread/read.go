@@ -79,9 +79,9 @@ type waiter struct {
 	token     uint64
 	role      role
 	needsHint bool
-	// acceptsStale says that the request had kv.StaleFlag.
-	acceptsStale bool
-	requestID    RequestID
+	// snapshot is the only Result.Snapshot that a requester accepts.
+	snapshot  kv.SnapshotID
+	requestID RequestID
 	// clockOffset converts this Reader's time to the requester's.
 	clockOffset time.Duration
 }
@@ -107,8 +107,6 @@ type readState struct {
 	hasTimedOut, hasReportedPending bool
 	// wasCounted says that CountCellReads includes the read.
 	wasCounted bool
-	// mayBeStale says that a round had kv.StaleFlag.
-	mayBeStale bool
 	// hasStreamed says that the read was admitted to the streams.
 	hasStreamed bool
 	// needsStreams says that the value is known to exceed a datagram.

@@ -255,7 +255,6 @@ func (q *Reader) trySend(r *read) (retryAt MonotonicTime) {
 	}
 	q.lastSendOrder++
 	r.route, r.dueAt, r.sendOrder = q.findRoute(r.key), 0, q.lastSendOrder
-	r.mayBeStale = r.route != nil && r.route.generation&kv.StaleFlag != 0
 	if r.route == nil && q.isInCell() {
 		q.deferrals.addLookups(r)
 		q.releaseRead(r)
@@ -554,7 +553,9 @@ func (q *Reader) releaseRead(r *read) {
 
 // completeWaiter passes q.result, that of r, to w.
 func (q *Reader) completeWaiter(w *waiter, r *read) {
-	q.result.IsStale = r != nil && r.mayBeStale
+	if q.result.Snapshot = 0; r != nil && r.route != nil {
+		q.result.Snapshot = r.route.generation.GetSnapshot()
+	}
 	if w.role != roleFrontEnd {
 		q.respondToRequester(w, r)
 	} else {

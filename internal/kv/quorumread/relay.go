@@ -26,7 +26,7 @@ func (q *Reader) addRequester(requester uint64, request *Request) bool {
 	now := q.now
 	q.queueing.recordRequest(now)
 	w := waiter{token: requester, role: roleRelay, needsHint: request.NeedsHint, requestID: request.ID, clockOffset: request.SentAt.Sub(now)}
-	w.acceptsStale = request.Generation&kv.StaleFlag != 0
+	w.snapshot = request.Generation.GetSnapshot()
 	if request.Operation == OperationCombine {
 		w.role = roleCombiner
 	}
@@ -132,7 +132,7 @@ func (q *Reader) makeNotice(w *waiter, status Status) *Response {
 func (q *Reader) respondToRequester(w *waiter, r *read) {
 	response, result := q.makeNotice(w, StatusOK), &q.result
 	response.IsNotice = false
-	if result.Err != nil && !errors.Is(result.Err, kv.ErrMayBeLost) || result.IsStale && !w.acceptsStale {
+	if result.Err != nil && !errors.Is(result.Err, kv.ErrMayBeLost) || result.Snapshot != w.snapshot {
 		if response.Status = StatusUnavailable; errors.Is(result.Err, errExceedsRelayLimit) {
 			response.Status, response.ExceedsRelayLimit = StatusTooLarge, true
 		}

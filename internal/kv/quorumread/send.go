@@ -47,7 +47,7 @@ func (q *Reader) requestQuorum(r *read) {
 func (q *Reader) reread(r *read, route *route) {
 	q.counters[CountRereads]++
 	q.reads.deactivate(r)
-	r.route, r.mayBeStale = route, r.mayBeStale || route.generation&kv.StaleFlag != 0
+	r.route = route
 	r.rereadCount++
 	q.startRound(r, round{phase: phaseReading})
 }

@@ -1,6 +1,7 @@
 package quorumread
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,48 +10,66 @@ import (
 	"github.com/stripedns/stripedns/internal/kv"
 )
 
+const testSnapshot = kv.StaleFlag | 77
+
 // newNetworkWithoutLeases has version 5 of key in a cell whose members allow only stale reads. The core has version 6.
 func newNetworkWithoutLeases(t *testing.T, key kv.Key) *testNetwork {
 	n := newCellNetwork(t, key)
 	for _, server := range cellServers {
 		tables := n.members[server].tables
-		tables.HasLease = func(generation kv.Generation) bool { return generation == testGeneration|kv.StaleFlag }
+		tables.HasLease = func(kv.Generation) bool { return false }
+		tables.AllowsStaleRead = func(kv.SnapshotID, kv.ZoneID) bool { return true }
 		tables.CreateInCell(testShard)
 	}
 	n.writeInCell(key, 5, cellServers...)
+	for _, server := range cellServers {
+		require.True(t, n.members[server].tables.Get(testShard).RecordSnapshot(testSnapshot, testGeneration, func() bool { return true }))
+	}
 	n.writeInCore(key, 6)
 	return n
 }
 
-func TestMembersWithoutALeaseLeaveTheReadToTheCore(t *testing.T) {
-	key := makeTestKey(1)
-	n := newNetworkWithoutLeases(t, key)
+func (n *testNetwork) requireResult(t *testing.T, key kv.Key, expectedVersion kv.Index, expectedSnapshot kv.SnapshotID) {
+	t.Helper()
 	token := n.startLookup(key)
 	n.runFor(time.Second)
 	require.NoError(t, n.lookups[token].Err)
-	require.EqualValues(t, 6, n.lookups[token].Version)
-	require.False(t, n.lookups[token].IsStale)
+	require.Equal(t, expectedVersion, n.lookups[token].Version)
+	require.Equal(t, expectedSnapshot, n.lookups[token].Snapshot)
 }
 
-func TestStaleReadIgnoresInvalidationsAndIsMarked(t *testing.T) {
+func TestMembersWithoutALeaseLeaveTheReadToTheCore(t *testing.T) {
+	key := makeTestKey(1)
+	newNetworkWithoutLeases(t, key).requireResult(t, key, 6, 0)
+}
+
+func TestStaleReadIsMarkedAndObeysInvalidations(t *testing.T) {
 	key := makeTestKey(1)
 	n := newNetworkWithoutLeases(t, key)
+	n.cellGroup.Epoch = testSnapshot
+	n.reader.getCellReader().findRoute(key).deferringSlot = 0
+	n.requireResult(t, key, 5, testSnapshot)
 	n.invalidate(key, 6, cellServers...)
-	n.cellGroup.Epoch |= kv.StaleFlag
-	token := n.startLookup(key)
-	n.runFor(time.Second)
-	require.EqualValues(t, 5, n.lookups[token].Version)
-	require.True(t, n.lookups[token].IsStale)
+	n.requireResult(t, key, 6, 0)
 }
 
-func TestRelayPassesAStaleValueOnlyToAStaleRead(t *testing.T) {
-	for generation, expected := range map[kv.Generation]Status{testGeneration: StatusUnavailable, testGeneration | kv.StaleFlag: StatusOK} {
+func TestRelayPassesOnlyAValueOfTheRequestedSnapshot(t *testing.T) {
+	for _, test := range []struct {
+		relayReads, requested kv.Generation
+		expected              Status
+	}{
+		{testSnapshot, testSnapshot, StatusOK},
+		{testSnapshot, testGeneration, StatusUnavailable},
+		{testSnapshot, testSnapshot + 1, StatusUnavailable},
+		{testGeneration, testSnapshot, StatusUnavailable},
+	} {
 		key := makeTestKey(1)
 		n := newNetworkWithoutLeases(t, key)
-		n.cellGroup.Epoch |= kv.StaleFlag
-		require.True(t, n.reader.StartRelay(n.now, 0, &Request{ID: 6 | forwardBit, Operation: OperationRelay, Key: key, SentAt: n.now, Generation: generation}))
+		n.cellGroup.Epoch = test.relayReads
+		require.True(t, n.reader.StartRelay(n.now, 0, &Request{ID: 6 | forwardBit, Operation: OperationRelay, Key: key, SentAt: n.now, Generation: test.requested}))
 		n.runFor(time.Second)
-		require.Len(t, n.relayResponses, 1)
-		require.Equal(t, expected, n.relayResponses[0].Status)
+		responses := slices.DeleteFunc(n.relayResponses, func(response Response) bool { return response.IsNotice })
+		require.Len(t, responses, 1)
+		require.Equal(t, test.expected, responses[0].Status, "%+v", test)
 	}
 }

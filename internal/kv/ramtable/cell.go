@@ -13,6 +13,9 @@ const maxPendingKeys = 1 << 18
 type cellState struct {
 	// hasLease is nil in a cell without leases.
 	hasLease func(kv.Generation) bool
+	// allowsStaleRead is Tables.AllowsStaleRead, and snapshots starts with the newest.
+	allowsStaleRead func(kv.SnapshotID, kv.ZoneID) bool
+	snapshots       []snapshot
 	// asOf is the position of the last stable entry that the records reflect.
 	asOf kv.Position
 	// active lists the member's generations that are active at asOf.
@@ -37,23 +40,30 @@ func (c *cellState) isPending(key kv.Key, generation kv.Generation) bool {
 		len(c.ending) > 0 && c.ending[generation].Compare(c.asOf) > 0
 }
 
-// ReadInCell is Read for a member of a cell. ok is false unless the table is serving, and generation is active in it and has a lease.
-// The Epoch of the reply is generation, and its record is a Fragment or Absent. With kv.StaleFlag, it ignores invalidations.
+// ReadInCell is Read for a member of a cell. ok is false unless the table is serving, and generation is active in it and has a lease, or is
+// the kv.SnapshotID of one of its snapshots. The Epoch of the reply is generation, and its record is a Fragment or Absent.
 func (t *Table) ReadInCell(key kv.Key, generation kv.Generation, buffer []byte) (reply kv.Reply, ok bool) {
-	requested, generation := generation, generation&^kv.StaleFlag
 	t.mutex.RLock()
-	if ok = t.isServing && t.cell != nil && slices.Contains(t.cell.active, generation) && key.IsInCells(); ok {
-		t.readLocked(key, &reply)
-		reply.Epoch, reply.IsPending = requested, reply.IsPlaceholder() || requested == generation && t.cell.isPending(key, generation)
-		if reply.Version > reply.AsOf {
-			// The member has changed the key after its view, as a partial fill does.
-			reply.Record, reply.AbsentSince, reply.IsPending = kv.Record{}, reply.Version, true
-		}
-		reply.Data = append(buffer[:0], reply.Data...)
-		ok = t.cell.hasLease == nil || t.cell.hasLease(requested)
+	switch {
+	case !t.isServing || t.cell == nil || !key.IsInCells():
+	case generation&kv.StaleFlag != 0:
+		ok = t.readSnapshotLocked(key, generation, &reply)
+	case slices.Contains(t.cell.active, generation):
+		t.readInCellLocked(key, generation, &reply)
+		ok = t.cell.hasLease == nil || t.cell.hasLease(generation)
 	}
+	reply.Epoch, reply.Data = generation, append(buffer[:0], reply.Data...)
 	t.mutex.RUnlock()
 	return reply, ok
+}
+
+func (t *Table) readInCellLocked(key kv.Key, generation kv.Generation, reply *kv.Reply) {
+	t.readLocked(key, reply)
+	reply.IsPending = reply.IsPlaceholder() || t.cell.isPending(key, generation)
+	if reply.Version > reply.AsOf {
+		// The member has changed the key after its view, as a partial fill does.
+		reply.Record, reply.AbsentSince, reply.IsPending = kv.Record{}, reply.Version, true
+	}
 }
 
 // Invalidate makes the keys of digest pending until the table has reached position. The caller holds the lock.
@@ -75,6 +85,7 @@ func (t *Table) Invalidate(digest kv.KeyDigest, position kv.Position) {
 // InvalidateGeneration makes every key pending for the readers of generation until the table has reached position.
 // The caller holds the lock.
 func (t *Table) InvalidateGeneration(generation kv.Generation, position kv.Position) {
+	t.cell.dropSnapshots(generation)
 	if c := t.cell; position.Compare(c.asOf) > 0 && position.Compare(c.ending[generation]) > 0 {
 		c.ending[generation] = position
 	}

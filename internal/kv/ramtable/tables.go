@@ -15,8 +15,9 @@ import (
 // Tables is the set of a server's tables. It is safe for concurrent use.
 type Tables struct {
 	// HasLease, if set before CreateInCell, is called after each read of a record. Unless it returns true, the read fails.
-	// Its argument may have kv.StaleFlag.
 	HasLease func(kv.Generation) bool
+	// AllowsStaleRead takes the place of HasLease for the read of a snapshot. Table.RecordSnapshot needs it.
+	AllowsStaleRead func(kv.SnapshotID, kv.ZoneID) bool
 
 	catalogFloor atomic.Uint64
 	damageFilter atomic.Pointer[DamageFilter]
@@ -45,7 +46,7 @@ func (s *Tables) Create(shard kv.ShardID) *Table { return s.create(shard, nil) }
 
 // CreateInCell is Create for a member of a cell. Its table answers only ReadInCell.
 func (s *Tables) CreateInCell(shard kv.ShardID) *Table {
-	return s.create(shard, &cellState{hasLease: s.HasLease, ending: map[kv.Generation]kv.Position{}})
+	return s.create(shard, &cellState{hasLease: s.HasLease, allowsStaleRead: s.AllowsStaleRead, ending: map[kv.Generation]kv.Position{}})
 }
 
 func (s *Tables) create(shard kv.ShardID, cell *cellState) *Table {

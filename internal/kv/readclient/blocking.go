@@ -16,7 +16,19 @@ const maxKeysPerStep = 512
 // Read performs one quorum read per key, in parallel, and returns values that the caller owns.
 // The error wraps kv.ErrNoQuorum, kv.ErrOverloaded or net.ErrClosed, or is that of ctx.
 func (c *Client) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, error) {
-	loop, err := c.blocking.getLoop(c)
+	return c.blocking.read(ctx, c, keys)
+}
+
+// ReadAsLookup is Read, except that it follows Options.GetSnapshot. It shows whether lookups succeed.
+func (c *Client) ReadAsLookup(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, error) {
+	if c.options.GetSnapshot == nil {
+		return c.Read(ctx, keys...)
+	}
+	return c.staleBlocking.read(ctx, c, keys)
+}
+
+func (b *blockingReader) read(ctx context.Context, client *Client, keys []kv.Key) ([]kv.ReadResult, error) {
+	loop, err := b.getLoop(client)
 	if err != nil {
 		return nil, err
 	}
@@ -24,7 +36,7 @@ func (c *Client) Read(ctx context.Context, keys ...kv.Key) ([]kv.ReadResult, err
 	for start := 0; start < len(keys); start += maxKeysPerStep {
 		end := min(start+maxKeysPerStep, len(keys))
 		call := &blockingCall{keys: keys[start:end], results: results[start:end], remainingCount: end - start, done: make(chan struct{})}
-		c.blocking.start(loop, call)
+		b.start(loop, call)
 		select {
 		case <-call.done:
 			if call.err != nil {

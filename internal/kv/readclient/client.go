@@ -46,8 +46,8 @@ type Options struct {
 	Domain *kv.Slot
 	// Timeout ends a read with kv.ErrNoQuorum; 0 means quorumread.DefaultTimeout.
 	Timeout time.Duration
-	// AcceptsStale, while true, makes the loops of NewReadLoop read with kv.StaleFlag. Client.Read never does.
-	AcceptsStale *atomic.Bool
+	// GetSnapshot, while it returns other than 0, makes the loops of NewReadLoop and ReadAsLookup read that snapshot of the cell.
+	GetSnapshot func() kv.SnapshotID
 	// OnCorruption reports that the record of key at server is probably damaged or lost.
 	OnCorruption func(shard kv.ShardID, key kv.Key, server kv.ServerID)
 	// OnCatalog reports the first server that replied with a higher catalog version than any before.
@@ -59,6 +59,8 @@ type Client struct {
 	options        Options
 	catalogVersion atomic.Uint64
 	blocking       blockingReader
+	// staleBlocking serves ReadAsLookup if Options.GetSnapshot is set.
+	staleBlocking blockingReader
 	// frontEndID is the ID of the local server, or random on a gateway.
 	frontEndID uint32
 

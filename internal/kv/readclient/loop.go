@@ -120,9 +120,9 @@ func newUnstartedLoop(client *Client, handler Handler, scheduler scheduler, ephe
 	// Client.Read has time to wait, so its reads are never shed.
 	if _, isBlocking := handler.(*blockingReader); !isBlocking {
 		config.MaxHeldBytes, config.CacheSize = maxHeldBytes, cacheSize
-		if acceptsStale := client.options.AcceptsStale; acceptsStale != nil {
-			config.Router = staleRouter{client.options.Router, acceptsStale}
-		}
+	}
+	if getSnapshot := client.options.GetSnapshot; getSnapshot != nil && handler != &client.blocking {
+		config.Router = staleRouter{client.options.Router, getSnapshot}
 	}
 	l.reader = quorumread.NewReader(config)
 	return l

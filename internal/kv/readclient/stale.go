@@ -1,22 +1,18 @@
 package readclient
 
-import (
-	"sync/atomic"
+import "github.com/stripedns/stripedns/internal/kv"
 
-	"github.com/stripedns/stripedns/internal/kv"
-)
-
-// staleRouter makes the reads in the cell accept members without a lease while acceptsStale is true.
+// staleRouter makes the reads in the cell ask for the result of getSnapshot, unless that is 0.
 type staleRouter struct {
 	Router
-	acceptsStale *atomic.Bool
+	getSnapshot func() kv.SnapshotID
 }
 
 // RouteInCell implements quorumread.Router.
 func (r staleRouter) RouteInCell(key kv.Key) (kv.Group, bool) {
 	group, ok := r.Router.RouteInCell(key)
-	if r.acceptsStale.Load() {
-		group.Epoch |= kv.StaleFlag
+	if snapshot := r.getSnapshot(); snapshot != 0 {
+		group.Epoch = snapshot
 	}
 	return group, ok
 }

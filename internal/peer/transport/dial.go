@@ -75,7 +75,7 @@ func (p *Peer) runOutbound(key connectionKey, c *connection) {
 	} else {
 		p.scheduleIdleCheck(key, c)
 		p.serveOutbound(key, c, conn, remote)
-		p.logRejection(key.target, c)
+		p.reportRejection(key.target, remote, c)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

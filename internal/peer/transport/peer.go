@@ -66,6 +66,7 @@ type Peer struct {
 	keyring       atomic.Pointer[keyring]
 	isRevoked     atomic.Pointer[func(pki.Identity) bool]
 	onStaleSecret atomic.Pointer[func(Target)]
+	onRejection   atomic.Pointer[func(pki.Identity)]
 	methods       sync.Map // method name to rpcHandler
 	rejectionLog  rate.Sometimes
 	proven        provenAddresses

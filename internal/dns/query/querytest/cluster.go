@@ -37,6 +37,8 @@ type Process struct {
 	Key access.Credential
 	// LacksStableIndex makes the read loops return neither a stable index nor hints.
 	LacksStableIndex bool
+	// GetSnapshot, unless nil, returns the Snapshot of each result of the read loops.
+	GetSnapshot func(kv.Key) kv.SnapshotID
 
 	t testing.TB
 }
@@ -147,6 +149,9 @@ func (p *Process) readKey(ctx context.Context, key kv.Key) *readclient.Result {
 		return &readclient.Result{Err: err}
 	}
 	result := &readclient.Result{ReadResult: results[0]}
+	if p.GetSnapshot != nil {
+		result.Snapshot = p.GetSnapshot(key)
+	}
 	if !p.LacksStableIndex {
 		result.StableAt = quorumread.Sequence(p.Store.GetLatestChange(key) + 1)
 	}
