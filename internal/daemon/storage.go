@@ -85,7 +85,9 @@ func (p *process) listenStorage(options Options, isDNSFlooded func() bool) (*sto
 	p.session.Catalog.GetCache().Subscribe(func(state *catalog.State) { s.runner.PurgeZones(state.Version, state.IsZoneDead) })
 	p.session.Catalog.GetCache().Subscribe(func(state *catalog.State) { p.tables.SetDamageFilter(state.IsZoneDamaged) })
 	zones := &zoneio.Cluster{Store: s.session, Scanner: s.session, Catalog: s.session.Catalog, GetLateness: s.session.GetLateness}
-	s.leases = p.newLeaseRunner(leaseloop.Options{IsRevoker: s.runner.LeadsCatalog, ListOverdue: s.runner.ListOverdueGenerations})
+	s.leases = p.newLeaseRunner(leaseloop.Options{
+		IsRevoker: s.runner.LeadsCatalog, ListOverdue: s.runner.ListOverdueGenerations, ComparePaths: s.runner.CompareCellPaths,
+	})
 	s.auditor = audit.NewAuditor(zones, s.logger)
 	p.registerMetrics(s.runner, responder, zoneMetrics{s})
 	peer := p.session.Peer

@@ -44,6 +44,14 @@ func (d *detector) isQuorumHeard(servers Members) bool {
 	return d.getSilence(servers[:], kv.Quorum) < 3*d.tuning.RenewalInterval
 }
 
+// HasSilentGroup reports whether this server is the revoker and does not hear a group, which may be the fault of its own path.
+func (n *Node) HasSilentGroup() bool {
+	return n.revoker != nil && n.options.IsRevoker() &&
+		slices.ContainsFunc(n.plan.Groups, func(group Group) bool {
+			return n.revoker.getSilence(group.Servers[:], kv.Quorum) >= n.tuning.SilenceTimeout
+		})
+}
+
 // handleComplaint ignores the part about running groups if that concerns most cells, because the fault is then the leader's.
 func (d *detector) handleComplaint(received *complaint) {
 	allCells, runningCells := map[int]bool{}, map[int]bool{}

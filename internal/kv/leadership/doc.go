@@ -25,6 +25,13 @@
 // transfers all its shards and background services, also in a group with three live members, and gets no updates from the cells. Distance
 // does not count as waiting, and no server is demoted during an import.
 //
+// # Paths to the cells
+//
+// Each server of the core measures when the cell groups of its shards answer it, and tells its partners (cell_paths.go). A group is late for
+// a server if it keeps answering two partners sooner, by about half a second, or answers only them. A leader passes its shard to a member
+// for which fewer of the shard's groups are late, and to no member with more. The groups of the metadata group are those of all shards.
+// Idle servers measure only while one of them waits for an answer.
+//
 // # Idle groups
 //
 // An idle group sends almost no heartbeats, so it notices a paused leader only at the next write. The background services depend on the

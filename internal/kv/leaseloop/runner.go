@@ -45,9 +45,11 @@ type Options struct {
 	// Send must neither block nor retain payload.
 	Send   func(to kv.ServerID, payload []byte)
 	Logger *slog.Logger
-	// IsRevoker and ListOverdue are nil in a cell. ListOverdue returns the generations for which a log entry has waited for timeout.
+	// The fields below are nil in a cell. ListOverdue returns the generations for which a log entry has waited for timeout.
 	IsRevoker   func() bool
 	ListOverdue func(ctx context.Context, timeout time.Duration) ([]kv.Generation, error)
+	// ComparePaths is called while celllease.Node.HasSilentGroup. It moves the revoker's role if other servers hear that group.
+	ComparePaths func(context.Context) error
 }
 
 // Runner owns a Node. It is safe for concurrent use, and is a metrics.Source.
@@ -159,6 +161,7 @@ func (r *Runner) Run(ctx context.Context) {
 	if r.options.IsRevoker != nil {
 		tasks.Go(func() { r.submitChanges(ctx) })
 		tasks.Go(func() { r.watchGates(ctx) })
+		tasks.Go(func() { r.watchSilentGroups(ctx) })
 	}
 	for timer := time.NewTimer(0); ; {
 		select {
@@ -254,6 +257,17 @@ func (r *Runner) watchGates(ctx context.Context) {
 			r.mutex.Lock()
 			r.node.ReportGates(overdue)
 			r.mutex.Unlock()
+		}
+	}
+}
+
+func (r *Runner) watchSilentGroups(ctx context.Context) {
+	for timeutil.Sleep(ctx, r.tuning.ProbeInterval) == nil {
+		r.mutex.Lock()
+		hasSilentGroup := r.node.HasSilentGroup()
+		r.mutex.Unlock()
+		if hasSilentGroup {
+			_ = r.options.ComparePaths(ctx) // It fails only when the server stops.
 		}
 	}
 }

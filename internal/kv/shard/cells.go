@@ -3,7 +3,6 @@ package shard
 import (
 	"math"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -175,7 +174,7 @@ func (h *Host) receiveFromCell(from kv.ServerID, payload []byte) error {
 		case *cellwire.FillRequest:
 			h.serveFill(from, r, message)
 		case *cellwire.Held:
-			if r != nil && r.raft != nil {
+			if h.cellPaths.RecordAnswer(from, message.Echo, h.now); r != nil && r.raft != nil && message.Shard != kv.CatalogShard {
 				r.handleHeld(from, message)
 			}
 		}
@@ -210,8 +209,3 @@ func (h *Host) serveFill(to kv.ServerID, r *replica, request *cellwire.FillReque
 
 // GetCellCounters returns the totals of the messages to cells. Any goroutine may call it.
 func (h *Host) GetCellCounters() *cellfeed.Counters { return &h.cellSender.Counters }
-
-// ListOverdueGenerations returns the generations of cells for which an entry has waited for timeout. It must be called at a much shorter interval.
-func (h *Host) ListOverdueGenerations(timeout time.Duration) []kv.Generation {
-	return h.cellSender.ListOverdue(h.options.Now(), timeout)
-}

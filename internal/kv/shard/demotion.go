@@ -57,7 +57,7 @@ func (l *leader) findSuccessorOfDemoted() RaftID {
 		slot := kv.Slot((int(l.store.shard) + offset) % kv.GroupSize)
 		server, peer := m.Voters[slot].Server, l.progress.getPeer(m.Voters[slot].ID)
 		if env.demotion.CanTakeOver(server) && peer.Serving && peer.Applied >= l.progress.requiredIndex &&
-			env.now-peer.lastContactAt < env.tuning.getSlowTick() && !env.failures.IsSuspected(server) {
+			env.now-peer.lastContactAt < env.tuning.getSlowTick() && !env.failures.IsSuspected(server) && !l.hasWorseCellPaths(server) {
 			candidates = append(candidates, slot)
 		}
 	}

@@ -28,9 +28,11 @@ type environment struct {
 	// backgroundAt is when the pause after the last background work ends.
 	backgroundAt time.Duration
 	// slowGroup is the group of a leader that has resigned during this flush, or zero.
-	slowGroup [kv.GroupSize]kv.ServerID
-	noise     leadership.Noise
-	demotion  *leadership.Demotion
+	slowGroup    [kv.GroupSize]kv.ServerID
+	noise        leadership.Noise
+	demotion     *leadership.Demotion
+	cellPaths    *leadership.CellPaths
+	watchedCells watchedCells
 	// countLeaders is Host.countLedShards.
 	countLeaders func(kv.Group) [kv.GroupSize]int
 	// importEnd is the time until which the loads that this server has accepted may delay its peers.

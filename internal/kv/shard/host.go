@@ -86,6 +86,8 @@ func (h *Host) handleMessage(from kv.ServerID, sender diskPosition, m *message) 
 		h.send(from, message{Shard: m.Shard, ArbiterReply: h.arbiter.answerQuery(m.ArbiterQuery)})
 	case m.Pong != nil:
 		h.handlePong(from, sender.Run, m.Pong)
+	case m.CellPaths != nil:
+		h.cellPaths.RecordReports(from, m.CellPaths, h.now)
 	case m.Suspects != nil:
 		h.failures.RecordSuspects(from, m.Suspects, h.now)
 	case m.IsStopping:
@@ -250,6 +252,7 @@ func (h *Host) tick() {
 	} else {
 		h.releaseBuffers()
 	}
+	h.measureCellPaths(isBusy)
 }
 
 // releaseBuffers drops the buffers and maps of an idle host. They keep the size of the largest burst, such as an import.

@@ -42,6 +42,8 @@ type leader struct {
 	resignationEnd time.Duration
 	// transferEnd is the time until which a new entry could make the candidate of a leadership transfer lose its election.
 	transferEnd time.Duration
+	// pathTransferCount counts the attempts of maybeTransferForCellPaths.
+	pathTransferCount int
 }
 
 func newLeader(node *raftNode, cache *valueCache, resignation *leadership.Backoff) *leader {
@@ -100,6 +102,7 @@ func (l *leader) tick() (isBusy bool) {
 	l.writes.fetcher.retryFetches()
 	l.writes.fetcher.warmCache()
 	l.progress.advanceRequiredIndex()
+	l.maybeTransferForCellPaths()
 	if !l.canPropose() || l.store.Membership.isJoint() {
 		l.activeAt = now
 	}

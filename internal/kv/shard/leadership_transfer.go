@@ -55,7 +55,7 @@ func (l *leader) maybeTransferLeadership() {
 			fastCount++
 		}
 		if peer := l.progress.getPeer(voter.ID); !isFast || !peer.Serving || peer.quorumRoundTrip > limit || peer.DiskPressure == PressureFull ||
-			l.env.failures.IsSuspected(voter.Server) || l.env.demotion.IsPartnerDemoted(voter.Server) {
+			l.env.failures.IsSuspected(voter.Server) || l.env.demotion.IsPartnerDemoted(voter.Server) || l.hasWorseCellPaths(voter.Server) {
 			peer.fastSince = now
 		}
 	}
@@ -151,7 +151,12 @@ func (l *leader) transferLeadership(to RaftID) {
 	// Raft would wait for the member to acknowledge the whole log, which a standby is in no hurry to do.
 	progress, lastIndex := l.raft.Status().Progress[uint64(to)], uint64(l.store.log.getLastIndex())
 	if progress.State == tracker.StateReplicate && progress.Next > lastIndex && progress.Match < lastIndex {
-		m := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(l.store.ID)), To: new(uint64(to)), Term: new(l.term)}
-		l.raft.sendToMember(to, message{raft: m})
+		l.sendTimeoutNow(to)
 	}
+}
+
+// sendTimeoutNow makes a voter campaign at once.
+func (l *leader) sendTimeoutNow(to RaftID) {
+	m := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(l.store.ID)), To: new(uint64(to)), Term: new(l.term)}
+	l.raft.sendToMember(to, message{raft: m})
 }

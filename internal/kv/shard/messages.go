@@ -83,6 +83,8 @@ type message struct {
 	Pong *ping `cbor:"34,keyasint,omitzero"`
 	// Load accompanies a Ping or a Pong.
 	Load *leadership.Load `cbor:"37,keyasint,omitzero"`
+	// CellPaths describes the sender's paths to the cells. A release without this field ignores the message.
+	CellPaths *leadership.PathReports `cbor:"38,keyasint,omitzero"`
 	// QuorumRoundTrip accompanies a Report that answers a heartbeat. It is the time in which the
 	// sender would reach a quorum if it led.
 	QuorumRoundTrip time.Duration `cbor:"35,keyasint,omitzero"`

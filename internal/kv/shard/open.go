@@ -80,6 +80,7 @@ func Open(options Options) (*Host, error) {
 	h.roundTrips = roundTripMeter{tuning: h.tuning, peers: map[kv.ServerID]*peerRoundTrip{}}
 	h.failures = failuredetector.New(options.Server, h.tuning.getSlowTick(), h.now)
 	h.demotion = leadership.NewDemotion(h.tuning.getSlowTick())
+	h.cellPaths = leadership.NewCellPaths(h.tuning.getSlowTick())
 	h.pageLink = pageLink{tuning: h.tuning, unanswered: map[kv.ServerID]unansweredRequests{}}
 	h.cellSender = cellfeed.NewSender(&h.tuning.Cells, options.Send)
 	h.evacuator.rounds = evacuation.Rounds{}

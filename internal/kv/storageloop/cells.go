@@ -12,3 +12,8 @@ import (
 func (r *Runner) ListOverdueGenerations(ctx context.Context, timeout time.Duration) ([]kv.Generation, error) {
 	return call(ctx, r, func(host *shard.Host) ([]kv.Generation, error) { return host.ListOverdueGenerations(timeout), nil })
 }
+
+// CompareCellPaths is shard.Host.CompareCellPaths.
+func (r *Runner) CompareCellPaths(ctx context.Context) error {
+	return r.enqueue(ctx, (*shard.Host).CompareCellPaths)
+}

@@ -106,7 +106,10 @@ func TestAbsenceAfterAFillHasTheFillsIndex(t *testing.T) {
 func TestReadRepairsACorruptFragmentOfACell(t *testing.T) {
 	c := newCellCluster(t)
 	intact := bytes.Clone(c.R.GetRecord(c.key).Data)
-	c.expect(c.R.Corrupt(c.key), "R has a fragment")
+	// Corrupt picks a random byte, and a read decodes the value without the trailer that ends a fragment.
+	for bytes.HasPrefix(c.R.GetRecord(c.key).Data, intact[:len(intact)/2]) {
+		c.expect(c.R.Corrupt(c.key), "R has a fragment")
+	}
 	c.readInCell(c.P, c.Q, c.R)
 	c.expect(c.readInCell(c.P, c.Q, c.R, c.S), "three intact fragments answer")
 	c.RunFor(settlingTime)

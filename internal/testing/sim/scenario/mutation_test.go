@@ -37,7 +37,7 @@ type mutation struct {
 // a build overlay, so that the production source has no switch, and runs each scenario without its rule.
 func TestRemovingEachRuleFailsItsScenario(t *testing.T) {
 	t.Parallel()
-	all := slices.Concat(mutations, cellMutations, demotionMutations, slowSurvivorMutations)
+	all := slices.Concat(mutations, cellMutations, demotionMutations, slowSurvivorMutations, cellPathMutations)
 	binary := buildPatched(t, slices.Concat(all, leaseMutations), ".", "test", "-c", "-vet=off")
 	for _, m := range all {
 		t.Run(m.name, func(t *testing.T) {

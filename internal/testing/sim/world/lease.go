@@ -120,6 +120,9 @@ func (s *Server) watchGates() {
 	if tuning := &s.world.Config.LeaseTuning; s.world.HasLeases() {
 		if s.host != nil {
 			s.lease.node.ReportGates(s.host.ListOverdueGenerations(tuning.GateTimeout))
+			if s.lease.node.HasSilentGroup() {
+				s.host.CompareCellPaths()
+			}
 		}
 		s.process.After(tuning.ProbeInterval/2, s.watchGates)
 	}
