@@ -42,6 +42,8 @@ type leader struct {
 	resignationEnd time.Duration
 	// transferEnd is the time until which a new entry could make the candidate of a leadership transfer lose its election.
 	transferEnd time.Duration
+	// hasFastQuorum is the result of the last trackFastQuorum.
+	hasFastQuorum bool
 	// pathTransferCount counts the attempts of maybeTransferForCellPaths.
 	pathTransferCount int
 }

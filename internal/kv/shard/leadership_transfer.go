@@ -59,6 +59,7 @@ func (l *leader) maybeTransferLeadership() {
 			peer.fastSince = now
 		}
 	}
+	l.trackFastQuorum()
 	isSlow := l.lateness.AddHeartbeat(now, fastCount < kv.Quorum)
 	if l.lateness.IsSettled(now) {
 		l.resignation.Reset()
@@ -71,6 +72,23 @@ func (l *leader) maybeTransferLeadership() {
 	} else if better := l.findBetterLeader(); better != 0 && !l.writes.arbitrated.tryDeferTransfer(now, l.env.tuning.getRetryDelay()) {
 		l.progress.getPeer(better).fastSince = now
 		l.transferLeadership(better)
+	}
+}
+
+// trackFastQuorum restarts the fast period of every voter when the fast ones stop being a quorum. A transfer then needs the vote of a slow
+// member, and its delay must count from that failure.
+func (l *leader) trackFastQuorum() {
+	fastCount, now := 1, l.env.now
+	for _, voter := range l.store.Membership.Voters {
+		if voter.ID != l.store.ID && l.progress.getPeer(voter.ID).fastSince < now {
+			fastCount++
+		}
+	}
+	hadFastQuorum := l.hasFastQuorum
+	if l.hasFastQuorum = fastCount >= kv.Quorum; hadFastQuorum && !l.hasFastQuorum {
+		for _, peer := range l.progress.peers {
+			peer.fastSince = now
+		}
 	}
 }
 
