@@ -154,12 +154,20 @@ func newNodeRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove (SERVERS... | --gateway ID)",
 		Short: "Drain servers, running or dead, remove them and revoke their access",
-		Long:  "Drain servers, running or dead. Then remove all or none of them, and revoke their access.\n\n" + fleetchange.SelectorHelp,
+		Long: `Drain servers, running or dead. Then remove all or none of them, and revoke their access.
+
+The command waits until the servers are no witnesses of leases. If "status" reports
+no majority of the witnesses, make sure that the servers that it names are off, and
+pass them with --stopped. That also accepts the IDs of removed servers.
+
+` + fleetchange.SelectorHelp,
 		Example: `  stripedns node remove --cluster cluster.json 3
   stripedns node remove --cluster cluster.json site=paris,draining=true`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	isGateway := command.Flags().Bool("gateway", false, "remove the gateway with this ID")
+	isStopped := command.Flags().Bool("stopped", false, "state that the servers have stopped and stay off; one that runs could let a cell return old answers")
+	command.MarkFlagsMutuallyExclusive("gateway", "stopped")
 	confirm := addConfirmation(command)
 	const question = "Remove %s from the cluster, and revoke the access permanently?"
 	// The question about one ID needs no connection.
@@ -187,7 +195,7 @@ func newNodeRemoveCommand() *cobra.Command {
 			}
 			return printOnSuccess(session.RemoveGateway(ctx, kv.ServerID(id)), message, fmt.Sprint("gateway ", id))
 		}
-		ids, err := session.CheckRemoval(ctx, arguments)
+		ids, err := session.CheckRemoval(ctx, arguments, *isStopped)
 		if err == nil && !isSingleID(arguments) {
 			printMessage("The removal covers %s.", fleetchange.FormatServers(ids))
 			err = confirm(question, "them")
@@ -195,7 +203,7 @@ func newNodeRemoveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printOnSuccess(session.RemoveServers(ctx, ids, printDrainProgress), message, fleetchange.FormatServers(ids))
+		return printOnSuccess(session.RemoveServers(ctx, ids, *isStopped, printDrainProgress), message, fleetchange.FormatServers(ids))
 	})
 }
 

@@ -23,7 +23,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Print the health of the servers and shards, and the progress of rebuilds.
 
 A cluster is healthy when every shard has all 5 members up and caught up, with no
-rebuild or replacement under way, and every cell group has 5 serving members.
+rebuild or replacement under way, every cell group has 5 serving members, and
+enough witnesses run to revoke a cell.
 Without --wait, the exit code is 0 whenever a server is reachable, healthy or not.`,
 		Example: `  stripedns status --cluster cluster.json
   stripedns status --cluster cluster.json --wait --timeout 10m && echo next domain`,

@@ -88,6 +88,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[colocateZone](),
 	reflect.TypeFor[setDeletionLimit](),
 	reflect.TypeFor[changeFleet](),
+	// Format 5:
+	reflect.TypeFor[declareStopped](),
 }
 
 func getCommandKind(entry command) int {

@@ -62,12 +62,37 @@ type changeLeases struct{ Change celllease.Change }
 func (c *changeLeases) apply(state *State) error {
 	plan := state.GetLeasePlan()
 	plan.CatalogVersion = state.Version - 1
-	next, ended := plan.Apply(&c.Change)
+	change := c.Change
+	if state.GetFormat() < kv.Format5 {
+		// A process of kv.Format4 ignores the field.
+		change.RefuseSet = 0
+	}
+	next, ended := plan.Apply(&change)
 	if next.Version == plan.Version {
 		return errUnchanged
 	}
 	state.CellLeases = next
 	state.endCellGroups(func(group CellGroup) bool { return slices.Contains(ended, group.Epoch) })
+	return nil
+}
+
+// DeclareStopped records the operator's statement that servers have stopped and stay off, so that they count as refusing every lease.
+// They may have been removed. It needs kv.Format5 if one of them is a witness.
+func (o *fleetOperations) DeclareStopped(ctx context.Context, servers []kv.ServerID) error {
+	_, _, err := o.submit(ctx, &declareStopped{Servers: servers})
+	return err
+}
+
+type declareStopped struct{ Servers []kv.ServerID }
+
+func (c *declareStopped) apply(state *State) error {
+	if !slices.ContainsFunc(c.Servers, state.CellLeases.IsWitness) {
+		return errUnchanged
+	}
+	if state.GetFormat() < kv.Format5 {
+		return kv.ErrUpgradeRequired
+	}
+	state.recordStoppedWitnesses(c.Servers...)
 	return nil
 }
 

@@ -9,7 +9,8 @@
 //
 //   - A lease counts from the sending of a request, and needs a majority of one witness set.
 //   - A revocation is in the catalog before a witness hears of it. A witness that starts therefore finds what it has forgotten.
-//   - A generation or a witness set ends only after a majority of every set has refused it, and three servers have then each waited for the lease.
+//   - A generation ends only after a majority of every set has refused it, or has refused that whole set, and three servers have then each waited
+//     for the lease. A witness set needs its own majority in the same way. Only the operator's statement replaces a refusal.
 //   - All other timers affect only availability.
 //
 // # What each rule prevents

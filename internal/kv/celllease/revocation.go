@@ -59,12 +59,19 @@ func (r *revoker) advanceRevocations(change *Change) {
 		default:
 			change.EndSet = max(change.EndSet, v.set)
 		}
+		// A successor of the revoker could not collect the refusals again if a further witness failed during the wait.
+		if v.waitSequence != 0 && v.set > r.plan.RefusedSet {
+			change.RefuseSet = max(change.RefuseSet, v.set)
+		}
 	}
 }
 
 // isRefused reports whether a majority of each witness set refuses the subject of v. A later set starts from a catalog that has it.
+// A retired set needs only its own majority, and those of the earlier sets, which end with it.
 func (r *revoker) isRefused(v *revocation) bool {
-	return r.plan.ListMissingWitnesses(func(server kv.ServerID) bool { return r.getPeer(server).confirmed >= v.refusalSequence }) == nil
+	needed := r.plan.State
+	needed.WitnessSets = slices.DeleteFunc(slices.Clone(needed.WitnessSets), func(set WitnessSet) bool { return v.set != 0 && set.Number > v.set })
+	return needed.ListMissingWitnesses(func(server kv.ServerID) bool { return r.getPeer(server).confirmed >= v.refusalSequence }) == nil
 }
 
 // addClockReading lets three servers each wait for the leases, so that two fast clocks cannot shorten the wait. A member and its

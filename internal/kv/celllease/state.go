@@ -49,6 +49,9 @@ type State struct {
 	Failures []Failure  `cbor:"5,keyasint,omitempty"`
 	// Stopped lists the witnesses of which the operator has stated that they stay off. They count as refusing.
 	Stopped []kv.ServerID `cbor:"6,keyasint,omitempty"`
+	// RefusedSet needs kv.Format5. A majority of each set up to it has confirmed the retirement, so no revocation needs those sets any more.
+	// Invariant: at most RetiredSet.
+	RefusedSet uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Change is a command of the revoker. A late or repeated one is safe.
@@ -64,6 +67,8 @@ type Change struct {
 	// RetireSet raises State.RetiredSet. The leases of the sets up to EndSet have expired.
 	RetireSet uint64 `cbor:"6,keyasint,omitempty"`
 	EndSet    uint64 `cbor:"7,keyasint,omitempty"`
+	// RefuseSet raises State.RefusedSet.
+	RefuseSet uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Group is a generation that has not ended, of a cell with leases.
@@ -123,19 +128,31 @@ func (s *State) listWitnesses(after uint64) (servers []kv.ServerID) {
 
 // IsWitness reports whether a revocation may need server.
 func (s *State) IsWitness(server kv.ServerID) bool {
-	return slices.Contains(s.listWitnesses(0), server) && !slices.Contains(s.Stopped, server)
+	return slices.Contains(s.listWitnesses(s.RefusedSet), server) && !slices.Contains(s.Stopped, server)
 }
 
-// ListMissingWitnesses returns nil if a majority of each set has replied or is stopped, and else the other servers of the first set without one.
-func (s *State) ListMissingWitnesses(hasReplied func(kv.ServerID) bool) []kv.ServerID {
+// ListMissingWitnesses returns nil if a majority of each set has replied or is stopped, and else the other servers of the sets without one, sorted.
+func (s *State) ListMissingWitnesses(hasReplied func(kv.ServerID) bool) (allMissing []kv.ServerID) {
 	for _, set := range s.WitnessSets {
+		if set.Number <= s.RefusedSet {
+			continue
+		}
 		servers := set.ListServers()
 		missing := slices.DeleteFunc(slices.Clone(servers), func(server kv.ServerID) bool { return hasReplied(server) || slices.Contains(s.Stopped, server) })
 		if len(servers)-len(missing) < set.getMajority() {
-			return missing
+			allMissing = append(allMissing, missing...)
 		}
 	}
-	return nil
+	slices.Sort(allMissing)
+	return slices.Compact(allMissing)
+}
+
+// ListFormerWitnesses returns the servers that a revocation may need only because a set before the newest has them.
+func (s *State) ListFormerWitnesses() []kv.ServerID {
+	newest := s.GetNewestSet()
+	return slices.DeleteFunc(s.listWitnesses(s.RefusedSet), func(server kv.ServerID) bool {
+		return slices.Contains(newest.ListServers(), server) || slices.Contains(s.Stopped, server)
+	})
 }
 
 // IsSuspended reports whether a generation of servers was revoked, and they have not returned yet.
@@ -206,6 +223,7 @@ func (s *State) changeSets(change *Change) {
 	if change.RetireSet < s.GetNewestSet().Number {
 		s.RetiredSet = max(s.RetiredSet, change.RetireSet)
 	}
+	s.RefusedSet = max(s.RefusedSet, min(change.RefuseSet, s.RetiredSet))
 	s.WitnessSets = slices.DeleteFunc(s.WitnessSets, func(set WitnessSet) bool { return set.Number <= min(change.EndSet, s.RetiredSet) })
 	witnesses := s.listWitnesses(0)
 	s.Stopped = slices.DeleteFunc(slices.Clone(s.Stopped), func(server kv.ServerID) bool { return !slices.Contains(witnesses, server) })

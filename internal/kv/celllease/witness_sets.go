@@ -21,7 +21,7 @@ func (r *revoker) changeWitnesses(change *Change) {
 	if newest.Number != r.newestSet {
 		r.newestSet, r.newestSetAt = newest.Number, r.uptime
 	}
-	if newest.Number > r.plan.RetiredSet+1 && r.uptime-max(r.newestSetAt, r.detector.isolatedAt) >= r.tuning.SettleTime {
+	if newest.Number > r.plan.RetiredSet+1 && r.isRetirementDue(&newest) {
 		change.RetireSet = newest.Number - 1
 	}
 	// Cells that start together join in one set.
@@ -29,6 +29,23 @@ func (r *revoker) changeWitnesses(change *Change) {
 	if groups := r.chooseWitnesses(newest.Groups, r.getWitnessTimeout(&newest)); !slices.Equal(groups, newest.Groups) && !isRecent && len(r.plan.WitnessSets) < maxWitnessSets {
 		change.AddSet = WitnessSet{Number: newest.Number + 1, Groups: groups}
 	}
+}
+
+// isRetirementDue reports whether the sets before newest should be retired. Safety does not depend on it. An early retirement can
+// interrupt the leases of a member that is slow to fetch newest, but a set that first loses its majority needs the operator.
+func (r *revoker) isRetirementDue(newest *WitnessSet) bool {
+	isConnected := r.uptime-r.detector.isolatedAt >= r.tuning.SettleTime
+	// With a full list the revoker may be in no set, and then always seems to be cut off.
+	if r.uptime-r.newestSetAt >= r.tuning.SettleTime && (isConnected || len(r.plan.WitnessSets) >= maxWitnessSets) {
+		return true
+	}
+	// A set with cells also has few responsive servers while the core reconnects to them.
+	isAtRisk := func(set WitnessSet) bool {
+		return set.Number > r.plan.RetiredSet && set.Number < newest.Number && (isConnected || len(set.Groups) == 1) &&
+			r.getSilence(set.ListServers(), set.getMajority()+1) >= r.tuning.SilenceTimeout
+	}
+	informed := slices.DeleteFunc(newest.ListServers(), func(server kv.ServerID) bool { return r.getPeer(server).version < r.plan.Version })
+	return len(informed) >= newest.getMajority() && slices.ContainsFunc(r.plan.WitnessSets, isAtRisk)
 }
 
 // getWitnessTimeout returns the silence after which a group of set is replaced. Without a majority of set, the leases of the running cells

@@ -40,6 +40,8 @@ func (s *Session) RemoveCell(ctx context.Context, name string, isStopped bool) e
 		if running := s.ListRunningServers(ctx, name); len(running) > 0 {
 			return fmt.Errorf("nothing was changed: server %d of cell %q runs, and could return old answers; stop it, or omit --stopped", running[0], name)
 		}
+	} else if err := s.waitForCellWitnesses(ctx, name); err != nil {
+		return err
 	}
 	err := s.Catalog.RemoveCell(ctx, name, isStopped)
 	for errors.Is(err, catalog.ErrConflict) && s.isCellDraining(name) && timeutil.Sleep(ctx, removalRetryInterval) == nil {

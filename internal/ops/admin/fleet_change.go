@@ -28,10 +28,16 @@ func (s *Session) ApplyFleetChange(ctx context.Context, plan *fleetchange.Plan, 
 			if err := controller.WaitForCellDrain(ctx, s.Catalog, name, onProgress); err != nil {
 				return err
 			}
+			if err := s.waitForCellWitnesses(ctx, name); err != nil {
+				return err
+			}
 		}
 	}
 	if len(plan.Servers) > 0 && plan.Change.Drains[plan.Servers[0]] {
-		return controller.WaitForServerDrains(ctx, s.fleet, s.Catalog, plan.Servers, onProgress)
+		if err := controller.WaitForServerDrains(ctx, s.fleet, s.Catalog, plan.Servers, onProgress); err != nil {
+			return err
+		}
+		return s.waitForWitnesses(ctx, plan.Servers)
 	}
 	if plan.Change.Rename == nil {
 		return nil

@@ -28,32 +28,59 @@ func (s *Session) AddNode(ctx context.Context, addition provision.Addition) (id 
 	return id, directory, err
 }
 
-// CheckRemoval returns the servers that selectors match, or why they cannot all be removed.
-func (s *Session) CheckRemoval(ctx context.Context, selectors []string) ([]kv.ServerID, error) {
+// CheckRemoval returns the servers that selectors match, or why they cannot all be removed. With isStopped it includes removed ones.
+func (s *Session) CheckRemoval(ctx context.Context, selectors []string, isStopped bool) ([]kv.ServerID, error) {
 	state, err := s.Catalog.Refresh(ctx)
 	if err != nil {
 		return nil, err
+	}
+	var removed []kv.ServerID
+	if isStopped {
+		removed, selectors = fleetchange.SelectRemovedServers(state, selectors)
 	}
 	ids, err := fleetchange.SelectServers(state, selectors)
 	for _, id := range ids {
 		err = cmp.Or(err, state.CheckNoTransferServer(id))
 	}
-	return ids, cmp.Or(err, checkSignerRemoval(ids, state.ListSigners(), state.ListSignedZones()))
+	return slices.Sorted(slices.Values(append(removed, ids...))), cmp.Or(err, checkSignerRemoval(ids, state.ListSigners(), state.ListSignedZones()))
 }
 
 // RemoveServers drains the servers of CheckRemoval, revokes the access of all or none of them, and removes them from the cluster file.
-// onProgress receives the number of shards left.
-func (s *Session) RemoveServers(ctx context.Context, ids []kv.ServerID, onProgress func(int)) error {
+// With isStopped the operator states that they have stopped and stay off. onProgress receives the number of shards left.
+func (s *Session) RemoveServers(ctx context.Context, ids []kv.ServerID, isStopped bool, onProgress func(int)) error {
+	// The statement comes first, because the drain may need a revocation.
+	var statementErr error
+	if isStopped {
+		// `cluster upgrade` needs the removal of the stopped servers, so that goes on without the statement.
+		if statementErr = s.declareStopped(ctx, ids); statementErr != nil && !errors.Is(statementErr, kv.ErrUpgradeRequired) {
+			return statementErr
+		}
+		ids = slices.DeleteFunc(slices.Clone(ids), s.Catalog.GetState().IsServerRemoved)
+	}
+	if len(ids) > 0 {
+		if err := s.drainAndRemoveServers(ctx, ids, isStopped, onProgress); err != nil {
+			return err
+		}
+	}
+	if statementErr != nil {
+		statementErr = fmt.Errorf("the servers are removed, but still count as witnesses; repeat the command after the upgrade: %w", statementErr)
+	}
+	return errors.Join(statementErr, s.UnlistRemovedServers())
+}
+
+func (s *Session) drainAndRemoveServers(ctx context.Context, ids []kv.ServerID, isStopped bool, onProgress func(int)) error {
 	if err := fleetchange.PlanDrain(ids).Apply(ctx, s.Catalog); err != nil {
 		return err
 	}
 	if err := controller.WaitForServerDrains(ctx, s.fleet, s.Catalog, ids, onProgress); err != nil {
 		return err
 	}
-	if err := s.removeDrainedServers(ctx, ids); err != nil {
-		return err
+	if !isStopped {
+		if err := s.waitForWitnesses(ctx, ids); err != nil {
+			return err
+		}
 	}
-	return s.UnlistRemovedServers()
+	return s.removeDrainedServers(ctx, ids)
 }
 
 // removeDrainedServers first gives the other signers enough copies of each private key, if one of the servers is a signer.

@@ -76,7 +76,7 @@ func ServeCellReport(peer *transport.Peer, getReport func() CellReport) {
 // CellStatus is the state of one cell.
 type CellStatus struct {
 	Name string `json:"name"`
-	// Healthy says that every group is active with five serving members, and that no change is under way.
+	// Healthy says that every group is active with five serving members, and that no change is under way. A drained cell must have no witness.
 	Healthy    bool `json:"healthy"`
 	IsDraining bool `json:"draining"`
 	// FilledShare is the share of the servers' shards that they serve.
@@ -181,6 +181,9 @@ func describeCell(state *catalog.State, cell *catalog.Cell, reports map[kv.Serve
 	status.FilledShare, status.MovingShardCount = divide(float64(servingCount), float64(shardCount)), len(moving)
 	status.Healthy = len(moving) == 0 && (cell.IsDraining && coveredCount == 0 || !cell.IsDraining && coveredCount == state.ShardCount) &&
 		!slices.ContainsFunc(status.Groups, func(group CellGroupStatus) bool { return group.ServingCount < kv.GroupSize })
+	if cell.IsDraining && slices.ContainsFunc(cell.Servers, func(server catalog.Server) bool { return state.CellLeases.IsWitness(server.ID) }) {
+		status.Healthy = false
+	}
 	status.PendingShare = divide(status.PendingPerSecond, status.ReadsPerSecond)
 	return status
 }
@@ -239,6 +242,16 @@ func (s *Status) areCellsHealthy() bool {
 	return !slices.ContainsFunc(s.Cells, func(cell CellStatus) bool { return !cell.Healthy })
 }
 
+func (s *Status) areWitnessesHealthy() bool {
+	return len(s.MissingWitnesses)+len(s.lostFormerWitnesses) == 0
+}
+
+// AdviseOnMissingWitnesses returns the remedy for MissingWitnesses.
+func (s *Status) AdviseOnMissingWitnesses() string {
+	return fmt.Sprintf("start the servers %v; for those that stay off, run `stripedns node remove --stopped`, even if they were removed, "+
+		"or `stripedns cell remove --stopped`", s.MissingWitnesses)
+}
+
 // reachesCell reports whether a cell server other than the observer has replied.
 func (s *Status) reachesCell(observer Observer) bool {
 	for _, server := range s.VisitCellServers {
@@ -249,8 +262,8 @@ func (s *Status) reachesCell(observer Observer) bool {
 	return false
 }
 
-// isReachable reports whether the server id, of the core or of a cell, has replied.
-func (s *Status) isReachable(id kv.ServerID) bool {
+// IsReachable reports whether the server id, of the core or of a cell, has replied.
+func (s *Status) IsReachable(id kv.ServerID) bool {
 	for _, server := range s.VisitCellServers {
 		if server.ID == id {
 			return server.State != ServerUnreachable
@@ -271,8 +284,9 @@ func (s *Status) addCellProblems(list *problemList) {
 	addIfAny := func(names []string, severity Severity, predicate, consequence string) {
 		list.addIf(len(names) > 0, severity, FormatCount(len(names), "cell")+" "+predicate, formatList(names)+": "+consequence)
 	}
-	list.addIf(len(s.MissingWitnesses) > 0, Critical, "no majority of the witnesses", fmt.Sprintf(
-		"leases may lapse, and no cell can be revoked; start the servers %v, or run `stripedns cell remove --stopped` for a cell that stays off", s.MissingWitnesses))
+	list.addIf(len(s.MissingWitnesses) > 0, Critical, "no majority of the witnesses", "leases may lapse, and no cell can be revoked; "+s.AdviseOnMissingWitnesses())
+	list.addIf(len(s.MissingWitnesses) == 0 && len(s.lostFormerWitnesses) > 0, Notice, "witnesses changing",
+		fmt.Sprintf("the servers %v count as failed witnesses for a few more seconds", s.lostFormerWitnesses))
 	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.IsRevoked }),
 		Critical, "revoked", "updates go on without a group that was unreachable or slow; it answers nothing, and returns by itself")
 	addIfAny(s.listCells(func(group CellGroupStatus) bool { return group.RunningCount < kv.Quorum && !group.IsRevoked }),

@@ -23,7 +23,7 @@ const refreshTimeout = 300 * time.Millisecond
 // Status is the state of a cluster.
 type Status struct {
 	// Healthy says that every shard and the metadata group has all of its members up and caught up,
-	// with no rebuild or replacement under way or due, and that every cell is healthy.
+	// with no rebuild or replacement under way or due, that every cell is healthy, and that no set of witnesses lacks a majority or a former member.
 	Healthy bool `json:"healthy"`
 	// Problems is sorted by severity. It also has those that do not affect Healthy, such as failing queries.
 	Problems       []Problem         `json:"problems"`
@@ -62,7 +62,7 @@ type Status struct {
 	TransferServers []kv.ServerID `json:"transfer_servers,omitempty"`
 	// CutOffServers answer the observer, but do not reach a quorum of one of their groups.
 	CutOffServers []kv.ServerID `json:"cut_off_servers,omitempty"`
-	// MissingWitnesses lists the unreachable servers of a set of witnesses that lacks a majority.
+	// MissingWitnesses lists the unreachable servers of the sets of witnesses that lack a majority.
 	MissingWitnesses []kv.ServerID `json:"missing_witnesses,omitempty"`
 	// Transfers lists the secondary zones that fail to refresh, and the secondaries that lag.
 	Transfers zonemonitor.Report `json:"transfers"`
@@ -92,6 +92,9 @@ type Status struct {
 	Services       []ServiceStatus      `json:"services"`
 	// UnhealthyShards is sorted by the number of serving members, fewest first.
 	UnhealthyShards []ShardStatus `json:"unhealthy_shards"`
+
+	// lostFormerWitnesses lists the unreachable servers that only a set before the newest has. No group shows their failure.
+	lostFormerWitnesses []kv.ServerID
 }
 
 // ServerState summarizes a server. The first state that applies is reported.
@@ -259,7 +262,8 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 			status.FullCopyCount += replica.UnreducedCount
 		}
 	})
-	status.MissingWitnesses = state.CellLeases.ListMissingWitnesses(status.isReachable)
+	status.MissingWitnesses = state.CellLeases.ListMissingWitnesses(status.IsReachable)
+	status.lostFormerWitnesses = slices.DeleteFunc(state.CellLeases.ListFormerWitnesses(), status.IsReachable)
 	status.Audit = s.getAuditReport(ctx, fleet, status.Services)
 	status.Transfers = s.getZoneReport(ctx, fleet, status.Services)
 	status.MetadataGroup, status.Signers = s.Shards[kv.CatalogShard].Group.Servers, state.ListSigners()
@@ -275,7 +279,7 @@ func GetStatus(ctx context.Context, fleet Fleet, zoneCatalog *catalog.Catalog, o
 	slices.Sort(status.ExpiredZones)
 	slices.Sort(status.ZonesWithoutKeyBackup)
 	status.Healthy = len(status.DamagedZones) == 0 && len(status.UnhealthyShards) == 0 && status.PendingMoveCount == 0 && status.Rebuild == nil &&
-		status.areCellsHealthy()
+		status.areCellsHealthy() && status.areWitnessesHealthy()
 	status.AtRiskShare = float64(status.countDataShards(kv.Quorum, kv.Quorum)) / float64(state.ShardCount)
 	status.UnavailableShare = float64(status.countDataShards(0, kv.Quorum-1)) / float64(state.ShardCount)
 	status.addFailingAnswers(s)
@@ -394,7 +398,9 @@ func (s *View) describeServer(server *catalog.Server) ServerStatus {
 		status.Load, status.DiskPressure = describeLoad(reported.IsFlooded, reported.traffic), reported.DiskPressure
 		status.IsShortOfMemory, status.IsDiskStalled = reported.IsShortOfMemory, reported.IsDiskStalled
 	}
-	status.State = classifyServer(&status, reported)
+	if status.State = classifyServer(&status, reported); status.State == ServerDrained && s.State.CellLeases.IsWitness(status.ID) {
+		status.State = ServerDraining
+	}
 	return status
 }
 

@@ -39,6 +39,26 @@ func SelectServers(state *catalog.State, selectors []string) ([]kv.ServerID, err
 	return selected, nil
 }
 
+// SelectRemovedServers returns the removed servers that the IDs and ranges among selectors match, sorted by ID, and the
+// selectors for SelectServers, which lack those that match only removed servers.
+func SelectRemovedServers(state *catalog.State, selectors []string) (removed []kv.ServerID, remaining []string) {
+	for _, selector := range selectors {
+		previousCount := len(removed)
+		if first, last, err := parseRange(selector); err == nil {
+			for id := first; id <= min(last, state.MaxServerID); id++ {
+				if state.IsServerRemoved(id) {
+					removed = append(removed, id)
+				}
+			}
+		}
+		if _, err := SelectServers(state, []string{selector}); err == nil || len(removed) == previousCount {
+			remaining = append(remaining, selector)
+		}
+	}
+	slices.Sort(removed)
+	return slices.Compact(removed), remaining
+}
+
 type serverFilter func(catalog.FleetServer) bool
 
 func parseSelector(selector string) (serverFilter, error) {
@@ -48,6 +68,12 @@ func parseSelector(selector string) (serverFilter, error) {
 	if strings.Trim(selector, "0123456789-") != "" {
 		return func(server catalog.FleetServer) bool { return server.GetName() == selector }, nil
 	}
+	first, last, err := parseRange(selector)
+	return func(server catalog.FleetServer) bool { return first <= server.ID && server.ID <= last }, err
+}
+
+// parseRange returns the inclusive bounds of an ID or a range.
+func parseRange(selector string) (firstID, lastID kv.ServerID, err error) {
 	firstText, lastText, isRange := strings.Cut(selector, "-")
 	if !isRange {
 		lastText = firstText
@@ -55,9 +81,9 @@ func parseSelector(selector string) (serverFilter, error) {
 	first, firstErr := strconv.ParseUint(firstText, 10, 32)
 	last, lastErr := strconv.ParseUint(lastText, 10, 32)
 	if firstErr != nil || lastErr != nil || first == 0 || first > last {
-		return nil, errors.New("expected an ID or an ascending range; server IDs start at 1")
+		return 0, 0, errors.New("expected an ID or an ascending range; server IDs start at 1")
 	}
-	return func(server catalog.FleetServer) bool { return first <= uint64(server.ID) && uint64(server.ID) <= last }, nil
+	return kv.ServerID(first), kv.ServerID(last), nil
 }
 
 func parseFilters(selector string) (serverFilter, error) {
