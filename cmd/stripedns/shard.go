@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +26,8 @@ server in --gone, another of its failure domain takes its place; never start suc
 a server again. Without --accept-data-loss the command prints what may be lost and
 changes nothing. After an interruption, run it again.
 
-With cells, first stop the cell servers that hold the shards, which the command
-lists, and confirm that with --cells-stopped. Start them again afterwards.
+Leave the cells running. A recovered shard accepts no change until each cell has
+dropped its old records, is revoked, or is removed with "cell remove --stopped".
 
 A server from "node replace --accept-data-loss" joins the cluster through this
 command, so it must run meanwhile, with the release of the other members. Otherwise,
@@ -40,7 +39,8 @@ and add its ID to --gone. If that ID is not found, replace the original server a
 	}
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "perform the recovery")
 	goneTexts := command.Flags().StringSlice("gone", nil, "the `IDS` of servers that will never return, separated by commas")
-	areCellsStopped := command.Flags().Bool("cells-stopped", false, "confirm that the listed cell servers are stopped, and not merely paused or cut off")
+	command.Flags().Bool("cells-stopped", false, "has no effect")
+	_ = command.Flags().MarkDeprecated("cells-stopped", "the cell servers should keep running") // The flag exists.
 	// The question precedes the plan, which could become outdated during the wait for an answer.
 	confirm := addConfirmation(command)
 	command.PreRunE = func(_ *cobra.Command, _ []string) error {
@@ -70,9 +70,8 @@ and add its ID to --gone. If that ID is not found, replace the original server a
 		if err != nil {
 			return err
 		}
-		cellServers := session.ListCellServers(plan)
-		if len(cellServers) > 0 {
-			fmt.Printf("cells: servers %v hold these shards, and must be stopped during the recovery\n", cellServers)
+		if cellServers := session.ListCellServers(plan); len(cellServers) > 0 {
+			fmt.Printf("cells: servers %v hold these shards, and will be filled again; leave them running\n", cellServers)
 		}
 		switch {
 		case plan.IsEmpty() && plan.Undecided != nil:
@@ -82,9 +81,6 @@ and add its ID to --gone. If that ID is not found, replace the original server a
 			return nil
 		case !*acceptsDataLoss:
 			return errors.New("nothing was changed: if the lost disks cannot return, repeat the command with --accept-data-loss")
-		case len(cellServers) > 0 && !*areCellsStopped:
-			return cmp.Or(session.CheckCellsStopped(ctx, plan), errors.New("nothing was changed: no listed cell server answers, but one that "+
-				"is paused or cut off would serve outdated records: make sure that all are stopped, and repeat the command with --cells-stopped"))
 		}
 		return errors.Join(session.Recover(ctx, plan, os.Stdout), plan.Undecided)
 	})

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -227,30 +228,61 @@ func (s *State) endCellGroups(matches func(CellGroup) bool) {
 	s.indexCellPlans()
 }
 
-// EndCellGenerations ends the generations of the cell groups of shards, and gives each group a new one. It precedes the
-// recovery of those shards. No server of their cell groups may run.
-func (o *fleetOperations) EndCellGenerations(ctx context.Context, shards []kv.ShardID) error {
-	_, _, err := o.submit(ctx, &endCellGenerations{Shards: shards})
-	return err
+// RenewCellGenerations retires the cell groups of shards, and lists each serving one again as a new generation. It precedes the recovery
+// of those shards, and returns a State that includes the change.
+func (o *fleetOperations) RenewCellGenerations(ctx context.Context, shards []kv.ShardID) (*State, error) {
+	state, err := o.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, listed := range state.Cells {
+		for isDone := false; !isDone; {
+			cell := o.GetState().FindCell(listed.Name)
+			if cell == nil {
+				break
+			}
+			// A conflict has refreshed the State.
+			err := o.SetCellGroups(ctx, cell, renewGroups(cell.Groups, shards))
+			if isDone = !errors.Is(err, ErrConflict); isDone && err != nil {
+				return nil, err
+			}
+		}
+	}
+	return o.GetState(), nil
 }
 
+func renewGroups(groups []CellGroup, shards []kv.ShardID) (renewed []CellGroup) {
+	for _, group := range splitAtShards(groups, shards) {
+		if slices.Contains(shards, group.First) && group.Stage != CellRetired {
+			if group.Stage == CellServing {
+				renewed = append(renewed, CellGroup{Group: kv.Group{Servers: group.Servers}, First: group.First, Last: group.Last, Stage: CellServing})
+			}
+			group.Stage, group.Since = CellRetired, 0
+		}
+		renewed = append(renewed, group)
+	}
+	return renewed
+}
+
+// splitAtShards returns groups with no range that lies partly inside shards.
+func splitAtShards(groups []CellGroup, shards []kv.ShardID) []CellGroup {
+	shards = slices.Compact(slices.Sorted(slices.Values(shards)))
+	for start, end := 0, 1; start < len(shards); end++ {
+		if end == len(shards) || shards[end] != shards[end-1]+1 {
+			groups, start = SplitGroups(groups, CellGroup{First: shards[start], Last: shards[end-1]}), end
+		}
+	}
+	return groups
+}
+
+// endCellGenerations is only read: the recovery of the release of kv.Format4 has logged it.
 type endCellGenerations struct{ Shards []kv.ShardID }
 
 func (c *endCellGenerations) apply(state *State) error {
-	state.endCellGenerations(c.Shards)
-	return nil
-}
-
-func (s *State) endCellGenerations(shards []kv.ShardID) {
-	shards = slices.Compact(slices.Sorted(slices.Values(shards)))
-	s.Cells = slices.Clone(s.Cells)
-	for start, end := 0, 1; start < len(shards); end++ {
-		if end == len(shards) || shards[end] != shards[end-1]+1 {
-			for index := range s.Cells {
-				s.Cells[index].Groups = SplitGroups(s.Cells[index].Groups, CellGroup{First: shards[start], Last: shards[end-1]})
-			}
-			start = end
-		}
+	state.Cells = slices.Clone(state.Cells)
+	for index := range state.Cells {
+		state.Cells[index].Groups = splitAtShards(state.Cells[index].Groups, c.Shards)
 	}
-	s.endCellGroups(func(group CellGroup) bool { return slices.Contains(shards, group.First) })
+	state.endCellGroups(func(group CellGroup) bool { return slices.Contains(c.Shards, group.First) })
+	return nil
 }

@@ -58,7 +58,7 @@ func TestGenesisNamesAnInvalidCell(t *testing.T) {
 	}
 }
 
-func TestEndedCellGenerationsNeverReturn(t *testing.T) {
+func TestRenewedCellGenerationsAreRetiredAndNeverReturn(t *testing.T) {
 	f := newFixture(t)
 	var err error
 	f.genesis, err = catalog.NewGenesis(catalogtest.DescribeGenesis(5, 5, 10, 5))
@@ -67,7 +67,8 @@ func TestEndedCellGenerationsNeverReturn(t *testing.T) {
 	listed := map[kv.ShardID]map[kv.Generation]bool{1: {}, 2: {}, 3: {}}
 	for _, shards := range [][]kv.ShardID{{1}, {1, 2}, {kv.CatalogShard, 2}, {1}} {
 		before := f.readState()
-		require.NoError(t, f.startProcess().EndCellGenerations(t.Context(), shards))
+		_, err := f.startProcess().RenewCellGenerations(t.Context(), shards)
+		require.NoError(t, err)
 		after, err := catalog.DecodeState(f.readState().Encode())
 		require.NoError(t, err)
 		for shard, generations := range listed {
@@ -80,7 +81,7 @@ func TestEndedCellGenerationsNeverReturn(t *testing.T) {
 			}
 			plan, current := after.GetCellPlan(shard), map[kv.Generation]bool{}
 			for generation := range generations {
-				require.True(t, plan.HasEnded(generation))
+				require.True(t, slices.ContainsFunc(plan.Retired, func(group kv.Group) bool { return group.Epoch == generation }))
 			}
 			for index, group := range plan.Groups {
 				require.False(t, generations[group.Epoch] || current[group.Epoch], fmt.Sprint("generation ", group.Epoch, " is repeated"))

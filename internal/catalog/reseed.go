@@ -27,15 +27,13 @@ var ReseedFlag = kv.Item{Key: kv.LastKey(kv.CatalogZone), Value: []byte{headForm
 
 // Reseed restarts the log from the cached State, after a recovery of the metadata group. Fetch the
 // State of every server first: changes that none of them has cached are lost. Pending changes are
-// committed, since their author may have reported success. recoveredShards is as for EndCellGenerations.
-func (c *Catalog) Reseed(ctx context.Context, recoveredShards ...kv.ShardID) error {
-	state, err := c.replaceLog(ctx, recoveredShards)
-	for attempt := 1; errors.Is(err, ErrConflict) && attempt < reseedAttempts; attempt++ {
-		state, err = c.replaceLog(ctx, recoveredShards)
-	}
+// committed, since their author may have reported success. stopped is as for DeclareStopped, at any format.
+func (c *Catalog) Reseed(ctx context.Context, stopped ...kv.ServerID) error {
+	state, err := c.RestartLog(ctx, stopped)
 	if err != nil {
 		return err
 	}
+	c.deleteBlobs(ctx, []blob{{Key: ReseedFlag.Key}})
 	for _, change := range state.ListPendingChanges() {
 		if _, err := c.completeChange(ctx, change.Name, change.Version); err != nil {
 			return fmt.Errorf("complete the change of zone %s: %w", change.Name, err)
@@ -44,8 +42,17 @@ func (c *Catalog) Reseed(ctx context.Context, recoveredShards ...kv.ShardID) err
 	return c.Publish(ctx, c.GetState().Version)
 }
 
+// RestartLog is the part of Reseed that needs no data shard. The log then takes commands, but NeedsReseed stays true.
+func (c *Catalog) RestartLog(ctx context.Context, stopped []kv.ServerID) (*State, error) {
+	state, err := c.replaceLog(ctx, stopped)
+	for attempt := 1; errors.Is(err, ErrConflict) && attempt < reseedAttempts; attempt++ {
+		state, err = c.replaceLog(ctx, stopped)
+	}
+	return state, err
+}
+
 // replaceLog returns ErrConflict if another process has changed the log meanwhile.
-func (c *Catalog) replaceLog(ctx context.Context, recoveredShards []kv.ShardID) (*State, error) {
+func (c *Catalog) replaceLog(ctx context.Context, stopped []kv.ServerID) (*State, error) {
 	// The head is read first, so that the State includes every command that the write below replaces.
 	results, err := c.store.Read(ctx, headKey)
 	if err != nil {
@@ -61,7 +68,7 @@ func (c *Catalog) replaceLog(ctx context.Context, recoveredShards []kv.ShardID) 
 	state := *c.GetState()
 	state.Version = max(state.Version, previous.Tail.getNextVersion()) + reseedGap
 	state.recentCommands = nil
-	state.endCellGenerations(recoveredShards)
+	state.recordStoppedWitnesses(stopped...)
 	checkpoint, err := c.writeCheckpoint(ctx, &state)
 	if err != nil {
 		return nil, err
@@ -77,7 +84,7 @@ func (c *Catalog) replaceLog(ctx context.Context, recoveredShards []kv.ShardID) 
 		return nil, fmt.Errorf("replace the head of the catalog log: %w", cmp.Or(result.Err, ErrConflict))
 	}
 	c.cache.Install(&state)
-	c.deleteBlobs(ctx, slices.Concat(previous.Checkpoint, previous.Segments, []blob{{Key: ReseedFlag.Key}}))
+	c.deleteBlobs(ctx, slices.Concat(previous.Checkpoint, previous.Segments))
 	return &state, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 	"github.com/stripedns/stripedns/internal/kv/erasure"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 	"github.com/stripedns/stripedns/internal/kv/shard"
@@ -78,6 +79,8 @@ type Group struct {
 	// Epoch and CatalogVersion are the highest that the caller knows.
 	Epoch          kv.Epoch
 	CatalogVersion kv.CatalogVersion
+	// Cells lists the generations that may answer from the former log; see shard.Host.Restart.
+	Cells cellfeed.State
 	// ExtraItem, unless nil, is stored in the restarted shard beside the recovered records.
 	ExtraItem *kv.Item
 	// AfterFreeze, unless nil, runs once the targets can no longer continue the former log. Its reader returns the values
@@ -297,6 +300,7 @@ func (g *Group) Recover(ctx context.Context) (Report, error) {
 		return report, err
 	}
 	restart := storagerpc.RestartRequest{Shard: g.Shard, Recovery: id, CatalogVersion: g.CatalogVersion, Membership: shard.Membership{Epoch: g.Epoch + 1}}
+	restart.Cells = g.Cells
 	newest := 0
 	for slot, state := range states {
 		if state.Applied > states[newest].Applied {

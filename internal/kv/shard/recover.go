@@ -7,6 +7,7 @@ import (
 
 	"github.com/stripedns/stripedns/internal/base/errorcode"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 )
 
@@ -163,8 +164,9 @@ func (h *Host) AdoptServed(shard kv.ShardID, group kv.Group) error {
 }
 
 // Restart makes a frozen replica a member of a new Raft group. Its records must equal those of the
-// other members, and the version of membership must be above all of theirs.
-func (h *Host) Restart(shard kv.ShardID, recovery RecoveryID, membership Membership, catalogVersion kv.CatalogVersion) error {
+// other members, and the version of membership must be above all of theirs. cells lists every generation that may answer from
+// the former log, which the catalog has retired at its version. They start as active, so no write commits before their deactivation.
+func (h *Host) Restart(shard kv.ShardID, recovery RecoveryID, membership Membership, catalogVersion kv.CatalogVersion, cells cellfeed.State) error {
 	r, err := h.findFrozenBy(shard, recovery)
 	if err != nil {
 		return err
@@ -172,12 +174,14 @@ func (h *Host) Restart(shard kv.ShardID, recovery RecoveryID, membership Members
 	if server := membership.Voters[h.options.Slot].Server; server != h.options.Server {
 		return fmt.Errorf("slot %d of shard %d is given to server %d, not to server %d", h.options.Slot, shard, server, h.options.Server)
 	}
+	if len(cells.Groups) > 0 && h.options.GetFormat() < kv.Format4 {
+		return fmt.Errorf("server %d has not fetched the catalog with the cells of shard %d yet", h.options.Server, shard)
+	}
 	h.beginCall()
 	r.store.replicaState = makeInitialState(membership, h.options.Slot)
 	r.store.CatalogVersion = catalogVersion
-	// The recovery ends every generation. The catalog has new ones from that version on.
 	if r.store.shard != kv.CatalogShard && h.options.GetFormat() >= kv.Format4 {
-		r.store.Cells.CatalogVersion = catalogVersion
+		r.store.Cells = cellfeed.State{CatalogVersion: max(catalogVersion, cells.CatalogVersion), Groups: cells.Groups}
 	}
 	r.store.markDamaged(catalogVersion)
 	r.store.resetLog(r.store.LogStart, r.store.LogStartTerm)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 	"github.com/stripedns/stripedns/internal/kv/pagemerge"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/peer/pki"
@@ -122,4 +123,6 @@ type RestartRequest struct {
 	Recovery       shard.RecoveryID
 	Membership     shard.Membership
 	CatalogVersion kv.CatalogVersion
+	// Cells is ignored by a build that lacks kv.Format5.
+	Cells cellfeed.State
 }

@@ -49,6 +49,8 @@ type RecoveryPlan struct {
 	needsReseed bool
 	// leavesShards says that a shard without a quorum is not in groups.
 	leavesShards bool
+	// gone lists the servers that the operator never starts again.
+	gone []kv.ServerID
 	// deferredServers lists the servers that only the catalog of the session has so far.
 	deferredServers []catalog.Server
 	// cachedState is the newest catalog of any server, which lacks deferredServers.
@@ -78,6 +80,7 @@ func (s *Session) PlanRecovery(ctx context.Context, ids []kv.ShardID, gone []kv.
 		return RecoveryPlan{}, errors.Join(plan.Undecided, fmt.Errorf("servers %v were created without the metadata group, and only a recovery "+
 			"of shard 0 adds them, but that shard is not selected or not lost: select it, or stop these servers", listServerIDs(deferredServers)))
 	}
+	plan.gone = gone
 	// An earlier recovery may have been interrupted.
 	plan.needsReseed = plan.needsReseed || s.Catalog.NeedsReseed(ctx)
 	if plan.needsReseed {
@@ -193,28 +196,25 @@ func (s *Session) findRecoveryGroup(
 	return group, nil
 }
 
-// Recover restarts the shards of plan, and writes what each has lost to output. The caller has the operator's
-// statement that the servers of ListCellServers are stopped.
+// Recover restarts the shards of plan, and writes what each has lost to output.
 func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writer) error {
-	if err := s.CheckCellsStopped(ctx, plan); err != nil {
-		return err
-	}
-	cellServers := s.ListCellServers(plan)
-	// Without the metadata group, the generations end when the catalog is restored.
-	if len(cellServers) > 0 && !plan.needsReseed && plan.groups[0].Shard != kv.CatalogShard {
-		if err := s.endCellGenerations(ctx, plan.listDataShards()); err != nil {
+	hasDamage, getStatus := false, cacheStatus(s.GetStatus)
+	needsRenewal := len(s.ListCellServers(plan)) > 0
+	if needsRenewal {
+		if err := checkCellSupport(s.GetStatus(ctx), plan); err != nil {
 			return err
 		}
 	}
-	if len(cellServers) > 0 {
-		defer fmt.Fprintf(output, "Start the cell servers %v again once the recovery has succeeded. They fill from the core.\n", cellServers)
-	}
-	hasDamage, getStatus := false, cacheStatus(s.GetStatus)
 	for _, group := range plan.groups {
 		if group.Shard == kv.CatalogShard {
 			if err := s.prepareRegistration(ctx, &plan, group); err != nil {
 				return err
 			}
+		} else if needsRenewal {
+			if err := s.renewCellGenerations(ctx, plan); err != nil {
+				return err
+			}
+			needsRenewal = false
 		}
 		if slices.Contains(group.IsSubstitute[:], true) {
 			confirmPlanAfterFreeze(group, getStatus)
@@ -243,8 +243,15 @@ func (s *Session) Recover(ctx context.Context, plan RecoveryPlan, output io.Writ
 	if hasDamage {
 		fmt.Fprintln(output, damageAdvice)
 	}
+	if silentCells := s.listSilentCells(ctx, plan); len(silentCells) > 0 {
+		fmt.Fprintf(output, silentCellAdvice, silentCells)
+		// Each further step ends with a publication, which waits for those cells.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, silentCellTimeout)
+		defer cancel()
+	}
 	if plan.needsReseed {
-		if err := s.restoreCatalog(ctx, plan.listDataShards(), output); err != nil {
+		if err := s.restoreCatalog(ctx, plan.gone, output); err != nil {
 			return err
 		}
 	}
@@ -353,10 +360,13 @@ func writeDamagedZones(output io.Writer, zones []string, isComplete bool) {
 
 // restoreCatalog succeeds once the log has restarted, even if a data shard that still awaits its
 // own recovery keeps the result from being published: that recovery gives it the new version.
-func (s *Session) restoreCatalog(ctx context.Context, recoveredShards []kv.ShardID, output io.Writer) error {
+func (s *Session) restoreCatalog(ctx context.Context, gone []kv.ServerID, output io.Writer) error {
 	cachedVersion := s.Catalog.GetState().Version
-	reseedErr := s.reseedCatalog(ctx, recoveredShards)
-	state, err := s.Catalog.Refresh(ctx)
+	reseedErr := retryWithoutQuorum(ctx, func() error { return s.Catalog.Reseed(ctx, gone...) })
+	state, err := s.Catalog.GetState(), error(nil)
+	if ctx.Err() == nil {
+		state, err = s.Catalog.Refresh(ctx)
+	}
 	if err != nil || !state.IsReseededSince(cachedVersion) {
 		return fmt.Errorf("restore the catalog: %w", cmp.Or(reseedErr, err))
 	}
@@ -370,10 +380,10 @@ func (s *Session) restoreCatalog(ctx context.Context, recoveredShards []kv.Shard
 	return nil
 }
 
-// reseedCatalog retries while the metadata group has no quorum; each attempt waits for one.
-func (s *Session) reseedCatalog(ctx context.Context, recoveredShards []kv.ShardID) error {
+// retryWithoutQuorum repeats operation while the metadata group has no quorum; each attempt waits for one.
+func retryWithoutQuorum(ctx context.Context, operation func() error) error {
 	for deadline := time.Now().Add(reseedTimeout); ; {
-		if err := s.Catalog.Reseed(ctx, recoveredShards...); !errors.Is(err, kv.ErrNoQuorum) || time.Now().After(deadline) {
+		if err := operation(); !errors.Is(err, kv.ErrNoQuorum) || time.Now().After(deadline) || ctx.Err() != nil {
 			return err
 		}
 	}

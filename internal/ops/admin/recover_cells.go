@@ -4,22 +4,33 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stripedns/stripedns/internal/catalog"
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 	"github.com/stripedns/stripedns/internal/kv/kvclient"
+	"github.com/stripedns/stripedns/internal/kv/recovery"
 	"github.com/stripedns/stripedns/internal/kv/storagerpc"
 	"github.com/stripedns/stripedns/internal/ops/clusterstatus"
+	"github.com/stripedns/stripedns/internal/peer/transport"
 )
 
-// A recovery applies log entries that no cell has seen, and drops others that a cell serves. A member of the shard's cell groups
-// that ran through it would answer from the old history. Those servers must therefore be stopped, and start empty.
+// A recovery drops log entries that a cell serves. A member of the shard's cell groups answers from the former log until it hears
+// from the recovered shard, and nobody can tell a stopped member from one that is cut off. The recovery therefore retires the generations,
+// and the shard starts with their deactivation, which waits for three members of each, for its revocation, or for `cell remove --stopped`.
 
-// confirmationTimeout bounds the wait for the servers of the core to fetch the new generations.
-const confirmationTimeout = 2 * time.Second
+const (
+	// confirmationTimeout bounds the wait for the servers of the core to fetch the new generations.
+	confirmationTimeout = 2 * time.Second
+	// silentCellTimeout bounds the steps after a recovery that wait for a cell which does not reply. It exceeds a revocation.
+	silentCellTimeout = 15 * time.Second
+)
+
+const silentCellAdvice = "The cells %v do not reply, and may still serve the records from before the recovery. The recovered shards accept\n" +
+	"no change until each of them replies, is revoked, or is removed with `stripedns cell remove --stopped`.\n"
 
 // listDataShards returns the data shards that the plan recovers.
 func (p RecoveryPlan) listDataShards() (shards []kv.ShardID) {
@@ -31,7 +42,7 @@ func (p RecoveryPlan) listDataShards() (shards []kv.ShardID) {
 	return shards
 }
 
-// ListCellServers returns the sorted IDs of the cell servers that must be stopped during the recovery of plan.
+// ListCellServers returns the sorted IDs of the cell servers that hold the shards of plan.
 func (s *Session) ListCellServers(plan RecoveryPlan) (servers []kv.ServerID) {
 	for _, shard := range plan.listDataShards() {
 		cells := s.Catalog.GetState().GetCellPlan(shard)
@@ -43,40 +54,56 @@ func (s *Session) ListCellServers(plan RecoveryPlan) (servers []kv.ServerID) {
 	return slices.Compact(servers)
 }
 
-// CheckCellsStopped returns an error that names each of ListCellServers that answers. One that is silent may still run.
-func (s *Session) CheckCellsStopped(ctx context.Context, plan RecoveryPlan) error {
-	affected := s.ListCellServers(plan)
-	if len(affected) == 0 {
-		return nil
-	}
-	var running []string
-	for _, cell := range clusterstatus.DescribeCells(ctx, s.fleet, s.Catalog.GetState()) {
-		var ids []kv.ServerID
-		for _, server := range cell.Servers {
-			if server.State != clusterstatus.ServerUnreachable && slices.Contains(affected, server.ID) {
-				ids = append(ids, server.ID)
-			}
+// checkCellSupport fails if a server of the recovery runs a release that would restart its shard without the retired generations.
+func checkCellSupport(status *clusterstatus.Status, plan RecoveryPlan) error {
+	for _, server := range status.Servers {
+		isTarget := func(group *recovery.Group) bool {
+			return slices.ContainsFunc(group.Targets[:], func(target transport.Target) bool { return target.ID == server.ID })
 		}
-		if len(ids) > 0 {
-			running = append(running, fmt.Sprintf("servers %v of cell %s", ids, cell.Name))
+		if server.State != clusterstatus.ServerUnreachable && server.LatestFormat < kv.Format5 && slices.ContainsFunc(plan.groups, isTarget) {
+			return fmt.Errorf("nothing was changed: server %d runs an earlier release, whose recovery does not wait for the cells: upgrade it first", server.ID)
 		}
-	}
-	if len(running) > 0 {
-		return fmt.Errorf("nothing was changed: these servers hold the shards in a cell, and would answer from before the recovery; stop them first: %s",
-			strings.Join(running, ", "))
 	}
 	return nil
 }
 
-// endCellGenerations lets the recovered shards commit without the stopped cell groups.
-func (s *Session) endCellGenerations(ctx context.Context, shards []kv.ShardID) error {
-	if err := s.Catalog.EndCellGenerations(ctx, shards); err != nil {
-		return fmt.Errorf("end the generations of the cell groups: %w", err)
+// listSilentCells returns the names of the cells with a retired group in the shards of plan, of which no quorum replies.
+func (s *Session) listSilentCells(ctx context.Context, plan RecoveryPlan) (names []string) {
+	state, shards := s.Catalog.GetState(), plan.listDataShards()
+	status := clusterstatus.Status{Cells: clusterstatus.DescribeCells(ctx, s.fleet, state)}
+	isSilent := func(group catalog.CellGroup) bool {
+		return slices.ContainsFunc(shards, group.HasShard) && len(slices.DeleteFunc(group.Servers[:], status.IsReachable)) > kv.ParityFragments
 	}
-	// A publication would wait for the stopped servers. A server that misses this call learns the version from the recovery.
+	for index := range state.Cells {
+		if cell := &state.Cells[index]; slices.ContainsFunc(cell.ListGroups(catalog.CellRetired), isSilent) {
+			names = append(names, cell.Name)
+		}
+	}
+	return names
+}
+
+// renewCellGenerations retires the generations of the data shards of plan, and lists them in its groups. It follows the recovery of the
+// metadata group, so that an interruption leaves no recovered shard with generations that the catalog still takes to be current.
+func (s *Session) renewCellGenerations(ctx context.Context, plan RecoveryPlan) error {
+	var state *catalog.State
+	err := retryWithoutQuorum(ctx, func() (err error) {
+		if plan.needsReseed {
+			_, err = s.Catalog.RestartLog(ctx, plan.gone)
+		}
+		if err == nil {
+			state, err = s.Catalog.RenewCellGenerations(ctx, plan.listDataShards())
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("retire the generations of the cell groups: %w", err)
+	}
+	for _, group := range plan.groups {
+		group.Cells = cellfeed.State{CatalogVersion: state.Version, Groups: state.GetCellPlan(group.Shard).Retired}
+	}
+	// A publication would wait for the lost shards. A server that misses this call learns the version from the next one.
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	state := s.Catalog.GetState()
 	var calls errgroup.Group
 	for _, server := range state.Servers {
 		calls.Go(func() error {

@@ -158,7 +158,7 @@ func (s *simulation) runPausedCorePhase() {
 }
 
 // runRecoveryPhase does what `shard recover` does to a shard, without a loss of records, so that the history stays linearizable.
-// The cells are stopped first. They often start before they or the core have the catalog with the new generations.
+// Some or all cell servers are stopped first. They often start before they or the core have the catalog with the new generations.
 func (s *simulation) runRecoveryPhase() {
 	id, timeout := event.Choose(s.Random, s.ListDataShards()...), s.Config.Tuning.ElectionTimeout
 	s.Tracef("== recovery of shard %d", id)
@@ -166,13 +166,17 @@ func (s *simulation) runRecoveryPhase() {
 	for _, server := range s.Servers {
 		server.IsCatalogFrozen = s.DrawChance(0.8)
 	}
-	for _, server := range s.CellServers {
-		server.Crash()
-	}
-	s.RecoverShard(id)
-	s.IsLossAccepted = true
+	stopChance := event.Choose(s.Random, 0, 0.5, 1)
+	stopped := slices.DeleteFunc(slices.Clone(s.CellServers), func(*world.CellServer) bool { return !s.DrawChance(stopChance) })
 	for _, server := range s.CellServers {
 		server.IsCatalogFrozen = s.DrawChance(0.9)
+	}
+	for _, server := range stopped {
+		server.Crash()
+	}
+	s.IsLossAccepted = true
+	s.RecoverShard(id)
+	for _, server := range stopped {
 		s.After(s.DrawDuration(2*timeout), server.Start)
 	}
 	s.RunFor(s.DrawDuration(16 * timeout))

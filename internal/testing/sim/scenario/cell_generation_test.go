@@ -99,15 +99,31 @@ func TestRestartedMemberServesNoEndedGeneration(t *testing.T) {
 	c.writePastEndedGeneration()
 }
 
-// After a recovery, both the leader and the members start with the catalog from before it.
+// After a recovery, both the leader and the members start with a catalog that lists a generation which ended before it.
 func TestRecoveryEndsEveryGeneration(t *testing.T) {
 	c := newCellCluster(t)
-	c.freezeCatalogs(c.Servers, c.CellServers)
+	c.freezeCatalogs([]*world.Server{c.B, c.C, c.D, c.E}, c.CellServers)
+	c.DropGeneration(dataShard, c.group)
+	c.RunFor(settlingTime)
+	c.expect(c.TryUnlistGeneration(dataShard, c.group), "the generation is unlisted")
 	c.stopCell()
 	c.RecoverShard(dataShard)
+	c.A.Crash()
 	c.IsLossAccepted = true
 	c.startCell()
 	c.writePastEndedGeneration()
+}
+
+// The cell runs through the recovery, and hears nothing of it.
+func TestRecoveredShardWaitsForACutOffCell(t *testing.T) {
+	c := newCellCluster(t)
+	c.freezeCatalogs(nil, c.CellServers)
+	c.setFeed(world.Disconnected, c.CellServers...)
+	c.RecoverShard(dataShard)
+	c.IsLossAccepted = true
+	c.RunFor(settlingTime)
+	c.attemptWrite()
+	c.verify()
 }
 
 func TestCellsShowTheDamageOfARecovery(t *testing.T) {

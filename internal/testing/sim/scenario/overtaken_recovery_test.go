@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 	"github.com/stripedns/stripedns/internal/kv/recovery"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 	"github.com/stripedns/stripedns/internal/testing/sim/world"
@@ -138,7 +139,7 @@ func TestRestartedReplicaOfAnAbandonedRecoveryAcceptsAMove(t *testing.T) {
 	var freezeErr, restartErr, adoptErr error
 	substitute.Call(func(host *shard.Host) {
 		_, freezeErr = host.Freeze(dataShard)
-		restartErr = host.Restart(dataShard, 0, membership, 0)
+		restartErr = host.Restart(dataShard, 0, membership, 0, cellfeed.State{})
 		adoptErr = host.AdoptServed(dataShard, firstGroup)
 	})
 	c.await("the move", func() bool { return getStatus(substitute).Serving })

@@ -205,9 +205,10 @@ func (w *World) EndGeneration(id kv.ShardID, group kv.Group, stopped []kv.Server
 	w.changeTopology(func(t *cellTopology) { t.removeGroup(id, group) })
 }
 
-// RenewGenerations ends each listed generation of shard id and gives its group a new one, as a recovery does, and returns the topology's version.
+// RenewGenerations retires each listed generation of shard id and gives its group a new one, as a recovery does, and returns the topology's version.
 func (w *World) RenewGenerations(id kv.ShardID) kv.CatalogVersion {
 	w.changeTopology(func(t *cellTopology) {
+		t.plans[id].Retired = slices.Concat(t.plans[id].Retired, t.plans[id].Groups)
 		t.plans[id].Groups = slices.Clone(t.plans[id].Groups)
 		for index, group := range t.plans[id].Groups {
 			t.plans[id].Groups[index] = w.newGeneration(id, group.Servers)

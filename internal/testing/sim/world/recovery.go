@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stripedns/stripedns/internal/kv"
+	"github.com/stripedns/stripedns/internal/kv/cellfeed"
 	"github.com/stripedns/stripedns/internal/kv/shard"
 )
 
@@ -12,6 +13,7 @@ import (
 // must have applied the same index, so that no record needs to be copied. It returns once all have restarted.
 func (w *World) RecoverShard(id kv.ShardID) {
 	former, version := w.GetMembership(id), w.RenewGenerations(id)
+	cells := cellfeed.State{CatalogVersion: version, Groups: w.getTopology().plans[id].Retired}
 	membership := shard.Membership{Epoch: former.Epoch + 1, Voters: former.Voters}
 	callVoters := func(call func(*shard.Host) error) {
 		for _, voter := range former.Voters {
@@ -33,6 +35,6 @@ func (w *World) RecoverShard(id kv.ShardID) {
 	for slot := range membership.Voters {
 		membership.Voters[slot].ID = shard.RaftID(w.Random.Uint64()>>2 | 1<<62)
 	}
-	callVoters(func(host *shard.Host) error { return host.Restart(id, 0, membership, version) })
+	callVoters(func(host *shard.Host) error { return host.Restart(id, 0, membership, version, cells) })
 	w.recordHomeGroup(id, membership.GetGroup())
 }
