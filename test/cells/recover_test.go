@@ -60,6 +60,10 @@ func TestRecoveryBesideRunningCells(t *testing.T) {
 			cluster, name, archive := startAndLoseDisks(t, harness.Options{NodeCount: nodeCount, CellCount: 1}, func(*harness.Cluster) {})
 			require.NotContains(t, cluster.Run("shard", "recover", "--accept-data-loss"), "do not reply")
 			requireRestore(t, cluster, name, archive)
+
+			harness.KillAll(cluster.Cells[0]...)
+			applyToAll(cluster.Cells[0], restart)
+			cluster.WaitUntilHealthy()
 		})
 	}
 }

@@ -35,8 +35,8 @@
 //   - A deactivation invalidates every key of its generation. Otherwise the members that miss it would keep answering.
 //   - A publication of the catalog invalidates no key, but a member's replies carry its version before the member reports. Otherwise a
 //     front end could route to a zone that was replaced.
-//   - The recovery of a shard ends every generation, so the cells must be stopped first. They would otherwise keep writes that the recovery
-//     has lost.
+//   - The recovery of a shard restarts it with every generation active and retired, so no write commits before their deactivation. A cell
+//     that is cut off would otherwise keep answering from the former log.
 //
 // The catalog, the journals and the status records of transactions stay in the core, so their entries need no invalidation. A member's
 // reports count as soon as it has started, before its fill.

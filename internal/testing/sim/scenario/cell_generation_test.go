@@ -126,6 +126,19 @@ func TestRecoveredShardWaitsForACutOffCell(t *testing.T) {
 	c.verify()
 }
 
+func TestRestartedCellFillsAnIdleRecoveredShard(t *testing.T) {
+	c := newCellCluster(t)
+	c.RecoverShard(dataShard)
+	c.IsLossAccepted = true
+	group := c.ListCellGroups(dataShard)[0]
+	for range 2 {
+		c.RunFor(settlingTime)
+		c.expect(c.CountServing(dataShard, group) == kv.GroupSize, "every member serves")
+		c.stopCell()
+		c.startCell()
+	}
+}
+
 func TestCellsShowTheDamageOfARecovery(t *testing.T) {
 	c := newCellCluster(t)
 	c.stopCell()

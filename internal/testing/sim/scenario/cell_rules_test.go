@@ -131,6 +131,9 @@ var cellMutations = []mutation{
 	}},
 	// Rule 8: a recovery ends every generation.
 	{"TestRecoveryEndsEveryGeneration", []patch{suppress("kv/shard/recover.go", "r.store.shard != kv.CatalogShard && h.options.GetFormat() >= kv.Format4")}},
+	{"TestRecoveredShardWaitsForACutOffCell", []patch{
+		insertBefore("kv/shard/recover.go", "r.store.Cells = cellfeed.State{", "if REMOVED { cells.Groups = nil }"),
+	}},
 	{"TestCellsShowTheDamageOfARecovery", []patch{
 		{"kv/cellmember/replica.go", "r.table.MarkDamaged(log.DamagedAt)", "if !REMOVED { r.table.MarkDamaged(log.DamagedAt) }"},
 	}},
